@@ -1,0 +1,130 @@
+// Package token signs and checks lantern's access tokens. A token is a plain
+// HS256 JWT, so any JWT library can mint one:
+//
+//	{"sub": "ada", "room": "standup", "exp": 1800000000,
+//	 "grants": {"publish": true, "subscribe": true}}
+package token
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+)
+
+// MinSecret is the length of the shortest signing secret (RFC 7518, section 3.2).
+const MinSecret = 32
+
+// issuerSkew is how far ahead an issuer's clock may run. It applies to "nbf",
+// which many libraries set to the present, and never to the expiry.
+const issuerSkew = 30 * time.Second
+
+// Key is a signing secret. Its ID travels in the token's "kid" header.
+type Key struct {
+	ID     string
+	Secret []byte
+}
+
+// Grants say what a token's holder may do.
+type Grants struct {
+	// Publish allows sending tracks.
+	Publish bool `json:"publish,omitempty"`
+	// Subscribe allows receiving other people's tracks.
+	Subscribe bool `json:"subscribe,omitempty"`
+	// Moderate allows muting and removing others, and changing or ending the room.
+	Moderate bool `json:"moderate,omitempty"`
+	// FullFeed adds other people's private events to the feed.
+	FullFeed bool `json:"full_feed,omitempty"`
+	// Admin allows the admin API: for the token's room, or all of it if the token names none.
+	Admin bool `json:"admin,omitempty"`
+}
+
+// Claims are a token's contents.
+type Claims struct {
+	// Room and Identity are required, except in an admin token. A join under
+	// an identity that is in the room replaces the earlier participant.
+	Room     string `json:"room,omitempty"`
+	Identity string `json:"-"`
+	// Name and Attributes are shown to the rest of the room.
+	Name       string            `json:"name,omitempty"`
+	Attributes map[string]string `json:"attributes,omitempty"`
+	Grants     Grants            `json:"grants"`
+	// ExpectedSize is how many people the room should get. It helps to place a new room.
+	ExpectedSize uint32 `json:"expected_size,omitempty"`
+	// Expires is required. It bounds when the holder may join, not how long the call lasts.
+	Expires time.Time `json:"-"`
+}
+
+// payload is Claims as a JWT holds them: Identity is "sub" and Expires is "exp".
+type payload struct {
+	Claims
+	jwt.RegisteredClaims
+}
+
+func (c Claims) check() error {
+	switch {
+	case c.Expires.IsZero():
+		return errors.New("the token has no expiry (exp)")
+	case c.Room == "" && !c.Grants.Admin:
+		return errors.New("the token names no room")
+	case c.Identity == "" && !c.Grants.Admin:
+		return errors.New("the token names no identity (sub)")
+	}
+	return nil
+}
+
+// Sign returns a token that holds claims.
+func Sign(key Key, claims Claims) (string, error) {
+	if len(key.Secret) < MinSecret {
+		return "", fmt.Errorf("a signing secret needs at least %d bytes", MinSecret)
+	}
+	if err := claims.check(); err != nil {
+		return "", err
+	}
+	registered := jwt.RegisteredClaims{Subject: claims.Identity, ExpiresAt: jwt.NewNumericDate(claims.Expires)}
+	t := jwt.NewWithClaims(jwt.SigningMethodHS256, payload{claims, registered})
+	if key.ID != "" {
+		t.Header["kid"] = key.ID
+	}
+	return t.SignedString(key.Secret)
+}
+
+// Verify returns the claims of a token that one of keys signed and that is
+// valid at now. A token without a key id is tried against every key.
+func Verify(keys []Key, token string, now time.Time) (Claims, error) {
+	var p payload
+	_, err := jwt.ParseWithClaims(token, &p,
+		func(t *jwt.Token) (any, error) { return candidates(keys, t.Header["kid"]) },
+		jwt.WithValidMethods([]string{jwt.SigningMethodHS256.Alg()}), jwt.WithoutClaimsValidation())
+	if err != nil {
+		return Claims{}, err
+	}
+	p.Identity = p.Subject
+	if p.ExpiresAt != nil {
+		p.Expires = p.ExpiresAt.Time
+	}
+	if err := p.check(); err != nil {
+		return Claims{}, err
+	}
+	if !now.Before(p.Expires) {
+		return Claims{}, fmt.Errorf("the token expired at %s", p.Expires.UTC().Format(time.RFC3339))
+	}
+	if p.NotBefore != nil && now.Add(issuerSkew).Before(p.NotBefore.Time) {
+		return Claims{}, fmt.Errorf("the token is not valid before %s", p.NotBefore.UTC().Format(time.RFC3339))
+	}
+	return p.Claims, nil
+}
+
+func candidates(keys []Key, id any) (jwt.VerificationKeySet, error) {
+	var set jwt.VerificationKeySet
+	for _, key := range keys {
+		if (id == nil || id == key.ID) && len(key.Secret) >= MinSecret {
+			set.Keys = append(set.Keys, key.Secret)
+		}
+	}
+	if len(set.Keys) == 0 {
+		return set, errors.New("its key id (kid) is not known here")
+	}
+	return set, nil
+}
