@@ -368,6 +368,8 @@ func (*ToStore_Inspect) isToStore_Kind() {}
 
 func (*ToStore_Drain) isToStore_Kind() {}
 
+// Every node sends an empty FromStore in answer to a Hello, and twice a second
+// after that, to show that the link works.
 type FromStore struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Kind:
@@ -379,6 +381,7 @@ type FromStore struct {
 	//	*FromStore_Directory
 	//	*FromStore_Reply
 	//	*FromStore_Synced
+	//	*FromStore_Refusal
 	Kind          isFromStore_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -484,6 +487,15 @@ func (x *FromStore) GetSynced() *Synced {
 	return nil
 }
 
+func (x *FromStore) GetRefusal() string {
+	if x != nil {
+		if x, ok := x.Kind.(*FromStore_Refusal); ok {
+			return x.Refusal
+		}
+	}
+	return ""
+}
+
 type isFromStore_Kind interface {
 	isFromStore_Kind()
 }
@@ -516,6 +528,11 @@ type FromStore_Synced struct {
 	Synced *Synced `protobuf:"bytes,7,opt,name=synced,proto3,oneof"`
 }
 
+type FromStore_Refusal struct {
+	// Why the node will not serve this link.
+	Refusal string `protobuf:"bytes,8,opt,name=refusal,proto3,oneof"`
+}
+
 func (*FromStore_Pulse) isFromStore_Kind() {}
 
 func (*FromStore_Assign) isFromStore_Kind() {}
@@ -529,6 +546,8 @@ func (*FromStore_Directory) isFromStore_Kind() {}
 func (*FromStore_Reply) isFromStore_Kind() {}
 
 func (*FromStore_Synced) isFromStore_Kind() {}
+
+func (*FromStore_Refusal) isFromStore_Kind() {}
 
 type Hello struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2177,7 +2196,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	" \x01(\v2\x15.lantern.cluster.ReadH\x00R\x04read\x124\n" +
 	"\ainspect\x18\v \x01(\v2\x18.lantern.cluster.InspectH\x00R\ainspect\x12.\n" +
 	"\x05drain\x18\f \x01(\v2\x16.lantern.cluster.DrainH\x00R\x05drainB\x06\n" +
-	"\x04kind\"\xf5\x02\n" +
+	"\x04kind\"\x91\x03\n" +
 	"\tFromStore\x12.\n" +
 	"\x05pulse\x18\x01 \x01(\v2\x16.lantern.cluster.PulseH\x00R\x05pulse\x121\n" +
 	"\x06assign\x18\x02 \x01(\v2\x17.lantern.cluster.AssignH\x00R\x06assign\x121\n" +
@@ -2185,7 +2204,8 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x04acks\x18\x04 \x01(\v2\x15.lantern.cluster.AcksH\x00R\x04acks\x12:\n" +
 	"\tdirectory\x18\x05 \x01(\v2\x1a.lantern.cluster.DirectoryH\x00R\tdirectory\x12.\n" +
 	"\x05reply\x18\x06 \x01(\v2\x16.lantern.cluster.ReplyH\x00R\x05reply\x121\n" +
-	"\x06synced\x18\a \x01(\v2\x17.lantern.cluster.SyncedH\x00R\x06syncedB\x06\n" +
+	"\x06synced\x18\a \x01(\v2\x17.lantern.cluster.SyncedH\x00R\x06synced\x12\x1a\n" +
+	"\arefusal\x18\b \x01(\tH\x00R\arefusalB\x06\n" +
 	"\x04kind\"\xd4\x01\n" +
 	"\x05Hello\x12+\n" +
 	"\x06worker\x18\x01 \x01(\v2\x13.lantern.log.WorkerR\x06worker\x12\x18\n" +
@@ -2428,6 +2448,7 @@ func file_clusterpb_store_proto_init() {
 		(*FromStore_Directory)(nil),
 		(*FromStore_Reply)(nil),
 		(*FromStore_Synced)(nil),
+		(*FromStore_Refusal)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -1,0 +1,116 @@
+package shards
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/link"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+)
+
+// shard follows one shard's leader.
+type shard struct {
+	index   int
+	cfg     *Config
+	nodes   []*node
+	started time.Time
+
+	leader atomic.Pointer[link.Conn]
+	// pulsed is when the last Pulse came, counted from started; 0 before the first.
+	pulsed atomic.Int64
+
+	// delivery orders the callbacks, and guards term.
+	delivery sync.Mutex
+	term     uint64
+
+	// mu guards the calls. The leader changes under it, so that each call is
+	// sent once to each leader.
+	mu       sync.Mutex
+	calls    map[uint64]*call
+	lastCall uint64
+}
+
+type call struct {
+	request *clusterpb.ToStore
+	reply   chan *clusterpb.Reply
+}
+
+func (s *shard) available() bool { return s.pulsed.Load() != 0 && s.patience() > 0 }
+
+// patience returns how much longer a call may wait if no Pulse comes.
+func (s *shard) patience() time.Duration {
+	until := firstPulseWait
+	if pulsed := time.Duration(s.pulsed.Load()); pulsed != 0 {
+		until = pulsed + pulseLife
+	}
+	return until - time.Since(s.started)
+}
+
+func (s *shard) receive(from *link.Conn, m *clusterpb.FromStore) {
+	switch kind := m.GetKind().(type) {
+	case nil:
+	case *clusterpb.FromStore_Reply:
+		// A reply follows a fenced commit, so it holds even if its sender has been deposed since.
+		s.answer(kind.Reply)
+	case *clusterpb.FromStore_Pulse:
+		s.pulse(from, kind.Pulse.GetTerm())
+	default:
+		s.delivery.Lock()
+		defer s.delivery.Unlock()
+		if s.leader.Load() == from && s.cfg.OnMessage != nil {
+			s.cfg.OnMessage(s.index, m)
+		}
+	}
+}
+
+func (s *shard) pulse(from *link.Conn, term uint64) {
+	s.delivery.Lock()
+	defer s.delivery.Unlock()
+	// A lower term is a straggler from a deposed leader, unless the higher one
+	// has gone quiet: then the store may have been founded again.
+	if term < s.term && s.available() {
+		return
+	}
+	s.pulsed.Store(int64(max(time.Since(s.started), 1)))
+	if term == s.term && s.leader.Load() == from {
+		return
+	}
+	s.term = term
+	s.mu.Lock()
+	s.leader.Store(from)
+	for _, c := range s.calls {
+		from.Send(c.request)
+	}
+	s.mu.Unlock()
+	if s.cfg.OnLeader != nil {
+		s.cfg.OnLeader(s.index)
+	}
+}
+
+func (s *shard) open(m *clusterpb.ToStore) *call {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.lastCall++
+	c := &call{&clusterpb.ToStore{Call: s.lastCall, Kind: m.GetKind()}, make(chan *clusterpb.Reply, 1)}
+	s.calls[s.lastCall] = c
+	if leader := s.leader.Load(); leader != nil {
+		leader.Send(c.request)
+	}
+	return c
+}
+
+func (s *shard) answer(reply *clusterpb.Reply) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if c := s.calls[reply.GetCall()]; c != nil {
+		delete(s.calls, reply.GetCall())
+		c.reply <- reply
+	}
+}
+
+func (s *shard) forget(c *call) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.calls, c.request.GetCall())
+}
