@@ -1,0 +1,87 @@
+// Command lantern runs and operates the media tier of a meetings service.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/signal"
+	"runtime/debug"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+)
+
+// exitUsage is the exit status for a bad command line or configuration.
+const exitUsage = 2
+
+type commandLine struct {
+	LogLevel  slog.Level `help:"Least severe level to log: debug, info, warn or error." default:"info" placeholder:"LEVEL"`
+	LogFormat string     `help:"Log as text or json." enum:"text,json" default:"text"`
+
+	Credentials credentialsCommand `cmd:"" help:"Make and rotate a cluster's certificates and keys."`
+
+	Version versionCommand `cmd:"" help:"Print the version."`
+}
+
+func main() {
+	var line commandLine
+	parser := kong.Must(&line,
+		kong.Name("lantern"),
+		kong.Description("A WebRTC media server whose calls survive the loss of a worker."),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
+	)
+	args := os.Args[1:]
+	if len(args) == 0 {
+		args = []string{"--help"}
+	}
+	command, err := parser.Parse(args)
+	if err != nil {
+		parser.Errorf("%s", err)
+		if bad, ok := errors.AsType[*kong.ParseError](err); ok {
+			fmt.Fprintf(os.Stderr, "Run %q for usage.\n", helpCommand(bad.Context))
+		}
+		os.Exit(exitUsage)
+	}
+	slog.SetDefault(line.logger())
+
+	// The first signal asks for a graceful stop, and a second one kills.
+	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM, os.Interrupt)
+	context.AfterFunc(ctx, stop)
+	command.BindTo(ctx, (*context.Context)(nil))
+	// The exit status is 1, unless the error has an ExitCode method.
+	parser.FatalIfErrorf(command.Run())
+}
+
+func helpCommand(parsed *kong.Context) string {
+	words := "--help"
+	for node := parsed.Selected(); node != nil && node.Parent != nil; node = node.Parent {
+		words = node.Name + " " + words
+	}
+	return "lantern " + words
+}
+
+func (c *commandLine) logger() *slog.Logger {
+	options := &slog.HandlerOptions{Level: c.LogLevel}
+	if c.LogFormat == "json" {
+		return slog.New(slog.NewJSONHandler(os.Stderr, options))
+	}
+	return slog.New(slog.NewTextHandler(os.Stderr, options))
+}
+
+type versionCommand struct{}
+
+func (versionCommand) Run() error {
+	fmt.Println("lantern", version())
+	return nil
+}
+
+// version is the tag or commit that the go command stamped on this binary.
+func version() string {
+	if info, ok := debug.ReadBuildInfo(); ok {
+		return info.Main.Version
+	}
+	return "unknown"
+}

@@ -1,0 +1,128 @@
+package credentials
+
+import (
+	"crypto/cipher"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"golang.org/x/crypto/chacha20poly1305"
+)
+
+const (
+	keyIDSize     = 8
+	minSecretSize = 32
+)
+
+var (
+	// sealers each have a sealing ring of their own.
+	sealers = []Role{Worker, Gateway}
+	// signers share one ring of token keys.
+	signers = []Role{Gateway, Admin}
+)
+
+// ErrSealed means that sealed bytes were altered, are for another context, or
+// were sealed under a key that this process does not have.
+var ErrSealed = errors.New("credentials: cannot open the sealed bytes")
+
+// TokenKey signs access tokens. Secret is the text in the file, byte for byte,
+// so that it can be pasted into any JWT library.
+type TokenKey struct {
+	ID     string
+	Secret []byte
+}
+
+// TokenKeys returns the keys of a gateway or an admin. The first signs, and all
+// verify. Ask at each use: they change when they are rotated.
+func (s *Set) TokenKeys() []TokenKey {
+	var keys []TokenKey
+	for _, k := range s.current().tokens {
+		keys = append(keys, TokenKey{ID: k.id, Secret: []byte(k.secret)})
+	}
+	return keys
+}
+
+// Seal encrypts plain so that only this role can open it, and only with the same
+// context. It is for workers and gateways: no other role has a sealing key.
+func (s *Set) Seal(plain, context []byte) []byte {
+	k := s.current().sealing[0]
+	nonce := make([]byte, chacha20poly1305.NonceSizeX)
+	rand.Read(nonce)
+	return k.aead().Seal(append([]byte(k.id), nonce...), nonce, plain, context)
+}
+
+// Open reverses Seal, under any key of the ring.
+func (s *Set) Open(sealed, context []byte) ([]byte, error) {
+	const header = keyIDSize + chacha20poly1305.NonceSizeX
+	keys := s.current().sealing
+	i := keys.index(SealedUnder(sealed))
+	if i < 0 || len(sealed) < header {
+		return nil, ErrSealed
+	}
+	plain, err := keys[i].aead().Open(nil, sealed[keyIDSize:header], sealed[header:], context)
+	if err != nil {
+		return nil, ErrSealed
+	}
+	return plain, nil
+}
+
+// SealedUnder returns the name of the key that sealed some bytes.
+func SealedUnder(sealed []byte) string {
+	return string(sealed[:min(keyIDSize, len(sealed))])
+}
+
+type key struct{ id, secret string }
+
+func newKey() key {
+	return key{id: strings.ToLower(rand.Text()[:keyIDSize]), secret: rand.Text() + rand.Text()}
+}
+
+// aead has nonces long enough to draw at random, however many workers share the key.
+func (k key) aead() cipher.AEAD {
+	sum := sha256.Sum256([]byte(k.secret))
+	aead, _ := chacha20poly1305.NewX(sum[:]) // Only a wrong key size can fail.
+	return aead
+}
+
+// ring is a list of keys. The first is in use, and all are accepted.
+type ring []key
+
+func (r ring) index(id string) int {
+	return slices.IndexFunc(r, func(k key) bool { return k.id == id })
+}
+
+func (r ring) text() []byte {
+	text := []byte("# Each line is a key's name and its secret. The first is in use; all are accepted.\n")
+	for _, k := range r {
+		text = fmt.Appendf(text, "%s %s\n", k.id, k.secret)
+	}
+	return text
+}
+
+func readRing(path string) (ring, error) {
+	text, err := readText(path)
+	if err != nil {
+		return nil, err
+	}
+	var r ring
+	for i, line := range strings.Split(string(text), "\n") {
+		fields := strings.Fields(line)
+		if len(fields) == 0 || strings.HasPrefix(fields[0], "#") {
+			continue
+		}
+		if len(fields) != 2 || len(fields[0]) != keyIDSize || len(fields[1]) < minSecretSize {
+			return nil, fmt.Errorf("%s:%d: want a name of %d characters and a secret of at least %d", path, i+1, keyIDSize, minSecretSize)
+		}
+		if r.index(fields[0]) >= 0 {
+			return nil, fmt.Errorf("%s:%d: the name %s is used twice", path, i+1, fields[0])
+		}
+		r = append(r, key{id: fields[0], secret: fields[1]})
+	}
+	if len(r) == 0 {
+		return nil, fmt.Errorf("%s holds no key", path)
+	}
+	return r, nil
+}
