@@ -1,0 +1,95 @@
+package feedback
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+const (
+	// reorderGrace is how long a hole may be mere reordering.
+	reorderGrace = 5 * time.Millisecond
+	// retryStep is added once more to each wait for a repair, so that a round trip that is
+	// unknown or wrong costs a dozen requests and not hundreds.
+	retryStep = 10 * time.Millisecond
+	// patience matches the history that senders keep.
+	patience = time.Second
+	// maxDue keeps a NACK within one datagram however scattered the losses are.
+	maxDue = 250
+)
+
+// Losses tracks the holes in one stream, and decides when to ask for them.
+type Losses struct {
+	holes []hole // by index; at most maxGap
+	next  uint64 // one past the highest index known, or 0 before the first
+}
+
+type hole struct {
+	index    uint64
+	since    time.Duration
+	asked    time.Duration
+	requests int
+}
+
+// Observe notes any arrival, repaired ones too. A jump of over 1,000 forgets all holes.
+func (l *Losses) Observe(index uint64, now time.Duration) {
+	switch {
+	case index < l.next:
+		if i, found := l.find(index); found {
+			l.holes = slices.Delete(l.holes, i, i+1)
+		}
+		return
+	case l.next == 0 || index-l.next > maxGap:
+		l.holes = l.holes[:0]
+	case index > l.next:
+		l.add(l.next, index, now)
+	}
+	l.next = index + 1
+}
+
+// Expect marks [from, to) as missing and due at once. Only the last 1,000 count.
+func (l *Losses) Expect(from, to uint64, now time.Duration) {
+	if from >= to {
+		return
+	}
+	l.add(max(from, to-min(to, maxGap)), to, now-reorderGrace)
+	l.next = max(l.next, to)
+}
+
+func (l *Losses) add(from, to uint64, since time.Duration) {
+	for index := from; index < to; index++ {
+		if i, found := l.find(index); !found {
+			l.holes = slices.Insert(l.holes, i, hole{index: index, since: since})
+		}
+	}
+	l.holes = slices.Delete(l.holes, 0, max(0, len(l.holes)-maxGap))
+}
+
+func (l *Losses) find(index uint64) (int, bool) {
+	return slices.BinarySearchFunc(l.holes, index, func(h hole, index uint64) int { return cmp.Compare(h.index, index) })
+}
+
+// Missing returns the number of holes that are neither filled nor given up.
+func (l *Losses) Missing() int { return len(l.holes) }
+
+// Due appends the sequence numbers to ask for now, at most 250 of them and in order, and gives up
+// on holes that are a second old.
+func (l *Losses) Due(now, rtt time.Duration, into []uint16) []uint16 {
+	kept, limit := l.holes[:0], len(into)+maxDue
+	for _, h := range l.holes {
+		if now-h.since >= patience {
+			continue
+		}
+		due := h.since + reorderGrace
+		if h.requests > 0 {
+			due = h.asked + rtt + time.Duration(h.requests)*retryStep
+		}
+		if now >= due && len(into) < limit {
+			h.asked, h.requests = now, h.requests+1
+			into = append(into, uint16(h.index))
+		}
+		kept = append(kept, h)
+	}
+	l.holes = kept
+	return into
+}
