@@ -1,0 +1,99 @@
+package scenario
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"go.yaml.in/yaml/v3"
+)
+
+// options are the keys that only some actions take.
+var options = []struct {
+	key     string
+	actions []Action
+}{
+	{"restart_after", []Action{Kill, Drain}},
+	{"disk", []Action{Kill}},
+	{"for", []Action{Pause, Isolate}},
+	{"from", []Action{Isolate}},
+	{"wave", []Action{Upgrade}},
+	{"binary", []Action{Upgrade}},
+	{"count", []Action{Add}},
+}
+
+func (s *Scenario) readFault(f *Fault, node *yaml.Node) error {
+	*f = Fault{Disk: Kept, From: FromServers, Wave: 1, Count: 1}
+	found, err := keys{
+		"at":     s.moment(&f.At),
+		"do":     oneOf(&f.Do, Kill, Pause, Isolate, Drain, Upgrade, Add),
+		"target": f.Target.read,
+		"restart_after": func(n *yaml.Node) error {
+			if f.Restart = n.Value != "never"; !f.Restart {
+				return nil
+			}
+			return duration(&f.RestartAfter, 0)(n)
+		},
+		"disk":   oneOf(&f.Disk, Kept, Empty, Old),
+		"for":    duration(&f.For, time.Millisecond),
+		"from":   oneOf(&f.From, FromServers, FromStore, FromClients),
+		"wave":   whole(&f.Wave, 1, maxProcesses),
+		"binary": text(&f.Binary),
+		"count":  whole(&f.Count, 1, maxProcesses),
+	}.read(node, "at", "do", "target")
+	if err != nil {
+		return err
+	}
+	for _, option := range options {
+		if found.has(option.key) && !slices.Contains(option.actions, f.Do) {
+			return found.wrong(option.key, "%s does not take this key; it is for %q", f.Do, option.actions)
+		}
+	}
+	store := f.Target.Role.IsStore()
+	switch {
+	case (f.Do == Pause || f.Do == Isolate) && !found.has("for"):
+		return &Error{Line: node.Line, Key: "for", Reason: fmt.Sprintf("%s needs this key", f.Do)}
+	case found.has("disk") && !store:
+		return found.wrong("disk", "only a store node has a disk")
+	case f.From == FromClients && f.Target.Role != Worker:
+		return found.wrong("from", "only a worker exchanges media with clients")
+	case f.Do == Add && store:
+		return found.wrong("target", "only workers and gateways can be added: a shard's nodes are fixed")
+	case f.Do == Add && f.Target.Which != "":
+		return found.wrong("target", "add takes the role alone, %q", f.Target.Role)
+	case f.Do != Add && f.Target.Which == "":
+		return found.wrong("target", `say which, as in "%s:any"`, f.Target.Role)
+	}
+	return nil
+}
+
+// IsStore reports whether the role's processes are store nodes.
+func (r Role) IsStore() bool { return r == Store || r == Placer }
+
+func (t *Target) read(node *yaml.Node) error {
+	var spelled string
+	if text(&spelled)(node) != nil {
+		return fmt.Errorf("want ROLE:WHICH with no space, such as %q", "worker:busiest")
+	}
+	part := func(s string) *yaml.Node { return &yaml.Node{Kind: yaml.ScalarNode, Value: s} }
+	role, which, both := strings.Cut(spelled, ":")
+	if err := oneOf(&t.Role, Worker, Gateway, Store, Placer)(part(role)); err != nil || !both {
+		return err
+	}
+	if _, err := strconv.Atoi(strings.TrimSpace(which)); err == nil {
+		t.Which = Some
+		return whole(&t.Count, 1, maxProcesses)(part(which))
+	}
+	choices := []Which{Any, All, Busiest, LargestRoom, Minority, Majority}
+	if t.Role == Worker {
+		choices = append(choices, Successor)
+	} else if t.Role.IsStore() {
+		choices = append(choices, Leader)
+	}
+	if err := oneOf(&t.Which, choices...)(part(which)); err != nil {
+		return fmt.Errorf("after %q, unless it is a count, %w", t.Role+":", err)
+	}
+	return nil
+}

@@ -1,0 +1,159 @@
+package scenario
+
+import (
+	"math"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+)
+
+const example = `name: example
+seed: 7
+rooms:
+  - &standups
+    name: standups
+    count: 150
+    size: {min: 2, max: 60, mean: 8}
+    cameras: "35%"
+    talkers: 2
+    tiles: 4
+    media: {kbit: 500}
+    without_media: 90%
+    churn_every: 0
+    client: browser
+    joins: {at: 5s, over: 10 s}
+    network: {loss: 0.5%, delay: 20ms, downlink: [{rate: 2Mbit}, {at: 9s, rate: 300kbit}]}
+  - {name: pairs, <<: *standups, size: 2}
+faults:
+  - {at: 10500ms, do: kill, target: "store:2", restart_after: 0s, disk: old}
+duration: 30s
+`
+
+func parse(t *testing.T, text string) *Scenario {
+	t.Helper()
+	s, err := Parse([]byte(text))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return s
+}
+
+func TestParse(t *testing.T) {
+	standups := Group{
+		Name: "standups", Count: 150, Size: Size{2, 60, 8}, Cameras: Cameras{Share: 0.35}, Talkers: 2, Tiles: 4,
+		Media: Media{Fixed, 500}, WithoutMedia: 0.9, Browser: true, Joins: &Joins{5 * time.Second, 10 * time.Second},
+		Network: Network{
+			Loss: 0.005, Delay: 20 * time.Millisecond,
+			Downlink: 2e6, DownlinkChanges: []DownlinkChange{{9 * time.Second, 300e3}},
+		},
+	}
+	pairs := standups
+	pairs.Name, pairs.Size = "pairs", Size{2, 2, 2}
+	want := &Scenario{
+		Name: "example", Seed: 7, Duration: 30 * time.Second,
+		Cluster: Cluster{Workers: 3, Gateways: 2, StoreNodes: 3},
+		Groups:  []Group{standups, pairs},
+		Faults: []Fault{{
+			At: 10500 * time.Millisecond, Do: Kill, Target: Target{Store, Some, 2},
+			Restart: true, Disk: Old, From: FromServers, Wave: 1, Count: 1,
+		}},
+	}
+	for name, text := range map[string]string{
+		"plain":   example,
+		"Windows": "\ufeff" + strings.ReplaceAll(example, "\n", "\r\n"),
+		"markers": "---\n" + example + "---\n",
+	} {
+		if got := parse(t, text); !reflect.DeepEqual(got, want) {
+			t.Errorf("%s:\n got %+v\nwant %+v", name, got, want)
+		}
+	}
+}
+
+func TestErrorsNameTheKeyAndLine(t *testing.T) {
+	for _, c := range []struct{ old, new, want string }{
+		{"tiles: 4", "tile: 4", "line 10: tile: unknown key"},
+		{"delay:", "lag:", "line 16: lag: unknown key"},
+		{"tiles: 4", "talkers: 4", "line 10: talkers: given already on line 9"},
+		{"duration: 30s", "duration: 30", "line 20: duration: want a time"},
+		{"duration: 30s", "", "line 1: duration: this key is required"},
+		{"count: 150", "count: 1.5", "line 6: count: want a whole number"},
+		{"mean: 8", "mean: 80", "line 7: mean: 80 is not between"},
+		{"0.5%", "0.5", "line 16: loss: want a share"},
+		{"2Mbit", "2MB", "line 16: rate: want a rate"},
+		{"at: 9s", "at: 0s", "line 16: at: want a time after"},
+		{"name: pairs", "name: standups", "line 17: name: another group"},
+		{"10500ms", "31s", "line 19: at: 31s is after"},
+		{"store:2", "worker:2", "line 19: disk: only a store node"},
+		{"store:2", "store:successor", `line 19: target: after "store:"`},
+		{"store:2", "store", "line 19: target: say which"},
+		{"do: kill", "do: pause", "line 19: restart_after: pause does not take"},
+		{"seed: 7", "cluster: {store_nodes: 4}", "line 2: store_nodes: want 1, 3, 5"},
+		{"size: 2}", "size: 2}\n  - &loop {<<: *loop}", "line 3: rooms: it merges itself"},
+		{"duration: 30s", "duration: 30s\n---\nname: more", "line 21: a second document"},
+		{example, "# nothing", "the scenario is empty"},
+	} {
+		_, err := Parse([]byte(strings.Replace(example, c.old, c.new, 1)))
+		if err == nil || !strings.HasPrefix(err.Error(), c.want) {
+			t.Errorf("%q: got %v, want %s", c.new, err, c.want)
+		}
+	}
+}
+
+func TestShippedScenariosHaveTheirMeans(t *testing.T) {
+	paths, _ := filepath.Glob("../../../scenarios/*.yaml")
+	if len(paths) == 0 {
+		t.Fatal("no scenarios")
+	}
+	for _, path := range paths {
+		s, err := Load(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		people := make([]float64, len(s.Groups))
+		for _, room := range s.Rooms() {
+			if size := s.Groups[room.Group].Size; room.Size < size.Min || room.Size > size.Max {
+				t.Errorf("%s: %s has %d people", path, room.Name, room.Size)
+			}
+			people[room.Group] += float64(room.Size)
+		}
+		for g, group := range s.Groups {
+			if mean := people[g] / float64(group.Count); math.Abs(mean/group.Size.Mean-1) > 0.05 {
+				t.Errorf("%s: %s has a mean of %.2f, want %v", path, group.Name, mean, group.Size.Mean)
+			}
+		}
+	}
+}
+
+func TestRooms(t *testing.T) {
+	s := parse(t, example)
+	rooms := s.Rooms()
+	if !reflect.DeepEqual(rooms, s.Rooms()) {
+		t.Error("one seed gave two expansions")
+	}
+	if s.Seed++; reflect.DeepEqual(rooms, s.Rooms()) {
+		t.Error("two seeds gave one expansion")
+	}
+	silent := 0
+	for _, room := range rooms {
+		if want := (room.Size*35 + 99) / 100; room.Cameras != want {
+			t.Errorf("%d people have %d cameras, want %d", room.Size, room.Cameras, want)
+		}
+		if room.Media.Kind == None {
+			silent++
+		}
+	}
+	if silent != 270 {
+		t.Errorf("%d of 300 rooms have no media, want 270", silent)
+	}
+}
+
+func FuzzParse(f *testing.F) {
+	f.Add([]byte(example))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if s, err := Parse(data); err == nil && (s.Duration <= 0 || len(s.Groups) == 0) {
+			t.Errorf("accepted %+v", s)
+		}
+	})
+}
