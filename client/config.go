@@ -1,0 +1,118 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+	"time"
+
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// Config describes one participant. Only Gateways and Token are required.
+type Config struct {
+	// Gateways are base URLs such as "https://meet.example.com", tried in order.
+	Gateways []string
+	// Token is the access token that names the room and the identity.
+	Token string
+	// VideoSlots is how many videos can be watched at once.
+	VideoSlots int
+
+	// OnJoined brings the roster that the events continue from. It runs a
+	// second time only if the store lost the room and the client joined again:
+	// its tracks are then published anew, but every id has changed and its
+	// slots are empty.
+	OnJoined func(self uint32, roster *signalpb.Roster)
+	// OnEvent brings the room's changes, each once and in the log's order.
+	OnEvent func(*signalpb.Event)
+	// OnTalkers lists the audio tracks that are being heard.
+	OnTalkers func(tracks []uint32)
+	// OnFrame brings audio frames as they arrive, and each slot's video frames
+	// in an order that a decoder can take. The frame is valid until it returns.
+	OnFrame func(*Frame)
+	// OnPacket brings each media packet once, as it arrives, valid until it returns.
+	OnPacket func(*Packet)
+	// OnMediaState is called with nil when the media connection comes up, and
+	// with an error that wraps ErrUnreachable when the worker has not answered
+	// for five seconds. The client keeps trying.
+	OnMediaState func(error)
+	// OnClose is the last callback, and brings what Err returns.
+	OnClose func(error)
+
+	// Listen opens a UDP socket. The default is ListenUDP. The socket must pass
+	// each datagram to receive, but never from within Send or Listen.
+	Listen func(receive Receiver) (Socket, error)
+	// Dial opens a signalling connection to a URL that ends in /v1/signal. The
+	// default is DialWebSocket with net/http's default client.
+	Dial func(ctx context.Context, url string) (Conn, error)
+	// Trace is for tests and diagnostics.
+	Trace Trace
+}
+
+// Trace exposes the protocol underneath. Its hooks run in order with the other
+// callbacks, except CheckDelay, which must not call the client.
+type Trace struct {
+	// Received sees every message from a gateway, before the epoch gate.
+	Received func(*signalpb.ServerMessage)
+	// Admitted sees those that the gate let through, before their effects.
+	Admitted func(*signalpb.ServerMessage)
+	// Keys is called after each handshake. Datagrams under these keys may have
+	// reached the socket already.
+	Keys func(Keys)
+	// Answered is called at the first STUN answer on each new route.
+	Answered func(epoch uint64)
+	// CheckDelay says how long to wait before the first ICE check of a route. A
+	// client that has it also waits for the answer before it sends media there,
+	// as a browser does.
+	CheckDelay func() time.Duration
+}
+
+// Keys are the SRTP_AEAD_AES_128_GCM master keys and salts of one socket.
+type Keys struct {
+	Socket                Socket
+	ClientKey, ClientSalt []byte
+	WorkerKey, WorkerSalt []byte
+}
+
+// Stats are counts since New.
+type Stats struct {
+	// StalePackets and StaleMessages were dropped by the epoch gate.
+	StalePackets, StaleMessages uint64
+	// Rejected datagrams were malformed, forged, replayed or for no known slot.
+	Rejected uint64
+	// PacketsReceived and PacketsSent count RTP, with retransmissions and padding.
+	PacketsReceived, PacketsSent uint64
+	// Nacked packets were asked for again; Retransmitted ones were sent again.
+	Nacked, Retransmitted uint64
+	// KeyframeRequests were sent as a receiver.
+	KeyframeRequests uint64
+	// JoinsRefused counts refusals that were followed by another try.
+	JoinsRefused uint64
+	// Resumes are new signalling connections, Reconnects new transports, and
+	// Rejoins new participants.
+	Resumes, Reconnects, Rejoins uint64
+	// SlotsRolled counts slots that moved to a fresh SSRC.
+	SlotsRolled uint64
+}
+
+// signalURLs checks the configuration and returns each gateway's endpoint.
+func (cfg *Config) signalURLs() ([]string, error) {
+	switch {
+	case len(cfg.Gateways) == 0:
+		return nil, errors.New("client: Config.Gateways is empty")
+	case cfg.Token == "":
+		return nil, errors.New("client: Config.Token is empty")
+	case cfg.VideoSlots < 0:
+		return nil, errors.New("client: Config.VideoSlots is negative")
+	}
+	urls := make([]string, len(cfg.Gateways))
+	for i, gateway := range cfg.Gateways {
+		u, err := url.Parse(gateway)
+		if err != nil || u.Host == "" || (u.Scheme != "http" && u.Scheme != "https" && u.Scheme != "ws" && u.Scheme != "wss") {
+			return nil, fmt.Errorf("client: gateway %q is not an http, https, ws or wss URL", gateway)
+		}
+		urls[i] = u.JoinPath("v1/signal").String()
+	}
+	return urls, nil
+}

@@ -1,0 +1,54 @@
+package client
+
+import (
+	"errors"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+var (
+	// ErrClosed follows Close.
+	ErrClosed = errors.New("client closed")
+	// ErrLeft follows the participant's own Leave.
+	ErrLeft = errors.New("left the room")
+	// ErrUnreachable means that signalling works but UDP to the worker does not.
+	ErrUnreachable = errors.New("the room's worker does not answer over UDP")
+	// ErrUndecided means that the session ended before a request was decided.
+	// It may or may not have taken effect.
+	ErrUndecided = errors.New("the session ended before the request was decided")
+)
+
+// Error is a refusal from the service, or its reason for ending a session.
+type Error struct {
+	Code       signalpb.Error_Code
+	Message    string
+	RetryAfter time.Duration
+}
+
+func errorOf(e *signalpb.Error) *Error {
+	return &Error{Code: e.GetCode(), Message: e.GetMessage(), RetryAfter: time.Duration(e.GetRetryAfterMs()) * time.Millisecond}
+}
+
+func (e *Error) Error() string {
+	return strings.ToLower(strings.TrimPrefix(e.Code.String(), "CODE_")) + ": " + e.Message
+}
+
+// Temporary reports whether the same request may succeed later.
+func (e *Error) Temporary() bool {
+	return e.Code == signalpb.Error_CODE_UNAVAILABLE || e.Code == signalpb.Error_CODE_FULL || e.RetryAfter > 0
+}
+
+// Backoff is how long to wait after a number of failures in a row, the last of
+// which was err: 100 ms doubling to 2 s, or the service's hint if that is
+// longer, spread so that a crowd does not come back together.
+func Backoff(failures int, err error) time.Duration {
+	wait := min(100*time.Millisecond<<min(max(failures-1, 0), 5), 2*time.Second) / 2
+	spread := rand.N(wait)
+	if refusal, ok := errors.AsType[*Error](err); ok {
+		wait = max(wait, refusal.RetryAfter)
+	}
+	return wait + spread
+}

@@ -1,0 +1,97 @@
+package client
+
+import (
+	"time"
+
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// Origin says where a packet or frame came from, and on which slot.
+type Origin struct {
+	Epoch uint64
+	Track uint32
+	// Video is VP8, and audio is Opus.
+	Video bool
+	// Slot counts audio slots and video slots separately, each from 0.
+	Slot int
+	SSRC uint32
+}
+
+// Packet is one RTP packet of a slot. Padding and duplicates are left out.
+type Packet struct {
+	Origin
+	// Index is the sequence number, extended by the rollover count.
+	Index     uint64
+	Timestamp uint32
+	// First and Last mark the ends of a frame. An audio packet has both.
+	First, Last bool
+	// Keyframe is set on the first packet of one.
+	Keyframe bool
+	// Retransmitted packets came over RTX, and are shown as the original.
+	Retransmitted bool
+	// PictureID has 15 bits.
+	PictureID uint16
+	// Payload is the frame's bytes, without the VP8 payload descriptor.
+	Payload []byte
+}
+
+// Frame is one whole encoded frame of a slot.
+type Frame struct {
+	Origin
+	// Timestamp runs at 90 kHz for video and 48 kHz for audio.
+	Timestamp uint32
+	Keyframe  bool
+	PictureID uint16
+	Data      []byte
+}
+
+// Sample is an encoded frame to send.
+type Sample struct {
+	// Data is a VP8 frame or an Opus packet.
+	Data []byte
+	// Time is when it was captured, counted from any moment that the track's layers share.
+	Time time.Duration
+	// Layer is the index into TrackConfig.Layers.
+	Layer int
+	// Temporal is the VP8 temporal layer, if the track has them.
+	Temporal uint8
+	// Level is the audio level in -dBov, from 0 for the loudest to 127 for
+	// silence. The room hears its three loudest talkers.
+	Level uint8
+}
+
+// TrackConfig describes a track to publish. A microphone is Opus; a camera or screen is VP8.
+type TrackConfig struct {
+	Source signalpb.Source
+	// Layers are up to three simulcast encodings, smallest first. None means one.
+	Layers []Layer
+	// TemporalLayers says that samples carry a temporal layer.
+	TemporalLayers bool
+	Muted          bool
+
+	// OnLive is called when samples start to be sent: once the track is
+	// acknowledged and the transport is up, and again on each new transport.
+	OnLive func()
+	// OnKeyframeRequest asks the encoder for a keyframe on a layer. It follows
+	// each OnLive and each unmute for every layer, and each PLI or FIR for one.
+	OnKeyframeRequest func(layer int)
+	// OnDemand says which layers anybody watches: bit n stands for layer n. The
+	// others need not be encoded. It starts with all of them, and is called for changes.
+	OnDemand func(layers uint32)
+}
+
+// Layer is one encoding of a track.
+type Layer struct {
+	Width, Height int
+	// Bitrate is the most that it sends, in bits a second.
+	Bitrate int
+	// Start fixes the layer's first numbers, which are otherwise random.
+	Start *Start
+}
+
+// Start holds the numbers that a layer begins with.
+type Start struct {
+	Sequence  uint16
+	Timestamp uint32
+	PictureID uint16
+}
