@@ -1,0 +1,156 @@
+// Package speaker picks the talkers that a room hears, from the audio levels in their packets
+// (RFC 6464).
+//
+// It decides on each packet and not on a timer, so a first syllable is forwarded. Anything audible
+// gets a free seat, and a seat is only ever taken from the quietest holder, so nobody is clipped
+// until more people talk than there are seats.
+package speaker
+
+import "time"
+
+// Seats is how many talkers are heard at once.
+const Seats = 3
+
+// Loudness here is decibels above silence, which is -127 dBov.
+const (
+	silence = 127
+	audible = silence - 90 // the last bit of 16-bit audio
+	speech  = silence - 50 // below this, a holder is a murmur or an open microphone
+
+	// A newcomer this much louder than a holder that is not speaking takes the seat at once.
+	clearMargin = 10
+	// Any other must be louder by margin for contest, with no lapse, so a cough or a click
+	// unseats nobody.
+	margin  = 6
+	contest = 200 * time.Millisecond
+	lapse   = 100 * time.Millisecond
+
+	// A holder is as loud as its loudest packet of this window and the last, which carries it
+	// over the pauses between words.
+	window = 600 * time.Millisecond
+	// vacateAfter is how long an inaudible holder is still forwarded.
+	vacateAfter = 2 * time.Second
+)
+
+// Selector assigns seats to tracks, whose ids are never 0. The zero value has every seat free.
+type Selector struct {
+	seats      [Seats]seat
+	contenders [4]contender
+}
+
+type seat struct {
+	track    uint32
+	peak     int // in the window that holds heard
+	lastPeak int // in the window before it
+	heard    time.Duration
+}
+
+type contender struct {
+	track       uint32
+	since, last time.Duration
+}
+
+// peaks returns the seat's peaks in now's window and the one before.
+func (s *seat) peaks(now time.Duration) (int, int) {
+	switch now/window - s.heard/window {
+	case 0:
+		return s.peak, s.lastPeak
+	case 1:
+		return 0, s.peak
+	}
+	return 0, 0
+}
+
+func (s *seat) loudness(now time.Duration) int {
+	if s.track == 0 {
+		return -1
+	}
+	peak, lastPeak := s.peaks(now)
+	return max(peak, lastPeak)
+}
+
+// Observe takes one packet's level in -dBov, where 127 is silence, and returns the track's seat if
+// it has one now. A track keeps the same seat for as long as it is seated.
+func (s *Selector) Observe(track uint32, level uint8, now time.Duration) (int, bool) {
+	loudness := silence - int(level&0x7f)
+	for i := range s.seats {
+		if own := &s.seats[i]; own.track == track {
+			if loudness >= audible {
+				peak, lastPeak := own.peaks(now)
+				*own = seat{track, max(peak, loudness), lastPeak, now}
+			}
+			return i, true
+		}
+	}
+	if loudness < audible {
+		return 0, false
+	}
+	i, held := s.quietest(now)
+	if held < speech && loudness >= held+clearMargin || loudness >= held+margin && s.contend(track, now) {
+		s.seats[i] = seat{track: track, peak: loudness, heard: now}
+		return i, true
+	}
+	return 0, false
+}
+
+func (s *Selector) quietest(now time.Duration) (place, loudness int) {
+	loudness = silence + 1
+	for i := range s.seats {
+		if l := s.seats[i].loudness(now); l < loudness {
+			place, loudness = i, l
+		}
+	}
+	return place, loudness
+}
+
+// contend notes that track is louder than a holder, and reports whether it has been for long enough.
+func (s *Selector) contend(track uint32, now time.Duration) bool {
+	var vacant *contender
+	for i := range s.contenders {
+		switch c := &s.contenders[i]; {
+		case c.track == 0 || now-c.last > lapse:
+			vacant = c
+		case c.track == track:
+			c.last = now
+			return now-c.since >= contest
+		}
+	}
+	if vacant != nil {
+		*vacant = contender{track, now, now}
+	}
+	return false
+}
+
+// Remove frees the seat of a track that was muted or has ended.
+func (s *Selector) Remove(track uint32) {
+	for i := range s.seats {
+		if s.seats[i].track == track {
+			s.seats[i] = seat{}
+		}
+	}
+}
+
+// Expire frees the seats that have been inaudible for two seconds.
+func (s *Selector) Expire(now time.Duration) {
+	for i := range s.seats {
+		if now-s.seats[i].heard >= vacateAfter {
+			s.seats[i] = seat{}
+		}
+	}
+}
+
+// Seated returns each seat's track, or 0 for a free one.
+func (s *Selector) Seated() (tracks [Seats]uint32) {
+	for i := range s.seats {
+		tracks[i] = s.seats[i].track
+	}
+	return tracks
+}
+
+// Restore seats the tracks that a predecessor had seated, as if each had just spoken.
+func (s *Selector) Restore(tracks [Seats]uint32, now time.Duration) {
+	*s = Selector{}
+	for i, track := range tracks {
+		s.seats[i] = seat{track: track, peak: speech, heard: now}
+	}
+}

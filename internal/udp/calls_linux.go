@@ -1,0 +1,152 @@
+//go:build !portable
+
+package udp
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// message is the kernel's struct mmsghdr.
+type message struct {
+	unix.Msghdr
+	size uint32
+}
+
+// sockaddr holds a struct sockaddr_in or sockaddr_in6.
+type sockaddr [unix.SizeofSockaddrInet6]byte
+
+// segmentSize is the UDP_SEGMENT control message.
+type segmentSize struct {
+	unix.Cmsghdr
+	size uint16
+}
+
+// calls holds the arguments of the system calls. They are raw calls, which spare the scheduler's
+// bookkeeping but cannot be preempted, so each covers about Batch datagrams at most.
+type calls struct {
+	in      [Batch]message
+	inData  [Batch]unix.Iovec
+	sources [Batch]sockaddr
+	armed   bool
+
+	trains       trains
+	out          [Batch]message
+	outData      [Batch + maxSegments]unix.Iovec
+	destinations [Batch]sockaddr
+	segments     [Batch]segmentSize
+}
+
+func (s *Socket) call(trap uintptr, messages []message) (int, unix.Errno) {
+	n, _, errno := unix.RawSyscall6(trap, uintptr(s.fd), uintptr(unsafe.Pointer(&messages[0])), uintptr(len(messages)), unix.MSG_DONTWAIT, 0, 0)
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(n), 0
+}
+
+// receive fills the batch, and returns how many datagrams it took from the kernel.
+func (s *Socket) receive() int {
+	c := &s.calls
+	if !c.armed {
+		// The kernel writes back only the address's length, which is the same every time.
+		for i := range c.in {
+			c.inData[i] = iovec(s.input[i][:])
+			c.in[i].Msghdr = unix.Msghdr{Name: &c.sources[i][0], Namelen: unix.SizeofSockaddrInet6, Iov: &c.inData[i], Iovlen: 1}
+		}
+		c.armed = true
+	}
+	n, _ := s.call(unix.SYS_RECVMMSG, c.in[:])
+	for i := range n {
+		s.accept(i, int(c.in[i].size), c.sources[i].get())
+	}
+	return n
+}
+
+func (s *Socket) send() {
+	c := &s.calls
+	messages, datagrams := 0, 0
+	for _, t := range c.trains.form(s.queue) {
+		first, m := s.queue[t.first], &c.out[messages]
+		m.Msghdr = unix.Msghdr{
+			Name:    &c.destinations[messages][0],
+			Namelen: c.destinations[messages].set(first.to, s.addr.Addr().Is4()),
+			Iov:     &c.outData[datagrams],
+		}
+		m.SetIovlen(int(t.count))
+		if t.count > 1 {
+			control := &c.segments[messages]
+			*control = segmentSize{unix.Cmsghdr{Level: unix.SOL_UDP, Type: unix.UDP_SEGMENT}, uint16(len(first.data))}
+			control.SetLen(unix.CmsgLen(2))
+			m.Control = (*byte)(unsafe.Pointer(control))
+			m.SetControllen(unix.CmsgSpace(2))
+		}
+		place := t.first
+		for range t.count {
+			c.outData[datagrams], place = iovec(s.queue[place].data), c.trains.next[place]
+			datagrams++
+		}
+		if messages++; datagrams >= Batch {
+			s.sendAll(c.out[:messages])
+			messages, datagrams = 0, 0
+		}
+	}
+	s.sendAll(c.out[:messages])
+}
+
+// sendAll steps over each message that the kernel refuses, since sendmmsg stops there.
+func (s *Socket) sendAll(messages []message) {
+	for len(messages) > 0 {
+		n, errno := s.call(unix.SYS_SENDMMSG, messages)
+		if errno != 0 {
+			s.refused(messages[:1], errno)
+			n = 1
+		}
+		messages = messages[n:]
+	}
+}
+
+// refused drops one message. A train gets a second chance as single datagrams if its route cannot
+// segment (EIO) or has a smaller MTU, which only single datagrams are fragmented to fit.
+func (s *Socket) refused(one []message, errno unix.Errno) {
+	m := &one[0]
+	datagrams := unsafe.Slice(m.Iov, m.Iovlen)
+	if len(datagrams) == 1 || errno != unix.EIO && errno != unix.EINVAL && errno != unix.EMSGSIZE {
+		s.dropped += uint64(len(datagrams))
+		return
+	}
+	for i := range datagrams {
+		m.Msghdr = unix.Msghdr{Name: m.Name, Namelen: m.Namelen, Iov: &datagrams[i], Iovlen: 1}
+		s.sendAll(one)
+	}
+}
+
+func iovec(data []byte) unix.Iovec {
+	v := unix.Iovec{Base: &data[0]}
+	v.SetLen(len(data))
+	return v
+}
+
+func (a *sockaddr) get() netip.AddrPort {
+	port := binary.BigEndian.Uint16(a[2:])
+	if binary.NativeEndian.Uint16(a[:]) == unix.AF_INET {
+		return netip.AddrPortFrom(netip.AddrFrom4([4]byte(a[4:])), port)
+	}
+	return netip.AddrPortFrom(netip.AddrFrom16([16]byte(a[8:])), port)
+}
+
+// set stores an address in the socket's family, and returns its length.
+func (a *sockaddr) set(to netip.AddrPort, ipv4 bool) uint32 {
+	binary.BigEndian.PutUint16(a[2:], to.Port())
+	if ipv4 {
+		binary.NativeEndian.PutUint16(a[:], unix.AF_INET)
+		*(*[4]byte)(a[4:]) = to.Addr().As4()
+		return unix.SizeofSockaddrInet4
+	}
+	binary.NativeEndian.PutUint16(a[:], unix.AF_INET6)
+	*(*[16]byte)(a[8:]) = to.Addr().As16()
+	return unix.SizeofSockaddrInet6
+}

@@ -1,0 +1,169 @@
+// Package udp is a UDP socket for a loop that polls it, and that receives and sends in batches.
+//
+// The descriptor is kept from Go's network poller, whose wake-up for each datagram costs more than
+// forwarding it. On Linux a batch is one system call, and the datagrams queued for one destination
+// cross the kernel's stack together. Elsewhere, or with the build tag "portable", each datagram is
+// a system call.
+package udp
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// MaxDatagram is the largest datagram that is sent or received. Larger arrivals are dropped.
+	MaxDatagram = 1500
+	// Batch is the most datagrams that Receive returns.
+	Batch = 64
+
+	queueLength = 512
+	// kernelBuffer holds the input of a busy loop that is descheduled for some tens of
+	// milliseconds. Linux caps it at net.core.rmem_max and wmem_max.
+	kernelBuffer = 4 << 20
+)
+
+// Datagram is one received datagram.
+type Datagram struct {
+	Data []byte
+	From netip.AddrPort // never an IPv4-mapped IPv6 address
+}
+
+type outgoing struct {
+	data []byte
+	to   netip.AddrPort
+}
+
+// Socket is a bound UDP socket. One goroutine owns it.
+type Socket struct {
+	fd   int
+	addr netip.AddrPort
+
+	// One spare byte shows that a datagram was too large.
+	input    [Batch][MaxDatagram + 1]byte
+	received []Datagram
+
+	output  []byte // the queued datagrams, end to end
+	queue   []outgoing
+	dropped uint64
+
+	calls calls
+}
+
+// Listen binds a socket. Port 0 picks a free one, and [::] serves IPv4 too.
+func Listen(addr netip.AddrPort) (*Socket, error) {
+	if !addr.IsValid() {
+		return nil, errors.New("listen udp: no IP address")
+	}
+	network := "udp"
+	if addr.Addr().Unmap().Is4() {
+		network = "udp4"
+	}
+	conn, err := net.ListenUDP(network, net.UDPAddrFromAddrPort(addr))
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close()
+	fd, err := detach(conn)
+	if err != nil {
+		return nil, fmt.Errorf("listen udp %v: %w", addr, err)
+	}
+	return &Socket{
+		fd:       fd,
+		addr:     unmap(conn.LocalAddr().(*net.UDPAddr).AddrPort()),
+		received: make([]Datagram, 0, Batch),
+		output:   make([]byte, 0, queueLength*MaxDatagram),
+		queue:    make([]outgoing, 0, queueLength),
+	}, nil
+}
+
+// detach returns a non-blocking copy of conn's descriptor that the network poller does not know.
+func detach(conn *net.UDPConn) (fd int, err error) {
+	raw, err := conn.SyscallConn()
+	if err = errors.Join(err, conn.SetReadBuffer(kernelBuffer), conn.SetWriteBuffer(kernelBuffer)); err != nil {
+		return 0, err
+	}
+	var dupErr error
+	err = raw.Control(func(original uintptr) { fd, dupErr = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0) })
+	return fd, errors.Join(err, dupErr)
+}
+
+func unmap(addr netip.AddrPort) netip.AddrPort {
+	return netip.AddrPortFrom(addr.Addr().Unmap(), addr.Port())
+}
+
+// Addr returns the bound address.
+func (s *Socket) Addr() netip.AddrPort { return s.addr }
+
+// Close releases the socket, without sending what is queued.
+func (s *Socket) Close() error {
+	fd := s.fd
+	s.fd = -1 // the number may be reused at once
+	return unix.Close(fd)
+}
+
+// Receive returns up to Batch waiting datagrams, and never blocks. They are the caller's to read
+// and change until the next Receive or Discard.
+func (s *Socket) Receive() []Datagram {
+	s.received = s.received[:0]
+	s.receive()
+	return s.received
+}
+
+// accept adds the first size bytes of an input buffer to the batch.
+func (s *Socket) accept(buffer, size int, from netip.AddrPort) {
+	if size > 0 && size <= MaxDatagram {
+		s.received = append(s.received, Datagram{s.input[buffer][:size], unmap(from)})
+	}
+}
+
+// Buffer returns the empty buffer, with room for MaxDatagram bytes, in which to build the next
+// datagram. It stays valid until the next Queue, Flush or Discard, and need not be used.
+func (s *Socket) Buffer() []byte {
+	used := len(s.output)
+	return s.output[used : used : used+MaxDatagram]
+}
+
+// Queue adds a datagram to the output, and flushes if that is full. One built in Buffer is not
+// copied. Datagrams for one destination leave in order.
+func (s *Socket) Queue(to netip.AddrPort, datagram []byte) {
+	if to = unmap(to); len(datagram) == 0 || len(datagram) > MaxDatagram || !to.IsValid() || to.Addr().Is6() && s.addr.Addr().Is4() {
+		s.dropped++
+		return
+	}
+	start := len(s.output)
+	s.output = s.output[:start+len(datagram)]
+	if &s.output[start] != &datagram[0] {
+		copy(s.output[start:], datagram)
+	}
+	if s.queue = append(s.queue, outgoing{s.output[start:], to}); len(s.queue) == queueLength {
+		s.Flush()
+	}
+}
+
+// Flush sends the output, and never blocks. What the kernel refuses is dropped, at no cost to the rest.
+func (s *Socket) Flush() {
+	if len(s.queue) > 0 {
+		s.send()
+		s.queue, s.output = s.queue[:0], s.output[:0]
+	}
+}
+
+// Dropped returns how many queued datagrams could not be sent.
+func (s *Socket) Dropped() uint64 { return s.dropped }
+
+// Discard drops the unsent output and the input that waits in the kernel.
+func (s *Socket) Discard() {
+	s.queue, s.output = s.queue[:0], s.output[:0]
+	// The kernel doubles the buffer and charges over 256 bytes for any datagram. The bound
+	// keeps a flood from holding the loop here.
+	for range 2 * kernelBuffer / 256 / Batch {
+		if s.received = s.received[:0]; s.receive() < Batch {
+			return
+		}
+	}
+}

@@ -1,0 +1,60 @@
+//go:build !portable
+
+package udp
+
+import (
+	"encoding/binary"
+	"net/netip"
+)
+
+// The kernel's limits on one segmented send.
+const (
+	maxSegments   = 64
+	maxTrainBytes = 65000
+)
+
+// train is a run of datagrams for one destination that the kernel takes as one buffer and cuts up
+// late (UDP_SEGMENT). All must be of one size, but for a shorter last one.
+type train struct {
+	first, last uint16 // places in the queue
+	count       uint16
+}
+
+const tableBits = 10 // twice queueLength, so that probes stay short
+
+// trains sorts a queue into the fewest trains that keep each destination's order.
+type trains struct {
+	list   [queueLength]train
+	next   [queueLength]uint16    // by place in the queue: the following datagram of the same train
+	newest [1 << tableBits]uint16 // hash table from destination to 1 + its last train
+}
+
+func (t *trains) form(queue []outgoing) []train {
+	clear(t.newest[:])
+	list := t.list[:0]
+	for i, d := range queue {
+		place, cell := uint16(i), hash(d.to)
+		for t.newest[cell] != 0 && queue[list[t.newest[cell]-1].first].to != d.to {
+			cell = (cell + 1) % len(t.newest)
+		}
+		if t.newest[cell] != 0 {
+			open := &list[t.newest[cell]-1]
+			segment := len(queue[open.first].data)
+			if len(d.data) <= segment && len(queue[open.last].data) == segment &&
+				open.count < maxSegments && int(open.count+1)*segment <= maxTrainBytes {
+				t.next[open.last], open.last = place, place
+				open.count++
+				continue
+			}
+		}
+		list = append(list, train{first: place, last: place, count: 1})
+		t.newest[cell] = uint16(len(list))
+	}
+	return list
+}
+
+func hash(to netip.AddrPort) int {
+	ip := to.Addr().As16()
+	mixed := binary.BigEndian.Uint64(ip[:8]) ^ binary.BigEndian.Uint64(ip[8:]) ^ uint64(to.Port())<<32
+	return int(mixed * 0x9e3779b97f4a7c15 >> (64 - tableBits))
+}
