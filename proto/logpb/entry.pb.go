@@ -558,12 +558,11 @@ type Slot struct {
 	Media  *Block `protobuf:"bytes,3,opt,name=media,proto3" json:"media,omitempty"`
 	Rtx    *Block `protobuf:"bytes,4,opt,name=rtx,proto3" json:"rtx,omitempty"`
 	Rtcp   *Block `protobuf:"bytes,5,opt,name=rtcp,proto3" json:"rtcp,omitempty"`
-	// The next VP8 picture id when the media stream stood at picture_index, at time_us.
+	// The next VP8 picture id when the media stream stood at picture_index.
 	Picture      uint32 `protobuf:"varint,6,opt,name=picture,proto3" json:"picture,omitempty"`
 	PictureIndex uint64 `protobuf:"varint,7,opt,name=picture_index,json=pictureIndex,proto3" json:"picture_index,omitempty"`
-	TimeUs       int64  `protobuf:"varint,8,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
 	// How far the slot's RTP timestamps ran ahead of the room's clock, in ticks.
-	Lead          uint32 `protobuf:"varint,9,opt,name=lead,proto3" json:"lead,omitempty"`
+	Lead          uint32 `protobuf:"varint,8,opt,name=lead,proto3" json:"lead,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -647,13 +646,6 @@ func (x *Slot) GetPictureIndex() uint64 {
 	return 0
 }
 
-func (x *Slot) GetTimeUs() int64 {
-	if x != nil {
-		return x.TimeUs
-	}
-	return 0
-}
-
 func (x *Slot) GetLead() uint32 {
 	if x != nil {
 		return x.Lead
@@ -724,12 +716,13 @@ func (x *Block) GetKnown() uint64 {
 	return 0
 }
 
-// Inbound is one SSRC of a publisher.
+// Inbound is one SSRC of a publisher. It outlives its track, because a browser
+// that publishes again on the same MID does not name the MID again.
 type Inbound struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Ssrc  uint32                 `protobuf:"varint,1,opt,name=ssrc,proto3" json:"ssrc,omitempty"`
-	Track uint32                 `protobuf:"varint,2,opt,name=track,proto3" json:"track,omitempty"`
-	Layer uint32                 `protobuf:"varint,3,opt,name=layer,proto3" json:"layer,omitempty"`
+	Mid   string                 `protobuf:"bytes,2,opt,name=mid,proto3" json:"mid,omitempty"`
+	Rid   string                 `protobuf:"bytes,3,opt,name=rid,proto3" json:"rid,omitempty"`
 	Rtx   bool                   `protobuf:"varint,4,opt,name=rtx,proto3" json:"rtx,omitempty"`
 	// A packet seen at time_us: its index and RTP timestamp.
 	Index         uint64 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
@@ -776,18 +769,18 @@ func (x *Inbound) GetSsrc() uint32 {
 	return 0
 }
 
-func (x *Inbound) GetTrack() uint32 {
+func (x *Inbound) GetMid() string {
 	if x != nil {
-		return x.Track
+		return x.Mid
 	}
-	return 0
+	return ""
 }
 
-func (x *Inbound) GetLayer() uint32 {
+func (x *Inbound) GetRid() string {
 	if x != nil {
-		return x.Layer
+		return x.Rid
 	}
-	return 0
+	return ""
 }
 
 func (x *Inbound) GetRtx() bool {
@@ -1141,7 +1134,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x05slots\x18\x03 \x03(\v2\x11.lantern.log.SlotR\x05slots\x12.\n" +
 	"\ainbound\x18\x04 \x03(\v2\x14.lantern.log.InboundR\ainbound\x12-\n" +
 	"\x12transport_sequence\x18\x05 \x01(\rR\x11transportSequence\x12\x1a\n" +
-	"\bdownlink\x18\x06 \x01(\rR\bdownlink\"\x96\x02\n" +
+	"\bdownlink\x18\x06 \x01(\rR\bdownlink\"\xfd\x01\n" +
 	"\x04Slot\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04ssrc\x18\x02 \x01(\rR\x04ssrc\x12(\n" +
@@ -1149,17 +1142,16 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x03rtx\x18\x04 \x01(\v2\x12.lantern.log.BlockR\x03rtx\x12&\n" +
 	"\x04rtcp\x18\x05 \x01(\v2\x12.lantern.log.BlockR\x04rtcp\x12\x18\n" +
 	"\apicture\x18\x06 \x01(\rR\apicture\x12#\n" +
-	"\rpicture_index\x18\a \x01(\x04R\fpictureIndex\x12\x17\n" +
-	"\atime_us\x18\b \x01(\x03R\x06timeUs\x12\x12\n" +
-	"\x04lead\x18\t \x01(\rR\x04lead\"M\n" +
+	"\rpicture_index\x18\a \x01(\x04R\fpictureIndex\x12\x12\n" +
+	"\x04lead\x18\b \x01(\rR\x04lead\"M\n" +
 	"\x05Block\x12\x14\n" +
 	"\x05floor\x18\x01 \x01(\x04R\x05floor\x12\x18\n" +
 	"\aceiling\x18\x02 \x01(\x04R\aceiling\x12\x14\n" +
-	"\x05known\x18\x03 \x01(\x04R\x05known\"\xa8\x01\n" +
+	"\x05known\x18\x03 \x01(\x04R\x05known\"\xa0\x01\n" +
 	"\aInbound\x12\x12\n" +
-	"\x04ssrc\x18\x01 \x01(\rR\x04ssrc\x12\x14\n" +
-	"\x05track\x18\x02 \x01(\rR\x05track\x12\x14\n" +
-	"\x05layer\x18\x03 \x01(\rR\x05layer\x12\x10\n" +
+	"\x04ssrc\x18\x01 \x01(\rR\x04ssrc\x12\x10\n" +
+	"\x03mid\x18\x02 \x01(\tR\x03mid\x12\x10\n" +
+	"\x03rid\x18\x03 \x01(\tR\x03rid\x12\x10\n" +
 	"\x03rtx\x18\x04 \x01(\bR\x03rtx\x12\x14\n" +
 	"\x05index\x18\x05 \x01(\x04R\x05index\x12\x1c\n" +
 	"\ttimestamp\x18\x06 \x01(\rR\ttimestamp\x12\x17\n" +

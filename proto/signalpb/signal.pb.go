@@ -1256,8 +1256,8 @@ func (x *Talkers) GetTracks() []uint32 {
 	return nil
 }
 
-// Demand tells a publisher which layers of a track anybody watches. Each new
-// epoch starts with all of them.
+// Demand tells a publisher which layers of a track to send. A track starts
+// with all of them, and a Demand holds across handoffs until the next one.
 type Demand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Track uint32                 `protobuf:"varint,1,opt,name=track,proto3" json:"track,omitempty"`

@@ -1,0 +1,294 @@
+package index
+
+import (
+	"encoding/binary"
+	"math"
+
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/pion/rtp"
+	"github.com/pion/srtp/v3"
+)
+
+// Sender encrypts all that one owner sends to one participant. One goroutine
+// at a time may use it.
+type Sender struct {
+	settings *logpb.Settings
+	cipher   *srtp.Context
+	header   rtp.Header // Scratch, so that pion need not allocate one.
+	slots    []Slot
+	// The rest of this epoch's range of SSRCs.
+	fresh, freshEnd uint64
+}
+
+// Slot is the streams that share an SSRC generation.
+type Slot struct {
+	sender *Sender
+	number uint32
+	ssrc   uint32
+	// unlogged marks a rolled SSRC for which no ceiling has been proposed. No
+	// successor will touch it, so its whole index space is this owner's.
+	unlogged bool
+	streams  [kinds]Stream
+}
+
+// Stream is one sequence of indexes under one SSRC.
+type Stream struct {
+	slot *Slot
+	kind kind
+	window
+	ceiling uint64
+	known   uint64
+	// What the log was last told, so that it is told only of real progress.
+	proposed, proposedKnown uint64
+}
+
+// NewSender returns a Sender for a participant as the log has it. It cannot
+// encrypt until Begin or Inherit says where in its blocks to start.
+func NewSender(keys *Keys, settings *logpb.Settings, logged []*logpb.Slot, claims uint32) *Sender {
+	s := &Sender{settings: settings, cipher: keys.context(serverSide), slots: make([]Slot, len(logged))}
+	s.fresh = firstSSRC + uint64(claims)*ssrcsPerEpoch
+	s.freshEnd = min(s.fresh+ssrcsPerEpoch, math.MaxUint32)
+	if claims == 0 {
+		s.fresh = uint64(InitialSSRC(len(logged)))
+	}
+	for i, from := range logged {
+		slot := &s.slots[i]
+		*slot = Slot{sender: s, number: uint32(i), ssrc: from.Ssrc}
+		for k, block := range blocksOf(from) {
+			b := *block
+			slot.streams[k] = Stream{
+				slot: slot, kind: kind(k), window: startingAt(b.GetCeiling()),
+				ceiling: b.GetCeiling(), proposed: b.GetCeiling(),
+				known: b.GetKnown(), proposedKnown: b.GetKnown(),
+			}
+		}
+	}
+	return s
+}
+
+// Begin starts every stream at its floor. That is right under new keys and
+// after a crash claim, once per epoch. A slot whose jump would be too long for
+// the receiver rolls instead.
+func (s *Sender) Begin(logged []*logpb.Slot) {
+	for i := range s.slots {
+		slot := &s.slots[i]
+		for k, block := range blocksOf(logged[i]) {
+			slot.streams[k].window = startingAt((*block).GetFloor())
+		}
+		if slot.Low() {
+			slot.Roll(s.Fresh())
+		}
+	}
+}
+
+// Slot returns a slot by its number.
+func (s *Sender) Slot(number int) *Slot { return &s.slots[number] }
+
+// SSRC is an unused SSRC of this epoch. The zero value is none.
+type SSRC struct{ value uint32 }
+
+// Value is the number on the wire.
+func (f SSRC) Value() uint32 { return f.value }
+
+// Fresh takes the next SSRC of this epoch's range, if one is left.
+func (s *Sender) Fresh() SSRC {
+	if s.fresh+2 > s.freshEnd {
+		return SSRC{}
+	}
+	s.fresh += 2
+	return SSRC{uint32(s.fresh - 2)}
+}
+
+// SSRC is the SSRC of the slot's media and RTCP.
+func (s *Slot) SSRC() uint32 { return s.ssrc }
+
+// Media is the slot's own RTP stream.
+func (s *Slot) Media() *Stream { return &s.streams[kindMedia] }
+
+// RTX is the slot's stream of retransmissions.
+func (s *Slot) RTX() *Stream { return &s.streams[kindRTX] }
+
+// Roll restarts the slot's streams on a fresh SSRC, unless that would go back.
+func (s *Slot) Roll(to SSRC) {
+	if to.value > s.ssrc {
+		s.restart(to.value)
+	}
+}
+
+func (s *Slot) restart(ssrc uint32) {
+	s.ssrc, s.unlogged = ssrc, true
+	for k := range s.streams {
+		stream := &s.streams[k]
+		*stream = Stream{slot: s, kind: kind(k), window: startingAt(uint64(s.sender.settings.FirstIndex))}
+		if stream.blockSize() > 0 {
+			stream.ceiling = rtpLimit
+		}
+	}
+}
+
+// Low reports that a stream is about to run out, so the slot should roll.
+func (s *Slot) Low() bool {
+	for k := range s.streams {
+		stream := &s.streams[k]
+		if size := stream.blockSize(); size > 0 && stream.next+size/6 > stream.limit() {
+			return true
+		}
+	}
+	return false
+}
+
+// Stale reports that the log should hear of this slot: it has rolled, used a
+// quarter of a block, or learned that the receiver followed a jump.
+func (s *Slot) Stale() bool {
+	for k := range s.streams {
+		stream := &s.streams[k]
+		size := stream.blockSize()
+		if size > 0 && (stream.next+size-size/4 > stream.proposed || stream.known > stream.proposedKnown+size) {
+			return true
+		}
+	}
+	return false
+}
+
+// Propose returns higher ceilings for the log. They cannot be used until
+// Commit. A rolled SSRC's first ceilings bind it from now on, because they may
+// commit unheard, and a successor would then start just above them.
+func (s *Slot) Propose() *logpb.Slot {
+	news := &logpb.Slot{Number: s.number, Ssrc: s.ssrc}
+	for k, block := range blocksOf(news) {
+		stream := &s.streams[k]
+		if stream.blockSize() == 0 {
+			continue
+		}
+		stream.proposed = max(stream.proposed, stream.next+stream.blockSize())
+		stream.proposedKnown = stream.known
+		if s.unlogged {
+			stream.ceiling = stream.proposed
+		}
+		*block = &logpb.Block{Ceiling: stream.proposed, Known: stream.known}
+	}
+	s.unlogged = false
+	return news
+}
+
+// Commit makes the ceilings of a committed proposal usable.
+func (s *Slot) Commit(news *logpb.Slot) {
+	if news.Ssrc != s.ssrc {
+		return
+	}
+	for k, block := range blocksOf(news) {
+		s.streams[k].ceiling = max(s.streams[k].ceiling, (*block).GetCeiling())
+	}
+}
+
+// Surrender gives away the rest of the slot's blocks. The slot sends nothing
+// afterwards, and cannot roll.
+func (s *Slot) Surrender() *clusterpb.IndexGift {
+	gift := &clusterpb.IndexGift{Ssrc: s.ssrc}
+	for k := range s.streams {
+		stream := &s.streams[k]
+		gift.Windows = append(gift.Windows, stream.export())
+		gift.Known = append(gift.Known, stream.known)
+		stream.window = startingAt(rtpLimit)
+	}
+	s.ssrc = math.MaxUint32
+	return gift
+}
+
+// Inherit continues exactly where the previous owner surrendered the slot. The
+// ceilings stay the log's: the claim fenced every proposal that is not in it.
+// If the gift does not fit the log, the slot rolls and Inherit reports false.
+func (s *Slot) Inherit(gift *clusterpb.IndexGift) bool {
+	if gift.GetSsrc() < s.ssrc || len(gift.Windows) != int(kinds) || len(gift.Known) != int(kinds) {
+		s.Roll(s.sender.Fresh())
+		return false
+	}
+	if gift.Ssrc > s.ssrc {
+		s.restart(gift.Ssrc)
+	}
+	for k := range s.streams {
+		s.streams[k].window = importWindow(gift.Windows[k])
+		s.streams[k].known = gift.Known[k]
+	}
+	return true
+}
+
+// SealRTCP encrypts a compound packet in place, under the slot's SSRC, which
+// it writes into the first header. It returns nil if the block is used up.
+func (s *Slot) SealRTCP(packet []byte) []byte {
+	stream := &s.streams[kindRTCP]
+	index := stream.next
+	if !stream.spend(index) {
+		return nil
+	}
+	binary.BigEndian.PutUint32(packet[4:], s.ssrc)
+	s.sender.cipher.SetIndex(s.ssrc, uint32(index-1)) // pion adds one before it uses it.
+	sealed, err := s.sender.cipher.EncryptRTCP(packet, packet, nil)
+	if err != nil {
+		return nil
+	}
+	return sealed
+}
+
+// Next is the lowest index above all that the stream has used.
+func (s *Stream) Next() uint64 { return s.next }
+
+// SSRC is the stream's number on the wire.
+func (s *Stream) SSRC() uint32 {
+	if s.kind == kindRTX {
+		return s.slot.ssrc + 1
+	}
+	return s.slot.ssrc
+}
+
+// Seal encrypts an RTP packet in place, after writing its sequence number and
+// SSRC. It returns nil if the index is used, too old, or not this owner's.
+func (s *Stream) Seal(index uint64, packet []byte) []byte {
+	if !s.spend(index) {
+		return nil
+	}
+	sender, ssrc := s.slot.sender, s.SSRC()
+	binary.BigEndian.PutUint16(packet[2:], uint16(index))
+	binary.BigEndian.PutUint32(packet[8:], ssrc)
+	// Left alone, pion guesses the rollover count, and repeats an index silently
+	// when it guesses wrong. Setting it switches that off for one packet.
+	sender.cipher.SetROC(ssrc, uint32(index>>16))
+	sealed, err := sender.cipher.EncryptRTP(packet, packet, &sender.header)
+	if err != nil {
+		return nil
+	}
+	return sealed
+}
+
+// Acknowledge takes the highest sequence number of a receiver report. A false
+// one can break only that receiver's own stream.
+func (s *Stream) Acknowledge(sequence uint16) {
+	if index := Extend(s.next, sequence); index < s.next {
+		s.known = max(s.known, index)
+	}
+}
+
+// Known is the highest index that the receiver has reported.
+func (s *Stream) Known() uint64 { return s.known }
+
+func (s *Stream) spend(index uint64) bool {
+	if index >= s.limit() || !s.free(index) {
+		return false
+	}
+	s.take(index)
+	return true
+}
+
+// limit is the lowest index that is not this owner's, or that the receiver
+// might fail to place. SRTCP indexes are explicit, so they may jump freely.
+func (s *Stream) limit() uint64 {
+	if s.kind == kindRTCP {
+		return min(s.ceiling, rtcpLimit)
+	}
+	return min(s.ceiling, s.known+reach, rtpLimit)
+}
+
+func (s *Stream) blockSize() uint64 {
+	return blockSize(s.slot.sender.settings, s.slot.number, s.kind)
+}

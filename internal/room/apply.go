@@ -1,0 +1,180 @@
+package room
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/lanternwork/lantern/internal/media/index"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+	"google.golang.org/protobuf/proto"
+)
+
+// rememberedCommands is how many admin commands a repeat is recognised among.
+const rememberedCommands = 256
+
+// Apply adds the log's next record.
+func (s *State) Apply(record *logpb.Record) error {
+	if claim := record.GetClaim(); claim != nil {
+		s.claim(claim)
+		return nil
+	}
+	entry := &logpb.Entry{}
+	if err := proto.Unmarshal(record.GetEntry(), entry); err != nil {
+		return fmt.Errorf("position %d: %w", s.position+1, err)
+	}
+	s.Add(entry)
+	return nil
+}
+
+func (s *State) claim(claim *logpb.Claim) {
+	s.position++
+	s.epoch = claim.Epoch
+	for _, m := range s.members {
+		if m.Progress == nil {
+			continue
+		}
+		m.Claims++
+		if claim.Cause != logpb.Claim_CAUSE_DRAINED {
+			index.Advance(s.settings, m.Progress)
+		}
+	}
+}
+
+// Add applies the log's next entry, and never changes it.
+func (s *State) Add(entry *logpb.Entry) {
+	s.position++
+	if event := entry.Event; event != nil {
+		if actor := s.members[event.Actor]; actor != nil {
+			actor.Counter = max(actor.Counter, event.Counter)
+		}
+		s.happen(event, entry)
+	}
+	if entry.Command != 0 {
+		outcome := &signalpb.Event{Position: s.position}
+		if rejected := entry.Event.GetRejected(); rejected != nil {
+			outcome.Kind = &signalpb.Event_Rejected{Rejected: rejected}
+		}
+		s.commands = append(s.commands, &logpb.Command{Id: entry.Command, Outcome: outcome})
+		s.commands = s.commands[max(0, len(s.commands)-rememberedCommands):]
+	}
+	switch detail := entry.Detail.(type) {
+	case *logpb.Entry_Opened:
+		s.settings = detail.Opened
+	case *logpb.Entry_Notified:
+		s.notified = detail.Notified
+	case *logpb.Entry_Keys:
+		if m := s.members[detail.Keys.Participant]; m != nil && s.settings != nil {
+			m.SealedKeys, m.Claims = detail.Keys.Sealed, 0
+			m.Progress = &logpb.Progress{
+				Participant: detail.Keys.Participant, KeyedAt: s.position,
+				Slots: index.Initial(s.settings, min(m.Credentials.GetTransport().GetVideoSlots(), MaxVideoSlots)),
+			}
+		}
+	case *logpb.Entry_Checkpoint:
+		for _, news := range detail.Checkpoint.Progress {
+			// News of a transport that has since been replaced is of no use.
+			if p := s.members[news.Participant].GetProgress(); p != nil && p.KeyedAt == news.KeyedAt {
+				advance(p, news)
+			}
+		}
+	}
+}
+
+func (s *State) happen(event *signalpb.Event, entry *logpb.Entry) {
+	switch kind := event.Kind.(type) {
+	case *signalpb.Event_Joined:
+		s.lastID = kind.Joined.Id
+		s.add(&logpb.Member{Participant: kind.Joined, Credentials: entry.GetCredentials()})
+	case *signalpb.Event_Left:
+		s.remove(kind.Left.Participant)
+	case *signalpb.Event_Published:
+		s.lastID = kind.Published.Id
+		s.tracks[kind.Published.Id] = kind.Published
+	case *signalpb.Event_Unpublished:
+		s.unpublish(kind.Unpublished.Track)
+	case *signalpb.Event_Muted:
+		if track := proto.CloneOf(s.tracks[kind.Muted.Track]); track != nil {
+			track.Muted = kind.Muted.Muted
+			s.tracks[track.Id] = track
+		}
+	case *signalpb.Event_Attributes:
+		if m := s.members[kind.Attributes.Participant]; m != nil {
+			m.Participant = proto.CloneOf(m.Participant)
+			m.Participant.Attributes = merged(m.Participant.Attributes, kind.Attributes.Values)
+		}
+	case *signalpb.Event_Metadata:
+		s.metadata = kind.Metadata.Value
+	case *signalpb.Event_Ended:
+		s.ended = true
+		clear(s.members)
+		clear(s.tracks)
+		clear(s.byIdentity)
+		clear(s.bySecret)
+	case *signalpb.Event_Subscribed:
+		if m := s.members[event.Actor]; m != nil {
+			dropSubscriptions(m, func(old *signalpb.Subscription) bool { return old.Slot == kind.Subscribed.Slot })
+			if kind.Subscribed.Track != 0 {
+				m.Subscriptions = append(m.Subscriptions, kind.Subscribed)
+			}
+		}
+	case *signalpb.Event_Reconnected:
+		if m := s.members[event.Actor]; m != nil {
+			transport := entry.GetTransport()
+			m.Credentials = &logpb.Credentials{
+				SecretHash: m.Credentials.GetSecretHash(), Grants: m.Credentials.GetGrants(), Transport: transport,
+			}
+			m.TransportCounter, m.SealedKeys, m.Progress = event.Counter, nil, nil
+			dropSubscriptions(m, func(old *signalpb.Subscription) bool { return old.Slot >= transport.GetVideoSlots() })
+		}
+	}
+}
+
+func (s *State) remove(id uint32) {
+	m := s.members[id]
+	if m == nil {
+		return
+	}
+	delete(s.members, id)
+	delete(s.byIdentity, m.Participant.GetIdentity())
+	delete(s.bySecret, string(m.Credentials.GetSecretHash()))
+	for _, track := range s.tracks {
+		if track.Participant == id {
+			s.unpublish(track.Id)
+		}
+	}
+}
+
+func (s *State) unpublish(track uint32) {
+	delete(s.tracks, track)
+	for _, m := range s.members {
+		dropSubscriptions(m, func(old *signalpb.Subscription) bool { return old.Track == track })
+	}
+}
+
+func dropSubscriptions(m *logpb.Member, drop func(*signalpb.Subscription) bool) {
+	m.Subscriptions = slices.DeleteFunc(m.Subscriptions, drop)
+}
+
+func merged(old, changes map[string]string) map[string]string {
+	all := map[string]string{}
+	maps.Copy(all, old)
+	maps.Copy(all, changes)
+	maps.DeleteFunc(all, func(_, value string) bool { return value == "" })
+	return all
+}
+
+func advance(p, news *logpb.Progress) {
+	index.Raise(p, news.Slots)
+	p.TransportSequence, p.Downlink = news.TransportSequence, news.Downlink
+	for _, in := range news.Inbound {
+		p.Inbound = slices.DeleteFunc(p.Inbound, func(old *logpb.Inbound) bool { return old.Ssrc == in.Ssrc })
+		p.Inbound = append(p.Inbound, in)
+	}
+	if extra := len(p.Inbound) - MaxInbound; extra > 0 {
+		slices.SortStableFunc(p.Inbound, func(a, b *logpb.Inbound) int { return cmp.Compare(a.TimeUs, b.TimeUs) })
+		p.Inbound = p.Inbound[extra:]
+	}
+}

@@ -1,0 +1,274 @@
+package room
+
+import (
+	"crypto/sha256"
+	"fmt"
+
+	"github.com/lanternwork/lantern/internal/media/index"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+	"google.golang.org/protobuf/proto"
+)
+
+// The functions here return the entry that a wish comes to, and change
+// nothing. The owner adds that entry before it decides the next wish, without
+// waiting for the commit: an owner's entries commit in order or it is fenced,
+// so it never has to take one back.
+
+// Open returns a new room's first entry.
+func Open() *logpb.Entry {
+	settings := index.DefaultSettings()
+	settings.Version = Version
+	return &logpb.Entry{Detail: &logpb.Entry_Opened{Opened: settings}}
+}
+
+// HashSecret is what the log keeps of a resume secret.
+func HashSecret(secret []byte) []byte {
+	hash := sha256.Sum256(secret)
+	return hash[:]
+}
+
+// Holder returns the participant that joined with a secret, or 0.
+func (s *State) Holder(secret []byte) uint32 { return s.bySecret[string(HashSecret(secret))] }
+
+// Admit returns the entries that let somebody in. The first of two removes an
+// earlier participant of the same identity.
+func (s *State) Admit(who *signalpb.Participant, secret []byte, grants *signalpb.Grants, transport *signalpb.Transport) ([]*logpb.Entry, *signalpb.Error) {
+	if len(secret) != SecretSize {
+		return nil, refuse(signalpb.Error_CODE_INVALID, "the secret must have %d bytes", SecretSize)
+	}
+	if err := CheckJoin(who, transport); err != nil {
+		return nil, refuse(signalpb.Error_CODE_INVALID, "%v", err)
+	}
+	var entries []*logpb.Entry
+	if earlier := s.byIdentity[who.Identity]; earlier != 0 {
+		entries = append(entries, s.Dismiss(earlier, signalpb.Leave_REASON_REPLACED))
+	} else if len(s.members) >= MaxParticipants {
+		return nil, refuse(signalpb.Error_CODE_LIMIT, "the room is at its limit of %d participants", MaxParticipants)
+	}
+	who = proto.CloneOf(who)
+	who.Id = s.lastID + 1
+	return append(entries, &logpb.Entry{
+		Event: &signalpb.Event{Actor: who.Id, Kind: &signalpb.Event_Joined{Joined: who}},
+		Detail: &logpb.Entry_Credentials{Credentials: &logpb.Credentials{
+			SecretHash: HashSecret(secret), Grants: grants, Transport: transport,
+		}},
+	}), nil
+}
+
+// Dismiss returns the entry that removes a participant.
+func (s *State) Dismiss(id uint32, reason signalpb.Leave_Reason) *logpb.Entry {
+	left := &signalpb.Leave{Participant: id, Reason: reason, Identity: s.members[id].GetParticipant().GetIdentity()}
+	return &logpb.Entry{Event: &signalpb.Event{Kind: &signalpb.Event_Left{Left: left}}}
+}
+
+// Request returns the entry that decides a participant's request, which may be
+// a rejection. It returns nil if the log has decided that counter already, or
+// the participant is gone.
+func (s *State) Request(actor uint32, counter uint64, change *signalpb.Change) *logpb.Entry {
+	m := s.members[actor]
+	if m == nil || counter <= m.Counter {
+		return nil
+	}
+	entry := s.decide(m, m.Credentials.GetGrants(), change)
+	entry.Event.Actor, entry.Event.Counter = actor, counter
+	return entry
+}
+
+// Command returns the entry that decides a change from the admin API.
+func (s *State) Command(id uint64, change *signalpb.Change) *logpb.Entry {
+	entry := s.decide(nil, &signalpb.Grants{Moderate: true}, change)
+	entry.Command = id
+	return entry
+}
+
+// decide takes a nil actor for the admin API.
+func (s *State) decide(actor *logpb.Member, grants *signalpb.Grants, change *signalpb.Change) *logpb.Entry {
+	d := decision{State: s, actor: actor, self: actor.GetParticipant().GetId(), grants: grants}
+	d.entry = &logpb.Entry{Event: &signalpb.Event{}}
+	if refusal := d.weigh(change); refusal != nil {
+		return &logpb.Entry{Event: &signalpb.Event{Kind: &signalpb.Event_Rejected{Rejected: refusal}}}
+	}
+	return d.entry
+}
+
+// decision fills in its entry as it goes; a refusal discards that.
+type decision struct {
+	*State
+	actor  *logpb.Member
+	self   uint32
+	grants *signalpb.Grants
+	entry  *logpb.Entry
+}
+
+func (d decision) weigh(change *signalpb.Change) *signalpb.Error {
+	event := d.entry.Event
+	switch kind := change.GetKind().(type) {
+	case *signalpb.Change_Publish:
+		return d.publish(kind.Publish)
+	case *signalpb.Change_Unpublish:
+		event.Kind = &signalpb.Event_Unpublished{Unpublished: kind.Unpublish}
+		return d.mayTouchTrack(kind.Unpublish.GetTrack())
+	case *signalpb.Change_Mute:
+		return d.mute(kind.Mute)
+	case *signalpb.Change_Subscribe:
+		return d.subscribe(kind.Subscribe)
+	case *signalpb.Change_Leave:
+		return d.leave(kind.Leave)
+	case *signalpb.Change_Reconnect:
+		return d.reconnect(kind.Reconnect)
+	case *signalpb.Change_Attributes:
+		return d.attributes(kind.Attributes)
+	case *signalpb.Change_Message:
+		return d.message(kind.Message)
+	case *signalpb.Change_Metadata:
+		if size := len(kind.Metadata.GetValue()); size > MaxMetadata {
+			return refuse(signalpb.Error_CODE_LIMIT, "%v", tooLong("the metadata", size, MaxMetadata))
+		}
+		event.Kind = &signalpb.Event_Metadata{Metadata: kind.Metadata}
+		return needs(d.grants.GetModerate(), "moderate")
+	case *signalpb.Change_End:
+		event.Kind = &signalpb.Event_Ended{Ended: &signalpb.End{}}
+		return needs(d.grants.GetModerate(), "moderate")
+	}
+	return refuse(signalpb.Error_CODE_INVALID, "the change is empty, or of a kind that this worker does not know")
+}
+
+func (d decision) publish(track *signalpb.Track) *signalpb.Error {
+	if refusal := needs(d.grants.GetPublish(), "publish"); refusal != nil {
+		return refusal
+	}
+	if err := checkTrack(track, d.actor.Credentials.Transport); err != nil {
+		return refuse(signalpb.Error_CODE_INVALID, "%v", err)
+	}
+	own := 0
+	for _, other := range d.tracks {
+		if other.Participant != d.self {
+			continue
+		}
+		if other.Mid == track.Mid {
+			return refuse(signalpb.Error_CODE_INVALID, "another track has the MID %q", track.Mid)
+		}
+		own++
+	}
+	if own >= MaxTracks {
+		return refuse(signalpb.Error_CODE_LIMIT, "a participant may publish at most %d tracks", MaxTracks)
+	}
+	track = proto.CloneOf(track)
+	track.Id, track.Participant = d.lastID+1, d.self
+	d.entry.Event.Kind = &signalpb.Event_Published{Published: track}
+	return nil
+}
+
+func (d decision) mute(mute *signalpb.Mute) *signalpb.Error {
+	if refusal := d.mayTouchTrack(mute.GetTrack()); refusal != nil {
+		return refusal
+	}
+	if !mute.Muted && d.tracks[mute.Track].Participant != d.self {
+		return refuse(signalpb.Error_CODE_FORBIDDEN, "only its publisher may unmute a track")
+	}
+	d.entry.Event.Kind = &signalpb.Event_Muted{Muted: mute}
+	return nil
+}
+
+func (d decision) subscribe(sub *signalpb.Subscription) *signalpb.Error {
+	if refusal := needs(d.grants.GetSubscribe(), "subscribe"); refusal != nil {
+		return refusal
+	}
+	transport := d.actor.Credentials.Transport
+	if sub.GetSlot() >= transport.VideoSlots {
+		return refuse(signalpb.Error_CODE_INVALID, "there is no slot %d: the transport has %d", sub.GetSlot(), transport.VideoSlots)
+	}
+	d.entry.Event.Kind = &signalpb.Event_Subscribed{Subscribed: sub}
+	if sub.Track == 0 {
+		return nil
+	}
+	track := d.tracks[sub.Track]
+	if track == nil {
+		return refuse(signalpb.Error_CODE_NOT_FOUND, "there is no track %d", sub.Track)
+	}
+	if track.Codec == signalpb.Codec_CODEC_OPUS {
+		return refuse(signalpb.Error_CODE_INVALID, "track %d is audio, which needs no subscription", sub.Track)
+	}
+	if media, _ := PayloadTypes(transport, track.Codec); media == 0 {
+		return refuse(signalpb.Error_CODE_INVALID, "track %d is %v, which the transport cannot receive", sub.Track, track.Codec)
+	}
+	return nil
+}
+
+func (d decision) leave(leave *signalpb.Leave) *signalpb.Error {
+	id, refusal := d.subject(leave.GetParticipant())
+	reason := signalpb.Leave_REASON_REMOVED
+	if id == d.self {
+		reason = signalpb.Leave_REASON_LEFT
+	}
+	d.entry.Event.Kind = d.Dismiss(id, reason).Event.Kind
+	return refusal
+}
+
+func (d decision) reconnect(transport *signalpb.Transport) *signalpb.Error {
+	if d.actor == nil {
+		return refuse(signalpb.Error_CODE_INVALID, "only a participant has a transport")
+	}
+	if err := checkTransport(transport); err != nil {
+		return refuse(signalpb.Error_CODE_INVALID, "%v", err)
+	}
+	d.entry.Event.Kind = &signalpb.Event_Reconnected{Reconnected: &signalpb.Reconnected{}}
+	d.entry.Detail = &logpb.Entry_Transport{Transport: transport}
+	return nil
+}
+
+func (d decision) attributes(change *signalpb.Attributes) *signalpb.Error {
+	id, refusal := d.subject(change.GetParticipant())
+	if refusal != nil {
+		return refusal
+	}
+	for _, set := range []map[string]string{change.GetValues(), merged(d.members[id].Participant.Attributes, change.GetValues())} {
+		if err := checkAttributes(set); err != nil {
+			return refuse(signalpb.Error_CODE_LIMIT, "%v", err)
+		}
+	}
+	d.entry.Event.Kind = &signalpb.Event_Attributes{Attributes: &signalpb.Attributes{Participant: id, Values: change.GetValues()}}
+	return nil
+}
+
+func (d decision) message(message *signalpb.AppMessage) *signalpb.Error {
+	if size := len(message.GetTopic()) + len(message.GetData()); size > MaxMessage {
+		return refuse(signalpb.Error_CODE_LIMIT, "%v", tooLong("the message", size, MaxMessage))
+	}
+	if to := message.GetTo(); to != 0 && d.members[to] == nil {
+		return refuse(signalpb.Error_CODE_NOT_FOUND, "there is no participant %d", to)
+	}
+	d.entry.Event.Kind = &signalpb.Event_Message{Message: message}
+	return nil
+}
+
+// subject resolves whom a change is about, and checks the right to make it.
+func (d decision) subject(id uint32) (uint32, *signalpb.Error) {
+	if id == 0 {
+		id = d.self
+	}
+	if d.members[id] == nil {
+		return id, refuse(signalpb.Error_CODE_NOT_FOUND, "there is no participant %d", id)
+	}
+	return id, needs(id == d.self || d.grants.GetModerate(), "moderate")
+}
+
+func (d decision) mayTouchTrack(id uint32) *signalpb.Error {
+	track := d.tracks[id]
+	if track == nil {
+		return refuse(signalpb.Error_CODE_NOT_FOUND, "there is no track %d", id)
+	}
+	return needs(track.Participant == d.self || d.grants.GetModerate(), "moderate")
+}
+
+func needs(granted bool, grant string) *signalpb.Error {
+	if granted {
+		return nil
+	}
+	return refuse(signalpb.Error_CODE_FORBIDDEN, "this needs the %s grant", grant)
+}
+
+func refuse(code signalpb.Error_Code, format string, args ...any) *signalpb.Error {
+	return &signalpb.Error{Code: code, Message: fmt.Sprintf(format, args...)}
+}

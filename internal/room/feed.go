@@ -1,0 +1,46 @@
+package room
+
+import (
+	"fmt"
+
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+	"google.golang.org/protobuf/proto"
+)
+
+// EventOf returns what feeds show of a record, or nil for bookkeeping.
+func EventOf(position uint64, record *logpb.Record) (*signalpb.Event, error) {
+	if claim := record.GetClaim(); claim != nil {
+		moved := &signalpb.Moved{Epoch: claim.Epoch, Worker: claim.GetOwner().GetName()}
+		return &signalpb.Event{Position: position, Kind: &signalpb.Event_Moved{Moved: moved}}, nil
+	}
+	var entry logpb.Entry
+	if err := proto.Unmarshal(record.GetEntry(), &entry); err != nil {
+		return nil, fmt.Errorf("position %d: %w", position, err)
+	}
+	if entry.Event != nil {
+		entry.Event.Position = position
+	}
+	return entry.Event, nil
+}
+
+// Audience returns whom an event is for: everybody, or else its actor and at
+// most one more participant. Holders of the full feed see every event.
+func Audience(event *signalpb.Event) (everybody bool, other uint32) {
+	switch kind := event.GetKind().(type) {
+	case *signalpb.Event_Subscribed, *signalpb.Event_Reconnected, *signalpb.Event_Rejected:
+		return false, 0
+	case *signalpb.Event_Message:
+		return kind.Message.To == 0, kind.Message.To
+	}
+	return true, 0
+}
+
+// Sees reports whether an event belongs in a participant's feed.
+func Sees(event *signalpb.Event, participant uint32, fullFeed bool) bool {
+	if event == nil {
+		return false
+	}
+	everybody, other := Audience(event)
+	return everybody || fullFeed || participant == event.Actor || participant == other
+}

@@ -1,0 +1,134 @@
+// Package room is a room's state as a pure function of its log, and the rules
+// that decide what may be added to that log.
+package room
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+	"google.golang.org/protobuf/proto"
+)
+
+// Version is the newest kind of room that this build can run. It rises when
+// an entry is added that an older build would apply wrongly.
+const Version = 1
+
+// State is what a log adds up to. Participants, tracks, subscriptions and
+// credentials are replaced and never changed, so that callers may keep them.
+type State struct {
+	position uint64
+	epoch    uint64
+	settings *logpb.Settings
+	lastID   uint32
+	metadata string
+	ended    bool
+	notified uint64
+	commands []*logpb.Command
+	members  map[uint32]*logpb.Member
+	tracks   map[uint32]*signalpb.Track
+
+	byIdentity map[string]uint32
+	bySecret   map[string]uint32
+}
+
+// Load returns the state at the end of a log.
+func Load(log *logpb.Log) (*State, error) {
+	var from logpb.State
+	if err := proto.Unmarshal(log.GetSnapshot(), &from); err != nil {
+		return nil, fmt.Errorf("snapshot: %w", err)
+	}
+	s := &State{
+		position: from.Position, epoch: from.Epoch, settings: from.Settings, lastID: from.LastId,
+		metadata: from.Metadata, ended: from.Ended, notified: from.Notified, commands: from.Commands,
+		members: map[uint32]*logpb.Member{}, tracks: map[uint32]*signalpb.Track{},
+		byIdentity: map[string]uint32{}, bySecret: map[string]uint32{},
+	}
+	for _, m := range from.Members {
+		s.add(m)
+	}
+	for _, t := range from.Tracks {
+		s.tracks[t.Id] = t
+	}
+	if len(log.GetRecords()) > 0 && log.First > s.position+1 {
+		return nil, fmt.Errorf("the log has a hole between positions %d and %d", s.position, log.First)
+	}
+	for i, record := range log.GetRecords() {
+		if log.First+uint64(i) <= s.position {
+			continue
+		}
+		if err := s.Apply(record); err != nil {
+			return nil, err
+		}
+	}
+	return s, nil
+}
+
+// Snapshot returns the whole state. It shares memory with s, so encode or
+// clone it before the next Apply.
+func (s *State) Snapshot() *logpb.State {
+	return &logpb.State{
+		Position: s.position, Epoch: s.epoch, Settings: s.settings, LastId: s.lastID,
+		Metadata: s.metadata, Ended: s.ended, Notified: s.notified, Commands: s.commands,
+		Members: s.Members(), Tracks: s.Tracks(),
+	}
+}
+
+// Roster returns what participants may know of the state.
+func (s *State) Roster() *signalpb.Roster {
+	roster := &signalpb.Roster{Position: s.position, Metadata: s.metadata, Tracks: s.Tracks()}
+	for _, m := range s.Members() {
+		roster.Participants = append(roster.Participants, m.Participant)
+	}
+	return roster
+}
+
+// Position is that of the last record applied.
+func (s *State) Position() uint64 { return s.position }
+
+// Settings is nil until the room's first owner has opened it.
+func (s *State) Settings() *logpb.Settings { return s.settings }
+
+// Ended reports whether the room is over.
+func (s *State) Ended() bool { return s.ended }
+
+// Notified is the position through which webhooks were delivered.
+func (s *State) Notified() uint64 { return s.notified }
+
+// Size is the number of participants.
+func (s *State) Size() int { return len(s.members) }
+
+// Member returns a participant's state, or nil.
+func (s *State) Member(id uint32) *logpb.Member { return s.members[id] }
+
+// Members returns all participants, in the order that they joined.
+func (s *State) Members() []*logpb.Member {
+	return slices.SortedFunc(maps.Values(s.members), func(a, b *logpb.Member) int {
+		return cmp.Compare(a.Participant.Id, b.Participant.Id)
+	})
+}
+
+// Tracks returns all tracks, in the order that they were published.
+func (s *State) Tracks() []*signalpb.Track {
+	return slices.SortedFunc(maps.Values(s.tracks), func(a, b *signalpb.Track) int { return cmp.Compare(a.Id, b.Id) })
+}
+
+// Outcome returns how a recent admin command was decided, or nil.
+func (s *State) Outcome(command uint64) *signalpb.Event {
+	for _, c := range s.commands {
+		if c.Id == command {
+			return c.Outcome
+		}
+	}
+	return nil
+}
+
+func (s *State) add(m *logpb.Member) {
+	id := m.GetParticipant().GetId()
+	s.members[id] = m
+	s.byIdentity[m.GetParticipant().GetIdentity()] = id
+	s.bySecret[string(m.GetCredentials().GetSecretHash())] = id
+}
