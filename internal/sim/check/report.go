@@ -1,0 +1,202 @@
+package check
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/sim/scenario"
+)
+
+// Report is the outcome of a run. Times are in milliseconds.
+type Report struct {
+	OK bool `json:"ok"`
+	// Void says why the generator could not offer the load, if it could not.
+	Void         string       `json:"void,omitempty"`
+	Participants int          `json:"participants"`
+	Rooms        int          `json:"rooms"`
+	Violations   map[Kind]int `json:"violations"`
+	// Examples has the first few violations of each kind.
+	Examples []Violation `json:"examples"`
+	Figures
+	GeneratorLag Distribution       `json:"generator_lag_ms"`
+	Groups       map[string]Figures `json:"groups"`
+}
+
+// Figures are given for the whole run, and again for each group.
+type Figures struct {
+	Faults            []FaultReport `json:"faults"`
+	StaleEpochDropped uint64        `json:"stale_epoch_dropped"`
+	SlotsRolled       uint64        `json:"slots_rolled"`
+
+	Join      Distribution `json:"join_ms"`
+	ChangeAck Distribution `json:"change_ack_ms"`
+	Forward   Distribution `json:"forward_ms"`
+
+	ChangesPerS        float64 `json:"changes_per_s"`
+	ChangesOfferedPerS float64 `json:"changes_offered_per_s"`
+	ChangesRefused     uint64  `json:"changes_refused"`
+	JoinsRefused       uint64  `json:"joins_refused"`
+
+	PacketsPerS     float64 `json:"packets_per_s"`
+	PayloadMbitPerS float64 `json:"payload_mbit_per_s"`
+	DeliveryRatio   float64 `json:"delivery_ratio"`
+	// UsableRatio is the share of the frames due that were usable.
+	UsableRatio   float64 `json:"usable_ratio"`
+	KeyframesPerS float64 `json:"keyframes_per_s"`
+	// Unauthenticated datagrams looked like SRTP but fitted no key and index.
+	Unauthenticated uint64 `json:"unauthenticated_datagrams"`
+}
+
+// FaultReport is what one fault did.
+type FaultReport struct {
+	Do       scenario.Action `json:"do"`
+	Target   string          `json:"target"`
+	Hit      []string        `json:"hit"`
+	AtMs     float64         `json:"at_ms"`
+	Affected int             `json:"affected"`
+	// BystanderMoves counts rooms.
+	BystanderMoves int `json:"bystander_moves"`
+
+	Gap      Distribution `json:"gap_ms"`
+	AudioGap Distribution `json:"audio_gap_ms"`
+	VideoGap Distribution `json:"video_gap_ms"`
+	Frozen   Distribution `json:"frozen_ms"`
+
+	BystanderGap  Distribution `json:"bystander_gap_ms"`
+	BystanderAck  Distribution `json:"bystander_ack_ms"`
+	BystanderJoin Distribution `json:"bystander_join_ms"`
+
+	Phases Phases `json:"phases_ms"`
+	// LostPackets never reached a subscriber, and Keyframes were sent, around
+	// the moves that the fault caused.
+	LostPackets int `json:"lost_packets"`
+	Keyframes   int `json:"keyframes"`
+}
+
+// Phases each run from the fault, for every participant whose room it moved.
+type Phases struct {
+	// Claim is when the store gave the room a new owner.
+	Claim Distribution `json:"claim"`
+	// Notice is when the client heard of it.
+	Notice Distribution `json:"notice"`
+	// Answer is the new owner's first STUN answer.
+	Answer Distribution `json:"ice_answer"`
+	// Frame is the first usable frame from the new owner.
+	Frame Distribution `json:"first_frame"`
+}
+
+// lagLimit is the 99th percentile of lag beyond which frames were not sent on time.
+const lagLimit = 50 * time.Millisecond
+
+// Report judges the run of a scenario from the summary of all its rooms.
+func (s *Summary) Report(played *scenario.Scenario, timeline Timeline) *Report {
+	r := &Report{
+		Violations:   map[Kind]int{},
+		Examples:     []Violation{},
+		GeneratorLag: s.Lag.Distribution(),
+		Groups:       map[string]Figures{},
+	}
+	for _, p := range s.Present {
+		r.Participants, r.Rooms = max(r.Participants, p.Participants), max(r.Rooms, p.Rooms)
+	}
+	var all GroupSummary
+	for i, group := range played.Groups {
+		all.merge(s.Group(i))
+		r.Groups[group.Name] = s.Group(i).figures(played.Duration, timeline)
+	}
+	r.Figures = all.figures(played.Duration, timeline)
+
+	findings := s.conclude(&all, timeline)
+	broken := 0
+	for _, kind := range Kinds {
+		r.Violations[kind] = findings.Counts[kind]
+		r.Examples = append(r.Examples, findings.Examples[kind]...)
+		broken += findings.Counts[kind]
+	}
+	r.Void = s.void(&all, broken)
+	r.OK = broken == 0 && r.Void == ""
+	return r
+}
+
+// conclude adds the findings that need all rooms.
+func (s *Summary) conclude(all *GroupSummary, timeline Timeline) Findings {
+	var findings Findings
+	findings.merge(s.Findings, 0)
+	for i, f := range timeline.Faults {
+		if p99 := all.fault(i).Histograms[owedGap].quantile(0.99); f.failure() && p99 > recoveryLimit {
+			findings.add(SlowRecovery, f.At, fmt.Sprint(f.Hit), "the p99 gap of %s %s is %.0f ms", f.Do, f.Target, millis(p99))
+		}
+	}
+	for _, worker := range slices.Sorted(maps.Keys(s.Misjudged)) {
+		v := s.Misjudged[worker]
+		findings.add(NeedlessMove, time.Duration(v.AtMs*float64(time.Millisecond)), v.Who, "%s", v.What)
+	}
+	return findings
+}
+
+// void goes only by the generator's own measurements, which no server can slow.
+func (s *Summary) void(all *GroupSummary, broken int) string {
+	dropped := all.Counts[overflowed]
+	switch p99 := s.Lag.quantile(0.99); {
+	case p99 > lagLimit:
+		return fmt.Sprintf("the generator ran %.0f ms late at the 99th percentile", millis(p99))
+	case dropped*1000 > all.Counts[packetsReceived]:
+		return fmt.Sprintf("the generator's own sockets overflowed, losing %d datagrams", dropped)
+	case broken > 0 && broken == s.Stalled:
+		return fmt.Sprintf("the generator stalled for up to %.0f ms, which accounts for every violation", millis(s.Lag.Max))
+	}
+	return ""
+}
+
+// ExitCode is 0 if every promise held, 1 if one broke and 3 for a void run. A
+// safety violation is 1 even in a void run.
+func (r *Report) ExitCode() int {
+	unsafe := slices.ContainsFunc(Kinds, func(k Kind) bool { return k.safety() && r.Violations[k] > 0 })
+	switch {
+	case r.OK:
+		return 0
+	case r.Void != "" && !unsafe:
+		return 3
+	}
+	return 1
+}
+
+func (g *GroupSummary) figures(duration time.Duration, timeline Timeline) Figures {
+	n := &g.Counts
+	figures := Figures{
+		Faults:             []FaultReport{},
+		StaleEpochDropped:  n[staleDropped],
+		SlotsRolled:        n[slotsRolled],
+		Join:               g.Join.Distribution(),
+		ChangeAck:          g.ChangeAck.Distribution(),
+		Forward:            g.Forward.Distribution(),
+		ChangesPerS:        perSecond(n[changesAcked], duration),
+		ChangesOfferedPerS: perSecond(n[changesOffered], duration),
+		ChangesRefused:     n[changesRefused],
+		JoinsRefused:       n[joinsRefused],
+		PacketsPerS:        perSecond(n[packetsReceived], duration),
+		PayloadMbitPerS:    perSecond(8*n[bytesReceived], duration) / 1e6,
+		DeliveryRatio:      share(n[packetsDelivered], n[packetsDue]),
+		UsableRatio:        share(n[framesUsable], n[framesDue]),
+		KeyframesPerS:      perSecond(n[keyframesSent], duration),
+		Unauthenticated:    n[unauthenticated],
+	}
+	for i, f := range timeline.Faults {
+		figures.Faults = append(figures.Faults, g.fault(i).report(f))
+	}
+	return figures
+}
+
+func (s *FaultSummary) report(f Fault) FaultReport {
+	of := func(m measure) Distribution { return s.Histograms[m].Distribution() }
+	return FaultReport{
+		Do: f.Do, Target: f.Target.String(), Hit: append([]string{}, f.Hit...), AtMs: millis(f.At),
+		Affected: s.Affected, BystanderMoves: s.BystanderMoves,
+		Gap: of(anyGap), AudioGap: of(audioGap), VideoGap: of(videoGap), Frozen: of(frozen),
+		BystanderGap: of(bystanderGap), BystanderAck: of(bystanderAck), BystanderJoin: of(bystanderJoin),
+		Phases:      Phases{Claim: of(toClaim), Notice: of(toNotice), Answer: of(toAnswer), Frame: of(toFrame)},
+		LostPackets: s.LostPackets, Keyframes: s.Keyframes,
+	}
+}

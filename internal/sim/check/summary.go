@@ -1,0 +1,153 @@
+package check
+
+import (
+	"maps"
+	"time"
+)
+
+// Summary is what a set of rooms adds up to. The zero value is empty. It
+// survives gob and JSON, and those of disjoint sets of rooms merge.
+type Summary struct {
+	// Groups are by their index in the scenario.
+	Groups   map[int]*GroupSummary
+	Findings Findings
+	// Stalled counts the gaps among the findings that would have been within
+	// their limit but for a stall of the generator itself.
+	Stalled int
+	// Misjudged has an example for each healthy worker that was declared failed.
+	Misjudged map[string]Violation
+	// Present is, for each second of measured time, how many had a live session.
+	Present []Presence
+	// Lag is how late the generators' loops came to their work.
+	Lag Histogram
+}
+
+// Presence counts live sessions, and the rooms that have any.
+type Presence struct {
+	Participants, Rooms int
+}
+
+// GroupSummary is a group's part of a Summary.
+type GroupSummary struct {
+	Join, ChangeAck, Forward Histogram
+	Counts                   [counters]uint64
+	// Faults are by their index in the scenario.
+	Faults map[int]*FaultSummary
+}
+
+// A counter indexes GroupSummary.Counts.
+type counter int
+
+const (
+	changesOffered counter = iota
+	changesAcked
+	changesRefused
+	joinsRefused
+	packetsReceived
+	packetsDue
+	packetsDelivered
+	framesDue
+	framesUsable
+	keyframesSent
+	bytesReceived
+	staleDropped
+	slotsRolled
+	unauthenticated
+	overflowed
+	counters
+)
+
+// FaultSummary is what one fault did to one group.
+type FaultSummary struct {
+	Affected, BystanderMoves, LostPackets, Keyframes int
+	Histograms                                       [measures]Histogram
+}
+
+// A measure indexes FaultSummary.Histograms.
+type measure int
+
+const (
+	anyGap measure = iota
+	audioGap
+	videoGap
+	// owedGap is anyGap less the time with no quorum or no worker.
+	owedGap
+	frozen
+	bystanderGap
+	bystanderAck
+	bystanderJoin
+	toClaim
+	toNotice
+	toAnswer
+	toFrame
+	measures
+)
+
+// Group returns a group's part, which it creates if need be.
+func (s *Summary) Group(index int) *GroupSummary { return entry(&s.Groups, index) }
+
+func (g *GroupSummary) fault(index int) *FaultSummary { return entry(&g.Faults, index) }
+
+func entry[K comparable, V any](m *map[K]*V, key K) *V {
+	if *m == nil {
+		*m = map[K]*V{}
+	}
+	if (*m)[key] == nil {
+		(*m)[key] = new(V)
+	}
+	return (*m)[key]
+}
+
+// Merge adds the summary of other rooms.
+func (s *Summary) Merge(other *Summary) {
+	for i, group := range other.Groups {
+		s.Group(i).merge(group)
+	}
+	s.Findings.merge(other.Findings, 0)
+	s.Stalled += other.Stalled
+	if s.Misjudged == nil {
+		s.Misjudged = map[string]Violation{}
+	}
+	maps.Copy(s.Misjudged, other.Misjudged)
+	for second, p := range other.Present {
+		s.present(second, p)
+	}
+	s.Lag.Merge(other.Lag)
+}
+
+func (s *Summary) present(second int, p Presence) {
+	for len(s.Present) <= second {
+		s.Present = append(s.Present, Presence{})
+	}
+	s.Present[second].Participants += p.Participants
+	s.Present[second].Rooms += p.Rooms
+}
+
+func (g *GroupSummary) merge(other *GroupSummary) {
+	g.Join.Merge(other.Join)
+	g.ChangeAck.Merge(other.ChangeAck)
+	g.Forward.Merge(other.Forward)
+	for i, n := range other.Counts {
+		g.Counts[i] += n
+	}
+	for i, theirs := range other.Faults {
+		ours := g.fault(i)
+		ours.Affected += theirs.Affected
+		ours.BystanderMoves += theirs.BystanderMoves
+		ours.LostPackets += theirs.LostPackets
+		ours.Keyframes += theirs.Keyframes
+		for m := range theirs.Histograms {
+			ours.Histograms[m].Merge(theirs.Histograms[m])
+		}
+	}
+}
+
+func perSecond(n uint64, over time.Duration) float64 { return float64(n) / over.Seconds() }
+
+// share is 1 where nothing was owed.
+func share(part, whole uint64) float64 {
+	if whole == 0 {
+		return 1
+	}
+	return float64(part) / float64(whole)
+}

@@ -1,0 +1,104 @@
+// Package check judges a simulated run by lantern's promises. Its evidence is
+// what clients sent and received, the timeline of faults and the logs read
+// back, never a server's counters.
+//
+// Each [Room] is judged on its own, as the run goes, and keeps summaries rather
+// than packets. At the end it adds itself to a [Summary]; those of all
+// processes and hosts merge into one, which gives the [Report].
+//
+// The package reads no clock. Times are offsets on one clock of the caller's.
+// docs/simulator.md has the definitions.
+package check
+
+import (
+	"math"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/sim/scenario"
+)
+
+// Never ends a span that outlasts the run.
+const Never = time.Duration(math.MaxInt64 / 2)
+
+// Span is a stretch of time.
+type Span struct {
+	From, To time.Duration
+}
+
+func (s Span) contains(t time.Duration) bool { return s.From <= t && t <= s.To }
+
+// overlap is how much of the span the others cover. They must be disjoint.
+func (s Span) overlap(others ...Span) time.Duration {
+	var total time.Duration
+	for _, other := range others {
+		total += max(0, min(s.To, other.To)-max(s.From, other.From))
+	}
+	return total
+}
+
+// Timeline is what the runner did to the cluster. Its times count from the
+// start of measured time.
+type Timeline struct {
+	// Faults are in the scenario's order.
+	Faults []Fault
+	// NoQuorum has, for each shard, the spans in which it surely had no quorum:
+	// from after the signal that took it to before the step that could bring it back.
+	NoQuorum [][]Span
+	// NoWorker has the spans in which no worker could take a room.
+	NoWorker []Span
+}
+
+// Fault is one fault as it happened.
+type Fault struct {
+	Do     scenario.Action
+	Target scenario.Target
+	// Hit names the processes. A worker goes by the name that its clients are told.
+	Hit []string
+	// Gateways are the base URLs of the gateways among them.
+	Gateways []string
+	// At is taken just before the first signal. Faults that act together have the same.
+	At time.Duration
+	// Until is when it was over: the process ran or was reachable again after a
+	// kill, pause or isolation, or the drain or upgrade had finished. It may be Never.
+	Until time.Duration
+	// LastMove is when the last room left the workers hit, over all hosts, or 0.
+	// See [Room.LastMoves].
+	LastMove time.Duration
+}
+
+func (f Fault) hitsStore() bool {
+	return f.Target.Role == scenario.Store || f.Target.Role == scenario.Placer
+}
+
+func (f Fault) planned() bool { return f.Do == scenario.Drain || f.Do == scenario.Upgrade }
+
+func (f Fault) failure() bool { return !f.planned() && f.Do != scenario.Add }
+
+// window is the time over which the fault's gaps are taken. A store or gateway
+// fault moves no room, so it is watched for as long as it lasts.
+func (f Fault) window() Span {
+	end := max(f.At, f.LastMove)
+	if f.Target.Role != scenario.Worker {
+		end = max(end, f.Until)
+	}
+	return Span{f.At, end + aftermath}
+}
+
+// shifted returns the timeline on a clock that read start when measured time began.
+func (t Timeline) shifted(start time.Duration) Timeline {
+	shift := func(spans []Span) (moved []Span) {
+		for _, s := range spans {
+			moved = append(moved, Span{s.From + start, s.To + start})
+		}
+		return moved
+	}
+	moved := Timeline{NoWorker: shift(t.NoWorker)}
+	for _, spans := range t.NoQuorum {
+		moved.NoQuorum = append(moved.NoQuorum, shift(spans))
+	}
+	for _, f := range t.Faults {
+		f.At, f.Until, f.LastMove = f.At+start, f.Until+start, f.LastMove+start
+		moved.Faults = append(moved.Faults, f)
+	}
+	return moved
+}
