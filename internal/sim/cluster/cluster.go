@@ -1,0 +1,260 @@
+// Package cluster runs store nodes, gateways and workers as real child
+// processes, and does to them what a bad day would. It serves the simulator,
+// `lantern dev` and end-to-end tests.
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/credentials"
+	"github.com/lanternwork/lantern/internal/shards"
+	"github.com/lanternwork/lantern/internal/sim/scenario"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/token"
+)
+
+// Role is a kind of process.
+type Role = scenario.Role
+
+// The roles. Their processes are named s1, g1, w1 and so on.
+const (
+	Store   = scenario.Store
+	Gateway = scenario.Gateway
+	Worker  = scenario.Worker
+)
+
+// Config describes a cluster.
+type Config struct {
+	// StoreNodes of 1, 3 or 5 is one shard; a larger multiple of 3 is shards of 3.
+	StoreNodes, Gateways, Workers int
+	// Binary is the lantern command; by default, the running one.
+	Binary string
+	// Loops is each worker's; by default they share half of the cores.
+	Loops int
+	// Args are added to each role's command line, and Env to every environment.
+	Args map[Role][]string
+	Env  []string
+	// Isolate lists the roles whose processes may be isolated. Their links go through proxies.
+	Isolate []Role
+
+	// The rest spreads a cluster over machines. Each has its own Cluster, which
+	// knows of every process and runs those of Hosts[Host].
+	Hosts []Host
+	Host  int
+	// FirstPort numbers each host's ports from there, so that all know them; 0 finds free ones.
+	FirstPort int
+	// Credentials is a folder from `lantern credentials init`; by default they are fresh.
+	Credentials string
+}
+
+// Host is a machine, and the roles that it takes a share of.
+type Host struct {
+	IP    netip.Addr
+	Roles []Role
+}
+
+// Cluster is a running cluster. It is safe for concurrent use.
+type Cluster struct {
+	cfg     Config
+	dir     string
+	admin   *credentials.Set
+	store   *shards.Set
+	janitor *janitor
+	ports   *ports
+	network *network
+	// storeFlags tell this host's workers and gateways where the store is.
+	storeFlags []string
+	shards     [][]*Process
+
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+
+	mu        sync.Mutex
+	processes []*Process
+	keep      bool
+}
+
+// Start starts a cluster and waits until its processes are ready. If that
+// fails, the error names the folder where their logs were kept.
+func Start(ctx context.Context, cfg Config) (*Cluster, error) {
+	c, err := prepare(cfg)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.plan(); err != nil {
+		c.Close()
+		return nil, err
+	}
+	if err := c.launch(ctx); err != nil {
+		if !errors.Is(ctx.Err(), context.Canceled) {
+			err = fmt.Errorf("%w\nlogs are in %s", err, c.KeepLogs())
+		}
+		c.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+func prepare(cfg Config) (_ *Cluster, err error) {
+	if len(cfg.Hosts) == 0 {
+		cfg.Hosts = []Host{{IP: loopback, Roles: []Role{Store, Gateway, Worker}}}
+	}
+	if cfg.Binary == "" {
+		if cfg.Binary, err = os.Executable(); err != nil {
+			return nil, err
+		}
+	}
+	c := &Cluster{cfg: cfg, ports: newPorts(cfg.FirstPort), network: newNetwork()}
+	if c.dir, err = os.MkdirTemp("", "lantern-"); err != nil {
+		return nil, err
+	}
+	if c.janitor, err = hireJanitor(c.dir); err != nil {
+		return nil, errors.Join(err, os.Remove(c.dir))
+	}
+	c.ctx, c.cancel = context.WithCancelCause(context.Background())
+	return c, nil
+}
+
+func (c *Cluster) launch(ctx context.Context) error {
+	local := c.Local()
+	for _, p := range local {
+		if err := p.start(p.Role == Store); err != nil {
+			return err
+		}
+	}
+	for _, p := range local {
+		if err := p.Ready(ctx); err != nil {
+			return err
+		}
+	}
+	var addresses [][]string
+	for _, nodes := range c.shards {
+		addresses = append(addresses, collect(nodes, func(p *Process) string { return p.Listen.String() }))
+	}
+	c.store = shards.Dial(c.ctx, shards.Config{
+		Shards: addresses, TLS: c.admin.ClientTLS(credentials.Store), Hello: &clusterpb.Hello{},
+	})
+	return nil
+}
+
+// Add starts one more worker or gateway. It does not wait until that is ready.
+func (c *Cluster) Add(role Role) (*Process, error) {
+	p, err := c.place(role)
+	if err != nil || !p.Local {
+		return p, err
+	}
+	return p, p.start(false)
+}
+
+// Close ends every process and removes the cluster's files.
+func (c *Cluster) Close() {
+	c.cancel(errClosed)
+	local := c.Local()
+	for _, p := range local {
+		_ = p.Kill() // It may be gone already.
+	}
+	for _, p := range local {
+		<-p.Exited()
+	}
+	c.network.close()
+	c.ports.release()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.janitor.dismiss()
+	if c.keep {
+		_ = os.RemoveAll(c.private())
+	} else {
+		_ = os.RemoveAll(c.dir)
+	}
+}
+
+var errClosed = errors.New("the cluster was closed")
+
+// Context ends when a process exits that should not have, or on Close. Its cause says which.
+func (c *Cluster) Context() context.Context { return c.ctx }
+
+// Logs returns the folder that holds each process's NAME.log.
+func (c *Cluster) Logs() string { return c.dir }
+
+// KeepLogs makes Close leave the logs in place, and returns their folder.
+func (c *Cluster) KeepLogs() string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.keep = true
+	return c.dir
+}
+
+// private holds the disks and the fresh credentials, which are never kept.
+func (c *Cluster) private() string { return filepath.Join(c.dir, "private") }
+
+// Credentials returns a role's folder.
+func (c *Cluster) Credentials(role credentials.Role) string {
+	return filepath.Join(cmp.Or(c.cfg.Credentials, filepath.Join(c.private(), "credentials")), string(role))
+}
+
+// Admin returns the operator's credentials.
+func (c *Cluster) Admin() *credentials.Set { return c.admin }
+
+// Token signs claims. They expire in a day unless they say otherwise.
+func (c *Cluster) Token(claims token.Claims) (string, error) {
+	if claims.Expires.IsZero() {
+		claims.Expires = time.Now().Add(24 * time.Hour)
+	}
+	return token.Sign(token.Key(c.admin.TokenKeys()[0]), claims)
+}
+
+// Store returns a client of the store, which no isolation affects.
+func (c *Cluster) Store() *shards.Set { return c.store }
+
+// Inspect returns a shard's leader, workers and rooms.
+func (c *Cluster) Inspect(ctx context.Context, shard int) (*clusterpb.Shard, error) {
+	reply, err := c.store.Call(ctx, shard, &clusterpb.ToStore{
+		Kind: &clusterpb.ToStore_Inspect{Inspect: &clusterpb.Inspect{WithRooms: true}},
+	})
+	return reply.GetShard(), err
+}
+
+// Process returns the process of that name, or nil.
+func (c *Cluster) Process(name string) *Process {
+	if found := c.find(func(p *Process) bool { return p.Name == name }); len(found) > 0 {
+		return found[0]
+	}
+	return nil
+}
+
+// Processes returns a role's processes, running or not, in the order of their names.
+func (c *Cluster) Processes(role Role) []*Process {
+	return c.find(func(p *Process) bool { return p.Role == role })
+}
+
+// Local returns this machine's processes.
+func (c *Cluster) Local() []*Process { return c.find(func(p *Process) bool { return p.Local }) }
+
+// Shards returns each shard's nodes.
+func (c *Cluster) Shards() [][]*Process { return c.shards }
+
+// Gateways returns every gateway's WebSocket URL.
+func (c *Cluster) Gateways() []string { return collect(c.Processes(Gateway), (*Process).SignalURL) }
+
+func (c *Cluster) find(match func(*Process) bool) []*Process {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(c.processes), func(p *Process) bool { return !match(p) })
+}
+
+func collect(processes []*Process, value func(*Process) string) []string {
+	values := make([]string, len(processes))
+	for i, p := range processes {
+		values[i] = value(p)
+	}
+	return values
+}

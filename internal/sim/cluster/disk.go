@@ -1,0 +1,30 @@
+package cluster
+
+import (
+	"errors"
+	"os"
+	"time"
+)
+
+// SaveDisk copies a store node's data for RollBackDisk. The node is paused
+// meanwhile, so that the copy is what a crash at that moment would have left.
+func (p *Process) SaveDisk() error {
+	if err := errors.Join(os.RemoveAll(p.savedDisk()), p.Pause()); err != nil {
+		return err
+	}
+	time.Sleep(5 * time.Millisecond) // Writes that are under way finish first.
+	return errors.Join(os.CopyFS(p.savedDisk(), os.DirFS(p.disk())), p.Resume())
+}
+
+// EmptyDisk waits for a store node to exit, and erases its data.
+func (p *Process) EmptyDisk() error {
+	<-p.Exited()
+	return errors.Join(os.RemoveAll(p.disk()), os.Mkdir(p.disk(), 0o700))
+}
+
+// RollBackDisk waits for a store node to exit, and gives it the data that SaveDisk copied.
+func (p *Process) RollBackDisk() error {
+	return errors.Join(p.EmptyDisk(), os.CopyFS(p.disk(), os.DirFS(p.savedDisk())))
+}
+
+func (p *Process) savedDisk() string { return p.disk() + ".saved" }

@@ -1,0 +1,182 @@
+package cluster
+
+import (
+	"cmp"
+	"fmt"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/lanternwork/lantern/internal/credentials"
+)
+
+// mostLoops bounds the default number of a worker's loops.
+const mostLoops = 8
+
+var loopback = netip.AddrFrom4([4]byte{127, 0, 0, 1})
+
+// plan decides where each process runs and listens. Given a first port, every
+// host arrives at the same plan.
+func (c *Cluster) plan() (err error) {
+	if err := os.Mkdir(c.private(), 0o700); err != nil {
+		return err
+	}
+	if c.cfg.Credentials == "" {
+		if err := credentials.Init(c.Credentials("")); err != nil {
+			return err
+		}
+	}
+	if c.admin, err = credentials.LoadRole(c.Credentials(credentials.Admin), credentials.Admin); err != nil {
+		return err
+	}
+	for _, role := range slices.Concat(
+		slices.Repeat([]Role{Store}, c.cfg.StoreNodes),
+		slices.Repeat([]Role{Gateway}, c.cfg.Gateways),
+		slices.Repeat([]Role{Worker}, c.cfg.Workers),
+	) {
+		if _, err := c.place(role); err != nil {
+			return err
+		}
+	}
+	c.shards = slices.Collect(slices.Chunk(c.Processes(Store), c.shardSize()))
+	for _, nodes := range c.shards {
+		var addresses []string
+		for _, node := range nodes {
+			address := node.Listen
+			if len(c.cfg.Isolate) > 0 {
+				if address, err = c.network.proxy(netip.AddrPortFrom(loopback, 0), node, node.Listen); err != nil {
+					return err
+				}
+			}
+			addresses = append(addresses, address.String())
+		}
+		c.storeFlags = append(c.storeFlags, "--store", strings.Join(addresses, ","))
+	}
+	return nil
+}
+
+func (c *Cluster) shardSize() int {
+	if c.cfg.StoreNodes == 5 {
+		return 5
+	}
+	return 3
+}
+
+// place plans the next process of a role, on the next host that takes that role.
+func (c *Cluster) place(role Role) (*Process, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	number := 0
+	for _, other := range c.processes {
+		if other.Role == role {
+			number++
+		}
+	}
+	hosts := c.hostsFor(role)
+	if len(hosts) == 0 {
+		return nil, fmt.Errorf("no host takes the %s role", role)
+	}
+	host := hosts[number%len(hosts)]
+	p := &Process{
+		Name: string(role[0]) + strconv.Itoa(number+1), Role: role, Host: host, Local: host == c.cfg.Host,
+		cluster: c, binary: c.cfg.Binary,
+	}
+	if role == Store {
+		p.Shard = number / c.shardSize()
+	}
+	if err := c.address(p); err != nil {
+		return nil, err
+	}
+	c.processes = append(c.processes, p)
+	return p, nil
+}
+
+func (c *Cluster) hostsFor(role Role) []int {
+	var hosts []int
+	for i, host := range c.cfg.Hosts {
+		if slices.Contains(host.Roles, role) {
+			hosts = append(hosts, i)
+		}
+	}
+	return hosts
+}
+
+// address gives a process its ports, and a proxy if others reach it through one.
+func (c *Cluster) address(p *Process) error {
+	ip := c.cfg.Hosts[p.Host].IP
+	tcp, err := c.ports.take(ip, forTCP, 4)
+	if err != nil {
+		return err
+	}
+	p.Listen, p.Ops, p.peer = tcp[0], tcp[1], tcp[2]
+	behind, proxied := p.peer, slices.Contains(c.cfg.Isolate, Store)
+	switch p.Role {
+	case Store:
+	case Worker:
+		behind, proxied = p.Listen, slices.Contains(c.cfg.Isolate, Worker) || slices.Contains(c.cfg.Isolate, Gateway)
+		if p.Media, err = c.ports.take(ip, forUDP, cmp.Or(c.cfg.Loops, mostLoops)); err != nil {
+			return err
+		}
+	default:
+		return nil
+	}
+	if p.advertised = behind; !proxied {
+		return nil
+	}
+	if p.advertised = tcp[3]; p.Local {
+		_, err = c.network.proxy(p.advertised, p, behind)
+	}
+	return err
+}
+
+// arguments returns a process's command line. Only a store node's first run may found a shard.
+func (c *Cluster) arguments(p *Process, found bool) []string {
+	args := []string{
+		string(p.Role), "--name", p.Name, "--credentials", c.Credentials(credentials.Role(p.Role)),
+		"--listen", p.Listen.String(), "--ops", p.Ops.String(),
+	}
+	switch p.Role {
+	case Store:
+		peers := collect(c.shards[p.Shard], func(node *Process) string { return node.Name + "=" + node.advertised.String() })
+		args = append(args, "--data", p.disk(), "--peer-listen", p.peer.String(), "--peers", strings.Join(peers, ","))
+		if found {
+			args = append(args, "--found")
+		}
+	case Worker:
+		args = append(args, "--advertise", p.advertised.String(), "--media", p.Media[0].String(), "--loops", strconv.Itoa(c.loops()))
+		if len(c.cfg.Hosts) > 1 {
+			args = append(args, "--host", p.Listen.Addr().String())
+		} else {
+			// Admission keeps room for the loss of a host, which cannot be the only one.
+			args = append(args, "--host", p.Name)
+		}
+		fallthrough
+	default:
+		args = append(args, c.storeFlags...)
+	}
+	return append(args, c.cfg.Args[p.Role]...)
+}
+
+func (c *Cluster) workersPerHost() int {
+	hosts := max(len(c.hostsFor(Worker)), 1)
+	return max((c.cfg.Workers+hosts-1)/hosts, 1)
+}
+
+func (c *Cluster) loops() int {
+	return cmp.Or(c.cfg.Loops, min(max(runtime.GOMAXPROCS(0)/2/c.workersPerHost(), 1), mostLoops))
+}
+
+func (c *Cluster) environment(p *Process) []string {
+	env := os.Environ()
+	if p.Role == Worker && c.workersPerHost() > runtime.GOMAXPROCS(0) {
+		// Hundreds of runtimes that each take the whole machine for their own would swamp it with threads.
+		env = append(env, "GOMAXPROCS="+strconv.Itoa(c.loops()+1))
+	}
+	return append(env, c.cfg.Env...)
+}
+
+func (p *Process) disk() string { return filepath.Join(p.cluster.private(), p.Name) }

@@ -1,0 +1,171 @@
+package cluster
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+
+	sockets "github.com/shirou/gopsutil/v4/net"
+
+	"github.com/lanternwork/lantern/internal/sim/scenario"
+)
+
+// network relays the links between servers, so that it can cut them without
+// privileges. A cut link is what TCP makes of dropped packets: neither bytes
+// nor a close get through, and everything arrives in order once it heals.
+//
+// A proxy knows whom a link leads to. Who dialled it matters only for an
+// isolated process, and is looked up among that process's sockets.
+type network struct {
+	mu        sync.Mutex
+	changed   sync.Cond
+	listeners []io.Closer
+	links     map[ends]*relay
+	isolated  map[*Process]scenario.Side
+	closed    bool
+}
+
+// ends are a link's ports as its dialler sees them.
+type ends struct{ local, remote uint16 }
+
+type relay struct {
+	// from is nil unless it has been isolated.
+	from, to *Process
+	// peers is set for a link between store nodes.
+	peers bool
+}
+
+func newNetwork() *network {
+	n := &network{links: map[ends]*relay{}, isolated: map[*Process]scenario.Side{}}
+	n.changed.L = &n.mu
+	return n
+}
+
+// Isolate silently drops the process's traffic with all other servers, or with
+// the store. Its role must be in Config.Isolate. On several hosts, call it on each.
+func (p *Process) Isolate(from scenario.Side) error {
+	if !slices.Contains(p.cluster.cfg.Isolate, p.Role) || from == scenario.FromClients {
+		return fmt.Errorf("this cluster cannot isolate a %s from %s", p.Role, from)
+	}
+	n := p.cluster.network
+	// Listing it first, with nothing cut, makes links that open during the look-up do their own.
+	n.set(func() { n.isolated[p] = "" })
+	if err := n.trace(p); err != nil {
+		p.Heal()
+		return err
+	}
+	n.set(func() { n.isolated[p] = from })
+	return nil
+}
+
+// Heal ends an isolation.
+func (p *Process) Heal() {
+	n := p.cluster.network
+	n.set(func() { delete(n.isolated, p) })
+}
+
+func (n *network) set(change func()) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	change()
+	n.changed.Broadcast()
+}
+
+// trace marks the links that p dialled.
+func (n *network) trace(p *Process) error {
+	pid, running := p.pid()
+	if !running {
+		return nil
+	}
+	open, err := sockets.ConnectionsPidWithoutUids("tcp4", int32(pid))
+	n.set(func() {
+		for _, socket := range open {
+			if link := n.links[ends{uint16(socket.Laddr.Port), uint16(socket.Raddr.Port)}]; link != nil {
+				link.from = p
+			}
+		}
+	})
+	return err
+}
+
+// proxy relays links from an address to one of a process's, and returns the address bound.
+func (n *network) proxy(address netip.AddrPort, to *Process, behind netip.AddrPort) (netip.AddrPort, error) {
+	listener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(address))
+	if err != nil {
+		return address, err
+	}
+	n.set(func() { n.listeners = append(n.listeners, listener) })
+	go func() {
+		for {
+			conn, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			go n.serve(conn, &relay{to: to, peers: behind == to.peer}, behind)
+		}
+	}()
+	return netip.AddrPortFrom(address.Addr(), portOf(listener.Addr())), nil
+}
+
+func portOf(address net.Addr) uint16 { return address.(*net.TCPAddr).AddrPort().Port() }
+
+func (n *network) serve(near net.Conn, link *relay, behind netip.AddrPort) {
+	key := ends{portOf(near.RemoteAddr()), portOf(near.LocalAddr())}
+	var suspects []*Process
+	n.set(func() { n.links[key], suspects = link, slices.Collect(maps.Keys(n.isolated)) })
+	defer n.set(func() { delete(n.links, key) })
+	for _, p := range suspects {
+		_ = n.trace(p) // It fails for a process that has just exited.
+	}
+	n.await(link)
+	far, err := net.DialTCP("tcp", nil, net.TCPAddrFromAddrPort(behind))
+	if err != nil {
+		_ = near.Close()
+		return
+	}
+	go n.pump(link, near, far)
+	n.pump(link, far, near)
+}
+
+// pump copies one way, and then closes the side that it wrote to.
+func (n *network) pump(link *relay, to, from net.Conn) {
+	defer func() { _ = to.Close() }()
+	buffer := make([]byte, 16<<10)
+	for {
+		size, err := from.Read(buffer)
+		n.await(link)
+		if err != nil {
+			return
+		}
+		if _, err := to.Write(buffer[:size]); err != nil {
+			return
+		}
+	}
+}
+
+// await waits until a link is not cut.
+func (n *network) await(link *relay) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for !n.closed && n.cut(link) {
+		n.changed.Wait()
+	}
+}
+
+func (n *network) cut(link *relay) bool {
+	from, to := n.isolated[link.from], n.isolated[link.to]
+	return from == scenario.FromServers || to == scenario.FromServers ||
+		from == scenario.FromStore && link.to.Role == Store || to == scenario.FromStore && link.peers
+}
+
+// close stops listening. The links end with the processes.
+func (n *network) close() {
+	n.set(func() {
+		n.closed = true
+		closeAll(n.listeners)
+	})
+}

@@ -1,0 +1,103 @@
+package cluster
+
+import (
+	"fmt"
+	"io"
+	"math"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+)
+
+// Free ports come from below the range that the kernel hands to outgoing
+// sockets, one of which could otherwise take the port of a node that is down.
+const (
+	lowestPort  = 10240
+	highestPort = 32767
+)
+
+type protocol bool
+
+const (
+	forTCP protocol = false
+	forUDP protocol = true
+)
+
+// ports hands out port numbers. A free port is one that both TCP and UDP can
+// bind. To reserve it for one protocol we stay bound to it with the other, so
+// no other cluster finds it free, even while its process is down.
+type ports struct {
+	first int
+	used  map[netip.Addr]int
+	held  []io.Closer
+}
+
+func newPorts(first int) *ports { return &ports{first: first, used: map[netip.Addr]int{}} }
+
+// take returns n consecutive ports.
+func (p *ports) take(ip netip.Addr, use protocol, n int) ([]netip.AddrPort, error) {
+	if p.first != 0 {
+		from := p.first + p.used[ip]
+		if p.used[ip] += n; from+n-1 > math.MaxUint16 {
+			return nil, fmt.Errorf("%s has too few ports from %d on", ip, p.first)
+		}
+		return consecutive(ip, from, n), nil
+	}
+	var err error
+	for range 1000 {
+		run := consecutive(ip, lowestPort+rand.IntN(highestPort-lowestPort-n), n)
+		if err = p.reserve(run, use); err == nil {
+			return run, nil
+		}
+	}
+	return nil, fmt.Errorf("found no free port: %w", err)
+}
+
+func consecutive(ip netip.Addr, from, n int) []netip.AddrPort {
+	run := make([]netip.AddrPort, n)
+	for i := range run {
+		run[i] = netip.AddrPortFrom(ip, uint16(from+i))
+	}
+	return run
+}
+
+func (p *ports) reserve(run []netip.AddrPort, use protocol) error {
+	var held []io.Closer
+	for _, address := range run {
+		hold, err := reserve(address, use)
+		if err != nil {
+			closeAll(held)
+			return err
+		}
+		held = append(held, hold)
+	}
+	p.held = append(p.held, held...)
+	return nil
+}
+
+func reserve(address netip.AddrPort, use protocol) (io.Closer, error) {
+	bindTCP := func() (io.Closer, error) { return net.ListenTCP("tcp", net.TCPAddrFromAddrPort(address)) }
+	bindUDP := func() (io.Closer, error) { return net.ListenUDP("udp", net.UDPAddrFromAddrPort(address)) }
+	bindOther, bindOwn := bindUDP, bindTCP
+	if use == forUDP {
+		bindOther, bindOwn = bindTCP, bindUDP
+	}
+	hold, err := bindOther()
+	if err != nil {
+		return nil, err
+	}
+	probe, err := bindOwn()
+	if err != nil {
+		_ = hold.Close()
+		return nil, err
+	}
+	return hold, probe.Close()
+}
+
+func (p *ports) release() { closeAll(p.held) }
+
+func closeAll(all []io.Closer) {
+	for _, closer := range all {
+		_ = closer.Close()
+	}
+}
