@@ -21,6 +21,7 @@ type commandLine struct {
 	LogLevel  slog.Level `help:"Least severe level to log: debug, info, warn or error." default:"info" placeholder:"LEVEL"`
 	LogFormat string     `help:"Log as text or json." enum:"text,json" default:"text"`
 
+	Dev         devCommand         `cmd:"" help:"Run a whole cluster on this machine, with a meeting page."`
 	Credentials credentialsCommand `cmd:"" help:"Make and rotate a cluster's certificates and keys."`
 
 	Version versionCommand `cmd:"" help:"Print the version."`

@@ -1,0 +1,92 @@
+// Package dev runs a whole cluster on loopback for a person to try, with a
+// meeting page that can break it.
+package dev
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/credentials"
+	"github.com/lanternwork/lantern/internal/sim/cluster"
+	"github.com/lanternwork/lantern/token"
+)
+
+// Config describes a development cluster.
+type Config struct {
+	// Port is the meeting page's; 0 takes a free one.
+	Port uint16
+	// Binary is the lantern command; by default, the running one.
+	Binary string
+	// Out is told how to connect, and of each fault.
+	Out io.Writer
+}
+
+// Run runs the cluster until ctx ends or one of its processes fails.
+func Run(ctx context.Context, cfg Config) error {
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: int(cfg.Port)})
+	if err != nil {
+		return err
+	}
+	defer func() { _ = listener.Close() }()
+
+	_, _ = fmt.Fprintln(cfg.Out, "Starting 3 store nodes, 2 gateways and 3 workers...")
+	starting, cancel := context.WithTimeoutCause(ctx, time.Minute, errors.New("waited for a minute"))
+	defer cancel()
+	c, err := cluster.Start(starting, cluster.Config{StoreNodes: 3, Gateways: 2, Workers: 3, Loops: 2, Binary: cfg.Binary})
+	if errors.Is(err, context.Canceled) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer c.Close()
+
+	server := &http.Server{Handler: newPanel(c, cfg.Out).handler(), ReadHeaderTimeout: 10 * time.Second}
+	defer func() { _ = server.Close() }()
+	served := make(chan error, 1)
+	go func() { served <- server.Serve(listener) }()
+	if err := welcome(cfg.Out, c, listener.Addr()); err != nil {
+		return err
+	}
+	select {
+	case <-ctx.Done():
+		return nil
+	case err := <-served:
+		return err
+	case <-c.Context().Done():
+		return fmt.Errorf("%w\nlogs are in %s", context.Cause(c.Context()), c.KeepLogs())
+	}
+}
+
+func welcome(out io.Writer, c *cluster.Cluster, page net.Addr) error {
+	guest, err := c.Token(token.Claims{Room: "demo", Identity: "guest", Grants: guestGrants})
+	if err != nil {
+		return err
+	}
+	admin, err := c.Token(token.Claims{Grants: token.Grants{Admin: true}})
+	if err != nil {
+		return err
+	}
+	gateways := c.Processes(cluster.Gateway)
+	_, err = fmt.Fprintf(out, `
+  Meeting page  http://%s/?room=demo
+  Gateways      %s  %s
+  Credentials   %s
+  Logs          %s
+
+A token for the room "demo":
+  %s
+
+The admin API:
+  curl -H 'Authorization: Bearer %s' http://%s/v1/rooms
+
+Open the page in two tabs, then kill the room's worker from its panel.
+Ctrl-C stops everything and removes its files.
+`, page, gateways[0].SignalURL(), gateways[1].SignalURL(), c.Credentials(credentials.Admin), c.Logs(),
+		guest, admin, gateways[0].Listen)
+	return err
+}
