@@ -1513,7 +1513,8 @@ type Ownership struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Room  string                 `protobuf:"bytes,1,opt,name=room,proto3" json:"room,omitempty"`
 	Epoch uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// 0 if the room was deleted.
+	// 0 if the room was deleted, and then epoch is its last. A room that is made
+	// again starts above that.
 	Worker        uint64 `protobuf:"fixed64,3,opt,name=worker,proto3" json:"worker,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1801,7 +1802,10 @@ type Reply struct {
 	// For Read.
 	Log *logpb.Log `protobuf:"bytes,4,opt,name=log,proto3" json:"log,omitempty"`
 	// For Inspect.
-	Shard         *Shard `protobuf:"bytes,5,opt,name=shard,proto3" json:"shard,omitempty"`
+	Shard *Shard `protobuf:"bytes,5,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The shard's era, with FAILURE_NOT_FOUND. It tells a room that ended from
+	// one that was lost with the store.
+	Era           uint32 `protobuf:"varint,6,opt,name=era,proto3" json:"era,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1869,6 +1873,13 @@ func (x *Reply) GetShard() *Shard {
 		return x.Shard
 	}
 	return nil
+}
+
+func (x *Reply) GetEra() uint32 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
 }
 
 type Shard struct {
@@ -2292,13 +2303,14 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"with_rooms\x18\x01 \x01(\bR\twithRooms\"3\n" +
 	"\x05Drain\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\x06R\x06worker\x12\x12\n" +
-	"\x04undo\x18\x02 \x01(\bR\x04undo\"\x9e\x02\n" +
+	"\x04undo\x18\x02 \x01(\bR\x04undo\"\xb0\x02\n" +
 	"\x05Reply\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x128\n" +
 	"\afailure\x18\x02 \x01(\x0e2\x1e.lantern.cluster.Reply.FailureR\afailure\x12(\n" +
 	"\x05claim\x18\x03 \x01(\v2\x12.lantern.log.ClaimR\x05claim\x12\"\n" +
 	"\x03log\x18\x04 \x01(\v2\x10.lantern.log.LogR\x03log\x12,\n" +
-	"\x05shard\x18\x05 \x01(\v2\x16.lantern.cluster.ShardR\x05shard\"K\n" +
+	"\x05shard\x18\x05 \x01(\v2\x16.lantern.cluster.ShardR\x05shard\x12\x10\n" +
+	"\x03era\x18\x06 \x01(\rR\x03era\"K\n" +
 	"\aFailure\x12\x17\n" +
 	"\x13FAILURE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11FAILURE_NOT_FOUND\x10\x01\x12\x10\n" +
