@@ -1,0 +1,90 @@
+package speaker
+
+import (
+	"testing"
+	"time"
+)
+
+const (
+	start = 1_800_000_000 * time.Second
+	ms    = time.Millisecond
+)
+
+// voice gives a track's level at each time.
+type voice func(time.Duration) uint8
+
+func steady(level uint8) voice { return func(time.Duration) uint8 { return level } }
+
+// between is silent outside [from, to).
+func between(from, to time.Duration, level uint8) voice {
+	return func(at time.Duration) uint8 {
+		if at >= from && at < to {
+			return level
+		}
+		return silence
+	}
+}
+
+// words pauses for half a second after every 300 ms.
+func words(level uint8) voice {
+	return func(at time.Duration) uint8 { return between(0, 300*ms, level)(at % (800 * ms)) }
+}
+
+func TestWhoIsClipped(t *testing.T) {
+	const forever = time.Hour
+	loud, hum := steady(25), steady(70)
+	for name, c := range map[string]struct {
+		others  [Seats]voice
+		subject voice
+		clipped time.Duration // of the subject's sound
+		first   bool          // the subject is seated before the others
+	}{
+		"a whisper in a silent room":          {[Seats]voice{steady(silence), steady(silence), steady(silence)}, between(time.Second, forever, 75), 0, false},
+		"a soft voice among open microphones": {[Seats]voice{hum, hum, hum}, between(time.Second, forever, 58), 0, false},
+		"after a talker has stopped":          {[Seats]voice{loud, loud, between(0, time.Second, 25)}, between(2200*ms, forever, 40), 0, false},
+		"pauses between words":                {[Seats]voice{loud, loud, steady(28)}, words(30), 0, true},
+		"a fourth, louder talker":             {[Seats]voice{loud, loud, steady(35)}, between(time.Second, forever, 27), contest, false},
+		"a fourth, equal talker":              {[Seats]voice{loud, loud, loud}, between(time.Second, 2*time.Second, 22), time.Second, false},
+		"a cough among three talkers":         {[Seats]voice{loud, loud, loud}, between(time.Second, 1160*ms, 5), 160 * ms, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var s Selector
+			var clipped time.Duration
+			if c.first {
+				s.Observe(9, c.subject(0), start)
+			}
+			for at := time.Duration(0); at < 10*time.Second; at += 20 * ms {
+				for i, other := range c.others {
+					s.Observe(uint32(i+1), other(at), start+at)
+				}
+				if _, seated := s.Observe(9, c.subject(at), start+at); !seated && c.subject(at) != silence {
+					clipped += 20 * ms
+				}
+				s.Expire(start + at)
+			}
+			if clipped != c.clipped {
+				t.Errorf("clipped for %v, want %v", clipped, c.clipped)
+			}
+		})
+	}
+}
+
+func TestSeatsAreKeptFreedAndRestored(t *testing.T) {
+	var s Selector
+	check := func(want [Seats]uint32) {
+		t.Helper()
+		if got := s.Seated(); got != want {
+			t.Fatalf("seated %v, want %v", got, want)
+		}
+	}
+	s.Restore([Seats]uint32{7, 0, 9}, start)
+	if seat, seated := s.Observe(9, 30, start+time.Second); seat != 2 || !seated {
+		t.Fatalf("a restored track got seat %d, %v", seat, seated)
+	}
+	s.Observe(8, 30, start+time.Second)
+	check([Seats]uint32{7, 8, 9})
+	s.Expire(start + vacateAfter)
+	check([Seats]uint32{0, 8, 9})
+	s.Remove(9)
+	check([Seats]uint32{0, 8, 0})
+}
