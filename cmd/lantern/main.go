@@ -22,7 +22,9 @@ type commandLine struct {
 	LogFormat string     `help:"Log as text or json." enum:"text,json" default:"text"`
 
 	Dev         devCommand         `cmd:"" help:"Run a whole cluster on this machine, with a meeting page."`
+	Gateway     gatewayCommand     `cmd:"" help:"Run a gateway, which holds clients' WebSockets and serves the admin API."`
 	Credentials credentialsCommand `cmd:"" help:"Make and rotate a cluster's certificates and keys."`
+	Token       tokenCommand       `cmd:"" help:"Print an access token."`
 
 	Version versionCommand `cmd:"" help:"Print the version."`
 }

@@ -1,0 +1,48 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"net"
+
+	"github.com/lanternwork/lantern/internal/credentials"
+	"github.com/lanternwork/lantern/internal/gateway"
+)
+
+type gatewayCommand struct {
+	Credentials string `required:"" placeholder:"DIR" help:"The gateway folder from 'lantern credentials init'."`
+	Name        string `required:"" help:"A name for logs."`
+	shardFlags  `embed:""`
+	Listen      string `required:"" placeholder:"HOST:PORT" help:"Where to serve clients, the admin API and the meeting page."`
+	Ops         string `placeholder:"HOST:PORT" help:"Where to serve /livez, /readyz, /metrics and profiles."`
+
+	TLSCert string `name:"tls-cert" and:"tls" placeholder:"FILE" help:"Serve --listen over TLS with this PEM certificate chain. A renewed file is picked up."`
+	TLSKey  string `name:"tls-key" and:"tls" placeholder:"FILE" help:"The certificate's PEM key."`
+
+	TurnURL        []string `name:"turn-url" and:"turn" placeholder:"URL" help:"A TURN server for clients without UDP, such as turns:relay.example.com:443?transport=tcp."`
+	TurnSecretFile string   `and:"turn" placeholder:"FILE" help:"Holds the TURN server's static-auth-secret."`
+}
+
+func (c *gatewayCommand) Run(ctx context.Context) (err error) {
+	cfg := gateway.Config{Name: c.Name, Build: version(), Ops: c.Ops}
+	if cfg.Shards, err = c.shards(); err != nil {
+		return err
+	}
+	if cfg.Credentials, err = credentials.LoadRole(c.Credentials, credentials.Gateway); err != nil {
+		return err
+	}
+	if c.TLSCert != "" {
+		if cfg.TLS, err = gateway.ServerTLS(c.TLSCert, c.TLSKey); err != nil {
+			return err
+		}
+	}
+	if len(c.TurnURL) > 0 {
+		if cfg.Relay, err = gateway.NewRelay(c.TurnURL, c.TurnSecretFile); err != nil {
+			return err
+		}
+	}
+	if cfg.Listener, err = new(net.ListenConfig).Listen(ctx, "tcp", c.Listen); err != nil {
+		return fmt.Errorf("--listen: %w", err)
+	}
+	return gateway.Run(ctx, cfg)
+}

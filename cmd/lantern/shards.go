@@ -1,0 +1,34 @@
+package main
+
+import (
+	"fmt"
+	"net"
+	"strings"
+)
+
+// shardFlags name the store, for the roles that are its clients.
+type shardFlags struct {
+	Store []string `required:"" sep:";" placeholder:"HOST:PORT,..." help:"The nodes of a store shard. Repeat it for each shard, in the same order everywhere."`
+}
+
+func (f shardFlags) shards() ([][]string, error) {
+	var shards [][]string
+	for _, list := range f.Store {
+		var nodes []string
+		for node := range strings.SplitSeq(list, ",") {
+			node = strings.TrimSpace(node)
+			if _, port, err := net.SplitHostPort(node); err != nil || port == "" {
+				return nil, fmt.Errorf("--store: %q is not HOST:PORT", node)
+			}
+			nodes = append(nodes, node)
+		}
+		shards = append(shards, nodes)
+	}
+	return shards, nil
+}
+
+// Validate makes a bad address a usage error.
+func (f shardFlags) Validate() error {
+	_, err := f.shards()
+	return err
+}

@@ -1,0 +1,68 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/credentials"
+	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/token"
+)
+
+type tokenCommand struct {
+	Credentials  string            `required:"" placeholder:"DIR" help:"The admin folder from 'lantern credentials init'."`
+	Room         string            `help:"The room to join. In an admin token, the only room that it may manage."`
+	Identity     string            `help:"Who joins. A later join under the same identity replaces the earlier one."`
+	DisplayName  string            `placeholder:"NAME" help:"The name that others see."`
+	Attribute    map[string]string `placeholder:"KEY=VALUE" mapsep:"none" help:"An attribute that others see. Repeat it for more."`
+	Grant        []string          `enum:"publish,subscribe,moderate,full-feed,admin" default:"publish,subscribe" help:"What the holder may do, from: ${enum}."`
+	ExpectedSize uint32            `placeholder:"N" help:"How many people the room should get."`
+	ValidFor     time.Duration     `default:"1h" help:"How long the token admits its holder. A call outlives its token."`
+}
+
+func (c *tokenCommand) Validate() error {
+	switch {
+	case c.ValidFor <= 0:
+		return errors.New("--valid-for must be above zero")
+	case (c.Room == "" || c.Identity == "") && !slices.Contains(c.Grant, "admin"):
+		return errors.New("give --room and --identity, or --grant admin")
+	case c.Room != "":
+		return room.CheckName(c.Room)
+	}
+	return nil
+}
+
+func (c *tokenCommand) Run() error {
+	granted := func(name string) bool { return slices.Contains(c.Grant, name) }
+	key, err := signingKey(c.Credentials)
+	if err != nil {
+		return err
+	}
+	signed, err := token.Sign(key, token.Claims{
+		Room: c.Room, Identity: c.Identity, Name: c.DisplayName, Attributes: c.Attribute,
+		Grants: token.Grants{
+			Publish: granted("publish"), Subscribe: granted("subscribe"), Moderate: granted("moderate"),
+			FullFeed: granted("full-feed"), Admin: granted("admin"),
+		},
+		ExpectedSize: c.ExpectedSize, Expires: time.Now().Add(c.ValidFor),
+	})
+	if err != nil {
+		return err
+	}
+	fmt.Println(signed)
+	return nil
+}
+
+func signingKey(dir string) (token.Key, error) {
+	set, err := credentials.Load(dir)
+	if err != nil {
+		return token.Key{}, err
+	}
+	keys := set.TokenKeys()
+	if len(keys) == 0 {
+		return token.Key{}, fmt.Errorf("%s is for the %s role, which cannot sign tokens: use the admin folder", dir, set.Role())
+	}
+	return token.Key(keys[0]), nil
+}

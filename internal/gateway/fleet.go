@@ -1,0 +1,94 @@
+package gateway
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
+)
+
+// unlistedFor is how long a link is kept to a worker that no shard lists and nobody uses.
+const unlistedFor = 2 * time.Second
+
+// fleet keeps a link to every worker, so that a handoff needs no dial.
+type fleet struct {
+	g *gateway
+	// sessions numbers sessions across all links, so a number alone names one.
+	sessions atomic.Uint64
+
+	mu      sync.Mutex
+	members map[uint64]*member
+}
+
+type member struct {
+	*worker
+	stop     context.CancelFunc
+	listedBy map[int]bool
+	wanted   time.Time
+}
+
+func newFleet(g *gateway) *fleet { return &fleet{g: g, members: map[uint64]*member{}} }
+
+func (f *fleet) update(shard int, news *clusterpb.Directory) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if news.GetWhole() {
+		for _, m := range f.members {
+			delete(m.listedBy, shard)
+		}
+	}
+	for _, id := range news.GetWorkersGone() {
+		if m := f.members[id]; m != nil {
+			delete(m.listedBy, shard)
+		}
+	}
+	for _, who := range news.GetWorkers() {
+		f.want(who).listedBy[shard] = true
+	}
+}
+
+// worker returns the link to a worker. One that only a ticket names is dialled now.
+func (f *fleet) worker(who *logpb.Worker) *worker {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.want(who).worker
+}
+
+func (f *fleet) want(who *logpb.Worker) *member {
+	m := f.members[who.GetId()]
+	if m == nil {
+		ctx, stop := context.WithCancel(f.g.ctx)
+		m = &member{worker: dialWorker(ctx, f.g, who), stop: stop, listedBy: map[int]bool{}}
+		f.members[who.GetId()] = m
+	}
+	m.wanted = time.Now()
+	return m
+}
+
+// named returns the name and address that go with a worker's id, or nil.
+func (f *fleet) named(id uint64) *logpb.Worker {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if m := f.members[id]; m != nil {
+		return m.who
+	}
+	return nil
+}
+
+// sweep drops the workers that are gone, and appends the rest to workers.
+func (f *fleet) sweep(workers []*worker, now time.Time) []*worker {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for id, m := range f.members {
+		if len(m.listedBy) == 0 && now.Sub(m.wanted) > unlistedFor && m.idle() {
+			m.stop()
+			delete(f.members, id)
+			continue
+		}
+		workers = append(workers, m.worker)
+	}
+	return workers
+}

@@ -1,0 +1,175 @@
+// Package gateway holds clients' WebSockets and keeps each one attached to the
+// worker that owns its room. It keeps nothing that matters: any other gateway
+// can take a client over from what the client itself knows.
+//
+// Locks nest in one order: a room's, the directory's or the fleet's, a
+// worker's, a socket's. Nothing waits for the network under a lock.
+package gateway
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"maps"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/credentials"
+	"github.com/lanternwork/lantern/internal/ops"
+	"github.com/lanternwork/lantern/internal/shards"
+	"github.com/lanternwork/lantern/internal/web"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+)
+
+const (
+	// A stopping gateway sends one client away in each evictionGap, so that the
+	// other gateways do not get all the handshakes at once, but takes no longer
+	// than evictionSpread over it.
+	evictionGap    = 250 * time.Microsecond
+	evictionSpread = 5 * time.Second
+	// stopGrace is how long it then waits for goodbyes and admin calls.
+	stopGrace = 2 * time.Second
+)
+
+// Config describes a gateway.
+type Config struct {
+	Name        string
+	Build       string
+	Credentials *credentials.Set
+	// Shards lists each store shard's node addresses.
+	Shards [][]string
+	// Listener takes clients and admin calls. Run closes it.
+	Listener net.Listener
+	// TLS is for Listener, and may be nil.
+	TLS *tls.Config
+	// Relay is the TURN service to offer to clients, and may be nil.
+	Relay *Relay
+	// Ops is the address for health checks and metrics, and may be empty.
+	Ops string
+}
+
+type gateway struct {
+	// ctx outlasts the graceful stop.
+	ctx         context.Context
+	credentials *credentials.Set
+	relay       *Relay
+	store       *shards.Set
+	directory   *directory
+	fleet       *fleet
+	health      health
+	stopping    atomic.Bool
+
+	mu      sync.Mutex
+	clients map[*client]struct{}
+}
+
+// Run serves until ctx ends, and then sends its clients to other gateways.
+func Run(ctx context.Context, cfg Config) error {
+	defer func() { _ = cfg.Listener.Close() }()
+	running, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	g := start(running, cfg)
+	if err := ops.Serve(running, cfg.Ops, g.ready); err != nil {
+		return err
+	}
+
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /v1/signal", g.accept)
+	mux.Handle("/", web.Handler())
+	server := &http.Server{
+		Handler:        mux,
+		ReadTimeout:    helloTimeout,
+		WriteTimeout:   time.Minute,
+		IdleTimeout:    time.Minute,
+		MaxHeaderBytes: 64 << 10,
+		ErrorLog:       slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
+	}
+	defer func() { _ = server.Close() }()
+	listener := cfg.Listener
+	if cfg.TLS != nil {
+		listener = tls.NewListener(listener, cfg.TLS)
+	}
+	failed := make(chan error, 1)
+	go func() { failed <- server.Serve(listener) }()
+	slog.Info("gateway started", "name", cfg.Name, "listen", listener.Addr().String(), "tls", cfg.TLS != nil)
+
+	select {
+	case err := <-failed:
+		return err
+	case <-ctx.Done():
+	}
+	g.stop(server)
+	return nil
+}
+
+func start(ctx context.Context, cfg Config) *gateway {
+	g := &gateway{ctx: ctx, credentials: cfg.Credentials, relay: cfg.Relay, clients: map[*client]struct{}{}}
+	g.directory = newDirectory(g, len(cfg.Shards))
+	g.fleet = newFleet(g)
+	g.health.outage = make([]atomic.Bool, len(cfg.Shards))
+	dialled := make(chan struct{})
+	g.store = shards.Dial(ctx, shards.Config{
+		Shards: cfg.Shards,
+		TLS:    cfg.Credentials.ClientTLS(credentials.Store),
+		Hello:  &clusterpb.Hello{Gateway: cfg.Name, Build: cfg.Build},
+		OnLeader: func(shard int) {
+			<-dialled
+			g.store.Send(shard, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Sync{Sync: &clusterpb.Sync{}}})
+		},
+		OnMessage: func(shard int, m *clusterpb.FromStore) {
+			<-dialled
+			if news := m.GetDirectory(); news != nil {
+				g.fleet.update(shard, news)
+				g.directory.update(shard, news)
+			}
+		},
+	})
+	close(dialled)
+	go g.watch()
+	return g
+}
+
+// ready holds through a store outage, when clients still need a gateway to resume on.
+func (g *gateway) ready() bool {
+	for shard := range g.health.outage {
+		if !g.directory.synced(shard) && !g.storeDown(shard) {
+			return false
+		}
+	}
+	return !g.stopping.Load() && !g.health.isolated.Load()
+}
+
+func (g *gateway) stop(server *http.Server) {
+	g.stopping.Store(true)
+	clients := g.connected()
+	slog.Info("gateway stopping", "clients", len(clients))
+	spread := min(time.Duration(len(clients))*evictionGap, evictionSpread)
+	ctx, cancel := context.WithTimeout(g.ctx, spread+stopGrace)
+	defer cancel()
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	calls.Go(func() {
+		if err := server.Shutdown(ctx); errors.Is(err, context.DeadlineExceeded) {
+			slog.Warn("gateway stopped with HTTP requests unanswered")
+		}
+	})
+	began := time.Now()
+	for i, c := range clients {
+		time.Sleep(time.Until(began.Add(spread * time.Duration(i) / time.Duration(len(clients)))))
+		c.evict(stoppingMessage)
+	}
+	for len(g.connected()) > 0 && ctx.Err() == nil {
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+func (g *gateway) connected() []*client {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return slices.Collect(maps.Keys(g.clients))
+}

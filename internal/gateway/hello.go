@@ -1,0 +1,123 @@
+package gateway
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+	"github.com/lanternwork/lantern/token"
+)
+
+// maxSSRCs is well above any transport's number of slots.
+const maxSSRCs = 4 * room.MaxVideoSlots
+
+// hello handles a connection's first message.
+func (c *client) hello(m *signalpb.ClientMessage) *signalpb.Error {
+	switch kind := m.GetKind().(type) {
+	case *signalpb.ClientMessage_Join:
+		return c.join(kind.Join)
+	case *signalpb.ClientMessage_Resume:
+		return c.resume(kind.Resume)
+	}
+	return failure(signalpb.Error_CODE_INVALID, "the first message must be a Join or a Resume")
+}
+
+func (c *client) join(m *signalpb.Join) *signalpb.Error {
+	claims, err := c.g.verify(m.GetToken())
+	if err != nil {
+		return failure(signalpb.Error_CODE_UNAUTHENTICATED, "%v", err)
+	}
+	if claims.Room == "" || claims.Identity == "" {
+		return failure(signalpb.Error_CODE_FORBIDDEN, "a token that joins must name a room and an identity")
+	}
+	if problem := checkHello(claims.Room, m.GetSecret()); problem != nil {
+		return problem
+	}
+	participant := &signalpb.Participant{Identity: claims.Identity, Name: claims.Name, Attributes: claims.Attributes}
+	if err := room.CheckJoin(participant, m.GetTransport()); err != nil {
+		return failure(signalpb.Error_CODE_INVALID, "%v", err)
+	}
+	grants := claims.Grants
+	hellos.WithLabelValues("join").Inc()
+	c.sit(claims.Room, nil, &seat{
+		secret:       m.GetSecret(),
+		expectedSize: claims.ExpectedSize,
+		admission: &clusterpb.Admission{
+			Participant: participant,
+			Grants:      &signalpb.Grants{Publish: grants.Publish, Subscribe: grants.Subscribe, Moderate: grants.Moderate, FullFeed: grants.FullFeed},
+			Transport:   m.GetTransport(),
+			Retry:       m.GetRetry(),
+		},
+	})
+	return nil
+}
+
+// resume leaves the secret to the room's owner, which alone can check it.
+func (c *client) resume(m *signalpb.Resume) *signalpb.Error {
+	if problem := checkHello(m.GetRoom(), m.GetSecret()); problem != nil {
+		return problem
+	}
+	if m.GetParticipant() == 0 || len(m.GetSsrcs()) > maxSSRCs {
+		return failure(signalpb.Error_CODE_INVALID, "a Resume needs a participant id, and no more SSRCs than slots")
+	}
+	ticket := c.g.openTicket(m.GetRoom(), m.GetTicket())
+	s := &seat{secret: m.GetSecret(), position: m.GetPosition(), ssrcs: m.GetSsrcs(), epoch: ticket.GetEpoch()}
+	s.participant.Store(m.GetParticipant())
+	hellos.WithLabelValues("resume").Inc()
+	c.sit(m.GetRoom(), ticket, s)
+	return nil
+}
+
+func checkHello(name string, secret []byte) *signalpb.Error {
+	if err := room.CheckName(name); err != nil {
+		return failure(signalpb.Error_CODE_INVALID, "%v", err)
+	}
+	if len(secret) != room.SecretSize {
+		return failure(signalpb.Error_CODE_INVALID, "the secret must be %d random bytes", room.SecretSize)
+	}
+	return nil
+}
+
+func (c *client) sit(name string, ticket *logpb.Claim, s *seat) {
+	r, listed := c.g.directory.acquire(name)
+	s.client, s.room = c, r
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	c.seat.Store(s)
+	r.follow(listed)
+	if r.follow(ticket) {
+		r.locate() // The directory lags, or the room has been deleted since.
+	}
+	r.seats[s] = struct{}{}
+	r.connect(s)
+}
+
+func (g *gateway) verify(signed string) (token.Claims, error) {
+	var keys []token.Key
+	for _, key := range g.credentials.TokenKeys() {
+		keys = append(keys, token.Key(key))
+	}
+	return token.Verify(keys, signed, time.Now())
+}
+
+// A ticket is a room's claim, sealed with the room's name. It is a pointer to
+// the owner, not a credential, and is sealed so that no client can point a
+// gateway at an address of its choice.
+func (g *gateway) sealTicket(name string, claim *logpb.Claim) []byte {
+	return g.credentials.Seal(encode(&logpb.Claim{Epoch: claim.GetEpoch(), Owner: claim.GetOwner()}), []byte(name))
+}
+
+// openTicket returns nil for a ticket that it cannot open. A call can outlive
+// a sealing key, and with the store up a resume needs no ticket.
+func (g *gateway) openTicket(name string, sealed []byte) *logpb.Claim {
+	claim := new(logpb.Claim)
+	plain, err := g.credentials.Open(sealed, []byte(name))
+	if err != nil || proto.Unmarshal(plain, claim) != nil {
+		return nil
+	}
+	return claim
+}

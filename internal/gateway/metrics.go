@@ -1,0 +1,46 @@
+package gateway
+
+import (
+	"strings"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+const metricPrefix = "lantern_gateway_"
+
+var (
+	clientsGauge     = gauge("clients", "Open client connections.")
+	roomsGauge       = gauge("rooms", "Rooms with a client on this gateway.")
+	workersGauge     = gauge("workers", "Workers that the gateway keeps a link to.")
+	workersLostGauge = gauge("workers_lost", "Workers whose link is closed or silent.")
+	shardsDownGauge  = gauge("shards_unavailable", "Store shards without a leader in reach.")
+
+	hellos     = counters("hellos_total", "Well-formed joins and resumes.", "kind")
+	closures   = counters("closed_total", "Connections ended with a reason, by its code.", "code")
+	refusals   = counters("refusals_total", "Requests that the gateway refused by itself, by code.", "code")
+	requests   = counters("requests_total", "Requests passed on to workers.").WithLabelValues()
+	deliveries = counters("deliveries_total", "Events from workers, once for each recipient.").WithLabelValues()
+	laggards   = counters("slow_clients_total", "Clients cut off for not reading.").WithLabelValues()
+	handoffs   = counters("handoffs_total", "Rooms followed to a new epoch.").WithLabelValues()
+
+	reattachSeconds = promauto.NewHistogram(prometheus.HistogramOpts{
+		Name:    metricPrefix + "reattach_seconds",
+		Help:    "From learning of a room's new epoch to the new owner's Attached, for each client.",
+		Buckets: prometheus.ExponentialBuckets(0.001, 2, 12),
+	})
+)
+
+func gauge(name, help string) prometheus.Gauge {
+	return promauto.NewGauge(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help})
+}
+
+func counters(name, help string, labels ...string) *prometheus.CounterVec {
+	return promauto.NewCounterVec(prometheus.CounterOpts{Name: metricPrefix + name, Help: help}, labels)
+}
+
+func codeLabel(code signalpb.Error_Code) string {
+	return strings.ToLower(strings.TrimPrefix(code.String(), "CODE_"))
+}

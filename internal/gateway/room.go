@@ -1,0 +1,205 @@
+package gateway
+
+import (
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+const (
+	// Seats without a session are tried again at doubling intervals.
+	firstRetry = 5 * time.Millisecond
+	lastRetry  = 250 * time.Millisecond
+	// locateEvery spaces out the questions about a room whose owner is known
+	// but does not serve it. The first waits until the retries have slowed to
+	// lastRetry: a failover is normally over by then, and has cost the store no reads.
+	locateEvery = time.Second
+	// lastEventsGrace is how long the directory may outrun a deleted room's last events.
+	lastEventsGrace = 2 * time.Second
+)
+
+// localRoom is a room that has clients on this gateway.
+type localRoom struct {
+	g     *gateway
+	name  string
+	shard int
+	users int // Guarded by the directory's lock.
+
+	mu    sync.Mutex
+	seats map[*seat]struct{}
+	// claim is the newest one heard of, from anybody. It has no owner if the
+	// room was deleted since.
+	claim    *logpb.Claim
+	ticket   []byte
+	followed time.Time
+	// settled is a position through which every live seat has had its events.
+	settled uint64
+
+	retrying bool
+	backoff  time.Duration
+	locating bool
+	located  time.Time
+}
+
+func era(epoch uint64) uint32 { return uint32(epoch >> 48) }
+
+func gone() *signalpb.Error { return failure(signalpb.Error_CODE_GONE, "the room has ended") }
+
+func forgotten() *signalpb.Error {
+	return failure(signalpb.Error_CODE_REJOIN, "the store began a new era")
+}
+
+// follow moves every seat to the owner under claim, if that is news.
+func (r *localRoom) follow(claim *logpb.Claim) bool {
+	if claim.GetEpoch() <= r.claim.GetEpoch() || claim.GetOwner() == nil {
+		return false
+	}
+	moving := r.claim.GetOwner() != nil
+	r.claim, r.ticket = claim, r.g.sealTicket(r.name, claim)
+	r.followed, r.backoff = time.Now(), 0
+	for s := range r.seats {
+		if !s.orphan {
+			s.handedOff = moving
+			s.endSession()
+			r.connect(s)
+		}
+	}
+	r.settled = 0
+	if moving {
+		handoffs.Inc()
+		slog.Debug("following a room", "room", r.name, "epoch", claim.GetEpoch(), "worker", claim.GetOwner().GetName(), "clients", len(r.seats))
+	}
+	return true
+}
+
+// connect does what can be done now for a seat that is not live.
+func (r *localRoom) connect(s *seat) {
+	down := r.g.storeDown(r.shard)
+	switch {
+	case s.session != 0:
+	case r.claim.GetOwner() == nil:
+		if !down {
+			r.locate()
+		}
+	case s.admission == nil && s.epoch != 0 && era(s.epoch) < era(r.claim.GetEpoch()):
+		s.end(forgotten())
+		return
+	default:
+		// In an outage, a join that went to a silent worker could not be refused any more.
+		if w := r.g.fleet.worker(r.claim.GetOwner()); !down || !s.fresh() || !w.lost() {
+			s.attach(w)
+		}
+	}
+	if down {
+		for _, counter := range s.unsent {
+			s.refuse(counter, unavailable())
+		}
+		s.unsent = nil
+		if s.fresh() {
+			s.end(unavailable())
+		}
+	}
+	r.retryLater()
+}
+
+func (r *localRoom) retryLater() {
+	if !r.retrying {
+		r.retrying = true
+		r.backoff = min(max(2*r.backoff, firstRetry), lastRetry)
+		time.AfterFunc(r.backoff, r.retry)
+	}
+}
+
+func (r *localRoom) retry() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.retrying = false
+	if r.g.ctx.Err() != nil {
+		return
+	}
+	doubtful := r.backoff == lastRetry && time.Since(r.located) > locateEvery
+	for s := range r.seats {
+		if s.live || s.orphan {
+			continue
+		}
+		if doubtful && s.session == 0 {
+			r.locate()
+		}
+		r.connect(s)
+	}
+	if !r.retrying {
+		r.backoff = 0
+	}
+}
+
+// locate asks the store for the room's owner, and has it make the room if somebody is joining.
+func (r *localRoom) locate() {
+	if r.locating {
+		return
+	}
+	r.locating, r.located = true, time.Now()
+	question, known := &clusterpb.Locate{Room: r.name}, r.claim
+	for s := range r.seats {
+		if s.admission != nil {
+			question.Create, question.ExpectedSize = true, max(question.GetExpectedSize(), s.expectedSize)
+		}
+	}
+	go func() {
+		reply, err := r.g.store.Call(r.g.ctx, r.shard, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Locate{Locate: question}})
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.locating = false
+		switch {
+		case err != nil: // The next retry asks again, or refuses.
+		case reply.GetClaim() != nil:
+			r.follow(reply.GetClaim())
+		case r.claim != known: // Later news has overtaken the answer.
+		case reply.GetFailure() == clusterpb.Reply_FAILURE_FULL:
+			r.deleted(known.GetEpoch(), 0)
+			r.full()
+		default:
+			r.deleted(known.GetEpoch(), reply.GetEra())
+		}
+	}()
+}
+
+func (r *localRoom) full() {
+	for s := range r.seats {
+		if s.fresh() {
+			s.end(failure(signalpb.Error_CODE_FULL, "no worker has room for another meeting"))
+		}
+	}
+}
+
+// deleted takes word that the room ended under an epoch, or is not in the
+// store's present era. Those who were joining it will make a new one.
+func (r *localRoom) deleted(epoch uint64, presentEra uint32) {
+	if epoch < r.claim.GetEpoch() {
+		return
+	}
+	for s := range r.seats {
+		switch {
+		case s.orphan:
+		case s.admission != nil:
+			s.endSession()
+			r.retryLater()
+		case s.epoch != 0 && era(s.epoch) < presentEra:
+			s.end(forgotten())
+		case s.session == 0:
+			s.end(gone())
+		default:
+			s.catchUp()
+			s.orphan = true
+			time.AfterFunc(lastEventsGrace, func() {
+				r.mu.Lock()
+				defer r.mu.Unlock()
+				s.end(gone())
+			})
+		}
+	}
+	r.claim, r.settled = &logpb.Claim{Epoch: epoch}, 0
+}

@@ -1,0 +1,176 @@
+package gateway
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// seat is a client's place in a room, and all that it takes to attach the
+// client to the next owner. The room's lock guards it.
+type seat struct {
+	client *client
+	room   *localRoom
+	secret []byte
+
+	// admission is set until a join has had its first Attached. Its Retry says
+	// that some worker may have the join, which then can never be refused.
+	admission    *clusterpb.Admission
+	expectedSize uint32
+
+	participant atomic.Uint32
+	// position is the last one that the feed has accounted for.
+	position uint64
+	ssrcs    []uint32
+	// transport is that of the last Route, plus one.
+	transport uint64
+
+	// session is 0 while there is none. It is live from its Attached on.
+	session    uint64
+	worker     *worker
+	epoch      uint64
+	live       bool
+	attachment uint32
+	// handedOff is set from a change of epoch until the next Attached.
+	handedOff bool
+	// orphan is set when the room is deleted. The seat waits for the last
+	// events of its session, and gets no other.
+	orphan bool
+	// unsent lists the first attempts dropped since the last Attached, which
+	// may still be refused.
+	unsent []uint64
+}
+
+// handle takes any message from the client but its first.
+func (s *seat) handle(m *signalpb.ClientMessage) *signalpb.Error {
+	s.room.mu.Lock()
+	defer s.room.mu.Unlock()
+	switch kind := m.GetKind().(type) {
+	case *signalpb.ClientMessage_Request:
+		if kind.Request.GetCounter() == 0 {
+			return failure(signalpb.Error_CODE_INVALID, "request counters start at 1")
+		}
+		s.request(kind.Request)
+	case *signalpb.ClientMessage_Ping:
+		s.catchUp()
+		s.client.socket.Send(encode(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Pong{Pong: kind.Ping}}), 0)
+	case *signalpb.ClientMessage_Confirm:
+		s.pass(&clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Confirm{Confirm: kind.Confirm}})
+	case *signalpb.ClientMessage_Report:
+		s.pass(&clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Report{Report: kind.Report}})
+	case *signalpb.ClientMessage_Reach:
+		if s.live && kind.Reach.GetEpoch() == s.epoch {
+			s.worker.noteReach(s.session, kind.Reach.GetLost())
+		}
+	case *signalpb.ClientMessage_Join, *signalpb.ClientMessage_Resume:
+		return failure(signalpb.Error_CODE_INVALID, "only the first message may be a Join or a Resume")
+	}
+	// Any other kind is from a newer client.
+	return nil
+}
+
+// request passes a request on, refuses it or drops it. A dropped one is not
+// lost: an Attached is still to come, after which the client sends it again.
+func (s *seat) request(m *signalpb.Request) {
+	if m.GetAttachment() != s.attachment {
+		return
+	}
+	down := s.client.g.storeDown(s.room.shard)
+	switch {
+	case down && !m.GetRetry() && (!s.live || s.worker.lost()):
+		s.refuse(m.GetCounter(), unavailable())
+	case s.live:
+		requests.Inc()
+		s.pass(&clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Request{Request: m}})
+	case !m.GetRetry() && len(s.unsent) < messageBurst:
+		s.unsent = append(s.unsent, m.GetCounter())
+	}
+}
+
+func (s *seat) pass(m *clusterpb.ToWorker) {
+	if s.live {
+		m.Session = s.session
+		s.worker.send(m)
+	}
+}
+
+// refuse needs no lock.
+func (s *seat) refuse(counter uint64, reason *signalpb.Error) {
+	refusals.WithLabelValues(codeLabel(reason.GetCode())).Inc()
+	refusal := &signalpb.Refusal{Counter: counter, Error: reason}
+	s.client.socket.Send(encode(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Refusal{Refusal: refusal}}), 0)
+}
+
+// fresh reports a join that no worker can have.
+func (s *seat) fresh() bool { return s.admission != nil && !s.admission.GetRetry() }
+
+// attach opens a session with the room's owner, unless its link is down.
+func (s *seat) attach(w *worker) {
+	epoch := s.room.claim.GetEpoch()
+	attach := &clusterpb.Attach{
+		Room: s.room.name, Epoch: epoch, Secret: s.secret, Admission: s.admission,
+		Participant: s.participant.Load(), Position: s.position, Ssrcs: s.ssrcs,
+	}
+	if s.session = w.open(s, &clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Attach{Attach: attach}}); s.session == 0 {
+		return
+	}
+	s.worker, s.epoch = w, epoch
+	if s.admission != nil {
+		s.admission.Retry = true
+	}
+}
+
+// endSession makes the seat deaf to whatever else comes for its session.
+func (s *seat) endSession() {
+	if s.session != 0 {
+		s.catchUp()
+		s.worker.forget(s.session)
+		s.session, s.worker, s.live = 0, nil, false
+	}
+}
+
+// catchUp accounts for the positions that others' deliveries have shown to be
+// past. They go with the next message.
+func (s *seat) catchUp() {
+	if s.live && !s.orphan {
+		s.account(s.room.settled, nil, crowdLinger)
+	}
+}
+
+func (s *seat) account(position uint64, event []byte, within time.Duration) {
+	if position > s.position {
+		s.client.socket.Account(s.epoch, s.position+1, position, event, within)
+		s.position = position
+	}
+}
+
+// evict sends the client to another gateway. A join has nothing to resume, and
+// may yet commit, so its connection ends without an answer.
+func (s *seat) evict(why string) {
+	if s.admission != nil {
+		s.end(nil)
+		return
+	}
+	s.catchUp()
+	s.end(failure(signalpb.Error_CODE_RESUME, "%s", why))
+}
+
+// end closes the connection, and tells the worker.
+func (s *seat) end(reason *signalpb.Error) {
+	s.client.end(reason)
+	if s.session != 0 {
+		s.worker.send(&clusterpb.ToWorker{Session: s.session, Kind: &clusterpb.ToWorker_Detach{Detach: &clusterpb.Detach{}}})
+	}
+	s.endSession()
+	delete(s.room.seats, s)
+}
+
+// leave is the last call on a seat.
+func (s *seat) leave() {
+	s.room.mu.Lock()
+	s.end(nil)
+	s.room.mu.Unlock()
+	s.client.g.directory.release(s.room)
+}

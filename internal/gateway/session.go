@@ -1,0 +1,143 @@
+package gateway
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// A write to a client costs far more than the bytes in it. So news for a crowd
+// waits a little for more news, except on its way to whoever asked for it.
+const (
+	crowd       = 32
+	crowdLinger = 50 * time.Millisecond
+)
+
+// news is a worker's message, with the work that all its recipients share done once.
+type news struct {
+	*clusterpb.FromWorker
+	// encoded is a message that goes to every recipient as it is.
+	encoded []byte
+	within  time.Duration
+	actor   uint32
+}
+
+func prepare(m *clusterpb.FromWorker) *news {
+	n := &news{FromWorker: m}
+	delivery, talkers := m.GetDelivery(), m.GetMessage().GetTalkers()
+	if talkers != nil {
+		n.encoded = encode(m.GetMessage())
+	}
+	if len(m.GetSessions()) >= crowd && (delivery != nil || talkers != nil) {
+		var event signalpb.Event
+		_ = proto.Unmarshal(delivery.GetEvent(), &event)
+		n.within, n.actor = crowdLinger, event.GetActor()
+	}
+	if delivery != nil {
+		deliveries.Add(float64(len(m.GetSessions())))
+	}
+	return n
+}
+
+// hear takes a worker's message for one of the seat's sessions, past or present.
+func (s *seat) hear(session uint64, n *news) {
+	r := s.room
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if session != s.session {
+		return
+	}
+	switch kind := n.GetKind().(type) {
+	case *clusterpb.FromWorker_Delivery:
+		within, position := n.within, kind.Delivery.GetPosition()
+		if n.actor == s.participant.Load() {
+			within = 0
+		}
+		s.account(position, kind.Delivery.GetEvent(), within)
+		if !s.orphan && position > 0 {
+			r.settled = position - 1
+		}
+	case *clusterpb.FromWorker_Message:
+		s.tell(kind.Message, n)
+	case *clusterpb.FromWorker_Detach:
+		moved := s.live && !s.orphan
+		s.endSession()
+		if moved && s.client.g.storeDown(r.shard) {
+			// The store has just moved the room, so it is this gateway that cannot reach it.
+			s.evict("the room has moved, and this gateway cannot learn where to")
+			return
+		}
+		s.stranded()
+	}
+}
+
+// linkLost takes the end of the link that carried a session.
+func (s *seat) linkLost(session uint64) {
+	s.room.mu.Lock()
+	defer s.room.mu.Unlock()
+	if session == s.session {
+		s.endSession()
+		s.stranded()
+	}
+}
+
+func (s *seat) stranded() {
+	if s.orphan {
+		s.end(gone())
+		return
+	}
+	s.room.retryLater()
+}
+
+func (s *seat) tell(m *signalpb.ServerMessage, n *news) {
+	switch kind := m.GetKind().(type) {
+	case *signalpb.ServerMessage_Attached:
+		s.attached(kind.Attached)
+	case *signalpb.ServerMessage_Route:
+		s.routed(kind.Route)
+	case *signalpb.ServerMessage_Closed:
+		s.client.endWith(m)
+		s.endSession()
+		delete(s.room.seats, s)
+		return
+	}
+	encoded := n.encoded
+	if encoded == nil {
+		encoded = encode(m)
+	}
+	s.client.socket.Send(encoded, n.within)
+}
+
+// attached completes an Attached, and makes the session live.
+func (s *seat) attached(m *signalpb.Attached) {
+	r := s.room
+	if s.admission != nil {
+		s.participant.Store(m.GetParticipant())
+		s.admission, s.position = nil, m.GetRoster().GetPosition()
+	} else if s.handedOff {
+		reattachSeconds.Observe(time.Since(r.followed).Seconds())
+	}
+	s.attachment++
+	s.live, s.handedOff, s.unsent = true, false, nil
+	r.settled = 0 // This seat's backlog is still to come.
+	m.Attachment, m.Ticket = s.attachment, r.ticket
+	if m.GetRoute() != nil {
+		s.routed(m.GetRoute())
+	}
+}
+
+// routed completes a Route, and notes the highest SSRC that each slot has been given.
+func (s *seat) routed(m *signalpb.Route) {
+	m.IceServers = s.client.g.relay.servers(s.room.name, s.participant.Load(), time.Now())
+	sameTransport := s.transport == 0 || s.transport == m.GetTransport()+1
+	s.transport = m.GetTransport() + 1
+	if !sameTransport || len(s.ssrcs) != len(m.GetSsrcs()) {
+		s.ssrcs = make([]uint32, len(m.GetSsrcs()))
+	}
+	for slot, ssrc := range m.GetSsrcs() {
+		s.ssrcs[slot] = max(s.ssrcs[slot], ssrc)
+	}
+}
