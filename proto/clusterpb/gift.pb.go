@@ -366,8 +366,12 @@ type SlotGift struct {
 	// Frames of a higher temporal layer dropped since the last segment's end.
 	Skipped          uint32 `protobuf:"varint,10,opt,name=skipped,proto3" json:"skipped,omitempty"`
 	SkippedTimestamp uint32 `protobuf:"varint,11,opt,name=skipped_timestamp,json=skippedTimestamp,proto3" json:"skipped_timestamp,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// When timestamp was sent.
+	Stamped int64 `protobuf:"varint,12,opt,name=stamped,proto3" json:"stamped,omitempty"`
+	// The viewer waits for a keyframe.
+	Stuck         bool `protobuf:"varint,13,opt,name=stuck,proto3" json:"stuck,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SlotGift) Reset() {
@@ -475,6 +479,20 @@ func (x *SlotGift) GetSkippedTimestamp() uint32 {
 		return x.SkippedTimestamp
 	}
 	return 0
+}
+
+func (x *SlotGift) GetStamped() int64 {
+	if x != nil {
+		return x.Stamped
+	}
+	return 0
+}
+
+func (x *SlotGift) GetStuck() bool {
+	if x != nil {
+		return x.Stuck
+	}
+	return false
 }
 
 // IndexGift hands over the unused rest of a slot's blocks.
@@ -805,6 +823,7 @@ type LayerGift struct {
 	AnchorTime      int64  `protobuf:"varint,7,opt,name=anchor_time,json=anchorTime,proto3" json:"anchor_time,omitempty"`
 	// Oldest first.
 	Packets       []*CachedPacket `protobuf:"bytes,8,rep,name=packets,proto3" json:"packets,omitempty"`
+	KeyArrived    int64           `protobuf:"varint,9,opt,name=key_arrived,json=keyArrived,proto3" json:"key_arrived,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -893,6 +912,13 @@ func (x *LayerGift) GetPackets() []*CachedPacket {
 		return x.Packets
 	}
 	return nil
+}
+
+func (x *LayerGift) GetKeyArrived() int64 {
+	if x != nil {
+		return x.KeyArrived
+	}
+	return 0
 }
 
 type CachedPacket struct {
@@ -1002,7 +1028,7 @@ const file_clusterpb_gift_proto_rawDesc = "" +
 	"round_trip\x18\x05 \x01(\x03R\troundTrip\x12\x1a\n" +
 	"\bdownlink\x18\x06 \x01(\rR\bdownlink\x12/\n" +
 	"\x05slots\x18\a \x03(\v2\x19.lantern.cluster.SlotGiftR\x05slots\x126\n" +
-	"\ainbound\x18\b \x03(\v2\x1c.lantern.cluster.InboundGiftR\ainbound\"\xf2\x02\n" +
+	"\ainbound\x18\b \x03(\v2\x1c.lantern.cluster.InboundGiftR\ainbound\"\xa2\x03\n" +
 	"\bSlotGift\x124\n" +
 	"\aindexes\x18\x01 \x01(\v2\x1a.lantern.cluster.IndexGiftR\aindexes\x124\n" +
 	"\bsegments\x18\x02 \x03(\v2\x18.lantern.cluster.SegmentR\bsegments\x12\x12\n" +
@@ -1015,7 +1041,9 @@ const file_clusterpb_gift_proto_rawDesc = "" +
 	"\x06octets\x18\t \x01(\rR\x06octets\x12\x18\n" +
 	"\askipped\x18\n" +
 	" \x01(\rR\askipped\x12+\n" +
-	"\x11skipped_timestamp\x18\v \x01(\rR\x10skippedTimestamp\"h\n" +
+	"\x11skipped_timestamp\x18\v \x01(\rR\x10skippedTimestamp\x12\x18\n" +
+	"\astamped\x18\f \x01(\x03R\astamped\x12\x14\n" +
+	"\x05stuck\x18\r \x01(\bR\x05stuck\"h\n" +
 	"\tIndexGift\x12\x12\n" +
 	"\x04ssrc\x18\x01 \x01(\rR\x04ssrc\x121\n" +
 	"\awindows\x18\x02 \x03(\v2\x17.lantern.cluster.WindowR\awindows\x12\x14\n" +
@@ -1042,7 +1070,7 @@ const file_clusterpb_gift_proto_rawDesc = "" +
 	"\x03mid\x18\x02 \x01(\tR\x03mid\x12\x10\n" +
 	"\x03rid\x18\x03 \x01(\tR\x03rid\x12\x10\n" +
 	"\x03rtx\x18\x04 \x01(\bR\x03rtx\x12/\n" +
-	"\x06window\x18\x05 \x01(\v2\x17.lantern.cluster.WindowR\x06window\"\xfa\x01\n" +
+	"\x06window\x18\x05 \x01(\v2\x17.lantern.cluster.WindowR\x06window\"\x9b\x02\n" +
 	"\tLayerGift\x12\x14\n" +
 	"\x05track\x18\x01 \x01(\rR\x05track\x12\x14\n" +
 	"\x05layer\x18\x02 \x01(\rR\x05layer\x12\x12\n" +
@@ -1052,7 +1080,9 @@ const file_clusterpb_gift_proto_rawDesc = "" +
 	"\x10anchor_timestamp\x18\x06 \x01(\rR\x0fanchorTimestamp\x12\x1f\n" +
 	"\vanchor_time\x18\a \x01(\x03R\n" +
 	"anchorTime\x127\n" +
-	"\apackets\x18\b \x03(\v2\x1d.lantern.cluster.CachedPacketR\apackets\"\x90\x01\n" +
+	"\apackets\x18\b \x03(\v2\x1d.lantern.cluster.CachedPacketR\apackets\x12\x1f\n" +
+	"\vkey_arrived\x18\t \x01(\x03R\n" +
+	"keyArrived\"\x90\x01\n" +
 	"\fCachedPacket\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\rR\ttimestamp\x12\x1a\n" +

@@ -26,6 +26,8 @@ type Slot struct {
 	sender *Sender
 	number uint32
 	ssrc   uint32
+	// reserved is the SSRC to roll to, if it is above ssrc.
+	reserved uint32
 	// unlogged marks a rolled SSRC for which no ceiling has been proposed. No
 	// successor will touch it, so its whole index space is this owner's.
 	unlogged bool
@@ -77,28 +79,13 @@ func (s *Sender) Begin(logged []*logpb.Slot) {
 			slot.streams[k].window = startingAt((*block).GetFloor())
 		}
 		if slot.Low() {
-			slot.Roll(s.Fresh())
+			slot.Roll()
 		}
 	}
 }
 
 // Slot returns a slot by its number.
 func (s *Sender) Slot(number int) *Slot { return &s.slots[number] }
-
-// SSRC is an unused SSRC of this epoch. The zero value is none.
-type SSRC struct{ value uint32 }
-
-// Value is the number on the wire.
-func (f SSRC) Value() uint32 { return f.value }
-
-// Fresh takes the next SSRC of this epoch's range, if one is left.
-func (s *Sender) Fresh() SSRC {
-	if s.fresh+2 > s.freshEnd {
-		return SSRC{}
-	}
-	s.fresh += 2
-	return SSRC{uint32(s.fresh - 2)}
-}
 
 // SSRC is the SSRC of the slot's media and RTCP.
 func (s *Slot) SSRC() uint32 { return s.ssrc }
@@ -109,10 +96,23 @@ func (s *Slot) Media() *Stream { return &s.streams[kindMedia] }
 // RTX is the slot's stream of retransmissions.
 func (s *Slot) RTX() *Stream { return &s.streams[kindRTX] }
 
-// Roll restarts the slot's streams on a fresh SSRC, unless that would go back.
-func (s *Slot) Roll(to SSRC) {
-	if to.value > s.ssrc {
-		s.restart(to.value)
+// Reserve returns the SSRC that the slot will have after Roll. That is its
+// present one if the epoch's range is used up.
+func (s *Slot) Reserve() uint32 {
+	if from := s.sender; s.reserved <= s.ssrc && from.fresh+2 <= from.freshEnd {
+		s.reserved = uint32(from.fresh)
+		from.fresh += 2
+	}
+	return s.Newest()
+}
+
+// Newest is the slot's reserved SSRC if it has one, and else its present one.
+func (s *Slot) Newest() uint32 { return max(s.ssrc, s.reserved) }
+
+// Roll restarts the slot's streams on a fresh SSRC.
+func (s *Slot) Roll() {
+	if to := s.Reserve(); to > s.ssrc {
+		s.restart(to)
 	}
 }
 
@@ -144,7 +144,7 @@ func (s *Slot) Stale() bool {
 	for k := range s.streams {
 		stream := &s.streams[k]
 		size := stream.blockSize()
-		if size > 0 && (stream.next+size-size/4 > stream.proposed || stream.known > stream.proposedKnown+size) {
+		if size > 0 && (stream.next+size-size/4 > stream.proposed || stream.known > stream.proposedKnown+size/2) {
 			return true
 		}
 	}
@@ -201,7 +201,7 @@ func (s *Slot) Surrender() *clusterpb.IndexGift {
 // If the gift does not fit the log, the slot rolls and Inherit reports false.
 func (s *Slot) Inherit(gift *clusterpb.IndexGift) bool {
 	if gift.GetSsrc() < s.ssrc || len(gift.Windows) != int(kinds) || len(gift.Known) != int(kinds) {
-		s.Roll(s.sender.Fresh())
+		s.Roll()
 		return false
 	}
 	if gift.Ssrc > s.ssrc {
@@ -269,8 +269,14 @@ func (s *Stream) Acknowledge(sequence uint16) {
 	}
 }
 
-// Known is the highest index that the receiver has reported.
-func (s *Stream) Known() uint64 { return s.known }
+// Jumped reports that the stream has jumped, and the receiver has not yet
+// reported a packet from after the jump.
+func (s *Stream) Jumped() bool {
+	return s.blockSize() > 0 && s.next >= s.known+uint64(s.slot.sender.settings.Guard)
+}
+
+// Spent reports that the stream has no new index left.
+func (s *Stream) Spent() bool { return s.next >= s.limit() }
 
 func (s *Stream) spend(index uint64) bool {
 	if index >= s.limit() || !s.free(index) {

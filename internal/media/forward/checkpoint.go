@@ -1,0 +1,77 @@
+package forward
+
+import (
+	"time"
+
+	"github.com/lanternwork/lantern/internal/media/index"
+	"github.com/lanternwork/lantern/proto/logpb"
+)
+
+// leadStep is how far a slot's timestamps may run past its logged lead.
+const leadStep = 25 * time.Millisecond
+
+// Checkpoint returns what the log should now be told, or nil. The caller must
+// propose it, and should not ask while the store is down: a proposal binds a
+// rolled slot to ceilings that then cannot be raised.
+func (r *Room) Checkpoint(now time.Duration) *logpb.Checkpoint {
+	var all []*logpb.Progress
+	for _, m := range r.members {
+		if progress := m.progress(now); progress != nil {
+			all = append(all, progress)
+		}
+	}
+	if all == nil {
+		return nil
+	}
+	return &logpb.Checkpoint{TimeUs: now.Microseconds(), Progress: all}
+}
+
+func (m *Member) progress(now time.Duration) *logpb.Progress {
+	var slots []*logpb.Slot
+	for i := range m.slots {
+		if s := &m.slots[i]; s.indexes.Stale() || s.skew > s.loggedLead+leadStep {
+			slots = append(slots, s.propose())
+		}
+	}
+	var streams []*logpb.Inbound
+	for _, in := range m.inbound {
+		if in.stale(now) {
+			streams = append(streams, in.propose())
+		}
+	}
+	if slots == nil && streams == nil && m.transportSequence-m.loggedTransportSequence < index.TransportStep {
+		return nil
+	}
+	m.loggedTransportSequence = m.transportSequence
+	return &logpb.Progress{
+		Participant: m.id, KeyedAt: m.keyedAt, Slots: slots, Inbound: streams,
+		TransportSequence: m.transportSequence,
+	}
+}
+
+func (s *slot) propose() *logpb.Slot {
+	news := s.indexes.Propose()
+	s.loggedLead = max(s.skew, 0)
+	news.Lead = s.rate.ticks(s.loggedLead)
+	news.Picture, news.PictureIndex = uint32(s.picture), s.indexes.Media().Next()
+	return news
+}
+
+// Commit takes the member's part of a checkpoint that has committed.
+func (m *Member) Commit(progress *logpb.Progress) {
+	if progress.KeyedAt != m.keyedAt {
+		return
+	}
+	for _, news := range progress.Slots {
+		s := &m.slots[news.Number]
+		s.indexes.Commit(news)
+		if s.track != nil {
+			s.track.touch()
+		}
+	}
+	for _, news := range progress.Inbound {
+		if in := m.inboundOf(news.Ssrc); in != nil && in.labelled {
+			in.committed = true
+		}
+	}
+}

@@ -1,0 +1,132 @@
+package forward
+
+import (
+	"time"
+
+	"github.com/lanternwork/lantern/internal/media/codec"
+	"github.com/lanternwork/lantern/internal/media/feedback"
+)
+
+const (
+	// history is how long packets are kept, for retransmissions and late starts.
+	history = 800 * time.Millisecond
+	// A layer's cache doubles, between these sizes, until it holds the history.
+	minCache, maxCache = 16, 1024
+
+	// keyframeLife is how long a slot may start from a keyframe and what followed
+	// it. It outlasts the 300 ms in which a browser will not make another.
+	keyframeLife = 400 * time.Millisecond
+	// A keyframe that arrived this recently is live: a playing slot may switch to it.
+	keyframeLive = 50 * time.Millisecond
+)
+
+// layer is one encoding of a track, and for video its recent packets.
+type layer struct {
+	track  *track
+	number int
+
+	run   uint32
+	next  uint64 // Above the run's highest index; 0 before its first packet.
+	heard time.Duration
+	cache []Packet // By index, modulo its length.
+
+	// The run's newest keyframe: its first packet's index, or 0, and its arrival.
+	key        uint64
+	keyArrived time.Duration
+	asked      time.Duration
+
+	upstream // Used only in the publisher's Room.
+}
+
+// upstream is a layer's side of the dealings with its publisher.
+type upstream struct {
+	in     *inbound
+	clock  clock
+	losses feedback.Losses
+	// first is the lowest index of the run that may be accepted.
+	first uint64
+	// asks counts keyframe requests since the last keyframe, from askedSince.
+	asks       int
+	askedSince time.Duration
+	// backfill is how many packets from before a crash are worth fetching.
+	backfill uint64
+}
+
+// restart begins a run that does not follow on from the last. Slots notice,
+// and wait for a keyframe.
+func (l *layer) restart(run uint32) {
+	l.run, l.next, l.key = run, 0, 0
+	l.clock, l.losses, l.backfill = clock{}, feedback.Losses{}, 0
+	for i := range l.cache {
+		l.cache[i].Index = 0
+	}
+}
+
+func (l *layer) sending() bool { return l.track.heard-l.heard < layerTimeout }
+
+// at returns a cached packet, or nil.
+func (l *layer) at(index uint64) *Packet {
+	if len(l.cache) == 0 {
+		return nil
+	}
+	if p := &l.cache[index&uint64(len(l.cache)-1)]; p.Index == index {
+		return p
+	}
+	return nil
+}
+
+// keep copies a packet into the cache, or returns nil if it is there already
+// or too old.
+func (l *layer) keep(p *Packet, now time.Duration) *Packet {
+	kept := l.place(p)
+	if kept.Index >= p.Index {
+		return nil
+	}
+	payload := append(kept.Payload[:0], p.Payload...)
+	*kept = *p
+	kept.Payload, kept.info = payload, codec.Inspect(l.track.info.Codec, payload)
+	l.next = max(l.next, p.Index+1)
+	if kept.info.Key && p.Index > l.key {
+		l.key, l.keyArrived, l.asks = p.Index, now, 0
+	}
+	return kept
+}
+
+// place returns the packet's entry in the cache, after growing the cache if
+// that entry is still needed.
+func (l *layer) place(p *Packet) *Packet {
+	if l.cache == nil {
+		l.cache = make([]Packet, minCache)
+	}
+	for {
+		entry := &l.cache[p.Index&uint64(len(l.cache)-1)]
+		if entry.Index == 0 || entry.Index == p.Index || len(l.cache) == maxCache ||
+			(p.Captured-entry.Captured).Abs() > history {
+			return entry
+		}
+		grown := make([]Packet, 2*len(l.cache))
+		for _, old := range l.cache {
+			if old.Index != 0 {
+				grown[old.Index&uint64(len(grown)-1)] = old
+			}
+		}
+		l.cache = grown
+	}
+}
+
+// keyframe returns the first packet of a keyframe that a slot may start from
+// now, or nil. A slot that is playing takes only a live one, as an older one
+// would rewind its picture.
+func (l *layer) keyframe(playing bool, now time.Duration) *Packet {
+	if l.key == 0 {
+		return nil
+	}
+	key, newest := l.at(l.key), l.at(l.next-1)
+	if key == nil || newest == nil {
+		return nil
+	}
+	if now-l.keyArrived < keyframeLive || !playing && newest.Captured-key.Captured+now-l.heard < keyframeLife {
+		return key
+	}
+	return nil
+}

@@ -1,0 +1,186 @@
+package forward
+
+import (
+	"encoding/binary"
+	"time"
+	"unicode/utf8"
+
+	"github.com/lanternwork/lantern/internal/media/index"
+	"github.com/lanternwork/lantern/internal/room"
+	"github.com/pion/rtp"
+)
+
+const (
+	// MaxDatagram leaves room for a larger header and RTX within an MTU of 1,500.
+	MaxDatagram = 1400
+	minDatagram = 12
+
+	// A longer hole in a publisher's packets is not worth repairing.
+	maxHole = 500
+	// indexBase lifts a run's indexes, so that those before its first one exist.
+	indexBase = 1 << 32
+
+	silentLevel = 127
+)
+
+// Scratch is working memory that lasts for one call.
+type Scratch struct {
+	plain  [MaxDatagram]byte
+	header rtp.Header
+	packet Packet
+	nacks  []uint16
+	blocks []byte
+}
+
+// Receive takes an SRTP or SRTCP datagram, and reports whether it was
+// authentic and new.
+func (m *Member) Receive(datagram []byte, now time.Duration) bool {
+	var ok bool
+	switch {
+	case len(datagram) < minDatagram || len(datagram) > MaxDatagram:
+	case datagram[1] >= 192 && datagram[1] <= 223: // RFC 5761 section 4.
+		ok = m.receiveRTCP(datagram, now)
+	default:
+		ok = m.receiveRTP(datagram, now)
+	}
+	if ok {
+		m.room.counts.Received++
+	} else {
+		m.room.counts.Rejected++
+	}
+	return ok
+}
+
+func (m *Member) receiveRTP(datagram []byte, now time.Duration) bool {
+	scratch := m.room.scratch
+	header := &scratch.header
+	ssrc := binary.BigEndian.Uint32(datagram[8:])
+	in := m.inboundOf(ssrc)
+	var unknown index.Source
+	source := &unknown
+	if in != nil {
+		source = &in.indexes
+	}
+	plain, at := m.receiver.Open(scratch.plain[:0], datagram, source, header)
+	if plain == nil || in != nil && m.replayed(in, header.Timestamp, now) {
+		return false
+	}
+	if in == nil {
+		in = &inbound{ssrc: ssrc}
+		m.remember(in)
+	}
+	resumed, previous := !in.indexes.Locked() && in.committed, in.newest
+	in.indexes.Accept(at)
+	if at >= in.newest.index {
+		in.newest = sighting{at, header.Timestamp, now}
+	}
+	m.Hear(now)
+	if sequence := extension(header, m.transport.TransportSequenceExtension); len(sequence) >= 2 {
+		m.arrived(binary.BigEndian.Uint16(sequence), now)
+	}
+	if in.layer == nil {
+		m.readLabels(in, header)
+	}
+	l := in.layer
+	if l == nil {
+		return true
+	}
+	in.reception.Observe(at, header.Timestamp, int(l.track.rate)*1000, now)
+	payload, ok := payloadOf(plain)
+	if !ok || l.track.muted {
+		return true
+	}
+	p := &scratch.packet
+	*p = Packet{Index: indexBase + at, Timestamp: header.Timestamp, Marker: header.Marker, Payload: payload, Level: silentLevel}
+	if in.rtx {
+		l.retransmitted(p, now)
+		return true
+	}
+	if level := extension(header, m.transport.AudioLevelExtension); len(level) > 0 {
+		p.Level = level[0] & silentLevel
+	}
+	l.arrived(in, p, now)
+	if resumed {
+		l.backfill = backfillSize(at-previous.index, now-previous.at)
+	}
+	return true
+}
+
+func (m *Member) replayed(in *inbound, timestamp uint32, now time.Duration) bool {
+	if in.indexes.Locked() || !in.committed || in.rtx || in.layer == nil {
+		return false
+	}
+	return (m.connected == 0 || now-m.connected < replayWatch) && in.lateBy(timestamp, now) > replayAge
+}
+
+// readLabels learns what a stream is from the header extensions that a sender
+// attaches until its first receiver report (RFC 8843, RFC 8852).
+func (m *Member) readLabels(in *inbound, header *rtp.Header) {
+	t := m.transport
+	payloadType := uint32(header.PayloadType)
+	rtx := payloadType != 0 && (payloadType == t.Vp8RtxPayloadType || payloadType == t.H264RtxPayloadType)
+	mid, rid := extension(header, t.MidExtension), extension(header, t.RidExtension)
+	if repaired := extension(header, t.RepairedRidExtension); rtx && len(repaired) > 0 {
+		rid = repaired
+	}
+	if len(mid) > 0 && len(mid) <= room.MaxLabel && len(rid) <= room.MaxLabel && utf8.Valid(mid) && utf8.Valid(rid) {
+		m.label(in, string(mid), string(rid), rtx)
+	}
+}
+
+func extension(header *rtp.Header, id uint32) []byte {
+	if id == 0 {
+		return nil
+	}
+	return header.GetExtension(uint8(id))
+}
+
+// payloadOf takes a packet whose header has been parsed without error.
+func payloadOf(packet []byte) ([]byte, bool) {
+	start, end := minDatagram+4*int(packet[0]&0x0f), len(packet)
+	if packet[0]&rtpExtension != 0 {
+		start += 4 + 4*int(binary.BigEndian.Uint16(packet[start+2:]))
+	}
+	if packet[0]&rtpPadding != 0 {
+		end -= int(packet[end-1])
+	}
+	if start > end {
+		return nil, false
+	}
+	return packet[start:end], true
+}
+
+// arrived takes a packet from one of the layer's own SSRCs.
+func (l *layer) arrived(in *inbound, p *Packet, now time.Duration) {
+	if l.next != 0 && (in != l.in || p.Index > l.next+maxHole) {
+		l.restart(l.run + 1)
+	}
+	if l.next == 0 {
+		l.in, l.first = in, p.Index
+	}
+	l.admit(p, now)
+}
+
+// retransmitted takes a packet from the layer's RTX stream.
+func (l *layer) retransmitted(p *Packet, now time.Duration) {
+	if len(p.Payload) < 2 || l.next == 0 {
+		return
+	}
+	p.Index, p.Payload = index.Extend(l.next, binary.BigEndian.Uint16(p.Payload)), p.Payload[2:]
+	if l.first <= p.Index && p.Index < l.next && l.at(p.Index) == nil {
+		l.admit(p, now)
+	}
+}
+
+func (l *layer) admit(p *Packet, now time.Duration) {
+	t := l.track
+	p.Track, p.Layer, p.Run = t.info.Id, l.number, l.run
+	p.Captured = l.clock.captured(p.Timestamp, t.rate, p.Index >= l.next && len(p.Payload) > 0, now)
+	if !t.audio() {
+		if l.losses.Observe(p.Index, now); l.losses.Missing() > 0 {
+			t.publisher.wake(now)
+		}
+	}
+	t.room.host.Share(p)
+	t.accept(p, now)
+}

@@ -1,0 +1,128 @@
+package forward
+
+import (
+	"time"
+
+	"github.com/lanternwork/lantern/internal/media/feedback"
+	"github.com/lanternwork/lantern/internal/media/index"
+)
+
+const (
+	reportInterval = time.Second
+	// maxBlocks is what the count in a report's header can hold.
+	maxBlocks = 31
+
+	// Transport-wide feedback goes out at the first interval once it covers
+	// enough packets, and at the second whatever it covers. A new publisher gets
+	// it faster, since its probes decide how soon it reaches its full rate.
+	feedbackInterval, sparseFeedbackInterval = 100 * time.Millisecond, 250 * time.Millisecond
+	feedbackPackets                          = 16
+	rampInterval, rampTime                   = 50 * time.Millisecond, 3 * time.Second
+)
+
+// reports is the schedule of the RTCP that a member is sent.
+type reports struct {
+	reportDue time.Duration
+	// Arrivals that no feedback has covered, and when the first of them came.
+	uncovered      int
+	uncoveredSince time.Duration
+}
+
+// start spreads members over the interval, as a takeover starts them together.
+func (r *reports) start(id uint32, now time.Duration) {
+	r.reportDue = now + reportInterval/4 + time.Duration(id%64)*reportInterval/128
+}
+
+func (m *Member) arrived(sequence uint16, now time.Duration) {
+	m.arrivals.Record(sequence, now)
+	if m.uncovered == 0 {
+		m.uncoveredSince = now
+	}
+	m.uncovered++
+	m.wake(m.feedbackDue())
+}
+
+func (m *Member) feedbackDue() time.Duration {
+	switch {
+	case m.uncoveredSince-m.connected < rampTime:
+		return m.uncoveredSince + rampInterval
+	case m.uncovered >= feedbackPackets:
+		return m.uncoveredSince + feedbackInterval
+	}
+	return m.uncoveredSince + sparseFeedbackInterval
+}
+
+func (m *Member) sendFeedback() {
+	m.uncovered = 0
+	for m.arrivals.Pending() {
+		// libwebrtc hands feedback to its estimator only if it names one of its streams.
+		var newest *inbound
+		for _, in := range m.inbound {
+			if newest == nil || in.layer != nil && (newest.layer == nil || in.newest.at > newest.newest.at) {
+				newest = in
+			}
+		}
+		m.sendControl(m.arrivals.AppendFeedback(m.path.Buffer(), 0, newest.ssrc))
+	}
+}
+
+// report sends the periodic RTCP that is due.
+func (m *Member) report(now time.Duration) {
+	if m.uncovered > 0 && now >= m.feedbackDue() {
+		m.sendFeedback()
+	}
+	if m.uncovered > 0 {
+		m.wake(m.feedbackDue())
+	}
+	if now >= m.reportDue {
+		m.reportDue = now + reportInterval
+		m.sendReceiverReport(now)
+		m.sendSenderReports(now)
+		if m.probes > 0 {
+			m.probe(now)
+		}
+	}
+	m.wake(m.reportDue)
+}
+
+func (m *Member) sendReceiverReport(now time.Duration) {
+	blocks, count := m.room.scratch.blocks[:0], 0
+	for _, in := range m.inbound {
+		// A sender stops naming a stream once it is reported on, so a successor
+		// must be able to read its name from the log by then.
+		if in.committed && in.reception.Fresh() && count < maxBlocks {
+			blocks, count = in.reception.AppendBlock(blocks, in.ssrc, now), count+1
+		}
+	}
+	m.room.scratch.blocks = blocks
+	if count > 0 {
+		m.sendControl(feedback.AppendReceiverReport(m.path.Buffer(), 0, blocks))
+	}
+}
+
+// sendSenderReports ties each slot's timestamps to the time of capture, which
+// is what keeps a talker's audio and video in step.
+func (m *Member) sendSenderReports(now time.Duration) {
+	for i := index.FirstAudio; i < len(m.slots); i++ {
+		if s := &m.slots[i]; s.packets > 0 && s.playing() != nil && now-s.stamped < reportInterval {
+			report := feedback.AppendSenderReport(m.path.Buffer(), 0, feedback.NTP(now), s.rate.ticks(now+s.skew), s.packets, s.octets)
+			m.sendRTCP(i, report)
+		}
+	}
+}
+
+// repair asks the member again for the video packets that are missing.
+func (m *Member) repair(now time.Duration) {
+	scratch := m.room.scratch
+	for _, t := range m.tracks {
+		for _, l := range t.layers {
+			if l.losses.Missing() == 0 {
+				continue
+			}
+			if scratch.nacks = l.losses.Due(now, m.roundTrip, scratch.nacks[:0]); len(scratch.nacks) > 0 {
+				m.sendControl(feedback.AppendNack(m.path.Buffer(), 0, l.in.ssrc, scratch.nacks))
+			}
+			m.wake(now)
+		}
+	}
+}

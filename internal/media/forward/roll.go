@@ -1,0 +1,103 @@
+package forward
+
+import (
+	"time"
+
+	"github.com/lanternwork/lantern/internal/media/index"
+)
+
+// keyframePatience is how long a roll waits for a keyframe to have in hand.
+const keyframePatience = 2 * time.Second
+
+// rolling is a slot's way to a fresh SSRC. The worker reserves one, tells the
+// client, and uses it once the client confirms. So a client knows every SSRC
+// that was ever used, and can tell a successor of those that the log missed.
+type rolling struct {
+	lowSince time.Duration
+	// retired says that the client has left the present SSRC already.
+	retired bool
+}
+
+// SSRCs returns what the client should be told: the SSRC of each audio and
+// video slot, and whether any of them waits for Confirm.
+func (m *Member) SSRCs() (ssrcs []uint32, confirm bool) {
+	for i := index.FirstAudio; i < len(m.slots); i++ {
+		slot := m.slots[i].indexes
+		ssrcs = append(ssrcs, slot.Newest())
+		confirm = confirm || slot.Newest() != slot.SSRC()
+	}
+	return ssrcs, confirm
+}
+
+// Outrun takes the SSRCs that a resuming client names. A slot that the client
+// knows under a newer one was rolled by an earlier owner, which may have used
+// any index of it, so it must roll again.
+func (m *Member) Outrun(ssrcs []uint32) {
+	m.eachNamed(ssrcs, func(s *slot, ssrc uint32) {
+		if ssrc > s.indexes.Newest() {
+			s.retired = s.indexes.Reserve() != s.indexes.SSRC()
+			s.stop()
+		}
+	})
+}
+
+// Confirm takes the SSRCs that the client is ready for.
+func (m *Member) Confirm(ssrcs []uint32) {
+	m.eachNamed(ssrcs, func(s *slot, ssrc uint32) {
+		if ssrc == s.indexes.Newest() && ssrc != s.indexes.SSRC() {
+			s.stop()
+			s.indexes.Roll()
+			s.rolling, s.packets, s.octets = rolling{}, 0, 0
+			m.room.counts.Rolls++
+			if s.track != nil {
+				s.track.touch()
+			}
+		}
+	})
+}
+
+func (m *Member) eachNamed(ssrcs []uint32, visit func(*slot, uint32)) {
+	for i, ssrc := range ssrcs[:min(len(ssrcs), len(m.slots)-index.FirstAudio)] {
+		visit(&m.slots[index.FirstAudio+i], ssrc)
+	}
+}
+
+// roll starts a roll for each slot that is running out of indexes.
+func (m *Member) roll(now time.Duration) {
+	if now < m.rollDue {
+		return
+	}
+	m.rollDue = now + reportInterval/2
+	// Nothing is tied to the SSRC of the worker's own RTCP, so nobody is told.
+	if control := m.sender.Slot(index.ControlSlot); control.Low() {
+		control.Roll()
+	}
+	news := false
+	for i := index.FirstAudio; i < len(m.slots); i++ {
+		s := &m.slots[i]
+		if s.indexes.Newest() != s.indexes.SSRC() || !s.indexes.Low() {
+			s.lowSince = 0
+		} else if s.ready(now) {
+			news = s.indexes.Reserve() != s.indexes.SSRC() || news
+		} else {
+			m.rollDue = now
+			m.wake(now)
+		}
+	}
+	if news {
+		m.room.host.Rolling(m)
+	}
+}
+
+// ready reports whether the slot could start on a new SSRC without a wait.
+func (s *slot) ready(now time.Duration) bool {
+	if s.lowSince == 0 {
+		s.lowSince = now
+	}
+	g := s.playing()
+	if g == nil || s.track == nil || g.layer.keyframe(true, now) != nil || now-s.lowSince > keyframePatience {
+		return true
+	}
+	g.layer.wantKeyframe(false, now)
+	return false
+}

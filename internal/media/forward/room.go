@@ -1,0 +1,188 @@
+// Package forward is the selective forwarder: SRTP datagrams and the time go
+// in, and datagrams come out. It has no goroutine, socket or clock.
+//
+// A publisher's SSRC (inbound) feeds a layer of a track, which keeps its recent
+// packets. Each slot of each member copies a layer's packets into its own
+// numbering, by way of segments.
+//
+// Times are on the room's clock, as the duration since 1970.
+package forward
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/media/speaker"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// TickInterval is how often Tick should be called.
+const TickInterval = 10 * time.Millisecond
+
+// Room forwards for some of a room's members, usually all. A large room is
+// several Rooms on different goroutines, each of which knows every track.
+type Room struct {
+	host     Host
+	settings *logpb.Settings
+	epoch    uint32
+	started  time.Duration
+
+	members []*Member
+	tracks  map[uint32]*track
+	// dirty are the video tracks with news for their slots, and waiting are
+	// those with a slot that needs a keyframe.
+	dirty, waiting []*track
+
+	speakers  speaker.Selector
+	announced [speaker.Seats]uint32
+
+	counts  Counts
+	scratch *Scratch
+}
+
+// Host connects a Room to the room's other Rooms and to its owner. Its methods
+// must neither block nor call back.
+type Host interface {
+	// Share offers a local publisher's packet to the other Rooms' Mirror. The
+	// payload is only lent.
+	Share(p *Packet)
+	// Ask passes a wish for a keyframe to the other Rooms' Asked.
+	Ask(track uint32, layer int, urgent bool)
+	// Rolling says that a member must be told of new SSRCs, and Confirm them.
+	Rolling(m *Member)
+	// Talking says that the talkers have changed.
+	Talking(tracks [speaker.Seats]uint32)
+}
+
+// Counts are events since the last call of TakeCounts.
+type Counts struct {
+	Received, Rejected, Sent, Retransmitted int
+	KeyframeRequests, Backfills, Rolls      int
+}
+
+// NewRoom returns an empty Room. All Rooms of one goroutine share a Scratch.
+func NewRoom(host Host, scratch *Scratch, settings *logpb.Settings, epoch uint64, now time.Duration) *Room {
+	return &Room{
+		host: host, scratch: scratch, settings: settings, epoch: uint32(epoch), started: now,
+		tracks: map[uint32]*track{},
+	}
+}
+
+// Publish adds a track.
+func (r *Room) Publish(info *signalpb.Track) {
+	t := newTrack(r, info)
+	r.tracks[info.Id] = t
+	for _, m := range r.members {
+		if m.id == info.Participant {
+			m.own(t)
+		}
+	}
+}
+
+// Unpublish removes a track, and clears the slots that showed it.
+func (r *Room) Unpublish(id uint32) {
+	t := r.tracks[id]
+	if t == nil {
+		return
+	}
+	r.Mute(id, true)
+	delete(r.tracks, id)
+	for len(t.watchers) > 0 {
+		t.watchers[len(t.watchers)-1].watch(nil, 0)
+	}
+	if t.publisher != nil {
+		t.publisher.disown(t)
+	}
+}
+
+// Mute stops or restarts a track, whatever its publisher goes on sending.
+func (r *Room) Mute(id uint32, muted bool) {
+	t := r.tracks[id]
+	if t == nil || t.muted == muted {
+		return
+	}
+	t.muted = muted
+	r.speakers.Remove(id)
+	for _, l := range t.layers {
+		l.restart(l.run + 1)
+	}
+	t.touch()
+}
+
+// Mirror takes a packet that another Room shared.
+func (r *Room) Mirror(p *Packet, now time.Duration) {
+	if t := r.tracks[p.Track]; t != nil && !t.muted {
+		t.accept(p, now)
+	}
+}
+
+// Asked takes another Room's wish for a keyframe.
+func (r *Room) Asked(track uint32, layer int, urgent bool, now time.Duration) {
+	if t := r.tracks[track]; t != nil && t.publisher != nil {
+		t.layers[layer].requestKeyframe(urgent, now)
+	}
+}
+
+// Flush sends the video that has arrived since the last call. Going through it
+// viewer by viewer, and not packet by packet, lets a frame leave as one train.
+func (r *Room) Flush(now time.Duration) {
+	for i, t := range r.dirty {
+		t.flush(now)
+		r.dirty[i] = nil
+	}
+	r.dirty = r.dirty[:0]
+}
+
+// Dirty reports whether Flush has anything to do.
+func (r *Room) Dirty() bool { return len(r.dirty) > 0 }
+
+// Tick does the work that falls due with time.
+func (r *Room) Tick(now time.Duration) {
+	for _, m := range r.members {
+		if now >= m.due {
+			m.service(now)
+		}
+	}
+	for i, t := range r.waiting {
+		t.waiting = false
+		t.touch()
+		r.waiting[i] = nil
+	}
+	r.waiting = r.waiting[:0]
+	r.Flush(now)
+
+	r.speakers.Expire(now)
+	if seated := r.speakers.Seated(); seated != r.announced {
+		r.announced = seated
+		r.host.Talking(seated)
+	}
+}
+
+// Silence stops all sending to each member until it is heard from again. A
+// worker that was stalled may have been replaced without knowing it.
+func (r *Room) Silence() {
+	for _, m := range r.members {
+		m.lose()
+	}
+}
+
+// Heard returns when any member was last heard from.
+func (r *Room) Heard() time.Duration {
+	var heard time.Duration
+	for _, m := range r.members {
+		heard = max(heard, m.heard)
+	}
+	return heard
+}
+
+// TakeCounts returns the counts and resets them.
+func (r *Room) TakeCounts() Counts {
+	counts := r.counts
+	r.counts = Counts{}
+	return counts
+}
+
+func without[T comparable](list []T, item T) []T {
+	return slices.DeleteFunc(list, func(other T) bool { return other == item })
+}

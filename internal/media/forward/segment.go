@@ -1,0 +1,48 @@
+package forward
+
+import "github.com/lanternwork/lantern/internal/media/codec"
+
+const (
+	// maxSegments is enough for a second in which every other frame is dropped.
+	maxSegments = 24
+	// squeeze is how much faster than real time a slot replays frames whose own
+	// timestamps it has already passed.
+	squeeze = 32
+	// allTemporal is above every temporal layer.
+	allTemporal = 3
+)
+
+// segment maps the packets from in to end of one run of a layer onto a slot's
+// indexes from out. The mapping is a pure function, so a packet that comes
+// late or is sent again gets the same numbers with no record of its own.
+type segment struct {
+	layer        *layer
+	run          uint32
+	in, end, out uint64
+
+	// offset puts timestamps on the room's clock. The frame at origin is stamped
+	// lag later than that, and those after it ever less.
+	offset, origin, lag uint32
+
+	// Added to the VP8 counters.
+	picture uint16
+	base    uint8
+	// temporal is the highest temporal layer that is sent.
+	temporal uint8
+}
+
+func (g *segment) current() bool { return g.run == g.layer.run }
+
+func (g *segment) outEnd() uint64 { return g.out + g.end - g.in }
+
+func (g *segment) stamp(timestamp uint32) uint32 {
+	since := int64(int32(timestamp - g.origin))
+	if rest := int64(g.lag) - since + since/squeeze; since >= 0 && rest > 0 {
+		return timestamp + g.offset + uint32(rest)
+	}
+	return timestamp + g.offset
+}
+
+func (g *segment) pictureOf(p *Packet) uint16 {
+	return (p.info.Picture + g.picture) & codec.PictureMask
+}

@@ -1,0 +1,147 @@
+package forward
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/media/index"
+	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// The first two bytes of an RTP header (RFC 3550 section 5.1).
+const (
+	rtpVersion   = 0x80
+	rtpPadding   = 0x20
+	rtpExtension = 0x10
+	rtpTwoCSRCs  = 0x02
+	rtpMarker    = 0x80
+)
+
+// probePadding is the least padding that a packet without payload can have.
+const probePadding = 1
+
+// Path is the way to one member.
+type Path interface {
+	// Buffer returns an empty buffer with room for any datagram.
+	Buffer() []byte
+	// Send takes a datagram that was built in the last Buffer.
+	Send(datagram []byte)
+}
+
+// send sends a packet under a segment's numbers, and reports whether its index
+// could be used.
+func (s *slot) send(g *segment, p *Packet, now time.Duration) bool {
+	m := s.member
+	media, _ := room.PayloadTypes(m.transport, g.layer.track.info.Codec)
+	packet := g.appendPacket(m, media, p, nil)
+	if !m.transmit(s.indexes.Media(), g.out+p.Index-g.in, packet, now) {
+		return false
+	}
+	s.packets++
+	s.octets += uint32(len(p.Payload))
+	return true
+}
+
+// resend answers a NACK over RTX (RFC 4588), so that no index is used twice.
+func (s *slot) resend(sequence uint16, now time.Duration) bool {
+	m, out := s.member, index.Extend(s.nextIndex(), sequence)
+	for i := len(s.segments) - 1; i >= 0; i-- {
+		g := &s.segments[i]
+		if out < g.out || out >= g.outEnd() || !g.current() {
+			continue
+		}
+		_, rtx := room.PayloadTypes(m.transport, g.layer.track.info.Codec)
+		p := g.layer.at(g.in + out - g.out)
+		if p == nil || rtx == 0 {
+			return false
+		}
+		original := [2]byte{byte(sequence >> 8), byte(sequence)}
+		stream := s.indexes.RTX()
+		return m.transmit(stream, stream.Next(), g.appendPacket(m, rtx, p, original[:]), now)
+	}
+	return false
+}
+
+// appendPacket builds the member's copy of p. An index that has no picture for
+// this member, as p is padding or of a dropped layer, gets padding.
+func (g *segment) appendPacket(m *Member, payloadType uint8, p *Packet, prefix []byte) []byte {
+	if len(p.Payload) == 0 || p.info.Temporal > g.temporal {
+		return appendPadding(append(m.header(payloadType, g.stamp(p.Timestamp), 0), prefix...), probePadding)
+	}
+	if p.Marker {
+		payloadType |= rtpMarker
+	}
+	packet := append(m.header(payloadType, g.stamp(p.Timestamp), p.Track), prefix...)
+	payload := len(packet)
+	packet = append(packet, p.Payload...)
+	p.info.Renumber(packet[payload:], g.picture, g.base)
+	return packet
+}
+
+// pad sends a packet of 1 to 255 bytes of padding on the slot's RTX stream, or
+// on its media stream, which must then not be open.
+func (s *slot) pad(rtx bool, size uint8, now time.Duration) bool {
+	m := s.member
+	kind := signalpb.Codec_CODEC_VP8
+	if s.rate == audioRate {
+		kind = signalpb.Codec_CODEC_OPUS
+	} else if m.transport.Vp8PayloadType == 0 {
+		kind = signalpb.Codec_CODEC_H264
+	}
+	payloadType, rtxType := room.PayloadTypes(m.transport, kind)
+	stream, next := s.indexes.Media(), s.nextIndex()
+	if rtx {
+		payloadType, stream, next = rtxType, s.indexes.RTX(), s.indexes.RTX().Next()
+	}
+	if payloadType == 0 || s.retired {
+		return false
+	}
+	return m.transmit(stream, next, appendPadding(m.header(payloadType, s.timestamp, 0), size), now)
+}
+
+func appendPadding(packet []byte, size uint8) []byte {
+	packet[0] |= rtpPadding
+	packet = append(packet, make([]byte, size)...)
+	packet[len(packet)-1] = size
+	return packet
+}
+
+// header starts a packet. Sealing it fills in the sequence number and SSRC.
+func (m *Member) header(markerAndType uint8, timestamp, track uint32) []byte {
+	b := m.path.Buffer()[:28]
+	b[0], b[1] = rtpVersion|rtpTwoCSRCs, markerAndType
+	binary.BigEndian.PutUint32(b[4:], timestamp)
+	binary.BigEndian.PutUint32(b[12:], m.room.epoch)
+	binary.BigEndian.PutUint32(b[16:], track)
+	id := m.transport.TransportSequenceExtension
+	if id == 0 {
+		return b[:20]
+	}
+	// One word of one-byte extensions (RFC 8285), holding one of two bytes.
+	b[0] |= rtpExtension
+	binary.BigEndian.PutUint32(b[20:], 0xBEDE0001)
+	binary.BigEndian.PutUint32(b[24:], id<<28|1<<24|uint32(uint16(m.transportSequence))<<8)
+	return b
+}
+
+// transmit is the one way out for RTP.
+func (m *Member) transmit(stream *index.Stream, at uint64, packet []byte, _ time.Duration) bool {
+	sealed := stream.Seal(at, packet)
+	if sealed == nil {
+		return false
+	}
+	m.transportSequence++
+	m.room.counts.Sent++
+	m.path.Send(sealed)
+	return true
+}
+
+// sendControl sends RTCP under the worker's own SSRC.
+func (m *Member) sendControl(packet []byte) { m.sendRTCP(index.ControlSlot, packet) }
+
+func (m *Member) sendRTCP(slot int, packet []byte) {
+	if sealed := m.sender.Slot(slot).SealRTCP(packet); sealed != nil {
+		m.path.Send(sealed)
+	}
+}

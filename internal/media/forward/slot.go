@@ -1,0 +1,273 @@
+package forward
+
+import (
+	"time"
+
+	"github.com/lanternwork/lantern/internal/media/codec"
+	"github.com/lanternwork/lantern/internal/media/index"
+)
+
+const (
+	// A slot that was idle this long is sure to be behind the room's clock.
+	stampMemory = 10 * time.Second
+	// A slot goes back to the room's clock if its source strays this far from it.
+	maxSkew = time.Second
+
+	audioFrame = 20 * time.Millisecond
+	// A longer hole in a talker's packets is a time when it had no seat.
+	maxAudioHole = 10
+)
+
+// slot is one of a member's receive streams. It shows whichever layer it is
+// pointed at as one continuous stream.
+type slot struct {
+	member  *Member
+	indexes *index.Slot
+	rate    clockRate
+
+	// The subscription, and the limits that the member's downlink puts on it.
+	track       *track
+	want        int
+	spatialCap  int
+	temporalCap uint8
+
+	// segments are oldest first. While the slot is open its last one grows.
+	segments []segment
+	open     bool
+	// seen is the input index after the last one dealt with. It is past the
+	// segment's end while frames are being dropped, which skipped counts.
+	seen         uint64
+	skipped      uint16
+	skippedStamp uint32
+
+	// The newest frame sent, and how far its source ran ahead of the room's clock.
+	timestamp uint32
+	stamped   time.Duration
+	skew      time.Duration
+	// The VP8 counters for the next keyframe.
+	picture uint16
+	base    uint8
+
+	packets, octets uint32
+	loggedLead      time.Duration
+
+	refresh
+	rolling
+}
+
+// watch points a video slot at a track, or at nothing.
+func (s *slot) watch(t *track, want int) {
+	s.want = want
+	if t != s.track {
+		if s.track != nil {
+			s.track.watchers = without(s.track.watchers, s)
+		}
+		if t != nil {
+			t.watchers = append(t.watchers, s)
+		}
+		s.track = t
+		s.stop()
+	}
+	if t != nil {
+		t.touch()
+	}
+}
+
+// stop forgets what was being sent. Video starts again on a keyframe.
+func (s *slot) stop() {
+	clear(s.segments)
+	s.segments, s.open = s.segments[:0], false
+}
+
+// playing returns the open segment, or nil.
+func (s *slot) playing() *segment {
+	if !s.open {
+		return nil
+	}
+	g := &s.segments[len(s.segments)-1]
+	if s.open = g.current(); !s.open {
+		return nil
+	}
+	return g
+}
+
+// pump sends a video slot all that it has not had yet, after switching layers
+// if it should and can.
+func (s *slot) pump(now time.Duration) {
+	t, m := s.track, s.member
+	// Just after a takeover, a keyframe is fetched for those still on their way.
+	expected := now-m.room.started < time.Second
+	if t.muted || s.retired || !m.live && !expected || s.indexes.Media().Spent() {
+		return
+	}
+	var current *layer
+	if g := s.playing(); g != nil {
+		current = g.layer
+	}
+	want := t.choose(min(s.want, s.spatialCap), current, now)
+	if want != current || s.stuck {
+		key := want.keyframe(current != nil, now)
+		if key == nil || want == current && key.Index == s.keyIndex {
+			want.wantKeyframe(current == nil, now)
+		} else if m.live {
+			s.begin(want, key, now)
+			s.keyIndex, s.keyAt, s.stuck = key.Index, now, false
+			current = want
+		}
+	}
+	if current == nil {
+		return
+	}
+	for i := s.seen; s.open && i < current.next; i++ {
+		if p := current.at(i); p != nil {
+			s.advance(p, now)
+		}
+	}
+}
+
+// play sends a talker's packet on an audio slot.
+func (s *slot) play(l *layer, p *Packet, now time.Duration) {
+	if s.retired {
+		return
+	}
+	if g := s.playing(); g == nil || g.layer != l || p.Index > s.seen+maxAudioHole {
+		if p.Index+1 < l.next {
+			return
+		}
+		s.stop()
+		s.begin(l, p, now)
+	}
+	if p.Index < s.seen {
+		s.fill(l, p, now)
+		return
+	}
+	s.advance(p, now)
+}
+
+// begin opens a segment at a packet from which the receiver can decode.
+func (s *slot) begin(l *layer, p *Packet, now time.Duration) {
+	g := segment{
+		layer: l, run: l.run, in: p.Index, end: p.Index, out: s.nextIndex(),
+		picture: s.picture - p.info.Picture, base: s.base - p.info.Base, temporal: s.temporalCap,
+	}
+	s.retime(&g, p, now)
+	s.push(g)
+	s.open, s.seen, s.skipped = true, p.Index, 0
+}
+
+// retime puts a segment on the room's clock from p on, but never behind what
+// the slot has sent. Video catches up by squeezing frames together. Audio
+// cannot overlap, so it stays ahead until its next segment.
+func (s *slot) retime(g *segment, p *Packet, now time.Duration) {
+	natural := s.rate.ticks(p.Captured)
+	g.offset, g.origin, g.lag = natural-p.Timestamp, p.Timestamp, 0
+	step := time.Millisecond
+	if s.rate == audioRate {
+		step = audioFrame
+	}
+	ahead := int32(s.timestamp + s.rate.ticks(step) - natural)
+	switch {
+	case ahead <= 0 || now-s.stamped > stampMemory:
+	case s.rate == audioRate:
+		g.offset += uint32(ahead)
+	default:
+		g.lag = uint32(ahead)
+	}
+}
+
+func (s *slot) push(g segment) {
+	if len(s.segments) == maxSegments {
+		s.segments = append(s.segments[:0], s.segments[1:]...)
+	}
+	s.segments = append(s.segments, g)
+}
+
+// nextIndex is above all that was sent, and all holes kept for late packets.
+func (s *slot) nextIndex() uint64 {
+	next := s.indexes.Media().Next()
+	if n := len(s.segments); n > 0 {
+		next = max(next, s.segments[n-1].outEnd())
+	}
+	return next
+}
+
+// split continues the open segment in a new one from s.seen, which closes the
+// gap that dropped frames would leave.
+func (s *slot) split() *segment {
+	g := s.segments[len(s.segments)-1]
+	g.in, g.end, g.out = s.seen, s.seen, g.outEnd()
+	g.picture -= s.skipped
+	s.skipped = 0
+	s.push(g)
+	return &s.segments[len(s.segments)-1]
+}
+
+// cover gives indexes to the input up to end, whether or not it has arrived.
+func (s *slot) cover(end uint64) *segment {
+	g := &s.segments[len(s.segments)-1]
+	if g.end != s.seen && end > s.seen {
+		g = s.split()
+	}
+	g.end += end - s.seen
+	s.seen = end
+	return g
+}
+
+// advance deals with the newest packet of the open segment's layer.
+func (s *slot) advance(p *Packet, now time.Duration) {
+	g := s.cover(p.Index)
+	if temporal := s.temporalFor(g.temporal, p); temporal != g.temporal {
+		g = s.split()
+		g.temporal = temporal
+	}
+	if p.info.Temporal > g.temporal {
+		if s.skipped == 0 || p.Timestamp != s.skippedStamp {
+			s.skipped, s.skippedStamp = s.skipped+1, p.Timestamp
+		}
+		s.seen++
+		return
+	}
+	if len(p.Payload) > 0 {
+		captured := s.rate.ticks(p.Captured)
+		if s.skew = s.rate.between(captured, p.Timestamp+g.offset); s.skew.Abs() > maxSkew && g.stamp(p.Timestamp) != s.timestamp {
+			g = s.split()
+			s.retime(g, p, now)
+			s.skew = s.rate.between(captured, p.Timestamp+g.offset)
+		}
+	}
+	g = s.cover(p.Index + 1)
+	if !s.send(g, p, now) {
+		s.stop()
+		return
+	}
+	if len(p.Payload) > 0 {
+		s.timestamp, s.stamped = g.stamp(p.Timestamp), now
+	}
+	if p.info.Numbered() {
+		s.picture, s.base = (g.pictureOf(p)+1)&codec.PictureMask, p.info.Base+g.base+1
+	}
+}
+
+// temporalFor returns the highest temporal layer to send from p on. A layer
+// can be dropped at any frame, but joined only where it needs nothing earlier.
+func (s *slot) temporalFor(now uint8, p *Packet) uint8 {
+	switch {
+	case !p.info.Start:
+		return now
+	case p.info.Key || s.temporalCap < now:
+		return s.temporalCap
+	case p.info.Sync && p.info.Temporal == now+1 && p.info.Temporal <= s.temporalCap:
+		return p.info.Temporal
+	}
+	return now
+}
+
+// fill sends a late packet in the hole that was kept for it.
+func (s *slot) fill(l *layer, p *Packet, now time.Duration) {
+	for i := len(s.segments) - 1; i >= 0; i-- {
+		if g := &s.segments[i]; g.layer == l && g.current() && g.in <= p.Index && p.Index < g.end {
+			s.send(g, p, now)
+			return
+		}
+	}
+}

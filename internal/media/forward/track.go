@@ -1,0 +1,152 @@
+package forward
+
+import (
+	"time"
+
+	"github.com/lanternwork/lantern/internal/media/codec"
+	"github.com/lanternwork/lantern/internal/media/index"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+const (
+	// A layer has stopped if its track has gone on this long without it.
+	layerTimeout = 500 * time.Millisecond
+	// After a silence a track's layers come back one by one, so none is taken
+	// for stopped this soon.
+	layerGrace = 100 * time.Millisecond
+)
+
+// Packet is a publisher's packet, decrypted and taken out of any RTX wrapping.
+type Packet struct {
+	Track uint32
+	Layer int
+	// Run changes when the layer's numbering breaks, and Index orders a run.
+	Run   uint32
+	Index uint64
+
+	Timestamp uint32
+	Captured  time.Duration
+	Marker    bool
+	// Level is an audio packet's loudness in -dBov.
+	Level uint8
+	// Payload is empty for padding.
+	Payload []byte
+
+	info codec.Info
+}
+
+type track struct {
+	room  *Room
+	info  *signalpb.Track
+	rate  clockRate
+	muted bool
+	// publisher is nil if it is in another Room, or has no keys yet.
+	publisher *Member
+	layers    []*layer
+	watchers  []*slot
+
+	// heard is the newest packet's arrival, and since the first after a silence.
+	heard, since time.Duration
+	// The track is in its room's list of that name.
+	dirty, waiting bool
+}
+
+func newTrack(r *Room, info *signalpb.Track) *track {
+	t := &track{room: r, info: info, rate: videoRate, muted: info.Muted}
+	if t.audio() {
+		t.rate = audioRate
+	}
+	for number := range info.Layers {
+		t.layers = append(t.layers, &layer{track: t, number: number})
+	}
+	return t
+}
+
+func (t *track) audio() bool { return t.info.Codec == signalpb.Codec_CODEC_OPUS }
+
+// touch has the next Flush look at the track's slots.
+func (t *track) touch() {
+	if !t.dirty && len(t.watchers) > 0 {
+		t.dirty = true
+		t.room.dirty = append(t.room.dirty, t)
+	}
+}
+
+// wait has the next Tick look at them, even if no packet comes.
+func (t *track) wait() {
+	if !t.waiting {
+		t.waiting = true
+		t.room.waiting = append(t.room.waiting, t)
+	}
+}
+
+func (t *track) flush(now time.Duration) {
+	t.dirty = false
+	for _, s := range t.watchers {
+		s.pump(now)
+	}
+}
+
+// accept takes a packet, from a local publisher or another Room.
+func (t *track) accept(p *Packet, now time.Duration) {
+	l := t.layers[p.Layer]
+	if p.Run != l.run {
+		l.restart(p.Run)
+	}
+	if t.audio() {
+		l.next = max(l.next, p.Index+1)
+		t.speak(l, p, now)
+		return
+	}
+	late := p.Index < l.next
+	if p = l.keep(p, now); p == nil {
+		return
+	}
+	if late {
+		for _, s := range t.watchers {
+			s.fill(l, p, now)
+		}
+	} else if len(p.Payload) > 0 {
+		if now-t.heard > layerTimeout {
+			t.since = now
+		}
+		t.heard, l.heard = now, now
+	}
+	t.touch()
+}
+
+// speak sends a talker's packet to everybody else, in the slot of its seat.
+func (t *track) speak(l *layer, p *Packet, now time.Duration) {
+	seat, seated := t.room.speakers.Observe(t.info.Id, p.Level, now)
+	if !seated {
+		return
+	}
+	for _, m := range t.room.members {
+		if m.live && m.listens && m.id != t.info.Participant {
+			m.slots[index.FirstAudio+seat].play(l, p, now)
+		}
+	}
+}
+
+// choose returns the highest layer up to want that is being sent, or else the
+// lowest one above it. current is what the slot shows now, if anything.
+func (t *track) choose(want int, current *layer, now time.Duration) *layer {
+	want = min(want, len(t.layers)-1)
+	if now-t.since < layerGrace {
+		if current != nil {
+			return current
+		}
+		return t.layers[want]
+	}
+	for i := want; i >= 0; i-- {
+		if t.layers[i].sending() {
+			return t.layers[i]
+		}
+	}
+	for _, l := range t.layers[want+1:] {
+		if l.sending() {
+			return l
+		}
+	}
+	return t.layers[want]
+}
