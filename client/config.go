@@ -18,6 +18,8 @@ type Config struct {
 	Token string
 	// VideoSlots is how many videos can be watched at once.
 	VideoSlots int
+	// SkipRoster saves the memory of a roster, for a client that never calls Roster.
+	SkipRoster bool
 
 	// OnJoined brings the roster that the events continue from. It runs a
 	// second time only if the store lost the room and the client joined again:

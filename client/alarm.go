@@ -1,0 +1,75 @@
+package client
+
+import (
+	"math"
+	"math/rand/v2"
+	"time"
+)
+
+// beatInterval spaces an idle client's pings and ICE checks.
+const beatInterval = 5 * time.Second
+
+var clockStart = time.Now()
+
+// clock is monotonic, and counts from 1970 so that it also serves for NTP.
+func clock() time.Duration {
+	return time.Duration(clockStart.UnixNano()) + time.Since(clockStart)
+}
+
+// alarm is a client's one timer. Deadlines are plain fields, 0 when unset, and
+// the alarm rings no later than the earliest of them.
+type alarm struct {
+	timer *time.Timer
+	at    time.Duration
+	phase time.Duration
+}
+
+func (a *alarm) init(ring func()) {
+	a.timer, a.phase = time.AfterFunc(math.MaxInt64, ring), rand.N(beatInterval)
+	a.clear()
+}
+
+// clear forgets the earliest deadline. Every deadline must then go through due.
+func (a *alarm) clear() { a.at = math.MaxInt64 }
+
+func (a *alarm) set(deadline *time.Duration, at time.Duration) {
+	*deadline = at
+	if at < a.at {
+		a.at = at
+		a.timer.Reset(at - clock())
+	}
+}
+
+// setBy sets a deadline, unless it is earlier already.
+func (a *alarm) setBy(deadline *time.Duration, at time.Duration) {
+	if *deadline == 0 || at < *deadline {
+		a.set(deadline, at)
+	}
+}
+
+// due reports whether a deadline has passed, and unsets it if so.
+func (a *alarm) due(deadline *time.Duration, now time.Duration) bool {
+	switch {
+	case *deadline == 0:
+		return false
+	case *deadline > now:
+		a.set(deadline, *deadline)
+		return false
+	}
+	*deadline = 0
+	return true
+}
+
+// nextBeat is when routine work is next done. It all shares one wake-up, at a
+// phase that differs between clients.
+func (a *alarm) nextBeat(now time.Duration) time.Duration {
+	return now + beatInterval - (now+a.phase)%beatInterval
+}
+
+// smooth folds a sample into a round-trip estimate.
+func smooth(estimate, sample time.Duration) time.Duration {
+	if estimate == 0 {
+		return sample
+	}
+	return estimate + (sample-estimate)/4
+}

@@ -1,0 +1,249 @@
+// Package client joins lantern rooms from Go: encoded frames go in, and frames
+// or packets come out. It speaks the same wire as a browser, and carries a call
+// across the failure of a worker or a gateway by itself.
+//
+// Callbacks run one at a time, in order, on the goroutine that brought the
+// input, so they should be quick. They may call any method that takes no
+// context, and must not modify what they are given.
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// Client is one participant. It is safe for concurrent use.
+type Client struct {
+	cfg    Config
+	ctx    context.Context // ends with the client
+	cancel context.CancelFunc
+	joined chan struct{}
+
+	// turn is held from an input until its callbacks return, which keeps them in
+	// order. Exported methods never take it, so callbacks may call them.
+	turn sync.Mutex
+
+	mu        sync.Mutex // guards the rest, and is never held in a callback
+	callbacks []func()
+	err       error
+	alarm     alarm
+	signal    signalling
+	session   session
+	requests  requests
+	gate      gate
+	transport *transport // nil before Join
+	media     mediaState
+	tracks    []*Track
+	mids      int
+	stats     Stats
+}
+
+// New checks cfg. Requests made before Join are sent right after it.
+func New(cfg Config) (*Client, error) {
+	urls, err := cfg.signalURLs()
+	if err != nil {
+		return nil, err
+	}
+	if cfg.Listen == nil {
+		cfg.Listen = ListenUDP
+	}
+	if cfg.Dial == nil {
+		cfg.Dial = func(ctx context.Context, url string) (Conn, error) { return DialWebSocket(ctx, url, nil) }
+	}
+	c := &Client{cfg: cfg, joined: make(chan struct{}), session: newSession()}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.signal.urls = urls
+	c.alarm.init(func() { c.step(c.tick) })
+	return c, nil
+}
+
+// Join enters the room, and returns when the roster has come. It keeps trying
+// through temporary refusals and dead gateways. If it fails, or ctx ends first,
+// the client is closed.
+func (c *Client) Join(ctx context.Context) error {
+	c.mu.Lock()
+	if c.err == nil && c.transport == nil {
+		c.openTransport()
+		go c.stayConnected()
+	}
+	c.unlock()
+
+	select {
+	case <-c.joined:
+		return nil
+	case <-c.ctx.Done():
+	case <-ctx.Done():
+		c.mu.Lock()
+		c.end(fmt.Errorf("join: %w", errors.Join(context.Cause(ctx), c.signal.lastErr)))
+		c.unlock()
+	}
+	return c.Err()
+}
+
+// WaitMedia waits for the media connection to be up. It fails with
+// ErrUnreachable if the worker has not answered for five seconds.
+func (c *Client) WaitMedia(ctx context.Context) error {
+	for {
+		c.mu.Lock()
+		up, err, changed := c.media.up, c.media.err, c.media.next()
+		c.mu.Unlock()
+		if c.ctx.Err() != nil {
+			return c.Err()
+		}
+		if up || err != nil {
+			return err
+		}
+		select {
+		case <-changed:
+		case <-c.ctx.Done():
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// Close ends the client at once, with no goodbye: the others see it leave when
+// its resume window has passed. Call Leave first to go politely.
+func (c *Client) Close() {
+	c.mu.Lock()
+	defer c.unlock()
+	c.end(ErrClosed)
+}
+
+// Done is closed when the client has ended.
+func (c *Client) Done() <-chan struct{} { return c.ctx.Done() }
+
+// Err is nil until the client ends. Then it is ErrLeft, ErrClosed, an *Error
+// from the service, or the reason why Join or a socket failed.
+func (c *Client) Err() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.err
+}
+
+// SetToken replaces the token. A call outlives its token, so only a client that
+// has to join again, after the store lost its room, needs a fresh one.
+func (c *Client) SetToken(token string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.cfg.Token = token
+}
+
+// Session says who and where the participant is.
+func (c *Client) Session() Session {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	s := c.session.Session
+	s.Epoch = c.gate.mark
+	return s
+}
+
+// Roster returns the room as of the last event, in order of id. Its
+// participants and tracks are shared, and must not be modified.
+func (c *Client) Roster() *signalpb.Roster {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.session.roster.at(c.session.Position)
+}
+
+// Stats returns the client's counts.
+func (c *Client) Stats() Stats {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.stats
+}
+
+// step takes a turn: it changes state, and then runs the callbacks that follow.
+func (c *Client) step(change func(now time.Duration)) {
+	c.turn.Lock()
+	defer c.turn.Unlock()
+	c.mu.Lock()
+	if c.err == nil {
+		change(clock())
+	}
+	c.runCallbacks()
+}
+
+// runCallbacks is entered with both locks, and releases mu.
+func (c *Client) runCallbacks() {
+	callbacks := c.callbacks
+	c.callbacks = nil
+	c.mu.Unlock()
+	for _, f := range callbacks {
+		f()
+	}
+}
+
+// unlock releases mu outside a turn. Callbacks get a turn of their own, since
+// the caller may be one.
+func (c *Client) unlock() {
+	if len(c.callbacks) > 0 {
+		go c.step(func(time.Duration) {})
+	}
+	c.mu.Unlock()
+}
+
+// notify queues a callback, if it is set.
+func notify[T any](c *Client, callback func(T), value T) {
+	if callback != nil {
+		c.callbacks = append(c.callbacks, func() { callback(value) })
+	}
+}
+
+// tick acts on every deadline that has passed, and sets the alarm for the rest.
+func (c *Client) tick(now time.Duration) {
+	c.alarm.clear()
+	if c.alarm.due(&c.gate.until, now) {
+		c.releaseGate(now)
+	}
+	if c.err == nil {
+		c.tickSignalling(now)
+		c.transport.tick(now)
+	}
+}
+
+func (c *Client) end(err error) {
+	if c.err != nil {
+		return
+	}
+	c.err = err
+	c.alarm.timer.Stop()
+	c.hangUp(err)
+	if c.transport != nil {
+		c.transport.close()
+	}
+	c.settleAll(fmt.Errorf("%w: %s", ErrUndecided, err.Error()))
+	notify(c, c.cfg.OnClose, err)
+	c.cancel()
+}
+
+// mediaState is what WaitMedia and OnMediaState report.
+type mediaState struct {
+	up      bool
+	err     error
+	changed chan struct{}
+}
+
+func (m *mediaState) next() <-chan struct{} {
+	if m.changed == nil {
+		m.changed = make(chan struct{})
+	}
+	return m.changed
+}
+
+// setMedia reports the connection as up, or as down for a reason.
+func (c *Client) setMedia(err error) {
+	if (err == nil && c.media.up) || (err != nil && c.media.err != nil) {
+		return
+	}
+	if c.media.changed != nil {
+		close(c.media.changed)
+	}
+	c.media = mediaState{up: err == nil, err: err}
+	notify(c, c.cfg.OnMediaState, err)
+}

@@ -1,0 +1,203 @@
+package client
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"strconv"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/media/feedback"
+)
+
+const (
+	// maxPayload keeps a datagram within 1,200 bytes, with every header, as RTX and protected.
+	maxPayload = 1144
+	// historyAge is the least time for which a packet can be sent again.
+	historyAge = time.Second
+	// maxHistory is as far back as a sequence number can name a packet.
+	maxHistory = 1 << 15
+	markerBit  = 0x80
+)
+
+// encoding packetises one layer of a track.
+type encoding struct {
+	track         *Track
+	layer         int
+	rid           string
+	media, repair outbound
+
+	started         bool
+	timestamp       uint32 // the first, and once started the one of Sample.Time 0
+	pictureID       uint16
+	baseFrames      uint8 // TL0PICIDX
+	packets, octets uint32
+	reportAt        time.Duration
+
+	history []sent // by index modulo its length
+}
+
+// outbound is an RTP stream. Only burst.addRTP moves its index, and only bind
+// sets it, along with an SSRC that is new under the keys. So none is used twice.
+type outbound struct {
+	ssrc  uint32
+	index uint64
+	known bool // the worker has reported on it, so it needs no MID or RID
+}
+
+type sent struct {
+	index      uint64
+	timestamp  uint32
+	marker     uint8
+	at, resent time.Duration
+	payload    []byte
+}
+
+func newEncoding(t *Track, layer int) encoding {
+	// Like libwebrtc it starts in the lower half, so that early losses cannot hide a rollover.
+	start := Start{Sequence: uint16(rand.UintN(1 << 15)), Timestamp: rand.Uint32(), PictureID: uint16(rand.Uint())}
+	if fixed := t.cfg.Layers[layer].Start; fixed != nil {
+		start = *fixed
+	}
+	e := encoding{track: t, layer: layer, media: outbound{index: uint64(start.Sequence)}, timestamp: start.Timestamp, pictureID: start.PictureID}
+	if len(t.cfg.Layers) > 1 {
+		e.rid = strconv.Itoa(layer)
+	}
+	return e
+}
+
+// bind starts new streams on a transport.
+func (e *encoding) bind(t *transport) {
+	if e.media.ssrc != 0 {
+		e.media.index %= 1 << 15
+	}
+	e.media = outbound{ssrc: t.newSSRC(), index: e.media.index}
+	e.repair = outbound{ssrc: t.newSSRC(), index: rand.Uint64N(1 << 15)}
+	e.packets, e.octets, e.reportAt, e.history = 0, 0, 0, nil
+}
+
+func (e *encoding) send(s Sample, now time.Duration) {
+	perMillisecond := int64(audioRate / 1000)
+	if e.track.video {
+		perMillisecond = videoRate / 1000
+	}
+	ticks := uint32(s.Time.Microseconds() * perMillisecond / 1000)
+	if !e.started {
+		e.started, e.timestamp = true, e.timestamp-ticks
+	}
+	timestamp := e.timestamp + ticks
+
+	b := e.track.c.transport.newBurst()
+	if e.track.video {
+		e.addFrame(b, s, timestamp, now)
+	} else {
+		const voice = 0x80
+		e.addMedia(b, opusType, timestamp, []byte{voice | min(s.Level, 127)}, s.Data)
+	}
+	if now >= e.reportAt {
+		e.reportAt = now + reportInterval
+		b.addRTCP(feedback.AppendSenderReport(b.buffer(), e.media.ssrc, feedback.NTP(e.track.capturedAt), timestamp, e.packets, e.octets))
+	}
+	b.send()
+}
+
+// addFrame splits a frame as libwebrtc does: into packets of equal size, the last few a byte longer.
+func (e *encoding) addFrame(b *burst, s Sample, timestamp uint32, now time.Duration) {
+	// The payload descriptor of RFC 7741, section 4.2.
+	const extended, start, hasPictureID, hasTemporal, longPictureID = 0x80, 0x10, 0x80, 0x60, 0x80
+	if s.Temporal == 0 {
+		e.baseFrames++
+	}
+	descriptor := []byte{extended | start, hasPictureID, longPictureID | byte(e.pictureID>>8), byte(e.pictureID), e.baseFrames, s.Temporal << 6}
+	if e.track.cfg.TemporalLayers {
+		descriptor[1] |= hasTemporal
+	} else {
+		descriptor = descriptor[:4]
+	}
+	e.pictureID++
+
+	for data, left := s.Data, (len(s.Data)+maxPayload-1)/maxPayload; left > 0; left-- {
+		size := len(data) / left
+		p := e.remember(now)
+		*p = sent{index: e.media.index, timestamp: timestamp, at: now, payload: append(append(p.payload[:0], descriptor...), data[:size]...)}
+		if left == 1 {
+			p.marker = markerBit
+		}
+		e.addMedia(b, vp8Type|p.marker, timestamp, nil, p.payload)
+		data, descriptor[0] = data[size:], extended
+	}
+}
+
+// remember returns the place in history for the next packet. History grows
+// rather than forget a packet early.
+func (e *encoding) remember(now time.Duration) *sent {
+	size := uint64(len(e.history))
+	if size == 0 || (size < maxHistory && now-e.history[e.media.index%size].at < historyAge) {
+		size = max(2*size, 32)
+		grown := make([]sent, size)
+		for _, p := range e.history {
+			if p.at != 0 {
+				grown[p.index%size] = p
+			}
+		}
+		e.history = grown
+	}
+	return &e.history[e.media.index%size]
+}
+
+func (e *encoding) addMedia(b *burst, payloadType uint8, timestamp uint32, level, payload []byte) {
+	e.packets, e.octets = e.packets+1, e.octets+uint32(len(payload))
+	b.addRTP(&e.media, append(e.header(b, &e.media, payloadType, timestamp, level), payload...))
+}
+
+// retransmit answers a NACK over RTX (RFC 4588), once in a round trip for each packet.
+func (e *encoding) retransmit(nack feedback.Packet, now time.Duration) {
+	t := e.track.c.transport
+	if len(e.history) == 0 || nack.Media() != e.media.ssrc || e.track.muted {
+		return
+	}
+	b := t.newBurst()
+	for sequence := range nack.Nacked() {
+		p := &e.history[int(sequence)%len(e.history)]
+		if p.at == 0 || uint16(p.index) != sequence || now-p.resent < t.ice.rtt {
+			continue
+		}
+		p.resent = now
+		t.c.stats.Retransmitted++
+		packet := binary.BigEndian.AppendUint16(e.header(b, &e.repair, vp8RTXType|p.marker, p.timestamp, nil), sequence)
+		b.addRTP(&e.repair, append(packet, p.payload...))
+	}
+	b.send()
+}
+
+// header starts a packet in the burst, with one-byte extensions (RFC 8285).
+func (e *encoding) header(b *burst, s *outbound, markerAndType uint8, timestamp uint32, level []byte) []byte {
+	const versionAndExtension = 0x90
+	h := append(b.buffer(), versionAndExtension, markerAndType)
+	h = binary.BigEndian.AppendUint16(h, uint16(s.index))
+	h = binary.BigEndian.AppendUint32(h, timestamp)
+	h = binary.BigEndian.AppendUint32(h, s.ssrc)
+	h = append(h, 0xbe, 0xde, 0, 0)
+
+	b.t.sequence++
+	h = appendExtension(h, sequenceExtension, []byte{byte(b.t.sequence >> 8), byte(b.t.sequence)})
+	h = appendExtension(h, audioLevelExtension, level)
+	if !s.known {
+		rid := uint8(ridExtension)
+		if s == &e.repair {
+			rid = repairedRIDExtension
+		}
+		h = appendExtension(appendExtension(h, midExtension, e.track.mid), rid, e.rid)
+	}
+	for len(h)%4 != 0 {
+		h = append(h, 0)
+	}
+	h[15] = byte(len(h)/4 - 4)
+	return h
+}
+
+func appendExtension[T string | []byte](h []byte, id uint8, value T) []byte {
+	if len(value) == 0 {
+		return h
+	}
+	return append(append(h, id<<4|uint8(len(value)-1)), value...)
+}

@@ -1,0 +1,206 @@
+package client
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/pion/stun/v4"
+
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+const (
+	// firstRetry is well under most round trips. A spare check costs little, and
+	// the wait for a lost one is added to a handoff's gap.
+	firstRetry = 20 * time.Millisecond
+	// lostAfter is when the gateway hears that the worker is silent, and
+	// unreachableAfter when the application does.
+	lostAfter        = 600 * time.Millisecond
+	unreachableAfter = 5 * time.Second
+	// maxOutstanding is how many unanswered checks are remembered.
+	maxOutstanding = 32
+	// peerReflexivePriority is RFC 8445's for a lone candidate.
+	peerReflexivePriority = 110<<24 | 65535<<8 | 255
+)
+
+// ice is the controlling side of ICE toward a lite agent. It also watches
+// whether the worker is still there.
+type ice struct {
+	t           *transport
+	epoch       uint64
+	ufrag       string
+	password    stun.MessageIntegrity
+	fingerprint []byte
+	candidates  []netip.AddrPort
+	selected    netip.AddrPort // invalid until this route has answered
+	sendTo      netip.AddrPort // of media; until then it may be the last route's
+	rtt         time.Duration
+
+	outstanding []check
+	tries       int
+	asking      time.Duration // since when an answer has been wanted, or 0
+	lastMedia   time.Duration
+	lost        bool // the gateway has been told
+
+	checkAt, stallAt time.Duration
+}
+
+type check struct {
+	id        [stun.TransactionIDSize]byte
+	to        netip.AddrPort
+	at        time.Duration
+	nominates bool
+}
+
+func (i *ice) restart(epoch uint64, route *signalpb.Route, seamless bool, now time.Duration) {
+	c := i.t.c
+	*i = ice{
+		t: i.t, sendTo: i.sendTo, rtt: i.rtt, lastMedia: i.lastMedia,
+		epoch: epoch, ufrag: route.IceUfrag, password: stun.NewShortTermIntegrity(route.IcePassword), fingerprint: route.Fingerprint,
+	}
+	for _, address := range route.Addresses {
+		if a, err := netip.ParseAddrPort(address); err == nil {
+			i.candidates = append(i.candidates, netip.AddrPortFrom(a.Addr().Unmap(), a.Port()))
+		}
+	}
+	if delay := c.cfg.Trace.CheckDelay; delay != nil {
+		c.alarm.set(&i.checkAt, now+delay())
+		return
+	}
+	i.check(now)
+	// After a crash the old address is no use, and media that follows the check
+	// arrives behind it. That saves the listeners a round trip.
+	if !seamless && len(i.candidates) == 1 {
+		i.sendTo = i.candidates[0]
+	}
+}
+
+// check sends a Binding request and plans the next. It tries every address
+// until one answers, and again if that one falls silent.
+func (i *ice) check(now time.Duration) {
+	wait := firstRetry << min(i.tries, 3)
+	if i.asking == 0 {
+		i.asking = now
+	}
+	switch {
+	case now-i.asking >= unreachableAfter:
+		wait = time.Second
+	case i.selected.IsValid():
+		wait = max(wait, 2*i.rtt, 100*time.Millisecond)
+	}
+	for _, to := range i.candidates {
+		if !i.selected.IsValid() || to == i.selected || i.tries >= 3 {
+			i.sendCheck(to, to == i.selected || len(i.candidates) == 1, now)
+		}
+	}
+	i.tries++
+	i.t.c.alarm.set(&i.checkAt, now+wait)
+}
+
+// sendCheck nominates with every check that it can, so that the worker follows
+// at once when a NAT gives this socket a new address.
+func (i *ice) sendCheck(to netip.AddrPort, nominate bool, now time.Duration) {
+	setters := []stun.Setter{
+		stun.BindingRequest, stun.TransactionID, stun.NewUsername(i.ufrag + ":lantern"),
+		stun.RawAttribute{Type: stun.AttrPriority, Value: binary.BigEndian.AppendUint32(nil, peerReflexivePriority)},
+		stun.RawAttribute{Type: stun.AttrICEControlling, Value: binary.BigEndian.AppendUint64(nil, rand.Uint64())},
+	}
+	if nominate {
+		setters = append(setters, stun.RawAttribute{Type: stun.AttrUseCandidate})
+	}
+	m, err := stun.Build(append(setters, i.password, stun.Fingerprint)...)
+	if err != nil {
+		return // a ufrag too long for STUN, which ends as ErrUnreachable
+	}
+	if len(i.outstanding) == maxOutstanding {
+		i.outstanding = slices.Delete(i.outstanding, 0, 1)
+	}
+	i.outstanding = append(i.outstanding, check{m.TransactionID, to, now, nominate})
+	i.t.socket.Send([][]byte{m.Raw}, to)
+}
+
+// receive reports whether d was well formed.
+func (i *ice) receive(d []byte, from netip.AddrPort, now time.Duration) bool {
+	m := &stun.Message{Raw: d}
+	if m.Decode() != nil || m.Type != stun.BindingSuccess {
+		return false
+	}
+	n := slices.IndexFunc(i.outstanding, func(ch check) bool { return ch.id == m.TransactionID && ch.to == from })
+	if n < 0 {
+		return true // to a spare check, or one of an earlier route
+	}
+	if i.password.Check(m) != nil {
+		return false
+	}
+	c, answered := i.t.c, i.outstanding[n]
+	if !i.selected.IsValid() {
+		notify(c, c.cfg.Trace.Answered, i.epoch)
+	}
+	i.selected, i.sendTo, i.rtt = from, from, smooth(i.rtt, now-answered.at)
+	i.outstanding, i.tries, i.asking = nil, 0, 0
+	i.checkAt = c.alarm.nextBeat(now)
+	if !answered.nominates {
+		i.check(now)
+	}
+	i.setLost(false)
+	i.t.reached()
+	c.tick(now) // spares an idle client the wake-up for the retry
+	return true
+}
+
+// heard notes authentic media, or feedback on the client's own. Two of them
+// close together are a flow, whose end is worth looking into.
+func (i *ice) heard(now time.Duration) {
+	if now-i.lastMedia < silence/2 || i.stallAt != 0 {
+		i.t.c.alarm.set(&i.stallAt, now+silence)
+	}
+	i.lastMedia = now
+	i.setLost(false)
+}
+
+// quietSince returns when the worker is first known to have been silent.
+func (i *ice) quietSince(now time.Duration) time.Duration {
+	if i.asking == 0 {
+		return now
+	}
+	return max(i.asking, i.lastMedia)
+}
+
+func (i *ice) setLost(lost bool) {
+	if c := i.t.c; lost != i.lost && c.signal.conn != nil {
+		i.lost = lost
+		c.send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Reach{Reach: &signalpb.Reach{Epoch: i.epoch, Lost: lost}}})
+	}
+}
+
+func (i *ice) tick(now time.Duration) {
+	c := i.t.c
+	// Late by this much, the process was not running, and has no evidence against the worker.
+	if i.asking != 0 && !i.lost && now-i.checkAt > silence {
+		i.asking, i.tries = now, 0
+	}
+	if c.alarm.due(&i.stallAt, now) {
+		c.probeGateway(now)
+		if i.asking == 0 && i.selected.IsValid() {
+			i.asking, i.checkAt = now-silence, now
+		}
+	}
+	if !c.alarm.due(&i.checkAt, now) {
+		return
+	}
+	quiet := now - i.quietSince(now)
+	if quiet >= silence {
+		c.probeGateway(now) // news of a successor can only come that way
+	}
+	if quiet >= lostAfter+i.rtt {
+		i.setLost(true)
+	}
+	if quiet >= unreachableAfter {
+		c.setMedia(fmt.Errorf("%w at %v: a firewall may be blocking it", ErrUnreachable, i.candidates))
+	}
+	i.check(now)
+}

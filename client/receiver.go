@@ -1,0 +1,222 @@
+package client
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/pion/rtp"
+	"github.com/pion/rtp/codecs"
+
+	"github.com/lanternwork/lantern/internal/media/feedback"
+)
+
+const (
+	audioSlots = 3
+	audioRate  = 48000
+	videoRate  = 90000
+)
+
+// receiver turns the worker's RTP into packets of slots.
+type receiver struct {
+	t       *transport
+	ssrc    uint32 // signs its RTCP
+	slots   []slot
+	sources []source
+
+	order      order
+	arrivals   feedback.Arrivals
+	gap        gap
+	epoch      uint64 // the highest on a packet
+	lastPacket time.Duration
+	lastSSRC   uint32
+
+	feedbackAt, nackAt, reportAt time.Duration
+
+	packet Packet // belongs to the turn
+}
+
+// source is an SSRC that a route has named. Across a roll a slot has several.
+type source struct {
+	ssrc uint32
+	slot int
+	*streams
+}
+
+// streams is a source's state, made at its first packet.
+type streams struct {
+	media, repair inbound
+	seen          window // of media, whichever way it came
+	losses        feedback.Losses
+}
+
+type inbound struct {
+	replay    window
+	reception feedback.Reception
+}
+
+// active reports whether packets may be in flight.
+func (r *receiver) active(now time.Duration) bool { return now-r.lastPacket < time.Second }
+
+// expect gets ready for a route's SSRCs. Those that they replace stay good
+// until the new ones bring a packet.
+func (r *receiver) expect(ssrcs []uint32) {
+	if r.slots == nil {
+		r.slots, r.sources = make([]slot, len(ssrcs)), make([]source, 0, len(ssrcs))
+	}
+	for i, ssrc := range ssrcs[:min(len(ssrcs), len(r.slots))] {
+		s := &r.slots[i]
+		if s.r != nil && ssrc <= s.newest {
+			continue
+		}
+		if s.r != nil {
+			r.t.c.stats.SlotsRolled++
+		}
+		s.r, s.newest = r, ssrc
+		r.sources = append(r.sources, source{ssrc: ssrc, slot: i})
+	}
+}
+
+// find returns the source whose media or RTX stream has this SSRC.
+func (r *receiver) find(ssrc uint32) *source {
+	for i := range r.sources {
+		if s := &r.sources[i]; s.ssrc == ssrc || (s.video() && s.ssrc+1 == ssrc) {
+			return s
+		}
+	}
+	return nil
+}
+
+func (s *source) video() bool { return s.slot >= audioSlots }
+
+// receive takes an SRTP packet and reports whether it was sound. If it returns
+// a slot, r.packet is to be delivered there.
+func (r *receiver) receive(d []byte, now time.Duration) (*slot, bool) {
+	c := r.t.c
+	if len(d) < 20 || d[0]&0x0f != 2 { // the epoch and the track are its two CSRCs
+		return nil, false
+	}
+	ssrc, epoch := binary.BigEndian.Uint32(d[8:]), c.gate.extend(binary.BigEndian.Uint32(d[12:]))
+	if epoch < c.gate.mark {
+		c.stats.StalePackets++
+		return nil, true
+	}
+	known := r.find(ssrc)
+	if known == nil {
+		return nil, false
+	}
+	if known.streams == nil {
+		known.streams = new(streams)
+	}
+	s, in := *known, &known.media
+	if ssrc != s.ssrc {
+		in = &s.repair
+	}
+	index, ok := in.replay.estimate(binary.BigEndian.Uint16(d[2:]))
+	if !ok || !in.replay.fresh(index) {
+		return nil, false
+	}
+	plain, err := r.t.cipher.open(d, ssrc, index)
+	if err != nil {
+		return nil, false
+	}
+
+	header := &r.t.cipher.rtp
+	if in.replay.next == 0 || index > in.replay.next+maxJump || epoch > r.epoch {
+		c.alarm.setBy(&r.reportAt, now+promptReport)
+	}
+	if in.replay.next == 0 && in == &s.media { // a roll is over, and the slot never goes back
+		r.sources = slices.DeleteFunc(r.sources, func(old source) bool { return old.slot == s.slot && old.ssrc < s.ssrc })
+	}
+	in.replay.add(index)
+	rate := audioRate
+	if s.video() {
+		rate = videoRate
+	}
+	in.reception.Observe(index, header.Timestamp, rate, now)
+	sequence := r.arrived(header, epoch, now)
+
+	r.packet = Packet{
+		Origin: Origin{Epoch: epoch, Track: header.CSRC[1], Video: s.video(), Slot: s.slot, SSRC: s.ssrc},
+		Index:  index, Timestamp: header.Timestamp, First: true, Last: true,
+		Retransmitted: in == &s.repair, Payload: payloadOf(plain, header),
+	}
+	var to *slot
+	if (!s.video() || r.unwrapVideo(s, header.Marker, now)) && len(r.packet.Payload) > 0 {
+		to = &r.slots[s.slot]
+		r.gap.media(c, epoch, now)
+	}
+	if !c.gatePacket(to, &r.packet, sequence, now) {
+		return nil, true
+	}
+	return to, true
+}
+
+// arrived notes an authentic packet, and returns its transport-wide sequence number.
+func (r *receiver) arrived(header *rtp.Header, epoch uint64, now time.Duration) (sequence uint16) {
+	c := r.t.c
+	c.stats.PacketsReceived++
+	r.epoch, r.lastPacket, r.lastSSRC = max(r.epoch, epoch), now, header.SSRC
+	r.t.ice.heard(now)
+	c.alarm.setBy(&r.reportAt, now+reportInterval)
+	if extension := header.GetExtension(sequenceExtension); len(extension) == 2 {
+		sequence = binary.BigEndian.Uint16(extension)
+		r.order.record(sequence, now)
+		r.arrivals.Record(sequence, now)
+		c.alarm.setBy(&r.feedbackAt, now+feedbackInterval)
+	}
+	return sequence
+}
+
+// payloadOf cuts the header and the padding off a packet that pion has parsed.
+func payloadOf(packet []byte, header *rtp.Header) []byte {
+	start, end := 12+4*len(header.CSRC), len(packet)
+	if header.Extension {
+		start += 4 + 4*int(binary.BigEndian.Uint16(packet[start+2:]))
+	}
+	if header.Padding {
+		end -= int(packet[end-1])
+	}
+	return packet[start:max(start, end)]
+}
+
+// unwrapVideo takes the RTX and VP8 headers off r.packet, and notes what is
+// missing. It reports whether the packet is new and holds part of a frame.
+func (r *receiver) unwrapVideo(s source, marker bool, now time.Duration) bool {
+	p := &r.packet
+	if p.Retransmitted {
+		if len(p.Payload) < 2 || s.seen.next == 0 {
+			return false
+		}
+		index, ok := s.seen.estimate(binary.BigEndian.Uint16(p.Payload))
+		if !ok || index > s.seen.next+maxJump {
+			return false
+		}
+		p.Index, p.Payload = index, p.Payload[2:]
+	}
+	if !s.seen.fresh(p.Index) {
+		return false
+	}
+	if s.seen.next != 0 && p.Index > s.seen.next+maxJump {
+		r.requestKeyframe(s.ssrc)
+	}
+	s.seen.add(p.Index)
+	if s.losses.Observe(p.Index, now); s.losses.Missing() > 0 {
+		r.t.c.alarm.setBy(&r.nackAt, now+nackInterval)
+	}
+
+	var vp8 codecs.VP8Packet
+	if len(p.Payload) == 0 {
+		return false
+	}
+	payload, err := vp8.Unmarshal(p.Payload)
+	if err != nil || len(payload) == 0 {
+		return false
+	}
+	p.First, p.Last = vp8.S == 1 && vp8.PID == 0, marker
+	p.Keyframe, p.PictureID, p.Payload = p.First && isKeyframe(payload), vp8.PictureID, payload
+	return true
+}
+
+// isKeyframe reads a VP8 frame's first bit (RFC 6386, section 9.1).
+func isKeyframe(frame []byte) bool { return frame[0]&1 == 0 }

@@ -1,0 +1,141 @@
+package client
+
+import (
+	"time"
+
+	"github.com/lanternwork/lantern/internal/media/feedback"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+const (
+	feedbackInterval = 100 * time.Millisecond
+	nackInterval     = 6 * time.Millisecond
+	reportInterval   = time.Second
+	// promptReport follows a handoff or a new stream. The report tells the worker
+	// how far its successor may jump, and waits just long enough to cover every stream.
+	promptReport = 30 * time.Millisecond
+	// maxBlocks keeps a receiver report, at 24 bytes a block, within a datagram.
+	maxBlocks = 40 * 24
+)
+
+// tick sends the RTCP that is due.
+func (r *receiver) tick(now time.Duration) {
+	alarm := &r.t.c.alarm
+	arrivals, nacks, reports := alarm.due(&r.feedbackAt, now), alarm.due(&r.nackAt, now), alarm.due(&r.reportAt, now)
+	if !arrivals && !nacks && !reports {
+		return
+	}
+	b := r.t.newBurst()
+	if nacks {
+		r.addNacks(b, now)
+	}
+	if reports {
+		r.addReports(b, now)
+	}
+	for arrivals && r.arrivals.Pending() {
+		b.addRTCP(r.arrivals.AppendFeedback(b.buffer(), r.ssrc, r.lastSSRC))
+	}
+	b.send()
+}
+
+func (r *receiver) addNacks(b *burst, now time.Duration) {
+	for _, s := range r.sources {
+		if s.streams == nil || s.losses.Missing() == 0 {
+			continue
+		}
+		var space [32]uint16
+		due := s.losses.Due(now, r.t.ice.rtt, space[:0])
+		r.t.c.stats.Nacked += uint64(len(due))
+		b.addRTCP(feedback.AppendNack(b.buffer(), r.ssrc, s.ssrc, due))
+		r.t.c.alarm.setBy(&r.nackAt, now+max(nackInterval, r.t.ice.rtt/4))
+	}
+}
+
+func (r *receiver) addReports(b *burst, now time.Duration) {
+	var space [maxBlocks + 2*24]byte
+	blocks := space[:0]
+	for i, s := range r.sources {
+		if s.streams != nil && s.media.reception.Fresh() {
+			blocks = s.media.reception.AppendBlock(blocks, s.ssrc, now)
+		}
+		if s.streams != nil && s.repair.reception.Fresh() {
+			blocks = s.repair.reception.AppendBlock(blocks, s.ssrc+1, now)
+		}
+		if len(blocks) >= maxBlocks || (len(blocks) > 0 && i == len(r.sources)-1) {
+			b.addRTCP(feedback.AppendReceiverReport(b.buffer(), r.ssrc, blocks))
+			blocks = blocks[:0]
+		}
+	}
+}
+
+func (r *receiver) requestKeyframe(ssrc uint32) {
+	r.t.c.stats.KeyframeRequests++
+	b := r.t.newBurst()
+	b.addRTCP(feedback.AppendPLI(b.buffer(), r.ssrc, ssrc))
+	b.send()
+}
+
+// receiveRTCP reports whether d was authentic.
+func (t *transport) receiveRTCP(d []byte, now time.Duration) bool {
+	compound, err := t.cipher.inbound().DecryptRTCP(d, d, &t.cipher.rtcp)
+	if err != nil {
+		return false
+	}
+	for p := range feedback.Packets(compound) {
+		switch p.Kind() {
+		case feedback.SenderReport, feedback.ReceiverReport:
+			t.receiveReport(p, now)
+		case feedback.Nack:
+			if e := t.c.encodingOf(p.Media()); e != nil {
+				e.retransmit(p, now)
+			}
+		case feedback.KeyframeRequest:
+			if e := t.c.encodingOf(p.Media()); e != nil && e.track.video {
+				notify(t.c, e.track.cfg.OnKeyframeRequest, e.layer)
+			}
+		case feedback.TransportFeedback:
+			t.ice.heard(now)
+		case feedback.Other:
+		}
+	}
+	return true
+}
+
+func (t *transport) receiveReport(p feedback.Packet, now time.Duration) {
+	if s := t.receiver.find(p.Sender()); p.Kind() == feedback.SenderReport && s != nil && s.streams != nil && s.ssrc == p.Sender() {
+		ntp, _ := p.SenderInfo()
+		s.media.reception.SenderReport(ntp, now)
+	}
+	for block := range p.Blocks() {
+		if e := t.c.encodingOf(block.SSRC); e != nil {
+			e.media.known = e.media.known || block.SSRC == e.media.ssrc
+			e.repair.known = e.repair.known || block.SSRC == e.repair.ssrc
+		}
+	}
+}
+
+// gap measures the interruption of media across a handoff, for the operators.
+type gap struct {
+	epoch    uint64 // of the last media
+	last     time.Duration
+	awaited  uint64 // the epoch whose first media ends the gap, or 0
+	reportBy time.Duration
+}
+
+// begin is called at a new route. The silence before it is a gap only if media
+// was flowing until the worker fell quiet, and starts again soon after.
+func (g *gap) begin(epoch uint64, quietSince, now time.Duration) {
+	if g.epoch < epoch && (g.awaited != 0 || quietSince-g.last < 2*silence) {
+		g.awaited, g.reportBy = epoch, now+2*time.Second
+	}
+}
+
+func (g *gap) media(c *Client, epoch uint64, now time.Duration) {
+	if g.awaited != 0 && epoch >= g.awaited {
+		if g.awaited = 0; now < g.reportBy {
+			report := &signalpb.Report{Epoch: epoch, GapMs: uint32((now - g.last).Milliseconds())}
+			c.send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Report{Report: report}})
+		}
+	}
+	g.epoch, g.last = epoch, now
+}

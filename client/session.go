@@ -1,0 +1,166 @@
+package client
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+var errFeedGap = errors.New("the feed skipped a position")
+
+// Session says who and where a participant is. It is empty before the join.
+type Session struct {
+	Room        string
+	Participant uint32
+	Grants      *signalpb.Grants
+	// Gateway and Worker served the participant last.
+	Gateway, Worker string
+	// Epoch is the highest that the application has seen.
+	Epoch uint64
+	// Position is the last one in the room's log that the feed accounted for.
+	Position uint64
+}
+
+// session is one stay in the room, with what it takes to resume it.
+type session struct {
+	Session
+	secret         [32]byte
+	joinUnanswered bool
+	ticket         []byte
+	ssrcs          []uint32
+	roster         roster
+}
+
+func newSession() (s session) {
+	rand.Read(s.secret[:])
+	return s
+}
+
+// apply acts on a message that the gate let through.
+func (c *Client) apply(conn *connection, m *signalpb.ServerMessage, now time.Duration) {
+	if c.signal.conn != conn {
+		return // a resume brings it again
+	}
+	notify(c, c.cfg.Trace.Admitted, m)
+	switch kind := m.Kind.(type) {
+	case *signalpb.ServerMessage_Attached:
+		c.attach(conn, kind.Attached, now)
+	case *signalpb.ServerMessage_Feed:
+		c.applyFeed(kind.Feed)
+	case *signalpb.ServerMessage_Refusal:
+		c.applyRefusal(kind.Refusal)
+	case *signalpb.ServerMessage_Talkers:
+		notify(c, c.cfg.OnTalkers, kind.Talkers.GetTracks())
+	case *signalpb.ServerMessage_Demand:
+		for _, t := range c.tracks {
+			if t.id == kind.Demand.GetTrack() {
+				t.setDemand(kind.Demand.GetLayers())
+			}
+		}
+	case *signalpb.ServerMessage_Closed:
+		c.applyClosed(errorOf(kind.Closed), now)
+	}
+}
+
+func (c *Client) attach(conn *connection, a *signalpb.Attached, now time.Duration) {
+	s := &c.session
+	conn.attachment, conn.open, conn.openAt, conn.probeAt = a.Attachment, true, 0, 0
+	s.Gateway, s.Worker, s.ticket = conn.gateway, a.Worker, a.Ticket
+	if s.Participant == 0 {
+		s.Room, s.Participant, s.Grants, s.Position = a.Room, a.Participant, a.Grants, a.Roster.GetPosition()
+		if !c.cfg.SkipRoster {
+			s.roster = newRoster(a.Roster)
+		}
+		first := c.stats.Rejoins == 0
+		c.callbacks = append(c.callbacks, func() {
+			if c.cfg.OnJoined != nil {
+				c.cfg.OnJoined(a.Participant, a.Roster)
+			}
+			if first {
+				close(c.joined)
+			}
+		})
+	}
+	for _, r := range c.requests.undecided {
+		c.sendRequest(r, now)
+	}
+}
+
+func (c *Client) applyFeed(feed *signalpb.Feed) {
+	s := &c.session
+	if feed.First > s.Position+1 {
+		c.hangUp(errFeedGap)
+		return
+	}
+	for _, e := range feed.Events {
+		if e.Position <= s.Position {
+			continue
+		}
+		s.Position = e.Position
+		if !c.cfg.SkipRoster {
+			s.roster.apply(e)
+		}
+		notify(c, c.cfg.OnEvent, e)
+		c.applyToTracks(e)
+		if e.Actor == s.Participant && e.Counter != 0 {
+			c.decide(e)
+		}
+		if why := s.endedBy(e); why != nil {
+			// The feed is whole, so what it has not decided never took effect.
+			c.settleAll(&Error{Code: signalpb.Error_CODE_GONE, Message: "no longer in the room"})
+			c.end(why)
+			return
+		}
+	}
+	s.Position = max(s.Position, feed.Last)
+}
+
+// endedBy returns why e is the participant's last event, or nil.
+func (s *session) endedBy(e *signalpb.Event) error {
+	switch left := e.GetLeft(); {
+	case e.GetEnded() != nil:
+		return &Error{Code: signalpb.Error_CODE_GONE, Message: "the room ended"}
+	case left.GetParticipant() != s.Participant:
+		return nil
+	case left.Reason == signalpb.Leave_REASON_LEFT:
+		return ErrLeft
+	default:
+		reason := strings.ToLower(strings.TrimPrefix(left.Reason.String(), "REASON_"))
+		return &Error{Code: signalpb.Error_CODE_GONE, Message: strings.ReplaceAll(reason, "_", " ")}
+	}
+}
+
+func (c *Client) applyClosed(why *Error, now time.Duration) {
+	c.hangUp(why)
+	switch why.Code {
+	case signalpb.Error_CODE_UNAVAILABLE, signalpb.Error_CODE_FULL:
+		if c.session.Participant == 0 {
+			c.stats.JoinsRefused++
+		}
+	case signalpb.Error_CODE_RESUME:
+	case signalpb.Error_CODE_REJOIN:
+		c.rejoin(why, now)
+	default:
+		c.end(why)
+	}
+}
+
+// rejoin starts over as a new participant with the same tracks.
+func (c *Client) rejoin(why error, now time.Duration) {
+	joined := c.session.Participant != 0
+	c.session = newSession()
+	c.openTransport()
+	if !joined {
+		return
+	}
+	c.stats.Rejoins++
+	c.settleAll(fmt.Errorf("%w: %s", ErrUndecided, why.Error()))
+	c.requests = requests{}
+	for _, t := range c.tracks {
+		t.announce(now)
+	}
+}

@@ -1,0 +1,215 @@
+package client
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+const (
+	// repairPatience is how long a decoder waits for retransmissions, which
+	// senders keep for a second. keyframePatience is how long for a keyframe.
+	repairPatience   = time.Second
+	keyframePatience = 200 * time.Millisecond
+	// maxPartials bounds the frames that wait for a missing one.
+	maxPartials   = 128
+	pictureIDMask = 1<<15 - 1
+)
+
+// slot hands one slot's packets and frames to the application.
+type slot struct {
+	r      *receiver
+	newest uint32 // SSRC
+
+	frames *assembler // made at the first packet; belongs to the turn
+}
+
+// deliver runs in a turn, without the client's lock.
+func (s *slot) deliver(p *Packet, now time.Duration) {
+	c := s.r.t.c
+	if s.frames == nil {
+		s.frames = &assembler{emit: c.cfg.OnFrame}
+	}
+	if p.Video {
+		p.Slot -= audioSlots
+	}
+	if c.cfg.OnPacket != nil {
+		c.cfg.OnPacket(p)
+	}
+	if !p.Video {
+		s.frames.hand(p, p.Payload)
+	} else if s.frames.push(p, now) {
+		c.mu.Lock()
+		s.r.requestKeyframe(p.SSRC)
+		c.mu.Unlock()
+	}
+}
+
+// assembler puts VP8 frames together, and releases each once a decoder could
+// take it: it is a keyframe, or has the picture id after the last one's. With
+// no emit it copies nothing, but still knows when a keyframe is needed.
+type assembler struct {
+	emit     func(*Frame)
+	frame    Frame
+	partials []*partial
+	spares   []*partial
+	joined   []byte
+
+	origin      Origin // of the last packet
+	highest     uint64
+	floor       uint64 // the index after the last frame released
+	decoding    bool   // a frame has been released on this SSRC
+	nextPicture uint16
+
+	waiting time.Duration // since when nothing could be released, or 0
+	broken  bool          // only a keyframe is likely to help
+}
+
+// partial is a frame that is incomplete, or waits for an earlier one.
+type partial struct {
+	head    Packet // with the lowest index so far, and no payload
+	last    uint64
+	hasLast bool
+	parts   []part
+	data    []byte // in order of arrival
+}
+
+type part struct {
+	index      uint64
+	start, end int
+}
+
+func (f *partial) complete() bool {
+	return f.head.First && f.hasLast && uint64(len(f.parts)) == f.last-f.head.Index+1
+}
+
+// push takes each of a slot's packets once, and reports whether to ask for a keyframe.
+func (a *assembler) push(p *Packet, now time.Duration) bool {
+	abandoned := a.follow(p)
+	if p.Index < a.floor {
+		return abandoned
+	}
+	if a.waiting == 0 || p.Keyframe {
+		a.waiting = now
+	}
+	if p.First && p.Last && len(a.partials) == 0 && a.decodable(p) {
+		a.release(p, p.Index, p.Payload, now)
+		return false
+	}
+	a.add(p)
+	for f := a.ready(); f != nil; f = a.ready() {
+		a.release(&f.head, f.last, a.bytesOf(f), now)
+	}
+
+	patience := repairPatience
+	if a.broken || !a.decoding {
+		patience = keyframePatience
+	}
+	if a.waiting != 0 && ((abandoned && !p.Keyframe) || now-a.waiting >= patience) {
+		a.waiting, a.broken = now, true
+		return true
+	}
+	return false
+}
+
+// follow forgets the frames that a new SSRC or epoch has outdated. It reports
+// whether that broke a stream which would otherwise have gone on.
+func (a *assembler) follow(p *Packet) (abandoned bool) {
+	if p.SSRC != a.origin.SSRC {
+		a.floor, a.highest, a.decoding = 0, p.Index, false
+	}
+	jumped := p.Index > a.highest+maxJump
+	if p.SSRC != a.origin.SSRC || p.Epoch != a.origin.Epoch || jumped {
+		abandoned = len(a.partials) > 0 && a.decoding && !jumped
+		a.discard(func(*partial) bool { return true })
+		a.waiting, a.broken = 0, jumped
+	}
+	a.origin, a.highest = p.Origin, max(a.highest, p.Index)
+	return abandoned
+}
+
+func (a *assembler) decodable(head *Packet) bool {
+	return head.Keyframe || (a.decoding && head.PictureID == a.nextPicture && head.Track == a.frame.Track)
+}
+
+func (a *assembler) add(p *Packet) {
+	i := slices.IndexFunc(a.partials, func(f *partial) bool { return f.head.PictureID == p.PictureID && f.head.Timestamp == p.Timestamp })
+	if i < 0 {
+		if len(a.partials) == maxPartials {
+			oldest := a.partials[0]
+			a.discard(func(f *partial) bool { return f == oldest })
+		}
+		if len(a.spares) == 0 {
+			a.spares = append(a.spares, new(partial))
+		}
+		i = len(a.partials)
+		a.partials, a.spares = append(a.partials, a.spares[len(a.spares)-1]), a.spares[:len(a.spares)-1]
+	}
+	f := a.partials[i]
+	if len(f.parts) == 0 || p.Index < f.head.Index {
+		f.head = *p
+		f.head.Payload = nil
+	}
+	if p.Last {
+		f.last, f.hasLast = p.Index, true
+	}
+	start := len(f.data)
+	if a.emit != nil {
+		f.data = append(f.data, p.Payload...)
+	}
+	f.parts = append(f.parts, part{p.Index, start, len(f.data)})
+}
+
+// ready returns the earliest frame that can be released.
+func (a *assembler) ready() (earliest *partial) {
+	for _, f := range a.partials {
+		if f.complete() && a.decodable(&f.head) && (earliest == nil || f.last < earliest.last) {
+			earliest = f
+		}
+	}
+	return earliest
+}
+
+func (a *assembler) bytesOf(f *partial) []byte {
+	byIndex := func(a, b part) int { return cmp.Compare(a.index, b.index) }
+	if slices.IsSortedFunc(f.parts, byIndex) {
+		return f.data
+	}
+	slices.SortFunc(f.parts, byIndex)
+	a.joined = a.joined[:0]
+	for _, p := range f.parts {
+		a.joined = append(a.joined, f.data[p.start:p.end]...)
+	}
+	return a.joined
+}
+
+func (a *assembler) release(head *Packet, last uint64, data []byte, now time.Duration) {
+	a.hand(head, data)
+	a.floor, a.decoding, a.broken, a.nextPicture = last+1, true, false, (head.PictureID+1)&pictureIDMask
+	a.discard(func(f *partial) bool { return f.head.Index <= last })
+	if a.waiting = 0; len(a.partials) > 0 {
+		a.waiting = now
+	}
+}
+
+func (a *assembler) hand(head *Packet, data []byte) {
+	a.frame = Frame{Origin: head.Origin, Timestamp: head.Timestamp, Keyframe: head.Keyframe, PictureID: head.PictureID, Data: data}
+	if a.emit != nil {
+		a.emit(&a.frame)
+	}
+	a.frame.Data = nil
+}
+
+// discard keeps a few frames' buffers for reuse.
+func (a *assembler) discard(unwanted func(*partial) bool) {
+	a.partials = slices.DeleteFunc(a.partials, func(f *partial) bool {
+		if !unwanted(f) {
+			return false
+		}
+		if len(a.spares) < 4 {
+			*f = partial{parts: f.parts[:0], data: f.data[:0]}
+			a.spares = append(a.spares, f)
+		}
+		return true
+	})
+}

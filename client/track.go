@@ -1,0 +1,224 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// maxOpus is the largest Opus frame (RFC 6716, section 3.2.1).
+const maxOpus = 1275
+
+// Track is a microphone, camera or screen that this client publishes.
+type Track struct {
+	c     *Client
+	cfg   TrackConfig
+	mid   string
+	video bool
+
+	id        uint32 // 0 until acknowledged
+	muted     bool
+	live      bool // the encodings have SSRCs on the current transport
+	stopped   bool
+	demand    uint32
+	encodings []encoding
+
+	// The newest Sample.Time, and when it was first written.
+	captured, capturedAt time.Duration
+}
+
+// Publish asks for a track. If the request is refused the track is dead, and
+// another may be published in its place.
+func (c *Client) Publish(cfg TrackConfig) (*Track, *Request) {
+	c.mu.Lock()
+	defer c.unlock()
+	cfg.Layers = slices.Clone(cfg.Layers)
+	if len(cfg.Layers) == 0 {
+		cfg.Layers = []Layer{{}}
+	}
+	t := &Track{
+		c: c, cfg: cfg, mid: strconv.Itoa(c.mids), video: cfg.Source != signalpb.Source_SOURCE_MICROPHONE,
+		muted: cfg.Muted, demand: 1<<len(cfg.Layers) - 1,
+	}
+	for i := range cfg.Layers {
+		t.encodings = append(t.encodings, newEncoding(t, i))
+	}
+	c.mids++
+	c.tracks = append(c.tracks, t)
+	return t, t.announce(clock())
+}
+
+func (t *Track) announce(now time.Duration) *Request {
+	t.id = 0
+	track := &signalpb.Track{Source: t.cfg.Source, Codec: signalpb.Codec_CODEC_OPUS, Mid: t.mid, Muted: t.muted}
+	if t.video {
+		track.Codec = signalpb.Codec_CODEC_VP8
+	}
+	for i, l := range t.cfg.Layers {
+		track.Layers = append(track.Layers, &signalpb.Layer{
+			Rid: t.encodings[i].rid, Width: uint32(l.Width), Height: uint32(l.Height), Bitrate: uint32(l.Bitrate),
+		})
+	}
+	return t.c.submit(&signalpb.Change{Kind: &signalpb.Change_Publish{Publish: track}}, func(o Outcome) {
+		if o.Err == nil {
+			t.id = o.Event.GetPublished().GetId()
+			t.goLive()
+		} else if !errors.Is(o.Err, ErrUndecided) { // a rejoin announces it again
+			t.stop()
+		}
+	}, now)
+}
+
+// ID is 0 until the track is acknowledged.
+func (t *Track) ID() uint32 {
+	t.c.mu.Lock()
+	defer t.c.mu.Unlock()
+	return t.id
+}
+
+// Write sends a sample as one burst of packets, and keeps none of its bytes.
+// While the track is muted, stopped or not yet live, it drops the sample.
+func (t *Track) Write(s Sample) error {
+	switch {
+	case s.Layer < 0 || s.Layer >= len(t.encodings):
+		return fmt.Errorf("client: the track has no layer %d", s.Layer)
+	case len(s.Data) == 0:
+		return errors.New("client: the sample is empty")
+	case !t.video && len(s.Data) > maxOpus:
+		return fmt.Errorf("client: an Opus packet of %d bytes is over the limit of %d", len(s.Data), maxOpus)
+	}
+	c := t.c
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.err == nil && t.live && !t.muted {
+		now := clock()
+		if s.Time != t.captured || t.capturedAt == 0 {
+			t.captured, t.capturedAt = s.Time, now
+		}
+		t.encodings[s.Layer].send(s, now)
+	}
+	return c.err
+}
+
+// SetMuted stops or restarts sending at once, whatever becomes of the request.
+func (t *Track) SetMuted(muted bool) *Request {
+	t.c.mu.Lock()
+	defer t.c.unlock()
+	t.setMuted(muted)
+	return t.request(func() *signalpb.Change { return muteChange(t.id, muted) })
+}
+
+// Unpublish stops sending at once, and for good.
+func (t *Track) Unpublish() *Request {
+	t.c.mu.Lock()
+	defer t.c.unlock()
+	t.stop()
+	return t.request(func() *signalpb.Change {
+		return &signalpb.Change{Kind: &signalpb.Change_Unpublish{Unpublish: &signalpb.Unpublish{Track: t.id}}}
+	})
+}
+
+// request submits a change that names the track, as soon as that has an id.
+func (t *Track) request(change func() *signalpb.Change) *Request {
+	c := t.c
+	i := slices.IndexFunc(c.requests.undecided, func(r *Request) bool { return r.Change.GetPublish().GetMid() == t.mid })
+	if i < 0 {
+		return c.submit(change(), nil, clock())
+	}
+	waiting := &Request{Change: change(), c: c, done: make(chan struct{})}
+	publish := c.requests.undecided[i]
+	earlier := publish.effect
+	publish.effect = func(o Outcome) {
+		if earlier(o); o.Err != nil {
+			waiting.settle(nil, o.Err)
+			return
+		}
+		c.submit(change(), func(o Outcome) { waiting.settle(o.Event, o.Err) }, clock())
+	}
+	return waiting
+}
+
+func (t *Track) setMuted(muted bool) {
+	if t.muted && !muted {
+		t.requestKeyframes()
+	}
+	t.muted = muted
+}
+
+func (t *Track) stop() {
+	t.stopped, t.live = true, false
+	t.c.tracks = slices.DeleteFunc(t.c.tracks, func(other *Track) bool { return other == t })
+}
+
+// goLive starts sending, if both the track and the transport are ready.
+func (t *Track) goLive() {
+	transport := t.c.transport
+	if t.live || t.stopped || t.id == 0 || transport.cipher == nil {
+		return
+	}
+	t.live = true
+	for i := range t.encodings {
+		t.encodings[i].bind(transport)
+	}
+	if t.cfg.OnLive != nil {
+		t.c.callbacks = append(t.c.callbacks, t.cfg.OnLive)
+	}
+	t.requestKeyframes()
+}
+
+func (t *Track) requestKeyframes() {
+	if t.video && t.live {
+		for layer := range t.encodings {
+			notify(t.c, t.cfg.OnKeyframeRequest, layer)
+		}
+	}
+}
+
+// newEpoch tells a new owner what it cannot know: it may want any layer, and has no sender report.
+func (t *Track) newEpoch() {
+	t.setDemand(1<<len(t.encodings) - 1)
+	for i := range t.encodings {
+		t.encodings[i].reportAt = 0
+	}
+}
+
+func (t *Track) setDemand(layers uint32) {
+	if layers != t.demand {
+		t.demand = layers
+		notify(t.c, t.cfg.OnDemand, layers)
+	}
+}
+
+// applyToTracks obeys a moderator who mutes or ends a track. Nobody else can
+// turn one back on: that is for the application to do.
+func (c *Client) applyToTracks(e *signalpb.Event) {
+	if e.Actor == c.session.Participant {
+		return
+	}
+	for _, t := range c.tracks {
+		switch {
+		case t.id == 0:
+		case e.GetMuted().GetTrack() == t.id && e.GetMuted().GetMuted():
+			t.muted = true
+		case e.GetUnpublished().GetTrack() == t.id:
+			t.stop()
+			return
+		}
+	}
+}
+
+// encodingOf returns the live encoding that has this SSRC, or nil.
+func (c *Client) encodingOf(ssrc uint32) *encoding {
+	for _, t := range c.tracks {
+		for i := range t.encodings {
+			if e := &t.encodings[i]; t.live && (e.media.ssrc == ssrc || e.repair.ssrc == ssrc) {
+				return e
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,247 @@
+package client
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// The client's payload types and header extension ids.
+const (
+	opusType   = 111
+	vp8Type    = 96
+	vp8RTXType = 97
+
+	audioLevelExtension  = 1
+	sequenceExtension    = 3
+	midExtension         = 4
+	ridExtension         = 10
+	repairedRIDExtension = 11
+)
+
+// maxEarly bounds the packets kept because they overtook the end of the handshake.
+const maxEarly = 512
+
+// transport is one media connection: one handshake's keys, on a route that
+// changes with the room's owner.
+type transport struct {
+	c           *Client
+	id          uint64 // as in Route.transport
+	description *signalpb.Transport
+	socket      Socket
+	closed      bool
+
+	refusals  int
+	requestAt time.Duration
+
+	certificate *tls.Certificate // until the handshake takes it
+	handshake   *handshake
+	early       [][]byte
+	cipher      *cipher // nil until the handshake has finished
+
+	ice      ice
+	receiver receiver
+	nextSSRC uint32
+	sequence uint16 // the last transport-wide number sent
+}
+
+// openTransport replaces the transport with a new one, or ends the client.
+func (c *Client) openTransport() {
+	if c.transport != nil {
+		c.transport.close()
+	}
+	// SSRCs count up from here, so that no two streams under these keys share one.
+	t := &transport{c: c, nextSSRC: 1<<30 + rand.Uint32N(1<<31)}
+	t.ice.t, t.receiver.t, t.receiver.ssrc = t, t, t.newSSRC()
+	c.transport, c.media.up = t, false
+	for _, track := range c.tracks {
+		track.live = false
+	}
+	certificate, fingerprint, err := newCertificate()
+	if err == nil {
+		t.socket, err = c.cfg.Listen(t.receive)
+	}
+	if err != nil {
+		t.closed = true
+		c.end(fmt.Errorf("client: open a media connection: %w", err))
+		return
+	}
+	t.certificate = certificate
+	t.description = &signalpb.Transport{
+		Fingerprint: fingerprint, VideoSlots: uint32(c.cfg.VideoSlots),
+		OpusPayloadType: opusType, Vp8PayloadType: vp8Type, Vp8RtxPayloadType: vp8RTXType,
+		MidExtension: midExtension, RidExtension: ridExtension, RepairedRidExtension: repairedRIDExtension,
+		AudioLevelExtension: audioLevelExtension, TransportSequenceExtension: sequenceExtension,
+	}
+}
+
+func (t *transport) newSSRC() uint32 {
+	t.nextSSRC++
+	return t.nextSSRC
+}
+
+func (t *transport) close() {
+	if t.closed {
+		return
+	}
+	t.closed = true
+	_ = t.socket.Close()
+	if t.handshake != nil {
+		t.handshake.cancel()
+	}
+}
+
+// Rebind moves media to a new socket, as after a change of network. The call
+// goes on under the same keys.
+func (c *Client) Rebind() error {
+	c.mu.Lock()
+	defer c.unlock()
+	t := c.transport
+	if t == nil || c.err != nil {
+		return c.err
+	}
+	socket, err := c.cfg.Listen(t.receive)
+	if err != nil {
+		return err
+	}
+	_ = t.socket.Close()
+	t.socket = socket
+	if t.cipher != nil {
+		t.traceKeys()
+	}
+	if t.ice.ufrag != "" {
+		t.ice.check(clock())
+	}
+	return nil
+}
+
+// reconnect gives up the transport and asks for a new one.
+func (c *Client) reconnect(now time.Duration) {
+	c.stats.Reconnects++
+	c.openTransport()
+	c.transport.request(now)
+}
+
+func (t *transport) request(now time.Duration) {
+	change := &signalpb.Change{Kind: &signalpb.Change_Reconnect{Reconnect: t.description}}
+	t.id = t.c.submit(change, func(o Outcome) {
+		refusal, refused := errors.AsType[*Error](o.Err)
+		switch {
+		case !refused || t.closed || refusal.Code == signalpb.Error_CODE_GONE:
+		case refusal.Temporary() || refusal.Code == signalpb.Error_CODE_LIMIT:
+			t.refusals++
+			t.c.alarm.set(&t.requestAt, clock()+Backoff(t.refusals, refusal))
+		default:
+			t.c.end(fmt.Errorf("client: replace the media connection: %w", refusal))
+		}
+	}, now).Counter
+}
+
+// follow acts on a route, which may be nil.
+func (t *transport) follow(epoch uint64, route *signalpb.Route, seamless bool, now time.Duration) {
+	c := t.c
+	if route == nil {
+		return
+	}
+	c.session.ssrcs = route.Ssrcs
+	if route.Transport != t.id {
+		return // for one that this is replacing
+	}
+	if route.IceUfrag != t.ice.ufrag {
+		if t.ice.ufrag != "" && (!route.Keyed || t.cipher == nil) {
+			c.reconnect(now)
+			return
+		}
+		t.receiver.gap.begin(epoch, t.ice.quietSince(now), now)
+		t.ice.restart(epoch, route, seamless, now)
+	}
+	t.ice.epoch = epoch
+	t.receiver.expect(route.Ssrcs)
+	if route.Confirm {
+		c.send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Confirm{Confirm: &signalpb.Confirm{Ssrcs: route.Ssrcs}}})
+	}
+}
+
+// reached is called at each STUN answer.
+func (t *transport) reached() {
+	switch {
+	case t.cipher != nil:
+		t.c.setMedia(nil)
+	case t.certificate != nil:
+		t.startHandshake()
+	}
+}
+
+// keyed starts media. It returns the packets that were waiting for the keys.
+func (t *transport) keyed(keys Keys) (early [][]byte) {
+	t.cipher = &cipher{keys: keys}
+	t.traceKeys()
+	t.c.setMedia(nil)
+	for _, track := range t.c.tracks {
+		track.goLive()
+	}
+	early, t.early = t.early, nil
+	return early
+}
+
+func (t *transport) traceKeys() {
+	keys := t.cipher.keys
+	keys.Socket = t.socket
+	notify(t.c, t.c.cfg.Trace.Keys, keys)
+}
+
+// receive is the socket's Receiver.
+func (t *transport) receive(datagram []byte, from netip.AddrPort) {
+	t.c.turn.Lock()
+	defer t.c.turn.Unlock()
+	t.receiveInTurn(datagram, netip.AddrPortFrom(from.Addr().Unmap(), from.Port()))
+}
+
+// receiveInTurn sorts datagrams as in RFC 7983. It is step without the closure,
+// so that a packet is delivered with no allocation.
+func (t *transport) receiveInTurn(d []byte, from netip.AddrPort) {
+	c, now := t.c, clock()
+	var to *slot
+	c.mu.Lock()
+	ok := true
+	switch {
+	case t.closed:
+	case len(d) < 12:
+		ok = false
+	case d[0] < 4:
+		ok = t.ice.receive(d, from, now)
+	case d[0] >= 20 && d[0] < 64:
+		ok = t.handshake != nil && from == t.ice.selected && t.handshake.push(d)
+	case d[0]>>6 != 2:
+		ok = false
+	case t.cipher == nil:
+		if ok = t.handshake != nil && from == t.ice.selected && len(t.early) < maxEarly; ok {
+			t.early = append(t.early, slices.Clone(d))
+		}
+	case d[1] >= 192 && d[1] < 224:
+		ok = t.receiveRTCP(d, now)
+	default:
+		to, ok = t.receiver.receive(d, now)
+	}
+	if !ok {
+		c.stats.Rejected++
+	}
+	c.runCallbacks()
+	if to != nil {
+		to.deliver(&t.receiver.packet, now)
+	}
+}
+
+func (t *transport) tick(now time.Duration) {
+	if t.c.alarm.due(&t.requestAt, now) {
+		t.request(now)
+	}
+	t.ice.tick(now)
+	t.receiver.tick(now)
+}
