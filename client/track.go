@@ -54,6 +54,7 @@ func (c *Client) Publish(cfg TrackConfig) (*Track, *Request) {
 
 func (t *Track) announce(now time.Duration) *Request {
 	t.id = 0
+	t.setDemand(1<<len(t.encodings) - 1)
 	track := &signalpb.Track{Source: t.cfg.Source, Codec: signalpb.Codec_CODEC_OPUS, Mid: t.mid, Muted: t.muted}
 	if t.video {
 		track.Codec = signalpb.Codec_CODEC_VP8
@@ -178,9 +179,8 @@ func (t *Track) requestKeyframes() {
 	}
 }
 
-// newEpoch tells a new owner what it cannot know: it may want any layer, and has no sender report.
+// newEpoch brings the sender reports forward, since a new owner has none.
 func (t *Track) newEpoch() {
-	t.setDemand(1<<len(t.encodings) - 1)
 	for i := range t.encodings {
 		t.encodings[i].reportAt = 0
 	}
