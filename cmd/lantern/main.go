@@ -25,6 +25,9 @@ type commandLine struct {
 	Gateway     gatewayCommand     `cmd:"" help:"Run a gateway, which holds clients' WebSockets and serves the admin API."`
 	Credentials credentialsCommand `cmd:"" help:"Make and rotate a cluster's certificates and keys."`
 	Token       tokenCommand       `cmd:"" help:"Print an access token."`
+	Status      statusCommand      `cmd:"" help:"Show the health of a cluster."`
+	Rooms       roomsCommand       `cmd:"" help:"List, inspect and change rooms."`
+	Workers     workersCommand     `cmd:"" help:"List and drain workers."`
 
 	Version versionCommand `cmd:"" help:"Print the version."`
 }

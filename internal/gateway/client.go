@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternwork/lantern/internal/gateway/admin"
 	"github.com/lanternwork/lantern/internal/gateway/socket"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -141,7 +142,7 @@ func (c *client) end(reason *signalpb.Error) {
 
 func (c *client) endWith(m *signalpb.ServerMessage) {
 	if c.socket.End(encode(m)) {
-		code := codeLabel(m.GetClosed().GetCode())
+		code := admin.Word(m.GetClosed().GetCode())
 		closures.WithLabelValues(code).Inc()
 		slog.Debug("closed a connection", append(c.describe(), "code", code, "why", m.GetClosed().GetMessage())...)
 	}

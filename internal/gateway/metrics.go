@@ -1,12 +1,8 @@
 package gateway
 
 import (
-	"strings"
-
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-
-	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 const metricPrefix = "lantern_gateway_"
@@ -39,8 +35,4 @@ func gauge(name, help string) prometheus.Gauge {
 
 func counters(name, help string, labels ...string) *prometheus.CounterVec {
 	return promauto.NewCounterVec(prometheus.CounterOpts{Name: metricPrefix + name, Help: help}, labels)
-}
-
-func codeLabel(code signalpb.Error_Code) string {
-	return strings.ToLower(strings.TrimPrefix(code.String(), "CODE_"))
 }

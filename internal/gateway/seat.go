@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/gateway/admin"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -98,7 +99,7 @@ func (s *seat) pass(m *clusterpb.ToWorker) {
 
 // refuse needs no lock.
 func (s *seat) refuse(counter uint64, reason *signalpb.Error) {
-	refusals.WithLabelValues(codeLabel(reason.GetCode())).Inc()
+	refusals.WithLabelValues(admin.Word(reason.GetCode())).Inc()
 	refusal := &signalpb.Refusal{Counter: counter, Error: reason}
 	s.client.socket.Send(encode(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Refusal{Refusal: refusal}}), 0)
 }

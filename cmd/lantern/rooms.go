@@ -1,0 +1,219 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/types/known/structpb"
+
+	"github.com/lanternwork/lantern/internal/gateway/admin"
+	"github.com/lanternwork/lantern/proto/adminpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+type roomsCommand struct {
+	adminFlags `embed:""`
+
+	List       roomsListCommand       `cmd:"" default:"1" help:"List the rooms. This is the default."`
+	Show       roomsShowCommand       `cmd:"" help:"Show a room's participants and tracks."`
+	Log        roomsLogCommand        `cmd:"" help:"Print a room's recent history, with its epochs."`
+	Create     roomsCreateCommand     `cmd:"" help:"Make a room ahead of its first join."`
+	End        roomsEndCommand        `cmd:"" help:"End a room for everybody."`
+	Mute       roomsMuteCommand       `cmd:"" help:"Mute a track."`
+	Remove     roomsRemoveCommand     `cmd:"" help:"Remove a participant."`
+	Metadata   roomsMetadataCommand   `cmd:"" help:"Set a room's metadata."`
+	Attributes roomsAttributesCommand `cmd:"" help:"Set some of a participant's attributes."`
+	Send       roomsSendCommand       `cmd:"" help:"Send an app message."`
+}
+
+type roomArgument struct {
+	Room string `arg:"" help:"The room's name."`
+}
+
+// path starts with the room's own route.
+func (a roomArgument) path(segments ...string) string {
+	return admin.Path(append([]string{"rooms", a.Room}, segments...)...)
+}
+
+// change makes a logged change and prints its event.
+func (c *roomsCommand) change(ctx context.Context, method, path string, in proto.Message) error {
+	var event signalpb.Event
+	if err := c.call(ctx, method, path, in, &event); err != nil {
+		return err
+	}
+	return c.show(&event, func(row func(...any)) {
+		kind, detail := describeEvent(&event)
+		row(fmt.Sprint("position ", event.GetPosition()), kind, detail)
+	})
+}
+
+func describeEvent(event *signalpb.Event) (kind, detail string) {
+	kind, value := admin.Which(event, "kind")
+	var line bytes.Buffer
+	if m, ok := value.Interface().(protoreflect.Message); ok {
+		text, _ := protojson.MarshalOptions{UseProtoNames: true}.Marshal(m.Interface())
+		_ = json.Compact(&line, text)
+	}
+	return kind, line.String()
+}
+
+type roomsListCommand struct{}
+
+func (roomsListCommand) Run(ctx context.Context, parent *roomsCommand) error {
+	var list adminpb.Rooms
+	if err := parent.call(ctx, http.MethodGet, admin.Path("rooms"), nil, &list); err != nil {
+		return err
+	}
+	return parent.show(&list, func(row func(...any)) {
+		row("ROOM", "PARTICIPANTS", "WORKER", "EPOCH", "POSITION")
+		for _, r := range list.GetRooms() {
+			row(r.GetName(), r.GetParticipants(), r.GetWorker()+when(r.GetQuarantined(), " (quarantined)"), r.GetEpoch(), r.GetPosition())
+		}
+	})
+}
+
+type roomsShowCommand struct {
+	roomArgument `embed:""`
+}
+
+func (c *roomsShowCommand) Run(ctx context.Context, parent *roomsCommand) error {
+	return parent.describe(ctx, http.MethodGet, c.path(), nil)
+}
+
+// describe makes a call that returns a room, and prints that.
+func (c *roomsCommand) describe(ctx context.Context, method, path string, in proto.Message) error {
+	var r adminpb.Room
+	if err := c.call(ctx, method, path, in, &r); err != nil {
+		return err
+	}
+	return c.show(&r, func(row func(...any)) {
+		row("Room", r.GetName())
+		row("Worker", r.GetWorker())
+		row("Epoch", r.GetEpoch())
+		row("Position", r.GetPosition())
+		row("Metadata", r.GetRoster().GetMetadata())
+		row()
+		row("PARTICIPANT", "IDENTITY", "NAME", "ATTRIBUTES")
+		identities := map[uint32]string{}
+		for _, p := range r.GetRoster().GetParticipants() {
+			identities[p.GetId()] = p.GetIdentity()
+			attributes, _ := json.Marshal(p.GetAttributes())
+			row(p.GetId(), p.GetIdentity(), p.GetName(), when(len(p.GetAttributes()) > 0, string(attributes)))
+		}
+		row()
+		row("TRACK", "PUBLISHER", "SOURCE", "CODEC", "LAYERS", "MUTED")
+		for _, t := range r.GetRoster().GetTracks() {
+			row(t.GetId(), identities[t.GetParticipant()], admin.Word(t.GetSource()), admin.Word(t.GetCodec()), len(t.GetLayers()), t.GetMuted())
+		}
+	})
+}
+
+type roomsLogCommand struct {
+	roomArgument `embed:""`
+	From         uint64 `placeholder:"POSITION" help:"Start here, if the log still reaches back that far."`
+}
+
+func (c *roomsLogCommand) Run(ctx context.Context, parent *roomsCommand) error {
+	var log adminpb.Log
+	if err := parent.call(ctx, http.MethodGet, fmt.Sprint(c.path("log"), "?from=", c.From), nil, &log); err != nil {
+		return err
+	}
+	return parent.show(&log, func(row func(...any)) {
+		row("POSITION", "EPOCH", "ACTOR", "KIND", "DETAIL")
+		for _, entry := range log.GetEntries() {
+			kind, detail := entry.GetBookkeeping(), ""
+			if event := entry.GetEvent(); event != nil {
+				kind, detail = describeEvent(event)
+			} else if claim := entry.GetClaim(); claim != nil {
+				kind, detail = "claim", fmt.Sprintf("to %s at %s (%s%s)", claim.GetWorker(), claim.GetTime().AsTime().Format(time.RFC3339Nano),
+					when(claim.GetPrevious() != "", claim.GetPrevious()+" "), claim.GetCause())
+			}
+			actor := entry.GetEvent().GetActor()
+			row(entry.GetPosition(), entry.GetEpoch(), when(actor != 0, fmt.Sprint(actor)), kind, detail)
+		}
+	})
+}
+
+type roomsCreateCommand struct {
+	roomArgument `embed:""`
+	ExpectedSize uint32 `placeholder:"N" help:"How many people the room should get."`
+	Metadata     string `placeholder:"TEXT" help:"Text that every participant sees."`
+}
+
+func (c *roomsCreateCommand) Run(ctx context.Context, parent *roomsCommand) error {
+	return parent.describe(ctx, http.MethodPost, admin.Path("rooms"), &adminpb.CreateRoom{Name: c.Room, ExpectedSize: c.ExpectedSize, Metadata: c.Metadata})
+}
+
+type roomsEndCommand struct {
+	roomArgument `embed:""`
+}
+
+func (c *roomsEndCommand) Run(ctx context.Context, parent *roomsCommand) error {
+	return parent.change(ctx, http.MethodDelete, c.path(), nil)
+}
+
+type roomsMuteCommand struct {
+	roomArgument `embed:""`
+	Track        uint64 `arg:"" help:"The track's id, from 'lantern rooms show'."`
+}
+
+func (c *roomsMuteCommand) Run(ctx context.Context, parent *roomsCommand) error {
+	return parent.change(ctx, http.MethodPost, c.path("tracks", strconv.FormatUint(c.Track, 10), "mute"), nil)
+}
+
+type roomsRemoveCommand struct {
+	roomArgument `embed:""`
+	Identity     string `arg:"" help:"The participant's identity."`
+}
+
+func (c *roomsRemoveCommand) Run(ctx context.Context, parent *roomsCommand) error {
+	return parent.change(ctx, http.MethodDelete, c.path("participants", c.Identity), nil)
+}
+
+type roomsMetadataCommand struct {
+	roomArgument `embed:""`
+	Value        string `arg:"" help:"Text that every participant sees."`
+}
+
+func (c *roomsMetadataCommand) Run(ctx context.Context, parent *roomsCommand) error {
+	return parent.change(ctx, http.MethodPut, c.path("metadata"), &signalpb.Metadata{Value: c.Value})
+}
+
+type roomsAttributesCommand struct {
+	roomArgument `embed:""`
+	Identity     string   `arg:"" help:"The participant's identity."`
+	Values       []string `arg:"" name:"key=value" help:"An empty value deletes its key."`
+}
+
+func (c *roomsAttributesCommand) Run(ctx context.Context, parent *roomsCommand) error {
+	patch := &structpb.Struct{Fields: map[string]*structpb.Value{}}
+	for _, pair := range c.Values {
+		key, value, ok := strings.Cut(pair, "=")
+		if !ok {
+			return fmt.Errorf("%q is not KEY=VALUE", pair)
+		}
+		patch.Fields[key] = structpb.NewStringValue(value)
+	}
+	return parent.change(ctx, http.MethodPatch, c.path("participants", c.Identity, "attributes"), patch)
+}
+
+type roomsSendCommand struct {
+	roomArgument `embed:""`
+	Text         string `arg:"" help:"The message."`
+	Topic        string `help:"Tells the app what kind of message this is."`
+	To           string `placeholder:"IDENTITY" help:"The one recipient, in place of the whole room."`
+}
+
+func (c *roomsSendCommand) Run(ctx context.Context, parent *roomsCommand) error {
+	message := &adminpb.SendMessage{Topic: c.Topic, To: c.To, Payload: &adminpb.SendMessage_Text{Text: c.Text}}
+	return parent.change(ctx, http.MethodPost, c.path("messages"), message)
+}

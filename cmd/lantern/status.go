@@ -1,0 +1,53 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/lanternwork/lantern/internal/gateway/admin"
+	"github.com/lanternwork/lantern/proto/adminpb"
+)
+
+type statusCommand struct {
+	adminFlags `embed:""`
+}
+
+func (c *statusCommand) Run(ctx context.Context) error {
+	var status adminpb.Status
+	if err := c.call(ctx, http.MethodGet, admin.Path("status"), nil, &status); err != nil {
+		return err
+	}
+	workers := status.GetWorkers()
+	err := c.show(&status, func(row func(...any)) {
+		row("Gateway", status.GetGateway())
+		row("Workers", fmt.Sprintf("%d ready, %d draining, %d failed", workers[admin.Ready], workers[admin.Draining], workers[admin.Failed]))
+		row("Rooms", status.GetRooms())
+		row("Participants", status.GetParticipants())
+		row()
+		row("SHARD", "LEADER", "TERM", "ERA", "NODES")
+		for i, shard := range status.GetShards() {
+			if !shard.GetAvailable() {
+				row(i, "unavailable", "", "", "")
+				continue
+			}
+			var nodes []string
+			for _, node := range shard.GetNodes() {
+				nodes = append(nodes, node.GetName()+when(!node.GetVoting(), " (not voting)")+when(!node.GetReachable(), " (unreachable)"))
+			}
+			row(i, shard.GetLeader(), shard.GetTerm(), shard.GetEra(), strings.Join(nodes, ", "))
+		}
+	})
+	switch {
+	case err != nil:
+		return err
+	case slices.ContainsFunc(status.GetShards(), func(shard *adminpb.Shard) bool { return !shard.GetAvailable() }):
+		return errors.New("a store shard is unavailable, and the counts leave it out")
+	case workers[admin.Ready] == 0:
+		return errors.New("no worker is ready")
+	}
+	return nil
+}

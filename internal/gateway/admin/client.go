@@ -1,0 +1,83 @@
+package admin
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/proto/adminpb"
+)
+
+// JSON is a message as the API writes it: indented, with the schema's field
+// names, and with zeros and empty lists spelled out.
+func JSON(m proto.Message) []byte {
+	// Marshalling fails only on text that is not UTF-8, which no decoder lets in.
+	compact, _ := protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal(m)
+	var out bytes.Buffer
+	_ = json.Indent(&out, compact, "", "  ") // protojson varies its own white space on purpose.
+	return append(out.Bytes(), '\n')
+}
+
+// Client calls one gateway's API.
+type Client struct {
+	// URL is the gateway's, such as https://meet.example.com.
+	URL   string
+	Token string
+}
+
+// Path returns the route with the given segments, each escaped.
+func Path(segments ...string) string {
+	var path strings.Builder
+	path.WriteString("/v1")
+	for _, segment := range segments {
+		if segment = url.PathEscape(segment); segment == "." || segment == ".." {
+			segment = strings.ReplaceAll(segment, ".", "%2E")
+		}
+		path.WriteString("/" + segment)
+	}
+	return path.String()
+}
+
+// Call sends in, which may be nil, and reads the answer into out. If the
+// gateway turns the call down, the error is an *Error.
+func (c Client) Call(ctx context.Context, method, path string, in, out proto.Message) error {
+	ctx, cancel := context.WithTimeout(ctx, 2*callTimeout)
+	defer cancel()
+	var body []byte
+	if in != nil {
+		var err error
+		if body, err = protojson.Marshal(in); err != nil {
+			return err
+		}
+	}
+	request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(c.URL, "/")+path, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Authorization", "Bearer "+c.Token)
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = response.Body.Close() }()
+	if body, err = io.ReadAll(response.Body); err != nil {
+		return err
+	}
+	lenient := protojson.UnmarshalOptions{DiscardUnknown: true}
+	var failed adminpb.Error
+	switch {
+	case response.StatusCode == http.StatusOK && lenient.Unmarshal(body, out) == nil:
+		return nil
+	case lenient.Unmarshal(body, &failed) == nil && failed.GetCode() != "":
+		return &Error{response.StatusCode, failed.GetCode(), failed.GetMessage()}
+	}
+	return fmt.Errorf("%s answered %q, and not as a lantern gateway does", c.URL, response.Status)
+}

@@ -1,0 +1,123 @@
+package admin
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"net/http"
+	"slices"
+	"sync"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/proto/adminpb"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// A worker's states.
+const (
+	Ready    = "ready"
+	Draining = "draining"
+	Failed   = "failed"
+)
+
+// status answers during an outage too, which is when it is wanted.
+func (c *call) status() (proto.Message, error) {
+	shards, _ := c.inspect(false)
+	status := &adminpb.Status{Gateway: c.Gateway, Workers: map[string]uint32{Ready: 0, Draining: 0, Failed: 0}}
+	for _, shard := range shards {
+		s := &adminpb.Shard{Available: shard != nil, Leader: shard.GetLeader(), Term: shard.GetTerm(), Era: shard.GetEra()}
+		for _, node := range shard.GetNodes() {
+			s.Nodes = append(s.Nodes, &adminpb.Node{Name: node.GetName(), Voting: node.GetVoting(), Reachable: node.GetReachable()})
+		}
+		status.Shards = append(status.Shards, s)
+	}
+	for _, w := range workers(shards) {
+		status.Workers[w.GetState()]++
+		status.Rooms += w.GetRooms()
+		status.Participants += w.GetParticipants()
+	}
+	return status, nil
+}
+
+func (c *call) listWorkers() (proto.Message, error) {
+	shards, err := c.inspect(false)
+	return &adminpb.Workers{Workers: workers(shards)}, err
+}
+
+// drain starts a drain, or undoes it, and returns the worker at once. A name
+// stands for every live process that has it.
+func (c *call) drain() (proto.Message, error) {
+	named, err := c.namedWorkers()
+	if err != nil {
+		return nil, err
+	}
+	if len(named) == 0 {
+		return nil, refusal(signalpb.Error_CODE_NOT_FOUND, "no live worker is named %q", c.PathValue("worker"))
+	}
+	for _, w := range named {
+		drain := &clusterpb.Drain{Worker: w.GetId(), Undo: c.Method == http.MethodDelete}
+		if _, err := c.askAll(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Drain{Drain: drain}}); err != nil {
+			return nil, err
+		}
+	}
+	named, err = c.namedWorkers()
+	return &adminpb.Workers{Workers: named}, err
+}
+
+func (c *call) namedWorkers() ([]*adminpb.Worker, error) {
+	shards, err := c.inspect(false)
+	return slices.DeleteFunc(workers(shards), func(w *adminpb.Worker) bool {
+		return w.GetName() != c.PathValue("worker") || w.GetState() == Failed
+	}), err
+}
+
+// workers adds up the shards' views. The worst state that any of them sees counts.
+func workers(shards []*clusterpb.Shard) []*adminpb.Worker {
+	byID := map[uint64]*adminpb.Worker{}
+	for _, shard := range shards {
+		for _, seen := range shard.GetWorkers() {
+			hello, beat := seen.GetHello(), seen.GetHeartbeat()
+			who := hello.GetWorker()
+			w := byID[who.GetId()]
+			if w == nil {
+				w = &adminpb.Worker{
+					Name: who.GetName(), Id: who.GetId(), State: Ready, Capacity: beat.GetCapacity(), Load: beat.GetLoad(),
+					Address: who.GetAddress(), Host: hello.GetHost(), Zone: hello.GetZone(), Build: hello.GetBuild(),
+				}
+				byID[who.GetId()] = w
+			}
+			w.Rooms += seen.GetRooms()
+			w.Participants += seen.GetParticipants()
+			if seen.GetFailed() {
+				w.State = Failed
+			} else if w.GetState() == Ready && (seen.GetDraining() || beat.GetStopping()) {
+				w.State = Draining
+			}
+		}
+	}
+	return slices.SortedFunc(maps.Values(byID), func(a, b *adminpb.Worker) int {
+		return cmp.Or(cmp.Compare(a.GetName(), b.GetName()), cmp.Compare(a.GetId(), b.GetId()))
+	})
+}
+
+// inspect returns nil for each shard that does not answer, and an error too.
+func (c *call) inspect(withRooms bool) ([]*clusterpb.Shard, error) {
+	replies, err := c.askAll(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Inspect{Inspect: &clusterpb.Inspect{WithRooms: withRooms}}})
+	shards := make([]*clusterpb.Shard, len(replies))
+	for i, reply := range replies {
+		shards[i] = reply.GetShard()
+	}
+	return shards, err
+}
+
+func (c *call) askAll(m *clusterpb.ToStore) ([]*clusterpb.Reply, error) {
+	replies, errs := make([]*clusterpb.Reply, c.Store.Count()), make([]error, c.Store.Count())
+	var asking sync.WaitGroup
+	for shard := range replies {
+		asking.Go(func() { replies[shard], errs[shard] = c.Store.Call(c.Context(), shard, proto.CloneOf(m)) })
+	}
+	asking.Wait()
+	return replies, errors.Join(errs...)
+}

@@ -1,0 +1,74 @@
+package gateway
+
+import (
+	"context"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/gateway/admin"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// commandRecheck is how often a command that waits looks for a new owner.
+const commandRecheck = 50 * time.Millisecond
+
+// command follows a room from owner to owner until one of them decides a
+// change. It refuses the change only while no worker can have it.
+func (g *gateway) command(ctx context.Context, m *clusterpb.Command) (*signalpb.Event, error) {
+	question := &clusterpb.ToStore{Kind: &clusterpb.ToStore_Locate{Locate: &clusterpb.Locate{Room: m.GetRoom()}}}
+	for {
+		reply, err := g.store.Call(ctx, g.store.For(m.GetRoom()), question)
+		switch {
+		case err != nil && !m.GetRetry():
+			return nil, err
+		case err != nil:
+		case reply.GetClaim() == nil:
+			return nil, admin.ErrNoRoom
+		default:
+			if outcome := g.attempt(ctx, reply.GetClaim(), m); outcome != nil {
+				return outcome, nil
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return nil, admin.ErrPending
+		case <-time.After(commandRecheck):
+		}
+	}
+}
+
+// attempt returns nil if the owner is lost or replaced before it answers.
+func (g *gateway) attempt(ctx context.Context, claim *logpb.Claim, m *clusterpb.Command) *signalpb.Event {
+	m.Epoch = claim.GetEpoch()
+	w, outcome := g.fleet.worker(claim.GetOwner()), make(answer, 1)
+	session := w.open(outcome, &clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Command{Command: m}})
+	if session == 0 {
+		return nil
+	}
+	defer w.forget(session)
+	m.Retry = true
+	for g.directory.epoch(m.GetRoom()) <= m.GetEpoch() {
+		select {
+		case event := <-outcome:
+			return event
+		case <-ctx.Done():
+			return nil
+		case <-time.After(commandRecheck):
+		}
+	}
+	return nil
+}
+
+// answer takes a session's first message: an outcome, or nil for anything else.
+type answer chan *signalpb.Event
+
+func (a answer) hear(_ uint64, n *news) { a.put(n.GetOutcome()) }
+func (a answer) linkLost(uint64)        { a.put(nil) }
+
+func (a answer) put(event *signalpb.Event) {
+	select {
+	case a <- event:
+	default:
+	}
+}
