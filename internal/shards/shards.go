@@ -70,7 +70,12 @@ func (s *Set) Count() int { return len(s.shards) }
 
 // For returns the shard that holds a room.
 func (s *Set) For(room string) int {
-	return int(xxhash.Sum64String(room) % uint64(len(s.shards)))
+	return Of(room, len(s.shards))
+}
+
+// Of returns which of count shards holds a room.
+func Of(room string, count int) int {
+	return int(xxhash.Sum64String(room) % uint64(count))
 }
 
 // Send queues m for a shard's leader, or drops it if there is none.

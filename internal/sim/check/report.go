@@ -33,6 +33,8 @@ type Figures struct {
 	Join      Distribution `json:"join_ms"`
 	ChangeAck Distribution `json:"change_ack_ms"`
 	Forward   Distribution `json:"forward_ms"`
+	// Gap is each participant's longest in the whole run, near a fault or not.
+	Gap Distribution `json:"gap_ms"`
 
 	ChangesPerS        float64 `json:"changes_per_s"`
 	ChangesOfferedPerS float64 `json:"changes_offered_per_s"`
@@ -47,6 +49,8 @@ type Figures struct {
 	KeyframesPerS float64 `json:"keyframes_per_s"`
 	// Unauthenticated datagrams looked like SRTP but fitted no key and index.
 	Unauthenticated uint64 `json:"unauthenticated_datagrams"`
+	// LogsAudited counts the rooms whose final log was read back and compared.
+	LogsAudited uint64 `json:"logs_audited"`
 }
 
 // FaultReport is what one fault did.
@@ -172,6 +176,8 @@ func (g *GroupSummary) figures(duration time.Duration, timeline Timeline) Figure
 		Join:               g.Join.Distribution(),
 		ChangeAck:          g.ChangeAck.Distribution(),
 		Forward:            g.Forward.Distribution(),
+		Gap:                g.Gap.Distribution(),
+		LogsAudited:        n[logsAudited],
 		ChangesPerS:        perSecond(n[changesAcked], duration),
 		ChangesOfferedPerS: perSecond(n[changesOffered], duration),
 		ChangesRefused:     n[changesRefused],

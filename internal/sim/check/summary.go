@@ -1,9 +1,6 @@
 package check
 
-import (
-	"maps"
-	"time"
-)
+import "time"
 
 // Summary is what a set of rooms adds up to. The zero value is empty. It
 // survives gob and JSON, and those of disjoint sets of rooms merge.
@@ -29,8 +26,8 @@ type Presence struct {
 
 // GroupSummary is a group's part of a Summary.
 type GroupSummary struct {
-	Join, ChangeAck, Forward Histogram
-	Counts                   [counters]uint64
+	Join, ChangeAck, Forward, Gap Histogram
+	Counts                        [counters]uint64
 	// Faults are by their index in the scenario.
 	Faults map[int]*FaultSummary
 }
@@ -54,6 +51,7 @@ const (
 	slotsRolled
 	unauthenticated
 	overflowed
+	logsAudited
 	counters
 )
 
@@ -89,11 +87,8 @@ func (s *Summary) Group(index int) *GroupSummary { return entry(&s.Groups, index
 func (g *GroupSummary) fault(index int) *FaultSummary { return entry(&g.Faults, index) }
 
 func entry[K comparable, V any](m *map[K]*V, key K) *V {
-	if *m == nil {
-		*m = map[K]*V{}
-	}
 	if (*m)[key] == nil {
-		(*m)[key] = new(V)
+		put(m, key, new(V))
 	}
 	return (*m)[key]
 }
@@ -105,10 +100,9 @@ func (s *Summary) Merge(other *Summary) {
 	}
 	s.Findings.merge(other.Findings, 0)
 	s.Stalled += other.Stalled
-	if s.Misjudged == nil {
-		s.Misjudged = map[string]Violation{}
+	for worker, v := range other.Misjudged {
+		put(&s.Misjudged, worker, v)
 	}
-	maps.Copy(s.Misjudged, other.Misjudged)
 	for second, p := range other.Present {
 		s.present(second, p)
 	}
@@ -127,6 +121,7 @@ func (g *GroupSummary) merge(other *GroupSummary) {
 	g.Join.Merge(other.Join)
 	g.ChangeAck.Merge(other.ChangeAck)
 	g.Forward.Merge(other.Forward)
+	g.Gap.Merge(other.Gap)
 	for i, n := range other.Counts {
 		g.Counts[i] += n
 	}

@@ -2,8 +2,8 @@
 // what clients sent and received, the timeline of faults and the logs read
 // back, never a server's counters.
 //
-// Each [Room] is judged on its own, as the run goes, and keeps summaries rather
-// than packets. At the end it adds itself to a [Summary]; those of all
+// Each [Room] of a [Run] is judged on its own, as it goes, and keeps summaries
+// rather than packets. At the end the run gives a [Summary]; those of all
 // processes and hosts merge into one, which gives the [Report].
 //
 // The package reads no clock. Times are offsets on one clock of the caller's.
@@ -12,6 +12,7 @@ package check
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/sim/scenario"
@@ -26,6 +27,10 @@ type Span struct {
 }
 
 func (s Span) contains(t time.Duration) bool { return s.From <= t && t <= s.To }
+
+func (s Span) touches(other Span) bool { return s.From <= other.To && other.From <= s.To }
+
+func touches(s Span, others []Span) bool { return slices.ContainsFunc(others, s.touches) }
 
 // overlap is how much of the span the others cover. They must be disjoint.
 func (s Span) overlap(others ...Span) time.Duration {
@@ -62,7 +67,7 @@ type Fault struct {
 	// kill, pause or isolation, or the drain or upgrade had finished. It may be Never.
 	Until time.Duration
 	// LastMove is when the last room left the workers hit, over all hosts, or 0.
-	// See [Room.LastMoves].
+	// See [Run.LastMoves].
 	LastMove time.Duration
 }
 
@@ -73,6 +78,9 @@ func (f Fault) hitsStore() bool {
 func (f Fault) planned() bool { return f.Do == scenario.Drain || f.Do == scenario.Upgrade }
 
 func (f Fault) failure() bool { return !f.planned() && f.Do != scenario.Add }
+
+// soon is the time over which bystanders and frozen time are measured.
+func (f Fault) soon() Span { return Span{f.At, f.At + aftermath} }
 
 // window is the time over which the fault's gaps are taken. A store or gateway
 // fault moves no room, so it is watched for as long as it lasts.

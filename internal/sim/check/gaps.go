@@ -1,0 +1,74 @@
+package check
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// A stream has an interval for every frame, which is too many to keep. Those
+// shorter than exactGap are folded into one for each foldEvery, with the length
+// of the longest. At the edge of a window that can only overstate a gap, and
+// never to exactGap or more.
+const (
+	exactGap  = 60 * time.Millisecond
+	foldEvery = 500 * time.Millisecond
+)
+
+// gap is a time without a usable frame on a due stream, or the longest of
+// several short ones within its span.
+type gap struct {
+	Span
+	length time.Duration
+	slot   int
+	track  uint32
+}
+
+func (g gap) audio() bool { return g.slot == audioSlot }
+
+// gaps are one participant's.
+type gaps struct {
+	all     []gap
+	folding [2]gap // Video and audio.
+}
+
+func (gs *gaps) add(g gap) {
+	if g.length >= exactGap {
+		gs.all = append(gs.all, g)
+		return
+	}
+	fold := &gs.folding[0]
+	if g.audio() {
+		fold = &gs.folding[1]
+	}
+	if fold.length > 0 && g.To-fold.From <= foldEvery {
+		fold.From, fold.To, fold.length = min(fold.From, g.From), max(fold.To, g.To), max(fold.length, g.length)
+		return
+	}
+	if fold.length > 0 {
+		gs.all = append(gs.all, *fold)
+	}
+	*fold = g
+}
+
+func (gs *gaps) flush() {
+	for _, fold := range gs.folding {
+		if fold.length > 0 {
+			gs.all = append(gs.all, fold)
+		}
+	}
+	gs.folding = [2]gap{}
+}
+
+// union returns disjoint spans that cover the same time.
+func union(spans []Span) []Span {
+	var merged []Span
+	for _, s := range slices.SortedFunc(slices.Values(spans), func(a, b Span) int { return cmp.Compare(a.From, b.From) }) {
+		if last := len(merged) - 1; last >= 0 && s.From <= merged[last].To {
+			merged[last].To = max(merged[last].To, s.To)
+		} else {
+			merged = append(merged, s)
+		}
+	}
+	return merged
+}

@@ -1,0 +1,190 @@
+package check
+
+import (
+	"slices"
+	"time"
+)
+
+// window is how many of a track's newest frames are followed. It outlasts a
+// publisher's history, so an older frame can no longer be completed.
+const window = 64
+
+// inflow follows the frames of one track on their way to one slot.
+type inflow struct {
+	slot    int
+	track   uint32
+	newest  uint32 // The newest usable frame.
+	settled uint32 // Frames up to here are counted and forgotten.
+	cadence Cadence
+	// allowed is when the track last had a reason to come: Never while it has one.
+	allowed time.Duration
+	due     []Span
+	watch   watch // Of audio only.
+	layers  [4]*[window]assembly
+	// far has the packets that do not fit an assembly's bits.
+	far map[farPacket]struct{}
+
+	started bool // A frame has come in this span of due.
+	usual   int  // How many packets a delta frame last had.
+}
+
+// assembly is what has come of one frame of one layer.
+type assembly struct {
+	number         uint32
+	missing        int32  // Bytes.
+	parts          uint16 // Bit n stands for a packet that starts in the n-th leastPacket bytes.
+	packets, total uint16
+	state          state
+}
+
+type state uint8
+
+const (
+	standalone state = 1 << iota
+	// decodable frames are complete, and so is every frame that they depend on.
+	decodable
+	usable
+)
+
+type farPacket struct {
+	number      uint32
+	layer, part int
+}
+
+func newInflow(slot int, s *Source, now time.Duration) *inflow {
+	next := s.cadence.Next(now)
+	return &inflow{slot: slot, track: s.track, cadence: s.cadence, settled: next - min(next, window), usual: 1}
+}
+
+func (in *inflow) setDue(due bool, now time.Duration) {
+	last := len(in.due) - 1
+	switch open := last >= 0 && in.due[last].To == Never; {
+	case due && !open:
+		in.due = append(in.due, Span{now, Never})
+	case !due && open:
+		in.due[last].To = now
+	}
+}
+
+func (in *inflow) dueAt(t time.Duration) bool {
+	return slices.ContainsFunc(in.due, func(s Span) bool { return s.contains(t) })
+}
+
+// add takes a packet. It reports whether the packet is new, and whether it
+// made a frame usable that is newer than any before.
+func (in *inflow) add(f *Frame, offset, size int, now time.Duration) (distinct, progress bool) {
+	if f.Number <= in.settled {
+		return false, false
+	}
+	if in.layers[f.Layer] == nil {
+		in.layers[f.Layer] = new([window]assembly)
+	}
+	ring := in.layers[f.Layer]
+	a := &ring[f.Number%window]
+	if a.number != f.Number {
+		*a = assembly{number: f.Number, missing: int32(f.Size), total: uint16((f.Size + size/2) / size)}
+		if f.Key || !f.Video {
+			a.state = standalone
+		}
+	}
+	if !in.mark(a, f.Layer, offset/leastPacket) {
+		return false, false
+	}
+	a.packets++
+	a.missing -= int32(size)
+	// The frame may be the one that later frames were waiting for.
+	for number := f.Number; ; number++ {
+		a, before := &ring[number%window], &ring[(number-1)%window]
+		supported := a.state&standalone != 0 || before.number == number-1 && before.state&decodable != 0
+		if a.number != number || a.missing > 0 || a.state&decodable != 0 || !supported {
+			return true, progress
+		}
+		a.state |= decodable
+		if now-in.cadence.At(number) <= usableAge {
+			a.state |= usable
+			if number > in.newest {
+				in.newest, progress = number, true
+			}
+		}
+	}
+}
+
+// mark notes a part of a frame, and reports whether it is new.
+func (in *inflow) mark(a *assembly, layer, part int) bool {
+	if part < 16 {
+		fresh := a.parts&(1<<part) == 0
+		a.parts |= 1 << part
+		return fresh
+	}
+	if in.far == nil {
+		in.far = map[farPacket]struct{}{}
+	}
+	before := len(in.far)
+	in.far[farPacket{a.number, layer, part}] = struct{}{}
+	return len(in.far) > before
+}
+
+// settle counts the frames up to a number, of which nothing more is expected.
+func (in *inflow) settle(p *Participant, through uint32) {
+	for in.settled < through {
+		in.settled++
+		best := in.best(in.settled)
+		if best.total > 1 {
+			in.dropFar()
+		}
+		captured := in.cadence.At(in.settled)
+		for len(in.due) > 0 && in.due[0].To < captured {
+			in.due, in.started = in.due[1:], false
+		}
+		// A frame that could still have been on its way when the stream ended is not owed.
+		if len(in.due) > 0 && in.due[0].From <= captured && (best.state&usable != 0 || captured+usableAge <= in.due[0].To) {
+			in.count(p, best, captured)
+		}
+	}
+}
+
+func (in *inflow) dropFar() {
+	for packet := range in.far {
+		if packet.number <= in.settled {
+			delete(in.far, packet)
+		}
+	}
+}
+
+// best is the layer of a frame that came furthest. The worker may send any.
+func (in *inflow) best(number uint32) (best assembly) {
+	rank := func(a assembly) int { return int(a.state&^standalone)<<8 + 255*int(a.packets)/int(a.total) }
+	for _, ring := range in.layers {
+		if ring != nil {
+			if a := ring[number%window]; a.number == number && (best.total == 0 || rank(a) > rank(best)) {
+				best = a
+			}
+		}
+	}
+	return best
+}
+
+func (in *inflow) count(p *Participant, a assembly, captured time.Duration) {
+	total, got := int(max(a.total, a.packets)), int(a.packets)
+	switch {
+	case got == 0:
+		total = in.usual
+	case a.missing <= 0:
+		total = got
+	}
+	if got > 0 && a.state&standalone == 0 {
+		in.usual = total
+	}
+	in.started = in.started || got > 0
+	if got < total && in.started {
+		p.losses = append(p.losses, loss{captured, total - got})
+	}
+	if p.room.run.Measured().contains(captured) {
+		p.counts[packetsDue] += uint64(total)
+		p.counts[packetsDelivered] += uint64(got)
+		p.counts[framesDue]++
+		if a.state&usable != 0 {
+			p.counts[framesUsable]++
+		}
+	}
+}

@@ -1,0 +1,234 @@
+package check
+
+import (
+	"fmt"
+	"hash/maphash"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// ledger is a room's history as all its feeds and the log have shown it. The
+// first to show a position sets it down, and all others are held to that.
+type ledger struct {
+	lines      []line            // By position.
+	effects    map[effect]uint64 // The position at which each request took effect.
+	joins      map[string]uint64 // By identity.
+	publishers map[uint32]uint32 // By track.
+	gone       map[uint32]time.Duration
+	audited    bool // The final state was compared.
+	scratch    []byte
+}
+
+type line struct {
+	known, public bool
+	// acks is set if a feed showed the event to its actor, as an acknowledgement.
+	acks, disputed bool
+	actor          uint32
+	digest         uint64 // 0 for bookkeeping.
+	// witness is the first whose feed showed it; nil if the log did. Until it
+	// is known, witness is the first of those whose feeds passed over it.
+	witness *Participant
+}
+
+type effect struct {
+	actor   uint32
+	counter uint64
+}
+
+// feed is how far a participant's feed has come, and what it acknowledged.
+type feed struct {
+	from, position uint64 // It covers the positions after from.
+	counter        uint64
+	tracks         map[uint32]uint64 // The position at which each of its own was published.
+}
+
+// farthest bounds how far a position may lie beyond all others.
+const farthest = 1 << 22
+
+var digestSeed = maphash.MakeSeed()
+
+func (l *ledger) line(position uint64) *line {
+	if short := int(position) + 1 - len(l.lines); short > 0 {
+		l.lines = append(l.lines, make([]line, short)...)
+	}
+	return &l.lines[position]
+}
+
+func (l *ledger) digest(e *signalpb.Event) uint64 {
+	if e == nil {
+		return 0
+	}
+	l.scratch, _ = proto.MarshalOptions{Deterministic: true}.MarshalAppend(l.scratch[:0], e) // It was just decoded.
+	return maphash.Bytes(digestSeed, l.scratch) | 1
+}
+
+// public is the checker's own reading of which events are for the whole room.
+func public(e *signalpb.Event) bool {
+	return e != nil && e.GetSubscribed() == nil && e.GetReconnected() == nil && e.GetRejected() == nil && e.GetMessage().GetTo() == 0
+}
+
+// seated starts a feed, and holds its roster to what was acknowledged before.
+func (p *Participant) seated(roster *signalpb.Roster, now time.Duration) {
+	position := roster.GetPosition()
+	p.feed.from, p.feed.position = position, position
+	listed := map[uint32]bool{}
+	for _, other := range roster.GetParticipants() {
+		listed[other.GetId()] = true
+	}
+	for _, track := range roster.GetTracks() {
+		listed[track.GetId()] = true
+		put(&p.room.ledger.publishers, track.GetId(), track.GetParticipant())
+	}
+	p.room.holdTo(position, func(id uint32) bool { return listed[id] }, "the roster of "+p.name, now)
+}
+
+// holdTo checks that a state has the participants and tracks that were
+// acknowledged by its position. Their ids come from one series.
+func (r *Room) holdTo(position uint64, has func(id uint32) bool, state string, now time.Duration) {
+	for _, p := range r.present {
+		if _, gone := r.ledger.gone[p.id]; gone || p.id == 0 || p.feed.from > position {
+			continue
+		}
+		if !has(p.id) {
+			p.found(LostAckedChange, now, "its join is missing from %s at position %d", state, position)
+			continue
+		}
+		for track, published := range p.feed.tracks {
+			if published <= position && !has(track) {
+				p.found(LostAckedChange, now, "its track %d is missing from %s at position %d", track, state, position)
+			}
+		}
+	}
+}
+
+func (p *Participant) fed(f *signalpb.Feed, now time.Duration) {
+	l := &p.room.ledger
+	if f.GetFirst() != p.feed.position+1 || f.GetLast() > uint64(len(l.lines))+farthest {
+		p.found(OrderGap, now, "its feed went from position %d to positions %d to %d", p.feed.position, f.GetFirst(), f.GetLast())
+		if f.GetLast() > uint64(len(l.lines))+farthest {
+			return
+		}
+	}
+	events := f.GetEvents()
+	for position := f.GetFirst(); position <= f.GetLast(); position++ {
+		if len(events) > 0 && events[0].GetPosition() == position {
+			p.room.show(position, events[0], p, now)
+			p.apply(events[0], now)
+			events = events[1:]
+			continue
+		}
+		switch line := l.line(position); {
+		case !line.known && line.witness == nil:
+			line.witness = p
+		case line.known && (line.public || line.actor == p.id):
+			p.found(OrderGap, now, "its feed left out position %d, which %s showed", position, witnessName(line.witness))
+		}
+	}
+	if len(events) > 0 {
+		p.found(OrderGap, now, "its feed of positions %d to %d had position %d out of place", f.GetFirst(), f.GetLast(), events[0].GetPosition())
+	}
+	p.feed.position = max(p.feed.position, f.GetLast())
+}
+
+func witnessName(p *Participant) string {
+	if p == nil {
+		return "the log"
+	}
+	return "the feed of " + p.name
+}
+
+// apply follows what an event means for the participant that got it.
+func (p *Participant) apply(e *signalpb.Event, now time.Duration) {
+	if moved := e.GetMoved(); moved != nil {
+		p.room.tenures.learn(moved.GetEpoch(), moved.GetWorker(), now)
+	}
+	if e.GetActor() != p.id {
+		return
+	}
+	p.feed.counter = max(p.feed.counter, e.GetCounter())
+	if e.GetRejected() == nil {
+		p.room.ledger.line(e.GetPosition()).acks = true
+	}
+	if s := e.GetSubscribed(); s != nil {
+		p.subscribed(s.GetSlot(), s.GetTrack(), s.GetLayer(), now)
+	}
+	if track := e.GetPublished(); track != nil {
+		put(&p.feed.tracks, track.GetId(), e.GetPosition())
+	}
+}
+
+// show takes what a feed, or with no witness the log, has at a position.
+func (r *Room) show(position uint64, e *signalpb.Event, witness *Participant, now time.Duration) {
+	l := &r.ledger
+	digest, at := l.digest(e), l.line(position)
+	if at.known {
+		if at.digest != digest {
+			r.dispute(position, e, witness, now)
+		}
+		return
+	}
+	skipper := at.witness
+	if !public(e) {
+		skipper = r.members[e.GetActor()]
+		if skipper != nil && (skipper == witness || position <= skipper.feed.from || position > skipper.feed.position) {
+			skipper = nil
+		}
+	}
+	if skipper != nil {
+		skipper.found(OrderGap, now, "its feed left out position %d, where %s has {%v}", position, witnessName(witness), e)
+	}
+	*at = line{known: true, public: public(e), actor: e.GetActor(), digest: digest, witness: witness}
+	r.note(position, e, now)
+}
+
+func (r *Room) dispute(position uint64, e *signalpb.Event, witness *Participant, now time.Duration) {
+	at := r.ledger.line(position)
+	if witness == nil && at.acks {
+		at.acks = false
+		r.members[at.actor].found(LostAckedChange, now, "its change was acknowledged at position %d, where the log has {%v}", position, e)
+	}
+	if !at.disputed {
+		at.disputed = true
+		r.run.found(OrderFork, now, r.plan.Name, "at position %d %s has {%v}, unlike %s", position, witnessName(witness), e, witnessName(at.witness))
+		r.note(position, e, now)
+	}
+}
+
+// note follows what an event means for the room.
+func (r *Room) note(position uint64, e *signalpb.Event, now time.Duration) {
+	l := &r.ledger
+	twice := func(what string, first uint64) {
+		if first != position {
+			r.run.found(RefusedChangeApplied, now, r.plan.Name, "%s took effect at positions %d and %d", what, first, position)
+		}
+	}
+	if e.GetActor() != 0 && e.GetCounter() != 0 && e.GetRejected() == nil {
+		key := effect{e.GetActor(), e.GetCounter()}
+		if first, happened := l.effects[key]; happened {
+			twice(fmt.Sprintf("change %d of participant %d", key.counter, key.actor), first)
+		}
+		put(&l.effects, key, position)
+	}
+	switch kind := e.GetKind().(type) {
+	case *signalpb.Event_Joined:
+		identity := kind.Joined.GetIdentity()
+		if first, happened := l.joins[identity]; happened {
+			twice("the join of "+identity, first)
+		}
+		put(&l.joins, identity, position)
+	case *signalpb.Event_Published:
+		put(&l.publishers, kind.Published.GetId(), kind.Published.GetParticipant())
+	case *signalpb.Event_Left:
+		put(&l.gone, kind.Left.GetParticipant(), now)
+	}
+}
+
+func put[K comparable, V any](m *map[K]V, key K, value V) {
+	if *m == nil {
+		*m = map[K]V{}
+	}
+	(*m)[key] = value
+}

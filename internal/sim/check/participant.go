@@ -1,0 +1,299 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/sim/scenario"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// Participant is the record of one client. Its media is judged under its own
+// lock alone; anything else takes the room's first.
+type Participant struct {
+	room *Room
+	name string
+
+	mu   sync.Mutex
+	over bool   // The record is closed.
+	mark uint64 // The highest epoch handed over.
+	viewer
+	wire   wire
+	counts [counters]uint64
+
+	id        uint32
+	arrived   time.Duration
+	expectant bool // There was media to get when it arrived.
+	session   Span // From its first Attached.
+	connected bool // Its first transport came up.
+	served    time.Duration
+	leaving   bool
+	gateways  []visit
+	handoffs  []handoff
+	route     *signalpb.Route
+	feed      feed
+	requests  []*Request
+	pending   int
+
+	received, acknowledged uint64
+}
+
+// visit is a connection to a gateway.
+type visit struct {
+	url   string
+	since time.Duration
+}
+
+// handoff is how a client met an epoch. What has not happened is Never.
+type handoff struct {
+	epoch                    uint64
+	noticed, answered, shown time.Duration
+}
+
+// Arrive adds a participant that starts to connect.
+func (r *Room) Arrive(identity string, now time.Duration) *Participant {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	p := &Participant{
+		room: r, name: r.plan.Name + "/" + identity,
+		arrived: now, session: Span{Never, Never}, served: Never,
+		expectant: r.plan.Media.Kind == scenario.None || r.flowing(),
+	}
+	p.tiles = make([]tile, r.group().Tiles)
+	for _, s := range r.sources {
+		p.reconsider(s, now)
+	}
+	r.everybody = append(r.everybody, p)
+	r.present = append(r.present, p)
+	return p
+}
+
+// control runs f with the room and the participant locked, unless the record is closed.
+func (p *Participant) control(f func()) {
+	p.room.mu.Lock()
+	defer p.room.mu.Unlock()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !p.over && !p.room.run.stopped() {
+		f()
+	}
+}
+
+func (p *Participant) found(kind Kind, at time.Duration, format string, args ...any) {
+	p.room.run.found(kind, at, p.name, format, args...)
+}
+
+// Dials records the start of a connection to a gateway. Before the first
+// Attached, that is an attempt to join.
+func (p *Participant) Dials(url string, now time.Duration) {
+	p.control(func() {
+		p.gateways = append(p.gateways, visit{url, now})
+		if p.id == 0 && p.pending == 0 {
+			p.open(&Request{join: true, due: p.arrived, sent: now})
+		}
+	})
+}
+
+// Admitted records a message that the client's epoch gate let through.
+func (p *Participant) Admitted(m *signalpb.ServerMessage, now time.Duration) {
+	if m.GetPong() != nil {
+		return
+	}
+	p.control(func() {
+		if m.GetEpoch() != 0 {
+			p.handedOver(m.GetEpoch(), "a message", now)
+		}
+		switch kind := m.GetKind().(type) {
+		case *signalpb.ServerMessage_Attached:
+			p.attached(m.GetEpoch(), kind.Attached, now)
+		case *signalpb.ServerMessage_Route:
+			p.routed(kind.Route)
+		case *signalpb.ServerMessage_Feed:
+			p.fed(kind.Feed, now)
+		case *signalpb.ServerMessage_Talkers:
+			p.hears(kind.Talkers.GetTracks(), now)
+		case *signalpb.ServerMessage_Closed:
+			if code := kind.Closed.GetCode(); p.id == 0 && p.pending > 0 && code != signalpb.Error_CODE_RESUME {
+				p.decide(p.requests[len(p.requests)-1], refused, kind.Closed, now)
+			}
+		}
+	})
+}
+
+func (p *Participant) handedOver(epoch uint64, what string, now time.Duration) {
+	if epoch < p.mark {
+		p.found(StaleEpochDelivered, now, "got %s of epoch %s after epoch %s", what, epochName(epoch), epochName(p.mark))
+	}
+	p.mark = max(p.mark, epoch)
+}
+
+// epochName leaves out the era.
+func epochName(epoch uint64) string { return fmt.Sprint(uint32(epoch)) }
+
+func (p *Participant) attached(epoch uint64, a *signalpb.Attached, now time.Duration) {
+	h := p.handoff(epoch)
+	h.noticed = min(h.noticed, now)
+	t := p.room.tenures.learn(epoch, a.GetWorker(), now)
+	t.seamless = t.seamless || a.GetSeamless()
+	p.routed(a.GetRoute())
+	switch {
+	case p.id == 0:
+		p.id, p.session.From = a.GetParticipant(), now
+		p.room.members[p.id] = p
+		if p.pending > 0 {
+			p.decide(p.requests[len(p.requests)-1], acknowledged, nil, now)
+		}
+		p.seated(a.GetRoster(), now)
+	case p.id != a.GetParticipant():
+		p.found(CallDropped, now, "had to join again: it was participant %d and is now %d", p.id, a.GetParticipant())
+		p.end(now)
+	}
+}
+
+func (p *Participant) routed(route *signalpb.Route) {
+	if route == nil {
+		return
+	}
+	if old := p.route; old != nil && old.GetTransport() == route.GetTransport() {
+		for i, ssrc := range route.GetSsrcs() {
+			if i < len(old.GetSsrcs()) && old.GetSsrcs()[i] != ssrc {
+				p.counts[slotsRolled]++
+			}
+		}
+	}
+	p.route = &signalpb.Route{Transport: route.GetTransport(), Ssrcs: slices.Clone(route.GetSsrcs())}
+	p.wire.name(route.GetSsrcs())
+}
+
+func (p *Participant) handoff(epoch uint64) *handoff {
+	i := slices.IndexFunc(p.handoffs, func(h handoff) bool { return h.epoch == epoch })
+	if i < 0 {
+		i = len(p.handoffs)
+		p.handoffs = append(p.handoffs, handoff{epoch, Never, Never, Never})
+	}
+	return &p.handoffs[i]
+}
+
+// since returns the first time that each step of a handoff was taken under an epoch or a later one.
+func (p *Participant) since(epoch uint64) handoff {
+	first := handoff{epoch, Never, Never, Never}
+	for _, h := range p.handoffs {
+		if h.epoch >= epoch {
+			first.noticed = min(first.noticed, h.noticed)
+			first.answered = min(first.answered, h.answered)
+			first.shown = min(first.shown, h.shown)
+		}
+	}
+	return first
+}
+
+// Answered records the first STUN answer from an epoch's owner.
+func (p *Participant) Answered(epoch uint64, now time.Duration) {
+	p.control(func() {
+		h := p.handoff(epoch)
+		h.answered = min(h.answered, now)
+	})
+}
+
+// Connected records that ICE and DTLS are done. Nothing is due before that:
+// until then the wait counts as the time to join.
+func (p *Participant) Connected(now time.Duration) {
+	p.control(func() {
+		p.connected = true
+		if p.room.plan.Media.Kind == scenario.None {
+			p.served = min(p.served, now)
+		}
+		for _, s := range p.room.sources {
+			p.reconsider(s, now)
+		}
+	})
+}
+
+// Leaves records that the participant is about to ask to leave, and stops watching.
+func (p *Participant) Leaves(now time.Duration) {
+	p.control(func() {
+		p.leaving = true
+		p.room.depart(p)
+		for _, s := range p.room.sources {
+			p.reconsider(s, now)
+		}
+	})
+}
+
+// Closed records the end of the client, and why it ended.
+func (p *Participant) Closed(cause error, now time.Duration) {
+	p.control(func() {
+		if !p.leaving {
+			p.found(CallDropped, now, "its client ended: %v", cause)
+		}
+		p.end(now)
+	})
+}
+
+// Discarded adds to the stale packets and messages that the client dropped, and
+// to the datagrams that its socket had no room for.
+func (p *Participant) Discarded(stale, overflow uint64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.counts[staleDropped] += stale
+	p.counts[overflowed] += overflow
+}
+
+func (p *Participant) end(now time.Duration) {
+	p.room.depart(p)
+	p.session.To = now
+	for _, r := range p.requests {
+		if r.outcome == undecided {
+			p.decide(r, abandoned, nil, now)
+		}
+	}
+	p.finish(now)
+}
+
+// finish closes the record, and with it every open gap.
+func (p *Participant) finish(now time.Duration) {
+	if p.over {
+		return
+	}
+	p.over = true
+	p.stopWatching(now)
+	p.wire.finish(p)
+}
+
+func (p *Participant) gatewayAt(t time.Duration) string {
+	for _, v := range slices.Backward(p.gateways) {
+		if v.since <= t {
+			return v.url
+		}
+	}
+	return ""
+}
+
+// waiting says what the participant waits for, if anything.
+func (p *Participant) waiting(now time.Duration) string {
+	switch {
+	case p.over:
+		return ""
+	case p.id == 0:
+		return "has not joined"
+	case p.pending > 0:
+		return "waits for the answer to a change"
+	case p.leaving:
+		return ""
+	}
+	return p.starved(now, 0)
+}
+
+// starved says what the participant has lacked for longer than patience, if anything.
+func (p *Participant) starved(now, patience time.Duration) string {
+	newest := p.room.tenures.newest()
+	switch {
+	case !p.connected && now-p.session.From >= patience:
+		return "has no media connection to " + newest.worker
+	case p.connected && p.since(newest.epoch).answered == Never && now-newest.noticed >= patience:
+		return fmt.Sprintf("has no STUN answer from %s, the owner in epoch %s", newest.worker, epochName(newest.epoch))
+	}
+	return p.unfed(now, patience)
+}

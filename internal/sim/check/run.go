@@ -1,0 +1,151 @@
+package check
+
+import (
+	"hash/crc32"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/sim/scenario"
+)
+
+// Run is the record of the rooms that one process plays. All methods in this
+// package may be called concurrently, and none calls back. Locks nest in the
+// order room, participant, run.
+type Run struct {
+	scenario *scenario.Scenario
+	origin   time.Time
+	start    atomic.Int64 // Of measured time.
+	stop     atomic.Int64
+
+	mu       sync.Mutex
+	rooms    []*Room
+	findings Findings
+	forward  []Histogram // By group.
+	lag      Histogram
+	stalls   []Span
+}
+
+// stall is the least lag that is remembered with its time.
+const stall = 20 * time.Millisecond
+
+// NewRun starts a record whose times count from origin.
+func NewRun(played *scenario.Scenario, origin time.Time) *Run {
+	r := &Run{scenario: played, origin: origin, forward: make([]Histogram, len(played.Groups))}
+	r.start.Store(int64(Never))
+	r.stop.Store(int64(Never))
+	return r
+}
+
+// NewRoom adds a room.
+func (r *Run) NewRoom(plan scenario.Room) *Room {
+	room := &Room{
+		run: r, plan: plan, Tag: crc32.ChecksumIEEE([]byte(plan.Name)),
+		members: map[uint32]*Participant{}, sources: map[uint32]*Source{},
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.rooms = append(r.rooms, room)
+	return room
+}
+
+// Begin sets the start of measured time.
+func (r *Run) Begin(start time.Duration) { r.start.Store(int64(start)) }
+
+// Measured is the measured time. Before Begin it lies in the far future.
+func (r *Run) Measured() Span {
+	start := time.Duration(r.start.Load())
+	return Span{start, start + r.scenario.Duration}
+}
+
+// Lagged records that a loop came to work that was due at one time at another.
+func (r *Run) Lagged(due, now time.Duration) {
+	if now < r.Measured().From || r.stopped() {
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.lag.Add(now - due)
+	if now-due >= stall {
+		r.stalls = append(r.stalls, Span{due, now})
+	}
+}
+
+// Violations is how many have been found so far.
+func (r *Run) Violations() (n uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, count := range r.findings.Counts {
+		n += uint64(count)
+	}
+	return n
+}
+
+// Stop closes the record: what clients report later is ignored.
+func (r *Run) Stop(now time.Duration) {
+	r.stop.Store(int64(now))
+	for _, room := range r.allRooms() {
+		room.stop(now)
+	}
+}
+
+func (r *Run) stopped() bool { return r.stop.Load() != int64(Never) }
+
+// LastMoves returns, for each fault, when it last moved one of these rooms, or 0.
+func (r *Run) LastMoves(timeline Timeline) []time.Duration {
+	start := r.Measured().From
+	faults := timeline.shifted(start).Faults
+	last := make([]time.Duration, len(faults))
+	for _, room := range r.allRooms() {
+		room.mu.Lock()
+		for i, f := range faults {
+			for _, b := range room.tenures.blows(f) {
+				if b.next != nil {
+					last[i] = max(last[i], b.next.since()-start)
+				}
+			}
+		}
+		room.mu.Unlock()
+	}
+	return last
+}
+
+// Judge sums the run up. Call it once, after Stop and the last Audit.
+func (r *Run) Judge(timeline Timeline) *Summary {
+	r.mu.Lock()
+	stalls := union(r.stalls)
+	r.mu.Unlock()
+	summary := &Summary{}
+	timeline = timeline.shifted(r.Measured().From)
+	for _, room := range r.allRooms() {
+		room.judge(timeline, stalls, summary)
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for i, forward := range r.forward {
+		summary.Group(i).Forward.Merge(forward)
+	}
+	summary.Lag.Merge(r.lag)
+	summary.Findings.merge(r.findings, r.Measured().From)
+	return summary
+}
+
+func (r *Run) allRooms() []*Room {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.rooms
+}
+
+func (r *Run) found(kind Kind, at time.Duration, who, format string, args ...any) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.findings.add(kind, at, who, format, args...)
+}
+
+func (r *Run) forwarded(group int, delays []time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, d := range delays {
+		r.forward[group].Add(d)
+	}
+}

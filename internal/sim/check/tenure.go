@@ -1,0 +1,102 @@
+package check
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/sim/scenario"
+	"github.com/lanternwork/lantern/proto/logpb"
+)
+
+// tenure is one epoch of a room.
+type tenure struct {
+	epoch  uint64
+	worker string
+	// noticed is when a client first heard of it, and claimed is the log's
+	// time. Either may be Never.
+	noticed, claimed time.Duration
+	cause            logpb.Claim_Cause // Unspecified if the claim was trimmed unread.
+	seamless         bool
+}
+
+// since is when the tenure began.
+func (t *tenure) since() time.Duration { return min(t.noticed, t.claimed) }
+
+// known is when the clients turned to it.
+func (t *tenure) known() time.Duration {
+	if t.noticed == Never {
+		return t.claimed
+	}
+	return t.noticed
+}
+
+// tenures are in order of epoch.
+type tenures []*tenure
+
+func (ts *tenures) learn(epoch uint64, worker string, noticed time.Duration) *tenure {
+	i, ok := slices.BinarySearchFunc(*ts, epoch, func(t *tenure, epoch uint64) int { return cmp.Compare(t.epoch, epoch) })
+	if !ok {
+		*ts = slices.Insert(*ts, i, &tenure{epoch: epoch, worker: worker, noticed: Never, claimed: Never})
+	}
+	t := (*ts)[i]
+	t.noticed = min(t.noticed, noticed)
+	return t
+}
+
+func (ts tenures) newest() *tenure {
+	if len(ts) == 0 {
+		return &tenure{}
+	}
+	return ts[len(ts)-1]
+}
+
+// blow is a fault's hit on a room's owner.
+type blow struct {
+	// Span is while the room was on the worker, from the fault on.
+	Span
+	// next is the tenure that the fault led to; nil if the room stayed.
+	next *tenure
+}
+
+// verdictDelay is how long after a fault has ended a move may still be its doing.
+const verdictDelay = 2 * time.Second
+
+// blows returns a fault's hits on the room. An upgrade may deal several.
+func (ts tenures) blows(f Fault) (blows []blow) {
+	if f.Target.Role != scenario.Worker || f.Do == scenario.Add {
+		return nil
+	}
+	reach := Span{f.At, f.Until}
+	if f.Do == scenario.Kill {
+		// A dead worker is given rooms only until it is missed; later ones are its replacement's.
+		reach.To = min(f.Until, f.At+time.Second)
+	}
+	for i, t := range ts {
+		held := Span{t.since(), Never}
+		var next *tenure
+		if i+1 < len(ts) {
+			next, held.To = ts[i+1], ts[i+1].known()
+		}
+		if !slices.Contains(f.Hit, t.worker) || !held.touches(reach) {
+			continue
+		}
+		if next != nil && f.Do != scenario.Kill && next.since() > f.Until+verdictDelay {
+			next, held.To = nil, f.Until
+		}
+		blows = append(blows, blow{Span{max(f.At, held.From), held.To}, next})
+	}
+	return blows
+}
+
+// condemned reports whether the i-th tenure began because the owner before it
+// was declared failed. Without the claim, a move that brought no gift shows it.
+func (ts tenures) condemned(i int) bool {
+	t, before := ts[i], ts[i-1]
+	if t.cause != logpb.Claim_CAUSE_UNSPECIFIED {
+		return t.cause == logpb.Claim_CAUSE_FAILED
+	}
+	// A gift that never comes is followed at once by a second claim for the same worker.
+	reclaimed := i+1 < len(ts) && ts[i+1].worker == t.worker
+	return !t.seamless && !reclaimed && t.worker != before.worker
+}

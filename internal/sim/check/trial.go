@@ -1,0 +1,315 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/shards"
+	"github.com/lanternwork/lantern/internal/sim/scenario"
+)
+
+// trial is the judging of one room against the timeline, at the end.
+type trial struct {
+	room     *Room
+	timeline Timeline
+	measured Span
+	stop     time.Duration
+	summary  *Summary
+	group    *GroupSummary
+
+	blows    [][]blow // By fault.
+	noQuorum []Span   // Of the room's shard.
+	helpless []Span   // With no quorum or no worker.
+	stalls   []Span   // Of the generator.
+	// struck has the windows of the faults that hit the room's owner, and
+	// failed those of them that were not planned.
+	struck, failed []Span
+}
+
+// aroundMove is how long before and after a move its lost packets and keyframes are counted.
+var aroundMove = Span{-250 * time.Millisecond, time.Second}
+
+func (r *Room) judge(timeline Timeline, stalls []Span, summary *Summary) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	t := &trial{
+		room: r, timeline: timeline, measured: r.run.Measured(), stop: time.Duration(r.run.stop.Load()),
+		summary: summary, group: summary.Group(r.plan.Group), stalls: stalls,
+	}
+	if n := len(timeline.NoQuorum); n > 0 {
+		t.noQuorum = timeline.NoQuorum[shards.Of(r.plan.Name, n)]
+	}
+	t.helpless = union(slices.Concat(t.noQuorum, timeline.NoWorker))
+	for _, f := range timeline.Faults {
+		blows := r.tenures.blows(f)
+		t.blows = append(t.blows, blows)
+		if len(blows) > 0 {
+			t.struck = append(t.struck, f.window())
+			if f.failure() {
+				t.failed = append(t.failed, f.window())
+			}
+		}
+	}
+	t.judgeMoves()
+	t.countRoom()
+	for _, p := range r.everybody {
+		p.mu.Lock()
+		t.judgeRequests(p)
+		t.judgeMedia(p)
+		p.mu.Unlock()
+	}
+}
+
+// judgeMoves looks for a reason for each move.
+func (t *trial) judgeMoves() {
+	tenures := t.room.tenures
+	for i := 1; i < len(tenures); i++ {
+		moved, caused, justified := tenures[i], false, false
+		for j, f := range t.timeline.Faults {
+			if slices.ContainsFunc(t.blows[j], func(b blow) bool { return b.next == moved }) {
+				caused, justified = true, justified || f.failure()
+			}
+		}
+		for j, f := range t.timeline.Faults {
+			if !caused && f.soon().contains(moved.since()) {
+				t.group.fault(j).BystanderMoves++
+			}
+		}
+		if worker := tenures[i-1].worker; !justified && tenures.condemned(i) {
+			what := fmt.Sprintf("was declared failed: %s moved to %s in epoch %s", t.room.plan.Name, moved.worker, epochName(moved.epoch))
+			put(&t.summary.Misjudged, worker, Violation{NeedlessMove, millis(moved.since() - t.measured.From), worker, what})
+		}
+	}
+}
+
+func (t *trial) countRoom() {
+	if t.room.ledger.audited {
+		t.group.Counts[logsAudited]++
+	}
+	for _, at := range t.room.keyframes {
+		if t.measured.contains(at) {
+			t.group.Counts[keyframesSent]++
+		}
+		for i := range t.blows {
+			if t.nearMove(i, at) {
+				t.group.fault(i).Keyframes++
+			}
+		}
+	}
+	for second, at := 0, t.measured.From; at <= t.stop; second, at = second+1, at+time.Second {
+		live := 0
+		for _, p := range t.room.everybody {
+			if p.session.contains(at) {
+				live++
+			}
+		}
+		t.summary.present(second, Presence{live, min(live, 1)})
+	}
+}
+
+func (t *trial) nearMove(fault int, at time.Duration) bool {
+	return slices.ContainsFunc(t.blows[fault], func(b blow) bool {
+		if b.next == nil {
+			return false
+		}
+		from := b.next.since()
+		if t.timeline.Faults[fault].failure() {
+			from = b.From
+		}
+		return Span{from + aroundMove.From, b.next.since() + aroundMove.To}.contains(at)
+	})
+}
+
+func (t *trial) judgeMedia(p *Participant) {
+	for i, n := range p.counts {
+		t.group.Counts[i] += n
+	}
+	if p.expectant && p.served != Never {
+		t.group.Join.Add(p.served - p.arrived)
+	}
+	gaps := p.gaps.all
+	if t.room.plan.Media.Kind == scenario.None {
+		gaps = t.silentGaps(p)
+	}
+	longest(&t.group.Gap, within(gaps, Span{t.measured.From, t.stop}), gapLength)
+	for i, f := range t.timeline.Faults {
+		if t.affects(i, p) {
+			t.measureAffected(i, p, gaps)
+		}
+		if len(t.blows[i]) == 0 {
+			t.measureBystander(f, t.group.fault(i), p, gaps)
+		}
+	}
+	if !t.room.group().Network.Lossy() {
+		t.judgeGaps(p, gaps)
+	}
+}
+
+// silentGaps stands in for the gaps of a participant without media: from each
+// blow to the new owner's STUN answer. A draining worker serves the room until
+// its turn comes, so there the gap starts with the move.
+func (t *trial) silentGaps(p *Participant) (gaps []gap) {
+	for i, f := range t.timeline.Faults {
+		for _, b := range t.blows[i] {
+			s := Span{b.From, min(p.session.To, t.stop)}
+			switch {
+			case !p.during(b) || b.next == nil && f.planned():
+				continue
+			case b.next == nil && f.Do != scenario.Kill:
+				s.To = min(s.To, f.Until)
+			case b.next != nil:
+				s.To = min(s.To, p.since(b.next.epoch).answered)
+			}
+			if f.planned() {
+				s.From = b.next.since()
+			}
+			gaps = append(gaps, gap{Span: s, length: s.To - s.From, slot: noSlot})
+		}
+	}
+	return gaps
+}
+
+func (p *Participant) during(b blow) bool { return p.session.From < b.To && p.session.To > b.From }
+
+func (t *trial) affects(fault int, p *Participant) bool {
+	switch f := t.timeline.Faults[fault]; {
+	case f.Do == scenario.Add:
+		return false
+	case f.hitsStore():
+		return p.session.contains(f.At)
+	case f.Target.Role == scenario.Gateway:
+		return p.session.contains(f.At) && slices.Contains(f.Gateways, p.gatewayAt(f.At))
+	}
+	return slices.ContainsFunc(t.blows[fault], p.during)
+}
+
+// window ends a fault's window at the next blow to the room. That blow's own
+// gap starts at the last frame before it, so the end is a little earlier.
+func (t *trial) window(f Fault) Span {
+	window := f.window()
+	for i, next := range t.timeline.Faults {
+		if len(t.blows[i]) > 0 && next.At > f.At {
+			window.To = min(window.To, max(f.At, t.blows[i][0].From-frozenGap))
+		}
+	}
+	return window
+}
+
+func (t *trial) measureAffected(fault int, p *Participant, all []gap) {
+	f, s := t.timeline.Faults[fault], t.group.fault(fault)
+	h := &s.Histograms
+	s.Affected++
+	gaps := within(all, t.window(f))
+	longest(&h[anyGap], gaps, gapLength)
+	longest(&h[audioGap], only(gaps, func(g gap) bool { return g.audio() }), gapLength)
+	longest(&h[videoGap], only(gaps, func(g gap) bool { return g.slot >= 0 }), gapLength)
+	longest(&h[owedGap], gaps, func(g gap) time.Duration { return g.length - g.overlap(t.helpless...) })
+	var frozenSpans []Span
+	for _, g := range all {
+		if g.length > frozenGap {
+			frozenSpans = append(frozenSpans, g.Span)
+		}
+	}
+	h[frozen].Add(f.soon().overlap(union(frozenSpans)...))
+
+	for _, l := range p.losses {
+		if t.nearMove(fault, l.captured) {
+			s.LostPackets += l.packets
+		}
+	}
+	if i := slices.IndexFunc(t.blows[fault], p.during); i >= 0 && t.blows[fault][i].next != nil {
+		next := t.blows[fault][i].next
+		steps := p.since(next.epoch)
+		for m, at := range map[measure]time.Duration{toClaim: next.claimed, toNotice: steps.noticed, toAnswer: steps.answered, toFrame: steps.shown} {
+			if at != Never {
+				h[m].Add(at - f.At)
+			}
+		}
+	}
+}
+
+// measureBystander leaves out what falls into another fault's hit on the room.
+func (t *trial) measureBystander(f Fault, s *FaultSummary, p *Participant, gaps []gap) {
+	spared := func(span Span) bool { return span.touches(f.soon()) && !touches(span, t.struck) }
+	longest(&s.Histograms[bystanderGap], only(gaps, func(g gap) bool { return spared(g.Span) }), gapLength)
+	for _, r := range p.requests {
+		if !r.join && r.outcome == acknowledged && f.soon().contains(r.due) && spared(Span{r.due, r.decided}) {
+			s.Histograms[bystanderAck].Add(r.decided - r.due)
+		}
+	}
+	if p.expectant && p.served != Never && f.soon().contains(p.arrived) && spared(Span{p.arrived, p.served}) {
+		s.Histograms[bystanderJoin].Add(p.served - p.arrived)
+	}
+}
+
+// judgeGaps finds the noticeable gaps that no failure of the room's owner
+// explains. A participant counts once for each fault, with its longest.
+func (t *trial) judgeGaps(p *Participant, gaps []gap) {
+	worst := map[int]gap{}
+	for _, g := range gaps {
+		if g.length < noticeableGap || touches(g.Span, t.failed) {
+			continue
+		}
+		blamed := -1
+		for i, f := range t.timeline.Faults {
+			if g.touches(f.window()) && (blamed < 0 || len(t.blows[i]) >= len(t.blows[blamed])) {
+				blamed = i
+			}
+		}
+		if blamed >= 0 && g.length > worst[blamed].length {
+			worst[blamed] = g
+		}
+	}
+	for i, g := range worst {
+		f, kind := t.timeline.Faults[i], BystanderHit
+		if f.planned() && (len(t.blows[i]) > 0 || f.Target.Role == scenario.Gateway && t.affects(i, p)) {
+			kind = SlowDrain
+		}
+		stalled := g.overlap(t.stalls...)
+		if g.length-stalled < noticeableGap {
+			t.summary.Stalled++
+		}
+		p.found(kind, g.From, "a gap of %.0f ms on %s, %.0f ms after %s %v; %s; the generator stalled for %.0f ms of it",
+			millis(g.length), streamName(g.slot, g.track), millis(g.From-f.At), f.Do, f.Hit, t.owners(g.Span), millis(stalled))
+	}
+}
+
+// owners says who had the room during a span.
+func (t *trial) owners(s Span) (text string) {
+	for _, tenure := range t.room.tenures {
+		if at := tenure.since(); at <= s.From {
+			text = "the room was on " + tenure.worker
+		} else if at <= s.To {
+			text += fmt.Sprintf(", then on %s from %.0f ms into it", tenure.worker, millis(at-s.From))
+		}
+	}
+	return text
+}
+
+func gapLength(g gap) time.Duration { return g.length }
+
+func only(gaps []gap, keep func(gap) bool) (kept []gap) {
+	for _, g := range gaps {
+		if keep(g) {
+			kept = append(kept, g)
+		}
+	}
+	return kept
+}
+
+func within(gaps []gap, window Span) []gap {
+	return only(gaps, func(g gap) bool { return g.touches(window) })
+}
+
+// longest adds the longest of the gaps to a histogram, if there are any.
+func longest(h *Histogram, gaps []gap, length func(gap) time.Duration) {
+	if len(gaps) == 0 {
+		return
+	}
+	var most time.Duration
+	for _, g := range gaps {
+		most = max(most, length(g))
+	}
+	h.Add(most)
+}

@@ -1,0 +1,278 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// viewer is the part of a participant that knows what is due to it and what it got.
+type viewer struct {
+	inflows  []*inflow
+	tiles    []tile
+	selected []uint32 // The talkers that the worker last named.
+	gaps     gaps
+	losses   []loss
+	shown    uint64 // The epoch of the last usable frame.
+	delays   []time.Duration
+}
+
+// tile is a video slot. It has one watch whichever track it shows, so that a
+// swap does not cut a gap in two.
+type tile struct {
+	watch watch
+	// track and layer are acknowledged; asked are the tracks of undecided requests.
+	track, layer uint32
+	asked        []uint32
+}
+
+// watch times the gaps of one stream.
+type watch struct {
+	due   *inflow // Nil while nothing is.
+	since time.Duration
+	fed   bool // It has had a usable frame since it became due.
+}
+
+// loss is packets of one frame that never came.
+type loss struct {
+	captured time.Duration
+	packets  int
+}
+
+const (
+	// audioSlot stands for whichever slot carries a talker.
+	audioSlot = -1
+	// noSlot marks the gaps of a participant without media.
+	noSlot = -2
+)
+
+// Packet is a media packet as the client library handed it over.
+type Packet struct {
+	Epoch uint64
+	Track uint32
+	Video bool
+	// Slot counts video slots, and does not matter for audio.
+	Slot    int
+	Payload []byte
+}
+
+// Receives judges a packet.
+func (p *Participant) Receives(packet Packet, now time.Duration) {
+	frame, offset, intact := identify(packet.Payload, now)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.over {
+		return
+	}
+	p.handedOver(packet.Epoch, "media", now)
+	if !packet.Video {
+		packet.Slot = audioSlot
+	}
+	in := p.inflow(packet.Slot, packet.Track)
+	wrong := ""
+	switch {
+	case !intact:
+		wrong = "a corrupt payload"
+	case frame.Room != p.room.Tag:
+		wrong = "a payload from another room"
+	case frame.Track != packet.Track || frame.Video != packet.Video:
+		wrong = fmt.Sprintf("a payload of track %d", frame.Track)
+	case in == nil || now-mediaGrace > in.allowed:
+		wrong = fmt.Sprintf("frame %d, captured %v ago, though it was not due in the last second", frame.Number, now-frame.Captured)
+	default:
+		p.accept(in, &frame, offset, packet, now)
+		return
+	}
+	p.found(WrongMedia, now, "%s in epoch %s brought %s", streamName(packet.Slot, packet.Track), epochName(packet.Epoch), wrong)
+}
+
+func streamName(slot int, track uint32) string {
+	switch slot {
+	case audioSlot:
+		return fmt.Sprintf("audio track %d", track)
+	case noSlot:
+		return "its idle transport"
+	}
+	return fmt.Sprintf("video track %d on slot %d", track, slot)
+}
+
+func (p *Participant) accept(in *inflow, frame *Frame, offset int, packet Packet, now time.Duration) {
+	in.settle(p, frame.Number-min(frame.Number, window))
+	news := frame.Number > in.newest && in.dueAt(frame.Captured)
+	distinct, progress := in.add(frame, offset, len(packet.Payload), now)
+	if !distinct {
+		return
+	}
+	p.received++
+	if p.room.run.Measured().contains(now) {
+		p.counts[packetsReceived]++
+		p.counts[bytesReceived] += uint64(len(packet.Payload))
+		// What a slot replays to start on a keyframe was never waiting to be forwarded.
+		if news {
+			if p.delays = append(p.delays, now-frame.Sent); len(p.delays) == 32 {
+				p.flushDelays()
+			}
+		}
+	}
+	if !progress {
+		return
+	}
+	if p.shown != packet.Epoch {
+		p.shown, p.served = packet.Epoch, min(p.served, now)
+		h := p.handoff(packet.Epoch)
+		h.shown = min(h.shown, now)
+	}
+	// A track that was asked for may come before its acknowledgement.
+	if w := p.watchOf(in); w.due != nil && in.allowed == Never {
+		p.lap(w, now)
+		w.fed = true
+	}
+}
+
+func (p *Participant) flushDelays() {
+	p.room.run.forwarded(p.room.plan.Group, p.delays)
+	p.delays = p.delays[:0]
+}
+
+// lap ends a stream's current interval without a usable frame.
+func (v *viewer) lap(w *watch, now time.Duration) {
+	if now > w.since {
+		v.gaps.add(gap{Span{w.since, now}, now - w.since, w.due.slot, w.due.track})
+		w.since = now
+	}
+}
+
+func (v *viewer) inflow(slot int, track uint32) *inflow {
+	for _, in := range v.inflows {
+		if in.track == track && in.slot == slot {
+			return in
+		}
+	}
+	return nil
+}
+
+func (v *viewer) watchOf(in *inflow) *watch {
+	if in.slot == audioSlot {
+		return &in.watch
+	}
+	return &v.tiles[in.slot].watch
+}
+
+// reconsider works out anew whether a source may come, and whether it must.
+func (p *Participant) reconsider(s *Source, now time.Duration) {
+	if s == nil || s.owner == p {
+		return
+	}
+	watching := s.capturing && p.connected && !p.leaving
+	if !s.video {
+		// While every talker has a slot, each is due without the worker's word.
+		heard := p.room.plan.Talkers <= audioSlots || slices.Contains(p.selected, s.track)
+		p.expect(audioSlot, s, s.capturing, watching && heard, now)
+		return
+	}
+	for slot := range p.tiles {
+		t := &p.tiles[slot]
+		subscribed := t.track == s.track
+		p.expect(slot, s, s.capturing && (subscribed || slices.Contains(t.asked, s.track)), watching && subscribed, now)
+	}
+}
+
+func (p *Participant) expect(slot int, s *Source, allowed, due bool, now time.Duration) {
+	in := p.inflow(slot, s.track)
+	if in == nil {
+		if !allowed {
+			return
+		}
+		p.forget(now - 2*mediaGrace)
+		in = newInflow(slot, s, now)
+		p.inflows = append(p.inflows, in)
+	}
+	if allowed {
+		in.allowed = Never
+	} else {
+		in.allowed = min(in.allowed, now)
+	}
+	in.setDue(due, now)
+	switch w := p.watchOf(in); {
+	case due && w.due == nil:
+		*w = watch{due: in, since: now}
+	case due:
+		w.due = in
+	case w.due == in:
+		p.lap(w, now)
+		w.due = nil
+	}
+}
+
+// forget settles the inflows that have not been allowed since a time.
+func (p *Participant) forget(since time.Duration) {
+	p.inflows = slices.DeleteFunc(p.inflows, func(in *inflow) bool {
+		if in.allowed > since {
+			return false
+		}
+		in.settle(p, in.cadence.Next(in.allowed))
+		return true
+	})
+}
+
+// subscribed applies an acknowledged subscription. The new track comes first,
+// so that it takes the watch over from the old.
+func (p *Participant) subscribed(slot, track, layer uint32, now time.Duration) {
+	if int(slot) >= len(p.tiles) {
+		return
+	}
+	t := &p.tiles[slot]
+	old := t.track
+	t.track, t.layer = track, layer
+	p.reconsider(p.room.sources[track], now)
+	p.reconsider(p.room.sources[old], now)
+}
+
+func (p *Participant) hears(tracks []uint32, now time.Duration) {
+	old := p.selected
+	p.selected = slices.DeleteFunc(slices.Clone(tracks), func(track uint32) bool {
+		s := p.room.sources[track]
+		return s != nil && s.owner == p
+	})
+	p.selected = p.selected[:min(len(p.selected), audioSlots)]
+	for _, track := range slices.Concat(old, p.selected) {
+		p.reconsider(p.room.sources[track], now)
+	}
+}
+
+// unfed names a stream that has gone without a usable frame for longer than
+// patience, or with none, that is not flowing. A worker may rightly pause
+// video on a narrow downlink, so there any one stream will do.
+func (p *Participant) unfed(now, patience time.Duration) string {
+	var hungry *watch
+	flowing := false
+	for _, in := range p.inflows {
+		switch w := p.watchOf(in); {
+		case w.due != in:
+		case now-w.since >= max(patience, noticeableGap) || patience == 0 && !w.fed:
+			hungry = w
+		default:
+			flowing = true
+		}
+	}
+	network := p.room.group().Network
+	narrow := network.Downlink > 0 || len(network.DownlinkChanges) > 0
+	if hungry == nil || narrow && flowing {
+		return ""
+	}
+	return fmt.Sprintf("has had no usable frame of %s for %.0f ms", streamName(hungry.due.slot, hungry.due.track), millis(now-hungry.since))
+}
+
+func (p *Participant) stopWatching(now time.Duration) {
+	for _, in := range p.inflows {
+		if w := p.watchOf(in); w.due == in {
+			p.lap(w, now)
+			w.due = nil
+		}
+		in.setDue(false, now)
+		in.allowed = min(in.allowed, now)
+	}
+	p.forget(now)
+	p.gaps.flush()
+	p.flushDelays()
+}
