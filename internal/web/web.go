@@ -13,7 +13,7 @@ var files embed.FS
 
 // The page runs only its own code. It may open a WebSocket anywhere because it
 // falls back on other gateways than the one that served it.
-const policy = "default-src 'self'; connect-src 'self' ws: wss:; img-src 'self' data:; " +
+const policy = "default-src 'self'; connect-src 'self' ws: wss:; img-src 'self' data:; worker-src blob:; " +
 	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
 
 // Handler serves the page at / and its assets beside it.

@@ -1,0 +1,31 @@
+// Bundles the SDK (`node build.js sdk`) or the meeting page (`node build.js page [DIR]`).
+import { buildSync } from "esbuild";
+
+const common = { absWorkingDir: import.meta.dirname, bundle: true, target: "es2022", format: "esm" };
+
+/** Runs esbuild with the gate's worker inlined as text, so that no application has to serve it. */
+export function bundle(options) {
+  const worker = buildSync({
+    ...common,
+    entryPoints: ["src/gate/worker.ts"],
+    format: "iife",
+    minify: true,
+    write: false,
+  });
+  const define = { GATE_WORKER: JSON.stringify(worker.outputFiles[0].text) };
+  return buildSync({ ...common, define, ...options });
+}
+
+if (process.argv[1] === import.meta.filename) {
+  const [what, outdir = "../../internal/web/page"] = process.argv.slice(2);
+  const targets = {
+    sdk: { entryPoints: ["src/index.ts"], outdir: "dist", packages: "external", sourcemap: true },
+    page: {
+      entryPoints: ["page/index.html", "page/main.ts", "page/style.css"],
+      outdir,
+      loader: { ".html": "copy" },
+      minify: true,
+    },
+  };
+  bundle(targets[what]);
+}

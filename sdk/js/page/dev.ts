@@ -1,0 +1,38 @@
+// The endpoints that only `lantern dev` serves.
+
+export type Fault = "kill" | "pause" | "drain";
+
+export interface DevConfig {
+  gateways: string[];
+  /** The processes that have yet to recover from a fault. */
+  down: string[];
+}
+
+/** Dev is the API of `lantern dev` at one origin. */
+export class Dev {
+  constructor(private readonly origin: string) {}
+
+  /** Resolves with nothing where a gateway serves the page. */
+  async config(): Promise<DevConfig | undefined> {
+    const response = await fetch(`${this.origin}/dev/config`);
+    return response.ok ? response.json() : undefined;
+  }
+
+  async token(room: string, name: string): Promise<string> {
+    return (await this.#post<{ token: string }>("token", { room, name })).token;
+  }
+
+  /** Resolves with the time of the fault, in Unix milliseconds. */
+  async fault(fault: Fault, target: string, forMs = 0): Promise<number> {
+    return (await this.#post<{ at_ms: number }>("fault", { do: fault, target, for_ms: forMs })).at_ms;
+  }
+
+  async #post<Reply>(path: string, body: object): Promise<Reply> {
+    const response = await fetch(`${this.origin}/dev/${path}`, {
+      method: "POST",
+      body: JSON.stringify(body),
+    });
+    if (!response.ok) throw new Error(await response.text());
+    return response.json();
+  }
+}

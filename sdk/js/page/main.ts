@@ -1,0 +1,100 @@
+// The meeting page. Under `lantern dev` it asks for a name and a room. From a gateway it needs a
+// token, in the address as #token=... or in a field; #invite=... sets the link that Invite copies.
+import { type ConnectOptions, Room } from "../src/index.js";
+import { Controls } from "./controls.js";
+import { Dev } from "./dev.js";
+import { describe, find, toast } from "./dom.js";
+import { Panel } from "./panel.js";
+import { mostTiles, Stage } from "./stage.js";
+
+const field = (id: string) => find<HTMLInputElement>(`#${id}`);
+const here = new URL(".", location.href).href;
+
+// What the fragment brings outlasts a reload, but stays out of the history and of shared screens.
+for (const [key, value] of new URLSearchParams(location.hash.slice(1))) {
+  if (key === "token" || key === "invite") sessionStorage.setItem(key, value);
+}
+history.replaceState(null, "", location.pathname + location.search);
+addEventListener("hashchange", () => location.reload());
+
+const dev = new Dev(location.origin);
+const gateways = (await dev.config().catch(() => undefined))?.gateways;
+const devices = (await navigator.mediaDevices?.enumerateDevices()) ?? [];
+
+field("name").value = sessionStorage.getItem("name") ?? "";
+field("room").value = new URLSearchParams(location.search).get("room") ?? "";
+field("token").value = sessionStorage.getItem("token") ?? "";
+field("token").required = !gateways;
+field("synthetic").checked = !devices.some(({ kind }) => kind === "videoinput");
+for (const label of document.querySelectorAll<HTMLElement>("[data-mode]")) {
+  label.hidden = label.dataset.mode !== (gateways ? "dev" : "token");
+}
+find("#notice").textContent = sessionStorage.getItem("notice");
+sessionStorage.removeItem("notice");
+find("#lobby").hidden = false;
+
+find("#join").onsubmit = (event) => {
+  event.preventDefault();
+  find<HTMLButtonElement>("#enter").disabled = true;
+  find("#notice").textContent = "";
+  meet().catch(backToLobby);
+};
+
+function access(): ConnectOptions {
+  if (!gateways) {
+    const token = field("token").value.trim();
+    sessionStorage.setItem("token", token);
+    return { url: here, token };
+  }
+  const [room, name] = [field("room").value.trim() || "demo", field("name").value.trim()];
+  sessionStorage.setItem("name", name);
+  history.replaceState(null, "", `?${new URLSearchParams({ room })}`);
+  return { url: gateways, token: () => dev.token(room, name || "Guest") };
+}
+
+async function meet(): Promise<void> {
+  const room = new Room({ ...access(), videoSlots: mostTiles });
+  const stage = new Stage(room, (source) => controls.track(source));
+  const controls = new Controls(room, field("synthetic").checked, stage.redraw);
+  if (gateways) new Panel(room, dev, gateways);
+  const drawState = () => {
+    find("#state").textContent = find("#state").dataset.state = room.state;
+  };
+  room.on("state", drawState);
+  room.on("error", toast);
+  room.on("audioBlocked", () => {
+    toast("Tap anywhere to hear the meeting.");
+    addEventListener("click", () => room.startAudio(), { once: true });
+  });
+  find("#leave").onclick = () => room.leave();
+  find("#invite").onclick = invite;
+  addEventListener("pagehide", () => room.leave());
+
+  await room.connect();
+  room.on("closed", backToLobby);
+  drawState();
+  find("#title").textContent = room.name ?? "";
+  document.title = `${room.name} · Lantern`;
+  find("#lobby").hidden = true;
+  find("#meeting").hidden = false;
+  if (room.grants?.publish) await Promise.all([controls.toggle("microphone"), controls.toggle("camera")]);
+}
+
+/** Never copies one's own token: a guest who used it would take one's place. */
+async function invite(): Promise<void> {
+  const given = gateways ? location.href : sessionStorage.getItem("invite");
+  const link = given ?? here;
+  const caveat = given ? "" : " Each guest needs a token of their own.";
+  try {
+    await navigator.clipboard.writeText(link);
+    toast(`Link copied.${caveat}`);
+  } catch {
+    toast(`Share ${link}${caveat}`);
+  }
+}
+
+/** A fresh page is the surest way to release every device and timer. */
+function backToLobby(reason: unknown): void {
+  if (reason) sessionStorage.setItem("notice", describe(reason));
+  location.reload();
+}

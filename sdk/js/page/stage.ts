@@ -1,0 +1,115 @@
+import type { Room, Source } from "../src/index.js";
+import { find } from "./dom.js";
+import { spacing, tileSize } from "./layout.js";
+import { type Subject, Tile } from "./tile.js";
+
+/** A page holds at most this many tiles, so the page needs this many video slots. */
+export const mostTiles = 9;
+
+/** Stage draws one page of tiles. Only those exist, so a room of thousands costs no more than nine. */
+export class Stage {
+  readonly #element = find("#stage");
+  readonly #tiles = new Map<string, Tile>();
+  #page = 0;
+  #talkers: number[] = [];
+  /** Participants who were brought to the first page by talking, latest first. */
+  #promoted: number[] = [];
+  #drawing = false;
+
+  constructor(
+    private readonly room: Room,
+    private readonly preview: (source: Source) => MediaStreamTrack | undefined,
+  ) {
+    room.on("roster", this.redraw);
+    room.on("talkers", (talkers) => {
+      this.#talkers = talkers;
+      const unseen = this.#page === 0 ? talkers.filter((id) => !this.#tiles.has(String(id))) : [];
+      this.#promoted = [...new Set([...unseen, ...this.#promoted])].slice(0, 3);
+      this.redraw();
+    });
+    new ResizeObserver(this.redraw).observe(this.#element);
+    find("#previous").onclick = () => this.#turn(-1);
+    find("#next").onclick = () => this.#turn(1);
+  }
+
+  /** Draws once for a burst of changes. */
+  readonly redraw = (): void => {
+    if (this.#drawing) return;
+    this.#drawing = true;
+    requestAnimationFrame(() => {
+      this.#drawing = false;
+      if (this.room.state !== "closed") this.#draw();
+    });
+  };
+
+  #turn(pages: number): void {
+    this.#page += pages;
+    this.redraw();
+  }
+
+  #subjects(): { screens: Subject[]; people: Subject[] } {
+    const tracks = new Map([...this.room.tracks.values()].map((t) => [`${t.participant} ${t.source}`, t]));
+    const [screens, people]: [Subject[], Subject[]] = [[], []];
+    for (const participant of this.room.participants.values()) {
+      const { id } = participant;
+      const muted = tracks.get(`${id} microphone`)?.muted ?? true;
+      const preview = id === this.room.self?.id ? this.preview("camera") : undefined;
+      people.push({
+        key: String(id),
+        participant,
+        screen: false,
+        video: tracks.get(`${id} camera`),
+        preview,
+        muted,
+      });
+      const video = tracks.get(`${id} screen`);
+      // One's own screen would show a hall of mirrors.
+      if (video && id !== this.room.self?.id) {
+        screens.unshift({ key: `${id} screen`, participant, screen: true, video, preview: undefined, muted });
+      }
+    }
+    const rank = ({ participant: { id }, video }: Subject) =>
+      id === this.room.self?.id ? 0 : this.#promoted.includes(id) ? 1 : video ? 2 : 3;
+    return { screens, people: people.sort((a, b) => rank(a) - rank(b)) };
+  }
+
+  #draw(): void {
+    const { clientWidth: width, clientHeight: height, style } = this.#element;
+    const { screens, people } = this.#subjects();
+    // The newest screen stays above the pages. Any others take their turn among the people.
+    const pinned = screens.slice(0, 1);
+    const paged = [...screens.slice(1).map((subject) => ({ ...subject, screen: false })), ...people];
+    const perPage = width < 600 ? (pinned.length ? 2 : 4) : pinned.length ? 5 : mostTiles;
+    const pages = Math.max(1, Math.ceil(paged.length / perPage));
+    this.#page = Math.max(0, Math.min(this.#page, pages - 1));
+    const shown = paged.slice(this.#page * perPage, (this.#page + 1) * perPage);
+
+    const size = tileSize(shown.length, width, pinned.length ? height / 5 : height);
+    style.setProperty("--width", `${size.width}px`);
+    style.setProperty("--height", `${size.height}px`);
+    style.setProperty("--screen-height", `${Math.floor(height * 0.8) - spacing}px`);
+    this.#place([...pinned, ...shown]);
+
+    find("#count").textContent = people.length === 1 ? "only you" : `${people.length} people`;
+    find("#pager").hidden = pages === 1;
+    find("#page").textContent = `${this.#page + 1} / ${pages}`;
+    find<HTMLButtonElement>("#previous").disabled = this.#page === 0;
+    find<HTMLButtonElement>("#next").disabled = this.#page === pages - 1;
+  }
+
+  #place(subjects: Subject[]): void {
+    for (const [key, tile] of this.#tiles) {
+      if (subjects.some((subject) => subject.key === key)) continue;
+      tile.remove();
+      this.#tiles.delete(key);
+    }
+    for (const [order, subject] of subjects.entries()) {
+      const tile = this.#tiles.get(subject.key) ?? new Tile(this.room);
+      // Moving a video in the document would interrupt it, so CSS does the ordering.
+      if (!this.#tiles.has(subject.key)) this.#element.append(tile.element);
+      this.#tiles.set(subject.key, tile);
+      tile.element.style.order = String(order);
+      tile.draw(subject, this.#talkers.includes(subject.participant.id));
+    }
+  }
+}

@@ -1,0 +1,54 @@
+import type { Participant, Room, Track } from "../src/index.js";
+import { find, toast } from "./dom.js";
+import { hueOf } from "./testcard.js";
+
+/** What a tile is to show. */
+export interface Subject {
+  readonly key: string;
+  readonly participant: Participant;
+  readonly screen: boolean;
+  readonly video: Track | undefined;
+  /** One's own picture, which needs no trip through the server. */
+  readonly preview: MediaStreamTrack | undefined;
+  readonly muted: boolean;
+}
+
+export class Tile {
+  readonly element = find(
+    "figure",
+    find<HTMLTemplateElement>("#tile").content.cloneNode(true) as DocumentFragment,
+  );
+  readonly #video = find<HTMLVideoElement>("video", this.element);
+  #showing: number | MediaStreamTrack | undefined;
+  #detach: (() => void) | undefined;
+
+  constructor(private readonly room: Room) {}
+
+  draw({ participant, screen, video, preview, muted }: Subject, talking: boolean): void {
+    const name = participant.name || participant.identity;
+    const own = participant.id === this.room.self?.id;
+    find("bdi", this.element).textContent = name + (screen ? " (screen)" : own ? " (you)" : "");
+    find(".initial", this.element).textContent = [...name][0]?.toUpperCase() ?? "";
+    this.element.style.setProperty("--hue", String(hueOf(name)));
+    const dark = !video || video.muted;
+    const mirrored = !screen && preview !== undefined && !("canvas" in preview);
+    const classes = { screen, dark, mirrored, muted: muted && !screen, talking: talking && !screen };
+    for (const [name, on] of Object.entries(classes)) this.element.classList.toggle(name, on);
+
+    const showing = own ? preview : video?.id;
+    if (showing === this.#showing) return;
+    this.#showing = showing;
+    this.#detach?.();
+    this.#video.srcObject = preview ? new MediaStream([preview]) : null;
+    try {
+      if (video && !own) this.#detach = this.room.attach(video, this.#video);
+    } catch (error) {
+      toast(error);
+    }
+  }
+
+  remove(): void {
+    this.#detach?.();
+    this.element.remove();
+  }
+}

@@ -1,0 +1,59 @@
+import { Error_Code, type Error as WireError } from "./gen/signalpb/room_pb.js";
+
+export type ErrorCode =
+  /** The request is malformed or impossible. */
+  | "invalid"
+  /** The token is bad or has expired. */
+  | "unauthenticated"
+  /** The token lacks the grant. */
+  | "forbidden"
+  | "not_found"
+  /** A limit on size, number or rate was passed. */
+  | "limit"
+  /** The service cannot take changes now. The change did not happen. */
+  | "unavailable"
+  /** No worker has room. */
+  | "full"
+  /** The participant is no longer in the room. A pending change may or may not have happened. */
+  | "gone"
+  /** Signalling works, but no media connection to the worker could be made. */
+  | "unreachable"
+  /** The browser, or the page's security policy, lacks something that is needed. */
+  | "unsupported";
+
+export class LanternError extends Error {
+  override readonly name = "LanternError";
+
+  constructor(
+    readonly code: ErrorCode,
+    message: string,
+    /** If above zero, the same request may succeed after this long. */
+    readonly retryAfterMs = 0,
+  ) {
+    super(message);
+  }
+}
+
+const codes: Partial<Record<Error_Code, ErrorCode>> = {
+  [Error_Code.UNAUTHENTICATED]: "unauthenticated",
+  [Error_Code.FORBIDDEN]: "forbidden",
+  [Error_Code.NOT_FOUND]: "not_found",
+  [Error_Code.LIMIT]: "limit",
+  [Error_Code.UNAVAILABLE]: "unavailable",
+  [Error_Code.RESUME]: "unavailable",
+  [Error_Code.FULL]: "full",
+  [Error_Code.GONE]: "gone",
+  [Error_Code.REJOIN]: "gone",
+};
+
+export function fromWire(error: WireError | undefined): LanternError {
+  if (!error) return new LanternError("invalid", "refused with no reason given");
+  return new LanternError(codes[error.code] ?? "invalid", error.message, error.retryAfterMs);
+}
+
+/** Waits until a refused change is worth asking for again, or throws the error if it never will be. */
+export async function backOff(error: unknown): Promise<void> {
+  if (!(error instanceof LanternError) || (error.code !== "unavailable" && !error.retryAfterMs)) throw error;
+  const delay = (error.retryAfterMs || 500) * (1 + Math.random() / 2);
+  await new Promise((resolve) => setTimeout(resolve, delay));
+}

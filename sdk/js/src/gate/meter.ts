@@ -1,0 +1,48 @@
+import type { Gap } from "../types.js";
+
+/** A video slot's number, or all the audio slots together: talkers may swap those at a handoff. */
+export type Stream = number | "audio";
+
+// A stream counts as flowing if its last frame was this close to the last frame of any.
+const flowingMs = 500;
+// A stream that is not back this long after a handoff has probably ended for a reason of its own.
+const patienceMs = 3000;
+
+/** Meter measures how long each flowing stream waits for its first frame from a new owner. */
+export class Meter {
+  #epoch = 0n;
+  readonly #last = new Map<Stream, number>();
+  #open: { waiting: Set<Stream>; until: number; audioMs?: number; videoMs?: number } | undefined;
+
+  constructor(private readonly report: (gap: Gap) => void) {}
+
+  /** Takes the gate's mark. Call it before each frame, and whenever the mark may have risen. */
+  epoch(epoch: bigint, now: number): void {
+    if (epoch === this.#epoch) {
+      if (this.#open && now > this.#open.until) this.#finish();
+      return;
+    }
+    this.#epoch = epoch;
+    const latest = Math.max(...this.#last.values());
+    const flowing = [...this.#last].filter(([, at]) => at >= latest - flowingMs).map(([stream]) => stream);
+    // One handoff on the heels of another is one interruption.
+    const waiting = new Set([...(this.#open?.waiting ?? []), ...flowing]);
+    this.#open = { ...this.#open, waiting, until: now + patienceMs };
+  }
+
+  frame(stream: Stream, now: number): void {
+    const open = this.#open;
+    if (open?.waiting.delete(stream)) {
+      const field = stream === "audio" ? "audioMs" : "videoMs";
+      open[field] = Math.max(open[field] ?? 0, Math.round(now - (this.#last.get(stream) ?? now)));
+      if (!open.waiting.size) this.#finish();
+    }
+    this.#last.set(stream, now);
+  }
+
+  #finish(): void {
+    const { audioMs, videoMs } = this.#open ?? {};
+    this.#open = undefined;
+    if (audioMs !== undefined || videoMs !== undefined) this.report({ epoch: this.#epoch, audioMs, videoMs });
+  }
+}

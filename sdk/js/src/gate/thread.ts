@@ -1,0 +1,50 @@
+import { LanternError } from "../errors.js";
+import type { Verdict } from "./gate.js";
+import type { Finding, Question } from "./worker.js";
+
+/** The text of worker.ts, put here by build.js. */
+declare const GATE_WORKER: string;
+
+export type Observation = Exclude<Finding, { kind: "verdict" }>;
+
+/** GateThread is the page's end of the worker that holds the epoch gate. */
+export class GateThread {
+  readonly #url = URL.createObjectURL(new Blob([GATE_WORKER], { type: "text/javascript" }));
+  readonly #worker = new Worker(this.#url, { name: "lantern gate" });
+  readonly #asked = new Map<number, Verdict>();
+  #id = 0;
+
+  constructor(observe: (observation: Observation) => void, fail: (error: LanternError) => void) {
+    this.#worker.onerror = () =>
+      fail(
+        new LanternError(
+          "unsupported",
+          "a web worker failed: the page's policy must allow `worker-src blob:`",
+        ),
+      );
+    this.#worker.onmessage = ({ data }: MessageEvent<Finding>) => {
+      if (data.kind !== "verdict") return observe(data);
+      const verdict = this.#asked.get(data.id);
+      this.#asked.delete(data.id);
+      verdict?.(data.passed);
+    };
+  }
+
+  /** Puts a control message to the gate. Verdicts come in the order of asking. */
+  admit(epoch: bigint, abrupt: boolean, verdict: Verdict): void {
+    const id = ++this.#id;
+    this.#asked.set(id, verdict);
+    this.#worker.postMessage({ id, epoch, abrupt } satisfies Question);
+  }
+
+  /** Sends a slot's frames through the gate. */
+  guard(receiver: RTCRtpReceiver, slot: number): void {
+    receiver.transform = new RTCRtpScriptTransform(this.#worker, { slot });
+  }
+
+  close(): void {
+    this.#worker.onmessage = null;
+    this.#worker.terminate();
+    URL.revokeObjectURL(this.#url);
+  }
+}

@@ -1,0 +1,6 @@
+export { type ErrorCode, LanternError } from "./errors.js";
+export type { Publication } from "./publication.js";
+export type { PublishOptions } from "./publisher.js";
+export { Room } from "./room.js";
+export type * from "./types.js";
+export type { AttachOptions } from "./viewer.js";

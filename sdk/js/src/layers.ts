@@ -1,0 +1,40 @@
+import type { Layer, Source } from "./types.js";
+
+export interface Size {
+  readonly width: number;
+  readonly height: number;
+}
+
+/** A layer to send, at 1/scale of the source's width and height. */
+export interface Encoding extends Layer {
+  readonly rid: string;
+  readonly scale: number;
+}
+
+/** Plans what to send for a source of the given size, smallest layer first. */
+export function planLayers(source: Source, { width, height }: Size): Encoding[] {
+  if (source === "microphone") return [{ rid: "", scale: 1, width: 0, height: 0, bitrate: 48_000 }];
+  if (source === "screen") return [{ rid: "", scale: 1, width, height, bitrate: 2_000_000 }];
+  // Browsers refuse to make more layers than these from a small picture.
+  const area = width * height;
+  const scales = area >= 960 * 540 ? [4, 2, 1] : area >= 480 * 270 ? [2, 1] : [1];
+  return scales.map((scale, index) => ({
+    rid: scales.length > 1 ? String(index) : "",
+    scale,
+    width: Math.floor(width / scale),
+    height: Math.floor(height / scale),
+    // 150 kbit/s at 180p, 470 at 360p and 1,500 at 720p.
+    bitrate: Math.min(4000, Math.round(15 * (area / scale ** 2 / (320 * 180)) ** 0.83) * 10 || 10) * 1000,
+  }));
+}
+
+// The next layer up costs three times the bits, so a little stretching is a good trade.
+const maxStretch = 1.3;
+
+/** Picks the smallest layer that fills a box of device pixels. */
+export function pickLayer(layers: readonly Layer[], box: Size): number {
+  const index = layers.findIndex(
+    ({ width, height }) => width * maxStretch >= box.width && height * maxStretch >= box.height,
+  );
+  return index < 0 ? layers.length - 1 : index;
+}

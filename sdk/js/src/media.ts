@@ -1,0 +1,136 @@
+import { backOff, LanternError } from "./errors.js";
+import type { Route } from "./gen/signalpb/signal_pb.js";
+import { type Blueprint, draft, Peer } from "./peer.js";
+import { Reach, readTraffic } from "./reach.js";
+import type { Session } from "./session.js";
+
+export interface MediaListener {
+  /** A new connection takes the place of any earlier one. It has not negotiated yet. */
+  peer(peer: Peer): void;
+  stateChanged(): void;
+  error(error: LanternError): void;
+}
+
+// Browsers take 15 to 30 s to call a connection failed, and Firefox cannot revive one after that.
+const patienceMs = { secured: 3000, fresh: 10_000 };
+const reachIntervalMs = 250;
+
+/** Media keeps a session's peer connection pointed at the room's owner, and replaces it if it dies. */
+export class Media {
+  peer: Peer | undefined;
+  /** The connection that the worker has been asked for. The old one serves until its route comes. */
+  #next: { blueprint: Blueprint; transport: bigint } | undefined;
+  #rebuilding = false;
+  #closed = false;
+  #patience: ReturnType<typeof setTimeout> | undefined;
+  #reach = { epoch: 0n, judge: new Reach(), lost: false, checkedAt: 0 };
+
+  constructor(
+    private readonly session: Session,
+    private readonly first: Blueprint,
+    private readonly policy: RTCIceTransportPolicy,
+    private readonly listener: MediaListener,
+  ) {
+    this.#next = { blueprint: first, transport: 0n };
+  }
+
+  get connected(): boolean {
+    return this.peer?.connection.connectionState === "connected" && !this.#reach.lost;
+  }
+
+  attached(epoch: bigint): void {
+    this.#reach = { epoch, judge: new Reach(), lost: false, checkedAt: 0 };
+  }
+
+  route(route: Route): void {
+    if (route.transport === this.#next?.transport) this.#replace(this.#next.blueprint, route);
+    const peer = this.peer;
+    if (route.transport !== peer?.route.transport) {
+      this.#rebuild();
+    } else if (route.iceUfrag !== peer.route.iceUfrag && !(route.keyed && peer.secured)) {
+      // The handshake was cut short, and the new owner cannot finish it.
+      this.#rebuild();
+    } else {
+      peer.follow(route).then(() => {
+        if (route.confirm) this.session.send({ case: "confirm", value: { ssrcs: route.ssrcs } });
+      });
+    }
+  }
+
+  /** Called while no frames come: tells the gateway if the worker has stopped answering altogether. */
+  async checkReach(): Promise<void> {
+    const [reach, peer] = [this.#reach, this.peer];
+    if (!peer?.secured || this.#closed || performance.now() - reach.checkedAt < reachIntervalMs) return;
+    reach.checkedAt = performance.now();
+    const stats = await peer.connection.getStats().catch(() => undefined);
+    if (!stats || reach !== this.#reach) return;
+    const lost = reach.judge.lost(readTraffic(stats.values()), performance.now());
+    // The call that withdraws the report must come even if frames are back.
+    if (lost) setTimeout(() => this.checkReach(), 2 * reachIntervalMs);
+    if (lost === reach.lost) return;
+    reach.lost = lost;
+    this.session.send({ case: "reach", value: { epoch: reach.epoch, lost } });
+    this.listener.stateChanged();
+  }
+
+  close(): void {
+    this.#closed = true;
+    clearTimeout(this.#patience);
+    this.peer?.connection.close();
+  }
+
+  #replace(blueprint: Blueprint, route: Route): void {
+    this.#next = undefined;
+    this.#rebuilding = false;
+    this.peer?.connection.close();
+    const peer = new Peer(blueprint, route, this.policy, {
+      stateChanged: () => this.#watch(peer),
+      broken: (cause) => {
+        this.listener.error(new LanternError("unsupported", `the browser refused a negotiation: ${cause}`));
+        this.#giveUpLater(peer);
+      },
+    });
+    this.peer = peer;
+    this.listener.peer(peer);
+    this.#watch(peer);
+  }
+
+  #watch(peer: Peer): void {
+    const state = peer.connection.connectionState;
+    if (state === "connected") clearTimeout(this.#patience);
+    else if (state === "failed" && peer.secured) this.#rebuild();
+    else this.#giveUpLater(peer);
+    this.listener.stateChanged();
+  }
+
+  #giveUpLater(peer: Peer): void {
+    clearTimeout(this.#patience);
+    const giveUp = () => {
+      if (!peer.secured) {
+        const where = peer.route.addresses.join(" or ");
+        this.listener.error(
+          new LanternError("unreachable", `no media connection to ${where}: is UDP blocked?`),
+        );
+      }
+      this.#rebuild();
+    };
+    this.#patience = setTimeout(giveUp, peer.secured ? patienceMs.secured : patienceMs.fresh);
+  }
+
+  async #rebuild(): Promise<void> {
+    if (this.#rebuilding) return;
+    this.#rebuilding = true;
+    try {
+      const blueprint = await draft(this.first.transport.videoSlots);
+      for (;;) {
+        const { counter, decided } = this.session.request({ case: "reconnect", value: blueprint.transport });
+        this.#next = { blueprint, transport: counter };
+        if (await decided.catch(backOff)) return;
+      }
+    } catch (error) {
+      this.#rebuilding = false;
+      if (!this.#closed)
+        this.listener.error(new LanternError("unreachable", `cannot reconnect media: ${error}`));
+    }
+  }
+}

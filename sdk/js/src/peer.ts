@@ -1,0 +1,178 @@
+import { LanternError } from "./errors.js";
+import type { Transport } from "./gen/signalpb/room_pb.js";
+import type { Route } from "./gen/signalpb/signal_pb.js";
+import type { Encoding } from "./layers.js";
+import { audioSlots, isCommonH264, readTransport, splitAddress, writeAnswer } from "./sdp.js";
+import type { Codec } from "./types.js";
+
+/** What the worker is told of a connection before it exists. */
+export interface Blueprint {
+  readonly certificate: RTCCertificate;
+  readonly transport: Transport;
+}
+
+export interface PeerListener {
+  stateChanged(): void;
+  /** A negotiation failed, so this connection is of no more use. */
+  broken(cause: unknown): void;
+}
+
+/** Makes a certificate, and learns from a throwaway offer how this browser numbers things. */
+export async function draft(videoSlots: number): Promise<Blueprint> {
+  if (typeof RTCPeerConnection === "undefined" || typeof RTCRtpScriptTransform === "undefined") {
+    throw new LanternError("unsupported", "this browser lacks WebRTC with encoded transforms; update it");
+  }
+  const algorithm = { name: "ECDSA", namedCurve: "P-256" };
+  const certificate = await RTCPeerConnection.generateCertificate(algorithm);
+  const connection = new RTCPeerConnection({ certificates: [certificate], bundlePolicy: "max-bundle" });
+  try {
+    addSlots(connection, 1);
+    // Firefox offers the RID extensions only where it sends simulcast.
+    add(connection, ["vp8"], { direction: "sendonly", sendEncodings: [{ rid: "0" }, { rid: "1" }] });
+    const { sdp = "" } = await connection.createOffer();
+    return { certificate, transport: readTransport(sdp, videoSlots) };
+  } finally {
+    connection.close();
+  }
+}
+
+function matches({ mimeType, sdpFmtpLine = "" }: RTCRtpCodec, codec: Codec | "rtx"): boolean {
+  return mimeType.toLowerCase().endsWith(`/${codec}`) && (codec !== "h264" || isCommonH264(sdpFmtpLine));
+}
+
+export function supports(side: typeof RTCRtpSender | typeof RTCRtpReceiver, codec: Codec): boolean {
+  const known = side.getCapabilities(codec === "opus" ? "audio" : "video")?.codecs ?? [];
+  return known.some((each) => matches(each, codec));
+}
+
+function add(connection: RTCPeerConnection, codecs: Codec[], init: RTCRtpTransceiverInit): RTCRtpTransceiver {
+  const kind = codecs.includes("opus") ? "audio" : "video";
+  const transceiver = connection.addTransceiver(kind, init);
+  const known = RTCRtpReceiver.getCapabilities(kind)?.codecs ?? [];
+  const wanted = [...codecs, "rtx" as const];
+  transceiver.setCodecPreferences(wanted.flatMap((codec) => known.filter((each) => matches(each, codec))));
+  return transceiver;
+}
+
+function addSlots(connection: RTCPeerConnection, videoSlots: number): RTCRtpReceiver[] {
+  return Array.from({ length: audioSlots + videoSlots }, (_, slot) => {
+    return add(connection, slot < audioSlots ? ["opus"] : ["vp8", "h264"], { direction: "recvonly" })
+      .receiver;
+  });
+}
+
+function iceServers(route: Route): RTCIceServer[] {
+  return route.iceServers.map(({ urls, username, credential }) => ({ urls, username, credential }));
+}
+
+/** Peer is one RTCPeerConnection. It negotiates with itself, and outlives any number of workers. */
+export class Peer {
+  readonly connection: RTCPeerConnection;
+  /** One for each slot: audio, then video. */
+  readonly receivers: RTCRtpReceiver[];
+  /** The handshake has finished, so the SRTP keys exist on this side. */
+  secured = false;
+  route: Route;
+  readonly #transport: Transport;
+  #negotiations: Promise<void> = Promise.resolve();
+  #version = 0;
+  #answeredUfrag: string;
+  #sections: number;
+  #hurried = false;
+
+  constructor(
+    { certificate, transport }: Blueprint,
+    route: Route,
+    iceTransportPolicy: RTCIceTransportPolicy,
+    private readonly listener: PeerListener,
+  ) {
+    this.#transport = transport;
+    this.route = route;
+    this.#answeredUfrag = route.iceUfrag;
+    this.connection = new RTCPeerConnection({
+      certificates: [certificate],
+      bundlePolicy: "max-bundle",
+      iceServers: iceServers(route),
+      iceTransportPolicy,
+    });
+    this.receivers = addSlots(this.connection, transport.videoSlots);
+    this.#sections = this.receivers.length;
+    this.connection.onconnectionstatechange = () => {
+      if (this.connection.connectionState === "connected") {
+        this.secured = true;
+        this.#hurryChecks();
+      }
+      listener.stateChanged();
+    };
+    this.#negotiate();
+  }
+
+  /** Moves to a new worker or to new SSRCs, and resolves when the browser is ready for them. */
+  follow(route: Route): Promise<void> {
+    const before = this.route;
+    // The browser would start a new handshake if the fingerprint changed.
+    this.route = { ...route, fingerprint: before.fingerprint };
+    const same = route.iceUfrag === before.iceUfrag && route.ssrcs.join() === before.ssrcs.join();
+    return same ? this.#negotiations : this.#negotiate();
+  }
+
+  /**
+   * Adds a sender under the given MID, which must be above all earlier ones. Browsers number their
+   * sections in order, so idle ones stand in for the MIDs that an earlier connection used up.
+   */
+  addSender(mid: number, codec: Codec, layers: readonly Encoding[]): RTCRtpTransceiver {
+    for (; this.#sections < mid; this.#sections++) add(this.connection, ["opus"], { direction: "inactive" });
+    this.#sections++;
+    const sendEncodings = layers.map(({ rid, scale, bitrate }) => ({
+      maxBitrate: bitrate,
+      ...(rid && { rid }),
+      ...(codec !== "opus" && { scaleResolutionDownBy: scale }),
+    }));
+    const transceiver = add(this.connection, [codec], { direction: "sendonly", sendEncodings });
+    this.#negotiate();
+    return transceiver;
+  }
+
+  removeSender(transceiver: RTCRtpTransceiver): void {
+    // A section that was stopped before its first offer would not use up its MID.
+    this.#enqueue(async () => transceiver.stop());
+    this.#negotiate();
+  }
+
+  /** Runs a step when no negotiation is under way. Never rejects: a failure goes to the listener. */
+  #enqueue(step: () => Promise<void>): Promise<void> {
+    this.#negotiations = this.#negotiations.then(step).catch((cause) => {
+      if (this.connection.signalingState !== "closed") this.listener.broken(cause);
+    });
+    return this.#negotiations;
+  }
+
+  #negotiate(): Promise<void> {
+    return this.#enqueue(async () => {
+      const { connection, route } = this;
+      const iceRestart = route.iceUfrag !== this.#answeredUfrag;
+      if (iceRestart && route.iceServers.length) {
+        connection.setConfiguration({ ...connection.getConfiguration(), iceServers: iceServers(route) });
+      }
+      const offer = await connection.createOffer({ iceRestart });
+      await connection.setLocalDescription(offer);
+      const sdp = writeAnswer(offer.sdp ?? "", this.#transport, route, ++this.#version);
+      await connection.setRemoteDescription({ type: "answer", sdp });
+      this.#answeredUfrag = route.iceUfrag;
+    });
+  }
+
+  /**
+   * Once connected, Chromium looks for ICE checks to send only every 250 ms, and a restart waits for
+   * that timer. It looks every 48 ms while any candidate is still unchecked. So give it one that it
+   * can never check, having no password for it, and that ranks too high to be pruned. Nothing is
+   * ever sent there. A browser that follows the standard refuses the unknown ufrag, which is fine.
+   */
+  #hurryChecks(): void {
+    if (this.#hurried) return;
+    this.#hurried = true;
+    const { host } = splitAddress(this.route.addresses[0] ?? "");
+    const candidate = `candidate:9 1 udp 2130706431 ${host} 9 typ host ufrag never`;
+    this.connection.addIceCandidate({ candidate, sdpMid: "0", usernameFragment: "never" }).catch(() => {});
+  }
+}

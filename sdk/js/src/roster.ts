@@ -1,0 +1,118 @@
+import * as wire from "./gen/signalpb/room_pb.js";
+import type { Codec, LeaveReason, Participant, RoomEvents, Source, Track } from "./types.js";
+
+export const wireSources: Record<Source, wire.Source> = {
+  microphone: wire.Source.MICROPHONE,
+  camera: wire.Source.CAMERA,
+  screen: wire.Source.SCREEN,
+};
+
+export const wireCodecs: Record<Codec, wire.Codec> = {
+  opus: wire.Codec.OPUS,
+  vp8: wire.Codec.VP8,
+  h264: wire.Codec.H264,
+};
+
+const wireReasons: Record<LeaveReason, wire.Leave_Reason> = {
+  left: wire.Leave_Reason.LEFT,
+  removed: wire.Leave_Reason.REMOVED,
+  replaced: wire.Leave_Reason.REPLACED,
+  timed_out: wire.Leave_Reason.TIMED_OUT,
+};
+
+function nameOf<Name extends string>(table: Record<Name, number>, value: number): Name | undefined {
+  return (Object.keys(table) as Name[]).find((name) => table[name] === value);
+}
+
+type Name = "joined" | "left" | "published" | "unpublished" | "muted" | "roster";
+
+/** An event for the application, with its arguments. */
+export type Notice = { [N in Name]: [N, ...RoomEvents[N]] }[Name];
+
+/** Roster is the room's public state. Its entries are replaced, never changed in place. */
+export class Roster {
+  readonly participants = new Map<number, Participant>();
+  readonly tracks = new Map<number, Track>();
+  metadata = "";
+
+  /** Starts again from a snapshot. Whoever was listed before leaves, since ids do not carry over. */
+  load(roster: wire.Roster): Notice[] {
+    const gone = [...this.participants.keys()].flatMap((id) => this.#leave(id, "left"));
+    this.metadata = roster.metadata;
+    return [
+      ...gone,
+      ...roster.participants.flatMap((participant) => this.#join(participant)),
+      ...roster.tracks.flatMap((track) => this.#publish(track)),
+      ["roster"],
+    ];
+  }
+
+  apply(event: wire.Event): Notice[] {
+    const notices = this.#change(event);
+    return notices ? [...notices, ["roster"]] : [];
+  }
+
+  #change({ kind }: wire.Event): Notice[] | undefined {
+    switch (kind.case) {
+      case "joined":
+        return this.#join(kind.value);
+      case "left":
+        return this.#leave(kind.value.participant, nameOf(wireReasons, kind.value.reason) ?? "left");
+      case "published":
+        return this.#publish(kind.value);
+      case "unpublished":
+        return this.#unpublish(kind.value.track);
+      case "muted": {
+        const before = this.tracks.get(kind.value.track);
+        if (!before) return undefined;
+        const track = { ...before, muted: kind.value.muted };
+        this.tracks.set(track.id, track);
+        return [["muted", track]];
+      }
+      case "attributes": {
+        const before = this.participants.get(kind.value.participant);
+        if (!before) return undefined;
+        const merged = Object.entries({ ...before.attributes, ...kind.value.values });
+        const attributes = Object.fromEntries(merged.filter(([, value]) => value !== ""));
+        this.participants.set(before.id, { ...before, attributes });
+        return [];
+      }
+      case "metadata":
+        this.metadata = kind.value.value;
+        return [];
+      default:
+        return undefined;
+    }
+  }
+
+  #join({ id, identity, name, attributes }: wire.Participant): Notice[] {
+    const participant = { id, identity, name, attributes };
+    this.participants.set(id, participant);
+    return [["joined", participant]];
+  }
+
+  #leave(id: number, reason: LeaveReason): Notice[] {
+    const participant = this.participants.get(id);
+    if (!participant) return [];
+    const own = [...this.tracks.values()].filter((track) => track.participant === id);
+    this.participants.delete(id);
+    return [...own.flatMap((track) => this.#unpublish(track.id)), ["left", participant, reason]];
+  }
+
+  #publish(from: wire.Track): Notice[] {
+    const source = nameOf(wireSources, from.source);
+    const codec = nameOf(wireCodecs, from.codec);
+    // A newer server may know kinds of track that this version cannot play.
+    if (!source || !codec) return [];
+    const layers = from.layers.map(({ width, height, bitrate }) => ({ width, height, bitrate }));
+    const track = { id: from.id, participant: from.participant, source, codec, layers, muted: from.muted };
+    this.tracks.set(track.id, track);
+    return [["published", track]];
+  }
+
+  #unpublish(id: number): Notice[] {
+    const track = this.tracks.get(id);
+    this.tracks.delete(id);
+    return track ? [["unpublished", track]] : [];
+  }
+}

@@ -1,0 +1,155 @@
+// No SDP crosses the network. The worker learns the browser's numbering from a Transport, and the
+// browser gets an answer that is written here from its own offer and the worker's Route.
+import { create } from "@bufbuild/protobuf";
+import { type Transport, TransportSchema } from "./gen/signalpb/room_pb.js";
+import type { Route } from "./gen/signalpb/signal_pb.js";
+
+export const audioSlots = 3;
+
+/** Constrained Baseline with fragmentation: the one form of H.264 that every endpoint has. */
+export function isCommonH264(fmtp: string): boolean {
+  return /profile-level-id=42e0/i.test(fmtp) && fmtp.includes("packetization-mode=1");
+}
+
+const extensions = {
+  midExtension: "urn:ietf:params:rtp-hdrext:sdes:mid",
+  ridExtension: "urn:ietf:params:rtp-hdrext:sdes:rtp-stream-id",
+  repairedRidExtension: "urn:ietf:params:rtp-hdrext:sdes:repaired-rtp-stream-id",
+  audioLevelExtension: "urn:ietf:params:rtp-hdrext:ssrc-audio-level",
+  transportSequenceExtension: "http://www.ietf.org/id/draft-holmer-rmcat-transport-wide-cc-extensions-01",
+} as const;
+
+function extensionId(sdp: string, uri: string): number {
+  const line = [...sdp.matchAll(/^a=extmap:(\d+)\S* (\S+)/gm)].find((match) => match[2] === uri);
+  return Number(line?.[1] ?? 0);
+}
+
+function formats(sdp: string) {
+  return [...sdp.matchAll(/^a=rtpmap:(\d+) (\S+)/gm)].map(([, type, encoding = ""]) => ({
+    type: Number(type),
+    encoding,
+    name: encoding.split("/")[0]?.toLowerCase(),
+    fmtp: new RegExp(`^a=fmtp:${type} (.*)`, "m").exec(sdp)?.[1] ?? "",
+  }));
+}
+
+/** Reads the browser's certificate and numbering from an offer that has every kind of section. */
+export function readTransport(offer: string, videoSlots: number): Transport {
+  const all = formats(offer);
+  const find = (name: string, accept: (fmtp: string) => boolean = () => true) =>
+    all.find((format) => format.name === name && accept(format.fmtp))?.type ?? 0;
+  const rtx = (type: number) => find("rtx", (fmtp) => fmtp.split(";").includes(`apt=${type}`));
+  const vp8 = find("vp8");
+  const h264 = find("h264", isCommonH264);
+  const digest = /^a=fingerprint:sha-256 (\S+)/im.exec(offer)?.[1] ?? "";
+  return create(TransportSchema, {
+    fingerprint: Uint8Array.from(digest.split(":"), (byte) => Number.parseInt(byte, 16)),
+    videoSlots,
+    opusPayloadType: find("opus"),
+    vp8PayloadType: vp8,
+    vp8RtxPayloadType: rtx(vp8),
+    h264PayloadType: h264,
+    h264RtxPayloadType: rtx(h264),
+    ...Object.fromEntries(Object.entries(extensions).map(([field, uri]) => [field, extensionId(offer, uri)])),
+  });
+}
+
+export function splitAddress(address: string): { host: string; port: string } {
+  const colon = address.lastIndexOf(":");
+  return { host: address.slice(0, colon).replace(/^\[|\]$/g, ""), port: address.slice(colon + 1) };
+}
+
+/** Writes the worker's answer. The offer's first sections are the receive slots, in the Route's order. */
+export function writeAnswer(offer: string, transport: Transport, route: Route, version: number): string {
+  const sections = offer.split(/^(?=m=)/m).slice(1);
+  const digest = Array.from(route.fingerprint, (byte) => byte.toString(16).padStart(2, "0")).join(":");
+  return [
+    "v=0",
+    `o=- 1 ${version} IN IP4 0.0.0.0`,
+    "s=-",
+    "t=0 0",
+    "a=ice-lite",
+    // Without this, Chromium rebuilds its encoders and sends a keyframe at every negotiation.
+    "a=extmap-allow-mixed",
+    `a=group:BUNDLE ${sections.filter(isOpen).map(midOf).join(" ")}`,
+    `a=fingerprint:sha-256 ${digest.toUpperCase()}`,
+    ...sections.flatMap((section, index) => answerSection(section, index, transport, route)),
+    "",
+  ].join("\r\n");
+}
+
+function midOf(section: string): string {
+  return /^a=mid:(\S+)/m.exec(section)?.[1] ?? "";
+}
+
+function isOpen(section: string): boolean {
+  return !/^m=\w+ 0 /.test(section) || /^a=bundle-only/m.test(section);
+}
+
+function answerSection(section: string, index: number, transport: Transport, route: Route): string[] {
+  const kind = section.startsWith("m=audio") ? "audio" : "video";
+  const head = ["c=IN IP4 0.0.0.0", `a=mid:${midOf(section)}`];
+  if (!isOpen(section)) return [section.slice(0, section.indexOf("\r\n")), ...head, "a=inactive"];
+
+  const known = [
+    transport.opusPayloadType,
+    transport.vp8PayloadType,
+    transport.vp8RtxPayloadType,
+    transport.h264PayloadType,
+    transport.h264RtxPayloadType,
+  ];
+  const kept = formats(section).filter(({ type }) => type !== 0 && known.includes(type));
+  const ssrc = route.ssrcs[index];
+  return [
+    `m=${kind} 9 UDP/TLS/RTP/SAVPF ${kept.map(({ type }) => type).join(" ")}`,
+    ...head,
+    `a=ice-ufrag:${route.iceUfrag}`,
+    `a=ice-pwd:${route.icePassword}`,
+    ...(index === 0 ? route.addresses.map(candidate) : []),
+    "a=setup:passive",
+    "a=rtcp-mux",
+    "a=rtcp-rsize",
+    ...Object.entries(extensions)
+      .filter(([, uri]) => extensionId(section, uri))
+      .map(([field, uri]) => `a=extmap:${transport[field as keyof typeof extensions]} ${uri}`),
+    ...kept.flatMap(({ type, encoding, name, fmtp }) => [
+      `a=rtpmap:${type} ${encoding}`,
+      ...(name === "opus"
+        ? [`a=fmtp:${type} minptime=10;useinbandfec=1`]
+        : fmtp
+          ? [`a=fmtp:${type} ${fmtp}`]
+          : []),
+      ...feedback(name).map((what) => `a=rtcp-fb:${type} ${what}`),
+    ]),
+    ...(ssrc === undefined ? publishing(section) : slot(kind, index, ssrc)),
+  ];
+}
+
+function candidate(address: string, rank: number): string {
+  const { host, port } = splitAddress(address);
+  return `a=candidate:${rank + 1} 1 udp ${2_000_000 - rank} ${host} ${port} typ host`;
+}
+
+function feedback(codec: string | undefined): string[] {
+  if (codec === "rtx") return [];
+  return codec === "opus" ? ["transport-cc"] : ["transport-cc", "nack", "nack pli", "ccm fir"];
+}
+
+// Each slot is a stream of its own. A browser fixes its lip-sync groups when it first sees an SSRC,
+// and slots change hands, so any shared group would soon tie one person's voice to another's picture.
+function slot(kind: string, index: number, ssrc: number): string[] {
+  const ssrcs = kind === "video" ? [ssrc, ssrc + 1] : [ssrc];
+  return [
+    "a=sendonly",
+    `a=msid:slot${index} slot${index}`,
+    ...(kind === "video" ? [`a=ssrc-group:FID ${ssrcs.join(" ")}`] : []),
+    ...ssrcs.map((each) => `a=ssrc:${each} cname:slot${index}`),
+  ];
+}
+
+function publishing(section: string): string[] {
+  if (/^a=inactive/m.test(section)) return ["a=inactive"];
+  const rids = [...section.matchAll(/^a=rid:(\S+) send/gm)].map((match) => match[1]);
+  const simulcast = rids.length ? [`a=simulcast:recv ${rids.join(";")}`] : [];
+  return ["a=recvonly", ...rids.map((rid) => `a=rid:${rid} recv`), ...simulcast];
+}

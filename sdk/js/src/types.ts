@@ -1,0 +1,97 @@
+import type { LanternError } from "./errors.js";
+
+export interface ConnectOptions {
+  /** A gateway's address, such as `wss://meet.example.com`, or several to fall back on. */
+  url: string | readonly string[];
+  /** An access token. A function is asked again in the rare case that the room must be joined anew. */
+  token: string | (() => Promise<string>);
+  /** The most video tracks that can be shown at once, up to 32. The default is 9. */
+  videoSlots?: number;
+  /** Whether the room's sound is played. The default is true. */
+  playAudio?: boolean;
+  /** `relay` sends all media through the TURN servers that the gateway names. */
+  iceTransportPolicy?: RTCIceTransportPolicy;
+}
+
+export type Source = "microphone" | "camera" | "screen";
+export type VideoCodec = "vp8" | "h264";
+export type Codec = "opus" | VideoCodec;
+
+export interface Participant {
+  readonly id: number;
+  readonly identity: string;
+  readonly name: string;
+  readonly attributes: Readonly<Record<string, string>>;
+}
+
+export interface Layer {
+  readonly width: number;
+  readonly height: number;
+  /** The most that the layer sends, in bits a second. */
+  readonly bitrate: number;
+}
+
+export interface Track {
+  readonly id: number;
+  readonly participant: number;
+  readonly source: Source;
+  readonly codec: Codec;
+  /** Smallest first. */
+  readonly layers: readonly Layer[];
+  readonly muted: boolean;
+}
+
+export interface Grants {
+  readonly publish: boolean;
+  readonly subscribe: boolean;
+  readonly moderate: boolean;
+}
+
+export interface Message {
+  /** The sender, or 0 for the admin API. */
+  readonly from: number;
+  readonly topic: string;
+  readonly data: Uint8Array;
+}
+
+/** The worker that serves the room, and the epoch of its ownership. */
+export interface Owner {
+  readonly worker: string;
+  readonly epoch: bigint;
+}
+
+/** The longest wait for a frame across a handoff. A kind that was not flowing is left out. */
+export interface Gap {
+  readonly epoch: bigint;
+  readonly audioMs?: number;
+  readonly videoMs?: number;
+}
+
+/** `reconnecting` means that the gateway or the media connection is down, and is being replaced. */
+export type State = "connecting" | "connected" | "reconnecting" | "closed";
+
+export type LeaveReason = "left" | "removed" | "replaced" | "timed_out";
+
+/** What `Room.on` listens to, with each listener's arguments. */
+export interface RoomEvents {
+  state: [state: State];
+  /** Follows every change to the participants, tracks or metadata: enough to redraw by. */
+  roster: [];
+  joined: [participant: Participant];
+  left: [participant: Participant, reason: LeaveReason];
+  published: [track: Track];
+  unpublished: [track: Track];
+  muted: [track: Track];
+  message: [message: Message];
+  /** The ids of the participants who are being heard. */
+  talkers: [participants: number[]];
+  /** The room has a new owner. `seamless` tells a drain from a failure. */
+  handoff: [owner: Owner, seamless: boolean];
+  gap: [gap: Gap];
+  /** The browser will not play sound before a click. Call `startAudio` from one. */
+  audioBlocked: [];
+  /** Something went wrong that did not end the call. */
+  error: [error: LanternError];
+  /** The call is over. There is no error after `leave`. */
+  closed: [error: LanternError | undefined];
+}

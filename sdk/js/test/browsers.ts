@@ -1,0 +1,72 @@
+import { existsSync } from "node:fs";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
+import { delimiter, join } from "node:path";
+import { type Browser, launch, type Page } from "puppeteer-core";
+import { bundle } from "../build.js";
+
+export type Engine = "chromium" | "firefox";
+
+function onPath(program: string): string {
+  const path = (process.env.PATH ?? "")
+    .split(delimiter)
+    .map((dir) => join(dir, program))
+    .find(existsSync);
+  if (!path) throw new Error(`${program} is not on PATH; CHROMIUM and FIREFOX can name the browsers`);
+  return path;
+}
+
+function start(engine: Engine): Promise<Browser> {
+  if (engine === "firefox") {
+    return launch({
+      browser: "firefox",
+      executablePath: process.env.FIREFOX ?? onPath("firefox-esr"),
+      extraPrefsFirefox: {
+        "media.autoplay.default": 0,
+        "media.peerconnection.ice.loopback": true,
+        "media.peerconnection.ice.force_interface": process.platform === "linux" ? "lo" : "lo0",
+        "media.peerconnection.ice.obfuscate_host_addresses": false,
+        "media.navigator.permission.disabled": true,
+        "media.navigator.streams.fake": true,
+      },
+    });
+  }
+  return launch({
+    executablePath: process.env.CHROMIUM ?? onPath("chromium"),
+    args: [
+      "--autoplay-policy=no-user-gesture-required",
+      "--disable-component-update",
+      "--disable-features=WebRtcHideLocalIpsWithMdns",
+      "--disable-gpu",
+      ...(process.getuid?.() === 0 ? ["--no-sandbox"] : []),
+    ],
+  });
+}
+
+/** Browsers starts each stock browser once, and opens windows in it. */
+export class Browsers {
+  readonly #running = new Map<Engine, Promise<Browser>>();
+  readonly #script: string = bundle({ entryPoints: ["test/probe.ts"], write: false }).outputFiles[0].text;
+  readonly #server = createServer((request, response) => {
+    const script = request.url === "/probe.js";
+    response.setHeader("Content-Type", script ? "text/javascript" : "text/html");
+    response.end(
+      script ? this.#script : '<!doctype html><body><script type="module" src="probe.js"></script>',
+    );
+  }).listen(0, "127.0.0.1");
+
+  /** Opens a window of its own, since a tab behind another pauses its video. The default is the probe. */
+  async open(engine: Engine, url?: string): Promise<Page> {
+    const browser = this.#running.get(engine) ?? start(engine);
+    this.#running.set(engine, browser);
+    const page = await (await (await browser).createBrowserContext()).newPage();
+    await page.setViewport({ width: 1366, height: 768 });
+    await page.goto(url ?? `http://127.0.0.1:${(this.#server.address() as AddressInfo).port}/`);
+    return page;
+  }
+
+  async stop(): Promise<void> {
+    await Promise.allSettled([...this.#running.values()].map(async (browser) => (await browser).close()));
+    this.#server.close();
+  }
+}

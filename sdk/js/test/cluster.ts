@@ -1,0 +1,86 @@
+import { type ChildProcess, execFileSync, spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtempSync, readdirSync, readFileSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { createInterface } from "node:readline";
+import { expect } from "vitest";
+import { Dev } from "../page/dev.js";
+
+const repository = join(import.meta.dirname, "../../..");
+
+/** What the Go participant has seen so far. */
+export interface GuestReport {
+  /** Whole, decodable frames by "NAME camera", and audio frames by "NAME microphone". */
+  frames: Record<string, number>;
+  /** The highest packet index on a video slot. */
+  videoIndex: number;
+  comings: number;
+  goings: number;
+}
+
+/** Cluster is `lantern dev`, built from this checkout. */
+export class Cluster {
+  dev!: Dev;
+  origin = "";
+  gateways: string[] = [];
+  readonly #folder = mkdtempSync(join(tmpdir(), "lantern-browser-"));
+  readonly #children: ChildProcess[] = [];
+  #logs = "";
+
+  async start(env: Record<string, string> = {}): Promise<void> {
+    const packages = ["./cmd/lantern", "./internal/web/testguest"];
+    execFileSync("go", ["build", "-o", this.#folder, ...packages], { cwd: repository, stdio: "inherit" });
+    const { stdout } = this.#spawn("lantern", ["dev"], env);
+    for await (const line of createInterface(stdout)) {
+      this.origin ||= /Meeting page +(http:\/\/[^/]+)/.exec(line)?.[1] ?? "";
+      this.#logs = /Logs +(.+)/.exec(line)?.[1] ?? "";
+      if (this.#logs) break;
+    }
+    if (!this.origin) throw new Error("lantern dev did not start");
+    stdout.resume();
+    this.dev = new Dev(this.origin);
+    this.gateways = (await this.dev.config())?.gateways ?? [];
+  }
+
+  /** Waits until every process is back from its fault. */
+  async whole(): Promise<void> {
+    await expect.poll(async () => (await this.dev.config())?.down).toEqual([]);
+  }
+
+  /** Adds a participant that uses the Go client, and returns the function that asks what it has seen. */
+  async guest(room: string, name: string): Promise<() => Promise<GuestReport>> {
+    const { stdin, stdout } = this.#spawn("testguest", this.gateways, {
+      TOKEN: await this.dev.token(room, name),
+    });
+    const lines = createInterface(stdout)[Symbol.asyncIterator]();
+    return async () => {
+      stdin.write("\n");
+      return JSON.parse((await lines.next()).value);
+    };
+  }
+
+  /** The end of each worker's log, for a failure's report. */
+  workerLogs(): string {
+    const tail = (file: string) =>
+      readFileSync(join(this.#logs, file), "utf8").split("\n").slice(-8).join("\n");
+    const files = readdirSync(this.#logs).filter((file) => file.startsWith("w"));
+    return files.map((file) => `${file}:\n${tail(file)}`).join("");
+  }
+
+  async stop(): Promise<void> {
+    for (const child of this.#children.reverse()) {
+      if (child.kill("SIGTERM")) await once(child, "exit");
+    }
+    rmSync(this.#folder, { recursive: true });
+  }
+
+  #spawn(program: string, args: string[], env: Record<string, string>) {
+    const child = spawn(join(this.#folder, program), args, {
+      env: { ...process.env, ...env },
+      stdio: ["pipe", "pipe", "inherit"],
+    });
+    this.#children.push(child);
+    return child;
+  }
+}

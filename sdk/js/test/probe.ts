@@ -1,0 +1,177 @@
+// The page that the browser tests drive: a participant built on the SDK, watched from outside it.
+// Its picture spells out the time of capture, so a receiver knows what it is really showing.
+import { testTone } from "../page/testcard.js";
+import {
+  type ConnectOptions,
+  type Publication,
+  type PublishOptions,
+  Room,
+  type Track,
+} from "../src/index.js";
+
+export interface Camera extends PublishOptions {
+  width: number;
+  fps: number;
+  /** Noise makes the encoder use all the bits that it is allowed. */
+  busy?: boolean;
+}
+
+/** A frame that reached the screen, or the speakers, at a Unix time. */
+export interface Shown {
+  at: number;
+  /** When it was captured; undefined for sound, and for a picture with no stamp. */
+  captured?: number;
+}
+
+const stampBits = 24;
+const cells = stampBits + 8;
+const check = (stamp: number) => (stamp ^ (stamp >> 8) ^ (stamp >> 16) ^ 0xa5) & 0xff;
+
+function stampedPicture({ width, fps, busy }: Camera): MediaStreamTrack {
+  const height = (width * 9) / 16;
+  const canvas = Object.assign(document.createElement("canvas"), { width, height });
+  const pen = canvas.getContext("2d") as CanvasRenderingContext2D;
+  const track = canvas.captureStream().getVideoTracks()[0] as MediaStreamTrack;
+  const timer = setInterval(() => {
+    if (track.readyState === "ended") clearInterval(timer);
+    const stamp = Date.now() % 2 ** stampBits;
+    const word = stamp + check(stamp) * 2 ** stampBits;
+    for (let cell = 0; cell < cells; cell++) {
+      pen.fillStyle = (word >>> cell) & 1 ? "#fff" : "#000";
+      pen.fillRect((cell * width) / cells, 0, width / cells, height / 4);
+    }
+    for (let blot = 0; blot < (busy ? 60 : 2); blot++) {
+      pen.fillStyle = `hsl(${Math.random() * 360} 60% ${Math.random() * 100}%)`;
+      pen.fillRect(Math.random() * width, (0.25 + Math.random()) * height, width / 20, width / 20);
+    }
+  }, 1000 / fps);
+  return track;
+}
+
+const reader = new OffscreenCanvas(cells, 1).getContext("2d", { willReadFrequently: true });
+
+function readStamp(video: HTMLVideoElement, now: number): number | undefined {
+  if (!reader) return undefined;
+  reader.imageSmoothingEnabled = false;
+  reader.drawImage(video, 0, video.videoHeight / 8, video.videoWidth, 1, 0, 0, cells, 1);
+  const { data } = reader.getImageData(0, 0, cells, 1);
+  let word = 0;
+  for (let cell = 0; cell < cells; cell++) word |= Number((data[cell * 4 + 1] ?? 0) > 127) << cell;
+  const stamp = word & (2 ** stampBits - 1);
+  return word >>> stampBits === check(stamp) ? now - ((now - stamp) % 2 ** stampBits) : undefined;
+}
+
+/** Probe is `window.probe`. */
+export class Probe {
+  room!: Room;
+  readonly publications = new Map<string, Publication>();
+  /** The SDK's events, as text. */
+  readonly events: string[] = [];
+  /** Every peer connection that was ever given a worker's answer, and its DTLS handshakes. */
+  readonly connections: RTCPeerConnection[] = [];
+  handshakes = 0;
+  /** By stream: "NAME camera", "NAME screen", or "audio N" for a slot. */
+  readonly shown: Record<string, Shown[]> = {};
+  readonly videos: Record<string, HTMLVideoElement> = {};
+  /** While this is pending, the browser gets no answer, and so never reaches a new worker. */
+  #answers: Promise<void> | undefined;
+  releaseAnswers = () => {};
+
+  constructor() {
+    const probe = this;
+    const original: (description: RTCSessionDescriptionInit) => Promise<void> =
+      RTCPeerConnection.prototype.setRemoteDescription;
+    RTCPeerConnection.prototype.setRemoteDescription = async function (
+      description: RTCSessionDescriptionInit,
+    ) {
+      if (!probe.connections.includes(this)) probe.#watch(this);
+      await probe.#answers;
+      return original.call(this, description);
+    };
+    addEventListener("error", ({ message }) => this.events.push(`error ${message}`));
+    addEventListener("unhandledrejection", ({ reason }) => this.events.push(`error ${reason}`));
+  }
+
+  async join(options: ConnectOptions): Promise<void> {
+    const room = new Room(options);
+    this.room = room;
+    const note = (text: string) => this.events.push(text);
+    room.on("joined", ({ name }) => note(`joined ${name}`));
+    room.on("left", ({ name }) => note(`left ${name}`));
+    room.on("state", (state) => note(`state ${state}`));
+    room.on("handoff", (_, seamless) => note(seamless ? "handoff seamless" : "handoff abrupt"));
+    room.on("gap", ({ audioMs, videoMs }) => note(`gap ${audioMs} ${videoMs}`));
+    room.on("talkers", (ids) => note(`talkers ${ids.map((id) => room.participants.get(id)?.name).sort()}`));
+    room.on("message", ({ topic, data }) => note(`message ${topic} ${new TextDecoder().decode(data)}`));
+    room.on("error", ({ code, message }) => note(`error ${code}: ${message}`));
+    room.on("closed", (error) => note(`closed ${error?.code}`));
+    room.on("published", (track) => this.#show(track));
+    await room.connect();
+  }
+
+  async speak(): Promise<void> {
+    this.publications.set("microphone", await this.room.publish(testTone(this.room.self?.name ?? "")));
+  }
+
+  async film(camera: Camera): Promise<void> {
+    const publication = await this.room.publish(stampedPicture(camera), camera);
+    this.publications.set(publication.source, publication);
+  }
+
+  holdAnswers(): void {
+    this.#answers = new Promise((resolve) => {
+      this.releaseAnswers = resolve;
+    });
+  }
+
+  #show(track: Track): void {
+    if (track.source === "microphone" || track.participant === this.room.self?.id) return;
+    const stream = `${this.room.participants.get(track.participant)?.name} ${track.source}`;
+    const video = Object.assign(document.createElement("video"), { width: 320, height: 180 });
+    try {
+      this.room.attach(track, video);
+    } catch (error) {
+      this.events.push(`unplayable ${stream}: ${error}`);
+      return;
+    }
+    this.videos[stream]?.remove();
+    this.videos[stream] = document.body.appendChild(video);
+    const onFrame = () => {
+      const at = Date.now();
+      this.#record(stream, { at, captured: readStamp(video, at) });
+      video.requestVideoFrameCallback(onFrame);
+    };
+    video.requestVideoFrameCallback(onFrame);
+  }
+
+  #watch(connection: RTCPeerConnection): void {
+    this.connections.push(connection);
+    const receivers = connection.getReceivers().slice(0, 3);
+    const dtls = receivers[0]?.transport;
+    dtls?.addEventListener("statechange", () => {
+      if (dtls.state === "connected") this.handshakes++;
+    });
+    // A source's RTP timestamp moves when a packet is played, and stands still during concealment.
+    const played: number[] = [];
+    const timer = setInterval(() => {
+      if (connection.signalingState === "closed") clearInterval(timer);
+      for (const [slot, receiver] of receivers.entries()) {
+        const timestamp = receiver.getSynchronizationSources()[0]?.rtpTimestamp;
+        if (timestamp === undefined || timestamp === played[slot]) continue;
+        played[slot] = timestamp;
+        this.#record(`audio ${slot}`, { at: Date.now() });
+      }
+    }, 10);
+  }
+
+  #record(stream: string, shown: Shown): void {
+    this.shown[stream] ??= [];
+    this.shown[stream].push(shown);
+  }
+}
+
+declare global {
+  var probe: Probe;
+}
+
+globalThis.probe = new Probe();
