@@ -9,6 +9,7 @@ import (
 	"crypto/x509/pkix"
 	"encoding/pem"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"time"
 )
@@ -19,9 +20,10 @@ const (
 	backdating = 24 * time.Hour
 )
 
-// ServerTLS requires a client certificate from the cluster's authority. Like
-// ClientTLS, it uses the files as they are at each handshake.
-func (s *Set) ServerTLS() *tls.Config {
+// ServerTLS requires a client certificate from the cluster's authority, and for
+// one of the given roles if there are any. Like ClientTLS, it uses the files as
+// they are at each handshake.
+func (s *Set) ServerTLS(clients ...Role) *tls.Config {
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13,
 		ClientAuth: tls.RequireAnyClientCert,
@@ -29,7 +31,7 @@ func (s *Set) ServerTLS() *tls.Config {
 			return &s.current().identity, nil
 		},
 		VerifyConnection: func(state tls.ConnectionState) error {
-			return s.current().verify(state.PeerCertificates)
+			return s.accept(state, clients...)
 		},
 	}
 }
@@ -43,15 +45,28 @@ func (s *Set) ClientTLS(server Role) *tls.Config {
 			return &s.current().identity, nil
 		},
 		VerifyConnection: func(state tls.ConnectionState) error {
-			if err := s.current().verify(state.PeerCertificates); err != nil {
-				return err
-			}
-			if role := PeerRole(state); role != server {
-				return fmt.Errorf("the server's role is %q, not %q", role, server)
-			}
-			return nil
+			return s.accept(state, server)
 		},
 	}
+}
+
+func (s *Set) accept(state tls.ConnectionState, want ...Role) error {
+	if err := s.current().verify(state.PeerCertificates); err != nil {
+		return err
+	}
+	if role := PeerRole(state); len(want) > 0 && !slices.Contains(want, role) {
+		return fmt.Errorf("the peer's role is %q, not %q", role, want)
+	}
+	return nil
+}
+
+// Trusted returns the authorities whose certificates are accepted now.
+func (s *Set) Trusted() *x509.CertPool { return s.current().trusted }
+
+// Files returns the paths of the certificate with its key, and of the
+// authorities, for a library that reads them itself.
+func (s *Set) Files() (identity, trust string) {
+	return filepath.Join(s.dir, identityFile), filepath.Join(s.dir, trustFile)
 }
 
 // PeerRole returns the role of the other end of a connection that was made with
@@ -127,6 +142,8 @@ func issueIdentity(role Role, parent *x509.Certificate, signer *ecdsa.PrivateKey
 	return append(encodePEM("CERTIFICATE", der), encodePEM("PRIVATE KEY", private)...), nil
 }
 
+// encodePEM starts with a comment, which parsers skip, so that an editor's
+// byte-order mark cannot land on the line that begins the block.
 func encodePEM(kind string, der []byte) []byte {
-	return pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der})
+	return append([]byte("# lantern\n"), pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der})...)
 }

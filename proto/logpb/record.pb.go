@@ -140,7 +140,7 @@ func (x *Record) GetClaim() *Claim {
 // Claim gives the room to an owner, and fences all earlier ones.
 type Claim struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The top 16 bits are the store's era. Within a room's life each claim adds one.
+	// An era's epochs start at the era times 2^32. Within a room's life each claim adds one.
 	Epoch uint64      `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Cause Claim_Cause `protobuf:"varint,2,opt,name=cause,proto3,enum=lantern.log.Claim_Cause" json:"cause,omitempty"`
 	Owner *Worker     `protobuf:"bytes,3,opt,name=owner,proto3" json:"owner,omitempty"`

@@ -1,0 +1,139 @@
+package member
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+)
+
+// eraZero is the time from which eras count.
+var eraZero = time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)
+
+// ruling is an operator's word that some nodes are gone for good.
+type ruling struct {
+	Gone   []string
+	NewEra bool
+	// A ruling lapses unless it is repeated, so that it cannot decide a later outage.
+	expires time.Time
+}
+
+// verdict is the outcome of comparing logs. Every node that has the same view
+// reaches the same one.
+type verdict struct {
+	// leader has the most complete log, and starts the new cluster from it.
+	leader string
+	// lineage has no Store if the store is to be founded.
+	lineage lineage
+	// term is above any that had a leader, so that new entries outrank all old ones.
+	term uint64
+	// seats has an ID of zero for a vote that is kept for an absent node.
+	seats seats
+}
+
+// compare decides how a store with no quorum goes on, or says why it cannot yet.
+//
+// An acknowledged write is on a majority of disks. If only a minority is empty,
+// old or gone, then some node here has it, and so has the log that would win a
+// Raft election against all the others. That is why a majority is not enough
+// to compare: the one good disk may be the absent one.
+func compare(v view, names []string, rule ruling, now time.Time) (verdict, error) {
+	if err := checkComparable(v, names, rule); err != nil {
+		return verdict{}, err
+	}
+	var best status
+	var result verdict
+	for _, name := range names {
+		s, present := v[name]
+		if !present {
+			continue
+		}
+		result.seats = append(result.seats, seat{ID: s.ID, Name: name, Voter: true})
+		result.term = max(result.term, s.Disk.Vote+1)
+		result.lineage.Era = max(result.lineage.Era, s.Disk.Era)
+		if s.Disk.Index > 0 && s.Disk.compare(best.Disk) > 0 {
+			best = s
+		}
+	}
+	result.leader, result.lineage.Store = best.Name, best.Disk.Store
+	// The clock outranks eras that no disk remembers, as after a restore.
+	nextEra := max(result.lineage.Era+1, uint32(max(0, now.Sub(eraZero)/time.Second)))
+
+	if best.Name == "" {
+		founder, err := chooseFounder(v, names)
+		result.leader, result.lineage.Era = founder, nextEra
+		return result, err
+	}
+
+	kept, unaccounted := 0, 0
+	for _, name := range best.Disk.Holders {
+		s, present := v[name]
+		if present && s.Disk.Index > 0 && s.Disk.Era == best.Disk.Era && len(s.Disk.Holders) > 0 {
+			kept++
+		}
+		if !present && !slices.Contains(rule.Gone, name) {
+			unaccounted++
+		}
+	}
+	quorum := majority(len(best.Disk.Holders))
+	if unaccounted >= quorum {
+		return verdict{}, fmt.Errorf("the data is from a store of %s, and --peers leaves out most of it", strings.Join(best.Disk.Holders, ", "))
+	}
+	if kept < quorum || rule.NewEra || best.Disk.Era < result.lineage.Era {
+		result.lineage.Era = nextEra
+	}
+	// Absent nodes keep their votes, so that a write still needs a majority of all.
+	if len(v) >= majority(len(names)) {
+		for _, name := range names {
+			if _, present := v[name]; !present {
+				result.seats = append(result.seats, seat{Name: name, Voter: true})
+			}
+		}
+	}
+	return result, nil
+}
+
+func checkComparable(v view, names []string, rule ruling) error {
+	if missing := v.missing(names, rule); len(missing) > 0 {
+		return fmt.Errorf("no answer from %s; without a quorum every node is needed, unless `lantern recover` says that it is gone", strings.Join(missing, ", "))
+	}
+	var first status
+	for _, name := range names {
+		s, present := v[name]
+		switch {
+		case !present:
+		case s.Phase != waiting:
+			return fmt.Errorf("%s is %s", name, s.Phase)
+		case !slices.Equal(s.Peers, names):
+			return fmt.Errorf("%s has other names in --peers: %s", name, strings.Join(s.Peers, ", "))
+		case first.Disk.Store == 0:
+			first = s
+		case s.Disk.Store != 0 && s.Disk.Store != first.Disk.Store:
+			return fmt.Errorf("%s and %s hold the data of different stores; empty the wrong one's --data", first.Name, name)
+		}
+	}
+	return nil
+}
+
+// missing returns the nodes that neither answered nor were ruled gone.
+func (v view) missing(names []string, rule ruling) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+		_, present := v[name]
+		return present || slices.Contains(rule.Gone, name)
+	})
+}
+
+func chooseFounder(v view, names []string) (string, error) {
+	if s, ok := v.find(func(s status) bool { return s.Disk.Damaged }); ok {
+		return "", fmt.Errorf("no node has a readable log, and %s has a damaged one; restore a backup, or empty --data on every node", s.Name)
+	}
+	if len(v) == len(names) {
+		for _, name := range names {
+			if v[name].Found {
+				return name, nil
+			}
+		}
+	}
+	return "", errors.New("no node has data; to make a new store, start every node, at least one of them with --found")
+}

@@ -1,0 +1,175 @@
+package member
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+
+	"github.com/lanternwork/lantern/internal/disk"
+)
+
+const (
+	lockFile      = "lock"
+	stampFile     = "current.json"
+	replicaPrefix = "replica-"
+)
+
+// dataDir is a node's --data. Each run of etcd gets a replica in a new folder,
+// which counts only once the stamp names it. So a crash at any step leaves the
+// old log or the new one, whole.
+type dataDir struct {
+	path string
+	lock *fileutil.LockedFile
+}
+
+type stamp struct {
+	lineage
+	Holders []string
+	Replica string
+}
+
+func openDataDir(path string) (*dataDir, error) {
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return nil, fmt.Errorf("--data: %w", err)
+	}
+	lock, err := fileutil.TryLockFile(filepath.Join(path, lockFile), os.O_WRONLY|os.O_CREATE, 0o600)
+	if errors.Is(err, fileutil.ErrLocked) {
+		return nil, fmt.Errorf("--data: another process is using %s", path)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("--data: %w", err)
+	}
+	return &dataDir{path: path, lock: lock}, nil
+}
+
+func (d *dataDir) close() { _ = d.lock.Close() }
+
+// readStamp returns a zero stamp for a directory with no data.
+func (d *dataDir) readStamp() (stamp, error) {
+	var s stamp
+	text, err := os.ReadFile(filepath.Join(d.path, stampFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return s, nil
+	}
+	if err != nil {
+		return s, err
+	}
+	return s, json.Unmarshal(text, &s)
+}
+
+// examine returns as much as it could learn, even with an error.
+func (d *dataDir) examine() (evidence, error) {
+	s, err := d.readStamp()
+	if err != nil {
+		return evidence{Damaged: true}, err
+	}
+	found := evidence{lineage: s.lineage, Holders: s.Holders}
+	d.sweep(s.Replica)
+	if s.Store == 0 {
+		return found, nil
+	}
+	log, err := readLog(filepath.Join(d.path, s.Replica))
+	if err != nil {
+		found.Damaged = true
+		return found, err
+	}
+	found.Term, found.Index = log.end()
+	found.Vote = max(log.vote, found.Term)
+	return found, nil
+}
+
+// receive makes an image the current replica, for the member with the given ID.
+func (d *dataDir) receive(image io.Reader, id uint64, holders []string) (replica, origin, error) {
+	r, err := d.newReplica(id)
+	if err != nil {
+		return r, origin{}, err
+	}
+	db, err := os.OpenFile(r.dbPath(), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return r, origin{}, err
+	}
+	from, err := readImage(image, db)
+	if err := errors.Join(err, db.Sync(), db.Close()); err != nil {
+		return r, from, err
+	}
+	if err := r.prepare(id, from, nil, nil); err != nil {
+		return r, from, err
+	}
+	return r, from, d.commit(r, from.lineage, holders)
+}
+
+// reseat makes a replica with this disk's whole log, if it has one, and new members.
+func (d *dataDir) reseat(id uint64, from origin, holders []string, members []*etcdMember) (replica, error) {
+	s, err := d.readStamp()
+	if err != nil {
+		return replica{}, err
+	}
+	r, err := d.newReplica(id)
+	if err != nil {
+		return r, err
+	}
+	var log raftLog
+	if s.Store != 0 {
+		if log, err = readLog(filepath.Join(d.path, s.Replica)); err != nil {
+			return r, err
+		}
+		// The two replicas share the file. Only its members change, and those of a
+		// replica that has stopped are never used again.
+		if err := os.Link(log.dbPath, r.dbPath()); err != nil {
+			return r, err
+		}
+	}
+	if err := r.prepare(id, from, members, log.entries); err != nil {
+		return r, err
+	}
+	return r, d.commit(r, from.lineage, holders)
+}
+
+func (d *dataDir) newReplica(id uint64) (replica, error) {
+	r := replica{dir: filepath.Join(d.path, fmt.Sprintf("%s%016x", replicaPrefix, id))}
+	return r, os.MkdirAll(filepath.Dir(r.dbPath()), 0o700)
+}
+
+func (d *dataDir) commit(r replica, l lineage, holders []string) error {
+	for dir := filepath.Dir(r.dbPath()); dir != filepath.Dir(r.dir); dir = filepath.Dir(dir) {
+		if err := disk.SyncDir(dir); err != nil {
+			return err
+		}
+	}
+	s := stamp{lineage: l, Holders: holders, Replica: filepath.Base(r.dir)}
+	text, err := json.Marshal(s)
+	if err != nil {
+		return err
+	}
+	if err := disk.Replace(filepath.Join(d.path, stampFile), text); err != nil {
+		return err
+	}
+	d.sweep(s.Replica)
+	return nil
+}
+
+// discard leaves the directory with no data.
+func (d *dataDir) discard() error {
+	if err := os.Remove(filepath.Join(d.path, stampFile)); err != nil {
+		return err
+	}
+	d.sweep("")
+	return nil
+}
+
+// sweep deletes every replica but one. What it cannot delete only takes room.
+func (d *dataDir) sweep(keep string) {
+	entries, _ := os.ReadDir(d.path)
+	for _, entry := range entries {
+		if name := entry.Name(); strings.HasPrefix(name, replicaPrefix) && name != keep {
+			_ = os.RemoveAll(filepath.Join(d.path, name))
+		}
+	}
+}

@@ -1,0 +1,132 @@
+package member
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/url"
+	"time"
+
+	"go.etcd.io/bbolt"
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/config"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/features"
+	"go.uber.org/zap"
+	"go.uber.org/zap/zapcore"
+
+	"github.com/lanternwork/lantern/internal/credentials"
+)
+
+// The limits on one transaction.
+const (
+	MaxTxnOps       = 10_000
+	MaxRequestBytes = 8 << 20
+)
+
+const (
+	heartbeatMs   = 20
+	electionTicks = 10
+	// snapshotEvery bounds how many entries a restarted node reads to find its log's end.
+	snapshotEvery = 2000
+)
+
+// run is the life of one etcd, under one ID.
+type run struct {
+	etcd    *etcdserver.EtcdServer
+	handler http.Handler
+	origin  origin
+	// base is the index that the database had at the start.
+	base    uint64
+	trusted *x509.CertPool
+}
+
+type etcdMember = membership.Member
+
+// newEtcdMember puts the ID in the URL, where it does nothing, because etcd
+// refuses two members with one URL and a node overlaps with its predecessor.
+func newEtcdMember(s seat, address string) *etcdMember {
+	id := types.ID(s.ID)
+	peer := url.URL{Scheme: "https", User: url.User(id.String()), Host: address}
+	return &etcdMember{
+		ID:             id,
+		RaftAttributes: membership.RaftAttributes{PeerURLs: []string{peer.String()}, IsLearner: !s.Voter},
+		Attributes:     membership.Attributes{Name: s.Name},
+	}
+}
+
+// startEtcd shows the node as running only once it has applied its whole log,
+// so that a peer who copies its database gets all of it.
+func (m *Member) startEtcd(ctx context.Context, copied replica, from origin) error {
+	r := &run{origin: from, base: copied.base, trusted: m.cfg.Credentials.Trusted()}
+	identity, trust := m.cfg.Credentials.Files()
+	logger := etcdLogger(m.log)
+	self := newEtcdMember(seat{ID: m.status().ID}, m.cfg.Peers[m.cfg.Name])
+	urls, err := types.NewURLs(self.PeerURLs)
+	if err != nil {
+		return err
+	}
+	r.etcd, err = etcdserver.NewServer(config.ServerConfig{
+		Name:     m.cfg.Name,
+		DataDir:  copied.dir,
+		PeerURLs: urls,
+		PeerTLSInfo: transport.TLSInfo{
+			CertFile: identity, KeyFile: identity, TrustedCAFile: trust,
+			ServerName: string(credentials.Store), MinVersion: tls.VersionTLS13,
+		},
+		TickMs:                     heartbeatMs,
+		ElectionTicks:              electionTicks,
+		InitialElectionTickAdvance: true,
+		PreVote:                    true,
+		MaxLearners:                2 * len(m.names),
+		SnapshotCount:              snapshotEvery,
+		MaxSnapFiles:               2,
+		MaxWALFiles:                2,
+		MaxTxnOps:                  MaxTxnOps,
+		MaxRequestBytes:            MaxRequestBytes,
+		// A quota's alarm would stop every write until somebody cleared it by hand.
+		QuotaBackendBytes:    -1,
+		BackendFreelistType:  bbolt.FreelistMapType,
+		WarningApplyDuration: time.Second,
+		Logger:               logger,
+		ServerFeatureGate:    features.NewDefaultServerFeatureGate(m.cfg.Name, logger),
+	})
+	if err != nil {
+		return fmt.Errorf("starting etcd: %w", err)
+	}
+	r.handler = etcdhttp.NewPeerHandler(logger, r.etcd)
+	r.etcd.Start()
+	for max(r.etcd.AppliedIndex(), copied.base) < copied.last {
+		if !pause(ctx, time.Millisecond) {
+			r.etcd.HardStop()
+			return ctx.Err()
+		}
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.run, m.self.Phase, m.self.Disk = r, running, evidence{lineage: from.lineage}
+	return nil
+}
+
+func (m *Member) stopEtcd() {
+	m.mu.Lock()
+	r := m.run
+	m.run, m.self.Phase = nil, busy
+	m.mu.Unlock()
+	if r != nil {
+		r.etcd.HardStop()
+	}
+}
+
+// etcdLogger passes on errors only: etcd warns at length of every absent peer.
+func etcdLogger(log *slog.Logger) *zap.Logger {
+	encoder := zapcore.NewConsoleEncoder(zapcore.EncoderConfig{MessageKey: "message", ConsoleSeparator: " "})
+	sink := slog.NewLogLogger(log.With("from", "etcd").Handler(), slog.LevelError).Writer()
+	return zap.New(zapcore.NewCore(encoder, zapcore.AddSync(sink), zapcore.ErrorLevel))
+}

@@ -1,0 +1,344 @@
+package member
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+
+	"github.com/lanternwork/lantern/internal/credentials"
+)
+
+const patience = 30 * time.Second
+
+func TestMain(m *testing.M) {
+	wal.SegmentSizeBytes = 1 << 20 // The tests copy data directories.
+	os.Exit(m.Run())
+}
+
+// testStore is real etcd nodes in this process, each behind a TCP proxy.
+type testStore struct {
+	t           *testing.T
+	credentials string
+	set         *credentials.Set
+	addresses   map[string]string
+	nodes       []*testNode
+
+	mu    sync.Mutex
+	acked []string
+	next  int
+}
+
+type testNode struct {
+	store *testStore
+	cfg   Config
+	stop  func() // Nil while the node is down.
+
+	mu     sync.RWMutex
+	member *Member // Nil unless it serves.
+	runs   atomic.Int32
+	failed atomic.Pointer[error]
+}
+
+func newStore(t *testing.T, size int) *testStore {
+	t.Helper()
+	s := &testStore{t: t, credentials: t.TempDir(), addresses: map[string]string{}}
+	must(t, credentials.Init(s.credentials))
+	var err error
+	s.set, err = credentials.Load(filepath.Join(s.credentials, "store"))
+	must(t, err)
+	for i := range size {
+		n := &testNode{store: s, cfg: Config{
+			Name: fmt.Sprintf("s%d", i+1), Data: t.TempDir(), PeerListen: freeAddress(t),
+			Peers: s.addresses, Found: true, Credentials: s.set,
+		}}
+		s.addresses[n.cfg.Name] = proxy(t, n.cfg.PeerListen)
+		s.nodes = append(s.nodes, n)
+	}
+	t.Cleanup(func() { kill(s.nodes...) })
+	return s
+}
+
+// startStore leaves --found on every node for good, as a careless operator would.
+func startStore(t *testing.T, size int) *testStore {
+	t.Helper()
+	s := newStore(t, size)
+	start(s.nodes...)
+	s.await(s.nodes...)
+	s.write(10)
+	return s
+}
+
+var nextPort atomic.Int32
+
+// freeAddress is below the ephemeral range, so that it stays free while its node is down.
+func freeAddress(t *testing.T) string {
+	t.Helper()
+	for range 1000 {
+		address := fmt.Sprintf("127.0.0.1:%d", 10000+(os.Getpid()*200+int(nextPort.Add(1)))%10000)
+		if l, err := net.Listen("tcp", address); err == nil {
+			must(t, l.Close())
+			return address
+		}
+	}
+	t.Fatal("no free port")
+	return ""
+}
+
+func proxy(t *testing.T, target string) string {
+	t.Helper()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	t.Cleanup(func() { _ = listener.Close() })
+	go func() {
+		for {
+			in, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			go func() {
+				defer in.Close()
+				out, err := net.Dial("tcp", target)
+				if err != nil {
+					return
+				}
+				go func() { _, _ = io.Copy(out, in); _ = out.Close() }()
+				_, _ = io.Copy(in, out)
+			}()
+		}
+	}()
+	return listener.Addr().String()
+}
+
+// start runs each node as the store role does, until it is killed.
+func start(nodes ...*testNode) {
+	for _, n := range nodes {
+		ctx, cancel := context.WithCancel(context.Background())
+		var running sync.WaitGroup
+		n.stop = func() { cancel(); running.Wait() }
+		running.Go(func() {
+			for ctx.Err() == nil {
+				m, err := Start(ctx, n.cfg)
+				if err != nil {
+					if ctx.Err() == nil {
+						n.failed.Store(&err)
+					}
+					return
+				}
+				n.runs.Add(1)
+				n.serve(m)
+				select {
+				case <-m.Done():
+					n.serve(nil)
+					m.Close()
+				case <-ctx.Done(): // Like a crash, this hands nothing over.
+					n.serve(nil)
+					m.stopWatching()
+					<-m.Done()
+					m.release()
+				}
+			}
+		})
+	}
+}
+
+func kill(nodes ...*testNode) {
+	var all sync.WaitGroup
+	for _, n := range nodes {
+		if n.stop != nil {
+			all.Go(n.stop)
+			n.stop = nil
+		}
+	}
+	all.Wait()
+}
+
+func (n *testNode) serve(m *Member) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.member = m
+}
+
+// use reports whether the node serves and f succeeded.
+func (n *testNode) use(f func(*Member) bool) bool {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	return n.member != nil && f(n.member)
+}
+
+func (n *testNode) serves() bool { return n.use(func(*Member) bool { return true }) }
+func (n *testNode) leads() bool  { return n.use(func(m *Member) bool { return m.status().Leading }) }
+
+// saveDisk copies a stopped node's disk.
+func (n *testNode) saveDisk() string {
+	saved := n.store.t.TempDir()
+	must(n.store.t, os.CopyFS(saved, os.DirFS(n.cfg.Data)))
+	return saved
+}
+
+// setDisk replaces a stopped node's disk with a saved one, or with an empty one for "".
+func (n *testNode) setDisk(saved string) {
+	must(n.store.t, os.RemoveAll(n.cfg.Data))
+	if saved != "" {
+		must(n.store.t, os.CopyFS(n.cfg.Data, os.DirFS(saved)))
+	}
+}
+
+func (s *testStore) eventually(what string, condition func() bool) {
+	s.t.Helper()
+	for deadline := time.Now().Add(patience); !condition(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			s.t.Fatalf("%s: not after %s: %+v", what, patience, newPeers(s.addresses, s.set).survey(context.Background(), "", nil))
+		}
+	}
+}
+
+// await waits until the nodes all vote in one cluster that has a leader.
+func (s *testStore) await(nodes ...*testNode) {
+	s.t.Helper()
+	s.eventually("the nodes serve", func() bool {
+		clusters := map[uint64]bool{}
+		for _, n := range nodes {
+			if !n.use(func(m *Member) bool { clusters[m.status().Cluster] = true; return m.settled() }) {
+				return false
+			}
+		}
+		return len(clusters) == 1
+	})
+}
+
+func (s *testStore) leader() (leader *testNode) {
+	s.t.Helper()
+	s.eventually("a leader", func() bool {
+		for _, leader = range s.nodes {
+			if leader.leads() {
+				return true
+			}
+		}
+		return false
+	})
+	return leader
+}
+
+func (s *testStore) era() (era uint32) {
+	s.t.Helper()
+	s.eventually("an era", func() bool { return s.leader().use(func(m *Member) bool { era = m.Era(); return true }) })
+	return era
+}
+
+// tryWrite writes a new key through whichever node leads, and notes an acknowledgement.
+func (s *testStore) tryWrite() bool {
+	s.mu.Lock()
+	s.next++
+	key := fmt.Sprintf("key/%08d", s.next)
+	s.mu.Unlock()
+	for _, n := range s.nodes {
+		if n.leads() && n.use(func(m *Member) bool {
+			ctx, cancel := context.WithTimeout(context.Background(), 500*time.Millisecond)
+			defer cancel()
+			_, err := m.Server().Put(ctx, &etcdserverpb.PutRequest{Key: []byte(key), Value: []byte(key)})
+			return err == nil
+		}) {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.acked = append(s.acked, key)
+			return true
+		}
+	}
+	return false
+}
+
+func (s *testStore) write(count int) {
+	s.t.Helper()
+	for range count {
+		s.eventually("a write", s.tryWrite)
+	}
+}
+
+// keepWriting writes until the function that it returns is called.
+func (s *testStore) keepWriting() (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var writers sync.WaitGroup
+	writers.Go(func() {
+		for pause(ctx, time.Millisecond) {
+			s.tryWrite()
+		}
+	})
+	stop = func() { cancel(); writers.Wait() }
+	s.t.Cleanup(stop)
+	return stop
+}
+
+// lost counts the acknowledged writes that a linearizable read on a node misses.
+func (s *testStore) lost(n *testNode) int {
+	s.t.Helper()
+	s.mu.Lock()
+	acked := s.acked
+	s.mu.Unlock()
+	have := map[string]bool{}
+	s.eventually("a read", func() bool {
+		return n.use(func(m *Member) bool {
+			ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+			defer cancel()
+			all, err := m.Server().Range(ctx, &etcdserverpb.RangeRequest{Key: []byte("key/"), RangeEnd: []byte("key0")})
+			for _, kv := range all.GetKvs() {
+				have[string(kv.GetKey())] = true
+			}
+			return err == nil
+		})
+	})
+	lost := 0
+	for _, key := range acked {
+		if !have[key] {
+			lost++
+		}
+	}
+	return lost
+}
+
+// checkWhole waits for the nodes, and checks that each has every acknowledged write.
+func (s *testStore) checkWhole(era uint32, nodes ...*testNode) {
+	s.t.Helper()
+	s.await(nodes...)
+	s.write(1)
+	for _, n := range nodes {
+		if lost := s.lost(n); lost > 0 {
+			s.t.Errorf("%s lost %d acknowledged writes", n.cfg.Name, lost)
+		}
+	}
+	if now := s.era(); now != era {
+		s.t.Errorf("the era went from %d to %d", era, now)
+	}
+}
+
+// checkHalted watches for several election timeouts.
+func (s *testStore) checkHalted(nodes ...*testNode) {
+	s.t.Helper()
+	for range 100 {
+		time.Sleep(10 * time.Millisecond)
+		for _, n := range nodes {
+			if n.serves() {
+				s.t.Fatalf("%s serves", n.cfg.Name)
+			}
+		}
+	}
+	if s.tryWrite() {
+		s.t.Fatal("a write was acknowledged")
+	}
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}

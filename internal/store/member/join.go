@@ -1,0 +1,135 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"syscall"
+	"time"
+)
+
+const (
+	// pollEvery paces a node that is waiting on its peers.
+	pollEvery = 20 * time.Millisecond
+	// explainEvery paces the log lines that say what for.
+	explainEvery = 5 * time.Second
+)
+
+var errForeign = errors.New("--data holds another store's data")
+
+func newID() uint64 { return rand.Uint64() | 1 }
+
+// join waits for a seat, and starts etcd in it.
+func (m *Member) join(ctx context.Context) error {
+	disk, err := m.data.examine()
+	if err != nil {
+		m.log.Error("cannot read the log on this disk; counting it as lost", "err", err)
+	}
+	self := status{Name: m.cfg.Name, Phase: waiting, ID: newID(), Peers: m.names, Found: m.cfg.Found, Disk: disk}
+	m.mu.Lock()
+	m.self = self
+	m.mu.Unlock()
+
+	// An earlier era may still be running, on nodes that were only cut off.
+	offersSeat := func(s status) bool { return s.Seats.has(self.ID) }
+	leads := func(s status) bool { return s.Leading && (s.Disk.Era >= disk.Era || s.Disk.Store != disk.Store) }
+
+	explainAt := time.Now().Add(time.Second)
+	for {
+		v := m.survey(ctx, func(s status) bool { return offersSeat(s) || leads(s) })
+		var obstacle error
+		if source, ok := v.find(offersSeat); ok {
+			return m.takeSeat(ctx, self, source)
+		} else if leader, ok := v.find(leads); ok {
+			if disk.Store != 0 && disk.Store != leader.Disk.Store {
+				return fmt.Errorf("%w: empty %s to join the store that %s leads", errForeign, m.cfg.Data, leader.Name)
+			}
+			if obstacle = m.askForSeat(ctx, leader, false); obstacle == nil {
+				continue
+			}
+		} else if result, err := compare(v, m.names, m.currentRuling(), time.Now()); err != nil {
+			obstacle = err
+		} else if result.leader != self.Name {
+			obstacle = fmt.Errorf("%s has the most complete log, and has yet to start", result.leader)
+		} else if m.stillHolds(ctx, v) {
+			return m.lead(ctx, self, result)
+		}
+
+		if obstacle != nil && ctx.Err() == nil && time.Now().After(explainAt) {
+			m.log.Warn("store node is waiting", "because", obstacle)
+			explainAt = time.Now().Add(explainEvery)
+		}
+		if !pause(ctx, pollEvery) {
+			return ctx.Err()
+		}
+	}
+}
+
+// stillHolds asks again. A survey's answers come from different moments, but if
+// two agree then there was one moment between them when all were true, and no
+// etcd ran anywhere. Any cluster decided on earlier can then still gather only
+// IDs that this one seats too, and an ID starts once: at most one gets a quorum.
+func (m *Member) stillHolds(ctx context.Context, v view) bool {
+	return maps.EqualFunc(v, m.survey(ctx, nil), func(a, b status) bool { return a.ID == b.ID && b.Phase == waiting })
+}
+
+// lead starts a new cluster from this node's log. The others find their seats in it.
+func (m *Member) lead(ctx context.Context, self status, result verdict) error {
+	m.setPhase(busy)
+	switch {
+	case result.lineage.Store == 0:
+		result.lineage.Store = newID()
+		m.log.Info("founding a new store")
+	case result.lineage.Era != self.Disk.Era:
+		m.log.Warn("the store may have lost acknowledged changes; starting a new era", "era", result.lineage.Era, "previous", self.Disk.Era)
+	default:
+		m.log.Info("this node has the most complete log", "term", self.Disk.Term, "index", self.Disk.Index)
+	}
+	origin := origin{lineage: result.lineage, Cluster: newID(), Term: result.term}
+	var members []*etcdMember
+	for _, s := range result.seats {
+		if s.ID == 0 {
+			s.ID = newID()
+		}
+		members = append(members, newEtcdMember(s, m.cfg.Peers[s.Name]))
+	}
+	copied, err := m.data.reseat(self.ID, origin, m.names, members)
+	if err != nil {
+		return err
+	}
+	return m.startEtcd(ctx, copied, origin)
+}
+
+// takeSeat copies the database of a node that has this one as a member. The old
+// log stays until the copy is safe on disk: it may hold the only other record
+// of an acknowledged write.
+func (m *Member) takeSeat(ctx context.Context, self, source status) error {
+	m.setPhase(busy)
+	image, err := m.peers.image(ctx, source.Name)
+	if err != nil {
+		return err
+	}
+	defer image.Close()
+	copied, origin, err := m.data.receive(image, self.ID, m.names)
+	if errors.Is(err, syscall.ENOSPC) && !source.Seats.votes(self.ID) && self.Disk.Store != 0 {
+		// A quorum without this node committed its seat as a learner, and so has
+		// everything that the old log could prove.
+		m.log.Warn("no room for two copies of the store; deleting the old one")
+		err = errors.Join(err, m.data.discard())
+	}
+	if err != nil {
+		return fmt.Errorf("copying from %s: %w", source.Name, err)
+	}
+	return m.startEtcd(ctx, copied, origin)
+}
+
+func (m *Member) currentRuling() ruling {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if time.Now().After(m.ruling.expires) {
+		return ruling{}
+	}
+	return m.ruling
+}

@@ -1,0 +1,209 @@
+// Package member runs one node of an embedded etcd cluster, and makes it safe to
+// restart on any disk.
+//
+// Raft assumes that a voter remembers what it has acknowledged, and a node cannot
+// tell an intact disk from an old one. So a voter here lives for one run of etcd,
+// under a random ID, and is never restarted. A node that starts either
+//
+//   - finds a leader, copies the database as a learner, and then takes over its
+//     predecessor's vote (join.go, seats.go); or
+//   - finds every node waiting as it is, and the one with the most complete log
+//     seats them all in a new cluster (compare.go).
+//
+// Its disk serves only as evidence in the second case.
+package member
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/etcdserver"
+
+	"github.com/lanternwork/lantern/internal/credentials"
+)
+
+// retryPause follows an attempt that failed, most likely on a full disk.
+const retryPause = 500 * time.Millisecond
+
+// Config describes one node.
+type Config struct {
+	Name       string
+	Data       string
+	PeerListen string
+	// Peers has every node's name, this one's too, and the address that the others dial.
+	Peers map[string]string
+	// Found allows a new store, if every node is up and none has data.
+	Found       bool
+	Credentials *credentials.Set
+}
+
+func (c *Config) check() error {
+	if _, ok := c.Peers[c.Name]; !ok {
+		return fmt.Errorf("--peers must include this node, %q", c.Name)
+	}
+	if len(c.Peers)%2 == 0 {
+		return fmt.Errorf("--peers names %d nodes; a store needs an odd number", len(c.Peers))
+	}
+	for name, address := range c.Peers {
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return fmt.Errorf("--peers: %s: %w", name, err)
+		}
+	}
+	if role := c.Credentials.Role(); role != credentials.Store {
+		return fmt.Errorf("--credentials: these are for the %s role, not store", role)
+	}
+	return nil
+}
+
+// Member is a node that has shown that it is current, and votes.
+type Member struct {
+	cfg    Config
+	names  []string // Sorted.
+	log    *slog.Logger
+	data   *dataDir
+	peers  *peers
+	server *http.Server
+
+	mu     sync.Mutex
+	self   status // What peers are told, less what only etcd knows.
+	run    *run   // Nil unless self.Phase is running.
+	ruling ruling
+
+	seating sync.Mutex // One change of seats at a time.
+	seen    atomic.Pointer[view]
+
+	stopWatching context.CancelFunc
+	done         chan struct{}
+	closing      sync.Once
+}
+
+// Start blocks until the node may serve, which takes a quorum. ctx bounds only
+// the wait.
+func Start(ctx context.Context, cfg Config) (*Member, error) {
+	if err := cfg.check(); err != nil {
+		return nil, err
+	}
+	data, err := openDataDir(cfg.Data)
+	if err != nil {
+		return nil, err
+	}
+	m := &Member{
+		cfg:   cfg,
+		names: slices.Sorted(maps.Keys(cfg.Peers)),
+		log:   slog.With("node", cfg.Name),
+		data:  data,
+		peers: newPeers(cfg.Peers, cfg.Credentials),
+		self:  status{Name: cfg.Name, Phase: busy},
+		done:  make(chan struct{}),
+	}
+	if err := m.listen(); err != nil {
+		data.close()
+		return nil, fmt.Errorf("--peer-listen: %w", err)
+	}
+	began := time.Now()
+	if err := m.becomeVoter(ctx); err != nil {
+		m.release()
+		return nil, err
+	}
+	m.log.Info("store node votes", "era", m.Era(), "after", time.Since(began).Round(time.Millisecond))
+	eraMetric.WithLabelValues().Set(float64(m.Era()))
+
+	ctx, m.stopWatching = context.WithCancel(context.WithoutCancel(ctx))
+	go func() {
+		defer close(m.done)
+		if err := m.watch(ctx, func() bool { return false }); ctx.Err() == nil {
+			m.log.Warn("store node must join again", "cause", err)
+		}
+	}()
+	return m, nil
+}
+
+// becomeVoter makes attempts, each under a new ID, until one succeeds.
+func (m *Member) becomeVoter(ctx context.Context) error {
+	for {
+		err := m.join(ctx)
+		if err == nil {
+			if err = m.watch(ctx, m.settled); err == nil {
+				return nil
+			}
+		}
+		m.stopEtcd()
+		if ctx.Err() != nil || errors.Is(err, errForeign) {
+			return err
+		}
+		m.log.Warn("store node could not join; trying again", "cause", err)
+		if !errors.Is(err, errNoQuorum) {
+			pause(ctx, retryPause)
+		}
+	}
+}
+
+// Server returns the running etcd. It is good until Close.
+func (m *Member) Server() *etcdserver.EtcdServer { return m.running().etcd }
+
+// Era is when the store last lost its past, in seconds since 2026. It rises when
+// a majority is lost for good and when a backup is restored; nothing written in
+// an earlier era may then be trusted to be the latest.
+func (m *Member) Era() uint32 { return m.running().origin.Era }
+
+// Done is closed when this run can do no more, most often because a quorum has
+// restarted and needs to compare logs with it. Call Close, and then Start again.
+func (m *Member) Done() <-chan struct{} { return m.done }
+
+// Node is the state of one of Config.Peers.
+type Node struct {
+	Name      string
+	Voting    bool
+	Reachable bool
+}
+
+// Nodes describes the store. Only the leader keeps it up to date.
+func (m *Member) Nodes() []Node {
+	self, seen := m.status(), view{}
+	if last := m.seen.Load(); last != nil {
+		seen = maps.Clone(*last)
+	}
+	seen[self.Name] = self
+	nodes := make([]Node, len(m.names))
+	for i, name := range m.names {
+		peer, reachable := seen[name]
+		nodes[i] = Node{Name: name, Reachable: reachable, Voting: reachable && self.Seats.votes(peer.ID)}
+	}
+	return nodes
+}
+
+// Close hands over the lead, if this node has it, and stops.
+func (m *Member) Close() {
+	m.closing.Do(func() {
+		m.stopWatching()
+		<-m.done
+		m.handOver(context.Background())
+		m.release()
+	})
+}
+
+func (m *Member) release() {
+	_ = m.server.Close()
+	m.stopEtcd()
+	m.peers.client.CloseIdleConnections()
+	m.data.close()
+}
+
+// pause sleeps, and reports whether ctx is still live.
+func pause(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}

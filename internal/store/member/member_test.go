@@ -1,0 +1,302 @@
+package member
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/credentials"
+)
+
+func (s *testStore) followers() []*testNode {
+	leader := s.leader()
+	return slices.DeleteFunc(slices.Clone(s.nodes), func(n *testNode) bool { return n == leader })
+}
+
+// oldDisk restarts a node, and returns its disk from before.
+func (s *testStore) oldDisk(n *testNode) string {
+	kill(n)
+	saved := n.saveDisk()
+	start(n)
+	s.await(s.nodes...)
+	return saved
+}
+
+func TestRejoinWithAQuorum(t *testing.T) {
+	s := startStore(t, 3)
+	era := s.era()
+	defer s.keepWriting()()
+	for _, victim := range []string{"follower", "leader"} {
+		for _, disk := range []string{"kept", "empty", "old", "damaged"} {
+			n := s.followers()[0]
+			if victim == "leader" {
+				n = s.leader()
+			}
+			kill(n)
+			saved := n.saveDisk()
+			switch disk {
+			case "empty":
+				n.setDisk("")
+			case "old":
+				start(n)
+				s.await(n)
+				s.write(20)
+				kill(n)
+				n.setDisk(saved)
+			case "damaged":
+				logs, err := filepath.Glob(filepath.Join(n.cfg.Data, "*", "member", "wal", "*.wal"))
+				must(t, err)
+				must(t, os.WriteFile(logs[0], bytes.Repeat([]byte("junk"), 1000), 0o600))
+			}
+			runs := func() (others int32) {
+				for _, other := range s.nodes {
+					others += other.runs.Load()
+				}
+				return others
+			}
+			before := runs()
+			start(n)
+			s.checkWhole(era, s.nodes...)
+			if restarted := runs() - before; restarted != 1 {
+				t.Errorf("%s with a %s disk: %d nodes started over, want only itself", victim, disk, restarted)
+			}
+		}
+	}
+}
+
+// With plain etcd the old disk votes for the lagging peer, and 100 writes are lost.
+func TestForgetfulNodeAndLaggingPeerWaitForTheThird(t *testing.T) {
+	for _, disk := range []string{"old", "empty"} {
+		t.Run(disk, func(t *testing.T) {
+			s := startStore(t, 3)
+			era, lagging, forgetful, intact := s.era(), s.nodes[0], s.nodes[1], s.nodes[2]
+			saved := s.oldDisk(forgetful)
+			if disk == "empty" {
+				saved = ""
+			}
+			kill(lagging)
+			s.write(100)
+			kill(forgetful, intact)
+			forgetful.setDisk(saved)
+
+			start(lagging, forgetful)
+			s.checkHalted(lagging, forgetful)
+			start(intact)
+			s.checkWhole(era, s.nodes...)
+		})
+	}
+}
+
+// With plain etcd the two found an empty cluster that accepts writes.
+func TestTwoEmptyDisksFoundNothing(t *testing.T) {
+	s := startStore(t, 3)
+	era := s.era()
+	kill(s.nodes...)
+	s.nodes[0].setDisk("")
+	s.nodes[1].setDisk("")
+	start(s.nodes[:2]...)
+	s.checkHalted(s.nodes[:2]...)
+	start(s.nodes[2])
+	s.await(s.nodes...)
+	if s.era() <= era {
+		t.Errorf("a majority of disks was lost, but the era went from %d to %d", era, s.era())
+	}
+}
+
+func TestFoundingNeedsTheFlag(t *testing.T) {
+	s := newStore(t, 3)
+	for _, n := range s.nodes {
+		n.cfg.Found = false
+	}
+	start(s.nodes...)
+	s.checkHalted(s.nodes...)
+	kill(s.nodes[2])
+	s.nodes[2].cfg.Found = true
+	start(s.nodes[2])
+	s.checkWhole(s.era(), s.nodes...)
+}
+
+func TestRestartWithoutAQuorum(t *testing.T) {
+	for _, c := range []struct {
+		name         string
+		size, killed int
+	}{{"single node", 1, 1}, {"majority of 3", 3, 2}, {"all of 3", 3, 3}, {"majority of 5", 5, 3}} {
+		t.Run(c.name, func(t *testing.T) {
+			s := startStore(t, c.size)
+			era := s.era()
+			defer s.keepWriting()()
+			for round := range 3 {
+				victims := slices.Concat(s.nodes, s.nodes)[round%c.size:][:c.killed]
+				kill(victims...)
+				start(victims...)
+				s.checkWhole(era, s.nodes...)
+			}
+		})
+	}
+}
+
+func TestTwoRejoinAtOnce(t *testing.T) {
+	s := startStore(t, 5)
+	era, victims := s.era(), s.followers()[:2]
+	defer s.keepWriting()()
+	kill(victims...)
+	victims[0].setDisk("")
+	start(victims...)
+	s.checkWhole(era, s.nodes...)
+	for _, n := range s.nodes {
+		if !slices.Contains(victims, n) && n.runs.Load() != 1 {
+			t.Errorf("%s had to start over", n.cfg.Name)
+		}
+	}
+	// Both have real votes: the store now outlives any other two.
+	kill(slices.DeleteFunc(slices.Clone(s.nodes), func(n *testNode) bool { return slices.Contains(victims, n) })[:2]...)
+	s.write(1)
+}
+
+// Nodes are killed at random moments of each other's recovery, and one of them
+// keeps coming back with an old disk.
+func TestCrashesDuringRecovery(t *testing.T) {
+	s := startStore(t, 3)
+	era, random := s.era(), rand.New(rand.NewPCG(1, 2))
+	forgetful := s.nodes[0]
+	disks := []string{s.oldDisk(forgetful)}
+	defer s.keepWriting()()
+	for range 40 {
+		victims := slices.DeleteFunc(slices.Clone(s.nodes), func(*testNode) bool { return random.IntN(2) == 0 })
+		kill(victims...)
+		if slices.Contains(victims, forgetful) {
+			disks = append(disks, forgetful.saveDisk())
+			forgetful.setDisk(disks[random.IntN(len(disks))])
+		}
+		start(victims...)
+		time.Sleep(time.Duration(random.IntN(20)*random.IntN(30)) * time.Millisecond)
+	}
+	s.checkWhole(era, s.nodes...)
+}
+
+func (s *testStore) recover(gone ...string) (newEra bool, err error) {
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	return Recover(ctx, s.set, s.addresses, gone, false)
+}
+
+func TestOneNodeGoneForGood(t *testing.T) {
+	s := startStore(t, 3)
+	era := s.era()
+	if _, err := s.recover("s3"); err == nil {
+		t.Error("recovered a store that has a quorum")
+	}
+	kill(s.nodes[1:]...)
+	start(s.nodes[1])
+	s.checkHalted(s.nodes[1])
+	if _, err := s.recover("s2", "s3"); err == nil {
+		t.Error("a node that answers was taken for gone")
+	}
+	newEra, err := s.recover("s3")
+	if err != nil || newEra {
+		t.Fatalf("Recover = %t, %v", newEra, err)
+	}
+	s.checkWhole(era, s.nodes[:2]...)
+
+	s.nodes[2].setDisk("")
+	start(s.nodes[2])
+	s.checkWhole(era, s.nodes...)
+}
+
+func TestMajorityGoneForGood(t *testing.T) {
+	s := startStore(t, 3)
+	old, gone := s.era(), s.followers()
+	kill(gone...)
+	s.eventually("the leader steps down", func() bool { return !slices.ContainsFunc(s.nodes, (*testNode).leads) })
+	newEra, err := s.recover(gone[0].cfg.Name, gone[1].cfg.Name)
+	if err != nil || !newEra || s.era() <= old {
+		t.Fatalf("Recover = %t, %v", newEra, err)
+	}
+	era := s.era()
+	s.write(10)
+	// They were not gone after all, and are a majority of the old era.
+	start(gone...)
+	s.checkWhole(era, s.nodes...)
+}
+
+func TestRestoreOutranksErasThatNoDiskRemembers(t *testing.T) {
+	s := startStore(t, 3)
+	var backup bytes.Buffer
+	must(t, Backup(t.Context(), s.set, s.addresses, &backup))
+	last := s.era()
+	for range 3 {
+		kill(s.nodes...)
+		for _, n := range s.nodes {
+			n.setDisk("")
+		}
+		// Eras count seconds, and no operator is as quick as this test.
+		time.Sleep(time.Until(eraZero.Add(time.Duration(last+1) * time.Second)))
+		must(t, Restore(s.nodes[1].cfg.Data, bytes.NewReader(backup.Bytes())))
+		start(s.nodes...)
+		s.await(s.nodes...)
+		if lost := s.lost(s.nodes[0]); lost > 0 || s.era() <= last {
+			t.Fatalf("era %d follows %d, and %d writes are lost", s.era(), last, lost)
+		}
+		last = s.era()
+	}
+
+	kill(s.nodes[0])
+	if Restore(s.nodes[0].cfg.Data, bytes.NewReader(backup.Bytes())) == nil {
+		t.Error("restored over data")
+	}
+	damaged := bytes.Clone(backup.Bytes())
+	damaged[len(damaged)/2]++
+	for _, image := range [][]byte{nil, []byte("hello\n"), backup.Bytes()[:backup.Len()/2], damaged} {
+		if Restore(t.TempDir(), bytes.NewReader(image)) == nil {
+			t.Errorf("restored a bad backup of %d bytes", len(image))
+		}
+	}
+}
+
+func TestAnotherStoresDiskIsRefused(t *testing.T) {
+	s, other := startStore(t, 3), startStore(t, 1)
+	era, n := s.era(), s.nodes[0]
+	kill(n, other.nodes[0])
+	n.setDisk(other.nodes[0].saveDisk())
+	start(n)
+	s.eventually("a refusal", func() bool { return n.failed.Load() != nil })
+	if err := *n.failed.Load(); !errors.Is(err, errForeign) {
+		t.Fatal(err)
+	}
+	s.checkWhole(era, s.nodes[1:]...)
+}
+
+func TestOnlyStoreNodesReachThePeerPort(t *testing.T) {
+	s := startStore(t, 1)
+	worker, err := credentials.Load(filepath.Join(s.credentials, "worker"))
+	must(t, err)
+	_, err = newPeers(s.addresses, worker).ask(t.Context(), patience, "s1", statusPath, nil)
+	if _, untrusted := errors.AsType[*tls.CertificateVerificationError](err); err == nil || untrusted {
+		t.Fatalf("a worker got %v", err)
+	}
+}
+
+func TestBadConfig(t *testing.T) {
+	s := startStore(t, 1)
+	for want, change := range map[string]func(*Config){
+		"must include this node": func(c *Config) { c.Name = "s9" },
+		"odd number":             func(c *Config) { c.Peers = map[string]string{"s1": "127.0.0.1:1", "s2": "127.0.0.1:2"} },
+		"missing port":           func(c *Config) { c.Peers = map[string]string{"s1": "127.0.0.1"} },
+		"another process":        func(*Config) {},
+		"--peer-listen":          func(c *Config) { c.Data = t.TempDir() },
+	} {
+		cfg := s.nodes[0].cfg
+		change(&cfg)
+		if _, err := Start(t.Context(), cfg); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}

@@ -1,0 +1,143 @@
+package member
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/credentials"
+)
+
+const (
+	statusPath = "/lantern/status"
+	seatPath   = "/lantern/seat"
+	imagePath  = "/lantern/image"
+	rulingPath = "/lantern/ruling"
+
+	// answerTimeout is how long a peer has to give its status.
+	answerTimeout = time.Second
+	// stallTimeout ends a copy whose source has stopped sending.
+	stallTimeout = 3 * time.Second
+)
+
+// peers is the client side of what nodes say to each other outside Raft.
+type peers struct {
+	addresses map[string]string
+	client    *http.Client
+}
+
+func newPeers(addresses map[string]string, set *credentials.Set) *peers {
+	return &peers{addresses: addresses, client: &http.Client{Transport: &http.Transport{
+		TLSClientConfig:     set.ClientTLS(credentials.Store),
+		TLSHandshakeTimeout: 2 * answerTimeout,
+		IdleConnTimeout:     2 * time.Second, // The server's limit is longer.
+	}}}
+}
+
+// post returns the body of a successful answer.
+func (p *peers) post(ctx context.Context, name, path string, body any) (io.ReadCloser, error) {
+	encoded, err := json.Marshal(body)
+	if err != nil {
+		return nil, err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+p.addresses[name]+path, bytes.NewReader(encoded))
+	if err != nil {
+		return nil, err
+	}
+	response, err := p.client.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode != http.StatusOK {
+		defer response.Body.Close()
+		text, _ := io.ReadAll(io.LimitReader(response.Body, 1<<10))
+		return nil, fmt.Errorf("%s: %s", name, bytes.TrimSpace(text))
+	}
+	return response.Body, nil
+}
+
+// ask makes a request that is answered with the peer's status.
+func (p *peers) ask(ctx context.Context, timeout time.Duration, name, path string, body any) (status, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	answer, err := p.post(ctx, name, path, body)
+	if err != nil {
+		return status{}, err
+	}
+	defer answer.Close()
+	var s status
+	if err := json.NewDecoder(answer).Decode(&s); err != nil {
+		return status{}, err
+	}
+	if s.Name != name {
+		return status{}, fmt.Errorf("%s is the address of %s, not of %s", p.addresses[name], s.Name, name)
+	}
+	return s, nil
+}
+
+// survey asks all nodes but one at once, and leaves out those that do not answer.
+// It returns early on an answer that is enough, so that a paused peer delays nothing.
+func (p *peers) survey(ctx context.Context, except string, enough func(status) bool) view {
+	answers := make(chan status, len(p.addresses))
+	asked := 0
+	for name := range p.addresses {
+		if name != except {
+			asked++
+			go func() {
+				s, _ := p.ask(ctx, answerTimeout, name, statusPath, nil)
+				answers <- s
+			}()
+		}
+	}
+	v := view{}
+	for range asked {
+		if s := <-answers; s.Name != "" {
+			v[s.Name] = s
+			if enough != nil && enough(s) {
+				break
+			}
+		}
+	}
+	return v
+}
+
+// image opens a copy of a node's database.
+func (p *peers) image(ctx context.Context, name string) (io.ReadCloser, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	stall := time.AfterFunc(stallTimeout, cancel)
+	body, err := p.post(ctx, name, imagePath, nil)
+	if err != nil {
+		cancel()
+		return nil, err
+	}
+	return stallGuard{body, stall}, nil
+}
+
+// stallGuard runs a timer while a read waits, and not while the reader's disk does.
+type stallGuard struct {
+	io.ReadCloser
+	timer *time.Timer
+}
+
+func (g stallGuard) Read(p []byte) (int, error) {
+	g.timer.Reset(stallTimeout)
+	defer g.timer.Stop()
+	return g.ReadCloser.Read(p)
+}
+
+// survey includes this node.
+func (m *Member) survey(ctx context.Context, enough func(status) bool) view {
+	v := m.peers.survey(ctx, m.cfg.Name, enough)
+	v[m.cfg.Name] = m.status()
+	return v
+}
+
+func (m *Member) askForSeat(ctx context.Context, leader status, caughtUp bool) error {
+	request := seatRequest{ID: m.status().ID, Name: m.cfg.Name, Address: m.cfg.Peers[m.cfg.Name], CaughtUp: caughtUp}
+	_, err := m.peers.ask(ctx, seatingTimeout, leader.Name, seatPath, request)
+	return err
+}

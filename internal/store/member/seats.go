@@ -1,0 +1,151 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+)
+
+const (
+	seatingTimeout  = 2 * time.Second
+	handOverTimeout = 500 * time.Millisecond
+)
+
+// seatRequest asks the leader for a seat as a learner or, once the node has
+// caught up, for its predecessor's vote. It is safe to repeat.
+type seatRequest struct {
+	ID       uint64
+	Name     string
+	Address  string
+	CaughtUp bool
+}
+
+type change int
+
+const (
+	noChange change = iota
+	addLearner
+	promote
+	remove
+)
+
+// nextChange returns the next step toward granting a request, and whose seat it is about.
+//
+// With an odd number of voters the dead one goes first, and with an even number
+// the new one comes first. Either way the size of the quorum stays the same: a
+// larger one could halt the store if the newcomer died, and a smaller one would
+// acknowledge writes that only a minority has.
+func nextChange(current seats, nodes int, request seatRequest) (change, uint64) {
+	var predecessor uint64
+	for _, s := range current {
+		if s.Name == request.Name && s.ID != request.ID {
+			if !s.Voter {
+				return remove, s.ID
+			}
+			predecessor = s.ID
+		}
+	}
+	voters := current.voters()
+	switch {
+	case !current.has(request.ID) && !request.CaughtUp:
+		return addLearner, request.ID
+	case !current.has(request.ID) || !request.CaughtUp:
+		return noChange, 0
+	case predecessor != 0 && (voters%2 == 1 || voters > nodes || current.votes(request.ID)):
+		return remove, predecessor
+	case !current.votes(request.ID):
+		return promote, request.ID
+	}
+	return noChange, 0
+}
+
+// grant runs on the leader.
+func (m *Member) grant(ctx context.Context, request seatRequest) error {
+	if !slices.Contains(m.names, request.Name) || request.Name == m.cfg.Name {
+		return fmt.Errorf("%s does not have %s in --peers", m.cfg.Name, request.Name)
+	}
+	return m.changeSeats(ctx, request.Address, func(current seats) (change, seat) {
+		next, id := nextChange(current, len(m.names), request)
+		return next, seat{ID: id, Name: request.Name}
+	})
+}
+
+// changeSeats makes the changes that decide asks for, until it asks for none.
+func (m *Member) changeSeats(ctx context.Context, address string, decide func(seats) (change, seat)) error {
+	m.seating.Lock()
+	defer m.seating.Unlock()
+	r := m.running()
+	if r == nil || ctx.Err() != nil {
+		return errors.New("not running")
+	}
+	// A change that is abandoned may still commit, behind the next one's back.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), seatingTimeout)
+	defer cancel()
+	if _, err := r.etcd.MemberList(ctx, &etcdserverpb.MemberListRequest{Linearizable: true}); err != nil {
+		return err
+	}
+	for {
+		self := m.status()
+		if !self.Leading {
+			return errors.New("not the leader")
+		}
+		var err error
+		switch next, s := decide(self.Seats); next {
+		case noChange:
+			return nil
+		case addLearner:
+			_, err = r.etcd.AddMember(ctx, *newEtcdMember(s, address))
+		case promote:
+			_, err = r.etcd.PromoteMember(ctx, s.ID)
+		case remove:
+			_, err = r.etcd.RemoveMember(ctx, s.ID)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// refreshTrust has nodes join again, one at a time and only while all are well,
+// after the certificate authorities have changed: etcd reads those only at start.
+func (m *Member) refreshTrust(ctx context.Context, self status, v view) error {
+	allWell := func(current seats) bool {
+		_, unwell := v.find(func(s status) bool { return s.Phase != running || !current.votes(s.ID) })
+		return !unwell && len(v) == len(m.names) && len(current) == len(v)
+	}
+	if len(m.names) == 1 || !allWell(self.Seats) {
+		return nil
+	}
+	stale, ok := v.find(func(s status) bool { return s.StaleTrust && s.ID != self.ID })
+	if !ok {
+		if self.StaleTrust {
+			m.handOver(ctx)
+		}
+		return nil
+	}
+	m.log.Info("the certificate authorities have changed; having a node join again", "peer", stale.Name)
+	return m.changeSeats(ctx, "", func(current seats) (change, seat) {
+		if !allWell(current) {
+			return noChange, seat{}
+		}
+		return remove, seat{ID: stale.ID}
+	})
+}
+
+// handOver passes the lead to another voter, which saves an election timeout.
+func (m *Member) handOver(ctx context.Context) {
+	self := m.status()
+	if !self.Leading {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, handOverTimeout)
+	defer cancel()
+	fit := func(s status) bool { return s.ID != self.ID && s.Phase == running && self.Seats.votes(s.ID) }
+	if heir, ok := m.survey(ctx, fit).find(fit); ok {
+		_ = m.Server().MoveLeader(ctx, self.ID, heir.ID) // An election does the same, later.
+	}
+}

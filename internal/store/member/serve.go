@@ -1,0 +1,93 @@
+package member
+
+import (
+	"crypto/tls"
+	"encoding/json"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+
+	"github.com/lanternwork/lantern/internal/credentials"
+)
+
+// rulingLasts is how long an operator's ruling holds after it was last repeated.
+const rulingLasts = 2 * time.Second
+
+// listen serves Raft and this package's own requests on one port, to store nodes only.
+func (m *Member) listen() error {
+	listener, err := transport.NewListenerWithOpts(m.cfg.PeerListen, "http",
+		transport.WithTimeout(rafthttp.ConnReadTimeout, rafthttp.ConnWriteTimeout))
+	if err != nil {
+		return err
+	}
+	mux := http.NewServeMux()
+	mux.HandleFunc("POST "+statusPath, answer(m, func(*http.Request, struct{}) error { return nil }))
+	mux.HandleFunc("POST "+seatPath, answer(m, func(r *http.Request, request seatRequest) error {
+		return m.grant(r.Context(), request)
+	}))
+	mux.HandleFunc("POST "+rulingPath, answer(m, func(_ *http.Request, rule ruling) error {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		rule.expires = time.Now().Add(rulingLasts)
+		m.ruling = rule
+		return nil
+	}))
+	mux.HandleFunc("POST "+imagePath, m.withEtcd(func(r *run, w http.ResponseWriter, _ *http.Request) {
+		_ = r.writeImage(w) // The reader finds that the checksum is missing.
+	}))
+	mux.HandleFunc("/", m.withEtcd(func(r *run, w http.ResponseWriter, request *http.Request) {
+		r.handler.ServeHTTP(neverRemoved{w}, request)
+	}))
+	m.server = &http.Server{
+		Handler:           mux,
+		ReadHeaderTimeout: rafthttp.ConnReadTimeout,
+		ErrorLog:          slog.NewLogLogger(m.log.Handler(), slog.LevelDebug),
+	}
+	go func() { _ = m.server.Serve(tls.NewListener(listener, m.cfg.Credentials.ServerTLS(credentials.Store))) }()
+	return nil
+}
+
+// answer makes a handler that acts on a request, and replies with the node's status.
+func answer[T any](m *Member, act func(*http.Request, T) error) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		var request T
+		err := json.NewDecoder(r.Body).Decode(&request)
+		if err == nil {
+			err = act(r, request)
+		}
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusConflict)
+			return
+		}
+		_ = json.NewEncoder(w).Encode(m.status())
+	}
+}
+
+func (m *Member) withEtcd(handle func(*run, http.ResponseWriter, *http.Request)) http.HandlerFunc {
+	return func(w http.ResponseWriter, request *http.Request) {
+		if r := m.running(); r != nil {
+			handle(r, w, request)
+			return
+		}
+		http.Error(w, "not running", http.StatusServiceUnavailable)
+	}
+}
+
+// neverRemoved hides the two statuses that make the receiving etcd shut itself
+// down as a removed member. etcd sends one of them for a message that is meant
+// for this node's predecessor, so a healthy leader would stop at its first
+// heartbeat. A node that really was removed finds out in watch.
+type neverRemoved struct{ http.ResponseWriter }
+
+func (w neverRemoved) WriteHeader(code int) {
+	if code == http.StatusForbidden || code == http.StatusGone {
+		code = http.StatusNotFound
+	}
+	w.ResponseWriter.WriteHeader(code)
+}
+
+// Flush is needed by Raft's streams.
+func (w neverRemoved) Flush() { _ = http.NewResponseController(w.ResponseWriter).Flush() }

@@ -1,0 +1,136 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+const (
+	// leaderSurveyEvery paces the leader's look at its peers. Followers need none.
+	leaderSurveyEvery = 250 * time.Millisecond
+	// stuckAfter is how long a node goes without a leader, though all its peers
+	// answer, before it starts over. It covers what hopeless cannot see, such as a
+	// change of seats that only some voters know to be committed.
+	stuckAfter = 5 * time.Second
+)
+
+var (
+	errNoQuorum = errors.New("too many voters have restarted for this cluster to have a quorum again")
+	errUnseated = errors.New("this node is no longer a member")
+
+	eraMetric = promauto.NewGaugeVec(prometheus.GaugeOpts{
+		Name: "lantern_store_era",
+		Help: "When the store last lost its past, in seconds since 2026.",
+	}, nil)
+	staleTrustMetric = promauto.NewGaugeVec(prometheus.GaugeOpts{
+		Name: "lantern_store_stale_trust",
+		Help: "1 while this node has yet to take up a change of certificate authorities.",
+	}, nil)
+)
+
+// settled reports whether this node has its predecessor's vote, and a leader.
+func (m *Member) settled() bool {
+	self := m.status()
+	next, _ := nextChange(self.Seats, len(m.names), seatRequest{ID: self.ID, Name: self.Name, CaughtUp: true})
+	return self.Seats.votes(self.ID) && next == noChange && m.Server().Lead() != 0
+}
+
+// watch looks after a running node. It returns nil once until does, or the
+// reason why this run must end.
+func (m *Member) watch(ctx context.Context, until func() bool) error {
+	var surveyed time.Time
+	var goal uint64 // How far the leader had got, one survey ago.
+	hopeful := time.Now()
+	for !until() {
+		if !pause(ctx, pollEvery) {
+			return ctx.Err()
+		}
+		select {
+		case <-m.Server().StoppingNotify():
+			return errors.New("etcd stopped")
+		default:
+		}
+		self, settled := m.status(), m.settled()
+		m.reportTrust(self)
+		if !self.Seats.has(self.ID) {
+			return errUnseated
+		}
+		if settled {
+			hopeful = time.Now()
+			if !self.Leading || time.Since(surveyed) < leaderSurveyEvery {
+				continue
+			}
+		}
+
+		leads := func(s status) bool { return s.Leading && s.Cluster == self.Cluster && s.ID != self.ID }
+		v := m.survey(ctx, leads)
+		surveyed = time.Now()
+		m.seen.Store(&v)
+		if later, ok := v.find(func(s status) bool { return s.Disk.Store == self.Disk.Store && s.Disk.Era > self.Disk.Era }); ok {
+			return fmt.Errorf("%s is in a later era", later.Name)
+		}
+
+		leader, led := v.find(leads)
+		switch {
+		case self.Leading:
+			hopeful = time.Now()
+			if err := m.refreshTrust(ctx, self, v); err != nil {
+				m.log.Warn("cannot unseat a node", "err", err)
+			}
+		case led && leader.Applied >= self.Applied && !leader.Seats.has(self.ID):
+			return errUnseated
+		case led:
+			hopeful = time.Now()
+			if goal != 0 && self.Applied >= goal {
+				_ = m.askForSeat(ctx, leader, true) // Asked again until it is settled.
+			}
+			if self.Applied >= goal {
+				goal = leader.Applied
+			}
+		case !mayGiveUp(self, v, m.currentRuling()):
+			hopeful = time.Now()
+		case hopeless(self, v):
+			return errNoQuorum
+		case time.Since(hopeful) > stuckAfter:
+			return errors.New("every peer answers, but no leader has emerged")
+		}
+	}
+	return nil
+}
+
+func (m *Member) reportTrust(self status) {
+	stale := 0.0
+	if self.StaleTrust && len(m.names) > 1 {
+		stale = 1
+	}
+	staleTrustMetric.WithLabelValues().Set(stale)
+}
+
+// mayGiveUp reports whether a leaderless node would have somewhere to go if it
+// stopped: another cluster, or a comparison of logs. Until then it stays, since
+// silent peers may only be paused or cut off, and come back with their votes.
+func mayGiveUp(self status, v view, rule ruling) bool {
+	if _, elsewhere := v.find(func(s status) bool { return s.Leading && s.Disk.Store == self.Disk.Store }); elsewhere {
+		return true
+	}
+	_, arriving := v.find(func(s status) bool { return s.Phase != running && self.Seats.votes(s.ID) })
+	return !arriving && len(v.missing(self.Peers, rule)) == 0
+}
+
+// hopeless reports whether too few of a cluster's voters are left for a quorum.
+// Stopping is always safe; this only keeps it from being needless.
+func hopeless(self status, v view) bool {
+	left := 0
+	for _, s := range v {
+		if s.Cluster == self.Cluster && slices.ContainsFunc([]seats{self.Seats, s.Seats}, func(x seats) bool { return x.votes(s.ID) }) {
+			left++
+		}
+	}
+	return left < majority(self.Seats.voters())
+}
