@@ -28,7 +28,6 @@ const (
 type node struct {
 	shard   *shard
 	address string
-	hello   *clusterpb.Hello
 	conn    atomic.Pointer[link.Conn]
 }
 
@@ -68,7 +67,7 @@ func (n *node) dial(ctx context.Context) (*link.Conn, error) {
 		return nil, err
 	}
 	defer context.AfterFunc(ctx, conn.Close)()
-	conn.Send(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Hello{Hello: n.hello}})
+	conn.Send(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Hello{Hello: n.shard.hello()}})
 	var answer clusterpb.FromStore
 	if err := conn.Receive(&answer); err != nil {
 		return nil, fmt.Errorf("no answer to the hello: %w", err)

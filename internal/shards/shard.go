@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/lanternwork/lantern/internal/link"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
@@ -34,6 +36,16 @@ type shard struct {
 type call struct {
 	request *clusterpb.ToStore
 	reply   chan *clusterpb.Reply
+}
+
+func (s *shard) hello() *clusterpb.Hello {
+	hello := &clusterpb.Hello{
+		Shard:    uint32(s.index),
+		Shards:   uint32(len(s.cfg.Shards)),
+		UptimeMs: uint64(time.Since(s.started).Milliseconds()),
+	}
+	proto.Merge(hello, s.cfg.Hello)
+	return hello
 }
 
 func (s *shard) available() bool { return s.pulsed.Load() != 0 && s.patience() > 0 }

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
@@ -33,7 +32,7 @@ type Config struct {
 	// Shards lists each shard's node addresses. Everyone must use the same order of shards.
 	Shards [][]string
 	TLS    *tls.Config
-	// Hello opens every link. Its shard fields are filled in here.
+	// Hello opens every link. Its shard and uptime fields are filled in here.
 	Hello *clusterpb.Hello
 	// OnLeader reports a new term or a new link to the leader: send a Sync now.
 	OnLeader func(shard int)
@@ -51,12 +50,9 @@ type Set struct {
 func Dial(ctx context.Context, cfg Config) *Set {
 	s := &Set{}
 	for i, addresses := range cfg.Shards {
-		hello := &clusterpb.Hello{}
-		proto.Merge(hello, cfg.Hello)
-		hello.Shard, hello.Shards = uint32(i), uint32(len(cfg.Shards))
 		sh := &shard{index: i, cfg: &cfg, started: time.Now(), calls: map[uint64]*call{}}
 		for _, address := range addresses {
-			n := &node{shard: sh, address: address, hello: hello}
+			n := &node{shard: sh, address: address}
 			sh.nodes = append(sh.nodes, n)
 			go n.keep(ctx)
 		}

@@ -561,8 +561,10 @@ type Hello struct {
 	// Set by gateways only: their name. They are sent the Directory.
 	Gateway string `protobuf:"bytes,6,opt,name=gateway,proto3" json:"gateway,omitempty"`
 	// Which shard the sender takes this node for, and of how many.
-	Shard         uint32 `protobuf:"varint,7,opt,name=shard,proto3" json:"shard,omitempty"`
-	Shards        uint32 `protobuf:"varint,8,opt,name=shards,proto3" json:"shards,omitempty"`
+	Shard  uint32 `protobuf:"varint,7,opt,name=shard,proto3" json:"shard,omitempty"`
+	Shards uint32 `protobuf:"varint,8,opt,name=shards,proto3" json:"shards,omitempty"`
+	// How long the sender has been running. Drains prefer young workers.
+	UptimeMs      uint64 `protobuf:"varint,9,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -649,6 +651,13 @@ func (x *Hello) GetShard() uint32 {
 func (x *Hello) GetShards() uint32 {
 	if x != nil {
 		return x.Shards
+	}
+	return 0
+}
+
+func (x *Hello) GetUptimeMs() uint64 {
+	if x != nil {
+		return x.UptimeMs
 	}
 	return 0
 }
@@ -2128,6 +2137,61 @@ func (x *RoomStatus) GetQuarantined() bool {
 	return false
 }
 
+// Testimony is what a follower tells the leader, through etcd.
+type Testimony struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The shard's clock.
+	TimeUs int64 `protobuf:"varint,1,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
+	// The workers whose link is closed or silent.
+	Lost          []uint64 `protobuf:"fixed64,2,rep,packed,name=lost,proto3" json:"lost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Testimony) Reset() {
+	*x = Testimony{}
+	mi := &file_clusterpb_store_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Testimony) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Testimony) ProtoMessage() {}
+
+func (x *Testimony) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_store_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Testimony.ProtoReflect.Descriptor instead.
+func (*Testimony) Descriptor() ([]byte, []int) {
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *Testimony) GetTimeUs() int64 {
+	if x != nil {
+		return x.TimeUs
+	}
+	return 0
+}
+
+func (x *Testimony) GetLost() []uint64 {
+	if x != nil {
+		return x.Lost
+	}
+	return nil
+}
+
 type NodeStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -2139,7 +2203,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_clusterpb_store_proto_msgTypes[26]
+	mi := &file_clusterpb_store_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2151,7 +2215,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[26]
+	mi := &file_clusterpb_store_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2164,7 +2228,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{26}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -2217,7 +2281,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x05reply\x18\x06 \x01(\v2\x16.lantern.cluster.ReplyH\x00R\x05reply\x121\n" +
 	"\x06synced\x18\a \x01(\v2\x17.lantern.cluster.SyncedH\x00R\x06synced\x12\x1a\n" +
 	"\arefusal\x18\b \x01(\tH\x00R\arefusalB\x06\n" +
-	"\x04kind\"\xd4\x01\n" +
+	"\x04kind\"\xf1\x01\n" +
 	"\x05Hello\x12+\n" +
 	"\x06worker\x18\x01 \x01(\v2\x13.lantern.log.WorkerR\x06worker\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x14\n" +
@@ -2226,7 +2290,8 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x04zone\x18\x05 \x01(\tR\x04zone\x12\x18\n" +
 	"\agateway\x18\x06 \x01(\tR\agateway\x12\x14\n" +
 	"\x05shard\x18\a \x01(\rR\x05shard\x12\x16\n" +
-	"\x06shards\x18\b \x01(\rR\x06shards\"\x91\x01\n" +
+	"\x06shards\x18\b \x01(\rR\x06shards\x12\x1b\n" +
+	"\tuptime_ms\x18\t \x01(\x04R\buptimeMs\"\x91\x01\n" +
 	"\tHeartbeat\x12\x1a\n" +
 	"\bstopping\x18\x01 \x01(\bR\bstopping\x12\"\n" +
 	"\fparticipants\x18\x02 \x01(\rR\fparticipants\x12\x14\n" +
@@ -2335,7 +2400,10 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x05claim\x18\x02 \x01(\v2\x12.lantern.log.ClaimR\x05claim\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\"\n" +
 	"\fparticipants\x18\x04 \x01(\rR\fparticipants\x12 \n" +
-	"\vquarantined\x18\x05 \x01(\bR\vquarantined\"V\n" +
+	"\vquarantined\x18\x05 \x01(\bR\vquarantined\"8\n" +
+	"\tTestimony\x12\x17\n" +
+	"\atime_us\x18\x01 \x01(\x03R\x06timeUs\x12\x12\n" +
+	"\x04lost\x18\x02 \x03(\x06R\x04lost\"V\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -2355,7 +2423,7 @@ func file_clusterpb_store_proto_rawDescGZIP() []byte {
 }
 
 var file_clusterpb_store_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_clusterpb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_clusterpb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_clusterpb_store_proto_goTypes = []any{
 	(Release_Reason)(0),  // 0: lantern.cluster.Release.Reason
 	(Reply_Failure)(0),   // 1: lantern.cluster.Reply.Failure
@@ -2385,10 +2453,11 @@ var file_clusterpb_store_proto_goTypes = []any{
 	(*Shard)(nil),        // 25: lantern.cluster.Shard
 	(*WorkerStatus)(nil), // 26: lantern.cluster.WorkerStatus
 	(*RoomStatus)(nil),   // 27: lantern.cluster.RoomStatus
-	(*NodeStatus)(nil),   // 28: lantern.cluster.NodeStatus
-	(*logpb.Worker)(nil), // 29: lantern.log.Worker
-	(*logpb.Log)(nil),    // 30: lantern.log.Log
-	(*logpb.Claim)(nil),  // 31: lantern.log.Claim
+	(*Testimony)(nil),    // 28: lantern.cluster.Testimony
+	(*NodeStatus)(nil),   // 29: lantern.cluster.NodeStatus
+	(*logpb.Worker)(nil), // 30: lantern.log.Worker
+	(*logpb.Log)(nil),    // 31: lantern.log.Log
+	(*logpb.Claim)(nil),  // 32: lantern.log.Claim
 }
 var file_clusterpb_store_proto_depIdxs = []int32{
 	4,  // 0: lantern.cluster.ToStore.hello:type_name -> lantern.cluster.Hello
@@ -2409,24 +2478,24 @@ var file_clusterpb_store_proto_depIdxs = []int32{
 	18, // 15: lantern.cluster.FromStore.directory:type_name -> lantern.cluster.Directory
 	24, // 16: lantern.cluster.FromStore.reply:type_name -> lantern.cluster.Reply
 	10, // 17: lantern.cluster.FromStore.synced:type_name -> lantern.cluster.Synced
-	29, // 18: lantern.cluster.Hello.worker:type_name -> lantern.log.Worker
+	30, // 18: lantern.cluster.Hello.worker:type_name -> lantern.log.Worker
 	9,  // 19: lantern.cluster.Sync.holdings:type_name -> lantern.cluster.Holding
-	30, // 20: lantern.cluster.Assign.log:type_name -> lantern.log.Log
-	31, // 21: lantern.cluster.Revoke.claim:type_name -> lantern.log.Claim
+	31, // 20: lantern.cluster.Assign.log:type_name -> lantern.log.Log
+	32, // 21: lantern.cluster.Revoke.claim:type_name -> lantern.log.Claim
 	15, // 22: lantern.cluster.Acks.acks:type_name -> lantern.cluster.Ack
 	0,  // 23: lantern.cluster.Release.reason:type_name -> lantern.cluster.Release.Reason
-	29, // 24: lantern.cluster.Directory.workers:type_name -> lantern.log.Worker
+	30, // 24: lantern.cluster.Directory.workers:type_name -> lantern.log.Worker
 	19, // 25: lantern.cluster.Directory.rooms:type_name -> lantern.cluster.Ownership
 	1,  // 26: lantern.cluster.Reply.failure:type_name -> lantern.cluster.Reply.Failure
-	31, // 27: lantern.cluster.Reply.claim:type_name -> lantern.log.Claim
-	30, // 28: lantern.cluster.Reply.log:type_name -> lantern.log.Log
+	32, // 27: lantern.cluster.Reply.claim:type_name -> lantern.log.Claim
+	31, // 28: lantern.cluster.Reply.log:type_name -> lantern.log.Log
 	25, // 29: lantern.cluster.Reply.shard:type_name -> lantern.cluster.Shard
 	26, // 30: lantern.cluster.Shard.workers:type_name -> lantern.cluster.WorkerStatus
 	27, // 31: lantern.cluster.Shard.rooms:type_name -> lantern.cluster.RoomStatus
-	28, // 32: lantern.cluster.Shard.nodes:type_name -> lantern.cluster.NodeStatus
+	29, // 32: lantern.cluster.Shard.nodes:type_name -> lantern.cluster.NodeStatus
 	4,  // 33: lantern.cluster.WorkerStatus.hello:type_name -> lantern.cluster.Hello
 	5,  // 34: lantern.cluster.WorkerStatus.heartbeat:type_name -> lantern.cluster.Heartbeat
-	31, // 35: lantern.cluster.RoomStatus.claim:type_name -> lantern.log.Claim
+	32, // 35: lantern.cluster.RoomStatus.claim:type_name -> lantern.log.Claim
 	36, // [36:36] is the sub-list for method output_type
 	36, // [36:36] is the sub-list for method input_type
 	36, // [36:36] is the sub-list for extension type_name
@@ -2468,7 +2537,7 @@ func file_clusterpb_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_store_proto_rawDesc), len(file_clusterpb_store_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,151 @@
+package placement
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"strconv"
+
+	"github.com/lanternwork/lantern/proto/logpb"
+)
+
+const (
+	// maxLoad is the measured load from which a worker gets no new rooms. The
+	// rest is for its rooms to grow into, and for takeovers.
+	maxLoad = 0.85
+
+	// Penalties rank the last resorts. Each outweighs any difference in fill.
+	penaltySuspect   = 10
+	penaltyCrowded   = 1e4
+	penaltyUntrusted = 1e5
+	penaltyDraining  = 1e6
+)
+
+// cheapest returns the live worker that can run a room at the lowest cost, or
+// nil. An infinite cost rules a worker out.
+func (p *Placer) cheapest(r *room, cost func(*worker) float64) (best *worker) {
+	lowest := math.Inf(1)
+	for _, w := range p.workers {
+		if !w.alive() || w.Lost() || w.Hello.GetVersion() < r.Version {
+			continue
+		}
+		if c := cost(w); c < lowest {
+			best, lowest = w, c
+		}
+	}
+	return best
+}
+
+// cost ranks a worker as a room's next owner.
+func (p *Placer) cost(w *worker, r *room) float64 {
+	// Rooms that arrive together count twice: their people all resume at once,
+	// so even an empty worker should not get the whole storm.
+	cost := p.fill(w, r.weight()+w.arriving)
+	if r.quarantined {
+		// It harms the fewest beside its own kind, or else on the emptiest worker.
+		cost += penaltySuspect * float64(len(w.rooms)-w.quarantined)
+	} else if w.quarantined > 0 {
+		cost += penaltyCrowded
+	}
+	if !p.trusted(w) {
+		cost += penaltyUntrusted
+	}
+	if w.draining() {
+		cost += penaltyDraining
+	}
+	return cost
+}
+
+func (p *Placer) trusted(w *worker) bool {
+	return !w.doubted() && w.unlinkedSince.IsZero() && !p.now.Before(w.trustedAt)
+}
+
+// admit returns the owner for a new room, or nil if the fleet is full.
+func (p *Placer) admit(r *room) *worker {
+	if !p.hasSpare(r) {
+		return nil
+	}
+	return p.cheapest(r, func(w *worker) float64 {
+		if w.draining() || w.load >= maxLoad || !w.fits(r) {
+			return math.Inf(1)
+		}
+		return p.cost(w, r)
+	})
+}
+
+// hasSpare reports whether, with this room, the fleet could still seat everyone
+// after losing its largest host. A fleet on one host can only plan for the loss
+// of a worker, a lone worker for nothing, and none holds back more than a third.
+func (p *Placer) hasSpare(r *room) bool {
+	var capacity, taken, largestWorker int
+	for _, w := range p.workers {
+		taken += w.seats + w.elsewhere
+		if w.alive() && !w.draining() {
+			capacity += w.capacity()
+			largestWorker = max(largestWorker, w.capacity())
+		}
+	}
+	if taken == 0 || 3*(taken+r.seats()) <= 2*capacity {
+		return true
+	}
+	spare := p.largestHost()
+	if spare == capacity {
+		spare = largestWorker
+	}
+	if spare == capacity {
+		spare = 0
+	}
+	return taken+r.seats() <= capacity-spare
+}
+
+// largestHost returns the most seats that one host provides.
+func (p *Placer) largestHost() (largest int) {
+	hosts := map[string]int{}
+	for _, w := range p.workers {
+		if !w.alive() || w.draining() {
+			continue
+		}
+		host := w.Hello.GetHost()
+		if host == "" {
+			host = strconv.FormatUint(w.ID, 16)
+		}
+		hosts[host] += w.capacity()
+		largest = max(largest, hosts[host])
+	}
+	return largest
+}
+
+// rehome finds owners for the rooms that have none. It is never refused for
+// want of capacity: a crowded call is better than none.
+func (p *Placer) rehome() {
+	if len(p.homeless) == 0 || !slices.ContainsFunc(p.workers, (*worker).alive) {
+		return
+	}
+	for _, r := range slices.SortedFunc(maps.Keys(p.homeless), largestFirst) {
+		if p.now.Before(r.notBefore) {
+			continue
+		}
+		cause, why := logpb.Claim_CAUSE_FAILED, "failed"
+		if r.owner.failed == "" {
+			cause, why = logpb.Claim_CAUSE_RELEASED, "released"
+		}
+		suspect := r.strikes >= suspectStrikes
+		to := p.cheapest(r, func(w *worker) float64 {
+			switch {
+			case w == r.owner && !r.quarantined && !w.draining():
+				return 0 // Its clients are on their way to it already.
+			case suspect:
+				// Parting the suspects shows which of them is to blame.
+				return p.cost(w, r) + penaltySuspect*float64(w.suspects)
+			}
+			return p.cost(w, r)
+		})
+		if to == nil {
+			continue
+		}
+		if suspect {
+			to.suspects++
+		}
+		p.move(r, to, cause, why)
+	}
+}

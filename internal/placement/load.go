@@ -1,0 +1,147 @@
+package placement
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/roomlog"
+	"github.com/lanternwork/lantern/proto/logpb"
+)
+
+const (
+	// newRoomHeadroom stands in for people who have not joined yet, so that a
+	// burst of new rooms does not all go to the worker that was emptiest.
+	newRoomHeadroom  = 6
+	headroomHalfLife = time.Second
+	// loadMemory smooths a worker's reports, so that a burst of keyframes moves nothing.
+	loadMemory = time.Second
+)
+
+type room struct {
+	name string
+	roomlog.Traits
+	owner *worker
+	// headroom is how many more people the room seems about to have.
+	headroom int
+	claimed  time.Time
+	released bool
+
+	// strikes counts the owners in a row that died soon after taking the room.
+	strikes     int
+	quarantined bool
+	notBefore   time.Time
+}
+
+// seats is what the room is owed, for admission.
+func (r *room) seats() int { return int(max(r.Participants, r.Expected, 1)) }
+
+// weight is what the room is likely to need soon, for spreading.
+func (r *room) weight() int { return max(r.seats(), int(r.Participants)+r.headroom) }
+
+// change keeps the owner's sums right while edit changes the room.
+func (r *room) change(edit func()) {
+	r.owner.count(r, -1)
+	edit()
+	r.owner.count(r, 1)
+}
+
+// largestFirst orders rooms so that the small ones fill the gaps.
+func largestFirst(a, b *room) int {
+	return cmp.Or(cmp.Compare(b.weight(), a.weight()), cmp.Compare(a.name, b.name))
+}
+
+type worker struct {
+	Observation
+	identity *logpb.Worker
+	// observed means that the worker was in the witness's last view.
+	observed bool
+	listed   bool
+	drained  bool
+	standing
+
+	rooms map[string]*room
+	// These are sums over rooms.
+	participants, seats, weight, quarantined int
+	// elsewhere counts the worker's participants in other shards.
+	elsewhere int
+	// load and reported are the smoothed load and participants of its heartbeats.
+	load, reported float64
+
+	// arriving is the weight of the rooms moved here in this step, and
+	// suspects counts those of them that may have killed their last owner.
+	arriving, suspects int
+	// busyUntil paces planned moves, both from and to the worker.
+	busyUntil time.Time
+	// heavySince is when the worker became heavy enough to shed rooms, or zero.
+	heavySince time.Time
+}
+
+func (w *worker) adopt(r *room) {
+	r.owner, w.rooms[r.name] = w, r
+	w.count(r, 1)
+}
+
+func (w *worker) disown(r *room) {
+	delete(w.rooms, r.name)
+	w.count(r, -1)
+}
+
+func (w *worker) count(r *room, sign int) {
+	w.participants += sign * int(r.Participants)
+	w.seats += sign * r.seats()
+	w.weight += sign * r.weight()
+	if r.quarantined {
+		w.quarantined += sign
+	}
+}
+
+// alive reports whether the leader could hand the worker a room right now.
+func (w *worker) alive() bool { return w.Heartbeat != nil && w.failed == "" && !w.Closed }
+
+func (w *worker) draining() bool { return w.drained || w.Heartbeat.GetStopping() }
+
+func (w *worker) capacity() int { return max(int(w.Heartbeat.GetCapacity()), 1) }
+
+// taken is how many of the worker's seats are spoken for.
+func (w *worker) taken() int { return min(w.seats+w.elsewhere, w.capacity()) }
+
+// fits reports whether the worker has seats for a room. An empty one takes any.
+func (w *worker) fits(r *room) bool { return w.taken() == 0 || w.taken()+r.seats() <= w.capacity() }
+
+// fill is the share of a worker that would be in use with extra more people: by
+// seats or by load, whichever is more. The load is projected from the last
+// reports, so that a room counts from the moment that it is placed.
+func (p *Placer) fill(w *worker, extra int) float64 {
+	people, capacity := float64(w.weight+w.elsewhere+extra), float64(w.capacity())
+	return max(people/capacity, w.load+p.intensity*(people-w.reported)/capacity)
+}
+
+func (p *Placer) observe(now time.Time, view []Observation) {
+	share := min(float64(now.Sub(p.now))/float64(loadMemory), 1)
+	p.now = now
+	for _, w := range p.workers {
+		w.observed, w.arriving, w.suspects = false, 0, 0
+	}
+	// The starting values keep an idle fleet's noise out of the ratio.
+	load, seats := 0.05, 0.05
+	for _, o := range view {
+		w := p.worker(o.ID)
+		weight := share
+		if w.Heartbeat == nil {
+			weight = 1
+		}
+		w.Observation, w.observed = o, true
+		w.identity = cmp.Or(o.Hello.GetWorker(), w.identity)
+		if o.Hello.GetShards() > 1 {
+			w.elsewhere = max(int(o.Heartbeat.GetParticipants())-w.participants, 0)
+		}
+		if reported := float64(o.Heartbeat.GetLoad()); reported >= 0 { // Not NaN.
+			w.load += weight * (min(reported, 1) - w.load)
+		}
+		w.reported += weight * (float64(o.Heartbeat.GetParticipants()) - w.reported)
+		if w.alive() {
+			load, seats = load+w.load, seats+w.reported/float64(w.capacity())
+		}
+	}
+	p.intensity = max(load/seats, 1)
+}

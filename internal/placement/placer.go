@@ -1,0 +1,280 @@
+// Package placement decides which workers have failed and where rooms go. It is
+// pure: time is an argument, and equal inputs give equal decisions.
+//
+// A Placer lives for one term of a leader. It takes its own decisions as done,
+// since a commit that fails ends the term.
+package placement
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/roomlog"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
+)
+
+// Move asks for a claim.
+type Move struct {
+	Room  string
+	To    *logpb.Worker
+	Cause logpb.Claim_Cause
+	// Why is a word for logs and metrics.
+	Why string
+}
+
+// Plan is the outcome of a Step.
+type Plan struct {
+	Verdicts []Verdict
+	Moves    []Move
+	// Quarantined names the rooms that have just been found to kill their owners.
+	Quarantined []string
+	// Listed and Unlisted are the changes to the workers that gateways should dial.
+	Listed   []*logpb.Worker
+	Unlisted []uint64
+}
+
+// Placer is not safe for concurrent use.
+type Placer struct {
+	now  time.Time
+	plan Plan
+
+	// workers is sorted by id.
+	workers []*worker
+	rooms   map[string]*room
+	// homeless holds the rooms whose owner failed or gave them up.
+	homeless map[*room]struct{}
+	// growing holds the rooms that have headroom.
+	growing map[*room]struct{}
+	// quarantine holds the rooms that keep killing their owners.
+	quarantine map[*room]struct{}
+
+	evidence evidence
+	// intensity is the fleet's load for each share of its seats in use.
+	intensity float64
+	// lastDrain is when a worker was last seen draining.
+	lastDrain time.Time
+	// nextBalance and nextDecay time the chores that need not run at every step.
+	nextBalance, nextDecay time.Time
+}
+
+// New returns a placer for the rooms of a table. Outage is how long the shard
+// went without a commit before this term.
+func New(now time.Time, table *roomlog.Table, outage time.Duration) *Placer {
+	p := &Placer{
+		now:        now,
+		rooms:      make(map[string]*room, table.Len()),
+		homeless:   map[*room]struct{}{},
+		growing:    map[*room]struct{}{},
+		quarantine: map[*room]struct{}{},
+		evidence:   newEvidence(now, outage),
+		intensity:  1,
+	}
+	header := table.Header()
+	for stored := range table.Rooms() {
+		age := time.Duration(header.Time-stored.Claim.GetTimeUs()) * time.Microsecond
+		r := &room{name: stored.Name, Traits: stored.Traits, claimed: now.Add(-age)}
+		p.rooms[r.name] = r
+		owner := p.worker(stored.Claim.GetOwner().GetId())
+		owner.identity = stored.Claim.GetOwner()
+		owner.adopt(r)
+	}
+	for _, id := range header.Draining {
+		p.worker(id).drained = true
+	}
+	return p
+}
+
+// Step takes the leader's own view of the workers, and returns what to do now.
+// A verdict needs quorum witnesses, the leader among them.
+func (p *Placer) Step(now time.Time, view []Observation, quorum int) Plan {
+	p.observe(now, view)
+	p.judge(quorum)
+	p.rehome()
+	p.drain()
+	p.balance()
+	p.tidy()
+	plan := p.plan
+	p.plan = Plan{}
+	return plan
+}
+
+// Create chooses the owner of a new room, or returns nil if the fleet is full.
+func (p *Placer) Create(name string, expected uint32) *logpb.Worker {
+	r := &room{name: name, Traits: roomlog.Traits{Expected: expected}, headroom: newRoomHeadroom, claimed: p.now}
+	owner := p.admit(r)
+	if owner == nil {
+		return nil
+	}
+	p.rooms[name], p.growing[r] = r, struct{}{}
+	owner.adopt(r)
+	return owner.identity
+}
+
+// Update records a room's new traits.
+func (p *Placer) Update(name string, traits roomlog.Traits) {
+	r := p.rooms[name]
+	if r.Traits == traits {
+		return
+	}
+	// A room that is filling is likely to go on, so it counts ahead of itself.
+	growth := int(traits.Participants) - int(r.Participants)
+	r.change(func() {
+		r.Traits = traits
+		r.headroom = min(max(r.headroom+2*growth, 0), max(int(traits.Participants), newRoomHeadroom))
+	})
+	p.growing[r] = struct{}{}
+}
+
+// Delete forgets a room.
+func (p *Placer) Delete(name string) {
+	r := p.rooms[name]
+	r.owner.disown(r)
+	delete(p.rooms, name)
+	delete(p.homeless, r)
+	delete(p.growing, r)
+	delete(p.quarantine, r)
+}
+
+// Release records that a room's owner gave up its epoch. A later Step claims it again.
+func (p *Placer) Release(name string, panicked bool) {
+	r := p.rooms[name]
+	if r.released {
+		return
+	}
+	r.released = true
+	p.homeless[r] = struct{}{}
+	if panicked {
+		p.blamePanic(r)
+	}
+}
+
+// Drain starts or stops an operator's drain, and reports whether the worker is known.
+func (p *Placer) Drain(id uint64, on bool) bool {
+	i, found := p.find(id)
+	if found {
+		p.workers[i].drained = on
+	}
+	return found
+}
+
+// Drained lists the workers that an operator is draining.
+func (p *Placer) Drained() (ids []uint64) {
+	for _, w := range p.workers {
+		if w.drained {
+			ids = append(ids, w.ID)
+		}
+	}
+	return ids
+}
+
+// RoomsOf lists a worker's rooms by name.
+func (p *Placer) RoomsOf(id uint64) []string {
+	if i, found := p.find(id); found {
+		return slices.Sorted(maps.Keys(p.workers[i].rooms))
+	}
+	return nil
+}
+
+// Quarantined reports whether a room keeps killing its owners.
+func (p *Placer) Quarantined(name string) bool { return p.rooms[name].quarantined }
+
+// Listed returns the workers that gateways should dial.
+func (p *Placer) Listed() (listed []*logpb.Worker) {
+	for _, w := range p.workers {
+		if w.listed {
+			listed = append(listed, w.identity)
+		}
+	}
+	return listed
+}
+
+// Status describes every worker. One that has exited with no rooms is left out.
+func (p *Placer) Status() (status []*clusterpb.WorkerStatus) {
+	for _, w := range p.workers {
+		if w.identity == nil || w.Closed && len(w.rooms) == 0 {
+			continue
+		}
+		status = append(status, &clusterpb.WorkerStatus{
+			Hello:        cmp.Or(w.Hello, &clusterpb.Hello{Worker: w.identity}),
+			Heartbeat:    w.Heartbeat,
+			Failed:       w.failed != "",
+			Draining:     w.draining(),
+			Rooms:        uint32(len(w.rooms)),
+			Participants: uint32(w.participants),
+		})
+	}
+	return status
+}
+
+// Census counts what an operator would alert on.
+type Census struct {
+	Serving, Draining, Failed int
+	Homeless, Quarantined     int
+	// Guarded means that no worker fails unless the gateways have lost it too.
+	Guarded bool
+}
+
+// Census returns the current counts.
+func (p *Placer) Census() Census {
+	c := Census{Homeless: len(p.homeless), Quarantined: len(p.quarantine), Guarded: p.evidence.guarded(p.now)}
+	for _, w := range p.workers {
+		switch {
+		case w.failed != "":
+			c.Failed++
+		case w.draining():
+			c.Draining++
+		default:
+			c.Serving++
+		}
+	}
+	return c
+}
+
+func (p *Placer) move(r *room, to *worker, cause logpb.Claim_Cause, why string) {
+	r.owner.disown(r)
+	to.adopt(r)
+	to.arriving += r.weight()
+	r.claimed, r.released = p.now, false
+	delete(p.homeless, r)
+	p.plan.Moves = append(p.plan.Moves, Move{r.name, to.identity, cause, why})
+}
+
+// tidy ages what is temporary, and brings the gateways' list of workers up to date.
+func (p *Placer) tidy() {
+	if !p.now.Before(p.nextDecay) {
+		p.nextDecay = p.now.Add(headroomHalfLife)
+		for r := range p.growing {
+			if r.change(func() { r.headroom /= 2 }); r.headroom == 0 {
+				delete(p.growing, r)
+			}
+		}
+		p.acquit()
+	}
+	p.workers = slices.DeleteFunc(p.workers, func(w *worker) bool {
+		forgotten := !w.observed && len(w.rooms) == 0
+		listed := len(w.rooms) > 0 || w.alive() && !forgotten
+		if listed && !w.listed {
+			p.plan.Listed = append(p.plan.Listed, w.identity)
+		} else if w.listed && !listed {
+			p.plan.Unlisted = append(p.plan.Unlisted, w.ID)
+		}
+		w.listed = listed
+		return forgotten && p.now.Sub(p.evidence.began) > forgetAfter
+	})
+}
+
+func (p *Placer) find(id uint64) (int, bool) {
+	return slices.BinarySearchFunc(p.workers, id, func(w *worker, id uint64) int { return cmp.Compare(w.ID, id) })
+}
+
+// worker returns a worker, and adds it if it is new.
+func (p *Placer) worker(id uint64) *worker {
+	i, found := p.find(id)
+	if !found {
+		p.workers = slices.Insert(p.workers, i, &worker{Observation: Observation{ID: id}, rooms: map[string]*room{}})
+	}
+	return p.workers[i]
+}

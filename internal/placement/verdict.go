@@ -1,0 +1,283 @@
+package placement
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
+)
+
+const (
+	// TestifyEvery is how often a follower repeats that it has lost a worker.
+	TestifyEvery = 100 * time.Millisecond
+	// testimonyLife and sightingLife are how long a report counts unrepeated.
+	testimonyLife = 3 * TestifyEvery
+	sightingLife  = 400 * time.Millisecond
+
+	// doubtAfter is the silence after which a worker is passed over for rooms, and
+	// counts toward a mass silence. Workers that go quiet together reach
+	// FailAfter a heartbeat apart, and the first must not be judged alone.
+	doubtAfter = FailAfter / 2
+	// guardLinger covers the stragglers after a partition heals: links come
+	// back over the next two seconds or so, as TCP retries and workers redial.
+	guardLinger = 3 * time.Second
+	// longOutage is longer than an election.
+	longOutage = time.Second
+	// cutOffAfter is how long a worker may be out of reach of the leader alone,
+	// or of the gateways alone. Either stops its rooms from changing.
+	cutOffAfter = 1500 * time.Millisecond
+	// fewestLostClients keeps one household's bad network from failing a quiet worker.
+	fewestLostClients = 3
+
+	firstProbation = 2 * time.Second
+	maxProbation   = time.Minute
+	// cleanSlate is how long a worker must behave for its failures to be forgotten.
+	cleanSlate = 5 * time.Minute
+)
+
+// Finding is what a Verdict says of a worker.
+type Finding string
+
+// All but Recovered are failures.
+const (
+	// Closed: a majority of witnesses lost it, and the leader saw its link close.
+	Closed Finding = "closed"
+	// Silent: a majority of witnesses lost it.
+	Silent Finding = "silent"
+	// CutOff: only the leader has lost it, but for long.
+	CutOff Finding = "cut_off"
+	// Unreachable: the store hears it, but most of its clients or gateways cannot.
+	Unreachable Finding = "unreachable"
+	// Recovered: a failed worker is back, on probation.
+	Recovered Finding = "recovered"
+)
+
+// Verdict is a change in a worker's standing.
+type Verdict struct {
+	Worker  *logpb.Worker
+	Finding Finding
+	// Silence is how long ago the leader heard its last heartbeat.
+	Silence             time.Duration
+	Witnesses           int
+	Rooms, Participants int
+}
+
+// standing is a worker's record of failures.
+type standing struct {
+	// failed is empty while the worker is in good standing or on probation.
+	failed    Finding
+	failedAt  time.Time
+	probation time.Duration
+	trustedAt time.Time
+
+	sightings map[string]sighting
+	// unlinkedSince is when most gateways lost their links to it, or zero.
+	unlinkedSince time.Time
+}
+
+type sighting struct {
+	*clusterpb.Sighting
+	at time.Time
+}
+
+type testimony struct {
+	lost []uint64
+	at   time.Time
+}
+
+// evidence is what others have told the leader.
+type evidence struct {
+	began      time.Time
+	witnesses  map[string]testimony
+	gateways   int
+	guardUntil time.Time
+}
+
+func newEvidence(now time.Time, outage time.Duration) evidence {
+	e := evidence{began: now, witnesses: map[string]testimony{}}
+	// What cut the store's nodes off from each other may have cut off the workers too.
+	if outage > longOutage {
+		e.guardUntil = now.Add(guardLinger)
+	}
+	return e
+}
+
+func (e *evidence) guarded(now time.Time) bool { return now.Before(e.guardUntil) }
+
+// Testify records which workers another store node had lost at a time.
+func (p *Placer) Testify(at time.Time, witness string, lost []uint64) {
+	if !at.Before(p.evidence.witnesses[witness].at) {
+		p.evidence.witnesses[witness] = testimony{lost, at}
+	}
+}
+
+// Sight records a gateway's view of a worker.
+func (p *Placer) Sight(now time.Time, gateway string, s *clusterpb.Sighting) {
+	i, found := p.find(s.GetWorker())
+	if !found {
+		return
+	}
+	w := p.workers[i]
+	if w.sightings == nil {
+		w.sightings = map[string]sighting{}
+	}
+	w.sightings[gateway] = sighting{s, now}
+}
+
+// SetGateways says how many gateways are connected.
+func (p *Placer) SetGateways(count int) { p.evidence.gateways = count }
+
+// Isolated reports whether the leader has long lost most of the workers while
+// the other witnesses hear them. Another node would then make a better leader.
+func (p *Placer) Isolated() bool {
+	owners, lost := 0, 0
+	for _, w := range p.workers {
+		if len(w.rooms) > 0 {
+			owners++
+			if w.Silence > cutOffAfter && p.votes(w) == 1 {
+				lost++
+			}
+		}
+	}
+	return 2*lost > owners && p.now.Sub(p.evidence.began) > cutOffAfter
+}
+
+func (p *Placer) judge(quorum int) {
+	var fleet, doubted int
+	var unreachable []*worker
+	shunned := 0
+	for _, w := range p.workers {
+		if w.failed == Unreachable {
+			shunned++
+		}
+		if w.failed != "" || !w.observed || w.Closed && w.draining() && len(w.rooms) == 0 {
+			continue
+		}
+		fleet++
+		if reachable := p.weighSightings(w); w.doubted() {
+			doubted++
+		} else if !reachable {
+			unreachable = append(unreachable, w)
+		}
+	}
+	if mass(doubted, fleet) {
+		p.evidence.guardUntil = p.now.Add(guardLinger)
+	}
+
+	for _, w := range p.workers {
+		if w.failed != "" {
+			p.reconsider(w)
+		} else if finding := p.silence(w, quorum); finding != "" {
+			p.fail(w, finding)
+		}
+	}
+	// When clients lose many workers, or the only one, the fault is likelier
+	// to be on their side, and moving rooms would spread it.
+	if suspect := len(unreachable) + shunned; !mass(suspect, fleet+shunned) && len(unreachable) < fleet-doubted {
+		for _, w := range unreachable {
+			p.fail(w, Unreachable)
+		}
+	}
+}
+
+// mass reports whether so many workers are in trouble at once that a shared
+// cause is likelier than so many failures.
+func mass(count, fleet int) bool {
+	return count > 2 && 5*count > fleet || count == 2 && 2*count > fleet
+}
+
+func (w *worker) doubted() bool { return w.Closed || w.Silence >= doubtAfter }
+
+// silence returns the finding against a worker that the store cannot hear, if
+// there is one. The leader must agree: a worker that it hears can still commit.
+func (p *Placer) silence(w *worker, quorum int) Finding {
+	exited := w.Closed && w.draining() && len(w.rooms) == 0
+	if !w.Lost() || exited || w.identity == nil || p.evidence.guarded(p.now) && w.unlinkedSince.IsZero() {
+		return ""
+	}
+	switch agreed := p.votes(w) >= quorum; {
+	case agreed && w.Closed:
+		return Closed
+	case agreed:
+		return Silent
+	case min(w.Silence, p.now.Sub(p.evidence.began)) > cutOffAfter:
+		return CutOff
+	}
+	return ""
+}
+
+func (p *Placer) votes(w *worker) (votes int) {
+	if w.Lost() {
+		votes++
+	}
+	for _, t := range p.evidence.witnesses {
+		if p.now.Sub(t.at) < testimonyLife && slices.Contains(t.lost, w.ID) {
+			votes++
+		}
+	}
+	return votes
+}
+
+// weighSightings updates unlinkedSince, and reports whether the worker is within
+// reach of its clients and gateways.
+func (p *Placer) weighSightings(w *worker) bool {
+	var unlinked, clients, lost int
+	for gateway, s := range w.sightings {
+		if p.now.Sub(s.at) > sightingLife {
+			delete(w.sightings, gateway)
+			continue
+		}
+		clients += int(s.GetClients())
+		lost += int(s.GetClientsLost())
+		if s.GetLinkLost() {
+			unlinked++
+		}
+	}
+	// Half is enough to confirm a silence, since the other half may have failed too.
+	if unlinked == 0 || 2*unlinked < p.evidence.gateways {
+		w.unlinkedSince = time.Time{}
+	} else if w.unlinkedSince.IsZero() {
+		w.unlinkedSince = p.now
+	}
+	if 2*unlinked > p.evidence.gateways && p.now.Sub(w.unlinkedSince) > cutOffAfter {
+		return false
+	}
+	// Gateways with nothing to report send no count, so the heartbeat gives the total.
+	return lost < fewestLostClients || 2*lost <= max(clients, int(w.Heartbeat.GetParticipants()))
+}
+
+func (p *Placer) fail(w *worker, finding Finding) {
+	p.record(w, finding)
+	if p.now.Sub(w.failedAt) > cleanSlate {
+		w.probation = 0
+	}
+	w.probation = min(max(2*w.probation, firstProbation), maxProbation)
+	w.failed, w.failedAt, w.sightings, w.unlinkedSince = finding, p.now, nil, time.Time{}
+	for _, r := range w.rooms {
+		p.homeless[r] = struct{}{}
+	}
+	if finding == Closed || finding == Silent {
+		p.blameDeath(w)
+	}
+}
+
+// reconsider puts a failed worker on probation once it is heard again. It keeps
+// the rooms that nobody else could take.
+func (p *Placer) reconsider(w *worker) {
+	// An unreachable worker never stopped its heartbeats, so only time can clear it.
+	if w.Heartbeat == nil || w.doubted() || w.failed == Unreachable && p.now.Sub(w.failedAt) < w.probation {
+		return
+	}
+	w.failed, w.trustedAt = "", p.now.Add(w.probation)
+	for _, r := range w.rooms {
+		if !r.released {
+			delete(p.homeless, r)
+		}
+	}
+	p.record(w, Recovered)
+}
+
+func (p *Placer) record(w *worker, finding Finding) {
+	p.plan.Verdicts = append(p.plan.Verdicts, Verdict{w.identity, finding, w.Silence, p.votes(w), len(w.rooms), w.participants})
+}

@@ -1,0 +1,136 @@
+package placement
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/lanternwork/lantern/proto/clusterpb"
+)
+
+const (
+	// FailAfter is the silence after which a witness gives a worker up: twelve heartbeats.
+	FailAfter = 300 * time.Millisecond
+	// TickEvery is how often Witness.Tick and Placer.Step expect to run.
+	TickEvery = 10 * time.Millisecond
+
+	// stallAfter is the gap between ticks that shows the witness itself was not running.
+	stallAfter = 5 * TickEvery
+	// dialGrace is how long a new witness waits for workers to find it.
+	dialGrace = 700 * time.Millisecond
+	// forgetAfter is how long a silent worker with no rooms is remembered.
+	forgetAfter = 10 * time.Second
+)
+
+// Observation is what one witness knows of one worker.
+type Observation struct {
+	ID uint64
+	// Hello is nil for an owner that never connected, and Heartbeat until the first one.
+	Hello     *clusterpb.Hello
+	Heartbeat *clusterpb.Heartbeat
+	// Started is when the worker's process started.
+	Started time.Time
+	// Silence leaves out the time for which the witness was stalled.
+	Silence time.Duration
+	// Closed means that the worker had a link and now has none.
+	Closed bool
+}
+
+// Lost reports whether the witness votes that the worker has failed.
+func (o *Observation) Lost() bool { return o.Closed || o.Silence >= FailAfter }
+
+// Witness is one store node's view of the workers. Every node keeps one,
+// leading or not, so an election does not restart anybody's timeout.
+type Witness struct {
+	// watched is sorted by id.
+	watched []*watched
+	started time.Time
+	ticked  time.Time
+}
+
+type watched struct {
+	Observation
+	heard time.Time
+	links int
+	owner bool
+}
+
+// NewWitness returns a witness that starts listening now.
+func NewWitness(now time.Time) *Witness { return &Witness{started: now, ticked: now} }
+
+// Opened records a new link from a worker.
+func (w *Witness) Opened(now time.Time, hello *clusterpb.Hello) {
+	x := w.watch(now, hello.GetWorker().GetId())
+	if x.Hello == nil {
+		x.Hello, x.Started = hello, now.Add(-time.Duration(hello.GetUptimeMs())*time.Millisecond)
+	}
+	x.links++
+	x.Closed = false
+	// A link is no sign that the forwarding loops run, except that a
+	// newcomer needs time for its first heartbeat.
+	if x.Heartbeat == nil {
+		x.heard = now
+	}
+}
+
+// Heard records a heartbeat.
+func (w *Witness) Heard(now time.Time, id uint64, heartbeat *clusterpb.Heartbeat) {
+	x := w.watch(now, id)
+	x.heard, x.Heartbeat = now, heartbeat
+}
+
+// Closed records the end of a link that was opened.
+func (w *Witness) Closed(now time.Time, id uint64) {
+	x := w.watch(now, id)
+	x.links--
+	x.Closed = x.links == 0
+}
+
+// Expect names the workers that own rooms. Their silence counts even if they
+// died before this witness started.
+func (w *Witness) Expect(now time.Time, owners iter.Seq[uint64]) {
+	for _, x := range w.watched {
+		x.owner = false
+	}
+	for id := range owners {
+		w.watch(now, id).owner = true
+	}
+}
+
+// Tick returns the witness's view, sorted by id.
+func (w *Witness) Tick(now time.Time) []Observation {
+	stall := now.Sub(w.ticked)
+	if stall < stallAfter {
+		stall = 0
+	}
+	view := make([]Observation, 0, len(w.watched))
+	w.watched = slices.DeleteFunc(w.watched, func(x *watched) bool {
+		// Heartbeats from during a stall may still be in the socket, unread.
+		x.heard = x.heard.Add(max(min(stall, now.Sub(x.heard)), 0))
+		x.Silence = max(now.Sub(x.heard), 0)
+		if x.links == 0 && !x.owner && x.Silence > forgetAfter {
+			return true
+		}
+		view = append(view, x.Observation)
+		return false
+	})
+	w.ticked = now
+	return view
+}
+
+func (w *Witness) watch(now time.Time, id uint64) *watched {
+	i, found := slices.BinarySearchFunc(w.watched, id, func(x *watched, id uint64) int { return cmp.Compare(x.ID, id) })
+	if !found {
+		heard := later(now, w.started.Add(dialGrace))
+		w.watched = slices.Insert(w.watched, i, &watched{Observation: Observation{ID: id}, heard: heard})
+	}
+	return w.watched[i]
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}

@@ -1,0 +1,224 @@
+package roomlog
+
+import (
+	"errors"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/proto/logpb"
+)
+
+// MaxRoomSize bounds a room's snapshot and records, so that a room always fits
+// in one commit and in one message to its next owner.
+const MaxRoomSize = 48 << 20
+
+// eraShift puts the era in an epoch's top 16 bits.
+const eraShift = 48
+
+// Why a Draft refuses a write.
+var (
+	ErrFenced   = errors.New("the writer does not own the room under that epoch")
+	ErrPosition = errors.New("the position is out of order")
+	ErrTooLarge = errors.New("the room's log is too large")
+)
+
+// Writer is a worker's title to a room.
+type Writer struct {
+	Room   string
+	Epoch  uint64
+	Worker uint64
+}
+
+// Draft builds the next batch. Each write is checked against the table and the
+// draft's earlier writes. The table does not change, so a batch that fails to
+// commit leaves nothing to undo.
+type Draft struct {
+	// Header starts as the table's. The caller may change Shard, Shards and Draining.
+	Header Header
+
+	table   *Table
+	heads   map[string]head
+	ops     []byte
+	records []byte
+}
+
+// head is a room as the draft leaves it. Its claim is nil if there is no such room.
+type head struct {
+	claim            *logpb.Claim
+	end              uint64
+	traits           Traits
+	snapshotPosition uint64
+	snapshotSize     int
+	recordsSize      int
+}
+
+// Fence returns a batch that changes no room, unless era is new: then it drops them all.
+func Fence(t *Table, era uint32, time int64) []byte {
+	h := t.header
+	if era != h.Era {
+		h = Header{Era: era, Floor: uint64(era) << eraShift}
+	}
+	h.Time = max(time, t.header.Time+1)
+	return h.appendTo(nil)
+}
+
+// NewDraft returns a draft for the batches of a table.
+func NewDraft(t *Table) *Draft { return &Draft{table: t, heads: map[string]head{}} }
+
+// Begin starts a batch. The previous one must have been applied or abandoned.
+func (d *Draft) Begin(time int64) {
+	d.Header = d.table.header
+	d.Header.Time = max(time, d.Header.Time+1)
+	d.ops = d.ops[:0]
+	clear(d.heads)
+}
+
+// Size returns the bytes of the batch's operations so far.
+func (d *Draft) Size() int { return len(d.ops) }
+
+// Batch returns the finished batch.
+func (d *Draft) Batch() []byte { return append(d.Header.appendTo(nil), d.ops...) }
+
+// Traits returns a room's traits, and whether the room exists.
+func (d *Draft) Traits(room string) (Traits, bool) {
+	h := d.head(room)
+	return h.traits, h.claim != nil
+}
+
+// Holds reports whether a writer's title is good.
+func (d *Draft) Holds(w Writer) bool { return d.head(w.Room).heldBy(w) }
+
+// Claim gives a room to an owner under the next epoch, and creates the room if need be.
+func (d *Draft) Claim(room string, owner *logpb.Worker, cause logpb.Claim_Cause) *logpb.Claim {
+	h := d.head(room)
+	claim := &logpb.Claim{Epoch: d.Header.Floor + 1, Cause: cause, Owner: owner, TimeUs: d.Header.Time}
+	if h.claim != nil {
+		claim.Epoch, claim.Previous = h.claim.GetEpoch()+1, h.claim.GetOwner()
+	}
+	d.op(opClaim, room, h)
+	d.ops = appendString(d.ops, encode(claim))
+	h.claim = claim
+	h.end++
+	d.heads[room] = h
+	return claim
+}
+
+// Expect records how many people are announced for a room that exists.
+func (d *Draft) Expect(room string, people uint32) {
+	h := d.head(room)
+	h.traits.Expected = people
+	d.putRecords(room, h, 0, nil)
+}
+
+// Append adds entries at a position, skipping those that the log has already.
+func (d *Draft) Append(w Writer, position uint64, entries [][]byte, participants, version uint32) error {
+	h := d.head(w.Room)
+	if !h.heldBy(w) {
+		return ErrFenced
+	}
+	if position == 0 || position > h.end+1 {
+		return ErrPosition
+	}
+	known := h.end + 1 - position
+	if known >= uint64(len(entries)) {
+		return nil
+	}
+	d.records = d.records[:0]
+	for _, entry := range entries[known:] {
+		d.records = appendRecord(d.records, fieldRecordEntry, entry)
+	}
+	if h.snapshotSize+h.recordsSize+len(d.records) > MaxRoomSize {
+		return ErrTooLarge
+	}
+	h.traits.Participants, h.traits.Version = participants, max(version, h.traits.Version)
+	d.putRecords(w.Room, h, uint64(len(entries))-known, d.records)
+	return nil
+}
+
+// Snapshot replaces a room's snapshot, and drops the records before keepFrom
+// that it covers.
+func (d *Draft) Snapshot(w Writer, position uint64, state []byte, keepFrom uint64) error {
+	h := d.head(w.Room)
+	switch {
+	case !h.heldBy(w):
+		return ErrFenced
+	case position > h.end || position < h.snapshotPosition:
+		return ErrPosition
+	case len(state) > MaxRoomSize/2:
+		return ErrTooLarge
+	case len(state)+h.recordsSize > MaxRoomSize*3/4:
+		keepFrom = position + 1 // History gives way before the room does.
+	}
+	d.putSnapshot(w.Room, h, position, state, min(keepFrom, position+1))
+	return nil
+}
+
+// Delete removes a room. No later room of any name will reuse its epochs.
+func (d *Draft) Delete(w Writer) error {
+	h := d.head(w.Room)
+	if !h.heldBy(w) {
+		return ErrFenced
+	}
+	d.op(opDelete, w.Room, h)
+	d.Header.Floor = max(d.Header.Floor, w.Epoch)
+	d.heads[w.Room] = head{}
+	return nil
+}
+
+// Rewrite copies a room into this batch, so that it needs no earlier one. It
+// does nothing if the room is gone or the draft has changed it.
+func (d *Draft) Rewrite(name string) {
+	room := d.table.rooms[name]
+	if _, changed := d.heads[name]; changed || room == nil {
+		return
+	}
+	h := d.head(name)
+	d.op(opDelete, name, h)
+	h.end, h.recordsSize = room.first-1, 0
+	d.putRecords(name, h, room.End-h.end, room.records)
+	d.putSnapshot(name, d.heads[name], room.snapshotPosition, room.snapshot, room.first)
+}
+
+func (d *Draft) putRecords(room string, h head, count uint64, records []byte) {
+	d.op(opRecords, room, h)
+	d.ops = appendString(appendNumbers(d.ops, count), records)
+	h.end += count
+	h.recordsSize += len(records)
+	d.heads[room] = h
+}
+
+func (d *Draft) putSnapshot(room string, h head, position uint64, state []byte, keepFrom uint64) {
+	d.op(opSnapshot, room, h)
+	d.ops = appendString(d.ops, encode(h.claim))
+	d.ops = appendString(appendNumbers(d.ops, position, keepFrom), state)
+	h.snapshotPosition, h.snapshotSize = position, len(state)
+	d.heads[room] = h
+}
+
+func (d *Draft) op(kind uint64, room string, h head) {
+	d.ops = appendString(appendNumbers(d.ops, kind), room)
+	d.ops = appendNumbers(d.ops, h.end, uint64(h.traits.Participants), uint64(h.traits.Version), uint64(h.traits.Expected))
+}
+
+func (d *Draft) head(name string) head {
+	if h, ok := d.heads[name]; ok {
+		return h
+	}
+	r := d.table.rooms[name]
+	if r == nil {
+		return head{}
+	}
+	return head{r.Claim, r.End, r.Traits, r.snapshotPosition, len(r.snapshot), len(r.records)}
+}
+
+func (h head) heldBy(w Writer) bool {
+	return h.claim != nil && h.claim.GetEpoch() == w.Epoch && h.claim.GetOwner().GetId() == w.Worker
+}
+
+func encode(claim *logpb.Claim) []byte {
+	encoded, err := proto.Marshal(claim)
+	if err != nil {
+		panic(err) // Only invalid UTF-8 fails, and a claim's strings came out of parsed messages.
+	}
+	return encoded
+}

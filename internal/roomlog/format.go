@@ -1,0 +1,95 @@
+package roomlog
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+)
+
+// A batch is a Header followed by operations. Numbers are unsigned varints,
+// and strings are a length and bytes. Operations are facts that a Draft has
+// checked, and each names the position that it follows, so a replay may start
+// at any batch.
+const format = 1
+
+// Every operation starts with its kind, the room, the room's last position
+// before it, and the room's Traits.
+const (
+	opRecords  = 1 // count, records
+	opClaim    = 2 // claim
+	opSnapshot = 3 // newest claim, position, keep-from, state
+	opDelete   = 4
+)
+
+var errDamaged = errors.New("the stored log is damaged")
+
+// Header is the state of a shard as a whole. Every batch repeats it, so that
+// the newest batch alone is enough to know it.
+type Header struct {
+	Era uint32
+	// Time is the shard's clock in microseconds. It rises with every batch.
+	Time int64
+	// Floor is the highest epoch of any room that was deleted.
+	Floor uint64
+	// Shard and Shards say how rooms were hashed; Shards is 0 before the first room.
+	Shard, Shards uint32
+	// Draining lists the workers that an operator is draining.
+	Draining []uint64
+}
+
+func (h *Header) appendTo(b []byte) []byte {
+	b = appendNumbers(b, format, uint64(h.Era), uint64(h.Time), h.Floor, uint64(h.Shard), uint64(h.Shards), uint64(len(h.Draining)))
+	return appendNumbers(b, h.Draining...)
+}
+
+func readHeader(r *reader) (Header, error) {
+	if found := r.number(); found != format {
+		return Header{}, fmt.Errorf("the stored log has format %d, and this build reads only format %d", found, format)
+	}
+	h := Header{Era: uint32(r.number()), Time: int64(r.number()), Floor: r.number(), Shard: uint32(r.number()), Shards: uint32(r.number())}
+	for n := r.number(); n > 0 && r.err == nil; n-- {
+		h.Draining = append(h.Draining, r.number())
+	}
+	return h, r.err
+}
+
+func appendNumbers(b []byte, numbers ...uint64) []byte {
+	for _, n := range numbers {
+		b = binary.AppendUvarint(b, n)
+	}
+	return b
+}
+
+func appendString[S string | []byte](b []byte, s S) []byte {
+	return append(binary.AppendUvarint(b, uint64(len(s))), s...)
+}
+
+// reader takes a batch apart. After its first error it returns zeros.
+type reader struct {
+	rest []byte
+	err  error
+}
+
+func (r *reader) number() uint64 {
+	n, size := binary.Uvarint(r.rest)
+	if size <= 0 {
+		r.fail()
+		return 0
+	}
+	r.rest = r.rest[size:]
+	return n
+}
+
+// bytes returns a part of the batch, not a copy.
+func (r *reader) bytes() []byte {
+	size := r.number()
+	if size > uint64(len(r.rest)) {
+		r.fail()
+		return nil
+	}
+	b := r.rest[:size]
+	r.rest = r.rest[size:]
+	return b
+}
+
+func (r *reader) fail() { r.rest, r.err = nil, errDamaged }

@@ -1,0 +1,127 @@
+package roomlog
+
+import (
+	"math"
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/lanternwork/lantern/proto/logpb"
+)
+
+// Field numbers in record.proto.
+const (
+	fieldLogRecords  = 6
+	fieldRecordEntry = 1
+	fieldRecordClaim = 2
+)
+
+// markEvery is how finely a room remembers which batches hold its records, in microseconds.
+const markEvery = 4_000_000
+
+// Traits is what placement needs to know about a room.
+type Traits struct {
+	Participants uint32
+	// Version is the oldest worker version that can run the room.
+	Version uint32
+	// Expected is how many people the app announced, or 0.
+	Expected uint32
+}
+
+// Room is one room's committed log. Only its Table changes it.
+type Room struct {
+	Name string
+	// Claim is the newest claim. It is shared, and never modified.
+	Claim *logpb.Claim
+	// End is the last position.
+	End uint64
+	Traits
+
+	snapshot         []byte
+	snapshotPosition uint64
+	// snapshotTime is the time of the batch that holds the snapshot, or 0.
+	snapshotTime int64
+
+	// records holds positions first to End, encoded as the records field of a
+	// Log. The collector has no pointers to follow in it, and a takeover sends
+	// it without decoding it.
+	records []byte
+	first   uint64
+	marks   []mark
+}
+
+// mark says that the records from a position on are in batches from a time on.
+type mark struct {
+	position uint64
+	time     int64
+}
+
+// Log returns the room's log from a position, or from the oldest one kept. The
+// result is for sending: its records appear once it has been marshalled and parsed.
+func (r *Room) Log(from uint64, withSnapshot bool) *logpb.Log {
+	log := &logpb.Log{Room: r.Name, Claim: r.Claim, First: min(max(from, r.first), r.End+1)}
+	if withSnapshot {
+		log.Snapshot, log.SnapshotPosition = r.snapshot, r.snapshotPosition
+		log.First = min(log.GetFirst(), r.snapshotPosition+1)
+	}
+	log.ProtoReflect().SetUnknown(slices.Clip(r.from(log.GetFirst())))
+	return log
+}
+
+func (r *Room) size() int { return len(r.snapshot) + len(r.records) }
+
+// since returns the time of the oldest batch that a reload needs for this room.
+func (r *Room) since() int64 {
+	since := int64(math.MaxInt64)
+	if r.snapshotTime != 0 {
+		since = r.snapshotTime
+	}
+	if len(r.marks) > 0 {
+		since = min(since, r.marks[0].time)
+	}
+	return since
+}
+
+// from returns the encoded records from a position between first and End+1.
+func (r *Room) from(position uint64) []byte {
+	rest := r.records
+	for range position - r.first {
+		_, _, size := protowire.ConsumeField(rest)
+		rest = rest[max(size, 0):]
+	}
+	return rest
+}
+
+func (r *Room) add(records []byte, count uint64, time int64) {
+	if count == 0 {
+		return
+	}
+	if len(r.marks) == 0 || time-r.marks[len(r.marks)-1].time >= markEvery {
+		r.marks = append(r.marks, mark{r.End + 1, time})
+	}
+	r.records = append(r.records, records...)
+	r.End += count
+}
+
+// dropBefore forgets the records before a position that is at most End+1.
+func (r *Room) dropBefore(position uint64) {
+	if position <= r.first {
+		return
+	}
+	// A steady room grows back to its old length by the next snapshot.
+	r.records = append(make([]byte, 0, len(r.records)), r.from(position)...)
+	r.first = position
+	for len(r.marks) > 1 && r.marks[1].position <= position {
+		r.marks = r.marks[1:]
+	}
+	if position > r.End {
+		r.marks = nil
+	}
+}
+
+// appendRecord encodes a Record with one field set, as an element of Log.records.
+func appendRecord(b []byte, field protowire.Number, value []byte) []byte {
+	b = protowire.AppendTag(b, fieldLogRecords, protowire.BytesType)
+	b = protowire.AppendVarint(b, uint64(protowire.SizeTag(field)+protowire.SizeBytes(len(value))))
+	return protowire.AppendBytes(protowire.AppendTag(b, field, protowire.BytesType), value)
+}

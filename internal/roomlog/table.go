@@ -1,0 +1,169 @@
+// Package roomlog holds a shard's room logs in memory. The leader checks writes
+// in a Draft, which yields a batch of bytes. Once a batch is committed, every
+// node applies it to its Table, the leader too. The package is pure.
+package roomlog
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"iter"
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/proto/logpb"
+)
+
+// Table is the sum of the committed batches. It is not safe for concurrent use.
+type Table struct {
+	header Header
+	rooms  map[string]*Room
+	// owners counts each worker's rooms.
+	owners map[uint64]int
+	size   int
+}
+
+// NewTable returns an empty table.
+func NewTable() *Table {
+	return &Table{rooms: map[string]*Room{}, owners: map[uint64]int{}}
+}
+
+// Header returns the newest batch's header.
+func (t *Table) Header() Header { return t.header }
+
+// Room returns a room, or nil. It is valid until the next Apply.
+func (t *Table) Room(name string) *Room { return t.rooms[name] }
+
+// Rooms yields every room, in no order.
+func (t *Table) Rooms() iter.Seq[*Room] { return maps.Values(t.rooms) }
+
+// Owners yields the workers that own a room, in no order.
+func (t *Table) Owners() iter.Seq[uint64] { return maps.Keys(t.owners) }
+
+// Len returns the number of rooms.
+func (t *Table) Len() int { return len(t.rooms) }
+
+// Size returns the bytes of all snapshots and records.
+func (t *Table) Size() int { return t.size }
+
+// Survey returns the horizon: the batches from that time on are enough to build
+// this table again. It also lists the rooms that hold the horizon before a
+// cutoff, oldest first. Draft.Rewrite frees them.
+func (t *Table) Survey(cutoff int64) (horizon int64, stale []string) {
+	horizon = t.header.Time
+	var old []*Room
+	for _, room := range t.rooms {
+		since := room.since()
+		horizon = min(horizon, since)
+		if since < cutoff {
+			old = append(old, room)
+		}
+	}
+	slices.SortFunc(old, func(a, b *Room) int {
+		return cmp.Or(cmp.Compare(a.since(), b.since()), cmp.Compare(a.Name, b.Name))
+	})
+	for _, room := range old {
+		stale = append(stale, room.Name)
+	}
+	return horizon, stale
+}
+
+// Apply adds the next committed batch, and keeps no reference to it. After an
+// error the table is useless.
+//
+// A new table may start at any batch that is not past the horizon. Its rooms
+// are then incomplete until it has caught up with the batch that was surveyed.
+func (t *Table) Apply(batch []byte) error {
+	r := &reader{rest: batch}
+	header, err := readHeader(r)
+	if err != nil {
+		return err
+	}
+	if header.Era != t.header.Era {
+		*t = *NewTable()
+	}
+	t.header = header
+	for len(r.rest) > 0 {
+		if err := t.applyOp(r); err != nil {
+			return err
+		}
+	}
+	return r.err
+}
+
+func (t *Table) applyOp(r *reader) error {
+	kind, name, end := r.number(), r.bytes(), r.number()
+	room := t.rooms[string(name)]
+	if room == nil {
+		room = &Room{Name: string(name), End: end, first: end + 1}
+		t.rooms[room.Name] = room
+	}
+	if room.End != end {
+		return fmt.Errorf("%w: room %q ends at %d, not %d", errDamaged, name, room.End, end)
+	}
+	room.Traits = Traits{uint32(r.number()), uint32(r.number()), uint32(r.number())}
+
+	t.size -= room.size()
+	switch kind {
+	case opRecords:
+		count, records := r.number(), r.bytes()
+		if count > uint64(len(records)) {
+			return errDamaged
+		}
+		room.add(records, count, t.header.Time)
+	case opClaim:
+		claim := r.bytes()
+		room.add(appendRecord(nil, fieldRecordClaim, claim), 1, t.header.Time)
+		if err := t.setClaim(room, claim); err != nil {
+			return err
+		}
+	case opSnapshot:
+		if err := t.applySnapshot(room, r); err != nil {
+			return err
+		}
+	case opDelete:
+		t.disown(room)
+		delete(t.rooms, room.Name)
+		return r.err
+	default:
+		return errDamaged
+	}
+	t.size += room.size()
+	return r.err
+}
+
+func (t *Table) applySnapshot(room *Room, r *reader) error {
+	claim, position, keepFrom, state := r.bytes(), r.number(), r.number(), r.bytes()
+	if position > room.End || keepFrom > position+1 {
+		return errDamaged
+	}
+	room.snapshot, room.snapshotPosition, room.snapshotTime = bytes.Clone(state), position, t.header.Time
+	room.dropBefore(keepFrom)
+	if room.Claim != nil {
+		return nil
+	}
+	return t.setClaim(room, claim)
+}
+
+func (t *Table) setClaim(room *Room, encoded []byte) error {
+	claim := &logpb.Claim{}
+	if err := proto.Unmarshal(encoded, claim); err != nil {
+		return fmt.Errorf("%w: %w", errDamaged, err)
+	}
+	t.disown(room)
+	room.Claim = claim
+	t.owners[claim.GetOwner().GetId()]++
+	return nil
+}
+
+func (t *Table) disown(room *Room) {
+	if room.Claim == nil {
+		return
+	}
+	owner := room.Claim.GetOwner().GetId()
+	if t.owners[owner]--; t.owners[owner] == 0 {
+		delete(t.owners, owner)
+	}
+}
