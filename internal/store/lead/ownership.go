@@ -1,0 +1,108 @@
+package lead
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/internal/roomlog"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+)
+
+// announce tells everyone of the round's claims. Peers that have not sent their
+// Sync yet learn of them from its answer.
+func (t *Term) announce(clock int64) {
+	r := &t.round
+	news := &clusterpb.Directory{Workers: r.Listed, WorkersGone: r.Unlisted, Rooms: r.deleted}
+	for _, move := range r.Moves {
+		news.Rooms = append(news.Rooms, ownership(t.table.Room(move.Room)))
+	}
+	if len(news.GetRooms())+len(r.Listed)+len(r.Unlisted) > 0 {
+		m := directoryMessage(news)
+		for _, gateway := range t.gateways {
+			gateway.Send(m)
+		}
+	}
+	for i, move := range r.Moves {
+		claim := r.Claims[i]
+		if previous := t.workers[claim.GetPrevious().GetId()]; previous != nil {
+			t.sendRevoke(revoke{previous, move.Room, claim.GetEpoch() - 1})
+		}
+		if owner := t.workers[claim.GetOwner().GetId()]; owner != nil {
+			assign(owner, t.table.Room(move.Room), clock)
+		}
+	}
+}
+
+func (t *Term) syncWorker(worker *Peer, sync *clusterpb.Sync, clock int64) {
+	id := worker.worker()
+	t.workers[id] = worker
+	held := map[string]bool{}
+	for _, h := range sync.GetHoldings() {
+		room := t.table.Room(h.GetRoom())
+		if room != nil && room.Claim.GetEpoch() == h.GetEpoch() && room.Claim.GetOwner().GetId() == id {
+			held[h.GetRoom()] = true
+		} else {
+			t.sendRevoke(revoke{worker, h.GetRoom(), h.GetEpoch()})
+		}
+	}
+	for _, name := range t.Placer.RoomsOf(id) {
+		if !held[name] {
+			assign(worker, t.table.Room(name), clock)
+		}
+	}
+	for id, other := range t.workers {
+		if other.gone() {
+			delete(t.workers, id)
+		}
+	}
+}
+
+func (t *Term) syncGateway(gateway *Peer, whole *clusterpb.FromStore) {
+	if !slices.Contains(t.gateways, gateway) {
+		t.gateways = append(t.gateways, gateway)
+	}
+	gateway.Send(whole)
+}
+
+// countGateways drops the gateways that have gone, and counts the rest.
+func (t *Term) countGateways() int {
+	t.gateways = slices.DeleteFunc(t.gateways, (*Peer).gone)
+	return len(t.gateways)
+}
+
+func (t *Term) wholeDirectory() *clusterpb.FromStore {
+	whole := &clusterpb.Directory{Whole: true, Workers: t.Placer.Listed(), Rooms: make([]*clusterpb.Ownership, 0, t.table.Len())}
+	for room := range t.table.Rooms() {
+		whole.Rooms = append(whole.Rooms, ownership(room))
+	}
+	return directoryMessage(whole)
+}
+
+// directoryMessage encodes a directory once for all gateways.
+func directoryMessage(d *clusterpb.Directory) *clusterpb.FromStore {
+	encoded, err := proto.Marshal(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Directory{Directory: d}})
+	if err != nil {
+		panic(err) // Only invalid UTF-8 fails, and these strings came out of parsed messages.
+	}
+	m := &clusterpb.FromStore{}
+	m.ProtoReflect().SetUnknown(encoded)
+	return m
+}
+
+func ownership(room *roomlog.Room) *clusterpb.Ownership {
+	return &clusterpb.Ownership{Room: room.Name, Epoch: room.Claim.GetEpoch(), Worker: room.Claim.GetOwner().GetId()}
+}
+
+func assign(to *Peer, room *roomlog.Room, clock int64) {
+	to.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Assign{Assign: &clusterpb.Assign{Log: room.Log(0, true), TimeUs: clock}}})
+}
+
+func (p *Peer) gone() bool {
+	select {
+	case <-p.Done():
+		return true
+	default:
+		return false
+	}
+}

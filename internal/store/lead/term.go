@@ -1,0 +1,184 @@
+// Package lead is the log service as the leader runs it, without its clocks,
+// links or disk. A round goes Begin, any number of Handles, Seal, and then, once
+// the caller has committed the batch and applied it to the table, Committed.
+// Only Committed sends anything, so every answer, refusals and reads included,
+// follows a fenced commit. A commit that fails ends the Term.
+package lead
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/internal/placement"
+	"github.com/lanternwork/lantern/internal/roomlog"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
+)
+
+const (
+	// fullBatch is the size at which a batch takes no more writes. Claims are
+	// added regardless, so a backlog of writes delays them by one commit at most.
+	fullBatch = 1 << 20
+
+	surveyEvery = time.Second
+	// Stale rooms are rewritten at about 13 MB/s at most.
+	rewriteEvery = 10 * time.Millisecond
+	rewriteSize  = 128 << 10
+)
+
+// Link is the sending side of a link.Conn.
+type Link interface {
+	Send(proto.Message)
+	Done() <-chan struct{}
+}
+
+// Peer is a link whose sender may send what it does: the caller checks roles.
+type Peer struct {
+	Link
+	Hello *clusterpb.Hello
+}
+
+// Config describes a Term.
+type Config struct {
+	// Quorum is how many witnesses make a majority.
+	Quorum int
+	// Outage is how long the shard went without a commit before the term's fence.
+	Outage time.Duration
+	// Retention is the age at which a room's data is copied forward, so that
+	// the batches that held it can go.
+	Retention time.Duration
+	// Describe returns what Inspect says of the shard's nodes.
+	Describe func() *clusterpb.Shard
+}
+
+// Term is one leader's service from one fence to the next. It is not safe for
+// concurrent use.
+type Term struct {
+	// Placer is for the caller to testify to and to ask; only the Term changes rooms.
+	Placer *placement.Placer
+
+	cfg   Config
+	table *roomlog.Table
+	draft *roomlog.Draft
+	now   time.Time
+
+	// workers and gateways hold the peers that have sent a Sync in this term.
+	workers  map[uint64]*Peer
+	gateways []*Peer
+
+	round round
+
+	horizon                 int64
+	stale                   []string
+	nextSurvey, nextRewrite time.Time
+}
+
+// round is what waits for the commit.
+type round struct {
+	Report
+	acks    []pendingAcks
+	acksOf  map[*Peer]int
+	revokes []revoke
+	deleted []*clusterpb.Ownership
+	calls   []call
+}
+
+// Report is what a round did, for logs and metrics.
+type Report struct {
+	placement.Plan
+	// Claims holds the claim for each of the plan's moves.
+	Claims []*logpb.Claim
+	// Oversized names the rooms that were taken from their owners for their size.
+	Oversized                  []string
+	Entries, Fenced, RoomsFull int
+}
+
+// New starts a term on a table that ends with the term's fence.
+func New(now time.Time, table *roomlog.Table, cfg Config) *Term {
+	return &Term{
+		Placer:  placement.New(now, table, cfg.Outage),
+		cfg:     cfg,
+		table:   table,
+		draft:   roomlog.NewDraft(table),
+		workers: map[uint64]*Peer{},
+		round:   round{acksOf: map[*Peer]int{}},
+		// The first moments of a term belong to the rooms that lost their owner.
+		nextSurvey: now.Add(surveyEvery),
+	}
+}
+
+// Horizon returns the time, on the shard's clock, before which no batch is needed.
+func (t *Term) Horizon() int64 { return t.horizon }
+
+// Begin starts a round. Clock is the shard's clock.
+func (t *Term) Begin(now time.Time, clock int64) {
+	t.now = now
+	t.draft.Begin(clock)
+	clear(t.round.acksOf)
+	t.round = round{acksOf: t.round.acksOf}
+
+	if len(t.stale) == 0 && !now.Before(t.nextSurvey) {
+		t.nextSurvey = now.Add(surveyEvery)
+		t.horizon, t.stale = t.table.Survey(clock - t.cfg.Retention.Microseconds())
+	}
+	if len(t.stale) > 0 && !now.Before(t.nextRewrite) {
+		for len(t.stale) > 0 && t.draft.Size() < rewriteSize {
+			t.draft.Rewrite(t.stale[0])
+			t.stale = t.stale[1:]
+		}
+		t.nextRewrite = now.Add(rewriteEvery * time.Duration(t.draft.Size()) / rewriteSize)
+	}
+}
+
+// Full reports whether further writes should wait for the next round.
+func (t *Term) Full() bool { return t.draft.Size() >= fullBatch }
+
+// Handle takes any message but a Hello or a Heartbeat.
+func (t *Term) Handle(from *Peer, m *clusterpb.ToStore) {
+	switch kind := m.GetKind().(type) {
+	case *clusterpb.ToStore_Append:
+		t.append(from, kind.Append)
+	case *clusterpb.ToStore_Snapshot:
+		t.snapshot(from, kind.Snapshot)
+	case *clusterpb.ToStore_Release:
+		t.release(from, kind.Release)
+	case *clusterpb.ToStore_Sighting:
+		t.Placer.Sight(t.now, from.Hello.GetGateway(), kind.Sighting)
+	default:
+		t.round.calls = append(t.round.calls, call{from: from, request: m})
+	}
+}
+
+// Seal places rooms by the leader's view of the workers, and returns the
+// round's batch. If wanted is false, nobody waits for it, and the caller may
+// drop the round.
+func (t *Term) Seal(view []placement.Observation) (batch []byte, wanted bool) {
+	r := &t.round
+	t.Placer.SetGateways(t.countGateways())
+	r.Plan = t.Placer.Step(t.now, view, t.cfg.Quorum)
+	for _, move := range r.Moves {
+		r.Claims = append(r.Claims, t.draft.Claim(move.Room, move.To, move.Cause))
+	}
+	for i := range r.calls {
+		t.decide(&r.calls[i])
+	}
+	t.draft.Header.Draining = t.Placer.Drained()
+	waiting := len(r.acks) + len(r.revokes) + len(r.calls) + len(r.Verdicts) + len(r.Listed) + len(r.Unlisted) + len(r.Quarantined) + len(r.Oversized)
+	return t.draft.Batch(), t.draft.Size() > 0 || waiting > 0
+}
+
+// Committed sends what the round owes. Clock is the shard's clock.
+func (t *Term) Committed(clock int64) Report {
+	r := &t.round
+	// An owner must hear what it committed before it hears that it is deposed.
+	for _, pending := range r.acks {
+		pending.to.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Acks{Acks: &clusterpb.Acks{Acks: pending.acks}}})
+	}
+	for _, revoke := range r.revokes {
+		t.sendRevoke(revoke)
+	}
+	t.announce(clock)
+	t.answer(clock)
+	return r.Report
+}

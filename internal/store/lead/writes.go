@@ -1,0 +1,86 @@
+package lead
+
+import (
+	"errors"
+
+	"github.com/lanternwork/lantern/internal/roomlog"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+)
+
+type pendingAcks struct {
+	to   *Peer
+	acks []*clusterpb.Ack
+}
+
+type revoke struct {
+	to    *Peer
+	room  string
+	epoch uint64
+}
+
+func (p *Peer) worker() uint64 { return p.Hello.GetWorker().GetId() }
+
+func (t *Term) append(from *Peer, a *clusterpb.Append) {
+	w := roomlog.Writer{Room: a.GetRoom(), Epoch: a.GetEpoch(), Worker: from.worker()}
+	if err := t.draft.Append(w, a.GetPosition(), a.GetEntries(), a.GetParticipants(), a.GetVersion()); err != nil {
+		t.refuse(from, w, err)
+		return
+	}
+	traits, _ := t.draft.Traits(w.Room)
+	t.Placer.Update(w.Room, traits)
+
+	r := &t.round
+	r.Entries += len(a.GetEntries())
+	i, ok := r.acksOf[from]
+	if !ok {
+		i = len(r.acks)
+		r.acksOf[from], r.acks = i, append(r.acks, pendingAcks{to: from})
+	}
+	end := a.GetPosition() + uint64(len(a.GetEntries())) - 1
+	r.acks[i].acks = append(r.acks[i].acks, &clusterpb.Ack{Room: w.Room, Epoch: w.Epoch, Position: end})
+}
+
+func (t *Term) snapshot(from *Peer, s *clusterpb.Snapshot) {
+	w := roomlog.Writer{Room: s.GetRoom(), Epoch: s.GetEpoch(), Worker: from.worker()}
+	if err := t.draft.Snapshot(w, s.GetPosition(), s.GetState(), s.GetKeepFrom()); err != nil {
+		t.refuse(from, w, err)
+	}
+}
+
+func (t *Term) release(from *Peer, r *clusterpb.Release) {
+	w := roomlog.Writer{Room: r.GetRoom(), Epoch: r.GetEpoch(), Worker: from.worker()}
+	switch {
+	case r.GetReason() == clusterpb.Release_REASON_ENDED:
+		if t.draft.Delete(w) == nil {
+			t.Placer.Delete(w.Room)
+			t.round.deleted = append(t.round.deleted, &clusterpb.Ownership{Room: w.Room, Epoch: w.Epoch})
+		}
+	case t.draft.Holds(w):
+		// The next claim answers it.
+		t.Placer.Release(w.Room, r.GetReason() == clusterpb.Release_REASON_PANICKED)
+		return
+	}
+	t.round.revokes = append(t.round.revokes, revoke{from, w.Room, w.Epoch})
+}
+
+// refuse deals with a write that the draft did not take. One that is out of
+// order needs nothing: it was sent before the Sync, and will be sent again.
+func (t *Term) refuse(from *Peer, w roomlog.Writer, err error) {
+	switch {
+	case errors.Is(err, roomlog.ErrFenced):
+		t.round.Fenced++
+		t.round.revokes = append(t.round.revokes, revoke{from, w.Room, w.Epoch})
+	case errors.Is(err, roomlog.ErrTooLarge):
+		// Only a claim can settle entries that will never commit.
+		t.round.Oversized = append(t.round.Oversized, w.Room)
+		t.Placer.Release(w.Room, true)
+	}
+}
+
+func (t *Term) sendRevoke(r revoke) {
+	m := &clusterpb.Revoke{Room: r.room, Epoch: r.epoch}
+	if room := t.table.Room(r.room); room != nil {
+		m.Claim = room.Claim
+	}
+	r.to.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Revoke{Revoke: m}})
+}

@@ -1,0 +1,247 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/placement"
+	"github.com/lanternwork/lantern/internal/roomlog"
+	"github.com/lanternwork/lantern/internal/store/lead"
+	"github.com/lanternwork/lantern/internal/store/ledger"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+)
+
+const (
+	// commitEvery spaces commits, since etcd's cost follows their number.
+	commitEvery = 2 * time.Millisecond
+	pulseEvery  = 100 * time.Millisecond
+	// handOverLimit bounds an attempt to pass the lead to another node.
+	handOverLimit = time.Second
+)
+
+// leader is a replica during one term.
+type leader struct {
+	*replica
+	term      *lead.Term
+	number    uint64
+	testimony *testimony
+	nextPulse time.Time
+	// alarmed means that a link has closed since the last round.
+	alarmed bool
+
+	// errands are the etcd calls that must not hold up commits. One runs at a time.
+	errands  sync.WaitGroup
+	onErrand atomic.Bool
+}
+
+// lead serves one term, which ends when the member stops leading or a commit
+// fails. It returns an error only if the stored log cannot be used.
+func (r *replica) lead(ctx context.Context) error {
+	ctx, depose := context.WithCancel(ctx)
+	l := &leader{replica: r, testimony: watchTestimony(ctx, r.server)}
+	defer l.testimony.close()
+	defer l.errands.Wait()
+	defer depose()
+	l.errands.Go(func() {
+		r.awaitDeposition(ctx)
+		depose()
+	})
+
+	if err := l.fence(ctx); err != nil || l.term == nil {
+		return err
+	}
+	r.links.open()
+	defer r.links.shut()
+	leadingNow.Set(1)
+	defer recordAbdication()
+
+	ticker, spacing := time.NewTicker(placement.TickEvery), time.NewTimer(0)
+	defer ticker.Stop()
+	for {
+		began := time.Now()
+		batch := l.prepare(began)
+		if batch != nil {
+			if err := r.ledger.Append(ctx, batch); err != nil {
+				slog.Warn("a commit failed, which ends the term", "term", l.number, "leading", r.leading(), "error", err)
+				return nil
+			}
+			if err := l.finish(began, batch); err != nil {
+				return err
+			}
+			spacing.Reset(commitEvery - time.Since(began))
+			l.await(ctx, spacing.C, nil)
+		}
+		l.runErrands(ctx)
+		if len(r.links.writes) == 0 && !l.urgent() {
+			l.await(ctx, ticker.C, r.links.work)
+		}
+		if ctx.Err() != nil {
+			slog.Info("no longer leading", "term", l.number)
+			return nil
+		}
+	}
+}
+
+// awaitDeposition returns when the member has stopped leading. etcd would let
+// a commit wait for seconds after that.
+func (r *replica) awaitDeposition(ctx context.Context) {
+	changed := r.server.LeaderChangedNotify()
+	for r.leading() {
+		select {
+		case <-time.After(5 * placement.TickEvery): // A leader that steps down has no successor to announce.
+		case <-changed:
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// fence commits an empty batch after every earlier one, so that no batch of an
+// earlier term can commit any more, and starts the term if it succeeds.
+func (l *leader) fence(ctx context.Context) error {
+	began := time.Now()
+	for {
+		if _, err := l.catchUp(ctx); err != nil {
+			return err
+		}
+		now := time.Now()
+		l.clock.consult(now)
+		previous := l.table.Header().Time
+		batch := roomlog.Fence(l.table, l.member.Era(), l.clock.at(now))
+		switch err := l.ledger.Append(ctx, batch); {
+		case errors.Is(err, ledger.ErrFenced):
+			continue
+		case err != nil:
+			slog.Warn("cannot commit a fence", "error", err)
+			return nil
+		}
+		if err := l.apply(batch); err != nil {
+			return err
+		}
+		cfg := lead.Config{Quorum: len(l.cfg.Member.Peers)/2 + 1, Retention: l.cfg.retention, Describe: l.describe}
+		now = time.Now()
+		if l.table.Len() > 0 {
+			cfg.Outage = now.Sub(l.clock.when(previous))
+		}
+		l.term = lead.New(now, l.table, cfg)
+		l.number = uint64(l.member.Era())<<48 | uint64(l.ledger.Revision())
+		terms.Inc()
+		slog.Info("leading", "term", l.number, "era", l.member.Era(), "rooms", l.table.Len(), "since_last_commit", cfg.Outage, "took", time.Since(began))
+		return nil
+	}
+}
+
+// await waits for a timer or for work. News of a lost worker cuts it short.
+func (l *leader) await(ctx context.Context, timer <-chan time.Time, work <-chan struct{}) {
+	select {
+	case <-timer:
+	case <-work:
+	case <-ctx.Done():
+	case <-l.witness.alarm:
+		l.alarmed = true
+	case response := <-l.testimony.stream.Chan():
+		l.testimony.add(response)
+	}
+}
+
+func (l *leader) urgent() bool { return l.alarmed || len(l.testimony.unheard) > 0 }
+
+// prepare runs a round up to its commit, and returns nil if it needs none.
+func (l *leader) prepare(now time.Time) []byte {
+	l.chores(now)
+	l.alarmed = false
+	l.term.Begin(now, l.clock.at(now))
+	l.testimony.deliver(func(witness string, t *clusterpb.Testimony) {
+		if witness != l.cfg.Member.Name {
+			l.term.Placer.Testify(l.clock.when(t.GetTimeUs()), witness, t.GetLost())
+		}
+	})
+	for n := len(l.links.writes); n > 0 && !l.term.Full(); n-- {
+		request := <-l.links.writes
+		l.term.Handle(request.from, request.message)
+	}
+	for range len(l.links.calls) {
+		request := <-l.links.calls
+		l.term.Handle(request.from, request.message)
+	}
+	if l.links.newcomer.Swap(false) {
+		l.nextPulse = now
+	}
+	if batch, wanted := l.term.Seal(l.witness.view()); wanted || !now.Before(l.nextPulse) {
+		return batch
+	}
+	return nil
+}
+
+// finish completes a round whose batch is committed.
+func (l *leader) finish(began time.Time, batch []byte) error {
+	if err := l.apply(batch); err != nil {
+		return err
+	}
+	committed := time.Now()
+	report := l.term.Committed(l.clock.at(committed))
+	if !began.Before(l.nextPulse) {
+		l.nextPulse = began.Add(pulseEvery)
+		l.links.broadcast(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Pulse{Pulse: &clusterpb.Pulse{Term: l.number}}})
+		recordCensus(l.term.Placer.Census())
+	}
+	recordRound(&report, len(batch), committed.Sub(began), time.Since(committed))
+	return nil
+}
+
+func (l *leader) runErrands(ctx context.Context) {
+	var errand func()
+	switch {
+	case l.onErrand.Load():
+		return
+	case len(l.milestones) > 0 && l.milestones[0].time < l.term.Horizon():
+		revision := l.milestones[0].revision
+		l.milestones = l.milestones[1:]
+		errand = func() { l.trim(ctx, revision) }
+	case l.term.Placer.Isolated():
+		errand = func() { l.handOver(ctx) }
+	default:
+		return
+	}
+	l.onErrand.Store(true)
+	l.errands.Go(func() {
+		defer l.onErrand.Store(false)
+		errand()
+	})
+}
+
+func (l *leader) trim(ctx context.Context, revision int64) {
+	if err := l.ledger.Trim(ctx, revision); err != nil && ctx.Err() == nil {
+		slog.Warn("cannot trim the ledger", "error", err)
+	}
+}
+
+// handOver passes the lead to another voter, because the workers cannot reach this one.
+func (l *leader) handOver(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, handOverLimit)
+	defer cancel()
+	members := l.server.Cluster().Members()
+	rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+	for _, other := range members {
+		if other.ID != l.server.MemberID() && !other.IsLearner {
+			slog.Warn("most workers cannot reach this leader, so it hands over", "to", other.Name)
+			_ = l.server.MoveLeader(ctx, uint64(l.server.MemberID()), uint64(other.ID)) // If it fails, the cause remains and it is tried again.
+			break
+		}
+	}
+	<-ctx.Done()
+}
+
+func (l *leader) describe() *clusterpb.Shard {
+	shard := &clusterpb.Shard{Leader: l.cfg.Member.Name, Term: l.number}
+	for _, node := range l.member.Nodes() {
+		shard.Nodes = append(shard.Nodes, &clusterpb.NodeStatus{Name: node.Name, Voting: node.Voting, Reachable: node.Reachable})
+	}
+	return shard
+}

@@ -1,0 +1,225 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/credentials"
+	"github.com/lanternwork/lantern/internal/link"
+	"github.com/lanternwork/lantern/internal/placement"
+	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/roomlog"
+	"github.com/lanternwork/lantern/internal/store/lead"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+)
+
+const (
+	// queueLength is about 80 ms of writes at peak. When a queue is full its
+	// senders' links are not read, which pushes back on them.
+	queueLength    = 16 << 10
+	keepaliveEvery = 500 * time.Millisecond
+	helloLimit     = 5 * time.Second
+)
+
+// links serves workers, gateways and tools. It gives heartbeats to the witness,
+// and queues the rest for the leader.
+type links struct {
+	witness *witness
+
+	// Calls have their own queue, so that a backlog of writes keeps nobody from joining.
+	writes, calls chan request
+	// work signals that a queue is not empty.
+	work chan struct{}
+	// leading is false while requests are dropped. The next Pulse makes their senders repeat them.
+	leading atomic.Bool
+	// newcomer means that a link is waiting for its first Pulse.
+	newcomer atomic.Bool
+	// layout is how the shard's rooms were hashed, or nil if it has none.
+	layout atomic.Pointer[roomlog.Header]
+
+	mu    sync.Mutex
+	peers map[*link.Conn]struct{}
+}
+
+type request struct {
+	from    *lead.Peer
+	message *clusterpb.ToStore
+}
+
+func newLinks(w *witness) *links {
+	return &links{
+		witness: w,
+		writes:  make(chan request, queueLength),
+		calls:   make(chan request, queueLength),
+		work:    make(chan struct{}, 1),
+		peers:   map[*link.Conn]struct{}{},
+	}
+}
+
+// open starts to queue requests, and shut stops and drops them.
+func (l *links) open() { l.leading.Store(true) }
+
+func (l *links) shut() {
+	l.leading.Store(false)
+	for _, queue := range []chan request{l.writes, l.calls} {
+		for range len(queue) {
+			<-queue
+		}
+	}
+}
+
+func (l *links) pin(table *roomlog.Table) {
+	if header := table.Header(); table.Len() > 0 {
+		l.layout.Store(&header)
+	} else {
+		l.layout.Store(nil)
+	}
+}
+
+func (l *links) broadcast(m *clusterpb.FromStore) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for conn := range l.peers {
+		conn.Send(m)
+	}
+}
+
+func (l *links) serve(conn *link.Conn) {
+	role := credentials.PeerRole(conn.State())
+	var first clusterpb.ToStore
+	conn.SetReadDeadline(time.Now().Add(helloLimit))
+	if conn.Receive(&first) != nil {
+		return
+	}
+	hello := first.GetHello()
+	if err := l.admit(role, hello); err != nil {
+		conn.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Refusal{Refusal: err.Error()}})
+		linksRefused.Inc()
+		_ = conn.Receive(&first) // Closing at once would drop the refusal.
+		return
+	}
+	conn.SetReadDeadline(time.Time{})
+	if worker := hello.GetWorker(); worker != nil {
+		l.witness.opened(hello)
+		defer l.witness.closed(worker.GetId())
+	}
+	conn.Send(&clusterpb.FromStore{})
+	defer l.enrol(conn)()
+	go l.keepAlive(conn, role, hello)
+
+	if err := l.read(conn, role, hello); err != nil {
+		linksRefused.Inc()
+		slog.Warn("closing a link that broke the protocol", "role", role, "error", err)
+	}
+}
+
+func (l *links) admit(role credentials.Role, hello *clusterpb.Hello) error {
+	worker, layout := hello.GetWorker(), l.layout.Load()
+	switch {
+	case hello == nil:
+		return errors.New("a link must start with a hello")
+	case (worker != nil) != (role == credentials.Worker), hello.GetGateway() != "" && role != credentials.Gateway:
+		return fmt.Errorf("this hello does not go with %s credentials", role)
+	case worker != nil && worker.GetId() == 0:
+		return errors.New("a worker needs an id")
+	case layout != nil && (hello.GetShard() != layout.Shard || hello.GetShards() != layout.Shards):
+		// Two views of the hash would let one room exist in two shards.
+		return fmt.Errorf("this node holds the rooms of shard %d of %d, not %d of %d: give every process the same --store flags, in the same order",
+			layout.Shard+1, layout.Shards, hello.GetShard()+1, hello.GetShards())
+	}
+	return nil
+}
+
+// enrol adds a link to those that get the Pulse, and returns the undo.
+func (l *links) enrol(conn *link.Conn) func() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.peers[conn] = struct{}{}
+	l.newcomer.Store(true)
+	signal(l.work)
+	return func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		delete(l.peers, conn)
+	}
+}
+
+// keepAlive also ends a link that the shard's first room has put in the wrong.
+func (l *links) keepAlive(conn *link.Conn, role credentials.Role, hello *clusterpb.Hello) {
+	defer conn.Close()
+	for l.admit(role, hello) == nil {
+		select {
+		case <-time.After(keepaliveEvery):
+			conn.Send(&clusterpb.FromStore{})
+		case <-conn.Done():
+			return
+		}
+	}
+}
+
+// read returns nil when the link ends, and an error if its peer oversteps.
+func (l *links) read(conn *link.Conn, role credentials.Role, hello *clusterpb.Hello) error {
+	peer := &lead.Peer{Link: conn, Hello: hello}
+	var heartbeat *clusterpb.Heartbeat
+	for {
+		m := &clusterpb.ToStore{}
+		if conn.Receive(m) != nil {
+			return nil
+		}
+		queue, allowed := l.calls, true
+		switch kind := m.GetKind().(type) {
+		case nil: // From a newer build.
+			continue
+		case *clusterpb.ToStore_Hello:
+			allowed = false
+		case *clusterpb.ToStore_Heartbeat:
+			if allowed = role == credentials.Worker; allowed {
+				heartbeat = kind.Heartbeat
+				l.witness.heard(hello.GetWorker().GetId(), heartbeat)
+				continue
+			}
+		case *clusterpb.ToStore_Append, *clusterpb.ToStore_Snapshot, *clusterpb.ToStore_Release:
+			queue, allowed = l.writes, role == credentials.Worker
+		case *clusterpb.ToStore_Sighting:
+			allowed = role == credentials.Gateway
+		case *clusterpb.ToStore_Drain:
+			allowed = role != credentials.Worker
+		case *clusterpb.ToStore_Locate:
+			if kind.Locate.GetCreate() {
+				allowed = role != credentials.Worker && room.CheckName(kind.Locate.GetRoom()) == nil
+			}
+		}
+		if !allowed {
+			return fmt.Errorf("it may not send this %T", m.GetKind())
+		}
+		l.enqueue(queue, request{peer, m}, heartbeat)
+	}
+}
+
+func (l *links) enqueue(queue chan<- request, r request, heartbeat *clusterpb.Heartbeat) {
+	if !l.leading.Load() {
+		return
+	}
+	defer signal(l.work)
+	select {
+	case queue <- r:
+		return
+	default:
+		pushBacks.Inc()
+	}
+	for l.leading.Load() {
+		// The worker's heartbeats wait behind this request, through no fault of its own.
+		if heartbeat != nil {
+			l.witness.heard(r.from.Hello.GetWorker().GetId(), heartbeat)
+		}
+		select {
+		case queue <- r:
+			return
+		case <-time.After(placement.FailAfter / 6):
+		}
+	}
+}

@@ -1,0 +1,105 @@
+// Package store runs one store node: an etcd member, a copy of the shard's
+// rooms, a witness of the workers and, while the member leads, the log service.
+package store
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/link"
+	"github.com/lanternwork/lantern/internal/ops"
+	"github.com/lanternwork/lantern/internal/store/member"
+)
+
+// defaultRetention is longer than a busy room keeps its history, so only idle
+// rooms are ever copied forward.
+const defaultRetention = 2 * time.Minute
+
+// Config describes a node.
+type Config struct {
+	Member member.Config
+	// Listen is the address for workers, gateways and tools.
+	Listen string
+	// Ops is the address for health checks and metrics, or empty.
+	Ops string
+
+	// retention is for tests, which cannot wait for the default.
+	retention time.Duration
+}
+
+// node is what outlives one run of the etcd member.
+type node struct {
+	cfg     Config
+	clock   *clock
+	witness *witness
+	links   *links
+	ready   atomic.Bool
+}
+
+// Run serves until ctx ends. A leader hands over before it returns.
+func Run(ctx context.Context, cfg Config) error {
+	cfg.retention = cmp.Or(cfg.retention, defaultRetention)
+	n := &node{cfg: cfg, clock: newClock(), witness: newWitness()}
+	n.links = newLinks(n.witness)
+
+	// The links outlast the member, or this node would testify that they all closed.
+	linked, unlink := context.WithCancel(context.WithoutCancel(ctx))
+	var serving sync.WaitGroup
+	defer serving.Wait()
+	defer unlink()
+	if err := ops.Serve(linked, cfg.Ops, n.ready.Load); err != nil {
+		return err
+	}
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", cfg.Listen)
+	if err != nil {
+		return fmt.Errorf("listen for workers and gateways: %w", err)
+	}
+	serving.Go(func() { link.Serve(linked, listener, cfg.Member.Credentials.ServerTLS(), n.links.serve) })
+
+	for {
+		err := n.runMember(ctx)
+		if ctx.Err() != nil {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		slog.Warn("the etcd member has stopped, and starts again")
+	}
+}
+
+// runMember serves for one run of the etcd member.
+func (n *node) runMember(ctx context.Context) error {
+	m, err := member.Start(ctx, n.cfg.Member)
+	if err != nil {
+		return err
+	}
+	defer m.Close()
+	defer n.ready.Store(false)
+
+	server := m.Server()
+	running, stop := context.WithCancel(ctx)
+	defer stop()
+	// etcd keeps its database open until an attached function has returned.
+	ended := make(chan error, 1)
+	server.GoAttach(func() { ended <- newReplica(n, m).run(running) })
+	select {
+	case err := <-ended:
+		return err
+	case <-m.Done():
+	case <-server.StoppingNotify():
+	}
+	stop()
+	select {
+	case err := <-ended:
+		return err
+	case <-server.StopNotify(): // It was too late to attach.
+		return nil
+	}
+}

@@ -1,0 +1,155 @@
+package store
+
+import (
+	"context"
+	"iter"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/internal/placement"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+)
+
+// Followers testify by writing a key each. That reaches whoever leads, over the
+// same path as the votes that made it leader, and needs no further links.
+const (
+	testimonyPrefix = "lantern/witness/"
+	testimonyEnd    = "lantern/witness0"
+)
+
+// witness shares a placement.Witness between the links and the replica.
+type witness struct {
+	mu sync.Mutex
+	w  *placement.Witness
+	// A closed link signals alarm for the leader, and summons for a follower.
+	alarm, summons chan struct{}
+}
+
+func newWitness() *witness {
+	return &witness{w: placement.NewWitness(time.Now()), alarm: make(chan struct{}, 1), summons: make(chan struct{}, 1)}
+}
+
+func (w *witness) opened(hello *clusterpb.Hello) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.w.Opened(time.Now(), hello)
+}
+
+func (w *witness) heard(id uint64, heartbeat *clusterpb.Heartbeat) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.w.Heard(time.Now(), id, heartbeat)
+}
+
+func (w *witness) closed(id uint64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.w.Closed(time.Now(), id)
+	signal(w.alarm)
+	signal(w.summons)
+}
+
+func (w *witness) expect(owners iter.Seq[uint64]) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.w.Expect(time.Now(), owners)
+}
+
+func (w *witness) view() []placement.Observation {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.w.Tick(time.Now())
+}
+
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+// testify keeps the witness ticking, whatever the replica waits for, and tells
+// the leader which workers it has lost.
+func (r *replica) testify(ctx context.Context) {
+	var puts sync.WaitGroup
+	defer puts.Wait()
+	ticker := time.NewTicker(placement.TickEvery)
+	defer ticker.Stop()
+
+	var told []uint64
+	var toldTo uint64
+	var toldAt time.Time
+	for {
+		select {
+		case <-ticker.C:
+		case <-r.witness.summons:
+		case <-r.server.LeaderChangedNotify():
+		case <-ctx.Done():
+			return
+		}
+		var lost []uint64
+		for _, worker := range r.witness.view() {
+			if worker.Lost() {
+				lost = append(lost, worker.ID)
+			}
+		}
+		now, leader := time.Now(), r.server.Lead()
+		again := len(lost) > 0 && (leader != toldTo || now.Sub(toldAt) >= placement.TestifyEvery)
+		if leader == 0 || r.leading() || slices.Equal(lost, told) && !again {
+			continue
+		}
+		told, toldTo, toldAt = lost, leader, now
+		value, _ := proto.Marshal(&clusterpb.Testimony{TimeUs: r.clock.at(now), Lost: lost}) // Numbers always encode.
+		puts.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, placement.TestifyEvery)
+			defer cancel()
+			// One that is lost is repeated, or else lapses.
+			_, _ = r.server.Put(ctx, &pb.PutRequest{Key: []byte(testimonyPrefix + r.cfg.Member.Name), Value: value})
+		})
+	}
+}
+
+// testimony is the leader's end of testify.
+type testimony struct {
+	stream  mvcc.WatchStream
+	unheard []*mvccpb.KeyValue
+}
+
+func watchTestimony(ctx context.Context, server *etcdserver.EtcdServer) *testimony {
+	t := &testimony{stream: server.KV().NewWatchStream()}
+	// Neither call can fail on a fixed range at the current revision, unless ctx has ended.
+	_, _ = t.stream.Watch(ctx, 0, []byte(testimonyPrefix), []byte(testimonyEnd), 0)
+	if current, err := server.KV().Range(ctx, []byte(testimonyPrefix), []byte(testimonyEnd), mvcc.RangeOptions{}); err == nil {
+		t.unheard = current.KVs
+	}
+	return t
+}
+
+func (t *testimony) add(response mvcc.WatchResponse) {
+	for _, event := range response.Events {
+		t.unheard = append(t.unheard, event.GetKv())
+	}
+}
+
+// deliver hands over all the testimony that has come.
+func (t *testimony) deliver(hear func(witness string, t *clusterpb.Testimony)) {
+	for range len(t.stream.Chan()) {
+		t.add(<-t.stream.Chan())
+	}
+	for _, kv := range t.unheard {
+		if m := (&clusterpb.Testimony{}); proto.Unmarshal(kv.GetValue(), m) == nil {
+			hear(strings.TrimPrefix(string(kv.GetKey()), testimonyPrefix), m)
+		}
+	}
+	t.unheard = nil
+}
+
+func (t *testimony) close() { t.stream.Close() }
