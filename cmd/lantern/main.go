@@ -22,6 +22,7 @@ type commandLine struct {
 	LogFormat string     `help:"Log as text or json." enum:"text,json" default:"text"`
 
 	Dev         devCommand         `cmd:"" help:"Run a whole cluster on this machine, with a meeting page."`
+	Store       storeCommand       `cmd:"" help:"Run a store node, which keeps the room logs and places rooms on workers."`
 	Gateway     gatewayCommand     `cmd:"" help:"Run a gateway, which holds clients' WebSockets and serves the admin API."`
 	Credentials credentialsCommand `cmd:"" help:"Make and rotate a cluster's certificates and keys."`
 	Token       tokenCommand       `cmd:"" help:"Print an access token."`

@@ -12,8 +12,8 @@ import (
 // in one commit and in one message to its next owner.
 const MaxRoomSize = 48 << 20
 
-// eraShift puts the era in an epoch's top 16 bits.
-const eraShift = 48
+// eraShift starts an era's epochs above those of all earlier eras.
+const eraShift = 32
 
 // Why a Draft refuses a write.
 var (

@@ -130,7 +130,7 @@ func (l *leader) fence(ctx context.Context) error {
 			cfg.Outage = now.Sub(l.clock.when(previous))
 		}
 		l.term = lead.New(now, l.table, cfg)
-		l.number = uint64(l.member.Era())<<48 | uint64(l.ledger.Revision())
+		l.number = uint64(l.member.Era())<<32 + uint64(l.ledger.Revision())
 		terms.Inc()
 		slog.Info("leading", "term", l.number, "era", l.member.Era(), "rooms", l.table.Len(), "since_last_commit", cfg.Outage, "took", time.Since(began))
 		return nil

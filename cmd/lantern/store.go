@@ -1,0 +1,32 @@
+package main
+
+import (
+	"context"
+
+	"github.com/lanternwork/lantern/internal/credentials"
+	"github.com/lanternwork/lantern/internal/store"
+	"github.com/lanternwork/lantern/internal/store/member"
+)
+
+type storeCommand struct {
+	Credentials string            `required:"" placeholder:"DIR" help:"The store folder from 'lantern credentials init'."`
+	Name        string            `required:"" help:"This node's name in --peers."`
+	Data        string            `required:"" placeholder:"DIR" help:"Where to keep the database."`
+	Listen      string            `required:"" placeholder:"HOST:PORT" help:"Where to serve workers and gateways."`
+	PeerListen  string            `required:"" placeholder:"HOST:PORT" help:"Where to serve the shard's other nodes."`
+	Peers       map[string]string `required:"" mapsep:"," placeholder:"NAME=HOST:PORT,..." help:"Every node of the shard, this one too, and where the others dial it."`
+	Found       bool              `help:"Allow a brand-new store, if every node is up and none has data."`
+	Ops         string            `placeholder:"HOST:PORT" help:"Where to serve /livez, /readyz, /metrics and profiles."`
+}
+
+func (c *storeCommand) Run(ctx context.Context) error {
+	set, err := credentials.LoadRole(c.Credentials, credentials.Store)
+	if err != nil {
+		return err
+	}
+	return store.Run(ctx, store.Config{
+		Member: member.Config{Name: c.Name, Data: c.Data, PeerListen: c.PeerListen, Peers: c.Peers, Found: c.Found, Credentials: set},
+		Listen: c.Listen,
+		Ops:    c.Ops,
+	})
+}
