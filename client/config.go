@@ -5,14 +5,18 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"strings"
 	"time"
 
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
+const signalPath = "/v1/signal"
+
 // Config describes one participant. Only Gateways and Token are required.
 type Config struct {
-	// Gateways are base URLs such as "https://meet.example.com", tried in order.
+	// Gateways are URLs such as "https://meet.example.com", with or without
+	// /v1/signal. They are tried in order.
 	Gateways []string
 	// Token is the access token that names the room and the identity.
 	Token string
@@ -114,7 +118,8 @@ func (cfg *Config) signalURLs() ([]string, error) {
 		if err != nil || u.Host == "" || (u.Scheme != "http" && u.Scheme != "https" && u.Scheme != "ws" && u.Scheme != "wss") {
 			return nil, fmt.Errorf("client: gateway %q is not an http, https, ws or wss URL", gateway)
 		}
-		urls[i] = u.JoinPath("v1/signal").String()
+		u.Path = strings.TrimSuffix(u.Path, signalPath)
+		urls[i] = u.JoinPath(signalPath).String()
 	}
 	return urls, nil
 }
