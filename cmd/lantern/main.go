@@ -21,6 +21,8 @@ type commandLine struct {
 	LogLevel  slog.Level `help:"Least severe level to log: debug, info, warn or error." default:"info" placeholder:"LEVEL"`
 	LogFormat string     `help:"Log as text or json." enum:"text,json" default:"text"`
 
+	Sim         simCommand         `cmd:"" help:"Play a scenario of load and faults against real processes, and check the promises."`
+	SimClients  simClientsCommand  `cmd:"" hidden:""`
 	Dev         devCommand         `cmd:"" help:"Run a whole cluster on this machine, with a meeting page."`
 	Store       storeCommand       `cmd:"" help:"Run a store node, which keeps the room logs and places rooms on workers."`
 	Gateway     gatewayCommand     `cmd:"" help:"Run a gateway, which holds clients' WebSockets and serves the admin API."`

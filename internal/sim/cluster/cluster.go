@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"net/netip"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -50,6 +51,8 @@ type Config struct {
 	// knows of every process and runs those of Hosts[Host].
 	Hosts []Host
 	Host  int
+	// Bind is the address that this host listens on, if not the one that the others dial.
+	Bind netip.Addr
 	// FirstPort numbers each host's ports from there, so that all know them; 0 finds free ones.
 	FirstPort int
 	// Credentials is a folder from `lantern credentials init`; by default they are fresh.
@@ -154,6 +157,9 @@ func (c *Cluster) Add(role Role) (*Process, error) {
 	}
 	return p, p.start(false)
 }
+
+// Command returns a lantern command that will not outlive the cluster.
+func (c *Cluster) Command(args ...string) *exec.Cmd { return c.janitor.command(c.cfg.Binary, args) }
 
 // Close ends every process and removes the cluster's files.
 func (c *Cluster) Close() {

@@ -22,7 +22,7 @@ type shell struct {
 
 func hireJanitor(dir string) (*janitor, error) {
 	// An orphaned group that has a paused member is sent SIGHUP.
-	killer, err := startShell(`trap '' HUP; read -r _ || kill -KILL 0`)
+	killer, err := startShell(`trap '' HUP; read -r _; kill -KILL 0`)
 	if err != nil {
 		return nil, err
 	}
@@ -34,9 +34,11 @@ func hireJanitor(dir string) (*janitor, error) {
 	return &janitor{killer, sweeper}, nil
 }
 
-// adopt returns the attributes of a process for the janitor to look after.
-func (j *janitor) adopt() *syscall.SysProcAttr {
-	return &syscall.SysProcAttr{Setpgid: true, Pgid: j.killer.cmd.Process.Pid}
+// command returns a process for the janitor to look after.
+func (j *janitor) command(binary string, args []string) *exec.Cmd {
+	cmd := exec.Command(binary, args...)
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: j.killer.cmd.Process.Pid}
+	return cmd
 }
 
 func (j *janitor) dismiss() {

@@ -113,6 +113,9 @@ func (c *Cluster) address(p *Process) error {
 		return err
 	}
 	p.Listen, p.Ops, p.peer = tcp[0], tcp[1], tcp[2]
+	if !ip.IsLoopback() {
+		p.Ops = netip.AddrPortFrom(loopback, p.Ops.Port()) // It asks for no credentials.
+	}
 	behind, proxied := p.peer, slices.Contains(c.cfg.Isolate, Store)
 	switch p.Role {
 	case Store:
@@ -128,26 +131,32 @@ func (c *Cluster) address(p *Process) error {
 		return nil
 	}
 	if p.advertised = tcp[3]; p.Local {
-		_, err = c.network.proxy(p.advertised, p, behind)
+		_, err = c.network.proxy(c.cfg.Bound(p.advertised), p, behind)
 	}
 	return err
+}
+
+// Bound returns where this host listens for what others send to an address of its own.
+func (cfg Config) Bound(address netip.AddrPort) netip.AddrPort {
+	return netip.AddrPortFrom(cmp.Or(cfg.Bind, address.Addr()), address.Port())
 }
 
 // arguments returns a process's command line. Only a store node's first run may found a shard.
 func (c *Cluster) arguments(p *Process, found bool) []string {
 	args := []string{
 		string(p.Role), "--name", p.Name, "--credentials", c.Credentials(credentials.Role(p.Role)),
-		"--listen", p.Listen.String(), "--ops", p.Ops.String(),
+		"--listen", c.cfg.Bound(p.Listen).String(), "--ops", p.Ops.String(),
 	}
 	switch p.Role {
 	case Store:
 		peers := collect(c.shards[p.Shard], func(node *Process) string { return node.Name + "=" + node.advertised.String() })
-		args = append(args, "--data", p.disk(), "--peer-listen", p.peer.String(), "--peers", strings.Join(peers, ","))
+		args = append(args, "--data", p.disk(), "--peer-listen", c.cfg.Bound(p.peer).String(), "--peers", strings.Join(peers, ","))
 		if found {
 			args = append(args, "--found")
 		}
 	case Worker:
-		args = append(args, "--advertise", p.advertised.String(), "--media", p.Media[0].String(), "--loops", strconv.Itoa(c.loops()))
+		args = append(args, "--advertise", p.advertised.String(), "--loops", strconv.Itoa(c.loops()),
+			"--media", c.cfg.Bound(p.Media[0]).String(), "--media-advertise", p.Media[0].Addr().String())
 		if len(c.cfg.Hosts) > 1 {
 			args = append(args, "--host", p.Listen.Addr().String())
 		} else {

@@ -15,7 +15,7 @@ import (
 )
 
 // Process is one server. It keeps its name and ports across restarts. Its
-// methods, SignalURL apart, are for a Local one.
+// methods for signals, disks and usage are for a Local one.
 type Process struct {
 	Name string
 	Role Role
@@ -47,6 +47,9 @@ type run struct {
 	killed, draining, ended bool
 }
 
+// URL returns a gateway's base URL.
+func (p *Process) URL() string { return "http://" + p.Listen.String() }
+
 // SignalURL returns a gateway's WebSocket URL.
 func (p *Process) SignalURL() string { return "ws://" + p.Listen.String() + "/v1/signal" }
 
@@ -68,8 +71,8 @@ func (p *Process) start(found bool) error {
 		return err
 	}
 	defer func() { _ = log.Close() }()
-	cmd := exec.Command(p.binary, c.arguments(p, found)...)
-	cmd.Stdout, cmd.Stderr, cmd.Env, cmd.SysProcAttr = log, log, c.environment(p), c.janitor.adopt()
+	cmd := c.janitor.command(p.binary, c.arguments(p, found))
+	cmd.Stdout, cmd.Stderr, cmd.Env = log, log, c.environment(p)
 	if err := cmd.Start(); err != nil {
 		return fmt.Errorf("starting %s: %w", p.Name, err)
 	}
@@ -162,7 +165,7 @@ func (p *Process) signal(signal syscall.Signal) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.run == nil || p.run.ended {
-		return fmt.Errorf("%s is not running", p.Name)
+		return fmt.Errorf("%s: %w", p.Name, os.ErrProcessDone)
 	}
 	p.run.killed = p.run.killed || signal == syscall.SIGKILL
 	p.run.draining = p.run.draining || signal == syscall.SIGTERM

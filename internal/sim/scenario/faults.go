@@ -22,13 +22,15 @@ var options = []struct {
 	{"wave", []Action{Upgrade}},
 	{"binary", []Action{Upgrade}},
 	{"count", []Action{Add}},
+	{"host", []Action{Lose}},
+	{"media_ahead", []Action{Kill, Pause, Isolate, Drain}},
 }
 
 func (s *Scenario) readFault(f *Fault, node *yaml.Node) error {
 	*f = Fault{Disk: Kept, From: FromServers, Wave: 1, Count: 1}
 	found, err := keys{
 		"at":     s.moment(&f.At),
-		"do":     oneOf(&f.Do, Kill, Pause, Isolate, Drain, Upgrade, Add),
+		"do":     oneOf(&f.Do, Kill, Pause, Isolate, Drain, Upgrade, Add, Lose),
 		"target": f.Target.read,
 		"restart_after": func(n *yaml.Node) error {
 			if f.Restart = n.Value != "never"; !f.Restart {
@@ -36,12 +38,14 @@ func (s *Scenario) readFault(f *Fault, node *yaml.Node) error {
 			}
 			return duration(&f.RestartAfter, 0)(n)
 		},
-		"disk":   oneOf(&f.Disk, Kept, Empty, Old),
-		"for":    duration(&f.For, time.Millisecond),
-		"from":   oneOf(&f.From, FromServers, FromStore, FromClients),
-		"wave":   whole(&f.Wave, 1, maxProcesses),
-		"binary": text(&f.Binary),
-		"count":  whole(&f.Count, 1, maxProcesses),
+		"disk":        oneOf(&f.Disk, Kept, Empty, Old),
+		"for":         duration(&f.For, time.Millisecond),
+		"from":        oneOf(&f.From, FromServers, FromStore, FromClients),
+		"wave":        whole(&f.Wave, 1, maxProcesses),
+		"binary":      text(&f.Binary),
+		"count":       whole(&f.Count, 1, maxProcesses),
+		"host":        whole(&f.Host, 1, maxProcesses),
+		"media_ahead": duration(&f.MediaAhead, 0),
 	}.read(node, "at", "do", "target")
 	if err != nil {
 		return err
@@ -51,26 +55,27 @@ func (s *Scenario) readFault(f *Fault, node *yaml.Node) error {
 			return found.wrong(option.key, "%s does not take this key; it is for %q", f.Do, option.actions)
 		}
 	}
-	store := f.Target.Role.IsStore()
+	store, alone := f.Target.Role.IsStore(), f.Do == Add || f.Do == Lose
 	switch {
 	case (f.Do == Pause || f.Do == Isolate) && !found.has("for"):
 		return &Error{Line: node.Line, Key: "for", Reason: fmt.Sprintf("%s needs this key", f.Do)}
+	case f.Do == Lose && !found.has("host"):
+		return &Error{Line: node.Line, Key: "host", Reason: "lose needs this key"}
+	case found.has("media_ahead") && f.Target.Role != Worker:
+		return found.wrong("media_ahead", "only a worker has rooms")
 	case found.has("disk") && !store:
 		return found.wrong("disk", "only a store node has a disk")
 	case f.From == FromClients && f.Target.Role != Worker:
 		return found.wrong("from", "only a worker exchanges media with clients")
 	case f.Do == Add && store:
 		return found.wrong("target", "only workers and gateways can be added: a shard's nodes are fixed")
-	case f.Do == Add && f.Target.Which != "":
-		return found.wrong("target", "add takes the role alone, %q", f.Target.Role)
-	case f.Do != Add && f.Target.Which == "":
+	case alone && f.Target.Which != "":
+		return found.wrong("target", "%s takes the role alone, %q", f.Do, f.Target.Role)
+	case !alone && f.Target.Which == "":
 		return found.wrong("target", `say which, as in "%s:any"`, f.Target.Role)
 	}
 	return nil
 }
-
-// IsStore reports whether the role's processes are store nodes.
-func (r Role) IsStore() bool { return r == Store || r == Placer }
 
 func (t *Target) read(node *yaml.Node) error {
 	var spelled string
@@ -86,7 +91,7 @@ func (t *Target) read(node *yaml.Node) error {
 		t.Which = Some
 		return whole(&t.Count, 1, maxProcesses)(part(which))
 	}
-	choices := []Which{Any, All, Busiest, LargestRoom, Minority, Majority}
+	choices := []Which{Any, All, Busiest, LargestRoom, Minority, Majority, Host}
 	if t.Role == Worker {
 		choices = append(choices, Successor)
 	} else if t.Role.IsStore() {

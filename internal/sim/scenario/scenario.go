@@ -138,6 +138,11 @@ type Fault struct {
 	Binary string
 	// Count is how many processes an Add starts.
 	Count int
+	// Host is the one that a Lose concerns, by its place among the run's hosts.
+	Host int
+	// MediaAhead is how long before At the target is chosen, so that those of
+	// its rooms that their group left without media can start it.
+	MediaAhead time.Duration
 }
 
 // Action is a kind of fault.
@@ -151,7 +156,12 @@ const (
 	Drain   Action = "drain"
 	Upgrade Action = "upgrade"
 	Add     Action = "add"
+	// Lose is the operator's doing: a whole host is cut off or destroyed.
+	Lose Action = "lose"
 )
+
+// Planned reports whether the action begins with a drain.
+func (a Action) Planned() bool { return a == Drain || a == Upgrade }
 
 // Disk is the state of a store node's data at a restart.
 type Disk string
@@ -176,7 +186,7 @@ const (
 // Target says which processes a fault hits.
 type Target struct {
 	Role Role
-	// Which is empty for an Add.
+	// Which is empty for an Add or a Lose.
 	Which Which
 	// Count goes with Some.
 	Count int
@@ -193,6 +203,17 @@ const (
 	Placer  Role = "placer"
 )
 
+// IsStore reports whether the role's processes are store nodes.
+func (r Role) IsStore() bool { return r == Store || r == Placer }
+
+// Process returns the role that its processes are started in.
+func (r Role) Process() Role {
+	if r == Placer {
+		return Store
+	}
+	return r
+}
+
 // Which chooses among a role's live processes.
 type Which string
 
@@ -207,6 +228,7 @@ const (
 	Leader      Which = "leader"
 	Minority    Which = "minority"
 	Majority    Which = "majority"
+	Host        Which = "host"
 )
 
 // String returns the target as a scenario spells it.

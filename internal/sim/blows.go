@@ -1,0 +1,166 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"net/rpc"
+	"sync"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/sim/check"
+	"github.com/lanternwork/lantern/internal/sim/cluster"
+	"github.com/lanternwork/lantern/internal/sim/scenario"
+	"github.com/lanternwork/lantern/internal/sim/share"
+)
+
+// strike has a fault applied to reserved processes, all at once, and follows it to its end.
+func (d *director) strike(index int, names []string, at time.Duration) {
+	var struck sync.WaitGroup
+	for _, name := range names {
+		b := d.enter(index, name, at)
+		struck.Go(func() {
+			argument := share.Blow{Fault: index, Target: name}
+			var err error
+			if b.fault.Do == scenario.Isolate {
+				_, err = ask[string](d.conductor, "Strike", argument)
+			} else {
+				_, err = call[string](d.ctx, d.members[b.process.Host], "Strike", argument)
+			}
+			if err != nil {
+				d.fail(err)
+				return
+			}
+			d.follow(b)
+		})
+	}
+	struck.Wait()
+}
+
+func (d *director) add(index int, at time.Duration) {
+	fault := d.Scenario.Faults[index]
+	var names []string
+	var ready sync.WaitGroup
+	for range fault.Count {
+		replies, err := ask[string](d.conductor, "Strike", share.Blow{Fault: index})
+		if err != nil {
+			return
+		}
+		names = append(names, replies[0])
+		b := d.enter(index, replies[0], at)
+		ready.Go(func() { d.follow(b) })
+	}
+	d.open(index, names, at)
+	d.running.Go(func() {
+		if ready.Wait(); fault.Target.Role == scenario.Gateway && d.playing.Err() == nil {
+			_ = d.all("GatewaysReady") // An error has ended the run.
+		}
+	})
+}
+
+// enter records that a blow has fallen.
+func (d *director) enter(index int, name string, at time.Duration) *blow {
+	b := &blow{
+		index: index, fault: d.Scenario.Faults[index], process: d.cluster.Process(name),
+		struck: at, gone: check.Never, returning: check.Never, ready: check.Never,
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.blows, d.last = append(d.blows, b), max(d.last, at)
+	if d.reserved[name] = false; b.fault.Do.Planned() {
+		d.draining[name] = true
+	} else {
+		d.down[name]++
+	}
+	return b
+}
+
+// follow records the stages of a blow as the process's share reports them.
+func (d *director) follow(b *blow) {
+	name, host := b.process.Name, d.members[b.process.Host]
+	reaches := func(stage share.Stage, record func(at time.Duration)) bool {
+		at, err := call[time.Duration](d.playing, host, "Await", share.Milestone{Blow: share.Blow{Fault: b.index, Target: name}, Stage: stage})
+		if err != nil {
+			return false // The run is over, or the share's own failure will end it.
+		}
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		record(at)
+		return at != check.Never
+	}
+	gone := reaches(share.Gone, func(at time.Duration) {
+		if b.gone = at; b.fault.Do.Planned() {
+			d.draining[name], b.overtaken = false, at == check.Never
+			d.down[name] += rank(!b.overtaken)
+		}
+	})
+	if gone && b.fault.Do == scenario.Drain {
+		d.note(b.gone, "%s has drained", name)
+	}
+	if gone &&
+		reaches(share.Returning, func(at time.Duration) { b.returning = at; d.down[name]-- }) &&
+		reaches(share.Ready, func(at time.Duration) { b.ready = at }) &&
+		b.fault.Do != scenario.Upgrade && b.fault.Do != scenario.Add {
+		d.note(b.ready, "%s is back", name)
+	}
+}
+
+const (
+	pingEvery = 10 * time.Millisecond
+	// silenceLimit is how long a host's share may leave a ping unanswered before it counts as lost.
+	silenceLimit = time.Second
+)
+
+// watchHost records a fault that the operator makes: from the host's last
+// answer before a silence, to its next.
+func (d *director) watchHost(index int) {
+	host := d.members[d.Scenario.Faults[index].Host]
+	answers := func(limit time.Duration) bool {
+		ctx, cancel := context.WithTimeout(d.playing, limit)
+		defer cancel()
+		_, err := call[time.Duration](ctx, host, "Clock", share.Nothing{})
+		return err == nil
+	}
+	d.note(d.now(), "host %d may now be cut off or destroyed", host.index)
+	heard := d.now()
+	for asked := heard; answers(silenceLimit); asked = d.now() {
+		heard = asked
+		share.Sleep(d.playing, pingEvery)
+	}
+	if d.playing.Err() != nil {
+		d.fail(errors.New("the scenario expects a host to be lost, and it never was"))
+		return
+	}
+	host.lost.Store(true)
+	var names []string
+	var blows []*blow
+	for _, p := range d.cluster.Processes(d.Scenario.Faults[index].Target.Role.Process()) {
+		if p.Host == host.index {
+			names, blows = append(names, p.Name), append(blows, d.enter(index, p.Name, heard))
+		}
+	}
+	d.open(index, names, heard)
+	back := answers(check.Never)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, b := range blows {
+		if b.gone = heard + 2*pingEvery; back {
+			b.returning, b.ready = d.now(), d.now()
+			d.down[b.process.Name]--
+		}
+	}
+	if host.lost.Store(!back); back {
+		d.note(d.now(), "host %d is back", host.index)
+	}
+}
+
+// isSilence tells a broken line from an error that a share reported.
+func isSilence(err error) bool {
+	_, reported := errors.AsType[rpc.ServerError](err)
+	return !reported
+}
+
+// timeline returns what the faults did, once they have stopped.
+func (d *director) timeline() check.Timeline {
+	d.running.Wait()
+	return compile(d.faults, d.blows, d.cluster.Shards(), d.cluster.Processes(cluster.Worker))
+}

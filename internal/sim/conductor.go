@@ -1,0 +1,252 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lanternwork/lantern/internal/sim/check"
+	"github.com/lanternwork/lantern/internal/sim/load"
+	"github.com/lanternwork/lantern/internal/sim/scenario"
+	"github.com/lanternwork/lantern/internal/sim/share"
+)
+
+const (
+	pollEvery = 250 * time.Millisecond
+	// warmUpPatience is how long the warm-up may go without getting further.
+	warmUpPatience = 20 * time.Second
+	// overtime is how long a run may go on so that a late fault is judged.
+	overtime = 5 * time.Second
+)
+
+// conductor takes the shares through a run.
+type conductor struct {
+	Config
+	// ctx ends on the first failure of any share.
+	ctx     context.Context
+	fail    context.CancelCauseFunc
+	members []*member
+	start   time.Time
+}
+
+func conduct(ctx context.Context, cfg Config, own *share.Share, report *Report) {
+	c := &conductor{Config: cfg}
+	c.ctx, c.fail = context.WithCancelCause(ctx)
+	defer c.fail(nil)
+	var err error
+	if c.members, err = gather(ctx, cfg, own); err == nil {
+		err = c.run(own, report)
+	}
+	if err != nil {
+		report.fail(err)
+	}
+	c.dismiss(ctx, report.status)
+}
+
+func (c *conductor) run(own *share.Share, report *Report) error {
+	for _, fault := range c.Scenario.Faults {
+		if fault.Do == scenario.Lose {
+			c.members[fault.Host].dispensable = true
+		}
+	}
+	for _, m := range c.members {
+		go func() { _, err := call[share.Nothing](c.ctx, m, "Watch", share.Nothing{}); c.blame(m, err) }()
+	}
+	unsettled, err := c.warmUp()
+	if err != nil {
+		return err
+	}
+	if err := c.begin(); err != nil {
+		return err
+	}
+	faults := newDirector(c, own.Cluster())
+	if err := c.play(faults); err != nil {
+		return err
+	}
+	if err := c.judge(faults, report); err != nil {
+		return err
+	}
+	if unsettled != "" && report.status == 0 {
+		return errors.New(unsettled)
+	}
+	return nil
+}
+
+// blame fails the run for a share's error, unless it is that of a host meant to be lost.
+func (c *conductor) blame(m *member, err error) {
+	if err != nil && !(m.dispensable && isSilence(err)) {
+		c.fail(err)
+	}
+}
+
+// warmUp starts everything and waits for the first participants' media. If some
+// never get it, it says so and lets the run go on: only the checker can tell a
+// slow generator from a broken server.
+func (c *conductor) warmUp() (unsettled string, err error) {
+	size := c.Scenario.Cluster
+	c.tell("starting %d store nodes, %d gateways and %d workers", size.StoreNodes, size.Gateways, size.Workers)
+	if err := c.all("StartServers"); err != nil {
+		return "", err
+	}
+	if err := c.all("StartClients"); err != nil {
+		return "", err
+	}
+	var best load.Census
+	for improved, told := time.Now(), time.Now(); ; share.Sleep(c.ctx, pollEvery) {
+		census, err := c.census(false)
+		switch {
+		case err != nil:
+			return "", err
+		case census.Unsettled == 0:
+			c.tell("%d people have joined", census.Participants)
+			return "", nil
+		case best.Unsettled == 0 || census.Unsettled < best.Unsettled:
+			best, improved = census, time.Now()
+		case time.Since(improved) > warmUpPatience:
+			unsettled = fmt.Sprintf("the warm-up left %d people waiting, such as: %s", census.Unsettled, census.Example)
+			c.tell("%s", unsettled)
+			return unsettled, nil
+		}
+		if time.Since(told) > 2*time.Second {
+			c.tell("warming up: %d people in, %d waiting (%s)", census.Participants, census.Unsettled, census.Example)
+			told = time.Now()
+		}
+	}
+}
+
+// begin gives every share the same moment for the start of measured time.
+func (c *conductor) begin() error {
+	if err := c.all("SaveDisks"); err != nil {
+		return err
+	}
+	asked := time.Now()
+	offsets, err := each(c, func(m *member) (time.Duration, error) { return m.offset(c.ctx, asked) })
+	if err != nil {
+		return err
+	}
+	notice := 2*time.Since(asked) + pollEvery
+	c.start = asked.Add(notice)
+	_, err = each(c, func(m *member) (share.Nothing, error) {
+		return call[share.Nothing](c.ctx, m, "Begin", offsets[m.index]+notice)
+	})
+	return err
+}
+
+// play runs the measured time, and on until the last fault can be judged.
+func (c *conductor) play(faults *director) error {
+	showing, stopShowing := context.WithCancel(c.ctx)
+	defer stopShowing()
+	go c.showProgress(showing)
+
+	faults.play()
+	c.sleepUntil(c.ctx, c.Scenario.Duration)
+	faults.awaitUpgrades()
+	limit := max(c.now(), c.Scenario.Duration) + overtime
+	for ; ; share.Sleep(c.ctx, pollEvery) {
+		census, err := c.census(false)
+		if err != nil || c.now() >= limit || census.Unsettled == 0 && c.now() >= faults.latest()+overtime {
+			faults.stop()
+			return err
+		}
+	}
+}
+
+func (c *conductor) judge(faults *director, report *Report) error {
+	if err := c.all("Stop"); err != nil {
+		return err
+	}
+	c.tell("reading the logs back")
+	usages, err := ask[share.Usage](c, "Audit", share.Nothing{})
+	if err != nil {
+		return err
+	}
+	timeline := faults.timeline()
+	moves, err := ask[[]time.Duration](c, "LastMoves", timeline)
+	if err != nil {
+		return err
+	}
+	for _, last := range moves {
+		for i, at := range last {
+			timeline.Faults[i].LastMove = max(timeline.Faults[i].LastMove, at)
+		}
+	}
+	parts, err := ask[check.Summary](c, "Judge", timeline)
+	if err != nil {
+		return err
+	}
+	var summary check.Summary
+	for i := range parts {
+		summary.Merge(&parts[i])
+	}
+	report.fill(summary.Report(c.Scenario, timeline), usages, c.Scenario.Duration)
+	return context.Cause(c.ctx)
+}
+
+// dismiss gives the other shares the run's exit status.
+func (c *conductor) dismiss(ctx context.Context, status int) {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	var told sync.WaitGroup
+	for _, m := range c.members {
+		if m != nil {
+			told.Go(func() {
+				_, _ = call[share.Nothing](ctx, m, "End", status) // One that does not hear it fails by itself.
+				_ = m.client.Close()
+			})
+		}
+	}
+	told.Wait()
+}
+
+func (c *conductor) census(byRoom bool) (load.Census, error) {
+	parts, err := each(c, func(m *member) (load.Census, error) {
+		if m.dispensable {
+			return load.Census{}, nil // It has no clients, and may never answer.
+		}
+		return call[load.Census](c.ctx, m, "Census", byRoom)
+	})
+	var census load.Census
+	for _, part := range parts {
+		census.Merge(part)
+	}
+	return census, err
+}
+
+// each does something with every share at once. One that is lost gives the zero reply.
+func each[Reply any](c *conductor, do func(*member) (Reply, error)) ([]Reply, error) {
+	replies := make([]Reply, len(c.members))
+	var group errgroup.Group
+	for i, m := range c.members {
+		if !m.lost.Load() {
+			group.Go(func() (err error) {
+				if replies[i], err = do(m); err != nil {
+					c.fail(err)
+				}
+				return err
+			})
+		}
+	}
+	if group.Wait() != nil {
+		return nil, context.Cause(c.ctx)
+	}
+	return replies, nil
+}
+
+func ask[Reply any](c *conductor, method string, argument any) ([]Reply, error) {
+	return each(c, func(m *member) (Reply, error) { return call[Reply](c.ctx, m, method, argument) })
+}
+
+func (c *conductor) all(method string) error {
+	_, err := ask[share.Nothing](c, method, share.Nothing{})
+	return err
+}
+
+func (c *conductor) now() time.Duration { return time.Since(c.start) }
+
+func (c *conductor) sleepUntil(ctx context.Context, moment time.Duration) bool {
+	return share.Sleep(ctx, moment-c.now()) && ctx.Err() == nil
+}

@@ -1,0 +1,212 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/sim/check"
+	"github.com/lanternwork/lantern/internal/sim/cluster"
+	"github.com/lanternwork/lantern/internal/sim/scenario"
+	"github.com/lanternwork/lantern/internal/sim/share"
+)
+
+// wavePatience is how long an upgrade may go without a new wave, once the measured time is over.
+const wavePatience = 2 * time.Minute
+
+// director plays the faults for the conductor, and keeps their timeline.
+type director struct {
+	*conductor
+	// cluster is the first share's, which knows of every process.
+	cluster *cluster.Cluster
+	playing context.Context
+	stop    context.CancelFunc
+	// running counts the goroutines that write the record, and upgrades those among them that prolong the run.
+	running, upgrades sync.WaitGroup
+
+	mu     sync.Mutex
+	faults []check.Fault
+	blows  []*blow
+	last   time.Duration
+	// down counts the faults that keep a process from being live.
+	down               map[string]int
+	draining, reserved map[string]bool
+	// orphans maps the rooms of the last workers hit to those workers.
+	orphans map[string]string
+}
+
+func newDirector(c *conductor, servers *cluster.Cluster) *director {
+	d := &director{
+		conductor: c, cluster: servers, last: -overtime,
+		down: map[string]int{}, draining: map[string]bool{}, reserved: map[string]bool{},
+	}
+	d.playing, d.stop = context.WithCancel(c.ctx)
+	for _, fault := range c.Scenario.Faults {
+		d.faults = append(d.faults, check.Fault{Do: fault.Do, Target: fault.Target, At: fault.At, Until: fault.At})
+	}
+	return d
+}
+
+// play returns once it has chosen the last fault's target, or begun to wait for it.
+func (d *director) play() {
+	moments := map[time.Duration][]int{}
+	for i, fault := range d.Scenario.Faults {
+		moment := max(fault.At-fault.MediaAhead, 0)
+		moments[moment] = append(moments[moment], i)
+	}
+	// Surveys start early by about what they take, so that faults are on time.
+	began := time.Now()
+	d.survey(nil)
+	lead := 2*time.Since(began) + 20*time.Millisecond
+	for _, moment := range slices.Sorted(maps.Keys(moments)) {
+		if !d.sleepUntil(d.playing, moment-lead) {
+			return
+		}
+		s := d.survey(moments[moment])
+		if d.sleepUntil(d.playing, moment) {
+			d.act(moments[moment], s)
+		}
+	}
+}
+
+// act starts faults that have the same time.
+func (d *director) act(faults []int, s survey) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	at := d.now()
+	var adds []int
+	for _, index := range faults {
+		fault := d.Scenario.Faults[index]
+		switch fault.Do {
+		case scenario.Add:
+			adds = append(adds, index)
+			continue
+		case scenario.Lose:
+			d.running.Go(func() { d.watchHost(index) })
+			continue
+		case scenario.Upgrade:
+			d.upgrades.Add(1)
+		default:
+		}
+		names, settled := d.pick(index, s)
+		if settled {
+			d.reserve(index, names, s)
+		}
+		d.running.Go(func() {
+			names, at := names, at
+			if !settled {
+				names = d.await(index, s)
+			}
+			if fault.MediaAhead > 0 {
+				d.wake(names, s)
+				d.sleepUntil(d.playing, fault.At)
+			}
+			if !settled || fault.MediaAhead > 0 {
+				at = d.now()
+			}
+			d.apply(index, names, at)
+		})
+	}
+	// Every share must number the new processes alike, so adds go one at a time.
+	d.mu.Unlock()
+	for _, index := range adds {
+		d.add(index, at)
+	}
+	d.mu.Lock()
+}
+
+// wake starts the media of the workers' rooms that have none.
+func (d *director) wake(workers []string, s survey) {
+	var rooms []string
+	for name, room := range s.census.Rooms {
+		if slices.Contains(workers, room.Worker) {
+			rooms = append(rooms, name)
+		}
+	}
+	_, _ = ask[share.Nothing](d.conductor, "Wake", rooms) // An error has ended the run.
+}
+
+func (d *director) apply(index int, names []string, at time.Duration) {
+	fault := d.Scenario.Faults[index]
+	if fault.Do == scenario.Upgrade {
+		defer d.upgrades.Done()
+	}
+	if len(names) == 0 {
+		d.note(at, "%s %s found nothing to hit", fault.Do, fault.Target)
+		return
+	}
+	d.open(index, names, at)
+	if fault.Do != scenario.Upgrade {
+		d.strike(index, names, at)
+		return
+	}
+	for pending := names; len(pending) > 0 && d.playing.Err() == nil; {
+		var wave []string
+		if wave, pending = d.nextWave(pending, fault.Wave); len(wave) == 0 {
+			share.Sleep(d.playing, pollEvery)
+			continue
+		}
+		d.note(d.now(), "upgrading %s", list(wave))
+		d.strike(index, wave, d.now())
+	}
+}
+
+// nextWave reserves up to size processes for an upgrade. Those that another
+// fault has taken wait for a later wave, unless they are gone for good.
+func (d *director) nextWave(pending []string, size int) (wave, rest []string) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, name := range pending {
+		switch {
+		case slices.ContainsFunc(d.blows, func(b *blow) bool { return b.process.Name == name && b.final() }):
+		case len(wave) < size && d.down[name] == 0 && !d.draining[name] && !d.reserved[name]:
+			wave, d.reserved[name] = append(wave, name), true
+		default:
+			rest = append(rest, name)
+		}
+	}
+	return wave, rest
+}
+
+func (d *director) awaitUpgrades() {
+	done, finish := context.WithCancel(d.playing)
+	go func() { d.upgrades.Wait(); finish() }()
+	for share.Sleep(done, pollEvery) {
+		if d.now() > max(d.latest(), d.Scenario.Duration)+wavePatience {
+			d.fail(fmt.Errorf("an upgrade has been stuck in one wave for over %v", wavePatience))
+		}
+	}
+}
+
+// open enters a fault in the timeline.
+func (d *director) open(index int, names []string, at time.Duration) {
+	d.mu.Lock()
+	f := &d.faults[index]
+	f.Hit, f.At, f.Until = names, at, at
+	for _, name := range names {
+		if p := d.cluster.Process(name); p.Role == cluster.Gateway {
+			f.Gateways = append(f.Gateways, p.URL())
+		}
+	}
+	d.mu.Unlock()
+	d.note(at, "%s %s: %s", f.Do, f.Target, list(names))
+}
+
+// latest returns the time of the last blow.
+func (d *director) latest() time.Duration {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.last
+}
+
+func list(names []string) string {
+	const shown = 12
+	if len(names) > shown {
+		return fmt.Sprintf("%s and %d more", strings.Join(names[:shown], " "), len(names)-shown)
+	}
+	return strings.Join(names, " ")
+}

@@ -1,0 +1,211 @@
+package sim
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/netip"
+	"net/rpc"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/credentials"
+	"github.com/lanternwork/lantern/internal/sim/cluster"
+	"github.com/lanternwork/lantern/internal/sim/share"
+)
+
+// gatherLimit is how far apart the shares of a run may be started.
+const gatherLimit = 5 * time.Minute
+
+var errGather = fmt.Errorf("waited for %v", gatherLimit)
+
+// member is the conductor's line to one share.
+type member struct {
+	index  int
+	client *rpc.Client
+	// dispensable is set for a host that the scenario expects the operator to cut off, and lost while it is.
+	dispensable bool
+	lost        atomic.Bool
+}
+
+// call calls one of share.Share's methods.
+func call[Reply any](ctx context.Context, m *member, method string, argument any) (Reply, error) {
+	var reply, none Reply
+	select {
+	case done := <-m.client.Go("Share."+method, argument, &reply, nil).Done:
+		if done.Error != nil && m.index > 0 {
+			return none, fmt.Errorf("host %d: %w", m.index, done.Error)
+		}
+		return reply, done.Error
+	case <-ctx.Done():
+		return none, context.Cause(ctx)
+	}
+}
+
+func serve(own *share.Share, conn io.ReadWriteCloser) {
+	server := rpc.NewServer()
+	if err := server.Register(own); err != nil {
+		panic(err) // A Share has methods of the right form.
+	}
+	server.ServeConn(conn)
+}
+
+func (cfg Config) conductorAddress() netip.AddrPort {
+	return netip.AddrPortFrom(cfg.Hosts[0].IP, uint16(cfg.FirstPort))
+}
+
+func (cfg Config) admin() (*credentials.Set, error) {
+	return credentials.LoadRole(filepath.Join(cfg.Credentials, string(credentials.Admin)), credentials.Admin)
+}
+
+// gather waits for the other shares to call in. On an error, some members are nil.
+func gather(ctx context.Context, cfg Config, own *share.Share) ([]*member, error) {
+	near, far := net.Pipe()
+	go serve(own, far)
+	members := make([]*member, max(len(cfg.Hosts), 1))
+	members[0] = &member{client: rpc.NewClient(near)}
+	if len(members) == 1 {
+		return members, nil
+	}
+	admin, err := cfg.admin()
+	if err != nil {
+		return members, err
+	}
+	listener, err := tls.Listen("tcp", cluster.Config{Bind: cfg.Bind}.Bound(cfg.conductorAddress()).String(), admin.ServerTLS())
+	if err != nil {
+		return members, err
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, gatherLimit, errGather)
+	defer cancel()
+	context.AfterFunc(ctx, func() { _ = listener.Close() })
+	cfg.tell("waiting at %s for %d more hosts", listener.Addr(), len(members)-1)
+	for waiting := len(members) - 1; waiting > 0; {
+		conn, err := listener.Accept()
+		if err != nil {
+			return members, fmt.Errorf("hosts %v have not called in: %w", missing(members), errors.Join(context.Cause(ctx), err))
+		}
+		m, id, err := greet(ctx, conn.(*tls.Conn))
+		switch {
+		case err != nil:
+			cfg.tell("turned away %s: %v", conn.RemoteAddr(), err)
+			_ = conn.Close()
+			continue
+		case id.Digest != cfg.digest():
+			err = fmt.Errorf("host %d was given another scenario, host list or first port", id.Host)
+		case members[id.Host] != nil:
+			err = fmt.Errorf("two hosts were given the index %d", id.Host)
+		}
+		if err != nil {
+			_ = conn.Close()
+			return members, err
+		}
+		m.index, members[id.Host] = id.Host, m
+		waiting--
+	}
+	return members, nil
+}
+
+func greet(ctx context.Context, conn *tls.Conn) (m *member, id share.Identity, err error) {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	if err := conn.HandshakeContext(ctx); err != nil {
+		return nil, id, err
+	}
+	if role := credentials.PeerRole(conn.ConnectionState()); role != credentials.Admin {
+		return nil, id, fmt.Errorf("its role is %s", role)
+	}
+	m = &member{client: rpc.NewClient(conn)}
+	id, err = call[share.Identity](ctx, m, "Identify", share.Nothing{})
+	return m, id, err
+}
+
+func missing(members []*member) []int {
+	var hosts []int
+	for i, m := range members {
+		if m == nil {
+			hosts = append(hosts, i)
+		}
+	}
+	return hosts
+}
+
+// accompany plays a share other than the first, and returns the run's exit status.
+func accompany(ctx context.Context, cfg Config, own *share.Share) (int, error) {
+	conn, err := callIn(ctx, cfg)
+	if err != nil {
+		return 0, fmt.Errorf("calling host 0 at %s: %w", cfg.conductorAddress(), err)
+	}
+	defer func() { _ = conn.Close() }()
+	cfg.tell("host %d of %d is in the run; host 0 shows its progress", cfg.Host, len(cfg.Hosts))
+	line := &watchedConn{Conn: conn, ended: make(chan error, 1)}
+	go serve(own, line)
+	select {
+	case err = <-line.ended:
+	case <-ctx.Done():
+		err = ctx.Err()
+	}
+	select {
+	case status := <-own.Verdict():
+		return status, nil
+	default:
+		return 0, fmt.Errorf("lost host 0 before the end of the run: %w", err)
+	}
+}
+
+// watchedConn tells of its end at once; an RPC server waits for the calls in progress first.
+type watchedConn struct {
+	net.Conn
+	ended chan error
+}
+
+func (c *watchedConn) Read(b []byte) (int, error) {
+	n, err := c.Conn.Read(b)
+	if err != nil && len(c.ended) == 0 {
+		c.ended <- err
+	}
+	return n, err
+}
+
+func callIn(ctx context.Context, cfg Config) (net.Conn, error) {
+	admin, err := cfg.admin()
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, gatherLimit, errGather)
+	defer cancel()
+	for {
+		raw, err := new(net.Dialer).DialContext(ctx, "tcp", cfg.conductorAddress().String())
+		if err == nil {
+			conn := tls.Client(raw, admin.ClientTLS(credentials.Admin))
+			if err := conn.HandshakeContext(ctx); err != nil {
+				return nil, errors.Join(err, raw.Close())
+			}
+			return conn, nil
+		}
+		if !share.Sleep(ctx, 200*time.Millisecond) {
+			return nil, errors.Join(context.Cause(ctx), err)
+		}
+	}
+}
+
+// offset returns what a share's clock will read at a moment of ours. The
+// quickest of a few round trips bounds the error, at half of its length.
+func (m *member) offset(ctx context.Context, moment time.Time) (time.Duration, error) {
+	var reading time.Duration
+	quickest := time.Hour
+	for range 16 {
+		sent := time.Now()
+		theirs, err := call[time.Duration](ctx, m, "Clock", share.Nothing{})
+		if err != nil {
+			return 0, err
+		}
+		if trip := time.Since(sent); trip < quickest {
+			quickest, reading = trip, theirs+moment.Sub(sent)-trip/2
+		}
+	}
+	return reading, nil
+}

@@ -1,0 +1,138 @@
+package sim
+
+import (
+	"fmt"
+	"io"
+	"math"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/sim/check"
+	"github.com/lanternwork/lantern/internal/sim/share"
+)
+
+// meteredRoles are the keys of a report's CPU and memory.
+var meteredRoles = []string{"worker", "gateway", "store", share.Clients}
+
+// Report is the outcome of a run, as docs/simulator.md describes it.
+type Report struct {
+	Scenario string `json:"scenario"`
+	Seed     uint64 `json:"seed"`
+	OK       bool   `json:"ok"`
+	// Error says why the run failed, if not for a violation.
+	Error string `json:"error,omitempty"`
+	// Logs is the folder of this host's logs, if they were kept.
+	Logs string `json:"logs,omitempty"`
+	// Report is nil if the run did not get as far as the checker.
+	*check.Report
+	CPU map[string]float64 `json:"cpu_s,omitempty"`
+	RSS map[string]float64 `json:"peak_rss_mb,omitempty"`
+	// PacketsPerCPU counts the time of workers and gateways.
+	PacketsPerCPU float64 `json:"packets_per_cpu_s"`
+
+	status int
+}
+
+// ExitCode is 0 if every promise held, 1 if one broke or the run failed, and 3 for a void run.
+func (r *Report) ExitCode() int { return r.status }
+
+func (r *Report) fail(err error) { r.OK, r.status, r.Error = false, 1, err.Error() }
+
+func (r *Report) fill(judged *check.Report, usages []share.Usage, measured time.Duration) {
+	r.Report, r.OK, r.status = judged, judged.OK, judged.ExitCode()
+	r.CPU, r.RSS = map[string]float64{}, map[string]float64{}
+	for _, role := range meteredRoles {
+		var cpu time.Duration
+		var resident uint64
+		for _, usage := range usages {
+			cpu, resident = cpu+usage.CPU[role], resident+usage.Resident[role]
+		}
+		r.CPU[role] = float64(cpu.Milliseconds()) / 1000
+		r.RSS[role] = math.Round(float64(resident)/(1<<20)*10) / 10
+	}
+	if cpu := r.CPU["worker"] + r.CPU["gateway"]; cpu > 0 {
+		r.PacketsPerCPU = math.Round(r.PacketsPerS * measured.Seconds() / cpu)
+	}
+}
+
+// Summary returns the report's gist, for a person.
+func (r *Report) Summary() string {
+	var text strings.Builder
+	if r.Report != nil {
+		table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+		r.writeFigures(table)
+		r.writeFaults(table)
+		_ = table.Flush()
+		r.writeViolations(&text)
+	}
+	if r.Logs != "" {
+		say(&text, "\nLogs are in %s", r.Logs)
+	}
+	switch {
+	case r.Error != "":
+		say(&text, "\nFAILED: %s", r.Error)
+	case r.status == 0:
+		say(&text, "\nOK: every promise held.")
+	case r.Report == nil:
+		say(&text, "\nThe run ended with status %d; host 0 has the report.", r.status)
+	case r.status == 1:
+		say(&text, "\nFAILED: a promise broke.")
+	}
+	if r.Report != nil && r.Void != "" {
+		say(&text, "\nVOID: %s.", r.Void)
+	}
+	return text.String()
+}
+
+func say(w io.Writer, format string, args ...any) { _, _ = fmt.Fprintf(w, format+"\n", args...) }
+
+func (r *Report) writeFigures(w io.Writer) {
+	say(w, "\n%s (seed %d): %d people in %d rooms\n", r.Scenario, r.Seed, r.Participants, r.Rooms)
+	say(w, "  media\t%.0f packets/s, %.2f%% delivered, %.1f keyframes/s, %.0f packets per CPU-second",
+		r.PacketsPerS, 100*r.DeliveryRatio, r.KeyframesPerS, r.PacketsPerCPU)
+	say(w, "  changes\t%.0f/s of %.0f/s offered; %d changes and %d joins refused",
+		r.ChangesPerS, r.ChangesOfferedPerS, r.ChangesRefused, r.JoinsRefused)
+	say(w, "  handoffs\t%d stale packets dropped, %d slots rolled", r.StaleEpochDropped, r.SlotsRolled)
+	for _, role := range meteredRoles {
+		say(w, "  %s\t%.1f CPU-seconds, %.0f MiB", role, r.CPU[role], r.RSS[role])
+	}
+	say(w, "\nIn milliseconds\tcount\tp50\tp99\tp99.9\tmax\t")
+	writeDistribution(w, "join", r.Join)
+	writeDistribution(w, "change acknowledged", r.ChangeAck)
+	writeDistribution(w, "forwarding", r.Forward)
+	writeDistribution(w, "generator's lag", r.GeneratorLag)
+}
+
+func (r *Report) writeFaults(w io.Writer) {
+	for _, f := range r.Faults {
+		if len(f.Hit) == 0 {
+			say(w, "%s %s\t\t\t\t\t\tHIT NOTHING", f.Do, f.Target)
+			continue
+		}
+		say(w, "%s %s\t\t\t\t\t\tat %.2fs on %s: %d people affected, %d packets lost, %d keyframes",
+			f.Do, f.Target, f.AtMs/1000, list(f.Hit), f.Affected, f.LostPackets, f.Keyframes)
+		writeDistribution(w, "gap", f.Gap)
+		writeDistribution(w, "audio gap", f.AudioGap)
+		writeDistribution(w, "bystanders' gap", f.BystanderGap)
+	}
+}
+
+func writeDistribution(w io.Writer, name string, d check.Distribution) {
+	if d.Count > 0 {
+		say(w, "  %s\t%d\t%.1f\t%.1f\t%.1f\t%.1f\t", name, d.Count, d.P50, d.P99, d.P999, d.Max)
+	}
+}
+
+func (r *Report) writeViolations(w io.Writer) {
+	for _, kind := range check.Kinds {
+		if r.Violations[kind] > 0 {
+			say(w, "\n%s: %d", kind, r.Violations[kind])
+		}
+		for _, v := range r.Examples {
+			if v.Kind == kind {
+				say(w, "  %7.2fs  %s: %s", v.AtMs/1000, v.Who, v.What)
+			}
+		}
+	}
+}

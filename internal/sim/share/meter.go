@@ -1,0 +1,70 @@
+package share
+
+import (
+	"context"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/sim/cluster"
+)
+
+const sampleEvery = 250 * time.Millisecond
+
+// Clients is the generators' name in a Usage, beside the servers' roles.
+const Clients = "clients"
+
+// Usage is what each role's processes took in measured time.
+type Usage struct {
+	CPU map[string]time.Duration
+	// Resident sums each process's peak, in bytes.
+	Resident map[string]uint64
+}
+
+// account follows one process, across its restarts.
+type account struct {
+	role        string
+	first, last time.Duration
+	peak        uint64
+}
+
+// meter samples this host's processes through the measured time.
+func (s *Share) meter() Usage {
+	accounts := map[any]*account{}
+	sample := func(opening bool) {
+		book := func(key any, role string, usage cluster.Usage, err error) {
+			if err != nil {
+				return // It is exiting. The next sample has its whole run.
+			}
+			if accounts[key] == nil {
+				accounts[key] = &account{role: role}
+			}
+			a := accounts[key]
+			if opening {
+				a.first = usage.CPU
+			}
+			a.last, a.peak = max(a.last, usage.CPU), max(a.peak, usage.Resident)
+		}
+		for _, p := range s.cluster.Local() {
+			usage, err := p.Usage()
+			book(p, string(p.Role), usage, err)
+		}
+		for _, pid := range s.pool.PIDs() {
+			usage, err := cluster.UsageOf(pid)
+			book(pid, Clients, usage, err)
+		}
+	}
+
+	measured, cancel := context.WithDeadline(s.ctx, s.start.Add(s.cfg.Scenario.Duration))
+	defer cancel()
+	Sleep(measured, time.Until(s.start))
+	sample(true)
+	for more := true; more; sample(false) {
+		more = Sleep(measured, sampleEvery)
+	}
+
+	total := Usage{CPU: map[string]time.Duration{}, Resident: map[string]uint64{}}
+	for _, a := range accounts {
+		total.CPU[a.role] += a.last - a.first
+		total.Resident[a.role] += a.peak
+	}
+	return total
+}

@@ -1,0 +1,260 @@
+// Package share is one host's part in a simulated run: its servers, its
+// clients, the faults that fall on them, and the records of all that.
+//
+// A share takes from its own copy of the scenario what to start and what each
+// fault does. The conductor, which may be on another host, tells it only when
+// the others are ready, when measured time starts, and whom a fault has chosen.
+package share
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/sim/check"
+	"github.com/lanternwork/lantern/internal/sim/cluster"
+	"github.com/lanternwork/lantern/internal/sim/load"
+	"github.com/lanternwork/lantern/internal/sim/scenario"
+	"github.com/lanternwork/lantern/token"
+)
+
+// GeneratorCommand is the subcommand of lantern that calls load.Serve.
+const GeneratorCommand = "sim-clients"
+
+const readyLimit = 2 * time.Minute
+
+// Config describes a share.
+type Config struct {
+	Scenario *scenario.Scenario
+	Cluster  cluster.Config
+	// Rooms are those whose clients run here.
+	Rooms []scenario.Room
+	// Digest is the same for all the shares of one run.
+	Digest string
+}
+
+// Share serves the conductor through net/rpc, in the order of the methods below.
+type Share struct {
+	cfg  Config
+	born time.Time
+	// ctx ends with the share, and playing with the record.
+	ctx, playing context.Context
+	cancel       context.CancelCauseFunc
+	stopPlaying  context.CancelFunc
+	// steps is held by the steps that start things, which Close must wait for.
+	steps sync.Mutex
+
+	cluster *cluster.Cluster
+	pool    *load.Pool
+	logs    *logReader
+	start   time.Time
+	usage   chan Usage
+	verdict chan int
+
+	mu    sync.Mutex
+	blows map[Blow]*course
+}
+
+// Nothing is the argument or the reply of a method that has none.
+type Nothing struct{}
+
+// New returns a share that has started nothing yet.
+func New(ctx context.Context, cfg Config) *Share {
+	s := &Share{cfg: cfg, born: time.Now(), usage: make(chan Usage, 1), verdict: make(chan int, 1), blows: map[Blow]*course{}}
+	s.ctx, s.cancel = context.WithCancelCause(ctx)
+	s.playing, s.stopPlaying = context.WithCancel(s.ctx)
+	return s
+}
+
+// Identity tells shares apart, and runs.
+type Identity struct {
+	Host   int
+	Digest string
+}
+
+// Identify says which share of which run this is.
+func (s *Share) Identify(_ Nothing, id *Identity) error {
+	*id = Identity{s.cfg.Cluster.Host, s.cfg.Digest}
+	return nil
+}
+
+// Watch returns when the share fails, with the cause.
+func (s *Share) Watch(Nothing, *Nothing) error {
+	<-s.ctx.Done()
+	return context.Cause(s.ctx)
+}
+
+// StartServers returns when this host's servers are ready.
+func (s *Share) StartServers(Nothing, *Nothing) error {
+	s.steps.Lock()
+	defer s.steps.Unlock()
+	ctx, cancel := context.WithTimeoutCause(s.ctx, readyLimit, fmt.Errorf("waited for %v", readyLimit))
+	defer cancel()
+	c, err := cluster.Start(ctx, s.cfg.Cluster)
+	if err != nil {
+		return err
+	}
+	s.cluster = c
+	context.AfterFunc(c.Context(), func() { s.cancel(context.Cause(c.Context())) })
+	return nil
+}
+
+// Cluster returns the cluster that StartServers started.
+func (s *Share) Cluster() *cluster.Cluster {
+	s.steps.Lock()
+	defer s.steps.Unlock()
+	return s.cluster
+}
+
+// StartClients lets the first participants join, once every host's servers are ready.
+func (s *Share) StartClients(Nothing, *Nothing) error {
+	s.steps.Lock()
+	defer s.steps.Unlock()
+	log, err := os.Create(filepath.Join(s.cluster.Logs(), "clients.log"))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = log.Close() }()
+	job := load.Job{
+		Scenario: s.cfg.Scenario, Rooms: s.cfg.Rooms, Gateways: s.gateways(), Key: token.Key(s.cluster.Admin().TokenKeys()[0]),
+	}
+	s.pool, err = load.Start(s.ctx, job, func() *exec.Cmd {
+		cmd := s.cluster.Command(GeneratorCommand)
+		cmd.Stderr = log
+		return cmd
+	})
+	if err != nil {
+		return err
+	}
+	s.logs = newLogReader(s.cluster.Store(), s.cfg.Rooms, s.pool.Audit)
+	go func() {
+		if err := s.logs.follow(s.playing); s.playing.Err() == nil {
+			s.cancel(err)
+		}
+	}()
+	return nil
+}
+
+func (s *Share) gateways() []string {
+	var urls []string
+	for _, gateway := range s.cluster.Processes(cluster.Gateway) {
+		urls = append(urls, gateway.URL())
+	}
+	return urls
+}
+
+// Census counts this host's participants, and room by room if asked.
+func (s *Share) Census(byRoom bool, census *load.Census) (err error) {
+	if *census, err = s.pool.Census(s.ctx); !byRoom {
+		census.Rooms = nil
+	}
+	return err
+}
+
+// SaveDisks copies the store nodes' data, if a fault will bring back an old disk.
+func (s *Share) SaveDisks(Nothing, *Nothing) error {
+	if !slices.ContainsFunc(s.cfg.Scenario.Faults, func(f scenario.Fault) bool { return f.Disk == scenario.Old }) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, readyLimit)
+	defer cancel()
+	for _, p := range s.cluster.Processes(cluster.Store) {
+		if p.Local {
+			if err := errors.Join(p.SaveDisk(), p.Ready(ctx)); err != nil {
+				return err
+			}
+		}
+	}
+	// The pauses may have cost an election, which is no part of the scenario.
+	Sleep(ctx, 2*time.Second)
+	return nil
+}
+
+// Clock reads a monotonic clock of this share's own. Hosts' wall clocks play no part in a run.
+func (s *Share) Clock(_ Nothing, now *time.Duration) error {
+	*now = time.Since(s.born)
+	return nil
+}
+
+// Begin sets the start of measured time, as a reading of Clock.
+func (s *Share) Begin(at time.Duration, _ *Nothing) error {
+	s.start = s.born.Add(at)
+	go func() { s.usage <- s.meter() }()
+	return s.pool.Begin(s.ctx, s.start)
+}
+
+// GatewaysReady lets newcomers use the gateways that were added.
+func (s *Share) GatewaysReady(Nothing, *Nothing) error {
+	return s.pool.SetGateways(s.ctx, s.gateways())
+}
+
+// Stop closes the record.
+func (s *Share) Stop(Nothing, *Nothing) error { return s.pool.Stop(s.ctx) }
+
+// Audit reads every room's log back and returns the host's usage, once all shares
+// have stopped. Store nodes that are still down come back for it.
+func (s *Share) Audit(_ Nothing, usage *Usage) error {
+	s.stopPlaying()
+	*usage = <-s.usage
+	return s.logs.readAll(s.ctx)
+}
+
+// LastMoves returns when each fault last moved one of this host's rooms.
+func (s *Share) LastMoves(timeline check.Timeline, moves *[]time.Duration) (err error) {
+	*moves, err = s.pool.LastMoves(s.ctx, timeline)
+	return err
+}
+
+// Judge sums up this host's rooms.
+func (s *Share) Judge(timeline check.Timeline, summary *check.Summary) error {
+	judged, err := s.pool.Judge(s.ctx, timeline)
+	if err == nil {
+		*summary = *judged
+	}
+	return err
+}
+
+// End gives the run's exit status.
+func (s *Share) End(status int, _ *Nothing) error {
+	select {
+	case s.verdict <- status:
+	default:
+	}
+	return nil
+}
+
+// Verdict delivers what End was given.
+func (s *Share) Verdict() <-chan int { return s.verdict }
+
+// Close ends all that the share started. If told to keep the logs, it returns their folder.
+func (s *Share) Close(keepLogs bool) (logs string) {
+	s.cancel(nil)
+	s.steps.Lock()
+	defer s.steps.Unlock()
+	if s.cluster != nil {
+		if keepLogs {
+			logs = s.cluster.KeepLogs()
+		}
+		s.cluster.Close()
+	}
+	if s.pool != nil {
+		s.pool.Close()
+	}
+	return logs
+}
+
+// Sleep reports whether d passed before ctx ended.
+func Sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

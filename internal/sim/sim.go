@@ -1,0 +1,109 @@
+// Package sim plays a scenario against a cluster of real processes, and
+// reports whether lantern kept its promises.
+//
+// Each host runs a share of the servers and clients (package share). The first
+// also runs the conductor, which keeps the time, chooses the faults' targets
+// and merges the shares' records. One machine is the case of a single share.
+package sim
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/netip"
+	"os/exec"
+	"slices"
+	"strconv"
+
+	"github.com/lanternwork/lantern/internal/sim/cluster"
+	"github.com/lanternwork/lantern/internal/sim/scenario"
+	"github.com/lanternwork/lantern/internal/sim/share"
+)
+
+// Config describes a run.
+type Config struct {
+	Scenario *scenario.Scenario
+	// Binary is the lantern command; by default, the running one.
+	Binary string
+	// Progress is told how the run is going.
+	Progress io.Writer
+	// KeepLogs keeps the servers' logs of a good run too.
+	KeepLogs bool
+
+	// Hosts is empty for a run on loopback. Otherwise this is Hosts[Host],
+	// and all of them have the same FirstPort and copies of the same Credentials.
+	Hosts       []Host
+	Host        int
+	FirstPort   int
+	Credentials string
+	// Bind is the address that this host listens on, if not the one in Hosts.
+	Bind netip.Addr
+}
+
+// Check says what keeps the scenario from being played as configured.
+func (cfg Config) Check() error {
+	for i, fault := range cfg.Scenario.Faults {
+		if err := cfg.checkFault(fault); err != nil {
+			return fmt.Errorf("fault %d (%s %s): %w", i+1, fault.Do, fault.Target, err)
+		}
+	}
+	return cfg.checkHosts()
+}
+
+func (cfg Config) checkFault(fault scenario.Fault) error {
+	if fault.Binary != "" {
+		if _, err := exec.LookPath(fault.Binary); err != nil {
+			return fmt.Errorf("binary: %w", err)
+		}
+	}
+	return cfg.checkFaultOnHosts(fault)
+}
+
+// Run plays the scenario, which must have passed Check. Every host gets a
+// report with the run's exit status, but only the first one's has figures.
+func Run(ctx context.Context, cfg Config) *Report {
+	report := &Report{Scenario: cfg.Scenario.Name, Seed: cfg.Scenario.Seed}
+	own := share.New(ctx, cfg.share())
+	if cfg.Host == 0 {
+		conduct(ctx, cfg, own, report)
+	} else if status, err := accompany(ctx, cfg, own); err != nil {
+		report.fail(err)
+	} else {
+		report.status = status
+	}
+	if ctx.Err() != nil {
+		report.Error = "interrupted"
+	}
+	report.Logs = own.Close(cfg.KeepLogs || report.status != 0 && ctx.Err() == nil)
+	return report
+}
+
+func (cfg Config) share() share.Config {
+	s := cfg.Scenario
+	servers := cluster.Config{
+		StoreNodes: s.Cluster.StoreNodes, Gateways: s.Cluster.Gateways, Workers: s.Cluster.Workers,
+		Binary: cfg.Binary, Loops: s.Cluster.Loops, Host: cfg.Host, Bind: cfg.Bind, Credentials: cfg.Credentials,
+	}
+	if s.Cluster.Capacity > 0 {
+		servers.Args = map[cluster.Role][]string{cluster.Worker: {"--capacity", strconv.Itoa(s.Cluster.Capacity)}}
+	}
+	for _, fault := range s.Faults {
+		role := fault.Target.Role.Process()
+		if fault.Do == scenario.Isolate && fault.From != scenario.FromClients && !slices.Contains(servers.Isolate, role) {
+			servers.Isolate = append(servers.Isolate, role)
+		}
+	}
+	for _, host := range cfg.Hosts {
+		servers.Hosts = append(servers.Hosts, host.Host)
+		servers.FirstPort = cfg.FirstPort + 1 // The first is the conductor's.
+	}
+	return share.Config{Scenario: s, Cluster: servers, Rooms: cfg.deal(s.Rooms()), Digest: cfg.digest()}
+}
+
+// digest covers all that the shares of a run must agree on.
+func (cfg Config) digest() string {
+	agreed, _ := json.Marshal([]any{cfg.Scenario, cfg.Hosts, cfg.FirstPort}) //nolint:errchkjson // Plain data.
+	return fmt.Sprintf("%x", sha256.Sum256(agreed))
+}
