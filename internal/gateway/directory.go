@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -11,6 +12,8 @@ import (
 // clients here.
 type directory struct {
 	g *gateway
+	// eraStart is the first epoch of each shard's present era, or 0 if that is not known.
+	eraStart []atomic.Uint64
 
 	mu sync.Mutex
 	// owners has a table for each shard, which is nil until the shard has been heard.
@@ -21,7 +24,7 @@ type directory struct {
 type ownership struct{ epoch, worker uint64 }
 
 func newDirectory(g *gateway, shards int) *directory {
-	return &directory{g: g, owners: make([]map[string]ownership, shards), local: map[string]*localRoom{}}
+	return &directory{g: g, eraStart: make([]atomic.Uint64, shards), owners: make([]map[string]ownership, shards), local: map[string]*localRoom{}}
 }
 
 func (d *directory) synced(shard int) bool {
@@ -65,8 +68,15 @@ func (d *directory) claim(o ownership) *logpb.Claim {
 	return &logpb.Claim{Epoch: o.epoch, Owner: d.g.fleet.named(o.worker)}
 }
 
+func (d *directory) noteEra(shard int, era uint32) {
+	if era != 0 {
+		d.eraStart[shard].Store(uint64(era) << 32)
+	}
+}
+
 // update applies a shard's news, and moves the clients whose rooms have moved.
 func (d *directory) update(shard int, news *clusterpb.Directory) {
+	d.noteEra(shard, news.GetEra())
 	for _, c := range d.record(shard, news) {
 		r, claim := c.room, d.claim(c.ownership)
 		r.mu.Lock()
@@ -74,7 +84,7 @@ func (d *directory) update(shard int, news *clusterpb.Directory) {
 		case claim.GetOwner() != nil:
 			r.follow(claim)
 		case c.epoch != 0 && c.worker == 0:
-			r.deleted(c.epoch, 0)
+			r.deleted(c.epoch)
 		default:
 			// A room that is not listed may be newer than the list, or of an earlier era.
 			r.locate()

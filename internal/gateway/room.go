@@ -45,12 +45,15 @@ type localRoom struct {
 	located  time.Time
 }
 
-func era(epoch uint64) uint32 { return uint32(epoch >> 48) }
-
 func gone() *signalpb.Error { return failure(signalpb.Error_CODE_GONE, "the room has ended") }
 
-func forgotten() *signalpb.Error {
-	return failure(signalpb.Error_CODE_REJOIN, "the store began a new era")
+// dismissForgotten ends a seat that dates from an earlier era of the store.
+func (r *localRoom) dismissForgotten(s *seat) bool {
+	forgotten := s.admission == nil && s.epoch != 0 && s.epoch < r.g.directory.eraStart[r.shard].Load()
+	if forgotten {
+		s.end(failure(signalpb.Error_CODE_REJOIN, "the store began a new era"))
+	}
+	return forgotten
 }
 
 // follow moves every seat to the owner under claim, if that is news.
@@ -80,14 +83,13 @@ func (r *localRoom) follow(claim *logpb.Claim) bool {
 func (r *localRoom) connect(s *seat) {
 	down := r.g.storeDown(r.shard)
 	switch {
+	case r.dismissForgotten(s):
+		return
 	case s.session != 0:
 	case r.claim.GetOwner() == nil:
 		if !down {
 			r.locate()
 		}
-	case s.admission == nil && s.epoch != 0 && era(s.epoch) < era(r.claim.GetEpoch()):
-		s.end(forgotten())
-		return
 	default:
 		// In an outage, a join that went to a silent worker could not be refused any more.
 		if w := r.g.fleet.worker(r.claim.GetOwner()); !down || !s.fresh() || !w.lost() {
@@ -159,10 +161,11 @@ func (r *localRoom) locate() {
 			r.follow(reply.GetClaim())
 		case r.claim != known: // Later news has overtaken the answer.
 		case reply.GetFailure() == clusterpb.Reply_FAILURE_FULL:
-			r.deleted(known.GetEpoch(), 0)
+			r.deleted(known.GetEpoch())
 			r.full()
 		default:
-			r.deleted(known.GetEpoch(), reply.GetEra())
+			r.g.directory.noteEra(r.shard, reply.GetEra())
+			r.deleted(known.GetEpoch())
 		}
 	}()
 }
@@ -177,7 +180,7 @@ func (r *localRoom) full() {
 
 // deleted takes word that the room ended under an epoch, or is not in the
 // store's present era. Those who were joining it will make a new one.
-func (r *localRoom) deleted(epoch uint64, presentEra uint32) {
+func (r *localRoom) deleted(epoch uint64) {
 	if epoch < r.claim.GetEpoch() {
 		return
 	}
@@ -187,8 +190,7 @@ func (r *localRoom) deleted(epoch uint64, presentEra uint32) {
 		case s.admission != nil:
 			s.endSession()
 			r.retryLater()
-		case s.epoch != 0 && era(s.epoch) < presentEra:
-			s.end(forgotten())
+		case r.dismissForgotten(s):
 		case s.session == 0:
 			s.end(gone())
 		default:

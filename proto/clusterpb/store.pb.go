@@ -1453,9 +1453,11 @@ type Directory struct {
 	// This replaces all that the gateway knew of the shard.
 	Whole bool `protobuf:"varint,1,opt,name=whole,proto3" json:"whole,omitempty"`
 	// Workers that are new, so that the gateway can dial them ahead of need.
-	Workers       []*logpb.Worker `protobuf:"bytes,2,rep,name=workers,proto3" json:"workers,omitempty"`
-	WorkersGone   []uint64        `protobuf:"fixed64,3,rep,packed,name=workers_gone,json=workersGone,proto3" json:"workers_gone,omitempty"`
-	Rooms         []*Ownership    `protobuf:"bytes,4,rep,name=rooms,proto3" json:"rooms,omitempty"`
+	Workers     []*logpb.Worker `protobuf:"bytes,2,rep,name=workers,proto3" json:"workers,omitempty"`
+	WorkersGone []uint64        `protobuf:"fixed64,3,rep,packed,name=workers_gone,json=workersGone,proto3" json:"workers_gone,omitempty"`
+	Rooms       []*Ownership    `protobuf:"bytes,4,rep,name=rooms,proto3" json:"rooms,omitempty"`
+	// The shard's era, with whole.
+	Era           uint32 `protobuf:"varint,5,opt,name=era,proto3" json:"era,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1516,6 +1518,13 @@ func (x *Directory) GetRooms() []*Ownership {
 		return x.Rooms
 	}
 	return nil
+}
+
+func (x *Directory) GetEra() uint32 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
 }
 
 type Ownership struct {
@@ -2345,12 +2354,13 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fREASON_ENDED\x10\x01\x12\x12\n" +
 	"\x0eREASON_RECLAIM\x10\x02\x12\x13\n" +
-	"\x0fREASON_PANICKED\x10\x03\"\xa5\x01\n" +
+	"\x0fREASON_PANICKED\x10\x03\"\xb7\x01\n" +
 	"\tDirectory\x12\x14\n" +
 	"\x05whole\x18\x01 \x01(\bR\x05whole\x12-\n" +
 	"\aworkers\x18\x02 \x03(\v2\x13.lantern.log.WorkerR\aworkers\x12!\n" +
 	"\fworkers_gone\x18\x03 \x03(\x06R\vworkersGone\x120\n" +
-	"\x05rooms\x18\x04 \x03(\v2\x1a.lantern.cluster.OwnershipR\x05rooms\"M\n" +
+	"\x05rooms\x18\x04 \x03(\v2\x1a.lantern.cluster.OwnershipR\x05rooms\x12\x10\n" +
+	"\x03era\x18\x05 \x01(\rR\x03era\"M\n" +
 	"\tOwnership\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
