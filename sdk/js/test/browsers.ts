@@ -46,7 +46,8 @@ function start(engine: Engine): Promise<Browser> {
 /** Browsers starts each stock browser once, and opens windows in it. */
 export class Browsers {
   readonly #running = new Map<Engine, Promise<Browser>>();
-  readonly #script: string = bundle({ entryPoints: ["test/probe.ts"], write: false }).outputFiles[0].text;
+  readonly #script: string =
+    bundle({ entryPoints: ["test/probe.ts"], write: false }).outputFiles?.[0]?.text ?? "";
   readonly #server = createServer((request, response) => {
     const script = request.url === "/probe.js";
     response.setHeader("Content-Type", script ? "text/javascript" : "text/html");

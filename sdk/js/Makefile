@@ -1,0 +1,34 @@
+BUF ?= buf
+PAGE := ../../internal/web/page
+
+.PHONY: lint test test-browser browsers page generate gaps
+
+node_modules: package-lock.json
+	npm ci
+	touch $@
+
+# Also fails if the committed page is not what its source builds.
+lint: node_modules
+	npm run --silent lint
+	built=$$(mktemp -d) && node build.js page "$$built" && diff -rq "$$built" $(PAGE); \
+	  status=$$?; rm -r "$$built"; [ $$status = 0 ] || { echo "run: make -C sdk/js page"; exit 1; }
+
+test: node_modules
+	npm test
+
+test-browser: node_modules browsers
+	npx vitest run --reporter=verbose test/
+
+# Measures each browser's gaps: about ten minutes.
+gaps: node_modules browsers
+	npx vitest run --config test/measure.config.js
+
+browsers:
+	@{ command -v "$${CHROMIUM:-chromium}" && command -v "$${FIREFOX:-firefox-esr}" && command -v turnserver; } >/dev/null || \
+	  { apt-get update && apt-get install --yes --no-install-recommends chromium firefox-esr coturn; }
+
+page: node_modules
+	npm run --silent page
+
+generate: node_modules
+	$(BUF) generate

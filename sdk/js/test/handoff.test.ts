@@ -1,0 +1,143 @@
+// One call between Chromium, Firefox and the Go client, carried through every kind of handoff.
+import { afterEach, beforeAll, expect, test } from "vitest";
+import type { Fault } from "../page/dev.js";
+import type { GuestReport } from "./cluster.js";
+import { Participant, sleep, total } from "./participant.js";
+import { useRig } from "./rig.js";
+
+const rig = useRig();
+const { cluster } = rig;
+let chromium: Participant;
+let firefox: Participant;
+let go: () => Promise<GuestReport>;
+
+const both = <Result>(act: (browser: Participant) => Promise<Result>) =>
+  Promise.all([chromium, firefox].map(act));
+const videoSsrcs = () => both(async (b) => (await b.inbound("video")).map(({ ssrc }) => ssrc).sort());
+
+/** Everybody decodes new pictures and sound from everybody else. */
+async function flowing(): Promise<void> {
+  const before = (await go()).frames;
+  const starved = async () => {
+    const { frames } = await go();
+    const streams = ["chromium camera", "chromium microphone", "firefox camera", "firefox microphone"];
+    return streams.filter((stream) => (frames[stream] ?? 0) < (before[stream] ?? 0) + 8);
+  };
+  await Promise.all([
+    chromium.sees("firefox camera", "go camera"),
+    firefox.sees("chromium camera", "go camera"),
+    both((browser) => browser.hears(2)),
+    expect.poll(starved, { message: "the Go client gets no new frames of these" }).toEqual([]),
+  ]);
+}
+
+/** Breaks the room's worker, and waits until both browsers have been told of the next. */
+async function strike(fault: Fault, forMs = 1): Promise<void> {
+  const worker = await chromium.worker();
+  const handoffs = () => both(async (browser) => (await browser.events(/^handoff/)).length);
+  const before = await handoffs();
+  await cluster.dev.fault(fault, worker, forMs);
+  const told = async () => (await handoffs()).every((count, index) => count > (before[index] ?? 0));
+  await expect.poll(told, { interval: 10 }).toBe(true);
+}
+
+beforeAll(async () => {
+  chromium = await Participant.join(rig, "chromium", "call");
+  firefox = await Participant.join(rig, "firefox", "call");
+  go = await cluster.guest("call", "go");
+  await both((browser) => browser.publish());
+  await flowing();
+});
+
+afterEach(async () => {
+  for (const browser of [chromium, firefox]) {
+    expect(await browser.connections(), `${browser.name}'s connections and handshakes`).toEqual([1, 1]);
+    expect(await browser.events(/^(joined|left|error|closed)/)).toEqual([
+      "joined chromium",
+      "joined firefox",
+      "joined go",
+    ]);
+  }
+  expect(await go()).toMatchObject({ comings: 0, goings: 0 });
+});
+
+test("a drain causes no keyframe and loses no packet", async () => {
+  const counts = () =>
+    both(async (browser) => {
+      const [audio, video] = [await browser.inbound("audio"), await browser.inbound("video")];
+      const sent = await browser.stats<RTCOutboundRtpStreamStats>("outbound-rtp", "video");
+      return {
+        lost: total([...audio, ...video], (slot) => slot.packetsLost),
+        keyframes: total(video, (slot) => slot.keyFramesDecoded),
+        asked: total(video, (slot) => slot.pliCount),
+        wasAsked: total(sent, (layer) => layer.pliCount ?? Number.NaN),
+      };
+    });
+  // The layers that nobody watches are stopped in a call's first seconds, which may take a keyframe.
+  await sleep(6000);
+  const before = await counts();
+  expect(before.flatMap(Object.values)).not.toContain(Number.NaN);
+  await strike("drain");
+  await cluster.whole();
+  await flowing();
+  expect(await counts()).toEqual(before);
+  expect(await both((browser) => browser.events(/^handoff/))).toEqual([
+    ["handoff seamless"],
+    ["handoff seamless"],
+  ]);
+});
+
+test("a kill", async () => {
+  await strike("kill");
+  await flowing();
+});
+
+test("a pause of 10 s, and the zombie's waking", async () => {
+  await strike("pause", 10_000);
+  await flowing();
+  const successor = await chromium.worker();
+  await cluster.whole();
+  await flowing();
+  expect(await both((browser) => browser.worker())).toEqual([successor, successor]);
+});
+
+test("a kill of each gateway", async () => {
+  for (const gateway of ["g1", "g2"]) {
+    await cluster.dev.fault("kill", gateway, 1);
+    await chromium.page.evaluate((text) => probe.room.send("after", text), gateway);
+    await flowing();
+    await cluster.whole();
+  }
+  for (const browser of [chromium, firefox]) {
+    expect(await browser.events(/^message/)).toEqual(["message after g1", "message after g2"]);
+    expect(await browser.events(/^state/)).toContain("state reconnecting");
+  }
+});
+
+test("two kills in quick succession", async () => {
+  await strike("kill");
+  await strike("kill");
+  await flowing();
+});
+
+test("handoffs across a wrap of the sequence numbers", async () => {
+  await sleep(2000); // The browsers' reports of the last jump must reach the log.
+  const [ssrcs, from] = [await videoSsrcs(), (await go()).videoIndex];
+  // Every participant's video slots jump alike, so the Go client's index speaks for the browsers'.
+  while ((await go()).videoIndex < from + 2 ** 16) {
+    await strike("kill");
+    await Promise.all([flowing(), cluster.whole(), sleep(2000)]);
+  }
+  expect(await videoSsrcs()).toEqual(ssrcs);
+});
+
+test("slots roll to fresh SSRCs after takeovers that deliver nothing", async () => {
+  const before = await videoSsrcs();
+  await both((browser) => browser.page.evaluate(() => probe.holdAnswers()));
+  for (let kills = 0; kills < 3; kills++) await strike("kill");
+  await both((browser) => browser.page.evaluate(() => probe.releaseAnswers()));
+  await flowing();
+  for (const [index, after] of (await videoSsrcs()).entries()) {
+    expect(after.filter((ssrc) => !before[index]?.includes(ssrc))).toHaveLength(2);
+  }
+});

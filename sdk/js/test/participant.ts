@@ -1,0 +1,115 @@
+import type { Page } from "puppeteer-core";
+import { expect } from "vitest";
+import type { ConnectOptions } from "../src/index.js";
+import type { Browsers, Engine } from "./browsers.js";
+import type { Cluster } from "./cluster.js";
+import type { Camera, Shown } from "./probe.js";
+
+export const smallCamera: Camera = { width: 480, fps: 15 };
+
+export type Inbound = Required<RTCInboundRtpStreamStats>;
+
+export const sleep = (ms: number) => new Promise((resolve) => setTimeout(resolve, ms));
+
+export function total<Item>(items: Item[], of: (item: Item) => number): number {
+  return items.reduce((sum, item) => sum + of(item), 0);
+}
+
+/** Participant is the test's handle on one browser window that runs the probe. */
+export class Participant {
+  private constructor(
+    readonly name: string,
+    readonly page: Page,
+  ) {}
+
+  static async join(
+    { cluster, browsers }: { cluster: Cluster; browsers: Browsers },
+    engine: Engine,
+    room: string,
+    name: string = engine,
+    options: Partial<ConnectOptions> = {},
+  ): Promise<Participant> {
+    const page = await browsers.open(engine);
+    const access = { url: cluster.gateways, token: await cluster.dev.token(room, name), videoSlots: 3 };
+    await page.evaluate((all) => probe.join(all), { ...access, ...options });
+    return new Participant(name, page);
+  }
+
+  async publish(camera = smallCamera): Promise<void> {
+    await this.page.evaluate((c) => Promise.all([probe.speak(), probe.film(c)]), camera);
+  }
+
+  async leave(): Promise<void> {
+    await this.page.evaluate(() => probe.room.leave());
+    await this.page.browserContext().close();
+  }
+
+  worker(): Promise<string> {
+    return this.page.evaluate(() => probe.room.owner?.worker ?? "");
+  }
+
+  /** The SDK's events so far, of those that match. */
+  async events(pattern: RegExp): Promise<string[]> {
+    return (await this.page.evaluate(() => probe.events)).filter((event) => pattern.test(event));
+  }
+
+  /** How many peer connections there have been, and how many DTLS handshakes. */
+  connections(): Promise<number[]> {
+    return this.page.evaluate(() => [probe.connections.length, probe.handshakes]);
+  }
+
+  stats<Stats>(type: RTCStatsType, kind?: "audio" | "video"): Promise<Stats[]> {
+    return this.page.evaluate(
+      async (type, kind) => {
+        const all = [...((await probe.room.getStats())?.values() ?? [])];
+        return all.filter((each) => each.type === type && (!kind || each.kind === kind));
+      },
+      type,
+      kind,
+    );
+  }
+
+  /** The receive slots that have had media. */
+  async inbound(kind: "audio" | "video"): Promise<Inbound[]> {
+    const all = await this.stats<Inbound>("inbound-rtp", kind);
+    return all.filter((each) => (kind === "video" ? each.framesDecoded : each.totalAudioEnergy) > 0);
+  }
+
+  /** Each stream's frames since a time. */
+  shown(since: number): Promise<Record<string, Shown[]>> {
+    return this.page.evaluate((since) => {
+      const recent = Object.entries(probe.shown).map(([key, all]) => [
+        key,
+        all.filter(({ at }) => at >= since),
+      ]);
+      return Object.fromEntries(recent);
+    }, since);
+  }
+
+  /** Waits until frames that were captured from now on are on the screen, for each stream. */
+  async sees(...streams: string[]): Promise<void> {
+    const now = Date.now();
+    const starved = async () => {
+      const shown = await this.shown(now);
+      // The Go participant's picture has no stamp.
+      const fresh = (stream: string) =>
+        (shown[stream] ?? []).filter(({ captured = stream.startsWith("go ") ? now : 0 }) => captured >= now);
+      return streams.filter((stream) => fresh(stream).length < 8);
+    };
+    await expect.poll(starved, { message: `${this.name} sees no new frames of these` }).toEqual([]);
+  }
+
+  /** Waits until this many audio slots have each decoded half a second more of real, audible sound. */
+  async hears(talkers: number): Promise<void> {
+    const real = (slot?: Inbound) => (slot ? slot.totalSamplesReceived - slot.concealedSamples : 0);
+    const before = await this.inbound("audio");
+    const sounding = async () =>
+      (await this.inbound("audio")).filter((slot) => {
+        const was = before.find(({ ssrc }) => ssrc === slot.ssrc);
+        return real(slot) - real(was) >= 24_000 && slot.totalAudioEnergy > (was?.totalAudioEnergy ?? 0);
+      }).length;
+    await expect
+      .poll(sounding, { message: `talkers that ${this.name} hears` })
+      .toBeGreaterThanOrEqual(talkers);
+  }
+}
