@@ -9,7 +9,7 @@ import (
 )
 
 // certificateRecheck is how long a renewed certificate may go unnoticed.
-const certificateRecheck = 5 * time.Second
+const certificateRecheck = time.Second
 
 // ServerTLS serves a certificate from PEM files, and follows changes to them.
 // Files that do not load, as in the middle of a renewal, leave the old one in use.

@@ -1,0 +1,239 @@
+package gateway_test
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/credentials"
+	"github.com/lanternwork/lantern/internal/link"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+const (
+	// patience bounds every wait for something that must happen.
+	patience = 20 * time.Second
+	// firstEpoch is the first of era 1.
+	firstEpoch = 1 << 32
+)
+
+func listen(t testing.TB) net.Listener {
+	t.Helper()
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return listener
+}
+
+// peer is what the fake store and the fake worker share: links, and a beat on each.
+type peer struct {
+	address string
+	// silent stops the beat.
+	silent atomic.Bool
+	kill   context.CancelFunc
+}
+
+func (p *peer) serve(t testing.TB, config *tls.Config, beat, read func(*link.Conn)) {
+	listener := listen(t)
+	ctx, kill := context.WithCancel(t.Context())
+	p.address, p.kill = listener.Addr().String(), kill
+	go link.Serve(ctx, listener, config, func(conn *link.Conn) {
+		go read(conn)
+		for {
+			if !p.silent.Load() {
+				beat(conn)
+			}
+			select {
+			case <-conn.Done():
+				return
+			case <-time.After(25 * time.Millisecond):
+			}
+		}
+	})
+}
+
+func take[T any](t testing.TB, from <-chan T) T {
+	t.Helper()
+	select {
+	case v := <-from:
+		return v
+	case <-time.After(patience):
+		t.Fatalf("no %T came", *new(T))
+		panic("unreachable")
+	}
+}
+
+// fakeStore is a one-node shard that puts new rooms on its first worker.
+type fakeStore struct {
+	peer
+	sightings chan *clusterpb.Sighting
+	locates   atomic.Int32
+
+	mu      sync.Mutex
+	era     uint32
+	next    uint64
+	workers []*logpb.Worker
+	rooms   map[string]*logpb.Claim
+	conns   []*link.Conn
+}
+
+func startStore(t testing.TB, set *credentials.Set, workers []*logpb.Worker) *fakeStore {
+	s := &fakeStore{sightings: make(chan *clusterpb.Sighting, 1000), era: 1, next: firstEpoch, workers: workers, rooms: map[string]*logpb.Claim{}}
+	pulse := func(conn *link.Conn) {
+		conn.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Pulse{Pulse: &clusterpb.Pulse{Term: 1}}})
+	}
+	s.serve(t, set.ServerTLS(), pulse, func(conn *link.Conn) {
+		for m := new(clusterpb.ToStore); conn.Receive(m) == nil; m = new(clusterpb.ToStore) {
+			s.handle(conn, m)
+		}
+	})
+	return s
+}
+
+func (s *fakeStore) handle(conn *link.Conn, m *clusterpb.ToStore) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch {
+	case m.GetSighting() != nil:
+		select {
+		case s.sightings <- m.GetSighting():
+		default:
+		}
+	case s.silent.Load():
+	case m.GetSync() != nil:
+		s.conns = append(s.conns, conn)
+		s.publish(s.whole())
+	case m.GetLocate() != nil:
+		s.locates.Add(1)
+		name, reply := m.GetLocate().GetRoom(), &clusterpb.Reply{Call: m.GetCall()}
+		switch {
+		case s.rooms[name] != nil:
+		case !m.GetLocate().GetCreate():
+			reply.Failure, reply.Era = clusterpb.Reply_FAILURE_NOT_FOUND, s.era
+		case len(s.workers) == 0:
+			reply.Failure = clusterpb.Reply_FAILURE_FULL
+		default:
+			s.publish(&clusterpb.Directory{Rooms: []*clusterpb.Ownership{s.claim(name, s.workers[0])}})
+		}
+		reply.Claim = s.rooms[name]
+		conn.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Reply{Reply: reply}})
+	}
+}
+
+func (s *fakeStore) whole() *clusterpb.Directory {
+	d := &clusterpb.Directory{Whole: true, Era: s.era, Workers: s.workers}
+	for name, claim := range s.rooms {
+		d.Rooms = append(d.Rooms, &clusterpb.Ownership{Room: name, Epoch: claim.GetEpoch(), Worker: claim.GetOwner().GetId()})
+	}
+	return d
+}
+
+func (s *fakeStore) claim(name string, owner *logpb.Worker) *clusterpb.Ownership {
+	s.rooms[name] = &logpb.Claim{Epoch: s.next, Owner: owner}
+	s.next++
+	return &clusterpb.Ownership{Room: name, Epoch: s.rooms[name].GetEpoch(), Worker: owner.GetId()}
+}
+
+func (s *fakeStore) publish(d *clusterpb.Directory) {
+	for _, conn := range s.conns {
+		conn.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Directory{Directory: d}})
+	}
+}
+
+// move gives rooms to a worker in one commit.
+func (s *fakeStore) move(to *fakeWorker, names ...string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	news := new(clusterpb.Directory)
+	for _, name := range names {
+		news.Rooms = append(news.Rooms, s.claim(name, to.who))
+	}
+	s.publish(news)
+}
+
+func (s *fakeStore) delete(name string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.publish(&clusterpb.Directory{Rooms: []*clusterpb.Ownership{{Room: name, Epoch: s.rooms[name].GetEpoch()}}})
+	delete(s.rooms, name)
+}
+
+func (s *fakeStore) newEra() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.era++
+	s.next = uint64(s.era) << 32
+	clear(s.rooms)
+	s.publish(s.whole())
+}
+
+// fakeWorker hands the test all that it is sent, bar keepalives.
+type fakeWorker struct {
+	peer
+	t     testing.TB
+	who   *logpb.Worker
+	inbox chan session
+}
+
+// session is a gateway's message, and the means to answer it.
+type session struct {
+	*clusterpb.ToWorker
+	conn *link.Conn
+}
+
+func startWorker(t testing.TB, set *credentials.Set, id uint64) *fakeWorker {
+	w := &fakeWorker{t: t, inbox: make(chan session, 10000)}
+	keepalive := func(conn *link.Conn) { conn.Send(&clusterpb.FromWorker{}) }
+	w.serve(t, set.ServerTLS(), keepalive, func(conn *link.Conn) {
+		for m := new(clusterpb.ToWorker); conn.Receive(m) == nil; m = new(clusterpb.ToWorker) {
+			if m.GetKeepalive() == nil {
+				w.inbox <- session{m, conn}
+			}
+		}
+	})
+	w.who = &logpb.Worker{Id: id, Name: "fake", Address: w.address}
+	return w
+}
+
+func (w *fakeWorker) next() session {
+	w.t.Helper()
+	return take(w.t, w.inbox)
+}
+
+func (s session) send(m *clusterpb.FromWorker, others ...session) {
+	m.Sessions = []uint64{s.GetSession()}
+	for _, other := range others {
+		m.Sessions = append(m.Sessions, other.GetSession())
+	}
+	s.conn.Send(m)
+}
+
+func (s session) tell(m *signalpb.ServerMessage) {
+	m.Epoch = s.GetAttach().GetEpoch()
+	s.send(&clusterpb.FromWorker{Kind: &clusterpb.FromWorker_Message{Message: m}})
+}
+
+// accept answers an Attach. A join finds the log at position 10.
+func (s session) accept(participant uint32, ssrcs ...uint32) {
+	attached := &signalpb.Attached{Room: s.GetAttach().GetRoom(), Participant: participant, Route: &signalpb.Route{Ssrcs: ssrcs}}
+	if s.GetAttach().GetAdmission() != nil {
+		attached.Roster = &signalpb.Roster{Position: 10}
+	}
+	s.tell(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Attached{Attached: attached}})
+}
+
+func (s session) deliver(position uint64, text string, others ...session) {
+	event := marshal(&signalpb.Event{Position: position, Kind: &signalpb.Event_Metadata{Metadata: &signalpb.Metadata{Value: text}}})
+	s.send(&clusterpb.FromWorker{Kind: &clusterpb.FromWorker_Delivery{Delivery: &clusterpb.Delivery{Position: position, Event: event}}}, others...)
+}
+
+func (s session) detach() {
+	s.send(&clusterpb.FromWorker{Kind: &clusterpb.FromWorker_Detach{Detach: &clusterpb.Detach{}}})
+}

@@ -1,0 +1,125 @@
+package gateway_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+func TestInAnOutageOnlyWhatWasNeverPassedOnIsRefused(t *testing.T) {
+	r := newRig(t, 2)
+	c, _ := r.seat("r", 1)
+	passed := r.join("r", false)
+	r.workers[0].next()
+	r.outage()
+
+	// A live worker answers for itself.
+	c.request(&signalpb.Request{Counter: 1, Attachment: 1})
+	if r.workers[0].next().GetRequest().GetCounter() != 1 {
+		t.Fatal("the request did not reach its worker")
+	}
+
+	r.workers[0].silent.Store(true)
+	for s := take(t, r.store.sightings); s.GetWorker() != 1 || !s.GetLinkLost(); {
+		s = take(t, r.store.sightings)
+	}
+	c.request(&signalpb.Request{Counter: 2, Attachment: 1, Retry: true})
+	c.request(&signalpb.Request{Counter: 3, Attachment: 1})
+	c.refused(3, signalpb.Error_CODE_UNAVAILABLE)
+	if r.join("r", false).closed(signalpb.Error_CODE_UNAVAILABLE).GetRetryAfterMs() == 0 {
+		t.Error("the refusal has no retry hint")
+	}
+
+	retried := r.join("new", true)
+	time.Sleep(600 * time.Millisecond) // Long enough for two of the gateway's retries.
+	for _, pending := range []*caller{c, passed, retried} {
+		pending.quiet()
+	}
+	r.workers[0].silent.Store(false)
+	r.store.silent.Store(false)
+	for {
+		if s := r.workers[0].next(); s.GetAttach().GetRoom() == "new" {
+			s.accept(1)
+			break
+		}
+	}
+	retried.attached()
+}
+
+func TestAHandoffRefusesNothingUntilTheStoreGoes(t *testing.T) {
+	r := newRig(t, 2)
+	c, _ := r.seat("r", 1)
+	r.workers[0].kill()
+	for s := take(t, r.store.sightings); s.GetWorker() != 1; {
+		s = take(t, r.store.sightings)
+	}
+	joining := r.join("r", false)
+	time.Sleep(600 * time.Millisecond)
+	c.request(&signalpb.Request{Counter: 1, Attachment: 1})
+	c.quiet()
+	joining.quiet()
+
+	r.store.silent.Store(true)
+	c.refused(1, signalpb.Error_CODE_UNAVAILABLE)
+	joining.closed(signalpb.Error_CODE_UNAVAILABLE)
+}
+
+func TestATicketLeadsANewGatewayToTheOwner(t *testing.T) {
+	r := newRig(t, 1)
+	c, _ := r.seat("r", 1, 100)
+	r.outage()
+	r.startGateway()
+
+	// A ticket is good for its own room only.
+	c.resume(r.url, func(m *signalpb.Resume) { m.Room = "another" }).quiet()
+	back := c.resume(r.url)
+	s := r.workers[0].next()
+	if a := s.GetAttach(); a.GetRoom() != "r" || a.GetEpoch() != firstEpoch || a.GetPosition() != 10 || a.GetSsrcs()[0] != 100 {
+		t.Fatalf("the owner got %v", a)
+	}
+	s.accept(1)
+	back.attached()
+}
+
+func TestATicketNewerThanTheDirectoryWins(t *testing.T) {
+	r := newRig(t, 2)
+	behind, _ := r.seat("r", 1)
+	stale := r.url
+	r.startGateway()
+	ahead, _ := r.seat("r", 2)
+	r.store.mu.Lock()
+	r.store.conns = r.store.conns[len(r.store.conns)-1:]
+	r.store.mu.Unlock()
+	r.store.move(r.workers[1], "r")
+	r.workers[1].next().accept(2)
+	ahead.attached()
+
+	ahead.resume(stale)
+	for range 2 {
+		s := r.workers[1].next()
+		s.accept(s.GetAttach().GetParticipant())
+	}
+	if behind.attached().GetAttachment() != 2 {
+		t.Errorf("got %v", behind.last)
+	}
+}
+
+func TestAGatewayThatIsCutOffSendsClientsElsewhere(t *testing.T) {
+	r := newRig(t, 1)
+	moved, s := r.seat("moved", 1)
+	other, _ := r.seat("other", 1)
+	r.outage()
+	s.detach()
+	moved.closed(signalpb.Error_CODE_RESUME)
+	other.quiet()
+	r.workers[0].silent.Store(true)
+	other.closed(signalpb.Error_CODE_RESUME)
+}
+
+func TestAFullFleetRefusesOnlyFirstAttempts(t *testing.T) {
+	r := newRig(t, 0)
+	retried := r.join("r", true)
+	r.join("r", false).closed(signalpb.Error_CODE_FULL)
+	retried.quiet()
+}

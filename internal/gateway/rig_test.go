@@ -1,0 +1,278 @@
+package gateway_test
+
+import (
+	"context"
+	"crypto/rand"
+	"log/slog"
+	"net/http"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/coder/websocket"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/internal/credentials"
+	"github.com/lanternwork/lantern/internal/gateway"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+	"github.com/lanternwork/lantern/token"
+)
+
+func TestMain(m *testing.M) {
+	slog.SetDefault(slog.New(slog.DiscardHandler))
+	m.Run()
+}
+
+func marshal(m proto.Message) []byte {
+	encoded, err := proto.Marshal(m)
+	if err != nil {
+		panic(err)
+	}
+	return encoded
+}
+
+// rig is a real gateway between a fake store and fake workers.
+type rig struct {
+	t       testing.TB
+	set     *credentials.Set
+	store   *fakeStore
+	workers []*fakeWorker
+	// url and stop are those of the newest gateway.
+	url  string
+	stop func()
+}
+
+func newRig(t testing.TB, workers int, options ...func(*gateway.Config)) *rig {
+	t.Helper()
+	if t, ok := t.(*testing.T); ok {
+		t.Parallel()
+	}
+	dir := t.TempDir()
+	if err := credentials.Init(dir); err != nil {
+		t.Fatal(err)
+	}
+	load := func(role credentials.Role) *credentials.Set {
+		set, err := credentials.Load(filepath.Join(dir, string(role)))
+		if err != nil {
+			t.Fatal(err)
+		}
+		return set
+	}
+	r := &rig{t: t, set: load(credentials.Gateway)}
+	var listed []*logpb.Worker
+	for i := range workers {
+		r.workers = append(r.workers, startWorker(t, load(credentials.Worker), uint64(i+1)))
+		listed = append(listed, r.workers[i].who)
+	}
+	r.store = startStore(t, load(credentials.Store), listed)
+	r.startGateway(options...)
+	return r
+}
+
+func (r *rig) startGateway(options ...func(*gateway.Config)) {
+	cfg := gateway.Config{Name: "g", Credentials: r.set, Shards: [][]string{{r.store.address}}, Listener: listen(r.t)}
+	for _, option := range options {
+		option(&cfg)
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		if err := gateway.Run(ctx, cfg); err != nil {
+			r.t.Error(err)
+		}
+	}()
+	r.url, r.stop = "http://"+cfg.Listener.Addr().String(), func() { cancel(); <-done }
+	r.t.Cleanup(r.stop)
+}
+
+func (r *rig) sign(claims token.Claims) string {
+	if claims.Expires.IsZero() {
+		claims.Expires = time.Now().Add(time.Hour)
+	}
+	signed, err := token.Sign(token.Key(r.set.TokenKeys()[0]), claims)
+	if err != nil {
+		r.t.Fatal(err)
+	}
+	return signed
+}
+
+// outage silences the store, and returns once the gateway has noticed.
+func (r *rig) outage() {
+	r.store.silent.Store(true)
+	r.join("a room that needs the store", false).closed(signalpb.Error_CODE_UNAVAILABLE)
+}
+
+func (r *rig) join(room string, retry bool) *caller {
+	c := dial(r.t, r.url)
+	c.join(r.sign(token.Claims{Room: room, Identity: rand.Text()}), retry)
+	return c
+}
+
+// seat joins a client to a room on the first worker.
+func (r *rig) seat(room string, participant uint32, ssrcs ...uint32) (*caller, session) {
+	r.t.Helper()
+	c := r.join(room, false)
+	s := r.workers[0].next()
+	s.accept(participant, ssrcs...)
+	c.attached()
+	return c, s
+}
+
+// caller speaks the client protocol by hand, and checks that its feed has no gap.
+type caller struct {
+	t        testing.TB
+	ws       *websocket.Conn
+	secret   []byte
+	last     *signalpb.Attached
+	position uint64
+	events   []*signalpb.Event
+	feeds    int
+}
+
+func dial(t testing.TB, url string) *caller {
+	t.Helper()
+	options := &websocket.DialOptions{HTTPHeader: http.Header{"Origin": {"https://app.example"}}}
+	ws, _, err := websocket.Dial(t.Context(), url+"/v1/signal", options) //nolint:bodyclose // The library closes it.
+	if err != nil {
+		t.Fatal(err)
+	}
+	ws.SetReadLimit(-1)
+	t.Cleanup(func() { _ = ws.CloseNow() })
+	c := &caller{t: t, ws: ws, secret: make([]byte, 32)}
+	_, _ = rand.Read(c.secret)
+	return c
+}
+
+func (c *caller) send(m *signalpb.ClientMessage) {
+	c.t.Helper()
+	if err := c.ws.Write(c.t.Context(), websocket.MessageBinary, marshal(m)); err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+func (c *caller) join(signed string, retry bool) {
+	transport := &signalpb.Transport{Fingerprint: make([]byte, 32), VideoSlots: 1, OpusPayloadType: 111, Vp8PayloadType: 96}
+	c.send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Join{Join: &signalpb.Join{Token: signed, Secret: c.secret, Transport: transport, Retry: retry}}})
+}
+
+// resume continues as the same participant on a new connection.
+func (c *caller) resume(url string, edits ...func(*signalpb.Resume)) *caller {
+	next := dial(c.t, url)
+	next.secret, next.last, next.position, next.events = c.secret, c.last, c.position, c.events
+	m := &signalpb.Resume{
+		Room: c.last.GetRoom(), Participant: c.last.GetParticipant(), Secret: c.secret,
+		Position: c.position, Ticket: c.last.GetTicket(), Ssrcs: c.last.GetRoute().GetSsrcs(),
+	}
+	for _, edit := range edits {
+		edit(m)
+	}
+	next.send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Resume{Resume: m}})
+	return next
+}
+
+func (c *caller) request(m *signalpb.Request) {
+	c.send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Request{Request: m}})
+}
+
+func (c *caller) receive() (*signalpb.ServerMessage, error) {
+	c.t.Helper()
+	ctx, cancel := context.WithTimeout(c.t.Context(), patience)
+	defer cancel()
+	_, data, err := c.ws.Read(ctx)
+	if ctx.Err() != nil {
+		c.t.Fatal("no message came")
+	}
+	if err != nil {
+		return nil, err
+	}
+	m := new(signalpb.ServerMessage)
+	if err := proto.Unmarshal(data, m); err != nil {
+		c.t.Fatal(err)
+	}
+	if feed := m.GetFeed(); feed != nil {
+		if feed.GetFirst() != c.position+1 || feed.GetLast() < feed.GetFirst() {
+			c.t.Fatalf("a feed from %d to %d came after position %d", feed.GetFirst(), feed.GetLast(), c.position)
+		}
+		c.position, c.events, c.feeds = feed.GetLast(), append(c.events, feed.GetEvents()...), c.feeds+1
+	}
+	if attached := m.GetAttached(); attached != nil {
+		c.last, c.position = attached, max(c.position, attached.GetRoster().GetPosition())
+	}
+	return m, nil
+}
+
+// until reads messages until one satisfies done.
+func (c *caller) until(done func(*signalpb.ServerMessage) bool) *signalpb.ServerMessage {
+	c.t.Helper()
+	for {
+		m, err := c.receive()
+		switch {
+		case err != nil:
+			c.t.Fatal(err)
+		case done(m):
+			return m
+		case m.GetClosed() != nil:
+			c.t.Fatalf("closed: %v", m.GetClosed())
+		}
+	}
+}
+
+// next returns the next message that the tests do not take for granted.
+func (c *caller) next() *signalpb.ServerMessage {
+	c.t.Helper()
+	return c.until(func(m *signalpb.ServerMessage) bool {
+		return m.GetFeed() == nil && m.GetTalkers() == nil && m.GetDemand() == nil
+	})
+}
+
+func (c *caller) feedTo(position uint64) {
+	c.t.Helper()
+	if c.position < position {
+		c.until(func(*signalpb.ServerMessage) bool { return c.position >= position })
+	}
+}
+
+func (c *caller) attached() *signalpb.Attached {
+	c.t.Helper()
+	if m := c.next(); m.GetAttached() == nil {
+		c.t.Fatalf("got %v, want an Attached", m)
+	}
+	return c.last
+}
+
+func (c *caller) closed(want signalpb.Error_Code) *signalpb.Error {
+	c.t.Helper()
+	m := c.next()
+	if m.GetClosed().GetCode() != want {
+		c.t.Fatalf("got %v, want closed with %v", m, want)
+	}
+	if m, err := c.receive(); err == nil {
+		c.t.Fatalf("got %v after closed", m)
+	}
+	return m.GetClosed()
+}
+
+// quiet shows that the gateway has handled all that was sent, and had nothing to say.
+func (c *caller) quiet() {
+	c.t.Helper()
+	c.send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Ping{Ping: &signalpb.Ping{Nonce: 7}}})
+	if m := c.next(); m.GetPong().GetNonce() != 7 {
+		c.t.Fatalf("got %v, want a pong", m)
+	}
+}
+
+func (c *caller) refused(counter uint64, want signalpb.Error_Code) {
+	c.t.Helper()
+	if m := c.next(); m.GetRefusal().GetCounter() != counter || m.GetRefusal().GetError().GetCode() != want {
+		c.t.Fatalf("got %v, want request %d refused with %v", m, counter, want)
+	}
+}
+
+func (c *caller) positions() (positions []uint64) {
+	for _, event := range c.events {
+		positions = append(positions, event.GetPosition())
+	}
+	return positions
+}
