@@ -217,6 +217,7 @@ func (l *leader) runErrands(ctx context.Context) {
 }
 
 func (l *leader) trim(ctx context.Context, revision int64) {
+	trims.Inc()
 	if err := l.ledger.Trim(ctx, revision); err != nil && ctx.Err() == nil {
 		slog.Warn("cannot trim the ledger", "error", err)
 	}

@@ -23,6 +23,7 @@ var (
 	quarantined  = gauge("rooms_quarantined", "Rooms that keep killing their owners.")
 	guarded      = gauge("guarded", "1 while a mass silence or an outage makes verdicts wait for the gateways.")
 	terms        = counter("terms_total", "Fences that this node has committed.")
+	trims        = counter("trims_total", "Compactions that this node has asked for.")
 	entries      = counter("entries_total", "Log entries acknowledged.")
 	commitBytes  = counter("commit_bytes_total", "Bytes of batches committed.")
 	fenced       = counter("writes_fenced_total", "Writes refused for a stale epoch.")

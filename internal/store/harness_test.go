@@ -1,0 +1,194 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/credentials"
+	"github.com/lanternwork/lantern/internal/shards"
+	"github.com/lanternwork/lantern/internal/sim/cluster"
+	"github.com/lanternwork/lantern/internal/sim/cluster/clustertest"
+	"github.com/lanternwork/lantern/internal/store/member"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
+)
+
+// shard is a store under test, and a gateway's client of it.
+type shard struct {
+	testing.TB
+	addresses   []string
+	credentials map[credentials.Role]*credentials.Set
+	gateway     *shards.Set
+}
+
+func newShard(t testing.TB, addresses []string, folder func(credentials.Role) string) *shard {
+	s := &shard{TB: t, addresses: addresses, credentials: map[credentials.Role]*credentials.Set{}}
+	for _, role := range []credentials.Role{credentials.Store, credentials.Worker, credentials.Gateway, credentials.Admin} {
+		set, err := credentials.Load(folder(role))
+		if err != nil {
+			t.Fatal(err)
+		}
+		s.credentials[role] = set
+	}
+	s.gateway = shards.Dial(t.Context(), s.config(credentials.Gateway, &clusterpb.Hello{Gateway: "g"}))
+	return s
+}
+
+func (s *shard) config(role credentials.Role, hello *clusterpb.Hello) shards.Config {
+	return shards.Config{Shards: [][]string{s.addresses}, TLS: s.credentials[role].ClientTLS(credentials.Store), Hello: hello}
+}
+
+// startProcesses starts three nodes that can be killed and paused.
+func startProcesses(t testing.TB) (*shard, *cluster.Cluster) {
+	c := clustertest.Start(t, cluster.Config{StoreNodes: 3})
+	var addresses []string
+	for _, p := range c.Processes(cluster.Store) {
+		addresses = append(addresses, p.Listen.String())
+	}
+	return newShard(t, addresses, c.Credentials), c
+}
+
+// localNode runs in the test's process, where the race detector sees it.
+type localNode struct {
+	cfg  Config
+	stop func()
+}
+
+func startLocal(t *testing.T, size int, retention time.Duration) (*shard, map[string]*localNode) {
+	dir := t.TempDir()
+	if err := credentials.Init(filepath.Join(dir, "credentials")); err != nil {
+		t.Fatal(err)
+	}
+	free := freeAddresses(t, 2*size)
+	s := newShard(t, free[:size], func(role credentials.Role) string { return filepath.Join(dir, "credentials", string(role)) })
+	nodes, peers := map[string]*localNode{}, map[string]string{}
+	for i := range size {
+		name := fmt.Sprint("s", i+1)
+		peers[name] = free[size+i]
+		nodes[name] = &localNode{cfg: Config{Listen: free[i], retention: retention, Member: member.Config{
+			Name: name, Data: filepath.Join(dir, name), PeerListen: peers[name], Peers: peers,
+			Found: true, Credentials: s.credentials[credentials.Store],
+		}}}
+	}
+	for _, n := range nodes {
+		n.start(t)
+	}
+	return s, nodes
+}
+
+func (n *localNode) start(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	cfg := n.cfg
+	running.Go(func() {
+		if err := Run(ctx, cfg); err != nil {
+			t.Error(err)
+		}
+	})
+	n.cfg.Member.Found = false
+	n.stop = func() {
+		cancel()
+		running.Wait()
+	}
+	t.Cleanup(n.stop)
+}
+
+// freeAddresses avoids the ports that the system gives to outgoing connections.
+func freeAddresses(t *testing.T, count int) (addresses []string) {
+	for len(addresses) < count {
+		listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", fmt.Sprint("127.0.0.1:", 2000+rand.N(8000)))
+		if err == nil {
+			defer func() { _ = listener.Close() }()
+			addresses = append(addresses, listener.Addr().String())
+		}
+	}
+	return addresses
+}
+
+func (s *shard) await(what string, done func() bool) {
+	s.Helper()
+	for deadline := time.Now().Add(30 * time.Second); !done(); time.Sleep(2 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			s.Fatalf("gave up waiting for %s", what)
+		}
+	}
+}
+
+// call waits out outages.
+func (s *shard) call(m *clusterpb.ToStore) (reply *clusterpb.Reply) {
+	s.Helper()
+	s.await("an answer", func() bool {
+		var err error
+		reply, err = s.gateway.Call(s.Context(), 0, m)
+		return err == nil
+	})
+	return reply
+}
+
+func locate(room string, create bool) *clusterpb.ToStore {
+	return &clusterpb.ToStore{Kind: &clusterpb.ToStore_Locate{Locate: &clusterpb.Locate{Room: room, Create: create}}}
+}
+
+func (s *shard) inspect() *clusterpb.Shard {
+	return s.call(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Inspect{Inspect: &clusterpb.Inspect{WithRooms: true}}}).GetShard()
+}
+
+func (s *shard) read(room string) *logpb.Log {
+	return s.call(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Read{Read: &clusterpb.Read{Room: room, WithSnapshot: true}}}).GetLog()
+}
+
+// populate starts workers, and waits until they run all the rooms that it creates.
+func (s *shard) populate(workerCount, roomCount int) (workers []*fakeWorker) {
+	for i := range workerCount {
+		workers = append(workers, s.startWorker(fmt.Sprint("w", i+1)))
+	}
+	s.await("the workers", func() (serving bool) {
+		count := 0
+		for _, w := range s.inspect().GetWorkers() {
+			if w.GetHeartbeat() != nil && !w.GetFailed() {
+				count++
+			}
+		}
+		return count == workerCount
+	})
+	var creating sync.WaitGroup
+	for first := range min(roomCount, 100) {
+		creating.Go(func() {
+			for i := first; i < roomCount; i += 100 {
+				s.call(locate(fmt.Sprint("room-", i), true))
+			}
+		})
+	}
+	creating.Wait()
+	s.await("the rooms", func() bool { return held(workers...) == roomCount })
+	return workers
+}
+
+// checkAcknowledged fails unless each room's log holds all that its owner saw acknowledged.
+func (s *shard) checkAcknowledged(workers ...*fakeWorker) {
+	s.Helper()
+	for _, w := range workers {
+		for name, acked := range w.acknowledged() {
+			log := s.read(name)
+			if end := log.GetFirst() + uint64(len(log.GetRecords())) - 1; log == nil || end < acked {
+				s.Fatalf("%s was acknowledged through %d, but its log is %v", name, acked, log)
+			}
+			for i, record := range log.GetRecords() {
+				if position := log.GetFirst() + uint64(i); record.GetClaim() == nil && !bytes.Equal(record.GetEntry(), entryAt(name, position)) {
+					s.Fatalf("%s has %q at %d", name, record.GetEntry(), position)
+				}
+			}
+		}
+	}
+}
+
+func entryAt(room string, position uint64) []byte {
+	return fmt.Appendf(nil, "%-32s%16d", room, position)
+}

@@ -1,0 +1,244 @@
+package store
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/testutil"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/internal/credentials"
+	"github.com/lanternwork/lantern/internal/link"
+	"github.com/lanternwork/lantern/internal/shards"
+	"github.com/lanternwork/lantern/internal/sim/cluster"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
+)
+
+func (s *shard) awaitProgress(workers ...*fakeWorker) {
+	s.Helper()
+	takeWaits(workers...)
+	for _, w := range workers {
+		acks := 0
+		s.await("acknowledgements", func() bool {
+			acks += len(takeWaits(w))
+			return acks >= 50
+		})
+	}
+}
+
+func (s *shard) checkNoRoomMoved() {
+	s.Helper()
+	for _, room := range s.inspect().GetRooms() {
+		if room.GetClaim().GetCause() != logpb.Claim_CAUSE_CREATED {
+			s.Fatalf("a room moved: %v", room)
+		}
+	}
+}
+
+func TestEachLeaderInTurnIsRestartedUnderLoad(t *testing.T) {
+	s, nodes := startLocal(t, 3, 0)
+	workers := s.populate(3, 12)
+	stop := keepChanging(t.Context(), workers...)
+	for range 3 {
+		s.awaitProgress(workers...)
+		before := s.inspect()
+		leader := nodes[before.GetLeader()]
+		leader.stop()
+		if after := s.inspect(); after.GetLeader() == before.GetLeader() || after.GetTerm() <= before.GetTerm() {
+			t.Fatalf("%s, term %d, followed %s, term %d", after.GetLeader(), after.GetTerm(), before.GetLeader(), before.GetTerm())
+		}
+		leader.start(t)
+		s.awaitVoters(3)
+	}
+	stop()
+	s.await("every change", func() bool { return pending(workers...) == 0 })
+	s.checkAcknowledged(workers...)
+	s.checkNoRoomMoved()
+}
+
+func (s *shard) awaitVoters(want int) {
+	s.Helper()
+	s.await("the nodes to vote", func() bool {
+		voters := 0
+		for _, node := range s.inspect().GetNodes() {
+			if node.GetVoting() {
+				voters++
+			}
+		}
+		return voters == want
+	})
+}
+
+func TestLeaderAndWorkerFailTogether(t *testing.T) {
+	for name, fault := range map[string]func(*cluster.Process, *fakeWorker) error{
+		"killed": func(p *cluster.Process, w *fakeWorker) error { w.kill(); return p.Kill() },
+		"silent": func(p *cluster.Process, w *fakeWorker) error { w.silent.Store(true); return p.Pause() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, c := startProcesses(t)
+			workers := s.populate(3, 30)
+			defer keepChanging(t.Context(), workers...)()
+			s.awaitProgress(workers...)
+			began := time.Now()
+			if err := fault(c.Process(s.inspect().GetLeader()), workers[0]); err != nil {
+				t.Fatal(err)
+			}
+			s.await("the takeover", func() bool { return held(workers[1:]...) == 30 })
+			t.Log("the rooms had new owners after", time.Since(began))
+			s.awaitProgress(workers[1:]...)
+			s.checkAcknowledged(workers...)
+		})
+	}
+}
+
+func TestPausedLeaderWakesToNoHarm(t *testing.T) {
+	s, c := startProcesses(t)
+	workers := s.populate(3, 12)
+	stop := keepChanging(t.Context(), workers...)
+	leader := c.Process(s.inspect().GetLeader())
+	if err := leader.Pause(); err != nil {
+		t.Fatal(err)
+	}
+	s.await("another leader", func() bool { return s.inspect().GetLeader() != leader.Name })
+	s.awaitProgress(workers...)
+	if err := leader.Resume(); err != nil {
+		t.Fatal(err)
+	}
+	s.awaitVoters(3)
+	s.awaitProgress(workers...)
+	stop()
+	s.await("every change", func() bool { return pending(workers...) == 0 })
+	s.checkAcknowledged(workers...)
+	s.checkNoRoomMoved()
+}
+
+func TestOutageRefusesCallsAndAcknowledgesNothing(t *testing.T) {
+	s, c := startProcesses(t)
+	workers := s.populate(3, 12)
+	leader := s.inspect().GetLeader()
+	followers := func(do func(*cluster.Process) error) {
+		for _, p := range c.Processes(cluster.Store) {
+			if p.Name != leader {
+				if err := do(p); err != nil {
+					t.Fatal(err)
+				}
+			}
+		}
+	}
+	followers((*cluster.Process).Pause)
+	s.await("the outage to show", func() bool { return !s.gateway.Available(0) })
+	workers[1].change(time.Now())
+	workers[0].kill()
+	if _, err := s.gateway.Call(t.Context(), 0, locate("room-0", false)); !errors.Is(err, shards.ErrUnavailable) {
+		t.Errorf("a call during the outage returned %v", err)
+	}
+	time.Sleep(2 * time.Second) // Long enough for quiet links to be replaced.
+	if pending(workers[1]) != 1 {
+		t.Error("a change was acknowledged without a quorum")
+	}
+	followers((*cluster.Process).Resume)
+	s.await("the recovery", func() bool { return pending(workers[1]) == 0 && held(workers[1:]...) == 12 })
+	for _, room := range s.inspect().GetRooms() {
+		if previous := room.GetClaim().GetPrevious(); previous != nil && previous.GetId() != workers[0].id {
+			t.Errorf("a healthy worker lost a room: %v", room)
+		}
+	}
+}
+
+func TestRestartAfterTrimmingReloadsEverything(t *testing.T) {
+	s, nodes := startLocal(t, 3, 200*time.Millisecond)
+	workers := s.populate(2, 8)
+	// The first worker's rooms stay idle, and one of them has a snapshot.
+	workers[0].change(time.Now())
+	workers[0].snapshot(0, []byte("idle"))
+	stop := keepChanging(t.Context(), workers[1])
+	trimmed := testutil.ToFloat64(trims)
+	for turn := 0; testutil.ToFloat64(trims) < trimmed+3; turn++ {
+		s.awaitProgress(workers[1])
+		workers[1].snapshot(turn, []byte("busy"))
+	}
+	stop()
+	s.await("every change", func() bool { return pending(workers...) == 0 })
+	before := map[string]*logpb.Log{}
+	for _, room := range s.inspect().GetRooms() {
+		before[room.GetRoom()] = s.read(room.GetRoom())
+	}
+
+	for _, n := range nodes {
+		n.stop()
+	}
+	for _, n := range nodes {
+		n.start(t)
+	}
+	if rooms := s.inspect().GetRooms(); len(rooms) != len(before) {
+		t.Fatalf("%d rooms came back out of %d", len(rooms), len(before))
+	}
+	for name, want := range before {
+		if got := s.read(name); !proto.Equal(got, want) {
+			t.Errorf("%s came back as\n%v\nnot\n%v", name, got, want)
+		}
+	}
+}
+
+func TestStoppingWorkerIsDrained(t *testing.T) {
+	s, _ := startLocal(t, 1, 0)
+	workers := s.populate(2, 20)
+	workers[0].stopping.Store(true)
+	s.await("the drain", func() bool { return held(workers[0]) == 0 && held(workers[1]) == 20 })
+	for _, room := range s.inspect().GetRooms() {
+		if claim := room.GetClaim(); claim.GetPrevious() != nil && claim.GetCause() != logpb.Claim_CAUSE_DRAINED {
+			t.Errorf("moved by %v", claim)
+		}
+	}
+}
+
+func TestLinksAreHeldToTheirRolesAndShard(t *testing.T) {
+	s, _ := startLocal(t, 1, 0)
+	s.populate(1, 1)
+	open := func(role credentials.Role, hello *clusterpb.Hello) (*link.Conn, string) {
+		conn, err := link.Dial(t.Context(), s.addresses[0], s.credentials[role].ClientTLS(credentials.Store))
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(conn.Close)
+		conn.Send(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Hello{Hello: hello}})
+		var answer clusterpb.FromStore
+		if err := conn.Receive(&answer); err != nil {
+			t.Fatal(err)
+		}
+		return conn, answer.GetRefusal()
+	}
+
+	if _, refusal := open(credentials.Gateway, &clusterpb.Hello{Worker: &logpb.Worker{Id: 1}, Shards: 1}); !strings.Contains(refusal, "gateway credentials") {
+		t.Errorf("a gateway that named a worker got %q", refusal)
+	}
+	s.await("a wrong shard count to be refused", func() bool {
+		_, refusal := open(credentials.Gateway, &clusterpb.Hello{Gateway: "g2", Shards: 2})
+		return strings.Contains(refusal, "shard 1 of 1, not 1 of 2")
+	})
+	for role, forbidden := range map[credentials.Role]*clusterpb.ToStore{
+		credentials.Gateway: {Kind: &clusterpb.ToStore_Append{Append: &clusterpb.Append{Room: "room-0"}}},
+		credentials.Admin:   {Kind: &clusterpb.ToStore_Sighting{Sighting: &clusterpb.Sighting{}}},
+		credentials.Worker:  locate("other", true),
+	} {
+		hello := &clusterpb.Hello{Shards: 1}
+		if role == credentials.Worker {
+			hello.Worker = &logpb.Worker{Id: 1}
+		}
+		conn, _ := open(role, hello)
+		conn.Send(forbidden)
+		go func() {
+			for m := (&clusterpb.FromStore{}); conn.Receive(m) == nil; {
+			}
+		}()
+		select {
+		case <-conn.Done():
+		case <-time.After(30 * time.Second):
+			t.Errorf("a %s may send %v", role, forbidden)
+		}
+	}
+	s.checkNoRoomMoved()
+}
