@@ -67,7 +67,7 @@ func Listen(addr netip.AddrPort) (*Socket, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer conn.Close()
+	defer func() { _ = conn.Close() }()
 	fd, err := detach(conn)
 	if err != nil {
 		return nil, fmt.Errorf("listen udp %v: %w", addr, err)

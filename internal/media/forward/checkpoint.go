@@ -39,13 +39,13 @@ func (m *Member) progress(now time.Duration) *logpb.Progress {
 			streams = append(streams, in.propose())
 		}
 	}
-	if slots == nil && streams == nil && m.transportSequence-m.loggedTransportSequence < index.TransportStep {
+	if slots == nil && streams == nil && !m.downlink.stale() && m.transportSequence-m.loggedTransportSequence < index.TransportStep {
 		return nil
 	}
-	m.loggedTransportSequence = m.transportSequence
+	m.loggedTransportSequence, m.downlink.logged = m.transportSequence, m.downlink.Estimate()
 	return &logpb.Progress{
 		Participant: m.id, KeyedAt: m.keyedAt, Slots: slots, Inbound: streams,
-		TransportSequence: m.transportSequence,
+		TransportSequence: m.transportSequence, Downlink: uint32(m.downlink.logged),
 	}
 }
 

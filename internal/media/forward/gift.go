@@ -73,7 +73,7 @@ func (m *Member) surrender() *clusterpb.MemberGift {
 	}
 	gift := &clusterpb.MemberGift{
 		Participant: m.id, KeyedAt: m.keyedAt, Live: m.live,
-		TransportSequence: m.transportSequence, RoundTrip: int64(m.roundTrip),
+		TransportSequence: m.transportSequence, RoundTrip: int64(m.roundTrip), Downlink: uint32(m.downlink.Estimate()),
 	}
 	for i := range m.slots {
 		gift.Slots = append(gift.Slots, m.slots[i].surrender())
@@ -111,6 +111,7 @@ func (m *Member) inherit(gift *clusterpb.MemberGift, now time.Duration) {
 		return
 	}
 	m.transportSequence, m.roundTrip = gift.TransportSequence, time.Duration(gift.RoundTrip)
+	m.inheritDownlink(gift.Downlink, now)
 	if gift.Live {
 		m.Hear(now)
 	} else if m.slots[index.FirstAudio].indexes.Media().Jumped() {

@@ -28,6 +28,7 @@ type layer struct {
 	run   uint32
 	next  uint64 // Above the run's highest index; 0 before its first packet.
 	heard time.Duration
+	meter meter
 	cache []Packet // By index, modulo its length.
 
 	// The run's newest keyframe: its first packet's index, or 0, and its arrival.

@@ -46,6 +46,7 @@ type Member struct {
 	probes                  int
 	rollDue                 time.Duration
 	resends                 budget
+	downlink                downlink
 
 	// From the member.
 	receiver *index.Receiver
@@ -73,12 +74,14 @@ func (r *Room) Add(logged *logpb.Member, keys *index.Keys, path Path, now time.D
 		transportSequence: progress.TransportSequence, loggedTransportSequence: progress.TransportSequence,
 	}
 	for i := range m.slots {
-		m.slots[i] = slot{member: m, indexes: m.sender.Slot(i), rate: audioRate, temporalCap: allTemporal}
+		m.slots[i] = slot{member: m, indexes: m.sender.Slot(i), rate: audioRate, cap: fullQuality}
 		if i >= index.FirstVideo {
-			m.slots[i].rate, m.slots[i].spatialCap = videoRate, room.MaxLayers
+			m.slots[i].rate = videoRate
 		}
 		m.slots[i].loggedLead = m.slots[i].rate.between(0, progress.Slots[i].Lead)
 	}
+	m.downlink.Start(int(progress.Downlink))
+	m.downlink.logged = m.downlink.Estimate()
 	for _, in := range progress.Inbound {
 		m.inbound = append(m.inbound, resumeInbound(in, now))
 	}
@@ -90,6 +93,7 @@ func (r *Room) Add(logged *logpb.Member, keys *index.Keys, path Path, now time.D
 	for _, sub := range logged.Subscriptions {
 		m.Subscribe(sub)
 	}
+	m.allocate(now)
 	r.members = append(r.members, m)
 	return m
 }
@@ -133,6 +137,7 @@ func (m *Member) KeyedAt() uint64 { return m.keyedAt }
 func (m *Member) Subscribe(sub *signalpb.Subscription) {
 	if number := index.FirstVideo + int(sub.Slot); number < len(m.slots) {
 		m.slots[number].watch(m.room.tracks[sub.Track], int(min(sub.Layer, room.MaxLayers)))
+		m.reallocate()
 	}
 }
 
@@ -206,6 +211,7 @@ func (m *Member) service(now time.Duration) {
 		return
 	}
 	m.repair(now)
+	m.regulate(now)
 	m.report(now)
 	m.roll(now)
 }

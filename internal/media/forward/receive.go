@@ -25,11 +25,12 @@ const (
 
 // Scratch is working memory that lasts for one call.
 type Scratch struct {
-	plain  [MaxDatagram]byte
-	header rtp.Header
-	packet Packet
-	nacks  []uint16
-	blocks []byte
+	plain   [MaxDatagram]byte
+	header  rtp.Header
+	packet  Packet
+	nacks   []uint16
+	blocks  []byte
+	ladders ladders
 }
 
 // Receive takes an SRTP or SRTCP datagram, and reports whether it was

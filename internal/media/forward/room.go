@@ -37,6 +37,7 @@ type Room struct {
 	speakers  speaker.Selector
 	announced [speaker.Seats]uint32
 
+	shed    int
 	counts  Counts
 	scratch *Scratch
 }

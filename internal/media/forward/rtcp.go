@@ -57,6 +57,8 @@ func (m *Member) receiveRTCP(datagram []byte, now time.Duration) bool {
 			m.reportBlocks(packet, now)
 		case feedback.ReceiverReport:
 			m.reportBlocks(packet, now)
+		case feedback.TransportFeedback:
+			m.transportFeedback(packet, now)
 		case feedback.Nack:
 			m.nack(packet, now)
 		case feedback.KeyframeRequest:
@@ -122,7 +124,7 @@ func (m *Member) nack(packet feedback.Packet, now time.Duration) {
 		return
 	}
 	for sequence := range packet.Nacked() {
-		if !m.resends.take(now) {
+		if !m.downlink.ReadyToRepair(now) || !m.resends.take(now) {
 			return
 		}
 		if s.resend(sequence, now) {

@@ -126,11 +126,12 @@ func (m *Member) header(markerAndType uint8, timestamp, track uint32) []byte {
 }
 
 // transmit is the one way out for RTP.
-func (m *Member) transmit(stream *index.Stream, at uint64, packet []byte, _ time.Duration) bool {
+func (m *Member) transmit(stream *index.Stream, at uint64, packet []byte, now time.Duration) bool {
 	sealed := stream.Seal(at, packet)
 	if sealed == nil {
 		return false
 	}
+	m.downlink.Sent(uint16(m.transportSequence), len(sealed), now)
 	m.transportSequence++
 	m.room.counts.Sent++
 	m.path.Send(sealed)

@@ -26,10 +26,9 @@ type slot struct {
 	rate    clockRate
 
 	// The subscription, and the limits that the member's downlink puts on it.
-	track       *track
-	want        int
-	spatialCap  int
-	temporalCap uint8
+	track *track
+	want  int
+	cap   quality
 
 	// segments are oldest first. While the slot is open its last one grows.
 	segments []segment
@@ -97,16 +96,16 @@ func (s *slot) pump(now time.Duration) {
 	t, m := s.track, s.member
 	// Just after a takeover, a keyframe is fetched for those still on their way.
 	expected := now-m.room.started < time.Second
-	if t.muted || s.retired || !m.live && !expected || s.indexes.Media().Spent() {
+	if t.muted || s.retired || s.cap == noQuality || !m.live && !expected || s.indexes.Media().Spent() {
 		return
 	}
 	var current *layer
 	if g := s.playing(); g != nil {
 		current = g.layer
 	}
-	want := t.choose(min(s.want, s.spatialCap), current, now)
+	want := t.choose(min(s.want, s.cap.spatial), current, now)
 	if want != current || s.stuck {
-		key := want.keyframe(current != nil, now)
+		key := want.keyframe(current != nil || m.tight(), now)
 		if key == nil || want == current && key.Index == s.keyIndex {
 			want.wantKeyframe(current == nil, now)
 		} else if m.live {
@@ -120,6 +119,9 @@ func (s *slot) pump(now time.Duration) {
 	}
 	for i := s.seen; s.open && i < current.next; i++ {
 		if p := current.at(i); p != nil {
+			if s.hold(p, now) {
+				return
+			}
 			s.advance(p, now)
 		}
 	}
@@ -148,7 +150,7 @@ func (s *slot) play(l *layer, p *Packet, now time.Duration) {
 func (s *slot) begin(l *layer, p *Packet, now time.Duration) {
 	g := segment{
 		layer: l, run: l.run, in: p.Index, end: p.Index, out: s.nextIndex(),
-		picture: s.picture - p.info.Picture, base: s.base - p.info.Base, temporal: s.temporalCap,
+		picture: s.picture - p.info.Picture, base: s.base - p.info.Base, temporal: s.cap.temporal,
 	}
 	s.retime(&g, p, now)
 	s.push(g)
@@ -254,9 +256,9 @@ func (s *slot) temporalFor(now uint8, p *Packet) uint8 {
 	switch {
 	case !p.info.Start:
 		return now
-	case p.info.Key || s.temporalCap < now:
-		return s.temporalCap
-	case p.info.Sync && p.info.Temporal == now+1 && p.info.Temporal <= s.temporalCap:
+	case p.info.Key || s.cap.temporal < now:
+		return s.cap.temporal
+	case p.info.Sync && p.info.Temporal == now+1 && p.info.Temporal <= s.cap.temporal:
 		return p.info.Temporal
 	}
 	return now

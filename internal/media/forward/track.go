@@ -107,6 +107,7 @@ func (t *track) accept(p *Packet, now time.Duration) {
 			s.fill(l, p, now)
 		}
 	} else if len(p.Payload) > 0 {
+		l.weigh(p, now)
 		if now-t.heard > layerTimeout {
 			t.since = now
 		}

@@ -1,0 +1,68 @@
+package bwe
+
+// Paused is the step of a tile that gets no video.
+const Paused = -1
+
+// risePercent is the price of a step that a tile does not have yet, so that a layer whose rate
+// wavers around the budget does not cost a keyframe each time.
+const risePercent = 110
+
+// Tile is one video that a subscriber watches.
+type Tile struct {
+	// Steps are the rates at which it can be sent, rising through temporal and spatial layers
+	// and ending at the subscriber's choice.
+	Steps []int
+	// Size ranks the tiles. The largest are served first, and equals share.
+	Size int
+	// Step is what is being sent, or Paused.
+	Step int
+
+	next int
+}
+
+func (t *Tile) price(step int) int {
+	switch {
+	case step == Paused:
+		return 0
+	case step > t.Step:
+		return t.Steps[step] / 100 * risePercent
+	}
+	return t.Steps[step]
+}
+
+// Allocate shares a budget, and sets each tile's Step. Audio is paid first. Then every tile gets
+// its lowest step, the largest tiles first; then the largest rise as far as they can, and the
+// others share what is left. It returns the budget that would give every tile its last step.
+func Allocate(budget, audio int, tiles []Tile) (wanted int) {
+	largest, wanted := 0, audio
+	for i := range tiles {
+		t := &tiles[i]
+		t.next, largest = Paused, max(largest, t.Size)
+		wanted += t.price(len(t.Steps) - 1)
+	}
+	left := budget - audio
+	// raise lifts each of the largest tiles, or each of the others, by a step if there is room.
+	raise := func(large bool) (raised bool) {
+		for i := range tiles {
+			t := &tiles[i]
+			if (t.Size == largest) != large || t.next+1 == len(t.Steps) {
+				continue
+			}
+			if cost := t.price(t.next+1) - t.price(t.next); cost <= left {
+				left, t.next, raised = left-cost, t.next+1, true
+			}
+		}
+		return raised
+	}
+	raise(true)
+	raise(false)
+	for _, large := range [...]bool{true, false} {
+		for raised := true; raised; {
+			raised = raise(large)
+		}
+	}
+	for i := range tiles {
+		tiles[i].Step = tiles[i].next
+	}
+	return wanted
+}

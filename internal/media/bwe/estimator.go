@@ -1,0 +1,131 @@
+// Package bwe fits a subscriber's video to its downlink: an [Estimator] measures the link from
+// transport-wide feedback, and paces and probes it, and [Allocate] shares it between tiles.
+//
+// A forwarder sends whatever its layers weigh, so most of the time it learns only that the link is
+// fast enough. The estimate therefore changes only on a measurement: what the link delivered while
+// it was overloaded, or during a probe. Until the first overload there is no estimate and no limit.
+//
+// Rates are in bits a second and count [Headers]. Times are offsets on one monotonic scale.
+package bwe
+
+import (
+	"time"
+
+	"github.com/lanternwork/lantern/internal/media/feedback"
+)
+
+// Headers is what IPv4 and UDP add to each packet. It is a fifth of an audio packet, so leaving it
+// out would make a link's capacity depend on what it carries.
+const Headers = 28
+
+const (
+	// minEstimate leaves room for three talkers, who are sent whatever the estimate.
+	minEstimate = 150_000
+	maxEstimate = 1_000_000_000
+	// usablePercent of the link is allocated. The rest drains keyframes and carries repairs.
+	usablePercent = 85
+	// paceBurst is the queue that video may build at the bottleneck, and so what it costs audio.
+	paceBurst, repairBurst = 30 * time.Millisecond, 80 * time.Millisecond
+	// paceCredit is how much idle time can be made up for, so that a coarse tick loses no rate.
+	paceCredit = 10 * time.Millisecond
+	// maxDebt bounds how long video can be held for what was sent before, since audio never waits.
+	maxDebt = time.Second
+)
+
+// Estimator follows one subscriber's downlink. The zero value has no estimate.
+type Estimator struct {
+	estimate int
+	history  history
+	detector detector
+	prober   prober
+	busy     time.Duration // when the link will have delivered all that was sent
+	idle     time.Duration // when it last had
+}
+
+// Start adopts an earlier estimate, such as a predecessor's. 0 stands for none.
+func (e *Estimator) Start(estimate int) {
+	if estimate > 0 {
+		e.estimate = min(max(estimate, minEstimate), maxEstimate)
+	}
+}
+
+// Estimate returns the link's capacity, or 0 if the link has carried all that it was given.
+func (e *Estimator) Estimate() int { return e.estimate }
+
+// Budget returns the rate that media may take, or 0 if there is no limit.
+func (e *Estimator) Budget() int { return e.estimate / 100 * usablePercent }
+
+// Sent notes every packet that takes a transport-wide sequence number, and its UDP payload's size.
+func (e *Estimator) Sent(sequence uint16, size int, now time.Duration) {
+	size += Headers
+	e.history.add(sequence, size, now)
+	if e.estimate > 0 {
+		if e.busy <= now {
+			e.idle = now
+		}
+		rate := max(e.estimate, e.prober.pace(now))
+		if e.detector.queue > longQueue {
+			rate = e.estimate / 2 // better that video waits here than audio at the bottleneck
+		}
+		e.busy = max(e.busy, now-paceCredit) + time.Duration(size)*8*time.Second/time.Duration(rate)
+		e.busy = min(e.busy, now+maxDebt)
+	}
+}
+
+// Ready reports whether the link has room for a video packet now.
+func (e *Estimator) Ready(now time.Duration) bool { return e.busy <= now+paceBurst }
+
+// ReadyToRepair is Ready for a retransmission, which goes ahead of video that waits.
+func (e *Estimator) ReadyToRepair(now time.Duration) bool { return e.busy <= now+repairBurst }
+
+// Want says what budget the subscriber's choice would need. While that is more than Budget, the
+// estimator probes from time to time. Call it a few times a second.
+func (e *Estimator) Want(budget int, now time.Duration) {
+	if e.estimate > 0 && budget > e.Budget() && e.calm(now) {
+		e.prober.begin(e.estimate, now)
+	}
+}
+
+// calm reports that no backlog, here or at the bottleneck, would add to a probe's.
+func (e *Estimator) calm(now time.Duration) bool {
+	return (e.busy <= now || now-e.idle < probeLength) && e.detector.queue <= shortQueue
+}
+
+// Probing reports whether a probe is being sent. While one is, ask Pad at least every 10 ms.
+func (e *Estimator) Probing(now time.Duration) bool { return e.prober.pace(now) > 0 }
+
+// Pad reports whether a probe needs a padding packet now.
+func (e *Estimator) Pad(now time.Duration) bool { return e.Probing(now) && e.busy <= now }
+
+// Feedback takes a transport-wide feedback packet, and reports whether the estimate changed.
+// Whatever it says of numbers that were not passed to Sent is ignored.
+func (e *Estimator) Feedback(p feedback.Packet, now time.Duration) bool {
+	before := e.estimate
+	for status := range p.Statuses() {
+		sent, news := e.history.acknowledge(status, now)
+		if !news {
+			continue
+		}
+		at := progress{sent, status.At, e.history.totals}
+		if capacity, overloaded := e.detector.observe(at, now); overloaded {
+			e.prober.overloaded(capacity < e.Budget(), now)
+			e.Start(max(capacity, 1))
+		} else if rate, done := e.prober.observe(at, now); done && rate > e.estimate {
+			e.Start(rate)
+		}
+	}
+	return e.estimate != before
+}
+
+// progress is the state of the link when one packet arrived.
+type progress struct {
+	sent    time.Duration // on our clock
+	arrived time.Duration // on the receiver's
+	totals
+}
+
+// rateSince returns the rate at which the link delivered between two arrivals.
+func (p progress) rateSince(earlier progress) int {
+	span := max(p.arrived-earlier.arrived, time.Millisecond)
+	return int(min(float64(p.bytes-earlier.bytes)*8/span.Seconds(), maxEstimate))
+}

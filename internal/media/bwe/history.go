@@ -1,0 +1,100 @@
+package bwe
+
+import (
+	"time"
+
+	"github.com/lanternwork/lantern/internal/media/feedback"
+)
+
+// record is one sent packet in 32 bits: a time that wraps after four minutes, a flag, and a size.
+type record uint32
+
+const (
+	sizeMask  = 1<<11 - 1
+	lostFlag  = 1 << 11
+	timeShift = 12
+	timeUnit  = 250 * time.Microsecond
+)
+
+func (r record) size() int64 { return int64(r & sizeMask) }
+
+func (r record) sent(now time.Duration) time.Duration {
+	age := (record(now/timeUnit)<<timeShift - r>>timeShift<<timeShift) >> timeShift
+	return (now/timeUnit - time.Duration(age)) * timeUnit
+}
+
+const (
+	minRecords = 64
+	maxRecords = 8192
+	// feedbackPatience is how long a packet's record is worth more memory.
+	feedbackPatience = 2 * time.Second
+)
+
+// history remembers the packets that feedback may still mention, and adds up their fates. Its ring
+// grows to what is in flight, which for most subscribers is a few hundred bytes.
+type history struct {
+	ring []record // a power of two long
+	// Unwrapped sequence numbers, oldest <= unreported <= next.
+	oldest, unreported, next int64
+	totals
+}
+
+type totals struct {
+	bytes         int64 // delivered
+	packets, lost int64 // of known fate
+}
+
+func (h *history) at(sequence int64) *record { return &h.ring[sequence&int64(len(h.ring)-1)] }
+
+func (h *history) add(sequence uint16, size int, now time.Duration) {
+	if jump := sequence - uint16(h.next); jump != 0 {
+		h.next += int64(jump)
+		h.oldest, h.unreported = h.next, h.next
+	}
+	if h.next-h.oldest == int64(len(h.ring)) {
+		h.makeRoom(now)
+	}
+	*h.at(h.next) = record(now/timeUnit)<<timeShift | record(min(size, sizeMask))
+	h.next++
+}
+
+func (h *history) makeRoom(now time.Duration) {
+	if len(h.ring) > 0 && (h.oldest < h.unreported || len(h.ring) == maxRecords || now-h.at(h.oldest).sent(now) > feedbackPatience) {
+		h.oldest++
+		h.unreported = max(h.unreported, h.oldest)
+		return
+	}
+	old := *h
+	h.ring = make([]record, max(2*len(old.ring), minRecords))
+	for sequence := h.oldest; sequence < h.next; sequence++ {
+		*h.at(sequence) = *old.at(sequence)
+	}
+}
+
+// acknowledge adds a status to the totals. If the packet is the newest to be reported, it returns
+// when that was sent.
+func (h *history) acknowledge(status feedback.Status, now time.Duration) (sent time.Duration, newest bool) {
+	sequence := h.next - 1 - int64(uint16(h.next-1)-status.Sequence)
+	if sequence < h.oldest {
+		return 0, false
+	}
+	r := h.at(sequence)
+	if sequence < h.unreported {
+		if *r&lostFlag != 0 { // it was only overtaken
+			*r &^= lostFlag
+			h.lost, h.bytes = h.lost-1, h.bytes+r.size()
+		}
+		return 0, false
+	}
+	for ; h.unreported < sequence; h.unreported++ {
+		if skipped := h.at(h.unreported); h.unreported >= sequence-int64(status.Missing) {
+			*skipped |= lostFlag
+			h.packets, h.lost = h.packets+1, h.lost+1
+		} else {
+			h.bytes += skipped.size() // the feedback was lost, which says nothing against the packet
+		}
+	}
+	h.unreported++
+	h.packets, h.bytes = h.packets+1, h.bytes+r.size()
+	return r.sent(now), true
+}

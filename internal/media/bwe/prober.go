@@ -1,0 +1,86 @@
+package bwe
+
+import "time"
+
+const (
+	// A probe sends probePercent of the estimate for probeLength. If the estimate was right, that
+	// queues 60 ms at the bottleneck, and loses nothing.
+	probePercent = 140
+	probeLength  = 150 * time.Millisecond
+	// passPercent of a probe's rate must arrive for the next to follow at once.
+	passPercent = 88
+
+	minProbeWait = time.Second
+	maxProbeWait = 5 * time.Second
+	// regretWithin is how soon after a passed probe an overload shows that the probe misled, as
+	// a policer's burst allowance does.
+	regretWithin  = 5 * time.Second
+	maxRegretWait = 30 * time.Second
+)
+
+// prober decides when to look for more capacity, and reads the answer.
+type prober struct {
+	rate        int // of the probe that awaits its answer, or 0
+	start       time.Duration
+	first, last progress // of the probe's packets
+	answered    bool     // first and last are set
+
+	next   time.Duration // the earliest start of another
+	wait   time.Duration // after a failure
+	passed time.Duration // when one last passed
+	regret time.Duration // the wait after an overload
+}
+
+// begin starts a probe if one is due. It replaces one whose feedback never came.
+func (p *prober) begin(estimate int, now time.Duration) {
+	if now >= p.next {
+		p.rate, p.start, p.answered = estimate/100*probePercent, now, false
+		p.next = now + maxProbeWait
+	}
+}
+
+// pace returns the rate of the probe that is being sent, or 0.
+func (p *prober) pace(now time.Duration) int {
+	if now-p.start >= probeLength {
+		return 0
+	}
+	return p.rate
+}
+
+// observe takes each newly reported arrival, and returns what a probe proved once it is over.
+func (p *prober) observe(at progress, now time.Duration) (rate int, done bool) {
+	if p.rate == 0 || at.sent < p.start {
+		return 0, false
+	}
+	if !p.answered {
+		p.first, p.answered = at, true
+	}
+	if at.sent-p.start < probeLength {
+		p.last = at
+		if at.sent-p.start < probeLength-paceCredit {
+			return 0, false
+		}
+	}
+	if p.last.sent-p.first.sent >= probeLength/2 {
+		rate = min(p.last.rateSince(p.first), p.rate)
+	}
+	if rate >= p.rate/100*passPercent {
+		p.wait, p.passed = 0, now
+	} else {
+		p.wait = min(max(2*p.wait, minProbeWait), maxProbeWait)
+	}
+	p.rate, p.next = 0, now+p.wait
+	return rate, true
+}
+
+// overloaded abandons any probe, and gives the queue time to drain before the next.
+func (p *prober) overloaded(cut bool, now time.Duration) {
+	switch {
+	case cut && p.passed != 0 && now-p.passed < regretWithin:
+		p.regret, p.passed = min(2*max(p.regret, minProbeWait), maxRegretWait), 0
+	case now > p.next+regretWithin || p.passed != 0:
+		p.regret = 0
+	}
+	p.rate, p.wait = 0, minProbeWait
+	p.next = now + max(p.regret, minProbeWait)
+}

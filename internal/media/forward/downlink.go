@@ -1,0 +1,281 @@
+package forward
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/media/bwe"
+	"github.com/lanternwork/lantern/internal/media/feedback"
+	"github.com/lanternwork/lantern/internal/media/index"
+	"github.com/lanternwork/lantern/internal/room"
+)
+
+// MaxShed is the most that a Room can be asked to shed.
+const MaxShed = room.MaxLayers
+
+const (
+	allocateInterval = 250 * time.Millisecond
+	// talkerRate is always set aside for a listener, so that a first word finds room.
+	talkerRate = 60_000
+	// Video that the pacer has held this long is given up for the next keyframe.
+	maxHold = 600 * time.Millisecond
+	// The log hears of an estimate once it has moved by this part of itself.
+	loggedEstimateError = 5
+)
+
+// downlink fits a member's video to its link and to the worker's load. Most
+// links carry all that is asked for: they have no estimate, and cost only the
+// bookkeeping that would notice if that changed.
+type downlink struct {
+	bwe.Estimator
+	logged int
+
+	allocated, due time.Duration
+	// limited says that the last allocation had a limit to keep.
+	limited bool
+	// held says that a slot waits for the pacer, and turn is the one served first.
+	held bool
+	turn int
+
+	// The recent peak rate of the member's audio, and the count that it was last read at.
+	audioRate  int
+	audioBytes uint32
+}
+
+// quality is a choice of spatial and temporal layer.
+type quality struct {
+	spatial  int
+	temporal uint8
+}
+
+var (
+	fullQuality = quality{room.MaxLayers, allTemporal}
+	noQuality   = quality{-1, allTemporal}
+)
+
+func (q quality) above(other quality) bool {
+	return q.spatial > other.spatial || q.spatial == other.spatial && q.temporal > other.temporal
+}
+
+// ladders is working memory for an allocation. Each tile is a slot, and each of
+// its steps a quality.
+type ladders struct {
+	tiles     []bwe.Tile
+	slots     []*slot
+	rates     []int
+	qualities []quality
+}
+
+// Shed lightens an overloaded worker. Each step up to MaxShed takes away the
+// highest spatial layer, and the last all but the lowest one's base temporal layer.
+func (r *Room) Shed(steps int, now time.Duration) {
+	if steps == r.shed {
+		return
+	}
+	r.shed = steps
+	for _, m := range r.members {
+		m.allocate(now)
+		m.wake(now)
+	}
+}
+
+func (r *Room) ceiling() quality {
+	if r.shed >= MaxShed {
+		return quality{0, 0}
+	}
+	return quality{room.MaxLayers - 1 - r.shed, allTemporal}
+}
+
+// transportFeedback takes the member's report of what reached it, and when.
+func (m *Member) transportFeedback(packet feedback.Packet, now time.Duration) {
+	if !m.downlink.Feedback(packet, now) {
+		return
+	}
+	m.allocate(now)
+	m.wake(now)
+	// A slot normally plays on until its next layer has a keyframe. If the link
+	// cannot carry that, it would only hold up the slots that do fit.
+	playing := m.downlink.audioRate
+	for i := index.FirstVideo; i < len(m.slots); i++ {
+		if g := m.slots[i].playing(); g != nil {
+			playing += g.layer.rates()[min(m.slots[i].cap.temporal, allTemporal-1)]
+		}
+	}
+	for i := index.FirstVideo; i < len(m.slots) && playing > m.downlink.Estimate(); i++ {
+		s := &m.slots[i]
+		if g := s.playing(); g != nil && g.layer.number > s.cap.spatial {
+			s.stop()
+		}
+	}
+}
+
+// reallocate has the next Tick share the member's link afresh. Until then the
+// pacer keeps a new subscription within bounds.
+func (m *Member) reallocate() {
+	if m.downlink.limited {
+		m.downlink.due = 0
+		m.wake(0)
+	}
+}
+
+// regulate does the timed work of a member that has a limit to keep.
+func (m *Member) regulate(now time.Duration) {
+	d := &m.downlink
+	if !d.limited {
+		return
+	}
+	if now >= d.due {
+		m.allocate(now)
+	}
+	m.wake(d.due)
+	if !d.held && !d.Probing(now) {
+		return
+	}
+	m.wake(now)
+	d.held = false
+	d.turn++
+	video := m.slots[index.FirstVideo:]
+	for i := range video {
+		if s := &video[(d.turn+i)%len(video)]; s.track != nil {
+			s.pump(now)
+		}
+	}
+	// Taking turns also spreads a probe over the slots' RTX indexes.
+	for i := range video {
+		s := &video[(d.turn+i)%len(video)]
+		for padding := s.track != nil; padding && d.Pad(now); {
+			padding = !s.indexes.Low() && s.pad(true, math.MaxUint8, now)
+		}
+	}
+}
+
+// hold reports whether the pacer keeps the slot from sending p now.
+func (s *slot) hold(p *Packet, now time.Duration) bool {
+	m := s.member
+	if m.downlink.Ready(now) {
+		return false
+	}
+	m.downlink.held = true
+	m.wake(now)
+	if l := s.playing().layer; l.at(l.next-1).Captured-p.Captured > maxHold {
+		s.stop()
+	}
+	return true
+}
+
+// tight reports that the link has no room to replay from an old keyframe.
+func (m *Member) tight() bool { return m.downlink.Estimate() > 0 }
+
+// allocate sets each video slot's cap.
+func (m *Member) allocate(now time.Duration) {
+	d := &m.downlink
+	m.measureAudio(now)
+	d.allocated, d.due = now, now+allocateInterval
+	d.limited = d.Estimate() > 0 || m.room.shed > 0
+
+	all := &m.room.scratch.ladders
+	all.tiles, all.slots, all.rates, all.qualities = all.tiles[:0], all.slots[:0], all.rates[:0], all.qualities[:0]
+	for i := index.FirstVideo; i < len(m.slots); i++ {
+		switch s := &m.slots[i]; {
+		case !d.limited:
+			s.limit(fullQuality)
+		case s.track == nil || s.track.muted:
+			s.limit(m.room.ceiling())
+		default:
+			all.add(s, now)
+		}
+	}
+	d.Want(bwe.Allocate(cmp.Or(d.Budget(), math.MaxInt32), d.audioRate, all.tiles), now)
+	qualities := all.qualities
+	for i, tile := range all.tiles {
+		if tile.Step == bwe.Paused {
+			all.slots[i].limit(noQuality)
+		} else {
+			all.slots[i].limit(qualities[tile.Step])
+		}
+		qualities = qualities[len(tile.Steps):]
+	}
+	clear(all.slots)
+}
+
+func (m *Member) measureAudio(now time.Duration) {
+	d := &m.downlink
+	if !m.listens {
+		return
+	}
+	var bytes uint32
+	for i := index.FirstAudio; i < index.FirstVideo; i++ {
+		bytes += m.slots[i].octets + packetOverhead*m.slots[i].packets
+	}
+	// Falling slowly keeps video from changing layer with every turn of the conversation.
+	rate := float64(int32(bytes-d.audioBytes)) * 8 / max(now-d.allocated, allocateInterval).Seconds()
+	d.audioRate, d.audioBytes = max(int(rate), d.audioRate-d.audioRate/128, talkerRate), bytes
+}
+
+// add lists the qualities at which a slot's track can be had, cheapest first.
+func (all *ladders) add(s *slot, now time.Duration) {
+	t, ceiling := s.track, s.member.room.ceiling()
+	top := t.choose(min(s.want, ceiling.spatial), nil, now)
+	chosen := t.info.Layers[min(s.want, len(t.layers)-1)]
+	tile := bwe.Tile{Size: int(chosen.Width*chosen.Height) + s.want, Step: bwe.Paused}
+	first, cheaper := len(all.rates), 0
+	for _, l := range t.layers[:top.number+1] {
+		if l != top && !l.sending() && now-t.since >= layerGrace {
+			continue
+		}
+		rates := l.rates()
+		for temporal, rate := range rates {
+			q, whole := quality{l.number, uint8(temporal)}, rate == rates[allTemporal-1]
+			if whole {
+				q.temporal = ceiling.temporal
+			}
+			// A lower layer at its full frame rate looks better than a higher one's base layer.
+			if lowest := len(all.rates) == first; whole || lowest || temporal > 0 && rate > cheaper {
+				if cheaper = max(cheaper, rate); !q.above(s.cap) {
+					tile.Step = len(all.rates) - first
+				}
+				all.rates, all.qualities = append(all.rates, cheaper), append(all.qualities, q)
+			}
+			if whole || q.temporal == ceiling.temporal {
+				break
+			}
+		}
+	}
+	tile.Steps = slices.Clip(all.rates[first:])
+	all.tiles, all.slots = append(all.tiles, tile), append(all.slots, s)
+}
+
+func (s *slot) limit(q quality) {
+	if q == s.cap {
+		return
+	}
+	if s.cap = q; q == noQuality {
+		s.stop()
+	}
+	if s.track != nil {
+		s.track.touch()
+	}
+}
+
+// inheritDownlink keeps what each slot is playing until the layers have been
+// weighed here, so that a drain costs no keyframe.
+func (m *Member) inheritDownlink(estimate uint32, now time.Duration) {
+	if m.downlink.Start(int(estimate)); estimate == 0 {
+		return
+	}
+	m.downlink.due, m.downlink.limited = now+meterWindow+allocateInterval, true
+	for i := index.FirstVideo; i < len(m.slots); i++ {
+		s := &m.slots[i]
+		if s.cap = noQuality; s.playing() != nil {
+			s.cap = quality{s.playing().layer.number, s.playing().temporal}
+		}
+	}
+}
+
+// stale reports that the log should hear of the estimate.
+func (d *downlink) stale() bool {
+	moved := d.Estimate() - d.logged
+	return max(moved, -moved) > d.logged/loggedEstimateError
+}

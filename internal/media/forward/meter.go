@@ -1,0 +1,70 @@
+package forward
+
+import (
+	"time"
+
+	"github.com/lanternwork/lantern/internal/media/bwe"
+)
+
+const (
+	meterWindow = 500 * time.Millisecond
+	// Each window moves the rates by this fraction of the way, so that a
+	// keyframe adds less than the allocator's hysteresis.
+	meterInertia = 8
+	// packetOverhead is the RTP header that a slot writes, the SRTP tag, and UDP and IP.
+	packetOverhead = 28 + 16 + bwe.Headers
+)
+
+// meter measures what a layer weighs, in bits a second. A publisher's declared
+// bitrate is only a limit, and a still picture takes a small part of it.
+type meter struct {
+	// rates[t] includes the temporal layers below t. All are 0 until a window ends.
+	rates [allTemporal]int
+	bytes [allTemporal]int
+	since time.Duration
+}
+
+// weigh counts a packet of the layer.
+func (l *layer) weigh(p *Packet, now time.Duration) {
+	m := &l.meter
+	if span := now - m.since; span >= meterWindow {
+		if now-l.heard < meterWindow { // Otherwise the layer had stopped.
+			m.close(span, l.declaredRate())
+		}
+		m.bytes, m.since = [allTemporal]int{}, now
+	}
+	m.bytes[min(p.info.Temporal, allTemporal-1)] += len(p.Payload) + packetOverhead
+}
+
+func (m *meter) close(span time.Duration, declared int) {
+	var sample [allTemporal]float64
+	total := 0.0
+	for t, bytes := range m.bytes {
+		total += float64(bytes) * 8 / span.Seconds()
+		sample[t] = total
+	}
+	old, scale, share := float64(m.rates[allTemporal-1]), 1.0, 1.0/meterInertia
+	switch {
+	case old == 0:
+		// The first window holds a keyframe, which says little of those to come.
+		if share = 1; declared > 0 {
+			scale = min(1, float64(declared)/max(total, 1))
+		}
+	case total > 2*old:
+		share = 0.5
+	}
+	for t := range m.rates {
+		m.rates[t] += int(share * (scale*sample[t] - float64(m.rates[t])))
+	}
+}
+
+func (l *layer) declaredRate() int { return int(l.track.info.Layers[l.number].Bitrate) }
+
+// rates returns the layer's rate up to each temporal layer.
+func (l *layer) rates() [allTemporal]int {
+	if l.meter.rates[allTemporal-1] > 0 {
+		return l.meter.rates
+	}
+	rate := max(l.declaredRate(), 1)
+	return [allTemporal]int{rate, rate, rate}
+}

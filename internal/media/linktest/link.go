@@ -1,0 +1,69 @@
+// Package linktest is one direction of a seeded network path, for tests in virtual time.
+package linktest
+
+import (
+	"iter"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+const headers = 28 // IPv4 and UDP
+
+// Link is a drop-tail bottleneck, and then delay and random loss. A test may change it at any time.
+type Link struct {
+	Rate   int // in bits a second; 0 has no bottleneck
+	Queue  time.Duration
+	Delay  time.Duration
+	Jitter time.Duration // a random extra delay, which reorders
+	Loss   float64
+	// Stalled holds back all datagrams until this time.
+	Stalled time.Duration
+	Random  *rand.Rand
+
+	// Overflowed counts the datagrams that found the queue full.
+	Overflowed int
+	// Drained is when the queue will be empty.
+	Drained time.Duration
+
+	flights []flight // by arrival
+}
+
+type flight struct {
+	arrives time.Duration
+	data    []byte
+}
+
+// Send keeps data, and reports whether it will arrive.
+func (l *Link) Send(data []byte, now time.Duration) bool {
+	if l.Rate > 0 {
+		drained := max(l.Drained, now) + time.Duration(len(data)+headers)*8*time.Second/time.Duration(l.Rate)
+		if drained-now > l.Queue {
+			l.Overflowed++
+			return false
+		}
+		l.Drained = drained
+	}
+	if l.Random.Float64() < l.Loss {
+		return false
+	}
+	arrives := max(now, l.Drained, l.Stalled) + l.Delay + time.Duration(l.Random.Int64N(int64(l.Jitter)+1))
+	i := len(l.flights)
+	for i > 0 && l.flights[i-1].arrives > arrives {
+		i--
+	}
+	l.flights = slices.Insert(l.flights, i, flight{arrives, data})
+	return true
+}
+
+// Arrivals takes the datagrams that have arrived by now, and yields each with its time.
+func (l *Link) Arrivals(now time.Duration) iter.Seq2[[]byte, time.Duration] {
+	return func(yield func([]byte, time.Duration) bool) {
+		for len(l.flights) > 0 && l.flights[0].arrives <= now {
+			f := l.flights[0]
+			if l.flights = l.flights[1:]; !yield(f.data, f.arrives) {
+				return
+			}
+		}
+	}
+}
