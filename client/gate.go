@@ -69,6 +69,9 @@ func (c *Client) gateMessage(conn *connection, m *signalpb.ServerMessage, now ti
 	if m.Epoch > g.mark {
 		c.holdGate(m.Epoch, now)
 	}
+	if feed := m.GetFeed(); feed != nil && len(feed.Events) == 0 && m.Epoch < g.mark {
+		m = &signalpb.ServerMessage{Kind: m.Kind} // it only counts positions, which no epoch can change
+	}
 	if m.Epoch != 0 && m.Epoch < g.mark {
 		c.stats.StaleMessages++
 		// Media raised the mark first. The gateway believes this delivered, so only
@@ -87,6 +90,7 @@ func (c *Client) gateMessage(conn *connection, m *signalpb.ServerMessage, now ti
 
 	// A route shows the application nothing, so it does not wait.
 	if attached != nil {
+		conn.open, conn.openAt = false, 0 // the gateway would drop a request with the last attachment
 		c.transport.ice.lost = false
 		c.transport.follow(m.Epoch, attached.Route, attached.Seamless, now)
 	} else {

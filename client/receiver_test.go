@@ -1,0 +1,181 @@
+package client
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/pion/rtcp"
+	"pgregory.net/rapid"
+
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// vp8 returns one packet's payload. Text that starts a frame starts with K for a keyframe, or D.
+func vp8(picture uint16, text string) []byte {
+	payload := []byte{0x80, 0x80, 0x80 | byte(picture>>8), byte(picture)}
+	switch text[0] {
+	case 'K':
+		payload = append(payload, 0)
+	case 'D':
+		payload = append(payload, 1)
+	default:
+		return append(payload, text...)
+	}
+	payload[0] |= 0x10
+	return append(payload, text...)
+}
+
+// video returns a packet, which ends its frame if text ends in a full stop.
+func (r *rig) video(epoch, index uint64, picture uint16, text string) []byte {
+	return r.protect(epoch, videoSSRC, index, text[len(text)-1] == '.', vp8(picture, text))
+}
+
+func TestIndexesAreEstimatedAsInRFC3711(t *testing.T) {
+	inCall(t, func(r *rig) {
+		for _, index := range []uint64{
+			1<<16 + 5, // a first packet is taken for rollover count 0
+			65_000, 66_000, 66_000, 65_001, 64_976, 64_977,
+			66_000 + 32_768, 66_000 + 32_767,
+		} {
+			r.arrive(r.audio(1, index))
+		}
+		r.wantGiven("epoch 1 frame 65000", "epoch 1 frame 66000", "epoch 1 frame 65001", "epoch 1 frame 64977", "epoch 1 frame 98767")
+	})
+}
+
+func TestTheWindowAgreesWithASet(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var w window
+		seen, highest := map[uint64]bool{}, 0
+		for _, step := range rapid.SliceOf(rapid.IntRange(-1100, 1100)).Draw(t, "steps") {
+			index := max(0, highest+step)
+			want := !seen[uint64(index)] && index > highest-replayWindow
+			if w.fresh(uint64(index)) != want {
+				t.Fatalf("with %d the highest, fresh(%d) is %v", highest, index, !want)
+			}
+			if want {
+				w.add(uint64(index))
+				seen[uint64(index)], highest = true, max(highest, index)
+			}
+		}
+	})
+}
+
+func TestALossIsRepairedBeforeLaterFramesAreReleased(t *testing.T) {
+	inCall(t, func(r *rig) {
+		r.arrive(r.video(1, 1, 32767, "Ka"), r.video(1, 3, 32767, "c."), r.video(1, 4, 0, "Dd."))
+		time.Sleep(nackInterval)
+		if nacks := takeRTCP[*rtcp.TransportLayerNack](r); len(nacks) != 1 || !slices.Equal(nacks[0].Nacks[0].PacketList(), []uint16{2}) {
+			r.t.Errorf("the NACKs were %v", nacks)
+		}
+		r.wantGiven()
+		r.arrive(r.protect(1, videoSSRC+1, 9, false, append([]byte{0, 2}, vp8(32767, "b")...)), r.video(1, 2, 32767, "b"))
+		r.wantGiven("epoch 1 frame Kabc.", "epoch 1 frame Dd.")
+
+		time.Sleep(promptReport)
+		reports := takeRTCP[*rtcp.ReceiverReport](r)
+		if len(reports) != 1 || len(reports[0].Reports) != 2 || reports[0].Reports[1].LastSequenceNumber != 9 {
+			r.t.Errorf("the reports were %v", reports)
+		}
+	})
+}
+
+func TestALossBeyondRepairAsksForAKeyframe(t *testing.T) {
+	inCall(t, func(r *rig) {
+		r.arrive(r.video(1, 1, 1, "Ka."), r.video(1, 3, 3, "Dc."))
+		time.Sleep(repairPatience)
+		r.arrive(r.video(1, 4, 4, "Dd."))
+		if n := len(takeRTCP[*rtcp.PictureLossIndication](r)); n != 1 {
+			r.t.Errorf("%d PLIs, want 1", n)
+		}
+		r.arrive(r.video(1, 5, 5, "Ke."))
+		r.wantGiven("epoch 1 frame Ka.", "epoch 1 frame Ke.")
+	})
+}
+
+func TestAJumpAsksForAKeyframeAndNoRepair(t *testing.T) {
+	inCall(t, func(r *rig) {
+		r.arrive(r.video(1, 1, 1, "Ka."), r.video(1, 2, 2, "Db"))
+		r.attach(2, false)
+		r.arrive(r.video(2, 3000, 50, "Dc."), r.video(2, 3001, 51, "Kd."))
+		time.Sleep(feedbackInterval)
+		if s := r.Stats(); s.KeyframeRequests != 1 || s.Nacked != 0 {
+			r.t.Errorf("got %+v", s)
+		}
+		r.wantGiven("epoch 1 frame Ka.", "epoch 2 frame Kd.")
+	})
+}
+
+func TestASlotRollsAndNeverGoesBack(t *testing.T) {
+	inCall(t, func(r *rig) {
+		r.arrive(r.video(1, 40_000, 1, "Ka."))
+		route := routeOf(1)
+		route.Ssrcs[3], route.Confirm = 300, true
+		r.say(&signalpb.ServerMessage{Epoch: 1, Kind: &signalpb.ServerMessage_Route{Route: route}})
+		if confirm := r.one().GetConfirm(); !slices.Equal(confirm.GetSsrcs(), route.Ssrcs) {
+			r.t.Errorf("the client confirmed %v", confirm)
+		}
+		r.arrive(r.video(1, 40_001, 2, "Db."), r.protect(1, 300, 5, true, vp8(3, "Kc.")), r.video(1, 40_002, 4, "Kd."))
+		r.wantGiven("epoch 1 frame Ka.", "epoch 1 frame Db.", "epoch 1 frame Kc.")
+	})
+}
+
+// FuzzReceive gives the client any datagram, and any payload from a worker that has the keys.
+func FuzzReceive(f *testing.F) {
+	f.Add(vp8(1, "Ka."))
+	f.Add([]byte{0x81, 201, 0, 1, 0, 0, 0, 1, 0, 0, 0, 0})
+	f.Fuzz(func(t *testing.T, data []byte) {
+		inCall(t, func(r *rig) {
+			r.cfg.OnFrame = func(*Frame) {}
+			r.arrive(data, r.protect(1, videoSSRC, 1, true, data), r.protect(1, videoSSRC+1, 1, false, data))
+			if control, err := r.toClient.EncryptRTCP(nil, data, nil); err == nil {
+				r.arrive(control)
+			}
+			if time.Sleep(reportInterval); r.Err() != nil {
+				r.t.Error(r.Err())
+			}
+		})
+	})
+}
+
+type nullSocket struct{}
+
+func (nullSocket) Send([][]byte, netip.AddrPort) {}
+func (nullSocket) Close() error                  { return nil }
+
+// keyedClient returns a client with keys and no connections.
+func keyedClient(b *testing.B) *Client {
+	b.Helper()
+	c := must(New(Config{
+		Gateways: []string{"http://g"}, Token: "t", OnFrame: func(*Frame) {},
+		Listen: func(Receiver) (Socket, error) { return nullSocket{}, nil },
+	}))
+	b.Cleanup(c.Close)
+	c.openTransport()
+	c.gate.mark = 1
+	c.transport.receiver.expect(routeOf(1).Ssrcs)
+	c.transport.finishHandshake(testKeys)
+	return c
+}
+
+func BenchmarkReceive(b *testing.B) {
+	c, worker := keyedClient(b), &rig{toClient: newContext(testKeys.WorkerKey, testKeys.WorkerSalt)}
+	text, from := string(make([]byte, 1000)), workerOf(1)
+	var batch [][]byte
+	b.ReportAllocs()
+	for index := uint64(0); b.Loop(); batch = batch[1:] {
+		if len(batch) == 0 {
+			b.StopTimer()
+			for ; len(batch) < 256; index += 2 {
+				batch = append(batch, worker.video(1, index, uint16(index/2), "K"+text), worker.video(1, index+1, uint16(index/2), text+"."))
+			}
+			b.StartTimer()
+		}
+		c.transport.receive(batch[0], from)
+	}
+	if s := c.Stats(); s.Rejected > 0 {
+		b.Errorf("%+v", s)
+	}
+}

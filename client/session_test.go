@@ -1,0 +1,181 @@
+package client
+
+import (
+	"bytes"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/pion/stun/v4"
+
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// state names what has become of a request.
+func state(r *Request) string {
+	state := "pending"
+	r.Then(func(o Outcome) {
+		switch _, refused := errors.AsType[*Error](o.Err); {
+		case o.Err == nil:
+			state = "acknowledged"
+		case refused:
+			state = "refused"
+		default:
+			state = "undecided"
+		}
+	})
+	return state
+}
+
+func (r *rig) wantState(request *Request, want string) {
+	r.t.Helper()
+	if got := state(request); got != want {
+		r.t.Errorf("request %d is %s, want %s", request.Counter, got, want)
+	}
+}
+
+func TestBadConfigurations(t *testing.T) {
+	for name, cfg := range map[string]Config{
+		"no gateway": {Token: "t"},
+		"no token":   {Gateways: []string{"http://g"}},
+		"no scheme":  {Gateways: []string{"localhost:7880"}, Token: "t"},
+	} {
+		if _, err := New(cfg); err == nil {
+			t.Errorf("%s: no error", name)
+		}
+	}
+}
+
+func TestOnlyAnUnansweredJoinIsARetry(t *testing.T) {
+	inRig(t, func(r *rig) {
+		first, refusing := r.one().GetJoin(), r.conn()
+		r.closeWith(signalpb.Error_CODE_UNAVAILABLE, time.Second)
+		if time.Sleep(990 * time.Millisecond); r.conn() != refusing {
+			r.t.Error("the client did not wait as told")
+		}
+		time.Sleep(100 * time.Millisecond)
+		second := r.one().GetJoin()
+		_ = r.conn().Close()
+		third := r.one().GetJoin()
+		if first.Retry || second.Retry || !third.Retry || !bytes.Equal(first.Secret, third.Secret) {
+			r.t.Errorf("the joins were %v, %v and %v", first, second, third)
+		}
+	})
+}
+
+func TestARepeatedRequestIsDecidedOnlyByTheFeed(t *testing.T) {
+	inCall(t, func(r *rig) {
+		once, repeated, later := r.Subscribe(0, 1, 0), r.Subscribe(0, 1, 1), r.Subscribe(0, 1, 2)
+		r.refuse(once.Counter)
+		r.wantState(once, "refused")
+
+		r.conn().take()
+		r.attach(2, false)
+		again := r.conn().take()
+		if len(again) != 2 || !again[0].GetRequest().Retry || again[1].GetRequest().Attachment != 2 {
+			r.t.Errorf("after the handoff the client sent %v", again)
+		}
+		r.refuse(repeated.Counter)
+		r.wantState(repeated, "pending")
+
+		r.feed(2, 11, 11, &signalpb.Event{Position: 11, Actor: self, Counter: later.Counter})
+		r.wantState(repeated, "refused")
+		r.wantState(later, "acknowledged")
+
+		last := r.Leave()
+		r.Close()
+		r.wantState(last, "undecided")
+	})
+}
+
+func TestARequestCanBeRefusedWhileNoOwnerIsInReach(t *testing.T) {
+	inCall(t, func(r *rig) {
+		_ = r.conn().Close()
+		r.one()
+		request := r.Subscribe(0, 1, 0)
+		time.Sleep(silence)
+		r.refuse(r.one().GetRequest().GetCounter())
+		r.wantState(request, "refused")
+	})
+}
+
+func TestASilentGatewayIsLeftWhenMediaStops(t *testing.T) {
+	inCall(t, func(r *rig) {
+		r.mute = true
+		r.arrive(r.audio(1, 1), r.audio(1, 2))
+		time.Sleep(2 * silence)
+		if r.conn().url != "http://g2/v1/signal" || r.conn().take()[0].GetResume() == nil {
+			r.t.Error("the client did not resume on the other gateway")
+		}
+	})
+}
+
+func TestASilentWorkerIsReported(t *testing.T) {
+	inCall(t, func(r *rig) {
+		r.arrive(r.audio(1, 1), r.audio(1, 2))
+		if time.Sleep(lostAfter - time.Millisecond); len(r.conn().take()) > 0 {
+			r.t.Error("the client gave up early")
+		}
+		if time.Sleep(110 * time.Millisecond); !r.one().GetReach().GetLost() {
+			r.t.Error("the worker was not reported lost")
+		}
+		if r.answerCheck(1); r.one().GetReach().GetLost() {
+			r.t.Error("the worker was not reported found")
+		}
+	})
+}
+
+func TestACrashIsCheckedAtOnceAndItsGapReported(t *testing.T) {
+	inCall(t, func(r *rig) {
+		r.arrive(r.audio(1, 1))
+		time.Sleep(120 * time.Millisecond)
+		r.takeDatagrams(stun.IsMessage)
+		r.attach(2, false)
+		if checks := r.takeDatagrams(stun.IsMessage); len(checks) != 1 || checks[0].to != workerOf(2) {
+			r.t.Errorf("the checks were %v", checks)
+		}
+		time.Sleep(firstRetry)
+		r.answerCheck(2)
+		r.arrive(r.audio(2, 3000))
+		if report := r.one().GetReport(); report.GetEpoch() != 2 || report.GetGapMs() != 140 {
+			r.t.Errorf("the report is %v", report)
+		}
+	})
+}
+
+func TestARouteWithoutKeysCallsForANewTransport(t *testing.T) {
+	inCall(t, func(r *rig) {
+		route := routeOf(2)
+		route.Keyed = false
+		r.attachWith(2, route, false)
+		first := r.one().GetRequest()
+		if first.GetChange().GetReconnect() == nil {
+			r.t.Fatalf("the client sent %v", first)
+		}
+		r.refuse(first.Counter)
+		time.Sleep(100 * time.Millisecond)
+		route.Transport = r.one().GetRequest().GetCounter()
+		r.takeDatagrams(stun.IsMessage)
+		r.say(&signalpb.ServerMessage{Epoch: 2, Kind: &signalpb.ServerMessage_Route{Route: route}})
+		if len(r.takeDatagrams(stun.IsMessage)) != 1 {
+			r.t.Error("the new route was not checked")
+		}
+	})
+}
+
+func TestARejoinPublishesTheTracksAgain(t *testing.T) {
+	inCall(t, func(r *rig) {
+		secret := r.session.secret
+		track := r.publish(TrackConfig{Source: signalpb.Source_SOURCE_CAMERA})
+		pending := track.SetMuted(true)
+		r.closeWith(signalpb.Error_CODE_REJOIN, 0)
+		r.wantState(pending, "undecided")
+		if join := r.one().GetJoin(); join.GetRetry() || bytes.Equal(join.GetSecret(), secret[:]) {
+			r.t.Errorf("the join is %v", join)
+		}
+		r.attach(2, false)
+		if request := r.one().GetRequest(); request.GetCounter() != 1 || !request.GetChange().GetPublish().GetMuted() {
+			r.t.Errorf("the request is %v", request)
+		}
+	})
+}

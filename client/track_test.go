@@ -1,0 +1,145 @@
+package client
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/pion/rtcp"
+	"github.com/pion/rtp/codecs"
+
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+const trackID = 42
+
+func (r *rig) acknowledge(publish *Request) {
+	r.feed(1, 11, 11, &signalpb.Event{Position: 11, Actor: self, Counter: publish.Counter, Kind: &signalpb.Event_Published{Published: &signalpb.Track{Id: trackID}}})
+}
+
+func (r *rig) publish(cfg TrackConfig) *Track {
+	track, request := r.Publish(cfg)
+	r.acknowledge(request)
+	r.conn().take()
+	return track
+}
+
+func (r *rig) write(track *Track, s Sample) {
+	r.t.Helper()
+	if err := track.Write(s); err != nil {
+		r.t.Fatal(err)
+	}
+}
+
+func TestAFrameIsSplitEvenly(t *testing.T) {
+	inCall(t, func(r *rig) {
+		start := &Start{Sequence: 65_534, Timestamp: 1000, PictureID: 77}
+		track := r.publish(TrackConfig{Source: signalpb.Source_SOURCE_CAMERA, Layers: []Layer{{}, {Start: start}}, TemporalLayers: true})
+		frame := bytes.Repeat([]byte("ab"), 2*maxPayload-1)
+		r.write(track, Sample{Data: frame, Layer: 1, Time: time.Hour, Temporal: 2})
+
+		var sizes []int
+		var joined []byte
+		for i, p := range r.takeRTP() {
+			var vp8 codecs.VP8Packet
+			payload := must(vp8.Unmarshal(p.Payload))
+			sizes, joined = append(sizes, len(payload)), append(joined, payload...)
+			if p.SequenceNumber != start.Sequence+uint16(i) || p.Timestamp != 1000 || p.Marker != (i == 3) ||
+				vp8.PictureID != 77 || vp8.TID != 2 || (vp8.S == 1) != (i == 0) || string(p.GetExtension(ridExtension)) != "1" {
+				r.t.Errorf("packet %d is %v", i, p)
+			}
+		}
+		if !slices.Equal(sizes, []int{maxPayload - 1, maxPayload - 1, maxPayload, maxPayload}) || !bytes.Equal(joined, frame) {
+			r.t.Errorf("the sizes are %v", sizes)
+		}
+		if reports := takeRTCP[*rtcp.SenderReport](r); len(reports) != 1 || reports[0].RTPTime != 1000 || reports[0].PacketCount != 4 {
+			r.t.Errorf("the sender reports are %v", reports)
+		}
+	})
+}
+
+func TestFeedbackToAPublisher(t *testing.T) {
+	inCall(t, func(r *rig) {
+		track := r.publish(TrackConfig{Source: signalpb.Source_SOURCE_CAMERA, OnKeyframeRequest: func(int) { r.note("keyframe") }})
+		r.wantGiven("event 11", "keyframe")
+		for range 200 {
+			r.write(track, Sample{Data: []byte("frame")})
+			time.Sleep(historyAge / 200)
+		}
+		first := r.takeRTP()[0]
+
+		nack := &rtcp.TransportLayerNack{MediaSSRC: first.SSRC, Nacks: []rtcp.NackPair{{PacketID: first.SequenceNumber}}}
+		r.sendRTCP(nack)
+		r.sendRTCP(nack)
+		again := r.takeRTP()
+		if len(again) != 2 || again[0].PayloadType != vp8RTXType || !bytes.Equal(again[0].Payload[2:], first.Payload) ||
+			again[1].SequenceNumber != again[0].SequenceNumber+1 {
+			r.t.Errorf("the retransmissions are %v", again)
+		}
+
+		r.sendRTCP(&rtcp.PictureLossIndication{MediaSSRC: first.SSRC})
+		r.wantGiven("keyframe")
+
+		r.sendRTCP(&rtcp.ReceiverReport{Reports: []rtcp.ReceptionReport{{SSRC: first.SSRC}}})
+		r.write(track, Sample{Data: []byte("frame")})
+		if first.GetExtension(midExtension) == nil || r.takeRTP()[0].GetExtension(midExtension) != nil {
+			r.t.Error("the MID should be sent until the first receiver report")
+		}
+	})
+}
+
+func TestMutingActsAtOnce(t *testing.T) {
+	inCall(t, func(r *rig) {
+		track, publish := r.Publish(TrackConfig{Source: signalpb.Source_SOURCE_MICROPHONE})
+		r.conn().take()
+		muted := track.SetMuted(true)
+		r.acknowledge(publish)
+		request := r.one().GetRequest()
+		if request.GetChange().GetMute().GetTrack() != trackID {
+			r.t.Errorf("the request is %v", request)
+		}
+		r.refuse(request.Counter)
+		r.wantState(muted, "refused")
+		r.write(track, Sample{Data: []byte("private")})
+
+		r.feed(1, 12, 12, &signalpb.Event{Position: 12, Actor: self + 1, Kind: &signalpb.Event_Muted{Muted: &signalpb.Mute{Track: trackID}}})
+		r.write(track, Sample{Data: []byte("still private")})
+		if sent := r.takeRTP(); len(sent) > 0 {
+			r.t.Errorf("a muted track sent %v", sent)
+		}
+	})
+}
+
+func TestMediaMovesAtOnceAfterACrashButNotInADrain(t *testing.T) {
+	inCall(t, func(r *rig) {
+		track := r.publish(TrackConfig{Source: signalpb.Source_SOURCE_MICROPHONE})
+		wantTo := func(epoch uint64) {
+			r.t.Helper()
+			r.write(track, Sample{Data: []byte("sound")})
+			if to := r.takeDatagrams(isRTP)[0].to; to != workerOf(epoch) {
+				r.t.Errorf("media went to %v, want %v", to, workerOf(epoch))
+			}
+		}
+		r.attach(2, true)
+		wantTo(1)
+		r.answerCheck(2)
+		wantTo(2)
+		r.attach(3, false)
+		wantTo(3)
+	})
+}
+
+func BenchmarkWrite(b *testing.B) {
+	c := keyedClient(b)
+	track, _ := c.Publish(TrackConfig{Source: signalpb.Source_SOURCE_CAMERA})
+	track.id = trackID
+	track.goLive()
+	sample := Sample{Data: make([]byte, 1000)}
+	b.ReportAllocs()
+	for b.Loop() {
+		if err := track.Write(sample); err != nil {
+			b.Fatal(err)
+		}
+	}
+}
