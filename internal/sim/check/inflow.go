@@ -67,7 +67,7 @@ func (in *inflow) setDue(due bool, now time.Duration) {
 }
 
 func (in *inflow) dueAt(t time.Duration) bool {
-	return slices.ContainsFunc(in.due, func(s Span) bool { return s.contains(t) })
+	return slices.ContainsFunc(in.due, func(s Span) bool { return s.Contains(t) })
 }
 
 // add takes a packet. It reports whether the packet is new, and whether it
@@ -179,7 +179,7 @@ func (in *inflow) count(p *Participant, a assembly, captured time.Duration) {
 	if got < total && in.started {
 		p.losses = append(p.losses, loss{captured, total - got})
 	}
-	if p.room.run.Measured().contains(captured) {
+	if p.room.run.Measured().Contains(captured) {
 		p.counts[packetsDue] += uint64(total)
 		p.counts[packetsDelivered] += uint64(got)
 		p.counts[framesDue]++

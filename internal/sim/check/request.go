@@ -102,7 +102,7 @@ func (t *trial) judgeRequests(p *Participant) {
 	for _, r := range p.requests {
 		t.countRequest(r)
 		for _, outage := range t.noQuorum {
-			if !outage.contains(r.sent) {
+			if !outage.Contains(r.sent) {
 				continue
 			}
 			deadline := r.sent + refusalLimit
@@ -159,7 +159,7 @@ func (t *trial) countRequest(r *Request) {
 	case r.outcome == refused:
 		n[changesRefused]++
 	}
-	if r.join || !t.measured.contains(r.due) {
+	if r.join || !t.measured.Contains(r.due) {
 		return
 	}
 	if !r.repeat {
@@ -167,7 +167,7 @@ func (t *trial) countRequest(r *Request) {
 	}
 	if r.outcome == acknowledged {
 		t.group.ChangeAck.Add(r.decided - r.due)
-		if t.measured.contains(r.decided) {
+		if t.measured.Contains(r.decided) {
 			n[changesAcked]++
 		}
 	}

@@ -95,7 +95,7 @@ func (r *Room) Status(now time.Duration) Status {
 		p.mu.Lock()
 		status.Packets += p.received
 		status.Changes += p.acknowledged
-		if p.session.contains(now) {
+		if p.session.Contains(now) {
 			status.Participants++
 			status.Gateways[p.gatewayAt(now)]++
 		}

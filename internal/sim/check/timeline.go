@@ -26,7 +26,8 @@ type Span struct {
 	From, To time.Duration
 }
 
-func (s Span) contains(t time.Duration) bool { return s.From <= t && t <= s.To }
+// Contains includes both ends.
+func (s Span) Contains(t time.Duration) bool { return s.From <= t && t <= s.To }
 
 func (s Span) touches(other Span) bool { return s.From <= other.To && other.From <= s.To }
 

@@ -72,7 +72,7 @@ func (t *trial) judgeMoves() {
 			}
 		}
 		for j, f := range t.timeline.Faults {
-			if !caused && f.soon().contains(moved.since()) {
+			if !caused && f.soon().Contains(moved.since()) {
 				t.group.fault(j).BystanderMoves++
 			}
 		}
@@ -88,7 +88,7 @@ func (t *trial) countRoom() {
 		t.group.Counts[logsAudited]++
 	}
 	for _, at := range t.room.keyframes {
-		if t.measured.contains(at) {
+		if t.measured.Contains(at) {
 			t.group.Counts[keyframesSent]++
 		}
 		for i := range t.blows {
@@ -100,7 +100,7 @@ func (t *trial) countRoom() {
 	for second, at := 0, t.measured.From; at <= t.stop; second, at = second+1, at+time.Second {
 		live := 0
 		for _, p := range t.room.everybody {
-			if p.session.contains(at) {
+			if p.session.Contains(at) {
 				live++
 			}
 		}
@@ -117,7 +117,7 @@ func (t *trial) nearMove(fault int, at time.Duration) bool {
 		if t.timeline.Faults[fault].failure() {
 			from = b.From
 		}
-		return Span{from + aroundMove.From, b.next.since() + aroundMove.To}.contains(at)
+		return Span{from + aroundMove.From, b.next.since() + aroundMove.To}.Contains(at)
 	})
 }
 
@@ -177,9 +177,9 @@ func (t *trial) affects(fault int, p *Participant) bool {
 	case f.Do == scenario.Add:
 		return false
 	case f.hitsStore():
-		return p.session.contains(f.At)
+		return p.session.Contains(f.At)
 	case f.Target.Role == scenario.Gateway:
-		return p.session.contains(f.At) && slices.Contains(f.Gateways, p.gatewayAt(f.At))
+		return p.session.Contains(f.At) && slices.Contains(f.Gateways, p.gatewayAt(f.At))
 	}
 	return slices.ContainsFunc(t.blows[fault], p.during)
 }
@@ -234,11 +234,11 @@ func (t *trial) measureBystander(f Fault, s *FaultSummary, p *Participant, gaps 
 	spared := func(span Span) bool { return span.touches(f.soon()) && !touches(span, t.struck) }
 	longest(&s.Histograms[bystanderGap], only(gaps, func(g gap) bool { return spared(g.Span) }), gapLength)
 	for _, r := range p.requests {
-		if !r.join && r.outcome == acknowledged && f.soon().contains(r.due) && spared(Span{r.due, r.decided}) {
+		if !r.join && r.outcome == acknowledged && f.soon().Contains(r.due) && spared(Span{r.due, r.decided}) {
 			s.Histograms[bystanderAck].Add(r.decided - r.due)
 		}
 	}
-	if p.expectant && p.served != Never && f.soon().contains(p.arrived) && spared(Span{p.arrived, p.served}) {
+	if p.expectant && p.served != Never && f.soon().Contains(p.arrived) && spared(Span{p.arrived, p.served}) {
 		s.Histograms[bystanderJoin].Add(p.served - p.arrived)
 	}
 }

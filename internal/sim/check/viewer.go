@@ -104,7 +104,7 @@ func (p *Participant) accept(in *inflow, frame *Frame, offset int, packet Packet
 		return
 	}
 	p.received++
-	if p.room.run.Measured().contains(now) {
+	if p.room.run.Measured().Contains(now) {
 		p.counts[packetsReceived]++
 		p.counts[bytesReceived] += uint64(len(packet.Payload))
 		// What a slot replays to start on a keyframe was never waiting to be forwarded.

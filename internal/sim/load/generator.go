@@ -1,12 +1,197 @@
 package load
 
 import (
-	"errors"
+	"context"
 	"io"
+	"net/netip"
+	"net/rpc"
+	"net/url"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/internal/sim/check"
+	"github.com/lanternwork/lantern/internal/sim/load/poll"
+	"github.com/lanternwork/lantern/proto/logpb"
+)
+
+const (
+	// packetsPerLoop keeps a loop about half busy.
+	packetsPerLoop = 60_000
+	// warmUpGap spaces the joins of those who are there from the start.
+	warmUpGap = 2500 * time.Microsecond
 )
 
 // Serve is a generator process. It obeys its pool over in and out, its standard
 // input and output, until in ends.
 func Serve(in io.Reader, out io.WriteCloser) error {
-	return errors.ErrUnsupported
+	g := &generator{origin: time.Now(), rooms: map[string]*room{}}
+	g.ctx, g.fail = context.WithCancelCause(context.Background())
+	g.playing, g.stop = context.WithCancel(g.ctx)
+	g.blocked.Store(new([]netip.AddrPort))
+	defer g.fail(nil)
+	server := rpc.NewServer()
+	if err := server.RegisterName("Generator", g); err != nil {
+		return err
+	}
+	server.ServeConn(pipes{in, out})
+	return nil
+}
+
+// generator plays some rooms. Its exported methods are the calls of a Pool.
+type generator struct {
+	origin time.Time
+	// ctx ends on a failure of the generator's own, and playing also at Stop.
+	ctx, playing context.Context
+	fail         context.CancelCauseFunc
+	stop         context.CancelFunc
+
+	// These are set by Start.
+	job     Job
+	record  *check.Run
+	rooms   map[string]*room
+	loops   []*loop
+	address netip.Addr // That the sockets bind.
+
+	arrivals atomic.Uint32
+	gateways atomic.Pointer[[]string]
+	blocked  atomic.Pointer[[]netip.AddrPort]
+	blocking sync.Mutex // Held to change blocked.
+}
+
+func (g *generator) now() time.Duration { return time.Since(g.origin) }
+
+func (g *generator) nextLoop() *loop { return g.loops[int(g.arrivals.Add(1))%len(g.loops)] }
+
+func (g *generator) blocks(worker netip.AddrPort) bool {
+	return slices.Contains(*g.blocked.Load(), worker)
+}
+
+func (g *generator) Start(job Job, _ *struct{}) error {
+	g.job, g.record, g.address = job, check.NewRun(job.Scenario, g.origin), localAddress(job.Gateways)
+	g.gateways.Store(&job.Gateways)
+	packets, largest := 0, 0
+	var initial []*room
+	for _, plan := range job.Rooms {
+		r := g.newRoom(plan)
+		g.rooms[plan.Name] = r
+		packets += packetRate(plan, r.group)
+		if r.group.Joins == nil {
+			initial, largest = append(initial, r), max(largest, plan.Size)
+		}
+	}
+	for range min(packets/packetsPerLoop+1, runtime.GOMAXPROCS(0)) {
+		poller, err := poll.New(g.origin)
+		if err != nil {
+			return err
+		}
+		l := &loop{g: g, poller: poller}
+		g.loops = append(g.loops, l)
+		go l.run(g.ctx)
+	}
+	var wait time.Duration
+	for seat := range largest {
+		initial = slices.DeleteFunc(initial, func(r *room) bool { return seat >= r.plan.Size })
+		for _, r := range initial {
+			r.after(wait, func() { r.arrive(seat, 0) })
+			wait += warmUpGap
+		}
+	}
+	return nil
+}
+
+// localAddress keeps the sockets on loopback if the gateways are there.
+func localAddress(gateways []string) netip.Addr {
+	local := netip.IPv4Unspecified()
+	for _, gateway := range gateways {
+		u, err := url.Parse(gateway)
+		if err != nil {
+			continue // The client reports it.
+		}
+		switch address, _ := netip.ParseAddr(u.Hostname()); {
+		case address.Is6():
+			return netip.IPv6Unspecified()
+		case !address.IsLoopback():
+			return netip.IPv4Unspecified()
+		default:
+			local = address
+		}
+	}
+	return local
+}
+
+func (g *generator) Census(_ int, census *Census) error {
+	for _, r := range g.rooms {
+		census.Merge(r.census())
+	}
+	census.Violations = g.record.Violations()
+	return context.Cause(g.ctx)
+}
+
+func (g *generator) Begin(start time.Time, _ *struct{}) error {
+	g.record.Begin(g.now() + time.Until(start))
+	for _, r := range g.rooms {
+		r.after(0, r.begin)
+	}
+	return nil
+}
+
+func (g *generator) SetGateways(urls []string, _ *struct{}) error {
+	g.gateways.Store(&urls)
+	return nil
+}
+
+func (g *generator) Block(media []netip.AddrPort, _ *struct{}) error {
+	g.blocking.Lock()
+	defer g.blocking.Unlock()
+	g.blocked.Store(new(slices.Concat(*g.blocked.Load(), media)))
+	return nil
+}
+
+func (g *generator) Unblock(media []netip.AddrPort, _ *struct{}) error {
+	g.blocking.Lock()
+	defer g.blocking.Unlock()
+	rest := slices.DeleteFunc(slices.Clone(*g.blocked.Load()), func(a netip.AddrPort) bool { return slices.Contains(media, a) })
+	g.blocked.Store(&rest)
+	return nil
+}
+
+func (g *generator) Stop(int, *struct{}) error {
+	g.stop()
+	g.record.Stop(g.now())
+	for _, r := range g.rooms {
+		r.mu.Lock()
+		for _, p := range r.people {
+			p.tally()
+		}
+		r.mu.Unlock()
+	}
+	return context.Cause(g.ctx)
+}
+
+func (g *generator) Audit(logs [][]byte, _ *struct{}) error {
+	for _, encoded := range logs {
+		var log logpb.Log
+		if err := proto.Unmarshal(encoded, &log); err != nil {
+			return err
+		}
+		if err := g.rooms[log.GetRoom()].record.Audit(&log, g.now()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (g *generator) LastMoves(timeline check.Timeline, last *[]time.Duration) error {
+	*last = g.record.LastMoves(timeline)
+	return nil
+}
+
+func (g *generator) Judge(timeline check.Timeline, summary *check.Summary) error {
+	*summary = *g.record.Judge(timeline)
+	return nil
 }

@@ -3,6 +3,7 @@ package load
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/lanternwork/lantern/internal/sim/scenario"
 )
@@ -28,4 +29,18 @@ func split(job Job) [][]scenario.Room {
 		sizes[emptiest] += room.Size
 	}
 	return shares
+}
+
+// packetRate estimates how many packets a second a room's people send and receive.
+func packetRate(room scenario.Room, group *scenario.Group) int {
+	if room.Media.Kind == scenario.None {
+		return 0
+	}
+	const packetSize = 1100
+	sizes, perFrame := frameSizes(room.Media), 0
+	for _, size := range sizes {
+		perFrame += size/packetSize + 1
+	}
+	received := int(time.Second/audioPeriod)*room.Talkers + frameRate*min(group.Tiles, room.Cameras)*perFrame/max(1, len(sizes))
+	return room.Size*received + room.Cameras*frameRate*perFrame
 }

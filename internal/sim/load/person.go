@@ -1,0 +1,265 @@
+package load
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternwork/lantern/client"
+	"github.com/lanternwork/lantern/internal/sim/check"
+	"github.com/lanternwork/lantern/proto/signalpb"
+	"github.com/lanternwork/lantern/token"
+)
+
+// Each use of chance has its own stream from the person's seed, so that the
+// timing of a run does not shift one's draws into another's.
+const (
+	choiceStream = iota
+	switchStream
+	resubscribeStream
+	churnStream
+	browserStream
+	upStream
+	downStream
+	captureStream
+)
+
+// Chromium starts its ICE checks on a timer.
+const (
+	leastCheckDelay = 5 * time.Millisecond
+	mostCheckDelay  = 265 * time.Millisecond
+)
+
+// person is one simulated participant.
+type person struct {
+	room     *room
+	loop     *loop
+	seat     int
+	turn     int // How many had the seat before.
+	seed     uint64
+	gateways []string
+	client   *client.Client
+	record   *check.Participant
+
+	socket atomic.Pointer[socket]
+	// arrival is when the datagram came that the client is working on, or 0.
+	arrival atomic.Int64
+	tallied sync.Once
+
+	// The rest is under the room's lock.
+	random             *rand.Rand
+	joined, leaving    bool
+	camera, microphone *capture
+	tiles              []tile
+}
+
+// arrive starts a new person's join.
+func (r *room) arrive(seat, turn int) {
+	g, identity := r.g, fmt.Sprintf("seat%d.%d", seat+1, turn+1)
+	p := &person{room: r, loop: g.nextLoop(), seat: seat, turn: turn}
+	p.seed = rand.NewPCG(r.plan.Seed, uint64(seat)<<32|uint64(turn)).Uint64()
+	p.random = rand.New(rand.NewPCG(p.seed, choiceStream))
+	p.gateways = slices.Clone(*g.gateways.Load())
+	p.random.Shuffle(len(p.gateways), func(i, j int) { p.gateways[i], p.gateways[j] = p.gateways[j], p.gateways[i] })
+	if r.sizes != nil {
+		p.tiles = make([]tile, r.group.Tiles)
+	}
+	signed, err := token.Sign(g.job.Key, token.Claims{
+		Room: r.plan.Name, Identity: identity, Grants: token.Grants{Publish: true, Subscribe: true},
+		Expires: time.Now().Add(g.job.Scenario.Duration + time.Hour),
+	})
+	if err == nil {
+		p.client, err = client.New(p.config(signed))
+	}
+	if err != nil {
+		g.fail(err)
+		return
+	}
+	p.record = r.record.Arrive(identity, g.now())
+	r.seats[seat] = p
+	r.people = append(r.people, p)
+	go func() { _ = p.client.Join(g.ctx) }() // OnClose reports a failure.
+}
+
+func (p *person) config(signed string) client.Config {
+	r := p.room
+	cfg := client.Config{
+		Gateways: p.gateways, Token: signed, VideoSlots: len(p.tiles), SkipRoster: true,
+		Listen: p.listen, Dial: p.dial,
+		OnJoined: func(uint32, *signalpb.Roster) { r.after(0, p.settleIn) },
+		OnPacket: func(packet *client.Packet) {
+			p.record.Receives(check.Packet{
+				Epoch: packet.Epoch, Track: packet.Track, Video: packet.Video, Slot: packet.Slot, Payload: packet.Payload,
+			}, p.now())
+		},
+		OnMediaState: func(err error) {
+			if err == nil {
+				p.record.Connected(r.g.now())
+			}
+		},
+		OnClose: func(cause error) {
+			p.record.Closed(cause, r.g.now())
+			p.tally()
+			r.after(0, p.gone)
+		},
+		Trace: client.Trace{
+			Admitted: func(m *signalpb.ServerMessage) { p.record.Admitted(m, r.g.now()) },
+			Answered: func(epoch uint64) { p.record.Answered(epoch, p.now()) },
+			Keys: func(keys client.Keys) {
+				if err := p.record.Keyed(keys.WorkerKey, keys.WorkerSalt); err != nil {
+					r.g.fail(err)
+				}
+			},
+		},
+	}
+	if r.group.Browser {
+		random := rand.New(rand.NewPCG(p.seed, browserStream))
+		cfg.Trace.CheckDelay = func() time.Duration { return between(leastCheckDelay, mostCheckDelay, random) }
+	}
+	return cfg
+}
+
+// now dates what a datagram brings by its arrival, so that the wait for the
+// loop's next tick is not charged to the servers.
+func (p *person) now() time.Duration {
+	if at := p.arrival.Load(); at != 0 {
+		return time.Duration(at)
+	}
+	return p.room.g.now()
+}
+
+// tally records what only the client and the socket have counted.
+func (p *person) tally() {
+	p.tallied.Do(func() {
+		stats, overflow := p.client.Stats(), uint64(0)
+		if s := p.socket.Load(); s != nil {
+			overflow = s.udp.Dropped()
+		}
+		p.record.Discarded(stats.StalePackets+stats.StaleMessages, overflow)
+	})
+}
+
+// settleIn publishes and subscribes, without waiting for the media connection.
+func (p *person) settleIn() {
+	r := p.room
+	if p.joined {
+		p.client.Close() // It had to join again, so its record is closed. Somebody new takes the seat.
+		return
+	}
+	if p.joined = true; p.leaving {
+		return
+	}
+	p.fillTiles()
+	if p.seat < r.plan.Cameras && r.sizes != nil {
+		p.camera = p.newCapture(r.sizes)
+		p.camera.publish()
+	}
+	if p.seat < r.microphones() {
+		p.microphone = p.newCapture(nil)
+		p.microphone.publish()
+	}
+	if r.begun {
+		p.startHabits()
+	}
+}
+
+// startHabits begins what a person does now and then in measured time.
+func (p *person) startHabits() {
+	group := p.room.group
+	p.every(group.LayerSwitchEvery, switchStream, p.switchLayer)
+	p.every(group.ResubscribeEvery, resubscribeStream, p.resubscribe)
+	p.every(group.ChurnEvery, churnStream, p.leave)
+}
+
+// every acts at exponential intervals. Each counts from when the last was due,
+// so a slow server does not thin the load.
+func (p *person) every(mean time.Duration, stream uint64, act func(due time.Duration)) {
+	if mean == 0 {
+		return
+	}
+	r, random := p.room, rand.New(rand.NewPCG(p.seed, stream))
+	measured := r.g.record.Measured()
+	var plan func(last time.Duration)
+	plan = func(last time.Duration) {
+		due := last + time.Duration(random.ExpFloat64()*float64(mean))
+		if !measured.Contains(due) {
+			return
+		}
+		r.after(due-r.g.now(), func() {
+			if !p.leaving {
+				act(due)
+				plan(due)
+			}
+		})
+	}
+	plan(max(measured.From, r.g.now()))
+}
+
+// change sends a request, and after a temporary refusal again, while it is wanted.
+func (p *person) change(attempt check.Attempt, send func() *client.Request, wanted func() bool) {
+	g := p.room.g
+	var try func(failures int)
+	try = func(failures int) {
+		attempt.Repeat = failures > 0
+		record := p.record.Requests(attempt, g.now())
+		send().Then(func(o client.Outcome) {
+			refusal, refused := errors.AsType[*client.Error](o.Err)
+			switch {
+			case o.Err == nil:
+				record.Decided(o.Counter, nil, g.now())
+			case refused:
+				record.Decided(o.Counter, &signalpb.Error{Code: refusal.Code, Message: refusal.Message}, g.now())
+			}
+			if refused && refusal.Temporary() {
+				p.room.after(client.Backoff(failures+1, refusal), func() {
+					if wanted() {
+						try(failures + 1)
+					}
+				})
+			}
+		})
+	}
+	try(0)
+}
+
+// leave gives the seat to somebody new.
+func (p *person) leave(due time.Duration) {
+	p.withdraw()
+	p.record.Leaves(p.room.g.now())
+	p.change(check.Attempt{Due: due}, p.client.Leave, func() bool { return true })
+	p.room.arrive(p.seat, p.turn+1)
+}
+
+// gone follows the client's end, and fills the seat again if that was a dropped call.
+func (p *person) gone() {
+	r := p.room
+	r.people = without(r.people, p)
+	if p.leaving {
+		return
+	}
+	if p.withdraw(); p.joined {
+		r.arrive(p.seat, p.turn+1)
+	}
+}
+
+func (p *person) withdraw() {
+	p.leaving = true
+	p.room.cameraOff(p.camera)
+	p.room.yieldFloor(p.microphone)
+}
+
+func between(least, most time.Duration, random *rand.Rand) time.Duration {
+	return least + time.Duration(random.Float64()*float64(most-least))
+}
+
+// pick returns a random one of the items that are fit, or the zero value.
+func pick[T any](items []T, random *rand.Rand, fit func(T) bool) (chosen T) {
+	if fitting := slices.DeleteFunc(slices.Clone(items), func(item T) bool { return !fit(item) }); len(fitting) > 0 {
+		return fitting[random.IntN(len(fitting))]
+	}
+	return chosen
+}

@@ -1,0 +1,193 @@
+//go:build !portable
+
+package poll
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	socketsPerPoll   = 128
+	datagramsPerRead = 16
+)
+
+// Poller is a set of sockets. Poll and Socket.Close belong to one goroutine;
+// the other methods may be called from any.
+type Poller struct {
+	origin time.Time
+	epoll  int
+
+	mu      sync.Mutex
+	sockets map[int32]*Socket
+
+	events   [socketsPerPoll]unix.EpollEvent
+	ready    [socketsPerPoll]*Socket
+	messages [datagramsPerRead]message
+	places   [datagramsPerRead]place
+}
+
+// message is the kernel's struct mmsghdr.
+type message struct {
+	unix.Msghdr
+	size uint32
+}
+
+// place is where the kernel puts one datagram. It adds the count of drops only once there are any.
+type place struct {
+	vector  unix.Iovec
+	from    [unix.SizeofSockaddrInet6]byte
+	control struct {
+		_     unix.Cmsghdr
+		stamp unix.Timespec
+		_     unix.Cmsghdr
+		drops uint32
+	}
+	data [maxDatagram]byte
+}
+
+// Socket is unknown to Go's own poller, which would wake for each datagram.
+type Socket struct {
+	poller  *Poller
+	fd      int
+	ipv4    bool
+	handle  Handler
+	dropped atomic.Uint32
+}
+
+// New returns a poller whose times count from origin.
+func New(origin time.Time) (*Poller, error) {
+	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return nil, fmt.Errorf("epoll: %w", err)
+	}
+	p := &Poller{origin: origin, epoll: epoll, sockets: map[int32]*Socket{}}
+	for i := range p.places {
+		place := &p.places[i]
+		place.vector.Base = &place.data[0]
+		place.vector.SetLen(maxDatagram)
+		p.arm(i)
+	}
+	return p, nil
+}
+
+// Close releases the poller, but not its sockets.
+func (p *Poller) Close() { _ = unix.Close(p.epoll) }
+
+func (p *Poller) arm(i int) {
+	place, m := &p.places[i], &p.messages[i]
+	m.Msghdr = unix.Msghdr{
+		Name: &place.from[0], Namelen: unix.SizeofSockaddrInet6,
+		Iov: &place.vector, Iovlen: 1, Control: (*byte)(unsafe.Pointer(&place.control)),
+	}
+	m.SetControllen(int(unsafe.Sizeof(place.control)))
+	place.control.drops = 0
+}
+
+// Open binds a socket to a free port of an address.
+func (p *Poller) Open(address netip.Addr, handle Handler) (*Socket, error) {
+	family, local := unix.AF_INET6, unix.Sockaddr(&unix.SockaddrInet6{Addr: address.As16()})
+	if address.Is4() {
+		family, local = unix.AF_INET, &unix.SockaddrInet4{Addr: address.As4()}
+	}
+	fd, err := unix.Socket(family, unix.SOCK_DGRAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return nil, fmt.Errorf("opening a UDP socket: %w", err)
+	}
+	s := &Socket{poller: p, fd: fd, ipv4: address.Is4(), handle: handle}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	err = errors.Join(
+		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, readBuffer),
+		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1),
+		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RXQ_OVFL, 1),
+		unix.Bind(fd, local),
+		unix.EpollCtl(p.epoll, unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: int32(fd)}),
+	)
+	if err != nil {
+		_ = unix.Close(fd)
+		return nil, fmt.Errorf("opening a UDP socket on %s: %w", address, err)
+	}
+	p.sockets[int32(fd)] = s
+	return s, nil
+}
+
+// Poll hands on what has arrived at some of the sockets, and reports whether
+// more may be waiting.
+func (p *Poller) Poll() (more bool) {
+	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.epoll), uintptr(unsafe.Pointer(&p.events)), socketsPerPoll, 0, 0, 0)
+	if errno != 0 || count == 0 {
+		return false
+	}
+	p.mu.Lock()
+	for i, event := range p.events[:count] {
+		p.ready[i] = p.sockets[event.Fd]
+	}
+	p.mu.Unlock()
+	// The kernel stamps datagrams by the wall clock, which may be stepped.
+	now := time.Now()
+	wallOrigin := now.UnixNano() - int64(now.Sub(p.origin))
+	for _, s := range p.ready[:count] {
+		for full := true; full; {
+			full = p.read(s, wallOrigin) == datagramsPerRead
+		}
+	}
+	return count == socketsPerPoll
+}
+
+func (p *Poller) read(s *Socket, wallOrigin int64) int {
+	count, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(s.fd), uintptr(unsafe.Pointer(&p.messages)), datagramsPerRead, 0, 0, 0)
+	if errno != 0 {
+		return 0
+	}
+	for i := range int(count) {
+		place := &p.places[i]
+		if drops := place.control.drops; drops != 0 {
+			s.dropped.Store(drops)
+		}
+		address := netip.AddrFrom4([4]byte(place.from[4:]))
+		if !s.ipv4 {
+			address = netip.AddrFrom16([16]byte(place.from[8:])).Unmap()
+		}
+		from := netip.AddrPortFrom(address, binary.BigEndian.Uint16(place.from[2:]))
+		s.handle(place.data[:p.messages[i].size], from, time.Duration(place.control.stamp.Nano()-wallOrigin))
+		p.arm(i)
+	}
+	return int(count)
+}
+
+// Send sends a datagram, or loses it.
+func (s *Socket) Send(datagram []byte, to netip.AddrPort) {
+	var name [unix.SizeofSockaddrInet6]byte
+	binary.BigEndian.PutUint16(name[2:], to.Port())
+	if to.Addr().Is4() {
+		binary.NativeEndian.PutUint16(name[:], unix.AF_INET)
+		*(*[4]byte)(name[4:]) = to.Addr().As4()
+	} else {
+		binary.NativeEndian.PutUint16(name[:], unix.AF_INET6)
+		*(*[16]byte)(name[8:]) = to.Addr().As16()
+	}
+	_, _, _ = unix.RawSyscall6(unix.SYS_SENDTO, uintptr(s.fd), uintptr(unsafe.Pointer(&datagram[0])), uintptr(len(datagram)),
+		0, uintptr(unsafe.Pointer(&name)), uintptr(len(name)))
+}
+
+// Dropped is how many datagrams the socket had no room for.
+func (s *Socket) Dropped() uint64 { return uint64(s.dropped.Load()) }
+
+// Close must not be called during a Send, or from a Handler.
+func (s *Socket) Close() {
+	s.poller.mu.Lock()
+	defer s.poller.mu.Unlock()
+	delete(s.poller.sockets, int32(s.fd))
+	// A child between fork and exec shares the socket, and would keep it in the set.
+	_ = unix.EpollCtl(s.poller.epoll, unix.EPOLL_CTL_DEL, s.fd, nil)
+	_ = unix.Close(s.fd)
+}

@@ -1,0 +1,96 @@
+//go:build !linux || portable
+
+package poll
+
+import (
+	"errors"
+	"net"
+	"net/netip"
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	backlog          = 1 << 14
+	datagramsPerPoll = 256
+)
+
+// Poller is a set of sockets. Poll and Socket.Close belong to one goroutine;
+// the other methods may be called from any.
+type Poller struct {
+	origin   time.Time
+	arrivals chan arrival
+}
+
+type arrival struct {
+	socket   *Socket
+	datagram []byte
+	from     netip.AddrPort
+	at       time.Duration
+}
+
+// Socket has a goroutine that queues its datagrams for the poller.
+type Socket struct {
+	conn    *net.UDPConn
+	handle  Handler
+	dropped atomic.Uint64
+}
+
+// New returns a poller whose times count from origin.
+func New(origin time.Time) (*Poller, error) {
+	return &Poller{origin, make(chan arrival, backlog)}, nil
+}
+
+// Close releases the poller, but not its sockets.
+func (p *Poller) Close() {}
+
+// Open binds a socket to a free port of an address.
+func (p *Poller) Open(address netip.Addr, handle Handler) (*Socket, error) {
+	conn, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(address, 0)))
+	if err != nil {
+		return nil, err
+	}
+	_ = conn.SetReadBuffer(readBuffer) // The system may grant less.
+	s := &Socket{conn: conn, handle: handle}
+	go p.read(s)
+	return s, nil
+}
+
+func (p *Poller) read(s *Socket) {
+	buffer := make([]byte, maxDatagram)
+	for {
+		n, from, err := s.conn.ReadFromUDPAddrPort(buffer)
+		if errors.Is(err, net.ErrClosed) {
+			return
+		} else if err != nil {
+			continue
+		}
+		select {
+		case p.arrivals <- arrival{s, slices.Clone(buffer[:n]), netip.AddrPortFrom(from.Addr().Unmap(), from.Port()), time.Since(p.origin)}:
+		default:
+			s.dropped.Add(1)
+		}
+	}
+}
+
+// Poll hands on what has arrived at some of the sockets, and reports whether
+// more may be waiting.
+func (p *Poller) Poll() (more bool) {
+	for range min(len(p.arrivals), datagramsPerPoll) {
+		a := <-p.arrivals
+		a.socket.handle(a.datagram, a.from, a.at)
+	}
+	return len(p.arrivals) > 0
+}
+
+// Send sends a datagram, or loses it.
+func (s *Socket) Send(datagram []byte, to netip.AddrPort) {
+	_, _ = s.conn.WriteToUDPAddrPort(datagram, to)
+}
+
+// Dropped is how many datagrams the socket had no room for.
+func (s *Socket) Dropped() uint64 { return s.dropped.Load() }
+
+// Close must not be called during a Send, or from a Handler.
+func (s *Socket) Close() { _ = s.conn.Close() }

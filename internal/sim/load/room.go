@@ -1,0 +1,105 @@
+package load
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/sim/check"
+	"github.com/lanternwork/lantern/internal/sim/scenario"
+)
+
+// room plays one room. Each seat has one person at a time, and the first seats
+// have the cameras and microphones.
+type room struct {
+	g      *generator
+	plan   scenario.Room
+	group  *scenario.Group
+	record *check.Room
+	sizes  []int // Of a camera's layers.
+
+	// mu guards the rest. A client's callbacks never take it: they go through after.
+	mu      sync.Mutex
+	random  *rand.Rand
+	begun   bool
+	seats   []*person
+	people  []*person  // With a client that has not ended.
+	cameras []*capture // Those that can be watched.
+	floor   []*capture // The talkers.
+}
+
+func (g *generator) newRoom(plan scenario.Room) *room {
+	return &room{
+		g: g, plan: plan, group: &g.job.Scenario.Groups[plan.Group], record: g.record.NewRoom(plan),
+		sizes: frameSizes(plan.Media), random: rand.New(rand.NewPCG(plan.Seed, ^uint64(0))),
+		seats: make([]*person, plan.Size), floor: make([]*capture, plan.Talkers),
+	}
+}
+
+// after runs f under the room's lock after a wait, unless the run has stopped by then.
+func (r *room) after(wait time.Duration, f func()) {
+	time.AfterFunc(wait, func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if r.g.playing.Err() == nil {
+			f()
+		}
+	})
+}
+
+// begin starts what happens in measured time.
+func (r *room) begin() {
+	r.begun = true
+	start := r.g.record.Measured().From
+	if joins := r.group.Joins; joins != nil {
+		// Given their number, the arrivals of a Poisson process are uniform.
+		random := rand.New(rand.NewPCG(r.plan.Seed, ^uint64(1)))
+		times := make([]time.Duration, len(r.seats))
+		for i := range times {
+			times[i] = start + between(joins.At, joins.At+joins.Over, random)
+		}
+		slices.Sort(times)
+		for seat, at := range times {
+			r.after(at-r.g.now(), func() { r.arrive(seat, 0) })
+		}
+	}
+	for _, p := range r.people {
+		if p.joined {
+			p.startHabits()
+		}
+	}
+	for place := range r.floor {
+		r.takeTurns(place, start+between(0, longestTurn, r.random))
+	}
+}
+
+// census counts the room. It holds the lock throughout, so that nobody is
+// missed between one wait and the next.
+func (r *room) census() Census {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	status := r.record.Status(r.g.now())
+	c := Census{
+		Participants: status.Participants, Unsettled: status.Unsettled, Example: status.Example,
+		Packets: status.Packets, Changes: status.Changes, Gateways: status.Gateways,
+	}
+	if status.Participants > 0 {
+		c.Rooms = map[string]RoomCensus{r.plan.Name: {status.Participants, status.Worker}}
+	}
+	starting := 0
+	for _, p := range r.seats {
+		if p == nil && r.group.Joins == nil || p != nil && p.starting() {
+			starting++
+		}
+	}
+	if starting > c.Unsettled {
+		c.Unsettled, c.Example = starting, r.plan.Name+" has people who have yet to arrive or to publish"
+	}
+	return c
+}
+
+func (p *person) starting() bool {
+	waits := func(c *capture) bool { return c != nil && c.source == nil }
+	return !p.leaving && (!p.joined || waits(p.camera) || waits(p.microphone))
+}
