@@ -3,6 +3,7 @@ import { expect } from "vitest";
 import type { ConnectOptions } from "../src/index.js";
 import type { Browsers, Engine } from "./browsers.js";
 import type { Cluster } from "./cluster.js";
+import type { Link } from "./link.js";
 import type { Camera, Shown } from "./probe.js";
 
 export const smallCamera: Camera = { width: 480, fps: 15 };
@@ -27,9 +28,10 @@ export class Participant {
     engine: Engine,
     room: string,
     name: string = engine,
-    options: Partial<ConnectOptions> = {},
+    { link, ...options }: Partial<ConnectOptions> & { link?: Link } = {},
   ): Promise<Participant> {
     const page = await browsers.open(engine);
+    if (link) await page.exposeFunction("detour", (port: number) => link.to(port));
     const access = { url: cluster.gateways, token: await cluster.dev.token(room, name), videoSlots: 3 };
     await page.evaluate((all) => probe.join(all), { ...access, ...options });
     return new Participant(name, page);

@@ -86,7 +86,11 @@ export class Probe {
     ) {
       if (!probe.connections.includes(this)) probe.#watch(this);
       await probe.#answers;
-      return original.call(this, description);
+      let { sdp = "" } = description;
+      const port = / (\d+) typ host/.exec(sdp)?.[1];
+      if ("detour" in globalThis)
+        sdp = sdp.replace(` ${port} typ host`, ` ${await detour(Number(port))} typ host`);
+      return original.call(this, { type: "answer", sdp });
     };
     addEventListener("error", ({ message }) => this.events.push(`error ${message}`));
     addEventListener("unhandledrejection", ({ reason }) => this.events.push(`error ${reason}`));
@@ -172,6 +176,8 @@ export class Probe {
 
 declare global {
   var probe: Probe;
+  /** If a test exposes this, it gives the port of a Link to use in place of a worker's. */
+  var detour: (port: number) => Promise<number>;
 }
 
 globalThis.probe = new Probe();

@@ -1,0 +1,60 @@
+import { createSocket, type Socket } from "node:dgram";
+import { once } from "node:events";
+
+const loopback = "127.0.0.1";
+/** The queue in front of a limited downlink, as in a home router. */
+const queueMs = 200;
+
+/** Link is one browser's path to the workers, which a test can thin or cut. It acts as a NAT. */
+export class Link {
+  cut = false;
+  downlinkBitrate = Number.POSITIVE_INFINITY;
+  readonly #sockets: Socket[] = [];
+  readonly #ports = new Map<number, number>();
+  readonly #queue: { due: number; deliver(): void }[] = [];
+  readonly #timer = setInterval(() => this.#drain(), 1);
+
+  /** Returns the port that leads to a worker's. */
+  async to(workerPort: number): Promise<number> {
+    const known = this.#ports.get(workerPort);
+    if (known) return known;
+    const near = this.#open();
+    const mappings = new Map<number, Socket>();
+    near.on("message", (datagram, browser) => {
+      const far =
+        mappings.get(browser.port) ??
+        this.#open().on("message", (reply) => {
+          this.#enqueue(reply.length, () => near.send(reply, browser.port, browser.address));
+        });
+      mappings.set(browser.port, far);
+      if (!this.cut) far.send(datagram, workerPort, loopback);
+    });
+    await once(near, "listening");
+    this.#ports.set(workerPort, near.address().port);
+    return near.address().port;
+  }
+
+  close(): void {
+    clearInterval(this.#timer);
+    for (const socket of this.#sockets) socket.close();
+  }
+
+  #open(): Socket {
+    const socket = createSocket({ type: "udp4", recvBufferSize: 1 << 20 }).bind(0, loopback);
+    this.#sockets.push(socket);
+    return socket;
+  }
+
+  #enqueue(bytes: number, deliver: () => void): void {
+    const now = performance.now();
+    const headers = 28;
+    const start = Math.max(now, this.#queue.at(-1)?.due ?? 0);
+    if (this.cut || start - now > queueMs) return;
+    this.#queue.push({ due: start + ((bytes + headers) * 8000) / this.downlinkBitrate, deliver });
+    this.#drain();
+  }
+
+  #drain(): void {
+    while (this.#queue[0] && this.#queue[0].due <= performance.now()) this.#queue.shift()?.deliver();
+  }
+}

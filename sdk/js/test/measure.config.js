@@ -1,0 +1,6 @@
+import { defineConfig } from "vitest/config";
+import tests from "../vitest.config.js";
+
+export default defineConfig({
+  test: { ...tests.test, include: ["test/*.measure.ts"], testTimeout: 0, disableConsoleIntercept: true },
+});

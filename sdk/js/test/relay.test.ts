@@ -1,0 +1,53 @@
+// Where UDP is blocked: a browser that may use only coturn, over TCP.
+import { spawn } from "node:child_process";
+import { randomUUID } from "node:crypto";
+import { once } from "node:events";
+import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
+import { type AddressInfo, createServer } from "node:net";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { beforeAll, expect, test } from "vitest";
+import { Participant } from "./participant.js";
+import { useRig } from "./rig.js";
+
+const env: Record<string, string> = {};
+
+beforeAll(async () => {
+  const finder = createServer().listen(0, "127.0.0.1");
+  await once(finder, "listening");
+  const { port } = finder.address() as AddressInfo;
+  finder.close();
+
+  const [folder, secret] = [mkdtempSync(join(tmpdir(), "lantern-turn-")), randomUUID()];
+  env.LANTERN_TURN_URL = `turn:127.0.0.1:${port}?transport=tcp`;
+  env.LANTERN_TURN_SECRET_FILE = join(folder, "secret");
+  writeFileSync(env.LANTERN_TURN_SECRET_FILE, secret);
+  const flags = `-n --no-cli --no-tls --no-dtls --no-udp --listening-ip=127.0.0.1 --listening-port=${port}
+    --relay-ip=127.0.0.1 --allow-loopback-peers --use-auth-secret --static-auth-secret=${secret} --realm=test
+    --relay-threads=1 --log-file=stdout --pidfile=pid --db=db`;
+  const coturn = spawn("turnserver", flags.split(/\s+/), { cwd: folder, stdio: "ignore" });
+  return () => {
+    coturn.kill("SIGKILL");
+    rmSync(folder, { recursive: true });
+  };
+});
+
+const rig = useRig(() => env);
+
+test("a relay-only Chromium keeps its call through a kill and a drain", async () => {
+  const ada = await Participant.join(rig, "chromium", "relay", "ada", { iceTransportPolicy: "relay" });
+  const bob = await Participant.join(rig, "chromium", "relay", "bob");
+  await Promise.all([ada.publish(), bob.publish()]);
+  const flowing = () =>
+    Promise.all([ada.sees("bob camera"), ada.hears(1), bob.sees("ada camera"), bob.hears(1)]);
+  await flowing();
+  for (const [done, fault] of (["kill", "drain"] as const).entries()) {
+    await rig.cluster.dev.fault(fault, await ada.worker(), 1);
+    await expect.poll(() => ada.events(/^handoff/)).toHaveLength(done + 1);
+    await rig.cluster.whole();
+    await flowing();
+  }
+  const candidates = await ada.stats<{ candidateType: string }>("local-candidate");
+  expect(new Set(candidates.map(({ candidateType }) => candidateType))).toEqual(new Set(["relay"]));
+  expect(await ada.connections()).toEqual([1, 1]);
+});

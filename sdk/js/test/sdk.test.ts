@@ -1,0 +1,144 @@
+// What an application can do with the SDK, in each browser, against the real cluster.
+import { afterEach, describe, expect, onTestFinished, test } from "vitest";
+import type { Engine } from "./browsers.js";
+import { Link } from "./link.js";
+import { Participant, sleep, smallCamera } from "./participant.js";
+import { useRig } from "./rig.js";
+
+const rig = useRig();
+let present: Participant[] = [];
+let rooms = 0;
+
+async function join(engine: Engine, name: string, link?: Link): Promise<Participant> {
+  const participant = await Participant.join(rig, engine, `room ${rooms}`, name, { link });
+  present.push(participant);
+  return participant;
+}
+
+function openLink(): Link {
+  const link = new Link();
+  onTestFinished(() => link.close());
+  return link;
+}
+
+afterEach(async () => {
+  const errors = await Promise.all(present.map((each) => each.events(/^error (?!unreachable)/)));
+  await Promise.all(present.map((each) => each.leave()));
+  [present, rooms] = [[], rooms + 1];
+  expect(errors.flat()).toEqual([]);
+});
+
+describe.each([
+  ["chromium", "firefox"],
+  ["firefox", "chromium"],
+] as const)("%s, with %s", (engine, other) => {
+  test("layers follow the viewer's element, and hidden video stops", async () => {
+    const [ada, bob] = await Promise.all([join(other, "ada"), join(engine, "bob")]);
+    await ada.publish({ width: 960, fps: 10 });
+    const style = (css: string) =>
+      bob.page.evaluate((css) => probe.videos["ada camera"]?.setAttribute("style", css), css);
+    const width = () => bob.page.evaluate(() => probe.videos["ada camera"]?.videoWidth);
+    const sending = () =>
+      ada.page.evaluate(() => {
+        const camera = probe.connections[0]?.getSenders().find(({ track }) => track?.kind === "video");
+        return camera?.getParameters().encodings.map(({ active }) => active);
+      });
+    await bob.sees("ada camera");
+    await style("width: 200px; height: 112px");
+    await expect.poll(width).toBe(240);
+    await expect.poll(sending).toEqual([true, false, false]);
+    await style("width: 960px; height: 540px");
+    await expect.poll(width).toBe(960);
+
+    const framesIn = async (ms: number) => {
+      const count = async () => (await bob.inbound("video"))[0]?.framesReceived ?? Number.NaN;
+      const before = await count();
+      await sleep(ms);
+      return (await count()) - before;
+    };
+    await style("display: none");
+    await expect.poll(() => framesIn(500)).toBe(0);
+    await style("");
+    await bob.sees("ada camera");
+  });
+
+  test("mutes, shares a screen twice, and comes back from a dead connection", async () => {
+    const link = openLink();
+    const [ada, bob] = await Promise.all([join(engine, "ada", link), join(other, "bob")]);
+    await Promise.all([ada.publish(), bob.publish()]);
+    await expect.poll(() => bob.events(/^talkers/)).toContain("talkers ada,bob");
+
+    const mute = (muted: boolean) =>
+      ada.page.evaluate(async (muted) => {
+        const all = [...probe.publications.values()];
+        const told = all.map((publication) => publication.setMuted(muted));
+        const enabledAtOnce = all.map(({ track }) => track.enabled);
+        await Promise.all(told);
+        return enabledAtOnce;
+      }, muted);
+    const tracks = () => bob.page.evaluate(() => [...probe.room.tracks.values()]);
+    expect(await mute(true)).toEqual([false, false]);
+    await expect.poll(async () => (await tracks()).filter(({ muted }) => muted)).toHaveLength(2);
+    await mute(false);
+    await Promise.all([bob.sees("ada camera"), bob.hears(1)]);
+
+    const share = () => ada.page.evaluate((c) => probe.film({ ...c, source: "screen" }), smallCamera);
+    await share();
+    await bob.sees("ada screen");
+    await ada.page.evaluate(() => probe.publications.get("screen")?.unpublish());
+    await share();
+    await bob.sees("ada screen", "ada camera");
+
+    const before = await tracks();
+    link.cut = true;
+    await expect.poll(async () => (await ada.connections())[0]).toBe(2);
+    link.cut = false;
+    await Promise.all([
+      ada.sees("bob camera"),
+      ada.hears(1),
+      bob.sees("ada screen", "ada camera"),
+      bob.hears(1),
+    ]);
+    expect(await tracks()).toEqual(before);
+    expect(await bob.events(/^left/)).toEqual([]);
+  });
+});
+
+test("H.264 is forwarded through a kill, and refused clearly where it cannot be played", async () => {
+  const [ada, bob, eve] = await Promise.all([
+    join("chromium", "ada"),
+    join("chromium", "bob"),
+    join("firefox", "eve"),
+  ]);
+  await ada.publish({ ...smallCamera, codec: "h264" });
+  await bob.sees("ada camera");
+  await rig.cluster.dev.fault("kill", await ada.worker(), 1);
+  await expect.poll(() => bob.events(/^handoff/)).toHaveLength(1);
+  await bob.sees("ada camera");
+  const [codecs, [video]] = [await bob.stats<RTCStats>("codec"), await bob.inbound("video")];
+  expect(codecs.find(({ id }) => id === video?.codecId)).toMatchObject({ mimeType: "video/H264" });
+
+  // Firefox has H.264 only once it has downloaded a plug-in.
+  const plays = await eve.page.evaluate(() =>
+    JSON.stringify(RTCRtpReceiver.getCapabilities("video")).includes("H264"),
+  );
+  if (plays) await eve.sees("ada camera");
+  else expect(await eve.events(/^unplayable/)).toEqual([expect.stringContaining("cannot play h264")]);
+});
+
+test("refusals name their cause", async () => {
+  const page = await rig.browsers.open("chromium");
+  const refusal = page.evaluate(
+    (url) => probe.join({ url, token: "x" }).catch(({ code }) => code),
+    rig.cluster.gateways,
+  );
+  expect(await refusal).toBe("unauthenticated");
+
+  const link = openLink();
+  link.cut = true;
+  const ada = await join("chromium", "ada", link);
+  expect(await ada.page.evaluate(() => probe.room.end().catch(({ code }) => code))).toBe("forbidden");
+  await expect.poll(() => ada.events(/^error unreachable/)).not.toEqual([]);
+  link.cut = false;
+  await expect.poll(() => ada.events(/^state/)).toEqual(["state connected"]);
+});
