@@ -157,3 +157,11 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestDrawsAreValid(t *testing.T) {
+	for seed := range uint64(500) {
+		if s, err := Parse([]byte(Draw(seed))); err != nil || len(s.Faults) < 3 {
+			t.Fatalf("%v:\n%s", err, Draw(seed))
+		}
+	}
+}

@@ -1,0 +1,71 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/lanternwork/lantern/internal/sim/scenario"
+)
+
+func onHosts(t *testing.T, text, hosts string) Config {
+	t.Helper()
+	s, err := scenario.Parse([]byte(text))
+	if err != nil {
+		t.Fatal(err)
+	}
+	cfg := Config{Scenario: s, Credentials: "credentials"}
+	for spelled := range strings.FieldsSeq(hosts) {
+		host, err := ParseHost(t.Context(), spelled)
+		if err != nil {
+			t.Fatal(err)
+		}
+		cfg.Hosts = append(cfg.Hosts, host)
+	}
+	return cfg
+}
+
+const manyRooms = `
+duration: 9s
+rooms: [{count: 900, size: {min: 2, max: 90, mean: 9}, without_media: 90%}]
+`
+
+func TestHostsShareTheRoomsEvenly(t *testing.T) {
+	cfg := onHosts(t, manyRooms, "127.0.0.1 127.0.0.2=worker 127.0.0.3=clients+store")
+	dealt := map[string]bool{}
+	var people, withMedia [3]int
+	for cfg.Host = range cfg.Hosts {
+		for _, room := range cfg.deal(cfg.Scenario.Rooms()) {
+			if dealt[room.Name] {
+				t.Errorf("%s is on two hosts", room.Name)
+			}
+			dealt[room.Name] = true
+			people[cfg.Host] += room.Size
+			withMedia[cfg.Host] += room.Size * rank(room.Media.Kind != scenario.None)
+		}
+	}
+	if len(dealt) != 900 {
+		t.Errorf("%d of 900 rooms were dealt", len(dealt))
+	}
+	for _, n := range [][3]int{people, withMedia} {
+		if n[1] != 0 || max(n[0]-n[2], n[2]-n[0]) > 4 {
+			t.Errorf("the hosts have %v people", n)
+		}
+	}
+}
+
+func TestCheck(t *testing.T) {
+	for _, c := range []struct{ hosts, fault, want string }{
+		{"127.0.0.1 127.0.0.1", "", "given twice"},
+		{"127.0.0.1=store+worker+clients", "", "no host takes the gateway role"},
+		{"127.0.0.1=store+worker+gateway", "", "no host takes the clients role"},
+		{"127.0.0.1 127.0.0.2", "{at: 1s, do: isolate, target: 'store:any', for: 1s}", "partition the real network"},
+		{"127.0.0.1 127.0.0.2", "{at: 1s, do: lose, target: worker, host: 1}", "the worker role alone"},
+		{"", "{at: 1s, do: lose, target: worker, host: 1}", "must be one of --hosts"},
+		{"", "{at: 1s, do: upgrade, target: 'worker:all', binary: ./absent}", "fault 1 (upgrade worker:all): binary"},
+	} {
+		err := onHosts(t, manyRooms+"faults: ["+c.fault+"]", c.hosts).Check()
+		if err == nil || !strings.Contains(err.Error(), c.want) {
+			t.Errorf("%s %s: got %v, want %q", c.hosts, c.fault, err, c.want)
+		}
+	}
+}
