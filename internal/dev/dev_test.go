@@ -1,0 +1,66 @@
+package dev
+
+import (
+	"encoding/json"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/sim/cluster"
+	"github.com/lanternwork/lantern/internal/sim/cluster/clustertest"
+	"github.com/lanternwork/lantern/token"
+)
+
+func TestPanel(t *testing.T) {
+	c := clustertest.Start(t, cluster.Config{StoreNodes: 1, Gateways: 1})
+	handler := newPanel(c, io.Discard).handler()
+	ask := func(method, url, site, body string) (int, string) {
+		request := httptest.NewRequestWithContext(t.Context(), method, url, strings.NewReader(body))
+		request.Header.Set("Sec-Fetch-Site", site)
+		response := httptest.NewRecorder()
+		handler.ServeHTTP(response, request)
+		return response.Code, response.Body.String()
+	}
+	const own, kill = "http://127.0.0.1:7880/dev/", `{"do": "kill", "target": "g1", "for_ms": 500}`
+
+	for _, step := range []struct {
+		url, site, body string
+		status          int
+		answer          string
+	}{
+		{own + "fault", "cross-site", kill, http.StatusForbidden, ""},
+		{own + "fault", "same-site", kill, http.StatusForbidden, ""},
+		{"http://rebound.example:7880/dev/fault", "same-origin", kill, http.StatusForbidden, ""},
+		{own + "fault", "same-origin", `{"do": "kill", "target": "w9"}`, http.StatusBadRequest, `"w9"`},
+		{own + "fault", "same-origin", `{"do": "melt", "target": "g1"}`, http.StatusBadRequest, `"melt"`},
+		{own + "token", "same-origin", `{"name": "Ada"}`, http.StatusBadRequest, ""},
+		{own + "fault", "same-origin", kill, http.StatusOK, `"at_ms"`},
+		{own + "fault", "same-origin", kill, http.StatusConflict, "g1"},
+	} {
+		if status, answer := ask(http.MethodPost, step.url, step.site, step.body); status != step.status || !strings.Contains(answer, step.answer) {
+			t.Fatalf("%+v: got %d %s", step, status, answer)
+		}
+	}
+
+	whole := `{"down":[],"gateways":["` + c.Gateways()[0] + `"]}` + "\n"
+	for deadline := time.Now().Add(30 * time.Second); ; time.Sleep(50 * time.Millisecond) {
+		if _, config := ask(http.MethodGet, own+"config", "same-origin", ""); config == whole {
+			break
+		} else if time.Now().After(deadline) {
+			t.Fatalf("the gateway was not replaced: %s", config)
+		}
+	}
+
+	_, answer := ask(http.MethodPost, own+"token", "same-origin", `{"room": "demo", "name": "Ada"}`)
+	var signed map[string]string
+	if err := json.Unmarshal([]byte(answer), &signed); err != nil {
+		t.Fatal(err)
+	}
+	claims, err := token.Verify([]token.Key{token.Key(c.Admin().TokenKeys()[0])}, signed["token"], time.Now())
+	if err != nil || claims.Room != "demo" || claims.Name != "Ada" || claims.Grants != guestGrants {
+		t.Errorf("the token holds %+v, %v", claims, err)
+	}
+}

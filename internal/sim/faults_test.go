@@ -1,0 +1,98 @@
+//go:build faults
+
+// These tests hold real processes to real deadlines, so they run apart from the others.
+
+package sim_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/lanternwork/lantern/internal/credentials"
+	"github.com/lanternwork/lantern/internal/sim"
+	"github.com/lanternwork/lantern/internal/sim/cluster/clustertest"
+	"github.com/lanternwork/lantern/internal/sim/scenario"
+)
+
+func configure(t *testing.T, name string) sim.Config {
+	t.Helper()
+	played, err := scenario.Load(filepath.Join("testdata", name+".yaml"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return sim.Config{Scenario: played, Binary: clustertest.Binary(t), Progress: t.Output()}
+}
+
+// passed also checks that the run put the servers to the test.
+func passed(t *testing.T, report *sim.Report) {
+	t.Helper()
+	t.Log(report.Summary())
+	if report.ExitCode() != 0 {
+		t.Fatalf("the exit status is %d", report.ExitCode())
+	}
+	if report.PacketsPerS == 0 || report.ChangesPerS == 0 || report.CPU["worker"] == 0 || report.RSS["clients"] == 0 {
+		t.Error("the report shows no load")
+	}
+	for _, fault := range report.Faults {
+		if len(fault.Hit) == 0 || fault.Do != scenario.Add && fault.Gap.Count == 0 {
+			t.Errorf("%s %s hit %v, and measured %d gaps", fault.Do, fault.Target, fault.Hit, fault.Gap.Count)
+		}
+	}
+}
+
+func TestFaults(t *testing.T) {
+	for _, name := range []string{"workers", "isolations", "drains", "store", "gateways"} {
+		t.Run(name, func(t *testing.T) { passed(t, sim.Run(t.Context(), configure(t, name))) })
+	}
+}
+
+func TestFaultsOnSeveralHosts(t *testing.T) {
+	cfg := configure(t, "hosts")
+	cfg.Credentials, cfg.FirstPort = filepath.Join(t.TempDir(), "credentials"), 7000
+	if err := credentials.Init(cfg.Credentials); err != nil {
+		t.Fatal(err)
+	}
+	for i, roles := range []string{"store+clients", "worker+gateway", "worker+clients"} {
+		// Linux answers on all of 127.0.0.0/8. The process id keeps two runs of this test apart.
+		host, err := sim.ParseHost(t.Context(), fmt.Sprintf("127.%d.%d.%d=%s", 1+os.Getpid()/256%250, os.Getpid()%256, i+1, roles))
+		if err != nil {
+			t.Fatal(err)
+		}
+		cfg.Hosts = append(cfg.Hosts, host)
+	}
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux has many loopback addresses")
+	}
+	reports := make([]*sim.Report, len(cfg.Hosts))
+	var shares sync.WaitGroup
+	for cfg.Host = range cfg.Hosts {
+		own := cfg
+		shares.Go(func() { reports[own.Host] = sim.Run(t.Context(), own) })
+	}
+	shares.Wait()
+	passed(t, reports[0])
+	if reports[0].Participants != 24 || reports[1].ExitCode() != 0 || reports[2].ExitCode() != 0 {
+		t.Errorf("%d of 24 people took part; the other hosts say:%s%s", reports[0].Participants, reports[1].Summary(), reports[2].Summary())
+	}
+
+	// Other people's tools read these keys.
+	encoded, err := json.Marshal(reports[0])
+	if err != nil {
+		t.Fatal(err)
+	}
+	for key := range strings.FieldsSeq(`ok participants rooms violations stale_epoch_dropped faults do target hit at_ms
+		affected bystander_moves gap_ms audio_gap_ms video_gap_ms frozen_ms bystander_gap_ms bystander_ack_ms
+		bystander_join_ms slots_rolled join_ms change_ack_ms forward_ms changes_per_s changes_offered_per_s
+		changes_refused joins_refused packets_per_s delivery_ratio keyframes_per_s cpu_s peak_rss_mb groups
+		count p50 p99 p999 max worker gateway store clients`) {
+		if !strings.Contains(string(encoded), `"`+key+`":`) {
+			t.Errorf("the report lacks %q", key)
+		}
+	}
+}
