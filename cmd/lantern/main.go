@@ -25,6 +25,7 @@ type commandLine struct {
 	SimClients  simClientsCommand  `cmd:"" hidden:""`
 	Dev         devCommand         `cmd:"" help:"Run a whole cluster on this machine, with a meeting page."`
 	Store       storeCommand       `cmd:"" help:"Run a store node, which keeps the room logs and places rooms on workers."`
+	Worker      workerCommand      `cmd:"" help:"Run a worker, which owns rooms and forwards their media. SIGTERM drains it."`
 	Gateway     gatewayCommand     `cmd:"" help:"Run a gateway, which holds clients' WebSockets and serves the admin API."`
 	Credentials credentialsCommand `cmd:"" help:"Make and rotate a cluster's certificates and keys."`
 	Token       tokenCommand       `cmd:"" help:"Print an access token."`

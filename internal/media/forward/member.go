@@ -57,6 +57,15 @@ type Member struct {
 	ntpOffset time.Duration
 
 	reports
+	quality Quality
+}
+
+// Quality is how a member's transport has fared under this owner, in packets.
+type Quality struct {
+	RoundTrip time.Duration
+	// Nacked of those Sent were asked for again, and Repaired of those Received
+	// came only when the worker asked.
+	Sent, Nacked, Received, Repaired int
 }
 
 // Add adds a member as the log has it, and keeps nothing of logged that the log
@@ -130,8 +139,11 @@ func (m *Member) Remove() {
 // ID returns the participant's id.
 func (m *Member) ID() uint32 { return m.id }
 
-// KeyedAt returns the log position of the member's keys.
-func (m *Member) KeyedAt() uint64 { return m.keyedAt }
+// Quality returns how the member's transport has fared.
+func (m *Member) Quality() Quality {
+	m.quality.RoundTrip = m.roundTrip
+	return m.quality
+}
 
 // Subscribe points a video slot at a track.
 func (m *Member) Subscribe(sub *signalpb.Subscription) {

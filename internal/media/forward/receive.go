@@ -46,6 +46,7 @@ func (m *Member) Receive(datagram []byte, now time.Duration) bool {
 	}
 	if ok {
 		m.room.counts.Received++
+		m.quality.Received++
 	} else {
 		m.room.counts.Rejected++
 	}
@@ -169,6 +170,7 @@ func (l *layer) retransmitted(p *Packet, now time.Duration) {
 	}
 	p.Index, p.Payload = index.Extend(l.next, binary.BigEndian.Uint16(p.Payload)), p.Payload[2:]
 	if l.first <= p.Index && p.Index < l.next && l.at(p.Index) == nil {
+		l.track.publisher.quality.Repaired++
 		l.admit(p, now)
 	}
 }

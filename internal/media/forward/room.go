@@ -70,8 +70,11 @@ func NewRoom(host Host, scratch *Scratch, settings *logpb.Settings, epoch uint64
 	}
 }
 
-// Publish adds a track.
+// Publish adds a track, unless the Room has it.
 func (r *Room) Publish(info *signalpb.Track) {
+	if r.tracks[info.Id] != nil {
+		return
+	}
 	t := newTrack(r, info)
 	r.tracks[info.Id] = t
 	for _, m := range r.members {
@@ -94,6 +97,15 @@ func (r *Room) Unpublish(id uint32) {
 	}
 	if t.publisher != nil {
 		t.publisher.disown(t)
+	}
+}
+
+// UnpublishAll removes a participant's tracks.
+func (r *Room) UnpublishAll(participant uint32) {
+	for id, t := range r.tracks {
+		if t.info.Participant == participant {
+			r.Unpublish(id)
+		}
 	}
 }
 
@@ -134,9 +146,6 @@ func (r *Room) Flush(now time.Duration) {
 	}
 	r.dirty = r.dirty[:0]
 }
-
-// Dirty reports whether Flush has anything to do.
-func (r *Room) Dirty() bool { return len(r.dirty) > 0 }
 
 // Tick does the work that falls due with time.
 func (r *Room) Tick(now time.Duration) {

@@ -124,6 +124,7 @@ func (m *Member) nack(packet feedback.Packet, now time.Duration) {
 		return
 	}
 	for sequence := range packet.Nacked() {
+		m.quality.Nacked++
 		if !m.downlink.ReadyToRepair(now) || !m.resends.take(now) {
 			return
 		}

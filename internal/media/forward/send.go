@@ -134,6 +134,7 @@ func (m *Member) transmit(stream *index.Stream, at uint64, packet []byte, now ti
 	m.downlink.Sent(uint16(m.transportSequence), len(sealed), now)
 	m.transportSequence++
 	m.room.counts.Sent++
+	m.quality.Sent++
 	m.path.Send(sealed)
 	return true
 }

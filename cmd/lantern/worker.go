@@ -1,0 +1,44 @@
+package main
+
+import (
+	"context"
+	"net/netip"
+	"runtime"
+
+	"github.com/lanternwork/lantern/internal/credentials"
+	"github.com/lanternwork/lantern/internal/worker"
+)
+
+type workerCommand struct {
+	Credentials string `required:"" placeholder:"DIR" help:"The worker folder from 'lantern credentials init'."`
+	Name        string `required:"" help:"A name for logs and for operators."`
+	shardFlags  `embed:""`
+	Listen      string `required:"" placeholder:"HOST:PORT" help:"Where to serve gateways and other workers."`
+	Advertise   string `placeholder:"HOST:PORT" help:"The address that they dial, if it is not --listen."`
+	Ops         string `placeholder:"HOST:PORT" help:"Where to serve /livez, /readyz, /metrics and profiles."`
+
+	Media          netip.AddrPort `required:"" placeholder:"IP:PORT" help:"The first UDP port for media. Each further loop takes the next."`
+	MediaAdvertise []netip.Addr   `placeholder:"IP" help:"The addresses that clients send media to, if they are not that of --media."`
+	Loops          int            `placeholder:"N" help:"Forwarding loops. The default is one for each core."`
+	Capacity       uint16         `default:"5000" help:"The most participants to take."`
+
+	Host string `help:"The machine, so that spare capacity is kept for its loss."`
+	Zone string `help:"The zone that the machine is in."`
+}
+
+func (c *workerCommand) Run(ctx context.Context) (err error) {
+	cfg := worker.Config{
+		Name: c.Name, Host: c.Host, Zone: c.Zone, Build: version(), Listen: c.Listen, Advertise: c.Advertise, Ops: c.Ops,
+		Media: c.Media, MediaAdvertise: c.MediaAdvertise, Loops: c.Loops, Capacity: int(c.Capacity),
+	}
+	if cfg.Loops == 0 {
+		cfg.Loops = runtime.GOMAXPROCS(0)
+	}
+	if cfg.Shards, err = c.shards(); err != nil {
+		return err
+	}
+	if cfg.Credentials, err = credentials.LoadRole(c.Credentials, credentials.Worker); err != nil {
+		return err
+	}
+	return worker.Run(ctx, cfg)
+}

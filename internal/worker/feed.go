@@ -1,0 +1,88 @@
+package worker
+
+import (
+	"slices"
+
+	"github.com/lanternwork/lantern/internal/media/speaker"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// audience is a room's attached sessions, grouped so that a room-wide message
+// is sent once to each gateway.
+type audience struct {
+	groups   []audienceGroup
+	fullFeed []*session
+}
+
+type audienceGroup struct {
+	gateway  *gateway
+	sessions []uint64
+}
+
+func (a *audience) group(g *gateway) int {
+	return slices.IndexFunc(a.groups, func(group audienceGroup) bool { return group.gateway == g })
+}
+
+func (a *audience) add(s *session) {
+	i := a.group(s.gateway)
+	if i < 0 {
+		i, a.groups = len(a.groups), append(a.groups, audienceGroup{gateway: s.gateway})
+	}
+	a.groups[i].sessions = append(a.groups[i].sessions, s.id)
+	if s.person.grants.GetFullFeed() {
+		a.fullFeed = append(a.fullFeed, s)
+	}
+}
+
+func (a *audience) remove(s *session) {
+	i := a.group(s.gateway)
+	if a.groups[i].sessions = without(a.groups[i].sessions, s.id); len(a.groups[i].sessions) == 0 {
+		a.groups = slices.Delete(a.groups, i, i+1)
+	}
+	a.fullFeed = without(a.fullFeed, s)
+}
+
+func (o *owner) broadcast(m *clusterpb.FromWorker) {
+	for _, group := range o.audience.groups {
+		m.Sessions = group.sessions
+		group.gateway.conn.Send(m)
+	}
+}
+
+func delivery(position uint64, event []byte) *clusterpb.FromWorker {
+	return &clusterpb.FromWorker{Kind: &clusterpb.FromWorker_Delivery{Delivery: &clusterpb.Delivery{Position: position, Event: event}}}
+}
+
+// deliver puts a committed position's event in the feeds that it belongs in.
+func (o *owner) deliver(position uint64) {
+	r := o.journal.at(position)
+	if r.event == nil {
+		return
+	}
+	m := delivery(position, r.event)
+	if r.everybody {
+		o.broadcast(m)
+		return
+	}
+	o.people[r.actor].tell(m)
+	if r.other != r.actor {
+		o.people[r.other].tell(m)
+	}
+	for _, s := range o.audience.fullFeed {
+		if id := s.person.id; id != r.actor && id != r.other {
+			s.send(m)
+		}
+	}
+}
+
+// talking announces the talkers. They are no part of the log, so they change
+// even while the store is down.
+func (o *owner) talking(seats [speaker.Seats]uint32) {
+	o.talkers = &signalpb.Talkers{Tracks: without(seats[:], 0)}
+	o.broadcast(o.talkersMessage())
+}
+
+func (o *owner) talkersMessage() *clusterpb.FromWorker {
+	return forClient(o.epoch, &signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Talkers{Talkers: o.talkers}})
+}

@@ -1,0 +1,154 @@
+package worker
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/link"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+const (
+	keepaliveInterval = 100 * time.Millisecond
+	gatewayTimeout    = 10 * time.Second
+)
+
+// gateway is one gateway's link, and the sessions on it.
+type gateway struct {
+	conn     conn
+	mu       sync.Mutex
+	sessions map[uint64]*session
+}
+
+// session is one client connection's attachment to one epoch of a room.
+type session struct {
+	gateway *gateway
+	id      uint64
+	owner   atomic.Pointer[owner]
+	ended   atomic.Bool
+	// person is the owner's alone. It is nil until the client has been attached.
+	person *person
+}
+
+func (w *worker) serveGateway(c *link.Conn) {
+	g := &gateway{conn: c, sessions: map[uint64]*session{}}
+	defer g.drop()
+	go func() {
+		ticker := time.NewTicker(keepaliveInterval)
+		defer ticker.Stop()
+		for {
+			c.Send(&clusterpb.FromWorker{})
+			select {
+			case <-ticker.C:
+			case <-c.Done():
+				return
+			}
+		}
+	}()
+	c.SetReadDeadline(time.Now().Add(gatewayTimeout))
+	for {
+		m := &clusterpb.ToWorker{}
+		if c.Receive(m) != nil {
+			return
+		}
+		if m.GetKeepalive() != nil {
+			c.SetReadDeadline(time.Now().Add(gatewayTimeout))
+		}
+		w.fromGateway(g, m)
+	}
+}
+
+func (w *worker) fromGateway(g *gateway, m *clusterpb.ToWorker) {
+	switch kind := m.Kind.(type) {
+	case *clusterpb.ToWorker_Attach:
+		s := g.open(m.Session)
+		w.route(s, kind.Attach.Room, kind.Attach.Epoch, func(o *owner) { o.attach(s, kind.Attach) })
+	case *clusterpb.ToWorker_Command:
+		s := g.open(m.Session)
+		w.route(s, kind.Command.Room, kind.Command.Epoch, func(o *owner) { o.command(s, kind.Command) })
+	case *clusterpb.ToWorker_Detach:
+		if s := g.session(m.Session); s != nil {
+			s.abandon()
+		}
+	default:
+		if s := g.session(m.Session); s != nil {
+			if o := s.owner.Load(); o != nil {
+				o.post(func() { o.fromClient(s, m) })
+			}
+		}
+	}
+}
+
+func (g *gateway) open(id uint64) *session {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	s := &session{gateway: g, id: id}
+	g.sessions[id] = s
+	return s
+}
+
+func (g *gateway) session(id uint64) *session {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.sessions[id]
+}
+
+// drop ends every session of a link that has closed.
+func (g *gateway) drop() {
+	g.mu.Lock()
+	sessions := slices.Collect(maps.Values(g.sessions))
+	g.mu.Unlock()
+	for _, s := range sessions {
+		s.abandon()
+	}
+}
+
+// route gives the session to an owner. The caller holds the worker's lock, so
+// the owner has not been forgotten, and will look at its mailbox once more.
+func (s *session) route(o *owner, start func(*owner)) {
+	s.owner.Store(o)
+	o.post(func() { o.accept(s, func() { start(o) }) })
+}
+
+// end reports whether the session had not ended before.
+func (s *session) end() bool {
+	s.gateway.mu.Lock()
+	defer s.gateway.mu.Unlock()
+	delete(s.gateway.sessions, s.id)
+	return !s.ended.Swap(true)
+}
+
+// abandon ends a session that the gateway has left.
+func (s *session) abandon() {
+	s.end()
+	if o := s.owner.Load(); o != nil {
+		o.post(func() { o.unbind(s) })
+	}
+}
+
+// detach ends the session, and has the gateway look for the room's owner again.
+func (s *session) detach() {
+	s.finish(&clusterpb.FromWorker{Kind: &clusterpb.FromWorker_Detach{Detach: &clusterpb.Detach{}}})
+}
+
+// finish sends a session's last message.
+func (s *session) finish(m *clusterpb.FromWorker) {
+	if s.end() {
+		s.send(m)
+	}
+}
+
+func (s *session) send(m *clusterpb.FromWorker) {
+	m.Sessions = []uint64{s.id}
+	s.gateway.conn.Send(m)
+}
+
+// forClient wraps a message for the gateway to pass on.
+func forClient(epoch uint64, m *signalpb.ServerMessage) *clusterpb.FromWorker {
+	m.Epoch = epoch
+	return &clusterpb.FromWorker{Kind: &clusterpb.FromWorker_Message{Message: m}}
+}

@@ -1,0 +1,87 @@
+package worker
+
+import (
+	"bytes"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/udp"
+	"github.com/pion/stun/v4"
+)
+
+const (
+	maxAddresses = 8
+	// A nomination moves a peer only if its present address has been this quiet.
+	// Firefox nominates every pair that it checks.
+	nominationQuiet = 500 * time.Millisecond
+)
+
+// receiveCheck is all of an ICE-lite agent (RFC 8445 section 7.3): it answers
+// an authentic Binding request, and ignores anything else.
+func (l *loop) receiveCheck(d udp.Datagram) {
+	request, response := &l.request, &l.response
+	if request.Raw = d.Data; request.Decode() != nil || request.Type != stun.BindingRequest {
+		return
+	}
+	username, _ := request.Get(stun.AttrUsername)
+	ufrag, _, _ := bytes.Cut(username, []byte(":"))
+	p := l.byUfrag[string(ufrag)]
+	if p == nil || !l.enter(p.lane) {
+		return
+	}
+	integrity := stun.NewShortTermIntegrity(p.password)
+	if integrity.Check(request) != nil {
+		return
+	}
+	mapped := stun.XORMappedAddress{IP: d.From.Addr().AsSlice(), Port: int(d.From.Port())}
+	if response.Build(request, stun.BindingSuccess, &mapped, integrity, stun.Fingerprint) != nil {
+		return
+	}
+	l.socket.Queue(d.From, append(l.socket.Buffer(), response.Raw...))
+	if p.passed(d.From, request.Contains(stun.AttrUseCandidate)) {
+		l.heard = l.now
+	}
+}
+
+// passed takes an address that has sent an authentic check, and reports
+// whether it is new.
+func (p *peer) passed(from netip.AddrPort, nominated bool) bool {
+	l, now := p.lane, p.lane.now()
+	fresh := l.loop.byAddress[from] != p
+	if fresh {
+		if p.checked = without(p.checked, from); len(p.checked) == maxAddresses {
+			oldest := p.checked[slices.IndexFunc(p.checked, func(a netip.AddrPort) bool { return a != p.address })]
+			p.forget(oldest)
+			p.checked = without(p.checked, oldest)
+		}
+		p.checked, l.loop.byAddress[from] = append(p.checked, from), p
+	}
+	switch o := l.owner; {
+	case !p.address.IsValid():
+		// Sending starts here, and not at the nomination, which Chromium sends much later.
+		p.address, p.roundTrip = from, now-time.Duration(p.told.Load())
+		if p.member != nil {
+			p.member.GuessRoundTrip(p.roundTrip)
+			resumeSeconds.Observe(p.roundTrip.Seconds())
+		}
+		if l.toPrevious.conn != nil {
+			o.post(func() { delete(o.handoff.unmoved, p.id) })
+		}
+	case nominated && now-p.mediaAt > nominationQuiet:
+		p.address = from
+	}
+	if p.member != nil && !l.cut {
+		p.member.Hear(now)
+	}
+	return fresh
+}
+
+// heardMedia follows a client to wherever its authentic packets now come from.
+func (p *peer) heardMedia(from netip.AddrPort) { p.address, p.mediaAt = from, p.lane.now() }
+
+func (p *peer) forget(address netip.AddrPort) {
+	if byAddress := p.lane.loop.byAddress; byAddress[address] == p {
+		delete(byAddress, address)
+	}
+}

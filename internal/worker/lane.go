@@ -1,0 +1,270 @@
+package worker
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/media/forward"
+	"github.com/lanternwork/lantern/internal/media/speaker"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
+)
+
+const checkpointInterval = 500 * time.Millisecond
+
+// lane is the part of a room that lives on one loop: some of its peers, and a
+// forwarder that knows all of its tracks. The owner builds it, and from install
+// on touches it only through do.
+type lane struct {
+	owner *owner
+	loop  *loop
+	// These are the owner's.
+	installed bool
+	people    int
+
+	media *forward.Room
+	peers map[uint32]*peer
+	// siblings are the room's other lanes, and shared what they have yet to be sent.
+	siblings []*lane
+	shared   *sharedPackets
+	// first marks the lane whose choice of talkers is announced.
+	first bool
+
+	checkpointDue time.Duration
+	checkpointing bool
+
+	// cut says that a drain has stopped the room: what clients send is relayed.
+	running, cut, closed bool
+	toPrevious, toNext   relayQueue
+}
+
+// relayQueue batches datagrams for another worker.
+type relayQueue struct {
+	conn    conn
+	message clusterpb.Relay
+}
+
+func (q *relayQueue) add(participant uint32, datagram []byte) {
+	q.message.Datagrams = append(q.message.Datagrams, &clusterpb.Datagram{Participant: participant, Data: bytes.Clone(datagram)})
+}
+
+func (q *relayQueue) flush() {
+	if q.conn != nil && len(q.message.Datagrams) > 0 {
+		q.conn.Send(&q.message)
+		q.message.Datagrams = nil
+	}
+}
+
+// sharedPackets is one pass's packets, on their way to a lane's siblings. The
+// last sibling to read them returns them to the pool.
+type sharedPackets struct {
+	packets  []forward.Packet
+	payloads []byte
+	readers  countdown
+}
+
+var sharedPool = sync.Pool{New: func() any { return &sharedPackets{} }}
+
+func (l *lane) now() time.Duration { return l.loop.now + l.owner.offset }
+
+// do runs a task on the lane, in order with all earlier ones.
+func (l *lane) do(task func()) {
+	if l.installed {
+		l.post(task)
+	} else {
+		task()
+	}
+}
+
+// post is do for any goroutine, once the lane is installed.
+func (l *lane) post(task func()) { l.loop.inbox.post(laneTask{l, task}) }
+
+// count tracks how many people the owner has put on the lane.
+func (l *lane) count(change int) {
+	l.people += change
+	l.loop.people.Add(int32(change))
+}
+
+func (l *lane) install() {
+	l.installed = true
+	l.post(func() { l.loop.add(l) })
+}
+
+func (l *lane) close() {
+	l.count(-l.people)
+	if l.installed {
+		l.post(func() { l.loop.remove(l) })
+	}
+}
+
+func (l *lane) add(p *peer) {
+	l.peers[p.id] = p
+	if l.running {
+		l.loop.byUfrag[p.ufrag] = p
+	}
+}
+
+func (l *lane) remove(p *peer) {
+	delete(l.peers, p.id)
+	p.close()
+	if p.member != nil {
+		p.member.Remove()
+	}
+}
+
+// tick does the lane's timed work.
+func (l *lane) tick() {
+	if l.cut {
+		return
+	}
+	now := l.now()
+	l.media.Tick(now)
+	if now < l.checkpointDue {
+		return
+	}
+	l.checkpointDue = now + checkpointInterval
+	observeMedia(l.media.TakeCounts())
+	if o := l.owner; !l.checkpointing && o.storeUp() {
+		if checkpoint := l.media.Checkpoint(now); checkpoint != nil {
+			l.checkpointing = true
+			o.post(func() { o.checkpoint(l, checkpoint) })
+		}
+	}
+}
+
+func (o *owner) checkpoint(l *lane, checkpoint *logpb.Checkpoint) {
+	if o.phase != running {
+		return
+	}
+	o.propose(&logpb.Entry{Detail: &logpb.Entry_Checkpoint{Checkpoint: checkpoint}})
+	o.after(func() {
+		l.do(func() {
+			l.checkpointing = false
+			for _, progress := range checkpoint.Progress {
+				if p := l.peers[progress.Participant]; p != nil && p.member != nil {
+					p.member.Commit(progress)
+				}
+			}
+		})
+	})
+}
+
+// flush ends a pass of the loop.
+func (l *lane) flush() {
+	if !l.cut {
+		l.media.Flush(l.now())
+	}
+	l.toPrevious.flush()
+	l.toNext.flush()
+	l.sendShared()
+}
+
+func (l *lane) sendShared() {
+	shared := l.shared
+	if shared == nil {
+		return
+	}
+	l.shared = nil
+	shared.readers.Store(int32(len(l.siblings)))
+	for _, sibling := range l.siblings {
+		sibling.post(func() {
+			for i := range shared.packets {
+				sibling.media.Mirror(&shared.packets[i], sibling.now())
+			}
+			if shared.readers.done() {
+				shared.packets, shared.payloads = shared.packets[:0], shared.payloads[:0]
+				sharedPool.Put(shared)
+			}
+		})
+	}
+}
+
+// Share implements forward.Host.
+func (l *lane) Share(p *forward.Packet) {
+	if len(l.siblings) == 0 {
+		return
+	}
+	if l.shared == nil {
+		l.shared = sharedPool.Get().(*sharedPackets)
+	}
+	s, copied := l.shared, *p
+	s.payloads = append(s.payloads, p.Payload...)
+	copied.Payload = s.payloads[len(s.payloads)-len(p.Payload):]
+	s.packets = append(s.packets, copied)
+}
+
+// Ask implements forward.Host.
+func (l *lane) Ask(track uint32, layer int, urgent bool) {
+	for _, sibling := range l.siblings {
+		sibling.post(func() { sibling.media.Asked(track, layer, urgent, sibling.now()) })
+	}
+}
+
+// Rolling implements forward.Host.
+func (l *lane) Rolling(m *forward.Member) { l.peers[m.ID()].announceSSRCs() }
+
+// Talking implements forward.Host.
+func (l *lane) Talking(seats [speaker.Seats]uint32) {
+	if o := l.owner; l.first {
+		o.post(func() { o.talking(seats) })
+	}
+}
+
+// chooseLane returns the lane for one more participant. Rooms are packed onto
+// few loops, since a loop's wake-ups cost the same however little it does, and
+// a room spills onto another loop only when its own are full.
+func (o *owner) chooseLane() *lane {
+	for _, l := range o.lanes {
+		if l.loop.hasRoom(spillMargin) {
+			return l
+		}
+	}
+	chosen := o.worker.chooseLoop()
+	for _, l := range o.lanes {
+		if l.loop.weight() <= chosen.weight()+float32(spillMargin)/fullLoop {
+			return l
+		}
+	}
+	return o.addLane(chosen)
+}
+
+func (o *owner) addLane(on *loop) *lane {
+	l := &lane{owner: o, loop: on, peers: map[uint32]*peer{}, siblings: slices.Clone(o.lanes), first: len(o.lanes) == 0}
+	l.media = forward.NewRoom(l, &on.scratch, o.state.Settings(), o.epoch, o.clock())
+	// These may be ahead of the commits, whose effects then bring the lane to the same place.
+	for _, track := range o.state.Tracks() {
+		l.media.Publish(track)
+	}
+	if o.phase == running {
+		l.install()
+	}
+	o.eachLane(func(sibling *lane) { sibling.siblings = append(sibling.siblings, l) })
+	o.lanes = append(o.lanes, l)
+	return l
+}
+
+func (o *owner) eachLane(task func(*lane)) {
+	for _, l := range o.lanes {
+		l.do(func() { task(l) })
+	}
+}
+
+// round runs a task on every lane, and then another on the owner. What a lane
+// shared before its task reaches its siblings before anything that then does.
+func (o *owner) round(task func(int, *lane), then func()) {
+	if len(o.lanes) == 0 {
+		then()
+	}
+	left := &countdown{}
+	left.Store(int32(len(o.lanes)))
+	for i, l := range o.lanes {
+		l.do(func() {
+			l.sendShared()
+			if task(i, l); left.done() {
+				o.post(then)
+			}
+		})
+	}
+}

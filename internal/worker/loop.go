@@ -1,0 +1,283 @@
+package worker
+
+import (
+	"context"
+	"math"
+	"net/netip"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/media/forward"
+	"github.com/lanternwork/lantern/internal/udp"
+	"github.com/pion/stun/v4"
+)
+
+const (
+	// A loop polls its socket, because being woken for each packet costs more
+	// than forwarding it. It polls less often once nothing has come for a while.
+	pollInterval, idlePollInterval = 2 * time.Millisecond, 8 * time.Millisecond
+	idleAfter                      = 200 * time.Millisecond
+	// maxBatches bounds a pass, so that a flood cannot keep a loop from its timers.
+	maxBatches = 8
+
+	// A loop that has not finished a pass for stuckAfter stops the heartbeats.
+	// One that finds that it slept for stallTimeout may have been replaced.
+	stuckAfter   = 150 * time.Millisecond
+	stallTimeout = 300 * time.Millisecond
+
+	// A loop takes new rooms up to fullLoop people or the share busyLoop of its
+	// time. Its rooms may then grow by spillMargin before they spill over.
+	fullLoop, spillMargin = 256, 64
+	busyLoop              = 0.5
+	loadWindow            = 250 * time.Millisecond
+)
+
+// socket is the loop's side of udp.Socket.
+type socket interface {
+	Receive() []udp.Datagram
+	Buffer() []byte
+	Queue(to netip.AddrPort, datagram []byte)
+	Flush()
+	Discard()
+}
+
+// loop forwards for the lanes on one socket. Only its inbox, its addresses and
+// its atomics may be used from other goroutines.
+type loop struct {
+	worker    *worker
+	socket    socket
+	addresses []string
+	inbox     *mailbox[laneTask]
+
+	people atomic.Int32
+	// passed is when the last pass ended, or 0 while the loop has nothing to do.
+	passed atomic.Int64
+	busy   atomic.Uint32
+
+	now, tickDue, heard time.Duration
+	worked, measured    time.Duration
+
+	lanes     []*lane
+	swept     bool
+	byUfrag   map[string]*peer
+	byAddress map[netip.AddrPort]*peer
+	// current is the lane to blame for a panic.
+	current *lane
+
+	scratch           forward.Scratch
+	request, response stun.Message
+}
+
+type laneTask struct {
+	lane *lane
+	run  func()
+}
+
+func newLoop(w *worker, s socket, addresses []string) *loop {
+	return &loop{
+		worker: w, socket: s, addresses: addresses, inbox: newMailbox[laneTask](),
+		byUfrag: map[string]*peer{}, byAddress: map[netip.AddrPort]*peer{},
+	}
+}
+
+func (l *loop) progressing(now time.Duration) bool {
+	passed := time.Duration(l.passed.Load())
+	return passed == 0 || now-passed < stuckAfter
+}
+
+// load is the share of its time that the loop has lately been busy.
+func (l *loop) load() float32 { return math.Float32frombits(l.busy.Load()) }
+
+func (l *loop) hasRoom(margin int32) bool {
+	return l.people.Load() < fullLoop+margin && l.load() < busyLoop*float32(fullLoop+margin)/fullLoop
+}
+
+// chooseLoop returns the first loop with room, or else the least loaded.
+func (w *worker) chooseLoop() *loop {
+	least := w.loops[0]
+	for _, l := range w.loops {
+		if l.hasRoom(0) {
+			return l
+		}
+		if l.weight() < least.weight() {
+			least = l
+		}
+	}
+	return least
+}
+
+// weight is 1 for a loop that has just become full.
+func (l *loop) weight() float32 { return max(float32(l.people.Load())/fullLoop, l.load()/busyLoop) }
+
+func (l *loop) run(ctx context.Context) {
+	for ctx.Err() == nil {
+		if rest := l.pass(); len(l.lanes) > 0 {
+			time.Sleep(rest)
+			continue
+		}
+		l.passed.Store(0)
+		l.busy.Store(0)
+		select {
+		case <-l.inbox.filled:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// pass does all that is waiting, and returns how long to rest before the next.
+func (l *loop) pass() time.Duration {
+	start := l.worker.now()
+	more := true
+	for batch := 0; more && batch < maxBatches; batch++ {
+		datagrams := l.socket.Receive()
+		more = len(datagrams) == udp.Batch
+		if l.advance() {
+			datagrams = nil
+		}
+		// After the read, so that the task that made a peer runs before its first check.
+		each(l, l.inbox.take(), l.runTask)
+		each(l, datagrams, l.receive)
+	}
+	if l.advance(); l.now >= l.tickDue {
+		l.tickDue = l.now + forward.TickInterval
+		each(l, l.lanes, l.tick)
+	}
+	each(l, l.lanes, l.flush)
+	l.socket.Flush()
+	l.sweep()
+
+	l.advance()
+	l.passed.Store(int64(max(l.now, 1)))
+	l.measure(l.now - start)
+	switch {
+	case more:
+		return 0
+	case l.now-l.heard > idleAfter:
+		return idlePollInterval
+	}
+	return pollInterval - (l.now - start)
+}
+
+// advance reads the clock, and reports a stall. After one the loop may be a
+// zombie: it drops what it had queued, and waits to hear from each client afresh.
+func (l *loop) advance() (stalled bool) {
+	now := l.worker.now()
+	if stalled = now-l.now > stallTimeout && len(l.lanes) > 0; stalled {
+		stalls.Inc()
+		l.socket.Discard()
+		for _, lane := range l.lanes {
+			lane.media.Silence()
+		}
+	}
+	l.now = now
+	return stalled
+}
+
+func (l *loop) measure(worked time.Duration) {
+	l.worked += worked
+	if window := l.now - l.measured; window >= loadWindow {
+		l.busy.Store(math.Float32bits((l.load() + min(float32(l.worked)/float32(window), 1)) / 2))
+		l.worked, l.measured = 0, l.now
+	}
+}
+
+// each handles items in order. A panic ends the room that was being served,
+// and costs the other rooms nothing.
+func each[T any](l *loop, items []T, handle func(T)) {
+	for len(items) > 0 {
+		func() {
+			defer l.contain()
+			for len(items) > 0 {
+				item := items[0]
+				items, l.current = items[1:], nil
+				handle(item)
+			}
+		}()
+	}
+}
+
+func (l *loop) contain() {
+	cause := recover()
+	if cause == nil {
+		return
+	}
+	if l.current == nil {
+		panic(cause)
+	}
+	o, err := l.current.owner, panicked(cause)
+	l.remove(l.current)
+	o.post(func() { o.fail(err) })
+}
+
+// enter reports whether a lane may run, and notes that it is running.
+func (l *loop) enter(lane *lane) bool {
+	l.current = lane
+	return !lane.closed
+}
+
+func (l *loop) runTask(task laneTask) {
+	if l.enter(task.lane) {
+		task.run()
+	}
+}
+
+func (l *loop) tick(lane *lane) {
+	if l.enter(lane) {
+		lane.tick()
+	}
+}
+
+func (l *loop) flush(lane *lane) {
+	if l.enter(lane) {
+		lane.flush()
+	}
+}
+
+// receive sorts a datagram by its first byte (RFC 7983). Only STUN is taken
+// from an address that has not passed STUN.
+func (l *loop) receive(d udp.Datagram) {
+	if len(d.Data) == 0 {
+		return
+	}
+	if d.Data[0] < 4 {
+		l.receiveCheck(d)
+		return
+	}
+	p := l.byAddress[d.From]
+	if p == nil || !l.enter(p.lane) {
+		return
+	}
+	l.heard = l.now
+	switch first := d.Data[0]; {
+	case first >= 128 && first < 192:
+		if p.receiveMedia(d.Data) {
+			p.heardMedia(d.From)
+		}
+	case first >= 20 && first < 64:
+		p.receiveDTLS(d.Data)
+	}
+}
+
+func (l *loop) add(lane *lane) {
+	lane.running = true
+	l.lanes, l.heard = append(l.lanes, lane), l.now
+	for _, p := range lane.peers {
+		l.byUfrag[p.ufrag] = p
+	}
+}
+
+// remove runs none of the forwarder's code, as that may be what panicked.
+func (l *loop) remove(lane *lane) {
+	lane.closed, l.swept = true, false
+	for _, p := range lane.peers {
+		p.close()
+	}
+}
+
+// sweep forgets closed lanes, which could not be done while going through them.
+func (l *loop) sweep() {
+	if !l.swept {
+		l.lanes, l.swept = slices.DeleteFunc(l.lanes, func(lane *lane) bool { return lane.closed }), true
+	}
+}

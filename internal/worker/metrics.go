@@ -1,0 +1,60 @@
+package worker
+
+import (
+	"github.com/lanternwork/lantern/internal/media/forward"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+var (
+	roomsGauge        = gauge("rooms", "Rooms that the worker runs.")
+	participantsGauge = gauge("participants", "Participants in those rooms.")
+	loadGauge         = gauge("load", "Share of the forwarding loops' time in use.")
+
+	packetsReceived  = counter("packets_received_total", "Authentic SRTP and SRTCP packets.")
+	packetsRejected  = counter("packets_rejected_total", "Forged or replayed packets from addresses that passed STUN.")
+	packetsSent      = counter("packets_sent_total", "SRTP packets, with retransmissions and padding.")
+	packetsResent    = counter("packets_resent_total", "Retransmissions to subscribers.")
+	keyframeRequests = counter("keyframe_requests_total", "Keyframe requests to publishers.")
+	backfills        = counter("backfills_total", "Times that a recent keyframe was fetched by NACK after a crash.")
+	slotsRolled      = counter("slots_rolled_total", "Slots moved to a fresh SSRC.")
+	stalls           = counter("stalls_total", "Times that a loop found it had not run for the failure timeout.")
+	roomFailures     = counter("room_failures_total", "Rooms given up after a panic or an unreadable log.")
+
+	commitSeconds    = histogram("commit_seconds", "From an entry's proposal to its commit.").WithLabelValues()
+	takeoverSeconds  = histogram("takeover_seconds", "From a room's assignment to its running, by the claim's cause.", "cause")
+	resumeSeconds    = histogram("resume_seconds", "From telling a client of its new owner to its first ICE check.").WithLabelValues()
+	clientGapSeconds = histogram("client_gap_seconds", "Media gaps that clients report across handoffs, by cause.", "cause")
+)
+
+const metricPrefix = "lantern_worker_"
+
+func gauge(name, help string) prometheus.Gauge {
+	return promauto.NewGauge(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help})
+}
+
+func counter(name, help string) prometheus.Counter {
+	return promauto.NewCounter(prometheus.CounterOpts{Name: metricPrefix + name, Help: help})
+}
+
+func histogram(name, help string, labels ...string) *prometheus.HistogramVec {
+	buckets := []float64{.002, .005, .01, .025, .05, .1, .15, .25, .4, .6, .85, 1.25, 2, 5}
+	return promauto.NewHistogramVec(prometheus.HistogramOpts{Name: metricPrefix + name, Help: help, Buckets: buckets}, labels)
+}
+
+func observeLoad(h *clusterpb.Heartbeat) {
+	roomsGauge.Set(float64(h.Rooms))
+	participantsGauge.Set(float64(h.Participants))
+	loadGauge.Set(float64(h.Load))
+}
+
+func observeMedia(c forward.Counts) {
+	packetsReceived.Add(float64(c.Received))
+	packetsRejected.Add(float64(c.Rejected))
+	packetsSent.Add(float64(c.Sent))
+	packetsResent.Add(float64(c.Retransmitted))
+	keyframeRequests.Add(float64(c.KeyframeRequests))
+	backfills.Add(float64(c.Backfills))
+	slotsRolled.Add(float64(c.Rolls))
+}

@@ -1,0 +1,260 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"runtime/debug"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+const (
+	tickInterval = time.Second
+	// busyTickInterval serves an owner that is waiting for a handoff to finish.
+	busyTickInterval = 50 * time.Millisecond
+
+	// resumeWindow is how long a participant may have no connection, and a room
+	// no participant. Time without a store quorum does not count.
+	resumeWindow = 30 * time.Second
+)
+
+// phase is where an owner is in its life. It only moves forward.
+type phase int
+
+const (
+	// starting: loading the log, or waiting for a gift. Sessions wait.
+	starting phase = iota
+	running
+	// replaced: a drain has claimed the room. Media flows until the gift is asked for.
+	replaced
+	// relaying: the gift is given, and only datagrams pass through.
+	relaying
+	// releasing: the room has stopped, and the store has yet to confirm that.
+	releasing
+	stopped
+)
+
+// owner runs one room under one epoch. Only name, epoch, shard, revoked, clock
+// and post may be used from other goroutines.
+type owner struct {
+	worker  *worker
+	name    string
+	epoch   uint64
+	shard   int
+	revoked atomic.Bool
+	// offset takes the worker's clock to the room's.
+	offset time.Duration
+	inbox  *mailbox[func()]
+	log    *slog.Logger
+
+	phase    phase
+	since    time.Duration // When the phase began.
+	due      time.Duration
+	ticked   time.Duration
+	released clusterpb.Release_Reason
+	// awake is how long the owner has run with a store quorum, and occupied what
+	// that was when the room last had anybody in it.
+	awake, occupied time.Duration
+
+	// state runs ahead, through every entry proposed. people follows the commits.
+	state   *room.State
+	journal *journal
+	people  map[uint32]*person
+
+	sessions map[*session]bool
+	held     []func()
+	audience audience
+	talkers  *signalpb.Talkers
+
+	lanes   []*lane
+	demands map[uint32]*demand
+	handoff handoff
+}
+
+func newOwner(w *worker, assign *clusterpb.Assign) *owner {
+	name, epoch := assign.Log.Room, assign.Log.Claim.Epoch
+	o := &owner{
+		worker: w, name: name, epoch: epoch, shard: w.store.For(name),
+		offset: time.Duration(assign.TimeUs)*time.Microsecond - w.now(),
+		inbox:  newMailbox[func()](), log: slog.With("room", name, "epoch", epoch),
+		people: map[uint32]*person{}, sessions: map[*session]bool{}, demands: map[uint32]*demand{},
+	}
+	o.since, o.ticked = o.clock(), o.clock()
+	o.post(func() {
+		if err := o.load(assign.Log); errors.Is(err, errEpochUsed) {
+			o.release(clusterpb.Release_REASON_RECLAIM)
+		} else if err != nil {
+			o.fail(err)
+		}
+	})
+	return o
+}
+
+// clock is the room's time. It comes from the store, so owners agree on it.
+func (o *owner) clock() time.Duration { return o.worker.now() + o.offset }
+
+func (o *owner) post(task func()) { o.inbox.post(task) }
+
+func (o *owner) storeUp() bool { return o.worker.store.Available(o.shard) }
+
+func (o *owner) enter(p phase) {
+	o.phase, o.since = p, o.clock()
+	o.due = min(o.due, o.since+busyTickInterval)
+}
+
+func (o *owner) run(ctx context.Context) {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for o.step() {
+		timer.Reset(o.due - o.clock())
+		select {
+		case <-o.inbox.filled:
+		case <-timer.C:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// step does all that is waiting or due, and reports whether the owner lives on.
+func (o *owner) step() bool {
+	for _, task := range o.inbox.take() {
+		o.guard(task)
+	}
+	if o.clock() >= o.due {
+		o.guard(o.tick)
+	}
+	if o.phase == running {
+		o.guard(o.flush)
+	}
+	if o.phase != stopped {
+		return true
+	}
+	// Sessions may have been routed here until the worker forgot the owner.
+	for _, task := range o.inbox.take() {
+		o.guard(task)
+	}
+	return false
+}
+
+// guard keeps a bug in one room from ending the others on this worker.
+func (o *owner) guard(task func()) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			o.fail(panicked(cause))
+		}
+	}()
+	task()
+}
+
+func panicked(cause any) error { return fmt.Errorf("panic: %v\n%s", cause, debug.Stack()) }
+
+func (o *owner) fail(err error) {
+	o.log.Error("room failed", "error", err)
+	roomFailures.Inc()
+	o.release(clusterpb.Release_REASON_PANICKED)
+}
+
+func (o *owner) tick() {
+	now := o.clock()
+	if o.storeUp() {
+		// A long step is a stall, in which nobody could have come back.
+		o.awake += min(now-o.ticked, 2*tickInterval)
+	}
+	o.ticked, o.due = now, now+tickInterval
+	if o.phase != running || o.handoff.previous != nil {
+		o.due = now + busyTickInterval
+	}
+	o.tickHandoff(now)
+	switch o.phase {
+	case running:
+		if o.storeUp() {
+			o.expire()
+			o.snapshot()
+		}
+		o.lowerDemands(now)
+	case releasing:
+		o.due = now + tickInterval/4
+		o.resend()
+	default:
+	}
+}
+
+// expire removes those who have been away too long, and ends an empty room.
+func (o *owner) expire() {
+	if o.state.Size() > 0 {
+		o.occupied = o.awake
+	} else if o.awake-o.occupied > resumeWindow && !o.state.Ended() {
+		o.propose(o.state.Command(0, &signalpb.Change{Kind: &signalpb.Change_End{End: &signalpb.End{}}}))
+	}
+	for id, p := range o.people {
+		if len(p.sessions) == 0 && o.awake-p.absentSince > resumeWindow && o.state.Member(id) != nil {
+			o.propose(o.state.Dismiss(id, signalpb.Leave_REASON_TIMED_OUT))
+		}
+	}
+}
+
+// resend repeats what a new leader may not have heard.
+func (o *owner) resend() {
+	switch o.phase {
+	case running:
+		o.journal.rewind()
+	case releasing:
+		o.worker.store.Send(o.shard, release(o.name, o.epoch, o.released))
+	default:
+	}
+}
+
+// revoke takes the news that the room has a newer claim, or none.
+func (o *owner) revoke(claim *logpb.Claim) {
+	drained := claim.GetCause() == logpb.Claim_CAUSE_DRAINED && claim.Epoch == o.epoch+1
+	switch {
+	case o.phase == relaying || o.phase == stopped || drained && o.phase == replaced:
+	case drained && o.phase == running:
+		o.enter(replaced)
+	default:
+		if claim != nil {
+			o.log.Info("room lost", "to", claim.GetOwner().GetName(), "cause", claim.Cause)
+		}
+		o.stop()
+	}
+}
+
+// release stops the room and gives its epoch back.
+func (o *owner) release(reason clusterpb.Release_Reason) {
+	if o.phase >= releasing {
+		return
+	}
+	if o.revoked.Load() || o.phase > running {
+		o.stop()
+		return
+	}
+	o.released = reason
+	o.enter(releasing)
+	o.resend()
+	o.close()
+}
+
+func (o *owner) stop() {
+	o.enter(stopped)
+	o.worker.forget(o)
+	o.close()
+}
+
+// close lets go of the sessions and the media. Clients are sent nothing that
+// would end their transport, as the next owner continues it.
+func (o *owner) close() {
+	for _, l := range o.lanes {
+		l.close()
+	}
+	o.lanes, o.held = nil, nil
+	o.handoff.close()
+	o.detachAll()
+}

@@ -1,0 +1,117 @@
+package worker
+
+import (
+	"crypto/rand"
+	"net/netip"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/media/forward"
+	"github.com/lanternwork/lantern/internal/media/index"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// peer is the worker's end of one transport, under one epoch. It belongs to its
+// lane, but for the fields that never change.
+type peer struct {
+	lane *lane
+	id   uint32
+	// The ICE credentials are new for each epoch, so a check names its owner.
+	ufrag, password string
+	fingerprint     []byte
+	// told is when the client was last sent its Route.
+	told atomic.Int64
+
+	// address is where to send, and checked all that have passed STUN, oldest first.
+	address netip.AddrPort
+	checked []netip.AddrPort
+	// mediaAt is when address last brought authentic media.
+	mediaAt time.Duration
+	// roundTrip is the time from the Route to the first check, which bounds it.
+	roundTrip time.Duration
+
+	handshake *handshake
+	// lastFlight is kept to answer a client that did not get it.
+	lastFlight [][]byte
+	// member is nil until the keys have committed.
+	member *forward.Member
+}
+
+func newPeer(l *lane, id uint32, fingerprint []byte) *peer {
+	return &peer{lane: l, id: id, ufrag: rand.Text()[:16], password: rand.Text(), fingerprint: fingerprint}
+}
+
+// key adds the peer to the forwarder.
+func (p *peer) key(logged *logpb.Member, keys *index.Keys) {
+	p.member = p.lane.media.Add(logged, keys, p, p.lane.owner.clock())
+}
+
+// start begins the media of a transport whose keys have just committed.
+func (p *peer) start(logged *logpb.Member, keys *index.Keys, lastFlight [][]byte) {
+	p.key(logged, keys)
+	p.member.Begin(logged)
+	p.member.GuessRoundTrip(p.roundTrip)
+	p.handshake, p.lastFlight = nil, lastFlight
+	p.sendLastFlight()
+	p.member.Hear(p.lane.now())
+}
+
+func (p *peer) close() {
+	loop := p.lane.loop
+	delete(loop.byUfrag, p.ufrag)
+	for _, address := range p.checked {
+		p.forget(address)
+	}
+	if p.handshake != nil {
+		p.handshake.cancel()
+	}
+}
+
+// Buffer implements forward.Path.
+func (p *peer) Buffer() []byte { return p.lane.loop.socket.Buffer() }
+
+// Send implements forward.Path. Until a client has found this worker, the old
+// owner of a drain is the way to it.
+func (p *peer) Send(datagram []byte) {
+	if p.address.IsValid() {
+		p.lane.loop.socket.Queue(p.address, datagram)
+	} else if relay := &p.lane.toPrevious; relay.conn != nil {
+		relay.add(p.id, datagram)
+	}
+}
+
+func (p *peer) sendCopy(datagram []byte) { p.Send(append(p.Buffer(), datagram...)) }
+
+// receiveMedia takes SRTP or SRTCP, and reports whether it was authentic and new.
+func (p *peer) receiveMedia(datagram []byte) bool {
+	if p.lane.cut {
+		p.lane.toNext.add(p.id, datagram)
+		return false
+	}
+	return p.member != nil && p.member.Receive(datagram, p.lane.now())
+}
+
+func (p *peer) subscribe(sub *signalpb.Subscription) {
+	if p.member != nil {
+		p.member.Subscribe(sub)
+	}
+}
+
+func (p *peer) outrun(ssrcs []uint32) {
+	p.member.Outrun(ssrcs)
+	p.announceSSRCs()
+}
+
+func (p *peer) confirm(ssrcs []uint32) {
+	if p.member != nil {
+		p.member.Confirm(ssrcs)
+		p.announceSSRCs()
+	}
+}
+
+func (p *peer) announceSSRCs() {
+	o := p.lane.owner
+	ssrcs, confirm := p.member.SSRCs()
+	o.post(func() { o.rolled(p, ssrcs, confirm) })
+}

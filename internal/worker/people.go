@@ -1,0 +1,182 @@
+package worker
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/media/index"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+	"google.golang.org/protobuf/proto"
+)
+
+// person is what the owner keeps for a participant whose join has committed.
+type person struct {
+	id         uint32
+	identity   string
+	secretHash []byte
+	grants     *signalpb.Grants
+	tracks     []uint32
+
+	sessions []*session
+	// absentSince is on the owner's awake clock.
+	absentSince time.Duration
+	reported    bool
+
+	// The transport: its end on a loop, and what the client is told of it.
+	peer      *peer
+	transport uint64
+	keyed     bool
+	ssrcs     []uint32
+	confirm   bool
+}
+
+func (o *owner) addPerson(who *signalpb.Participant, credentials *logpb.Credentials) *person {
+	p := &person{id: who.Id, identity: who.Identity, secretHash: credentials.SecretHash, grants: credentials.Grants, absentSince: o.awake}
+	o.people[p.id] = p
+	return p
+}
+
+// connect gives a participant a new transport, which has no keys yet.
+func (o *owner) connect(p *person, transport *signalpb.Transport, counter uint64) {
+	peer := newPeer(o.chooseLane(), p.id, transport.Fingerprint)
+	p.peer, p.transport, p.keyed, p.confirm, p.ssrcs = peer, counter, false, false, nil
+	for number := index.FirstAudio; number < index.FirstVideo+int(transport.VideoSlots); number++ {
+		p.ssrcs = append(p.ssrcs, index.InitialSSRC(number))
+	}
+	peer.lane.count(1)
+	peer.lane.do(func() { peer.lane.add(peer) })
+}
+
+func (o *owner) disconnect(p *person) {
+	peer, identity := p.peer, p.identity
+	peer.lane.count(-1)
+	peer.lane.do(func() {
+		if peer.member != nil {
+			q := peer.member.Quality()
+			o.log.Info("transport ended", "participant", peer.id, "identity", identity,
+				"round_trip_ms", q.RoundTrip.Milliseconds(), "sent", q.Sent, "nacked", q.Nacked, "received", q.Received, "repaired", q.Repaired)
+		}
+		peer.lane.remove(peer)
+	})
+}
+
+func (o *owner) routeOf(p *person) *signalpb.Route {
+	p.peer.told.Store(int64(o.clock()))
+	return &signalpb.Route{
+		Transport: p.transport, Addresses: p.peer.lane.loop.addresses,
+		IceUfrag: p.peer.ufrag, IcePassword: p.peer.password, Fingerprint: o.worker.fingerprint,
+		Keyed: p.keyed, Ssrcs: p.ssrcs, Confirm: p.confirm,
+	}
+}
+
+func (o *owner) sendRoute(p *person) {
+	p.tell(forClient(o.epoch, &signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Route{Route: o.routeOf(p)}}))
+}
+
+// personOf returns whose transport a peer is, or nil if it has been replaced.
+func (o *owner) personOf(peer *peer) *person {
+	if p := o.people[peer.id]; o.phase == running && p != nil && p.peer == peer {
+		return p
+	}
+	return nil
+}
+
+// rolled takes a lane's news of a transport's SSRCs.
+func (o *owner) rolled(peer *peer, ssrcs []uint32, confirm bool) {
+	if p := o.personOf(peer); p != nil {
+		news := !slices.Equal(p.ssrcs, ssrcs)
+		if p.ssrcs, p.confirm = ssrcs, confirm; news {
+			o.sendRoute(p)
+		}
+	}
+}
+
+// outrunBy reports whether a client names an SSRC that this owner does not know.
+func (p *person) outrunBy(named []uint32) bool {
+	for i := range min(len(named), len(p.ssrcs)) {
+		if p.keyed && named[i] > p.ssrcs[i] {
+			return true
+		}
+	}
+	return false
+}
+
+// sealContext ties sealed keys to their place, so that they open nowhere else.
+func (o *owner) sealContext(participant uint32) []byte {
+	return append(binary.BigEndian.AppendUint32(nil, participant), o.name...)
+}
+
+// handshaken logs a transport's keys. Only when they have committed does the
+// client get the handshake's last flight, and any media.
+func (o *owner) handshaken(peer *peer, keys *index.Keys, lastFlight [][]byte) {
+	p, member := o.personOf(peer), o.state.Member(peer.id)
+	if p == nil || member == nil || member.TransportCounter != p.transport {
+		return
+	}
+	sealed := o.worker.keys.Seal(keys[:], o.sealContext(p.id))
+	o.propose(&logpb.Entry{Detail: &logpb.Entry_Keys{Keys: &logpb.Keys{Participant: p.id, Sealed: sealed}}})
+	logged := proto.CloneOf(member)
+	o.after(func() {
+		p.keyed = true
+		peer.lane.do(func() { peer.start(logged, keys, lastFlight) })
+	})
+}
+
+// enact makes a committed entry take effect.
+func (o *owner) enact(entry *logpb.Entry) {
+	event := entry.Event
+	switch kind := event.GetKind().(type) {
+	case *signalpb.Event_Joined:
+		o.connect(o.addPerson(kind.Joined, entry.GetCredentials()), entry.GetCredentials().Transport, 0)
+	case *signalpb.Event_Left:
+		p := o.people[kind.Left.Participant]
+		o.hangUpOn(p, "the participant has left the room")
+		o.disconnect(p)
+		delete(o.people, p.id)
+		for _, track := range p.tracks {
+			delete(o.demands, track)
+		}
+		o.eachLane(func(l *lane) { l.media.UnpublishAll(p.id) })
+	case *signalpb.Event_Published:
+		o.addTrack(kind.Published)
+		o.eachLane(func(l *lane) { l.media.Publish(kind.Published) })
+	case *signalpb.Event_Unpublished:
+		o.removeTrack(kind.Unpublished.Track)
+		o.eachLane(func(l *lane) { l.media.Unpublish(kind.Unpublished.Track) })
+	case *signalpb.Event_Muted:
+		o.eachLane(func(l *lane) { l.media.Mute(kind.Muted.Track, kind.Muted.Muted) })
+	case *signalpb.Event_Subscribed:
+		o.raiseDemand(kind.Subscribed)
+		peer := o.people[event.Actor].peer
+		peer.lane.do(func() { peer.subscribe(kind.Subscribed) })
+	case *signalpb.Event_Reconnected:
+		p := o.people[event.Actor]
+		o.disconnect(p)
+		o.connect(p, entry.GetTransport(), event.Counter)
+		o.sendRoute(p)
+	case *signalpb.Event_Ended:
+		for _, p := range o.people {
+			o.hangUpOn(p, "the room has ended")
+		}
+		// After whatever else waits for this entry, such as the command's answer.
+		o.post(func() { o.release(clusterpb.Release_REASON_ENDED) })
+	}
+}
+
+func (o *owner) addTrack(track *signalpb.Track) {
+	p := o.people[track.Participant]
+	p.tracks = append(p.tracks, track.Id)
+	if len(track.Layers) > 1 {
+		o.demands[track.Id] = newDemand(track, o.clock())
+	}
+}
+
+func (o *owner) removeTrack(track uint32) {
+	delete(o.demands, track)
+	for _, p := range o.people {
+		p.tracks = without(p.tracks, track)
+	}
+}

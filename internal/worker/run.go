@@ -1,0 +1,197 @@
+package worker
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"sync"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/credentials"
+	"github.com/lanternwork/lantern/internal/link"
+	"github.com/lanternwork/lantern/internal/ops"
+	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/shards"
+	"github.com/lanternwork/lantern/internal/udp"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/pion/dtls/v3/pkg/crypto/selfsign"
+)
+
+const (
+	heartbeatInterval = 25 * time.Millisecond
+	// A stopping worker waits this long with no rooms, for any that the store
+	// gave it before it heard.
+	stopLinger = 200 * time.Millisecond
+)
+
+// Config describes a worker.
+type Config struct {
+	Name, Host, Zone, Build string
+	Credentials             *credentials.Set
+	// Shards holds each shard's store addresses.
+	Shards [][]string
+	// Listen is for gateways and other workers, which dial Advertise if it is set.
+	Listen, Advertise string
+	// Loop i binds Media's port plus i, or a free one if that is 0. Clients are
+	// told MediaAdvertise, or else Media's own address.
+	Media          netip.AddrPort
+	MediaAdvertise []netip.Addr
+	Loops          int
+	// Capacity is the most participants that the worker takes.
+	Capacity int
+	Ops      string
+}
+
+// Run serves until ctx ends, and then until every room has been drained away.
+func Run(ctx context.Context, cfg Config) error {
+	// Everything must go on working during the drain.
+	life, end := context.WithCancel(context.WithoutCancel(ctx))
+	var background sync.WaitGroup
+	defer background.Wait()
+	defer end()
+
+	w, err := newWorker(cfg.Name, cfg.Credentials)
+	if err != nil {
+		return err
+	}
+	if err := w.openLoops(life, cfg, &background); err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", cfg.Listen)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = listener.Close() }()
+	self := &logpb.Worker{Id: rand.Uint64() | 1, Name: cfg.Name, Address: cfg.Advertise}
+	if self.Address == "" {
+		bound := listener.Addr().(*net.TCPAddr)
+		if bound.IP.IsUnspecified() {
+			return fmt.Errorf("others cannot dial %s: listen on one address, or give --advertise", bound)
+		}
+		self.Address = bound.String()
+	}
+
+	w.launch = func(o *owner) { background.Go(func() { o.run(life) }) }
+	w.fetchGift = func(o *owner, from *logpb.Worker) {
+		background.Go(func() { fetchGift(life, o, from.Address, cfg.Credentials.ClientTLS(credentials.Worker)) })
+	}
+	// The callbacks take w.mu before they use w.store, so they wait for it to be set.
+	w.mu.Lock()
+	stores := shards.Dial(life, shards.Config{
+		Shards: cfg.Shards, TLS: cfg.Credentials.ClientTLS(credentials.Store),
+		Hello:    &clusterpb.Hello{Worker: self, Version: room.Version, Build: cfg.Build, Host: cfg.Host, Zone: cfg.Zone},
+		OnLeader: w.sync, OnMessage: w.fromStore,
+	})
+	w.store = stores
+	w.mu.Unlock()
+	background.Go(func() { link.Serve(life, listener, cfg.Credentials.ServerTLS(), w.serve) })
+
+	if err := ops.Serve(life, cfg.Ops, func() bool { return ctx.Err() == nil && allAvailable(stores) }); err != nil {
+		return err
+	}
+	slog.Info("worker started", "name", cfg.Name, "address", self.Address, "media", w.loops[0].addresses, "loops", cfg.Loops)
+	w.beat(ctx, stores, cfg.Capacity)
+	slog.Info("worker drained", "name", cfg.Name)
+	return nil
+}
+
+func newWorker(name string, keys sealer) (*worker, error) {
+	// No successor needs this certificate: it takes the SRTP keys from the log.
+	certificate, err := selfsign.GenerateSelfSigned()
+	if err != nil {
+		return nil, err
+	}
+	fingerprint, start := sha256.Sum256(certificate.Certificate[0]), time.Now()
+	return &worker{
+		name: name, keys: keys, certificate: certificate, fingerprint: fingerprint[:],
+		now:    func() time.Duration { return time.Since(start) },
+		owners: map[string][]*owner{}, started: map[string]uint64{}, early: map[string][]earlyAttach{},
+	}, nil
+}
+
+func (w *worker) openLoops(ctx context.Context, cfg Config, background *sync.WaitGroup) error {
+	public := cfg.MediaAdvertise
+	if len(public) == 0 {
+		if cfg.Media.Addr().IsUnspecified() {
+			return fmt.Errorf("clients cannot send to %s: bind one address, or give --media-advertise", cfg.Media.Addr())
+		}
+		public = []netip.Addr{cfg.Media.Addr()}
+	}
+	if cfg.Loops < 1 || int(cfg.Media.Port())+cfg.Loops > 1<<16 {
+		return errors.New("--loops must be at least 1, and the loops' ports must end below 65536")
+	}
+	for i := range cfg.Loops {
+		port := cfg.Media.Port()
+		if port != 0 {
+			port += uint16(i)
+		}
+		socket, err := udp.Listen(netip.AddrPortFrom(cfg.Media.Addr(), port))
+		if err != nil {
+			return fmt.Errorf("media port %d: %w", port, err)
+		}
+		var addresses []string
+		for _, ip := range public {
+			addresses = append(addresses, netip.AddrPortFrom(ip, socket.Addr().Port()).String())
+		}
+		l := newLoop(w, socket, addresses)
+		w.loops = append(w.loops, l)
+		background.Go(func() {
+			l.run(ctx)
+			_ = socket.Close()
+		})
+	}
+	return nil
+}
+
+func allAvailable(stores *shards.Set) bool {
+	for shard := range stores.Count() {
+		if !stores.Available(shard) {
+			return false
+		}
+	}
+	return true
+}
+
+// beat sends heartbeats until ctx has ended and no room is left.
+func (w *worker) beat(ctx context.Context, stores *shards.Set, capacity int) {
+	ticker := time.NewTicker(heartbeatInterval)
+	defer ticker.Stop()
+	var busyAt time.Duration
+	for range ticker.C {
+		now := w.now()
+		heartbeat := &clusterpb.Heartbeat{Stopping: ctx.Err() != nil, Rooms: uint32(w.rooms()), Capacity: uint32(capacity)}
+		if !heartbeat.Stopping || heartbeat.Rooms > 0 {
+			busyAt = now
+		} else if now-busyAt > stopLinger {
+			return
+		}
+		w.expire()
+		healthy := true
+		for _, l := range w.loops {
+			healthy = healthy && l.progressing(now)
+			heartbeat.Participants += uint32(l.people.Load())
+			heartbeat.Load += l.load() / float32(len(w.loops))
+		}
+		observeLoad(heartbeat)
+		if healthy {
+			stores.Broadcast(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Heartbeat{Heartbeat: heartbeat}})
+		}
+	}
+}
+
+// serve runs a link from a gateway, or from a successor that wants a gift.
+func (w *worker) serve(c *link.Conn) {
+	switch credentials.PeerRole(c.State()) {
+	case credentials.Gateway:
+		w.serveGateway(c)
+	case credentials.Worker:
+		w.serveSuccessor(c)
+	default:
+	}
+}

@@ -1,0 +1,216 @@
+package worker
+
+import (
+	"crypto/subtle"
+	"slices"
+
+	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+const (
+	// A participant has several sessions while a gateway has yet to notice that
+	// it lost the client. Ending the older one could end the wrong one.
+	maxSessions = 4
+	// maxUncommitted bounds what retries can pile up during a store outage.
+	maxUncommitted = 1 << 16
+	retryAfterMs   = 500
+)
+
+func unavailable() *signalpb.Error {
+	return &signalpb.Error{Code: signalpb.Error_CODE_UNAVAILABLE, Message: "the store has no quorum", RetryAfterMs: retryAfterMs}
+}
+
+// accept takes a new session, and runs start for it once the room is running.
+func (o *owner) accept(s *session, start func()) {
+	switch {
+	case s.ended.Load():
+	case o.phase == starting:
+		o.sessions[s] = true
+		o.held = append(o.held, func() { o.accept(s, start) })
+	case o.phase == running:
+		o.sessions[s] = true
+		start()
+	default:
+		s.detach()
+	}
+}
+
+func (o *owner) attach(s *session, attach *clusterpb.Attach) {
+	if attach.Admission != nil {
+		o.admit(s, attach.Secret, attach.Admission)
+		return
+	}
+	p := o.people[attach.Participant]
+	switch {
+	case p == nil || subtle.ConstantTimeCompare(p.secretHash, room.HashSecret(attach.Secret)) != 1:
+		o.hangUp(s, &signalpb.Error{Code: signalpb.Error_CODE_GONE, Message: "the participant is not in the room"})
+	case attach.Position > o.journal.committed:
+		o.hangUp(s, &signalpb.Error{Code: signalpb.Error_CODE_INVALID, Message: "the position is past the end of the log"})
+	case attach.Position+1 < o.journal.first:
+		o.hangUp(s, &signalpb.Error{Code: signalpb.Error_CODE_REJOIN, Message: "the log no longer reaches back to that position"})
+	case p.outrunBy(attach.Ssrcs):
+		// The Route must not take the client back, so the lane rolls first.
+		named, peer := attach.Ssrcs, p.peer
+		attach.Ssrcs = nil
+		peer.lane.do(func() {
+			peer.outrun(named)
+			o.post(func() { o.accept(s, func() { o.attach(s, attach) }) })
+		})
+	default:
+		o.welcome(s, p, attach.Position, nil)
+	}
+}
+
+func (o *owner) admit(s *session, secret []byte, admission *clusterpb.Admission) {
+	if o.state.Ended() {
+		// The gateway will find the room deleted, and create it anew.
+		o.after(func() { o.unbind(s); s.detach() })
+		return
+	}
+	if o.state.Holder(secret) == 0 {
+		if !admission.Retry && !o.storeUp() {
+			o.hangUp(s, unavailable())
+			return
+		}
+		entries, refusal := o.state.Admit(admission.Participant, secret, admission.Grants, admission.Transport)
+		if refusal != nil {
+			o.hangUp(s, refusal)
+			return
+		}
+		for _, entry := range entries {
+			o.propose(entry)
+		}
+	}
+	id, roster := o.state.Holder(secret), o.state.Roster()
+	o.after(func() { o.welcome(s, o.people[id], roster.Position, roster) })
+}
+
+// welcome binds a session to a participant, and starts its feed after a position.
+func (o *owner) welcome(s *session, p *person, position uint64, roster *signalpb.Roster) {
+	if s.ended.Load() {
+		return
+	}
+	if len(p.sessions) == maxSessions {
+		o.hangUp(p.sessions[0], &signalpb.Error{Code: signalpb.Error_CODE_RESUME, Message: "the participant has newer connections"})
+	}
+	s.person, p.sessions = p, append(p.sessions, s)
+	o.audience.add(s)
+
+	attached := &signalpb.Attached{
+		Room: o.name, Participant: p.id, Worker: o.worker.name,
+		Roster: roster, Route: o.routeOf(p), Seamless: o.handoff.seamless,
+	}
+	if roster != nil {
+		attached.Grants = p.grants
+	}
+	s.send(forClient(o.epoch, &signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Attached{Attached: attached}}))
+	for position < o.journal.committed {
+		position++
+		if r := o.journal.at(position); r.seenBy(p) {
+			s.send(delivery(position, r.event))
+		}
+	}
+	if len(o.talkers.GetTracks()) > 0 {
+		s.send(o.talkersMessage())
+	}
+	for _, track := range p.tracks {
+		if d := o.demands[track]; d != nil {
+			s.send(d.message(o.epoch))
+		}
+	}
+}
+
+func (o *owner) fromClient(s *session, m *clusterpb.ToWorker) {
+	p := s.person
+	if p == nil || o.phase != running {
+		return
+	}
+	switch kind := m.Kind.(type) {
+	case *clusterpb.ToWorker_Request:
+		o.request(s, kind.Request)
+	case *clusterpb.ToWorker_Confirm:
+		peer := p.peer
+		peer.lane.do(func() { peer.confirm(kind.Confirm.Ssrcs) })
+	case *clusterpb.ToWorker_Report:
+		if kind.Report.Epoch == o.epoch && !p.reported {
+			p.reported = true
+			clientGapSeconds.WithLabelValues(o.handoff.cause).Observe(float64(kind.Report.GapMs) / 1000)
+			o.log.Info("client resumed", "participant", p.id, "identity", p.identity, "cause", o.handoff.cause, "gap_ms", kind.Report.GapMs)
+		}
+	}
+}
+
+func (o *owner) request(s *session, request *signalpb.Request) {
+	if !request.Retry && !o.storeUp() {
+		refusal := &signalpb.Refusal{Counter: request.Counter, Error: unavailable()}
+		s.send(forClient(o.epoch, &signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Refusal{Refusal: refusal}}))
+		return
+	}
+	if o.journal.last()-o.journal.committed > maxUncommitted {
+		o.hangUp(s, &signalpb.Error{Code: signalpb.Error_CODE_RESUME, Message: "the room has too many undecided changes", RetryAfterMs: retryAfterMs})
+		return
+	}
+	// A counter that the log has already decided is answered by the feed.
+	if entry := o.state.Request(s.person.id, request.Counter, request.Change); entry != nil {
+		o.propose(entry)
+	}
+}
+
+func (o *owner) command(s *session, command *clusterpb.Command) {
+	answer := func(outcome *signalpb.Event) {
+		o.unbind(s)
+		s.finish(&clusterpb.FromWorker{Kind: &clusterpb.FromWorker_Outcome{Outcome: outcome}})
+	}
+	outcome := o.state.Outcome(command.Id)
+	if outcome == nil {
+		if !command.Retry && !o.storeUp() {
+			answer(&signalpb.Event{Kind: &signalpb.Event_Rejected{Rejected: unavailable()}})
+			return
+		}
+		entry := o.state.Command(command.Id, command.Change)
+		outcome = entry.Event
+		o.propose(entry)
+	}
+	o.after(func() { answer(outcome) })
+}
+
+// hangUp ends a client's connection, with a reason.
+func (o *owner) hangUp(s *session, reason *signalpb.Error) {
+	o.unbind(s)
+	s.finish(forClient(o.epoch, &signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Closed{Closed: reason}}))
+}
+
+func (o *owner) unbind(s *session) {
+	delete(o.sessions, s)
+	if p := s.person; p != nil {
+		o.audience.remove(s)
+		s.person, p.sessions, p.absentSince = nil, without(p.sessions, s), o.awake
+	}
+}
+
+func (o *owner) detachAll() {
+	for s := range o.sessions {
+		s.person = nil
+		s.detach()
+	}
+	clear(o.sessions)
+	o.audience = audience{}
+}
+
+// tell sends a message on each of a participant's sessions.
+func (p *person) tell(m *clusterpb.FromWorker) {
+	if p == nil {
+		return
+	}
+	for _, s := range p.sessions {
+		s.send(m)
+	}
+}
+
+func (o *owner) hangUpOn(p *person, why string) {
+	for _, s := range slices.Clone(p.sessions) {
+		o.hangUp(s, &signalpb.Error{Code: signalpb.Error_CODE_GONE, Message: why})
+	}
+}

@@ -1,0 +1,108 @@
+package worker
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/media/index"
+	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
+)
+
+// errEpochUsed means that the log has entries under this epoch, so some owner
+// has begun its blocks.
+var errEpochUsed = errors.New("the epoch has been run before")
+
+// load is the one takeover path. It serves a new room, a crash and a drain;
+// a drain differs only in waiting for a gift in place of beginning new blocks.
+func (o *owner) load(log *logpb.Log) error {
+	if n := len(log.Records); n == 0 || log.Records[n-1].GetClaim().GetEpoch() != o.epoch {
+		return errEpochUsed
+	}
+	var err error
+	if o.state, err = room.Load(log); err != nil {
+		return err
+	}
+	if version := o.state.Settings().GetVersion(); version > room.Version {
+		return fmt.Errorf("the room needs version %d, and this worker has %d", version, room.Version)
+	}
+	o.journal = newJournal(log, o.state.Position())
+	o.handoff.claim = log.Claim
+	o.handoff.cause = strings.ToLower(strings.TrimPrefix(log.Claim.Cause.String(), "CAUSE_"))
+	drained := log.Claim.Cause == logpb.Claim_CAUSE_DRAINED
+
+	for _, member := range o.state.Members() {
+		p := o.addPerson(member.Participant, member.Credentials)
+		o.connect(p, member.Credentials.Transport, member.TransportCounter)
+		if keys := o.openKeys(member); keys != nil {
+			p.keyed = true
+			p.peer.key(member, keys)
+			if !drained {
+				p.peer.member.Begin(member)
+			}
+		}
+	}
+	for _, track := range o.state.Tracks() {
+		o.addTrack(track)
+	}
+	watched := o.watchedLayers()
+	for id, d := range o.demands {
+		d.layers = max(watched[id], 1)
+	}
+	if drained {
+		o.worker.fetchGift(o, log.Claim.Previous)
+	} else {
+		o.begin()
+	}
+	return nil
+}
+
+// openKeys returns nil for a participant that must make a new handshake.
+func (o *owner) openKeys(member *logpb.Member) *index.Keys {
+	if member.SealedKeys == nil {
+		return nil
+	}
+	plain, err := o.worker.keys.Open(member.SealedKeys, o.sealContext(member.Participant.Id))
+	if err != nil || len(plain) != index.KeysSize {
+		o.log.Warn("cannot open a participant's keys", "participant", member.Participant.Id, "error", err)
+		return nil
+	}
+	return (*index.Keys)(plain)
+}
+
+// begin hands the lanes, which were the owner's to build until now, to their
+// loops, and then tells the clients.
+func (o *owner) begin() {
+	for _, p := range o.people {
+		if p.keyed {
+			p.ssrcs, p.confirm = p.peer.member.SSRCs()
+		}
+	}
+	for _, l := range o.lanes {
+		l.install()
+	}
+	loading := o.clock() - o.since
+	o.enter(running)
+	if o.state.Settings() == nil {
+		o.propose(room.Open())
+	}
+	if o.state.Ended() {
+		o.release(clusterpb.Release_REASON_ENDED)
+		return
+	}
+	held := o.held
+	o.held = nil
+	for _, accept := range held {
+		accept()
+	}
+
+	claim := o.handoff.claim
+	takeoverSeconds.WithLabelValues(o.handoff.cause).Observe(loading.Seconds())
+	if claim.Previous != nil {
+		o.log.Info("room taken over", "from", claim.Previous.Name, "cause", o.handoff.cause, "participants", len(o.people),
+			"claim_to_running", (o.clock() - time.Duration(claim.TimeUs)*time.Microsecond).Round(100*time.Microsecond))
+	}
+}

@@ -1,0 +1,211 @@
+// Package worker is the role that owns rooms and forwards their media.
+//
+// Two kinds of actor do the work, each on its own goroutine with its own
+// mailbox. An owner runs one room's log and sessions. A loop runs one UDP
+// socket. Where they meet is a lane: the part of a room that lives on one loop.
+// An owner tells its lanes only of what has committed, and a loop never waits
+// for an owner.
+package worker
+
+import (
+	"crypto/tls"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"google.golang.org/protobuf/proto"
+)
+
+// attachPatience is how long an Attach waits for the Assign that it outran.
+const attachPatience = time.Second
+
+// store is the worker's side of shards.Set.
+type store interface {
+	For(room string) int
+	Send(shard int, m *clusterpb.ToStore)
+	Available(shard int) bool
+}
+
+// sealer is the worker's side of credentials.Set.
+type sealer interface {
+	Seal(plain, context []byte) []byte
+	Open(sealed, context []byte) ([]byte, error)
+}
+
+// conn is the sending side of a link.
+type conn interface {
+	Send(m proto.Message)
+	Close()
+}
+
+// worker routes what the store and the gateways say to the rooms' owners.
+type worker struct {
+	name        string
+	store       store
+	keys        sealer
+	certificate tls.Certificate
+	fingerprint []byte
+	loops       []*loop
+
+	// now is monotonic. It and the next two are all that an owner knows of the
+	// world, so that tests can run owners in virtual time.
+	now func() time.Duration
+	// launch starts calling the owner's step.
+	launch func(*owner)
+	// fetchGift asks a room's previous owner for its gift, in the background.
+	fetchGift func(o *owner, from *logpb.Worker)
+
+	mu     sync.Mutex
+	owners map[string][]*owner // An older epoch may linger, to relay.
+	// started has the newest epoch that was ever run here. Running one twice
+	// would use its index blocks twice.
+	started map[string]uint64
+	early   map[string][]earlyAttach
+}
+
+// earlyAttach is a session that waits for its epoch.
+type earlyAttach struct {
+	session *session
+	epoch   uint64
+	since   time.Duration
+	start   func(*owner)
+}
+
+// sync tells a shard's new leader what runs here.
+func (w *worker) sync(shard int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	sync := &clusterpb.Sync{}
+	var held []*owner
+	for _, owners := range w.owners {
+		if o := owners[len(owners)-1]; o.shard == shard && !o.revoked.Load() {
+			sync.Holdings = append(sync.Holdings, &clusterpb.Holding{Room: o.name, Epoch: o.epoch})
+			held = append(held, o)
+		}
+	}
+	w.store.Send(shard, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Sync{Sync: sync}})
+	for _, o := range held {
+		o.post(o.resend)
+	}
+}
+
+func (w *worker) fromStore(_ int, m *clusterpb.FromStore) {
+	switch kind := m.Kind.(type) {
+	case *clusterpb.FromStore_Assign:
+		w.assign(kind.Assign)
+	case *clusterpb.FromStore_Revoke:
+		if o := w.owner(kind.Revoke.Room, kind.Revoke.Epoch); o != nil {
+			o.revoked.Store(true)
+			o.post(func() { o.revoke(kind.Revoke.Claim) })
+		}
+	case *clusterpb.FromStore_Acks:
+		for _, ack := range kind.Acks.Acks {
+			if o := w.owner(ack.Room, ack.Epoch); o != nil {
+				o.post(func() { o.journal.commit(ack.Position) })
+			}
+		}
+	}
+}
+
+func (w *worker) assign(assign *clusterpb.Assign) {
+	name, claim := assign.Log.GetRoom(), assign.Log.GetClaim()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.ownerLocked(name, claim.GetEpoch()) != nil {
+		return
+	}
+	if claim.GetEpoch() <= w.started[name] {
+		slog.Warn("refusing to run an epoch again", "room", name, "epoch", claim.GetEpoch())
+		w.store.Send(w.store.For(name), release(name, claim.GetEpoch(), clusterpb.Release_REASON_RECLAIM))
+		return
+	}
+	for _, older := range w.owners[name] {
+		older.post(func() { older.revoke(claim) })
+	}
+	o := newOwner(w, assign)
+	w.started[name] = o.epoch
+	w.owners[name] = append(w.owners[name], o)
+	w.dropEarly(name, func(a earlyAttach) bool {
+		if a.epoch == o.epoch {
+			a.session.route(o, a.start)
+		}
+		return a.epoch == o.epoch
+	})
+	w.launch(o)
+}
+
+func release(room string, epoch uint64, reason clusterpb.Release_Reason) *clusterpb.ToStore {
+	return &clusterpb.ToStore{Kind: &clusterpb.ToStore_Release{Release: &clusterpb.Release{Room: room, Epoch: epoch, Reason: reason}}}
+}
+
+func (w *worker) owner(room string, epoch uint64) *owner {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.ownerLocked(room, epoch)
+}
+
+func (w *worker) ownerLocked(room string, epoch uint64) *owner {
+	for _, o := range w.owners[room] {
+		if o.epoch == epoch {
+			return o
+		}
+	}
+	return nil
+}
+
+func (w *worker) forget(o *owner) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.owners[o.name] = without(w.owners[o.name], o); len(w.owners[o.name]) == 0 {
+		delete(w.owners, o.name)
+	}
+}
+
+func (w *worker) rooms() int {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return len(w.owners)
+}
+
+// route hands a new session to the owner of an epoch, now or when it starts.
+func (w *worker) route(s *session, room string, epoch uint64, start func(*owner)) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	switch o := w.ownerLocked(room, epoch); {
+	case o != nil:
+		s.route(o, start)
+	case epoch <= w.started[room]:
+		s.detach()
+	default:
+		w.early[room] = append(w.early[room], earlyAttach{s, epoch, w.now(), start})
+	}
+}
+
+// expire turns away the sessions whose epoch did not come.
+func (w *worker) expire() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	now := w.now()
+	for room := range w.early {
+		w.dropEarly(room, func(a earlyAttach) bool {
+			late := now-a.since > attachPatience
+			if late {
+				a.session.detach()
+			}
+			return late
+		})
+	}
+}
+
+func (w *worker) dropEarly(room string, drop func(earlyAttach) bool) {
+	if w.early[room] = slices.DeleteFunc(w.early[room], drop); len(w.early[room]) == 0 {
+		delete(w.early, room)
+	}
+}
+
+func without[T comparable](list []T, item T) []T {
+	return slices.DeleteFunc(list, func(other T) bool { return other == item })
+}
