@@ -78,7 +78,7 @@ func (c *conductor) run(own *share.Share, report *Report) error {
 
 // blame fails the run for a share's error, unless it is that of a host meant to be lost.
 func (c *conductor) blame(m *member, err error) {
-	if err != nil && !(m.dispensable && isSilence(err)) {
+	if excused := m.dispensable && isSilence(err); err != nil && !excused {
 		c.fail(err)
 	}
 }

@@ -47,6 +47,15 @@ func Load(path string) (*Scenario, error) {
 
 // Parse reads and checks a scenario.
 func Parse(data []byte) (*Scenario, error) {
+	s, err := decode(data)
+	// Text pasted from a web page looks right, and YAML's own complaint does not say why it is not.
+	if before, _, pasted := bytes.Cut(data, []byte("\u00a0")); err != nil && pasted {
+		err = fmt.Errorf("%w (line %d has a no-break space, which YAML does not take for a space)", err, 1+bytes.Count(before, []byte("\n")))
+	}
+	return s, err
+}
+
+func decode(data []byte) (*Scenario, error) {
 	decoder := yaml.NewDecoder(bytes.NewReader(data))
 	var document, second yaml.Node
 	if err := decoder.Decode(&document); errors.Is(err, io.EOF) {
