@@ -993,6 +993,122 @@ func (x *Error) GetMessage() string {
 	return ""
 }
 
+// Webhook is the body of a webhook request: some of one room's events, in order.
+type Webhook struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Room          string                 `protobuf:"bytes,1,opt,name=room,proto3" json:"room,omitempty"`
+	Events        []*Notice              `protobuf:"bytes,2,rep,name=events,proto3" json:"events,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Webhook) Reset() {
+	*x = Webhook{}
+	mi := &file_adminpb_admin_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Webhook) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Webhook) ProtoMessage() {}
+
+func (x *Webhook) ProtoReflect() protoreflect.Message {
+	mi := &file_adminpb_admin_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Webhook.ProtoReflect.Descriptor instead.
+func (*Webhook) Descriptor() ([]byte, []int) {
+	return file_adminpb_admin_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Webhook) GetRoom() string {
+	if x != nil {
+		return x.Room
+	}
+	return ""
+}
+
+func (x *Webhook) GetEvents() []*Notice {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
+type Notice struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The same in every delivery of the event, and rising as text for a room
+	// name, even across rooms that end and start again.
+	Id string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Such as participant.joined.
+	Type          string          `protobuf:"bytes,2,opt,name=type,proto3" json:"type,omitempty"`
+	Event         *signalpb.Event `protobuf:"bytes,3,opt,name=event,proto3" json:"event,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Notice) Reset() {
+	*x = Notice{}
+	mi := &file_adminpb_admin_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Notice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Notice) ProtoMessage() {}
+
+func (x *Notice) ProtoReflect() protoreflect.Message {
+	mi := &file_adminpb_admin_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Notice.ProtoReflect.Descriptor instead.
+func (*Notice) Descriptor() ([]byte, []int) {
+	return file_adminpb_admin_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Notice) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Notice) GetType() string {
+	if x != nil {
+		return x.Type
+	}
+	return ""
+}
+
+func (x *Notice) GetEvent() *signalpb.Event {
+	if x != nil {
+		return x.Event
+	}
+	return nil
+}
+
 var File_adminpb_admin_proto protoreflect.FileDescriptor
 
 const file_adminpb_admin_proto_rawDesc = "" +
@@ -1070,7 +1186,14 @@ const file_adminpb_admin_proto_rawDesc = "" +
 	"\treachable\x18\x03 \x01(\bR\treachable\"5\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessageB.Z,github.com/lanternwork/lantern/proto/adminpbb\x06proto3"
+	"\amessage\x18\x02 \x01(\tR\amessage\"L\n" +
+	"\aWebhook\x12\x12\n" +
+	"\x04room\x18\x01 \x01(\tR\x04room\x12-\n" +
+	"\x06events\x18\x02 \x03(\v2\x15.lantern.admin.NoticeR\x06events\"Y\n" +
+	"\x06Notice\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
+	"\x04type\x18\x02 \x01(\tR\x04type\x12+\n" +
+	"\x05event\x18\x03 \x01(\v2\x15.lantern.signal.EventR\x05eventB.Z,github.com/lanternwork/lantern/proto/adminpbb\x06proto3"
 
 var (
 	file_adminpb_admin_proto_rawDescOnce sync.Once
@@ -1084,7 +1207,7 @@ func file_adminpb_admin_proto_rawDescGZIP() []byte {
 	return file_adminpb_admin_proto_rawDescData
 }
 
-var file_adminpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_adminpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_adminpb_admin_proto_goTypes = []any{
 	(*CreateRoom)(nil),            // 0: lantern.admin.CreateRoom
 	(*Rooms)(nil),                 // 1: lantern.admin.Rooms
@@ -1099,27 +1222,31 @@ var file_adminpb_admin_proto_goTypes = []any{
 	(*Shard)(nil),                 // 10: lantern.admin.Shard
 	(*Node)(nil),                  // 11: lantern.admin.Node
 	(*Error)(nil),                 // 12: lantern.admin.Error
-	nil,                           // 13: lantern.admin.Status.WorkersEntry
-	(*signalpb.Roster)(nil),       // 14: lantern.signal.Roster
-	(*signalpb.Event)(nil),        // 15: lantern.signal.Event
-	(*timestamppb.Timestamp)(nil), // 16: google.protobuf.Timestamp
+	(*Webhook)(nil),               // 13: lantern.admin.Webhook
+	(*Notice)(nil),                // 14: lantern.admin.Notice
+	nil,                           // 15: lantern.admin.Status.WorkersEntry
+	(*signalpb.Roster)(nil),       // 16: lantern.signal.Roster
+	(*signalpb.Event)(nil),        // 17: lantern.signal.Event
+	(*timestamppb.Timestamp)(nil), // 18: google.protobuf.Timestamp
 }
 var file_adminpb_admin_proto_depIdxs = []int32{
 	2,  // 0: lantern.admin.Rooms.rooms:type_name -> lantern.admin.Room
-	14, // 1: lantern.admin.Room.roster:type_name -> lantern.signal.Roster
+	16, // 1: lantern.admin.Room.roster:type_name -> lantern.signal.Roster
 	4,  // 2: lantern.admin.Log.entries:type_name -> lantern.admin.LogEntry
-	15, // 3: lantern.admin.LogEntry.event:type_name -> lantern.signal.Event
+	17, // 3: lantern.admin.LogEntry.event:type_name -> lantern.signal.Event
 	5,  // 4: lantern.admin.LogEntry.claim:type_name -> lantern.admin.Claim
-	16, // 5: lantern.admin.Claim.time:type_name -> google.protobuf.Timestamp
+	18, // 5: lantern.admin.Claim.time:type_name -> google.protobuf.Timestamp
 	8,  // 6: lantern.admin.Workers.workers:type_name -> lantern.admin.Worker
 	10, // 7: lantern.admin.Status.shards:type_name -> lantern.admin.Shard
-	13, // 8: lantern.admin.Status.workers:type_name -> lantern.admin.Status.WorkersEntry
+	15, // 8: lantern.admin.Status.workers:type_name -> lantern.admin.Status.WorkersEntry
 	11, // 9: lantern.admin.Shard.nodes:type_name -> lantern.admin.Node
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	14, // 10: lantern.admin.Webhook.events:type_name -> lantern.admin.Notice
+	17, // 11: lantern.admin.Notice.event:type_name -> lantern.signal.Event
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_adminpb_admin_proto_init() }
@@ -1143,7 +1270,7 @@ func file_adminpb_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_adminpb_admin_proto_rawDesc), len(file_adminpb_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

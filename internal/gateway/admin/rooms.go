@@ -90,15 +90,10 @@ func (c *call) readLog() (proto.Message, error) {
 	if err != nil {
 		return nil, err
 	}
-	// The claim behind the first records may have been trimmed, but each claim
-	// adds one, so epochs can be counted back from the newest.
-	entries, epoch := make([]*adminpb.LogEntry, len(log.GetRecords())), log.GetClaim().GetEpoch()
-	for i, record := range slices.Backward(log.GetRecords()) {
-		if entries[i], err = logEntry(log.GetFirst()+uint64(i), epoch, record); err != nil {
+	entries := make([]*adminpb.LogEntry, len(log.GetRecords()))
+	for i, epoch := range room.Epochs(log) {
+		if entries[i], err = logEntry(log.GetFirst()+uint64(i), epoch, log.GetRecords()[i]); err != nil {
 			return nil, err
-		}
-		if claim := record.GetClaim(); claim != nil {
-			epoch = claim.GetEpoch() - 1
 		}
 	}
 	return &adminpb.Log{Entries: entries}, nil
@@ -107,7 +102,7 @@ func (c *call) readLog() (proto.Message, error) {
 // logEntry copies only what is known to hold no secret.
 func logEntry(position, epoch uint64, record *logpb.Record) (*adminpb.LogEntry, error) {
 	if claim := record.GetClaim(); claim != nil {
-		return &adminpb.LogEntry{Position: position, Epoch: claim.GetEpoch(), Kind: &adminpb.LogEntry_Claim{Claim: &adminpb.Claim{
+		return &adminpb.LogEntry{Position: position, Epoch: epoch, Kind: &adminpb.LogEntry_Claim{Claim: &adminpb.Claim{
 			Cause: Word(claim.GetCause()), Worker: claim.GetOwner().GetName(), Previous: claim.GetPrevious().GetName(),
 			Time: timestamppb.New(time.UnixMicro(claim.GetTimeUs())),
 		}}}, nil

@@ -1,0 +1,85 @@
+// Package webhook tells an app's server what happens in its rooms: signed, in
+// order for each room, and at least once.
+package webhook
+
+import (
+	"bytes"
+	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/lanternwork/lantern/internal/secret"
+	"github.com/lanternwork/lantern/proto/adminpb"
+)
+
+const (
+	// SignatureHeader holds "t=SECONDS,v1=HEX", where HEX is the HMAC-SHA256 of
+	// the seconds, a dot and the body.
+	SignatureHeader = "Lantern-Signature"
+
+	requestTimeout = 10 * time.Second
+	// maxConnections keeps a takeover of many rooms from swamping the app.
+	maxConnections = 64
+	// maxAnswer is how much of an answer is read so that its connection can be used again.
+	maxAnswer = 64 << 10
+)
+
+// Sender posts to one endpoint. All of a worker's rooms share it.
+type Sender struct {
+	url    string
+	secret []byte
+	client *http.Client
+}
+
+// NewSender reads the signing secret from a file.
+func NewSender(endpoint, secretFile string) (*Sender, error) {
+	if u, err := url.Parse(endpoint); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
+		return nil, errors.New("the webhook URL must look like https://app.example.com/hooks")
+	}
+	key, err := secret.Read(secretFile)
+	if err != nil {
+		return nil, fmt.Errorf("the webhook secret: %w", err)
+	}
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport.MaxConnsPerHost, transport.MaxIdleConnsPerHost = maxConnections, maxConnections
+	return &Sender{url: endpoint, secret: key, client: &http.Client{
+		Transport: transport,
+		Timeout:   requestTimeout,
+		// Following a redirect would turn the POST into a GET, whose success means nothing.
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}}, nil
+}
+
+// post returns errors without the URL, which may hold a secret of the app's.
+func (s *Sender) post(ctx context.Context, m *adminpb.Webhook) error {
+	body, err := protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal(m)
+	if err != nil {
+		return err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, s.url, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	now, mac := time.Now().Unix(), hmac.New(sha256.New, s.secret)
+	_, _ = fmt.Fprintf(mac, "%d.%s", now, body)
+	request.Header.Set(SignatureHeader, fmt.Sprintf("t=%d,v1=%x", now, mac.Sum(nil)))
+	request.Header.Set("Content-Type", "application/json")
+	response, err := s.client.Do(request)
+	if err != nil {
+		return errors.Unwrap(err)
+	}
+	_, _ = io.CopyN(io.Discard, response.Body, maxAnswer)
+	_ = response.Body.Close()
+	if response.StatusCode/100 != 2 {
+		return fmt.Errorf("the endpoint answered %s", response.Status)
+	}
+	return nil
+}
