@@ -8,6 +8,8 @@ import (
 	"log/slog"
 	"net/http"
 	"net/url"
+	"strconv"
+	"strings"
 	"time"
 
 	"go.etcd.io/bbolt"
@@ -49,16 +51,21 @@ type run struct {
 
 type etcdMember = membership.Member
 
-// newEtcdMember puts the ID in the URL, where it does nothing, because etcd
-// refuses two members with one URL and a node overlaps with its predecessor.
+// newEtcdMember keeps the turn in the URL's user, which is never sent. That also
+// gets past etcd's rule that no two members share a URL.
 func newEtcdMember(s seat, address string) *etcdMember {
-	id := types.ID(s.ID)
-	peer := url.URL{Scheme: "https", User: url.User(id.String()), Host: address}
+	peer := url.URL{Scheme: "https", User: url.User(strconv.Itoa(s.Turn)), Host: address}
 	return &etcdMember{
-		ID:             id,
+		ID:             types.ID(s.ID),
 		RaftAttributes: membership.RaftAttributes{PeerURLs: []string{peer.String()}, IsLearner: !s.Voter},
 		Attributes:     membership.Attributes{Name: s.Name},
 	}
+}
+
+func seatOf(member *etcdMember) seat {
+	user, _, _ := strings.Cut(strings.TrimPrefix(member.PeerURLs[0], "https://"), "@")
+	turn, _ := strconv.Atoi(user)
+	return seat{ID: uint64(member.ID), Name: member.Name, Voter: !member.IsLearner, Turn: turn}
 }
 
 // startEtcd shows the node as running only once it has applied its whole log,
@@ -67,8 +74,7 @@ func (m *Member) startEtcd(ctx context.Context, copied replica, from origin) err
 	r := &run{origin: from, base: copied.base, trusted: m.cfg.Credentials.Trusted()}
 	identity, trust := m.cfg.Credentials.Files()
 	logger := etcdLogger(m.log)
-	self := newEtcdMember(seat{ID: m.status().ID}, m.cfg.Peers[m.cfg.Name])
-	urls, err := types.NewURLs(self.PeerURLs)
+	urls, err := types.NewURLs([]string{"https://" + m.cfg.Peers[m.cfg.Name]})
 	if err != nil {
 		return err
 	}

@@ -300,3 +300,51 @@ func TestBadConfig(t *testing.T) {
 		}
 	}
 }
+
+func TestCertificatesRotateUnderARunningStore(t *testing.T) {
+	s := startStore(t, 3)
+	era, certificates := s.era(), []credentials.Kind{credentials.Certificates}
+	cluster := func() (id uint64) {
+		s.eventually("a cluster", func() bool { return s.leader().use(func(m *Member) bool { id = m.status().Cluster; return true }) })
+		return id
+	}
+	before := cluster()
+	defer s.keepWriting()()
+	takenUp := func(step func() error) {
+		old := s.set.Trusted()
+		must(t, step())
+		s.eventually("every node takes up the new authorities", func() bool {
+			return !s.set.Trusted().Equal(old) && !slices.ContainsFunc(s.nodes, func(n *testNode) bool {
+				return !n.use(func(m *Member) bool { return !m.status().StaleTrust })
+			})
+		})
+	}
+	takenUp(func() error { return credentials.Add(s.credentials, certificates) })
+	must(t, credentials.Use(s.credentials))
+	takenUp(func() error { _, err := credentials.Retire(s.credentials, certificates, nil); return err })
+	s.checkWhole(era, s.nodes...)
+	if cluster() != before {
+		t.Error("the store lost its quorum on the way")
+	}
+}
+
+// The leader's last entries are acknowledged before any disk records that they are committed.
+func TestAcknowledgedTailSurvivesItsLeader(t *testing.T) {
+	s := startStore(t, 3)
+	era, leader, followers := s.era(), s.leader(), s.followers()
+	kill(followers[0])
+	s.write(50)
+	kill(followers[1])
+	// As after a power loss, the database is behind the log.
+	behind, err := filepath.Glob(filepath.Join(followers[0].cfg.Data, "*", "member", "snap", "db"))
+	must(t, err)
+	db, err := os.ReadFile(behind[0])
+	must(t, err)
+	current, err := filepath.Glob(filepath.Join(followers[1].cfg.Data, "*", "member", "snap", "db"))
+	must(t, err)
+	must(t, os.WriteFile(current[0], db, 0o600))
+	kill(leader)
+	leader.setDisk("")
+	start(s.nodes...)
+	s.checkWhole(era, s.nodes...)
+}

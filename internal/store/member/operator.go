@@ -17,6 +17,11 @@ import (
 // less than a majority of the data, or with newEra, the store starts a new era.
 // It reports whether it did.
 func Recover(ctx context.Context, set *credentials.Set, addresses map[string]string, gone []string, newEra bool) (bool, error) {
+	for _, name := range gone {
+		if _, ok := addresses[name]; !ok {
+			return false, fmt.Errorf("--gone: %q is not in --peers", name)
+		}
+	}
 	p := newPeers(addresses, set)
 	defer p.client.CloseIdleConnections()
 	rule := ruling{Gone: gone, NewEra: newEra}

@@ -33,34 +33,39 @@ const (
 	remove
 )
 
-// nextChange returns the next step toward granting a request, and whose seat it is about.
+// nextChange returns the next step toward granting a request.
 //
 // With an odd number of voters the dead one goes first, and with an even number
 // the new one comes first. Either way the size of the quorum stays the same: a
 // larger one could halt the store if the newcomer died, and a smaller one would
 // acknowledge writes that only a minority has.
-func nextChange(current seats, nodes int, request seatRequest) (change, uint64) {
-	var predecessor uint64
-	for _, s := range current {
-		if s.Name == request.Name && s.ID != request.ID {
-			if !s.Voter {
-				return remove, s.ID
-			}
-			predecessor = s.ID
+func nextChange(current seats, request seatRequest) (change, seat) {
+	// Finish any replacement that was cut short.
+	for _, old := range current {
+		if slices.ContainsFunc(current, func(s seat) bool { return s.Voter && s.Name == old.Name && s.Turn > old.Turn }) {
+			return remove, old
 		}
 	}
-	voters := current.voters()
-	switch {
-	case !current.has(request.ID) && !request.CaughtUp:
-		return addLearner, request.ID
-	case !current.has(request.ID) || !request.CaughtUp:
-		return noChange, 0
-	case predecessor != 0 && (voters%2 == 1 || voters > nodes || current.votes(request.ID)):
-		return remove, predecessor
-	case !current.votes(request.ID):
-		return promote, request.ID
+	own := seat{ID: request.ID, Name: request.Name}
+	var predecessor seat
+	for _, s := range current {
+		switch {
+		case s.Name != own.Name || s.ID == own.ID:
+		case s.Voter:
+			predecessor, own.Turn = s, s.Turn+1
+		case !request.CaughtUp:
+			return remove, s // An attempt that never finished.
+		}
 	}
-	return noChange, 0
+	switch {
+	case !current.has(own.ID) && !request.CaughtUp:
+		return addLearner, own
+	case !current.has(own.ID) || !request.CaughtUp || current.votes(own.ID):
+		return noChange, seat{}
+	case predecessor.Voter && current.voters()%2 == 1:
+		return remove, predecessor
+	}
+	return promote, own
 }
 
 // grant runs on the leader.
@@ -68,10 +73,7 @@ func (m *Member) grant(ctx context.Context, request seatRequest) error {
 	if !slices.Contains(m.names, request.Name) || request.Name == m.cfg.Name {
 		return fmt.Errorf("%s does not have %s in --peers", m.cfg.Name, request.Name)
 	}
-	return m.changeSeats(ctx, request.Address, func(current seats) (change, seat) {
-		next, id := nextChange(current, len(m.names), request)
-		return next, seat{ID: id, Name: request.Name}
-	})
+	return m.changeSeats(ctx, request.Address, func(current seats) (change, seat) { return nextChange(current, request) })
 }
 
 // changeSeats makes the changes that decide asks for, until it asks for none.

@@ -80,6 +80,8 @@ type seat struct {
 	ID    uint64
 	Name  string
 	Voter bool
+	// Turn is higher than that of any earlier seat that the name still has.
+	Turn int
 }
 
 type seats []seat
@@ -116,7 +118,7 @@ func (m *Member) status() status {
 	// Read before the seats, so that they are at least this recent.
 	s.Applied = max(r.etcd.AppliedIndex(), r.base)
 	for _, member := range r.etcd.Cluster().Members() {
-		s.Seats = append(s.Seats, seat{ID: uint64(member.ID), Name: member.Name, Voter: !member.IsLearner})
+		s.Seats = append(s.Seats, seatOf(member))
 	}
 	s.StaleTrust = !r.trusted.Equal(m.cfg.Credentials.Trusted())
 	return s

@@ -37,7 +37,7 @@ var (
 // settled reports whether this node has its predecessor's vote, and a leader.
 func (m *Member) settled() bool {
 	self := m.status()
-	next, _ := nextChange(self.Seats, len(m.names), seatRequest{ID: self.ID, Name: self.Name, CaughtUp: true})
+	next, _ := nextChange(self.Seats, seatRequest{ID: self.ID, Name: self.Name, CaughtUp: true})
 	return self.Seats.votes(self.ID) && next == noChange && m.Server().Lead() != 0
 }
 

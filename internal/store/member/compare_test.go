@@ -1,0 +1,135 @@
+package member
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestCompare(t *testing.T) {
+	three, five := []string{"a", "b", "c"}, []string{"a", "b", "c", "d", "e"}
+	const era, clock = 100, 5000
+	log := func(term, index uint64, holders ...string) evidence {
+		if holders == nil {
+			holders = three
+		}
+		return evidence{lineage: lineage{Store: 1, Era: era}, Holders: holders, Term: term, Index: index, Vote: term}
+	}
+	with := func(e evidence, change func(*evidence)) evidence { change(&e); return e }
+	type disks map[string]evidence
+
+	for name, c := range map[string]struct {
+		names   []string
+		disks   disks
+		rule    ruling
+		leader  string
+		era     uint32
+		term    uint64
+		seats   int
+		refusal string
+	}{
+		"a later term beats a longer log": {
+			disks: disks{"a": log(2, 90), "b": log(3, 50), "c": log(3, 49)}, leader: "b", era: era, term: 4, seats: 3,
+		},
+		"the new term is above every vote": {
+			disks:  disks{"a": log(2, 9), "b": log(2, 9), "c": with(log(2, 5), func(e *evidence) { e.Vote = 7 })},
+			leader: "a", era: era, term: 8, seats: 3,
+		},
+		"one empty disk": {
+			disks: disks{"a": {}, "b": log(2, 5), "c": log(2, 9)}, leader: "c", era: era, term: 3, seats: 3,
+		},
+		"one empty disk and one damaged": {
+			disks: disks{"a": {}, "b": {Damaged: true}, "c": log(2, 9)}, leader: "c", era: clock, term: 3, seats: 3,
+		},
+		"a majority is not enough": {disks: disks{"a": log(2, 9), "b": log(2, 9)}, refusal: "no answer from c"},
+		"a node that is gone keeps its vote": {
+			disks: disks{"a": log(2, 8), "b": log(2, 9)}, rule: ruling{Gone: []string{"c"}}, leader: "b", era: era, term: 3, seats: 3,
+		},
+		"one gone and one empty": {
+			disks: disks{"a": log(2, 8), "b": {}}, rule: ruling{Gone: []string{"c"}}, leader: "a", era: clock, term: 3, seats: 3,
+		},
+		"the operator doubts a disk": {
+			disks: disks{"a": log(2, 8), "b": log(2, 9)}, rule: ruling{Gone: []string{"c"}, NewEra: true}, leader: "b", era: clock, term: 3, seats: 3,
+		},
+		"an era outranks any log, and a slow clock": {
+			disks:  disks{"a": log(9, 900), "b": log(9, 900), "c": with(log(2, 9), func(e *evidence) { e.Era = 2 * clock })},
+			leader: "c", era: 2*clock + 1, term: 10, seats: 3,
+		},
+		"a backup on every node": {
+			disks: disks{"a": log(2, 9, []string{}...), "b": log(2, 9, []string{}...), "c": log(2, 9, []string{}...)}, leader: "a", era: clock, term: 3, seats: 3,
+		},
+		"growing to five": {
+			names: five, disks: disks{"a": log(2, 8), "b": log(2, 9), "c": log(2, 9), "d": {}, "e": {}}, leader: "b", era: era, term: 3, seats: 5,
+		},
+		"shrinking to three": {
+			disks: disks{"a": log(2, 8, five...), "b": log(2, 9, five...), "c": log(2, 7, five...)}, leader: "b", era: era, term: 3, seats: 3,
+		},
+		"shrinking to one":  {names: []string{"a"}, disks: disks{"a": log(2, 9)}, refusal: "leaves out most"},
+		"only damaged logs": {names: []string{"a"}, disks: disks{"a": {Damaged: true}}, refusal: "damaged"},
+		"two stores": {
+			disks: disks{"a": {}, "b": log(2, 9), "c": with(log(2, 9), func(e *evidence) { e.Store = 2 })}, refusal: "different stores",
+		},
+		"no founding while a node is gone": {disks: disks{"a": {}, "b": {}}, rule: ruling{Gone: []string{"c"}}, refusal: "no node has data"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if c.names == nil {
+				c.names = three
+			}
+			v := view{}
+			for name, disk := range c.disks {
+				v[name] = status{Name: name, Phase: waiting, ID: newID(), Peers: c.names, Found: true, Disk: disk}
+			}
+			got, err := compare(v, c.names, c.rule, eraZero.Add(clock*time.Second))
+			if c.refusal != "" {
+				if err == nil || !strings.Contains(err.Error(), c.refusal) {
+					t.Fatalf("got %+v, %v", got, err)
+				}
+			} else if err != nil || got.leader != c.leader || got.lineage.Era != c.era || got.term != c.term || len(got.seats) != c.seats {
+				t.Fatalf("got %+v, %v", got, err)
+			}
+		})
+	}
+}
+
+// However two rejoining nodes' steps interleave, and wherever either dies and
+// starts over, the three others remain a quorum and a write needs three disks.
+func TestSeatingNeverChangesTheQuorum(t *testing.T) {
+	var explore func(current seats, requests [2]seatRequest, deaths int)
+	explore = func(current seats, requests [2]seatRequest, deaths int) {
+		if quorum := majority(current.voters()); quorum != 3 {
+			t.Fatalf("the quorum is %d with %+v", quorum, current)
+		}
+		finished := true
+		for i, request := range requests {
+			if deaths > 0 && current.has(request.ID) {
+				again := requests
+				again[i].ID += 100
+				explore(current, again, deaths-1)
+			}
+			request.CaughtUp = current.has(request.ID)
+			next, changed := nextChange(current, request)
+			after := slices.DeleteFunc(slices.Clone(current), func(s seat) bool { return s.ID == changed.ID })
+			switch next {
+			case noChange:
+				continue
+			case addLearner, promote:
+				changed.Voter = next == promote
+				if i := slices.IndexFunc(current, func(s seat) bool { return s.ID == changed.ID }); i >= 0 {
+					changed.Turn = current[i].Turn
+				}
+				after = append(after, seatOf(newEtcdMember(changed, "host:1")))
+			}
+			finished = false
+			explore(after, requests, deaths)
+		}
+		if finished && (len(current) != 5 || !current.votes(requests[0].ID) || !current.votes(requests[1].ID)) {
+			t.Fatalf("it ends with %+v", current)
+		}
+	}
+	var start seats
+	for i, name := range []string{"a", "b", "c", "d", "e"} {
+		start = append(start, seat{ID: uint64(i + 1), Name: name, Voter: true})
+	}
+	explore(start, [2]seatRequest{{ID: 11, Name: "a"}, {ID: 12, Name: "b"}}, 2)
+}
