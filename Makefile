@@ -1,0 +1,64 @@
+# `make test` is all that CI runs. Tools that it lacks are built into .tools/.
+
+GOLANGCI_LINT := .tools/golangci-lint-v2.15.0
+BUF           := .tools/buf-v1.75.0
+PLATFORMS     := linux/amd64 linux/arm64 darwin/amd64 darwin/arm64
+VERSION       ?= $(shell git describe --tags --always --dirty)
+
+# These start clusters of real processes, so they run one at a time, with the machine to themselves.
+CLUSTER_TESTS = $(shell go list -test -f '{{if .ForTest}}{{range .Imports}}{{if eq . "github.com/lanternwork/lantern/internal/sim/cluster/clustertest"}}{{$$.ForTest}} {{end}}{{end}}{{end}}' ./... | tr ' ' '\n' | sort -u)
+
+.PHONY: build test lint check-generated cross test-unit test-portable test-cluster generate release clean
+.NOTPARALLEL:
+
+build:
+	CGO_ENABLED=0 go build -trimpath -o bin/lantern ./cmd/lantern
+
+test: lint check-generated cross test-unit test-portable test-cluster
+
+lint: $(GOLANGCI_LINT)
+	go vet ./...
+	$(GOLANGCI_LINT) run --allow-parallel-runners
+
+check-generated: $(BUF)
+	@rm -rf .tools/generated
+	cd proto && ../$(BUF) generate --output ../.tools/generated
+	@diff -r -q -x '*.proto' -x '*.yaml' .tools/generated proto || { echo 'Generated code is stale: run make generate.'; exit 1; }
+
+cross:
+	CGO_ENABLED=0 GOOS=darwin GOARCH=arm64 go build ./...
+
+test-unit:
+	go test -race $(filter-out $(CLUSTER_TESTS),$(shell go list ./...))
+
+test-portable:
+	go test -race -tags portable ./internal/udp
+
+test-cluster:
+	go test -race -p 1 -count 1 -timeout 20m $(CLUSTER_TESTS)
+
+generate: $(BUF)
+	cd proto && ../$(BUF) generate
+
+release:
+	rm -rf dist
+	set -e; for platform in $(PLATFORMS); do \
+		name=lantern-$(VERSION)-$${platform%/*}-$${platform#*/}; \
+		CGO_ENABLED=0 GOOS=$${platform%/*} GOARCH=$${platform#*/} \
+			go build -trimpath -ldflags=-s -o dist/$$name/lantern ./cmd/lantern; \
+		cp -R $(wildcard README.md LICENSE deploy docs scenarios) dist/$$name; \
+		tar -C dist -czf dist/$$name.tar.gz $$name; \
+		rm -r dist/$$name; \
+	done
+	cd dist && shasum -a 256 *.tar.gz > SHA256SUMS
+
+clean:
+	rm -rf bin dist .tools
+
+.tools/golangci-lint-%:
+	GOBIN=$(CURDIR)/.tools go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$*
+	mv .tools/golangci-lint $@
+
+.tools/buf-%:
+	GOBIN=$(CURDIR)/.tools go install github.com/bufbuild/buf/cmd/buf@$*
+	mv .tools/buf $@
