@@ -1,13 +1,30 @@
 package main
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/lanternwork/lantern/internal/credentials"
+	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/shards"
+	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
 type credentialsCommand struct {
-	Init credentialsInitCommand `cmd:"" help:"Make a new cluster's credentials."`
+	Init   credentialsInitCommand `cmd:"" help:"Make a new cluster's credentials."`
+	Rotate struct {
+		Add    rotateAddCommand    `cmd:"" help:"Step 1: make new credentials, which are accepted but not yet used."`
+		Use    rotateUseCommand    `cmd:"" help:"Step 2: switch to the new credentials."`
+		Retire rotateRetireCommand `cmd:"" help:"Step 3: stop accepting the old credentials."`
+	} `cmd:"" help:"Replace credentials without dropping a call, in three steps."`
 }
 
 type credentialsInitCommand struct {
@@ -20,4 +37,114 @@ func (c *credentialsInitCommand) Run() error {
 	}
 	fmt.Printf("Made store, worker, gateway and admin in %s. Give each machine only its role's folder.\n", c.Dir)
 	return nil
+}
+
+type rotateUseCommand struct {
+	Dir string `arg:"" help:"The folder from 'lantern credentials init'."`
+}
+
+func (c *rotateUseCommand) Run() error {
+	if err := credentials.Use(c.Dir); err != nil {
+		return err
+	}
+	fmt.Println("Switched. Copy each role's folder to its machines, and any new token key to your apps.")
+	fmt.Println("Once the old tokens have expired, run `lantern credentials rotate retire`.")
+	return nil
+}
+
+type rotateAddCommand struct {
+	Dir  string             `arg:"" help:"The folder from 'lantern credentials init'."`
+	Only []credentials.Kind `enum:"certificates,sealing,tokens" default:"certificates,sealing,tokens" help:"Which of these to act on: ${enum}."`
+}
+
+func (c *rotateAddCommand) Run() error {
+	if err := credentials.Add(c.Dir, c.Only); err != nil {
+		return err
+	}
+	fmt.Println("Added. Copy each role's folder to its machines. Once all have it, and lantern_store_stale_trust")
+	fmt.Println("is 0 on every store node, run `lantern credentials rotate use`.")
+	return nil
+}
+
+type rotateRetireCommand struct {
+	rotateAddCommand
+	Store []string `sep:";" placeholder:"HOST:PORT,..." help:"Each store shard, as workers have it. Needed for sealing keys, to find those that calls still hold."`
+}
+
+func (c *rotateRetireCommand) Run(ctx context.Context) error {
+	var holders map[string]map[string]bool
+	if slices.Contains(c.Only, credentials.Sealing) {
+		var err error
+		if holders, err = c.sealingKeyHolders(ctx); err != nil {
+			return err
+		}
+	}
+	kept, err := credentials.Retire(c.Dir, c.Only, func(id string) bool { return len(holders[id]) > 0 })
+	if err != nil {
+		return err
+	}
+	for _, id := range kept {
+		rooms := slices.Sorted(maps.Keys(holders[id]))
+		fmt.Printf("Kept sealing key %s for the calls in %d room(s), such as %s. Run this again once they are over.\n",
+			id, len(rooms), strings.Join(rooms[:min(len(rooms), 3)], ", "))
+	}
+	fmt.Println("Retired. Copy each role's folder to its machines.")
+	return nil
+}
+
+// sealingKeyHolders reads every room, and returns the rooms that each key has sealed something in.
+func (c *rotateRetireCommand) sealingKeyHolders(ctx context.Context) (map[string]map[string]bool, error) {
+	if len(c.Store) == 0 {
+		return nil, errors.New("--store is needed to retire sealing keys, since calls may still hold them; or pass --only certificates,tokens")
+	}
+	addresses, err := shardFlags{Store: c.Store}.shards()
+	if err != nil {
+		return nil, err
+	}
+	admin, err := credentials.Load(filepath.Join(c.Dir, string(credentials.Admin)))
+	if err != nil {
+		return nil, err
+	}
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(32)
+	store := shards.Dial(ctx, shards.Config{Shards: addresses, TLS: admin.ClientTLS(credentials.Store), Hello: &clusterpb.Hello{}})
+	var mu sync.Mutex
+	holders := map[string]map[string]bool{}
+	for shard := range store.Count() {
+		reply, err := store.Call(ctx, shard, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Inspect{Inspect: &clusterpb.Inspect{WithRooms: true}}})
+		if err != nil {
+			return nil, fmt.Errorf("listing the rooms of shard %d: %w", shard, errors.Join(err, reads.Wait()))
+		}
+		for _, r := range reply.GetShard().GetRooms() {
+			reads.Go(func() error {
+				ids, err := sealingKeysOf(ctx, store, shard, r.GetRoom())
+				mu.Lock()
+				defer mu.Unlock()
+				for _, id := range ids {
+					if holders[id] == nil {
+						holders[id] = map[string]bool{}
+					}
+					holders[id][r.GetRoom()] = true
+				}
+				return err
+			})
+		}
+	}
+	return holders, reads.Wait()
+}
+
+func sealingKeysOf(ctx context.Context, store *shards.Set, shard int, name string) ([]string, error) {
+	reply, err := store.Call(ctx, shard, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Read{Read: &clusterpb.Read{Room: name, WithSnapshot: true}}})
+	if err != nil || reply.GetFailure() == clusterpb.Reply_FAILURE_NOT_FOUND {
+		return nil, err
+	}
+	state, err := room.Load(reply.GetLog())
+	if err != nil {
+		return nil, fmt.Errorf("room %q: %w", name, err)
+	}
+	var ids []string
+	for _, member := range state.Snapshot().GetMembers() {
+		ids = append(ids, credentials.SealedUnder(member.GetSealedKeys()))
+	}
+	return ids, nil
 }

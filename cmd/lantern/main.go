@@ -12,12 +12,15 @@ import (
 	"syscall"
 
 	"github.com/alecthomas/kong"
+
+	"github.com/lanternwork/lantern/internal/settings"
 )
 
 // exitUsage is the exit status for a bad command line or configuration.
 const exitUsage = 2
 
 type commandLine struct {
+	settings.Flags
 	LogLevel  slog.Level `help:"Least severe level to log: debug, info, warn or error." default:"info" placeholder:"LEVEL"`
 	LogFormat string     `help:"Log as text or json." enum:"text,json" default:"text"`
 
@@ -33,6 +36,9 @@ type commandLine struct {
 	Rooms       roomsCommand       `cmd:"" help:"List, inspect and change rooms."`
 	Workers     workersCommand     `cmd:"" help:"List and drain workers."`
 
+	Recover recoverCommand `cmd:"" help:"Let a store with no quorum go on without nodes that are gone for good."`
+	Backup  backupCommand  `cmd:"" help:"Save a store's data to a file."`
+	Restore restoreCommand `cmd:"" help:"Put a backup in a store node's empty data directory."`
 	Version versionCommand `cmd:"" help:"Print the version."`
 }
 
@@ -84,8 +90,8 @@ func (c *commandLine) logger() *slog.Logger {
 type versionCommand struct{}
 
 func (versionCommand) Run() error {
-	fmt.Println("lantern", version())
-	return nil
+	_, err := fmt.Println("lantern", version())
+	return err
 }
 
 // version is the tag or commit that the go command stamped on this binary.

@@ -16,6 +16,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	"github.com/lanternwork/lantern/internal/disk"
 )
 
@@ -43,6 +46,11 @@ const (
 
 // recheckEvery is how long a change to the files may go unnoticed.
 const recheckEvery = time.Second
+
+var expiryMetric = promauto.NewGaugeVec(prometheus.GaugeOpts{
+	Name: "lantern_certificate_expiry_timestamp_seconds",
+	Help: "When the certificate that this process presents to other servers expires.",
+}, []string{"role"})
 
 // Set is one role's credentials. It follows changes to their files, and is
 // safe for concurrent use.
@@ -73,6 +81,7 @@ func Load(dir string) (*Set, error) {
 	if err != nil {
 		return nil, fmt.Errorf("credentials: %w", err)
 	}
+	held.report()
 	return &Set{dir: dir, held: held, checked: time.Now()}, nil
 }
 
@@ -87,9 +96,6 @@ func LoadRole(dir string, want Role) (*Set, error) {
 
 // Role returns the role that the set's certificate names.
 func (s *Set) Role() Role { return s.current().role }
-
-// Expiry returns when the set's certificate stops being accepted.
-func (s *Set) Expiry() time.Time { return s.current().identity.Leaf.NotAfter }
 
 // current rereads the folder on use, not on a timer, so a Set needs no closing.
 // A folder that is damaged or half copied leaves the last good reading in force.
@@ -106,11 +112,16 @@ func (s *Set) current() *contents {
 	}
 	if err == nil {
 		s.held, s.failure = fresh, ""
+		fresh.report()
 	} else if err.Error() != s.failure {
 		s.failure = err.Error()
 		slog.Error("cannot reload credentials; keeping the old ones", "dir", s.dir, "err", err)
 	}
 	return s.held
+}
+
+func (c *contents) report() {
+	expiryMetric.WithLabelValues(string(c.role)).Set(float64(c.identity.Leaf.NotAfter.Unix()))
 }
 
 func read(dir string) (*contents, error) {

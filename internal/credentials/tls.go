@@ -40,7 +40,7 @@ func (s *Set) ServerTLS(clients ...Role) *tls.Config {
 func (s *Set) ClientTLS(server Role) *tls.Config {
 	return &tls.Config{
 		MinVersion:         tls.VersionTLS13,
-		InsecureSkipVerify: true, //nolint:gosec // VerifyConnection checks the chain, against roots that can change.
+		InsecureSkipVerify: true, // VerifyConnection checks the chain, against roots that can change.
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
 			return &s.current().identity, nil
 		},

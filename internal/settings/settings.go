@@ -1,0 +1,177 @@
+// Package settings fills in the flags that a command line leaves out: from the
+// environment first, and then from one YAML file.
+package settings
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"reflect"
+	"slices"
+	"strings"
+
+	"github.com/alecthomas/kong"
+	"go.yaml.in/yaml/v3"
+)
+
+// Flags goes in a kong grammar's root, as an embedded field.
+type Flags struct {
+	Config string `placeholder:"FILE" help:"A YAML file with a section of flags for each command. Any flag can also be set as LANTERN_FLAG_NAME."`
+}
+
+// setting is a flag's value as it would be written on a command line.
+type setting struct {
+	// value is a string, or the []any or map[string]any of a repeated flag.
+	value  any
+	source string
+}
+
+// BeforeResolve is called by kong.
+func (Flags) BeforeResolve(ctx *kong.Context) error {
+	flags := ctx.Flags()
+	path, _ := ctx.FlagValue(flags[slices.IndexFunc(flags, func(f *kong.Flag) bool { return f.Name == "config" })]).(string)
+	if path == "" {
+		path = os.Getenv(variable("config"))
+	}
+	file := map[*kong.Flag]setting{}
+	if path != "" {
+		if err := readFile(path, ctx.Model.Node, file); err != nil {
+			return err
+		}
+	}
+	ctx.AddResolver(kong.ResolverFunc(func(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (any, error) {
+		if value := os.Getenv(variable(flag.Name)); value != "" && flag != ctx.Model.HelpFlag {
+			return value, setting{value: value, source: variable(flag.Name)}.check(flag)
+		}
+		return file[flag].value, nil
+	}))
+	return nil
+}
+
+func variable(flag string) string {
+	return "LANTERN_" + strings.ToUpper(strings.ReplaceAll(flag, "-", "_"))
+}
+
+// check parses a value ahead of kong, whose error would not say where it is from.
+func (s setting) check(flag *kong.Flag) error {
+	scanner := kong.Scan().PushTyped(s.value, kong.FlagValueToken)
+	err := flag.Mapper.Decode(&kong.DecodeContext{Value: flag.Value, Scan: scanner}, reflect.New(flag.Target.Type()).Elem())
+	if text, single := s.value.(string); err == nil && single && flag.Enum != "" && !flag.IsSlice() && !flag.EnumMap()[text] {
+		err = fmt.Errorf("%q is not one of %s", text, strings.Join(flag.EnumSlice(), ", "))
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", s.source, err)
+	}
+	return nil
+}
+
+// readFile checks the whole file, not only the section in use, so that a typo
+// shows on the first machine to read it.
+func readFile(path string, root *kong.Node, into map[*kong.Flag]setting) error {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return fmt.Errorf("--config: %w", err)
+	}
+	decoder := yaml.NewDecoder(bytes.NewReader(text))
+	var document, extra yaml.Node
+	if err := decoder.Decode(&document); errors.Is(err, io.EOF) {
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	if err := decoder.Decode(&extra); !errors.Is(err, io.EOF) && (err != nil || extra.Content[0].Tag != "!!null") {
+		return fmt.Errorf("%s: there is more after the first YAML document", path)
+	}
+	return readSection(path, "", document.Content[0], root, into)
+}
+
+func readSection(path, prefix string, section *yaml.Node, command *kong.Node, into map[*kong.Flag]setting) error {
+	if section.Tag == "!!null" {
+		return nil
+	}
+	if section.Kind != yaml.MappingNode {
+		return fmt.Errorf("%s:%d: want a section of keys for %q", path, section.Line, command.FullPath())
+	}
+	seen := map[string]bool{}
+	for pair := range slices.Chunk(section.Content, 2) {
+		key, node := pair[0].Value, resolve(pair[1])
+		source := fmt.Sprintf("%s:%d: %s%s", path, pair[0].Line, prefix, key)
+		if seen[key] {
+			return fmt.Errorf("%s: set twice", source)
+		}
+		seen[key] = true
+
+		if i := slices.IndexFunc(command.Children, func(n *kong.Node) bool { return n.Name == key }); i >= 0 {
+			if err := readSection(path, prefix+key+".", node, command.Children[i], into); err != nil {
+				return err
+			}
+			continue
+		}
+		if !slices.Contains(keys(command), key) {
+			return fmt.Errorf("%s: unknown key; the keys here are %s", source, strings.Join(keys(command), ", "))
+		}
+		flag := command.Flags[slices.IndexFunc(command.Flags, func(f *kong.Flag) bool { return f.Name == key })]
+		value, err := flagValue(node, flag)
+		if err != nil {
+			return fmt.Errorf("%s: %w", source, err)
+		}
+		into[flag] = setting{value: value, source: source}
+		if err := into[flag].check(flag); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func keys(command *kong.Node) []string {
+	var names []string
+	for _, flag := range command.Flags {
+		if flag.Name != "help" && flag.Name != "config" && !flag.Hidden {
+			names = append(names, flag.Name)
+		}
+	}
+	for _, child := range command.Children {
+		if !child.Hidden {
+			names = append(names, child.Name)
+		}
+	}
+	return names
+}
+
+// flagValue keeps scalars as text, so that a name such as 007 or no is not
+// turned into a number or a boolean.
+func flagValue(node *yaml.Node, flag *kong.Flag) (any, error) {
+	switch {
+	case node.Tag == "!!null":
+		return nil, errors.New("has no value")
+	case node.Kind == yaml.ScalarNode:
+		return node.Value, nil
+	case node.Kind == yaml.SequenceNode && flag.IsSlice():
+		var items []any
+		for _, item := range node.Content {
+			if item = resolve(item); item.Kind != yaml.ScalarNode {
+				return nil, errors.New("want a list of single values")
+			}
+			items = append(items, item.Value)
+		}
+		return items, nil
+	case node.Kind == yaml.MappingNode && flag.IsMap():
+		var texts map[string]string
+		err := node.Decode(&texts)
+		pairs := map[string]any{}
+		for key, text := range texts {
+			pairs[key] = text
+		}
+		return pairs, err
+	}
+	return nil, fmt.Errorf("want a value as for %s", flag.Summary())
+}
+
+func resolve(node *yaml.Node) *yaml.Node {
+	if node.Kind == yaml.AliasNode {
+		return node.Alias
+	}
+	return node
+}
