@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/sim/scenario"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -59,7 +58,7 @@ func (r *Room) Arrive(identity string, now time.Duration) *Participant {
 	p := &Participant{
 		room: r, name: r.plan.Name + "/" + identity,
 		arrived: now, session: Span{Never, Never}, served: Never,
-		expectant: r.plan.Media.Kind == scenario.None || r.flowing(),
+		expectant: r.woke == Never || r.flowing(),
 	}
 	p.tiles = make([]tile, r.group().Tiles)
 	for _, s := range r.sources {
@@ -202,7 +201,7 @@ func (p *Participant) Answered(epoch uint64, now time.Duration) {
 func (p *Participant) Connected(now time.Duration) {
 	p.control(func() {
 		p.connected = true
-		if p.room.plan.Media.Kind == scenario.None {
+		if p.room.woke == Never {
 			p.served = min(p.served, now)
 		}
 		for _, s := range p.room.sources {

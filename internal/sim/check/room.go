@@ -26,6 +26,14 @@ type Room struct {
 	keyframes []time.Duration
 	ledger    ledger
 	tenures   tenures
+	woke      time.Duration // Since when it has media: Never while it has none.
+}
+
+// Wake records that a room without media gets some.
+func (r *Room) Wake(now time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.woke = now
 }
 
 // Source is a track that a participant captures.

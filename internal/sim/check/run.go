@@ -43,6 +43,9 @@ func (r *Run) NewRoom(plan scenario.Room) *Room {
 		run: r, plan: plan, Tag: crc32.ChecksumIEEE([]byte(plan.Name)),
 		members: map[uint32]*Participant{}, sources: map[uint32]*Source{},
 	}
+	if plan.Media.Kind == scenario.None {
+		room.woke = Never
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.rooms = append(r.rooms, room)

@@ -76,9 +76,7 @@ func (f Fault) hitsStore() bool {
 	return f.Target.Role == scenario.Store || f.Target.Role == scenario.Placer
 }
 
-func (f Fault) planned() bool { return f.Do == scenario.Drain || f.Do == scenario.Upgrade }
-
-func (f Fault) failure() bool { return !f.planned() && f.Do != scenario.Add }
+func (f Fault) failure() bool { return !f.Do.Planned() && f.Do != scenario.Add }
 
 // soon is the time over which bystanders and frozen time are measured.
 func (f Fault) soon() Span { return Span{f.At, f.At + aftermath} }

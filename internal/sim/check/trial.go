@@ -128,10 +128,7 @@ func (t *trial) judgeMedia(p *Participant) {
 	if p.expectant && p.served != Never {
 		t.group.Join.Add(p.served - p.arrived)
 	}
-	gaps := p.gaps.all
-	if t.room.plan.Media.Kind == scenario.None {
-		gaps = t.silentGaps(p)
-	}
+	gaps := append(t.silentGaps(p), p.gaps.all...)
 	longest(&t.group.Gap, within(gaps, Span{t.measured.From, t.stop}), gapLength)
 	for i, f := range t.timeline.Faults {
 		if t.affects(i, p) {
@@ -154,14 +151,14 @@ func (t *trial) silentGaps(p *Participant) (gaps []gap) {
 		for _, b := range t.blows[i] {
 			s := Span{b.From, min(p.session.To, t.stop)}
 			switch {
-			case !p.during(b) || b.next == nil && f.planned():
+			case b.From >= t.room.woke || !p.during(b) || b.next == nil && f.Do.Planned():
 				continue
 			case b.next == nil && f.Do != scenario.Kill:
 				s.To = min(s.To, f.Until)
 			case b.next != nil:
 				s.To = min(s.To, p.since(b.next.epoch).answered)
 			}
-			if f.planned() {
+			if f.Do.Planned() {
 				s.From = b.next.since()
 			}
 			gaps = append(gaps, gap{Span: s, length: s.To - s.From, slot: noSlot})
@@ -263,7 +260,7 @@ func (t *trial) judgeGaps(p *Participant, gaps []gap) {
 	}
 	for i, g := range worst {
 		f, kind := t.timeline.Faults[i], BystanderHit
-		if f.planned() && (len(t.blows[i]) > 0 || f.Target.Role == scenario.Gateway && t.affects(i, p)) {
+		if f.Do.Planned() && (len(t.blows[i]) > 0 || f.Target.Role == scenario.Gateway && t.affects(i, p)) {
 			kind = SlowDrain
 		}
 		stalled := g.overlap(t.stalls...)

@@ -6,7 +6,6 @@ import (
 
 	"github.com/lanternwork/lantern/client"
 	"github.com/lanternwork/lantern/internal/sim/check"
-	"github.com/lanternwork/lantern/internal/sim/scenario"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -85,7 +84,7 @@ func (c *capture) live() {
 
 // start begins to capture, with an audio level in -dBov.
 func (c *capture) start(level uint8) {
-	if c.p.room.plan.Media.Kind == scenario.None {
+	if c.p.room.silent {
 		return
 	}
 	l, now := c.p.loop, c.p.room.g.now()

@@ -74,17 +74,21 @@ func (g *generator) blocks(worker netip.AddrPort) bool {
 func (g *generator) Start(job Job, _ *struct{}) error {
 	g.job, g.record, g.address = job, check.NewRun(job.Scenario, g.origin), localAddress(job.Gateways)
 	g.gateways.Store(&job.Gateways)
-	packets, largest := 0, 0
+	packets, dormant, largest := 0, 0, 0
 	var initial []*room
 	for _, plan := range job.Rooms {
 		r := g.newRoom(plan)
 		g.rooms[plan.Name] = r
-		packets += packetRate(plan, r.group)
+		if r.silent {
+			dormant = max(dormant, packetRate(plan, r.group)) // Only a few are ever woken.
+		} else {
+			packets += packetRate(plan, r.group)
+		}
 		if r.group.Joins == nil {
 			initial, largest = append(initial, r), max(largest, plan.Size)
 		}
 	}
-	for range min(packets/packetsPerLoop+1, runtime.GOMAXPROCS(0)) {
+	for range min((packets+dormant)/packetsPerLoop+1, runtime.GOMAXPROCS(0)) {
 		poller, err := poll.New(g.origin)
 		if err != nil {
 			return err
@@ -157,6 +161,15 @@ func (g *generator) Unblock(media []netip.AddrPort, _ *struct{}) error {
 	defer g.blocking.Unlock()
 	rest := slices.DeleteFunc(slices.Clone(*g.blocked.Load()), func(a netip.AddrPort) bool { return slices.Contains(media, a) })
 	g.blocked.Store(&rest)
+	return nil
+}
+
+func (g *generator) Wake(rooms []string, _ *struct{}) error {
+	for _, name := range rooms {
+		if r := g.rooms[name]; r != nil {
+			r.after(0, r.wake)
+		}
+	}
 	return nil
 }
 

@@ -158,10 +158,7 @@ func (p *person) settleIn() {
 		p.camera = p.newCapture(r.sizes)
 		p.camera.publish()
 	}
-	if p.seat < r.microphones() {
-		p.microphone = p.newCapture(nil)
-		p.microphone.publish()
-	}
+	p.plugInMicrophone()
 	if r.begun {
 		p.startHabits()
 	}

@@ -65,6 +65,8 @@ type Census struct {
 type RoomCensus struct {
 	Participants int
 	Worker       string
+	// Gateway is the base URL of the one with most of them.
+	Gateway string
 }
 
 // Merge adds the census of other rooms.
@@ -185,6 +187,10 @@ func (p *Pool) Block(ctx context.Context, media []netip.AddrPort, on bool) error
 	}
 	return p.tell(ctx, method, media)
 }
+
+// Wake starts the media of those of the rooms that are played here and have
+// none only through their group's WithoutMedia.
+func (p *Pool) Wake(ctx context.Context, rooms []string) error { return p.tell(ctx, "Wake", rooms) }
 
 // Stop closes the record. The participants stay, so that their rooms' logs do.
 func (p *Pool) Stop(ctx context.Context) error { return p.tell(ctx, "Stop", 0) }

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -23,6 +24,7 @@ type room struct {
 	mu      sync.Mutex
 	random  *rand.Rand
 	begun   bool
+	silent  bool // It has no media.
 	seats   []*person
 	people  []*person  // With a client that has not ended.
 	cameras []*capture // Those that can be watched.
@@ -30,10 +32,12 @@ type room struct {
 }
 
 func (g *generator) newRoom(plan scenario.Room) *room {
+	group := &g.job.Scenario.Groups[plan.Group]
 	return &room{
-		g: g, plan: plan, group: &g.job.Scenario.Groups[plan.Group], record: g.record.NewRoom(plan),
-		sizes: frameSizes(plan.Media), random: rand.New(rand.NewPCG(plan.Seed, ^uint64(0))),
-		seats: make([]*person, plan.Size), floor: make([]*capture, plan.Talkers),
+		g: g, plan: plan, group: group, record: g.record.NewRoom(plan),
+		sizes: frameSizes(group.Media), silent: plan.Media.Kind == scenario.None,
+		random: rand.New(rand.NewPCG(plan.Seed, ^uint64(0))),
+		seats:  make([]*person, plan.Size), floor: make([]*capture, plan.Talkers),
 	}
 }
 
@@ -74,6 +78,23 @@ func (r *room) begin() {
 	}
 }
 
+// wake gives a silent room its group's media.
+func (r *room) wake() {
+	if !r.silent || r.group.Media.Kind == scenario.None {
+		return
+	}
+	r.silent = false
+	r.record.Wake(r.g.now())
+	for _, c := range r.cameras {
+		c.start(0)
+	}
+	for _, p := range r.people {
+		if p.joined && !p.leaving {
+			p.plugInMicrophone()
+		}
+	}
+}
+
 // census counts the room. It holds the lock throughout, so that nobody is
 // missed between one wait and the next.
 func (r *room) census() Census {
@@ -85,7 +106,8 @@ func (r *room) census() Census {
 		Packets: status.Packets, Changes: status.Changes, Gateways: status.Gateways,
 	}
 	if status.Participants > 0 {
-		c.Rooms = map[string]RoomCensus{r.plan.Name: {status.Participants, status.Worker}}
+		busiest := slices.MaxFunc(slices.Sorted(maps.Keys(c.Gateways)), func(a, b string) int { return c.Gateways[a] - c.Gateways[b] })
+		c.Rooms = map[string]RoomCensus{r.plan.Name: {status.Participants, status.Worker, busiest}}
 	}
 	starting := 0
 	for _, p := range r.seats {

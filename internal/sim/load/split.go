@@ -31,13 +31,14 @@ func split(job Job) [][]scenario.Room {
 	return shares
 }
 
-// packetRate estimates how many packets a second a room's people send and receive.
+// packetRate estimates how many packets a second a room's people send and
+// receive with their group's media.
 func packetRate(room scenario.Room, group *scenario.Group) int {
-	if room.Media.Kind == scenario.None {
+	if group.Media.Kind == scenario.None {
 		return 0
 	}
 	const packetSize = 1100
-	sizes, perFrame := frameSizes(room.Media), 0
+	sizes, perFrame := frameSizes(group.Media), 0
 	for _, size := range sizes {
 		perFrame += size/packetSize + 1
 	}

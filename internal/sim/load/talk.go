@@ -3,8 +3,6 @@ package load
 import (
 	"slices"
 	"time"
-
-	"github.com/lanternwork/lantern/internal/sim/scenario"
 )
 
 const (
@@ -17,10 +15,17 @@ const (
 )
 
 func (r *room) microphones() int {
-	if r.plan.Talkers == 0 || r.plan.Media.Kind == scenario.None {
+	if r.plan.Talkers == 0 || r.silent {
 		return 0
 	}
 	return max(panel, 2*r.plan.Talkers)
+}
+
+func (p *person) plugInMicrophone() {
+	if p.seat < p.room.microphones() {
+		p.microphone = p.newCapture(nil)
+		p.microphone.publish()
+	}
 }
 
 // listener picks a microphone that could take a turn, if there is one.

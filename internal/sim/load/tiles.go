@@ -61,7 +61,7 @@ func (p *person) fillTiles() {
 
 // layers is how many a slot may choose from: only one tile is large enough for HD.
 func (p *person) layers(slot int) int {
-	if p.room.plan.Media.Kind == scenario.HD && slot > 0 {
+	if p.room.group.Media.Kind == scenario.HD && slot > 0 {
 		return len(p.room.sizes) - 1
 	}
 	return len(p.room.sizes)

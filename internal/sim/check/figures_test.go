@@ -1,0 +1,224 @@
+package check_test
+
+import (
+	"bytes"
+	"encoding/gob"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/sim/check"
+	"github.com/lanternwork/lantern/internal/sim/scenario"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+func about(t *testing.T, what string, got, want float64) {
+	t.Helper()
+	if math.Abs(got-want) > want*0.005 {
+		t.Errorf("%s = %v, want %v", what, got, want)
+	}
+}
+
+const period = 1000.0 / 30
+
+func TestPerfectStream(t *testing.T) {
+	s := newStage(t)
+	s.fault(scenario.Kill, scenario.Worker, "w9", time.Second)
+	s.play(20 * time.Second)
+	r := s.report()
+	about(t, "gap", r.Gap.Max, period)
+	about(t, "bystander gap", r.Faults[0].BystanderGap.Max, period)
+	about(t, "forward", r.Forward.P99, 2)
+	about(t, "packets a second", r.PacketsPerS, 60)
+	if !r.OK || r.DeliveryRatio != 1 || r.UsableRatio != 1 || r.Participants != 2 || r.Rooms != 1 || r.LogsAudited != 1 || r.Faults[0].Affected != 0 {
+		t.Errorf("report = %+v", r)
+	}
+}
+
+func TestCrashFigures(t *testing.T) {
+	s := newStage(t)
+	s.play(3 * ms) // Just past a frame.
+	s.crash("w2", 280*ms)
+	s.play(19 * time.Second)
+	r := s.report()
+	f := r.Faults[0]
+	about(t, "gap", f.Gap.Max, 9*period)
+	about(t, "frozen", f.Frozen.Max, 9*period-1)
+	about(t, "claim", f.Phases.Claim.Max, 280)
+	about(t, "notice", f.Phases.Notice.Max, 285)
+	about(t, "answer", f.Phases.Answer.Max, 290)
+	about(t, "first frame", f.Phases.Frame.Max, 9*period-1)
+	about(t, "delivery", r.DeliveryRatio, 1-8.0/600)
+	if f.Affected != 2 || f.LostPackets != 16 || f.VideoGap.Count != 1 || f.AudioGap.Count != 0 || f.BystanderGap.Count != 0 {
+		t.Errorf("fault = %+v", f)
+	}
+}
+
+func TestWhatIsUsable(t *testing.T) {
+	// Each case starts just after frame n has come, and takes it from there to the frame that it returns.
+	at := func(s *stage, n uint32) { s.now = cadence.At(n) + latency }
+	send := func(s *stage, from, to uint32, key bool) {
+		for n := from; n <= to; n++ {
+			s.forward(s.frame(n, key && n == from))
+		}
+	}
+	for name, c := range map[string]struct {
+		frames float64 // The gap.
+		play   func(s *stage, n uint32)
+	}{
+		"frames behind a hole wait for its repair": {5, func(s *stage, n uint32) {
+			halves := packets(s.frame(n+1, false))
+			s.deliver(s.epoch, halves[1])
+			s.deliver(s.epoch, halves[1])
+			for next := n + 2; next <= n+5; next++ {
+				at(s, next)
+				send(s, next, next, false)
+			}
+			s.deliver(s.epoch, halves[0])
+		}},
+		"a keyframe too old to show supports the frames since": {15, func(s *stage, n uint32) {
+			at(s, n+14)
+			send(s, n+1, n+1, true)
+			at(s, n+15)
+			send(s, n+2, n+15, false)
+		}},
+		"frames that come again are no progress": {6, func(s *stage, n uint32) {
+			at(s, n+3)
+			send(s, n-2, n, false)
+			other := s.frame(n, true)
+			other.Layer = 1
+			s.forward(other)
+			at(s, n+6)
+			send(s, n+1, n+6, false)
+		}},
+		"a layer cannot start without a keyframe": {4, func(s *stage, n uint32) {
+			at(s, n+1)
+			other := s.frame(n+1, false)
+			other.Layer = 1
+			s.forward(other)
+			at(s, n+4)
+			send(s, n+4, n+4, true)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStage(t)
+			c.play(s, cadence.Next(s.now-latency)-1)
+			s.play(time.Second)
+			r := s.report()
+			about(t, "gap", r.Gap.Max, c.frames*period)
+			if !r.OK {
+				t.Error(r.Examples)
+			}
+		})
+	}
+}
+
+func TestSwapDoesNotSplitAGap(t *testing.T) {
+	s := newStage(t)
+	s.play(3 * ms)
+	other := s.people[ann].Captures(7, true, cadence)
+	other.Capture(true, s.now)
+	s.now += 150 * ms
+	s.change(bob, subscription(7, 0))
+	s.now += 150 * ms
+	about(t, "gap", s.report().Gap.Max, 301)
+}
+
+func TestTalkerIsDueWhileTalking(t *testing.T) {
+	for talkers, want := range map[int]float64{1: 120, 4: 70} {
+		s := newStage(t, func(g *scenario.Group) { g.Talkers = talkers })
+		microphone := s.people[ann].Captures(7, false, check.Cadence{Period: 20 * ms})
+		microphone.Capture(true, s.now)
+		s.play(50 * ms)
+		s.people[bob].Admitted(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Talkers{Talkers: &signalpb.Talkers{Tracks: []uint32{7}}}}, s.now)
+		s.play(70 * ms)
+		microphone.Capture(false, s.now)
+		s.play(time.Second)
+		about(t, "gap", s.report().Gap.Max, want)
+	}
+}
+
+func TestGapWithoutMedia(t *testing.T) {
+	s := newStage(t, func(g *scenario.Group) { g.Media.Kind = scenario.None })
+	s.crash("w2", 300*ms)
+	s.now += 10 * time.Second
+	s.fault(scenario.Upgrade, scenario.Worker, "w2", 10*time.Second)
+	s.now += 8 * time.Second
+	s.move("w3", logpb.Claim_CAUSE_DRAINED)
+	r := s.report()
+	about(t, "the crash's gap", r.Faults[0].Gap.P50, 310)
+	about(t, "the upgrade's gap", r.Faults[1].Gap.Max, 10)
+	if !r.OK || r.Faults[0].Gap.Count != 2 {
+		t.Errorf("report = %+v", r)
+	}
+}
+
+func TestLossyGroupsAreReportedButNotJudged(t *testing.T) {
+	s := newStage(t, func(g *scenario.Group) { g.Network.Loss = 0.01 })
+	drain(s, 500*ms)
+	if r := s.report(); !r.OK || r.Faults[0].Gap.Max < 500 {
+		t.Errorf("report = %+v", r)
+	}
+}
+
+func TestVoid(t *testing.T) {
+	for name, c := range map[string]struct {
+		exit int
+		play func(s *stage)
+	}{
+		"a late generator": {3, func(s *stage) { s.run.Lagged(s.now-80*ms, s.now) }},
+		"a late generator and a safety violation": {1, func(s *stage) {
+			s.run.Lagged(s.now-80*ms, s.now)
+			s.deliver(s.epoch, []byte("junk"))
+		}},
+		"a gap that the generator's stall explains": {3, func(s *stage) { stallGenerator(s, 0) }},
+		"a gap apart from the generator's stall":    {1, func(s *stage) { stallGenerator(s, time.Second) }},
+	} {
+		s := newStage(t)
+		c.play(s)
+		if r := s.report(); r.ExitCode() != c.exit || r.OK {
+			t.Errorf("%s: exit code %d, want %d", name, r.ExitCode(), c.exit)
+		}
+	}
+}
+
+func stallGenerator(s *stage, earlier time.Duration) {
+	for range 1000 {
+		s.run.Lagged(s.now, s.now)
+	}
+	s.run.Lagged(s.now-earlier, s.now-earlier+200*ms)
+	stall(s, scenario.Worker, "w9")
+}
+
+func TestSummariesMerge(t *testing.T) {
+	var total check.Summary
+	var s *stage
+	for _, after := range []time.Duration{200 * ms, 3 * time.Second} {
+		s = newStage(t)
+		s.crash("w2", after)
+		s.play(time.Second)
+		var wire bytes.Buffer
+		var summary check.Summary
+		s.must(gob.NewEncoder(&wire).Encode(s.summary()))
+		s.must(gob.NewDecoder(&wire).Decode(&summary))
+		total.Merge(&summary)
+	}
+	r := total.Report(s.scenario, s.timeline)
+	if f := r.Groups["g"].Faults[0]; r.Participants != 4 || f.Gap.Count != 2 || f.Gap.P50 > 300 || f.Gap.P99 < 3000 || r.Violations[check.SlowRecovery] != 1 {
+		t.Errorf("report = %+v", r)
+	}
+}
+
+func TestHistogram(t *testing.T) {
+	var h check.Histogram
+	for i := range 10_000 {
+		h.Add(time.Duration(i+1) * ms)
+	}
+	d := h.Distribution()
+	if d.Count != 10_000 || d.Max != 10_000 || d.P50 < 5000 || d.P99 < 9900 || d.P999 < 9990 {
+		t.Errorf("distribution = %+v", d)
+	}
+	about(t, "p50", d.P50, 5000)
+	about(t, "p99", d.P99, 9900)
+}

@@ -1,0 +1,279 @@
+package check_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/sim/check"
+	"github.com/lanternwork/lantern/internal/sim/scenario"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// plot is a run with one planted bug, or with none but something close to one.
+type plot struct {
+	name string
+	want []check.Kind
+	play func(s *stage)
+}
+
+func kinds(k ...check.Kind) []check.Kind { return k }
+
+var logPlots = []plot{
+	{"an acknowledged change falls off the log's end", kinds(check.LostAckedChange), func(s *stage) {
+		s.change(ann, metadata("x"))
+		s.log.Records = s.log.Records[:s.position()-1]
+	}},
+	{"a successor overwrites an acknowledged change", kinds(check.LostAckedChange, check.OrderFork), func(s *stage) {
+		s.change(ann, metadata("x"))
+		s.log.Records = s.log.Records[:s.position()-1]
+		s.commit(metadata("y"))
+	}},
+	{"a snapshot has everything", nil, func(s *stage) { s.trim(func(*logpb.State) {}) }},
+	{"a snapshot forgets a layer choice", kinds(check.LostAckedChange), func(s *stage) {
+		s.change(bob, subscription(camera, 2))
+		s.trim(func(*logpb.State) {})
+	}},
+	{"a snapshot forgets a participant", kinds(check.LostAckedChange), func(s *stage) {
+		s.trim(func(state *logpb.State) { state.Members = state.Members[:1] })
+	}},
+	{"the store forgets the room", kinds(check.LostAckedChange), func(s *stage) { s.log = &logpb.Log{Room: "r"} }},
+	{"a successor's roster lacks a track", kinds(check.LostAckedChange), func(s *stage) {
+		s.crash("w2", 100*ms)
+		s.join(4, func(r *signalpb.Roster) { r.Tracks = nil })
+	}},
+	{"a refused change commits", kinds(check.RefusedChangeApplied), func(s *stage) {
+		s.outage(time.Second)
+		e := metadata("x")
+		s.refuse(ann, e)
+		s.commit(e)
+	}},
+	{"a retry takes effect twice", kinds(check.RefusedChangeApplied), func(s *stage) {
+		s.change(ann, metadata("x"))
+		again := metadata("x")
+		again.Actor, again.Counter = ann, s.counters[ann]
+		s.tell(s.commit(again))
+	}},
+	{"a feed skips a position", kinds(check.OrderGap), func(s *stage) {
+		s.commit(subscription(0, 0))
+		s.change(ann, metadata("x"))
+	}},
+	{"a feed counts a public event as private", kinds(check.OrderGap), func(s *stage) {
+		e := s.commit(metadata("x"))
+		s.feed(bob, e.Position)
+		s.feed(ann, e.Position, e)
+	}},
+	{"a feed leaves out its own event, which only the log has", kinds(check.OrderGap), func(s *stage) {
+		e := subscription(camera, 0)
+		e.Actor = bob
+		s.feed(bob, s.commit(e).Position)
+	}},
+	{"two feeds disagree", kinds(check.OrderFork), func(s *stage) {
+		e, other := s.commit(metadata("x")), metadata("y")
+		other.Position = e.Position
+		s.feed(ann, e.Position, e)
+		s.feed(bob, e.Position, other)
+	}},
+}
+
+var storePlots = []plot{
+	{"an outage refuses at once, and recovers", nil, func(s *stage) {
+		s.outage(4 * time.Second)
+		s.play(2 * time.Second)
+		s.refuse(bob, subscription(camera, 1))
+		s.play(3 * time.Second)
+		s.refuse(bob, subscription(camera, 1))
+		s.change(bob, subscription(camera, 1))
+	}},
+	{"a change is acknowledged in an outage", kinds(check.AckedWithoutQuorum), func(s *stage) {
+		s.outage(4 * time.Second)
+		s.play(100 * ms)
+		s.change(ann, metadata("x"))
+	}},
+	{"a change is refused long after an outage", kinds(check.RefusedWithQuorum), func(s *stage) {
+		s.outage(time.Second)
+		s.play(3100 * ms)
+		s.refuse(ann, metadata("x"))
+	}},
+	{"a change from the start of an outage waits it out", nil, func(s *stage) { waitOut(s, 900*ms) }},
+	{"a change from well into an outage waits it out", kinds(check.RequestUnanswered), func(s *stage) { waitOut(s, 1100*ms) }},
+	{"a change is never answered", kinds(check.RequestUnanswered), func(s *stage) {
+		s.request(ann, metadata("x"))
+		s.play(5 * time.Second)
+	}},
+}
+
+func waitOut(s *stage, into time.Duration) {
+	s.outage(4 * time.Second)
+	s.play(into)
+	e := metadata("x")
+	request := s.request(ann, e)
+	s.play(4 * time.Second)
+	s.tell(s.commit(e))
+	request.Decided(e.Counter, nil, s.now)
+}
+
+var wirePlots = []plot{
+	{"a zombie sends in its own block, and is dropped", nil, func(s *stage) {
+		own := s.index
+		s.crash("w2", 300*ms)
+		s.play(time.Second)
+		s.wire(s.epoch-1, videoSSRC, own, []byte("late"))
+	}},
+	{"the network repeats a datagram", nil, func(s *stage) {
+		s.wire(s.epoch, videoSSRC, s.index, []byte("twice"))
+		s.wire(s.epoch, videoSSRC, s.index, []byte("twice"))
+	}},
+	{"a sequence number recurs under another rollover count", nil, func(s *stage) {
+		s.wire(s.epoch, videoSSRC, s.index-1+3<<16, []byte("far"))
+	}},
+	{"an index from before the rollover is used again", kinds(check.IndexReused), func(s *stage) {
+		s.index += 40000
+		s.play(20 * time.Second)
+		s.wire(s.epoch, videoSSRC, 65001, []byte("again"))
+	}},
+	{"a zombie runs into its successor's block", kinds(check.IndexReused, check.SequenceRegressed), func(s *stage) {
+		s.crash("w2", 300*ms)
+		s.play(time.Second)
+		s.wire(s.epoch-1, videoSSRC, s.index-5, []byte("late"))
+	}},
+	{"an SRTCP index is used again", kinds(check.IndexReused), func(s *stage) {
+		s.wireRTCP(70, 1)
+		s.wireRTCP(70, 2)
+	}},
+	{"a successor starts below its predecessor", kinds(check.SequenceRegressed), func(s *stage) {
+		s.crash("w2", 300*ms)
+		s.index = 100
+		s.play(time.Second)
+	}},
+	{"a slot rolls to a higher SSRC", nil, func(s *stage) { roll(s, videoSSRC+10) }},
+	{"a slot rolls to a lower SSRC", kinds(check.SequenceRegressed), func(s *stage) { roll(s, videoSSRC-10) }},
+}
+
+func roll(s *stage, ssrc uint32) {
+	s.ssrc = ssrc
+	s.crash("w2", 300*ms)
+	s.index = 100
+	s.play(time.Second)
+}
+
+var mediaPlots = []plot{
+	{"the library hands over a zombie's packet", kinds(check.StaleEpochDelivered), func(s *stage) {
+		s.crash("w2", 300*ms)
+		s.deliver(s.epoch-1, packets(s.frame(cadence.Next(s.now)-1, false))[0])
+	}},
+	{"the library hands over a zombie's message", kinds(check.StaleEpochDelivered), func(s *stage) {
+		s.crash("w2", 300*ms)
+		s.people[bob].Admitted(&signalpb.ServerMessage{Epoch: s.epoch - 1, Kind: &signalpb.ServerMessage_Talkers{}}, s.now)
+	}},
+	{"a payload has a bit flipped", kinds(check.WrongMedia), func(s *stage) {
+		payload := packets(s.frame(cadence.Next(s.now), false))[1]
+		payload[len(payload)-1] ^= 1
+		s.deliver(s.epoch, payload)
+	}},
+	{"a payload is from another room", kinds(check.WrongMedia), func(s *stage) {
+		f := s.frame(cadence.Next(s.now), false)
+		f.Room++
+		s.forward(f)
+	}},
+	{"a payload is of another track than its packet says", kinds(check.WrongMedia), func(s *stage) {
+		f := s.frame(cadence.Next(s.now), false)
+		f.Track++
+		s.forward(f)
+	}},
+	{"media goes on briefly after an unsubscribe", nil, func(s *stage) {
+		s.change(bob, subscription(0, 0))
+		s.play(900 * ms)
+	}},
+	{"media goes on long after an unsubscribe", kinds(check.WrongMedia), func(s *stage) {
+		s.change(bob, subscription(0, 0))
+		s.play(1100 * ms)
+	}},
+}
+
+var recoveryPlots = []plot{
+	{"a crash is survived", nil, func(s *stage) {
+		s.crash("w2", 1900*ms)
+		s.play(6 * time.Second)
+	}},
+	{"a crash takes too long", kinds(check.SlowRecovery), func(s *stage) {
+		s.crash("w2", 2100*ms)
+		s.play(6 * time.Second)
+	}},
+	{"a crash has to wait for the store", nil, func(s *stage) {
+		s.outage(3 * time.Second)
+		s.crash("w2", 4*time.Second)
+		s.play(6 * time.Second)
+	}},
+	{"video never gets its keyframe", kinds(check.CallDropped, check.SlowRecovery), func(s *stage) {
+		s.crash("w2", 100*ms)
+		s.key = false
+		s.play(5 * time.Second)
+	}},
+	{"a participant has to join again", kinds(check.CallDropped), func(s *stage) {
+		s.attach(bob, &signalpb.Attached{Participant: 9})
+	}},
+	{"a drain is quick, and a crash follows", nil, func(s *stage) {
+		drain(s, 100*ms)
+		s.crash("w3", 500*ms)
+		s.play(6 * time.Second)
+	}},
+	{"a drain is slow", kinds(check.SlowDrain), func(s *stage) { drain(s, 200*ms) }},
+	{"another worker's crash stalls this one", kinds(check.BystanderHit), func(s *stage) { stall(s, scenario.Worker, "w9") }},
+	{"a gateway's crash stalls media", kinds(check.BystanderHit), func(s *stage) { stall(s, scenario.Gateway, "g1") }},
+	{"media stalls late in an outage", kinds(check.BystanderHit), func(s *stage) {
+		s.outage(time.Minute)
+		s.play(30 * time.Second)
+		s.now, s.key = s.now+250*ms, true
+		s.play(time.Second)
+	}},
+	{"a healthy worker is declared failed", kinds(check.NeedlessMove), func(s *stage) {
+		s.move("w2", logpb.Claim_CAUSE_FAILED)
+	}},
+	{"a healthy worker is declared failed, and the claim is trimmed", kinds(check.NeedlessMove), func(s *stage) {
+		s.move("w2", logpb.Claim_CAUSE_FAILED)
+		s.trim(func(*logpb.State) {})
+	}},
+	{"a room is moved to balance the load", nil, func(s *stage) { s.move("w2", logpb.Claim_CAUSE_DRAINED) }},
+}
+
+func drain(s *stage, gap time.Duration) {
+	s.fault(scenario.Drain, scenario.Worker, s.worker, time.Second)
+	s.now += gap
+	s.move("w2", logpb.Claim_CAUSE_DRAINED)
+	s.play(2 * time.Second)
+}
+
+func stall(s *stage, role scenario.Role, name string) {
+	s.fault(scenario.Kill, role, name, time.Second)
+	s.now, s.key = s.now+250*ms, true
+	s.play(time.Second)
+}
+
+func TestPlantedBugs(t *testing.T) {
+	planted := map[check.Kind]bool{}
+	for _, p := range slices.Concat(logPlots, storePlots, wirePlots, mediaPlots, recoveryPlots) {
+		for _, kind := range p.want {
+			planted[kind] = true
+		}
+		t.Run(p.name, func(t *testing.T) {
+			s := newStage(t)
+			p.play(s)
+			report := s.report()
+			for _, kind := range check.Kinds {
+				if found := report.Violations[kind] > 0; found != slices.Contains(p.want, kind) {
+					t.Errorf("%s found: %v; all: %v", kind, found, report.Examples)
+				}
+			}
+			if want := min(len(p.want), 1); report.ExitCode() != want || report.Unauthenticated != 0 {
+				t.Errorf("exit code %d, want %d; %d datagrams not authenticated", report.ExitCode(), want, report.Unauthenticated)
+			}
+		})
+	}
+	for _, kind := range check.Kinds {
+		if !planted[kind] {
+			t.Errorf("no bug is planted for %s", kind)
+		}
+	}
+}
