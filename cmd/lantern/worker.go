@@ -6,6 +6,7 @@ import (
 	"runtime"
 
 	"github.com/lanternwork/lantern/internal/credentials"
+	"github.com/lanternwork/lantern/internal/webhook"
 	"github.com/lanternwork/lantern/internal/worker"
 )
 
@@ -24,6 +25,9 @@ type workerCommand struct {
 
 	Host string `help:"The machine, so that spare capacity is kept for its loss."`
 	Zone string `help:"The zone that the machine is in."`
+
+	WebhookURL        string `and:"webhook" placeholder:"URL" help:"Where to post room, participant and track events. Give every worker the same."`
+	WebhookSecretFile string `and:"webhook" placeholder:"FILE" help:"Holds the secret that signs them."`
 }
 
 func (c *workerCommand) Run(ctx context.Context) (err error) {
@@ -39,6 +43,11 @@ func (c *workerCommand) Run(ctx context.Context) (err error) {
 	}
 	if cfg.Credentials, err = credentials.LoadRole(c.Credentials, credentials.Worker); err != nil {
 		return err
+	}
+	if c.WebhookURL != "" {
+		if cfg.Webhooks, err = webhook.NewSender(c.WebhookURL, c.WebhookSecretFile); err != nil {
+			return err
+		}
 	}
 	return worker.Run(ctx, cfg)
 }

@@ -131,11 +131,12 @@ func (r *record) seenBy(p *person) bool {
 	return r.event != nil && (r.everybody || p.id == r.actor || p.id == r.other || p.grants.GetFullFeed())
 }
 
-// trim notes a snapshot, and forgets the history that nobody can need.
-func (j *journal) trim(position uint64, awake time.Duration) {
+// trim notes a snapshot, and forgets the history that nobody can need. Unless
+// owed is 0, a webhook needs the history from there.
+func (j *journal) trim(position uint64, awake time.Duration, owed uint64) {
 	j.snapshotted, j.snapshotDue = position, awake+snapshotInterval
 	j.snapshots = append(j.snapshots, snapshotMark{position, awake})
-	for awake-j.snapshots[0].awake > historyWindow {
+	for awake-j.snapshots[0].awake > historyWindow && (owed == 0 || j.snapshots[0].position < owed) {
 		old := j.records[:j.snapshots[0].position+1-j.first]
 		clear(old)
 		j.first, j.records, j.snapshots = j.snapshots[0].position+1, j.records[len(old):], j.snapshots[1:]
@@ -166,6 +167,7 @@ func (o *owner) propose(entry *logpb.Entry) {
 	o.after(func() {
 		commitSeconds.Observe((o.clock() - proposed).Seconds())
 		o.deliver(position)
+		o.webhooks.add(o.epoch, entry.Event)
 		o.enact(entry)
 	})
 }
@@ -201,7 +203,8 @@ func (o *owner) snapshot() {
 	o.after(func() {
 		// Bring every feed up to here, so that none needs older history later.
 		o.broadcast(delivery(position, nil))
-		j.trim(position, o.awake)
+		_, owed := o.webhooks.progress()
+		j.trim(position, o.awake, owed)
 		o.worker.store.Send(o.shard, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Snapshot{Snapshot: &clusterpb.Snapshot{
 			Room: o.name, Epoch: o.epoch, Position: position, State: state, KeepFrom: j.first,
 		}}})

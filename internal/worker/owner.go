@@ -73,9 +73,10 @@ type owner struct {
 	audience audience
 	talkers  *signalpb.Talkers
 
-	lanes   []*lane
-	demands map[uint32]*demand
-	handoff handoff
+	lanes    []*lane
+	demands  map[uint32]*demand
+	handoff  handoff
+	webhooks webhooks
 }
 
 func newOwner(w *worker, assign *clusterpb.Assign) *owner {
@@ -177,6 +178,7 @@ func (o *owner) tick() {
 	case running:
 		if o.storeUp() {
 			o.expire()
+			o.noteWebhooks()
 			o.snapshot()
 		}
 		o.lowerDemands(now)
@@ -207,7 +209,9 @@ func (o *owner) resend() {
 	case running:
 		o.journal.rewind()
 	case releasing:
-		o.worker.store.Send(o.shard, release(o.name, o.epoch, o.released))
+		if !o.heldForWebhooks() {
+			o.worker.store.Send(o.shard, release(o.name, o.epoch, o.released))
+		}
 	default:
 	}
 }
@@ -256,5 +260,6 @@ func (o *owner) close() {
 	}
 	o.lanes, o.held = nil, nil
 	o.handoff.close()
+	o.stopWebhooks()
 	o.detachAll()
 }

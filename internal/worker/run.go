@@ -18,6 +18,7 @@ import (
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/shards"
 	"github.com/lanternwork/lantern/internal/udp"
+	"github.com/lanternwork/lantern/internal/webhook"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/pion/dtls/v3/pkg/crypto/selfsign"
@@ -46,6 +47,8 @@ type Config struct {
 	// Capacity is the most participants that the worker takes.
 	Capacity int
 	Ops      string
+	// Webhooks may be nil.
+	Webhooks *webhook.Sender
 }
 
 // Run serves until ctx ends, and then until every room has been drained away.
@@ -60,6 +63,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
+	w.webhooks = cfg.Webhooks
 	if err := w.openLoops(life, cfg, &background); err != nil {
 		return err
 	}

@@ -33,6 +33,7 @@ func (o *owner) accept(s *session, start func()) {
 		o.sessions[s] = true
 		start()
 	default:
+		o.webhooks.wanted = true
 		s.detach()
 	}
 }

@@ -29,6 +29,9 @@ func (o *owner) load(log *logpb.Log) error {
 	if version := o.state.Settings().GetVersion(); version > room.Version {
 		return fmt.Errorf("the room needs version %d, and this worker has %d", version, room.Version)
 	}
+	if err := o.startWebhooks(log); err != nil {
+		return err
+	}
 	o.journal = newJournal(log, o.state.Position())
 	o.handoff.claim = log.Claim
 	o.handoff.cause = strings.ToLower(strings.TrimPrefix(log.Claim.Cause.String(), "CAUSE_"))

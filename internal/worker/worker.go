@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/webhook"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"google.golang.org/protobuf/proto"
@@ -49,6 +50,7 @@ type worker struct {
 	certificate tls.Certificate
 	fingerprint []byte
 	loops       []*loop
+	webhooks    *webhook.Sender
 
 	// now is monotonic. It and the next two are all that an owner knows of the
 	// world, so that tests can run owners in virtual time.

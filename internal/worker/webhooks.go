@@ -1,0 +1,68 @@
+package worker
+
+import (
+	"context"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/webhook"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// endedPatience is how long the webhooks of an ended room may keep its name
+// from somebody who wants it. After that they go on from memory alone.
+const endedPatience = 2 * time.Second
+
+// webhooks is an owner's share in telling the app. The log is the queue: a
+// successor starts again after the last notified entry, so the records from the
+// first one owed must stay in the store. The zero value sends nothing.
+type webhooks struct {
+	queue  *webhook.Queue
+	cancel context.CancelFunc
+	// wanted is set once a session has been turned away.
+	wanted bool
+}
+
+func (o *owner) startWebhooks(log *logpb.Log) (err error) {
+	if sender := o.worker.webhooks; sender != nil {
+		var ctx context.Context
+		ctx, o.webhooks.cancel = context.WithCancel(context.Background())
+		o.webhooks.queue, err = sender.Queue(ctx, log, o.state.Notified())
+	}
+	return err
+}
+
+// stopWebhooks leaves the rest to the next owner, if there will be one.
+func (o *owner) stopWebhooks() {
+	if o.webhooks.cancel != nil && o.released != clusterpb.Release_REASON_ENDED {
+		o.webhooks.cancel()
+	}
+}
+
+func (h *webhooks) add(epoch uint64, committed *signalpb.Event) {
+	if h.queue != nil {
+		h.queue.Add(epoch, committed)
+	}
+}
+
+// progress returns the last position done with, and the first still owed or 0.
+func (h *webhooks) progress() (done, owed uint64) {
+	if h.queue == nil {
+		return 0, 0
+	}
+	return h.queue.Progress()
+}
+
+// noteWebhooks logs how far deliveries have come.
+func (o *owner) noteWebhooks() {
+	if done, _ := o.webhooks.progress(); done > o.state.Notified() {
+		o.propose(&logpb.Entry{Detail: &logpb.Entry_Notified{Notified: done}})
+	}
+}
+
+// heldForWebhooks reports that an ended room must not be deleted yet.
+func (o *owner) heldForWebhooks() bool {
+	_, owed := o.webhooks.progress()
+	return o.released == clusterpb.Release_REASON_ENDED && owed != 0 && (!o.webhooks.wanted || o.clock()-o.since < endedPatience)
+}
