@@ -48,27 +48,12 @@ func TestHandoffCarriesThePositionAndTheHighestSSRCs(t *testing.T) {
 	}
 }
 
-func TestOthersDeliveriesAccountForTrailingPositions(t *testing.T) {
-	r := newRig(t, 1)
-	idle, _ := r.seat("r", 1)
-	busy, s := r.seat("r", 2)
-	s.deliver(40, "private")
-	busy.feedTo(40)
-	if idle.quiet(); idle.position != 39 || len(idle.events) > 0 {
-		t.Fatalf("the idle client is at %d with %v", idle.position, idle.events)
-	}
-
-	// A client that has resumed must not be taken past its backlog.
-	back := idle.resume(r.url, func(m *signalpb.Resume) { m.Position = 12 })
-	back.position = 12
-	resumed := r.workers[0].next()
-	resumed.accept(1)
-	back.attached()
-	back.quiet()
-	resumed.deliver(20, "missed")
-	resumed.send(&clusterpb.FromWorker{Kind: &clusterpb.FromWorker_Delivery{Delivery: &clusterpb.Delivery{Position: 50}}})
-	if back.feedTo(50); !slices.Equal(back.positions(), []uint64{20}) {
-		t.Errorf("the feed held %v", back.events)
+func TestADeliveryWithoutAnEventIsOnlyCounted(t *testing.T) {
+	c, s := newRig(t, 1).seat("r", 1)
+	s.deliver(20, "news")
+	s.send(&clusterpb.FromWorker{Kind: &clusterpb.FromWorker_Delivery{Delivery: &clusterpb.Delivery{Position: 50}}})
+	if c.feedTo(50); !slices.Equal(c.positions(), []uint64{20}) {
+		t.Errorf("the feed held %v", c.events)
 	}
 }
 

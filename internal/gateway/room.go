@@ -36,8 +36,6 @@ type localRoom struct {
 	claim    *logpb.Claim
 	ticket   []byte
 	followed time.Time
-	// settled is a position through which every live seat has had its events.
-	settled uint64
 
 	retrying bool
 	backoff  time.Duration
@@ -71,7 +69,6 @@ func (r *localRoom) follow(claim *logpb.Claim) bool {
 			r.connect(s)
 		}
 	}
-	r.settled = 0
 	if moving {
 		handoffs.Inc()
 		slog.Debug("following a room", "room", r.name, "epoch", claim.GetEpoch(), "worker", claim.GetOwner().GetName(), "clients", len(r.seats))
@@ -155,6 +152,7 @@ func (r *localRoom) locate() {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		r.locating = false
+		r.g.directory.noteEra(r.shard, reply.GetEra())
 		switch {
 		case err != nil: // The next retry asks again, or refuses.
 		case reply.GetClaim() != nil:
@@ -164,7 +162,6 @@ func (r *localRoom) locate() {
 			r.deleted(known.GetEpoch())
 			r.full()
 		default:
-			r.g.directory.noteEra(r.shard, reply.GetEra())
 			r.deleted(known.GetEpoch())
 		}
 	}()
@@ -194,7 +191,6 @@ func (r *localRoom) deleted(epoch uint64) {
 		case s.session == 0:
 			s.end(gone())
 		default:
-			s.catchUp()
 			s.orphan = true
 			time.AfterFunc(lastEventsGrace, func() {
 				r.mu.Lock()
@@ -203,5 +199,5 @@ func (r *localRoom) deleted(epoch uint64) {
 			})
 		}
 	}
-	r.claim, r.settled = &logpb.Claim{Epoch: epoch}, 0
+	r.claim = &logpb.Claim{Epoch: epoch}
 }

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"sync/atomic"
-	"time"
 
 	"github.com/lanternwork/lantern/internal/gateway/admin"
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -55,7 +54,6 @@ func (s *seat) handle(m *signalpb.ClientMessage) *signalpb.Error {
 		}
 		s.request(kind.Request)
 	case *signalpb.ClientMessage_Ping:
-		s.catchUp()
 		s.client.socket.Send(encode(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Pong{Pong: kind.Ping}}), 0)
 	case *signalpb.ClientMessage_Confirm:
 		s.pass(&clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Confirm{Confirm: kind.Confirm}})
@@ -126,24 +124,10 @@ func (s *seat) attach(w *worker) {
 // endSession makes the seat deaf to whatever else comes for its session.
 func (s *seat) endSession() {
 	if s.session != 0 {
-		s.catchUp()
+		// Once the next epoch's media has come, the client drops what is left of this one.
+		s.client.socket.Flush()
 		s.worker.forget(s.session)
 		s.session, s.worker, s.live = 0, nil, false
-	}
-}
-
-// catchUp accounts for the positions that others' deliveries have shown to be
-// past. They go with the next message.
-func (s *seat) catchUp() {
-	if s.live && !s.orphan {
-		s.account(s.room.settled, nil, crowdLinger)
-	}
-}
-
-func (s *seat) account(position uint64, event []byte, within time.Duration) {
-	if position > s.position {
-		s.client.socket.Account(s.epoch, s.position+1, position, event, within)
-		s.position = position
 	}
 }
 
@@ -154,7 +138,6 @@ func (s *seat) evict(why string) {
 		s.end(nil)
 		return
 	}
-	s.catchUp()
 	s.end(failure(signalpb.Error_CODE_RESUME, "%s", why))
 }
 

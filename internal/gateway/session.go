@@ -52,14 +52,7 @@ func (s *seat) hear(session uint64, n *news) {
 	}
 	switch kind := n.GetKind().(type) {
 	case *clusterpb.FromWorker_Delivery:
-		within, position := n.within, kind.Delivery.GetPosition()
-		if n.actor == s.participant.Load() {
-			within = 0
-		}
-		s.account(position, kind.Delivery.GetEvent(), within)
-		if !s.orphan && position > 0 {
-			r.settled = position - 1
-		}
+		s.deliver(kind.Delivery, n)
 	case *clusterpb.FromWorker_Message:
 		s.tell(kind.Message, n)
 	case *clusterpb.FromWorker_Detach:
@@ -92,6 +85,18 @@ func (s *seat) stranded() {
 	s.room.retryLater()
 }
 
+// deliver turns the positions since the seat's last event into a counted run.
+func (s *seat) deliver(m *clusterpb.Delivery, n *news) {
+	within := n.within
+	if n.actor == s.participant.Load() {
+		within = 0
+	}
+	if m.GetPosition() > s.position {
+		s.client.socket.Account(s.epoch, s.position+1, m.GetPosition(), m.GetEvent(), within)
+		s.position = m.GetPosition()
+	}
+}
+
 func (s *seat) tell(m *signalpb.ServerMessage, n *news) {
 	switch kind := m.GetKind().(type) {
 	case *signalpb.ServerMessage_Attached:
@@ -122,7 +127,6 @@ func (s *seat) attached(m *signalpb.Attached) {
 	}
 	s.attachment++
 	s.live, s.handedOff, s.unsent = true, false, nil
-	r.settled = 0 // This seat's backlog is still to come.
 	m.Attachment, m.Ticket = s.attachment, r.ticket
 	if m.GetRoute() != nil {
 		s.routed(m.GetRoute())

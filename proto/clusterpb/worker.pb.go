@@ -570,9 +570,6 @@ func (*Keepalive) Descriptor() ([]byte, []int) {
 	return file_clusterpb_worker_proto_rawDescGZIP(), []int{5}
 }
 
-// A room's live deliveries are in position order on a link, and a resume's
-// backlog directly follows its Attached. So one that leaves a session out
-// tells the gateway that no earlier position is still to come for it.
 type Delivery struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Position uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`

@@ -60,6 +60,15 @@ func (s *Socket) Account(epoch, first, last uint64, event []byte, within time.Du
 	s.schedule(within)
 }
 
+// Flush has all that is queued leave now.
+func (s *Socket) Flush() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.queue) > 0 {
+		s.schedule(0)
+	}
+}
+
 // End sends what is queued and then last, if that is not nil, and closes the
 // socket. It reports whether this was the call that ended it.
 func (s *Socket) End(last []byte) bool {

@@ -36,6 +36,9 @@ var (
 	ErrTooLarge = fmt.Errorf("a message may be %d bytes at most", MaxMessage)
 )
 
+// decoder drops unknown fields, which would otherwise reach the log outside every limit.
+var decoder = proto.UnmarshalOptions{DiscardUnknown: true}
+
 // Socket is one client's connection. Any goroutine may send; one may receive.
 type Socket struct {
 	ws  *websocket.Conn
@@ -97,7 +100,7 @@ func (s *Socket) Receive() (*signalpb.ClientMessage, int, error) {
 		return nil, 0, ErrTooLarge
 	}
 	m := new(signalpb.ClientMessage)
-	if kind != websocket.MessageBinary || proto.Unmarshal(data, m) != nil {
+	if kind != websocket.MessageBinary || decoder.Unmarshal(data, m) != nil {
 		return nil, 0, ErrJunk
 	}
 	return m, len(data), nil
