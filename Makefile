@@ -8,16 +8,16 @@ VERSION       ?= $(shell git describe --tags --always --dirty)
 # These start clusters of real processes, so they run one at a time, with the machine to themselves.
 CLUSTER_TESTS = $(shell go list -test -f '{{if .ForTest}}{{range .Imports}}{{if eq . "github.com/lanternwork/lantern/internal/sim/cluster/clustertest"}}{{$$.ForTest}} {{end}}{{end}}{{end}}' ./... | tr ' ' '\n' | sort -u)
 
-.PHONY: build test lint check-generated cross test-unit test-portable test-cluster generate release clean
+.PHONY: build test lint check-generated cross test-unit test-portable test-cluster test-faults generate release clean
 .NOTPARALLEL:
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/lantern ./cmd/lantern
 
-test: lint check-generated cross test-unit test-portable test-cluster
+test: lint check-generated cross test-unit test-portable test-cluster test-faults
 
 lint: $(GOLANGCI_LINT)
-	go vet ./...
+	go vet -tags faults ./...
 	$(GOLANGCI_LINT) run --allow-parallel-runners
 
 check-generated: $(BUF)
@@ -36,6 +36,10 @@ test-portable:
 
 test-cluster:
 	go test -race -p 1 -count 1 -timeout 20m $(CLUSTER_TESTS)
+
+# Without the race detector, whose slowness would itself break the promises.
+test-faults:
+	go test -tags faults -count 1 -timeout 20m -run TestFaults ./internal/sim
 
 generate: $(BUF)
 	cd proto && ../$(BUF) generate

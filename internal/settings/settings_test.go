@@ -80,7 +80,7 @@ func TestFlagBeatsEnvironmentBeatsFile(t *testing.T) {
 
 func TestErrorsNameTheKeyAndLine(t *testing.T) {
 	for file, want := range map[string]string{
-		"worker:\n  label: w1":            "lantern.yaml:2: worker.label: unknown key; the keys here are name, loops",
+		"worker:\n  label: w1":           "lantern.yaml:2: worker.label: unknown key; the keys here are name, loops",
 		"worker:\n\n  loops: many":       "lantern.yaml:3: worker.loops: ",
 		"gateway:\n  port: 70000":        "lantern.yaml:2: gateway.port: ",
 		"log-format: xml":                `lantern.yaml:1: log-format: "xml" is not one of text, json`,

@@ -26,17 +26,18 @@ import (
 	"github.com/lanternwork/lantern/internal/credentials"
 )
 
-// The limits on one transaction.
-const (
-	MaxTxnOps       = 10_000
-	MaxRequestBytes = 8 << 20
-)
-
 const (
 	heartbeatMs   = 20
 	electionTicks = 10
 	// snapshotEvery bounds how many entries a restarted node reads to find its log's end.
 	snapshotEvery = 2000
+	// entriesKept stay in memory, for a node that has just copied the database to
+	// catch up from: over 10 s of them at the peak.
+	entriesKept = 5000
+
+	maxTxnOps = 10_000
+	// maxRequestBytes lets the largest room fit one commit.
+	maxRequestBytes = 64 << 20
 )
 
 // run is the life of one etcd, under one ID.
@@ -92,10 +93,11 @@ func (m *Member) startEtcd(ctx context.Context, copied replica, from origin) err
 		PreVote:                    true,
 		MaxLearners:                2 * len(m.names),
 		SnapshotCount:              snapshotEvery,
+		SnapshotCatchUpEntries:     entriesKept,
 		MaxSnapFiles:               2,
 		MaxWALFiles:                2,
-		MaxTxnOps:                  MaxTxnOps,
-		MaxRequestBytes:            MaxRequestBytes,
+		MaxTxnOps:                  maxTxnOps,
+		MaxRequestBytes:            maxRequestBytes,
 		// A quota's alarm would stop every write until somebody cleared it by hand.
 		QuotaBackendBytes:    -1,
 		BackendFreelistType:  bbolt.FreelistMapType,
