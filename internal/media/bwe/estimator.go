@@ -35,6 +35,9 @@ const (
 // Estimator follows one subscriber's downlink. The zero value has no estimate.
 type Estimator struct {
 	estimate int
+	// granted lags estimate while probes keep passing, so that video rises in one move and does
+	// not buy a keyframe at every step.
+	granted  int
 	history  history
 	detector detector
 	prober   prober
@@ -46,6 +49,7 @@ type Estimator struct {
 func (e *Estimator) Start(estimate int) {
 	if estimate > 0 {
 		e.estimate = min(max(estimate, minEstimate), maxEstimate)
+		e.granted = e.estimate
 	}
 }
 
@@ -53,7 +57,9 @@ func (e *Estimator) Start(estimate int) {
 func (e *Estimator) Estimate() int { return e.estimate }
 
 // Budget returns the rate that media may take, or 0 if there is no limit.
-func (e *Estimator) Budget() int { return e.estimate / 100 * usablePercent }
+func (e *Estimator) Budget() int { return usable(e.granted) }
+
+func usable(rate int) int { return rate / 100 * usablePercent }
 
 // Sent notes every packet that takes a transport-wide sequence number, and its UDP payload's size.
 func (e *Estimator) Sent(sequence uint16, size int, now time.Duration) {
@@ -81,7 +87,9 @@ func (e *Estimator) ReadyToRepair(now time.Duration) bool { return e.busy <= now
 // Want says what budget the subscriber's choice would need. While that is more than Budget, the
 // estimator probes from time to time. Call it a few times a second.
 func (e *Estimator) Want(budget int, now time.Duration) {
-	if e.estimate > 0 && budget > e.Budget() && e.calm(now) {
+	if e.estimate == 0 || budget <= usable(e.estimate) {
+		e.granted = e.estimate
+	} else if e.calm(now) {
 		e.prober.begin(e.estimate, now)
 	}
 }
@@ -97,10 +105,10 @@ func (e *Estimator) Probing(now time.Duration) bool { return e.prober.pace(now) 
 // Pad reports whether a probe needs a padding packet now.
 func (e *Estimator) Pad(now time.Duration) bool { return e.Probing(now) && e.busy <= now }
 
-// Feedback takes a transport-wide feedback packet, and reports whether the estimate changed.
+// Feedback takes a transport-wide feedback packet, and reports whether to allocate again.
 // Whatever it says of numbers that were not passed to Sent is ignored.
 func (e *Estimator) Feedback(p feedback.Packet, now time.Duration) bool {
-	before := e.estimate
+	estimate, granted := e.estimate, e.granted
 	for status := range p.Statuses() {
 		sent, news := e.history.acknowledge(status, now)
 		if !news {
@@ -110,11 +118,13 @@ func (e *Estimator) Feedback(p feedback.Packet, now time.Duration) bool {
 		if capacity, overloaded := e.detector.observe(at, now); overloaded {
 			e.prober.overloaded(capacity < e.Budget(), now)
 			e.Start(max(capacity, 1))
-		} else if rate, done := e.prober.observe(at, now); done && rate > e.estimate {
-			e.Start(rate)
+		} else if rate, done := e.prober.observe(at, now); done {
+			if e.estimate = min(max(e.estimate, rate), maxEstimate); e.prober.wait > 0 {
+				e.granted = e.estimate
+			}
 		}
 	}
-	return e.estimate != before
+	return e.estimate != estimate || e.granted != granted
 }
 
 // progress is the state of the link when one packet arrived.

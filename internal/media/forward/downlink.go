@@ -9,6 +9,7 @@ import (
 	"github.com/lanternwork/lantern/internal/media/bwe"
 	"github.com/lanternwork/lantern/internal/media/feedback"
 	"github.com/lanternwork/lantern/internal/media/index"
+	"github.com/lanternwork/lantern/internal/media/speaker"
 	"github.com/lanternwork/lantern/internal/room"
 )
 
@@ -35,8 +36,10 @@ type downlink struct {
 	allocated, due time.Duration
 	// limited says that the last allocation had a limit to keep.
 	limited bool
-	// held says that a slot waits for the pacer, and turn is the one served first.
+	// held says that slots wait for the pacer, and next is one that may send a packet.
 	held bool
+	next *slot
+	// turn spreads padding over the slots' RTX indexes.
 	turn int
 
 	// The recent peak rate of the member's audio, and the count that it was last read at.
@@ -130,39 +133,49 @@ func (m *Member) regulate(now time.Duration) {
 		m.allocate(now)
 	}
 	m.wake(d.due)
-	if !d.held && !d.Probing(now) {
-		return
+	for d.held && d.Ready(now) {
+		m.release(now)
 	}
-	m.wake(now)
-	d.held = false
-	d.turn++
 	video := m.slots[index.FirstVideo:]
-	for i := range video {
-		if s := &video[(d.turn+i)%len(video)]; s.track != nil {
-			s.pump(now)
+	for refused := 0; refused < len(video) && d.Pad(now); d.turn++ {
+		if s := &video[d.turn%len(video)]; s.track == nil || s.indexes.Low() || !s.pad(true, math.MaxUint8, now) {
+			refused++
 		}
 	}
-	// Taking turns also spreads a probe over the slots' RTX indexes.
-	for i := range video {
-		s := &video[(d.turn+i)%len(video)]
-		for padding := s.track != nil; padding && d.Pad(now); {
-			padding = !s.indexes.Low() && s.pad(true, math.MaxUint8, now)
-		}
+	if d.held || d.Probing(now) {
+		m.wake(now)
 	}
 }
 
 // hold reports whether the pacer keeps the slot from sending p now.
 func (s *slot) hold(p *Packet, now time.Duration) bool {
-	m := s.member
-	if m.downlink.Ready(now) {
+	d := &s.member.downlink
+	if d.next == s || !d.held && d.Ready(now) {
+		d.next = nil
 		return false
 	}
-	m.downlink.held = true
-	m.wake(now)
+	d.held, s.waiting = true, p.Captured
+	s.member.wake(now)
 	if l := s.playing().layer; l.at(l.next-1).Captured-p.Captured > maxHold {
 		s.stop()
 	}
 	return true
+}
+
+// release sends the oldest packet that waits. Taking slots in turn would put
+// all of the delay on the heaviest, which is the large tile.
+func (m *Member) release(now time.Duration) {
+	var oldest *slot
+	for i := index.FirstVideo; i < len(m.slots); i++ {
+		if s := &m.slots[i]; s.waiting != 0 && s.track != nil && (oldest == nil || s.waiting < oldest.waiting) {
+			oldest = s
+		}
+	}
+	if m.downlink.held = oldest != nil; oldest != nil {
+		m.downlink.next, oldest.waiting = oldest, 0
+		oldest.pump(now)
+		m.downlink.next = nil
+	}
 }
 
 // tight reports that the link has no room to replay from an old keyframe.
@@ -257,6 +270,22 @@ func (s *slot) limit(q quality) {
 	if s.track != nil {
 		s.track.touch()
 	}
+}
+
+// resumeDownlink starts from the logged estimate. Who talks is not known yet,
+// so room is left for all who may.
+func (m *Member) resumeDownlink(estimate uint32, now time.Duration) {
+	d := &m.downlink
+	d.Start(int(estimate))
+	d.logged = d.Estimate()
+	if estimate > 0 && m.listens {
+		for _, t := range m.room.tracks {
+			if t.audio() && !t.muted && t.info.Participant != m.id {
+				d.audioRate = min(d.audioRate+talkerRate, speaker.Seats*talkerRate)
+			}
+		}
+	}
+	m.allocate(now)
 }
 
 // inheritDownlink keeps what each slot is playing until the layers have been

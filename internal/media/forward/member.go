@@ -89,8 +89,6 @@ func (r *Room) Add(logged *logpb.Member, keys *index.Keys, path Path, now time.D
 		}
 		m.slots[i].loggedLead = m.slots[i].rate.between(0, progress.Slots[i].Lead)
 	}
-	m.downlink.Start(int(progress.Downlink))
-	m.downlink.logged = m.downlink.Estimate()
 	for _, in := range progress.Inbound {
 		m.inbound = append(m.inbound, resumeInbound(in, now))
 	}
@@ -102,7 +100,7 @@ func (r *Room) Add(logged *logpb.Member, keys *index.Keys, path Path, now time.D
 	for _, sub := range logged.Subscriptions {
 		m.Subscribe(sub)
 	}
-	m.allocate(now)
+	m.resumeDownlink(progress.Downlink, now)
 	r.members = append(r.members, m)
 	return m
 }

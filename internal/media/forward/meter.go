@@ -26,6 +26,9 @@ type meter struct {
 
 // weigh counts a packet of the layer.
 func (l *layer) weigh(p *Packet, now time.Duration) {
+	if len(p.Payload) == 0 {
+		return
+	}
 	m := &l.meter
 	if span := now - m.since; span >= meterWindow {
 		if now-l.heard < meterWindow { // Otherwise the layer had stopped.
@@ -58,7 +61,15 @@ func (m *meter) close(span time.Duration, declared int) {
 	}
 }
 
-func (l *layer) declaredRate() int { return int(l.track.info.Layers[l.number].Bitrate) }
+// declaredRate adds to the publisher's figure the overhead of 30 frames a
+// second, each of which leaves half a packet empty. It is 0 if there is none.
+func (l *layer) declaredRate() int {
+	rate := int(l.track.info.Layers[l.number].Bitrate)
+	if rate == 0 {
+		return 0
+	}
+	return rate + (rate/1200+30*8/2)*packetOverhead
+}
 
 // rates returns the layer's rate up to each temporal layer.
 func (l *layer) rates() [allTemporal]int {

@@ -29,6 +29,8 @@ type slot struct {
 	track *track
 	want  int
 	cap   quality
+	// waiting is the capture time of a packet that the pacer holds, or 0.
+	waiting time.Duration
 
 	// segments are oldest first. While the slot is open its last one grows.
 	segments []segment

@@ -102,12 +102,12 @@ func (t *track) accept(p *Packet, now time.Duration) {
 	if p = l.keep(p, now); p == nil {
 		return
 	}
+	l.weigh(p, now)
 	if late {
 		for _, s := range t.watchers {
 			s.fill(l, p, now)
 		}
 	} else if len(p.Payload) > 0 {
-		l.weigh(p, now)
 		if now-t.heard > layerTimeout {
 			t.since = now
 		}

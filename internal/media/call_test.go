@@ -1,0 +1,159 @@
+// Package media_test runs the forwarder against simulated clients and networks, in virtual time.
+package media_test
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/media/forward"
+	"github.com/lanternwork/lantern/internal/media/index"
+	"github.com/lanternwork/lantern/internal/media/linktest"
+	"github.com/lanternwork/lantern/internal/media/speaker"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+	"github.com/pion/srtp/v3"
+)
+
+const (
+	start = 1_800_000_000 * time.Second
+	ms    = time.Millisecond
+	mbit  = 1_000_000
+
+	opus, vp8, vp8RTX   = 111, 96, 97
+	levelID, sequenceID = 1, 2
+	videoSlots          = 3
+)
+
+// call is one room on one worker, whose log commits at once.
+type call struct {
+	now    time.Duration
+	random *rand.Rand
+	room   *forward.Room
+	epoch  uint64
+	peers  []*peer
+	tracks []*signalpb.Track
+}
+
+// peer is a client and its path to the worker.
+type peer struct {
+	*call
+	up, down   linktest.Link
+	logged     *logpb.Member
+	member     *forward.Member
+	seal, open *srtp.Context
+	keys       index.Keys
+	sender
+	viewer
+}
+
+func newCall(seed uint64) *call {
+	c := &call{now: start, random: rand.New(rand.NewPCG(seed, 0))}
+	c.openRoom()
+	return c
+}
+
+func (c *call) openRoom() {
+	c.epoch++
+	c.room = forward.NewRoom(c, new(forward.Scratch), index.DefaultSettings(), c.epoch, c.now)
+	for _, t := range c.tracks {
+		c.room.Publish(t)
+	}
+}
+
+func (*call) Share(*forward.Packet)         {}
+func (*call) Ask(uint32, int, bool)         {}
+func (*call) Rolling(*forward.Member)       { panic("a slot ran out of indexes") }
+func (*call) Talking([speaker.Seats]uint32) {}
+
+func (p *peer) Buffer() []byte       { return make([]byte, 0, 1500) }
+func (p *peer) Send(datagram []byte) { p.down.Send(datagram, p.now) }
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// join adds a client that is 80 ms away.
+func (c *call) join(loss float64) *peer {
+	id := uint32(len(c.peers) + 1)
+	link := linktest.Link{Queue: 200 * ms, Delay: 40 * ms, Jitter: 5 * ms, Loss: loss, Random: c.random}
+	p := &peer{call: c, up: link, down: link, keys: index.Keys(bytes.Repeat([]byte{byte(id)}, index.KeysSize))}
+	p.seal = must(srtp.CreateContext(p.keys[:16], p.keys[:12], srtp.ProtectionProfileAeadAes128Gcm))
+	p.open = must(srtp.CreateContext(p.keys[:16], p.keys[:12], srtp.ProtectionProfileAeadAes128Gcm))
+	p.logged = &logpb.Member{
+		Participant: &signalpb.Participant{Id: id},
+		Credentials: &logpb.Credentials{Grants: &signalpb.Grants{Subscribe: true}, Transport: &signalpb.Transport{
+			VideoSlots: videoSlots, OpusPayloadType: opus, Vp8PayloadType: vp8, Vp8RtxPayloadType: vp8RTX,
+			AudioLevelExtension: levelID, TransportSequenceExtension: sequenceID,
+		}},
+		Progress: &logpb.Progress{Participant: id, KeyedAt: 1, Slots: index.Initial(index.DefaultSettings(), videoSlots)},
+	}
+	p.member = c.room.Add(p.logged, &p.keys, p, c.now)
+	p.member.Begin(p.logged)
+	p.member.Hear(c.now)
+	c.peers = append(c.peers, p)
+	return p
+}
+
+func (p *peer) watch(slot int, publisher *peer, layer uint32) {
+	sub := &signalpb.Subscription{Slot: uint32(slot), Track: publisher.camera, Layer: layer}
+	p.logged.Subscriptions = append(p.logged.Subscriptions, sub)
+	p.member.Subscribe(sub)
+}
+
+// handOff moves the room to a successor, with a gift or as after a crash.
+func (c *call) handOff(drain bool) {
+	old := c.room
+	c.openRoom()
+	for _, p := range c.peers {
+		if p.logged.Claims++; !drain {
+			index.Advance(index.DefaultSettings(), p.logged.Progress)
+		}
+		if p.member = c.room.Add(p.logged, &p.keys, p, c.now); !drain {
+			p.member.Begin(p.logged)
+			p.member.Hear(c.now)
+		}
+	}
+	if drain {
+		c.room.Inherit(old.Surrender(c.now), c.now)
+	}
+}
+
+// run plays the call on, and starts every client's figures afresh.
+func (c *call) run(length time.Duration) {
+	for _, p := range c.peers {
+		p.keyframes, p.down.Overflowed = 0, 0
+		p.resetFigures()
+	}
+	for end := c.now + length; c.now < end; c.now += ms {
+		for _, p := range c.peers {
+			p.capture()
+			for datagram := range p.down.Arrivals(c.now) {
+				p.receive(datagram)
+			}
+			p.report()
+			for datagram := range p.up.Arrivals(c.now) {
+				p.member.Receive(datagram, c.now)
+			}
+		}
+		c.room.Flush(c.now)
+		if c.now%forward.TickInterval == 0 {
+			c.room.Tick(c.now)
+		}
+		if c.now%time.Second == 0 {
+			c.checkpoint()
+		}
+	}
+}
+
+func (c *call) checkpoint() {
+	for _, news := range c.room.Checkpoint(c.now).GetProgress() {
+		p := c.peers[news.Participant-1]
+		index.Raise(p.logged.Progress, news.Slots)
+		p.logged.Progress.TransportSequence, p.logged.Progress.Downlink = news.TransportSequence, news.Downlink
+		p.member.Commit(news)
+	}
+}

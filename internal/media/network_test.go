@@ -1,0 +1,157 @@
+package media_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/media/forward"
+)
+
+const seeds = 3
+
+var chosen = []int{2, 1, 1}
+
+// meeting has three people who talk and film, and a fourth who watches one of
+// them large and two small.
+func meeting(seed uint64, loss float64, temporal bool) (*call, *peer) {
+	c := newCall(seed)
+	v := c.join(loss)
+	for slot, layer := range chosen {
+		v.watch(slot, c.join(loss).publish(true, temporal), uint32(layer))
+	}
+	return c, v
+}
+
+// eachSeed runs a test on a meeting with and without temporal layers.
+func eachSeed(t *testing.T, loss float64, test func(t *testing.T, c *call, v *peer)) {
+	for seed := range uint64(seeds) {
+		for _, temporal := range []bool{false, true} {
+			t.Run(fmt.Sprintf("seed=%d,temporal=%v", seed, temporal), func(t *testing.T) {
+				t.Parallel()
+				c, v := meeting(seed, loss, temporal)
+				test(t, c, v)
+			})
+		}
+	}
+}
+
+// summary returns the viewer's layers, its usable frames, and when its last tile settled.
+func (p *peer) summary() (layers []int, usable int, settled time.Duration) {
+	for _, t := range p.tiles() {
+		layers, usable, settled = append(layers, t.layer), usable+t.usable, max(settled, t.switched, t.thawed)
+	}
+	return layers, usable, settled
+}
+
+func (c *call) keyframesSent() (n int) {
+	for _, p := range c.peers {
+		n += p.keyframes
+	}
+	return n
+}
+
+func TestTwoPercentLossIsRepaired(t *testing.T) {
+	eachSeed(t, 0.02, func(t *testing.T, c *call, v *peer) {
+		c.run(2 * time.Second)
+		c.run(20 * time.Second)
+		layers, usable, _ := v.summary()
+		share := float64(usable) / (20 * 30 * 3)
+		t.Logf("%.2f%% usable, %d keyframes", 100*share, c.keyframesSent())
+		if share < 0.99 || !slices.Equal(layers, chosen) || v.padding > 0 {
+			t.Errorf("layers %v, %d bytes of padding", layers, v.padding)
+		}
+	})
+}
+
+func TestDownlinkFallsAndComesBack(t *testing.T) {
+	eachSeed(t, 0, func(t *testing.T, c *call, v *peer) {
+		v.down.Rate = 5 * mbit
+		c.run(time.Second)
+		if layers, _, settled := v.summary(); !slices.Equal(layers, chosen) || settled > 400*ms {
+			t.Errorf("a new viewer has layers %v after %v", layers, settled)
+		}
+		c.run(2*time.Second + time.Duration(c.random.IntN(100))*ms)
+
+		v.down.Rate = mbit
+		c.run(10*time.Second + time.Duration(c.random.IntN(5000))*ms)
+		layers, _, settled := v.summary()
+		t.Logf("fall: layers %v after %v, audio gap %v", layers, settled, v.audioGap)
+		if settled > 2*time.Second || v.audioGap >= 200*ms || slices.ContainsFunc(v.tiles(), func(t tile) bool { return t.usable < 100 }) {
+			t.Errorf("tiles %+v", v.tiles())
+		}
+
+		v.down.Rate = 5 * mbit
+		c.run(12 * time.Second)
+		layers, _, settled = v.summary()
+		t.Logf("rise: layers %v after %v, audio gap %v", layers, settled, v.audioGap)
+		if !slices.Equal(layers, chosen) || settled > 10*time.Second || v.down.Overflowed > 0 {
+			t.Errorf("%d datagrams overflowed", v.down.Overflowed)
+		}
+	})
+}
+
+func TestAThinLinkKeepsAudioAndTheLargeTile(t *testing.T) {
+	eachSeed(t, 0, func(t *testing.T, c *call, v *peer) {
+		v.down.Rate = 480_000
+		c.run(6 * time.Second)
+		c.run(10 * time.Second)
+		tiles := v.tiles()
+		t.Logf("tiles %+v, audio gap %v", tiles, v.audioGap)
+		if tiles[0].usable < 70 || tiles[0].usable < max(tiles[1].usable, tiles[2].usable) || v.down.Overflowed > 0 || c.keyframesSent() > 1 {
+			t.Errorf("%d datagrams overflowed, %d keyframes", v.down.Overflowed, c.keyframesSent())
+		}
+	})
+}
+
+func TestASuccessorKnowsTheLink(t *testing.T) {
+	eachSeed(t, 0, func(t *testing.T, c *call, v *peer) {
+		v.down.Rate = 1_500_000
+		c.run(6 * time.Second)
+		before, _, _ := v.summary()
+
+		c.handOff(true)
+		c.run(3 * time.Second)
+		if _, _, settled := v.summary(); settled > 0 || c.keyframesSent() > 0 || v.down.Overflowed > 0 {
+			t.Errorf("drain: tiles %+v, %d keyframes, %d overflowed", v.tiles(), c.keyframesSent(), v.down.Overflowed)
+		}
+
+		c.handOff(false)
+		c.run(3 * time.Second)
+		layers, _, _ := v.summary()
+		if !slices.Equal(layers, before) || slices.ContainsFunc(v.tiles(), func(t tile) bool { return t.thawed > 500*ms || t.thawed == 0 }) || v.down.Overflowed > 0 {
+			t.Errorf("crash: tiles %+v, %d overflowed", v.tiles(), v.down.Overflowed)
+		}
+	})
+}
+
+func TestOneHopelessLinkCostsTheOthersLittle(t *testing.T) {
+	c, v := meeting(1, 0, false)
+	for range 5 {
+		bad := c.join(0)
+		bad.down.Loss = 0.3
+		bad.watch(0, c.peers[1], 2)
+	}
+	c.run(2 * time.Second)
+	c.run(30 * time.Second)
+	t.Logf("%d keyframes", c.keyframesSent())
+	if _, usable, settled := v.summary(); usable < 30*30*3-3 || settled > 0 || c.keyframesSent() > 15 {
+		t.Errorf("tiles %+v", v.tiles())
+	}
+}
+
+func TestSheddingTakesLayersFromTheTopAndGivesThemBack(t *testing.T) {
+	c, v := meeting(1, 0, true)
+	for _, step := range []struct {
+		shed, frameRate int
+		layers          []int
+	}{{1, 30, []int{1, 1, 1}}, {2, 30, []int{0, 0, 0}}, {forward.MaxShed, 7, []int{0, 0, 0}}, {0, 30, chosen}} {
+		c.room.Shed(step.shed, c.now)
+		c.run(2 * time.Second)
+		c.run(2 * time.Second)
+		if layers, usable, _ := v.summary(); !slices.Equal(layers, step.layers) || (usable+1)/6 != step.frameRate || v.audioGap > 30*ms {
+			t.Errorf("shedding %d: tiles %+v, audio gap %v", step.shed, v.tiles(), v.audioGap)
+		}
+	}
+}

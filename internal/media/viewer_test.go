@@ -1,0 +1,157 @@
+package media_test
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/media/feedback"
+	"github.com/lanternwork/lantern/internal/media/index"
+	"github.com/pion/rtp"
+)
+
+// deadline is how long after capture a frame is still usable.
+const deadline = 400 * ms
+
+// viewer receives, repairs and decodes.
+type viewer struct {
+	arrivals feedback.Arrivals
+	slots    [index.FirstVideo + videoSlots]inbound
+	began    time.Duration
+	// padding counts bytes, and audioGap is the longest silence of any talker.
+	padding  int
+	audioGap time.Duration
+}
+
+type inbound struct {
+	highest   uint64
+	losses    feedback.Losses
+	reception [2]feedback.Reception // media and RTX
+	waiting   map[uint64]*rtp.Packet
+	next      uint64 // what the decoder needs next
+	shown     time.Duration
+	asked     time.Duration
+	tile
+}
+
+// tile is what a video slot has shown in this run.
+type tile struct {
+	usable, layer int
+	// When it last changed layer, and last came out of a freeze of over 200 ms.
+	switched, thawed time.Duration
+}
+
+func (p *peer) resetFigures() {
+	p.began, p.padding, p.audioGap = p.now, 0, 0
+	for i := range p.slots {
+		p.slots[i].tile = tile{layer: p.slots[i].layer}
+	}
+}
+
+func (p *peer) tiles() (tiles []tile) {
+	for i := range p.logged.Subscriptions {
+		tiles = append(tiles, p.slots[index.FirstVideo+i].tile)
+	}
+	return tiles
+}
+
+func (p *peer) receive(datagram []byte) {
+	if datagram[1] >= 200 && datagram[1] <= 206 {
+		for packet := range feedback.Packets(must(p.open.DecryptRTCP(nil, datagram, nil))) {
+			if ntp, _ := packet.SenderInfo(); ntp != 0 {
+				p.slotOf(packet.Sender()).reception[0].SenderReport(ntp, p.now)
+			}
+			p.answer(packet)
+		}
+		return
+	}
+	packet := new(rtp.Packet)
+	must(0, packet.Unmarshal(must(p.open.DecryptRTP(nil, datagram, nil))))
+	p.arrivals.Record(binary.BigEndian.Uint16(packet.GetExtension(sequenceID)), p.now)
+	s, sequence := p.slotOf(packet.SSRC), packet.SequenceNumber
+	s.reception[packet.SSRC&1].Observe(uint64(sequence), packet.Timestamp, 90000, p.now)
+	switch {
+	case packet.PayloadType == opus:
+		if s.shown != 0 {
+			p.audioGap = max(p.audioGap, p.now-s.shown)
+		}
+		s.shown = p.now
+		return
+	case packet.PayloadType == vp8RTX && len(packet.Payload) == 0:
+		p.padding += len(datagram)
+		return
+	case packet.PayloadType == vp8RTX:
+		sequence, packet.Payload = binary.BigEndian.Uint16(packet.Payload), packet.Payload[2:]
+	}
+	at := index.Extend(s.highest, sequence)
+	s.highest = max(s.highest, at)
+	s.losses.Observe(at, p.now)
+	if s.waiting == nil {
+		s.waiting = map[uint64]*rtp.Packet{}
+	}
+	if at >= s.next {
+		s.waiting[at] = packet
+		p.decode(s, at)
+	}
+}
+
+func (p *peer) slotOf(ssrc uint32) *inbound { return &p.slots[(ssrc-index.InitialSSRC(0))/2] }
+
+// decode shows every frame that the packet at an index has made decodable.
+func (p *peer) decode(s *inbound, at uint64) {
+	startsFrame := func(packet *rtp.Packet) bool { return len(packet.Payload) > 0 && packet.Payload[0]&0x10 != 0 }
+	first, last := at, at
+	for s.waiting[first] != nil && !startsFrame(s.waiting[first]) {
+		first--
+	}
+	for s.waiting[last] != nil && !s.waiting[last].Marker {
+		last++
+	}
+	if s.waiting[first] != nil && s.waiting[last] != nil && s.waiting[first].Payload[keyAt] == 0 {
+		s.next = first // a whole keyframe needs nothing before it
+	}
+	for ; s.waiting[s.next] != nil; s.next++ {
+		packet := s.waiting[s.next]
+		if delete(s.waiting, s.next); !packet.Marker {
+			continue
+		}
+		if p.now-time.Duration(binary.BigEndian.Uint64(packet.Payload[capturedAt:])) > deadline {
+			continue
+		}
+		if layer := int(packet.Payload[layerAt]); layer != s.layer {
+			s.layer, s.switched = layer, p.now-p.began
+		}
+		if p.now-s.shown > 200*ms {
+			s.thawed = p.now - p.began
+		}
+		s.usable, s.shown = s.usable+1, p.now
+	}
+}
+
+func (p *peer) report() {
+	var blocks []byte
+	for i := range p.slots {
+		s, ssrc := &p.slots[i], index.InitialSSRC(i)
+		p.sendRTCP(feedback.AppendNack(nil, 1, ssrc, s.losses.Due(p.now, 2*p.up.Delay+p.up.Jitter, nil)))
+		if s.waiting[s.highest] != nil && p.now-max(s.shown, s.asked) > time.Second {
+			s.asked = p.now
+			p.sendRTCP(feedback.AppendPLI(nil, 1, ssrc))
+		}
+		for rtx := range s.reception {
+			if p.now%time.Second == 0 && s.reception[rtx].Fresh() {
+				blocks = s.reception[rtx].AppendBlock(blocks, ssrc+uint32(rtx), p.now)
+			}
+		}
+	}
+	if p.now%time.Second == 0 {
+		p.sendRTCP(feedback.AppendReceiverReport(nil, 1, blocks))
+	}
+	for p.now%(100*ms) == 0 && p.arrivals.Pending() {
+		p.sendRTCP(p.arrivals.AppendFeedback(nil, 1, 0))
+	}
+}
+
+func (p *peer) sendRTCP(packet []byte) {
+	if len(packet) > 0 {
+		p.up.Send(must(p.seal.EncryptRTCP(nil, packet, nil)), p.now)
+	}
+}
