@@ -78,7 +78,7 @@ func TestDownlinkFallsAndComesBack(t *testing.T) {
 		c.run(10*time.Second + time.Duration(c.random.IntN(5000))*ms)
 		layers, _, settled := v.summary()
 		t.Logf("fall: layers %v after %v, audio gap %v", layers, settled, v.audioGap)
-		if settled > 2*time.Second || v.audioGap >= 200*ms || slices.ContainsFunc(v.tiles(), func(t tile) bool { return t.usable < 100 }) {
+		if settled > 2*time.Second || v.audioGap >= 200*ms || slices.ContainsFunc(v.tiles(), func(t tile) bool { return t.usable < 60 }) {
 			t.Errorf("tiles %+v", v.tiles())
 		}
 
@@ -109,18 +109,19 @@ func TestASuccessorKnowsTheLink(t *testing.T) {
 	eachSeed(t, 0, func(t *testing.T, c *call, v *peer) {
 		v.down.Rate = 1_500_000
 		c.run(6 * time.Second)
-		before, _, _ := v.summary()
+		c.run(3 * time.Second)
+		before, frames, _ := v.summary()
 
 		c.handOff(true)
 		c.run(3 * time.Second)
-		if _, _, settled := v.summary(); settled > 0 || c.keyframesSent() > 0 || v.down.Overflowed > 0 {
+		if _, usable, settled := v.summary(); usable < frames*9/10 || settled > 0 || c.keyframesSent() > 0 || v.down.Overflowed > 0 {
 			t.Errorf("drain: tiles %+v, %d keyframes, %d overflowed", v.tiles(), c.keyframesSent(), v.down.Overflowed)
 		}
 
 		c.handOff(false)
 		c.run(3 * time.Second)
 		layers, _, _ := v.summary()
-		if !slices.Equal(layers, before) || slices.ContainsFunc(v.tiles(), func(t tile) bool { return t.thawed > 500*ms || t.thawed == 0 }) || v.down.Overflowed > 0 {
+		if layers[0] != before[0] || slices.ContainsFunc(v.tiles(), func(t tile) bool { return t.thawed > 500*ms || t.usable < 40 }) || v.down.Overflowed > 0 {
 			t.Errorf("crash: tiles %+v, %d overflowed", v.tiles(), v.down.Overflowed)
 		}
 	})

@@ -120,6 +120,7 @@ func (l *lane) tick() {
 		return
 	}
 	now := l.now()
+	l.media.Shed(l.loop.shedder.steps, now)
 	l.media.Tick(now)
 	if now < l.checkpointDue {
 		return

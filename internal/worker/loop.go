@@ -54,9 +54,12 @@ type loop struct {
 	// passed is when the last pass ended, or 0 while the loop has nothing to do.
 	passed atomic.Int64
 	busy   atomic.Uint32
+	// overloaded says that shedder has taken layers away.
+	overloaded atomic.Bool
 
 	now, tickDue, heard time.Duration
 	worked, measured    time.Duration
+	shedder             shedder
 
 	lanes     []*lane
 	swept     bool
@@ -90,7 +93,7 @@ func (l *loop) progressing(now time.Duration) bool {
 func (l *loop) load() float32 { return math.Float32frombits(l.busy.Load()) }
 
 func (l *loop) hasRoom(margin int32) bool {
-	return l.people.Load() < fullLoop+margin && l.load() < busyLoop*float32(fullLoop+margin)/fullLoop
+	return !l.overloaded.Load() && l.people.Load() < fullLoop+margin && l.load() < busyLoop*float32(fullLoop+margin)/fullLoop
 }
 
 // chooseLoop returns the first loop with room, or else the least loaded.
@@ -108,7 +111,7 @@ func (w *worker) chooseLoop() *loop {
 }
 
 // weight is 1 for a loop that has just become full.
-func (l *loop) weight() float32 { return max(float32(l.people.Load())/fullLoop, l.load()/busyLoop) }
+func (l *loop) weight() float32 { return max(float32(l.people.Load())/fullLoop, l.pressure()/busyLoop) }
 
 func (l *loop) run(ctx context.Context) {
 	for ctx.Err() == nil {
@@ -118,6 +121,8 @@ func (l *loop) run(ctx context.Context) {
 		}
 		l.passed.Store(0)
 		l.busy.Store(0)
+		l.shedder = shedder{}
+		l.overloaded.Store(false)
 		select {
 		case <-l.inbox.filled:
 		case <-ctx.Done():
@@ -179,6 +184,7 @@ func (l *loop) measure(worked time.Duration) {
 	if window := l.now - l.measured; window >= loadWindow {
 		l.busy.Store(math.Float32bits((l.load() + min(float32(l.worked)/float32(window), 1)) / 2))
 		l.worked, l.measured = 0, l.now
+		l.overloaded.Store(l.shedder.observe(l.load(), l.now) > 0)
 	}
 }
 

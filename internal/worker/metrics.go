@@ -19,6 +19,7 @@ var (
 	keyframeRequests = counter("keyframe_requests_total", "Keyframe requests to publishers.")
 	backfills        = counter("backfills_total", "Times that a recent keyframe was fetched by NACK after a crash.")
 	slotsRolled      = counter("slots_rolled_total", "Slots moved to a fresh SSRC.")
+	sheds            = counter("sheds_total", "Times that an overloaded loop took away a video layer.")
 	stalls           = counter("stalls_total", "Times that a loop found it had not run for the failure timeout.")
 	roomFailures     = counter("room_failures_total", "Rooms given up after a panic or an unreadable log.")
 

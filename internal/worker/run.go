@@ -180,7 +180,7 @@ func (w *worker) beat(ctx context.Context, stores *shards.Set, capacity int) {
 		for _, l := range w.loops {
 			healthy = healthy && l.progressing(now)
 			heartbeat.Participants += uint32(l.people.Load())
-			heartbeat.Load += l.load() / float32(len(w.loops))
+			heartbeat.Load += l.pressure() / float32(len(w.loops))
 		}
 		observeLoad(heartbeat)
 		if healthy {

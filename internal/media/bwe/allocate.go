@@ -1,5 +1,7 @@
 package bwe
 
+import "math"
+
 // Paused is the step of a tile that gets no video.
 const Paused = -1
 
@@ -17,7 +19,7 @@ type Tile struct {
 	// Step is what is being sent, or Paused.
 	Step int
 
-	next int
+	next, round int // the step reached so far, and the round that gave it
 }
 
 func (t *Tile) price(step int) int {
@@ -37,29 +39,40 @@ func Allocate(budget, audio int, tiles []Tile) (wanted int) {
 	largest, wanted := 0, audio
 	for i := range tiles {
 		t := &tiles[i]
-		t.next, largest = Paused, max(largest, t.Size)
+		t.next, t.round, largest = Paused, 0, max(largest, t.Size)
 		wanted += t.price(len(t.Steps) - 1)
 	}
-	left := budget - audio
+	left, round, most := budget-audio, 0, math.MaxInt
 	// raise lifts each of the largest tiles, or each of the others, by a step if there is room.
+	// Those that have the step already go first, so that equals do not trade places.
 	raise := func(large bool) (raised bool) {
-		for i := range tiles {
-			t := &tiles[i]
-			if (t.Size == largest) != large || t.next+1 == len(t.Steps) {
-				continue
-			}
-			if cost := t.price(t.next+1) - t.price(t.next); cost <= left {
-				left, t.next, raised = left-cost, t.next+1, true
+		round++
+		for _, holders := range [...]bool{true, false} {
+			for i := range tiles {
+				t := &tiles[i]
+				if (t.Size == largest) != large || t.round == round || (t.next < t.Step) != holders || t.next+1 == len(t.Steps) {
+					continue
+				}
+				if cost := t.price(t.next+1) - t.price(t.next); cost <= left && (t.next == Paused || t.Steps[t.next+1] <= most) {
+					left, t.next, t.round, raised = left-cost, t.next+1, round, true
+				}
 			}
 		}
 		return raised
 	}
 	raise(true)
 	raise(false)
-	for _, large := range [...]bool{true, false} {
-		for raised := true; raised; {
-			raised = raise(large)
+	for raised := true; raised; {
+		raised = raise(true)
+	}
+	// What a large tile cannot use must not make a small one plainly the better picture.
+	for _, t := range tiles {
+		if t.Size == largest && t.next != Paused && t.next+1 < len(t.Steps) {
+			most = min(most, t.Steps[t.next]*5/4)
 		}
+	}
+	for raised := true; raised; {
+		raised = raise(false)
 	}
 	for i := range tiles {
 		tiles[i].Step = tiles[i].next

@@ -94,9 +94,11 @@ func (e *Estimator) Want(budget int, now time.Duration) {
 	}
 }
 
-// calm reports that no backlog, here or at the bottleneck, would add to a probe's.
+// calm reports that feedback is flowing, and that no backlog, here or at the bottleneck,
+// would add to a probe's.
 func (e *Estimator) calm(now time.Duration) bool {
-	return (e.busy <= now || now-e.idle < probeLength) && e.detector.queue <= shortQueue
+	return (e.busy <= now || now-e.idle < probeLength) &&
+		e.detector.filled == len(e.detector.marks) && e.detector.queue <= shortQueue
 }
 
 // Probing reports whether a probe is being sent. While one is, ask Pad at least every 10 ms.

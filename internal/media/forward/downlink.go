@@ -218,13 +218,17 @@ func (m *Member) measureAudio(now time.Duration) {
 	if !m.listens {
 		return
 	}
-	var bytes uint32
-	for i := index.FirstAudio; i < index.FirstVideo; i++ {
-		bytes += m.slots[i].octets + packetOverhead*m.slots[i].packets
-	}
+	bytes := m.audioBytes()
 	// Falling slowly keeps video from changing layer with every turn of the conversation.
 	rate := float64(int32(bytes-d.audioBytes)) * 8 / max(now-d.allocated, allocateInterval).Seconds()
 	d.audioRate, d.audioBytes = max(int(rate), d.audioRate-d.audioRate/128, talkerRate), bytes
+}
+
+func (m *Member) audioBytes() (bytes uint32) {
+	for i := index.FirstAudio; i < index.FirstVideo; i++ {
+		bytes += m.slots[i].octets + packetOverhead*m.slots[i].packets
+	}
+	return bytes
 }
 
 // add lists the qualities at which a slot's track can be had, cheapest first.
@@ -244,8 +248,11 @@ func (all *ladders) add(s *slot, now time.Duration) {
 			if whole {
 				q.temporal = ceiling.temporal
 			}
-			// A lower layer at its full frame rate looks better than a higher one's base layer.
-			if lowest := len(all.rates) == first; whole || lowest || temporal > 0 && rate > cheaper {
+			// Halving the frame rate is a way down that needs no keyframe, but is not
+			// worth one on the way up. Nor does it make keyframes smaller, so it cannot
+			// fit a layer that is heavier than the whole link.
+			halved := temporal > 0 && rate > cheaper && s.shows(l) && rates[allTemporal-1] < s.member.downlink.Estimate()
+			if whole || halved || len(all.rates) == first {
 				if cheaper = max(cheaper, rate); !q.above(s.cap) {
 					tile.Step = len(all.rates) - first
 				}
@@ -260,6 +267,11 @@ func (all *ladders) add(s *slot, now time.Duration) {
 	all.tiles, all.slots = append(all.tiles, tile), append(all.slots, s)
 }
 
+func (s *slot) shows(l *layer) bool {
+	g := s.playing()
+	return g != nil && g.layer == l
+}
+
 func (s *slot) limit(q quality) {
 	if q == s.cap {
 		return
@@ -270,6 +282,15 @@ func (s *slot) limit(q quality) {
 	if s.track != nil {
 		s.track.touch()
 	}
+}
+
+// temporalCap is the highest temporal layer of l that the slot may send. A lower
+// layer that plays until the allotted one has a keyframe is sent whole.
+func (s *slot) temporalCap(l *layer) uint8 {
+	if l.number < s.cap.spatial {
+		return allTemporal
+	}
+	return s.cap.temporal
 }
 
 // resumeDownlink starts from the logged estimate. Who talks is not known yet,
@@ -291,6 +312,7 @@ func (m *Member) resumeDownlink(estimate uint32, now time.Duration) {
 // inheritDownlink keeps what each slot is playing until the layers have been
 // weighed here, so that a drain costs no keyframe.
 func (m *Member) inheritDownlink(estimate uint32, now time.Duration) {
+	m.downlink.audioBytes = m.audioBytes()
 	if m.downlink.Start(int(estimate)); estimate == 0 {
 		return
 	}

@@ -7,10 +7,10 @@ import (
 )
 
 const (
-	meterWindow = 500 * time.Millisecond
+	meterWindow = time.Second
 	// Each window moves the rates by this fraction of the way, so that a
 	// keyframe adds less than the allocator's hysteresis.
-	meterInertia = 8
+	meterInertia = 4
 	// packetOverhead is the RTP header that a slot writes, the SRTP tag, and UDP and IP.
 	packetOverhead = 28 + 16 + bwe.Headers
 )

@@ -152,7 +152,7 @@ func (s *slot) play(l *layer, p *Packet, now time.Duration) {
 func (s *slot) begin(l *layer, p *Packet, now time.Duration) {
 	g := segment{
 		layer: l, run: l.run, in: p.Index, end: p.Index, out: s.nextIndex(),
-		picture: s.picture - p.info.Picture, base: s.base - p.info.Base, temporal: s.cap.temporal,
+		picture: s.picture - p.info.Picture, base: s.base - p.info.Base, temporal: s.temporalCap(l),
 	}
 	s.retime(&g, p, now)
 	s.push(g)
@@ -220,7 +220,7 @@ func (s *slot) cover(end uint64) *segment {
 // advance deals with the newest packet of the open segment's layer.
 func (s *slot) advance(p *Packet, now time.Duration) {
 	g := s.cover(p.Index)
-	if temporal := s.temporalFor(g.temporal, p); temporal != g.temporal {
+	if temporal := temporalFor(g.temporal, s.temporalCap(g.layer), p); temporal != g.temporal {
 		g = s.split()
 		g.temporal = temporal
 	}
@@ -254,13 +254,13 @@ func (s *slot) advance(p *Packet, now time.Duration) {
 
 // temporalFor returns the highest temporal layer to send from p on. A layer
 // can be dropped at any frame, but joined only where it needs nothing earlier.
-func (s *slot) temporalFor(now uint8, p *Packet) uint8 {
+func temporalFor(now, limit uint8, p *Packet) uint8 {
 	switch {
 	case !p.info.Start:
 		return now
-	case p.info.Key || s.cap.temporal < now:
-		return s.cap.temporal
-	case p.info.Sync && p.info.Temporal == now+1 && p.info.Temporal <= s.cap.temporal:
+	case p.info.Key || limit < now:
+		return limit
+	case p.info.Sync && p.info.Temporal == now+1 && p.info.Temporal <= limit:
 		return p.info.Temporal
 	}
 	return now

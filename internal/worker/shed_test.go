@@ -1,0 +1,33 @@
+package worker
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestShedderStepsDownUnderLoadAndRetriesEverMoreSlowly(t *testing.T) {
+	var s shedder
+	now := time.Hour
+	// run returns the seconds at which the steps changed, given the load at each step.
+	run := func(length time.Duration, loads ...float32) (changes []int) {
+		for began := now; now < began+length; now += loadWindow {
+			if before := s.steps; s.observe(loads[before], now) != before {
+				changes = append(changes, int((now - began).Round(time.Second).Seconds()))
+			}
+		}
+		return changes
+	}
+	if run(1500*time.Millisecond, 1) != nil || run(time.Minute, 0.9) != nil {
+		t.Fatal("shed for a burst, or for a load that it could carry")
+	}
+	if got, want := run(40*time.Second, 1, 0.5), []int{2, 7, 9, 19, 21}; !slices.Equal(got, want) {
+		t.Errorf("with room for all but the top layer, changed at %v s, want %v", got, want)
+	}
+	if run(time.Minute, 1, 1, 1, 1); s.steps != 3 {
+		t.Errorf("%d steps under a load that nothing relieves", s.steps)
+	}
+	if run(5*time.Minute, 0.3, 0.3, 0.3, 0.3); s.steps != 0 {
+		t.Errorf("%d steps after the load has gone", s.steps)
+	}
+}
