@@ -37,7 +37,7 @@ func Run(ctx context.Context, cfg Config) error {
 	_, _ = fmt.Fprintln(cfg.Out, "Starting 3 store nodes, 2 gateways and 3 workers...")
 	starting, cancel := context.WithTimeoutCause(ctx, time.Minute, errors.New("waited for a minute"))
 	defer cancel()
-	c, err := cluster.Start(starting, cluster.Config{StoreNodes: 3, Gateways: 2, Workers: 3, Loops: 2, Binary: cfg.Binary})
+	c, err := cluster.Start(starting, cluster.Config{StoreNodes: 3, Gateways: 2, Workers: 3, Binary: cfg.Binary})
 	if errors.Is(err, context.Canceled) {
 		return nil
 	} else if err != nil {

@@ -81,10 +81,10 @@ func Run(ctx context.Context, cfg Config) *Report {
 }
 
 func (cfg Config) share() share.Config {
-	s := cfg.Scenario
+	s, rooms := cfg.Scenario, cfg.Scenario.Rooms()
 	servers := cluster.Config{
 		StoreNodes: s.Cluster.StoreNodes, Gateways: s.Cluster.Gateways, Workers: s.Cluster.Workers,
-		Binary: cfg.Binary, Loops: s.Cluster.Loops, Host: cfg.Host, Bind: cfg.Bind, Credentials: cfg.Credentials,
+		Binary: cfg.Binary, Loops: loopsFor(s, rooms), Host: cfg.Host, Bind: cfg.Bind, Credentials: cfg.Credentials,
 	}
 	if s.Cluster.Capacity > 0 {
 		servers.Args = map[cluster.Role][]string{cluster.Worker: {"--capacity", strconv.Itoa(s.Cluster.Capacity)}}
@@ -99,7 +99,7 @@ func (cfg Config) share() share.Config {
 		servers.Hosts = append(servers.Hosts, host.Host)
 		servers.FirstPort = cfg.FirstPort + 1 // The first is the conductor's.
 	}
-	return share.Config{Scenario: s, Cluster: servers, Rooms: cfg.deal(s.Rooms()), Digest: cfg.digest()}
+	return share.Config{Scenario: s, Cluster: servers, Rooms: cfg.deal(rooms), Digest: cfg.digest()}
 }
 
 // digest covers all that the shares of a run must agree on.

@@ -39,7 +39,7 @@ type Config struct {
 	StoreNodes, Gateways, Workers int
 	// Binary is the lantern command; by default, the running one.
 	Binary string
-	// Loops is each worker's; by default they share half of the cores.
+	// Loops is each worker's; 2 by default, and at most one for each core.
 	Loops int
 	// Args are added to each role's command line, and Env to every environment.
 	Args map[Role][]string
@@ -111,6 +111,7 @@ func prepare(cfg Config) (_ *Cluster, err error) {
 	if len(cfg.Hosts) == 0 {
 		cfg.Hosts = []Host{{IP: loopback, Roles: []Role{Store, Gateway, Worker}}}
 	}
+	cfg.Loops = cmp.Or(cfg.Loops, 2)
 	if cfg.Binary == "" {
 		if cfg.Binary, err = os.Executable(); err != nil {
 			return nil, err

@@ -14,9 +14,6 @@ import (
 	"github.com/lanternwork/lantern/internal/credentials"
 )
 
-// mostLoops bounds the default number of a worker's loops.
-const mostLoops = 8
-
 var loopback = netip.AddrFrom4([4]byte{127, 0, 0, 1})
 
 // plan decides where each process runs and listens. Given a first port, every
@@ -121,7 +118,7 @@ func (c *Cluster) address(p *Process) error {
 	case Store:
 	case Worker:
 		behind, proxied = p.Listen, slices.Contains(c.cfg.Isolate, Worker) || slices.Contains(c.cfg.Isolate, Gateway)
-		if p.Media, err = c.ports.take(ip, forUDP, cmp.Or(c.cfg.Loops, mostLoops)); err != nil {
+		if p.Media, err = c.ports.take(ip, forUDP, c.cfg.Loops); err != nil {
 			return err
 		}
 	default:
@@ -170,18 +167,11 @@ func (c *Cluster) arguments(p *Process, found bool) []string {
 	return append(args, c.cfg.Args[p.Role]...)
 }
 
-func (c *Cluster) workersPerHost() int {
-	hosts := max(len(c.hostsFor(Worker)), 1)
-	return max((c.cfg.Workers+hosts-1)/hosts, 1)
-}
-
-func (c *Cluster) loops() int {
-	return cmp.Or(c.cfg.Loops, min(max(runtime.GOMAXPROCS(0)/2/c.workersPerHost(), 1), mostLoops))
-}
+func (c *Cluster) loops() int { return min(c.cfg.Loops, runtime.GOMAXPROCS(0)) }
 
 func (c *Cluster) environment(p *Process) []string {
 	env := os.Environ()
-	if p.Role == Worker && c.workersPerHost() > runtime.GOMAXPROCS(0) {
+	if p.Role == Worker && c.cfg.Workers > len(c.hostsFor(Worker))*runtime.GOMAXPROCS(0) {
 		// Hundreds of runtimes that each take the whole machine for their own would swamp it with threads.
 		env = append(env, "GOMAXPROCS="+strconv.Itoa(c.loops()+1))
 	}

@@ -20,7 +20,9 @@ const (
 	maxProcesses = 2000
 	maxRooms     = 1_000_000
 	maxRoomSize  = 10_000
-	maxTiles     = 49
+	// MaxLoops is the most forwarding loops that a worker is given.
+	MaxLoops = 64
+	maxTiles = 49
 )
 
 // Load reads a scenario file. The name defaults to the file's, and an
@@ -111,7 +113,7 @@ func (c *Cluster) read(node *yaml.Node) error {
 		"workers":     whole(&c.Workers, 1, maxProcesses),
 		"gateways":    whole(&c.Gateways, 1, maxProcesses),
 		"store_nodes": whole(&c.StoreNodes, 1, 96),
-		"loops":       whole(&c.Loops, 1, 64),
+		"loops":       whole(&c.Loops, 1, MaxLoops),
 		"capacity":    whole(&c.Capacity, 1, 1_000_000),
 	}.read(node)
 	if err == nil && c.StoreNodes != 1 && c.StoreNodes != 5 && c.StoreNodes%3 != 0 {

@@ -1,7 +1,7 @@
 # Played on three hosts.
 seed: 6
 duration: 6s
-cluster: {workers: 2, gateways: 1, store_nodes: 1, loops: 1}
+cluster: {workers: 2, gateways: 1, store_nodes: 1}
 rooms:
   - {name: calls, count: 8, size: 3, cameras: 2, talkers: 1, tiles: 2, media: light, layer_switch_every: 1s}
 faults:

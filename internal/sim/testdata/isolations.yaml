@@ -1,7 +1,7 @@
 # A worker loses the store, another its clients, and a third every server.
 seed: 2
 duration: 14s
-cluster: {workers: 3, gateways: 2, store_nodes: 1, loops: 1}
+cluster: {workers: 3, gateways: 2, store_nodes: 1}
 rooms:
   - {name: calls, count: 9, size: {min: 2, max: 10, mean: 4}, cameras: 2, talkers: 1, tiles: 2, media: light, layer_switch_every: 1s, resubscribe_every: 5s, churn_every: 40s}
 faults:
