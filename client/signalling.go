@@ -35,9 +35,9 @@ type signalling struct {
 type connection struct {
 	Conn
 	gateway string
-	// patience multiplies timeouts. It grows while no gateway works, so that a
+	// patience is how often to double timeouts. It grows while no gateway works, so that a
 	// slow network is not taken for a row of dead gateways for ever.
-	patience   time.Duration
+	patience   int
 	attachment uint32
 	open       bool // requests may be sent
 	err        error
@@ -56,7 +56,7 @@ func (c *Client) stayConnected() {
 	failures, refusals := 0, 0
 	for next := 0; c.ctx.Err() == nil; next++ {
 		began := clock()
-		attached, err := c.converse(next%gateways, 1<<min(failures/gateways, 3))
+		attached, err := c.converse(next%gateways, min(failures/gateways, 3))
 		if attached && clock()-began > time.Second {
 			failures, refusals = 0, 0
 		}
@@ -75,9 +75,9 @@ func (c *Client) stayConnected() {
 }
 
 // converse runs one connection to its end.
-func (c *Client) converse(gateway int, patience time.Duration) (attached bool, err error) {
+func (c *Client) converse(gateway, patience int) (attached bool, err error) {
 	began := clock()
-	ctx, cancel := context.WithTimeout(c.ctx, patience*dialTimeout)
+	ctx, cancel := context.WithTimeout(c.ctx, dialTimeout<<patience)
 	raw, err := c.cfg.Dial(ctx, c.signal.urls[gateway])
 	cancel()
 	if err != nil {
@@ -204,7 +204,7 @@ func (c *Client) probeGateway(now time.Duration) {
 }
 
 func (c *Client) awaitPong(conn *connection, now time.Duration) {
-	c.alarm.set(&conn.pongBy, now+conn.patience*silence+2*c.signal.rtt)
+	c.alarm.set(&conn.pongBy, now+silence<<conn.patience+2*c.signal.rtt)
 }
 
 func (c *Client) receiveMessage(conn *connection, m *signalpb.ServerMessage, now time.Duration) {

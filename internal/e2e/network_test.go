@@ -1,0 +1,61 @@
+package e2e
+
+import (
+	"errors"
+	"net"
+	"net/netip"
+	"testing"
+
+	"github.com/lanternwork/lantern/client"
+	"github.com/lanternwork/lantern/internal/sim/cluster"
+)
+
+func TestAClientWhoseAddressChangesKeepsItsCall(t *testing.T) {
+	c := startCall(t, 2)
+	p := c.pair()
+	for range 2 {
+		c.check(p.ada.Rebind())
+		c.check(p.bob.Rebind())
+		p.flows()
+	}
+	p.bob.handOff(kill)
+	c.check(p.bob.Rebind())
+	p.flows()
+	keptTheirKeys(t, p.ada, p.bob)
+}
+
+func TestIPv6(t *testing.T) {
+	probe, err := net.ListenPacket("udp6", "[::1]:0")
+	if err != nil {
+		t.Skip("this machine has no IPv6 loopback")
+	}
+	_ = probe.Close()
+	everything := []cluster.Role{cluster.Store, cluster.Gateway, cluster.Worker}
+	c := startCallIn(t, cluster.Config{Gateways: 1, Workers: 3, Hosts: []cluster.Host{{IP: netip.IPv6Loopback(), Roles: everything}}})
+	p := c.pair()
+	p.bob.handOff(kill)
+	p.flows()
+	p.bob.handOff(drain)
+	p.flows()
+	if worker := p.bob.wire.current().worker; !worker.Addr().Is6() {
+		t.Errorf("media went to %v", worker)
+	}
+}
+
+func TestALoneClientWithoutUDPIsToldSo(t *testing.T) {
+	c := startCall(t, 2)
+	p, eve := c.pair(), c.invite("eve")
+	eve.wire.filter(nil, dropping(func(datagram) bool { return true }))
+	c.check(eve.Join(c.context()))
+	if err := eve.WaitMedia(c.context()); !errors.Is(err, client.ErrUnreachable) {
+		t.Errorf("got %v, want ErrUnreachable", err)
+	}
+	eve.must(eve.Subscribe(0, p.camera.ID(), 0))
+
+	eve.wire.filter(nil, nil)
+	eve.plays(p.camera, 0)
+	c.check(eve.WaitMedia(c.context()))
+	if eve.Stats().Reconnects > 0 {
+		t.Error("eve's trouble moved the room")
+	}
+}
