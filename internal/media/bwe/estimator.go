@@ -121,7 +121,10 @@ func (e *Estimator) Feedback(p feedback.Packet, now time.Duration) bool {
 			e.prober.overloaded(capacity < e.Budget(), now)
 			e.Start(max(capacity, 1))
 		} else if rate, done := e.prober.observe(at, now); done {
-			if e.estimate = min(max(e.estimate, rate), maxEstimate); e.prober.wait > 0 {
+			if rate > e.estimate/100*newsPercent {
+				e.estimate = min(rate, maxEstimate)
+			}
+			if e.prober.wait > 0 {
 				e.granted = e.estimate
 			}
 		}

@@ -9,6 +9,9 @@ const (
 	probeLength  = 150 * time.Millisecond
 	// passPercent of a probe's rate must arrive for the next to follow at once.
 	passPercent = 88
+	// A probe that shows less than newsPercent of the estimate has only measured the same link
+	// again. Taking the higher figure would ratchet on noise, and move video for no reason.
+	newsPercent = 115
 
 	minProbeWait = time.Second
 	maxProbeWait = 5 * time.Second
