@@ -50,10 +50,10 @@ func newSeal(masterKey, masterSalt []byte, label byte) (seal, error) {
 }
 
 // opens reports whether an SSRC and index protected the sealed bytes.
-func (s *seal) opens(ssrc uint32, index uint64, sealed, clear, scratch []byte) bool {
+func (s *seal) opens(ssrc uint32, index uint64, sealed, header, scratch []byte) bool {
 	binary.BigEndian.PutUint32(s.nonce[:], ssrc>>16^binary.BigEndian.Uint32(s.salt[:]))
 	binary.BigEndian.PutUint64(s.nonce[4:], (uint64(ssrc)<<48|index)^binary.BigEndian.Uint64(s.salt[4:]))
-	_, err := s.aead.Open(scratch[:0], s.nonce[:], sealed, clear)
+	_, err := s.aead.Open(scratch[:0], s.nonce[:], sealed, header)
 	return err == nil
 }
 

@@ -69,7 +69,7 @@ func (p *Participant) Receives(packet Packet, now time.Duration) {
 		packet.Slot = audioSlot
 	}
 	in := p.inflow(packet.Slot, packet.Track)
-	wrong := ""
+	var wrong string
 	switch {
 	case !intact:
 		wrong = "a corrupt payload"

@@ -138,8 +138,8 @@ func epochOf(d []byte) (uint32, bool) {
 func (k *key) openRTCP(d []byte, scratch *Scratch) (*stream, uint64) {
 	ssrc, trailer := binary.BigEndian.Uint32(d[4:]), d[len(d)-4:]
 	index := uint64(binary.BigEndian.Uint32(trailer) &^ (1 << 31))
-	clear := append(append(scratch[:0], d[:rtcpHeaderSize]...), trailer...)
-	if !k.rtcp.opens(ssrc, index, d[rtcpHeaderSize:len(d)-4], clear, scratch[len(clear):]) {
+	header := append(append(scratch[:0], d[:rtcpHeaderSize]...), trailer...)
+	if !k.rtcp.opens(ssrc, index, d[rtcpHeaderSize:len(d)-4], header, scratch[len(header):]) {
 		return nil, 0
 	}
 	return k.ensure(k.stream(ssrc, true), ssrc, true), index

@@ -19,6 +19,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/netip"
 	"net/rpc"
 	"os/exec"
@@ -88,9 +89,7 @@ func (c *Census) Merge(other Census) {
 	if c.Rooms == nil {
 		c.Rooms = map[string]RoomCensus{}
 	}
-	for name, room := range other.Rooms {
-		c.Rooms[name] = room
-	}
+	maps.Copy(c.Rooms, other.Rooms)
 }
 
 // Pool is one host's generator processes. Its methods may run concurrently.
