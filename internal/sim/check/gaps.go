@@ -2,6 +2,7 @@ package check
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 )
@@ -22,6 +23,22 @@ type gap struct {
 	length time.Duration
 	slot   int
 	track  uint32
+	// These are clues to its cause.
+	first, swapped, byKeyframe bool
+}
+
+func (g gap) String() string {
+	text := fmt.Sprintf("a gap of %.0f ms on %s", millis(g.length), streamName(g.slot, g.track))
+	if g.first {
+		text += " before its first frame"
+	}
+	if g.swapped {
+		text += " across a swap"
+	}
+	if g.byKeyframe && !g.audio() {
+		text += " until a keyframe"
+	}
+	return text
 }
 
 func (g gap) audio() bool { return g.slot == audioSlot }

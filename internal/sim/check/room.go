@@ -44,7 +44,7 @@ type Source struct {
 	video   bool
 	cadence Cadence
 
-	capturing bool // Under the room's lock.
+	until time.Duration // When it last captured: Never while it does. Under the room's lock.
 }
 
 // Captures declares an acknowledged track, which is not capturing yet.
@@ -52,7 +52,7 @@ func (p *Participant) Captures(track uint32, video bool, cadence Cadence) *Sourc
 	r := p.room
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	s := &Source{room: r, owner: p, track: track, video: video, cadence: cadence}
+	s := &Source{room: r, owner: p, track: track, video: video, cadence: cadence, until: -Never}
 	r.sources[track] = s
 	return s
 }
@@ -62,10 +62,13 @@ func (s *Source) Capture(on bool, now time.Duration) {
 	r := s.room
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if s.capturing == on || r.run.stopped() {
+	if s.capturing() == on || r.run.stopped() {
 		return
 	}
-	s.capturing = on
+	s.until = now
+	if on {
+		s.until = Never
+	}
 	for _, p := range r.everybody {
 		p.mu.Lock()
 		if !p.over {
@@ -74,6 +77,8 @@ func (s *Source) Capture(on bool, now time.Duration) {
 		p.mu.Unlock()
 	}
 }
+
+func (s *Source) capturing() bool { return s.until == Never }
 
 // Keyframe records that the source sent one, on all its layers.
 func (s *Source) Keyframe(now time.Duration) {
@@ -138,7 +143,7 @@ func (r *Room) depart(p *Participant) {
 // flowing reports whether anything is being captured that a newcomer would get.
 func (r *Room) flowing() bool {
 	for _, s := range r.sources {
-		if s.capturing && (!s.video || r.group().Tiles > 0) {
+		if s.capturing() && (!s.video || r.group().Tiles > 0) {
 			return true
 		}
 	}

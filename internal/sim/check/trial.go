@@ -267,8 +267,8 @@ func (t *trial) judgeGaps(p *Participant, gaps []gap) {
 		if g.length-stalled < noticeableGap {
 			t.summary.Stalled++
 		}
-		p.found(kind, g.From, "a gap of %.0f ms on %s, %.0f ms after %s %v; %s; the generator stalled for %.0f ms of it",
-			millis(g.length), streamName(g.slot, g.track), millis(g.From-f.At), f.Do, f.Hit, t.owners(g.Span), millis(stalled))
+		p.found(kind, g.From, "%v, %.0f ms after %s %v; %s; the generator stalled for %.0f ms of it",
+			g, millis(g.From-f.At), f.Do, f.Hit, t.owners(g.Span), millis(stalled))
 	}
 }
 

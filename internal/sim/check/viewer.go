@@ -28,9 +28,10 @@ type tile struct {
 
 // watch times the gaps of one stream.
 type watch struct {
-	due   *inflow // Nil while nothing is.
-	since time.Duration
-	fed   bool // It has had a usable frame since it became due.
+	due     *inflow // Nil while nothing is.
+	since   time.Duration
+	fed     bool // It has had a usable frame since it became due.
+	swapped bool // Its track has changed since the last one.
 }
 
 // loss is packets of one frame that never came.
@@ -124,8 +125,8 @@ func (p *Participant) accept(in *inflow, frame *Frame, offset int, packet Packet
 	}
 	// A track that was asked for may come before its acknowledgement.
 	if w := p.watchOf(in); w.due != nil && in.allowed == Never {
-		p.lap(w, now)
-		w.fed = true
+		p.lap(w, now, frame.Key)
+		w.fed, w.swapped = true, false
 	}
 }
 
@@ -135,9 +136,12 @@ func (p *Participant) flushDelays() {
 }
 
 // lap ends a stream's current interval without a usable frame.
-func (v *viewer) lap(w *watch, now time.Duration) {
+func (v *viewer) lap(w *watch, now time.Duration, byKeyframe bool) {
 	if now > w.since {
-		v.gaps.add(gap{Span{w.since, now}, now - w.since, w.due.slot, w.due.track})
+		v.gaps.add(gap{
+			Span: Span{w.since, now}, length: now - w.since, slot: w.due.slot, track: w.due.track,
+			first: !w.fed, swapped: w.swapped, byKeyframe: byKeyframe,
+		})
 		w.since = now
 	}
 }
@@ -163,32 +167,32 @@ func (p *Participant) reconsider(s *Source, now time.Duration) {
 	if s == nil || s.owner == p {
 		return
 	}
-	watching := s.capturing && p.connected && !p.leaving
+	watching := s.capturing() && p.connected && !p.leaving
 	if !s.video {
 		// While every talker has a slot, each is due without the worker's word.
 		heard := p.room.plan.Talkers <= audioSlots || slices.Contains(p.selected, s.track)
-		p.expect(audioSlot, s, s.capturing, watching && heard, now)
+		p.expect(audioSlot, s, true, watching && heard, now)
 		return
 	}
 	for slot := range p.tiles {
 		t := &p.tiles[slot]
 		subscribed := t.track == s.track
-		p.expect(slot, s, s.capturing && (subscribed || slices.Contains(t.asked, s.track)), watching && subscribed, now)
+		p.expect(slot, s, subscribed || slices.Contains(t.asked, s.track), watching && subscribed, now)
 	}
 }
 
-func (p *Participant) expect(slot int, s *Source, allowed, due bool, now time.Duration) {
+func (p *Participant) expect(slot int, s *Source, wanted, due bool, now time.Duration) {
 	in := p.inflow(slot, s.track)
 	if in == nil {
-		if !allowed {
+		if !wanted || s.until < now-mediaGrace {
 			return
 		}
 		p.forget(now - 2*mediaGrace)
 		in = newInflow(slot, s, now)
 		p.inflows = append(p.inflows, in)
 	}
-	if allowed {
-		in.allowed = Never
+	if wanted {
+		in.allowed = s.until // A source that has just stopped may have frames on their way.
 	} else {
 		in.allowed = min(in.allowed, now)
 	}
@@ -197,9 +201,9 @@ func (p *Participant) expect(slot int, s *Source, allowed, due bool, now time.Du
 	case due && w.due == nil:
 		*w = watch{due: in, since: now}
 	case due:
-		w.due = in
+		w.due, w.swapped = in, w.swapped || w.due != in
 	case w.due == in:
-		p.lap(w, now)
+		p.lap(w, now, false)
 		w.due = nil
 	}
 }
@@ -266,7 +270,7 @@ func (p *Participant) unfed(now, patience time.Duration) string {
 func (p *Participant) stopWatching(now time.Duration) {
 	for _, in := range p.inflows {
 		if w := p.watchOf(in); w.due == in {
-			p.lap(w, now)
+			p.lap(w, now, false)
 			w.due = nil
 		}
 		in.setDue(false, now)

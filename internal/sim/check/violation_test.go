@@ -182,6 +182,8 @@ var mediaPlots = []plot{
 		f.Track++
 		s.forward(f)
 	}},
+	{"a newcomer gets the last frame of a talker who has just stopped", nil, func(s *stage) { lastWords(s, 900*ms) }},
+	{"a newcomer gets a talker who stopped long ago", kinds(check.WrongMedia), func(s *stage) { lastWords(s, 1100*ms) }},
 	{"media goes on briefly after an unsubscribe", nil, func(s *stage) {
 		s.change(bob, subscription(0, 0))
 		s.play(900 * ms)
@@ -190,6 +192,17 @@ var mediaPlots = []plot{
 		s.change(bob, subscription(0, 0))
 		s.play(1100 * ms)
 	}},
+}
+
+func lastWords(s *stage, ago time.Duration) {
+	const track, newcomer = 7, 8
+	microphone := s.people[ann].Captures(track, false, cadence)
+	microphone.Capture(true, s.now)
+	microphone.Capture(false, s.now)
+	frame := check.Frame{Room: s.room.Tag, Track: track, Number: cadence.Next(s.now) - 1, Size: 80}
+	s.play(ago)
+	s.join(newcomer)
+	s.people[newcomer].Receives(check.Packet{Epoch: s.epoch, Track: track, Payload: frame.Append(nil)}, s.now)
 }
 
 var recoveryPlots = []plot{
