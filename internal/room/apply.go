@@ -70,7 +70,7 @@ func (s *State) Add(entry *logpb.Entry) {
 			m.SealedKeys, m.Claims = detail.Keys.Sealed, 0
 			m.Progress = &logpb.Progress{
 				Participant: detail.Keys.Participant, KeyedAt: s.position,
-				Slots: index.Initial(s.settings, min(m.Credentials.GetTransport().GetVideoSlots(), MaxVideoSlots)),
+				Slots: index.Initial(s.settings, min(m.Credentials.GetTransport().GetVideoSlots(), MaxVideoSlots), detail.Keys.TimeUs),
 			}
 		}
 	case *logpb.Entry_Checkpoint:

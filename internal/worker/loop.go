@@ -21,7 +21,7 @@ const (
 	// maxBatches bounds a pass, so that a flood cannot keep a loop from its timers.
 	maxBatches = 8
 
-	// A loop that has not finished a pass for stuckAfter stops the heartbeats.
+	// A loop that has not come round to its clock for stuckAfter stops the heartbeats.
 	// One that finds that it slept for stallTimeout may have been replaced.
 	stuckAfter   = 150 * time.Millisecond
 	stallTimeout = 300 * time.Millisecond
@@ -51,7 +51,7 @@ type loop struct {
 	inbox     *mailbox[laneTask]
 
 	people atomic.Int32
-	// passed is when the last pass ended, or 0 while the loop has nothing to do.
+	// passed is when the loop last read the clock, or 0 while the loop has nothing to do.
 	passed atomic.Int64
 	busy   atomic.Uint32
 	// overloaded says that shedder has taken layers away.
@@ -153,7 +153,6 @@ func (l *loop) pass() time.Duration {
 	l.sweep()
 
 	l.advance()
-	l.passed.Store(int64(max(l.now, 1)))
 	l.measure(l.now - start)
 	switch {
 	case more:
@@ -176,6 +175,7 @@ func (l *loop) advance() (stalled bool) {
 		}
 	}
 	l.now = now
+	l.passed.Store(int64(max(now, 1)))
 	return stalled
 }
 

@@ -50,7 +50,7 @@ func (p *peer) key(logged *logpb.Member, keys *index.Keys) {
 // start begins the media of a transport whose keys have just committed.
 func (p *peer) start(logged *logpb.Member, keys *index.Keys, lastFlight [][]byte) {
 	p.key(logged, keys)
-	p.member.Begin(logged)
+	p.member.Begin(logged, p.lane.now())
 	p.member.GuessRoundTrip(p.roundTrip)
 	p.handshake, p.lastFlight = nil, lastFlight
 	p.sendLastFlight()

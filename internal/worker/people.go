@@ -117,7 +117,7 @@ func (o *owner) handshaken(peer *peer, keys *index.Keys, lastFlight [][]byte) {
 		return
 	}
 	sealed := o.worker.keys.Seal(keys[:], o.sealContext(p.id))
-	o.propose(&logpb.Entry{Detail: &logpb.Entry_Keys{Keys: &logpb.Keys{Participant: p.id, Sealed: sealed}}})
+	o.propose(&logpb.Entry{Detail: &logpb.Entry_Keys{Keys: &logpb.Keys{Participant: p.id, Sealed: sealed, TimeUs: o.clock().Microseconds()}}})
 	logged := proto.CloneOf(member)
 	o.after(func() {
 		p.keyed = true

@@ -44,7 +44,7 @@ func (o *owner) load(log *logpb.Log) error {
 			p.keyed = true
 			p.peer.key(member, keys)
 			if !drained {
-				p.peer.member.Begin(member)
+				p.peer.member.Begin(member, o.clock())
 			}
 		}
 	}

@@ -499,9 +499,10 @@ func (x *SlotGift) GetStuck() bool {
 type IndexGift struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Ssrc  uint32                 `protobuf:"varint,1,opt,name=ssrc,proto3" json:"ssrc,omitempty"`
-	// Media, RTX and RTCP.
-	Windows       []*Window `protobuf:"bytes,2,rep,name=windows,proto3" json:"windows,omitempty"`
-	Known         []uint64  `protobuf:"varint,3,rep,packed,name=known,proto3" json:"known,omitempty"`
+	// For media, RTX and RTCP: the lowest index above all that were used, and the
+	// highest that the receiver is known to have.
+	Next          []uint64 `protobuf:"varint,2,rep,packed,name=next,proto3" json:"next,omitempty"`
+	Known         []uint64 `protobuf:"varint,3,rep,packed,name=known,proto3" json:"known,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -543,9 +544,9 @@ func (x *IndexGift) GetSsrc() uint32 {
 	return 0
 }
 
-func (x *IndexGift) GetWindows() []*Window {
+func (x *IndexGift) GetNext() []uint64 {
 	if x != nil {
-		return x.Windows
+		return x.Next
 	}
 	return nil
 }
@@ -1043,10 +1044,10 @@ const file_clusterpb_gift_proto_rawDesc = "" +
 	" \x01(\rR\askipped\x12+\n" +
 	"\x11skipped_timestamp\x18\v \x01(\rR\x10skippedTimestamp\x12\x18\n" +
 	"\astamped\x18\f \x01(\x03R\astamped\x12\x14\n" +
-	"\x05stuck\x18\r \x01(\bR\x05stuck\"h\n" +
+	"\x05stuck\x18\r \x01(\bR\x05stuck\"I\n" +
 	"\tIndexGift\x12\x12\n" +
-	"\x04ssrc\x18\x01 \x01(\rR\x04ssrc\x121\n" +
-	"\awindows\x18\x02 \x03(\v2\x17.lantern.cluster.WindowR\awindows\x12\x14\n" +
+	"\x04ssrc\x18\x01 \x01(\rR\x04ssrc\x12\x12\n" +
+	"\x04next\x18\x02 \x03(\x04R\x04next\x12\x14\n" +
 	"\x05known\x18\x03 \x03(\x04R\x05known\"0\n" +
 	"\x06Window\x12\x12\n" +
 	"\x04next\x18\x01 \x01(\x04R\x04next\x12\x12\n" +
@@ -1127,14 +1128,13 @@ var file_clusterpb_gift_proto_depIdxs = []int32{
 	9,  // 5: lantern.cluster.MemberGift.inbound:type_name -> lantern.cluster.InboundGift
 	6,  // 6: lantern.cluster.SlotGift.indexes:type_name -> lantern.cluster.IndexGift
 	8,  // 7: lantern.cluster.SlotGift.segments:type_name -> lantern.cluster.Segment
-	7,  // 8: lantern.cluster.IndexGift.windows:type_name -> lantern.cluster.Window
-	7,  // 9: lantern.cluster.InboundGift.window:type_name -> lantern.cluster.Window
-	11, // 10: lantern.cluster.LayerGift.packets:type_name -> lantern.cluster.CachedPacket
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	7,  // 8: lantern.cluster.InboundGift.window:type_name -> lantern.cluster.Window
+	11, // 9: lantern.cluster.LayerGift.packets:type_name -> lantern.cluster.CachedPacket
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_gift_proto_init() }

@@ -358,7 +358,9 @@ type Keys struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Participant uint32                 `protobuf:"varint,1,opt,name=participant,proto3" json:"participant,omitempty"`
 	// Only workers can open this.
-	Sealed        []byte `protobuf:"bytes,2,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	Sealed []byte `protobuf:"bytes,2,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	// The room's clock, in microseconds since 1970.
+	TimeUs        int64 `protobuf:"varint,3,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -407,12 +409,17 @@ func (x *Keys) GetSealed() []byte {
 	return nil
 }
 
+func (x *Keys) GetTimeUs() int64 {
+	if x != nil {
+		return x.TimeUs
+	}
+	return 0
+}
+
 // Checkpoint records, for the whole room, how far its streams have come.
 type Checkpoint struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The room's clock, in microseconds since 1970.
-	TimeUs        int64       `protobuf:"varint,1,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
-	Progress      []*Progress `protobuf:"bytes,2,rep,name=progress,proto3" json:"progress,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Progress      []*Progress            `protobuf:"bytes,2,rep,name=progress,proto3" json:"progress,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -445,13 +452,6 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
 	return file_logpb_entry_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *Checkpoint) GetTimeUs() int64 {
-	if x != nil {
-		return x.TimeUs
-	}
-	return 0
 }
 
 func (x *Checkpoint) GetProgress() []*Progress {
@@ -558,11 +558,12 @@ type Slot struct {
 	Media  *Block `protobuf:"bytes,3,opt,name=media,proto3" json:"media,omitempty"`
 	Rtx    *Block `protobuf:"bytes,4,opt,name=rtx,proto3" json:"rtx,omitempty"`
 	Rtcp   *Block `protobuf:"bytes,5,opt,name=rtcp,proto3" json:"rtcp,omitempty"`
-	// The next VP8 picture id when the media stream stood at picture_index.
+	// The next VP8 picture id when the media stream stood at picture_index, at time_us.
 	Picture      uint32 `protobuf:"varint,6,opt,name=picture,proto3" json:"picture,omitempty"`
 	PictureIndex uint64 `protobuf:"varint,7,opt,name=picture_index,json=pictureIndex,proto3" json:"picture_index,omitempty"`
 	// How far the slot's RTP timestamps ran ahead of the room's clock, in ticks.
 	Lead          uint32 `protobuf:"varint,8,opt,name=lead,proto3" json:"lead,omitempty"`
+	TimeUs        int64  `protobuf:"varint,9,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -649,6 +650,13 @@ func (x *Slot) GetPictureIndex() uint64 {
 func (x *Slot) GetLead() uint32 {
 	if x != nil {
 		return x.Lead
+	}
+	return 0
+}
+
+func (x *Slot) GetTimeUs() int64 {
+	if x != nil {
+		return x.TimeUs
 	}
 	return 0
 }
@@ -1120,13 +1128,13 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\vsecret_hash\x18\x01 \x01(\fR\n" +
 	"secretHash\x12.\n" +
 	"\x06grants\x18\x02 \x01(\v2\x16.lantern.signal.GrantsR\x06grants\x127\n" +
-	"\ttransport\x18\x03 \x01(\v2\x19.lantern.signal.TransportR\ttransport\"@\n" +
+	"\ttransport\x18\x03 \x01(\v2\x19.lantern.signal.TransportR\ttransport\"Y\n" +
 	"\x04Keys\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\rR\vparticipant\x12\x16\n" +
-	"\x06sealed\x18\x02 \x01(\fR\x06sealed\"X\n" +
+	"\x06sealed\x18\x02 \x01(\fR\x06sealed\x12\x17\n" +
+	"\atime_us\x18\x03 \x01(\x03R\x06timeUs\"?\n" +
 	"\n" +
-	"Checkpoint\x12\x17\n" +
-	"\atime_us\x18\x01 \x01(\x03R\x06timeUs\x121\n" +
+	"Checkpoint\x121\n" +
 	"\bprogress\x18\x02 \x03(\v2\x15.lantern.log.ProgressR\bprogress\"\xeb\x01\n" +
 	"\bProgress\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\rR\vparticipant\x12\x19\n" +
@@ -1134,7 +1142,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x05slots\x18\x03 \x03(\v2\x11.lantern.log.SlotR\x05slots\x12.\n" +
 	"\ainbound\x18\x04 \x03(\v2\x14.lantern.log.InboundR\ainbound\x12-\n" +
 	"\x12transport_sequence\x18\x05 \x01(\rR\x11transportSequence\x12\x1a\n" +
-	"\bdownlink\x18\x06 \x01(\rR\bdownlink\"\xfd\x01\n" +
+	"\bdownlink\x18\x06 \x01(\rR\bdownlink\"\x96\x02\n" +
 	"\x04Slot\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04ssrc\x18\x02 \x01(\rR\x04ssrc\x12(\n" +
@@ -1143,7 +1151,8 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x04rtcp\x18\x05 \x01(\v2\x12.lantern.log.BlockR\x04rtcp\x12\x18\n" +
 	"\apicture\x18\x06 \x01(\rR\apicture\x12#\n" +
 	"\rpicture_index\x18\a \x01(\x04R\fpictureIndex\x12\x12\n" +
-	"\x04lead\x18\b \x01(\rR\x04lead\"M\n" +
+	"\x04lead\x18\b \x01(\rR\x04lead\x12\x17\n" +
+	"\atime_us\x18\t \x01(\x03R\x06timeUs\"M\n" +
 	"\x05Block\x12\x14\n" +
 	"\x05floor\x18\x01 \x01(\x04R\x05floor\x12\x18\n" +
 	"\aceiling\x18\x02 \x01(\x04R\aceiling\x12\x14\n" +

@@ -23,14 +23,14 @@ func (r *Room) Checkpoint(now time.Duration) *logpb.Checkpoint {
 	if all == nil {
 		return nil
 	}
-	return &logpb.Checkpoint{TimeUs: now.Microseconds(), Progress: all}
+	return &logpb.Checkpoint{Progress: all}
 }
 
 func (m *Member) progress(now time.Duration) *logpb.Progress {
 	var slots []*logpb.Slot
 	for i := range m.slots {
 		if s := &m.slots[i]; s.indexes.Stale() || s.skew > s.loggedLead+leadStep {
-			slots = append(slots, s.propose())
+			slots = append(slots, s.propose(now))
 		}
 	}
 	var streams []*logpb.Inbound
@@ -49,11 +49,11 @@ func (m *Member) progress(now time.Duration) *logpb.Progress {
 	}
 }
 
-func (s *slot) propose() *logpb.Slot {
+func (s *slot) propose(now time.Duration) *logpb.Slot {
 	news := s.indexes.Propose()
 	s.loggedLead = max(s.skew, 0)
 	news.Lead = s.rate.ticks(s.loggedLead)
-	news.Picture, news.PictureIndex = uint32(s.picture), s.indexes.Media().Next()
+	news.Picture, news.PictureIndex, news.TimeUs = uint32(s.picture), s.indexes.Media().Next(), now.Microseconds()
 	return news
 }
 

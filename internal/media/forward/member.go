@@ -22,6 +22,8 @@ const (
 	maxProbes = 8
 	// clockMargin covers the difference between two owners' room clocks.
 	clockMargin = 10 * time.Millisecond
+	// shortestFrame allows for twice the rate of any camera.
+	shortestFrame = time.Second / 120
 )
 
 // Member is a participant's transport, under one set of keys.
@@ -107,7 +109,7 @@ func (r *Room) Add(logged *logpb.Member, keys *index.Keys, path Path, now time.D
 
 // Begin starts the member at the floors of its blocks: under new keys, or
 // after a crash.
-func (m *Member) Begin(logged *logpb.Member) {
+func (m *Member) Begin(logged *logpb.Member, now time.Duration) {
 	slots := logged.Progress.Slots
 	m.sender.Begin(slots)
 	if logged.Claims > 0 {
@@ -117,8 +119,10 @@ func (m *Member) Begin(logged *logpb.Member) {
 		if m.slots[i].indexes.SSRC() != from.Ssrc && i != index.ControlSlot {
 			m.room.counts.Rolls++
 		}
-		// Each frame takes at least one index, so this is ahead of every picture sent.
-		m.slots[i].picture = uint16(from.Picture) + uint16(from.Media.GetFloor()-from.PictureIndex)
+		// No more frames were sent than indexes, nor than the time since allowed.
+		since := max(now-time.Duration(from.TimeUs)*time.Microsecond, 0) + time.Second
+		frames := min(from.Media.GetFloor()-from.PictureIndex, uint64(since/shortestFrame))
+		m.slots[i].picture = uint16(from.Picture) + uint16(frames)
 	}
 }
 

@@ -270,7 +270,10 @@ func temporalFor(now, limit uint8, p *Packet) uint8 {
 func (s *slot) fill(l *layer, p *Packet, now time.Duration) {
 	for i := len(s.segments) - 1; i >= 0; i-- {
 		if g := &s.segments[i]; g.layer == l && g.current() && g.in <= p.Index && p.Index < g.end {
-			s.send(g, p, now)
+			// A hole that an earlier owner left can be filled only over RTX.
+			if !s.send(g, p, now) && s.track != nil {
+				s.resend(uint16(g.out+p.Index-g.in), now)
+			}
 			return
 		}
 	}

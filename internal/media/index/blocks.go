@@ -86,11 +86,11 @@ func blocksOf(slot *logpb.Slot) [kinds]**logpb.Block {
 func InitialSSRC(number int) uint32 { return firstSSRC + 2*uint32(number) }
 
 // Initial returns the slots that new keys start with.
-func Initial(settings *logpb.Settings, videoSlots uint32) []*logpb.Slot {
+func Initial(settings *logpb.Settings, videoSlots uint32, timeUs int64) []*logpb.Slot {
 	first := uint64(settings.FirstIndex)
 	slots := make([]*logpb.Slot, FirstVideo+videoSlots)
 	for i := range slots {
-		slot := &logpb.Slot{Number: uint32(i), Ssrc: InitialSSRC(i), PictureIndex: first}
+		slot := &logpb.Slot{Number: uint32(i), Ssrc: InitialSSRC(i), PictureIndex: first, TimeUs: timeUs}
 		for k, block := range blocksOf(slot) {
 			if size := blockSize(settings, slot.Number, kind(k)); size > 0 {
 				*block = &logpb.Block{Floor: first, Ceiling: first + size}

@@ -188,7 +188,7 @@ func (s *Slot) Surrender() *clusterpb.IndexGift {
 	gift := &clusterpb.IndexGift{Ssrc: s.ssrc}
 	for k := range s.streams {
 		stream := &s.streams[k]
-		gift.Windows = append(gift.Windows, stream.export())
+		gift.Next = append(gift.Next, stream.next)
 		gift.Known = append(gift.Known, stream.known)
 		stream.window = startingAt(rtpLimit)
 	}
@@ -198,9 +198,10 @@ func (s *Slot) Surrender() *clusterpb.IndexGift {
 
 // Inherit continues exactly where the previous owner surrendered the slot. The
 // ceilings stay the log's: the claim fenced every proposal that is not in it.
+// Holes that it left stay unused, so that a later epoch's indexes are all higher.
 // If the gift does not fit the log, the slot rolls and Inherit reports false.
 func (s *Slot) Inherit(gift *clusterpb.IndexGift) bool {
-	if gift.GetSsrc() < s.ssrc || len(gift.Windows) != int(kinds) || len(gift.Known) != int(kinds) {
+	if gift.GetSsrc() < s.ssrc || len(gift.Next) != int(kinds) || len(gift.Known) != int(kinds) {
 		s.Roll()
 		return false
 	}
@@ -208,7 +209,7 @@ func (s *Slot) Inherit(gift *clusterpb.IndexGift) bool {
 		s.restart(gift.Ssrc)
 	}
 	for k := range s.streams {
-		s.streams[k].window = importWindow(gift.Windows[k])
+		s.streams[k].window = startingAt(gift.Next[k])
 		s.streams[k].known = gift.Known[k]
 	}
 	return true
