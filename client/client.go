@@ -227,6 +227,9 @@ type mediaState struct {
 	up      bool
 	err     error
 	changed chan struct{}
+	// unanswered is since when no ICE check has had an answer, or 0. It outlasts
+	// routes, or a room that kept moving would hide a firewall.
+	unanswered time.Duration
 }
 
 func (m *mediaState) next() <-chan struct{} {
@@ -244,6 +247,6 @@ func (c *Client) setMedia(err error) {
 	if c.media.changed != nil {
 		close(c.media.changed)
 	}
-	c.media = mediaState{up: err == nil, err: err}
+	c.media.up, c.media.err, c.media.changed = err == nil, err, nil
 	notify(c, c.cfg.OnMediaState, err)
 }

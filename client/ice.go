@@ -86,6 +86,9 @@ func (i *ice) check(now time.Duration) {
 	if i.asking == 0 {
 		i.asking = now
 	}
+	if media := &i.t.c.media; media.unanswered == 0 {
+		media.unanswered = now
+	}
 	switch {
 	case now-i.asking >= unreachableAfter:
 		wait = time.Second
@@ -141,7 +144,7 @@ func (i *ice) receive(d []byte, from netip.AddrPort, now time.Duration) bool {
 		notify(c, c.cfg.Trace.Answered, i.epoch)
 	}
 	i.selected, i.sendTo, i.rtt = from, from, smooth(i.rtt, now-answered.at)
-	i.outstanding, i.tries, i.asking = nil, 0, 0
+	i.outstanding, i.tries, i.asking, c.media.unanswered = nil, 0, 0, 0
 	i.checkAt = c.alarm.nextBeat(now)
 	if !answered.nominates {
 		i.check(now)
@@ -181,7 +184,7 @@ func (i *ice) tick(now time.Duration) {
 	c := i.t.c
 	// Late by this much, the process was not running, and has no evidence against the worker.
 	if i.asking != 0 && !i.lost && now-i.checkAt > silence {
-		i.asking, i.tries = now, 0
+		i.asking, i.tries, c.media.unanswered = now, 0, now
 	}
 	if c.alarm.due(&i.stallAt, now) {
 		c.probeGateway(now)
@@ -199,7 +202,7 @@ func (i *ice) tick(now time.Duration) {
 	if quiet >= lostAfter+i.rtt {
 		i.setLost(true)
 	}
-	if quiet >= unreachableAfter {
+	if since := c.media.unanswered; since != 0 && now-max(since, i.lastMedia) >= unreachableAfter {
 		c.setMedia(fmt.Errorf("%w at %v: a firewall may be blocking it", ErrUnreachable, i.candidates))
 	}
 	i.check(now)

@@ -125,6 +125,22 @@ func TestASilentWorkerIsReported(t *testing.T) {
 	})
 }
 
+func TestAFirewallIsReportedThoughTheRoomKeepsMoving(t *testing.T) {
+	inCall(t, func(r *rig) {
+		for epoch := range uint64(6) {
+			r.attach(2+epoch, false)
+			time.Sleep(time.Second)
+		}
+		if err := r.WaitMedia(r.t.Context()); !errors.Is(err, ErrUnreachable) {
+			r.t.Errorf("got %v, want ErrUnreachable", err)
+		}
+		r.answerCheck(7)
+		if err := r.WaitMedia(r.t.Context()); err != nil {
+			r.t.Error(err)
+		}
+	})
+}
+
 func TestACrashIsCheckedAtOnceAndItsGapReported(t *testing.T) {
 	inCall(t, func(r *rig) {
 		r.arrive(r.audio(1, 1))
