@@ -28,6 +28,9 @@ const (
 	// A holder is as loud as its loudest packet of this window and the last, which carries it
 	// over the pauses between words.
 	window = 600 * time.Millisecond
+	// One that has sent nothing at all for this long has stopped: discontinuous transmission
+	// begins only after a longer silence than any between words.
+	stopped = 100 * time.Millisecond
 	// vacateAfter is how long an inaudible holder is still forwarded.
 	vacateAfter = 2 * time.Second
 )
@@ -42,7 +45,8 @@ type seat struct {
 	track    uint32
 	peak     int // in the window that holds heard
 	lastPeak int // in the window before it
-	heard    time.Duration
+	heard    time.Duration // its last audible packet
+	sent     time.Duration // its last packet
 }
 
 type contender struct {
@@ -65,6 +69,9 @@ func (s *seat) loudness(now time.Duration) int {
 	if s.track == 0 {
 		return -1
 	}
+	if now-s.sent > stopped {
+		return 0
+	}
 	peak, lastPeak := s.peaks(now)
 	return max(peak, lastPeak)
 }
@@ -77,8 +84,9 @@ func (s *Selector) Observe(track uint32, level uint8, now time.Duration) (int, b
 		if own := &s.seats[i]; own.track == track {
 			if loudness >= audible {
 				peak, lastPeak := own.peaks(now)
-				*own = seat{track, max(peak, loudness), lastPeak, now}
+				*own = seat{track, max(peak, loudness), lastPeak, now, now}
 			}
+			own.sent = now
 			return i, true
 		}
 	}
@@ -87,7 +95,7 @@ func (s *Selector) Observe(track uint32, level uint8, now time.Duration) (int, b
 	}
 	i, held := s.quietest(now)
 	if held < speech && loudness >= held+clearMargin || loudness >= held+margin && s.contend(track, now) {
-		s.seats[i] = seat{track: track, peak: loudness, heard: now}
+		s.seats[i] = seat{track: track, peak: loudness, heard: now, sent: now}
 		return i, true
 	}
 	return 0, false
@@ -151,6 +159,6 @@ func (s *Selector) Seated() (tracks [Seats]uint32) {
 func (s *Selector) Restore(tracks [Seats]uint32, now time.Duration) {
 	*s = Selector{}
 	for i, track := range tracks {
-		s.seats[i] = seat{track: track, peak: speech, heard: now}
+		s.seats[i] = seat{track: track, peak: speech, heard: now, sent: now}
 	}
 }

@@ -88,3 +88,20 @@ func TestSeatsAreKeptFreedAndRestored(t *testing.T) {
 	s.Remove(9)
 	check([Seats]uint32{0, 8, 0})
 }
+
+func TestAHolderThatStopsSendingYieldsItsSeat(t *testing.T) {
+	var s Selector
+	for track := range uint32(Seats) {
+		s.Observe(track+1, 20, start)
+	}
+	for at := 20 * ms; at <= stopped+20*ms; at += 20 * ms {
+		s.Observe(1, 20, start+at)
+		s.Observe(2, silence, start+at) // between words
+		if _, seated := s.Observe(9, 23, start+at); seated != (at > stopped) {
+			t.Fatalf("seated is %v after %v", seated, at)
+		}
+	}
+	if got := s.Seated(); got != [Seats]uint32{1, 2, 9} {
+		t.Errorf("the seats hold %v", got)
+	}
+}
