@@ -12,6 +12,9 @@ import (
 	"github.com/lanternwork/lantern/internal/sim/share"
 )
 
+// examplesShown is how many of each kind of violation a summary has. The report has more.
+const examplesShown = 4
+
 // meteredRoles are the keys of a report's CPU and memory.
 var meteredRoles = []string{"worker", "gateway", "store", share.Clients}
 
@@ -89,8 +92,8 @@ func say(w io.Writer, format string, args ...any) { _, _ = fmt.Fprintf(w, format
 
 func (r *Report) writeFigures(w io.Writer) {
 	say(w, "\n%s (seed %d): %d people in %d rooms\n", r.Scenario, r.Seed, r.Participants, r.Rooms)
-	say(w, "  media\t%.0f packets/s, %.2f%% delivered, %.1f keyframes/s, %.0f packets per CPU-second",
-		r.PacketsPerS, 100*r.DeliveryRatio, r.KeyframesPerS, r.PacketsPerCPU)
+	say(w, "  media\t%.0f packets/s, %.2f%% delivered, %.2f%% of frames usable, %.1f keyframes/s, %.0f packets per CPU-second",
+		r.PacketsPerS, 100*r.DeliveryRatio, 100*r.UsableRatio, r.KeyframesPerS, r.PacketsPerCPU)
 	say(w, "  changes\t%.0f/s of %.0f/s offered; %d changes and %d joins refused",
 		r.ChangesPerS, r.ChangesOfferedPerS, r.ChangesRefused, r.JoinsRefused)
 	say(w, "  handoffs\t%d stale packets dropped, %d slots rolled", r.StaleEpochDropped, r.SlotsRolled)
@@ -101,6 +104,7 @@ func (r *Report) writeFigures(w io.Writer) {
 	writeDistribution(w, "join", r.Join)
 	writeDistribution(w, "change acknowledged", r.ChangeAck)
 	writeDistribution(w, "forwarding", r.Forward)
+	writeDistribution(w, "longest gap", r.Gap)
 	writeDistribution(w, "generator's lag", r.GeneratorLag)
 }
 
@@ -115,6 +119,10 @@ func (r *Report) writeFaults(w io.Writer) {
 		writeDistribution(w, "gap", f.Gap)
 		writeDistribution(w, "audio gap", f.AudioGap)
 		writeDistribution(w, "bystanders' gap", f.BystanderGap)
+		writeDistribution(w, "until the claim", f.Phases.Claim)
+		writeDistribution(w, "until told", f.Phases.Notice)
+		writeDistribution(w, "until ICE is done", f.Phases.Answer)
+		writeDistribution(w, "until a frame", f.Phases.Frame)
 	}
 }
 
@@ -129,8 +137,10 @@ func (r *Report) writeViolations(w io.Writer) {
 		if r.Violations[kind] > 0 {
 			say(w, "\n%s: %d", kind, r.Violations[kind])
 		}
+		shown := 0
 		for _, v := range r.Examples {
-			if v.Kind == kind {
+			if v.Kind == kind && shown < examplesShown {
+				shown++
 				say(w, "  %7.2fs  %s: %s", v.AtMs/1000, v.Who, v.What)
 			}
 		}

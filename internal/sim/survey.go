@@ -101,7 +101,7 @@ func (d *director) count(role cluster.Role, census load.Census) (people, largest
 		case cluster.Worker:
 			book(room.Worker, room.Participants)
 		case cluster.Gateway:
-			book(gateways[""], room.Participants)
+			book(gateways[room.Gateway], room.Participants)
 		default:
 			for _, node := range d.cluster.Shards()[d.cluster.Store().For(name)] {
 				book(node.Name, room.Participants)

@@ -51,10 +51,15 @@ func newLogReader(store *shards.Set, rooms []scenario.Room, audit func(context.C
 	return r
 }
 
-// follow reads each room's new records before they are trimmed, until ctx ends.
+// follow reads each room's new records before they are trimmed, until it is stopped.
 // A room that could not be read stays due, so it is read as soon as an outage is over.
-func (r *logReader) follow(ctx context.Context) error {
+func (r *logReader) follow(ctx context.Context, stop <-chan struct{}) error {
 	for Sleep(ctx, readTick) {
+		select {
+		case <-stop:
+			return nil
+		default:
+		}
 		now := time.Now()
 		due := slices.DeleteFunc(slices.Clone(r.rooms), func(b *bookmark) bool {
 			return b.due.After(now) || !r.store.Available(r.store.For(b.room))

@@ -56,6 +56,8 @@ type Share struct {
 	start   time.Time
 	usage   chan Usage
 	verdict chan int
+	// stopFollowing returns once the logs are no longer being read.
+	stopFollowing func()
 
 	mu    sync.Mutex
 	blows map[Blow]*course
@@ -133,8 +135,11 @@ func (s *Share) StartClients(Nothing, *Nothing) error {
 		return err
 	}
 	s.logs = newLogReader(s.cluster.Store(), s.cfg.Rooms, s.pool.Audit)
+	stop, stopped := make(chan struct{}), make(chan struct{})
+	s.stopFollowing = sync.OnceFunc(func() { close(stop); <-stopped })
 	go func() {
-		if err := s.logs.follow(s.playing); s.playing.Err() == nil {
+		defer close(stopped)
+		if err := s.logs.follow(s.ctx, stop); err != nil {
 			s.cancel(err)
 		}
 	}()
@@ -194,8 +199,15 @@ func (s *Share) GatewaysReady(Nothing, *Nothing) error {
 	return s.pool.SetGateways(s.ctx, s.gateways())
 }
 
+// Wake starts the media of those of the rooms that are this host's, and that their group left without.
+func (s *Share) Wake(rooms []string, _ *Nothing) error { return s.pool.Wake(s.ctx, rooms) }
+
 // Stop closes the record.
-func (s *Share) Stop(Nothing, *Nothing) error { return s.pool.Stop(s.ctx) }
+func (s *Share) Stop(Nothing, *Nothing) error {
+	// The checker takes the first log that it gets after this for the final one.
+	s.stopFollowing()
+	return s.pool.Stop(s.ctx)
+}
 
 // Audit reads every room's log back and returns the host's usage, once all shares
 // have stopped. Store nodes that are still down come back for it.
