@@ -8,13 +8,13 @@ VERSION       ?= $(shell git describe --tags --always --dirty)
 # These start clusters of real processes, so they run one at a time, with the machine to themselves.
 CLUSTER_TESTS = $(shell go list -test -f '{{if .ForTest}}{{range .Imports}}{{if eq . "github.com/lanternwork/lantern/internal/sim/cluster/clustertest"}}{{$$.ForTest}} {{end}}{{end}}{{end}}' ./... | tr ' ' '\n' | sort -u)
 
-.PHONY: build test lint check-generated cross test-unit test-portable test-cluster test-faults generate release clean
+.PHONY: build test lint check-generated cross test-unit test-portable test-cluster test-faults test-sdk test-browser generate release clean
 .NOTPARALLEL:
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/lantern ./cmd/lantern
 
-test: lint check-generated cross test-unit test-portable test-cluster test-faults
+test: lint check-generated cross test-unit test-portable test-cluster test-faults test-sdk test-browser
 
 lint: $(GOLANGCI_LINT)
 	go vet -tags faults ./...
@@ -41,8 +41,15 @@ test-cluster:
 test-faults:
 	go test -tags faults -count 1 -timeout 20m -run TestFaults ./internal/sim
 
+test-sdk:
+	$(MAKE) -C sdk/js lint test
+
+test-browser:
+	$(MAKE) -C sdk/js test-browser
+
 generate: $(BUF)
 	cd proto && ../$(BUF) generate
+	$(MAKE) -C sdk/js generate page BUF=$(CURDIR)/$(BUF)
 
 release:
 	rm -rf dist

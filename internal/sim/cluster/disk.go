@@ -13,18 +13,18 @@ func (p *Process) SaveDisk() error {
 		return err
 	}
 	time.Sleep(5 * time.Millisecond) // Writes that are under way finish first.
-	return errors.Join(os.CopyFS(p.savedDisk(), os.DirFS(p.disk())), p.Resume())
+	return errors.Join(os.CopyFS(p.savedDisk(), os.DirFS(p.Disk())), p.Resume())
 }
 
 // EmptyDisk waits for a store node to exit, and erases its data.
 func (p *Process) EmptyDisk() error {
 	<-p.Exited()
-	return errors.Join(os.RemoveAll(p.disk()), os.Mkdir(p.disk(), 0o700))
+	return errors.Join(os.RemoveAll(p.Disk()), os.Mkdir(p.Disk(), 0o700))
 }
 
 // RollBackDisk waits for a store node to exit, and gives it the data that SaveDisk copied.
 func (p *Process) RollBackDisk() error {
-	return errors.Join(p.EmptyDisk(), os.CopyFS(p.disk(), os.DirFS(p.savedDisk())))
+	return errors.Join(p.EmptyDisk(), os.CopyFS(p.Disk(), os.DirFS(p.savedDisk())))
 }
 
-func (p *Process) savedDisk() string { return p.disk() + ".saved" }
+func (p *Process) savedDisk() string { return p.Disk() + ".saved" }

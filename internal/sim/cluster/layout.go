@@ -146,8 +146,7 @@ func (c *Cluster) arguments(p *Process, found bool) []string {
 	}
 	switch p.Role {
 	case Store:
-		peers := collect(c.shards[p.Shard], func(node *Process) string { return node.Name + "=" + node.advertised.String() })
-		args = append(args, "--data", p.disk(), "--peer-listen", c.cfg.Bound(p.peer).String(), "--peers", strings.Join(peers, ","))
+		args = append(args, "--data", p.Disk(), "--peer-listen", c.cfg.Bound(p.peer).String(), "--peers", c.Peers(p.Shard))
 		if found {
 			args = append(args, "--found")
 		}
@@ -167,6 +166,11 @@ func (c *Cluster) arguments(p *Process, found bool) []string {
 	return append(args, c.cfg.Args[p.Role]...)
 }
 
+// Peers returns a shard's --peers.
+func (c *Cluster) Peers(shard int) string {
+	return strings.Join(collect(c.shards[shard], func(node *Process) string { return node.Name + "=" + node.advertised.String() }), ",")
+}
+
 func (c *Cluster) loops() int { return min(c.cfg.Loops, runtime.GOMAXPROCS(0)) }
 
 func (c *Cluster) environment(p *Process) []string {
@@ -178,4 +182,5 @@ func (c *Cluster) environment(p *Process) []string {
 	return append(env, c.cfg.Env...)
 }
 
-func (p *Process) disk() string { return filepath.Join(p.cluster.private(), p.Name) }
+// Disk is a store node's --data.
+func (p *Process) Disk() string { return filepath.Join(p.cluster.private(), p.Name) }

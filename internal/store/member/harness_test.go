@@ -84,7 +84,7 @@ var nextPort atomic.Int32
 func freeAddress(t *testing.T) string {
 	t.Helper()
 	for range 1000 {
-		address := fmt.Sprintf("127.0.0.1:%d", 10000+(os.Getpid()*200+int(nextPort.Add(1)))%10000)
+		address := fmt.Sprintf("127.0.0.1:%d", 5000+(os.Getpid()*200+int(nextPort.Add(1)))%5000)
 		if l, err := net.Listen("tcp", address); err == nil {
 			must(t, l.Close())
 			return address
