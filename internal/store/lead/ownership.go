@@ -72,7 +72,7 @@ func (t *Term) countGateways() int {
 }
 
 func (t *Term) wholeDirectory() *clusterpb.FromStore {
-	whole := &clusterpb.Directory{Whole: true, Workers: t.Placer.Listed(), Rooms: make([]*clusterpb.Ownership, 0, t.table.Len())}
+	whole := &clusterpb.Directory{Whole: true, Era: t.table.Header().Era, Workers: t.Placer.Listed(), Rooms: make([]*clusterpb.Ownership, 0, t.table.Len())}
 	for room := range t.table.Rooms() {
 		whole.Rooms = append(whole.Rooms, ownership(room))
 	}
