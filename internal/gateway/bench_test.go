@@ -4,7 +4,11 @@ import (
 	"fmt"
 	"sync"
 	"testing"
+	"time"
 
+	"github.com/coder/websocket"
+
+	"github.com/lanternwork/lantern/internal/sim/cluster"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -37,5 +41,70 @@ func BenchmarkHandoff(b *testing.B) {
 			(<-w.inbox).tell(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Attached{Attached: &signalpb.Attached{Route: route}}})
 		}
 		told.Wait()
+	}
+}
+
+// linger keeps a client connected and reading until the benchmark ends.
+func (c *caller) linger() {
+	ctx, ping := c.t.Context(), marshal(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Ping{Ping: &signalpb.Ping{}}})
+	go func() {
+		for err := error(nil); err == nil; {
+			_, _, err = c.ws.Read(ctx)
+		}
+	}()
+	go func() {
+		for c.ws.Write(ctx, websocket.MessageBinary, ping) == nil {
+			time.Sleep(5 * time.Second)
+		}
+	}()
+}
+
+func (l *live) gatewayUsage() cluster.Usage {
+	usage, err := l.Process("g1").Usage()
+	must(l.t, err)
+	return usage
+}
+
+// BenchmarkIdle measures a gateway process whose clients only ping.
+func BenchmarkIdle(b *testing.B) {
+	const clients, period = 10000, 10 * time.Second
+	l := startLive(b, 4)
+	empty := l.gatewayUsage()
+	var joining sync.WaitGroup
+	for first := range 10 {
+		joining.Go(func() {
+			for i := first; i < clients; i += 10 {
+				l.enter(fmt.Sprint("room", i/10), fmt.Sprint(i)).linger()
+			}
+		})
+	}
+	joining.Wait()
+	before := l.gatewayUsage()
+	for b.Loop() {
+		time.Sleep(period)
+	}
+	after := l.gatewayUsage()
+	b.ReportMetric(float64(after.Resident-empty.Resident)/clients/1024, "KiB/client")
+	b.ReportMetric((after.CPU-before.CPU).Seconds()/b.Elapsed().Seconds(), "cores")
+}
+
+// BenchmarkCrowd measures a gateway process while 1,500 people join one room
+// in 10 s, and each publishes a microphone.
+func BenchmarkCrowd(b *testing.B) {
+	const clients, period = 1500, 10 * time.Second
+	for b.Loop() {
+		l := startLive(b, 1)
+		before, began := l.gatewayUsage(), time.Now()
+		var joining sync.WaitGroup
+		for i := range clients {
+			time.Sleep(time.Until(began.Add(period * time.Duration(i) / clients)))
+			joining.Go(func() {
+				c := l.enter("all hands", fmt.Sprint(i))
+				c.publish()
+				c.linger()
+			})
+		}
+		joining.Wait()
+		b.ReportMetric((l.gatewayUsage().CPU - before.CPU).Seconds(), "CPU-s")
 	}
 }

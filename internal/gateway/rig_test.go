@@ -129,6 +129,7 @@ type caller struct {
 	position uint64
 	events   []*signalpb.Event
 	feeds    int
+	counter  uint64
 }
 
 func dial(t testing.TB, url string) *caller {
@@ -160,7 +161,7 @@ func (c *caller) join(signed string, retry bool) {
 // resume continues as the same participant on a new connection.
 func (c *caller) resume(url string, edits ...func(*signalpb.Resume)) *caller {
 	next := dial(c.t, url)
-	next.secret, next.last, next.position, next.events = c.secret, c.last, c.position, c.events
+	next.secret, next.last, next.position, next.events, next.counter = c.secret, c.last, c.position, c.events, c.counter
 	m := &signalpb.Resume{
 		Room: c.last.GetRoom(), Participant: c.last.GetParticipant(), Secret: c.secret,
 		Position: c.position, Ticket: c.last.GetTicket(), Ssrcs: c.last.GetRoute().GetSsrcs(),

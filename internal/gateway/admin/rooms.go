@@ -2,6 +2,7 @@ package admin
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"strconv"
 	"time"
@@ -47,17 +48,30 @@ func (c *call) createRoom() (proto.Message, error) {
 	if len(m.GetMetadata()) > room.MaxMetadata {
 		return nil, refusal(signalpb.Error_CODE_LIMIT, "the metadata may be %d bytes at most", room.MaxMetadata)
 	}
+	created, err := c.create(&m)
+	if errors.Is(err, ErrNoRoom) {
+		// A room that has ended still holds the name. Any change tells its owner
+		// that the name is wanted, and fails once the room is deleted.
+		_, _ = c.Command(c.Context(), &clusterpb.Command{Room: c.room})
+		return c.create(&m)
+	}
+	return created, err
+}
+
+func (c *call) create(m *adminpb.CreateRoom) (*adminpb.Room, error) {
 	locate := &clusterpb.Locate{Room: c.room, Create: true, ExpectedSize: m.GetExpectedSize()}
 	if _, err := c.ask(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Locate{Locate: locate}}); err != nil {
 		return nil, err
 	}
-	if m.GetMetadata() != "" {
-		metadata := &signalpb.Metadata{Value: m.GetMetadata()}
-		if _, err := c.change(&signalpb.Change{Kind: &signalpb.Change_Metadata{Metadata: metadata}}); err != nil {
-			return nil, err
-		}
+	r, err := c.describe()
+	if err != nil || m.GetMetadata() == "" {
+		return r, err
 	}
-	return c.showRoom()
+	metadata := &signalpb.Metadata{Value: m.GetMetadata()}
+	if _, err := c.change(&signalpb.Change{Kind: &signalpb.Change_Metadata{Metadata: metadata}}); err != nil {
+		return nil, err
+	}
+	return c.describe()
 }
 
 func (c *call) showRoom() (proto.Message, error) { return c.describe() }
