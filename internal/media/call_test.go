@@ -89,10 +89,10 @@ func (c *call) join(loss float64) *peer {
 			VideoSlots: videoSlots, OpusPayloadType: opus, Vp8PayloadType: vp8, Vp8RtxPayloadType: vp8RTX,
 			AudioLevelExtension: levelID, TransportSequenceExtension: sequenceID,
 		}},
-		Progress: &logpb.Progress{Participant: id, KeyedAt: 1, Slots: index.Initial(index.DefaultSettings(), videoSlots)},
+		Progress: &logpb.Progress{Participant: id, KeyedAt: 1, Slots: index.Initial(index.DefaultSettings(), videoSlots, c.now.Microseconds())},
 	}
 	p.member = c.room.Add(p.logged, &p.keys, p, c.now)
-	p.member.Begin(p.logged)
+	p.member.Begin(p.logged, c.now)
 	p.member.Hear(c.now)
 	c.peers = append(c.peers, p)
 	return p
@@ -113,7 +113,7 @@ func (c *call) handOff(drain bool) {
 			index.Advance(index.DefaultSettings(), p.logged.Progress)
 		}
 		if p.member = c.room.Add(p.logged, &p.keys, p, c.now); !drain {
-			p.member.Begin(p.logged)
+			p.member.Begin(p.logged, c.now)
 			p.member.Hear(c.now)
 		}
 	}

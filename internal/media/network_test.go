@@ -142,6 +142,20 @@ func TestOneHopelessLinkCostsTheOthersLittle(t *testing.T) {
 	}
 }
 
+func TestATalkerIsToldOfItsListenersLoss(t *testing.T) {
+	c, v := meeting(1, 0, false)
+	v.down.Loss = 0.5
+	c.run(4 * time.Second)
+	if got := c.peers[1].audioLoss; got != 25 {
+		t.Errorf("told of %d/256 lost, want the cap", got)
+	}
+	v.down.Loss = 0
+	c.run(11 * time.Second)
+	if got := c.peers[1].audioLoss; got != 0 {
+		t.Errorf("still told of %d/256 lost", got)
+	}
+}
+
 func TestSheddingTakesLayersFromTheTopAndGivesThemBack(t *testing.T) {
 	c, v := meeting(1, 0, true)
 	for _, step := range []struct {

@@ -25,6 +25,7 @@ type sender struct {
 	asked     bool
 	keyframe  time.Duration
 	keyframes int
+	audioLoss uint8 // the last fraction reported
 }
 
 type outbound struct {
@@ -103,6 +104,11 @@ func (p *peer) sendRTP(packet *rtp.Packet) {
 func (p *peer) answer(request feedback.Packet) {
 	if request.Kind() == feedback.KeyframeRequest && p.now-p.keyframe >= 300*ms {
 		p.asked = true
+	}
+	for block := range request.Blocks() {
+		if block.SSRC == ssrcOf(3) {
+			p.audioLoss = block.FractionLost
+		}
 	}
 	for sequence := range request.Nacked() {
 		s := &p.streams[(request.Media()-ssrcOf(0))/2]

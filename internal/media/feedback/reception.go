@@ -7,6 +7,7 @@ type Reception struct {
 	next               uint64 // one past the highest index, or 0 before the first
 	lost               int64  // up to the last block
 	expected, received uint32 // since the last block
+	added              uint8
 
 	arrival   time.Duration // of the newest frame's first packet
 	timestamp uint32
@@ -46,6 +47,10 @@ func (r *Reception) SenderReport(ntp uint64, now time.Duration) {
 	r.report, r.reportAt = uint32(ntp>>16), now
 }
 
+// AddLoss adds to the next block's fraction lost, in 1/256, and not to its count. A sender's audio
+// encoder goes by the fraction, and its bandwidth estimate by the count.
+func (r *Reception) AddLoss(fraction uint8) { r.added = fraction }
+
 // Fresh reports whether a packet has come since the last block.
 func (r *Reception) Fresh() bool { return r.received > 0 }
 
@@ -56,6 +61,7 @@ func (r *Reception) AppendBlock(buf []byte, ssrc uint32, now time.Duration) []by
 	if lost > 0 {
 		fraction = uint32(lost << 8 / int64(r.expected))
 	}
+	fraction, r.added = min(fraction+uint32(r.added), 255), 0
 	if r.report != 0 {
 		delay = uint32((now - r.reportAt).Microseconds() << 16 / 1e6)
 	}

@@ -91,6 +91,9 @@ func (m *Member) sendReceiverReport(now time.Duration) {
 		// A sender stops naming a stream once it is reported on, so a successor
 		// must be able to read its name from the log by then.
 		if in.committed && in.reception.Fresh() && count < maxBlocks {
+			if in.layer != nil {
+				in.reception.AddLoss(in.layer.track.loss.recent(now))
+			}
 			blocks, count = in.reception.AppendBlock(blocks, in.ssrc, now), count+1
 		}
 	}

@@ -112,6 +112,9 @@ func (m *Member) reportBlocks(packet feedback.Packet, now time.Duration) {
 			continue
 		}
 		s.indexes.Media().Acknowledge(uint16(block.Highest))
+		if g := s.playing(); g != nil && s.rate == audioRate {
+			g.layer.track.loss.observe(block.FractionLost, now)
+		}
 		if sample, ok := block.RoundTrip(now); ok && sample < time.Second {
 			m.roundTrip += (max(sample, minRoundTrip) - m.roundTrip) / 4
 		}

@@ -44,6 +44,7 @@ type track struct {
 	publisher *Member
 	layers    []*layer
 	watchers  []*slot
+	loss      listenerLoss
 
 	// heard is the newest packet's arrival, and since the first after a silence.
 	heard, since time.Duration

@@ -43,8 +43,8 @@ type Selector struct {
 
 type seat struct {
 	track    uint32
-	peak     int // in the window that holds heard
-	lastPeak int // in the window before it
+	peak     int           // in the window that holds heard
+	lastPeak int           // in the window before it
 	heard    time.Duration // its last audible packet
 	sent     time.Duration // its last packet
 }
