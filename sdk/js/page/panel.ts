@@ -5,6 +5,9 @@ import { testPicture, testTone } from "./testcard.js";
 
 const guestNames = ["Amber", "Birch", "Cedar", "Dune", "Elm", "Fern", "Glen", "Heath"];
 const mostRows = 8;
+const loopbackHint =
+  "No media connection. Firefox reaches a worker on this same machine only with " +
+  "media.peerconnection.ice.loopback set in about:config, and the microphone always allowed for this page.";
 
 /** Panel breaks the room's worker under `lantern dev`, and shows what that cost this browser. */
 export class Panel {
@@ -23,6 +26,9 @@ export class Panel {
     find("#guest").onclick = () => this.#addGuest().catch(toast);
     for (const button of this.#buttons) button.onclick = () => this.#break(button.dataset.fault as Fault);
     room.on("state", () => this.#drawOwner());
+    room.on("error", ({ code }) => {
+      if (code === "unreachable") find("#panel .hint").textContent = loopbackHint;
+    });
     room.on("gap", (gap) => this.#drawGap(gap));
     room.on("handoff", ({ worker, epoch }, seamless) => {
       const row = find<HTMLTableSectionElement>("#gaps").insertRow(0);

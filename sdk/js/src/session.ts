@@ -72,16 +72,20 @@ export class Session {
     let joining = false;
     // The gate may hold a message for a moment. What it lets through counts only if the
     // connection is still the current one, since a Resume has it all sent again.
-    const inTurn = (epoch: bigint, abrupt: boolean, act: () => void) =>
-      this.config.gate.admit(epoch, abrupt, (passed) => passed && this.#socket === socket && act());
+    const inTurn = (epoch: bigint, abrupt: boolean, act: Verdict) =>
+      this.config.gate.admit(epoch, abrupt, (passed) => this.#socket === socket && act(passed));
     const socket: Socket = new Socket(url, {
       opened: () => {
         joining = !this.#seat;
         socket.send(this.#greeting());
       },
       message: (message) => {
-        const abrupt = message.kind.case === "attached" && !message.kind.value.seamless;
-        inTurn(message.epoch, abrupt, () => this.#receive(message));
+        const { epoch, kind } = message;
+        // A feed with no events tells the application nothing, so a stale one may still count.
+        const harmless = kind.case === "feed" && !kind.value.events.length;
+        inTurn(epoch, kind.case === "attached" && !kind.value.seamless, (passed) => {
+          if (passed || harmless) this.#receive(message);
+        });
       },
       lost: () =>
         inTurn(0n, false, () => {

@@ -23,11 +23,10 @@ function start(engine: Engine): Promise<Browser> {
       executablePath: process.env.FIREFOX ?? onPath("firefox-esr"),
       extraPrefsFirefox: {
         "media.autoplay.default": 0,
+        // Firefox pairs loopback only with loopback, and offers that only to a page that may capture.
         "media.peerconnection.ice.loopback": true,
-        "media.peerconnection.ice.force_interface": process.platform === "linux" ? "lo" : "lo0",
+        "permissions.default.microphone": 1,
         "media.peerconnection.ice.obfuscate_host_addresses": false,
-        "media.navigator.permission.disabled": true,
-        "media.navigator.streams.fake": true,
       },
     });
   }
@@ -64,6 +63,13 @@ export class Browsers {
     await page.setViewport({ width: 1366, height: 768 });
     await page.goto(url ?? `http://127.0.0.1:${(this.#server.address() as AddressInfo).port}/`);
     return page;
+  }
+
+  /** What each open probe has seen, for a failure's report. */
+  async report(): Promise<string> {
+    const pages = await Promise.all([...this.#running.values()].map(async (browser) => (await browser).pages()));
+    const reports = pages.flat().map((page) => page.evaluate(() => globalThis.probe?.report()));
+    return (await Promise.all(reports)).filter(Boolean).join("\n");
   }
 
   async stop(): Promise<void> {

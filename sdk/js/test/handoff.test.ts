@@ -46,7 +46,6 @@ beforeAll(async () => {
   firefox = await Participant.join(rig, "firefox", "call");
   go = await cluster.guest("call", "go");
   await both((browser) => browser.publish());
-  await flowing();
 });
 
 afterEach(async () => {
@@ -60,6 +59,8 @@ afterEach(async () => {
   }
   expect(await go()).toMatchObject({ comings: 0, goings: 0 });
 });
+
+test("the call begins", flowing);
 
 test("a drain causes no keyframe and loses no packet", async () => {
   const counts = () =>

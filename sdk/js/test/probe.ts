@@ -122,6 +122,15 @@ export class Probe {
     this.publications.set(publication.source, publication);
   }
 
+  async report(): Promise<string> {
+    const stats = [...((await this.room.getStats())?.values() ?? [])];
+    const fields = ["type", "kind", "ssrc", "rid", "packetsSent", "packetsReceived", "packetsLost", "pliCount"];
+    const streams = stats
+      .filter(({ type }) => /^(in|out)bound-rtp/.test(type))
+      .map((each) => JSON.stringify(each, [...fields, "framesDecoded", "keyFramesDecoded", "totalAudioEnergy"]));
+    return [`${this.room.self?.name}: ${this.events.join("; ")}`, ...streams].join("\n");
+  }
+
   holdAnswers(): void {
     this.#answers = new Promise((resolve) => {
       this.releaseAnswers = resolve;

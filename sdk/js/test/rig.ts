@@ -7,7 +7,7 @@ export function useRig(env: () => Record<string, string> = () => ({})) {
   const rig = { cluster: new Cluster(), browsers: new Browsers() };
   beforeAll(() => rig.cluster.start(env()));
   beforeEach(({ onTestFailed }) => {
-    onTestFailed(() => console.log(rig.cluster.workerLogs()));
+    onTestFailed(async () => console.log(rig.cluster.workerLogs(), await rig.browsers.report()));
     return rig.cluster.whole();
   });
   afterAll(async () => {
