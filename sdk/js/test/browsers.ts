@@ -23,6 +23,7 @@ function start(engine: Engine): Promise<Browser> {
       executablePath: process.env.FIREFOX ?? onPath("firefox-esr"),
       extraPrefsFirefox: {
         "media.autoplay.default": 0,
+        "media.navigator.streams.fake": true,
         // Firefox pairs loopback only with loopback, and offers that only to a page that may capture.
         "media.peerconnection.ice.loopback": true,
         "permissions.default.microphone": 1,

@@ -114,7 +114,12 @@ export class Probe {
   }
 
   async speak(): Promise<void> {
-    this.publications.set("microphone", await this.room.publish(testTone(this.room.self?.name ?? "")));
+    // Firefox runs no AudioContext on a machine with no sound card, but its fake microphone hums.
+    const audio = { echoCancellation: false, noiseSuppression: false, autoGainControl: false };
+    const [track = testTone(this.room.self?.name ?? "")] = navigator.userAgent.includes("Firefox")
+      ? (await navigator.mediaDevices.getUserMedia({ audio })).getTracks()
+      : [];
+    this.publications.set("microphone", await this.room.publish(track));
   }
 
   async film(camera: Camera): Promise<void> {
