@@ -116,9 +116,6 @@ func (p *Placer) Create(name string, expected uint32) *logpb.Worker {
 // Update records a room's new traits.
 func (p *Placer) Update(name string, traits roomlog.Traits) {
 	r := p.rooms[name]
-	if r.Traits == traits {
-		return
-	}
 	// A room that is filling is likely to go on, so it counts ahead of itself.
 	growth := int(traits.Participants) - int(r.Participants)
 	r.change(func() {

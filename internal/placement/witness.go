@@ -40,6 +40,16 @@ type Observation struct {
 // Lost reports whether the witness votes that the worker has failed.
 func (o *Observation) Lost() bool { return o.Closed || o.Silence >= FailAfter }
 
+// Lost returns a follower's testimony: the workers in its view that it votes have failed.
+func Lost(view []Observation) (lost []uint64) {
+	for _, o := range view {
+		if o.Lost() {
+			lost = append(lost, o.ID)
+		}
+	}
+	return lost
+}
+
 // Witness is one store node's view of the workers. Every node keeps one,
 // leading or not, so an election does not restart anybody's timeout.
 type Witness struct {

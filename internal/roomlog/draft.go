@@ -45,6 +45,7 @@ type Draft struct {
 // head is a room as the draft leaves it. Its claim is nil if there is no such room.
 type head struct {
 	claim            *logpb.Claim
+	epoch, owner     uint64
 	end              uint64
 	traits           Traits
 	snapshotPosition uint64
@@ -93,11 +94,11 @@ func (d *Draft) Claim(room string, owner *logpb.Worker, cause logpb.Claim_Cause)
 	h := d.head(room)
 	claim := &logpb.Claim{Epoch: d.Header.Floor + 1, Cause: cause, Owner: owner, TimeUs: d.Header.Time}
 	if h.claim != nil {
-		claim.Epoch, claim.Previous = h.claim.GetEpoch()+1, h.claim.GetOwner()
+		claim.Epoch, claim.Previous = h.epoch+1, h.claim.GetOwner()
 	}
 	d.op(opClaim, room, h)
 	d.ops = appendString(d.ops, encode(claim))
-	h.claim = claim
+	h.claim, h.epoch, h.owner = claim, claim.GetEpoch(), owner.GetId()
 	h.end++
 	d.heads[room] = h
 	return claim
@@ -111,28 +112,30 @@ func (d *Draft) Expect(room string, people uint32) {
 }
 
 // Append adds entries at a position, skipping those that the log has already.
-func (d *Draft) Append(w Writer, position uint64, entries [][]byte, participants, version uint32) error {
+// It reports whether the room's traits have changed.
+func (d *Draft) Append(w Writer, position uint64, entries [][]byte, participants, version uint32) (bool, error) {
 	h := d.head(w.Room)
 	if !h.heldBy(w) {
-		return ErrFenced
+		return false, ErrFenced
 	}
 	if position == 0 || position > h.end+1 {
-		return ErrPosition
+		return false, ErrPosition
 	}
 	known := h.end + 1 - position
 	if known >= uint64(len(entries)) {
-		return nil
+		return false, nil
 	}
 	d.records = d.records[:0]
 	for _, entry := range entries[known:] {
 		d.records = appendRecord(d.records, fieldRecordEntry, entry)
 	}
 	if h.snapshotSize+h.recordsSize+len(d.records) > MaxRoomSize {
-		return ErrTooLarge
+		return false, ErrTooLarge
 	}
-	h.traits.Participants, h.traits.Version = participants, max(version, h.traits.Version)
+	before := h.traits
+	h.traits.Participants, h.traits.Version = participants, max(version, before.Version)
 	d.putRecords(w.Room, h, uint64(len(entries))-known, d.records)
-	return nil
+	return h.traits != before, nil
 }
 
 // Snapshot replaces a room's snapshot, and drops the records before keepFrom
@@ -208,11 +211,11 @@ func (d *Draft) head(name string) head {
 	if r == nil {
 		return head{}
 	}
-	return head{r.Claim, r.End, r.Traits, r.snapshotPosition, len(r.snapshot), len(r.records)}
+	return head{r.Claim, r.epoch, r.owner, r.End, r.Traits, r.snapshotPosition, len(r.snapshot), len(r.records)}
 }
 
 func (h head) heldBy(w Writer) bool {
-	return h.claim != nil && h.claim.GetEpoch() == w.Epoch && h.claim.GetOwner().GetId() == w.Worker
+	return h.claim != nil && h.epoch == w.Epoch && h.owner == w.Worker
 }
 
 func encode(claim *logpb.Claim) []byte {

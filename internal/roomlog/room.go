@@ -36,6 +36,8 @@ type Room struct {
 	// End is the last position.
 	End uint64
 	Traits
+	// epoch and owner repeat the claim's, to spare each append two cache misses.
+	epoch, owner uint64
 
 	snapshot         []byte
 	snapshotPosition uint64
@@ -48,6 +50,8 @@ type Room struct {
 	records []byte
 	first   uint64
 	marks   []mark
+	// marked is the time of the last mark.
+	marked int64
 }
 
 // mark says that the records from a position on are in batches from a time on.
@@ -96,8 +100,8 @@ func (r *Room) add(records []byte, count uint64, time int64) {
 	if count == 0 {
 		return
 	}
-	if len(r.marks) == 0 || time-r.marks[len(r.marks)-1].time >= markEvery {
-		r.marks = append(r.marks, mark{r.End + 1, time})
+	if len(r.marks) == 0 || time-r.marked >= markEvery {
+		r.marks, r.marked = append(r.marks, mark{r.End + 1, time}), time
 	}
 	r.records = append(r.records, records...)
 	r.End += count

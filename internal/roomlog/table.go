@@ -153,8 +153,8 @@ func (t *Table) setClaim(room *Room, encoded []byte) error {
 		return fmt.Errorf("%w: %w", errDamaged, err)
 	}
 	t.disown(room)
-	room.Claim = claim
-	t.owners[claim.GetOwner().GetId()]++
+	room.Claim, room.epoch, room.owner = claim, claim.GetEpoch(), claim.GetOwner().GetId()
+	t.owners[room.owner]++
 	return nil
 }
 
@@ -162,8 +162,7 @@ func (t *Table) disown(room *Room) {
 	if room.Claim == nil {
 		return
 	}
-	owner := room.Claim.GetOwner().GetId()
-	if t.owners[owner]--; t.owners[owner] == 0 {
-		delete(t.owners, owner)
+	if t.owners[room.owner]--; t.owners[room.owner] == 0 {
+		delete(t.owners, room.owner)
 	}
 }

@@ -33,6 +33,8 @@ type leader struct {
 	nextPulse time.Time
 	// alarmed means that a link has closed since the last round.
 	alarmed bool
+	// writes are taken from the queue, and wait for a batch with space.
+	writes []request
 
 	// errands are the etcd calls that must not hold up commits. One runs at a time.
 	errands  sync.WaitGroup
@@ -55,8 +57,8 @@ func (r *replica) lead(ctx context.Context) error {
 	if err := l.fence(ctx); err != nil || l.term == nil {
 		return err
 	}
-	r.links.open()
-	defer r.links.shut()
+	r.links.setLeading(true)
+	defer r.links.setLeading(false)
 	leadingNow.Set(1)
 	defer recordAbdication()
 
@@ -77,7 +79,7 @@ func (r *replica) lead(ctx context.Context) error {
 			l.await(ctx, spacing.C, nil)
 		}
 		l.runErrands(ctx)
-		if len(r.links.writes) == 0 && !l.urgent() {
+		if !l.busy() {
 			l.await(ctx, ticker.C, r.links.work)
 		}
 		if ctx.Err() != nil {
@@ -150,7 +152,8 @@ func (l *leader) await(ctx context.Context, timer <-chan time.Time, work <-chan 
 	}
 }
 
-func (l *leader) urgent() bool { return l.alarmed || len(l.testimony.unheard) > 0 }
+// busy reports whether there is work that nothing will signal again.
+func (l *leader) busy() bool { return len(l.writes) > 0 || l.alarmed || len(l.testimony.unheard) > 0 }
 
 // prepare runs a round up to its commit, and returns nil if it needs none.
 func (l *leader) prepare(now time.Time) []byte {
@@ -162,13 +165,12 @@ func (l *leader) prepare(now time.Time) []byte {
 			l.term.Placer.Testify(l.clock.when(t.GetTimeUs()), witness, t.GetLost())
 		}
 	})
-	for n := len(l.links.writes); n > 0 && !l.term.Full(); n-- {
-		request := <-l.links.writes
-		l.term.Handle(request.from, request.message)
+	if l.handleWrites() {
+		l.writes = l.links.writes.take()
+		l.handleWrites()
 	}
-	for range len(l.links.calls) {
-		request := <-l.links.calls
-		l.term.Handle(request.from, request.message)
+	for _, call := range l.links.calls.take() {
+		l.term.Handle(call.from, call.message)
 	}
 	if l.links.newcomer.Swap(false) {
 		l.nextPulse = now
@@ -179,13 +181,25 @@ func (l *leader) prepare(now time.Time) []byte {
 	return nil
 }
 
+// handleWrites fills the batch, and reports whether every write found space in it.
+func (l *leader) handleWrites() bool {
+	for ; len(l.writes) > 0 && !l.term.Full(); l.writes = l.writes[1:] {
+		l.term.Handle(l.writes[0].from, l.writes[0].message)
+	}
+	return len(l.writes) == 0
+}
+
 // finish completes a round whose batch is committed.
 func (l *leader) finish(began time.Time, batch []byte) error {
-	if err := l.apply(batch); err != nil {
+	var acknowledging sync.WaitGroup
+	acknowledging.Go(l.term.Acknowledge)
+	err := l.apply(batch)
+	acknowledging.Wait()
+	if err != nil {
 		return err
 	}
 	committed := time.Now()
-	report := l.term.Committed(l.clock.at(committed))
+	report := l.term.Conclude(l.clock.at(committed))
 	if !began.Before(l.nextPulse) {
 		l.nextPulse = began.Add(pulseEvery)
 		l.links.broadcast(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Pulse{Pulse: &clusterpb.Pulse{Term: l.number}}})

@@ -18,9 +18,6 @@ import (
 )
 
 const (
-	// queueLength is about 80 ms of writes at peak. When a queue is full its
-	// senders' links are not read, which pushes back on them.
-	queueLength    = 16 << 10
 	keepaliveEvery = 500 * time.Millisecond
 	helloLimit     = 5 * time.Second
 )
@@ -31,11 +28,9 @@ type links struct {
 	witness *witness
 
 	// Calls have their own queue, so that a backlog of writes keeps nobody from joining.
-	writes, calls chan request
+	writes, calls queue
 	// work signals that a queue is not empty.
 	work chan struct{}
-	// leading is false while requests are dropped. The next Pulse makes their senders repeat them.
-	leading atomic.Bool
 	// newcomer means that a link is waiting for its first Pulse.
 	newcomer atomic.Bool
 	// layout is how the shard's rooms were hashed, or nil if it has none.
@@ -45,31 +40,15 @@ type links struct {
 	peers map[*link.Conn]struct{}
 }
 
-type request struct {
-	from    *lead.Peer
-	message *clusterpb.ToStore
-}
-
 func newLinks(w *witness) *links {
-	return &links{
-		witness: w,
-		writes:  make(chan request, queueLength),
-		calls:   make(chan request, queueLength),
-		work:    make(chan struct{}, 1),
-		peers:   map[*link.Conn]struct{}{},
-	}
+	work := make(chan struct{}, 1)
+	return &links{witness: w, writes: queue{work: work}, calls: queue{work: work}, work: work, peers: map[*link.Conn]struct{}{}}
 }
 
-// open starts to queue requests, and shut stops and drops them.
-func (l *links) open() { l.leading.Store(true) }
-
-func (l *links) shut() {
-	l.leading.Store(false)
-	for _, queue := range []chan request{l.writes, l.calls} {
-		for range len(queue) {
-			<-queue
-		}
-	}
+// setLeading says whether requests are to be queued or dropped.
+func (l *links) setLeading(leading bool) {
+	l.writes.setOpen(leading)
+	l.calls.setOpen(leading)
 }
 
 func (l *links) pin(table *roomlog.Table) {
@@ -170,7 +149,7 @@ func (l *links) read(conn *link.Conn, role credentials.Role, hello *clusterpb.He
 		if conn.Receive(m) != nil {
 			return nil
 		}
-		queue, allowed := l.calls, true
+		queue, allowed := &l.calls, true
 		switch kind := m.GetKind().(type) {
 		case nil: // From a newer build.
 			continue
@@ -183,7 +162,7 @@ func (l *links) read(conn *link.Conn, role credentials.Role, hello *clusterpb.He
 				continue
 			}
 		case *clusterpb.ToStore_Append, *clusterpb.ToStore_Snapshot, *clusterpb.ToStore_Release:
-			queue, allowed = l.writes, role == credentials.Worker
+			queue, allowed = &l.writes, role == credentials.Worker
 		case *clusterpb.ToStore_Sighting:
 			allowed = role == credentials.Gateway
 		case *clusterpb.ToStore_Drain:
@@ -196,28 +175,22 @@ func (l *links) read(conn *link.Conn, role credentials.Role, hello *clusterpb.He
 		if !allowed {
 			return fmt.Errorf("it may not send this %T", m.GetKind())
 		}
-		l.enqueue(queue, request{peer, m}, heartbeat)
+		if taken := queue.push(request{peer, m}); taken != nil {
+			l.pushBack(taken, hello, heartbeat)
+		}
 	}
 }
 
-func (l *links) enqueue(queue chan<- request, r request, heartbeat *clusterpb.Heartbeat) {
-	if !l.leading.Load() {
-		return
-	}
-	defer signal(l.work)
-	select {
-	case queue <- r:
-		return
-	default:
-		pushBacks.Inc()
-	}
-	for l.leading.Load() {
-		// The worker's heartbeats wait behind this request, through no fault of its own.
+// pushBack leaves a link unread until the leader has emptied a queue.
+func (l *links) pushBack(taken <-chan struct{}, hello *clusterpb.Hello, heartbeat *clusterpb.Heartbeat) {
+	pushBacks.Inc()
+	for {
+		// A worker's heartbeats wait behind its writes, through no fault of its own.
 		if heartbeat != nil {
-			l.witness.heard(r.from.Hello.GetWorker().GetId(), heartbeat)
+			l.witness.heard(hello.GetWorker().GetId(), heartbeat)
 		}
 		select {
-		case queue <- r:
+		case <-taken:
 			return
 		case <-time.After(placement.FailAfter / 6):
 		}

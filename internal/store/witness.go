@@ -95,12 +95,7 @@ func (r *replica) testify(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		var lost []uint64
-		for _, worker := range r.witness.view() {
-			if worker.Lost() {
-				lost = append(lost, worker.ID)
-			}
-		}
+		lost := placement.Lost(r.witness.view())
 		now, leader := time.Now(), r.server.Lead()
 		again := len(lost) > 0 && (leader != toldTo || now.Sub(toldAt) >= placement.TestifyEvery)
 		if leader == 0 || r.leading() || slices.Equal(lost, told) && !again {

@@ -1,8 +1,8 @@
 // Package lead is the log service as the leader runs it, without its clocks,
 // links or disk. A round goes Begin, any number of Handles, Seal, and then, once
-// the caller has committed the batch and applied it to the table, Committed.
-// Only Committed sends anything, so every answer, refusals and reads included,
-// follows a fenced commit. A commit that fails ends the Term.
+// the caller has committed the batch, Acknowledge and Conclude. Only those two
+// send anything, so every answer, refusals and reads included, follows a fenced
+// commit. A commit that fails ends the Term.
 package lead
 
 import (
@@ -168,13 +168,19 @@ func (t *Term) Seal(view []placement.Observation) (batch []byte, wanted bool) {
 	return t.draft.Batch(), t.draft.Size() > 0 || waiting > 0
 }
 
-// Committed sends what the round owes. Clock is the shard's clock.
-func (t *Term) Committed(clock int64) Report {
-	r := &t.round
-	// An owner must hear what it committed before it hears that it is deposed.
-	for _, pending := range r.acks {
+// Acknowledge tells writers that the round's batch is committed. It does not
+// use the table, so it may run while the batch is being applied.
+func (t *Term) Acknowledge() {
+	for _, pending := range t.round.acks {
 		pending.to.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Acks{Acks: &clusterpb.Acks{Acks: pending.acks}}})
 	}
+}
+
+// Conclude sends the rest of what the round owes, once the table has the batch.
+// It follows Acknowledge, so that an owner hears what it committed before it
+// hears that it is deposed. Clock is the shard's clock.
+func (t *Term) Conclude(clock int64) Report {
+	r := &t.round
 	for _, revoke := range r.revokes {
 		t.sendRevoke(revoke)
 	}

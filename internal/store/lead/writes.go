@@ -22,12 +22,15 @@ func (p *Peer) worker() uint64 { return p.Hello.GetWorker().GetId() }
 
 func (t *Term) append(from *Peer, a *clusterpb.Append) {
 	w := roomlog.Writer{Room: a.GetRoom(), Epoch: a.GetEpoch(), Worker: from.worker()}
-	if err := t.draft.Append(w, a.GetPosition(), a.GetEntries(), a.GetParticipants(), a.GetVersion()); err != nil {
+	changed, err := t.draft.Append(w, a.GetPosition(), a.GetEntries(), a.GetParticipants(), a.GetVersion())
+	if err != nil {
 		t.refuse(from, w, err)
 		return
 	}
-	traits, _ := t.draft.Traits(w.Room)
-	t.Placer.Update(w.Room, traits)
+	if changed {
+		traits, _ := t.draft.Traits(w.Room)
+		t.Placer.Update(w.Room, traits)
+	}
 
 	r := &t.round
 	r.Entries += len(a.GetEntries())

@@ -1,0 +1,241 @@
+package placement
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/roomlog"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
+)
+
+func TestJoinsInRandomOrderEndUpEven(t *testing.T) {
+	for seed := range uint64(5) {
+		f, random := newFleet(t, 3), rand.New(rand.NewPCG(seed, 0))
+		var joins []string
+		for room := range 450 {
+			for range 2 + min(int(random.ExpFloat64()*random.ExpFloat64()*10), 250) {
+				joins = append(joins, fmt.Sprint(room))
+			}
+		}
+		random.Shuffle(len(joins), func(i, j int) { joins[i], joins[j] = joins[j], joins[i] })
+		for i, room := range joins {
+			if f.owners[room] != nil {
+				f.resize(room, f.sizes[room]+1)
+			} else if !f.create(room, 1, 0) {
+				t.Fatal("the fleet is full")
+			}
+			if i%10 == 0 {
+				f.tick()
+			}
+		}
+		f.expectEven(3, 1.25)
+	}
+}
+
+func TestBurstOfEmptyRoomsDoesNotHerd(t *testing.T) {
+	f := newFleet(t, 3)
+	f.create("old", 60, 0)
+	for i := range 600 {
+		f.create(fmt.Sprint(i), 0, 0)
+	}
+	for _, m := range f.members {
+		if count := f.roomsOn(m); count < 180 || count > 220 {
+			t.Errorf("a worker got %d rooms of 600", count)
+		}
+	}
+}
+
+func TestCostlyWorkerGetsFewerPeople(t *testing.T) {
+	f := newFleet(t, 2)
+	f.members[0].cost, f.members[1].cost = 0.002, 0.001
+	for i := range 60 {
+		f.create(fmt.Sprint(i), 10, 0)
+		f.run(500 * time.Millisecond)
+	}
+	if people := f.people()[f.members[0]]; people < 170 || people > 230 {
+		t.Errorf("it has %d people of 600", people)
+	}
+}
+
+func TestAnnouncedRoomKeepsItsSpace(t *testing.T) {
+	f := newFleet(t, 3)
+	f.create("all-hands", 1, 1500)
+	f.populate(100, 10)
+	if count := f.roomsOn(f.owners["all-hands"]); count != 1 {
+		t.Errorf("it has %d neighbours", count-1)
+	}
+}
+
+func TestAdmissionKeepsSpareSeats(t *testing.T) {
+	for _, c := range []struct{ workers, perHost, seats int }{
+		{1, 1, testCapacity},
+		{2, 1, 2 * testCapacity * 2 / 3},
+		{5, 1, 4 * testCapacity},
+		{5, 5, 4 * testCapacity},
+		{12, 3, 9 * testCapacity},
+	} {
+		f := newFleet(t, 0)
+		for i := range c.workers {
+			f.add(func(h *clusterpb.Hello) { h.Host = fmt.Sprint(i / c.perHost) })
+		}
+		f.tick()
+		for f.create(fmt.Sprint(len(f.owners)), 100, 100) {
+		}
+		if seats := 100 * len(f.owners); seats != c.seats {
+			t.Errorf("%+v: admitted %d", c, seats)
+		}
+		if c.workers > 1 {
+			f.kill(f.members[0])
+			f.expectWithin(f.emptied(f.members[0]), 0, TickEvery)
+		}
+	}
+}
+
+func TestOverloadedWorkerGetsNoNewRooms(t *testing.T) {
+	f := newFleet(t, 1)
+	f.members[0].cost = 0.009
+	f.populate(10, 10)
+	if f.create("more", 1, 0) {
+		t.Error("admitted at 90% load")
+	}
+}
+
+func TestRoomGoesOnlyToAWorkerThatCanRunIt(t *testing.T) {
+	f := newFleet(t, 2)
+	f.populate(2, 5)
+	f.Update("room-0", roomlog.Traits{Participants: 5, Version: 2})
+	victim := f.owners["room-0"]
+	f.kill(victim)
+	f.run(time.Second)
+	newer := f.add(func(h *clusterpb.Hello) { h.Version = 2 })
+	if f.emptied(victim); f.owners["room-0"] != newer || len(f.moves) != 1 {
+		t.Errorf("moves: %+v", f.moves)
+	}
+}
+
+func TestReclaimStaysWithItsWorker(t *testing.T) {
+	f := newFleet(t, 2)
+	f.populate(3, 50)
+	owner := f.owners["room-0"]
+	f.Release("room-0", false)
+	if f.tick(); len(f.moves) != 1 || f.owners["room-0"] != owner || f.moves[0].Cause != logpb.Claim_CAUSE_RELEASED {
+		t.Errorf("moves: %+v", f.moves)
+	}
+}
+
+func TestDrainIsPaced(t *testing.T) {
+	f := newFleet(t, 3)
+	f.populate(450, 13)
+	f.members[0].stopping = true
+	f.expectWithin(f.emptied(f.members[0]), time.Second, 2*time.Second)
+	for i, move := range f.moves {
+		if move.Cause != logpb.Claim_CAUSE_DRAINED || i >= 3 && move.at.Equal(f.moves[i-3].at) {
+			t.Fatalf("move %d: %+v", i, move)
+		}
+	}
+	f.kill(f.members[0])
+	f.run(time.Second)
+	f.expectFindings()
+	f.expectEven(2, 1.02)
+}
+
+func TestDrainWaitsForSpaceAndCanBeUndone(t *testing.T) {
+	f := newFleet(t, 1)
+	f.populate(100, 10)
+	f.Drain(1, true)
+	f.run(time.Second)
+	f.expectCalm()
+	f.add()
+	f.until(func() bool { return len(f.moves) > 0 })
+	f.Drain(1, false)
+	if f.run(time.Second); len(f.moves) > 2 {
+		t.Errorf("%d rooms moved", len(f.moves))
+	}
+}
+
+func TestHandoffSettlesBeforeTheNext(t *testing.T) {
+	f := newFleet(t, 3)
+	f.populate(1, 5)
+	for range 2 {
+		owner := f.owners["room-0"]
+		owner.stopping = true
+		f.emptied(owner)
+	}
+	f.expectWithin(f.moves[1].at.Sub(f.moves[0].at), settleTime, settleTime+TickEvery)
+}
+
+func TestRollingUpgradeMovesMostRoomsOnce(t *testing.T) {
+	const size, wave, rooms = 24, 3, 2400
+	f := newFleet(t, size)
+	f.populate(rooms, 13)
+	for first := 0; first < size; first += wave {
+		leaving := f.members[first : first+wave]
+		for _, m := range leaving {
+			m.stopping = true
+		}
+		f.emptied(leaving...)
+		for _, m := range leaving {
+			f.kill(m)
+			f.add()
+		}
+		f.run(2 * time.Second)
+	}
+	f.expectFindings()
+	if t.Logf("%d moves of %d rooms", len(f.moves), rooms); len(f.moves) > rooms*5/4 {
+		t.Fail()
+	}
+}
+
+func TestAddedWorkersTakeLoad(t *testing.T) {
+	f := newFleet(t, 6)
+	f.populate(900, 13)
+	var added []*member
+	for range 12 {
+		added = append(added, f.add())
+	}
+	f.expectWithin(f.until(func() bool { return f.people()[added[11]] >= 400 }), balancePatience, 6*time.Second)
+	f.run(10 * time.Second)
+	f.expectEven(18, 2.1)
+	f.moves = nil
+	f.run(time.Minute)
+	f.expectCalm()
+}
+
+func TestLightFleetIsLeftAlone(t *testing.T) {
+	f := newFleet(t, 2)
+	f.populate(100, 10)
+	f.add()
+	f.run(time.Minute)
+	f.expectCalm()
+}
+
+func TestSwellingRoomPushesItsNeighboursAway(t *testing.T) {
+	f := newFleet(t, 6)
+	f.populate(600, 15)
+	f.create("all-hands", 1, 0)
+	host := f.owners["all-hands"]
+	most := 0
+	for size := 15; size <= 1500; size += 15 {
+		f.resize("all-hands", size)
+		f.run(100 * time.Millisecond)
+		most = max(most, f.people()[host])
+	}
+	if t.Log("its worker had at most", most); f.owners["all-hands"] != host || most > testCapacity*4/5 {
+		t.Fail()
+	}
+}
+
+// BenchmarkStep is the placer's cost in each commit, at the busiest hour.
+func BenchmarkStep(b *testing.B) {
+	f := newFleet(b, 300)
+	for i := range 40_000 {
+		f.create(fmt.Sprint(i), 15, 0)
+	}
+	f.tick()
+	for b.Loop() {
+		f.Step(f.time, f.witnesses[0].Tick(f.time), 2)
+	}
+}

@@ -1,0 +1,222 @@
+package placement
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/roomlog"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
+)
+
+const testCapacity = 3000
+
+// fleet plays workers, three witnesses and two gateways against a placer, in virtual time.
+type fleet struct {
+	testing.TB
+	*Placer
+	time time.Time
+	// witnesses[0] leads.
+	witnesses [3]*Witness
+	stalled   [3]bool
+	members   []*member
+	owners    map[string]*member
+	sizes     map[string]int
+
+	verdicts []Verdict
+	moves    []timedMove
+	alerts   []string
+}
+
+type timedMove struct {
+	Move
+	at time.Time
+}
+
+type member struct {
+	hello *clusterpb.Hello
+	// unheard says which witnesses get no heartbeats.
+	unheard                  [3]bool
+	dead, stopping, unlinked bool
+	lostClients              int
+	// cost is the load of each participant.
+	cost float32
+}
+
+func (m *member) id() uint64 { return m.hello.GetWorker().GetId() }
+
+func (m *member) cutOff(cut bool) { m.unheard = [3]bool{cut, cut, cut} }
+
+func newFleet(t testing.TB, size int) *fleet {
+	f := &fleet{TB: t, time: time.Unix(1e9, 0), owners: map[string]*member{}, sizes: map[string]int{}}
+	f.Placer = New(f.time, roomlog.NewTable(), 0)
+	for i := range f.witnesses {
+		f.witnesses[i] = NewWitness(f.time)
+	}
+	for range size {
+		f.add(func(h *clusterpb.Hello) { h.UptimeMs = 3_600_000 })
+	}
+	f.run(time.Second)
+	return f
+}
+
+func (f *fleet) add(edits ...func(*clusterpb.Hello)) *member {
+	m := &member{hello: &clusterpb.Hello{Worker: &logpb.Worker{Id: uint64(len(f.members) + 1)}, Version: 1}}
+	for _, edit := range edits {
+		edit(m.hello)
+	}
+	for _, w := range f.witnesses {
+		w.Opened(f.time, m.hello)
+	}
+	f.members = append(f.members, m)
+	return m
+}
+
+func (f *fleet) kill(m *member) {
+	if !m.dead {
+		m.dead, m.unlinked = true, true
+		for _, w := range f.witnesses {
+			w.Closed(f.time, m.id())
+		}
+	}
+}
+
+// create adds a room, and reports whether it was admitted.
+func (f *fleet) create(name string, size int, expected uint32) bool {
+	owner := f.Create(name, expected)
+	if owner != nil {
+		f.owners[name] = f.members[owner.GetId()-1]
+		f.resize(name, size)
+	}
+	return owner != nil
+}
+
+func (f *fleet) resize(name string, size int) {
+	traits := f.rooms[name].Traits
+	traits.Participants, f.sizes[name] = uint32(size), size
+	f.Update(name, traits)
+}
+
+// populate adds rooms, and lets them settle.
+func (f *fleet) populate(rooms, size int) {
+	f.Helper()
+	for range rooms {
+		if !f.create(fmt.Sprint("room-", len(f.owners)), size, 0) {
+			f.Fatal("the fleet is full")
+		}
+	}
+	f.run(restTime)
+}
+
+func (f *fleet) people() map[*member]int {
+	people := map[*member]int{}
+	for name, owner := range f.owners {
+		people[owner] += f.sizes[name]
+	}
+	return people
+}
+
+func (f *fleet) roomsOn(m *member) (count int) {
+	for _, owner := range f.owners {
+		if owner == m {
+			count++
+		}
+	}
+	return count
+}
+
+func (f *fleet) run(d time.Duration) {
+	for range d / TickEvery {
+		f.tick()
+	}
+}
+
+// until returns how long it took for done to hold.
+func (f *fleet) until(done func() bool) time.Duration {
+	f.Helper()
+	began := f.time
+	for f.tick(); !done(); f.tick() {
+		if f.time.Sub(began) > 3*time.Minute {
+			f.Fatal("it never happened")
+		}
+	}
+	return f.time.Sub(began)
+}
+
+func (f *fleet) emptied(members ...*member) time.Duration {
+	f.Helper()
+	return f.until(func() bool { return !slices.ContainsFunc(members, func(m *member) bool { return f.roomsOn(m) > 0 }) })
+}
+
+func (f *fleet) tick() {
+	f.time = f.time.Add(TickEvery)
+	f.report()
+	for i := 1; i < len(f.witnesses); i++ {
+		if !f.stalled[i] {
+			f.Testify(f.time, fmt.Sprint(i), Lost(f.witnesses[i].Tick(f.time)))
+		}
+	}
+	if f.stalled[0] {
+		return
+	}
+	f.SetGateways(2)
+	plan := f.Step(f.time, f.witnesses[0].Tick(f.time), 2)
+	f.verdicts, f.alerts = append(f.verdicts, plan.Verdicts...), append(f.alerts, plan.Quarantined...)
+	for _, move := range plan.Moves {
+		f.owners[move.Room], f.moves = f.members[move.To.GetId()-1], append(f.moves, timedMove{move, f.time})
+	}
+}
+
+func (f *fleet) report() {
+	people := f.people()
+	for _, m := range f.members {
+		heartbeat := &clusterpb.Heartbeat{Stopping: m.stopping, Capacity: testCapacity, Participants: uint32(people[m]), Load: m.cost * float32(people[m])}
+		for i, w := range f.witnesses {
+			if !m.dead && !m.unheard[i] && !f.stalled[i] {
+				w.Heard(f.time, m.id(), heartbeat)
+			}
+		}
+		if m.unlinked || m.lostClients > 0 {
+			for _, gateway := range []string{"a", "b"} {
+				f.Sight(f.time, gateway, &clusterpb.Sighting{Worker: m.id(), LinkLost: m.unlinked, Clients: uint32(people[m] / 2), ClientsLost: uint32(m.lostClients / 2)})
+			}
+		}
+	}
+}
+
+func (f *fleet) expectFindings(want ...Finding) {
+	f.Helper()
+	var got []Finding
+	for _, v := range f.verdicts {
+		got = append(got, v.Finding)
+	}
+	if !slices.Equal(got, want) {
+		f.Fatalf("the findings were %v, want %v", got, want)
+	}
+}
+
+func (f *fleet) expectCalm() {
+	f.Helper()
+	if f.expectFindings(); len(f.moves) > 0 {
+		f.Fatalf("%d rooms moved, the first %+v", len(f.moves), f.moves[0])
+	}
+}
+
+func (f *fleet) expectWithin(took, least, most time.Duration) {
+	f.Helper()
+	if f.Log("it took", took); took < least || took > most {
+		f.Fatalf("want %v to %v", least, most)
+	}
+}
+
+// expectEven fails unless count workers have people, the busiest at most ratio times the idlest's.
+func (f *fleet) expectEven(count int, ratio float64) {
+	f.Helper()
+	people := slices.Sorted(maps.Values(f.people()))
+	if f.Log("people on each worker:", people[0], "to", people[len(people)-1]); len(people) != count || float64(people[count-1]) > ratio*float64(people[0]) {
+		f.Fatalf("people on each worker: %v", people)
+	}
+}

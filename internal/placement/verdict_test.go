@@ -1,0 +1,238 @@
+package placement
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestKilledWorkersRoomsAreSpreadInOneStep(t *testing.T) {
+	f := newFleet(t, 4)
+	f.populate(400, 13)
+	f.kill(f.members[0])
+	f.expectWithin(f.emptied(f.members[0]), 0, TickEvery)
+	f.expectFindings(Closed)
+	f.expectEven(3, 1.02)
+}
+
+func TestSilentWorkerFailsAndReturnsOnProbation(t *testing.T) {
+	f := newFleet(t, 3)
+	f.populate(30, 5)
+	zombie := f.members[0]
+	zombie.cutOff(true)
+	f.expectWithin(f.emptied(zombie), FailAfter, FailAfter+TickEvery)
+	zombie.cutOff(false)
+	f.run(firstProbation / 2)
+	f.expectFindings(Silent, Recovered)
+	if f.create("early", 1, 0); f.owners["early"] == zombie {
+		t.Error("it got a room during its probation")
+	}
+	f.run(firstProbation)
+	if f.create("late", 1, 0); f.owners["late"] != zombie {
+		t.Error("it got no room after its probation")
+	}
+}
+
+func TestVerdictNeedsAMajorityWithTheLeader(t *testing.T) {
+	for _, unheard := range [][3]bool{{true, false, false}, {false, true, false}, {false, true, true}} {
+		f := newFleet(t, 3)
+		f.populate(30, 5)
+		f.members[0].unheard = unheard
+		f.run(time.Second)
+		f.expectCalm()
+	}
+}
+
+func TestWorkerThatOnlyTheLeaderLostFailsLater(t *testing.T) {
+	f := newFleet(t, 3)
+	f.populate(30, 5)
+	f.members[0].unheard[0] = true
+	f.expectWithin(f.emptied(f.members[0]), cutOffAfter, cutOffAfter+2*TickEvery)
+	f.expectFindings(CutOff)
+}
+
+func TestLeaderThatHearsNobodyIsTheOneAtFault(t *testing.T) {
+	f := newFleet(t, 5)
+	f.populate(30, 5)
+	for _, m := range f.members {
+		m.unheard[0] = true
+	}
+	f.expectWithin(f.until(f.Isolated), cutOffAfter, cutOffAfter+2*TickEvery)
+	f.expectCalm()
+}
+
+func TestStalledWitnessesAbstain(t *testing.T) {
+	f := newFleet(t, 3)
+	f.populate(30, 5)
+	f.stalled = [3]bool{true, true, true}
+	f.run(5 * time.Second)
+	// They wake, and are slow to read one worker's socket.
+	f.stalled = [3]bool{}
+	f.members[0].cutOff(true)
+	f.run(FailAfter - 2*TickEvery)
+	f.members[0].cutOff(false)
+	f.run(time.Second)
+	f.expectCalm()
+}
+
+func TestBlipMovesNothing(t *testing.T) {
+	for _, c := range []struct{ size, cut int }{{3, 2}, {4, 3}, {10, 3}, {100, 80}} {
+		f := newFleet(t, c.size)
+		f.populate(3*c.size, 5)
+		// They do not go quiet in the same tick, and come back over two seconds.
+		for i, m := range f.members[:c.cut] {
+			if m.cutOff(true); i < 2 {
+				f.run(2 * TickEvery)
+			}
+		}
+		f.run(500 * time.Millisecond)
+		for _, m := range f.members[:c.cut] {
+			m.cutOff(false)
+			f.run(2 * time.Second / time.Duration(c.cut))
+		}
+		f.run(2 * guardLinger)
+		f.expectCalm()
+	}
+}
+
+func TestMassFailureMovesWhatGatewaysLostToo(t *testing.T) {
+	f := newFleet(t, 20)
+	f.populate(100, 5)
+	for i, m := range f.members[:12] {
+		m.cutOff(true)
+		m.unlinked = i < 6
+	}
+	f.expectWithin(f.emptied(f.members[:6]...), FailAfter, FailAfter+TickEvery)
+	f.run(time.Minute)
+	if len(f.verdicts) != 6 || len(f.moves) != 30 {
+		t.Errorf("%d verdicts and %d moves", len(f.verdicts), len(f.moves))
+	}
+}
+
+func TestOutageGivesFreshTime(t *testing.T) {
+	f := newFleet(t, 3)
+	f.populate(30, 5)
+	f.evidence = newEvidence(f.time, time.Minute)
+	f.members[0].cutOff(true)
+	f.run(2 * time.Second)
+	f.members[0].cutOff(false)
+	f.run(guardLinger)
+	f.expectCalm()
+}
+
+func TestWitnessMissesAnOwnerThatItNeverHeard(t *testing.T) {
+	now := time.Unix(0, 0)
+	w := NewWitness(now)
+	w.Expect(now, slices.Values([]uint64{9}))
+	for ; len(Lost(w.Tick(now))) == 0; now = now.Add(TickEvery) {
+	}
+	if took := now.Sub(time.Unix(0, 0)); took != dialGrace+FailAfter {
+		t.Errorf("it took %v", took)
+	}
+}
+
+func TestClientsCanFailAWorker(t *testing.T) {
+	f := newFleet(t, 3)
+	f.populate(30, 10)
+	f.members[0].lostClients = 50
+	f.run(time.Second)
+	f.expectCalm()
+	f.members[0].lostClients = 60
+	f.emptied(f.members[0])
+	f.expectFindings(Unreachable)
+}
+
+func TestClientsCannotFailTheFleet(t *testing.T) {
+	for _, size := range []int{1, 2, 10} {
+		f := newFleet(t, size)
+		f.populate(size, 10)
+		for _, m := range f.members {
+			m.lostClients = 10
+		}
+		f.run(5 * time.Second)
+		f.expectCalm()
+	}
+}
+
+func TestRoomsWaitForAWorker(t *testing.T) {
+	f := newFleet(t, 1)
+	f.populate(10, 5)
+	f.kill(f.members[0])
+	f.run(time.Minute)
+	if f.create("new", 1, 0) || f.Census().Homeless != 10 {
+		t.Errorf("with no worker: %+v", f.Census())
+	}
+	f.add()
+	f.expectWithin(f.emptied(f.members[0]), 0, TickEvery)
+}
+
+func TestOnlyWorkerKeepsItsRoomsThroughAPause(t *testing.T) {
+	f := newFleet(t, 1)
+	f.populate(10, 5)
+	f.members[0].cutOff(true)
+	f.run(time.Second)
+	f.members[0].cutOff(false)
+	f.run(TickEvery)
+	f.expectFindings(Silent, Recovered)
+	if len(f.moves) > 0 || !f.create("new", 1, 0) {
+		t.Errorf("%d moves, census %+v", len(f.moves), f.Census())
+	}
+}
+
+func TestRoomThatKillsItsOwnersIsQuarantined(t *testing.T) {
+	for _, size := range []int{4, 30} {
+		f := newFleet(t, size)
+		f.populate(50*size, 5)
+		deaths := 0
+		for began := f.time; f.time.Sub(began) < time.Minute; f.run(100 * time.Millisecond) {
+			if owner := f.owners["room-7"]; !owner.dead {
+				deaths++
+				f.kill(owner)
+				f.add()
+			}
+		}
+		t.Logf("%d workers: %d deaths in a minute", size, deaths)
+		if !slices.Equal(f.alerts, []string{"room-7"}) || deaths > 12 {
+			t.Fatalf("quarantined %v after %d deaths", f.alerts, deaths)
+		}
+		// Once it stops killing, it runs alone for a while and is then acquitted.
+		f.until(func() bool { return !f.owners["room-7"].dead })
+		f.until(func() bool { return f.roomsOn(f.owners["room-7"]) == 1 })
+		f.expectWithin(f.until(func() bool { return !f.Quarantined("room-7") }), acquitAfter-5*time.Second, acquitAfter+2*time.Second)
+	}
+}
+
+func TestUnluckyRoomsNeverWait(t *testing.T) {
+	f := newFleet(t, 3)
+	f.populate(30, 5)
+	for range 30 {
+		victim := f.owners["room-0"]
+		f.kill(victim)
+		f.add()
+		if took := f.emptied(victim); took > TickEvery || len(f.alerts) > 0 {
+			t.Fatalf("a takeover took %v, with %v quarantined", took, f.alerts)
+		}
+		f.run(4 * time.Second)
+	}
+}
+
+func TestPanicsBackOff(t *testing.T) {
+	f := newFleet(t, 3)
+	f.populate(30, 5)
+	var waits []time.Duration
+	for range 5 {
+		waits = append(waits, f.until(func() bool {
+			last := len(f.moves) - 1
+			if last >= 0 && f.moves[last].Room == "room-0" && f.moves[last].at.Equal(f.time) {
+				return true
+			}
+			f.Release("room-0", true) // Its owner repeats this until it is answered.
+			return false
+		})-TickEvery)
+	}
+	if got := fmt.Sprint(waits); got != "[50ms 100ms 200ms 400ms 800ms]" || !f.Quarantined("room-0") {
+		t.Errorf("it waited %s", got)
+	}
+	f.expectFindings()
+}

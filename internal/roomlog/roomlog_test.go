@@ -1,0 +1,271 @@
+package roomlog
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/proto/logpb"
+)
+
+// shard commits drafts a second apart, and remembers the batches.
+type shard struct {
+	*testing.T
+	*Draft
+	table   *Table
+	batches [][]byte
+	times   []int64
+}
+
+func newShard(t *testing.T) *shard {
+	s := &shard{T: t, table: NewTable()}
+	s.Draft = NewDraft(s.table)
+	s.apply(Fence(s.table, 1, 1))
+	return s
+}
+
+func (s *shard) apply(batch []byte) {
+	s.Helper()
+	if err := s.table.Apply(batch); err != nil {
+		s.Fatal(err)
+	}
+	s.batches, s.times = append(s.batches, batch), append(s.times, s.table.Header().Time)
+	s.Begin(s.table.Header().Time + 1_000_000)
+}
+
+func (s *shard) commit() { s.apply(s.Batch()) }
+
+func (s *shard) claim(room string, worker uint64) Writer {
+	return Writer{room, s.Claim(room, &logpb.Worker{Id: worker}, logpb.Claim_CAUSE_FAILED).GetEpoch(), worker}
+}
+
+func (s *shard) add(w Writer, position uint64, entries ...string) error {
+	var encoded [][]byte
+	for _, entry := range entries {
+		encoded = append(encoded, []byte(entry))
+	}
+	_, err := s.Append(w, position, encoded, 2, 1)
+	return err
+}
+
+func (s *shard) expect(got, want error) {
+	s.Helper()
+	if !errors.Is(got, want) {
+		s.Fatalf("got %v, want %v", got, want)
+	}
+}
+
+// sent returns a log as its receiver sees it.
+func sent(t *testing.T, log *logpb.Log) *logpb.Log {
+	t.Helper()
+	encoded, err := proto.Marshal(log)
+	received := &logpb.Log{}
+	if err = errors.Join(err, proto.Unmarshal(encoded, received)); err != nil {
+		t.Fatal(err)
+	}
+	return received
+}
+
+func (s *shard) expectLog(log *logpb.Log, want string) {
+	s.Helper()
+	log = sent(s.T, log)
+	got := fmt.Sprintf("%s@%d from %d:", log.GetSnapshot(), log.GetSnapshotPosition(), log.GetFirst())
+	for _, record := range log.GetRecords() {
+		if claim := record.GetClaim(); claim != nil {
+			got += fmt.Sprint(" claim", claim.GetOwner().GetId())
+		} else {
+			got += " " + string(record.GetEntry())
+		}
+	}
+	if got != want {
+		s.Fatalf("the log is %q, want %q", got, want)
+	}
+}
+
+func TestAppendsAreOrderedAndRepeatable(t *testing.T) {
+	s := newShard(t)
+	w := s.claim("r", 7)
+	s.expect(s.add(w, 2, "a", "b"), nil)
+	s.expect(s.add(w, 5, "hole"), ErrPosition)
+	s.expect(s.add(w, 0, "nowhere"), ErrPosition)
+	s.commit()
+	s.expect(s.add(w, 2, "a"), nil)
+	s.expect(s.add(w, 3, "b", "c"), nil)
+	s.commit()
+	s.expectLog(s.table.Room("r").Log(0, true), "@0 from 1: claim7 a b c")
+}
+
+func TestClaimFencesEveryWriteEvenInItsOwnBatch(t *testing.T) {
+	s := newShard(t)
+	old := s.claim("r", 7)
+	s.commit()
+	s.expect(s.add(old, 2, "before"), nil)
+	next := s.claim("r", 8)
+	for _, w := range []Writer{old, {"r", next.Epoch, 7}, {"r", old.Epoch, 8}, {"other", next.Epoch, 8}} {
+		s.expect(s.add(w, 4, "after"), ErrFenced)
+		s.expect(s.Snapshot(w, 1, nil, 1), ErrFenced)
+		s.expect(s.Delete(w), ErrFenced)
+	}
+	s.commit()
+	room := s.table.Room("r")
+	s.expectLog(room.Log(0, true), "@0 from 1: claim7 before claim8")
+	if next.Epoch != old.Epoch+1 || room.Claim.GetPrevious().GetId() != 7 || !slices.Equal(slices.Collect(s.table.Owners()), []uint64{8}) {
+		t.Errorf("after epoch %d came %v", old.Epoch, room.Claim)
+	}
+}
+
+func TestAbandonedDraftLeavesNoTrace(t *testing.T) {
+	s := newShard(t)
+	w := s.claim("r", 7)
+	s.commit()
+	s.claim("r", 8)
+	s.Begin(0)
+	s.expect(s.add(w, 2, "a"), nil)
+	s.commit()
+	s.expectLog(s.table.Room("r").Log(0, true), "@0 from 1: claim7 a")
+	if !slices.IsSorted(s.times) {
+		t.Errorf("the clock ran backward: %v", s.times)
+	}
+}
+
+func TestSnapshotKeepsWhatItDoesNotCover(t *testing.T) {
+	s := newShard(t)
+	w := s.claim("r", 7)
+	s.expect(s.add(w, 2, "a", "b", "c", "d"), nil)
+	s.expect(s.Snapshot(w, 6, nil, 1), ErrPosition)
+	s.expect(s.Snapshot(w, 4, []byte("S"), 3), nil)
+	s.expect(s.Snapshot(w, 3, []byte("older"), 3), ErrPosition)
+	s.commit()
+	room := s.table.Room("r")
+	s.expectLog(room.Log(0, true), "S@4 from 3: b c d")
+	s.expectLog(room.Log(99, true), "S@4 from 5: d")
+	s.expectLog(room.Log(99, false), "@0 from 6:")
+	s.expect(s.Snapshot(w, 4, []byte("T"), 99), nil)
+	s.commit()
+	s.expectLog(room.Log(0, true), "T@4 from 5: d")
+}
+
+func TestEpochsNeverRepeat(t *testing.T) {
+	s := newShard(t)
+	s.claim("r", 7)
+	last := s.claim("r", 8)
+	s.expect(s.Delete(last), nil)
+	again := s.claim("r", 7)
+	s.commit()
+	s.expectLog(s.table.Room("r").Log(0, true), "@0 from 1: claim7")
+
+	s.apply(Fence(s.table, 2, 0))
+	if s.table.Len() != 0 || s.table.Size() != 0 {
+		t.Error("a room outlived its era")
+	}
+	if later := s.claim("r", 7); again.Epoch <= last.Epoch || later.Epoch <= again.Epoch {
+		t.Errorf("epochs went %d, %d, %d", last.Epoch, again.Epoch, later.Epoch)
+	}
+}
+
+func TestRoomSizeIsBounded(t *testing.T) {
+	s := newShard(t)
+	w := s.claim("r", 7)
+	third := strings.Repeat("x", MaxRoomSize/3)
+	s.expect(s.add(w, 2, third, third), nil)
+	s.expect(s.add(w, 4, third), ErrTooLarge)
+	s.expect(s.Snapshot(w, 3, []byte(third), 1), nil)
+	s.commit()
+	s.expect(s.add(w, 4, third), nil)
+}
+
+// Whatever happens, a node that starts from the horizon must end up with the same rooms.
+func TestReplayFromTheHorizon(t *testing.T) {
+	for seed := range uint64(30) {
+		s, random := newShard(t), rand.New(rand.NewPCG(seed, 0))
+		writers := map[string]Writer{}
+		for range 150 {
+			if random.IntN(4) == 0 {
+				_, stale := s.table.Survey(s.Header.Time - 20_000_000)
+				for _, name := range stale {
+					s.Rewrite(name)
+				}
+			}
+			for range random.IntN(6) {
+				s.act(random, writers)
+			}
+			s.commit()
+			s.checkReplay(random)
+		}
+		if horizon, _ := s.table.Survey(0); horizon < s.times[len(s.times)/2] {
+			t.Errorf("seed %d: the horizon is stuck at %d", seed, horizon)
+		}
+	}
+}
+
+func (s *shard) act(random *rand.Rand, writers map[string]Writer) {
+	name := fmt.Sprint(random.IntN(1 + random.IntN(12))) // Some rooms are mostly idle.
+	w, exists := writers[name]
+	h := s.head(name)
+	switch n := random.IntN(20); {
+	case !exists || n == 0:
+		writers[name] = s.claim(name, 1+random.Uint64N(3))
+	case n == 1:
+		s.expect(s.Delete(w), nil)
+		delete(writers, name)
+	case n == 2:
+		s.Expect(name, random.Uint32())
+	case n < 7:
+		position := h.snapshotPosition + random.Uint64N(h.end-h.snapshotPosition+1)
+		s.expect(s.Snapshot(w, position, fmt.Append(nil, position), random.Uint64N(h.end+2)), nil)
+	default:
+		s.expect(s.add(w, h.end+1, fmt.Sprint(random.Uint32()), ""), nil)
+	}
+}
+
+func (s *shard) checkReplay(random *rand.Rand) {
+	horizon, _ := s.table.Survey(0)
+	first, _ := slices.BinarySearch(s.times, horizon)
+	replayed := NewTable()
+	for _, batch := range s.batches[max(first-random.IntN(3), 0):] {
+		if err := replayed.Apply(batch); err != nil {
+			s.Fatal(err)
+		}
+	}
+	if replayed.Len() != s.table.Len() || replayed.Size() != s.table.Size() || replayed.Header().Floor != s.table.Header().Floor {
+		s.Fatalf("replayed %d rooms of %d bytes, not %d of %d", replayed.Len(), replayed.Size(), s.table.Len(), s.table.Size())
+	}
+	for want := range s.table.Rooms() {
+		got := replayed.Room(want.Name)
+		if got.Traits != want.Traits || !proto.Equal(sent(s.T, got.Log(0, true)), sent(s.T, want.Log(0, true))) {
+			s.Fatalf("replayed %+v, not %+v", got, want)
+		}
+	}
+}
+
+func TestUnknownFormatIsNamed(t *testing.T) {
+	if err := NewTable().Apply([]byte{format + 1}); err == nil || !strings.Contains(err.Error(), "format 2") {
+		t.Error(err)
+	}
+}
+
+func FuzzApply(f *testing.F) {
+	table := NewTable()
+	d := NewDraft(table)
+	d.Begin(1)
+	w := Writer{"r", d.Claim("r", &logpb.Worker{Id: 7}, logpb.Claim_CAUSE_CREATED).GetEpoch(), 7}
+	_, _ = d.Append(w, 2, [][]byte{[]byte("a"), []byte("b")}, 1, 1)
+	_ = d.Snapshot(w, 2, []byte("state"), 2)
+	f.Add(d.Batch())
+	f.Add(bytes.Repeat([]byte{1}, 40))
+	f.Fuzz(func(_ *testing.T, batch []byte) {
+		if table := NewTable(); table.Apply(batch) == nil {
+			table.Survey(math.MaxInt64)
+			for room := range table.Rooms() {
+				room.Log(room.End, true)
+			}
+		}
+	})
+}
