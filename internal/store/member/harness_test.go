@@ -27,7 +27,7 @@ func TestMain(m *testing.M) {
 
 // testStore is real etcd nodes in this process, each behind a TCP proxy.
 type testStore struct {
-	t           *testing.T
+	t           testing.TB
 	credentials string
 	set         *credentials.Set
 	addresses   map[string]string
@@ -49,7 +49,7 @@ type testNode struct {
 	failed atomic.Pointer[error]
 }
 
-func newStore(t *testing.T, size int) *testStore {
+func newStore(t testing.TB, size int) *testStore {
 	t.Helper()
 	s := &testStore{t: t, credentials: t.TempDir(), addresses: map[string]string{}}
 	must(t, credentials.Init(s.credentials))
@@ -69,7 +69,7 @@ func newStore(t *testing.T, size int) *testStore {
 }
 
 // startStore leaves --found on every node for good, as a careless operator would.
-func startStore(t *testing.T, size int) *testStore {
+func startStore(t testing.TB, size int) *testStore {
 	t.Helper()
 	s := newStore(t, size)
 	start(s.nodes...)
@@ -81,7 +81,7 @@ func startStore(t *testing.T, size int) *testStore {
 var nextPort atomic.Int32
 
 // freeAddress is below the ephemeral range, so that it stays free while its node is down.
-func freeAddress(t *testing.T) string {
+func freeAddress(t testing.TB) string {
 	t.Helper()
 	for range 1000 {
 		address := fmt.Sprintf("127.0.0.1:%d", 5000+(os.Getpid()*200+int(nextPort.Add(1)))%5000)
@@ -94,7 +94,7 @@ func freeAddress(t *testing.T) string {
 	return ""
 }
 
-func proxy(t *testing.T, target string) string {
+func proxy(t testing.TB, target string) string {
 	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
@@ -336,7 +336,7 @@ func (s *testStore) checkHalted(nodes ...*testNode) {
 	}
 }
 
-func must(t *testing.T, err error) {
+func must(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)

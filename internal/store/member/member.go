@@ -115,7 +115,6 @@ func Start(ctx context.Context, cfg Config) (*Member, error) {
 		return nil, err
 	}
 	m.log.Info("store node votes", "era", m.Era(), "after", time.Since(began).Round(time.Millisecond))
-	eraMetric.WithLabelValues().Set(float64(m.Era()))
 
 	ctx, m.stopWatching = context.WithCancel(context.WithoutCancel(ctx))
 	go func() {
@@ -130,6 +129,7 @@ func Start(ctx context.Context, cfg Config) (*Member, error) {
 // becomeVoter makes attempts, each under a new ID, until one succeeds.
 func (m *Member) becomeVoter(ctx context.Context) error {
 	for {
+		votingMetric(0)
 		err := m.join(ctx)
 		if err == nil {
 			if err = m.watch(ctx, m.settled); err == nil {

@@ -6,9 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"time"
-
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 )
 
 const (
@@ -23,15 +20,6 @@ const (
 var (
 	errNoQuorum = errors.New("too many voters have restarted for this cluster to have a quorum again")
 	errUnseated = errors.New("this node is no longer a member")
-
-	eraMetric = promauto.NewGaugeVec(prometheus.GaugeOpts{
-		Name: "lantern_store_era",
-		Help: "When the store last lost its past, in seconds since 2026.",
-	}, nil)
-	staleTrustMetric = promauto.NewGaugeVec(prometheus.GaugeOpts{
-		Name: "lantern_store_stale_trust",
-		Help: "1 while this node has yet to take up a change of certificate authorities.",
-	}, nil)
 )
 
 // settled reports whether this node has its predecessor's vote, and a leader.
@@ -57,7 +45,7 @@ func (m *Member) watch(ctx context.Context, until func() bool) error {
 		default:
 		}
 		self, settled := m.status(), m.settled()
-		m.reportTrust(self)
+		report(self, settled)
 		if !self.Seats.has(self.ID) {
 			return errUnseated
 		}
@@ -102,14 +90,6 @@ func (m *Member) watch(ctx context.Context, until func() bool) error {
 		}
 	}
 	return nil
-}
-
-func (m *Member) reportTrust(self status) {
-	stale := 0.0
-	if self.StaleTrust && len(m.names) > 1 {
-		stale = 1
-	}
-	staleTrustMetric.WithLabelValues().Set(stale)
 }
 
 // mayGiveUp reports whether a leaderless node would have somewhere to go if it

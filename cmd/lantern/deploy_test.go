@@ -1,0 +1,46 @@
+package main
+
+import (
+	"os"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/alecthomas/kong"
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+func TestShippedConfigurationsParse(t *testing.T) {
+	t.Setenv("LANTERN_NAME", "s1")
+	for _, file := range []string{"lantern.yaml", "kubernetes/lantern.yaml"} {
+		for _, args := range [][]string{{"store"}, {"gateway"}, {"worker", "--listen", "127.0.0.1:7100"}} {
+			if _, err := kong.Must(&commandLine{}).Parse(append(args, "--config", "../../deploy/"+file)); err != nil {
+				t.Errorf("%s, %s: %v", file, args[0], err)
+			}
+		}
+	}
+}
+
+// An alert on a metric that was renamed would never fire.
+func TestMonitoringUsesMetricsThatExist(t *testing.T) {
+	descriptions := make(chan *prometheus.Desc)
+	go func() {
+		prometheus.DefaultRegisterer.(*prometheus.Registry).Describe(descriptions)
+		close(descriptions)
+	}()
+	var registered strings.Builder
+	for description := range descriptions {
+		registered.WriteString(description.String())
+	}
+	for _, file := range []string{"alerts.yaml", "dashboard.json"} {
+		text, err := os.ReadFile("../../deploy/monitoring/" + file)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, name := range regexp.MustCompile(`(lantern|etcd)_\w+`).FindAllString(string(text), -1) {
+			if !strings.Contains(registered.String(), `"`+strings.TrimSuffix(name, "_bucket")+`"`) {
+				t.Errorf("%s uses %s, which nothing exports", file, name)
+			}
+		}
+	}
+}

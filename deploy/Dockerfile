@@ -1,0 +1,17 @@
+# From the repository's root: docker build -f deploy/Dockerfile -t lantern .
+FROM --platform=$BUILDPLATFORM golang:1.26 AS build
+ARG TARGETARCH
+WORKDIR /src
+COPY go.mod go.sum ./
+RUN go mod download
+COPY . .
+RUN CGO_ENABLED=0 GOARCH=$TARGETARCH go build -trimpath -ldflags=-s -o /lantern ./cmd/lantern
+
+FROM scratch
+# For webhooks.
+COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
+COPY --from=build /lantern /usr/local/bin/lantern
+USER 65532:65532
+# With no shell in between, SIGTERM reaches the process, and a worker drains.
+# `docker stop` kills after 10 s unless it is given --timeout.
+ENTRYPOINT ["/usr/local/bin/lantern"]

@@ -1,0 +1,44 @@
+# One file for every machine of a cluster, at /etc/lantern/lantern.yaml.
+# What differs between machines goes in /etc/lantern/machine.env:
+#
+#   LANTERN_NAME=w1
+#   LANTERN_ADVERTISE=10.0.1.1:7100        # Workers only.
+#   LANTERN_MEDIA_ADVERTISE=203.0.113.10   # Workers only.
+
+log-format: json
+
+store:
+  credentials: /etc/lantern/store
+  data: /var/lib/lantern
+  listen: :7000
+  peer-listen: :7001
+  ops: :7009
+  peers: &peers
+    s1: 10.0.0.1:7001
+    s2: 10.0.0.2:7001
+    s3: 10.0.0.3:7001
+  found: true
+
+worker:
+  credentials: /etc/lantern/worker
+  store: &shards
+    - 10.0.0.1:7000,10.0.0.2:7000,10.0.0.3:7000
+  listen: :7100
+  media: 0.0.0.0:20000
+  ops: :7109
+
+gateway:
+  credentials: /etc/lantern/gateway
+  store: *shards
+  listen: :443
+  tls-cert: /etc/lantern/tls/tls.crt
+  tls-key: /etc/lantern/tls/tls.key
+  ops: :7209
+
+backup:
+  credentials: /etc/lantern/store
+  peers: *peers
+
+recover:
+  credentials: /etc/lantern/store
+  peers: *peers

@@ -1,0 +1,96 @@
+# Prometheus rules. Scrape each process's --ops address with a job named
+# lantern-store, lantern-worker or lantern-gateway. With several shards, give
+# store targets a `shard` label. docs/runbook.md says what to do for each alert.
+groups:
+  - name: lantern
+    rules:
+      - alert: LanternStoreHasNoLeader
+        expr: max by (shard) (lantern_store_leading{job="lantern-store"} or 0 * up{job="lantern-store"}) == 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: The store has no leader. Media flows, but nobody can join and no room can move.
+
+      - alert: LanternRoomsHaveNoOwner
+        expr: lantern_store_rooms_homeless > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} rooms are waiting for a worker."
+
+      - alert: LanternFleetIsFull
+        expr: increase(lantern_store_rooms_refused_total[5m]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: New rooms are being refused for want of workers.
+
+      - alert: LanternGatewayCannotReachStore
+        expr: lantern_gateway_shards_unavailable > 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} is refusing joins, because it hears no store leader."
+
+      - alert: LanternStoreStartedNewEra
+        expr: max by (shard) (lantern_store_era) > min by (shard) (min_over_time(lantern_store_era[1h]))
+        labels: {severity: page}
+        annotations:
+          summary: The store lost a majority of its disks or was restored, and every client had to join again.
+
+      - alert: LanternProcessIsDown
+        expr: up{job=~"lantern-(store|worker|gateway)"} == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+
+      - alert: LanternStoreNodeIsNotVoting
+        expr: lantern_store_voting == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is up but cannot join the store. Its log says why."
+
+      - alert: LanternChangesAreSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(lantern_worker_commit_seconds_bucket[5m]))) > 0.05
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: Changes take {{ $value | humanizeDuration }} to commit at p99.
+
+      - alert: LanternHandoffsAreSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(lantern_worker_client_gap_seconds_bucket[30m]))) > 2
+        labels: {severity: ticket}
+        annotations:
+          summary: Over 1% of handoffs left a client without media for 2 s.
+
+      - alert: LanternWorkersKeepFailing
+        expr: sum(increase(lantern_store_verdicts_total{finding!="recovered"}[30m])) > 3
+        labels: {severity: ticket}
+        annotations:
+          summary: Workers were found failed {{ $value | humanize }} times in half an hour.
+
+      - alert: LanternWorkerIsOverloaded
+        expr: avg_over_time(lantern_worker_load[5m]) > 0.85
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is close to dropping video layers."
+
+      - alert: LanternRoomIsQuarantined
+        expr: lantern_store_rooms_quarantined > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: A room keeps killing its owners. The store leader's log names it.
+
+      - alert: LanternWebhooksAreDropped
+        expr: increase(lantern_worker_webhook_events_total{outcome="dropped"}[15m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} gave up on some webhook events."
+
+      - alert: LanternCertificateExpiresSoon
+        expr: min by (role) (lantern_certificate_expiry_timestamp_seconds) - time() < 60 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: The {{ $labels.role }} certificate expires within 60 days.
