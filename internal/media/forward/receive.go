@@ -63,8 +63,11 @@ func (m *Member) receiveRTP(datagram []byte, now time.Duration) bool {
 	if in != nil {
 		source = &in.indexes
 	}
-	plain, at := m.receiver.Open(scratch.plain[:0], datagram, source, header)
-	if plain == nil || in != nil && m.replayed(in, header.Timestamp, now) {
+	payload, at, ok := m.receiver.Open(scratch.plain[:0], datagram, source)
+	if !ok {
+		return false
+	}
+	if _, err := header.Unmarshal(datagram); err != nil || in != nil && m.replayed(in, header.Timestamp, now) {
 		return false
 	}
 	if in == nil {
@@ -88,8 +91,10 @@ func (m *Member) receiveRTP(datagram []byte, now time.Duration) bool {
 		return true
 	}
 	in.reception.Observe(at, header.Timestamp, int(l.track.rate)*1000, now)
-	payload, ok := payloadOf(plain)
-	if !ok || l.track.muted {
+	if header.Padding && len(payload) > 0 {
+		payload = payload[:max(0, len(payload)-int(payload[len(payload)-1]))]
+	}
+	if l.track.muted {
 		return true
 	}
 	p := &scratch.packet
@@ -135,21 +140,6 @@ func extension(header *rtp.Header, id uint32) []byte {
 		return nil
 	}
 	return header.GetExtension(uint8(id))
-}
-
-// payloadOf takes a packet whose header has been parsed without error.
-func payloadOf(packet []byte) ([]byte, bool) {
-	start, end := minDatagram+4*int(packet[0]&0x0f), len(packet)
-	if packet[0]&rtpExtension != 0 {
-		start += 4 + 4*int(binary.BigEndian.Uint16(packet[start+2:]))
-	}
-	if packet[0]&rtpPadding != 0 {
-		end -= int(packet[end-1])
-	}
-	if start > end {
-		return nil, false
-	}
-	return packet[start:end], true
 }
 
 // arrived takes a packet from one of the layer's own SSRCs.

@@ -1,17 +1,23 @@
 package index
 
 import (
-	"fmt"
-
-	"github.com/pion/srtp/v3"
+	"crypto/aes"
+	"crypto/cipher"
+	"encoding/binary"
 )
 
 const (
 	keySize  = 16
 	saltSize = 12
+	tagSize  = 16
 
 	// KeysSize is the length of a transport's keying material.
 	KeysSize = 2 * (keySize + saltSize)
+
+	// An SRTCP packet leaves its first header in the clear, and ends in a word
+	// with a flag and its index (RFC 7714 section 9).
+	rtcpHeader, rtcpTrailer = 8, 4
+	rtcpEncrypted           = 1 << 31
 )
 
 // Keys is the material that DTLS exports for AEAD_AES_128_GCM: the client's
@@ -25,13 +31,75 @@ const (
 	serverSide
 )
 
-func (k *Keys) context(s side) *srtp.Context {
-	key := k[int(s)*keySize:][:keySize]
-	salt := k[2*keySize+int(s)*saltSize:][:saltSize]
-	context, err := srtp.CreateContext(key, salt, srtp.ProtectionProfileAeadAes128Gcm)
-	if err != nil {
-		// Only a wrong length fails, and the type fixes the lengths.
-		panic(fmt.Errorf("index: %w", err))
+// The labels of the session keys; each one's salt has the label two above
+// (RFC 3711 section 4.3.1).
+const (
+	rtpLabel  = 0
+	rtcpLabel = 3
+)
+
+// session is AES-GCM under one session key, as SRTP uses it (RFC 7714). It
+// keeps no record of streams: the caller gives the exact index of each packet.
+type session struct {
+	aead cipher.AEAD
+	salt [saltSize]byte
+	// Scratch, which would escape to the heap if it were on the stack.
+	nonce, associated [saltSize]byte
+}
+
+// sessions derives one direction's session keys.
+func (k *Keys) sessions(s side) (rtp, rtcp session) {
+	master := must(aes.NewCipher(k[int(s)*keySize:][:keySize]))
+	derive := func(label byte) []byte {
+		block := make([]byte, aes.BlockSize)
+		copy(block, k[2*keySize+int(s)*saltSize:][:saltSize])
+		block[7] ^= label
+		master.Encrypt(block, block)
+		return block
 	}
-	return context
+	open := func(label byte) session {
+		return session{aead: must(cipher.NewGCM(must(aes.NewCipher(derive(label))))), salt: [saltSize]byte(derive(label + 2))}
+	}
+	return open(rtpLabel), open(rtcpLabel)
+}
+
+// must is for calls that fail only on a wrong length, which the types rule out.
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// nonceFor is the salt XOR two zero bytes, the SSRC and the 48-bit index.
+func (s *session) nonceFor(ssrc uint32, index uint64) []byte {
+	binary.BigEndian.PutUint32(s.nonce[:], binary.BigEndian.Uint32(s.salt[:])^ssrc>>16)
+	binary.BigEndian.PutUint64(s.nonce[4:], binary.BigEndian.Uint64(s.salt[4:])^uint64(ssrc)<<48^index)
+	return s.nonce[:]
+}
+
+// seal encrypts all after the header in place, and appends the tag.
+func (s *session) seal(ssrc uint32, index uint64, packet []byte, header int, associated []byte) []byte {
+	return s.aead.Seal(packet[:header], s.nonceFor(ssrc, index), packet[header:], associated)
+}
+
+// rtcpAssociated is what an SRTCP packet authenticates without encrypting.
+func (s *session) rtcpAssociated(packet []byte, trailer uint32) []byte {
+	copy(s.associated[:rtcpHeader], packet)
+	binary.BigEndian.PutUint32(s.associated[rtcpHeader:], trailer)
+	return s.associated[:]
+}
+
+// headerSize returns the length of an RTP header with its CSRCs and extension,
+// which may be more than the packet has. The packet has at least 12 bytes.
+func headerSize(packet []byte) int {
+	const extension = 0x10
+	size := 12 + 4*int(packet[0]&0x0f)
+	if packet[0]&extension == 0 {
+		return size
+	}
+	if len(packet) < size+4 {
+		return size + 4
+	}
+	return size + 4 + 4*int(binary.BigEndian.Uint16(packet[size+2:]))
 }

@@ -2,12 +2,10 @@ package index
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/lanternwork/lantern/proto/clusterpb"
-	"github.com/pion/rtcp"
-	"github.com/pion/rtp"
-	"github.com/pion/srtp/v3"
 )
 
 const (
@@ -15,23 +13,20 @@ const (
 	fastestRollover = 13 * time.Second
 	// searchWidth bounds the work that one forged packet can cause.
 	searchWidth = 8
-	// maxReporters bounds the RTCP senders that one participant may have.
-	maxReporters = 256
-	// pion keeps a record for every SSRC that it is asked about, forged ones
-	// too, so its context is replaced after this many first attempts.
-	maxSearches = 1024
-
-	rtcpTrailer = 4
+	// maxReporters is how many senders of RTCP are remembered for one participant.
+	maxReporters = 128
 )
 
 // Receiver decrypts what one participant sends, and refuses replays. One
 // goroutine at a time may use it.
 type Receiver struct {
-	keys      Keys
-	cipher    *srtp.Context
-	searches  int
-	reporters map[uint32]*window
-	header    rtcp.Header
+	rtp, rtcp session
+	reporters []reporter
+}
+
+type reporter struct {
+	ssrc uint32
+	window
 }
 
 // Source is the index state of one inbound SSRC. The zero value is a stream
@@ -46,7 +41,9 @@ type Source struct {
 
 // NewReceiver returns a Receiver for a transport's keys.
 func NewReceiver(keys *Keys) *Receiver {
-	return &Receiver{keys: *keys, cipher: keys.context(clientSide), reporters: map[uint32]*window{}}
+	r := &Receiver{}
+	r.rtp, r.rtcp = keys.sessions(clientSide)
+	return r
 }
 
 // ResumeSource returns the state of a stream that had reached an index so long ago.
@@ -80,70 +77,63 @@ func (s *Source) Accept(index uint64) {
 	s.take(index)
 }
 
-// Open authenticates and decrypts an RTP packet of at least 12 bytes into dst,
-// and fills in header. It returns nil for a forgery or a replay. dst must not
-// overlap packet, because a wrong guess at the index would destroy it.
-func (r *Receiver) Open(dst, packet []byte, source *Source, header *rtp.Header) (plain []byte, index uint64) {
-	sequence := binary.BigEndian.Uint16(packet[2:])
+// Open authenticates an RTP packet of at least 12 bytes, and appends all after
+// its header to dst, decrypted. It fails for a forgery or a replay. dst must
+// not overlap packet, because a wrong guess at the index would destroy it.
+func (r *Receiver) Open(dst, packet []byte, source *Source) (payload []byte, index uint64, ok bool) {
+	header := headerSize(packet)
+	if header+tagSize > len(packet) {
+		return nil, 0, false
+	}
+	sequence, ssrc := binary.BigEndian.Uint16(packet[2:]), binary.BigEndian.Uint32(packet[8:])
+	try := func(guess uint64) bool {
+		if !source.free(guess) || guess >= rtpLimit {
+			return false
+		}
+		var err error
+		payload, err = r.rtp.aead.Open(dst, r.rtp.nonceFor(ssrc, guess), packet[header:], packet[:header])
+		index, ok = guess, err == nil
+		return ok
+	}
 	first := Extend(source.next, sequence)
 	if !source.locked {
 		first = source.next + uint64(sequence-uint16(source.next))
-		if r.searches++; r.searches > maxSearches {
-			r.cipher, r.searches = r.keys.context(clientSide), 0
-		}
 	}
 	// The second try finds a stream whose packets were lost across a wrap.
-	for index = first; index <= first+1<<16; index += 1 << 16 {
-		if plain = r.try(dst, packet, source, index, header); plain != nil {
-			return plain, index
-		}
-	}
-	if source.locked {
-		return nil, 0
+	if try(first) || try(first+1<<16) || source.locked {
+		return payload, index, ok
 	}
 	for range min(source.rollovers, searchWidth) {
-		index = first + (2+source.cursor)<<16
-		if plain = r.try(dst, packet, source, index, header); plain != nil {
-			return plain, index
+		if try(first + (2+source.cursor)<<16) {
+			break
 		}
 		source.cursor = (source.cursor + 1) % source.rollovers
 	}
-	return nil, 0
+	return payload, index, ok
 }
 
-func (r *Receiver) try(dst, packet []byte, source *Source, index uint64, header *rtp.Header) []byte {
-	if !source.free(index) {
-		return nil
-	}
-	r.cipher.SetROC(binary.BigEndian.Uint32(packet[8:]), uint32(index>>16))
-	plain, err := r.cipher.DecryptRTP(dst, packet, header)
-	if err != nil {
-		return nil
-	}
-	return plain
-}
-
-// OpenRTCP authenticates and decrypts an RTCP packet of at least 12 bytes into
-// dst. It returns nil for a forgery or a replay.
+// OpenRTCP authenticates an RTCP packet, and appends it to dst, decrypted. It
+// returns nil for a forgery or a replay.
 func (r *Receiver) OpenRTCP(dst, packet []byte) []byte {
-	ssrc := binary.BigEndian.Uint32(packet[4:])
-	index := uint64(binary.BigEndian.Uint32(packet[len(packet)-rtcpTrailer:]) % rtcpLimit)
-	seen := r.reporters[ssrc]
-	if seen != nil && !seen.free(index) {
+	end := len(packet) - rtcpTrailer
+	if end < rtcpHeader+tagSize {
 		return nil
 	}
-	plain, err := r.cipher.DecryptRTCP(dst, packet, &r.header)
+	ssrc, trailer := binary.BigEndian.Uint32(packet[4:]), binary.BigEndian.Uint32(packet[end:])
+	index := uint64(trailer &^ rtcpEncrypted)
+	known := slices.IndexFunc(r.reporters, func(other reporter) bool { return other.ssrc == ssrc })
+	if known >= 0 && !r.reporters[known].free(index) {
+		return nil
+	}
+	plain, err := r.rtcp.aead.Open(append(dst, packet[:rtcpHeader]...),
+		r.rtcp.nonceFor(ssrc, index), packet[rtcpHeader:end], r.rtcp.rtcpAssociated(packet, trailer))
 	if err != nil {
 		return nil
 	}
-	if seen == nil {
-		if len(r.reporters) == maxReporters {
-			clear(r.reporters)
-			r.cipher = r.keys.context(clientSide)
-		}
-		seen = &window{}
-		r.reporters[ssrc] = seen
+	if known < 0 {
+		r.reporters = append(r.reporters[max(0, len(r.reporters)+1-maxReporters):], reporter{ssrc: ssrc})
+		known = len(r.reporters) - 1
 	}
-	seen.take(index)
+	r.reporters[known].take(index)
 	return plain
 }

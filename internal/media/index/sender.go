@@ -6,17 +6,14 @@ import (
 
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
-	"github.com/pion/rtp"
-	"github.com/pion/srtp/v3"
 )
 
 // Sender encrypts all that one owner sends to one participant. One goroutine
 // at a time may use it.
 type Sender struct {
-	settings *logpb.Settings
-	cipher   *srtp.Context
-	header   rtp.Header // Scratch, so that pion need not allocate one.
-	slots    []Slot
+	rtp, rtcp session
+	settings  *logpb.Settings
+	slots     []Slot
 	// The rest of this epoch's range of SSRCs.
 	fresh, freshEnd uint64
 }
@@ -48,7 +45,8 @@ type Stream struct {
 // NewSender returns a Sender for a participant as the log has it. It cannot
 // encrypt until Begin or Inherit says where in its blocks to start.
 func NewSender(keys *Keys, settings *logpb.Settings, logged []*logpb.Slot, claims uint32) *Sender {
-	s := &Sender{settings: settings, cipher: keys.context(serverSide), slots: make([]Slot, len(logged))}
+	s := &Sender{settings: settings, slots: make([]Slot, len(logged))}
+	s.rtp, s.rtcp = keys.sessions(serverSide)
 	s.fresh = firstSSRC + uint64(claims)*ssrcsPerEpoch
 	s.freshEnd = min(s.fresh+ssrcsPerEpoch, math.MaxUint32)
 	if claims == 0 {
@@ -224,12 +222,9 @@ func (s *Slot) SealRTCP(packet []byte) []byte {
 		return nil
 	}
 	binary.BigEndian.PutUint32(packet[4:], s.ssrc)
-	s.sender.cipher.SetIndex(s.ssrc, uint32(index-1)) // pion adds one before it uses it.
-	sealed, err := s.sender.cipher.EncryptRTCP(packet, packet, nil)
-	if err != nil {
-		return nil
-	}
-	return sealed
+	session, trailer := &s.sender.rtcp, rtcpEncrypted|uint32(index)
+	sealed := session.seal(s.ssrc, index, packet, rtcpHeader, session.rtcpAssociated(packet, trailer))
+	return binary.BigEndian.AppendUint32(sealed, trailer)
 }
 
 // Next is the lowest index above all that the stream has used.
@@ -249,17 +244,10 @@ func (s *Stream) Seal(index uint64, packet []byte) []byte {
 	if !s.spend(index) {
 		return nil
 	}
-	sender, ssrc := s.slot.sender, s.SSRC()
+	ssrc, header := s.SSRC(), headerSize(packet)
 	binary.BigEndian.PutUint16(packet[2:], uint16(index))
 	binary.BigEndian.PutUint32(packet[8:], ssrc)
-	// Left alone, pion guesses the rollover count, and repeats an index silently
-	// when it guesses wrong. Setting it switches that off for one packet.
-	sender.cipher.SetROC(ssrc, uint32(index>>16))
-	sealed, err := sender.cipher.EncryptRTP(packet, packet, &sender.header)
-	if err != nil {
-		return nil
-	}
-	return sealed
+	return s.slot.sender.rtp.seal(ssrc, index, packet, header, packet[:header])
 }
 
 // Acknowledge takes the highest sequence number of a receiver report. A false
