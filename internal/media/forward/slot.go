@@ -105,15 +105,11 @@ func (s *slot) pump(now time.Duration) {
 	if g := s.playing(); g != nil {
 		current = g.layer
 	}
-	want := t.choose(min(s.want, s.cap.spatial), current, now)
-	if want != current || s.stuck {
-		key := want.keyframe(current != nil || m.tight(), now)
-		if key == nil || want == current && key.Index == s.keyIndex {
-			want.wantKeyframe(current == nil, now)
-		} else if m.live {
-			s.begin(want, key, now)
+	if want := t.choose(min(s.want, s.cap.spatial), current, now); want != current || s.stuck {
+		if l, key := s.entry(want, current, now); key != nil && m.live {
+			s.begin(l, key, now)
 			s.keyIndex, s.keyAt, s.stuck = key.Index, now, false
-			current = want
+			current = l
 		}
 	}
 	if current == nil {
@@ -127,6 +123,28 @@ func (s *slot) pump(now time.Duration) {
 			s.advance(p, now)
 		}
 	}
+}
+
+// entry returns the keyframe at which a slot can get to the layer that it wants,
+// and asks for one if there is none. A slot with no picture takes another
+// layer's meanwhile, as that keyframe may be why the publisher will not make one.
+func (s *slot) entry(want, current *layer, now time.Duration) (*layer, *Packet) {
+	blank := current == nil || !current.sending() && want != current
+	liveOnly := !blank || s.member.tight()
+	if key := want.keyframe(liveOnly, now); key != nil && (want != current || key.Index != s.keyIndex) {
+		return want, key
+	}
+	want.wantKeyframe(blank, now)
+	if liveOnly {
+		return nil, nil
+	}
+	for _, l := range s.track.layers[:min(s.cap.spatial+1, len(s.track.layers))] {
+		// A keyframe that has only just come may be the first of a set.
+		if key := l.keyframe(false, now); key != nil && l != current && now-l.keyArrived >= keyframeLive {
+			return l, key
+		}
+	}
+	return nil, nil
 }
 
 // play sends a talker's packet on an audio slot.
