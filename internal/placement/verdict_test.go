@@ -125,7 +125,8 @@ func TestWitnessMissesAnOwnerThatItNeverHeard(t *testing.T) {
 	now := time.Unix(0, 0)
 	w := NewWitness(now)
 	w.Expect(now, slices.Values([]uint64{9}))
-	for ; len(Lost(w.Tick(now))) == 0; now = now.Add(TickEvery) {
+	for len(Lost(w.Tick(now))) == 0 {
+		now = now.Add(TickEvery)
 	}
 	if took := now.Sub(time.Unix(0, 0)); took != dialGrace+FailAfter {
 		t.Errorf("it took %v", took)

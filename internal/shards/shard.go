@@ -62,6 +62,7 @@ func (s *shard) patience() time.Duration {
 func (s *shard) receive(from *link.Conn, m *clusterpb.FromStore) {
 	switch kind := m.GetKind().(type) {
 	case nil:
+		from.Send(&clusterpb.ToStore{})
 	case *clusterpb.FromStore_Reply:
 		// A reply follows a fenced commit, so it holds even if its sender has been deposed since.
 		s.answer(kind.Reply)

@@ -19,7 +19,10 @@ import (
 
 const (
 	keepaliveEvery = 500 * time.Millisecond
-	helloLimit     = 5 * time.Second
+	// deadAfter is how many keepalives in a row may go unanswered. They are
+	// counted and not timed, so that a node that was paused hangs up on nobody.
+	deadAfter  = 60
+	helloLimit = 5 * time.Second
 )
 
 // links serves workers, gateways and tools. It gives heartbeats to the witness,
@@ -88,9 +91,10 @@ func (l *links) serve(conn *link.Conn) {
 	}
 	conn.Send(&clusterpb.FromStore{})
 	defer l.enrol(conn)()
-	go l.keepAlive(conn, role, hello)
+	var unanswered atomic.Int32
+	go l.keepAlive(conn, role, hello, &unanswered)
 
-	if err := l.read(conn, role, hello); err != nil {
+	if err := l.read(conn, role, hello, &unanswered); err != nil {
 		linksRefused.Inc()
 		slog.Warn("closing a link that broke the protocol", "role", role, "error", err)
 	}
@@ -128,9 +132,9 @@ func (l *links) enrol(conn *link.Conn) func() {
 }
 
 // keepAlive also ends a link that the shard's first room has put in the wrong.
-func (l *links) keepAlive(conn *link.Conn, role credentials.Role, hello *clusterpb.Hello) {
+func (l *links) keepAlive(conn *link.Conn, role credentials.Role, hello *clusterpb.Hello, unanswered *atomic.Int32) {
 	defer conn.Close()
-	for l.admit(role, hello) == nil {
+	for l.admit(role, hello) == nil && unanswered.Add(1) <= deadAfter {
 		select {
 		case <-time.After(keepaliveEvery):
 			conn.Send(&clusterpb.FromStore{})
@@ -141,7 +145,7 @@ func (l *links) keepAlive(conn *link.Conn, role credentials.Role, hello *cluster
 }
 
 // read returns nil when the link ends, and an error if its peer oversteps.
-func (l *links) read(conn *link.Conn, role credentials.Role, hello *clusterpb.Hello) error {
+func (l *links) read(conn *link.Conn, role credentials.Role, hello *clusterpb.Hello, unanswered *atomic.Int32) error {
 	peer := &lead.Peer{Link: conn, Hello: hello}
 	var heartbeat *clusterpb.Heartbeat
 	for {
@@ -149,10 +153,9 @@ func (l *links) read(conn *link.Conn, role credentials.Role, hello *clusterpb.He
 		if conn.Receive(m) != nil {
 			return nil
 		}
+		unanswered.Store(0)
 		queue, allowed := &l.calls, true
 		switch kind := m.GetKind().(type) {
-		case nil: // From a newer build.
-			continue
 		case *clusterpb.ToStore_Hello:
 			allowed = false
 		case *clusterpb.ToStore_Heartbeat:

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -230,13 +231,12 @@ func TestLinksAreHeldToTheirRolesAndShard(t *testing.T) {
 		}
 		conn, _ := open(role, hello)
 		conn.Send(forbidden)
-		go func() {
-			for m := (&clusterpb.FromStore{}); conn.Receive(m) == nil; {
-			}
-		}()
-		select {
-		case <-conn.Done():
-		case <-time.After(30 * time.Second):
+		conn.SetReadDeadline(time.Now().Add(20 * time.Second))
+		var err error
+		for err == nil {
+			err = conn.Receive(&clusterpb.FromStore{})
+		}
+		if errors.Is(err, os.ErrDeadlineExceeded) {
 			t.Errorf("a %s may send %v", role, forbidden)
 		}
 	}

@@ -369,7 +369,7 @@ func (*ToStore_Inspect) isToStore_Kind() {}
 func (*ToStore_Drain) isToStore_Kind() {}
 
 // Every node sends an empty FromStore in answer to a Hello, and twice a second
-// after that, to show that the link works.
+// after that, to show that the link works. The latter are answered with an empty ToStore.
 type FromStore struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Kind:

@@ -65,10 +65,16 @@ func (t *Term) syncGateway(gateway *Peer, whole *clusterpb.FromStore) {
 	gateway.Send(whole)
 }
 
-// countGateways drops the gateways that have gone, and counts the rest.
-func (t *Term) countGateways() int {
+// countGateways counts the gateways that could report a lost worker. One whose
+// machine is gone has an open link for a while yet, and must not block a verdict.
+func (t *Term) countGateways() (count int) {
 	t.gateways = slices.DeleteFunc(t.gateways, (*Peer).gone)
-	return len(t.gateways)
+	for _, gateway := range t.gateways {
+		if t.now.Sub(gateway.heard) < gatewayQuiet {
+			count++
+		}
+	}
+	return count
 }
 
 func (t *Term) wholeDirectory() *clusterpb.FromStore {

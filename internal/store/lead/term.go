@@ -21,6 +21,9 @@ const (
 	// added regardless, so a backlog of writes delays them by one commit at most.
 	fullBatch = 1 << 20
 
+	// gatewayQuiet is two keepalives and a margin.
+	gatewayQuiet = 1200 * time.Millisecond
+
 	surveyEvery = time.Second
 	// Stale rooms are rewritten at about 13 MB/s at most.
 	rewriteEvery = 10 * time.Millisecond
@@ -37,6 +40,7 @@ type Link interface {
 type Peer struct {
 	Link
 	Hello *clusterpb.Hello
+	heard time.Time
 }
 
 // Config describes a Term.
@@ -136,7 +140,9 @@ func (t *Term) Full() bool { return t.draft.Size() >= fullBatch }
 
 // Handle takes any message but a Hello or a Heartbeat.
 func (t *Term) Handle(from *Peer, m *clusterpb.ToStore) {
+	from.heard = t.now
 	switch kind := m.GetKind().(type) {
+	case nil: // A keepalive, or something from a newer build.
 	case *clusterpb.ToStore_Append:
 		t.append(from, kind.Append)
 	case *clusterpb.ToStore_Snapshot:

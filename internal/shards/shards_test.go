@@ -1,0 +1,148 @@
+package shards
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/credentials"
+	"github.com/lanternwork/lantern/internal/link"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+)
+
+// script is a Set whose two nodes the test plays by hand.
+type script struct {
+	*testing.T
+	*Set
+	// links yields each node's links, after their Hello and before its answer.
+	links  [2]chan *link.Conn
+	events chan string
+}
+
+func newScript(t *testing.T) *script {
+	dir := filepath.Join(t.TempDir(), "credentials")
+	initErr := credentials.Init(dir)
+	store, storeErr := credentials.Load(filepath.Join(dir, "store"))
+	gateway, gatewayErr := credentials.Load(filepath.Join(dir, "gateway"))
+	if err := errors.Join(initErr, storeErr, gatewayErr); err != nil {
+		t.Fatal(err)
+	}
+	s := &script{T: t, events: make(chan string, 10)}
+	var addresses []string
+	for i := range s.links {
+		listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		addresses, s.links[i] = append(addresses, listener.Addr().String()), make(chan *link.Conn, 10)
+		go link.Serve(t.Context(), listener, store.ServerTLS(), func(conn *link.Conn) {
+			if conn.Receive(&clusterpb.ToStore{}) == nil {
+				s.links[i] <- conn
+				<-conn.Done()
+			}
+		})
+	}
+	s.Set = Dial(t.Context(), Config{
+		Shards: [][]string{addresses}, TLS: gateway.ClientTLS(credentials.Store),
+		OnLeader:  func(int) { s.events <- "leader" },
+		OnMessage: func(_ int, m *clusterpb.FromStore) { s.events <- m.GetRevoke().GetRoom() },
+	})
+	return s
+}
+
+func (s *script) accept(node int) *link.Conn {
+	conn := <-s.links[node]
+	conn.Send(&clusterpb.FromStore{})
+	return conn
+}
+
+func pulse(conn *link.Conn, term uint64) {
+	conn.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Pulse{Pulse: &clusterpb.Pulse{Term: term}}})
+}
+
+func say(conn *link.Conn, word string) {
+	conn.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Revoke{Revoke: &clusterpb.Revoke{Room: word}}})
+}
+
+func (s *script) expect(events ...string) {
+	s.Helper()
+	for _, want := range events {
+		if got := <-s.events; got != want {
+			s.Fatalf("got %q, want %q", got, want)
+		}
+	}
+}
+
+func (s *script) receive(conn *link.Conn) *clusterpb.ToStore {
+	s.Helper()
+	m := &clusterpb.ToStore{}
+	if err := conn.Receive(m); err != nil {
+		s.Fatal(err)
+	}
+	return m
+}
+
+func TestCallFollowsTheLeaderAndStragglersAreIgnored(t *testing.T) {
+	s := newScript(t)
+	old, next := s.accept(0), s.accept(1)
+	result := make(chan error)
+	go func() {
+		_, err := s.Call(t.Context(), 0, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Inspect{}})
+		result <- err
+	}()
+	pulse(old, 1)
+	pulse(old, 1)
+	say(old, "one")
+	s.expect("leader", "one")
+	first := s.receive(old).GetCall()
+
+	pulse(next, 2)
+	s.expect("leader")
+	if again := s.receive(next).GetCall(); again != first {
+		t.Fatalf("call %d was repeated as %d", first, again)
+	}
+	pulse(old, 1)
+	say(old, "stale")
+	old.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Reply{Reply: &clusterpb.Reply{Call: first}}})
+	if err := <-result; err != nil {
+		t.Fatal(err)
+	}
+	say(next, "two")
+	s.expect("two")
+}
+
+func TestCallFailsWhenPulsesStop(t *testing.T) {
+	s := newScript(t)
+	if s.Available(0) {
+		t.Error("available before any pulse")
+	}
+	pulse(s.accept(0), 1)
+	s.expect("leader")
+	if _, err := s.Call(t.Context(), 0, &clusterpb.ToStore{}); !errors.Is(err, ErrUnavailable) || s.Available(0) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestQuietLinkIsClosedOnlyOnceReplaced(t *testing.T) {
+	s := newScript(t)
+	quiet := s.accept(0)
+	go func() { _ = quiet.Receive(&clusterpb.ToStore{}) }()
+	replacement := <-s.links[0]
+	select {
+	case <-quiet.Done():
+		t.Fatal("closed before its replacement was answered")
+	case <-time.After(50 * time.Millisecond):
+	}
+	replacement.Send(&clusterpb.FromStore{})
+	<-quiet.Done()
+}
+
+// Changing the hash would strand every running room in the wrong shard.
+func TestHashIsFixed(t *testing.T) {
+	if got := fmt.Sprint(Of("", 1000), Of("a", 1000)); got != fmt.Sprint(uint64(0xef46db3751d8e999)%1000, uint64(0xd24ec4f1a98c6e5b)%1000) {
+		t.Error(got)
+	}
+}
