@@ -8,6 +8,12 @@ export interface DevConfig {
   down: string[];
 }
 
+/**
+ * A room whose owners keep dying sooner than this after taking it is suspected of killing them, and
+ * waits longer and longer for the next. Faults that are meant as unrelated must be this far apart.
+ */
+export const unrelatedMs = 3600;
+
 /** Dev is the API of `lantern dev` at one origin. */
 export class Dev {
   constructor(private readonly origin: string) {}

@@ -1,5 +1,5 @@
 import { type Gap, Room } from "../src/index.js";
-import type { Dev, Fault } from "./dev.js";
+import { type Dev, type Fault, unrelatedMs } from "./dev.js";
 import { find, toast } from "./dom.js";
 import { testPicture, testTone } from "./testcard.js";
 
@@ -71,7 +71,7 @@ export class Panel {
       }
       this.#asked = fault;
       await this.dev.fault(fault, this.#worker);
-      await sleep(1500);
+      await sleep(unrelatedMs);
     } catch (error) {
       this.#asked = undefined;
       toast(error);

@@ -68,7 +68,9 @@ export class Browsers {
 
   /** What each open probe has seen, for a failure's report. */
   async report(): Promise<string> {
-    const pages = await Promise.all([...this.#running.values()].map(async (browser) => (await browser).pages()));
+    const pages = await Promise.all(
+      [...this.#running.values()].map(async (browser) => (await browser).pages()),
+    );
     const reports = pages.flat().map((page) => page.evaluate(() => globalThis.probe?.report()));
     return (await Promise.all(reports)).filter(Boolean).join("\n");
   }

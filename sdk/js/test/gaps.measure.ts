@@ -1,13 +1,13 @@
 // Measures what a person would notice: the longest wait for a new frame on the screen, or for new
 // sound, around a fault. It includes the cluster's noticing the fault. TRIALS sets the number of each.
 import { expect, test } from "vitest";
+import { unrelatedMs } from "../page/dev.js";
 import { Participant, sleep, total } from "./participant.js";
 import type { Shown } from "./probe.js";
 import { useRig } from "./rig.js";
 
 const rig = useRig();
 const trials = Number(process.env.TRIALS ?? 20);
-const watchMs = 3000;
 
 /** A frame that was captured no later than one already shown is a rewind, and does not end a gap. */
 function judge(frames: Shown[], from: number, to: number) {
@@ -84,16 +84,16 @@ test.each(cases)("$name", async ({ name, fault, limit, ...rest }) => {
     const before = await Promise.all(call.map(counts));
     const worker = (await call[0]?.worker()) ?? "";
     const at = fault ? await rig.cluster.dev.fault(fault, worker, fault === "pause" ? 1500 : 1) : Date.now();
-    await sleep(watchMs);
+    await sleep(unrelatedMs);
     for (const [index, row] of rows.entries()) {
       const streams = Object.entries(await row.viewer.shown(at - 500));
       const of = (pattern: RegExp) =>
         streams.filter(([key]) => pattern.test(key)).flatMap(([, frames]) => frames);
-      const video = judge(of(/camera$/), at, at + watchMs);
+      const video = judge(of(/camera$/), at, at + unrelatedMs);
       const audio = judge(
         of(/^audio/).sort((a, b) => a.at - b.at),
         at,
-        at + watchMs,
+        at + unrelatedMs,
       );
       const after = await counts(row.viewer);
       row.video.push(video.gap);

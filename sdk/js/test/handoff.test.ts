@@ -1,6 +1,6 @@
 // One call between Chromium, Firefox and the Go client, carried through every kind of handoff.
-import { afterEach, beforeAll, expect, test } from "vitest";
-import type { Fault } from "../page/dev.js";
+import { afterEach, beforeAll, beforeEach, expect, test } from "vitest";
+import { type Fault, unrelatedMs } from "../page/dev.js";
 import type { GuestReport } from "./cluster.js";
 import { Participant, sleep, total } from "./participant.js";
 import { useRig } from "./rig.js";
@@ -31,12 +31,19 @@ async function flowing(): Promise<void> {
   ]);
 }
 
+let struck = 0;
+
+/** Waits until the last fault is in the past, for the placer and for the browsers' reports. */
+async function calm(): Promise<void> {
+  await Promise.all([cluster.whole(), sleep(struck + unrelatedMs - Date.now())]);
+}
+
 /** Breaks the room's worker, and waits until both browsers have been told of the next. */
 async function strike(fault: Fault, forMs = 1): Promise<void> {
   const worker = await chromium.worker();
   const handoffs = () => both(async (browser) => (await browser.events(/^handoff/)).length);
   const before = await handoffs();
-  await cluster.dev.fault(fault, worker, forMs);
+  struck = await cluster.dev.fault(fault, worker, forMs);
   const told = async () => (await handoffs()).every((count, index) => count > (before[index] ?? 0));
   await expect.poll(told, { interval: 10 }).toBe(true);
 }
@@ -47,6 +54,8 @@ beforeAll(async () => {
   go = await cluster.guest("call", "go");
   await both((browser) => browser.publish());
 });
+
+beforeEach(calm);
 
 afterEach(async () => {
   for (const browser of [chromium, firefox]) {
@@ -122,12 +131,11 @@ test("two kills in quick succession", async () => {
 });
 
 test("handoffs across a wrap of the sequence numbers", async () => {
-  await sleep(2000); // The browsers' reports of the last jump must reach the log.
   const [ssrcs, from] = [await videoSsrcs(), (await go()).videoIndex];
   // Every participant's video slots jump alike, so the Go client's index speaks for the browsers'.
   while ((await go()).videoIndex < from + 2 ** 16) {
     await strike("kill");
-    await Promise.all([flowing(), cluster.whole(), sleep(2000)]);
+    await Promise.all([flowing(), calm()]);
   }
   expect(await videoSsrcs()).toEqual(ssrcs);
 });

@@ -129,10 +129,21 @@ export class Probe {
 
   async report(): Promise<string> {
     const stats = [...((await this.room.getStats())?.values() ?? [])];
-    const fields = ["type", "kind", "ssrc", "rid", "packetsSent", "packetsReceived", "packetsLost", "pliCount"];
+    const fields = [
+      "type",
+      "kind",
+      "ssrc",
+      "rid",
+      "packetsSent",
+      "packetsReceived",
+      "packetsLost",
+      "pliCount",
+    ];
     const streams = stats
       .filter(({ type }) => /^(in|out)bound-rtp/.test(type))
-      .map((each) => JSON.stringify(each, [...fields, "framesDecoded", "keyFramesDecoded", "totalAudioEnergy"]));
+      .map((each) =>
+        JSON.stringify(each, [...fields, "framesDecoded", "keyFramesDecoded", "totalAudioEnergy"]),
+      );
     return [`${this.room.self?.name}: ${this.events.join("; ")}`, ...streams].join("\n");
   }
 
