@@ -33,7 +33,7 @@ type network struct {
 type ends struct{ local, remote uint16 }
 
 type relay struct {
-	// from is nil unless it has been isolated.
+	// from is nil until it has been traced.
 	from, to *Process
 	// peers is set for a link between store nodes.
 	peers bool
@@ -52,15 +52,13 @@ func (p *Process) Isolate(from scenario.Side) error {
 		return fmt.Errorf("this cluster cannot isolate a %s from %s", p.Role, from)
 	}
 	n := p.cluster.network
-	// Listing it first, with nothing cut, makes links that open during the look-up do their own.
-	n.set(func() { n.isolated[p] = "" })
-	if err := n.trace(p); err != nil {
-		p.Heal()
-		return err
-	}
 	n.set(func() { n.isolated[p] = from })
-	return nil
+	return n.trace(p)
 }
+
+// TraceLinks finds out who dialled each link so far. Isolate does that too, but
+// among tens of thousands of sockets it takes long enough to blur the cut.
+func (c *Cluster) TraceLinks() error { return c.network.trace(c.Local()...) }
 
 // Heal ends an isolation.
 func (p *Process) Heal() {
@@ -75,17 +73,26 @@ func (n *network) set(change func()) {
 	n.changed.Broadcast()
 }
 
-// trace marks the links that p dialled.
-func (n *network) trace(p *Process) error {
-	pid, running := p.pid()
-	if !running {
-		return nil
+// trace marks the links that the processes dialled.
+func (n *network) trace(processes ...*Process) error {
+	running := map[int32]*Process{}
+	var only int32
+	for _, p := range processes {
+		if pid, ok := p.pid(); ok {
+			running[int32(pid)], only = p, int32(pid)
+		}
 	}
-	open, err := sockets.ConnectionsPidWithoutUids("tcp4", int32(pid))
+	if len(running) == 0 {
+		return nil
+	} else if len(running) > 1 {
+		only = 0 // One look at every process's sockets is quicker than several at one's.
+	}
+	open, err := sockets.ConnectionsPidWithoutUids("tcp4", only)
 	n.set(func() {
 		for _, socket := range open {
-			if link := n.links[ends{uint16(socket.Laddr.Port), uint16(socket.Raddr.Port)}]; link != nil {
-				link.from = p
+			link := n.links[ends{uint16(socket.Laddr.Port), uint16(socket.Raddr.Port)}]
+			if link != nil && running[socket.Pid] != nil {
+				link.from = running[socket.Pid]
 			}
 		}
 	})
@@ -118,9 +125,7 @@ func (n *network) serve(near net.Conn, link *relay, behind netip.AddrPort) {
 	var suspects []*Process
 	n.set(func() { n.links[key], suspects = link, slices.Collect(maps.Keys(n.isolated)) })
 	defer n.set(func() { delete(n.links, key) })
-	for _, p := range suspects {
-		_ = n.trace(p) // It fails for a process that has just exited.
-	}
+	_ = n.trace(suspects...) // It fails for a process that has just exited.
 	n.await(link)
 	far, err := net.DialTCP("tcp", nil, net.TCPAddrFromAddrPort(behind))
 	if err != nil {

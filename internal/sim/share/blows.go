@@ -99,6 +99,20 @@ func (s *Share) strike(fault scenario.Fault, target string) (*cluster.Process, e
 	}
 }
 
+// prepareIsolations has the links traced a little before each isolation.
+func (s *Share) prepareIsolations() {
+	const ahead = 2 * time.Second
+	for _, fault := range s.cfg.Scenario.Faults {
+		if fault.Do == scenario.Isolate && fault.From != scenario.FromClients {
+			go func() {
+				if Sleep(s.playing, fault.At-ahead-s.now()) {
+					_ = s.cluster.TraceLinks() // The isolation itself would fail likewise.
+				}
+			}()
+		}
+	}
+}
+
 // overtakeDrains leaves it to a kill whether a draining process restarts.
 func (s *Share) overtakeDrains(target string) {
 	s.mu.Lock()

@@ -191,6 +191,7 @@ func (s *Share) Clock(_ Nothing, now *time.Duration) error {
 func (s *Share) Begin(at time.Duration, _ *Nothing) error {
 	s.start = s.born.Add(at)
 	go func() { s.usage <- s.meter() }()
+	s.prepareIsolations()
 	return s.pool.Begin(s.ctx, s.start)
 }
 
