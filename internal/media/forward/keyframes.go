@@ -30,8 +30,8 @@ func (l *layer) wantKeyframe(urgent bool, now time.Duration) {
 	t.wait()
 	if t.publisher != nil {
 		l.requestKeyframe(urgent, now)
-	} else if now-l.asked >= TickInterval {
-		l.asked = now
+	} else if now-l.asked >= TickInterval || urgent && !l.askedUrgently {
+		l.asked, l.askedUrgently = now, urgent
 		t.room.host.Ask(t.info.Id, l.number, urgent)
 	}
 }

@@ -35,6 +35,8 @@ type layer struct {
 	key        uint64
 	keyArrived time.Duration
 	asked      time.Duration
+	// askedUrgently keeps a viewer that can wait from speaking for one that cannot.
+	askedUrgently bool
 
 	upstream // Used only in the publisher's Room.
 }
