@@ -116,7 +116,7 @@ func (r *Run) LastMoves(timeline Timeline) []time.Duration {
 // Judge sums the run up. Call it once, after Stop and the last Audit.
 func (r *Run) Judge(timeline Timeline) *Summary {
 	r.mu.Lock()
-	stalls := union(r.stalls)
+	stalls := r.stalls
 	r.mu.Unlock()
 	summary := &Summary{}
 	timeline = timeline.shifted(r.Measured().From)

@@ -263,7 +263,10 @@ func (t *trial) judgeGaps(p *Participant, gaps []gap) {
 		if f.Do.Planned() && (len(t.blows[i]) > 0 || f.Target.Role == scenario.Gateway && t.affects(i, p)) {
 			kind = SlowDrain
 		}
-		stalled := g.overlap(t.stalls...)
+		var stalled time.Duration // The longest: a lag does not add up while it lasts.
+		for _, stall := range t.stalls {
+			stalled = max(stalled, g.overlap(stall))
+		}
 		if g.length-stalled < noticeableGap {
 			t.summary.Stalled++
 		}
