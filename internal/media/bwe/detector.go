@@ -17,8 +17,9 @@ const (
 	standingFor = time.Second
 
 	// Loss over the tolerated share adds up, and is overload once it passes lossAlarm packets. Less
-	// is tolerated on a busy link, where it is more likely spill than noise. Capping each
-	// interval's part makes the alarm take three, so that one burst is never enough.
+	// is tolerated on a busy link, where it is more likely spill than noise, and behind a long queue
+	// a single loss counts in full. Capping each interval's part makes the alarm take three, so
+	// that one burst is never enough.
 	idleLoss  = 0.1
 	busyLoss  = 0.025
 	lossAlarm = 10
@@ -113,6 +114,9 @@ func (d *detector) lossPersists(last, m mark) bool {
 		tolerated = busyLoss
 	}
 	excess := float64(m.lost-last.lost) - tolerated*float64(m.packets-last.packets)
+	if m.queue > d.blamed+longQueue {
+		excess *= lossCap
+	}
 	d.excessLoss = max(0, d.excessLoss+min(excess, lossCap))
 	return d.excessLoss > lossAlarm
 }

@@ -78,6 +78,12 @@ func (l *layer) at(index uint64) *Packet {
 	return nil
 }
 
+// outlived reports that a packet has left the cache, and that no keyframe since
+// has made it unnecessary.
+func (l *layer) outlived(index uint64) bool {
+	return index >= l.key && len(l.cache) > 0 && l.cache[index&uint64(len(l.cache)-1)].Index > index
+}
+
 // keep copies a packet into the cache, or returns nil if it is there already
 // or too old.
 func (l *layer) keep(p *Packet, now time.Duration) *Packet {

@@ -54,6 +54,10 @@ func (s *slot) resend(sequence uint16, now time.Duration) bool {
 		_, rtx := room.PayloadTypes(m.transport, g.layer.track.info.Codec)
 		p := g.layer.at(g.in + out - g.out)
 		if p == nil || rtx == 0 {
+			// Chromium would wait 3 s for it before it asked for a keyframe.
+			if g.layer.outlived(g.in+out-g.out) && s.shows(g.layer) {
+				s.requestRefresh(now)
+			}
 			return false
 		}
 		original := [2]byte{byte(sequence >> 8), byte(sequence)}
