@@ -25,11 +25,7 @@ type room struct {
 	headroom int
 	claimed  time.Time
 	released bool
-
-	// strikes counts the owners in a row that died soon after taking the room.
-	strikes     int
-	quarantined bool
-	notBefore   time.Time
+	suspicion
 }
 
 // seats is what the room is owed, for admission.

@@ -34,6 +34,8 @@ type Plan struct {
 	// Listed and Unlisted are the changes to the workers that gateways should dial.
 	Listed   []*logpb.Worker
 	Unlisted []uint64
+	// Rest is how long the next Step can wait, if no news comes.
+	Rest time.Duration
 }
 
 // Placer is not safe for concurrent use.
@@ -52,6 +54,8 @@ type Placer struct {
 	quarantine map[*room]struct{}
 
 	evidence evidence
+	// deaths counts the workers that closed or went silent in this term.
+	deaths int
 	// intensity is the fleet's load for each share of its seats in use.
 	intensity float64
 	// lastDrain is when a worker was last seen draining.
@@ -97,6 +101,9 @@ func (p *Placer) Step(now time.Time, view []Observation, quorum int) Plan {
 	p.balance()
 	p.tidy()
 	plan := p.plan
+	if plan.Rest = Rest(view); len(p.homeless) > 0 || p.lastDrain.Equal(now) {
+		plan.Rest = min(plan.Rest, TickEvery)
+	}
 	p.plan = Plan{}
 	return plan
 }
@@ -234,7 +241,7 @@ func (p *Placer) move(r *room, to *worker, cause logpb.Claim_Cause, why string) 
 	r.owner.disown(r)
 	to.adopt(r)
 	to.arriving += r.weight()
-	r.claimed, r.released = p.now, false
+	r.claimed, r.released, r.deathsBefore = p.now, false, p.deaths
 	delete(p.homeless, r)
 	p.plan.Moves = append(p.plan.Moves, Move{r.name, to.identity, cause, why})
 }

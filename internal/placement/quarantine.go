@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// strikeWindow is how soon after a claim an owner's death casts suspicion
-	// on the room. A room that kills does so as it loads or as its people resume.
+	// strikeWindow is how soon after a claim an owner's death counts as a strike.
+	// Most rooms that kill do so as they load or as their people resume.
 	strikeWindow = 3 * time.Second
 	// From suspectStrikes, rooms that failed together are parted.
 	suspectStrikes = 2
@@ -17,31 +17,53 @@ const (
 	// From hopelessStrikes it is quarantined anyway: the fleet is too small to
 	// part the suspects, or several are guilty.
 	hopelessStrikes = 8
+	// A room whose owners last longer is quarantined once fewer innocent rooms
+	// than this would be expected to share its history.
+	guiltyChance = 0.001
+	// deathSkew allows for some workers being likelier to die than others, as the busiest are.
+	deathSkew = 2
 
 	firstBackoff = 50 * time.Millisecond
 	maxBackoff   = time.Minute
-	// acquitAfter is how long a quarantined room must run without harm.
+	// acquitAfter is how long a room must run without harm to clear its record.
 	acquitAfter = time.Minute
 )
 
+// suspicion is a room's history of dead owners.
+type suspicion struct {
+	// streak counts the owners in a row that died with the room, and strikes
+	// those of them, in a row, that died at once.
+	streak, strikes int
+	// chance is how many rooms would have such a streak by bad luck alone.
+	chance float64
+	// deathsBefore is the fleet's count of deaths when the room was claimed.
+	deathsBefore int
+
+	quarantined bool
+	notBefore   time.Time
+}
+
 // blameDeath counts a worker's death against its rooms. Most were only unlucky,
 // and must not wait for their next owner.
-func (p *Placer) blameDeath(w *worker) {
-	most, ties := 0, 0
+func (p *Placer) blameDeath(w *worker, fleet int) {
+	p.deaths++
+	longest, ties := 0, 0
 	for _, r := range w.rooms {
-		p.strike(r)
-		if r.strikes > most {
-			most, ties = r.strikes, 0
+		if p.strike(r); r.streak == 1 {
+			r.chance = float64(len(w.rooms))
+		} else {
+			r.chance *= min(deathSkew*float64(p.deaths-r.deathsBefore)/float64(fleet), 1)
 		}
-		if r.strikes == most {
+		if r.streak > longest {
+			longest, ties = r.streak, 0
+		}
+		if r.streak == longest {
 			ties++
 		}
 	}
-	if most < guiltyStrikes {
-		return
-	}
 	for _, r := range slices.SortedFunc(maps.Values(w.rooms), largestFirst) {
-		if r.quarantined || r.strikes >= hopelessStrikes || r.strikes == most && ties == 1 {
+		alone := r.streak == longest && ties == 1
+		if r.quarantined || r.strikes >= hopelessStrikes || alone && (r.strikes >= guiltyStrikes || r.chance < guiltyChance) {
 			p.convict(r)
 		}
 	}
@@ -49,17 +71,25 @@ func (p *Placer) blameDeath(w *worker) {
 
 // blamePanic counts a panic against the room whose code it was.
 func (p *Placer) blamePanic(r *room) {
-	if p.strike(r); r.strikes >= guiltyStrikes {
+	if p.strike(r); r.streak == 1 {
+		r.chance = 1
+	}
+	if r.streak >= guiltyStrikes {
 		p.convict(r)
 	}
 	r.backOff(p.now)
 }
 
 func (p *Placer) strike(r *room) {
-	if !r.quarantined && p.now.Sub(r.claimed) > strikeWindow {
+	age := p.now.Sub(r.claimed)
+	if age > strikeWindow {
 		r.strikes = 0
 	}
+	if age > acquitAfter {
+		r.streak = 0
+	}
 	r.strikes++
+	r.streak++
 }
 
 func (p *Placer) convict(r *room) {
@@ -78,7 +108,7 @@ func (r *room) backOff(now time.Time) {
 func (p *Placer) acquit() {
 	for r := range p.quarantine {
 		if _, homeless := p.homeless[r]; !homeless && p.now.Sub(r.claimed) > acquitAfter {
-			r.change(func() { r.quarantined, r.strikes = false, 0 })
+			r.change(func() { r.suspicion = suspicion{} })
 			delete(p.quarantine, r)
 		}
 	}

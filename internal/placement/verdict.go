@@ -169,7 +169,9 @@ func (p *Placer) judge(quorum int) {
 		if w.failed != "" {
 			p.reconsider(w)
 		} else if finding := p.silence(w, quorum); finding != "" {
-			p.fail(w, finding)
+			if p.fail(w, finding); finding != CutOff {
+				p.blameDeath(w, fleet)
+			}
 		}
 	}
 	// When clients lose many workers, or the only one, the fault is likelier
@@ -256,9 +258,6 @@ func (p *Placer) fail(w *worker, finding Finding) {
 	w.failed, w.failedAt, w.sightings, w.unlinkedSince = finding, p.now, nil, time.Time{}
 	for _, r := range w.rooms {
 		p.homeless[r] = struct{}{}
-	}
-	if finding == Closed || finding == Silent {
-		p.blameDeath(w)
 	}
 }
 

@@ -204,17 +204,36 @@ func TestRoomThatKillsItsOwnersIsQuarantined(t *testing.T) {
 	}
 }
 
-func TestUnluckyRoomsNeverWait(t *testing.T) {
-	f := newFleet(t, 3)
-	f.populate(30, 5)
-	for range 30 {
-		victim := f.owners["room-0"]
+func TestRoomThatKillsSlowlyIsQuarantinedWithoutWaiting(t *testing.T) {
+	f := newFleet(t, 30)
+	f.populate(1500, 5)
+	deaths := 0
+	for ; len(f.alerts) == 0 && deaths < 10; deaths++ {
+		victim := f.owners["room-7"]
 		f.kill(victim)
 		f.add()
-		if took := f.emptied(victim); took > TickEvery || len(f.alerts) > 0 {
-			t.Fatalf("a takeover took %v, with %v quarantined", took, f.alerts)
+		f.expectWithin(f.emptied(victim), 0, firstBackoff+TickEvery)
+		f.run(5 * time.Second)
+	}
+	if !slices.Equal(f.alerts, []string{"room-7"}) || deaths > 6 {
+		t.Errorf("quarantined %v after %d deaths", f.alerts, deaths)
+	}
+}
+
+func TestUnluckyRoomsNeverWait(t *testing.T) {
+	for size := 2; size <= 6; size++ {
+		f := newFleet(t, size)
+		f.populate(50*size, 5)
+		for range 30 {
+			people := f.people()
+			victim := slices.MaxFunc(f.members, func(a, b *member) int { return people[a] - people[b] })
+			f.kill(victim)
+			f.add()
+			if took := f.emptied(victim); took > TickEvery || len(f.alerts) > 0 {
+				t.Fatalf("of %d workers: a takeover took %v, with %v quarantined", size, took, f.alerts)
+			}
+			f.run(4 * time.Second)
 		}
-		f.run(4 * time.Second)
 	}
 }
 

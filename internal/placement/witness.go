@@ -12,11 +12,14 @@ import (
 const (
 	// FailAfter is the silence after which a witness gives a worker up: twelve heartbeats.
 	FailAfter = 300 * time.Millisecond
-	// TickEvery is how often Witness.Tick and Placer.Step expect to run.
+	// TickEvery is how often Placer.Step should run while rooms are on the move.
 	TickEvery = 10 * time.Millisecond
+	// RestEvery is the longest wait between ticks or steps. Waking up is most of
+	// what a quiet node spends.
+	RestEvery = 50 * time.Millisecond
 
 	// stallAfter is the gap between ticks that shows the witness itself was not running.
-	stallAfter = 5 * TickEvery
+	stallAfter = RestEvery + 30*time.Millisecond
 	// dialGrace is how long a new witness waits for workers to find it.
 	dialGrace = 700 * time.Millisecond
 	// forgetAfter is how long a silent worker with no rooms is remembered.
@@ -48,6 +51,17 @@ func Lost(view []Observation) (lost []uint64) {
 		}
 	}
 	return lost
+}
+
+// Rest returns how long a witness with this view may wait for its next tick.
+func Rest(view []Observation) time.Duration {
+	rest := RestEvery
+	for _, o := range view {
+		if !o.Lost() {
+			rest = min(rest, FailAfter-o.Silence)
+		}
+	}
+	return rest
 }
 
 // Witness is one store node's view of the workers. Every node keeps one,

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"flag"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"net/http"
@@ -132,13 +133,15 @@ func BenchmarkPeak(b *testing.B) {
 	s.checkNoRoomMoved()
 }
 
-// BenchmarkIdle measures what heartbeats alone cost.
-func BenchmarkIdle(b *testing.B) {
-	for _, count := range []int{3, peakWorkers, 2 * peakWorkers} {
-		b.Run(strconv.Itoa(count)+"-workers", func(b *testing.B) {
+// BenchmarkQuiet measures what heartbeats cost, and a small fleet's changes.
+func BenchmarkQuiet(b *testing.B) {
+	for _, load := range []struct{ workers, rate int }{{3, 0}, {3, 2000}, {peakWorkers, 0}, {2 * peakWorkers, 0}} {
+		b.Run(fmt.Sprintf("workers=%d,changes=%d", load.workers, load.rate), func(b *testing.B) {
 			const seconds = 5
 			s, c := startProcesses(b)
-			s.populate(count, count)
+			if workers := s.populate(load.workers, max(load.workers, 450)); load.rate > 0 {
+				defer offer(b.Context(), workers, load.rate)()
+			}
 			leader := s.inspect().GetLeader()
 			leadingBefore, followingBefore, _ := usage(b, c, leader)
 			time.Sleep(seconds * time.Second)

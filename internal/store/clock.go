@@ -7,7 +7,7 @@ import (
 
 // maxCatchUp is how far a new leader may move a running clock toward its wall
 // clock. It makes up for the replication delay that each change of leader loses.
-const maxCatchUp = 20 * time.Millisecond
+const maxCatchUp = 100 * time.Millisecond
 
 // clock is this node's copy of the shard's clock, in microseconds since 1970.
 // It runs on the monotonic clock from the newest time that it has seen in a

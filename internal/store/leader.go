@@ -17,8 +17,9 @@ import (
 )
 
 const (
-	// commitEvery spaces commits, since etcd's cost follows their number.
-	commitEvery = 2 * time.Millisecond
+	// commitEvery spaces commits, since etcd's cost follows their number. A
+	// takeover does not wait for it.
+	commitEvery = 5 * time.Millisecond
 	pulseEvery  = 100 * time.Millisecond
 	// handOverLimit bounds an attempt to pass the lead to another node.
 	handOverLimit = time.Second
@@ -62,8 +63,6 @@ func (r *replica) lead(ctx context.Context) error {
 	leadingNow.Set(1)
 	defer recordAbdication()
 
-	ticker, spacing := time.NewTicker(placement.TickEvery), time.NewTimer(0)
-	defer ticker.Stop()
 	for {
 		began := time.Now()
 		batch := l.prepare(began)
@@ -75,12 +74,11 @@ func (r *replica) lead(ctx context.Context) error {
 			if err := l.finish(began, batch); err != nil {
 				return err
 			}
-			spacing.Reset(commitEvery - time.Since(began))
-			l.await(ctx, spacing.C, nil)
+			l.await(ctx, began.Add(commitEvery), nil)
 		}
 		l.runErrands(ctx)
 		if !l.busy() {
-			l.await(ctx, ticker.C, r.links.work)
+			l.await(ctx, began.Add(min(l.term.Rest(), l.nextPulse.Sub(began))), r.links.work)
 		}
 		if ctx.Err() != nil {
 			slog.Info("no longer leading", "term", l.number)
@@ -95,7 +93,7 @@ func (r *replica) awaitDeposition(ctx context.Context) {
 	changed := r.server.LeaderChangedNotify()
 	for r.leading() {
 		select {
-		case <-time.After(5 * placement.TickEvery): // A leader that steps down has no successor to announce.
+		case <-time.After(placement.RestEvery): // A leader that steps down has no successor to announce.
 		case <-changed:
 			return
 		case <-ctx.Done():
@@ -139,10 +137,10 @@ func (l *leader) fence(ctx context.Context) error {
 	}
 }
 
-// await waits for a timer or for work. News of a lost worker cuts it short.
-func (l *leader) await(ctx context.Context, timer <-chan time.Time, work <-chan struct{}) {
+// await waits until a time or for work. News of a lost worker cuts it short.
+func (l *leader) await(ctx context.Context, until time.Time, work <-chan struct{}) {
 	select {
-	case <-timer:
+	case <-time.After(time.Until(until)):
 	case <-work:
 	case <-ctx.Done():
 	case <-l.witness.alarm:

@@ -57,7 +57,7 @@ func (r *replica) run(ctx context.Context) error {
 	defer cancel()
 	background.Go(func() { r.testify(ctx) })
 
-	ticker := time.NewTicker(placement.TickEvery)
+	ticker := time.NewTicker(placement.RestEvery)
 	defer ticker.Stop()
 	for ctx.Err() == nil {
 		elected := r.server.LeaderChangedNotify()

@@ -81,21 +81,22 @@ func signal(c chan<- struct{}) {
 func (r *replica) testify(ctx context.Context) {
 	var puts sync.WaitGroup
 	defer puts.Wait()
-	ticker := time.NewTicker(placement.TickEvery)
-	defer ticker.Stop()
+	rest := time.NewTimer(0)
 
 	var told []uint64
 	var toldTo uint64
 	var toldAt time.Time
 	for {
 		select {
-		case <-ticker.C:
+		case <-rest.C:
 		case <-r.witness.summons:
 		case <-r.server.LeaderChangedNotify():
 		case <-ctx.Done():
 			return
 		}
-		lost := placement.Lost(r.witness.view())
+		view := r.witness.view()
+		rest.Reset(placement.Rest(view))
+		lost := placement.Lost(view)
 		now, leader := time.Now(), r.server.Lead()
 		again := len(lost) > 0 && (leader != toldTo || now.Sub(toldAt) >= placement.TestifyEvery)
 		if leader == 0 || r.leading() || slices.Equal(lost, told) && !again {

@@ -115,6 +115,14 @@ func New(now time.Time, table *roomlog.Table, cfg Config) *Term {
 // Horizon returns the time, on the shard's clock, before which no batch is needed.
 func (t *Term) Horizon() int64 { return t.horizon }
 
+// Rest returns how long after this round's Begin the next can wait, if no news comes.
+func (t *Term) Rest() time.Duration {
+	if len(t.stale) > 0 {
+		return min(t.round.Rest, rewriteEvery)
+	}
+	return t.round.Rest
+}
+
 // Begin starts a round. Clock is the shard's clock.
 func (t *Term) Begin(now time.Time, clock int64) {
 	t.now = now
