@@ -3,6 +3,7 @@ package scenario
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 )
@@ -22,6 +23,14 @@ func Draw(seed uint64) string {
 		pick(d, episodes...)()
 		d.at = d.repaired + d.between(3*time.Second, 5*time.Second)
 	}
+	size := []any{seed, d.at.Round(time.Second), 3 + d.IntN(3), 2 + d.IntN(2), pick(d, 3, 3, 5, 6)}
+	calls := []any{15 + d.IntN(20), 1 + d.IntN(2), pick(d, "0", "30s", "60s")}
+	count, media, client := 2+d.IntN(5), pick(d, HD, Light, Audio, None), pick(d, "native", "browser")
+	if media == None {
+		// Its gap lasts until the STUN answer, and a browser's wait alone is over a drain's limit.
+		client = "native"
+	}
+	others := []any{count, media, client, pick(d, "0", "10ms", "30ms"), d.faults.String()}
 	return fmt.Sprintf(`name: random-%d
 seed: %[1]d
 duration: %v
@@ -30,11 +39,7 @@ rooms:
   - {name: calls, count: %d, size: {min: 2, max: 20, mean: 5}, cameras: 3, talkers: %d, tiles: 2, media: light, layer_switch_every: 2s, resubscribe_every: 10s, churn_every: %s}
   - {name: others, count: %d, size: 3, cameras: 2, talkers: 1, tiles: 2, media: %s, layer_switch_every: 3s, client: %s, network: {delay: %s}}
 faults:
-%s`,
-		seed, d.at.Round(time.Second), 3+d.IntN(3), 2+d.IntN(2), pick(d, 3, 3, 5, 6),
-		15+d.IntN(20), 1+d.IntN(2), pick(d, "0", "30s", "60s"),
-		2+d.IntN(5), pick(d, "hd", "light", "audio", "none"), pick(d, "native", "browser"), pick(d, "0", "10ms", "30ms"),
-		d.faults.String())
+%s`, slices.Concat(size, calls, others)...)
 }
 
 // drawing is a list of faults in the making.
