@@ -121,11 +121,14 @@ func TestManyTakeoversThatASubscriberMisses(t *testing.T) {
 	c := startCall(t, 2)
 	p := c.pair()
 	p.bob.wire.filter(dropping(datagram.isRTP), nil)
-	for range 8 {
+	for range 6 { // enough to put audio out of SRTP's reach too
 		c.revive(p.bob.handOff(kill))
 	}
 	p.bob.wire.filter(nil, nil)
 	p.flows()
+	if p.bob.Stats().SlotsRolled == 0 {
+		t.Error("no slot rolled")
+	}
 	keptTheirKeys(t, p.ada, p.bob)
 }
 
@@ -199,6 +202,9 @@ func TestACrashInTheMiddleOfAJoin(t *testing.T) {
 			receive(t, owner.Exited())
 
 			eve.plays(p.camera, 0)
+			if reconnected := eve.Stats().Reconnects > 0; reconnected == (name == "before the owner reads it") {
+				t.Errorf("eve's counts are %+v", eve.Stats())
+			}
 			p.bob.watch(1, eve.camera(), 0)
 			if n := p.bob.count(comingOrGoing); n != 1 {
 				t.Errorf("bob saw %d joins and leaves, want eve's join alone", n)

@@ -207,3 +207,24 @@ func rising(uses map[use]uint32, slots map[uint32]int) error {
 	}
 	return nil
 }
+
+func TestTheAuditCatchesARepeatAndARegression(t *testing.T) {
+	key, salt := make([]byte, 16), make([]byte, 12)
+	sealer, err := srtp.CreateContext(key, salt, srtp.ProtectionProfileAeadAes128Gcm)
+	if err != nil {
+		t.Fatal(err)
+	}
+	packet := func(epoch, ssrc, sequence byte) datagram {
+		sealed, err := sealer.EncryptRTP(nil, []byte{0x81, 96, 0, sequence, 0, 0, 0, 0, 0, 0, 0, ssrc, 0, 0, 0, epoch}, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return sealed
+	}
+	for name, second := range map[string]datagram{"": packet(2, 4, 6), "repeat": packet(2, 4, 5), "lower index": packet(2, 4, 4), "lower SSRC": packet(2, 2, 9)} {
+		uses, err := indexes([]datagram{packet(1, 4, 5), second}, key, salt)
+		if err = cmp.Or(err, rising(uses, map[uint32]int{2: 0, 4: 0})); (err == nil) != (name == "") {
+			t.Errorf("%q: got %v", name, err)
+		}
+	}
+}
