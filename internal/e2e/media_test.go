@@ -172,7 +172,6 @@ func (p *playback) play(f *client.Frame) error {
 	case last.SSRC != f.SSRC:
 	case int32(f.Timestamp-last.Timestamp) <= 0:
 		return fmt.Errorf("timestamp %d of %+v follows %d of %+v", f.Timestamp, s, last.Timestamp, before)
-	case f.Keyframe && f.Epoch > last.Epoch+1: // two jumps can add up to over half of the picture ids
 	case f.Video && int16((f.PictureID-last.PictureID)<<1) <= 0:
 		return fmt.Errorf("picture id %d of %+v follows %d of %+v", f.PictureID, s, last.PictureID, before)
 	}

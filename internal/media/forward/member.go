@@ -24,6 +24,8 @@ const (
 	clockMargin = 10 * time.Millisecond
 	// shortestFrame allows for twice the rate of any camera.
 	shortestFrame = time.Second / 120
+	// replayedFrames allows for those that come from the cache each time a slot starts.
+	replayedFrames = 10 * time.Second
 )
 
 // Member is a participant's transport, under one set of keys.
@@ -120,7 +122,7 @@ func (m *Member) Begin(logged *logpb.Member, now time.Duration) {
 			m.room.counts.Rolls++
 		}
 		// No more frames were sent than indexes, nor than the time since allowed.
-		since := max(now-time.Duration(from.TimeUs)*time.Microsecond, 0) + time.Second
+		since := max(now-time.Duration(from.TimeUs)*time.Microsecond, 0) + replayedFrames
 		frames := min(from.Media.GetFloor()-from.PictureIndex, uint64(since/shortestFrame))
 		m.slots[i].picture = uint16(from.Picture) + uint16(frames)
 	}
