@@ -137,7 +137,7 @@ func TestTheAdminAPIGuardsItself(t *testing.T) {
 		{admin, "DELETE /v1/rooms/missing", "", 404, "no such room"},
 		{admin, "GET /v1/rooms/%ff", "", 400, "UTF-8"},
 		{admin, "GET /v1/rooms/r/log?from=x", "", 400, "position"},
-		{admin, "POST /v1/rooms", `{"nmae": "x"}`, 400, "nmae"},
+		{admin, "POST /v1/rooms", `{"title": "x"}`, 400, "title"},
 		{admin, "POST /v1/rooms/r/tracks/99/mute", "", 404, "no track 99"},
 		{admin, "DELETE /v1/rooms/r/participants/bob", "", 404, "bob"},
 		{admin, "PATCH /v1/rooms/r/participants/ada/attributes", `{"a": 1}`, 400, "string"},

@@ -45,6 +45,10 @@ type seat struct {
 
 // handle takes any message from the client but its first.
 func (s *seat) handle(m *signalpb.ClientMessage) *signalpb.Error {
+	if ping := m.GetPing(); ping != nil {
+		s.client.socket.Reply(encode(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Pong{Pong: ping}}))
+		return nil
+	}
 	s.room.mu.Lock()
 	defer s.room.mu.Unlock()
 	switch kind := m.GetKind().(type) {
@@ -53,8 +57,6 @@ func (s *seat) handle(m *signalpb.ClientMessage) *signalpb.Error {
 			return failure(signalpb.Error_CODE_INVALID, "request counters start at 1")
 		}
 		s.request(kind.Request)
-	case *signalpb.ClientMessage_Ping:
-		s.client.socket.Send(encode(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Pong{Pong: kind.Ping}}), 0)
 	case *signalpb.ClientMessage_Confirm:
 		s.pass(&clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Confirm{Confirm: kind.Confirm}})
 	case *signalpb.ClientMessage_Report:

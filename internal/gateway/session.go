@@ -10,10 +10,12 @@ import (
 )
 
 // A write to a client costs far more than the bytes in it. So news for a crowd
-// waits a little for more news, except on its way to whoever asked for it.
+// waits for more news, except on its way to whoever asked for it. The wait grows
+// with the crowd, which holds a room to about 10,000 writes a second.
 const (
-	crowd       = 32
-	crowdLinger = 50 * time.Millisecond
+	crowd      = 32
+	lingerEach = 100 * time.Microsecond
+	maxLinger  = 150 * time.Millisecond
 )
 
 // news is a worker's message, with the work that all its recipients share done once.
@@ -34,7 +36,7 @@ func prepare(m *clusterpb.FromWorker) *news {
 	if len(m.GetSessions()) >= crowd && (delivery != nil || talkers != nil) {
 		var event signalpb.Event
 		_ = proto.Unmarshal(delivery.GetEvent(), &event)
-		n.within, n.actor = crowdLinger, event.GetActor()
+		n.within, n.actor = min(time.Duration(len(m.GetSessions()))*lingerEach, maxLinger), event.GetActor()
 	}
 	if delivery != nil {
 		deliveries.Add(float64(len(m.GetSessions())))

@@ -18,14 +18,14 @@ import (
 )
 
 const (
-	// An event is given up once it has waited for MaxAge under one owner, or has
-	// MaxQueued others behind it: until then the store keeps all of the room's
+	// An event is given up once it has waited for maxAge under one owner, or has
+	// maxQueued others behind it: until then the store keeps all of the room's
 	// history from that event on.
-	MaxAge    = 5 * time.Minute
-	MaxQueued = 20000
-	// MaxBatch is the most events in one request. With one request at a time for
+	maxAge    = 5 * time.Minute
+	maxQueued = 20000
+	// maxBatch is the most events in one request. With one request at a time for
 	// a room, batches are what keeps up with a burst of joins.
-	MaxBatch = 100
+	maxBatch = 100
 
 	firstRetry = 200 * time.Millisecond
 	lastRetry  = 10 * time.Second
@@ -156,8 +156,8 @@ func (q *Queue) send() {
 func (q *Queue) next() (batch []*adminpb.Notice) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	overdue := max(0, len(q.waiting)-MaxQueued)
-	for overdue < len(q.waiting) && time.Since(q.waiting[overdue].since) > MaxAge {
+	overdue := max(0, len(q.waiting)-maxQueued)
+	for overdue < len(q.waiting) && time.Since(q.waiting[overdue].since) > maxAge {
 		overdue++
 	}
 	if overdue > 0 {
@@ -165,7 +165,7 @@ func (q *Queue) next() (batch []*adminpb.Notice) {
 		dropped.Add(float64(overdue))
 		slog.Error("gave up on webhook events", "room", q.room, "events", overdue, "through", q.done)
 	}
-	for _, w := range q.waiting[:min(len(q.waiting), MaxBatch)] {
+	for _, w := range q.waiting[:min(len(q.waiting), maxBatch)] {
 		batch = append(batch, w.Notice)
 	}
 	q.sending = len(batch) > 0

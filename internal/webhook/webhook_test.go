@@ -130,12 +130,12 @@ func TestASuccessorRepeatsEventsUnderTheSameIDs(t *testing.T) {
 func TestADeadEndpointHoldsHistoryOnlyWithinTheBounds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q, _ := start(t, http.StatusInternalServerError, &logpb.Log{}, 0)
-		for position := range uint64(MaxQueued + 5) {
+		for position := range uint64(maxQueued + 5) {
 			q.Add(7, joined(position+1))
 		}
-		time.Sleep(MaxAge - time.Second)
+		time.Sleep(maxAge - time.Second)
 		wantProgress(t, q, 5, 6)
 		time.Sleep(2 * lastRetry)
-		wantProgress(t, q, MaxQueued+5, 0)
+		wantProgress(t, q, maxQueued+5, 0)
 	})
 }

@@ -43,6 +43,26 @@ func (s *Socket) Send(encoded []byte, within time.Duration) {
 	}
 }
 
+// Reply is Send for the goroutine that receives. It does the writing itself if
+// nobody else is, which saves waking another.
+func (s *Socket) Reply(encoded []byte) {
+	s.mu.Lock()
+	if s.admit() {
+		s.push(item{encoded: encoded})
+	}
+	s.writeIfIdle()
+}
+
+// writeIfIdle releases the lock, which the caller holds.
+func (s *Socket) writeIfIdle() {
+	idle := !s.writing
+	s.writing = true
+	s.mu.Unlock()
+	if idle {
+		s.write()
+	}
+}
+
 // Account queues the log positions from first to last, where event is the
 // encoded Event at last, or empty. It extends a Feed that has not left yet,
 // so a client that is behind gets fewer and larger messages.
@@ -116,12 +136,7 @@ func (s *Socket) schedule(within time.Duration) {
 		s.linger = time.AfterFunc(within, func() {
 			s.mu.Lock()
 			s.linger = nil
-			idle := !s.writing
-			s.writing = true
-			s.mu.Unlock()
-			if idle {
-				s.write()
-			}
+			s.writeIfIdle()
 		})
 	}
 }
