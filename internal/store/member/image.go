@@ -3,15 +3,16 @@ package member
 import (
 	"bufio"
 	"bytes"
-	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash"
+	"hash/crc32"
 	"io"
 )
 
 // An image is a database on its way to another node or to a backup: a line of
-// JSON, the database file, and a SHA-256 of both.
+// JSON, the database file, and a checksum of both.
 type imageHeader struct {
 	origin
 	Size int64
@@ -25,10 +26,13 @@ type origin struct {
 	Term uint64
 }
 
+// newChecksum guards against damage, not forgery, and is on the path of every restart.
+func newChecksum() hash.Hash { return crc32.New(crc32.MakeTable(crc32.Castagnoli)) }
+
 func (r *run) writeImage(w io.Writer) error {
 	snapshot := r.etcd.Backend().Snapshot()
 	defer snapshot.Close()
-	sum := sha256.New()
+	sum := newChecksum()
 	summed := io.MultiWriter(w, sum)
 	if err := json.NewEncoder(summed).Encode(imageHeader{origin: r.origin, Size: snapshot.Size()}); err != nil {
 		return err
@@ -48,12 +52,12 @@ func readImage(image io.Reader, db io.Writer) (origin, error) {
 	if err != nil || json.Unmarshal(line, &header) != nil || header.Store == 0 {
 		return origin{}, errors.Join(errors.New("not an image of a store"), err)
 	}
-	sum := sha256.New()
+	sum := newChecksum()
 	sum.Write(line)
 	if _, err := io.CopyN(io.MultiWriter(db, sum), reader, header.Size); err != nil {
 		return origin{}, fmt.Errorf("the image is incomplete: %w", err)
 	}
-	want := make([]byte, sha256.Size)
+	want := make([]byte, sum.Size())
 	if _, err := io.ReadFull(reader, want); err != nil || !bytes.Equal(want, sum.Sum(nil)) {
 		return origin{}, errors.New("the image is damaged: its checksum is wrong")
 	}
