@@ -64,7 +64,8 @@ export class Media {
     reach.checkedAt = performance.now();
     const stats = await peer.connection.getStats().catch(() => undefined);
     if (!stats || reach !== this.#reach) return;
-    const lost = reach.judge.lost(readTraffic(stats.values()), performance.now());
+    const down = ["disconnected", "failed"].includes(peer.connection.connectionState);
+    const lost = reach.judge.lost(readTraffic(stats, peer.route.addresses, down), performance.now());
     // The call that withdraws the report must come even if frames are back.
     if (lost) setTimeout(() => this.checkReach(), 2 * reachIntervalMs);
     if (lost === reach.lost) return;

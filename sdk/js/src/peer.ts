@@ -172,7 +172,8 @@ export class Peer {
     if (this.#hurried) return;
     this.#hurried = true;
     const { host } = splitAddress(this.route.addresses[0] ?? "");
-    const candidate = `candidate:9 1 udp 2130706431 ${host} 9 typ host ufrag never`;
+    // The lowest port that Chromium accepts, and one that IANA keeps unassigned.
+    const candidate = `candidate:9 1 udp 2130706431 ${host} 1024 typ host ufrag never`;
     this.connection.addIceCandidate({ candidate, sdpMid: "0", usernameFragment: "never" }).catch(() => {});
   }
 }

@@ -1,5 +1,5 @@
 import { expect, test } from "vitest";
-import { Reach } from "./reach.js";
+import { Reach, readTraffic } from "./reach.js";
 
 test("only an unanswered check counts as losing the worker", () => {
   const reach = new Reach();
@@ -12,6 +12,23 @@ test("only an unanswered check counts as losing the worker", () => {
     [9800, 11, 3, false],
   ] as const;
   for (const [now, heard, checksSent, lost] of timeline) {
-    expect(reach.lost({ heard, checksSent }, now), `at ${now}`).toBe(lost);
+    expect(reach.lost({ heard, checksSent, down: false }, now), `at ${now}`).toBe(lost);
   }
+});
+
+test("checks of an earlier owner, or over another interface, are not counted", () => {
+  const pair = (id: string, remoteCandidateId: string, requestsSent: number) =>
+    ({ id, type: "candidate-pair", remoteCandidateId, requestsSent }) as const;
+  const checks = (selectedCandidatePairId: string) => {
+    const stats = [
+      { id: "old", address: "192.0.2.1", port: 4000 },
+      { id: "new", address: "192.0.2.2", port: 4000 },
+      { id: "transport", selectedCandidatePairId },
+      pair("to old", "old", 100),
+      pair("wifi", "new", 1),
+      pair("vpn", "new", 10),
+    ];
+    return readTraffic(new Map(stats.map((each) => [each.id, each])), ["192.0.2.2:4000"], false).checksSent;
+  };
+  expect([checks("wifi"), checks("to old")]).toEqual([1, 11]);
 });

@@ -1,7 +1,11 @@
+import { splitAddress } from "./sdp.js";
+
 export interface Traffic {
   /** Bytes and STUN responses that came from the worker. Only a change matters. */
   readonly heard: number;
   readonly checksSent: number;
+  /** The browser itself says that its checks fail. Firefox does not count them. */
+  readonly down: boolean;
 }
 
 const lostAfterMs = 600;
@@ -18,19 +22,35 @@ export class Reach {
     if (traffic.heard !== this.#last?.heard) {
       this.#last = traffic;
       this.#askedAt = undefined;
-    } else if (traffic.checksSent > this.#last.checksSent) {
+    } else if (traffic.down || traffic.checksSent > this.#last.checksSent) {
       this.#askedAt ??= now;
     }
     return this.#askedAt !== undefined && now - this.#askedAt >= lostAfterMs;
   }
 }
 
-export function readTraffic(stats: Iterable<RTCStats>): Traffic {
+/**
+ * Counts only the way to the present owner. Chromium goes on checking earlier owners and its other
+ * interfaces, and nobody answers those.
+ */
+export function readTraffic(
+  stats: ReadonlyMap<string, unknown>,
+  addresses: string[],
+  down: boolean,
+): Traffic {
+  const all = [...stats.values()] as (RTCIceCandidatePairStats & RTCTransportStats)[];
+  const pairs = all.filter(({ type, remoteCandidateId }) => {
+    if (type !== "candidate-pair") return false;
+    const remote = stats.get(remoteCandidateId) as { address?: string; port?: number } | undefined;
+    return addresses
+      .map(splitAddress)
+      .some(({ host, port }) => host === remote?.address && +port === remote.port);
+  });
+  const selected = pairs.filter(({ id }) => all.some((each) => each.selectedCandidatePairId === id));
   let [heard, checksSent] = [0, 0];
-  for (const pair of stats as Iterable<RTCIceCandidatePairStats>) {
-    if (pair.type !== "candidate-pair") continue;
+  for (const pair of selected.length ? selected : pairs) {
     heard += (pair.bytesReceived ?? 0) + (pair.responsesReceived ?? 0);
     checksSent += pair.requestsSent ?? 0;
   }
-  return { heard, checksSent };
+  return { heard, checksSent, down };
 }
