@@ -20,8 +20,9 @@ const (
 	// A room whose owners last longer is quarantined once fewer innocent rooms
 	// than this would be expected to share its history.
 	guiltyChance = 0.001
-	// deathSkew allows for some workers being likelier to die than others, as the busiest are.
-	deathSkew = 2
+	// That needs a fleet of this size. In a smaller one the same rooms meet
+	// every failure too easily, and a worker is too much to set aside on a guess.
+	fleetForChance = 8
 
 	firstBackoff = 50 * time.Millisecond
 	maxBackoff   = time.Minute
@@ -52,7 +53,7 @@ func (p *Placer) blameDeath(w *worker, fleet int) {
 		if p.strike(r); r.streak == 1 {
 			r.chance = float64(len(w.rooms))
 		} else {
-			r.chance *= min(deathSkew*float64(p.deaths-r.deathsBefore)/float64(fleet), 1)
+			r.chance *= min(float64(p.deaths-r.deathsBefore)/float64(fleet), 1)
 		}
 		if r.streak > longest {
 			longest, ties = r.streak, 0
@@ -63,7 +64,7 @@ func (p *Placer) blameDeath(w *worker, fleet int) {
 	}
 	for _, r := range slices.SortedFunc(maps.Values(w.rooms), largestFirst) {
 		alone := r.streak == longest && ties == 1
-		if r.quarantined || r.strikes >= hopelessStrikes || alone && (r.strikes >= guiltyStrikes || r.chance < guiltyChance) {
+		if r.quarantined || r.strikes >= hopelessStrikes || alone && (r.strikes >= guiltyStrikes || r.chance < guiltyChance && fleet >= fleetForChance) {
 			p.convict(r)
 		}
 	}
@@ -93,7 +94,9 @@ func (p *Placer) strike(r *room) {
 }
 
 func (p *Placer) convict(r *room) {
-	r.backOff(p.now)
+	if r.strikes > 1 {
+		r.backOff(p.now)
+	}
 	if !r.quarantined {
 		r.change(func() { r.quarantined = true })
 		p.quarantine[r] = struct{}{}

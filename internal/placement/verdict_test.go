@@ -212,7 +212,7 @@ func TestRoomThatKillsSlowlyIsQuarantinedWithoutWaiting(t *testing.T) {
 		victim := f.owners["room-7"]
 		f.kill(victim)
 		f.add()
-		f.expectWithin(f.emptied(victim), 0, firstBackoff+TickEvery)
+		f.expectWithin(f.emptied(victim), 0, TickEvery)
 		f.run(5 * time.Second)
 	}
 	if !slices.Equal(f.alerts, []string{"room-7"}) || deaths > 6 {
