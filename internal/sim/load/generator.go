@@ -22,6 +22,8 @@ import (
 const (
 	// packetsPerLoop keeps a loop about half busy.
 	packetsPerLoop = 60_000
+	// heapPerPerson is a generous guess.
+	heapPerPerson = 256 << 10
 	// warmUpGap spaces the joins of those who are there from the start.
 	warmUpGap = 2500 * time.Microsecond
 )
@@ -74,11 +76,12 @@ func (g *generator) blocks(worker netip.AddrPort) bool {
 func (g *generator) Start(job Job, _ *struct{}) error {
 	g.job, g.record, g.address = job, check.NewRun(job.Scenario, g.origin), localAddress(job.Gateways)
 	g.gateways.Store(&job.Gateways)
-	packets, dormant, largest := 0, 0, 0
+	people, packets, dormant, largest := 0, 0, 0, 0
 	var initial []*room
 	for _, plan := range job.Rooms {
 		r := g.newRoom(plan)
 		g.rooms[plan.Name] = r
+		people += plan.Size
 		if r.silent {
 			dormant = max(dormant, packetRate(plan, r.group)) // Only a few are ever woken.
 		} else {
@@ -88,6 +91,7 @@ func (g *generator) Start(job Job, _ *struct{}) error {
 			initial, largest = append(initial, r), max(largest, plan.Size)
 		}
 	}
+	preferHugePages(people * heapPerPerson)
 	for range min((packets+dormant)/packetsPerLoop+1, runtime.GOMAXPROCS(0)) {
 		poller, err := poll.New(g.origin)
 		if err != nil {
