@@ -1,0 +1,87 @@
+package load
+
+import (
+	"encoding/binary"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net/netip"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/sim/scenario"
+)
+
+// cross sends a datagram of 1,000 bytes on the wire every millisecond for ten
+// seconds, and returns the delays of those that land.
+func cross(t *testing.T, network scenario.Network, rate int) (delays []time.Duration) {
+	t.Helper()
+	p := path{network: network, random: rand.New(rand.NewPCG(1, 2))}
+	datagram, last := make([]byte, 1000-udpOverhead), time.Duration(-1)
+	for now := time.Duration(0); now < 11*time.Second; now += ms {
+		if now < 10*time.Second {
+			binary.BigEndian.PutUint64(datagram, uint64(now))
+			p.enter(datagram, netip.AddrPort{}, now, rate)
+		}
+		p.leave(now, func(d []byte, _ netip.AddrPort, at time.Duration) {
+			sent := time.Duration(binary.BigEndian.Uint64(d))
+			if sent <= last || at > now {
+				t.Fatalf("at %v, the datagram of %v landed at %v, after that of %v", now, sent, at, last)
+			}
+			last, delays = sent, append(delays, at-sent)
+		})
+	}
+	return delays
+}
+
+func TestPathLosesAndDelays(t *testing.T) {
+	delays := cross(t, scenario.Network{Loss: 0.1, Delay: 40 * ms, Jitter: 5 * ms}, 0)
+	if len(delays) < 8850 || len(delays) > 9150 {
+		t.Errorf("%d of 10,000 landed", len(delays))
+	}
+	for _, d := range delays {
+		if d < 40*ms || d > 45*ms {
+			t.Fatalf("a delay of %v", d)
+		}
+	}
+}
+
+func TestDownlinkQueuesAndDrops(t *testing.T) {
+	delays := cross(t, scenario.Network{}, 2_000_000)
+	// The link carries 250 a second, and its queue holds 50 more.
+	if last := delays[len(delays)-1]; len(delays) < 2545 || len(delays) > 2550 || delays[0] != 4*ms || last < 196*ms || last > 200*ms {
+		t.Errorf("%d landed, the first after %v and the last after %v", len(delays), delays[0], last)
+	}
+}
+
+// echo is a connection that returns what it is sent.
+type echo chan []byte
+
+func (e echo) Write(message []byte) error { e <- message; return nil }
+func (e echo) Close() error               { close(e); return nil }
+
+func (e echo) Read() ([]byte, error) {
+	if message, ok := <-e; ok {
+		return message, nil
+	}
+	return nil, io.EOF
+}
+
+func TestSignallingIsDelayedBothWays(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		conn, began := delayed(make(echo, 2), 40*ms), time.Now()
+		if err := errors.Join(conn.Write([]byte("a")), conn.Write([]byte("b"))); err != nil {
+			t.Fatal(err)
+		}
+		for _, want := range []string{"a", "b"} {
+			if got, err := conn.Read(); string(got) != want || err != nil || time.Since(began) != 80*ms {
+				t.Errorf("read %q, %v after %v", got, err, time.Since(began))
+			}
+		}
+		_ = conn.Close()
+		if _, err := conn.Read(); err == nil {
+			t.Error("read from a closed connection")
+		}
+	})
+}
