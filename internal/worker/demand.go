@@ -53,9 +53,12 @@ func (o *owner) lowerDemands(now time.Duration) {
 	if len(o.demands) == 0 {
 		return
 	}
-	watched := o.watchedLayers()
+	watched, up := o.watchedLayers(), o.storeUp()
 	for id, d := range o.demands {
-		if layers := max(watched[id], 1); layers >= d.layers || now-d.needed > demandLinger {
+		if !up {
+			// The state runs ahead of the log, and slots follow only what is committed.
+			d.needed = now
+		} else if layers := max(watched[id], 1); layers >= d.layers || now-d.needed > demandLinger {
 			o.setDemand(d, layers)
 		}
 	}
