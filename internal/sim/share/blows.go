@@ -31,6 +31,7 @@ const (
 
 // course records when a blow reached each stage.
 type course struct {
+	struck  time.Duration
 	reached [stages]chan struct{}
 	at      [stages]time.Duration
 	next    Stage
@@ -52,13 +53,13 @@ func (s *Share) Strike(blow Blow, name *string) error {
 		return fmt.Errorf("the scenario has no fault %d", blow.Fault)
 	}
 	fault := s.cfg.Scenario.Faults[blow.Fault]
+	c := &course{struck: s.now()}
 	p, err := s.strike(fault, blow.Target)
 	// A drain may finish just as the next fault chooses its process.
 	if err != nil && !errors.Is(err, os.ErrProcessDone) {
 		return err
 	}
 	blow.Target, *name = p.Name, p.Name
-	c := &course{}
 	for i := range c.reached {
 		c.reached[i] = make(chan struct{})
 	}
@@ -131,7 +132,7 @@ func (s *Share) follow(fault scenario.Fault, p *cluster.Process, c *course) erro
 	}
 	c.reach(s.now())
 
-	absence := fault.For + fault.RestartAfter
+	absence := max(c.struck+fault.For-s.now(), fault.RestartAfter)
 	if !fault.Restart && (fault.Do == scenario.Kill || fault.Do == scenario.Drain) {
 		absence, fault.Disk = check.Never, scenario.Kept
 	}
