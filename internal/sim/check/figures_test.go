@@ -125,8 +125,8 @@ func TestSwapDoesNotSplitAGap(t *testing.T) {
 	about(t, "gap", s.report().Gap.Max, 301)
 }
 
-func TestTalkerIsDueWhileTalking(t *testing.T) {
-	for talkers, want := range map[int]float64{1: 120, 4: 70} {
+func TestTalkerIsDueOnceSelected(t *testing.T) {
+	for talkers, want := range map[int]float64{2: 120, 3: 70} {
 		s := newStage(t, func(g *scenario.Group) { g.Talkers = talkers })
 		microphone := s.people[ann].Captures(7, false, check.Cadence{Period: 20 * ms})
 		microphone.Capture(true, s.now)
@@ -137,6 +137,19 @@ func TestTalkerIsDueWhileTalking(t *testing.T) {
 		s.play(time.Second)
 		about(t, "gap", s.report().Gap.Max, want)
 	}
+}
+
+func TestJoinLeavesOutTheWaitForASender(t *testing.T) {
+	const track, newcomer = 7, 8
+	s := newStage(t)
+	s.source.Capture(false, s.now)
+	s.join(newcomer)
+	s.now += 3 * time.Second
+	s.people[ann].Captures(track, false, cadence).Capture(true, s.now)
+	frame := check.Frame{Room: s.room.Tag, Track: track, Number: cadence.Next(s.now), Size: 80}
+	s.now += 90 * ms
+	s.people[newcomer].Receives(check.Packet{Epoch: s.epoch, Track: track, Payload: frame.Append(nil)}, s.now)
+	about(t, "join", s.report().Join.Max, 90)
 }
 
 func TestGapWithoutMedia(t *testing.T) {

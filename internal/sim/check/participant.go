@@ -22,19 +22,19 @@ type Participant struct {
 	wire   wire
 	counts [counters]uint64
 
-	id        uint32
-	arrived   time.Duration
-	expectant bool // There was media to get when it arrived.
-	session   Span // From its first Attached.
-	connected bool // Its first transport came up.
-	served    time.Duration
-	leaving   bool
-	gateways  []visit
-	handoffs  []handoff
-	route     *signalpb.Route
-	feed      feed
-	requests  []*Request
-	pending   int
+	id      uint32
+	arrived time.Duration
+	early   bool // There was no media to get when it arrived.
+	session Span // From its first Attached.
+	// Its first transport came up, a stream became due, and a frame was usable. Each may be Never.
+	connected, firstDue, served time.Duration
+	leaving                     bool
+	gateways                    []visit
+	handoffs                    []handoff
+	route                       *signalpb.Route
+	feed                        feed
+	requests                    []*Request
+	pending                     int
 
 	received, acknowledged uint64
 }
@@ -57,8 +57,8 @@ func (r *Room) Arrive(identity string, now time.Duration) *Participant {
 	defer r.mu.Unlock()
 	p := &Participant{
 		room: r, name: r.plan.Name + "/" + identity,
-		arrived: now, session: Span{Never, Never}, served: Never,
-		expectant: r.woke == Never || r.flowing(),
+		arrived: now, session: Span{Never, Never}, connected: Never, firstDue: Never, served: Never,
+		early: r.woke != Never && !r.flowing(),
 	}
 	p.tiles = make([]tile, r.group().Tiles)
 	for _, s := range r.sources {
@@ -200,7 +200,7 @@ func (p *Participant) Answered(epoch uint64, now time.Duration) {
 // until then the wait counts as the time to join.
 func (p *Participant) Connected(now time.Duration) {
 	p.control(func() {
-		p.connected = true
+		p.connected = min(p.connected, now)
 		if p.room.woke == Never {
 			p.served = min(p.served, now)
 		}
@@ -208,6 +208,16 @@ func (p *Participant) Connected(now time.Duration) {
 			p.reconsider(s, now)
 		}
 	})
+}
+
+// joinTime is how long it took to get media, if it did. One who came before any
+// sender is not charged for the time that it then had to wait for one.
+func (p *Participant) joinTime() (time.Duration, bool) {
+	took := p.served - p.arrived
+	if p.early {
+		took -= max(0, min(p.firstDue, p.served)-p.connected)
+	}
+	return took, p.served != Never
 }
 
 // Leaves records that the participant is about to ask to leave, and stops watching.
@@ -289,9 +299,9 @@ func (p *Participant) waiting(now time.Duration) string {
 func (p *Participant) starved(now, patience time.Duration) string {
 	newest := p.room.tenures.newest()
 	switch {
-	case !p.connected && now-p.session.From >= patience:
+	case p.connected == Never && now-p.session.From >= patience:
 		return "has no media connection to " + newest.worker
-	case p.connected && p.since(newest.epoch).answered == Never && now-newest.noticed >= patience:
+	case p.connected != Never && p.since(newest.epoch).answered == Never && now-newest.noticed >= patience:
 		return fmt.Sprintf("has no STUN answer from %s, the owner in epoch %s", newest.worker, epochName(newest.epoch))
 	}
 	return p.unfed(now, patience)

@@ -125,8 +125,8 @@ func (t *trial) judgeMedia(p *Participant) {
 	for i, n := range p.counts {
 		t.group.Counts[i] += n
 	}
-	if p.expectant && p.served != Never {
-		t.group.Join.Add(p.served - p.arrived)
+	if took, ok := p.joinTime(); ok {
+		t.group.Join.Add(took)
 	}
 	gaps := append(t.silentGaps(p), p.gaps.all...)
 	longest(&t.group.Gap, within(gaps, Span{t.measured.From, t.stop}), gapLength)
@@ -235,8 +235,8 @@ func (t *trial) measureBystander(f Fault, s *FaultSummary, p *Participant, gaps 
 			s.Histograms[bystanderAck].Add(r.decided - r.due)
 		}
 	}
-	if p.expectant && p.served != Never && f.soon().Contains(p.arrived) && spared(Span{p.arrived, p.served}) {
-		s.Histograms[bystanderJoin].Add(p.served - p.arrived)
+	if took, ok := p.joinTime(); ok && f.soon().Contains(p.arrived) && spared(Span{p.arrived, p.served}) {
+		s.Histograms[bystanderJoin].Add(took)
 	}
 }
 

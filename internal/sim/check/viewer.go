@@ -167,10 +167,10 @@ func (p *Participant) reconsider(s *Source, now time.Duration) {
 	if s == nil || s.owner == p {
 		return
 	}
-	watching := s.capturing() && p.connected && !p.leaving
+	watching := s.capturing() && p.connected != Never && !p.leaving
 	if !s.video {
-		// While every talker has a slot, each is due without the worker's word.
-		heard := p.room.plan.Talkers <= audioSlots || slices.Contains(p.selected, s.track)
+		// While a slot is spare there is nothing to select, and a talker is due from its first frame.
+		heard := p.room.plan.Talkers < audioSlots || slices.Contains(p.selected, s.track)
 		p.expect(audioSlot, s, true, watching && heard, now)
 		return
 	}
@@ -199,7 +199,7 @@ func (p *Participant) expect(slot int, s *Source, wanted, due bool, now time.Dur
 	in.setDue(due, now)
 	switch w := p.watchOf(in); {
 	case due && w.due == nil:
-		*w = watch{due: in, since: now}
+		*w, p.firstDue = watch{due: in, since: now}, min(p.firstDue, now)
 	case due:
 		w.due, w.swapped = in, w.swapped || w.due != in
 	case w.due == in:
