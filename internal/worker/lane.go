@@ -224,7 +224,12 @@ func (o *owner) chooseLane() *lane {
 	}
 	chosen := o.worker.chooseLoop()
 	for _, l := range o.lanes {
-		if l.loop.weight() <= chosen.weight()+float32(spillMargin)/fullLoop {
+		// Every lane gets a copy of every packet, so a small one must be worth more.
+		tolerance := float32(spillMargin) / fullLoop
+		if l.people < spillMargin {
+			tolerance *= 3
+		}
+		if l.loop.weight() <= chosen.weight()+tolerance {
 			return l
 		}
 	}

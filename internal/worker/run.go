@@ -59,6 +59,7 @@ func Run(ctx context.Context, cfg Config) error {
 	defer background.Wait()
 	defer end()
 
+	preferHugePages()
 	w, err := newWorker(cfg.Name, cfg.Credentials)
 	if err != nil {
 		return err
