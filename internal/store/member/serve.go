@@ -77,9 +77,9 @@ func (m *Member) withEtcd(handle func(*run, http.ResponseWriter, *http.Request))
 }
 
 // neverRemoved hides the two statuses that make the receiving etcd shut itself
-// down as a removed member. etcd sends one of them for a message that is meant
-// for this node's predecessor, so a healthy leader would stop at its first
-// heartbeat. A node that really was removed finds out in watch.
+// down as a removed member, under whoever is using it. etcd also means to send
+// one of them for a message to this node's predecessor, which would stop a
+// healthy leader. A node that really was removed finds out in watch.
 type neverRemoved struct{ http.ResponseWriter }
 
 func (w neverRemoved) WriteHeader(code int) {
