@@ -127,10 +127,10 @@ func (c *Client) decide(e *signalpb.Event) {
 	}
 }
 
-// applyRefusal ignores the refusal of a repeated request: another copy may yet commit.
+// applyRefusal ignores the refusal of a repeated request while another copy may yet commit.
 func (c *Client) applyRefusal(refusal *signalpb.Refusal) {
 	i := slices.IndexFunc(c.requests.undecided, func(r *Request) bool { return r.Counter == refusal.Counter })
-	if i >= 0 && c.requests.undecided[i].sends == 1 {
+	if i >= 0 && (refusal.Final || c.requests.undecided[i].sends == 1) {
 		c.takeRequest(i).settle(nil, errorOf(refusal.Error))
 	}
 }

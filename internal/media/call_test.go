@@ -55,7 +55,7 @@ func newCall(seed uint64) *call {
 
 func (c *call) openRoom() {
 	c.epoch++
-	c.room = forward.NewRoom(c, new(forward.Scratch), index.DefaultSettings(), c.epoch, c.now)
+	c.room = forward.NewRoom(c, index.DefaultSettings(), c.epoch, c.now)
 	for _, t := range c.tracks {
 		c.room.Publish(t)
 	}

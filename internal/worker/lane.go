@@ -238,7 +238,7 @@ func (o *owner) chooseLane() *lane {
 
 func (o *owner) addLane(on *loop) *lane {
 	l := &lane{owner: o, loop: on, peers: map[uint32]*peer{}, siblings: slices.Clone(o.lanes), first: len(o.lanes) == 0}
-	l.media = forward.NewRoom(l, &on.scratch, o.state.Settings(), o.epoch, o.clock())
+	l.media = forward.NewRoom(l, o.state.Settings(), o.epoch, o.clock())
 	// These may be ahead of the commits, whose effects then bring the lane to the same place.
 	for _, track := range o.state.Tracks() {
 		l.media.Publish(track)

@@ -267,6 +267,7 @@ func (l *loop) receive(d udp.Datagram) {
 
 func (l *loop) add(lane *lane) {
 	lane.running = true
+	lane.media.Use(&l.scratch)
 	l.lanes, l.heard = append(l.lanes, lane), l.now
 	for _, p := range lane.peers {
 		l.byUfrag[p.ufrag] = p

@@ -23,7 +23,9 @@ type person struct {
 	sessions []*session
 	// absentSince is on the owner's awake clock.
 	absentSince time.Duration
-	reported    bool
+	// refused is the highest request counter that this owner has turned away.
+	refused  uint64
+	reported bool
 
 	// The transport: its end on a loop, and what the client is told of it.
 	peer      *peer

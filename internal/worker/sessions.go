@@ -13,7 +13,7 @@ const (
 	// A participant has several sessions while a gateway has yet to notice that
 	// it lost the client. Ending the older one could end the wrong one.
 	maxSessions = 4
-	// maxUncommitted bounds what retries can pile up during a store outage.
+	// maxUncommitted bounds what can pile up behind a slow store.
 	maxUncommitted = 1 << 16
 	retryAfterMs   = 500
 )
@@ -143,20 +143,24 @@ func (o *owner) fromClient(s *session, m *clusterpb.ToWorker) {
 	}
 }
 
+// request decides a change, or refuses it if it could not commit soon. Even a
+// retry can be refused here: copies sent to earlier owners are in the log or
+// fenced, those sent to this one meet the same refusal, and a client that has
+// sent one to a later owner drops this epoch's messages.
 func (o *owner) request(s *session, request *signalpb.Request) {
-	if !request.Retry && !o.storeUp() {
-		refusal := &signalpb.Refusal{Counter: request.Counter, Error: unavailable()}
-		s.send(forClient(o.epoch, &signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Refusal{Refusal: refusal}}))
+	p := s.person
+	// A counter that the log has decided is answered by the feed.
+	entry := o.state.Request(p.id, request.Counter, request.Change)
+	if entry == nil {
 		return
 	}
-	if o.journal.last()-o.journal.committed > maxUncommitted {
-		o.hangUp(s, &signalpb.Error{Code: signalpb.Error_CODE_RESUME, Message: "the room has too many undecided changes", RetryAfterMs: retryAfterMs})
-		return
-	}
-	// A counter that the log has already decided is answered by the feed.
-	if entry := o.state.Request(s.person.id, request.Counter, request.Change); entry != nil {
+	if request.Counter > p.refused && o.storeUp() && o.journal.last()-o.journal.committed < maxUncommitted {
 		o.propose(entry)
+		return
 	}
+	p.refused = max(p.refused, request.Counter)
+	refusal := &signalpb.Refusal{Counter: request.Counter, Error: unavailable(), Final: true}
+	s.send(forClient(o.epoch, &signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Refusal{Refusal: refusal}}))
 }
 
 func (o *owner) command(s *session, command *clusterpb.Command) {

@@ -945,11 +945,14 @@ func (x *Request) GetChange() *Change {
 	return nil
 }
 
-// Refusal turns away a first attempt that never reached the log.
+// Refusal turns away a request that never reached the log.
 type Refusal struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Counter       uint64                 `protobuf:"varint,1,opt,name=counter,proto3" json:"counter,omitempty"`
-	Error         *Error                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Counter uint64                 `protobuf:"varint,1,opt,name=counter,proto3" json:"counter,omitempty"`
+	Error   *Error                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	// No copy of the request that was sent so far can commit. Otherwise this
+	// speaks only for a first attempt.
+	Final         bool `protobuf:"varint,3,opt,name=final,proto3" json:"final,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -996,6 +999,13 @@ func (x *Refusal) GetError() *Error {
 		return x.Error
 	}
 	return nil
+}
+
+func (x *Refusal) GetFinal() bool {
+	if x != nil {
+		return x.Final
+	}
+	return false
 }
 
 // Feed accounts for every log position from first to last. Positions without
@@ -1385,10 +1395,11 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"attachment\x18\x02 \x01(\rR\n" +
 	"attachment\x12\x14\n" +
 	"\x05retry\x18\x03 \x01(\bR\x05retry\x12.\n" +
-	"\x06change\x18\x04 \x01(\v2\x16.lantern.signal.ChangeR\x06change\"P\n" +
+	"\x06change\x18\x04 \x01(\v2\x16.lantern.signal.ChangeR\x06change\"f\n" +
 	"\aRefusal\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12+\n" +
-	"\x05error\x18\x02 \x01(\v2\x15.lantern.signal.ErrorR\x05error\"_\n" +
+	"\x05error\x18\x02 \x01(\v2\x15.lantern.signal.ErrorR\x05error\x12\x14\n" +
+	"\x05final\x18\x03 \x01(\bR\x05final\"_\n" +
 	"\x04Feed\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\x12-\n" +

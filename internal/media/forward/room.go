@@ -62,13 +62,17 @@ type Counts struct {
 	KeyframeRequests, Backfills, Rolls      int
 }
 
-// NewRoom returns an empty Room. All Rooms of one goroutine share a Scratch.
-func NewRoom(host Host, scratch *Scratch, settings *logpb.Settings, epoch uint64, now time.Duration) *Room {
+// NewRoom returns an empty Room.
+func NewRoom(host Host, settings *logpb.Settings, epoch uint64, now time.Duration) *Room {
 	return &Room{
-		host: host, scratch: scratch, settings: settings, epoch: uint32(epoch), started: now,
+		host: host, scratch: &Scratch{}, settings: settings, epoch: uint32(epoch), started: now,
 		tracks: map[uint32]*track{},
 	}
 }
+
+// Use has the Room work in a Scratch that is already in the processor's cache,
+// as all Rooms of one goroutine can share it.
+func (r *Room) Use(scratch *Scratch) { r.scratch = scratch }
 
 // Publish adds a track, unless the Room has it.
 func (r *Room) Publish(info *signalpb.Track) {

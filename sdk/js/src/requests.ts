@@ -46,10 +46,10 @@ export class Requests {
     this.#attachment = undefined;
   }
 
-  refused({ counter, error }: Refusal): void {
+  refused({ counter, error, final }: Refusal): void {
     const entry = this.#entries.get(counter);
     // Another copy of a repeated request may yet commit.
-    if (entry?.sends !== 1) return;
+    if (!entry || (entry.sends !== 1 && !final)) return;
     this.#entries.delete(counter);
     entry.reject(fromWire(error));
   }
