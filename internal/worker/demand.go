@@ -3,6 +3,7 @@ package worker
 import (
 	"time"
 
+	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -17,12 +18,14 @@ const demandLinger = 5 * time.Second
 type demand struct {
 	track  *signalpb.Track
 	layers uint32
-	// needed is when all of those layers were last watched.
-	needed time.Duration
+	// needed is when each layer, or one above it, was last watched.
+	needed [room.MaxLayers]time.Duration
 }
 
 func newDemand(track *signalpb.Track, now time.Duration) *demand {
-	return &demand{track: track, layers: uint32(len(track.Layers)), needed: now}
+	d := &demand{track: track, layers: uint32(len(track.Layers))}
+	d.need(d.layers, now)
+	return d
 }
 
 func (d *demand) layersFor(sub *signalpb.Subscription) uint32 {
@@ -35,8 +38,14 @@ func (d *demand) message(epoch uint64) *clusterpb.FromWorker {
 	}})
 }
 
+// need notes that some of the lowest layers are watched.
+func (d *demand) need(layers uint32, now time.Duration) {
+	for i := range layers {
+		d.needed[i] = now
+	}
+}
+
 func (o *owner) setDemand(d *demand, layers uint32) {
-	d.needed = o.clock()
 	if d.layers != layers {
 		d.layers = layers
 		o.people[d.track.Participant].tell(d.message(o.epoch))
@@ -44,8 +53,9 @@ func (o *owner) setDemand(d *demand, layers uint32) {
 }
 
 func (o *owner) raiseDemand(sub *signalpb.Subscription) {
-	if d := o.demands[sub.Track]; d != nil && d.layersFor(sub) >= d.layers {
-		o.setDemand(d, d.layersFor(sub))
+	if d := o.demands[sub.Track]; d != nil {
+		d.need(d.layersFor(sub), o.clock())
+		o.setDemand(d, max(d.layers, d.layersFor(sub)))
 	}
 }
 
@@ -55,12 +65,15 @@ func (o *owner) lowerDemands(now time.Duration) {
 	}
 	watched, up := o.watchedLayers(), o.storeUp()
 	for id, d := range o.demands {
-		if !up {
+		if d.need(max(watched[id], 1), now); !up {
 			// The state runs ahead of the log, and slots follow only what is committed.
-			d.needed = now
-		} else if layers := max(watched[id], 1); layers >= d.layers || now-d.needed > demandLinger {
-			o.setDemand(d, layers)
+			d.need(d.layers, now)
 		}
+		layers := uint32(len(d.track.Layers))
+		for now-d.needed[layers-1] > demandLinger {
+			layers--
+		}
+		o.setDemand(d, layers)
 	}
 }
 
