@@ -30,6 +30,7 @@ const (
 	retryAfter = time.Second
 
 	stoppingMessage = "the gateway is stopping"
+	cutOffMessage   = "the gateway cannot reach the store: use another"
 )
 
 // client is one WebSocket.
@@ -43,6 +44,10 @@ type client struct {
 }
 
 func (g *gateway) accept(w http.ResponseWriter, r *http.Request) {
+	if g.health.isolated.Load() {
+		http.Error(w, cutOffMessage, http.StatusServiceUnavailable)
+		return
+	}
 	s, err := socket.Accept(w, r)
 	if err != nil {
 		return

@@ -180,6 +180,8 @@ type fakeWorker struct {
 	t     testing.TB
 	who   *logpb.Worker
 	inbox chan session
+	// vouches says that the worker hears the store.
+	vouches atomic.Bool
 }
 
 // session is a gateway's message, and the means to answer it.
@@ -190,7 +192,13 @@ type session struct {
 
 func startWorker(t testing.TB, set *credentials.Set, id uint64) *fakeWorker {
 	w := &fakeWorker{t: t, inbox: make(chan session, 10000)}
-	keepalive := func(conn *link.Conn) { conn.Send(&clusterpb.FromWorker{}) }
+	keepalive := func(conn *link.Conn) {
+		m := new(clusterpb.FromWorker)
+		if w.vouches.Load() {
+			m.ShardsAvailable = []uint32{0}
+		}
+		conn.Send(m)
+	}
 	w.serve(t, set.ServerTLS(), keepalive, func(conn *link.Conn) {
 		for m := new(clusterpb.ToWorker); conn.Receive(m) == nil; m = new(clusterpb.ToWorker) {
 			if m.GetKeepalive() == nil {

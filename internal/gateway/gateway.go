@@ -113,7 +113,7 @@ func start(ctx context.Context, cfg Config) *gateway {
 	g := &gateway{ctx: ctx, credentials: cfg.Credentials, relay: cfg.Relay, clients: map[*client]struct{}{}}
 	g.directory = newDirectory(g, len(cfg.Shards))
 	g.fleet = newFleet(g)
-	g.health.outage = make([]atomic.Bool, len(cfg.Shards))
+	g.health.shards = make([]shardHealth, len(cfg.Shards))
 	dialled := make(chan struct{})
 	g.store = shards.Dial(ctx, shards.Config{
 		Shards: cfg.Shards,
@@ -134,16 +134,6 @@ func start(ctx context.Context, cfg Config) *gateway {
 	close(dialled)
 	go g.watch()
 	return g
-}
-
-// ready holds through a store outage, when clients still need a gateway to resume on.
-func (g *gateway) ready() bool {
-	for shard := range g.health.outage {
-		if !g.directory.synced(shard) && !g.storeDown(shard) {
-			return false
-		}
-	}
-	return !g.stopping.Load() && !g.health.isolated.Load()
 }
 
 func (g *gateway) stop(server *http.Server) {

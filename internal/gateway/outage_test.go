@@ -1,8 +1,11 @@
 package gateway_test
 
 import (
+	"net/http"
 	"testing"
 	"time"
+
+	"github.com/coder/websocket"
 
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -105,16 +108,33 @@ func TestATicketNewerThanTheDirectoryWins(t *testing.T) {
 	}
 }
 
-func TestAGatewayThatIsCutOffSendsClientsElsewhere(t *testing.T) {
-	r := newRig(t, 1)
+func TestAGatewayCutOffFromTheStoreKeepsOnlyWhomItCanServe(t *testing.T) {
+	r := newRig(t, 2)
+	for _, w := range r.workers {
+		w.vouches.Store(true)
+	}
 	moved, s := r.seat("moved", 1)
 	other, _ := r.seat("other", 1)
-	r.outage()
+	r.store.silent.Store(true)
+	if m, err := r.join("new", false).receive(); err == nil {
+		t.Fatalf("a join that another gateway could grant got %v", m)
+	}
 	s.detach()
 	moved.closed(signalpb.Error_CODE_RESUME)
 	other.quiet()
 	r.workers[0].silent.Store(true)
 	other.closed(signalpb.Error_CODE_RESUME)
+}
+
+func TestAGatewayThatHearsNobodyTakesNoClients(t *testing.T) {
+	r := newRig(t, 1)
+	c, _ := r.seat("r", 1)
+	r.workers[0].silent.Store(true)
+	r.store.silent.Store(true)
+	c.closed(signalpb.Error_CODE_RESUME)
+	if _, response, err := websocket.Dial(t.Context(), r.url+"/v1/signal", nil); err == nil || response.StatusCode != http.StatusServiceUnavailable { //nolint:bodyclose // The library closes it.
+		t.Errorf("a new connection got %v, %v", response, err)
+	}
 }
 
 func TestAFullFleetRefusesOnlyFirstAttempts(t *testing.T) {

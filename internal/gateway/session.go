@@ -46,9 +46,8 @@ func prepare(m *clusterpb.FromWorker) *news {
 
 // hear takes a worker's message for one of the seat's sessions, past or present.
 func (s *seat) hear(session uint64, n *news) {
-	r := s.room
-	r.mu.Lock()
-	defer r.mu.Unlock()
+	s.room.mu.Lock()
+	defer s.room.mu.Unlock()
 	if session != s.session {
 		return
 	}
@@ -58,13 +57,6 @@ func (s *seat) hear(session uint64, n *news) {
 	case *clusterpb.FromWorker_Message:
 		s.tell(kind.Message, n)
 	case *clusterpb.FromWorker_Detach:
-		moved := s.live && !s.orphan
-		s.endSession()
-		if moved && s.client.g.storeDown(r.shard) {
-			// The store has just moved the room, so it is this gateway that cannot reach it.
-			s.evict("the room has moved, and this gateway cannot learn where to")
-			return
-		}
 		s.stranded()
 	}
 }
@@ -74,12 +66,13 @@ func (s *seat) linkLost(session uint64) {
 	s.room.mu.Lock()
 	defer s.room.mu.Unlock()
 	if session == s.session {
-		s.endSession()
 		s.stranded()
 	}
 }
 
+// stranded takes the end of a session that the gateway did not ask for.
 func (s *seat) stranded() {
+	s.endSession()
 	if s.orphan {
 		s.end(gone())
 		return

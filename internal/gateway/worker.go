@@ -48,8 +48,10 @@ type worker struct {
 	// unreached holds the sessions whose clients get no answer over UDP.
 	unreached map[uint64]struct{}
 	// broken is set from a failed link or dial until the next link.
-	broken    bool
-	silence   time.Duration
+	broken  bool
+	silence time.Duration
+	// vouches lists the shards that the worker last said were available.
+	vouches   []uint32
 	keptAlive time.Time
 	sighted   time.Time // Zero unless the last sighting was bad news.
 }
@@ -93,10 +95,10 @@ func (w *worker) serve(ctx context.Context) error {
 			return err
 		}
 		w.heard.Store(true)
-		if len(m.GetSessions()) == 0 {
-			continue
-		}
 		w.mu.Lock()
+		if len(m.GetSessions()) == 0 {
+			w.vouches = m.GetShardsAvailable()
+		}
 		for _, session := range m.GetSessions() {
 			listeners = append(listeners, w.sessions[session])
 		}
@@ -185,9 +187,10 @@ func (w *worker) lost() bool {
 
 func (w *worker) lostLocked() bool { return w.broken || w.silence >= silentAfter }
 
-// inspect does the link's timed work, and reports whether the worker is lost.
+// inspect does the link's timed work, and reports whether the worker is lost,
+// and if not, which shards it vouches for.
 // Silence is counted in the time for which the gateway itself was listening.
-func (w *worker) inspect(now time.Time, listened time.Duration) bool {
+func (w *worker) inspect(now time.Time, listened time.Duration) (lost bool, vouches []uint32) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.silence += listened; w.heard.Swap(false) {
@@ -204,7 +207,10 @@ func (w *worker) inspect(now time.Time, listened time.Duration) bool {
 	if now.Sub(w.sighted) >= sightingEvery {
 		w.sight(now)
 	}
-	return w.lostLocked()
+	if w.lostLocked() {
+		return true, nil
+	}
+	return false, w.vouches
 }
 
 // sight tells the store what is wrong, or once that nothing is any more.

@@ -41,7 +41,7 @@ func (w *worker) serveGateway(c *link.Conn) {
 		ticker := time.NewTicker(keepaliveInterval)
 		defer ticker.Stop()
 		for {
-			c.Send(&clusterpb.FromWorker{})
+			c.Send(w.keepalive())
 			select {
 			case <-ticker.C:
 			case <-c.Done():
@@ -60,6 +60,16 @@ func (w *worker) serveGateway(c *link.Conn) {
 		}
 		w.fromGateway(g, m)
 	}
+}
+
+func (w *worker) keepalive() *clusterpb.FromWorker {
+	m := &clusterpb.FromWorker{}
+	for shard := range w.shards {
+		if w.store.Available(shard) {
+			m.ShardsAvailable = append(m.ShardsAvailable, uint32(shard))
+		}
+	}
+	return m
 }
 
 func (w *worker) fromGateway(g *gateway, m *clusterpb.ToWorker) {

@@ -93,7 +93,7 @@ func Run(ctx context.Context, cfg Config) error {
 		Hello:    &clusterpb.Hello{Worker: self, Version: room.Version, Build: cfg.Build, Host: cfg.Host, Zone: cfg.Zone},
 		OnLeader: w.sync, OnMessage: w.fromStore,
 	})
-	w.store = stores
+	w.store, w.shards = stores, stores.Count()
 	w.mu.Unlock()
 	background.Go(func() { link.Serve(life, listener, cfg.Credentials.ServerTLS(), w.serve) })
 

@@ -46,6 +46,7 @@ type conn interface {
 type worker struct {
 	name        string
 	store       store
+	shards      int
 	keys        sealer
 	certificate tls.Certificate
 	fingerprint []byte

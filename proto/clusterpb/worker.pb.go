@@ -209,9 +209,12 @@ type FromWorker struct {
 	//	*FromWorker_Delivery
 	//	*FromWorker_Detach
 	//	*FromWorker_Outcome
-	Kind          isFromWorker_Kind `protobuf_oneof:"kind"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Kind isFromWorker_Kind `protobuf_oneof:"kind"`
+	// In a keepalive: the store shards that the worker finds available. They tell
+	// a gateway that has lost a shard whether the fault is its own.
+	ShardsAvailable []uint32 `protobuf:"varint,6,rep,packed,name=shards_available,json=shardsAvailable,proto3" json:"shards_available,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *FromWorker) Reset() {
@@ -290,6 +293,13 @@ func (x *FromWorker) GetOutcome() *signalpb.Event {
 		if x, ok := x.Kind.(*FromWorker_Outcome); ok {
 			return x.Outcome
 		}
+	}
+	return nil
+}
+
+func (x *FromWorker) GetShardsAvailable() []uint32 {
+	if x != nil {
+		return x.ShardsAvailable
 	}
 	return nil
 }
@@ -717,14 +727,15 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\x06report\x18\x06 \x01(\v2\x16.lantern.signal.ReportH\x00R\x06report\x124\n" +
 	"\acommand\x18\a \x01(\v2\x18.lantern.cluster.CommandH\x00R\acommand\x12:\n" +
 	"\tkeepalive\x18\b \x01(\v2\x1a.lantern.cluster.KeepaliveH\x00R\tkeepaliveB\x06\n" +
-	"\x04kind\"\x8a\x02\n" +
+	"\x04kind\"\xb5\x02\n" +
 	"\n" +
 	"FromWorker\x12\x1a\n" +
 	"\bsessions\x18\x01 \x03(\x04R\bsessions\x129\n" +
 	"\amessage\x18\x02 \x01(\v2\x1d.lantern.signal.ServerMessageH\x00R\amessage\x127\n" +
 	"\bdelivery\x18\x03 \x01(\v2\x19.lantern.cluster.DeliveryH\x00R\bdelivery\x121\n" +
 	"\x06detach\x18\x04 \x01(\v2\x17.lantern.cluster.DetachH\x00R\x06detach\x121\n" +
-	"\aoutcome\x18\x05 \x01(\v2\x15.lantern.signal.EventH\x00R\aoutcomeB\x06\n" +
+	"\aoutcome\x18\x05 \x01(\v2\x15.lantern.signal.EventH\x00R\aoutcome\x12)\n" +
+	"\x10shards_available\x18\x06 \x03(\rR\x0fshardsAvailableB\x06\n" +
 	"\x04kind\"\xd8\x01\n" +
 	"\x06Attach\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
