@@ -92,6 +92,29 @@ func TestDownlinkFallsAndComesBack(t *testing.T) {
 	})
 }
 
+func TestALoneTileComesBack(t *testing.T) {
+	c := newCall(1)
+	v := c.join(0)
+	v.watch(1, c.join(0).publish(true, true), 2)
+	for _, step := range []struct{ rate, layer int }{{mbit, 1}, {5 * mbit, 2}} {
+		v.down.Rate = step.rate
+		if c.run(10 * time.Second); v.tiles()[0].layer != step.layer {
+			t.Errorf("at %d bit/s: %+v", step.rate, v.tiles())
+		}
+	}
+}
+
+func TestACrashOnALossyLinkFreezesForUnderASecond(t *testing.T) {
+	eachSeed(t, 0.01, func(t *testing.T, c *call, v *peer) {
+		c.run(3 * time.Second)
+		c.handOff(false)
+		c.run(time.Second)
+		if slices.ContainsFunc(v.tiles(), func(t tile) bool { return t.usable < 10 }) {
+			t.Errorf("tiles %+v", v.tiles())
+		}
+	})
+}
+
 func TestAThinLinkKeepsAudioAndTheLargeTile(t *testing.T) {
 	eachSeed(t, 0, func(t *testing.T, c *call, v *peer) {
 		v.down.Rate = 480_000

@@ -48,8 +48,8 @@ func (p *peer) resetFigures() {
 }
 
 func (p *peer) tiles() (tiles []tile) {
-	for i := range p.logged.Subscriptions {
-		tiles = append(tiles, p.slots[index.FirstVideo+i].tile)
+	for _, sub := range p.logged.Subscriptions {
+		tiles = append(tiles, p.slots[index.FirstVideo+sub.Slot].tile)
 	}
 	return tiles
 }

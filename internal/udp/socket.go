@@ -153,8 +153,11 @@ func (s *Socket) Flush() {
 	}
 }
 
-// Dropped returns how many queued datagrams could not be sent.
-func (s *Socket) Dropped() uint64 { return s.dropped }
+// TakeDropped returns how many queued datagrams could not be sent since the last call.
+func (s *Socket) TakeDropped() (dropped uint64) {
+	dropped, s.dropped = s.dropped, 0
+	return dropped
+}
 
 // Discard drops the unsent output and the input that waits in the kernel.
 func (s *Socket) Discard() {

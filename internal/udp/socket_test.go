@@ -86,8 +86,8 @@ func TestBadDestinationsCostTheOthersNothing(t *testing.T) {
 	sender.Queue(receiver.Addr(), make([]byte, MaxDatagram+1))
 	sender.Flush()
 	expect(t, receiver, sender.Addr(), want...)
-	if got := sender.Dropped(); got != 7 {
-		t.Errorf("Dropped() = %d, want 7", got)
+	if got := sender.TakeDropped(); got != 7 {
+		t.Errorf("TakeDropped() = %d, want 7", got)
 	}
 }
 

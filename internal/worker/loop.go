@@ -40,6 +40,7 @@ type socket interface {
 	Queue(to netip.AddrPort, datagram []byte)
 	Flush()
 	Discard()
+	TakeDropped() uint64
 }
 
 // loop forwards for the lanes on one socket. Only its inbox, its addresses and
@@ -184,6 +185,7 @@ func (l *loop) measure(worked time.Duration) {
 	if window := l.now - l.measured; window >= loadWindow {
 		l.busy.Store(math.Float32bits((l.load() + min(float32(l.worked)/float32(window), 1)) / 2))
 		l.worked, l.measured = 0, l.now
+		sendDrops.Add(float64(l.socket.TakeDropped()))
 		l.overloaded.Store(l.shedder.observe(l.load(), l.now) > 0)
 	}
 }

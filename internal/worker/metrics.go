@@ -19,6 +19,8 @@ var (
 	keyframeRequests = counter("keyframe_requests_total", "Keyframe requests to publishers.")
 	backfills        = counter("backfills_total", "Times that a recent keyframe was fetched by NACK after a crash.")
 	slotsRolled      = counter("slots_rolled_total", "Slots moved to a fresh SSRC.")
+	overloads        = counter("downlink_overloads_total", "Times that a subscriber's link delivered less than it was sent.")
+	sendDrops        = counter("datagrams_dropped_total", "Datagrams that the kernel refused to send.")
 	sheds            = counter("sheds_total", "Times that an overloaded loop took away a video layer.")
 	stalls           = counter("stalls_total", "Times that a loop found it had not run for the failure timeout.")
 	roomFailures     = counter("room_failures_total", "Rooms given up after a panic or an unreadable log.")
@@ -56,6 +58,7 @@ func observeMedia(c forward.Counts) {
 	packetsSent.Add(float64(c.Sent))
 	packetsResent.Add(float64(c.Retransmitted))
 	keyframeRequests.Add(float64(c.KeyframeRequests))
+	overloads.Add(float64(c.Overloads))
 	backfills.Add(float64(c.Backfills))
 	slotsRolled.Add(float64(c.Rolls))
 }

@@ -22,6 +22,8 @@ const (
 	talkerRate = 60_000
 	// Video that the pacer has held this long is given up for the next keyframe.
 	maxHold = 600 * time.Millisecond
+	// maxPadding packets a tick is 17 Mbit/s. It bounds what forged feedback can draw.
+	maxPadding = 64
 	// The log hears of an estimate once it has moved by this part of itself.
 	loggedEstimateError = 5
 )
@@ -93,8 +95,12 @@ func (r *Room) ceiling() quality {
 
 // transportFeedback takes the member's report of what reached it, and when.
 func (m *Member) transportFeedback(packet feedback.Packet, now time.Duration) {
+	before := m.downlink.Estimate()
 	if !m.downlink.Feedback(packet, now) {
 		return
+	}
+	if before == 0 || m.downlink.Estimate() < before {
+		m.room.counts.Overloads++
 	}
 	m.allocate(now)
 	m.wake(now)
@@ -137,9 +143,10 @@ func (m *Member) regulate(now time.Duration) {
 		m.release(now)
 	}
 	video := m.slots[index.FirstVideo:]
-	for refused := 0; refused < len(video) && d.Pad(now); d.turn++ {
-		if s := &video[d.turn%len(video)]; s.track == nil || s.indexes.Low() || !s.pad(true, math.MaxUint8, now) {
-			refused++
+	for sent, refused := 0, 0; sent < maxPadding && refused < len(video) && d.Pad(now); d.turn++ {
+		refused++
+		if s := &video[d.turn%len(video)]; s.track != nil && !s.indexes.Low() && s.pad(true, math.MaxUint8, now) {
+			sent, refused = sent+1, 0
 		}
 	}
 	if d.held || d.Probing(now) {

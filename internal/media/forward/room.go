@@ -58,6 +58,9 @@ type Host interface {
 
 // Counts are events since the last call of TakeCounts.
 type Counts struct {
+	// Overloads are falls in a downlink's estimate.
+	Overloads int
+
 	Received, Rejected, Sent, Retransmitted int
 	KeyframeRequests, Backfills, Rolls      int
 }
