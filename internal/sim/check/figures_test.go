@@ -139,6 +139,13 @@ func TestTalkerIsDueOnceSelected(t *testing.T) {
 	}
 }
 
+func TestPathDelayIsNoGap(t *testing.T) {
+	s := newStage(t, func(g *scenario.Group) { g.Network.Delay = 100 * ms })
+	s.people[ann].Captures(7, false, cadence).Capture(true, s.now)
+	s.play(270 * ms)
+	about(t, "gap", s.report().Gap.Max, 70)
+}
+
 func TestJoinLeavesOutTheWaitForASender(t *testing.T) {
 	const track, newcomer = 7, 8
 	s := newStage(t)

@@ -44,7 +44,9 @@ type Source struct {
 	video   bool
 	cadence Cadence
 
-	until time.Duration // When it last captured: Never while it does. Under the room's lock.
+	// Under the room's lock: when it last captured, which is Never while it does,
+	// and when the first of those frames could cross the emulated network.
+	until, reaches time.Duration
 }
 
 // Captures declares an acknowledged track, which is not capturing yet.
@@ -67,7 +69,7 @@ func (s *Source) Capture(on bool, now time.Duration) {
 	}
 	s.until = now
 	if on {
-		s.until = Never
+		s.until, s.reaches = Never, now+2*r.group().Network.Delay
 	}
 	for _, p := range r.everybody {
 		p.mu.Lock()

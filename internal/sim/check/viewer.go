@@ -199,7 +199,7 @@ func (p *Participant) expect(slot int, s *Source, wanted, due bool, now time.Dur
 	in.setDue(due, now)
 	switch w := p.watchOf(in); {
 	case due && w.due == nil:
-		*w, p.firstDue = watch{due: in, since: now}, min(p.firstDue, now)
+		*w, p.firstDue = watch{due: in, since: max(now, s.reaches)}, min(p.firstDue, now)
 	case due:
 		w.due, w.swapped = in, w.swapped || w.due != in
 	case w.due == in:
