@@ -18,7 +18,7 @@ import (
 )
 
 var (
-	benchFor  = flag.Duration("store.for", 40*time.Second, "how long BenchmarkPeak runs")
+	benchFor  = flag.Duration("store.for", 80*time.Second, "how long BenchmarkPeak runs")
 	benchRate = flag.Int("store.rate", 200_000, "changes a second in BenchmarkPeak")
 )
 
@@ -104,7 +104,7 @@ func BenchmarkPeak(b *testing.B) {
 	began := time.Now()
 	leadingBefore, followingBefore, _ := usage(b, c, leader.Name)
 	var waits []time.Duration
-	for window := min(*benchFor/4, time.Minute); time.Since(began) < *benchFor; {
+	for window := *benchFor / 8; time.Since(began) < *benchFor; {
 		time.Sleep(window)
 		recent := takeWaits(workers...)
 		waits = append(waits, recent...)

@@ -115,7 +115,7 @@ func (w *fakeWorker) drop(name string) {
 func (w *fakeWorker) change(due time.Time) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if len(w.list) > 0 {
+	if len(w.list) > 0 && !w.silent.Load() {
 		r := w.list[rand.N(len(w.list))]
 		r.pending = append(r.pending, due)
 		w.send(r, len(r.pending)-1)
@@ -135,7 +135,7 @@ func (w *fakeWorker) send(r *fakeRoom, skip int) {
 func (w *fakeWorker) snapshot(turn int, state []byte) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if len(w.list) > 0 {
+	if len(w.list) > 0 && !w.silent.Load() {
 		r := w.list[turn%len(w.list)]
 		m := &clusterpb.Snapshot{Room: r.name, Epoch: r.epoch(), Position: r.acked, State: state, KeepFrom: r.covered + 1}
 		r.covered = r.acked
