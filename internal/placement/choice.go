@@ -15,7 +15,7 @@ const (
 	maxLoad = 0.85
 
 	// Penalties rank the last resorts. Each outweighs any difference in fill.
-	penaltySuspect   = 10
+	penaltyVictim    = 10
 	penaltyCrowded   = 1e4
 	penaltyUntrusted = 1e5
 	penaltyDraining  = 1e6
@@ -43,7 +43,7 @@ func (p *Placer) cost(w *worker, r *room) float64 {
 	cost := p.fill(w, r.weight()+w.arriving)
 	if r.quarantined {
 		// It harms the fewest beside its own kind, or else on the emptiest worker.
-		cost += penaltySuspect * float64(len(w.rooms)-w.quarantined)
+		cost += penaltyVictim * float64(len(w.rooms)-w.quarantined)
 	} else if w.quarantined > 0 {
 		cost += penaltyCrowded
 	}
@@ -129,23 +129,14 @@ func (p *Placer) rehome() {
 		if r.owner.failed == "" {
 			cause, why = logpb.Claim_CAUSE_RELEASED, "released"
 		}
-		suspect := r.strikes >= suspectStrikes
 		to := p.cheapest(r, func(w *worker) float64 {
-			switch {
-			case w == r.owner && !r.quarantined && !w.draining():
+			if w == r.owner && !r.quarantined && !w.draining() {
 				return 0 // Its clients are on their way to it already.
-			case suspect:
-				// Parting the suspects shows which of them is to blame.
-				return p.cost(w, r) + penaltySuspect*float64(w.suspects)
 			}
 			return p.cost(w, r)
 		})
-		if to == nil {
-			continue
+		if to != nil {
+			p.move(r, to, cause, why)
 		}
-		if suspect {
-			to.suspects++
-		}
-		p.move(r, to, cause, why)
 	}
 }

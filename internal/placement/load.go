@@ -63,9 +63,8 @@ type worker struct {
 	// load and reported are the smoothed load and participants of its heartbeats.
 	load, reported float64
 
-	// arriving is the weight of the rooms moved here in this step, and
-	// suspects counts those of them that may have killed their last owner.
-	arriving, suspects int
+	// arriving is the weight of the rooms moved here in this step.
+	arriving int
 	// busyUntil paces planned moves, both from and to the worker.
 	busyUntil time.Time
 	// heavySince is when the worker became heavy enough to shed rooms, or zero.
@@ -116,7 +115,7 @@ func (p *Placer) observe(now time.Time, view []Observation) {
 	share := min(float64(now.Sub(p.now))/float64(loadMemory), 1)
 	p.now = now
 	for _, w := range p.workers {
-		w.observed, w.arriving, w.suspects = false, 0, 0
+		w.observed, w.arriving = false, 0
 	}
 	// The starting values keep an idle fleet's noise out of the ratio.
 	load, seats := 0.05, 0.05

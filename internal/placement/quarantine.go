@@ -10,12 +10,10 @@ const (
 	// strikeWindow is how soon after a claim an owner's death counts as a strike.
 	// Most rooms that kill do so as they load or as their people resume.
 	strikeWindow = 3 * time.Second
-	// From suspectStrikes, rooms that failed together are parted.
-	suspectStrikes = 2
 	// From guiltyStrikes, a room is quarantined if no other was there for every death.
 	guiltyStrikes = 3
-	// From hopelessStrikes it is quarantined anyway: the fleet is too small to
-	// part the suspects, or several are guilty.
+	// From hopelessStrikes it is quarantined anyway: the fleet is too small for
+	// takeovers to part the suspects, or several are guilty.
 	hopelessStrikes = 8
 	// A room whose owners last longer is quarantined once fewer innocent rooms
 	// than this would be expected to share its history.

@@ -16,6 +16,16 @@ func TestKilledWorkersRoomsAreSpreadInOneStep(t *testing.T) {
 	f.expectEven(3, 1.02)
 }
 
+func TestEmptyWorkerDoesNotGetTheWholeStorm(t *testing.T) {
+	f := newFleet(t, 4)
+	f.populate(400, 13)
+	empty := f.add()
+	f.kill(f.members[0])
+	if f.emptied(f.members[0]); f.roomsOn(empty) < 50 || f.roomsOn(empty) > 70 {
+		t.Errorf("it got %d rooms of 100", f.roomsOn(empty))
+	}
+}
+
 func TestSilentWorkerFailsAndReturnsOnProbation(t *testing.T) {
 	f := newFleet(t, 3)
 	f.populate(30, 5)
