@@ -100,6 +100,16 @@ func TestRejoiningWithoutAGoodbyeLeavesOneParticipant(t *testing.T) {
 	}
 }
 
+func TestALateCopyOfAJoinReplacesNobody(t *testing.T) {
+	l := startLive(t, 1)
+	first, second := l.enter("r", "ada"), l.enter("r", "ada")
+	late := dial(t, l.url)
+	late.secret = first.secret
+	late.join(l.sign(token.Claims{Room: "r", Identity: "ada"}), false)
+	late.closed(signalpb.Error_CODE_REJOIN)
+	second.quiet()
+}
+
 func TestAResumeCredentialIsGoodForOneParticipantOnly(t *testing.T) {
 	l := startLive(t, 1)
 	ada, bob, elsewhere := l.enter("r", "ada"), l.enter("r", "bob"), l.enter("another", "eve")

@@ -15,6 +15,9 @@ import (
 // rememberedCommands is how many admin commands a repeat is recognised among.
 const rememberedCommands = 256
 
+// rememberedDepartures is how many spent secrets a late join is recognised among.
+const rememberedDepartures = 1024
+
 // Apply adds the log's next record.
 func (s *State) Apply(record *logpb.Record) error {
 	if claim := record.GetClaim(); claim != nil {
@@ -140,6 +143,7 @@ func (s *State) remove(id uint32) {
 	delete(s.members, id)
 	delete(s.byIdentity, m.Participant.GetIdentity())
 	delete(s.bySecret, string(m.Credentials.GetSecretHash()))
+	s.departed = append(s.departed[max(0, len(s.departed)+1-rememberedDepartures):], hashStart(m.Credentials.GetSecretHash()))
 	for _, track := range s.tracks {
 		if track.Participant == id {
 			s.unpublish(track.Id)

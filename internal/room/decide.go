@@ -2,7 +2,9 @@ package room
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -28,6 +30,12 @@ func HashSecret(secret []byte) []byte {
 	return hash[:]
 }
 
+func hashStart(hash []byte) uint64 {
+	var start [8]byte
+	copy(start[:], hash)
+	return binary.BigEndian.Uint64(start[:])
+}
+
 // Holder returns the participant that joined with a secret, or 0.
 func (s *State) Holder(secret []byte) uint32 { return s.bySecret[string(HashSecret(secret))] }
 
@@ -39,6 +47,10 @@ func (s *State) Admit(who *signalpb.Participant, secret []byte, grants *signalpb
 	}
 	if err := CheckJoin(who, transport); err != nil {
 		return nil, refuse(signalpb.Error_CODE_INVALID, "%v", err)
+	}
+	// A gateway that was paused or cut off passes on joins that others have long since served.
+	if slices.Contains(s.departed, hashStart(HashSecret(secret))) {
+		return nil, refuse(signalpb.Error_CODE_REJOIN, "the participant that joined with this secret has left")
 	}
 	var entries []*logpb.Entry
 	if earlier := s.byIdentity[who.Identity]; earlier != 0 {

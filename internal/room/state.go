@@ -28,6 +28,7 @@ type State struct {
 	ended    bool
 	notified uint64
 	commands []*logpb.Command
+	departed []uint64
 	members  map[uint32]*logpb.Member
 	tracks   map[uint32]*signalpb.Track
 
@@ -43,7 +44,7 @@ func Load(log *logpb.Log) (*State, error) {
 	}
 	s := &State{
 		position: from.Position, epoch: from.Epoch, settings: from.Settings, lastID: from.LastId,
-		metadata: from.Metadata, ended: from.Ended, notified: from.Notified, commands: from.Commands,
+		metadata: from.Metadata, ended: from.Ended, notified: from.Notified, commands: from.Commands, departed: from.Departed,
 		members: map[uint32]*logpb.Member{}, tracks: map[uint32]*signalpb.Track{},
 		byIdentity: map[string]uint32{}, bySecret: map[string]uint32{},
 	}
@@ -72,7 +73,7 @@ func Load(log *logpb.Log) (*State, error) {
 func (s *State) Snapshot() *logpb.State {
 	return &logpb.State{
 		Position: s.position, Epoch: s.epoch, Settings: s.settings, LastId: s.lastID,
-		Metadata: s.metadata, Ended: s.ended, Notified: s.notified, Commands: s.commands,
+		Metadata: s.metadata, Ended: s.ended, Notified: s.notified, Commands: s.commands, Departed: s.departed,
 		Members: s.Members(), Tracks: s.Tracks(),
 	}
 }

@@ -831,8 +831,11 @@ type State struct {
 	Tracks   []*signalpb.Track      `protobuf:"bytes,7,rep,name=tracks,proto3" json:"tracks,omitempty"`
 	Ended    bool                   `protobuf:"varint,8,opt,name=ended,proto3" json:"ended,omitempty"`
 	// The newest admin commands, oldest first.
-	Commands      []*Command `protobuf:"bytes,9,rep,name=commands,proto3" json:"commands,omitempty"`
-	Notified      uint64     `protobuf:"varint,10,opt,name=notified,proto3" json:"notified,omitempty"`
+	Commands []*Command `protobuf:"bytes,9,rep,name=commands,proto3" json:"commands,omitempty"`
+	Notified uint64     `protobuf:"varint,10,opt,name=notified,proto3" json:"notified,omitempty"`
+	// The start of the secret's hash for those who left last, oldest first. A copy
+	// of their join may still be on its way.
+	Departed      []uint64 `protobuf:"fixed64,11,rep,packed,name=departed,proto3" json:"departed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -935,6 +938,13 @@ func (x *State) GetNotified() uint64 {
 		return x.Notified
 	}
 	return 0
+}
+
+func (x *State) GetDeparted() []uint64 {
+	if x != nil {
+		return x.Departed
+	}
+	return nil
 }
 
 type Command struct {
@@ -1164,7 +1174,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x03rtx\x18\x04 \x01(\bR\x03rtx\x12\x14\n" +
 	"\x05index\x18\x05 \x01(\x04R\x05index\x12\x1c\n" +
 	"\ttimestamp\x18\x06 \x01(\rR\ttimestamp\x12\x17\n" +
-	"\atime_us\x18\a \x01(\x03R\x06timeUs\"\xe3\x02\n" +
+	"\atime_us\x18\a \x01(\x03R\x06timeUs\"\xff\x02\n" +
 	"\x05State\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x121\n" +
@@ -1176,7 +1186,8 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x05ended\x18\b \x01(\bR\x05ended\x120\n" +
 	"\bcommands\x18\t \x03(\v2\x14.lantern.log.CommandR\bcommands\x12\x1a\n" +
 	"\bnotified\x18\n" +
-	" \x01(\x04R\bnotified\"J\n" +
+	" \x01(\x04R\bnotified\x12\x1a\n" +
+	"\bdeparted\x18\v \x03(\x06R\bdeparted\"J\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12/\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x15.lantern.signal.EventR\aoutcome\"\xfa\x02\n" +
