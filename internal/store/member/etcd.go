@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"go.etcd.io/bbolt"
@@ -48,6 +49,9 @@ type run struct {
 	// base is the index that the database had at the start.
 	base    uint64
 	trusted *x509.CertPool
+	// open is held to begin a read of the database, and taken for good to stop:
+	// etcd ends the process over a read that begins too late.
+	open sync.RWMutex
 }
 
 type etcdMember = membership.Member
@@ -128,6 +132,7 @@ func (m *Member) stopEtcd() {
 	m.run, m.self.Phase = nil, busy
 	m.mu.Unlock()
 	if r != nil {
+		r.open.Lock()
 		r.etcd.HardStop()
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"os"
 	"path/filepath"
@@ -56,16 +57,27 @@ func newStore(t testing.TB, size int) *testStore {
 	var err error
 	s.set, err = credentials.Load(filepath.Join(s.credentials, "store"))
 	must(t, err)
-	for i := range size {
-		n := &testNode{store: s, cfg: Config{
-			Name: fmt.Sprintf("s%d", i+1), Data: t.TempDir(), PeerListen: freeAddress(t),
-			Peers: s.addresses, Found: true, Credentials: s.set,
-		}}
-		s.addresses[n.cfg.Name] = proxy(t, n.cfg.PeerListen)
-		s.nodes = append(s.nodes, n)
+	for range size {
+		s.addNode()
 	}
 	t.Cleanup(func() { kill(s.nodes...) })
 	return s
+}
+
+// addNode gives the new list of peers to nodes that start from now on.
+func (s *testStore) addNode() *testNode {
+	n := &testNode{store: s, cfg: Config{
+		Name: fmt.Sprintf("s%d", len(s.nodes)+1), Data: s.t.TempDir(), Found: true, Credentials: s.set,
+	}}
+	n.move()
+	s.nodes = append(s.nodes, n)
+	return n
+}
+
+// move gives a stopped node a new address.
+func (n *testNode) move() {
+	n.cfg.PeerListen = freeAddress(n.store.t)
+	n.store.addresses[n.cfg.Name] = proxy(n.store.t, n.cfg.PeerListen)
 }
 
 // startStore leaves --found on every node for good, as a careless operator would.
@@ -123,6 +135,7 @@ func proxy(t testing.TB, target string) string {
 func start(nodes ...*testNode) {
 	for _, n := range nodes {
 		ctx, cancel := context.WithCancel(context.Background())
+		n.cfg.Peers = maps.Clone(n.store.addresses)
 		var running sync.WaitGroup
 		n.stop = func() { cancel(); running.Wait() }
 		running.Go(func() {

@@ -30,7 +30,11 @@ type origin struct {
 func newChecksum() hash.Hash { return crc32.New(crc32.MakeTable(crc32.Castagnoli)) }
 
 func (r *run) writeImage(w io.Writer) error {
+	if !r.open.TryRLock() {
+		return errors.New("stopped")
+	}
 	snapshot := r.etcd.Backend().Snapshot()
+	r.open.RUnlock()
 	defer snapshot.Close()
 	sum := newChecksum()
 	summed := io.MultiWriter(w, sum)

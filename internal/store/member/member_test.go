@@ -348,3 +348,25 @@ func TestAcknowledgedTailSurvivesItsLeader(t *testing.T) {
 	start(s.nodes...)
 	s.checkWhole(era, s.nodes...)
 }
+
+func TestMoveANodeAndGrowToFive(t *testing.T) {
+	s := startStore(t, 3)
+	era, first := s.era(), slices.Clone(s.nodes)
+	kill(first[0])
+	first[0].setDisk("")
+	first[0].move()
+	start(first[0])
+	s.checkWhole(era, first...)
+
+	added := []*testNode{s.addNode(), s.addNode()}
+	t.Cleanup(func() { kill(s.nodes...) }) // Ahead of the removal of the new disks.
+	for _, n := range first {
+		kill(n)
+		start(n)
+		s.checkWhole(era, first...)
+	}
+	start(added...)
+	s.checkWhole(era, s.nodes...)
+	kill(first[:2]...)
+	s.checkWhole(era, s.nodes[2:]...)
+}
