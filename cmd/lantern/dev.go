@@ -12,5 +12,6 @@ type devCommand struct {
 }
 
 func (c *devCommand) Run(ctx context.Context) error {
+	muteStoreClient()
 	return dev.Run(ctx, dev.Config{Port: c.Port, Out: os.Stdout})
 }

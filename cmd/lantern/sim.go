@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/netip"
 	"os"
 
@@ -43,6 +44,7 @@ func (c *simCommand) Run(ctx context.Context) error {
 	if err := c.write(&sim.Report{Scenario: cfg.Scenario.Name, Error: "the run has not finished"}); err != nil {
 		return simError{err, exitUsage}
 	}
+	muteStoreClient()
 	report := sim.Run(ctx, cfg)
 	fmt.Print(report.Summary())
 	if err := c.write(report); err != nil {
@@ -97,6 +99,10 @@ func (c *simCommand) write(report *sim.Report) error {
 	}
 	return os.WriteFile(c.Report, append(encoded, '\n'), 0o644) //nolint:gosec // A report holds no secret.
 }
+
+// muteStoreClient is for commands that break store nodes on purpose. Their own
+// client of the store would otherwise warn of each.
+func muteStoreClient() { slog.SetDefault(slog.New(slog.DiscardHandler)) }
 
 // simClientsCommand is a generator process of `lantern sim`.
 type simClientsCommand struct{}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/rpc"
+	"slices"
 	"sync"
 	"time"
 
@@ -43,6 +44,10 @@ func (d *director) add(index int, at time.Duration) {
 	for range fault.Count {
 		replies, err := ask[string](d.conductor, "Strike", share.Blow{Fault: index})
 		if err != nil {
+			return
+		}
+		if slices.ContainsFunc(replies, func(name string) bool { return name != "" && name != replies[0] }) {
+			d.fail(errors.New("a host missed an add while it was lost, so there can be no more"))
 			return
 		}
 		names = append(names, replies[0])

@@ -19,6 +19,8 @@ const (
 	pollEvery = 250 * time.Millisecond
 	// warmUpPatience is how long the warm-up may go without getting further.
 	warmUpPatience = 20 * time.Second
+	// censusLimit ends a run that has lost a host unplanned.
+	censusLimit = time.Minute
 	// overtime is how long a run may go on so that a late fault is judged.
 	overtime = 5 * time.Second
 )
@@ -207,7 +209,9 @@ func (c *conductor) census(byRoom bool) (load.Census, error) {
 		if m.dispensable {
 			return load.Census{}, nil // It has no clients, and may never answer.
 		}
-		return call[load.Census](c.ctx, m, "Census", byRoom)
+		ctx, cancel := context.WithTimeoutCause(c.ctx, censusLimit, fmt.Errorf("host %d has not answered for %v", m.index, censusLimit))
+		defer cancel()
+		return call[load.Census](ctx, m, "Census", byRoom)
 	})
 	var census load.Census
 	for _, part := range parts {

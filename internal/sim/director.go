@@ -75,13 +75,11 @@ func (d *director) play() {
 
 // act starts faults that have the same time.
 func (d *director) act(faults []int, s survey) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
+	chosen := d.chooseAll(faults, s)
 	at := d.now()
 	var adds []int
 	for _, index := range faults {
-		fault := d.Scenario.Faults[index]
-		switch fault.Do {
+		switch d.Scenario.Faults[index].Do {
 		case scenario.Add:
 			adds = append(adds, index)
 			continue
@@ -92,31 +90,42 @@ func (d *director) act(faults []int, s survey) {
 			d.upgrades.Add(1)
 		default:
 		}
-		names, settled := d.pick(index, s)
-		if settled {
-			d.reserve(index, names, s)
-		}
 		d.running.Go(func() {
-			names, at := names, at
+			fault, at := d.Scenario.Faults[index], at
+			names, settled := chosen[index]
 			if !settled {
 				names = d.await(index, s)
+				at = d.now()
 			}
 			if fault.MediaAhead > 0 {
 				d.wake(names, s)
 				d.sleepUntil(d.playing, fault.At)
-			}
-			if !settled || fault.MediaAhead > 0 {
 				at = d.now()
 			}
 			d.apply(index, names, at)
 		})
 	}
 	// Every share must number the new processes alike, so adds go one at a time.
-	d.mu.Unlock()
 	for _, index := range adds {
 		d.add(index, at)
 	}
+}
+
+// chooseAll reserves the targets of those faults that need not wait for theirs.
+func (d *director) chooseAll(faults []int, s survey) map[int][]string {
 	d.mu.Lock()
+	defer d.mu.Unlock()
+	chosen := map[int][]string{}
+	for _, index := range faults {
+		if d.Scenario.Faults[index].Target.Which == "" {
+			continue
+		}
+		if names, settled := d.pick(index, s); settled {
+			d.reserve(index, names, s)
+			chosen[index] = names
+		}
+	}
+	return chosen
 }
 
 // wake starts the media of the workers' rooms that have none.

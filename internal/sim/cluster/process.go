@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"sync"
 	"syscall"
 	"time"
@@ -95,6 +96,8 @@ func (p *Process) watch(cmd *exec.Cmd, r *run) {
 	}
 }
 
+var crash = regexp.MustCompile(`^(panic|fatal error|SIG[A-Z]+): `)
+
 // lastWords returns the start of a crash's report, or else the end of the log.
 func (p *Process) lastWords() []byte {
 	const shown = 20
@@ -102,7 +105,7 @@ func (p *Process) lastWords() []byte {
 	lines := bytes.Split(bytes.TrimSpace(log), []byte("\n"))
 	from := max(len(lines)-shown, 0)
 	for i, line := range lines {
-		if bytes.HasPrefix(line, []byte("panic: ")) || bytes.HasPrefix(line, []byte("fatal error: ")) {
+		if crash.Match(line) {
 			from = i
 			break
 		}

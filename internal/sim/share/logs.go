@@ -18,7 +18,7 @@ import (
 
 const (
 	// readEvery is well inside the time for which the store keeps a record, or an empty room.
-	readEvery = 5 * time.Second
+	readEvery = 10 * time.Second
 	readTick  = 100 * time.Millisecond
 	// readBatch bounds the reads in flight, and the logs held at once.
 	readBatch = 64
