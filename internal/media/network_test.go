@@ -93,13 +93,17 @@ func TestDownlinkFallsAndComesBack(t *testing.T) {
 }
 
 func TestALoneTileComesBack(t *testing.T) {
-	c := newCall(1)
-	v := c.join(0)
-	v.watch(1, c.join(0).publish(true, true), 2)
-	for _, step := range []struct{ rate, layer int }{{mbit, 1}, {5 * mbit, 2}} {
-		v.down.Rate = step.rate
-		if c.run(10 * time.Second); v.tiles()[0].layer != step.layer {
-			t.Errorf("at %d bit/s: %+v", step.rate, v.tiles())
+	// At the lower rate video is paused, and with nobody talking nothing is sent at all.
+	for _, low := range []int{mbit, 160_000} {
+		c := newCall(1)
+		v := c.join(0)
+		v.watch(1, c.join(0).publish(false, false), 2)
+		c.run(time.Second)
+		v.down.Rate = low
+		c.run(10 * time.Second)
+		v.down.Rate = 5 * mbit
+		if c.run(12 * time.Second); v.tiles()[0].layer != 2 || v.tiles()[0].usable < 60 || v.tiles()[0].switched+v.tiles()[0].thawed == 0 {
+			t.Errorf("from %d bit/s: %+v", low, v.tiles())
 		}
 	}
 }

@@ -87,6 +87,9 @@ func (e *Estimator) ReadyToRepair(now time.Duration) bool { return e.busy <= now
 // Want says what budget the subscriber's choice would need. While that is more than Budget, the
 // estimator probes from time to time. Call it a few times a second.
 func (e *Estimator) Want(budget int, now time.Duration) {
+	if e.busy == 0 {
+		e.busy = now // the link counts as unused from here, and not since 1970
+	}
 	if e.estimate == 0 || budget <= usable(e.estimate) {
 		e.granted = e.estimate
 	} else if e.calm(now) {
@@ -95,8 +98,12 @@ func (e *Estimator) Want(budget int, now time.Duration) {
 }
 
 // calm reports that feedback is flowing, and that no backlog, here or at the bottleneck,
-// would add to a probe's.
+// would add to a probe's. A link that has lain unused is calm too, or paused video in a silent
+// room would never come back.
 func (e *Estimator) calm(now time.Duration) bool {
+	if now-e.busy > minProbeWait {
+		return true
+	}
 	return (e.busy <= now || now-e.idle < probeLength) &&
 		e.detector.filled == len(e.detector.marks) && e.detector.queue <= shortQueue
 }

@@ -43,7 +43,7 @@ func TestDownlinkFallsAndComesBack(t *testing.T) {
 	}
 }
 
-func TestAFastEnoughLinkIsNeverLimited(t *testing.T) {
+func TestAFastEnoughLinkKeepsItsLayers(t *testing.T) {
 	for name, eachSecond := range map[string]func(c *call, second int){
 		"clean":            func(*call, int) {},
 		"2% loss":          func(c *call, _ int) { c.Loss = 0.02 },
