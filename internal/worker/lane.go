@@ -246,7 +246,11 @@ func (o *owner) addLane(on *loop) *lane {
 	if o.phase == running {
 		l.install()
 	}
-	o.eachLane(func(sibling *lane) { sibling.siblings = append(sibling.siblings, l) })
+	o.eachLane(func(sibling *lane) {
+		if sibling.siblings = append(sibling.siblings, l); sibling.running {
+			sibling.media.ShareKeyframes(sibling.now())
+		}
+	})
 	o.lanes = append(o.lanes, l)
 	return l
 }

@@ -137,6 +137,23 @@ func (r *Room) Mirror(p *Packet, now time.Duration) {
 	}
 }
 
+// ShareKeyframes shares again each keyframe that a slot could still start from,
+// with what followed it. A new Room needs them, since the publisher will not
+// make another so soon.
+func (r *Room) ShareKeyframes(now time.Duration) {
+	for _, m := range r.members {
+		for _, t := range m.tracks {
+			for _, l := range t.layers {
+				for i := l.key; i < l.next && l.keyframe(false, now) != nil; i++ {
+					if p := l.at(i); p != nil {
+						r.host.Share(p)
+					}
+				}
+			}
+		}
+	}
+}
+
 // Asked takes another Room's wish for a keyframe.
 func (r *Room) Asked(track uint32, layer int, urgent bool, now time.Duration) {
 	if t := r.tracks[track]; t != nil && t.publisher != nil {
