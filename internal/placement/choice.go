@@ -79,13 +79,15 @@ func (p *Placer) admit(r *room) *worker {
 func (p *Placer) hasSpare(r *room) bool {
 	var capacity, taken, largestWorker int
 	for _, w := range p.workers {
-		taken += w.seats + w.elsewhere
+		taken += w.taken()
 		if w.alive() && !w.draining() {
 			capacity += w.capacity()
 			largestWorker = max(largestWorker, w.capacity())
 		}
 	}
-	if taken == 0 || 3*(taken+r.seats()) <= 2*capacity {
+	// However many people are announced, a room takes one worker at most.
+	wanted := taken + min(r.seats(), largestWorker)
+	if taken == 0 || 3*wanted <= 2*capacity {
 		return true
 	}
 	spare := p.largestHost()
@@ -95,7 +97,7 @@ func (p *Placer) hasSpare(r *room) bool {
 	if spare == capacity {
 		spare = 0
 	}
-	return taken+r.seats() <= capacity-spare
+	return wanted <= capacity-spare
 }
 
 // largestHost returns the most seats that one host provides.

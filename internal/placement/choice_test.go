@@ -69,6 +69,14 @@ func TestAnnouncedRoomKeepsItsSpace(t *testing.T) {
 	}
 }
 
+func TestAbsurdAnnouncementTakesOneWorker(t *testing.T) {
+	f := newFleet(t, 3)
+	if !f.create("typo", 1, 15_000_000) {
+		t.Fatal("refused")
+	}
+	f.populate(200, 10)
+}
+
 func TestAdmissionKeepsSpareSeats(t *testing.T) {
 	for _, c := range []struct{ workers, perHost, seats int }{
 		{1, 1, testCapacity},

@@ -151,7 +151,7 @@ func (p *Placer) judge(quorum int) {
 		if w.failed == Unreachable {
 			shunned++
 		}
-		if w.failed != "" || !w.observed || w.Closed && w.draining() && len(w.rooms) == 0 {
+		if w.failed != "" || !w.observed || w.exited() {
 			continue
 		}
 		fleet++
@@ -191,11 +191,13 @@ func mass(count, fleet int) bool {
 
 func (w *worker) doubted() bool { return w.Closed || w.Silence >= doubtAfter }
 
+// exited reports whether the worker left at the end of a drain.
+func (w *worker) exited() bool { return w.Closed && w.draining() && len(w.rooms) == 0 }
+
 // silence returns the finding against a worker that the store cannot hear, if
 // there is one. The leader must agree: a worker that it hears can still commit.
 func (p *Placer) silence(w *worker, quorum int) Finding {
-	exited := w.Closed && w.draining() && len(w.rooms) == 0
-	if !w.Lost() || exited || w.identity == nil || p.evidence.guarded(p.now) && w.unlinkedSince.IsZero() {
+	if !w.Lost() || w.exited() || w.identity == nil || p.evidence.guarded(p.now) && w.unlinkedSince.IsZero() {
 		return ""
 	}
 	switch agreed := p.votes(w) >= quorum; {
@@ -264,11 +266,16 @@ func (p *Placer) fail(w *worker, finding Finding) {
 // reconsider puts a failed worker on probation once it is heard again. It keeps
 // the rooms that nobody else could take.
 func (p *Placer) reconsider(w *worker) {
-	// An unreachable worker never stopped its heartbeats, so only time can clear it.
-	if w.Heartbeat == nil || w.doubted() || w.failed == Unreachable && p.now.Sub(w.failedAt) < w.probation {
+	// An unreachable worker never stopped its heartbeats. Only a call could show
+	// that it is well again, so it is the last resort for as long as can be.
+	shunned := w.failed == Unreachable
+	if w.Heartbeat == nil || w.doubted() || shunned && p.now.Sub(w.failedAt) < w.probation {
 		return
 	}
 	w.failed, w.trustedAt = "", p.now.Add(w.probation)
+	if shunned {
+		w.trustedAt = p.now.Add(maxProbation)
+	}
 	for _, r := range w.rooms {
 		if !r.released {
 			delete(p.homeless, r)

@@ -145,13 +145,19 @@ func TestWitnessMissesAnOwnerThatItNeverHeard(t *testing.T) {
 
 func TestClientsCanFailAWorker(t *testing.T) {
 	f := newFleet(t, 3)
-	f.populate(30, 10)
-	f.members[0].lostClients = 50
+	f.populate(300, 10)
+	f.members[0].lostClients = 500
 	f.run(time.Second)
 	f.expectCalm()
-	f.members[0].lostClients = 60
+	f.members[0].lostClients = 600
 	f.emptied(f.members[0])
 	f.expectFindings(Unreachable)
+	// With no clients left to complain it looks well, and idle. That must not draw rooms back.
+	f.members[0].lostClients = 0
+	f.run(maxProbation)
+	if f.expectFindings(Unreachable, Recovered); f.roomsOn(f.members[0]) > 0 {
+		t.Error("it got rooms during its probation")
+	}
 }
 
 func TestClientsCannotFailTheFleet(t *testing.T) {
