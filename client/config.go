@@ -32,7 +32,7 @@ type Config struct {
 	OnJoined func(self uint32, roster *signalpb.Roster)
 	// OnEvent brings the room's changes, each once and in the log's order.
 	OnEvent func(*signalpb.Event)
-	// OnTalkers lists the audio tracks that are being heard.
+	// OnTalkers lists the audio tracks that are being heard, and carry speech.
 	OnTalkers func(tracks []uint32)
 	// OnFrame brings audio frames as they arrive, and each slot's video frames
 	// in an order that a decoder can take. The frame is valid until it returns.

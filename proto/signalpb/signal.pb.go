@@ -1221,7 +1221,7 @@ func (x *Report) GetGapMs() uint32 {
 	return 0
 }
 
-// Talkers lists the audio tracks that are being heard.
+// Talkers lists the audio tracks that are being heard, and carry speech.
 type Talkers struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tracks        []uint32               `protobuf:"varint,1,rep,packed,name=tracks,proto3" json:"tracks,omitempty"`

@@ -187,9 +187,9 @@ func (r *Room) Tick(now time.Duration) {
 	r.Flush(now)
 
 	r.speakers.Expire(now)
-	if seated := r.speakers.Seated(); seated != r.announced {
-		r.announced = seated
-		r.host.Talking(seated)
+	if speaking := r.speakers.Speaking(now); speaking != r.announced {
+		r.announced = speaking
+		r.host.Talking(speaking)
 	}
 }
 

@@ -155,6 +155,17 @@ func (s *Selector) Seated() (tracks [Seats]uint32) {
 	return tracks
 }
 
+// Speaking is Seated without the holders who are only an open microphone. In a small room
+// everybody has a seat, so the seats alone would not show who talks.
+func (s *Selector) Speaking(now time.Duration) (tracks [Seats]uint32) {
+	for i := range s.seats {
+		if peak, lastPeak := s.seats[i].peaks(now); max(peak, lastPeak) >= speech {
+			tracks[i] = s.seats[i].track
+		}
+	}
+	return tracks
+}
+
 // Restore seats the tracks that a predecessor had seated, as if each had just spoken.
 func (s *Selector) Restore(tracks [Seats]uint32, now time.Duration) {
 	*s = Selector{}

@@ -105,3 +105,15 @@ func TestAHolderThatStopsSendingYieldsItsSeat(t *testing.T) {
 		t.Errorf("the seats hold %v", got)
 	}
 }
+
+func TestAnOpenMicrophoneIsSeatedButNotSpeaking(t *testing.T) {
+	var s Selector
+	s.Observe(1, 30, start)
+	s.Observe(2, 70, start)
+	if seated, speaking := s.Seated(), s.Speaking(start+500*ms); seated != [Seats]uint32{1, 2} || speaking != [Seats]uint32{1} {
+		t.Errorf("seated %v, speaking %v", seated, speaking)
+	}
+	if speaking := s.Speaking(start + 2*window); speaking != [Seats]uint32{} {
+		t.Errorf("after a silence, speaking %v", speaking)
+	}
+}

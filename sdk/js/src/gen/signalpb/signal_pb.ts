@@ -600,7 +600,7 @@ export const ReportSchema: GenMessage<Report> = /*@__PURE__*/
   messageDesc(file_signalpb_signal, 13);
 
 /**
- * Talkers lists the audio tracks that are being heard.
+ * Talkers lists the audio tracks that are being heard, and carry speech.
  *
  * @generated from message lantern.signal.Talkers
  */
