@@ -2,6 +2,7 @@ import { LanternError } from "./errors.js";
 import { GateThread, type Observation } from "./gate/thread.js";
 import type { Event } from "./gen/signalpb/room_pb.js";
 import type { Attached } from "./gen/signalpb/signal_pb.js";
+import { LipSync } from "./lipsync.js";
 import { Media } from "./media.js";
 import { draft, type Peer } from "./peer.js";
 import { Publisher } from "./publisher.js";
@@ -40,6 +41,7 @@ export class Call {
   readonly #urls: string[];
   readonly #videoSlots: number;
   readonly #gate: GateThread;
+  readonly #lipSync = new LipSync(this.roster.tracks);
   #attached = false;
 
   constructor(
@@ -101,6 +103,7 @@ export class Call {
     this.publisher.close();
     this.viewer.close();
     this.speakers?.close();
+    this.#lipSync.close();
     this.#gate.close();
     this.emit("state", "closed");
     this.emit("closed", this.leaving ? undefined : error);
@@ -137,6 +140,7 @@ export class Call {
     for (const [slot, receiver] of peer.receivers.entries()) this.#gate.guard(receiver, slot);
     this.speakers?.connect(peer.receivers);
     this.viewer.connect(peer.receivers.slice(audioSlots));
+    this.#lipSync.connect(peer.receivers);
     this.publisher.connect(peer);
   }
 
@@ -177,6 +181,7 @@ export class Call {
   #observe(observation: Observation): void {
     switch (observation.kind) {
       case "carrying":
+        this.#lipSync.carrying(observation.slot, observation.track);
         if (observation.slot >= audioSlots)
           this.viewer.carrying(observation.slot - audioSlots, observation.track);
         break;

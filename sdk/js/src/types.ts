@@ -83,7 +83,7 @@ export interface RoomEvents {
   unpublished: [track: Track];
   muted: [track: Track];
   message: [message: Message];
-  /** The ids of the participants who are being heard. */
+  /** The ids of the participants who are speaking. */
   talkers: [participants: number[]];
   /** The room has a new owner. `seamless` tells a drain from a failure. */
   handoff: [owner: Owner, seamless: boolean];

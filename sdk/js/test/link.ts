@@ -9,6 +9,10 @@ const queueMs = 200;
 export class Link {
   cut = false;
   downlinkBitrate = Number.POSITIVE_INFINITY;
+  /** Added to the downlink alone, which is enough to lengthen the round trip. */
+  delayMs = 0;
+  /** The share of the downlink's datagrams that are lost. */
+  loss = 0;
   readonly #sockets: Socket[] = [];
   readonly #ports = new Map<number, number>();
   readonly #queue: { due: number; deliver(): void }[] = [];
@@ -49,12 +53,13 @@ export class Link {
     const now = performance.now();
     const headers = 28;
     const start = Math.max(now, this.#queue.at(-1)?.due ?? 0);
-    if (this.cut || start - now > queueMs) return;
+    if (this.cut || start - now > queueMs || Math.random() < this.loss) return;
     this.#queue.push({ due: start + ((bytes + headers) * 8000) / this.downlinkBitrate, deliver });
     this.#drain();
   }
 
   #drain(): void {
-    while (this.#queue[0] && this.#queue[0].due <= performance.now()) this.#queue.shift()?.deliver();
+    const now = performance.now();
+    while (this.#queue[0] && this.#queue[0].due + this.delayMs <= now) this.#queue.shift()?.deliver();
   }
 }

@@ -12,7 +12,7 @@ import {
 export interface Camera extends PublishOptions {
   width: number;
   fps: number;
-  /** Noise makes the encoder use all the bits that it is allowed. */
+  /** Much motion makes the encoder use all the bits that it is allowed. */
   busy?: boolean;
 }
 
@@ -40,9 +40,15 @@ function stampedPicture({ width, fps, busy }: Camera): MediaStreamTrack {
       pen.fillStyle = (word >>> cell) & 1 ? "#fff" : "#000";
       pen.fillRect((cell * width) / cells, 0, width / cells, height / 4);
     }
-    for (let blot = 0; blot < (busy ? 60 : 2); blot++) {
-      pen.fillStyle = `hsl(${Math.random() * 360} 60% ${Math.random() * 100}%)`;
-      pen.fillRect(Math.random() * width, (0.25 + Math.random()) * height, width / 20, width / 20);
+    pen.fillStyle = "#234";
+    pen.fillRect(0, height / 4, width, height);
+    for (let ball = 1; ball <= (busy ? 40 : 3); ball++) {
+      const [x, y] = [
+        Math.sin((stamp / 9000) * Math.sqrt(ball) + ball),
+        Math.cos(stamp / 1500 + ball * ball),
+      ];
+      pen.fillStyle = `hsl(${ball * 47} 60% 55%)`;
+      pen.fillRect(width * (0.48 + 0.45 * x), height * (0.6 + 0.3 * y), width / 24, width / 24);
     }
   }, 1000 / fps);
   return track;

@@ -1,4 +1,5 @@
-// Prints a line a second: a publisher's climb to its full rate, and a viewer's downlink falling and rising.
+// Prints a line a second: a publisher's climb to its full rate, a viewer's downlink falling and
+// rising, and how well a talker's lips and voice agree.
 import { onTestFinished, test } from "vitest";
 import { Link } from "./link.js";
 import { Participant, sleep, total } from "./participant.js";
@@ -51,16 +52,38 @@ test.each(engines)("%s behind a downlink of 5, then 1, then 5 Mbit/s", async (en
       concealed: total(audio, (slot) => slot.concealedSamples) / 48,
       lost: total(audio, (slot) => slot.packetsLost),
     };
-    // Both estimates are on the worker's clock, by way of its sender reports.
-    const skew =
-      (video?.estimatedPlayoutTimestamp ?? Number.NaN) - (audio[0]?.estimatedPlayoutTimestamp ?? Number.NaN);
     if (second > -2) {
       console.log(
         `${engine} ${second} s at ${link.downlinkBitrate / 1e6}: ${video?.frameWidth} px, ${now.frames - before.frames} frames,`,
-        `audio lost ${now.lost - before.lost}, concealed ${Math.round(now.concealed - before.concealed)} ms,`,
-        `video ahead by ${Math.round(skew)} ms`,
+        `audio lost ${now.lost - before.lost}, concealed ${Math.round(now.concealed - before.concealed)} ms`,
       );
     }
     before = now;
+  }
+});
+
+test.each(engines)("%s keeps lips in sync on a clean link, then at 150 ms with 3% loss", async (engine) => {
+  const link = new Link();
+  onTestFinished(() => link.close());
+  const { bob } = await pair(`lips ${engine}`, "chromium", engine, link);
+  const lead = () =>
+    bob.page.evaluate(() => {
+      // The worker stamps every slot with the time of capture, on one clock that counts from 1970.
+      const [audio = 0, video = 0] = (["audio", "video"] as const).map((kind) => {
+        const receivers = probe.connections[0]?.getReceivers().filter(({ track }) => track.kind === kind);
+        const [played] = receivers?.flatMap((receiver) => receiver.getSynchronizationSources()) ?? [];
+        const rate = kind === "audio" ? 48 : 90;
+        return ((Math.round((played?.timestamp ?? 0) * rate) - (played?.rtpTimestamp ?? 0)) | 0) / rate;
+      });
+      return Math.round(video - audio);
+    });
+  for (const conditions of [
+    { delayMs: 0, loss: 0 },
+    { delayMs: 150, loss: 0.03 },
+  ]) {
+    Object.assign(link, conditions);
+    const leads = [];
+    while (leads.length < 20) leads.push(await sleep(1000).then(lead));
+    console.log(`${engine}, ${JSON.stringify(conditions)}: sound is ahead by ${leads.join(" ")} ms`);
   }
 });
