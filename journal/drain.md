@@ -1,0 +1,37 @@
+# The lossless drain
+
+## The problem
+
+Planned moves outnumber crashes by far, and a crash takeover costs every viewer a keyframe and some
+200 ms. The aim for a drain is 100 ms, no lost packet and no keyframe. Chromium waits up to 265 ms
+before its first ICE check, so the clients cannot be moved at the moment of the cut.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Treat it as a crash | A keyframe for everybody, and Chromium's wait is in the gap |
+| Hand the state over through the log | Puts a commit inside the cut, and media in the store |
+| Both workers forward for a while | Two owners of one stream's indexes, and of its layer switches |
+| **A gift from worker to worker, then a relay** | Chosen |
+
+The claim commits first and brings no new blocks. The successor replays the log and derives its keys
+while the old owner still forwards, so the cut lasts only as long as the gift takes to cross.
+
+## Details that took thought
+
+- **The cut does not wait for the end of a frame.** One early browser trial froze when a cut fell
+  inside a frame, but that trial also jumped the sequence number. With exact state a frame that
+  straddles the cut is just consecutive packets, and in a room of paced publishers there is no moment
+  when all are between frames.
+- **Slots map packets by segments, not by a table of what was sent.** A segment is a few offsets, and
+  gives a late packet or a retransmission its numbers by arithmetic. So a slot's whole state is some
+  tens of bytes, and the successor can answer NACKs for packets that it never sent.
+- **A room on several loops is cut in two rounds.** First all lanes stop receiving; then each exports.
+  With one round, a packet shared by one lane could reach another after its export, and be lost.
+- **The successor may know more than the old owner**, as entries can commit unheard. So the gift is
+  laid over the log's state piece by piece, and whatever does not fit falls back on a keyframe or a roll.
+- **The wait for a gift is 400 ms, not 100.** The old owner forwards for nearly all of that wait, so
+  a short one buys nothing unless it has also crashed, and turns a slow dial into a lossy handoff.
+- **A publisher's set of active layers survives the handoff.** We first had each epoch start with all
+  layers on, which would have cost keyframes on every drain.
