@@ -1,10 +1,11 @@
 // Package ledger keeps a chain of batches in etcd.
 //
 // The chain is etcd's own revision history. The batch that follows the one at
-// revision R is the next write to key R mod 256. So one comparison, that this
-// key has not been written since R, fences off every writer that has missed a
-// batch. Nothing is ever deleted: trimming the chain is a compaction, which has
-// only these few keys to walk and visits only the batches that it drops.
+// revision R is the next write to key R mod 256. Every batch also touches a head
+// key, so one comparison, that the head has not moved since R, fences off every
+// writer that has missed a batch. Nothing is ever deleted: trimming the chain is
+// a compaction, which has only these few keys to walk and visits only the
+// batches that it drops.
 package ledger
 
 import (
@@ -19,6 +20,9 @@ import (
 
 // slots is more than one only because etcd searches a key's revisions one by one.
 const slots = 256
+
+// head has no value, because etcd loads the value of any key that it compares.
+var head = []byte("lantern/head")
 
 var (
 	// ErrTrimmed means that the next batch is gone. The ledger has gone back to
@@ -68,13 +72,12 @@ func (l *Ledger) Next(ctx context.Context) ([]byte, error) {
 // Append commits a batch directly after the last one. After any error but
 // ErrFenced the batch may still commit, until another has taken its place.
 func (l *Ledger) Append(ctx context.Context, batch []byte) error {
-	key := l.key()
 	response, err := l.server.Txn(ctx, &pb.TxnRequest{
 		Compare: []*pb.Compare{{
-			Key: key, Target: pb.Compare_MOD, Result: pb.Compare_LESS,
+			Key: head, Target: pb.Compare_MOD, Result: pb.Compare_LESS,
 			TargetUnion: &pb.Compare_ModRevision{ModRevision: l.last + 1},
 		}},
-		Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key, Value: batch}}}},
+		Success: []*pb.RequestOp{put(head, nil), put(l.key(), batch)},
 	})
 	if err != nil {
 		return err
@@ -94,6 +97,10 @@ func (l *Ledger) Trim(ctx context.Context, revision int64) error {
 		return nil
 	}
 	return err
+}
+
+func put(key, value []byte) *pb.RequestOp {
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key, Value: value}}}
 }
 
 func (l *Ledger) advance(revision int64) { l.last, l.scanned = revision, revision }
