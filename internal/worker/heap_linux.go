@@ -2,6 +2,8 @@ package worker
 
 import (
 	"runtime"
+	"strings"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -17,6 +19,11 @@ const hugeHeap = 2 << 30
 // The runtime has no setting for this, but it reuses freed address space first,
 // and the advice stays with the addresses.
 func preferHugePages() {
-	_ = unix.Madvise(make([]byte, hugeHeap), unix.MADV_HUGEPAGE) // A kernel without them is only slower.
+	// Unlike make, a Builder never zeroes. make does, all of it, if its first page was in use before.
+	var space strings.Builder
+	space.Grow(hugeHeap)
+	space.WriteByte(0)
+	heap := unsafe.Slice(unsafe.StringData(space.String()), hugeHeap) //nolint:gosec // Within the Builder's capacity, and never read.
+	_ = unix.Madvise(heap, unix.MADV_HUGEPAGE)                        // A kernel without them is only slower.
 	runtime.GC()
 }
