@@ -17,8 +17,8 @@ const (
 	standingFor = time.Second
 
 	// Loss over the tolerated share adds up, and is overload once it passes lossAlarm packets. Less
-	// is tolerated on a busy link, where it is more likely spill than noise, and behind a long queue
-	// a single loss counts in full. Capping each interval's part makes the alarm take three, so
+	// is tolerated on a busy link, where it is more likely spill than noise, and behind a long
+	// queue any loss counts in full. Capping each interval's part makes the alarm take three, so
 	// that one burst is never enough.
 	idleLoss  = 0.1
 	busyLoss  = 0.025
@@ -36,8 +36,9 @@ type detector struct {
 	base  time.Duration // the delay with no queue, plus the offset between the clocks
 	floor time.Duration // the least delay of the open interval
 	queue time.Duration // at the bottleneck, as last seen
-	// blamed is what is left of the queue at the last overload. If that was really a longer
-	// route, it must not make every later loss look like spill.
+	// blamed is the delay that loss is judged against: the base, or what is left of the delay at the
+	// last overload. A queue that was taken for a longer route is still suspect once it spills, and
+	// a longer route that was taken for a queue is blamed only once.
 	blamed time.Duration
 	marks  [4]mark       // the ends of the last intervals, newest last
 	filled int           // how many of them are valid
@@ -53,7 +54,8 @@ type detector struct {
 
 type mark struct {
 	progress
-	queue time.Duration
+	// The least delay of the interval, over the base and over what is blamed.
+	queue, suspect time.Duration
 }
 
 // observe takes each newly reported arrival. On overload it returns the rate that the link
@@ -61,23 +63,24 @@ type mark struct {
 func (d *detector) observe(at progress, now time.Duration) (capacity int, overloaded bool) {
 	delay := at.arrived - at.sent
 	if !d.started || (delay-d.base).Abs() > clockStep {
-		*d = detector{base: delay, started: true}
+		*d = detector{base: delay, blamed: delay, started: true}
 	}
-	d.base, d.floor = min(d.base, delay), min(d.floor, delay)
+	d.base, d.blamed, d.floor = min(d.base, delay), min(d.blamed, delay), min(d.floor, delay)
 	if at.sent < d.resume {
 		return 0, false
 	}
 	last := d.marks[len(d.marks)-1]
 	if d.filled == 0 {
-		d.push(mark{at, delay - d.base}, delay)
+		d.push(mark{at, delay - d.base, delay - d.blamed}, delay)
 		return 0, false
 	}
 	if at.sent-last.sent < interval {
 		return 0, false
 	}
-	m := mark{at, d.floor - d.base}
+	m := mark{at, d.floor - d.base, d.floor - d.blamed}
 	d.push(m, delay)
-	d.base += min((at.sent-last.sent)/driftDivisor, m.queue)
+	drift := (at.sent - last.sent) / driftDivisor
+	d.base, d.blamed = d.base+drift, d.blamed+drift
 
 	var since progress
 	switch {
@@ -90,14 +93,14 @@ func (d *detector) observe(at progress, now time.Duration) (capacity int, overlo
 			return 0, false
 		}
 	}
-	*d = detector{base: d.base, queue: m.queue, blamed: m.queue, started: true, resume: now}
+	*d = detector{base: d.base, queue: m.queue, blamed: d.base + m.queue, started: true, resume: now}
 	return at.rateSince(since), true
 }
 
 func (d *detector) push(m mark, delay time.Duration) {
 	copy(d.marks[:], d.marks[1:])
 	d.marks[len(d.marks)-1], d.filled = m, min(d.filled+1, len(d.marks))
-	d.floor, d.queue, d.blamed = delay, m.queue, min(d.blamed, m.queue)
+	d.floor, d.queue = delay, m.queue
 }
 
 func (d *detector) queueGrows() bool {
@@ -110,12 +113,12 @@ func (d *detector) lossPersists(last, m mark) bool {
 		d.lossy = m.progress
 	}
 	tolerated := idleLoss
-	if m.queue > d.blamed+busyQueue {
+	if m.suspect > busyQueue {
 		tolerated = busyLoss
 	}
 	excess := float64(m.lost-last.lost) - tolerated*float64(m.packets-last.packets)
-	if m.queue > d.blamed+longQueue {
-		excess *= lossCap
+	if excess > 0 && m.suspect > longQueue {
+		excess = lossCap
 	}
 	d.excessLoss = max(0, d.excessLoss+min(excess, lossCap))
 	return d.excessLoss > lossAlarm
@@ -134,7 +137,7 @@ func (d *detector) queueStands(m mark) (since progress, overloaded bool) {
 	case first.queue == 0 || m.queue < first.queue-3*noise || m.queue > d.marks[2].queue+shortQueue: // new, draining, or a step
 		d.standing = m
 	case m.sent-first.sent >= standingFor:
-		spills := m.queue > d.blamed+busyQueue && float64(m.lost-first.lost) > busyLoss*float64(m.packets-first.packets)
+		spills := m.suspect > busyQueue && m.lost > first.lost+1
 		if grew := m.sent-d.level > standingFor/2; grew || spills {
 			d.standing = m
 			return first.progress, spills || m.queue > longQueue

@@ -84,6 +84,20 @@ func TestFindsTheCapacity(t *testing.T) {
 	}
 }
 
+// A queue that fills in one step and stays level looks like a longer route, until it spills.
+func TestABarelyFullLinkIsNoticedAtItsFirstLosses(t *testing.T) {
+	for seed := range uint64(seeds) {
+		c := newCall(seed)
+		c.run(3 * time.Second)
+		c.Rate, c.Drained = 2_950_000, c.now+160*ms
+		c.run(1500 * ms)
+		c.Rate = 2_880_000
+		if got := c.run(5 * time.Second); c.Estimate() == 0 && got.overflowed >= 5 {
+			t.Errorf("seed %d: estimate %d after %+v", seed, c.Estimate(), got)
+		}
+	}
+}
+
 func TestPacingKeepsKeyframesOutOfAudiosWay(t *testing.T) {
 	for _, queue := range []time.Duration{100 * ms, 200 * ms} {
 		var overflowed, audioLost [2]int
