@@ -18,13 +18,14 @@ import (
 )
 
 var (
-	benchFor  = flag.Duration("store.for", 80*time.Second, "how long BenchmarkPeak runs")
-	benchRate = flag.Int("store.rate", 200_000, "changes a second in BenchmarkPeak")
+	benchFor     = flag.Duration("store.for", 80*time.Second, "how long BenchmarkPeak runs")
+	benchWorkers = flag.Int("store.workers", peakWorkers, "workers in BenchmarkPeak; rooms and changes go in proportion")
 )
 
 const (
 	peakWorkers = 300
 	peakRooms   = 40_000
+	peakRate    = 200_000
 )
 
 // offer plays the busiest hour until the returned function is called. Changes
@@ -97,10 +98,10 @@ func quantile(times []time.Duration, q float64) float64 {
 // BenchmarkPeak runs one shard of three processes at the busiest hour's load.
 func BenchmarkPeak(b *testing.B) {
 	s, c := startProcesses(b)
-	workers := s.populate(peakWorkers, peakRooms)
+	workers := s.populate(*benchWorkers, peakRooms**benchWorkers/peakWorkers)
 	before := s.inspect()
 	leader := c.Process(before.GetLeader())
-	stop := offer(b.Context(), workers, *benchRate)
+	stop := offer(b.Context(), workers, peakRate*len(workers)/peakWorkers)
 	began := time.Now()
 	leadingBefore, followingBefore, _ := usage(b, c, leader.Name)
 	var waits []time.Duration
@@ -159,7 +160,7 @@ func BenchmarkQuiet(b *testing.B) {
 func BenchmarkTakeover(b *testing.B) {
 	s, c := startProcesses(b)
 	workers := s.populate(peakWorkers, peakRooms)
-	defer offer(b.Context(), workers, *benchRate)()
+	defer offer(b.Context(), workers, peakRate)()
 	time.Sleep(32 * time.Second) // Every room gets a snapshot and a tail.
 	b.ReportMetric(0, "ns/op")
 
