@@ -63,11 +63,12 @@ type mark struct {
 // Log returns the room's log from a position, or from the oldest one kept. The
 // result is for sending: its records appear once it has been marshalled and parsed.
 func (r *Room) Log(from uint64, withSnapshot bool) *logpb.Log {
-	log := &logpb.Log{Room: r.Name, Claim: r.Claim, First: min(max(from, r.first), r.End+1)}
+	log := &logpb.Log{Room: r.Name, Claim: r.Claim}
 	if withSnapshot {
 		log.Snapshot, log.SnapshotPosition = r.snapshot, r.snapshotPosition
-		log.First = min(log.GetFirst(), r.snapshotPosition+1)
+		from = min(from, r.snapshotPosition+1)
 	}
+	log.First = min(max(from, r.first), r.End+1)
 	log.ProtoReflect().SetUnknown(slices.Clip(r.from(log.GetFirst())))
 	return log
 }

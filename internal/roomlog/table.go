@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"iter"
 	"maps"
+	"math"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -95,6 +96,9 @@ func (t *Table) Apply(batch []byte) error {
 
 func (t *Table) applyOp(r *reader) error {
 	kind, name, end := r.number(), r.bytes(), r.number()
+	if end > math.MaxInt64 {
+		return errDamaged
+	}
 	room := t.rooms[string(name)]
 	if room == nil {
 		room = &Room{Name: string(name), End: end, first: end + 1}
