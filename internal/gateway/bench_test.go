@@ -13,11 +13,12 @@ import (
 )
 
 // BenchmarkHandoff times a failover's share in the gateway: from the store's
-// word on 150 rooms until all their 2,000 clients have an Attached. The fakes
-// and the clients run in the same process, and are in the figure.
+// word that 150 rooms have moved to five workers until all their 2,000 clients
+// have an Attached. The fakes and the clients run in the same process, and are
+// in the figure.
 func BenchmarkHandoff(b *testing.B) {
 	const rooms, clients = 150, 2000
-	r := newRig(b, 2)
+	r := newRig(b, 5)
 	names := make([]string, rooms)
 	var told sync.WaitGroup
 	for i := range clients {
@@ -33,13 +34,18 @@ func BenchmarkHandoff(b *testing.B) {
 		}()
 	}
 	route := &signalpb.Route{Addresses: []string{"192.0.2.1:40000"}, IceUfrag: "ufragufrag", Fingerprint: make([]byte, 32), Ssrcs: make([]uint32, 12)}
-	for i := 1; b.Loop(); i++ {
+	for _, w := range r.workers {
+		go func() {
+			for s := range w.inbox {
+				if s.GetAttach() != nil {
+					s.tell(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Attached{Attached: &signalpb.Attached{Route: route}}})
+				}
+			}
+		}()
+	}
+	for b.Loop() {
 		told.Add(clients)
-		w := r.workers[i%2]
-		r.store.move(w, names...)
-		for range clients {
-			(<-w.inbox).tell(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Attached{Attached: &signalpb.Attached{Route: route}}})
-		}
+		r.store.spread(r.workers, names...)
 		told.Wait()
 	}
 }

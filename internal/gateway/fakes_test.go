@@ -147,13 +147,15 @@ func (s *fakeStore) publish(d *clusterpb.Directory) {
 	}
 }
 
-// move gives rooms to a worker in one commit.
-func (s *fakeStore) move(to *fakeWorker, names ...string) {
+func (s *fakeStore) move(to *fakeWorker, name string) { s.spread([]*fakeWorker{to}, name) }
+
+// spread deals rooms out to workers in one commit.
+func (s *fakeStore) spread(to []*fakeWorker, names ...string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	news := new(clusterpb.Directory)
-	for _, name := range names {
-		news.Rooms = append(news.Rooms, s.claim(name, to.who))
+	for i, name := range names {
+		news.Rooms = append(news.Rooms, s.claim(name, to[i%len(to)].who))
 	}
 	s.publish(news)
 }

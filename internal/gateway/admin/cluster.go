@@ -31,12 +31,14 @@ func (c *call) status() (proto.Message, error) {
 		for _, node := range shard.GetNodes() {
 			s.Nodes = append(s.Nodes, &adminpb.Node{Name: node.GetName(), Voting: node.GetVoting(), Reachable: node.GetReachable()})
 		}
+		for _, w := range shard.GetWorkers() {
+			status.Rooms += w.GetRooms()
+			status.Participants += w.GetParticipants()
+		}
 		status.Shards = append(status.Shards, s)
 	}
 	for _, w := range workers(shards) {
 		status.Workers[w.GetState()]++
-		status.Rooms += w.GetRooms()
-		status.Participants += w.GetParticipants()
 	}
 	return status, nil
 }
@@ -75,7 +77,7 @@ func (c *call) namedWorkers() ([]*adminpb.Worker, error) {
 
 // workers adds up the shards' views. The worst state that any of them sees counts.
 func workers(shards []*clusterpb.Shard) []*adminpb.Worker {
-	byID := map[uint64]*adminpb.Worker{}
+	byID, running := map[uint64]*adminpb.Worker{}, map[uint64]uint32{}
 	for _, shard := range shards {
 		for _, seen := range shard.GetWorkers() {
 			hello, beat := seen.GetHello(), seen.GetHeartbeat()
@@ -88,6 +90,7 @@ func workers(shards []*clusterpb.Shard) []*adminpb.Worker {
 				}
 				byID[who.GetId()] = w
 			}
+			running[who.GetId()] = beat.GetRooms()
 			w.Rooms += seen.GetRooms()
 			w.Participants += seen.GetParticipants()
 			if seen.GetFailed() {
@@ -95,6 +98,12 @@ func workers(shards []*clusterpb.Shard) []*adminpb.Worker {
 			} else if w.GetState() == Ready && (seen.GetDraining() || beat.GetStopping()) {
 				w.State = Draining
 			}
+		}
+	}
+	for id, w := range byID {
+		if w.GetState() == Draining {
+			// A room that has moved still needs its old owner to relay for a moment.
+			w.Rooms = max(w.GetRooms(), running[id])
 		}
 	}
 	return slices.SortedFunc(maps.Values(byID), func(a, b *adminpb.Worker) int {
