@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"context"
 	"fmt"
 	"sync"
 	"testing"
@@ -26,7 +27,7 @@ func BenchmarkHandoff(b *testing.B) {
 		c, _ := r.seat(names[i%rooms], uint32(i+1))
 		go func() {
 			for {
-				if _, _, err := c.ws.Read(b.Context()); err != nil {
+				if _, _, err := c.ws.Read(context.Background()); err != nil {
 					return
 				}
 				told.Done()

@@ -124,6 +124,17 @@ func TestAClientThatStopsReadingIsCutOffAloneAndCanResume(t *testing.T) {
 	reader.quiet()
 }
 
+func TestARosterLargerThanTheBacklogGetsThrough(t *testing.T) {
+	r := newRig(t, 1)
+	c := r.join("r", false)
+	s := r.workers[0].next()
+	roster := &signalpb.Roster{Position: 10, Metadata: strings.Repeat("x", 8<<20)}
+	s.tell(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Attached{Attached: &signalpb.Attached{Participant: 1, Roster: roster}}})
+	s.deliver(11, "news")
+	c.attached()
+	c.feedTo(11)
+}
+
 func TestNewsForACrowdIsCoalescedInOrder(t *testing.T) {
 	r := newRig(t, 1)
 	callers, sessions := make([]*caller, 40), make([]session, 40)

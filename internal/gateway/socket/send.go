@@ -11,9 +11,9 @@ import (
 )
 
 const (
-	// MaxBacklog is how far a client may fall behind before it is cut off. A
-	// single larger message, such as a big roster, is let through.
-	MaxBacklog = 4 << 20
+	// maxBacklog is how far a client may fall behind before it is cut off. The
+	// next message does not count, so that a roster of any size gets through.
+	maxBacklog = 4 << 20
 	// writeTimeout is how long a client may take over one message, on top of a
 	// second for each slowestRate bytes.
 	writeTimeout = 10 * time.Second
@@ -112,7 +112,7 @@ func (s *Socket) push(i item) {
 
 // admit reports whether more may be queued, and cuts off a client that is too far behind.
 func (s *Socket) admit() bool {
-	if !s.ending && s.backlog > MaxBacklog {
+	if !s.ending && len(s.queue) > 0 && s.backlog-s.queue[0].size() > maxBacklog {
 		s.lagged = true
 		s.abort()
 		s.schedule(0)
