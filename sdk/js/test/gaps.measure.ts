@@ -42,25 +42,23 @@ const cases = [
   { name: "kill just after a keyframe", fault: "kill", limit: 2000, afterKeyframe: true },
 ] as const;
 
-/** Has every viewer subscribe anew, which makes each publisher send a keyframe, and waits for the first. */
+/** Has every viewer subscribe anew, and returns when the publishers have just been asked for a keyframe. */
 async function provokeKeyframes(call: Participant[]): Promise<void> {
   const hide = (hidden: boolean) =>
     Promise.all(
-      call.map(({ page }) =>
-        page.$$eval("video", (all, h) => all.map((v) => v.toggleAttribute("hidden", h)), hidden),
-      ),
+      call.map(({ page }) => page.$eval("video", (video, on) => video.toggleAttribute("hidden", on), hidden)),
     );
+  const asked = async (publisher: Participant) =>
+    total(await publisher.stats<RTCOutboundRtpStreamStats>("outbound-rtp", "video"), (s) => s.pliCount ?? 0);
   await hide(true);
   await sleep(1000);
-  const now = Date.now();
+  const before = await Promise.all(call.map(asked));
   await hide(false);
-  const started = async (viewer: Participant) =>
-    Object.values(await viewer.shown(now)).some((frames) =>
-      frames.some(({ captured = 0 }) => captured > now),
-    );
-  await expect
-    .poll(async () => (await Promise.all(call.map(started))).every(Boolean), { interval: 5 })
-    .toBe(true);
+  await Promise.all(
+    call.map((each, index) =>
+      expect.poll(() => asked(each), { interval: 1 }).toBeGreaterThan(before[index] ?? 0),
+    ),
+  );
 }
 
 test.each(cases)("$name", async ({ name, fault, limit, ...rest }) => {
@@ -80,9 +78,9 @@ test.each(cases)("$name", async ({ name, fault, limit, ...rest }) => {
   for (let trial = 0; trial < trials; trial++) {
     await rig.cluster.whole();
     await sleep(300 * Math.random()); // Out of step with the browsers' timers.
-    if ("afterKeyframe" in rest) await provokeKeyframes(call);
     const before = await Promise.all(call.map(counts));
     const worker = (await call[0]?.worker()) ?? "";
+    if ("afterKeyframe" in rest) await provokeKeyframes(call).then(() => sleep(50 + 100 * Math.random()));
     const at = fault ? await rig.cluster.dev.fault(fault, worker, fault === "pause" ? 1500 : 1) : Date.now();
     await sleep(unrelatedMs);
     for (const [index, row] of rows.entries()) {
