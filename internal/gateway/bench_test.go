@@ -46,7 +46,7 @@ func BenchmarkHandoff(b *testing.B) {
 	}
 	for b.Loop() {
 		told.Add(clients)
-		r.store.spread(r.workers, names...)
+		r.store.move(names, r.workers...)
 		told.Wait()
 	}
 }

@@ -170,7 +170,7 @@ func TestAGatewayStartedInAnOutageServesResumes(t *testing.T) {
 	must(t, err)
 	must(t, second.Ready(t.Context()))
 	must(t, l.Process("g1").Drain())
-	c.closed(signalpb.Error_CODE_RESUME)
+	c.evicted("stopping")
 
 	l.url = second.URL()
 	c = c.resume(l.url)

@@ -147,10 +147,8 @@ func (s *fakeStore) publish(d *clusterpb.Directory) {
 	}
 }
 
-func (s *fakeStore) move(to *fakeWorker, name string) { s.spread([]*fakeWorker{to}, name) }
-
-// spread deals rooms out to workers in one commit.
-func (s *fakeStore) spread(to []*fakeWorker, names ...string) {
+// move deals rooms out to workers in one commit.
+func (s *fakeStore) move(names []string, to ...*fakeWorker) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	news := new(clusterpb.Directory)

@@ -67,7 +67,7 @@ func TestSilentConnectionsAreClosed(t *testing.T) {
 	mute := dial(t, r.url)
 	idle, _ := r.seat("r", 1)
 	mute.closed(signalpb.Error_CODE_INVALID)
-	idle.closed(signalpb.Error_CODE_RESUME)
+	idle.evicted("silent")
 	if got := r.workers[0].next(); got.GetDetach() == nil {
 		t.Errorf("the worker got %v", got)
 	}

@@ -17,7 +17,7 @@ func TestHandoffCarriesThePositionAndTheHighestSSRCs(t *testing.T) {
 	c.next()
 	locates := r.store.locates.Load()
 
-	r.store.move(r.workers[1], "r")
+	r.store.move([]string{"r"}, r.workers[1])
 	s := r.workers[1].next()
 	a := s.GetAttach()
 	if a.GetEpoch() != firstEpoch+1 || a.GetParticipant() != 5 || a.GetPosition() != 14 || a.GetAdmission() != nil ||
@@ -68,7 +68,7 @@ func TestAJoinThatWasPassedOnBecomesARetry(t *testing.T) {
 	second := r.workers[0].next()
 	second.conn.Close()
 	third := r.workers[0].next()
-	r.store.move(r.workers[1], "r")
+	r.store.move([]string{"r"}, r.workers[1])
 	fourth := r.workers[1].next()
 	for _, s := range []session{second, third, fourth} {
 		if !s.GetAttach().GetAdmission().GetRetry() || s.GetSession() <= first.GetSession() {
@@ -118,7 +118,7 @@ func TestANewEraSendsClientsToJoinAgain(t *testing.T) {
 	r.store.newEra()
 	c.closed(signalpb.Error_CODE_REJOIN)
 	c.resume(r.url).closed(signalpb.Error_CODE_REJOIN)
-	r.store.move(r.workers[0], "r")
+	r.store.move([]string{"r"}, r.workers[0])
 	c.resume(r.url).closed(signalpb.Error_CODE_REJOIN)
 }
 
@@ -157,7 +157,7 @@ func TestStoppingSendsClientsElsewhere(t *testing.T) {
 	joining := r.join("r", false)
 	r.workers[0].next()
 	go r.stop()
-	c.closed(signalpb.Error_CODE_RESUME)
+	c.evicted("stopping")
 	if m, err := joining.receive(); err == nil {
 		t.Errorf("a join that may yet commit was answered with %v", m)
 	}

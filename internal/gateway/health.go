@@ -148,7 +148,7 @@ func (g *gateway) evictStranded() {
 			continue
 		}
 		s.room.mu.Lock()
-		if s.session == 0 || s.worker.lost() {
+		if !s.live || s.worker.lost() {
 			s.evict(cutOffMessage)
 		}
 		s.room.mu.Unlock()

@@ -94,7 +94,7 @@ func TestATicketNewerThanTheDirectoryWins(t *testing.T) {
 	r.store.mu.Lock()
 	r.store.conns = r.store.conns[len(r.store.conns)-1:]
 	r.store.mu.Unlock()
-	r.store.move(r.workers[1], "r")
+	r.store.move([]string{"r"}, r.workers[1])
 	r.workers[1].next().accept(2)
 	ahead.attached()
 
@@ -120,10 +120,10 @@ func TestAGatewayCutOffFromTheStoreKeepsOnlyWhomItCanServe(t *testing.T) {
 		t.Fatalf("a join that another gateway could grant got %v", m)
 	}
 	s.detach()
-	moved.closed(signalpb.Error_CODE_RESUME)
+	moved.evicted("cannot reach the store")
 	other.quiet()
 	r.workers[0].silent.Store(true)
-	other.closed(signalpb.Error_CODE_RESUME)
+	other.evicted("cannot reach the store")
 }
 
 func TestAGatewayThatHearsNobodyTakesNoClients(t *testing.T) {
@@ -131,7 +131,7 @@ func TestAGatewayThatHearsNobodyTakesNoClients(t *testing.T) {
 	c, _ := r.seat("r", 1)
 	r.workers[0].silent.Store(true)
 	r.store.silent.Store(true)
-	c.closed(signalpb.Error_CODE_RESUME)
+	c.evicted("cannot reach the store")
 	if _, response, err := websocket.Dial(t.Context(), r.url+"/v1/signal", nil); err == nil || response.StatusCode != http.StatusServiceUnavailable { //nolint:bodyclose // The library closes it.
 		t.Errorf("a new connection got %v, %v", response, err)
 	}

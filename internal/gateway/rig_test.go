@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net/http"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -253,6 +254,14 @@ func (c *caller) closed(want signalpb.Error_Code) *signalpb.Error {
 		c.t.Fatalf("got %v after closed", m)
 	}
 	return m.GetClosed()
+}
+
+// evicted checks the reason too, since any connection gets a RESUME if it idles for long enough.
+func (c *caller) evicted(why string) {
+	c.t.Helper()
+	if got := c.closed(signalpb.Error_CODE_RESUME).GetMessage(); !strings.Contains(got, why) {
+		c.t.Fatalf("sent away because %s", got)
+	}
 }
 
 // quiet shows that the gateway has handled all that was sent, and had nothing to say.
