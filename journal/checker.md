@@ -68,7 +68,7 @@ the one request a tick that a viewer with no picture also needed.
 | First version | What it did | Now |
 | --- | --- | --- |
 | A source is allowed from when it is due to *this* participant | A newcomer got a 151 ms old frame of a talker who had just stopped: one false `wrong_media` in 15 million packets | A source is allowed for a second after it stops |
-| Up to three talkers are due from their first frame | With three, a newcomer waits for a seat to be freed, and gaps of 170 to 233 ms were charged to unrelated faults | With no seat spare, a talker is due once selected. The wait is real, and `docs/networks.md` states it |
+| Up to three talkers are due from their first frame | With three, a newcomer waits for a seat to be freed, and gaps of 170 to 233 ms were charged to unrelated faults | With no seat spare, a talker is due once selected. The wait is real all the same: about 100 ms of its first word is lost |
 | A sender is due from the instant that it starts | Flawless audio over 40 ms paths scored 102 ms at each change of talker | The emulated delay is taken off that first wait |
 | All the generator's lag within a gap excuses it | Steady lags of a few tens of milliseconds "explained" 261 ms of a 277 ms gap that was the worker's bug | Only the longest single stall does |
 | Only joins into a room with media are timed | Groups with `delay` had no join time at all | All are, less any wait for a first sender |
@@ -98,5 +98,5 @@ We expected most from the layout, and got nothing. A longer tick delays each ans
 keyframe request, and so lengthens the gaps being measured. Fewer threads would make a handoff's
 signalling queue in the generator.
 
-Without media, 12,384 sessions making 4,400 changes a second took 2.9 cores and 75 KiB each, through a
+With the default collector setting and no media, 12,384 sessions making 4,400 changes a second took 2.9 cores, and 77 KiB each, through a
 join burst and a kill. A third of that CPU is Go's scheduler waking for single messages.

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/credentials"
+	"github.com/lanternwork/lantern/internal/hugepage"
 	"github.com/lanternwork/lantern/internal/link"
 	"github.com/lanternwork/lantern/internal/ops"
 	"github.com/lanternwork/lantern/internal/room"
@@ -59,7 +60,9 @@ func Run(ctx context.Context, cfg Config) error {
 	defer background.Wait()
 	defer end()
 
-	preferHugePages()
+	// Huge pages also shorten a kill: the kernel frees a process's pages before
+	// it closes its sockets, and only then does the store hear of it.
+	hugepage.Prefer(2 << 30)
 	w, err := newWorker(cfg.Name, cfg.Credentials)
 	if err != nil {
 		return err

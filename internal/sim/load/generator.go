@@ -7,6 +7,7 @@ import (
 	"net/rpc"
 	"net/url"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -14,6 +15,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternwork/lantern/internal/hugepage"
 	"github.com/lanternwork/lantern/internal/sim/check"
 	"github.com/lanternwork/lantern/internal/sim/load/poll"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -23,7 +25,9 @@ const (
 	// packetsPerLoop keeps a loop about half busy.
 	packetsPerLoop = 60_000
 	// heapPerPerson is a generous guess.
-	heapPerPerson = 256 << 10
+	heapPerPerson = 512 << 10
+	// gcPercent spends memory on fewer collections, each of which holds the loops up.
+	gcPercent = 250
 	// warmUpGap spaces the joins of those who are there from the start.
 	warmUpGap = 2500 * time.Microsecond
 )
@@ -91,7 +95,8 @@ func (g *generator) Start(job Job, _ *struct{}) error {
 			initial, largest = append(initial, r), max(largest, plan.Size)
 		}
 	}
-	preferHugePages(people * heapPerPerson)
+	hugepage.Prefer(people * heapPerPerson)
+	debug.SetGCPercent(gcPercent)
 	for range min((packets+dormant)/packetsPerLoop+1, runtime.GOMAXPROCS(0)) {
 		poller, err := poll.New(g.origin)
 		if err != nil {
