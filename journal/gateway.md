@@ -16,7 +16,7 @@ figure is one run, so differences of a tenth mean little.
 The gateway holds the whole directory and a link to every worker, and attaches a room's clients to
 the new owner itself. Telling clients to resume would add a round trip to each of them. Asking the
 store for each room would put reads on the path at the worst moment; a room whose owner is lost asks
-only after about 0.4 s without news.
+only after about 0.6 s without news.
 
 `BenchmarkHandoff` moves 150 rooms and 2,000 clients to five workers in 11 ms, on 2 cores or on 8.
 That includes the fake store, the fake workers and the clients' reads. With one successor it took 13 to
