@@ -5,16 +5,22 @@ BUF           := .tools/buf-v1.75.0
 PLATFORMS     := linux/amd64 linux/arm64 darwin/amd64 darwin/arm64
 VERSION       ?= $(shell git describe --tags --always --dirty)
 
-# These start clusters of real processes, so they run one at a time, with the machine to themselves.
-CLUSTER_TESTS = $(shell go list -test -f '{{if .ForTest}}{{range .Imports}}{{if eq . "github.com/lanternwork/lantern/internal/sim/cluster/clustertest"}}{{$$.ForTest}} {{end}}{{end}}{{end}}' ./... | tr ' ' '\n' | sort -u)
+# How many things run at once: one for every 8 cores.
+JOBS ?= $(shell echo $$(( ($$(nproc 2>/dev/null || sysctl -n hw.ncpu) + 7) / 8 )))
+
+# The packages whose tests start clusters of real processes.
+CLUSTER_TESTS = $(shell go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | awk '/ .*clustertest/ {print $$1}')
 
 .PHONY: build test lint check-generated cross test-unit test-portable test-cluster test-faults test-sdk test-browser generate release clean
-.NOTPARALLEL:
 
 build:
-	CGO_ENABLED=0 go build -trimpath -o bin/lantern ./cmd/lantern
+	CGO_ENABLED=0 go build -trimpath -buildvcs=auto -o bin/lantern ./cmd/lantern
 
-test: lint check-generated cross test-unit test-portable test-cluster test-faults test-sdk test-browser
+# What keeps the CPU busy comes first, so that it cannot disturb what watches the clock.
+test:
+	$(MAKE) -j $(JOBS) lint check-generated cross test-unit test-portable test-sdk
+	$(MAKE) test-cluster
+	$(MAKE) -j $(JOBS) test-faults test-browser
 
 lint: $(GOLANGCI_LINT)
 	go vet -tags faults ./...
@@ -35,7 +41,7 @@ test-portable:
 	go test -race -tags portable ./internal/udp
 
 test-cluster:
-	go test -race -p 1 -count 1 -timeout 20m $(CLUSTER_TESTS)
+	go test -race -p $(JOBS) -count 1 -timeout 20m $(CLUSTER_TESTS)
 
 # Without the race detector, whose slowness would itself break the promises.
 test-faults:
@@ -56,7 +62,7 @@ release:
 	set -e; for platform in $(PLATFORMS); do \
 		name=lantern-$(VERSION)-$${platform%/*}-$${platform#*/}; \
 		CGO_ENABLED=0 GOOS=$${platform%/*} GOARCH=$${platform#*/} \
-			go build -trimpath -ldflags=-s -o dist/$$name/lantern ./cmd/lantern; \
+			go build -trimpath -buildvcs=true -ldflags=-s -o dist/$$name/lantern ./cmd/lantern; \
 		cp -R $(wildcard README.md LICENSE deploy docs scenarios) dist/$$name; \
 		tar -C dist -czf dist/$$name.tar.gz $$name; \
 		rm -r dist/$$name; \
