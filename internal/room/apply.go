@@ -6,10 +6,11 @@ import (
 	"maps"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
-	"google.golang.org/protobuf/proto"
 )
 
 // rememberedCommands is how many admin commands a repeat is recognised among.

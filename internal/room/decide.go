@@ -6,10 +6,11 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
-	"google.golang.org/protobuf/proto"
 )
 
 // The functions here return the entry that a wish comes to, and change

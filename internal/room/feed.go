@@ -3,9 +3,10 @@ package room
 import (
 	"fmt"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
-	"google.golang.org/protobuf/proto"
 )
 
 // EventOf returns what feeds show of a record, or nil for bookkeeping.

@@ -11,10 +11,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/pion/dtls/v3"
 	"github.com/pion/dtls/v3/pkg/protocol"
 	"github.com/pion/transport/v5/packetio"
+
+	"github.com/lanternwork/lantern/internal/media/index"
 )
 
 const (

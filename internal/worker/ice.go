@@ -6,8 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/udp"
 	"github.com/pion/stun/v4"
+
+	"github.com/lanternwork/lantern/internal/udp"
 )
 
 const (

@@ -4,11 +4,12 @@ import (
 	"hash/crc32"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
-	"google.golang.org/protobuf/proto"
 )
 
 const (

@@ -1,10 +1,11 @@
 package worker
 
 import (
-	"github.com/lanternwork/lantern/internal/media/forward"
-	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/lanternwork/lantern/internal/media/forward"
+	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
 var (

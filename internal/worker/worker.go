@@ -14,10 +14,11 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/lanternwork/lantern/internal/webhook"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
-	"google.golang.org/protobuf/proto"
 )
 
 // attachPatience is how long an Attach waits for the Assign that it outran.

@@ -5,9 +5,10 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/pion/rtp"
+
 	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/internal/room"
-	"github.com/pion/rtp"
 )
 
 const (

@@ -7,8 +7,9 @@
 package index
 
 import (
-	"github.com/lanternwork/lantern/proto/logpb"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/proto/logpb"
 )
 
 // Slots are numbered: the worker's own RTCP, then audio, then video.
