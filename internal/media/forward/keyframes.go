@@ -15,8 +15,11 @@ const (
 	// answerTime is how long, beyond the round trip, a publisher takes to answer:
 	// a frame's interval and its encoding.
 	answerTime = 45 * time.Millisecond
-	// After this many unanswered requests the rest come at calmSpacing.
-	eagerAsks = 8
+	// After unanswered requests for this long, the rest come at calmSpacing.
+	eagerSpan = time.Second
+	// A successor cannot know when a publisher's throttle ends, so it asks with
+	// every frame. The throttle itself absorbs those that cross the keyframe.
+	takeoverRetry = 30 * time.Millisecond
 
 	// backfillSpan covers the 300 ms after a keyframe in which a browser ignores
 	// requests for another.
@@ -49,8 +52,11 @@ func (l *layer) requestKeyframe(urgent bool, now time.Duration) {
 	if l.asks > 0 && now-l.askedSince >= retry {
 		l.fetchKeyframe(now)
 	}
-	if l.asks >= eagerAsks {
+	switch {
+	case l.asks > 0 && now-l.askedSince > eagerSpan:
 		retry = calmSpacing
+	case l.key == 0 && now-l.track.room.started < eagerSpan:
+		retry = takeoverRetry
 	}
 	if l.key != 0 && now-l.keyArrived < spacing || now-l.asked < retry {
 		return
@@ -66,7 +72,8 @@ func (l *layer) requestKeyframe(urgent bool, now time.Duration) {
 
 // fetchKeyframe beats the publisher's throttle after a crash. A request is
 // ignored only if a keyframe went to the old owner a moment ago, and then that
-// keyframe is still in the publisher's history. So ask for those packets again.
+// keyframe may still be in the publisher's history. So ask for those packets
+// again. A browser has forgotten those that transport feedback acknowledged.
 func (l *layer) fetchKeyframe(now time.Duration) {
 	if l.backfill == 0 || l.key != 0 {
 		return

@@ -91,9 +91,10 @@ func (l *layer) keep(p *Packet, now time.Duration) *Packet {
 	if kept.Index >= p.Index {
 		return nil
 	}
-	payload := append(kept.Payload[:0], p.Payload...)
+	buffer := kept.Payload[:0]
 	*kept = *p
-	kept.Payload, kept.info = payload, codec.Inspect(l.track.info.Codec, payload)
+	buffer = append(buffer, p.Payload...)
+	kept.Payload, kept.info = buffer, codec.Inspect(l.track.info.Codec, buffer)
 	l.next = max(l.next, p.Index+1)
 	if kept.info.Key && p.Index > l.key {
 		l.key, l.keyArrived, l.asks = p.Index, now, 0

@@ -171,7 +171,7 @@ func (m *Member) Hear(now time.Duration) {
 	m.live, m.due = true, now
 	if m.connected == 0 {
 		m.connected = now
-		m.reports.start(m.id, now)
+		m.startReports(now)
 		if m.probes > 0 {
 			m.takeOver(now)
 		}

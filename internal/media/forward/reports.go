@@ -28,9 +28,9 @@ type reports struct {
 	uncoveredSince time.Duration
 }
 
-// start spreads members over the interval, as a takeover starts them together.
-func (r *reports) start(id uint32, now time.Duration) {
-	r.reportDue = now + reportInterval/4 + time.Duration(id%64)*reportInterval/128
+// startReports spreads members over the interval, as a takeover starts them together.
+func (m *Member) startReports(now time.Duration) {
+	m.reportDue = now + reportInterval/4 + time.Duration(m.id%64)*reportInterval/128
 }
 
 func (m *Member) arrived(sequence uint16, now time.Duration) {

@@ -75,11 +75,12 @@ func (m *Member) roll(now time.Duration) {
 	news := false
 	for i := index.FirstAudio; i < len(m.slots); i++ {
 		s := &m.slots[i]
-		if s.indexes.Newest() != s.indexes.SSRC() || !s.indexes.Low() {
+		switch {
+		case s.indexes.Newest() != s.indexes.SSRC() || !s.indexes.Low():
 			s.lowSince = 0
-		} else if s.ready(now) {
+		case s.ready(now):
 			news = s.indexes.Reserve() != s.indexes.SSRC() || news
-		} else {
+		default:
 			m.rollDue = now
 			m.wake(now)
 		}

@@ -33,8 +33,8 @@ const (
 	// rollover count right (RFC 3711 section 3.3.1).
 	reach = 1<<15 - 1
 
-	// An owner logs a participant's transport-wide sequence number each time it
-	// has advanced by TransportStep, so a successor must skip somewhat more.
+	// TransportStep is how far a participant's transport-wide sequence number
+	// advances before its owner logs it, so a successor must skip somewhat more.
 	TransportStep = 4096
 	transportJump = TransportStep + TransportStep/2
 )
