@@ -1,0 +1,83 @@
+# The simulator's cluster and runner
+
+The promises are about processes that die, stall and lose their network, so the simulator runs the
+real binary, one process a node. This entry is about how it does that on a developer's machine,
+without root, and on many machines, without running remote commands. [checker.md](checker.md) is
+about judging. Figures are from one 32-core machine that was busy with other work.
+
+## Isolating a process without a firewall
+
+| Option | Outcome |
+| --- | --- |
+| Firewall rules or network namespaces | Need privileges, and Linux. Not tried. |
+| Attach a drop-all filter to the child's sockets | Linux only, and a socket opened a moment later escapes. Not tried. |
+| A proxy for each pair of processes | Works for the store's addresses, which are flags. But a worker advertises one address to all gateways, and etcd's members share one list of peers. |
+| A proxy for each listener, and look up who dialled | Chosen. |
+
+A cut proxy stops copying, closes included, and resumes on the heal. That is how TCP behaves under
+loss; closing the connection would have handed the failure detector its easy case.
+
+The dialler is found among the isolated process's sockets. We took that look-up for instant. With a
+storm's 12,000 other sockets on the machine and a load average over 90 it took about 1.5 s, and the
+cut came that much after the recorded time. A report showed a claim 1,782 ms after an isolation that
+had lasted 833 ms, while the store's log showed 310 ms of silence. Links are now traced 2 s ahead of the
+fault, and the same scenario reports 289 ms. A second slip had the same root: the isolation's length
+was counted from the end of the look-up, so a 500 ms blip lasted 790 ms, crossed the 750 ms after which
+the store counts as unavailable, and caused refusals.
+
+Media is dropped at the clients' own sockets, since a UDP proxy would add its cost to every packet.
+
+## Leaving nothing behind
+
+Linux can signal a child when its parent dies, but macOS cannot, and neither removes files. Two
+shells wait on pipes from the parent instead: one kills the servers' process group, and one removes
+the folder. A test kills the parent while a child is paused, and finds the ports free and the folder gone.
+
+A free port found by binding port 0 comes from the range of outgoing sockets, so a client can take it
+while its node is down. Ports come from below that range. Each is reserved by holding the same number
+in the other protocol, which needs no lock file and ends with the process.
+
+## How many loops
+
+The first rule gave the workers half of the cores. It was wrong both ways. `zombie.yaml` ran five
+loops a worker for 10,000 packets a second, and `crash-storm.yaml` left ten loops for 750,000 once a
+worker was gone. Loops are now sized from the scenario: one for each 40,000 packets a second, with one
+worker missing.
+
+## Many machines
+
+An agent that runs what it is sent would be the least code, and a remote shell on every load-test
+machine. Instead every host has the scenario and derives its own part. Host 0 sends only readiness, a
+start time, and "fault 3 falls on w17"; the timers and the restart are the share's own. One machine is
+the case of one share over an in-memory pipe, so every run exercises this code.
+
+A room's clients share a process, so gaps and delays never compare two clocks. Only the start of
+measured time crosses hosts, by the quickest of 16 round trips.
+
+A machine that the operator destroys would count as a needless move, unless the timeline knows. The
+operator's timing is good to seconds at best, so a `lose` fault takes its time from 10 ms pings. On five
+loopback hosts, a stopped host gave a p99 gap of 335 ms and a killed one 94 ms.
+
+With 300 workers and 6,000 people on the one machine, workers used 12 cores and the store 2.9, over a
+run that killed 13 workers and upgraded all. Killing 12 at once gave a p99 gap of 119 ms. Waves of 50
+restarts starved the generator, and the run was void.
+
+## What random scenarios found
+
+The shipped scenarios passed before any of these was known. They came from `--random` and from
+scenarios written to corner what it hinted at.
+
+| Symptom | Cause |
+| --- | --- |
+| Audio gaps of 370 to 1,050 ms, with two talkers and no fault | A talker who had stopped sending kept its loudness, and so its seat, for up to 1.2 s. |
+| Video gaps of about 565 ms, 5 s into an outage | The demand for layers followed subscriptions that were proposed but not committed. |
+| Rare video gaps of 200 to 530 ms | One timer served all of a track's layers, so lowering the top one cut a middle one that was still playing. We suspected the bandwidth estimator, and changes of store leader; logging each late start of a slot showed the layer itself had gone quiet. |
+| Refusals with a quorum, and a gap of 4.1 s | A gateway cut off from the store took that for an outage, and kept its clients. |
+| 2,290 MiB for the workers of 197 people | The runtime sometimes zeroed the address space that a worker sets aside for huge pages: 9 starts in 120. |
+
+Two kinds of draw failed by definition, and the generator now avoids them. Both involve participants
+without media, whose gap runs to the STUN answer. A browser's wait of up to 265 ms is alone over a
+drain's 200 ms (seed 7: 228 ms). And with no media to miss, a client finds a paused gateway only by a
+request or its 5 s ping, so it follows a failed worker late (seed 12: 2.3 s).
+
+After those changes, seeds 2, 12 and 17 to 47 each passed at the first attempt.
