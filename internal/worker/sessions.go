@@ -1,7 +1,9 @@
 package worker
 
 import (
+	"cmp"
 	"crypto/subtle"
+	"maps"
 	"slices"
 
 	"github.com/lanternwork/lantern/internal/room"
@@ -196,7 +198,7 @@ func (o *owner) unbind(s *session) {
 }
 
 func (o *owner) detachAll() {
-	for s := range o.sessions {
+	for _, s := range slices.SortedFunc(maps.Keys(o.sessions), func(a, b *session) int { return cmp.Compare(a.id, b.id) }) {
 		s.person = nil
 		s.detach()
 	}

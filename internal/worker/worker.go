@@ -10,6 +10,7 @@ package worker
 import (
 	"crypto/tls"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -84,7 +85,8 @@ func (w *worker) sync(shard int) {
 	defer w.mu.Unlock()
 	sync := &clusterpb.Sync{}
 	var held []*owner
-	for _, owners := range w.owners {
+	for _, name := range slices.Sorted(maps.Keys(w.owners)) {
+		owners := w.owners[name]
 		if o := owners[len(owners)-1]; o.shard == shard && !o.revoked.Load() {
 			sync.Holdings = append(sync.Holdings, &clusterpb.Holding{Room: o.name, Epoch: o.epoch})
 			held = append(held, o)
@@ -193,7 +195,7 @@ func (w *worker) expire() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	now := w.now()
-	for room := range w.early {
+	for _, room := range slices.Sorted(maps.Keys(w.early)) {
 		w.dropEarly(room, func(a earlyAttach) bool {
 			late := now-a.since > attachPatience
 			if late {

@@ -96,10 +96,8 @@ func (r *Room) Add(logged *logpb.Member, keys *index.Keys, path Path, now time.D
 	for _, in := range progress.Inbound {
 		m.inbound = append(m.inbound, resumeInbound(in, now))
 	}
-	for _, t := range r.tracks {
-		if t.info.Participant == m.id {
-			m.own(t)
-		}
+	for _, t := range r.tracksOf(m.id) {
+		m.own(t)
 	}
 	for _, sub := range logged.Subscriptions {
 		m.Subscribe(sub)

@@ -9,6 +9,7 @@
 package forward
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -109,11 +110,20 @@ func (r *Room) Unpublish(id uint32) {
 
 // UnpublishAll removes a participant's tracks.
 func (r *Room) UnpublishAll(participant uint32) {
-	for id, t := range r.tracks {
+	for _, t := range r.tracksOf(participant) {
+		r.Unpublish(t.info.Id)
+	}
+}
+
+// tracksOf keeps to one order, so that equal inputs give equal outputs.
+func (r *Room) tracksOf(participant uint32) (tracks []*track) {
+	for _, t := range r.tracks {
 		if t.info.Participant == participant {
-			r.Unpublish(id)
+			tracks = append(tracks, t)
 		}
 	}
+	slices.SortFunc(tracks, func(a, b *track) int { return cmp.Compare(a.info.Id, b.info.Id) })
+	return tracks
 }
 
 // Mute stops or restarts a track, whatever its publisher goes on sending.
