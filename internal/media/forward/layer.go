@@ -25,7 +25,7 @@ type layer struct {
 	track  *track
 	number int
 
-	run   uint32
+	run   uint64
 	next  uint64 // Above the run's highest index; 0 before its first packet.
 	heard time.Duration
 	meter meter
@@ -57,7 +57,7 @@ type upstream struct {
 
 // restart begins a run that does not follow on from the last. Slots notice,
 // and wait for a keyframe.
-func (l *layer) restart(run uint32) {
+func (l *layer) restart(run uint64) {
 	l.run, l.next, l.key = run, 0, 0
 	l.clock, l.losses, l.backfill = clock{}, feedback.Losses{}, 0
 	for i := range l.cache {

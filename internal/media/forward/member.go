@@ -112,6 +112,13 @@ func (r *Room) Add(logged *logpb.Member, keys *index.Keys, path Path, now time.D
 func (m *Member) Begin(logged *logpb.Member, now time.Duration) {
 	slots := logged.Progress.Slots
 	m.sender.Begin(slots)
+	// Other Rooms may still hold a run of an earlier transport, under any number
+	// but those that start from these keys' position.
+	for _, t := range m.tracks {
+		for _, l := range t.layers {
+			l.restart(m.keyedAt << 32)
+		}
+	}
 	if logged.Claims > 0 {
 		m.probes = maxProbes
 	}

@@ -142,7 +142,7 @@ func (r *Room) Mute(id uint32, muted bool) {
 
 // Mirror takes a packet that another Room shared.
 func (r *Room) Mirror(p *Packet, now time.Duration) {
-	if t := r.tracks[p.Track]; t != nil && !t.muted {
+	if t := r.tracks[p.Track]; t != nil && !t.muted && t.publisher == nil {
 		t.accept(p, now)
 	}
 }

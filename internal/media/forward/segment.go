@@ -17,7 +17,7 @@ const (
 // late or is sent again gets the same numbers with no record of its own.
 type segment struct {
 	layer        *layer
-	run          uint32
+	run          uint64
 	in, end, out uint64
 
 	// offset puts timestamps on the room's clock. The frame at origin is stamped

@@ -21,7 +21,7 @@ type Packet struct {
 	Track uint32
 	Layer int
 	// Run changes when the layer's numbering breaks, and Index orders a run.
-	Run   uint32
+	Run   uint64
 	Index uint64
 
 	Timestamp uint32
