@@ -187,12 +187,20 @@ func (o *owner) nextGone(next conn) {
 // fromPrevious takes what clients sent to the old owner's address.
 func (o *owner) fromPrevious(m *clusterpb.Relay) {
 	o.handoff.relayed = o.clock()
-	o.distribute(m, func(p *peer, datagram []byte) { p.receiveMedia(datagram) })
+	o.distribute(m, func(p *peer, datagram []byte) {
+		if p.lane.toPrevious.conn != nil {
+			p.receiveMedia(datagram)
+		}
+	})
 }
 
 // fromNext takes what the successor sends to clients that have not moved.
 func (o *owner) fromNext(m *clusterpb.Relay) {
-	o.distribute(m, func(p *peer, datagram []byte) { p.sendCopy(datagram) })
+	o.distribute(m, func(p *peer, datagram []byte) {
+		if p.lane.toNext.conn != nil {
+			p.sendCopy(datagram)
+		}
+	})
 }
 
 func (o *owner) distribute(m *clusterpb.Relay, handle func(*peer, []byte)) {

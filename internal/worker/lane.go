@@ -89,6 +89,8 @@ func (l *lane) count(change int) {
 
 func (l *lane) install() {
 	l.installed = true
+	// An idle loop has work from now on, so a stall before it wakes counts.
+	l.loop.passed.CompareAndSwap(0, int64(max(l.owner.worker.now(), 1)))
 	l.post(func() { l.loop.add(l) })
 }
 

@@ -169,15 +169,17 @@ func (l *loop) pass() time.Duration {
 // zombie: it drops what it had queued, and waits to hear from each client afresh.
 func (l *loop) advance() (stalled bool) {
 	now := l.worker.now()
-	if stalled = now-l.now > stallTimeout && len(l.lanes) > 0; stalled {
+	passed := time.Duration(l.passed.Swap(int64(max(now, 1))))
+	if stalled = passed != 0 && now-passed > stallTimeout; stalled {
 		stalls.Inc()
 		l.socket.Discard()
 		for _, lane := range l.lanes {
 			lane.media.Silence()
+			// What was relayed here meanwhile is queued input too.
+			lane.toPrevious.conn, lane.toNext.conn = nil, nil
 		}
 	}
 	l.now = now
-	l.passed.Store(int64(max(now, 1)))
 	return stalled
 }
 
