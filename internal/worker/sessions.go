@@ -113,6 +113,9 @@ func (o *owner) welcome(s *session, p *person, position uint64, roster *signalpb
 		position++
 		if r := o.journal.at(position); r.seenBy(p) {
 			s.send(delivery(position, r.event))
+		} else if position == o.journal.committed {
+			// It may have been away when a snapshot brought the other feeds up to date.
+			s.send(delivery(position, nil))
 		}
 	}
 	if len(o.talkers.GetTracks()) > 0 {
