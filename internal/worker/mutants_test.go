@@ -1,0 +1,136 @@
+//go:build mutants
+
+package worker
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+// mutant is the product with one rule left out, and the schedule that shows why
+// the rule is there. Its edits are triples: a file under internal/, a piece of
+// that file, and what replaces the piece.
+type mutant struct {
+	rule, schedule, breaks string
+	edits                  []string
+}
+
+const (
+	blocksGo = "media/index/blocks.go"
+	senderGo = "media/index/sender.go"
+	draftGo  = "roomlog/draft.go"
+)
+
+var mutants = []mutant{
+	// The log.
+	{"the store refuses an old epoch", "AZombieCommitsNothing", "P1|P2", []string{draftGo, " && h.epoch == w.Epoch && h.owner == w.Worker", ""}},
+	{"a repeated append is skipped", "LeadersFallWithCommitsInFlight", "P1", []string{draftGo, "known := h.end + 1 - position", "known := uint64(0)"}},
+	{"nothing is told before it commits", "AnOwnerDiesWithChangesUncommitted", "P1", []string{"worker/journal.go", "o.journal.after(func() {", "func(f func()) { f() }(func() {"}},
+	{"appends are sent again to a new leader", "LeadersFallWithCommitsInFlight", "P1|P6", []string{"worker/owner.go", "o.journal.rewind()", ""}},
+	{"a Sync repairs a lost Assign", "AnAssignIsLostWithItsLeader", "P6", []string{"store/lead/ownership.go", "if !held[name] {", "if !held[name] && t.table.Room(name).End < 4 {"}},
+	{"a counter takes effect once", "RepliesAreLost", "P1", []string{"room/decide.go", " || counter <= m.Counter", ""}},
+	{"a join takes effect once", "AJoinCommitsAndItsOwnerDies", "P1", []string{"worker/sessions.go", "if o.state.Holder(secret) == 0 {", "{"}},
+	{"a join that was passed on is never refused", "ARetriedJoinOvertakesItsFirstAttempt", "P1", []string{"worker/sessions.go", "!admission.Retry && ", ""}},
+	{"an owner stands by its refusals", "ARetriedChangeOvertakesItsFirstAttempt", "P1", []string{"worker/sessions.go", "request.Counter > p.refused && ", ""}},
+	{"changes are refused in an outage", "AnOutageOutlastsEveryBlockAndTimeout", "P7", []string{"worker/sessions.go", "p.refused && o.storeUp()", "p.refused"}},
+	{"timeouts stop in an outage", "AnOutageOutlastsEveryBlockAndTimeout", "P1", []string{"worker/owner.go", "if o.storeUp() {\n\t\t// A long", "{\n\t\t// A long"}},
+	{"history outlives a snapshot", "AClientIsAwayAcrossASnapshotAndACrash", "P2", []string{"worker/journal.go", "KeepFrom: j.first", "KeepFrom: position + 1"}},
+	{"a resume brings an idle feed up to date", "AnIdleClientIsBrieflyAwayAtEverySnapshot", "P2", []string{"worker/sessions.go", "s.send(delivery(position, nil))", ""}},
+	{"a worker starts an epoch once", "AWorkerIsAssignedAnEpochThatItHasRun", "P4", []string{"worker/worker.go", "if claim.GetEpoch() <= w.started[name] {", "if false {"}},
+	{"keys commit before the handshake ends", "AnOwnerDiesBeforeItsKeysCommit", "P1", []string{"worker/people.go", "o.after(func() {\n\t\tp.keyed", "func(f func()) { f() }(func() {\n\t\tp.keyed"}},
+	{"a stream's name commits before it is reported on", "AnOwnerDiesBeforeItLogsAStreamsName", "P6", []string{"media/forward/reports.go", "in.committed && ", ""}},
+
+	// Indexes.
+	{"a crash claim brings new blocks", "EveryWorkerDies", "P4", []string{"room/apply.go", "index.Advance(s.settings, m.Progress)", ""}},
+	{"a stream stays below its ceiling", "AnOwnerDiesWithItsBlocksUsedUp", "P4|P5", []string{senderGo, "min(s.ceiling, s.known+reach, rtpLimit)", "min(s.known+reach, rtpLimit)"}},
+	{"SRTCP has blocks too", "EveryWorkerDies", "P4", []string{blocksGo, "if b := *block; b != nil {\n\t\t\t\tb.Floor", "if b := *block; b != nil && kind(k) != kindRTCP {\n\t\t\t\tb.Floor"}},
+	{"a raise is not used before it commits", "AnOwnerDiesWithItsBlocksUsedUp", "P4|P5", []string{senderGo, "if s.unlogged {", "{"}},
+	{"the jump stays within reach", "TakeoversThatAClientMissesAddUp", "P5", []string{senderGo, "s.known+reach, ", ""}},
+	{"the log keeps what the receiver has", "TakeoversThatAClientFollowsNeverRoll", "P5", []string{senderGo, ", Known: stream.known}", "}"}},
+	{"a successor sends on silent streams", "TakeoversThatAClientFollowsNeverRoll", "P5", []string{"media/forward/member.go", "m.probes--", "if m.probes--; true {\nreturn\n}"}},
+	{"a slot rolls when its block runs out", "AnOutageOutlastsEveryBlockAndTimeout", "P7", []string{"media/forward/member.go", "m.roll(now)", ""}},
+	{"each epoch has its own SSRCs", "OwnerAfterOwnerRollsUnloggedAndDies", "P4|P5", []string{senderGo, "if claims == 0 {", "{"}},
+	{"a first ceiling binds once proposed", "ARolledSlotsFirstCeilingCommitsUnheard", "P4|P5", []string{
+		senderGo, "if s.unlogged {", "if false {",
+		senderGo, "max(s.streams[k].ceiling, (*block).GetCeiling())", "(*block).GetCeiling()",
+	}},
+	{"a slot never goes back to an old SSRC", "OwnerAfterOwnerRollsUnloggedAndDies", "P5", []string{"worker/sessions.go", "case p.outrunBy(attach.Ssrcs):", "case false:"}},
+	{"retransmissions use RTX", "TakeoversThatAClientFollowsNeverRoll", "P4", []string{
+		"media/forward/send.go", "m.transmit(stream, stream.Next(), g.app", "stream != nil && m.transmit(s.indexes.Media(), out, g.app",
+		senderGo, " || !s.free(index)", "",
+	}},
+	{"owners share the store's clock", "TakeoversThatAClientFollowsNeverRoll", "P5", []string{"worker/owner.go", "time.Duration(assign.TimeUs)*time.Microsecond - w.now()", "time.Hour"}},
+
+	// Handoffs.
+	{"the old owner stops before it gives", "ADrainLosesNoFrameAndNeedsNoKeyframe", "P4|P5", []string{
+		"worker/drain.go", "l.cut = true", "",
+		"media/forward/gift.go", "\tm.lose()\n", "",
+		senderGo, "stream.window = startingAt(rtpLimit)", "",
+		senderGo, "s.ssrc = math.MaxUint32", "",
+	}},
+	{"a successor starts where the gift says", "ADrainLosesNoFrameAndNeedsNoKeyframe", "P4", []string{
+		"worker/takeover.go", "if drained {", "if false {",
+		"worker/takeover.go", "if !drained {", "{",
+	}},
+	{"the old owner forwards until it is asked", "ADrainLosesNoFrameAndNeedsNoKeyframe", "P6", []string{"worker/owner.go", "o.enter(replaced)", "o.stop()"}},
+	{"the old owner relays to clients", "ADrainLosesNoFrameAndNeedsNoKeyframe", "P6", []string{"worker/peer.go", "relay.add(p.id, datagram)", ""}},
+	{"the old owner relays from clients", "ADrainLosesNoFrameAndNeedsNoKeyframe", "P6", []string{"worker/peer.go", "p.lane.toNext.add(p.id, datagram)", ""}},
+	{"a successor gives up on a gift", "AGiftNeverComes", "P6", []string{"worker/drain.go", "age > giftTimeout:", "false:"}},
+	{"packets carry their epoch", "EveryWorkerDies", "P3", []string{"media/forward/room.go", "epoch: uint32(epoch)", "epoch: 2"}},
+	{"a stalled worker falls silent", "AZombieThatWakesSendsNothing", "P3", []string{"worker/loop.go", "passed != 0 && now-passed > stallTimeout", "passed < 0"}},
+	{"a stalled worker drops what was relayed", "ASuccessorThatStallsDiscardsWhatWasRelayed", "P3", []string{"worker/loop.go", "lane.toPrevious.conn, lane.toNext.conn = nil, nil", ""}},
+	{"a new transport starts a new run", "APublisherComesBackOnAnotherLoop", "P6", []string{"media/forward/member.go", "l.restart(m.keyedAt << 32)", "_ = l"}},
+	{"old deaths are no mass failure", "ANewLeaderDoesNotTakeOldDeathsForAMassFailure", "P6", []string{"placement/verdict.go", " || w.Lost() && w.Silence > p.now.Sub(p.evidence.began)", ""}},
+}
+
+// TestEachRuleIsNeeded builds each mutant with an overlay, and changes no file.
+func TestEachRuleIsNeeded(t *testing.T) {
+	for _, m := range mutants {
+		t.Run(m.rule, func(t *testing.T) {
+			t.Parallel()
+			binary := m.build(t)
+			// Both runs are meant to fail.
+			out, _ := exec.Command(binary, "-test.run=^Test"+m.schedule+"$").CombinedOutput()
+			broken := regexp.MustCompile("(?:" + m.breaks + ") broken: .*").Find(out)
+			if broken == nil {
+				t.Fatalf("Test%s should find %s broken:\n%s", m.schedule, m.breaks, out)
+			}
+			out, _ = exec.Command(binary, "-test.run=^TestRandomSchedules$", "-test.parallel=1", "-seeds=40").CombinedOutput()
+			t.Logf("%s; %d of 40 random schedules fail", broken, strings.Count(string(out), "--- FAIL: TestRandomSchedules/"))
+		})
+	}
+}
+
+func (m mutant) build(t *testing.T) string {
+	dir, replace := t.TempDir(), map[string]string{}
+	for edit := m.edits; len(edit) > 0; edit = edit[3:] {
+		original, edited := orPanic(filepath.Abs(filepath.Join("..", edit[0]))), filepath.Join(dir, filepath.Base(edit[0]))
+		from := original
+		if replace[original] != "" {
+			from = edited
+		}
+		source := string(orPanic(os.ReadFile(from)))
+		if n := strings.Count(source, edit[1]); n != 1 {
+			t.Fatalf("%s has %q %d times, so this mutant needs an update", edit[0], edit[1], n)
+		}
+		write(t, edited, []byte(strings.Replace(source, edit[1], edit[2], 1)))
+		replace[original] = edited
+	}
+	overlay, binary := filepath.Join(dir, "overlay.json"), filepath.Join(dir, "mutant.test")
+	write(t, overlay, orPanic(json.Marshal(map[string]any{"Replace": replace})))
+	if out, err := exec.Command("go", "test", "-c", "-vet=off", "-overlay", overlay, "-o", binary).CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	return binary
+}
+
+func write(t *testing.T, name string, data []byte) {
+	if err := os.WriteFile(name, data, 0o600); err != nil {
+		t.Fatal(err)
+	}
+}

@@ -1,0 +1,249 @@
+package worker
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/proto/signalpb"
+	"google.golang.org/protobuf/proto"
+)
+
+// simClient is a participant's signalling. It checks what it is told against
+// the committed log, which a real one cannot see.
+type simClient struct {
+	process
+	w    *world
+	room *simRoom
+	name string
+	// watches is whose microphone and camera must keep arriving.
+	watches *simClient
+	tracks  []*simTrack
+
+	conn       *simConn
+	attachment uint32
+	joinSent   bool
+	secret     []byte
+	ticket     []byte
+	id         uint32
+	position   uint64
+	// mark is the epoch gate.
+	mark uint64
+
+	counter   uint64
+	undecided []*simRequest
+	watching  uint32
+	transport *simTransport
+
+	// troubled is until when the client itself is a reason for a gap.
+	troubled time.Duration
+	// played is when each of the watched tracks last brought a packet.
+	played [2]time.Duration
+	// absence is how long the next lost connection stays lost.
+	absence time.Duration
+}
+
+type simRequest struct {
+	counter uint64
+	change  *signalpb.Change
+	sends   int
+	// asked is when it was made, and sent when it was last sent.
+	asked, sent time.Duration
+}
+
+func (w *world) addClient(r *simRoom, publishes bool) *simClient {
+	c := &simClient{w: w, room: r, name: fmt.Sprint(r.name, "/", len(r.clients)+1), troubled: w.now}
+	if publishes {
+		c.tracks = []*simTrack{{client: c}, {client: c, video: true}}
+	}
+	r.clients, w.clients = append(r.clients, c), append(w.clients, c)
+	c.newSecret()
+	c.transport = newTransport(c, 0)
+	c.dial()
+	w.every(100*ms, nil, c.wish)
+	w.every(frameTime, nil, func() { c.transport.tick() })
+	return c
+}
+
+func (c *simClient) trouble(length time.Duration) { c.troubled = max(c.troubled, c.w.now+length) }
+
+func (c *simClient) newSecret() {
+	c.secret, c.joinSent = binary.BigEndian.AppendUint64(make([]byte, room.SecretSize-8), c.w.random.Uint64()), false
+}
+
+func (c *simClient) dial() {
+	g := pick(c.w, c.w.gateways...)
+	near, far := c.w.link(&c.process, &g.process, 6*ms)
+	c.conn, c.attachment = near, 0
+	g.accept(far, c.room.name, c.name)
+	listen(near, c.receive)
+	near.closed = func() {
+		c.attachment = 0
+		c.w.after(c.absence+c.w.upTo(20*ms), nil, c.dial)
+		c.absence = 0
+	}
+	if c.id == 0 {
+		near.Send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Join{Join: &signalpb.Join{
+			Secret: c.secret, Transport: c.transport.description, Retry: c.joinSent,
+		}}})
+		c.joinSent = true
+		return
+	}
+	near.Send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Resume{Resume: &signalpb.Resume{
+		Participant: c.id, Secret: c.secret, Position: c.position, Ticket: c.ticket, Ssrcs: c.transport.route.GetSsrcs(),
+	}}})
+}
+
+func (c *simClient) receive(m *signalpb.ServerMessage) {
+	w := c.w
+	if m.Epoch < c.mark {
+		w.seen["stale messages"]++
+		if feed := m.GetFeed(); feed != nil && len(feed.Events) == 0 {
+			c.feed(feed)
+		} else if feed != nil || m.GetAttached() != nil || m.GetClosed() != nil {
+			c.conn.Close()
+		}
+		return
+	}
+	c.mark = m.Epoch
+	switch kind := m.Kind.(type) {
+	case *signalpb.ServerMessage_Attached:
+		c.attached(kind.Attached)
+	case *signalpb.ServerMessage_Route:
+		c.transport.follow(kind.Route, false)
+	case *signalpb.ServerMessage_Feed:
+		c.feed(kind.Feed)
+	case *signalpb.ServerMessage_Refusal:
+		i := slices.IndexFunc(c.undecided, func(r *simRequest) bool { return r.counter == kind.Refusal.Counter })
+		if i >= 0 && (kind.Refusal.Final || c.undecided[i].sends == 1) {
+			c.refused(c.undecided[i])
+		}
+	case *signalpb.ServerMessage_Closed:
+		code := kind.Closed.Code
+		w.require(code != signalpb.Error_CODE_GONE, "P1", "%s is no longer in its room", c.name)
+		w.require(code == signalpb.Error_CODE_UNAVAILABLE || code == signalpb.Error_CODE_RESUME, "P2", "%s cannot resume: %s", c.name, kind.Closed.Message)
+		if code == signalpb.Error_CODE_UNAVAILABLE {
+			w.seen["joins refused"]++
+			c.room.refuse(joinKey(room.HashSecret(c.secret)))
+			c.newSecret()
+			c.absence = 500 * ms
+		}
+		c.conn.Close()
+	}
+}
+
+func (c *simClient) attached(a *signalpb.Attached) {
+	if c.id == 0 {
+		c.id, c.position = a.Participant, a.Roster.Position
+		c.room.checkRoster(a.Roster)
+	}
+	c.attachment, c.ticket = a.Attachment, a.Ticket
+	for _, r := range c.undecided {
+		c.send(r)
+	}
+	c.transport.follow(a.Route, a.Seamless)
+}
+
+func (c *simClient) feed(feed *signalpb.Feed) {
+	w, events := c.w, feed.Events
+	w.require(feed.First == c.position+1, "P2", "%s is at %d, and its feed goes on at %d", c.name, c.position, feed.First)
+	w.require(feed.Last <= uint64(len(c.room.events)), "P1", "%s is told of position %d, which has not committed", c.name, feed.Last)
+	for c.position < feed.Last && w.broken == "" {
+		want := c.room.events[c.position]
+		if c.position++; !c.sees(want) {
+			continue
+		}
+		if len(events) == 0 || !proto.Equal(events[0], want) {
+			w.require(false, "P2", "%s should see %v, and is sent %v", c.name, want, events)
+			return
+		}
+		if events = events[1:]; want.Actor == c.id {
+			c.decide(want)
+		}
+	}
+	w.require(len(events) == 0, "P2", "%s is sent %v, which is not for it", c.name, events)
+}
+
+func (c *simClient) sees(e *signalpb.Event) bool { return room.Sees(e, c.id, false) }
+
+func (c *simClient) decide(e *signalpb.Event) {
+	for len(c.undecided) > 0 && c.undecided[0].counter < e.Counter {
+		c.refused(c.undecided[0])
+	}
+	if len(c.undecided) > 0 && c.undecided[0].counter == e.Counter {
+		c.w.seen["changes acknowledged"]++
+		c.undecided = c.undecided[1:]
+	}
+	for _, t := range c.tracks {
+		if published := e.GetPublished(); published.GetMid() == t.mid() {
+			t.id = published.Id
+			c.trouble(0)
+		}
+	}
+	if track := e.GetSubscribed().GetTrack(); track != 0 && track != c.watching {
+		c.watching = track
+		c.trouble(0)
+	}
+}
+
+func (c *simClient) refused(r *simRequest) {
+	c.w.seen["changes refused"]++
+	c.room.refuse(requestKey(c.id, r.counter))
+	c.undecided = without(c.undecided, r)
+}
+
+func (c *simClient) submit(change *signalpb.Change) {
+	c.counter++
+	r := &simRequest{counter: c.counter, change: change, asked: c.w.now}
+	c.undecided = append(c.undecided, r)
+	c.send(r)
+}
+
+func (c *simClient) send(r *simRequest) {
+	if c.attachment > 0 {
+		r.sends, r.sent = r.sends+1, c.w.now
+		c.conn.Send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Request{Request: &signalpb.Request{
+			Counter: r.counter, Attachment: c.attachment, Retry: r.sends > 1, Change: r.change,
+		}}})
+	}
+}
+
+// reconnect replaces the transport.
+func (c *simClient) reconnect() {
+	c.w.seen["new transports"]++
+	c.transport = newTransport(c, c.counter+1)
+	c.trouble(0)
+	c.submit(&signalpb.Change{Kind: &signalpb.Change_Reconnect{Reconnect: c.transport.description}})
+}
+
+func (c *simClient) asking(is func(*signalpb.Change) bool) bool {
+	return slices.ContainsFunc(c.undecided, func(r *simRequest) bool { return is(r.change) })
+}
+
+// wish asks again for whatever the call still lacks, and makes small talk.
+func (c *simClient) wish() {
+	if c.attachment == 0 {
+		return
+	}
+	if t := c.transport; t.route == nil && !c.asking(func(m *signalpb.Change) bool { return m.GetReconnect() != nil }) && c.room.refusals[requestKey(c.id, t.counter)] {
+		c.reconnect()
+	}
+	for _, t := range c.tracks {
+		if t.id == 0 && !c.asking(func(m *signalpb.Change) bool { return m.GetPublish().GetMid() == t.mid() }) {
+			c.submit(&signalpb.Change{Kind: &signalpb.Change_Publish{Publish: t.description()}})
+		}
+	}
+	subscribe := &signalpb.Change{Kind: &signalpb.Change_Subscribe{Subscribe: &signalpb.Subscription{Track: c.watches.tracks[1].id}}}
+	switch {
+	case c.watching != c.watches.tracks[1].id && !c.asking(func(m *signalpb.Change) bool { return m.GetSubscribe() != nil }):
+		c.submit(subscribe)
+	case c.w.chatty && c.w.chance(0.3):
+		c.submit(pick(c.w, subscribe,
+			&signalpb.Change{Kind: &signalpb.Change_Message{Message: &signalpb.AppMessage{Topic: fmt.Sprint(c.counter), To: pick(c.w, 0, c.watches.id)}}},
+			&signalpb.Change{Kind: &signalpb.Change_Attributes{Attributes: &signalpb.Attributes{Values: map[string]string{"n": fmt.Sprint(c.counter)}}}},
+			&signalpb.Change{Kind: &signalpb.Change_End{End: &signalpb.End{}}}, // It lacks the grant.
+		))
+	}
+}

@@ -1,0 +1,207 @@
+package worker
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// simGateway follows the directory and carries sessions. It refuses nothing
+// itself, so that every refusal is a worker's.
+type simGateway struct {
+	process
+	w       *world
+	shards  *simShards
+	claims  map[string]*logpb.Claim
+	links   map[*simWorker]*simConn
+	seats   []*simSeat
+	session uint64
+}
+
+type simSeat struct {
+	g      *simGateway
+	client *simConn
+	attach *clusterpb.Attach
+
+	link       *simConn
+	session    uint64
+	live       bool
+	attachment uint32
+	transport  uint64
+}
+
+func (w *world) addGateway() {
+	g := &simGateway{w: w, claims: map[string]*logpb.Claim{}, links: map[*simWorker]*simConn{}}
+	g.session = uint64(len(w.gateways)) << 32
+	g.shards = w.store.connect(&simShards{
+		in: &g.process, hello: &clusterpb.Hello{Gateway: fmt.Sprint("g", len(w.gateways)+1), Shards: 1},
+		onLeader: func(int) {
+			g.shards.Send(0, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Sync{Sync: &clusterpb.Sync{}}})
+		},
+		onMessage: func(_ int, m *clusterpb.FromStore) {
+			for _, r := range w.rooms {
+				for _, o := range m.GetDirectory().GetRooms() {
+					if o.Room == r.name {
+						g.follow(o.Room, &logpb.Claim{Epoch: o.Epoch, Owner: &logpb.Worker{Id: o.Worker}})
+					}
+				}
+			}
+		},
+	})
+	w.every(25*ms, &g.process, g.retry)
+	w.every(100*ms, &g.process, g.report)
+	w.gateways = append(w.gateways, g)
+}
+
+func (g *simGateway) follow(room string, claim *logpb.Claim) {
+	if claim.GetEpoch() <= g.claims[room].GetEpoch() {
+		return
+	}
+	g.claims[room] = claim
+	for _, s := range g.seats {
+		if s.attach.Room == room {
+			s.connect()
+		}
+	}
+}
+
+func (g *simGateway) retry() {
+	for _, s := range g.seats {
+		if !s.link.open() {
+			s.connect()
+		}
+	}
+}
+
+func (g *simGateway) report() {
+	g.shards.Send(0, &clusterpb.ToStore{})
+	for _, r := range g.w.rooms {
+		if g.claims[r.name] == nil {
+			g.shards.Send(0, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Locate{Locate: &clusterpb.Locate{Room: r.name, Create: true}}})
+		}
+	}
+	for _, sw := range g.w.workers {
+		if (sw.dead || sw.paused) && slices.ContainsFunc(g.w.rooms, func(r *simRoom) bool { return r.claim.GetOwner().GetId() == sw.self.Id }) {
+			g.shards.Send(0, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Sighting{Sighting: &clusterpb.Sighting{Worker: sw.self.Id, LinkLost: true}}})
+		}
+	}
+}
+
+func (g *simGateway) linkTo(sw *simWorker) *simConn {
+	if !g.links[sw].open() && !sw.dead {
+		near, far := g.w.link(&g.process, &sw.process, ms)
+		g.links[sw] = near
+		sw.serve(far)
+		listen(near, func(m *clusterpb.FromWorker) {
+			for _, s := range slices.Clone(g.seats) {
+				if slices.Contains(m.Sessions, s.session) {
+					s.hear(m)
+				}
+			}
+		})
+	}
+	return g.links[sw]
+}
+
+// accept serves a client's connection.
+func (g *simGateway) accept(c *simConn, room, identity string) {
+	s := &simSeat{g: g, client: c, attach: &clusterpb.Attach{Room: room}}
+	c.closed = func() {
+		s.link.Send(&clusterpb.ToWorker{Session: s.session, Kind: &clusterpb.ToWorker_Detach{Detach: &clusterpb.Detach{}}})
+		g.seats = without(g.seats, s)
+	}
+	listen(c, func(m *signalpb.ClientMessage) {
+		a := s.attach
+		switch kind := m.Kind.(type) {
+		case *signalpb.ClientMessage_Join:
+			a.Secret, a.Admission = kind.Join.Secret, &clusterpb.Admission{
+				Participant: &signalpb.Participant{Identity: identity}, Grants: &signalpb.Grants{Publish: true, Subscribe: true},
+				Transport: kind.Join.Transport, Retry: kind.Join.Retry,
+			}
+		case *signalpb.ClientMessage_Resume:
+			a.Secret, a.Participant, a.Position, a.Ssrcs = kind.Resume.Secret, kind.Resume.Participant, kind.Resume.Position, kind.Resume.Ssrcs
+			ticket := &logpb.Claim{}
+			mustUnmarshal(kind.Resume.Ticket, ticket)
+			g.follow(room, ticket)
+		case *signalpb.ClientMessage_Request:
+			if s.live && kind.Request.Attachment == s.attachment {
+				s.link.Send(&clusterpb.ToWorker{Session: s.session, Kind: &clusterpb.ToWorker_Request{Request: kind.Request}})
+			}
+			return
+		default:
+			if s.live {
+				s.link.Send(&clusterpb.ToWorker{Session: s.session, Kind: &clusterpb.ToWorker_Confirm{Confirm: m.GetConfirm()}})
+			}
+			return
+		}
+		g.seats = append(g.seats, s)
+		s.connect()
+	})
+}
+
+// connect starts a new session with the newest owner that the gateway knows.
+func (s *simSeat) connect() {
+	s.link, s.session, s.live = nil, 0, false
+	claim := s.g.claims[s.attach.Room]
+	if claim == nil {
+		return
+	}
+	if s.link = s.g.linkTo(s.g.w.workerOf(claim.Owner)); !s.link.open() {
+		return
+	}
+	s.g.session++
+	s.session, s.attach.Epoch = s.g.session, claim.Epoch
+	s.link.Send(&clusterpb.ToWorker{Session: s.session, Kind: &clusterpb.ToWorker_Attach{Attach: s.attach}})
+	if s.attach.Admission != nil {
+		s.attach.Admission.Retry = true
+	}
+}
+
+func (s *simSeat) hear(m *clusterpb.FromWorker) {
+	a := s.attach
+	switch kind := m.Kind.(type) {
+	case *clusterpb.FromWorker_Detach:
+		s.link, s.session, s.live = nil, 0, false
+	case *clusterpb.FromWorker_Delivery:
+		if kind.Delivery.Position <= a.Position {
+			return
+		}
+		feed := &signalpb.Feed{First: a.Position + 1, Last: kind.Delivery.Position}
+		if a.Position = feed.Last; len(kind.Delivery.Event) > 0 {
+			feed.Events = []*signalpb.Event{{}}
+			mustUnmarshal(kind.Delivery.Event, feed.Events[0])
+		}
+		s.client.Send(&signalpb.ServerMessage{Epoch: a.Epoch, Kind: &signalpb.ServerMessage_Feed{Feed: feed}})
+	case *clusterpb.FromWorker_Message:
+		s.g.w.require(kind.Message.Epoch == a.Epoch, "P3", "a message of epoch %d is labelled %d", uint32(a.Epoch), uint32(kind.Message.Epoch))
+		s.pass(kind.Message)
+	}
+}
+
+func (s *simSeat) pass(m *signalpb.ServerMessage) {
+	a, route := s.attach, m.GetRoute()
+	if attached := m.GetAttached(); attached != nil {
+		if a.Admission != nil {
+			a.Admission, a.Participant, a.Position = nil, attached.Participant, attached.Roster.Position
+		}
+		s.attachment++
+		s.live, route = true, attached.Route
+		attached.Attachment, attached.Ticket = s.attachment, mustMarshal(s.g.claims[a.Room])
+	}
+	if route != nil {
+		if s.transport != 0 && s.transport != route.Transport+1 || len(a.Ssrcs) != len(route.Ssrcs) {
+			a.Ssrcs = make([]uint32, len(route.Ssrcs))
+		}
+		s.transport = route.Transport + 1
+		for i, ssrc := range route.Ssrcs {
+			a.Ssrcs[i] = max(a.Ssrcs[i], ssrc)
+		}
+	}
+	if m.GetClosed() != nil {
+		s.g.seats = without(s.g.seats, s)
+	}
+	s.client.Send(m)
+}

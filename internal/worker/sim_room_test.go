@@ -1,0 +1,191 @@
+package worker
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/roomlog"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+	"google.golang.org/protobuf/proto"
+)
+
+const (
+	// Media must be back recovery after a crash, and otherwise never pause for longestGap.
+	recovery   = 2 * time.Second
+	longestGap = 200 * ms
+)
+
+// simRoom is the truth about a room: its whole committed log, and whether any
+// fault excuses a gap in it.
+type simRoom struct {
+	w       *world
+	name    string
+	clients []*simClient
+
+	records []*logpb.Record
+	events  []*signalpb.Event
+	claims  []*logpb.Claim
+	claim   *logpb.Claim
+	claimed time.Duration
+	// decided and refusals hold requests and join secrets, and must never meet.
+	decided, refusals map[string]bool
+	// troubled is until when a fault is the reason for a gap.
+	troubled time.Duration
+}
+
+func requestKey(actor uint32, counter uint64) string {
+	return fmt.Sprintf("request %d of participant %d", counter, actor)
+}
+
+func joinKey(secretHash []byte) string { return fmt.Sprintf("join %.4x", secretHash) }
+
+// received is a log as a peer of the store reads it.
+func received(sent *logpb.Log) *logpb.Log {
+	log := &logpb.Log{}
+	mustUnmarshal(mustMarshal(sent), log)
+	return log
+}
+
+// follow takes what has just committed.
+func (r *simRoom) follow(stored *roomlog.Room) {
+	if stored == nil || stored.End == uint64(len(r.records)) {
+		return
+	}
+	for _, record := range received(stored.Log(uint64(len(r.records))+1, false)).Records {
+		r.records = append(r.records, record)
+		event := orPanic(room.EventOf(uint64(len(r.records)), record))
+		r.events = append(r.events, event)
+		entry := &logpb.Entry{}
+		mustUnmarshal(record.Entry, entry)
+		switch {
+		case record.Claim != nil:
+			r.moved(record.Claim)
+		case event.GetJoined() != nil:
+			r.decide(joinKey(entry.GetCredentials().SecretHash))
+			r.w.reach(joinCommitted, r.name)
+		case entry.GetKeys() != nil:
+			r.w.reach(keysCommitted, r.name)
+		case entry.GetCheckpoint() != nil:
+			r.w.reach(checkpointCommitted, r.name)
+		case event.GetCounter() != 0:
+			r.decide(requestKey(event.Actor, event.Counter))
+		}
+		r.w.require(event.GetLeft() == nil && event.GetEnded() == nil, "P1", "in %s nobody asked for %v", r.name, event)
+	}
+}
+
+func (r *simRoom) decide(key string) {
+	r.w.require(!r.decided[key], "P1", "%s takes effect twice in %s", key, r.name)
+	r.w.require(!r.refusals[key], "P1", "%s was refused in %s, and then commits", key, r.name)
+	r.decided[key] = true
+}
+
+func (r *simRoom) refuse(key string) {
+	r.w.require(!r.decided[key], "P1", "%s has committed in %s, and is refused", key, r.name)
+	r.refusals[key] = true
+}
+
+// compare checks that a new leader's copy adds up to what the whole log does.
+func (r *simRoom) compare(stored *roomlog.Room) {
+	if len(r.records) == 0 {
+		return
+	}
+	var state *room.State
+	err := fmt.Errorf("%s is missing", r.name)
+	if stored != nil {
+		state, err = room.Load(received(stored.Log(0, true)))
+	}
+	r.w.require(err == nil && proto.Equal(state.Snapshot(), r.replay(uint64(len(r.records))).Snapshot()),
+		"P1", "the store's snapshot and tail of %s differ from its log (%v)", r.name, err)
+}
+
+func (r *simRoom) replay(through uint64) *room.State {
+	return orPanic(room.Load(&logpb.Log{First: 1, Records: r.records[:through]}))
+}
+
+func (r *simRoom) checkRoster(roster *signalpb.Roster) {
+	r.w.require(roster.Position <= uint64(len(r.records)) && proto.Equal(roster, r.replay(roster.Position).Roster()),
+		"P1", "a roster of %s is not that of its committed log", r.name)
+}
+
+// mayCarry reports whether a worker owned an epoch, or relays for its owner.
+func (r *simRoom) mayCarry(sw *simWorker, epoch uint32) bool {
+	return slices.ContainsFunc(r.claims, func(c *logpb.Claim) bool {
+		return uint32(c.Epoch) == epoch && (c.Owner.Id == sw.self.Id || c.Cause == logpb.Claim_CAUSE_DRAINED && c.Previous.Id == sw.self.Id)
+	})
+}
+
+func (r *simRoom) moved(claim *logpb.Claim) {
+	w := r.w
+	w.tell("%s goes to %s in epoch %d: %v", r.name, claim.Owner.Name, uint32(claim.Epoch), claim.Cause)
+	w.seen[claim.Cause.String()]++
+	w.require(claim.Epoch > r.claim.GetEpoch(), "P3", "%s repeats epoch %d", r.name, uint32(claim.Epoch))
+	calm := r.calm()
+	r.claims, r.claim, r.claimed = append(r.claims, claim), claim, w.now
+	if claim.Previous == nil || w.store.number == 0 {
+		return
+	}
+	// A verdict on a worker that was hurt but lives may come late, and then costs a handoff.
+	previous, owner := w.workerOf(claim.Previous), w.workerOf(claim.Owner)
+	hurt := !previous.dead && w.now < previous.hurt+5*time.Second
+	drained := claim.Cause == logpb.Claim_CAUSE_DRAINED
+	w.require(drained || hurt || !calm, "P6", "%s is taken from %s, which is healthy", r.name, previous.name)
+	if !owner.healthy() || w.now < owner.hurt+time.Second || hurt && (!drained || w.now < previous.hurt+time.Second) || w.now < w.unsettled {
+		r.trouble(max(w.now, w.unsettled))
+	}
+	w.reach(claimCommitted, r.name)
+}
+
+func (r *simRoom) trouble(until time.Duration) { r.troubled = max(r.troubled, until) }
+func (r *simRoom) calm() bool                  { return r.w.now > r.troubled+recovery }
+
+// handingOver reports that the room may still depend on its last owner.
+func (r *simRoom) handingOver() bool { return r.w.now < r.claimed+time.Second }
+
+// watch holds P6 and P7. The clock for a recovery stops while there is no store,
+// no worker to go to, or a back-off for a room that keeps losing its owners.
+func (r *simRoom) watch() {
+	w := r.w
+	down := w.store.term == nil
+	stuck := down || !slices.ContainsFunc(w.workers, (*simWorker).healthy) || r.claim != nil && w.store.term.Placer.Quarantined(r.name) && r.failing()
+	if stuck && !r.calm() {
+		r.trouble(w.now)
+	}
+	for _, c := range r.clients {
+		if (down || !r.calm()) && w.now <= c.troubled+recovery {
+			c.troubled = max(c.troubled, w.now, r.troubled)
+		}
+	}
+	if !r.calm() {
+		return
+	}
+	promise := "P6"
+	if down {
+		promise = "P7"
+	}
+	for _, c := range r.clients {
+		if w.now <= max(c.troubled, c.watches.troubled)+recovery {
+			continue
+		}
+		w.seen["checks of "+promise]++
+		for i, played := range c.played {
+			w.require(w.now-played < longestGap, promise, "%s has had nothing of track %q since %.3f", c.name, c.watches.tracks[i].mid(), played.Seconds())
+		}
+		for _, request := range c.undecided {
+			asked := request.sends > 0 && (!down || request.asked > w.store.fell+800*ms)
+			w.require(!asked || w.now < max(request.sent, w.unsettled)+recovery || r.cutOff(), promise, "request %d of %s has no answer", request.counter, c.name)
+		}
+	}
+}
+
+// failing reports that the room is between owners.
+func (r *simRoom) failing() bool {
+	o := r.running()
+	return !r.owner().healthy() || o == nil || o.phase != running
+}
+
+// cutOff reports that the owner has lately been without the store, on its own.
+func (r *simRoom) cutOff() bool { return r.w.now < r.owner().hurt+recovery }

@@ -1,0 +1,70 @@
+package worker
+
+import (
+	"flag"
+	"fmt"
+	"log/slog"
+	"maps"
+	"os"
+	"slices"
+	"sync"
+	"testing"
+)
+
+var (
+	firstSeed = flag.Uint64("seed", 0, "the first seed of TestRandomSchedules")
+	seeds     = flag.Uint64("seeds", 24, "how many seeds TestRandomSchedules runs")
+)
+
+func TestMain(m *testing.M) {
+	slog.SetDefault(slog.New(slog.DiscardHandler))
+	os.Exit(m.Run())
+}
+
+// verdict fails the test if a promise broke, or the run missed what it was for.
+func (w *world) verdict(t *testing.T, reached ...string) {
+	t.Helper()
+	if w.broken != "" {
+		t.Fatalf("%s\n%s", w.broken, w.transcript())
+	}
+	for _, what := range reached {
+		if w.seen[what] == 0 {
+			t.Fatalf("the schedule had no %s\n%s", what, w.transcript())
+		}
+	}
+}
+
+// To repeat a failure: go test ./internal/worker -run TestRandomSchedules -seed N -seeds 1.
+func TestRandomSchedules(t *testing.T) {
+	var mu sync.Mutex
+	total := map[string]int{}
+	t.Cleanup(func() {
+		for _, what := range slices.Sorted(maps.Keys(total)) {
+			t.Logf("%10d %s", total[what], what)
+		}
+	})
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			w := randomRun(seed)
+			w.verdict(t, "checks of P6", "changes acknowledged")
+			mu.Lock()
+			defer mu.Unlock()
+			total["virtual seconds"] += int(w.now.Seconds())
+			for what, count := range w.seen {
+				total[what] += count
+			}
+		})
+	}
+}
+
+func TestASeedReplaysExactly(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seeds/4; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			if a, b := randomRun(seed), randomRun(seed); a.digest.Sum64() != b.digest.Sum64() {
+				t.Errorf("two runs differ:\n%s\n\n%s", a.transcript(), b.transcript())
+			}
+		})
+	}
+}

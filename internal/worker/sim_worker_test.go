@@ -1,0 +1,244 @@
+package worker
+
+import (
+	"bytes"
+	"fmt"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/udp"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
+)
+
+// simWorker is a production worker, and what Run would put around it.
+type simWorker struct {
+	process
+	*worker
+	w      *world
+	self   *logpb.Worker
+	shards *simShards
+	actors []*simOwner
+	// awake says which loops are polling.
+	awake []bool
+
+	stopping bool
+	busyAt   time.Duration
+	// hurt is when a fault on it last ended, or will.
+	hurt time.Duration
+	// left holds the transports that had moved on when it woke from a stall.
+	left map[*simTransport]uint64
+}
+
+type simOwner struct {
+	*owner
+	// stepAt is the earliest step that is scheduled, or 0.
+	stepAt time.Duration
+	last   phase
+}
+
+// plainKeys seals nothing, but binds the context as the real thing does.
+type plainKeys struct{}
+
+func (plainKeys) Seal(plain, context []byte) []byte { return slices.Concat(context, plain) }
+
+func (plainKeys) Open(sealed, context []byte) ([]byte, error) {
+	if plain, ok := bytes.CutPrefix(sealed, context); ok {
+		return plain, nil
+	}
+	return nil, fmt.Errorf("sealed for another context than %q", context)
+}
+
+func (w *world) addWorker() *simWorker {
+	number := len(w.workers) + 1
+	self := &logpb.Worker{Id: uint64(number), Name: fmt.Sprint("w", number)}
+	inner, err := newWorker(self.Name, plainKeys{})
+	if err != nil {
+		panic(err)
+	}
+	sw := &simWorker{worker: inner, w: w, self: self, hurt: -time.Hour}
+	born := w.now - w.upTo(time.Hour)
+	sw.now = func() time.Duration { return w.now - born }
+	sw.launch = func(o *owner) { sw.actors = append(sw.actors, &simOwner{owner: o}) }
+	sw.fetchGift = sw.askForGift
+	sw.settle = sw.schedule
+	for port := range uint16(2) {
+		socket := &simSocket{of: sw, address: netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, byte(number)}), 1+port)}
+		socket.loop = newLoop(inner, socket, []string{socket.address.String()})
+		w.sockets[socket.address] = socket
+		sw.loops, sw.awake = append(sw.loops, socket.loop), append(sw.awake, false)
+	}
+	hello := &clusterpb.Hello{Worker: self, Version: room.Version, Shards: 1}
+	sw.shards = w.store.connect(&simShards{in: &sw.process, hello: hello, onLeader: sw.sync, onMessage: sw.fromStore})
+	sw.store = sw.shards
+	w.store.witness.Opened(w.clock(), hello)
+	w.every(heartbeatInterval, &sw.process, sw.beatOnce)
+	w.workers = append(w.workers, sw)
+	return sw
+}
+
+func (w *world) workerOf(who *logpb.Worker) *simWorker { return w.workers[who.GetId()-1] }
+
+func (sw *simWorker) healthy() bool { return !sw.dead && !sw.paused && !sw.shards.isolated }
+
+func (sw *simWorker) beatOnce() {
+	w := sw.w
+	beat := &clusterpb.Heartbeat{Stopping: sw.stopping, Rooms: uint32(sw.rooms()), Capacity: 1000}
+	if !beat.Stopping || beat.Rooms > 0 {
+		sw.busyAt = w.now
+	} else if w.now-sw.busyAt > stopLinger {
+		w.tell("%s has drained", sw.name)
+		sw.exit()
+		return
+	}
+	sw.expire()
+	if !sw.shards.isolated {
+		w.store.witness.Heard(w.clock(), sw.self.Id, beat)
+	}
+}
+
+func (sw *simWorker) exit() {
+	sw.dead = true
+	for _, c := range sw.conns {
+		c.Close()
+	}
+	if !sw.shards.isolated {
+		sw.w.store.witness.Closed(sw.w.clock(), sw.self.Id)
+	}
+}
+
+// schedule plays the Go scheduler: whoever has mail or is due runs soon.
+func (sw *simWorker) schedule() {
+	w := sw.w
+	for _, o := range sw.actors {
+		at := w.now + max(o.due-o.clock(), 1)
+		if len(o.inbox.filled) > 0 {
+			<-o.inbox.filled
+			at = w.now + 1 + w.upTo(pick(w, ms/10, ms/10, ms, 8*ms))
+		}
+		if o.stepAt == 0 || at < o.stepAt && o.stepAt > w.now {
+			o.stepAt = at
+			w.after(at-w.now, &sw.process, func() { sw.step(o, at) })
+		}
+	}
+	for i, l := range sw.loops {
+		if !sw.awake[i] && len(l.inbox.filled) > 0 {
+			sw.awake[i] = true
+			w.after(w.upTo(ms), &sw.process, func() { sw.pass(i) })
+		}
+	}
+}
+
+func (sw *simWorker) step(o *simOwner, at time.Duration) {
+	if o.stepAt != at {
+		return
+	}
+	if o.stepAt = 0; !o.step() {
+		o.stepAt, sw.actors = -1, without(sw.actors, o)
+		return
+	}
+	if o.last != o.phase {
+		o.last = o.phase
+		sw.w.entered(o.owner)
+	}
+}
+
+func (sw *simWorker) pass(i int) {
+	l := sw.loops[i]
+	select {
+	case <-l.inbox.filled:
+	default:
+	}
+	rest := l.pass()
+	if sw.awake[i] = len(l.lanes) > 0; sw.awake[i] {
+		sw.w.after(rest+sw.w.upTo(6*ms), &sw.process, func() { sw.pass(i) })
+	} else {
+		l.passed.Store(0)
+	}
+}
+
+// crowd makes one loop look full, so that rooms spread over both.
+func (sw *simWorker) crowd(full int) {
+	for i, l := range sw.loops {
+		ballast := int32(0)
+		if i == full {
+			ballast = 1 << 10
+		}
+		l.people.Store(l.people.Load()%(1<<10) + ballast)
+	}
+}
+
+// askForGift is fetchGift and serveSuccessor over a simulated link.
+func (sw *simWorker) askForGift(o *owner, from *logpb.Worker) {
+	w, old := sw.w, sw.w.workerOf(from)
+	near, far := w.link(&sw.process, &old.process, 2*ms)
+	near.closed = func() { o.post(o.previousGone) }
+	listen(near, func(gift *clusterpb.Gift) {
+		o.post(func() { o.inherit(gift, near) })
+		listen(near, func(m *clusterpb.Relay) { o.post(func() { o.fromPrevious(m) }) })
+		w.reach(giftArrived, o.name)
+	})
+	listen(far, func(request *clusterpb.GiftRequest) {
+		previous := old.owner(request.Room, request.Epoch-1)
+		if previous == nil {
+			far.Close()
+			return
+		}
+		previous.post(func() { previous.surrender(far) })
+		listen(far, func(m *clusterpb.Relay) { previous.post(func() { previous.fromNext(m) }) })
+		far.closed = func() { previous.post(func() { previous.nextGone(far) }) }
+	})
+	near.Send(&clusterpb.GiftRequest{Room: o.name, Epoch: o.epoch})
+	w.reach(giftAsked, o.name)
+}
+
+// serve is serveGateway over a simulated link.
+func (sw *simWorker) serve(c *simConn) {
+	g := &gateway{conn: c, sessions: map[uint64]*session{}}
+	c.closed = g.drop
+	listen(c, func(m *clusterpb.ToWorker) { sw.fromGateway(g, m) })
+}
+
+type simSocket struct {
+	of      *simWorker
+	loop    *loop
+	address netip.AddrPort
+	input   []udp.Datagram
+	buffer  [udp.MaxDatagram]byte
+}
+
+func (s *simSocket) arrive(d udp.Datagram) {
+	if !s.of.dead && len(s.input) < 512 {
+		s.input = append(s.input, d)
+	}
+}
+
+// Receive also stands in for DTLS: a client's first flight ends its handshake.
+func (s *simSocket) Receive() []udp.Datagram {
+	n := min(len(s.input), udp.Batch)
+	batch := s.input[:n:n]
+	s.input = s.input[n:]
+	for i, d := range batch {
+		p, t := s.loop.byAddress[d.From], s.of.w.transports[d.From]
+		if d.Data[0] != handshakeByte || p != nil && p.member != nil {
+			continue
+		}
+		if batch[i].Data = nil; p != nil && p.handshake == nil && !p.lane.cut && bytes.Equal(p.fingerprint, t.description.Fingerprint) {
+			p.handshake = &handshake{cancel: func() {}}
+			o := p.lane.owner
+			o.post(func() { o.handshaken(p, &t.keys, [][]byte{{handshakeByte}}) })
+		}
+	}
+	return batch
+}
+
+func (s *simSocket) Queue(to netip.AddrPort, datagram []byte) {
+	s.of.w.transports[to].wire(s, bytes.Clone(datagram))
+}
+
+func (s *simSocket) Buffer() []byte      { return s.buffer[:0] }
+func (s *simSocket) Discard()            { s.input = nil }
+func (s *simSocket) Flush()              {}
+func (s *simSocket) TakeDropped() uint64 { return 0 }

@@ -1,0 +1,254 @@
+package worker
+
+// The sim_ files are a cluster in virtual time, on one goroutine, driven by a
+// seed. Workers, the room log, placement and the store's leader are the
+// production code. The network, etcd, gateways and clients are models that
+// follow docs/protocol.md. journal/simulation.md says what that can show.
+
+import (
+	"container/heap"
+	"fmt"
+	"hash"
+	"hash/fnv"
+	"math"
+	"math/rand/v2"
+	"net/netip"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+)
+
+const (
+	ms = time.Millisecond
+	// simOrigin is the wall clock at the start, since 1970.
+	simOrigin = 1_800_000_000 * time.Second
+)
+
+type world struct {
+	random *rand.Rand
+	now    time.Duration
+	queue  agenda
+	events uint64
+	// digest covers the time of every event and the size of every message.
+	digest hash.Hash64
+	story  []string
+	// broken is the first promise that failed, and stops the run.
+	broken string
+
+	// loss is the share of datagrams dropped, and jitter their largest extra delay.
+	loss   float64
+	jitter time.Duration
+	// chatty has clients ask for changes all the time.
+	chatty bool
+	traps  []*trap
+	// plant is called with each owner that has begun to run.
+	plant func(*owner)
+	// unsettled is when the last fault in a link ended, or will.
+	unsettled time.Duration
+	// seen counts what happened, so that a test can tell that it reached its case.
+	seen map[string]int
+
+	store      *simStore
+	workers    []*simWorker
+	gateways   []*simGateway
+	rooms      []*simRoom
+	clients    []*simClient
+	sockets    map[netip.AddrPort]*simSocket
+	transports map[netip.AddrPort]*simTransport
+}
+
+// process is what a fault can kill or pause.
+type process struct {
+	dead, paused bool
+	backlog      []func()
+	conns        []*simConn
+	// settle runs after each of the process's events.
+	settle func()
+}
+
+type happening struct {
+	at    time.Duration
+	order uint64
+	in    *process
+	run   func()
+}
+
+type agenda []*happening
+
+func (a agenda) Len() int      { return len(a) }
+func (a agenda) Swap(i, j int) { a[i], a[j] = a[j], a[i] }
+func (a *agenda) Push(h any)   { *a = append(*a, h.(*happening)) }
+
+func (a agenda) Less(i, j int) bool {
+	return a[i].at < a[j].at || a[i].at == a[j].at && a[i].order < a[j].order
+}
+
+func (a *agenda) Pop() any {
+	last := (*a)[len(*a)-1]
+	*a = (*a)[:len(*a)-1]
+	return last
+}
+
+func emptyWorld(seed uint64) *world {
+	return &world{
+		random: rand.New(rand.NewPCG(seed, 0)), digest: fnv.New64a(), chatty: true, seen: map[string]int{},
+		sockets: map[netip.AddrPort]*simSocket{}, transports: map[netip.AddrPort]*simTransport{},
+	}
+}
+
+// after schedules work in a process, or outside all of them if that is nil.
+func (w *world) after(wait time.Duration, in *process, run func()) {
+	w.events++
+	heap.Push(&w.queue, &happening{w.now + wait, w.events, in, run})
+}
+
+func (w *world) every(interval time.Duration, in *process, run func()) {
+	var again func()
+	again = func() {
+		run()
+		w.after(interval, in, again)
+	}
+	w.after(w.upTo(interval), in, again)
+}
+
+func (w *world) run(length time.Duration) {
+	end := w.now + length
+	for w.broken == "" && w.queue[0].at <= end {
+		h := heap.Pop(&w.queue).(*happening)
+		w.now = h.at
+		w.note(uint64(h.at))
+		switch p := h.in; {
+		case p == nil:
+			h.run()
+		case p.dead:
+		case p.paused:
+			p.backlog = append(p.backlog, h.run)
+		default:
+			if h.run(); p.settle != nil {
+				p.settle()
+			}
+		}
+	}
+	if w.broken == "" {
+		w.now = end
+	}
+}
+
+// until runs to the moment at which something holds.
+func (w *world) until(holds func() bool) {
+	for end := w.now + time.Minute; w.broken == "" && !holds(); w.run(ms / 10) {
+		w.require(w.now < end, "schedule", "what it waits for never happens")
+	}
+}
+
+func (w *world) note(n uint64) {
+	_, _ = w.digest.Write([]byte{byte(n), byte(n >> 8), byte(n >> 16), byte(n >> 24)})
+}
+
+func (w *world) clock() time.Time      { return time.Unix(0, int64(simOrigin+w.now)) }
+func (w *world) chance(p float64) bool { return w.random.Float64() < p }
+func (w *world) upTo(limit time.Duration) time.Duration {
+	return time.Duration(w.random.Int64N(int64(limit) + 1))
+}
+
+func pick[T any](w *world, from ...T) T { return from[w.random.IntN(len(from))] }
+
+func (w *world) tell(format string, args ...any) {
+	w.story = append(w.story, fmt.Sprintf("%9.3f  ", w.now.Seconds())+fmt.Sprintf(format, args...))
+}
+
+// require ends the run unless a promise holds.
+func (w *world) require(holds bool, promise, format string, args ...any) {
+	if !holds && w.broken == "" {
+		w.broken = promise + " broken: " + fmt.Sprintf(format, args...)
+		w.tell("%s", w.broken)
+	}
+}
+
+func (w *world) transcript() string { return strings.Join(w.story, "\n") }
+
+// simConn is one end of an ordered link. Closing it loses some of what is in flight.
+type simConn struct {
+	w       *world
+	in      *process
+	other   *simConn
+	latency time.Duration
+	// busy is when the last message arrives, and nothing arrives after cut.
+	busy, cut time.Duration
+	receive   func([]byte)
+	closed    func()
+	done      chan struct{}
+}
+
+func (w *world) link(a, b *process, latency time.Duration) (near, far *simConn) {
+	end := func(in *process) *simConn {
+		c := &simConn{w: w, in: in, latency: latency, cut: math.MaxInt64, closed: func() {}, done: make(chan struct{})}
+		in.conns = append(in.conns, c)
+		return c
+	}
+	near, far = end(a), end(b)
+	near.other, far.other = far, near
+	if b.dead {
+		far.Close()
+	}
+	return near, far
+}
+
+// listen has a link decode each message as a new M.
+func listen[M any, P interface {
+	*M
+	proto.Message
+}](c *simConn, handle func(P)) {
+	c.receive = func(data []byte) {
+		m := P(new(M))
+		mustUnmarshal(data, m)
+		handle(m)
+	}
+}
+
+func mustUnmarshal(data []byte, m proto.Message) {
+	if err := proto.Unmarshal(data, m); err != nil {
+		panic(err)
+	}
+}
+
+func (c *simConn) open() bool { return c != nil && c.cut == math.MaxInt64 }
+
+func (c *simConn) Send(m proto.Message) {
+	if !c.open() {
+		return
+	}
+	w, data := c.w, mustMarshal(m)
+	w.note(uint64(len(data)))
+	at := max(c.busy, w.now+c.latency/2+w.upTo(c.latency))
+	c.busy = at
+	w.after(at-w.now, c.other.in, func() {
+		if at <= c.cut && c.other.open() {
+			c.other.receive(data)
+		}
+	})
+}
+
+func (c *simConn) Done() <-chan struct{} { return c.done }
+
+func (c *simConn) Close() {
+	if !c.open() {
+		return
+	}
+	linger := c.w.upTo(2 * c.latency)
+	c.cut = c.w.now + linger
+	close(c.done)
+	c.w.after(0, c.in, func() { c.closed() })
+	c.w.after(linger+1, c.other.in, c.other.Close)
+}
+
+// stall holds up what is sent for a time, as a lost TCP segment does.
+func (c *simConn) stall(length time.Duration) { c.busy = max(c.busy, c.w.now+length) }
+
+// datagram delivers over UDP: late, out of order or never.
+func (w *world) datagram(deliver func()) {
+	if !w.chance(w.loss) {
+		w.after(5*ms+w.upTo(w.jitter), nil, deliver)
+	}
+}
