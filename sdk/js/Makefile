@@ -1,7 +1,7 @@
 BUF ?= buf
 PAGE := ../../internal/web/page
 
-.PHONY: lint test test-browser browsers page generate gaps
+.PHONY: lint test test-browser browsers page generate measure
 
 node_modules: package-lock.json
 	npm ci
@@ -19,9 +19,9 @@ test: node_modules
 test-browser: node_modules browsers
 	npx vitest run --reporter=verbose test/
 
-# Measures each browser's gaps: about ten minutes.
-gaps: node_modules browsers
-	npx vitest run --config test/measure.config.js
+# Prints the figures of docs/browsers.md, in about twelve minutes. ONLY picks measurements by name.
+measure: node_modules browsers
+	npx vitest run --config test/measure.config.js --testNamePattern "$(ONLY)"
 
 browsers:
 	@{ command -v "$${CHROMIUM:-chromium}" && command -v "$${FIREFOX:-firefox-esr}" && command -v turnserver; } >/dev/null || \

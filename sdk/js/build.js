@@ -25,6 +25,7 @@ if (process.argv[1] === import.meta.filename) {
       outdir,
       loader: { ".html": "copy" },
       minify: true,
+      banner: { js: "// Built from sdk/js. Includes @bufbuild/protobuf (Apache-2.0 and BSD-3-Clause)." },
     },
   };
   bundle(targets[what]);

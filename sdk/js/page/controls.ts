@@ -45,8 +45,8 @@ export class Controls {
     let track: MediaStreamTrack | undefined;
     try {
       track = await this.#capture(source);
-      track.addEventListener("ended", () => this.#draw());
       this.#live.set(source, await this.room.publish(track, { source }));
+      track.addEventListener("ended", () => this.#draw());
     } catch (error) {
       track?.stop();
       throw error;
@@ -73,7 +73,7 @@ export class Controls {
     for (const source of sources) {
       const publication = this.#live.get(source);
       // The browser's own "stop sharing" ends a track, and a moderator can unpublish one.
-      if (publication && (publication.track.readyState === "ended" || !publication.id)) {
+      if (publication?.stopped) {
         publication.track.stop();
         this.#live.delete(source);
       }

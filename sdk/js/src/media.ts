@@ -43,6 +43,7 @@ export class Media {
   }
 
   route(route: Route): void {
+    if (this.#closed) return;
     if (route.transport === this.#next?.transport) this.#replace(this.#next.blueprint, route);
     const peer = this.peer;
     if (route.transport !== peer?.route.transport) {

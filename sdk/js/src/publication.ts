@@ -12,6 +12,8 @@ export interface Publication {
   readonly source: Source;
   readonly track: MediaStreamTrack;
   readonly muted: boolean;
+  /** It was unpublished: by the application, by a moderator, or because its track ended. */
+  readonly stopped: boolean;
   /** Acts on the track at once. Resolves when the room knows, which waits through an outage. */
   setMuted(muted: boolean): Promise<void>;
   /** Sends another device's track in this one's place. The old track is left running. */
@@ -26,12 +28,12 @@ const allLayers = 0b111;
 export class Outlet implements Publication {
   id = 0;
   muted: boolean;
+  stopped = false;
   readonly #layers: Encoding[];
   #session: Session | undefined;
   #mid = 0;
   #link: { peer: Peer; transceiver: RTCRtpTransceiver } | undefined;
   #demand = allLayers;
-  #stopped = false;
   #mutedInRoom = false;
   #telling: Promise<void> = Promise.resolve();
   #tuning: Promise<void> = Promise.resolve();
@@ -104,8 +106,8 @@ export class Outlet implements Publication {
 
   /** Stops sending, and tells nobody. */
   stop(): void {
-    if (this.#stopped) return;
-    this.#stopped = true;
+    if (this.stopped) return;
+    this.stopped = true;
     this.track.removeEventListener("ended", this.#ended);
     this.owner.forget(this);
     this.#tune();
@@ -122,7 +124,7 @@ export class Outlet implements Publication {
     const step = async () => {
       if (!this.#link || this.#link.peer.connection.signalingState === "closed") return;
       const { sender } = this.#link.transceiver;
-      const track = this.id && !this.#stopped ? this.track : null;
+      const track = this.id && !this.stopped ? this.track : null;
       if (sender.track !== track) await sender.replaceTrack(track);
       if (!track || this.codec === "opus") return;
       const parameters = sender.getParameters();
@@ -132,7 +134,7 @@ export class Outlet implements Publication {
       await sender.setParameters(parameters);
     };
     this.#tuning = this.#tuning.then(step).catch((error) => {
-      if (!this.#stopped) this.owner.error(error);
+      if (!this.stopped) this.owner.error(error);
     });
     return this.#tuning;
   }
@@ -140,9 +142,8 @@ export class Outlet implements Publication {
   /** Brings the room in line with this object, one request at a time, asking again if refused. */
   #tell(): Promise<void> {
     const step = async () => {
-      while (this.#session && this.id && (this.#stopped || this.muted !== this.#mutedInRoom)) {
-        const { id: track, muted } = this;
-        const stopped = this.#stopped;
+      while (this.#session && this.id && (this.stopped || this.muted !== this.#mutedInRoom)) {
+        const { id: track, muted, stopped } = this;
         const { decided } = this.#session.request(
           stopped ? { case: "unpublish", value: { track } } : { case: "mute", value: { track, muted } },
         );

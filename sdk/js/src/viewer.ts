@@ -138,7 +138,7 @@ export class Viewer {
     }
   }
 
-  /** Goes by the frames, not the requests, so that nobody's picture appears under another's name. */
+  /** Goes by the frames, since a slot carries its old track until the room has granted the new one. */
   #show(): void {
     for (const [element, view] of this.#views) {
       const slots = this.#slots.filter((slot) => slot.carrying === view.track);

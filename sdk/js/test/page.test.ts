@@ -10,9 +10,9 @@ const texts = (page: Page, selector: string) =>
 const playing = (page: Page) =>
   page.$$eval("video", (all) => all.filter((video) => video.videoWidth > 0 && !video.paused).length);
 
-async function enter(page: Page): Promise<void> {
+async function enter(page: Page, synthetic: boolean): Promise<void> {
   await page.waitForSelector("#lobby:not([hidden])");
-  await page.$eval("input#synthetic", (box) => Object.assign(box, { checked: true }) && undefined);
+  await page.$eval("input#synthetic", (box, checked) => void Object.assign(box, { checked }), synthetic);
   await page.click("#enter");
 }
 
@@ -20,7 +20,7 @@ test("alone under `lantern dev`, one click kills the worker and shows the gap", 
   const name = "<b>Ada</b>";
   const page = await rig.browsers.open("chromium", `${rig.cluster.origin}/?room=alone`);
   await page.locator("#name").fill(name);
-  await enter(page);
+  await enter(page, true);
   await expect.poll(() => texts(page, "#state")).toEqual(["connected"]);
   const [worker] = await texts(page, "#worker");
   await page.click('[data-fault="kill"]');
@@ -40,7 +40,7 @@ test("from a gateway it takes a token, has no panel, and pages its tiles on a ph
   const page = await rig.browsers.open("firefox", `${origin}/#token=${await dev.token("paged", "Ada")}`);
   await page.setViewport({ width: 390, height: 800 });
   for (const name of ["B", "C", "D", "E"]) await rig.cluster.guest("paged", name);
-  await enter(page);
+  await enter(page, false);
   await expect.poll(() => playing(page)).toBe(4);
   expect(await page.evaluate(() => location.href)).toBe(`${origin}/`);
   expect(await page.$("#panel[hidden]")).not.toBeNull();

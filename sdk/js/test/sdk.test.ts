@@ -1,5 +1,9 @@
 // What an application can do with the SDK, in each browser, against the real cluster.
+
+import { create, toBinary } from "@bufbuild/protobuf";
 import { afterEach, describe, expect, onTestFinished, test } from "vitest";
+import { Error_Code } from "../src/gen/signalpb/room_pb.js";
+import { ServerMessageSchema } from "../src/gen/signalpb/signal_pb.js";
 import type { Engine } from "./browsers.js";
 import { Link } from "./link.js";
 import { Participant, sleep, smallCamera } from "./participant.js";
@@ -124,6 +128,29 @@ test("H.264 is forwarded through a kill, and refused clearly where it cannot be 
   );
   if (plays) await eve.sees("ada camera");
   else expect(await eve.events(/^unplayable/)).toEqual([expect.stringContaining("cannot play h264")]);
+});
+
+test("told that the store forgot it, a participant joins and publishes again by itself", async () => {
+  const [ada, bob] = await Promise.all([join("chromium", "ada"), join("chromium", "bob")]);
+  await Promise.all([ada.publish(), bob.publish()]);
+  const closed = create(ServerMessageSchema, {
+    kind: { case: "closed", value: { code: Error_Code.REJOIN } },
+  });
+  // The gateway says this only after a loss of the store, so the next message's answer is staged.
+  await ada.page.evaluate(
+    (bytes) => {
+      const { send } = WebSocket.prototype;
+      WebSocket.prototype.send = function () {
+        WebSocket.prototype.send = send;
+        this.dispatchEvent(new MessageEvent("message", { data: Uint8Array.from(bytes).buffer }));
+      };
+      return probe.room.send("lost", "").catch(() => {});
+    },
+    [...toBinary(ServerMessageSchema, closed)],
+  );
+  await expect.poll(() => bob.events(/ed ada|left/)).toEqual(["joined ada", "left ada", "joined ada"]);
+  await Promise.all([ada.sees("bob camera"), ada.hears(1), bob.sees("ada camera"), bob.hears(1)]);
+  expect(await ada.events(/^closed/)).toEqual([]);
 });
 
 test("refusals name their cause", async () => {

@@ -15,13 +15,9 @@ export class GateThread {
   #id = 0;
 
   constructor(observe: (observation: Observation) => void, fail: (error: LanternError) => void) {
-    this.#worker.onerror = () =>
-      fail(
-        new LanternError(
-          "unsupported",
-          "a web worker failed: the page's policy must allow `worker-src blob:`",
-        ),
-      );
+    // A worker that was not allowed to load gives no message.
+    this.#worker.onerror = ({ message }) =>
+      fail(new LanternError("unsupported", message || "the page's policy must allow `worker-src blob:`"));
     this.#worker.onmessage = ({ data }: MessageEvent<Finding>) => {
       if (data.kind !== "verdict") return observe(data);
       const verdict = this.#asked.get(data.id);

@@ -70,7 +70,9 @@ scope.onrtctransform = ({ transformer }) => {
   }
 
   function write(frame: Frame): void {
-    const [epoch = 0, track = 0] = frame.getMetadata().contributingSources ?? [];
+    const sources = frame.getMetadata().contributingSources;
+    if (!sources) reportError(new Error("this browser does not tell a frame's contributing sources"));
+    const [epoch = 0, track = 0] = sources ?? [];
     // Track 0 is padding, which moves the receiver's replay window and holds nothing to play.
     if (track === 0) return;
     gate.frame(epoch, performance.now(), (passed) => {
