@@ -27,6 +27,7 @@ function start(engine: Engine): Promise<Browser> {
         // Firefox pairs loopback only with loopback, and offers that only to a page that may capture.
         "media.peerconnection.ice.loopback": true,
         "permissions.default.microphone": 1,
+        "permissions.default.camera": 1,
         "media.peerconnection.ice.obfuscate_host_addresses": false,
       },
     });
