@@ -94,6 +94,8 @@ On 260 MB disks that were filled to the last byte, one node and then all three w
 - **That a heartbeat meant for a predecessor would stop the leader.** etcd's source answers it with 403, which the sender takes for its own removal.
   With the guard against that taken out, the tests still passed: in 3.7.4 the error does not match the interface that would send the 403, and a 500 goes
   out. The guard stays, for the day that is fixed and for the 410 that does go out.
+- **That any leader in a survey was somebody else's.** On a starved machine, where surveys timed out but Raft's streams lived, a node won an election
+  during its own survey, took that leader for another cluster's, and stopped. No write was at risk, but a quorum was. An unrelated test's logs showed it.
 - **That etcd would follow a change of certificate authority.** It rereads its certificate at each handshake, but the authorities only at start.
   The leader now has each node join again after a change, one at a time.
 - **That etcd's quota was a safeguard.** Its alarm stops every write until somebody defragments and clears it, and it is replicated, so it would

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -132,4 +133,34 @@ func TestSeatingNeverChangesTheQuorum(t *testing.T) {
 		start = append(start, seat{ID: uint64(i + 1), Name: name, Voter: true})
 	}
 	explore(start, [2]seatRequest{{ID: 11, Name: "a"}, {ID: 12, Name: "b"}}, 2)
+}
+
+func TestWhenALeaderlessNodeStops(t *testing.T) {
+	voters := seats{{ID: 1, Name: "a", Voter: true}, {ID: 2, Name: "b", Voter: true}, {ID: 3, Name: "c", Voter: true}}
+	voter := func(i int) status {
+		return status{Name: voters[i].Name, ID: voters[i].ID, Phase: running, Cluster: 7, Seats: voters, Peers: []string{"a", "b", "c"}}
+	}
+	self, elected := voter(0), voter(0)
+	elected.Leading = true
+	restarted := status{Phase: waiting, ID: 9}
+	for name, c := range map[string]struct {
+		others view
+		gone   []string
+		stops  bool
+	}{
+		"its peers are silent":             {},
+		"it was elected during the survey": {others: view{"a": elected}},
+		"one restarted and one is silent":  {others: view{"b": restarted}},
+		"one restarted and one votes":      {others: view{"b": restarted, "c": voter(2)}},
+		"one is still copying its seat":    {others: view{"b": restarted, "c": {Phase: busy, ID: 3}}},
+		"both restarted":                   {others: view{"b": restarted, "c": restarted}, stops: true},
+		"one restarted and one is gone":    {others: view{"b": restarted}, gone: []string{"c"}, stops: true},
+		"another cluster has a leader":     {others: view{"b": {Phase: running, ID: 9, Cluster: 8, Leading: true}}, stops: true},
+	} {
+		v := view{"a": self}
+		maps.Copy(v, c.others)
+		if stops := mayGiveUp(self, v, ruling{Gone: c.gone}) && hopeless(self, v); stops != c.stops {
+			t.Errorf("%s: stops = %t", name, stops)
+		}
+	}
 }

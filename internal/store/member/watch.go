@@ -11,10 +11,11 @@ import (
 const (
 	// leaderSurveyEvery paces the leader's look at its peers. Followers need none.
 	leaderSurveyEvery = 250 * time.Millisecond
-	// stuckAfter is how long a node goes without a leader, though all its peers
-	// answer, before it starts over. It covers what hopeless cannot see, such as a
-	// change of seats that only some voters know to be committed.
-	stuckAfter = 5 * time.Second
+	// stuckAfter is how many surveys in a row find no leader, though every peer
+	// answers, before a node starts over. It covers what hopeless cannot see, such as
+	// a change of seats that only some voters know to be committed. It is a count so
+	// that time spent paused is no part of it.
+	stuckAfter = int(5 * time.Second / pollEvery)
 )
 
 var (
@@ -34,7 +35,7 @@ func (m *Member) settled() bool {
 func (m *Member) watch(ctx context.Context, until func() bool) error {
 	var surveyed time.Time
 	var goal uint64 // How far the leader had got, one survey ago.
-	hopeful := time.Now()
+	stuck := 0
 	for !until() {
 		if !pause(ctx, pollEvery) {
 			return ctx.Err()
@@ -50,7 +51,7 @@ func (m *Member) watch(ctx context.Context, until func() bool) error {
 			return errUnseated
 		}
 		if settled {
-			hopeful = time.Now()
+			stuck = 0
 			if !self.Leading || time.Since(surveyed) < leaderSurveyEvery {
 				continue
 			}
@@ -58,7 +59,7 @@ func (m *Member) watch(ctx context.Context, until func() bool) error {
 
 		leads := func(s status) bool { return s.Leading && s.Cluster == self.Cluster && s.ID != self.ID }
 		v := m.survey(ctx, leads)
-		surveyed = time.Now()
+		self, surveyed = v[self.Name], time.Now() // It may have won an election meanwhile.
 		m.seen.Store(&v)
 		if later, ok := v.find(func(s status) bool { return s.Disk.Store == self.Disk.Store && s.Disk.Era > self.Disk.Era }); ok {
 			return fmt.Errorf("%s is in a later era", later.Name)
@@ -67,14 +68,14 @@ func (m *Member) watch(ctx context.Context, until func() bool) error {
 		leader, led := v.find(leads)
 		switch {
 		case self.Leading:
-			hopeful = time.Now()
+			stuck = 0
 			if err := m.refreshTrust(ctx, self, v); err != nil {
 				m.log.Warn("cannot unseat a node", "err", err)
 			}
 		case led && leader.Applied >= self.Applied && !leader.Seats.has(self.ID):
 			return errUnseated
 		case led:
-			hopeful = time.Now()
+			stuck = 0
 			if goal != 0 && self.Applied >= goal {
 				_ = m.askForSeat(ctx, leader, true) // Asked again until it is settled.
 			}
@@ -82,11 +83,13 @@ func (m *Member) watch(ctx context.Context, until func() bool) error {
 				goal = leader.Applied
 			}
 		case !mayGiveUp(self, v, m.currentRuling()):
-			hopeful = time.Now()
+			stuck = 0
 		case hopeless(self, v):
 			return errNoQuorum
-		case time.Since(hopeful) > stuckAfter:
+		case stuck >= stuckAfter:
 			return errors.New("every peer answers, but no leader has emerged")
+		default:
+			stuck++
 		}
 	}
 	return nil
@@ -96,8 +99,8 @@ func (m *Member) watch(ctx context.Context, until func() bool) error {
 // stopped: another cluster, or a comparison of logs. Until then it stays, since
 // silent peers may only be paused or cut off, and come back with their votes.
 func mayGiveUp(self status, v view, rule ruling) bool {
-	if _, elsewhere := v.find(func(s status) bool { return s.Leading && s.Disk.Store == self.Disk.Store }); elsewhere {
-		return true
+	if leader, ok := v.find(func(s status) bool { return s.Leading && s.Disk.Store == self.Disk.Store }); ok {
+		return leader.Cluster != self.Cluster
 	}
 	_, arriving := v.find(func(s status) bool { return s.Phase != running && self.Seats.votes(s.ID) })
 	return !arriving && len(v.missing(self.Peers, rule)) == 0
