@@ -19,8 +19,7 @@ build:
 # What keeps the CPU busy comes first, so that it cannot disturb what watches the clock.
 test:
 	$(MAKE) -j $(JOBS) lint check-generated cross test-unit test-portable test-sdk
-	$(MAKE) test-cluster
-	$(MAKE) -j $(JOBS) test-faults test-browser
+	$(MAKE) -j 1 test-cluster test-faults test-browser
 
 lint: $(GOLANGCI_LINT)
 	go vet -tags faults ./...
