@@ -185,14 +185,19 @@ func TestATalkerIsToldOfItsListenersLoss(t *testing.T) {
 
 func TestSheddingTakesLayersFromTheTopAndGivesThemBack(t *testing.T) {
 	c, v := meeting(1, 0, true)
+	lowest := []int{0, 0, 0}
 	for _, step := range []struct {
-		shed, frameRate int
-		layers          []int
-	}{{1, 30, []int{1, 1, 1}}, {2, 30, []int{0, 0, 0}}, {forward.MaxShed, 7, []int{0, 0, 0}}, {0, 30, chosen}} {
+		shed, frames int // in two seconds
+		layers       []int
+	}{
+		{1, 180, []int{1, 1, 1}}, {2, 180, lowest}, {3, 45, lowest}, {4, 30, lowest}, {5, 15, lowest},
+		{forward.MaxShed, 0, lowest}, {0, 180, chosen},
+	} {
 		c.room.Shed(step.shed, c.now)
 		c.run(2 * time.Second)
 		c.run(2 * time.Second)
-		if layers, usable, _ := v.summary(); !slices.Equal(layers, step.layers) || (usable+1)/6 != step.frameRate || v.audioGap > 30*ms {
+		layers, usable, _ := v.summary()
+		if !slices.Equal(layers, step.layers) || max(usable-step.frames, step.frames-usable) > 2 || v.audioGap > 30*ms || usable > 0 && v.tiles()[0].usable == 0 {
 			t.Errorf("shedding %d: tiles %+v, audio gap %v", step.shed, v.tiles(), v.audioGap)
 		}
 	}

@@ -22,7 +22,7 @@ var (
 	slotsRolled      = counter("slots_rolled_total", "Slots moved to a fresh SSRC.")
 	overloads        = counter("downlink_overloads_total", "Times that a subscriber's link delivered less than it was sent.")
 	sendDrops        = counter("datagrams_dropped_total", "Datagrams that the kernel refused to send.")
-	sheds            = counter("sheds_total", "Times that an overloaded loop took away a video layer.")
+	sheds            = counter("sheds_total", "Times that an overloaded loop shed a step of video.")
 	stalls           = counter("stalls_total", "Times that a loop found it had not run for the failure timeout.")
 	roomFailures     = counter("room_failures_total", "Rooms given up after a panic or an unreadable log.")
 

@@ -7,17 +7,18 @@ import (
 )
 
 const (
-	// A loop sheds a video layer each time that its load has stayed over shedLoad
-	// for shedAfter. That outlasts a takeover, and the keyframes of the last step.
+	// A loop sheds a step once its load has stayed over shedLoad for shedAfter,
+	// which outlasts a takeover, and another every shedAgain while that goes on.
 	shedLoad  = 0.93
-	shedAfter = 2 * time.Second
-	// It tries a layer again once its load has stayed under restoreLoad, and
+	shedAfter = 1500 * time.Millisecond
+	shedAgain = 750 * time.Millisecond
+	// It takes a step back once its load has stayed under restoreLoad, and
 	// waits twice as long whenever that turns out to be too much.
 	restoreLoad                    = 0.6
 	minRestoreWait, maxRestoreWait = 5 * time.Second, 80 * time.Second
 )
 
-// shedder gives up video layers before a loop falls behind and the kernel drops
+// shedder gives up video before a loop falls behind and the kernel drops
 // audio and video alike.
 type shedder struct {
 	steps int
@@ -41,7 +42,7 @@ func (s *shedder) observe(load float32, now time.Duration) int {
 		} else if s.restored > s.coping-minRestoreWait {
 			s.wait = min(2*s.wait, maxRestoreWait)
 		}
-		s.steps, s.coping = s.steps+1, now
+		s.steps, s.coping = s.steps+1, now-shedAfter+shedAgain
 		sheds.Inc()
 	case now-s.strained >= s.wait && s.steps > 0:
 		s.steps, s.strained, s.restored = s.steps-1, now, now

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/lanternwork/lantern/internal/media/forward"
 )
 
 func TestShedderStepsDownUnderLoadAndRetriesEverMoreSlowly(t *testing.T) {
@@ -18,16 +20,16 @@ func TestShedderStepsDownUnderLoadAndRetriesEverMoreSlowly(t *testing.T) {
 		}
 		return changes
 	}
-	if run(1500*time.Millisecond, 1) != nil || run(time.Minute, 0.9) != nil {
+	if run(1250*time.Millisecond, 1) != nil || run(time.Minute, 0.9) != nil {
 		t.Fatal("shed for a burst, or for a load that it could carry")
 	}
-	if got, want := run(40*time.Second, 1, 0.5), []int{2, 7, 9, 19, 21}; !slices.Equal(got, want) {
+	if got, want := run(40*time.Second, 1, 0.5), []int{1, 6, 8, 18, 19, 39}; !slices.Equal(got, want) {
 		t.Errorf("with room for all but the top layer, changed at %v s, want %v", got, want)
 	}
-	if run(time.Minute, 1, 1, 1, 1); s.steps != 3 {
+	if run(time.Minute, 1, 1, 1, 1, 1, 1, 1); s.steps != forward.MaxShed {
 		t.Errorf("%d steps under a load that nothing relieves", s.steps)
 	}
-	if run(5*time.Minute, 0.3, 0.3, 0.3, 0.3); s.steps != 0 {
+	if run(10*time.Minute, 0.3, 0.3, 0.3, 0.3, 0.3, 0.3, 0.3); s.steps != 0 {
 		t.Errorf("%d steps after the load has gone", s.steps)
 	}
 }

@@ -13,9 +13,6 @@ import (
 	"github.com/lanternwork/lantern/internal/room"
 )
 
-// MaxShed is the most that a Room can be asked to shed.
-const MaxShed = room.MaxLayers
-
 const (
 	allocateInterval = 250 * time.Millisecond
 	// talkerRate is always set aside for a listener, so that a first word finds room.
@@ -73,26 +70,6 @@ type ladders struct {
 	qualities []quality
 }
 
-// Shed lightens an overloaded worker. Each step up to MaxShed takes away the
-// highest spatial layer, and the last all but the lowest one's base temporal layer.
-func (r *Room) Shed(steps int, now time.Duration) {
-	if steps == r.shed {
-		return
-	}
-	r.shed = steps
-	for _, m := range r.members {
-		m.allocate(now)
-		m.wake(now)
-	}
-}
-
-func (r *Room) ceiling() quality {
-	if r.shed >= MaxShed {
-		return quality{0, 0}
-	}
-	return quality{room.MaxLayers - 1 - r.shed, allTemporal}
-}
-
 // transportFeedback takes the member's report of what reached it, and when.
 func (m *Member) transportFeedback(packet feedback.Packet, now time.Duration) {
 	before := m.downlink.Estimate()
@@ -112,7 +89,14 @@ func (m *Member) transportFeedback(packet feedback.Packet, now time.Duration) {
 			playing += g.layer.rates()[min(m.slots[i].cap.temporal, allTemporal-1)]
 		}
 	}
-	for i := index.FirstVideo; i < len(m.slots) && playing > m.downlink.Estimate(); i++ {
+	if playing > m.downlink.Estimate() {
+		m.enforceCaps()
+	}
+}
+
+// enforceCaps stops the slots that still play a layer above their cap.
+func (m *Member) enforceCaps() {
+	for i := index.FirstVideo; i < len(m.slots); i++ {
 		s := &m.slots[i]
 		if g := s.playing(); g != nil && g.layer.number > s.cap.spatial {
 			s.stop()
@@ -210,7 +194,7 @@ func (m *Member) allocate(now time.Duration) {
 	d.Want(bwe.Allocate(cmp.Or(d.Budget(), math.MaxInt32), d.audioRate, all.tiles), now)
 	qualities := all.qualities
 	for i, tile := range all.tiles {
-		if tile.Step == bwe.Paused {
+		if tile.Step == bwe.Paused || m.room.sheds(all.tiles, i) {
 			all.slots[i].limit(noQuality)
 		} else {
 			all.slots[i].limit(qualities[tile.Step])
