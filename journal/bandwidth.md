@@ -1,0 +1,106 @@
+# Fitting video to a downlink
+
+## The problem
+
+A subscriber whose link is slower than its tiles loses audio and video alike, and its NACKs add to the
+load. The worker has to find the link's rate from transport-wide feedback, for 2,000 subscribers, most
+of whom have no problem and must not be slowed by the search. The target was a fall from 5 to 1 Mbit/s
+behind a 200 ms queue: audio unbroken, video settled in 2 s, and the layers back in 10 s.
+
+## Options
+
+Only the last was built and measured.
+
+| Option | Why not |
+| --- | --- |
+| pion's GCC | It has no probing and does not know when the sender is the limit, so its estimate runs away (pion/interceptor#299, pion/bwe-test#54). |
+| A port of libwebrtc's GCC | It steers an encoder that can follow any rate, by small steps from a low start. A forwarder has three rates to choose from, and each move costs a keyframe. A ramp would also delay every join and every takeover. |
+| The receiver's estimate (REMB) | Every client would need an estimator of its own. |
+| **Measure the link only while it is full** | |
+
+While a link is overloaded, what it delivers is its capacity. So there is no rate controller: the
+estimate is the last such measurement, and with none there is no limit. A probe is a short overload made
+on purpose. Most false alarms are harmless too, since a link that a keyframe keeps busy is measured
+correctly.
+
+The price is that a newcomer on a thin link overloads it once. Behind a 2 s queue at 400 kbit/s, the
+opening keyframes filled the queue, the overload was seen after 2.3 s, and the queue was gone after 7 s.
+
+A packet costs about 55 ns, which includes the receiver's share (`go test -bench Packet ./internal/media/bwe`),
+against some 5 µs to send it. Its record is four bytes, in a ring that grows only to what is in flight.
+
+## Does a pacer earn its cost?
+
+For a subscriber with no estimate, no: there is no rate to pace at, and spreading a frame would break
+up the trains that make sending cheap. In the model's plain fall it made no difference either: median
+settling was 575 ms with it and 585 ms without. It matters when other viewers cause keyframes. On a
+1.2 Mbit/s link, with a keyframe from each of three cameras every 3 s or so, for 20 runs of 30 s:
+
+| Queue | | Packets overflowed | Audio packets lost | Audio's longest wait, median |
+| --- | --- | --- | --- | --- |
+| 100 ms | paced | 35 | 1 | 96 ms |
+| | not paced | 590 | 7 | 99 ms |
+| 200 ms | paced | 0 | 0 | 106 ms |
+| | not paced | 14 | 0 | 164 ms |
+
+So subscribers with an estimate are paced, and nobody else. It needs no queue: a slot is already a
+cursor into its layer's cache, and the pacer only stops the cursor.
+
+## What went wrong
+
+The estimator met the target in its own model at the first try. Nearly everything below was found only
+by the next, more real, test.
+
+**In the model of the link**
+
+- A shallow queue that spilled 4% was never noticed, since loss under 10% counted as noise. Behind a
+  queue, 2.5% is now the limit.
+- After a cut, a 2 s queue stayed at 900 ms. We guessed that video should wait for it to drain, then that
+  it should go at half rate, and neither helped. The detector had taken the queue for the route's own delay.
+- What remained, 150 ms, came partly from leaving out the UDP and IP headers. They are a fifth of an audio
+  packet, so the same link measured differently with each mix.
+
+**With the real forwarder, in virtual time**
+
+- The meter skipped reordered packets, and weighed a 1,700 kbit/s layer at 730.
+- Rising after each probe bought a keyframe for each step, and tiles went up and down in turn. The budget
+  now waits for the end of a run of probes.
+- Taking the higher of two noisy measurements ratcheted the estimate, and moved a tile 9 to 13 s after
+  the fall in 4 of 80 runs. A probe must now show 15% more to count.
+- A higher layer at half its frame rate looked like a useful middle step. But its keyframes are no
+  smaller, and entering it cost one for little gain. It is now only a way down.
+- A successor read the audio counters in a drain's gift as one burst of 3 Mbit/s, and paused all video.
+  The test had passed, because a picture that never comes back also never changes.
+- With video paused and nobody talking there was no feedback, so no probe, and so no video ever again.
+
+**With real processes**
+
+- A link only just full gave one viewer in 32 a freeze of 2.3 to 2.7 s, in some runs. A keyframe filled the
+  queue in one step and it stayed level, which is just what a longer route looks like. Counting loss more
+  heavily seemed to cure it for four runs, and had not. The detector now keeps two base delays, and a queue
+  that it took for a route is still suspect when it spills. In the eight runs since, the worst was 1.46 s.
+- Shedding layers did not save a loop at 360 people: it stayed saturated, and 44% of frames were usable.
+  A worker's cost is in packets, and the lowest layer still has one a frame. Shedding now goes on to
+  tiles. That load settles with about half of them paused, though it overshoots on the way, and an
+  audio-only room beside it lost 3.5% of the run's packets.
+
+**With a real browser**
+
+- Chromium never got its layer back. Empty slots counted as refusals to pad, so a viewer of one tile got
+  one or two padding packets a tick, and a 5 Mbit/s link measured 430 kbit/s. Every test had filled its slots.
+
+## Audio loss
+
+At 2% loss on each leg, 96.5% of audio packets arrive. Retransmission would send a packet index twice,
+as browsers have no RTX for audio. Redundant audio (RFC 2198) would avoid that at twice the rate, and
+was not tried.
+
+Opus adds redundancy of its own when told of loss, but a talker only hears about its own leg. So the
+worker adds the listeners' loss to its reports. The gain is less than we hoped. Chromium, sending a
+synthetic buzz to a listener who lost 15%, began to add it after 25 s, and concealment fell from 20 to
+7 ms for each lost packet. At 4% it added none in 35 s. We believe that Opus took the buzz for music,
+which it protects only at high loss. Real speech was not tested.
+
+## Not tested
+
+Real radio links, competing TCP flows, policers, and queues with active management.
