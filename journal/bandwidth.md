@@ -56,7 +56,7 @@ by the next, more real, test.
 - A shallow queue that spilled 4% was never noticed, since loss under 10% counted as noise. Behind a
   queue, 2.5% is now the limit.
 - After a cut, a 2 s queue stayed at 900 ms. We guessed that video should wait for it to drain, then that
-  it should go at half rate, and neither helped. The detector had taken the queue for the route's own delay.
+  it should go at half rate, and neither cured it. The detector had taken the queue for the route's own delay.
 - What remained, 150 ms, came partly from leaving out the UDP and IP headers. They are a fifth of an audio
   packet, so the same link measured differently with each mix.
 

@@ -6,13 +6,14 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/pion/srtp/v3"
+
 	"github.com/lanternwork/lantern/internal/media/forward"
 	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/internal/media/linktest"
 	"github.com/lanternwork/lantern/internal/media/speaker"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
-	"github.com/pion/srtp/v3"
 )
 
 const (

@@ -4,9 +4,10 @@ import (
 	"encoding/binary"
 	"time"
 
+	"github.com/pion/rtp"
+
 	"github.com/lanternwork/lantern/internal/media/feedback"
 	"github.com/lanternwork/lantern/proto/signalpb"
-	"github.com/pion/rtp"
 )
 
 // A payload holds a VP8 descriptor, the frame's first byte, its layer, and the time of capture.

@@ -4,9 +4,10 @@ import (
 	"encoding/binary"
 	"time"
 
+	"github.com/pion/rtp"
+
 	"github.com/lanternwork/lantern/internal/media/feedback"
 	"github.com/lanternwork/lantern/internal/media/index"
-	"github.com/pion/rtp"
 )
 
 // deadline is how long after capture a frame is still usable.

@@ -20,7 +20,7 @@ func (r record) size() int64 { return int64(r & sizeMask) }
 
 func (r record) sent(now time.Duration) time.Duration {
 	age := (record(now/timeUnit)<<timeShift - r>>timeShift<<timeShift) >> timeShift
-	return (now/timeUnit - time.Duration(age)) * timeUnit
+	return now - now%timeUnit - time.Duration(age)*timeUnit
 }
 
 const (
