@@ -151,7 +151,9 @@ func (p *Placer) judge(quorum int) {
 		if w.failed == Unreachable {
 			shunned++
 		}
-		if w.failed != "" || !w.observed || w.exited() {
+		// One that went before this term, and left no room behind, is old news.
+		past := w.Lost() && w.Silence > p.now.Sub(p.evidence.began) && len(w.rooms) == 0
+		if w.failed != "" || !w.observed || w.exited() || past {
 			continue
 		}
 		fleet++

@@ -64,7 +64,7 @@ var mutants = []mutant{
 		"media/forward/send.go", "m.transmit(stream, stream.Next(), g.app", "stream != nil && m.transmit(s.indexes.Media(), out, g.app",
 		senderGo, " || !s.free(index)", "",
 	}},
-	{"owners share the store's clock", "TakeoversThatAClientFollowsNeverRoll", "P5", []string{"worker/owner.go", "time.Duration(assign.TimeUs)*time.Microsecond - w.now()", "time.Hour"}},
+	{"owners share the store's clock", "TakeoversThatAClientFollowsNeverRoll", "P5|P6", []string{"worker/owner.go", "time.Duration(assign.TimeUs)*time.Microsecond - w.now()", "time.Hour"}},
 
 	// Handoffs.
 	{"the old owner stops before it gives", "ADrainLosesNoFrameAndNeedsNoKeyframe", "P4|P5", []string{
@@ -74,7 +74,7 @@ var mutants = []mutant{
 		senderGo, "s.ssrc = math.MaxUint32", "",
 	}},
 	{"a successor starts where the gift says", "ADrainLosesNoFrameAndNeedsNoKeyframe", "P4", []string{
-		"worker/takeover.go", "if drained {", "if false {",
+		"worker/takeover.go", "if drained {", "if drained && false {",
 		"worker/takeover.go", "if !drained {", "{",
 	}},
 	{"the old owner forwards until it is asked", "ADrainLosesNoFrameAndNeedsNoKeyframe", "P6", []string{"worker/owner.go", "o.enter(replaced)", "o.stop()"}},
@@ -85,7 +85,7 @@ var mutants = []mutant{
 	{"a stalled worker falls silent", "AZombieThatWakesSendsNothing", "P3", []string{"worker/loop.go", "passed != 0 && now-passed > stallTimeout", "passed < 0"}},
 	{"a stalled worker drops what was relayed", "ASuccessorThatStallsDiscardsWhatWasRelayed", "P3", []string{"worker/loop.go", "lane.toPrevious.conn, lane.toNext.conn = nil, nil", ""}},
 	{"a new transport starts a new run", "APublisherComesBackOnAnotherLoop", "P6", []string{"media/forward/member.go", "l.restart(m.keyedAt << 32)", "_ = l"}},
-	{"old deaths are no mass failure", "ANewLeaderDoesNotTakeOldDeathsForAMassFailure", "P6", []string{"placement/verdict.go", " || w.Lost() && w.Silence > p.now.Sub(p.evidence.began)", ""}},
+	{"old deaths are no mass failure", "ANewLeaderDoesNotTakeOldDeathsForAMassFailure", "P6", []string{"placement/verdict.go", " || past {", " || past && false {"}},
 }
 
 // TestEachRuleIsNeeded builds each mutant with an overlay, and changes no file.

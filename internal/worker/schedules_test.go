@@ -56,10 +56,8 @@ func TestAZombieThatWakesSendsNothing(t *testing.T) {
 
 func TestASuccessorThatStallsDiscardsWhatWasRelayed(t *testing.T) {
 	schedule(t, shortBlocks, func(w *world, r *simRoom) {
-		for _, c := range r.clients {
-			leave(300*ms, c)
-		}
-		r.at(successorRuns, func() { w.after(50*ms, nil, func() { r.owner().pause(2 * second) }) })
+		leave(300*ms, r.clients[0])
+		r.at(successorRuns, func() { w.after(30*ms, nil, func() { r.owner().pause(2 * second) }) })
 		r.owner().drain()
 	}, "CAUSE_FAILED")
 }
@@ -111,14 +109,16 @@ func overtake(w *world, r *simRoom, attempt func() *simClient) {
 	w.chatty = false
 	w.store.depose(1500 * ms)
 	w.run(second)
-	w.upset(1500 * ms)
+	w.upset(1650 * ms)
 	for _, g := range w.gateways {
 		g.linkTo(r.owner()).stall(1500 * ms)
 	}
 	c := attempt()
 	w.run(50 * ms)
-	clear(w.gateways[0].links)
-	clear(w.gateways[1].links)
+	for _, g := range w.gateways {
+		g.linkTo(r.owner()).stall(1600 * ms) // The Detach comes later still.
+		clear(g.links)
+	}
 	c.conn.Close()
 }
 
@@ -201,7 +201,7 @@ func TestAnOutageOutlastsEveryBlockAndTimeout(t *testing.T) {
 	schedule(t, shortBlocks, func(w *world, r *simRoom) {
 		w.store.depose(70 * second)
 		w.run(3 * second)
-		leave(68*second, r.clients[0])
+		leave(71*second, r.clients[0])
 		r.visit()
 		r.owner().drain()
 		w.run(75 * second)
@@ -235,15 +235,20 @@ func TestOwnerAfterOwnerRollsUnloggedAndDies(t *testing.T) {
 
 func TestARolledSlotsFirstCeilingCommitsUnheard(t *testing.T) {
 	schedule(t, shortBlocks, func(w *world, r *simRoom) {
-		w.until(func() bool { return r.running().lanes[0].checkpointing })
-		w.until(func() bool { return !r.running().lanes[0].checkpointing })
 		w.store.depose(16 * second)
-		w.run(15 * second)
-		r.at(checkpointCommitted, func() {
+		var spring func()
+		spring = func() {
+			logged := r.replay(uint64(len(r.records))).Member(r.clients[0].id).Progress.Slots
+			if logged[index.FirstVideo].Ssrc == index.InitialSSRC(index.FirstVideo) {
+				r.at(checkpointCommitted, spring)
+				return
+			}
 			w.store.depose(21 * second)
 			leave(20*second, r.clients...)
-		})
-		w.run(20 * second)
+		}
+		spring()
+		w.until(func() bool { return len(w.traps) == 0 })
+		w.run(19 * second)
 		r.owner().kill()
 		w.run(3 * second)
 	}, "rolls")
@@ -330,6 +335,18 @@ func TestAGiftNeverComes(t *testing.T) {
 		r.at(claimCommitted, func() { r.previous().pause(10 * second) })
 		r.owner().drain()
 		w.run(5 * second)
+	})
+}
+
+func TestANewLeaderDoesNotTakeOldDeathsForAMassFailure(t *testing.T) {
+	schedule(t, shortBlocks, func(w *world, r *simRoom) {
+		r.crash()
+		r.crash()
+		w.store.depose(200 * ms)
+		w.run(100 * ms)
+		r.owner().isolate(10 * second)
+		w.run(second)
+		w.require(r.owner().healthy(), "P6", "%s stays on a worker that cannot commit", r.name)
 	})
 }
 

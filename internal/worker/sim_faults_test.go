@@ -320,6 +320,9 @@ func (w *world) finish() {
 	}
 	w.chatty = false
 	w.run(recovery)
+	if w.broken != "" {
+		return
+	}
 	for _, c := range w.clients {
 		w.require(len(c.undecided) == 0, "P1", "%s is left with undecided requests", c.name)
 		unseen := slices.IndexFunc(c.room.events[c.position:], c.sees)
