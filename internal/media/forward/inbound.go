@@ -46,6 +46,19 @@ type sighting struct {
 	at        time.Duration
 }
 
+// sequences is the span of transport-wide sequence numbers that a member has
+// sent to this owner. It is 0 to 0 before the first.
+type sequences struct{ first, newest uint64 }
+
+func (s *sequences) add(sequence uint16) {
+	if s.first == 0 {
+		s.first = indexBase + uint64(sequence)
+	}
+	s.newest = max(s.newest, index.Extend(max(s.newest, s.first), sequence))
+}
+
+func (s *sequences) precedes(sequence uint16) bool { return index.Extend(s.newest, sequence) < s.first }
+
 func resumeInbound(from *logpb.Inbound, now time.Duration) *inbound {
 	logged := sighting{from.Index, from.Timestamp, time.Duration(from.TimeUs) * time.Microsecond}
 	return &inbound{

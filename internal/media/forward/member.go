@@ -53,10 +53,11 @@ type Member struct {
 	downlink                downlink
 
 	// From the member.
-	receiver *index.Receiver
-	inbound  []*inbound
-	tracks   []*track
-	arrivals feedback.Arrivals
+	receiver  *index.Receiver
+	inbound   []*inbound
+	tracks    []*track
+	arrivals  feedback.Arrivals
+	sequences sequences
 	// ntpOffset takes the member's wall clock to the room's; 0 until its first report.
 	ntpOffset time.Duration
 

@@ -68,7 +68,7 @@ func (m *Member) receiveRTP(datagram []byte, now time.Duration) bool {
 	if !ok {
 		return false
 	}
-	if _, err := header.Unmarshal(datagram); err != nil || in != nil && m.replayed(in, header.Timestamp, now) {
+	if _, err := header.Unmarshal(datagram); err != nil || in != nil && m.replayed(in, header, now) {
 		return false
 	}
 	if in == nil {
@@ -81,8 +81,12 @@ func (m *Member) receiveRTP(datagram []byte, now time.Duration) bool {
 		in.newest = sighting{at, header.Timestamp, now}
 	}
 	m.Hear(now)
-	if sequence := extension(header, m.transport.TransportSequenceExtension); len(sequence) >= 2 {
-		m.arrived(binary.BigEndian.Uint16(sequence), now)
+	if sequence, ok := m.sequenceOf(header); ok {
+		// An old packet's number may seem to lie ahead, so only a timely one starts the span.
+		if m.sequences.first != 0 || in.layer != nil && !in.rtx && in.lateBy(header.Timestamp, now).Abs() <= replayAge {
+			m.sequences.add(sequence)
+		}
+		m.arrived(sequence, now)
 	}
 	if in.layer == nil {
 		m.readLabels(in, header)
@@ -114,11 +118,24 @@ func (m *Member) receiveRTP(datagram []byte, now time.Duration) bool {
 	return true
 }
 
-func (m *Member) replayed(in *inbound, timestamp uint32, now time.Duration) bool {
+// replayed judges a stream's first packet after a crash, for which there is no
+// window yet. Whatever was sent before a packet that this owner has accepted
+// went to an earlier one. Failing that proof, the timestamp has to do.
+func (m *Member) replayed(in *inbound, header *rtp.Header, now time.Duration) bool {
 	if in.indexes.Locked() || !in.committed || in.rtx || in.layer == nil {
 		return false
 	}
-	return (m.connected == 0 || now-m.connected < replayWatch) && in.lateBy(timestamp, now) > replayAge
+	if sequence, ok := m.sequenceOf(header); ok && m.sequences.precedes(sequence) {
+		return true
+	}
+	return (m.connected == 0 || now-m.connected < replayWatch) && in.lateBy(header.Timestamp, now) > replayAge
+}
+
+func (m *Member) sequenceOf(header *rtp.Header) (uint16, bool) {
+	if sequence := extension(header, m.transport.TransportSequenceExtension); len(sequence) >= 2 {
+		return binary.BigEndian.Uint16(sequence), true
+	}
+	return 0, false
 }
 
 // readLabels learns what a stream is from the header extensions that a sender
