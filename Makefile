@@ -4,6 +4,8 @@ GOLANGCI_LINT := .tools/golangci-lint-v2.15.0
 BUF           := .tools/buf-v1.75.0
 PLATFORMS     := linux/amd64 linux/arm64 darwin/amd64 darwin/arm64
 VERSION       ?= $(shell git describe --tags --always --dirty)
+SEEDS         ?= 5000
+FUZZTIME      ?= 30s
 
 # How many things run at once: one for every 8 cores.
 JOBS ?= $(shell echo $$(( ($$(nproc 2>/dev/null || sysctl -n hw.ncpu) + 7) / 8 )))
@@ -11,18 +13,18 @@ JOBS ?= $(shell echo $$(( ($$(nproc 2>/dev/null || sysctl -n hw.ncpu) + 7) / 8 )
 # The packages whose tests start clusters of real processes.
 CLUSTER_TESTS = $(shell go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | awk '/ .*clustertest/ {print $$1}')
 
-.PHONY: build test lint check-generated cross test-unit test-portable test-cluster test-faults test-sdk test-browser generate release clean
+.PHONY: build test test-libsrtp test-seeds test-mutants fuzz lint check-generated cross test-unit test-portable test-cluster test-faults test-sdk test-browser generate release clean
 
 build:
 	CGO_ENABLED=0 go build -trimpath -buildvcs=auto -o bin/lantern ./cmd/lantern
 
 # What keeps the CPU busy comes first, so that it cannot disturb what watches the clock.
 test:
-	$(MAKE) -j $(JOBS) lint check-generated cross test-unit test-portable test-sdk
+	$(MAKE) -j $(JOBS) lint check-generated cross test-unit test-portable test-libsrtp test-sdk
 	$(MAKE) -j 1 test-cluster test-faults test-browser
 
 lint: $(GOLANGCI_LINT)
-	go vet -tags faults ./...
+	go vet -tags faults,libsrtp,mutants ./...
 	$(GOLANGCI_LINT) run --allow-parallel-runners
 
 check-generated: $(BUF)
@@ -38,6 +40,23 @@ test-unit:
 
 test-portable:
 	go test -race -tags portable ./internal/udp
+
+test-libsrtp:
+	@echo '#include <srtp2/srtp.h>' | cc -E - >/dev/null 2>&1 || \
+	  { apt-get update && apt-get install --yes --no-install-recommends gcc libc6-dev libsrtp2-dev; }
+	go test -tags libsrtp -run Libsrtp ./internal/media/index
+
+# These three take minutes each, and are not part of `make test`.
+test-seeds:
+	go test -count 1 -timeout 0 -run TestRandomSchedules ./internal/worker -seeds $(SEEDS)
+
+test-mutants:
+	go test -tags mutants -count 1 -timeout 30m -v -run TestEachRuleIsNeeded ./internal/worker
+
+fuzz:
+	@set -e; git grep -o '^func Fuzz[A-Za-z0-9]*' -- '*_test.go' | while IFS=' :' read -r file _ name; do \
+		go test -run '^$$' -fuzz "^$$name$$" -fuzztime $(FUZZTIME) ./$$(dirname $$file); \
+	done
 
 test-cluster:
 	go test -race -p $(JOBS) -count 1 -timeout 20m $(CLUSTER_TESTS)
