@@ -6,9 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/pion/rtcp"
 	"github.com/pion/rtp"
+
+	"github.com/lanternwork/lantern/internal/media/index"
 )
 
 // audit checks every packet that any worker sends under a transport's keys,

@@ -6,14 +6,15 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/media/feedback"
-	"github.com/lanternwork/lantern/internal/media/index"
-	"github.com/lanternwork/lantern/internal/udp"
-	"github.com/lanternwork/lantern/proto/signalpb"
 	"github.com/pion/rtcp"
 	"github.com/pion/rtp"
 	"github.com/pion/srtp/v3"
 	"github.com/pion/stun/v4"
+
+	"github.com/lanternwork/lantern/internal/media/feedback"
+	"github.com/lanternwork/lantern/internal/media/index"
+	"github.com/lanternwork/lantern/internal/udp"
+	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 const (

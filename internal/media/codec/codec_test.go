@@ -1,0 +1,75 @@
+package codec
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/pion/rtp/codecs"
+
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+const vp8, h264 = signalpb.Codec_CODEC_VP8, signalpb.Codec_CODEC_H264
+
+var payloads = []struct {
+	name    string
+	codec   signalpb.Codec
+	payload []byte
+	want    Info
+}{
+	{"a bare keyframe", vp8, []byte{0x10, 0x00}, Info{Start: true, Key: true}},
+	{"a bare interframe", vp8, []byte{0x10, 0x01}, Info{Start: true}},
+	{"the middle of a frame", vp8, []byte{0x00, 0x00}, Info{}},
+	{"a later partition", vp8, []byte{0x11, 0x00}, Info{}},
+	{"a 7-bit picture id", vp8, []byte{0x90, 0x80, 0x11, 0x00}, Info{Start: true, Key: true}},
+	{"a key index alone", vp8, []byte{0x90, 0x10, 0xe1, 0x00}, Info{Start: true, Key: true}},
+	{"every field", vp8, []byte{0x90, 0xf0, 0xff, 0xfe, 0x07, 0xa0, 0x01}, Info{Start: true, Picture: 0x7ffe, Base: 7, Temporal: 2, Sync: true, pictureAt: 2, baseAt: 4}},
+	{"a descriptor and no frame", vp8, []byte{0x90, 0xe0, 0x80, 0x01, 0x07, 0x00}, Info{}},
+	{"nothing", vp8, nil, Info{}},
+	{"an SPS", h264, []byte{0x67, 0x42}, Info{Key: true}},
+	{"an SPS after an SEI", h264, []byte{0x78, 0, 2, 0x06, 0x00, 0, 2, 0x67, 0x42}, Info{Key: true}},
+	{"a PPS alone", h264, []byte{0x78, 0, 2, 0x68, 0x67}, Info{}},
+	{"a fragment of an IDR picture", h264, []byte{0x7c, 0x85, 0x67}, Info{}},
+	{"a length past the end", h264, []byte{0x78, 0xff, 0xff, 0x06, 0x67}, Info{}},
+	{"audio", signalpb.Codec_CODEC_OPUS, []byte{0x10, 0x00}, Info{}},
+}
+
+func TestInspect(t *testing.T) {
+	for _, c := range payloads {
+		if got := Inspect(c.codec, c.payload); got != c.want {
+			t.Errorf("%s: got %+v, want %+v", c.name, got, c.want)
+		}
+	}
+}
+
+// VP8 reads as pion reads it, and renumbering changes the counters and nothing else.
+func FuzzInspect(f *testing.F) {
+	for _, c := range payloads {
+		f.Add(c.payload, uint16(3), uint8(250))
+	}
+	f.Fuzz(func(t *testing.T, payload []byte, picture uint16, base uint8) {
+		Inspect(h264, payload)
+		info, changed := Inspect(vp8, payload), bytes.Clone(payload)
+		info.Renumber(changed, picture, base)
+
+		var before, after codecs.VP8Packet
+		if frame, err := before.Unmarshal(payload); err != nil || len(frame) == 0 {
+			if info != (Info{}) {
+				t.Fatalf("a malformed payload reads as %+v", info)
+			}
+			return
+		}
+		start := before.S == 1 && before.PID == 0
+		if info.Start != start || info.Key != (start && before.Payload[0]&1 == 0) || info.Temporal != before.TID ||
+			info.Sync != (before.Y == 1) || info.Base != before.TL0PICIDX || info.Numbered() && info.Picture != before.PictureID {
+			t.Fatalf("got %+v, and pion %+v", info, before)
+		}
+		if _, err := after.Unmarshal(changed); err != nil || !bytes.Equal(after.Payload, before.Payload) ||
+			info.Numbered() && after.PictureID != (before.PictureID+picture)&PictureMask || before.L == 1 && after.TL0PICIDX != before.TL0PICIDX+base {
+			t.Fatalf("%+v is renumbered to %+v", before, after)
+		}
+		if Inspect(vp8, changed).Renumber(changed, -picture, -base); !bytes.Equal(changed, payload) {
+			t.Fatalf("renumbering back gives %x", changed)
+		}
+	})
+}

@@ -1,0 +1,205 @@
+package room
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+	"pgregory.net/rapid"
+
+	"github.com/lanternwork/lantern/internal/media/index"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+var sealedKeys = []byte("sealed keys")
+
+// checkSound asks that nothing in a state refers to what is not there.
+func checkSound(t rapid.TB, s *State) {
+	tracks, identities := map[uint32]bool{}, map[string]bool{}
+	for _, track := range s.Tracks() {
+		if tracks[track.Id] = true; s.Member(track.Participant) == nil || s.Member(track.Id) != nil {
+			t.Fatalf("%v has no publisher, or has a participant's id", track)
+		}
+	}
+	for _, m := range s.Members() {
+		if err := CheckJoin(m.Participant, m.Credentials.Transport); err != nil || identities[m.Participant.Identity] {
+			t.Fatalf("%v should not be there: %v", m.Participant, err)
+		}
+		identities[m.Participant.Identity] = true
+		slots := map[uint32]bool{}
+		for _, sub := range m.Subscriptions {
+			if !tracks[sub.Track] || slots[sub.Slot] || sub.Slot >= m.Credentials.Transport.VideoSlots {
+				t.Fatalf("participant %d has the subscription %v", m.Participant.Id, sub)
+			}
+			slots[sub.Slot] = true
+		}
+	}
+}
+
+// life is a room under a series of owners. It adds entries as an owner does,
+// without encoding them, and keeps the log that others would read.
+type life struct {
+	*State
+	log       []*logpb.Record
+	entries   []*logpb.Entry
+	snapshots [][]byte
+	secrets   int
+}
+
+func (l *life) add(entry *logpb.Entry) {
+	l.log = append(l.log, &logpb.Record{Entry: must(proto.Marshal(entry))})
+	l.entries = append(l.entries, entry)
+	l.Add(entry)
+}
+
+func (l *life) someone(t *rapid.T) *logpb.Member {
+	if l.Size() == 0 {
+		t.Skip("the room is empty")
+	}
+	return rapid.SampledFrom(l.Members()).Draw(t, "member")
+}
+
+func (l *life) drawChange(t *rapid.T) *signalpb.Change {
+	id, small := rapid.Uint32Range(0, l.lastID).Draw(t, "id"), rapid.IntRange(0, 2).Draw(t, "small")
+	if tracks := l.Tracks(); len(tracks) > 0 && rapid.Bool().Draw(t, "a track") {
+		id = rapid.SampledFrom(tracks).Draw(t, "track").Id
+	}
+	subscribe := fmt.Sprintf(`subscribe {slot: %d track: %d}`, small, id)
+	return parse(rapid.SampledFrom([]string{
+		fmt.Sprintf(publishCamera, fmt.Sprint(small)), subscribe, subscribe,
+		fmt.Sprintf(`unpublish {track: %d}`, id),
+		fmt.Sprintf(`mute {track: %d muted: %v}`, id, small > 0),
+		fmt.Sprintf(`leave {participant: %d}`, id),
+		fmt.Sprintf(`reconnect {fingerprint: %q vp8_payload_type: 96 video_slots: %d}`, transport().Fingerprint, small),
+		fmt.Sprintf(`attributes {values {key: "%d" value: "%.*s"}}`, id%2, small, "ab"),
+		fmt.Sprintf(`metadata {value: "%d"}`, small),
+		fmt.Sprintf(`message {to: %d}`, id),
+	}).Draw(t, "change"))
+}
+
+func (l *life) join(t *rapid.T) {
+	l.secrets++
+	who := &signalpb.Participant{Identity: rapid.SampledFrom([]string{"a", "b", "c", "d"}).Draw(t, "identity")}
+	grants := &signalpb.Grants{Publish: true, Subscribe: true, Moderate: rapid.Bool().Draw(t, "moderate")}
+	entries, _ := l.Admit(who, secretOf(l.secrets), grants, transport())
+	for _, entry := range entries {
+		l.add(entry)
+	}
+	if l.Holder(secretOf(l.secrets)) != l.lastID {
+		t.Fatal("a repeat of the join would not be recognised")
+	}
+}
+
+// request also repeats old counters, and skips some.
+func (l *life) request(t *rapid.T) {
+	m := l.someone(t)
+	counter := max(int64(m.Counter)+rapid.Int64Range(-1, 3).Draw(t, "counter"), 1)
+	if entry := l.Request(m.Participant.Id, uint64(counter), l.drawChange(t)); entry != nil {
+		l.add(entry)
+	}
+}
+
+func (l *life) command(t *rapid.T) {
+	id := l.Position()
+	if l.add(l.Command(id, l.drawChange(t))); l.Outcome(id).GetPosition() != l.Position() {
+		t.Fatal("a repeat of the command would not be recognised")
+	}
+}
+
+func (l *life) key(t *rapid.T) {
+	l.add(&logpb.Entry{Detail: &logpb.Entry_Keys{Keys: &logpb.Keys{Participant: l.someone(t).Participant.Id, Sealed: sealedKeys}}})
+}
+
+func (l *life) checkpoint(t *rapid.T) {
+	m := l.someone(t)
+	news := &logpb.Progress{
+		Participant: m.Participant.Id, KeyedAt: m.Progress.GetKeyedAt() - rapid.Uint64Range(0, 1).Draw(t, "stale"),
+		Slots: []*logpb.Slot{{
+			Number: index.FirstVideo, Ssrc: index.InitialSSRC(rapid.IntRange(3, 6).Draw(t, "SSRC")),
+			Media: &logpb.Block{Ceiling: rapid.Uint64Range(0, 1<<17).Draw(t, "ceiling")},
+		}},
+		Inbound: []*logpb.Inbound{{Ssrc: rapid.Uint32Range(0, 2).Draw(t, "inbound"), TimeUs: int64(l.Position())}},
+	}
+	l.add(&logpb.Entry{Detail: &logpb.Entry_Checkpoint{Checkpoint: &logpb.Checkpoint{Progress: []*logpb.Progress{news}}}})
+}
+
+func (l *life) claim(t *rapid.T) {
+	cause := rapid.SampledFrom([]logpb.Claim_Cause{logpb.Claim_CAUSE_FAILED, logpb.Claim_CAUSE_DRAINED}).Draw(t, "cause")
+	record := &logpb.Record{Claim: &logpb.Claim{Epoch: l.epoch + 1, Cause: cause}}
+	l.log, l.entries = append(l.log, record), append(l.entries, nil)
+	if err := l.Apply(record); err != nil {
+		t.Fatal(err)
+	}
+	if rapid.Bool().Draw(t, "from a snapshot") {
+		l.State = must(Load(&logpb.Log{Snapshot: must(proto.Marshal(l.Snapshot()))}))
+	}
+}
+
+func live(t *rapid.T) *life {
+	l := &life{State: must(Load(nil))}
+	l.claim(t)
+	l.add(Open())
+	for range 3 {
+		t.Repeat(map[string]func(*rapid.T){
+			"join": l.join, "request": l.request, "ask": l.request, "ask again": l.request, "command": l.command,
+			"key": l.key, "checkpoint": l.checkpoint, "claim": l.claim,
+			"": func(t *rapid.T) {
+				checkSound(t, l.State)
+				l.snapshots = append(l.snapshots, must(proto.Marshal(l.Snapshot())))
+			},
+		})
+	}
+	return l
+}
+
+func TestAnySnapshotAndItsTailEqualAReplay(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		l := live(t)
+		if replay := must(Load(&logpb.Log{First: 1, Records: l.log})); !proto.Equal(replay.Snapshot(), l.Snapshot()) {
+			t.Fatalf("the owner has %v, and a replay %v", l.Snapshot(), replay.Snapshot())
+		}
+		snapshot := rapid.SampledFrom(l.snapshots).Draw(t, "snapshot")
+		position := must(Load(&logpb.Log{Snapshot: snapshot})).Position()
+		first := rapid.Uint64Range(1, uint64(len(l.log))).Draw(t, "first")
+		loaded, err := Load(&logpb.Log{Snapshot: snapshot, First: first, Records: l.log[first-1:]})
+		if hole := first > position+1; hole != (err != nil) || !hole && !proto.Equal(loaded.Snapshot(), l.Snapshot()) {
+			t.Fatalf("a snapshot at %d and the records from %d give another state: %v", position, first, err)
+		}
+		for i, entry := range l.entries {
+			logged := &logpb.Entry{}
+			if _ = proto.Unmarshal(l.log[i].Entry, logged); entry != nil && !proto.Equal(entry, logged) {
+				t.Fatalf("the state changed entry %d after it was added", i+1)
+			}
+		}
+	})
+}
+
+func TestACounterIsDecidedOnceAndNoEventHoldsASecret(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		l := live(t)
+		secrets := [][]byte{sealedKeys, transport().Fingerprint}
+		for n := range l.secrets {
+			secrets = append(secrets, secretOf(n+1), HashSecret(secretOf(n+1)))
+		}
+		public, counters := []proto.Message{l.Roster()}, map[uint32]uint64{}
+		for i, record := range l.log {
+			event := must(EventOf(uint64(i+1), record))
+			if public = append(public, event); event.GetCounter() == 0 {
+				continue
+			}
+			if event.Counter <= counters[event.Actor] {
+				t.Fatalf("%v follows counter %d", event, counters[event.Actor])
+			}
+			counters[event.Actor] = event.Counter
+		}
+		for _, m := range public {
+			encoded := must(proto.Marshal(m))
+			if slices.ContainsFunc(secrets, func(secret []byte) bool { return bytes.Contains(encoded, secret) }) {
+				t.Fatalf("%v holds a secret", m)
+			}
+		}
+	})
+}

@@ -1,0 +1,65 @@
+package worker
+
+import (
+	"net/netip"
+	"testing"
+
+	"github.com/pion/stun/v4"
+
+	"github.com/lanternwork/lantern/internal/udp"
+)
+
+// echoSocket keeps what a loop sends.
+type echoSocket struct {
+	simSocket
+	sent []udp.Datagram
+}
+
+func (s *echoSocket) Queue(to netip.AddrPort, datagram []byte) {
+	s.sent = append(s.sent, udp.Datagram{Data: datagram, From: to})
+}
+
+// Only a Binding request that was signed with the password is answered, and lets
+// its address in. With sign set, the input is the part that gets signed.
+func FuzzCheck(f *testing.F) {
+	const ufrag, password = "ufrag", "password"
+	integrity := stun.NewShortTermIntegrity(password)
+	for _, setters := range [][]stun.Setter{
+		{stun.BindingRequest, stun.NewUsername(ufrag + ":x")},
+		{stun.BindingRequest, stun.NewUsername(ufrag + ":x"), stun.RawAttribute{Type: stun.AttrUseCandidate}},
+		{stun.BindingRequest, stun.NewUsername(ufrag + ":x"), stun.NewShortTermIntegrity("guess"), stun.Fingerprint},
+		{stun.BindingRequest, stun.NewUsername("other:x")},
+		{stun.BindingSuccess, stun.NewUsername(ufrag + ":x")},
+	} {
+		f.Add(stun.MustBuild(setters...).Raw, false)
+		f.Add(stun.MustBuild(setters...).Raw, true)
+	}
+	w := orPanic(newWorker("w", plainKeys{}))
+	from := netip.MustParseAddrPort("192.0.2.1:1")
+	f.Fuzz(func(t *testing.T, datagram []byte, sign bool) {
+		request := &stun.Message{Raw: append([]byte{}, datagram...)}
+		signed := sign && request.Decode() == nil && !request.Contains(stun.AttrMessageIntegrity)
+		if signed {
+			request.Raw = request.Raw[:20+request.Length]
+			signed = integrity.AddTo(request) == nil
+		}
+		username, _ := request.Get(stun.AttrUsername)
+		named := string(username) == ufrag || len(username) > len(ufrag) && string(username[:len(ufrag)+1]) == ufrag+":"
+		want := signed && named && request.Type == stun.BindingRequest && request.Raw[0] < 4
+
+		socket := &echoSocket{}
+		l := newLoop(w, socket, nil)
+		p := &peer{lane: &lane{owner: &owner{worker: w}, loop: l}, ufrag: ufrag, password: password}
+		l.byUfrag[ufrag] = p
+		l.receive(udp.Datagram{Data: request.Raw, From: from})
+		if answered := len(socket.sent) > 0; answered != want || (l.byAddress[from] == p) != want {
+			t.Fatalf("answered: %v, let in: %v, want %v", answered, l.byAddress[from] == p, want)
+		}
+		if want {
+			answer := &stun.Message{Raw: socket.sent[0].Data}
+			if answer.Decode() != nil || integrity.Check(answer) != nil || answer.TransactionID != request.TransactionID || socket.sent[0].From != from {
+				t.Fatalf("the answer is %v", answer)
+			}
+		}
+	})
+}
