@@ -117,8 +117,8 @@ func (l *loop) weight() float32 { return max(float32(l.people.Load())/fullLoop, 
 
 func (l *loop) run(ctx context.Context) {
 	for ctx.Err() == nil {
-		if rest := l.pass(); len(l.lanes) > 0 {
-			time.Sleep(rest)
+		if spare := l.pass(); len(l.lanes) > 0 {
+			rest(spare)
 			continue
 		}
 		l.passed.Store(0)

@@ -135,6 +135,7 @@ func (w *worker) openLoops(ctx context.Context, cfg Config, background *sync.Wai
 	if cfg.Loops < 1 || int(cfg.Media.Port())+cfg.Loops > 1<<16 {
 		return errors.New("--loops must be at least 1, and the loops' ports must end below 65536")
 	}
+	reserveProcs(cfg.Loops)
 	for i := range cfg.Loops {
 		port := cfg.Media.Port()
 		if port != 0 {
