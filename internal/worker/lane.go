@@ -83,8 +83,17 @@ func (l *lane) post(task func()) { l.loop.inbox.post(laneTask{l, task}) }
 
 // count tracks how many people the owner has put on the lane.
 func (l *lane) count(change int) {
+	before := l.reserved()
 	l.people += change
 	l.loop.people.Add(int32(change))
+	l.loop.reserved.Add(int32(l.reserved() - before))
+}
+
+func (l *lane) reserved() int {
+	if l.people == 0 {
+		return 0
+	}
+	return max(usualRoom-l.people, 0)
 }
 
 func (l *lane) install() {

@@ -32,6 +32,9 @@ const (
 	fullLoop, spillMargin = 256, 64
 	busyLoop              = 0.5
 	loadWindow            = 250 * time.Millisecond
+	// A room is placed when it has one person. Counting it as at least this many
+	// leaves room for the rest, when many meetings start together.
+	usualRoom = 6
 )
 
 // socket is the loop's side of udp.Socket.
@@ -52,7 +55,8 @@ type loop struct {
 	addresses []string
 	inbox     *mailbox[laneTask]
 
-	people atomic.Int32
+	// reserved is the places that small lanes keep for people yet to come.
+	people, reserved atomic.Int32
 	// passed is when the loop last read the clock, or 0 while the loop has nothing to do.
 	passed atomic.Int64
 	busy   atomic.Uint32
@@ -94,8 +98,10 @@ func (l *loop) progressing(now time.Duration) bool {
 // load is the share of its time that the loop has lately been busy.
 func (l *loop) load() float32 { return math.Float32frombits(l.busy.Load()) }
 
+func (l *loop) booked() int32 { return l.people.Load() + l.reserved.Load() }
+
 func (l *loop) hasRoom(margin int32) bool {
-	return !l.overloaded.Load() && l.people.Load() < fullLoop+margin && l.load() < busyLoop*float32(fullLoop+margin)/fullLoop
+	return !l.overloaded.Load() && l.booked() < fullLoop+margin && l.load() < busyLoop*float32(fullLoop+margin)/fullLoop
 }
 
 // chooseLoop returns the first loop with room, or else the least loaded.
@@ -113,7 +119,7 @@ func (w *worker) chooseLoop() *loop {
 }
 
 // weight is 1 for a loop that has just become full.
-func (l *loop) weight() float32 { return max(float32(l.people.Load())/fullLoop, l.pressure()/busyLoop) }
+func (l *loop) weight() float32 { return max(float32(l.booked())/fullLoop, l.pressure()/busyLoop) }
 
 func (l *loop) run(ctx context.Context) {
 	for ctx.Err() == nil {
