@@ -18,6 +18,9 @@ const (
 	keyframeLife = 400 * time.Millisecond
 	// A keyframe that arrived this recently is live: a playing slot may switch to it.
 	keyframeLive = 50 * time.Millisecond
+
+	// maxLevelling is the most padding that is worth adding to keep a frame in one train.
+	maxLevelling = 32
 )
 
 // layer is one encoding of a track, and for video its recent packets.
@@ -30,6 +33,9 @@ type layer struct {
 	heard time.Duration
 	meter meter
 	cache []Packet // By index, modulo its length.
+	// The newest frame's timestamp, and the size of its largest payload.
+	frame   uint32
+	largest int
 
 	// The run's newest keyframe: its first packet's index, or 0, and its arrival.
 	key        uint64
@@ -96,10 +102,25 @@ func (l *layer) keep(p *Packet, now time.Duration) *Packet {
 	buffer = append(buffer, p.Payload...)
 	kept.Payload, kept.info = buffer, codec.Inspect(l.track.info.Codec, buffer)
 	l.next = max(l.next, p.Index+1)
+	if p.Timestamp != l.frame {
+		l.frame, l.largest = p.Timestamp, 0
+	}
+	l.largest = max(l.largest, len(p.Payload))
 	if kept.info.Key && p.Index > l.key {
 		l.key, l.keyArrived, l.asks = p.Index, now, 0
 	}
 	return kept
+}
+
+// levelling returns the padding that makes p as long as the rest of its frame.
+// The kernel takes datagrams as one train only if all but the last are of one
+// size, and libwebrtc makes a frame's last packets a byte longer than its first.
+func (l *layer) levelling(p *Packet) uint8 {
+	short := l.largest - len(p.Payload)
+	if p.Marker || p.Timestamp != l.frame || short < 0 || short > maxLevelling {
+		return 0
+	}
+	return uint8(short)
 }
 
 // place returns the packet's entry in the cache, after growing the cache if
