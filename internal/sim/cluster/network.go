@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"time"
 
 	sockets "github.com/shirou/gopsutil/v4/net"
 
@@ -26,7 +27,12 @@ type network struct {
 	listeners []io.Closer
 	links     map[ends]*relay
 	isolated  map[*Process]scenario.Side
-	closed    bool
+	// prepared is set once all links have been traced.
+	prepared, closed bool
+
+	tracing sync.Mutex
+	// traced is when traceIsolated last began a look-up.
+	traced time.Time
 }
 
 // ends are a link's ports as its dialler sees them.
@@ -52,13 +58,23 @@ func (p *Process) Isolate(from scenario.Side) error {
 		return fmt.Errorf("this cluster cannot isolate a %s from %s", p.Role, from)
 	}
 	n := p.cluster.network
-	n.set(func() { n.isolated[p] = from })
+	var prepared bool
+	n.set(func() { n.isolated[p], prepared = from, n.prepared })
+	if prepared {
+		go n.traceIsolated() // For the few links that are newer.
+		return nil
+	}
 	return n.trace(p)
 }
 
-// TraceLinks finds out who dialled each link so far. Isolate does that too, but
-// among tens of thousands of sockets it takes long enough to blur the cut.
-func (c *Cluster) TraceLinks() error { return c.network.trace(c.Local()...) }
+// TraceLinks finds out who dialled each link so far. Among tens of thousands of
+// sockets that can take a second, which Isolate then need not wait for.
+func (c *Cluster) TraceLinks() error {
+	n := c.network
+	err := n.trace(c.Local()...)
+	n.set(func() { n.prepared = err == nil })
+	return err
+}
 
 // Heal ends an isolation.
 func (p *Process) Heal() {
@@ -99,6 +115,21 @@ func (n *network) trace(processes ...*Process) error {
 	return err
 }
 
+// traceIsolated traces the links that are open now. Isolated processes dial
+// again and again, so callers share a look-up where they can.
+func (n *network) traceIsolated() {
+	asked := time.Now()
+	n.tracing.Lock()
+	defer n.tracing.Unlock()
+	if n.traced.After(asked) {
+		return
+	}
+	n.traced = time.Now()
+	var isolated []*Process
+	n.set(func() { isolated = slices.Collect(maps.Keys(n.isolated)) })
+	_ = n.trace(isolated...) // It fails for a process that has just exited.
+}
+
 // proxy relays links from an address to one of a process's, and returns the address bound.
 func (n *network) proxy(address netip.AddrPort, to *Process, behind netip.AddrPort) (netip.AddrPort, error) {
 	listener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(address))
@@ -122,10 +153,12 @@ func portOf(address net.Addr) uint16 { return address.(*net.TCPAddr).AddrPort().
 
 func (n *network) serve(near net.Conn, link *relay, behind netip.AddrPort) {
 	key := ends{portOf(near.RemoteAddr()), portOf(near.LocalAddr())}
-	var suspects []*Process
-	n.set(func() { n.links[key], suspects = link, slices.Collect(maps.Keys(n.isolated)) })
+	var suspect bool
+	n.set(func() { n.links[key], suspect = link, len(n.isolated) > 0 })
 	defer n.set(func() { delete(n.links, key) })
-	_ = n.trace(suspects...) // It fails for a process that has just exited.
+	if suspect {
+		n.traceIsolated()
+	}
 	n.await(link)
 	far, err := net.DialTCP("tcp", nil, net.TCPAddrFromAddrPort(behind))
 	if err != nil {
