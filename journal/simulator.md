@@ -25,6 +25,10 @@ fault, and the same scenario reports 289 ms. A second slip had the same root: th
 was counted from the end of the look-up, so a 500 ms blip lasted 790 ms, crossed the 750 ms after which
 the store counts as unavailable, and caused refusals.
 
+A new link waits for a look-up while anything is isolated. At first each made its own, and an isolated
+process redials without end: one test took 4.5 cores and 1.1 GB. They now share one at a time. It is
+still this design's weak point: on a machine full of sockets, healthy processes' new links are late.
+
 Media is dropped at the clients' own sockets, since a UDP proxy would add its cost to every packet.
 
 ## Leaving nothing behind
