@@ -1,0 +1,90 @@
+# Where rooms go
+
+## The problem
+
+A room is placed when its first person joins, and its cost is known only minutes later. Load reports
+lag by a second, while hundreds of rooms can arrive in that second, or 150 in one millisecond when a
+worker dies. Placing each on the least loaded worker sends them all to the same one.
+
+Others report the same. In Teams, bursts of arrivals and calls of uneven cost overload some servers,
+and prediction with migration cut the participants on hot servers by 2.5 times (arXiv 2508.00426). In
+Shard Manager, planned events outnumber failures by about 1,000 to 1 (its abstract), which is why
+drains got as much care here as takeovers. We can move a room without loss, so we predict little and
+correct afterwards.
+
+All figures below are from the tests in `internal/placement`, which play a fleet in virtual time with
+3,000 seats a worker. "Without" means that we switched that one rule off and ran the test again.
+
+## One number for each worker
+
+*Fill* is the larger of two shares: seats, and load. Both count the rooms that the placer has assigned,
+whether or not a heartbeat shows them yet. The load of people who are not yet reported is projected
+with the whole fleet's cost for each seat.
+
+We worked through two simpler forms and built neither. Each worker's own cost for each person is
+unknown for an empty worker, just the one that a storm will pick. Ignoring load below some threshold
+puts a cliff in the ranking: of two survivors at 49% and 51%, the first gets everything.
+
+| Rule | With | Without |
+| --- | --- | --- |
+| A new room counts as 6 people, fading over 3 s. 600 empty rooms arrive at once, and one of 3 workers has 60 people | Each gets 180 to 220 | 121, 240 and 240 |
+| Recent growth counts three times. About 5,000 people join 450 rooms in random order; busiest worker over idlest, 5 seeds | 1.02 to 1.07 | 1.06 to 1.23 |
+| Neighbours leave a worker that is 70% full. A room grows to 1,500 in 10 s, unannounced, beside 1,500 people; the most on that worker | 2,070 | 2,805 |
+| The same, for the growth rule alone | 2,070 | 2,340 |
+
+In a takeover, rooms that arrive together count twice. The cost of 2,000 people resuming at once is
+not their steady load, and an empty worker would otherwise get all of it.
+
+Trying every worker for every room is cheap enough at 300 workers, so there is no sampling of two at
+random, and the same inputs always give the same plan. A step with nothing to move takes 31 µs with
+300 workers and 40,000 rooms (`BenchmarkStep`).
+
+## Spare capacity
+
+Seats for the largest host are kept back from new rooms. Taken literally, that admits nothing on one
+worker or on one host, and half on two. So the reserve is at most a third, a single host plans for the
+loss of a worker, and a single worker for nothing. Takeovers ignore capacity altogether.
+
+## Drains and upgrades
+
+A drain is paced by people as well as rooms, at both ends, so that 25 draining workers do not converge
+on one fresh one. 150 rooms of 13 leave in 1.23 s.
+
+A rolling upgrade of 24 workers, three at a time, made 2,700 moves of 2,400 rooms: only the first
+wave's rooms moved twice. We expected the preference for young workers to be what achieves that. It is
+not: without it there were 2,715. A replacement is empty, and wins on fill alone. The preference stays
+for waves that overlap or are uneven, which we have not measured. It goes by uptime, as reported by the
+worker, so it needs no order among builds and serves a rollback too. Evening out is suspended during a
+wave, since it would send rooms back to workers that are about to go.
+
+## Balancing
+
+A move is lossless but not free, so there are two triggers, both with a second of patience: real load
+beside a worker with under half of it, and a nearly full worker beside a lighter one. A room moves only
+if that cannot reverse the gap. When 12 workers joined 6 that were 65% full, the last of them had 400
+people after 4.1 s. It settled between 494 and 962 people a worker, and nothing moved in the next minute.
+
+The largest room never moves for balance. That one rule is all that "make space for the all-hands" needs.
+
+## A room that kills its owners
+
+When a worker dies, all its rooms are suspects. Takeovers scatter them, so after the next death few have
+been at both, and soon one is alone. We planted a room that kills its owner within 100 ms, and replaced
+each dead worker at once. With no quarantine it killed 600 workers in a minute. With it, 11, in fleets
+of both 4 and 30, and no other room was quarantined.
+
+What failed:
+
+- **Parting the suspects on purpose**, one to each worker in turn. It made no difference (11 deaths
+  either way), and was removed.
+- **Doubling the wait at every death of a quarantined room.** Browser tests that killed one room's owner
+  several times in a row then saw gaps of 3 to 11 s, for failures well apart. Now only deaths within 3 s
+  of the claim lengthen the wait.
+- **Convicting on chance alone in small fleets.** For a room that kills slowly we multiply out how many
+  innocent rooms would share its history, and convict below 0.001. With five workers, and the busiest
+  killed 30 times, an innocent room met that bar, even with the odds doubled: placement and "the busiest"
+  are not independent draws. So that rule needs eight workers, where setting one aside is cheap, and it
+  never makes a room wait. In a fleet of 30 it found the planted room at the fifth death.
+
+A room that kills slowly in a fleet of under eight is therefore not caught. A panic is a different
+matter: the worker recovers and names the room.

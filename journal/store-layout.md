@@ -1,0 +1,105 @@
+# Room logs in etcd
+
+## The problem
+
+40,000 ordered logs take 200,000 changes a second, each acknowledged within 50 ms at p99, after a
+majority has it on disk. Every write is fenced by its room's epoch. When a worker dies, its 150 rooms
+must be claimed and read back in a few milliseconds, under that same load.
+
+## Layouts tried before building
+
+Prototypes with filler payloads, three servers on one machine over loopback, no TLS, runs of about a
+minute. An fdatasync took 0.2 ms on that disk. Times include the writers' batching.
+
+| Layout | Changes/s | Ack p50 / p99, ms | Why not |
+| --- | --- | --- | --- |
+| A key for each room's batch, epochs compared in etcd | 13,000 | 16 / 75 | Misses at a fifteenth of the load. At 49,000/s one compaction outlasted its 10 s period |
+| A key for each worker's batch, deleted behind snapshots | 99,000 | 15 / 60 | Keys pile up, and compaction walks them all |
+| A ring of keys for each worker, overwritten | 99,000 | 17 / 35 | About four shards for the peak, with each worker tied to one |
+| NATS JetStream, a subject for each worker | 197,000 | 16 / 35 | Takeover reads and failover were not tried |
+| Our own state machine on the raft library | 394,000 | 7 / 14 | Fastest, but restart, catch-up and membership were all still to write |
+| **One service that checks epochs in memory, and commits everything as one transaction** | 200,000 | 9 / 17 to 22 | Chosen |
+
+etcd's cost follows transactions and keys, and hardly changes or bytes. The chosen layout makes both
+few, lets any worker own any room, and leaves replication to etcd.
+
+## The log is etcd's revision history
+
+The prototype overwrote a ring of keys, and kept a key for each room's snapshot. A real one must also
+keep history for returning clients, survive idle rooms, and stop before the ring laps its own tail. And
+etcd's compaction walks every key: 56 ms for 51,000 of them, 416 ms for 223,000, with latency to match.
+
+But etcd already is a log: it keeps every revision until told to compact. So batches are successive
+writes to a few keys, and trimming is a compaction to the oldest revision still needed. There are no
+deletes, no ring to outgrow, and 257 keys to walk. It would be one key, except that etcd searches a key's
+revisions linearly, which would make a reload quadratic.
+
+The fence became simpler too. We had planned to compare a fence key and a batch number. One comparison,
+that nothing has been appended since the writer's last batch, does both jobs, and a fence is just an
+empty batch. At first that comparison was on the key about to be overwritten. etcd loads the value of a
+key that it compares, so every node read an old batch back for each new one. It is now on an empty key.
+The machine was too noisy that hour to measure the gain.
+
+Snapshots go in the same chain. A room needs the batches back to its snapshot or its oldest kept
+record, and a busy room moves that point by itself. An idle one is copied forward every two minutes.
+The other way, writing out every room on a schedule, would rewrite all 700 MB on each lap.
+
+**Batches hold facts, not requests.** It is tempting to commit the raw requests and let every node check
+them as it applies them. But a reload starts in the middle of the chain, and could not tell an append
+that was refused from one that was taken. So the leader checks against a draft, and each operation names
+the position that it follows. `TestReplayFromTheHorizon` replays random histories from every horizon.
+
+**The table holds only what is committed.** A commit that fails leaves nothing to undo, and reads need
+no versions. The price is that checking, committing and applying run in turn, not as a pipeline.
+
+**Records stay encoded**, in one byte slice for each room, just as they appear in an `Assign`. The
+collector has nothing to scan: marking a 1.5 GB heap took 12 to 19 ms. A takeover is a copy.
+
+## Making the real one keep up
+
+`BenchmarkPeak`: three processes, mutual TLS, 300 workers with heartbeats, 40,000 rooms, one 48-byte
+entry in each message, and a 6 KB snapshot of each room every 30 s. Workers send every 5 ms, and that
+wait is counted. All on one 32-core virtual machine (AMD EPYC) that other work was using throughout.
+
+1. **The first version fell behind for good:** p50 passed 22 s within a minute. Writes reached the leader
+   through a buffered channel. Once that was full, each receive woke one blocked sender, so the leader
+   got slower just when it was behind. Now it takes the whole queue under one lock and wakes the senders
+   once. With that, and two fewer cache misses for each append, p50 was 16 ms.
+2. **The leader's goroutine was 83% busy,** a fifth of that sending acknowledgements. Those need no
+   table, so they now go out while the batch is applied. It was then 59% busy.
+3. **Commits went from 2 ms apart to 5.** At peak a round takes that long anyway. At 2,000 changes a second
+   a leader fell from 0.69 to 0.41 cores, and a follower from 0.40 to 0.23. Takeovers skip the wait.
+4. **Much of the tail comes from growth.** We suspected compaction, then the collector. A log of slow rounds showed
+   no compaction in the run at all, and the slow rounds just *before* each collection, with every phase
+   slow. That is when the heap reaches pages never touched, which cost 0.4 ms a megabyte here, and up to
+   1.8. Going from nothing to peak in one second, the benchmark grows each node to 5 GB in a minute.
+5. **Huge pages** for the heap made no difference that we could see (`BenchmarkChange`: 1,253 and 1,689 ns
+   without, 1,688 and 1,625 with), so the store does not ask for them.
+
+Every run since step 3, in order. None had the machine to itself, and the generator took four cores more.
+
+| Length | Load average | Ack p50 / p99, ms | p99 of each window, ms |
+| --- | --- | --- | --- |
+| 54 s | 24 | 11 / 185 | 57, 168, 227, 50 |
+| 83 s | 36 | 13 / 356 | 55, 65, 63, 681, 326, 188, 84, 43 |
+| 90 s | 29 to 67 | 88 / 2,480 | 136, 752, 3,365, 3,296, 1,559, 1,439, 1,042, 1,692 |
+| 89 s | 14 to 29 | 18 / 385 | 70, 96, 54, 42, 262, 489, 167, 132 |
+
+So one shard carried 200,000 changes a second each time, with no change of leader and no false verdict,
+and **missed the p99 of 50 ms each time**. Memory stops growing only after about 70 s, so these runs are
+nearly all growth. In the second, the last window was within the target. In the fourth it was not, so
+growth is not the whole cause, and we cannot separate the rest from the other work on the machine.
+
+A tenth of the fleet ran for 16 minutes: 20,000 changes a second at p50 9 ms and p99 28 ms. From the second
+minute on, the rooms took 71 MB and the heap's limit stayed between 354 and 371 MB. The database went from
+175 MB to 193 in the next six minutes, and to 197 in the last eight.
+
+## What would come next
+
+The margin at 200,000 a second is thin: checking and applying take about 3 µs of the 5 µs that there are
+for each change, mostly in cache misses, and etcd's turn comes on top. Checking the next batch while etcd
+commits this one would hide one of the two. Most of the leader's five cores go on system calls and
+wake-ups for 300 links, and workers could cut those by sending every 10 ms.
+
+Not measured: a real network, separate disks, two shards at 400,000 a second, and how long a node takes
+to reload at peak.
