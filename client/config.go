@@ -57,7 +57,7 @@ type Config struct {
 }
 
 // Trace exposes the protocol underneath. Its hooks run in order with the other
-// callbacks, except CheckDelay, which must not call the client.
+// callbacks, except CheckDelay and Waited, which must not call the client.
 type Trace struct {
 	// Received sees every message from a gateway, before the epoch gate.
 	Received func(*signalpb.ServerMessage)
@@ -72,6 +72,12 @@ type Trace struct {
 	// client that has it also waits for the answer before it sends media there,
 	// as a browser does.
 	CheckDelay func() time.Duration
+	// Waited says how long ago the datagram that is being received arrived. A
+	// socket that is read late needs it, or the worker takes the delay for congestion.
+	Waited func() time.Duration
+	// ForgetDelivered has a publisher ignore NACKs for packets that transport-wide
+	// feedback has acknowledged, as a browser does.
+	ForgetDelivered bool
 }
 
 // Keys are the SRTP_AEAD_AES_128_GCM master keys and salts of one socket.

@@ -162,7 +162,11 @@ func (r *receiver) arrived(header *rtp.Header, epoch uint64, now time.Duration) 
 	if extension := header.GetExtension(sequenceExtension); len(extension) == 2 {
 		sequence = binary.BigEndian.Uint16(extension)
 		r.order.record(sequence, now)
-		r.arrivals.Record(sequence, now)
+		at := now
+		if waited := c.cfg.Trace.Waited; waited != nil {
+			at -= waited()
+		}
+		r.arrivals.Record(sequence, at)
 		c.alarm.setBy(&r.feedbackAt, now+feedbackInterval)
 	}
 	return sequence

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/pion/rtcp"
 	"github.com/pion/rtp/codecs"
 
+	"github.com/lanternwork/lantern/internal/media/feedback"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -85,6 +87,28 @@ func TestFeedbackToAPublisher(t *testing.T) {
 		r.write(track, Sample{Data: []byte("frame")})
 		if first.GetExtension(midExtension) == nil || r.takeRTP()[0].GetExtension(midExtension) != nil {
 			r.t.Error("the MID should be sent until the first receiver report")
+		}
+	})
+}
+
+func TestForgetDelivered(t *testing.T) {
+	inCall(t, func(r *rig) {
+		r.mu.Lock()
+		r.Client.cfg.Trace.ForgetDelivered = true
+		r.mu.Unlock()
+		track := r.publish(TrackConfig{Source: signalpb.Source_SOURCE_CAMERA})
+		for range 3 {
+			r.write(track, Sample{Data: []byte("frame")})
+		}
+		packets := r.takeRTP()
+		var arrivals feedback.Arrivals
+		for _, p := range []int{0, 2} {
+			arrivals.Record(binary.BigEndian.Uint16(packets[p].GetExtension(sequenceExtension)), time.Second)
+		}
+		r.sendRTCP(new(rtcp.RawPacket(arrivals.AppendFeedback(nil, 1, packets[0].SSRC))))
+		r.sendRTCP(&rtcp.TransportLayerNack{MediaSSRC: packets[0].SSRC, Nacks: []rtcp.NackPair{{PacketID: packets[0].SequenceNumber, LostPackets: 0b11}}})
+		if again := r.takeRTP(); len(again) != 1 || binary.BigEndian.Uint16(again[0].Payload) != packets[1].SequenceNumber {
+			r.t.Errorf("the retransmissions are %v", again)
 		}
 	})
 }

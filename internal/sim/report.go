@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -108,22 +109,33 @@ func (r *Report) writeFigures(w io.Writer) {
 	writeDistribution(w, "generator's lag", r.GeneratorLag)
 }
 
+// writeFaults shows faults of one kind together, if there are many.
 func (r *Report) writeFaults(w io.Writer) {
+	const many = 4
+	pools := slices.DeleteFunc(slices.Clone(r.Pooled), func(p check.Pooled) bool { return p.Faults < many })
 	for _, f := range r.Faults {
 		if len(f.Hit) == 0 {
 			say(w, "%s %s\t\t\t\t\t\tHIT NOTHING", f.Do, f.Target)
-			continue
+		} else if !slices.ContainsFunc(pools, func(p check.Pooled) bool { return p.Do == f.Do && p.Target == f.Target }) {
+			writeFault(w, f, fmt.Sprintf("at %.2fs on %s", f.AtMs/1000, list(f.Hit)))
 		}
-		say(w, "%s %s\t\t\t\t\t\tat %.2fs on %s: %d people affected, %d packets lost, %d keyframes",
-			f.Do, f.Target, f.AtMs/1000, list(f.Hit), f.Affected, f.LostPackets, f.Keyframes)
-		writeDistribution(w, "gap", f.Gap)
-		writeDistribution(w, "audio gap", f.AudioGap)
-		writeDistribution(w, "bystanders' gap", f.BystanderGap)
-		writeDistribution(w, "until the claim", f.Phases.Claim)
-		writeDistribution(w, "until told", f.Phases.Notice)
-		writeDistribution(w, "until ICE is done", f.Phases.Answer)
-		writeDistribution(w, "until a frame", f.Phases.Frame)
 	}
+	for _, p := range pools {
+		writeFault(w, p.FaultReport, fmt.Sprintf("%d times, in all", p.Faults))
+		writeDistribution(w, "the worst one's gap", p.Worst.Gap)
+	}
+}
+
+func writeFault(w io.Writer, f check.FaultReport, when string) {
+	say(w, "%s %s\t\t\t\t\t\t%s: %d people affected, %d packets lost, %d keyframes",
+		f.Do, f.Target, when, f.Affected, f.LostPackets, f.Keyframes)
+	writeDistribution(w, "gap", f.Gap)
+	writeDistribution(w, "audio gap", f.AudioGap)
+	writeDistribution(w, "bystanders' gap", f.BystanderGap)
+	writeDistribution(w, "until the claim", f.Phases.Claim)
+	writeDistribution(w, "until told", f.Phases.Notice)
+	writeDistribution(w, "until ICE is done", f.Phases.Answer)
+	writeDistribution(w, "until a frame", f.Phases.Frame)
 }
 
 func writeDistribution(w io.Writer, name string, d check.Distribution) {

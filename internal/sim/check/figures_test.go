@@ -3,6 +3,7 @@ package check_test
 import (
 	"bytes"
 	"encoding/gob"
+	"fmt"
 	"math"
 	"testing"
 	"time"
@@ -53,6 +54,24 @@ func TestCrashFigures(t *testing.T) {
 	if f.Affected != 2 || f.LostPackets != 16 || f.VideoGap.Count != 1 || f.AudioGap.Count != 0 || f.BystanderGap.Count != 0 {
 		t.Errorf("fault = %+v", f)
 	}
+}
+
+func TestFaultsOfAKindArePooled(t *testing.T) {
+	s := newStage(t)
+	for i, after := range []time.Duration{100 * ms, 900 * ms, 200 * ms} {
+		s.crash(fmt.Sprint("w", i+2), after)
+		s.play(6 * time.Second)
+	}
+	drain(s, 0)
+	r := s.report()
+	if len(r.Pooled) != 1 {
+		t.Fatalf("pooled = %+v", r.Pooled)
+	}
+	p := r.Pooled[0]
+	if p.Faults != 3 || p.Affected != 6 || p.Gap.Count != 3 || p.Gap.Max != r.Faults[1].Gap.Max || p.Worst.AtMs != r.Faults[1].AtMs {
+		t.Errorf("pooled = %+v", p)
+	}
+	about(t, "the median gap", p.Gap.P50, r.Faults[2].Gap.Max)
 }
 
 func TestWhatIsUsable(t *testing.T) {

@@ -27,6 +27,7 @@ type Report struct {
 // Figures are given for the whole run, and again for each group.
 type Figures struct {
 	Faults            []FaultReport `json:"faults"`
+	Pooled            []Pooled      `json:"pooled,omitempty"`
 	StaleEpochDropped uint64        `json:"stale_epoch_dropped"`
 	SlotsRolled       uint64        `json:"slots_rolled"`
 
@@ -77,6 +78,15 @@ type FaultReport struct {
 	// the moves that the fault caused.
 	LostPackets int `json:"lost_packets"`
 	Keyframes   int `json:"keyframes"`
+}
+
+// Pooled is several faults of one kind, taken as one. Its counts are sums, and
+// its time is the first's.
+type Pooled struct {
+	FaultReport
+	Faults int `json:"faults"`
+	// Worst has the highest 99th percentile of the gap.
+	Worst FaultReport `json:"worst"`
 }
 
 // Phases each run from the fault, for every participant whose room it moved.
@@ -192,7 +202,36 @@ func (g *GroupSummary) figures(duration time.Duration, timeline Timeline) Figure
 	for i, f := range timeline.Faults {
 		figures.Faults = append(figures.Faults, g.fault(i).report(f))
 	}
+	figures.Pooled = g.pool(timeline.Faults, figures.Faults)
 	return figures
+}
+
+// pool joins the faults that have the same action and target, and hit something.
+func (g *GroupSummary) pool(faults []Fault, reports []FaultReport) (pools []Pooled) {
+	for first, kind := range faults {
+		alike := func(f Fault) bool { return f.Do == kind.Do && f.Target == kind.Target && len(f.Hit) > 0 }
+		if slices.IndexFunc(faults, alike) != first {
+			continue
+		}
+		var sum FaultSummary
+		pooled := Pooled{Worst: reports[first]}
+		kind.Hit = nil
+		for i, f := range faults {
+			if !alike(f) {
+				continue
+			}
+			sum.merge(g.fault(i))
+			kind.Hit = append(kind.Hit, f.Hit...)
+			if pooled.Faults++; reports[i].Gap.P99 > pooled.Worst.Gap.P99 {
+				pooled.Worst = reports[i]
+			}
+		}
+		if pooled.Faults > 1 {
+			pooled.FaultReport = sum.report(kind)
+			pools = append(pools, pooled)
+		}
+	}
+	return pools
 }
 
 func (s *FaultSummary) report(f Fault) FaultReport {

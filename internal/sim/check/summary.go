@@ -126,14 +126,17 @@ func (g *GroupSummary) merge(other *GroupSummary) {
 		g.Counts[i] += n
 	}
 	for i, theirs := range other.Faults {
-		ours := g.fault(i)
-		ours.Affected += theirs.Affected
-		ours.BystanderMoves += theirs.BystanderMoves
-		ours.LostPackets += theirs.LostPackets
-		ours.Keyframes += theirs.Keyframes
-		for m := range theirs.Histograms {
-			ours.Histograms[m].Merge(theirs.Histograms[m])
-		}
+		g.fault(i).merge(theirs)
+	}
+}
+
+func (s *FaultSummary) merge(other *FaultSummary) {
+	s.Affected += other.Affected
+	s.BystanderMoves += other.BystanderMoves
+	s.LostPackets += other.LostPackets
+	s.Keyframes += other.Keyframes
+	for m := range other.Histograms {
+		s.Histograms[m].Merge(other.Histograms[m])
 	}
 }
 

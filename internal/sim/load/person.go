@@ -109,6 +109,7 @@ func (p *person) config(signed string) client.Config {
 		Trace: client.Trace{
 			Admitted: func(m *signalpb.ServerMessage) { p.record.Admitted(m, r.g.now()) },
 			Answered: func(epoch uint64) { p.record.Answered(epoch, p.now()) },
+			Waited:   func() time.Duration { return max(0, r.g.now()-p.now()) },
 			Keys: func(keys client.Keys) {
 				if err := p.record.Keyed(keys.WorkerKey, keys.WorkerSalt); err != nil {
 					r.g.fail(err)
@@ -118,6 +119,7 @@ func (p *person) config(signed string) client.Config {
 	}
 	if r.group.Browser {
 		random := rand.New(rand.NewPCG(p.seed, browserStream))
+		cfg.Trace.ForgetDelivered = true
 		cfg.Trace.CheckDelay = func() time.Duration { return between(leastCheckDelay, mostCheckDelay, random) }
 	}
 	return cfg

@@ -26,9 +26,15 @@ var options = []struct {
 	{"media_ahead", []Action{Kill, Pause, Isolate, Drain}},
 }
 
-func (s *Scenario) readFault(f *Fault, node *yaml.Node) error {
-	*f = Fault{Disk: Kept, From: FromServers, Wave: 1, Count: 1}
+// maxRepeats bounds how many faults one entry can stand for.
+const maxRepeats = 10_000
+
+// readSeries reads an entry of the faults, which may repeat.
+func (s *Scenario) readSeries(series *[]Fault, node *yaml.Node) error {
+	f, times, every := &Fault{Disk: Kept, From: FromServers, Wave: 1, Count: 1}, 1, time.Duration(0)
 	found, err := keys{
+		"times":  whole(&times, 1, maxRepeats),
+		"every":  duration(&every, time.Millisecond),
 		"at":     s.moment(&f.At),
 		"do":     oneOf(&f.Do, Kill, Pause, Isolate, Drain, Upgrade, Add, Lose),
 		"target": f.Target.read,
@@ -50,6 +56,22 @@ func (s *Scenario) readFault(f *Fault, node *yaml.Node) error {
 	if err != nil {
 		return err
 	}
+	switch {
+	case found.has("times") && !found.has("every"):
+		return found.wrong("times", `say how far apart they are, with "every"`)
+	case found.has("every") && !found.has("times"):
+		return found.wrong("every", `say how many there are, with "times"`)
+	case times > 1 && (s.Duration-f.At)/every < time.Duration(times-1):
+		return found.wrong("times", "the last would come after the duration, %v", s.Duration)
+	}
+	for range times {
+		*series = append(*series, *f)
+		f.At += every
+	}
+	return f.check(found, node)
+}
+
+func (f *Fault) check(found given, node *yaml.Node) error {
 	for _, option := range options {
 		if found.has(option.key) && !slices.Contains(option.actions, f.Do) {
 			return found.wrong(option.key, "%s does not take this key; it is for %q", f.Do, option.actions)

@@ -101,9 +101,11 @@ func (s *Scenario) read(node *yaml.Node) error {
 		return found.wrong("rooms", "want at least one group")
 	}
 	if faults != nil {
-		if err := list(&s.Faults, s.readFault)(faults); err != nil {
+		var series [][]Fault
+		if err := list(&series, s.readSeries)(faults); err != nil {
 			return locate(err, "faults", found["faults"].Line)
 		}
+		s.Faults = slices.Concat(series...)
 	}
 	return nil
 }

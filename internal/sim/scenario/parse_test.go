@@ -71,6 +71,16 @@ func TestParse(t *testing.T) {
 	}
 }
 
+func TestFaultsRepeat(t *testing.T) {
+	s, err := Parse([]byte(strings.Replace(example, "at: 10500ms", "at: 10s, times: 3, every: 10s", 1)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if len(s.Faults) != 3 || s.Faults[2].At != 30*time.Second || s.Faults[2].Target != s.Faults[0].Target {
+		t.Errorf("the faults are %+v", s.Faults)
+	}
+}
+
 func TestErrorsNameTheKeyAndLine(t *testing.T) {
 	for _, c := range []struct{ old, new, want string }{
 		{"tiles: 4", "tile: 4", "line 10: tile: unknown key"},
@@ -85,6 +95,8 @@ func TestErrorsNameTheKeyAndLine(t *testing.T) {
 		{"at: 9s", "at: 0s", "line 16: at: want a time after"},
 		{"name: pairs", "name: standups", "line 17: name: another group"},
 		{"10500ms", "31s", "line 19: at: 31s is after"},
+		{"at: 10500ms", "at: 1s, times: 3", "line 19: times: say how far apart"},
+		{"at: 10500ms", "at: 1s, times: 4, every: 10s", "line 19: times: the last would come after"},
 		{"store:2", "worker:2", "line 19: disk: only a store node"},
 		{"store:2", "store:successor", `line 19: target: after "store:"`},
 		{"store:2", "store", "line 19: target: say which"},

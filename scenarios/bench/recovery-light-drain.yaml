@@ -1,0 +1,11 @@
+# Thirty times, a drain of a worker with about 2,000 people. Needs about 16 cores.
+name: recovery-light-drain
+seed: 1
+duration: 182s
+cluster: {workers: 2, gateways: 2, store_nodes: 3, loops: 8}
+rooms:
+  - {name: small, count: 198, size: {min: 2, max: 12, mean: 4}, cameras: 4, talkers: 1, tiles: 3, media: light, layer_switch_every: 3s}
+  - {name: teams, count: 68, size: {min: 10, max: 150, mean: 28}, cameras: "35%", talkers: 1, tiles: 3, media: light, layer_switch_every: 3s, resubscribe_every: 20s, churn_every: 200s}
+  - {name: webinars, count: 4, size: 250, cameras: 2, talkers: 1, tiles: 2, media: light, layer_switch_every: 3s}
+faults:
+  - {at: 2s, do: drain, target: "worker:busiest", restart_after: 100ms, times: 30, every: 6s}
