@@ -155,7 +155,8 @@ func TestLimitsThatAddUp(t *testing.T) {
 		"participants": {MaxParticipants - 3, func(n int) signalpb.Error_Code { return join(s, fmt.Sprint(n), 10+n, nil) }},
 	} {
 		n := 0
-		for ; n < c.room && c.add(n) == accepted; n++ {
+		for n < c.room && c.add(n) == accepted {
+			n++
 		}
 		if n != c.room || c.add(n) != limit {
 			t.Errorf("the limit on %s is not at %d more", name, c.room)

@@ -320,7 +320,7 @@ func TestEveryMishapAtEveryStepOfAHandoff(t *testing.T) {
 			}
 			for name, begin := range handoffs {
 				t.Run(name+", "+string(s)+", "+m.name, func(t *testing.T) {
-					schedule(t, shortBlocks, func(w *world, r *simRoom) {
+					schedule(t, shortBlocks, func(_ *world, r *simRoom) {
 						r.at(s, func() { m.strike(r) })
 						begin(r.owner())
 					})

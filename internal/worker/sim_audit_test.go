@@ -60,7 +60,7 @@ func (t *simTransport) auditRTCP(datagram []byte) {
 
 func (t *simTransport) auditRTP(from *simWorker, datagram []byte) *simPacket {
 	w, name, p := t.c.w, t.c.name, &simPacket{}
-	orPanic(p.Header.Unmarshal(datagram))
+	orPanic(p.Unmarshal(datagram))
 	s := t.streams[p.SSRC]
 	if s == nil {
 		s = &simStream{used: map[uint64]bool{}, spans: map[uint32][2]uint64{}}

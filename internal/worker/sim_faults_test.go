@@ -80,7 +80,7 @@ func (sw *simWorker) kill() {
 	if !sw.dead {
 		sw.injure("is killed", 0)
 		sw.exit()
-		sw.w.after(sw.w.upTo(time.Second), nil, func() { sw.w.addWorker() })
+		sw.w.after(sw.w.upTo(time.Second), nil, sw.w.addWorker)
 	}
 }
 

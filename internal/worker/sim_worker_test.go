@@ -51,7 +51,7 @@ func (plainKeys) Open(sealed, context []byte) ([]byte, error) {
 	return nil, fmt.Errorf("sealed for another context than %q", context)
 }
 
-func (w *world) addWorker() *simWorker {
+func (w *world) addWorker() {
 	number := len(w.workers) + 1
 	self := &logpb.Worker{Id: uint64(number), Name: fmt.Sprint("w", number)}
 	inner, err := newWorker(self.Name, plainKeys{})
@@ -76,7 +76,6 @@ func (w *world) addWorker() *simWorker {
 	w.store.witness.Opened(w.clock(), hello)
 	w.every(heartbeatInterval, &sw.process, sw.beatOnce)
 	w.workers = append(w.workers, sw)
-	return sw
 }
 
 func (w *world) workerOf(who *logpb.Worker) *simWorker { return w.workers[who.GetId()-1] }

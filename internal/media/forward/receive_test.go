@@ -192,11 +192,11 @@ func TestWhatASuccessorTakesForAReplay(t *testing.T) {
 }
 
 func TestAStreamMayStayAwayWhileTheTransportSequenceWraps(t *testing.T) {
-	for _, packets := range []time.Duration{40_000, 70_000} {
+	for _, away := range []time.Duration{40_000 * frame, 70_000 * frame} {
 		b := newBench(t)
 		b.talk(time.Second, camera, microphone)
 		b.handOff(logpb.Claim_CAUSE_FAILED)
-		b.talk(packets*frame, microphone)
+		b.talk(away, microphone)
 		b.talk(frame, camera)
 	}
 }
