@@ -188,7 +188,7 @@ func (o *owner) nextGone(next conn) {
 func (o *owner) fromPrevious(m *clusterpb.Relay) {
 	o.handoff.relayed = o.clock()
 	o.distribute(m, func(p *peer, datagram []byte) {
-		if p.lane.toPrevious.conn != nil {
+		if !p.lane.toPrevious.stale {
 			p.receiveMedia(datagram)
 		}
 	})
@@ -197,7 +197,7 @@ func (o *owner) fromPrevious(m *clusterpb.Relay) {
 // fromNext takes what the successor sends to clients that have not moved.
 func (o *owner) fromNext(m *clusterpb.Relay) {
 	o.distribute(m, func(p *peer, datagram []byte) {
-		if p.lane.toNext.conn != nil {
+		if !p.lane.toNext.stale {
 			p.sendCopy(datagram)
 		}
 	})

@@ -44,6 +44,8 @@ type lane struct {
 type relayQueue struct {
 	conn    conn
 	message clusterpb.Relay
+	// stale says that what comes from that worker may have waited out a stall here.
+	stale bool
 }
 
 func (q *relayQueue) add(participant uint32, datagram []byte) {

@@ -181,8 +181,7 @@ func (l *loop) advance() (stalled bool) {
 		l.socket.Discard()
 		for _, lane := range l.lanes {
 			lane.media.Silence()
-			// What was relayed here meanwhile is queued input too.
-			lane.toPrevious.conn, lane.toNext.conn = nil, nil
+			lane.toPrevious.stale, lane.toNext.stale = true, lane.cut
 		}
 	}
 	l.now = now

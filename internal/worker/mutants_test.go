@@ -83,7 +83,8 @@ var mutants = []mutant{
 	{"a successor gives up on a gift", "AGiftNeverComes", "P6", []string{"worker/drain.go", "age > giftTimeout:", "false:"}},
 	{"packets carry their epoch", "EveryWorkerDies", "P3", []string{"media/forward/room.go", "epoch: uint32(epoch)", "epoch: 2"}},
 	{"a stalled worker falls silent", "AZombieThatWakesSendsNothing", "P3", []string{"worker/loop.go", "passed != 0 && now-passed > stallTimeout", "passed < 0"}},
-	{"a stalled worker drops what was relayed", "ASuccessorThatStallsDiscardsWhatWasRelayed", "P3", []string{"worker/loop.go", "lane.toPrevious.conn, lane.toNext.conn = nil, nil", ""}},
+	{"a stalled old owner drops what was relayed", "AnOldOwnerThatStallsDiscardsWhatWasRelayed", "P3", []string{"worker/loop.go", "= true, lane.cut", "= true, false"}},
+	{"a stalled successor drops what was relayed", "ASuccessorThatStallsDiscardsWhatWasRelayed", "P3", []string{"worker/loop.go", "lane.toPrevious.stale, lane.toNext.stale = true, lane.cut", ""}},
 	{"a new transport starts a new run", "APublisherComesBackOnAnotherLoop", "P6", []string{"media/forward/member.go", "l.restart(m.keyedAt << 32)", "_ = l"}},
 	{"old deaths are no mass failure", "ANewLeaderDoesNotTakeOldDeathsForAMassFailure", "P6", []string{"placement/verdict.go", " || past {", " || past && false {"}},
 }

@@ -62,6 +62,17 @@ func TestASuccessorThatStallsDiscardsWhatWasRelayed(t *testing.T) {
 	}, "CAUSE_FAILED")
 }
 
+func TestAnOldOwnerThatStallsDiscardsWhatWasRelayed(t *testing.T) {
+	schedule(t, shortBlocks, func(w *world, r *simRoom) {
+		leave(300*ms, r.clients[0])
+		r.at(giftArrived, func() {
+			r.previous().pause(2 * second)
+			w.after(150*ms, nil, r.owner().kill)
+		})
+		r.owner().drain()
+	}, "CAUSE_FAILED")
+}
+
 func TestLeadersFallWithCommitsInFlight(t *testing.T) {
 	schedule(t, shortBlocks, func(w *world, _ *simRoom) {
 		for range 40 {
@@ -201,7 +212,7 @@ func TestAnOutageOutlastsEveryBlockAndTimeout(t *testing.T) {
 	schedule(t, shortBlocks, func(w *world, r *simRoom) {
 		w.store.depose(70 * second)
 		w.run(3 * second)
-		leave(71*second, r.clients[0])
+		leave(71*second, w.rooms[1].clients[0])
 		r.visit()
 		r.owner().drain()
 		w.run(75 * second)
@@ -343,7 +354,6 @@ func TestANewLeaderDoesNotTakeOldDeathsForAMassFailure(t *testing.T) {
 		r.crash()
 		r.crash()
 		w.store.depose(200 * ms)
-		w.run(100 * ms)
 		r.owner().isolate(10 * second)
 		w.run(second)
 		w.require(r.owner().healthy(), "P6", "%s stays on a worker that cannot commit", r.name)

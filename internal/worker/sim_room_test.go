@@ -112,11 +112,15 @@ func (r *simRoom) checkRoster(roster *signalpb.Roster) {
 		"P1", "a roster of %s is not that of its committed log", r.name)
 }
 
-// mayCarry reports whether a worker owned an epoch, or relays for its owner.
+// mayCarry reports whether a worker owned an epoch, or is joined to its owner by
+// drains, and so may relay for it.
 func (r *simRoom) mayCarry(sw *simWorker, epoch uint32) bool {
-	return slices.ContainsFunc(r.claims, func(c *logpb.Claim) bool {
-		return uint32(c.Epoch) == epoch && (c.Owner.Id == sw.self.Id || c.Cause == logpb.Claim_CAUSE_DRAINED && c.Previous.Id == sw.self.Id)
-	})
+	for i := slices.IndexFunc(r.claims, func(c *logpb.Claim) bool { return uint32(c.Epoch) == epoch }); i >= 0; i-- {
+		if c := r.claims[i]; c.Owner.Id == sw.self.Id || c.Cause != logpb.Claim_CAUSE_DRAINED {
+			return c.Owner.Id == sw.self.Id
+		}
+	}
+	return false
 }
 
 func (r *simRoom) moved(claim *logpb.Claim) {
@@ -146,13 +150,20 @@ func (r *simRoom) calm() bool                  { return r.w.now > r.troubled+rec
 // handingOver reports that the room may still depend on its last owner.
 func (r *simRoom) handingOver() bool { return r.w.now < r.claimed+time.Second }
 
-// watch holds P6 and P7. The clock for a recovery stops while there is no store,
-// no worker to go to, or a back-off for a room that keeps losing its owners.
+// stuck reports one of the stated limits of P6, which stop the clock on a recovery.
+func (r *simRoom) stuck() bool {
+	term := r.w.store.term
+	if term == nil || !slices.ContainsFunc(r.w.workers, (*simWorker).healthy) {
+		return true
+	}
+	return r.claim != nil && r.failing() && (term.Placer.Quarantined(r.name) || term.Placer.Census().Guarded && r.owner().shards.isolated)
+}
+
+// watch holds P6 and P7.
 func (r *simRoom) watch() {
 	w := r.w
 	down := w.store.term == nil
-	stuck := down || !slices.ContainsFunc(w.workers, (*simWorker).healthy) || r.claim != nil && w.store.term.Placer.Quarantined(r.name) && r.failing()
-	if stuck && !r.calm() {
+	if !r.calm() && r.stuck() {
 		r.trouble(w.now)
 	}
 	for _, c := range r.clients {
