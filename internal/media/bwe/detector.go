@@ -27,6 +27,9 @@ const (
 
 	// driftDivisor lets the base delay rise by 1 ms a second, faster than any two clocks part.
 	driftDivisor = 1000
+	// A delay that jumps by stall from one packet to the next is a receiver or a radio that stood
+	// still. No link that can carry video takes that long over a packet.
+	stall = 80 * time.Millisecond
 	// clockStep is a change of delay that no queue explains.
 	clockStep = 10 * time.Second
 )
@@ -49,6 +52,9 @@ type detector struct {
 	lossy      progress      // where excessLoss began
 	excessLoss float64
 
+	delay   time.Duration // of the last packet
+	stalled time.Duration // when the last packet to meet a stall was sent
+
 	started bool
 }
 
@@ -58,31 +64,32 @@ type mark struct {
 	queue, suspect time.Duration
 }
 
-// observe takes each newly reported arrival. On overload it returns the rate that the link
-// delivered meanwhile.
-func (d *detector) observe(at progress, now time.Duration) (capacity int, overloaded bool) {
+// observe takes each newly reported arrival. On overload it returns where that began.
+func (d *detector) observe(at progress, now time.Duration) (since progress, overloaded bool) {
 	delay := at.arrived - at.sent
 	if !d.started || (delay-d.base).Abs() > clockStep {
-		*d = detector{base: delay, blamed: delay, started: true}
+		*d = detector{base: delay, blamed: delay, delay: delay, started: true}
 	}
 	d.base, d.blamed, d.floor = min(d.base, delay), min(d.blamed, delay), min(d.floor, delay)
-	if at.sent < d.resume {
-		return 0, false
+	if delay > d.delay+stall {
+		d.stalled = at.sent
+	}
+	if d.delay = delay; at.sent < d.resume {
+		return progress{}, false
 	}
 	last := d.marks[len(d.marks)-1]
 	if d.filled == 0 {
 		d.push(mark{at, delay - d.base, delay - d.blamed}, delay)
-		return 0, false
+		return progress{}, false
 	}
 	if at.sent-last.sent < interval {
-		return 0, false
+		return progress{}, false
 	}
 	m := mark{at, d.floor - d.base, d.floor - d.blamed}
 	d.push(m, delay)
 	drift := (at.sent - last.sent) / driftDivisor
 	d.base, d.blamed = d.base+drift, d.blamed+drift
 
-	var since progress
 	switch {
 	case d.queueGrows():
 		since = d.marks[0].progress
@@ -90,11 +97,11 @@ func (d *detector) observe(at progress, now time.Duration) (capacity int, overlo
 		since = d.lossy
 	default:
 		if since, overloaded = d.queueStands(m); !overloaded {
-			return 0, false
+			return progress{}, false
 		}
 	}
-	*d = detector{base: d.base, queue: m.queue, blamed: d.base + m.queue, started: true, resume: now}
-	return at.rateSince(since), true
+	*d = detector{base: d.base, queue: m.queue, blamed: d.base + m.queue, delay: delay, started: true, resume: now}
+	return since, true
 }
 
 func (d *detector) push(m mark, delay time.Duration) {
@@ -105,7 +112,8 @@ func (d *detector) push(m mark, delay time.Duration) {
 
 func (d *detector) queueGrows() bool {
 	a, b, c, newest := d.marks[0].queue, d.marks[1].queue, d.marks[2].queue, d.marks[3].queue
-	return d.filled == len(d.marks) && a > busyQueue && newest > longQueue && min(b-a, c-b, newest-c) > noise/2
+	return d.filled == len(d.marks) && d.stalled <= d.marks[0].sent &&
+		a > busyQueue && newest > longQueue && min(b-a, c-b, newest-c) > noise/2
 }
 
 func (d *detector) lossPersists(last, m mark) bool {
@@ -134,7 +142,7 @@ func (d *detector) queueStands(m mark) (since progress, overloaded bool) {
 	switch {
 	case m.queue <= shortQueue:
 		d.standing = mark{}
-	case first.queue == 0 || m.queue < first.queue-3*noise || m.queue > d.marks[2].queue+shortQueue: // new, draining, or a step
+	case first.queue == 0 || m.queue < first.queue-3*noise || m.queue > d.marks[2].queue+shortQueue || d.stalled > first.sent: // new, draining, or a step
 		d.standing = m
 	case m.sent-first.sent >= standingFor:
 		spills := m.suspect > busyQueue && m.lost > first.lost+1

@@ -9,6 +9,7 @@
 package bwe
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/media/feedback"
@@ -22,6 +23,10 @@ const (
 	// minEstimate leaves room for three talkers, who are sent whatever the estimate.
 	minEstimate = 150_000
 	maxEstimate = 1_000_000_000
+	// Delay without loss may be a receiver that is short of CPU. It takes the estimate below
+	// doubtfulEstimate, where tiles are paused, only if it comes again within confirmWithin.
+	doubtfulEstimate = 600_000
+	confirmWithin    = 3 * time.Second
 	// usablePercent of the link is allocated. The rest drains keyframes and carries repairs.
 	usablePercent = 85
 	// paceBurst is the queue that video may build at the bottleneck, and so what it costs audio.
@@ -43,6 +48,7 @@ type Estimator struct {
 	prober   prober
 	busy     time.Duration // when the link will have delivered all that was sent
 	idle     time.Duration // when it last had
+	cut      time.Duration // the last overload
 }
 
 // Start adopts an earlier estimate, such as a predecessor's. 0 stands for none.
@@ -124,9 +130,8 @@ func (e *Estimator) Feedback(p feedback.Packet, now time.Duration) bool {
 			continue
 		}
 		at := progress{sent, status.At, e.history.totals}
-		if capacity, overloaded := e.detector.observe(at, now); overloaded {
-			e.prober.overloaded(capacity < e.Budget(), now)
-			e.Start(max(capacity, 1))
+		if since, overloaded := e.detector.observe(at, now); overloaded {
+			e.overloaded(at.rateSince(since), at.lost > since.lost, now)
 		} else if rate, done := e.prober.observe(at, now); done {
 			if rate > e.estimate/100*newsPercent {
 				e.estimate = min(rate, maxEstimate)
@@ -137,6 +142,15 @@ func (e *Estimator) Feedback(p feedback.Packet, now time.Duration) bool {
 		}
 	}
 	return e.estimate != estimate || e.granted != granted
+}
+
+func (e *Estimator) overloaded(capacity int, spilled bool, now time.Duration) {
+	e.prober.overloaded(spilled && capacity < e.Budget(), now)
+	if !spilled && now-e.cut > confirmWithin {
+		capacity = max(capacity, min(cmp.Or(e.estimate, doubtfulEstimate), doubtfulEstimate))
+	}
+	e.cut = now
+	e.Start(max(capacity, 1))
 }
 
 // progress is the state of the link when one packet arrived.

@@ -209,3 +209,24 @@ func BenchmarkPacket(b *testing.B) {
 		}
 	}
 }
+
+// A machine that is short of CPU, at either end, makes delay grow for a moment and loses nothing.
+func TestPassingDelayPausesNoTile(t *testing.T) {
+	for seed := range uint64(seeds) {
+		c := newCall(seed)
+		c.tiles[0].Steps, c.tiles[0].Step = layers[:1], 0
+		c.tiles[1], c.tiles[2] = Tile{Step: Paused}, Tile{Step: Paused}
+		changes := 0
+		for range 4 {
+			c.Delay = 40 * ms
+			changes += c.run(4 * time.Second).changes
+			for range 6 {
+				c.Delay += time.Duration(20+c.Random.IntN(50)) * ms
+				changes += c.run(70 * ms).changes
+			}
+		}
+		if changes > 0 {
+			t.Errorf("seed %d: %d changes, estimate %d", seed, changes, c.Estimate())
+		}
+	}
+}
