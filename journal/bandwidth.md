@@ -71,6 +71,9 @@ by the next, more real, test.
   smaller, and entering it cost one for little gain. It is now only a way down.
 - A successor read the audio counters in a drain's gift as one burst of 3 Mbit/s, and paused all video.
   The test had passed, because a picture that never comes back also never changes.
+- At 1% loss, 2 crashes in 300 left a tile frozen for most of a second or more. A viewer that misses the first
+  packets after the jump cannot know to ask for them, and its keyframe request waited out the calm 1 s spacing.
+  In a takeover's first second it now counts as urgent, and none of the 300 do.
 - With video paused and nobody talking there was no feedback, so no probe, and so no video ever again.
 
 **With real processes**
@@ -78,7 +81,7 @@ by the next, more real, test.
 - A link only just full gave one viewer in 32 a freeze of 2.3 to 2.7 s, in some runs. A keyframe filled the
   queue in one step and it stayed level, which is just what a longer route looks like. Counting loss more
   heavily seemed to cure it for four runs, and had not. The detector now keeps two base delays, and a queue
-  that it took for a route is still suspect when it spills. In the eight runs since, the worst was 1.46 s.
+  that it took for a route is still suspect when it spills. In the next eight runs, the worst was 1.46 s.
 - On a machine with no CPU to spare, about 130 viewers with no limit at all were cut to the least estimate,
   and their tiles paused. We could not make it happen again by stopping or starving the clients. The likely
   cause is a worker descheduled between reading its clock and sending, which looks like a growing queue to

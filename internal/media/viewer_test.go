@@ -133,7 +133,12 @@ func (p *peer) report() {
 	for i := range p.slots {
 		s, ssrc := &p.slots[i], index.InitialSSRC(i)
 		p.sendRTCP(feedback.AppendNack(nil, 1, ssrc, s.losses.Due(p.now, 2*p.up.Delay+p.up.Jitter, nil)))
-		if s.waiting[s.highest] != nil && p.now-max(s.shown, s.asked) > time.Second {
+		// Like a browser, it waits a second for repairs, but 200 ms for a keyframe after a jump.
+		patience := time.Second
+		if s.highest > s.next+1000 {
+			patience = 200 * ms
+		}
+		if s.waiting[s.highest] != nil && p.now-max(s.shown, s.asked) > patience {
 			s.asked = p.now
 			p.sendRTCP(feedback.AppendPLI(nil, 1, ssrc))
 		}

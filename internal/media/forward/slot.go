@@ -134,7 +134,9 @@ func (s *slot) entry(want, current *layer, now time.Duration) (*layer, *Packet) 
 	if key := want.keyframe(liveOnly, now); key != nil && (want != current || key.Index != s.keyIndex) {
 		return want, key
 	}
-	want.wantKeyframe(blank, now)
+	// A viewer that loses the first packets after a takeover's jump cannot know
+	// to ask for them, and has no picture until the next keyframe.
+	want.wantKeyframe(blank || s.stuck && now-s.member.room.started < eagerSpan, now)
 	if liveOnly {
 		return nil, nil
 	}
