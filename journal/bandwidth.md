@@ -83,9 +83,9 @@ by the next, more real, test.
   heavily seemed to cure it for four runs, and had not. The detector now keeps two base delays, and a queue
   that it took for a route is still suspect when it spills. In the next eight runs, the worst was 1.46 s.
 - On a machine with no CPU to spare, about 130 viewers with no limit at all were cut to the least estimate,
-  and their tiles paused. We could not make it happen again by stopping or starving the clients. The likely
-  cause is a worker descheduled between reading its clock and sending, which looks like a growing queue to
-  all of a loop's viewers at once. The model does the same when given such delay. Now a jump of 80 ms is
+  and their tiles paused. We could not make it happen again by stopping or starving the clients. Two things
+  could have looked like a growing queue: a worker descheduled between reading its clock and sending, or
+  clients that stamped arrivals late. The model is cut too when given such delay. Now a jump of 80 ms is
   taken for a stall, and delay without loss must come twice before it takes an estimate below 600 kbit/s.
 - Shedding layers did not save a loop at 360 people: it stayed saturated, and 44% of frames were usable.
   A worker's cost is in packets, and the lowest layer still has one a frame. Shedding now goes on to
