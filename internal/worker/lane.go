@@ -264,7 +264,9 @@ func (o *owner) addLane(on *loop) *lane {
 			sibling.media.ShareKeyframes(sibling.now())
 		}
 	})
-	o.lanes = append(o.lanes, l)
+	if o.lanes = append(o.lanes, l); !l.first {
+		o.log.Info("room spread to another loop", "loops", len(o.lanes))
+	}
 	return l
 }
 

@@ -16,9 +16,11 @@ import (
 
 const (
 	// A loop polls its socket, because being woken for each packet costs more
-	// than forwarding it. It polls less often once nothing has come for a while.
-	pollInterval, idlePollInterval = 2 * time.Millisecond, 8 * time.Millisecond
-	idleAfter                      = 200 * time.Millisecond
+	// than forwarding it. It rests for as long as lets a packet that just missed
+	// one pass leave at the end of the next within holdLimit.
+	holdLimit = 3250 * time.Microsecond
+	// It polls less often once nothing has come for a while.
+	idlePollInterval, idleAfter = 8 * time.Millisecond, 200 * time.Millisecond
 	// maxBatches bounds a pass, so that a flood cannot keep a loop from its timers.
 	maxBatches = 8
 
@@ -168,7 +170,7 @@ func (l *loop) pass() time.Duration {
 	case l.now-l.heard > idleAfter:
 		return idlePollInterval
 	}
-	return pollInterval - (l.now - start)
+	return holdLimit - 2*(l.now-start)
 }
 
 // advance reads the clock, and reports a stall. After one the loop may be a
