@@ -94,7 +94,7 @@ func TestFeedbackToAPublisher(t *testing.T) {
 func TestForgetDelivered(t *testing.T) {
 	inCall(t, func(r *rig) {
 		r.mu.Lock()
-		r.Client.cfg.Trace.ForgetDelivered = true
+		r.cfg.Trace.ForgetDelivered = true
 		r.mu.Unlock()
 		track := r.publish(TrackConfig{Source: signalpb.Source_SOURCE_CAMERA})
 		for range 3 {
