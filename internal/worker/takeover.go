@@ -53,7 +53,9 @@ func (o *owner) load(log *logpb.Log) error {
 	}
 	watched := o.watchedLayers()
 	for id, d := range o.demands {
-		d.layers = max(watched[id], 1)
+		// An unwatched layer must not linger here: starting it again costs a keyframe.
+		*d = demand{track: d.track, layers: max(watched[id], 1)}
+		d.need(d.layers, o.clock())
 	}
 	if drained {
 		o.worker.fetchGift(o, log.Claim.Previous)
