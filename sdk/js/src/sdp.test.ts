@@ -34,6 +34,7 @@ ${video}
 a=extmap:9/sendonly urn:ietf:params:rtp-hdrext:sdes:rtp-stream-id
 a=rid:0 send
 a=rid:1 send
+a=simulcast:send 0;~1
 `.replaceAll("\n", "\r\n");
 
 const transport = readTransport(offer, 1);
@@ -65,6 +66,6 @@ test("answers each section by its role", () => {
     having("m=video 9 UDP/TLS/RTP/SAVPF 120 124 126", "a=sendonly", "a=ssrc-group:FID 20 21"),
   );
   expect(closed).toEqual(having("m=video 0 UDP/TLS/RTP/SAVPF 120", "a=mid:2"));
-  expect(sender).toEqual(having("a=recvonly", "a=rid:1 recv", "a=simulcast:recv 0;1"));
+  expect(sender).toEqual(having("a=recvonly", "a=rid:1 recv", "a=simulcast:recv 0;~1"));
   expect(sections.join("")).not.toContain("toffset");
 });

@@ -150,6 +150,8 @@ function slot(kind: string, index: number, ssrc: number): string[] {
 function publishing(section: string): string[] {
   if (/^a=inactive/m.test(section)) return ["a=inactive"];
   const rids = [...section.matchAll(/^a=rid:(\S+) send/gm)].map((match) => match[1]);
-  const simulcast = rids.length ? [`a=simulcast:recv ${rids.join(";")}`] : [];
+  // Chromium marks a stopped layer with a tilde, and restarts it if the answer does not.
+  const layers = /^a=simulcast:send (\S+)/m.exec(section)?.[1];
+  const simulcast = layers ? [`a=simulcast:recv ${layers}`] : [];
   return ["a=recvonly", ...rids.map((rid) => `a=rid:${rid} recv`), ...simulcast];
 }

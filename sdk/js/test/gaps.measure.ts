@@ -50,15 +50,17 @@ async function provokeKeyframes(call: Participant[]): Promise<void> {
     );
   const asked = async (publisher: Participant) =>
     total(await publisher.stats<RTCOutboundRtpStreamStats>("outbound-rtp", "video"), (s) => s.pliCount ?? 0);
-  await hide(true);
-  await sleep(1000);
-  const before = await Promise.all(call.map(asked));
-  await hide(false);
-  await Promise.all(
-    call.map((each, index) =>
-      expect.poll(() => asked(each), { interval: 1 }).toBeGreaterThan(before[index] ?? 0),
-    ),
-  );
+  // A keyframe that was made for another reason serves a subscription unasked, so this may take two goes.
+  for (;;) {
+    await hide(true);
+    await sleep(1000);
+    const before = await Promise.all(call.map(asked));
+    await hide(false);
+    for (const until = Date.now() + 200; Date.now() < until; ) {
+      const now = await Promise.all(call.map(asked));
+      if (now.every((count, index) => count > (before[index] ?? 0))) return;
+    }
+  }
 }
 
 test.each(cases)("$name", async ({ name, fault, limit, ...rest }) => {

@@ -83,8 +83,16 @@ test("a drain causes no keyframe and loses no packet", async () => {
         wasAsked: total(sent, (layer) => layer.pliCount ?? Number.NaN),
       };
     });
-  // The layers that nobody watches are stopped in a call's first seconds, which may take a keyframe.
-  await sleep(6000);
+  // A layer that nobody watches must stay stopped, as starting it takes a keyframe.
+  await both((browser) => browser.page.addStyleTag({ content: "video { width: 160px; height: 90px }" }));
+  const stopped = (browser: Participant) =>
+    browser.page.evaluate(() =>
+      probe.connections[0]
+        ?.getSenders()
+        .some((sender) => sender.getParameters().encodings[1]?.active === false),
+    );
+  await expect.poll(() => both(stopped)).toEqual([true, true]);
+  await flowing();
   const before = await counts();
   expect(before.flatMap(Object.values)).not.toContain(Number.NaN);
   await strike("drain");
