@@ -173,6 +173,10 @@ func (sw *simWorker) crowd(full int) {
 func (sw *simWorker) askForGift(o *owner, from *logpb.Worker) {
 	w, old := sw.w, sw.w.workerOf(from)
 	near, far := w.link(&sw.process, &old.process, 2*ms)
+	if slices.ContainsFunc(w.traps, func(t *trap) bool { return t.room == o.name && t.step == ownerReplaced }) {
+		// That step is skipped if the request outruns the store's Revoke.
+		near.latency = 20 * ms
+	}
 	near.closed = func() { o.post(o.previousGone) }
 	listen(near, func(gift *clusterpb.Gift) {
 		o.post(func() { o.inherit(gift, near) })
