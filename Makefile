@@ -37,6 +37,7 @@ cross:
 
 test-unit:
 	go test -race $(filter-out $(CLUSTER_TESTS),$(shell go list ./...))
+	go test ./internal/worker
 
 test-portable:
 	go test -race -tags portable ./internal/udp

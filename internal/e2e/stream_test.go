@@ -114,8 +114,8 @@ func TestForgedAndReplayedPacketsAreNotForwarded(t *testing.T) {
 	skips, _ := p.bob.tally()
 	meddle(recorded) // playback fails on a frame that repeats or is corrupt
 
-	// A successor has no replay window. It goes by timestamps, which cannot tell
-	// a replay of the last 400 ms from a packet that was delayed.
+	// Until a live packet comes, a successor has only timestamps to go by, and they
+	// cannot tell a replay of the last 600 ms from a packet that was delayed.
 	p.bob.playsFrames(p.camera, 0, 25)
 	if now, _ := p.bob.tally(); now != skips {
 		t.Errorf("bob lost %d frames", now-skips)

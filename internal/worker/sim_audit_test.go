@@ -31,16 +31,18 @@ type simStream struct {
 	last  uint64
 
 	// The receiver's state: highest is 0 before the first packet.
-	highest   uint64
-	timestamp uint32
-	stamped   bool
-	news      bool
+	highest uint64
+	// played is the newest packet with media.
+	played *simPacket
+	news   bool
 }
 
 type simPacket struct {
 	rtp.Header
 	index   uint64
 	payload []byte
+	// lead is how far the timestamp ran ahead of the clock when it was sent.
+	lead time.Duration
 }
 
 func newAudit(keys *index.Keys) audit {
@@ -77,6 +79,12 @@ func (t *simTransport) auditRTP(from *simWorker, datagram []byte) *simPacket {
 	w.require(!s.used[p.index], "P4", "index %d of SSRC %d to %s is used twice", p.index, p.SSRC, name)
 	s.used[p.index], s.last = true, p.index
 	w.seen["packets"]++
+
+	rate := int64(90)
+	if p.PayloadType == opusType {
+		rate = 48
+	}
+	p.lead = time.Duration(int64(int32(p.Timestamp-uint32((simOrigin+w.now).Milliseconds()*rate)))/rate) * ms
 
 	epoch := p.CSRC[0]
 	w.require(t.c.room.mayCarry(from, epoch), "P3", "%s sends %s a packet labelled with epoch %d", from.name, name, epoch)
@@ -123,8 +131,12 @@ func (t *simTransport) play(p *simPacket) {
 	if p.PayloadType == rtxType {
 		w.seen["retransmissions"]++
 	} else if newest {
-		w.require(!s.stamped || int32(p.Timestamp-s.timestamp) >= 0, "P5", "the timestamps of SSRC %d to %s go back by %d", p.SSRC, c.name, s.timestamp-p.Timestamp)
-		s.timestamp, s.stamped = p.Timestamp, true
+		if last := s.played; last != nil && int32(p.Timestamp-last.Timestamp) < 0 {
+			// A stated limit: a successor cannot allow for a lead that the log never heard of.
+			w.seen["timestamps that went back"]++
+			w.require(last.CSRC[0] != p.CSRC[0] && last.lead > 25*ms, "P5", "the timestamps of SSRC %d to %s go back by %d", p.SSRC, c.name, last.Timestamp-p.Timestamp)
+		}
+		s.played = p
 	}
 	for i, track := range c.watches.tracks {
 		if p.mark()[0] == track.id {

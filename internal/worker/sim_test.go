@@ -1,3 +1,6 @@
+// A run is one goroutine, so the race detector would only make it slow.
+//go:build !race
+
 package worker
 
 import (
