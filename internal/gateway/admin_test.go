@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/credentials"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -159,21 +160,21 @@ func TestACommandTakesEffectOnceAcrossOwners(t *testing.T) {
 	l := startLive(t, 2)
 	ada, admin := l.enter("r", "ada"), l.sign(token.Claims{Grants: token.Grants{Admin: true}})
 	must(t, l.Process(ada.last.GetWorker()).Pause())
-	send := func(text string, headers ...string) uint64 {
+	send := func(text string, headers ...string) *signalpb.Event {
 		status, answer := l.curl(admin, "POST /v1/rooms/r/messages", `{"text": "`+text+`"}`, headers...)
 		var event signalpb.Event
 		if status != http.StatusOK || protojson.Unmarshal([]byte(answer), &event) != nil || event.GetPosition() == 0 {
 			t.Fatal(status, answer)
 		}
-		return event.GetPosition()
+		return &event
 	}
-	if first, second := send("once", "Idempotency-Key", "k"), send("once", "Idempotency-Key", "k"); first != second {
-		t.Errorf("the repeat got position %d after %d", second, first)
+	once := send("once", "Idempotency-Key", "k")
+	if repeat := send("once", "Idempotency-Key", "k"); repeat.GetPosition() != once.GetPosition() || string(once.GetMessage().GetData()) != "once" {
+		t.Errorf("the repeat got %v after %v", repeat, once)
 	}
-	send("last")
-	for _, want := range []string{"once", "last"} {
-		if got := ada.await(func(e *signalpb.Event) bool { return e.GetMessage() != nil }); string(got.GetMessage().GetData()) != want {
-			t.Errorf("got %v, want %s", got, want)
+	for _, want := range []*signalpb.Event{once, send("last")} {
+		if got := ada.await(func(e *signalpb.Event) bool { return e.GetMessage() != nil }); !proto.Equal(got, want) {
+			t.Errorf("got %v, want %v", got, want)
 		}
 	}
 	contains(t, l.cli("rooms", "log", "r"), " failed)")

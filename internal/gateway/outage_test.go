@@ -17,19 +17,24 @@ func TestInAnOutageOnlyWhatWasNeverPassedOnIsRefused(t *testing.T) {
 	r.workers[0].next()
 	r.outage()
 
-	// A live worker answers for itself.
-	c.request(&signalpb.Request{Counter: 1, Attachment: 1})
+	// Only the worker can answer for a retry.
+	c.request(&signalpb.Request{Counter: 1, Attachment: 1, Retry: true})
 	if r.workers[0].next().GetRequest().GetCounter() != 1 {
 		t.Fatal("the request did not reach its worker")
 	}
 
+	// First attempts are refused before the worker's silence is noticed, and after.
 	r.workers[0].silent.Store(true)
+	c.request(&signalpb.Request{Counter: 2, Attachment: 1})
+	early := r.join("r", false)
+	c.refused(2, signalpb.Error_CODE_UNAVAILABLE)
+	early.closed(signalpb.Error_CODE_UNAVAILABLE)
 	for s := take(t, r.store.sightings); s.GetWorker() != 1 || !s.GetLinkLost(); {
 		s = take(t, r.store.sightings)
 	}
-	c.request(&signalpb.Request{Counter: 2, Attachment: 1, Retry: true})
-	c.request(&signalpb.Request{Counter: 3, Attachment: 1})
-	c.refused(3, signalpb.Error_CODE_UNAVAILABLE)
+	c.request(&signalpb.Request{Counter: 3, Attachment: 1, Retry: true})
+	c.request(&signalpb.Request{Counter: 4, Attachment: 1})
+	c.refused(4, signalpb.Error_CODE_UNAVAILABLE)
 	if r.join("r", false).closed(signalpb.Error_CODE_UNAVAILABLE).GetRetryAfterMs() == 0 {
 		t.Error("the refusal has no retry hint")
 	}

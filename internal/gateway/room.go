@@ -87,11 +87,9 @@ func (r *localRoom) connect(s *seat) {
 		if !down {
 			r.locate()
 		}
-	default:
-		// In an outage, a join that went to a silent worker could not be refused any more.
-		if w := r.g.fleet.worker(r.claim.GetOwner()); !down || !s.fresh() || !w.lost() {
-			s.attach(w)
-		}
+	// In an outage, a join that went to a worker could not be refused if that went silent.
+	case !down || !s.fresh():
+		s.attach(r.g.fleet.worker(r.claim.GetOwner()))
 	}
 	if down {
 		for _, counter := range s.unsent {

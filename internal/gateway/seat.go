@@ -78,9 +78,9 @@ func (s *seat) request(m *signalpb.Request) {
 	if m.GetAttachment() != s.attachment {
 		return
 	}
-	down := s.client.g.storeDown(s.room.shard)
 	switch {
-	case down && !m.GetRetry() && (!s.live || s.worker.lost()):
+	// The worker would refuse it too, but may have just gone silent, and then nobody could.
+	case !m.GetRetry() && s.client.g.storeDown(s.room.shard):
 		s.refuse(m.GetCounter(), unavailable())
 	case s.live:
 		requests.Inc()
