@@ -35,10 +35,6 @@ gateway:
   tls-key: /etc/lantern/tls/tls.key
   ops: :7209
 
-backup:
-  credentials: /etc/lantern/store
-  peers: *peers
-
 recover:
   credentials: /etc/lantern/store
   peers: *peers

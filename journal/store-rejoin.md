@@ -34,8 +34,8 @@ Only the last was built. The rest were set aside by argument.
 
 Each attempt to join draws a random member ID, and at most one etcd ever runs under it. So Raft's assumption is true by
 construction: a voter that forgets is a voter that is dead. There is one way into a cluster, which is to find a node
-that lists your ID, copy its database, write a fresh write-ahead log beside it, and start. Backup and restore use the same
-image. The old copy is deleted only when the new one is on disk.
+that lists your ID, copy its database, write a fresh write-ahead log beside it, and start.
+The old copy is deleted only when the new one is on disk.
 
 **With a leader,** the node asks to be added as a learner, and takes over its predecessor's vote once it has caught up.
 With an odd number of voters the old one is removed first, and with an even number the new one is promoted first. The size
@@ -57,10 +57,13 @@ Founding is the same comparison with no logs, which is why `--found` is harmless
 ## Eras
 
 When most disks are gone, the store starts a new era whose epochs must outrank all earlier ones. The plan gave it 16 bits.
-But after a restore of an old backup no disk remembers the last era, so only the clock can outrank it. Sixteen bits
-of hours last seven years, and a second loss within the hour has to run ahead of the clock, where the next restore collides with it. So an
+But when every disk is lost no disk remembers the last era, so only the clock can outrank it. Sixteen bits
+of hours last seven years, and a second loss within the hour has to run ahead of the clock, where the next founding collides with it. So an
 era is 32 bits of seconds, and its epochs count up from the era times 2^32. What remains is trust in the clock to be later than
 it was when the last era began.
+
+`lantern backup` and `lantern restore` were built, and then removed. A restore had to start a new era, a new era drops
+every room, and so it came to the same as founding the store again.
 
 ## Figures
 

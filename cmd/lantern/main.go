@@ -37,8 +37,6 @@ type commandLine struct {
 	Workers     workersCommand     `cmd:"" help:"List and drain workers."`
 
 	Recover recoverCommand `cmd:"" help:"Let a store with no quorum go on without nodes that are gone for good."`
-	Backup  backupCommand  `cmd:"" help:"Save a store's data to a file."`
-	Restore restoreCommand `cmd:"" help:"Put a backup in a store node's empty data directory."`
 	Version versionCommand `cmd:"" help:"Print the version."`
 }
 

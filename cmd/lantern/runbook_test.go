@@ -29,7 +29,9 @@ type drill struct {
 }
 
 func newDrill(t *testing.T) *drill {
-	d := &drill{T: t, cluster: clustertest.Start(t, cluster.Config{StoreNodes: 3, Gateways: 2, Workers: 2})}
+	d := &drill{T: t, cluster: clustertest.Start(t, cluster.Config{
+		StoreNodes: 3, Gateways: 2, Workers: 2, Env: []string{"LANTERN_FOUND=true"}, // As in deploy/.
+	})}
 	d.listener = d.join("listener", client.Config{
 		OnFrame:  func(*client.Frame) { d.frames.Add(1) },
 		OnJoined: func(uint32, *signalpb.Roster) { d.joins.Add(1) },
@@ -100,10 +102,6 @@ func (d *drill) lantern(args ...string) string {
 		d.Fatalf("lantern %s: %v\n%s", strings.Join(args, " "), err, output)
 	}
 	return string(output)
-}
-
-func (d *drill) withPeers(args ...string) []string {
-	return append(args, "--credentials", d.cluster.Credentials(credentials.Store), "--peers", d.cluster.Peers(0))
 }
 
 // restart starts processes together, as a store with no quorum needs.
@@ -194,11 +192,10 @@ func TestRunbookRotateKeys(t *testing.T) {
 func TestRunbookLoseStoreNodes(t *testing.T) {
 	d := newDrill(t)
 	nodes := d.cluster.Processes(cluster.Store)
-	backup := filepath.Join(t.TempDir(), "backup")
-	d.lantern(d.withPeers("backup", backup)...)
 	recoverWithout := func(gone string) (output string) {
 		d.eventually("the store recovers", func() bool {
-			out, err := d.cluster.Command(d.withPeers("recover", "--gone", gone)...).CombinedOutput()
+			out, err := d.cluster.Command("recover", "--gone", gone,
+				"--credentials", d.cluster.Credentials(credentials.Store), "--peers", d.cluster.Peers(0)).CombinedOutput()
 			output = string(out)
 			return err == nil // It refuses while a leader has yet to step down, or a node to start.
 		})
@@ -236,11 +233,10 @@ func TestRunbookLoseStoreNodes(t *testing.T) {
 	inNewEra(2, epoch)
 	d.restart(nodes[1:]...)
 
-	t.Log("all are gone, and the backup is from an earlier era")
+	t.Log("all are gone")
 	epoch = d.listener.Session().Epoch
 	d.wipe(nodes...)
 	time.Sleep(time.Second) // Eras count seconds.
-	d.lantern("restore", backup, "--data", nodes[0].Disk())
 	d.restart(nodes...)
 	inNewEra(3, epoch)
 }

@@ -35,7 +35,7 @@ groups:
         expr: max by (shard) (lantern_store_era) > min by (shard) (min_over_time(lantern_store_era[1h]))
         labels: {severity: page}
         annotations:
-          summary: The store lost a majority of its disks or was restored, and every client had to join again.
+          summary: The store lost a majority of its disks, and every client had to join again.
 
       - alert: LanternProcessIsDown
         expr: up{job=~"lantern-(store|worker|gateway)"} == 0

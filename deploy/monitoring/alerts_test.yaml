@@ -27,5 +27,5 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page}
             exp_annotations:
-              summary: The store lost a majority of its disks or was restored, and every client had to join again.
+              summary: The store lost a majority of its disks, and every client had to join again.
       - {eval_time: 80m, alertname: LanternStoreStartedNewEra, exp_alerts: []}

@@ -4,26 +4,18 @@ package disk
 
 import (
 	"errors"
-	"io"
 	"os"
 	"path/filepath"
 )
 
 // Replace writes a file that only its owner can read.
 func Replace(path string, data []byte) error {
-	return ReplaceWith(path, func(w io.Writer) error {
-		_, err := w.Write(data)
-		return err
-	})
-}
-
-// ReplaceWith is Replace for contents that are too large to hold.
-func ReplaceWith(path string, write func(io.Writer) error) error {
 	file, err := os.OpenFile(path+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(write(file), file.Sync(), file.Close()); err != nil {
+	_, err = file.Write(data)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		_ = os.Remove(file.Name())
 		return err
 	}

@@ -57,7 +57,7 @@ func compare(v view, names []string, rule ruling, now time.Time) (verdict, error
 		}
 	}
 	result.leader, result.lineage.Store = best.Name, best.Disk.Store
-	// The clock outranks eras that no disk remembers, as after a restore.
+	// The clock outranks eras that no disk remembers, as when a store is founded again.
 	nextEra := max(result.lineage.Era+1, uint32(max(0, now.Sub(eraZero)/time.Second)))
 
 	if best.Name == "" {
@@ -69,7 +69,7 @@ func compare(v view, names []string, rule ruling, now time.Time) (verdict, error
 	kept, unaccounted := 0, 0
 	for _, name := range best.Disk.Holders {
 		s, present := v[name]
-		if present && s.Disk.Index > 0 && s.Disk.Era == best.Disk.Era && len(s.Disk.Holders) > 0 {
+		if present && s.Disk.Index > 0 && s.Disk.Era == best.Disk.Era {
 			kept++
 		}
 		if !present && !slices.Contains(rule.Gone, name) {
@@ -126,7 +126,7 @@ func (v view) missing(names []string, rule ruling) []string {
 
 func chooseFounder(v view, names []string) (string, error) {
 	if s, ok := v.find(func(s status) bool { return s.Disk.Damaged }); ok {
-		return "", fmt.Errorf("no node has a readable log, and %s has a damaged one; restore a backup, or empty --data on every node", s.Name)
+		return "", fmt.Errorf("no node has a readable log, and %s has a damaged one; empty --data on every node, and start one with --found", s.Name)
 	}
 	if len(v) == len(names) {
 		for _, name := range names {

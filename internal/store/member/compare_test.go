@@ -57,9 +57,6 @@ func TestCompare(t *testing.T) {
 			disks:  disks{"a": log(9, 900), "b": log(9, 900), "c": with(log(2, 9), func(e *evidence) { e.Era = 2 * clock })},
 			leader: "c", era: 2*clock + 1, term: 10, seats: 3,
 		},
-		"a backup on every node": {
-			disks: disks{"a": log(2, 9, []string{}...), "b": log(2, 9, []string{}...), "c": log(2, 9, []string{}...)}, leader: "a", era: clock, term: 3, seats: 3,
-		},
 		"growing to five": {
 			names: five, disks: disks{"a": log(2, 8), "b": log(2, 9), "c": log(2, 9), "d": {}, "e": {}}, leader: "b", era: era, term: 3, seats: 5,
 		},

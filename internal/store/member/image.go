@@ -11,8 +11,8 @@ import (
 	"io"
 )
 
-// An image is a database on its way to another node or to a backup: a line of
-// JSON, the database file, and a checksum of both.
+// An image is a database on its way to another node: a line of JSON, the
+// database file, and a checksum of both.
 type imageHeader struct {
 	origin
 	Size int64

@@ -151,7 +151,7 @@ func (m *Member) becomeVoter(ctx context.Context) error {
 func (m *Member) Server() *etcdserver.EtcdServer { return m.running().etcd }
 
 // Era is when the store last lost its past, in seconds since 2026. It rises when
-// a majority is lost for good and when a backup is restored; nothing written in
+// a majority is lost for good and when the store is founded again; nothing written in
 // an earlier era may then be trusted to be the latest.
 func (m *Member) Era() uint32 { return m.running().origin.Era }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"io"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -227,36 +228,43 @@ func TestMajorityGoneForGood(t *testing.T) {
 	s.checkWhole(era, s.nodes...)
 }
 
-func TestRestoreOutranksErasThatNoDiskRemembers(t *testing.T) {
+func TestFoundingAgainOutranksErasThatNoDiskRemembers(t *testing.T) {
 	s := startStore(t, 3)
-	var backup bytes.Buffer
-	must(t, Backup(t.Context(), s.set, s.addresses, &backup))
 	last := s.era()
-	for range 3 {
+	for range 2 {
 		kill(s.nodes...)
 		for _, n := range s.nodes {
 			n.setDisk("")
+			n.cfg.Found = true
 		}
 		// Eras count seconds, and no operator is as quick as this test.
 		time.Sleep(time.Until(eraZero.Add(time.Duration(last+1) * time.Second)))
-		must(t, Restore(s.nodes[1].cfg.Data, bytes.NewReader(backup.Bytes())))
 		start(s.nodes...)
 		s.await(s.nodes...)
-		if lost := s.lost(s.nodes[0]); lost > 0 || s.era() <= last {
-			t.Fatalf("era %d follows %d, and %d writes are lost", s.era(), last, lost)
+		if s.era() <= last {
+			t.Fatalf("era %d follows %d", s.era(), last)
 		}
 		last = s.era()
 	}
+}
 
-	kill(s.nodes[0])
-	if Restore(s.nodes[0].cfg.Data, bytes.NewReader(backup.Bytes())) == nil {
-		t.Error("restored over data")
-	}
-	damaged := bytes.Clone(backup.Bytes())
+func TestABadImageIsRefused(t *testing.T) {
+	s := startStore(t, 1)
+	p := newPeers(s.addresses, s.set)
+	defer p.client.CloseIdleConnections()
+	body, err := p.image(t.Context(), s.nodes[0].cfg.Name)
+	must(t, err)
+	defer body.Close()
+	good, err := io.ReadAll(body)
+	must(t, err)
+	_, err = readImage(bytes.NewReader(good), io.Discard)
+	must(t, err)
+
+	damaged := bytes.Clone(good)
 	damaged[len(damaged)/2]++
-	for _, image := range [][]byte{nil, []byte("hello\n"), backup.Bytes()[:backup.Len()/2], damaged} {
-		if Restore(t.TempDir(), bytes.NewReader(image)) == nil {
-			t.Errorf("restored a bad backup of %d bytes", len(image))
+	for _, image := range [][]byte{nil, []byte("hello\n"), good[:len(good)/2], damaged} {
+		if _, err := readImage(bytes.NewReader(image), io.Discard); err == nil {
+			t.Errorf("took a bad image of %d bytes", len(image))
 		}
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"slices"
 	"strings"
@@ -38,7 +37,7 @@ func Recover(ctx context.Context, set *credentials.Set, addresses map[string]str
 		return false, fmt.Errorf("no answer from %s: start each node that is left, and name all the others in --gone", strings.Join(missing, ", "))
 	}
 	if _, ok := before.find(func(s status) bool { return s.Disk.Store != 0 }); !ok {
-		return false, errors.New("no node that is left has data; restore a backup")
+		return false, errors.New("no node that is left has data; start every node, at least one of them with --found")
 	}
 
 	for {
@@ -53,39 +52,4 @@ func Recover(ctx context.Context, set *credentials.Set, addresses map[string]str
 			return false, fmt.Errorf("no leader yet; the nodes' logs say why: %w", ctx.Err())
 		}
 	}
-}
-
-// Backup writes an image of the leader's database, and checks it on the way.
-func Backup(ctx context.Context, set *credentials.Set, addresses map[string]string, to io.Writer) error {
-	p := newPeers(addresses, set)
-	defer p.client.CloseIdleConnections()
-	leads := func(s status) bool { return s.Leading }
-	leader, ok := p.survey(ctx, "", leads).find(leads)
-	if !ok {
-		return errors.New("no node in --peers answers as the leader")
-	}
-	image, err := p.image(ctx, leader.Name)
-	if err != nil {
-		return err
-	}
-	defer image.Close()
-	_, err = readImage(io.TeeReader(image, to), io.Discard)
-	return err
-}
-
-// Restore puts a backup in an empty data directory. A store that starts from it
-// starts a new era.
-func Restore(data string, backup io.Reader) error {
-	d, err := openDataDir(data)
-	if err != nil {
-		return err
-	}
-	defer d.close()
-	if s, err := d.readStamp(); err != nil || s.Store != 0 {
-		return fmt.Errorf("%s already holds a store's data; empty it first", data)
-	}
-	if _, _, err = d.receive(backup, newID(), nil); err != nil {
-		d.sweep("")
-	}
-	return err
 }

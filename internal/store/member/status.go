@@ -58,8 +58,7 @@ type lineage struct {
 // evidence is what a disk holds.
 type evidence struct {
 	lineage
-	// Holders are the nodes over which this log's quorums were counted. A restored
-	// backup has none.
+	// Holders are the nodes over which this log's quorums were counted.
 	Holders []string
 	// Term and Index are those of the last entry, committed or not. Both are zero
 	// if the log is missing or unreadable.
