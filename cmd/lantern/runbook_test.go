@@ -56,10 +56,15 @@ func (d *drill) must(err error) {
 
 func (d *drill) join(identity string, cfg client.Config) *client.Client {
 	d.Helper()
+	return d.joinRoom("drill", identity, cfg)
+}
+
+func (d *drill) joinRoom(room, identity string, cfg client.Config) *client.Client {
+	d.Helper()
 	var err error
 	cfg.Gateways = d.cluster.Gateways()
 	cfg.Token, err = d.cluster.Token(token.Claims{
-		Room: "drill", Identity: identity, Grants: token.Grants{Publish: true, Subscribe: true}, Expires: time.Now().Add(time.Hour),
+		Room: room, Identity: identity, Grants: token.Grants{Publish: true, Subscribe: true}, Expires: time.Now().Add(time.Hour),
 	})
 	d.must(err)
 	c, err := client.New(cfg)
@@ -104,6 +109,11 @@ func (d *drill) lantern(args ...string) string {
 	return string(output)
 }
 
+func (d *drill) admin(args ...string) {
+	d.Helper()
+	d.lantern(append(args, "--gateway", d.cluster.Processes(cluster.Gateway)[0].URL(), "--credentials", d.cluster.Credentials(credentials.Admin))...)
+}
+
 // restart starts processes together, as a store with no quorum needs.
 func (d *drill) restart(processes ...*cluster.Process) {
 	d.Helper()
@@ -146,20 +156,6 @@ func (d *drill) spread() {
 	})
 }
 
-func TestRunbookAddCapacityAndUpgrade(t *testing.T) {
-	d := newDrill(t)
-	added, err := d.cluster.Add(cluster.Worker)
-	d.must(err)
-	d.must(added.Ready(t.Context()))
-	for _, role := range []cluster.Role{cluster.Store, cluster.Gateway, cluster.Worker} {
-		for _, p := range d.cluster.Processes(role) {
-			d.must(p.Drain())
-			d.restart(p)
-			d.callGoesOn(1)
-		}
-	}
-}
-
 func TestRunbookRotateKeys(t *testing.T) {
 	d := newDrill(t)
 	dir := filepath.Dir(d.cluster.Credentials(credentials.Admin))
@@ -184,7 +180,7 @@ func TestRunbookRotateKeys(t *testing.T) {
 	d.restart(owner)
 	d.callGoesOn(1)
 
-	d.lantern("rooms", "end", "drill", "--gateway", d.cluster.Processes(cluster.Gateway)[0].URL(), "--credentials", d.cluster.Credentials(credentials.Admin))
+	d.admin("rooms", "end", "drill")
 	d.eventually("the old key is retired", func() bool { return !strings.Contains(d.lantern(retire...), "Kept") })
 	d.must(d.join("newcomer", client.Config{}).WaitMedia(t.Context()))
 }

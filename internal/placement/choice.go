@@ -139,6 +139,8 @@ func (p *Placer) rehome() {
 		})
 		if to != nil {
 			p.move(r, to, cause, why)
+		} else {
+			p.strand(r)
 		}
 	}
 }

@@ -25,6 +25,8 @@ type room struct {
 	headroom int
 	claimed  time.Time
 	released bool
+	// stranded is since when the room has had no owner, and only older workers to go to.
+	stranded time.Time
 	suspicion
 }
 

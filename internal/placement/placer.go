@@ -31,6 +31,8 @@ type Plan struct {
 	Moves    []Move
 	// Quarantined names the rooms that have just been found to kill their owners.
 	Quarantined []string
+	// Abandoned names the rooms to delete, because only a build that is gone could run them.
+	Abandoned []string
 	// Listed and Unlisted are the changes to the workers that gateways should dial.
 	Listed   []*logpb.Worker
 	Unlisted []uint64
@@ -241,7 +243,7 @@ func (p *Placer) move(r *room, to *worker, cause logpb.Claim_Cause, why string) 
 	r.owner.disown(r)
 	to.adopt(r)
 	to.arriving += r.weight()
-	r.claimed, r.released, r.deathsBefore = p.now, false, p.deaths
+	r.claimed, r.released, r.deathsBefore, r.stranded = p.now, false, p.deaths, time.Time{}
 	delete(p.homeless, r)
 	p.plan.Moves = append(p.plan.Moves, Move{r.name, to.identity, cause, why})
 }

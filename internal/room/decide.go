@@ -18,10 +18,11 @@ import (
 // waiting for the commit: an owner's entries commit in order or it is fenced,
 // so it never has to take one back.
 
-// Open returns a new room's first entry.
-func Open() *logpb.Entry {
+// Open returns a new room's first entry. Fleet is the newest version that every
+// worker can run. The room keeps that version, and has no entries of a later one.
+func Open(fleet uint32) *logpb.Entry {
 	settings := index.DefaultSettings()
-	settings.Version = Version
+	settings.Version = min(fleet, Version)
 	return &logpb.Entry{Detail: &logpb.Entry_Opened{Opened: settings}}
 }
 

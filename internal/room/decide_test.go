@@ -66,7 +66,7 @@ const (
 // meeting has three participants, and the first one's camera 4 and microphone 5.
 func meeting() *State {
 	s := must(Load(nil))
-	s.Add(Open())
+	s.Add(Open(Version))
 	join(s, "publisher", 1, &signalpb.Grants{Publish: true, Subscribe: true})
 	join(s, "moderator", 2, &signalpb.Grants{Moderate: true})
 	join(s, "guest", 3, nil)

@@ -15,7 +15,8 @@ import (
 )
 
 // Version is the newest kind of room that this build can run. It rises when
-// an entry is added that an older build would apply wrongly.
+// an entry is added that an older build would apply wrongly, and that entry is
+// then written only in rooms whose Settings have the new version.
 const Version = 1
 
 // State is what a log adds up to. Participants, tracks, subscriptions and

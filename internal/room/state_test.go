@@ -141,7 +141,7 @@ func (l *life) claim(t *rapid.T) {
 func live(t *rapid.T) *life {
 	l := &life{State: must(Load(nil))}
 	l.claim(t)
-	l.add(Open())
+	l.add(Open(Version))
 	for range 3 {
 		t.Repeat(map[string]func(*rapid.T){
 			"join": l.join, "request": l.request, "ask": l.request, "ask again": l.request, "command": l.command,

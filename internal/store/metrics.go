@@ -85,6 +85,9 @@ func recordRound(r *lead.Report, size int, commit, send time.Duration) {
 	for _, room := range r.Quarantined {
 		slog.Error("a room keeps killing its owners, and now runs alone", "room", room)
 	}
+	for _, room := range r.Abandoned {
+		slog.Error("deleted a room, because every worker is too old to run it", "room", room)
+	}
 	for _, room := range r.Oversized {
 		slog.Error("a room's log has outgrown the limit, so its owner loses it", "room", room)
 	}

@@ -77,12 +77,15 @@ type owner struct {
 	demands  map[uint32]*demand
 	handoff  handoff
 	webhooks webhooks
+
+	// fleetVersion is the version to open the room with, if it is new.
+	fleetVersion uint32
 }
 
 func newOwner(w *worker, assign *clusterpb.Assign) *owner {
 	name, epoch := assign.Log.Room, assign.Log.Claim.Epoch
 	o := &owner{
-		worker: w, name: name, epoch: epoch, shard: w.store.For(name),
+		worker: w, name: name, epoch: epoch, shard: w.store.For(name), fleetVersion: assign.Version,
 		offset: time.Duration(assign.TimeUs)*time.Microsecond - w.now(),
 		inbox:  newMailbox[func()](), log: slog.With("room", name, "epoch", epoch),
 		people: map[uint32]*person{}, sessions: map[*session]bool{}, demands: map[uint32]*demand{},

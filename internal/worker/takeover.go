@@ -92,7 +92,7 @@ func (o *owner) begin() {
 	loading := o.clock() - o.since
 	o.enter(running)
 	if o.state.Settings() == nil {
-		o.propose(room.Open())
+		o.propose(room.Open(o.fleetVersion))
 	}
 	if o.state.Ended() {
 		o.release(clusterpb.Release_REASON_ENDED)

@@ -1003,7 +1003,10 @@ type Assign struct {
 	Log   *logpb.Log             `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
 	// The shard's clock now, in microseconds since 1970. It never runs backward,
 	// so that successive owners agree on the time whatever their own clocks say.
-	TimeUs        int64 `protobuf:"varint,2,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
+	TimeUs int64 `protobuf:"varint,2,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
+	// For a room that is yet to be opened: the newest version that every live
+	// worker can run, so that any of them can take it over.
+	Version       uint32 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1048,6 +1051,13 @@ func (x *Assign) GetLog() *logpb.Log {
 func (x *Assign) GetTimeUs() int64 {
 	if x != nil {
 		return x.TimeUs
+	}
+	return 0
+}
+
+func (x *Assign) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
 	}
 	return 0
 }
@@ -2319,10 +2329,11 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\aHolding\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\b\n" +
-	"\x06Synced\"E\n" +
+	"\x06Synced\"_\n" +
 	"\x06Assign\x12\"\n" +
 	"\x03log\x18\x01 \x01(\v2\x10.lantern.log.LogR\x03log\x12\x17\n" +
-	"\atime_us\x18\x02 \x01(\x03R\x06timeUs\"\\\n" +
+	"\atime_us\x18\x02 \x01(\x03R\x06timeUs\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\rR\aversion\"\\\n" +
 	"\x06Revoke\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12(\n" +

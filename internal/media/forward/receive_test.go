@@ -49,7 +49,7 @@ func must[T any](value T, err error) T {
 func newBench(t testing.TB) *bench {
 	b := &bench{TB: t, now: 1_800_000_000 * time.Second, state: must(room.Load(nil)), sequences: map[uint32]uint16{0: 65_500}}
 	b.seal = must(srtp.CreateContext(b.keys[:16], b.keys[32:44], srtp.ProtectionProfileAeadAes128Gcm))
-	b.state.Add(room.Open())
+	b.state.Add(room.Open(room.Version))
 	for id := uint32(1); id <= 2; id++ {
 		secret := binary.BigEndian.AppendUint32(make([]byte, room.SecretSize-4), id)
 		entries, _ := b.state.Admit(&signalpb.Participant{Identity: string(rune('a' + id))}, secret, &signalpb.Grants{Publish: true, Subscribe: true}, &signalpb.Transport{

@@ -29,7 +29,7 @@ func (t *Term) announce(clock int64) {
 			t.sendRevoke(revoke{previous, move.Room, claim.GetEpoch() - 1})
 		}
 		if owner := t.workers[claim.GetOwner().GetId()]; owner != nil {
-			assign(owner, t.table.Room(move.Room), clock)
+			t.assign(owner, t.table.Room(move.Room), clock)
 		}
 	}
 }
@@ -48,7 +48,7 @@ func (t *Term) syncWorker(worker *Peer, sync *clusterpb.Sync, clock int64) {
 	}
 	for _, name := range t.Placer.RoomsOf(id) {
 		if !held[name] {
-			assign(worker, t.table.Room(name), clock)
+			t.assign(worker, t.table.Room(name), clock)
 		}
 	}
 	for id, other := range t.workers {
@@ -100,8 +100,12 @@ func ownership(room *roomlog.Room) *clusterpb.Ownership {
 	return &clusterpb.Ownership{Room: room.Name, Epoch: room.Claim.GetEpoch(), Worker: room.Claim.GetOwner().GetId()}
 }
 
-func assign(to *Peer, room *roomlog.Room, clock int64) {
-	to.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Assign{Assign: &clusterpb.Assign{Log: room.Log(0, true), TimeUs: clock}}})
+func (t *Term) assign(to *Peer, room *roomlog.Room, clock int64) {
+	m := &clusterpb.Assign{Log: room.Log(0, true), TimeUs: clock}
+	if room.Version == 0 {
+		m.Version = t.Placer.CommonVersion()
+	}
+	to.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Assign{Assign: m}})
 }
 
 func (p *Peer) gone() bool {

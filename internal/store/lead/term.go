@@ -174,6 +174,10 @@ func (t *Term) Seal(view []placement.Observation) (batch []byte, wanted bool) {
 	for _, move := range r.Moves {
 		r.Claims = append(r.Claims, t.draft.Claim(move.Room, move.To, move.Cause))
 	}
+	for _, name := range r.Abandoned {
+		claim := t.table.Room(name).Claim
+		t.delete(roomlog.Writer{Room: name, Epoch: claim.GetEpoch(), Worker: claim.GetOwner().GetId()})
+	}
 	for i := range r.calls {
 		t.decide(&r.calls[i])
 	}

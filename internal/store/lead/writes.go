@@ -54,16 +54,21 @@ func (t *Term) release(from *Peer, r *clusterpb.Release) {
 	w := roomlog.Writer{Room: r.GetRoom(), Epoch: r.GetEpoch(), Worker: from.worker()}
 	switch {
 	case r.GetReason() == clusterpb.Release_REASON_ENDED:
-		if t.draft.Delete(w) == nil {
-			t.Placer.Delete(w.Room)
-			t.round.deleted = append(t.round.deleted, &clusterpb.Ownership{Room: w.Room, Epoch: w.Epoch})
-		}
+		t.delete(w)
 	case t.draft.Holds(w):
 		// The next claim answers it.
 		t.Placer.Release(w.Room, r.GetReason() == clusterpb.Release_REASON_PANICKED)
 		return
 	}
 	t.round.revokes = append(t.round.revokes, revoke{from, w.Room, w.Epoch})
+}
+
+// delete removes a room, if the writer holds it.
+func (t *Term) delete(w roomlog.Writer) {
+	if t.draft.Delete(w) == nil {
+		t.Placer.Delete(w.Room)
+		t.round.deleted = append(t.round.deleted, &clusterpb.Ownership{Room: w.Room, Epoch: w.Epoch})
+	}
 }
 
 // refuse deals with a write that the draft did not take. One that is out of
