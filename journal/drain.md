@@ -33,5 +33,9 @@ while the old owner still forwards, so the cut lasts only as long as the gift ta
   laid over the log's state piece by piece, and whatever does not fit falls back on a keyframe or a roll.
 - **The wait for a gift is 400 ms, not 100.** The old owner forwards for nearly all of that wait, so
   a short one buys nothing unless it has also crashed, and turns a slow dial into a lossy handoff.
+- **The change of path is in order.** At first the successor simply sent direct from a client's first
+  check. Firefox closes its old socket when that check is answered, and lost 13 packets in 66 drains
+  that were still in the relay; Chromium and the Go client lost none. The successor now holds the
+  answer until the old owner has echoed a marker, a few milliseconds. Firefox then lost none in 25.
 - **A publisher's set of active layers survives the handoff.** We first had each epoch start with all
   layers on, which would have cost keyframes on every drain.

@@ -188,7 +188,9 @@ func (o *owner) nextGone(next conn) {
 func (o *owner) fromPrevious(m *clusterpb.Relay) {
 	o.handoff.relayed = o.clock()
 	o.distribute(m, func(p *peer, datagram []byte) {
-		if !p.lane.toPrevious.stale {
+		if len(datagram) == 0 {
+			p.endCrossing()
+		} else if !p.lane.toPrevious.stale {
 			p.receiveMedia(datagram)
 		}
 	})
@@ -197,7 +199,9 @@ func (o *owner) fromPrevious(m *clusterpb.Relay) {
 // fromNext takes what the successor sends to clients that have not moved.
 func (o *owner) fromNext(m *clusterpb.Relay) {
 	o.distribute(m, func(p *peer, datagram []byte) {
-		if !p.lane.toNext.stale {
+		if len(datagram) == 0 {
+			p.lane.toNext.add(p.id, nil) // See crossing.
+		} else if !p.lane.toNext.stale {
 			p.sendCopy(datagram)
 		}
 	})

@@ -39,7 +39,10 @@ func (l *loop) receiveCheck(d udp.Datagram) {
 	if response.Build(request, stun.BindingSuccess, &mapped, integrity, stun.Fingerprint) != nil {
 		return
 	}
-	l.socket.Queue(d.From, append(l.socket.Buffer(), response.Raw...))
+	if !p.address.IsValid() && p.lane.toPrevious.conn != nil {
+		p.startCrossing()
+	}
+	p.queue(d.From, append(p.Buffer(), response.Raw...))
 	if p.passed(d.From, request.Contains(stun.AttrUseCandidate)) {
 		l.heard = l.now
 	}
@@ -58,16 +61,13 @@ func (p *peer) passed(from netip.AddrPort, nominated bool) bool {
 		}
 		p.checked, l.loop.byAddress[from] = append(p.checked, from), p
 	}
-	switch o := l.owner; {
+	switch {
 	case !p.address.IsValid():
 		// Sending starts here, and not at the nomination, which Chromium sends much later.
 		p.address, p.roundTrip = from, now-time.Duration(p.told.Load())
 		if p.member != nil {
 			p.member.GuessRoundTrip(p.roundTrip)
 			resumeSeconds.Observe(p.roundTrip.Seconds())
-		}
-		if l.toPrevious.conn != nil {
-			o.post(func() { delete(o.handoff.unmoved, p.id) })
 		}
 	case nominated && now-p.mediaAt > nominationQuiet:
 		p.address = from

@@ -37,6 +37,7 @@ type lane struct {
 
 	// cut says that a drain has stopped the room: what clients send is relayed.
 	running, cut, closed bool
+	crossing             []*peer
 	toPrevious, toNext   relayQueue
 }
 
@@ -170,6 +171,7 @@ func (l *lane) flush() {
 	if !l.cut {
 		l.media.Flush(l.now())
 	}
+	l.expireCrossings()
 	l.toPrevious.flush()
 	l.toNext.flush()
 	l.sendShared()

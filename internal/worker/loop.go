@@ -183,6 +183,7 @@ func (l *loop) advance() (stalled bool) {
 		l.socket.Discard()
 		for _, lane := range l.lanes {
 			lane.media.Silence()
+			lane.dropCrossings()
 			lane.toPrevious.stale, lane.toNext.stale = true, lane.cut
 		}
 	}

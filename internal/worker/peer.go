@@ -30,6 +30,7 @@ type peer struct {
 	mediaAt time.Duration
 	// roundTrip is the time from the Route to the first check, which bounds it.
 	roundTrip time.Duration
+	crossing  *crossing
 
 	handshake *handshake
 	// lastFlight is kept to answer a client that did not get it.
@@ -75,7 +76,7 @@ func (p *peer) Buffer() []byte { return p.lane.loop.socket.Buffer() }
 // owner of a drain is the way to it.
 func (p *peer) Send(datagram []byte) {
 	if p.address.IsValid() {
-		p.lane.loop.socket.Queue(p.address, datagram)
+		p.queue(p.address, datagram)
 	} else if relay := &p.lane.toPrevious; relay.conn != nil {
 		relay.add(p.id, datagram)
 	}

@@ -125,9 +125,11 @@ func (x *Relay) GetDatagrams() []*Datagram {
 }
 
 type Datagram struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Participant   uint32                 `protobuf:"varint,1,opt,name=participant,proto3" json:"participant,omitempty"`
-	Data          []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Participant uint32                 `protobuf:"varint,1,opt,name=participant,proto3" json:"participant,omitempty"`
+	// The old owner sends an empty one back, to show that it has passed on all
+	// that came before.
+	Data          []byte `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
