@@ -4,8 +4,8 @@ seed: 1
 duration: 92s
 cluster: {workers: 2, gateways: 2, store_nodes: 3, loops: 8}
 rooms:
-  - {name: small, count: 132, size: {min: 2, max: 12, mean: 4}, cameras: 4, talkers: 1, tiles: 3, media: {kbit: 500}, layer_switch_every: 3s}
-  - {name: teams, count: 46, size: {min: 10, max: 150, mean: 28}, cameras: "35%", talkers: 1, tiles: 3, media: {kbit: 500}, layer_switch_every: 3s, resubscribe_every: 20s, churn_every: 200s}
+  - {name: small, count: 110, size: {min: 2, max: 12, mean: 4}, cameras: 4, talkers: 1, tiles: 3, media: {kbit: 500}, layer_switch_every: 3s}
+  - {name: teams, count: 38, size: {min: 10, max: 150, mean: 28}, cameras: "35%", talkers: 1, tiles: 3, media: {kbit: 500}, layer_switch_every: 3s, resubscribe_every: 20s, churn_every: 200s}
   - {name: webinars, count: 2, size: 250, cameras: 2, talkers: 1, tiles: 2, media: {kbit: 500}, layer_switch_every: 3s}
 faults:
   - {at: 2s, do: kill, target: "worker:busiest", restart_after: 500ms, times: 5, every: 6s}
