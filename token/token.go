@@ -20,6 +20,8 @@ const MinSecret = 32
 // which many libraries set to the present, and never to the expiry.
 const issuerSkew = 30 * time.Second
 
+var errUnknownKey = errors.New("the token's key (kid) is not known here: it was retired, or is another cluster's")
+
 // Key is a signing secret. Its ID travels in the token's "kid" header.
 type Key struct {
 	ID     string
@@ -97,6 +99,9 @@ func Verify(keys []Key, token string, now time.Time) (Claims, error) {
 	_, err := jwt.ParseWithClaims(token, &p,
 		func(t *jwt.Token) (any, error) { return candidates(keys, t.Header["kid"]) },
 		jwt.WithValidMethods([]string{jwt.SigningMethodHS256.Alg()}), jwt.WithoutClaimsValidation())
+	if errors.Is(err, errUnknownKey) {
+		err = errUnknownKey // Without the library's account of its callback.
+	}
 	if err != nil {
 		return Claims{}, err
 	}
@@ -124,7 +129,7 @@ func candidates(keys []Key, id any) (jwt.VerificationKeySet, error) {
 		}
 	}
 	if len(set.Keys) == 0 {
-		return set, errors.New("its key id (kid) is not known here")
+		return set, errUnknownKey
 	}
 	return set, nil
 }
