@@ -24,7 +24,7 @@ type workerCommand struct {
 	Capacity       uint16         `default:"5000" help:"The most participants to take."`
 
 	Host string `help:"The machine, so that spare capacity is kept for its loss."`
-	Zone string `help:"The zone that the machine is in."`
+	Zone string `help:"The machine's zone. With several, spare capacity is kept for the loss of one."`
 
 	WebhookURL        string `and:"webhook" placeholder:"URL" help:"Where to post room, participant and track events. Give every worker the same."`
 	WebhookSecretFile string `and:"webhook" placeholder:"FILE" help:"Holds the secret that signs them."`

@@ -1,11 +1,13 @@
 package placement
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
 	"strconv"
 
+	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
@@ -74,8 +76,9 @@ func (p *Placer) admit(r *room) *worker {
 }
 
 // hasSpare reports whether, with this room, the fleet could still seat everyone
-// after losing its largest host. A fleet on one host can only plan for the loss
-// of a worker, a lone worker for nothing, and none holds back more than a third.
+// after losing its largest zone. A fleet in one zone can only plan for the loss of
+// a host, one host for a worker, a lone worker for nothing, and none holds back
+// more than a third.
 func (p *Placer) hasSpare(r *room) bool {
 	var capacity, taken, largestWorker int
 	for _, w := range p.workers {
@@ -90,7 +93,10 @@ func (p *Placer) hasSpare(r *room) bool {
 	if taken == 0 || 3*wanted <= 2*capacity {
 		return true
 	}
-	spare := p.largestHost()
+	spare := p.largestShare(func(h *clusterpb.Hello) string { return cmp.Or(h.GetZone(), h.GetHost()) })
+	if spare == capacity {
+		spare = p.largestShare((*clusterpb.Hello).GetHost)
+	}
 	if spare == capacity {
 		spare = largestWorker
 	}
@@ -100,19 +106,20 @@ func (p *Placer) hasSpare(r *room) bool {
 	return wanted <= capacity-spare
 }
 
-// largestHost returns the most seats that one host provides.
-func (p *Placer) largestHost() (largest int) {
-	hosts := map[string]int{}
+// largestShare returns the most seats that workers with one label provide. A
+// worker with no label counts by itself.
+func (p *Placer) largestShare(label func(*clusterpb.Hello) string) (largest int) {
+	shares := map[string]int{}
 	for _, w := range p.workers {
 		if !w.alive() || w.draining() {
 			continue
 		}
-		host := w.Hello.GetHost()
-		if host == "" {
-			host = strconv.FormatUint(w.ID, 16)
+		share := label(w.Hello)
+		if share == "" {
+			share = strconv.FormatUint(w.ID, 16)
 		}
-		hosts[host] += w.capacity()
-		largest = max(largest, hosts[host])
+		shares[share] += w.capacity()
+		largest = max(largest, shares[share])
 	}
 	return largest
 }

@@ -78,16 +78,22 @@ func TestAbsurdAnnouncementTakesOneWorker(t *testing.T) {
 }
 
 func TestAdmissionKeepsSpareSeats(t *testing.T) {
-	for _, c := range []struct{ workers, perHost, seats int }{
-		{1, 1, testCapacity},
-		{2, 1, 2 * testCapacity * 2 / 3},
-		{5, 1, 4 * testCapacity},
-		{5, 5, 4 * testCapacity},
-		{12, 3, 9 * testCapacity},
+	for _, c := range []struct{ workers, perHost, perZone, seats int }{
+		{1, 1, 0, testCapacity},
+		{2, 1, 0, 2 * testCapacity * 2 / 3},
+		{5, 1, 0, 4 * testCapacity},
+		{5, 5, 0, 4 * testCapacity},
+		{12, 3, 0, 9 * testCapacity},
+		{12, 1, 3, 9 * testCapacity},
+		{12, 2, 12, 10 * testCapacity},
 	} {
 		f := newFleet(t, 0)
 		for i := range c.workers {
-			f.add(func(h *clusterpb.Hello) { h.Host = fmt.Sprint(i / c.perHost) })
+			f.add(func(h *clusterpb.Hello) {
+				if h.Host = fmt.Sprint(i / c.perHost); c.perZone > 0 {
+					h.Zone = fmt.Sprint("zone-", i/c.perZone)
+				}
+			})
 		}
 		f.tick()
 		for f.create(fmt.Sprint(len(f.owners)), 100, 100) {
