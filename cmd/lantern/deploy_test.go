@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/alecthomas/kong"
 	"github.com/prometheus/client_golang/prometheus"
@@ -42,5 +43,34 @@ func TestMonitoringUsesMetricsThatExist(t *testing.T) {
 				t.Errorf("%s uses %s, which nothing exports", file, name)
 			}
 		}
+	}
+}
+
+// A series that appears with its first event shows no increase, so its alert would miss that event.
+func TestAlertsCountFromZero(t *testing.T) {
+	families, err := prometheus.DefaultGatherer.Gather()
+	if err != nil {
+		t.Fatal(err)
+	}
+	exported := map[string]bool{}
+	for _, family := range families {
+		exported[family.GetName()] = true
+	}
+	text, err := os.ReadFile("../../deploy/monitoring/alerts.yaml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, match := range regexp.MustCompile(`(?:rate|increase)\((\w+)`).FindAllStringSubmatch(string(text), -1) {
+		if !exported[strings.TrimSuffix(match[1], "_bucket")] {
+			t.Errorf("a new process has no series for %s", match[1])
+		}
+	}
+}
+
+func TestJSONLogsKeepEveryDigitOfAnEpoch(t *testing.T) {
+	var out strings.Builder
+	(&commandLine{LogFormat: "json"}).logger(&out).With("epoch", uint64(1<<57+1)).Info("", "sent", uint64(3), "took", time.Second)
+	if want := `"epoch":"144115188075855873","sent":3,"took":"1s"`; !strings.Contains(out.String(), want) {
+		t.Errorf("got %s", &out)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"os/signal"
@@ -59,7 +60,7 @@ func main() {
 		}
 		os.Exit(exitUsage)
 	}
-	slog.SetDefault(line.logger())
+	slog.SetDefault(line.logger(os.Stderr))
 
 	// The first signal asks for a graceful stop, and a second one kills.
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM, os.Interrupt)
@@ -77,19 +78,20 @@ func helpCommand(parsed *kong.Context) string {
 	return "lantern " + words
 }
 
-func (c *commandLine) logger() *slog.Logger {
+func (c *commandLine) logger(to io.Writer) *slog.Logger {
 	options := &slog.HandlerOptions{Level: c.LogLevel}
 	if c.LogFormat == "json" {
-		// As "190ms", not as a count of nanoseconds.
 		options.ReplaceAttr = func(_ []string, a slog.Attr) slog.Attr {
-			if a.Value.Kind() == slog.KindDuration {
-				return slog.String(a.Key, a.Value.Duration().String())
+			// A duration reads as "190ms". Epochs and terms are strings, as in the admin
+			// API, since most readers of JSON would round away the digits that change.
+			if kind := a.Value.Kind(); kind == slog.KindDuration || kind == slog.KindUint64 && a.Value.Uint64() > 1<<53 {
+				return slog.String(a.Key, a.Value.String())
 			}
 			return a
 		}
-		return slog.New(slog.NewJSONHandler(os.Stderr, options))
+		return slog.New(slog.NewJSONHandler(to, options))
 	}
-	return slog.New(slog.NewTextHandler(os.Stderr, options))
+	return slog.New(slog.NewTextHandler(to, options))
 }
 
 type versionCommand struct{}

@@ -40,6 +40,13 @@ var (
 	claimSeconds  = histogram("claim_seconds", "From a verdict until the successors' rooms are sent.")
 )
 
+// Prometheus sees no increase in a series that begins with its first event.
+func init() {
+	for _, finding := range []placement.Finding{placement.Closed, placement.Silent, placement.CutOff, placement.Unreachable, placement.Recovered} {
+		verdicts.WithLabelValues(string(finding))
+	}
+}
+
 func gauge(name, help string) prometheus.Gauge {
 	return metrics.NewGauge(prometheus.GaugeOpts{Name: name, Help: help})
 }

@@ -2,6 +2,7 @@ package worker
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -34,6 +35,7 @@ type lane struct {
 
 	checkpointDue time.Duration
 	checkpointing bool
+	reviewDue     time.Duration
 
 	// cut says that a drain has stopped the room: what clients send is relayed.
 	running, cut, closed bool
@@ -109,7 +111,10 @@ func (l *lane) install() {
 func (l *lane) close() {
 	l.count(-l.people)
 	if l.installed {
-		l.post(func() { l.loop.remove(l) })
+		l.post(func() {
+			l.logTotals(slices.Collect(maps.Values(l.peers))...)
+			l.loop.remove(l)
+		})
 	}
 }
 
@@ -141,6 +146,7 @@ func (l *lane) tick() {
 	}
 	l.checkpointDue = now + checkpointInterval
 	observeMedia(l.media.TakeCounts())
+	l.review(now)
 	if o := l.owner; !l.checkpointing && o.storeUp() {
 		if checkpoint := l.media.Checkpoint(now); checkpoint != nil {
 			l.checkpointing = true

@@ -1,11 +1,14 @@
 package worker
 
 import (
+	"strings"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/lanternwork/lantern/internal/media/forward"
 	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
 )
 
 var (
@@ -33,6 +36,19 @@ var (
 )
 
 const metricPrefix = "lantern_worker_"
+
+// Prometheus sees no increase in a series that begins with its first event, and
+// a worker's first handoff may be its only one.
+func init() {
+	for cause := logpb.Claim_CAUSE_CREATED; cause <= logpb.Claim_CAUSE_RELEASED; cause++ {
+		takeoverSeconds.WithLabelValues(causeName(cause))
+		clientGapSeconds.WithLabelValues(causeName(cause))
+	}
+}
+
+func causeName(cause logpb.Claim_Cause) string {
+	return strings.ToLower(strings.TrimPrefix(cause.String(), "CAUSE_"))
+}
 
 func gauge(name, help string) prometheus.Gauge {
 	return promauto.NewGauge(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help})

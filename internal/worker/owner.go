@@ -228,7 +228,7 @@ func (o *owner) revoke(claim *logpb.Claim) {
 		o.enter(replaced)
 	default:
 		if claim != nil {
-			o.log.Info("room lost", "to", claim.GetOwner().GetName(), "cause", claim.Cause)
+			o.log.Info("room lost", "to", claim.GetOwner().GetName(), "cause", causeName(claim.Cause))
 		}
 		o.stop()
 	}

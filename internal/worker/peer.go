@@ -15,8 +15,9 @@ import (
 // peer is the worker's end of one transport, under one epoch. It belongs to its
 // lane, but for the fields that never change.
 type peer struct {
-	lane *lane
-	id   uint32
+	lane     *lane
+	id       uint32
+	identity string
 	// The ICE credentials are new for each epoch, so a check names its owner.
 	ufrag, password string
 	fingerprint     []byte
@@ -37,10 +38,12 @@ type peer struct {
 	lastFlight [][]byte
 	// member is nil until the keys have committed.
 	member *forward.Member
+	// reviewed is its quality at the last review.
+	reviewed forward.Quality
 }
 
-func newPeer(l *lane, id uint32, fingerprint []byte) *peer {
-	return &peer{lane: l, id: id, ufrag: rand.Text()[:16], password: rand.Text(), fingerprint: fingerprint}
+func newPeer(l *lane, id uint32, identity string, fingerprint []byte) *peer {
+	return &peer{lane: l, id: id, identity: identity, ufrag: rand.Text()[:16], password: rand.Text(), fingerprint: fingerprint}
 }
 
 // key adds the peer to the forwarder.

@@ -44,7 +44,7 @@ func (o *owner) addPerson(who *signalpb.Participant, credentials *logpb.Credenti
 
 // connect gives a participant a new transport, which has no keys yet.
 func (o *owner) connect(p *person, transport *signalpb.Transport, counter uint64) {
-	peer := newPeer(o.chooseLane(), p.id, transport.Fingerprint)
+	peer := newPeer(o.chooseLane(), p.id, p.identity, transport.Fingerprint)
 	p.peer, p.transport, p.keyed, p.confirm, p.ssrcs = peer, counter, false, false, nil
 	for number := index.FirstAudio; number < index.FirstVideo+int(transport.VideoSlots); number++ {
 		p.ssrcs = append(p.ssrcs, index.InitialSSRC(number))
@@ -54,14 +54,10 @@ func (o *owner) connect(p *person, transport *signalpb.Transport, counter uint64
 }
 
 func (o *owner) disconnect(p *person) {
-	peer, identity := p.peer, p.identity
+	peer := p.peer
 	peer.lane.count(-1)
 	peer.lane.do(func() {
-		if peer.member != nil {
-			q := peer.member.Quality()
-			o.log.Info("transport ended", "participant", peer.id, "identity", identity,
-				"round_trip_ms", q.RoundTrip.Milliseconds(), "sent", q.Sent, "nacked", q.Nacked, "received", q.Received, "repaired", q.Repaired)
-		}
+		peer.lane.logTotals(peer)
 		peer.lane.remove(peer)
 	})
 }

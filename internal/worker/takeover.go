@@ -3,7 +3,6 @@ package worker
 import (
 	"errors"
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/media/index"
@@ -34,7 +33,7 @@ func (o *owner) load(log *logpb.Log) error {
 	}
 	o.journal = newJournal(log, o.state.Position())
 	o.handoff.claim = log.Claim
-	o.handoff.cause = strings.ToLower(strings.TrimPrefix(log.Claim.Cause.String(), "CAUSE_"))
+	o.handoff.cause = causeName(log.Claim.Cause)
 	drained := log.Claim.Cause == logpb.Claim_CAUSE_DRAINED
 
 	for _, member := range o.state.Members() {
