@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -161,4 +162,19 @@ func TestStoppingSendsClientsElsewhere(t *testing.T) {
 	if m, err := joining.receive(); err == nil {
 		t.Errorf("a join that may yet commit was answered with %v", m)
 	}
+}
+
+func TestTheOldOwnerNamesItsSuccessorWhenTheStoreCannot(t *testing.T) {
+	r := newRig(t, 2)
+	c, old := r.seat("r", 5)
+	r.outage()
+
+	successor := &logpb.Claim{Epoch: firstEpoch + 1, Owner: r.workers[1].who}
+	old.send(&clusterpb.FromWorker{Kind: &clusterpb.FromWorker_Detach{Detach: &clusterpb.Detach{Successor: successor}}})
+	s := r.workers[1].next()
+	if a := s.GetAttach(); a.GetEpoch() != firstEpoch+1 || a.GetParticipant() != 5 {
+		t.Fatalf("the successor got %v", a)
+	}
+	s.accept(5)
+	c.attached()
 }

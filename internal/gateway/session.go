@@ -57,7 +57,9 @@ func (s *seat) hear(session uint64, n *news) {
 	case *clusterpb.FromWorker_Message:
 		s.tell(kind.Message, n)
 	case *clusterpb.FromWorker_Detach:
-		s.stranded()
+		if s.orphan || !s.room.follow(kind.Detach.GetSuccessor()) {
+			s.stranded()
+		}
 	}
 }
 

@@ -35,7 +35,8 @@ type handoff struct {
 	unmoved  map[uint32]bool
 	relayed  time.Duration
 
-	next conn
+	next      conn
+	successor *logpb.Claim
 }
 
 func (h *handoff) close() {
@@ -62,18 +63,18 @@ func (o *owner) tickHandoff(now time.Duration) {
 }
 
 // fetchGift is the successor's end of the link.
-func fetchGift(ctx context.Context, o *owner, address string, config *tls.Config) {
+func fetchGift(ctx context.Context, o *owner, claim *logpb.Claim, config *tls.Config) {
 	defer o.post(o.previousGone)
 	dial, cancel := context.WithTimeout(ctx, giftTimeout)
 	defer cancel()
-	c, err := link.Dial(dial, address, config)
+	c, err := link.Dial(dial, claim.GetPrevious().GetAddress(), config)
 	if err != nil {
 		return
 	}
 	defer c.Close()
 	defer context.AfterFunc(ctx, c.Close)()
 	c.SetReadDeadline(time.Now().Add(giftTimeout + relayLimit + time.Second))
-	c.Send(&clusterpb.GiftRequest{Room: o.name, Epoch: o.epoch})
+	c.Send(&clusterpb.GiftRequest{Room: o.name, Claim: claim})
 	gift := &clusterpb.Gift{}
 	if c.Receive(gift) != nil {
 		return
@@ -90,8 +91,8 @@ func (w *worker) serveSuccessor(c *link.Conn) {
 	if c.Receive(request) != nil {
 		return
 	}
-	if o := w.owner(request.Room, request.Epoch-1); o != nil {
-		o.post(func() { o.surrender(c) })
+	if o := w.owner(request.Room, request.Claim.GetEpoch()-1); o != nil {
+		o.post(func() { o.surrender(c, request.Claim) })
 		relay(c, o, o.fromNext)
 		o.post(func() { o.nextGone(c) })
 	}
@@ -109,14 +110,14 @@ func relay(c *link.Conn, o *owner, handle func(*clusterpb.Relay)) {
 
 // surrender stops the room for good and sends its gift, once. It takes two
 // rounds, so that each lane has had all that the others forwarded to it.
-func (o *owner) surrender(next conn) {
+func (o *owner) surrender(next conn, claim *logpb.Claim) {
 	if o.phase != running && o.phase != replaced {
 		next.Close()
 		return
 	}
 	o.enter(relaying)
 	o.revoked.Store(true)
-	o.handoff.next = next
+	o.handoff.next, o.handoff.successor = next, claim
 	gift := &clusterpb.Gift{Demands: map[uint32]uint32{}}
 	for id, d := range o.demands {
 		gift.Demands[id] = d.layers

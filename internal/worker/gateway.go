@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/link"
 	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -141,8 +142,9 @@ func (s *session) abandon() {
 }
 
 // detach ends the session, and has the gateway look for the room's owner again.
-func (s *session) detach() {
-	s.finish(&clusterpb.FromWorker{Kind: &clusterpb.FromWorker_Detach{Detach: &clusterpb.Detach{}}})
+// successor is nil unless the room was handed over.
+func (s *session) detach(successor *logpb.Claim) {
+	s.finish(&clusterpb.FromWorker{Kind: &clusterpb.FromWorker_Detach{Detach: &clusterpb.Detach{Successor: successor}}})
 }
 
 // finish sends a session's last message.

@@ -87,8 +87,8 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 
 	w.launch = func(o *owner) { background.Go(func() { o.run(life) }) }
-	w.fetchGift = func(o *owner, from *logpb.Worker) {
-		background.Go(func() { fetchGift(life, o, from.Address, cfg.Credentials.ClientTLS(credentials.Worker)) })
+	w.fetchGift = func(o *owner, claim *logpb.Claim) {
+		background.Go(func() { fetchGift(life, o, claim, cfg.Credentials.ClientTLS(credentials.Worker)) })
 	}
 	// The callbacks take w.mu before they use w.store, so they wait for it to be set.
 	w.mu.Lock()

@@ -36,7 +36,7 @@ func (o *owner) accept(s *session, start func()) {
 		start()
 	default:
 		o.webhooks.wanted = true
-		s.detach()
+		s.detach(o.handoff.successor)
 	}
 }
 
@@ -69,7 +69,7 @@ func (o *owner) attach(s *session, attach *clusterpb.Attach) {
 func (o *owner) admit(s *session, secret []byte, admission *clusterpb.Admission) {
 	if o.state.Ended() {
 		// The gateway will find the room deleted, and create it anew.
-		o.after(func() { o.unbind(s); s.detach() })
+		o.after(func() { o.unbind(s); s.detach(o.handoff.successor) })
 		return
 	}
 	if o.state.Holder(secret) == 0 {
@@ -203,7 +203,7 @@ func (o *owner) unbind(s *session) {
 func (o *owner) detachAll() {
 	for _, s := range slices.SortedFunc(maps.Keys(o.sessions), func(a, b *session) int { return cmp.Compare(a.id, b.id) }) {
 		s.person = nil
-		s.detach()
+		s.detach(o.handoff.successor)
 	}
 	clear(o.sessions)
 	o.audience = audience{}

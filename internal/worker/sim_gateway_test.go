@@ -165,6 +165,7 @@ func (s *simSeat) hear(m *clusterpb.FromWorker) {
 	switch kind := m.Kind.(type) {
 	case *clusterpb.FromWorker_Detach:
 		s.link, s.session, s.live = nil, 0, false
+		s.g.follow(a.Room, kind.Detach.Successor)
 	case *clusterpb.FromWorker_Delivery:
 		if kind.Delivery.Position <= a.Position {
 			return

@@ -170,8 +170,8 @@ func (sw *simWorker) crowd(full int) {
 }
 
 // askForGift is fetchGift and serveSuccessor over a simulated link.
-func (sw *simWorker) askForGift(o *owner, from *logpb.Worker) {
-	w, old := sw.w, sw.w.workerOf(from)
+func (sw *simWorker) askForGift(o *owner, claim *logpb.Claim) {
+	w, old := sw.w, sw.w.workerOf(claim.Previous)
 	near, far := w.link(&sw.process, &old.process, 2*ms)
 	if slices.ContainsFunc(w.traps, func(t *trap) bool { return t.room == o.name && t.step == ownerReplaced }) {
 		// That step is skipped if the request outruns the store's Revoke.
@@ -184,16 +184,16 @@ func (sw *simWorker) askForGift(o *owner, from *logpb.Worker) {
 		w.reach(giftArrived, o.name)
 	})
 	listen(far, func(request *clusterpb.GiftRequest) {
-		previous := old.owner(request.Room, request.Epoch-1)
+		previous := old.owner(request.Room, request.Claim.Epoch-1)
 		if previous == nil {
 			far.Close()
 			return
 		}
-		previous.post(func() { previous.surrender(far) })
+		previous.post(func() { previous.surrender(far, request.Claim) })
 		listen(far, func(m *clusterpb.Relay) { previous.post(func() { previous.fromNext(m) }) })
 		far.closed = func() { previous.post(func() { previous.nextGone(far) }) }
 	})
-	near.Send(&clusterpb.GiftRequest{Room: o.name, Epoch: o.epoch})
+	near.Send(&clusterpb.GiftRequest{Room: o.name, Claim: claim})
 	w.reach(giftAsked, o.name)
 }
 

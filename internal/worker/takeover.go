@@ -57,7 +57,7 @@ func (o *owner) load(log *logpb.Log) error {
 		d.need(d.layers, o.clock())
 	}
 	if drained {
-		o.worker.fetchGift(o, log.Claim.Previous)
+		o.worker.fetchGift(o, log.Claim)
 	} else {
 		o.begin()
 	}

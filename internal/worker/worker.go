@@ -22,8 +22,11 @@ import (
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
-// attachPatience is how long an Attach waits for the Assign that it outran.
-const attachPatience = time.Second
+const (
+	// attachPatience is how long an Attach waits for the Assign that it outran.
+	attachPatience = time.Second
+	epochMemory    = time.Hour
+)
 
 // store is the worker's side of shards.Set.
 type store interface {
@@ -61,14 +64,23 @@ type worker struct {
 	// launch starts calling the owner's step.
 	launch func(*owner)
 	// fetchGift asks a room's previous owner for its gift, in the background.
-	fetchGift func(o *owner, from *logpb.Worker)
+	fetchGift func(o *owner, claim *logpb.Claim)
 
 	mu     sync.Mutex
 	owners map[string][]*owner // An older epoch may linger, to relay.
-	// started has the newest epoch that was ever run here. Running one twice
+	// started has the newest epoch that was run here. Running one twice
 	// would use its index blocks twice.
 	started map[string]uint64
-	early   map[string][]earlyAttach
+	// ended lists the owners that have stopped, oldest first. The store has
+	// revoked each and will not assign it again, so started need not keep it for ever.
+	ended []endedEpoch
+	early map[string][]earlyAttach
+}
+
+type endedEpoch struct {
+	room  string
+	epoch uint64
+	at    time.Duration
 }
 
 // earlyAttach is a session that waits for its epoch.
@@ -165,6 +177,7 @@ func (w *worker) ownerLocked(room string, epoch uint64) *owner {
 func (w *worker) forget(o *owner) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.ended = append(w.ended, endedEpoch{o.name, o.epoch, w.now()})
 	if w.owners[o.name] = without(w.owners[o.name], o); len(w.owners[o.name]) == 0 {
 		delete(w.owners, o.name)
 	}
@@ -184,22 +197,27 @@ func (w *worker) route(s *session, room string, epoch uint64, start func(*owner)
 	case o != nil:
 		s.route(o, start)
 	case epoch <= w.started[room]:
-		s.detach()
+		s.detach(nil)
 	default:
 		w.early[room] = append(w.early[room], earlyAttach{s, epoch, w.now(), start})
 	}
 }
 
-// expire turns away the sessions whose epoch did not come.
+// expire turns away the sessions whose epoch did not come, and forgets old epochs.
 func (w *worker) expire() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	now := w.now()
+	for ; len(w.ended) > 0 && now-w.ended[0].at > epochMemory; w.ended = w.ended[1:] {
+		if old := w.ended[0]; w.started[old.room] == old.epoch {
+			delete(w.started, old.room)
+		}
+	}
 	for _, room := range slices.Sorted(maps.Keys(w.early)) {
 		w.dropEarly(room, func(a earlyAttach) bool {
 			late := now-a.since > attachPatience
 			if late {
-				a.session.detach()
+				a.session.detach(nil)
 			}
 			return late
 		})

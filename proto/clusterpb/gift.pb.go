@@ -10,6 +10,7 @@
 package clusterpb
 
 import (
+	logpb "github.com/lanternwork/lantern/proto/logpb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -29,8 +30,8 @@ const (
 type GiftRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Room  string                 `protobuf:"bytes,1,opt,name=room,proto3" json:"room,omitempty"`
-	// The successor's epoch, which must directly follow the old owner's.
-	Epoch         uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The successor's. Its epoch must directly follow the old owner's.
+	Claim         *logpb.Claim `protobuf:"bytes,2,opt,name=claim,proto3" json:"claim,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -72,11 +73,11 @@ func (x *GiftRequest) GetRoom() string {
 	return ""
 }
 
-func (x *GiftRequest) GetEpoch() uint64 {
+func (x *GiftRequest) GetClaim() *logpb.Claim {
 	if x != nil {
-		return x.Epoch
+		return x.Claim
 	}
-	return 0
+	return nil
 }
 
 // Relay carries datagrams for clients that still use the old owner's address.
@@ -1004,10 +1005,10 @@ var File_clusterpb_gift_proto protoreflect.FileDescriptor
 
 const file_clusterpb_gift_proto_rawDesc = "" +
 	"\n" +
-	"\x14clusterpb/gift.proto\x12\x0flantern.cluster\"7\n" +
+	"\x14clusterpb/gift.proto\x12\x0flantern.cluster\x1a\x12logpb/record.proto\"K\n" +
 	"\vGiftRequest\x12\x12\n" +
-	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"@\n" +
+	"\x04room\x18\x01 \x01(\tR\x04room\x12(\n" +
+	"\x05claim\x18\x02 \x01(\v2\x12.lantern.log.ClaimR\x05claim\"@\n" +
 	"\x05Relay\x127\n" +
 	"\tdatagrams\x18\x01 \x03(\v2\x19.lantern.cluster.DatagramR\tdatagrams\"@\n" +
 	"\bDatagram\x12 \n" +
@@ -1120,23 +1121,25 @@ var file_clusterpb_gift_proto_goTypes = []any{
 	(*LayerGift)(nil),    // 10: lantern.cluster.LayerGift
 	(*CachedPacket)(nil), // 11: lantern.cluster.CachedPacket
 	nil,                  // 12: lantern.cluster.Gift.DemandsEntry
+	(*logpb.Claim)(nil),  // 13: lantern.log.Claim
 }
 var file_clusterpb_gift_proto_depIdxs = []int32{
-	2,  // 0: lantern.cluster.Relay.datagrams:type_name -> lantern.cluster.Datagram
-	4,  // 1: lantern.cluster.Gift.members:type_name -> lantern.cluster.MemberGift
-	10, // 2: lantern.cluster.Gift.layers:type_name -> lantern.cluster.LayerGift
-	12, // 3: lantern.cluster.Gift.demands:type_name -> lantern.cluster.Gift.DemandsEntry
-	5,  // 4: lantern.cluster.MemberGift.slots:type_name -> lantern.cluster.SlotGift
-	9,  // 5: lantern.cluster.MemberGift.inbound:type_name -> lantern.cluster.InboundGift
-	6,  // 6: lantern.cluster.SlotGift.indexes:type_name -> lantern.cluster.IndexGift
-	8,  // 7: lantern.cluster.SlotGift.segments:type_name -> lantern.cluster.Segment
-	7,  // 8: lantern.cluster.InboundGift.window:type_name -> lantern.cluster.Window
-	11, // 9: lantern.cluster.LayerGift.packets:type_name -> lantern.cluster.CachedPacket
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	13, // 0: lantern.cluster.GiftRequest.claim:type_name -> lantern.log.Claim
+	2,  // 1: lantern.cluster.Relay.datagrams:type_name -> lantern.cluster.Datagram
+	4,  // 2: lantern.cluster.Gift.members:type_name -> lantern.cluster.MemberGift
+	10, // 3: lantern.cluster.Gift.layers:type_name -> lantern.cluster.LayerGift
+	12, // 4: lantern.cluster.Gift.demands:type_name -> lantern.cluster.Gift.DemandsEntry
+	5,  // 5: lantern.cluster.MemberGift.slots:type_name -> lantern.cluster.SlotGift
+	9,  // 6: lantern.cluster.MemberGift.inbound:type_name -> lantern.cluster.InboundGift
+	6,  // 7: lantern.cluster.SlotGift.indexes:type_name -> lantern.cluster.IndexGift
+	8,  // 8: lantern.cluster.SlotGift.segments:type_name -> lantern.cluster.Segment
+	7,  // 9: lantern.cluster.InboundGift.window:type_name -> lantern.cluster.Window
+	11, // 10: lantern.cluster.LayerGift.packets:type_name -> lantern.cluster.CachedPacket
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_gift_proto_init() }

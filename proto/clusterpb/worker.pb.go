@@ -11,6 +11,7 @@
 package clusterpb
 
 import (
+	logpb "github.com/lanternwork/lantern/proto/logpb"
 	signalpb "github.com/lanternwork/lantern/proto/signalpb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
@@ -509,7 +510,10 @@ func (x *Admission) GetRetry() bool {
 }
 
 type Detach struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From a worker that has handed the room over: its successor's claim. The
+	// store may have lost its quorum before it told the gateway.
+	Successor     *logpb.Claim `protobuf:"bytes,1,opt,name=successor,proto3" json:"successor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -542,6 +546,13 @@ func (x *Detach) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Detach.ProtoReflect.Descriptor instead.
 func (*Detach) Descriptor() ([]byte, []int) {
 	return file_clusterpb_worker_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Detach) GetSuccessor() *logpb.Claim {
+	if x != nil {
+		return x.Successor
+	}
+	return nil
 }
 
 type Keepalive struct {
@@ -717,7 +728,7 @@ var File_clusterpb_worker_proto protoreflect.FileDescriptor
 
 const file_clusterpb_worker_proto_rawDesc = "" +
 	"\n" +
-	"\x16clusterpb/worker.proto\x12\x0flantern.cluster\x1a\x13signalpb/room.proto\x1a\x15signalpb/signal.proto\"\xa0\x03\n" +
+	"\x16clusterpb/worker.proto\x12\x0flantern.cluster\x1a\x12logpb/record.proto\x1a\x13signalpb/room.proto\x1a\x15signalpb/signal.proto\"\xa0\x03\n" +
 	"\bToWorker\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x121\n" +
 	"\x06attach\x18\x02 \x01(\v2\x17.lantern.cluster.AttachH\x00R\x06attach\x121\n" +
@@ -749,8 +760,9 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\vparticipant\x18\x01 \x01(\v2\x1b.lantern.signal.ParticipantR\vparticipant\x12.\n" +
 	"\x06grants\x18\x02 \x01(\v2\x16.lantern.signal.GrantsR\x06grants\x127\n" +
 	"\ttransport\x18\x03 \x01(\v2\x19.lantern.signal.TransportR\ttransport\x12\x14\n" +
-	"\x05retry\x18\x04 \x01(\bR\x05retry\"\b\n" +
-	"\x06Detach\"\v\n" +
+	"\x05retry\x18\x04 \x01(\bR\x05retry\":\n" +
+	"\x06Detach\x120\n" +
+	"\tsuccessor\x18\x01 \x01(\v2\x12.lantern.log.ClaimR\tsuccessor\"\v\n" +
 	"\tKeepalive\"<\n" +
 	"\bDelivery\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
@@ -792,7 +804,8 @@ var file_clusterpb_worker_proto_goTypes = []any{
 	(*signalpb.Participant)(nil),   // 13: lantern.signal.Participant
 	(*signalpb.Grants)(nil),        // 14: lantern.signal.Grants
 	(*signalpb.Transport)(nil),     // 15: lantern.signal.Transport
-	(*signalpb.Change)(nil),        // 16: lantern.signal.Change
+	(*logpb.Claim)(nil),            // 16: lantern.log.Claim
+	(*signalpb.Change)(nil),        // 17: lantern.signal.Change
 }
 var file_clusterpb_worker_proto_depIdxs = []int32{
 	2,  // 0: lantern.cluster.ToWorker.attach:type_name -> lantern.cluster.Attach
@@ -810,12 +823,13 @@ var file_clusterpb_worker_proto_depIdxs = []int32{
 	13, // 12: lantern.cluster.Admission.participant:type_name -> lantern.signal.Participant
 	14, // 13: lantern.cluster.Admission.grants:type_name -> lantern.signal.Grants
 	15, // 14: lantern.cluster.Admission.transport:type_name -> lantern.signal.Transport
-	16, // 15: lantern.cluster.Command.change:type_name -> lantern.signal.Change
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	16, // 15: lantern.cluster.Detach.successor:type_name -> lantern.log.Claim
+	17, // 16: lantern.cluster.Command.change:type_name -> lantern.signal.Change
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_worker_proto_init() }
