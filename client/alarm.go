@@ -6,8 +6,13 @@ import (
 	"time"
 )
 
-// beatInterval spaces an idle client's pings and ICE checks.
-const beatInterval = 5 * time.Second
+const (
+	// beatInterval spaces routine pings and ICE checks.
+	beatInterval = 5 * time.Second
+	// idleInterval spaces the pings of a client with no media to miss. Nothing
+	// else would show it a silent gateway, behind which its room may have moved.
+	idleInterval = time.Second
+)
 
 var clockStart = time.Now()
 
@@ -62,8 +67,8 @@ func (a *alarm) due(deadline *time.Duration, now time.Duration) bool {
 
 // nextBeat is when routine work is next done. It all shares one wake-up, at a
 // phase that differs between clients.
-func (a *alarm) nextBeat(now time.Duration) time.Duration {
-	return now + beatInterval - (now+a.phase)%beatInterval
+func (a *alarm) nextBeat(interval, now time.Duration) time.Duration {
+	return now + interval - (now+a.phase)%interval
 }
 
 // smooth folds a sample into a round-trip estimate.

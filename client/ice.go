@@ -145,7 +145,7 @@ func (i *ice) receive(d []byte, from netip.AddrPort, now time.Duration) bool {
 	}
 	i.selected, i.sendTo, i.rtt = from, from, smooth(i.rtt, now-answered.at)
 	i.outstanding, i.tries, i.asking, c.media.unanswered = nil, 0, 0, 0
-	i.checkAt = c.alarm.nextBeat(now)
+	i.checkAt = c.alarm.nextBeat(beatInterval, now)
 	if !answered.nominates {
 		i.check(now)
 	}
@@ -164,6 +164,9 @@ func (i *ice) heard(now time.Duration) {
 	i.lastMedia = now
 	i.setLost(false)
 }
+
+// flowing reports that the worker's silence would be noticed at once.
+func (i *ice) flowing() bool { return i.stallAt != 0 }
 
 // quietSince returns when the worker is first known to have been silent.
 func (i *ice) quietSince(now time.Duration) time.Duration {

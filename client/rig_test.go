@@ -42,7 +42,8 @@ type rig struct {
 	receiver  Receiver
 	datagrams []sentDatagram
 	given     []string // what the application got
-	mute      bool     // the gateways answer no ping
+	pings     int
+	mute      bool // the gateways answer no ping
 
 	toClient, fromClient *srtp.Context
 	transportSequence    uint16
@@ -255,7 +256,7 @@ func (p *pipe) Write(data []byte) error {
 	defer p.r.mu.Unlock()
 	if ping := m.GetPing(); ping == nil {
 		p.messages = append(p.messages, m)
-	} else if !p.r.mute {
+	} else if p.r.pings++; !p.r.mute {
 		p.in <- must(proto.Marshal(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Pong{Pong: ping}}))
 	}
 	return err

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/pion/stun/v4"
@@ -106,6 +107,34 @@ func TestASilentGatewayIsLeftWhenMediaStops(t *testing.T) {
 		time.Sleep(2 * silence)
 		if r.conn().url != "http://g2/v1/signal" || r.conn().take()[0].GetResume() == nil {
 			r.t.Error("the client did not resume on the other gateway")
+		}
+	})
+}
+
+func TestASilentGatewayIsLeftByAClientWithoutMedia(t *testing.T) {
+	for wait := time.Duration(0); wait < beatInterval; wait += 700 * time.Millisecond {
+		inCall(t, func(r *rig) {
+			r.step(func(time.Duration) { r.transport.ice.checkAt = 0 }) // an unanswered check would prompt a ping too
+			time.Sleep(wait)
+			first := r.conn()
+			r.mu.Lock()
+			r.mute = true
+			r.mu.Unlock()
+			if time.Sleep(idleInterval + silence); r.conn() == first {
+				r.t.Errorf("a gateway that fell silent after %v is still trusted", wait)
+			}
+		})
+	}
+}
+
+func TestFlowingMediaSparesTheGatewayPings(t *testing.T) {
+	inCall(t, func(r *rig) {
+		for index := range uint64(1000) {
+			r.arrive(r.audio(1, index))
+			time.Sleep(20 * time.Millisecond)
+		}
+		if synctest.Wait(); r.pings < 4 || r.pings > 5 {
+			r.t.Errorf("%d pings in 20 s", r.pings)
 		}
 	})
 }

@@ -129,7 +129,7 @@ func (c *Client) read(conn *connection) error {
 
 func (c *Client) greet(conn *connection, now time.Duration) {
 	c.signal.conn = conn
-	c.alarm.set(&conn.pingAt, now+beatInterval)
+	c.alarm.set(&conn.pingAt, now+idleInterval)
 	s := &c.session
 	if s.Participant == 0 {
 		c.send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Join{Join: &signalpb.Join{
@@ -234,8 +234,10 @@ func (c *Client) tickSignalling(now time.Duration) {
 		c.awaitPong(conn, now) // the pong may be waiting unread
 	}
 	if c.alarm.due(&conn.pingAt, now) {
-		c.alarm.set(&conn.pingAt, c.alarm.nextBeat(now))
-		c.probeGateway(now)
+		c.alarm.set(&conn.pingAt, c.alarm.nextBeat(idleInterval, now))
+		if !c.transport.ice.flowing() || conn.pingAt-conn.pingSent > beatInterval+idleInterval/2 {
+			c.probeGateway(now)
+		}
 	}
 	if c.alarm.due(&conn.probeAt, now) && (conn.attachment == 0 || len(c.requests.undecided) > 0) {
 		c.alarm.set(&conn.probeAt, now+time.Second)

@@ -26,10 +26,6 @@ func Draw(seed uint64) string {
 	size := []any{seed, d.at.Round(time.Second), 3 + d.IntN(3), 2 + d.IntN(2), pick(d, 3, 3, 5, 6)}
 	calls := []any{15 + d.IntN(20), 1 + d.IntN(2), pick(d, "0", "30s", "60s")}
 	count, media, client := 2+d.IntN(5), pick(d, HD, Light, Audio, None), pick(d, "native", "browser")
-	if media == None && d.silentGateway {
-		// With no media to miss, a client learns of a silent gateway only at its next ping.
-		media = Audio
-	}
 	if media == None {
 		// Its gap lasts until the STUN answer, and a browser's wait alone is over a drain's limit.
 		client = "native"
@@ -52,8 +48,6 @@ type drawing struct {
 	faults strings.Builder
 	// at is the time of the next fault, and repaired that by which all so far are over.
 	at, repaired time.Duration
-	// silentGateway is set once a worker fails behind a paused gateway.
-	silentGateway bool
 }
 
 func pick[T any](d *drawing, choices ...T) T { return choices[d.IntN(len(choices))] }
@@ -124,8 +118,6 @@ func (d *drawing) gatewayFault() {
 }
 
 func (d *drawing) gatewayAndWorker() {
-	do := pick(d, Kill, Pause)
-	d.silentGateway = d.silentGateway || do == Pause
-	d.fault(do, "gateway:any", "")
+	d.fault(pick(d, Kill, Pause), "gateway:any", "")
 	d.fault(pick(d, Kill, Pause), d.worker(), "")
 }

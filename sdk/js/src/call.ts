@@ -187,6 +187,7 @@ export class Call {
         break;
       case "quiet":
         if (observation.first) this.session?.probe();
+        else this.session?.idle();
         this.media?.checkReach();
         break;
       case "gap": {

@@ -99,6 +99,20 @@ test("a gateway that does not answer a probe is left", () => {
   expect(Wire.newest.url).toBe("b");
 });
 
+test("an idle client probes once a second, and so leaves a silent gateway", () => {
+  const { session } = seat();
+  const idleFor = (ms: number) => {
+    for (let left = ms; left > 0; left -= 100) {
+      vi.advanceTimersByTime(100);
+      session.idle();
+    }
+  };
+  idleFor(900);
+  expect(Wire.newest.heard).not.toContainEqual(expect.objectContaining({ case: "ping" }));
+  idleFor(500);
+  expect(Wire.newest.url).toBe("b");
+});
+
 test("a temporary refusal is honoured for as long as it asks", () => {
   setUp();
   Wire.newest.say({ case: "closed", value: { code: Error_Code.FULL, retryAfterMs: 1000 } });

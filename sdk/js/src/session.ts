@@ -60,6 +60,11 @@ export class Session {
     this.#socket?.ping();
   }
 
+  /** Probes about once a second, for as long as it keeps being called. */
+  idle(): void {
+    this.#socket?.pingIdle();
+  }
+
   /** Ends the session without a word to the room or the listener. */
   close(reason: LanternError): void {
     this.#over ??= reason;

@@ -13,6 +13,7 @@ export interface SocketListener {
 
 const openTimeoutMs = 3000;
 const pingIntervalMs = 5000;
+const idlePingIntervalMs = 1000;
 const pongGraceMs = 300;
 
 /** Completes a gateway's address, given with or without its path, as http(s) or ws(s). */
@@ -68,6 +69,11 @@ export class Socket {
     this.#askedAt = performance.now();
     this.send({ case: "ping", value: {} });
     this.#expect(pongGraceMs + 2 * this.#roundTrip);
+  }
+
+  /** For while no media flows: nothing else would show that news of a handoff cannot get through. */
+  pingIdle(): void {
+    if (performance.now() - this.#askedAt >= idlePingIntervalMs) this.ping();
   }
 
   /** Ends the connection. The listener hears no more. */
