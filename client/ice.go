@@ -191,8 +191,9 @@ func (i *ice) tick(now time.Duration) {
 	}
 	if c.alarm.due(&i.stallAt, now) {
 		c.probeGateway(now)
-		if i.asking == 0 && i.selected.IsValid() {
-			i.asking, i.checkAt = now-silence, now
+		// A routine check may have gone out since the media stopped.
+		if (i.asking == 0 || i.asking > now-silence) && i.selected.IsValid() {
+			i.asking, i.checkAt, i.tries = now-silence, now, 0
 		}
 	}
 	if !c.alarm.due(&i.checkAt, now) {
