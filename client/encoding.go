@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/media/feedback"
+	"github.com/lanternwork/lantern/internal/media/red"
 )
 
 const (
@@ -33,7 +34,8 @@ type encoding struct {
 	packets, octets uint32
 	reportAt        time.Duration
 
-	history []sent // by index modulo its length
+	history []sent    // by index modulo its length
+	spoken  red.Frame // the last audio frame
 }
 
 // outbound is an RTP stream. Only burst.addRTP moves its index, and only bind
@@ -92,14 +94,26 @@ func (e *encoding) send(s Sample, now time.Duration) {
 	if e.track.video {
 		e.addFrame(b, s, timestamp, now)
 	} else {
-		const voice = 0x80
-		e.addMedia(b, opusType, timestamp, []byte{voice | min(s.Level, 127)}, s.Data)
+		e.addSound(b, red.Frame{Timestamp: timestamp, Data: s.Data}, s.Level)
 	}
 	if now >= e.reportAt {
 		e.reportAt = now + reportInterval
 		b.addRTCP(feedback.AppendSenderReport(b.buffer(), e.media.ssrc, feedback.NTP(e.track.capturedAt), timestamp, e.packets, e.octets))
 	}
 	b.send()
+}
+
+// addSound repeats the last frame too (RFC 2198), as audio is never sent again.
+func (e *encoding) addSound(b *burst, frame red.Frame, level uint8) {
+	const voice = 0x80
+	extension := []byte{voice | min(level, 127)}
+	if red.Fits(e.spoken, frame) {
+		var space [maxPayload]byte
+		e.addMedia(b, redType, frame.Timestamp, extension, red.Append(space[:0], opusType, e.spoken, frame))
+	} else {
+		e.addMedia(b, opusType, frame.Timestamp, extension, frame.Data)
+	}
+	e.spoken.Keep(frame)
 }
 
 // addFrame splits a frame as libwebrtc does: into packets of equal size, the last few a byte longer.

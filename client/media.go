@@ -29,6 +29,8 @@ type Packet struct {
 	Keyframe bool
 	// Retransmitted packets came over RTX, and are shown as the original.
 	Retransmitted bool
+	// Recovered audio was lost or late, and was taken from the packet after it.
+	Recovered bool
 	// PictureID has 15 bits.
 	PictureID uint16
 	// Payload is the frame's bytes, without the VP8 payload descriptor.

@@ -9,6 +9,7 @@ import (
 	"github.com/pion/rtp/codecs"
 
 	"github.com/lanternwork/lantern/internal/media/feedback"
+	"github.com/lanternwork/lantern/internal/media/red"
 )
 
 const (
@@ -33,7 +34,8 @@ type receiver struct {
 
 	feedbackAt, nackAt, reportAt time.Duration
 
-	packet Packet // belongs to the turn
+	// These belong to the turn. The second goes first, if it is marked as Recovered.
+	packet, recovered Packet
 }
 
 // source is an SSRC that a route has named. Across a roll a slot has several.
@@ -142,9 +144,13 @@ func (r *receiver) receive(d []byte, now time.Duration) (*slot, bool) {
 		Retransmitted: in == &s.repair, Payload: payloadOf(plain, header),
 	}
 	var to *slot
-	if (!s.video() || r.unwrapVideo(s, header.Marker, now)) && len(r.packet.Payload) > 0 {
+	r.recovered.Recovered = false
+	if s.video() && r.unwrapVideo(s, header.Marker, now) || !s.video() && r.unwrapAudio(s, header.PayloadType) {
 		to = &r.slots[s.slot]
 		r.gap.media(c, epoch, now)
+	}
+	if r.recovered.Recovered {
+		r.recovered.Recovered = c.gatePacket(to, &r.recovered, sequence, now)
 	}
 	if !c.gatePacket(to, &r.packet, sequence, now) {
 		return nil, true
@@ -182,6 +188,28 @@ func payloadOf(packet []byte, header *rtp.Header) []byte {
 		end -= int(packet[end-1])
 	}
 	return packet[start:max(start, end)]
+}
+
+// unwrapAudio takes any redundancy off r.packet, into r.recovered if that frame
+// has not come. It reports whether the packet is new and holds a frame.
+func (r *receiver) unwrapAudio(s source, payloadType uint8) bool {
+	p := &r.packet
+	var previous red.Frame
+	if payloadType == redType {
+		var primary red.Frame
+		previous, primary, _ = red.Parse(p.Payload, opusType, p.Timestamp)
+		p.Payload = primary.Data
+	}
+	if len(p.Payload) == 0 || !s.seen.fresh(p.Index) {
+		return false
+	}
+	if len(previous.Data) > 0 && p.Index > 0 && s.seen.fresh(p.Index-1) {
+		s.seen.add(p.Index - 1)
+		r.recovered = *p
+		r.recovered.Index, r.recovered.Timestamp, r.recovered.Payload, r.recovered.Recovered = p.Index-1, previous.Timestamp, previous.Data, true
+	}
+	s.seen.add(p.Index)
+	return true
 }
 
 // unwrapVideo takes the RTX and VP8 headers off r.packet, and notes what is

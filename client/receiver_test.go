@@ -1,6 +1,7 @@
 package client
 
 import (
+	"fmt"
 	"net/netip"
 	"slices"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/pion/rtcp"
 	"pgregory.net/rapid"
 
+	"github.com/lanternwork/lantern/internal/media/red"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -42,6 +44,30 @@ func TestIndexesAreEstimatedAsInRFC3711(t *testing.T) {
 			r.arrive(r.audio(1, index))
 		}
 		r.wantGiven("epoch 1 frame 65000", "epoch 1 frame 66000", "epoch 1 frame 65001", "epoch 1 frame 64977", "epoch 1 frame 98767")
+	})
+}
+
+func (r *rig) redundant(epoch, index uint64) []byte {
+	previous, primary := red.Frame{Data: fmt.Append([]byte{0}, index-1)}, red.Frame{Timestamp: 960, Data: fmt.Append([]byte{0}, index)}
+	r.payloadType = redType
+	defer func() { r.payloadType = 0 }()
+	return r.protect(epoch, audioSSRC, index, false, red.Append(nil, opusType, previous, primary))
+}
+
+func TestRedundancyGivesEachFrameOnceAndInOrder(t *testing.T) {
+	inCall(t, func(r *rig) {
+		r.arrive(r.audio(1, 1), r.redundant(1, 2), r.redundant(1, 4), r.redundant(1, 3), r.redundant(1, 7))
+		r.wantGiven("epoch 1 frame 1", "epoch 1 frame 2", "epoch 1 frame 3", "epoch 1 frame 4", "epoch 1 frame 6", "epoch 1 frame 7")
+	})
+}
+
+func TestARecoveredFrameWaitsAtTheGate(t *testing.T) {
+	inCall(t, func(r *rig) {
+		first, overtaken, _, next := r.audio(1, 1), r.audio(1, 2), r.audio(2, 3), r.redundant(2, 4)
+		r.arrive(first, next, overtaken)
+		r.wantGiven("epoch 1 frame 1", "epoch 1 frame 2")
+		time.Sleep(drainHold)
+		r.wantGiven("epoch 2 frame 3", "epoch 2 frame 4")
 	})
 }
 

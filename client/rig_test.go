@@ -47,6 +47,7 @@ type rig struct {
 
 	toClient, fromClient *srtp.Context
 	transportSequence    uint16
+	payloadType          uint8
 }
 
 type sentDatagram struct {
@@ -196,7 +197,7 @@ func (r *rig) answerCheck(epoch uint64) {
 // protect returns a worker's packet, with the next transport-wide number.
 func (r *rig) protect(epoch uint64, ssrc uint32, index uint64, marker bool, payload []byte) []byte {
 	r.transportSequence++
-	p := rtp.Packet{Header: rtp.Header{Version: 2, SSRC: ssrc, SequenceNumber: uint16(index), Marker: marker, CSRC: []uint32{uint32(epoch), 1}}, Payload: payload}
+	p := rtp.Packet{Header: rtp.Header{Version: 2, SSRC: ssrc, SequenceNumber: uint16(index), Marker: marker, PayloadType: r.payloadType, CSRC: []uint32{uint32(epoch), 1}}, Payload: payload}
 	if err := p.SetExtension(sequenceExtension, []byte{byte(r.transportSequence >> 8), byte(r.transportSequence)}); err != nil {
 		r.t.Fatal(err)
 	}

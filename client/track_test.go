@@ -61,6 +61,23 @@ func TestAFrameIsSplitEvenly(t *testing.T) {
 	})
 }
 
+func TestAudioRepeatsTheLastFrameWhereThatFits(t *testing.T) {
+	inCall(t, func(r *rig) {
+		track := r.publish(TrackConfig{Source: signalpb.Source_SOURCE_MICROPHONE})
+		long := string(make([]byte, maxPayload))
+		for i, data := range []string{"one", "two", long, "four"} {
+			r.write(track, Sample{Data: []byte(data), Time: time.Duration(i) * 20 * time.Millisecond})
+		}
+		var got []string
+		for _, p := range r.takeRTP() {
+			got = append(got, string(rune(p.PayloadType))+string(p.Payload))
+		}
+		if want := []string{"\x6fone", "\x3f\xef\x0f\x00\x03\x6fonetwo", "\x6f" + long, "\x6ffour"}; !slices.Equal(got, want) {
+			r.t.Errorf("the payload types and payloads are %.20q", got)
+		}
+	})
+}
+
 func TestFeedbackToAPublisher(t *testing.T) {
 	inCall(t, func(r *rig) {
 		track := r.publish(TrackConfig{Source: signalpb.Source_SOURCE_CAMERA, OnKeyframeRequest: func(int) { r.note("keyframe") }})

@@ -15,6 +15,7 @@ import (
 // The client's payload types and header extension ids.
 const (
 	opusType   = 111
+	redType    = 63
 	vp8Type    = 96
 	vp8RTXType = 97
 
@@ -75,7 +76,7 @@ func (c *Client) openTransport() {
 	t.certificate = certificate
 	t.description = &signalpb.Transport{
 		Fingerprint: fingerprint, VideoSlots: uint32(c.cfg.VideoSlots),
-		OpusPayloadType: opusType, Vp8PayloadType: vp8Type, Vp8RtxPayloadType: vp8RTXType,
+		OpusPayloadType: opusType, RedPayloadType: redType, Vp8PayloadType: vp8Type, Vp8RtxPayloadType: vp8RTXType,
 		MidExtension: midExtension, RidExtension: ridExtension, RepairedRidExtension: repairedRIDExtension,
 		AudioLevelExtension: audioLevelExtension, TransportSequenceExtension: sequenceExtension,
 	}
@@ -234,6 +235,9 @@ func (t *transport) receiveInTurn(d []byte, from netip.AddrPort) {
 	}
 	c.runCallbacks()
 	if to != nil {
+		if recovered := &t.receiver.recovered; recovered.Recovered {
+			to.deliver(recovered, now)
+		}
 		to.deliver(&t.receiver.packet, now)
 	}
 }

@@ -22,6 +22,7 @@ const (
 	mbit  = 1_000_000
 
 	opus, vp8, vp8RTX   = 111, 96, 97
+	redundant           = 63
 	levelID, sequenceID = 1, 2
 	videoSlots          = 3
 )
@@ -87,7 +88,7 @@ func (c *call) join(loss float64) *peer {
 	p.logged = &logpb.Member{
 		Participant: &signalpb.Participant{Id: id},
 		Credentials: &logpb.Credentials{Grants: &signalpb.Grants{Subscribe: true}, Transport: &signalpb.Transport{
-			VideoSlots: videoSlots, OpusPayloadType: opus, Vp8PayloadType: vp8, Vp8RtxPayloadType: vp8RTX,
+			VideoSlots: videoSlots, OpusPayloadType: opus, RedPayloadType: redundant, Vp8PayloadType: vp8, Vp8RtxPayloadType: vp8RTX,
 			AudioLevelExtension: levelID, TransportSequenceExtension: sequenceID,
 		}},
 		Progress: &logpb.Progress{Participant: id, KeyedAt: 1, Slots: index.Initial(index.DefaultSettings(), videoSlots, c.now.Microseconds())},

@@ -7,6 +7,7 @@ import (
 	"github.com/pion/rtp"
 
 	"github.com/lanternwork/lantern/internal/media/feedback"
+	"github.com/lanternwork/lantern/internal/media/red"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -23,6 +24,7 @@ type sender struct {
 	streams   [4]outbound // the layers, then audio
 	frame     int         // since the keyframe
 	picture   uint16
+	spoken    red.Frame
 	asked     bool
 	keyframe  time.Duration
 	keyframes int
@@ -57,9 +59,7 @@ func (p *peer) publish(talks, temporal bool) *peer {
 func (p *peer) capture() {
 	tick := int(p.now/ms) + 7*int(p.camera)
 	if p.talks && tick%20 == 0 {
-		header := rtp.Header{PayloadType: opus, Timestamp: uint32(48 * tick)}
-		_ = header.SetExtension(levelID, []byte{30})
-		p.emit(3, header, make([]byte, 80))
+		p.speak(uint32(48 * tick))
 	}
 	if p.camera == 0 || tick*30%1000 >= 30 {
 		return

@@ -21,6 +21,8 @@ type viewer struct {
 	// padding counts bytes, and audioGap is the longest silence of any talker.
 	padding  int
 	audioGap time.Duration
+	sound
+	earlier map[utterance]uint32
 }
 
 type inbound struct {
@@ -43,6 +45,7 @@ type tile struct {
 
 func (p *peer) resetFigures() {
 	p.began, p.padding, p.audioGap = p.now, 0, 0
+	p.earlier, p.sound = p.frames, sound{frames: map[utterance]uint32{}}
 	for i := range p.slots {
 		p.slots[i].tile = tile{layer: p.slots[i].layer}
 	}
@@ -71,8 +74,8 @@ func (p *peer) receive(datagram []byte) {
 	s, sequence := p.slotOf(packet.SSRC), packet.SequenceNumber
 	s.reception[packet.SSRC&1].Observe(uint64(sequence), packet.Timestamp, 90000, p.now)
 	switch {
-	case packet.PayloadType == opus:
-		if s.shown != 0 {
+	case packet.PayloadType == opus || packet.PayloadType == redundant:
+		if p.listen(packet); s.shown != 0 {
 			p.audioGap = max(p.audioGap, p.now-s.shown)
 		}
 		s.shown = p.now

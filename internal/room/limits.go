@@ -78,7 +78,7 @@ func checkTransport(t *signalpb.Transport) error {
 	}
 	// RFC 5761 section 4: payload types from 64 to 95 would read as RTCP.
 	if !distinct(func(n uint32) bool { return n < 64 || n > 95 && n < 128 },
-		t.OpusPayloadType, t.Vp8PayloadType, t.Vp8RtxPayloadType, t.H264PayloadType, t.H264RtxPayloadType) {
+		t.OpusPayloadType, t.RedPayloadType, t.Vp8PayloadType, t.Vp8RtxPayloadType, t.H264PayloadType, t.H264RtxPayloadType) {
 		return errors.New("payload types must differ, and lie in 1 to 63 or 96 to 127")
 	}
 	if !distinct(func(n uint32) bool { return n <= 14 },

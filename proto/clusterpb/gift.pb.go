@@ -263,8 +263,10 @@ type MemberGift struct {
 	Downlink          uint32         `protobuf:"varint,6,opt,name=downlink,proto3" json:"downlink,omitempty"`
 	Slots             []*SlotGift    `protobuf:"bytes,7,rep,name=slots,proto3" json:"slots,omitempty"`
 	Inbound           []*InboundGift `protobuf:"bytes,8,rep,name=inbound,proto3" json:"inbound,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Until when its audio is sent with redundancy.
+	LossyUntil    int64 `protobuf:"varint,9,opt,name=lossy_until,json=lossyUntil,proto3" json:"lossy_until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MemberGift) Reset() {
@@ -351,6 +353,13 @@ func (x *MemberGift) GetInbound() []*InboundGift {
 		return x.Inbound
 	}
 	return nil
+}
+
+func (x *MemberGift) GetLossyUntil() int64 {
+	if x != nil {
+		return x.LossyUntil
+	}
+	return 0
 }
 
 type SlotGift struct {
@@ -1021,7 +1030,7 @@ const file_clusterpb_gift_proto_rawDesc = "" +
 	"\ademands\x18\x04 \x03(\v2\".lantern.cluster.Gift.DemandsEntryR\ademands\x1a:\n" +
 	"\fDemandsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xb0\x02\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xd1\x02\n" +
 	"\n" +
 	"MemberGift\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\rR\vparticipant\x12\x19\n" +
@@ -1032,7 +1041,9 @@ const file_clusterpb_gift_proto_rawDesc = "" +
 	"round_trip\x18\x05 \x01(\x03R\troundTrip\x12\x1a\n" +
 	"\bdownlink\x18\x06 \x01(\rR\bdownlink\x12/\n" +
 	"\x05slots\x18\a \x03(\v2\x19.lantern.cluster.SlotGiftR\x05slots\x126\n" +
-	"\ainbound\x18\b \x03(\v2\x1c.lantern.cluster.InboundGiftR\ainbound\"\xa2\x03\n" +
+	"\ainbound\x18\b \x03(\v2\x1c.lantern.cluster.InboundGiftR\ainbound\x12\x1f\n" +
+	"\vlossy_until\x18\t \x01(\x03R\n" +
+	"lossyUntil\"\xa2\x03\n" +
 	"\bSlotGift\x124\n" +
 	"\aindexes\x18\x01 \x01(\v2\x1a.lantern.cluster.IndexGiftR\aindexes\x124\n" +
 	"\bsegments\x18\x02 \x03(\v2\x18.lantern.cluster.SegmentR\bsegments\x12\x12\n" +

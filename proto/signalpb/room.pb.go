@@ -667,6 +667,8 @@ type Transport struct {
 	Vp8RtxPayloadType  uint32 `protobuf:"varint,5,opt,name=vp8_rtx_payload_type,json=vp8RtxPayloadType,proto3" json:"vp8_rtx_payload_type,omitempty"`
 	H264PayloadType    uint32 `protobuf:"varint,6,opt,name=h264_payload_type,json=h264PayloadType,proto3" json:"h264_payload_type,omitempty"`
 	H264RtxPayloadType uint32 `protobuf:"varint,7,opt,name=h264_rtx_payload_type,json=h264RtxPayloadType,proto3" json:"h264_rtx_payload_type,omitempty"`
+	// Redundant Opus (RFC 2198). A client that names it may send it, and must take it.
+	RedPayloadType uint32 `protobuf:"varint,13,opt,name=red_payload_type,json=redPayloadType,proto3" json:"red_payload_type,omitempty"`
 	// Header extension ids, 1 to 14.
 	MidExtension               uint32 `protobuf:"varint,8,opt,name=mid_extension,json=midExtension,proto3" json:"mid_extension,omitempty"`
 	RidExtension               uint32 `protobuf:"varint,9,opt,name=rid_extension,json=ridExtension,proto3" json:"rid_extension,omitempty"`
@@ -752,6 +754,13 @@ func (x *Transport) GetH264PayloadType() uint32 {
 func (x *Transport) GetH264RtxPayloadType() uint32 {
 	if x != nil {
 		return x.H264RtxPayloadType
+	}
+	return 0
+}
+
+func (x *Transport) GetRedPayloadType() uint32 {
+	if x != nil {
+		return x.RedPayloadType
 	}
 	return 0
 }
@@ -1898,7 +1907,7 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"\x06height\x18\x03 \x01(\rR\x06height\x12\x18\n" +
 	"\abitrate\x18\x04 \x01(\rR\abitrate\x12\x12\n" +
 	"\x04ssrc\x18\x05 \x01(\rR\x04ssrc\x12\x19\n" +
-	"\brtx_ssrc\x18\x06 \x01(\rR\artxSsrc\"\xaa\x04\n" +
+	"\brtx_ssrc\x18\x06 \x01(\rR\artxSsrc\"\xd4\x04\n" +
 	"\tTransport\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\fR\vfingerprint\x12\x1f\n" +
 	"\vvideo_slots\x18\x02 \x01(\rR\n" +
@@ -1907,7 +1916,8 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"\x10vp8_payload_type\x18\x04 \x01(\rR\x0evp8PayloadType\x12/\n" +
 	"\x14vp8_rtx_payload_type\x18\x05 \x01(\rR\x11vp8RtxPayloadType\x12*\n" +
 	"\x11h264_payload_type\x18\x06 \x01(\rR\x0fh264PayloadType\x121\n" +
-	"\x15h264_rtx_payload_type\x18\a \x01(\rR\x12h264RtxPayloadType\x12#\n" +
+	"\x15h264_rtx_payload_type\x18\a \x01(\rR\x12h264RtxPayloadType\x12(\n" +
+	"\x10red_payload_type\x18\r \x01(\rR\x0eredPayloadType\x12#\n" +
 	"\rmid_extension\x18\b \x01(\rR\fmidExtension\x12#\n" +
 	"\rrid_extension\x18\t \x01(\rR\fridExtension\x124\n" +
 	"\x16repaired_rid_extension\x18\n" +

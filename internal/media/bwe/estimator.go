@@ -62,6 +62,9 @@ func (e *Estimator) Start(estimate int) {
 // Estimate returns the link's capacity, or 0 if the link has carried all that it was given.
 func (e *Estimator) Estimate() int { return e.estimate }
 
+// Lost returns how many packets feedback has missed. It falls again for those that were only late.
+func (e *Estimator) Lost() int64 { return e.history.lost }
+
 // Budget returns the rate that media may take, or 0 if there is no limit.
 func (e *Estimator) Budget() int { return usable(e.granted) }
 

@@ -30,11 +30,15 @@ const (
 // bookkeeping that would notice if that changed.
 type downlink struct {
 	bwe.Estimator
-	logged int
+	logged    int
+	lossiness lossiness
 
 	allocated, due time.Duration
 	// limited says that the last allocation had a limit to keep.
 	limited bool
+	// full says that it left no room to send audio twice. Redundancy is no part of
+	// the allocation, or an overload's own losses would go on costing video.
+	full bool
 	// held says that slots wait for the pacer, and next is one that may send a packet.
 	held bool
 	next *slot
@@ -72,8 +76,9 @@ type ladders struct {
 
 // transportFeedback takes the member's report of what reached it, and when.
 func (m *Member) transportFeedback(packet feedback.Packet, now time.Duration) {
-	before := m.downlink.Estimate()
-	if !m.downlink.Feedback(packet, now) {
+	before, lost := m.downlink.Estimate(), m.downlink.Lost()
+	changed := m.downlink.Feedback(packet, now)
+	if m.downlink.lossiness.observe(lost, m.downlink.Lost(), now); !changed {
 		return
 	}
 	if before == 0 || m.downlink.Estimate() < before {
@@ -192,15 +197,17 @@ func (m *Member) allocate(now time.Duration) {
 		}
 	}
 	d.Want(bwe.Allocate(cmp.Or(d.Budget(), math.MaxInt32), d.audioRate, all.tiles), now)
-	qualities := all.qualities
+	qualities, spare := all.qualities, d.Estimate()-d.audioRate
 	for i, tile := range all.tiles {
 		if tile.Step == bwe.Paused || m.room.sheds(all.tiles, i) {
 			all.slots[i].limit(noQuality)
 		} else {
 			all.slots[i].limit(qualities[tile.Step])
+			spare -= tile.Steps[tile.Step]
 		}
 		qualities = qualities[len(tile.Steps):]
 	}
+	d.full = d.Estimate() > 0 && spare < d.audioRate
 	clear(all.slots)
 }
 

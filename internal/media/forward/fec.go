@@ -11,9 +11,9 @@ const (
 
 // listenerLoss is the worst recent loss among those who hear an audio track.
 //
-// Audio is not retransmitted: browsers have no RTX for it, so a repair would use
-// an index twice. Opus carries its own redundancy, but only as much as the loss
-// that its sender is told of. So the listeners' loss is added to the sender's own.
+// A listener that cannot take redundant packets has only the redundancy within
+// Opus, and there is only as much of that as the loss that the talker is told of.
+// So the listeners' loss is added to the talker's own.
 type listenerLoss struct {
 	fraction uint8
 	at       time.Duration

@@ -74,6 +74,7 @@ func (m *Member) surrender() *clusterpb.MemberGift {
 	gift := &clusterpb.MemberGift{
 		Participant: m.id, KeyedAt: m.keyedAt, Live: m.live,
 		TransportSequence: m.transportSequence, RoundTrip: int64(m.roundTrip), Downlink: uint32(m.downlink.Estimate()),
+		LossyUntil: int64(m.downlink.lossiness.until),
 	}
 	for i := range m.slots {
 		gift.Slots = append(gift.Slots, m.slots[i].surrender())
@@ -112,6 +113,7 @@ func (m *Member) inherit(gift *clusterpb.MemberGift, now time.Duration) {
 	}
 	m.transportSequence, m.roundTrip = gift.TransportSequence, time.Duration(gift.RoundTrip)
 	m.inheritDownlink(gift.Downlink, now)
+	m.downlink.lossiness.until = time.Duration(gift.LossyUntil)
 	if gift.Live {
 		m.Hear(now)
 	} else if m.slots[index.FirstAudio].indexes.Media().Jumped() {

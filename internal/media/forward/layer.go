@@ -5,6 +5,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/media/codec"
 	"github.com/lanternwork/lantern/internal/media/feedback"
+	"github.com/lanternwork/lantern/internal/media/red"
 )
 
 const (
@@ -36,6 +37,9 @@ type layer struct {
 	// The newest frame's timestamp, and the size of its largest payload.
 	frame   uint32
 	largest int
+	// The newest audio frame that was sent on, to be repeated with the next.
+	spoken      red.Frame
+	spokenIndex uint64
 
 	// The run's newest keyframe: its first packet's index, or 0, and its arrival.
 	key        uint64
@@ -64,7 +68,7 @@ type upstream struct {
 // restart begins a run that does not follow on from the last. Slots notice,
 // and wait for a keyframe.
 func (l *layer) restart(run uint64) {
-	l.run, l.next, l.key = run, 0, 0
+	l.run, l.next, l.key, l.spokenIndex = run, 0, 0, 0
 	l.clock, l.losses, l.backfill = clock{}, feedback.Losses{}, 0
 	for i := range l.cache {
 		l.cache[i].Index = 0

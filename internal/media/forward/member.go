@@ -69,7 +69,7 @@ type Member struct {
 type Quality struct {
 	RoundTrip time.Duration
 	// Nacked of those Sent were asked for again, and Repaired of those Received
-	// came only when the worker asked.
+	// came only when the worker asked, or as redundancy.
 	Sent, Nacked, Received, Repaired int
 }
 

@@ -111,7 +111,11 @@ func (m *Member) receiveRTP(datagram []byte, now time.Duration) bool {
 	if level := extension(header, m.transport.AudioLevelExtension); len(level) > 0 {
 		p.Level = level[0] & silentLevel
 	}
-	l.arrived(in, p, now)
+	if t := m.transport; l.track.audio() && t.RedPayloadType != 0 && uint32(header.PayloadType) == t.RedPayloadType {
+		l.unwrap(in, p, uint8(t.OpusPayloadType), now)
+	} else {
+		l.arrived(in, p, now)
+	}
 	if resumed {
 		l.backfill = backfillSize(at-previous.index, now-previous.at)
 	}

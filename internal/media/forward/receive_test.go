@@ -14,6 +14,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/media/feedback"
 	"github.com/lanternwork/lantern/internal/media/index"
+	"github.com/lanternwork/lantern/internal/media/red"
 	"github.com/lanternwork/lantern/internal/media/speaker"
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -31,12 +32,15 @@ type bench struct {
 	now     time.Duration
 	state   *room.State
 	room    *Room
+	sibling *Room
 	members []*Member
 	keys    index.Keys
 	seal    *srtp.Context
 	// sequences counts the packets of each SSRC, and at 0 those of the transport.
 	sequences map[uint32]uint16
 	shared    int
+	buffer    [1500]byte
+	sent      int // bytes
 }
 
 func must[T any](value T, err error) T {
@@ -53,7 +57,7 @@ func newBench(t testing.TB) *bench {
 	for id := uint32(1); id <= 2; id++ {
 		secret := binary.BigEndian.AppendUint32(make([]byte, room.SecretSize-4), id)
 		entries, _ := b.state.Admit(&signalpb.Participant{Identity: string(rune('a' + id))}, secret, &signalpb.Grants{Publish: true, Subscribe: true}, &signalpb.Transport{
-			Fingerprint: secret, VideoSlots: 1, OpusPayloadType: 111, Vp8PayloadType: 96, Vp8RtxPayloadType: 97,
+			Fingerprint: secret, VideoSlots: 1, OpusPayloadType: 111, RedPayloadType: 63, Vp8PayloadType: 96, Vp8RtxPayloadType: 97,
 			TransportSequenceExtension: 1, AudioLevelExtension: 2, MidExtension: 3, RidExtension: 4, RepairedRidExtension: 5,
 		})
 		b.state.Add(entries[0])
@@ -111,14 +115,19 @@ func (b *bench) wait(length time.Duration) {
 	}
 }
 
-func (b *bench) Share(*Packet)               { b.shared++ }
+func (b *bench) Share(p *Packet) {
+	if b.shared++; b.sibling != nil {
+		b.sibling.Mirror(p, b.now)
+	}
+}
+
 func (*bench) Ask(uint32, int, bool)         {}
 func (*bench) Rolling(*Member)               {}
 func (*bench) Talking([speaker.Seats]uint32) {}
-func (*bench) Buffer() []byte                { return make([]byte, 0, 1500) }
+func (b *bench) Buffer() []byte              { return b.buffer[:0] }
 
 func (b *bench) Send(datagram []byte) {
-	if len(datagram) > 1500-28 {
+	if b.sent += len(datagram); len(datagram) > 1500-28 {
 		b.Errorf("a datagram of %d bytes does not fit the MTU", len(datagram))
 	}
 }
@@ -137,6 +146,15 @@ func (b *bench) plain(ssrc uint32) []byte {
 		}
 	}
 	return must((&rtp.Packet{Header: header, Payload: []byte{0x90, 0xe0, 0x80, byte(header.SequenceNumber), 0, 0, 0, 0}}).Marshal())
+}
+
+// redundant loses one of the microphone's packets, and returns the next, which repeats it.
+func (b *bench) redundant() []byte {
+	b.sequences[microphone]++
+	packet := b.plain(microphone)
+	packet[1] = 63
+	payload := len(packet) - 8
+	return red.Append(packet[:payload], 111, red.Frame{Data: []byte("lost")}, red.Frame{Timestamp: 480, Data: []byte("kept")})
 }
 
 func (b *bench) next(ssrc uint32) []byte { return must(b.seal.EncryptRTP(nil, b.plain(ssrc), nil)) }
@@ -226,7 +244,7 @@ func FuzzReceive(f *testing.F) {
 	arrivals.Record(6150, b.now+frame)
 	for _, control := range []byte{0x01, 0x20, 0x40, 0x80, 0x1f} {
 		f.Add(slices.Concat(
-			step(1, b.plain(camera)), step(0, b.plain(microphone)), step(control, b.plain(0xf)), step(2, b.plain(camera+1)),
+			step(1, b.plain(camera)), step(0, b.plain(microphone)), step(control, b.redundant()), step(control, b.plain(0xf)), step(2, b.plain(camera+1)),
 			step(0, reports), step(control, arrivals.AppendFeedback(nil, 1, slot)), step(1, b.plain(camera)), step(1, b.plain(0xf))))
 	}
 	f.Fuzz(func(t *testing.T, steps []byte) {

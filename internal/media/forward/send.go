@@ -34,7 +34,12 @@ type Path interface {
 func (s *slot) send(g *segment, p *Packet, now time.Duration) bool {
 	m := s.member
 	media, _ := room.PayloadTypes(m.transport, g.layer.track.info.Codec)
-	packet := g.appendPacket(m, media, p, nil)
+	var packet []byte
+	if s.repeats(g, p, now) {
+		packet = g.appendRedundant(m, media, p)
+	} else {
+		packet = g.appendPacket(m, media, p, nil)
+	}
 	if !m.transmit(s.indexes.Media(), g.out+p.Index-g.in, packet, now) {
 		return false
 	}

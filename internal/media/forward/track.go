@@ -95,6 +95,9 @@ func (t *track) accept(p *Packet, now time.Duration) {
 		l.restart(p.Run)
 	}
 	if t.audio() {
+		if p.Index >= l.next && len(p.Payload) > 0 {
+			l.frame = p.Timestamp
+		}
 		l.next = max(l.next, p.Index+1)
 		t.speak(l, p, now)
 		return
@@ -127,6 +130,10 @@ func (t *track) speak(l *layer, p *Packet, now time.Duration) {
 		if m.live && m.listens && m.id != t.info.Participant {
 			m.slots[index.FirstAudio+seat].play(l, p, now)
 		}
+	}
+	if p.Index+1 == l.next {
+		l.spoken.Keep(p.sound())
+		l.spokenIndex = p.Index
 	}
 }
 

@@ -74,6 +74,23 @@ func TestFaultsOfAKindArePooled(t *testing.T) {
 	about(t, "the median gap", p.Gap.P50, r.Faults[2].Gap.Max)
 }
 
+func TestARecoveredFrameIsUsableOnlyInTimeAndIsNoTraffic(t *testing.T) {
+	for late, usable := range map[uint32]float64{1: 1, 13: 1 - 1.0/600} { // in frames
+		s := newStage(t)
+		n := cadence.Next(s.now - latency)
+		lost := s.frame(n, false)
+		s.now, s.key = cadence.At(n)+latency, true
+		s.play(time.Duration(late) * cadence.Period)
+		for _, payload := range packets(lost) {
+			s.people[bob].Receives(check.Packet{Epoch: s.epoch, Track: camera, Video: true, Payload: payload, Recovered: true}, s.now)
+		}
+		s.play(20 * time.Second)
+		if r := s.report(); math.Abs(r.UsableRatio-usable) > 1e-4 || math.Abs(r.PacketsPerS-59.9) > 0.01 {
+			t.Errorf("%d frames late: %v usable, %v packets a second", late, r.UsableRatio, r.PacketsPerS)
+		}
+	}
+}
+
 func TestWhatIsUsable(t *testing.T) {
 	// Each case starts just after frame n has come, and takes it from there to the frame that it returns.
 	at := func(s *stage, n uint32) { s.now = cadence.At(n) + latency }

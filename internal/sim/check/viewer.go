@@ -55,6 +55,9 @@ type Packet struct {
 	// Slot counts video slots, and does not matter for audio.
 	Slot    int
 	Payload []byte
+	// Recovered audio came inside another packet. It is a frame like any other,
+	// but no part of the traffic.
+	Recovered bool
 }
 
 // Receives judges a packet.
@@ -105,7 +108,7 @@ func (p *Participant) accept(in *inflow, frame *Frame, offset int, packet Packet
 		return
 	}
 	p.received++
-	if p.room.run.Measured().Contains(now) {
+	if p.room.run.Measured().Contains(now) && !packet.Recovered {
 		p.counts[packetsReceived]++
 		p.counts[bytesReceived] += uint64(len(packet.Payload))
 		// What a slot replays to start on a keyframe was never waiting to be forwarded.

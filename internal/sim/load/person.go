@@ -94,6 +94,7 @@ func (p *person) config(signed string) client.Config {
 		OnPacket: func(packet *client.Packet) {
 			p.record.Receives(check.Packet{
 				Epoch: packet.Epoch, Track: packet.Track, Video: packet.Video, Slot: packet.Slot, Payload: packet.Payload,
+				Recovered: packet.Recovered,
 			}, p.now())
 		},
 		OnMediaState: func(err error) {

@@ -36,7 +36,7 @@ export async function draft(videoSlots: number): Promise<Blueprint> {
   }
 }
 
-function matches({ mimeType, sdpFmtpLine = "" }: RTCRtpCodec, codec: Codec | "rtx"): boolean {
+function matches({ mimeType, sdpFmtpLine = "" }: RTCRtpCodec, codec: Codec | "red" | "rtx"): boolean {
   return mimeType.toLowerCase().endsWith(`/${codec}`) && (codec !== "h264" || isCommonH264(sdpFmtpLine));
 }
 
@@ -49,7 +49,8 @@ function add(connection: RTCPeerConnection, codecs: Codec[], init: RTCRtpTransce
   const kind = codecs.includes("opus") ? "audio" : "video";
   const transceiver = connection.addTransceiver(kind, init);
   const known = RTCRtpReceiver.getCapabilities(kind)?.codecs ?? [];
-  const wanted = [...codecs, "rtx" as const];
+  // A browser sends redundant audio only if that comes before Opus.
+  const wanted = kind === "audio" ? (["red", ...codecs] as const) : ([...codecs, "rtx"] as const);
   transceiver.setCodecPreferences(wanted.flatMap((codec) => known.filter((each) => matches(each, codec))));
   return transceiver;
 }

@@ -6,6 +6,7 @@ import { readTransport, writeAnswer } from "./sdp.js";
 const video = `a=extmap:3 urn:ietf:params:rtp-hdrext:sdes:mid
 a=extmap:5 urn:ietf:params:rtp-hdrext:toffset
 a=rtpmap:120 VP8/90000
+a=rtpmap:122 red/90000
 a=rtpmap:12 rtx/90000
 a=fmtp:12 apt=1200
 a=rtpmap:124 rtx/90000
@@ -43,6 +44,7 @@ test("reads the browser's numbering, and 0 for what it lacks", () => {
   expect(transport).toMatchObject({
     fingerprint: Uint8Array.of(10, 255),
     opusPayloadType: 109,
+    redPayloadType: 0,
     vp8PayloadType: 120,
     vp8RtxPayloadType: 124,
     h264PayloadType: 126,
@@ -51,6 +53,13 @@ test("reads the browser's numbering, and 0 for what it lacks", () => {
     ridExtension: 9,
     audioLevelExtension: 0,
   });
+});
+
+test("answers with redundant audio first if the browser offers it so", () => {
+  const withRed = offer.replace("a=rtpmap:109", "a=rtpmap:63 red/48000/2\r\na=fmtp:63 109/109\r\n$&");
+  const answer = writeAnswer(withRed, readTransport(withRed, 1), create(RouteSchema), 1);
+  expect(answer).toContain("m=audio 9 UDP/TLS/RTP/SAVPF 63 109");
+  expect(answer).toContain("a=fmtp:63 109/109");
 });
 
 test("answers each section by its role", () => {

@@ -46,6 +46,8 @@ export function readTransport(offer: string, videoSlots: number): Transport {
     fingerprint: Uint8Array.from(digest.split(":"), (byte) => Number.parseInt(byte, 16)),
     videoSlots,
     opusPayloadType: find("opus"),
+    // Video has a format of the same name, at another clock rate.
+    redPayloadType: all.find(({ encoding }) => /^red\/48000/i.test(encoding))?.type ?? 0,
     vp8PayloadType: vp8,
     vp8RtxPayloadType: rtx(vp8),
     h264PayloadType: h264,
@@ -93,6 +95,7 @@ function answerSection(section: string, index: number, transport: Transport, rou
 
   const known = [
     transport.opusPayloadType,
+    transport.redPayloadType,
     transport.vp8PayloadType,
     transport.vp8RtxPayloadType,
     transport.h264PayloadType,
@@ -131,7 +134,7 @@ function candidate(address: string, rank: number): string {
 }
 
 function feedback(codec: string | undefined): string[] {
-  if (codec === "rtx") return [];
+  if (codec === "rtx" || codec === "red") return [];
   return codec === "opus" ? ["transport-cc"] : ["transport-cc", "nack", "nack pli", "ccm fir"];
 }
 

@@ -13,6 +13,7 @@ export class Link {
   delayMs = 0;
   /** The share of the downlink's datagrams that are lost. */
   loss = 0;
+  uplinkLoss = 0;
   readonly #sockets: Socket[] = [];
   readonly #ports = new Map<number, number>();
   readonly #queue: { due: number; deliver(): void }[] = [];
@@ -31,7 +32,7 @@ export class Link {
           this.#enqueue(reply.length, () => near.send(reply, browser.port, browser.address));
         });
       mappings.set(browser.port, far);
-      if (!this.cut) far.send(datagram, workerPort, loopback);
+      if (!this.cut && Math.random() >= this.uplinkLoss) far.send(datagram, workerPort, loopback);
     });
     await once(near, "listening");
     this.#ports.set(workerPort, near.address().port);

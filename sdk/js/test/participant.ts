@@ -77,6 +77,17 @@ export class Participant {
     return all.filter((each) => (kind === "video" ? each.framesDecoded : each.totalAudioEnergy) > 0);
   }
 
+  /** The counts of all audio slots together. */
+  async sound() {
+    const slots = await this.inbound("audio");
+    return {
+      packets: total(slots, (slot) => slot.packetsReceived),
+      bytes: total(slots, (slot) => slot.bytesReceived),
+      lost: total(slots, (slot) => slot.packetsLost),
+      concealedMs: total(slots, (slot) => slot.concealedSamples) / 48,
+    };
+  }
+
   /** Each stream's frames since a time. */
   shown(since: number): Promise<Record<string, Shown[]>> {
     return this.page.evaluate((since) => {

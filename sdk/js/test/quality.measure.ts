@@ -87,3 +87,35 @@ test.each(engines)("%s keeps lips in sync on a clean link, then at 150 ms with 3
     console.log(`${engine}, ${JSON.stringify(conditions)}: sound is ahead by ${leads.join(" ")} ms`);
   }
 });
+
+test.each([
+  ["chromium", "chromium"],
+  ["chromium", "firefox"],
+  ["firefox", "chromium"],
+] as const)("audio from %s to %s with 5% loss, down and then up", async (from, to) => {
+  const [up, down] = [new Link(), new Link()];
+  const ada = await Participant.join(rig, from, `loss ${from} ${to}`, "ada", { link: up });
+  const bob = await Participant.join(rig, to, `loss ${from} ${to}`, "bob", { link: down });
+  onTestFinished(async () => {
+    await Promise.all([ada.leave(), bob.leave()]);
+    for (const link of [up, down]) link.close();
+  });
+  await ada.page.evaluate(() => probe.speak());
+  await bob.hears(1);
+  for (const [leg, downlink, uplink] of [
+    ["clean", 0, 0],
+    ["down", 0.05, 0],
+    ["up", 0, 0.05],
+  ] as const) {
+    [down.loss, up.uplinkLoss] = [downlink, uplink];
+    await sleep(2000);
+    const before = await bob.sound();
+    await sleep(10_000);
+    const after = await bob.sound();
+    console.log(
+      `${from} to ${to}, ${leg}: ${after.lost - before.lost} packets lost,`,
+      `${Math.round(after.concealedMs - before.concealedMs)} ms concealed,`,
+      `${Math.round((after.bytes - before.bytes) / (after.packets - before.packets))} bytes a packet`,
+    );
+  }
+});

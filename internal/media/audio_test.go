@@ -1,0 +1,135 @@
+package media_test
+
+import (
+	"testing"
+	"time"
+)
+
+// conversation has a talker and a listener, whose links lose these shares each way.
+func conversation(seed uint64, talkerLoss, listenerLoss float64) (c *call, talker, listener *peer) {
+	c = newCall(seed)
+	talker, listener = c.join(talkerLoss).publish(true, false), c.join(listenerLoss)
+	c.run(3 * time.Second)
+	return c, talker, listener
+}
+
+func (s sound) check(t *testing.T, least int) {
+	t.Helper()
+	if len(s.frames) < least || s.confused > 0 {
+		t.Errorf("%d frames were heard, want %d; %d were not what their packets said", len(s.frames), least, s.confused)
+	}
+}
+
+func TestAudioSurvivesTwoPercentLossOnBothLegs(t *testing.T) {
+	for seed := range uint64(seeds) {
+		c, _, listener := conversation(seed, 0.02, 0.02)
+		c.run(60 * time.Second)
+		t.Logf("%d of 3000 frames", len(listener.frames))
+		listener.check(t, 2990)
+	}
+}
+
+func TestOnlyALossyListenerThatCanTakeRedundancyGetsIt(t *testing.T) {
+	c, _, clean := conversation(1, 0.02, 0)
+	lossy, unable := c.join(0.02), c.join(0.02)
+	unable.logged.Credentials.Transport.RedPayloadType = 0
+	clean.watch(0, c.peers[0], 2) // its packets overtake each other
+	c.run(5 * time.Second)
+	c.run(10 * time.Second)
+	clean.check(t, 498)
+	if clean.redundant > 0 || unable.redundant > 0 || lossy.redundant < 480 {
+		t.Errorf("redundant packets: %d clean, %d unable, %d lossy", clean.redundant, unable.redundant, lossy.redundant)
+	}
+	lossy.down.Loss = 0
+	c.run(21 * time.Second)
+	if c.run(time.Second); lossy.redundant > 0 {
+		t.Error("redundancy outlasts the loss")
+	}
+}
+
+func TestRedundancyDoesNotOverloadAThinLink(t *testing.T) {
+	c, v := meeting(1, 0, false)
+	v.down.Rate = 240_000 // three talkers take 182 kbit/s, and 284 with redundancy
+	c.run(5 * time.Second)
+	c.run(10 * time.Second)
+	if v.check(t, 1495); v.down.Overflowed > 0 {
+		t.Errorf("%d datagrams overflowed", v.down.Overflowed)
+	}
+}
+
+func TestRedundancyNeverMixesTalkers(t *testing.T) {
+	c := newCall(1)
+	for range 5 {
+		c.join(0.02).publish(false, false)
+	}
+	listener := c.join(0.02)
+	c.run(3 * time.Second)
+	heard := 0
+	for turn := range 100 {
+		// Three talk, so each newcomer takes over the slot of one who has stopped.
+		for i, p := range c.peers[:5] {
+			p.talks = (i+turn)%5 < 3
+		}
+		c.run(500 * ms)
+		listener.check(t, 0)
+		heard += len(listener.frames)
+	}
+	// A newcomer waits up to 100 ms, or five frames, for its seat.
+	if heard < 100*(75-5)*99/100 {
+		t.Errorf("%d frames were heard", heard)
+	}
+}
+
+func TestRedundancyGoesOnAfterAHandoff(t *testing.T) {
+	for seed := range uint64(4 * seeds) {
+		c, _, listener := conversation(seed, 0.02, 0.02)
+		c.handOff(seed%2 == 0)
+		c.run(10 * time.Second)
+		listener.check(t, 495)
+	}
+}
+
+func TestADrainPassesOnThatALinkIsLossy(t *testing.T) {
+	c, _, listener := conversation(1, 0, 0.1)
+	listener.down.Loss = 0
+	c.run(time.Second)
+	c.handOff(true)
+	if c.run(time.Second); listener.redundant < 48 {
+		t.Errorf("%d redundant packets", listener.redundant)
+	}
+}
+
+func TestAFrameLostInADrainIsRecoveredByTheSuccessor(t *testing.T) {
+	c, talker, listener := conversation(1, 0, 0)
+	talker.up.Loss = 1
+	c.run(20 * ms)
+	talker.up.Loss = 0
+	c.run(30 * ms)
+	c.handOff(true)
+	c.run(time.Second)
+	listener.check(t, 50)
+}
+
+func TestWhatWasSaidWhileMutedIsNotRecovered(t *testing.T) {
+	c, talker, listener := conversation(1, 0, 0)
+	talker.up.Jitter = 0
+	c.room.Mute(talker.camera-1, true)
+	c.run(time.Second)
+	c.room.Mute(talker.camera-1, false)
+	unmuted := c.now - talker.up.Delay
+	c.run(time.Second)
+	listener.check(t, 45)
+	for frame := range listener.frames {
+		if frame.captured < unmuted {
+			t.Errorf("a frame from %v before the unmuting was heard", unmuted-frame.captured)
+		}
+	}
+}
+
+// Such loss is taken for overload, so the link has an estimate.
+func TestHeavyLossStillGetsRedundancy(t *testing.T) {
+	c, _, listener := conversation(1, 0, 0.15)
+	c.run(10 * time.Second)
+	c.run(20 * time.Second)
+	listener.check(t, 960)
+}

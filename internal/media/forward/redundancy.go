@@ -1,0 +1,71 @@
+package forward
+
+import (
+	"time"
+
+	"github.com/lanternwork/lantern/internal/media/red"
+)
+
+// Audio is repaired by redundancy (RFC 2198), on each leg separately. What a
+// publisher repeats is taken off on arrival, so the rest of the forwarder and
+// the other Rooms see plain Opus. It is added again for each listener that needs it.
+
+// lossMemory is how long a loss has audio protected. With one talker and 1% of
+// packets lost, a calm of this length follows one loss in 20,000.
+const lossMemory = 20 * time.Second
+
+// lossiness is what transport-wide feedback has shown of a member's downlink.
+type lossiness struct {
+	// confirmed is the most packets that two reports in a row agreed were lost.
+	confirmed int64
+	until     time.Duration
+}
+
+// observe takes the count of lost packets before and after a report. One that
+// was only overtaken is found again by the next report, and does not count.
+func (l *lossiness) observe(before, after int64, now time.Duration) {
+	if lost := min(before, after); lost > l.confirmed {
+		*l = lossiness{lost, now + lossMemory}
+	}
+}
+
+func (m *Member) needsRedundancy(now time.Duration) bool {
+	d := &m.downlink
+	return now < d.lossiness.until && m.transport.RedPayloadType != 0 && !d.full
+}
+
+// unwrap takes a redundant packet from the layer's SSRC, after the one before it
+// if that is missing. A run's first packet recovers nothing: what it repeats may
+// have gone through an earlier owner, or have been said while muted.
+func (l *layer) unwrap(in *inbound, p *Packet, opus uint8, now time.Duration) {
+	previous, primary, _ := red.Parse(p.Payload, opus, p.Timestamp)
+	missing := l.next != 0 && in == l.in && l.next < p.Index && p.Index <= l.next+maxHole
+	// What is missing may be padding, and then the frame has been here.
+	if missing && len(previous.Data) > 0 && previous.Timestamp != l.frame {
+		carrier := *p
+		p.Index, p.Timestamp, p.Marker, p.Payload = p.Index-1, previous.Timestamp, false, previous.Data
+		l.track.publisher.quality.Repaired++
+		l.admit(p, now)
+		*p = carrier
+	}
+	p.Payload = primary.Data
+	l.arrived(in, p, now)
+}
+
+func (p *Packet) sound() red.Frame { return red.Frame{Timestamp: p.Timestamp, Data: p.Payload} }
+
+// repeats reports whether p should go out with the frame before it. That frame
+// must be of the same segment, or it would overlap another talker's.
+func (s *slot) repeats(g *segment, p *Packet, now time.Duration) bool {
+	l := g.layer
+	return s.rate == audioRate && s.member.needsRedundancy(now) && len(p.Payload) > 0 &&
+		l.spokenIndex+1 == p.Index && l.spokenIndex >= g.in && red.Fits(l.spoken, p.sound())
+}
+
+func (g *segment) appendRedundant(m *Member, opus uint8, p *Packet) []byte {
+	payloadType := uint8(m.transport.RedPayloadType)
+	if p.Marker {
+		payloadType |= rtpMarker
+	}
+	return red.Append(m.header(payloadType, g.stamp(p.Timestamp), p.Track), opus, g.layer.spoken, p.sound())
+}
