@@ -75,18 +75,27 @@ func TestDownlinkFallsAndComesBack(t *testing.T) {
 		c.run(2*time.Second + time.Duration(c.random.IntN(100))*ms)
 
 		v.down.Rate = mbit
-		c.run(10*time.Second + time.Duration(c.random.IntN(5000))*ms)
+		rest := 8*time.Second + time.Duration(c.random.IntN(5000))*ms
+		c.run(2 * time.Second)
 		layers, _, settled := v.summary()
-		t.Logf("fall: layers %v after %v, audio gap %v", layers, settled, v.audioGap)
-		if settled > 2*time.Second || v.audioGap >= 200*ms || slices.ContainsFunc(v.tiles(), func(t tile) bool { return t.usable < 60 }) {
-			t.Errorf("tiles %+v", v.tiles())
+		t.Logf("fall: layers %v after %v, audio gap %v, %d of 300 audio frames", layers, settled, v.audioGap, len(v.frames))
+		if v.check(t, 285); v.audioGap >= 200*ms {
+			t.Error("audio broke")
+		}
+		// From here nothing changes, freezes or is lost. The large tile has at least half its frames, and the others a quarter.
+		c.run(rest)
+		_, _, settled = v.summary()
+		v.check(t, int(150*rest.Seconds())-15)
+		slow := func(t tile) bool { return float64(t.usable) < 7*rest.Seconds() }
+		if settled > 0 || v.down.Overflowed > 0 || slices.ContainsFunc(v.tiles(), slow) || float64(v.tiles()[0].usable) < 14*rest.Seconds() {
+			t.Errorf("in %v: tiles %+v, %d overflowed", rest, v.tiles(), v.down.Overflowed)
 		}
 
 		v.down.Rate = 5 * mbit
 		c.run(12 * time.Second)
 		layers, _, settled = v.summary()
 		t.Logf("rise: layers %v after %v, audio gap %v", layers, settled, v.audioGap)
-		if !slices.Equal(layers, chosen) || settled > 10*time.Second || v.down.Overflowed > 0 {
+		if !slices.Equal(layers, chosen) || settled > 10*time.Second || v.audioGap >= 200*ms || v.down.Overflowed > 0 {
 			t.Errorf("%d datagrams overflowed", v.down.Overflowed)
 		}
 	})
@@ -147,8 +156,8 @@ func TestASuccessorKnowsTheLink(t *testing.T) {
 
 		c.handOff(false)
 		c.run(3 * time.Second)
-		layers, _, _ := v.summary()
-		if layers[0] != before[0] || slices.ContainsFunc(v.tiles(), func(t tile) bool { return t.thawed > 500*ms || t.usable < 40 }) || v.down.Overflowed > 0 {
+		hurt := func(t tile) bool { return t.switched > 0 || t.thawed > 500*ms || t.usable < 40 }
+		if layers, usable, _ := v.summary(); !slices.Equal(layers, before) || usable < frames*5/6 || slices.ContainsFunc(v.tiles(), hurt) || v.down.Overflowed > 0 {
 			t.Errorf("crash: tiles %+v, %d overflowed", v.tiles(), v.down.Overflowed)
 		}
 	})

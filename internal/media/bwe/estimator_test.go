@@ -92,7 +92,7 @@ func TestABarelyFullLinkIsNoticedAtItsFirstLosses(t *testing.T) {
 		c.Rate, c.Drained = 2_950_000, c.now+160*ms
 		c.run(1500 * ms)
 		c.Rate = 2_880_000
-		if got := c.run(5 * time.Second); c.Estimate() == 0 && got.overflowed >= 5 {
+		if got := c.run(10 * time.Second); c.Estimate() == 0 || got.overflowed > 25 {
 			t.Errorf("seed %d: estimate %d after %+v", seed, c.Estimate(), got)
 		}
 	}
