@@ -65,6 +65,9 @@ func (e *Estimator) Estimate() int { return e.estimate }
 // Lost returns how many packets feedback has missed. It falls again for those that were only late.
 func (e *Estimator) Lost() int64 { return e.history.lost }
 
+// Congested reports that the link has a queue, so that its losses may be overflow.
+func (e *Estimator) Congested() bool { return e.detector.queue > shortQueue }
+
 // Budget returns the rate that media may take, or 0 if there is no limit.
 func (e *Estimator) Budget() int { return usable(e.granted) }
 

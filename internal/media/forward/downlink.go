@@ -36,8 +36,8 @@ type downlink struct {
 	allocated, due time.Duration
 	// limited says that the last allocation had a limit to keep.
 	limited bool
-	// full says that it left no room to send audio twice. Redundancy is no part of
-	// the allocation, or an overload's own losses would go on costing video.
+	// full says that it left no room to send audio twice. Redundancy takes only
+	// what is spare, so that it never costs a tile its layer.
 	full bool
 	// held says that slots wait for the pacer, and next is one that may send a packet.
 	held bool
@@ -78,7 +78,7 @@ type ladders struct {
 func (m *Member) transportFeedback(packet feedback.Packet, now time.Duration) {
 	before, lost := m.downlink.Estimate(), m.downlink.Lost()
 	changed := m.downlink.Feedback(packet, now)
-	if m.downlink.lossiness.observe(lost, m.downlink.Lost(), now); !changed {
+	if m.downlink.lossiness.observe(lost, m.downlink.Lost(), m.downlink.Congested(), now); !changed {
 		return
 	}
 	if before == 0 || m.downlink.Estimate() < before {

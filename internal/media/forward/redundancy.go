@@ -16,15 +16,18 @@ const lossMemory = 20 * time.Second
 
 // lossiness is what transport-wide feedback has shown of a member's downlink.
 type lossiness struct {
-	// confirmed is the most packets that two reports in a row agreed were lost.
+	// confirmed is the count of lost packets that has been acted on.
 	confirmed int64
 	until     time.Duration
 }
 
 // observe takes the count of lost packets before and after a report. One that
 // was only overtaken is found again by the next report, and does not count.
-func (l *lossiness) observe(before, after int64, now time.Duration) {
-	if lost := min(before, after); lost > l.confirmed {
+// Nor does overflow, which redundancy would make worse.
+func (l *lossiness) observe(before, after int64, congested bool, now time.Duration) {
+	if congested {
+		l.confirmed = max(l.confirmed, after)
+	} else if lost := min(before, after); lost > l.confirmed {
 		*l = lossiness{lost, now + lossMemory}
 	}
 }
