@@ -1,0 +1,154 @@
+package store
+
+import (
+	"archive/zip"
+	"bytes"
+	"errors"
+	"flag"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/client"
+	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/sim/cluster"
+	"github.com/lanternwork/lantern/internal/sim/cluster/clustertest"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+	"github.com/lanternwork/lantern/token"
+)
+
+// Each archive in testdata holds a node's --data as a crash left it, in data/,
+// and what the version that wrote it made of each room, in logs/ and states/.
+// Every later version must agree. Never replace one: add another, with
+//
+//	go test ./internal/store -run WriteFixture -store.fixture testdata/NAME.zip
+var fixturePath = flag.String("store.fixture", "", "where TestWriteFixture writes an archive")
+
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func must[T any](value T, err error) T {
+	check(err)
+	return value
+}
+
+func TestOpensTheDataOfEarlierVersions(t *testing.T) {
+	paths := must(filepath.Glob("testdata/*.zip"))
+	if len(paths) == 0 {
+		t.Fatal("no fixtures")
+	}
+	for _, path := range paths {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			archive := must(zip.OpenReader(path))
+			defer func() { _ = archive.Close() }()
+			s, nodes := startLocal(t, 1, time.Minute)
+			node := nodes["s1"]
+			node.stop()
+			node.cfg.Member.Data = t.TempDir()
+			check(os.CopyFS(node.cfg.Member.Data, must(fs.Sub(archive, "data"))))
+			node.start(t)
+
+			rooms := must(fs.ReadDir(archive, "logs"))
+			if got := s.inspect().GetRooms(); len(got) != len(rooms) {
+				t.Fatalf("want %d rooms, got %v", len(rooms), got)
+			}
+			for _, file := range rooms {
+				log := s.read(strings.TrimSuffix(file.Name(), ".json"))
+				for folder, got := range contents(log) {
+					want := got.ProtoReflect().New().Interface()
+					if err := protojson.Unmarshal(must(fs.ReadFile(archive, folder+file.Name())), want); err != nil || !proto.Equal(got, want) {
+						t.Errorf("%s%s: %v\n got %v\nwant %v", folder, file.Name(), err, got, want)
+					}
+				}
+			}
+		})
+	}
+}
+
+func contents(log *logpb.Log) map[string]proto.Message {
+	return map[string]proto.Message{"logs/": log, "states/": must(room.Load(log)).Snapshot()}
+}
+
+func TestWriteFixture(t *testing.T) {
+	if *fixturePath == "" {
+		t.Skip("needs -store.fixture")
+	}
+	c := clustertest.Start(t, cluster.Config{StoreNodes: 1, Gateways: 1, Workers: 3})
+	node := c.Processes(cluster.Store)[0]
+	s := newShard(t, []string{node.Listen.String()}, c.Credentials)
+
+	// One room has a snapshot and records after it. The other has records alone.
+	holdMeeting(t, c, "with-snapshot")
+	for s.read("with-snapshot").GetSnapshot() == nil {
+		time.Sleep(time.Second)
+	}
+	ada := holdMeeting(t, c, "records-only")
+	for _, fault := range []func(*cluster.Process) error{(*cluster.Process).Drain, (*cluster.Process).Kill} {
+		epoch := ada.Session().Epoch
+		check(fault(c.Process(ada.Session().Worker)))
+		s.await("a new owner", func() bool { return ada.Session().Epoch > epoch })
+		time.Sleep(2 * time.Second)
+	}
+	for _, worker := range c.Processes(cluster.Worker) {
+		_ = worker.Kill() // Two are gone already.
+	}
+	s.await("the verdicts", func() bool {
+		return !slices.ContainsFunc(s.inspect().GetWorkers(), func(w *clusterpb.WorkerStatus) bool { return !w.GetFailed() })
+	})
+
+	var packed bytes.Buffer
+	archive := zip.NewWriter(&packed)
+	for _, r := range s.inspect().GetRooms() {
+		for folder, m := range contents(s.read(r.GetRoom())) {
+			must(must(archive.Create(folder + r.GetRoom() + ".json")).Write([]byte(protojson.Format(m))))
+		}
+	}
+	check(node.Kill())
+	<-node.Exited()
+	parent := t.TempDir()
+	check(os.CopyFS(filepath.Join(parent, "data"), os.DirFS(node.Disk())))
+	check(errors.Join(archive.AddFS(os.DirFS(parent)), archive.Close()))
+	check(os.WriteFile(*fixturePath, packed.Bytes(), 0o600))
+}
+
+// holdMeeting makes each kind of change in a room, and returns a participant who goes on talking.
+func holdMeeting(t *testing.T, c *cluster.Cluster, name string) *client.Client {
+	join := func(identity string) *client.Client {
+		claims := token.Claims{Room: name, Identity: identity, Grants: token.Grants{Publish: true, Subscribe: true, Moderate: true}}
+		p := must(client.New(client.Config{Gateways: c.Gateways(), Token: must(c.Token(claims)), VideoSlots: 2}))
+		t.Cleanup(p.Close)
+		check(p.Join(t.Context()))
+		check(p.WaitMedia(t.Context()))
+		return p
+	}
+	wait := func(r *client.Request) { check(r.Wait(t.Context())) }
+	ada, bob := join("ada"), join("bob")
+	microphone, published := ada.Publish(client.TrackConfig{Source: signalpb.Source_SOURCE_MICROPHONE})
+	wait(published)
+	camera, published := ada.Publish(client.TrackConfig{Source: signalpb.Source_SOURCE_CAMERA})
+	wait(published)
+	wait(bob.Subscribe(0, camera.ID(), 0))
+	wait(camera.SetMuted(true))
+	wait(bob.SetAttributes(map[string]string{"hand": "raised"}))
+	wait(ada.SetMetadata("agenda"))
+	wait(join("cy").Leave())
+	go func() {
+		for at := time.Duration(0); t.Context().Err() == nil; at += 20 * time.Millisecond {
+			_ = microphone.Write(client.Sample{Data: []byte("some opus"), Time: at, Level: 20})
+			time.Sleep(20 * time.Millisecond)
+		}
+	}()
+	return ada
+}
