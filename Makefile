@@ -89,7 +89,7 @@ release:
 		name=lantern-$(VERSION)-$${platform%/*}-$${platform#*/}; \
 		CGO_ENABLED=0 GOOS=$${platform%/*} GOARCH=$${platform#*/} \
 			go build -trimpath -buildvcs=true -ldflags=-s -o dist/$$name/lantern ./cmd/lantern; \
-		cp -R $(wildcard README.md LICENSE deploy docs scenarios) dist/$$name; \
+		cp -R $(wildcard README.md CHANGELOG.md LICENSE deploy docs scenarios) dist/$$name; \
 		tar -C dist -czf dist/$$name.tar.gz $$name; \
 		rm -r dist/$$name; \
 	done

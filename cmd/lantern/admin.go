@@ -26,7 +26,7 @@ type adminFlags struct {
 }
 
 func (f *adminFlags) call(ctx context.Context, method, path string, in, out proto.Message) error {
-	client := admin.Client{URL: f.Gateway, Token: f.Token}
+	client := admin.Client{URL: f.Gateway, Token: strings.TrimSpace(f.Token)}
 	switch {
 	case !strings.HasPrefix(f.Gateway, "http://") && !strings.HasPrefix(f.Gateway, "https://"):
 		return fmt.Errorf("--gateway: %q must start with http:// or https://", f.Gateway)

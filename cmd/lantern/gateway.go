@@ -25,6 +25,9 @@ type gatewayCommand struct {
 
 func (c *gatewayCommand) Run(ctx context.Context) (err error) {
 	cfg := gateway.Config{Name: c.Name, Build: version(), Ops: c.Ops}
+	if err := checkName(c.Name); err != nil {
+		return err
+	}
 	if cfg.Shards, err = c.shards(); err != nil {
 		return err
 	}

@@ -1,8 +1,6 @@
 package main
 
 import (
-	"fmt"
-	"net"
 	"strings"
 )
 
@@ -17,8 +15,8 @@ func (f shardFlags) shards() ([][]string, error) {
 		var nodes []string
 		for node := range strings.SplitSeq(list, ",") {
 			node = strings.TrimSpace(node)
-			if _, port, err := net.SplitHostPort(node); err != nil || port == "" {
-				return nil, fmt.Errorf("--store: %q is not HOST:PORT", node)
+			if err := checkAddress("--store", node); err != nil {
+				return nil, err
 			}
 			nodes = append(nodes, node)
 		}

@@ -2,8 +2,10 @@ package main
 
 import (
 	"context"
+	"errors"
 	"net/netip"
 	"runtime"
+	"slices"
 
 	"github.com/lanternwork/lantern/internal/credentials"
 	"github.com/lanternwork/lantern/internal/webhook"
@@ -30,6 +32,20 @@ type workerCommand struct {
 	WebhookSecretFile string `and:"webhook" placeholder:"FILE" help:"Holds the secret that signs them."`
 }
 
+func (c *workerCommand) Validate() error {
+	switch {
+	case c.Capacity == 0:
+		return errors.New("--capacity must be at least 1")
+	case slices.ContainsFunc(c.MediaAdvertise, netip.Addr.IsUnspecified):
+		return errors.New("--media-advertise must be an address that clients can send to")
+	case c.Advertise != "":
+		if err := checkAddress("--advertise", c.Advertise); err != nil {
+			return err
+		}
+	}
+	return c.shardFlags.Validate()
+}
+
 func (c *workerCommand) Run(ctx context.Context) (err error) {
 	cfg := worker.Config{
 		Name: c.Name, Host: c.Host, Zone: c.Zone, Build: version(), Listen: c.Listen, Advertise: c.Advertise, Ops: c.Ops,
@@ -37,6 +53,9 @@ func (c *workerCommand) Run(ctx context.Context) (err error) {
 	}
 	if cfg.Loops == 0 {
 		cfg.Loops = runtime.GOMAXPROCS(0)
+	}
+	if err := checkName(c.Name); err != nil {
+		return err
 	}
 	if cfg.Shards, err = c.shards(); err != nil {
 		return err

@@ -22,9 +22,11 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
+	"unicode"
 
 	"go.etcd.io/etcd/server/v3/etcdserver"
 
@@ -53,10 +55,18 @@ func (c *Config) check() error {
 	if len(c.Peers)%2 == 0 {
 		return fmt.Errorf("--peers names %d nodes; a store needs an odd number", len(c.Peers))
 	}
+	named := map[string]string{}
 	for name, address := range c.Peers {
 		if _, _, err := net.SplitHostPort(address); err != nil {
 			return fmt.Errorf("--peers: %s: %w", name, err)
 		}
+		if strings.ContainsFunc(name+address, unicode.IsSpace) {
+			return fmt.Errorf("--peers: %q has a space in it", name+"="+address)
+		}
+		if other, taken := named[address]; taken {
+			return fmt.Errorf("--peers: %s and %s have the same address", other, name)
+		}
+		named[address] = name
 	}
 	if role := c.Credentials.Role(); role != credentials.Store {
 		return fmt.Errorf("--credentials: these are for the %s role, not store", role)

@@ -298,8 +298,14 @@ func TestBadConfig(t *testing.T) {
 		"must include this node": func(c *Config) { c.Name = "s9" },
 		"odd number":             func(c *Config) { c.Peers = map[string]string{"s1": "127.0.0.1:1", "s2": "127.0.0.1:2"} },
 		"missing port":           func(c *Config) { c.Peers = map[string]string{"s1": "127.0.0.1"} },
-		"another process":        func(*Config) {},
-		"--peer-listen":          func(c *Config) { c.Data = t.TempDir() },
+		"has a space": func(c *Config) {
+			c.Peers = map[string]string{"s1": "127.0.0.1:1", " s2": "127.0.0.1:2", "s3": "127.0.0.1:3"}
+		},
+		"same address": func(c *Config) {
+			c.Peers = map[string]string{"s1": "127.0.0.1:1", "s2": "127.0.0.1:1", "s3": "127.0.0.1:3"}
+		},
+		"another process": func(*Config) {},
+		"--peer-listen":   func(c *Config) { c.Data = t.TempDir() },
 	} {
 		cfg := s.nodes[0].cfg
 		change(&cfg)
