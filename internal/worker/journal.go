@@ -59,11 +59,14 @@ type snapshotMark struct {
 }
 
 func newJournal(log *logpb.Log, position uint64) *journal {
+	// A room's snapshots keep their own phase of the shard's clock. So rooms that
+	// moved together do not write together, and moving often does not put them off.
+	phase := snapshotInterval * time.Duration(crc32.ChecksumIEEE([]byte(log.Room))%64) / 64
+	claimed := time.Duration(log.GetClaim().GetTimeUs()) * time.Microsecond
 	j := &journal{
 		first: position + 1 - uint64(len(log.Records)), records: make([]record, len(log.Records)),
 		committed: position, sent: position, snapshotted: log.SnapshotPosition,
-		// Rooms that moved together should not all write their snapshots together.
-		snapshotDue: snapshotInterval * time.Duration(crc32.ChecksumIEEE([]byte(log.Room))%64) / 64,
+		snapshotDue: snapshotInterval - (claimed+phase)%snapshotInterval,
 	}
 	for i, r := range log.Records {
 		j.records[i].Record = r
