@@ -199,7 +199,7 @@ func (w *worker) exited() bool { return w.Closed && w.draining() && len(w.rooms)
 // silence returns the finding against a worker that the store cannot hear, if
 // there is one. The leader must agree: a worker that it hears can still commit.
 func (p *Placer) silence(w *worker, quorum int) Finding {
-	if !w.Lost() || w.exited() || w.identity == nil || p.evidence.guarded(p.now) && w.unlinkedSince.IsZero() {
+	if !w.Lost() || w.exited() || w.identity == nil || p.evidence.guarded(p.now) && w.unlinkedSince.IsZero() && !p.replaced(w) {
 		return ""
 	}
 	switch agreed := p.votes(w) >= quorum; {
@@ -211,6 +211,13 @@ func (p *Placer) silence(w *worker, quorum int) Finding {
 		return CutOff
 	}
 	return ""
+}
+
+// replaced reports whether a live worker has a lost one's address. Gateways
+// then have a link to that address, and would never confirm the loss.
+func (p *Placer) replaced(lost *worker) bool {
+	address := lost.identity.GetAddress()
+	return address != "" && slices.ContainsFunc(p.workers, func(w *worker) bool { return w.identity.GetAddress() == address && w.alive() })
 }
 
 func (p *Placer) votes(w *worker) (votes int) {

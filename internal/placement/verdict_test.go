@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
 func TestKilledWorkersRoomsAreSpreadInOneStep(t *testing.T) {
@@ -129,6 +131,18 @@ func TestOutageGivesFreshTime(t *testing.T) {
 	f.members[0].cutOff(false)
 	f.run(guardLinger)
 	f.expectCalm()
+}
+
+func TestTheGuardDoesNotCoverAWorkerThatWasRestarted(t *testing.T) {
+	f := newFleet(t, 3)
+	old := f.members[0]
+	old.hello.Worker.Address = "w1:7100"
+	f.populate(30, 5)
+	f.evidence = newEvidence(f.time, time.Minute)
+	f.kill(old)
+	f.add(func(h *clusterpb.Hello) { h.Worker.Address = "w1:7100" })
+	old.unlinked = false // The gateways reach the new process.
+	f.expectWithin(f.emptied(old), 0, FailAfter)
 }
 
 func TestWitnessMissesAnOwnerThatItNeverHeard(t *testing.T) {
