@@ -13,6 +13,7 @@ import (
 func TestHandoffCarriesThePositionAndTheHighestSSRCs(t *testing.T) {
 	r := newRig(t, 2)
 	c, old := r.seat("r", 5, 100, 200)
+	old.send(&clusterpb.FromWorker{Kind: &clusterpb.FromWorker_TransportSequence{TransportSequence: 9000}})
 	old.deliver(14, "a")
 	old.tell(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Route{Route: &signalpb.Route{Ssrcs: []uint32{90, 300}}}})
 	c.next()
@@ -21,7 +22,7 @@ func TestHandoffCarriesThePositionAndTheHighestSSRCs(t *testing.T) {
 	r.store.move([]string{"r"}, r.workers[1])
 	s := r.workers[1].next()
 	a := s.GetAttach()
-	if a.GetEpoch() != firstEpoch+1 || a.GetParticipant() != 5 || a.GetPosition() != 14 || a.GetAdmission() != nil ||
+	if a.GetEpoch() != firstEpoch+1 || a.GetParticipant() != 5 || a.GetPosition() != 14 || a.GetAdmission() != nil || a.GetTransportSequence() != 9000 ||
 		!slices.Equal(a.GetSsrcs(), []uint32{100, 300}) || !slices.Equal(a.GetSecret(), c.secret) {
 		t.Fatalf("the successor got %v", a)
 	}

@@ -25,7 +25,8 @@ type seat struct {
 	position uint64
 	ssrcs    []uint32
 	// transport is that of the last Route, plus one.
-	transport uint64
+	transport         uint64
+	transportSequence uint32
 
 	// session is 0 while there is none. It is live from its Attached on.
 	session    uint64
@@ -112,7 +113,7 @@ func (s *seat) attach(w *worker) {
 	epoch := s.room.claim.GetEpoch()
 	attach := &clusterpb.Attach{
 		Room: s.room.name, Epoch: epoch, Secret: s.secret, Admission: s.admission,
-		Participant: s.participant.Load(), Position: s.position, Ssrcs: s.ssrcs,
+		Participant: s.participant.Load(), Position: s.position, Ssrcs: s.ssrcs, TransportSequence: s.transportSequence,
 	}
 	if s.session = w.open(s, &clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Attach{Attach: attach}}); s.session == 0 {
 		return

@@ -56,6 +56,8 @@ func (s *seat) hear(session uint64, n *news) {
 		s.deliver(kind.Delivery, n)
 	case *clusterpb.FromWorker_Message:
 		s.tell(kind.Message, n)
+	case *clusterpb.FromWorker_TransportSequence:
+		s.transportSequence = kind.TransportSequence
 	case *clusterpb.FromWorker_Detach:
 		if s.orphan || !s.room.follow(kind.Detach.GetSuccessor()) {
 			s.stranded()
@@ -136,7 +138,7 @@ func (s *seat) routed(m *signalpb.Route) {
 	sameTransport := s.transport == 0 || s.transport == m.GetTransport()+1
 	s.transport = m.GetTransport() + 1
 	if !sameTransport || len(s.ssrcs) != len(m.GetSsrcs()) {
-		s.ssrcs = make([]uint32, len(m.GetSsrcs()))
+		s.ssrcs, s.transportSequence = make([]uint32, len(m.GetSsrcs())), 0
 	}
 	for slot, ssrc := range m.GetSsrcs() {
 		s.ssrcs[slot] = max(s.ssrcs[slot], ssrc)

@@ -51,7 +51,7 @@ func (s *State) Admit(who *signalpb.Participant, secret []byte, grants *signalpb
 		return nil, refuse(signalpb.Error_CODE_INVALID, "%v", err)
 	}
 	// A gateway that was paused or cut off passes on joins that others have long since served.
-	if slices.Contains(s.departed, hashStart(HashSecret(secret))) {
+	if s.Spent(secret) {
 		return nil, refuse(signalpb.Error_CODE_REJOIN, "the participant that joined with this secret has left")
 	}
 	var entries []*logpb.Entry
@@ -73,7 +73,16 @@ func (s *State) Admit(who *signalpb.Participant, secret []byte, grants *signalpb
 // Dismiss returns the entry that removes a participant.
 func (s *State) Dismiss(id uint32, reason signalpb.Leave_Reason) *logpb.Entry {
 	left := &signalpb.Leave{Participant: id, Reason: reason, Identity: s.members[id].GetParticipant().GetIdentity()}
-	return &logpb.Entry{Event: &signalpb.Event{Kind: &signalpb.Event_Left{Left: left}}}
+	held := s.members[id].GetCredentials()
+	return &logpb.Entry{
+		Event:  &signalpb.Event{Kind: &signalpb.Event_Left{Left: left}},
+		Detail: &logpb.Entry_Credentials{Credentials: &logpb.Credentials{SecretHash: held.GetSecretHash(), Grants: held.GetGrants()}},
+	}
+}
+
+// Spent reports whether a secret is that of one of the last to leave.
+func (s *State) Spent(secret []byte) bool {
+	return slices.Contains(s.departed, hashStart(HashSecret(secret)))
 }
 
 // Request returns the entry that decides a participant's request, which may be
@@ -216,7 +225,8 @@ func (d decision) leave(leave *signalpb.Leave) *signalpb.Error {
 	if id == d.self {
 		reason = signalpb.Leave_REASON_LEFT
 	}
-	d.entry.Event.Kind = d.Dismiss(id, reason).Event.Kind
+	dismissal := d.Dismiss(id, reason)
+	d.entry.Event.Kind, d.entry.Detail = dismissal.Event.Kind, dismissal.Detail
 	return refusal
 }
 

@@ -3,8 +3,11 @@ package worker
 import (
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/lanternwork/lantern/internal/media/speaker"
 	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -72,6 +75,39 @@ func (o *owner) deliver(position uint64) {
 	for _, s := range o.audience.fullFeed {
 		if id := s.person.id; id != r.actor && id != r.other {
 			s.send(m)
+		}
+	}
+}
+
+// replay sends a participant's feed after one position and through another.
+func (o *owner) replay(s *session, p *person, position, through uint64) {
+	for position < through {
+		position++
+		if r := o.journal.at(position); r.seenBy(p) {
+			s.send(delivery(position, r.event))
+		} else if position == through {
+			// It may have been away when a snapshot brought the other feeds up to date.
+			s.send(delivery(position, nil))
+		}
+	}
+}
+
+// finishFeed sends somebody who left while away the rest of its feed, which
+// holds the fate of its last requests and the reason why it is out.
+func (o *owner) finishFeed(s *session, attach *clusterpb.Attach) {
+	if attach.Position+1 < o.journal.first || !o.state.Spent(attach.Secret) {
+		return
+	}
+	for position := attach.Position + 1; position <= o.journal.committed; position++ {
+		var entry logpb.Entry
+		r := o.journal.at(position)
+		if !r.everybody || proto.Unmarshal(r.Entry, &entry) != nil || entry.Event.GetLeft() == nil {
+			continue
+		}
+		gone := &person{id: entry.Event.GetLeft().Participant, secretHash: entry.GetCredentials().GetSecretHash(), grants: entry.GetCredentials().GetGrants()}
+		if gone.holds(attach.Secret) {
+			o.replay(s, gone, attach.Position, position)
+			return
 		}
 	}
 }

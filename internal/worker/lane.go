@@ -147,6 +147,9 @@ func (l *lane) tick() {
 	l.checkpointDue = now + checkpointInterval
 	observeMedia(l.media.TakeCounts())
 	l.review(now)
+	for m := range l.media.Members() {
+		l.peers[m.ID()].announceSequence()
+	}
 	if o := l.owner; !l.checkpointing && o.storeUp() {
 		if checkpoint := l.media.Checkpoint(now); checkpoint != nil {
 			l.checkpointing = true

@@ -194,13 +194,15 @@ func (o *owner) tick() {
 
 // expire removes those who have been away too long, and ends an empty room.
 func (o *owner) expire() {
+	// The awake clock moves in ticks, so an absence may have begun a tick later than it says.
+	const window = resumeWindow + tickInterval
 	if o.state.Size() > 0 {
 		o.occupied = o.awake
-	} else if o.awake-o.occupied > resumeWindow && !o.state.Ended() {
+	} else if o.awake-o.occupied > window && !o.state.Ended() {
 		o.propose(o.state.Command(0, &signalpb.Change{Kind: &signalpb.Change_End{End: &signalpb.End{}}}))
 	}
 	for id, p := range o.people {
-		if len(p.sessions) == 0 && o.awake-p.absentSince > resumeWindow && o.state.Member(id) != nil {
+		if len(p.sessions) == 0 && o.awake-p.absentSince > window && o.state.Member(id) != nil {
 			o.propose(o.state.Dismiss(id, signalpb.Leave_REASON_TIMED_OUT))
 		}
 	}

@@ -119,3 +119,20 @@ func (p *peer) announceSSRCs() {
 	ssrcs, confirm := p.member.SSRCs()
 	o.post(func() { o.rolled(p, ssrcs, confirm) })
 }
+
+func (p *peer) resumeSequence(announced uint32) {
+	if p.member != nil {
+		p.member.ResumeSequence(announced)
+		p.announceSequence()
+	}
+}
+
+func (p *peer) announceSequence() {
+	if p.member == nil {
+		return
+	}
+	if sequence, news := p.member.SequenceNews(); news {
+		o := p.lane.owner
+		o.post(func() { o.sequenced(p, sequence) })
+	}
+}

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"crypto/subtle"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/media/index"
+	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -34,6 +36,8 @@ type person struct {
 	keyed     bool
 	ssrcs     []uint32
 	confirm   bool
+	// sequence is the transport-wide one that its gateways were last told.
+	sequence uint32
 }
 
 func (o *owner) addPerson(who *signalpb.Participant, credentials *logpb.Credentials) *person {
@@ -42,10 +46,14 @@ func (o *owner) addPerson(who *signalpb.Participant, credentials *logpb.Credenti
 	return p
 }
 
+func (p *person) holds(secret []byte) bool {
+	return subtle.ConstantTimeCompare(p.secretHash, room.HashSecret(secret)) == 1
+}
+
 // connect gives a participant a new transport, which has no keys yet.
 func (o *owner) connect(p *person, transport *signalpb.Transport, counter uint64) {
 	peer := newPeer(o.chooseLane(), p.id, p.identity, transport.Fingerprint)
-	p.peer, p.transport, p.keyed, p.confirm, p.ssrcs = peer, counter, false, false, nil
+	p.peer, p.transport, p.keyed, p.confirm, p.ssrcs, p.sequence = peer, counter, false, false, nil, 0
 	for number := index.FirstAudio; number < index.FirstVideo+int(transport.VideoSlots); number++ {
 		p.ssrcs = append(p.ssrcs, index.InitialSSRC(number))
 	}
@@ -91,6 +99,18 @@ func (o *owner) rolled(peer *peer, ssrcs []uint32, confirm bool) {
 			o.sendRoute(p)
 		}
 	}
+}
+
+// sequenced takes a lane's news of a transport-wide sequence.
+func (o *owner) sequenced(peer *peer, sequence uint32) {
+	if p := o.personOf(peer); p != nil {
+		p.sequence = sequence
+		p.tell(p.sequenceMessage())
+	}
+}
+
+func (p *person) sequenceMessage() *clusterpb.FromWorker {
+	return &clusterpb.FromWorker{Kind: &clusterpb.FromWorker_TransportSequence{TransportSequence: p.sequence}}
 }
 
 // outrunBy reports whether a client names an SSRC that this owner does not know.

@@ -2,11 +2,9 @@ package worker
 
 import (
 	"cmp"
-	"crypto/subtle"
 	"maps"
 	"slices"
 
-	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -47,7 +45,8 @@ func (o *owner) attach(s *session, attach *clusterpb.Attach) {
 	}
 	p := o.people[attach.Participant]
 	switch {
-	case p == nil || subtle.ConstantTimeCompare(p.secretHash, room.HashSecret(attach.Secret)) != 1:
+	case p == nil || !p.holds(attach.Secret):
+		o.finishFeed(s, attach)
 		o.hangUp(s, &signalpb.Error{Code: signalpb.Error_CODE_GONE, Message: "the participant is not in the room"})
 	case attach.Position > o.journal.committed:
 		o.hangUp(s, &signalpb.Error{Code: signalpb.Error_CODE_INVALID, Message: "the position is past the end of the log"})
@@ -62,6 +61,8 @@ func (o *owner) attach(s *session, attach *clusterpb.Attach) {
 			o.post(func() { o.accept(s, func() { o.attach(s, attach) }) })
 		})
 	default:
+		peer, sequence := p.peer, attach.TransportSequence
+		peer.lane.do(func() { peer.resumeSequence(sequence) })
 		o.welcome(s, p, attach.Position, nil)
 	}
 }
@@ -109,14 +110,9 @@ func (o *owner) welcome(s *session, p *person, position uint64, roster *signalpb
 		attached.Grants = p.grants
 	}
 	s.send(forClient(o.epoch, &signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Attached{Attached: attached}}))
-	for position < o.journal.committed {
-		position++
-		if r := o.journal.at(position); r.seenBy(p) {
-			s.send(delivery(position, r.event))
-		} else if position == o.journal.committed {
-			// It may have been away when a snapshot brought the other feeds up to date.
-			s.send(delivery(position, nil))
-		}
+	o.replay(s, p, position, o.journal.committed)
+	if p.sequence != 0 {
+		s.send(p.sequenceMessage())
 	}
 	if len(o.talkers.GetTracks()) > 0 {
 		s.send(o.talkersMessage())

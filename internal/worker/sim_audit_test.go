@@ -22,6 +22,8 @@ type audit struct {
 	told map[uint32]bool
 	// frames counts the packets that were played, by track and frame.
 	frames map[[2]uint32]int
+	// sequences holds each epoch's first and last transport-wide sequence number.
+	sequences map[uint32][2]uint16
 }
 
 type simStream struct {
@@ -50,7 +52,7 @@ func newAudit(keys *index.Keys) audit {
 	swapped := index.Keys(slices.Concat(keys[16:32], keys[:16], keys[44:], keys[32:44]))
 	return audit{
 		open: index.NewReceiver(&swapped), streams: map[uint32]*simStream{},
-		rtcp: map[[2]uint32]bool{}, told: map[uint32]bool{}, frames: map[[2]uint32]int{},
+		rtcp: map[[2]uint32]bool{}, told: map[uint32]bool{}, frames: map[[2]uint32]int{}, sequences: map[uint32][2]uint16{},
 	}
 }
 
@@ -89,6 +91,12 @@ func (t *simTransport) auditRTP(from *simWorker, datagram []byte) *simPacket {
 	epoch := p.CSRC[0]
 	w.require(t.c.room.mayCarry(from, epoch), "P3", "%s sends %s a packet labelled with epoch %d", from.name, name, epoch)
 	w.require(epoch >= uint32(from.left[t]), "P3", "%s wakes and sends epoch %d to %s, which had moved on", from.name, epoch, name)
+	sequence := binary.BigEndian.Uint16(p.GetExtension(sequenceID))
+	if ends, begun := t.sequences[epoch]; begun {
+		t.sequences[epoch] = [2]uint16{ends[0], sequence}
+	} else {
+		t.sequences[epoch] = [2]uint16{sequence, sequence}
+	}
 	inOrder := true
 	for other, span := range s.spans {
 		inOrder = inOrder && (other >= epoch || span[1] < p.index) && (other <= epoch || p.index < span[0])

@@ -44,6 +44,8 @@ type simClient struct {
 	played [2]time.Duration
 	// absence is how long the next lost connection stays lost.
 	absence time.Duration
+	// left says that its feed has ended with its own departure.
+	left bool
 }
 
 type simRequest struct {
@@ -123,7 +125,10 @@ func (c *simClient) receive(m *signalpb.ServerMessage) {
 		}
 	case *signalpb.ServerMessage_Closed:
 		code := kind.Closed.Code
-		w.require(code != signalpb.Error_CODE_GONE, "P1", "%s is no longer in its room", c.name)
+		w.require(code != signalpb.Error_CODE_GONE || c.left, "P1", "%s is no longer in its room", c.name)
+		if c.left {
+			return
+		}
 		w.require(code == signalpb.Error_CODE_UNAVAILABLE || code == signalpb.Error_CODE_RESUME, "P2", "%s cannot resume: %s", c.name, kind.Closed.Message)
 		if code == signalpb.Error_CODE_UNAVAILABLE {
 			w.seen["joins refused"]++
@@ -160,6 +165,7 @@ func (c *simClient) feed(feed *signalpb.Feed) {
 			w.require(false, "P2", "%s should see %v, and is sent %v", c.name, want, events)
 			return
 		}
+		c.left = want.GetLeft().GetParticipant() == c.id
 		if events = events[1:]; want.Actor == c.id {
 			c.decide(want)
 		}

@@ -166,6 +166,8 @@ func (s *simSeat) hear(m *clusterpb.FromWorker) {
 	case *clusterpb.FromWorker_Detach:
 		s.link, s.session, s.live = nil, 0, false
 		s.g.follow(a.Room, kind.Detach.Successor)
+	case *clusterpb.FromWorker_TransportSequence:
+		a.TransportSequence = kind.TransportSequence
 	case *clusterpb.FromWorker_Delivery:
 		if kind.Delivery.Position <= a.Position {
 			return
@@ -194,7 +196,7 @@ func (s *simSeat) pass(m *signalpb.ServerMessage) {
 	}
 	if route != nil {
 		if s.transport != 0 && s.transport != route.Transport+1 || len(a.Ssrcs) != len(route.Ssrcs) {
-			a.Ssrcs = make([]uint32, len(route.Ssrcs))
+			a.Ssrcs, a.TransportSequence = make([]uint32, len(route.Ssrcs)), 0
 		}
 		s.transport = route.Transport + 1
 		for i, ssrc := range route.Ssrcs {

@@ -35,6 +35,8 @@ type simRoom struct {
 	decided, refusals map[string]bool
 	// troubled is until when a fault is the reason for a gap.
 	troubled time.Duration
+	// mayLeave is the one participant, if any, that a schedule sends away.
+	mayLeave uint32
 }
 
 func requestKey(actor uint32, counter uint64) string {
@@ -74,7 +76,7 @@ func (r *simRoom) follow(stored *roomlog.Room) {
 		case event.GetCounter() != 0:
 			r.decide(requestKey(event.Actor, event.Counter))
 		}
-		r.w.require(event.GetLeft() == nil && event.GetEnded() == nil, "P1", "in %s nobody asked for %v", r.name, event)
+		r.w.require((event.GetLeft() == nil || event.GetLeft().Participant == r.mayLeave) && event.GetEnded() == nil, "P1", "in %s nobody asked for %v", r.name, event)
 	}
 }
 

@@ -161,7 +161,7 @@ type Entry_Opened struct {
 }
 
 type Entry_Credentials struct {
-	// With a joined event.
+	// With a joined event, and without the transport, with a left event.
 	Credentials *Credentials `protobuf:"bytes,3,opt,name=credentials,proto3,oneof"`
 }
 

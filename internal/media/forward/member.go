@@ -47,6 +47,7 @@ type Member struct {
 	slots                   []slot
 	transportSequence       uint32
 	loggedTransportSequence uint32
+	announcement            announcement
 	probes                  int
 	rollDue                 time.Duration
 	resends                 budget
@@ -121,7 +122,7 @@ func (m *Member) Begin(logged *logpb.Member, now time.Duration) {
 		}
 	}
 	if logged.Claims > 0 {
-		m.probes = maxProbes
+		m.probes, m.announcement.awaited = maxProbes, true
 	}
 	for i, from := range slots {
 		if m.slots[i].indexes.SSRC() != from.Ssrc && i != index.ControlSlot {

@@ -36,7 +36,8 @@ const (
 	// TransportStep is how far a participant's transport-wide sequence number
 	// advances before its owner logs it, so a successor must skip somewhat more.
 	TransportStep = 4096
-	transportJump = TransportStep + TransportStep/2
+	// TransportJump is how far a successor skips.
+	TransportJump = TransportStep + TransportStep/2
 )
 
 // DefaultSettings returns the block sizes for a new room. The video block is
@@ -112,7 +113,7 @@ func Advance(settings *logpb.Settings, progress *logpb.Progress) {
 			}
 		}
 	}
-	progress.TransportSequence += transportJump
+	progress.TransportSequence += TransportJump
 }
 
 // Raise records an owner's news of some slots. A slot never goes back to an

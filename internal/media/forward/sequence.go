@@ -1,0 +1,36 @@
+package forward
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/lanternwork/lantern/internal/media/index"
+)
+
+// announcement is the transport-wide sequence as the member's gateway knows it.
+// The log's copy stands still while the store is down, and this one does not.
+type announcement struct {
+	sequence uint32
+	// awaited says that a crash left the member with only the log's copy.
+	awaited bool
+}
+
+// Members yields the room's members, in a fixed order.
+func (r *Room) Members() iter.Seq[*Member] { return slices.Values(r.members) }
+
+// SequenceNews returns the transport-wide sequence, and whether to announce it.
+func (m *Member) SequenceNews() (uint32, bool) {
+	news := m.transportSequence-m.announcement.sequence >= index.TransportStep
+	if news {
+		m.announcement.sequence = m.transportSequence
+	}
+	return m.transportSequence, news
+}
+
+// ResumeSequence takes what earlier owners announced, or 0, before the first packet after a crash.
+func (m *Member) ResumeSequence(announced uint32) {
+	if next := announced + index.TransportJump; m.announcement.awaited && announced != 0 && int32(next-m.transportSequence) > 0 {
+		m.transportSequence = next
+	}
+	m.announcement.awaited = false
+}

@@ -1,0 +1,58 @@
+//go:build !race
+
+package worker
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/media/index"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// dismissed returns a visitor that the world no longer expects to have a call.
+func (r *simRoom) dismissed() *simClient {
+	c := r.visit()
+	r.w.run(second)
+	r.clients, r.w.clients, r.mayLeave = without(r.clients, c), without(r.w.clients, c), c.id
+	return c
+}
+
+func TestALeaveCommitsAndItsOwnerDies(t *testing.T) {
+	schedule(t, shortBlocks, func(w *world, r *simRoom) {
+		c := r.dismissed()
+		c.submit(&signalpb.Change{Kind: &signalpb.Change_Leave{Leave: &signalpb.Leave{}}})
+		w.until(func() bool { return r.events[len(r.events)-1].GetLeft() != nil })
+		r.owner().kill()
+		w.run(2 * second)
+		w.require(c.left, "P2", "%s never hears that it has left", c.name)
+		c.absence = time.Hour
+	})
+}
+
+func TestAnAbsentParticipantIsKeptForTheWholeWindow(t *testing.T) {
+	schedule(t, index.DefaultSettings(), func(w *world, r *simRoom) {
+		c := r.dismissed()
+		w.run(r.running().due - r.running().clock() + tickInterval/2)
+		c.absence = time.Hour
+		c.conn.Close()
+		w.run(tickInterval/2 - 50*ms)
+		r.owner().pause(100 * ms) // Real ticks come late too.
+		w.run(resumeWindow - tickInterval/2)
+		w.require(r.running().state.Member(c.id) != nil, "P1", "%s is removed early", c.name)
+		w.run(2*tickInterval + second)
+		w.require(r.running().state.Member(c.id) == nil, "P1", "%s is never removed", c.name)
+	})
+}
+
+func TestTheTransportSequenceOutrunsTheLogInAnOutage(t *testing.T) {
+	schedule(t, index.DefaultSettings(), func(w *world, r *simRoom) {
+		const outage = 150 * second
+		sent, epoch := r.clients[0].transport.sequences, uint32(r.claim.Epoch)
+		w.store.depose(outage)
+		w.run(outage - second)
+		r.crash()
+		step := int16(sent[epoch+1][0] - sent[epoch][1])
+		w.require(sent[epoch][1] > 2*index.TransportStep && step > 0, "P5", "the sequence went from %v to %v", sent[epoch], sent[epoch+1])
+	})
+}
