@@ -13,7 +13,7 @@ JOBS ?= $(shell echo $$(( ($$(nproc 2>/dev/null || sysctl -n hw.ncpu) + 7) / 8 )
 # The packages whose tests start clusters of real processes.
 CLUSTER_TESTS = $(shell go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | awk '/ .*clustertest/ {print $$1}')
 
-.PHONY: build test test-libsrtp test-seeds test-mutants fuzz lint check-generated cross test-unit test-portable test-cluster test-faults test-sdk test-browser bench-recovery generate release clean
+.PHONY: audit build test test-libsrtp test-seeds test-mutants fuzz lint check-generated cross test-unit test-portable test-cluster test-faults test-sdk test-browser bench-recovery generate release clean
 
 build:
 	CGO_ENABLED=0 go build -trimpath -buildvcs=auto -o bin/lantern ./cmd/lantern
@@ -64,7 +64,13 @@ test-cluster:
 
 # Without the race detector, whose slowness would itself break the promises.
 test-faults:
+	go test -tags faults -count 1 ./audit
 	go test -tags faults -count 1 -timeout 20m -run TestFaults ./internal/sim
+
+# An outside check of the promises, in about 3 minutes: see audit/README.md.
+# SEED=N draws the same rooms and faults again. HOSTS=1 adds network namespaces and partitions.
+audit: build
+	go run ./audit $(if $(SEED),--seed $(SEED)) $(if $(HOSTS),--hosts)
 
 test-sdk:
 	$(MAKE) -C sdk/js lint test

@@ -1,0 +1,193 @@
+//go:build linux && faults
+
+package main
+
+import (
+	"bytes"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/pion/rtp"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/audit/judge"
+	"github.com/lanternwork/lantern/audit/record"
+	"github.com/lanternwork/lantern/proto/adminpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+const ms = time.Millisecond
+
+// doctorings each make a true record show one broken promise.
+var doctorings = []struct {
+	name   string
+	breaks judge.Check
+	doctor func(doctor)
+}{
+	{"the log loses its tail", judge.Durable, func(d doctor) {
+		d.lastLogs(func(l *adminpb.Log) { l.Entries = l.Entries[:len(l.Entries)-10] })
+	}},
+	{"an acknowledged entry is replaced", judge.Durable, func(d doctor) {
+		d.lastLogs(func(l *adminpb.Log) { requested(l)[3].Kind = &signalpb.Event_Reconnected{} })
+	}},
+	{"a refused change takes effect", judge.Refusal, func(d doctor) {
+		d.tapes(func(e record.Entry) []record.Entry {
+			if e.Kind == record.Acknowledged && e.Channel == 5 {
+				e.Kind = record.Refused
+			}
+			return []record.Entry{e}
+		})
+	}},
+	{"a change takes effect twice", judge.Once, func(d doctor) {
+		d.lastLogs(func(l *adminpb.Log) {
+			last, again := l.Entries[len(l.Entries)-1], proto.CloneOf(requested(l)[3])
+			again.Position = last.Position + 1
+			l.Entries = append(l.Entries, &adminpb.LogEntry{Position: again.Position, Epoch: last.Epoch, Kind: &adminpb.LogEntry_Event{Event: again}})
+		})
+	}},
+	{"a roster forgets a change", judge.State, func(d doctor) {
+		lastAnswers(d, "", func(r *adminpb.Room) { r.Roster.Tracks = nil })
+	}},
+	{"a feed skips a position", judge.Feed, func(d doctor) {
+		d.feeds(func(f *signalpb.Feed) { f.First++ })
+	}},
+	{"a feed counts an event that it should show", judge.Feed, func(d doctor) {
+		d.feeds(func(f *signalpb.Feed) { f.Events = nil })
+	}},
+	{"the application misses an event", judge.Events, func(d doctor) { d.drop(record.GotEvent, d.calm(), 2*time.Second) }},
+	{"the application gets an event twice", judge.Events, func(d doctor) { d.repeatFirst(record.GotEvent) }},
+	{"an old epoch's packet is delivered", judge.Gate, func(d doctor) { d.repeatFirst(record.GotPacket) }},
+	{"an old epoch's message is delivered", judge.Gate, func(d doctor) { d.repeatFirst(record.GotControl) }},
+	{"an SRTP index protects two payloads", judge.Index, func(d doctor) { d.forge(func(*rtp.Header) {}) }},
+	{"an SRTCP index is used twice", judge.Index, func(d doctor) {
+		d.tapes(func(e record.Entry) []record.Entry {
+			if e.Kind == record.DatagramIn && e.Data[0]>>6 == 2 && e.Data[1] == 200 {
+				return []record.Entry{e, e}
+			}
+			return []record.Entry{e}
+		})
+	}},
+	{"a successor starts below its predecessor", judge.Sequence, func(d doctor) {
+		d.forge(func(h *rtp.Header) { h.CSRC[0]++; h.SequenceNumber-- })
+	}},
+	{"a jump is too long for a receiver", judge.Sequence, func(d doctor) {
+		d.forge(func(h *rtp.Header) { h.PayloadType, h.SequenceNumber = h.PayloadType|0x80, h.SequenceNumber+1 })
+	}},
+	{"a successor's timestamps go back", judge.Clocks, func(d doctor) {
+		d.forge(func(h *rtp.Header) { h.CSRC[0]++; h.SequenceNumber += 20000; h.Timestamp -= 90000 })
+	}},
+	{"a crash takes over 2 s", judge.Recovery, func(d doctor) { d.silence(d.fault(record.Worker, record.Kill).From, 2100*ms) }},
+	{"a drain takes 250 ms", judge.Drain, func(d doctor) { d.silence(d.fault(record.Worker, record.Drain).From, 250*ms) }},
+	{"a healthy room stops for 250 ms", judge.Bystander, func(d doctor) { d.silence(d.calm(), 250*ms) }},
+	{"a healthy worker loses its rooms", judge.Bystander, func(d doctor) { d.forget(record.Worker) }},
+	{"a change commits with no quorum", judge.Outage, func(d doctor) {
+		for i := range d.Faults {
+			d.Faults[i].To += 2 * time.Second
+		}
+	}},
+	{"an outage is not refused", judge.Outage, func(d doctor) {
+		d.messages(func(m *signalpb.ServerMessage) {
+			if m.GetRefusal() != nil {
+				m.Kind = nil
+			}
+		})
+	}},
+	{"media stops in an outage", judge.OutageMedia, func(d doctor) { d.silence(d.fault(record.Store, record.Kill).From+200*ms, 250*ms) }},
+	{"a client has to join again", judge.CallKept, func(d doctor) {
+		d.messages(func(m *signalpb.ServerMessage) {
+			if a := m.GetAttached(); a.GetAttachment() > 1 {
+				a.Participant += 100
+			}
+		})
+	}},
+	{"changes are refused with the store well", judge.Available, func(d doctor) { d.forget(record.Store) }},
+	{"a fenced owner commits", judge.Epochs, func(d doctor) {
+		d.lastLogs(func(l *adminpb.Log) { l.Entries[len(l.Entries)-1].Epoch-- })
+	}},
+	{"a drain loses packets", judge.Seamless, func(d doctor) { d.drop(record.DatagramIn, d.fault(record.Worker, record.Drain).From, 150*ms) }},
+	{"a payload is corrupt", judge.Media, func(d doctor) { d.forge(func(h *rtp.Header) { h.SequenceNumber-- }) }},
+	{"a key is in a feed", judge.Secrets, func(d doctor) {
+		var key []byte
+		d.tapes(func(e record.Entry) []record.Entry {
+			if e.Kind == record.Keys {
+				key = e.Data
+			}
+			return []record.Entry{e}
+		})
+		d.feeds(func(f *signalpb.Feed) {
+			f.Events = append(f.Events, &signalpb.Event{Kind: &signalpb.Event_Message{Message: &signalpb.AppMessage{Data: key}}})
+		})
+	}},
+	{"history is dropped early", judge.History, func(d doctor) {
+		d.lastLogs(func(l *adminpb.Log) { l.Entries = l.Entries[10:] })
+	}},
+	{"a webhook is lost", judge.Webhooks, func(d doctor) {
+		d.Webhooks = slices.DeleteFunc(d.Webhooks, func(w record.Webhook) bool { return bytes.Contains(w.Body, []byte(`"person-1"`)) })
+	}},
+	{"a server exits", judge.ServersUp, func(d doctor) { d.Incidents = append(d.Incidents, record.Incident{Text: "w1 exited"}) }},
+}
+
+func TestTheJudgeCatchesDoctoredRecords(t *testing.T) {
+	dir := t.TempDir()
+	o := options{Lantern: filepath.Join(dir, "lantern"), Seed: 1, People: 8, Plays: []string{"kill-worker", "drain-worker", "lose-quorum"}}
+	if output, err := exec.Command("go", "build", "-o", o.Lantern, "../cmd/lantern").CombinedOutput(); err != nil {
+		t.Fatal(err, string(output))
+	}
+	truth, err := o.perform(t.Context(), dir)
+	must(t, err)
+	truth.Lags, truth.SlowSyncs = nil, nil
+	path := filepath.Join(dir, "record")
+	must(t, truth.Save(path))
+	// A busy machine may have left findings in the true record, so a doctoring must add to them.
+	count := func(v *judge.Verdict, check judge.Check) (n int) {
+		for _, f := range v.Findings {
+			if f.Check == check && !f.Starved {
+				n++
+			}
+		}
+		return n
+	}
+	before := judge.Judge(truth)
+	copyOfTruth := func(t *testing.T) doctor {
+		r, err := record.Load(path)
+		must(t, err)
+		return doctor{r, t}
+	}
+
+	untried := slices.Clone(judge.Checks)
+	for _, c := range doctorings {
+		untried = slices.DeleteFunc(untried, func(check judge.Check) bool { return check == c.breaks })
+		t.Run(c.name, func(t *testing.T) {
+			d := copyOfTruth(t)
+			c.doctor(d)
+			if after := judge.Judge(d.Record); count(after, c.breaks) <= count(before, c.breaks) {
+				t.Errorf("%s held. There were %d findings", c.breaks, len(after.Findings))
+			}
+		})
+	}
+	if len(untried) > 0 {
+		t.Errorf("nothing breaks %q", untried)
+	}
+
+	t.Run("a gap that the clients' own lag explains is in doubt, and a longer one is not", func(t *testing.T) {
+		for length, broken := range map[time.Duration]bool{250 * ms: false, 900 * ms: true} {
+			d := copyOfTruth(t)
+			d.silence(d.calm(), length)
+			d.Lags = []record.Span{{From: d.calm(), To: d.calm() + 250*ms}}
+			after := judge.Judge(d.Record)
+			if len(after.Findings) <= len(before.Findings) || (count(after, judge.Bystander) > count(before, judge.Bystander)) != broken {
+				t.Errorf("a gap of %v gave %v", length, after.Findings)
+			}
+		}
+	})
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}

@@ -1,0 +1,133 @@
+//go:build linux
+
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/lanternwork/lantern/audit/record"
+)
+
+// Node is one server, across its restarts.
+type Node struct {
+	Name string
+	Role record.Role
+
+	cluster *Cluster
+	process *process
+}
+
+type process struct {
+	cmd    *exec.Cmd
+	exited chan struct{}
+	// doomed is set before the audit ends the process.
+	doomed atomic.Bool
+}
+
+// Start runs a new process for the node. Its exit is an incident unless it was asked for.
+func (n *Node) Start() error {
+	log, err := os.OpenFile(n.cluster.Path(n.Name+".log"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	args := n.cluster.arguments(n)
+	cmd := exec.Command(args[0], args[1:]...)
+	if hosts := n.cluster.Hosts; hosts != nil {
+		cmd = hosts.Command(n.Name, args...)
+	}
+	cmd.Env = []string{"GOMAXPROCS=4"}
+	cmd.Stdout, cmd.Stderr = log, log
+	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	p := &process{cmd: cmd, exited: make(chan struct{})}
+	n.process = p
+	go func() {
+		defer close(p.exited)
+		if err := cmd.Wait(); !p.doomed.Load() {
+			n.cluster.recorder.Incident(n.cluster.recorder.Now(), false, "%s exited by itself: %v", n.Name, err)
+		}
+	}()
+	return nil
+}
+
+// Signal sends a signal to the node's process, if it still runs.
+func (n *Node) Signal(signal syscall.Signal) {
+	if n.process == nil {
+		return
+	}
+	if signal == syscall.SIGKILL || signal == syscall.SIGTERM {
+		n.process.doomed.Store(true)
+	}
+	_ = n.process.cmd.Process.Signal(signal) // It fails only if the process is gone.
+}
+
+// Kill returns once the process is gone.
+func (n *Node) Kill() {
+	if n.process != nil {
+		n.Signal(syscall.SIGKILL)
+		<-n.process.exited
+	}
+}
+
+// Stopped waits for the clean exit that follows SIGTERM.
+func (n *Node) Stopped(limit time.Duration) error {
+	select {
+	case <-n.process.exited:
+		if state := n.process.cmd.ProcessState; !state.Success() {
+			return errors.New(state.String())
+		}
+		return nil
+	case <-time.After(limit):
+		return fmt.Errorf("still running after %v: %w", limit, context.DeadlineExceeded)
+	}
+}
+
+// Each check dials afresh, since an idle connection may lead to a process that is gone.
+var probes = &http.Client{Timeout: 2 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
+
+// Healthy asks for /livez or /readyz.
+func (n *Node) Healthy(ctx context.Context, path string) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+n.cluster.Address(n.Name, opsPort)+path, nil)
+	if err != nil {
+		return err
+	}
+	response, err := probes.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return errors.New(response.Status)
+	}
+	return nil
+}
+
+func (n *Node) disk() string { return n.cluster.Path(n.Name + ".data") }
+
+// SaveDisk copies the data directory of a store node that is paused or dead.
+func (n *Node) SaveDisk() error { return replace(n.disk()+".old", n.disk()) }
+
+// RollDiskBack puts the last saved copy in place of the data directory.
+func (n *Node) RollDiskBack() error { return replace(n.disk(), n.disk()+".old") }
+
+// EmptyDisk removes the data directory.
+func (n *Node) EmptyDisk() error { return os.RemoveAll(n.disk()) }
+
+func replace(dir, with string) error {
+	if err := os.RemoveAll(dir); err != nil {
+		return err
+	}
+	// Most of the write-ahead log is space set aside, which a sparse copy skips.
+	return run(exec.Command("cp", "-a", "--sparse=always", with, dir))
+}

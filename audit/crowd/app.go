@@ -1,0 +1,101 @@
+package crowd
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/lanternwork/lantern/audit/record"
+	"github.com/lanternwork/lantern/token"
+)
+
+// Admin makes one call to the admin API, on any gateway. The status is 0 if no answer came.
+func (c *Crowd) Admin(ctx context.Context, method, path, key string, body []byte) (status int, answer []byte) {
+	ctx, cancel := context.WithTimeout(ctx, 1500*time.Millisecond)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, method, c.Gateways[rand.IntN(len(c.Gateways))]+path, bytes.NewReader(body))
+	if err != nil {
+		panic(err) // The paths are fixed.
+	}
+	request.Header.Set("Authorization", "Bearer "+c.sign(token.Claims{Grants: token.Grants{Admin: true}}))
+	if key != "" {
+		request.Header.Set("Idempotency-Key", key)
+	}
+	response, err := direct.Do(request)
+	if err != nil {
+		return 0, nil
+	}
+	defer response.Body.Close()
+	if answer, err = io.ReadAll(response.Body); err != nil {
+		return 0, nil
+	}
+	return response.StatusCode, answer
+}
+
+// call records a call about a room, and returns its status.
+func (c *Crowd) call(ctx context.Context, call record.Call, key string) int {
+	path := "/v1/rooms/" + url.PathEscape(call.Room) + call.Path
+	if call.Method == http.MethodPost && call.Path == "" {
+		path = "/v1/rooms"
+	}
+	call.From = c.Recorder.Now()
+	call.Status, call.Answer = c.Admin(ctx, call.Method, path, key, call.Body)
+	call.To = c.Recorder.Now()
+	c.Recorder.Update(func(r *record.Record) { r.Calls = append(r.Calls, call) })
+	return call.Status
+}
+
+// ReadBack records a room's roster and all the history that the store has, and reports whether it got both.
+func (c *Crowd) ReadBack(ctx context.Context, room string) bool {
+	return c.call(ctx, record.Call{Method: http.MethodGet, Room: room}, "") == http.StatusOK &&
+		c.call(ctx, record.Call{Method: http.MethodGet, Room: room, Path: "/log"}, "") == http.StatusOK
+}
+
+// StartApp acts as the app's server until ctx ends. It reads the rooms back in
+// turn, sends them messages, and makes and ends one more room again and again.
+func (c *Crowd) StartApp(ctx context.Context, rooms int) {
+	every := func(interval time.Duration, step func(i int)) {
+		c.people.Go(func() {
+			for i := 0; sleep(ctx, interval); i++ {
+				step(i)
+			}
+		})
+	}
+	every(6*time.Second/time.Duration(rooms), func(i int) {
+		if room := RoomName(i % rooms); !c.ReadBack(ctx, room) {
+			c.ReadBack(ctx, room)
+		}
+	})
+	every(100*time.Millisecond, func(i int) {
+		text := fmt.Sprint("notice-", i)
+		call := record.Call{Method: http.MethodPost, Room: RoomName(i % rooms), Path: "/messages", Body: fmt.Appendf(nil, `{"text": %q}`, text)}
+		if i%3 == 0 {
+			c.call(ctx, call, "")
+			return
+		}
+		// With a key it is sent again whatever the answer, and must take effect once.
+		c.call(ctx, call, text)
+		c.call(ctx, call, text)
+	})
+	every(300*time.Millisecond, func(int) {
+		c.call(ctx, record.Call{Method: http.MethodPost, Room: "revolving", Body: []byte(`{"name": "revolving"}`)}, "")
+		c.call(ctx, record.Call{Method: http.MethodDelete, Room: "revolving"}, "")
+	})
+}
+
+// ServeHTTP records a webhook.
+func (c *Crowd) ServeHTTP(w http.ResponseWriter, request *http.Request) {
+	body, err := io.ReadAll(request.Body)
+	if err != nil {
+		w.WriteHeader(http.StatusBadRequest)
+		return
+	}
+	c.Recorder.Update(func(r *record.Record) {
+		r.Webhooks = append(r.Webhooks, record.Webhook{At: c.Recorder.Now(), Signature: request.Header.Get("Lantern-Signature"), Body: body})
+	})
+}

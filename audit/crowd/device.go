@@ -1,0 +1,153 @@
+package crowd
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternwork/lantern/audit/record"
+	"github.com/lanternwork/lantern/client"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// keyframeThrottle is how long a browser ignores requests after a keyframe.
+const keyframeThrottle = 300 * time.Millisecond
+
+// device is a microphone, or a camera with two layers.
+type device struct {
+	person *person
+	source signalpb.Source
+	random *rand.Rand
+	// interruptions says whether to unpublish or only to mute.
+	interruptions chan bool
+
+	track  *client.Track
+	live   atomic.Bool
+	demand atomic.Uint32
+	layers [2]encoder
+}
+
+type encoder struct {
+	asked        atomic.Bool
+	running      bool
+	number       uint32
+	lastKeyframe record.Time
+}
+
+func newDevice(p *person, source signalpb.Source) *device {
+	return &device{person: p, source: source, random: rand.New(rand.NewPCG(p.random.Uint64(), 0)), interruptions: make(chan bool)}
+}
+
+func (d *device) video() bool { return d.source == signalpb.Source_SOURCE_CAMERA }
+
+func (d *device) interrupt(unpublish bool) {
+	select {
+	case d.interruptions <- unpublish:
+	default:
+	}
+}
+
+func (d *device) run(ctx context.Context) {
+	start := d.publish
+	for d.person.insist(ctx, start) {
+		unpublish := d.capture(ctx)
+		if ctx.Err() != nil {
+			return
+		}
+		if unpublish {
+			d.person.follow(d.track.Unpublish())
+			start = d.publish
+		} else {
+			d.person.follow(d.track.SetMuted(true))
+			start = func() *client.Request { return d.track.SetMuted(false) }
+		}
+		if !sleep(ctx, between(d.random, 50*time.Millisecond, time.Second)) {
+			return
+		}
+	}
+}
+
+func (d *device) publish() (request *client.Request) {
+	d.live.Store(false)
+	d.demand.Store(3)
+	cfg := client.TrackConfig{
+		Source: d.source, OnDemand: d.demand.Store,
+		OnLive:            func() { d.live.Store(true) },
+		OnKeyframeRequest: func(layer int) { d.layers[layer].asked.Store(true) },
+	}
+	if d.video() {
+		// The second layer rolls over early in the call, so that successors must find its count.
+		early := &client.Start{Sequence: uint16(65535 - d.random.IntN(600)), Timestamp: d.random.Uint32(), PictureID: 32700}
+		cfg.Layers = []client.Layer{{Width: 320, Height: 180, Bitrate: 100_000}, {Width: 640, Height: 360, Bitrate: 500_000, Start: early}}
+	}
+	d.track, request = d.person.client.Publish(cfg)
+	return request
+}
+
+// capture sends frames until it is interrupted, and returns how.
+func (d *device) capture(ctx context.Context) (unpublish bool) {
+	tap, recorder := d.person.tap, d.person.tap.crowd.Recorder
+	for !d.live.Load() {
+		if !sleep(ctx, 5*time.Millisecond) {
+			return false
+		}
+	}
+	tap.note(record.CaptureStarted, uint32(d.source), nil)
+	defer tap.note(record.CaptureStopped, uint32(d.source), nil)
+	interval := 20 * time.Millisecond
+	if d.video() {
+		interval = time.Second / 30
+	}
+	d.layers[0].running, d.layers[1].running = false, false
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return false
+		case unpublish = <-d.interruptions:
+			return unpublish
+		case due := <-ticker.C:
+			recorder.Due(recorder.Now() - time.Since(due))
+			now := recorder.Now()
+			d.write(0, now)
+			if d.video() {
+				d.write(1, now)
+			}
+		}
+	}
+}
+
+func (d *device) write(layer int, now record.Time) {
+	e := &d.layers[layer]
+	stamp := record.Stamp{Person: uint32(d.person.tap.person.Number), Video: d.video(), Layer: uint8(layer), Captured: now}
+	if stamp.Video {
+		if d.demand.Load()&(1<<layer) == 0 {
+			e.running = false
+			return
+		}
+		stamp.Keyframe = e.asked.Swap(false) && now-e.lastKeyframe >= keyframeThrottle || !e.running
+		if e.running = true; stamp.Keyframe {
+			e.lastKeyframe = now
+		}
+	}
+	e.number++
+	stamp.Number = e.number
+	// A frame that is not sent shows as a gap at whoever should have had it.
+	_ = d.track.Write(client.Sample{Data: stamp.Frame(d.size(stamp)), Time: now, Layer: layer, Level: 20})
+}
+
+func (d *device) size(s record.Stamp) int {
+	switch {
+	case !s.Video:
+		return 60
+	case d.person.surges && d.person.tap.crowd.Surge.Load():
+		return 46_000
+	case s.Keyframe:
+		return 2500 << s.Layer
+	case s.Layer == 1 && s.Number%3 == 0:
+		return 1400
+	}
+	return 100 + d.random.IntN(100)
+}

@@ -1,0 +1,137 @@
+package crowd
+
+import (
+	"context"
+	"encoding/binary"
+	"hash/crc32"
+	"net"
+	"net/http"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/audit/record"
+	"github.com/lanternwork/lantern/client"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// tap sits on both sides of one client library, and writes to its tape.
+type tap struct {
+	crowd       *Crowd
+	person      *record.Person
+	mu          sync.Mutex
+	closed      bool
+	connections atomic.Uint32
+}
+
+// direct ignores any proxy in the environment.
+var direct = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
+
+func (t *tap) note(kind record.Kind, channel uint32, data []byte) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if !t.closed {
+		t.person.Tape.Append(record.Entry{At: t.crowd.Recorder.Now(), Kind: kind, Channel: channel, Data: data})
+	}
+}
+
+func (t *tap) close() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.closed = true
+}
+
+func (t *tap) install(cfg *client.Config) {
+	cfg.Dial, cfg.Listen = t.dial, t.listen
+	cfg.OnEvent = func(e *signalpb.Event) {
+		data, _ := proto.Marshal(e) // It has just been decoded.
+		t.note(record.GotEvent, 0, data)
+	}
+	cfg.OnPacket = func(p *client.Packet) {
+		t.note(record.GotPacket, 0, delivery(p.Origin, uint32(uint16(p.Index))))
+	}
+	cfg.OnFrame = func(f *client.Frame) {
+		var stamp [record.StampSize]byte
+		copy(stamp[:], f.Data)
+		t.note(record.GotFrame, 0, append(delivery(f.Origin, crc32.ChecksumIEEE(f.Data)), stamp[:]...))
+	}
+	cfg.Trace.Keys = func(k client.Keys) {
+		t.note(record.Keys, 0, slices.Concat(k.ClientKey, k.ClientSalt, k.WorkerKey, k.WorkerSalt))
+	}
+	cfg.Trace.Admitted = func(m *signalpb.ServerMessage) {
+		t.note(record.GotControl, 0, binary.BigEndian.AppendUint64(nil, m.Epoch))
+	}
+	cfg.Trace.Received = func(m *signalpb.ServerMessage) {
+		if a := m.GetAttached(); a != nil {
+			t.crowd.attached(t.person.Room, owner{m.Epoch, a.Worker})
+		}
+	}
+}
+
+func delivery(o client.Origin, check uint32) []byte {
+	d := record.Delivery{Epoch: o.Epoch, SSRC: o.SSRC, Track: o.Track, Check: check, Slot: uint8(o.Slot)}
+	return d.Append(make([]byte, 0, record.DeliverySize+record.StampSize))
+}
+
+type tappedConn struct {
+	client.Conn
+	tap    *tap
+	number uint32
+}
+
+func (t *tap) dial(ctx context.Context, url string) (client.Conn, error) {
+	conn, err := client.DialWebSocket(ctx, url, direct)
+	if err != nil {
+		return nil, err
+	}
+	return tappedConn{conn, t, t.connections.Add(1)}, nil
+}
+
+func (c tappedConn) Read() ([]byte, error) {
+	message, err := c.Conn.Read()
+	if err != nil {
+		c.tap.note(record.Hangup, c.number, []byte(err.Error()))
+		return nil, err
+	}
+	c.tap.note(record.MessageIn, c.number, message)
+	return message, nil
+}
+
+func (c tappedConn) Write(message []byte) error {
+	c.tap.note(record.MessageOut, c.number, message)
+	return c.Conn.Write(message)
+}
+
+type tappedSocket struct {
+	*net.UDPConn
+	tap *tap
+}
+
+func (t *tap) listen(receive client.Receiver) (client.Socket, error) {
+	conn, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(netip.AddrPortFrom(t.crowd.Local, 0)))
+	if err != nil {
+		return nil, err
+	}
+	go func() {
+		buffer := make([]byte, 4096)
+		for {
+			n, from, err := conn.ReadFromUDPAddrPort(buffer)
+			if err != nil {
+				return
+			}
+			t.note(record.DatagramIn, 0, buffer[:n])
+			receive(buffer[:n], from)
+		}
+	}()
+	return tappedSocket{conn, t}, conn.SetReadBuffer(4 << 20)
+}
+
+func (s tappedSocket) Send(datagrams [][]byte, to netip.AddrPort) {
+	for _, d := range datagrams {
+		s.tap.note(record.DatagramOut, 0, d)
+		_, _ = s.WriteToUDPAddrPort(d, to) // What cannot be sent is lost, as on any network.
+	}
+}

@@ -1,0 +1,160 @@
+//go:build linux && faults
+
+package main
+
+import (
+	"encoding/binary"
+	"net/http"
+	"slices"
+	"testing"
+
+	"github.com/pion/rtp"
+	"github.com/pion/srtp/v3"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/audit/record"
+	"github.com/lanternwork/lantern/proto/adminpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+type doctor struct {
+	*record.Record
+	t *testing.T
+}
+
+// calm is a time when the rooms are full and nothing has failed yet.
+func (d doctor) calm() record.Time { return d.fault(record.Worker, record.Kill).From - 1200*ms }
+
+func (d doctor) fault(role record.Role, action record.Action) record.Fault {
+	return d.Faults[slices.IndexFunc(d.Faults, func(f record.Fault) bool { return f.Role == role && f.Action == action })]
+}
+
+func (d doctor) forget(role record.Role) {
+	d.Faults = slices.DeleteFunc(d.Faults, func(f record.Fault) bool { return f.Role == role })
+}
+
+// tapes replaces each entry of each tape.
+func (d doctor) tapes(replace func(record.Entry) []record.Entry) {
+	for _, p := range d.People {
+		var tape record.Tape
+		for old := range p.Tape.All() {
+			for _, e := range replace(old) {
+				tape.Append(e)
+			}
+		}
+		p.Tape = tape
+	}
+}
+
+func (d doctor) drop(kind record.Kind, from, length record.Time) {
+	d.tapes(func(e record.Entry) []record.Entry {
+		if e.Kind == kind && from <= e.At && e.At < from+length {
+			return nil
+		}
+		return []record.Entry{e}
+	})
+}
+
+// silence keeps audio from every application for a while.
+func (d doctor) silence(from, length record.Time) {
+	d.tapes(func(e record.Entry) []record.Entry {
+		if e.Kind == record.GotFrame && from <= e.At && e.At < from+length && !record.ParseStamp(e.Data[record.DeliverySize:]).Video {
+			return nil
+		}
+		return []record.Entry{e}
+	})
+}
+
+// repeatFirst has each client's first entry of a kind happen again at the end.
+func (d doctor) repeatFirst(kind record.Kind) {
+	for _, p := range d.People {
+		for e := range p.Tape.All() {
+			if e.Kind == kind {
+				e.At = d.End
+				p.Tape.Append(e)
+				break
+			}
+		}
+	}
+}
+
+func (d doctor) messages(change func(*signalpb.ServerMessage)) {
+	d.tapes(func(e record.Entry) []record.Entry {
+		if e.Kind == record.MessageIn {
+			var m signalpb.ServerMessage
+			must(d.t, proto.Unmarshal(e.Data, &m))
+			change(&m)
+			e.Data, _ = proto.Marshal(&m)
+		}
+		return []record.Entry{e}
+	})
+}
+
+// feeds changes the Feed that holds one position.
+func (d doctor) feeds(change func(*signalpb.Feed)) {
+	d.messages(func(m *signalpb.ServerMessage) {
+		if f := m.GetFeed(); f != nil && f.First <= 30 && 30 <= f.Last {
+			change(f)
+		}
+	})
+}
+
+// forge follows each client's first audio packet with another, changed and then
+// encrypted by pion. A payload type with its top bit set asks for the next rollover count.
+func (d doctor) forge(change func(*rtp.Header)) {
+	var keys []byte
+	d.tapes(func(e record.Entry) []record.Entry {
+		if e.Kind == record.Keys {
+			keys = e.Data
+		}
+		var header rtp.Header
+		if keys == nil || e.Kind != record.DatagramIn || e.Data[0]>>6 != 2 || e.Data[1]&0x7f != opus || binary.BigEndian.Uint32(e.Data[16:]) == 0 {
+			return []record.Entry{e}
+		}
+		_, err := header.Unmarshal(e.Data)
+		must(d.t, err)
+		change(&header)
+		sealer, err := srtp.CreateContext(keys[28:44], keys[44:], srtp.ProtectionProfileAeadAes128Gcm)
+		must(d.t, err)
+		sealer.SetROC(header.SSRC, uint32(header.PayloadType>>7))
+		header.PayloadType &= 0x7f
+		plain, err := (&rtp.Packet{Header: header, Payload: []byte("forged")}).Marshal()
+		must(d.t, err)
+		forged := e
+		forged.Data, err = sealer.EncryptRTP(nil, plain, nil)
+		must(d.t, err)
+		keys = nil
+		return []record.Entry{e, forged}
+	})
+}
+
+// opus is the payload type that the Go client chooses.
+const opus = 111
+
+func (d doctor) lastLogs(change func(*adminpb.Log)) { lastAnswers(d, "/log", change) }
+
+// lastAnswers changes what was read back after the calls had ended.
+func lastAnswers[M any, P interface {
+	*M
+	proto.Message
+}](d doctor, path string, change func(P)) {
+	for i, call := range d.Calls {
+		if call.From > d.End && call.Method == http.MethodGet && call.Path == path && call.Status == http.StatusOK {
+			answer := P(new(M))
+			must(d.t, protojson.Unmarshal(call.Answer, answer))
+			change(answer)
+			d.Calls[i].Answer, _ = protojson.Marshal(answer)
+		}
+	}
+}
+
+// requested returns the events that answer a participant's request.
+func requested(l *adminpb.Log) (events []*signalpb.Event) {
+	for _, e := range l.Entries {
+		if e.GetEvent().GetCounter() != 0 {
+			events = append(events, e.GetEvent())
+		}
+	}
+	return events
+}

@@ -1,0 +1,257 @@
+//go:build linux
+
+// Package faults fails a cluster's servers, one play after another, and records what it did.
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"slices"
+	"syscall"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/audit/cluster"
+	"github.com/lanternwork/lantern/audit/crowd"
+	"github.com/lanternwork/lantern/audit/record"
+	"github.com/lanternwork/lantern/proto/adminpb"
+)
+
+const (
+	// patience is how long a server may take to come back or to stop.
+	patience = 20 * time.Second
+	// rest keeps plays apart: a room whose owners keep dying within 3 s is rightly quarantined.
+	rest = 3100 * time.Millisecond
+)
+
+// Director runs plays against a cluster that a crowd is using.
+type Director struct {
+	Cluster  *cluster.Cluster
+	Crowd    *crowd.Crowd
+	Recorder *record.Recorder
+	Random   *rand.Rand
+	Rooms    int
+
+	ctx     context.Context
+	play    string
+	struck  []*blow
+	lastHit record.Time
+	err     error
+}
+
+// blow is a fault that is still in force.
+type blow struct {
+	record.Fault
+	node *cluster.Node
+}
+
+// Run plays those named, in that order. With no names it plays all that the cluster allows, shuffled.
+func (d *Director) Run(ctx context.Context, names []string) error {
+	d.ctx = ctx
+	if len(names) == 0 {
+		for _, p := range plays {
+			if !p.needsHosts || d.Cluster.Hosts != nil {
+				names = append(names, p.name)
+			}
+		}
+		d.Random.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
+	}
+	for _, name := range names {
+		i := slices.IndexFunc(plays, func(p play) bool { return p.name == name && (!p.needsHosts || d.Cluster.Hosts != nil) })
+		if i < 0 {
+			return fmt.Errorf("there is no play %q on this network", name)
+		}
+		d.play = name
+		plays[i].run(d)
+		// Drains come last, since they may be waiting for the others.
+		d.mend(func(b *blow) bool { return b.Action != record.Drain })
+		d.mend(func(*blow) bool { return true })
+		if !d.settle() || d.err != nil {
+			break
+		}
+		d.sleep(max(d.lastHit+rest-d.Recorder.Now(), time.Second))
+	}
+	return errors.Join(d.err, ctx.Err())
+}
+
+// SaveDisks keeps a copy of each store node's disk, to come back with later.
+func (d *Director) SaveDisks() error {
+	for _, n := range d.Cluster.Of(record.Store) {
+		n.Signal(syscall.SIGSTOP)
+		time.Sleep(10 * time.Millisecond)
+		d.check(n.SaveDisk())
+		n.Signal(syscall.SIGCONT)
+		time.Sleep(300 * time.Millisecond)
+	}
+	return d.err
+}
+
+func (d *Director) check(err error) { d.err = errors.Join(d.err, err) }
+
+func (d *Director) sleep(t time.Duration) {
+	select {
+	case <-d.ctx.Done():
+	case <-time.After(t):
+	}
+}
+
+// wait sleeps for a random number of milliseconds.
+func (d *Director) wait(least, most int) {
+	d.sleep(time.Duration(least+d.Random.IntN(most-least+1)) * time.Millisecond)
+}
+
+func (d *Director) strike(action record.Action, n *cluster.Node, detail string, do func()) *blow {
+	b := &blow{record.Fault{Play: d.play, Action: action, Role: n.Role, Node: n.Name, Detail: detail}, n}
+	b.From = d.Recorder.Now()
+	do()
+	b.Struck = d.Recorder.Now()
+	d.struck, d.lastHit = append(d.struck, b), b.Struck
+	log.Printf("%7.3f  %s: %s %s %s", b.From.Seconds(), d.play, action, n.Name, detail)
+	return b
+}
+
+// The disks that a killed store node may come back with.
+const (
+	keptDisk  = "with its own disk"
+	emptyDisk = "with an empty disk"
+	oldDisk   = "with an old disk"
+)
+
+var signals = map[record.Action]syscall.Signal{record.Kill: syscall.SIGKILL, record.Pause: syscall.SIGSTOP, record.Drain: syscall.SIGTERM}
+
+func (d *Director) hit(action record.Action, n *cluster.Node, detail string) *blow {
+	return d.strike(action, n, detail, func() { n.Signal(signals[action]) })
+}
+
+// fail kills or pauses.
+func (d *Director) fail(n *cluster.Node) *blow {
+	return d.hit(pick(d, record.Kill, record.Pause), n, "")
+}
+
+// cut parts a node from all hosts of some roles. The empty role stands for the clients.
+func (d *Director) cut(n *cluster.Node, roles ...record.Role) {
+	var hosts []string
+	for _, other := range d.Cluster.Nodes {
+		if other != n && slices.Contains(roles, other.Role) {
+			hosts = append(hosts, other.Name)
+		}
+	}
+	if slices.Contains(roles, clients) {
+		hosts = append(hosts, cluster.Clients)
+	}
+	d.strike(record.Cut, n, fmt.Sprint("from ", hosts), func() { d.check(d.Cluster.Hosts.Cut(n.Name, hosts)) })
+}
+
+// mend undoes the blows that are in force and match.
+func (d *Director) mend(matches func(*blow) bool) {
+	healed := record.Time(0)
+	d.struck = slices.DeleteFunc(d.struck, func(b *blow) bool {
+		if !matches(b) {
+			return false
+		}
+		if b.Action == record.Cut {
+			if healed == 0 {
+				healed = d.Recorder.Now()
+				d.check(d.Cluster.Hosts.Heal())
+			}
+			b.To = healed
+		} else {
+			d.undo(b)
+		}
+		d.Recorder.Update(func(r *record.Record) { r.Faults = append(r.Faults, b.Fault) })
+		return true
+	})
+}
+
+func (d *Director) undo(b *blow) {
+	n := b.node
+	switch {
+	case b.Action == record.Pause:
+		b.To = d.Recorder.Now()
+		n.Signal(syscall.SIGCONT)
+		return
+	case b.Detail == byAPI:
+		d.admin(http.MethodDelete, "/v1/workers/"+n.Name+"/drain", new(adminpb.Worker))
+		b.To = d.Recorder.Now()
+		return
+	case b.Detail == interrupted || b.Detail == waiting:
+		b.To = d.Recorder.Now()
+		return
+	case b.Action == record.Drain:
+		if err := n.Stopped(patience); err != nil {
+			d.Recorder.Incident(b.From, errors.Is(err, context.DeadlineExceeded), "%s after SIGTERM: %v", n.Name, err)
+		}
+	}
+	n.Kill()
+	switch b.Detail {
+	case emptyDisk:
+		d.check(n.EmptyDisk())
+	case oldDisk:
+		d.check(n.RollDiskBack())
+	case keptDisk:
+		d.check(n.SaveDisk())
+	}
+	b.To = d.Recorder.Now()
+	d.check(n.Start())
+}
+
+// settle waits until every node is ready, and every store node votes.
+func (d *Director) settle() bool {
+	from, trouble := d.Recorder.Now(), error(nil)
+	settled := cluster.Await(d.ctx, patience, func() bool {
+		for _, n := range d.Cluster.Nodes {
+			if err := n.Healthy(d.ctx, "/readyz"); err != nil {
+				trouble = fmt.Errorf("%s: %w", n.Name, err)
+				return false
+			}
+		}
+		shard := d.shard()
+		trouble = fmt.Errorf("the store: %v", shard)
+		return len(shard.GetNodes()) == len(d.Cluster.Of(record.Store)) &&
+			!slices.ContainsFunc(shard.GetNodes(), func(n *adminpb.Node) bool { return !n.Voting || !n.Reachable })
+	})
+	if !settled && d.ctx.Err() == nil {
+		d.Recorder.Incident(from, true, "not well %v after %s: %v", patience, d.play, trouble)
+	}
+	return settled
+}
+
+// probe holds the servers that no blow has touched to their health checks.
+func (d *Director) probe() {
+	for _, n := range d.Cluster.Nodes {
+		if slices.ContainsFunc(d.struck, func(b *blow) bool { return b.node == n }) {
+			continue
+		}
+		path, from := "/livez", d.Recorder.Now()
+		if n.Role == record.Gateway {
+			path = "/readyz"
+		}
+		if err := n.Healthy(d.ctx, path); err != nil && d.ctx.Err() == nil {
+			d.Recorder.Incident(from, os.IsTimeout(err), "%s of %s during %s: %v", path, n.Name, d.play, err)
+		}
+	}
+}
+
+func (d *Director) admin(method, path string, answer proto.Message) bool {
+	return cluster.Await(d.ctx, 5*time.Second, func() bool {
+		status, body := d.Crowd.Admin(d.ctx, method, path, "", nil)
+		return status == http.StatusOK && protojson.Unmarshal(body, answer) == nil
+	})
+}
+
+func (d *Director) shard() *adminpb.Shard {
+	var status adminpb.Status
+	if !d.admin(http.MethodGet, "/v1/status", &status) || len(status.Shards) == 0 {
+		return nil
+	}
+	return status.Shards[0]
+}
+
+func pick[T any](d *Director, among ...T) T { return among[d.Random.IntN(len(among))] }

@@ -1,0 +1,206 @@
+//go:build linux
+
+package faults
+
+import (
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/lanternwork/lantern/audit/cluster"
+	"github.com/lanternwork/lantern/audit/crowd"
+	"github.com/lanternwork/lantern/audit/record"
+	"github.com/lanternwork/lantern/proto/adminpb"
+)
+
+// A play strikes some blows and waits. The director undoes them when it returns.
+type play struct {
+	name       string
+	needsHosts bool
+	run        func(*Director)
+}
+
+const (
+	clients record.Role = ""
+
+	// Details of blows that are not undone by a restart.
+	waiting     = "is back, and must wait for the third node"
+	byAPI       = "by the admin API"
+	interrupted = "until it was killed"
+)
+
+var plays = []play{
+	{"kill-worker", false, func(d *Director) { d.hit(record.Kill, d.worker(), ""); d.wait(0, 2000) }},
+	{"pause-worker", false, func(d *Director) { d.hit(record.Pause, d.worker(), ""); d.wait(600, 3000) }},
+	// It wakes about when it is declared failed.
+	{"stall-worker", false, func(d *Director) { d.hit(record.Pause, d.worker(), ""); d.wait(250, 400) }},
+	{"drain-worker", false, func(d *Director) { d.hit(record.Drain, d.worker(), "") }},
+	{"drain-by-api", false, drainByAPI},
+	{"several-workers", false, severalWorkers},
+	{"successor", false, func(d *Director) { d.failSuccessor(d.fail) }},
+	{"drain-successor", false, func(d *Director) {
+		d.failSuccessor(func(n *cluster.Node) *blow { return d.hit(record.Drain, n, "") })
+	}},
+	{"kill-in-drain", false, func(d *Director) {
+		n := d.worker()
+		d.hit(record.Drain, n, interrupted)
+		d.wait(2, 30)
+		d.hit(record.Kill, n, "")
+		d.wait(1000, 2000)
+	}},
+	{"kill-gateway", false, func(d *Director) { d.hit(record.Kill, d.gateway(), ""); d.wait(0, 1500) }},
+	{"pause-gateway", false, func(d *Director) { d.hit(record.Pause, d.gateway(), ""); d.wait(500, 3000) }},
+	{"stop-gateway", false, func(d *Director) { d.hit(record.Drain, d.gateway(), "") }},
+	{"gateway-and-worker", false, func(d *Director) { d.fail(d.gateway()); d.fail(d.worker()); d.wait(2200, 3000) }},
+	{"pause-leader", false, func(d *Director) { d.hit(record.Pause, d.stores()[0], ""); d.wait(300, 2500) }},
+	{"empty-disk", false, func(d *Director) { d.hit(record.Kill, pick(d, d.stores()[:2]...), emptyDisk); d.wait(0, 1500) }},
+	{"old-disk", false, func(d *Director) { d.hit(record.Kill, pick(d, d.stores()[:2]...), oldDisk); d.wait(0, 1500) }},
+	{"leader-and-worker", false, leaderAndWorker},
+	{"lose-quorum", false, loseQuorum},
+	{"stale-majority", false, staleMajority},
+	{"long-outage", false, longOutage},
+
+	{"cut-worker", true, cutting((*Director).worker, record.Store, record.Gateway, record.Worker, clients)},
+	{"cut-worker-from-servers", true, cutting((*Director).worker, record.Store, record.Gateway, record.Worker)},
+	{"cut-worker-from-store", true, cutting((*Director).worker, record.Store)},
+	{"cut-gateway-from-servers", true, cutting((*Director).gateway, record.Store, record.Worker)},
+	{"cut-leader-from-peers", true, cutting(func(d *Director) *cluster.Node { return d.stores()[0] }, record.Store)},
+	{"cut-worker-from-clients", true, cutting(func(d *Director) *cluster.Node { return d.owner(1) }, clients)},
+	{"split-store", true, func(d *Director) {
+		for _, n := range d.stores()[:2] {
+			d.cut(n, record.Store)
+		}
+		d.wait(2500, 3500)
+	}},
+}
+
+// owner returns the worker that has a room.
+func (d *Director) owner(room int) *cluster.Node {
+	if n := d.Cluster.Named(d.Crowd.Owner(crowd.RoomName(room))); n != nil {
+		return n
+	}
+	return pick(d, d.Cluster.Of(record.Worker)...)
+}
+
+// worker draws one that has rooms, with a bias for the large room's.
+func (d *Director) worker() *cluster.Node {
+	return d.owner(pick(d, 1, d.Random.IntN(d.Rooms), d.Random.IntN(d.Rooms)))
+}
+
+func (d *Director) gateway() *cluster.Node { return pick(d, d.Cluster.Of(record.Gateway)...) }
+
+// stores returns the leader, then the followers.
+func (d *Director) stores() []*cluster.Node {
+	nodes, leader := d.Cluster.Of(record.Store), d.shard().GetLeader()
+	first := max(0, slices.IndexFunc(nodes, func(n *cluster.Node) bool { return n.Name == leader }))
+	return slices.Concat(nodes[first:], nodes[:first])
+}
+
+func cutting(choose func(*Director) *cluster.Node, from ...record.Role) func(*Director) {
+	return func(d *Director) {
+		d.cut(choose(d), from...)
+		d.wait(2300, 3000)
+	}
+}
+
+func drainByAPI(d *Director) {
+	n := d.worker()
+	b := d.strike(record.Drain, n, byAPI, func() { d.admin(http.MethodPut, "/v1/workers/"+n.Name+"/drain", new(adminpb.Worker)) })
+	drained := cluster.Await(d.ctx, patience, func() bool {
+		var list adminpb.Workers
+		return d.admin(http.MethodGet, "/v1/workers", &list) &&
+			!slices.ContainsFunc(list.Workers, func(w *adminpb.Worker) bool { return w.Name == n.Name && w.Rooms > 0 })
+	})
+	if !drained {
+		d.Recorder.Incident(b.From, true, "%s still has rooms %v into its drain", n.Name, patience)
+	}
+}
+
+func severalWorkers(d *Director) {
+	workers := d.Cluster.Of(record.Worker)
+	for _, i := range d.Random.Perm(len(workers))[:pick(d, 2, 3)] {
+		d.fail(workers[i])
+	}
+	d.wait(2200, 3000)
+}
+
+// failSuccessor strikes a worker, and then the first to take one of its rooms, as soon as a client hears of it.
+func (d *Director) failSuccessor(first func(*cluster.Node) *blow) {
+	n, moves := d.worker(), d.Crowd.Moves()
+	first(n)
+	for timeout := time.After(3 * time.Second); ; {
+		select {
+		case <-timeout:
+			return
+		case move := <-moves:
+			if move.From == n.Name && move.To != n.Name {
+				d.fail(d.Cluster.Named(move.To))
+				d.wait(1000, 2500)
+				return
+			}
+		}
+	}
+}
+
+func leaderAndWorker(d *Director) {
+	leader, worker := d.stores()[0], d.worker()
+	d.fail(worker)
+	d.wait(0, pick(d, 0, 320))
+	if d.Random.IntN(2) == 0 {
+		d.hit(record.Pause, leader, "")
+	} else {
+		d.hit(record.Kill, leader, pick(d, keptDisk, emptyDisk, oldDisk))
+	}
+	d.wait(2200, 3000)
+}
+
+// loseQuorum kills two or three nodes, of which one loses its disk. A worker fails meanwhile.
+func loseQuorum(d *Director) {
+	stores, worker := d.stores(), d.worker()
+	disks := []string{pick(d, emptyDisk, oldDisk), keptDisk, keptDisk}
+	for i, n := range d.Random.Perm(len(stores))[:pick(d, 2, 3)] {
+		d.hit(record.Kill, stores[n], disks[i])
+	}
+	d.wait(1200, 1500)
+	d.probe()
+	d.fail(worker)
+	d.wait(1500, 2000)
+}
+
+// staleMajority is how plain Raft loses acknowledged writes: two nodes commit
+// while the third sleeps, one of the two forgets, and the other is away when
+// the forgetful one and the sleeper meet again.
+func staleMajority(d *Director) {
+	stores := d.stores()
+	d.hit(record.Pause, stores[2], "")
+	d.wait(1000, 1500)
+	away := d.hit(record.Pause, stores[0], "")
+	forgetful := d.hit(record.Kill, stores[1], pick(d, emptyDisk, oldDisk))
+	d.mend(func(b *blow) bool { return b != away })
+	// Together the two must not serve, so the forgetful one still counts as down.
+	d.strike(record.Kill, forgetful.node, waiting, func() {})
+	d.wait(2500, 3000)
+}
+
+// longOutage outlasts an index block of the surging camera, so that its viewer's
+// slot must roll. A gateway dies and a drain starts meanwhile. Then the room's
+// owner fails, before the store can hear of the roll.
+func longOutage(d *Director) {
+	stores, owner := d.stores(), d.owner(0)
+	d.Crowd.Surge.Store(true)
+	defer d.Crowd.Surge.Store(false)
+	d.sleep(500 * time.Millisecond)
+	for _, n := range stores[d.Random.IntN(2):][:2] {
+		d.hit(record.Pause, n, "")
+	}
+	d.wait(3000, 4000)
+	d.hit(record.Kill, d.gateway(), "")
+	if other := d.owner(1); other != owner {
+		d.hit(record.Drain, other, "")
+	}
+	d.wait(9000, 9500)
+	d.probe()
+	d.fail(owner)
+	d.mend(func(b *blow) bool { return b.Role == record.Store })
+	d.wait(1500, 2000)
+}

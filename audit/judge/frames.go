@@ -1,0 +1,130 @@
+package judge
+
+import (
+	"hash/crc32"
+	"slices"
+	"time"
+
+	"github.com/lanternwork/lantern/audit/record"
+)
+
+// freshness is how soon after its capture a frame must arrive to be of use.
+const freshness = 400 * time.Millisecond
+
+// viewer puts one person's frames together, and notes when a usable one came.
+type viewer struct {
+	partial map[frameID][]fragment
+	// whole holds the frames that the wire brought, by checksum.
+	whole map[wholeID]origin
+	// shown is the last frame of each video slot.
+	shown  map[uint8]record.Stamp
+	usable map[source][]moment
+}
+
+type frameID struct{ ssrc, timestamp uint32 }
+
+type wholeID struct {
+	ssrc  uint32
+	stamp record.Stamp
+}
+
+type origin struct {
+	epoch           uint64
+	track, checksum uint32
+}
+
+type fragment struct {
+	sequence    uint16
+	first, last bool
+	data        []byte
+}
+
+// source is a track on a video slot, or a talker on whichever audio slot.
+type source struct {
+	person int
+	video  bool
+	slot   uint32
+	track  uint32
+}
+
+func newViewer() viewer {
+	return viewer{partial: map[frameID][]fragment{}, whole: map[wholeID]origin{}, shown: map[uint8]record.Stamp{}, usable: map[source][]moment{}}
+}
+
+// parseVP8 reads the payload descriptor (RFC 7741, section 4.2). A short one leaves no data.
+func parseVP8(payload []byte) (first bool, picture uint32, data []byte) {
+	next := func() (b byte) {
+		if len(payload) > 0 {
+			b, payload = payload[0], payload[1:]
+		}
+		return b
+	}
+	head := next()
+	if head&0x80 != 0 {
+		flags := next()
+		if flags&0x80 != 0 {
+			if picture = uint32(next()); picture&0x80 != 0 {
+				picture = picture&0x7f<<8 | uint32(next())
+			}
+		}
+		if flags&0x40 != 0 {
+			next()
+		}
+		if flags&0x30 != 0 {
+			next()
+		}
+	}
+	return head&0x17 == 0x10, picture, payload
+}
+
+// assemble adds a packet to its frame, and checks the frame once it is whole.
+func (r *receiver) assemble(at moment, id frameID, f fragment, epoch uint64, track uint32) {
+	parts := r.partial[id]
+	i, repeated := slices.BinarySearchFunc(parts, f, func(a, b fragment) int { return int(int16(a.sequence - b.sequence)) })
+	if repeated {
+		return
+	}
+	parts = slices.Insert(parts, i, f)
+	if head, tail := parts[0], parts[len(parts)-1]; !head.first || !tail.last || int(tail.sequence-head.sequence) != len(parts)-1 {
+		r.partial[id] = parts
+		return
+	}
+	delete(r.partial, id)
+	var frame []byte
+	for _, part := range parts {
+		frame = append(frame, part.data...)
+	}
+	if !record.Intact(frame) {
+		r.fail(Media, at, "%v got a corrupt frame on %d", r.s, id.ssrc)
+		return
+	}
+	stamp := record.ParseStamp(frame)
+	if sender := r.sessions[stamp.Person]; sender.room != r.s.room || sender == r.s || r.s.room.tracks[track].GetParticipant() != sender.id {
+		r.fail(Media, at, "%v got a frame of %v, as track %d", r.s, sender, track)
+	}
+	r.whole[wholeID{id.ssrc, stamp}] = origin{epoch, track, crc32.ChecksumIEEE(frame)}
+}
+
+// frame takes one that the application was handed. It counts only if the wire brought it whole.
+func (r *receiver) frame(e record.Entry) {
+	r.tally["frames delivered"]++
+	said, stamp := record.ParseDelivery(e.Data), record.ParseStamp(e.Data[record.DeliverySize:])
+	came := r.whole[wholeID{said.SSRC, stamp}]
+	if came.checksum != said.Check || came.track != said.Track {
+		r.fail(Media, e.At, "%v was handed %+v %+v, which the wire did not bring", r.s, said, stamp)
+		return
+	}
+	from := source{person: int(stamp.Person)}
+	if stamp.Video {
+		from = source{from.person, true, uint32(said.Slot), came.track}
+		before := r.shown[said.Slot]
+		if !stamp.Keyframe && (before.Person != stamp.Person || before.Layer != stamp.Layer || before.Number+1 != stamp.Number) {
+			r.fail(Media, e.At, "%v cannot decode %+v after %+v", r.s, stamp, before)
+			return
+		}
+		r.shown[said.Slot] = stamp
+	}
+	if e.At-stamp.Captured <= freshness {
+		r.usable[from] = append(r.usable[from], e.At)
+	}
+}

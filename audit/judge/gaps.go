@@ -1,0 +1,212 @@
+package judge
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/lanternwork/lantern/audit/record"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+const (
+	// drainLimit is P6's. A gap as long as that also counts as having affected a healthy room.
+	drainLimit = 200 * time.Millisecond
+	// startLimit is how long a stream that has just become due may take to show.
+	startLimit = 2 * time.Second
+	// switchTime is how long a slot may go on showing what it showed before.
+	switchTime = time.Second
+)
+
+// gap is a wait for a usable frame of a stream that was due.
+type gap struct {
+	span
+	what string
+	// charged is the part after the last blow to the room's worker, and after the store came back.
+	charged moment
+}
+
+func (g gap) String() string { return fmt.Sprintf("%s for %v", g.what, ms(g.Length())) }
+
+// checkGaps is P6 and half of P7, for every stream that was due to one person.
+func (r *receiver) checkGaps() {
+	present := span{From: r.s.joinedAt, To: r.s.until}
+	for _, talker := range r.s.room.sessions {
+		if talker != r.s {
+			r.walk(source{person: talker.Number}, present, talker.captures[signalpb.Source_SOURCE_MICROPHONE])
+		}
+	}
+	watched := r.subscriptions()
+	for from, spans := range watched {
+		for _, during := range spans {
+			r.walk(from, common(during, present), r.sessions[from.person].captures[signalpb.Source_SOURCE_CAMERA])
+		}
+	}
+	for from, arrivals := range r.usable {
+		for _, at := range arrivals {
+			near := func(s span) bool { return s.Overlaps(span{From: at - switchTime, To: at + recoveryLimit}) }
+			if from.video && !slices.ContainsFunc(watched[from], near) && !r.pending(from, at) {
+				r.fail(Media, at, "%v was shown track %d on slot %d, and had not asked for it", r.s, from.track, from.slot)
+				break
+			}
+		}
+	}
+}
+
+// pending reports whether a request for the source was on its way.
+func (r *receiver) pending(from source, at moment) bool {
+	for _, request := range r.s.requests {
+		if asked := request.change.GetSubscribe(); asked.GetTrack() == from.track && asked.Slot == from.slot && request.sent() <= at && at <= request.answered {
+			return true
+		}
+	}
+	return false
+}
+
+// subscriptions works out from the log when each slot was pointed at each track. Layers play no part.
+func (r *receiver) subscriptions() map[source][]span {
+	room, watched, slots := r.s.room, map[source][]span{}, map[uint32]source{}
+	end := func(at moment, ends func(source) bool) {
+		maps.DeleteFunc(slots, func(_ uint32, from source) bool {
+			if ends(from) {
+				watched[from][len(watched[from])-1].To = at
+			}
+			return ends(from)
+		})
+	}
+	for position := r.s.roster.GetPosition(); position <= room.last; position++ {
+		e, at := room.log[position].GetEvent(), room.seenAt(position)
+		if gone := e.GetUnpublished(); gone != nil {
+			end(at, func(from source) bool { return from.track == gone.Track })
+		}
+		asked := e.GetSubscribed()
+		if asked == nil || e.Actor != r.s.id || slots[asked.Slot].track == asked.Track {
+			continue
+		}
+		end(at, func(from source) bool { return from.slot == asked.Slot })
+		if sender := room.byID[room.tracks[asked.Track].GetParticipant()]; sender != nil {
+			from := source{sender.Number, true, asked.Slot, asked.Track}
+			slots[asked.Slot], watched[from] = from, append(watched[from], span{From: at, To: never})
+		}
+	}
+	return watched
+}
+
+// walk judges each wait for a frame while a source was both wanted and captured.
+func (r *receiver) walk(from source, wanted span, captures []span) {
+	what := fmt.Sprintf("%v had no audio from person-%d", r.s, from.person)
+	if from.video {
+		what = fmt.Sprintf("%v had no video of track %d (person-%d) on slot %d", r.s, from.track, from.person, from.slot)
+		captures = r.capturesOf(from, captures)
+	}
+	for _, capture := range captures {
+		due := common(wanted, capture)
+		if due.Length() <= 0 {
+			continue
+		}
+		arrivals := r.usable[from]
+		first, _ := slices.BinarySearch(arrivals, due.From)
+		after, _ := slices.BinarySearch(arrivals, due.To)
+		last := due.From
+		for i, at := range append(arrivals[first:after:after], due.To) {
+			// A shorter wait is the pace of the frames.
+			if at-last > 25*time.Millisecond {
+				r.judgeGap(gap{span: span{From: last, To: at}, what: what}, i == 0)
+			}
+			last = at
+		}
+	}
+}
+
+// capturesOf drops the captures that fed the camera's later tracks.
+func (r *receiver) capturesOf(from source, captures []span) []span {
+	for _, request := range r.sessions[from.person].requests {
+		if request.change.GetUnpublish().GetTrack() == from.track {
+			captures = slices.DeleteFunc(slices.Clone(captures), func(c span) bool { return c.From > request.sent() })
+		}
+	}
+	return captures
+}
+
+// blows lists the failures of the room's owners, in some epochs, that may have caused a gap.
+func (t *trial) blows(r *room, during span, first, last uint64) (found []int) {
+	for _, tenure := range r.tenures {
+		for _, i := range tenure.faults {
+			f := t.faults[i]
+			felt := span{From: f.From, To: min(tenure.To, t.servedAfter(f.To)) + recoveryLimit}
+			if f.Action != record.Drain && first <= tenure.epoch && tenure.epoch <= last && felt.Overlaps(during) {
+				found = append(found, i)
+			}
+		}
+		// The old owner of a drain still relays, and may die with the gift in hand.
+		if next := r.tenure(tenure.epoch + 1); next != nil && next.cause == "drained" && first <= tenure.epoch && tenure.epoch <= last {
+			for i, f := range t.faults {
+				if f.Node == tenure.worker && f.Action != record.Drain && f.From > tenure.To && f.From < tenure.To+drainLimit && during.Overlaps(span{From: f.From, To: f.From + recoveryLimit}) {
+					found = append(found, i)
+				}
+			}
+		}
+	}
+	return found
+}
+
+// judgeGap finds what a gap should be blamed on, and holds it to that cause's limit.
+func (r *receiver) judgeGap(g gap, starting bool) {
+	g.charged = g.Length()
+	if blows := r.blows(r.s.room, g.span, 0, math.MaxUint64); len(blows) > 0 {
+		last := slices.Max(blows)
+		since := max(g.From, r.faults[last].From)
+		for _, o := range r.outages {
+			if g.Overlaps(span{From: o.From, To: o.served}) {
+				since = max(since, o.served)
+			}
+		}
+		if g.charged = g.To - since; !starting || g.charged > recoveryLimit {
+			r.charge(last, g)
+		}
+		return
+	}
+	check, limit := Bystander, drainLimit
+	if slices.ContainsFunc(r.outages, func(o outage) bool { return o.Overlaps(g.span) }) {
+		check = OutageMedia
+	}
+	for i, tenure := range r.s.room.tenures {
+		if tenure.cause != "drained" || !g.Overlaps(span{From: tenure.From - drainLimit, To: tenure.From + drainLimit}) {
+			continue
+		}
+		check = Drain
+		for _, j := range r.s.room.tenures[i-1].faults {
+			if f := r.faults[j]; f.Action == record.Drain && f.To+drainLimit > tenure.From && !starting {
+				r.charge(j, g)
+			}
+		}
+	}
+	if starting {
+		check, limit = Available, startLimit
+	}
+	if g.Length() >= limit {
+		r.missed(check, g.span, g.Length()-limit, 0, g.String())
+	}
+}
+
+func (r *receiver) charge(fault int, g gap) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if longest, ok := r.gaps[fault][r.s]; !ok || g.charged > longest.charged {
+		r.gaps[fault][r.s] = g
+	}
+}
+
+// checkRecovery wants 99% of each failure's people back in time. The rest may take as long again.
+func (t *trial) checkRecovery() {
+	for i, f := range t.faults {
+		slow := slices.DeleteFunc(slices.Collect(maps.Values(t.gaps[i])), func(g gap) bool { return g.charged <= recoveryLimit })
+		for _, g := range slow {
+			if f.Action != record.Drain && (len(slow)*100 > len(t.gaps[i]) || g.charged > 2*recoveryLimit) {
+				t.late(Recovery, span{From: g.To - g.charged, To: g.To}, g.charged-recoveryLimit, "%v, %v of it after the %s of %s", g, ms(g.charged), f.Action, f.Node)
+			}
+		}
+	}
+}

@@ -1,0 +1,180 @@
+package judge
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+const (
+	// crashJump is the least that sequence numbers jump after a crash.
+	crashJump = 2000
+)
+
+// stream is all that arrived on one SSRC under one key, stale packets too.
+type stream struct {
+	index                 runs
+	timestamps, pictureID counter
+}
+
+// runs holds the least and greatest of some number in each epoch.
+type runs map[uint64]*run
+
+type run struct {
+	since       moment
+	least, most int64
+}
+
+func (r runs) add(at moment, epoch uint64, n int64) {
+	if have := r[epoch]; have != nil {
+		have.least, have.most = min(have.least, n), max(have.most, n)
+	} else {
+		r[epoch] = &run{at, n, n}
+	}
+}
+
+// handoffs calls f with each run, the epoch of the one before, and the step from all earlier runs to its least.
+func (r runs) handoffs(f func(at moment, from, to uint64, step int64)) {
+	var most int64
+	epochs := slices.Sorted(maps.Keys(r))
+	for i, epoch := range epochs {
+		if i > 0 {
+			f(r[epoch].since, epochs[i-1], epoch, r[epoch].least-most)
+		}
+		if i == 0 || r[epoch].most > most {
+			most = r[epoch].most
+		}
+	}
+}
+
+// counter unwraps a number of limited width, as a receiver would.
+type counter struct {
+	runs
+	last int64
+}
+
+func (c *counter) add(at moment, epoch uint64, value uint32, bits int) {
+	if c.runs == nil {
+		c.runs, c.last = runs{}, int64(value)
+	}
+	c.last += (int64(value) - c.last) << (64 - bits) >> (64 - bits)
+	c.runs.add(at, epoch, c.last)
+}
+
+// receive takes an authentic packet from a worker. placed says that a stock receiver could have opened it.
+func (r *receiver) receive(d *direction, at moment, p packet, index uint64, payload []byte, placed bool) {
+	var owner *tenure
+	if tenures := r.s.room.tenures; len(p.csrcs) == 8 && len(tenures) > 0 {
+		owner = r.s.room.tenure(tenures[0].epoch + uint64(be.Uint32(p.csrcs)-uint32(tenures[0].epoch)))
+	}
+	if owner == nil {
+		r.fail(Epochs, at, "%v got a packet whose CSRCs %x name no epoch of its room", r.s, p.csrcs)
+		return
+	}
+	epoch, stale := owner.epoch, owner.epoch < r.newest
+	r.newest = max(r.newest, epoch)
+	if stale {
+		r.tally["packets that came after a later epoch's"]++
+	} else if !placed {
+		r.fail(Sequence, at, "%v cannot place index %d of %d after %d", r.s, index, p.ssrc, d.highest[p.ssrc])
+	}
+	st := d.streams[p.ssrc]
+	if st == nil {
+		st = &stream{index: runs{}}
+		d.streams[p.ssrc] = st
+	}
+	st.index.add(at, epoch, int64(index))
+	if number := p.extension(r.s.transport.GetTransportSequenceExtension()); len(number) != 2 {
+		r.fail(Media, at, "%v got a packet with no transport-wide sequence number", r.s)
+	} else if !stale {
+		d.transportWide.add(at, epoch, uint32(be.Uint16(number)), 16)
+	}
+	if len(payload) == 0 {
+		return
+	}
+	repair := p.payloadType == r.s.transport.GetVp8RtxPayloadType() && len(payload) > 2
+	if repair {
+		r.tally["retransmissions"]++
+		p.ssrc, p.sequence, payload = p.ssrc-1, be.Uint16(payload), payload[2:]
+	}
+	f := fragment{sequence: p.sequence, first: true, last: true, data: payload}
+	if p.payloadType != r.s.transport.GetOpusPayloadType() {
+		var picture uint32
+		f.first, picture, f.data = parseVP8(payload)
+		if f.last = p.marker; !repair && !stale {
+			st.pictureID.add(at, epoch, picture, 15)
+		}
+	}
+	if !repair && !stale {
+		st.timestamps.add(at, epoch, p.timestamp, 32)
+	}
+	r.carried[packetID{p.ssrc, p.sequence}] = epoch
+	r.assemble(at, frameID{p.ssrc, p.timestamp}, f, epoch, be.Uint32(p.csrcs[4:]))
+}
+
+// checkStreams is P5, and what docs/protocol.md says of each kind of handoff.
+func (r *receiver) checkStreams(d *direction) {
+	seamless := map[uint64]bool{}
+	for _, m := range r.s.messages {
+		if m.in.GetAttached().GetSeamless() {
+			seamless[m.in.Epoch] = true
+		}
+	}
+	forward := func(what string, least int64, numbers runs) {
+		numbers.handoffs(func(at moment, from, to uint64, step int64) {
+			if step < least {
+				r.fail(Clocks, at, "%v: the %s stepped by %d from epoch %d to %d", r.s, what, step, from, to)
+			}
+		})
+	}
+	forward("transport-wide sequence", 1, d.transportWide.runs)
+	for ssrc, st := range d.streams {
+		// A drain may fall within a frame.
+		forward("timestamp", 0, st.timestamps.runs)
+		forward("picture id", 0, st.pictureID.runs)
+		st.index.handoffs(func(at moment, from, to uint64, step int64) {
+			r.tally["handoffs of a stream"]++
+			switch {
+			case step < 1, step <= crashJump && r.s.room.tenure(to).cause == "failed":
+				r.fail(Sequence, at, "%v: the index of %d stepped by %d from epoch %d to %d", r.s, ssrc, step, from, to)
+			case step > 1 && to == from+1 && seamless[to] && !r.failed(from, to):
+				r.fail(Seamless, at, "%v: %d skipped %d packets in the drain to epoch %d", r.s, ssrc, step-1, to)
+			}
+		})
+		if d.highest[ssrc] >= 1<<16 {
+			r.tally["streams that rolled over"]++
+		}
+	}
+}
+
+// failed reports whether the owner of either epoch failed near the handoff between them.
+func (r *receiver) failed(from, to uint64) bool {
+	at := r.s.room.tenure(to).From
+	return len(r.blows(r.s.room, span{From: at, To: at + drainLimit}, from, to)) > 0
+}
+
+// checkRoutes holds each slot to an SSRC that only rises.
+func (r *receiver) checkRoutes() {
+	var last *signalpb.Route
+	var mark uint64
+	for _, m := range r.s.messages {
+		route := m.in.GetRoute()
+		if route == nil {
+			route = m.in.GetAttached().GetRoute()
+		}
+		if route == nil || m.in.Epoch < mark {
+			continue
+		}
+		for slot, was := range last.GetSsrcs() {
+			switch {
+			case route.Transport != last.Transport:
+			case slot >= len(route.Ssrcs) || route.Ssrcs[slot] < was:
+				r.fail(Sequence, m.at, "%v: the slots went from %v to %v", r.s, last.Ssrcs, route.Ssrcs)
+			case route.Ssrcs[slot] > was:
+				r.tally["slots rolled"]++
+			}
+		}
+		last, mark = route, m.in.Epoch
+	}
+}

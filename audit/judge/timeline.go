@@ -1,0 +1,150 @@
+package judge
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternwork/lantern/audit/record"
+)
+
+const (
+	// recoveryLimit is P6's, for a crash. The store gets as long to get over the loss of a minority.
+	recoveryLimit = 2 * time.Second
+	// returnLimit is how long a store may take to commit again once its nodes are back. docs/deploy.md measures 0.5 s.
+	returnLimit = 5 * time.Second
+	// failureTimeout is how long a worker may be silent.
+	failureTimeout = 300 * time.Millisecond
+)
+
+// outage is a time in which the audit certainly kept two of the three store nodes down.
+type outage struct {
+	span
+	// served is when a change was first acknowledged again.
+	served moment
+}
+
+func (t *trial) findOutages() {
+	var down []span
+	for i, a := range t.faults {
+		for _, b := range t.faults[:i] {
+			both := common(span{From: a.Struck, To: a.To}, span{From: b.Struck, To: b.To})
+			if a.Role == record.Store && b.Role == record.Store && a.Node != b.Node && both.Length() > 0 {
+				down = append(down, both)
+			}
+		}
+	}
+	for _, d := range union(down) {
+		o := outage{d, t.End}
+		for _, s := range t.sessions {
+			for _, r := range s.requests {
+				if r.event != nil && r.sent() > d.From && r.answered > d.To {
+					o.served = min(o.served, r.answered)
+				}
+			}
+		}
+		if back := (span{From: d.To, To: o.served}); back.Length() > returnLimit {
+			t.late(Available, back, back.Length()-returnLimit, "the store took %v to commit again", ms(back.Length()))
+		}
+		t.outages = append(t.outages, o)
+	}
+	t.count("store outages", len(t.outages))
+}
+
+// mayRefuse reports whether the store was down, or getting over a blow, at some time in a span.
+func (t *trial) mayRefuse(during span) bool {
+	after := func(at moment) bool { return during.Overlaps(span{From: at, To: at + recoveryLimit}) }
+	return slices.ContainsFunc(t.outages, func(o outage) bool { return during.Overlaps(o.span) || after(o.To) || after(o.served) }) ||
+		slices.ContainsFunc(t.faults, func(f record.Fault) bool { return f.Role == record.Store && (after(f.From) || after(f.To)) })
+}
+
+// tenure is one epoch of a room. It runs from when a client first heard of it to when one heard of a later one.
+type tenure struct {
+	span
+	epoch         uint64
+	worker, cause string
+	// faults are those that hit its worker meanwhile, as indexes into Verdict.faults.
+	faults []int
+}
+
+func (r *room) tenure(epoch uint64) *tenure {
+	if len(r.tenures) == 0 || epoch-r.tenures[0].epoch >= uint64(len(r.tenures)) {
+		return nil
+	}
+	return &r.tenures[epoch-r.tenures[0].epoch]
+}
+
+// checkTenures holds the log to one owner at a time, and each takeover to a fault.
+func (t *trial) checkTenures(r *room) {
+	var epoch uint64
+	for position := uint64(1); position <= r.last; position++ {
+		e := r.log[position]
+		switch claim := e.GetClaim(); {
+		case e == nil:
+		case claim != nil:
+			if epoch != 0 && e.Epoch != epoch+1 {
+				t.fail(Epochs, r.seenAt(position), "%s went from epoch %d to %d", r.name, epoch, e.Epoch)
+			}
+			epoch = e.Epoch
+			r.tenures = append(r.tenures, tenure{span: span{From: never}, epoch: epoch, worker: claim.Worker, cause: claim.Cause})
+			t.count("claims: "+claim.Cause, 1)
+		case e.Epoch != epoch:
+			t.fail(Epochs, r.seenAt(position), "position %d of %s was written in epoch %d, under the claim of %d", position, r.name, e.Epoch, epoch)
+		}
+	}
+	for _, s := range r.sessions {
+		for _, m := range s.messages {
+			if a := m.in.GetAttached(); a == nil {
+				continue
+			} else if tenure := r.tenure(m.in.Epoch); tenure != nil && tenure.worker == a.Worker {
+				tenure.From = min(tenure.From, m.at)
+			} else {
+				t.fail(Epochs, m.at, "%s served %v in epoch %d, which the log does not give it", a.Worker, s, m.in.Epoch)
+			}
+		}
+	}
+	next := t.End
+	for i := range slices.Backward(r.tenures) {
+		tenure := &r.tenures[i]
+		tenure.To = next
+		held := tenure.span
+		if tenure.From > next { // No client heard of it, so its worker may have been dead already.
+			tenure.From, held.From = next, next-recoveryLimit
+		}
+		next = tenure.From
+		for j, f := range t.faults {
+			if f.Node == tenure.worker && f.Overlaps(held) {
+				tenure.faults = append(tenure.faults, j)
+			}
+		}
+	}
+	for i := 1; i < len(r.tenures); i++ {
+		t.checkTakeover(r, i)
+	}
+}
+
+// checkTakeover wants a failure behind every claim that is not a planned move.
+func (t *trial) checkTakeover(r *room, i int) {
+	old, claim := r.tenures[i-1], r.tenures[i]
+	suspects := old.faults
+	if claim.cause == "released" && i > 1 && old.cause == "drained" { // The gift may have died with the owner before.
+		suspects = slices.Concat(suspects, r.tenures[i-2].faults)
+	}
+	explains := func(j int) bool {
+		f := t.faults[j]
+		return f.Action != record.Drain && claim.From < t.servedAfter(f.To)+recoveryLimit
+	}
+	if claim.cause != "drained" && !slices.ContainsFunc(suspects, explains) {
+		before := span{From: claim.From - time.Second, To: claim.From}
+		t.missed(Bystander, before, failureTimeout/2, 0, r.name+" was taken from the healthy "+old.worker+" as "+claim.cause)
+	}
+}
+
+// servedAfter moves a moment in an outage to the end of it.
+func (t *trial) servedAfter(at moment) moment {
+	for _, o := range t.outages {
+		if o.From <= at && at < o.served {
+			return o.served
+		}
+	}
+	return at
+}
