@@ -299,7 +299,7 @@ func TestBadConfig(t *testing.T) {
 		"odd number":             func(c *Config) { c.Peers = map[string]string{"s1": "127.0.0.1:1", "s2": "127.0.0.1:2"} },
 		"missing port":           func(c *Config) { c.Peers = map[string]string{"s1": "127.0.0.1"} },
 		"has a space": func(c *Config) {
-			c.Peers = map[string]string{"s1": "127.0.0.1:1", " s2": "127.0.0.1:2", "s3": "127.0.0.1:3"}
+			c.Peers = map[string]string{"s1": "127.0.0.1:1", "s2": " 127.0.0.1:2", "s3": "127.0.0.1:3"}
 		},
 		"same address": func(c *Config) {
 			c.Peers = map[string]string{"s1": "127.0.0.1:1", "s2": "127.0.0.1:1", "s3": "127.0.0.1:3"}
