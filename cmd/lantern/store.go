@@ -24,6 +24,7 @@ func (c *storeCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	store.TuneHeap()
 	return store.Run(ctx, store.Config{
 		Member: member.Config{Name: c.Name, Data: c.Data, PeerListen: c.PeerListen, Peers: c.Peers, Found: c.Found, Credentials: set},
 		Listen: c.Listen,

@@ -134,7 +134,7 @@ func TestReclaimStaysWithItsWorker(t *testing.T) {
 	f := newFleet(t, 2)
 	f.populate(3, 50)
 	owner := f.owners["room-0"]
-	f.Release("room-0", false)
+	f.Release(f.time, "room-0", false)
 	if f.tick(); len(f.moves) != 1 || f.owners["room-0"] != owner || f.moves[0].Cause != logpb.Claim_CAUSE_RELEASED {
 		t.Errorf("moves: %+v", f.moves)
 	}

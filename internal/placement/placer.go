@@ -145,7 +145,7 @@ func (p *Placer) Delete(name string) {
 }
 
 // Release records that a room's owner gave up its epoch. A later Step claims it again.
-func (p *Placer) Release(name string, panicked bool) {
+func (p *Placer) Release(now time.Time, name string, panicked bool) {
 	r := p.rooms[name]
 	if r.released {
 		return
@@ -153,6 +153,7 @@ func (p *Placer) Release(name string, panicked bool) {
 	r.released = true
 	p.homeless[r] = struct{}{}
 	if panicked {
+		p.now = now // The back-off counts from here, not from the last Step.
 		p.blamePanic(r)
 	}
 }

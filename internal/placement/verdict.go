@@ -22,6 +22,8 @@ const (
 	// guardLinger covers the stragglers after a partition heals: links come
 	// back over the next two seconds or so, as TCP retries and workers redial.
 	guardLinger = 3 * time.Second
+	// partitionAfter is the silence that no blip and its stragglers can explain.
+	partitionAfter = guardLinger
 	// longOutage is longer than an election.
 	longOutage = time.Second
 	// cutOffAfter is how long a worker may be out of reach of the leader alone,
@@ -45,7 +47,7 @@ const (
 	Closed Finding = "closed"
 	// Silent: a majority of witnesses lost it.
 	Silent Finding = "silent"
-	// CutOff: only the leader has lost it, but for long.
+	// CutOff: it is still running, but has long been out of the leader's reach.
 	CutOff Finding = "cut_off"
 	// Unreachable: the store hears it, but most of its clients or gateways cannot.
 	Unreachable Finding = "unreachable"
@@ -167,10 +169,11 @@ func (p *Placer) judge(quorum int) {
 		p.evidence.guardUntil = p.now.Add(guardLinger)
 	}
 
+	spare := p.evidence.guarded(p.now) && p.evidence.gateways > 0 && p.othersCanCarry()
 	for _, w := range p.workers {
 		if w.failed != "" {
 			p.reconsider(w)
-		} else if finding := p.silence(w, quorum); finding != "" {
+		} else if finding := p.silence(w, quorum, spare); finding != "" {
 			if p.fail(w, finding); finding != CutOff {
 				p.blameDeath(w, fleet)
 			}
@@ -198,16 +201,23 @@ func (w *worker) exited() bool { return w.Closed && w.draining() && len(w.rooms)
 
 // silence returns the finding against a worker that the store cannot hear, if
 // there is one. The leader must agree: a worker that it hears can still commit.
-func (p *Placer) silence(w *worker, quorum int) Finding {
-	if !w.Lost() || w.exited() || w.identity == nil || p.evidence.guarded(p.now) && w.unlinkedSince.IsZero() && !p.replaced(w) {
+// Spare means that the workers in reach could take every room.
+func (p *Placer) silence(w *worker, quorum int, spare bool) Finding {
+	if !w.Lost() || w.exited() || w.identity == nil {
 		return ""
 	}
+	silence := min(w.Silence, p.now.Sub(p.evidence.began))
 	switch agreed := p.votes(w) >= quorum; {
+	case p.evidence.guarded(p.now) && w.unlinkedSince.IsZero() && !p.replaced(w):
+		// Its calls go on but cannot change, which beats only overloading the rest.
+		if agreed && spare && silence > partitionAfter {
+			return CutOff
+		}
 	case agreed && w.Closed:
 		return Closed
 	case agreed:
 		return Silent
-	case min(w.Silence, p.now.Sub(p.evidence.began)) > cutOffAfter:
+	case silence > cutOffAfter:
 		return CutOff
 	}
 	return ""
@@ -218,6 +228,22 @@ func (p *Placer) silence(w *worker, quorum int) Finding {
 func (p *Placer) replaced(lost *worker) bool {
 	address := lost.identity.GetAddress()
 	return address != "" && slices.ContainsFunc(p.workers, func(w *worker) bool { return w.identity.GetAddress() == address && w.alive() })
+}
+
+// othersCanCarry reports whether the workers that are in no doubt have the seats
+// and the forwarding capacity for the whole fleet's rooms.
+func (p *Placer) othersCanCarry() bool {
+	var taken, seats int
+	var load, limit float64
+	for _, w := range p.workers {
+		if w.failed == "" {
+			taken, load = taken+w.taken(), load+w.load
+		}
+		if w.alive() && !w.draining() && p.trusted(w) {
+			seats, limit = seats+w.capacity(), limit+maxLoad
+		}
+	}
+	return seats > 0 && taken <= seats && load <= limit
 }
 
 func (p *Placer) votes(w *worker) (votes int) {

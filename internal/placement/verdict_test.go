@@ -116,9 +116,37 @@ func TestMassFailureMovesWhatGatewaysLostToo(t *testing.T) {
 		m.unlinked = i < 6
 	}
 	f.expectWithin(f.emptied(f.members[:6]...), FailAfter, FailAfter+TickEvery)
-	f.run(time.Minute)
+	f.run(partitionAfter - FailAfter - 5*TickEvery)
 	if len(f.verdicts) != 6 || len(f.moves) != 30 {
 		t.Errorf("%d verdicts and %d moves", len(f.verdicts), len(f.moves))
+	}
+	// The rest have lost only the store, and for too long to be a blip.
+	f.expectWithin(f.emptied(f.members[:12]...), 5*TickEvery, 6*TickEvery)
+	f.run(time.Minute)
+	if len(f.verdicts) != 12 || len(f.moves) != 60 {
+		t.Errorf("%d verdicts and %d moves", len(f.verdicts), len(f.moves))
+	}
+}
+
+func TestLongPartitionDoesNotOverloadTheRest(t *testing.T) {
+	for name, c := range map[string]struct {
+		size int
+		cost float32
+	}{"seats": {testCapacity / 20, 0}, "load": {5, 0.01}} {
+		t.Run(name, func(t *testing.T) {
+			f := newFleet(t, 10)
+			for _, m := range f.members {
+				m.cost = c.cost
+			}
+			f.populate(100, c.size)
+			f.run(5 * loadMemory)
+			f.moves = nil
+			for _, m := range f.members[:6] {
+				m.cutOff(true)
+			}
+			f.run(time.Minute)
+			f.expectCalm()
+		})
 	}
 }
 
@@ -277,7 +305,7 @@ func TestPanicsBackOff(t *testing.T) {
 			if last >= 0 && f.moves[last].Room == "room-0" && f.moves[last].at.Equal(f.time) {
 				return true
 			}
-			f.Release("room-0", true) // Its owner repeats this until it is answered.
+			f.Release(f.time, "room-0", true) // Its owner repeats this until it is answered.
 			return false
 		})-TickEvery)
 	}

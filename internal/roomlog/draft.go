@@ -36,8 +36,11 @@ type Draft struct {
 	// Header starts as the table's. The caller may change Shard, Shards and Draining.
 	Header Header
 
-	table   *Table
-	heads   map[string]head
+	table *Table
+	heads map[string]head
+	// sealed holds the heads of the last batch, from when it has ended until the table has it.
+	sealed  map[string]head
+	ended   bool
 	ops     []byte
 	records []byte
 }
@@ -64,12 +67,23 @@ func Fence(t *Table, era uint32, time int64) []byte {
 }
 
 // NewDraft returns a draft for the batches of a table.
-func NewDraft(t *Table) *Draft { return &Draft{table: t, heads: map[string]head{}} }
+func NewDraft(t *Table) *Draft {
+	return &Draft{table: t, heads: map[string]head{}, sealed: map[string]head{}}
+}
 
-// Begin starts a batch. The previous one must have been applied or abandoned.
+// Begin starts a batch, with any writes made since Batch. The previous one must
+// have been applied, or else abandoned with no such writes.
 func (d *Draft) Begin(time int64) {
 	d.Header = d.table.header
 	d.Header.Time = max(time, d.Header.Time+1)
+	if !d.ended {
+		d.reset()
+	}
+	d.ended = false
+	clear(d.sealed)
+}
+
+func (d *Draft) reset() {
 	d.ops = d.ops[:0]
 	clear(d.heads)
 }
@@ -77,8 +91,14 @@ func (d *Draft) Begin(time int64) {
 // Size returns the bytes of the batch's operations so far.
 func (d *Draft) Size() int { return len(d.ops) }
 
-// Batch returns the finished batch.
-func (d *Draft) Batch() []byte { return append(d.Header.appendTo(nil), d.ops...) }
+// Batch ends the batch and returns it. Append and Snapshot may start on the next
+// at once, as if this one had committed. The other writes wait for Begin.
+func (d *Draft) Batch() []byte {
+	batch := append(d.Header.appendTo(nil), d.ops...)
+	d.heads, d.sealed, d.ended = d.sealed, d.heads, true
+	d.reset()
+	return batch
+}
 
 // Traits returns a room's traits, and whether the room exists.
 func (d *Draft) Traits(room string) (Traits, bool) {
@@ -150,6 +170,9 @@ func (d *Draft) Snapshot(w Writer, position uint64, state []byte, keepFrom uint6
 	case len(state) > MaxRoomSize/2:
 		return ErrTooLarge
 	case len(state)+h.recordsSize > MaxRoomSize*3/4:
+		if position < h.end && len(state)+h.recordsSize-d.table.rooms[w.Room].sizeThrough(position) > MaxRoomSize {
+			return ErrTooLarge
+		}
 		keepFrom = position + 1 // History gives way before the room does.
 	}
 	d.putSnapshot(w.Room, h, position, state, min(keepFrom, position+1))
@@ -205,6 +228,9 @@ func (d *Draft) op(kind uint64, room string, h head) {
 
 func (d *Draft) head(name string) head {
 	if h, ok := d.heads[name]; ok {
+		return h
+	}
+	if h, ok := d.sealed[name]; ok {
 		return h
 	}
 	r := d.table.rooms[name]

@@ -75,6 +75,14 @@ func (r *Room) Log(from uint64, withSnapshot bool) *logpb.Log {
 
 func (r *Room) size() int { return len(r.snapshot) + len(r.records) }
 
+// sizeThrough returns the bytes of the records up to a position. The room may be nil.
+func (r *Room) sizeThrough(position uint64) int {
+	if r == nil || position < r.first {
+		return 0
+	}
+	return len(r.records) - len(r.from(min(position, r.End)+1))
+}
+
 // since returns the time of the oldest batch that a reload needs for this room.
 func (r *Room) since() int64 {
 	since := int64(math.MaxInt64)

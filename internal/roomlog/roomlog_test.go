@@ -181,6 +181,21 @@ func TestRoomSizeIsBounded(t *testing.T) {
 	s.expect(s.add(w, 4, third), nil)
 }
 
+// A room over the limit could not be copied forward, and each attempt would end a term.
+func TestSnapshotThatCoversLittleCannotOverfillARoom(t *testing.T) {
+	s := newShard(t)
+	w := s.claim("r", 7)
+	most := strings.Repeat("x", MaxRoomSize*9/10)
+	s.expect(s.add(w, 2, most), nil)
+	s.commit()
+	state := make([]byte, MaxRoomSize/2)
+	s.expect(s.Snapshot(w, 1, state, 1), ErrTooLarge)
+	s.expect(s.Snapshot(w, 2, state, 1), nil)
+	if s.commit(); s.table.Size() != len(state) {
+		t.Errorf("the room takes %d bytes", s.table.Size())
+	}
+}
+
 // Whatever happens, a node that starts from the horizon must end up with the same rooms.
 func TestReplayFromTheHorizon(t *testing.T) {
 	for seed := range uint64(30) {

@@ -22,9 +22,10 @@ type shard struct {
 	// pulsed is when the last Pulse came, counted from started; 0 before the first.
 	pulsed atomic.Int64
 
-	// delivery orders the callbacks, and guards term.
+	// delivery orders the callbacks, and guards term and furthest.
 	delivery sync.Mutex
 	term     uint64
+	furthest *clusterpb.Pulse
 
 	// mu guards the calls. The leader changes under it, so that each call is
 	// sent once to each leader.
@@ -67,7 +68,7 @@ func (s *shard) receive(from *link.Conn, m *clusterpb.FromStore) {
 		// A reply follows a fenced commit, so it holds even if its sender has been deposed since.
 		s.answer(kind.Reply)
 	case *clusterpb.FromStore_Pulse:
-		s.pulse(from, kind.Pulse.GetTerm())
+		s.pulse(from, kind.Pulse)
 	default:
 		s.delivery.Lock()
 		defer s.delivery.Unlock()
@@ -77,9 +78,13 @@ func (s *shard) receive(from *link.Conn, m *clusterpb.FromStore) {
 	}
 }
 
-func (s *shard) pulse(from *link.Conn, term uint64) {
+func (s *shard) pulse(from *link.Conn, pulse *clusterpb.Pulse) {
 	s.delivery.Lock()
 	defer s.delivery.Unlock()
+	term, earlier := pulse.GetTerm(), s.furthest
+	if pulse.GetProgress() > earlier.GetProgress() {
+		s.furthest = pulse
+	}
 	// A lower term is a straggler from a deposed leader, unless the higher one
 	// has gone quiet: then the store may have been founded again.
 	if term < s.term && s.available() {
@@ -90,6 +95,9 @@ func (s *shard) pulse(from *link.Conn, term uint64) {
 		return
 	}
 	s.term = term
+	if earlier != nil {
+		from.Send(&clusterpb.ToStore{Kind: &clusterpb.ToStore_LastPulse{LastPulse: earlier}})
+	}
 	s.mu.Lock()
 	s.leader.Store(from)
 	for _, c := range s.calls {

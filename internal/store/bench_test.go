@@ -73,7 +73,7 @@ func usage(b *testing.B, c *cluster.Cluster, leader string) (leading, following 
 	return leading, following, resident
 }
 
-func metric(b *testing.B, p *cluster.Process, name string) float64 {
+func metric(b testing.TB, p *cluster.Process, name string) float64 {
 	request, _ := http.NewRequestWithContext(b.Context(), http.MethodGet, "http://"+p.Ops.String()+"/metrics", nil)
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {

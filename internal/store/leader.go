@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,8 +20,8 @@ const (
 	// takeover does not wait for it.
 	commitEvery = 5 * time.Millisecond
 	pulseEvery  = 100 * time.Millisecond
-	// handOverLimit bounds an attempt to pass the lead to another node.
-	handOverLimit = time.Second
+	// handOverEvery spaces attempts to pass the lead to another node.
+	handOverEvery = time.Second
 )
 
 // leader is a replica during one term.
@@ -36,6 +35,10 @@ type leader struct {
 	alarmed bool
 	// writes are taken from the queue, and wait for a batch with space.
 	writes []request
+	// ahead means that the next batch has writes already.
+	ahead bool
+	// forgot means that a peer has heard of a commit that this log lacks.
+	forgot bool
 
 	// errands are the etcd calls that must not hold up commits. One runs at a time.
 	errands  sync.WaitGroup
@@ -66,8 +69,11 @@ func (r *replica) lead(ctx context.Context) error {
 	for {
 		began := time.Now()
 		batch := l.prepare(began)
+		if l.forgot {
+			return l.startEra(ctx)
+		}
 		if batch != nil {
-			if err := r.ledger.Append(ctx, batch); err != nil {
+			if err := l.commitAndWorkAhead(ctx, batch); err != nil {
 				slog.Warn("a commit failed, which ends the term", "term", l.number, "leading", r.leading(), "error", err)
 				return nil
 			}
@@ -113,8 +119,8 @@ func (l *leader) fence(ctx context.Context) error {
 		now := time.Now()
 		l.clock.consult(now)
 		previous := l.table.Header().Time
-		batch := roomlog.Fence(l.table, l.member.Era(), l.clock.at(now))
-		switch err := l.ledger.Append(ctx, batch); {
+		batch := roomlog.Fence(l.table, max(l.member.Era(), l.table.Header().Era), l.clock.at(now))
+		switch err := l.commit(ctx, batch); {
 		case errors.Is(err, ledger.ErrFenced):
 			continue
 		case err != nil:
@@ -130,9 +136,9 @@ func (l *leader) fence(ctx context.Context) error {
 			cfg.Outage = now.Sub(l.clock.when(previous))
 		}
 		l.term = lead.New(now, l.table, cfg)
-		l.number = uint64(l.member.Era())<<32 + uint64(l.ledger.Revision())
+		l.number = l.progress()
 		terms.Inc()
-		slog.Info("leading", "term", l.number, "era", l.member.Era(), "rooms", l.table.Len(), "since_last_commit", cfg.Outage, "took", time.Since(began))
+		slog.Info("leading", "term", l.number, "era", l.table.Header().Era, "rooms", l.table.Len(), "since_last_commit", cfg.Outage, "took", time.Since(began))
 		return nil
 	}
 }
@@ -151,12 +157,14 @@ func (l *leader) await(ctx context.Context, until time.Time, work <-chan struct{
 }
 
 // busy reports whether there is work that nothing will signal again.
-func (l *leader) busy() bool { return len(l.writes) > 0 || l.alarmed || len(l.testimony.unheard) > 0 }
+func (l *leader) busy() bool {
+	return len(l.writes) > 0 || l.ahead || l.alarmed || len(l.testimony.unheard) > 0
+}
 
 // prepare runs a round up to its commit, and returns nil if it needs none.
 func (l *leader) prepare(now time.Time) []byte {
 	l.chores(now)
-	l.alarmed = false
+	l.alarmed, l.ahead = false, false
 	l.term.Begin(now, l.clock.at(now))
 	l.testimony.deliver(func(witness string, t *clusterpb.Testimony) {
 		if witness != l.cfg.Member.Name {
@@ -168,7 +176,11 @@ func (l *leader) prepare(now time.Time) []byte {
 		l.handleWrites()
 	}
 	for _, call := range l.links.calls.take() {
-		l.term.Handle(call.from, call.message)
+		if heard := call.message.GetLastPulse(); heard != nil {
+			l.forgot = l.forgot || l.lacks(heard)
+		} else {
+			l.term.Handle(call.from, call.message)
+		}
 	}
 	if l.links.newcomer.Swap(false) {
 		l.nextPulse = now
@@ -187,6 +199,27 @@ func (l *leader) handleWrites() bool {
 	return len(l.writes) == 0
 }
 
+// commitAndWorkAhead checks writes for the next batch while etcd commits this
+// one. The two take about as long, so a leader that is behind catches up far sooner.
+func (l *leader) commitAndWorkAhead(ctx context.Context, batch []byte) error {
+	var working sync.WaitGroup
+	var over atomic.Bool
+	defer working.Wait()
+	defer over.Store(true)
+	working.Go(func() {
+		for ; !over.Load() && !l.term.Full(); l.writes = l.writes[1:] {
+			if len(l.writes) == 0 {
+				l.writes = l.links.writes.take()
+			}
+			if len(l.writes) == 0 || !l.term.HandleAhead(l.writes[0].from, l.writes[0].message) {
+				return
+			}
+			l.ahead = true
+		}
+	})
+	return l.commit(ctx, batch)
+}
+
 // finish completes a round whose batch is committed.
 func (l *leader) finish(began time.Time, batch []byte) error {
 	var acknowledging sync.WaitGroup
@@ -200,7 +233,7 @@ func (l *leader) finish(began time.Time, batch []byte) error {
 	report := l.term.Conclude(l.clock.at(committed))
 	if !began.Before(l.nextPulse) {
 		l.nextPulse = began.Add(pulseEvery)
-		l.links.broadcast(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Pulse{Pulse: &clusterpb.Pulse{Term: l.number}}})
+		l.links.broadcast(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Pulse{Pulse: &clusterpb.Pulse{Term: l.number, Progress: l.progress()}}})
 		recordCensus(l.term.Placer.Census())
 	}
 	recordRound(&report, len(batch), committed.Sub(began), time.Since(committed))
@@ -237,17 +270,10 @@ func (l *leader) trim(ctx context.Context, revision int64) {
 
 // handOver passes the lead to another voter, because the workers cannot reach this one.
 func (l *leader) handOver(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, handOverLimit)
+	ctx, cancel := context.WithTimeout(ctx, handOverEvery)
 	defer cancel()
-	members := l.server.Cluster().Members()
-	rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
-	for _, other := range members {
-		if other.ID != l.server.MemberID() && !other.IsLearner {
-			slog.Warn("most workers cannot reach this leader, so it hands over", "to", other.Name)
-			_ = l.server.MoveLeader(ctx, uint64(l.server.MemberID()), uint64(other.ID)) // If it fails, the cause remains and it is tried again.
-			break
-		}
-	}
+	slog.Warn("most workers cannot reach this leader, so it hands over")
+	l.member.HandOver(ctx)
 	<-ctx.Done()
 }
 

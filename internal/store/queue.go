@@ -53,6 +53,9 @@ func (q *queue) take() []request {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	requests := q.requests
+	if len(requests) == 0 {
+		return nil
+	}
 	q.requests = make([]request, 0, len(requests))
 	if q.taken != nil {
 		close(q.taken)

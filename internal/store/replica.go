@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/server/v3/etcdserver"
@@ -18,9 +19,12 @@ import (
 const (
 	// choresEvery is how often the table is shown to the witness, the links and the metrics.
 	choresEvery = 100 * time.Millisecond
-	// trimStep is how many revisions one compaction drops: a third of a second's
-	// worth at peak, since etcd holds up commits while it deletes.
-	trimStep = 128
+	// trimStep is how many revisions one compaction drops. Each also reads the
+	// last batch under every key of the ledger, which a smaller step would repeat more often.
+	trimStep = 256
+	// stuckAfter is how many pulses a leader may miss: few enough that its heir
+	// serves before anybody is refused. It is a count so that a pause is no part of it.
+	stuckAfter = 4
 )
 
 // replica keeps a table up to date for one run of the member. One goroutine
@@ -34,6 +38,8 @@ type replica struct {
 	// milestones are the batches that the ledger may later be trimmed to, oldest first.
 	milestones []milestone
 	nextChores time.Time
+	// commits counts this node's own, for the watchdog.
+	commits atomic.Uint64
 }
 
 type milestone struct{ revision, time int64 }
@@ -44,17 +50,21 @@ func newReplica(n *node, m *member.Member) *replica {
 
 // run returns nil when ctx ends, and an error if the stored log cannot be used.
 func (r *replica) run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var background sync.WaitGroup
+	defer background.Wait()
+	defer cancel()
+	background.Go(func() { r.watchdog(ctx) })
+	if r.cfg.beforeLoad != nil {
+		r.cfg.beforeLoad(r)
+	}
+
 	began := time.Now()
 	if _, err := r.catchUp(ctx); err != nil {
 		return err
 	}
 	slog.Info("loaded the room logs", "rooms", r.table.Len(), "bytes", r.table.Size(), "took", time.Since(began))
 	r.ready.Store(true)
-
-	ctx, cancel := context.WithCancel(ctx)
-	var background sync.WaitGroup
-	defer background.Wait()
-	defer cancel()
 	background.Go(func() { r.testify(ctx) })
 
 	ticker := time.NewTicker(placement.RestEvery)
@@ -81,25 +91,57 @@ func (r *replica) run(ctx context.Context) error {
 	return nil
 }
 
+// watchdog passes the lead on when this node has it and commits nothing, because
+// it is still loading the rooms or its database is stuck on the disk. Raft would
+// leave it there: its heartbeats depend on neither.
+func (r *replica) watchdog(ctx context.Context) {
+	var commits uint64
+	for idle := 0; ; {
+		select {
+		case <-time.After(pulseEvery):
+		case <-ctx.Done():
+			return
+		}
+		if now := r.commits.Load(); now != commits || !r.leading() {
+			commits, idle = now, 0
+		} else if idle++; idle == stuckAfter && len(r.cfg.Member.Peers) > 1 {
+			slog.Warn("this node leads but is not committing, so it hands over")
+			r.member.HandOver(ctx)
+			idle = 0
+		}
+	}
+}
+
+// commit appends a batch to the ledger. The caller applies it.
+func (r *replica) commit(ctx context.Context, batch []byte) error {
+	err := r.ledger.Append(ctx, batch)
+	if err == nil {
+		r.commits.Add(1)
+	}
+	return err
+}
+
 func (r *replica) leading() bool { return r.server.Leader() == r.server.MemberID() }
 
 // catchUp applies the batches that this node has, and reports whether there were any.
+// The table outlives a term's ctx, so it takes whatever the ledger has moved
+// past, even if ctx ended during the read.
 func (r *replica) catchUp(ctx context.Context) (applied bool, err error) {
 	for {
 		batch, err := r.ledger.Next(ctx)
 		switch {
-		case ctx.Err() != nil:
-			return applied, nil
 		case errors.Is(err, ledger.ErrTrimmed):
 			slog.Warn("this node fell behind the oldest batch kept, and loads the room logs again")
 			r.table, r.milestones = roomlog.NewTable(), nil
-		case err != nil || batch == nil:
-			return applied, err
-		default:
+		case batch != nil:
 			if err := r.apply(batch); err != nil {
 				return applied, err
 			}
 			applied = true
+		case ctx.Err() != nil:
+			return applied, nil
+		default:
+			return applied, err
 		}
 	}
 }

@@ -8,10 +8,13 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/hugepage"
 	"github.com/lanternwork/lantern/internal/link"
 	"github.com/lanternwork/lantern/internal/ops"
 	"github.com/lanternwork/lantern/internal/store/member"
@@ -31,6 +34,18 @@ type Config struct {
 
 	// retention is for tests, which cannot wait for the default.
 	retention time.Duration
+	// beforeLoad lets tests hold up a node that has just got its vote.
+	beforeLoad func(*replica)
+}
+
+// TuneHeap suits the process's heap to a store node. The heap is mostly room
+// logs, which hold no pointers, so collecting more often costs little. What costs
+// is touching a page for the first time, and reaching a different one for each change.
+func TuneHeap() {
+	hugepage.Prefer(2 << 30)
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(50)
+	}
 }
 
 // node is what outlives one run of the etcd member.

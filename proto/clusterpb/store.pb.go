@@ -143,6 +143,7 @@ type ToStore struct {
 	//	*ToStore_Append
 	//	*ToStore_Snapshot
 	//	*ToStore_Release
+	//	*ToStore_LastPulse
 	//	*ToStore_Locate
 	//	*ToStore_Read
 	//	*ToStore_Inspect
@@ -259,6 +260,15 @@ func (x *ToStore) GetRelease() *Release {
 	return nil
 }
 
+func (x *ToStore) GetLastPulse() *Pulse {
+	if x != nil {
+		if x, ok := x.Kind.(*ToStore_LastPulse); ok {
+			return x.LastPulse
+		}
+	}
+	return nil
+}
+
 func (x *ToStore) GetLocate() *Locate {
 	if x != nil {
 		if x, ok := x.Kind.(*ToStore_Locate); ok {
@@ -329,6 +339,12 @@ type ToStore_Release struct {
 	Release *Release `protobuf:"bytes,8,opt,name=release,proto3,oneof"`
 }
 
+type ToStore_LastPulse struct {
+	// The furthest Pulse that the sender had heard before this term or link. It
+	// precedes the Sync, and shows up a store whose disks have gone back in time.
+	LastPulse *Pulse `protobuf:"bytes,13,opt,name=last_pulse,json=lastPulse,proto3,oneof"`
+}
+
 type ToStore_Locate struct {
 	// Calls, to the leader.
 	Locate *Locate `protobuf:"bytes,9,opt,name=locate,proto3,oneof"`
@@ -359,6 +375,8 @@ func (*ToStore_Append) isToStore_Kind() {}
 func (*ToStore_Snapshot) isToStore_Kind() {}
 
 func (*ToStore_Release) isToStore_Kind() {}
+
+func (*ToStore_LastPulse) isToStore_Kind() {}
 
 func (*ToStore_Locate) isToStore_Kind() {}
 
@@ -820,7 +838,9 @@ func (x *Sighting) GetClientsLost() uint32 {
 type Pulse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Rises with each fence.
-	Term          uint64 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Term uint64 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	// Equals the term at its fence, and rises with each commit.
+	Progress      uint64 `protobuf:"varint,2,opt,name=progress,proto3" json:"progress,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -858,6 +878,13 @@ func (*Pulse) Descriptor() ([]byte, []int) {
 func (x *Pulse) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
+	}
+	return 0
+}
+
+func (x *Pulse) GetProgress() uint64 {
+	if x != nil {
+		return x.Progress
 	}
 	return 0
 }
@@ -2275,7 +2302,7 @@ var File_clusterpb_store_proto protoreflect.FileDescriptor
 
 const file_clusterpb_store_proto_rawDesc = "" +
 	"\n" +
-	"\x15clusterpb/store.proto\x12\x0flantern.cluster\x1a\x12logpb/record.proto\"\xdf\x04\n" +
+	"\x15clusterpb/store.proto\x12\x0flantern.cluster\x1a\x12logpb/record.proto\"\x98\x05\n" +
 	"\aToStore\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x12.\n" +
 	"\x05hello\x18\x02 \x01(\v2\x16.lantern.cluster.HelloH\x00R\x05hello\x12:\n" +
@@ -2284,7 +2311,9 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x04sync\x18\x05 \x01(\v2\x15.lantern.cluster.SyncH\x00R\x04sync\x121\n" +
 	"\x06append\x18\x06 \x01(\v2\x17.lantern.cluster.AppendH\x00R\x06append\x127\n" +
 	"\bsnapshot\x18\a \x01(\v2\x19.lantern.cluster.SnapshotH\x00R\bsnapshot\x124\n" +
-	"\arelease\x18\b \x01(\v2\x18.lantern.cluster.ReleaseH\x00R\arelease\x121\n" +
+	"\arelease\x18\b \x01(\v2\x18.lantern.cluster.ReleaseH\x00R\arelease\x127\n" +
+	"\n" +
+	"last_pulse\x18\r \x01(\v2\x16.lantern.cluster.PulseH\x00R\tlastPulse\x121\n" +
 	"\x06locate\x18\t \x01(\v2\x17.lantern.cluster.LocateH\x00R\x06locate\x12+\n" +
 	"\x04read\x18\n" +
 	" \x01(\v2\x15.lantern.cluster.ReadH\x00R\x04read\x124\n" +
@@ -2321,9 +2350,10 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x06worker\x18\x01 \x01(\x06R\x06worker\x12\x1b\n" +
 	"\tlink_lost\x18\x02 \x01(\bR\blinkLost\x12\x18\n" +
 	"\aclients\x18\x03 \x01(\rR\aclients\x12!\n" +
-	"\fclients_lost\x18\x04 \x01(\rR\vclientsLost\"\x1b\n" +
+	"\fclients_lost\x18\x04 \x01(\rR\vclientsLost\"7\n" +
 	"\x05Pulse\x12\x12\n" +
-	"\x04term\x18\x01 \x01(\x04R\x04term\"<\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1a\n" +
+	"\bprogress\x18\x02 \x01(\x04R\bprogress\"<\n" +
 	"\x04Sync\x124\n" +
 	"\bholdings\x18\x01 \x03(\v2\x18.lantern.cluster.HoldingR\bholdings\"3\n" +
 	"\aHolding\x12\x12\n" +
@@ -2488,40 +2518,41 @@ var file_clusterpb_store_proto_depIdxs = []int32{
 	13, // 4: lantern.cluster.ToStore.append:type_name -> lantern.cluster.Append
 	16, // 5: lantern.cluster.ToStore.snapshot:type_name -> lantern.cluster.Snapshot
 	17, // 6: lantern.cluster.ToStore.release:type_name -> lantern.cluster.Release
-	20, // 7: lantern.cluster.ToStore.locate:type_name -> lantern.cluster.Locate
-	21, // 8: lantern.cluster.ToStore.read:type_name -> lantern.cluster.Read
-	22, // 9: lantern.cluster.ToStore.inspect:type_name -> lantern.cluster.Inspect
-	23, // 10: lantern.cluster.ToStore.drain:type_name -> lantern.cluster.Drain
-	7,  // 11: lantern.cluster.FromStore.pulse:type_name -> lantern.cluster.Pulse
-	11, // 12: lantern.cluster.FromStore.assign:type_name -> lantern.cluster.Assign
-	12, // 13: lantern.cluster.FromStore.revoke:type_name -> lantern.cluster.Revoke
-	14, // 14: lantern.cluster.FromStore.acks:type_name -> lantern.cluster.Acks
-	18, // 15: lantern.cluster.FromStore.directory:type_name -> lantern.cluster.Directory
-	24, // 16: lantern.cluster.FromStore.reply:type_name -> lantern.cluster.Reply
-	10, // 17: lantern.cluster.FromStore.synced:type_name -> lantern.cluster.Synced
-	30, // 18: lantern.cluster.Hello.worker:type_name -> lantern.log.Worker
-	9,  // 19: lantern.cluster.Sync.holdings:type_name -> lantern.cluster.Holding
-	31, // 20: lantern.cluster.Assign.log:type_name -> lantern.log.Log
-	32, // 21: lantern.cluster.Revoke.claim:type_name -> lantern.log.Claim
-	15, // 22: lantern.cluster.Acks.acks:type_name -> lantern.cluster.Ack
-	0,  // 23: lantern.cluster.Release.reason:type_name -> lantern.cluster.Release.Reason
-	30, // 24: lantern.cluster.Directory.workers:type_name -> lantern.log.Worker
-	19, // 25: lantern.cluster.Directory.rooms:type_name -> lantern.cluster.Ownership
-	1,  // 26: lantern.cluster.Reply.failure:type_name -> lantern.cluster.Reply.Failure
-	32, // 27: lantern.cluster.Reply.claim:type_name -> lantern.log.Claim
-	31, // 28: lantern.cluster.Reply.log:type_name -> lantern.log.Log
-	25, // 29: lantern.cluster.Reply.shard:type_name -> lantern.cluster.Shard
-	26, // 30: lantern.cluster.Shard.workers:type_name -> lantern.cluster.WorkerStatus
-	27, // 31: lantern.cluster.Shard.rooms:type_name -> lantern.cluster.RoomStatus
-	29, // 32: lantern.cluster.Shard.nodes:type_name -> lantern.cluster.NodeStatus
-	4,  // 33: lantern.cluster.WorkerStatus.hello:type_name -> lantern.cluster.Hello
-	5,  // 34: lantern.cluster.WorkerStatus.heartbeat:type_name -> lantern.cluster.Heartbeat
-	32, // 35: lantern.cluster.RoomStatus.claim:type_name -> lantern.log.Claim
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	7,  // 7: lantern.cluster.ToStore.last_pulse:type_name -> lantern.cluster.Pulse
+	20, // 8: lantern.cluster.ToStore.locate:type_name -> lantern.cluster.Locate
+	21, // 9: lantern.cluster.ToStore.read:type_name -> lantern.cluster.Read
+	22, // 10: lantern.cluster.ToStore.inspect:type_name -> lantern.cluster.Inspect
+	23, // 11: lantern.cluster.ToStore.drain:type_name -> lantern.cluster.Drain
+	7,  // 12: lantern.cluster.FromStore.pulse:type_name -> lantern.cluster.Pulse
+	11, // 13: lantern.cluster.FromStore.assign:type_name -> lantern.cluster.Assign
+	12, // 14: lantern.cluster.FromStore.revoke:type_name -> lantern.cluster.Revoke
+	14, // 15: lantern.cluster.FromStore.acks:type_name -> lantern.cluster.Acks
+	18, // 16: lantern.cluster.FromStore.directory:type_name -> lantern.cluster.Directory
+	24, // 17: lantern.cluster.FromStore.reply:type_name -> lantern.cluster.Reply
+	10, // 18: lantern.cluster.FromStore.synced:type_name -> lantern.cluster.Synced
+	30, // 19: lantern.cluster.Hello.worker:type_name -> lantern.log.Worker
+	9,  // 20: lantern.cluster.Sync.holdings:type_name -> lantern.cluster.Holding
+	31, // 21: lantern.cluster.Assign.log:type_name -> lantern.log.Log
+	32, // 22: lantern.cluster.Revoke.claim:type_name -> lantern.log.Claim
+	15, // 23: lantern.cluster.Acks.acks:type_name -> lantern.cluster.Ack
+	0,  // 24: lantern.cluster.Release.reason:type_name -> lantern.cluster.Release.Reason
+	30, // 25: lantern.cluster.Directory.workers:type_name -> lantern.log.Worker
+	19, // 26: lantern.cluster.Directory.rooms:type_name -> lantern.cluster.Ownership
+	1,  // 27: lantern.cluster.Reply.failure:type_name -> lantern.cluster.Reply.Failure
+	32, // 28: lantern.cluster.Reply.claim:type_name -> lantern.log.Claim
+	31, // 29: lantern.cluster.Reply.log:type_name -> lantern.log.Log
+	25, // 30: lantern.cluster.Reply.shard:type_name -> lantern.cluster.Shard
+	26, // 31: lantern.cluster.Shard.workers:type_name -> lantern.cluster.WorkerStatus
+	27, // 32: lantern.cluster.Shard.rooms:type_name -> lantern.cluster.RoomStatus
+	29, // 33: lantern.cluster.Shard.nodes:type_name -> lantern.cluster.NodeStatus
+	4,  // 34: lantern.cluster.WorkerStatus.hello:type_name -> lantern.cluster.Hello
+	5,  // 35: lantern.cluster.WorkerStatus.heartbeat:type_name -> lantern.cluster.Heartbeat
+	32, // 36: lantern.cluster.RoomStatus.claim:type_name -> lantern.log.Claim
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_store_proto_init() }
@@ -2537,6 +2568,7 @@ func file_clusterpb_store_proto_init() {
 		(*ToStore_Append)(nil),
 		(*ToStore_Snapshot)(nil),
 		(*ToStore_Release)(nil),
+		(*ToStore_LastPulse)(nil),
 		(*ToStore_Locate)(nil),
 		(*ToStore_Read)(nil),
 		(*ToStore_Inspect)(nil),

@@ -55,7 +55,7 @@ func (t *Term) create(from *Peer, l *clusterpb.Locate) bool {
 
 func (t *Term) answer(clock int64) {
 	var whole *clusterpb.FromStore
-	for _, c := range t.round.calls {
+	for _, c := range t.sealed.calls {
 		sync := c.request.GetSync()
 		switch {
 		case sync == nil:

@@ -12,7 +12,7 @@ import (
 // announce tells everyone of the round's claims. Peers that have not sent their
 // Sync yet learn of them from its answer.
 func (t *Term) announce(clock int64) {
-	r := &t.round
+	r := &t.sealed
 	news := &clusterpb.Directory{Workers: r.Listed, WorkersGone: r.Unlisted, Rooms: r.deleted}
 	for _, move := range r.Moves {
 		news.Rooms = append(news.Rooms, ownership(t.table.Room(move.Room)))

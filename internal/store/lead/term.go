@@ -3,6 +3,8 @@
 // the caller has committed the batch, Acknowledge and Conclude. Only those two
 // send anything, so every answer, refusals and reads included, follows a fenced
 // commit. A commit that fails ends the Term.
+//
+// While a batch commits, HandleAhead may start on the next round.
 package lead
 
 import (
@@ -71,7 +73,10 @@ type Term struct {
 	workers  map[uint64]*Peer
 	gateways []*Peer
 
-	round round
+	// round is being filled, and sealed is being committed.
+	round, sealed round
+	// acksOf finds a writer in round.acks.
+	acksOf map[*Peer]int
 
 	horizon                 int64
 	stale                   []string
@@ -82,7 +87,6 @@ type Term struct {
 type round struct {
 	Report
 	acks    []pendingAcks
-	acksOf  map[*Peer]int
 	revokes []revoke
 	deleted []*clusterpb.Ownership
 	calls   []call
@@ -106,7 +110,7 @@ func New(now time.Time, table *roomlog.Table, cfg Config) *Term {
 		table:   table,
 		draft:   roomlog.NewDraft(table),
 		workers: map[uint64]*Peer{},
-		round:   round{acksOf: map[*Peer]int{}},
+		acksOf:  map[*Peer]int{},
 		// The first moments of a term belong to the rooms that lost their owner.
 		nextSurvey: now.Add(surveyEvery),
 	}
@@ -118,28 +122,28 @@ func (t *Term) Horizon() int64 { return t.horizon }
 // Rest returns how long after this round's Begin the next can wait, if no news comes.
 func (t *Term) Rest() time.Duration {
 	if len(t.stale) > 0 {
-		return min(t.round.Rest, rewriteEvery)
+		return min(t.sealed.Rest, rewriteEvery)
 	}
-	return t.round.Rest
+	return t.sealed.Rest
 }
 
 // Begin starts a round. Clock is the shard's clock.
 func (t *Term) Begin(now time.Time, clock int64) {
 	t.now = now
 	t.draft.Begin(clock)
-	clear(t.round.acksOf)
-	t.round = round{acksOf: t.round.acksOf}
 
 	if len(t.stale) == 0 && !now.Before(t.nextSurvey) {
 		t.nextSurvey = now.Add(surveyEvery)
 		t.horizon, t.stale = t.table.Survey(clock - t.cfg.Retention.Microseconds())
 	}
 	if len(t.stale) > 0 && !now.Before(t.nextRewrite) {
-		for len(t.stale) > 0 && t.draft.Size() < rewriteSize {
+		// A batch has space for one largest room, and a write handled ahead may be that.
+		before := t.draft.Size()
+		for len(t.stale) > 0 && t.draft.Size() < before+rewriteSize && before < 8*fullBatch {
 			t.draft.Rewrite(t.stale[0])
 			t.stale = t.stale[1:]
 		}
-		t.nextRewrite = now.Add(rewriteEvery * time.Duration(t.draft.Size()) / rewriteSize)
+		t.nextRewrite = now.Add(rewriteEvery * time.Duration(t.draft.Size()-before) / rewriteSize)
 	}
 }
 
@@ -164,6 +168,16 @@ func (t *Term) Handle(from *Peer, m *clusterpb.ToStore) {
 	}
 }
 
+// HandleAhead takes a message between Seal and Acknowledge, for the next round,
+// and reports whether it could. Only writes that change no room's owner can.
+func (t *Term) HandleAhead(from *Peer, m *clusterpb.ToStore) bool {
+	if m.GetAppend() == nil && m.GetSnapshot() == nil {
+		return false
+	}
+	t.Handle(from, m)
+	return true
+}
+
 // Seal places rooms by the leader's view of the workers, and returns the
 // round's batch. If wanted is false, nobody waits for it, and the caller may
 // drop the round.
@@ -183,13 +197,16 @@ func (t *Term) Seal(view []placement.Observation) (batch []byte, wanted bool) {
 	}
 	t.draft.Header.Draining = t.Placer.Drained()
 	waiting := len(r.acks) + len(r.revokes) + len(r.calls) + len(r.Verdicts) + len(r.Listed) + len(r.Unlisted) + len(r.Quarantined) + len(r.Oversized)
-	return t.draft.Batch(), t.draft.Size() > 0 || waiting > 0
+	wanted = t.draft.Size() > 0 || waiting > 0
+	t.sealed, t.round = t.round, round{}
+	clear(t.acksOf)
+	return t.draft.Batch(), wanted
 }
 
 // Acknowledge tells writers that the round's batch is committed. It does not
 // use the table, so it may run while the batch is being applied.
 func (t *Term) Acknowledge() {
-	for _, pending := range t.round.acks {
+	for _, pending := range t.sealed.acks {
 		pending.to.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Acks{Acks: &clusterpb.Acks{Acks: pending.acks}}})
 	}
 }
@@ -198,7 +215,7 @@ func (t *Term) Acknowledge() {
 // It follows Acknowledge, so that an owner hears what it committed before it
 // hears that it is deposed. Clock is the shard's clock.
 func (t *Term) Conclude(clock int64) Report {
-	r := &t.round
+	r := &t.sealed
 	for _, revoke := range r.revokes {
 		t.sendRevoke(revoke)
 	}

@@ -23,6 +23,8 @@ type service struct {
 	term       *Term
 	view       []placement.Observation
 	transcript []string
+	// meanwhile runs while the next batch commits.
+	meanwhile func()
 }
 
 type recorder struct {
@@ -97,6 +99,10 @@ func (s *service) commit(want ...string) {
 	if len(s.transcript) > 0 {
 		s.Fatalf("sent before the commit: %q", s.transcript)
 	}
+	if s.meanwhile != nil {
+		s.meanwhile()
+		s.meanwhile = nil
+	}
 	if wanted {
 		s.term.Acknowledge()
 		if err := s.table.Apply(batch); err != nil {
@@ -131,8 +137,12 @@ func (s *service) locate(from *Peer, create bool) {
 }
 
 func (s *service) append(from *Peer, epoch, position uint64, entry []byte) {
+	s.term.Handle(from, appending(epoch, position, entry))
+}
+
+func appending(epoch, position uint64, entry []byte) *clusterpb.ToStore {
 	m := &clusterpb.Append{Room: "r", Epoch: epoch, Position: position, Entries: [][]byte{entry}}
-	s.term.Handle(from, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Append{Append: m}})
+	return &clusterpb.ToStore{Kind: &clusterpb.ToStore_Append{Append: m}}
 }
 
 func (s *service) release(from *Peer, epoch uint64, reason clusterpb.Release_Reason) {
@@ -222,6 +232,7 @@ func TestDeadGatewaysCannotBlockAVerdict(t *testing.T) {
 func TestOversizedRoomLosesItsEpoch(t *testing.T) {
 	s, w1, _, _ := withRoom(t)
 	s.append(w1, 1, 2, make([]byte, roomlog.MaxRoomSize))
+	s.commit() // It backs off, as after a panic.
 	s.commit("g: directory r=w1/2", "w1: revoke r/1 for w1/2", "w1: assign r w1/2 CAUSE_RELEASED, 2 records")
 }
 
@@ -248,4 +259,24 @@ func TestARoomThatNoWorkerCanRunGivesUpItsName(t *testing.T) {
 	s.commit("g: directory r=w0/1")
 	s.locate(g, true)
 	s.commit("g: directory -w1 r=w2/2", "w2: assign r w2/2 CAUSE_CREATED, 1 records", "g: reply w2/2")
+}
+
+func TestWritesHandledAheadFollowTheBatchAndWaitForTheirOwn(t *testing.T) {
+	s, w1, _, _ := withRoom(t)
+	s.append(w1, 1, 2, nil)
+	s.meanwhile = func() { s.term.HandleAhead(w1, appending(1, 3, nil)) }
+	s.commit("w1: ack r@2")
+	if end := s.table.Room("r").End; end != 2 {
+		t.Fatalf("the log ends at %d", end)
+	}
+
+	s.view[0].Silence = time.Second
+	s.meanwhile = func() {
+		s.term.HandleAhead(w1, appending(1, 4, nil))
+		if s.term.HandleAhead(w1, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Release{Release: &clusterpb.Release{}}}) {
+			t.Error("a release was handled ahead")
+		}
+	}
+	s.commit("w1: ack r@3", "g: directory -w1 r=w2/2", "w1: revoke r/1 for w2/2", "w2: assign r w2/2 CAUSE_FAILED, 4 records")
+	s.commit("w1: revoke r/1 for w2/2")
 }

@@ -34,10 +34,10 @@ func (t *Term) append(from *Peer, a *clusterpb.Append) {
 
 	r := &t.round
 	r.Entries += len(a.GetEntries())
-	i, ok := r.acksOf[from]
+	i, ok := t.acksOf[from]
 	if !ok {
 		i = len(r.acks)
-		r.acksOf[from], r.acks = i, append(r.acks, pendingAcks{to: from})
+		t.acksOf[from], r.acks = i, append(r.acks, pendingAcks{to: from})
 	}
 	end := a.GetPosition() + uint64(len(a.GetEntries())) - 1
 	r.acks[i].acks = append(r.acks[i].acks, &clusterpb.Ack{Room: w.Room, Epoch: w.Epoch, Position: end})
@@ -57,7 +57,7 @@ func (t *Term) release(from *Peer, r *clusterpb.Release) {
 		t.delete(w)
 	case t.draft.Holds(w):
 		// The next claim answers it.
-		t.Placer.Release(w.Room, r.GetReason() == clusterpb.Release_REASON_PANICKED)
+		t.Placer.Release(t.now, w.Room, r.GetReason() == clusterpb.Release_REASON_PANICKED)
 		return
 	}
 	t.round.revokes = append(t.round.revokes, revoke{from, w.Room, w.Epoch})
@@ -81,7 +81,7 @@ func (t *Term) refuse(from *Peer, w roomlog.Writer, err error) {
 	case errors.Is(err, roomlog.ErrTooLarge):
 		// Only a claim can settle entries that will never commit.
 		t.round.Oversized = append(t.round.Oversized, w.Room)
-		t.Placer.Release(w.Room, true)
+		t.Placer.Release(t.now, w.Room, true)
 	}
 }
 

@@ -11,6 +11,11 @@ import (
 // eraZero is the time from which eras count.
 var eraZero = time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)
 
+// EraAfter returns a new era. The clock outranks eras that no disk remembers.
+func EraAfter(era uint32, now time.Time) uint32 {
+	return max(era+1, uint32(max(0, now.Sub(eraZero)/time.Second)))
+}
+
 // ruling is an operator's word that some nodes are gone for good.
 type ruling struct {
 	Gone   []string
@@ -57,8 +62,7 @@ func compare(v view, names []string, rule ruling, now time.Time) (verdict, error
 		}
 	}
 	result.leader, result.lineage.Store = best.Name, best.Disk.Store
-	// The clock outranks eras that no disk remembers, as when a store is founded again.
-	nextEra := max(result.lineage.Era+1, uint32(max(0, now.Sub(eraZero)/time.Second)))
+	nextEra := EraAfter(result.lineage.Era, now)
 
 	if best.Name == "" {
 		founder, err := chooseFounder(v, names)

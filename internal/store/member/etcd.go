@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"go.etcd.io/bbolt"
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/config"
@@ -30,11 +31,20 @@ import (
 const (
 	heartbeatMs   = 20
 	electionTicks = 10
-	// snapshotEvery bounds how many entries a restarted node reads to find its log's end.
-	snapshotEvery = 2000
+	// snapshotEvery bounds how many entries a restarted node reads to find its
+	// log's end, and how many files of that log are deleted at once.
+	snapshotEvery = 500
 	// entriesKept stay in memory, for a node that has just copied the database to
-	// catch up from: over 10 s of them at the peak.
-	entriesKept = 5000
+	// catch up from: 10 s of them at the peak. One that needs more is sent the database again.
+	entriesKept = 2000
+
+	// etcd applies nothing while it writes its database out or compacts it, so both
+	// go in small steps. Its defaults are meant for far smaller values than a batch.
+	flushEvery     = 25 * time.Millisecond
+	compactionStep = 32
+	// purgeEvery replaces etcd's 30 s. At the peak that deletes 750 MB of log at
+	// once, and every sync on the disk waits for it.
+	purgeEvery = time.Second
 
 	maxTxnOps = 10_000
 	// maxRequestBytes lets the largest room fit one commit.
@@ -99,7 +109,8 @@ func (m *Member) startEtcd(ctx context.Context, copied replica, from origin) err
 		SnapshotCount:              snapshotEvery,
 		SnapshotCatchUpEntries:     entriesKept,
 		MaxSnapFiles:               2,
-		MaxWALFiles:                2,
+		BackendBatchInterval:       flushEvery,
+		CompactionBatchLimit:       compactionStep,
 		MaxTxnOps:                  maxTxnOps,
 		MaxRequestBytes:            maxRequestBytes,
 		// A quota's alarm would stop every write until somebody cleared it by hand.
@@ -114,6 +125,7 @@ func (m *Member) startEtcd(ctx context.Context, copied replica, from origin) err
 	}
 	r.handler = etcdhttp.NewPeerHandler(logger, r.etcd)
 	r.etcd.Start()
+	r.etcd.GoAttach(func() { r.purgeLog(logger) })
 	for max(r.etcd.AppliedIndex(), copied.base) < copied.last {
 		if !pause(ctx, time.Millisecond) {
 			r.etcd.HardStop()
@@ -124,6 +136,15 @@ func (m *Member) startEtcd(ctx context.Context, copied replica, from origin) err
 	defer m.mu.Unlock()
 	m.run, m.self.Phase, m.self.Disk = r, running, evidence{lineage: from.lineage}
 	return nil
+}
+
+// purgeLog deletes the write-ahead files that etcd has released, until it stops.
+func (r *run) purgeLog(logger *zap.Logger) {
+	done, failed := fileutil.PurgeFileWithDoneNotify(logger, r.etcd.Cfg.WALDir(), "wal", 2, purgeEvery, r.etcd.StoppingNotify())
+	<-done
+	if len(failed) > 0 {
+		logger.Fatal("cannot delete old log files", zap.Error(<-failed)) // As etcd does: the disk would fill.
+	}
 }
 
 func (m *Member) stopEtcd() {

@@ -196,7 +196,7 @@ func (m *Member) Close() {
 	m.closing.Do(func() {
 		m.stopWatching()
 		<-m.done
-		m.handOver(context.Background())
+		m.HandOver(context.Background())
 		m.release()
 	})
 }

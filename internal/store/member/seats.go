@@ -125,7 +125,7 @@ func (m *Member) refreshTrust(ctx context.Context, self status, v view) error {
 	stale, ok := v.find(func(s status) bool { return s.StaleTrust && s.ID != self.ID })
 	if !ok {
 		if self.StaleTrust {
-			m.handOver(ctx)
+			m.HandOver(ctx)
 		}
 		return nil
 	}
@@ -138,8 +138,8 @@ func (m *Member) refreshTrust(ctx context.Context, self status, v view) error {
 	})
 }
 
-// handOver passes the lead to another voter, which saves an election timeout.
-func (m *Member) handOver(ctx context.Context) {
+// HandOver passes the lead to another voter, which saves an election timeout.
+func (m *Member) HandOver(ctx context.Context) {
 	self := m.status()
 	if !self.Leading {
 		return

@@ -1,0 +1,48 @@
+package store
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/roomlog"
+	"github.com/lanternwork/lantern/internal/store/member"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+)
+
+// No disk can show that most disks are old, but workers and gateways can: each
+// tells a new leader the last Pulse that it heard, before it asks for anything.
+// A log that has gone back would hand out epochs and packet indexes again.
+
+const eraShift = 32
+
+// progress numbers the last batch. It rises with every batch and every era.
+func (r *replica) progress() uint64 {
+	return uint64(r.table.Header().Era)<<eraShift + uint64(r.ledger.Revision())
+}
+
+// lacks reports whether a Pulse of this era came from a batch that this log does
+// not have. Every earlier term ended before this one's fence.
+func (l *leader) lacks(heard *clusterpb.Pulse) bool {
+	if heard.GetTerm()>>eraShift != uint64(l.table.Header().Era) {
+		return false
+	}
+	if heard.GetTerm() == l.number {
+		return heard.GetProgress() > l.progress()
+	}
+	return heard.GetProgress() >= l.number
+}
+
+// startEra drops every room, and ends the term. A leader that has only been
+// deposed also lacks batches, but it cannot commit this one.
+func (l *leader) startEra(ctx context.Context) error {
+	now := time.Now()
+	era := member.EraAfter(l.table.Header().Era, now)
+	batch := roomlog.Fence(l.table, era, l.clock.at(now))
+	if err := l.commit(ctx, batch); err != nil {
+		slog.Warn("a commit failed, which ends the term", "term", l.number, "error", err)
+		return nil
+	}
+	slog.Error("the store has lost acknowledged changes, as most of its disks are old; starting a new era", "era", era)
+	return l.apply(batch)
+}
