@@ -3,6 +3,7 @@
 package worker
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -22,7 +23,10 @@ func TestALeaveCommitsAndItsOwnerDies(t *testing.T) {
 	schedule(t, shortBlocks, func(w *world, r *simRoom) {
 		c := r.dismissed()
 		c.submit(&signalpb.Change{Kind: &signalpb.Change_Leave{Leave: &signalpb.Leave{}}})
-		w.until(func() bool { return r.events[len(r.events)-1].GetLeft() != nil })
+		// Another entry may share the leave's commit, and come after it.
+		w.until(func() bool {
+			return slices.ContainsFunc(r.events, func(e *signalpb.Event) bool { return e.GetLeft().GetParticipant() == c.id })
+		})
 		r.owner().kill()
 		w.run(2 * second)
 		w.require(c.left, "P2", "%s never hears that it has left", c.name)
