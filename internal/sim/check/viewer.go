@@ -81,7 +81,7 @@ func (p *Participant) Receives(packet Packet, now time.Duration) {
 		wrong = "a payload from another room"
 	case frame.Track != packet.Track || frame.Video != packet.Video:
 		wrong = fmt.Sprintf("a payload of track %d", frame.Track)
-	case in == nil || now-mediaGrace > in.allowed:
+	case in == nil || now-mediaGrace > in.allowed+frame.Sent-frame.Captured: // The generator's own lateness is not the worker's.
 		wrong = fmt.Sprintf("frame %d, captured %v ago, though it was not due in the last second", frame.Number, now-frame.Captured)
 	default:
 		p.accept(in, &frame, offset, packet, now)
