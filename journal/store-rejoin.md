@@ -106,6 +106,6 @@ On 260 MB disks that were filled to the last byte, one node and then all three w
 
 ## Limits
 
-- A majority of old disks cannot be detected, nor can the old disk of a store of one.
+- No comparison of disks can detect a majority of old ones, or the old disk of a store of one. Running workers and gateways can: see [store-review.md](store-review.md).
 - `lantern recover` takes the operator's word. If the node that is gone had the only true record because another disk was also old, that is two losses, and `--new-era` is the answer.
 - `replica.go` writes etcd's files through its storage packages, which promise no stability. The tests of this package are the check on an etcd upgrade.
