@@ -47,3 +47,8 @@ begin, would be wrong: TCP retries at about 200, 600 and 1,400 ms, so a 500 ms b
 silence. They now move after 3 s, the time already allowed for stragglers, and only if the rest can carry them.
 Between 750 ms and 3 s they still refuse. To close that, a worker would have to hold requests while a
 gateway vouches for the quorum.
+
+Playing that on real processes showed something worse: a 500 ms blip to three workers of six moved their rooms
+after 290 ms. A new rule let the guard pass a worker whose address a live one had taken, and a silent worker
+counted as its own replacement. The placer's tests gave workers no addresses, so they all passed. They do now.
+With the fix the blip moved nothing, and a partition of 8 s moved the rooms at 3.0 s, after 49 refusals among 27 people.

@@ -64,7 +64,8 @@ func newFleet(t testing.TB, size int) *fleet {
 }
 
 func (f *fleet) add(edits ...func(*clusterpb.Hello)) *member {
-	m := &member{hello: &clusterpb.Hello{Worker: &logpb.Worker{Id: uint64(len(f.members) + 1)}, Version: 1}}
+	id := uint64(len(f.members) + 1)
+	m := &member{hello: &clusterpb.Hello{Worker: &logpb.Worker{Id: id, Address: fmt.Sprint("worker:", id)}, Version: 1}}
 	for _, edit := range edits {
 		edit(m.hello)
 	}

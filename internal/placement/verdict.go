@@ -227,7 +227,9 @@ func (p *Placer) silence(w *worker, quorum int, spare bool) Finding {
 // then have a link to that address, and would never confirm the loss.
 func (p *Placer) replaced(lost *worker) bool {
 	address := lost.identity.GetAddress()
-	return address != "" && slices.ContainsFunc(p.workers, func(w *worker) bool { return w.identity.GetAddress() == address && w.alive() })
+	return address != "" && slices.ContainsFunc(p.workers, func(w *worker) bool {
+		return w != lost && w.identity.GetAddress() == address && w.alive()
+	})
 }
 
 // othersCanCarry reports whether the workers that are in no doubt have the seats
