@@ -62,6 +62,8 @@ type loop struct {
 	// passed is when the loop last read the clock, or 0 while the loop has nothing to do.
 	passed atomic.Int64
 	busy   atomic.Uint32
+	// carried is how many people that load was measured with.
+	carried atomic.Int32
 	// overloaded says that shedder has taken layers away.
 	overloaded atomic.Bool
 
@@ -103,7 +105,13 @@ func (l *loop) load() float32 { return math.Float32frombits(l.busy.Load()) }
 func (l *loop) booked() int32 { return l.people.Load() + l.reserved.Load() }
 
 func (l *loop) hasRoom(margin int32) bool {
-	return !l.overloaded.Load() && l.booked() < fullLoop+margin && l.load() < busyLoop*float32(fullLoop+margin)/fullLoop
+	return !l.overloaded.Load() && l.booked() < fullLoop+margin && l.expectedLoad() < busyLoop*float32(fullLoop+margin)/fullLoop
+}
+
+// expectedLoad allows for those who came too lately to show in the load, which
+// in a rush is hundreds. A handful of people say little of what each one costs.
+func (l *loop) expectedLoad() float32 {
+	return l.load() * max(float32(l.people.Load())/float32(max(l.carried.Load(), spillMargin)), 1)
 }
 
 // chooseLoop returns the first loop with room, or else the least loaded.
@@ -121,7 +129,9 @@ func (w *worker) chooseLoop() *loop {
 }
 
 // weight is 1 for a loop that has just become full.
-func (l *loop) weight() float32 { return max(float32(l.booked())/fullLoop, l.pressure()/busyLoop) }
+func (l *loop) weight() float32 {
+	return max(float32(l.booked())/fullLoop, l.pressure()/busyLoop, l.expectedLoad()/busyLoop)
+}
 
 func (l *loop) run(ctx context.Context) {
 	for ctx.Err() == nil {
@@ -195,6 +205,7 @@ func (l *loop) measure(worked time.Duration) {
 	l.worked += worked
 	if window := l.now - l.measured; window >= loadWindow {
 		l.busy.Store(math.Float32bits((l.load() + min(float32(l.worked)/float32(window), 1)) / 2))
+		l.carried.Store((l.carried.Load() + l.people.Load()) / 2)
 		l.worked, l.measured = 0, l.now
 		sendDrops.Add(float64(l.socket.TakeDropped()))
 		l.overloaded.Store(l.shedder.observe(l.load(), l.now) > 0)
