@@ -13,7 +13,7 @@ JOBS ?= $(shell echo $$(( ($$(nproc 2>/dev/null || sysctl -n hw.ncpu) + 7) / 8 )
 # The packages whose tests start clusters of real processes.
 CLUSTER_TESTS = $(shell go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | awk '/ .*clustertest/ {print $$1}')
 
-.PHONY: audit build test test-libsrtp test-seeds test-mutants fuzz lint check-generated cross test-unit test-portable test-cluster test-faults test-sdk test-browser bench-recovery generate release clean
+.PHONY: audit build test test-libsrtp test-seeds test-mutants fuzz lint check-generated cross test-unit test-portable test-cluster test-faults test-sdk test-browser bench bench-recovery bench-cost generate release clean
 
 build:
 	CGO_ENABLED=0 go build -trimpath -buildvcs=auto -o bin/lantern ./cmd/lantern
@@ -78,12 +78,21 @@ test-sdk:
 test-browser:
 	$(MAKE) -C sdk/js test-browser
 
-# About 20 minutes, on 24 cores that do nothing else. The reports go to dist/bench/.
-bench-recovery: build
-	@mkdir -p dist/bench
-	@status=0; for scenario in scenarios/bench/recovery-*.yaml; do \
-		bin/lantern sim $$scenario --report dist/bench/$$(basename $$scenario .yaml).json || status=1; \
+# The benchmarks want 24 cores that do nothing else. The reports go to dist/bench/.
+play = mkdir -p dist/bench; status=0; for scenario in $(1); do \
+	bin/lantern sim $$scenario --report dist/bench/$$(basename $$scenario .yaml).json || status=1; \
 	done; exit $$status
+
+bench: bench-recovery bench-cost
+
+# About 20 minutes.
+bench-recovery: build
+	@$(call play,scenarios/bench/recovery-*.yaml)
+
+# About 4 minutes.
+bench-cost: build
+	go test -run '^$$' -bench BareLoop ./internal/udp
+	@$(call play,scenarios/shape-*.yaml scenarios/crash-storm.yaml scenarios/bench/loops-*.yaml scenarios/all-hands.yaml)
 
 generate: $(BUF)
 	cd proto && ../$(BUF) generate
