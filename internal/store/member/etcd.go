@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/bbolt"
@@ -62,6 +63,8 @@ type run struct {
 	// open is held to begin a read of the database, and taken for good to stop:
 	// etcd ends the process over a read that begins too late.
 	open sync.RWMutex
+	// silences counts the surveys that found no leader, and waited in vain for a peer.
+	silences atomic.Uint64
 }
 
 type etcdMember = membership.Member

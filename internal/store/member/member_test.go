@@ -384,3 +384,16 @@ func TestMoveANodeAndGrowToFive(t *testing.T) {
 	kill(first[:2]...)
 	s.checkWhole(era, s.nodes[2:]...)
 }
+
+// The audit's split-store play shows what retiring the streams is for. This shows that it does no harm.
+func TestRaftGoesOnWithoutItsStreams(t *testing.T) {
+	s := startStore(t, 3)
+	era := s.era()
+	for range 3 {
+		for _, n := range s.nodes {
+			n.use(func(m *Member) bool { return m.running().silences.Add(1) > 0 })
+		}
+		s.write(20)
+	}
+	s.checkWhole(era, s.nodes...)
+}

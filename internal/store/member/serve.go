@@ -3,8 +3,10 @@ package member
 import (
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"log/slog"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
@@ -40,6 +42,9 @@ func (m *Member) listen() error {
 	}))
 	mux.HandleFunc("/", m.withEtcd(func(r *run, w http.ResponseWriter, request *http.Request) {
 		r.handler.ServeHTTP(neverRemoved{w}, request)
+	}))
+	mux.HandleFunc(rafthttp.RaftStreamPrefix+"/", m.withEtcd(func(r *run, w http.ResponseWriter, request *http.Request) {
+		r.handler.ServeHTTP(stream{neverRemoved{w}, &r.silences, r.silences.Load()}, request)
 	}))
 	m.server = &http.Server{
 		Handler:           mux,
@@ -91,3 +96,21 @@ func (w neverRemoved) WriteHeader(code int) {
 
 // Flush is needed by Raft's streams.
 func (w neverRemoved) Flush() { _ = http.NewResponseController(w.ResponseWriter).Flush() }
+
+var errStreamStale = errors.New("the stream dates from before a partition")
+
+// stream fails once the node has been leaderless with a peer silent. After a
+// partition TCP would hold the stream's messages back for as long again as the
+// partition lasted. Without the stream, Raft sends them on new connections.
+type stream struct {
+	neverRemoved
+	silences *atomic.Uint64
+	atStart  uint64
+}
+
+func (s stream) Write(b []byte) (int, error) {
+	if s.silences.Load() != s.atStart {
+		return 0, errStreamStale
+	}
+	return s.neverRemoved.Write(b)
+}

@@ -58,7 +58,11 @@ func (m *Member) watch(ctx context.Context, until func() bool) error {
 		}
 
 		leads := func(s status) bool { return s.Leading && s.Cluster == self.Cluster && s.ID != self.ID }
+		began := time.Now()
 		v := m.survey(ctx, leads)
+		if time.Since(began) >= answerTimeout && m.Server().Lead() == 0 {
+			m.running().silences.Add(1)
+		}
 		self, surveyed = v[self.Name], time.Now() // It may have won an election meanwhile.
 		m.seen.Store(&v)
 		if later, ok := v.find(func(s status) bool { return s.Disk.Store == self.Disk.Store && s.Disk.Era > self.Disk.Era }); ok {
