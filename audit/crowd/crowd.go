@@ -60,7 +60,7 @@ func (c *Crowd) Start(ctx, busy context.Context, random *rand.Rand, sizes []int)
 			s := seat{
 				room: RoomName(room), random: rand.New(rand.NewPCG(random.Uint64(), 0)),
 				microphone: i < talkers, camera: i < 6, moderate: i == 0, fullFeed: i%7 == 1,
-				surges: room == 0 && i == 0,
+				surges: room == 0 && i == 0, straggles: room%2 == 1 && random.IntN(2) == 0,
 				// Somebody always stays, so that the room never ends and its log can be read back.
 				stays: i == 0 || room == 0 || random.IntN(2) == 0,
 			}

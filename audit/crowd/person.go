@@ -24,6 +24,7 @@ type seat struct {
 	microphone, camera bool
 	moderate, fullFeed bool
 	stays, surges      bool
+	straggles          bool
 }
 
 type person struct {
@@ -40,7 +41,7 @@ func (c *Crowd) newPerson(s seat) *person {
 		who.Number, who.Identity = len(r.People), fmt.Sprint("person-", len(r.People))
 		r.People = append(r.People, who)
 	})
-	p := &person{seat: s, tap: &tap{crowd: c, person: who}}
+	p := &person{seat: s, tap: &tap{crowd: c, person: who, straggles: s.straggles}}
 	first := s.random.IntN(len(c.Gateways))
 	cfg := client.Config{
 		Gateways:   slices.Concat(c.Gateways[first:], c.Gateways[:first]),

@@ -4,12 +4,14 @@ import (
 	"context"
 	"encoding/binary"
 	"hash/crc32"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -25,6 +27,8 @@ type tap struct {
 	mu          sync.Mutex
 	closed      bool
 	connections atomic.Uint32
+	// straggles says that some of the client's RTP packets are held up, each way.
+	straggles bool
 }
 
 // direct ignores any proxy in the environment.
@@ -115,6 +119,7 @@ func (t *tap) listen(receive client.Receiver) (client.Socket, error) {
 	if err != nil {
 		return nil, err
 	}
+	var oneAtATime sync.Mutex
 	go func() {
 		buffer := make([]byte, 4096)
 		for {
@@ -122,8 +127,12 @@ func (t *tap) listen(receive client.Receiver) (client.Socket, error) {
 			if err != nil {
 				return
 			}
-			t.note(record.DatagramIn, 0, buffer[:n])
-			receive(buffer[:n], from)
+			t.pass(buffer[:n], func(d []byte) {
+				oneAtATime.Lock()
+				defer oneAtATime.Unlock()
+				t.note(record.DatagramIn, 0, d)
+				receive(d, from)
+			})
 		}
 	}()
 	return tappedSocket{conn, t}, conn.SetReadBuffer(4 << 20)
@@ -131,7 +140,21 @@ func (t *tap) listen(receive client.Receiver) (client.Socket, error) {
 
 func (s tappedSocket) Send(datagrams [][]byte, to netip.AddrPort) {
 	for _, d := range datagrams {
-		s.tap.note(record.DatagramOut, 0, d)
-		_, _ = s.WriteToUDPAddrPort(d, to) // What cannot be sent is lost, as on any network.
+		s.tap.pass(d, func(d []byte) {
+			s.tap.note(record.DatagramOut, 0, d)
+			_, _ = s.WriteToUDPAddrPort(d, to) // What cannot be sent is lost, as on any network.
+		})
 	}
+}
+
+// pass holds up one packet in 50 of a straggler. To the protocol that is a loss, which calls
+// for a repair, and then a packet that may be of an old epoch. The record misses nothing.
+func (t *tap) pass(datagram []byte, deliver func([]byte)) {
+	rtp := len(datagram) > 1 && datagram[0]>>6 == 2 && (datagram[1] < 192 || datagram[1] > 223)
+	if !t.straggles || !rtp || rand.IntN(50) > 0 {
+		deliver(datagram)
+		return
+	}
+	held := slices.Clone(datagram)
+	time.AfterFunc(rand.N(600*time.Millisecond), func() { deliver(held) })
 }

@@ -178,7 +178,7 @@ func (d *Director) undo(b *blow) {
 		n.Signal(syscall.SIGCONT)
 		return
 	case b.Detail == byAPI:
-		d.admin(http.MethodDelete, "/v1/workers/"+n.Name+"/drain", new(adminpb.Worker))
+		d.admin(http.MethodDelete, "/v1/workers/"+n.Name+"/drain", new(adminpb.Workers))
 		b.To = d.Recorder.Now()
 		return
 	case b.Detail == interrupted || b.Detail == waiting:
@@ -242,7 +242,13 @@ func (d *Director) probe() {
 func (d *Director) admin(method, path string, answer proto.Message) bool {
 	return cluster.Await(d.ctx, 5*time.Second, func() bool {
 		status, body := d.Crowd.Admin(d.ctx, method, path, "", nil)
-		return status == http.StatusOK && protojson.Unmarshal(body, answer) == nil
+		if status != http.StatusOK {
+			return false
+		}
+		if err := protojson.Unmarshal(body, answer); err != nil {
+			d.Recorder.Incident(d.Recorder.Now(), false, "%s %s gave %.200s: %v", method, path, body, err)
+		}
+		return true
 	})
 }
 

@@ -70,7 +70,7 @@ var plays = []play{
 		for _, n := range d.stores()[:2] {
 			d.cut(n, record.Store)
 		}
-		d.wait(2500, 3500)
+		d.wait(2500, 7500) // TCP retries ever less often meanwhile.
 	}},
 }
 
@@ -105,7 +105,7 @@ func cutting(choose func(*Director) *cluster.Node, from ...record.Role) func(*Di
 
 func drainByAPI(d *Director) {
 	n := d.worker()
-	b := d.strike(record.Drain, n, byAPI, func() { d.admin(http.MethodPut, "/v1/workers/"+n.Name+"/drain", new(adminpb.Worker)) })
+	b := d.strike(record.Drain, n, byAPI, func() { d.admin(http.MethodPut, "/v1/workers/"+n.Name+"/drain", new(adminpb.Workers)) })
 	drained := cluster.Await(d.ctx, patience, func() bool {
 		var list adminpb.Workers
 		return d.admin(http.MethodGet, "/v1/workers", &list) &&

@@ -28,10 +28,7 @@ type wholeID struct {
 	stamp record.Stamp
 }
 
-type origin struct {
-	epoch           uint64
-	track, checksum uint32
-}
+type origin struct{ track, checksum uint32 }
 
 type fragment struct {
 	sequence    uint16
@@ -77,8 +74,17 @@ func parseVP8(payload []byte) (first bool, picture uint32, data []byte) {
 	return head&0x17 == 0x10, picture, payload
 }
 
+// parseRED reads a payload with at most one earlier frame (RFC 2198, section 3).
+func parseRED(payload []byte) (earlier, primary []byte) {
+	if payload[0]&0x80 == 0 || len(payload) < 5 {
+		return nil, payload[1:]
+	}
+	end := min(len(payload), 5+int(be.Uint16(payload[2:])&0x3ff))
+	return payload[5:end], payload[end:]
+}
+
 // assemble adds a packet to its frame, and checks the frame once it is whole.
-func (r *receiver) assemble(at moment, id frameID, f fragment, epoch uint64, track uint32) {
+func (r *receiver) assemble(at moment, id frameID, f fragment, track uint32) {
 	parts := r.partial[id]
 	i, repeated := slices.BinarySearchFunc(parts, f, func(a, b fragment) int { return int(int16(a.sequence - b.sequence)) })
 	if repeated {
@@ -94,15 +100,19 @@ func (r *receiver) assemble(at moment, id frameID, f fragment, epoch uint64, tra
 	for _, part := range parts {
 		frame = append(frame, part.data...)
 	}
+	r.complete(at, id.ssrc, frame, track)
+}
+
+func (r *receiver) complete(at moment, ssrc uint32, frame []byte, track uint32) {
 	if !record.Intact(frame) {
-		r.fail(Media, at, "%v got a corrupt frame on %d", r.s, id.ssrc)
+		r.fail(Media, at, "%v got a corrupt frame on %d", r.s, ssrc)
 		return
 	}
 	stamp := record.ParseStamp(frame)
 	if sender := r.sessions[stamp.Person]; sender.room != r.s.room || sender == r.s || r.s.room.tracks[track].GetParticipant() != sender.id {
 		r.fail(Media, at, "%v got a frame of %v, as track %d", r.s, sender, track)
 	}
-	r.whole[wholeID{id.ssrc, stamp}] = origin{epoch, track, crc32.ChecksumIEEE(frame)}
+	r.whole[wholeID{ssrc, stamp}] = origin{track, crc32.ChecksumIEEE(frame)}
 }
 
 // frame takes one that the application was handed. It counts only if the wire brought it whole.

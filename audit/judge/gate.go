@@ -4,11 +4,11 @@ import (
 	"github.com/lanternwork/lantern/audit/record"
 )
 
-// gate is P3. It takes each delivery's epoch from the wire, and not from the library's word.
+// gate is P3. It holds the library's word on each delivery's epoch to the wire.
 type gate struct {
 	mark uint64
-	// carried holds the epoch of the last packet to bring each sequence number.
-	carried map[packetID]uint64
+	// carried holds the packets that came over the wire.
+	carried map[packetID]bool
 	// feeds holds the copies of each event that came over the wire.
 	feeds     map[uint64][]message
 	delivered int
@@ -17,9 +17,10 @@ type gate struct {
 type packetID struct {
 	ssrc     uint32
 	sequence uint16
+	epoch    uint64
 }
 
-func newGate() gate { return gate{carried: map[packetID]uint64{}, feeds: map[uint64][]message{}} }
+func newGate() gate { return gate{carried: map[packetID]bool{}, feeds: map[uint64][]message{}} }
 
 func (r *receiver) readFeeds() {
 	for _, m := range r.s.messages {
@@ -41,8 +42,8 @@ func (r *receiver) admit(e record.Entry) {
 		epoch = record.ParseDelivery(e.Data).Epoch
 	case record.GotPacket:
 		said := record.ParseDelivery(e.Data)
-		if epoch = r.carried[packetID{said.SSRC, uint16(said.Check)}]; epoch != said.Epoch {
-			r.fail(Gate, e.At, "%v was handed %+v, which came in epoch %d", r.s, said, epoch)
+		if epoch = said.Epoch; !r.carried[packetID{said.SSRC, uint16(said.Check), epoch}] {
+			r.fail(Gate, e.At, "%v was handed %+v, which did not come in that epoch", r.s, said)
 		}
 	case record.GotEvent:
 		event := r.s.events[r.delivered]

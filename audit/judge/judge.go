@@ -21,7 +21,6 @@ type trial struct {
 	*Verdict
 	sessions []*session
 	rooms    map[string]*room
-	outages  []outage
 }
 
 // Judge checks everything.

@@ -99,7 +99,17 @@ func (r *receiver) receive(d *direction, at moment, p packet, index uint64, payl
 		p.ssrc, p.sequence, payload = p.ssrc-1, be.Uint16(payload), payload[2:]
 	}
 	f := fragment{sequence: p.sequence, first: true, last: true, data: payload}
-	if p.payloadType != r.s.transport.GetOpusPayloadType() {
+	track := be.Uint32(p.csrcs[4:])
+	switch p.payloadType {
+	case r.s.transport.GetOpusPayloadType():
+	case r.s.transport.GetRedPayloadType():
+		var earlier []byte
+		if earlier, f.data = parseRED(payload); earlier != nil {
+			r.carried[packetID{p.ssrc, p.sequence - 1, epoch}] = true
+			r.tally["redundant audio packets"]++
+			r.complete(at, p.ssrc, earlier, track)
+		}
+	default:
 		var picture uint32
 		f.first, picture, f.data = parseVP8(payload)
 		if f.last = p.marker; !repair && !stale {
@@ -109,8 +119,8 @@ func (r *receiver) receive(d *direction, at moment, p packet, index uint64, payl
 	if !repair && !stale {
 		st.timestamps.add(at, epoch, p.timestamp, 32)
 	}
-	r.carried[packetID{p.ssrc, p.sequence}] = epoch
-	r.assemble(at, frameID{p.ssrc, p.timestamp}, f, epoch, be.Uint32(p.csrcs[4:]))
+	r.carried[packetID{p.ssrc, p.sequence, epoch}] = true
+	r.assemble(at, frameID{p.ssrc, p.timestamp}, f, track)
 }
 
 // checkStreams is P5, and what docs/protocol.md says of each kind of handoff.

@@ -8,10 +8,8 @@ import (
 )
 
 const (
-	// recoveryLimit is P6's, for a crash. The store gets as long to get over the loss of a minority.
+	// recoveryLimit is P6's, for a crash. The store gets as long to get over the loss of a minority, or to return.
 	recoveryLimit = 2 * time.Second
-	// returnLimit is how long a store may take to commit again once its nodes are back. docs/deploy.md measures 0.5 s.
-	returnLimit = 5 * time.Second
 	// failureTimeout is how long a worker may be silent.
 	failureTimeout = 300 * time.Millisecond
 )
@@ -42,12 +40,11 @@ func (t *trial) findOutages() {
 				}
 			}
 		}
-		if back := (span{From: d.To, To: o.served}); back.Length() > returnLimit {
-			t.late(Available, back, back.Length()-returnLimit, "the store took %v to commit again", ms(back.Length()))
+		if back := (span{From: d.To, To: o.served}); back.Length() > recoveryLimit {
+			t.late(Available, back, back.Length()-recoveryLimit, "the store took %v to commit again", ms(back.Length()))
 		}
 		t.outages = append(t.outages, o)
 	}
-	t.count("store outages", len(t.outages))
 }
 
 // mayRefuse reports whether the store was down, or getting over a blow, at some time in a span.

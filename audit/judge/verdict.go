@@ -66,6 +66,7 @@ type Verdict struct {
 	mu              sync.Mutex
 	tallies         map[string]int
 	faults          []record.Fault
+	outages         []outage
 	lags, slowSyncs []span
 	// gaps holds, for each fault, the longest gap of each person whose worker it hit.
 	gaps []map[*session]gap
@@ -140,6 +141,11 @@ func (v *Verdict) Print(out io.Writer) {
 		if slices.Sort(gaps); len(gaps) > 0 {
 			fmt.Fprintf(w, "%.3f\t%s\t%s %s\t%d\t%v\t%v\n", f.From.Seconds(), f.Play, f.Action, f.Node, len(gaps), ms(gaps[len(gaps)/2]), ms(slices.Max(gaps)))
 		}
+	}
+
+	fmt.Fprintln(w, "\nat\tno quorum for\tnext commit after")
+	for _, o := range v.outages {
+		fmt.Fprintf(w, "%.3f\t%v\t%v\n", o.From.Seconds(), ms(o.Length()), ms(o.served-o.To))
 	}
 
 	fmt.Fprintln(w)
