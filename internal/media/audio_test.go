@@ -29,6 +29,13 @@ func TestAudioSurvivesTwoPercentLossOnBothLegs(t *testing.T) {
 	}
 }
 
+func TestATalkersPaddingDoesNotHinderRecovery(t *testing.T) {
+	c, talker, listener := conversation(1, 0.05, 0)
+	talker.pads, talker.up.Jitter = true, 0 // a packet that padding overtakes recovers nothing
+	c.run(20 * time.Second)
+	listener.check(t, 990)
+}
+
 func TestOnlyALossyListenerThatCanTakeRedundancyGetsIt(t *testing.T) {
 	c, _, clean := conversation(1, 0.02, 0)
 	lossy, unable := c.join(0.02), c.join(0.02)

@@ -32,7 +32,9 @@ func (p *peer) speak(timestamp uint32) {
 	}
 	_ = header.SetExtension(levelID, []byte{30})
 	p.emit(3, header, payload)
-	p.spoken = frame
+	if p.spoken = frame; p.pads {
+		p.emit(3, rtp.Header{PayloadType: redundant, Timestamp: timestamp}, nil)
+	}
 }
 
 func (p *peer) listen(packet *rtp.Packet) {

@@ -20,6 +20,7 @@ type sender struct {
 	camera   uint32
 	temporal bool // three temporal layers
 	talks    bool
+	pads     bool // follows each audio frame with an empty packet
 
 	streams   [4]outbound // the layers, then audio
 	frame     int         // since the keyframe

@@ -40,6 +40,8 @@ type layer struct {
 	// The newest audio frame that was sent on, to be repeated with the next.
 	spoken      red.Frame
 	spokenIndex uint64
+	// hole is the last index missing among the padding since an audio frame, or 0.
+	hole uint64
 
 	// The run's newest keyframe: its first packet's index, or 0, and its arrival.
 	key        uint64
@@ -68,7 +70,7 @@ type upstream struct {
 // restart begins a run that does not follow on from the last. Slots notice,
 // and wait for a keyframe.
 func (l *layer) restart(run uint64) {
-	l.run, l.next, l.key, l.spokenIndex = run, 0, 0, 0
+	l.run, l.next, l.key, l.spokenIndex, l.hole = run, 0, 0, 0, 0
 	l.clock, l.losses, l.backfill = clock{}, feedback.Losses{}, 0
 	for i := range l.cache {
 		l.cache[i].Index = 0

@@ -42,17 +42,39 @@ func (m *Member) needsRedundancy(now time.Duration) bool {
 // have gone through an earlier owner, or have been said while muted.
 func (l *layer) unwrap(in *inbound, p *Packet, opus uint8, now time.Duration) {
 	previous, primary, _ := red.Parse(p.Payload, opus, p.Timestamp)
-	missing := l.next != 0 && in == l.in && l.next < p.Index && p.Index <= l.next+maxHole
+	follows := l.next != 0 && in == l.in && l.next <= p.Index && p.Index <= l.next+maxHole
 	// What is missing may be padding, and then the frame has been here.
-	if missing && len(previous.Data) > 0 && previous.Timestamp != l.frame {
+	if hole := l.holeBefore(p); follows && hole != 0 && len(previous.Data) > 0 && previous.Timestamp != l.frame {
 		carrier := *p
-		p.Index, p.Timestamp, p.Marker, p.Payload = p.Index-1, previous.Timestamp, false, previous.Data
+		p.Index, p.Timestamp, p.Marker, p.Payload = hole, previous.Timestamp, false, previous.Data
 		l.track.publisher.quality.Repaired++
 		l.admit(p, now)
 		*p = carrier
 	}
 	p.Payload = primary.Data
 	l.arrived(in, p, now)
+}
+
+// holeBefore returns the last index missing between the newest frame and p, or
+// 0. Padding may lie between: a browser probes a lossy link with it.
+func (l *layer) holeBefore(p *Packet) uint64 {
+	if l.next != 0 && p.Index > l.next {
+		return p.Index - 1
+	}
+	return l.hole
+}
+
+// hear notes an audio packet.
+func (l *layer) hear(p *Packet) {
+	switch {
+	case p.Index >= l.next && len(p.Payload) == 0:
+		l.hole = l.holeBefore(p)
+	case p.Index >= l.next || p.Index == l.hole && len(p.Payload) > 0:
+		l.frame, l.hole = p.Timestamp, 0
+	case p.Index == l.hole:
+		l.hole = 0
+	}
+	l.next = max(l.next, p.Index+1)
 }
 
 func (p *Packet) sound() red.Frame { return red.Frame{Timestamp: p.Timestamp, Data: p.Payload} }

@@ -95,10 +95,7 @@ func (t *track) accept(p *Packet, now time.Duration) {
 		l.restart(p.Run)
 	}
 	if t.audio() {
-		if p.Index >= l.next && len(p.Payload) > 0 {
-			l.frame = p.Timestamp
-		}
-		l.next = max(l.next, p.Index+1)
+		l.hear(p)
 		t.speak(l, p, now)
 		return
 	}

@@ -169,3 +169,22 @@ test("refusals name their cause", async () => {
   link.cut = false;
   await expect.poll(() => ada.events(/^state/)).toEqual(["state connected"]);
 });
+
+test("Chromium sends redundant audio, and gets it only once its link loses packets", async () => {
+  const link = openLink();
+  const [ada, bob] = await Promise.all([join("chromium", "ada"), join("chromium", "bob", link)]);
+  await ada.page.evaluate(() => probe.speak());
+  // A frame has 120 bytes.
+  const packetSize = async () => {
+    const before = await bob.sound();
+    await bob.hears(1);
+    const after = await bob.sound();
+    return (after.bytes - before.bytes) / (after.packets - before.packets);
+  };
+  await bob.hears(1);
+  expect(await packetSize()).toBeLessThan(150);
+  const [sent] = await ada.stats<Required<RTCOutboundRtpStreamStats>>("outbound-rtp", "audio");
+  expect(sent?.bytesSent).toBeGreaterThan(1.5 * (await bob.sound()).bytes);
+  link.loss = 0.05;
+  await expect.poll(packetSize).toBeGreaterThan(200);
+});
