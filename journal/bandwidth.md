@@ -99,9 +99,34 @@ by the next, more real, test.
 
 ## Audio loss
 
-At 2% loss on each leg, 96.5% of audio packets arrive. Retransmission would send a packet index twice,
-as browsers have no RTX for audio. Redundant audio (RFC 2198) would avoid that at twice the rate, and
-was not tried.
+At 2% loss on each leg, 96.5% of audio packets arrived, against a target of 99%.
+
+| Option | Result |
+| --- | --- |
+| Retransmission | Not built. Browsers have no RTX for audio, so it would send a packet index twice. |
+| Opus's own redundancy | Built, and weak: see below. It stays, as Firefox has nothing else. |
+| A publisher's redundant packets (RFC 2198), forwarded as they are | Not built. Every listener would pay twice the payload, a Firefox listener would need them unpacked anyway, and a Firefox talker would protect nobody. |
+| **Redundancy on each leg** | 99.84 to 99.86% of frames usable in `lossy`. Chromium concealed 24 ms in 10 s at 5% loss, against 588 ms. |
+
+The worker unpacks on arrival, so seats, lanes and gifts see plain Opus, and a recovered frame is just a
+packet. Each lane keeps one frame for each seated talker, to repeat. It is repeated only within a slot's
+segment, which is what keeps one talker's frame out of another's stream. A run's first packet recovers
+nothing, or a frame said while muted would be heard.
+
+Transport-wide feedback decides who gets it. Receiver reports would do without that extension, but a
+browser sends one for audio every 5 s, and it counts the talker's losses as the listener's.
+
+What went wrong:
+
+- We first counted redundancy as audio in the allocation, and turned it on for any loss. A 480 kbit/s link
+  overflows once as it is measured, and for the next 20 s redundancy took the place of its only tile.
+  It now gets only what the allocation leaves.
+- That still put off settling after the fall from 5 to 1 Mbit/s: the median of 80 runs went from 1.08 to
+  1.32 s, and two missed the 2 s. With loss behind a queue not counted, it is 1.08 s again, and at most 1.56 s.
+- We took the repeated frame for that of the packet before. With 5% uplink loss, listeners still concealed
+  50 to 219 ms in 10 s. Chromium probes a lossy link with padding on the audio stream, some 200 packets
+  in that time. Looking past the padding for the hole brought it to 21 and 23 ms. The downlink does not
+  look past it, so a frame that padding follows is not repeated there.
 
 Opus adds redundancy of its own when told of loss, but a talker only hears about its own leg. So the
 worker adds the listeners' loss to its reports. The gain is less than we hoped. Chromium, sending a
@@ -111,4 +136,4 @@ which it protects only at high loss. Real speech was not tested.
 
 ## Not tested
 
-Real radio links, competing TCP flows, policers, and queues with active management.
+Bursts of loss, of which redundancy repairs only the last packet. Real radio links, competing TCP flows, policers, and queues with active management.

@@ -1,5 +1,5 @@
 # Everybody is 80 ms away and loses 2% of packets each way. Read usable_ratio for each group:
-# video is repaired, and audio is left to Opus, which simulated clients lack. Needs about 2 cores.
+# video is repaired by retransmission, and audio by redundancy. Needs about 2 cores.
 name: lossy
 seed: 11
 duration: 30s
