@@ -17,7 +17,8 @@ const Clients = "clients"
 var hostNames = []string{Clients, "s1", "s2", "s3", "g1", "g2", "g3", "w1", "w2", "w3", "w4", "w5", "w6"}
 
 const (
-	hostSubnet = "10.77.0."
+	// hostSubnet is set aside for tests by RFC 2544.
+	hostSubnet = "198.18.0."
 	hub        = "hub"
 )
 

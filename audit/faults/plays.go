@@ -24,7 +24,7 @@ const (
 	clients record.Role = ""
 
 	// Details of blows that are not undone by a restart.
-	waiting     = "is back, and must wait for the third node"
+	waiting     = "until the third node is back"
 	byAPI       = "by the admin API"
 	interrupted = "until it was killed"
 )
@@ -176,9 +176,9 @@ func staleMajority(d *Director) {
 	d.wait(1000, 1500)
 	away := d.hit(record.Pause, stores[0], "")
 	forgetful := d.hit(record.Kill, stores[1], pick(d, emptyDisk, oldDisk))
-	d.mend(func(b *blow) bool { return b != away })
-	// Together the two must not serve, so the forgetful one still counts as down.
-	d.strike(record.Kill, forgetful.node, waiting, func() {})
+	// Together the two must not serve, so the forgetful one goes on counting as down.
+	barred := d.strike(record.Kill, forgetful.node, waiting, func() {})
+	d.mend(func(b *blow) bool { return b != away && b != barred })
 	d.wait(2500, 3000)
 }
 
