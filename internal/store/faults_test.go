@@ -156,6 +156,7 @@ func TestAllDisksOldStartsANewEra(t *testing.T) {
 	s.await("a higher epoch", func() bool { return s.call(locate("room-0", true)).GetClaim().GetEpoch() > old })
 
 	era = s.inspect().GetEra()
+	s.await("the metric", func() bool { return metric(t, c.Process("s1"), "lantern_store_era") == float64(era) })
 	restart(keep)
 	if now := s.inspect(); now.GetEra() != era || len(now.GetRooms()) != 1 {
 		t.Fatalf("a restart in the new era left %v", now)

@@ -31,6 +31,9 @@ var (
 	pushBacks    = counter("push_backs_total", "Times that a link had to wait for a full queue.")
 	linksRefused = counter("links_refused_total", "Links refused for their role, their shard or a forbidden message.")
 
+	// eraNow has no series until it is known: a zero would look like an earlier era.
+	eraNow = metrics.NewGaugeVec(prometheus.GaugeOpts{Name: "era", Help: "When the store last lost its past, in seconds since 2026."}, nil)
+
 	workers  = metrics.NewGaugeVec(prometheus.GaugeOpts{Name: "workers", Help: "Workers that the leader knows."}, []string{"state"})
 	verdicts = metrics.NewCounterVec(prometheus.CounterOpts{Name: "verdicts_total", Help: "Workers found failed or recovered."}, []string{"finding"})
 	claims   = metrics.NewCounterVec(prometheus.CounterOpts{Name: "claims_total", Help: "Rooms given to an owner."}, []string{"why"})

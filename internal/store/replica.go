@@ -169,6 +169,9 @@ func (r *replica) chores(now time.Time) {
 	for trimmed := r.server.KV().FirstRev(); len(r.milestones) > 0 && r.milestones[0].revision <= trimmed; {
 		r.milestones = r.milestones[1:]
 	}
+	if era := r.table.Header().Era; era != 0 {
+		eraNow.WithLabelValues().Set(float64(era))
+	}
 	roomsHeld.Set(float64(r.table.Len()))
 	roomBytes.Set(float64(r.table.Size()))
 }

@@ -7,7 +7,6 @@ import (
 
 var (
 	votingMetric     = gauge("voting", "1 while this node has a vote and a leader.")
-	eraMetric        = gauge("era", "When the store last lost its past, in seconds since 2026.")
 	staleTrustMetric = gauge("stale_trust", "1 while this node has yet to take up a change of certificate authorities.")
 )
 
@@ -20,6 +19,5 @@ func gauge(name, help string) func(float64) {
 func report(self status, voting bool) {
 	oneIf := map[bool]float64{true: 1}
 	votingMetric(oneIf[voting])
-	eraMetric(float64(self.Disk.Era))
 	staleTrustMetric(oneIf[self.StaleTrust && len(self.Peers) > 1])
 }
