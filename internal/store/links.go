@@ -134,9 +134,13 @@ func (l *links) enrol(conn *link.Conn) func() {
 // keepAlive also ends a link that the shard's first room has put in the wrong.
 func (l *links) keepAlive(conn *link.Conn, role credentials.Role, hello *clusterpb.Hello, unanswered *atomic.Int32) {
 	defer conn.Close()
-	for l.admit(role, hello) == nil && unanswered.Add(1) <= deadAfter {
+	for unanswered.Add(1) <= deadAfter {
 		select {
 		case <-time.After(keepaliveEvery):
+			// Not before the wait: a close would drop the answer to the Hello.
+			if l.admit(role, hello) != nil {
+				return
+			}
 			conn.Send(&clusterpb.FromStore{})
 		case <-conn.Done():
 			return

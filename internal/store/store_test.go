@@ -208,7 +208,7 @@ func TestLinksAreHeldToTheirRolesAndShard(t *testing.T) {
 		conn.Send(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Hello{Hello: hello}})
 		var answer clusterpb.FromStore
 		if err := conn.Receive(&answer); err != nil {
-			t.Fatal(err)
+			t.Fatalf("the %s said %v: %v", role, hello, err)
 		}
 		return conn, answer.GetRefusal()
 	}
