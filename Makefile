@@ -70,7 +70,8 @@ test-faults:
 # An outside check of the promises, in about 3 minutes: see audit/README.md.
 # SEED=N draws the same rooms and faults again. HOSTS=1 adds network namespaces and partitions.
 audit: build
-	go run ./audit $(if $(SEED),--seed $(SEED)) $(if $(HOSTS),--hosts)
+	go build -o bin/audit ./audit
+	bin/audit $(if $(SEED),--seed $(SEED)) $(if $(HOSTS),--hosts)
 
 test-sdk:
 	$(MAKE) -C sdk/js lint test

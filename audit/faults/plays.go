@@ -3,6 +3,7 @@
 package faults
 
 import (
+	"fmt"
 	"net/http"
 	"slices"
 	"time"
@@ -62,7 +63,11 @@ var plays = []play{
 
 	{"cut-worker", true, cutting((*Director).worker, record.Store, record.Gateway, record.Worker, clients)},
 	{"cut-worker-from-servers", true, cutting((*Director).worker, record.Store, record.Gateway, record.Worker)},
-	{"cut-worker-from-store", true, cutting((*Director).worker, record.Store)},
+	{"cut-worker-from-store", true, func(d *Director) {
+		d.sleep(rest) // For 3 s after an outage or a mass silence, such a worker rightly keeps its rooms.
+		cutting((*Director).worker, record.Store)(d)
+	}},
+	{"cut-half-the-fleet", true, cutHalfTheFleet},
 	{"cut-gateway-from-servers", true, cutting((*Director).gateway, record.Store, record.Worker)},
 	{"cut-leader-from-peers", true, cutting(func(d *Director) *cluster.Node { return d.stores()[0] }, record.Store)},
 	{"cut-worker-from-clients", true, cutting(func(d *Director) *cluster.Node { return d.owner(1) }, clients)},
@@ -122,6 +127,23 @@ func severalWorkers(d *Director) {
 		d.fail(workers[i])
 	}
 	d.wait(2200, 3000)
+}
+
+// cutHalfTheFleet parts three workers from the store. The gateways still hear them, so no room
+// may move: the blow is recorded against the store, and excuses no worker's failure.
+func cutHalfTheFleet(d *Director) {
+	workers, stores := d.Cluster.Of(record.Worker), d.stores()
+	first := slices.Index(workers, d.worker())
+	var names []string
+	for i := range 3 {
+		names = append(names, workers[(first+i)%len(workers)].Name)
+	}
+	d.strike(record.Cut, stores[0], fmt.Sprint("and its peers from ", names), func() {
+		for _, n := range slices.Backward(stores) {
+			d.check(d.Cluster.Hosts.Cut(n.Name, names))
+		}
+	})
+	d.wait(500, 1200)
 }
 
 // failSuccessor strikes a worker, and then the first to take one of its rooms, as soon as a client hears of it.
