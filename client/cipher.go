@@ -87,6 +87,12 @@ func (w *window) add(index uint64) {
 	*word |= bit
 }
 
+func (w *window) forget(index uint64) {
+	if word, bit := w.at(index); w.next-index <= replayWindow {
+		*word &^= bit
+	}
+}
+
 func (w *window) at(index uint64) (word *uint64, bit uint64) {
 	return &w.bits[index%replayWindow/64], 1 << (index % 64)
 }

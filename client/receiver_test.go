@@ -108,6 +108,29 @@ func TestALossIsRepairedBeforeLaterFramesAreReleased(t *testing.T) {
 	})
 }
 
+func TestFramesThatADrainLeftWaitingAreFetchedAgain(t *testing.T) {
+	inCall(t, func(r *rig) {
+		repair := func(index uint64, original byte, text string) []byte {
+			return r.protect(2, videoSSRC+1, index, true, append([]byte{0, original}, vp8(uint16(original), text)...))
+		}
+		r.arrive(r.video(1, 1, 1, "Ka."), r.video(1, 3, 3, "Dc."))
+		r.attach(2, true)
+		r.arrive(r.video(2, 4, 4, "Dd."))
+		time.Sleep(drainHold)
+		takeRTCP[*rtcp.TransportLayerNack](r)
+		r.arrive(repair(1, 2, "Db."))
+		time.Sleep(drainHold)
+		if nacks := takeRTCP[*rtcp.TransportLayerNack](r); len(nacks) == 0 || !slices.Equal(nacks[0].Nacks[0].PacketList(), []uint16{3}) {
+			r.t.Errorf("the NACKs were %v", nacks)
+		}
+		r.arrive(repair(2, 3, "Dc."))
+		r.wantGiven("epoch 1 frame Ka.", "epoch 2 frame Db.", "epoch 2 frame Dc.", "epoch 2 frame Dd.")
+		if asked := r.Stats().KeyframeRequests; asked != 0 {
+			r.t.Errorf("it asked for %d keyframes", asked)
+		}
+	})
+}
+
 func TestALossBeyondRepairAsksForAKeyframe(t *testing.T) {
 	inCall(t, func(r *rig) {
 		r.arrive(r.video(1, 1, 1, "Ka."), r.video(1, 3, 3, "Dc."))

@@ -68,6 +68,19 @@ func (r *receiver) addReports(b *burst, now time.Duration) {
 	}
 }
 
+// refetch treats packets that came as lost.
+func (r *receiver) refetch(ssrc uint32, indexes []uint64, now time.Duration) {
+	s := r.find(ssrc)
+	if s == nil {
+		return
+	}
+	for _, index := range indexes {
+		s.seen.forget(index)
+		s.losses.Expect(index, index+1, now)
+	}
+	r.t.c.alarm.setBy(&r.nackAt, now)
+}
+
 func (r *receiver) requestKeyframe(ssrc uint32) {
 	r.t.c.stats.KeyframeRequests++
 	b := r.t.newBurst()

@@ -33,12 +33,19 @@ func (s *slot) deliver(p *Packet, now time.Duration) {
 	if p.Video {
 		p.Slot -= audioSlots
 	}
-	if c.cfg.OnPacket != nil {
+	if c.cfg.OnPacket != nil && !slices.Contains(s.frames.refetching, p.Index) {
 		c.cfg.OnPacket(p)
 	}
 	if !p.Video {
 		s.frames.hand(p, p.Payload)
-	} else if s.frames.push(p, now) {
+		return
+	}
+	if s.frames.follow(p) {
+		c.mu.Lock()
+		s.r.refetch(p.SSRC, s.frames.refetching, now)
+		c.mu.Unlock()
+	}
+	if s.frames.push(p, now) {
 		c.mu.Lock()
 		s.r.requestKeyframe(p.SSRC)
 		c.mu.Unlock()
@@ -63,6 +70,9 @@ type assembler struct {
 
 	waiting time.Duration // since when nothing could be released, or 0
 	broken  bool          // only a keyframe is likely to help
+	// refetching holds the packets that the last drain left waiting. The gate
+	// bars their frames, so they must come again under the new epoch.
+	refetching []uint64
 }
 
 // partial is a frame that is incomplete, or waits for an earlier one.
@@ -83,11 +93,10 @@ func (f *partial) complete() bool {
 	return f.head.First && f.hasLast && uint64(len(f.parts)) == f.last-f.head.Index+1
 }
 
-// push takes each of a slot's packets once, and reports whether to ask for a keyframe.
+// push takes a packet that follow has seen, and reports whether to ask for a keyframe.
 func (a *assembler) push(p *Packet, now time.Duration) bool {
-	abandoned := a.follow(p)
 	if p.Index < a.floor {
-		return abandoned
+		return false
 	}
 	if a.waiting == 0 || p.Keyframe {
 		a.waiting = now
@@ -105,7 +114,7 @@ func (a *assembler) push(p *Packet, now time.Duration) bool {
 	if a.broken || !a.decoding {
 		patience = keyframePatience
 	}
-	if a.waiting != 0 && ((abandoned && !p.Keyframe) || now-a.waiting >= patience) {
+	if a.waiting != 0 && now-a.waiting >= patience {
 		a.waiting, a.broken = now, true
 		return true
 	}
@@ -113,19 +122,32 @@ func (a *assembler) push(p *Packet, now time.Duration) bool {
 }
 
 // follow forgets the frames that a new SSRC or epoch has outdated. It reports
-// whether that broke a stream which would otherwise have gone on.
-func (a *assembler) follow(p *Packet) (abandoned bool) {
+// whether their packets should be asked for again.
+func (a *assembler) follow(p *Packet) (refetch bool) {
 	if p.SSRC != a.origin.SSRC {
 		a.floor, a.highest, a.decoding = 0, p.Index, false
 	}
 	jumped := p.Index > a.highest+maxJump
 	if p.SSRC != a.origin.SSRC || p.Epoch != a.origin.Epoch || jumped {
-		abandoned = len(a.partials) > 0 && a.decoding && !jumped
+		refetch, a.refetching = len(a.partials) > 0 && p.SSRC == a.origin.SSRC && !jumped, nil
+		if refetch {
+			a.refetching = a.held()
+		}
 		a.discard(func(*partial) bool { return true })
 		a.waiting, a.broken = 0, jumped
 	}
 	a.origin, a.highest = p.Origin, max(a.highest, p.Index)
-	return abandoned
+	return refetch
+}
+
+// held returns the indexes of the packets that wait.
+func (a *assembler) held() (indexes []uint64) {
+	for _, f := range a.partials {
+		for _, p := range f.parts {
+			indexes = append(indexes, p.index)
+		}
+	}
+	return indexes
 }
 
 func (a *assembler) decodable(head *Packet) bool {

@@ -145,7 +145,7 @@ func (r *receiver) control(e record.Entry, keys []*direction) bool {
 			ssrc, now := be.Uint32(plain[4:]), report{index, be.Uint64(plain[8:])}
 			if last := d.reports[ssrc]; plain[1] == senderReport && index > last.index {
 				if now.ntp < last.ntp {
-					r.fail(Clocks, e.At, "%v: the sender reports of %d went back by %d ms", r.s, ssrc, (last.ntp-now.ntp)*1000>>32)
+					r.fail(Clocks, e.At, "%v: the sender reports of %d went back by %.3f ms", r.s, ssrc, float64(last.ntp-now.ntp)*1000/(1<<32))
 				}
 				d.reports[ssrc] = now
 			}
