@@ -13,8 +13,9 @@ const (
 	shedAfter = 1500 * time.Millisecond
 	shedAgain = 750 * time.Millisecond
 	// It takes a step back once its load has stayed under restoreLoad, and
-	// waits twice as long whenever that turns out to be too much.
-	restoreLoad                    = 0.6
+	// waits twice as long whenever that turns out to be too much. A polling
+	// loop's time falls slowly with its traffic, so a lower mark might never come.
+	restoreLoad                    = 0.8
 	minRestoreWait, maxRestoreWait = 5 * time.Second, 80 * time.Second
 )
 

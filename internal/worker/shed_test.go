@@ -29,7 +29,7 @@ func TestShedderStepsDownUnderLoadAndRetriesEverMoreSlowly(t *testing.T) {
 	if run(time.Minute, 1, 1, 1, 1, 1, 1, 1); s.steps != forward.MaxShed {
 		t.Errorf("%d steps under a load that nothing relieves", s.steps)
 	}
-	if run(10*time.Minute, 0.3, 0.3, 0.3, 0.3, 0.3, 0.3, 0.3); s.steps != 0 {
-		t.Errorf("%d steps after the load has gone", s.steps)
+	if run(10*time.Minute, 0.75, 0.75, 0.7, 0.7, 0.65, 0.65, 0.3); s.steps != 0 {
+		t.Errorf("%d steps at a load that the loop can carry", s.steps)
 	}
 }
