@@ -38,4 +38,6 @@ while the old owner still forwards, so the cut lasts only as long as the gift ta
   that were still in the relay; Chromium and the Go client lost none. The successor now holds the
   answer until the old owner has echoed a marker, a few milliseconds. Firefox then lost none in 25.
 - **A publisher's set of active layers survives the handoff.** We first had each epoch start with all
-  layers on, which would have cost keyframes on every drain.
+  layers on, which would have cost keyframes on every drain. Then the successor took over the set
+  but not the reason for it, and a second later stopped a layer that a slot was still leaving: a 567 ms
+  freeze. Inherited layers now linger like any other.

@@ -89,3 +89,13 @@ func TestASwitchThatCannotCommitStopsNoLayer(t *testing.T) {
 	w.keeps(3, demandLinger)
 	w.keeps(1, time.Minute)
 }
+
+func TestALayerLingersAcrossADrain(t *testing.T) {
+	w := newWatcher(t)
+	w.watch(0)
+	w.keeps(3, demandLinger)
+	w.keeps(1, time.Second)
+	w.demands[w.track.Id].inherit(3, w.now)
+	w.keeps(3, demandLinger)
+	w.keeps(1, time.Second)
+}

@@ -157,7 +157,7 @@ func (o *owner) inherit(gift *clusterpb.Gift, previous conn) {
 	}
 	for id, layers := range gift.Demands {
 		if d := o.demands[id]; d != nil {
-			d.layers = layers
+			d.inherit(layers, now)
 		}
 	}
 	o.begin()
