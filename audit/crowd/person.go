@@ -41,7 +41,8 @@ func (c *Crowd) newPerson(s seat) *person {
 		who.Number, who.Identity = len(r.People), fmt.Sprint("person-", len(r.People))
 		r.People = append(r.People, who)
 	})
-	p := &person{seat: s, tap: &tap{crowd: c, person: who, straggles: s.straggles}}
+	p := &person{seat: s, tap: &tap{crowd: c, person: who}}
+	p.tap.straggles.Store(s.straggles)
 	first := s.random.IntN(len(c.Gateways))
 	cfg := client.Config{
 		Gateways:   slices.Concat(c.Gateways[first:], c.Gateways[:first]),

@@ -28,8 +28,10 @@ type tap struct {
 	closed      bool
 	connections atomic.Uint32
 	// straggles says that some of the client's RTP packets are held up, each way.
-	straggles bool
+	straggles atomic.Bool
 }
+
+const longestHold = 600 * time.Millisecond
 
 // direct ignores any proxy in the environment.
 var direct = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
@@ -42,7 +44,11 @@ func (t *tap) note(kind record.Kind, channel uint32, data []byte) {
 	}
 }
 
+// close ends the tape, once the packets that are held up are on it.
 func (t *tap) close() {
+	if t.straggles.Swap(false) {
+		time.Sleep(longestHold + 50*time.Millisecond)
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.closed = true
@@ -151,10 +157,10 @@ func (s tappedSocket) Send(datagrams [][]byte, to netip.AddrPort) {
 // for a repair, and then a packet that may be of an old epoch. The record misses nothing.
 func (t *tap) pass(datagram []byte, deliver func([]byte)) {
 	rtp := len(datagram) > 1 && datagram[0]>>6 == 2 && (datagram[1] < 192 || datagram[1] > 223)
-	if !t.straggles || !rtp || rand.IntN(50) > 0 {
+	if !t.straggles.Load() || !rtp || rand.IntN(50) > 0 {
 		deliver(datagram)
 		return
 	}
 	held := slices.Clone(datagram)
-	time.AfterFunc(rand.N(600*time.Millisecond), func() { deliver(held) })
+	time.AfterFunc(rand.N(longestHold), func() { deliver(held) })
 }

@@ -1,0 +1,56 @@
+# The outside audit
+
+## The problem
+
+The simulator's checker grew up beside the servers, and shares their ideas of what can go wrong. The
+[audit](../audit/README.md) was written afterwards, from the design, the documents and the `.proto`
+files, without reading that checker or any server. Code was read only to explain a finding.
+
+## Choices
+
+| Choice | Instead of | Why |
+| --- | --- | --- |
+| Record first, judge afterwards | Checking as packets arrive | The clients stay light, a failure can be judged again, and the judge can be tested on doctored records |
+| Its own SRTP, with each packet's true index found by trial | pion's, or the client's word | A guessed rollover count is just what P4 and P5 must not trust. The doctoring test seals its forgeries with pion, which checks the one against the other |
+| Every play once, shuffled | Faults drawn freely | Three minutes of free draws would leave whole kinds out |
+| A supervisor's restart: same name, same address, at once | A fresh address for each process | It found the second fault below |
+| Packets held up at the client | Dropping them | A repair is needed just the same, and the record stays whole |
+| A missed limit is in doubt only if the clients or the disk stalled for longer than the miss | Voiding any run with lag | A noisy machine cannot hide a real miss. Stopping the audit itself for 250 ms gave a void run, and no pass |
+
+## What it found
+
+All on a shared 32-core virtual machine, with 120 people. A run has about 3 million datagrams and
+30,000 acknowledged changes. No run broke P1, P3 or P4, or made a sequence number go back.
+
+| Finding | Cause | Fix, and its test |
+| --- | --- | --- |
+| Changes sent 1.4 s into an outage were never refused, if their worker had just paused | The gateway passed them to a worker that it had not yet missed, after which nobody could refuse them | It refuses every first attempt itself. `TestInAnOutageOnlyWhatWasNeverPassedOnIsRefused` |
+| Rooms whose worker died in an outage came back 3.0 s after the store, against P6's 2 s | The guard waited for the gateways to lose the worker, and they had a link to its restarted process | A live worker on the same address counts as proof. Now 0.4 to 0.6 s. `TestTheGuardDoesNotCoverAWorkerThatWasRestarted` |
+| A leave that committed as its owner was replaced was never acknowledged, and the feed ended short | The successor knew nothing of those who had left | The `left` entry keeps the secret's hash, and a resume gets the rest of the feed. `TestALeaveCommitsAndItsOwnerDies` |
+| The transport-wide sequence went back by 11,700 when an owner died at the end of an outage | Only the log carried it | Gateways carry it too. `TestTheTransportSequenceOutrunsTheLogInAnOutage` |
+| An absent participant was removed after 29.6 s, not 30 | The owner's clock moves in ticks of 1 s | One more tick. `TestAnAbsentParticipantIsKeptForTheWholeWindow` |
+| After partitions of 2.6 to 7.2 s between the store nodes, the first commit took 1.2 to 6.9 s more | Raft's streams sat in TCP's back-off. etcd's own command allows no timeout under 5 s | A leaderless node with a silent peer retires its streams, and Raft falls back to new connections. The same six partitions then took 0.08 to 0.74 s. The `split-store` play |
+| A drain froze one tile for 554 to 1,033 ms, if a packet was lost just before it | The Go client dropped the frames that waited behind the loss, as the gate demands, and asked for a keyframe, which the worker throttles | It fetches them again by NACK. The longest gap in ten drains was then 143 ms. `TestFramesThatADrainLeftWaitingAreFetchedAgain` |
+| The documents said that an app's key is the first line of `token.keys`, and that a drain call returns one worker | The first line is a comment, and the answer is a list | The documents |
+
+Two are open, and [promises.md](../docs/promises.md) states them as limits. The audit still fails a run that shows either.
+
+- A slot that showed nothing through seven takeovers came back with its picture id 19,018 further on,
+  which in 15 bits is a step back. A successor cannot know that a slot was idle, so it skips as many
+  ids as could have been used, and the skips add up. Seen once.
+- With a zombie and its successor both sending, two sender reports were under 1 ms out of order. Each
+  owner sets the room's clock by when its assignment arrived. Seen once, in a build with the guard broken on purpose.
+
+## Wrong guesses
+
+- **The first fix for the restarted worker switched the guard off.** A silent worker matched its own
+  address. The unit tests had no addresses, and the audit had no play in which rooms must *not* move. A
+  review caught it. `cut-half-the-fleet` now fails on that mistake.
+- **The first runs proved little about P3.** On a clean network no stale packet ever reached a client, and
+  nothing was retransmitted. The tallies showed it. With held packets, one run had 108 and 6,676, and
+  the frozen tile appeared.
+- **Five seconds seemed a fair time for a store to come back.** It would have excused most of the stalled
+  streams. The limit is now the 2 s that everything else gets.
+- **Two findings were the recorder's own.** It dropped the packets that it was holding when a person
+  left, which looked like loss in a drain; and it recorded one outage as two. Both were mended in the
+  recorder, and no check was changed for them.
