@@ -31,13 +31,13 @@ All on a shared 32-core virtual machine, with 120 people. A run has about 3 mill
 | An absent participant was removed after 29.6 s, not 30 | The owner's clock moves in ticks of 1 s | One more tick. `TestAnAbsentParticipantIsKeptForTheWholeWindow` |
 | After partitions of 2.6 to 7.2 s between the store nodes, the first commit took 1.2 to 6.9 s more | Raft's streams sat in TCP's back-off. etcd's own command allows no timeout under 5 s | A leaderless node with a silent peer retires its streams, and Raft falls back to new connections. The same six partitions then took 0.08 to 0.74 s. The `split-store` play |
 | A drain froze one tile for 554 to 1,033 ms, if a packet was lost just before it | The Go client dropped the frames that waited behind the loss, as the gate demands, and asked for a keyframe, which the worker throttles | It fetches them again by NACK. The longest gap in ten drains was then 143 ms. `TestFramesThatADrainLeftWaitingAreFetchedAgain` |
+| A slot that showed nothing through five or more takeovers came back with its picture id 17,000 to 20,000 further on, which in 15 bits is a step back | Each successor skips as many ids as could have been used, and skips that no packet shows add up | The log notes which slots have no subscription, and those skip nothing. `TestAnIdleSlotsPictureIDStandsStillThroughCrashes` |
 | The documents said that an app's key is the first line of `token.keys`, and that a drain call returns one worker | The first line is a comment, and the answer is a list | The documents |
 
 Two are open, and [promises.md](../docs/promises.md) states them as limits. The audit still fails a run that shows either.
 
-- A slot that showed nothing through seven takeovers came back with its picture id 19,018 further on,
-  which in 15 bits is a step back. A successor cannot know that a slot was idle, so it skips as many
-  ids as could have been used, and the skips add up. Seen once.
+- Picture ids still add up on a slot that is subscribed to a silent track, since a successor cannot know
+  that it was silent. The audit's tracks are never silent for over 30 s.
 - With a zombie and its successor both sending, two sender reports were under 1 ms out of order. Each
   owner sets the room's clock by when its assignment arrived. Seen once, in a build with the guard broken on purpose.
 

@@ -82,6 +82,7 @@ func (s *State) Add(entry *logpb.Entry) {
 			// News of a transport that has since been replaced is of no use.
 			if p := s.members[news.Participant].GetProgress(); p != nil && p.KeyedAt == news.KeyedAt {
 				advance(p, news)
+				markBusy(s.members[news.Participant])
 			}
 		}
 	}
@@ -122,6 +123,7 @@ func (s *State) happen(event *signalpb.Event, entry *logpb.Entry) {
 			dropSubscriptions(m, func(old *signalpb.Subscription) bool { return old.Slot == kind.Subscribed.Slot })
 			if kind.Subscribed.Track != 0 {
 				m.Subscriptions = append(m.Subscriptions, kind.Subscribed)
+				markBusy(m)
 			}
 		}
 	case *signalpb.Event_Reconnected:
@@ -156,6 +158,16 @@ func (s *State) unpublish(track uint32) {
 	delete(s.tracks, track)
 	for _, m := range s.members {
 		dropSubscriptions(m, func(old *signalpb.Subscription) bool { return old.Track == track })
+	}
+}
+
+// markBusy notes which slots may be sending, whatever a checkpoint that a subscription overtook says.
+func markBusy(m *logpb.Member) {
+	slots := m.Progress.GetSlots()
+	for _, sub := range m.Subscriptions {
+		if number := index.FirstVideo + int(sub.Slot); number < len(slots) {
+			slots[number].Idle = false
+		}
 	}
 }
 

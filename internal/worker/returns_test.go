@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/media/index"
+	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -58,5 +59,24 @@ func TestTheTransportSequenceOutrunsTheLogInAnOutage(t *testing.T) {
 		r.crash()
 		step := int16(sent[epoch+1][0] - sent[epoch][1])
 		w.require(sent[epoch][1] > 2*index.TransportStep && step > 0, "P5", "the sequence went from %v to %v", sent[epoch], sent[epoch+1])
+	})
+}
+
+func TestAnIdleSlotsPictureIDStandsStillThroughCrashes(t *testing.T) {
+	schedule(t, index.DefaultSettings(), func(w *world, r *simRoom) {
+		c := r.clients[0]
+		logged := func() *logpb.Slot { return r.running().state.Member(c.id).Progress.Slots[index.FirstVideo] }
+		w.chatty = false
+		w.run(second)
+		c.submit(&signalpb.Change{Kind: &signalpb.Change_Subscribe{Subscribe: &signalpb.Subscription{}}})
+		c.trouble(10 * second)
+		w.run(2 * second)
+		before := logged().Picture
+		r.crash()
+		r.crash()
+		w.require(logged().Idle && logged().Picture == before, "P5", "the picture id went from %d to %v", before, logged())
+		c.watching = 0 // It subscribes again.
+		w.run(second)
+		w.require(!logged().Idle, "P5", "a slot that plays is logged as idle")
 	})
 }

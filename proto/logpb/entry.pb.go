@@ -562,8 +562,10 @@ type Slot struct {
 	Picture      uint32 `protobuf:"varint,6,opt,name=picture,proto3" json:"picture,omitempty"`
 	PictureIndex uint64 `protobuf:"varint,7,opt,name=picture_index,json=pictureIndex,proto3" json:"picture_index,omitempty"`
 	// How far the slot's RTP timestamps ran ahead of the room's clock, in ticks.
-	Lead          uint32 `protobuf:"varint,8,opt,name=lead,proto3" json:"lead,omitempty"`
-	TimeUs        int64  `protobuf:"varint,9,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
+	Lead   uint32 `protobuf:"varint,8,opt,name=lead,proto3" json:"lead,omitempty"`
+	TimeUs int64  `protobuf:"varint,9,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
+	// No subscription has been in force since, so picture is still exact.
+	Idle          bool `protobuf:"varint,10,opt,name=idle,proto3" json:"idle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -659,6 +661,13 @@ func (x *Slot) GetTimeUs() int64 {
 		return x.TimeUs
 	}
 	return 0
+}
+
+func (x *Slot) GetIdle() bool {
+	if x != nil {
+		return x.Idle
+	}
+	return false
 }
 
 // Block is the range of indexes, from floor to just below ceiling, that the
@@ -1152,7 +1161,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x05slots\x18\x03 \x03(\v2\x11.lantern.log.SlotR\x05slots\x12.\n" +
 	"\ainbound\x18\x04 \x03(\v2\x14.lantern.log.InboundR\ainbound\x12-\n" +
 	"\x12transport_sequence\x18\x05 \x01(\rR\x11transportSequence\x12\x1a\n" +
-	"\bdownlink\x18\x06 \x01(\rR\bdownlink\"\x96\x02\n" +
+	"\bdownlink\x18\x06 \x01(\rR\bdownlink\"\xaa\x02\n" +
 	"\x04Slot\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04ssrc\x18\x02 \x01(\rR\x04ssrc\x12(\n" +
@@ -1162,7 +1171,9 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\apicture\x18\x06 \x01(\rR\apicture\x12#\n" +
 	"\rpicture_index\x18\a \x01(\x04R\fpictureIndex\x12\x12\n" +
 	"\x04lead\x18\b \x01(\rR\x04lead\x12\x17\n" +
-	"\atime_us\x18\t \x01(\x03R\x06timeUs\"M\n" +
+	"\atime_us\x18\t \x01(\x03R\x06timeUs\x12\x12\n" +
+	"\x04idle\x18\n" +
+	" \x01(\bR\x04idle\"M\n" +
 	"\x05Block\x12\x14\n" +
 	"\x05floor\x18\x01 \x01(\x04R\x05floor\x12\x18\n" +
 	"\aceiling\x18\x02 \x01(\x04R\aceiling\x12\x14\n" +

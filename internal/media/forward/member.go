@@ -131,6 +131,9 @@ func (m *Member) Begin(logged *logpb.Member, now time.Duration) {
 		// No more frames were sent than indexes, nor than the time since allowed.
 		since := max(now-time.Duration(from.TimeUs)*time.Microsecond, 0) + replayedFrames
 		frames := min(from.Media.GetFloor()-from.PictureIndex, uint64(since/shortestFrame))
+		if from.Idle { // Skips that no packet shows add up, until the 15-bit id seems to go back.
+			frames = 0
+		}
 		m.slots[i].picture = uint16(from.Picture) + uint16(frames)
 	}
 }

@@ -51,6 +51,8 @@ type slot struct {
 
 	packets, octets uint32
 	loggedLead      time.Duration
+	// subscribed says that a video slot has had a track since the log was told that it is idle.
+	subscribed bool
 
 	refresh
 	rolling
@@ -65,6 +67,7 @@ func (s *slot) watch(t *track, want int) {
 		}
 		if t != nil {
 			t.watchers = append(t.watchers, s)
+			s.subscribed = s.rate == videoRate
 		}
 		s.track = t
 		s.stop()
