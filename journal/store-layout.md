@@ -94,12 +94,47 @@ A tenth of the fleet ran for 16 minutes: 20,000 changes a second at p50 9 ms and
 minute on, the rooms took 71 MB and the heap's limit stayed between 354 and 371 MB. The database went from
 175 MB to 193 in the next six minutes, and to 197 in the last eight.
 
+## Finding the tail
+
+On a machine that ran nothing else the store did worse, not better, so other work was not the cause. We timed each
+round's three phases, and read etcd's histograms. One run each, and the first was the machine's first use of its memory:
+
+| Build | Length | p99 of each window, ms | Seconds spent checking, in etcd, applying |
+| --- | --- | --- | --- |
+| As above | 28 s | 347 to 1,036 | 12, 15, 8 |
+| Huge pages, `GOGC=30`, 1,500 Raft entries kept | 80 s | 55, 32, 82, 26, 48, 176, 416, 109 | 30, 36, 18 |
+| Also flushing the database every 20 ms | 28 s | 42, 39, 30, 25, 55, 30, 36, 168 | 12, 14, 7 |
+
+Three more variants were meant to separate the settings, but the host took the CPUs away during them, so we
+cannot say what each gave. Step 5's verdict on huge pages was probably noise.
+
+**The loop had no slack.** The three phases ran in turn and filled nearly all the time, so a short stall took long to
+work off. In the first run 0.6 s of the leader's goroutine's 2 s profile went on copying and clearing memory, against 0.2 s in the second.
+The stalls, and what was done about each:
+
+| Stall | Evidence | Change |
+| --- | --- | --- |
+| A growing heap | Raft kept 5,000 batches, and the collector doubled that with the rooms | 2,000 entries, `GOGC=50`, huge pages |
+| etcd applies nothing while it flushes its database | Mostly 4 to 8 ms at the default of 100 ms, and 2 to 4 at 20 ms | Every 25 ms |
+| A compaction holds the same lock while it checksums what it drops, *and the last batch under all 256 keys* | 18 of 28 pauses took 32 to 64 ms | 32 keys at a time, and half as many compactions |
+| etcd deletes old log files every 30 s, some 750 MB at once | Syncs of over 32 ms, and slow windows about 30 s apart. This one is inferred | We delete them every second |
+
+And the leader now checks the next batch while etcd commits this one. The draft keeps the heads of the batch in
+flight, so the table still holds only what is committed. Only appends and snapshots go ahead, since they change no owner.
+
+Old against new, one run each, in turn on that machine:
+
+| Build | p99 of each window, ms | Whole run | Heap limit at 52 s |
+| --- | --- | --- | --- |
+| Old, 52 s | 64, 867, 2,574, 2,190, 1,410, 1,612, 1,349 (the first was not kept) | Failed: a healthy worker lost its rooms | 3.8 GB |
+| New, 83 s | 37, 34, 34, 28, 42, 342, 46, 29 | p50 12, p99 52 ms | 1.8 GB |
+
+That still misses 50 ms. The bad window is about where compaction begins, but the two after it compact too and are within
+the target, and the host was taking CPU time throughout. We have not found its cause.
+
 ## What would come next
 
-The margin at 200,000 a second is thin: checking and applying take about 3 µs of the 5 µs that there are
-for each change, mostly in cache misses, and etcd's turn comes on top. Checking the next batch while etcd
-commits this one would hide one of the two. Most of the leader's five cores go on system calls and
-wake-ups for 300 links, and workers could cut those by sending every 10 ms.
+Applying is still in turn with the rest, at about 1 µs a change, mostly in cache misses. Most of the leader's six
+cores go on system calls and wake-ups for 300 links, and workers could cut those by sending every 10 ms.
 
-Not measured: a real network, separate disks, two shards at 400,000 a second, and how long a node takes
-to reload at peak.
+Not measured: a real network, separate disks, half an hour at the peak, and how long a node takes to reload there.
