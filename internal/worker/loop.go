@@ -23,6 +23,9 @@ const (
 	idlePollInterval, idleAfter = 8 * time.Millisecond, 200 * time.Millisecond
 	// maxBatches bounds a pass, so that a flood cannot keep a loop from its timers.
 	maxBatches = 8
+	// A loop that never rests may still keep up, as longer passes cost less for
+	// each packet. It is behind if a pass leaves input waiting, or lasts this long.
+	longPass = 25 * time.Millisecond
 
 	// A loop that has not come round to its clock for stuckAfter stops the heartbeats.
 	// One that finds that it slept for stallTimeout may have been replaced.
@@ -69,7 +72,9 @@ type loop struct {
 
 	now, tickDue, heard time.Duration
 	worked, measured    time.Duration
-	shedder             shedder
+	// behind is the part of worked that was spent in passes that fell behind.
+	behind  time.Duration
+	shedder shedder
 
 	lanes     []*lane
 	swept     bool
@@ -173,7 +178,7 @@ func (l *loop) pass() time.Duration {
 	l.sweep()
 
 	l.advance()
-	l.measure(l.now - start)
+	l.measure(l.now-start, more)
 	switch {
 	case more:
 		return 0
@@ -201,14 +206,17 @@ func (l *loop) advance() (stalled bool) {
 	return stalled
 }
 
-func (l *loop) measure(worked time.Duration) {
+func (l *loop) measure(worked time.Duration, backlog bool) {
 	l.worked += worked
+	if backlog || worked > longPass {
+		l.behind += worked
+	}
 	if window := l.now - l.measured; window >= loadWindow {
 		l.busy.Store(math.Float32bits((l.load() + min(float32(l.worked)/float32(window), 1)) / 2))
 		l.carried.Store((l.carried.Load() + l.people.Load()) / 2)
-		l.worked, l.measured = 0, l.now
 		sendDrops.Add(float64(l.socket.TakeDropped()))
-		l.overloaded.Store(l.shedder.observe(l.load(), l.now) > 0)
+		l.overloaded.Store(l.shedder.observe(float32(l.behind)/float32(window), l.now) > 0)
+		l.worked, l.behind, l.measured = 0, 0, l.now
 	}
 }
 

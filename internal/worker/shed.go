@@ -13,8 +13,7 @@ const (
 	shedAfter = 1500 * time.Millisecond
 	shedAgain = 750 * time.Millisecond
 	// It takes a step back once its load has stayed under restoreLoad, and
-	// waits twice as long whenever that turns out to be too much. A polling
-	// loop's time falls slowly with its traffic, so a lower mark might never come.
+	// waits twice as long whenever that turns out to be too much.
 	restoreLoad                    = 0.8
 	minRestoreWait, maxRestoreWait = 5 * time.Second, 80 * time.Second
 )
@@ -28,7 +27,7 @@ type shedder struct {
 	restored, wait   time.Duration
 }
 
-// observe takes the loop's load, and returns how many steps to shed.
+// observe takes as load the share of its time that the loop was behind, and returns how many steps to shed.
 func (s *shedder) observe(load float32, now time.Duration) int {
 	if load < shedLoad || s.coping == 0 {
 		s.coping = now
