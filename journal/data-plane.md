@@ -108,3 +108,13 @@ The gateway is 5 to 14% of these small scenarios, nearly all of it threads wakin
 ping ([gateway.md](gateway.md)). Rarer pings would cut that, and leave a silent gateway unnoticed for longer.
 
 In meetings, over half of a worker's live heap is the packets that it keeps for retransmission. They were left alone.
+
+## Two good changes that made a bad one
+
+Shedding went by a loop's busy share. Later the poll was changed to rest only as long as keeps a packet's
+delay under 3.25 ms, so a loop with passes of over 1.6 ms never rests, and reads as fully busy while it
+keeps up. On a host short of CPU, three runs of `crash-storm` in a row each left 430 to 900 people
+with paused tiles to the end; the baseline, which cannot shed, left at most one. Raising the mark for restoring
+from 60% to 80% had not helped, as it was the same wrong signal. A loop now sheds by the share of its
+time in passes that leave input waiting or last over 25 ms. `overload.yaml` then settles at 135,000
+packets a second, where it had shed down to 80,000.
