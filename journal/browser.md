@@ -62,10 +62,8 @@ and now does.
 2. Our answer listed every layer as running, and Chromium restarts a layer that the answer does not mark
    with `~`. The successor's demand then stopped it again. With both fixed there were none in 20.
 
-**Still open:** Firefox loses one downlink packet in some drains. It lost 13 audio packets in 66 drains
-while a Chromium viewer of the same talker lost none. Our guess is that a packet is still on its way
-through the old worker when Firefox closes the old socket. If so, the successor could wait a few
-milliseconds between its last relayed packet and its answer to the first check.
+Firefox lost 13 audio packets in 66 drains, and Chromium none. We guessed that a packet was still in the
+relay when Firefox closed its old socket. [drain.md](drain.md) has the cure, after which it lost none in 25.
 
 ## Lip sync
 
