@@ -20,6 +20,10 @@ const MinSecret = 32
 // which many libraries set to the present, and never to the expiry.
 const issuerSkew = 30 * time.Second
 
+// lastExpiry is in the year 5138. As milliseconds it is in 1973, so an "exp" that was
+// given in those lies beyond it, and would otherwise admit its holder for ever.
+const lastExpiry = 1e11
+
 var errUnknownKey = errors.New("the token's key (kid) is not known here: it was retired, or is another cluster's")
 
 // Key is a signing secret. Its ID travels in the token's "kid" header.
@@ -68,6 +72,8 @@ func (c Claims) check() error {
 	switch {
 	case c.Expires.IsZero():
 		return errors.New("the token has no expiry (exp)")
+	case c.Expires.Unix() > lastExpiry:
+		return errors.New("the token's expiry (exp) must be in seconds since 1970, not milliseconds")
 	case c.Room == "" && !c.Grants.Admin:
 		return errors.New("the token names no room")
 	case c.Identity == "" && !c.Grants.Admin:

@@ -58,6 +58,7 @@ func TestTokensFromOtherLibraries(t *testing.T) {
 		{"not valid yet", set("nbf", now.Unix()+45), current.Secret, "not valid before"},
 		{"expired", set("exp", now.Unix()), current.Secret, "expired at"},
 		{"no expiry", set("exp", nil), current.Secret, "no expiry"},
+		{"expiry in milliseconds", set("exp", now.UnixMilli()), current.Secret, "not milliseconds"},
 		{"no room", set("room", ""), current.Secret, "no room"},
 		{"no identity", set("sub", ""), current.Secret, "no identity"},
 		{"grants of the wrong type", set("grants", "all"), current.Secret, "malformed"},
