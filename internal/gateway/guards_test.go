@@ -172,7 +172,7 @@ func TestRoutesCarryRelayCredentials(t *testing.T) {
 	var expiry int64
 	_, _ = fmt.Sscanf(server.GetUsername(), "%d:", &expiry)
 	life := time.Until(time.Unix(expiry, 0))
-	if server.GetUrls()[0] != url || server.GetCredential() != base64.StdEncoding.EncodeToString(mac.Sum(nil)) || life <= 0 || life > time.Hour {
+	if server.GetUrls()[0] != url || server.GetCredential() != base64.StdEncoding.EncodeToString(mac.Sum(nil)) || life <= 23*time.Hour || life > 24*time.Hour {
 		t.Errorf("got %v", server)
 	}
 }

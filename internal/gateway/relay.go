@@ -13,8 +13,9 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-// relayLifetime bounds when a client may open a relay. Every Route brings new credentials.
-const relayLifetime = time.Hour
+// relayLifetime must outlast a call. coturn checks the expiry only when a relay is
+// opened, but other servers do at each refresh, and an open relay keeps its credentials.
+const relayLifetime = 24 * time.Hour
 
 // Relay issues credentials for a TURN server that shares a secret with it, as
 // coturn does with use-auth-secret (draft-uberti-behave-turn-rest).
