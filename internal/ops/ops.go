@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"net/netip"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
@@ -31,9 +32,9 @@ func Serve(ctx context.Context, address string, ready func() bool) error {
 	mux.Handle("GET /livez", check(func() bool { return true }))
 	mux.Handle("GET /readyz", check(ready))
 	mux.Handle("GET /metrics", promhttp.Handler())
-	mux.HandleFunc("/debug/pprof/", pprof.Index)
-	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
-	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	mux.HandleFunc("/debug/pprof/", local(pprof.Index))
+	mux.HandleFunc("/debug/pprof/profile", local(pprof.Profile))
+	mux.HandleFunc("/debug/pprof/trace", local(pprof.Trace))
 
 	server := &http.Server{Handler: mux, ReadHeaderTimeout: 5 * time.Second}
 	context.AfterFunc(ctx, func() { _ = server.Close() })
@@ -48,5 +49,17 @@ func check(good func() bool) http.HandlerFunc {
 			return
 		}
 		_, _ = io.WriteString(w, "ok\n")
+	}
+}
+
+// local keeps a handler from other machines. Workers have public addresses, and
+// some profiles stop the whole process while they are taken.
+func local(handler http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if from, err := netip.ParseAddrPort(r.RemoteAddr); err != nil || !from.Addr().IsLoopback() {
+			http.Error(w, "profiles are served only over loopback", http.StatusForbidden)
+			return
+		}
+		handler(w, r)
 	}
 }

@@ -3,6 +3,7 @@ package ops
 import (
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 )
@@ -34,7 +35,17 @@ func TestLivenessDoesNotFollowReadiness(t *testing.T) {
 	}
 	expect("/livez", http.StatusOK)
 	expect("/metrics", http.StatusOK)
+	expect("/debug/pprof/heap", http.StatusOK)
 	expect("/readyz", http.StatusServiceUnavailable)
 	ready.Store(true)
 	expect("/readyz", http.StatusOK)
+}
+
+func TestProfilesAreKeptFromOtherMachines(t *testing.T) {
+	request, response := httptest.NewRequest(http.MethodGet, "/debug/pprof/goroutine", nil), httptest.NewRecorder()
+	request.RemoteAddr = "203.0.113.9:4000"
+	local(func(http.ResponseWriter, *http.Request) { t.Error("served") })(response, request)
+	if response.Code != http.StatusForbidden {
+		t.Errorf("got status %d", response.Code)
+	}
 }
