@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"os"
 
 	"github.com/lanternwork/lantern/internal/credentials"
 	"github.com/lanternwork/lantern/internal/store"
@@ -22,6 +23,10 @@ type storeCommand struct {
 func (c *storeCommand) Run(ctx context.Context) error {
 	set, err := credentials.LoadRole(c.Credentials, credentials.Store)
 	if err != nil {
+		return err
+	}
+	// etcd would send Raft through a proxy that the environment names, and has no setting against that.
+	if err := os.Setenv("NO_PROXY", "*"); err != nil {
 		return err
 	}
 	store.TuneHeap()

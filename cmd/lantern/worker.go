@@ -54,7 +54,7 @@ func (c *workerCommand) Run(ctx context.Context) (err error) {
 	if cfg.Loops == 0 {
 		cfg.Loops = runtime.GOMAXPROCS(0)
 	}
-	if err := checkName(c.Name); err != nil {
+	if err := errors.Join(checkName(c.Name), checkMediaPorts(c.Media.Port(), cfg.Loops)); err != nil {
 		return err
 	}
 	if cfg.Shards, err = c.shards(); err != nil {
