@@ -13,19 +13,22 @@ JOBS ?= $(shell echo $$(( ($$(nproc 2>/dev/null || sysctl -n hw.ncpu) + 7) / 8 )
 # The packages whose tests start clusters of real processes.
 CLUSTER_TESTS = $(shell go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | awk '/ .*clustertest/ {print $$1}')
 
-.PHONY: audit build test test-libsrtp test-seeds test-mutants fuzz lint check-generated cross test-unit test-portable test-cluster test-faults test-sdk test-browser bench bench-recovery bench-cost generate release clean
+.PHONY: audit build test test-libsrtp test-seeds test-mutants fuzz lint lint-sdk check-generated cross compile-tests test-unit test-portable test-cluster test-faults test-sdk test-browser bench bench-recovery bench-cost generate release clean
 
 build:
 	CGO_ENABLED=0 go build -trimpath -buildvcs=auto -o bin/lantern ./cmd/lantern
 
-# What keeps the CPU busy comes first, so that it cannot disturb what watches the clock.
+# Whatever installs, compiles or lints comes first, so that it cannot disturb what watches the clock.
 test:
-	$(MAKE) -j $(JOBS) lint check-generated cross test-unit test-portable test-libsrtp test-sdk
-	$(MAKE) -j 1 test-cluster test-faults test-browser
+	$(MAKE) -j $(JOBS) lint lint-sdk check-generated cross compile-tests
+	$(MAKE) -j 1 test-libsrtp test-unit test-portable test-sdk test-cluster test-faults test-browser
 
 lint: $(GOLANGCI_LINT)
 	go vet -tags faults,libsrtp,mutants ./...
 	$(GOLANGCI_LINT) run --allow-parallel-runners
+
+lint-sdk:
+	$(MAKE) -C sdk/js lint
 
 check-generated: $(BUF)
 	@rm -rf .tools/generated
@@ -35,8 +38,12 @@ check-generated: $(BUF)
 cross:
 	CGO_ENABLED=0 GOOS=darwin GOARCH=arm64 go build ./...
 
+compile-tests:
+	go test -race -exec true ./... >/dev/null
+	go tool -n lantern >/dev/null
+
 test-unit:
-	go test -race $(filter-out $(CLUSTER_TESTS),$(shell go list ./...))
+	go test -race -p $(JOBS) -timeout 20m $(filter-out $(CLUSTER_TESTS),$(shell go list ./...))
 	go test ./internal/worker
 
 test-portable:
@@ -74,7 +81,7 @@ audit: build
 	bin/audit $(if $(SEED),--seed $(SEED)) $(if $(HOSTS),--hosts)
 
 test-sdk:
-	$(MAKE) -C sdk/js lint test
+	$(MAKE) -C sdk/js test
 
 test-browser:
 	$(MAKE) -C sdk/js test-browser

@@ -1,15 +1,13 @@
 package member
 
 import (
-	"context"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"syscall"
 	"testing"
-
-	"go.etcd.io/etcd/api/v3/etcdserverpb"
 )
 
 // mayMount runs the test again in namespaces of its own, and is true only there.
@@ -39,7 +37,10 @@ func (n *testNode) fill() (free func()) {
 	t, path := n.store.t, filepath.Join(n.cfg.Data, "filler")
 	var disk syscall.Statfs_t
 	must(t, syscall.Statfs(n.cfg.Data, &disk))
-	must(t, os.WriteFile(path, make([]byte, int64(disk.Bavail)*disk.Bsize), 0o600))
+	filler, err := os.Create(path)
+	must(t, err)
+	defer filler.Close()
+	must(t, syscall.Fallocate(int(filler.Fd()), 0, 0, int64(disk.Bavail)*disk.Bsize))
 	return func() { must(t, os.Remove(path)) }
 }
 
@@ -59,12 +60,10 @@ func TestFullDisks(t *testing.T) {
 	}
 	start(s.nodes...)
 	s.await(s.nodes...)
-	s.eventually("a large write", func() bool {
-		return s.leader().use(func(m *Member) bool {
-			_, err := m.Server().Put(context.Background(), &etcdserverpb.PutRequest{Key: []byte("large"), Value: make([]byte, 8<<20)})
-			return err == nil
-		})
-	})
+	// 8 MiB, in pieces: on a slow machine, one write of it would outlast its leader.
+	for i := range 256 {
+		s.eventually("ballast", func() bool { return s.put(fmt.Sprint("ballast/", i), make([]byte, 32<<10)) })
+	}
 	s.write(20)
 	era := s.era()
 

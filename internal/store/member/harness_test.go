@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -19,7 +20,8 @@ import (
 	"github.com/lanternwork/lantern/internal/credentials"
 )
 
-const patience = 30 * time.Second
+// patience bounds a wait for something that must happen. No test here is about how soon.
+const patience = 2 * time.Minute
 
 func TestMain(m *testing.M) {
 	wal.SegmentSizeBytes = 1 << 20 // The tests copy data directories.
@@ -248,26 +250,31 @@ func (s *testStore) era() (era uint32) {
 	return era
 }
 
-// tryWrite writes a new key through whichever node leads, and notes an acknowledgement.
+// put writes through whichever node leads, and reports whether that was acknowledged.
+func (s *testStore) put(key string, value []byte) bool {
+	return slices.ContainsFunc(s.nodes, func(n *testNode) bool {
+		return n.leads() && n.use(func(m *Member) bool {
+			ctx, cancel := context.WithTimeout(context.Background(), 500*time.Millisecond)
+			defer cancel()
+			_, err := m.Server().Put(ctx, &etcdserverpb.PutRequest{Key: []byte(key), Value: value})
+			return err == nil
+		})
+	})
+}
+
+// tryWrite writes a new key, and notes an acknowledgement.
 func (s *testStore) tryWrite() bool {
 	s.mu.Lock()
 	s.next++
 	key := fmt.Sprintf("key/%08d", s.next)
 	s.mu.Unlock()
-	for _, n := range s.nodes {
-		if n.leads() && n.use(func(m *Member) bool {
-			ctx, cancel := context.WithTimeout(context.Background(), 500*time.Millisecond)
-			defer cancel()
-			_, err := m.Server().Put(ctx, &etcdserverpb.PutRequest{Key: []byte(key), Value: []byte(key)})
-			return err == nil
-		}) {
-			s.mu.Lock()
-			defer s.mu.Unlock()
-			s.acked = append(s.acked, key)
-			return true
-		}
+	if !s.put(key, []byte(key)) {
+		return false
 	}
-	return false
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.acked = append(s.acked, key)
+	return true
 }
 
 func (s *testStore) write(count int) {
