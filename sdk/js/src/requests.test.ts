@@ -49,3 +49,14 @@ test("a decision refuses every lower counter", async () => {
   requests.decided(create(EventSchema, { counter: 3n }));
   expect(await Promise.all(outcomes)).toEqual(["unavailable", "forbidden", "done"]);
 });
+
+test("a change that cannot be sent is refused, and harms no other", async () => {
+  const { sent, requests, add } = setUp();
+  const large = requests.add({ case: "message", value: { data: new Uint8Array(70_000) } });
+  const malformed = requests.add({ case: "message", value: { to: -1 } });
+  add();
+  requests.attached(1);
+  await expect(large.decided).rejects.toMatchObject({ code: "limit" });
+  await expect(malformed.decided).rejects.toMatchObject({ code: "invalid" });
+  expect(sent).toEqual(["1@1"]);
+});

@@ -1,6 +1,6 @@
-import type { MessageInitShape } from "@bufbuild/protobuf";
+import { create, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
 import { fromWire, LanternError } from "./errors.js";
-import type { ChangeSchema, Event } from "./gen/signalpb/room_pb.js";
+import { ChangeSchema, type Event } from "./gen/signalpb/room_pb.js";
 import type { Refusal, RequestSchema } from "./gen/signalpb/signal_pb.js";
 
 export type Change = NonNullable<MessageInitShape<typeof ChangeSchema>["kind"]>;
@@ -18,6 +18,21 @@ interface Entry {
   reject(error: LanternError): void;
 }
 
+// Far above every limit of a room, and below what makes a gateway hang up.
+const maxChange = 60 * 1024;
+
+/** Says why a change must not be sent: the gateway would end the call, or every resend would throw. */
+function objection(change: Change): LanternError | undefined {
+  try {
+    const { length } = toBinary(ChangeSchema, create(ChangeSchema, { kind: change }));
+    return length > maxChange
+      ? new LanternError("limit", `a change of ${length} bytes is too large`)
+      : undefined;
+  } catch (error) {
+    return new LanternError("invalid", String(error));
+  }
+}
+
 /** Requests keeps a participant's undecided changes, by the rules in docs/protocol.md. */
 export class Requests {
   readonly #entries = new Map<bigint, Entry>();
@@ -27,6 +42,8 @@ export class Requests {
   constructor(private readonly send: (request: MessageInitShape<typeof RequestSchema>) => void) {}
 
   add(change: Change): Pending {
+    const error = objection(change);
+    if (error) return { counter: 0n, decided: Promise.reject(error) };
     const counter = ++this.#counter;
     const decided = new Promise<Event>((resolve, reject) => {
       const entry = { change, sends: 0, resolve, reject };

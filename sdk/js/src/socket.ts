@@ -40,6 +40,8 @@ export class Socket {
 
   constructor(
     url: string,
+    /** Stretches the wait for the first pong, so that a slow network is not taken for a row of dead gateways for ever. */
+    private patience: number,
     private readonly listener: SocketListener,
   ) {
     this.#socket = new WebSocket(url);
@@ -53,8 +55,14 @@ export class Socket {
     };
     this.#socket.onmessage = ({ data }: MessageEvent<ArrayBuffer>) => {
       const message = fromBinary(ServerMessageSchema, new Uint8Array(data));
-      if (message.kind.case === "pong") this.#answered();
-      else listener.message(message);
+      if (message.kind.case === "pong") {
+        this.patience = 1;
+        this.#answered();
+      } else {
+        // The pong may be queued behind a backlog.
+        if (this.#deadline !== undefined) this.#expectPong();
+        listener.message(message);
+      }
     };
   }
 
@@ -68,7 +76,7 @@ export class Socket {
     if (this.#deadline !== undefined || this.#socket.readyState !== WebSocket.OPEN) return;
     this.#askedAt = performance.now();
     this.send({ case: "ping", value: {} });
-    this.#expect(pongGraceMs + 2 * this.#roundTrip);
+    this.#expectPong();
   }
 
   /** For while no media flows: nothing else would show that news of a handoff cannot get through. */
@@ -84,7 +92,12 @@ export class Socket {
     this.#socket.close();
   }
 
+  #expectPong(): void {
+    this.#expect(pongGraceMs * this.patience + 2 * this.#roundTrip);
+  }
+
   #expect(withinMs: number): void {
+    clearTimeout(this.#deadline);
     // A busy page may have the answer queued behind the first timer, so a second one decides.
     this.#deadline = setTimeout(() => {
       this.#deadline = setTimeout(() => this.#lose(), 20);
