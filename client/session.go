@@ -31,7 +31,7 @@ type session struct {
 	secret         [32]byte
 	joinUnanswered bool
 	ticket         []byte
-	ssrcs          []uint32
+	route          *signalpb.Route // the newest
 	roster         roster
 }
 

@@ -140,7 +140,8 @@ func (c *Client) greet(conn *connection, now time.Duration) {
 	}
 	c.stats.Resumes++
 	c.send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Resume{Resume: &signalpb.Resume{
-		Room: s.Room, Participant: s.Participant, Secret: s.secret[:], Position: s.Position, Ticket: s.ticket, Ssrcs: s.ssrcs,
+		Room: s.Room, Participant: s.Participant, Secret: s.secret[:], Position: s.Position, Ticket: s.ticket,
+		Ssrcs: s.route.GetSsrcs(), TransportSequence: s.route.GetTransportSequence(),
 	}}})
 	// A request that went ahead of Attached would have to be repeated, and could
 	// then no longer be refused. But with no owner in reach, refusal is its due.

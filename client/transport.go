@@ -150,7 +150,7 @@ func (t *transport) follow(epoch uint64, route *signalpb.Route, seamless bool, n
 	if route == nil {
 		return
 	}
-	c.session.ssrcs = route.Ssrcs
+	c.session.route = route
 	if route.Transport != t.id {
 		return // for one that this is replacing
 	}

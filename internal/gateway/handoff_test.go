@@ -13,9 +13,8 @@ import (
 func TestHandoffCarriesThePositionAndTheHighestSSRCs(t *testing.T) {
 	r := newRig(t, 2)
 	c, old := r.seat("r", 5, 100, 200)
-	old.send(&clusterpb.FromWorker{Kind: &clusterpb.FromWorker_TransportSequence{TransportSequence: 9000}})
 	old.deliver(14, "a")
-	old.tell(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Route{Route: &signalpb.Route{Ssrcs: []uint32{90, 300}}}})
+	old.tell(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Route{Route: &signalpb.Route{Ssrcs: []uint32{90, 300}, TransportSequence: 9000}}})
 	c.next()
 	locates := r.store.locates.Load()
 

@@ -81,9 +81,9 @@ func TestATicketLeadsANewGatewayToTheOwner(t *testing.T) {
 
 	// A ticket is good for its own room only.
 	c.resume(r.url, func(m *signalpb.Resume) { m.Room = "another" }).quiet()
-	back := c.resume(r.url)
+	back := c.resume(r.url, func(m *signalpb.Resume) { m.TransportSequence = 9000 })
 	s := r.workers[0].next()
-	if a := s.GetAttach(); a.GetRoom() != "r" || a.GetEpoch() != firstEpoch || a.GetPosition() != 10 || a.GetSsrcs()[0] != 100 {
+	if a := s.GetAttach(); a.GetRoom() != "r" || a.GetEpoch() != firstEpoch || a.GetPosition() != 10 || a.GetSsrcs()[0] != 100 || a.GetTransportSequence() != 9000 {
 		t.Fatalf("the owner got %v", a)
 	}
 	s.accept(1)

@@ -56,8 +56,6 @@ func (s *seat) hear(session uint64, n *news) {
 		s.deliver(kind.Delivery, n)
 	case *clusterpb.FromWorker_Message:
 		s.tell(kind.Message, n)
-	case *clusterpb.FromWorker_TransportSequence:
-		s.transportSequence = kind.TransportSequence
 	case *clusterpb.FromWorker_Detach:
 		if s.orphan || !s.room.follow(kind.Detach.GetSuccessor()) {
 			s.stranded()
@@ -136,9 +134,9 @@ func (s *seat) attached(m *signalpb.Attached) {
 func (s *seat) routed(m *signalpb.Route) {
 	m.IceServers = s.client.g.relay.servers(s.room.name, s.participant.Load(), time.Now())
 	sameTransport := s.transport == 0 || s.transport == m.GetTransport()+1
-	s.transport = m.GetTransport() + 1
+	s.transport, s.transportSequence = m.GetTransport()+1, m.GetTransportSequence()
 	if !sameTransport || len(s.ssrcs) != len(m.GetSsrcs()) {
-		s.ssrcs, s.transportSequence = make([]uint32, len(m.GetSsrcs())), 0
+		s.ssrcs = make([]uint32, len(m.GetSsrcs()))
 	}
 	for slot, ssrc := range m.GetSsrcs() {
 		s.ssrcs[slot] = max(s.ssrcs[slot], ssrc)

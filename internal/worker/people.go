@@ -36,8 +36,7 @@ type person struct {
 	keyed     bool
 	ssrcs     []uint32
 	confirm   bool
-	// sequence is the transport-wide one that its gateways were last told.
-	sequence uint32
+	sequence  uint32
 }
 
 func (o *owner) addPerson(who *signalpb.Participant, credentials *logpb.Credentials) *person {
@@ -75,7 +74,7 @@ func (o *owner) routeOf(p *person) *signalpb.Route {
 	return &signalpb.Route{
 		Transport: p.transport, Addresses: p.peer.lane.loop.addresses,
 		IceUfrag: p.peer.ufrag, IcePassword: p.peer.password, Fingerprint: o.worker.fingerprint,
-		Keyed: p.keyed, Ssrcs: p.ssrcs, Confirm: p.confirm,
+		Keyed: p.keyed, Ssrcs: p.ssrcs, Confirm: p.confirm, TransportSequence: p.sequence,
 	}
 }
 
@@ -105,12 +104,8 @@ func (o *owner) rolled(peer *peer, ssrcs []uint32, confirm bool) {
 func (o *owner) sequenced(peer *peer, sequence uint32) {
 	if p := o.personOf(peer); p != nil {
 		p.sequence = sequence
-		p.tell(p.sequenceMessage())
+		o.sendRoute(p)
 	}
-}
-
-func (p *person) sequenceMessage() *clusterpb.FromWorker {
-	return &clusterpb.FromWorker{Kind: &clusterpb.FromWorker_TransportSequence{TransportSequence: p.sequence}}
 }
 
 // outrunBy reports whether a client names an SSRC that this owner does not know.

@@ -53,12 +53,16 @@ func TestAnAbsentParticipantIsKeptForTheWholeWindow(t *testing.T) {
 func TestTheTransportSequenceOutrunsTheLogInAnOutage(t *testing.T) {
 	schedule(t, index.DefaultSettings(), func(w *world, r *simRoom) {
 		const outage = 150 * second
-		sent, epoch := r.clients[0].transport.sequences, uint32(r.claim.Epoch)
+		epoch := uint32(r.claim.Epoch)
 		w.store.depose(outage)
 		w.run(outage - second)
+		r.clients[0].disconnect(500 * ms) // So no gateway knows this one's sequence either.
 		r.crash()
-		step := int16(sent[epoch+1][0] - sent[epoch][1])
-		w.require(sent[epoch][1] > 2*index.TransportStep && step > 0, "P5", "the sequence went from %v to %v", sent[epoch], sent[epoch+1])
+		for _, c := range r.clients {
+			sent := c.transport.sequences
+			step := int16(sent[epoch+1][0] - sent[epoch][1])
+			w.require(sent[epoch][1] > 2*index.TransportStep && step > 0, "P5", "the sequence went from %v to %v", sent[epoch], sent[epoch+1])
+		}
 	})
 }
 

@@ -111,9 +111,6 @@ func (o *owner) welcome(s *session, p *person, position uint64, roster *signalpb
 	}
 	s.send(forClient(o.epoch, &signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Attached{Attached: attached}}))
 	o.replay(s, p, position, o.journal.committed)
-	if p.sequence != 0 {
-		s.send(p.sequenceMessage())
-	}
 	if len(o.talkers.GetTracks()) > 0 {
 		s.send(o.talkersMessage())
 	}

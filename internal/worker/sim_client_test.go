@@ -95,7 +95,8 @@ func (c *simClient) dial() {
 		return
 	}
 	near.Send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Resume{Resume: &signalpb.Resume{
-		Participant: c.id, Secret: c.secret, Position: c.position, Ticket: c.ticket, Ssrcs: c.transport.route.GetSsrcs(),
+		Participant: c.id, Secret: c.secret, Position: c.position, Ticket: c.ticket,
+		Ssrcs: c.transport.route.GetSsrcs(), TransportSequence: c.transport.route.GetTransportSequence(),
 	}}})
 }
 

@@ -123,6 +123,7 @@ func (g *simGateway) accept(c *simConn, room, identity string) {
 			}
 		case *signalpb.ClientMessage_Resume:
 			a.Secret, a.Participant, a.Position, a.Ssrcs = kind.Resume.Secret, kind.Resume.Participant, kind.Resume.Position, kind.Resume.Ssrcs
+			a.TransportSequence = kind.Resume.TransportSequence
 			ticket := &logpb.Claim{}
 			mustUnmarshal(kind.Resume.Ticket, ticket)
 			g.follow(room, ticket)
@@ -166,8 +167,6 @@ func (s *simSeat) hear(m *clusterpb.FromWorker) {
 	case *clusterpb.FromWorker_Detach:
 		s.link, s.session, s.live = nil, 0, false
 		s.g.follow(a.Room, kind.Detach.Successor)
-	case *clusterpb.FromWorker_TransportSequence:
-		a.TransportSequence = kind.TransportSequence
 	case *clusterpb.FromWorker_Delivery:
 		if kind.Delivery.Position <= a.Position {
 			return
@@ -196,9 +195,9 @@ func (s *simSeat) pass(m *signalpb.ServerMessage) {
 	}
 	if route != nil {
 		if s.transport != 0 && s.transport != route.Transport+1 || len(a.Ssrcs) != len(route.Ssrcs) {
-			a.Ssrcs, a.TransportSequence = make([]uint32, len(route.Ssrcs)), 0
+			a.Ssrcs = make([]uint32, len(route.Ssrcs))
 		}
-		s.transport = route.Transport + 1
+		s.transport, a.TransportSequence = route.Transport+1, route.TransportSequence
 		for i, ssrc := range route.Ssrcs {
 			a.Ssrcs[i] = max(a.Ssrcs[i], ssrc)
 		}

@@ -210,7 +210,6 @@ type FromWorker struct {
 	//	*FromWorker_Delivery
 	//	*FromWorker_Detach
 	//	*FromWorker_Outcome
-	//	*FromWorker_TransportSequence
 	Kind isFromWorker_Kind `protobuf_oneof:"kind"`
 	// In a keepalive: the store shards that the worker finds available. They tell
 	// a gateway that has lost a shard whether the fault is its own.
@@ -299,15 +298,6 @@ func (x *FromWorker) GetOutcome() *signalpb.Event {
 	return nil
 }
 
-func (x *FromWorker) GetTransportSequence() uint32 {
-	if x != nil {
-		if x, ok := x.Kind.(*FromWorker_TransportSequence); ok {
-			return x.TransportSequence
-		}
-	}
-	return 0
-}
-
 func (x *FromWorker) GetShardsAvailable() []uint32 {
 	if x != nil {
 		return x.ShardsAvailable
@@ -343,12 +333,6 @@ type FromWorker_Outcome struct {
 	Outcome *signalpb.Event `protobuf:"bytes,5,opt,name=outcome,proto3,oneof"`
 }
 
-type FromWorker_TransportSequence struct {
-	// How far the transport-wide sequence toward the client has come, every few
-	// thousand packets. The gateway keeps it for the next Attach.
-	TransportSequence uint32 `protobuf:"varint,7,opt,name=transport_sequence,json=transportSequence,proto3,oneof"`
-}
-
 func (*FromWorker_Message) isFromWorker_Kind() {}
 
 func (*FromWorker_Delivery) isFromWorker_Kind() {}
@@ -356,8 +340,6 @@ func (*FromWorker_Delivery) isFromWorker_Kind() {}
 func (*FromWorker_Detach) isFromWorker_Kind() {}
 
 func (*FromWorker_Outcome) isFromWorker_Kind() {}
-
-func (*FromWorker_TransportSequence) isFromWorker_Kind() {}
 
 // Attach may outrun the store's Assign, so a worker holds one for an epoch that
 // it does not run yet for up to a second.
@@ -373,8 +355,7 @@ type Attach struct {
 	Position    uint64 `protobuf:"varint,6,opt,name=position,proto3" json:"position,omitempty"`
 	// The newest SSRCs that the client was told of.
 	Ssrcs []uint32 `protobuf:"varint,7,rep,packed,name=ssrcs,proto3" json:"ssrcs,omitempty"`
-	// The last that an owner gave for this transport. After a store outage it is
-	// far ahead of the log's.
+	// From the newest Route. After a store outage it is far ahead of the log's.
 	TransportSequence uint32 `protobuf:"varint,8,opt,name=transport_sequence,json=transportSequence,proto3" json:"transport_sequence,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -766,15 +747,14 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\x06report\x18\x06 \x01(\v2\x16.lantern.signal.ReportH\x00R\x06report\x124\n" +
 	"\acommand\x18\a \x01(\v2\x18.lantern.cluster.CommandH\x00R\acommand\x12:\n" +
 	"\tkeepalive\x18\b \x01(\v2\x1a.lantern.cluster.KeepaliveH\x00R\tkeepaliveB\x06\n" +
-	"\x04kind\"\xe6\x02\n" +
+	"\x04kind\"\xb5\x02\n" +
 	"\n" +
 	"FromWorker\x12\x1a\n" +
 	"\bsessions\x18\x01 \x03(\x04R\bsessions\x129\n" +
 	"\amessage\x18\x02 \x01(\v2\x1d.lantern.signal.ServerMessageH\x00R\amessage\x127\n" +
 	"\bdelivery\x18\x03 \x01(\v2\x19.lantern.cluster.DeliveryH\x00R\bdelivery\x121\n" +
 	"\x06detach\x18\x04 \x01(\v2\x17.lantern.cluster.DetachH\x00R\x06detach\x121\n" +
-	"\aoutcome\x18\x05 \x01(\v2\x15.lantern.signal.EventH\x00R\aoutcome\x12/\n" +
-	"\x12transport_sequence\x18\a \x01(\rH\x00R\x11transportSequence\x12)\n" +
+	"\aoutcome\x18\x05 \x01(\v2\x15.lantern.signal.EventH\x00R\aoutcome\x12)\n" +
 	"\x10shards_available\x18\x06 \x03(\rR\x0fshardsAvailableB\x06\n" +
 	"\x04kind\"\x87\x02\n" +
 	"\x06Attach\x12\x12\n" +
@@ -881,7 +861,6 @@ func file_clusterpb_worker_proto_init() {
 		(*FromWorker_Delivery)(nil),
 		(*FromWorker_Detach)(nil),
 		(*FromWorker_Outcome)(nil),
-		(*FromWorker_TransportSequence)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -456,9 +456,10 @@ type Resume struct {
 	// From the newest Attached.
 	Ticket []byte `protobuf:"bytes,5,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// From the newest Route.
-	Ssrcs         []uint32 `protobuf:"varint,6,rep,packed,name=ssrcs,proto3" json:"ssrcs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Ssrcs             []uint32 `protobuf:"varint,6,rep,packed,name=ssrcs,proto3" json:"ssrcs,omitempty"`
+	TransportSequence uint32   `protobuf:"varint,7,opt,name=transport_sequence,json=transportSequence,proto3" json:"transport_sequence,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Resume) Reset() {
@@ -531,6 +532,13 @@ func (x *Resume) GetSsrcs() []uint32 {
 		return x.Ssrcs
 	}
 	return nil
+}
+
+func (x *Resume) GetTransportSequence() uint32 {
+	if x != nil {
+		return x.TransportSequence
+	}
+	return 0
 }
 
 // Attached says that the room's owner now serves this connection. It follows
@@ -671,9 +679,12 @@ type Route struct {
 	// The worker waits for a Confirm before it uses the changed SSRCs.
 	Confirm bool `protobuf:"varint,8,opt,name=confirm,proto3" json:"confirm,omitempty"`
 	// Relays for clients that cannot send UDP to the addresses. Set by the gateway.
-	IceServers    []*IceServer `protobuf:"bytes,9,rep,name=ice_servers,json=iceServers,proto3" json:"ice_servers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IceServers []*IceServer `protobuf:"bytes,9,rep,name=ice_servers,json=iceServers,proto3" json:"ice_servers,omitempty"`
+	// How far the transport-wide sequence toward the client has come, or 0 if the
+	// log knows. The Route is sent again for this every few thousand packets.
+	TransportSequence uint32 `protobuf:"varint,10,opt,name=transport_sequence,json=transportSequence,proto3" json:"transport_sequence,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Route) Reset() {
@@ -767,6 +778,13 @@ func (x *Route) GetIceServers() []*IceServer {
 		return x.IceServers
 	}
 	return nil
+}
+
+func (x *Route) GetTransportSequence() uint32 {
+	if x != nil {
+		return x.TransportSequence
+	}
+	return 0
 }
 
 type IceServer struct {
@@ -1350,14 +1368,15 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x16\n" +
 	"\x06secret\x18\x02 \x01(\fR\x06secret\x127\n" +
 	"\ttransport\x18\x03 \x01(\v2\x19.lantern.signal.TransportR\ttransport\x12\x14\n" +
-	"\x05retry\x18\x04 \x01(\bR\x05retry\"\xa0\x01\n" +
+	"\x05retry\x18\x04 \x01(\bR\x05retry\"\xcf\x01\n" +
 	"\x06Resume\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12 \n" +
 	"\vparticipant\x18\x02 \x01(\rR\vparticipant\x12\x16\n" +
 	"\x06secret\x18\x03 \x01(\fR\x06secret\x12\x1a\n" +
 	"\bposition\x18\x04 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06ticket\x18\x05 \x01(\fR\x06ticket\x12\x14\n" +
-	"\x05ssrcs\x18\x06 \x03(\rR\x05ssrcs\"\xb9\x02\n" +
+	"\x05ssrcs\x18\x06 \x03(\rR\x05ssrcs\x12-\n" +
+	"\x12transport_sequence\x18\a \x01(\rR\x11transportSequence\"\xb9\x02\n" +
 	"\bAttached\x12\x1e\n" +
 	"\n" +
 	"attachment\x18\x01 \x01(\rR\n" +
@@ -1369,7 +1388,7 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\x06roster\x18\x06 \x01(\v2\x16.lantern.signal.RosterR\x06roster\x12+\n" +
 	"\x05route\x18\a \x01(\v2\x15.lantern.signal.RouteR\x05route\x12\x1a\n" +
 	"\bseamless\x18\b \x01(\bR\bseamless\x12.\n" +
-	"\x06grants\x18\t \x01(\v2\x16.lantern.signal.GrantsR\x06grants\"\xa7\x02\n" +
+	"\x06grants\x18\t \x01(\v2\x16.lantern.signal.GrantsR\x06grants\"\xd6\x02\n" +
 	"\x05Route\x12\x1c\n" +
 	"\ttransport\x18\x01 \x01(\x04R\ttransport\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12\x1b\n" +
@@ -1380,7 +1399,9 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\x05ssrcs\x18\a \x03(\rR\x05ssrcs\x12\x18\n" +
 	"\aconfirm\x18\b \x01(\bR\aconfirm\x12:\n" +
 	"\vice_servers\x18\t \x03(\v2\x19.lantern.signal.IceServerR\n" +
-	"iceServers\"[\n" +
+	"iceServers\x12-\n" +
+	"\x12transport_sequence\x18\n" +
+	" \x01(\rR\x11transportSequence\"[\n" +
 	"\tIceServer\x12\x12\n" +
 	"\x04urls\x18\x01 \x03(\tR\x04urls\x12\x1a\n" +
 	"\busername\x18\x02 \x01(\tR\busername\x12\x1e\n" +

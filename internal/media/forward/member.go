@@ -87,6 +87,7 @@ func (r *Room) Add(logged *logpb.Member, keys *index.Keys, path Path, now time.D
 		slots:     make([]slot, len(progress.Slots)),
 
 		transportSequence: progress.TransportSequence, loggedTransportSequence: progress.TransportSequence,
+		announcement: announcement{sequence: progress.TransportSequence},
 	}
 	for i := range m.slots {
 		m.slots[i] = slot{member: m, indexes: m.sender.Slot(i), rate: audioRate, cap: fullQuality}

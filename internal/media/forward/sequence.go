@@ -7,7 +7,7 @@ import (
 	"github.com/lanternwork/lantern/internal/media/index"
 )
 
-// announcement is the transport-wide sequence as the member's gateway knows it.
+// announcement is the transport-wide sequence as the member's client knows it.
 // The log's copy stands still while the store is down, and this one does not.
 type announcement struct {
 	sequence uint32

@@ -54,7 +54,12 @@ function setUp() {
 
 function seat() {
   const made = setUp();
-  const value = { room: "r", participant: 4, roster: { position: 10n }, route: { ssrcs: [8] } };
+  const value = {
+    room: "r",
+    participant: 4,
+    roster: { position: 10n },
+    route: { ssrcs: [8], transportSequence: 9 },
+  };
   Wire.newest.say({ case: "attached", value });
   return made;
 }
@@ -84,7 +89,7 @@ test("a hole in the feed is fetched by a resume, and not skipped", () => {
   vi.advanceTimersByTime(10);
   expect(listener.event.mock.calls).toMatchObject([[{ position: 12n }]]);
   expect(Wire.newest.heard).toMatchObject([
-    { case: "resume", value: { participant: 4, position: 13n, ssrcs: [8] } },
+    { case: "resume", value: { participant: 4, position: 13n, ssrcs: [8], transportSequence: 9 } },
   ]);
 });
 
@@ -111,6 +116,29 @@ test("an idle client probes once a second, and so leaves a silent gateway", () =
   expect(Wire.newest.heard).not.toContainEqual(expect.objectContaining({ case: "ping" }));
   idleFor(500);
   expect(Wire.newest.url).toBe("b");
+});
+
+test("a pong may wait behind a backlog", () => {
+  const { session } = seat();
+  session.probe();
+  for (let position = 11n; position < 20n; position++) {
+    vi.advanceTimersByTime(200);
+    Wire.newest.say({ case: "feed", value: { first: position, last: position } });
+  }
+  expect(Wire.newest.url).toBe("a");
+  vi.advanceTimersByTime(400);
+  expect(Wire.newest.url).toBe("b");
+});
+
+test("a roster that takes three seconds to arrive gets through in the end", () => {
+  const { session } = setUp();
+  let [wire, waited] = [Wire.newest, 0];
+  for (let elapsed = 0; elapsed < 15_000 && waited < 3000; elapsed += 100) {
+    vi.advanceTimersByTime(100);
+    session.idle();
+    [wire, waited] = [Wire.newest, wire === Wire.newest && wire.onmessage ? waited + 100 : 0];
+  }
+  expect(waited).toBe(3000);
 });
 
 test("a temporary refusal is honoured for as long as it asks", () => {

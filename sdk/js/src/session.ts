@@ -24,6 +24,9 @@ export interface SessionConfig {
   gate: { admit(epoch: bigint, abrupt: boolean, verdict: Verdict): void };
 }
 
+// A roster of 3,000 can hold a pong up for seconds, so patience doubles with each round of failures.
+const maxDoublings = 4;
+
 /** Session is one participant's signalling: it joins once, and resumes on any gateway after that. */
 export class Session {
   /** Why the newest attempt to attach failed. */
@@ -37,7 +40,7 @@ export class Session {
   #joinUnanswered = false;
   #seat: Attached | undefined;
   #position = 0n;
-  #ssrcs: number[] = [];
+  #newestRoute: Route | undefined;
   #over: LanternError | undefined;
 
   constructor(
@@ -73,13 +76,15 @@ export class Session {
   }
 
   #dial(): void {
-    const url = this.config.urls[this.#gateway++ % this.config.urls.length] ?? "";
+    const { urls } = this.config;
+    const url = urls[this.#gateway++ % urls.length] ?? "";
     let joining = false;
     // The gate may hold a message for a moment. What it lets through counts only if the
     // connection is still the current one, since a Resume has it all sent again.
     const inTurn = (epoch: bigint, abrupt: boolean, act: Verdict) =>
       this.config.gate.admit(epoch, abrupt, (passed) => this.#socket === socket && act(passed));
-    const socket: Socket = new Socket(url, {
+    const patience = 2 ** Math.min(Math.floor(this.#failures / urls.length), maxDoublings);
+    const socket: Socket = new Socket(url, patience, {
       opened: () => {
         joining = !this.#seat;
         socket.send(this.#greeting());
@@ -109,8 +114,12 @@ export class Session {
       return { case: "join", value: { token, secret, transport, retry: this.#joinUnanswered } };
     }
     const { room, participant, ticket } = this.#seat;
-    const [position, ssrcs] = [this.#position, this.#ssrcs];
-    return { case: "resume", value: { room, participant, secret, position, ticket, ssrcs } };
+    const { ssrcs, transportSequence } = this.#newestRoute ?? {};
+    const position = this.#position;
+    return {
+      case: "resume",
+      value: { room, participant, secret, position, ticket, ssrcs, transportSequence },
+    };
   }
 
   #hangUp(): void {
@@ -165,7 +174,7 @@ export class Session {
   }
 
   #route(route: Route): void {
-    this.#ssrcs = route.ssrcs;
+    this.#newestRoute = route;
     this.listener.route(route);
   }
 
