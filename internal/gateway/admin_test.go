@@ -74,7 +74,7 @@ func TestEachRoomCommandIsALoggedChange(t *testing.T) {
 	contains(t, l.cli("rooms", "create", room, "--metadata", "agenda"), "agenda", "w1")
 	signed, err := l.Command("token", "--credentials", l.Credentials(credentials.Admin), "--room", room, "--identity", identity, "--attribute", "a=1;2").Output()
 	must(t, err)
-	ada := dial(t, l.url)
+	ada := l.dial()
 	ada.join(strings.TrimSpace(string(signed)), false)
 	if roster := ada.attached().GetRoster(); roster.GetMetadata() != "agenda" || roster.GetParticipants()[0].GetAttributes()["a"] != "1;2" {
 		t.Errorf("got %v", roster)

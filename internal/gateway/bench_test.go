@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"context"
 	"fmt"
+	"net"
 	"sync"
 	"testing"
 	"time"
@@ -12,6 +13,17 @@ import (
 	"github.com/lanternwork/lantern/internal/sim/cluster"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
+
+type loopback struct {
+	net.Dialer
+	t testing.TB
+}
+
+func (l *loopback) Listen() net.Listener {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(l.t, err)
+	return listener
+}
 
 // BenchmarkHandoff times a failover's share in the gateway: from the store's
 // word that 150 rooms have moved to five workers until all their 2,000 clients

@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -40,9 +41,11 @@ func (l *live) sign(claims token.Claims) string {
 	return signed
 }
 
+func (l *live) dial() *caller { return dial(l.t, http.DefaultClient, l.url) }
+
 func (l *live) enter(room, identity string) *caller {
 	l.t.Helper()
-	c := dial(l.t, l.url)
+	c := l.dial()
 	c.join(l.sign(token.Claims{Room: room, Identity: identity, Grants: token.Grants{Publish: true, Subscribe: true}}), false)
 	c.attached()
 	return c
@@ -103,7 +106,7 @@ func TestRejoiningWithoutAGoodbyeLeavesOneParticipant(t *testing.T) {
 func TestALateCopyOfAJoinReplacesNobody(t *testing.T) {
 	l := startLive(t, 1)
 	first, second := l.enter("r", "ada"), l.enter("r", "ada")
-	late := dial(t, l.url)
+	late := l.dial()
 	late.secret = first.secret
 	late.join(l.sign(token.Claims{Room: "r", Identity: "ada"}), false)
 	late.closed(signalpb.Error_CODE_REJOIN)

@@ -23,13 +23,10 @@ const (
 	firstEpoch = 1 << 32
 )
 
-func listen(t testing.TB) net.Listener {
-	t.Helper()
-	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	return listener
+// network is memory in the tests, and sockets in the benchmarks.
+type network interface {
+	link.Dialer
+	Listen() net.Listener
 }
 
 // peer is what the fake store and the fake worker share: links, and a beat on each.
@@ -40,8 +37,7 @@ type peer struct {
 	kill   context.CancelFunc
 }
 
-func (p *peer) serve(t testing.TB, config *tls.Config, beat, read func(*link.Conn)) {
-	listener := listen(t)
+func (p *peer) serve(t testing.TB, listener net.Listener, config *tls.Config, beat, read func(*link.Conn)) {
 	ctx, kill := context.WithCancel(t.Context())
 	p.address, p.kill = listener.Addr().String(), kill
 	go link.Serve(ctx, listener, config, func(conn *link.Conn) {
@@ -84,12 +80,12 @@ type fakeStore struct {
 	conns   []*link.Conn
 }
 
-func startStore(t testing.TB, set *credentials.Set, workers []*logpb.Worker) *fakeStore {
+func startStore(t testing.TB, listener net.Listener, set *credentials.Set, workers []*logpb.Worker) *fakeStore {
 	s := &fakeStore{sightings: make(chan *clusterpb.Sighting, 1000), era: 1, next: firstEpoch, workers: workers, rooms: map[string]*logpb.Claim{}}
 	pulse := func(conn *link.Conn) {
 		conn.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Pulse{Pulse: &clusterpb.Pulse{Term: 1}}})
 	}
-	s.serve(t, set.ServerTLS(), pulse, func(conn *link.Conn) {
+	s.serve(t, listener, set.ServerTLS(), pulse, func(conn *link.Conn) {
 		for m := new(clusterpb.ToStore); conn.Receive(m) == nil; m = new(clusterpb.ToStore) {
 			s.handle(conn, m)
 		}
@@ -190,7 +186,7 @@ type session struct {
 	conn *link.Conn
 }
 
-func startWorker(t testing.TB, set *credentials.Set, id uint64) *fakeWorker {
+func startWorker(t testing.TB, listener net.Listener, set *credentials.Set, id uint64) *fakeWorker {
 	w := &fakeWorker{t: t, inbox: make(chan session, 10000)}
 	keepalive := func(conn *link.Conn) {
 		m := new(clusterpb.FromWorker)
@@ -199,7 +195,7 @@ func startWorker(t testing.TB, set *credentials.Set, id uint64) *fakeWorker {
 		}
 		conn.Send(m)
 	}
-	w.serve(t, set.ServerTLS(), keepalive, func(conn *link.Conn) {
+	w.serve(t, listener, set.ServerTLS(), keepalive, func(conn *link.Conn) {
 		for m := new(clusterpb.ToWorker); conn.Receive(m) == nil; m = new(clusterpb.ToWorker) {
 			if m.GetKeepalive() == nil {
 				w.inbox <- session{m, conn}

@@ -19,160 +19,166 @@ import (
 )
 
 func TestBadHellosAreToldWhyAndReachNoWorker(t *testing.T) {
-	r := newRig(t, 1)
-	bystander, _ := r.seat("r", 1)
-	good := token.Claims{Room: "r", Identity: "ada", Expires: time.Now().Add(time.Hour)}
-	forged, err := token.Sign(token.Key{ID: r.set.TokenKeys()[0].ID, Secret: make([]byte, 32)}, good)
-	if err != nil {
-		t.Fatal(err)
-	}
-	join := func(signed string) func(*caller) { return func(c *caller) { c.join(signed, false) } }
-	frame := func(kind websocket.MessageType, data []byte) func(*caller) {
-		return func(c *caller) { _ = c.ws.Write(t.Context(), kind, data) }
-	}
-	for _, bad := range []struct {
-		send func(*caller)
-		code signalpb.Error_Code
-		why  string
-	}{
-		{join(""), signalpb.Error_CODE_UNAUTHENTICATED, "malformed"},
-		{join(forged), signalpb.Error_CODE_UNAUTHENTICATED, "signature"},
-		{join(r.sign(token.Claims{Room: "r", Identity: "ada", Expires: time.Now().Add(-time.Second)})), signalpb.Error_CODE_UNAUTHENTICATED, "expired"},
-		{join(r.sign(token.Claims{Grants: token.Grants{Admin: true}})), signalpb.Error_CODE_FORBIDDEN, "name a room"},
-		{join(r.sign(token.Claims{Room: "r\n", Identity: "ada"})), signalpb.Error_CODE_INVALID, "control characters"},
-		{join(r.sign(token.Claims{Room: "r", Identity: strings.Repeat("a", 300)})), signalpb.Error_CODE_INVALID, "identity"},
-		{func(c *caller) { c.secret = nil; c.join(r.sign(good), false) }, signalpb.Error_CODE_INVALID, "secret"},
-		{func(c *caller) { c.request(&signalpb.Request{Counter: 1}) }, signalpb.Error_CODE_INVALID, "first message"},
-		{frame(websocket.MessageText, []byte("hello")), signalpb.Error_CODE_INVALID, "binary"},
-		{frame(websocket.MessageBinary, []byte{0xff, 0xff}), signalpb.Error_CODE_INVALID, "ClientMessage"},
-		{frame(websocket.MessageBinary, make([]byte, 200<<10)), signalpb.Error_CODE_LIMIT, "65536 bytes"},
-	} {
-		c := dial(t, r.url)
-		bad.send(c)
-		if got := c.closed(bad.code).GetMessage(); !strings.Contains(got, bad.why) {
-			t.Errorf("got %q, want %q in it", got, bad.why)
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		bystander, _ := r.seat("r", 1)
+		good := token.Claims{Room: "r", Identity: "ada", Expires: time.Now().Add(time.Hour)}
+		forged, err := token.Sign(token.Key{ID: r.set.TokenKeys()[0].ID, Secret: make([]byte, 32)}, good)
+		if err != nil {
+			t.Fatal(err)
 		}
-	}
-	bystander.request(&signalpb.Request{Counter: 1, Attachment: 1})
-	if got := r.workers[0].next(); got.GetRequest() == nil {
-		t.Errorf("the worker got %v", got)
-	}
+		join := func(signed string) func(*caller) { return func(c *caller) { c.join(signed, false) } }
+		frame := func(kind websocket.MessageType, data []byte) func(*caller) {
+			return func(c *caller) { _ = c.ws.Write(t.Context(), kind, data) }
+		}
+		for _, bad := range []struct {
+			send func(*caller)
+			code signalpb.Error_Code
+			why  string
+		}{
+			{join(""), signalpb.Error_CODE_UNAUTHENTICATED, "malformed"},
+			{join(forged), signalpb.Error_CODE_UNAUTHENTICATED, "signature"},
+			{join(r.sign(token.Claims{Room: "r", Identity: "ada", Expires: time.Now().Add(-time.Second)})), signalpb.Error_CODE_UNAUTHENTICATED, "expired"},
+			{join(r.sign(token.Claims{Grants: token.Grants{Admin: true}})), signalpb.Error_CODE_FORBIDDEN, "name a room"},
+			{join(r.sign(token.Claims{Room: "r\n", Identity: "ada"})), signalpb.Error_CODE_INVALID, "control characters"},
+			{join(r.sign(token.Claims{Room: "r", Identity: strings.Repeat("a", 300)})), signalpb.Error_CODE_INVALID, "identity"},
+			{func(c *caller) { c.secret = nil; c.join(r.sign(good), false) }, signalpb.Error_CODE_INVALID, "secret"},
+			{func(c *caller) { c.request(&signalpb.Request{Counter: 1}) }, signalpb.Error_CODE_INVALID, "first message"},
+			{frame(websocket.MessageText, []byte("hello")), signalpb.Error_CODE_INVALID, "binary"},
+			{frame(websocket.MessageBinary, []byte{0xff, 0xff}), signalpb.Error_CODE_INVALID, "ClientMessage"},
+			{frame(websocket.MessageBinary, make([]byte, 200<<10)), signalpb.Error_CODE_LIMIT, "65536 bytes"},
+		} {
+			c := r.dial()
+			bad.send(c)
+			if got := c.closed(bad.code).GetMessage(); !strings.Contains(got, bad.why) {
+				t.Errorf("got %q, want %q in it", got, bad.why)
+			}
+		}
+		bystander.request(&signalpb.Request{Counter: 1, Attachment: 1})
+		if got := r.workers[0].next(); got.GetRequest() == nil {
+			t.Errorf("the worker got %v", got)
+		}
+	})
 }
 
 func TestSilentConnectionsAreClosed(t *testing.T) {
-	if testing.Short() {
-		t.Skip("waits for the real timeouts")
-	}
-	r := newRig(t, 1)
-	mute := dial(t, r.url)
-	idle, _ := r.seat("r", 1)
-	mute.closed(signalpb.Error_CODE_INVALID)
-	idle.evicted("silent")
-	if got := r.workers[0].next(); got.GetDetach() == nil {
-		t.Errorf("the worker got %v", got)
-	}
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		mute := r.dial()
+		idle, _ := r.seat("r", 1)
+		mute.closed(signalpb.Error_CODE_INVALID)
+		idle.evicted("silent")
+		if got := r.workers[0].next(); got.GetDetach() == nil {
+			t.Errorf("the worker got %v", got)
+		}
+	})
 }
 
 func TestAFloodIsRefusedButItsRetriesAreOnlySlowed(t *testing.T) {
-	r := newRig(t, 1)
-	c, _ := r.seat("r", 1)
-	const flood, retries = 100, 2
-	bulky := &signalpb.Change{Kind: &signalpb.Change_Metadata{Metadata: &signalpb.Metadata{Value: strings.Repeat("x", 50<<10)}}}
-	for counter := range uint64(flood + retries) {
-		c.request(&signalpb.Request{Counter: counter + 1, Attachment: 1, Retry: counter >= flood, Change: bulky})
-	}
-	passed := map[uint64]bool{}
-	for !passed[flood+retries] {
-		passed[r.workers[0].next().GetRequest().GetCounter()] = true
-	}
-	for counter := uint64(1); counter <= flood; counter++ {
-		if !passed[counter] {
-			c.refused(counter, signalpb.Error_CODE_LIMIT)
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		c, _ := r.seat("r", 1)
+		const flood, retries = 100, 2
+		bulky := &signalpb.Change{Kind: &signalpb.Change_Metadata{Metadata: &signalpb.Metadata{Value: strings.Repeat("x", 50<<10)}}}
+		for counter := range uint64(flood + retries) {
+			c.request(&signalpb.Request{Counter: counter + 1, Attachment: 1, Retry: counter >= flood, Change: bulky})
 		}
-	}
-	if c.quiet(); !passed[1] || !passed[flood+1] || len(passed) > flood {
-		t.Errorf("passed on %v", passed)
-	}
+		passed := map[uint64]bool{}
+		for !passed[flood+retries] {
+			passed[r.workers[0].next().GetRequest().GetCounter()] = true
+		}
+		for counter := uint64(1); counter <= flood; counter++ {
+			if !passed[counter] {
+				c.refused(counter, signalpb.Error_CODE_LIMIT)
+			}
+		}
+		if c.quiet(); !passed[1] || !passed[flood+1] || len(passed) > flood {
+			t.Errorf("passed on %v", passed)
+		}
+	})
 }
 
 func TestAClientThatStopsReadingIsCutOffAloneAndCanResume(t *testing.T) {
-	r := newRig(t, 1)
-	stuck, stuckSession := r.seat("r", 1)
-	reader, s := r.seat("r", 2)
-	position := uint64(10)
-	for text := strings.Repeat("x", 16<<10); len(r.workers[0].inbox) == 0; {
-		if position++; position > 10000 {
-			t.Fatal("the client was never cut off")
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		stuck, stuckSession := r.seat("r", 1)
+		reader, s := r.seat("r", 2)
+		position := uint64(10)
+		for text := strings.Repeat("x", 16<<10); len(r.workers[0].inbox) == 0; {
+			if position++; position > 10000 {
+				t.Fatal("the client was never cut off")
+			}
+			s.deliver(position, text, stuckSession)
+			reader.feedTo(position)
+			reader.events = nil
 		}
-		s.deliver(position, text, stuckSession)
-		reader.feedTo(position)
-		reader.events = nil
-	}
-	if got := r.workers[0].next(); got.GetDetach() == nil || got.GetSession() != stuckSession.GetSession() {
-		t.Fatalf("the worker got %v", got)
-	}
-	for err := error(nil); err == nil; {
-		_, err = stuck.receive()
-	}
-	back := stuck.resume(r.url)
-	resumed := r.workers[0].next()
-	if got := resumed.GetAttach().GetPosition(); got != stuck.position || got >= position {
-		t.Errorf("resumed from %d of %d", got, position)
-	}
-	resumed.accept(1)
-	back.attached()
-	reader.quiet()
+		if got := r.workers[0].next(); got.GetDetach() == nil || got.GetSession() != stuckSession.GetSession() {
+			t.Fatalf("the worker got %v", got)
+		}
+		for err := error(nil); err == nil; {
+			_, err = stuck.receive()
+		}
+		back := stuck.resume(r.url)
+		resumed := r.workers[0].next()
+		if got := resumed.GetAttach().GetPosition(); got != stuck.position || got >= position {
+			t.Errorf("resumed from %d of %d", got, position)
+		}
+		resumed.accept(1)
+		back.attached()
+		reader.quiet()
+	})
 }
 
 func TestARosterLargerThanTheBacklogGetsThrough(t *testing.T) {
-	r := newRig(t, 1)
-	c := r.join("r", false)
-	s := r.workers[0].next()
-	roster := &signalpb.Roster{Position: 10, Metadata: strings.Repeat("x", 8<<20)}
-	s.tell(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Attached{Attached: &signalpb.Attached{Participant: 1, Roster: roster}}})
-	s.deliver(11, "news")
-	c.attached()
-	c.feedTo(11)
+	inRig(t, 1, func(_ *testing.T, r *rig) {
+		c := r.join("r", false)
+		s := r.workers[0].next()
+		roster := &signalpb.Roster{Position: 10, Metadata: strings.Repeat("x", 8<<20)}
+		s.tell(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Attached{Attached: &signalpb.Attached{Participant: 1, Roster: roster}}})
+		s.deliver(11, "news")
+		c.attached()
+		c.feedTo(11)
+	})
 }
 
 func TestNewsForACrowdIsCoalescedInOrder(t *testing.T) {
-	r := newRig(t, 1)
-	callers, sessions := make([]*caller, 40), make([]session, 40)
-	for i := range callers {
-		callers[i], sessions[i] = r.seat("r", uint32(i+1))
-	}
-	const events = 200
-	for i := range uint64(events) {
-		sessions[0].deliver(12+2*i, "news", sessions[1:]...)
-	}
-	for _, c := range callers {
-		if c.feedTo(10 + 2*events); len(c.events) != events || c.feeds > events/2 {
-			t.Fatalf("got %d events in %d feeds", len(c.events), c.feeds)
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		callers, sessions := make([]*caller, 40), make([]session, 40)
+		for i := range callers {
+			callers[i], sessions[i] = r.seat("r", uint32(i+1))
 		}
-	}
+		const events = 200
+		for i := range uint64(events) {
+			sessions[0].deliver(12+2*i, "news", sessions[1:]...)
+		}
+		for _, c := range callers {
+			if c.feedTo(10 + 2*events); len(c.events) != events || c.feeds > events/2 {
+				t.Fatalf("got %d events in %d feeds", len(c.events), c.feeds)
+			}
+		}
+	})
 }
 
 func TestRoutesCarryRelayCredentials(t *testing.T) {
-	const shared, url = "a secret that coturn has too", "turn:relay.example:3478"
-	file := filepath.Join(t.TempDir(), "turn")
-	if err := os.WriteFile(file, []byte("\uFEFF"+shared+"\r\n"), 0o600); err != nil {
-		t.Fatal(err)
-	}
-	if _, err := gateway.NewRelay([]string{"relay.example"}, file); err == nil {
-		t.Error("a URL without a scheme was accepted")
-	}
-	relay, err := gateway.NewRelay([]string{url}, file)
-	if err != nil {
-		t.Fatal(err)
-	}
-	c, _ := newRig(t, 1, func(cfg *gateway.Config) { cfg.Relay = relay }).seat("r", 1)
-	server := c.last.GetRoute().GetIceServers()[0]
-	mac := hmac.New(sha1.New, []byte(shared))
-	mac.Write([]byte(server.GetUsername()))
-	var expiry int64
-	_, _ = fmt.Sscanf(server.GetUsername(), "%d:", &expiry)
-	life := time.Until(time.Unix(expiry, 0))
-	if server.GetUrls()[0] != url || server.GetCredential() != base64.StdEncoding.EncodeToString(mac.Sum(nil)) || life <= 23*time.Hour || life > 24*time.Hour {
-		t.Errorf("got %v", server)
-	}
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		const shared, url = "a secret that coturn has too", "turn:relay.example:3478"
+		file := filepath.Join(t.TempDir(), "turn")
+		if err := os.WriteFile(file, []byte("\uFEFF"+shared+"\r\n"), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := gateway.NewRelay([]string{"relay.example"}, file); err == nil {
+			t.Error("a URL without a scheme was accepted")
+		}
+		relay, err := gateway.NewRelay([]string{url}, file)
+		if err != nil {
+			t.Fatal(err)
+		}
+		r.startGateway(func(cfg *gateway.Config) { cfg.Relay = relay })
+		c, _ := r.seat("r", 1)
+		server := c.last.GetRoute().GetIceServers()[0]
+		mac := hmac.New(sha1.New, []byte(shared))
+		mac.Write([]byte(server.GetUsername()))
+		var expiry int64
+		_, _ = fmt.Sscanf(server.GetUsername(), "%d:", &expiry)
+		life := time.Until(time.Unix(expiry, 0))
+		if server.GetUrls()[0] != url || server.GetCredential() != base64.StdEncoding.EncodeToString(mac.Sum(nil)) || life <= 23*time.Hour || life > 24*time.Hour {
+			t.Errorf("got %v", server)
+		}
+	})
 }

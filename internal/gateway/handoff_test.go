@@ -11,170 +11,180 @@ import (
 )
 
 func TestHandoffCarriesThePositionAndTheHighestSSRCs(t *testing.T) {
-	r := newRig(t, 2)
-	c, old := r.seat("r", 5, 100, 200)
-	old.deliver(14, "a")
-	old.tell(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Route{Route: &signalpb.Route{Ssrcs: []uint32{90, 300}, TransportSequence: 9000}}})
-	c.next()
-	locates := r.store.locates.Load()
+	inRig(t, 2, func(t *testing.T, r *rig) {
+		c, old := r.seat("r", 5, 100, 200)
+		old.deliver(14, "a")
+		old.tell(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Route{Route: &signalpb.Route{Ssrcs: []uint32{90, 300}, TransportSequence: 9000}}})
+		c.next()
+		locates := r.store.locates.Load()
 
-	r.store.move([]string{"r"}, r.workers[1])
-	s := r.workers[1].next()
-	a := s.GetAttach()
-	if a.GetEpoch() != firstEpoch+1 || a.GetParticipant() != 5 || a.GetPosition() != 14 || a.GetAdmission() != nil || a.GetTransportSequence() != 9000 ||
-		!slices.Equal(a.GetSsrcs(), []uint32{100, 300}) || !slices.Equal(a.GetSecret(), c.secret) {
-		t.Fatalf("the successor got %v", a)
-	}
-	old.deliver(15, "from a zombie")
-	c.request(&signalpb.Request{Counter: 1, Attachment: 1})
-	c.quiet()
+		r.store.move([]string{"r"}, r.workers[1])
+		s := r.workers[1].next()
+		a := s.GetAttach()
+		if a.GetEpoch() != firstEpoch+1 || a.GetParticipant() != 5 || a.GetPosition() != 14 || a.GetAdmission() != nil || a.GetTransportSequence() != 9000 ||
+			!slices.Equal(a.GetSsrcs(), []uint32{100, 300}) || !slices.Equal(a.GetSecret(), c.secret) {
+			t.Fatalf("the successor got %v", a)
+		}
+		old.deliver(15, "from a zombie")
+		c.request(&signalpb.Request{Counter: 1, Attachment: 1})
+		c.quiet()
 
-	s.accept(5)
-	s.deliver(14, "a repeat")
-	s.deliver(17, "b")
-	if c.attached().GetAttachment() != 2 {
-		t.Fatalf("got %v", c.last)
-	}
-	c.feedTo(17)
-	if !slices.Equal(c.positions(), []uint64{14, 17}) {
-		t.Errorf("the feed held %v", c.events)
-	}
-	c.request(&signalpb.Request{Counter: 2, Attachment: 1})
-	c.request(&signalpb.Request{Counter: 1, Attachment: 2, Retry: true})
-	if got := r.workers[1].next().GetRequest(); got.GetCounter() != 1 || !got.GetRetry() {
-		t.Errorf("a request with an old attachment was passed on: %v", got)
-	}
-	if r.store.locates.Load() != locates {
-		t.Error("the handoff cost a call to the store")
-	}
+		s.accept(5)
+		s.deliver(14, "a repeat")
+		s.deliver(17, "b")
+		if c.attached().GetAttachment() != 2 {
+			t.Fatalf("got %v", c.last)
+		}
+		c.feedTo(17)
+		if !slices.Equal(c.positions(), []uint64{14, 17}) {
+			t.Errorf("the feed held %v", c.events)
+		}
+		c.request(&signalpb.Request{Counter: 2, Attachment: 1})
+		c.request(&signalpb.Request{Counter: 1, Attachment: 2, Retry: true})
+		if got := r.workers[1].next().GetRequest(); got.GetCounter() != 1 || !got.GetRetry() {
+			t.Errorf("a request with an old attachment was passed on: %v", got)
+		}
+		if r.store.locates.Load() != locates {
+			t.Error("the handoff cost a call to the store")
+		}
+	})
 }
 
 func TestADeliveryWithoutAnEventIsOnlyCounted(t *testing.T) {
-	c, s := newRig(t, 1).seat("r", 1)
-	s.deliver(20, "news")
-	s.send(&clusterpb.FromWorker{Kind: &clusterpb.FromWorker_Delivery{Delivery: &clusterpb.Delivery{Position: 50}}})
-	if c.feedTo(50); !slices.Equal(c.positions(), []uint64{20}) {
-		t.Errorf("the feed held %v", c.events)
-	}
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		c, s := r.seat("r", 1)
+		s.deliver(20, "news")
+		s.send(&clusterpb.FromWorker{Kind: &clusterpb.FromWorker_Delivery{Delivery: &clusterpb.Delivery{Position: 50}}})
+		if c.feedTo(50); !slices.Equal(c.positions(), []uint64{20}) {
+			t.Errorf("the feed held %v", c.events)
+		}
+	})
 }
 
 func TestAJoinThatWasPassedOnBecomesARetry(t *testing.T) {
-	r := newRig(t, 2)
-	c := r.join("r", false)
-	first := r.workers[0].next()
-	if first.GetAttach().GetAdmission().GetRetry() {
-		t.Fatal("a first attempt was marked as a retry")
-	}
-	first.detach()
-	second := r.workers[0].next()
-	second.conn.Close()
-	third := r.workers[0].next()
-	r.store.move([]string{"r"}, r.workers[1])
-	fourth := r.workers[1].next()
-	for _, s := range []session{second, third, fourth} {
-		if !s.GetAttach().GetAdmission().GetRetry() || s.GetSession() <= first.GetSession() {
-			t.Errorf("got %v", s)
+	inRig(t, 2, func(t *testing.T, r *rig) {
+		c := r.join("r", false)
+		first := r.workers[0].next()
+		if first.GetAttach().GetAdmission().GetRetry() {
+			t.Fatal("a first attempt was marked as a retry")
 		}
-	}
-	fourth.accept(1)
-	c.attached()
+		first.detach()
+		second := r.workers[0].next()
+		second.conn.Close()
+		third := r.workers[0].next()
+		r.store.move([]string{"r"}, r.workers[1])
+		fourth := r.workers[1].next()
+		for _, s := range []session{second, third, fourth} {
+			if !s.GetAttach().GetAdmission().GetRetry() || s.GetSession() <= first.GetSession() {
+				t.Errorf("got %v", s)
+			}
+		}
+		fourth.accept(1)
+		c.attached()
+	})
 }
 
 func TestTheDirectoryMayOutrunARoomsLastEvents(t *testing.T) {
-	r := newRig(t, 1)
-	told, s := r.seat("r", 1)
-	untold, _ := r.seat("r", 2)
-	joining := r.join("r", false)
-	r.workers[0].next()
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		told, s := r.seat("r", 1)
+		untold, _ := r.seat("r", 2)
+		joining := r.join("r", false)
+		r.workers[0].next()
 
-	r.store.delete("r")
-	again := r.workers[0].next()
-	if a := again.GetAttach(); a.GetEpoch() != firstEpoch+1 || a.GetAdmission() == nil {
-		t.Fatalf("the new room got %v, want only the join", a)
-	}
-	again.accept(1)
-	joining.attached()
+		r.store.delete("r")
+		again := r.workers[0].next()
+		if a := again.GetAttach(); a.GetEpoch() != firstEpoch+1 || a.GetAdmission() == nil {
+			t.Fatalf("the new room got %v, want only the join", a)
+		}
+		again.accept(1)
+		joining.attached()
 
-	s.deliver(11, "the end")
-	s.tell(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Closed{Closed: &signalpb.Error{Code: signalpb.Error_CODE_GONE}}})
-	if told.closed(signalpb.Error_CODE_GONE); len(told.events) != 1 {
-		t.Error("the last event was lost")
-	}
-	untold.closed(signalpb.Error_CODE_GONE)
-	joining.quiet()
+		s.deliver(11, "the end")
+		s.tell(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Closed{Closed: &signalpb.Error{Code: signalpb.Error_CODE_GONE}}})
+		if told.closed(signalpb.Error_CODE_GONE); len(told.events) != 1 {
+			t.Error("the last event was lost")
+		}
+		untold.closed(signalpb.Error_CODE_GONE)
+		joining.quiet()
+	})
 }
 
 func TestAResumeIntoADeletedRoomIsGone(t *testing.T) {
-	r := newRig(t, 1)
-	c, _ := r.seat("r", 1)
-	r.store.delete("r")
-	r.startGateway()
-	c.resume(r.url).closed(signalpb.Error_CODE_GONE)
-	c.resume(r.url, func(m *signalpb.Resume) { m.Ticket = nil }).closed(signalpb.Error_CODE_GONE)
+	inRig(t, 1, func(_ *testing.T, r *rig) {
+		c, _ := r.seat("r", 1)
+		r.store.delete("r")
+		r.startGateway()
+		c.resume(r.url).closed(signalpb.Error_CODE_GONE)
+		c.resume(r.url, func(m *signalpb.Resume) { m.Ticket = nil }).closed(signalpb.Error_CODE_GONE)
+	})
 }
 
 func TestANewEraSendsClientsToJoinAgain(t *testing.T) {
-	r := newRig(t, 1)
-	c, _ := r.seat("r", 1)
-	r.store.newEra()
-	c.closed(signalpb.Error_CODE_REJOIN)
-	c.resume(r.url).closed(signalpb.Error_CODE_REJOIN)
-	r.store.move([]string{"r"}, r.workers[0])
-	c.resume(r.url).closed(signalpb.Error_CODE_REJOIN)
+	inRig(t, 1, func(_ *testing.T, r *rig) {
+		c, _ := r.seat("r", 1)
+		r.store.newEra()
+		c.closed(signalpb.Error_CODE_REJOIN)
+		c.resume(r.url).closed(signalpb.Error_CODE_REJOIN)
+		r.store.move([]string{"r"}, r.workers[0])
+		c.resume(r.url).closed(signalpb.Error_CODE_REJOIN)
+	})
 }
 
 func TestSightings(t *testing.T) {
-	r := newRig(t, 2)
-	c, _ := r.seat("r", 1)
-	r.seat("r", 2)
-	await := func(want func(*clusterpb.Sighting) bool) {
-		t.Helper()
-		for deadline := time.Now().Add(patience); !want(take(t, r.store.sightings)); {
-			if time.Now().After(deadline) {
-				t.Fatal("the sighting did not come")
+	inRig(t, 2, func(t *testing.T, r *rig) {
+		c, _ := r.seat("r", 1)
+		r.seat("r", 2)
+		await := func(want func(*clusterpb.Sighting) bool) {
+			t.Helper()
+			for deadline := time.Now().Add(patience); !want(take(t, r.store.sightings)); {
+				if time.Now().After(deadline) {
+					t.Fatal("the sighting did not come")
+				}
 			}
 		}
-	}
-	reach := func(lost bool) {
-		c.send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Reach{Reach: &signalpb.Reach{Epoch: firstEpoch, Lost: lost}}})
-	}
-	reach(true)
-	for range 2 {
-		await(func(s *clusterpb.Sighting) bool {
-			return s.GetWorker() == 1 && s.GetClients() == 2 && s.GetClientsLost() == 1
-		})
-	}
-	reach(false)
-	await(func(s *clusterpb.Sighting) bool { return s.GetWorker() == 1 && s.GetClientsLost() == 0 })
-	r.workers[0].silent.Store(true)
-	await(func(s *clusterpb.Sighting) bool { return s.GetWorker() == 1 && s.GetLinkLost() })
-	r.workers[1].kill()
-	await(func(s *clusterpb.Sighting) bool { return s.GetWorker() == 2 && s.GetLinkLost() })
+		reach := func(lost bool) {
+			c.send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Reach{Reach: &signalpb.Reach{Epoch: firstEpoch, Lost: lost}}})
+		}
+		reach(true)
+		for range 2 {
+			await(func(s *clusterpb.Sighting) bool {
+				return s.GetWorker() == 1 && s.GetClients() == 2 && s.GetClientsLost() == 1
+			})
+		}
+		reach(false)
+		await(func(s *clusterpb.Sighting) bool { return s.GetWorker() == 1 && s.GetClientsLost() == 0 })
+		r.workers[0].silent.Store(true)
+		await(func(s *clusterpb.Sighting) bool { return s.GetWorker() == 1 && s.GetLinkLost() })
+		r.workers[1].kill()
+		await(func(s *clusterpb.Sighting) bool { return s.GetWorker() == 2 && s.GetLinkLost() })
+	})
 }
 
 func TestStoppingSendsClientsElsewhere(t *testing.T) {
-	r := newRig(t, 1)
-	c, _ := r.seat("r", 1)
-	joining := r.join("r", false)
-	r.workers[0].next()
-	go r.stop()
-	c.evicted("stopping")
-	if m, err := joining.receive(); err == nil {
-		t.Errorf("a join that may yet commit was answered with %v", m)
-	}
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		c, _ := r.seat("r", 1)
+		joining := r.join("r", false)
+		r.workers[0].next()
+		go r.stop()
+		c.evicted("stopping")
+		if m, err := joining.receive(); err == nil {
+			t.Errorf("a join that may yet commit was answered with %v", m)
+		}
+	})
 }
 
 func TestTheOldOwnerNamesItsSuccessorWhenTheStoreCannot(t *testing.T) {
-	r := newRig(t, 2)
-	c, old := r.seat("r", 5)
-	r.outage()
+	inRig(t, 2, func(t *testing.T, r *rig) {
+		c, old := r.seat("r", 5)
+		r.outage()
 
-	successor := &logpb.Claim{Epoch: firstEpoch + 1, Owner: r.workers[1].who}
-	old.send(&clusterpb.FromWorker{Kind: &clusterpb.FromWorker_Detach{Detach: &clusterpb.Detach{Successor: successor}}})
-	s := r.workers[1].next()
-	if a := s.GetAttach(); a.GetEpoch() != firstEpoch+1 || a.GetParticipant() != 5 {
-		t.Fatalf("the successor got %v", a)
-	}
-	s.accept(5)
-	c.attached()
+		successor := &logpb.Claim{Epoch: firstEpoch + 1, Owner: r.workers[1].who}
+		old.send(&clusterpb.FromWorker{Kind: &clusterpb.FromWorker_Detach{Detach: &clusterpb.Detach{Successor: successor}}})
+		s := r.workers[1].next()
+		if a := s.GetAttach(); a.GetEpoch() != firstEpoch+1 || a.GetParticipant() != 5 {
+			t.Fatalf("the successor got %v", a)
+		}
+		s.accept(5)
+		c.attached()
+	})
 }

@@ -11,140 +11,147 @@ import (
 )
 
 func TestInAnOutageOnlyWhatWasNeverPassedOnIsRefused(t *testing.T) {
-	r := newRig(t, 2)
-	c, _ := r.seat("r", 1)
-	passed := r.join("r", false)
-	r.workers[0].next()
-	r.outage()
+	inRig(t, 2, func(t *testing.T, r *rig) {
+		c, _ := r.seat("r", 1)
+		passed := r.join("r", false)
+		r.workers[0].next()
+		r.outage()
 
-	// Only the worker can answer for a retry.
-	c.request(&signalpb.Request{Counter: 1, Attachment: 1, Retry: true})
-	if r.workers[0].next().GetRequest().GetCounter() != 1 {
-		t.Fatal("the request did not reach its worker")
-	}
-
-	// First attempts are refused before the worker's silence is noticed, and after.
-	r.workers[0].silent.Store(true)
-	c.request(&signalpb.Request{Counter: 2, Attachment: 1})
-	early := r.join("r", false)
-	c.refused(2, signalpb.Error_CODE_UNAVAILABLE)
-	early.closed(signalpb.Error_CODE_UNAVAILABLE)
-	for s := take(t, r.store.sightings); s.GetWorker() != 1 || !s.GetLinkLost(); {
-		s = take(t, r.store.sightings)
-	}
-	c.request(&signalpb.Request{Counter: 3, Attachment: 1, Retry: true})
-	c.request(&signalpb.Request{Counter: 4, Attachment: 1})
-	c.refused(4, signalpb.Error_CODE_UNAVAILABLE)
-	if r.join("r", false).closed(signalpb.Error_CODE_UNAVAILABLE).GetRetryAfterMs() == 0 {
-		t.Error("the refusal has no retry hint")
-	}
-
-	retried := r.join("new", true)
-	time.Sleep(600 * time.Millisecond) // Long enough for two of the gateway's retries.
-	for _, pending := range []*caller{c, passed, retried} {
-		pending.quiet()
-	}
-	r.workers[0].silent.Store(false)
-	r.store.silent.Store(false)
-	for {
-		if s := r.workers[0].next(); s.GetAttach().GetRoom() == "new" {
-			s.accept(1)
-			break
+		// Only the worker can answer for a retry.
+		c.request(&signalpb.Request{Counter: 1, Attachment: 1, Retry: true})
+		if r.workers[0].next().GetRequest().GetCounter() != 1 {
+			t.Fatal("the request did not reach its worker")
 		}
-	}
-	retried.attached()
+
+		// First attempts are refused before the worker's silence is noticed, and after.
+		r.workers[0].silent.Store(true)
+		c.request(&signalpb.Request{Counter: 2, Attachment: 1})
+		early := r.join("r", false)
+		c.refused(2, signalpb.Error_CODE_UNAVAILABLE)
+		early.closed(signalpb.Error_CODE_UNAVAILABLE)
+		for s := take(t, r.store.sightings); s.GetWorker() != 1 || !s.GetLinkLost(); {
+			s = take(t, r.store.sightings)
+		}
+		c.request(&signalpb.Request{Counter: 3, Attachment: 1, Retry: true})
+		c.request(&signalpb.Request{Counter: 4, Attachment: 1})
+		c.refused(4, signalpb.Error_CODE_UNAVAILABLE)
+		if r.join("r", false).closed(signalpb.Error_CODE_UNAVAILABLE).GetRetryAfterMs() == 0 {
+			t.Error("the refusal has no retry hint")
+		}
+
+		retried := r.join("new", true)
+		time.Sleep(600 * time.Millisecond) // Long enough for two of the gateway's retries.
+		for _, pending := range []*caller{c, passed, retried} {
+			pending.quiet()
+		}
+		r.workers[0].silent.Store(false)
+		r.store.silent.Store(false)
+		for {
+			if s := r.workers[0].next(); s.GetAttach().GetRoom() == "new" {
+				s.accept(1)
+				break
+			}
+		}
+		retried.attached()
+	})
 }
 
 func TestAHandoffRefusesNothingUntilTheStoreGoes(t *testing.T) {
-	r := newRig(t, 2)
-	c, _ := r.seat("r", 1)
-	r.workers[0].kill()
-	for s := take(t, r.store.sightings); s.GetWorker() != 1; {
-		s = take(t, r.store.sightings)
-	}
-	joining := r.join("r", false)
-	time.Sleep(600 * time.Millisecond)
-	c.request(&signalpb.Request{Counter: 1, Attachment: 1})
-	c.quiet()
-	joining.quiet()
+	inRig(t, 2, func(t *testing.T, r *rig) {
+		c, _ := r.seat("r", 1)
+		r.workers[0].kill()
+		for s := take(t, r.store.sightings); s.GetWorker() != 1; {
+			s = take(t, r.store.sightings)
+		}
+		joining := r.join("r", false)
+		time.Sleep(600 * time.Millisecond)
+		c.request(&signalpb.Request{Counter: 1, Attachment: 1})
+		c.quiet()
+		joining.quiet()
 
-	r.store.silent.Store(true)
-	c.refused(1, signalpb.Error_CODE_UNAVAILABLE)
-	joining.closed(signalpb.Error_CODE_UNAVAILABLE)
+		r.store.silent.Store(true)
+		c.refused(1, signalpb.Error_CODE_UNAVAILABLE)
+		joining.closed(signalpb.Error_CODE_UNAVAILABLE)
+	})
 }
 
 func TestATicketLeadsANewGatewayToTheOwner(t *testing.T) {
-	r := newRig(t, 1)
-	c, _ := r.seat("r", 1, 100)
-	r.outage()
-	r.startGateway()
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		c, _ := r.seat("r", 1, 100)
+		r.outage()
+		r.startGateway()
 
-	// A ticket is good for its own room only.
-	c.resume(r.url, func(m *signalpb.Resume) { m.Room = "another" }).quiet()
-	back := c.resume(r.url, func(m *signalpb.Resume) { m.TransportSequence = 9000 })
-	s := r.workers[0].next()
-	if a := s.GetAttach(); a.GetRoom() != "r" || a.GetEpoch() != firstEpoch || a.GetPosition() != 10 || a.GetSsrcs()[0] != 100 || a.GetTransportSequence() != 9000 {
-		t.Fatalf("the owner got %v", a)
-	}
-	s.accept(1)
-	back.attached()
+		// A ticket is good for its own room only.
+		c.resume(r.url, func(m *signalpb.Resume) { m.Room = "another" }).quiet()
+		back := c.resume(r.url, func(m *signalpb.Resume) { m.TransportSequence = 9000 })
+		s := r.workers[0].next()
+		if a := s.GetAttach(); a.GetRoom() != "r" || a.GetEpoch() != firstEpoch || a.GetPosition() != 10 || a.GetSsrcs()[0] != 100 || a.GetTransportSequence() != 9000 {
+			t.Fatalf("the owner got %v", a)
+		}
+		s.accept(1)
+		back.attached()
+	})
 }
 
 func TestATicketNewerThanTheDirectoryWins(t *testing.T) {
-	r := newRig(t, 2)
-	behind, _ := r.seat("r", 1)
-	stale := r.url
-	r.startGateway()
-	ahead, _ := r.seat("r", 2)
-	r.store.mu.Lock()
-	r.store.conns = r.store.conns[len(r.store.conns)-1:]
-	r.store.mu.Unlock()
-	r.store.move([]string{"r"}, r.workers[1])
-	r.workers[1].next().accept(2)
-	ahead.attached()
+	inRig(t, 2, func(t *testing.T, r *rig) {
+		behind, _ := r.seat("r", 1)
+		stale := r.url
+		r.startGateway()
+		ahead, _ := r.seat("r", 2)
+		r.store.mu.Lock()
+		r.store.conns = r.store.conns[len(r.store.conns)-1:]
+		r.store.mu.Unlock()
+		r.store.move([]string{"r"}, r.workers[1])
+		r.workers[1].next().accept(2)
+		ahead.attached()
 
-	ahead.resume(stale)
-	for range 2 {
-		s := r.workers[1].next()
-		s.accept(s.GetAttach().GetParticipant())
-	}
-	if behind.attached().GetAttachment() != 2 {
-		t.Errorf("got %v", behind.last)
-	}
+		ahead.resume(stale)
+		for range 2 {
+			s := r.workers[1].next()
+			s.accept(s.GetAttach().GetParticipant())
+		}
+		if behind.attached().GetAttachment() != 2 {
+			t.Errorf("got %v", behind.last)
+		}
+	})
 }
 
 func TestAGatewayCutOffFromTheStoreKeepsOnlyWhomItCanServe(t *testing.T) {
-	r := newRig(t, 2)
-	for _, w := range r.workers {
-		w.vouches.Store(true)
-	}
-	moved, s := r.seat("moved", 1)
-	other, _ := r.seat("other", 1)
-	r.store.silent.Store(true)
-	if m, err := r.join("new", false).receive(); err == nil {
-		t.Fatalf("a join that another gateway could grant got %v", m)
-	}
-	s.detach()
-	moved.evicted("cannot reach the store")
-	other.quiet()
-	r.workers[0].silent.Store(true)
-	other.evicted("cannot reach the store")
+	inRig(t, 2, func(t *testing.T, r *rig) {
+		for _, w := range r.workers {
+			w.vouches.Store(true)
+		}
+		moved, s := r.seat("moved", 1)
+		other, _ := r.seat("other", 1)
+		r.store.silent.Store(true)
+		if m, err := r.join("new", false).receive(); err == nil {
+			t.Fatalf("a join that another gateway could grant got %v", m)
+		}
+		s.detach()
+		moved.evicted("cannot reach the store")
+		other.quiet()
+		r.workers[0].silent.Store(true)
+		other.evicted("cannot reach the store")
+	})
 }
 
 func TestAGatewayThatHearsNobodyTakesNoClients(t *testing.T) {
-	r := newRig(t, 1)
-	c, _ := r.seat("r", 1)
-	r.workers[0].silent.Store(true)
-	r.store.silent.Store(true)
-	c.evicted("cannot reach the store")
-	if _, response, err := websocket.Dial(t.Context(), r.url+"/v1/signal", nil); err == nil || response.StatusCode != http.StatusServiceUnavailable { //nolint:bodyclose // The library closes it.
-		t.Errorf("a new connection got %v, %v", response, err)
-	}
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		c, _ := r.seat("r", 1)
+		r.workers[0].silent.Store(true)
+		r.store.silent.Store(true)
+		c.evicted("cannot reach the store")
+		if _, response, err := websocket.Dial(t.Context(), r.url+"/v1/signal", &websocket.DialOptions{HTTPClient: r.http}); err == nil || response.StatusCode != http.StatusServiceUnavailable { //nolint:bodyclose // The library closes it.
+			t.Errorf("a new connection got %v, %v", response, err)
+		}
+	})
 }
 
 func TestAFullFleetRefusesOnlyFirstAttempts(t *testing.T) {
-	r := newRig(t, 0)
-	retried := r.join("r", true)
-	r.join("r", false).closed(signalpb.Error_CODE_FULL)
-	retried.quiet()
+	inRig(t, 0, func(_ *testing.T, r *rig) {
+		retried := r.join("r", true)
+		r.join("r", false).closed(signalpb.Error_CODE_FULL)
+		retried.quiet()
+	})
 }

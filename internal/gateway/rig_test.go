@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/coder/websocket"
@@ -15,6 +16,8 @@ import (
 
 	"github.com/lanternwork/lantern/internal/credentials"
 	"github.com/lanternwork/lantern/internal/gateway"
+	"github.com/lanternwork/lantern/internal/link"
+	"github.com/lanternwork/lantern/internal/link/memnet"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 	"github.com/lanternwork/lantern/token"
@@ -39,16 +42,27 @@ type rig struct {
 	set     *credentials.Set
 	store   *fakeStore
 	workers []*fakeWorker
+	network network
+	http    *http.Client
 	// url and stop are those of the newest gateway.
 	url  string
 	stop func()
 }
 
-func newRig(t testing.TB, workers int, options ...func(*gateway.Config)) *rig {
+// inRig runs a test in virtual time, so that no stall of the machine looks like a silent peer.
+func inRig(t *testing.T, workers int, test func(*testing.T, *rig)) {
 	t.Helper()
-	if t, ok := t.(*testing.T); ok {
-		t.Parallel()
-	}
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Minute) }) // The last timers run out.
+		test(t, startRig(t, new(memnet.Network), workers))
+	})
+}
+
+func newRig(t testing.TB, workers int) *rig { return startRig(t, &loopback{t: t}, workers) }
+
+func startRig(t testing.TB, over network, workers int) *rig {
+	t.Helper()
 	dir := t.TempDir()
 	if err := credentials.Init(dir); err != nil {
 		t.Fatal(err)
@@ -60,23 +74,24 @@ func newRig(t testing.TB, workers int, options ...func(*gateway.Config)) *rig {
 		}
 		return set
 	}
-	r := &rig{t: t, set: load(credentials.Gateway)}
+	r := &rig{t: t, set: load(credentials.Gateway), network: over}
+	r.http = &http.Client{Transport: &http.Transport{DialContext: over.DialContext}}
 	var listed []*logpb.Worker
 	for i := range workers {
-		r.workers = append(r.workers, startWorker(t, load(credentials.Worker), uint64(i+1)))
+		r.workers = append(r.workers, startWorker(t, over.Listen(), load(credentials.Worker), uint64(i+1)))
 		listed = append(listed, r.workers[i].who)
 	}
-	r.store = startStore(t, load(credentials.Store), listed)
-	r.startGateway(options...)
+	r.store = startStore(t, over.Listen(), load(credentials.Store), listed)
+	r.startGateway()
 	return r
 }
 
 func (r *rig) startGateway(options ...func(*gateway.Config)) {
-	cfg := gateway.Config{Name: "g", Credentials: r.set, Shards: [][]string{{r.store.address}}, Listener: listen(r.t)}
+	cfg := gateway.Config{Name: "g", Credentials: r.set, Shards: [][]string{{r.store.address}}, Listener: r.network.Listen()}
 	for _, option := range options {
 		option(&cfg)
 	}
-	ctx, cancel := context.WithCancel(context.Background())
+	ctx, cancel := context.WithCancel(link.WithDialer(context.Background(), r.network))
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
@@ -105,8 +120,10 @@ func (r *rig) outage() {
 	r.join("a room that needs the store", false).closed(signalpb.Error_CODE_UNAVAILABLE)
 }
 
+func (r *rig) dial() *caller { return dial(r.t, r.http, r.url) }
+
 func (r *rig) join(room string, retry bool) *caller {
-	c := dial(r.t, r.url)
+	c := r.dial()
 	c.join(r.sign(token.Claims{Room: room, Identity: rand.Text()}), retry)
 	return c
 }
@@ -124,6 +141,7 @@ func (r *rig) seat(room string, participant uint32, ssrcs ...uint32) (*caller, s
 // caller speaks the client protocol by hand, and checks that its feed has no gap.
 type caller struct {
 	t        testing.TB
+	http     *http.Client
 	ws       *websocket.Conn
 	secret   []byte
 	last     *signalpb.Attached
@@ -133,16 +151,16 @@ type caller struct {
 	counter  uint64
 }
 
-func dial(t testing.TB, url string) *caller {
+func dial(t testing.TB, client *http.Client, url string) *caller {
 	t.Helper()
-	options := &websocket.DialOptions{HTTPHeader: http.Header{"Origin": {"https://app.example"}}}
+	options := &websocket.DialOptions{HTTPClient: client, HTTPHeader: http.Header{"Origin": {"https://app.example"}}}
 	ws, _, err := websocket.Dial(t.Context(), url+"/v1/signal", options) //nolint:bodyclose // The library closes it.
 	if err != nil {
 		t.Fatal(err)
 	}
 	ws.SetReadLimit(-1)
 	t.Cleanup(func() { _ = ws.CloseNow() })
-	c := &caller{t: t, ws: ws, secret: make([]byte, 32)}
+	c := &caller{t: t, http: client, ws: ws, secret: make([]byte, 32)}
 	_, _ = rand.Read(c.secret)
 	return c
 }
@@ -161,7 +179,7 @@ func (c *caller) join(signed string, retry bool) {
 
 // resume continues as the same participant on a new connection.
 func (c *caller) resume(url string, edits ...func(*signalpb.Resume)) *caller {
-	next := dial(c.t, url)
+	next := dial(c.t, c.http, url)
 	next.secret, next.last, next.position, next.events, next.counter = c.secret, c.last, c.position, c.events, c.counter
 	m := &signalpb.Resume{
 		Room: c.last.GetRoom(), Participant: c.last.GetParticipant(), Secret: c.secret,

@@ -46,15 +46,36 @@ type Conn struct {
 	done   chan struct{}
 }
 
+// Dialer makes the connection under a link.
+type Dialer interface {
+	DialContext(ctx context.Context, network, address string) (net.Conn, error)
+}
+
+type dialerKey struct{}
+
+// WithDialer has every Dial under the returned context use d in place of TCP.
+func WithDialer(ctx context.Context, d Dialer) context.Context {
+	return context.WithValue(ctx, dialerKey{}, d)
+}
+
 // Dial connects to a server and completes the handshake.
 func Dial(ctx context.Context, address string, config *tls.Config) (*Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	conn, err := (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", address)
+	dialer, ok := ctx.Value(dialerKey{}).(Dialer)
+	if !ok {
+		dialer = new(net.Dialer)
+	}
+	raw, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	return start(conn.(*tls.Conn)), nil
+	conn := tls.Client(raw, config)
+	if err := conn.HandshakeContext(ctx); err != nil {
+		_ = raw.Close()
+		return nil, err
+	}
+	return start(conn), nil
 }
 
 // Serve runs handle on its own goroutine for each peer that passes the

@@ -3,13 +3,14 @@ package shards
 import (
 	"errors"
 	"fmt"
-	"net"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/credentials"
 	"github.com/lanternwork/lantern/internal/link"
+	"github.com/lanternwork/lantern/internal/link/memnet"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
@@ -22,6 +23,11 @@ type script struct {
 	events chan string
 }
 
+// play runs a test in virtual time.
+func play(t *testing.T, test func(*testing.T, *script)) {
+	synctest.Test(t, func(t *testing.T) { test(t, newScript(t)) })
+}
+
 func newScript(t *testing.T) *script {
 	dir := filepath.Join(t.TempDir(), "credentials")
 	initErr := credentials.Init(dir)
@@ -31,12 +37,10 @@ func newScript(t *testing.T) *script {
 		t.Fatal(err)
 	}
 	s := &script{T: t, events: make(chan string, 10)}
+	network := new(memnet.Network)
 	var addresses []string
 	for i := range s.links {
-		listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
-		if err != nil {
-			t.Fatal(err)
-		}
+		listener := network.Listen()
 		addresses, s.links[i] = append(addresses, listener.Addr().String()), make(chan *link.Conn, 10)
 		go link.Serve(t.Context(), listener, store.ServerTLS(), func(conn *link.Conn) {
 			if conn.Receive(&clusterpb.ToStore{}) == nil {
@@ -45,7 +49,7 @@ func newScript(t *testing.T) *script {
 			}
 		})
 	}
-	s.Set = Dial(t.Context(), Config{
+	s.Set = Dial(link.WithDialer(t.Context(), network), Config{
 		Shards: [][]string{addresses}, TLS: gateway.ClientTLS(credentials.Store),
 		OnLeader:  func(int) { s.events <- "leader" },
 		OnMessage: func(_ int, m *clusterpb.FromStore) { s.events <- m.GetRevoke().GetRoom() },
@@ -86,58 +90,61 @@ func (s *script) receive(conn *link.Conn) *clusterpb.ToStore {
 }
 
 func TestCallFollowsTheLeaderAndStragglersAreIgnored(t *testing.T) {
-	s := newScript(t)
-	old, next := s.accept(0), s.accept(1)
-	result := make(chan error)
-	go func() {
-		_, err := s.Call(t.Context(), 0, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Inspect{}})
-		result <- err
-	}()
-	pulse(old, 1)
-	pulse(old, 1)
-	say(old, "one")
-	s.expect("leader", "one")
-	first := s.receive(old).GetCall()
+	play(t, func(t *testing.T, s *script) {
+		old, next := s.accept(0), s.accept(1)
+		result := make(chan error)
+		go func() {
+			_, err := s.Call(t.Context(), 0, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Inspect{}})
+			result <- err
+		}()
+		pulse(old, 1)
+		pulse(old, 1)
+		say(old, "one")
+		s.expect("leader", "one")
+		first := s.receive(old).GetCall()
 
-	pulse(next, 2)
-	s.expect("leader")
-	if again := s.receive(next).GetCall(); again != first {
-		t.Fatalf("call %d was repeated as %d", first, again)
-	}
-	pulse(old, 1)
-	say(old, "stale")
-	old.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Reply{Reply: &clusterpb.Reply{Call: first}}})
-	if err := <-result; err != nil {
-		t.Fatal(err)
-	}
-	say(next, "two")
-	s.expect("two")
+		pulse(next, 2)
+		s.expect("leader")
+		if again := s.receive(next).GetCall(); again != first {
+			t.Fatalf("call %d was repeated as %d", first, again)
+		}
+		pulse(old, 1)
+		say(old, "stale")
+		old.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Reply{Reply: &clusterpb.Reply{Call: first}}})
+		if err := <-result; err != nil {
+			t.Fatal(err)
+		}
+		say(next, "two")
+		s.expect("two")
+	})
 }
 
 func TestCallFailsWhenPulsesStop(t *testing.T) {
-	s := newScript(t)
-	if s.Available(0) {
-		t.Error("available before any pulse")
-	}
-	pulse(s.accept(0), 1)
-	s.expect("leader")
-	if _, err := s.Call(t.Context(), 0, &clusterpb.ToStore{}); !errors.Is(err, ErrUnavailable) || s.Available(0) {
-		t.Errorf("got %v", err)
-	}
+	play(t, func(t *testing.T, s *script) {
+		if s.Available(0) {
+			t.Error("available before any pulse")
+		}
+		pulse(s.accept(0), 1)
+		s.expect("leader")
+		if _, err := s.Call(t.Context(), 0, &clusterpb.ToStore{}); !errors.Is(err, ErrUnavailable) || s.Available(0) {
+			t.Errorf("got %v", err)
+		}
+	})
 }
 
 func TestQuietLinkIsClosedOnlyOnceReplaced(t *testing.T) {
-	s := newScript(t)
-	quiet := s.accept(0)
-	go func() { _ = quiet.Receive(&clusterpb.ToStore{}) }()
-	replacement := <-s.links[0]
-	select {
-	case <-quiet.Done():
-		t.Fatal("closed before its replacement was answered")
-	case <-time.After(50 * time.Millisecond):
-	}
-	replacement.Send(&clusterpb.FromStore{})
-	<-quiet.Done()
+	play(t, func(t *testing.T, s *script) {
+		quiet := s.accept(0)
+		go func() { _ = quiet.Receive(&clusterpb.ToStore{}) }()
+		replacement := <-s.links[0]
+		select {
+		case <-quiet.Done():
+			t.Fatal("closed before its replacement was answered")
+		case <-time.After(50 * time.Millisecond):
+		}
+		replacement.Send(&clusterpb.FromStore{})
+		<-quiet.Done()
+	})
 }
 
 // Changing the hash would strand every running room in the wrong shard.

@@ -1,0 +1,93 @@
+// Package memnet is a network in memory. Unlike one of sockets, it lets the
+// virtual time of testing/synctest pass while goroutines wait on it.
+package memnet
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+	"syscall"
+)
+
+// A connection holds up to chunks writes of chunkSize each way, as a socket's buffers would.
+const (
+	chunks    = 128
+	chunkSize = 2 << 10
+)
+
+// Network joins dialers to listeners. The zero value is ready.
+type Network struct {
+	ports     atomic.Int32
+	listeners sync.Map
+}
+
+// Listen returns a listener at a new address.
+func (n *Network) Listen() net.Listener {
+	l := &listener{
+		address: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: int(n.ports.Add(1))},
+		conns:   make(chan net.Conn),
+	}
+	l.open, l.close = context.WithCancel(context.Background())
+	n.listeners.Store(l.address.String(), l)
+	return l
+}
+
+// DialContext is like that of [net.Dialer].
+func (n *Network) DialContext(ctx context.Context, _, address string) (net.Conn, error) {
+	if found, ok := n.listeners.Load(address); ok {
+		l := found.(*listener)
+		client, near := net.Pipe()
+		server, far := net.Pipe()
+		select {
+		case l.conns <- server:
+			go carry(near, far)
+			go carry(far, near)
+			return client, nil
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-l.open.Done():
+		}
+	}
+	return nil, fmt.Errorf("dial %s: %w", address, syscall.ECONNREFUSED)
+}
+
+// carry passes on all that was written before a close, and then the close.
+func carry(from, to net.Conn) {
+	buffer := make(chan []byte, chunks)
+	go func() {
+		defer close(buffer)
+		for {
+			chunk := make([]byte, chunkSize)
+			n, err := from.Read(chunk)
+			if err != nil {
+				return
+			}
+			buffer <- chunk[:n]
+		}
+	}()
+	for chunk := range buffer {
+		_, _ = to.Write(chunk) // If the reader has gone, the other direction tells the writer.
+	}
+	_ = to.Close()
+}
+
+type listener struct {
+	address net.Addr
+	conns   chan net.Conn
+	open    context.Context
+	close   context.CancelFunc
+}
+
+func (l *listener) Accept() (net.Conn, error) {
+	select {
+	case conn := <-l.conns:
+		return conn, nil
+	case <-l.open.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+func (l *listener) Close() error   { l.close(); return nil }
+func (l *listener) Addr() net.Addr { return l.address }
