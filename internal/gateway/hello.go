@@ -65,7 +65,7 @@ func (c *client) resume(m *signalpb.Resume) *signalpb.Error {
 		return failure(signalpb.Error_CODE_INVALID, "a Resume needs a participant id, and no more SSRCs than slots")
 	}
 	ticket := c.g.openTicket(m.GetRoom(), m.GetTicket())
-	s := &seat{secret: m.GetSecret(), position: m.GetPosition(), ssrcs: m.GetSsrcs(), transportSequence: m.GetTransportSequence(), epoch: ticket.GetEpoch()}
+	s := &seat{secret: m.GetSecret(), position: m.GetPosition(), ssrcs: m.GetSsrcs(), transportSequence: m.GetTransportSequence(), epoch: ticket.GetEpoch(), served: ticket}
 	s.participant.Store(m.GetParticipant())
 	hellos.WithLabelValues("resume").Inc()
 	c.sit(m.GetRoom(), ticket, s)

@@ -76,9 +76,12 @@ func (r *localRoom) follow(claim *logpb.Claim) bool {
 	return true
 }
 
-// connect does what can be done now for a seat that is not live.
+// connect does what can be done now for a seat that is not live with the room's owner.
 func (r *localRoom) connect(s *seat) {
 	down := r.g.storeDown(r.shard)
+	if !down && s.behind() {
+		s.endSession()
+	}
 	switch {
 	case r.dismissForgotten(s):
 		return
@@ -87,9 +90,11 @@ func (r *localRoom) connect(s *seat) {
 		if !down {
 			r.locate()
 		}
+	case !down:
+		s.attach(r.claim)
 	// In an outage, a join that went to a worker could not be refused if that went silent.
-	case !down || !s.fresh():
-		s.attach(r.g.fleet.worker(r.claim.GetOwner()))
+	case !s.fresh():
+		s.attach(s.fallback())
 	}
 	if down {
 		for _, counter := range s.unsent {
@@ -120,7 +125,7 @@ func (r *localRoom) retry() {
 	}
 	doubtful := r.backoff == lastRetry && time.Since(r.located) > locateEvery
 	for s := range r.seats {
-		if s.live || s.orphan {
+		if s.live && !s.behind() || s.orphan {
 			continue
 		}
 		if doubtful && s.session == 0 {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/gateway/admin"
 	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -34,6 +35,9 @@ type seat struct {
 	epoch      uint64
 	live       bool
 	attachment uint32
+	// served is the claim of the client's last Attached, and tried that of the
+	// last attempt at a session.
+	served, tried *logpb.Claim
 	// handedOff is set from a change of epoch until the next Attached.
 	handedOff bool
 	// orphan is set when the room is deleted. The seat waits for the last
@@ -108,9 +112,24 @@ func (s *seat) refuse(counter uint64, reason *signalpb.Error) {
 // fresh reports a join that no worker can have.
 func (s *seat) fresh() bool { return s.admission != nil && !s.admission.GetRetry() }
 
-// attach opens a session with the room's owner, unless its link is down.
-func (s *seat) attach(w *worker) {
-	epoch := s.room.claim.GetEpoch()
+// behind reports a session with an earlier owner than the room's.
+func (s *seat) behind() bool { return s.session != 0 && s.epoch < s.room.claim.GetEpoch() }
+
+// fallback returns the claim to try in an outage. The store may have fallen before
+// it told the room's new owner, while the last one forwards on and needs its clients
+// to roll slots. So a seat that the one has not taken tries the other.
+func (s *seat) fallback() *logpb.Claim {
+	claim, last := s.room.claim, s.served
+	if s.tried == claim && last != nil && last.GetEpoch() < claim.GetEpoch() && !s.room.g.fleet.worker(last.GetOwner()).lost() {
+		return last
+	}
+	return claim
+}
+
+// attach opens a session with a claim's owner, unless its link is down.
+func (s *seat) attach(claim *logpb.Claim) {
+	s.tried = claim
+	w, epoch := s.room.g.fleet.worker(claim.GetOwner()), claim.GetEpoch()
 	attach := &clusterpb.Attach{
 		Room: s.room.name, Epoch: epoch, Secret: s.secret, Admission: s.admission,
 		Participant: s.participant.Load(), Position: s.position, Ssrcs: s.ssrcs, TransportSequence: s.transportSequence,

@@ -123,8 +123,10 @@ func (s *seat) attached(m *signalpb.Attached) {
 		reattachSeconds.Observe(time.Since(r.followed).Seconds())
 	}
 	s.attachment++
-	s.live, s.handedOff, s.unsent = true, false, nil
-	m.Attachment, m.Ticket = s.attachment, r.ticket
+	s.live, s.handedOff, s.unsent, s.served = true, false, nil, s.tried
+	if m.Attachment, m.Ticket = s.attachment, r.ticket; s.behind() {
+		m.Ticket = r.g.sealTicket(r.name, s.served)
+	}
 	if m.GetRoute() != nil {
 		s.routed(m.GetRoute())
 	}

@@ -111,7 +111,7 @@ func relay(c *link.Conn, o *owner, handle func(*clusterpb.Relay)) {
 // surrender stops the room for good and sends its gift, once. It takes two
 // rounds, so that each lane has had all that the others forwarded to it.
 func (o *owner) surrender(next conn, claim *logpb.Claim) {
-	if o.phase != running && o.phase != replaced {
+	if !o.forwarding() {
 		next.Close()
 		return
 	}

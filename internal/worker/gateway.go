@@ -31,6 +31,8 @@ type session struct {
 	id      uint64
 	owner   atomic.Pointer[owner]
 	ended   atomic.Bool
+	// resumes says that it is a participant's, and so needs no entry in the log.
+	resumes bool
 	// person is the owner's alone. It is nil until the client has been attached.
 	person *person
 }
@@ -77,6 +79,7 @@ func (w *worker) fromGateway(g *gateway, m *clusterpb.ToWorker) {
 	switch kind := m.Kind.(type) {
 	case *clusterpb.ToWorker_Attach:
 		s := g.open(m.Session)
+		s.resumes = kind.Attach.Admission == nil
 		w.route(s, kind.Attach.Room, kind.Attach.Epoch, func(o *owner) { o.attach(s, kind.Attach) })
 	case *clusterpb.ToWorker_Command:
 		s := g.open(m.Session)

@@ -78,6 +78,7 @@ var mutants = []mutant{
 		"worker/takeover.go", "if !drained {", "{",
 	}},
 	{"the old owner forwards until it is asked", "ADrainLosesNoFrameAndNeedsNoKeyframe", "P6", []string{"worker/owner.go", "o.enter(replaced)", "o.stop()"}},
+	{"the old owner serves resumes in an outage", "AnOutageBeginsBeforeADrainsSuccessorHearsOfIt", "P7", []string{"worker/sessions.go", "s.resumes && ", "false && "}},
 	{"the old owner relays to clients", "ADrainLosesNoFrameAndNeedsNoKeyframe", "P6", []string{"worker/peer.go", "relay.add(p.id, datagram)", ""}},
 	{"the old owner relays from clients", "ADrainLosesNoFrameAndNeedsNoKeyframe", "P6", []string{"worker/peer.go", "p.lane.toNext.add(p.id, datagram)", ""}},
 	{"a successor gives up on a gift", "AGiftNeverComes", "P6", []string{"worker/drain.go", "age > giftTimeout:", "false:"}},

@@ -108,6 +108,8 @@ func (o *owner) post(task func()) { o.inbox.post(task) }
 
 func (o *owner) storeUp() bool { return o.worker.store.Available(o.shard) }
 
+func (o *owner) forwarding() bool { return o.phase == running || o.phase == replaced }
+
 func (o *owner) enter(p phase) {
 	o.phase, o.since = p, o.clock()
 	o.due = min(o.due, o.since+busyTickInterval)

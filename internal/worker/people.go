@@ -84,7 +84,7 @@ func (o *owner) sendRoute(p *person) {
 
 // personOf returns whose transport a peer is, or nil if it has been replaced.
 func (o *owner) personOf(peer *peer) *person {
-	if p := o.people[peer.id]; o.phase == running && p != nil && p.peer == peer {
+	if p := o.people[peer.id]; o.forwarding() && p != nil && p.peer == peer {
 		return p
 	}
 	return nil
@@ -127,7 +127,7 @@ func (o *owner) sealContext(participant uint32) []byte {
 // client get the handshake's last flight, and any media.
 func (o *owner) handshaken(peer *peer, keys *index.Keys, lastFlight [][]byte) {
 	p, member := o.personOf(peer), o.state.Member(peer.id)
-	if p == nil || member == nil || member.TransportCounter != p.transport {
+	if p == nil || o.phase != running || member == nil || member.TransportCounter != p.transport {
 		return
 	}
 	sealed := o.worker.keys.Seal(keys[:], o.sealContext(p.id))

@@ -84,3 +84,21 @@ func TestAnIdleSlotsPictureIDStandsStillThroughCrashes(t *testing.T) {
 		w.require(!logged().Idle, "P5", "a slot that plays is logged as idle")
 	})
 }
+
+func TestAnOutageBeginsBeforeADrainsSuccessorHearsOfIt(t *testing.T) {
+	schedule(t, shortBlocks, func(w *world, r *simRoom) {
+		r.at(claimCommitted, func() { r.owner().isolate(second) })
+		r.at(ownerReplaced, func() { w.after(5*ms, nil, func() { w.store.depose(60 * second) }) })
+		r.owner().drain()
+		w.until(func() bool { return w.store.term == nil })
+		w.run(20 * second)
+		r.clients[0].disconnect(0)
+		for range 350 {
+			w.run(100 * ms)
+			for _, c := range r.clients {
+				w.require(w.now-min(c.played[0], c.played[1]) < longestGap, "P7", "the media of %s has stopped", c.name)
+			}
+		}
+		w.run(5 * second)
+	}, "rolls", "CAUSE_DRAINED")
+}

@@ -29,7 +29,9 @@ func (o *owner) accept(s *session, start func()) {
 	case o.phase == starting:
 		o.sessions[s] = true
 		o.held = append(o.held, func() { o.accept(s, start) })
-	case o.phase == running:
+	// An outage may have kept a drain's successor from hearing of its claim. Slots
+	// must then go on rolling here, which takes a way to the clients.
+	case o.phase == running, o.phase == replaced && s.resumes && !o.storeUp():
 		o.sessions[s] = true
 		start()
 	default:
@@ -123,12 +125,14 @@ func (o *owner) welcome(s *session, p *person, position uint64, roster *signalpb
 
 func (o *owner) fromClient(s *session, m *clusterpb.ToWorker) {
 	p := s.person
-	if p == nil || o.phase != running {
+	if p == nil || !o.forwarding() {
 		return
 	}
 	switch kind := m.Kind.(type) {
 	case *clusterpb.ToWorker_Request:
-		o.request(s, kind.Request)
+		if o.phase == running {
+			o.request(s, kind.Request)
+		}
 	case *clusterpb.ToWorker_Confirm:
 		peer := p.peer
 		peer.lane.do(func() { peer.confirm(kind.Confirm.Ssrcs) })

@@ -31,6 +31,8 @@ type simSeat struct {
 	live       bool
 	attachment uint32
 	transport  uint64
+	// served is the claim of the last Attached, and tried that of the last session.
+	served, tried *logpb.Claim
 }
 
 func (w *world) addGateway() {
@@ -70,11 +72,13 @@ func (g *simGateway) follow(room string, claim *logpb.Claim) {
 
 func (g *simGateway) retry() {
 	for _, s := range g.seats {
-		if !s.link.open() {
+		if !s.link.open() || !g.storeDown() && s.tried != g.claims[s.attach.Room] {
 			s.connect()
 		}
 	}
 }
+
+func (g *simGateway) storeDown() bool { return g.w.store.term == nil && !g.shards.Available(0) }
 
 func (g *simGateway) report() {
 	g.shards.Send(0, &clusterpb.ToStore{})
@@ -127,6 +131,7 @@ func (g *simGateway) accept(c *simConn, room, identity string) {
 			ticket := &logpb.Claim{}
 			mustUnmarshal(kind.Resume.Ticket, ticket)
 			g.follow(room, ticket)
+			s.served = ticket
 		case *signalpb.ClientMessage_Request:
 			if s.live && kind.Request.Attachment == s.attachment {
 				s.link.Send(&clusterpb.ToWorker{Session: s.session, Kind: &clusterpb.ToWorker_Request{Request: kind.Request}})
@@ -143,13 +148,18 @@ func (g *simGateway) accept(c *simConn, room, identity string) {
 	})
 }
 
-// connect starts a new session with the newest owner that the gateway knows.
+// connect starts a new session with the newest owner that the gateway knows. In an
+// outage it alternates between that one and the last that served the seat.
 func (s *simSeat) connect() {
 	s.link, s.session, s.live = nil, 0, false
 	claim := s.g.claims[s.attach.Room]
 	if claim == nil {
 		return
 	}
+	if s.g.storeDown() && s.tried == claim && s.served != nil && s.served.Epoch < claim.Epoch {
+		claim = s.served
+	}
+	s.tried = claim
 	if s.link = s.g.linkTo(s.g.w.workerOf(claim.Owner)); !s.link.open() {
 		return
 	}
@@ -190,8 +200,8 @@ func (s *simSeat) pass(m *signalpb.ServerMessage) {
 			a.Admission, a.Participant, a.Position = nil, attached.Participant, attached.Roster.Position
 		}
 		s.attachment++
-		s.live, route = true, attached.Route
-		attached.Attachment, attached.Ticket = s.attachment, mustMarshal(s.g.claims[a.Room])
+		s.live, s.served, route = true, s.tried, attached.Route
+		attached.Attachment, attached.Ticket = s.attachment, mustMarshal(s.served)
 	}
 	if route != nil {
 		if s.transport != 0 && s.transport != route.Transport+1 || len(a.Ssrcs) != len(route.Ssrcs) {
