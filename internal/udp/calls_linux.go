@@ -25,6 +25,12 @@ type segmentSize struct {
 	size uint16
 }
 
+// control is a message's control messages. Either may be left out.
+type control struct {
+	segment segmentSize
+	source  [unix.SizeofCmsghdr + 24]byte // IP_PKTINFO or IPV6_PKTINFO
+}
+
 // calls holds the arguments of the system calls. They are raw calls, which spare the scheduler's
 // bookkeeping but cannot be preempted, so each covers about Batch datagrams at most.
 type calls struct {
@@ -37,7 +43,19 @@ type calls struct {
 	out          [Batch]message
 	outData      [Batch + maxSegments]unix.Iovec
 	destinations [Batch]sockaddr
-	segments     [Batch]segmentSize
+	controls     [Batch]control
+	// from4 and from6 are the control messages that set each family's source, if any.
+	from4, from6 []byte
+}
+
+// SendFrom makes a local address the source for its family. On a socket that is bound to every
+// address the kernel otherwise picks one by the route.
+func (s *Socket) SendFrom(source netip.Addr) {
+	if source = source.Unmap(); source.Is4() {
+		s.calls.from4 = unix.PktInfo4(&unix.Inet4Pktinfo{Spec_dst: source.As4()})
+	} else {
+		s.calls.from6 = unix.PktInfo6(&unix.Inet6Pktinfo{Addr: source.As16()})
+	}
 }
 
 func (s *Socket) call(trap uintptr, messages []message) (int, unix.Errno) {
@@ -77,12 +95,18 @@ func (s *Socket) send() {
 			Iov:     &c.outData[datagrams],
 		}
 		m.SetIovlen(int(t.count))
+		control, source := &c.controls[messages], c.from6
+		if first.to.Addr().Is4() {
+			source = c.from4
+		}
 		if t.count > 1 {
-			control := &c.segments[messages]
-			*control = segmentSize{unix.Cmsghdr{Level: unix.SOL_UDP, Type: unix.UDP_SEGMENT}, uint16(len(first.data))}
-			control.SetLen(unix.CmsgLen(2))
+			control.segment = segmentSize{unix.Cmsghdr{Level: unix.SOL_UDP, Type: unix.UDP_SEGMENT}, uint16(len(first.data))}
+			control.segment.SetLen(unix.CmsgLen(2))
 			m.Control = (*byte)(unsafe.Pointer(control))
-			m.SetControllen(unix.CmsgSpace(2))
+			m.SetControllen(unix.CmsgSpace(2) + copy(control.source[:], source))
+		} else if source != nil {
+			m.Control = &source[0]
+			m.SetControllen(len(source))
 		}
 		place := t.first
 		for range t.count {
@@ -118,8 +142,10 @@ func (s *Socket) refused(one []message, errno unix.Errno) {
 		s.dropped += uint64(len(datagrams))
 		return
 	}
+	m.Control = &(*control)(unsafe.Pointer(m.Control)).source[0]
+	m.SetControllen(int(m.Controllen) - unix.CmsgSpace(2))
 	for i := range datagrams {
-		m.Msghdr = unix.Msghdr{Name: m.Name, Namelen: m.Namelen, Iov: &datagrams[i], Iovlen: 1}
+		m.Iov, m.Iovlen = &datagrams[i], 1
 		s.sendAll(one)
 	}
 }

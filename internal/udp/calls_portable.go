@@ -14,6 +14,9 @@ type calls struct {
 	to6 unix.SockaddrInet6
 }
 
+// SendFrom does nothing here: the kernel picks each datagram's source.
+func (*Socket) SendFrom(netip.Addr) {}
+
 // receive fills the batch, and returns how many datagrams it took from the kernel.
 func (s *Socket) receive() int {
 	for i := range Batch {

@@ -125,12 +125,17 @@ func newWorker(name string, keys sealer) (*worker, error) {
 }
 
 func (w *worker) openLoops(ctx context.Context, cfg Config, background *sync.WaitGroup) error {
-	public := cfg.MediaAdvertise
-	if len(public) == 0 {
-		if cfg.Media.Addr().IsUnspecified() {
-			return fmt.Errorf("clients cannot send to %s: bind one address, or give --media-advertise", cfg.Media.Addr())
+	public, sources := cfg.MediaAdvertise, []netip.Addr(nil)
+	switch bound := cfg.Media.Addr(); {
+	case len(public) == 0 && bound.IsUnspecified():
+		return fmt.Errorf("clients cannot send to %s: bind one address, or give --media-advertise", bound)
+	case len(public) == 0:
+		public = []netip.Addr{bound}
+	case bound.IsUnspecified():
+		var err error
+		if sources, err = mediaSources(public); err != nil {
+			return err
 		}
-		public = []netip.Addr{cfg.Media.Addr()}
 	}
 	if cfg.Loops < 1 || int(cfg.Media.Port())+cfg.Loops > 1<<16 {
 		return errors.New("--loops must be at least 1, and the loops' ports must end below 65536")
@@ -144,6 +149,9 @@ func (w *worker) openLoops(ctx context.Context, cfg Config, background *sync.Wai
 		socket, err := udp.Listen(netip.AddrPortFrom(cfg.Media.Addr(), port))
 		if err != nil {
 			return fmt.Errorf("media port %d: %w", port, err)
+		}
+		for _, ip := range sources {
+			socket.SendFrom(ip)
 		}
 		var addresses []string
 		for _, ip := range public {
