@@ -116,6 +116,7 @@ func (d *drill) install(binary string, processes ...*cluster.Process) {
 		p.SetBinary(binary)
 		d.must(p.Drain())
 		d.restart(p)
+		d.callGoesOn(1)
 	}
 }
 

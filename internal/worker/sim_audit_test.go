@@ -82,11 +82,7 @@ func (t *simTransport) auditRTP(from *simWorker, datagram []byte) *simPacket {
 	s.used[p.index], s.last = true, p.index
 	w.seen["packets"]++
 
-	rate := int64(90)
-	if p.PayloadType == opusType {
-		rate = 48
-	}
-	p.lead = time.Duration(int64(int32(p.Timestamp-uint32((simOrigin+w.now).Milliseconds()*rate)))/rate) * ms
+	p.lead = p.span(uint32((simOrigin+w.now).Milliseconds()*p.rate()), p.Timestamp)
 
 	epoch := p.CSRC[0]
 	w.require(t.c.room.mayCarry(from, epoch), "P3", "%s sends %s a packet labelled with epoch %d", from.name, name, epoch)
@@ -142,7 +138,8 @@ func (t *simTransport) play(p *simPacket) {
 		if last := s.played; last != nil && int32(p.Timestamp-last.Timestamp) < 0 {
 			// A stated limit: a successor cannot allow for a lead that the log never heard of.
 			w.seen["timestamps that went back"]++
-			w.require(last.CSRC[0] != p.CSRC[0] && last.lead > 25*ms, "P5", "the timestamps of SSRC %d to %s go back by %d", p.SSRC, c.name, last.Timestamp-p.Timestamp)
+			back := p.span(p.Timestamp, last.Timestamp)
+			w.require(last.CSRC[0] != p.CSRC[0] && last.lead > 25*ms && back <= last.lead, "P5", "the timestamps of SSRC %d to %s go back by %d", p.SSRC, c.name, last.Timestamp-p.Timestamp)
 		}
 		s.played = p
 	}
@@ -151,6 +148,18 @@ func (t *simTransport) play(p *simPacket) {
 			c.played[i] = w.now
 		}
 	}
+}
+
+// rate is in ticks a millisecond.
+func (p *simPacket) rate() int64 {
+	if p.PayloadType == opusType {
+		return 48
+	}
+	return 90
+}
+
+func (p *simPacket) span(from, to uint32) time.Duration {
+	return time.Duration(int64(int32(to-from))/p.rate()) * ms
 }
 
 // mark returns the track and the frame that the payload ends in.
