@@ -29,7 +29,7 @@ func (c *storeCommand) Run(ctx context.Context) error {
 	if err := os.Setenv("NO_PROXY", "*"); err != nil {
 		return err
 	}
-	store.TuneHeap()
+	store.Tune()
 	return store.Run(ctx, store.Config{
 		Member: member.Config{Name: c.Name, Data: c.Data, PeerListen: c.PeerListen, Peers: c.Peers, Found: c.Found, Credentials: set},
 		Listen: c.Listen,

@@ -170,25 +170,35 @@ func (c *Conn) write() {
 
 // Receive waits for the next message. Any error ends the link.
 func (c *Conn) Receive(m proto.Message) error {
+	encoded, err := c.ReceiveEncoded()
+	if err != nil {
+		return err
+	}
+	if err := proto.Unmarshal(encoded, m); err != nil {
+		return c.fail(err)
+	}
+	return nil
+}
+
+// ReceiveEncoded is Receive for a caller that parses for itself. The result is
+// good until the next call.
+func (c *Conn) ReceiveEncoded() ([]byte, error) {
 	header, err := c.reader.Peek(headerSize)
 	if err != nil {
-		return c.fail(err)
+		return nil, c.fail(err)
 	}
 	size := headerSize + int(binary.BigEndian.Uint32(header))
 	if size > headerSize+MaxMessage {
-		return c.fail(fmt.Errorf("link: a message of %d bytes is over the limit of %d", size, MaxMessage))
+		return nil, c.fail(fmt.Errorf("link: a message of %d bytes is over the limit of %d", size, MaxMessage))
 	}
 	frame := slices.Grow(c.inbuf[:0], size)[:size]
 	if cap(frame) <= keptBuffer {
 		c.inbuf = frame
 	}
 	if _, err := io.ReadFull(c.reader, frame); err != nil {
-		return c.fail(err)
+		return nil, c.fail(err)
 	}
-	if err := proto.Unmarshal(frame[headerSize:], m); err != nil {
-		return c.fail(err)
-	}
-	return nil
+	return frame[headerSize:], nil
 }
 
 // SetReadDeadline makes Receive fail if it is still waiting at t.

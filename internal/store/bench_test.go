@@ -5,21 +5,29 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"net/http"
+	"path/filepath"
 	"regexp"
-	"slices"
+	"runtime/debug"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/credentials"
 	"github.com/lanternwork/lantern/internal/sim/cluster"
 )
 
 var (
 	benchFor     = flag.Duration("store.for", 80*time.Second, "how long BenchmarkPeak runs")
 	benchWorkers = flag.Int("store.workers", peakWorkers, "workers in BenchmarkPeak; rooms and changes go in proportion")
+
+	benchNodes       = flag.String("store.nodes", "", "--listen addresses of an empty shard for BenchmarkPeak to use, separated by commas")
+	benchOps         = flag.String("store.ops", "", "those nodes' --ops addresses")
+	benchCredentials = flag.String("store.credentials", "", "the folder that holds each role's credentials for them")
 )
 
 const (
@@ -57,78 +65,131 @@ func offer(ctx context.Context, workers []*fakeWorker, rate int) (stop func()) {
 	}
 }
 
-// usage returns the leader's CPU time, the followers' mean, and the most memory that a node holds.
-func usage(b *testing.B, c *cluster.Cluster, leader string) (leading, following time.Duration, resident uint64) {
-	for _, p := range c.Processes(cluster.Store) {
-		u, err := p.Usage()
-		if err != nil {
-			b.Fatal(err)
-		}
-		if resident = max(resident, u.Resident); p.Name == leader {
-			leading = u.CPU
-		} else {
-			following += u.CPU / 2
-		}
+// startBench starts three nodes, unless -store.nodes names some, and returns their --ops addresses.
+func startBench(b *testing.B) (s *shard, ops []string) {
+	// Real workers do not share one collector, whose pauses would count against the store.
+	debug.SetGCPercent(1000)
+	if *benchNodes != "" {
+		folder := func(role credentials.Role) string { return filepath.Join(*benchCredentials, string(role)) }
+		return newShard(b, strings.Split(*benchNodes, ","), folder), strings.Split(*benchOps, ",")
 	}
-	return leading, following, resident
+	s, c := startProcesses(b)
+	for _, p := range c.Processes(cluster.Store) {
+		ops = append(ops, p.Ops.String())
+	}
+	return s, ops
 }
 
-func metric(b testing.TB, p *cluster.Process, name string) float64 {
-	request, _ := http.NewRequestWithContext(b.Context(), http.MethodGet, "http://"+p.Ops.String()+"/metrics", nil)
+// usage is what the nodes have used. Sizes are the largest node's, in MB.
+type usage struct {
+	at time.Time
+	// The CPU time of the leader and the followers' mean, in seconds.
+	leading, following              float64
+	commits                         float64
+	rooms, heap, resident, database float64
+}
+
+func measure(b *testing.B, ops []string) usage {
+	u := usage{at: time.Now()}
+	for _, address := range ops {
+		metric := scrape(b, address)
+		if cpu := metric("process_cpu_seconds_total"); metric("lantern_store_leading") == 1 {
+			u.leading, u.commits = cpu, metric("lantern_store_commit_seconds_count")
+		} else {
+			u.following += cpu / float64(len(ops)-1)
+		}
+		u.rooms = max(u.rooms, metric("lantern_store_room_bytes")/1e6)
+		u.heap = max(u.heap, metric("go_memstats_next_gc_bytes")/1e6)
+		u.resident = max(u.resident, metric("process_resident_memory_bytes")/1e6)
+		u.database = max(u.database, metric("etcd_mvcc_db_total_size_in_bytes")/1e6)
+	}
+	return u
+}
+
+func (u usage) report(b *testing.B, before usage) {
+	elapsed := u.at.Sub(before.at).Seconds()
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric((u.commits-before.commits)/elapsed, "commits/s")
+	b.ReportMetric((u.leading-before.leading)/elapsed, "leader-cores")
+	b.ReportMetric((u.following-before.following)/elapsed, "follower-cores")
+	b.ReportMetric(u.resident, "resident-MB")
+}
+
+func scrape(b testing.TB, address string) (metric func(name string) float64) {
+	request, _ := http.NewRequestWithContext(b.Context(), http.MethodGet, "http://"+address+"/metrics", nil)
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
 		b.Fatal(err)
 	}
 	defer func() { _ = response.Body.Close() }()
 	text, _ := io.ReadAll(response.Body)
-	found := regexp.MustCompile(`(?m)^` + name + ` (.*)$`).FindSubmatch(text)
-	if found == nil {
-		b.Fatalf("no metric %s", name)
+	return func(name string) float64 {
+		found := regexp.MustCompile(`(?m)^` + name + ` (.*)$`).FindSubmatch(text)
+		if found == nil {
+			b.Fatalf("no metric %s", name)
+		}
+		value, _ := strconv.ParseFloat(string(found[1]), 64)
+		return value
 	}
-	value, _ := strconv.ParseFloat(string(found[1]), 64)
-	return value
 }
 
-// quantile sorts times, and returns milliseconds.
-func quantile(times []time.Duration, q float64) float64 {
-	slices.Sort(times)
-	return times[int(q*float64(len(times)-1))].Seconds() * 1000
+func metric(b testing.TB, p *cluster.Process, name string) float64 {
+	return scrape(b, p.Ops.String())(name)
 }
 
-// BenchmarkPeak runs one shard of three processes at the busiest hour's load.
+// tally counts times by the tenth of a millisecond, rounded up.
+type tally struct {
+	counts []int
+	total  int
+}
+
+func (t *tally) add(times ...time.Duration) *tally {
+	for _, d := range times {
+		i := int(d/(100*time.Microsecond)) + 1
+		t.counts = append(t.counts, make([]int, max(i+1-len(t.counts), 0))...)
+		t.counts[i]++
+	}
+	t.total += len(times)
+	return t
+}
+
+// quantile returns milliseconds.
+func (t *tally) quantile(q float64) float64 {
+	i := 0
+	for left := int(math.Ceil(q * float64(t.total))); left > 0; left -= t.counts[i] {
+		i++
+	}
+	return float64(i) / 10
+}
+
+// BenchmarkPeak runs one shard at the busiest hour's load.
 func BenchmarkPeak(b *testing.B) {
-	s, c := startProcesses(b)
+	s, ops := startBench(b)
 	workers := s.populate(*benchWorkers, peakRooms**benchWorkers/peakWorkers)
-	before := s.inspect()
-	leader := c.Process(before.GetLeader())
+	term := s.inspect().GetTerm()
 	stop := offer(b.Context(), workers, peakRate*len(workers)/peakWorkers)
-	began := time.Now()
-	leadingBefore, followingBefore, _ := usage(b, c, leader.Name)
-	var waits []time.Duration
-	for window := *benchFor / 8; time.Since(began) < *benchFor; {
-		time.Sleep(window)
-		recent := takeWaits(workers...)
-		waits = append(waits, recent...)
-		b.Logf("%4.0f s: p50 %.1f, p99 %.1f, max %.0f ms; rooms %.0f MB, heap %.0f MB, database %.0f MB", time.Since(began).Seconds(),
-			quantile(recent, 0.5), quantile(recent, 0.99), quantile(recent, 1), metric(b, leader, "lantern_store_room_bytes")/1e6,
-			metric(b, leader, "go_memstats_next_gc_bytes")/1e6, metric(b, leader, "etcd_mvcc_db_total_size_in_bytes")/1e6)
+	before := measure(b, ops)
+	u, all := before, &tally{}
+	for time.Since(before.at) < *benchFor {
+		time.Sleep(min(*benchFor/8, 10*time.Second))
+		waits := takeWaits(workers...)
+		all.add(waits...)
+		recent := new(tally).add(waits...)
+		u = measure(b, ops)
+		b.Logf("%4.0f s: p50 %.1f, p99 %.1f, max %.0f ms; rooms %.0f, heap %.0f, resident %.0f, database %.0f MB", u.at.Sub(before.at).Seconds(),
+			recent.quantile(0.5), recent.quantile(0.99), recent.quantile(1), u.rooms, u.heap, u.resident, u.database)
 	}
 	stop()
-	elapsed := time.Since(began).Seconds()
-	leading, following, resident := usage(b, c, leader.Name)
+	elapsed := time.Since(before.at).Seconds()
 	s.await("every change", func() bool { return pending(workers...) == 0 })
-	waits = append(waits, takeWaits(workers...)...)
+	all.add(takeWaits(workers...)...)
 
-	b.ReportMetric(0, "ns/op")
-	b.ReportMetric(float64(len(waits))/elapsed, "changes/s")
-	b.ReportMetric(quantile(waits, 0.5), "p50-ms")
-	b.ReportMetric(quantile(waits, 0.99), "p99-ms")
-	b.ReportMetric(quantile(waits, 1), "max-ms")
-	b.ReportMetric(metric(b, leader, "lantern_store_commit_seconds_count")/elapsed, "commits/s")
-	b.ReportMetric((leading-leadingBefore).Seconds()/elapsed, "leader-cores")
-	b.ReportMetric((following-followingBefore).Seconds()/elapsed, "follower-cores")
-	b.ReportMetric(float64(resident)/1e6, "resident-MB")
-	if after := s.inspect(); after.GetTerm() != before.GetTerm() {
+	u.report(b, before)
+	b.ReportMetric(float64(all.total)/elapsed, "changes/s")
+	b.ReportMetric(all.quantile(0.5), "p50-ms")
+	b.ReportMetric(all.quantile(0.99), "p99-ms")
+	b.ReportMetric(all.quantile(1), "max-ms")
+	if s.inspect().GetTerm() != term {
 		b.Error("the term changed")
 	}
 	s.checkNoRoomMoved()
@@ -138,19 +199,13 @@ func BenchmarkPeak(b *testing.B) {
 func BenchmarkQuiet(b *testing.B) {
 	for _, load := range []struct{ workers, rate int }{{3, 0}, {3, 2000}, {peakWorkers, 0}, {2 * peakWorkers, 0}} {
 		b.Run(fmt.Sprintf("workers=%d,changes=%d", load.workers, load.rate), func(b *testing.B) {
-			const seconds = 5
-			s, c := startProcesses(b)
+			s, ops := startBench(b)
 			if workers := s.populate(load.workers, max(load.workers, 450)); load.rate > 0 {
 				defer offer(b.Context(), workers, load.rate)()
 			}
-			leader := s.inspect().GetLeader()
-			leadingBefore, followingBefore, _ := usage(b, c, leader)
-			time.Sleep(seconds * time.Second)
-			leading, following, resident := usage(b, c, leader)
-			b.ReportMetric(0, "ns/op")
-			b.ReportMetric((leading-leadingBefore).Seconds()/seconds, "leader-cores")
-			b.ReportMetric((following-followingBefore).Seconds()/seconds, "follower-cores")
-			b.ReportMetric(float64(resident)/1e6, "resident-MB")
+			before := measure(b, ops)
+			time.Sleep(5 * time.Second)
+			measure(b, ops).report(b, before)
 		})
 	}
 }
@@ -164,8 +219,8 @@ func BenchmarkTakeover(b *testing.B) {
 	time.Sleep(32 * time.Second) // Every room gets a snapshot and a tail.
 	b.ReportMetric(0, "ns/op")
 
-	measure := func(name string, trials, victims int, fault func(*fakeWorker)) {
-		var times []time.Duration
+	strike := func(name string, trials, victims int, fault func(*fakeWorker)) {
+		var times tally
 		for range trials {
 			began := time.Now()
 			for _, w := range workers[:victims] {
@@ -180,16 +235,16 @@ func BenchmarkTakeover(b *testing.B) {
 				last = max(last, w.assigned.Sub(began))
 				w.mu.Unlock()
 			}
-			times = append(times, last)
+			times.add(last)
 		}
-		b.ReportMetric(quantile(times, 0.5), name+"-p50-ms")
-		b.ReportMetric(quantile(times, 1), name+"-max-ms")
+		b.ReportMetric(times.quantile(0.5), name+"-p50-ms")
+		b.ReportMetric(times.quantile(1), name+"-max-ms")
 	}
-	measure("kill", 11, 1, func(w *fakeWorker) { w.kill() })
-	measure("silent", 5, 1, func(w *fakeWorker) { w.silent.Store(true) })
-	measure("kill12", 1, 12, func(w *fakeWorker) { w.kill() })
+	strike("kill", 11, 1, func(w *fakeWorker) { w.kill() })
+	strike("silent", 5, 1, func(w *fakeWorker) { w.silent.Store(true) })
+	strike("kill12", 1, 12, func(w *fakeWorker) { w.kill() })
 	leader := c.Process(s.inspect().GetLeader())
-	measure("with-leader", 1, 1, func(w *fakeWorker) {
+	strike("with-leader", 1, 1, func(w *fakeWorker) {
 		w.kill()
 		if err := leader.Kill(); err != nil {
 			b.Fatal(err)

@@ -19,7 +19,10 @@ const (
 	// commitEvery spaces commits, since etcd's cost follows their number. A
 	// takeover does not wait for it.
 	commitEvery = 5 * time.Millisecond
-	pulseEvery  = 100 * time.Millisecond
+	// Each commit also costs a system call for every writer that it answers, so
+	// hundreds of them wait up to twice as long.
+	restPerWriter = 40 * time.Microsecond
+	pulseEvery    = 100 * time.Millisecond
 	// handOverEvery spaces attempts to pass the lead to another node.
 	handOverEvery = time.Second
 )
@@ -35,6 +38,7 @@ type leader struct {
 	alarmed bool
 	// writes are taken from the queue, and wait for a batch with space.
 	writes []request
+	parser lead.AppendParser
 	// ahead means that the next batch has writes already.
 	ahead bool
 	// forgot means that a peer has heard of a commit that this log lacks.
@@ -80,7 +84,7 @@ func (r *replica) lead(ctx context.Context) error {
 			if err := l.finish(began, batch); err != nil {
 				return err
 			}
-			l.await(ctx, began.Add(commitEvery), nil)
+			l.await(ctx, began.Add(l.spacing()), nil)
 		}
 		l.runErrands(ctx)
 		if !l.busy() {
@@ -156,6 +160,14 @@ func (l *leader) await(ctx context.Context, until time.Time, work <-chan struct{
 	}
 }
 
+// spacing returns how long after a commit began the next should. A leader that is behind does not wait.
+func (l *leader) spacing() time.Duration {
+	if len(l.writes) > 0 || l.term.Full() {
+		return 0
+	}
+	return min(max(commitEvery, restPerWriter*time.Duration(l.term.Writers())), 2*commitEvery)
+}
+
 // busy reports whether there is work that nothing will signal again.
 func (l *leader) busy() bool {
 	return len(l.writes) > 0 || l.ahead || l.alarmed || len(l.testimony.unheard) > 0
@@ -194,7 +206,7 @@ func (l *leader) prepare(now time.Time) []byte {
 // handleWrites fills the batch, and reports whether every write found space in it.
 func (l *leader) handleWrites() bool {
 	for ; len(l.writes) > 0 && !l.term.Full(); l.writes = l.writes[1:] {
-		l.term.Handle(l.writes[0].from, l.writes[0].message)
+		l.term.Handle(l.writes[0].from, l.writes[0].parse(&l.parser))
 	}
 	return len(l.writes) == 0
 }
@@ -211,7 +223,7 @@ func (l *leader) commitAndWorkAhead(ctx context.Context, batch []byte) error {
 			if len(l.writes) == 0 {
 				l.writes = l.links.writes.take()
 			}
-			if len(l.writes) == 0 || !l.term.HandleAhead(l.writes[0].from, l.writes[0].message) {
+			if len(l.writes) == 0 || !l.term.HandleAhead(l.writes[0].from, l.writes[0].parse(&l.parser)) {
 				return
 			}
 			l.ahead = true

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/lanternwork/lantern/internal/credentials"
 	"github.com/lanternwork/lantern/internal/link"
 	"github.com/lanternwork/lantern/internal/placement"
@@ -152,12 +154,21 @@ func (l *links) keepAlive(conn *link.Conn, role credentials.Role, hello *cluster
 func (l *links) read(conn *link.Conn, role credentials.Role, hello *clusterpb.Hello, unanswered *atomic.Int32) error {
 	peer := &lead.Peer{Link: conn, Hello: hello}
 	var heartbeat *clusterpb.Heartbeat
+	var parser lead.AppendParser
 	for {
-		m := &clusterpb.ToStore{}
-		if conn.Receive(m) != nil {
-			return nil
+		encoded, err := conn.ReceiveEncoded()
+		if err != nil {
+			return nil //nolint:nilerr // Links end all the time.
 		}
 		unanswered.Store(0)
+		if role == credentials.Worker && parser.Parse(encoded) != nil {
+			l.enqueue(&l.writes, request{from: peer, encoded: encoded}, heartbeat)
+			continue
+		}
+		m := &clusterpb.ToStore{}
+		if err := proto.Unmarshal(encoded, m); err != nil {
+			return err
+		}
 		queue, allowed := &l.calls, true
 		switch kind := m.GetKind().(type) {
 		case *clusterpb.ToStore_Hello:
@@ -182,19 +193,21 @@ func (l *links) read(conn *link.Conn, role credentials.Role, hello *clusterpb.He
 		if !allowed {
 			return fmt.Errorf("it may not send this %T", m.GetKind())
 		}
-		if taken := queue.push(request{peer, m}); taken != nil {
-			l.pushBack(taken, hello, heartbeat)
-		}
+		l.enqueue(queue, request{from: peer, message: m}, heartbeat)
 	}
 }
 
-// pushBack leaves a link unread until the leader has emptied a queue.
-func (l *links) pushBack(taken <-chan struct{}, hello *clusterpb.Hello, heartbeat *clusterpb.Heartbeat) {
+// enqueue leaves a link unread while the queue is full.
+func (l *links) enqueue(q *queue, r request, heartbeat *clusterpb.Heartbeat) {
+	taken := q.push(r)
+	if taken == nil {
+		return
+	}
 	pushBacks.Inc()
 	for {
 		// A worker's heartbeats wait behind its writes, through no fault of its own.
 		if heartbeat != nil {
-			l.witness.heard(hello.GetWorker().GetId(), heartbeat)
+			l.witness.heard(r.from.Hello.GetWorker().GetId(), heartbeat)
 		}
 		select {
 		case <-taken:

@@ -7,12 +7,26 @@ import (
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
-// queueLength is about 40 ms of writes at peak.
-const queueLength = 8 << 10
+const (
+	// queueLength is about 40 ms of writes at peak.
+	queueLength = 8 << 10
+	// blockSize is how much space for encoded requests is allocated at a time.
+	blockSize = 256 << 10
+)
 
+// request has a message, or else an encoded one that a lead.AppendParser takes.
 type request struct {
 	from    *lead.Peer
 	message *clusterpb.ToStore
+	encoded []byte
+}
+
+// parse returns the message, which is good until the parser's next use.
+func (r *request) parse(parser *lead.AppendParser) *clusterpb.ToStore {
+	if r.message != nil {
+		return r.message
+	}
+	return parser.Parse(r.encoded)
 }
 
 // queue carries requests from many links to the leader, which takes them all at
@@ -24,12 +38,14 @@ type queue struct {
 
 	mu       sync.Mutex
 	requests []request
-	open     bool
+	// block holds encoded requests side by side, in the order that the leader reads them.
+	block []byte
+	open  bool
 	// taken is set while the queue is full, and closed when it is emptied.
 	taken chan struct{}
 }
 
-// push adds a request, or drops it if this node does not lead: the next Pulse
+// push copies a request, or drops it if this node does not lead: the next Pulse
 // makes its sender repeat it. If the queue is now full, the caller must wait on
 // the result before it pushes again.
 func (q *queue) push(r request) <-chan struct{} {
@@ -38,6 +54,11 @@ func (q *queue) push(r request) <-chan struct{} {
 	if !q.open {
 		return nil
 	}
+	if len(r.encoded) > cap(q.block)-len(q.block) {
+		q.block = make([]byte, 0, max(blockSize, len(r.encoded)))
+	}
+	q.block = append(q.block, r.encoded...)
+	r.encoded = q.block[len(q.block)-len(r.encoded):]
 	q.requests = append(q.requests, r)
 	switch len(q.requests) {
 	case 1:

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"sync"
 	"sync/atomic"
@@ -38,10 +39,17 @@ type Config struct {
 	beforeLoad func(*replica)
 }
 
-// TuneHeap suits the process's heap to a store node. The heap is mostly room
+// maxThreads is twice what a leader needs at the peak. Each further one that
+// idles is woken for a single message, which costs more than the message.
+const maxThreads = 6
+
+// Tune suits the process's runtime to a store node. The heap is mostly room
 // logs, which hold no pointers, so collecting more often costs little. What costs
 // is touching a page for the first time, and reaching a different one for each change.
-func TuneHeap() {
+func Tune() {
+	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > maxThreads {
+		runtime.GOMAXPROCS(maxThreads)
+	}
 	hugepage.Prefer(2 << 30)
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(50)

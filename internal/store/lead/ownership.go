@@ -91,9 +91,7 @@ func directoryMessage(d *clusterpb.Directory) *clusterpb.FromStore {
 	if err != nil {
 		panic(err) // Only invalid UTF-8 fails, and these strings came out of parsed messages.
 	}
-	m := &clusterpb.FromStore{}
-	m.ProtoReflect().SetUnknown(encoded)
-	return m
+	return encodedMessage(encoded)
 }
 
 func ownership(room *roomlog.Room) *clusterpb.Ownership {

@@ -43,6 +43,8 @@ type Peer struct {
 	Link
 	Hello *clusterpb.Hello
 	heard time.Time
+	// acksAt is where in a round's acks this peer last had some.
+	acksAt int
 }
 
 // Config describes a Term.
@@ -75,8 +77,6 @@ type Term struct {
 
 	// round is being filled, and sealed is being committed.
 	round, sealed round
-	// acksOf finds a writer in round.acks.
-	acksOf map[*Peer]int
 
 	horizon                 int64
 	stale                   []string
@@ -110,7 +110,6 @@ func New(now time.Time, table *roomlog.Table, cfg Config) *Term {
 		table:   table,
 		draft:   roomlog.NewDraft(table),
 		workers: map[uint64]*Peer{},
-		acksOf:  map[*Peer]int{},
 		// The first moments of a term belong to the rooms that lost their owner.
 		nextSurvey: now.Add(surveyEvery),
 	}
@@ -150,7 +149,10 @@ func (t *Term) Begin(now time.Time, clock int64) {
 // Full reports whether further writes should wait for the next round.
 func (t *Term) Full() bool { return t.draft.Size() >= fullBatch }
 
-// Handle takes any message but a Hello or a Heartbeat.
+// Writers returns how many the last sealed round acknowledges.
+func (t *Term) Writers() int { return len(t.sealed.acks) }
+
+// Handle takes any message but a Hello or a Heartbeat. It keeps no part of an Append but the room's name.
 func (t *Term) Handle(from *Peer, m *clusterpb.ToStore) {
 	from.heard = t.now
 	switch kind := m.GetKind().(type) {
@@ -199,7 +201,6 @@ func (t *Term) Seal(view []placement.Observation) (batch []byte, wanted bool) {
 	waiting := len(r.acks) + len(r.revokes) + len(r.calls) + len(r.Verdicts) + len(r.Listed) + len(r.Unlisted) + len(r.Quarantined) + len(r.Oversized)
 	wanted = t.draft.Size() > 0 || waiting > 0
 	t.sealed, t.round = t.round, round{}
-	clear(t.acksOf)
 	return t.draft.Batch(), wanted
 }
 
@@ -207,7 +208,7 @@ func (t *Term) Seal(view []placement.Observation) (batch []byte, wanted bool) {
 // use the table, so it may run while the batch is being applied.
 func (t *Term) Acknowledge() {
 	for _, pending := range t.sealed.acks {
-		pending.to.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Acks{Acks: &clusterpb.Acks{Acks: pending.acks}}})
+		pending.to.Send(acksMessage(pending.encoded))
 	}
 }
 

@@ -8,8 +8,8 @@ import (
 )
 
 type pendingAcks struct {
-	to   *Peer
-	acks []*clusterpb.Ack
+	to      *Peer
+	encoded []byte
 }
 
 type revoke struct {
@@ -34,13 +34,11 @@ func (t *Term) append(from *Peer, a *clusterpb.Append) {
 
 	r := &t.round
 	r.Entries += len(a.GetEntries())
-	i, ok := t.acksOf[from]
-	if !ok {
-		i = len(r.acks)
-		t.acksOf[from], r.acks = i, append(r.acks, pendingAcks{to: from})
+	if from.acksAt >= len(r.acks) || r.acks[from.acksAt].to != from {
+		from.acksAt, r.acks = len(r.acks), append(r.acks, pendingAcks{from, make([]byte, 0, 256)})
 	}
-	end := a.GetPosition() + uint64(len(a.GetEntries())) - 1
-	r.acks[i].acks = append(r.acks[i].acks, &clusterpb.Ack{Room: w.Room, Epoch: w.Epoch, Position: end})
+	pending := &r.acks[from.acksAt]
+	pending.encoded = appendAck(pending.encoded, w.Room, w.Epoch, a.GetPosition()+uint64(len(a.GetEntries()))-1)
 }
 
 func (t *Term) snapshot(from *Peer, s *clusterpb.Snapshot) {
