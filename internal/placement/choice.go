@@ -124,6 +124,9 @@ func (p *Placer) largestShare(label func(*clusterpb.Hello) string) (largest int)
 	return largest
 }
 
+// maxClaims keeps a commit to about half a megabyte. It is the rooms of 30 full workers.
+const maxClaims = 4096
+
 // rehome finds owners for the rooms that have none. It is never refused for
 // want of capacity: a crowded call is better than none.
 func (p *Placer) rehome() {
@@ -131,6 +134,9 @@ func (p *Placer) rehome() {
 		return
 	}
 	for _, r := range slices.SortedFunc(maps.Keys(p.homeless), largestFirst) {
+		if len(p.plan.Moves) == maxClaims {
+			return
+		}
 		if p.now.Before(r.notBefore) {
 			continue
 		}

@@ -253,3 +253,21 @@ func BenchmarkStep(b *testing.B) {
 		f.Step(f.time, f.witnesses[0].Tick(f.time), 2)
 	}
 }
+
+func TestMassLossIsClaimedInBoundedCommits(t *testing.T) {
+	f := newFleet(t, 4)
+	f.populate(2*maxClaims, 0)
+	for _, m := range f.members[:3] {
+		f.kill(m)
+	}
+	f.run(5 * time.Second)
+	perStep := map[time.Time]int{}
+	for _, move := range f.moves {
+		if perStep[move.at]++; perStep[move.at] > maxClaims {
+			t.Fatal("one step claimed too many rooms")
+		}
+	}
+	if held := len(f.RoomsOf(f.members[3].id())); held != 2*maxClaims {
+		t.Errorf("the survivor has %d rooms", held)
+	}
+}

@@ -9,7 +9,7 @@ import (
 )
 
 // MaxRoomSize bounds a room's snapshot and records, so that a room always fits
-// in one commit and in one message to its next owner.
+// in one message to its next owner.
 const MaxRoomSize = 48 << 20
 
 // eraShift starts an era's epochs above those of all earlier eras.
@@ -42,7 +42,12 @@ type Draft struct {
 	sealed  map[string]head
 	ended   bool
 	ops     []byte
+	format  uint64
 	records []byte
+
+	jobs []job
+	// pieceSize is maxPiece, except in tests.
+	pieceSize int
 }
 
 // head is a room as the draft leaves it. Its claim is nil if there is no such room.
@@ -63,12 +68,12 @@ func Fence(t *Table, era uint32, time int64) []byte {
 		h = Header{Era: era, Floor: uint64(era) << eraShift}
 	}
 	h.Time = max(time, t.header.Time+1)
-	return h.appendTo(nil)
+	return h.appendTo(nil, plainFormat)
 }
 
 // NewDraft returns a draft for the batches of a table.
 func NewDraft(t *Table) *Draft {
-	return &Draft{table: t, heads: map[string]head{}, sealed: map[string]head{}}
+	return &Draft{table: t, format: plainFormat, heads: map[string]head{}, sealed: map[string]head{}, pieceSize: maxPiece}
 }
 
 // Begin starts a batch, with any writes made since Batch. The previous one must
@@ -84,7 +89,7 @@ func (d *Draft) Begin(time int64) {
 }
 
 func (d *Draft) reset() {
-	d.ops = d.ops[:0]
+	d.ops, d.format = d.ops[:0], plainFormat
 	clear(d.heads)
 }
 
@@ -94,7 +99,7 @@ func (d *Draft) Size() int { return len(d.ops) }
 // Batch ends the batch and returns it. Append and Snapshot may start on the next
 // at once, as if this one had committed. The other writes wait for Begin.
 func (d *Draft) Batch() []byte {
-	batch := append(d.Header.appendTo(nil), d.ops...)
+	batch := append(d.Header.appendTo(nil, d.format), d.ops...)
 	d.heads, d.sealed, d.ended = d.sealed, d.heads, true
 	d.reset()
 	return batch
@@ -128,7 +133,7 @@ func (d *Draft) Claim(room string, owner *logpb.Worker, cause logpb.Claim_Cause)
 func (d *Draft) Expect(room string, people uint32) {
 	h := d.head(room)
 	h.traits.Expected = people
-	d.putRecords(room, h, 0, nil)
+	d.putRecords(room, h, 0, content{})
 }
 
 // Append adds entries at a position, skipping those that the log has already.
@@ -154,29 +159,41 @@ func (d *Draft) Append(w Writer, position uint64, entries [][]byte, participants
 	}
 	before := h.traits
 	h.traits.Participants, h.traits.Version = participants, max(version, before.Version)
-	d.putRecords(w.Room, h, uint64(len(entries))-known, d.records)
+	d.putRecords(w.Room, h, uint64(len(entries))-known, content{bytes: d.records})
 	return h.traits != before, nil
 }
 
 // Snapshot replaces a room's snapshot, and drops the records before keepFrom
-// that it covers.
+// that it covers. A large state is kept for Spool, which may yet drop it.
 func (d *Draft) Snapshot(w Writer, position uint64, state []byte, keepFrom uint64) error {
+	h, keepFrom, err := d.checkSnapshot(w, position, len(state), keepFrom)
+	switch {
+	case err != nil:
+	case len(state) > d.pieceSize:
+		d.enqueue(job{Writer: w, position: position, keepFrom: keepFrom, state: state})
+	default:
+		d.putSnapshot(w.Room, h, position, keepFrom, content{bytes: state})
+	}
+	return err
+}
+
+// checkSnapshot returns the room's head, and the first record to keep.
+func (d *Draft) checkSnapshot(w Writer, position uint64, size int, keepFrom uint64) (head, uint64, error) {
 	h := d.head(w.Room)
 	switch {
 	case !h.heldBy(w):
-		return ErrFenced
+		return h, 0, ErrFenced
 	case position > h.end || position < h.snapshotPosition:
-		return ErrPosition
-	case len(state) > MaxRoomSize/2:
-		return ErrTooLarge
-	case len(state)+h.recordsSize > MaxRoomSize*3/4:
-		if position < h.end && len(state)+h.recordsSize-d.table.rooms[w.Room].sizeThrough(position) > MaxRoomSize {
-			return ErrTooLarge
+		return h, 0, ErrPosition
+	case size > MaxRoomSize/2:
+		return h, 0, ErrTooLarge
+	case size+h.recordsSize > MaxRoomSize*3/4:
+		if position < h.end && size+h.recordsSize-d.table.rooms[w.Room].sizeThrough(position) > MaxRoomSize {
+			return h, 0, ErrTooLarge
 		}
 		keepFrom = position + 1 // History gives way before the room does.
 	}
-	d.putSnapshot(w.Room, h, position, state, min(keepFrom, position+1))
-	return nil
+	return h, min(keepFrom, position+1), nil
 }
 
 // Delete removes a room. No later room of any name will reuse its epochs.
@@ -191,33 +208,40 @@ func (d *Draft) Delete(w Writer) error {
 	return nil
 }
 
-// Rewrite copies a room into this batch, so that it needs no earlier one. It
-// does nothing if the room is gone or the draft has changed it.
+// Rewrite copies a room into this batch, so that it needs no earlier one, or
+// leaves a large one for Spool. It does nothing if the room is gone or the draft has changed it.
 func (d *Draft) Rewrite(name string) {
 	room := d.table.rooms[name]
-	if _, changed := d.heads[name]; changed || room == nil {
-		return
+	switch _, changed := d.heads[name]; {
+	case changed || room == nil:
+	case room.size() > d.pieceSize:
+		d.enqueue(job{Writer: Writer{Room: name}})
+	default:
+		d.putRoom(room, content{bytes: room.snapshot}, content{bytes: room.records})
 	}
-	h := d.head(name)
-	d.op(opDelete, name, h)
-	h.end, h.recordsSize = room.first-1, 0
-	d.putRecords(name, h, room.End-h.end, room.records)
-	d.putSnapshot(name, d.heads[name], room.snapshotPosition, room.snapshot, room.first)
 }
 
-func (d *Draft) putRecords(room string, h head, count uint64, records []byte) {
-	d.op(opRecords, room, h)
-	d.ops = appendString(appendNumbers(d.ops, count), records)
+func (d *Draft) putRoom(room *Room, snapshot, records content) {
+	h := d.head(room.Name)
+	d.op(opDelete, room.Name, h)
+	h.end, h.recordsSize = room.first-1, 0
+	d.putRecords(room.Name, h, room.End-h.end, records)
+	d.putSnapshot(room.Name, d.heads[room.Name], room.snapshotPosition, room.first, snapshot)
+}
+
+func (d *Draft) putRecords(room string, h head, count uint64, records content) {
+	d.op(records.kind(opRecords), room, h)
+	d.ops = records.appendTo(appendNumbers(d.ops, count))
 	h.end += count
-	h.recordsSize += len(records)
+	h.recordsSize += records.size()
 	d.heads[room] = h
 }
 
-func (d *Draft) putSnapshot(room string, h head, position uint64, state []byte, keepFrom uint64) {
-	d.op(opSnapshot, room, h)
+func (d *Draft) putSnapshot(room string, h head, position, keepFrom uint64, state content) {
+	d.op(state.kind(opSnapshot), room, h)
 	d.ops = appendString(d.ops, encode(h.claim))
-	d.ops = appendString(appendNumbers(d.ops, position, keepFrom), state)
-	h.snapshotPosition, h.snapshotSize = position, len(state)
+	d.ops = state.appendTo(appendNumbers(d.ops, position, keepFrom))
+	h.snapshotPosition, h.snapshotSize = position, state.size()
 	d.heads[room] = h
 }
 

@@ -10,7 +10,11 @@ import (
 // and strings are a length and bytes. Operations are facts that a Draft has
 // checked, and each names the position that it follows, so a replay may start
 // at any batch.
-const format = 1
+const (
+	plainFormat = 1
+	// spoolFormat marks the batches that use the spool, which older builds cannot read.
+	spoolFormat = 2
+)
 
 // Every operation starts with its kind, the room, the room's last position
 // before it, and the room's Traits.
@@ -19,7 +23,13 @@ const (
 	opClaim    = 2 // claim
 	opSnapshot = 3 // newest claim, position, keep-from, state
 	opDelete   = 4
+
+	// opSpooled, added to opRecords or opSnapshot, replaces the last string with its start and end in the spool.
+	opSpooled = 8
 )
+
+// opPiece belongs to no room. It has an offset in the spool, and the bytes that go there.
+const opPiece = 5
 
 var errDamaged = errors.New("the stored log is damaged")
 
@@ -37,14 +47,14 @@ type Header struct {
 	Draining []uint64
 }
 
-func (h *Header) appendTo(b []byte) []byte {
+func (h *Header) appendTo(b []byte, format uint64) []byte {
 	b = appendNumbers(b, format, uint64(h.Era), uint64(h.Time), h.Floor, uint64(h.Shard), uint64(h.Shards), uint64(len(h.Draining)))
 	return appendNumbers(b, h.Draining...)
 }
 
 func readHeader(r *reader) (Header, error) {
-	if found := r.number(); found != format {
-		return Header{}, fmt.Errorf("the stored log has format %d, and this build reads only format %d", found, format)
+	if found := r.number(); found != plainFormat && found != spoolFormat {
+		return Header{}, fmt.Errorf("the stored log has format %d, and this build reads only up to format %d", found, spoolFormat)
 	}
 	h := Header{Era: uint32(r.number()), Time: int64(r.number()), Floor: r.number(), Shard: uint32(r.number()), Shards: uint32(r.number())}
 	for n := r.number(); n > 0 && r.err == nil; n-- {

@@ -22,6 +22,7 @@ type shard struct {
 	table   *Table
 	batches [][]byte
 	times   []int64
+	horizon int64
 }
 
 func newShard(t *testing.T) *shard {
@@ -41,6 +42,15 @@ func (s *shard) apply(batch []byte) {
 }
 
 func (s *shard) commit() { s.apply(s.Batch()) }
+
+// settle commits until nothing waits for the spool, and returns the largest batch's size.
+func (s *shard) settle() (largest int) {
+	for s.commit(); s.Spooling(); s.commit() {
+		s.Spool()
+		largest = max(largest, s.Size())
+	}
+	return largest
+}
 
 func (s *shard) claim(room string, worker uint64) Writer {
 	return Writer{room, s.Claim(room, &logpb.Worker{Id: worker}, logpb.Claim_CAUSE_FAILED).GetEpoch(), worker}
@@ -177,11 +187,11 @@ func TestRoomSizeIsBounded(t *testing.T) {
 	s.expect(s.add(w, 2, third, third), nil)
 	s.expect(s.add(w, 4, third), ErrTooLarge)
 	s.expect(s.Snapshot(w, 3, []byte(third), 1), nil)
-	s.commit()
+	s.settle()
 	s.expect(s.add(w, 4, third), nil)
 }
 
-// A room over the limit could not be copied forward, and each attempt would end a term.
+// A room over the limit could not be sent to its next owner.
 func TestSnapshotThatCoversLittleCannotOverfillARoom(t *testing.T) {
 	s := newShard(t)
 	w := s.claim("r", 7)
@@ -191,30 +201,35 @@ func TestSnapshotThatCoversLittleCannotOverfillARoom(t *testing.T) {
 	state := make([]byte, MaxRoomSize/2)
 	s.expect(s.Snapshot(w, 1, state, 1), ErrTooLarge)
 	s.expect(s.Snapshot(w, 2, state, 1), nil)
-	if s.commit(); s.table.Size() != len(state) {
+	if s.settle(); s.table.Size() != len(state) {
 		t.Errorf("the room takes %d bytes", s.table.Size())
 	}
 }
 
 // Whatever happens, a node that starts from the horizon must end up with the same rooms.
 func TestReplayFromTheHorizon(t *testing.T) {
-	for seed := range uint64(30) {
+	for seed := range uint64(60) {
 		s, random := newShard(t), rand.New(rand.NewPCG(seed, 0))
+		s.pieceSize = []int{maxPiece, 100}[seed%2]
 		writers := map[string]Writer{}
 		for range 150 {
 			if random.IntN(4) == 0 {
-				_, stale := s.table.Survey(s.Header.Time - 20_000_000)
+				_, stale := s.Survey(s.Header.Time - 20_000_000)
 				for _, name := range stale {
 					s.Rewrite(name)
 				}
 			}
-			for range random.IntN(6) {
+			for range random.IntN(2) {
+				s.act(random, writers)
+			}
+			s.Spool()
+			for range random.IntN(5) {
 				s.act(random, writers)
 			}
 			s.commit()
 			s.checkReplay(random)
 		}
-		if horizon, _ := s.table.Survey(0); horizon < s.times[len(s.times)/2] {
+		if horizon, _ := s.Survey(0); horizon < s.times[len(s.times)/2] {
 			t.Errorf("seed %d: the horizon is stuck at %d", seed, horizon)
 		}
 	}
@@ -234,14 +249,18 @@ func (s *shard) act(random *rand.Rand, writers map[string]Writer) {
 		s.Expect(name, random.Uint32())
 	case n < 7:
 		position := h.snapshotPosition + random.Uint64N(h.end-h.snapshotPosition+1)
-		s.expect(s.Snapshot(w, position, fmt.Append(nil, position), random.Uint64N(h.end+2)), nil)
+		s.expect(s.Snapshot(w, position, fmt.Appendf(nil, "%*d", random.IntN(2)*random.IntN(300), position), random.Uint64N(h.end+2)), nil)
 	default:
 		s.expect(s.add(w, h.end+1, fmt.Sprint(random.Uint32()), ""), nil)
 	}
 }
 
 func (s *shard) checkReplay(random *rand.Rand) {
-	horizon, _ := s.table.Survey(0)
+	horizon, _ := s.Survey(0)
+	if horizon < s.horizon {
+		s.Fatal("the horizon went back, to batches that may be gone")
+	}
+	s.horizon = horizon
 	first, _ := slices.BinarySearch(s.times, horizon)
 	replayed := NewTable()
 	for _, batch := range s.batches[max(first-random.IntN(3), 0):] {
@@ -260,8 +279,52 @@ func (s *shard) checkReplay(random *rand.Rand) {
 	}
 }
 
+func TestLargeRoomGoesInPiecesWhileItChanges(t *testing.T) {
+	s := newShard(t)
+	s.pieceSize = 4
+	w := s.claim("r", 7)
+	s.expect(s.add(w, 2, "a", "b"), nil)
+	s.expect(s.Snapshot(w, 2, []byte("replaced"), 2), nil)
+	s.expect(s.Snapshot(w, 3, []byte("0123456789"), 3), nil)
+	s.Spool()
+	s.expect(s.add(w, 4, "c"), nil)
+	s.commit()
+	s.expectLog(s.table.Room("r").Log(0, true), "@0 from 1: claim7 a b c")
+	s.Spool()
+	s.Begin(0) // That piece is abandoned.
+	s.settle()
+	s.expectLog(s.table.Room("r").Log(0, true), "0123456789@3 from 3: b c")
+
+	// A takeover does not wait for a copy, which includes it. It ends the old owner's snapshot.
+	began := s.Header.Time
+	s.Rewrite("r")
+	s.Spool()
+	s.expect(s.Snapshot(w, 4, []byte("too late"), 5), nil)
+	s.commit()
+	s.expect(s.add(s.claim("r", 8), 6, "d"), nil)
+	s.settle()
+	s.expectLog(s.table.Room("r").Log(0, true), "0123456789@3 from 3: b c claim8 d")
+	if horizon, _ := s.Survey(0); horizon != began || s.table.spool.bytes != nil {
+		t.Errorf("the horizon is %d, not %d, and the spool holds %q", horizon, began, s.table.spool.bytes)
+	}
+}
+
+func TestLargestRoomMakesNoLargeBatch(t *testing.T) {
+	s := newShard(t)
+	w := s.claim("r", 7)
+	s.expect(s.add(w, 2, strings.Repeat("x", MaxRoomSize/8)), nil)
+	s.commit()
+	s.expect(s.Snapshot(w, 1, make([]byte, MaxRoomSize/2), 1), nil)
+	largest := max(s.Size(), s.settle())
+	size := s.table.Size()
+	s.Rewrite("r")
+	if largest = max(largest, s.Size(), s.settle()); largest > maxPiece+200 || size < MaxRoomSize*5/8 || s.table.Size() != size {
+		t.Errorf("a batch took %d bytes, and the room went from %d to %d", largest, size, s.table.Size())
+	}
+}
+
 func TestUnknownFormatIsNamed(t *testing.T) {
-	if err := NewTable().Apply([]byte{format + 1}); err == nil || !strings.Contains(err.Error(), "format 2") {
+	if err := NewTable().Apply([]byte{spoolFormat + 1}); err == nil || !strings.Contains(err.Error(), "format 3") {
 		t.Error(err)
 	}
 }
@@ -274,10 +337,15 @@ func FuzzApply(f *testing.F) {
 	_, _ = d.Append(w, 2, [][]byte{[]byte("a"), []byte("b")}, 1, 1)
 	_ = d.Snapshot(w, 2, []byte("state"), 2)
 	f.Add(d.Batch())
+	d.pieceSize = 1
+	_ = d.Snapshot(w, 3, []byte("state"), 2)
+	d.pieceSize = maxPiece
+	d.Spool()
+	f.Add(d.Batch())
 	f.Add(bytes.Repeat([]byte{1}, 40))
 	f.Fuzz(func(_ *testing.T, batch []byte) {
 		if table := NewTable(); table.Apply(batch) == nil {
-			table.Survey(math.MaxInt64)
+			table.survey(math.MaxInt64)
 			for room := range table.Rooms() {
 				room.Log(room.End, true)
 			}

@@ -24,6 +24,7 @@ type Table struct {
 	// owners counts each worker's rooms.
 	owners map[uint64]int
 	size   int
+	spool  spool
 }
 
 // NewTable returns an empty table.
@@ -49,10 +50,7 @@ func (t *Table) Len() int { return len(t.rooms) }
 // Size returns the bytes of all snapshots and records.
 func (t *Table) Size() int { return t.size }
 
-// Survey returns the horizon: the batches from that time on are enough to build
-// this table again. It also lists the rooms that hold the horizon before a
-// cutoff, oldest first. Draft.Rewrite frees them.
-func (t *Table) Survey(cutoff int64) (horizon int64, stale []string) {
+func (t *Table) survey(cutoff int64) (horizon int64, stale []string) {
 	horizon = t.header.Time
 	var old []*Room
 	for _, room := range t.rooms {
@@ -95,7 +93,12 @@ func (t *Table) Apply(batch []byte) error {
 }
 
 func (t *Table) applyOp(r *reader) error {
-	kind, name, end := r.number(), r.bytes(), r.number()
+	kind := r.number()
+	if kind == opPiece {
+		t.spool.add(r.number(), r.bytes(), t.header.Time)
+		return r.err
+	}
+	name, end := r.bytes(), r.number()
 	if end > math.MaxInt64 {
 		return errDamaged
 	}
@@ -111,20 +114,18 @@ func (t *Table) applyOp(r *reader) error {
 
 	t.size -= room.size()
 	switch kind {
-	case opRecords:
-		count, records := r.number(), r.bytes()
-		if count > uint64(len(records)) {
-			return errDamaged
+	case opRecords, opRecords | opSpooled:
+		if err := t.applyRecords(room, r, kind != opRecords); err != nil {
+			return err
 		}
-		room.add(records, count, t.header.Time)
 	case opClaim:
 		claim := r.bytes()
 		room.add(appendRecord(nil, fieldRecordClaim, claim), 1, t.header.Time)
 		if err := t.setClaim(room, claim); err != nil {
 			return err
 		}
-	case opSnapshot:
-		if err := t.applySnapshot(room, r); err != nil {
+	case opSnapshot, opSnapshot | opSpooled:
+		if err := t.applySnapshot(room, r, kind != opSnapshot); err != nil {
 			return err
 		}
 	case opDelete:
@@ -138,12 +139,30 @@ func (t *Table) applyOp(r *reader) error {
 	return r.err
 }
 
-func (t *Table) applySnapshot(room *Room, r *reader) error {
-	claim, position, keepFrom, state := r.bytes(), r.number(), r.number(), r.bytes()
+func (t *Table) applyRecords(room *Room, r *reader, spooled bool) error {
+	count := r.number()
+	switch records, time, ok := t.payload(r, spooled); {
+	case count > MaxRoomSize || ok && count > uint64(len(records)):
+		return errDamaged
+	case ok:
+		room.add(records, count, time)
+	default:
+		room.End += count
+		room.first, room.records, room.marks = room.End+1, nil, nil
+	}
+	return nil
+}
+
+func (t *Table) applySnapshot(room *Room, r *reader, spooled bool) error {
+	claim, position, keepFrom := r.bytes(), r.number(), r.number()
+	state, time, _ := t.payload(r, spooled)
+	if spooled {
+		t.spool = spool{} // A snapshot is the last operation to use it.
+	}
 	if position > room.End || keepFrom > position+1 {
 		return errDamaged
 	}
-	room.snapshot, room.snapshotPosition, room.snapshotTime = bytes.Clone(state), position, t.header.Time
+	room.snapshot, room.snapshotPosition, room.snapshotTime = bytes.Clone(state), position, time
 	room.dropBefore(keepFrom)
 	if room.Claim != nil {
 		return nil

@@ -62,6 +62,15 @@ type localNode struct {
 }
 
 func startLocal(t *testing.T, size int, retention time.Duration) (*shard, map[string]*localNode) {
+	s, nodes := planLocal(t, size, retention)
+	for _, n := range nodes {
+		n.start(t)
+	}
+	return s, nodes
+}
+
+// planLocal returns nodes that have yet to start, and share one map of peers.
+func planLocal(t testing.TB, size int, retention time.Duration) (*shard, map[string]*localNode) {
 	dir := t.TempDir()
 	if err := credentials.Init(filepath.Join(dir, "credentials")); err != nil {
 		t.Fatal(err)
@@ -77,13 +86,10 @@ func startLocal(t *testing.T, size int, retention time.Duration) (*shard, map[st
 			Found: true, Credentials: s.credentials[credentials.Store],
 		}}}
 	}
-	for _, n := range nodes {
-		n.start(t)
-	}
 	return s, nodes
 }
 
-func (n *localNode) start(t *testing.T) {
+func (n *localNode) start(t testing.TB) {
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	cfg := n.cfg
@@ -101,7 +107,7 @@ func (n *localNode) start(t *testing.T) {
 }
 
 // freeAddresses avoids the ports that the system gives to outgoing connections.
-func freeAddresses(t *testing.T, count int) (addresses []string) {
+func freeAddresses(t testing.TB, count int) (addresses []string) {
 	for len(addresses) < count {
 		listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", fmt.Sprint("127.0.0.1:", 2000+rand.N(8000)))
 		if err == nil {

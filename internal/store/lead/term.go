@@ -27,7 +27,7 @@ const (
 	gatewayQuiet = 1200 * time.Millisecond
 
 	surveyEvery = time.Second
-	// Stale rooms are rewritten at about 13 MB/s at most.
+	// Stale rooms and large snapshots are written at about 13 MB/s at most.
 	rewriteEvery = 10 * time.Millisecond
 	rewriteSize  = 128 << 10
 )
@@ -120,7 +120,7 @@ func (t *Term) Horizon() int64 { return t.horizon }
 
 // Rest returns how long after this round's Begin the next can wait, if no news comes.
 func (t *Term) Rest() time.Duration {
-	if len(t.stale) > 0 {
+	if t.draft.Spooling() || len(t.stale) > 0 {
 		return min(t.sealed.Rest, rewriteEvery)
 	}
 	return t.sealed.Rest
@@ -133,15 +133,14 @@ func (t *Term) Begin(now time.Time, clock int64) {
 
 	if len(t.stale) == 0 && !now.Before(t.nextSurvey) {
 		t.nextSurvey = now.Add(surveyEvery)
-		t.horizon, t.stale = t.table.Survey(clock - t.cfg.Retention.Microseconds())
+		t.horizon, t.stale = t.draft.Survey(clock - t.cfg.Retention.Microseconds())
 	}
-	if len(t.stale) > 0 && !now.Before(t.nextRewrite) {
-		// A batch has space for one largest room, and a write handled ahead may be that.
+	if !now.Before(t.nextRewrite) {
 		before := t.draft.Size()
-		for len(t.stale) > 0 && t.draft.Size() < before+rewriteSize && before < 8*fullBatch {
+		for ; len(t.stale) > 0 && t.draft.Size() < before+rewriteSize; t.stale = t.stale[1:] {
 			t.draft.Rewrite(t.stale[0])
-			t.stale = t.stale[1:]
 		}
+		t.draft.Spool()
 		t.nextRewrite = now.Add(rewriteEvery * time.Duration(t.draft.Size()-before) / rewriteSize)
 	}
 }

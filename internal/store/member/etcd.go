@@ -48,7 +48,7 @@ const (
 	purgeEvery = time.Second
 
 	maxTxnOps = 10_000
-	// maxRequestBytes lets the largest room fit one commit.
+	// maxRequestBytes is far above any batch that workers cause: one that etcd refused would end a term.
 	maxRequestBytes = 64 << 20
 )
 

@@ -1,0 +1,161 @@
+package roomlog
+
+import "slices"
+
+// A Raft leader sends no heartbeats while it writes a commit to its disk, and
+// every room waits for each commit. So a large snapshot, or a large room that is
+// copied forward, goes into a spool, a piece with each batch. The operation comes
+// with the last piece, and refers to the spool. Until then the room goes on as if
+// nothing had been asked, so a spool that is abandoned leaves nothing to undo.
+
+// maxPiece is the most of a snapshot, or of a room that is copied forward, that one batch takes.
+const maxPiece = 256 << 10
+
+// spool is the pieces that a table has, and the time of the batch with the first.
+type spool struct {
+	bytes []byte
+	time  int64
+}
+
+// add ignores the pieces of a spool that began before the table did.
+func (s *spool) add(offset uint64, piece []byte, time int64) {
+	if offset == 0 {
+		*s = spool{time: time}
+	}
+	if offset == uint64(len(s.bytes)) {
+		s.bytes = append(s.bytes, piece...)
+	}
+}
+
+// payload reads an operation's last string, and the time of the oldest batch that holds
+// any of it. If the spool lacks it, it is from before the horizon, and later operations drop it.
+func (t *Table) payload(r *reader, spooled bool) (payload []byte, time int64, ok bool) {
+	if !spooled {
+		return r.bytes(), t.header.Time, true
+	}
+	from, to := r.number(), r.number()
+	if from > to || to > uint64(len(t.spool.bytes)) {
+		return nil, t.header.Time, false
+	}
+	return t.spool.bytes[from:to], t.spool.time, true
+}
+
+// job waits for the spool. It is a Snapshot if it has a state, and otherwise a Rewrite.
+type job struct {
+	Writer
+	position, keepFrom uint64
+	state              []byte
+
+	// sent is how much is in the spool.
+	sent int
+	// A Rewrite is of this room with this snapshot. Its records can then only grow.
+	room         *Room
+	snapshotTime int64
+}
+
+// enqueue keeps one waiting job for a room: the newest snapshot, if there is one.
+func (d *Draft) enqueue(j job) {
+	switch i := slices.IndexFunc(d.jobs, func(old job) bool { return old.Room == j.Room && (old.sent == 0 || j.state == nil) }); {
+	case i < 0:
+		d.jobs = append(d.jobs, j)
+	case j.state != nil:
+		d.jobs[i] = j
+	}
+}
+
+// Spooling reports whether Spool has work.
+func (d *Draft) Spooling() bool { return len(d.jobs) > 0 }
+
+// Survey returns the horizon: the batches from that time on are enough to build
+// the table again, and what the spool will add to it. It also lists the rooms that
+// hold the horizon before a cutoff, oldest first. Rewrite frees them. Call it before Spool.
+func (d *Draft) Survey(cutoff int64) (horizon int64, stale []string) {
+	horizon, stale = d.table.survey(cutoff)
+	if d.Spooling() && d.jobs[0].sent > 0 {
+		horizon = min(horizon, d.table.spool.time)
+	}
+	return horizon, stale
+}
+
+// Spool adds the next piece, if any. Call it at most once in a batch, after Begin.
+func (d *Draft) Spool() {
+	if len(d.jobs) == 0 {
+		return
+	}
+	j := &d.jobs[0]
+	if j.sent != len(d.table.spool.bytes) {
+		j.sent = 0 // A batch was abandoned.
+	}
+	advance := d.spoolRewrite
+	if j.state != nil {
+		advance = d.spoolSnapshot
+	}
+	if over := advance(j); over {
+		d.jobs = slices.Delete(d.jobs, 0, 1)
+	}
+}
+
+func (d *Draft) spoolSnapshot(j *job) (over bool) {
+	h, keepFrom, err := d.checkSnapshot(j.Writer, j.position, len(j.state), j.keepFrom)
+	if err != nil {
+		return true // The room has moved on.
+	}
+	if !d.putPiece(j, j.state, nil) {
+		return false
+	}
+	d.putSnapshot(j.Room, h, j.position, keepFrom, inSpool(0, len(j.state)))
+	return true
+}
+
+func (d *Draft) spoolRewrite(j *job) (over bool) {
+	room := d.table.rooms[j.Room]
+	if room != nil && j.sent == 0 {
+		j.room, j.snapshotTime = room, room.snapshotTime
+	}
+	if room == nil || room != j.room || room.snapshotTime != j.snapshotTime {
+		return true // The next survey tells whether it is still stale.
+	}
+	if _, changed := d.heads[j.Room]; !d.putPiece(j, room.snapshot, room.records) || changed {
+		return false
+	}
+	d.putRoom(room, inSpool(0, len(room.snapshot)), inSpool(len(room.snapshot), room.size()))
+	return true
+}
+
+// putPiece goes on spooling two strings, and reports whether that is all of them.
+func (d *Draft) putPiece(j *job, first, second []byte) bool {
+	rest := first[min(j.sent, len(first)):]
+	if len(rest) == 0 {
+		rest = second[j.sent-len(first):]
+	}
+	piece := rest[:min(len(rest), d.pieceSize)]
+	d.ops, d.format = appendString(appendNumbers(d.ops, opPiece, uint64(j.sent)), piece), spoolFormat
+	j.sent += len(piece)
+	return j.sent == len(first)+len(second)
+}
+
+// content is an operation's last string: bytes, or a range of the spool.
+type content struct {
+	bytes    []byte
+	spooled  bool
+	from, to int
+}
+
+func inSpool(from, to int) content { return content{spooled: true, from: from, to: to} }
+
+func (c content) size() int { return len(c.bytes) + c.to - c.from }
+
+// kind returns the variant of an operation that carries this content.
+func (c content) kind(plain uint64) uint64 {
+	if !c.spooled {
+		return plain
+	}
+	return plain | opSpooled
+}
+
+func (c content) appendTo(b []byte) []byte {
+	if !c.spooled {
+		return appendString(b, c.bytes)
+	}
+	return appendNumbers(b, uint64(c.from), uint64(c.to))
+}
