@@ -106,6 +106,7 @@ generate: $(BUF)
 	cd proto && ../$(BUF) generate
 	$(MAKE) -C sdk/js generate page BUF=$(CURDIR)/$(BUF)
 
+# An archive for each platform, and the browser SDK as an npm package.
 release:
 	rm -rf dist
 	set -e; for platform in $(PLATFORMS); do \
@@ -116,7 +117,8 @@ release:
 		tar -C dist -czf dist/$$name.tar.gz $$name; \
 		rm -r dist/$$name; \
 	done
-	cd dist && shasum -a 256 *.tar.gz > SHA256SUMS
+	$(MAKE) -C sdk/js pack TO=$(CURDIR)/dist
+	cd dist && shasum -a 256 *.tar.gz *.tgz > SHA256SUMS
 
 clean:
 	rm -rf bin dist .tools

@@ -1,7 +1,7 @@
 BUF ?= buf
 PAGE := ../../internal/web/page
 
-.PHONY: lint test test-browser browsers page generate measure
+.PHONY: lint test test-browser browsers page generate measure pack
 
 node_modules: package-lock.json
 	npm ci
@@ -32,3 +32,6 @@ page: node_modules
 
 generate: node_modules
 	$(BUF) generate
+
+pack: node_modules
+	npm pack --pack-destination "$(or $(TO),.)"
