@@ -228,6 +228,18 @@ func TestAnAncientReplayCannotShutOutLivePackets(t *testing.T) {
 	b.talk(frame, camera, microphone)
 }
 
+func TestEveryStreamOfABusyPublisherIsReportedOn(t *testing.T) {
+	b := newBench(t)
+	for ssrc := range uint32(room.MaxTracks * room.MaxLayers * 2) {
+		b.forwards(b.next(0x100 + ssrc))
+	}
+	b.wait(frame) // Their names commit.
+	b.members[0].sendReceiverReport(b.now)
+	if i := slices.IndexFunc(b.members[0].inbound, func(in *inbound) bool { return in.reception.Fresh() }); i >= 0 {
+		t.Errorf("stream %d is left out", i)
+	}
+}
+
 // A participant has valid keys, so anything at all can come out of decryption.
 // The input is a list of steps, each a control byte, a length and a packet.
 func FuzzReceive(f *testing.F) {

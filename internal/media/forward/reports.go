@@ -90,11 +90,15 @@ func (m *Member) sendReceiverReport(now time.Duration) {
 	for _, in := range m.inbound {
 		// A sender stops naming a stream once it is reported on, so a successor
 		// must be able to read its name from the log by then.
-		if in.committed && in.reception.Fresh() && count < maxBlocks {
+		if in.committed && in.reception.Fresh() {
 			if in.layer != nil {
 				in.reception.AddLoss(in.layer.track.loss.recent(now))
 			}
 			blocks, count = in.reception.AppendBlock(blocks, in.ssrc, now), count+1
+		}
+		if count == maxBlocks {
+			m.sendControl(feedback.AppendReceiverReport(m.path.Buffer(), 0, blocks))
+			blocks, count = blocks[:0], 0
 		}
 	}
 	m.room.scratch.blocks = blocks
