@@ -119,11 +119,14 @@ func (e *encoding) addSound(b *burst, frame red.Frame, level uint8) {
 // addFrame splits a frame as libwebrtc does: into packets of equal size, the last few a byte longer.
 func (e *encoding) addFrame(b *burst, s Sample, timestamp uint32, now time.Duration) {
 	// The payload descriptor of RFC 7741, section 4.2.
-	const extended, start, hasPictureID, hasTemporal, longPictureID = 0x80, 0x10, 0x80, 0x60, 0x80
+	const extended, start, hasPictureID, hasTemporal, longPictureID, layerSync = 0x80, 0x10, 0x80, 0x60, 0x80, 0x20
 	if s.Temporal == 0 {
 		e.baseFrames++
 	}
 	descriptor := []byte{extended | start, hasPictureID, longPictureID | byte(e.pictureID>>8), byte(e.pictureID), e.baseFrames, s.Temporal << 6}
+	if s.LayerSync {
+		descriptor[5] |= layerSync
+	}
 	if e.track.cfg.TemporalLayers {
 		descriptor[1] |= hasTemporal
 	} else {

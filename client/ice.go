@@ -128,7 +128,7 @@ func (i *ice) sendCheck(to netip.AddrPort, nominate bool, now time.Duration) {
 
 // receive reports whether d was well formed.
 func (i *ice) receive(d []byte, from netip.AddrPort, now time.Duration) bool {
-	m := &stun.Message{Raw: d}
+	m := &stun.Message{Raw: slices.Clip(d)} // pion computes the integrity in any spare capacity
 	if m.Decode() != nil || m.Type != stun.BindingSuccess {
 		return false
 	}

@@ -57,6 +57,9 @@ type Sample struct {
 	Layer int
 	// Temporal is the VP8 temporal layer, if the track has them.
 	Temporal uint8
+	// LayerSync says that the frame depends only on temporal layer 0. A viewer
+	// whose frame rate was lowered gets it back only at such a frame, or a keyframe.
+	LayerSync bool
 	// Level is the audio level in -dBov, from 0 for the loudest to 127 for
 	// silence. The room hears its three loudest talkers.
 	Level uint8

@@ -191,7 +191,12 @@ func (r *rig) answerCheck(epoch uint64) {
 	if err := request.Decode(); err != nil {
 		r.t.Fatal(err)
 	}
-	r.receiver(stun.MustBuild(request, stun.BindingSuccess, stun.NewShortTermIntegrity("password")).Raw, workerOf(epoch))
+	// A socket may keep its datagrams end to end.
+	answer, next := stun.MustBuild(request, stun.BindingSuccess, stun.NewShortTermIntegrity("password")).Raw, make([]byte, 32)
+	buffer := slices.Concat(answer, next)
+	if r.receiver(buffer[:len(answer)], workerOf(epoch)); !slices.Equal(buffer[len(answer):], next) {
+		r.t.Error("the client wrote past the end of a datagram")
+	}
 }
 
 // protect returns a worker's packet, with the next transport-wide number.

@@ -39,7 +39,7 @@ func TestAFrameIsSplitEvenly(t *testing.T) {
 		start := &Start{Sequence: 65_534, Timestamp: 1000, PictureID: 77}
 		track := r.publish(TrackConfig{Source: signalpb.Source_SOURCE_CAMERA, Layers: []Layer{{}, {Start: start}}, TemporalLayers: true})
 		frame := bytes.Repeat([]byte("ab"), 2*maxPayload-1)
-		r.write(track, Sample{Data: frame, Layer: 1, Time: time.Hour, Temporal: 2})
+		r.write(track, Sample{Data: frame, Layer: 1, Time: time.Hour, Temporal: 2, LayerSync: true})
 
 		var sizes []int
 		var joined []byte
@@ -48,7 +48,7 @@ func TestAFrameIsSplitEvenly(t *testing.T) {
 			payload := must(vp8.Unmarshal(p.Payload))
 			sizes, joined = append(sizes, len(payload)), append(joined, payload...)
 			if p.SequenceNumber != start.Sequence+uint16(i) || p.Timestamp != 1000 || p.Marker != (i == 3) ||
-				vp8.PictureID != 77 || vp8.TID != 2 || (vp8.S == 1) != (i == 0) || string(p.GetExtension(ridExtension)) != "1" {
+				vp8.PictureID != 77 || vp8.TID != 2 || vp8.Y != 1 || (vp8.S == 1) != (i == 0) || string(p.GetExtension(ridExtension)) != "1" {
 				r.t.Errorf("packet %d is %v", i, p)
 			}
 		}
