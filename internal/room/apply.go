@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -81,7 +82,7 @@ func (s *State) Add(entry *logpb.Entry) {
 		for _, news := range detail.Checkpoint.Progress {
 			// News of a transport that has since been replaced is of no use.
 			if p := s.members[news.Participant].GetProgress(); p != nil && p.KeyedAt == news.KeyedAt {
-				advance(p, news)
+				s.advance(p, news)
 				markBusy(s.members[news.Participant])
 			}
 		}
@@ -183,7 +184,7 @@ func merged(old, changes map[string]string) map[string]string {
 	return all
 }
 
-func advance(p, news *logpb.Progress) {
+func (s *State) advance(p, news *logpb.Progress) {
 	index.Raise(p, news.Slots)
 	p.TransportSequence, p.Downlink = news.TransportSequence, news.Downlink
 	for _, in := range news.Inbound {
@@ -191,7 +192,16 @@ func advance(p, news *logpb.Progress) {
 		p.Inbound = append(p.Inbound, in)
 	}
 	if extra := len(p.Inbound) - MaxInbound; extra > 0 {
-		slices.SortStableFunc(p.Inbound, func(a, b *logpb.Inbound) int { return cmp.Compare(a.TimeUs, b.TimeUs) })
+		published := map[string]bool{}
+		for _, track := range s.tracks {
+			if track.Participant == p.Participant {
+				published[track.Mid] = true
+			}
+		}
+		worth := func(in *logpb.Inbound) time.Duration {
+			return Worth(published[in.Mid], time.Duration(in.TimeUs)*time.Microsecond)
+		}
+		slices.SortStableFunc(p.Inbound, func(a, b *logpb.Inbound) int { return cmp.Compare(worth(a), worth(b)) })
 		p.Inbound = p.Inbound[extra:]
 	}
 }

@@ -4,7 +4,9 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"math"
 	"strings"
+	"time"
 	"unicode"
 	"unicode/utf8"
 
@@ -31,6 +33,16 @@ const (
 	// SecretSize is the length of a resume secret.
 	SecretSize = 32
 )
+
+// Worth ranks a publisher's SSRCs when there are over MaxInbound: the longest silent is
+// forgotten first, but one of a present track only after all others. A browser does
+// not name a paused stream again when it resumes.
+func Worth(published bool, heard time.Duration) time.Duration {
+	if published {
+		return heard
+	}
+	return heard + math.MinInt64
+}
 
 // CheckName says why a room cannot have this name, if it cannot.
 func CheckName(name string) error {

@@ -104,10 +104,12 @@ func (m *Member) inboundOf(ssrc uint32) *inbound {
 	return nil
 }
 
-// remember adds a stream, at the cost of the longest silent one if it must.
+// remember adds a stream, at the cost of another if it must.
 func (m *Member) remember(in *inbound) {
 	if len(m.inbound) == room.MaxInbound {
-		oldest := slices.MinFunc(m.inbound, func(a, b *inbound) int { return cmp.Compare(a.newest.at, b.newest.at) })
+		oldest := slices.MinFunc(m.inbound, func(a, b *inbound) int {
+			return cmp.Compare(room.Worth(a.layer != nil, a.newest.at), room.Worth(b.layer != nil, b.newest.at))
+		})
 		m.inbound = without(m.inbound, oldest)
 	}
 	m.inbound = append(m.inbound, in)
@@ -135,10 +137,18 @@ func (m *Member) bind(in *inbound) {
 	}
 }
 
-// own makes the member the publisher of a track.
-func (m *Member) own(t *track) {
-	t.publisher = m
-	m.tracks = append(m.tracks, t)
+// own makes the member the publisher of tracks.
+func (m *Member) own(tracks ...*track) {
+	m.tracks = append(m.tracks, tracks...)
+	m.bindAll()
+	for _, t := range tracks {
+		t.publisher = m
+		m.declare(t)
+	}
+}
+
+// declare labels the SSRCs that a track's request named.
+func (m *Member) declare(t *track) {
 	for _, layer := range t.info.Layers {
 		for i, ssrc := range []uint32{layer.Ssrc, layer.RtxSsrc} {
 			if ssrc == 0 {
@@ -150,9 +160,6 @@ func (m *Member) own(t *track) {
 			m.label(m.inboundOf(ssrc), t.info.Mid, layer.Rid, i == 1)
 		}
 	}
-	for _, in := range m.inbound {
-		m.bind(in)
-	}
 }
 
 func (m *Member) disown(t *track) {
@@ -162,6 +169,10 @@ func (m *Member) disown(t *track) {
 		l.restart(l.run + 1)
 		l.in = nil
 	}
+	m.bindAll()
+}
+
+func (m *Member) bindAll() {
 	for _, in := range m.inbound {
 		m.bind(in)
 	}

@@ -99,9 +99,7 @@ func (r *Room) Add(logged *logpb.Member, keys *index.Keys, path Path, now time.D
 	for _, in := range progress.Inbound {
 		m.inbound = append(m.inbound, resumeInbound(in, now))
 	}
-	for _, t := range r.tracksOf(m.id) {
-		m.own(t)
-	}
+	m.own(r.tracksOf(m.id)...)
 	for _, sub := range logged.Subscriptions {
 		m.Subscribe(sub)
 	}

@@ -2,6 +2,7 @@ package forward
 
 import (
 	"encoding/binary"
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -237,6 +238,33 @@ func TestEveryStreamOfABusyPublisherIsReportedOn(t *testing.T) {
 	b.members[0].sendReceiverReport(b.now)
 	if i := slices.IndexFunc(b.members[0].inbound, func(in *inbound) bool { return in.reception.Fresh() }); i >= 0 {
 		t.Errorf("stream %d is left out", i)
+	}
+}
+
+func TestAPausedStreamIsRememberedWhileOthersComeAndGo(t *testing.T) {
+	b := newBench(t)
+	// A browser names a stream only at first. No track has the MID "x".
+	next := func(ssrc uint32, mid string) []byte {
+		var p rtp.Packet
+		if err := p.Unmarshal(b.plain(ssrc)); err != nil {
+			t.Fatal(err)
+		}
+		if err := errors.Join(p.DelExtension(3), p.SetExtension(3, []byte(mid))); err != nil {
+			t.Fatal(err)
+		}
+		return must(b.seal.EncryptRTP(nil, must(p.Marshal()), nil))
+	}
+	const paused = 0x99
+	b.forwards(next(paused, "1"))
+	for ssrc := range uint32(2 * room.MaxInbound) {
+		b.wait(frame)
+		b.forwards(next(0x100+ssrc, "x"))
+	}
+	for _, owner := range []string{"its owner", "a successor"} {
+		if b.wait(frame); !b.forwards(next(paused, "x")) {
+			t.Errorf("%s has forgotten what the stream is", owner)
+		}
+		b.handOff(logpb.Claim_CAUSE_FAILED)
 	}
 }
 
