@@ -45,7 +45,7 @@ type connection struct {
 	outbox  [][]byte
 	writing bool
 
-	pingSent                        time.Duration
+	pingSent, heard                 time.Duration
 	pingAt, pongBy, probeAt, openAt time.Duration
 }
 
@@ -210,6 +210,9 @@ func (c *Client) awaitPong(conn *connection, now time.Duration) {
 
 func (c *Client) receiveMessage(conn *connection, m *signalpb.ServerMessage, now time.Duration) {
 	notify(c, c.cfg.Trace.Received, m)
+	if m.GetPong() == nil {
+		conn.heard = now
+	}
 	switch {
 	case conn.pongBy == 0:
 	case m.GetPong().GetNonce() == uint64(conn.pingSent):
@@ -235,8 +238,14 @@ func (c *Client) tickSignalling(now time.Duration) {
 		c.awaitPong(conn, now) // the pong may be waiting unread
 	}
 	if c.alarm.due(&conn.pingAt, now) {
-		c.alarm.set(&conn.pingAt, c.alarm.nextBeat(idleInterval, now))
-		if !c.transport.ice.flowing() || conn.pingAt-conn.pingSent > beatInterval+idleInterval/2 {
+		// News from the gateway shows as much as a pong would.
+		informed := now-conn.heard < idleInterval
+		next := now + idleInterval
+		if informed {
+			next = conn.heard + idleInterval
+		}
+		c.alarm.set(&conn.pingAt, next)
+		if !informed && !c.transport.ice.flowing() || next-conn.pingSent > beatInterval+idleInterval/2 {
 			c.probeGateway(now)
 		}
 	}

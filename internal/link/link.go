@@ -40,6 +40,7 @@ type Conn struct {
 	inbuf  []byte
 
 	mu     sync.Mutex
+	gap    time.Duration
 	queued []byte
 	err    error
 	wake   chan struct{}
@@ -146,6 +147,14 @@ func (c *Conn) Send(m proto.Message) {
 	}
 }
 
+// Pace keeps the link's writes at least gap apart. A write costs both ends far
+// more than the bytes in it. A message after a lull still leaves at once.
+func (c *Conn) Pace(gap time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.gap = gap
+}
+
 // write sends whatever has queued up in one call, so batches grow with load.
 func (c *Conn) write() {
 	var batch []byte
@@ -157,7 +166,11 @@ func (c *Conn) write() {
 		}
 		c.mu.Lock()
 		batch, c.queued = c.queued, batch[:0]
+		gap := c.gap
 		c.mu.Unlock()
+		if len(batch) == 0 {
+			continue // The last write took what this wake-up was for.
+		}
 		if _, err := c.conn.Write(batch); err != nil {
 			_ = c.fail(err)
 			return
@@ -165,6 +178,7 @@ func (c *Conn) write() {
 		if cap(batch) > keptBuffer {
 			batch = nil
 		}
+		time.Sleep(gap)
 	}
 }
 

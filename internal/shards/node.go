@@ -20,6 +20,10 @@ const (
 	// dialLimit is below TCP's second SYN retry, for the same reason.
 	dialLimit = 2 * time.Second
 
+	// writeGap gathers the appends of a worker's rooms. The leader's CPU follows
+	// the number of writes that it is sent, and not the number of changes.
+	writeGap = 5 * time.Millisecond
+
 	minRedial = 10 * time.Millisecond
 	maxRedial = 200 * time.Millisecond
 )
@@ -76,6 +80,7 @@ func (n *node) dial(ctx context.Context) (*link.Conn, error) {
 		conn.Close()
 		return nil, errors.New(refusal)
 	}
+	conn.Pace(writeGap)
 	return conn, nil
 }
 

@@ -41,12 +41,11 @@ func (w *worker) serveGateway(c *link.Conn) {
 	g := &gateway{conn: c, sessions: map[uint64]*session{}}
 	defer g.drop()
 	go func() {
-		ticker := time.NewTicker(keepaliveInterval)
-		defer ticker.Stop()
 		for {
 			c.Send(w.keepalive())
 			select {
-			case <-ticker.C:
+			// All links keep one phase, and so share a wake-up.
+			case <-time.After(keepaliveInterval - w.now()%keepaliveInterval):
 			case <-c.Done():
 				return
 			}

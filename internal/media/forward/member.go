@@ -177,7 +177,8 @@ func (m *Member) Hear(now time.Duration) {
 	if m.live {
 		return
 	}
-	m.live, m.due = true, now
+	m.live = true
+	m.wake(now)
 	if m.connected == 0 {
 		m.connected = now
 		m.startReports(now)
@@ -242,4 +243,6 @@ func (m *Member) service(now time.Duration) {
 }
 
 // wake has the member serviced by a certain time.
-func (m *Member) wake(at time.Duration) { m.due = min(m.due, at) }
+func (m *Member) wake(at time.Duration) {
+	m.due, m.room.due = min(m.due, at), min(m.room.due, at)
+}

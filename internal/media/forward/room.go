@@ -30,7 +30,9 @@ type Room struct {
 	started  time.Duration
 
 	members []*Member
-	tracks  map[uint32]*track
+	// due is no later than any member's.
+	due    time.Duration
+	tracks map[uint32]*track
 	// dirty are the video tracks with news for their slots, and waiting are
 	// those with a slot that needs a keyframe.
 	dirty, waiting []*track
@@ -183,17 +185,16 @@ func (r *Room) Flush(now time.Duration) {
 
 // Tick does the work that falls due with time.
 func (r *Room) Tick(now time.Duration) {
-	for _, m := range r.members {
-		if now >= m.due {
-			m.service(now)
+	if now >= r.due {
+		r.due = now + time.Hour
+		for _, m := range r.members {
+			if now >= m.due {
+				m.service(now)
+			}
+			r.due = min(r.due, m.due)
 		}
 	}
-	for i, t := range r.waiting {
-		t.waiting = false
-		t.touch()
-		r.waiting[i] = nil
-	}
-	r.waiting = r.waiting[:0]
+	r.waiting = slices.DeleteFunc(r.waiting, func(t *track) bool { return t.look(now) })
 	r.Flush(now)
 
 	r.speakers.Expire(now)

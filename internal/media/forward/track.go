@@ -14,6 +14,8 @@ const (
 	// After a silence a track's layers come back one by one, so none is taken
 	// for stopped this soon.
 	layerGrace = 100 * time.Millisecond
+	// silentLook is often enough for keyframe requests that go out at calmSpacing.
+	silentLook = calmSpacing / 4
 )
 
 // Packet is a publisher's packet, decrypted and taken out of any RTX wrapping.
@@ -50,6 +52,8 @@ type track struct {
 	heard, since time.Duration
 	// The track is in its room's list of that name.
 	dirty, waiting bool
+	// awaited is since when slots have waited without a break, and looked when a Tick last saw to them.
+	awaited, looked time.Duration
 }
 
 func newTrack(r *Room, info *signalpb.Track) *track {
@@ -79,6 +83,20 @@ func (t *track) wait() {
 		t.waiting = true
 		t.room.waiting = append(t.room.waiting, t)
 	}
+}
+
+// look sees to the waiting slots, and reports whether it did. A camera can be
+// published and send nothing for hours, so a long silence is looked at seldom.
+func (t *track) look(now time.Duration) bool {
+	if now-t.looked > 2*silentLook {
+		t.awaited = now
+	}
+	if now-max(t.heard, t.awaited) > eagerSpan && now-t.looked < silentLook {
+		return false
+	}
+	t.looked, t.waiting = now, false
+	t.touch()
+	return true
 }
 
 func (t *track) flush(now time.Duration) {
