@@ -42,17 +42,43 @@ type suspicion struct {
 	notBefore   time.Time
 }
 
+// charge is a death that was counted against a room, and the odds of meeting it by luck.
+type charge struct {
+	room *room
+	odds float64
+}
+
+// pardon takes back what a worker's death was held to prove, as it has turned
+// out to be alive. Overload can silence one owner after another, and follows a
+// large room without being its fault.
+func (p *Placer) pardon(w *worker) {
+	for _, c := range w.charges {
+		r := c.room
+		if p.rooms[r.name] != r || r.streak == 0 {
+			continue
+		}
+		r.streak, r.strikes, r.chance = r.streak-1, max(r.strikes-1, 0), r.chance/c.odds
+		if r.quarantined && r.streak < guiltyStrikes {
+			r.change(func() { r.quarantined, r.notBefore = false, time.Time{} })
+			delete(p.quarantine, r)
+		}
+	}
+	w.charges = nil
+}
+
 // blameDeath counts a worker's death against its rooms. Most were only unlucky,
 // and must not wait for their next owner.
 func (p *Placer) blameDeath(w *worker, fleet int) {
 	p.deaths++
 	longest, ties := 0, 0
 	for _, r := range w.rooms {
+		odds := min(float64(p.deaths-r.deathsBefore)/float64(fleet), 1)
 		if p.strike(r); r.streak == 1 {
 			r.chance = float64(len(w.rooms))
 		} else {
-			r.chance *= min(float64(p.deaths-r.deathsBefore)/float64(fleet), 1)
+			r.chance *= odds
 		}
+		w.charges = append(w.charges, charge{r, odds})
 		if r.streak > longest {
 			longest, ties = r.streak, 0
 		}

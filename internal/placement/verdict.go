@@ -72,6 +72,7 @@ type standing struct {
 	failedAt  time.Time
 	probation time.Duration
 	trustedAt time.Time
+	charges   []charge
 
 	sightings map[string]sighting
 	// unlinkedSince is when most gateways lost their links to it, or zero.
@@ -318,6 +319,7 @@ func (p *Placer) reconsider(w *worker) {
 			delete(p.homeless, r)
 		}
 	}
+	p.pardon(w)
 	p.record(w, Recovered)
 }
 

@@ -262,6 +262,33 @@ func TestRoomThatKillsItsOwnersIsQuarantined(t *testing.T) {
 	}
 }
 
+func TestARoomWhoseOwnersComeBackIsInnocent(t *testing.T) {
+	for _, silence := range []time.Duration{FailAfter + 50*time.Millisecond, 2 * time.Second} {
+		f := newFleet(t, 30)
+		f.populate(1500, 5)
+		var silenced []*member
+		for range 4 {
+			victim := f.owners["room-7"]
+			victim.cutOff(true)
+			f.emptied(victim)
+			if silenced = append(silenced, victim); silence < time.Second {
+				f.run(silence - FailAfter)
+				victim.cutOff(false)
+			}
+			f.run(100 * time.Millisecond)
+		}
+		if quick := silence < time.Second; quick == f.Quarantined("room-7") || quick && len(f.alerts) > 0 {
+			t.Errorf("after silences of %v, the alerts are %v", silence, f.alerts)
+		}
+		for _, m := range silenced {
+			m.cutOff(false)
+		}
+		if f.run(100 * time.Millisecond); f.Census().Quarantined > 0 || f.rooms["room-7"].streak > 0 {
+			t.Errorf("after silences of %v, its record is %+v", silence, f.rooms["room-7"].suspicion)
+		}
+	}
+}
+
 func TestRoomThatKillsSlowlyIsQuarantinedWithoutWaiting(t *testing.T) {
 	f := newFleet(t, 30)
 	f.populate(1500, 5)
