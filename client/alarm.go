@@ -65,10 +65,9 @@ func (a *alarm) due(deadline *time.Duration, now time.Duration) bool {
 	return true
 }
 
-// nextBeat is when routine work is next done. It all shares one wake-up, at a
-// phase that differs between clients.
-func (a *alarm) nextBeat(interval, now time.Duration) time.Duration {
-	return now + interval - (now+a.phase)%interval
+// nextBeat is when the next routine check is due, at a phase that differs between clients.
+func (a *alarm) nextBeat(now time.Duration) time.Duration {
+	return now + beatInterval - (now+a.phase)%beatInterval
 }
 
 // smooth folds a sample into a round-trip estimate.

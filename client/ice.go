@@ -145,7 +145,7 @@ func (i *ice) receive(d []byte, from netip.AddrPort, now time.Duration) bool {
 	}
 	i.selected, i.sendTo, i.rtt = from, from, smooth(i.rtt, now-answered.at)
 	i.outstanding, i.tries, i.asking, c.media.unanswered = nil, 0, 0, 0
-	i.checkAt = c.alarm.nextBeat(beatInterval, now)
+	i.checkAt = c.alarm.nextBeat(now)
 	if !answered.nominates {
 		i.check(now)
 	}

@@ -2,6 +2,7 @@ package load
 
 import (
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternwork/lantern/client"
@@ -15,6 +16,9 @@ type capture struct {
 	sizes   []int // Nil for a microphone.
 	cadence check.Cadence
 	encoder encoder
+	// until is when it last stopped. A loop that wakes from a stall has yet to see
+	// the task that says so, and must not send frames that were never captured.
+	until atomic.Int64
 
 	// Under the room's lock, and fixed once source is set.
 	track  *client.Track
@@ -25,6 +29,7 @@ type capture struct {
 	random *rand.Rand
 	number uint32 // Of the next frame, which is captured at due.
 	due    time.Duration
+	began  time.Duration
 	level  uint8
 }
 
@@ -90,6 +95,7 @@ func (c *capture) start(level uint8) {
 	l, now := c.p.loop, c.p.room.g.now()
 	c.source.Capture(true, now)
 	l.do(func() {
+		c.began = now
 		c.number, c.level = max(c.number, c.cadence.Next(now)), level
 		c.due = c.cadence.At(c.number)
 		l.captures = append(l.captures, c)
@@ -98,8 +104,17 @@ func (c *capture) start(level uint8) {
 
 func (c *capture) stop() {
 	l := c.p.loop
-	c.source.Capture(false, c.p.room.g.now())
+	c.until.Store(int64(l.g.now()))
+	c.source.Capture(false, l.g.now())
 	l.do(func() { l.captures = without(l.captures, c) })
+}
+
+// owes reports whether the next frame has been captured by a time.
+func (c *capture) owes(now time.Duration) bool {
+	if until := time.Duration(c.until.Load()); until >= c.began {
+		now = min(now, until)
+	}
+	return c.due <= now
 }
 
 // shoot sends the next frame on every layer that is encoded.

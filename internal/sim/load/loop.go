@@ -58,7 +58,7 @@ func (l *loop) run(ctx context.Context) {
 			l.waited = 0
 		}
 		for _, c := range l.captures {
-			for c.due <= began {
+			for c.owes(began) {
 				c.shoot()
 			}
 		}
