@@ -42,7 +42,8 @@ func (g *gateway) command(ctx context.Context, m *clusterpb.Command) (*signalpb.
 func (g *gateway) attempt(ctx context.Context, claim *logpb.Claim, m *clusterpb.Command) *signalpb.Event {
 	m.Epoch = claim.GetEpoch()
 	w, outcome := g.fleet.worker(claim.GetOwner()), make(answer, 1)
-	session := w.open(outcome, &clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Command{Command: m}})
+	// The store has just answered a call.
+	session := w.open(outcome, &clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Command{Command: m}, StoreAvailable: true})
 	if session == 0 {
 		return nil
 	}

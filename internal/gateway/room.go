@@ -45,6 +45,8 @@ type localRoom struct {
 
 func gone() *signalpb.Error { return failure(signalpb.Error_CODE_GONE, "the room has ended") }
 
+func (r *localRoom) storeAvailable() bool { return r.g.store.Available(r.shard) }
+
 // dismissForgotten ends a seat that dates from an earlier era of the store.
 func (r *localRoom) dismissForgotten(s *seat) bool {
 	forgotten := s.admission == nil && s.epoch != 0 && s.epoch < r.g.directory.eraStart[r.shard].Load()

@@ -89,7 +89,7 @@ func (s *seat) request(m *signalpb.Request) {
 		s.refuse(m.GetCounter(), unavailable())
 	case s.live:
 		requests.Inc()
-		s.pass(&clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Request{Request: m}})
+		s.pass(&clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Request{Request: m}, StoreAvailable: s.room.storeAvailable()})
 	case !m.GetRetry() && len(s.unsent) < messageBurst:
 		s.unsent = append(s.unsent, m.GetCounter())
 	}
@@ -134,7 +134,7 @@ func (s *seat) attach(claim *logpb.Claim) {
 		Room: s.room.name, Epoch: epoch, Secret: s.secret, Admission: s.admission,
 		Participant: s.participant.Load(), Position: s.position, Ssrcs: s.ssrcs, TransportSequence: s.transportSequence,
 	}
-	if s.session = w.open(s, &clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Attach{Attach: attach}}); s.session == 0 {
+	if s.session = w.open(s, &clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Attach{Attach: attach}, StoreAvailable: s.room.storeAvailable()}); s.session == 0 {
 		return
 	}
 	s.worker, s.epoch = w, epoch

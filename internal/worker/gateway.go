@@ -33,6 +33,8 @@ type session struct {
 	ended   atomic.Bool
 	// resumes says that it is a participant's, and so needs no entry in the log.
 	resumes bool
+	// vouched says that the gateway found the store available when it opened the session.
+	vouched bool
 	// person is the owner's alone. It is nil until the client has been attached.
 	person *person
 }
@@ -77,11 +79,16 @@ func (w *worker) keepalive() *clusterpb.FromWorker {
 func (w *worker) fromGateway(g *gateway, m *clusterpb.ToWorker) {
 	switch kind := m.Kind.(type) {
 	case *clusterpb.ToWorker_Attach:
-		s := g.open(m.Session)
+		s := g.open(m)
 		s.resumes = kind.Attach.Admission == nil
-		w.route(s, kind.Attach.Room, kind.Attach.Epoch, func(o *owner) { o.attach(s, kind.Attach) })
+		enter := func() { w.route(s, kind.Attach.Room, kind.Attach.Epoch, func(o *owner) { o.attach(s, kind.Attach) }) }
+		if s.resumes {
+			enter()
+		} else if !w.door.knock(enter, kind.Attach.Admission.Retry) {
+			s.finish(forClient(kind.Attach.Epoch, &signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Closed{Closed: crowded()}}))
+		}
 	case *clusterpb.ToWorker_Command:
-		s := g.open(m.Session)
+		s := g.open(m)
 		w.route(s, kind.Command.Room, kind.Command.Epoch, func(o *owner) { o.command(s, kind.Command) })
 	case *clusterpb.ToWorker_Detach:
 		if s := g.session(m.Session); s != nil {
@@ -96,11 +103,11 @@ func (w *worker) fromGateway(g *gateway, m *clusterpb.ToWorker) {
 	}
 }
 
-func (g *gateway) open(id uint64) *session {
+func (g *gateway) open(first *clusterpb.ToWorker) *session {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	s := &session{gateway: g, id: id}
-	g.sessions[id] = s
+	s := &session{gateway: g, id: first.Session, vouched: first.StoreAvailable}
+	g.sessions[s.id] = s
 	return s
 }
 

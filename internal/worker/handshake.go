@@ -35,6 +35,7 @@ type handshake struct {
 
 	mu         sync.Mutex
 	lastFlight [][]byte
+	endTurn    func()
 }
 
 func (p *peer) receiveDTLS(datagram []byte) {
@@ -67,6 +68,7 @@ func startHandshake(p *peer) *handshake {
 		defer cancel()
 		o := p.lane.owner
 		keys, err := h.run(ctx, o.worker.certificate)
+		h.passTurn(nil)
 		if err != nil {
 			if !errors.Is(err, context.Canceled) {
 				o.log.Warn("handshake failed", "participant", p.id, "error", err)
@@ -120,9 +122,25 @@ func (h *handshake) verify(certificates [][]byte, _ [][]*x509.Certificate) error
 	return errors.New("the certificate does not match the fingerprint in the join")
 }
 
+// ReadFrom gives pion a datagram and a turn to work on it, which lasts until it
+// asks for the next one.
 func (h *handshake) ReadFrom(b []byte) (int, net.Addr, error) {
+	h.passTurn(nil)
 	n, _, err := h.input.Read(b, nil)
+	if err == nil {
+		h.passTurn(h.peer.lane.owner.worker.door.turn())
+	}
 	return n, h.LocalAddr(), err
+}
+
+// passTurn ends the turn that the handshake has, if any, and notes the next.
+func (h *handshake) passTurn(next func()) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.endTurn != nil {
+		h.endTurn()
+	}
+	h.endTurn = next
 }
 
 // WriteTo drops alerts, since a close_notify would end a browser's call. It

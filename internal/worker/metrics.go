@@ -14,6 +14,7 @@ import (
 var (
 	roomsGauge        = gauge("rooms", "Rooms that the worker runs.")
 	participantsGauge = gauge("participants", "Participants in those rooms.")
+	joinsWaiting      = gauge("joins_waiting", "Joins that wait for their turn in a rush.")
 	loadGauge         = gauge("load", "Share of the forwarding loops' time in use.")
 
 	packetsReceived  = counter("packets_received_total", "Authentic SRTP and SRTCP packets.")

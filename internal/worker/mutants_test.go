@@ -37,7 +37,7 @@ var mutants = []mutant{
 	{"a join takes effect once", "AJoinCommitsAndItsOwnerDies", "P1", []string{"worker/sessions.go", "if o.state.Holder(secret) == 0 {", "{"}},
 	{"a join that was passed on is never refused", "ARetriedJoinOvertakesItsFirstAttempt", "P1", []string{"worker/sessions.go", "!admission.Retry && ", ""}},
 	{"an owner stands by its refusals", "ARetriedChangeOvertakesItsFirstAttempt", "P1", []string{"worker/sessions.go", "request.Counter > p.refused && ", ""}},
-	{"changes are refused in an outage", "AnOutageOutlastsEveryBlockAndTimeout", "P7", []string{"worker/sessions.go", "p.refused && o.storeUp()", "p.refused"}},
+	{"changes are refused in an outage", "AnOutageOutlastsEveryBlockAndTimeout", "P7", []string{"worker/sessions.go", "p.refused && o.expectsStore(vouched)", "p.refused"}},
 	{"timeouts stop in an outage", "AnOutageOutlastsEveryBlockAndTimeout", "P1", []string{"worker/owner.go", "if o.storeUp() {\n\t\t// A long", "{\n\t\t// A long"}},
 	{"history outlives a snapshot", "AClientIsAwayAcrossASnapshotAndACrash", "P2", []string{"worker/journal.go", "KeepFrom: j.first", "KeepFrom: position + 1"}},
 	{"a resume brings an idle feed up to date", "AnIdleClientIsBrieflyAwayAtEverySnapshot", "P2", []string{"worker/sessions.go", "s.send(delivery(position, nil))", ""}},

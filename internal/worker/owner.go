@@ -62,6 +62,8 @@ type owner struct {
 	// awake is how long the owner has run with a store quorum, and occupied what
 	// that was when the room last had anybody in it.
 	awake, occupied time.Duration
+	// storeSeen is the last tick with a store quorum.
+	storeSeen time.Duration
 
 	// state runs ahead, through every entry proposed. people follows the commits.
 	state   *room.State
@@ -90,7 +92,7 @@ func newOwner(w *worker, assign *clusterpb.Assign) *owner {
 		inbox:  newMailbox[func()](), log: slog.With("room", name, "epoch", epoch),
 		people: map[uint32]*person{}, sessions: map[*session]bool{}, demands: map[uint32]*demand{},
 	}
-	o.since, o.ticked = o.clock(), o.clock()
+	o.since, o.ticked, o.storeSeen = o.clock(), o.clock(), o.clock()
 	o.post(func() {
 		if err := o.load(assign.Log); errors.Is(err, errEpochUsed) {
 			o.release(clusterpb.Release_REASON_RECLAIM)
@@ -173,6 +175,7 @@ func (o *owner) tick() {
 	if o.storeUp() {
 		// A long step is a stall, in which nobody could have come back.
 		o.awake += min(now-o.ticked, 2*tickInterval)
+		o.storeSeen = now
 	}
 	o.ticked, o.due = now, now+tickInterval
 	if o.phase != running || o.handoff.previous != nil {

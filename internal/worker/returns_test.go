@@ -102,3 +102,31 @@ func TestAnOutageBeginsBeforeADrainsSuccessorHearsOfIt(t *testing.T) {
 		w.run(5 * second)
 	}, "rolls", "CAUSE_DRAINED")
 }
+
+func TestWorkersThatLoseOnlyTheStoreRefuseNothing(t *testing.T) {
+	schedule(t, index.DefaultSettings(), func(w *world, r *simRoom) {
+		epoch := r.claim.Epoch
+		for _, sw := range w.workers[:3] {
+			sw.isolate(8 * second)
+		}
+		w.run(2 * second)
+		w.require(r.claim.Epoch == epoch, "P6", "a mass silence moved a room within 2 s")
+		visitor := r.visit()
+		for _, c := range r.clients[:3] {
+			c.submit(&signalpb.Change{Kind: &signalpb.Change_Subscribe{Subscribe: &signalpb.Subscription{Slot: 1}}})
+		}
+		w.run(3 * second)
+		w.require(visitor.id != 0, "P7", "%s is not in yet", visitor.name)
+		refused := w.seen["changes refused"] + w.seen["joins refused"]
+		w.require(refused == 0, "P7", "%d requests were refused with a quorum", refused)
+	}, "CAUSE_FAILED")
+}
+
+func TestAWorkerThatStaysCutOffRefusesInTheEnd(t *testing.T) {
+	schedule(t, index.DefaultSettings(), func(w *world, _ *simRoom) {
+		for _, sw := range w.workers {
+			sw.isolate(cutOffPatience + 3*second)
+		}
+		w.run(cutOffPatience + 3*second)
+	}, "changes refused")
+}

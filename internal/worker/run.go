@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"runtime"
 	"sync"
 	"time"
 
@@ -119,6 +120,7 @@ func newWorker(name string, keys sealer) (*worker, error) {
 	fingerprint, start := sha256.Sum256(certificate.Certificate[0]), time.Now()
 	return &worker{
 		name: name, keys: keys, certificate: certificate, fingerprint: fingerprint[:],
+		door:   newDoor(runtime.GOMAXPROCS(0)),
 		now:    func() time.Duration { return time.Since(start) },
 		owners: map[string][]*owner{}, started: map[string]uint64{}, early: map[string][]earlyAttach{},
 	}, nil
@@ -200,6 +202,7 @@ func (w *worker) beat(ctx context.Context, stores *shards.Set, capacity int) {
 		if healthy {
 			stores.Broadcast(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Heartbeat{Heartbeat: heartbeat}})
 		}
+		w.door.beat(heartbeat.Load)
 	}
 }
 

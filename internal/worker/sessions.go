@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -16,10 +17,20 @@ const (
 	// maxUncommitted bounds what can pile up behind a slow store.
 	maxUncommitted = 1 << 16
 	retryAfterMs   = 500
+	// cutOffPatience outlasts the store's wait before it moves the rooms of
+	// workers that it alone has lost.
+	cutOffPatience = 6 * time.Second
 )
 
 func unavailable() *signalpb.Error {
 	return &signalpb.Error{Code: signalpb.Error_CODE_UNAVAILABLE, Message: "the store has no quorum", RetryAfterMs: retryAfterMs}
+}
+
+// expectsStore reports whether a change is likely to commit soon. If a gateway
+// vouches for a store that this worker has lost, then either the link comes
+// back, or the room moves and the change is repeated to its next owner.
+func (o *owner) expectsStore(vouched bool) bool {
+	return o.storeUp() || vouched && o.clock()-o.storeSeen < cutOffPatience
 }
 
 // accept takes a new session, and runs start for it once the room is running.
@@ -76,7 +87,7 @@ func (o *owner) admit(s *session, secret []byte, admission *clusterpb.Admission)
 		return
 	}
 	if o.state.Holder(secret) == 0 {
-		if !admission.Retry && !o.storeUp() {
+		if !admission.Retry && !o.expectsStore(s.vouched) {
 			o.hangUp(s, unavailable())
 			return
 		}
@@ -131,7 +142,7 @@ func (o *owner) fromClient(s *session, m *clusterpb.ToWorker) {
 	switch kind := m.Kind.(type) {
 	case *clusterpb.ToWorker_Request:
 		if o.phase == running {
-			o.request(s, kind.Request)
+			o.request(s, kind.Request, m.StoreAvailable)
 		}
 	case *clusterpb.ToWorker_Confirm:
 		peer := p.peer
@@ -149,14 +160,14 @@ func (o *owner) fromClient(s *session, m *clusterpb.ToWorker) {
 // retry can be refused here: copies sent to earlier owners are in the log or
 // fenced, those sent to this one meet the same refusal, and a client that has
 // sent one to a later owner drops this epoch's messages.
-func (o *owner) request(s *session, request *signalpb.Request) {
+func (o *owner) request(s *session, request *signalpb.Request, vouched bool) {
 	p := s.person
 	// A counter that the log has decided is answered by the feed.
 	entry := o.state.Request(p.id, request.Counter, request.Change)
 	if entry == nil {
 		return
 	}
-	if request.Counter > p.refused && o.storeUp() && o.journal.last()-o.journal.committed < maxUncommitted {
+	if request.Counter > p.refused && o.expectsStore(vouched) && o.journal.last()-o.journal.committed < maxUncommitted {
 		o.propose(entry)
 		return
 	}
@@ -172,7 +183,7 @@ func (o *owner) command(s *session, command *clusterpb.Command) {
 	}
 	outcome := o.state.Outcome(command.Id)
 	if outcome == nil {
-		if !command.Retry && !o.storeUp() {
+		if !command.Retry && !o.expectsStore(s.vouched) {
 			answer(&signalpb.Event{Kind: &signalpb.Event_Rejected{Rejected: unavailable()}})
 			return
 		}

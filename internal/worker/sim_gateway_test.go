@@ -134,7 +134,7 @@ func (g *simGateway) accept(c *simConn, room, identity string) {
 			s.served = ticket
 		case *signalpb.ClientMessage_Request:
 			if s.live && kind.Request.Attachment == s.attachment {
-				s.link.Send(&clusterpb.ToWorker{Session: s.session, Kind: &clusterpb.ToWorker_Request{Request: kind.Request}})
+				s.link.Send(&clusterpb.ToWorker{Session: s.session, Kind: &clusterpb.ToWorker_Request{Request: kind.Request}, StoreAvailable: g.shards.Available(0)})
 			}
 			return
 		default:
@@ -165,7 +165,7 @@ func (s *simSeat) connect() {
 	}
 	s.g.session++
 	s.session, s.attach.Epoch = s.g.session, claim.Epoch
-	s.link.Send(&clusterpb.ToWorker{Session: s.session, Kind: &clusterpb.ToWorker_Attach{Attach: s.attach}})
+	s.link.Send(&clusterpb.ToWorker{Session: s.session, Kind: &clusterpb.ToWorker_Attach{Attach: s.attach}, StoreAvailable: s.g.shards.Available(0)})
 	if s.attach.Admission != nil {
 		s.attach.Admission.Retry = true
 	}

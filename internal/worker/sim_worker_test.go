@@ -62,6 +62,7 @@ func (w *world) addWorker() {
 	born := w.now - w.upTo(time.Hour)
 	sw.now = func() time.Duration { return w.now - born }
 	sw.launch = func(o *owner) { sw.actors = append(sw.actors, &simOwner{owner: o}) }
+	sw.door = newDoor(1)
 	sw.fetchGift = sw.askForGift
 	sw.settle = sw.schedule
 	for port := range uint16(2) {
@@ -93,6 +94,7 @@ func (sw *simWorker) beatOnce() {
 		return
 	}
 	sw.expire()
+	sw.door.beat(0)
 	if !sw.shards.isolated {
 		w.store.witness.Heard(w.clock(), sw.self.Id, beat)
 	}

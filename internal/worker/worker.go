@@ -56,6 +56,7 @@ type worker struct {
 	certificate tls.Certificate
 	fingerprint []byte
 	loops       []*loop
+	door        *door
 	webhooks    *webhook.Sender
 
 	// now is monotonic. It and the next two are all that an owner knows of the

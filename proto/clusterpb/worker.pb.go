@@ -39,9 +39,12 @@ type ToWorker struct {
 	//	*ToWorker_Report
 	//	*ToWorker_Command
 	//	*ToWorker_Keepalive
-	Kind          isToWorker_Kind `protobuf_oneof:"kind"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Kind isToWorker_Kind `protobuf_oneof:"kind"`
+	// With a join, a request or a command: the gateway finds the room's shard
+	// available. A worker that has lately lost the store holds it all the same.
+	StoreAvailable bool `protobuf:"varint,15,opt,name=store_available,json=storeAvailable,proto3" json:"store_available,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ToWorker) Reset() {
@@ -149,6 +152,13 @@ func (x *ToWorker) GetKeepalive() *Keepalive {
 		}
 	}
 	return nil
+}
+
+func (x *ToWorker) GetStoreAvailable() bool {
+	if x != nil {
+		return x.StoreAvailable
+	}
+	return false
 }
 
 type isToWorker_Kind interface {
@@ -737,7 +747,7 @@ var File_clusterpb_worker_proto protoreflect.FileDescriptor
 
 const file_clusterpb_worker_proto_rawDesc = "" +
 	"\n" +
-	"\x16clusterpb/worker.proto\x12\x0flantern.cluster\x1a\x12logpb/record.proto\x1a\x13signalpb/room.proto\x1a\x15signalpb/signal.proto\"\xa0\x03\n" +
+	"\x16clusterpb/worker.proto\x12\x0flantern.cluster\x1a\x12logpb/record.proto\x1a\x13signalpb/room.proto\x1a\x15signalpb/signal.proto\"\xc9\x03\n" +
 	"\bToWorker\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x121\n" +
 	"\x06attach\x18\x02 \x01(\v2\x17.lantern.cluster.AttachH\x00R\x06attach\x121\n" +
@@ -746,7 +756,8 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\aconfirm\x18\x05 \x01(\v2\x17.lantern.signal.ConfirmH\x00R\aconfirm\x120\n" +
 	"\x06report\x18\x06 \x01(\v2\x16.lantern.signal.ReportH\x00R\x06report\x124\n" +
 	"\acommand\x18\a \x01(\v2\x18.lantern.cluster.CommandH\x00R\acommand\x12:\n" +
-	"\tkeepalive\x18\b \x01(\v2\x1a.lantern.cluster.KeepaliveH\x00R\tkeepaliveB\x06\n" +
+	"\tkeepalive\x18\b \x01(\v2\x1a.lantern.cluster.KeepaliveH\x00R\tkeepalive\x12'\n" +
+	"\x0fstore_available\x18\x0f \x01(\bR\x0estoreAvailableB\x06\n" +
 	"\x04kind\"\xb5\x02\n" +
 	"\n" +
 	"FromWorker\x12\x1a\n" +

@@ -1,0 +1,60 @@
+package worker
+
+import (
+	"slices"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestARushComesInWithTheHeartbeatsAndInOrder(t *testing.T) {
+	d := newDoor(1)
+	var entered []int
+	for i := range joinsPerTurn + maxAtDoor {
+		if !d.knock(func() { entered = append(entered, i) }, false) {
+			t.Fatalf("join %d was turned away", i)
+		}
+	}
+	if d.knock(func() {}, false) || !d.knock(func() {}, true) {
+		t.Error("a full queue must refuse a first attempt, and take a retry")
+	}
+	for _, step := range []struct {
+		load         float32
+		queued, want int
+	}{{0, 0, joinsPerTurn}, {0.5, 0, joinsPerTurn / 2}, {1, 0, joinsPerTurn / 4}, {0, 10, joinsPerTurn - 10}, {0, 100, 0}} {
+		before := len(entered)
+		d.queued.Store(int32(step.queued))
+		if d.beat(step.load); len(entered)-before != step.want {
+			t.Errorf("%+v: %d came in", step, len(entered)-before)
+		}
+	}
+	if !slices.IsSorted(entered) {
+		t.Errorf("they came in the order %v", entered)
+	}
+}
+
+func TestHandshakesTakeTurnsAndOneThatHangsLosesIts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDoor(4)
+		hung := d.turn()
+		var done atomic.Int32
+		for range 100 {
+			go func() {
+				defer d.turn()()
+				time.Sleep(time.Millisecond)
+				done.Add(1)
+			}()
+		}
+		// They have one turn until the limit, and two from then on.
+		for _, want := range []int32{20, 60, 100} {
+			time.Sleep(turnLimit)
+			if synctest.Wait(); done.Load() != want {
+				t.Errorf("%d are done, want %d", done.Load(), want)
+			}
+		}
+		if hung(); len(d.turns) != 0 || d.queued.Load() != 0 {
+			t.Errorf("%d turns are taken, and %d wanted", len(d.turns), d.queued.Load())
+		}
+	})
+}
