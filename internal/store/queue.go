@@ -10,8 +10,8 @@ import (
 const (
 	// queueLength is about 40 ms of writes at peak.
 	queueLength = 8 << 10
-	// blockSize is how much space for encoded requests is allocated at a time.
-	blockSize = 256 << 10
+	// keptBytes is the most space for encoded requests that outlives the burst that needed it.
+	keptBytes = 4 << 20
 )
 
 // request has a message, or else an encoded one that a lead.AppendParser takes.
@@ -29,6 +29,12 @@ func (r *request) parse(parser *lead.AppendParser) *clusterpb.ToStore {
 	return parser.Parse(r.encoded)
 }
 
+// tray keeps encoded requests side by side, in the order that the leader reads them.
+type tray struct {
+	requests []request
+	bytes    []byte
+}
+
 // queue carries requests from many links to the leader, which takes them all at
 // once. A full channel would have the leader wake a sender for each request that
 // it took, and so slow it down just when it is behind.
@@ -36,11 +42,10 @@ type queue struct {
 	// work is signalled when the queue stops being empty.
 	work chan<- struct{}
 
-	mu       sync.Mutex
-	requests []request
-	// block holds encoded requests side by side, in the order that the leader reads them.
-	block []byte
-	open  bool
+	mu sync.Mutex
+	// Links fill one tray while the leader works through the other.
+	filling, handed tray
+	open            bool
 	// taken is set while the queue is full, and closed when it is emptied.
 	taken chan struct{}
 }
@@ -54,13 +59,11 @@ func (q *queue) push(r request) <-chan struct{} {
 	if !q.open {
 		return nil
 	}
-	if len(r.encoded) > cap(q.block)-len(q.block) {
-		q.block = make([]byte, 0, max(blockSize, len(r.encoded)))
-	}
-	q.block = append(q.block, r.encoded...)
-	r.encoded = q.block[len(q.block)-len(r.encoded):]
-	q.requests = append(q.requests, r)
-	switch len(q.requests) {
+	t := &q.filling
+	t.bytes = append(t.bytes, r.encoded...)
+	r.encoded = t.bytes[len(t.bytes)-len(r.encoded):]
+	t.requests = append(t.requests, r)
+	switch len(t.requests) {
 	case 1:
 		signal(q.work)
 	case queueLength:
@@ -69,20 +72,22 @@ func (q *queue) push(r request) <-chan struct{} {
 	return q.taken
 }
 
-// take returns every request, oldest first.
+// take returns every request, oldest first. They are good until the next call,
+// and one goroutine at a time may make that.
 func (q *queue) take() []request {
+	clear(q.handed.requests)
+	q.handed = tray{q.handed.requests[:0], q.handed.bytes[:0]}
+	if cap(q.handed.bytes) > keptBytes {
+		q.handed.bytes = nil
+	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	requests := q.requests
-	if len(requests) == 0 {
-		return nil
-	}
-	q.requests = make([]request, 0, len(requests))
+	q.filling, q.handed = q.handed, q.filling
 	if q.taken != nil {
 		close(q.taken)
 		q.taken = nil
 	}
-	return requests
+	return q.handed.requests
 }
 
 // setOpen starts queueing, or stops and drops what is there.
