@@ -2,7 +2,9 @@ package main
 
 import (
 	"context"
+	"log/slog"
 	"os"
+	"syscall"
 
 	"github.com/lanternwork/lantern/internal/credentials"
 	"github.com/lanternwork/lantern/internal/store"
@@ -31,8 +33,25 @@ func (c *storeCommand) Run(ctx context.Context) error {
 	}
 	store.Tune()
 	return store.Run(ctx, store.Config{
-		Member: member.Config{Name: c.Name, Data: c.Data, PeerListen: c.PeerListen, Peers: c.Peers, Found: c.Found, Credentials: set},
+		Member: member.Config{
+			Name: c.Name, Data: c.Data, PeerListen: c.PeerListen, Peers: c.Peers, Found: c.Found, Credentials: set,
+			OnDiskFull: func() { startOver(ctx) },
+		},
 		Listen: c.Listen,
 		Ops:    c.Ops,
 	})
+}
+
+// startOver replaces the process with a new run of the same command, which waits
+// for space. A supervisor would do that later each time, or give up.
+func startOver(ctx context.Context) {
+	if ctx.Err() != nil {
+		return // It has been told to stop.
+	}
+	slog.Error("the disk is full, so this node starts over")
+	self, err := os.Executable()
+	if err == nil {
+		err = syscall.Exec(self, os.Args, os.Environ()) //nolint:gosec // Its own command line.
+	}
+	slog.Error("cannot start over", "error", err)
 }

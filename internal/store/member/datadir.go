@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+	"go.uber.org/zap"
 
 	"github.com/lanternwork/lantern/internal/disk"
 )
@@ -27,6 +28,8 @@ const (
 type dataDir struct {
 	path string
 	lock *fileutil.LockedFile
+	// logger is for etcd, and its packages that write here.
+	logger *zap.Logger
 }
 
 type stamp struct {
@@ -35,7 +38,7 @@ type stamp struct {
 	Replica string
 }
 
-func openDataDir(path string) (*dataDir, error) {
+func openDataDir(path string, logger *zap.Logger) (*dataDir, error) {
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return nil, fmt.Errorf("--data: %w", err)
 	}
@@ -46,7 +49,7 @@ func openDataDir(path string) (*dataDir, error) {
 	if err != nil {
 		return nil, fmt.Errorf("--data: %w", err)
 	}
-	return &dataDir{path: path, lock: lock}, nil
+	return &dataDir{path: path, lock: lock, logger: logger}, nil
 }
 
 func (d *dataDir) close() { _ = d.lock.Close() }
@@ -95,11 +98,11 @@ func (d *dataDir) receive(image io.Reader, id uint64, holders []string) (replica
 	if err != nil {
 		return r, origin{}, err
 	}
-	from, err := readImage(image, db)
+	from, err := readImage(image, db, d.checkSpace)
 	if err := errors.Join(err, db.Sync(), db.Close()); err != nil {
 		return r, from, err
 	}
-	if err := r.prepare(id, from, nil, nil); err != nil {
+	if err := r.prepare(d.logger, id, from, nil, nil); err != nil {
 		return r, from, err
 	}
 	return r, from, d.commit(r, from.lineage, holders)
@@ -108,7 +111,7 @@ func (d *dataDir) receive(image io.Reader, id uint64, holders []string) (replica
 // reseat makes a replica with this disk's whole log, if it has one, and new members.
 func (d *dataDir) reseat(id uint64, from origin, holders []string, members []*etcdMember) (replica, error) {
 	s, err := d.readStamp()
-	if err != nil {
+	if err := errors.Join(err, d.checkSpace(0)); err != nil {
 		return replica{}, err
 	}
 	r, err := d.newReplica(id)
@@ -126,7 +129,7 @@ func (d *dataDir) reseat(id uint64, from origin, holders []string, members []*et
 			return r, err
 		}
 	}
-	if err := r.prepare(id, from, members, log.entries); err != nil {
+	if err := r.prepare(d.logger, id, from, members, log.entries); err != nil {
 		return r, err
 	}
 	return r, d.commit(r, from.lineage, holders)

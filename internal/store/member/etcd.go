@@ -91,7 +91,7 @@ func seatOf(member *etcdMember) seat {
 func (m *Member) startEtcd(ctx context.Context, copied replica, from origin) error {
 	r := &run{origin: from, base: copied.base, trusted: m.cfg.Credentials.Trusted()}
 	identity, trust := m.cfg.Credentials.Files()
-	logger := etcdLogger(m.log)
+	logger := m.data.logger
 	urls, err := types.NewURLs([]string{"https://" + m.cfg.Peers[m.cfg.Name]})
 	if err != nil {
 		return err
@@ -129,6 +129,7 @@ func (m *Member) startEtcd(ctx context.Context, copied replica, from origin) err
 	r.handler = etcdhttp.NewPeerHandler(logger, r.etcd)
 	r.etcd.Start()
 	r.etcd.GoAttach(func() { r.purgeLog(logger) })
+	r.etcd.GoAttach(func() { m.timeDisk(r.etcd) })
 	for max(r.etcd.AppliedIndex(), copied.base) < copied.last {
 		if !pause(ctx, time.Millisecond) {
 			r.etcd.HardStop()
@@ -162,8 +163,9 @@ func (m *Member) stopEtcd() {
 }
 
 // etcdLogger passes on errors only: etcd warns at length of every absent peer.
-func etcdLogger(log *slog.Logger) *zap.Logger {
+func etcdLogger(log *slog.Logger, onDiskFull func()) *zap.Logger {
 	encoder := zapcore.NewConsoleEncoder(zapcore.EncoderConfig{MessageKey: "message", ConsoleSeparator: " "})
 	sink := slog.NewLogLogger(log.With("from", "etcd").Handler(), slog.LevelError).Writer()
-	return zap.New(zapcore.NewCore(encoder, zapcore.AddSync(sink), zapcore.ErrorLevel))
+	return zap.New(zapcore.NewCore(encoder, zapcore.AddSync(sink), zapcore.ErrorLevel),
+		zap.WithFatalHook(lastWords{onDiskFull, zapcore.WriteThenFatal}), zap.WithPanicHook(lastWords{onDiskFull, zapcore.WriteThenPanic}))
 }

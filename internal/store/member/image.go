@@ -48,13 +48,16 @@ func (r *run) writeImage(w io.Writer) error {
 	return err
 }
 
-// readImage checks an image while it copies the database in it to db.
-func readImage(image io.Reader, db io.Writer) (origin, error) {
+// readImage checks an image while it copies the database in it to db, if checkSize allows.
+func readImage(image io.Reader, db io.Writer, checkSize func(int64) error) (origin, error) {
 	reader := bufio.NewReaderSize(image, 256<<10)
 	var header imageHeader
 	line, err := reader.ReadSlice('\n')
 	if err != nil || json.Unmarshal(line, &header) != nil || header.Store == 0 {
 		return origin{}, errors.Join(errors.New("not an image of a store"), err)
+	}
+	if err := checkSize(header.Size); err != nil {
+		return origin{}, err
 	}
 	sum := newChecksum()
 	sum.Write(line)

@@ -46,6 +46,8 @@ type Config struct {
 	// Found allows a new store, if every node is up and none has data.
 	Found       bool
 	Credentials *credentials.Set
+	// OnDiskFull may replace the process. etcd is about to end it, over a write that found no space.
+	OnDiskFull func()
 }
 
 func (c *Config) check() error {
@@ -87,9 +89,11 @@ type Member struct {
 	self   status // What peers are told, less what only etcd knows.
 	run    *run   // Nil unless self.Phase is running.
 	ruling ruling
+	probed time.Time // When self.DiskDelay was set.
 
-	seating sync.Mutex // One change of seats at a time.
-	seen    atomic.Pointer[view]
+	seating    sync.Mutex // One change of seats at a time.
+	seen       atomic.Pointer[view]
+	reluctance reluctance // The watching goroutine's.
 
 	stopWatching context.CancelFunc
 	done         chan struct{}
@@ -102,14 +106,15 @@ func Start(ctx context.Context, cfg Config) (*Member, error) {
 	if err := cfg.check(); err != nil {
 		return nil, err
 	}
-	data, err := openDataDir(cfg.Data)
+	log := slog.With("node", cfg.Name)
+	data, err := openDataDir(cfg.Data, etcdLogger(log, cfg.OnDiskFull))
 	if err != nil {
 		return nil, err
 	}
 	m := &Member{
 		cfg:   cfg,
 		names: slices.Sorted(maps.Keys(cfg.Peers)),
-		log:   slog.With("node", cfg.Name),
+		log:   log,
 		data:  data,
 		peers: newPeers(cfg.Peers, cfg.Credentials),
 		self:  status{Name: cfg.Name, Phase: busy},

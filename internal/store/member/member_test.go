@@ -257,13 +257,14 @@ func TestABadImageIsRefused(t *testing.T) {
 	defer body.Close()
 	good, err := io.ReadAll(body)
 	must(t, err)
-	_, err = readImage(bytes.NewReader(good), io.Discard)
+	anySize := func(int64) error { return nil }
+	_, err = readImage(bytes.NewReader(good), io.Discard, anySize)
 	must(t, err)
 
 	damaged := bytes.Clone(good)
 	damaged[len(damaged)/2]++
 	for _, image := range [][]byte{nil, []byte("hello\n"), good[:len(good)/2], damaged} {
-		if _, err := readImage(bytes.NewReader(image), io.Discard); err == nil {
+		if _, err := readImage(bytes.NewReader(image), io.Discard, anySize); err == nil {
 			t.Errorf("took a bad image of %d bytes", len(image))
 		}
 	}

@@ -3,7 +3,6 @@ package member
 import (
 	"errors"
 	"fmt"
-	"log/slog"
 	"os"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -80,8 +79,7 @@ func readLog(dir string) (log raftLog, err error) {
 // database, as the given member. Any members replace those in the database. Any
 // entries that it lacks are committed: the last of them may have been
 // acknowledged, and no other node can say that they were not.
-func (r *replica) prepare(id uint64, from origin, members []*etcdMember, entries []*raftpb.Entry) error {
-	logger := etcdLogger(slog.Default())
+func (r *replica) prepare(logger *zap.Logger, id uint64, from origin, members []*etcdMember, entries []*raftpb.Entry) error {
 	snapshot, err := prepareDatabase(logger, r.dbPath(), members)
 	if err != nil {
 		return err

@@ -146,8 +146,7 @@ func (m *Member) HandOver(ctx context.Context) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, handOverTimeout)
 	defer cancel()
-	fit := func(s status) bool { return s.ID != self.ID && s.Phase == running && self.Seats.votes(s.ID) }
-	if heir, ok := m.survey(ctx, fit).find(fit); ok {
+	if heir, ok := m.survey(ctx, self.mayLeaveTo).find(self.mayLeaveTo); ok {
 		_ = m.Server().MoveLeader(ctx, self.ID, heir.ID) // An election does the same, later.
 	}
 }

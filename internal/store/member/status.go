@@ -3,6 +3,7 @@ package member
 import (
 	"cmp"
 	"slices"
+	"time"
 )
 
 type phase string
@@ -33,6 +34,13 @@ type status struct {
 	Seats   seats
 	// StaleTrust means that the authorities changed since etcd, which reads them once, started.
 	StaleTrust bool
+	// DiskDelay is how long the disk has typically kept a write waiting lately, or 0 if that is not known.
+	DiskDelay time.Duration
+}
+
+// mayLeaveTo reports whether a leader could hand over to a node.
+func (s status) mayLeaveTo(heir status) bool {
+	return heir.ID != s.ID && heir.Phase == running && s.Seats.votes(heir.ID)
 }
 
 // view holds the nodes that answered a survey, by name.
@@ -108,6 +116,9 @@ func majority(n int) int { return n/2 + 1 }
 func (m *Member) status() status {
 	m.mu.Lock()
 	s, r := m.self, m.run
+	if time.Since(m.probed) > probeLasts {
+		s.DiskDelay = 0
+	}
 	m.mu.Unlock()
 	if r == nil {
 		return s

@@ -73,6 +73,7 @@ func (m *Member) watch(ctx context.Context, until func() bool) error {
 		switch {
 		case self.Leading:
 			stuck = 0
+			m.giveWay(ctx, self, v)
 			if err := m.refreshTrust(ctx, self, v); err != nil {
 				m.log.Warn("cannot unseat a node", "err", err)
 			}

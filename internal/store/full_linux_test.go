@@ -1,0 +1,71 @@
+package store
+
+import (
+	"bytes"
+	"os"
+	"testing"
+
+	"github.com/lanternwork/lantern/internal/disk/disktest"
+	"github.com/lanternwork/lantern/internal/sim/cluster"
+)
+
+// Once the disks are mounted nothing here restarts a node, and one that exits fails the test.
+func TestDisksFillUnderRunningNodes(t *testing.T) {
+	if !disktest.MayMount(t) {
+		return
+	}
+	s, c := startProcesses(t)
+	nodes := c.Processes(cluster.Store)
+	for _, p := range nodes {
+		check(p.Kill())
+		check(p.EmptyDisk())
+		disktest.Mount(t, p.Disk(), 1<<30)
+		check(p.Restart(t.Context()))
+		check(p.Ready(t.Context()))
+	}
+	workers := s.populate(3, 12)
+	stop := keepChanging(t.Context(), workers...)
+	era := s.inspect().GetEra()
+
+	// fill keeps disks full until some of their nodes have had a write fail, and then for as long as meanwhile takes.
+	fill := func(failures int, meanwhile func(), full ...*cluster.Process) {
+		mentions := func(text string) (count int) {
+			for _, p := range full {
+				count += bytes.Count(must(os.ReadFile(p.Log())), []byte(text))
+			}
+			return count
+		}
+		before := mentions("the disk is full")
+		var frees []func()
+		for _, p := range full {
+			frees = append(frees, disktest.Fill(t, p.Disk()))
+		}
+		s.await("writes to fail", func() bool { return mentions("the disk is full") >= before+failures })
+		meanwhile()
+		for _, free := range frees {
+			free()
+		}
+		for _, p := range full {
+			check(p.Ready(t.Context()))
+		}
+		s.awaitVoters(3)
+		s.awaitProgress(workers...)
+	}
+	progress := func() { s.awaitProgress(workers...) }
+
+	fill(1, progress, c.Process(s.inspect().GetLeader()))
+	follower := nodes[0]
+	if follower.Name == s.inspect().GetLeader() {
+		follower = nodes[1]
+	}
+	fill(1, progress, follower)
+	fill(2, func() { s.await("the outage", func() bool { return !s.gateway.Available(0) }) }, nodes...)
+
+	stop()
+	s.await("every change", func() bool { return pending(workers...) == 0 })
+	s.checkAcknowledged(workers...)
+	s.checkNoRoomMoved()
+	if now := s.inspect(); now.GetEra() != era || len(now.GetRooms()) != 12 {
+		t.Errorf("era %d went on as %v", era, now)
+	}
+}
