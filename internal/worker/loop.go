@@ -11,6 +11,7 @@ import (
 	"github.com/pion/stun/v4"
 
 	"github.com/lanternwork/lantern/internal/media/forward"
+	"github.com/lanternwork/lantern/internal/prefetch"
 	"github.com/lanternwork/lantern/internal/udp"
 )
 
@@ -167,6 +168,7 @@ func (l *loop) pass() time.Duration {
 		}
 		// After the read, so that the task that made a peer runs before its first check.
 		each(l, l.inbox.take(), l.runTask)
+		l.prefetch(datagrams)
 		each(l, datagrams, l.receive)
 	}
 	if l.advance(); l.now >= l.tickDue {
@@ -270,6 +272,23 @@ func (l *loop) flush(lane *lane) {
 	if l.enter(lane) {
 		lane.flush()
 	}
+}
+
+// prefetch has the cache misses of a batch overlap, in place of coming one by one.
+func (l *loop) prefetch(datagrams []udp.Datagram) {
+	var peers [udp.Batch]*peer
+	for i, d := range datagrams {
+		peers[i] = l.byAddress[d.From]
+		prefetch.Value(peers[i])
+	}
+	arrivals := make([]forward.Arrival, 0, udp.Batch)
+	for i, d := range datagrams {
+		if p := peers[i]; p != nil && p.member != nil {
+			prefetch.Value(p.lane)
+			arrivals = append(arrivals, forward.Arrival{Member: p.member, Datagram: d.Data})
+		}
+	}
+	forward.Prefetch(arrivals)
 }
 
 // receive sorts a datagram by its first byte (RFC 7983). Only STUN is taken

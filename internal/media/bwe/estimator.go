@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/media/feedback"
+	"github.com/lanternwork/lantern/internal/prefetch"
 )
 
 // Headers is what IPv4 and UDP add to each packet. It is a fifth of an audio packet, so leaving it
@@ -72,6 +73,13 @@ func (e *Estimator) Congested() bool { return e.detector.queue > shortQueue }
 func (e *Estimator) Budget() int { return usable(e.granted) }
 
 func usable(rate int) int { return rate / 100 * usablePercent }
+
+// Prefetch starts to load the newest records, which Sent and Feedback use.
+func (e *Estimator) Prefetch() {
+	if h := &e.history; len(h.ring) > 0 {
+		prefetch.Value(h.at(h.next))
+	}
+}
 
 // Sent notes every packet that takes a transport-wide sequence number, and its UDP payload's size.
 func (e *Estimator) Sent(sequence uint16, size int, now time.Duration) {

@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/lanternwork/lantern/internal/prefetch"
 )
 
 const (
@@ -48,6 +50,9 @@ func (a *Arrivals) Record(sequence uint16, now time.Duration) {
 		a.pending = slices.Insert(a.pending, i, arrival{unwrapped, int64(now / deltaUnit)})
 	}
 }
+
+// Prefetch starts to load what Record will use.
+func (a *Arrivals) Prefetch() { prefetch.Slice(a.pending[max(len(a.pending)-1, 0):]) }
 
 // Pending reports whether any arrival is still to be reported.
 func (a *Arrivals) Pending() bool { return len(a.pending) > 0 }

@@ -40,7 +40,7 @@ func (m *Member) Receive(datagram []byte, now time.Duration) bool {
 	var ok bool
 	switch {
 	case len(datagram) < minDatagram || len(datagram) > MaxDatagram:
-	case datagram[1] >= 192 && datagram[1] <= 223: // RFC 5761 section 4.
+	case isRTCP(datagram):
 		ok = m.receiveRTCP(datagram, now)
 	default:
 		ok = m.receiveRTP(datagram, now)
@@ -53,6 +53,9 @@ func (m *Member) Receive(datagram []byte, now time.Duration) bool {
 	}
 	return ok
 }
+
+// isRTCP follows RFC 5761 section 4.
+func isRTCP(datagram []byte) bool { return datagram[1] >= 192 && datagram[1] <= 223 }
 
 func (m *Member) receiveRTP(datagram []byte, now time.Duration) bool {
 	scratch := m.room.scratch

@@ -1,6 +1,7 @@
 package forward
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/media/codec"
@@ -101,8 +102,11 @@ func (t *track) look(now time.Duration) bool {
 
 func (t *track) flush(now time.Duration) {
 	t.dirty = false
-	for _, s := range t.watchers {
-		s.pump(now)
+	for batch := range slices.Chunk(t.watchers, prefetchBatch) {
+		prefetchSlots(batch)
+		for _, s := range batch {
+			s.pump(now)
+		}
 	}
 }
 
@@ -141,9 +145,12 @@ func (t *track) speak(l *layer, p *Packet, now time.Duration) {
 	if !seated {
 		return
 	}
-	for _, m := range t.room.members {
-		if m.live && m.listens && m.id != t.info.Participant {
-			m.slots[index.FirstAudio+seat].play(l, p, now)
+	for batch := range slices.Chunk(t.room.members, prefetchBatch) {
+		prefetchSeat(batch, seat)
+		for _, m := range batch {
+			if m.live && m.listens && m.id != t.info.Participant {
+				m.slots[index.FirstAudio+seat].play(l, p, now)
+			}
 		}
 	}
 	if p.Index+1 == l.next {

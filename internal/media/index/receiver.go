@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/prefetch"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
@@ -44,6 +45,15 @@ func NewReceiver(keys *Keys) *Receiver {
 	r := &Receiver{}
 	r.rtp, r.rtcp = keys.sessions(clientSide)
 	return r
+}
+
+// Prefetch starts to load the key that Open will use.
+func (r *Receiver) Prefetch() { prefetch.Dynamic(r.rtp.aead) }
+
+// PrefetchRTCP does the same for OpenRTCP.
+func (r *Receiver) PrefetchRTCP() {
+	prefetch.Dynamic(r.rtcp.aead)
+	prefetch.Slice(r.reporters)
 }
 
 // ResumeSource returns the state of a stream that had reached an index so long ago.

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 
+	"github.com/lanternwork/lantern/internal/prefetch"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
@@ -81,6 +82,9 @@ func (s *Sender) Begin(logged []*logpb.Slot) {
 		}
 	}
 }
+
+// Prefetch starts to load the key that Seal will use.
+func (s *Sender) Prefetch() { prefetch.Dynamic(s.rtp.aead) }
 
 // Slot returns a slot by its number.
 func (s *Sender) Slot(number int) *Slot { return &s.slots[number] }
