@@ -19,8 +19,10 @@ build:
 	CGO_ENABLED=0 go build -trimpath -buildvcs=auto -o bin/lantern ./cmd/lantern
 
 # Whatever installs, compiles or lints comes first, so that it cannot disturb what watches the clock.
+# What that wrote is flushed too, or the store's own syncs would wait behind it.
 test:
 	$(MAKE) -j $(JOBS) lint lint-sdk check-generated cross compile-tests
+	sync
 	$(MAKE) -j 1 test-libsrtp test-unit test-portable test-sdk test-cluster test-faults test-browser
 
 lint: $(GOLANGCI_LINT)

@@ -65,7 +65,7 @@ func BenchmarkHandoff(b *testing.B) {
 
 // linger keeps a client connected and reading until the benchmark ends.
 func (c *caller) linger() {
-	ctx, ping := c.t.Context(), marshal(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Ping{Ping: &signalpb.Ping{}}})
+	ctx := c.t.Context()
 	go func() {
 		for err := error(nil); err == nil; {
 			_, _, err = c.ws.Read(ctx)

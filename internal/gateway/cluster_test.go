@@ -7,11 +7,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/coder/websocket"
+
 	"github.com/lanternwork/lantern/internal/sim/cluster"
 	"github.com/lanternwork/lantern/internal/sim/cluster/clustertest"
 	"github.com/lanternwork/lantern/proto/signalpb"
 	"github.com/lanternwork/lantern/token"
 )
+
+var ping = marshal(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Ping{Ping: &signalpb.Ping{}}})
 
 // live is a cluster of real processes.
 type live struct {
@@ -43,19 +47,20 @@ func (l *live) sign(claims token.Claims) string {
 
 func (l *live) dial() *caller { return dial(l.t, http.DefaultClient, l.url) }
 
+// enter joins as a retry, which the gateway holds if a stall of the machine makes the store seem down.
 func (l *live) enter(room, identity string) *caller {
 	l.t.Helper()
 	c := l.dial()
-	c.join(l.sign(token.Claims{Room: room, Identity: identity, Grants: token.Grants{Publish: true, Subscribe: true}}), false)
+	c.join(l.sign(token.Claims{Room: room, Identity: identity, Grants: token.Grants{Publish: true, Subscribe: true}}), true)
 	c.attached()
 	return c
 }
 
-// change makes a request and returns the event that decides it.
+// change makes a request, a retry for the same reason, and returns the event that decides it.
 func (c *caller) change(change *signalpb.Change) *signalpb.Event {
 	c.t.Helper()
 	c.counter++
-	c.request(&signalpb.Request{Counter: c.counter, Attachment: c.last.GetAttachment(), Change: change})
+	c.request(&signalpb.Request{Counter: c.counter, Attachment: c.last.GetAttachment(), Change: change, Retry: true})
 	return c.await(func(e *signalpb.Event) bool {
 		return e.GetActor() == c.last.GetParticipant() && e.GetCounter() == c.counter
 	})
@@ -144,6 +149,8 @@ func TestAClientThatWasCutOffMissesNothing(t *testing.T) {
 		if sent > 2000 {
 			t.Fatal("the client was never cut off")
 		}
+		// It is not to be sent away for its silence. Once it is cut off, this may fail.
+		_ = stuck.ws.Write(t.Context(), websocket.MessageBinary, ping)
 		// Others come and go, and each stays within its own rate.
 		visitor := l.enter("r", "visitor")
 		for range 25 {

@@ -29,6 +29,20 @@ func configure(t *testing.T, name string) sim.Config {
 	return sim.Config{Scenario: played, Binary: clustertest.Binary(t), Progress: t.Output()}
 }
 
+// verdict plays until a run counts. A void one, in which the generator found that it had
+// itself stalled, neither passes nor fails. A broken safety promise is never void.
+func verdict(t *testing.T, play func() *sim.Report) *sim.Report {
+	t.Helper()
+	const void, plays = 3, 8
+	for played := 1; ; played++ {
+		report := play()
+		if report.ExitCode() != void || played == plays {
+			return report
+		}
+		t.Log(report.Summary())
+	}
+}
+
 // passed also checks that the run put the servers to the test.
 func passed(t *testing.T, report *sim.Report) {
 	t.Helper()
@@ -48,7 +62,9 @@ func passed(t *testing.T, report *sim.Report) {
 
 func TestFaults(t *testing.T) {
 	for _, name := range []string{"workers", "isolations", "drains", "store", "gateways"} {
-		t.Run(name, func(t *testing.T) { passed(t, sim.Run(t.Context(), configure(t, name))) })
+		t.Run(name, func(t *testing.T) {
+			passed(t, verdict(t, func() *sim.Report { return sim.Run(t.Context(), configure(t, name)) }))
+		})
 	}
 }
 
@@ -70,13 +86,15 @@ func TestFaultsOnSeveralHosts(t *testing.T) {
 		t.Skip("only Linux has many loopback addresses")
 	}
 	reports := make([]*sim.Report, len(cfg.Hosts))
-	var shares sync.WaitGroup
-	for cfg.Host = range cfg.Hosts {
-		own := cfg
-		shares.Go(func() { reports[own.Host] = sim.Run(t.Context(), own) })
-	}
-	shares.Wait()
-	passed(t, reports[0])
+	passed(t, verdict(t, func() *sim.Report {
+		var shares sync.WaitGroup
+		for cfg.Host = range cfg.Hosts {
+			own := cfg
+			shares.Go(func() { reports[own.Host] = sim.Run(t.Context(), own) })
+		}
+		shares.Wait()
+		return reports[0]
+	}))
 	if reports[0].Participants != 24 || reports[1].ExitCode() != 0 || reports[2].ExitCode() != 0 {
 		t.Errorf("%d of 24 people took part; the other hosts say:%s%s", reports[0].Participants, reports[1].Summary(), reports[2].Summary())
 	}
