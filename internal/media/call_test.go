@@ -35,6 +35,8 @@ type call struct {
 	epoch  uint64
 	peers  []*peer
 	tracks []*signalpb.Track
+	// stall is a span in which the worker reads nothing.
+	stall [2]time.Duration
 }
 
 // peer is a client and its path to the worker.
@@ -109,6 +111,13 @@ func (p *peer) watch(slot int, publisher *peer, layer uint32) {
 // handOff moves the room to a successor, with a gift or as after a crash.
 func (c *call) handOff(drain bool) {
 	old := c.room
+	if c.succeed(drain); drain {
+		c.room.Inherit(old.Surrender(c.now), c.now)
+	}
+}
+
+// succeed opens the next epoch's room from the log.
+func (c *call) succeed(drain bool) {
 	c.openRoom()
 	for _, p := range c.peers {
 		if p.logged.Claims++; !drain {
@@ -118,9 +127,6 @@ func (c *call) handOff(drain bool) {
 			p.member.Begin(p.logged, c.now)
 			p.member.Hear(c.now)
 		}
-	}
-	if drain {
-		c.room.Inherit(old.Surrender(c.now), c.now)
 	}
 }
 
@@ -137,6 +143,9 @@ func (c *call) run(length time.Duration) {
 				p.receive(datagram)
 			}
 			p.report()
+			if c.stall[0] <= c.now && c.now < c.stall[1] {
+				continue
+			}
 			for datagram := range p.up.Arrivals(c.now) {
 				p.member.Receive(datagram, c.now)
 			}

@@ -20,18 +20,18 @@ const rememberedCommands = 256
 // rememberedDepartures is how many spent secrets a late join is recognised among.
 const rememberedDepartures = 1024
 
-// Apply adds the log's next record.
-func (s *State) Apply(record *logpb.Record) error {
+// Apply adds the log's next record, and returns its event if it has one.
+func (s *State) Apply(record *logpb.Record) (*signalpb.Event, error) {
 	if claim := record.GetClaim(); claim != nil {
 		s.claim(claim)
-		return nil
+		return EventOf(s.position, record)
 	}
 	entry := &logpb.Entry{}
 	if err := proto.Unmarshal(record.GetEntry(), entry); err != nil {
-		return fmt.Errorf("position %d: %w", s.position+1, err)
+		return nil, fmt.Errorf("position %d: %w", s.position+1, err)
 	}
 	s.Add(entry)
-	return nil
+	return entry.Event, nil
 }
 
 func (s *State) claim(claim *logpb.Claim) {

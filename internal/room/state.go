@@ -39,7 +39,11 @@ type State struct {
 }
 
 // Load returns the state at the end of a log.
-func Load(log *logpb.Log) (*State, error) {
+func Load(log *logpb.Log) (*State, error) { return Replay(log, func(uint64, *signalpb.Event) {}) }
+
+// Replay is Load, which also shows each event after the snapshot as it goes, or
+// nil for a position that has none.
+func Replay(log *logpb.Log, show func(position uint64, event *signalpb.Event)) (*State, error) {
 	var from logpb.State
 	if err := proto.Unmarshal(log.GetSnapshot(), &from); err != nil {
 		return nil, fmt.Errorf("snapshot: %w", err)
@@ -63,9 +67,11 @@ func Load(log *logpb.Log) (*State, error) {
 		if log.First+uint64(i) <= s.position {
 			continue
 		}
-		if err := s.Apply(record); err != nil {
+		event, err := s.Apply(record)
+		if err != nil {
 			return nil, err
 		}
+		show(s.position, event)
 	}
 	return s, nil
 }

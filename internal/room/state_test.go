@@ -130,7 +130,7 @@ func (l *life) claim(t *rapid.T) {
 	cause := rapid.SampledFrom([]logpb.Claim_Cause{logpb.Claim_CAUSE_FAILED, logpb.Claim_CAUSE_DRAINED}).Draw(t, "cause")
 	record := &logpb.Record{Claim: &logpb.Claim{Epoch: l.epoch + 1, Cause: cause}}
 	l.log, l.entries = append(l.log, record), append(l.entries, nil)
-	if err := l.Apply(record); err != nil {
+	if _, err := l.Apply(record); err != nil {
 		t.Fatal(err)
 	}
 	if rapid.Bool().Draw(t, "from a snapshot") {

@@ -15,8 +15,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/hugepage"
 	"github.com/lanternwork/lantern/internal/link"
+	"github.com/lanternwork/lantern/internal/memory"
 	"github.com/lanternwork/lantern/internal/ops"
 	"github.com/lanternwork/lantern/internal/store/member"
 )
@@ -50,7 +50,7 @@ func Tune() {
 	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > maxThreads {
 		runtime.GOMAXPROCS(maxThreads)
 	}
-	hugepage.Prefer(2 << 30)
+	memory.PreferHugePages(2 << 30)
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(50)
 	}

@@ -11,9 +11,12 @@ import (
 )
 
 const (
-	// giftTimeout is how long a successor waits before it treats the old owner as
-	// crashed. Media flows for most of that wait, so it can be generous.
+	// giftTimeout is how long a successor waits for word from the old owner before
+	// it treats it as crashed. Media flows for most of that wait, so it can be generous.
 	giftTimeout = 400 * time.Millisecond
+	// Each preview holds what came while the last one crossed, so they shrink. The
+	// cut waits for none that is smaller than smallPreview bytes.
+	maxPreviews, smallPreview = 4, 128 << 10
 	// A relay ends when every client has moved and it has been idle, or in any
 	// case after relayLimit.
 	relayIdle  = 400 * time.Millisecond
@@ -21,6 +24,8 @@ const (
 	// A replaced owner that is never asked for its gift stops once its clients
 	// have been gone for this long.
 	replacedIdle = 2 * time.Second
+	// handoffLimit bounds the life of the link between the two.
+	handoffLimit = (maxPreviews+1)*giftTimeout + relayLimit + time.Second
 )
 
 // handoff is an owner's dealings with the owners before and after it.
@@ -30,13 +35,16 @@ type handoff struct {
 	// seamless says that the room began with a gift.
 	seamless bool
 
-	// previous relays for the clients in unmoved. relayed is its last use.
+	// previous relays for the clients in unmoved. heard is when it last sent anything.
 	previous conn
 	unmoved  map[uint32]bool
-	relayed  time.Duration
+	heard    time.Duration
 
 	next      conn
 	successor *logpb.Claim
+	// previews counts those sent, and waiting says that the last needs an answer.
+	previews int
+	waiting  bool
 }
 
 func (h *handoff) close() {
@@ -51,13 +59,13 @@ func (h *handoff) close() {
 func (o *owner) tickHandoff(now time.Duration) {
 	h, age := &o.handoff, now-o.since
 	switch {
-	case o.phase == starting && age > giftTimeout:
+	case o.phase == starting && now-h.heard > giftTimeout:
 		o.noGift()
 	case o.phase == relaying && age > relayLimit+time.Second:
 		o.stop()
 	case o.phase == replaced && age > replacedIdle:
 		o.stopIfDeserted(now)
-	case h.previous != nil && (age > relayLimit || len(h.unmoved) == 0 && now-h.relayed > relayIdle):
+	case h.previous != nil && (age > relayLimit || len(h.unmoved) == 0 && now-h.heard > relayIdle):
 		o.previousGone()
 	}
 }
@@ -73,94 +81,34 @@ func fetchGift(ctx context.Context, o *owner, claim *logpb.Claim, config *tls.Co
 	}
 	defer c.Close()
 	defer context.AfterFunc(ctx, c.Close)()
-	c.SetReadDeadline(time.Now().Add(giftTimeout + relayLimit + time.Second))
+	c.SetReadDeadline(time.Now().Add(handoffLimit))
 	c.Send(&clusterpb.GiftRequest{Room: o.name, Claim: claim})
-	gift := &clusterpb.Gift{}
-	if c.Receive(gift) != nil {
-		return
-	}
-	o.post(func() { o.inherit(gift, c) })
-	relay(c, o, o.fromPrevious)
+	receiveHandoff(c, o, o.fromPrevious)
 }
 
 // serveSuccessor is the old owner's end. The request itself is proof that the
 // claim has committed, and it often comes before the store's Revoke.
 func (w *worker) serveSuccessor(c *link.Conn) {
-	c.SetReadDeadline(time.Now().Add(giftTimeout + relayLimit + time.Second))
+	c.SetReadDeadline(time.Now().Add(handoffLimit))
 	request := &clusterpb.GiftRequest{}
 	if c.Receive(request) != nil {
 		return
 	}
 	if o := w.owner(request.Room, request.Claim.GetEpoch()-1); o != nil {
-		o.post(func() { o.surrender(c, request.Claim) })
-		relay(c, o, o.fromNext)
+		o.post(func() { o.asked(c, request.Claim) })
+		receiveHandoff(c, o, o.fromNext)
 		o.post(func() { o.nextGone(c) })
 	}
 }
 
-func relay(c *link.Conn, o *owner, handle func(*clusterpb.Relay)) {
+func receiveHandoff(c *link.Conn, o *owner, handle func(conn, *clusterpb.Handoff)) {
 	for {
-		m := &clusterpb.Relay{}
+		m := &clusterpb.Handoff{}
 		if c.Receive(m) != nil {
 			return
 		}
-		o.post(func() { handle(m) })
+		o.post(func() { handle(c, m) })
 	}
-}
-
-// surrender stops the room for good and sends its gift, once. It takes two
-// rounds, so that each lane has had all that the others forwarded to it.
-func (o *owner) surrender(next conn, claim *logpb.Claim) {
-	if !o.forwarding() {
-		next.Close()
-		return
-	}
-	o.enter(relaying)
-	o.revoked.Store(true)
-	o.handoff.next, o.handoff.successor = next, claim
-	gift := &clusterpb.Gift{Demands: map[uint32]uint32{}}
-	for id, d := range o.demands {
-		gift.Demands[id] = d.layers
-	}
-	parts := make([]*clusterpb.Gift, len(o.lanes))
-	o.round(func(_ int, l *lane) { l.cut = true }, func() {
-		o.round(func(i int, l *lane) { parts[i] = l.media.Surrender(l.now()) }, func() {
-			for i, part := range parts {
-				if i == 0 {
-					gift.Seats = part.Seats
-				}
-				gift.Members, gift.Layers = append(gift.Members, part.Members...), append(gift.Layers, part.Layers...)
-			}
-			next.Send(gift)
-			o.eachLane(func(l *lane) { l.toNext.conn = next })
-			o.detachAll()
-		})
-	})
-}
-
-// inherit starts the room from a gift, unless it has come too late.
-func (o *owner) inherit(gift *clusterpb.Gift, previous conn) {
-	if o.phase != starting {
-		previous.Close()
-		return
-	}
-	h, now := &o.handoff, o.clock()
-	h.seamless, h.previous, h.unmoved, h.relayed = true, previous, map[uint32]bool{}, now
-	for _, member := range gift.Members {
-		if p := o.people[member.Participant]; p != nil && p.keyed && member.Live {
-			h.unmoved[p.id] = true
-		}
-	}
-	for _, l := range o.lanes {
-		l.toPrevious.conn = previous
-		l.media.Inherit(gift, now)
-	}
-	for id, layers := range gift.Demands {
-		if d := o.demands[id]; d != nil {
-			d.inherit(layers, now)
-		}
-	}
-	o.begin()
 }
 
 // noGift has the room claimed again, as after a crash.
@@ -185,27 +133,39 @@ func (o *owner) nextGone(next conn) {
 	}
 }
 
-// fromPrevious takes what clients sent to the old owner's address.
-func (o *owner) fromPrevious(m *clusterpb.Relay) {
-	o.handoff.relayed = o.clock()
-	o.distribute(m, func(p *peer, datagram []byte) {
-		if len(datagram) == 0 {
-			p.endCrossing()
-		} else if !p.lane.toPrevious.stale {
-			p.receiveMedia(datagram)
-		}
-	})
+func (o *owner) fromPrevious(previous conn, m *clusterpb.Handoff) {
+	switch kind := m.Kind.(type) {
+	case *clusterpb.Handoff_Preview:
+		o.takePreview(previous, kind.Preview)
+	case *clusterpb.Handoff_Gift:
+		o.inherit(previous, kind.Gift)
+	case *clusterpb.Handoff_Relay: // What clients sent to the old owner's address.
+		o.distribute(kind.Relay, func(p *peer, datagram []byte) {
+			if len(datagram) == 0 {
+				p.endCrossing()
+			} else if !p.lane.toPrevious.stale {
+				p.receiveMedia(datagram)
+			}
+		})
+	}
+	o.handoff.heard = o.clock()
 }
 
-// fromNext takes what the successor sends to clients that have not moved.
-func (o *owner) fromNext(m *clusterpb.Relay) {
-	o.distribute(m, func(p *peer, datagram []byte) {
-		if len(datagram) == 0 {
-			p.lane.toNext.add(p.id, nil) // See crossing.
-		} else if !p.lane.toNext.stale {
-			p.sendCopy(datagram)
-		}
-	})
+func (o *owner) fromNext(next conn, m *clusterpb.Handoff) {
+	switch h := &o.handoff; {
+	case next != h.next:
+	case m.GetReady() && h.waiting:
+		h.waiting = false
+		o.preview()
+	case m.GetRelay() != nil: // What the successor sends to clients that have not moved.
+		o.distribute(m.GetRelay(), func(p *peer, datagram []byte) {
+			if len(datagram) == 0 {
+				p.lane.toNext.add(p.id, nil) // See crossing.
+			} else if !p.lane.toNext.stale {
+				p.sendCopy(datagram)
+			}
+		})
+	}
 }
 
 func (o *owner) distribute(m *clusterpb.Relay, handle func(*peer, []byte)) {

@@ -60,10 +60,10 @@ func delivery(position uint64, event []byte) *clusterpb.FromWorker {
 // deliver puts a committed position's event in the feeds that it belongs in.
 func (o *owner) deliver(position uint64) {
 	r := o.journal.at(position)
-	if r.event == nil {
+	if !r.shown {
 		return
 	}
-	m := delivery(position, r.event)
+	m := delivery(position, r.encoded(position))
 	if r.everybody {
 		o.broadcast(m)
 		return
@@ -84,7 +84,7 @@ func (o *owner) replay(s *session, p *person, position, through uint64) {
 	for position < through {
 		position++
 		if r := o.journal.at(position); r.seenBy(p) {
-			s.send(delivery(position, r.event))
+			s.send(delivery(position, r.encoded(position)))
 		} else if position == through {
 			// It may have been away when a snapshot brought the other feeds up to date.
 			s.send(delivery(position, nil))

@@ -41,9 +41,10 @@ type journal struct {
 // record is a log record, and what feeds show of it once that has been needed.
 type record struct {
 	*logpb.Record
-	decoded   bool
-	everybody bool
-	// Who else sees the event, which is encoded. It is nil for bookkeeping.
+	// shown is unset for bookkeeping. Both are unset until the record has been decoded.
+	decoded, shown bool
+	// Who sees the event: everybody, or else these two.
+	everybody    bool
 	actor, other uint32
 	event        []byte
 }
@@ -58,13 +59,14 @@ type snapshotMark struct {
 	awake    time.Duration
 }
 
-func newJournal(log *logpb.Log, position uint64) *journal {
+func newJournal(log *logpb.Log) *journal {
+	position := log.First + uint64(len(log.Records)) - 1
 	// A room's snapshots keep their own phase of the shard's clock. So rooms that
 	// moved together do not write together, and moving often does not put them off.
 	phase := snapshotInterval * time.Duration(crc32.ChecksumIEEE([]byte(log.Room))%64) / 64
 	claimed := time.Duration(log.GetClaim().GetTimeUs()) * time.Microsecond
 	j := &journal{
-		first: position + 1 - uint64(len(log.Records)), records: make([]record, len(log.Records)),
+		first: log.First, records: make([]record, len(log.Records)),
 		committed: position, sent: position, snapshotted: log.SnapshotPosition,
 		snapshotDue: snapshotInterval - (claimed+phase)%snapshotInterval,
 	}
@@ -112,27 +114,41 @@ func (j *journal) unsent() (position uint64, entries [][]byte) {
 	return position, entries
 }
 
-// at returns a position's record, decoded.
+// at returns a position's record, which knows who sees it.
 func (j *journal) at(position uint64) *record {
 	r := &j.records[position-j.first]
 	if !r.decoded {
-		// History that does not decode was never applied, so there is nothing to show.
-		event, _ := room.EventOf(position, r.Record)
-		r.show(event)
+		j.note(position, r.decode(position))
 	}
 	return r
 }
 
-func (r *record) show(event *signalpb.Event) {
-	r.decoded = true
-	if event != nil {
+// note takes a position's event, which is nil for bookkeeping.
+func (j *journal) note(position uint64, event *signalpb.Event) {
+	r := &j.records[position-j.first]
+	if r.decoded, r.shown = true, event != nil; r.shown {
 		r.everybody, r.other = room.Audience(event)
-		r.actor, r.event = event.Actor, mustMarshal(event)
+		r.actor = event.Actor
 	}
 }
 
+func (r *record) decode(position uint64) *signalpb.Event {
+	// History that does not decode was never applied, so there is nothing to show.
+	event, _ := room.EventOf(position, r.Record)
+	return event
+}
+
+// encoded returns the event of a record that is shown. Of those that an earlier
+// owner wrote, few are ever needed.
+func (r *record) encoded(position uint64) []byte {
+	if r.event == nil {
+		r.event = mustMarshal(r.decode(position))
+	}
+	return r.event
+}
+
 func (r *record) seenBy(p *person) bool {
-	return r.event != nil && (r.everybody || p.id == r.actor || p.id == r.other || p.grants.GetFullFeed())
+	return r.shown && (r.everybody || p.id == r.actor || p.id == r.other || p.grants.GetFullFeed())
 }
 
 // trim notes a snapshot, and forgets the history that nobody can need. Unless
@@ -165,8 +181,9 @@ func (o *owner) propose(entry *logpb.Entry) {
 	o.journal.records = append(o.journal.records, record{Record: &logpb.Record{Entry: mustMarshal(entry)}})
 	if entry.Event != nil {
 		entry.Event.Position = position
+		o.journal.records[position-o.journal.first].event = mustMarshal(entry.Event)
 	}
-	o.journal.records[position-o.journal.first].show(entry.Event)
+	o.journal.note(position, entry.Event)
 	proposed := o.clock()
 	o.after(func() {
 		commitSeconds.Observe((o.clock() - proposed).Seconds())

@@ -12,7 +12,7 @@ func TestMovesDoNotPutSnapshotsOff(t *testing.T) {
 	for _, name := range []string{"a", "b", "c", "d", "e", "f"} {
 		snapshots := 0
 		for claimed := time.Hour; claimed < time.Hour+2*snapshotInterval; claimed += tenure {
-			if newJournal(&logpb.Log{Room: name, Claim: &logpb.Claim{TimeUs: claimed.Microseconds()}}, 0).snapshotDue <= tenure {
+			if newJournal(&logpb.Log{Room: name, Claim: &logpb.Claim{TimeUs: claimed.Microseconds()}}).snapshotDue <= tenure {
 				snapshots++
 			}
 		}

@@ -57,7 +57,7 @@ func (q *relayQueue) add(participant uint32, datagram []byte) {
 
 func (q *relayQueue) flush() {
 	if q.conn != nil && len(q.message.Datagrams) > 0 {
-		q.conn.Send(&q.message)
+		q.conn.Send(&clusterpb.Handoff{Kind: &clusterpb.Handoff_Relay{Relay: &q.message}})
 		q.message.Datagrams = nil
 	}
 }

@@ -20,8 +20,13 @@ func (m *mailbox[T]) post(item T) {
 	m.mu.Lock()
 	m.queued = append(m.queued, item)
 	m.mu.Unlock()
+	signal(m.filled)
+}
+
+// signal fills a channel that has room for one value, unless it is full.
+func signal(c chan<- struct{}) {
 	select {
-	case m.filled <- struct{}{}:
+	case c <- struct{}{}:
 	default:
 	}
 }

@@ -81,7 +81,7 @@ var mutants = []mutant{
 	{"the old owner serves resumes in an outage", "AnOutageBeginsBeforeADrainsSuccessorHearsOfIt", "P7", []string{"worker/sessions.go", "s.resumes && ", "false && "}},
 	{"the old owner relays to clients", "ADrainLosesNoFrameAndNeedsNoKeyframe", "P6", []string{"worker/peer.go", "relay.add(p.id, datagram)", ""}},
 	{"the old owner relays from clients", "ADrainLosesNoFrameAndNeedsNoKeyframe", "P6", []string{"worker/peer.go", "p.lane.toNext.add(p.id, datagram)", ""}},
-	{"a successor gives up on a gift", "AGiftNeverComes", "P6", []string{"worker/drain.go", "age > giftTimeout:", "false:"}},
+	{"a successor gives up on a gift", "AGiftNeverComes", "P6", []string{"worker/drain.go", "now-h.heard > giftTimeout:", "false:"}},
 	{"packets carry their epoch", "EveryWorkerDies", "P3", []string{"media/forward/room.go", "epoch: uint32(epoch)", "epoch: 2"}},
 	{"a stalled worker falls silent", "AZombieThatWakesSendsNothing", "P3", []string{"worker/loop.go", "passed != 0 && now-passed > stallTimeout", "passed < 0"}},
 	{"a stalled old owner drops what was relayed", "AnOldOwnerThatStallsDiscardsWhatWasRelayed", "P3", []string{"worker/loop.go", "= true, lane.cut", "= true, false"}},

@@ -16,8 +16,8 @@ import (
 	"github.com/pion/dtls/v3/pkg/crypto/selfsign"
 
 	"github.com/lanternwork/lantern/internal/credentials"
-	"github.com/lanternwork/lantern/internal/hugepage"
 	"github.com/lanternwork/lantern/internal/link"
+	"github.com/lanternwork/lantern/internal/memory"
 	"github.com/lanternwork/lantern/internal/ops"
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/shards"
@@ -64,12 +64,13 @@ func Run(ctx context.Context, cfg Config) error {
 
 	// Huge pages also shorten a kill: the kernel frees a process's pages before
 	// it closes its sockets, and only then does the store hear of it.
-	hugepage.Prefer(2 << 30)
+	heap := memory.PreferHugePages(2 << 30)
 	w, err := newWorker(cfg.Name, cfg.Credentials)
 	if err != nil {
 		return err
 	}
 	w.webhooks = cfg.Webhooks
+	background.Go(func() { heap.Tend(life, w.takeovers) })
 	if err := w.openLoops(life, cfg, &background); err != nil {
 		return err
 	}
@@ -120,8 +121,9 @@ func newWorker(name string, keys sealer) (*worker, error) {
 	fingerprint, start := sha256.Sum256(certificate.Certificate[0]), time.Now()
 	return &worker{
 		name: name, keys: keys, certificate: certificate, fingerprint: fingerprint[:],
-		door:   newDoor(runtime.GOMAXPROCS(0)),
-		now:    func() time.Duration { return time.Since(start) },
+		door:      newDoor(runtime.GOMAXPROCS(0)),
+		now:       func() time.Duration { return time.Since(start) },
+		takeovers: make(chan struct{}, 1), smallPreview: smallPreview,
 		owners: map[string][]*owner{}, started: map[string]uint64{}, early: map[string][]earlyAttach{},
 	}, nil
 }

@@ -64,6 +64,9 @@ func (w *world) addWorker() {
 	sw.launch = func(o *owner) { sw.actors = append(sw.actors, &simOwner{owner: o}) }
 	sw.door = newDoor(1)
 	sw.fetchGift = sw.askForGift
+	if number%2 == 0 {
+		sw.smallPreview = 0 // As for a room with heavy media.
+	}
 	sw.settle = sw.schedule
 	for port := range uint16(2) {
 		socket := &simSocket{of: sw, address: netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, byte(number)}), 1+port)}
@@ -180,10 +183,10 @@ func (sw *simWorker) askForGift(o *owner, claim *logpb.Claim) {
 		near.latency = 20 * ms
 	}
 	near.closed = func() { o.post(o.previousGone) }
-	listen(near, func(gift *clusterpb.Gift) {
-		o.post(func() { o.inherit(gift, near) })
-		listen(near, func(m *clusterpb.Relay) { o.post(func() { o.fromPrevious(m) }) })
-		w.reach(giftArrived, o.name)
+	listen(near, func(m *clusterpb.Handoff) {
+		if o.post(func() { o.fromPrevious(near, m) }); m.GetGift() != nil {
+			w.reach(giftArrived, o.name)
+		}
 	})
 	listen(far, func(request *clusterpb.GiftRequest) {
 		previous := old.owner(request.Room, request.Claim.Epoch-1)
@@ -191,8 +194,8 @@ func (sw *simWorker) askForGift(o *owner, claim *logpb.Claim) {
 			far.Close()
 			return
 		}
-		previous.post(func() { previous.surrender(far, request.Claim) })
-		listen(far, func(m *clusterpb.Relay) { previous.post(func() { previous.fromNext(m) }) })
+		previous.post(func() { previous.asked(far, request.Claim) })
+		listen(far, func(m *clusterpb.Handoff) { previous.post(func() { previous.fromNext(far, m) }) })
 		far.closed = func() { previous.post(func() { previous.nextGone(far) }) }
 	})
 	near.Send(&clusterpb.GiftRequest{Room: o.name, Claim: claim})

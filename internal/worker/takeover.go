@@ -3,6 +3,7 @@ package worker
 import (
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/media/index"
@@ -22,7 +23,8 @@ func (o *owner) load(log *logpb.Log) error {
 		return errEpochUsed
 	}
 	var err error
-	if o.state, err = room.Load(log); err != nil {
+	o.journal = newJournal(log)
+	if o.state, err = room.Replay(log, o.journal.note); err != nil {
 		return err
 	}
 	if version := o.state.Settings().GetVersion(); version > room.Version {
@@ -31,22 +33,21 @@ func (o *owner) load(log *logpb.Log) error {
 	if err := o.startWebhooks(log); err != nil {
 		return err
 	}
-	o.journal = newJournal(log, o.state.Position())
 	o.handoff.claim = log.Claim
 	o.handoff.cause = causeName(log.Claim.Cause)
 	drained := log.Claim.Cause == logpb.Claim_CAUSE_DRAINED
 
-	for _, member := range o.state.Members() {
-		p := o.addPerson(member.Participant, member.Credentials)
-		o.connect(p, member.Credentials.Transport, member.TransportCounter)
-		if keys := o.openKeys(member); keys != nil {
-			p.keyed = true
-			p.peer.key(member, keys)
-			if !drained {
-				p.peer.member.Begin(member, o.clock())
+	members := o.state.Members()
+	for _, member := range members {
+		o.connect(o.addPerson(member.Participant, member.Credentials), member.Credentials.Transport, member.TransportCounter)
+	}
+	together(o.lanes, func(_ int, l *lane) {
+		for _, member := range members {
+			if p := o.people[member.Participant.Id]; p.peer.lane == l {
+				o.restore(p, member, drained)
 			}
 		}
-	}
+	})
 	for _, track := range o.state.Tracks() {
 		o.addTrack(track)
 	}
@@ -57,11 +58,46 @@ func (o *owner) load(log *logpb.Log) error {
 		d.need(d.layers, o.clock())
 	}
 	if drained {
+		o.handoff.heard = o.clock()
 		o.worker.fetchGift(o, log.Claim)
 	} else {
 		o.begin()
 	}
 	return nil
+}
+
+// restore adds a participant to its lane's forwarder.
+func (o *owner) restore(p *person, member *logpb.Member, drained bool) {
+	keys := o.openKeys(member)
+	if keys == nil {
+		return
+	}
+	p.keyed = true
+	p.peer.key(member, keys)
+	if !drained {
+		p.peer.member.Begin(member, o.clock())
+	}
+}
+
+// together handles items side by side, since a large room's takeover is too much
+// for one core. A panic is passed on to the caller, so that it ends only this room.
+func together[T any](items []T, handle func(int, T)) {
+	var all sync.WaitGroup
+	failures := make([]error, len(items))
+	for i, item := range items {
+		all.Go(func() {
+			defer func() {
+				if cause := recover(); cause != nil {
+					failures[i] = panicked(cause)
+				}
+			}()
+			handle(i, item)
+		})
+	}
+	all.Wait()
+	if err := errors.Join(failures...); err != nil {
+		panic(err)
+	}
 }
 
 // openKeys returns nil for a participant that must make a new handshake.

@@ -8,7 +8,7 @@ import (
 )
 
 func TestHistoryIsKeptFromTheFirstWebhookOwed(t *testing.T) {
-	j := newJournal(&logpb.Log{Records: make([]*logpb.Record, 100)}, 100)
+	j := newJournal(&logpb.Log{First: 1, Records: make([]*logpb.Record, 100)})
 	for i := range uint64(9) {
 		j.trim(10*(i+1), time.Duration(i)*time.Minute, 30)
 	}

@@ -58,6 +58,9 @@ type worker struct {
 	loops       []*loop
 	door        *door
 	webhooks    *webhook.Sender
+	// takeovers has a value if a room has come from another worker since it was last received from.
+	takeovers    chan struct{}
+	smallPreview int
 
 	// now is monotonic. It and the next two are all that an owner knows of the
 	// world, so that tests can run owners in virtual time.
@@ -143,6 +146,9 @@ func (w *worker) assign(assign *clusterpb.Assign) {
 	}
 	for _, older := range w.owners[name] {
 		older.post(func() { older.revoke(claim) })
+	}
+	if claim.GetPrevious() != nil {
+		signal(w.takeovers)
 	}
 	o := newOwner(w, assign)
 	w.started[name] = o.epoch

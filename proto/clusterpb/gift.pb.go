@@ -25,8 +25,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// GiftRequest comes first. The old owner answers it with a Gift, or closes the
-// link. From then on both send Relay messages, until either closes.
+// GiftRequest comes first. From then on both send Handoff messages, until either closes.
 type GiftRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Room  string                 `protobuf:"bytes,1,opt,name=room,proto3" json:"room,omitempty"`
@@ -80,6 +79,168 @@ func (x *GiftRequest) GetClaim() *logpb.Claim {
 	return nil
 }
 
+type Handoff struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Kind:
+	//
+	//	*Handoff_Preview
+	//	*Handoff_Ready
+	//	*Handoff_Gift
+	//	*Handoff_Relay
+	Kind          isHandoff_Kind `protobuf_oneof:"kind"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Handoff) Reset() {
+	*x = Handoff{}
+	mi := &file_clusterpb_gift_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Handoff) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Handoff) ProtoMessage() {}
+
+func (x *Handoff) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_gift_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Handoff.ProtoReflect.Descriptor instead.
+func (*Handoff) Descriptor() ([]byte, []int) {
+	return file_clusterpb_gift_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Handoff) GetKind() isHandoff_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return nil
+}
+
+func (x *Handoff) GetPreview() *Parts {
+	if x != nil {
+		if x, ok := x.Kind.(*Handoff_Preview); ok {
+			return x.Preview
+		}
+	}
+	return nil
+}
+
+func (x *Handoff) GetReady() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*Handoff_Ready); ok {
+			return x.Ready
+		}
+	}
+	return false
+}
+
+func (x *Handoff) GetGift() *Parts {
+	if x != nil {
+		if x, ok := x.Kind.(*Handoff_Gift); ok {
+			return x.Gift
+		}
+	}
+	return nil
+}
+
+func (x *Handoff) GetRelay() *Relay {
+	if x != nil {
+		if x, ok := x.Kind.(*Handoff_Relay); ok {
+			return x.Relay
+		}
+	}
+	return nil
+}
+
+type isHandoff_Kind interface {
+	isHandoff_Kind()
+}
+
+type Handoff_Preview struct {
+	// The old owner's recent packets, sent while it still forwards. It may wait
+	// for the successor's ready, and send another.
+	Preview *Parts `protobuf:"bytes,1,opt,name=preview,proto3,oneof"`
+}
+
+type Handoff_Ready struct {
+	Ready bool `protobuf:"varint,2,opt,name=ready,proto3,oneof"`
+}
+
+type Handoff_Gift struct {
+	// The old owner has stopped for good. After this, both send only relay.
+	Gift *Parts `protobuf:"bytes,3,opt,name=gift,proto3,oneof"`
+}
+
+type Handoff_Relay struct {
+	Relay *Relay `protobuf:"bytes,4,opt,name=relay,proto3,oneof"`
+}
+
+func (*Handoff_Preview) isHandoff_Kind() {}
+
+func (*Handoff_Ready) isHandoff_Kind() {}
+
+func (*Handoff_Gift) isHandoff_Kind() {}
+
+func (*Handoff_Relay) isHandoff_Kind() {}
+
+// Parts add up to one Gift. Each is encoded apart, so that a large room's cores can share the work.
+type Parts struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Encoded       [][]byte               `protobuf:"bytes,1,rep,name=encoded,proto3" json:"encoded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Parts) Reset() {
+	*x = Parts{}
+	mi := &file_clusterpb_gift_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Parts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Parts) ProtoMessage() {}
+
+func (x *Parts) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_gift_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Parts.ProtoReflect.Descriptor instead.
+func (*Parts) Descriptor() ([]byte, []int) {
+	return file_clusterpb_gift_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Parts) GetEncoded() [][]byte {
+	if x != nil {
+		return x.Encoded
+	}
+	return nil
+}
+
 // Relay carries datagrams for clients that still use the old owner's address.
 type Relay struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -90,7 +251,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_clusterpb_gift_proto_msgTypes[1]
+	mi := &file_clusterpb_gift_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -102,7 +263,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_gift_proto_msgTypes[1]
+	mi := &file_clusterpb_gift_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -115,7 +276,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_clusterpb_gift_proto_rawDescGZIP(), []int{1}
+	return file_clusterpb_gift_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Relay) GetDatagrams() []*Datagram {
@@ -137,7 +298,7 @@ type Datagram struct {
 
 func (x *Datagram) Reset() {
 	*x = Datagram{}
-	mi := &file_clusterpb_gift_proto_msgTypes[2]
+	mi := &file_clusterpb_gift_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -149,7 +310,7 @@ func (x *Datagram) String() string {
 func (*Datagram) ProtoMessage() {}
 
 func (x *Datagram) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_gift_proto_msgTypes[2]
+	mi := &file_clusterpb_gift_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -162,7 +323,7 @@ func (x *Datagram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Datagram.ProtoReflect.Descriptor instead.
 func (*Datagram) Descriptor() ([]byte, []int) {
-	return file_clusterpb_gift_proto_rawDescGZIP(), []int{2}
+	return file_clusterpb_gift_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Datagram) GetParticipant() uint32 {
@@ -180,7 +341,7 @@ func (x *Datagram) GetData() []byte {
 }
 
 // Gift is the exact state of a room's streams at the moment that the old owner
-// stopped for good. Times are on the room's clock, in nanoseconds since 1970.
+// stopped for good. A preview has only layers. Times are on the room's clock, in nanoseconds since 1970.
 type Gift struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Members []*MemberGift          `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
@@ -195,7 +356,7 @@ type Gift struct {
 
 func (x *Gift) Reset() {
 	*x = Gift{}
-	mi := &file_clusterpb_gift_proto_msgTypes[3]
+	mi := &file_clusterpb_gift_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -207,7 +368,7 @@ func (x *Gift) String() string {
 func (*Gift) ProtoMessage() {}
 
 func (x *Gift) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_gift_proto_msgTypes[3]
+	mi := &file_clusterpb_gift_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -220,7 +381,7 @@ func (x *Gift) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gift.ProtoReflect.Descriptor instead.
 func (*Gift) Descriptor() ([]byte, []int) {
-	return file_clusterpb_gift_proto_rawDescGZIP(), []int{3}
+	return file_clusterpb_gift_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Gift) GetMembers() []*MemberGift {
@@ -271,7 +432,7 @@ type MemberGift struct {
 
 func (x *MemberGift) Reset() {
 	*x = MemberGift{}
-	mi := &file_clusterpb_gift_proto_msgTypes[4]
+	mi := &file_clusterpb_gift_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -283,7 +444,7 @@ func (x *MemberGift) String() string {
 func (*MemberGift) ProtoMessage() {}
 
 func (x *MemberGift) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_gift_proto_msgTypes[4]
+	mi := &file_clusterpb_gift_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -296,7 +457,7 @@ func (x *MemberGift) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberGift.ProtoReflect.Descriptor instead.
 func (*MemberGift) Descriptor() ([]byte, []int) {
-	return file_clusterpb_gift_proto_rawDescGZIP(), []int{4}
+	return file_clusterpb_gift_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *MemberGift) GetParticipant() uint32 {
@@ -388,7 +549,7 @@ type SlotGift struct {
 
 func (x *SlotGift) Reset() {
 	*x = SlotGift{}
-	mi := &file_clusterpb_gift_proto_msgTypes[5]
+	mi := &file_clusterpb_gift_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -400,7 +561,7 @@ func (x *SlotGift) String() string {
 func (*SlotGift) ProtoMessage() {}
 
 func (x *SlotGift) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_gift_proto_msgTypes[5]
+	mi := &file_clusterpb_gift_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -413,7 +574,7 @@ func (x *SlotGift) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlotGift.ProtoReflect.Descriptor instead.
 func (*SlotGift) Descriptor() ([]byte, []int) {
-	return file_clusterpb_gift_proto_rawDescGZIP(), []int{5}
+	return file_clusterpb_gift_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SlotGift) GetIndexes() *IndexGift {
@@ -521,7 +682,7 @@ type IndexGift struct {
 
 func (x *IndexGift) Reset() {
 	*x = IndexGift{}
-	mi := &file_clusterpb_gift_proto_msgTypes[6]
+	mi := &file_clusterpb_gift_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -533,7 +694,7 @@ func (x *IndexGift) String() string {
 func (*IndexGift) ProtoMessage() {}
 
 func (x *IndexGift) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_gift_proto_msgTypes[6]
+	mi := &file_clusterpb_gift_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -546,7 +707,7 @@ func (x *IndexGift) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexGift.ProtoReflect.Descriptor instead.
 func (*IndexGift) Descriptor() ([]byte, []int) {
-	return file_clusterpb_gift_proto_rawDescGZIP(), []int{6}
+	return file_clusterpb_gift_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *IndexGift) GetSsrc() uint32 {
@@ -581,7 +742,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_clusterpb_gift_proto_msgTypes[7]
+	mi := &file_clusterpb_gift_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -593,7 +754,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_gift_proto_msgTypes[7]
+	mi := &file_clusterpb_gift_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -606,7 +767,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_clusterpb_gift_proto_rawDescGZIP(), []int{7}
+	return file_clusterpb_gift_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Window) GetNext() uint64 {
@@ -643,7 +804,7 @@ type Segment struct {
 
 func (x *Segment) Reset() {
 	*x = Segment{}
-	mi := &file_clusterpb_gift_proto_msgTypes[8]
+	mi := &file_clusterpb_gift_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -655,7 +816,7 @@ func (x *Segment) String() string {
 func (*Segment) ProtoMessage() {}
 
 func (x *Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_gift_proto_msgTypes[8]
+	mi := &file_clusterpb_gift_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -668,7 +829,7 @@ func (x *Segment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segment.ProtoReflect.Descriptor instead.
 func (*Segment) Descriptor() ([]byte, []int) {
-	return file_clusterpb_gift_proto_rawDescGZIP(), []int{8}
+	return file_clusterpb_gift_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Segment) GetTrack() uint32 {
@@ -761,7 +922,7 @@ type InboundGift struct {
 
 func (x *InboundGift) Reset() {
 	*x = InboundGift{}
-	mi := &file_clusterpb_gift_proto_msgTypes[9]
+	mi := &file_clusterpb_gift_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -773,7 +934,7 @@ func (x *InboundGift) String() string {
 func (*InboundGift) ProtoMessage() {}
 
 func (x *InboundGift) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_gift_proto_msgTypes[9]
+	mi := &file_clusterpb_gift_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -786,7 +947,7 @@ func (x *InboundGift) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InboundGift.ProtoReflect.Descriptor instead.
 func (*InboundGift) Descriptor() ([]byte, []int) {
-	return file_clusterpb_gift_proto_rawDescGZIP(), []int{9}
+	return file_clusterpb_gift_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *InboundGift) GetSsrc() uint32 {
@@ -834,16 +995,19 @@ type LayerGift struct {
 	// An RTP timestamp and the time of its capture.
 	AnchorTimestamp uint32 `protobuf:"varint,6,opt,name=anchor_timestamp,json=anchorTimestamp,proto3" json:"anchor_timestamp,omitempty"`
 	AnchorTime      int64  `protobuf:"varint,7,opt,name=anchor_time,json=anchorTime,proto3" json:"anchor_time,omitempty"`
-	// Oldest first.
-	Packets       []*CachedPacket `protobuf:"bytes,8,rep,name=packets,proto3" json:"packets,omitempty"`
-	KeyArrived    int64           `protobuf:"varint,9,opt,name=key_arrived,json=keyArrived,proto3" json:"key_arrived,omitempty"`
+	// Those from the index first on that no preview had, oldest first.
+	Packets    []*CachedPacket `protobuf:"bytes,8,rep,name=packets,proto3" json:"packets,omitempty"`
+	KeyArrived int64           `protobuf:"varint,9,opt,name=key_arrived,json=keyArrived,proto3" json:"key_arrived,omitempty"`
+	First      uint64          `protobuf:"varint,10,opt,name=first,proto3" json:"first,omitempty"`
+	// Packets of another run are of no more use.
+	Run           uint64 `protobuf:"varint,11,opt,name=run,proto3" json:"run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LayerGift) Reset() {
 	*x = LayerGift{}
-	mi := &file_clusterpb_gift_proto_msgTypes[10]
+	mi := &file_clusterpb_gift_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -855,7 +1019,7 @@ func (x *LayerGift) String() string {
 func (*LayerGift) ProtoMessage() {}
 
 func (x *LayerGift) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_gift_proto_msgTypes[10]
+	mi := &file_clusterpb_gift_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -868,7 +1032,7 @@ func (x *LayerGift) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LayerGift.ProtoReflect.Descriptor instead.
 func (*LayerGift) Descriptor() ([]byte, []int) {
-	return file_clusterpb_gift_proto_rawDescGZIP(), []int{10}
+	return file_clusterpb_gift_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LayerGift) GetTrack() uint32 {
@@ -934,6 +1098,20 @@ func (x *LayerGift) GetKeyArrived() int64 {
 	return 0
 }
 
+func (x *LayerGift) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *LayerGift) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
 type CachedPacket struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
@@ -947,7 +1125,7 @@ type CachedPacket struct {
 
 func (x *CachedPacket) Reset() {
 	*x = CachedPacket{}
-	mi := &file_clusterpb_gift_proto_msgTypes[11]
+	mi := &file_clusterpb_gift_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -959,7 +1137,7 @@ func (x *CachedPacket) String() string {
 func (*CachedPacket) ProtoMessage() {}
 
 func (x *CachedPacket) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_gift_proto_msgTypes[11]
+	mi := &file_clusterpb_gift_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -972,7 +1150,7 @@ func (x *CachedPacket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CachedPacket.ProtoReflect.Descriptor instead.
 func (*CachedPacket) Descriptor() ([]byte, []int) {
-	return file_clusterpb_gift_proto_rawDescGZIP(), []int{11}
+	return file_clusterpb_gift_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CachedPacket) GetIndex() uint64 {
@@ -1017,7 +1195,15 @@ const file_clusterpb_gift_proto_rawDesc = "" +
 	"\x14clusterpb/gift.proto\x12\x0flantern.cluster\x1a\x12logpb/record.proto\"K\n" +
 	"\vGiftRequest\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12(\n" +
-	"\x05claim\x18\x02 \x01(\v2\x12.lantern.log.ClaimR\x05claim\"@\n" +
+	"\x05claim\x18\x02 \x01(\v2\x12.lantern.log.ClaimR\x05claim\"\xbb\x01\n" +
+	"\aHandoff\x122\n" +
+	"\apreview\x18\x01 \x01(\v2\x16.lantern.cluster.PartsH\x00R\apreview\x12\x16\n" +
+	"\x05ready\x18\x02 \x01(\bH\x00R\x05ready\x12,\n" +
+	"\x04gift\x18\x03 \x01(\v2\x16.lantern.cluster.PartsH\x00R\x04gift\x12.\n" +
+	"\x05relay\x18\x04 \x01(\v2\x16.lantern.cluster.RelayH\x00R\x05relayB\x06\n" +
+	"\x04kind\"!\n" +
+	"\x05Parts\x12\x18\n" +
+	"\aencoded\x18\x01 \x03(\fR\aencoded\"@\n" +
 	"\x05Relay\x127\n" +
 	"\tdatagrams\x18\x01 \x03(\v2\x19.lantern.cluster.DatagramR\tdatagrams\"@\n" +
 	"\bDatagram\x12 \n" +
@@ -1085,7 +1271,7 @@ const file_clusterpb_gift_proto_rawDesc = "" +
 	"\x03mid\x18\x02 \x01(\tR\x03mid\x12\x10\n" +
 	"\x03rid\x18\x03 \x01(\tR\x03rid\x12\x10\n" +
 	"\x03rtx\x18\x04 \x01(\bR\x03rtx\x12/\n" +
-	"\x06window\x18\x05 \x01(\v2\x17.lantern.cluster.WindowR\x06window\"\x9b\x02\n" +
+	"\x06window\x18\x05 \x01(\v2\x17.lantern.cluster.WindowR\x06window\"\xc3\x02\n" +
 	"\tLayerGift\x12\x14\n" +
 	"\x05track\x18\x01 \x01(\rR\x05track\x12\x14\n" +
 	"\x05layer\x18\x02 \x01(\rR\x05layer\x12\x12\n" +
@@ -1097,7 +1283,10 @@ const file_clusterpb_gift_proto_rawDesc = "" +
 	"anchorTime\x127\n" +
 	"\apackets\x18\b \x03(\v2\x1d.lantern.cluster.CachedPacketR\apackets\x12\x1f\n" +
 	"\vkey_arrived\x18\t \x01(\x03R\n" +
-	"keyArrived\"\x90\x01\n" +
+	"keyArrived\x12\x14\n" +
+	"\x05first\x18\n" +
+	" \x01(\x04R\x05first\x12\x10\n" +
+	"\x03run\x18\v \x01(\x04R\x03run\"\x90\x01\n" +
 	"\fCachedPacket\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\rR\ttimestamp\x12\x1a\n" +
@@ -1117,40 +1306,45 @@ func file_clusterpb_gift_proto_rawDescGZIP() []byte {
 	return file_clusterpb_gift_proto_rawDescData
 }
 
-var file_clusterpb_gift_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_clusterpb_gift_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_clusterpb_gift_proto_goTypes = []any{
 	(*GiftRequest)(nil),  // 0: lantern.cluster.GiftRequest
-	(*Relay)(nil),        // 1: lantern.cluster.Relay
-	(*Datagram)(nil),     // 2: lantern.cluster.Datagram
-	(*Gift)(nil),         // 3: lantern.cluster.Gift
-	(*MemberGift)(nil),   // 4: lantern.cluster.MemberGift
-	(*SlotGift)(nil),     // 5: lantern.cluster.SlotGift
-	(*IndexGift)(nil),    // 6: lantern.cluster.IndexGift
-	(*Window)(nil),       // 7: lantern.cluster.Window
-	(*Segment)(nil),      // 8: lantern.cluster.Segment
-	(*InboundGift)(nil),  // 9: lantern.cluster.InboundGift
-	(*LayerGift)(nil),    // 10: lantern.cluster.LayerGift
-	(*CachedPacket)(nil), // 11: lantern.cluster.CachedPacket
-	nil,                  // 12: lantern.cluster.Gift.DemandsEntry
-	(*logpb.Claim)(nil),  // 13: lantern.log.Claim
+	(*Handoff)(nil),      // 1: lantern.cluster.Handoff
+	(*Parts)(nil),        // 2: lantern.cluster.Parts
+	(*Relay)(nil),        // 3: lantern.cluster.Relay
+	(*Datagram)(nil),     // 4: lantern.cluster.Datagram
+	(*Gift)(nil),         // 5: lantern.cluster.Gift
+	(*MemberGift)(nil),   // 6: lantern.cluster.MemberGift
+	(*SlotGift)(nil),     // 7: lantern.cluster.SlotGift
+	(*IndexGift)(nil),    // 8: lantern.cluster.IndexGift
+	(*Window)(nil),       // 9: lantern.cluster.Window
+	(*Segment)(nil),      // 10: lantern.cluster.Segment
+	(*InboundGift)(nil),  // 11: lantern.cluster.InboundGift
+	(*LayerGift)(nil),    // 12: lantern.cluster.LayerGift
+	(*CachedPacket)(nil), // 13: lantern.cluster.CachedPacket
+	nil,                  // 14: lantern.cluster.Gift.DemandsEntry
+	(*logpb.Claim)(nil),  // 15: lantern.log.Claim
 }
 var file_clusterpb_gift_proto_depIdxs = []int32{
-	13, // 0: lantern.cluster.GiftRequest.claim:type_name -> lantern.log.Claim
-	2,  // 1: lantern.cluster.Relay.datagrams:type_name -> lantern.cluster.Datagram
-	4,  // 2: lantern.cluster.Gift.members:type_name -> lantern.cluster.MemberGift
-	10, // 3: lantern.cluster.Gift.layers:type_name -> lantern.cluster.LayerGift
-	12, // 4: lantern.cluster.Gift.demands:type_name -> lantern.cluster.Gift.DemandsEntry
-	5,  // 5: lantern.cluster.MemberGift.slots:type_name -> lantern.cluster.SlotGift
-	9,  // 6: lantern.cluster.MemberGift.inbound:type_name -> lantern.cluster.InboundGift
-	6,  // 7: lantern.cluster.SlotGift.indexes:type_name -> lantern.cluster.IndexGift
-	8,  // 8: lantern.cluster.SlotGift.segments:type_name -> lantern.cluster.Segment
-	7,  // 9: lantern.cluster.InboundGift.window:type_name -> lantern.cluster.Window
-	11, // 10: lantern.cluster.LayerGift.packets:type_name -> lantern.cluster.CachedPacket
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	15, // 0: lantern.cluster.GiftRequest.claim:type_name -> lantern.log.Claim
+	2,  // 1: lantern.cluster.Handoff.preview:type_name -> lantern.cluster.Parts
+	2,  // 2: lantern.cluster.Handoff.gift:type_name -> lantern.cluster.Parts
+	3,  // 3: lantern.cluster.Handoff.relay:type_name -> lantern.cluster.Relay
+	4,  // 4: lantern.cluster.Relay.datagrams:type_name -> lantern.cluster.Datagram
+	6,  // 5: lantern.cluster.Gift.members:type_name -> lantern.cluster.MemberGift
+	12, // 6: lantern.cluster.Gift.layers:type_name -> lantern.cluster.LayerGift
+	14, // 7: lantern.cluster.Gift.demands:type_name -> lantern.cluster.Gift.DemandsEntry
+	7,  // 8: lantern.cluster.MemberGift.slots:type_name -> lantern.cluster.SlotGift
+	11, // 9: lantern.cluster.MemberGift.inbound:type_name -> lantern.cluster.InboundGift
+	8,  // 10: lantern.cluster.SlotGift.indexes:type_name -> lantern.cluster.IndexGift
+	10, // 11: lantern.cluster.SlotGift.segments:type_name -> lantern.cluster.Segment
+	9,  // 12: lantern.cluster.InboundGift.window:type_name -> lantern.cluster.Window
+	13, // 13: lantern.cluster.LayerGift.packets:type_name -> lantern.cluster.CachedPacket
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_gift_proto_init() }
@@ -1158,13 +1352,19 @@ func file_clusterpb_gift_proto_init() {
 	if File_clusterpb_gift_proto != nil {
 		return
 	}
+	file_clusterpb_gift_proto_msgTypes[1].OneofWrappers = []any{
+		(*Handoff_Preview)(nil),
+		(*Handoff_Ready)(nil),
+		(*Handoff_Gift)(nil),
+		(*Handoff_Relay)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_gift_proto_rawDesc), len(file_clusterpb_gift_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -10,22 +10,51 @@ import (
 
 const giftHistory = 300 * time.Millisecond
 
+// Preview returns the local publishers' recent packets that it has not returned
+// before. They are most of a gift's bytes, and so cross while media still flows.
+// The payloads are only lent.
+func (r *Room) Preview(now time.Duration) *clusterpb.Gift {
+	gift := &clusterpb.Gift{}
+	for _, m := range r.members {
+		for _, t := range m.tracks {
+			for _, l := range t.layers {
+				if l.next != 0 {
+					gift.Layers = append(gift.Layers, l.give(now))
+				}
+			}
+		}
+	}
+	return gift
+}
+
+// TakePreview caches the packets of a preview, or of a gift.
+func (r *Room) TakePreview(gift *clusterpb.Gift, now time.Duration) {
+	for _, from := range gift.Layers {
+		l := r.layerOf(from.Track, from.Layer)
+		if l == nil {
+			continue
+		}
+		if l.run != from.Run {
+			l.restart(from.Run)
+		}
+		for _, p := range from.Packets {
+			l.keep(&Packet{
+				Track: from.Track, Layer: l.number, Run: l.run, Index: p.Index,
+				Timestamp: p.Timestamp, Captured: time.Duration(p.Captured), Marker: p.Marker, Payload: p.Payload,
+			}, now)
+		}
+	}
+}
+
 // Surrender returns the exact state of the Room's streams, for the successor
 // in a drain. The Room can send nothing afterwards. Every Room of the room
 // must have stopped receiving, and been given what the others shared.
 func (r *Room) Surrender(now time.Duration) *clusterpb.Gift {
 	r.Flush(now)
-	seated := r.speakers.Seated()
-	gift := &clusterpb.Gift{Seats: seated[:]}
+	gift, seated := r.Preview(now), r.speakers.Seated()
+	gift.Seats = seated[:]
 	for _, m := range r.members {
-		gift.Members = append(gift.Members, m.surrender())
-		for _, t := range m.tracks {
-			for _, l := range t.layers {
-				if l.next != 0 {
-					gift.Layers = append(gift.Layers, l.surrender(now))
-				}
-			}
-		}
+		gift.Members = append(gift.Members, m.surrender(now))
 	}
 	return gift
 }
@@ -48,9 +77,14 @@ func (r *Room) Inherit(gift *clusterpb.Gift, now time.Duration) {
 			delete(given, m.id)
 		}
 	}
+	r.TakePreview(gift, now)
+	layers := map[*layer]*clusterpb.LayerGift{}
 	for _, from := range gift.Layers {
-		if l := r.layerOf(from.Track, from.Layer); l != nil {
-			l.inherit(from, now)
+		layers[r.layerOf(from.Track, from.Layer)] = from
+	}
+	for _, t := range r.tracks {
+		for _, l := range t.layers {
+			l.inherit(layers[l], now)
 		}
 	}
 	for _, m := range r.members {
@@ -67,7 +101,7 @@ func (r *Room) layerOf(track, number uint32) *layer {
 	return nil
 }
 
-func (m *Member) surrender() *clusterpb.MemberGift {
+func (m *Member) surrender(now time.Duration) *clusterpb.MemberGift {
 	if m.live {
 		m.sendFeedback()
 	}
@@ -77,7 +111,7 @@ func (m *Member) surrender() *clusterpb.MemberGift {
 		LossyUntil: int64(m.downlink.lossiness.until),
 	}
 	for i := range m.slots {
-		gift.Slots = append(gift.Slots, m.slots[i].surrender())
+		gift.Slots = append(gift.Slots, m.slots[i].surrender(now))
 	}
 	for _, in := range m.inbound {
 		if window := in.indexes.Export(); window != nil {
@@ -121,15 +155,15 @@ func (m *Member) inherit(gift *clusterpb.MemberGift, now time.Duration) {
 	}
 }
 
-func (s *slot) surrender() *clusterpb.SlotGift {
+func (s *slot) surrender(now time.Duration) *clusterpb.SlotGift {
 	gift := &clusterpb.SlotGift{
 		Indexes: s.indexes.Surrender(), Open: s.playing() != nil, Seen: s.seen,
 		Picture: uint32(s.picture), BasePicture: uint32(s.base), Packets: s.packets, Octets: s.octets,
 		Skipped: uint32(s.skipped), SkippedTimestamp: s.skippedStamp,
 		Timestamp: s.timestamp, Stamped: int64(s.stamped), Stuck: s.stuck,
 	}
-	for _, g := range s.segments {
-		if g.current() {
+	for i, g := range s.segments {
+		if g.current() && (i == len(s.segments)-1 || !g.layer.stale(g.end-1, now)) {
 			gift.Segments = append(gift.Segments, &clusterpb.Segment{
 				Track: g.layer.track.info.Id, Layer: uint32(g.layer.number), In: g.in, End: g.end, Out: g.out,
 				TimestampOffset: g.offset, Origin: g.origin, Lag: g.lag,
@@ -163,22 +197,32 @@ func (s *slot) inherit(gift *clusterpb.SlotGift) {
 	s.open = gift.Open && len(s.segments) > 0
 }
 
-func (l *layer) surrender(now time.Duration) *clusterpb.LayerGift {
-	gift := &clusterpb.LayerGift{
-		Track: l.track.info.Id, Layer: uint32(l.number), Ssrc: l.in.ssrc, Next: l.next, Heard: int64(l.heard),
-		AnchorTimestamp: l.clock.timestamp, AnchorTime: int64(l.clock.at), KeyArrived: int64(l.keyArrived),
+// stale reports that a packet is too old to be asked for again.
+func (l *layer) stale(index uint64, now time.Duration) bool {
+	if len(l.cache) == 0 {
+		return false
 	}
-	// The gift's size is part of the gap, so it holds only what may be needed: the
-	// packets that may still be asked for again, and a keyframe to start from.
-	from := l.next - 1
-	for p := l.at(from); l.next-from < uint64(len(l.cache)) && (p == nil || now-p.Captured < giftHistory); p = l.at(from) {
-		from--
+	p := &l.cache[index&uint64(len(l.cache)-1)]
+	return p.Index > index || p.Index == index && now-p.Captured >= giftHistory
+}
+
+// give holds only what may be needed: the packets that may still be asked for
+// again, and a keyframe to start from.
+func (l *layer) give(now time.Duration) *clusterpb.LayerGift {
+	first := l.next - 1
+	for l.next-first < uint64(len(l.cache)) && !l.stale(first, now) {
+		first--
 	}
 	if l.keyframe(false, now) != nil {
-		from = min(from, l.key)
+		first = min(first, l.key)
 	}
-	for i := from; i < l.next; i++ {
-		if p := l.at(i); p != nil {
+	gift := &clusterpb.LayerGift{
+		Track: l.track.info.Id, Layer: uint32(l.number), Ssrc: l.in.ssrc, Run: l.run, First: first, Next: l.next,
+		Heard: int64(l.heard), AnchorTimestamp: l.clock.timestamp, AnchorTime: int64(l.clock.at), KeyArrived: int64(l.keyArrived),
+	}
+	for i := first; i < l.next; i++ {
+		if p := l.at(i); p != nil && !p.given {
+			p.given = true
 			gift.Packets = append(gift.Packets, &clusterpb.CachedPacket{
 				Index: i, Timestamp: p.Timestamp, Captured: int64(p.Captured), Marker: p.Marker, Payload: p.Payload,
 			})
@@ -187,25 +231,28 @@ func (l *layer) surrender(now time.Duration) *clusterpb.LayerGift {
 	return gift
 }
 
+// inherit goes on with the run whose packets are in the cache. gift is nil if
+// that run ended after a preview, or never began.
 func (l *layer) inherit(gift *clusterpb.LayerGift, now time.Duration) {
 	t := l.track
-	if t.publisher != nil {
-		// Under other keys than the old owner knew, the run cannot go on.
-		if l.in = t.publisher.inboundOf(gift.Ssrc); l.in == nil || !l.in.indexes.Locked() {
-			return
-		}
-		l.clock, l.first = clock{gift.AnchorTimestamp, time.Duration(gift.AnchorTime)}, gift.Next
+	if gift != nil && t.publisher != nil {
+		l.in = t.publisher.inboundOf(gift.Ssrc)
 	}
-	for _, p := range gift.Packets {
-		l.keep(&Packet{
-			Track: t.info.Id, Layer: l.number, Run: l.run, Index: p.Index,
-			Timestamp: p.Timestamp, Captured: time.Duration(p.Captured), Marker: p.Marker, Payload: p.Payload,
-		}, now)
-		if t.publisher != nil {
-			l.first = min(l.first, p.Index)
-			l.losses.Observe(p.Index, now)
-		}
+	// Under other keys than the old owner knew, the run cannot go on either.
+	if gift == nil || t.publisher != nil && (l.in == nil || !l.in.indexes.Locked()) {
+		l.restart(l.run + 1)
+		return
 	}
 	l.next, l.heard, l.keyArrived = gift.Next, time.Duration(gift.Heard), time.Duration(gift.KeyArrived)
 	t.heard = max(t.heard, l.heard)
+	if t.publisher == nil {
+		return
+	}
+	l.clock, l.first = clock{gift.AnchorTimestamp, time.Duration(gift.AnchorTime)}, gift.Next
+	for i := gift.First; i < gift.Next; i++ {
+		if l.at(i) != nil {
+			l.first = min(l.first, i)
+			l.losses.Observe(i, now)
+		}
+	}
 }

@@ -99,7 +99,7 @@ func (r *Room) Add(logged *logpb.Member, keys *index.Keys, path Path, now time.D
 	for _, in := range progress.Inbound {
 		m.inbound = append(m.inbound, resumeInbound(in, now))
 	}
-	m.own(r.tracksOf(m.id)...)
+	m.own(r.tracksOf[m.id]...)
 	for _, sub := range logged.Subscriptions {
 		m.Subscribe(sub)
 	}

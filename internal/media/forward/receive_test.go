@@ -82,7 +82,7 @@ func newBench(t testing.TB) *bench {
 }
 
 func (b *bench) handOff(cause logpb.Claim_Cause) {
-	if err := b.state.Apply(&logpb.Record{Claim: &logpb.Claim{Cause: cause}}); err != nil {
+	if _, err := b.state.Apply(&logpb.Record{Claim: &logpb.Claim{Cause: cause}}); err != nil {
 		b.Fatal(err)
 	}
 	old := b.room

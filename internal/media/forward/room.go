@@ -9,7 +9,6 @@
 package forward
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -33,6 +32,8 @@ type Room struct {
 	// due is no later than any member's.
 	due    time.Duration
 	tracks map[uint32]*track
+	// tracksOf has each participant's tracks, in the order that they were published.
+	tracksOf map[uint32][]*track
 	// dirty are the video tracks with news for their slots, and waiting are
 	// those with a slot that needs a keyframe.
 	dirty, waiting []*track
@@ -72,7 +73,7 @@ type Counts struct {
 func NewRoom(host Host, settings *logpb.Settings, epoch uint64, now time.Duration) *Room {
 	return &Room{
 		host: host, scratch: &Scratch{}, settings: settings, epoch: uint32(epoch), started: now,
-		tracks: map[uint32]*track{},
+		tracks: map[uint32]*track{}, tracksOf: map[uint32][]*track{},
 	}
 }
 
@@ -86,7 +87,7 @@ func (r *Room) Publish(info *signalpb.Track) {
 		return
 	}
 	t := newTrack(r, info)
-	r.tracks[info.Id] = t
+	r.tracks[info.Id], r.tracksOf[info.Participant] = t, append(r.tracksOf[info.Participant], t)
 	for _, m := range r.members {
 		if m.id == info.Participant {
 			m.own(t)
@@ -102,6 +103,10 @@ func (r *Room) Unpublish(id uint32) {
 	}
 	r.Mute(id, true)
 	delete(r.tracks, id)
+	who := t.info.Participant
+	if r.tracksOf[who] = without(r.tracksOf[who], t); len(r.tracksOf[who]) == 0 {
+		delete(r.tracksOf, who)
+	}
 	for len(t.watchers) > 0 {
 		t.watchers[len(t.watchers)-1].watch(nil, 0)
 	}
@@ -112,20 +117,9 @@ func (r *Room) Unpublish(id uint32) {
 
 // UnpublishAll removes a participant's tracks.
 func (r *Room) UnpublishAll(participant uint32) {
-	for _, t := range r.tracksOf(participant) {
+	for _, t := range slices.Clone(r.tracksOf[participant]) {
 		r.Unpublish(t.info.Id)
 	}
-}
-
-// tracksOf keeps to one order, so that equal inputs give equal outputs.
-func (r *Room) tracksOf(participant uint32) (tracks []*track) {
-	for _, t := range r.tracks {
-		if t.info.Participant == participant {
-			tracks = append(tracks, t)
-		}
-	}
-	slices.SortFunc(tracks, func(a, b *track) int { return cmp.Compare(a.info.Id, b.info.Id) })
-	return tracks
 }
 
 // Mute stops or restarts a track, whatever its publisher goes on sending.

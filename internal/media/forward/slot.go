@@ -1,6 +1,7 @@
 package forward
 
 import (
+	"math"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/media/codec"
@@ -110,17 +111,25 @@ func (s *slot) pump(now time.Duration) {
 	}
 	if want := t.choose(min(s.want, s.cap.spatial), current, now); want != current || s.stuck {
 		if l, key := s.entry(want, current, now); key != nil && m.live {
+			// After a drain's cut or a long pass, frames from before the keyframe may wait.
+			if current != nil && l != current && !m.tight() {
+				s.catchUp(current, key.Captured-shortestFrame, now)
+			}
 			s.begin(l, key, now)
 			s.keyIndex, s.keyAt, s.stuck = key.Index, now, false
 			current = l
 		}
 	}
-	if current == nil {
-		return
+	if current != nil {
+		s.catchUp(current, math.MaxInt64, now)
 	}
-	for i := s.seen; s.open && i < current.next; i++ {
-		if p := current.at(i); p != nil {
-			if s.hold(p, now) {
+}
+
+// catchUp sends what the open segment's layer captured before a time.
+func (s *slot) catchUp(l *layer, before, now time.Duration) {
+	for i := s.seen; s.open && i < l.next; i++ {
+		if p := l.at(i); p != nil {
+			if p.Captured >= before || s.hold(p, now) {
 				return
 			}
 			s.advance(p, now)

@@ -36,6 +36,8 @@ type Packet struct {
 	Payload []byte
 
 	info codec.Info
+	// given says that a drain's successor has been sent it.
+	given bool
 }
 
 type track struct {

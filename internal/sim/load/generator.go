@@ -15,7 +15,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/lanternwork/lantern/internal/hugepage"
+	"github.com/lanternwork/lantern/internal/memory"
 	"github.com/lanternwork/lantern/internal/sim/check"
 	"github.com/lanternwork/lantern/internal/sim/load/poll"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -95,7 +95,7 @@ func (g *generator) Start(job Job, _ *struct{}) error {
 			initial, largest = append(initial, r), max(largest, plan.Size)
 		}
 	}
-	hugepage.Prefer(people * heapPerPerson)
+	memory.PreferHugePages(people * heapPerPerson)
 	debug.SetGCPercent(gcPercent)
 	for range min((packets+dormant)/packetsPerLoop+1, runtime.GOMAXPROCS(0)) {
 		poller, err := poll.New(g.origin)

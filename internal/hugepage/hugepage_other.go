@@ -1,6 +1,0 @@
-//go:build !linux
-
-package hugepage
-
-// Prefer does nothing here.
-func Prefer(int) {}

@@ -1,0 +1,52 @@
+package media_test
+
+import (
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+)
+
+func TestAGiftHoldsOnlyWhatNoPreviewHad(t *testing.T) {
+	c, v := meeting(1, 0, false)
+	c.run(3 * time.Second)
+	old := c.room
+	preview := proto.CloneOf(old.Preview(c.now))
+	c.run(10 * ms)
+	v.down.Loss = 1 // The successor must repair this from what the preview brought.
+	c.run(10 * ms)
+	second := proto.CloneOf(old.Preview(c.now))
+	c.run(40 * ms)
+	third := proto.CloneOf(old.Preview(c.now))
+	v.down.Loss = 0
+	gift := old.Surrender(c.now)
+	if size := proto.Size(gift); size > proto.Size(preview)/20 {
+		t.Errorf("a gift of %d bytes after a preview of %d", size, proto.Size(preview))
+	}
+	c.succeed(true)
+	c.room.TakePreview(preview, c.now)
+	c.room.TakePreview(second, c.now)
+	c.room.TakePreview(third, c.now)
+	c.room.Inherit(gift, c.now)
+	c.run(2 * time.Second)
+	if _, usable, _ := v.summary(); usable < 3*60 || c.keyframesSent() > 0 {
+		t.Errorf("%d usable frames of 180, and %d keyframes", usable, c.keyframesSent())
+	}
+}
+
+func TestALayerSwitchInABacklogSkipsNoFrame(t *testing.T) {
+	c, v := meeting(1, 0, false)
+	c.run(3 * time.Second)
+	c.run(3 * time.Second)
+	_, want, _ := v.summary()
+	v.down.Jitter = 0 // Or the keyframe overtakes them.
+	sub := v.logged.Subscriptions[0]
+	sub.Layer = 0
+	v.member.Subscribe(sub)
+	// The request for a keyframe goes out, and the answer comes with three older frames.
+	c.stall = [2]time.Duration{c.now + 15*ms, c.now + 145*ms}
+	c.run(3 * time.Second)
+	if layers, usable, _ := v.summary(); layers[0] != 0 || usable < want {
+		t.Errorf("layers %v and %d usable frames, want layer 0 first and %d", layers, usable, want)
+	}
+}

@@ -1,0 +1,89 @@
+// Package memory tunes the Go heap for processes that must not stall.
+package memory
+
+import (
+	"context"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+)
+
+const (
+	hugePage = 2 << 20
+	// reserve is what some 2,000 people need in the first moments of a takeover.
+	reserve     = 64 << 20
+	refillEvery = 100 * time.Millisecond
+	// Filling a page keeps the runtime from mapping memory, so it is done with pauses.
+	fillPause = 5 * time.Millisecond
+	// While the runtime gives memory back, a refill would only undo that.
+	settleTime = 5 * time.Second
+
+	// A burst is over when it has been quiet for burstQuiet, or after burstLimit.
+	burstQuiet, burstLimit = 700 * time.Millisecond, 3 * time.Second
+)
+
+// Heap is the address space into which the Go heap will grow. It is held as
+// numbers, since a pointer would keep whatever comes to lie there alive.
+type Heap struct{ start, size uintptr }
+
+// Tend keeps the heap ready for bursts of allocation until ctx ends. Each value
+// on bursts says that one has begun, or goes on.
+//
+// Between bursts it keeps a reserve beyond the heap's end backed by memory. In a
+// virtual machine the first touch of a huge page can take 5 ms, and every
+// goroutine that allocates then waits for that same page.
+func (h Heap) Tend(ctx context.Context, bursts <-chan struct{}) {
+	var ready, last uintptr
+	var shrank time.Time
+	for wait := time.Duration(0); ; {
+		select {
+		case <-bursts:
+			postponeCollection(ctx, bursts)
+		case <-time.After(wait):
+		case <-ctx.Done():
+			return
+		}
+		end := heapEnd()
+		if end < last {
+			ready, shrank = end, time.Now()
+		}
+		last, wait = end, refillEvery
+		if ready = max(ready, end); ready+hugePage <= min(end+reserve, h.size) && time.Since(shrank) > settleTime {
+			h.fill(ready)
+			ready, wait = ready+hugePage, fillPause
+		}
+	}
+}
+
+// postponeCollection returns when a burst is over. One that doubles the live heap
+// is otherwise sure to start a collection, which frees little and takes every idle core.
+func postponeCollection(ctx context.Context, bursts <-chan struct{}) {
+	usual, limit := debug.SetGCPercent(-1), time.After(burstLimit)
+	for over := false; !over; {
+		select {
+		case <-bursts:
+			continue
+		case <-time.After(burstQuiet):
+		case <-limit:
+		case <-ctx.Done():
+		}
+		over = true
+	}
+	debug.SetGCPercent(usual)
+	// Bursts that never end must not keep the collector off for good.
+	runtime.GC()
+}
+
+// heapEnd returns how much of its address space the heap has in use, in whole pages.
+func heapEnd() (end uintptr) {
+	samples := []metrics.Sample{
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/unused:bytes"},
+		{Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"},
+	}
+	metrics.Read(samples)
+	for _, s := range samples {
+		end += uintptr(s.Value.Uint64())
+	}
+	return end &^ (hugePage - 1)
+}
