@@ -136,9 +136,15 @@ func TestTheJudgeCatchesDoctoredRecords(t *testing.T) {
 	if output, err := exec.Command("go", "build", "-o", o.Lantern, "../cmd/lantern").CombinedOutput(); err != nil {
 		t.Fatal(err, string(output))
 	}
-	truth, err := o.perform(t.Context(), dir)
-	must(t, err)
-	truth.Lags, truth.SlowSyncs = nil, nil
+	// This tests the judge, not the servers. A real gap where one is to be forged would
+	// hide the forgery, so it prefers a record that a stall of the machine has not marked.
+	var truth *record.Record
+	for takes := 0; takes == 0 || takes < 5 && len(judge.Judge(truth).Findings) > 0; takes++ {
+		var err error
+		truth, err = o.perform(t.Context(), t.TempDir())
+		must(t, err)
+		truth.Lags, truth.SlowSyncs = nil, nil
+	}
 	path := filepath.Join(dir, "record")
 	must(t, truth.Save(path))
 	// A busy machine may have left findings in the true record, so a doctoring must add to them.

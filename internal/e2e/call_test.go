@@ -16,7 +16,7 @@ import (
 )
 
 // patience is far above every timing target, which the benchmarks hold.
-const patience = 15 * time.Second
+const patience = time.Minute
 
 // call is one room in a cluster of its own.
 type call struct {

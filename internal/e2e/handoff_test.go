@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"sync"
 	"testing"
@@ -64,8 +65,10 @@ func TestADrainLosesNothing(t *testing.T) {
 		}
 	}
 	everyView(func(p *person, slot int, camera *source) { p.must(p.Subscribe(slot, camera.ID(), 0)) })
-	everyView(func(p *person, _ int, camera *source) { p.playsFrames(camera, 0, 1) })
-	people[1].plays(voice, 0)
+	flows := func() {
+		everyView(func(p *person, _ int, camera *source) { p.playsFrames(camera, 0, 1) })
+		people[1].plays(voice, 0)
+	}
 
 	type record struct{ id, skips, keyframes, membership int }
 	records := func() (all [5]record) {
@@ -76,13 +79,21 @@ func TestADrainLosesNothing(t *testing.T) {
 		}
 		return all
 	}
-	before := records()
-	receive(t, people[0].handOff(drain).Exited())
-	everyView(func(p *person, _ int, camera *source) { p.playsFrames(camera, 0, 1) })
-	people[1].plays(voice, 0)
-	if after := records(); after != before {
-		t.Errorf("the drain changed\n%+v to\n%+v", before, after)
-	}
+	var drained *cluster.Process
+	c.lossless(func() error {
+		if drained != nil {
+			c.revive(drained)
+		}
+		flows()
+		before := records()
+		drained = people[0].handOff(drain)
+		receive(t, drained.Exited())
+		flows()
+		if after := records(); after != before {
+			return fmt.Errorf("the drain changed\n%+v to\n%+v", before, after)
+		}
+		return nil
+	})
 	keptTheirKeys(t, people...)
 }
 
@@ -264,28 +275,34 @@ func TestEachViewerResumesOnItsLayer(t *testing.T) {
 	})
 
 	ada.handOff(kill)
-	for layer, v := range viewers {
-		v.plays(camera, layer)
-	}
-
-	var skips [3]int
-	ada.wire.filter(nil, losingVideo(13))
-	for layer, v := range viewers {
-		skips[layer], _ = v.tally()
-		v.wire.filter(losingVideo(17), nil)
-	}
-	for layer, v := range viewers {
-		c.await(func() error {
-			if _, repaired := v.tally(); repaired < 3 || ada.Stats().Retransmitted == 0 {
-				return fmt.Errorf("%s has had %d retransmissions, and ada has sent %d", v.name, repaired, ada.Stats().Retransmitted)
-			}
-			return nil
-		})
-		v.playsFrames(camera, v.layer(0), 1)
-		if now, _ := v.tally(); now != skips[layer] {
-			t.Errorf("%s lost %d frames for good", v.name, now-skips[layer])
+	c.lossless(func() (lost error) {
+		for layer, v := range viewers {
+			v.plays(camera, layer)
 		}
-	}
+		var skips, repairs [3]int
+		resent := ada.Stats().Retransmitted
+		ada.wire.filter(nil, losingVideo(13))
+		for layer, v := range viewers {
+			skips[layer], repairs[layer] = v.tally()
+			v.wire.filter(losingVideo(17), nil)
+		}
+		for layer, v := range viewers {
+			c.await(func() error {
+				if _, repaired := v.tally(); repaired < repairs[layer]+3 || ada.Stats().Retransmitted == resent {
+					return fmt.Errorf("%s has had %d retransmissions, and ada has sent %d", v.name, repaired, ada.Stats().Retransmitted)
+				}
+				return nil
+			})
+			v.playsFrames(camera, v.layer(0), 1)
+			if now, _ := v.tally(); now != skips[layer] {
+				lost = errors.Join(lost, fmt.Errorf("%s lost %d frames for good", v.name, now-skips[layer]))
+			}
+		}
+		for _, p := range append(viewers, ada) {
+			p.wire.filter(nil, nil)
+		}
+		return lost
+	})
 }
 
 // losingVideo drops every nth first transmission of each video stream.

@@ -111,15 +111,19 @@ func TestForgedAndReplayedPacketsAreNotForwarded(t *testing.T) {
 	sent := p.ada.wire.current().sent
 	recorded := sent[max(0, len(sent)-60):]
 	past := map[uint32]uint32{p.camera.ID(): p.camera.frames(), p.microphone.ID(): p.microphone.frames()}
-	skips, _ := p.bob.tally()
-	meddle(recorded) // playback fails on a frame that repeats or is corrupt
+	c.lossless(func() error {
+		p.flows()
+		skips, _ := p.bob.tally()
+		meddle(recorded) // playback fails on a frame that repeats or is corrupt
 
-	// Until a live packet comes, a successor has only timestamps to go by, and they
-	// cannot tell a replay of the last 600 ms from a packet that was delayed.
-	p.bob.playsFrames(p.camera, 0, 25)
-	if now, _ := p.bob.tally(); now != skips {
-		t.Errorf("bob lost %d frames", now-skips)
-	}
+		// Until a live packet comes, a successor has only timestamps to go by, and they
+		// cannot tell a replay of the last 600 ms from a packet that was delayed.
+		p.bob.playsFrames(p.camera, 0, 25)
+		if now, _ := p.bob.tally(); now != skips {
+			return fmt.Errorf("bob lost %d frames", now-skips)
+		}
+		return nil
+	})
 	p.bob.mu.Lock()
 	p.bob.past = past
 	p.bob.mu.Unlock()

@@ -56,14 +56,25 @@ func (l *live) enter(room, identity string) *caller {
 	return c
 }
 
-// change makes a request, a retry for the same reason, and returns the event that decides it.
+// change makes a request and returns the event that decides it. It waits out such a stall too.
 func (c *caller) change(change *signalpb.Change) *signalpb.Event {
 	c.t.Helper()
-	c.counter++
-	c.request(&signalpb.Request{Counter: c.counter, Attachment: c.last.GetAttachment(), Change: change, Retry: true})
-	return c.await(func(e *signalpb.Event) bool {
+	decides := func(e *signalpb.Event) bool {
 		return e.GetActor() == c.last.GetParticipant() && e.GetCounter() == c.counter
-	})
+	}
+	for deadline := time.Now().Add(patience); ; time.Sleep(100 * time.Millisecond) {
+		c.counter++
+		c.request(&signalpb.Request{Counter: c.counter, Attachment: c.last.GetAttachment(), Change: change})
+		refusal := c.until(func(m *signalpb.ServerMessage) bool {
+			return m.GetRefusal() != nil || slices.ContainsFunc(c.events, decides)
+		}).GetRefusal()
+		if refusal == nil {
+			return c.await(decides)
+		}
+		if refusal.GetError().GetCode() != signalpb.Error_CODE_UNAVAILABLE || time.Now().After(deadline) {
+			c.t.Fatalf("refused: %v", refusal)
+		}
+	}
 }
 
 // await returns the first event that matches, and forgets those up to it.
