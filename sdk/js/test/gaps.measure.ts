@@ -1,7 +1,8 @@
 // Measures what a person would notice: the longest wait for a new frame on the screen, or for new
 // sound, around a fault. It includes the cluster's noticing the fault. TRIALS sets the number of each.
-import { expect, test } from "vitest";
+import { expect, onTestFinished, test } from "vitest";
 import { unrelatedMs } from "../page/dev.js";
+import { Link } from "./link.js";
 import { Participant, sleep, total } from "./participant.js";
 import type { Shown } from "./probe.js";
 import { useRig } from "./rig.js";
@@ -40,6 +41,14 @@ const cases = [
   { name: "pause", fault: "pause", limit: 2000 },
   { name: "drain", fault: "drain", limit: 200 },
   { name: "kill just after a keyframe", fault: "kill", limit: 2000, afterKeyframe: true },
+  { name: "kill, 80 ms away", fault: "kill", limit: 2000, delayMs: 80 },
+  {
+    name: "kill just after a keyframe, 80 ms away",
+    fault: "kill",
+    limit: 2000,
+    afterKeyframe: true,
+    delayMs: 80,
+  },
 ] as const;
 
 /** Has every viewer subscribe anew, and returns when the publishers have just been asked for a keyframe. */
@@ -65,7 +74,13 @@ async function provokeKeyframes(call: Participant[]): Promise<void> {
 
 test.each(cases)("$name", async ({ name, fault, limit, ...rest }) => {
   const call = await Promise.all(
-    (["chromium", "firefox"] as const).map((e) => Participant.join(rig, e, name)),
+    (["chromium", "firefox"] as const).map(async (engine) => {
+      if (!("delayMs" in rest)) return Participant.join(rig, engine, name);
+      const link = Object.assign(new Link(), { delayMs: rest.delayMs });
+      onTestFinished(() => link.close());
+      const url = await Promise.all(rig.cluster.gateways.map((gateway) => link.toGateway(gateway)));
+      return Participant.join(rig, engine, name, engine, { link, url });
+    }),
   );
   await Promise.all(call.map((each) => each.publish({ width: 640, fps: 30 })));
   await sleep(8000);

@@ -1,5 +1,6 @@
 import { createSocket, type Socket } from "node:dgram";
 import { once } from "node:events";
+import { type AddressInfo, connect, createServer, type Server } from "node:net";
 
 const loopback = "127.0.0.1";
 /** The queue in front of a limited downlink, as in a home router. */
@@ -14,7 +15,7 @@ export class Link {
   /** The share of the downlink's datagrams that are lost. */
   loss = 0;
   uplinkLoss = 0;
-  readonly #sockets: Socket[] = [];
+  readonly #sockets: (Socket | Server)[] = [];
   readonly #ports = new Map<number, number>();
   readonly #queue: { due: number; deliver(): void }[] = [];
   readonly #timer = setInterval(() => this.#drain(), 1);
@@ -37,6 +38,23 @@ export class Link {
     await once(near, "listening");
     this.#ports.set(workerPort, near.address().port);
     return near.address().port;
+  }
+
+  /** Returns the way to a gateway whose messages are as late as the downlink's datagrams. */
+  async toGateway(gateway: string): Promise<string> {
+    const url = new URL(gateway);
+    const port = Number(url.port);
+    const proxy = createServer({ noDelay: true }, (near) => {
+      const far = connect({ port, host: loopback, noDelay: true });
+      far.on("data", (bytes) => setTimeout(() => near.write(bytes), this.delayMs));
+      far.on("close", () => setTimeout(() => near.end(), this.delayMs));
+      for (const side of [near, far]) side.on("error", () => far.destroy());
+      near.pipe(far);
+    }).listen(0, loopback);
+    this.#sockets.push(proxy);
+    await once(proxy, "listening");
+    url.port = String((proxy.address() as AddressInfo).port);
+    return url.href;
   }
 
   close(): void {
