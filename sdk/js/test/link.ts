@@ -15,6 +15,8 @@ export class Link {
   /** The share of the downlink's datagrams that are lost. */
   loss = 0;
   uplinkLoss = 0;
+  /** Picks downlink datagrams to lose. */
+  drops: (datagram: Buffer) => boolean = () => false;
   readonly #sockets: (Socket | Server)[] = [];
   readonly #ports = new Map<number, number>();
   readonly #queue: { due: number; deliver(): void }[] = [];
@@ -30,7 +32,7 @@ export class Link {
       const far =
         mappings.get(browser.port) ??
         this.#open().on("message", (reply) => {
-          this.#enqueue(reply.length, () => near.send(reply, browser.port, browser.address));
+          if (!this.drops(reply)) this.#enqueue(reply.length, () => near.send(reply, browser.port, browser.address));
         });
       mappings.set(browser.port, far);
       if (!this.cut && Math.random() >= this.uplinkLoss) far.send(datagram, workerPort, loopback);
