@@ -13,7 +13,7 @@ JOBS ?= $(shell echo $$(( ($$(nproc 2>/dev/null || sysctl -n hw.ncpu) + 7) / 8 )
 # The packages whose tests start clusters of real processes.
 CLUSTER_TESTS = $(shell go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | awk '/ .*clustertest/ {print $$1}')
 
-.PHONY: audit build test test-libsrtp test-seeds test-mutants fuzz lint lint-sdk check-generated cross compile-tests test-unit test-portable test-cluster test-faults test-sdk test-browser bench bench-recovery bench-cost generate release clean
+.PHONY: audit build test test-libsrtp test-seeds test-mutants fuzz lint lint-sdk check-generated cross compile-tests test-unit test-portable test-cluster test-faults test-sdk test-browser bench bench-recovery bench-browsers bench-cost generate release clean
 
 build:
 	CGO_ENABLED=0 go build -trimpath -buildvcs=auto -o bin/lantern ./cmd/lantern
@@ -98,6 +98,10 @@ bench: bench-recovery bench-cost
 # About 20 minutes.
 bench-recovery: build
 	@$(call play,scenarios/bench/recovery-*.yaml)
+
+# Real browsers among 2,000 simulated people. About 8 minutes.
+bench-browsers:
+	$(MAKE) -C sdk/js measure-loaded
 
 # About 4 minutes.
 bench-cost: build

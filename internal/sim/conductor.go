@@ -58,7 +58,7 @@ func (c *conductor) run(own *share.Share, report *Report) error {
 	for _, m := range c.members {
 		go func() { _, err := call[share.Nothing](c.ctx, m, "Watch", share.Nothing{}); c.blame(m, err) }()
 	}
-	unsettled, err := c.warmUp()
+	unsettled, err := c.warmUp(own)
 	if err != nil {
 		return err
 	}
@@ -88,12 +88,13 @@ func (c *conductor) blame(m *member, err error) {
 // warmUp starts everything and waits for the first participants' media. If some
 // never get it, it says so and lets the run go on: only the checker can tell a
 // slow generator from a broken server.
-func (c *conductor) warmUp() (unsettled string, err error) {
+func (c *conductor) warmUp(own *share.Share) (unsettled string, err error) {
 	size := c.Scenario.Cluster
 	c.tell("starting %d store nodes, %d gateways and %d workers", size.StoreNodes, size.Gateways, size.Workers)
 	if err := c.all("StartServers"); err != nil {
 		return "", err
 	}
+	c.tell("gateways: %s", list(own.Cluster().Gateways()))
 	if err := c.all("StartClients"); err != nil {
 		return "", err
 	}

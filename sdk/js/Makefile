@@ -1,7 +1,7 @@
 BUF ?= buf
 PAGE := ../../internal/web/page
 
-.PHONY: lint test test-browser browsers page generate measure pack
+.PHONY: lint test test-browser browsers page generate measure measure-loaded pack
 
 node_modules: package-lock.json
 	npm ci
@@ -21,7 +21,10 @@ test-browser: node_modules browsers
 
 # Prints the figures of docs/browsers.md, in about twelve minutes. ONLY picks measurements by name.
 measure: node_modules browsers
-	npx vitest run --config test/measure.config.js --testNamePattern "$(ONLY)"
+	npx vitest run --config test/measure.config.js --exclude test/loaded.measure.ts --testNamePattern "$(ONLY)"
+
+measure-loaded: node_modules browsers
+	npx vitest run --config test/measure.config.js test/loaded.measure.ts --testNamePattern "$(ONLY)"
 
 browsers:
 	@{ command -v "$${CHROMIUM:-chromium}" && command -v "$${FIREFOX:-firefox-esr}" && command -v turnserver; } >/dev/null || \

@@ -9,6 +9,10 @@ import { Dev } from "../page/dev.js";
 
 const repository = join(import.meta.dirname, "../../..");
 
+export function build(folder: string, ...packages: string[]): void {
+  execFileSync("go", ["build", "-o", folder, ...packages], { cwd: repository, stdio: "inherit" });
+}
+
 /** What the Go participant has seen so far. */
 export interface GuestReport {
   /** Whole, decodable frames by "NAME camera", and audio frames by "NAME microphone". */
@@ -29,8 +33,7 @@ export class Cluster {
   #logs = "";
 
   async start(env: Record<string, string> = {}): Promise<void> {
-    const packages = ["./cmd/lantern", "./internal/web/testguest"];
-    execFileSync("go", ["build", "-o", this.#folder, ...packages], { cwd: repository, stdio: "inherit" });
+    build(this.#folder, "./cmd/lantern", "./internal/web/testguest");
     const { stdout } = this.#spawn("lantern", ["dev"], env);
     for await (const line of createInterface(stdout)) {
       this.origin ||= /Meeting page +(http:\/\/[^/]+)/.exec(line)?.[1] ?? "";

@@ -32,7 +32,8 @@ export class Link {
       const far =
         mappings.get(browser.port) ??
         this.#open().on("message", (reply) => {
-          if (!this.drops(reply)) this.#enqueue(reply.length, () => near.send(reply, browser.port, browser.address));
+          if (!this.drops(reply))
+            this.#enqueue(reply.length, () => near.send(reply, browser.port, browser.address));
         });
       mappings.set(browser.port, far);
       if (!this.cut && Math.random() >= this.uplinkLoss) far.send(datagram, workerPort, loopback);

@@ -2,13 +2,17 @@ import type { Page } from "puppeteer-core";
 import { expect } from "vitest";
 import type { ConnectOptions } from "../src/index.js";
 import type { Browsers, Engine } from "./browsers.js";
-import type { Cluster } from "./cluster.js";
 import type { Link } from "./link.js";
 import type { Camera, Shown } from "./probe.js";
 
 export const smallCamera: Camera = { width: 480, fps: 15 };
 
 export type Inbound = Required<RTCInboundRtpStreamStats>;
+
+interface Entrance {
+  gateways: string[];
+  dev: { token(room: string, name: string): Promise<string> };
+}
 
 export const sleep = (ms: number) => new Promise((resolve) => setTimeout(resolve, ms));
 
@@ -24,7 +28,7 @@ export class Participant {
   ) {}
 
   static async join(
-    { cluster, browsers }: { cluster: Cluster; browsers: Browsers },
+    { cluster, browsers }: { cluster: Entrance; browsers: Browsers },
     engine: Engine,
     room: string,
     name: string = engine,
