@@ -35,8 +35,6 @@ type Packet struct {
 	PictureID uint16
 	// Payload is the frame's bytes, without the VP8 payload descriptor.
 	Payload []byte
-
-	bookmark uint64
 }
 
 // Frame is one whole encoded frame of a slot.

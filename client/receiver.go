@@ -95,7 +95,7 @@ func (s *source) video() bool { return s.slot >= audioSlots }
 // a slot, r.packet is to be delivered there.
 func (r *receiver) receive(d []byte, now time.Duration) (*slot, bool) {
 	c := r.t.c
-	if len(d) < 20 || d[0]&0x0f < 2 { // the epoch and the track are its two CSRCs
+	if len(d) < 20 || d[0]&0x0f != 2 { // the epoch and the track are its two CSRCs
 		return nil, false
 	}
 	ssrc, epoch := binary.BigEndian.Uint32(d[8:]), c.gate.extend(binary.BigEndian.Uint32(d[12:]))
@@ -142,9 +142,6 @@ func (r *receiver) receive(d []byte, now time.Duration) (*slot, bool) {
 		Origin: Origin{Epoch: epoch, Track: header.CSRC[1], Video: s.video(), Slot: s.slot, SSRC: s.ssrc},
 		Index:  index, Timestamp: header.Timestamp, First: true, Last: true,
 		Retransmitted: in == &s.repair, Payload: payloadOf(plain, header),
-	}
-	if len(header.CSRC) == 4 {
-		r.packet.bookmark = uint64(header.CSRC[2])<<32 | uint64(header.CSRC[3])
 	}
 	var to *slot
 	r.recovered.Recovered = false
@@ -231,6 +228,9 @@ func (r *receiver) unwrapVideo(s source, marker bool, now time.Duration) bool {
 	}
 	if !s.seen.fresh(p.Index) {
 		return false
+	}
+	if s.seen.next != 0 && p.Index > s.seen.next+maxJump {
+		r.requestKeyframe(s.ssrc)
 	}
 	s.seen.add(p.Index)
 	if s.losses.Observe(p.Index, now); s.losses.Missing() > 0 {

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"time"
-
-	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 const (
@@ -54,19 +52,6 @@ func (s *slot) deliver(p *Packet, now time.Duration) {
 	}
 }
 
-// reportLastFrames runs in a turn, without the client's lock.
-func (r *receiver) reportLastFrames(epoch uint64) {
-	c, report := r.t.c, &signalpb.Report{Epoch: epoch, Resuming: true}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for i, s := range r.slots {
-		if a := s.frames; i >= audioSlots && a != nil && a.decoding && len(a.partials) == 0 {
-			report.Frames = append(report.Frames, &signalpb.LastFrame{Slot: uint32(i - audioSlots), Track: a.frame.Track, Bookmark: a.bookmark})
-		}
-	}
-	c.send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Report{Report: report}})
-}
-
 // assembler puts VP8 frames together, and releases each once a decoder could
 // take it: it is a keyframe, or has the picture id after the last one's. With
 // no emit it copies nothing, but still knows when a keyframe is needed.
@@ -82,7 +67,6 @@ type assembler struct {
 	floor       uint64 // the index after the last frame released
 	decoding    bool   // a frame has been released on this SSRC
 	nextPicture uint16
-	bookmark    uint64 // of the last frame released
 
 	waiting time.Duration // since when nothing could be released, or 0
 	broken  bool          // only a keyframe is likely to help
@@ -223,7 +207,6 @@ func (a *assembler) bytesOf(f *partial) []byte {
 
 func (a *assembler) release(head *Packet, last uint64, data []byte, now time.Duration) {
 	a.hand(head, data)
-	a.bookmark = head.bookmark
 	a.floor, a.decoding, a.broken, a.nextPicture = last+1, true, false, (head.PictureID+1)&pictureIDMask
 	a.discard(func(f *partial) bool { return f.head.Index <= last })
 	if a.waiting = 0; len(a.partials) > 0 {

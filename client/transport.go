@@ -160,9 +160,6 @@ func (t *transport) follow(epoch uint64, route *signalpb.Route, seamless bool, n
 			return
 		}
 		t.receiver.gap.begin(epoch, t.ice.quietSince(now), now)
-		if t.ice.ufrag != "" && !seamless {
-			c.callbacks = append(c.callbacks, func() { t.receiver.reportLastFrames(epoch) })
-		}
 		t.ice.restart(epoch, route, seamless, now)
 	}
 	t.ice.epoch = epoch

@@ -65,7 +65,7 @@ func (c *counter) add(at moment, epoch uint64, value uint32, bits int) {
 // receive takes an authentic packet from a worker. placed says that a stock receiver could have opened it.
 func (r *receiver) receive(d *direction, at moment, p packet, index uint64, payload []byte, placed bool) {
 	var owner *tenure
-	if tenures := r.s.room.tenures; len(p.csrcs) >= 8 && len(tenures) > 0 {
+	if tenures := r.s.room.tenures; len(p.csrcs) == 8 && len(tenures) > 0 {
 		owner = r.s.room.tenure(tenures[0].epoch + uint64(be.Uint32(p.csrcs)-uint32(tenures[0].epoch)))
 	}
 	if owner == nil {

@@ -148,28 +148,11 @@ func (o *owner) fromClient(s *session, m *clusterpb.ToWorker) {
 		peer := p.peer
 		peer.lane.do(func() { peer.confirm(kind.Confirm.Ssrcs) })
 	case *clusterpb.ToWorker_Report:
-		if kind.Report.Resuming {
-			o.carryOn(p, kind.Report)
-		} else if kind.Report.Epoch == o.epoch && !p.reported {
+		if kind.Report.Epoch == o.epoch && !p.reported {
 			p.reported = true
 			clientGapSeconds.WithLabelValues(o.handoff.cause).Observe(float64(kind.Report.GapMs) / 1000)
 			o.log.Info("client resumed", "participant", p.id, "identity", p.identity, "cause", o.handoff.cause, "gap_ms", kind.Report.GapMs)
 		}
-	}
-}
-
-func (o *owner) carryOn(p *person, report *signalpb.Report) {
-	peer := p.peer
-	if report.Epoch != o.epoch || !p.keyed {
-		return
-	}
-	peer.lane.do(func() { peer.member.CarryOn(report.Frames, peer.lane.now()) })
-	for _, l := range o.lanes {
-		l.do(func() {
-			for _, last := range report.Frames {
-				l.media.Fetch(last, l.now())
-			}
-		})
 	}
 }
 

@@ -1188,12 +1188,9 @@ func (x *Reach) GetLost() bool {
 
 // Report is the interruption that a client measured across a handoff.
 type Report struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	GapMs uint32                 `protobuf:"varint,2,opt,name=gap_ms,json=gapMs,proto3" json:"gap_ms,omitempty"`
-	// After a crash a client first sends a Report with this set, and no gap.
-	Resuming      bool         `protobuf:"varint,3,opt,name=resuming,proto3" json:"resuming,omitempty"`
-	Frames        []*LastFrame `protobuf:"bytes,4,rep,name=frames,proto3" json:"frames,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	GapMs         uint32                 `protobuf:"varint,2,opt,name=gap_ms,json=gapMs,proto3" json:"gap_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1242,82 +1239,6 @@ func (x *Report) GetGapMs() uint32 {
 	return 0
 }
 
-func (x *Report) GetResuming() bool {
-	if x != nil {
-		return x.Resuming
-	}
-	return false
-}
-
-func (x *Report) GetFrames() []*LastFrame {
-	if x != nil {
-		return x.Frames
-	}
-	return nil
-}
-
-// LastFrame is the newest frame of a video slot, if all before it came too.
-type LastFrame struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Slot  uint32                 `protobuf:"varint,1,opt,name=slot,proto3" json:"slot,omitempty"`
-	Track uint32                 `protobuf:"varint,2,opt,name=track,proto3" json:"track,omitempty"`
-	// The third and fourth CSRC of the frame's first packet.
-	Bookmark      uint64 `protobuf:"fixed64,3,opt,name=bookmark,proto3" json:"bookmark,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LastFrame) Reset() {
-	*x = LastFrame{}
-	mi := &file_signalpb_signal_proto_msgTypes[14]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LastFrame) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LastFrame) ProtoMessage() {}
-
-func (x *LastFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_signal_proto_msgTypes[14]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LastFrame.ProtoReflect.Descriptor instead.
-func (*LastFrame) Descriptor() ([]byte, []int) {
-	return file_signalpb_signal_proto_rawDescGZIP(), []int{14}
-}
-
-func (x *LastFrame) GetSlot() uint32 {
-	if x != nil {
-		return x.Slot
-	}
-	return 0
-}
-
-func (x *LastFrame) GetTrack() uint32 {
-	if x != nil {
-		return x.Track
-	}
-	return 0
-}
-
-func (x *LastFrame) GetBookmark() uint64 {
-	if x != nil {
-		return x.Bookmark
-	}
-	return 0
-}
-
 // Talkers lists the audio tracks that are being heard, and carry speech.
 type Talkers struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1328,7 +1249,7 @@ type Talkers struct {
 
 func (x *Talkers) Reset() {
 	*x = Talkers{}
-	mi := &file_signalpb_signal_proto_msgTypes[15]
+	mi := &file_signalpb_signal_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1340,7 +1261,7 @@ func (x *Talkers) String() string {
 func (*Talkers) ProtoMessage() {}
 
 func (x *Talkers) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_signal_proto_msgTypes[15]
+	mi := &file_signalpb_signal_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1353,7 +1274,7 @@ func (x *Talkers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Talkers.ProtoReflect.Descriptor instead.
 func (*Talkers) Descriptor() ([]byte, []int) {
-	return file_signalpb_signal_proto_rawDescGZIP(), []int{15}
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Talkers) GetTracks() []uint32 {
@@ -1376,7 +1297,7 @@ type Demand struct {
 
 func (x *Demand) Reset() {
 	*x = Demand{}
-	mi := &file_signalpb_signal_proto_msgTypes[16]
+	mi := &file_signalpb_signal_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1388,7 +1309,7 @@ func (x *Demand) String() string {
 func (*Demand) ProtoMessage() {}
 
 func (x *Demand) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_signal_proto_msgTypes[16]
+	mi := &file_signalpb_signal_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1401,7 +1322,7 @@ func (x *Demand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Demand.ProtoReflect.Descriptor instead.
 func (*Demand) Descriptor() ([]byte, []int) {
-	return file_signalpb_signal_proto_rawDescGZIP(), []int{16}
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Demand) GetTrack() uint32 {
@@ -1508,16 +1429,10 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\"1\n" +
 	"\x05Reach\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04lost\x18\x02 \x01(\bR\x04lost\"\x84\x01\n" +
+	"\x04lost\x18\x02 \x01(\bR\x04lost\"5\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x15\n" +
-	"\x06gap_ms\x18\x02 \x01(\rR\x05gapMs\x12\x1a\n" +
-	"\bresuming\x18\x03 \x01(\bR\bresuming\x121\n" +
-	"\x06frames\x18\x04 \x03(\v2\x19.lantern.signal.LastFrameR\x06frames\"Q\n" +
-	"\tLastFrame\x12\x12\n" +
-	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x14\n" +
-	"\x05track\x18\x02 \x01(\rR\x05track\x12\x1a\n" +
-	"\bbookmark\x18\x03 \x01(\x06R\bbookmark\"!\n" +
+	"\x06gap_ms\x18\x02 \x01(\rR\x05gapMs\"!\n" +
 	"\aTalkers\x12\x16\n" +
 	"\x06tracks\x18\x01 \x03(\rR\x06tracks\"6\n" +
 	"\x06Demand\x12\x14\n" +
@@ -1536,7 +1451,7 @@ func file_signalpb_signal_proto_rawDescGZIP() []byte {
 	return file_signalpb_signal_proto_rawDescData
 }
 
-var file_signalpb_signal_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_signalpb_signal_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_signalpb_signal_proto_goTypes = []any{
 	(*ClientMessage)(nil), // 0: lantern.signal.ClientMessage
 	(*ServerMessage)(nil), // 1: lantern.signal.ServerMessage
@@ -1552,15 +1467,14 @@ var file_signalpb_signal_proto_goTypes = []any{
 	(*Ping)(nil),          // 11: lantern.signal.Ping
 	(*Reach)(nil),         // 12: lantern.signal.Reach
 	(*Report)(nil),        // 13: lantern.signal.Report
-	(*LastFrame)(nil),     // 14: lantern.signal.LastFrame
-	(*Talkers)(nil),       // 15: lantern.signal.Talkers
-	(*Demand)(nil),        // 16: lantern.signal.Demand
-	(*Error)(nil),         // 17: lantern.signal.Error
-	(*Transport)(nil),     // 18: lantern.signal.Transport
-	(*Roster)(nil),        // 19: lantern.signal.Roster
-	(*Grants)(nil),        // 20: lantern.signal.Grants
-	(*Change)(nil),        // 21: lantern.signal.Change
-	(*Event)(nil),         // 22: lantern.signal.Event
+	(*Talkers)(nil),       // 14: lantern.signal.Talkers
+	(*Demand)(nil),        // 15: lantern.signal.Demand
+	(*Error)(nil),         // 16: lantern.signal.Error
+	(*Transport)(nil),     // 17: lantern.signal.Transport
+	(*Roster)(nil),        // 18: lantern.signal.Roster
+	(*Grants)(nil),        // 19: lantern.signal.Grants
+	(*Change)(nil),        // 20: lantern.signal.Change
+	(*Event)(nil),         // 21: lantern.signal.Event
 }
 var file_signalpb_signal_proto_depIdxs = []int32{
 	2,  // 0: lantern.signal.ClientMessage.join:type_name -> lantern.signal.Join
@@ -1575,23 +1489,22 @@ var file_signalpb_signal_proto_depIdxs = []int32{
 	10, // 9: lantern.signal.ServerMessage.feed:type_name -> lantern.signal.Feed
 	9,  // 10: lantern.signal.ServerMessage.refusal:type_name -> lantern.signal.Refusal
 	11, // 11: lantern.signal.ServerMessage.pong:type_name -> lantern.signal.Ping
-	15, // 12: lantern.signal.ServerMessage.talkers:type_name -> lantern.signal.Talkers
-	16, // 13: lantern.signal.ServerMessage.demand:type_name -> lantern.signal.Demand
-	17, // 14: lantern.signal.ServerMessage.closed:type_name -> lantern.signal.Error
-	18, // 15: lantern.signal.Join.transport:type_name -> lantern.signal.Transport
-	19, // 16: lantern.signal.Attached.roster:type_name -> lantern.signal.Roster
+	14, // 12: lantern.signal.ServerMessage.talkers:type_name -> lantern.signal.Talkers
+	15, // 13: lantern.signal.ServerMessage.demand:type_name -> lantern.signal.Demand
+	16, // 14: lantern.signal.ServerMessage.closed:type_name -> lantern.signal.Error
+	17, // 15: lantern.signal.Join.transport:type_name -> lantern.signal.Transport
+	18, // 16: lantern.signal.Attached.roster:type_name -> lantern.signal.Roster
 	5,  // 17: lantern.signal.Attached.route:type_name -> lantern.signal.Route
-	20, // 18: lantern.signal.Attached.grants:type_name -> lantern.signal.Grants
+	19, // 18: lantern.signal.Attached.grants:type_name -> lantern.signal.Grants
 	6,  // 19: lantern.signal.Route.ice_servers:type_name -> lantern.signal.IceServer
-	21, // 20: lantern.signal.Request.change:type_name -> lantern.signal.Change
-	17, // 21: lantern.signal.Refusal.error:type_name -> lantern.signal.Error
-	22, // 22: lantern.signal.Feed.events:type_name -> lantern.signal.Event
-	14, // 23: lantern.signal.Report.frames:type_name -> lantern.signal.LastFrame
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	20, // 20: lantern.signal.Request.change:type_name -> lantern.signal.Change
+	16, // 21: lantern.signal.Refusal.error:type_name -> lantern.signal.Error
+	21, // 22: lantern.signal.Feed.events:type_name -> lantern.signal.Event
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_signalpb_signal_proto_init() }
@@ -1625,7 +1538,7 @@ func file_signalpb_signal_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_signalpb_signal_proto_rawDesc), len(file_signalpb_signal_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

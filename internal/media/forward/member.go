@@ -49,8 +49,6 @@ type Member struct {
 	loggedTransportSequence uint32
 	announcement            announcement
 	probes                  int
-	awaitsBookmarks         bool
-	bookmarked              time.Duration
 	rollDue                 time.Duration
 	resends                 budget
 	downlink                downlink
@@ -123,7 +121,7 @@ func (m *Member) Begin(logged *logpb.Member, now time.Duration) {
 		}
 	}
 	if logged.Claims > 0 {
-		m.probes, m.announcement.awaited, m.awaitsBookmarks = maxProbes, true, true
+		m.probes, m.announcement.awaited = maxProbes, true
 	}
 	for i, from := range slots {
 		if m.slots[i].indexes.SSRC() != from.Ssrc && i != index.ControlSlot {

@@ -174,9 +174,6 @@ func (l *layer) arrived(in *inbound, p *Packet, now time.Duration) {
 	}
 	if l.next == 0 {
 		l.in, l.first = in, p.Index
-		if in.committed && l.clock.at == 0 && now-l.track.room.started < eagerSpan {
-			l.clock = clock{in.logged.timestamp, in.logged.at}
-		}
 	}
 	l.admit(p, now)
 }
@@ -187,7 +184,7 @@ func (l *layer) retransmitted(p *Packet, now time.Duration) {
 		return
 	}
 	p.Index, p.Payload = index.Extend(l.next, binary.BigEndian.Uint16(p.Payload)), p.Payload[2:]
-	if l.first <= p.Index && p.Index < l.next+fetchAhead && l.at(p.Index) == nil {
+	if l.first <= p.Index && p.Index < l.next && l.at(p.Index) == nil {
 		l.track.publisher.quality.Repaired++
 		l.admit(p, now)
 	}

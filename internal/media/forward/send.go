@@ -2,7 +2,6 @@ package forward
 
 import (
 	"encoding/binary"
-	"slices"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/media/index"
@@ -82,13 +81,7 @@ func (g *segment) appendPacket(m *Member, payloadType uint8, p *Packet, prefix [
 	if p.Marker {
 		payloadType |= rtpMarker
 	}
-	packet := m.header(payloadType, g.stamp(p.Timestamp), p.Track)
-	if p.info.Numbered() {
-		var space [8]byte
-		packet = slices.Insert(packet, 20, g.appendBookmark(space[:0], p)...)
-		packet[0] += rtpTwoCSRCs
-	}
-	packet = append(packet, prefix...)
+	packet := append(m.header(payloadType, g.stamp(p.Timestamp), p.Track), prefix...)
 	payload := len(packet)
 	packet = append(packet, p.Payload...)
 	p.info.Renumber(packet[payload:], g.picture, g.base)

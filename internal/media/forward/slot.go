@@ -55,8 +55,6 @@ type slot struct {
 	// subscribed says that a video slot has had a track since the log was told that it is idle.
 	subscribed bool
 
-	bookmark *bookmark
-
 	refresh
 	rolling
 }
@@ -72,7 +70,7 @@ func (s *slot) watch(t *track, want int) {
 			t.watchers = append(t.watchers, s)
 			s.subscribed = s.rate == videoRate
 		}
-		s.track, s.bookmark = t, nil
+		s.track = t
 		s.stop()
 	}
 	if t != nil {
@@ -105,10 +103,6 @@ func (s *slot) pump(now time.Duration) {
 	// Just after a takeover, a keyframe is fetched for those still on their way.
 	expected := now-m.room.started < time.Second
 	if t.muted || s.retired || s.cap == noQuality || !m.live && !expected || s.indexes.Media().Spent() {
-		return
-	}
-	if s.playing() == nil && s.carryOn(now) && s.track.choose(min(s.want, s.cap.spatial), nil, now).keyframe(false, now) == nil {
-		t.wait()
 		return
 	}
 	var current *layer

@@ -185,11 +185,6 @@ export class Call {
         if (observation.slot >= audioSlots)
           this.viewer.carrying(observation.slot - audioSlots, observation.track);
         break;
-      case "last": {
-        const { epoch, frames } = observation;
-        this.session?.send({ case: "report", value: { epoch, resuming: true, frames } });
-        break;
-      }
       case "quiet":
         if (observation.first) this.session?.probe();
         else this.session?.idle();

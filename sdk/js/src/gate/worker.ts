@@ -11,17 +11,10 @@ export interface Question {
   abrupt: boolean;
 }
 
-interface LastFrame {
-  slot: number;
-  track: number;
-  bookmark: bigint;
-}
-
 export type Finding =
   | { kind: "verdict"; id: number; passed: boolean }
   /** A slot, counting audio slots too, has begun to carry this track. */
   | { kind: "carrying"; slot: number; track: number }
-  | { kind: "last"; epoch: bigint; frames: LastFrame[] }
   | { kind: "gap"; gap: Gap }
   /** Repeated while no frame comes. `first` is set when frames were flowing until now. */
   | { kind: "quiet"; first: boolean };
@@ -44,7 +37,6 @@ const quietMs = 300;
 const gate = new Gate();
 const meter = new Meter((gap) => scope.postMessage({ kind: "gap", gap }));
 let lastFrame = Number.NEGATIVE_INFINITY;
-const lastFrames = new Map<number, LastFrame>();
 let flowing = false;
 let timer: ReturnType<typeof setTimeout> | undefined;
 
@@ -58,7 +50,6 @@ scope.onmessage = ({ data: { id, epoch, abrupt } }) => {
   gate.control(epoch, abrupt, performance.now(), (passed) => {
     meter.epoch(gate.mark, performance.now());
     scope.postMessage({ kind: "verdict", id, passed });
-    if (passed && abrupt) scope.postMessage({ kind: "last", epoch, frames: [...lastFrames.values()] });
   });
   schedule();
 };
@@ -71,9 +62,6 @@ scope.onrtctransform = ({ transformer }) => {
   function pass(frame: Frame, track: number): void {
     if (track !== carrying) scope.postMessage({ kind: "carrying", slot, track });
     carrying = track;
-    const [, , high, low = 0] = frame.getMetadata().contributingSources ?? [];
-    if (high !== undefined)
-      lastFrames.set(slot, { slot: slot - audioSlots, track, bookmark: (BigInt(high) << 32n) | BigInt(low) });
     lastFrame = performance.now();
     flowing = true;
     meter.epoch(gate.mark, lastFrame);

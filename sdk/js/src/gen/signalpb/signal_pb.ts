@@ -15,7 +15,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file signalpb/signal.proto.
  */
 export const file_signalpb_signal: GenFile = /*@__PURE__*/
-  fileDesc("ChVzaWduYWxwYi9zaWduYWwucHJvdG8SDmxhbnRlcm4uc2lnbmFsIrcCCg1DbGllbnRNZXNzYWdlEiQKBGpvaW4YASABKAsyFC5sYW50ZXJuLnNpZ25hbC5Kb2luSAASKAoGcmVzdW1lGAIgASgLMhYubGFudGVybi5zaWduYWwuUmVzdW1lSAASKgoHcmVxdWVzdBgDIAEoCzIXLmxhbnRlcm4uc2lnbmFsLlJlcXVlc3RIABIkCgRwaW5nGAQgASgLMhQubGFudGVybi5zaWduYWwuUGluZ0gAEioKB2NvbmZpcm0YBSABKAsyFy5sYW50ZXJuLnNpZ25hbC5Db25maXJtSAASJgoFcmVhY2gYBiABKAsyFS5sYW50ZXJuLnNpZ25hbC5SZWFjaEgAEigKBnJlcG9ydBgHIAEoCzIWLmxhbnRlcm4uc2lnbmFsLlJlcG9ydEgAQgYKBGtpbmQi8wIKDVNlcnZlck1lc3NhZ2USDQoFZXBvY2gYASABKAQSLAoIYXR0YWNoZWQYAiABKAsyGC5sYW50ZXJuLnNpZ25hbC5BdHRhY2hlZEgAEiYKBXJvdXRlGAMgASgLMhUubGFudGVybi5zaWduYWwuUm91dGVIABIkCgRmZWVkGAQgASgLMhQubGFudGVybi5zaWduYWwuRmVlZEgAEioKB3JlZnVzYWwYBSABKAsyFy5sYW50ZXJuLnNpZ25hbC5SZWZ1c2FsSAASJAoEcG9uZxgGIAEoCzIULmxhbnRlcm4uc2lnbmFsLlBpbmdIABIqCgd0YWxrZXJzGAcgASgLMhcubGFudGVybi5zaWduYWwuVGFsa2Vyc0gAEigKBmRlbWFuZBgIIAEoCzIWLmxhbnRlcm4uc2lnbmFsLkRlbWFuZEgAEicKBmNsb3NlZBgJIAEoCzIVLmxhbnRlcm4uc2lnbmFsLkVycm9ySABCBgoEa2luZCJiCgRKb2luEg0KBXRva2VuGAEgASgJEg4KBnNlY3JldBgCIAEoDBIsCgl0cmFuc3BvcnQYAyABKAsyGS5sYW50ZXJuLnNpZ25hbC5UcmFuc3BvcnQSDQoFcmV0cnkYBCABKAgiiAEKBlJlc3VtZRIMCgRyb29tGAEgASgJEhMKC3BhcnRpY2lwYW50GAIgASgNEg4KBnNlY3JldBgDIAEoDBIQCghwb3NpdGlvbhgEIAEoBBIOCgZ0aWNrZXQYBSABKAwSDQoFc3NyY3MYBiADKA0SGgoSdHJhbnNwb3J0X3NlcXVlbmNlGAcgASgNIukBCghBdHRhY2hlZBISCgphdHRhY2htZW50GAEgASgNEgwKBHJvb20YAiABKAkSEwoLcGFydGljaXBhbnQYAyABKA0SDgoGd29ya2VyGAQgASgJEg4KBnRpY2tldBgFIAEoDBImCgZyb3N0ZXIYBiABKAsyFi5sYW50ZXJuLnNpZ25hbC5Sb3N0ZXISJAoFcm91dGUYByABKAsyFS5sYW50ZXJuLnNpZ25hbC5Sb3V0ZRIQCghzZWFtbGVzcxgIIAEoCBImCgZncmFudHMYCSABKAsyFi5sYW50ZXJuLnNpZ25hbC5HcmFudHMi5gEKBVJvdXRlEhEKCXRyYW5zcG9ydBgBIAEoBBIRCglhZGRyZXNzZXMYAiADKAkSEQoJaWNlX3VmcmFnGAMgASgJEhQKDGljZV9wYXNzd29yZBgEIAEoCRITCgtmaW5nZXJwcmludBgFIAEoDBINCgVrZXllZBgGIAEoCBINCgVzc3JjcxgHIAMoDRIPCgdjb25maXJtGAggASgIEi4KC2ljZV9zZXJ2ZXJzGAkgAygLMhkubGFudGVybi5zaWduYWwuSWNlU2VydmVyEhoKEnRyYW5zcG9ydF9zZXF1ZW5jZRgKIAEoDSI/CglJY2VTZXJ2ZXISDAoEdXJscxgBIAMoCRIQCgh1c2VybmFtZRgCIAEoCRISCgpjcmVkZW50aWFsGAMgASgJIhgKB0NvbmZpcm0SDQoFc3NyY3MYASADKA0iZQoHUmVxdWVzdBIPCgdjb3VudGVyGAEgASgEEhIKCmF0dGFjaG1lbnQYAiABKA0SDQoFcmV0cnkYAyABKAgSJgoGY2hhbmdlGAQgASgLMhYubGFudGVybi5zaWduYWwuQ2hhbmdlIk8KB1JlZnVzYWwSDwoHY291bnRlchgBIAEoBBIkCgVlcnJvchgCIAEoCzIVLmxhbnRlcm4uc2lnbmFsLkVycm9yEg0KBWZpbmFsGAMgASgIIkoKBEZlZWQSDQoFZmlyc3QYASABKAQSDAoEbGFzdBgCIAEoBBIlCgZldmVudHMYAyADKAsyFS5sYW50ZXJuLnNpZ25hbC5FdmVudCIVCgRQaW5nEg0KBW5vbmNlGAEgASgEIiQKBVJlYWNoEg0KBWVwb2NoGAEgASgEEgwKBGxvc3QYAiABKAgiZAoGUmVwb3J0Eg0KBWVwb2NoGAEgASgEEg4KBmdhcF9tcxgCIAEoDRIQCghyZXN1bWluZxgDIAEoCBIpCgZmcmFtZXMYBCADKAsyGS5sYW50ZXJuLnNpZ25hbC5MYXN0RnJhbWUiOgoJTGFzdEZyYW1lEgwKBHNsb3QYASABKA0SDQoFdHJhY2sYAiABKA0SEAoIYm9va21hcmsYAyABKAYiGQoHVGFsa2VycxIOCgZ0cmFja3MYASADKA0iJwoGRGVtYW5kEg0KBXRyYWNrGAEgASgNEg4KBmxheWVycxgCIAEoDUIvWi1naXRodWIuY29tL2xhbnRlcm53b3JrL2xhbnRlcm4vcHJvdG8vc2lnbmFscGJiBnByb3RvMw", [file_signalpb_room]);
+  fileDesc("ChVzaWduYWxwYi9zaWduYWwucHJvdG8SDmxhbnRlcm4uc2lnbmFsIrcCCg1DbGllbnRNZXNzYWdlEiQKBGpvaW4YASABKAsyFC5sYW50ZXJuLnNpZ25hbC5Kb2luSAASKAoGcmVzdW1lGAIgASgLMhYubGFudGVybi5zaWduYWwuUmVzdW1lSAASKgoHcmVxdWVzdBgDIAEoCzIXLmxhbnRlcm4uc2lnbmFsLlJlcXVlc3RIABIkCgRwaW5nGAQgASgLMhQubGFudGVybi5zaWduYWwuUGluZ0gAEioKB2NvbmZpcm0YBSABKAsyFy5sYW50ZXJuLnNpZ25hbC5Db25maXJtSAASJgoFcmVhY2gYBiABKAsyFS5sYW50ZXJuLnNpZ25hbC5SZWFjaEgAEigKBnJlcG9ydBgHIAEoCzIWLmxhbnRlcm4uc2lnbmFsLlJlcG9ydEgAQgYKBGtpbmQi8wIKDVNlcnZlck1lc3NhZ2USDQoFZXBvY2gYASABKAQSLAoIYXR0YWNoZWQYAiABKAsyGC5sYW50ZXJuLnNpZ25hbC5BdHRhY2hlZEgAEiYKBXJvdXRlGAMgASgLMhUubGFudGVybi5zaWduYWwuUm91dGVIABIkCgRmZWVkGAQgASgLMhQubGFudGVybi5zaWduYWwuRmVlZEgAEioKB3JlZnVzYWwYBSABKAsyFy5sYW50ZXJuLnNpZ25hbC5SZWZ1c2FsSAASJAoEcG9uZxgGIAEoCzIULmxhbnRlcm4uc2lnbmFsLlBpbmdIABIqCgd0YWxrZXJzGAcgASgLMhcubGFudGVybi5zaWduYWwuVGFsa2Vyc0gAEigKBmRlbWFuZBgIIAEoCzIWLmxhbnRlcm4uc2lnbmFsLkRlbWFuZEgAEicKBmNsb3NlZBgJIAEoCzIVLmxhbnRlcm4uc2lnbmFsLkVycm9ySABCBgoEa2luZCJiCgRKb2luEg0KBXRva2VuGAEgASgJEg4KBnNlY3JldBgCIAEoDBIsCgl0cmFuc3BvcnQYAyABKAsyGS5sYW50ZXJuLnNpZ25hbC5UcmFuc3BvcnQSDQoFcmV0cnkYBCABKAgiiAEKBlJlc3VtZRIMCgRyb29tGAEgASgJEhMKC3BhcnRpY2lwYW50GAIgASgNEg4KBnNlY3JldBgDIAEoDBIQCghwb3NpdGlvbhgEIAEoBBIOCgZ0aWNrZXQYBSABKAwSDQoFc3NyY3MYBiADKA0SGgoSdHJhbnNwb3J0X3NlcXVlbmNlGAcgASgNIukBCghBdHRhY2hlZBISCgphdHRhY2htZW50GAEgASgNEgwKBHJvb20YAiABKAkSEwoLcGFydGljaXBhbnQYAyABKA0SDgoGd29ya2VyGAQgASgJEg4KBnRpY2tldBgFIAEoDBImCgZyb3N0ZXIYBiABKAsyFi5sYW50ZXJuLnNpZ25hbC5Sb3N0ZXISJAoFcm91dGUYByABKAsyFS5sYW50ZXJuLnNpZ25hbC5Sb3V0ZRIQCghzZWFtbGVzcxgIIAEoCBImCgZncmFudHMYCSABKAsyFi5sYW50ZXJuLnNpZ25hbC5HcmFudHMi5gEKBVJvdXRlEhEKCXRyYW5zcG9ydBgBIAEoBBIRCglhZGRyZXNzZXMYAiADKAkSEQoJaWNlX3VmcmFnGAMgASgJEhQKDGljZV9wYXNzd29yZBgEIAEoCRITCgtmaW5nZXJwcmludBgFIAEoDBINCgVrZXllZBgGIAEoCBINCgVzc3JjcxgHIAMoDRIPCgdjb25maXJtGAggASgIEi4KC2ljZV9zZXJ2ZXJzGAkgAygLMhkubGFudGVybi5zaWduYWwuSWNlU2VydmVyEhoKEnRyYW5zcG9ydF9zZXF1ZW5jZRgKIAEoDSI/CglJY2VTZXJ2ZXISDAoEdXJscxgBIAMoCRIQCgh1c2VybmFtZRgCIAEoCRISCgpjcmVkZW50aWFsGAMgASgJIhgKB0NvbmZpcm0SDQoFc3NyY3MYASADKA0iZQoHUmVxdWVzdBIPCgdjb3VudGVyGAEgASgEEhIKCmF0dGFjaG1lbnQYAiABKA0SDQoFcmV0cnkYAyABKAgSJgoGY2hhbmdlGAQgASgLMhYubGFudGVybi5zaWduYWwuQ2hhbmdlIk8KB1JlZnVzYWwSDwoHY291bnRlchgBIAEoBBIkCgVlcnJvchgCIAEoCzIVLmxhbnRlcm4uc2lnbmFsLkVycm9yEg0KBWZpbmFsGAMgASgIIkoKBEZlZWQSDQoFZmlyc3QYASABKAQSDAoEbGFzdBgCIAEoBBIlCgZldmVudHMYAyADKAsyFS5sYW50ZXJuLnNpZ25hbC5FdmVudCIVCgRQaW5nEg0KBW5vbmNlGAEgASgEIiQKBVJlYWNoEg0KBWVwb2NoGAEgASgEEgwKBGxvc3QYAiABKAgiJwoGUmVwb3J0Eg0KBWVwb2NoGAEgASgEEg4KBmdhcF9tcxgCIAEoDSIZCgdUYWxrZXJzEg4KBnRyYWNrcxgBIAMoDSInCgZEZW1hbmQSDQoFdHJhY2sYASABKA0SDgoGbGF5ZXJzGAIgASgNQi9aLWdpdGh1Yi5jb20vbGFudGVybndvcmsvbGFudGVybi9wcm90by9zaWduYWxwYmIGcHJvdG8z", [file_signalpb_room]);
 
 /**
  * The first message on a connection is a Join or a Resume.
@@ -603,18 +603,6 @@ export type Report = Message<"lantern.signal.Report"> & {
    * @generated from field: uint32 gap_ms = 2;
    */
   gapMs: number;
-
-  /**
-   * After a crash a client first sends a Report with this set, and no gap.
-   *
-   * @generated from field: bool resuming = 3;
-   */
-  resuming: boolean;
-
-  /**
-   * @generated from field: repeated lantern.signal.LastFrame frames = 4;
-   */
-  frames: LastFrame[];
 };
 
 /**
@@ -623,37 +611,6 @@ export type Report = Message<"lantern.signal.Report"> & {
  */
 export const ReportSchema: GenMessage<Report> = /*@__PURE__*/
   messageDesc(file_signalpb_signal, 13);
-
-/**
- * LastFrame is the newest frame of a video slot, if all before it came too.
- *
- * @generated from message lantern.signal.LastFrame
- */
-export type LastFrame = Message<"lantern.signal.LastFrame"> & {
-  /**
-   * @generated from field: uint32 slot = 1;
-   */
-  slot: number;
-
-  /**
-   * @generated from field: uint32 track = 2;
-   */
-  track: number;
-
-  /**
-   * The third and fourth CSRC of the frame's first packet.
-   *
-   * @generated from field: fixed64 bookmark = 3;
-   */
-  bookmark: bigint;
-};
-
-/**
- * Describes the message lantern.signal.LastFrame.
- * Use `create(LastFrameSchema)` to create a new message.
- */
-export const LastFrameSchema: GenMessage<LastFrame> = /*@__PURE__*/
-  messageDesc(file_signalpb_signal, 14);
 
 /**
  * Talkers lists the audio tracks that are being heard, and carry speech.
@@ -672,7 +629,7 @@ export type Talkers = Message<"lantern.signal.Talkers"> & {
  * Use `create(TalkersSchema)` to create a new message.
  */
 export const TalkersSchema: GenMessage<Talkers> = /*@__PURE__*/
-  messageDesc(file_signalpb_signal, 15);
+  messageDesc(file_signalpb_signal, 14);
 
 /**
  * Demand tells a publisher which layers of a track to send. A track starts
@@ -699,5 +656,5 @@ export type Demand = Message<"lantern.signal.Demand"> & {
  * Use `create(DemandSchema)` to create a new message.
  */
 export const DemandSchema: GenMessage<Demand> = /*@__PURE__*/
-  messageDesc(file_signalpb_signal, 16);
+  messageDesc(file_signalpb_signal, 15);
 
