@@ -37,7 +37,6 @@ type calls struct {
 	in      [Batch]message
 	inData  [Batch]unix.Iovec
 	sources [Batch]sockaddr
-	armed   bool
 
 	trains       trains
 	out          [Batch]message
@@ -46,6 +45,17 @@ type calls struct {
 	controls     [Batch]control
 	// from4 and from6 are the control messages that set each family's source, if any.
 	from4, from6 []byte
+	fragmenting  bool
+}
+
+func (s *Socket) prepare() {
+	c := &s.calls
+	// The kernel writes back only the address's length, which is the same every time.
+	for i := range c.in {
+		c.inData[i] = iovec(s.input[i][:])
+		c.in[i].Msghdr = unix.Msghdr{Name: &c.sources[i][0], Namelen: unix.SizeofSockaddrInet6, Iov: &c.inData[i], Iovlen: 1}
+	}
+	s.fragment(false)
 }
 
 // SendFrom makes a local address the source for its family. On a socket that is bound to every
@@ -69,14 +79,6 @@ func (s *Socket) call(trap uintptr, messages []message) (int, unix.Errno) {
 // receive fills the batch, and returns how many datagrams it took from the kernel.
 func (s *Socket) receive() int {
 	c := &s.calls
-	if !c.armed {
-		// The kernel writes back only the address's length, which is the same every time.
-		for i := range c.in {
-			c.inData[i] = iovec(s.input[i][:])
-			c.in[i].Msghdr = unix.Msghdr{Name: &c.sources[i][0], Namelen: unix.SizeofSockaddrInet6, Iov: &c.inData[i], Iovlen: 1}
-		}
-		c.armed = true
-	}
 	n, _ := s.call(unix.SYS_RECVMMSG, c.in[:])
 	for i := range n {
 		s.accept(i, int(c.in[i].size), c.sources[i].get())
@@ -133,21 +135,35 @@ func (s *Socket) sendAll(messages []message) {
 	}
 }
 
-// refused drops one message. A train gets a second chance as single datagrams if its route cannot
-// segment (EIO) or has a smaller MTU, which only single datagrams are fragmented to fit.
+// refused drops one message. It gets a second chance, as single datagrams that may be fragmented,
+// if its route cannot segment (EIO) or has a smaller MTU.
 func (s *Socket) refused(one []message, errno unix.Errno) {
 	m := &one[0]
 	datagrams := unsafe.Slice(m.Iov, m.Iovlen)
-	if len(datagrams) == 1 || errno != unix.EIO && errno != unix.EINVAL && errno != unix.EMSGSIZE {
+	if s.calls.fragmenting || errno != unix.EIO && errno != unix.EINVAL && errno != unix.EMSGSIZE {
 		s.dropped += uint64(len(datagrams))
 		return
 	}
-	m.Control = &(*control)(unsafe.Pointer(m.Control)).source[0]
-	m.SetControllen(int(m.Controllen) - unix.CmsgSpace(2))
+	s.fragment(true)
+	if len(datagrams) > 1 {
+		m.Control = &(*control)(unsafe.Pointer(m.Control)).source[0]
+		m.SetControllen(int(m.Controllen) - unix.CmsgSpace(2))
+	}
 	for i := range datagrams {
 		m.Iov, m.Iovlen = &datagrams[i], 1
 		s.sendAll(one)
 	}
+	s.fragment(false)
+}
+
+// fragment says whether the kernel may fragment IPv4. If it may, it draws an identifier for every
+// datagram, needed or not, from a table that all cores share.
+func (s *Socket) fragment(may bool) {
+	mode := unix.IP_PMTUDISC_DO
+	if s.calls.fragmenting = may; may {
+		mode = unix.IP_PMTUDISC_WANT
+	}
+	_ = unix.SetsockoptInt(s.fd, unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, mode) // Any open socket takes both.
 }
 
 func iovec(data []byte) unix.Iovec {

@@ -17,6 +17,8 @@ type calls struct {
 // SendFrom does nothing here: the kernel picks each datagram's source.
 func (*Socket) SendFrom(netip.Addr) {}
 
+func (*Socket) prepare() {}
+
 // receive fills the batch, and returns how many datagrams it took from the kernel.
 func (s *Socket) receive() int {
 	for i := range Batch {

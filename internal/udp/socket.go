@@ -72,13 +72,15 @@ func Listen(addr netip.AddrPort) (*Socket, error) {
 	if err != nil {
 		return nil, fmt.Errorf("listen udp %v: %w", addr, err)
 	}
-	return &Socket{
+	s := &Socket{
 		fd:       fd,
 		addr:     unmap(conn.LocalAddr().(*net.UDPAddr).AddrPort()),
 		received: make([]Datagram, 0, Batch),
 		output:   make([]byte, 0, queueLength*MaxDatagram),
 		queue:    make([]outgoing, 0, queueLength),
-	}, nil
+	}
+	s.prepare()
+	return s, nil
 }
 
 // detach returns a non-blocking copy of conn's descriptor that the network poller does not know.
