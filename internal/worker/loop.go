@@ -20,6 +20,8 @@ const (
 	// than forwarding it. It rests for as long as lets a packet that just missed
 	// one pass leave at the end of the next within holdLimit.
 	holdLimit = 3250 * time.Microsecond
+	// The next pass is expected to last as long as the last few did, on average.
+	passInertia = 16
 	// It polls less often once nothing has come for a while.
 	idlePollInterval, idleAfter = 8 * time.Millisecond, 200 * time.Millisecond
 	// maxBatches bounds a pass, so that a flood cannot keep a loop from its timers.
@@ -73,6 +75,7 @@ type loop struct {
 
 	now, tickDue, heard time.Duration
 	worked, measured    time.Duration
+	usualPass           time.Duration
 	// behind is the part of worked that was spent in passes that fell behind.
 	behind  time.Duration
 	shedder shedder
@@ -187,7 +190,8 @@ func (l *loop) pass() time.Duration {
 	case l.now-l.heard > idleAfter:
 		return idlePollInterval
 	}
-	return holdLimit - 2*(l.now-start)
+	l.usualPass += (min(l.now-start, holdLimit) - l.usualPass) / passInertia
+	return holdLimit - (l.now - start) - l.usualPass
 }
 
 // advance reads the clock, and reports a stall. After one the loop may be a
