@@ -28,6 +28,9 @@ const (
 	maxBlocks = 31 // the count field has five bits
 )
 
+// MaxBlockBytes is the size of as many blocks as one report can hold.
+const MaxBlockBytes = maxBlocks * blockSize
+
 // maxGap is the longest run of absent sequence numbers that counts as loss. A longer one is the
 // sender starting afresh, as a successor does after a crash. libwebrtc draws the same line.
 const maxGap = 1000

@@ -235,7 +235,7 @@ func TestEveryStreamOfABusyPublisherIsReportedOn(t *testing.T) {
 		b.forwards(b.next(0x100 + ssrc))
 	}
 	b.wait(frame) // Their names commit.
-	b.members[0].sendReceiverReport(b.now)
+	b.members[0].sendReports(b.now)
 	if i := slices.IndexFunc(b.members[0].inbound, func(in *inbound) bool { return in.reception.Fresh() }); i >= 0 {
 		t.Errorf("stream %d is left out", i)
 	}

@@ -9,8 +9,8 @@ import (
 
 const (
 	reportInterval = time.Second
-	// maxBlocks is what the count in a report's header can hold.
-	maxBlocks = 31
+	// fullCompound leaves room for one more sender report and the SRTCP trailer in 1,200 bytes.
+	fullCompound = 1150
 
 	// Transport-wide feedback goes out at the first interval once it covers
 	// enough packets, and at the second whatever it covers. A new publisher gets
@@ -76,8 +76,7 @@ func (m *Member) report(now time.Duration) {
 	}
 	if now >= m.reportDue {
 		m.reportDue = now + reportInterval
-		m.sendReceiverReport(now)
-		m.sendSenderReports(now)
+		m.sendReports(now)
 		if m.probes > 0 {
 			m.probe(now)
 		}
@@ -85,8 +84,41 @@ func (m *Member) report(now time.Duration) {
 	m.wake(m.reportDue)
 }
 
-func (m *Member) sendReceiverReport(now time.Duration) {
-	blocks, count := m.room.scratch.blocks[:0], 0
+// sendReports sends receiver and sender reports as one compound packet, or as
+// few as will hold them, since the kernel's cost is by the datagram.
+func (m *Member) sendReports(now time.Duration) {
+	blocks := m.receptionBlocks(now)
+	start := func() []byte {
+		some := blocks[:min(len(blocks), feedback.MaxBlockBytes)]
+		blocks = blocks[len(some):]
+		return feedback.AppendReceiverReport(m.path.Buffer(), 0, some)
+	}
+	news, packet := len(blocks) > 0, start()
+	for len(blocks) > 0 {
+		m.sendControl(packet)
+		packet = start()
+	}
+	// A sender report ties a slot's timestamps to the time of capture, which is
+	// what keeps a talker's audio and video in step.
+	for i := index.FirstAudio; i < len(m.slots); i++ {
+		s := &m.slots[i]
+		if s.packets == 0 || s.playing() == nil || now-s.stamped >= reportInterval {
+			continue
+		}
+		if len(packet) > fullCompound {
+			m.sendControl(packet)
+			packet = start()
+		}
+		news, packet = true, feedback.AppendSenderReport(packet, s.indexes.SSRC(), feedback.NTP(now), s.rate.ticks(now+s.skew), s.packets, s.octets)
+	}
+	if news {
+		m.sendControl(packet)
+	}
+}
+
+// receptionBlocks describes the streams that the member has sent since the last report.
+func (m *Member) receptionBlocks(now time.Duration) []byte {
+	blocks := m.room.scratch.blocks[:0]
 	for _, in := range m.inbound {
 		// A sender stops naming a stream once it is reported on, so a successor
 		// must be able to read its name from the log by then.
@@ -94,28 +126,11 @@ func (m *Member) sendReceiverReport(now time.Duration) {
 			if in.layer != nil {
 				in.reception.AddLoss(in.layer.track.loss.recent(now))
 			}
-			blocks, count = in.reception.AppendBlock(blocks, in.ssrc, now), count+1
-		}
-		if count == maxBlocks {
-			m.sendControl(feedback.AppendReceiverReport(m.path.Buffer(), 0, blocks))
-			blocks, count = blocks[:0], 0
+			blocks = in.reception.AppendBlock(blocks, in.ssrc, now)
 		}
 	}
 	m.room.scratch.blocks = blocks
-	if count > 0 {
-		m.sendControl(feedback.AppendReceiverReport(m.path.Buffer(), 0, blocks))
-	}
-}
-
-// sendSenderReports ties each slot's timestamps to the time of capture, which
-// is what keeps a talker's audio and video in step.
-func (m *Member) sendSenderReports(now time.Duration) {
-	for i := index.FirstAudio; i < len(m.slots); i++ {
-		if s := &m.slots[i]; s.packets > 0 && s.playing() != nil && now-s.stamped < reportInterval {
-			report := feedback.AppendSenderReport(m.path.Buffer(), 0, feedback.NTP(now), s.rate.ticks(now+s.skew), s.packets, s.octets)
-			m.sendRTCP(i, report)
-		}
-	}
+	return blocks
 }
 
 // repair asks the member again for the video packets that are missing.

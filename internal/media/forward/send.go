@@ -152,10 +152,8 @@ func (m *Member) transmit(stream *index.Stream, at uint64, packet []byte, now ti
 }
 
 // sendControl sends RTCP under the worker's own SSRC.
-func (m *Member) sendControl(packet []byte) { m.sendRTCP(index.ControlSlot, packet) }
-
-func (m *Member) sendRTCP(slot int, packet []byte) {
-	if sealed := m.sender.Slot(slot).SealRTCP(packet); sealed != nil {
+func (m *Member) sendControl(packet []byte) {
+	if sealed := m.sender.Slot(index.ControlSlot).SealRTCP(packet); sealed != nil {
 		m.path.Send(sealed)
 	}
 }

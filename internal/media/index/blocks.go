@@ -68,11 +68,11 @@ const (
 // blockSize is 0 for a stream that the slot does not have.
 func blockSize(settings *logpb.Settings, number uint32, k kind) uint64 {
 	switch {
-	case k == kindRTCP:
+	case number == ControlSlot && k == kindRTCP:
 		return uint64(settings.RtcpBlock)
 	case number >= FirstVideo && k == kindRTX:
 		return uint64(settings.RtxBlock)
-	case number >= FirstVideo:
+	case number >= FirstVideo && k == kindMedia:
 		return uint64(settings.VideoBlock)
 	case number >= FirstAudio && k == kindMedia:
 		return uint64(settings.AudioBlock)

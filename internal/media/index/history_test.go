@@ -140,7 +140,8 @@ func (h *history) seal(t *rapid.T, number int, stream *Stream, index uint64, pla
 }
 
 func (h *history) sendRTCP(t *rapid.T) {
-	number, _, slot := h.draw(t)
+	number, e, _ := h.draw(t)
+	slot := e.Slot(ControlSlot)
 	for range rapid.SampledFrom([]int{1, 15}).Draw(t, "count") {
 		plain := receiverReport()
 		sealed := slot.SealRTCP(slices.Clone(plain))

@@ -69,6 +69,7 @@ func TestLibsrtpSealsTheSameBytes(t *testing.T) {
 		sender, _ := begun(keys, settings)
 		slot, receiver, source := sender.Slot(FirstVideo), NewReceiver(keys), Source{}
 		slot.Roll()
+		control := sender.Slot(ControlSlot)
 		for _, step := range rapid.SliceOfN(rapid.SampledFrom([]uint64{0, 1, 20_000, reach - 2}), 8, 30).Draw(t, "steps") {
 			index, plain := slot.Media().Next()+step, drawRTP(t)
 			binary.BigEndian.PutUint16(plain[2:], uint16(index))
@@ -84,9 +85,9 @@ func TestLibsrtpSealsTheSameBytes(t *testing.T) {
 			}
 
 			plain = receiverReport()
-			binary.BigEndian.PutUint32(plain[4:], slot.SSRC())
+			binary.BigEndian.PutUint32(plain[4:], control.SSRC())
 			want = libsrtp("seal-rtcp", plain)
-			if got := slot.SealRTCP(slices.Clone(plain)); !bytes.Equal(got, want) || !bytes.Equal(receiver.OpenRTCP(nil, want), plain) {
+			if got := control.SealRTCP(slices.Clone(plain)); !bytes.Equal(got, want) || !bytes.Equal(receiver.OpenRTCP(nil, want), plain) {
 				t.Fatalf("RTCP is sealed as %x, and by libsrtp as %x", got, want)
 			}
 		}

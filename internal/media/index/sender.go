@@ -89,7 +89,7 @@ func (s *Sender) Prefetch() { prefetch.Dynamic(s.rtp.aead) }
 // Slot returns a slot by its number.
 func (s *Sender) Slot(number int) *Slot { return &s.slots[number] }
 
-// SSRC is the SSRC of the slot's media and RTCP.
+// SSRC is the SSRC of the slot's media, or of the control slot's RTCP.
 func (s *Slot) SSRC() uint32 { return s.ssrc }
 
 // Media is the slot's own RTP stream.
@@ -218,7 +218,8 @@ func (s *Slot) Inherit(gift *clusterpb.IndexGift) bool {
 }
 
 // SealRTCP encrypts a compound packet in place, under the slot's SSRC, which
-// it writes into the first header. It returns nil if the block is used up.
+// it writes into the first header. It returns nil if the block is used up,
+// and for any slot but ControlSlot.
 func (s *Slot) SealRTCP(packet []byte) []byte {
 	stream := &s.streams[kindRTCP]
 	index := stream.next

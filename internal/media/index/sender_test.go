@@ -86,9 +86,10 @@ func TestEveryIndexOfABlockCanBeUsedAndNoOther(t *testing.T) {
 
 func TestASenderIsMuteUntilItKnowsWhereToStart(t *testing.T) {
 	slots := Initial(DefaultSettings(), 1, 0)
-	slot := NewSender(&Keys{}, DefaultSettings(), slots, 1).Slot(FirstVideo)
+	sender := NewSender(&Keys{}, DefaultSettings(), slots, 1)
+	slot, control := sender.Slot(FirstVideo), sender.Slot(ControlSlot)
 	for index := range slots[FirstVideo].Media.Ceiling + 2 {
-		if slot.Media().Seal(index, emptyRTP()) != nil || slot.RTX().Seal(index, emptyRTP()) != nil || slot.SealRTCP(receiverReport()) != nil {
+		if slot.Media().Seal(index, emptyRTP()) != nil || slot.RTX().Seal(index, emptyRTP()) != nil || control.SealRTCP(receiverReport()) != nil {
 			t.Fatalf("index %d was used", index)
 		}
 	}
@@ -97,19 +98,20 @@ func TestASenderIsMuteUntilItKnowsWhereToStart(t *testing.T) {
 func TestIndexesEndWhereTheirSpaceDoes(t *testing.T) {
 	keys := &Keys{2}
 	sender, _ := begun(keys, DefaultSettings())
-	slot := sender.Slot(FirstVideo)
+	slot, control := sender.Slot(FirstVideo), sender.Slot(ControlSlot)
 	slot.Roll()
-	media, rtcp := slot.Media(), &slot.streams[kindRTCP]
+	control.Roll()
+	media, rtcp := slot.Media(), &control.streams[kindRTCP]
 	media.window, media.known, rtcp.window = startingAt(rtpLimit-1), rtpLimit-2, startingAt(rtcpLimit-1)
 
 	reference, plain := pionContext(keys, serverSide), emptyRTP()
 	binary.BigEndian.PutUint16(plain[2:], 0xffff)
 	binary.BigEndian.PutUint32(plain[8:], slot.SSRC())
 	reference.SetROC(slot.SSRC(), 1<<32-1)
-	if !bytes.Equal(media.Seal(rtpLimit-1, emptyRTP()), must(reference.EncryptRTP(nil, plain, nil))) || slot.SealRTCP(receiverReport()) == nil {
+	if !bytes.Equal(media.Seal(rtpLimit-1, emptyRTP()), must(reference.EncryptRTP(nil, plain, nil))) || control.SealRTCP(receiverReport()) == nil {
 		t.Error("the last indexes are of no use")
 	}
-	if media.Seal(rtpLimit, emptyRTP()) != nil || slot.SealRTCP(receiverReport()) != nil {
+	if media.Seal(rtpLimit, emptyRTP()) != nil || control.SealRTCP(receiverReport()) != nil {
 		t.Error("an index wrapped to 0")
 	}
 }

@@ -85,6 +85,10 @@ describe.each([
     await expect.poll(async () => (await tracks()).filter(({ muted }) => muted)).toHaveLength(2);
     await mute(false);
     await Promise.all([bob.sees("ada camera"), bob.hears(1)]);
+    // Lip sync needs each slot's sender reports, which all come in one compound packet.
+    for (const kind of ["audio", "video"] as const) {
+      await expect.poll(() => bob.stats("remote-outbound-rtp", kind)).not.toHaveLength(0);
+    }
 
     const share = () => ada.page.evaluate((c) => probe.film({ ...c, source: "screen" }), smallCamera);
     await share();
