@@ -106,6 +106,10 @@ func (g *generator) Start(job Job, _ *struct{}) error {
 		g.loops = append(g.loops, l)
 		go l.run(g.ctx)
 	}
+	// Most of an idle session's cost is the waking of idle threads, so on a
+	// crowded host a generator keeps to about its share.
+	cores := runtime.GOMAXPROCS(0)
+	runtime.GOMAXPROCS(min(max(len(g.loops)+1, 2*cores/job.Generators), cores))
 	var wait time.Duration
 	for seat := range largest {
 		initial = slices.DeleteFunc(initial, func(r *room) bool { return seat >= r.plan.Size })

@@ -43,6 +43,8 @@ type Job struct {
 	Gateways []string
 	// Key signs the participants' tokens.
 	Key token.Key
+	// Generators is how many share the host. The pool sets it.
+	Generators int
 }
 
 // Census is the state of the participants at one moment, as they see it.
@@ -126,7 +128,7 @@ func Start(ctx context.Context, job Job, command func() *exec.Cmd) (*Pool, error
 	}
 	_, err := ask[struct{}](ctx, p, "Start", func(i int) any {
 		share := job
-		share.Rooms = shares[i]
+		share.Rooms, share.Generators = shares[i], len(shares)
 		return share
 	})
 	if err != nil {
