@@ -140,12 +140,20 @@ export class Peer {
     this.#negotiate();
   }
 
-  /** Runs a step when no negotiation is under way. Never rejects: a failure goes to the listener. */
+  /** Runs a step when no negotiation is under way, unless the connection has closed by then. */
+  whenStable(step: () => Promise<void>): Promise<void> {
+    const done = this.#negotiations.then(() =>
+      this.connection.signalingState === "closed" ? undefined : step(),
+    );
+    this.#negotiations = done.catch(() => {});
+    return done;
+  }
+
+  /** Never rejects: a failure goes to the listener. */
   #enqueue(step: () => Promise<void>): Promise<void> {
-    this.#negotiations = this.#negotiations.then(step).catch((cause) => {
+    return this.whenStable(step).catch((cause) => {
       if (this.connection.signalingState !== "closed") this.listener.broken(cause);
     });
-    return this.#negotiations;
   }
 
   #negotiate(): Promise<void> {

@@ -72,6 +72,8 @@ export class Outlet implements Publication {
 
   connect(peer: Peer): void {
     this.#link = { peer, transceiver: peer.addSender(this.#mid, this.codec, this.#layers) };
+    // A call that was under way when the last connection closed never settles.
+    this.#tuning = Promise.resolve();
     this.#tune();
   }
 
@@ -119,24 +121,30 @@ export class Outlet implements Publication {
     this.#tune();
   }
 
-  /** Brings the sender in line with this object. Calls queue, as setParameters cannot overlap. */
+  /** Brings the sender in line with this object. Calls queue. */
   #tune(): Promise<void> {
     const step = async () => {
       if (!this.#link || this.#link.peer.connection.signalingState === "closed") return;
-      const { sender } = this.#link.transceiver;
+      const { peer, transceiver } = this.#link;
+      const { sender } = transceiver;
       const track = this.id && !this.stopped ? this.track : null;
       if (sender.track !== track) await sender.replaceTrack(track);
-      if (!track || this.codec === "opus") return;
-      const parameters = sender.getParameters();
-      const active = (layer: number) => !this.muted && (this.#demand & (1 << layer)) !== 0;
-      if (parameters.encodings.every((encoding, layer) => encoding.active === active(layer))) return;
-      for (const [layer, encoding] of parameters.encodings.entries()) encoding.active = active(layer);
-      await sender.setParameters(parameters);
+      // Chromium sets each layer's state from an answer, which repeats the state at its offer.
+      if (track && this.codec !== "opus") peer.whenStable(() => this.#switchLayers(sender)).catch(report);
     };
-    this.#tuning = this.#tuning.then(step).catch((error) => {
+    const report = (error: unknown) => {
       if (!this.stopped) this.owner.error(error);
-    });
+    };
+    this.#tuning = this.#tuning.then(step).catch(report);
     return this.#tuning;
+  }
+
+  async #switchLayers(sender: RTCRtpSender): Promise<void> {
+    const parameters = sender.getParameters();
+    const active = (layer: number) => !this.muted && (this.#demand & (1 << layer)) !== 0;
+    if (parameters.encodings.every((encoding, layer) => encoding.active === active(layer))) return;
+    for (const [layer, encoding] of parameters.encodings.entries()) encoding.active = active(layer);
+    await sender.setParameters(parameters);
   }
 
   /** Brings the room in line with this object, one request at a time, asking again if refused. */

@@ -112,6 +112,31 @@ describe.each([
   });
 });
 
+test("a camera that is unmuted in the middle of a negotiation stays on", async () => {
+  const [ada, bob] = await Promise.all([join("chromium", "ada"), join("chromium", "bob")]);
+  await ada.publish();
+  await bob.sees("ada camera");
+  const active = () =>
+    ada.page.evaluate(() => {
+      const camera = probe.connections[0]?.getSenders().find(({ track }) => track?.kind === "video");
+      return camera?.getParameters().encodings.some(({ active }) => active);
+    });
+  await ada.page.evaluate(() => probe.publications.get("camera")?.setMuted(true));
+  await expect.poll(active).toBe(false);
+  await ada.page.evaluate(async () => {
+    probe.holdAnswers();
+    await probe.publications.get("microphone")?.unpublish();
+  });
+  const state = () => ada.page.evaluate(() => probe.connections[0]?.signalingState);
+  await expect.poll(state).toBe("have-local-offer");
+  await ada.page.evaluate(async () => {
+    await probe.publications.get("camera")?.setMuted(false);
+    probe.releaseAnswers();
+  });
+  await expect.poll(state).toBe("stable");
+  await bob.sees("ada camera");
+});
+
 test("H.264 is forwarded through a kill, and refused clearly where it cannot be played", async () => {
   const [ada, bob, eve] = await Promise.all([
     join("chromium", "ada"),
