@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/media/speaker"
+	"github.com/lanternwork/lantern/internal/slice"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -40,10 +41,10 @@ func (a *audience) add(s *session) {
 
 func (a *audience) remove(s *session) {
 	i := a.group(s.gateway)
-	if a.groups[i].sessions = without(a.groups[i].sessions, s.id); len(a.groups[i].sessions) == 0 {
+	if a.groups[i].sessions = slice.Without(a.groups[i].sessions, s.id); len(a.groups[i].sessions) == 0 {
 		a.groups = slices.Delete(a.groups, i, i+1)
 	}
-	a.fullFeed = without(a.fullFeed, s)
+	a.fullFeed = slice.Without(a.fullFeed, s)
 }
 
 func (o *owner) broadcast(m *clusterpb.FromWorker) {
@@ -115,7 +116,7 @@ func (o *owner) finishFeed(s *session, attach *clusterpb.Attach) {
 // talking announces the talkers. They are no part of the log, so they change
 // even while the store is down.
 func (o *owner) talking(seats [speaker.Seats]uint32) {
-	o.talkers = &signalpb.Talkers{Tracks: without(seats[:], 0)}
+	o.talkers = &signalpb.Talkers{Tracks: slice.Without(seats[:], 0)}
 	o.broadcast(o.talkersMessage())
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/pion/stun/v4"
 
+	"github.com/lanternwork/lantern/internal/slice"
 	"github.com/lanternwork/lantern/internal/udp"
 )
 
@@ -54,10 +55,10 @@ func (p *peer) passed(from netip.AddrPort, nominated bool) bool {
 	l, now := p.lane, p.lane.now()
 	fresh := l.loop.byAddress[from] != p
 	if fresh {
-		if p.checked = without(p.checked, from); len(p.checked) == maxAddresses {
+		if p.checked = slice.Without(p.checked, from); len(p.checked) == maxAddresses {
 			oldest := p.checked[slices.IndexFunc(p.checked, func(a netip.AddrPort) bool { return a != p.address })]
 			p.forget(oldest)
-			p.checked = without(p.checked, oldest)
+			p.checked = slice.Without(p.checked, oldest)
 		}
 		p.checked, l.loop.byAddress[from] = append(p.checked, from), p
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/slice"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -191,6 +192,6 @@ func (o *owner) addTrack(track *signalpb.Track) {
 func (o *owner) removeTrack(track uint32) {
 	delete(o.demands, track)
 	for _, p := range o.people {
-		p.tracks = without(p.tracks, track)
+		p.tracks = slice.Without(p.tracks, track)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/media/index"
+	"github.com/lanternwork/lantern/internal/slice"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -16,7 +17,7 @@ import (
 func (r *simRoom) dismissed() *simClient {
 	c := r.visit()
 	r.w.run(second)
-	r.clients, r.w.clients, r.mayLeave = without(r.clients, c), without(r.w.clients, c), c.id
+	r.clients, r.w.clients, r.mayLeave = slice.Without(r.clients, c), slice.Without(r.w.clients, c), c.id
 	return c
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/slice"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -204,7 +205,7 @@ func (o *owner) unbind(s *session) {
 	delete(o.sessions, s)
 	if p := s.person; p != nil {
 		o.audience.remove(s)
-		s.person, p.sessions, p.absentSince = nil, without(p.sessions, s), o.awake
+		s.person, p.sessions, p.absentSince = nil, slice.Without(p.sessions, s), o.awake
 	}
 }
 

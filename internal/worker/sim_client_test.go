@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/slice"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -199,7 +200,7 @@ func (c *simClient) decide(e *signalpb.Event) {
 func (c *simClient) refused(r *simRequest) {
 	c.w.seen["changes refused"]++
 	c.room.refuse(requestKey(c.id, r.counter))
-	c.undecided = without(c.undecided, r)
+	c.undecided = slice.Without(c.undecided, r)
 }
 
 func (c *simClient) submit(change *signalpb.Change) {

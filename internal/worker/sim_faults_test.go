@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/roomlog"
+	"github.com/lanternwork/lantern/internal/slice"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
@@ -200,7 +201,7 @@ func (r *simRoom) at(s step, spring func()) { r.w.traps = append(r.w.traps, &tra
 func (w *world) reach(s step, room string) {
 	for _, t := range slices.Clone(w.traps) {
 		if t.step == s && t.room == room {
-			w.traps = without(w.traps, t)
+			w.traps = slice.Without(w.traps, t)
 			w.tell("%s: %s", room, s)
 			t.spring()
 		}

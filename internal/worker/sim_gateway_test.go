@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/lanternwork/lantern/internal/slice"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -115,7 +116,7 @@ func (g *simGateway) accept(c *simConn, room, identity string) {
 	s := &simSeat{g: g, client: c, attach: &clusterpb.Attach{Room: room}}
 	c.closed = func() {
 		s.link.Send(&clusterpb.ToWorker{Session: s.session, Kind: &clusterpb.ToWorker_Detach{Detach: &clusterpb.Detach{}}})
-		g.seats = without(g.seats, s)
+		g.seats = slice.Without(g.seats, s)
 	}
 	listen(c, func(m *signalpb.ClientMessage) {
 		a := s.attach
@@ -213,7 +214,7 @@ func (s *simSeat) pass(m *signalpb.ServerMessage) {
 		}
 	}
 	if m.GetClosed() != nil {
-		s.g.seats = without(s.g.seats, s)
+		s.g.seats = slice.Without(s.g.seats, s)
 	}
 	s.client.Send(m)
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/slice"
 	"github.com/lanternwork/lantern/internal/udp"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -140,7 +141,7 @@ func (sw *simWorker) step(o *simOwner, at time.Duration) {
 		return
 	}
 	if o.stepAt = 0; !o.step() {
-		o.stepAt, sw.actors = -1, without(sw.actors, o)
+		o.stepAt, sw.actors = -1, slice.Without(sw.actors, o)
 		return
 	}
 	if o.last != o.phase {

@@ -17,6 +17,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternwork/lantern/internal/slice"
 	"github.com/lanternwork/lantern/internal/webhook"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -185,7 +186,7 @@ func (w *worker) forget(o *owner) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.ended = append(w.ended, endedEpoch{o.name, o.epoch, w.now()})
-	if w.owners[o.name] = without(w.owners[o.name], o); len(w.owners[o.name]) == 0 {
+	if w.owners[o.name] = slice.Without(w.owners[o.name], o); len(w.owners[o.name]) == 0 {
 		delete(w.owners, o.name)
 	}
 }
@@ -235,8 +236,4 @@ func (w *worker) dropEarly(room string, drop func(earlyAttach) bool) {
 	if w.early[room] = slices.DeleteFunc(w.early[room], drop); len(w.early[room]) == 0 {
 		delete(w.early, room)
 	}
-}
-
-func without[T comparable](list []T, item T) []T {
-	return slices.DeleteFunc(list, func(other T) bool { return other == item })
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/lanternwork/lantern/internal/media/feedback"
 	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/slice"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
@@ -110,7 +111,7 @@ func (m *Member) remember(in *inbound) {
 		oldest := slices.MinFunc(m.inbound, func(a, b *inbound) int {
 			return cmp.Compare(room.Worth(a.layer != nil, a.newest.at), room.Worth(b.layer != nil, b.newest.at))
 		})
-		m.inbound = without(m.inbound, oldest)
+		m.inbound = slice.Without(m.inbound, oldest)
 	}
 	m.inbound = append(m.inbound, in)
 }
@@ -164,7 +165,7 @@ func (m *Member) declare(t *track) {
 
 func (m *Member) disown(t *track) {
 	t.publisher = nil
-	m.tracks = without(m.tracks, t)
+	m.tracks = slice.Without(m.tracks, t)
 	for _, l := range t.layers {
 		l.restart(l.run + 1)
 		l.in = nil

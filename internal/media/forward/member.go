@@ -6,6 +6,7 @@ import (
 	"github.com/lanternwork/lantern/internal/media/feedback"
 	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/slice"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -146,7 +147,7 @@ func (m *Member) Remove() {
 	for len(m.tracks) > 0 {
 		m.disown(m.tracks[0])
 	}
-	m.room.members = without(m.room.members, m)
+	m.room.members = slice.Without(m.room.members, m)
 }
 
 // ID returns the participant's id.

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/media/speaker"
+	"github.com/lanternwork/lantern/internal/slice"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -104,7 +105,7 @@ func (r *Room) Unpublish(id uint32) {
 	r.Mute(id, true)
 	delete(r.tracks, id)
 	who := t.info.Participant
-	if r.tracksOf[who] = without(r.tracksOf[who], t); len(r.tracksOf[who]) == 0 {
+	if r.tracksOf[who] = slice.Without(r.tracksOf[who], t); len(r.tracksOf[who]) == 0 {
 		delete(r.tracksOf, who)
 	}
 	for len(t.watchers) > 0 {
@@ -220,8 +221,4 @@ func (r *Room) TakeCounts() Counts {
 	counts := r.counts
 	r.counts = Counts{}
 	return counts
-}
-
-func without[T comparable](list []T, item T) []T {
-	return slices.DeleteFunc(list, func(other T) bool { return other == item })
 }

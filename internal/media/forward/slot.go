@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/media/codec"
 	"github.com/lanternwork/lantern/internal/media/index"
+	"github.com/lanternwork/lantern/internal/slice"
 )
 
 const (
@@ -64,7 +65,7 @@ func (s *slot) watch(t *track, want int) {
 	s.want = want
 	if t != s.track {
 		if s.track != nil {
-			s.track.watchers = without(s.track.watchers, s)
+			s.track.watchers = slice.Without(s.track.watchers, s)
 		}
 		if t != nil {
 			t.watchers = append(t.watchers, s)

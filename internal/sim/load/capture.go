@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternwork/lantern/client"
 	"github.com/lanternwork/lantern/internal/sim/check"
+	"github.com/lanternwork/lantern/internal/slice"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -106,7 +107,7 @@ func (c *capture) stop() {
 	l := c.p.loop
 	c.until.Store(int64(l.g.now()))
 	c.source.Capture(false, l.g.now())
-	l.do(func() { l.captures = without(l.captures, c) })
+	l.do(func() { l.captures = slice.Without(l.captures, c) })
 }
 
 // owes reports whether the next frame has been captured by a time.

@@ -2,7 +2,6 @@ package load
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -70,8 +69,4 @@ func (l *loop) run(ctx context.Context) {
 			time.Sleep(began + tick - l.g.now())
 		}
 	}
-}
-
-func without[T comparable](all []T, one T) []T {
-	return slices.DeleteFunc(all, func(other T) bool { return other == one })
 }

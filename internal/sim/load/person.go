@@ -11,6 +11,7 @@ import (
 
 	"github.com/lanternwork/lantern/client"
 	"github.com/lanternwork/lantern/internal/sim/check"
+	"github.com/lanternwork/lantern/internal/slice"
 	"github.com/lanternwork/lantern/proto/signalpb"
 	"github.com/lanternwork/lantern/token"
 )
@@ -237,7 +238,7 @@ func (p *person) leave(due time.Duration) {
 // gone follows the client's end, and fills the seat again if that was a dropped call.
 func (p *person) gone() {
 	r := p.room
-	r.people = without(r.people, p)
+	r.people = slice.Without(r.people, p)
 	if p.leaving {
 		return
 	}

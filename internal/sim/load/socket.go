@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternwork/lantern/client"
 	"github.com/lanternwork/lantern/internal/sim/load/poll"
+	"github.com/lanternwork/lantern/internal/slice"
 )
 
 // socket is a participant's UDP socket, with the emulated network between it
@@ -92,7 +93,7 @@ func (s *socket) advance(now time.Duration) {
 func (s *socket) Close() error {
 	l := s.p.loop
 	l.do(func() {
-		l.emulated = without(l.emulated, s)
+		l.emulated = slice.Without(l.emulated, s)
 		s.udp.Close()
 	})
 	return nil

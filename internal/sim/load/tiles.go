@@ -7,6 +7,7 @@ import (
 	"github.com/lanternwork/lantern/client"
 	"github.com/lanternwork/lantern/internal/sim/check"
 	"github.com/lanternwork/lantern/internal/sim/scenario"
+	"github.com/lanternwork/lantern/internal/slice"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -30,7 +31,7 @@ func (r *room) cameraOff(c *capture) {
 		return
 	}
 	c.stop()
-	r.cameras = without(r.cameras, c)
+	r.cameras = slice.Without(r.cameras, c)
 	for _, p := range r.people {
 		if slot := p.slotOf(c); slot >= 0 {
 			p.tiles[slot].camera = nil

@@ -1,0 +1,9 @@
+// Package slice adds to the standard library's slices.
+package slice
+
+import "slices"
+
+// Without removes every copy of an item, in place, and keeps the order of the rest.
+func Without[T comparable](list []T, item T) []T {
+	return slices.DeleteFunc(list, func(other T) bool { return other == item })
+}
