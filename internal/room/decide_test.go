@@ -178,8 +178,8 @@ func TestWhoSeesAnEvent(t *testing.T) {
 		`subscribe {track: 4}`: {true, false, false},
 		`end {}`:               {true, false, false}, // It is rejected.
 	} {
-		event := meeting().Request(publisher, 9, parse(change)).Event
-		if got := [3]bool{Sees(event, publisher, false), Sees(event, moderator, false), Sees(event, guest, false)}; got != want || !Sees(event, moderator, true) {
+		sees := AudienceOf(meeting().Request(publisher, 9, parse(change)).Event).Includes
+		if got := [3]bool{sees(publisher, false), sees(moderator, false), sees(guest, false)}; got != want || !sees(moderator, true) {
 			t.Errorf("%s is seen by %v", change, got)
 		}
 	}

@@ -25,23 +25,26 @@ func EventOf(position uint64, record *logpb.Record) (*signalpb.Event, error) {
 	return entry.Event, nil
 }
 
-// Audience returns whom an event is for: everybody, or else its actor and at
-// most one more participant. Holders of the full feed see every event.
-func Audience(event *signalpb.Event) (everybody bool, other uint32) {
-	switch kind := event.GetKind().(type) {
-	case *signalpb.Event_Subscribed, *signalpb.Event_Reconnected, *signalpb.Event_Rejected:
-		return false, 0
-	case *signalpb.Event_Message:
-		return kind.Message.To == 0, kind.Message.To
-	}
-	return true, 0
+// Audience is whom an event is for: everybody, or else its actor and at most one
+// more participant. Holders of the full feed see every event.
+type Audience struct {
+	Everybody    bool
+	Actor, Other uint32
 }
 
-// Sees reports whether an event belongs in a participant's feed.
-func Sees(event *signalpb.Event, participant uint32, fullFeed bool) bool {
-	if event == nil {
-		return false
+// AudienceOf returns an event's audience.
+func AudienceOf(event *signalpb.Event) Audience {
+	a := Audience{Everybody: true, Actor: event.GetActor()}
+	switch kind := event.GetKind().(type) {
+	case *signalpb.Event_Subscribed, *signalpb.Event_Reconnected, *signalpb.Event_Rejected:
+		a.Everybody = false
+	case *signalpb.Event_Message:
+		a.Everybody, a.Other = kind.Message.To == 0, kind.Message.To
 	}
-	everybody, other := Audience(event)
-	return everybody || fullFeed || participant == event.Actor || participant == other
+	return a
+}
+
+// Includes reports whether the event belongs in a participant's feed.
+func (a Audience) Includes(participant uint32, fullFeed bool) bool {
+	return a.Everybody || fullFeed || participant == a.Actor || participant == a.Other
 }

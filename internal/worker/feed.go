@@ -65,16 +65,16 @@ func (o *owner) deliver(position uint64) {
 		return
 	}
 	m := delivery(position, r.encoded(position))
-	if r.everybody {
+	if r.Everybody {
 		o.broadcast(m)
 		return
 	}
-	o.people[r.actor].tell(m)
-	if r.other != r.actor {
-		o.people[r.other].tell(m)
+	o.people[r.Actor].tell(m)
+	if r.Other != r.Actor {
+		o.people[r.Other].tell(m)
 	}
 	for _, s := range o.audience.fullFeed {
-		if id := s.person.id; id != r.actor && id != r.other {
+		if id := s.person.id; id != r.Actor && id != r.Other {
 			s.send(m)
 		}
 	}
@@ -102,7 +102,7 @@ func (o *owner) finishFeed(s *session, attach *clusterpb.Attach) {
 	for position := attach.Position + 1; position <= o.journal.committed; position++ {
 		var entry logpb.Entry
 		r := o.journal.at(position)
-		if !r.everybody || proto.Unmarshal(r.Entry, &entry) != nil || entry.Event.GetLeft() == nil {
+		if !r.Everybody || proto.Unmarshal(r.Entry, &entry) != nil || entry.Event.GetLeft() == nil {
 			continue
 		}
 		gone := &person{id: entry.Event.GetLeft().Participant, secretHash: entry.GetCredentials().GetSecretHash(), grants: entry.GetCredentials().GetGrants()}

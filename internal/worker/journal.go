@@ -43,10 +43,8 @@ type record struct {
 	*logpb.Record
 	// shown is unset for bookkeeping. Both are unset until the record has been decoded.
 	decoded, shown bool
-	// Who sees the event: everybody, or else these two.
-	everybody    bool
-	actor, other uint32
-	event        []byte
+	room.Audience
+	event []byte
 }
 
 type waiter struct {
@@ -127,8 +125,7 @@ func (j *journal) at(position uint64) *record {
 func (j *journal) note(position uint64, event *signalpb.Event) {
 	r := &j.records[position-j.first]
 	if r.decoded, r.shown = true, event != nil; r.shown {
-		r.everybody, r.other = room.Audience(event)
-		r.actor = event.Actor
+		r.Audience = room.AudienceOf(event)
 	}
 }
 
@@ -148,7 +145,7 @@ func (r *record) encoded(position uint64) []byte {
 }
 
 func (r *record) seenBy(p *person) bool {
-	return r.shown && (r.everybody || p.id == r.actor || p.id == r.other || p.grants.GetFullFeed())
+	return r.shown && r.Includes(p.id, p.grants.GetFullFeed())
 }
 
 // trim notes a snapshot, and forgets the history that nobody can need. Unless

@@ -7,14 +7,14 @@ import (
 )
 
 const (
-	// A loop sheds a step once its load has stayed over shedLoad for shedAfter,
+	// A loop sheds a step once it has been behind for shedShare of shedAfter,
 	// which outlasts a takeover, and another every shedAgain while that goes on.
-	shedLoad  = 0.93
+	shedShare = 0.93
 	shedAfter = 1500 * time.Millisecond
 	shedAgain = 750 * time.Millisecond
-	// It takes a step back once its load has stayed under restoreLoad, and
+	// It takes a step back once that share has stayed under restoreShare, and
 	// waits twice as long whenever that turns out to be too much.
-	restoreLoad                    = 0.8
+	restoreShare                   = 0.8
 	minRestoreWait, maxRestoreWait = 5 * time.Second, 80 * time.Second
 )
 
@@ -22,17 +22,17 @@ const (
 // audio and video alike.
 type shedder struct {
 	steps int
-	// When the load was last under shedLoad, and last over restoreLoad.
+	// When the share was last under shedShare, and last over restoreShare.
 	coping, strained time.Duration
 	restored, wait   time.Duration
 }
 
-// observe takes as load the share of its time that the loop was behind, and returns how many steps to shed.
-func (s *shedder) observe(load float32, now time.Duration) int {
-	if load < shedLoad || s.coping == 0 {
+// observe takes the share of its time that the loop was behind, and returns how many steps to shed.
+func (s *shedder) observe(behind float32, now time.Duration) int {
+	if behind < shedShare || s.coping == 0 {
 		s.coping = now
 	}
-	if load > restoreLoad {
+	if behind > restoreShare {
 		s.strained = now
 	}
 	switch {

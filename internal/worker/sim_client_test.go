@@ -175,7 +175,9 @@ func (c *simClient) feed(feed *signalpb.Feed) {
 	w.require(len(events) == 0, "P2", "%s is sent %v, which is not for it", c.name, events)
 }
 
-func (c *simClient) sees(e *signalpb.Event) bool { return room.Sees(e, c.id, false) }
+func (c *simClient) sees(e *signalpb.Event) bool {
+	return e != nil && room.AudienceOf(e).Includes(c.id, false)
+}
 
 func (c *simClient) decide(e *signalpb.Event) {
 	for len(c.undecided) > 0 && c.undecided[0].counter < e.Counter {
