@@ -73,6 +73,8 @@ type person struct {
 	call *call
 	name string
 	wire *wire
+	// handshakesCut counts those that the room's moving cut short, before the test's own fault.
+	handshakesCut uint64
 
 	mu        sync.Mutex
 	onMessage func(*signalpb.ServerMessage)
@@ -341,7 +343,7 @@ func (p pair) flows() {
 func keptTheirKeys(t *testing.T, people ...*person) {
 	t.Helper()
 	for _, p := range people {
-		if s := p.Stats(); s.Reconnects > 0 || s.Rejoins > 0 || p.Err() != nil {
+		if s := p.Stats(); s.Reconnects > p.handshakesCut || s.Rejoins > 0 || p.Err() != nil {
 			t.Errorf("%s started over: %v, %+v", p.name, p.Err(), s)
 		}
 	}

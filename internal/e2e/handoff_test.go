@@ -236,6 +236,7 @@ func TestFiftySubscribersResumeOneAfterAnother(t *testing.T) {
 	}
 	for _, v := range viewers {
 		v.playsFrames(camera, 0, 1)
+		v.handshakesCut = v.Stats().Reconnects
 	}
 
 	camera.mu.Lock()

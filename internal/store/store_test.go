@@ -51,7 +51,9 @@ func TestEachLeaderInTurnIsRestartedUnderLoad(t *testing.T) {
 		if after := s.inspect(); after.GetLeader() == before.GetLeader() || after.GetTerm() <= before.GetTerm() {
 			t.Fatalf("%s, term %d, followed %s, term %d", after.GetLeader(), after.GetTerm(), before.GetLeader(), before.GetTerm())
 		}
-		leader.start(t)
+		// The node's own word comes first: the leader's may be a survey old, and about its last run.
+		_, load := leader.restart(t)
+		load()
 		s.awaitVoters(3)
 	}
 	stop()

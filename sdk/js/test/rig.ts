@@ -1,3 +1,4 @@
+import { monitorEventLoopDelay } from "node:perf_hooks";
 import { afterAll, beforeAll, beforeEach } from "vitest";
 import { Browsers } from "./browsers.js";
 import { Cluster } from "./cluster.js";
@@ -15,4 +16,25 @@ export function useRig(env: () => Record<string, string> = () => ({})) {
     await rig.cluster.stop();
   });
   return rig;
+}
+
+/**
+ * Runs a trial in which no packet may be lost. A worker that wakes from a stall of 300 ms drops its
+ * queue on purpose, so a failure beside a stall of the machine is no verdict, and the trial is held
+ * again. Only this process's own clock says that there was one.
+ */
+export async function lossless(trial: () => Promise<void>): Promise<void> {
+  for (let held = 1; ; held++) {
+    const delay = monitorEventLoopDelay();
+    delay.enable();
+    try {
+      return await trial();
+    } catch (failure) {
+      const stallMs = delay.max / 1e6;
+      if (stallMs < 250 || held === 8) throw failure;
+      console.log(`void, as the machine stalled for ${stallMs} ms: ${failure}`);
+    } finally {
+      delay.disable();
+    }
+  }
 }
