@@ -141,6 +141,7 @@ func TestTheAdminAPIGuardsItself(t *testing.T) {
 		{admin, "POST /v1/rooms", `{"title": "x"}`, 400, "title"},
 		{admin, "POST /v1/rooms/r/tracks/99/mute", "", 404, "no track 99"},
 		{admin, "DELETE /v1/rooms/r/participants/bob", "", 404, "bob"},
+		{admin, "DELETE /v1/rooms/r/participants/..", "", 400, "%2E"},
 		{admin, "PATCH /v1/rooms/r/participants/ada/attributes", `{"a": 1}`, 400, "string"},
 		{admin, "PATCH /v1/rooms/r/participants/ada/attributes", `{"a": null}`, 200, "attributes"},
 		{admin, "PUT /v1/rooms/r/metadata", `{"value": "` + strings.Repeat("x", 20<<10) + `"}`, 413, "limit of 16384"},

@@ -15,6 +15,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -84,7 +85,7 @@ func Run(ctx context.Context, cfg Config) error {
 	mux.Handle("/v1/", admin.Handler(admin.Config{Gateway: cfg.Name, Store: g.store, Verify: g.verify, Command: g.command}))
 	mux.Handle("/", web.Handler())
 	server := &http.Server{
-		Handler:        mux,
+		Handler:        refuseDots(mux),
 		ReadTimeout:    helloTimeout,
 		WriteTimeout:   time.Minute,
 		IdleTimeout:    time.Minute,
@@ -107,6 +108,18 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	g.stop(server)
 	return nil
+}
+
+// refuseDots stands before the mux, which would redirect the removal of a
+// participant called ".." to the end of the room.
+func refuseDots(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.Contains(r.URL.EscapedPath()+"/", "/../") {
+			http.Error(w, `write a name of ".." as %2E%2E`, http.StatusBadRequest)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
 }
 
 func start(ctx context.Context, cfg Config) *gateway {
