@@ -18,6 +18,29 @@ before its first ICE check, so the clients cannot be moved at the moment of the 
 The claim commits first and brings no new blocks. The successor replays the log and derives its keys
 while the old owner still forwards, so the cut lasts only as long as the gift takes to cross.
 
+## Under load it was neither quick nor lossless
+
+With `hd` media or a room of 1,500, drains had a p99.9 of up to 372 ms and lost up to 175 packets
+(commit 1a24d3d, the loser here). Timestamps at each step, in a throwaway build, showed three causes.
+
+| Cause | How it showed | Cure |
+| --- | --- | --- |
+| The gift held 300 ms of every layer | 4.3 MB for 122 people on `hd`, all inside the cut | Previews |
+| One goroutine encoded, decoded and applied a large room's gift | 1 MB for 1,500 people: 41 to 66 ms from the cut until the successor ran | Lanes do it side by side, and spent segments stay behind: 14 to 18 ms |
+| The first pass after the cut switched layers at once | Two frames lost in a row, for a few viewers | The slot first sends what the old layer captured before the keyframe |
+
+The third was the whole of the "loss". We had expected the bandwidth estimator to be taking
+the relay for a queue, but it reported no overload. Any long pass had the same bug.
+
+For the packets we weighed three ways:
+
+- **Send them after the gift.** They would sit in front of the relay on the same link, and a NACK in that time would go unanswered.
+- **Mirror every packet to the successor until the cut.** It needs a second path in the hot loop.
+- **Previews in rounds,** as a virtual machine's pages are copied before it moves. Chosen: one flag
+  on each cached packet. A room with under 128 KiB to send does not wait for an answer at all.
+
+Only the last was built. What remained after that was memory, not logic: see [takeover.md](takeover.md).
+
 ## Details that took thought
 
 - **The cut does not wait for the end of a frame.** One early browser trial froze when a cut fell

@@ -1,0 +1,47 @@
+# What a takeover waits for
+
+## The problem
+
+After a kill the store's claim took 11 ms, and clients were told 55 to 70 ms after that. With `hd` media a
+pause had a tail of up to 997 ms that nothing explained. We blamed the work itself: replaying 150 logs,
+and deriving 2,400 sets of keys.
+
+A system-wide profile of the 180 ms after one kill said otherwise. Four rooms of 250, each with a few
+milliseconds of work, all finished loading at the same instant, 50 ms after they began. The successor spent
+135 ms of CPU on a garbage collection and 86 on page faults, against 68 on replaying logs.
+
+A small C program gave the reason. On this virtual machine, touching a huge page took 0.11 ms if the
+host had backed it before, and 5.2 ms if not. Go hands out neighbouring addresses to all threads, so they all
+wait for the same page: the heap could grow by only 0.4 GB a second, however many cores were idle.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Small pages | 1.3 ms for the same 2 MB, always. It gives up what huge pages won in [data-plane.md](data-plane.md) |
+| A ballast, so that the heap is large already | Not built. Garbage would fill it, and every participant would seem to cost more |
+| Keep 64 MiB beyond the heap's end populated, refilling all the time, with `GOGC=400` in a takeover | **Worse** at times: a drain's p99 was 278 ms. Populating holds the address space's lock, and the runtime waited for it with the heap's lock held. A fresh worker's heap is so small that it was still collected |
+| **The same reserve, refilled only between takeovers, and no collection during one** | Chosen. The same drains had a p99 of 65 to 81 ms |
+
+The third was tried only in a working copy. The reserve is a fixed cost of each worker, and shows in its idle memory.
+Collection is postponed for 3 s at most, so that rooms that never stop arriving cannot exhaust memory.
+
+Two smaller things were in the same profile:
+
+- To find what a returning client had missed, the owner decoded and encoded again every record after the client's
+  position. The replay now notes who may see each record, and encodes only those that are sent.
+- Adding a member looked through all of the room's tracks. That is quadratic in a large room where everybody has a microphone.
+
+## Tried on paper, and left
+
+- **Delaying the probes** that a successor sends on silent streams would save a ninth of the loops' time in the first
+  130 ms. But they are what shuts a zombie out of a receiver's replay window.
+- **Snapshots by the length of the tail** would shorten the replay of a room of 1,500, which takes 10 to 15 ms. It would
+  cost the store several times the bytes.
+- **A standby that follows each log** would double the workers' memory, to save some 10 ms.
+
+## A wrong turn in measuring
+
+For a while the tails seemed to stay. The benchmark ran at a high priority beside other jobs, but Linux's
+autogroup scheduling applies `nice` only within a session. With its group's priority raised, kills
+went from a p99 of 183-243 ms to 135-171. A few other commits lay between those runs, so the priority may not be all of it.
