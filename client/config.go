@@ -75,9 +75,6 @@ type Trace struct {
 	// Waited says how long ago the datagram that is being received arrived. A
 	// socket that is read late needs it, or the worker takes the delay for congestion.
 	Waited func() time.Duration
-	// ForgetDelivered has a publisher ignore NACKs for packets that transport-wide
-	// feedback has acknowledged, as a browser does.
-	ForgetDelivered bool
 }
 
 // Keys are the SRTP_AEAD_AES_128_GCM master keys and salts of one socket.

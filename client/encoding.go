@@ -50,8 +50,6 @@ type sent struct {
 	index      uint64
 	timestamp  uint32
 	marker     uint8
-	sequence   uint16 // transport-wide
-	forgotten  bool
 	at, resent time.Duration
 	payload    []byte
 }
@@ -142,7 +140,6 @@ func (e *encoding) addFrame(b *burst, s Sample, timestamp uint32, now time.Durat
 			p.marker = markerBit
 		}
 		e.addMedia(b, vp8Type|p.marker, timestamp, nil, p.payload)
-		p.sequence = b.t.sequence
 		data, descriptor[0] = data[size:], extended
 	}
 }
@@ -169,21 +166,6 @@ func (e *encoding) addMedia(b *burst, payloadType uint8, timestamp uint32, level
 	b.addRTP(&e.media, append(e.header(b, &e.media, payloadType, timestamp, level), payload...))
 }
 
-// forget drops the packets that transport-wide feedback says have arrived.
-func (e *encoding) forget(arrivals feedback.Packet) {
-	size := uint64(len(e.history))
-	for status := range arrivals.Statuses() {
-		// Feedback is about the newest packets, so the search is short.
-		for back := uint64(1); back <= min(size, e.media.index); back++ {
-			p := &e.history[(e.media.index-back)%size]
-			if ahead := int16(p.sequence - status.Sequence); p.at == 0 || ahead <= 0 {
-				p.forgotten = p.forgotten || ahead == 0
-				break
-			}
-		}
-	}
-}
-
 // retransmit answers a NACK over RTX (RFC 4588), once in a round trip for each packet.
 func (e *encoding) retransmit(nack feedback.Packet, now time.Duration) {
 	t := e.track.c.transport
@@ -193,7 +175,7 @@ func (e *encoding) retransmit(nack feedback.Packet, now time.Duration) {
 	b := t.newBurst()
 	for sequence := range nack.Nacked() {
 		p := &e.history[int(sequence)%len(e.history)]
-		if p.at == 0 || p.forgotten || uint16(p.index) != sequence || now-p.resent < t.ice.rtt {
+		if p.at == 0 || uint16(p.index) != sequence || now-p.resent < t.ice.rtt {
 			continue
 		}
 		p.resent = now

@@ -75,7 +75,9 @@ type TrackConfig struct {
 	Muted          bool
 
 	// OnLive is called when samples start to be sent: once the track is
-	// acknowledged and the transport is up, and again on each new transport.
+	// acknowledged and the transport is up, and again on each new transport. For
+	// video it is also called when a crashed worker's successor answers. Nobody can
+	// see the track until the next keyframe, so make that one whatever the throttle.
 	OnLive func()
 	// OnKeyframeRequest asks the encoder for a keyframe on a layer. It follows
 	// each OnLive and each unmute for every layer, and each PLI or FIR for one.

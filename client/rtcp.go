@@ -108,21 +108,10 @@ func (t *transport) receiveRTCP(d []byte, now time.Duration) bool {
 			}
 		case feedback.TransportFeedback:
 			t.ice.heard(now)
-			if t.c.cfg.Trace.ForgetDelivered {
-				t.c.forgetDelivered(p)
-			}
 		case feedback.Other:
 		}
 	}
 	return true
-}
-
-func (c *Client) forgetDelivered(arrivals feedback.Packet) {
-	for _, track := range c.tracks {
-		for i := range track.encodings {
-			track.encodings[i].forget(arrivals)
-		}
-	}
 }
 
 func (t *transport) receiveReport(p feedback.Packet, now time.Duration) {

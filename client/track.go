@@ -165,6 +165,11 @@ func (t *Track) goLive() {
 	for i := range t.encodings {
 		t.encodings[i].bind(transport)
 	}
+	t.startAfresh()
+}
+
+// startAfresh is for a worker that has nothing of the track.
+func (t *Track) startAfresh() {
 	if t.cfg.OnLive != nil {
 		t.c.callbacks = append(t.c.callbacks, t.cfg.OnLive)
 	}

@@ -2,7 +2,6 @@ package client
 
 import (
 	"bytes"
-	"encoding/binary"
 	"slices"
 	"testing"
 	"time"
@@ -10,7 +9,6 @@ import (
 	"github.com/pion/rtcp"
 	"github.com/pion/rtp/codecs"
 
-	"github.com/lanternwork/lantern/internal/media/feedback"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -108,25 +106,23 @@ func TestFeedbackToAPublisher(t *testing.T) {
 	})
 }
 
-func TestForgetDelivered(t *testing.T) {
+func TestACameraStartsAfreshWhenASuccessorAnswersButNotInADrain(t *testing.T) {
 	inCall(t, func(r *rig) {
-		r.mu.Lock()
-		r.cfg.Trace.ForgetDelivered = true
-		r.mu.Unlock()
-		track := r.publish(TrackConfig{Source: signalpb.Source_SOURCE_CAMERA})
-		for range 3 {
-			r.write(track, Sample{Data: []byte("frame")})
-		}
-		packets := r.takeRTP()
-		var arrivals feedback.Arrivals
-		for _, p := range []int{0, 2} {
-			arrivals.Record(binary.BigEndian.Uint16(packets[p].GetExtension(sequenceExtension)), time.Second)
-		}
-		r.sendRTCP(new(rtcp.RawPacket(arrivals.AppendFeedback(nil, 1, packets[0].SSRC))))
-		r.sendRTCP(&rtcp.TransportLayerNack{MediaSSRC: packets[0].SSRC, Nacks: []rtcp.NackPair{{PacketID: packets[0].SequenceNumber, LostPackets: 0b11}}})
-		if again := r.takeRTP(); len(again) != 1 || binary.BigEndian.Uint16(again[0].Payload) != packets[1].SequenceNumber {
-			r.t.Errorf("the retransmissions are %v", again)
-		}
+		r.publish(TrackConfig{
+			Source: signalpb.Source_SOURCE_CAMERA,
+			OnLive: func() { r.note("live") }, OnKeyframeRequest: func(int) { r.note("keyframe") },
+		})
+		r.wantGiven("event 11", "live", "keyframe")
+		r.attach(2, true)
+		r.answerCheck(2)
+		r.attach(3, false)
+		r.wantGiven()
+		r.attach(4, true) // A drain cannot hand over a keyframe that its worker never had.
+		r.answerCheck(4)
+		r.wantGiven("live", "keyframe")
+		r.attach(5, true)
+		r.answerCheck(5)
+		r.wantGiven()
 	})
 }
 

@@ -46,6 +46,9 @@ type transport struct {
 	early       [][]byte
 	cipher      *cipher // nil until the handshake has finished
 
+	// orphaned says that a worker has crashed, and no successor has answered yet.
+	orphaned bool
+
 	ice      ice
 	receiver receiver
 	nextSSRC uint32
@@ -160,6 +163,7 @@ func (t *transport) follow(epoch uint64, route *signalpb.Route, seamless bool, n
 			return
 		}
 		t.receiver.gap.begin(epoch, t.ice.quietSince(now), now)
+		t.orphaned = t.orphaned || t.cipher != nil && !seamless
 		t.ice.restart(epoch, route, seamless, now)
 	}
 	t.ice.epoch = epoch
@@ -174,6 +178,12 @@ func (t *transport) reached() {
 	switch {
 	case t.cipher != nil:
 		t.c.setMedia(nil)
+		for _, track := range t.c.tracks {
+			if t.orphaned && track.live && track.video {
+				track.startAfresh()
+			}
+		}
+		t.orphaned = false
 	case t.certificate != nil:
 		t.startHandshake()
 	}

@@ -123,7 +123,7 @@ found no natural schedule that assigns an epoch twice.
 | The epoch gate and its 60 ms hold; what a gateway refuses | Clients and gateways are models | `client`, `sdk/js`, `internal/gateway` |
 | The guard of 2,048 | It breaks no promise: the index histories also pass with a guard of 0. It spares NACKs | |
 | A gift is never readdressed, and is accepted once | No mutant was written | `TestEveryMishapAtEveryStepOfAHandoff` plays the schedules |
-| The keyframe cache and backfill, simulcast, congestion | They shorten gaps that are within 2 s anyway, and the model has one layer and no bandwidth | `internal/media`, `internal/e2e` |
+| The keyframe cache, simulcast, congestion | They shorten gaps that are within 2 s anyway, and the model has one layer and no bandwidth | `internal/media`, `internal/e2e` |
 | Data races, and a pause in the middle of a loop's pass | One goroutine runs each step whole | `-race` on the cluster tests |
 
 ## Replays after a crash

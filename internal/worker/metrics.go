@@ -22,7 +22,6 @@ var (
 	packetsSent      = counter("packets_sent_total", "SRTP packets, with retransmissions and padding.")
 	packetsResent    = counter("packets_resent_total", "Retransmissions to subscribers.")
 	keyframeRequests = counter("keyframe_requests_total", "Keyframe requests to publishers.")
-	backfills        = counter("backfills_total", "Times that a recent keyframe was fetched by NACK after a crash.")
 	slotsRolled      = counter("slots_rolled_total", "Slots moved to a fresh SSRC.")
 	overloads        = counter("downlink_overloads_total", "Times that a subscriber's link delivered less than it was sent.")
 	sendDrops        = counter("datagrams_dropped_total", "Datagrams that the kernel refused to send.")
@@ -77,6 +76,5 @@ func observeMedia(c forward.Counts) {
 	packetsResent.Add(float64(c.Retransmitted))
 	keyframeRequests.Add(float64(c.KeyframeRequests))
 	overloads.Add(float64(c.Overloads))
-	backfills.Add(float64(c.Backfills))
 	slotsRolled.Add(float64(c.Rolls))
 }

@@ -63,15 +63,13 @@ type upstream struct {
 	// asks counts keyframe requests since the last keyframe, from askedSince.
 	asks       int
 	askedSince time.Duration
-	// backfill is how many packets from before a crash are worth fetching.
-	backfill uint64
 }
 
 // restart begins a run that does not follow on from the last. Slots notice,
 // and wait for a keyframe.
 func (l *layer) restart(run uint64) {
 	l.run, l.next, l.key, l.spokenIndex, l.hole = run, 0, 0, 0, 0
-	l.clock, l.losses, l.backfill = clock{}, feedback.Losses{}, 0
+	l.clock, l.losses = clock{}, feedback.Losses{}
 	for i := range l.cache {
 		l.cache[i].Index = 0
 	}

@@ -78,7 +78,6 @@ func (m *Member) receiveRTP(datagram []byte, now time.Duration) bool {
 		in = &inbound{ssrc: ssrc}
 		m.remember(in)
 	}
-	resumed, previous := !in.indexes.Locked() && in.committed, in.newest
 	in.indexes.Accept(at)
 	if at >= in.newest.index {
 		in.newest = sighting{at, header.Timestamp, now}
@@ -118,9 +117,6 @@ func (m *Member) receiveRTP(datagram []byte, now time.Duration) bool {
 		l.unwrap(in, p, uint8(t.OpusPayloadType), now)
 	} else {
 		l.arrived(in, p, now)
-	}
-	if resumed {
-		l.backfill = backfillSize(at-previous.index, now-previous.at)
 	}
 	return true
 }

@@ -67,7 +67,7 @@ type Counts struct {
 	Overloads int
 
 	Received, Rejected, Sent, Retransmitted int
-	KeyframeRequests, Backfills, Rolls      int
+	KeyframeRequests, Rolls                 int
 }
 
 // NewRoom returns an empty Room.

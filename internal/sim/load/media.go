@@ -54,7 +54,7 @@ type encoder struct {
 	lastKey time.Duration
 }
 
-// restart is for a new stream, which cannot begin without a keyframe.
+// restart is for a new stream or a crash, when the browser SDK too forces a keyframe.
 func (e *encoder) restart() {
 	e.mu.Lock()
 	defer e.mu.Unlock()

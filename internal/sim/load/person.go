@@ -121,7 +121,6 @@ func (p *person) config(signed string) client.Config {
 	}
 	if r.group.Browser {
 		random := rand.New(rand.NewPCG(p.seed, browserStream))
-		cfg.Trace.ForgetDelivered = true
 		cfg.Trace.CheckDelay = func() time.Duration { return between(leastCheckDelay, mostCheckDelay, random) }
 	}
 	return cfg

@@ -89,6 +89,7 @@ export class Call {
     const media = new Media(session, blueprint, iceTransportPolicy, {
       peer: (peer) => this.#connect(peer),
       stateChanged: () => this.#setAttached(this.#attached),
+      rescued: () => this.publisher.forceKeyframes(),
       error: this.#warn,
     });
     [this.session, this.media] = [session, media];
@@ -124,7 +125,7 @@ export class Call {
   #attach(session: Session, attached: Attached, epoch: bigint): void {
     const before = this.owner;
     this.owner = { worker: attached.worker, epoch };
-    this.media?.attached(epoch);
+    this.media?.attached(epoch, attached.seamless);
     if (attached.roster) {
       const { publish = false, subscribe = false, moderate = false } = attached.grants ?? {};
       const { room, participant } = attached;

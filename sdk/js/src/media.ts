@@ -8,6 +8,8 @@ export interface MediaListener {
   /** A new connection takes the place of any earlier one. It has not negotiated yet. */
   peer(peer: Peer): void;
   stateChanged(): void;
+  /** Media has begun to reach the successor of a crashed worker, which has no keyframe. */
+  rescued(): void;
   error(error: LanternError): void;
 }
 
@@ -22,6 +24,7 @@ export class Media {
   #next: { blueprint: Blueprint; transport: bigint } | undefined;
   #rebuilding = false;
   #closed = false;
+  #orphaned = false;
   #patience: ReturnType<typeof setTimeout> | undefined;
   #reach = { epoch: 0n, judge: new Reach(), lost: false, checkedAt: 0 };
 
@@ -38,7 +41,8 @@ export class Media {
     return this.peer?.connection.connectionState === "connected" && !this.#reach.lost;
   }
 
-  attached(epoch: bigint): void {
+  attached(epoch: bigint, seamless: boolean): void {
+    if (epoch !== this.#reach.epoch && !seamless) this.#orphaned = true;
     this.#reach = { epoch, judge: new Reach(), lost: false, checkedAt: 0 };
   }
 
@@ -52,9 +56,11 @@ export class Media {
       // The handshake was cut short, and the new owner cannot finish it.
       this.#rebuild();
     } else {
+      const moves = route.iceUfrag !== peer.route.iceUfrag;
       peer.follow(route).then(() => {
         if (route.confirm) this.session.send({ case: "confirm", value: { ssrcs: route.ssrcs } });
       });
+      if (moves && this.#orphaned) this.#awaitRescue(peer);
     }
   }
 
@@ -81,7 +87,14 @@ export class Media {
     this.peer?.connection.close();
   }
 
+  async #awaitRescue(peer: Peer): Promise<void> {
+    if (!(await peer.arrival())) return;
+    this.#orphaned = false;
+    this.listener.rescued();
+  }
+
   #replace(blueprint: Blueprint, route: Route): void {
+    this.#orphaned = false;
     this.#next = undefined;
     this.#rebuilding = false;
     this.peer?.connection.close();

@@ -2,8 +2,11 @@ import { LanternError } from "./errors.js";
 import type { Transport } from "./gen/signalpb/room_pb.js";
 import type { Route } from "./gen/signalpb/signal_pb.js";
 import type { Encoding } from "./layers.js";
+import { pairsTo } from "./reach.js";
 import { audioSlots, isCommonH264, readTransport, splitAddress, writeAnswer } from "./sdp.js";
 import type { Codec } from "./types.js";
+
+const arrivalPollMs = 10;
 
 /** What the worker is told of a connection before it exists. */
 export interface Blueprint {
@@ -115,6 +118,29 @@ export class Peer {
     this.route = { ...route, fingerprint: before.fingerprint };
     const same = route.iceUfrag === before.iceUfrag && route.ssrcs.join() === before.ssrcs.join();
     return same ? this.#negotiations : this.#negotiate();
+  }
+
+  /** Resolves once media goes to the present route's worker, with false if the route has changed first. */
+  async arrival(): Promise<boolean> {
+    const { iceUfrag, addresses } = this.route;
+    const ice = this.receivers[0]?.transport?.iceTransport;
+    const current = () => this.route.iceUfrag === iceUfrag && this.connection.signalingState !== "closed";
+    if (ice?.onselectedcandidatepairchange !== undefined) {
+      await new Promise((resolve) =>
+        ice.addEventListener("selectedcandidatepairchange", resolve, { once: true }),
+      );
+      return current();
+    }
+    // Firefox has no such event, but unlike Chromium it does not answer getStats from a cache.
+    for (
+      await this.#negotiations;
+      current();
+      await new Promise((resolve) => setTimeout(resolve, arrivalPollMs))
+    ) {
+      const stats = await this.connection.getStats().catch(() => new Map());
+      if (pairsTo(stats, addresses).some((pair) => "selected" in pair && pair.selected)) return current();
+    }
+    return false;
   }
 
   /**

@@ -24,6 +24,26 @@ export interface Publication {
 
 const allLayers = 0b111;
 
+/** A browser ignores a keyframe request from the network for 300 ms after the last, but not one from the page. */
+async function forceKeyframe(sender: RTCRtpSender): Promise<void> {
+  const parameters = sender.getParameters();
+  let understood = false;
+  await sender.setParameters(parameters, {
+    get encodingOptions() {
+      understood = true;
+      return parameters.encodings.map(() => ({ keyFrame: true }));
+    },
+  });
+  if (understood) return;
+  // Firefox does not read that option, but starts a stopped layer on a keyframe.
+  for (const on of [false, true]) {
+    const next = sender.getParameters();
+    for (const [layer, each] of next.encodings.entries())
+      each.active = on && !!parameters.encodings[layer]?.active;
+    await sender.setParameters(next);
+  }
+}
+
 /** Outlet is a Publication's inside. It outlives peer connections, and sessions too. */
 export class Outlet implements Publication {
   id = 0;
@@ -37,6 +57,9 @@ export class Outlet implements Publication {
   #mutedInRoom = false;
   #telling: Promise<void> = Promise.resolve();
   #tuning: Promise<void> = Promise.resolve();
+  readonly #report = (error: unknown) => {
+    if (!this.stopped) this.owner.error(error);
+  };
   readonly #ended = () => this.unpublish().catch(this.owner.error);
 
   constructor(
@@ -121,6 +144,15 @@ export class Outlet implements Publication {
     this.#tune();
   }
 
+  forceKeyframe(): void {
+    if (!this.#link || this.codec === "opus") return;
+    const { peer, transceiver } = this.#link;
+    const sending = () => !this.stopped && peer.connection.signalingState !== "closed";
+    peer
+      .whenStable(async () => (sending() ? forceKeyframe(transceiver.sender) : undefined))
+      .catch(this.#report);
+  }
+
   /** Brings the sender in line with this object. Calls queue. */
   #tune(): Promise<void> {
     const step = async () => {
@@ -130,12 +162,10 @@ export class Outlet implements Publication {
       const track = this.id && !this.stopped ? this.track : null;
       if (sender.track !== track) await sender.replaceTrack(track);
       // Chromium sets each layer's state from an answer, which repeats the state at its offer.
-      if (track && this.codec !== "opus") peer.whenStable(() => this.#switchLayers(sender)).catch(report);
+      if (track && this.codec !== "opus")
+        peer.whenStable(() => this.#switchLayers(sender)).catch(this.#report);
     };
-    const report = (error: unknown) => {
-      if (!this.stopped) this.owner.error(error);
-    };
-    this.#tuning = this.#tuning.then(step).catch(report);
+    this.#tuning = this.#tuning.then(step).catch(this.#report);
     return this.#tuning;
   }
 

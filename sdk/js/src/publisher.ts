@@ -75,6 +75,10 @@ export class Publisher {
     this.#find(track)?.demand(layers);
   }
 
+  forceKeyframes(): void {
+    for (const outlet of this.#outlets) outlet.forceKeyframe();
+  }
+
   /** Takes an event that somebody else caused. */
   event({ kind }: Event): void {
     if (kind.case === "muted") this.#find(kind.value.track)?.mutedByRoom(kind.value.muted);

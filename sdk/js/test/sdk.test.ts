@@ -36,6 +36,18 @@ describe.each([
   ["chromium", "firefox"],
   ["firefox", "chromium"],
 ] as const)("%s, with %s", (engine, other) => {
+  test("after a kill, a camera sends a keyframe without being asked", async () => {
+    const link = openLink();
+    const [ada, bob] = await Promise.all([join(engine, "ada", link), join(other, "bob")]);
+    await ada.page.evaluate((camera) => probe.film(camera), { width: 320, fps: 15 });
+    await bob.sees("ada camera");
+    const keyframeRequest = 206;
+    link.drops = (datagram) => datagram[1] === keyframeRequest;
+    await rig.cluster.dev.fault("kill", await ada.worker(), 1);
+    await expect.poll(() => bob.events(/^handoff/)).toContain("handoff abrupt");
+    await bob.sees("ada camera");
+  });
+
   test("layers follow the viewer's element, and hidden video stops", async () => {
     const [ada, bob] = await Promise.all([join(other, "ada"), join(engine, "bob")]);
     await ada.publish({ width: 960, fps: 10 });
