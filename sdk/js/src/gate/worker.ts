@@ -3,6 +3,7 @@
 import { audioSlots } from "../sdp.js";
 import type { Gap } from "../types.js";
 import { Gate } from "./gate.js";
+import { Mender } from "./mender.js";
 import { Meter } from "./meter.js";
 
 export interface Question {
@@ -57,6 +58,7 @@ scope.onmessage = ({ data: { id, epoch, abrupt } }) => {
 scope.onrtctransform = ({ transformer }) => {
   const { slot } = transformer.options;
   const writer = transformer.writable.getWriter();
+  const mender = new Mender();
   let carrying = 0;
 
   function pass(frame: Frame, track: number): void {
@@ -75,10 +77,11 @@ scope.onrtctransform = ({ transformer }) => {
     const [epoch = 0, track = 0] = sources ?? [];
     // Track 0 is padding, which moves the receiver's replay window and holds nothing to play.
     if (track === 0) return;
+    const key = "type" in frame && frame.type === "key";
     gate.frame(epoch, performance.now(), (passed) => {
       if (passed) pass(frame, track);
-      // The decoder would otherwise wait three seconds for the frame that it is missing.
-      else if (slot >= audioSlots) transformer.sendKeyFrameRequest?.().catch(ignoreClosed);
+      if (slot >= audioSlots && mender.asks(passed, key, performance.now()))
+        transformer.sendKeyFrameRequest?.().catch(ignoreClosed);
     });
     schedule();
   }
