@@ -2,7 +2,6 @@ import { LanternError } from "./errors.js";
 import type { Transport } from "./gen/signalpb/room_pb.js";
 import type { Route } from "./gen/signalpb/signal_pb.js";
 import type { Encoding } from "./layers.js";
-import { pairsTo } from "./reach.js";
 import { audioSlots, isCommonH264, readTransport, splitAddress, writeAnswer } from "./sdp.js";
 import type { Codec } from "./types.js";
 
@@ -122,7 +121,7 @@ export class Peer {
 
   /** Resolves once media goes to the present route's worker, with false if the route has changed first. */
   async arrival(): Promise<boolean> {
-    const { iceUfrag, addresses } = this.route;
+    const { iceUfrag } = this.route;
     const ice = this.receivers[0]?.transport?.iceTransport;
     const current = () => this.route.iceUfrag === iceUfrag && this.connection.signalingState !== "closed";
     if (ice?.onselectedcandidatepairchange !== undefined) {
@@ -131,14 +130,12 @@ export class Peer {
       );
       return current();
     }
-    // Firefox has no such event, but unlike Chromium it does not answer getStats from a cache.
-    for (
-      await this.#negotiations;
-      current();
-      await new Promise((resolve) => setTimeout(resolve, arrivalPollMs))
-    ) {
+    // Firefox has no such event, but its statistics list only the pairs of the newest restart.
+    await this.#negotiations;
+    while (current()) {
       const stats = await this.connection.getStats().catch(() => new Map());
-      if (pairsTo(stats, addresses).some((pair) => "selected" in pair && pair.selected)) return current();
+      if ([...stats.values()].some(({ selected }) => selected)) return current();
+      await new Promise((resolve) => setTimeout(resolve, arrivalPollMs));
     }
     return false;
   }

@@ -147,10 +147,7 @@ export class Outlet implements Publication {
   forceKeyframe(): void {
     if (!this.#link || this.codec === "opus") return;
     const { peer, transceiver } = this.#link;
-    const sending = () => !this.stopped && peer.connection.signalingState !== "closed";
-    peer
-      .whenStable(async () => (sending() ? forceKeyframe(transceiver.sender) : undefined))
-      .catch(this.#report);
+    if (!this.stopped) peer.whenStable(() => forceKeyframe(transceiver.sender)).catch(this.#report);
   }
 
   /** Brings the sender in line with this object. Calls queue. */

@@ -29,20 +29,6 @@ export class Reach {
   }
 }
 
-/** The candidate pairs that lead to any of the addresses. */
-export function pairsTo(
-  stats: ReadonlyMap<string, unknown>,
-  addresses: string[],
-): RTCIceCandidatePairStats[] {
-  return ([...stats.values()] as RTCIceCandidatePairStats[]).filter(({ type, remoteCandidateId }) => {
-    if (type !== "candidate-pair") return false;
-    const remote = stats.get(remoteCandidateId) as { address?: string; port?: number } | undefined;
-    return addresses
-      .map(splitAddress)
-      .some(({ host, port }) => host === remote?.address && +port === remote.port);
-  });
-}
-
 /**
  * Counts only the way to the present owner. Chromium goes on checking earlier owners and its other
  * interfaces, and nobody answers those.
@@ -52,8 +38,14 @@ export function readTraffic(
   addresses: string[],
   down: boolean,
 ): Traffic {
-  const all = [...stats.values()] as RTCTransportStats[];
-  const pairs = pairsTo(stats, addresses);
+  const all = [...stats.values()] as (RTCIceCandidatePairStats & RTCTransportStats)[];
+  const pairs = all.filter(({ type, remoteCandidateId }) => {
+    if (type !== "candidate-pair") return false;
+    const remote = stats.get(remoteCandidateId) as { address?: string; port?: number } | undefined;
+    return addresses
+      .map(splitAddress)
+      .some(({ host, port }) => host === remote?.address && +port === remote.port);
+  });
   const selected = pairs.filter(({ id }) => all.some((each) => each.selectedCandidatePairId === id));
   let [heard, checksSent] = [0, 0];
   for (const pair of selected.length ? selected : pairs) {

@@ -1,5 +1,5 @@
 // The gaps of real browsers whose worker also serves some 2,000 simulated people. `lantern sim` makes
-// that load and the faults, and TRIALS sets the number of each. It wants 24 cores.
+// that load and the faults, and TRIALS sets the number of each. It wants 16 cores.
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
@@ -32,13 +32,20 @@ afterAll(async () => {
   rmSync(folder, { recursive: true });
 });
 
-/** The rooms of the simulator's own benchmark, with other faults. */
+/** Faults this frequent leave no time to rebalance, so after the first each one hits all 150 rooms. */
 function scenario(fault: string): string {
-  const bench = join(import.meta.dirname, "../../../scenarios/bench/recovery-light-kill.yaml");
-  const timing = `at: ${firstMs}ms, times: ${trials}, every: ${everyMs}ms, target: "worker:busiest"`;
-  return readFileSync(bench, "utf8")
-    .replace(/^duration:.*/m, `duration: ${firstMs + trials * everyMs}ms`)
-    .replace(/^faults:.*/ms, `faults: [{${timing}, ${fault}}]`);
+  const all = "talkers: 1, media: light, layer_switch_every: 3s";
+  return `
+duration: ${firstMs + trials * everyMs}ms
+seed: 1
+cluster: {workers: 2, gateways: 2, store_nodes: 3, loops: 8}
+rooms:
+  - {${all}, count: 110, size: {min: 2, max: 12, mean: 4}, cameras: 4, tiles: 3}
+  - {${all}, count: 38, size: {min: 10, max: 150, mean: 28}, cameras: "35%", tiles: 3, resubscribe_every: 20s, churn_every: 200s}
+  - {${all}, count: 2, size: 250, cameras: 2, tiles: 2}
+faults:
+  - {at: ${firstMs}ms, times: ${trials}, every: ${everyMs}ms, target: "worker:busiest", ${fault}}
+`;
 }
 
 async function startCall(gateways: string[]): Promise<Participant[]> {

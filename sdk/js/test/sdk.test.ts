@@ -37,15 +37,17 @@ describe.each([
   ["firefox", "chromium"],
 ] as const)("%s, with %s", (engine, other) => {
   test("after a kill, a camera sends a keyframe without being asked", async () => {
-    const link = openLink();
+    // The delay shows up a keyframe that leaves before the browser has moved to the successor.
+    const link = Object.assign(openLink(), { delayMs: 80 });
     const [ada, bob] = await Promise.all([join(engine, "ada", link), join(other, "bob")]);
     await ada.page.evaluate((camera) => probe.film(camera), { width: 320, fps: 15 });
     await bob.sees("ada camera");
     const keyframeRequest = 206;
     link.drops = (datagram) => datagram[1] === keyframeRequest;
+    const keyframes = async () => (await bob.inbound("video"))[0]?.keyFramesDecoded ?? 0;
+    const before = await keyframes();
     await rig.cluster.dev.fault("kill", await ada.worker(), 1);
-    await expect.poll(() => bob.events(/^handoff/)).toContain("handoff abrupt");
-    await bob.sees("ada camera");
+    await expect.poll(keyframes).toBeGreaterThan(before);
   });
 
   test("layers follow the viewer's element, and hidden video stops", async () => {
