@@ -40,7 +40,7 @@ var mutants = []mutant{
 	{"changes are refused in an outage", "AnOutageOutlastsEveryBlockAndTimeout", "P7", []string{"worker/sessions.go", "p.refused && o.expectsStore(vouched)", "p.refused"}},
 	{"timeouts stop in an outage", "AnOutageOutlastsEveryBlockAndTimeout", "P1", []string{"worker/owner.go", "if o.storeUp() {\n\t\t// A long", "{\n\t\t// A long"}},
 	{"history outlives a snapshot", "AClientIsAwayAcrossASnapshotAndACrash", "P2", []string{"worker/journal.go", "KeepFrom: j.first", "KeepFrom: position + 1"}},
-	{"a resume brings an idle feed up to date", "AnIdleClientIsBrieflyAwayAtEverySnapshot", "P2", []string{"worker/sessions.go", "s.send(delivery(position, nil))", ""}},
+	{"a resume brings an idle feed up to date", "AnIdleClientIsBrieflyAwayAtEverySnapshot", "P2", []string{"worker/feed.go", "s.send(delivery(position, nil))", ""}},
 	{"a worker starts an epoch once", "AWorkerIsAssignedAnEpochThatItHasRun", "P4", []string{"worker/worker.go", "if claim.GetEpoch() <= w.started[name] {", "if false {"}},
 	{"keys commit before the handshake ends", "AnOwnerDiesBeforeItsKeysCommit", "P1", []string{"worker/people.go", "o.after(func() {\n\t\tp.keyed", "func(f func()) { f() }(func() {\n\t\tp.keyed"}},
 	{"a stream's name commits before it is reported on", "AnOwnerDiesBeforeItLogsAStreamsName", "P6", []string{"media/forward/reports.go", "in.committed && ", ""}},
@@ -68,7 +68,7 @@ var mutants = []mutant{
 
 	// Handoffs.
 	{"the old owner stops before it gives", "ADrainLosesNoFrameAndNeedsNoKeyframe", "P4|P5", []string{
-		"worker/drain.go", "l.cut = true", "",
+		"worker/gift.go", "l.cut = true", "",
 		"media/forward/gift.go", "\tm.lose()\n", "",
 		senderGo, "stream.window = startingAt(rtpLimit)", "",
 		senderGo, "s.ssrc = math.MaxUint32", "",
@@ -111,7 +111,7 @@ func TestEachRuleIsNeeded(t *testing.T) {
 func (m mutant) build(t *testing.T) string {
 	dir, replace := t.TempDir(), map[string]string{}
 	for edit := m.edits; len(edit) > 0; edit = edit[3:] {
-		original, edited := orPanic(filepath.Abs(filepath.Join("..", edit[0]))), filepath.Join(dir, filepath.Base(edit[0]))
+		original, edited := orPanic(filepath.Abs(filepath.Join("..", edit[0]))), filepath.Join(dir, strings.ReplaceAll(edit[0], "/", "_"))
 		from := original
 		if replace[original] != "" {
 			from = edited

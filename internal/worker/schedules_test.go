@@ -58,11 +58,16 @@ func TestAZombieThatWakesSendsNothing(t *testing.T) {
 }
 
 func TestASuccessorThatStallsDiscardsWhatWasRelayed(t *testing.T) {
-	schedule(t, shortBlocks, func(w *world, r *simRoom) {
-		leave(300*ms, r.clients[0])
-		r.at(successorRuns, func() { w.after(30*ms, nil, func() { r.owner().pause(2 * second) }) })
-		r.owner().drain()
-	}, "CAUSE_FAILED")
+	// Whether relayed packets are on their way depends on the moment.
+	for _, after := range []time.Duration{5 * ms, 10 * ms, 20 * ms, 30 * ms, 50 * ms} {
+		t.Run(after.String(), func(t *testing.T) {
+			schedule(t, shortBlocks, func(w *world, r *simRoom) {
+				leave(300*ms, r.clients[0])
+				r.at(successorRuns, func() { w.after(after, nil, func() { r.owner().pause(2 * second) }) })
+				r.owner().drain()
+			}, "CAUSE_FAILED")
+		})
+	}
 }
 
 func TestAnOldOwnerThatStallsDiscardsWhatWasRelayed(t *testing.T) {

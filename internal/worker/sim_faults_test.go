@@ -177,6 +177,7 @@ const (
 	claimCommitted step = "claim committed"
 	ownerReplaced  step = "old owner told"
 	giftAsked      step = "gift asked for"
+	previewArrived step = "preview arrived"
 	ownerCut       step = "old owner cut"
 	giftArrived    step = "gift arrived"
 	successorRuns  step = "successor running"
@@ -187,7 +188,7 @@ const (
 	checkpointCommitted step = "checkpoint committed"
 )
 
-var steps = []step{claimCommitted, ownerReplaced, giftAsked, ownerCut, giftArrived, successorRuns, clientMoved}
+var steps = []step{claimCommitted, ownerReplaced, giftAsked, previewArrived, ownerCut, giftArrived, successorRuns, clientMoved}
 
 // trap is a fault that waits for a step.
 type trap struct {

@@ -187,6 +187,8 @@ func (sw *simWorker) askForGift(o *owner, claim *logpb.Claim) {
 	listen(near, func(m *clusterpb.Handoff) {
 		if o.post(func() { o.fromPrevious(near, m) }); m.GetGift() != nil {
 			w.reach(giftArrived, o.name)
+		} else if m.GetPreview() != nil {
+			w.reach(previewArrived, o.name)
 		}
 	})
 	listen(far, func(request *clusterpb.GiftRequest) {
