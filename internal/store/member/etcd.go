@@ -37,7 +37,7 @@ const (
 	snapshotEvery = 500
 	// entriesKept stay in memory, for a node that has just copied the database to
 	// catch up from: 10 s of them at the peak. One that needs more is sent the database again.
-	entriesKept = 2000
+	entriesKept = 1000
 
 	// etcd applies nothing while it writes its database out or compacts it, so both
 	// go in small steps. Its defaults are meant for far smaller values than a batch.
