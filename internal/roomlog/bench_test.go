@@ -9,7 +9,7 @@ import (
 )
 
 // BenchmarkChange is what one change costs the leader's only goroutine: checked,
-// and applied, in batches of 2,000, among 40,000 rooms that keep 300 records each.
+// and applied, in batches of 1,000, among 40,000 rooms that keep 300 records each.
 func BenchmarkChange(b *testing.B) {
 	const rooms, kept = 40_000, 300
 	table := NewTable()
@@ -28,18 +28,8 @@ func BenchmarkChange(b *testing.B) {
 	commit()
 	d = NewDraft(table) // The first grew to hold every room.
 	entries, state := [][]byte{make([]byte, 48)}, make([]byte, 6<<10)
-	picks, keys := make([]int, 2000), make([]Key, 2000)
 	for n := 0; b.Loop(); n++ {
-		if n%len(picks) == 0 {
-			table.Warm(keys)
-			commit()
-			for k := range picks {
-				picks[k] = rand.N(rooms)
-				keys[k] = KeyOf(writers[picks[k]].Room)
-			}
-			table.Warm(keys)
-		}
-		i := picks[n%len(picks)]
+		i := rand.N(rooms)
 		ends[i]++
 		_, err := d.Append(writers[i], ends[i], entries, 15, 1)
 		if err == nil && (ends[i]+uint64(i))%(kept/2) == 0 {
@@ -47,6 +37,9 @@ func BenchmarkChange(b *testing.B) {
 		}
 		if err != nil {
 			b.Fatal(err)
+		}
+		if n%1000 == 0 {
+			commit()
 		}
 	}
 }

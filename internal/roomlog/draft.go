@@ -257,7 +257,7 @@ func (d *Draft) head(name string) head {
 	if h, ok := d.sealed[name]; ok {
 		return h
 	}
-	r := d.table.find(name)
+	r := d.table.rooms[name]
 	if r == nil {
 		return head{}
 	}

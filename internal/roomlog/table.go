@@ -25,14 +25,11 @@ type Table struct {
 	owners map[uint64]int
 	size   int
 	spool  spool
-	shelf  shelf
-	// warmed keeps the compiler from dropping the reads of Warm.
-	warmed int
 }
 
 // NewTable returns an empty table.
 func NewTable() *Table {
-	return &Table{rooms: map[string]*Room{}, owners: map[uint64]int{}, shelf: make(shelf, 16)}
+	return &Table{rooms: map[string]*Room{}, owners: map[uint64]int{}}
 }
 
 // Header returns the newest batch's header.
@@ -105,12 +102,11 @@ func (t *Table) applyOp(r *reader) error {
 	if end > math.MaxInt64 {
 		return errDamaged
 	}
-	room := t.find(string(name))
+	room := t.rooms[string(name)]
 	if room == nil {
 		room = &Room{Name: string(name), End: end, first: end + 1}
 		t.rooms[room.Name] = room
 	}
-	t.shelve(room.Name, room)
 	if room.End != end {
 		return fmt.Errorf("%w: room %q ends at %d, not %d", errDamaged, name, room.End, end)
 	}
@@ -135,7 +131,6 @@ func (t *Table) applyOp(r *reader) error {
 	case opDelete:
 		t.disown(room)
 		delete(t.rooms, room.Name)
-		t.shelve(room.Name, nil)
 		return r.err
 	default:
 		return errDamaged

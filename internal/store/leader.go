@@ -37,9 +37,8 @@ type leader struct {
 	// alarmed means that a link has closed since the last round.
 	alarmed bool
 	// writes are taken from the queue, and wait for a batch with space.
-	writes           []request
-	parser           lead.AppendParser
-	keys, sealedKeys []roomlog.Key
+	writes []request
+	parser lead.AppendParser
 	// ahead means that the next batch has writes already.
 	ahead bool
 	// forgot means that a peer has heard of a commit that this log lacks.
@@ -185,7 +184,7 @@ func (l *leader) prepare(now time.Time) []byte {
 		}
 	})
 	if l.handleWrites() {
-		l.takeWrites()
+		l.writes = l.links.writes.take()
 		l.handleWrites()
 	}
 	for _, call := range l.links.calls.take() {
@@ -198,17 +197,10 @@ func (l *leader) prepare(now time.Time) []byte {
 	if l.links.newcomer.Swap(false) {
 		l.nextPulse = now
 	}
-	l.keys, l.sealedKeys = l.sealedKeys[:0], l.keys
 	if batch, wanted := l.term.Seal(l.witness.view()); wanted || !now.Before(l.nextPulse) {
 		return batch
 	}
 	return nil
-}
-
-func (l *leader) takeWrites() {
-	l.writes = l.links.writes.take()
-	l.table.Warm(l.links.writes.handed.keys)
-	l.keys = append(l.keys, l.links.writes.handed.keys...)
 }
 
 // handleWrites fills the batch, and reports whether every write found space in it.
@@ -229,7 +221,7 @@ func (l *leader) commitAndWorkAhead(ctx context.Context, batch []byte) error {
 	working.Go(func() {
 		for ; !over.Load() && !l.term.Full(); l.writes = l.writes[1:] {
 			if len(l.writes) == 0 {
-				l.takeWrites()
+				l.writes = l.links.writes.take()
 			}
 			if len(l.writes) == 0 || !l.term.HandleAhead(l.writes[0].from, l.writes[0].parse(&l.parser)) {
 				return
@@ -244,7 +236,6 @@ func (l *leader) commitAndWorkAhead(ctx context.Context, batch []byte) error {
 func (l *leader) finish(began time.Time, batch []byte) error {
 	var acknowledging sync.WaitGroup
 	acknowledging.Go(l.term.Acknowledge)
-	l.table.Warm(l.sealedKeys)
 	err := l.apply(batch)
 	acknowledging.Wait()
 	if err != nil {

@@ -161,8 +161,8 @@ func (l *links) read(conn *link.Conn, role credentials.Role, hello *clusterpb.He
 			return nil //nolint:nilerr // Links end all the time.
 		}
 		unanswered.Store(0)
-		if m := parser.Parse(encoded); m != nil && role == credentials.Worker {
-			l.enqueue(&l.writes, request{from: peer, encoded: encoded, key: roomlog.KeyOf(m.GetAppend().GetRoom())}, heartbeat)
+		if role == credentials.Worker && parser.Parse(encoded) != nil {
+			l.enqueue(&l.writes, request{from: peer, encoded: encoded}, heartbeat)
 			continue
 		}
 		m := &clusterpb.ToStore{}

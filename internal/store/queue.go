@@ -3,7 +3,6 @@ package store
 import (
 	"sync"
 
-	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/internal/store/lead"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
@@ -20,7 +19,6 @@ type request struct {
 	from    *lead.Peer
 	message *clusterpb.ToStore
 	encoded []byte
-	key     roomlog.Key
 }
 
 // parse returns the message, which is good until the parser's next use.
@@ -35,7 +33,6 @@ func (r *request) parse(parser *lead.AppendParser) *clusterpb.ToStore {
 type tray struct {
 	requests []request
 	bytes    []byte
-	keys     []roomlog.Key
 }
 
 // queue carries requests from many links to the leader, which takes them all at
@@ -65,7 +62,7 @@ func (q *queue) push(r request) <-chan struct{} {
 	t := &q.filling
 	t.bytes = append(t.bytes, r.encoded...)
 	r.encoded = t.bytes[len(t.bytes)-len(r.encoded):]
-	t.requests, t.keys = append(t.requests, r), append(t.keys, r.key)
+	t.requests = append(t.requests, r)
 	switch len(t.requests) {
 	case 1:
 		signal(q.work)
@@ -79,7 +76,7 @@ func (q *queue) push(r request) <-chan struct{} {
 // and one goroutine at a time may make that.
 func (q *queue) take() []request {
 	clear(q.handed.requests)
-	q.handed = tray{q.handed.requests[:0], q.handed.bytes[:0], q.handed.keys[:0]}
+	q.handed = tray{q.handed.requests[:0], q.handed.bytes[:0]}
 	if cap(q.handed.bytes) > keptBytes {
 		q.handed.bytes = nil
 	}
