@@ -31,7 +31,7 @@ func (c *storeCommand) Run(ctx context.Context) error {
 	if err := os.Setenv("NO_PROXY", "*"); err != nil {
 		return err
 	}
-	store.Tune()
+	store.Tune(ctx)
 	return store.Run(ctx, store.Config{
 		Member: member.Config{
 			Name: c.Name, Data: c.Data, PeerListen: c.PeerListen, Peers: c.Peers, Found: c.Found, Credentials: set,

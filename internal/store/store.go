@@ -39,18 +39,19 @@ type Config struct {
 	beforeLoad func(*replica)
 }
 
-// maxThreads is twice what a leader needs at the peak. Each further one that
+// maxThreads is over twice what a leader needs at the peak. Each further one that
 // idles is woken for a single message, which costs more than the message.
 const maxThreads = 6
 
 // Tune suits the process's runtime to a store node. The heap is mostly room
 // logs, which hold no pointers, so collecting more often costs little. What costs
 // is touching a page for the first time, and reaching a different one for each change.
-func Tune() {
+func Tune(ctx context.Context) {
 	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > maxThreads {
 		runtime.GOMAXPROCS(maxThreads)
 	}
-	memory.PreferHugePages(2 << 30)
+	heap := memory.PreferHugePages(4 << 30)
+	go heap.Tend(ctx, nil)
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(50)
 	}
