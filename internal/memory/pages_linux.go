@@ -15,6 +15,7 @@ import (
 // The runtime has no setting for this, but it reuses freed address space first,
 // lowest first, and the advice stays with the addresses.
 func PreferHugePages(size int) Heap {
+	size = mappable(size)
 	// Unlike make, a Builder never zeroes. make does, all of it, if its first page was in use before.
 	var space strings.Builder
 	space.Grow(size)
@@ -23,6 +24,14 @@ func PreferHugePages(size int) Heap {
 	h.advise(0, h.size, unix.MADV_HUGEPAGE)
 	debug.FreeOSMemory()
 	return h
+}
+
+// mappable keeps a size to half of the machine's memory. Linux refuses a mapping
+// larger than all of it, touched or not, and the runtime then ends the process.
+func mappable(size int) int {
+	var machine unix.Sysinfo_t
+	_ = unix.Sysinfo(&machine) // It fails only for a bad pointer.
+	return max(min(size, int(machine.Totalram/2)*int(machine.Unit)), hugePage)
 }
 
 // fill backs one huge page with memory, and leaves its contents as they are.
