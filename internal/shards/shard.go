@@ -21,6 +21,7 @@ type shard struct {
 	leader atomic.Pointer[link.Conn]
 	// pulsed is when the last Pulse came, counted from started; 0 before the first.
 	pulsed atomic.Int64
+	clock  Clock
 
 	// delivery orders the callbacks, and guards term and furthest.
 	delivery sync.Mutex
@@ -91,6 +92,7 @@ func (s *shard) pulse(from *link.Conn, pulse *clusterpb.Pulse) {
 		return
 	}
 	s.pulsed.Store(int64(max(time.Since(s.started), 1)))
+	s.clock.Observe(pulse.GetTimeUs(), time.Since(s.started))
 	if term == s.term && s.leader.Load() == from {
 		return
 	}

@@ -115,3 +115,9 @@ func (s *Set) Call(ctx context.Context, shard int, m *clusterpb.ToStore) (*clust
 
 // Available reports whether a shard's leader has shown lately that it can commit.
 func (s *Set) Available(shard int) bool { return s.shards[shard].available() }
+
+// Time returns a shard's clock, as the time since 1970. It never runs ahead of the
+// leader's by more than clocks drift.
+func (s *Set) Time(shard int) time.Duration {
+	return s.shards[shard].clock.At(time.Since(s.shards[shard].started))
+}

@@ -245,7 +245,8 @@ func (l *leader) finish(began time.Time, batch []byte) error {
 	report := l.term.Conclude(l.clock.at(committed))
 	if !began.Before(l.nextPulse) {
 		l.nextPulse = began.Add(pulseEvery)
-		l.links.broadcast(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Pulse{Pulse: &clusterpb.Pulse{Term: l.number, Progress: l.progress()}}})
+		pulse := &clusterpb.Pulse{Term: l.number, Progress: l.progress(), TimeUs: l.clock.at(committed)}
+		l.links.broadcast(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Pulse{Pulse: pulse}})
 		recordCensus(l.term.Placer.Census())
 	}
 	recordRound(&report, len(batch), committed.Sub(began), time.Since(committed))

@@ -64,7 +64,8 @@ var mutants = []mutant{
 		"media/forward/send.go", "m.transmit(stream, stream.Next(), g.app", "stream != nil && m.transmit(s.indexes.Media(), out, g.app",
 		senderGo, " || !s.free(index)", "",
 	}},
-	{"owners share the store's clock", "TakeoversThatAClientFollowsNeverRoll", "P5|P6", []string{"worker/owner.go", "time.Duration(assign.TimeUs)*time.Microsecond - w.now()", "time.Hour"}},
+	{"owners share the store's clock", "TakeoversThatAClientFollowsNeverRoll", "P5|P6", []string{"worker/owner.go", "now - w.now()", "time.Hour + 0*now"}},
+	{"a late Assign does not set the clock", "AnAssignWaitsOutAStallWhileTheOldOwnerStillSends", "P5", []string{"worker/owner.go", "w.store.Time(w.store.For(name))", "0"}},
 
 	// Handoffs.
 	{"the old owner stops before it gives", "ADrainLosesNoFrameAndNeedsNoKeyframe", "P4|P5", []string{

@@ -86,9 +86,11 @@ type owner struct {
 
 func newOwner(w *worker, assign *clusterpb.Assign) *owner {
 	name, epoch := assign.Log.Room, assign.Log.Claim.Epoch
+	// The Assign may have waited out a stall. A clock that late would take timestamps back.
+	now := max(time.Duration(assign.TimeUs)*time.Microsecond, w.store.Time(w.store.For(name)))
 	o := &owner{
 		worker: w, name: name, epoch: epoch, shard: w.store.For(name), fleetVersion: assign.Version,
-		offset: time.Duration(assign.TimeUs)*time.Microsecond - w.now(),
+		offset: now - w.now(),
 		inbox:  newMailbox[func()](), log: slog.With("room", name, "epoch", epoch),
 		people: map[uint32]*person{}, sessions: map[*session]bool{}, demands: map[uint32]*demand{},
 	}

@@ -53,6 +53,13 @@ func TestAZombieCommitsNothing(t *testing.T) {
 	}, "CAUSE_FAILED")
 }
 
+func TestAnAssignWaitsOutAStallWhileTheOldOwnerStillSends(t *testing.T) {
+	schedule(t, shortBlocks, func(_ *world, r *simRoom) {
+		r.at(claimCommitted, func() { r.owner().pause(200 * ms) })
+		r.owner().isolate(2 * second)
+	}, "CAUSE_FAILED")
+}
+
 func TestAZombieThatWakesSendsNothing(t *testing.T) {
 	schedule(t, shortBlocks, func(_ *world, r *simRoom) { r.owner().pause(2 * second) }, "CAUSE_FAILED")
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/placement"
 	"github.com/lanternwork/lantern/internal/roomlog"
+	"github.com/lanternwork/lantern/internal/shards"
 	"github.com/lanternwork/lantern/internal/store/lead"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
@@ -135,7 +136,7 @@ func (s *simStore) finish(pulse bool) {
 	}
 	s.nextPulse = s.w.now + 100*ms
 	for _, c := range s.clients {
-		c.served.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Pulse{Pulse: &clusterpb.Pulse{Term: s.number}}})
+		c.served.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Pulse{Pulse: &clusterpb.Pulse{Term: s.number, TimeUs: s.micros()}}})
 	}
 }
 
@@ -152,6 +153,7 @@ type simShards struct {
 	// last one that brought a Pulse.
 	served, leader *simConn
 	pulsed         time.Duration
+	clock          shards.Clock
 }
 
 func (s *simStore) connect(c *simShards) *simShards {
@@ -174,6 +176,7 @@ func (c *simShards) dial() {
 	listen(near, func(m *clusterpb.FromStore) {
 		switch {
 		case m.GetPulse() != nil:
+			c.clock.Observe(m.GetPulse().TimeUs, s.w.now)
 			if c.pulsed = s.w.now; c.leader != near {
 				c.leader = near
 				c.onLeader(0)
@@ -184,6 +187,7 @@ func (c *simShards) dial() {
 	})
 }
 
+func (c *simShards) Time(int) time.Duration           { return c.clock.At(c.store.w.now) }
 func (c *simShards) For(string) int                   { return 0 }
 func (c *simShards) Send(_ int, m *clusterpb.ToStore) { c.leader.Send(m) }
 func (c *simShards) Available(int) bool               { return c.leader != nil && c.store.w.now-c.pulsed < 750*ms }

@@ -34,6 +34,7 @@ type store interface {
 	For(room string) int
 	Send(shard int, m *clusterpb.ToStore)
 	Available(shard int) bool
+	Time(shard int) time.Duration
 }
 
 // sealer is the worker's side of credentials.Set.

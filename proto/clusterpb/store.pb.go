@@ -840,7 +840,9 @@ type Pulse struct {
 	// Rises with each fence.
 	Term uint64 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	// Equals the term at its fence, and rises with each commit.
-	Progress      uint64 `protobuf:"varint,2,opt,name=progress,proto3" json:"progress,omitempty"`
+	Progress uint64 `protobuf:"varint,2,opt,name=progress,proto3" json:"progress,omitempty"`
+	// The shard's clock, as in Assign.
+	TimeUs        int64 `protobuf:"varint,3,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -885,6 +887,13 @@ func (x *Pulse) GetTerm() uint64 {
 func (x *Pulse) GetProgress() uint64 {
 	if x != nil {
 		return x.Progress
+	}
+	return 0
+}
+
+func (x *Pulse) GetTimeUs() int64 {
+	if x != nil {
+		return x.TimeUs
 	}
 	return 0
 }
@@ -2350,10 +2359,11 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x06worker\x18\x01 \x01(\x06R\x06worker\x12\x1b\n" +
 	"\tlink_lost\x18\x02 \x01(\bR\blinkLost\x12\x18\n" +
 	"\aclients\x18\x03 \x01(\rR\aclients\x12!\n" +
-	"\fclients_lost\x18\x04 \x01(\rR\vclientsLost\"7\n" +
+	"\fclients_lost\x18\x04 \x01(\rR\vclientsLost\"P\n" +
 	"\x05Pulse\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1a\n" +
-	"\bprogress\x18\x02 \x01(\x04R\bprogress\"<\n" +
+	"\bprogress\x18\x02 \x01(\x04R\bprogress\x12\x17\n" +
+	"\atime_us\x18\x03 \x01(\x03R\x06timeUs\"<\n" +
 	"\x04Sync\x124\n" +
 	"\bholdings\x18\x01 \x03(\v2\x18.lantern.cluster.HoldingR\bholdings\"3\n" +
 	"\aHolding\x12\x12\n" +
