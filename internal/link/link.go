@@ -178,7 +178,12 @@ func (c *Conn) write() {
 		if cap(batch) > keptBuffer {
 			batch = nil
 		}
-		time.Sleep(gap)
+		if gap > 0 {
+			select {
+			case <-time.After(gap):
+			case <-c.done:
+			}
+		}
 	}
 }
 
