@@ -49,7 +49,9 @@ export class Outlet implements Publication {
   id = 0;
   muted: boolean;
   stopped = false;
+  /** What the room was told, and what suits the present track. That may be fewer. */
   readonly #layers: Encoding[];
+  #sending: Encoding[];
   #session: Session | undefined;
   #mid = 0;
   #link: { peer: Peer; transceiver: RTCRtpTransceiver } | undefined;
@@ -71,6 +73,7 @@ export class Outlet implements Publication {
     // A track reports no size until its first frame, and the layers are only a guide to viewers.
     const { width, height } = track.getSettings();
     this.#layers = planLayers(source, width && height ? { width, height } : { width: 640, height: 360 });
+    this.#sending = this.#layers;
     this.muted = !track.enabled;
     track.addEventListener("ended", this.#ended);
   }
@@ -121,6 +124,10 @@ export class Outlet implements Publication {
     track.addEventListener("ended", this.#ended);
     track.enabled = !this.muted;
     this.track = track;
+    // Chromium would drop the largest layers of a smaller picture, and leave only scaled-down ones.
+    const { width, height } = track.getSettings();
+    if (width && height)
+      this.#sending = planLayers(this.source, { width, height }).slice(-this.#layers.length);
     await this.#tune();
   }
 
@@ -168,10 +175,14 @@ export class Outlet implements Publication {
 
   async #switchLayers(sender: RTCRtpSender): Promise<void> {
     const parameters = sender.getParameters();
-    const active = (layer: number) => !this.muted && (this.#demand & (1 << layer)) !== 0;
-    if (parameters.encodings.every((encoding, layer) => encoding.active === active(layer))) return;
-    for (const [layer, encoding] of parameters.encodings.entries()) encoding.active = active(layer);
-    await sender.setParameters(parameters);
+    const before = JSON.stringify(parameters.encodings);
+    for (const [index, encoding] of parameters.encodings.entries()) {
+      const layer = this.#sending[index];
+      encoding.active = layer !== undefined && !this.muted && (this.#demand & (1 << index)) !== 0;
+      encoding.scaleResolutionDownBy = layer?.scale ?? 1;
+      if (layer) encoding.maxBitrate = layer.bitrate;
+    }
+    if (JSON.stringify(parameters.encodings) !== before) await sender.setParameters(parameters);
   }
 
   /** Brings the room in line with this object, one request at a time, asking again if refused. */

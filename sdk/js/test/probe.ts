@@ -133,6 +133,10 @@ export class Probe {
     this.publications.set(publication.source, publication);
   }
 
+  async changeCamera(camera: Camera): Promise<void> {
+    await this.publications.get("camera")?.replaceTrack(stampedPicture(camera));
+  }
+
   async report(): Promise<string> {
     const stats = [...((await this.room.getStats())?.values() ?? [])];
     const fields = [

@@ -67,6 +67,8 @@ describe.each([
     await expect.poll(sending).toEqual([true, false, false]);
     await style("width: 960px; height: 540px");
     await expect.poll(width).toBe(960);
+    await ada.page.evaluate(() => probe.changeCamera({ width: 640, fps: 10 }));
+    await expect.poll(width).toBe(640);
 
     const framesIn = async (ms: number) => {
       const count = async () => (await bob.inbound("video"))[0]?.framesReceived ?? Number.NaN;
