@@ -10,7 +10,6 @@ import (
 	"net"
 	"os"
 	"runtime"
-	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -52,9 +51,7 @@ func Tune(ctx context.Context) {
 	}
 	heap := memory.PreferHugePages(4 << 30)
 	go heap.Tend(ctx, nil)
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(50)
-	}
+	memory.CollectEarly()
 }
 
 // node is what outlives one run of the etcd member.

@@ -65,6 +65,7 @@ func Run(ctx context.Context, cfg Config) error {
 	// Huge pages also shorten a kill: the kernel frees a process's pages before
 	// it closes its sockets, and only then does the store hear of it.
 	heap := memory.PreferHugePages(2 << 30)
+	memory.CollectEarly()
 	w, err := newWorker(cfg.Name, cfg.Credentials)
 	if err != nil {
 		return err
