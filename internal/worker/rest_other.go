@@ -7,3 +7,5 @@ import "time"
 func rest(d time.Duration) { time.Sleep(d) }
 
 func reserveProcs(int) {}
+
+func pin() {}
