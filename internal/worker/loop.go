@@ -5,7 +5,6 @@ import (
 	"math"
 	"net/netip"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -144,10 +143,8 @@ func (l *loop) weight() float32 {
 }
 
 func (l *loop) run(ctx context.Context) {
-	settle := sync.OnceFunc(pin)
 	for ctx.Err() == nil {
 		if spare := l.pass(); len(l.lanes) > 0 {
-			settle()
 			rest(spare)
 			continue
 		}

@@ -21,13 +21,3 @@ func rest(d time.Duration) {
 
 // reserveProcs adds the Ps that resting loops keep from the other goroutines.
 func reserveProcs(loops int) { runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + loops) }
-
-// pin keeps the calling goroutine on the core that it is on, for its cache.
-func pin() {
-	runtime.LockOSThread()
-	var core uint32
-	var set unix.CPUSet
-	_, _, _ = unix.RawSyscall(unix.SYS_GETCPU, uintptr(unsafe.Pointer(&core)), 0, 0) //nolint:gosec // The call's argument.
-	set.Set(int(core))
-	_ = unix.SchedSetaffinity(0, &set)
-}

@@ -7,5 +7,3 @@ import "time"
 func rest(d time.Duration) { time.Sleep(d) }
 
 func reserveProcs(int) {}
-
-func pin() {}
