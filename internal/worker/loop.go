@@ -37,8 +37,8 @@ const (
 
 	// A loop takes new rooms up to fullLoop people or the share busyLoop of its
 	// time. Its rooms may then grow by spillMargin before they spill over.
-	fullLoop, spillMargin = 512, 64
-	busyLoop              = 0.8
+	fullLoop, spillMargin = 256, 64
+	busyLoop              = 0.5
 	loadWindow            = 250 * time.Millisecond
 	// A room is placed when it has one person. Counting it as at least this many
 	// leaves room for the rest, when many meetings start together.
