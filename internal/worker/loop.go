@@ -19,7 +19,7 @@ const (
 	// A loop polls its socket, because being woken for each packet costs more
 	// than forwarding it. It rests for as long as lets a packet that just missed
 	// one pass leave at the end of the next within holdLimit.
-	holdLimit = 3750 * time.Microsecond
+	holdLimit = 3250 * time.Microsecond
 	// The next pass is expected to last as long as the last few did, on average.
 	passInertia = 16
 	// It polls less often once nothing has come for a while.
