@@ -25,7 +25,10 @@ type script struct {
 
 // play runs a test in virtual time.
 func play(t *testing.T, test func(*testing.T, *script)) {
-	synctest.Test(t, func(t *testing.T) { test(t, newScript(t)) })
+	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Minute) }) // The last timers run out.
+		test(t, newScript(t))
+	})
 }
 
 func newScript(t *testing.T) *script {

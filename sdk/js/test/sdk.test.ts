@@ -25,7 +25,9 @@ function openLink(): Link {
   return link;
 }
 
-afterEach(async () => {
+afterEach(async ({ task }) => {
+  // The rig's own report would come after the pages have closed.
+  if (task.result?.state === "fail") console.log(await rig.browsers.report());
   const errors = await Promise.all(present.map((each) => each.events(/^error (?!unreachable)/)));
   await Promise.all(present.map((each) => each.leave()));
   [present, rooms] = [[], rooms + 1];
