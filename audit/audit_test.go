@@ -64,7 +64,7 @@ var doctorings = []struct {
 	{"an SRTP index protects two payloads", judge.Index, func(d doctor) { d.forge(func(*rtp.Header) {}) }},
 	{"an SRTCP index is used twice", judge.Index, func(d doctor) {
 		d.tapes(func(e record.Entry) []record.Entry {
-			if e.Kind == record.DatagramIn && e.Data[0]>>6 == 2 && e.Data[1] == 200 {
+			if e.Kind == record.DatagramIn && e.Data[0]>>6 == 2 && e.Data[1] == 201 { // Reports begin with a receiver report.
 				return []record.Entry{e, e}
 			}
 			return []record.Entry{e}
