@@ -119,6 +119,13 @@ func TestWhatIsUsable(t *testing.T) {
 			at(s, n+15)
 			send(s, n+2, n+15, false)
 		}},
+		"a publisher that catches up repairs a frame far behind its newest": {100, func(s *stage, n uint32) {
+			at(s, n+99)
+			send(s, n+2, n+99, false)
+			send(s, n+1, n+1, false)
+			at(s, n+100)
+			send(s, n+100, n+100, false)
+		}},
 		"frames that come again are no progress": {6, func(s *stage, n uint32) {
 			at(s, n+3)
 			send(s, n-2, n, false)

@@ -5,9 +5,14 @@ import (
 	"time"
 )
 
-// window is how many of a track's newest frames are followed. It outlasts a
-// publisher's history, so an older frame can no longer be completed.
-const window = 64
+const (
+	// window is how many of a track's newest frames may still be counted as delivered.
+	window = 64
+	// memory is how many may still be completed, for the sake of those that depend on them. A
+	// publisher that catches up after a stall sends seconds of frames at once, and repairs them
+	// afterwards. Its viewers then need no keyframe, so this must outlast what a client keeps.
+	memory = 256
+)
 
 // inflow follows the frames of one track on their way to one slot.
 type inflow struct {
@@ -20,7 +25,7 @@ type inflow struct {
 	allowed time.Duration
 	due     []Span
 	watch   watch // Of audio only.
-	layers  [4]*[window]assembly
+	layers  [4]*[memory]assembly
 	// far has the packets that do not fit an assembly's bits.
 	far map[farPacket]struct{}
 
@@ -70,17 +75,17 @@ func (in *inflow) dueAt(t time.Duration) bool {
 	return slices.ContainsFunc(in.due, func(s Span) bool { return s.Contains(t) })
 }
 
-// add takes a packet. It reports whether the packet is new, and whether it
+// add takes a packet. It reports whether the packet is new and counts, and whether it
 // made a frame usable that is newer than any before.
 func (in *inflow) add(f *Frame, offset, size int, now time.Duration) (distinct, progress bool) {
-	if f.Number <= in.settled {
-		return false, false
-	}
 	if in.layers[f.Layer] == nil {
-		in.layers[f.Layer] = new([window]assembly)
+		in.layers[f.Layer] = new([memory]assembly)
 	}
 	ring := in.layers[f.Layer]
-	a := &ring[f.Number%window]
+	a := &ring[f.Number%memory]
+	if a.number > f.Number {
+		return false, false
+	}
 	if a.number != f.Number {
 		*a = assembly{number: f.Number, missing: int32(f.Size), total: uint16((f.Size + size/2) / size)}
 		if f.Key || !f.Video {
@@ -94,10 +99,10 @@ func (in *inflow) add(f *Frame, offset, size int, now time.Duration) (distinct, 
 	a.missing -= int32(size)
 	// The frame may be the one that later frames were waiting for.
 	for number := f.Number; ; number++ {
-		a, before := &ring[number%window], &ring[(number-1)%window]
+		a, before := &ring[number%memory], &ring[(number-1)%memory]
 		supported := a.state&standalone != 0 || before.number == number-1 && before.state&decodable != 0
 		if a.number != number || a.missing > 0 || a.state&decodable != 0 || !supported {
-			return true, progress
+			return f.Number > in.settled, progress
 		}
 		a.state |= decodable
 		if now-in.cadence.At(number) <= usableAge {
@@ -156,7 +161,7 @@ func (in *inflow) best(number uint32) (best assembly) {
 	rank := func(a assembly) int { return int(a.state&^standalone)<<8 + 255*int(a.packets)/int(a.total) }
 	for _, ring := range in.layers {
 		if ring != nil {
-			if a := ring[number%window]; a.number == number && (best.total == 0 || rank(a) > rank(best)) {
+			if a := ring[number%memory]; a.number == number && (best.total == 0 || rank(a) > rank(best)) {
 				best = a
 			}
 		}
