@@ -16,6 +16,9 @@ const (
 	// waits twice as long whenever that turns out to be too much.
 	restoreShare                   = 0.8
 	minRestoreWait, maxRestoreWait = 5 * time.Second, 80 * time.Second
+	// A loop that works for under idleShare of its time has room for any step, and takes one back every idleWait.
+	idleShare = 0.2
+	idleWait  = time.Second
 )
 
 // shedder gives up video before a loop falls behind and the kernel drops
@@ -25,6 +28,8 @@ type shedder struct {
 	// When the share was last under shedShare, and last over restoreShare.
 	coping, strained time.Duration
 	restored, wait   time.Duration
+	// occupied is when it last worked for over idleShare.
+	occupied time.Duration
 }
 
 // observe takes the share of its time that the loop was behind, and returns how many steps to shed.
@@ -48,6 +53,16 @@ func (s *shedder) observe(behind float32, now time.Duration) int {
 		s.steps, s.strained, s.restored = s.steps-1, now, now
 	}
 	return s.steps
+}
+
+// rest takes the share of its time that the loop worked. Once a storm has passed, video must not
+// sit out the waits that the storm ran up.
+func (s *shedder) rest(busy float32, now time.Duration) {
+	if busy > idleShare || s.steps == 0 {
+		s.occupied = now
+	} else if now-s.occupied >= idleWait {
+		s.steps, s.occupied, s.strained, s.restored = s.steps-1, now, now, now
+	}
 }
 
 // pressure is the load that placement goes by. A loop that sheds is full,

@@ -33,3 +33,20 @@ func TestShedderStepsDownUnderLoadAndRetriesEverMoreSlowly(t *testing.T) {
 		t.Errorf("%d steps at a load that the loop can carry", s.steps)
 	}
 }
+
+func TestAnIdleLoopTakesEverythingBackWithinSeconds(t *testing.T) {
+	s, now := shedder{steps: forward.MaxShed, wait: maxRestoreWait}, time.Hour
+	run := func(length time.Duration, behind, busy float32) int {
+		for began := now; now < began+length; now += loadWindow {
+			s.rest(busy, now)
+			s.observe(behind, now)
+		}
+		return s.steps
+	}
+	if run(time.Second, 0.9, 1); run(time.Minute, 0, 0.5) != forward.MaxShed {
+		t.Errorf("a loop that is half busy did not wait, and has %d steps", s.steps)
+	}
+	if run(7*time.Second, 0, 0.1) != 0 {
+		t.Errorf("%d steps are left", s.steps)
+	}
+}
