@@ -35,8 +35,9 @@ type call struct {
 	epoch  uint64
 	peers  []*peer
 	tracks []*signalpb.Track
-	// stall is a span in which the worker reads nothing.
+	// stall is a span in which the worker stands still, and ran is when it last did not.
 	stall [2]time.Duration
+	ran   time.Duration
 }
 
 // peer is a client and its path to the worker.
@@ -70,8 +71,16 @@ func (*call) Ask(uint32, int, bool)         {}
 func (*call) Rolling(*forward.Member)       { panic("a slot ran out of indexes") }
 func (*call) Talking([speaker.Seats]uint32) {}
 
-func (p *peer) Buffer() []byte       { return make([]byte, 0, 1500) }
-func (p *peer) Send(datagram []byte) { p.down.Send(datagram, p.now) }
+func (p *peer) Buffer() []byte { return make([]byte, 0, 1500) }
+
+func (p *peer) Send(datagram []byte) {
+	arrives := p.down.Send(datagram, p.now)
+	if kind := datagram[1] & 0x7f; kind == opus || kind == redundant {
+		if p.audioQueue = max(p.audioQueue, p.down.Drained-p.now); !arrives {
+			p.audioDropped++
+		}
+	}
+}
 
 func must[T any](value T, err error) T {
 	if err != nil {
@@ -143,20 +152,32 @@ func (c *call) run(length time.Duration) {
 				p.receive(datagram)
 			}
 			p.report()
-			if c.stall[0] <= c.now && c.now < c.stall[1] {
-				continue
-			}
-			for datagram := range p.up.Arrivals(c.now) {
+		}
+		if c.now < c.stall[0] || c.now >= c.stall[1] {
+			c.work()
+		}
+	}
+}
+
+// work is one pass of the worker's loop. After a stall it drops its input, as a real one does.
+func (c *call) work() {
+	stalled := c.ran != 0 && c.now-c.ran > 300*ms
+	for _, p := range c.peers {
+		for datagram := range p.up.Arrivals(c.now) {
+			if !stalled {
 				p.member.Receive(datagram, c.now)
 			}
 		}
-		c.room.Flush(c.now)
-		if c.now%forward.TickInterval == 0 {
-			c.room.Tick(c.now)
-		}
-		if c.now%time.Second == 0 {
-			c.checkpoint()
-		}
+	}
+	if c.ran = c.now; stalled {
+		c.room.Silence()
+	}
+	c.room.Flush(c.now)
+	if c.now%forward.TickInterval == 0 {
+		c.room.Tick(c.now)
+	}
+	if c.now%time.Second == 0 {
+		c.checkpoint()
 	}
 }
 

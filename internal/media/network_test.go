@@ -78,7 +78,7 @@ func TestDownlinkFallsAndComesBack(t *testing.T) {
 		rest := 8*time.Second + time.Duration(c.random.IntN(5000))*ms
 		c.run(2 * time.Second)
 		layers, _, settled := v.summary()
-		t.Logf("fall: layers %v after %v, audio gap %v, %d of 300 audio frames", layers, settled, v.audioGap, len(v.frames))
+		t.Logf("fall: layers %v after %v, audio gap %v, %d of 300 audio packets dropped", layers, settled, v.audioGap, v.audioDropped)
 		if v.check(t, 285); v.audioGap >= 200*ms {
 			t.Error("audio broke")
 		}
@@ -99,6 +99,21 @@ func TestDownlinkFallsAndComesBack(t *testing.T) {
 			t.Errorf("%d datagrams overflowed", v.down.Overflowed)
 		}
 	})
+}
+
+func TestAFallDoesNotFillADeepQueue(t *testing.T) {
+	for seed := range uint64(4 * seeds) {
+		c := newCall(seed)
+		v := c.join(0)
+		v.watch(0, c.join(0).publish(true, false), 2)
+		v.down.Rate, v.down.Queue = 5*mbit, 2*time.Second
+		c.run(2*time.Second + time.Duration(c.random.IntN(100))*ms)
+		v.down.Rate = mbit
+		c.run(3 * time.Second)
+		if layers, _, settled := v.summary(); v.audioQueue > 500*ms || layers[0] != 1 || settled > 2*time.Second {
+			t.Errorf("seed %d: audio waited %v, tiles %+v", seed, v.audioQueue, v.tiles())
+		}
+	}
 }
 
 func TestALoneTileComesBack(t *testing.T) {

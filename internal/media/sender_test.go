@@ -18,7 +18,8 @@ const keyAt, layerAt, capturedAt = 6, 7, 8
 // keyframes of eight times the size, on all layers and at most every 300 ms.
 type sender struct {
 	camera   uint32
-	temporal bool // three temporal layers
+	rates    []uint32 // of its layers; hd unless set before it publishes
+	temporal bool     // three temporal layers
 	talks    bool
 	pads     bool // follows each audio frame with an empty packet
 
@@ -37,7 +38,7 @@ type outbound struct {
 	history               [1024]*rtp.Packet
 }
 
-var layerRates = [3]uint32{150_000, 500_000, 1_700_000}
+var hd = []uint32{150_000, 500_000, 1_700_000}
 
 func ssrcOf(stream int) uint32 { return uint32(10 + 2*stream) }
 
@@ -48,8 +49,11 @@ func (p *peer) publish(talks, temporal bool) *peer {
 		p.room.Publish(t)
 		return t.Id
 	}
+	if p.rates == nil {
+		p.rates = hd
+	}
 	var layers []*signalpb.Layer
-	for i, rate := range layerRates {
+	for i, rate := range p.rates {
 		layers = append(layers, &signalpb.Layer{Rid: "qhf"[i : i+1], Bitrate: rate, Ssrc: ssrcOf(i), RtxSsrc: ssrcOf(i) + 1})
 	}
 	add(signalpb.Codec_CODEC_OPUS, &signalpb.Layer{Ssrc: ssrcOf(3)})
@@ -75,7 +79,7 @@ func (p *peer) capture() {
 		const layerSync = 0x20
 		temporal = [4]byte{0, 2<<6 | layerSync, 1<<6 | layerSync, 2 << 6}[p.frame%4]
 	}
-	for layer, rate := range layerRates {
+	for layer, rate := range p.rates {
 		size := int(scale * float64(rate) / 8 / 30)
 		packets := size/1200 + 1
 		for i := range packets {

@@ -21,6 +21,9 @@ type viewer struct {
 	// padding counts bytes, and audioGap is the longest silence of any talker.
 	padding  int
 	audioGap time.Duration
+	// What the downlink did to audio: its longest wait in the queue, and the packets dropped.
+	audioQueue   time.Duration
+	audioDropped int
 	sound
 	earlier map[utterance]uint32
 }
@@ -44,7 +47,7 @@ type tile struct {
 }
 
 func (p *peer) resetFigures() {
-	p.began, p.padding, p.audioGap = p.now, 0, 0
+	p.began, p.padding, p.audioGap, p.audioQueue, p.audioDropped = p.now, 0, 0, 0, 0
 	p.earlier, p.sound = p.frames, sound{frames: map[utterance]uint32{}}
 	for i := range p.slots {
 		p.slots[i].tile = tile{layer: p.slots[i].layer}

@@ -66,7 +66,7 @@ type mark struct {
 
 // observe takes each newly reported arrival. On overload it returns where that began.
 func (d *detector) observe(at progress, now time.Duration) (since progress, overloaded bool) {
-	delay := at.arrived - at.sent
+	delay := at.delay()
 	if !d.started || (delay-d.base).Abs() > clockStep {
 		*d = detector{base: delay, blamed: delay, delay: delay, started: true}
 	}

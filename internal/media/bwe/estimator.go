@@ -47,6 +47,7 @@ type Estimator struct {
 	history  history
 	detector detector
 	prober   prober
+	brake    brake
 	busy     time.Duration // when the link will have delivered all that was sent
 	idle     time.Duration // when it last had
 	cut      time.Duration // the last overload
@@ -85,21 +86,43 @@ func (e *Estimator) Prefetch() {
 func (e *Estimator) Sent(sequence uint16, size int, now time.Duration) {
 	size += Headers
 	e.history.add(sequence, size, now)
-	if e.estimate > 0 {
-		if e.busy <= now {
-			e.idle = now
-		}
-		rate := max(e.estimate, e.prober.pace(now))
-		if e.detector.queue > longQueue {
-			rate = e.estimate / 2 // better that video waits here than audio at the bottleneck
-		}
-		e.busy = max(e.busy, now-paceCredit) + time.Duration(size)*8*time.Second/time.Duration(rate)
-		e.busy = min(e.busy, now+maxDebt)
+	e.prober.sent(now)
+	rate := e.pace(now)
+	if rate == 0 {
+		return
 	}
+	if e.busy <= now {
+		e.idle = now
+	}
+	if !e.Probing(now) { // A probe makes up for any tick that it missed.
+		e.busy = max(e.busy, now-paceCredit)
+	}
+	e.busy = min(e.busy+timeFor(int64(size), rate), now+maxDebt)
+}
+
+// pace returns the rate at which to send now, or 0 if there is no limit.
+func (e *Estimator) pace(now time.Duration) int {
+	trial := e.brake.pace(now)
+	switch {
+	case trial > 0 && (trial < e.estimate || e.estimate == 0):
+		return trial
+	case e.detector.queue > longQueue && !e.Probing(now):
+		return e.estimate / 2 // better that video waits here than audio at the bottleneck
+	}
+	return e.estimate
+}
+
+func timeFor(bytes int64, rate int) time.Duration {
+	return time.Duration(bytes) * 8 * time.Second / time.Duration(rate)
 }
 
 // Ready reports whether the link has room for a video packet now.
-func (e *Estimator) Ready(now time.Duration) bool { return e.busy <= now+paceBurst }
+func (e *Estimator) Ready(now time.Duration) bool {
+	if e.Probing(now) {
+		return e.Pad(now)
+	}
+	return e.busy <= now+paceBurst
+}
 
 // ReadyToRepair is Ready for a retransmission, which goes ahead of video that waits.
 func (e *Estimator) ReadyToRepair(now time.Duration) bool { return e.busy <= now+repairBurst }
@@ -112,50 +135,77 @@ func (e *Estimator) Want(budget int, now time.Duration) {
 	}
 	if e.estimate == 0 || budget <= usable(e.estimate) {
 		e.granted = e.estimate
-	} else if e.calm(now) {
-		e.prober.begin(e.estimate, now)
+	} else if now >= e.prober.next && e.calm(now) {
+		e.busy = min(max(e.busy, now), now+maxDebt/2) // The probe must be able to add to it.
+		e.prober.begin(e.estimate, e.busy-now, now)
 	}
 }
 
 // calm reports that feedback is flowing, and that no backlog, here or at the bottleneck,
 // would add to a probe's. A link that has lain unused is calm too, or paused video in a silent
-// room would never come back.
+// room would never come back. Nor is a backlog waited for once it has outlasted any keyframe's:
+// audio alone may be over the estimate, and only a probe can show that to be too low.
 func (e *Estimator) calm(now time.Duration) bool {
+	if now < e.brake.end {
+		return false
+	}
 	if now-e.busy > minProbeWait {
 		return true
 	}
-	return (e.busy <= now || now-e.idle < probeLength) &&
+	return (e.busy <= now || now-e.idle < probeLength || now-e.idle > 2*maxDebt) &&
 		e.detector.filled == len(e.detector.marks) && e.detector.queue <= shortQueue
 }
 
 // Probing reports whether a probe is being sent. While one is, ask Pad at least every 10 ms.
-func (e *Estimator) Probing(now time.Duration) bool { return e.prober.pace(now) > 0 }
+func (e *Estimator) Probing(now time.Duration) bool { return e.prober.sending(now) }
 
-// Pad reports whether a probe needs a padding packet now.
-func (e *Estimator) Pad(now time.Duration) bool { return e.Probing(now) && e.busy <= now }
+// Pad reports whether a probe needs a packet now. What a probe sends above the estimate is a
+// backlog like any other until it passes, so that the queue of one that fails is drained.
+func (e *Estimator) Pad(now time.Duration) bool {
+	return e.Probing(now) && e.busy <= now+e.prober.allowance(now)
+}
 
 // Feedback takes a transport-wide feedback packet, and reports whether to allocate again.
 // Whatever it says of numbers that were not passed to Sent is ignored.
 func (e *Estimator) Feedback(p feedback.Packet, now time.Duration) bool {
 	estimate, granted := e.estimate, e.granted
+	var alarm surge
 	for status := range p.Statuses() {
 		sent, news := e.history.acknowledge(status, now)
 		if !news {
 			continue
 		}
 		at := progress{sent, status.At, e.history.totals}
+		if s, surging := e.brake.observe(at); surging {
+			alarm = s
+		}
 		if since, overloaded := e.detector.observe(at, now); overloaded {
 			e.overloaded(at.rateSince(since), at.lost > since.lost, now)
+			alarm = surge{}
 		} else if rate, done := e.prober.observe(at, now); done {
 			if rate > e.estimate/100*newsPercent {
 				e.estimate = min(rate, maxEstimate)
 			}
 			if e.prober.wait > 0 {
 				e.granted = e.estimate
+			} else {
+				e.busy = min(e.busy, now)
 			}
 		}
 	}
+	// A probe or a keyframe that fills a link of about the known rate is no news.
+	if alarm.rate > 0 && (e.estimate == 0 || alarm.rate < e.estimate/100*fallPercent) {
+		e.surged(alarm, now)
+	}
 	return e.estimate != estimate || e.granted != granted
+}
+
+func (e *Estimator) surged(s surge, now time.Duration) {
+	confirmed := e.brake.confirms(s)
+	e.busy = max(e.busy, e.brake.apply(s.rate, e.history.inFlight(), now))
+	if e.prober.rate = 0; confirmed {
+		e.overloaded(s.rate, s.spilled, now)
+	}
 }
 
 func (e *Estimator) overloaded(capacity int, spilled bool, now time.Duration) {
@@ -164,6 +214,7 @@ func (e *Estimator) overloaded(capacity int, spilled bool, now time.Duration) {
 		capacity = max(capacity, min(cmp.Or(e.estimate, doubtfulEstimate), doubtfulEstimate))
 	}
 	e.cut = now
+	e.brake.release(now)
 	e.Start(max(capacity, 1))
 }
 
@@ -173,6 +224,8 @@ type progress struct {
 	arrived time.Duration // on the receiver's
 	totals
 }
+
+func (p progress) delay() time.Duration { return p.arrived - p.sent }
 
 // rateSince returns the rate at which the link delivered between two arrivals.
 func (p progress) rateSince(earlier progress) int {

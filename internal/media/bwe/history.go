@@ -71,6 +71,14 @@ func (h *history) makeRoom(now time.Duration) {
 	}
 }
 
+// inFlight returns the bytes that feedback has yet to mention.
+func (h *history) inFlight() (bytes int64) {
+	for sequence := h.unreported; sequence < h.next; sequence++ {
+		bytes += h.at(sequence).size()
+	}
+	return bytes
+}
+
 // acknowledge adds a status to the totals. If the packet is the newest to be reported, it returns
 // when that was sent.
 func (h *history) acknowledge(status feedback.Status, now time.Duration) (sent time.Duration, newest bool) {

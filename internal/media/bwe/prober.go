@@ -14,7 +14,7 @@ const (
 	newsPercent = 115
 
 	minProbeWait = time.Second
-	maxProbeWait = 5 * time.Second
+	maxProbeWait = 4 * time.Second
 	// regretWithin is how soon after a passed probe an overload shows that the probe misled, as
 	// a policer's burst allowance does.
 	regretWithin  = 5 * time.Second
@@ -25,8 +25,10 @@ const (
 type prober struct {
 	rate        int // of the probe that awaits its answer, or 0
 	start       time.Duration
-	first, last progress // of the probe's packets
-	answered    bool     // first and last are set
+	backlog     time.Duration // the pacer's, at the start
+	latest      time.Duration // when its last packet so far was sent
+	first, last progress      // of the probe's packets
+	answered    bool          // first and last are set
 
 	next   time.Duration // the earliest start of another
 	wait   time.Duration // after a failure
@@ -34,20 +36,23 @@ type prober struct {
 	regret time.Duration // the wait after an overload
 }
 
-// begin starts a probe if one is due. It replaces one whose feedback never came.
-func (p *prober) begin(estimate int, now time.Duration) {
-	if now >= p.next {
-		p.rate, p.start, p.answered = estimate/100*probePercent, now, false
-		p.next = now + maxProbeWait
+// begin starts a probe. It replaces one whose feedback never came.
+func (p *prober) begin(estimate int, backlog, now time.Duration) {
+	p.rate, p.start, p.backlog, p.answered = estimate/100*probePercent, now, backlog, false
+	p.next = now + feedbackPatience
+}
+
+func (p *prober) sent(now time.Duration) {
+	if p.sending(now) {
+		p.latest = now - now%timeUnit // as the history has it
 	}
 }
 
-// pace returns the rate of the probe that is being sent, or 0.
-func (p *prober) pace(now time.Duration) int {
-	if now-p.start >= probeLength {
-		return 0
-	}
-	return p.rate
+func (p *prober) sending(now time.Duration) bool { return p.rate > 0 && now-p.start < probeLength }
+
+// allowance returns how far the probe may run ahead of the estimate.
+func (p *prober) allowance(now time.Duration) time.Duration {
+	return p.backlog + (now-p.start)*(probePercent-100)/100
 }
 
 // observe takes each newly reported arrival, and returns what a probe proved once it is over.
@@ -60,14 +65,17 @@ func (p *prober) observe(at progress, now time.Duration) (rate int, done bool) {
 	}
 	if at.sent-p.start < probeLength {
 		p.last = at
-		if at.sent-p.start < probeLength-paceCredit {
+		if at.sent < p.latest || now-p.start < probeLength {
 			return 0, false
 		}
 	}
-	if p.last.sent-p.first.sent >= probeLength/2 {
+	span := p.last.sent - p.first.sent
+	if span >= probeLength/2 {
 		rate = min(p.last.rateSince(p.first), p.rate)
 	}
-	if rate >= p.rate/100*passPercent {
+	// A slow probe is a dozen packets, and one more or less says nothing against a link that kept up.
+	keptUp := p.last.lost == p.first.lost && p.last.arrived-p.first.arrived <= span+noise
+	if rate >= p.rate/100*passPercent || keptUp && rate > p.rate/probePercent*newsPercent {
 		p.wait, p.passed = 0, now
 	} else {
 		p.wait = min(max(2*p.wait, minProbeWait), maxProbeWait)

@@ -33,7 +33,7 @@ type downlink struct {
 	logged    int
 	lossiness lossiness
 
-	allocated, due time.Duration
+	measured, due time.Duration
 	// limited says that the last allocation had a limit to keep.
 	limited bool
 	// full says that it left no room to send audio twice. Redundancy takes only
@@ -45,9 +45,9 @@ type downlink struct {
 	// turn spreads padding over the slots' RTX indexes.
 	turn int
 
-	// The recent peak rate of the member's audio, and the count that it was last read at.
-	audioRate  int
-	audioBytes uint32
+	// The recent peak rate of the member's audio, its last sample, and the count that gave it.
+	audioRate, audioSample int
+	audioBytes             uint32
 }
 
 // quality is a choice of spatial and temporal layer.
@@ -118,16 +118,18 @@ func (m *Member) reallocate() {
 	}
 }
 
-// regulate does the timed work of a member that has a limit to keep.
+// regulate does the timed work of a member that has a limit to keep, or video held back.
 func (m *Member) regulate(now time.Duration) {
 	d := &m.downlink
-	if !d.limited {
+	if !d.limited && !d.held {
 		return
 	}
-	if now >= d.due {
-		m.allocate(now)
+	if d.limited {
+		if now >= d.due {
+			m.allocate(now)
+		}
+		m.wake(d.due)
 	}
-	m.wake(d.due)
 	for d.held && d.Ready(now) {
 		m.release(now)
 	}
@@ -174,6 +176,16 @@ func (m *Member) release(now time.Duration) {
 	}
 }
 
+// Paused returns the tracks that the member watches, and that it has no room for.
+func (m *Member) Paused() (tracks []uint32) {
+	for i := index.FirstVideo; m.downlink.limited && i < len(m.slots); i++ {
+		if s := &m.slots[i]; s.cap == noQuality && s.track != nil && !s.track.muted {
+			tracks = append(tracks, s.track.info.Id)
+		}
+	}
+	return tracks
+}
+
 // tight reports that the link has no room to replay from an old keyframe.
 func (m *Member) tight() bool { return m.downlink.Estimate() > 0 }
 
@@ -181,7 +193,7 @@ func (m *Member) tight() bool { return m.downlink.Estimate() > 0 }
 func (m *Member) allocate(now time.Duration) {
 	d := &m.downlink
 	m.measureAudio(now)
-	d.allocated, d.due = now, now+allocateInterval
+	d.due = now + allocateInterval
 	d.limited = d.Estimate() > 0 || m.room.shed > 0
 
 	all := &m.room.scratch.ladders
@@ -213,13 +225,18 @@ func (m *Member) allocate(now time.Duration) {
 
 func (m *Member) measureAudio(now time.Duration) {
 	d := &m.downlink
-	if !m.listens {
+	if !m.listens || now-d.measured < allocateInterval {
 		return
 	}
 	bytes := m.audioBytes()
+	sample := int(float64(int32(bytes-d.audioBytes)) * 8 / (now - d.measured).Seconds())
+	rate := sample
+	if now-d.measured < 2*allocateInterval { // One short sample may be a talker catching up.
+		rate = min(sample, d.audioSample)
+	}
 	// Falling slowly keeps video from changing layer with every turn of the conversation.
-	rate := float64(int32(bytes-d.audioBytes)) * 8 / max(now-d.allocated, allocateInterval).Seconds()
-	d.audioRate, d.audioBytes = max(int(rate), d.audioRate-d.audioRate/128, talkerRate), bytes
+	d.audioRate = max(rate, d.audioRate-d.audioRate/128, talkerRate)
+	d.audioSample, d.audioBytes, d.measured = sample, bytes, now
 }
 
 func (m *Member) audioBytes() (bytes uint32) {

@@ -1,8 +1,9 @@
-// Prints a line a second: a publisher's climb to its full rate, a viewer's downlink falling and
+// Prints a publisher's climb to its full rate, a viewer's downlink falling and
 // rising, and how well a talker's lips and voice agree.
 import { onTestFinished, test } from "vitest";
+import { reaches, spell } from "./fall.js";
 import { Link } from "./link.js";
-import { Participant, sleep, total } from "./participant.js";
+import { Participant, sleep } from "./participant.js";
 import { useRig } from "./rig.js";
 
 const rig = useRig();
@@ -36,31 +37,19 @@ test.each(engines)("%s climbs to its full simulcast rate", async (engine) => {
   }
 });
 
-test.each(engines)("%s behind a downlink of 5, then 1, then 5 Mbit/s", async (engine) => {
-  const link = new Link();
-  onTestFinished(() => link.close());
-  link.downlinkBitrate = 5e6;
-  const { bob } = await pair(`downlink ${engine}`, "chromium", engine, link);
-  await sleep(12_000);
-  let before = { frames: 0, concealed: 0, lost: 0 };
-  for (let second = -2; second <= 30; second++) {
-    link.downlinkBitrate = second > 0 && second <= 15 ? 1e6 : 5e6;
-    await sleep(1000);
-    const [[video], audio] = [await bob.inbound("video"), await bob.inbound("audio")];
-    const now = {
-      frames: video?.framesDecoded ?? 0,
-      concealed: total(audio, (slot) => slot.concealedSamples) / 48,
-      lost: total(audio, (slot) => slot.packetsLost),
-    };
-    if (second > -2) {
-      console.log(
-        `${engine} ${second} s at ${link.downlinkBitrate / 1e6}: ${video?.frameWidth} px, ${now.frames - before.frames} frames,`,
-        `audio lost ${now.lost - before.lost}, concealed ${Math.round(now.concealed - before.concealed)} ms`,
-      );
-    }
-    before = now;
-  }
-});
+test.each(engines.flatMap((engine) => [0, 80].map((delayMs) => [engine, delayMs] as const)))(
+  "%s, %i ms away, behind a downlink of 5, then 1, then 5 Mbit/s",
+  async (engine, delayMs) => {
+    const link = Object.assign(new Link(), { delayMs, downlinkBitrate: 5e6 });
+    onTestFinished(() => link.close());
+    const { bob } = await pair(`downlink ${engine} ${delayMs}`, "chromium", engine, link);
+    await reaches(bob, hd.width);
+    await sleep(10_000);
+    const fall = await spell(bob, link, 1e6, 10_000 + 4000 * Math.random());
+    const rise = await spell(bob, link, 5e6, 12_000);
+    console.log(`${engine}, ${delayMs} ms: fall ${JSON.stringify(fall)}, rise ${JSON.stringify(rise)}`);
+  },
+);
 
 test.each(engines)("%s keeps lips in sync on a clean link, then at 150 ms with 3% loss", async (engine) => {
   const link = new Link();
