@@ -39,6 +39,7 @@ type Client struct {
 	transport *transport // nil before Join
 	media     mediaState
 	tracks    []*Track
+	paused    []uint32
 	mids      int
 	stats     Stats
 }

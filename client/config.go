@@ -34,6 +34,9 @@ type Config struct {
 	OnEvent func(*signalpb.Event)
 	// OnTalkers lists the audio tracks that are being heard, and carry speech.
 	OnTalkers func(tracks []uint32)
+	// OnPaused lists the subscribed tracks whose video the worker is holding back
+	// for lack of bandwidth, whenever that changes. They start again by themselves.
+	OnPaused func(tracks []uint32)
 	// OnFrame brings audio frames as they arrive, and each slot's video frames
 	// in an order that a decoder can take. The frame is valid until it returns.
 	OnFrame func(*Frame)

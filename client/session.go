@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"slices"
 	"time"
 
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -55,6 +56,8 @@ func (c *Client) apply(conn *connection, m *signalpb.ServerMessage, now time.Dur
 		c.applyRefusal(kind.Refusal)
 	case *signalpb.ServerMessage_Talkers:
 		notify(c, c.cfg.OnTalkers, kind.Talkers.GetTracks())
+	case *signalpb.ServerMessage_Paused:
+		c.setPaused(kind.Paused.GetTracks())
 	case *signalpb.ServerMessage_Demand:
 		for _, t := range c.tracks {
 			if t.id == kind.Demand.GetTrack() {
@@ -85,8 +88,16 @@ func (c *Client) attach(conn *connection, a *signalpb.Attached, now time.Duratio
 			}
 		})
 	}
+	c.setPaused(nil)
 	for _, r := range c.requests.undecided {
 		c.sendRequest(r, now)
+	}
+}
+
+func (c *Client) setPaused(tracks []uint32) {
+	if !slices.Equal(tracks, c.paused) {
+		c.paused = tracks
+		notify(c, c.cfg.OnPaused, slices.Clone(tracks))
 	}
 }
 

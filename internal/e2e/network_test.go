@@ -2,12 +2,16 @@ package e2e
 
 import (
 	"errors"
+	"fmt"
 	"net"
 	"net/netip"
+	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/lanternwork/lantern/client"
 	"github.com/lanternwork/lantern/internal/sim/cluster"
+	"github.com/lanternwork/lantern/token"
 )
 
 func TestAClientWhoseAddressChangesKeepsItsCall(t *testing.T) {
@@ -58,4 +62,34 @@ func TestALoneClientWithoutUDPIsToldSo(t *testing.T) {
 	if eve.Stats().Reconnects > 0 {
 		t.Error("eve's trouble moved the room")
 	}
+}
+
+func TestAClientIsToldWhileATileIsPaused(t *testing.T) {
+	c := startCall(t, 2)
+	var paused atomic.Value
+	p := c.pair(func(cfg *client.Config, _ *token.Claims) {
+		cfg.OnPaused = func(tracks []uint32) { paused.Store(tracks) }
+	})
+	second := c.join("cy").camera() // the least estimate has room for one of these
+	p.bob.watch(1, second, 0)
+	isTold := func(some bool) {
+		t.Helper()
+		c.await(func() error {
+			got, _ := paused.Load().([]uint32)
+			if either := slices.Contains(got, p.camera.ID()) || slices.Contains(got, second.ID()); either != some {
+				return fmt.Errorf("tracks %v are paused", got)
+			}
+			return nil
+		})
+	}
+	var packets atomic.Int32
+	p.bob.wire.filter(dropping(func(d datagram) bool { return d.isRTP() && packets.Add(1)%4 != 0 }), nil)
+	isTold(true)
+	p.bob.handOff(drain)
+	isTold(true)
+
+	p.bob.wire.filter(nil, nil)
+	isTold(false)
+	p.flows()
+	p.bob.plays(second, 0)
 }

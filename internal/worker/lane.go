@@ -148,7 +148,9 @@ func (l *lane) tick() {
 	observeMedia(l.media.TakeCounts())
 	l.review(now)
 	for m := range l.media.Members() {
-		l.peers[m.ID()].announceSequence()
+		p := l.peers[m.ID()]
+		p.announceSequence()
+		p.announcePaused()
 	}
 	if o := l.owner; !l.checkpointing && o.storeUp() {
 		if checkpoint := l.media.Checkpoint(now); checkpoint != nil {

@@ -3,6 +3,7 @@ package worker
 import (
 	"crypto/rand"
 	"net/netip"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -40,6 +41,8 @@ type peer struct {
 	member *forward.Member
 	// reviewed is its quality at the last review.
 	reviewed forward.Quality
+	// paused is what the owner was last told is held back.
+	paused []uint32
 }
 
 func newPeer(l *lane, id uint32, identity string, fingerprint []byte) *peer {
@@ -134,5 +137,13 @@ func (p *peer) announceSequence() {
 	if sequence, news := p.member.SequenceNews(); news {
 		o := p.lane.owner
 		o.post(func() { o.sequenced(p, sequence) })
+	}
+}
+
+func (p *peer) announcePaused() {
+	if tracks := p.member.Paused(); !slices.Equal(tracks, p.paused) {
+		o := p.lane.owner
+		p.paused = tracks
+		o.post(func() { o.setPaused(o.personOf(p), tracks) })
 	}
 }

@@ -38,6 +38,7 @@ type person struct {
 	ssrcs     []uint32
 	confirm   bool
 	sequence  uint32
+	paused    []uint32
 }
 
 func (o *owner) addPerson(who *signalpb.Participant, credentials *logpb.Credentials) *person {
@@ -57,6 +58,7 @@ func (o *owner) connect(p *person, transport *signalpb.Transport, counter uint64
 	for number := index.FirstAudio; number < index.FirstVideo+int(transport.VideoSlots); number++ {
 		p.ssrcs = append(p.ssrcs, index.InitialSSRC(number))
 	}
+	o.setPaused(p, nil)
 	peer.lane.count(1)
 	peer.lane.do(func() { peer.lane.add(peer) })
 }
@@ -107,6 +109,18 @@ func (o *owner) sequenced(peer *peer, sequence uint32) {
 		p.sequence = sequence
 		o.sendRoute(p)
 	}
+}
+
+// setPaused tells a participant, if it is still there, which of its tiles get no video.
+func (o *owner) setPaused(p *person, tracks []uint32) {
+	if p != nil && !slices.Equal(p.paused, tracks) {
+		p.paused = tracks
+		p.tell(o.pausedMessage(p))
+	}
+}
+
+func (o *owner) pausedMessage(p *person) *clusterpb.FromWorker {
+	return forClient(o.epoch, &signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Paused{Paused: &signalpb.Paused{Tracks: p.paused}}})
 }
 
 // outrunBy reports whether a client names an SSRC that this owner does not know.

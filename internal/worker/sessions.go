@@ -128,6 +128,9 @@ func (o *owner) welcome(s *session, p *person, position uint64, roster *signalpb
 	if len(o.talkers.GetTracks()) > 0 {
 		s.send(o.talkersMessage())
 	}
+	if len(p.paused) > 0 {
+		s.send(o.pausedMessage(p))
+	}
 	for _, track := range p.tracks {
 		if d := o.demands[track]; d != nil {
 			s.send(d.message(o.epoch))

@@ -200,6 +200,7 @@ type ServerMessage struct {
 	//	*ServerMessage_Pong
 	//	*ServerMessage_Talkers
 	//	*ServerMessage_Demand
+	//	*ServerMessage_Paused
 	//	*ServerMessage_Closed
 	Kind          isServerMessage_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
@@ -313,6 +314,15 @@ func (x *ServerMessage) GetDemand() *Demand {
 	return nil
 }
 
+func (x *ServerMessage) GetPaused() *Paused {
+	if x != nil {
+		if x, ok := x.Kind.(*ServerMessage_Paused); ok {
+			return x.Paused
+		}
+	}
+	return nil
+}
+
 func (x *ServerMessage) GetClosed() *Error {
 	if x != nil {
 		if x, ok := x.Kind.(*ServerMessage_Closed); ok {
@@ -354,6 +364,10 @@ type ServerMessage_Demand struct {
 	Demand *Demand `protobuf:"bytes,8,opt,name=demand,proto3,oneof"`
 }
 
+type ServerMessage_Paused struct {
+	Paused *Paused `protobuf:"bytes,10,opt,name=paused,proto3,oneof"`
+}
+
 type ServerMessage_Closed struct {
 	// The last message on a connection.
 	Closed *Error `protobuf:"bytes,9,opt,name=closed,proto3,oneof"`
@@ -372,6 +386,8 @@ func (*ServerMessage_Pong) isServerMessage_Kind() {}
 func (*ServerMessage_Talkers) isServerMessage_Kind() {}
 
 func (*ServerMessage_Demand) isServerMessage_Kind() {}
+
+func (*ServerMessage_Paused) isServerMessage_Kind() {}
 
 func (*ServerMessage_Closed) isServerMessage_Kind() {}
 
@@ -1339,6 +1355,53 @@ func (x *Demand) GetLayers() uint32 {
 	return 0
 }
 
+// Paused lists the subscribed video tracks that the worker is holding back,
+// because the client's downlink or the worker has no room for them. They start
+// again by themselves. An Attached empties the list.
+type Paused struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tracks        []uint32               `protobuf:"varint,1,rep,packed,name=tracks,proto3" json:"tracks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Paused) Reset() {
+	*x = Paused{}
+	mi := &file_signalpb_signal_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Paused) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Paused) ProtoMessage() {}
+
+func (x *Paused) ProtoReflect() protoreflect.Message {
+	mi := &file_signalpb_signal_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Paused.ProtoReflect.Descriptor instead.
+func (*Paused) Descriptor() ([]byte, []int) {
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Paused) GetTracks() []uint32 {
+	if x != nil {
+		return x.Tracks
+	}
+	return nil
+}
+
 var File_signalpb_signal_proto protoreflect.FileDescriptor
 
 const file_signalpb_signal_proto_rawDesc = "" +
@@ -1352,7 +1415,7 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\aconfirm\x18\x05 \x01(\v2\x17.lantern.signal.ConfirmH\x00R\aconfirm\x12-\n" +
 	"\x05reach\x18\x06 \x01(\v2\x15.lantern.signal.ReachH\x00R\x05reach\x120\n" +
 	"\x06report\x18\a \x01(\v2\x16.lantern.signal.ReportH\x00R\x06reportB\x06\n" +
-	"\x04kind\"\xb9\x03\n" +
+	"\x04kind\"\xeb\x03\n" +
 	"\rServerMessage\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x126\n" +
 	"\battached\x18\x02 \x01(\v2\x18.lantern.signal.AttachedH\x00R\battached\x12-\n" +
@@ -1361,7 +1424,9 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\arefusal\x18\x05 \x01(\v2\x17.lantern.signal.RefusalH\x00R\arefusal\x12*\n" +
 	"\x04pong\x18\x06 \x01(\v2\x14.lantern.signal.PingH\x00R\x04pong\x123\n" +
 	"\atalkers\x18\a \x01(\v2\x17.lantern.signal.TalkersH\x00R\atalkers\x120\n" +
-	"\x06demand\x18\b \x01(\v2\x16.lantern.signal.DemandH\x00R\x06demand\x12/\n" +
+	"\x06demand\x18\b \x01(\v2\x16.lantern.signal.DemandH\x00R\x06demand\x120\n" +
+	"\x06paused\x18\n" +
+	" \x01(\v2\x16.lantern.signal.PausedH\x00R\x06paused\x12/\n" +
 	"\x06closed\x18\t \x01(\v2\x15.lantern.signal.ErrorH\x00R\x06closedB\x06\n" +
 	"\x04kind\"\x83\x01\n" +
 	"\x04Join\x12\x14\n" +
@@ -1437,7 +1502,9 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\x06tracks\x18\x01 \x03(\rR\x06tracks\"6\n" +
 	"\x06Demand\x12\x14\n" +
 	"\x05track\x18\x01 \x01(\rR\x05track\x12\x16\n" +
-	"\x06layers\x18\x02 \x01(\rR\x06layersB/Z-github.com/lanternwork/lantern/proto/signalpbb\x06proto3"
+	"\x06layers\x18\x02 \x01(\rR\x06layers\" \n" +
+	"\x06Paused\x12\x16\n" +
+	"\x06tracks\x18\x01 \x03(\rR\x06tracksB/Z-github.com/lanternwork/lantern/proto/signalpbb\x06proto3"
 
 var (
 	file_signalpb_signal_proto_rawDescOnce sync.Once
@@ -1451,7 +1518,7 @@ func file_signalpb_signal_proto_rawDescGZIP() []byte {
 	return file_signalpb_signal_proto_rawDescData
 }
 
-var file_signalpb_signal_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_signalpb_signal_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_signalpb_signal_proto_goTypes = []any{
 	(*ClientMessage)(nil), // 0: lantern.signal.ClientMessage
 	(*ServerMessage)(nil), // 1: lantern.signal.ServerMessage
@@ -1469,12 +1536,13 @@ var file_signalpb_signal_proto_goTypes = []any{
 	(*Report)(nil),        // 13: lantern.signal.Report
 	(*Talkers)(nil),       // 14: lantern.signal.Talkers
 	(*Demand)(nil),        // 15: lantern.signal.Demand
-	(*Error)(nil),         // 16: lantern.signal.Error
-	(*Transport)(nil),     // 17: lantern.signal.Transport
-	(*Roster)(nil),        // 18: lantern.signal.Roster
-	(*Grants)(nil),        // 19: lantern.signal.Grants
-	(*Change)(nil),        // 20: lantern.signal.Change
-	(*Event)(nil),         // 21: lantern.signal.Event
+	(*Paused)(nil),        // 16: lantern.signal.Paused
+	(*Error)(nil),         // 17: lantern.signal.Error
+	(*Transport)(nil),     // 18: lantern.signal.Transport
+	(*Roster)(nil),        // 19: lantern.signal.Roster
+	(*Grants)(nil),        // 20: lantern.signal.Grants
+	(*Change)(nil),        // 21: lantern.signal.Change
+	(*Event)(nil),         // 22: lantern.signal.Event
 }
 var file_signalpb_signal_proto_depIdxs = []int32{
 	2,  // 0: lantern.signal.ClientMessage.join:type_name -> lantern.signal.Join
@@ -1491,20 +1559,21 @@ var file_signalpb_signal_proto_depIdxs = []int32{
 	11, // 11: lantern.signal.ServerMessage.pong:type_name -> lantern.signal.Ping
 	14, // 12: lantern.signal.ServerMessage.talkers:type_name -> lantern.signal.Talkers
 	15, // 13: lantern.signal.ServerMessage.demand:type_name -> lantern.signal.Demand
-	16, // 14: lantern.signal.ServerMessage.closed:type_name -> lantern.signal.Error
-	17, // 15: lantern.signal.Join.transport:type_name -> lantern.signal.Transport
-	18, // 16: lantern.signal.Attached.roster:type_name -> lantern.signal.Roster
-	5,  // 17: lantern.signal.Attached.route:type_name -> lantern.signal.Route
-	19, // 18: lantern.signal.Attached.grants:type_name -> lantern.signal.Grants
-	6,  // 19: lantern.signal.Route.ice_servers:type_name -> lantern.signal.IceServer
-	20, // 20: lantern.signal.Request.change:type_name -> lantern.signal.Change
-	16, // 21: lantern.signal.Refusal.error:type_name -> lantern.signal.Error
-	21, // 22: lantern.signal.Feed.events:type_name -> lantern.signal.Event
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	16, // 14: lantern.signal.ServerMessage.paused:type_name -> lantern.signal.Paused
+	17, // 15: lantern.signal.ServerMessage.closed:type_name -> lantern.signal.Error
+	18, // 16: lantern.signal.Join.transport:type_name -> lantern.signal.Transport
+	19, // 17: lantern.signal.Attached.roster:type_name -> lantern.signal.Roster
+	5,  // 18: lantern.signal.Attached.route:type_name -> lantern.signal.Route
+	20, // 19: lantern.signal.Attached.grants:type_name -> lantern.signal.Grants
+	6,  // 20: lantern.signal.Route.ice_servers:type_name -> lantern.signal.IceServer
+	21, // 21: lantern.signal.Request.change:type_name -> lantern.signal.Change
+	17, // 22: lantern.signal.Refusal.error:type_name -> lantern.signal.Error
+	22, // 23: lantern.signal.Feed.events:type_name -> lantern.signal.Event
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_signalpb_signal_proto_init() }
@@ -1530,6 +1599,7 @@ func file_signalpb_signal_proto_init() {
 		(*ServerMessage_Pong)(nil),
 		(*ServerMessage_Talkers)(nil),
 		(*ServerMessage_Demand)(nil),
+		(*ServerMessage_Paused)(nil),
 		(*ServerMessage_Closed)(nil),
 	}
 	type x struct{}
@@ -1538,7 +1608,7 @@ func file_signalpb_signal_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_signalpb_signal_proto_rawDesc), len(file_signalpb_signal_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

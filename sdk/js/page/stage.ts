@@ -21,6 +21,7 @@ export class Stage {
     private readonly preview: (source: Source) => MediaStreamTrack | undefined,
   ) {
     room.on("roster", this.redraw);
+    room.on("paused", this.redraw);
     room.on("talkers", (talkers) => {
       this.#talkers = talkers;
       const unseen = this.#page === 0 ? talkers.filter((id) => !this.#tiles.has(String(id))) : [];

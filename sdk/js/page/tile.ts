@@ -34,6 +34,7 @@ export class Tile {
     const mirrored = !screen && preview !== undefined && !("canvas" in preview);
     const classes = { screen, dark, mirrored, muted: muted && !screen, talking: talking && !screen };
     for (const [name, on] of Object.entries(classes)) this.element.classList.toggle(name, on);
+    find(".paused", this.element).hidden = dark || !this.room.paused.has(video.id);
 
     const showing = own ? preview : video?.id;
     if (showing === this.#showing) return;

@@ -36,6 +36,7 @@ export class Call {
   state: State = "connecting";
   seat: { room: string; participant: number; grants: Grants } | undefined;
   owner: Owner | undefined;
+  paused: ReadonlySet<number> = new Set();
   /** The participant has asked to leave, so its departure is no error. */
   leaving = false;
   readonly #urls: string[];
@@ -82,6 +83,7 @@ export class Call {
         route: (route) => media.route(route),
         event: (event) => this.#event(event),
         talkers: (tracks) => this.emit("talkers", this.#speakersOf(tracks)),
+        paused: (tracks) => this.#setPaused(tracks),
         demand: (demand) => this.publisher.demand(demand),
         ended: (error, rejoin) => (rejoin && !this.leaving ? this.#rejoin() : this.close(error)),
       },
@@ -134,7 +136,14 @@ export class Call {
       this.#announce(this.roster.load(attached.roster));
     }
     if (before && before.epoch !== epoch) this.emit("handoff", this.owner, attached.seamless);
+    this.#setPaused([]);
     this.#setAttached(true);
+  }
+
+  #setPaused(tracks: number[]): void {
+    if (!tracks.length && !this.paused.size) return;
+    this.paused = new Set(tracks);
+    this.emit("paused", this.paused);
   }
 
   #connect(peer: Peer): void {

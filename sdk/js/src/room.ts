@@ -58,6 +58,11 @@ export class Room extends Emitter<RoomEvents> {
     return this.#call.roster.tracks;
   }
 
+  /** The ids of the attached tracks that get no video for now, for lack of bandwidth. */
+  get paused(): ReadonlySet<number> {
+    return this.#call.paused;
+  }
+
   get metadata(): string {
     return this.#call.roster.metadata;
   }

@@ -40,6 +40,7 @@ function setUp() {
     route: vi.fn(),
     event: vi.fn(),
     talkers: vi.fn(),
+    paused: vi.fn(),
     demand: vi.fn(),
     ended: vi.fn(),
   };

@@ -12,6 +12,7 @@ export interface SessionListener {
   route(route: Route): void;
   event(event: Event): void;
   talkers(tracks: number[]): void;
+  paused(tracks: number[]): void;
   demand(demand: Demand): void;
   /** The session is over. With `rejoin`, a new one should take its place. */
   ended(error: LanternError, rejoin: boolean): void;
@@ -154,6 +155,9 @@ export class Session {
         break;
       case "talkers":
         this.listener.talkers(kind.value.tracks);
+        break;
+      case "paused":
+        this.listener.paused(kind.value.tracks);
         break;
       case "demand":
         this.listener.demand(kind.value);

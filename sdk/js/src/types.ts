@@ -85,6 +85,8 @@ export interface RoomEvents {
   message: [message: Message];
   /** The ids of the participants who are speaking. */
   talkers: [participants: number[]];
+  /** The ids of the attached tracks that get no video for now. They start again by themselves. */
+  paused: [tracks: ReadonlySet<number>];
   /** The room has a new owner. `seamless` tells a drain from a failure. */
   handoff: [owner: Owner, seamless: boolean];
   gap: [gap: Gap];

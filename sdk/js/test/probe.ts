@@ -112,6 +112,7 @@ export class Probe {
     room.on("handoff", (_, seamless) => note(seamless ? "handoff seamless" : "handoff abrupt"));
     room.on("gap", ({ audioMs, videoMs }) => note(`gap ${audioMs} ${videoMs}`));
     room.on("talkers", (ids) => note(`talkers ${ids.map((id) => room.participants.get(id)?.name).sort()}`));
+    room.on("paused", (tracks) => note(`paused ${tracks.size}`));
     room.on("message", ({ topic, data }) => note(`message ${topic} ${new TextDecoder().decode(data)}`));
     room.on("error", ({ code, message }) => note(`error ${code}: ${message}`));
     room.on("closed", (error) => note(`closed ${error?.code}`));

@@ -1,0 +1,30 @@
+// What a thin downlink does to a real browser. The times are measured in quality.measure.ts.
+import { expect, onTestFinished, test } from "vitest";
+import { reaches } from "./fall.js";
+import { Link } from "./link.js";
+import { Participant } from "./participant.js";
+import { useRig } from "./rig.js";
+
+const rig = useRig();
+
+test("a tile with no room is paused and announced, sound goes on, and the tile comes back", async () => {
+  const link = new Link();
+  const ada = await Participant.join(rig, "chromium", "thin", "ada");
+  const bob = await Participant.join(rig, "chromium", "thin", "bob", { link });
+  onTestFinished(async () => {
+    await Promise.all([ada.leave(), bob.leave()]);
+    link.close();
+  });
+  const paused = async () => (await bob.events(/^paused/)).at(-1);
+  await ada.publish({ width: 320, fps: 30, busy: true });
+  await bob.sees("ada camera");
+
+  link.downlinkBitrate = 110_000;
+  await expect.poll(paused).toBe("paused 1");
+  await bob.hears(1);
+
+  link.downlinkBitrate = 5e6;
+  await expect.poll(paused).toBe("paused 0");
+  await reaches(bob, 320);
+  await bob.sees("ada camera");
+});
