@@ -6,8 +6,9 @@ import "math"
 const Paused = -1
 
 // risePercent is the price of a step that a tile does not have yet, so that a layer whose rate
-// wavers around the budget does not cost a keyframe each time.
-const risePercent = 110
+// wavers around the budget does not cost a keyframe each time. Once a tile has settled the price is
+// settledPercent, which is more than the rates drift as they forget the last keyframes.
+const risePercent, settledPercent = 110, 125
 
 // Tile is one video that a subscriber watches.
 type Tile struct {
@@ -18,6 +19,8 @@ type Tile struct {
 	Size int
 	// Step is what is being sent, or Paused.
 	Step int
+	// Settled says that neither the link nor the subscriber's choice has changed lately.
+	Settled bool
 
 	next, round int // the step reached so far, and the round that gave it
 }
@@ -26,6 +29,8 @@ func (t *Tile) price(step int) int {
 	switch {
 	case step == Paused:
 		return 0
+	case step > t.Step && t.Settled:
+		return t.Steps[step] / 100 * settledPercent
 	case step > t.Step:
 		return t.Steps[step] / 100 * risePercent
 	}

@@ -15,6 +15,7 @@ import (
 
 const (
 	allocateInterval = 250 * time.Millisecond
+	settleTime       = time.Second
 	// talkerRate is always set aside for a listener, so that a first word finds room.
 	talkerRate = 60_000
 	// Video that the pacer has held this long is given up for the next keyframe.
@@ -34,6 +35,8 @@ type downlink struct {
 	lossiness lossiness
 
 	measured, due time.Duration
+	// changed is the first allocation after the estimate or a subscription last changed, or 0 before it.
+	changed time.Duration
 	// limited says that the last allocation had a limit to keep.
 	limited bool
 	// full says that it left no room to send audio twice. Redundancy takes only
@@ -84,6 +87,7 @@ func (m *Member) transportFeedback(packet feedback.Packet, now time.Duration) {
 	if before == 0 || m.downlink.Estimate() < before {
 		m.room.counts.Overloads++
 	}
+	m.downlink.changed = 0
 	m.allocate(now)
 	m.wake(now)
 	// A slot normally plays on until its next layer has a keyframe. If the link
@@ -113,7 +117,7 @@ func (m *Member) enforceCaps() {
 // pacer keeps a new subscription within bounds.
 func (m *Member) reallocate() {
 	if m.downlink.limited {
-		m.downlink.due = 0
+		m.downlink.due, m.downlink.changed = 0, 0
 		m.wake(0)
 	}
 }
@@ -193,7 +197,7 @@ func (m *Member) tight() bool { return m.downlink.Estimate() > 0 }
 func (m *Member) allocate(now time.Duration) {
 	d := &m.downlink
 	m.measureAudio(now)
-	d.due = now + allocateInterval
+	d.due, d.changed = now+allocateInterval, cmp.Or(d.changed, now)
 	d.limited = d.Estimate() > 0 || m.room.shed > 0
 
 	all := &m.room.scratch.ladders
@@ -251,7 +255,7 @@ func (all *ladders) add(s *slot, now time.Duration) {
 	t, ceiling := s.track, s.member.room.ceiling()
 	top := t.choose(min(s.want, ceiling.spatial), nil, now)
 	chosen := t.info.Layers[min(s.want, len(t.layers)-1)]
-	tile := bwe.Tile{Size: int(chosen.Width*chosen.Height) + s.want, Step: bwe.Paused}
+	tile := bwe.Tile{Size: int(chosen.Width*chosen.Height) + s.want, Step: bwe.Paused, Settled: now-s.member.downlink.changed > settleTime}
 	first, cheaper := len(all.rates), 0
 	for _, l := range t.layers[:top.number+1] {
 		if l != top && !l.sending() && now-t.since >= layerGrace {
