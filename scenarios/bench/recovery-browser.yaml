@@ -1,13 +1,13 @@
 # Kills, pauses and drains of a worker with about 2,000 people who behave as browsers. Needs about 16 cores.
 name: recovery-browser
 seed: 1
-duration: 92s
+duration: 182s
 cluster: {workers: 2, gateways: 2, store_nodes: 3, loops: 8}
 rooms:
   - {name: small, count: 198, size: {min: 2, max: 12, mean: 4}, cameras: 4, talkers: 1, tiles: 3, media: light, layer_switch_every: 3s, client: browser}
   - {name: teams, count: 68, size: {min: 10, max: 150, mean: 28}, cameras: "35%", talkers: 1, tiles: 3, media: light, layer_switch_every: 3s, resubscribe_every: 20s, churn_every: 200s, client: browser}
   - {name: webinars, count: 4, size: 250, cameras: 2, talkers: 1, tiles: 2, media: light, layer_switch_every: 3s, client: browser}
 faults:
-  - {at: 2s, do: kill, target: "worker:busiest", restart_after: 500ms, times: 5, every: 6s}
-  - {at: 32s, do: pause, target: "worker:busiest", for: 1s, times: 5, every: 6s}
-  - {at: 62s, do: drain, target: "worker:busiest", restart_after: 100ms, times: 5, every: 6s}
+  - {at: 2s, do: kill, target: "worker:busiest", restart_after: 500ms, times: 10, every: 6s}
+  - {at: 62s, do: pause, target: "worker:busiest", for: 1s, times: 10, every: 6s}
+  - {at: 122s, do: drain, target: "worker:busiest", restart_after: 100ms, times: 10, every: 6s}
