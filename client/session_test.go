@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -125,6 +126,47 @@ func TestASilentGatewayIsLeftByAClientWithoutMedia(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestGatewayAfterSilentGatewayIsGivenLongerForAWhile(t *testing.T) {
+	inCall(t, func(r *rig) {
+		mute := func(on bool) {
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			r.mute = on
+		}
+		// trusted returns how long the present gateway may leave a ping unanswered.
+		trusted := func() time.Duration {
+			mute(true)
+			conn, began := r.conn(), time.Now()
+			for r.step(r.probeGateway); r.conn() == conn; synctest.Wait() {
+				time.Sleep(10 * time.Millisecond)
+			}
+			took := time.Since(began)
+			mute(false)
+			r.attach(1, false)
+			time.Sleep(2500 * time.Millisecond)
+			return took.Truncate(silence)
+		}
+		got := []time.Duration{trusted(), trusted(), trusted(), trusted()}
+		time.Sleep(waryFor)
+		if want := []time.Duration{silence, 2 * silence, 4 * silence, 4 * silence, silence}; !slices.Equal(append(got, trusted()), want) {
+			r.t.Errorf("gateways were trusted for %v, want %v", got, want)
+		}
+	})
+}
+
+func TestNewsFromTheGatewaySparesAPing(t *testing.T) {
+	inCall(t, func(r *rig) {
+		r.step(func(time.Duration) { r.transport.ice.checkAt = 0 })
+		for position := range uint64(40) {
+			r.feed(1, 11+position, 11+position)
+			time.Sleep(idleInterval / 2)
+		}
+		if synctest.Wait(); r.pings < 3 || r.pings > 5 {
+			r.t.Errorf("%d pings in 20 s", r.pings)
+		}
+	})
 }
 
 func TestFlowingMediaSparesTheGatewayPings(t *testing.T) {

@@ -19,6 +19,9 @@ const (
 	dialTimeout = time.Second
 	// ownStall is how late a timer must be to show that this process was not running.
 	ownStall = 50 * time.Millisecond
+	// A client that has left a silent gateway gives the next one longer, for this
+	// long. If the fault is a congested network, each new connection adds to it.
+	waryFor = 30 * time.Second
 )
 
 var errGatewaySilent = errors.New("the gateway did not answer a ping")
@@ -38,6 +41,7 @@ type connection struct {
 	// patience is how often to double timeouts. It grows while no gateway works, so that a
 	// slow network is not taken for a row of dead gateways for ever.
 	patience   int
+	began      time.Duration
 	attachment uint32
 	open       bool // requests may be sent
 	err        error
@@ -53,12 +57,18 @@ type connection struct {
 // waits only when one told it to or all have failed in a row.
 func (c *Client) stayConnected() {
 	gateways := len(c.signal.urls)
-	failures, refusals := 0, 0
+	failures, refusals, silences := 0, 0, 0
 	for next := 0; c.ctx.Err() == nil; next++ {
 		began := clock()
-		attached, err := c.converse(next%gateways, min(failures/gateways, 3))
+		attached, err := c.converse(next%gateways, max(min(failures/gateways, 3), min(silences, 2)))
 		if attached && clock()-began > time.Second {
 			failures, refusals = 0, 0
+		}
+		if clock()-began > waryFor {
+			silences = 0
+		}
+		if errors.Is(err, errGatewaySilent) {
+			silences++
 		}
 		var wait time.Duration
 		if refusal, ok := errors.AsType[*Error](err); ok && refusal.Temporary() {
@@ -86,7 +96,7 @@ func (c *Client) converse(gateway, patience int) (attached bool, err error) {
 	}
 	defer func() { _ = raw.Close() }()
 
-	conn, greeted := &connection{Conn: raw, gateway: c.cfg.Gateways[gateway], patience: patience}, false
+	conn, greeted := &connection{Conn: raw, gateway: c.cfg.Gateways[gateway], patience: patience, began: began}, false
 	c.step(func(now time.Duration) {
 		if c.signal.rtt == 0 {
 			c.signal.rtt = (now - began) / 2 // TCP, then the upgrade
@@ -205,6 +215,9 @@ func (c *Client) probeGateway(now time.Duration) {
 }
 
 func (c *Client) awaitPong(conn *connection, now time.Duration) {
+	if now-conn.began > waryFor {
+		conn.patience = 0
+	}
 	c.alarm.set(&conn.pongBy, now+silence<<conn.patience+2*c.signal.rtt)
 }
 
