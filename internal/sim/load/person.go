@@ -66,6 +66,8 @@ func (r *room) arrive(seat, turn int) {
 	p.random = rand.New(rand.NewPCG(p.seed, choiceStream))
 	p.gateways = slices.Clone(*g.gateways.Load())
 	p.random.Shuffle(len(p.gateways), func(i, j int) { p.gateways[i], p.gateways[j] = p.gateways[j], p.gateways[i] })
+	far := func(url string) bool { return !slices.Contains(g.job.Nearby, url) }
+	p.gateways = append(slices.DeleteFunc(slices.Clone(p.gateways), far), slices.DeleteFunc(p.gateways, func(url string) bool { return !far(url) })...)
 	if r.sizes != nil {
 		p.tiles = make([]tile, r.group.Tiles)
 	}

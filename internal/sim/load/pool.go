@@ -41,6 +41,8 @@ type Job struct {
 	Rooms []scenario.Room
 	// Gateways are base URLs, such as "http://127.0.0.1:7880".
 	Gateways []string
+	// Nearby are those of them that participants try first.
+	Nearby []string
 	// Key signs the participants' tokens.
 	Key token.Key
 	// Generators is how many share the host. The pool sets it.

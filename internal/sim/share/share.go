@@ -126,6 +126,11 @@ func (s *Share) StartClients(Nothing, *Nothing) error {
 	job := load.Job{
 		Scenario: s.cfg.Scenario, Rooms: s.cfg.Rooms, Gateways: s.gateways(), Key: token.Key(s.cluster.Admin().TokenKeys()[0]),
 	}
+	for _, gateway := range s.cluster.Processes(cluster.Gateway) {
+		if gateway.Local && len(s.cfg.Cluster.Hosts) > 1 {
+			job.Nearby = append(job.Nearby, gateway.URL())
+		}
+	}
 	s.pool, err = load.Start(s.ctx, job, func() *exec.Cmd {
 		cmd := s.cluster.Command(GeneratorCommand)
 		cmd.Stderr = log
