@@ -18,8 +18,8 @@ question was whether any schedule loses an acknowledged write, repeats an epoch,
 
 The first two tests were seen to fail with the fix taken out. Two paths had no test and proved sound: full
 disks (`TestFullDisks`, on real small file systems), and a follower so far behind that etcd replaces its
-database (`TestFollowerThatIsSentTheDatabaseCanLead`). A disk that fills under a running node still makes etcd
-end the process, and that has no test.
+database (`TestFollowerThatIsSentTheDatabaseCanLead`). A disk that fills under a running node is in
+[store-disks.md](store-disks.md).
 
 For the loading node we considered withholding its vote until it is ready. That would not help the stuck
 disk, and after a restart of all nodes nobody is ready. One watchdog covers both.

@@ -323,6 +323,21 @@ func TestLargestRoomMakesNoLargeBatch(t *testing.T) {
 	}
 }
 
+// Disks hold batches like these, so they must never be regenerated.
+func TestReadsAStoredSpool(t *testing.T) {
+	s := newShard(t)
+	for _, batch := range []string{
+		"\x02\x01\xc1\x96\xb1\x02\x80\x80\x80\x80\x10\x00\x00\x00\x05\x00\x18abcdefghijklmnopqrstuvwx",
+		"\x02\x01\x81\x9b\xee\x02\x80\x80\x80\x80\x10\x00\x00\x00\x05\x18\x02yz",
+		"\x02\x01\xc1\x9f\xab\x03\x80\x80\x80\x80\x10\x00\x00\x00\x05\x1a\n2\x03\n\x01a2\x03\n\x01b" +
+			"\x04\x01r\x03\x02\x01\x00\t\x01r\x01\x02\x01\x00\x02\x1a$\v\x01r\x03\x02\x01\x00" +
+			"\x17\b\x81\x80\x80\x80\x10\x10\x02\x1a\t\t\a\x00\x00\x00\x00\x00\x00\x00(\xc1\x84=\x02\x02\x00\x1a",
+	} {
+		s.apply([]byte(batch))
+	}
+	s.expectLog(s.table.Room("r").Log(0, true), "abcdefghijklmnopqrstuvwxyz@2 from 2: a b")
+}
+
 func TestUnknownFormatIsNamed(t *testing.T) {
 	if err := NewTable().Apply([]byte{spoolFormat + 1}); err == nil || !strings.Contains(err.Error(), "format 3") {
 		t.Error(err)

@@ -34,6 +34,9 @@ const (
 	peakWorkers = 300
 	peakRooms   = 40_000
 	peakRate    = 200_000
+
+	// generatorGC is high because real workers do not share one collector, whose pauses would count against the store.
+	generatorGC = 1000
 )
 
 // offer plays the busiest hour until the returned function is called. Changes
@@ -67,8 +70,7 @@ func offer(ctx context.Context, workers []*fakeWorker, rate int) (stop func()) {
 
 // startBench starts three nodes, unless -store.nodes names some, and returns their --ops addresses.
 func startBench(b *testing.B) (s *shard, ops []string) {
-	// Real workers do not share one collector, whose pauses would count against the store.
-	debug.SetGCPercent(1000)
+	debug.SetGCPercent(generatorGC)
 	if *benchNodes != "" {
 		folder := func(role credentials.Role) string { return filepath.Join(*benchCredentials, string(role)) }
 		return newShard(b, strings.Split(*benchNodes, ","), folder), strings.Split(*benchOps, ",")
@@ -211,8 +213,9 @@ func BenchmarkQuiet(b *testing.B) {
 }
 
 // BenchmarkTakeover times a fault until the last of the victim's rooms has
-// reached its successor, under the busiest hour's load.
+// reached its successor, under the busiest hour's load. Last, it times a killed node's return.
 func BenchmarkTakeover(b *testing.B) {
+	debug.SetGCPercent(generatorGC)
 	s, c := startProcesses(b)
 	workers := s.populate(peakWorkers, peakRooms)
 	defer offer(b.Context(), workers, peakRate)()
@@ -250,4 +253,12 @@ func BenchmarkTakeover(b *testing.B) {
 			b.Fatal(err)
 		}
 	})
+
+	takeWaits(workers...)
+	began := time.Now()
+	check(leader.Restart(b.Context()))
+	check(leader.Ready(b.Context()))
+	b.ReportMetric(time.Since(began).Seconds(), "rejoin-s")
+	b.ReportMetric(metric(b, leader, "etcd_mvcc_db_total_size_in_bytes")/1e6, "rejoin-MB")
+	b.ReportMetric(new(tally).add(takeWaits(workers...)...).quantile(0.99), "rejoin-ack-p99-ms")
 }

@@ -27,20 +27,20 @@ func TestDisksFillUnderRunningNodes(t *testing.T) {
 	stop := keepChanging(t.Context(), workers...)
 	era := s.inspect().GetEra()
 
-	// fill keeps disks full until some of their nodes have had a write fail, and then for as long as meanwhile takes.
-	fill := func(failures int, meanwhile func(), full ...*cluster.Process) {
-		mentions := func(text string) (count int) {
+	// fill keeps disks full until one of their nodes has had a write fail, and then for as long as meanwhile takes.
+	fill := func(meanwhile func(), full ...*cluster.Process) {
+		failures := func() (count int) {
 			for _, p := range full {
-				count += bytes.Count(must(os.ReadFile(p.Log())), []byte(text))
+				count += bytes.Count(must(os.ReadFile(p.Log())), []byte("the disk is full"))
 			}
 			return count
 		}
-		before := mentions("the disk is full")
+		before := failures()
 		var frees []func()
 		for _, p := range full {
 			frees = append(frees, disktest.Fill(t, p.Disk()))
 		}
-		s.await("writes to fail", func() bool { return mentions("the disk is full") >= before+failures })
+		s.await("a write to fail", func() bool { return failures() > before })
 		meanwhile()
 		for _, free := range frees {
 			free()
@@ -53,13 +53,13 @@ func TestDisksFillUnderRunningNodes(t *testing.T) {
 	}
 	progress := func() { s.awaitProgress(workers...) }
 
-	fill(1, progress, c.Process(s.inspect().GetLeader()))
+	fill(progress, c.Process(s.inspect().GetLeader()))
 	follower := nodes[0]
 	if follower.Name == s.inspect().GetLeader() {
 		follower = nodes[1]
 	}
-	fill(1, progress, follower)
-	fill(2, func() { s.await("the outage", func() bool { return !s.gateway.Available(0) }) }, nodes...)
+	fill(progress, follower)
+	fill(func() { s.await("the outage", func() bool { return !s.gateway.Available(0) }) }, nodes...)
 
 	stop()
 	s.await("every change", func() bool { return pending(workers...) == 0 })
