@@ -13,7 +13,7 @@ JOBS ?= $(shell echo $$(( ($$(nproc 2>/dev/null || sysctl -n hw.ncpu) + 7) / 8 )
 # The packages whose tests start clusters of real processes.
 CLUSTER_TESTS = $(shell go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | awk '/ .*clustertest/ {print $$1}')
 
-.PHONY: audit build test test-libsrtp test-seeds test-mutants fuzz lint lint-sdk check-generated cross compile-tests test-unit test-portable test-cluster test-faults test-sdk test-browser bench bench-recovery bench-browsers bench-cost generate release clean
+.PHONY: audit build test test-libsrtp test-seeds test-mutants fuzz lint lint-sdk check-generated cross compile-tests test-unit test-portable test-cluster test-faults test-sdk test-browser bench bench-recovery bench-browsers bench-cost bench-features generate release clean
 
 build:
 	CGO_ENABLED=0 go build -trimpath -buildvcs=auto -o bin/lantern ./cmd/lantern
@@ -93,7 +93,7 @@ play = mkdir -p dist/bench; status=0; for scenario in $(1); do \
 	bin/lantern sim $$scenario --report dist/bench/$$(basename $$scenario .yaml).json || status=1; \
 	done; exit $$status
 
-bench: bench-recovery bench-cost
+bench: bench-recovery bench-cost bench-features
 
 # About 20 minutes.
 bench-recovery: build
@@ -107,6 +107,10 @@ bench-browsers:
 bench-cost: build
 	go test -run '^$$' -bench BareLoop ./internal/udp
 	@$(call play,scenarios/shape-*.yaml scenarios/crash-storm.yaml scenarios/bench/loops-*.yaml scenarios/all-hands.yaml)
+
+# About a minute.
+bench-features:
+	go test -run '^$$' -bench . -benchtime 5x -v ./cmd/lantern
 
 generate: $(BUF)
 	cd proto && ../$(BUF) generate

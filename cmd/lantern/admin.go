@@ -1,6 +1,8 @@
 package main
 
 import (
+	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -52,7 +54,8 @@ func (f *adminFlags) show(m proto.Message, fill func(row func(cells ...any))) er
 		_, err := os.Stdout.Write(admin.JSON(m))
 		return err
 	}
-	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	out := bufio.NewWriter(os.Stdout) // The table writes each cell by itself.
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fill(func(cells ...any) {
 		texts := make([]string, len(cells))
 		for i, cell := range cells {
@@ -63,7 +66,7 @@ func (f *adminFlags) show(m proto.Message, fill func(row func(cells ...any))) er
 		}
 		_, _ = fmt.Fprintln(table, strings.Join(texts, "\t"))
 	})
-	return table.Flush()
+	return cmp.Or(table.Flush(), out.Flush())
 }
 
 // when returns text if a condition holds, and otherwise nothing.

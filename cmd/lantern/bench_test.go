@@ -77,7 +77,7 @@ func (h *bench) timeCall(b *testing.B, name, method, path, body string) {
 }
 
 func (h *bench) timeCommand(b *testing.B, args ...string) {
-	timeEach(b, "lantern "+args[0]+" "+strings.Join(args[1:min(len(args), 2)], ""), func(b *testing.B) {
+	timeEach(b, "lantern "+strings.Join(args, " "), func(b *testing.B) {
 		command := h.Command(args...)
 		command.Env = append(command.Environ(),
 			"LANTERN_GATEWAY="+h.Processes(cluster.Gateway)[0].URL(), "LANTERN_CREDENTIALS="+h.Credentials(credentials.Admin))
