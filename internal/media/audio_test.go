@@ -54,6 +54,20 @@ func TestOnlyALossyListenerThatCanTakeRedundancyGetsIt(t *testing.T) {
 	}
 }
 
+func TestALossyListenerWithoutRedundancyGetsEachFrameTwice(t *testing.T) {
+	for seed := range uint64(seeds) {
+		c, _, listener := conversation(seed, 0.02, 0.05)
+		listener.logged.Credentials.Transport.RedPayloadType = 0
+		c.run(10 * time.Second)
+		listener.check(t, 494)
+		c.handOff(seed%2 == 0)
+		c.run(10 * time.Second)
+		if listener.check(t, 492); listener.redundant > 0 {
+			t.Errorf("%d redundant packets", listener.redundant)
+		}
+	}
+}
+
 func TestRedundancyDoesNotOverloadAThinLink(t *testing.T) {
 	c, v := meeting(1, 0, false)
 	v.down.Rate = 240_000 // three talkers take 182 kbit/s, and 284 with redundancy

@@ -34,7 +34,7 @@ func (l *lossiness) observe(before, after int64, congested bool, now time.Durati
 
 func (m *Member) needsRedundancy(now time.Duration) bool {
 	d := &m.downlink
-	return now < d.lossiness.until && m.transport.RedPayloadType != 0 && !d.full
+	return now < d.lossiness.until && !d.full
 }
 
 // unwrap takes a redundant packet from the layer's SSRC, after the one before it
@@ -85,6 +85,21 @@ func (s *slot) repeats(g *segment, p *Packet, now time.Duration) bool {
 	l := g.layer
 	return s.rate == audioRate && s.member.needsRedundancy(now) && len(p.Payload) > 0 &&
 		l.spokenIndex+1 == p.Index && l.spokenIndex >= g.in && red.Fits(l.spoken, p.sound())
+}
+
+// echo stands in for redundancy toward a listener that cannot take it, as Firefox cannot. The
+// frame before p goes again just ahead of it, under an index of its own and its old timestamp. A
+// jitter buffer sorts by timestamp, and drops whichever copy comes second.
+func (s *slot) echo(p *Packet, now time.Duration) {
+	m, g := s.member, &s.segments[len(s.segments)-1]
+	if m.transport.RedPayloadType != 0 || p.Index != s.seen || !s.repeats(g, p, now) {
+		return
+	}
+	spoken := g.layer.spoken
+	packet := append(m.header(uint8(m.transport.OpusPayloadType), g.stamp(spoken.Timestamp), p.Track), spoken.Data...)
+	if m.transmit(s.indexes.Media(), g.outEnd(), packet, now) {
+		s.split().out++
+	}
 }
 
 func (g *segment) appendRedundant(m *Member, opus uint8, p *Packet) []byte {

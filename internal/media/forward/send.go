@@ -35,7 +35,7 @@ func (s *slot) send(g *segment, p *Packet, now time.Duration) bool {
 	m := s.member
 	media, _ := room.PayloadTypes(m.transport, g.layer.track.info.Codec)
 	var packet []byte
-	if s.repeats(g, p, now) {
+	if s.repeats(g, p, now) && m.transport.RedPayloadType != 0 {
 		packet = g.appendRedundant(m, media, p)
 	} else {
 		packet = g.appendPacket(m, media, p, nil)

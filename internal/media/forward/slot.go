@@ -178,6 +178,7 @@ func (s *slot) play(l *layer, p *Packet, now time.Duration) {
 		s.fill(l, p, now)
 		return
 	}
+	s.echo(p, now)
 	s.advance(p, now)
 }
 
