@@ -6,9 +6,7 @@ import (
 )
 
 const (
-	// A surge is a queue that grows by surgeRise within surgeSpan, over at least surgeBytes. A
-	// bottleneck adds a little with each packet, so no single step may make up half of it, as one
-	// does when a route changes, or a radio or a processor stands still.
+	// A surge is a queue that grows by surgeRise within surgeSpan, over at least surgeBytes.
 	surgeRise  = 25 * time.Millisecond
 	surgeSpan  = 300 * time.Millisecond
 	surgeBytes = 3000
@@ -30,47 +28,56 @@ const (
 // surge changes no estimate and no layer. A second, during the trial that follows, is overload.
 type brake struct {
 	from, last progress      // the last arrival that found no queue, and the newest
-	low, step  time.Duration // the least delay lately, and the largest step since from
-	// scatter is how far packets have lately overtaken each other, which no queue makes them do.
+	low        time.Duration // the least delay lately
+	// scatter is the recent delay that no queue explains. A bottleneck adds a little with each
+	// packet and keeps their order, unlike a radio, a new route or a processor that stands still.
 	scatter time.Duration
 
-	rate         int           // of the surge on trial
+	surge                      // on trial
 	drained, end time.Duration // the trial
 }
 
 // surge is what the link delivered while its queue grew.
 type surge struct {
 	rate    int
-	began   time.Duration
+	since   progress
 	spilled bool
 }
 
 // observe takes each newly reported arrival.
 func (b *brake) observe(at progress) (s surge, surging bool) {
 	delay, last := at.delay(), cmp.Or(b.last, at)
-	b.last, b.low, b.step = at, min(b.low, delay), max(b.step, delay-last.delay())
-	b.scatter = min(max(b.scatter-b.scatter/256, last.arrived-at.arrived), surgeSpan)
+	b.last, b.low = at, min(b.low, delay)
+	b.scatter = min(max(b.scatter-b.scatter/256, last.arrived-at.arrived, delay-last.delay()-noise), surgeSpan)
 	afresh := at.sent-b.from.sent > surgeSpan || last.sent < b.drained
 	if afresh {
 		b.low = delay
 	}
-	if afresh || last.arrived < at.sent+b.low {
-		b.from, b.step = at, 0
+	// A bottleneck also spaces packets evenly, where a radio holds some back and hands them over at once.
+	bunched := at.bytes-last.bytes > surgeBytes/6 && at.rateSince(last)/3 > at.rateSince(b.from)
+	if idle := last.arrived < at.sent+b.low; afresh || bunched || idle {
+		b.from = at
 	}
-	rise := delay - b.from.delay()
-	if rise < max(surgeRise, 4*b.scatter) || 2*b.step > rise || at.bytes-b.from.bytes < surgeBytes {
+	if delay-b.from.delay() < max(surgeRise, 5*b.scatter) || at.bytes-b.from.bytes < surgeBytes {
 		return surge{}, false
 	}
-	return surge{max(at.rateSince(b.from), minEstimate), b.from.sent, at.lost > b.from.lost}, true
+	return surge{max(at.rateSince(b.from), minEstimate), b.from, at.lost > b.from.lost}, true
+}
+
+// refuted reports that the link has since been faster than the surge on trial allows.
+func (b *brake) refuted(now time.Duration) bool {
+	return now < b.end && b.last.rateSince(b.since) > b.rate/100*probePercent
 }
 
 // confirms reports that a surge shows the link to be as slow as the one on trial did.
-func (b *brake) confirms(s surge) bool { return s.began < b.end && s.rate < b.rate/100*newsPercent }
+func (b *brake) confirms(s surge) bool {
+	return s.since.sent < b.end && s.rate < b.rate/100*newsPercent
+}
 
 // apply starts a trial, and returns when the link will have delivered the bytes in flight.
-func (b *brake) apply(rate int, inFlight int64, now time.Duration) time.Duration {
-	queued := min(b.last.delay()-b.low+timeFor(inFlight, rate)-(now-b.last.sent), maxDrain)
-	b.rate, b.drained = rate, now+max(queued-paceBurst, 0)
+func (b *brake) apply(s surge, inFlight int64, now time.Duration) time.Duration {
+	queued := min(b.last.delay()-b.low+timeFor(inFlight, s.rate)-(now-b.last.sent), maxDrain)
+	b.surge, b.drained = s, now+max(queued-paceBurst, 0)
 	b.end = b.drained + trialLength
 	return now + queued
 }

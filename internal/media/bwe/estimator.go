@@ -196,13 +196,16 @@ func (e *Estimator) Feedback(p feedback.Packet, now time.Duration) bool {
 	// A probe or a keyframe that fills a link of about the known rate is no news.
 	if alarm.rate > 0 && (e.estimate == 0 || alarm.rate < e.estimate/100*fallPercent) {
 		e.surged(alarm, now)
+	} else if e.brake.refuted(now) {
+		e.brake.release(now)
+		e.busy = min(e.busy, now)
 	}
 	return e.estimate != estimate || e.granted != granted
 }
 
 func (e *Estimator) surged(s surge, now time.Duration) {
 	confirmed := e.brake.confirms(s)
-	e.busy = max(e.busy, e.brake.apply(s.rate, e.history.inFlight(), now))
+	e.busy = max(e.busy, e.brake.apply(s, e.history.inFlight(), now))
 	if e.prober.rate = 0; confirmed {
 		e.overloaded(s.rate, s.spilled, now)
 	}

@@ -49,6 +49,7 @@ func TestAFastEnoughLinkKeepsItsLayers(t *testing.T) {
 		"2% loss":          func(c *call, _ int) { c.Loss = 0.02 },
 		"5% loss":          func(c *call, _ int) { c.Loss = 0.05 },
 		"30 ms of jitter":  func(c *call, _ int) { c.Jitter = 30 * ms },
+		"bunching":         func(c *call, _ int) { c.Jitter, c.InOrder = 30*ms, true },
 		"300 ms stalls":    func(c *call, _ int) { c.Stalled = c.now + 300*ms },
 		"a longer route":   func(c *call, second int) { c.Delay = time.Duration(40+150*min(second/5, 1)) * ms },
 		"a drifting clock": func(c *call, _ int) { c.Delay += ms / 2 },

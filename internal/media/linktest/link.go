@@ -12,11 +12,12 @@ const headers = 28 // IPv4 and UDP
 
 // Link is a drop-tail bottleneck, and then delay and random loss. A test may change it at any time.
 type Link struct {
-	Rate   int // in bits a second; 0 has no bottleneck
-	Queue  time.Duration
-	Delay  time.Duration
-	Jitter time.Duration // a random extra delay, which reorders
-	Loss   float64
+	Rate    int // in bits a second; 0 has no bottleneck
+	Queue   time.Duration
+	Delay   time.Duration
+	Jitter  time.Duration // a random extra delay, which reorders unless InOrder
+	InOrder bool
+	Loss    float64
 	// Stalled holds back all datagrams until this time.
 	Stalled time.Duration
 	Random  *rand.Rand
@@ -49,6 +50,9 @@ func (l *Link) Send(data []byte, now time.Duration) bool {
 	}
 	arrives := max(now, l.Drained, l.Stalled) + l.Delay + time.Duration(l.Random.Int64N(int64(l.Jitter)+1))
 	i := len(l.flights)
+	if l.InOrder && i > 0 {
+		arrives = max(arrives, l.flights[i-1].arrives)
+	}
 	for i > 0 && l.flights[i-1].arrives > arrives {
 		i--
 	}
