@@ -14,6 +14,7 @@ import (
 	"github.com/coder/websocket"
 
 	"github.com/lanternwork/lantern/internal/gateway"
+	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 	"github.com/lanternwork/lantern/token"
 )
@@ -151,6 +152,21 @@ func TestNewsForACrowdIsCoalescedInOrder(t *testing.T) {
 			if c.feedTo(10 + 2*events); len(c.events) != events || c.feeds > events/2 {
 				t.Fatalf("got %d events in %d feeds", len(c.events), c.feeds)
 			}
+		}
+	})
+}
+
+func TestACrowdIsJudgedByTheRoomAndNotByOneGatewaysShare(t *testing.T) {
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		c, s := r.seat("r", 1)
+		const events = 100
+		for i := range uint64(events) {
+			event := marshal(&signalpb.Event{Position: 11 + i})
+			s.send(&clusterpb.FromWorker{Audience: 1500, Kind: &clusterpb.FromWorker_Delivery{Delivery: &clusterpb.Delivery{Position: 11 + i, Event: event}}})
+			time.Sleep(10 * time.Millisecond)
+		}
+		if c.feedTo(10 + events); len(c.events) != events || c.feeds > events/10 {
+			t.Fatalf("got %d events in %d feeds", len(c.events), c.feeds)
 		}
 	})
 }

@@ -11,7 +11,8 @@ import (
 
 // A write to a client costs far more than the bytes in it. So news for a crowd
 // waits for more news, except on its way to whoever asked for it. The wait grows
-// with the crowd, which holds a room to about 10,000 writes a second.
+// with the crowd, which holds a room to about 10,000 writes a second, however
+// many gateways it is spread over.
 const (
 	crowd      = 32
 	lingerEach = 100 * time.Microsecond
@@ -33,10 +34,10 @@ func prepare(m *clusterpb.FromWorker) *news {
 	if talkers != nil {
 		n.encoded = encode(m.GetMessage())
 	}
-	if len(m.GetSessions()) >= crowd && (delivery != nil || talkers != nil) {
+	if size := max(int(m.GetAudience()), len(m.GetSessions())); size >= crowd && (delivery != nil || talkers != nil) {
 		var event signalpb.Event
 		_ = proto.Unmarshal(delivery.GetEvent(), &event)
-		n.within, n.actor = min(time.Duration(len(m.GetSessions()))*lingerEach, maxLinger), event.GetActor()
+		n.within, n.actor = min(time.Duration(size)*lingerEach, maxLinger), event.GetActor()
 	}
 	if delivery != nil {
 		deliveries.Add(float64(len(m.GetSessions())))

@@ -48,6 +48,7 @@ func (a *audience) remove(s *session) {
 }
 
 func (o *owner) broadcast(m *clusterpb.FromWorker) {
+	m.Audience = uint32(len(o.people))
 	for _, group := range o.audience.groups {
 		m.Sessions = group.sessions
 		group.gateway.conn.Send(m)

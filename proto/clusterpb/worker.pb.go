@@ -224,8 +224,10 @@ type FromWorker struct {
 	// In a keepalive: the store shards that the worker finds available. They tell
 	// a gateway that has lost a shard whether the fault is its own.
 	ShardsAvailable []uint32 `protobuf:"varint,6,rep,packed,name=shards_available,json=shardsAvailable,proto3" json:"shards_available,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// With news for a whole room: its size, over all gateways.
+	Audience      uint32 `protobuf:"varint,8,opt,name=audience,proto3" json:"audience,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FromWorker) Reset() {
@@ -313,6 +315,13 @@ func (x *FromWorker) GetShardsAvailable() []uint32 {
 		return x.ShardsAvailable
 	}
 	return nil
+}
+
+func (x *FromWorker) GetAudience() uint32 {
+	if x != nil {
+		return x.Audience
+	}
+	return 0
 }
 
 type isFromWorker_Kind interface {
@@ -758,7 +767,7 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\acommand\x18\a \x01(\v2\x18.lantern.cluster.CommandH\x00R\acommand\x12:\n" +
 	"\tkeepalive\x18\b \x01(\v2\x1a.lantern.cluster.KeepaliveH\x00R\tkeepalive\x12'\n" +
 	"\x0fstore_available\x18\x0f \x01(\bR\x0estoreAvailableB\x06\n" +
-	"\x04kind\"\xb5\x02\n" +
+	"\x04kind\"\xd1\x02\n" +
 	"\n" +
 	"FromWorker\x12\x1a\n" +
 	"\bsessions\x18\x01 \x03(\x04R\bsessions\x129\n" +
@@ -766,7 +775,8 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\bdelivery\x18\x03 \x01(\v2\x19.lantern.cluster.DeliveryH\x00R\bdelivery\x121\n" +
 	"\x06detach\x18\x04 \x01(\v2\x17.lantern.cluster.DetachH\x00R\x06detach\x121\n" +
 	"\aoutcome\x18\x05 \x01(\v2\x15.lantern.signal.EventH\x00R\aoutcome\x12)\n" +
-	"\x10shards_available\x18\x06 \x03(\rR\x0fshardsAvailableB\x06\n" +
+	"\x10shards_available\x18\x06 \x03(\rR\x0fshardsAvailable\x12\x1a\n" +
+	"\baudience\x18\b \x01(\rR\baudienceB\x06\n" +
 	"\x04kind\"\x87\x02\n" +
 	"\x06Attach\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
