@@ -48,6 +48,8 @@ type peer struct {
 	member     *forward.Member
 	seal, open *srtp.Context
 	keys       index.Keys
+	// scripted marks one of a crowd, which is too many to play out: it gets nothing, and says only what a test has it say.
+	scripted bool
 	sender
 	viewer
 }
@@ -74,6 +76,9 @@ func (*call) Talking([speaker.Seats]uint32) {}
 func (p *peer) Buffer() []byte { return make([]byte, 0, 1500) }
 
 func (p *peer) Send(datagram []byte) {
+	if p.scripted {
+		return
+	}
 	arrives := p.down.Send(datagram, p.now)
 	if kind := datagram[1] & 0x7f; kind == opus || kind == redundant {
 		if p.audioQueue = max(p.audioQueue, p.down.Drained-p.now); !arrives {
@@ -142,11 +147,14 @@ func (c *call) succeed(drain bool) {
 // run plays the call on, and starts every client's figures afresh.
 func (c *call) run(length time.Duration) {
 	for _, p := range c.peers {
-		p.keyframes, p.down.Overflowed = 0, 0
+		p.keyframes, p.requests, p.down.Overflowed = 0, 0, 0
 		p.resetFigures()
 	}
 	for end := c.now + length; c.now < end; c.now += ms {
 		for _, p := range c.peers {
+			if p.scripted {
+				continue
+			}
 			p.capture()
 			for datagram := range p.down.Arrivals(c.now) {
 				p.receive(datagram)

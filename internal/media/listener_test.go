@@ -49,6 +49,7 @@ func (p *peer) listen(packet *rtp.Packet) {
 			continue
 		}
 		u := utterance{binary.BigEndian.Uint32(frame.Data), time.Duration(binary.BigEndian.Uint64(frame.Data[capturedAt:]))}
+		p.slotOf(packet.SSRC).place(frame.Timestamp, 48, u.captured)
 		if timestamp, again := p.frames[u]; u.track != packet.CSRC[1] || again && timestamp != frame.Timestamp {
 			p.confused++
 		}

@@ -22,6 +22,8 @@ type sender struct {
 	temporal bool     // three temporal layers
 	talks    bool
 	pads     bool // follows each audio frame with an empty packet
+	// encoding is how long a frame takes from the camera to the wire. A sender that sets it also sends sender reports.
+	encoding time.Duration
 
 	streams   [4]outbound // the layers, then audio
 	frame     int         // since the keyframe
@@ -30,6 +32,7 @@ type sender struct {
 	asked     bool
 	keyframe  time.Duration
 	keyframes int
+	requests  int   // for keyframes
 	audioLoss uint8 // the last fraction reported
 }
 
@@ -63,6 +66,10 @@ func (p *peer) publish(talks, temporal bool) *peer {
 
 func (p *peer) capture() {
 	tick := int(p.now/ms) + 7*int(p.camera)
+	for stream := 0; p.encoding > 0 && tick%1000 == 0 && stream < len(p.streams); stream++ {
+		rate := [...]int{90, 90, 90, 48}[stream]
+		p.sendRTCP(feedback.AppendSenderReport(nil, ssrcOf(stream), feedback.NTP(p.now-time.Hour), uint32(rate*tick), 0, 0))
+	}
 	if p.talks && tick%20 == 0 {
 		p.speak(uint32(48 * tick))
 	}
@@ -88,8 +95,8 @@ func (p *peer) capture() {
 			if i == 0 {
 				payload[0] |= 0x10
 			}
-			binary.BigEndian.PutUint64(payload[capturedAt:], uint64(p.now))
-			p.emit(layer, rtp.Header{PayloadType: vp8, Timestamp: uint32(90 * tick), Marker: i == packets-1}, payload)
+			binary.BigEndian.PutUint64(payload[capturedAt:], uint64(p.now-p.encoding))
+			p.emit(layer, rtp.Header{PayloadType: vp8, Timestamp: uint32(90 * (tick - int(p.encoding/ms))), Marker: i == packets-1}, payload)
 		}
 	}
 }
@@ -108,8 +115,8 @@ func (p *peer) sendRTP(packet *rtp.Packet) {
 }
 
 func (p *peer) answer(request feedback.Packet) {
-	if request.Kind() == feedback.KeyframeRequest && p.now-p.keyframe >= 300*ms {
-		p.asked = true
+	if request.Kind() == feedback.KeyframeRequest {
+		p.asked, p.requests = p.asked || p.now-p.keyframe >= 300*ms, p.requests+1
 	}
 	for block := range request.Blocks() {
 		if block.SSRC == ssrcOf(3) {

@@ -36,7 +36,16 @@ type inbound struct {
 	next      uint64 // what the decoder needs next
 	shown     time.Duration
 	asked     time.Duration
+	// The last sender report's time and timestamp.
+	reported  time.Duration
+	timestamp uint32
+	// misplaced is how much later than its capture that report puts the newest frame.
+	misplaced time.Duration
 	tile
+}
+
+func (s *inbound) place(timestamp uint32, perMillisecond, captured time.Duration) {
+	s.misplaced = s.reported + time.Duration(int32(timestamp-s.timestamp))*ms/perMillisecond - captured
 }
 
 // tile is what a video slot has shown in this run.
@@ -64,8 +73,10 @@ func (p *peer) tiles() (tiles []tile) {
 func (p *peer) receive(datagram []byte) {
 	if datagram[1] >= 200 && datagram[1] <= 206 {
 		for packet := range feedback.Packets(must(p.open.DecryptRTCP(nil, datagram, nil))) {
-			if ntp, _ := packet.SenderInfo(); ntp != 0 {
-				p.slotOf(packet.Sender()).reception[0].SenderReport(ntp, p.now)
+			if ntp, timestamp := packet.SenderInfo(); ntp != 0 {
+				s := p.slotOf(packet.Sender())
+				s.reception[0].SenderReport(ntp, p.now)
+				s.reported, s.timestamp = feedback.FromNTP(ntp), timestamp
 			}
 			p.answer(packet)
 		}
@@ -121,7 +132,8 @@ func (p *peer) decode(s *inbound, at uint64) {
 		if delete(s.waiting, s.next); !packet.Marker {
 			continue
 		}
-		if p.now-time.Duration(binary.BigEndian.Uint64(packet.Payload[capturedAt:])) > deadline {
+		captured := time.Duration(binary.BigEndian.Uint64(packet.Payload[capturedAt:]))
+		if s.place(packet.Timestamp, 90, captured); p.now-captured > deadline {
 			continue
 		}
 		if layer := int(packet.Payload[layerAt]); layer != s.layer {

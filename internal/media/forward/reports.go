@@ -9,6 +9,7 @@ import (
 
 const (
 	reportInterval = time.Second
+	unnoticedSkew  = 20 * time.Millisecond
 	// fullCompound leaves room for one more sender report and the SRTCP trailer in 1,200 bytes.
 	fullCompound = 1150
 
@@ -113,6 +114,15 @@ func (m *Member) sendReports(now time.Duration) {
 	}
 	if news {
 		m.sendControl(packet)
+	}
+}
+
+// realign brings the next report forward, when video returns to the room's clock
+// from a skew that lips would show.
+func (s *slot) realign(now time.Duration) {
+	if m := s.member; s.rate == videoRate && s.skew.Abs() > unnoticedSkew {
+		m.reportDue = now
+		m.wake(now)
 	}
 }
 

@@ -189,6 +189,7 @@ func (s *slot) begin(l *layer, p *Packet, now time.Duration) {
 		picture: s.picture - p.info.Picture, base: s.base - p.info.Base, temporal: s.temporalCap(l),
 	}
 	s.retime(&g, p, now)
+	s.realign(now)
 	s.push(g)
 	s.open, s.seen, s.skipped = true, p.Index, 0
 }
