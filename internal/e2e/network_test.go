@@ -46,6 +46,41 @@ func TestIPv6(t *testing.T) {
 	}
 }
 
+// translated is a client's way to workers behind one-to-one NAT, which only their public address reaches.
+type translated struct {
+	client.Socket
+	public, private netip.Addr
+}
+
+func (s translated) Send(datagrams [][]byte, to netip.AddrPort) {
+	if to.Addr() == s.public {
+		s.Socket.Send(datagrams, netip.AddrPortFrom(s.private, to.Port()))
+	}
+}
+
+func TestWorkersBehindOneToOneNAT(t *testing.T) {
+	public, private := netip.MustParseAddr("203.0.113.10"), netip.MustParseAddr("127.0.0.1")
+	c := startCallIn(t, cluster.Config{
+		Gateways: 1, Workers: 3, Args: map[cluster.Role][]string{cluster.Worker: {"--media-advertise", public.String()}},
+	})
+	p := c.pair(func(cfg *client.Config, _ *token.Claims) {
+		listen, keyed := cfg.Listen, cfg.Trace.Keys
+		cfg.Trace.Keys = func(keys client.Keys) {
+			keys.Socket = keys.Socket.(translated).Socket
+			keyed(keys)
+		}
+		cfg.Listen = func(receive client.Receiver) (client.Socket, error) {
+			socket, err := listen(func(d []byte, from netip.AddrPort) { receive(d, netip.AddrPortFrom(public, from.Port())) })
+			return translated{socket, public, private}, err
+		}
+	})
+	p.bob.handOff(kill)
+	p.flows()
+	p.bob.handOff(drain)
+	p.flows()
+	keptTheirKeys(t, p.ada, p.bob)
+}
+
 func TestALoneClientWithoutUDPIsToldSo(t *testing.T) {
 	c := startCall(t, 2)
 	p, eve := c.pair(), c.invite("eve")

@@ -1,11 +1,25 @@
-// What a thin downlink does to a real browser. The times are measured in quality.measure.ts.
+// Real browsers find the rate of their links. The times are measured in quality.measure.ts.
 import { expect, onTestFinished, test } from "vitest";
+import { planLayers } from "../src/layers.js";
 import { reaches } from "./fall.js";
 import { Link } from "./link.js";
-import { Participant } from "./participant.js";
+import { Participant, total } from "./participant.js";
 import { useRig } from "./rig.js";
 
 const rig = useRig();
+
+// A browser starts at 300 kbit/s.
+test("a publisher learns that it may send all of its layers", async () => {
+  const ada = await Participant.join(rig, "chromium", "climb", "ada");
+  onTestFinished(() => ada.leave());
+  await ada.publish({ width: 1280, fps: 5 });
+  const estimate = async () => {
+    const pairs = await ada.stats<RTCIceCandidatePairStats>("candidate-pair");
+    return total(pairs, (pair) => pair.availableOutgoingBitrate ?? 0);
+  };
+  const layers = planLayers("camera", { width: 1280, height: 720 });
+  await expect.poll(estimate).toBeGreaterThan(total(layers, (layer) => layer.bitrate));
+});
 
 test("a tile with no room is paused and announced, sound goes on, and the tile comes back", async () => {
   const link = new Link();
