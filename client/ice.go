@@ -71,6 +71,10 @@ func (i *ice) restart(epoch uint64, route *signalpb.Route, seamless bool, now ti
 		c.alarm.set(&i.checkAt, now+delay())
 		return
 	}
+	if seamless {
+		// The relay carries the media meanwhile, and a crowd's spare checks would only be in its way.
+		i.tries = 2
+	}
 	i.check(now)
 	// After a crash the old address is no use, and media that follows the check
 	// arrives behind it. That saves the listeners a round trip.

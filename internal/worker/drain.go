@@ -82,7 +82,13 @@ func fetchGift(ctx context.Context, o *owner, claim *logpb.Claim, config *tls.Co
 	defer c.Close()
 	defer context.AfterFunc(ctx, c.Close)()
 	c.SetReadDeadline(time.Now().Add(handoffLimit))
-	c.Send(&clusterpb.GiftRequest{Room: o.name, Claim: claim})
+	o.post(func() {
+		if o.phase != starting {
+			c.Close()
+			return
+		}
+		c.Send(&clusterpb.GiftRequest{Room: o.name, Claim: claim})
+	})
 	receiveHandoff(c, o, o.fromPrevious)
 }
 

@@ -299,6 +299,7 @@ func (o *owner) round(task func(int, *lane), then func()) {
 	left.Store(int32(len(o.lanes)))
 	for i, l := range o.lanes {
 		l.do(func() {
+			l.loop.heard = l.loop.now // Rounds come in a row, and a drain waits for each.
 			l.sendShared()
 			if task(i, l); left.done() {
 				o.post(then)

@@ -22,6 +22,10 @@ func (o *owner) load(log *logpb.Log) error {
 	if n := len(log.Records); n == 0 || log.Records[n-1].GetClaim().GetEpoch() != o.epoch {
 		return errEpochUsed
 	}
+	drained := log.Claim.Cause == logpb.Claim_CAUSE_DRAINED
+	if drained {
+		o.worker.fetchGift(o, log.Claim) // It dials meanwhile, and asks once this has returned.
+	}
 	var err error
 	o.journal = newJournal(log)
 	if o.state, err = room.Replay(log, o.journal.note); err != nil {
@@ -35,7 +39,6 @@ func (o *owner) load(log *logpb.Log) error {
 	}
 	o.handoff.claim = log.Claim
 	o.handoff.cause = causeName(log.Claim.Cause)
-	drained := log.Claim.Cause == logpb.Claim_CAUSE_DRAINED
 
 	members := o.state.Members()
 	for _, member := range members {
@@ -59,7 +62,6 @@ func (o *owner) load(log *logpb.Log) error {
 	}
 	if drained {
 		o.handoff.heard = o.clock()
-		o.worker.fetchGift(o, log.Claim)
 	} else {
 		o.begin()
 	}
