@@ -11,9 +11,9 @@ export interface Spell {
   width: number;
   switchedMs: number;
   settledMs: number;
+  /** The longest time between playing two audio packets, which is 20 ms at best. */
+  audioWaitMs: number;
   audioLost: number;
-  /** In the first two seconds, and in all. */
-  earlyConcealedMs: number;
   concealedMs: number;
 }
 
@@ -26,29 +26,29 @@ export async function reaches(viewer: Participant, width: number): Promise<void>
 /** Changes a viewer's downlink, and watches its one tile and its sound for a time. */
 export async function spell(viewer: Participant, link: Link, bitrate: number, ms: number): Promise<Spell> {
   const before = await viewer.sound();
-  let [width, early, now] = [await widthOf(viewer), before, before];
+  let width = await widthOf(viewer);
   const began = Date.now();
   let switched = began;
   link.downlinkBitrate = bitrate;
   while (Date.now() < began + ms) {
     await sleep(100);
     const last = width;
-    [width, now] = [await widthOf(viewer), await viewer.sound()];
+    width = await widthOf(viewer);
     if (width !== last) switched = Date.now();
-    if (Date.now() < began + 2000) early = now;
   }
-  const frames = Object.entries(await viewer.shown(began)).find(([name]) => name.endsWith("camera"))?.[1];
-  let [previous, settled] = [began, switched];
-  for (const { at } of [...(frames ?? []), { at: Date.now() }]) {
-    if (at - previous > freezeMs) settled = Math.max(settled, at);
-    previous = at;
-  }
+  const now = await viewer.sound();
+  const [shown, ended] = [Object.entries(await viewer.shown(began)), Date.now()];
+  const waits = (stream: RegExp) => {
+    const times = shown.flatMap(([name, all]) => (stream.test(name) ? all.map(({ at }) => at) : []));
+    return [...times, ended].map((until, i) => ({ until, ms: until - (times[i - 1] ?? began) }));
+  };
+  const thaws = waits(/camera$/).filter(({ ms }) => ms > freezeMs);
   return {
     width,
     switchedMs: switched - began,
-    settledMs: settled - began,
+    settledMs: Math.max(switched, ...thaws.map(({ until }) => until)) - began,
+    audioWaitMs: Math.max(...waits(/^audio/).map(({ ms }) => ms)),
     audioLost: now.lost - before.lost,
-    earlyConcealedMs: Math.round(early.concealedMs - before.concealedMs),
     concealedMs: Math.round(now.concealedMs - before.concealedMs),
   };
 }
