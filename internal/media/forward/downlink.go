@@ -262,6 +262,9 @@ func (all *ladders) add(s *slot, now time.Duration) {
 			continue
 		}
 		rates := l.rates()
+		if len(all.rates) == first && l.unweighed(now) {
+			rates[0] /= 2
+		}
 		for temporal, rate := range rates {
 			q, whole := quality{l.number, uint8(temporal)}, rate == rates[allTemporal-1]
 			if whole {

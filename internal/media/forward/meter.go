@@ -71,6 +71,14 @@ func (l *layer) declaredRate() int {
 	return rate + (rate/1200+30*8/2)*packetOverhead
 }
 
+// unweighed reports that a successor has only the declared rate to go by. The
+// old owner may have played the layer for much less, as a still picture or at a
+// lower frame rate, so that figure alone must not pause a tile. If the layer is
+// as heavy as declared, the pacer keeps it within the link until it is weighed.
+func (l *layer) unweighed(now time.Duration) bool {
+	return l.meter.rates[allTemporal-1] == 0 && now-l.track.room.started < 2*meterWindow
+}
+
 // rates returns the layer's rate up to each temporal layer.
 func (l *layer) rates() [allTemporal]int {
 	if l.meter.rates[allTemporal-1] > 0 {

@@ -15,13 +15,14 @@ const cases = [
   { name: "pause", fault: "pause", limit: 2000 },
   { name: "drain", fault: "drain", limit: 200 },
   { name: "kill just after a keyframe", fault: "kill", limit: 2000, afterKeyframe: true },
-  { name: "kill, 80 ms away", fault: "kill", limit: 2000, delayMs: 80 },
+  { name: "pause, on 220 kbit/s", fault: "pause", limit: 2000, link: { downlinkBitrate: 220_000 } },
+  { name: "kill, 80 ms away", fault: "kill", limit: 2000, link: { delayMs: 80 } },
   {
     name: "kill just after a keyframe, 80 ms away",
     fault: "kill",
     limit: 2000,
     afterKeyframe: true,
-    delayMs: 80,
+    link: { delayMs: 80 },
   },
 ] as const;
 
@@ -49,8 +50,8 @@ async function provokeKeyframes(call: Participant[]): Promise<void> {
 test.each(cases)("$name", async ({ name, fault, limit, ...rest }) => {
   const call = await Promise.all(
     (["chromium", "firefox"] as const).map(async (engine) => {
-      if (!("delayMs" in rest)) return Participant.join(rig, engine, name);
-      const link = Object.assign(new Link(), { delayMs: rest.delayMs });
+      if (!("link" in rest)) return Participant.join(rig, engine, name);
+      const link = Object.assign(new Link(), rest.link);
       onTestFinished(() => link.close());
       const url = await Promise.all(rig.cluster.gateways.map((gateway) => link.toGateway(gateway)));
       return Participant.join(rig, engine, name, engine, { link, url });
