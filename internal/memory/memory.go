@@ -3,7 +3,6 @@ package memory
 
 import (
 	"context"
-	"os"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
@@ -23,14 +22,6 @@ const (
 	// A burst is over when it has been quiet for burstQuiet, or after burstLimit.
 	burstQuiet, burstLimit = 700 * time.Millisecond, 3 * time.Second
 )
-
-// CollectEarly lets the heap grow by half between collections, unless GOGC says
-// otherwise. It suits a process whose heap is large beside what it allocates.
-func CollectEarly() {
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(50)
-	}
-}
 
 // Heap is the address space into which the Go heap will grow. It is held as
 // numbers, since a pointer would keep whatever comes to lie there alive.

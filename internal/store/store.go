@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -51,7 +52,9 @@ func Tune(ctx context.Context) {
 	}
 	heap := memory.PreferHugePages(4 << 30)
 	go heap.Tend(ctx, nil)
-	memory.CollectEarly()
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(50)
+	}
 }
 
 // node is what outlives one run of the etcd member.

@@ -65,7 +65,6 @@ func Run(ctx context.Context, cfg Config) error {
 	// Huge pages also shorten a kill: the kernel frees a process's pages before
 	// it closes its sockets, and only then does the store hear of it.
 	heap := memory.PreferHugePages(2 << 30)
-	memory.CollectEarly()
 	w, err := newWorker(cfg.Name, cfg.Credentials)
 	if err != nil {
 		return err
