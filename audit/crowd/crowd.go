@@ -24,11 +24,15 @@ type Crowd struct {
 	Local netip.Addr
 	// Surge makes the first room's first camera send 1,200 packets a second, which uses up an index block in 10 s.
 	Surge atomic.Bool
+	// Swell makes every layer of the large room's cameras send 100 KB a second.
+	Swell atomic.Bool
 
 	mu     sync.Mutex
 	owners map[string]owner
 	moves  chan Move
 	people sync.WaitGroup
+	// calls and busy are those of Start.
+	calls, busy context.Context
 }
 
 type owner struct {
@@ -54,13 +58,14 @@ func Sizes(random *rand.Rand, people int) []int {
 // Start fills the rooms. People come, go and make requests until busy ends, and stay in their calls until ctx does.
 func (c *Crowd) Start(ctx, busy context.Context, random *rand.Rand, sizes []int) {
 	c.owners, c.moves = map[string]owner{}, make(chan Move, 1)
+	c.calls, c.busy = ctx, busy
 	for room, size := range sizes {
 		talkers := 1 + random.IntN(3)
 		for i := range size {
 			s := seat{
 				room: RoomName(room), random: rand.New(rand.NewPCG(random.Uint64(), 0)),
 				microphone: i < talkers, camera: i < 6, moderate: i == 0, fullFeed: i%7 == 1,
-				surges: room == 0 && i == 0, straggles: room%2 == 1 && random.IntN(2) == 0,
+				surges: room == 0 && i == 0, swells: room == 1, straggles: room%2 == 1 && random.IntN(2) == 0,
 				// Somebody always stays, so that the room never ends and its log can be read back.
 				stays: i == 0 || room == 0 || random.IntN(2) == 0,
 			}
@@ -77,6 +82,14 @@ func (c *Crowd) Start(ctx, busy context.Context, random *rand.Rand, sizes []int)
 			c.Recorder.Due(due + 2*time.Millisecond)
 		}
 	})
+}
+
+// Rush has that many viewers join a room in the same instant, and leave some seconds later.
+func (c *Crowd) Rush(room, people int, random *rand.Rand) {
+	for range people {
+		s := seat{room: RoomName(room), random: rand.New(rand.NewPCG(random.Uint64(), 0)), brief: true}
+		c.people.Go(func() { c.newPerson(s).attend(c.calls, c.busy) })
+	}
 }
 
 // Wait returns when every client has ended.

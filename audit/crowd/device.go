@@ -29,10 +29,11 @@ type device struct {
 }
 
 type encoder struct {
-	asked        atomic.Bool
-	running      bool
-	number       uint32
-	lastKeyframe record.Time
+	// asked is a request for a keyframe, and forced one that no throttle holds back.
+	asked, forced atomic.Bool
+	running       bool
+	number        uint32
+	lastKeyframe  record.Time
 }
 
 func newDevice(p *person, source signalpb.Source) *device {
@@ -73,7 +74,7 @@ func (d *device) publish() (request *client.Request) {
 	d.demand.Store(3)
 	cfg := client.TrackConfig{
 		Source: d.source, OnDemand: d.demand.Store,
-		OnLive:            func() { d.live.Store(true) },
+		OnLive:            d.onLive,
 		OnKeyframeRequest: func(layer int) { d.layers[layer].asked.Store(true) },
 	}
 	if d.video() {
@@ -83,6 +84,14 @@ func (d *device) publish() (request *client.Request) {
 	}
 	d.track, request = d.person.client.Publish(cfg)
 	return request
+}
+
+// onLive forces keyframes for every other person. The rest stand for clients that always throttle them.
+func (d *device) onLive() {
+	d.live.Store(true)
+	for i := range d.layers {
+		d.layers[i].forced.Store(d.person.tap.person.Number%2 == 0)
+	}
 }
 
 // capture sends frames until it is interrupted, and returns how.
@@ -127,7 +136,8 @@ func (d *device) write(layer int, now record.Time) {
 			e.running = false
 			return
 		}
-		stamp.Keyframe = e.asked.Swap(false) && now-e.lastKeyframe >= keyframeThrottle || !e.running
+		asked, forced := e.asked.Swap(false), e.forced.Swap(false)
+		stamp.Keyframe = asked && now-e.lastKeyframe >= keyframeThrottle || forced || !e.running
 		if e.running = true; stamp.Keyframe {
 			e.lastKeyframe = now
 		}
@@ -144,6 +154,8 @@ func (d *device) size(s record.Stamp) int {
 		return 60
 	case d.person.surges && d.person.tap.crowd.Surge.Load():
 		return 46_000
+	case d.person.swells && d.person.tap.crowd.Swell.Load():
+		return 3300
 	case s.Keyframe:
 		return 2500 << s.Layer
 	case s.Layer == 1 && s.Number%3 == 0:

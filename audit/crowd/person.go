@@ -25,6 +25,8 @@ type seat struct {
 	moderate, fullFeed bool
 	stays, surges      bool
 	straggles          bool
+	// swells says that its camera follows Crowd.Swell, and brief that its holder stays only some seconds.
+	swells, brief bool
 }
 
 type person struct {
@@ -36,7 +38,7 @@ type person struct {
 }
 
 func (c *Crowd) newPerson(s seat) *person {
-	who := &record.Person{Room: s.room, Moderate: s.moderate, FullFeed: s.fullFeed}
+	who := &record.Person{Room: s.room, Moderate: s.moderate, FullFeed: s.fullFeed, Straggles: s.straggles}
 	c.Recorder.Update(func(r *record.Record) {
 		who.Number, who.Identity = len(r.People), fmt.Sprint("person-", len(r.People))
 		r.People = append(r.People, who)
@@ -89,6 +91,9 @@ func (p *person) attend(ctx, busy context.Context) {
 		p.watch(slot)
 	}
 	leaves := time.Now().Add(between(p.random, 2*time.Second, 40*time.Second))
+	if p.brief {
+		leaves = time.Now().Add(between(p.random, 3*time.Second, 4*time.Second))
+	}
 	for sleep(busy, between(p.random, 0, 800*time.Millisecond)) && p.client.Err() == nil {
 		if !p.stays && time.Now().After(leaves) {
 			stop()

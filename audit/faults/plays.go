@@ -24,6 +24,9 @@ type play struct {
 const (
 	clients record.Role = ""
 
+	// rush is how many join in one instant.
+	rush = 60
+
 	// Details of blows that are not undone by a restart.
 	waiting     = "until the third node is back"
 	byAPI       = "by the admin API"
@@ -49,6 +52,19 @@ var plays = []play{
 		d.hit(record.Kill, n, "")
 		d.wait(1000, 2000)
 	}},
+	{"heavy-drain", false, heavyDrain(0, func(*Director, *cluster.Node, *cluster.Node) {})},
+	{"heavy-drain-of-a-crowd", false, heavyDrain(1, func(*Director, *cluster.Node, *cluster.Node) {})},
+	{"heavy-drain-giver-fails", false, func(d *Director) { heavyDrain(d.Random.IntN(2), giverFails)(d) }},
+	{"heavy-drain-taker-fails", false, func(d *Director) { heavyDrain(d.Random.IntN(2), takerFails)(d) }},
+	{"heavy-drain-stalls", false, func(d *Director) { heavyDrain(d.Random.IntN(2), eitherStalls)(d) }},
+	{"outage-in-drain", false, outageInDrain},
+	{"rush", false, func(d *Director) { d.Crowd.Rush(1, rush, d.Random); d.sleep(4 * time.Second) }},
+	{"rush-and-worker", false, func(d *Director) {
+		d.Crowd.Rush(1, rush, d.Random)
+		d.wait(0, 80)
+		d.fail(d.owner(1))
+		d.wait(2200, 3000)
+	}},
 	{"kill-gateway", false, func(d *Director) { d.hit(record.Kill, d.gateway(), ""); d.wait(0, 1500) }},
 	{"pause-gateway", false, func(d *Director) { d.hit(record.Pause, d.gateway(), ""); d.wait(500, 3000) }},
 	{"stop-gateway", false, func(d *Director) { d.hit(record.Drain, d.gateway(), "") }},
@@ -68,6 +84,14 @@ var plays = []play{
 		cutting((*Director).worker, record.Store)(d)
 	}},
 	{"cut-half-the-fleet", true, cutHalfTheFleet},
+	// Longer than the rooms wait before they move. The store has its quorum, so nothing may be refused.
+	{"cut-half-the-fleet-for-long", true, func(d *Director) {
+		for _, n := range d.halfTheFleet() {
+			d.cut(n, record.Store)
+		}
+		d.wait(4500, 5500)
+	}},
+	{"outage-hides-drain", true, outageHidesDrain},
 	{"cut-gateway-from-servers", true, cutting((*Director).gateway, record.Store, record.Worker)},
 	{"cut-leader-from-peers", true, cutting(func(d *Director) *cluster.Node { return d.stores()[0] }, record.Store)},
 	{"cut-worker-from-clients", true, cutting(func(d *Director) *cluster.Node { return d.owner(1) }, clients)},
@@ -132,18 +156,26 @@ func severalWorkers(d *Director) {
 // cutHalfTheFleet parts three workers from the store. The gateways still hear them, so no room
 // may move: the blow is recorded against the store, and excuses no worker's failure.
 func cutHalfTheFleet(d *Director) {
-	workers, stores := d.Cluster.Of(record.Worker), d.stores()
+	d.cutStoreFrom(d.stores(), d.halfTheFleet())
+	d.wait(500, 1200)
+}
+
+func (d *Director) halfTheFleet() []*cluster.Node {
+	workers := d.Cluster.Of(record.Worker)
 	first := slices.Index(workers, d.worker())
+	return slices.Concat(workers[first:], workers[:first])[:len(workers)/2]
+}
+
+func (d *Director) cutStoreFrom(stores, workers []*cluster.Node) {
 	var names []string
-	for i := range 3 {
-		names = append(names, workers[(first+i)%len(workers)].Name)
+	for _, n := range workers {
+		names = append(names, n.Name)
 	}
 	d.strike(record.Cut, stores[0], fmt.Sprint("and its peers from ", names), func() {
 		for _, n := range slices.Backward(stores) {
 			d.check(d.Cluster.Hosts.Cut(n.Name, names))
 		}
 	})
-	d.wait(500, 1200)
 }
 
 // failSuccessor strikes a worker, and then the first to take one of its rooms, as soon as a client hears of it.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/audit/record"
+	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 // freshness is how soon after its capture a frame must arrive to be of use.
@@ -19,6 +20,8 @@ type viewer struct {
 	// shown is the last frame of each video slot.
 	shown  map[uint8]record.Stamp
 	usable map[source][]moment
+	// handed holds every frame that the application got, however late.
+	handed map[source][]record.Stamp
 }
 
 type frameID struct{ ssrc, timestamp uint32 }
@@ -44,8 +47,18 @@ type source struct {
 	track  uint32
 }
 
+func (s source) device() signalpb.Source {
+	if s.video {
+		return signalpb.Source_SOURCE_CAMERA
+	}
+	return signalpb.Source_SOURCE_MICROPHONE
+}
+
 func newViewer() viewer {
-	return viewer{partial: map[frameID][]fragment{}, whole: map[wholeID]origin{}, shown: map[uint8]record.Stamp{}, usable: map[source][]moment{}}
+	return viewer{
+		partial: map[frameID][]fragment{}, whole: map[wholeID]origin{}, shown: map[uint8]record.Stamp{},
+		usable: map[source][]moment{}, handed: map[source][]record.Stamp{},
+	}
 }
 
 // parseVP8 reads the payload descriptor (RFC 7741, section 4.2). A short one leaves no data.
@@ -134,6 +147,7 @@ func (r *receiver) frame(e record.Entry) {
 		}
 		r.shown[said.Slot] = stamp
 	}
+	r.handed[from] = append(r.handed[from], stamp)
 	if e.At-stamp.Captured <= freshness {
 		r.usable[from] = append(r.usable[from], e.At)
 	}

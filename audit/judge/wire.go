@@ -74,6 +74,7 @@ func (t *trial) checkMedia(s *session) {
 	}
 	r.checkRoutes()
 	r.checkGaps()
+	r.checkDrainedFrames()
 	for what, n := range r.tally {
 		t.count(what, n)
 	}
@@ -140,6 +141,9 @@ func (r *receiver) control(e record.Entry, keys []*direction) bool {
 			continue
 		}
 		r.spend(d, use{true, be.Uint32(plain[4:]), index}, e)
+		if !wholeCompound(plain) {
+			r.fail(Media, e.At, "%v: the lengths in an RTCP packet do not add up: %x", r.s, plain)
+		}
 		const senderReport = 200
 		for ; d.inbound && len(plain) >= 16; plain = plain[min(len(plain), 4+4*int(be.Uint16(plain[2:]))):] {
 			ssrc, now := be.Uint32(plain[4:]), report{index, be.Uint64(plain[8:])}
@@ -148,11 +152,21 @@ func (r *receiver) control(e record.Entry, keys []*direction) bool {
 					r.fail(Clocks, e.At, "%v: the sender reports of %d went back by %.3f ms", r.s, ssrc, float64(last.ntp-now.ntp)*1000/(1<<32))
 				}
 				d.reports[ssrc] = now
+				r.tally["sender reports"]++
 			}
 		}
 		return true
 	}
 	return false
+}
+
+// wholeCompound is the check of RFC 3550, appendix A.2, less the first packet's type, which RFC 5506 frees.
+func wholeCompound(plain []byte) bool {
+	at := 0
+	for at+4 <= len(plain) && plain[at]>>6 == 2 {
+		at += 4 + 4*int(be.Uint16(plain[at+2:]))
+	}
+	return at == len(plain)
 }
 
 // spend is P4. A client may send the very same datagram to two workers, which gives nothing away. A worker may not.

@@ -44,7 +44,9 @@ type Person struct {
 	Number             int
 	Room, Identity     string
 	Moderate, FullFeed bool
-	Tape               Tape
+	// Straggles says that some of its RTP packets are held up, each way.
+	Straggles bool
+	Tape      Tape
 }
 
 // Role is a kind of server.

@@ -1,0 +1,98 @@
+//go:build linux
+
+package faults
+
+import (
+	"io"
+	"log"
+	"os"
+	"regexp"
+	"slices"
+	"time"
+
+	"github.com/lanternwork/lantern/audit/cluster"
+	"github.com/lanternwork/lantern/audit/crowd"
+	"github.com/lanternwork/lantern/audit/record"
+)
+
+// heavyDrain drains a room whose recent packets are too many for one preview, and
+// calls meanwhile within milliseconds of the claim, when they are on their way.
+func heavyDrain(room int, meanwhile func(d *Director, giver, taker *cluster.Node)) func(*Director) {
+	return func(d *Director) {
+		d.Crowd.Surge.Store(true)
+		d.Crowd.Swell.Store(true)
+		defer d.Crowd.Surge.Store(false)
+		defer d.Crowd.Swell.Store(false)
+		d.wait(700, 1000)
+		if giver, taker := d.drainUntilClaim(room, d.stores()[0]); taker != nil {
+			time.Sleep(time.Duration(d.Random.IntN(6000)) * time.Microsecond)
+			meanwhile(d, giver, taker)
+		}
+		d.wait(1200, 2000)
+	}
+}
+
+func giverFails(d *Director, giver, _ *cluster.Node) {
+	if d.fail(giver).Action == record.Kill {
+		d.struck[0].Detail = interrupted
+	}
+}
+
+func takerFails(d *Director, _, taker *cluster.Node) { d.fail(taker) }
+
+// eitherStalls pauses one side for less than any timeout, so that the next preview is large too.
+func eitherStalls(d *Director, giver, taker *cluster.Node) {
+	stall := d.hit(record.Pause, pick(d, giver, taker), "")
+	d.wait(100, 250)
+	d.mend(func(b *blow) bool { return b == stall })
+}
+
+// outageInDrain takes the quorum just after a drain's claim.
+func outageInDrain(d *Director) {
+	stores := d.stores()
+	d.drainUntilClaim(1, stores[0])
+	d.pauseQuorum(stores)
+}
+
+// outageHidesDrain does so when no successor can have heard of the claim.
+func outageHidesDrain(d *Director) {
+	stores, giver := d.stores(), d.owner(1)
+	d.cutStoreFrom(stores, slices.DeleteFunc(d.Cluster.Of(record.Worker), func(n *cluster.Node) bool { return n == giver }))
+	d.drainUntilClaim(1, stores[0])
+	d.pauseQuorum(stores)
+}
+
+// pauseQuorum also kills a gateway, whose clients must then find their owner with no store.
+func (d *Director) pauseQuorum(stores []*cluster.Node) {
+	for _, n := range stores[:2] {
+		d.hit(record.Pause, n, "")
+	}
+	d.wait(1000, 2500)
+	d.hit(record.Kill, d.gateway(), "")
+	d.wait(2500, 3000)
+}
+
+// drainUntilClaim drains a room's owner, and returns once the store's leader logs the room's
+// move. No client hears of that before the cut. The taker is nil if the room does not move.
+func (d *Director) drainUntilClaim(room int, leader *cluster.Node) (giver, taker *cluster.Node) {
+	giver = d.owner(room)
+	file, err := os.Open(d.Cluster.Path(leader.Name + ".log"))
+	if err != nil {
+		d.check(err)
+		return giver, nil
+	}
+	defer file.Close()
+	from, err := file.Seek(0, io.SeekEnd)
+	d.check(err)
+	moved := regexp.MustCompile(`room=` + crowd.RoomName(room) + ` why=drain from=\S+ to=(\S+) `)
+	d.hit(record.Drain, giver, "")
+	text := make([]byte, 64<<10)
+	for deadline := time.Now().Add(time.Second); time.Now().Before(deadline); time.Sleep(100 * time.Microsecond) {
+		n, _ := file.ReadAt(text, from) // It always ends short.
+		if match := moved.FindSubmatch(text[:n]); match != nil {
+			return giver, d.Cluster.Named(string(match[1]))
+		}
+	}
+	log.Printf("%s: %s did not move in time to be struck", d.play, crowd.RoomName(room))
+	return giver, nil
+}
