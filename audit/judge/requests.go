@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -125,12 +126,21 @@ func (t *trial) checkRequests(s *session) {
 		if r.refusal != nil {
 			t.count("changes refused", 1)
 		}
-		t.checkAnswer(s, during, r.event != nil, r.refusal)
+		t.checkAnswer(s, during, r.event != nil, t.lostWithItsGateway(s, r), r.refusal)
 	}
 }
 
+// lostWithItsGateway reports a request whose first copy went to a gateway that was struck before
+// a refusal was due. Nobody can know that it was not passed on, so its retry must stay pending.
+func (t *trial) lostWithItsGateway(s *session, r *request) bool {
+	hungUp, ended := s.hangups[r.copies[0].connection]
+	return ended && hungUp < r.sent()+refusalLimit && slices.ContainsFunc(t.faults, func(f record.Fault) bool {
+		return f.Role == record.Gateway && f.From <= hungUp && hungUp < f.From+refusalLimit
+	})
+}
+
 // checkAnswer holds one join or change to P7, and to its converse.
-func (t *trial) checkAnswer(s *session, during span, committed bool, refusal *signalpb.Error) {
+func (t *trial) checkAnswer(s *session, during span, committed, mustPend bool, refusal *signalpb.Error) {
 	if refusal != nil && (refusal.Code != signalpb.Error_CODE_UNAVAILABLE || !t.mayRefuse(during)) {
 		before := span{From: during.From - time.Second, To: during.To}
 		t.late(Available, before, failureTimeout, "%v was refused at %v, with the store well: {%v}", s, ms(during.To), refusal)
@@ -143,7 +153,7 @@ func (t *trial) checkAnswer(s *session, during span, committed bool, refusal *si
 		switch {
 		case committed && during.To < o.To:
 			t.fail(Outage, during.From, "%v had a request acknowledged with no quorum", s)
-		case during.From > o.From+noticeTime && wait.Length() > refusalLimit:
+		case !mustPend && during.From > o.From+noticeTime && wait.Length() > refusalLimit:
 			t.missed(Outage, wait, wait.Length()-refusalLimit, 0, s.String()+" waited "+ms(wait.Length()).String()+" to be refused")
 		case refusal != nil && refusal != overtaken && refusal.RetryAfterMs == 0:
 			t.fail(Outage, during.From, "%v was refused with no hint: {%v}", s, refusal)
@@ -173,7 +183,7 @@ func (t *trial) checkJoin(s *session) {
 		delete(attempts, m.connection)
 		// A retry stays pending through an outage, since the attempt before it may have committed.
 		if !attempt.out.GetJoin().Retry && closed.GetCode() != signalpb.Error_CODE_RESUME {
-			t.checkAnswer(s, span{From: attempt.at, To: m.at}, closed == nil, closed)
+			t.checkAnswer(s, span{From: attempt.at, To: m.at}, closed == nil, false, closed)
 		}
 		if closed.GetCode() == signalpb.Error_CODE_UNAVAILABLE {
 			t.count("joins refused", 1)

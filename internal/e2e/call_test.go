@@ -18,6 +18,9 @@ import (
 // patience is far above every timing target, which the benchmarks hold.
 const patience = time.Minute
 
+// recovery is as long as a gateway lets a client be silent, so a handoff that had to wait for that fails.
+const recovery = 15 * time.Second
+
 // call is one room in a cluster of its own.
 type call struct {
 	*cluster.Cluster
@@ -52,8 +55,15 @@ func (c *call) context() context.Context {
 // await polls until problem returns nil.
 func (c *call) await(problem func() error) {
 	c.t.Helper()
-	for deadline := time.Now().Add(patience); problem() != nil; time.Sleep(5 * time.Millisecond) {
-		if time.Now().After(deadline) {
+	c.awaitWithin(patience, problem)
+}
+
+// awaitWithin does not count the time for which this process was stalled.
+func (c *call) awaitWithin(limit time.Duration, problem func() error) {
+	c.t.Helper()
+	for last := time.Now(); problem() != nil; time.Sleep(5 * time.Millisecond) {
+		now := time.Now()
+		if limit, last = limit-min(now.Sub(last), 20*time.Millisecond), now; limit < 0 {
 			c.check(problem())
 		}
 	}
@@ -158,7 +168,7 @@ func (p *person) handOff(fault func(*cluster.Process) error) *cluster.Process {
 	p.t.Helper()
 	owner, epoch := p.owner(), p.Session().Epoch
 	p.call.check(fault(owner))
-	p.call.await(func() error {
+	p.call.awaitWithin(recovery, func() error {
 		if s := p.Session(); s.Epoch <= epoch || s.Worker == owner.Name {
 			return fmt.Errorf("%s is still with %s", p.name, owner.Name)
 		}
@@ -206,7 +216,7 @@ func (p *person) playsFrames(s *source, layer, frames int) {
 	p.t.Helper()
 	var watched view
 	var from int
-	p.call.await(func() error {
+	p.call.awaitWithin(recovery, func() error {
 		v := view{s.ID(), uint32(layer), p.Session().Epoch}
 		p.mu.Lock()
 		defer p.mu.Unlock()

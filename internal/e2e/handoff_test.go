@@ -89,7 +89,13 @@ func TestADrainLosesNothing(t *testing.T) {
 		drained = people[0].handOff(drain)
 		receive(t, drained.Exited())
 		flows()
-		if after := records(); after != before {
+		after := records()
+		for i := range after { // No stall excuses these.
+			if after[i].id != before[i].id || after[i].membership != before[i].membership {
+				t.Errorf("the drain changed %+v to %+v", before[i], after[i])
+			}
+		}
+		if after != before {
 			return fmt.Errorf("the drain changed\n%+v to\n%+v", before, after)
 		}
 		return nil
@@ -226,7 +232,8 @@ func TestACrashInTheMiddleOfAJoin(t *testing.T) {
 
 func TestFiftySubscribersResumeOneAfterAnother(t *testing.T) {
 	c := startCall(t, 2)
-	camera := c.join("ada").camera()
+	ada := c.join("ada")
+	camera, epoch := ada.camera(), ada.Session().Epoch
 	var viewers []*person
 	for i := range 50 {
 		v := c.invite(fmt.Sprint("viewer", i), checkingAfter(time.Duration(i)*40*time.Millisecond))
@@ -236,11 +243,11 @@ func TestFiftySubscribersResumeOneAfterAnother(t *testing.T) {
 	}
 	for _, v := range viewers {
 		v.playsFrames(camera, 0, 1)
-		v.handshakesCut = v.Stats().Reconnects
+		v.handshakesCut = min(v.Stats().Reconnects, v.Session().Epoch-epoch)
 	}
 
 	camera.mu.Lock()
-	camera.ignore, camera.requests = 1, nil
+	camera.ignore, camera.requests = 2, nil // The library's own request, and the worker's first.
 	camera.mu.Unlock()
 	began := time.Now()
 	viewers[0].handOff(kill)
@@ -275,8 +282,12 @@ func TestEachViewerResumesOnItsLayer(t *testing.T) {
 		return nil
 	})
 
-	ada.handOff(kill)
+	var killed *cluster.Process
 	c.lossless(func() (lost error) {
+		if killed != nil { // Each trial tests a successor's first repairs.
+			c.revive(killed)
+		}
+		killed = ada.handOff(kill)
 		for layer, v := range viewers {
 			v.plays(camera, layer)
 		}

@@ -94,31 +94,32 @@ func TestATicketLeadsANewGatewayToTheOwner(t *testing.T) {
 }
 
 func TestASeatFallsBackWhileAnOutageKeepsTheNewOwnerWaiting(t *testing.T) {
-	r := newRig(t, 2)
-	c, _ := r.seat("r", 1)
-	r.store.move([]string{"r"}, r.workers[1])
-	unaware := r.workers[1].next()
-	r.outage()
-	unaware.detach()
-	r.workers[0].next().accept(1)
-	c.attached()
+	inRig(t, 2, func(t *testing.T, r *rig) {
+		c, _ := r.seat("r", 1)
+		r.store.move([]string{"r"}, r.workers[1])
+		unaware := r.workers[1].next()
+		r.outage()
+		unaware.detach()
+		r.workers[0].next().accept(1)
+		c.attached()
 
-	// Its ticket takes it the same way.
-	back := c.resume(r.url)
-	r.workers[1].next().detach()
-	r.workers[0].next().accept(1)
-	back.attached()
+		// Its ticket takes it the same way.
+		back := c.resume(r.url)
+		r.workers[1].next().detach()
+		r.workers[0].next().accept(1)
+		back.attached()
 
-	// The old owner may be a zombie, which will never let go.
-	r.store.silent.Store(false)
-	for range 2 {
-		r.workers[1].next().accept(1)
-	}
-	for _, each := range []*caller{c, back} {
-		if m := each.next(); m.GetAttached() == nil || m.GetEpoch() != firstEpoch+1 {
-			t.Errorf("got %v", m)
+		// The old owner may be a zombie, which will never let go.
+		r.store.silent.Store(false)
+		for range 2 {
+			r.workers[1].next().accept(1)
 		}
-	}
+		for _, each := range []*caller{c, back} {
+			if m := each.next(); m.GetAttached() == nil || m.GetEpoch() != firstEpoch+1 {
+				t.Errorf("got %v", m)
+			}
+		}
+	})
 }
 
 func TestATicketNewerThanTheDirectoryWins(t *testing.T) {

@@ -10,12 +10,14 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
 
 	"github.com/lanternwork/lantern/internal/credentials"
 	"github.com/lanternwork/lantern/internal/sim"
+	"github.com/lanternwork/lantern/internal/sim/check"
 	"github.com/lanternwork/lantern/internal/sim/cluster/clustertest"
 	"github.com/lanternwork/lantern/internal/sim/scenario"
 )
@@ -30,17 +32,42 @@ func configure(t *testing.T, name string) sim.Config {
 }
 
 // verdict plays until a run counts. A void one, in which the generator found that it had
-// itself stalled, neither passes nor fails. A broken safety promise is never void.
+// itself stalled, neither passes nor fails, unless it has a violation that the stall cannot explain.
 func verdict(t *testing.T, play func() *sim.Report) *sim.Report {
 	t.Helper()
 	const void, plays = 3, 8
 	for played := 1; ; played++ {
 		report := play()
-		if report.ExitCode() != void || played == plays {
+		if report.ExitCode() != void || !stallExplains(report) || played == plays {
 			return report
 		}
 		t.Log(report.Summary())
 	}
+}
+
+// leastStallMs is the shortest stall of the machine that could lead to each violation. A run is
+// void from a lag of 50 ms, which drops no call. Any kind that is missing here is final.
+var leastStallMs = map[check.Kind]float64{
+	check.SlowDrain: 50, check.BystanderHit: 50,
+	check.NeedlessMove: 150, check.RefusedWithQuorum: 150, // Half the failure timeout.
+	check.SlowRecovery: 500, check.RequestUnanswered: 500, check.CallDropped: 1000,
+}
+
+func stallExplains(report *sim.Report) bool {
+	for kind, count := range report.Violations {
+		if least, excusable := leastStallMs[kind]; count > 0 && (!excusable || report.GeneratorLag.Max < least) {
+			return false
+		}
+	}
+	// A stall that is too short to fail a worker adds only its own length to a gap.
+	if stall := report.GeneratorLag.Max; stall < leastStallMs[check.NeedlessMove] {
+		return !slices.ContainsFunc(report.Faults, func(f check.FaultReport) bool {
+			const limitMs = 200
+			return report.Violations[check.BystanderHit] > 0 && f.BystanderGap.Max > limitMs+2*stall ||
+				report.Violations[check.SlowDrain] > 0 && (f.Do == scenario.Drain || f.Do == scenario.Upgrade) && f.Gap.Max > limitMs+2*stall
+		})
+	}
+	return true
 }
 
 // passed also checks that the run put the servers to the test.

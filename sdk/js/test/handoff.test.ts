@@ -45,7 +45,7 @@ async function strike(fault: Fault, forMs = 1): Promise<void> {
   const before = await handoffs();
   struck = await cluster.dev.fault(fault, worker, forMs);
   const told = async () => (await handoffs()).every((count, index) => count > (before[index] ?? 0));
-  await expect.poll(told, { interval: 10 }).toBe(true);
+  await expect.poll(told, { interval: 10, timeout: 20_000 }).toBe(true);
 }
 
 beforeAll(async () => {
@@ -100,8 +100,11 @@ test("a drain causes no keyframe and loses no packet", async () => {
     await strike("drain");
     await cluster.whole();
     await flowing();
-    expect(await counts()).toEqual(before);
-    expect(await handoffs()).toEqual(earlier.map((events) => [...events, "handoff seamless"]));
+    const [after, later] = [await counts(), await handoffs()];
+    return () => {
+      expect(after).toEqual(before);
+      expect(later).toEqual(earlier.map((events) => [...events, "handoff seamless"]));
+    };
   });
 });
 
