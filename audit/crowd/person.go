@@ -87,6 +87,9 @@ func (p *person) attend(ctx, busy context.Context) {
 	for _, d := range p.devices {
 		devices.Go(func() { d.run(sending) })
 	}
+	if p.room == RoomName(0) {
+		sleep(busy, 1500*time.Millisecond) // Until the camera that surges is there to watch.
+	}
 	for slot := range videoSlots {
 		p.watch(slot)
 	}
