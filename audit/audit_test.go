@@ -108,7 +108,12 @@ var doctorings = []struct {
 		d.lastLogs(func(l *adminpb.Log) { l.Entries[len(l.Entries)-1].Epoch-- })
 	}},
 	{"a drain loses packets", judge.Seamless, func(d doctor) { d.drop(record.DatagramIn, d.fault(record.Worker, record.Drain).From, 150*ms) }},
-	{"a drain loses frames and no index", judge.Seamless, func(d doctor) { d.silence(d.fault(record.Worker, record.Drain).From, 100*ms) }},
+	{"a drain loses frames and no index", judge.Seamless, func(d doctor) {
+		for _, p := range d.People {
+			p.Straggles = false // Whichever room moved, its people are owed every frame.
+		}
+		d.silence(d.fault(record.Worker, record.Drain).From, 100*ms)
+	}},
 	{"a payload is corrupt", judge.Media, func(d doctor) { d.forge(func(h *rtp.Header) { h.SequenceNumber-- }) }},
 	{"a key is in a feed", judge.Secrets, func(d doctor) {
 		var key []byte

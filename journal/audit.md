@@ -37,9 +37,24 @@ All on a shared 32-core virtual machine, with 120 people. A run has about 3 mill
 Two are open, and [promises.md](../docs/promises.md) states them as limits. The audit still fails a run that shows either.
 
 - Picture ids still add up on a slot that is subscribed to a silent track, since a successor cannot know
-  that it was silent. The audit's tracks are never silent for over 30 s.
+  that it was silent. The audit met this once its runs had more
+  handoffs (seed 3404706116, with `HOSTS=1`). A publisher vanished and stayed in the roster for 87 s, since each new owner
+  counts an absence afresh. Five crashes moved its viewer's id on by 18,342. Logging silent slots
+  every few seconds would only put that off; a cure needs a commit before a silent slot sends again.
 - With a zombie and its successor both sending, two sender reports were under 1 ms out of order. Each
   owner sets the room's clock by when its assignment arrived. Seen once, in a build with the guard broken on purpose.
+
+## The second reading
+
+After drains gained previews, and gateways a way back to the old owner, the promises were listed again.
+
+- **"A drain loses no packet" was checked only on the worker's own numbers**, which would go on by one even if
+  it lost packets on the way in. The judge now follows the publishers' frame numbers too: 18,000 frames a run.
+- **No drain was heavy or slow enough to be struck in the middle.** The new plays swell the media and
+  wait for the claim in the store's log. Those drains took 15 to 27 ms from the claim, so a blow within 6 ms lands inside.
+- **One finding was the judge's mistake.** A change was written to a gateway in the 6 ms after it was
+  killed, in an outage, and was never refused. Its retry must stay pending, since nobody knows whether it was passed on.
+  The judge now excuses just that: the first copy's connection ended, within a second of a blow to a gateway.
 
 ## Wrong guesses
 
