@@ -45,8 +45,7 @@ that saw the lost history proves the loss before it can be given a room.
 The guard kept their rooms in place for ever, refusing every change. Moving them at 750 ms, when refusals
 begin, would be wrong: TCP retries at about 200, 600 and 1,400 ms, so a 500 ms blip can be a far longer
 silence. They now move after 3 s, the time already allowed for stragglers, and only if the rest can carry them.
-Between 750 ms and 3 s they still refuse. To close that, a worker would have to hold requests while a
-gateway vouches for the quorum.
+Between 750 ms and 3 s they still refused, until a worker [held requests that a gateway vouches for](fleet.md#workers-that-lose-only-the-store).
 
 Playing that on real processes showed something worse: a 500 ms blip to three workers of six moved their rooms
 after 290 ms. A new rule let the guard pass a worker whose address a live one had taken, and a silent worker

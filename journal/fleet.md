@@ -1,0 +1,94 @@
+# Making a fleet affordable, and what large runs broke
+
+The first runs on separate machines stopped at 300,000 people, with every machine full and no run passing.
+This is what they showed, and what was done. [docs/scale.md](../docs/scale.md) has the figures that resulted.
+
+## Where an idle session's CPU went
+
+We expected the changes to be the cost: 33,000 a second for each 100,000 people, each an `Append` of its own.
+They were not. These are CPU-seconds in 14 s of `scale-sessions` without its faults (24,000 people, no media), one run each:
+
+| | Workers | Gateways | Store | Clients |
+| --- | --- | --- | --- | --- |
+| Before | 62.0 | 59.8 | 23.1 | 70.4 |
+| With the first three changes below | 35.8 | 52.7 | 17.2 | 66.4 |
+
+The store's own code was being made cheaper at the same time, so its column is not ours alone.
+
+- **Half of a worker's profile was one loop.** A slot that waits for a keyframe was looked at on every 10 ms tick, for
+  as long as it waited. A camera that is published and sends nothing made that for ever, for every viewer. We had taken
+  it for the simulator's problem, but a stalled camera in a webinar does the same. A track that has been silent for a
+  second is now looked at four times a second, and a room skips its members until one is due.
+- **Writes to the store are 5 ms apart.** A batched message was the plan. It was not needed: the link already sends all that
+  is queued in one write, and at 700 changes a second nothing was ever queued. The median acknowledgement went from
+  6.8 to 9.2 ms, and the p99 stayed at 15.
+- **An idle client skips its ping** if the gateway has said anything in the last second. Pinging every 5 s would have saved
+  far more, and so would asking the worker over UDP. Both make a silent gateway take longer to notice, so neither was done.
+- **The rest is the waking of threads.** Go's scheduler was 45% of a gateway's profile and over half of a generator's. With
+  18,600 people a gateway took 22.1 CPU-seconds in 8 s with 32 threads, and 11.0 with two, though with two its p99 rose from 14 to 72 ms.
+  Generators took 30.5, 24.1 with two threads and 16.9 with one. They now keep to their share of a crowded host. A gateway that
+  polled its sockets on a tick, as a forwarding loop does, might halve its cost. That was not built.
+
+## The crowd that was not one
+
+News for a crowd waits, so that a room costs about 10,000 writes a second ([gateway.md](gateway.md#fan-out)). But each gateway
+judged the crowd by its own share. Every benchmark had one or two gateways. With seven, the machine that played a room of 1,500
+went from 63,000 packets a second to 116,000 while it filled, and with 47 no share would have counted as a crowd at all.
+The worker now sends the room's size with the news.
+
+## A network that is full
+
+The lent machines' traffic went through a tunnel with one thread, which filled at 120,000 to 200,000 packets a second, queued for
+seconds and then dropped. Two runs went past that, and neither came back by itself. In one, a client machine had
+40,000 closed connections: each client took the delay for a silent gateway, left after 300 ms, and added a dial and a resume to the
+queue. The Go client now gives the next gateway twice as long, up to 1.2 s. The run was not repeated with that change, so it is
+not shown to be a cure, and the browser SDK does not have it.
+
+## A rush of joins
+
+111,000 joins in 10 s, with a core for each worker, had three healthy workers declared failed. Go runs goroutines in order of arrival,
+so a heartbeat waits behind every handshake that is ready.
+
+| Option | |
+| --- | --- |
+| A fixed rate of handshakes | Right for one speed of machine only |
+| A bound on handshakes in progress | Most of that time is round trips, so a few slow clients would hold everybody up |
+| Refuse the excess with a hint to retry | Everybody comes back together, and a join that would have waited 200 ms is told no |
+| **Handshakes compute in turns, and each heartbeat lets some joins in** | Chosen. A worker too busy to beat lets nobody in. Only past 4,096 waiting is anybody refused |
+
+A turn runs from handing pion a datagram until it asks for the next, and ends after 20 ms regardless. The same rush, with 60 workers on
+72 cores, then failed nobody. On one machine the join p99 in the rush fell from 3,236 to 1,360 ms.
+
+The three verdicts had followed one large room, which was quarantined as their killer. All three workers were heard again.
+A worker that comes back now takes its death off its rooms' records. The price is that a room which only stalls its owners is never set apart.
+
+## Workers that lose only the store
+
+They refused changes from 750 ms until their rooms moved at 3 s. Moving sooner piles rooms on the rest in a blip, and holding
+every change would break the promise to refuse within a second of an outage. The gateway already knows which of the two it is, and now says so
+with each request. Its word travels with the request, and not in the keepalive, so it can never be older than the request. A held change
+commits when the link returns, or is repeated to the next owner.
+
+## Late audio, reported as wrong media
+
+There were two causes, and the checker was right about both.
+
+- In one run the frames were captured after the talker had stopped. A generator that woke from a stall caught up on
+  its captures before it saw the task that ended them. That is fixed.
+- In another they were a turn's last frames, 1.3 s on the way. Filling the tunnel reproduced that, with 67,618 reports while the
+  generators were never over 22 ms late. Offering one loop well over twice what it can send gave none. So it is the network's delay.
+
+We thought of having workers drop audio that is a second old. They cannot tell their own queue from a talker's bad uplink,
+and would silence somebody who is only late. The rule stays, and a run on a full network fails it.
+
+## Is a loop's busy share the right load?
+
+A loop whose passes last over 1.6 ms never rests, so we feared that it reads as full long before it is, and that rooms are refused
+for nothing. One loop was ramped with light media:
+
+| Packets a second | 34,000 | 60,000 | 86,000 | 110,000 | The next 2 s |
+| --- | --- | --- | --- | --- | --- |
+| Load | 0.45 | 0.65 | 0.90 | 0.99 | It began to shed |
+
+The share is close to linear, and reaches 1 just before the loop falls behind. New rooms stop at 0.85, about 80,000, which leaves the
+30% that takeovers need. Nothing was changed.
