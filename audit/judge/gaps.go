@@ -33,6 +33,12 @@ func (g gap) String() string { return fmt.Sprintf("%s for %v", g.what, ms(g.Leng
 // checkGaps is P6 and half of P7, for every stream that was due to one person.
 func (r *receiver) checkGaps() {
 	present := span{From: r.s.joinedAt, To: r.s.until}
+	// Keys must commit before the first packet, so a handshake that an outage overtook waits for the store.
+	for _, o := range r.outages {
+		if (span{From: o.From - failureTimeout, To: o.To}).Overlaps(span{From: r.s.joinedAt, To: r.s.joinedAt}) && r.s.keyedAt > o.To {
+			present.From = o.served
+		}
+	}
 	for _, talker := range r.s.room.sessions {
 		if talker != r.s {
 			r.walk(source{person: talker.Number}, present, talker.captures[signalpb.Source_SOURCE_MICROPHONE])

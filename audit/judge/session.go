@@ -19,7 +19,8 @@ type session struct {
 	id        uint32
 	roster    *signalpb.Roster
 	transport *signalpb.Transport
-	joinedAt  moment
+	// keyedAt is when its first handshake finished.
+	joinedAt, keyedAt moment
 	// until is when it vanished or first asked to leave, or else the end of the audit.
 	until             moment
 	vanished, leaving bool
@@ -61,7 +62,7 @@ func (s *session) String() string { return s.Identity + " in " + s.Room }
 
 func (t *trial) readSession(p *record.Person) *session {
 	s := &session{
-		Person: p, joinedAt: never, until: t.End,
+		Person: p, joinedAt: never, keyedAt: never, until: t.End,
 		hangups: map[uint32]moment{}, requests: map[uint64]*request{}, captures: map[signalpb.Source][]span{},
 	}
 	for e := range p.Tape.All() {
@@ -72,7 +73,7 @@ func (t *trial) readSession(p *record.Person) *session {
 		case record.Hangup:
 			s.hangups[e.Channel] = e.At
 		case record.Keys:
-			s.keys = append(s.keys, e.Data)
+			s.keys, s.keyedAt = append(s.keys, e.Data), min(s.keyedAt, e.At)
 		case record.GotEvent:
 			event := new(signalpb.Event)
 			if err := proto.Unmarshal(e.Data, event); err != nil {

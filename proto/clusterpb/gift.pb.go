@@ -542,7 +542,9 @@ type SlotGift struct {
 	// When timestamp was sent.
 	Stamped int64 `protobuf:"varint,12,opt,name=stamped,proto3" json:"stamped,omitempty"`
 	// The viewer waits for a keyframe.
-	Stuck         bool `protobuf:"varint,13,opt,name=stuck,proto3" json:"stuck,omitempty"`
+	Stuck bool `protobuf:"varint,13,opt,name=stuck,proto3" json:"stuck,omitempty"`
+	// As in the log's Slot.
+	Unshown       uint32 `protobuf:"varint,14,opt,name=unshown,proto3" json:"unshown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -666,6 +668,13 @@ func (x *SlotGift) GetStuck() bool {
 		return x.Stuck
 	}
 	return false
+}
+
+func (x *SlotGift) GetUnshown() uint32 {
+	if x != nil {
+		return x.Unshown
+	}
+	return 0
 }
 
 // IndexGift hands over the unused rest of a slot's blocks.
@@ -1229,7 +1238,7 @@ const file_clusterpb_gift_proto_rawDesc = "" +
 	"\x05slots\x18\a \x03(\v2\x19.lantern.cluster.SlotGiftR\x05slots\x126\n" +
 	"\ainbound\x18\b \x03(\v2\x1c.lantern.cluster.InboundGiftR\ainbound\x12\x1f\n" +
 	"\vlossy_until\x18\t \x01(\x03R\n" +
-	"lossyUntil\"\xa2\x03\n" +
+	"lossyUntil\"\xbc\x03\n" +
 	"\bSlotGift\x124\n" +
 	"\aindexes\x18\x01 \x01(\v2\x1a.lantern.cluster.IndexGiftR\aindexes\x124\n" +
 	"\bsegments\x18\x02 \x03(\v2\x18.lantern.cluster.SegmentR\bsegments\x12\x12\n" +
@@ -1244,7 +1253,8 @@ const file_clusterpb_gift_proto_rawDesc = "" +
 	" \x01(\rR\askipped\x12+\n" +
 	"\x11skipped_timestamp\x18\v \x01(\rR\x10skippedTimestamp\x12\x18\n" +
 	"\astamped\x18\f \x01(\x03R\astamped\x12\x14\n" +
-	"\x05stuck\x18\r \x01(\bR\x05stuck\"I\n" +
+	"\x05stuck\x18\r \x01(\bR\x05stuck\x12\x18\n" +
+	"\aunshown\x18\x0e \x01(\rR\aunshown\"I\n" +
 	"\tIndexGift\x12\x12\n" +
 	"\x04ssrc\x18\x01 \x01(\rR\x04ssrc\x12\x12\n" +
 	"\x04next\x18\x02 \x03(\x04R\x04next\x12\x14\n" +

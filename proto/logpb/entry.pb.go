@@ -565,7 +565,9 @@ type Slot struct {
 	Lead   uint32 `protobuf:"varint,8,opt,name=lead,proto3" json:"lead,omitempty"`
 	TimeUs int64  `protobuf:"varint,9,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
 	// No subscription has been in force since, so picture is still exact.
-	Idle          bool `protobuf:"varint,10,opt,name=idle,proto3" json:"idle,omitempty"`
+	Idle bool `protobuf:"varint,10,opt,name=idle,proto3" json:"idle,omitempty"`
+	// How far successors have moved picture on since a packet last showed it.
+	Unshown       uint32 `protobuf:"varint,11,opt,name=unshown,proto3" json:"unshown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -668,6 +670,13 @@ func (x *Slot) GetIdle() bool {
 		return x.Idle
 	}
 	return false
+}
+
+func (x *Slot) GetUnshown() uint32 {
+	if x != nil {
+		return x.Unshown
+	}
+	return 0
 }
 
 // Block is the range of indexes, from floor to just below ceiling, that the
@@ -1161,7 +1170,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x05slots\x18\x03 \x03(\v2\x11.lantern.log.SlotR\x05slots\x12.\n" +
 	"\ainbound\x18\x04 \x03(\v2\x14.lantern.log.InboundR\ainbound\x12-\n" +
 	"\x12transport_sequence\x18\x05 \x01(\rR\x11transportSequence\x12\x1a\n" +
-	"\bdownlink\x18\x06 \x01(\rR\bdownlink\"\xaa\x02\n" +
+	"\bdownlink\x18\x06 \x01(\rR\bdownlink\"\xc4\x02\n" +
 	"\x04Slot\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04ssrc\x18\x02 \x01(\rR\x04ssrc\x12(\n" +
@@ -1173,7 +1182,8 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x04lead\x18\b \x01(\rR\x04lead\x12\x17\n" +
 	"\atime_us\x18\t \x01(\x03R\x06timeUs\x12\x12\n" +
 	"\x04idle\x18\n" +
-	" \x01(\bR\x04idle\"M\n" +
+	" \x01(\bR\x04idle\x12\x18\n" +
+	"\aunshown\x18\v \x01(\rR\aunshown\"M\n" +
 	"\x05Block\x12\x14\n" +
 	"\x05floor\x18\x01 \x01(\x04R\x05floor\x12\x18\n" +
 	"\aceiling\x18\x02 \x01(\x04R\aceiling\x12\x14\n" +

@@ -29,7 +29,7 @@ func (r *Room) Checkpoint(now time.Duration) *logpb.Checkpoint {
 func (m *Member) progress(now time.Duration) *logpb.Progress {
 	var slots []*logpb.Slot
 	for i := range m.slots {
-		if s := &m.slots[i]; s.indexes.Stale() || s.skew > s.loggedLead+leadStep || s.subscribed && s.track == nil {
+		if s := &m.slots[i]; s.indexes.Stale() || s.skew > s.loggedLead+leadStep || s.subscribed && s.track == nil || s.loggedUnshown && s.unshown == 0 {
 			slots = append(slots, s.propose(now))
 		}
 	}
@@ -54,6 +54,7 @@ func (s *slot) propose(now time.Duration) *logpb.Slot {
 	s.loggedLead = max(s.skew, 0)
 	news.Lead = s.rate.ticks(s.loggedLead)
 	news.Picture, news.PictureIndex, news.TimeUs = uint32(s.picture), s.indexes.Media().Next(), now.Microseconds()
+	news.Unshown, s.loggedUnshown = uint32(s.unshown), s.unshown > 0
 	s.subscribed = s.subscribed && s.track != nil
 	news.Idle = s.rate == videoRate && s.track == nil
 	return news

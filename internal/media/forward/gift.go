@@ -160,7 +160,7 @@ func (s *slot) surrender(now time.Duration) *clusterpb.SlotGift {
 		Indexes: s.indexes.Surrender(), Open: s.playing() != nil, Seen: s.seen,
 		Picture: uint32(s.picture), BasePicture: uint32(s.base), Packets: s.packets, Octets: s.octets,
 		Skipped: uint32(s.skipped), SkippedTimestamp: s.skippedStamp,
-		Timestamp: s.timestamp, Stamped: int64(s.stamped), Stuck: s.stuck,
+		Timestamp: s.timestamp, Stamped: int64(s.stamped), Stuck: s.stuck, Unshown: uint32(s.unshown),
 	}
 	for i, g := range s.segments {
 		if g.current() && (i == len(s.segments)-1 || !g.layer.stale(g.end-1, now)) {
@@ -181,6 +181,7 @@ func (s *slot) inherit(gift *clusterpb.SlotGift) {
 	s.seen, s.skipped, s.skippedStamp = gift.Seen, uint16(gift.Skipped), gift.SkippedTimestamp
 	s.timestamp, s.stamped, s.stuck = gift.Timestamp, time.Duration(gift.Stamped), gift.Stuck
 	s.picture, s.base, s.packets, s.octets = uint16(gift.Picture), uint8(gift.BasePicture), gift.Packets, gift.Octets
+	s.unshown, s.loggedUnshown = uint16(gift.Unshown), gift.Unshown > 0
 	for _, g := range gift.Segments {
 		l := s.member.room.layerOf(g.Track, g.Layer)
 		// The log may also hold a subscription that the old owner never heard of.

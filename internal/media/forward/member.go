@@ -3,6 +3,7 @@ package forward
 import (
 	"time"
 
+	"github.com/lanternwork/lantern/internal/media/codec"
 	"github.com/lanternwork/lantern/internal/media/feedback"
 	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/internal/room"
@@ -125,17 +126,31 @@ func (m *Member) Begin(logged *logpb.Member, now time.Duration) {
 		m.probes, m.announcement.awaited = maxProbes, true
 	}
 	for i, from := range slots {
-		if m.slots[i].indexes.SSRC() != from.Ssrc && i != index.ControlSlot {
+		s := &m.slots[i]
+		if s.rate == videoRate {
+			s.skipPictures(from, now)
+		}
+		if s.indexes.SSRC() != from.Ssrc && i != index.ControlSlot {
 			m.room.counts.Rolls++
+			s.unshown = 0
 		}
-		// No more frames were sent than indexes, nor than the time since allowed.
-		since := max(now-time.Duration(from.TimeUs)*time.Microsecond, 0) + replayedFrames
-		frames := min(from.Media.GetFloor()-from.PictureIndex, uint64(since/shortestFrame))
-		if from.Idle { // Skips that no packet shows add up, until the 15-bit id seems to go back.
-			frames = 0
-		}
-		m.slots[i].picture = uint16(from.Picture) + uint16(frames)
 	}
+}
+
+// skipPictures moves the picture id past any that earlier owners may have used. Skips that no
+// packet shows add up, so the slot rolls before the 15-bit id would seem to go back.
+func (s *slot) skipPictures(from *logpb.Slot, now time.Duration) {
+	// No more frames were sent than indexes, nor than the time since allowed.
+	since := max(now-time.Duration(from.TimeUs)*time.Microsecond, 0) + replayedFrames
+	frames := min(from.Media.GetFloor()-from.PictureIndex, uint64(since/shortestFrame))
+	if from.Idle {
+		frames = 0
+	}
+	unshown := uint64(from.Unshown) + frames
+	if unshown >= codec.PictureMask/2 && s.indexes.SSRC() == from.Ssrc {
+		s.indexes.Roll()
+	}
+	s.picture, s.unshown, s.loggedUnshown = uint16(from.Picture)+uint16(frames), uint16(unshown), from.Unshown > 0
 }
 
 // Remove takes the member out of its Room. Its tracks stay.

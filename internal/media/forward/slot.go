@@ -50,6 +50,10 @@ type slot struct {
 	// The VP8 counters for the next keyframe.
 	picture uint16
 	base    uint8
+	// unshown is how far crashes have moved picture on since a packet last showed it,
+	// and loggedUnshown says that the log may hold some.
+	loggedUnshown bool
+	unshown       uint16
 
 	packets, octets uint32
 	loggedLead      time.Duration
@@ -284,6 +288,7 @@ func (s *slot) advance(p *Packet, now time.Duration) {
 	}
 	if p.info.Numbered() {
 		s.picture, s.base = (g.pictureOf(p)+1)&codec.PictureMask, p.info.Base+g.base+1
+		s.unshown = 0
 	}
 }
 

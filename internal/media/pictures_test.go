@@ -1,0 +1,31 @@
+package media_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/media/index"
+)
+
+// Each crash here skips 2,400 ids or more, so the seventh would take a silent slot past half of 15 bits.
+func TestASilentSlotRollsBeforeItsPictureIDSeemsToGoBack(t *testing.T) {
+	for _, silent := range []bool{true, false} {
+		c := newCall(1)
+		v, publisher := c.join(0), c.join(0).publish(false, false)
+		v.watch(0, publisher, 0)
+		c.run(2 * time.Second)
+		publisher.scripted = silent
+		crashes, rolled := 0, false
+		for ; crashes < 7 && !rolled; crashes++ {
+			c.run(6 * time.Second)
+			c.handOff(true)
+			c.run(6 * time.Second)
+			c.handOff(false)
+			ssrcs, _ := v.member.SSRCs()
+			rolled = ssrcs[index.FirstVideo-index.FirstAudio] != index.InitialSSRC(index.FirstVideo)
+		}
+		if rolled != silent || crashes < 6 {
+			t.Errorf("silent: %v; rolled: %v, after %d crashes", silent, rolled, crashes)
+		}
+	}
+}
