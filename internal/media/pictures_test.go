@@ -7,7 +7,7 @@ import (
 	"github.com/lanternwork/lantern/internal/media/index"
 )
 
-// Each crash here skips 2,400 ids or more, so the seventh would take a silent slot past half of 15 bits.
+// Each crash here skips about 7,200 ids, so the third would take a silent slot past half of 15 bits.
 func TestASilentSlotRollsBeforeItsPictureIDSeemsToGoBack(t *testing.T) {
 	for _, silent := range []bool{true, false} {
 		c := newCall(1)
@@ -16,15 +16,15 @@ func TestASilentSlotRollsBeforeItsPictureIDSeemsToGoBack(t *testing.T) {
 		c.run(2 * time.Second)
 		publisher.scripted = silent
 		crashes, rolled := 0, false
-		for ; crashes < 7 && !rolled; crashes++ {
-			c.run(6 * time.Second)
+		for ; crashes < 3 && !rolled; crashes++ {
+			c.run(25 * time.Second)
 			c.handOff(true)
-			c.run(6 * time.Second)
+			c.run(25 * time.Second)
 			c.handOff(false)
 			ssrcs, _ := v.member.SSRCs()
 			rolled = ssrcs[index.FirstVideo-index.FirstAudio] != index.InitialSSRC(index.FirstVideo)
 		}
-		if rolled != silent || crashes < 6 {
+		if rolled != silent || crashes < 3 {
 			t.Errorf("silent: %v; rolled: %v, after %d crashes", silent, rolled, crashes)
 		}
 	}
