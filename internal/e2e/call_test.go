@@ -155,7 +155,11 @@ func (c *call) invite(name string, options ...option) *person {
 
 func (p *person) must(r *client.Request) {
 	p.t.Helper()
-	if err := r.Wait(p.call.context()); err != nil {
+	ctx := p.call.context()
+	for r.Change.GetPublish() == nil && p.refusedInAStall(ctx, r) {
+		r = p.Submit(r.Change)
+	}
+	if err := r.Wait(ctx); err != nil {
 		p.t.Fatalf("%s: %v: %v", p.name, r.Change, err)
 	}
 }

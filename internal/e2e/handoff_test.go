@@ -237,8 +237,9 @@ func TestFiftySubscribersResumeOneAfterAnother(t *testing.T) {
 	var viewers []*person
 	for i := range 50 {
 		v := c.invite(fmt.Sprint("viewer", i), checkingAfter(time.Duration(i)*40*time.Millisecond))
-		v.Subscribe(0, camera.ID(), 0)
+		subscribed := v.Subscribe(0, camera.ID(), 0)
 		c.check(v.Join(c.context()))
+		v.must(subscribed)
 		viewers = append(viewers, v)
 	}
 	for _, v := range viewers {

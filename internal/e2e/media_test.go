@@ -95,6 +95,9 @@ func (p *person) publish(cfg client.TrackConfig, interval time.Duration) *source
 		s.wanted = s.video
 	}
 	track, request := p.Publish(cfg)
+	for ctx := p.call.context(); p.refusedInAStall(ctx, request); {
+		track, request = p.Publish(cfg)
+	}
 	s.Track = track
 	p.must(request)
 	go func() {
