@@ -20,34 +20,105 @@ that is under 400 ms old. With 250 people in 10 rooms, each swapping a tile ever
 
 It saves few keyframes. What it removes is the tail, which without it is over the bystanders' limit.
 
-## Backfill
+## After a crash
 
-A successor's cache is empty, and the keyframe that set off the throttle went to the dead worker. But
-the publisher still has those packets. If a request goes unanswered for a round trip and a frame, the
-successor asks by NACK for the 320 ms before the first packet that it got.
+A successor's cache is empty, and the keyframe that set off the throttle went to the dead worker. Three cures
+were built. The last and smallest is the one that stays.
 
-Kills of a worker with 2,300 to 2,400 people and `light` media, ten in a run, the two builds taking turns
-on a quiet machine:
+### Backfill: fetch that keyframe by NACK
 
-| | Gap p50, ms | Gap p99, ms | Worst fault's p99 |
+If a request went unanswered for a round trip and a frame, the successor asked the publisher for the 320 ms
+before the first packet that it got. For Go publishers that worked: over three runs of ten kills, each of 2,300
+to 2,400 people, the gap's p99 was 292, 228 and 268 ms with it, and 369 every time without.
+
+Browsers defeated it. With a kill 70 to 210 ms after a keyframe request, Chromium sent the keyframe again in
+one trial of ten and Firefox in none. With transport feedback switched off the packets did come, so libwebrtc
+seems to forget what feedback has acknowledged. The simulator's clients had been flattering us.
+
+### No keyframe: carry on from each viewer's last frame
+
+Commit a15a75a builds it, and the next removes it. Each VP8 packet named its layer, its counters and its place
+in the publisher's stream in two more CSRCs, which a page can read. A viewer reported those of its last
+frames on resuming. The successor asked for what followed as soon as the publisher's first ICE check came,
+and continued the picture ids and TL0PICIDX. The jump in sequence numbers stayed, and with it P4.
+
+We had guessed that browsers could not do it, since they forget their history. That was wrong: they forget
+only what was acknowledged, and nobody acknowledged what went to a dead worker. Nor does the jump matter.
+libwebrtc's `rtp_vp8_ref_finder` links frames by picture id and TL0PICIDX alone, and its `nack_requester`
+answers a jump of over 1,000 with one keyframe request, which the successor can ignore. Each browser
+went through 17 kills without decoding a keyframe. It was built for VP8 only: H.264 has no picture ids to continue.
+
+### A forced keyframe: the page is not throttled
+
+The 300 ms are in the code that reads RTCP (`encoder_rtcp_feedback`). Ten tries from the page, 120 ms apart, gave
+this many keyframes:
+
+| | `setParameters` with `keyFrame` | Layers off and on | `generateKeyFrame` in a transform | `replaceTrack`, or a new bitrate |
+| --- | --- | --- | --- | --- |
+| Chromium | 10, in 1 ms each | 10, in 17 ms each | 0 | 0 |
+| Firefox | 0 | 10, in 1 ms each | 11 | 0 |
+
+So the SDK forces one when its media first goes to the successor, by the first way where the browser reads that option
+and by the second otherwise. The successor's own request comes at the same moment and usually yields the same keyframe.
+The Go client calls `OnLive` again, and the simulator's publishers of both kinds now do what the real ones were seen to do.
+Backfill, the request repeated every 30 ms and the simulator's imitation of a forgetful history all went.
+
+### The comparison
+
+The video gap in real browsers, in ms: median and range of 12 to 17 kills, for a Chromium viewer and then a Firefox
+one, each watching the other. "Away" delays media and signalling toward the browsers by 80 ms.
+
+| | Backfill | No keyframe | Forced keyframe |
 | --- | --- | --- | --- |
-| With backfill | 179, 168, 176 | 292, 228, 268 | 317 |
-| Without | 201, 164, 176 | 369, 369, 369 | 401 |
+| Kill | 101 (67–135), 100 (66–134) | 101 (68–151), 83 (65–117) | 100 (78–167), 100 (83–146) |
+| Just after a keyframe | 151 (84–283), 200 (100–234) | 116 (82–134), 83 (65–101) | 102 (69–149), 101 (82–184) |
+| Away | 250 (197–302), 266 (197–301) | 216 (185–266), 231 (183–284) | 236 (201–317), 250 (214–301) |
+| Away, just after a keyframe | 250 (220–284), 267 (231–300) | 210 (198–268), 234 (197–248) | 249 (201–288), 267 (233–301) |
 
-Without it the p99 is the same in every run: 11 frames, which is the throttle plus a request and a frame.
+Go clients with `light` media, where one successor takes 3,100 people at a pause and 3,700 at a kill. It is one run
+of six faults of each kind, at commits 94cab20, a15a75a and 4b8efb3. Keyframes include those for layer switches.
 
-**Browsers defeat it.** With a kill 70 to 210 ms after a keyframe request, Chromium sent the keyframe again in
-one trial of ten and Firefox in none; video came back at the first request after the throttle, with
-gaps of 118 to 323 ms. With transport feedback switched off the packets did come, so libwebrtc seems to
-forget what feedback has acknowledged. The simulator's clients had been flattering us, and
-`client: browser` now forgets those packets too. Its kill p99 is 368 to 397 ms, against a target of 500;
-most of that is the wait of up to 265 ms before its first ICE check.
+| | Backfill | No keyframe | Forced keyframe |
+| --- | --- | --- | --- |
+| Pause, gap p50 / p99 | 414 / 509 | 437 / **582** | 406 / 466 |
+| Kill, gap p50 / p99 | 127 / 188 | 150 / **258** | 132 / 186 |
+| Kill, audio gap p99 | 136 | 198 | 150 |
+| Keyframes at the pauses, and at the kills | 8,203, 8,812 | 5,140, 5,753 | 8,314, 9,661 |
 
-Backfill stays, since it is a few lines and takes about 100 ms off the tail for native publishers. For
-browsers, a successor repeats its request every 30 ms in its first second, so as to catch the end of the throttle.
+Earlier runs on a busier machine also put no keyframe last for pauses: a p99 of 1,026 ms against 756 for the forced
+keyframe, and with `hd` 936 against 766. For kills they favoured it: 257 against 300, and with `hd` 288 against
+470, where backfill had 197. That 470 is a keyframe's worth of throttle, whose cause was not traced. It did not recur in ten `hd`
+kills on a later build, which had a p99 of 130.
 
-Recovery with no keyframe at all, where each viewer names its last frame and the successor fetches the
-rest, was not built. It needs the same history that browsers have just been shown not to keep.
+No keyframe wins by about a frame in a quiet room, as it waits for no capture and no encoder. It was dropped all the same:
+
+- **It loses under load, and most at a pause, which is the headline.** It spares the keyframes but sends every missed frame
+  to every viewer, a dozen after a pause, and has each client's report to handle, all in the successor's busiest moment.
+- **It cannot keep P5.** Old packets that arrive after the report carry the picture ids that the successor is about
+  to use, and an isolated owner goes on sending them. The audit's kills and pauses on loopback did not show this. But with media
+  80 ms slower than signalling, 17 of 34 browser gaps were 485 to 651 ms long, and every kill took a keyframe.
+- **It replaces nothing.** Any failure of it ends in a keyframe, later than if it had not been tried. And it costs 8 bytes
+  on every video packet.
+
+One thing was given up with backfill: if the very first packet that a successor should get of a keyframe is lost,
+nobody asks for it, and that picture waits out the throttle.
+
+## What real browsers showed
+
+- **A loss before a drain could freeze a tile for 3 s.** A frame takes its epoch from its first packet. If a later one is
+  lost and the new owner repairs it, the gate bars the frame, and the SDK asks for a keyframe. It asked once, and with that request
+  lost Firefox froze for 3,139 ms. It now asks every 200 ms, and the worst of 30 trials is 499. Letting the frame through
+  would save the keyframe, and would hand over an old epoch's media after a new one's.
+- **A viewer on a thin link lost its picture for 1.7 s at every crash.** In one run on a loaded worker, Firefox's gaps
+  at pauses went from about 450 ms to between 650 and 1,517 and stayed there, with one keyframe each and the sound on time. The run left no trace
+  of why, and two more did not repeat it. A downlink of 220 kbit/s gave the same signs at every pause, with gaps of 1,418 to 1,980 ms.
+  The successor priced the layer at its declared rate, paused the tile, and waited for a second's measurement. It now
+  halves that price until then, and the gaps are 249 to 604 ms. That the loaded run had the same cause is a guess.
+- **A test's delay must include signalling.** With only media delayed, news of a crash overtakes the dead worker's last packets.
+  That made no keyframe look broken, when it was only fragile.
+- **Chromium's first ICE check** came a median of 106 ms after the answer was set (11 to 233, in 20 restarts). With the SDK's uncheckable
+  candidate it is 41 (0 to 68). Gathering candidates in advance with `iceCandidatePoolSize` gave 33 (12 to 62), which is no clear gain. What is left
+  is a 48 ms timer that a page cannot shorten, and about 22 ms of offer and answer.
 
 ## What else repeated faults showed
 
