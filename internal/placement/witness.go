@@ -104,6 +104,10 @@ func (w *Witness) Heard(now time.Time, id uint64, heartbeat *clusterpb.Heartbeat
 	x.heard, x.Heartbeat = now, heartbeat
 }
 
+// Unread records that a worker's link is left unread. Its heartbeats then wait
+// behind its writes, through no fault of its own.
+func (w *Witness) Unread(now time.Time, id uint64) { w.watch(now, id).heard = now }
+
 // Closed records the end of a link that was opened.
 func (w *Witness) Closed(now time.Time, id uint64) {
 	x := w.watch(now, id)

@@ -153,7 +153,6 @@ func (l *links) keepAlive(conn *link.Conn, role credentials.Role, hello *cluster
 // read returns nil when the link ends, and an error if its peer oversteps.
 func (l *links) read(conn *link.Conn, role credentials.Role, hello *clusterpb.Hello, unanswered *atomic.Int32) error {
 	peer := &lead.Peer{Link: conn, Hello: hello}
-	var heartbeat *clusterpb.Heartbeat
 	var parser lead.AppendParser
 	for {
 		encoded, err := conn.ReceiveEncoded()
@@ -162,7 +161,7 @@ func (l *links) read(conn *link.Conn, role credentials.Role, hello *clusterpb.He
 		}
 		unanswered.Store(0)
 		if role == credentials.Worker && parser.Parse(encoded) != nil {
-			l.enqueue(&l.writes, request{from: peer, encoded: encoded}, heartbeat)
+			l.enqueue(&l.writes, request{from: peer, encoded: encoded})
 			continue
 		}
 		m := &clusterpb.ToStore{}
@@ -175,8 +174,7 @@ func (l *links) read(conn *link.Conn, role credentials.Role, hello *clusterpb.He
 			allowed = false
 		case *clusterpb.ToStore_Heartbeat:
 			if allowed = role == credentials.Worker; allowed {
-				heartbeat = kind.Heartbeat
-				l.witness.heard(hello.GetWorker().GetId(), heartbeat)
+				l.witness.heard(hello.GetWorker().GetId(), kind.Heartbeat)
 				continue
 			}
 		case *clusterpb.ToStore_Append, *clusterpb.ToStore_Snapshot, *clusterpb.ToStore_Release:
@@ -193,21 +191,20 @@ func (l *links) read(conn *link.Conn, role credentials.Role, hello *clusterpb.He
 		if !allowed {
 			return fmt.Errorf("it may not send this %T", m.GetKind())
 		}
-		l.enqueue(queue, request{from: peer, message: m}, heartbeat)
+		l.enqueue(queue, request{from: peer, message: m})
 	}
 }
 
 // enqueue leaves a link unread while the queue is full.
-func (l *links) enqueue(q *queue, r request, heartbeat *clusterpb.Heartbeat) {
+func (l *links) enqueue(q *queue, r request) {
 	taken := q.push(r)
 	if taken == nil {
 		return
 	}
 	pushBacks.Inc()
 	for {
-		// A worker's heartbeats wait behind its writes, through no fault of its own.
-		if heartbeat != nil {
-			l.witness.heard(r.from.Hello.GetWorker().GetId(), heartbeat)
+		if worker := r.from.Hello.GetWorker(); worker != nil {
+			l.witness.unread(worker.GetId())
 		}
 		select {
 		case <-taken:

@@ -49,6 +49,12 @@ func (w *witness) heard(id uint64, heartbeat *clusterpb.Heartbeat) {
 	w.w.Heard(time.Now(), id, heartbeat)
 }
 
+func (w *witness) unread(id uint64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.w.Unread(time.Now(), id)
+}
+
 func (w *witness) closed(id uint64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()

@@ -1,0 +1,40 @@
+package store
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/placement"
+	"github.com/lanternwork/lantern/internal/store/lead"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
+)
+
+// A worker repeats its whole backlog on a new link, maybe before any heartbeat.
+func TestWorkerLeftUnreadOnANewLinkIsNotLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, hello := newLinks(newWitness()), &clusterpb.Hello{Worker: &logpb.Worker{Id: 1}}
+		l.setLeading(true)
+		defer l.setLeading(false)
+		l.witness.opened(hello)
+		go func() {
+			for range queueLength {
+				l.enqueue(&l.writes, request{from: &lead.Peer{Hello: hello}})
+			}
+		}()
+		lostWithin := func(span time.Duration) (lost bool) {
+			for range span / placement.RestEvery {
+				time.Sleep(placement.RestEvery)
+				lost = lost || len(placement.Lost(l.witness.view())) > 0
+			}
+			return lost
+		}
+		if lostWithin(5 * time.Second) {
+			t.Error("it was lost while the queue was full")
+		}
+		if l.writes.take(); !lostWithin(time.Second) {
+			t.Error("its own silence did not count")
+		}
+	})
+}
