@@ -97,16 +97,70 @@ by the next, more real, test.
 - Chromium never got its layer back. Empty slots counted as refusals to pad, so a viewer of one tile got
   one or two padding packets a tick, and a 5 Mbit/s link measured 430 kbit/s. Every test had filled its slots.
 
+## Video that never came back
+
+In two runs of 120,000 people, about 30 viewers had no video for 48 and 71 s after a rush that lost packets. We guessed
+that the estimator had paused their tiles and not probed back, and searched for that: seeded storms of loss, thin links,
+delay, stalls and handoffs in virtual time, each followed by 10 s of a good link (`TestEveryTileComesBackAfterAStorm`).
+48 of 900 failed.
+
+| Cause | Cure |
+| --- | --- |
+| Three talkers take more than the least estimate. The pacer was then always in debt, a probe waited for calm, and video stayed paused **for good** | A backlog is waited for 2 s, and a probe runs on top of it |
+| A slow probe is a dozen packets. It fell short of its own rate between ticks, and failed on a clean link | It makes up for missed ticks, and passes if the link kept up |
+| With nobody talking, no later packet told that a probe was over, and the next came after 5 s | It ends with the report of its last packet |
+| A long queue seen before a silence halved the rate of the next probe | A probe ignores it |
+
+None of 6,000 fails now. Tiles are back after 0.3 s at the median, 6.5 s at the 99th percentile and 9.9 s at worst.
+Two more ways to lose video were found by reading: a talker's catch-up burst was kept as its rate for half a minute, and an
+idle loop sat out up to 80 s for each step that it had shed.
+
+**But the guess was probably wrong.** Those rooms had one talker, and none of the 48 had. Stopping a
+generator for 5 s, at 3% loss, gave the real symptom in three runs of four: all viewers of one track frozen to the end.
+A generator catches up by sending 150 frames at once. One is lost and repaired a moment later, the clients decode on and so ask for no
+keyframe, and the checker, which followed only 64 frames, has forgotten it. With only that window widened, no run in three
+froze, and with the real fix none in six. The large runs were not repeated.
+
+## The brake
+
+In the fall, browsers lost 1 or 2 audio packets and concealed 188 to 218 ms. The queue is full after 300 ms, which is as long as the
+detector needs for proof.
+
+| Option | Result |
+| --- | --- |
+| A quicker detector | Not built. Every keyframe would leave an estimate behind, and every false alarm would cost a layer. |
+| Deeper redundancy once loss starts | Not built. The losses are over by the time that the worker hears of them. |
+| A longer audio buffer in every browser | Not built. It would hide the step, and add some 100 ms to every conversation. |
+| **Hold video at the first sign, and change nothing else** | No packet lost, and about a third of the concealment: see [the figures](../docs/performance.md#lossy-and-narrow-links). |
+
+Holding costs nothing if the sign is true, since the video would have waited at the bottleneck. It also hides the evidence
+from the detector, so video then goes a little too fast on purpose, and a second surge is the proof. In 40 virtual falls with three
+tiles at 80 ms, audio packets dropped went from 56 to 13, and all overflow from 6,386 packets to 1,403. A 2 s queue used to reach
+770 to 1,160 ms, and now reaches 210 to 420.
+
+What went wrong:
+
+- We looked only at the last packet of each report. A frame's tail shows the surge and the audio packet behind it does not, which cost one or two reports.
+- A trial at a fixed rate could end without proof, and let its backlog go at once. Its rate now rises.
+- 30 ms of jitter passed for two surges. Overtaking gave it away in the model, but the simulator's jitter keeps order, as Wi-Fi
+  does: 56 brakes in 15 s among 40 viewers, and a freeze of 891 ms. Thresholds on the size of each step got that to 8 and then 24.
+  What worked is that a bottleneck never delivers two large packets at once: 1 brake, and a longest gap of 86 ms.
+- Probes at their true rate left a queue that video then kept standing. Their excess is now a debt until they pass.
+- Rates drift down as they forget the fall's keyframes, and in 3 of 120 falls a tile on the edge rose 9 to 11 s after it. Hence the 25% for a settled tile.
+- On a busy machine, browsers seemed to freeze long after the fall. A second viewer on a clean link showed freezes at the same moments, so
+  the measurement now has that witness.
+
 ## Audio loss
 
 At 2% loss on each leg, 96.5% of audio packets arrived, against a target of 99%.
 
 | Option | Result |
 | --- | --- |
-| Retransmission | Not built. Browsers have no RTX for audio, so it would send a packet index twice. |
-| Opus's own redundancy | Built, and weak: see below. It stays, as Firefox has nothing else. |
+| Retransmission | Not built. Browsers have no RTX for audio, so it would send a packet index twice. Firefox offers no NACK for it either. |
+| Opus's own redundancy | Built, and weak: see below. It stays, as a Firefox talker has nothing else. |
 | A publisher's redundant packets (RFC 2198), forwarded as they are | Not built. Every listener would pay twice the payload, a Firefox listener would need them unpacked anyway, and a Firefox talker would protect nobody. |
-| **Redundancy on each leg** | 99.84 to 99.86% of frames usable in `lossy`. Chromium concealed 24 ms in 10 s at 5% loss, against 588 ms. |
+| **Redundancy on each leg** | Over 99.8% of frames usable in `lossy`. Chromium concealed 24 ms in 10 s at 5% loss, against 588 ms. |
+| **For Firefox, each frame again as a packet of its own** | It concealed 54 to 108 ms, against 422. The copy has a fresh index and its old timestamp, and needs nothing negotiated. It doubles the packets of audio to such a listener. |
 
 The worker unpacks on arrival, so seats, lanes and gifts see plain Opus, and a recovered frame is just a
 packet. Each lane keeps one frame for each seated talker, to repeat. It is repeated only within a slot's

@@ -11,20 +11,33 @@ export interface Spell {
   width: number;
   switchedMs: number;
   settledMs: number;
-  /** The longest time between playing two audio packets, which is 20 ms at best. */
-  audioWaitMs: number;
+  /** Freezes that the witness had too, which are the publisher's and not the link's. */
+  sharedFreezes: number;
   audioLost: number;
   concealedMs: number;
 }
 
-export const widthOf = async (viewer: Participant) => (await viewer.inbound("video"))[0]?.frameWidth ?? 0;
+const widthOf = async (viewer: Participant) => (await viewer.inbound("video"))[0]?.frameWidth ?? 0;
 
 export async function reaches(viewer: Participant, width: number): Promise<void> {
   await expect.poll(() => widthOf(viewer), { message: "the picture's width", timeout: 60_000 }).toBe(width);
 }
 
-/** Changes a viewer's downlink, and watches its one tile and its sound for a time. */
-export async function spell(viewer: Participant, link: Link, bitrate: number, ms: number): Promise<Spell> {
+async function waits(viewer: Participant, since: number, overMs: number) {
+  const ended = Date.now();
+  const frames = Object.entries(await viewer.shown(since)).find(([name]) => name.endsWith("camera"))?.[1];
+  const times = [since, ...(frames ?? []).map(({ at }) => at), ended];
+  return times
+    .map((to, i) => ({ from: times[i - 1] ?? to, to }))
+    .filter(({ from, to }) => to - from > overMs);
+}
+
+/** Changes a viewer's downlink, and watches its one tile and its sound. The witness has a clean link. */
+export async function spell(
+  { viewer, witness, link }: { viewer: Participant; witness: Participant; link: Link },
+  bitrate: number,
+  ms: number,
+): Promise<Spell> {
   const before = await viewer.sound();
   let width = await widthOf(viewer);
   const began = Date.now();
@@ -36,19 +49,16 @@ export async function spell(viewer: Participant, link: Link, bitrate: number, ms
     width = await widthOf(viewer);
     if (width !== last) switched = Date.now();
   }
-  const now = await viewer.sound();
-  const [shown, ended] = [Object.entries(await viewer.shown(began)), Date.now()];
-  const waits = (stream: RegExp) => {
-    const times = shown.flatMap(([name, all]) => (stream.test(name) ? all.map(({ at }) => at) : []));
-    return [...times, ended].map((until, i) => ({ until, ms: until - (times[i - 1] ?? began) }));
-  };
-  const thaws = waits(/camera$/).filter(({ ms }) => ms > freezeMs);
+  const after = await viewer.sound();
+  // The two viewers' jitter buffers differ, so the same stall shows a little earlier or later, and shorter or longer.
+  const [freezes, stalls] = [await waits(viewer, began, freezeMs), await waits(witness, began, 150)];
+  const own = freezes.filter(({ from, to }) => !stalls.some((s) => s.from < to && from < s.to + freezeMs));
   return {
     width,
     switchedMs: switched - began,
-    settledMs: Math.max(switched, ...thaws.map(({ until }) => until)) - began,
-    audioWaitMs: Math.max(...waits(/^audio/).map(({ ms }) => ms)),
-    audioLost: now.lost - before.lost,
-    concealedMs: Math.round(now.concealedMs - before.concealedMs),
+    settledMs: Math.max(switched, ...own.map(({ to }) => to)) - began,
+    sharedFreezes: freezes.length - own.length,
+    audioLost: after.lost - before.lost,
+    concealedMs: Math.round(after.concealedMs - before.concealedMs),
   };
 }

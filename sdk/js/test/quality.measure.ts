@@ -42,11 +42,14 @@ test.each(engines.flatMap((engine) => [0, 80].map((delayMs) => [engine, delayMs]
   async (engine, delayMs) => {
     const link = Object.assign(new Link(), { delayMs, downlinkBitrate: 5e6 });
     onTestFinished(() => link.close());
-    const { bob } = await pair(`downlink ${engine} ${delayMs}`, "chromium", engine, link);
+    const room = `downlink ${engine} ${delayMs}`;
+    const { bob } = await pair(room, "chromium", engine, link);
+    const witness = await Participant.join(rig, "chromium", room, "cy", { playAudio: false });
+    onTestFinished(() => witness.leave());
     await reaches(bob, hd.width);
     await sleep(10_000);
-    const fall = await spell(bob, link, 1e6, 10_000 + 4000 * Math.random());
-    const rise = await spell(bob, link, 5e6, 12_000);
+    const fall = await spell({ viewer: bob, witness, link }, 1e6, 10_000 + 4000 * Math.random());
+    const rise = await spell({ viewer: bob, witness, link }, 5e6, 12_000);
     console.log(`${engine}, ${delayMs} ms: fall ${JSON.stringify(fall)}, rise ${JSON.stringify(rise)}`);
   },
 );
