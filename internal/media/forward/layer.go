@@ -14,6 +14,10 @@ const (
 	// A layer's cache doubles, between these sizes, until it holds the history.
 	minCache, maxCache = 16, 1024
 
+	// fullPayload holds any browser's packet. A large payload gets that much at
+	// once, as one that grew by steps would leave more in garbage than it saved.
+	fullPayload = 1280
+
 	// keyframeLife is how long a slot may start from a keyframe and what followed
 	// it. It outlasts the 300 ms in which a browser will not make another.
 	keyframeLife = 400 * time.Millisecond
@@ -102,6 +106,9 @@ func (l *layer) keep(p *Packet, now time.Duration) *Packet {
 		return nil
 	}
 	buffer := kept.Payload[:0]
+	if cap(buffer) < len(p.Payload) && len(p.Payload) > fullPayload/2 {
+		buffer = make([]byte, 0, fullPayload)
+	}
 	*kept = *p
 	buffer = append(buffer, p.Payload...)
 	kept.Payload, kept.info = buffer, codec.Inspect(l.track.info.Codec, buffer)
