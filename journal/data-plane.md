@@ -65,7 +65,7 @@ filled, and each room's last people went to the second. Meetings *lost* 4% by th
 people had all fitted on one loop by luck.
 
 **A limit on the hold, in place of a fixed interval: about 3%.** A packet waits for the next pass and
-then for that pass to end, so a loop rests for the limit less twice its last pass. An idle loop then
+then for that pass to end, so a loop rests for the limit less twice its last pass (since changed, see below). An idle loop then
 polls seldom, and one that is 60% busy every 2 ms, as before. 4 ms broke the 5 ms target and 3.5 came too close, so it is 3.25.
 
 **Placing by expected load.** With eight loops, a room of 1,500 used five of them and delivered 92.8%
@@ -86,6 +86,8 @@ and fewer split rooms (5afecd7 to 48e3c00) took `crash-storm` from 72,700, 74,00
 
 ## What was not
 
+These were switches in a throwaway build, and have no commit. The second round, below, came back to the last three.
+
 - **Skipping idle lanes and members.** Each pass visits every lane, and each tick every member. We
   expected 3 to 5% from lists of those with work, since the tick was 5% of the profile. It gave 0 to 2%:
   much of the tick's time was video that it happened to flush first.
@@ -96,18 +98,79 @@ and fewer split rooms (5afecd7 to 48e3c00) took `crash-storm` from 72,700, 74,00
 - **Fuller loops** gave 4 to 6%, as every wake-up starts with cold caches. But a takeover places people by
   count, before their load is known, and a room cannot leave its loop. 512 people with HD would swamp one.
 
+## The second round: waiting for memory
+
+We were then at 2.2, 2.7 and 3.8 times Galene, and believed that user space had little left to give.
+`perf` by *source line* said otherwise. With small packets, about a tenth of the worker's time was on ten
+lines that do next to nothing: the first read of a slot, its member, its stream, its cipher, its
+transport, its address. The hottest was AES-GCM checking the length of the nonce.
+
+A small C program showed why. Reading one line from each of 512 pages took 8 ns a read. After a sleep of
+3 ms it took 54 to 77 ns if each read depended on the last, and 9 ns if they were independent. A loop wakes to a
+cold cache, and then follows a chain of pointers for each viewer. The misses were cheap, if only they overlapped.
+
+| Small packets, thousands for each CPU-second | Three runs side by side |
+| --- | --- |
+| As it was | 80, 77, 79 |
+| Reading each viewer's chain ahead, and each publisher's | 81, 80, 81 |
+| Prefetching level by level, for sending | 84, 83, 84 |
+| The same for receiving | 84, 82, 82 |
+| **Both** (c5eeb13) | **89, 88, 90** |
+
+Reading ahead is what the first round had tried, and it gave the same 2 to 4% again. We had taken that for proof that
+the misses did not matter. But the profile showed them only moving into the loop that read ahead, which hardly
+overlapped them; we did not find out why. What works is to go through a whole batch once for each level of pointers,
+with an instruction that does not wait. That takes a few lines of assembly for each processor. The same
+levels with plain loads (2e40966) gave 115 where prefetching gave 123 and neither gave 107.
+
+A quarter-size `crash-storm` gained 8%. The gain depends on the machine. On another, which was short of CPU, all of this
+round gave 1 to 5% in meetings, 6 to 9% with small packets, 5% in the storm, and *lost* up to 3% in the webinar,
+with the early collection below still in. Runs that took turns, in place of running together, showed no steady
+gain at all: one unchanged build went from 146 to 174 in five minutes.
+
+| Seven variants at once, median of six (p99 in ms) | Meetings | Small packets | |
+| --- | --- | --- | --- |
+| With prefetching | 141 (4.5) | 98 (4.0) | |
+| Resting by the usual pass, not the last | 141 (4.1) | 98 (3.8) | Kept, e9f156a |
+| No IP identifiers | 143 (4.5) | 100 (4.0) | Kept, 351a2df |
+| The usual pass, and a hold of 3.75 ms | 142 (4.6) | 99 (4.2) | Lost, c302186 |
+| Loops of 512 people, 80% busy | 145 (5.2) | 102 (4.5) | Lost, 4212f3f |
+| Each loop pinned to a core | 142 (4.9) | 100 (4.1) | Lost, 5ebfa02 |
+| Sleeping on after Go's preemption signal | 140 (4.6) | 98 (4.0) | No effect, and no commit |
+
+- **IP identifiers** came back with `IP_PMTUDISC_DO`, which refuses a datagram that is too large for its route.
+  The socket then allows fragments for that one message, so a narrow tunnel loses nothing.
+- **Pinning** looked like 6% on a crowded machine, where a loop moved among six threads. On a quiet one it was
+  little, and a pinned loop cannot get away from a neighbour. Locking the thread without pinning it lost 2%.
+- **One compound report** (9ea74b3) replaced a datagram for each slot's sender report. By the count of trips we
+  expected 2%. With the two changes kept above it measured about 1% in all. It stays because it also removes every
+  slot's SRTCP block from the log. Chromium and Firefox both take each slot's report from it.
+- **`GOGC=50` in the worker** (b583b20) saved the webinar about 4 MiB, and cost it 3% and half a millisecond at p99.
+  It did not reach the memory target either, so it went. Verifying tokens on a goroutine of their own, to keep
+  readers' stacks small, saved the gateway about 1 MiB of stack, and has no commit.
+- **Cached packets' buffers** grew by steps as frames varied in size. Giving a large one 1,280 bytes at once
+  (b06cfc0) took the meetings' worker from 193 MiB to 175, of which 100 is the idle worker's.
+
 ## What is left
 
+| Percent of the worker, small packets | Before the second round | After |
+| --- | --- | --- |
+| `sendmmsg`, with loopback's delivery | 60 | 67 |
+| Building and encrypting, with prefetching | 14 | 8 |
+| Taking packets in | 15 | 11 |
+| Sleeping | 3 | 3 |
+| Outside the loops: heartbeats, Go's scheduler | 5 | 7 |
+
 In small rooms a viewer's packets are 8 ms apart and come from different senders, so nearly each is a
-trip of its own through the kernel. That alone is over half of the cost, and half of that half is
-loopback's delivery to the receiver. Longer trains need a longer hold than 5 ms allows.
-Beyond that lies a way round the kernel's stack, such as AF_XDP, which needs privileges and
-a real network card to judge. It was not tried.
+trip of its own through the kernel, and half of a trip is loopback's delivery to the receiver. Longer trains
+need a longer hold than 5 ms allows. A connected socket for each viewer would save the route lookup, which is 4%,
+but take a system call for each. Beyond that lies a way round the kernel's stack, such as AF_XDP, which needs
+privileges and a real network card to judge. Neither was tried.
 
-The gateway is 5 to 14% of these small scenarios, nearly all of it threads waking for each client's
-ping ([gateway.md](gateway.md)). Rarer pings would cut that, and leave a silent gateway unnoticed for longer.
+The gateway is 6 to 10% of these small scenarios, nearly all of it threads waking for pings and timers
+([gateway.md](gateway.md)). Half of that is there with two clients. Rarer pings would leave a silent gateway unnoticed for longer.
 
-In meetings, over half of a worker's live heap is the packets that it keeps for retransmission. They were left alone.
+In meetings, over half of a worker's live heap is the packets that it keeps for retransmission.
 
 ## Two good changes that made a bad one
 

@@ -72,7 +72,7 @@ Linux path earns its code through trains alone.
 `sendmmsg` stops at the first message that it cannot send, so a single unroutable client would take
 the rest of the batch with it. The loop steps over that message and counts it. The kernel also refuses
 a train whose route cannot segment or has a small MTU, where it would have fragmented single datagrams.
-Such a train is sent again singly. That is decided for each train and never remembered, since it is
+Such a train is sent again singly, with fragments allowed. That is decided for each train and never remembered, since it is
 a fact about one route.
 
 A raw system call cannot be preempted, and so delays the garbage collector. Each covers about 64 datagrams.
