@@ -105,13 +105,16 @@ func TestAClientIsToldWhileATileIsPaused(t *testing.T) {
 	p := c.pair(func(cfg *client.Config, _ *token.Claims) {
 		cfg.OnPaused = func(tracks []uint32) { paused.Store(tracks) }
 	})
-	second := c.join("cy").camera() // the least estimate has room for one of these
-	p.bob.watch(1, second, 0)
+	cameras := []*source{p.camera} // The least estimate has room for one of these.
+	for slot := 1; slot < 4; slot++ {
+		cameras = append(cameras, c.join(fmt.Sprint("guest", slot)).camera())
+		p.bob.watch(slot, cameras[slot], 0)
+	}
 	isTold := func(some bool) {
 		t.Helper()
 		c.await(func() error {
 			got, _ := paused.Load().([]uint32)
-			if either := slices.Contains(got, p.camera.ID()) || slices.Contains(got, second.ID()); either != some {
+			if slices.ContainsFunc(cameras, func(s *source) bool { return slices.Contains(got, s.ID()) }) != some {
 				return fmt.Errorf("tracks %v are paused", got)
 			}
 			return nil
@@ -125,6 +128,7 @@ func TestAClientIsToldWhileATileIsPaused(t *testing.T) {
 
 	p.bob.wire.filter(nil, nil)
 	isTold(false)
-	p.flows()
-	p.bob.plays(second, 0)
+	for _, camera := range cameras {
+		p.bob.plays(camera, 0)
+	}
 }

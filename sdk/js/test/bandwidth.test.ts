@@ -25,17 +25,20 @@ test("a tile with no room is paused and announced, sound goes on, and the tile c
   const link = new Link();
   const ada = await Participant.join(rig, "chromium", "thin", "ada");
   const bob = await Participant.join(rig, "chromium", "thin", "bob", { link });
+  const cy = await Participant.join(rig, "chromium", "thin", "cy");
   onTestFinished(async () => {
-    await Promise.all([ada.leave(), bob.leave()]);
+    await Promise.all([ada.leave(), bob.leave(), cy.leave()]);
     link.close();
   });
   const paused = async () => (await bob.events(/^paused/)).at(-1);
   await ada.publish({ width: 320, fps: 30, busy: true });
-  await bob.sees("ada camera");
+  await cy.page.evaluate(() => probe.speak());
+  await Promise.all([bob.sees("ada camera"), bob.hears(2)]);
 
-  link.downlinkBitrate = 110_000;
+  // Two voices leave no room for video, however few frames a slow machine makes.
+  link.downlinkBitrate = 170_000;
   await expect.poll(paused).toBe("paused 1");
-  await bob.hears(1);
+  await bob.hears(2);
 
   link.downlinkBitrate = 5e6;
   await expect.poll(paused).toBe("paused 0");
