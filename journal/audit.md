@@ -34,8 +34,10 @@ All on a shared 32-core virtual machine, with 120 people. A run has about 3 mill
 | A slot that showed nothing through five or more takeovers came back with its picture id 17,000 to 20,000 further on, which in 15 bits is a step back | Each successor skips as many ids as could have been used, and skips that no packet shows add up | The log notes which slots have no subscription, and those skip nothing. `TestAnIdleSlotsPictureIDStandsStillThroughCrashes` |
 | The documents said that an app's key is the first line of `token.keys`, and that a drain call returns one worker | The first line is a comment, and the answer is a list | The documents |
 
-One is open, and [promises.md](../docs/promises.md) states it as a limit. The audit still fails a run that shows it.
+Two are open, and [promises.md](../docs/promises.md) states them as limits. The audit still fails a run that shows either.
 
+- Audio timestamps stepped back by 210 ms, once (seed 4126231026). A microphone started just as its worker was paused for 300 ms.
+  The worker woke, began the stream with a burst of 15 frames, and was replaced 10 ms later, before it could log that lead.
 - With a zombie and its successor both sending, two sender reports were under 1 ms out of order. Each
   owner sets the room's clock by when its assignment arrived. Seen once, in a build with the guard broken on purpose.
 
@@ -48,7 +50,7 @@ After drains gained previews, and gateways a way back to the old owner, the prom
 - **No drain was heavy or slow enough to be struck in the middle.** The new plays swell the media and
   wait for the claim in the store's log. Those drains took 15 to 27 ms from the claim, so a blow within 6 ms lands inside.
 - **Picture ids still added up on a slot that was subscribed to a silent track.** That had been left as a limit, and
-  the longer runs met it twice in their first two runs with `HOSTS=1` (seeds 3404706116 and 2346658940). A publisher vanished
+  the longer runs met it in both of their first two full runs with `HOSTS=1` (seeds 3404706116 and 2346658940). A publisher vanished
   and stayed in the roster for 87 and 150 s, since each new owner counts an absence afresh. Five crashes
   moved its viewer's id on by 18,342 and 19,447. Logging silent slots more often would only put that off. Instead the log
   keeps the sum of the skips that no packet has shown, and the slot rolls before it reaches half of 15 bits.
