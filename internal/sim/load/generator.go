@@ -30,6 +30,8 @@ const (
 	gcPercent = 250
 	// warmUpGap spaces the joins of those who are there from the start.
 	warmUpGap = 2500 * time.Microsecond
+	// Several generators together make one join in coreGap for each of their host's cores.
+	coreGap = 30 * time.Millisecond
 )
 
 // Serve is a generator process. It obeys its pool over in and out, its standard
@@ -111,11 +113,15 @@ func (g *generator) Start(job Job, _ *struct{}) error {
 	cores := runtime.GOMAXPROCS(0)
 	runtime.GOMAXPROCS(min(max(len(g.loops)+1, 2*cores/job.Generators), cores))
 	var wait time.Duration
+	gap := warmUpGap
+	if job.Generators > 1 {
+		gap = max(gap, coreGap*time.Duration(job.Generators)/time.Duration(runtime.NumCPU()))
+	}
 	for seat := range largest {
 		initial = slices.DeleteFunc(initial, func(r *room) bool { return seat >= r.plan.Size })
 		for _, r := range initial {
 			r.after(wait, func() { r.arrive(seat, 0) })
-			wait += warmUpGap
+			wait += gap
 		}
 	}
 	return nil

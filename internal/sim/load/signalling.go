@@ -10,8 +10,15 @@ import (
 	"github.com/lanternwork/lantern/client"
 )
 
-// direct ignores any proxy that the environment names.
-var direct = &http.Client{Transport: &http.Transport{}}
+// direct ignores any proxy that the environment names, and gives up connecting
+// when ctx ends. net/http would go on for minutes, and hold a file for each attempt.
+func direct(ctx context.Context) *http.Client {
+	return &http.Client{Transport: &http.Transport{
+		DialContext: func(_ context.Context, network, address string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, network, address)
+		},
+	}}
+}
 
 // dial is the client's Dial.
 func (p *person) dial(ctx context.Context, address string) (client.Conn, error) {
@@ -22,7 +29,9 @@ func (p *person) dial(ctx context.Context, address string) (client.Conn, error) 
 	}
 	delay := p.room.group.Network.Delay
 	time.Sleep(4 * delay) // A round trip for TCP, and one for the upgrade.
-	conn, err := client.DialWebSocket(ctx, address, direct)
+	dialer := direct(ctx)
+	defer dialer.CloseIdleConnections()
+	conn, err := client.DialWebSocket(ctx, address, dialer)
 	if err != nil || delay == 0 {
 		return conn, err
 	}
