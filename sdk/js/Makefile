@@ -19,7 +19,7 @@ test: node_modules
 test-browser: node_modules browsers
 	npx vitest run --reporter=verbose test/
 
-# Prints the figures of docs/browsers.md, in about twelve minutes. ONLY picks measurements by name.
+# Prints the figures of docs/browsers.md, in about twenty minutes. ONLY picks measurements by name.
 measure: node_modules browsers
 	npx vitest run --config test/measure.config.js --exclude test/loaded.measure.ts --testNamePattern "$(ONLY)"
 
