@@ -132,9 +132,40 @@ Old against new, one run each, in turn on that machine:
 That still misses 50 ms. The bad window is about where compaction begins, but the two after it compact too and are within
 the target, and the host was taking CPU time throughout. We have not found its cause.
 
+## Six cores to two
+
+A profile of the leader put 40% in Go's scheduler and 22% in system calls. Its disk was not the cause of the tail: in a run with a wait of 606 ms, no sync had
+taken over 64 ms by about then. Rounds that were behind ran at hardly more than the offered rate, so any stall lasted. All runs shared the machine with
+other work, so trust the cores more than the tails. One run each:
+
+| Build | Length | Ack p50 / p99, ms | Leader's cores |
+| --- | --- | --- | --- |
+| As above | 79 s | 11 / 263 | 6.1 |
+| The same with `GOMAXPROCS=8`, in the generator too | 25 s | 11 / 66 | 3.9 |
+| Six threads, Appends and Acks coded by hand, and up to 10 ms between commits | 32 s | 14 / 47 | 3.0 |
+| Also queues that reuse their space, workers' links that write every 5 ms at most, and 1,000 Raft entries kept | 30 s, twice | 16 / 52 and 16 / 49 | 2.4, 2.3 |
+| Also a thread that touches heap pages ahead of need, in turn with the row above | 30 s, twice | 15 / 26 and 16 / 27 | 2.3, 2.3 |
+
+- **Idle threads cost more than the work.** With 32, nearly every message woke one.
+- **Cost follows links times commits,** not changes. Spacing commits by the number of writers adds a few milliseconds to the median in a large fleet, and nothing in a small one.
+- **The tail was page faults after all.** A log of each round's phases showed the slow ones just before each collection, in every phase. Huge pages make the faults
+  fewer, and each longer. We had again suspected compaction, whose pauses were all under 16 ms.
+- From the third row on, the generator's collector runs a tenth as often, since real workers do not share one. That may be part of that row's gain.
+- The generator batches for 5 ms and the link then paces it again, so the median is a little worse than a real worker's.
+
+**Lost: fetching rooms into the cache ahead of their writes** (`aacdebb`). Finding a room is several dependent cache misses, so a side table let those of 64 changes
+overlap. `BenchmarkChange` went from 1,088 and 1,141 ns to 898 and 943. In a real leader, checking a round went from 1,689 to 1,604 µs and applying it from 1,383 to 1,466. It was taken out.
+
+**Two shards** on the one machine gave, in order: p99 156 and 322 ms, 113 and 96, a failure at a load average of up to 248, and 27 and 27. In the second we sampled the
+machine each second, and most of the slow seconds were those with the fewest idle cores.
+
+**The half hour** is in [scale.md](../docs/scale.md#the-store-at-the-full-rate). In the starved run the leader alone found five healthy workers silent. A link that the leader leaves
+unread was excused only once it had carried a heartbeat, and a worker may repeat its whole backlog on a new link first. That is fixed
+(`TestWorkerLeftUnreadOnANewLinkIsNotLost`). It fits the logs, but we did not repeat the run to show that it was the cause.
+
 ## What would come next
 
-Applying is still in turn with the rest, at about 1 µs a change, mostly in cache misses. Most of the leader's six
-cores go on system calls and wake-ups for 300 links, and workers could cut those by sending every 10 ms.
+On separate machines the network was the limit: a commit took 22 ms with syncs of 2, at 125 bytes a change to each follower. Compressing batches might help.
+The benchmark's payloads are zeros and spaces, so it cannot say by how much, and we did not try. A longer pace on the workers' links would cut packets.
 
-Not measured: a real network, separate disks, half an hour at the peak, and how long a node takes to reload there.
+A leader elected while it lags the log needs longer than the watchdog's 400 ms to catch up, so in the starved run the lead went round for a few seconds at a time.
