@@ -34,12 +34,14 @@ All on a shared 32-core virtual machine, with 120 people. A run has about 3 mill
 | A slot that showed nothing through five or more takeovers came back with its picture id 17,000 to 20,000 further on, which in 15 bits is a step back | Each successor skips as many ids as could have been used, and skips that no packet shows add up | The log notes which slots have no subscription, and those skip nothing. `TestAnIdleSlotsPictureIDStandsStillThroughCrashes` |
 | The documents said that an app's key is the first line of `token.keys`, and that a drain call returns one worker | The first line is a comment, and the answer is a list | The documents |
 
-Two are open, and [promises.md](../docs/promises.md) states them as limits. The audit still fails a run that shows either.
+Two more were first left as limits.
 
 - Audio timestamps stepped back by 210 ms, once (seed 4126231026). A microphone started just as its worker was paused for 300 ms.
   The worker woke, began the stream with a burst of 15 frames, and was replaced 10 ms later, before it could log that lead.
+  A slot now never runs further ahead than the log's *committed* lead allows: video is squeezed, and audio drops the excess.
+  A fixed limit with no lead in the log would be less code, but a talker whose clock runs 100 ppm fast would lose a frame every 200 s.
 - With a zombie and its successor both sending, two sender reports were under 1 ms out of order. Each
-  owner sets the room's clock by when its assignment arrived. Seen once, in a build with the guard broken on purpose.
+  owner follows the store's clock from messages that come a little late. Seen once, in a build with the guard broken on purpose. It is still a limit.
 
 ## The second reading
 

@@ -43,7 +43,8 @@ claims, 4,648 drains, 2,314 outages of 1 to 21 s, 12,985 rolls, 1.5 million ackn
 | A worker that woke from a stall took queued relay input for fresh word from its clients, or missed the stall because its loop had been idle | 5 of the first 400 | A stall makes the relays stale, and a loop has work from when a lane is posted |
 | A new leader counted the workers that had died in the last 10 s as a mass failure, and left rooms on one that could not commit | 1 of 600 | Those that went before the term and have no rooms do not count |
 | An idle client that was away for 3 s at each of three snapshots was told to join again | Reading; then a directed schedule | A resume's backlog ends at the committed position |
-| Audio timestamps went back 128 ms: an owner began a stream with a burst after a 290 ms pause, and was replaced before the log heard of the lead | 1 of 5,000 | None. It is a stated limit, and the checker allows a step back only across epochs, after a packet that ran over 25 ms ahead |
+| Audio timestamps went back 128 ms: an owner began a stream with a burst after a 290 ms pause, and was replaced before the log heard of the lead | 1 of 5,000 | At first none, until the [audit](audit.md) met it too. A slot now keeps within its committed lead, and the checker allows no step back |
+| Audio timestamps went back 65 ms: an Assign waited out a 226 ms pause, so the successor set the room's clock late, while the old owner still sent | 1 of 1,500 | Workers follow the clock in the store's pulses, by the least late one |
 
 Wrong guesses:
 

@@ -43,8 +43,6 @@ type simPacket struct {
 	rtp.Header
 	index   uint64
 	payload []byte
-	// lead is how far the timestamp ran ahead of the clock when it was sent.
-	lead time.Duration
 }
 
 func newAudit(keys *index.Keys) audit {
@@ -81,8 +79,6 @@ func (t *simTransport) auditRTP(from *simWorker, datagram []byte) *simPacket {
 	w.require(!s.used[p.index], "P4", "index %d of SSRC %d to %s is used twice", p.index, p.SSRC, name)
 	s.used[p.index], s.last = true, p.index
 	w.seen["packets"]++
-
-	p.lead = p.span(uint32((simOrigin+w.now).Milliseconds()*p.rate()), p.Timestamp)
 
 	epoch := p.CSRC[0]
 	w.require(t.c.room.mayCarry(from, epoch), "P3", "%s sends %s a packet labelled with epoch %d", from.name, name, epoch)
@@ -135,11 +131,8 @@ func (t *simTransport) play(p *simPacket) {
 	if p.PayloadType == rtxType {
 		w.seen["retransmissions"]++
 	} else if newest {
-		if last := s.played; last != nil && int32(p.Timestamp-last.Timestamp) < 0 {
-			// A stated limit: a successor cannot allow for a lead that the log never heard of.
-			w.seen["timestamps that went back"]++
-			back := p.span(p.Timestamp, last.Timestamp)
-			w.require(last.CSRC[0] != p.CSRC[0] && last.lead > 25*ms && back <= last.lead, "P5", "the timestamps of SSRC %d to %s go back by %d", p.SSRC, c.name, last.Timestamp-p.Timestamp)
+		if last := s.played; last != nil {
+			w.require(int32(p.Timestamp-last.Timestamp) >= 0, "P5", "the timestamps of SSRC %d to %s go back by %d", p.SSRC, c.name, last.Timestamp-p.Timestamp)
 		}
 		s.played = p
 	}
@@ -151,16 +144,6 @@ func (t *simTransport) play(p *simPacket) {
 }
 
 // rate is in ticks a millisecond.
-func (p *simPacket) rate() int64 {
-	if p.PayloadType == opusType {
-		return 48
-	}
-	return 90
-}
-
-func (p *simPacket) span(from, to uint32) time.Duration {
-	return time.Duration(int64(int32(to-from))/p.rate()) * ms
-}
 
 // mark returns the track and the frame that the payload ends in.
 func (p *simPacket) mark() []uint32 {

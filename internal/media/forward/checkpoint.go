@@ -52,6 +52,7 @@ func (m *Member) progress(now time.Duration) *logpb.Progress {
 func (s *slot) propose(now time.Duration) *logpb.Slot {
 	news := s.indexes.Propose()
 	s.loggedLead = max(s.skew, 0)
+	s.safeLead = min(s.safeLead, s.loggedLead)
 	news.Lead = s.rate.ticks(s.loggedLead)
 	news.Picture, news.PictureIndex, news.TimeUs = uint32(s.picture), s.indexes.Media().Next(), now.Microseconds()
 	news.Unshown, s.loggedUnshown = uint32(s.unshown), s.unshown > 0
@@ -68,6 +69,7 @@ func (m *Member) Commit(progress *logpb.Progress) {
 	for _, news := range progress.Slots {
 		s := &m.slots[news.Number]
 		s.indexes.Commit(news)
+		s.safeLead = min(s.rate.between(0, news.Lead), s.loggedLead)
 		if s.track != nil {
 			s.track.touch()
 		}

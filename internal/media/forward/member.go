@@ -96,7 +96,8 @@ func (r *Room) Add(logged *logpb.Member, keys *index.Keys, path Path, now time.D
 		if i >= index.FirstVideo {
 			m.slots[i].rate = videoRate
 		}
-		m.slots[i].loggedLead = m.slots[i].rate.between(0, progress.Slots[i].Lead)
+		lead := m.slots[i].rate.between(0, progress.Slots[i].Lead)
+		m.slots[i].loggedLead, m.slots[i].safeLead = lead, lead
 	}
 	for _, in := range progress.Inbound {
 		m.inbound = append(m.inbound, resumeInbound(in, now))

@@ -56,7 +56,8 @@ type slot struct {
 	unshown       uint16
 
 	packets, octets uint32
-	loggedLead      time.Duration
+	// loggedLead is the last lead proposed, and safeLead the least that a successor could read.
+	loggedLead, safeLead time.Duration
 	// subscribed says that a video slot has had a track since the log was told that it is idle.
 	subscribed bool
 
@@ -270,13 +271,9 @@ func (s *slot) advance(p *Packet, now time.Duration) {
 		s.seen++
 		return
 	}
-	if len(p.Payload) > 0 {
-		captured := s.rate.ticks(p.Captured)
-		if s.skew = s.rate.between(captured, p.Timestamp+g.offset); s.skew.Abs() > maxSkew && g.stamp(p.Timestamp) != s.timestamp {
-			g = s.split()
-			s.retime(g, p, now)
-			s.skew = s.rate.between(captured, p.Timestamp+g.offset)
-		}
+	if len(p.Payload) > 0 && !s.keepTime(g, p, now) {
+		s.stop()
+		return
 	}
 	g = s.cover(p.Index + 1)
 	if !s.send(g, p, now) {
@@ -290,6 +287,22 @@ func (s *slot) advance(p *Packet, now time.Duration) {
 		s.picture, s.base = (g.pictureOf(p)+1)&codec.PictureMask, p.info.Base+g.base+1
 		s.unshown = 0
 	}
+}
+
+// keepTime holds the slot's timestamps to the room's clock, and reports whether p can
+// be sent. A stream that begins with a burst of delayed packets would run ahead of
+// where a successor starts. Video is then squeezed; audio cannot be, and drops the excess.
+func (s *slot) keepTime(g *segment, p *Packet, now time.Duration) bool {
+	captured, limit := s.rate.ticks(p.Captured), s.rate.ticks(now+s.safeLead+leadStep)
+	s.skew = s.rate.between(captured, p.Timestamp+g.offset)
+	early := s.rate == videoRate && s.rate.between(limit, p.Timestamp+g.offset) > 0
+	if (early || s.skew.Abs() > maxSkew) && g.stamp(p.Timestamp) != s.timestamp {
+		g = s.split()
+		s.retime(g, p, now)
+		s.skew = s.rate.between(captured, p.Timestamp+g.offset)
+	}
+	// A successor's first audio frame follows one that it takes to have been sent.
+	return s.rate == videoRate || s.rate.between(limit, g.stamp(p.Timestamp)) <= clockMargin+audioFrame
 }
 
 // temporalFor returns the highest temporal layer to send from p on. A layer
