@@ -44,13 +44,11 @@ their MIDs as the SDK expects through 36 screen shares, refused publishes and a 
 For the first we also weighed having the old owner send its log to the successor. That would be a second
 source of assignments beside the store, and the old owner may not have heard of the claim either.
 
-## Caveats that stay
+## The caveat that stays
 
-| Caveat | What would remove it | Why not |
-| --- | --- | --- |
-| A replay can pass before a publisher's first live packet after a crash | The client's word on its next sequence number | A page cannot learn that number. Holding each first packet until a second one vouches for it would lengthen every gap, against an attacker who can already delay packets |
-| Timestamps can step back by a lead that the log never heard of | A jump of a second at every crash, or dropping the audio of a burst | One seed in 5,000 showed it, and either cure costs every crash or loses speech |
-| A silent track's picture ids add up across crashes | Rolling the slot | libwebrtc's frame buffer restarts at a keyframe with an earlier id and a later timestamp, and so does the Go client |
+A replay can pass before a publisher's first live packet after a crash. The client's word on its next sequence
+number would end that, but a page cannot learn that number. Holding each first packet until a second one vouches
+for it would lengthen every gap, against an attacker who can already delay packets.
 
 ## Wrong guesses
 
@@ -58,4 +56,7 @@ source of assignments beside the store, and the old owner may not have heard of 
   a call that is under way when a connection closes never settles, and it held up the next connection's sender.
 - **Ranking the SSRCs seemed to be enough.** A successor added those that a track declares before it had matched
   the logged ones to tracks, and so still forgot the paused one.
+- **Two more caveats seemed too rare to be worth their cures:** timestamps that step back by an unlogged lead
+  (one seed in 5,000), and a silent track's picture ids, from which libwebrtc recovers at a keyframe. The
+  [audit](audit.md) then met both. A slot now keeps within its logged lead, and rolls before its ids add up too far.
 - **Reading would find the browsers' faults.** The first two rows were found only by playing odd sequences in them.
