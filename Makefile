@@ -13,7 +13,7 @@ JOBS ?= $(shell echo $$(( ($$(nproc 2>/dev/null || sysctl -n hw.ncpu) + 7) / 8 )
 # The packages whose tests start clusters of real processes.
 CLUSTER_TESTS = $(shell go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | awk '/ .*clustertest/ {print $$1}')
 
-.PHONY: audit build test test-libsrtp test-seeds test-mutants fuzz lint lint-sdk check-generated cross compile-tests test-unit test-portable test-cluster test-faults test-sdk test-browser bench bench-recovery bench-browsers bench-cost bench-features generate release clean
+.PHONY: audit build test test-libsrtp test-seeds test-mutants fuzz lint lint-sdk check-generated cross compile-tests test-unit test-portable test-cluster test-faults test-sdk test-browser bench bench-recovery bench-soak bench-browsers bench-cost bench-features generate release clean
 
 build:
 	CGO_ENABLED=0 go build -trimpath -buildvcs=auto -o bin/lantern ./cmd/lantern
@@ -95,9 +95,13 @@ play = mkdir -p dist/bench; status=0; for scenario in $(1); do \
 
 bench: bench-recovery bench-cost bench-features
 
-# About 20 minutes.
+# About 26 minutes.
 bench-recovery: build
 	@$(call play,scenarios/bench/recovery-*.yaml)
+
+# Half an hour without a fault, and so without a verdict.
+bench-soak: build
+	@$(call play,scenarios/bench/soak.yaml)
 
 # Real browsers among 2,000 simulated people. About 8 minutes.
 bench-browsers:
