@@ -133,7 +133,7 @@ func TestFaultsOnSeveralHosts(t *testing.T) {
 	}
 	for key := range strings.FieldsSeq(`ok participants rooms violations stale_epoch_dropped faults do target hit at_ms
 		affected bystander_moves gap_ms audio_gap_ms video_gap_ms frozen_ms bystander_gap_ms bystander_ack_ms
-		bystander_join_ms slots_rolled join_ms change_ack_ms forward_ms changes_per_s changes_offered_per_s
+		bystander_join_ms slots_rolled join_ms change_ack_ms calm_ack_ms forward_ms changes_per_s changes_offered_per_s
 		changes_refused joins_refused packets_per_s delivery_ratio keyframes_per_s cpu_s peak_rss_mb groups
 		count p50 p99 p999 max worker gateway store clients`) {
 		if !strings.Contains(string(encoded), `"`+key+`":`) {

@@ -104,6 +104,9 @@ func (r *Report) writeFigures(w io.Writer) {
 	say(w, "\nIn milliseconds\tcount\tp50\tp99\tp99.9\tmax\t")
 	writeDistribution(w, "join", r.Join)
 	writeDistribution(w, "change acknowledged", r.ChangeAck)
+	if len(r.Faults) > 0 {
+		writeDistribution(w, "the same, outside faults", r.CalmAck)
+	}
 	writeDistribution(w, "forwarding", r.Forward)
 	writeDistribution(w, "longest gap", r.Gap)
 	writeDistribution(w, "generator's lag", r.GeneratorLag)

@@ -56,6 +56,33 @@ func TestCrashFigures(t *testing.T) {
 	}
 }
 
+func TestCalmAcksLeaveOutFaults(t *testing.T) {
+	s := newStage(t)
+	change := func(takes time.Duration, meanwhile func()) {
+		e := &signalpb.Event{}
+		request := s.request(bob, e)
+		meanwhile()
+		s.play(takes)
+		s.tell(s.commit(e))
+		request.Decided(e.GetCounter(), nil, s.now)
+	}
+	s.play(time.Second)
+	change(100*ms, func() {})
+	change(time.Second, func() {
+		s.play(100 * ms)
+		s.fault(scenario.Kill, scenario.Worker, "w9", time.Second)
+	})
+	change(500*ms, func() {})
+	s.play(5 * time.Second)
+	change(200*ms, func() {})
+	s.play(20 * time.Second)
+	r := s.report()
+	if r.CalmAck.Count != r.ChangeAck.Count-2 {
+		t.Errorf("outside the fault: %+v, of %+v", r.CalmAck, r.ChangeAck)
+	}
+	about(t, "the longest outside the fault", r.CalmAck.Max, 200)
+}
+
 func TestFaultsOfAKindArePooled(t *testing.T) {
 	s := newStage(t)
 	for i, after := range []time.Duration{100 * ms, 900 * ms, 200 * ms} {

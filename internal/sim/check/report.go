@@ -33,7 +33,9 @@ type Figures struct {
 
 	Join      Distribution `json:"join_ms"`
 	ChangeAck Distribution `json:"change_ack_ms"`
-	Forward   Distribution `json:"forward_ms"`
+	// CalmAck is ChangeAck less the changes that waited while a fault was watched.
+	CalmAck Distribution `json:"calm_ack_ms"`
+	Forward Distribution `json:"forward_ms"`
 	// Gap is each participant's longest in the whole run, near a fault or not.
 	Gap Distribution `json:"gap_ms"`
 
@@ -185,6 +187,7 @@ func (g *GroupSummary) figures(duration time.Duration, timeline Timeline) Figure
 		SlotsRolled:        n[slotsRolled],
 		Join:               g.Join.Distribution(),
 		ChangeAck:          g.ChangeAck.Distribution(),
+		CalmAck:            g.CalmAck.Distribution(),
 		Forward:            g.Forward.Distribution(),
 		Gap:                g.Gap.Distribution(),
 		LogsAudited:        n[logsAudited],

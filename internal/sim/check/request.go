@@ -167,6 +167,9 @@ func (t *trial) countRequest(r *Request) {
 	}
 	if r.outcome == acknowledged {
 		t.group.ChangeAck.Add(r.decided - r.due)
+		if !slices.ContainsFunc(t.timeline.Faults, func(f Fault) bool { return f.window().touches(Span{r.due, r.decided}) }) {
+			t.group.CalmAck.Add(r.decided - r.due)
+		}
 		if t.measured.Contains(r.decided) {
 			n[changesAcked]++
 		}

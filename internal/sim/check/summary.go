@@ -26,8 +26,8 @@ type Presence struct {
 
 // GroupSummary is a group's part of a Summary.
 type GroupSummary struct {
-	Join, ChangeAck, Forward, Gap Histogram
-	Counts                        [counters]uint64
+	Join, ChangeAck, CalmAck, Forward, Gap Histogram
+	Counts                                 [counters]uint64
 	// Faults are by their index in the scenario.
 	Faults map[int]*FaultSummary
 }
@@ -120,6 +120,7 @@ func (s *Summary) present(second int, p Presence) {
 func (g *GroupSummary) merge(other *GroupSummary) {
 	g.Join.Merge(other.Join)
 	g.ChangeAck.Merge(other.ChangeAck)
+	g.CalmAck.Merge(other.CalmAck)
 	g.Forward.Merge(other.Forward)
 	g.Gap.Merge(other.Gap)
 	for i, n := range other.Counts {
