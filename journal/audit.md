@@ -60,6 +60,10 @@ After drains gained previews, and gateways a way back to the old owner, the prom
   from committing keys first; that wait now counts from the store's return. And a change was written to a gateway in the 6 ms after it was
   killed, in an outage, and was never refused. Its retry must stay pending, since nobody knows whether it was passed on.
   The judge now excuses just that: the first copy's connection ended, within a second of a blow to a gateway.
+- **So was a third** (seed 3935448043, `HOSTS=1`): 1.1 s without video in an outage. A viewer's switch to another camera committed
+  just before a drain's claim, and the gateways left for a successor that had not heard of it. The new camera showed after 34 ms,
+  but the acknowledgement came a second later, and until then the judge expected the old one. A switch now counts from
+  its first frame if that is earlier, and the new track is held to the limits from there.
 
 ## Wrong guesses
 

@@ -74,6 +74,8 @@ func (r *receiver) pending(from source, at moment) bool {
 // subscriptions works out from the log when each slot was pointed at each track. Layers play no part.
 func (r *receiver) subscriptions() map[source][]span {
 	room, watched, slots := r.s.room, map[source][]span{}, map[uint32]source{}
+	// pointed is when each slot was last given a track.
+	pointed := map[uint32]moment{}
 	end := func(at moment, ends func(source) bool) {
 		maps.DeleteFunc(slots, func(_ uint32, from source) bool {
 			if ends(from) {
@@ -91,13 +93,30 @@ func (r *receiver) subscriptions() map[source][]span {
 		if asked == nil || e.Actor != r.s.id || slots[asked.Slot].track == asked.Track {
 			continue
 		}
-		end(at, func(from source) bool { return from.slot == asked.Slot })
-		if sender := room.byID[room.tracks[asked.Track].GetParticipant()]; sender != nil {
-			from := source{sender.Number, true, asked.Slot, asked.Track}
-			slots[asked.Slot], watched[from] = from, append(watched[from], span{From: at, To: never})
+		sender := room.byID[room.tracks[asked.Track].GetParticipant()]
+		if sender == nil {
+			end(at, func(from source) bool { return from.slot == asked.Slot })
+			continue
 		}
+		// Media and news take different ways, so the new track may show before anybody hears of the change.
+		next := source{sender.Number, true, asked.Slot, asked.Track}
+		if request := r.s.requests[e.Counter]; request != nil {
+			at = min(at, r.firstFrame(next, max(request.sent(), pointed[asked.Slot])))
+		}
+		end(at, func(from source) bool { return from.slot == asked.Slot })
+		slots[asked.Slot], pointed[asked.Slot] = next, at
+		watched[next] = append(watched[next], span{From: at, To: never})
 	}
 	return watched
+}
+
+// firstFrame returns when a source's first usable frame since some moment came.
+func (r *receiver) firstFrame(from source, since moment) moment {
+	arrivals := r.usable[from]
+	if i, _ := slices.BinarySearch(arrivals, since); i < len(arrivals) {
+		return arrivals[i]
+	}
+	return never
 }
 
 // walk judges each wait for a frame while a source was both wanted and captured.
