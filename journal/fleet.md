@@ -92,3 +92,21 @@ for nothing. One loop was ramped with light media:
 
 The share is close to linear, and reaches 1 just before the loop falls behind. New rooms stop at 0.85, about 80,000, which leaves the
 30% that takeovers need. Nothing was changed.
+
+## The store's half hour
+
+The first two tries, at 200,000 changes a second, were both flat while they kept up:
+
+| | Three machines of 8 cores, and one for all workers, at an MTU of 1,500 | One busy machine, at low priority |
+| --- | --- | --- |
+| Acks | The median window had a p50 of 37 ms and a p99 of 91. 20 of 174 had a p99 over 1 s, and up to 28 s | Not quoted: it was starved of CPU |
+| Database | 2.0 GB at 2 minutes, and a step up with each long stall. 3.6 GB, unchanged, for the last 18 minutes | 2.6 GB, unchanged, for 19 minutes. 3.5 GB after a stall of two minutes |
+| Memory, with the mapped database | 5.9 to 6.8 GB in those 18 minutes | About 5 GB, and up to 7.3 in the stall |
+| What failed | The machines' software tunnels carry about 135,000 packets a second, which this load needs. The long stalls came with some 2.5 million packets dropped at the workers' machine, and workers lost their rooms | Leaders changed, and five healthy workers lost their rooms |
+
+We guessed that an MTU of 60,000 would cure the first. It did not, because the packets are small ones: 300 links that each write every 5 ms
+make 83,000 a second out of the workers' machine and 67,000 in, whatever the MTU. Its tunnel dropped packets at 16 and 18 minutes, and those are
+three of the four windows over 200 ms until then. From 27 minutes it dropped some 10,000 a second, for 150 s. Links that time out are dialled again and repeat their backlog,
+which probably kept it full. The mistake is to put 300 workers behind one tunnel, and the benchmark cannot yet spread them over machines.
+
+The database file crept from 1.80 to 2.02 GB in the first 14 minutes, which looked like a leak. It then stopped, and the part in use stayed between 1.51 and 1.59 GB.
