@@ -100,8 +100,21 @@ No keyframe wins by about a frame in a quiet room, as it waits for no capture an
 - **It replaces nothing.** Any failure of it ends in a keyframe, later than if it had not been tried. And it costs 8 bytes
   on every video packet.
 
-One thing was given up with backfill: if the very first packet that a successor should get of a keyframe is lost,
-nobody asks for it, and that picture waits out the throttle.
+### The forced keyframe can be lost
+
+Without backfill, nobody asked for the first packets that a successor should get, as no earlier one shows the hole. We left
+that as a matter for lossy links. But with `hd`, three kills in ten had a room or two at 401 to 466 ms, and the rest about 140.
+Those kills came with drops at the worker's sockets: 46 cameras on a loop make some 3,000 packets of keyframes at once, and the buffer holds about 3,600 of any kind.
+
+| Option | |
+| --- | --- |
+| A larger buffer | Not built. Linux caps it, and it does nothing for a lossy link |
+| Spread a takeover over all loops | Not built. Every loop would then poll for good, and it too leaves the lossy link |
+| Have the client force another keyframe | Not built. It needs a new message, and adds a keyframe on every layer to the storm |
+| **Ask for the packets before the first, once, when frames flow and a request has gone unanswered** | Chosen |
+
+It is backfill again, a third of the size and for another purpose: these packets were never acknowledged, so by the finding
+above a browser should still have them. That was not tried in one. In 15 `hd` kills with 6,500 drops, the longest gap was 214 ms.
 
 ## What real browsers showed
 

@@ -22,3 +22,24 @@ func TestACrashDoesNotPauseATileThatOnlyJustFits(t *testing.T) {
 		}
 	}
 }
+
+// The worker has no earlier packet to see the hole by, and the publisher ignores requests for 300 ms.
+func TestTheFirstKeyframeAfterACrashIsLost(t *testing.T) {
+	for layer := range uint32(len(hd)) {
+		c := newCall(1)
+		v, publisher := c.join(0), c.join(0).publish(false, false)
+		v.watch(0, publisher, layer)
+		c.run(2 * time.Second)
+		publisher.up.Loss = 1
+		c.run(100 * ms)
+		c.handOff(false)
+		for publisher.asked = true; publisher.asked; {
+			c.run(ms)
+		}
+		publisher.up.Loss = 0
+		c.run(290 * ms)
+		if tile := v.tiles()[0]; tile.usable == 0 || publisher.keyframes > 0 {
+			t.Errorf("layer %d: %+v, and %d more keyframes", layer, tile, publisher.keyframes)
+		}
+	}
+}

@@ -17,6 +17,11 @@ const (
 	answerTime = 45 * time.Millisecond
 	// After unanswered requests for this long, the rest come at calmSpacing.
 	eagerSpan = time.Second
+
+	// A lost keyframe is looked for in the packets that the layer's bitrate fills in
+	// reachSpan, and a few more for frames too small to fill any.
+	reachSpan          = 400 * time.Millisecond
+	minReach, maxReach = 6, 128
 )
 
 // wantKeyframe is called again and again for as long as any slot needs one.
@@ -41,6 +46,9 @@ func (l *layer) requestKeyframe(urgent bool, now time.Duration) {
 	if urgent {
 		spacing = urgentSpacing
 	}
+	if l.asks > 0 && now-l.askedSince >= retry {
+		l.reachBack(now)
+	}
 	if l.asks > 0 && now-l.askedSince > eagerSpan {
 		retry = calmSpacing
 	}
@@ -54,4 +62,18 @@ func (l *layer) requestKeyframe(urgent bool, now time.Duration) {
 	l.asked = now
 	l.track.room.counts.KeyframeRequests++
 	m.sendControl(feedback.AppendPLI(m.path.Buffer(), 0, l.in.ssrc))
+}
+
+// reachBack asks for what came before a successor's first packet, when frames flow
+// but a request for a keyframe does not bring one. The keyframe was then lost where
+// no hole shows it, and the publisher will not make another for 300 ms.
+func (l *layer) reachBack(now time.Duration) {
+	if l.reachDue == 0 || now < l.reachDue || l.key != 0 {
+		return
+	}
+	bytes := float64(l.track.info.Layers[l.number].Bitrate) / 8 * reachSpan.Seconds()
+	from := l.first - min(minReach+uint64(bytes/fullPayload), maxReach)
+	l.losses.Expect(from, l.first, now)
+	l.first, l.reachDue = from, 0
+	l.track.publisher.repair(now)
 }

@@ -67,13 +67,15 @@ type upstream struct {
 	// asks counts keyframe requests since the last keyframe, from askedSince.
 	asks       int
 	askedSince time.Duration
+	// reachDue is when the packets before the run's first may be asked for, or 0 for never.
+	reachDue time.Duration
 }
 
 // restart begins a run that does not follow on from the last. Slots notice,
 // and wait for a keyframe.
 func (l *layer) restart(run uint64) {
 	l.run, l.next, l.key, l.spokenIndex, l.hole = run, 0, 0, 0, 0
-	l.clock, l.losses = clock{}, feedback.Losses{}
+	l.clock, l.losses, l.reachDue = clock{}, feedback.Losses{}, 0
 	for i := range l.cache {
 		l.cache[i].Index = 0
 	}

@@ -78,6 +78,8 @@ func (m *Member) receiveRTP(datagram []byte, now time.Duration) bool {
 		in = &inbound{ssrc: ssrc}
 		m.remember(in)
 	}
+	// Only a stream's first packet, just after a takeover. Any other start may follow a mute.
+	resumed := !in.indexes.Locked() && now-m.room.started < eagerSpan
 	in.indexes.Accept(at)
 	if at >= in.newest.index {
 		in.newest = sighting{at, header.Timestamp, now}
@@ -117,6 +119,9 @@ func (m *Member) receiveRTP(datagram []byte, now time.Duration) bool {
 		l.unwrap(in, p, uint8(t.OpusPayloadType), now)
 	} else {
 		l.arrived(in, p, now)
+	}
+	if resumed {
+		l.reachDue = now + answerTime
 	}
 	return true
 }
