@@ -32,11 +32,29 @@ Two smaller things were in the same profile:
   position. The replay now notes who may see each record, and encodes only those that are sent.
 - Adding a member looked through all of the room's tracks. That is quadratic in a large room where everybody has a microphone.
 
+## A room of 1,500
+
+Its takeovers grew slower through a run, from 31 ms between claim and notice to over 110. The parts, timed at each of 15 faults:
+
+| | Least | Most | Grows with |
+| --- | --- | --- | --- |
+| The log arrives and is parsed | 5 ms | 62 ms | The history: 50,000 records after 90 s |
+| Replay | 11 | 68 | The tail. Each takeover logs 375 KB of new blocks |
+| Building the lanes | 5 | 36 | Nothing |
+
+We guessed that the replay was decoding, and decoded side by side. That part fell to between 2 and 13 ms, and the whole
+did not move: 13 to 75. The rest was a deep copy of every slot in every checkpoint, made so that the owner's entry stays as it was.
+A replay's entries are its own, so it now keeps them, and takes 10 to 27 ms.
+
+The history is left as it is. An owner trims only what it has itself held for 50 s with a quorum, since nothing tells it how much of
+the time before was an outage. So a room that moves every 6 s, as in the benchmarks, is never trimmed short of the store's limit,
+and after 80 s they overstate this cost.
+
 ## Tried on paper, and left
 
 - **Delaying the probes** that a successor sends on silent streams would save a ninth of the loops' time in the first
   130 ms. But they are what shuts a zombie out of a receiver's replay window.
-- **Snapshots by the length of the tail** would shorten the replay of a room of 1,500, which takes 10 to 15 ms. It would
+- **Snapshots by the length of the tail** would shorten the replay of a room of 1,500. It would
   cost the store several times the bytes.
 - **A standby that follows each log** would double the workers' memory, to save some 10 ms.
 

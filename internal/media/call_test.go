@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/pion/srtp/v3"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/media/forward"
 	"github.com/lanternwork/lantern/internal/media/index"
@@ -192,7 +193,7 @@ func (c *call) work() {
 func (c *call) checkpoint() {
 	for _, news := range c.room.Checkpoint(c.now).GetProgress() {
 		p := c.peers[news.Participant-1]
-		index.Raise(p.logged.Progress, news.Slots)
+		index.Raise(p.logged.Progress, proto.CloneOf(news).Slots)
 		p.logged.Progress.TransportSequence, p.logged.Progress.Downlink = news.TransportSequence, news.Downlink
 		p.member.Commit(news)
 	}

@@ -2,7 +2,6 @@ package room
 
 import (
 	"cmp"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -20,21 +19,8 @@ const rememberedCommands = 256
 // rememberedDepartures is how many spent secrets a late join is recognised among.
 const rememberedDepartures = 1024
 
-// Apply adds the log's next record, and returns its event if it has one.
-func (s *State) Apply(record *logpb.Record) (*signalpb.Event, error) {
-	if claim := record.GetClaim(); claim != nil {
-		s.claim(claim)
-		return EventOf(s.position, record)
-	}
-	entry := &logpb.Entry{}
-	if err := proto.Unmarshal(record.GetEntry(), entry); err != nil {
-		return nil, fmt.Errorf("position %d: %w", s.position+1, err)
-	}
-	s.Add(entry)
-	return entry.Event, nil
-}
-
-func (s *State) claim(claim *logpb.Claim) {
+// Claim applies the log's next record, which is a claim.
+func (s *State) Claim(claim *logpb.Claim) {
 	s.position++
 	s.epoch = claim.Epoch
 	for _, m := range s.members {
@@ -50,6 +36,14 @@ func (s *State) claim(claim *logpb.Claim) {
 
 // Add applies the log's next entry, and never changes it.
 func (s *State) Add(entry *logpb.Entry) {
+	if entry.GetCheckpoint() != nil {
+		entry = proto.CloneOf(entry)
+	}
+	s.absorb(entry)
+}
+
+// absorb keeps a checkpoint's slots, and goes on to change them. Copying them would be most of a replay.
+func (s *State) absorb(entry *logpb.Entry) {
 	s.position++
 	if event := entry.Event; event != nil {
 		if actor := s.members[event.Actor]; actor != nil {

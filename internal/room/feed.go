@@ -12,8 +12,7 @@ import (
 // EventOf returns what feeds show of a record, or nil for bookkeeping.
 func EventOf(position uint64, record *logpb.Record) (*signalpb.Event, error) {
 	if claim := record.GetClaim(); claim != nil {
-		moved := &signalpb.Moved{Epoch: claim.Epoch, Worker: claim.GetOwner().GetName()}
-		return &signalpb.Event{Position: position, Kind: &signalpb.Event_Moved{Moved: moved}}, nil
+		return moved(position, claim), nil
 	}
 	var entry logpb.Entry
 	if err := proto.Unmarshal(record.GetEntry(), &entry); err != nil {
@@ -23,6 +22,11 @@ func EventOf(position uint64, record *logpb.Record) (*signalpb.Event, error) {
 		entry.Event.Position = position
 	}
 	return entry.Event, nil
+}
+
+func moved(position uint64, claim *logpb.Claim) *signalpb.Event {
+	to := &signalpb.Moved{Epoch: claim.Epoch, Worker: claim.GetOwner().GetName()}
+	return &signalpb.Event{Position: position, Kind: &signalpb.Event_Moved{Moved: to}}
 }
 
 // Audience is whom an event is for: everybody, or else its actor and at most one

@@ -4,11 +4,8 @@ package room
 
 import (
 	"cmp"
-	"fmt"
 	"maps"
 	"slices"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -38,16 +35,8 @@ type State struct {
 	bySecret   map[string]uint32
 }
 
-// Load returns the state at the end of a log.
-func Load(log *logpb.Log) (*State, error) { return Replay(log, func(uint64, *signalpb.Event) {}) }
-
-// Replay is Load, which also shows each event after the snapshot as it goes, or
-// nil for a position that has none.
-func Replay(log *logpb.Log, show func(position uint64, event *signalpb.Event)) (*State, error) {
-	var from logpb.State
-	if err := proto.Unmarshal(log.GetSnapshot(), &from); err != nil {
-		return nil, fmt.Errorf("snapshot: %w", err)
-	}
+// restore is the inverse of Snapshot.
+func restore(from *logpb.State) *State {
 	s := &State{
 		position: from.Position, epoch: from.Epoch, settings: from.Settings, lastID: from.LastId,
 		metadata: from.Metadata, ended: from.Ended, notified: from.Notified, commands: from.Commands, departed: from.Departed,
@@ -60,24 +49,11 @@ func Replay(log *logpb.Log, show func(position uint64, event *signalpb.Event)) (
 	for _, t := range from.Tracks {
 		s.tracks[t.Id] = t
 	}
-	if len(log.GetRecords()) > 0 && log.First > s.position+1 {
-		return nil, fmt.Errorf("the log has a hole between positions %d and %d", s.position, log.First)
-	}
-	for i, record := range log.GetRecords() {
-		if log.First+uint64(i) <= s.position {
-			continue
-		}
-		event, err := s.Apply(record)
-		if err != nil {
-			return nil, err
-		}
-		show(s.position, event)
-	}
-	return s, nil
+	return s
 }
 
 // Snapshot returns the whole state. It shares memory with s, so encode or
-// clone it before the next Apply.
+// clone it before the state next changes.
 func (s *State) Snapshot() *logpb.State {
 	return &logpb.State{
 		Position: s.position, Epoch: s.epoch, Settings: s.settings, LastId: s.lastID,

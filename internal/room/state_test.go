@@ -130,11 +130,9 @@ func (l *life) claim(t *rapid.T) {
 	cause := rapid.SampledFrom([]logpb.Claim_Cause{logpb.Claim_CAUSE_FAILED, logpb.Claim_CAUSE_DRAINED}).Draw(t, "cause")
 	record := &logpb.Record{Claim: &logpb.Claim{Epoch: l.epoch + 1, Cause: cause}}
 	l.log, l.entries = append(l.log, record), append(l.entries, nil)
-	if _, err := l.Apply(record); err != nil {
-		t.Fatal(err)
-	}
+	l.Claim(record.Claim)
 	if rapid.Bool().Draw(t, "from a snapshot") {
-		l.State = must(Load(&logpb.Log{Snapshot: must(proto.Marshal(l.Snapshot()))}))
+		l.State = must(Load(&logpb.Log{Snapshot: must(proto.Marshal(l.Snapshot())), SnapshotPosition: l.Position()}))
 	}
 }
 
@@ -162,9 +160,11 @@ func TestAnySnapshotAndItsTailEqualAReplay(t *testing.T) {
 			t.Fatalf("the owner has %v, and a replay %v", l.Snapshot(), replay.Snapshot())
 		}
 		snapshot := rapid.SampledFrom(l.snapshots).Draw(t, "snapshot")
-		position := must(Load(&logpb.Log{Snapshot: snapshot})).Position()
+		var saved logpb.State
+		_ = proto.Unmarshal(snapshot, &saved)
+		position := saved.Position
 		first := rapid.Uint64Range(1, uint64(len(l.log))).Draw(t, "first")
-		loaded, err := Load(&logpb.Log{Snapshot: snapshot, First: first, Records: l.log[first-1:]})
+		loaded, err := Load(&logpb.Log{Snapshot: snapshot, SnapshotPosition: position, First: first, Records: l.log[first-1:]})
 		if hole := first > position+1; hole != (err != nil) || !hole && !proto.Equal(loaded.Snapshot(), l.Snapshot()) {
 			t.Fatalf("a snapshot at %d and the records from %d give another state: %v", position, first, err)
 		}

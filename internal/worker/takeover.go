@@ -28,7 +28,8 @@ func (o *owner) load(log *logpb.Log) error {
 	}
 	var err error
 	o.journal = newJournal(log)
-	if o.state, err = room.Replay(log, o.journal.note); err != nil {
+	sideBySide := func(tasks []func()) { together(tasks, func(_ int, task func()) { task() }) }
+	if o.state, err = room.Replay(log, sideBySide, o.journal.note); err != nil {
 		return err
 	}
 	if version := o.state.Settings().GetVersion(); version > room.Version {

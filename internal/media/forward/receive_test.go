@@ -82,9 +82,7 @@ func newBench(t testing.TB) *bench {
 }
 
 func (b *bench) handOff(cause logpb.Claim_Cause) {
-	if _, err := b.state.Apply(&logpb.Record{Claim: &logpb.Claim{Cause: cause}}); err != nil {
-		b.Fatal(err)
-	}
+	b.state.Claim(&logpb.Claim{Cause: cause})
 	old := b.room
 	b.room, b.members = NewRoom(b, b.state.Settings(), b.state.Position(), b.now), nil
 	for _, t := range b.state.Tracks() {

@@ -7,8 +7,6 @@
 package index
 
 import (
-	"google.golang.org/protobuf/proto"
-
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
@@ -116,8 +114,8 @@ func Advance(settings *logpb.Settings, progress *logpb.Progress) {
 	progress.TransportSequence += TransportJump
 }
 
-// Raise records an owner's news of some slots. A slot never goes back to an
-// earlier SSRC, and a ceiling never falls.
+// Raise records an owner's news of some slots, which become part of progress.
+// A slot never goes back to an earlier SSRC, and a ceiling never falls.
 func Raise(progress *logpb.Progress, news []*logpb.Slot) {
 	for _, slot := range news {
 		if int(slot.Number) >= len(progress.Slots) {
@@ -127,7 +125,6 @@ func Raise(progress *logpb.Progress, news []*logpb.Slot) {
 		if slot.Ssrc < old.Ssrc {
 			continue
 		}
-		slot = proto.CloneOf(slot)
 		if slot.Ssrc == old.Ssrc {
 			for k, block := range blocksOf(slot) {
 				if b, was := *block, *blocksOf(old)[k]; b != nil {

@@ -203,7 +203,7 @@ func (h *history) commit(t *rapid.T) {
 	if len(e.proposed) == 0 {
 		t.Skip("nothing is proposed")
 	}
-	Raise(h.log, e.proposed[:1])
+	Raise(h.log, []*logpb.Slot{proto.CloneOf(e.proposed[0])})
 	e.unheard, e.proposed = append(e.unheard, e.proposed[0]), e.proposed[1:]
 }
 

@@ -8,6 +8,7 @@ import (
 	"encoding/hex"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
 	"pgregory.net/rapid"
 
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -77,7 +78,7 @@ func TestEveryIndexOfABlockCanBeUsedAndNoOther(t *testing.T) {
 		if slot.Media().Seal(block.Ceiling, emptyRTP()) != nil || !slot.Media().Spent() || !slot.Low() {
 			t.Fatalf("owner %d goes on past %v before its raise commits", claims, block)
 		}
-		Raise(log, []*logpb.Slot{news})
+		Raise(log, []*logpb.Slot{proto.CloneOf(news)})
 		Advance(settings, log)
 		sender = NewSender(keys, settings, log.Slots, claims)
 		sender.Begin(log.Slots)
