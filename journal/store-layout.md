@@ -159,7 +159,7 @@ overlap. `BenchmarkChange` went from 1,088 and 1,141 ns to 898 and 943. In a rea
 **Two shards** on the one machine gave, in order: p99 156 and 322 ms, 113 and 96, a failure at a load average of up to 248, and 27 and 27. In the second we sampled the
 machine each second, and most of the slow seconds were those with the fewest idle cores.
 
-**The half hour** is in [scale.md](../docs/scale.md#the-store-at-the-full-rate). In the starved run the leader alone found five healthy workers silent. A link that the leader leaves
+**The half hour** is in [fleet.md](fleet.md#the-stores-half-hour). In the starved run the leader alone found five healthy workers silent. A link that the leader leaves
 unread was excused only once it had carried a heartbeat, and a worker may repeat its whole backlog on a new link first. That is fixed
 (`TestWorkerLeftUnreadOnANewLinkIsNotLost`). It fits the logs, but we did not repeat the run to show that it was the cause.
 
