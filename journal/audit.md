@@ -65,6 +65,21 @@ After drains gained previews, and gateways a way back to the old owner, the prom
   but the acknowledgement came a second later, and until then the judge expected the old one. A switch now counts from
   its first frame if that is earlier, and the new track is held to the limits from there.
 
+## The last check
+
+| Run | Commit | Seed | Verdict |
+| --- | --- | --- | --- |
+| Loopback | 6d5aa61 | 749013600 | Passed |
+| `HOSTS=1` | eee17b7 | 1824716663 | **Broken**: `P6 drain`, 19 findings |
+
+- **A drain silenced one talker for 300 ms** (seed 1824716663), as an outage ended. Its listeners' slot ran about 300 ms ahead of the
+  room's clock, as the log allowed. A successor starts with a `skew` of 0, so a checkpoint before the slot's first packet
+  logs no lead, and audio is then dropped until the clock has caught up. In virtual time that gave a gap of 257 ms,
+  and 24 ms once `Room.Add` started `skew` from the logged lead.
+- **Fetching what came before a takeover's first packet can reach too far.** The audit does not see this; a test in virtual time did.
+  With a crash just after an unmute, a viewer got 3 frames that the publisher had sent while muted. With a camera far below its
+  declared bitrate that ignored requests for a keyframe, a picture went back by 1.6 s. Dropping fetched packets older than the takeover ended both.
+
 ## Wrong guesses
 
 - **The first fix for the restarted worker switched the guard off.** A silent worker matched its own
