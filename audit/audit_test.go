@@ -82,6 +82,7 @@ var doctorings = []struct {
 	{"a crash takes over 2 s", judge.Recovery, func(d doctor) { d.silence(d.fault(record.Worker, record.Kill).From, 2100*ms) }},
 	{"a drain takes 250 ms", judge.Drain, func(d doctor) { d.silence(d.fault(record.Worker, record.Drain).From, 250*ms) }},
 	{"a healthy room stops for 250 ms", judge.Bystander, func(d doctor) { d.silence(d.calm(), 250*ms) }},
+	{"a tile freezes for 250 ms after its first frame", judge.Bystander, func(d doctor) { d.freezeNewTiles(250 * ms) }},
 	{"a healthy worker loses its rooms", judge.Bystander, func(d doctor) { d.forget(record.Worker) }},
 	{"a change commits with no quorum", judge.Outage, func(d doctor) {
 		for i := range d.Faults {
@@ -103,6 +104,7 @@ var doctorings = []struct {
 			}
 		})
 	}},
+	{"a client has to make a new handshake", judge.CallKept, func(d doctor) { d.repeatFirst(record.Keys) }},
 	{"changes are refused with the store well", judge.Available, func(d doctor) { d.forget(record.Store) }},
 	{"a fenced owner commits", judge.Epochs, func(d doctor) {
 		d.lastLogs(func(l *adminpb.Log) { l.Entries[len(l.Entries)-1].Epoch-- })

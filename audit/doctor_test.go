@@ -66,6 +66,25 @@ func (d doctor) silence(from, length record.Time) {
 	})
 }
 
+// freezeNewTiles holds up what follows the first frame of each track on a video slot.
+func (d doctor) freezeNewTiles(length record.Time) {
+	var tracks [256]uint32
+	var thaws [256]record.Time
+	d.tapes(func(e record.Entry) []record.Entry {
+		switch {
+		case e.Kind == record.Keys: // The next person's tape has begun.
+			clear(tracks[:])
+		case e.Kind == record.GotFrame && record.ParseStamp(e.Data[record.DeliverySize:]).Video:
+			if said := record.ParseDelivery(e.Data); said.Track != tracks[said.Slot] {
+				tracks[said.Slot], thaws[said.Slot] = said.Track, e.At+length
+			} else {
+				e.At = max(e.At, thaws[said.Slot])
+			}
+		}
+		return []record.Entry{e}
+	})
+}
+
 // repeatFirst has each client's first entry of a kind happen again at the end.
 func (d doctor) repeatFirst(kind record.Kind) {
 	for _, p := range d.People {

@@ -79,6 +79,9 @@ After drains gained previews, and gateways a way back to the old owner, the prom
 - **Fetching what came before a takeover's first packet can reach too far.** The audit does not see this; a test in virtual time did.
   With a crash just after an unmute, a viewer got 3 frames that the publisher had sent while muted. With a camera far below its
   declared bitrate that ignored requests for a keyframe, a picture went back by 1.6 s. Dropping fetched packets older than the takeover ended both.
+- **The rule for a tile's switch hides no gap.** The record of seed 3935448043 passes under it. Freezes of about 250 ms put into that
+  record were all caught: before the request, between the two tracks, after the first frame, and before and across the acknowledgement.
+- **Nothing checked that a handoff needs no new handshake.** `call kept` now does. No doctored record had touched video, and now one does.
 
 ## Wrong guesses
 

@@ -65,6 +65,8 @@ func (t *trial) readSession(p *record.Person) *session {
 		Person: p, joinedAt: never, keyedAt: never, until: t.End,
 		hangups: map[uint32]moment{}, requests: map[uint64]*request{}, captures: map[signalpb.Source][]span{},
 	}
+	// A packet shows that the keys have committed, and so that every later owner has them.
+	served := false
 	for e := range p.Tape.All() {
 		source := signalpb.Source(e.Channel)
 		switch e.Kind {
@@ -72,7 +74,12 @@ func (t *trial) readSession(p *record.Person) *session {
 			t.readMessage(s, e)
 		case record.Hangup:
 			s.hangups[e.Channel] = e.At
+		case record.GotPacket:
+			served = true
 		case record.Keys:
+			if served {
+				t.fail(CallKept, e.At, "%v had to make a new handshake", s)
+			}
 			s.keys, s.keyedAt = append(s.keys, e.Data), min(s.keyedAt, e.At)
 		case record.GotEvent:
 			event := new(signalpb.Event)
