@@ -39,6 +39,8 @@ type call struct {
 	// stall is a span in which the worker stands still, and ran is when it last did not.
 	stall [2]time.Duration
 	ran   time.Duration
+	// storeDown holds checkpoints back.
+	storeDown bool
 }
 
 // peer is a client and its path to the worker.
@@ -185,7 +187,7 @@ func (c *call) work() {
 	if c.now%forward.TickInterval == 0 {
 		c.room.Tick(c.now)
 	}
-	if c.now%time.Second == 0 {
+	if c.now%time.Second == 0 && !c.storeDown {
 		c.checkpoint()
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/internal/media/index"
 )
 
 func TestAGiftHoldsOnlyWhatNoPreviewHad(t *testing.T) {
@@ -48,5 +50,24 @@ func TestALayerSwitchInABacklogSkipsNoFrame(t *testing.T) {
 	c.run(3 * time.Second)
 	if layers, usable, _ := v.summary(); layers[0] != 0 || usable < want {
 		t.Errorf("layers %v and %d usable frames, want layer 0 first and %d", layers, usable, want)
+	}
+}
+
+// The successor's first checkpoint is due at once, before it has sent anything to tell it the slot's lead.
+func TestADrainAfterAnOutageKeepsASlotsLead(t *testing.T) {
+	c := newCall(1)
+	v := c.join(0)
+	c.join(0).publish(true, false)
+	c.run(2 * time.Second)
+	v.logged.Progress.Slots[index.FirstAudio].Lead = 250 * 48
+	c.handOff(false)
+	c.run(2 * time.Second)
+	c.storeDown = true
+	c.run(25 * time.Second)
+	c.storeDown = false
+	c.handOff(true)
+	c.checkpoint()
+	if c.run(time.Second); v.audioGap > 60*ms {
+		t.Errorf("audio stopped for %v", v.audioGap)
 	}
 }

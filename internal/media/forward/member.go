@@ -97,7 +97,7 @@ func (r *Room) Add(logged *logpb.Member, keys *index.Keys, path Path, now time.D
 			m.slots[i].rate = videoRate
 		}
 		lead := m.slots[i].rate.between(0, progress.Slots[i].Lead)
-		m.slots[i].loggedLead, m.slots[i].safeLead = lead, lead
+		m.slots[i].skew, m.slots[i].loggedLead, m.slots[i].safeLead = lead, lead, lead
 	}
 	for _, in := range progress.Inbound {
 		m.inbound = append(m.inbound, resumeInbound(in, now))
