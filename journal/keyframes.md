@@ -115,6 +115,7 @@ Those kills came with drops at the worker's sockets: 46 cameras on a loop make s
 
 It is backfill again, a third of the size and for another purpose: these packets were never acknowledged, so by the finding
 above a browser should still have them. That was not tried in one. In 15 `hd` kills with 6,500 drops, the longest gap was 214 ms.
+As first written it also took packets from before the crash, which the [audit's](audit.md#the-last-check) reading showed to be wrong. Those are now dropped.
 
 ## What real browsers showed
 

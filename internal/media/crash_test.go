@@ -43,3 +43,26 @@ func TestTheFirstKeyframeAfterACrashIsLost(t *testing.T) {
 		}
 	}
 }
+
+// What went to the old owner may have been muted there, or shown long ago.
+func TestAKeyframeFromBeforeACrashIsNotFetched(t *testing.T) {
+	c := newCall(1)
+	v, publisher := c.join(0), c.join(0).publish(false, false)
+	v.watch(0, publisher, 0)
+	c.run(2 * time.Second)
+	publisher.up.Loss = 1
+	for publisher.asked = true; publisher.asked; {
+		c.run(ms)
+	}
+	c.run(60 * ms)
+	publisher.up.Loss = 0
+	c.handOff(false)
+	c.run(290 * ms)
+	if tile := v.tiles()[0]; tile.usable > 0 {
+		t.Errorf("the viewer was shown %+v", tile)
+	}
+	repairs := publisher.streams[0].rtxSequence
+	if c.run(time.Second); repairs == 0 || publisher.streams[0].rtxSequence > repairs || v.tiles()[0].usable == 0 {
+		t.Errorf("%d repairs, then %d, and %+v", repairs, publisher.streams[0].rtxSequence, v.tiles()[0])
+	}
+}

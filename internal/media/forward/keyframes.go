@@ -72,8 +72,7 @@ func (l *layer) reachBack(now time.Duration) {
 		return
 	}
 	bytes := float64(l.track.info.Layers[l.number].Bitrate) / 8 * reachSpan.Seconds()
-	from := l.first - min(minReach+uint64(bytes/fullPayload), maxReach)
-	l.losses.Expect(from, l.first, now)
-	l.first, l.reachDue = from, 0
+	l.reach, l.reachDue = min(minReach+uint64(bytes/fullPayload), maxReach), 0
+	l.losses.Expect(l.first-l.reach, l.first, now)
 	l.track.publisher.repair(now)
 }

@@ -62,20 +62,21 @@ type upstream struct {
 	in     *inbound
 	clock  clock
 	losses feedback.Losses
-	// first is the lowest index of the run that may be accepted.
+	// first is the index at which the run began.
 	first uint64
 	// asks counts keyframe requests since the last keyframe, from askedSince.
 	asks       int
 	askedSince time.Duration
-	// reachDue is when the packets before the run's first may be asked for, or 0 for never.
+	// reachDue is when packets before the first may be asked for, or 0 for never, and reach how many were.
 	reachDue time.Duration
+	reach    uint64
 }
 
 // restart begins a run that does not follow on from the last. Slots notice,
 // and wait for a keyframe.
 func (l *layer) restart(run uint64) {
 	l.run, l.next, l.key, l.spokenIndex, l.hole = run, 0, 0, 0, 0
-	l.clock, l.losses, l.reachDue = clock{}, feedback.Losses{}, 0
+	l.clock, l.losses, l.reachDue, l.reach = clock{}, feedback.Losses{}, 0, 0
 	for i := range l.cache {
 		l.cache[i].Index = 0
 	}

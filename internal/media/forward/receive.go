@@ -185,8 +185,13 @@ func (l *layer) retransmitted(p *Packet, now time.Duration) {
 		return
 	}
 	p.Index, p.Payload = index.Extend(l.next, binary.BigEndian.Uint16(p.Payload)), p.Payload[2:]
-	if l.first <= p.Index && p.Index < l.next && l.at(p.Index) == nil {
-		l.track.publisher.quality.Repaired++
+	switch t := l.track; {
+	case p.Index+l.reach < l.first || p.Index >= l.next || l.at(p.Index) != nil:
+	case p.Index < l.first && l.clock.captured(p.Timestamp, t.rate, false, now) < t.room.started:
+		// It went to an earlier owner, where it may have been muted, or shown long ago.
+		l.losses.Observe(p.Index, now)
+	default:
+		t.publisher.quality.Repaired++
 		l.admit(p, now)
 	}
 }
