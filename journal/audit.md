@@ -71,6 +71,10 @@ After drains gained previews, and gateways a way back to the old owner, the prom
 | --- | --- | --- | --- |
 | Loopback | 6d5aa61 | 749013600 | Passed |
 | `HOSTS=1` | eee17b7 | 1824716663 | **Broken**: `P6 drain`, 19 findings |
+| Loopback | 096f08c | 3009001296 | Passed |
+| `HOSTS=1` | 096f08c | 119958704 | Passed |
+
+The servers were the same in all four, so the later passes do not answer the break.
 
 - **A drain silenced one talker for 300 ms** (seed 1824716663), as an outage ended. Its listeners' slot ran about 300 ms ahead of the
   room's clock, as the log allowed. A successor starts with a `skew` of 0, so a checkpoint before the slot's first packet
