@@ -1,7 +1,7 @@
 # Making a fleet affordable, and what large runs broke
 
 The first runs on separate machines stopped at 300,000 people, with every machine full and no run passing.
-This is what they showed, and what was done. [docs/scale.md](../docs/scale.md) has the figures that resulted.
+This is what they showed, and what was done. Their figures are [below](#the-runs-of-commit-a2e3fce), and [docs/scale.md](../docs/scale.md) has the current ones.
 
 ## Where an idle session's CPU went
 
@@ -110,3 +110,81 @@ three of the four windows over 200 ms until then. From 27 minutes it dropped som
 which probably kept it full. The mistake is to put 300 workers behind one tunnel, and the benchmark cannot yet spread them over machines.
 
 The database file crept from 1.80 to 2.02 GB in the first 14 minutes, which looked like a leak. It then stopped, and the part in use stayed between 1.51 and 1.59 GB.
+
+## The runs of commit a2e3fce
+
+These were the first on separate machines: virtual ones of 4 cores, and two of 8 for store nodes, at an MTU of 1,500.
+
+All have the mix of rooms in `fleet.yaml`, with `light` media for some of them. The first is
+[fleet-tenth.yaml](../scenarios/bench/fleet-tenth.yaml). The last two have media only in small rooms, so
+nearly all their gaps are waits for a STUN answer.
+
+| | A tenth | A tenth, losing machines | A fifth | Half |
+| --- | --- | --- | --- | --- |
+| People, rooms | 59,996, 4,000 | 59,997, 4,000 | 120,001, 8,000 | 299,899, 20,000 |
+| With real media, about | 7,400 | 2,900 | 900 | 2,300 |
+| Workers, gateways, shards | 30, 16, 1 | 30, 10, 1 | 60, 16, 1 | 150, 41, 2 |
+| Machines for workers, gateways, store, clients | 30, 16, 3, 89 | 22, 10, 3, 22 | 15, 16, 3, 20 | 41, 41, 6, 50 |
+| Measured time | 72 s | 100 s | 85 s | 120 s, with joins for the first 41 |
+| Packets/s | 951,859 | 373,839 | 109,922 | 272,003 |
+| Changes/s | 20,871 | 20,877 | 41,664 | 95,663; about 104,000 once all were in |
+| Ack p50 / p99, faults included | 21 / 65 ms | 19 / 68 ms | 30 / 416 ms | 97 / 920 ms |
+| Ack p99 on healthy workers, in the 5 s after one is killed | 38 ms | 38 ms | 72 ms | 451 ms |
+| **Gap p99 in ms (people affected)** | | | | |
+| The busiest worker killed | 290 (3,120) | 298 (2,904) | 584 (3,000) | 1,602 (3,322) |
+| The largest room's worker paused | 600 (2,923) | 672 (2,671) | 813 (2,671) | 834 (2,838) |
+| A gateway killed; only media has a gap | 89 (3,858) | 78 (6,183) | 93 (7,736) | 211 (8,167) |
+| A worker and the store's leader killed | 499 (1,911) | 437 (1,919) | 938 (2,441) | 1,683 (3,005) |
+| An upgrade of 6, 6, 10 and 24 workers, in two waves | 156 (11,965) | 183 (12,391) | 637 (21,311) | 854 (63,448) |
+| Twelve workers killed | | | 987 (23,442) | 1,016 (22,012) |
+| A worker's machine partitioned for 6 s | | 502 (2,119) | | |
+| A worker's machine destroyed | | 462 (705) | | |
+| **Cores, and MiB, over all processes** | | | | |
+| Workers | 23.4, 4,853 | 17.7, 4,228 | 25.5, 7,963 | 63.9, 20,767 |
+| Gateways | 9.5, 2,065 | 7.2, 1,810 | 12.5, 3,496 | 31.7, 9,245 |
+| Store | 2.1, 1,264 | 2.4, 1,421 | 2.7, 2,606 | 4.9, 8,377 |
+| Clients | 46.8, 12,248 | 19.7, 8,639 | 23.6, 18,497 | 56.7, 41,666 |
+| **Violations** | | | | |
+| `bystander_hit` | 1 | 91 | 50 | 224 |
+| `slow_drain` | 0 | 1 | 5,450 | 25,241 |
+| `needless_move` | 0 | 0 | 3 | 6 |
+| `refused_with_quorum` | 0 | 0 | 0 | 421 |
+| `wrong_media` | 0 | 0 | 0 | 26,059 |
+| **Result** | **Void** | **Failed** | **Failed** | **Void** |
+
+None lost or reordered a change, reused an index or dropped a call, and every fault's p99 was within 2 s. **But none passed,**
+and only the tenths come near the target of 50 ms for acknowledgements.
+
+- **A tenth.** One viewer had a gap of 295 ms, while its generator stalled for 107. With fewer machines, bystanders
+  had gaps of up to 218 ms after the kill, and the generators were not to blame for those examined.
+- **A fifth.** The warm-up let 111,000 people in within about 10 s, with four workers on each 4-core machine. Three healthy
+  workers were silent for over 300 ms and were declared failed, and a room of 911 was set apart as one that kills its owners.
+  **Thirty viewers were left without some video, for up to 48 s.** The two rooms examined had lost packets in that
+  rush. The likely cause is the checker, which forgot a frame that was repaired over 2 s late. Stalling a generator
+  reproduced the symptom, and [no longer does](bandwidth.md#video-that-never-came-back).
+- **Half.** The machines were the limit: the median one was 94% busy, and generators stalled for up to 15 s. The
+  `wrong_media` all came before the first fault, and its ten recorded examples are audio that arrived 1.3 s late.
+  The rest were not examined. The whole fleet needs well over twice these 138 machines.
+
+There were two more runs. A first tenth ended without a report, because its machine was destroyed after the
+measured time. A first fifth was void, with generators stalled for up to 7 s. It had 1,903 `wrong_media` (the examples are late audio), a kill with a
+gap p99 of 3,514 ms, 6,659 `slow_drain`, 186 `bystander_hit`, 2 `needless_move` and a viewer without video for 71 s.
+The fifth above repeats it with two gateways fewer, and without the two machines that had lost most time to their hosts.
+
+## The second round
+
+Commit `6d8ac59` had seven runs, all of them in [scale.md](../docs/scale.md#on-separate-machines). The same tenth that had been void on 138 machines passed on 81.
+Workers took 11.7 cores where they had taken 23.4, and a kill's gap p99 went from 290 to 187 ms. The machines were quieter too, so not all of that is the code's:
+no generator was over 48 ms late. Each machine logged its busy and stolen time, packets and drops every second, and the causes below come from that.
+
+- **The report could not say what acks took outside faults,** which is what the target is about. It now has `calm_ack_ms`.
+- **A fifth on the tenth's machines** had two generators on each client machine, and two workers on each of theirs. With one of each, 916 violations became one.
+  The gap of 235 ms that remained looks like one TCP retransmission, but its worker's machine logged no burst of drops, and we have no capture. We did not run it again.
+- **Sixteen gateways for a third** was our mistake. We counted 5 packets a second for an idle client, as on loopback, and so 63,000 for a gateway. They averaged 80,000 and reached 172,000.
+  One that had 12,500 clients by rights was killed with 19,938, so clients were moving between them. The Go client's longer patience with the next gateway
+  is thus **no cure for a tier that is full**: acks stayed slow for the whole run, and media flowed on. A gateway that sheds load before it is slow was not built.
+- **20,000 clients on one gateway** took a trick, since clients spread evenly: the other seven are dead while they arrive. It carried up to 162,000 packets a second.
+- **A worker's tunnel carried 195,000 packets a second** without loss while 3,000 people had audio, yet others dropped thousands in seconds that had 90,000. So bursts matter more than rates.
+- **Reading every log back at once** overran the store machines' tunnels after the first fifth and after the third, and the leader handed over. That is after measured time,
+  but a tool that reads all rooms of a live fleet should pace itself.
+- **A pass says nothing of gaps between faults.** `fleet-tenth-losses` exited 0 with a longest gap of 2,665 ms. Read `gap_ms` as well.
