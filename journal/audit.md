@@ -73,8 +73,10 @@ After drains gained previews, and gateways a way back to the old owner, the prom
 | `HOSTS=1` | eee17b7 | 1824716663 | **Broken**: `P6 drain`, 19 findings |
 | Loopback | 096f08c | 3009001296 | Passed |
 | `HOSTS=1` | 096f08c | 119958704 | Passed |
+| `HOSTS=1` | 35c7e53 | 1824716663 | **Broken**: `seamless`, 1 finding |
 
-The servers were the same in all four, so the later passes do not answer the break.
+The servers were the same in the first four, so those passes do not answer the break. The fifth came after the two fixes below, and its
+longest gap in that drain was 141 ms. But one viewer's video stream skipped one index in it, for a reason that is not established.
 
 - **A drain silenced one talker for 300 ms** (seed 1824716663), as an outage ended. Its listeners' slot ran about 300 ms ahead of the
   room's clock, as the log allowed. A successor starts with a `skew` of 0, so a checkpoint before the slot's first packet
