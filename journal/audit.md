@@ -78,7 +78,7 @@ After drains gained previews, and gateways a way back to the old owner, the prom
 The servers were the same in the first four, so those passes do not answer the break. The fifth came after the two fixes below, and its
 longest gap in that drain was 141 ms. But one viewer's video stream skipped one index in it. That is the judge's mistake:
 the audit had held the packet up at its publisher, the successor kept its index and fetched it within 8 ms of the next, and by then the viewer
-had left. The judge is unchanged, and can report such a hole again.
+had left. The judge now excuses such a hole only for a viewer who left within 50 ms of it.
 
 - **A drain silenced one talker for 300 ms** (seed 1824716663), as an outage ended. Its listeners' slot ran about 300 ms ahead of the
   room's clock, as the log allowed. A successor starts with a `skew` of 0, so a checkpoint before the slot's first packet

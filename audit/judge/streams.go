@@ -3,6 +3,7 @@ package judge
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -10,6 +11,8 @@ import (
 const (
 	// crashJump is the least that sequence numbers jump after a crash.
 	crashJump = 2000
+	// repairTime is enough for a worker to fetch a packet again from a publisher on this network.
+	repairTime = 50 * time.Millisecond
 )
 
 // stream is all that arrived on one SSRC under one key, stale packets too.
@@ -148,7 +151,8 @@ func (r *receiver) checkStreams(d *direction) {
 			switch {
 			case step < 1, step <= crashJump && r.s.room.tenure(to).cause == "failed":
 				r.fail(Sequence, at, "%v: the index of %d stepped by %d from epoch %d to %d", r.s, ssrc, step, from, to)
-			case step > 1 && to == from+1 && seamless[to] && !r.failed(from, to):
+			// A worker keeps the index of a packet that is late on its way in, and fills it for those who stay.
+			case step > 1 && to == from+1 && seamless[to] && !r.failed(from, to) && r.s.until > at+repairTime:
 				r.fail(Seamless, at, "%v: %d skipped %d packets in the drain to epoch %d", r.s, ssrc, step-1, to)
 			}
 		})
