@@ -198,3 +198,26 @@ func TestRoutesCarryRelayCredentials(t *testing.T) {
 		}
 	})
 }
+
+func TestACallOutlivesItsToken(t *testing.T) {
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		brief := r.sign(token.Claims{Room: "r", Identity: "ada", Expires: time.Now().Add(2 * time.Second)})
+		c := r.dial()
+		c.join(brief, false)
+		r.workers[0].next().accept(1)
+		c.attached()
+		for range 5 {
+			time.Sleep(time.Second)
+			c.quiet()
+		}
+		late := r.dial()
+		late.join(brief, false)
+		late.closed(signalpb.Error_CODE_UNAUTHENTICATED)
+
+		resumed := c.resume(r.url)
+		r.workers[0].next().accept(1)
+		if got := resumed.attached().GetParticipant(); got != 1 {
+			t.Errorf("it resumed as participant %d", got)
+		}
+	})
+}
