@@ -91,7 +91,10 @@ and saw the test fail.
 - **A worker that its clients lost is the last resort for a minute.** With its rooms gone nobody complains
   of it, and it looks idle. With the usual 2 s of probation, balancing would send it healthy rooms.
 
-## Not known
+## Half an hour at peak
 
-The half hour at peak with no false verdict has not been run here. The runs in
-[store-layout.md](store-layout.md) had none, on one machine, with no real network between the nodes.
+Two workers carried 3,688 people, all with media, at 468,000 packets a second (`make bench-soak`, commit 5f28c87). Other tests
+shared the machine, and the generators stalled for up to 143 ms. No worker was declared failed, and the longest gap of anyone was 208 ms.
+
+That is two workers on one machine. Where 300 simulated ones shared a link that dropped packets for minutes, 55 were failed:
+see [fleet.md](fleet.md#the-stores-half-hour). The rule cannot tell that from a loss of machines, and is not meant to.
