@@ -110,6 +110,18 @@ var doctorings = []struct {
 		d.lastLogs(func(l *adminpb.Log) { l.Entries[len(l.Entries)-1].Epoch-- })
 	}},
 	{"a drain loses packets", judge.Seamless, func(d doctor) { d.drop(record.DatagramIn, d.fault(record.Worker, record.Drain).From, 150*ms) }},
+	{"a drain loses packets of those who asked to leave, and are still there", judge.Seamless, func(d doctor) {
+		drain := d.fault(record.Worker, record.Drain).From
+		leave, err := proto.Marshal(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Request{Request: &signalpb.Request{
+			Counter: 1000, Change: &signalpb.Change{Kind: &signalpb.Change_Leave{Leave: &signalpb.Leave{}}},
+		}}})
+		must(d.t, err)
+		for _, p := range d.People {
+			p.Straggles = true // Only the indexes can show the loss.
+			p.Tape.Append(record.Entry{At: drain - time.Second, Kind: record.MessageOut, Data: leave})
+		}
+		d.drop(record.DatagramIn, drain, 150*ms)
+	}},
 	{"a drain loses frames and no index", judge.Seamless, func(d doctor) {
 		for _, p := range d.People {
 			p.Straggles = false // Whichever room moved, its people are owed every frame.
