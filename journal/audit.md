@@ -74,11 +74,30 @@ After drains gained previews, and gateways a way back to the old owner, the prom
 | Loopback | 096f08c | 3009001296 | Passed |
 | `HOSTS=1` | 096f08c | 119958704 | Passed |
 | `HOSTS=1` | 35c7e53 | 1824716663 | **Broken**: `seamless`, 1 finding |
+| Loopback | 5c6fb56 | 4036030444 | **Broken**: `seamless`, 1 finding |
+| `HOSTS=1` | 5c6fb56 | 4052831901 | **Broken**: `P7 outage`, 1 finding. `P6 bystander`, 1 in doubt |
+| Loopback | 5c6fb56 | 2592721241 | Passed |
+| `HOSTS=1` | 5c6fb56 | 1997332875 | **Broken**: `P6 drain`, 8 findings |
 
-The servers were the same in the first four, so those passes do not answer the break. The fifth came after the two fixes below, and its
-longest gap in that drain was 141 ms. But one viewer's video stream skipped one index in it. That is the judge's mistake:
+The last four ran in pairs, the first pair beside other tests. What they and a reading of the fixes found is still open:
+
+- **A change waited 2.68 s in an outage, and was never refused** (seed 4052831901). That is the gateway's fault. The change was sent 0.5 ms before
+  an `Attached` arrived, so the gateway dropped it for its old `attachment`. The client sent it again as a retry, and a retry stays pending.
+- **Frames sent while muted can still be fetched.** 4e80e62 drops what was captured before the takeover, but not what was captured before an unmute
+  that follows it. The unmute must come within 1 s of the takeover, and before the stream's first packet. In virtual time, with the uplink lost
+  until then, a viewer got up to 6 such frames, and none with the fetching switched off.
+- **A tile's switch left a hole unfilled** (seed 4036030444). The audit held a packet up at its publisher across a drain, and the successor fetched it
+  just as the viewer's switch to another camera committed. The tile waited 103 ms. The judge does not excuse this.
+- **The judge blamed a drain for its successor's pause** (seed 1997332875). The audit paused the successor 7 ms after a room's claim, and its three
+  people had gaps of 261 to 271 ms. A tenure counts from when a client first hears of it, and by then the pause was over.
+- The gap in doubt was 204 ms, while the clients lagged by 138 ms.
+
+The servers were the same in the first four runs, so those passes do not answer the second's break. The fifth came after the two fixes below, and its
+longest gap in that drain was 141 ms. But one viewer's video stream skipped one index in it. That was the judge's mistake:
 the audit had held the packet up at its publisher, the successor kept its index and fetched it within 8 ms of the next, and by then the viewer
-had left. The judge now excuses such a hole only for a viewer who left within 50 ms of it.
+had left. The judge now excuses one packet of a held-up publisher, if the viewer's leave is acknowledged, or the viewer vanishes, within 50 ms.
+That record passes under the rule. Its first form excused a hole of any size for anybody who had asked to leave, though in an outage
+such a call goes on for seconds. A doctored record now tests that.
 
 - **A drain silenced one talker for 300 ms** (seed 1824716663), as an outage ended. Its listeners' slot ran about 300 ms ahead of the
   room's clock, as the log allowed. A successor starts with a `skew` of 0, so a checkpoint before the slot's first packet
@@ -86,7 +105,7 @@ had left. The judge now excuses such a hole only for a viewer who left within 50
   and 24 ms once `Room.Add` started `skew` from the logged lead.
 - **Fetching what came before a takeover's first packet can reach too far.** The audit does not see this; a test in virtual time did.
   With a crash just after an unmute, a viewer got 3 frames that the publisher had sent while muted. With a camera far below its
-  declared bitrate that ignored requests for a keyframe, a picture went back by 1.6 s. Dropping fetched packets older than the takeover ended both.
+  declared bitrate that ignored requests for a keyframe, a picture went back by 1.6 s. Dropping fetched packets older than the takeover ended both cases.
 - **The rule for a tile's switch hides no gap.** The record of seed 3935448043 passes under it. Freezes of about 250 ms put into that
   record were all caught: before the request, between the two tracks, after the first frame, and before and across the acknowledgement.
 - **Nothing checked that a handoff needs no new handshake.** `call kept` now does. No doctored record had touched video, and now one does.
