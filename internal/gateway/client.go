@@ -105,7 +105,8 @@ func (c *client) read() *signalpb.Error {
 		case limiter.AllowN(time.Now(), cost):
 			problem = s.handle(m)
 		case m.GetRequest() != nil && !m.GetRequest().GetRetry():
-			s.refuse(m.GetRequest().GetCounter(), failure(signalpb.Error_CODE_LIMIT, "over %d requests a second", messageRate))
+			reason := failure(signalpb.Error_CODE_LIMIT, "over %d requests a second", messageRate)
+			s.refuse(&signalpb.Refusal{Counter: m.GetRequest().GetCounter(), Error: reason})
 		default:
 			// A retry may have been passed on before, so it can only be slowed down.
 			_ = limiter.WaitN(c.g.ctx, cost)

@@ -184,3 +184,26 @@ func TestAFullFleetRefusesOnlyFirstAttempts(t *testing.T) {
 		retried.quiet()
 	})
 }
+
+// The client repeats such a change, and would ignore any refusal of that but a final one.
+func TestAChangeThatCrossesAnAttachedIsRefusedInAnOutage(t *testing.T) {
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		c, s := r.seat("r", 1)
+		s.detach()
+		r.workers[0].next().accept(1)
+		c.attached()
+		c.request(&signalpb.Request{Counter: 1, Attachment: 1})
+		c.request(&signalpb.Request{Counter: 2, Attachment: 1})
+		c.request(&signalpb.Request{Counter: 1, Attachment: 2, Retry: true})
+		if r.workers[0].next().GetRequest().GetCounter() != 1 {
+			t.Fatal("the retry did not reach its worker")
+		}
+
+		r.outage()
+		c.request(&signalpb.Request{Counter: 1, Attachment: 2, Retry: true})
+		c.request(&signalpb.Request{Counter: 2, Attachment: 2, Retry: true})
+		if got := c.next().GetRefusal(); got.GetCounter() != 2 || !got.GetFinal() {
+			t.Errorf("got %v, want only the change that no worker had refused, finally", got)
+		}
+	})
+}

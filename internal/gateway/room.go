@@ -100,7 +100,7 @@ func (r *localRoom) connect(s *seat) {
 	}
 	if down {
 		for _, counter := range s.unsent {
-			s.refuse(counter, unavailable())
+			s.refuse(&signalpb.Refusal{Counter: counter, Error: unavailable()})
 		}
 		s.unsent = nil
 		if s.fresh() {

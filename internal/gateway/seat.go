@@ -1,9 +1,11 @@
 package gateway
 
 import (
+	"slices"
 	"sync/atomic"
 
 	"github.com/lanternwork/lantern/internal/gateway/admin"
+	"github.com/lanternwork/lantern/internal/slice"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -46,6 +48,9 @@ type seat struct {
 	// unsent lists the first attempts dropped since the last Attached, which
 	// may still be refused.
 	unsent []uint64
+	// overtaken lists the requests that the client is about to repeat for an
+	// Attached, and that no worker has had.
+	overtaken []uint64
 }
 
 // handle takes any message from the client but its first.
@@ -80,19 +85,32 @@ func (s *seat) handle(m *signalpb.ClientMessage) *signalpb.Error {
 // request passes a request on, refuses it or drops it. A dropped one is not
 // lost: an Attached is still to come, after which the client sends it again.
 func (s *seat) request(m *signalpb.Request) {
+	counter := m.GetCounter()
 	if m.GetAttachment() != s.attachment {
+		if !m.GetRetry() {
+			s.overtake(counter)
+		}
 		return
 	}
+	overtaken := slices.Contains(s.overtaken, counter)
+	s.overtaken = slice.Without(s.overtaken, counter)
 	switch {
 	// The worker would refuse it too, but may have just gone silent, and then nobody could.
-	case !m.GetRetry() && s.client.g.storeDown(s.room.shard):
-		s.refuse(m.GetCounter(), unavailable())
+	case (!m.GetRetry() || overtaken) && s.client.g.storeDown(s.room.shard):
+		// The client's next copy would follow an Attached, and this reaches it before that.
+		s.refuse(&signalpb.Refusal{Counter: counter, Error: unavailable(), Final: overtaken})
 	case s.live:
 		requests.Inc()
 		s.pass(&clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Request{Request: m}, StoreAvailable: s.room.storeAvailable()})
+	case overtaken:
+		s.overtake(counter)
 	case !m.GetRetry() && len(s.unsent) < messageBurst:
-		s.unsent = append(s.unsent, m.GetCounter())
+		s.unsent = append(s.unsent, counter)
 	}
+}
+
+func (s *seat) overtake(counters ...uint64) {
+	s.overtaken = append(s.overtaken, counters[:min(len(counters), messageBurst-len(s.overtaken))]...)
 }
 
 func (s *seat) pass(m *clusterpb.ToWorker) {
@@ -103,9 +121,8 @@ func (s *seat) pass(m *clusterpb.ToWorker) {
 }
 
 // refuse needs no lock.
-func (s *seat) refuse(counter uint64, reason *signalpb.Error) {
-	refusals.WithLabelValues(admin.Word(reason.GetCode())).Inc()
-	refusal := &signalpb.Refusal{Counter: counter, Error: reason}
+func (s *seat) refuse(refusal *signalpb.Refusal) {
+	refusals.WithLabelValues(admin.Word(refusal.GetError().GetCode())).Inc()
 	s.client.socket.Send(encode(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Refusal{Refusal: refusal}}), 0)
 }
 
