@@ -66,3 +66,22 @@ func TestAKeyframeFromBeforeACrashIsNotFetched(t *testing.T) {
 		t.Errorf("%d repairs, then %d, and %+v", repairs, publisher.streams[0].rtxSequence, v.tiles()[0])
 	}
 }
+
+func TestNothingFromBeforeAnUnmuteIsFetched(t *testing.T) {
+	c := newCall(1)
+	v, publisher := c.join(0), c.join(0).publish(false, false)
+	v.watch(0, publisher, 0)
+	c.run(2 * time.Second)
+	publisher.up.Loss = 1
+	c.run(100 * ms)
+	c.handOff(false)
+	c.room.Mute(publisher.camera, true)
+	c.run(400 * ms)
+	publisher.asked = true
+	c.run(100 * ms)
+	c.room.Mute(publisher.camera, false)
+	publisher.up.Loss = 0
+	if c.run(time.Second); publisher.streams[0].rtxSequence > 0 || v.tiles()[0].usable == 0 {
+		t.Errorf("%d packets were fetched, and the viewer has %+v", publisher.streams[0].rtxSequence, v.tiles()[0])
+	}
+}

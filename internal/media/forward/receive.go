@@ -78,7 +78,7 @@ func (m *Member) receiveRTP(datagram []byte, now time.Duration) bool {
 		in = &inbound{ssrc: ssrc}
 		m.remember(in)
 	}
-	// Only a stream's first packet, just after a takeover. Any other start may follow a mute.
+	// Only a stream's first packet, just after a takeover. What precedes any other start may have been muted.
 	resumed := !in.indexes.Locked() && now-m.room.started < eagerSpan
 	in.indexes.Accept(at)
 	if at >= in.newest.index {
@@ -120,7 +120,7 @@ func (m *Member) receiveRTP(datagram []byte, now time.Duration) bool {
 	} else {
 		l.arrived(in, p, now)
 	}
-	if resumed {
+	if resumed && !l.track.wasMuted {
 		l.reachDue = now + answerTime
 	}
 	return true

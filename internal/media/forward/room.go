@@ -129,7 +129,7 @@ func (r *Room) Mute(id uint32, muted bool) {
 	if t == nil || t.muted == muted {
 		return
 	}
-	t.muted = muted
+	t.muted, t.wasMuted = muted, true
 	r.speakers.Remove(id)
 	for _, l := range t.layers {
 		l.restart(l.run + 1)

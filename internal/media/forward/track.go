@@ -45,6 +45,8 @@ type track struct {
 	info  *signalpb.Track
 	rate  clockRate
 	muted bool
+	// wasMuted says that this Room has seen it muted or unmuted.
+	wasMuted bool
 	// publisher is nil if it is in another Room, or has no keys yet.
 	publisher *Member
 	layers    []*layer
