@@ -156,9 +156,9 @@ func (r *receiver) checkStreams(d *direction) {
 			switch {
 			case step < 1, step <= crashJump && r.s.room.tenure(to).cause == "failed":
 				r.fail(Sequence, at, "%v: the index of %d stepped by %d from epoch %d to %d", r.s, ssrc, step, from, to)
-			case step == 2 && r.heldUp(st.opening[to]) && r.s.goneBy(at+repairTime):
+			case step == 2 && r.heldUp(st.opening[to]) && (r.s.goneBy(at+repairTime) || r.lookedAway(st.opening[to], at)):
 				// A worker keeps the index of a packet that is late on its way in, and fills it for those who stay.
-				r.tally["holes left unfilled for a viewer who had gone"]++
+				r.tally["holes left unfilled for a viewer who had gone or switched"]++
 			case step > 1 && to == from+1 && seamless[to] && !r.failed(from, to):
 				r.fail(Seamless, at, "%v: %d skipped %d packets in the drain to epoch %d", r.s, ssrc, step-1, to)
 			}
@@ -173,6 +173,16 @@ func (r *receiver) checkStreams(d *direction) {
 func (r *receiver) heldUp(track uint32) bool {
 	sender := r.s.room.byID[r.s.room.tracks[track].GetParticipant()]
 	return sender != nil && sender.Straggles
+}
+
+// lookedAway reports whether a tile stopped showing a track within repairTime of some moment.
+func (r *receiver) lookedAway(track uint32, at moment) bool {
+	for from, spans := range r.subscriptions() {
+		if from.track == track && slices.ContainsFunc(spans, func(s span) bool { return (s.To - at).Abs() <= repairTime }) {
+			return true
+		}
+	}
+	return false
 }
 
 // goneBy reports whether the call was over. Asking to leave is not enough: in an outage it goes on for seconds more.

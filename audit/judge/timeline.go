@@ -70,6 +70,9 @@ func (r *room) tenure(epoch uint64) *tenure {
 	return &r.tenures[epoch-r.tenures[0].epoch]
 }
 
+// wakeTime is enough for a drain's successor to finish its takeover after a pause.
+const wakeTime = 50 * time.Millisecond
+
 // checkTenures holds the log to one owner at a time, and each takeover to a fault.
 func (t *trial) checkTenures(r *room) {
 	var epoch uint64
@@ -106,6 +109,9 @@ func (t *trial) checkTenures(r *room) {
 		held := tenure.span
 		if tenure.From > next { // No client heard of it, so its worker may have been dead already.
 			tenure.From, held.From = next, next-recoveryLimit
+		}
+		if tenure.cause == "drained" { // A successor that stalls after its claim is heard of only once it wakes.
+			held.From -= wakeTime
 		}
 		next = tenure.From
 		for j, f := range t.faults {
