@@ -78,8 +78,13 @@ After drains gained previews, and gateways a way back to the old owner, the prom
 | `HOSTS=1` | 5c6fb56 | 4052831901 | **Broken**: `P7 outage`, 1 finding. `P6 bystander`, 1 in doubt |
 | Loopback | 5c6fb56 | 2592721241 | Passed |
 | `HOSTS=1` | 5c6fb56 | 1997332875 | **Broken**: `P6 drain`, 8 findings |
+| Loopback | 906984f | 1008318725 | Passed |
+| `HOSTS=1` | 906984f | 2782277101 | Passed |
+| Loopback | 906984f | 1769034285 | Passed |
+| `HOSTS=1` | 906984f | 3950305668 | Passed |
 
-The last four ran in pairs, the first pair beside other tests. They and a reading of the fixes found these:
+The last four ran in pairs, with new seeds, after all the fixes below. None of them needed the excuse for an unfilled hole.
+The four on 5c6fb56 ran in pairs too, the first pair beside other tests. Those four and a reading of the fixes found these:
 
 - **A change waited 2.68 s in an outage, and was never refused** (seed 4052831901). That is the gateway's fault. The change was sent 0.5 ms before
   an `Attached` arrived, so the gateway dropped it for its old `attachment`. The client sent it again as a retry, and a retry stays pending.
