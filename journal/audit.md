@@ -89,6 +89,7 @@ The four on 5c6fb56 ran in pairs too, the first pair beside other tests. Those f
 - **A change waited 2.68 s in an outage, and was never refused** (seed 4052831901). That is the gateway's fault. The change was sent 0.5 ms before
   an `Attached` arrived, so the gateway dropped it for its old `attachment`. The client sent it again as a retry, and a retry stays pending.
   The gateway now remembers what it dropped, and refuses that retry finally. `TestAChangeThatCrossesAnAttachedIsRefusedInAnOutage`
+  A reading of that fix found a retry that it missed: one that comes just before the outage, while the gateway has no worker to pass it to.
 - **Frames sent while muted could still be fetched.** 4e80e62 drops what was captured before the takeover, but not what was captured before an unmute
   that follows it. The unmute must come within 1 s of the takeover, and before the stream's first packet. In virtual time, with the uplink lost
   until then, a viewer got up to 6 such frames, and none with the fetching switched off.
@@ -98,6 +99,7 @@ The four on 5c6fb56 ran in pairs too, the first pair beside other tests. Those f
 - **The judge blamed a drain for its successor's pause** (seed 1997332875). The audit paused the successor 7 ms after a room's claim, and its three
   people had gaps of 261 to 271 ms. A tenure counts from when a client first hears of it, and by then the pause was over.
   A drain's tenure now also takes the faults of the 50 ms before that. Both records pass under these rules.
+  The second is a little too wide: it also excuses a drain whose successor recovered up to some 30 ms before its claim. Neither has a doctored record.
 - The gap in doubt was 204 ms, while the clients lagged by 138 ms.
 
 The servers were the same in the first four runs, so those passes do not answer the second's break. The fifth came after the two fixes below, and its

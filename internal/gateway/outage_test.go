@@ -207,3 +207,21 @@ func TestAChangeThatCrossesAnAttachedIsRefusedInAnOutage(t *testing.T) {
 		}
 	})
 }
+
+func TestAChangeThatCrossesAnAttachedIsRefusedWithNoWorkerAtHand(t *testing.T) {
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		c, first := r.seat("r", 1)
+		first.detach()
+		second := r.workers[0].next()
+		second.accept(1)
+		c.attached()
+		c.request(&signalpb.Request{Counter: 1, Attachment: 1})
+		second.detach()
+		r.workers[0].next()
+		c.request(&signalpb.Request{Counter: 1, Attachment: 2, Retry: true})
+		r.outage()
+		if got := c.next().GetRefusal(); got.GetCounter() != 1 || !got.GetFinal() {
+			t.Errorf("got %v, want a final refusal", got)
+		}
+	})
+}

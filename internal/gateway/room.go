@@ -99,8 +99,8 @@ func (r *localRoom) connect(s *seat) {
 		s.attach(s.fallback())
 	}
 	if down {
-		for _, counter := range s.unsent {
-			s.refuse(&signalpb.Refusal{Counter: counter, Error: unavailable()})
+		for _, refusal := range s.unsent {
+			s.refuse(refusal)
 		}
 		s.unsent = nil
 		if s.fresh() {

@@ -45,9 +45,9 @@ type seat struct {
 	// orphan is set when the room is deleted. The seat waits for the last
 	// events of its session, and gets no other.
 	orphan bool
-	// unsent lists the first attempts dropped since the last Attached, which
-	// may still be refused.
-	unsent []uint64
+	// unsent holds the refusals that an outage would bring for the requests that
+	// were dropped since the last Attached, and that no worker has had.
+	unsent []*signalpb.Refusal
 	// overtaken lists the requests that the client is about to repeat for an
 	// Attached, and that no worker has had.
 	overtaken []uint64
@@ -94,23 +94,27 @@ func (s *seat) request(m *signalpb.Request) {
 	}
 	overtaken := slices.Contains(s.overtaken, counter)
 	s.overtaken = slice.Without(s.overtaken, counter)
+	refusable := !m.GetRetry() || overtaken
+	// It can be final, as the client's next copy would follow an Attached, and this reaches it first.
+	refusal := func() *signalpb.Refusal {
+		return &signalpb.Refusal{Counter: counter, Error: unavailable(), Final: overtaken}
+	}
 	switch {
 	// The worker would refuse it too, but may have just gone silent, and then nobody could.
-	case (!m.GetRetry() || overtaken) && s.client.g.storeDown(s.room.shard):
-		// The client's next copy would follow an Attached, and this reaches it before that.
-		s.refuse(&signalpb.Refusal{Counter: counter, Error: unavailable(), Final: overtaken})
+	case refusable && s.client.g.storeDown(s.room.shard):
+		s.refuse(refusal())
 	case s.live:
 		requests.Inc()
 		s.pass(&clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Request{Request: m}, StoreAvailable: s.room.storeAvailable()})
-	case overtaken:
-		s.overtake(counter)
-	case !m.GetRetry() && len(s.unsent) < messageBurst:
-		s.unsent = append(s.unsent, counter)
+	case refusable && len(s.unsent) < messageBurst:
+		s.unsent = append(s.unsent, refusal())
 	}
 }
 
-func (s *seat) overtake(counters ...uint64) {
-	s.overtaken = append(s.overtaken, counters[:min(len(counters), messageBurst-len(s.overtaken))]...)
+func (s *seat) overtake(counter uint64) {
+	if len(s.overtaken) < messageBurst {
+		s.overtaken = append(s.overtaken, counter)
+	}
 }
 
 func (s *seat) pass(m *clusterpb.ToWorker) {

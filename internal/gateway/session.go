@@ -124,7 +124,9 @@ func (s *seat) attached(m *signalpb.Attached) {
 		reattachSeconds.Observe(time.Since(r.followed).Seconds())
 	}
 	s.attachment++
-	s.overtake(s.unsent...)
+	for _, dropped := range s.unsent {
+		s.overtake(dropped.GetCounter())
+	}
 	s.live, s.handedOff, s.unsent, s.served = true, false, nil, s.tried
 	if m.Attachment, m.Ticket = s.attachment, r.ticket; s.behind() {
 		m.Ticket = r.g.sealTicket(r.name, s.served)
