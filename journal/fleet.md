@@ -111,6 +111,9 @@ which probably kept it full. The mistake is to put 300 workers behind one tunnel
 
 The database file crept from 1.80 to 2.02 GB in the first 14 minutes, which looked like a leak. It then stopped, and the part in use stayed between 1.51 and 1.59 GB.
 
+A fourth try put everything on one machine of 8 cores. It lasted, which fits the tunnel having been the cause. But it had too few cores, and only 5 of 178 windows
+were within 50 ms. No run has yet shown both the half hour and the 50 ms.
+
 ## The runs of commit a2e3fce
 
 These were the first on separate machines: virtual ones of 4 cores, and two of 8 for store nodes, at an MTU of 1,500.
