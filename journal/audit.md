@@ -82,8 +82,11 @@ After drains gained previews, and gateways a way back to the old owner, the prom
 | `HOSTS=1` | 906984f | 2782277101 | Passed |
 | Loopback | 906984f | 1769034285 | Passed |
 | `HOSTS=1` | 906984f | 3950305668 | Passed |
+| Loopback | 1a67007 | 2599915879 | Passed |
+| `HOSTS=1` | 1a67007 | 525901103 | Passed |
 
-The last four ran in pairs, with new seeds, after all the fixes below. None of them needed the excuse for an unfilled hole.
+The last six ran in pairs, with new seeds. The two on 1a67007 came after all the fixes below, and the four on 906984f after all but
+the one for a retry that finds no worker. None of those four needed the excuse for an unfilled hole.
 The four on 5c6fb56 ran in pairs too, the first pair beside other tests. Those four and a reading of the fixes found these:
 
 - **A change waited 2.68 s in an outage, and was never refused** (seed 4052831901). That is the gateway's fault. The change was sent 0.5 ms before
