@@ -115,7 +115,9 @@ Those kills came with drops at the worker's sockets: 46 cameras on a loop make s
 
 It is backfill again, a third of the size and for another purpose: these packets were never acknowledged, so by the finding
 above a browser should still have them. That was not tried in one. In 15 `hd` kills with 6,500 drops, the longest gap was 214 ms.
-As first written it also took packets from before the crash, which the [audit's](audit.md#the-last-check) reading showed to be wrong. Those are now dropped.
+As first written it also took packets from before the crash, which the [audit's](audit.md#the-last-check) reading showed to be wrong. Those are now dropped,
+and nothing is fetched after a mute. In turns, three runs each of ten `hd` kills and ten pauses, the worst fault's p99 went
+from 472, 470 and 393 ms (commit 50811c5) to 171, 180 and 233 (35c7e53) for kills, and from 770, 735 and 735 to 501, 488 and 485 for pauses.
 
 ## What real browsers showed
 

@@ -44,7 +44,8 @@ Its takeovers grew slower through a run, from 31 ms between claim and notice to 
 
 We guessed that the replay was decoding, and decoded side by side. That part fell to between 2 and 13 ms, and the whole
 did not move: 13 to 75. The rest was a deep copy of every slot in every checkpoint, made so that the owner's entry stays as it was.
-A replay's entries are its own, so it now keeps them, and takes 10 to 27 ms.
+A replay's entries are its own, so it now keeps them, and takes 10 to 27 ms. In turns, three runs each of ten kills, the gap's p99 went from
+263, 308 and 444 ms (commit 50811c5) to 214, 238 and 206 (35c7e53). For pauses it went from 614, 672 and 573 to 539, 578 and 555.
 
 The history is left as it is. An owner trims only what it has itself held for 50 s with a quorum, since nothing tells it how much of
 the time before was an outage. So a room that moves every 6 s, as in the benchmarks, is never trimmed short of the store's limit,
