@@ -75,7 +75,7 @@ var mutants = []mutant{
 		senderGo, "s.ssrc = math.MaxUint32", "",
 	}},
 	{"a successor starts where the gift says", "ADrainLosesNoFrameAndNeedsNoKeyframe", "P4", []string{
-		"worker/takeover.go", "if drained {", "if drained && false {",
+		"worker/takeover.go", "if drained {\n\t\to.handoff.heard", "if drained && false {\n\t\to.handoff.heard",
 		"worker/takeover.go", "if !drained {", "{",
 	}},
 	{"the old owner forwards until it is asked", "ADrainLosesNoFrameAndNeedsNoKeyframe", "P6", []string{"worker/owner.go", "o.enter(replaced)", "o.stop()"}},
