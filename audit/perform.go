@@ -55,8 +55,8 @@ func (o options) perform(ctx context.Context, dir string) (*record.Record, error
 	random := mathrand.New(mathrand.NewPCG(o.Seed, 0))
 	sizes := crowd.Sizes(random, o.People)
 	log.Print("rooms of ", sizes)
-	director := &faults.Director{Cluster: servers, Crowd: people, Recorder: recorder, Random: random, Rooms: len(sizes)}
-	if err := director.SaveDisks(); err != nil {
+	injector := &faults.Injector{Cluster: servers, Crowd: people, Recorder: recorder, Random: random, Rooms: len(sizes)}
+	if err := injector.SaveDisks(); err != nil {
 		return nil, err
 	}
 
@@ -67,7 +67,7 @@ func (o options) perform(ctx context.Context, dir string) (*record.Record, error
 	people.Start(calls, busy, random, sizes)
 	time.Sleep(calm)
 	people.StartApp(busy, len(sizes))
-	err = director.Run(ctx, o.Plays)
+	err = injector.Run(ctx, o.Plays)
 	quieten()
 	time.Sleep(calm)
 	recorder.Update(func(r *record.Record) { r.Seed, r.WebhookSecret, r.End = o.Seed, secret, recorder.Now() })

@@ -17,8 +17,8 @@ import (
 
 // heavyDrain drains a room whose recent packets are too many for one preview, and
 // calls meanwhile within milliseconds of the claim, when they are on their way.
-func heavyDrain(room int, meanwhile func(d *Director, giver, taker *cluster.Node)) func(*Director) {
-	return func(d *Director) {
+func heavyDrain(room int, meanwhile func(d *Injector, giver, taker *cluster.Node)) func(*Injector) {
+	return func(d *Injector) {
 		d.Crowd.Surge.Store(true)
 		d.Crowd.Swell.Store(true)
 		defer d.Crowd.Surge.Store(false)
@@ -32,30 +32,30 @@ func heavyDrain(room int, meanwhile func(d *Director, giver, taker *cluster.Node
 	}
 }
 
-func giverFails(d *Director, giver, _ *cluster.Node) {
+func giverFails(d *Injector, giver, _ *cluster.Node) {
 	if d.fail(giver).Action == record.Kill {
 		d.struck[0].Detail = interrupted
 	}
 }
 
-func takerFails(d *Director, _, taker *cluster.Node) { d.fail(taker) }
+func takerFails(d *Injector, _, taker *cluster.Node) { d.fail(taker) }
 
 // eitherStalls pauses one side for less than any timeout, so that the next preview is large too.
-func eitherStalls(d *Director, giver, taker *cluster.Node) {
+func eitherStalls(d *Injector, giver, taker *cluster.Node) {
 	stall := d.hit(record.Pause, pick(d, giver, taker), "")
 	d.wait(100, 250)
-	d.mend(func(b *blow) bool { return b == stall })
+	d.mend(func(b *injection) bool { return b == stall })
 }
 
 // outageInDrain takes the quorum just after a drain's claim.
-func outageInDrain(d *Director) {
+func outageInDrain(d *Injector) {
 	stores := d.stores()
 	d.drainUntilClaim(1, stores[0])
 	d.pauseQuorum(stores)
 }
 
 // outageHidesDrain does so when no successor can have heard of the claim.
-func outageHidesDrain(d *Director) {
+func outageHidesDrain(d *Injector) {
 	stores, giver := d.stores(), d.owner(1)
 	d.cutStoreFrom(stores, slices.DeleteFunc(d.Cluster.Of(record.Worker), func(n *cluster.Node) bool { return n == giver }))
 	d.drainUntilClaim(1, stores[0])
@@ -63,7 +63,7 @@ func outageHidesDrain(d *Director) {
 }
 
 // pauseQuorum also kills a gateway, whose clients must then find their owner with no store.
-func (d *Director) pauseQuorum(stores []*cluster.Node) {
+func (d *Injector) pauseQuorum(stores []*cluster.Node) {
 	for _, n := range stores[:2] {
 		d.hit(record.Pause, n, "")
 	}
@@ -74,7 +74,7 @@ func (d *Director) pauseQuorum(stores []*cluster.Node) {
 
 // drainUntilClaim drains a room's owner, and returns once the store's leader logs the room's
 // move. No client hears of that before the cut. The taker is nil if the room does not move.
-func (d *Director) drainUntilClaim(room int, leader *cluster.Node) (giver, taker *cluster.Node) {
+func (d *Injector) drainUntilClaim(room int, leader *cluster.Node) (giver, taker *cluster.Node) {
 	giver = d.owner(room)
 	file, err := os.Open(d.Cluster.Path(leader.Name + ".log"))
 	if err != nil {

@@ -14,11 +14,11 @@ import (
 	"github.com/lanternwork/lantern/proto/adminpb"
 )
 
-// A play strikes some blows and waits. The director undoes them when it returns.
+// A play strikes some injections and waits. The injector undoes them when it returns.
 type play struct {
 	name       string
 	needsHosts bool
-	run        func(*Director)
+	run        func(*Injector)
 }
 
 const (
@@ -27,75 +27,75 @@ const (
 	// rush is how many join in one instant.
 	rush = 60
 
-	// Details of blows that are not undone by a restart.
+	// Details of injections that are not undone by a restart.
 	waiting     = "until the third node is back"
 	byAPI       = "by the admin API"
 	interrupted = "until it was killed"
 )
 
 var plays = []play{
-	{"kill-worker", false, func(d *Director) { d.hit(record.Kill, d.worker(), ""); d.wait(0, 2000) }},
-	{"pause-worker", false, func(d *Director) { d.hit(record.Pause, d.worker(), ""); d.wait(600, 3000) }},
+	{"kill-worker", false, func(d *Injector) { d.hit(record.Kill, d.worker(), ""); d.wait(0, 2000) }},
+	{"pause-worker", false, func(d *Injector) { d.hit(record.Pause, d.worker(), ""); d.wait(600, 3000) }},
 	// It wakes about when it is declared failed.
-	{"stall-worker", false, func(d *Director) { d.hit(record.Pause, d.worker(), ""); d.wait(250, 400) }},
-	{"drain-worker", false, func(d *Director) { d.hit(record.Drain, d.worker(), "") }},
+	{"stall-worker", false, func(d *Injector) { d.hit(record.Pause, d.worker(), ""); d.wait(250, 400) }},
+	{"drain-worker", false, func(d *Injector) { d.hit(record.Drain, d.worker(), "") }},
 	{"drain-by-api", false, drainByAPI},
 	{"several-workers", false, severalWorkers},
-	{"successor", false, func(d *Director) { d.failSuccessor(d.fail) }},
-	{"drain-successor", false, func(d *Director) {
-		d.failSuccessor(func(n *cluster.Node) *blow { return d.hit(record.Drain, n, "") })
+	{"successor", false, func(d *Injector) { d.failSuccessor(d.fail) }},
+	{"drain-successor", false, func(d *Injector) {
+		d.failSuccessor(func(n *cluster.Node) *injection { return d.hit(record.Drain, n, "") })
 	}},
-	{"kill-in-drain", false, func(d *Director) {
+	{"kill-in-drain", false, func(d *Injector) {
 		n := d.worker()
 		d.hit(record.Drain, n, interrupted)
 		d.wait(2, 30)
 		d.hit(record.Kill, n, "")
 		d.wait(1000, 2000)
 	}},
-	{"heavy-drain", false, heavyDrain(0, func(*Director, *cluster.Node, *cluster.Node) {})},
-	{"heavy-drain-of-a-crowd", false, heavyDrain(1, func(*Director, *cluster.Node, *cluster.Node) {})},
-	{"heavy-drain-giver-fails", false, func(d *Director) { heavyDrain(d.Random.IntN(2), giverFails)(d) }},
-	{"heavy-drain-taker-fails", false, func(d *Director) { heavyDrain(d.Random.IntN(2), takerFails)(d) }},
-	{"heavy-drain-stalls", false, func(d *Director) { heavyDrain(d.Random.IntN(2), eitherStalls)(d) }},
+	{"heavy-drain", false, heavyDrain(0, func(*Injector, *cluster.Node, *cluster.Node) {})},
+	{"heavy-drain-of-a-crowd", false, heavyDrain(1, func(*Injector, *cluster.Node, *cluster.Node) {})},
+	{"heavy-drain-giver-fails", false, func(d *Injector) { heavyDrain(d.Random.IntN(2), giverFails)(d) }},
+	{"heavy-drain-taker-fails", false, func(d *Injector) { heavyDrain(d.Random.IntN(2), takerFails)(d) }},
+	{"heavy-drain-stalls", false, func(d *Injector) { heavyDrain(d.Random.IntN(2), eitherStalls)(d) }},
 	{"outage-in-drain", false, outageInDrain},
-	{"rush", false, func(d *Director) { d.Crowd.Rush(1, rush, d.Random); d.sleep(4 * time.Second) }},
-	{"rush-and-worker", false, func(d *Director) {
+	{"rush", false, func(d *Injector) { d.Crowd.Rush(1, rush, d.Random); d.sleep(4 * time.Second) }},
+	{"rush-and-worker", false, func(d *Injector) {
 		d.Crowd.Rush(1, rush, d.Random)
 		d.wait(0, 80)
 		d.fail(d.owner(1))
 		d.wait(2200, 3000)
 	}},
-	{"kill-gateway", false, func(d *Director) { d.hit(record.Kill, d.gateway(), ""); d.wait(0, 1500) }},
-	{"pause-gateway", false, func(d *Director) { d.hit(record.Pause, d.gateway(), ""); d.wait(500, 3000) }},
-	{"stop-gateway", false, func(d *Director) { d.hit(record.Drain, d.gateway(), "") }},
-	{"gateway-and-worker", false, func(d *Director) { d.fail(d.gateway()); d.fail(d.worker()); d.wait(2200, 3000) }},
-	{"pause-leader", false, func(d *Director) { d.hit(record.Pause, d.stores()[0], ""); d.wait(300, 2500) }},
-	{"empty-disk", false, func(d *Director) { d.hit(record.Kill, pick(d, d.stores()[:2]...), emptyDisk); d.wait(0, 1500) }},
-	{"old-disk", false, func(d *Director) { d.hit(record.Kill, pick(d, d.stores()[:2]...), oldDisk); d.wait(0, 1500) }},
+	{"kill-gateway", false, func(d *Injector) { d.hit(record.Kill, d.gateway(), ""); d.wait(0, 1500) }},
+	{"pause-gateway", false, func(d *Injector) { d.hit(record.Pause, d.gateway(), ""); d.wait(500, 3000) }},
+	{"stop-gateway", false, func(d *Injector) { d.hit(record.Drain, d.gateway(), "") }},
+	{"gateway-and-worker", false, func(d *Injector) { d.fail(d.gateway()); d.fail(d.worker()); d.wait(2200, 3000) }},
+	{"pause-leader", false, func(d *Injector) { d.hit(record.Pause, d.stores()[0], ""); d.wait(300, 2500) }},
+	{"empty-disk", false, func(d *Injector) { d.hit(record.Kill, pick(d, d.stores()[:2]...), emptyDisk); d.wait(0, 1500) }},
+	{"old-disk", false, func(d *Injector) { d.hit(record.Kill, pick(d, d.stores()[:2]...), oldDisk); d.wait(0, 1500) }},
 	{"leader-and-worker", false, leaderAndWorker},
 	{"lose-quorum", false, loseQuorum},
 	{"stale-majority", false, staleMajority},
 	{"long-outage", false, longOutage},
 
-	{"cut-worker", true, cutting((*Director).worker, record.Store, record.Gateway, record.Worker, clients)},
-	{"cut-worker-from-servers", true, cutting((*Director).worker, record.Store, record.Gateway, record.Worker)},
-	{"cut-worker-from-store", true, func(d *Director) {
+	{"cut-worker", true, cutting((*Injector).worker, record.Store, record.Gateway, record.Worker, clients)},
+	{"cut-worker-from-servers", true, cutting((*Injector).worker, record.Store, record.Gateway, record.Worker)},
+	{"cut-worker-from-store", true, func(d *Injector) {
 		d.sleep(rest) // For 3 s after an outage or a mass silence, such a worker rightly keeps its rooms.
-		cutting((*Director).worker, record.Store)(d)
+		cutting((*Injector).worker, record.Store)(d)
 	}},
 	{"cut-half-the-fleet", true, cutHalfTheFleet},
 	// Longer than the rooms wait before they move. The store has its quorum, so nothing may be refused.
-	{"cut-half-the-fleet-for-long", true, func(d *Director) {
+	{"cut-half-the-fleet-for-long", true, func(d *Injector) {
 		for _, n := range d.halfTheFleet() {
 			d.cut(n, record.Store)
 		}
 		d.wait(4500, 5500)
 	}},
 	{"outage-hides-drain", true, outageHidesDrain},
-	{"cut-gateway-from-servers", true, cutting((*Director).gateway, record.Store, record.Worker)},
-	{"cut-leader-from-peers", true, cutting(func(d *Director) *cluster.Node { return d.stores()[0] }, record.Store)},
-	{"cut-worker-from-clients", true, cutting(func(d *Director) *cluster.Node { return d.owner(1) }, clients)},
-	{"split-store", true, func(d *Director) {
+	{"cut-gateway-from-servers", true, cutting((*Injector).gateway, record.Store, record.Worker)},
+	{"cut-leader-from-peers", true, cutting(func(d *Injector) *cluster.Node { return d.stores()[0] }, record.Store)},
+	{"cut-worker-from-clients", true, cutting(func(d *Injector) *cluster.Node { return d.owner(1) }, clients)},
+	{"split-store", true, func(d *Injector) {
 		for _, n := range d.stores()[:2] {
 			d.cut(n, record.Store)
 		}
@@ -104,7 +104,7 @@ var plays = []play{
 }
 
 // owner returns the worker that has a room.
-func (d *Director) owner(room int) *cluster.Node {
+func (d *Injector) owner(room int) *cluster.Node {
 	if n := d.Cluster.Named(d.Crowd.Owner(crowd.RoomName(room))); n != nil {
 		return n
 	}
@@ -112,29 +112,29 @@ func (d *Director) owner(room int) *cluster.Node {
 }
 
 // worker draws one that has rooms, with a bias for the large room's.
-func (d *Director) worker() *cluster.Node {
+func (d *Injector) worker() *cluster.Node {
 	return d.owner(pick(d, 1, d.Random.IntN(d.Rooms), d.Random.IntN(d.Rooms)))
 }
 
-func (d *Director) gateway() *cluster.Node { return pick(d, d.Cluster.Of(record.Gateway)...) }
+func (d *Injector) gateway() *cluster.Node { return pick(d, d.Cluster.Of(record.Gateway)...) }
 
 // stores returns the leader, then the followers.
-func (d *Director) stores() []*cluster.Node {
+func (d *Injector) stores() []*cluster.Node {
 	nodes, leader := d.Cluster.Of(record.Store), d.shard().GetLeader()
 	first := max(0, slices.IndexFunc(nodes, func(n *cluster.Node) bool { return n.Name == leader }))
 	return slices.Concat(nodes[first:], nodes[:first])
 }
 
-func cutting(choose func(*Director) *cluster.Node, from ...record.Role) func(*Director) {
-	return func(d *Director) {
+func cutting(choose func(*Injector) *cluster.Node, from ...record.Role) func(*Injector) {
+	return func(d *Injector) {
 		d.cut(choose(d), from...)
 		d.wait(2300, 3000)
 	}
 }
 
-func drainByAPI(d *Director) {
+func drainByAPI(d *Injector) {
 	n := d.worker()
-	b := d.strike(record.Drain, n, byAPI, func() { d.admin(http.MethodPut, "/v1/workers/"+n.Name+"/drain", new(adminpb.Workers)) })
+	b := d.inject(record.Drain, n, byAPI, func() { d.admin(http.MethodPut, "/v1/workers/"+n.Name+"/drain", new(adminpb.Workers)) })
 	drained := cluster.Await(d.ctx, patience, func() bool {
 		var list adminpb.Workers
 		return d.admin(http.MethodGet, "/v1/workers", &list) &&
@@ -145,7 +145,7 @@ func drainByAPI(d *Director) {
 	}
 }
 
-func severalWorkers(d *Director) {
+func severalWorkers(d *Injector) {
 	workers := d.Cluster.Of(record.Worker)
 	for _, i := range d.Random.Perm(len(workers))[:pick(d, 2, 3)] {
 		d.fail(workers[i])
@@ -154,24 +154,24 @@ func severalWorkers(d *Director) {
 }
 
 // cutHalfTheFleet parts three workers from the store. The gateways still hear them, so no room
-// may move: the blow is recorded against the store, and excuses no worker's failure.
-func cutHalfTheFleet(d *Director) {
+// may move: the injection is recorded against the store, and excuses no worker's failure.
+func cutHalfTheFleet(d *Injector) {
 	d.cutStoreFrom(d.stores(), d.halfTheFleet())
 	d.wait(500, 1200)
 }
 
-func (d *Director) halfTheFleet() []*cluster.Node {
+func (d *Injector) halfTheFleet() []*cluster.Node {
 	workers := d.Cluster.Of(record.Worker)
 	first := slices.Index(workers, d.worker())
 	return slices.Concat(workers[first:], workers[:first])[:len(workers)/2]
 }
 
-func (d *Director) cutStoreFrom(stores, workers []*cluster.Node) {
+func (d *Injector) cutStoreFrom(stores, workers []*cluster.Node) {
 	var names []string
 	for _, n := range workers {
 		names = append(names, n.Name)
 	}
-	d.strike(record.Cut, stores[0], fmt.Sprint("and its peers from ", names), func() {
+	d.inject(record.Cut, stores[0], fmt.Sprint("and its peers from ", names), func() {
 		for _, n := range slices.Backward(stores) {
 			d.check(d.Cluster.Hosts.Cut(n.Name, names))
 		}
@@ -179,7 +179,7 @@ func (d *Director) cutStoreFrom(stores, workers []*cluster.Node) {
 }
 
 // failSuccessor strikes a worker, and then the first to take one of its rooms, as soon as a client hears of it.
-func (d *Director) failSuccessor(first func(*cluster.Node) *blow) {
+func (d *Injector) failSuccessor(first func(*cluster.Node) *injection) {
 	n, moves := d.worker(), d.Crowd.Moves()
 	first(n)
 	for timeout := time.After(3 * time.Second); ; {
@@ -196,7 +196,7 @@ func (d *Director) failSuccessor(first func(*cluster.Node) *blow) {
 	}
 }
 
-func leaderAndWorker(d *Director) {
+func leaderAndWorker(d *Injector) {
 	leader, worker := d.stores()[0], d.worker()
 	d.fail(worker)
 	d.wait(0, pick(d, 0, 320))
@@ -209,7 +209,7 @@ func leaderAndWorker(d *Director) {
 }
 
 // loseQuorum kills two or three nodes, of which one loses its disk. A worker fails meanwhile.
-func loseQuorum(d *Director) {
+func loseQuorum(d *Injector) {
 	stores, worker := d.stores(), d.worker()
 	disks := []string{pick(d, emptyDisk, oldDisk), keptDisk, keptDisk}
 	for i, n := range d.Random.Perm(len(stores))[:pick(d, 2, 3)] {
@@ -224,22 +224,22 @@ func loseQuorum(d *Director) {
 // staleMajority is how plain Raft loses acknowledged writes: two nodes commit
 // while the third sleeps, one of the two forgets, and the other is away when
 // the forgetful one and the sleeper meet again.
-func staleMajority(d *Director) {
+func staleMajority(d *Injector) {
 	stores := d.stores()
 	d.hit(record.Pause, stores[2], "")
 	d.wait(1000, 1500)
 	away := d.hit(record.Pause, stores[0], "")
 	forgetful := d.hit(record.Kill, stores[1], pick(d, emptyDisk, oldDisk))
 	// Together the two must not serve, so the forgetful one goes on counting as down.
-	barred := d.strike(record.Kill, forgetful.node, waiting, func() {})
-	d.mend(func(b *blow) bool { return b != away && b != barred })
+	barred := d.inject(record.Kill, forgetful.node, waiting, func() {})
+	d.mend(func(b *injection) bool { return b != away && b != barred })
 	d.wait(2500, 3000)
 }
 
 // longOutage outlasts an index block of the surging camera, so that its viewer's
 // slot must roll. A gateway dies and a drain starts meanwhile. Then the room's
 // owner fails, before the store can hear of the roll.
-func longOutage(d *Director) {
+func longOutage(d *Injector) {
 	stores, owner := d.stores(), d.owner(0)
 	d.Crowd.Surge.Store(true)
 	defer d.Crowd.Surge.Store(false)
@@ -255,6 +255,6 @@ func longOutage(d *Director) {
 	d.wait(9000, 9500)
 	d.probe()
 	d.fail(owner)
-	d.mend(func(b *blow) bool { return b.Role == record.Store })
+	d.mend(func(b *injection) bool { return b.Role == record.Store })
 	d.wait(1500, 2000)
 }

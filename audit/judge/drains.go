@@ -38,7 +38,7 @@ func (r *receiver) checkDrainedFrames() {
 }
 
 func (r *room) drainedIn(during span) bool {
-	return slices.ContainsFunc(r.tenures, func(t tenure) bool {
+	return slices.ContainsFunc(r.epochSpans, func(t epochSpan) bool {
 		return t.cause == "drained" && during.Overlaps(span{From: t.From - drainLimit, To: t.From + relayTime})
 	})
 }
@@ -53,5 +53,5 @@ func (r *receiver) steady(from source, during span) bool {
 		}
 	}
 	captured := slices.ContainsFunc(r.sessions[from.person].captures[from.device()], func(c span) bool { return common(c, during) == during })
-	return captured && len(r.blows(r.s.room, during, 0, math.MaxUint64)) == 0
+	return captured && len(r.injections(r.s.room, during, 0, math.MaxUint64)) == 0
 }

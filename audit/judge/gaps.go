@@ -24,7 +24,7 @@ const (
 type gap struct {
 	span
 	what string
-	// charged is the part after the last blow to the room's worker, and after the store came back.
+	// charged is the part after the last injection to the room's worker, and after the store came back.
 	charged moment
 }
 
@@ -155,20 +155,20 @@ func (r *receiver) capturesOf(from source, captures []span) []span {
 	return captures
 }
 
-// blows lists the failures of the room's owners, in some epochs, that may have caused a gap.
-func (t *trial) blows(r *room, during span, first, last uint64) (found []int) {
-	for _, tenure := range r.tenures {
-		for _, i := range tenure.faults {
+// injections lists the failures of the room's owners, in some epochs, that may have caused a gap.
+func (t *trial) injections(r *room, during span, first, last uint64) (found []int) {
+	for _, epochSpan := range r.epochSpans {
+		for _, i := range epochSpan.faults {
 			f := t.faults[i]
-			felt := span{From: f.From, To: min(tenure.To, t.servedAfter(f.To)) + recoveryLimit}
-			if f.Action != record.Drain && first <= tenure.epoch && tenure.epoch <= last && felt.Overlaps(during) {
+			felt := span{From: f.From, To: min(epochSpan.To, t.servedAfter(f.To)) + recoveryLimit}
+			if f.Action != record.Drain && first <= epochSpan.epoch && epochSpan.epoch <= last && felt.Overlaps(during) {
 				found = append(found, i)
 			}
 		}
-		// The old owner of a drain still relays, and may die with the gift in hand.
-		if next := r.tenure(tenure.epoch + 1); next != nil && next.cause == "drained" && first <= tenure.epoch && tenure.epoch <= last {
+		// The old owner of a drain still relays, and may die with the handoff state in hand.
+		if next := r.epochSpan(epochSpan.epoch + 1); next != nil && next.cause == "drained" && first <= epochSpan.epoch && epochSpan.epoch <= last {
 			for i, f := range t.faults {
-				if f.Node == tenure.worker && f.Action != record.Drain && f.From > tenure.To && f.From < tenure.To+drainLimit && during.Overlaps(span{From: f.From, To: f.From + recoveryLimit}) {
+				if f.Node == epochSpan.worker && f.Action != record.Drain && f.From > epochSpan.To && f.From < epochSpan.To+drainLimit && during.Overlaps(span{From: f.From, To: f.From + recoveryLimit}) {
 					found = append(found, i)
 				}
 			}
@@ -180,8 +180,8 @@ func (t *trial) blows(r *room, during span, first, last uint64) (found []int) {
 // judgeGap finds what a gap should be blamed on, and holds it to that cause's limit.
 func (r *receiver) judgeGap(g gap, starting bool) {
 	g.charged = g.Length()
-	if blows := r.blows(r.s.room, g.span, 0, math.MaxUint64); len(blows) > 0 {
-		last := slices.Max(blows)
+	if injections := r.injections(r.s.room, g.span, 0, math.MaxUint64); len(injections) > 0 {
+		last := slices.Max(injections)
 		since := max(g.From, r.faults[last].From)
 		for _, o := range r.outages {
 			if g.Overlaps(span{From: o.From, To: o.served}) {
@@ -197,13 +197,13 @@ func (r *receiver) judgeGap(g gap, starting bool) {
 	if slices.ContainsFunc(r.outages, func(o outage) bool { return o.Overlaps(g.span) }) {
 		check = OutageMedia
 	}
-	for i, tenure := range r.s.room.tenures {
-		if tenure.cause != "drained" || !g.Overlaps(span{From: tenure.From - drainLimit, To: tenure.From + drainLimit}) {
+	for i, epochSpan := range r.s.room.epochSpans {
+		if epochSpan.cause != "drained" || !g.Overlaps(span{From: epochSpan.From - drainLimit, To: epochSpan.From + drainLimit}) {
 			continue
 		}
 		check = Drain
-		for _, j := range r.s.room.tenures[i-1].faults {
-			if f := r.faults[j]; f.Action == record.Drain && f.To+drainLimit > tenure.From && !starting {
+		for _, j := range r.s.room.epochSpans[i-1].faults {
+			if f := r.faults[j]; f.Action == record.Drain && f.To+drainLimit > epochSpan.From && !starting {
 				r.charge(j, g)
 			}
 		}

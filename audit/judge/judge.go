@@ -37,7 +37,7 @@ func Judge(r *record.Record) *Verdict {
 	for _, name := range slices.Sorted(maps.Keys(t.rooms)) {
 		room := t.rooms[name]
 		t.readLog(room)
-		t.checkTenures(room)
+		t.checkEpochSpans(room)
 		t.checkRosters(room)
 		t.checkEffects(room)
 		t.checkNotices(room)

@@ -29,8 +29,8 @@ type room struct {
 	log  map[uint64]entry
 	last uint64
 	// tracks holds every track ever published.
-	tracks  map[uint32]*signalpb.Track
-	tenures []tenure
+	tracks     map[uint32]*signalpb.Track
+	epochSpans []epochSpan
 }
 
 func (r *room) admit(s *session) {

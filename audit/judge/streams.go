@@ -69,9 +69,9 @@ func (c *counter) add(at moment, epoch uint64, value uint32, bits int) {
 
 // receive takes an authentic packet from a worker. placed says that a stock receiver could have opened it.
 func (r *receiver) receive(d *direction, at moment, p packet, index uint64, payload []byte, placed bool) {
-	var owner *tenure
-	if tenures := r.s.room.tenures; len(p.csrcs) == 8 && len(tenures) > 0 {
-		owner = r.s.room.tenure(tenures[0].epoch + uint64(be.Uint32(p.csrcs)-uint32(tenures[0].epoch)))
+	var owner *epochSpan
+	if epochSpans := r.s.room.epochSpans; len(p.csrcs) == 8 && len(epochSpans) > 0 {
+		owner = r.s.room.epochSpan(epochSpans[0].epoch + uint64(be.Uint32(p.csrcs)-uint32(epochSpans[0].epoch)))
 	}
 	if owner == nil {
 		r.fail(Epochs, at, "%v got a packet whose CSRCs %x name no epoch of its room", r.s, p.csrcs)
@@ -154,7 +154,7 @@ func (r *receiver) checkStreams(d *direction) {
 		st.index.handoffs(func(at moment, from, to uint64, step int64) {
 			r.tally["handoffs of a stream"]++
 			switch {
-			case step < 1, step <= crashJump && r.s.room.tenure(to).cause == "failed":
+			case step < 1, step <= crashJump && r.s.room.epochSpan(to).cause == "failed":
 				r.fail(Sequence, at, "%v: the index of %d stepped by %d from epoch %d to %d", r.s, ssrc, step, from, to)
 			case step == 2 && r.heldUp(st.opening[to]) && (r.s.goneBy(at+repairTime) || r.lookedAway(st.opening[to], at)):
 				// A worker keeps the index of a packet that is late on its way in, and fills it for those who stay.
@@ -197,8 +197,8 @@ func (s *session) goneBy(at moment) bool {
 
 // failed reports whether the owner of either epoch failed near the handoff between them.
 func (r *receiver) failed(from, to uint64) bool {
-	at := r.s.room.tenure(to).From
-	return len(r.blows(r.s.room, span{From: at, To: at + drainLimit}, from, to)) > 0
+	at := r.s.room.epochSpan(to).From
+	return len(r.injections(r.s.room, span{From: at, To: at + drainLimit}, from, to)) > 0
 }
 
 // checkRoutes holds each slot to an SSRC that only rises.

@@ -47,15 +47,15 @@ func (t *trial) findOutages() {
 	}
 }
 
-// mayRefuse reports whether the store was down, or getting over a blow, at some time in a span.
+// mayRefuse reports whether the store was down, or getting over an injection, at some time in a span.
 func (t *trial) mayRefuse(during span) bool {
 	after := func(at moment) bool { return during.Overlaps(span{From: at, To: at + recoveryLimit}) }
 	return slices.ContainsFunc(t.outages, func(o outage) bool { return during.Overlaps(o.span) || after(o.To) || after(o.served) }) ||
 		slices.ContainsFunc(t.faults, func(f record.Fault) bool { return f.Role == record.Store && (after(f.From) || after(f.To)) })
 }
 
-// tenure is one epoch of a room. It runs from when a client first heard of it to when one heard of a later one.
-type tenure struct {
+// epochSpan is one epoch of a room. It runs from when a client first heard of it to when one heard of a later one.
+type epochSpan struct {
 	span
 	epoch         uint64
 	worker, cause string
@@ -63,18 +63,18 @@ type tenure struct {
 	faults []int
 }
 
-func (r *room) tenure(epoch uint64) *tenure {
-	if len(r.tenures) == 0 || epoch-r.tenures[0].epoch >= uint64(len(r.tenures)) {
+func (r *room) epochSpan(epoch uint64) *epochSpan {
+	if len(r.epochSpans) == 0 || epoch-r.epochSpans[0].epoch >= uint64(len(r.epochSpans)) {
 		return nil
 	}
-	return &r.tenures[epoch-r.tenures[0].epoch]
+	return &r.epochSpans[epoch-r.epochSpans[0].epoch]
 }
 
 // wakeTime is enough for a drain's successor to finish its takeover after a pause.
 const wakeTime = 50 * time.Millisecond
 
-// checkTenures holds the log to one owner at a time, and each takeover to a fault.
-func (t *trial) checkTenures(r *room) {
+// checkEpochSpans holds the log to one owner at a time, and each takeover to a fault.
+func (t *trial) checkEpochSpans(r *room) {
 	var epoch uint64
 	for position := uint64(1); position <= r.last; position++ {
 		e := r.log[position]
@@ -85,7 +85,7 @@ func (t *trial) checkTenures(r *room) {
 				t.fail(Epochs, r.seenAt(position), "%s went from epoch %d to %d", r.name, epoch, e.Epoch)
 			}
 			epoch = e.Epoch
-			r.tenures = append(r.tenures, tenure{span: span{From: never}, epoch: epoch, worker: claim.Worker, cause: claim.Cause})
+			r.epochSpans = append(r.epochSpans, epochSpan{span: span{From: never}, epoch: epoch, worker: claim.Worker, cause: claim.Cause})
 			t.count("claims: "+claim.Cause, 1)
 		case e.Epoch != epoch:
 			t.fail(Epochs, r.seenAt(position), "position %d of %s was written in epoch %d, under the claim of %d", position, r.name, e.Epoch, epoch)
@@ -95,42 +95,42 @@ func (t *trial) checkTenures(r *room) {
 		for _, m := range s.messages {
 			if a := m.in.GetAttached(); a == nil {
 				continue
-			} else if tenure := r.tenure(m.in.Epoch); tenure != nil && tenure.worker == a.Worker {
-				tenure.From = min(tenure.From, m.at)
+			} else if epochSpan := r.epochSpan(m.in.Epoch); epochSpan != nil && epochSpan.worker == a.Worker {
+				epochSpan.From = min(epochSpan.From, m.at)
 			} else {
 				t.fail(Epochs, m.at, "%s served %v in epoch %d, which the log does not give it", a.Worker, s, m.in.Epoch)
 			}
 		}
 	}
 	next := t.End
-	for i := range slices.Backward(r.tenures) {
-		tenure := &r.tenures[i]
-		tenure.To = next
-		held := tenure.span
-		if tenure.From > next { // No client heard of it, so its worker may have been dead already.
-			tenure.From, held.From = next, next-recoveryLimit
+	for i := range slices.Backward(r.epochSpans) {
+		epochSpan := &r.epochSpans[i]
+		epochSpan.To = next
+		held := epochSpan.span
+		if epochSpan.From > next { // No client heard of it, so its worker may have been dead already.
+			epochSpan.From, held.From = next, next-recoveryLimit
 		}
-		if tenure.cause == "drained" { // A successor that stalls after its claim is heard of only once it wakes.
+		if epochSpan.cause == "drained" { // A successor that stalls after its claim is heard of only once it wakes.
 			held.From -= wakeTime
 		}
-		next = tenure.From
+		next = epochSpan.From
 		for j, f := range t.faults {
-			if f.Node == tenure.worker && f.Overlaps(held) {
-				tenure.faults = append(tenure.faults, j)
+			if f.Node == epochSpan.worker && f.Overlaps(held) {
+				epochSpan.faults = append(epochSpan.faults, j)
 			}
 		}
 	}
-	for i := 1; i < len(r.tenures); i++ {
+	for i := 1; i < len(r.epochSpans); i++ {
 		t.checkTakeover(r, i)
 	}
 }
 
 // checkTakeover wants a failure behind every claim that is not a planned move.
 func (t *trial) checkTakeover(r *room, i int) {
-	old, claim := r.tenures[i-1], r.tenures[i]
+	old, claim := r.epochSpans[i-1], r.epochSpans[i]
 	suspects := old.faults
-	if claim.cause == "released" && i > 1 && old.cause == "drained" { // The gift may have died with the owner before.
-		suspects = slices.Concat(suspects, r.tenures[i-2].faults)
+	if claim.cause == "released" && i > 1 && old.cause == "drained" { // The handoff state may have died with the owner before.
+		suspects = slices.Concat(suspects, r.epochSpans[i-2].faults)
 	}
 	explains := func(j int) bool {
 		f := t.faults[j]

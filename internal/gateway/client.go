@@ -39,8 +39,8 @@ type client struct {
 	socket    *socket.Socket
 	remote    string
 	connected time.Time
-	// seat is set by the first message.
-	seat atomic.Pointer[seat]
+	// clientSession is set by the first message.
+	clientSession atomic.Pointer[clientSession]
 }
 
 func (g *gateway) accept(w http.ResponseWriter, r *http.Request) {
@@ -67,7 +67,7 @@ func (c *client) serve() {
 	}
 
 	c.end(c.read())
-	if s := c.seat.Load(); s != nil {
+	if s := c.clientSession.Load(); s != nil {
 		s.leave()
 	}
 	if c.socket.Wait() {
@@ -97,7 +97,7 @@ func (c *client) read() *signalpb.Error {
 			return nil
 		}
 		silence.Reset(idleTimeout)
-		s, cost := c.seat.Load(), 1+size/costBytes
+		s, cost := c.clientSession.Load(), 1+size/costBytes
 		var problem *signalpb.Error
 		switch {
 		case s == nil:
@@ -119,7 +119,7 @@ func (c *client) read() *signalpb.Error {
 }
 
 func (c *client) timeOut() {
-	if c.seat.Load() == nil {
+	if c.clientSession.Load() == nil {
 		c.end(failure(signalpb.Error_CODE_INVALID, "no Join or Resume came within %v", helloTimeout))
 		return
 	}
@@ -128,7 +128,7 @@ func (c *client) timeOut() {
 
 // evict sends the client to another gateway.
 func (c *client) evict(why string) {
-	if s := c.seat.Load(); s != nil {
+	if s := c.clientSession.Load(); s != nil {
 		s.room.mu.Lock()
 		defer s.room.mu.Unlock()
 		s.evict(why)
@@ -155,7 +155,7 @@ func (c *client) endWith(m *signalpb.ServerMessage) {
 }
 
 func (c *client) describe() []any {
-	if s := c.seat.Load(); s != nil {
+	if s := c.clientSession.Load(); s != nil {
 		return []any{"remote", c.remote, "room", s.room.name, "participant", s.participant.Load()}
 	}
 	return []any{"remote", c.remote}

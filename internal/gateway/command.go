@@ -64,8 +64,8 @@ func (g *gateway) attempt(ctx context.Context, claim *logpb.Claim, m *clusterpb.
 // answer takes a session's first message: an outcome, or nil for anything else.
 type answer chan *signalpb.Event
 
-func (a answer) hear(_ uint64, n *news) { a.put(n.GetOutcome()) }
-func (a answer) linkLost(uint64)        { a.put(nil) }
+func (a answer) hear(_ uint64, n *workerMessage) { a.put(n.GetOutcome()) }
+func (a answer) linkLost(uint64)                 { a.put(nil) }
 
 func (a answer) put(event *signalpb.Event) {
 	select {

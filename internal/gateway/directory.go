@@ -38,7 +38,7 @@ func (d *directory) acquire(name string) (*localRoom, *logpb.Claim) {
 	d.mu.Lock()
 	r := d.local[name]
 	if r == nil {
-		r = &localRoom{g: d.g, name: name, shard: d.g.store.For(name), seats: map[*seat]struct{}{}}
+		r = &localRoom{g: d.g, name: name, shard: d.g.store.For(name), clientSessions: map[*clientSession]struct{}{}}
 		d.local[name] = r
 		roomsGauge.Inc()
 	}
@@ -75,9 +75,9 @@ func (d *directory) noteEra(shard int, era uint32) {
 }
 
 // update applies a shard's news, and moves the clients whose rooms have moved.
-func (d *directory) update(shard int, news *clusterpb.Directory) {
-	d.noteEra(shard, news.GetEra())
-	for _, c := range d.record(shard, news) {
+func (d *directory) update(shard int, workerMessage *clusterpb.Directory) {
+	d.noteEra(shard, workerMessage.GetEra())
+	for _, c := range d.record(shard, workerMessage) {
 		r, claim := c.room, d.claim(c.ownership)
 		r.mu.Lock()
 		switch {
@@ -99,14 +99,14 @@ type change struct {
 }
 
 // record updates the table, and returns what that means for the local rooms, in order.
-func (d *directory) record(shard int, news *clusterpb.Directory) (changes []change) {
+func (d *directory) record(shard int, workerMessage *clusterpb.Directory) (changes []change) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if news.GetWhole() || d.owners[shard] == nil {
-		d.owners[shard] = make(map[string]ownership, len(news.GetRooms()))
+	if workerMessage.GetWhole() || d.owners[shard] == nil {
+		d.owners[shard] = make(map[string]ownership, len(workerMessage.GetRooms()))
 	}
 	owners := d.owners[shard]
-	for _, entry := range news.GetRooms() {
+	for _, entry := range workerMessage.GetRooms() {
 		name, o := entry.GetRoom(), ownership{entry.GetEpoch(), entry.GetWorker()}
 		if owners[name] = o; o.worker == 0 {
 			delete(owners, name)
@@ -115,7 +115,7 @@ func (d *directory) record(shard int, news *clusterpb.Directory) (changes []chan
 			changes = append(changes, change{r, o})
 		}
 	}
-	if news.GetWhole() {
+	if workerMessage.GetWhole() {
 		for name, r := range d.local {
 			if _, listed := owners[name]; !listed && r.shard == shard {
 				changes = append(changes, change{room: r})

@@ -69,8 +69,8 @@ func take[T any](t testing.TB, from <-chan T) T {
 // fakeStore is a one-node shard that puts new rooms on its first worker.
 type fakeStore struct {
 	peer
-	sightings chan *clusterpb.Sighting
-	locates   atomic.Int32
+	reachReports chan *clusterpb.ReachReport
+	locates      atomic.Int32
 
 	mu      sync.Mutex
 	era     uint32
@@ -81,11 +81,11 @@ type fakeStore struct {
 }
 
 func startStore(t testing.TB, listener net.Listener, set *credentials.Set, workers []*logpb.Worker) *fakeStore {
-	s := &fakeStore{sightings: make(chan *clusterpb.Sighting, 1000), era: 1, next: firstEpoch, workers: workers, rooms: map[string]*logpb.Claim{}}
-	pulse := func(conn *link.Conn) {
-		conn.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Pulse{Pulse: &clusterpb.Pulse{Term: 1}}})
+	s := &fakeStore{reachReports: make(chan *clusterpb.ReachReport, 1000), era: 1, next: firstEpoch, workers: workers, rooms: map[string]*logpb.Claim{}}
+	leaderHeartbeat := func(conn *link.Conn) {
+		conn.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_LeaderHeartbeat{LeaderHeartbeat: &clusterpb.LeaderHeartbeat{Term: 1}}})
 	}
-	s.serve(t, listener, set.ServerTLS(), pulse, func(conn *link.Conn) {
+	s.serve(t, listener, set.ServerTLS(), leaderHeartbeat, func(conn *link.Conn) {
 		for m := new(clusterpb.ToStore); conn.Receive(m) == nil; m = new(clusterpb.ToStore) {
 			s.handle(conn, m)
 		}
@@ -97,9 +97,9 @@ func (s *fakeStore) handle(conn *link.Conn, m *clusterpb.ToStore) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch {
-	case m.GetSighting() != nil:
+	case m.GetReachReport() != nil:
 		select {
-		case s.sightings <- m.GetSighting():
+		case s.reachReports <- m.GetReachReport():
 		default:
 		}
 	case s.silent.Load():
@@ -147,11 +147,11 @@ func (s *fakeStore) publish(d *clusterpb.Directory) {
 func (s *fakeStore) move(names []string, to ...*fakeWorker) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	news := new(clusterpb.Directory)
+	workerMessage := new(clusterpb.Directory)
 	for i, name := range names {
-		news.Rooms = append(news.Rooms, s.claim(name, to[i%len(to)].who))
+		workerMessage.Rooms = append(workerMessage.Rooms, s.claim(name, to[i%len(to)].who))
 	}
-	s.publish(news)
+	s.publish(workerMessage)
 }
 
 func (s *fakeStore) delete(name string) {
@@ -176,8 +176,8 @@ type fakeWorker struct {
 	t     testing.TB
 	who   *logpb.Worker
 	inbox chan session
-	// vouches says that the worker hears the store.
-	vouches atomic.Bool
+	// shardHints says that the worker hears the store.
+	shardHints atomic.Bool
 }
 
 // session is a gateway's message, and the means to answer it.
@@ -190,7 +190,7 @@ func startWorker(t testing.TB, listener net.Listener, set *credentials.Set, id u
 	w := &fakeWorker{t: t, inbox: make(chan session, 10000)}
 	keepalive := func(conn *link.Conn) {
 		m := new(clusterpb.FromWorker)
-		if w.vouches.Load() {
+		if w.shardHints.Load() {
 			m.ShardsAvailable = []uint32{0}
 		}
 		conn.Send(m)

@@ -20,32 +20,32 @@ type fleet struct {
 	sessions atomic.Uint64
 
 	mu      sync.Mutex
-	members map[uint64]*member
+	members map[uint64]*fleetWorker
 }
 
-type member struct {
+type fleetWorker struct {
 	*worker
 	stop     context.CancelFunc
 	listedBy map[int]bool
 	wanted   time.Time
 }
 
-func newFleet(g *gateway) *fleet { return &fleet{g: g, members: map[uint64]*member{}} }
+func newFleet(g *gateway) *fleet { return &fleet{g: g, members: map[uint64]*fleetWorker{}} }
 
-func (f *fleet) update(shard int, news *clusterpb.Directory) {
+func (f *fleet) update(shard int, workerMessage *clusterpb.Directory) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if news.GetWhole() {
+	if workerMessage.GetWhole() {
 		for _, m := range f.members {
 			delete(m.listedBy, shard)
 		}
 	}
-	for _, id := range news.GetWorkersGone() {
+	for _, id := range workerMessage.GetWorkersGone() {
 		if m := f.members[id]; m != nil {
 			delete(m.listedBy, shard)
 		}
 	}
-	for _, who := range news.GetWorkers() {
+	for _, who := range workerMessage.GetWorkers() {
 		f.want(who).listedBy[shard] = true
 	}
 }
@@ -57,11 +57,11 @@ func (f *fleet) worker(who *logpb.Worker) *worker {
 	return f.want(who).worker
 }
 
-func (f *fleet) want(who *logpb.Worker) *member {
+func (f *fleet) want(who *logpb.Worker) *fleetWorker {
 	m := f.members[who.GetId()]
 	if m == nil {
 		ctx, stop := context.WithCancel(f.g.ctx)
-		m = &member{worker: dialWorker(ctx, f.g, who), stop: stop, listedBy: map[int]bool{}}
+		m = &fleetWorker{worker: dialWorker(ctx, f.g, who), stop: stop, listedBy: map[int]bool{}}
 		f.members[who.GetId()] = m
 	}
 	m.wanted = time.Now()

@@ -138,9 +138,9 @@ func start(ctx context.Context, cfg Config) *gateway {
 		},
 		OnMessage: func(shard int, m *clusterpb.FromStore) {
 			<-dialled
-			if news := m.GetDirectory(); news != nil {
-				g.fleet.update(shard, news)
-				g.directory.update(shard, news)
+			if workerMessage := m.GetDirectory(); workerMessage != nil {
+				g.fleet.update(shard, workerMessage)
+				g.directory.update(shard, workerMessage)
 			}
 		},
 	})

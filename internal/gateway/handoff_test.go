@@ -12,7 +12,7 @@ import (
 
 func TestHandoffCarriesThePositionAndTheHighestSSRCs(t *testing.T) {
 	inRig(t, 2, func(t *testing.T, r *rig) {
-		c, old := r.seat("r", 5, 100, 200)
+		c, old := r.clientSession("r", 5, 100, 200)
 		old.deliver(14, "a")
 		old.tell(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Route{Route: &signalpb.Route{Ssrcs: []uint32{90, 300}, TransportSequence: 9000}}})
 		c.next()
@@ -52,7 +52,7 @@ func TestHandoffCarriesThePositionAndTheHighestSSRCs(t *testing.T) {
 
 func TestADeliveryWithoutAnEventIsOnlyCounted(t *testing.T) {
 	inRig(t, 1, func(t *testing.T, r *rig) {
-		c, s := r.seat("r", 1)
+		c, s := r.clientSession("r", 1)
 		s.deliver(20, "news")
 		s.send(&clusterpb.FromWorker{Kind: &clusterpb.FromWorker_Delivery{Delivery: &clusterpb.Delivery{Position: 50}}})
 		if c.feedTo(50); !slices.Equal(c.positions(), []uint64{20}) {
@@ -86,8 +86,8 @@ func TestAJoinThatWasPassedOnBecomesARetry(t *testing.T) {
 
 func TestTheDirectoryMayOutrunARoomsLastEvents(t *testing.T) {
 	inRig(t, 1, func(t *testing.T, r *rig) {
-		told, s := r.seat("r", 1)
-		untold, _ := r.seat("r", 2)
+		told, s := r.clientSession("r", 1)
+		untold, _ := r.clientSession("r", 2)
 		joining := r.join("r", false)
 		r.workers[0].next()
 
@@ -111,7 +111,7 @@ func TestTheDirectoryMayOutrunARoomsLastEvents(t *testing.T) {
 
 func TestAResumeIntoADeletedRoomIsGone(t *testing.T) {
 	inRig(t, 1, func(_ *testing.T, r *rig) {
-		c, _ := r.seat("r", 1)
+		c, _ := r.clientSession("r", 1)
 		r.store.delete("r")
 		r.startGateway()
 		c.resume(r.url).closed(signalpb.Error_CODE_GONE)
@@ -121,7 +121,7 @@ func TestAResumeIntoADeletedRoomIsGone(t *testing.T) {
 
 func TestANewEraSendsClientsToJoinAgain(t *testing.T) {
 	inRig(t, 1, func(_ *testing.T, r *rig) {
-		c, _ := r.seat("r", 1)
+		c, _ := r.clientSession("r", 1)
 		r.store.newEra()
 		c.closed(signalpb.Error_CODE_REJOIN)
 		c.resume(r.url).closed(signalpb.Error_CODE_REJOIN)
@@ -130,13 +130,13 @@ func TestANewEraSendsClientsToJoinAgain(t *testing.T) {
 	})
 }
 
-func TestSightings(t *testing.T) {
+func TestReachReports(t *testing.T) {
 	inRig(t, 2, func(t *testing.T, r *rig) {
-		c, _ := r.seat("r", 1)
-		r.seat("r", 2)
-		await := func(want func(*clusterpb.Sighting) bool) {
+		c, _ := r.clientSession("r", 1)
+		r.clientSession("r", 2)
+		await := func(want func(*clusterpb.ReachReport) bool) {
 			t.Helper()
-			for deadline := time.Now().Add(patience); !want(take(t, r.store.sightings)); {
+			for deadline := time.Now().Add(patience); !want(take(t, r.store.reachReports)); {
 				if time.Now().After(deadline) {
 					t.Fatal("the sighting did not come")
 				}
@@ -147,22 +147,22 @@ func TestSightings(t *testing.T) {
 		}
 		reach(true)
 		for range 2 {
-			await(func(s *clusterpb.Sighting) bool {
+			await(func(s *clusterpb.ReachReport) bool {
 				return s.GetWorker() == 1 && s.GetClients() == 2 && s.GetClientsLost() == 1
 			})
 		}
 		reach(false)
-		await(func(s *clusterpb.Sighting) bool { return s.GetWorker() == 1 && s.GetClientsLost() == 0 })
+		await(func(s *clusterpb.ReachReport) bool { return s.GetWorker() == 1 && s.GetClientsLost() == 0 })
 		r.workers[0].silent.Store(true)
-		await(func(s *clusterpb.Sighting) bool { return s.GetWorker() == 1 && s.GetLinkLost() })
+		await(func(s *clusterpb.ReachReport) bool { return s.GetWorker() == 1 && s.GetLinkLost() })
 		r.workers[1].kill()
-		await(func(s *clusterpb.Sighting) bool { return s.GetWorker() == 2 && s.GetLinkLost() })
+		await(func(s *clusterpb.ReachReport) bool { return s.GetWorker() == 2 && s.GetLinkLost() })
 	})
 }
 
 func TestStoppingSendsClientsElsewhere(t *testing.T) {
 	inRig(t, 1, func(t *testing.T, r *rig) {
-		c, _ := r.seat("r", 1)
+		c, _ := r.clientSession("r", 1)
 		joining := r.join("r", false)
 		r.workers[0].next()
 		go r.stop()
@@ -175,7 +175,7 @@ func TestStoppingSendsClientsElsewhere(t *testing.T) {
 
 func TestTheOldOwnerNamesItsSuccessorWhenTheStoreCannot(t *testing.T) {
 	inRig(t, 2, func(t *testing.T, r *rig) {
-		c, old := r.seat("r", 5)
+		c, old := r.clientSession("r", 5)
 		r.outage()
 
 		successor := &logpb.Claim{Epoch: firstEpoch + 1, Owner: r.workers[1].who}

@@ -45,8 +45,8 @@ type shardHealth struct {
 	verdict atomic.Int32
 	// These are the watch's alone. certain is when there was last no sign of
 	// being cut off.
-	vouched bool
-	certain time.Time
+	storeHint bool
+	certain   time.Time
 }
 
 func (g *gateway) verdict(shard int) verdict { return verdict(g.health.shards[shard].verdict.Load()) }
@@ -92,16 +92,16 @@ func (g *gateway) watch() {
 func (g *gateway) inspect(workers []*worker, now time.Time, listened time.Duration) (lost int) {
 	shards := g.health.shards
 	for shard := range shards {
-		shards[shard].vouched = false
+		shards[shard].storeHint = false
 	}
 	for _, w := range workers {
-		isLost, vouches := w.inspect(now, listened)
+		isLost, shardHints := w.inspect(now, listened)
 		if isLost {
 			lost++
 		}
-		for _, shard := range vouches {
+		for _, shard := range shardHints {
 			if int(shard) < len(shards) {
-				shards[shard].vouched = true
+				shards[shard].storeHint = true
 			}
 		}
 	}
@@ -115,7 +115,7 @@ func (g *gateway) judge(now time.Time, abstain, fleetLost bool) {
 	for shard := range g.health.shards {
 		h, was := &g.health.shards[shard], g.verdict(shard)
 		// Without a directory, the few workers that tickets have named are no sample of the fleet.
-		suspect := h.vouched || fleetLost && g.directory.synced(shard)
+		suspect := h.storeHint || fleetLost && g.directory.synced(shard)
 		v := was
 		switch {
 		case g.store.Available(shard):
@@ -135,15 +135,15 @@ func (g *gateway) judge(now time.Time, abstain, fleetLost bool) {
 	shardsDownGauge.Set(float64(count[shardDown] + count[shardCutOff]))
 	g.health.isolated.Store(fleetLost && count[shardCutOff] == len(g.health.shards))
 	if count[shardCutOff] > 0 {
-		g.evictStranded()
+		g.evictDetached()
 	}
 }
 
-// evictStranded sends away the clients that need a shard which is cut off. The
+// evictDetached sends away the clients that need a shard which is cut off. The
 // others stay: if every gateway were cut off, they would have nowhere to go.
-func (g *gateway) evictStranded() {
+func (g *gateway) evictDetached() {
 	for _, c := range g.connected() {
-		s := c.seat.Load()
+		s := c.clientSession.Load()
 		if s == nil || g.verdict(s.room.shard) != shardCutOff || time.Since(c.connected) < stayFor {
 			continue
 		}

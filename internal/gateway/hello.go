@@ -43,7 +43,7 @@ func (c *client) join(m *signalpb.Join) *signalpb.Error {
 	}
 	grants := claims.Grants
 	hellos.WithLabelValues("join").Inc()
-	c.sit(claims.Room, nil, &seat{
+	c.sit(claims.Room, nil, &clientSession{
 		secret:       m.GetSecret(),
 		expectedSize: claims.ExpectedSize,
 		admission: &clusterpb.Admission{
@@ -65,7 +65,7 @@ func (c *client) resume(m *signalpb.Resume) *signalpb.Error {
 		return failure(signalpb.Error_CODE_INVALID, "a Resume needs a participant id, and no more SSRCs than slots")
 	}
 	ticket := c.g.openTicket(m.GetRoom(), m.GetTicket())
-	s := &seat{secret: m.GetSecret(), position: m.GetPosition(), ssrcs: m.GetSsrcs(), transportSequence: m.GetTransportSequence(), epoch: ticket.GetEpoch(), served: ticket}
+	s := &clientSession{secret: m.GetSecret(), position: m.GetPosition(), ssrcs: m.GetSsrcs(), transportSequence: m.GetTransportSequence(), epoch: ticket.GetEpoch(), served: ticket}
 	s.participant.Store(m.GetParticipant())
 	hellos.WithLabelValues("resume").Inc()
 	c.sit(m.GetRoom(), ticket, s)
@@ -82,17 +82,17 @@ func checkHello(name string, secret []byte) *signalpb.Error {
 	return nil
 }
 
-func (c *client) sit(name string, ticket *logpb.Claim, s *seat) {
+func (c *client) sit(name string, ticket *logpb.Claim, s *clientSession) {
 	r, listed := c.g.directory.acquire(name)
 	s.client, s.room = c, r
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	c.seat.Store(s)
+	c.clientSession.Store(s)
 	r.follow(listed)
 	if r.follow(ticket) {
 		r.locate() // The directory lags, or the room has been deleted since.
 	}
-	r.seats[s] = struct{}{}
+	r.clientSessions[s] = struct{}{}
 	r.connect(s)
 }
 

@@ -128,8 +128,8 @@ func (r *rig) join(room string, retry bool) *caller {
 	return c
 }
 
-// seat joins a client to a room on the first worker.
-func (r *rig) seat(room string, participant uint32, ssrcs ...uint32) (*caller, session) {
+// clientSession joins a client to a room on the first worker.
+func (r *rig) clientSession(room string, participant uint32, ssrcs ...uint32) (*caller, session) {
 	r.t.Helper()
 	c := r.join(room, false)
 	s := r.workers[0].next()

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// Seats without a session are tried again at doubling intervals.
+	// Client sessions without a session are tried again at doubling intervals.
 	firstRetry = 5 * time.Millisecond
 	lastRetry  = 250 * time.Millisecond
 	// locateEvery spaces out the questions about a room whose owner is known
@@ -29,8 +29,8 @@ type localRoom struct {
 	shard int
 	users int // Guarded by the directory's lock.
 
-	mu    sync.Mutex
-	seats map[*seat]struct{}
+	mu             sync.Mutex
+	clientSessions map[*clientSession]struct{}
 	// claim is the newest one heard of, from anybody. It has no owner if the
 	// room was deleted since.
 	claim    *logpb.Claim
@@ -47,8 +47,8 @@ func gone() *signalpb.Error { return failure(signalpb.Error_CODE_GONE, "the room
 
 func (r *localRoom) storeAvailable() bool { return r.g.store.Available(r.shard) }
 
-// dismissForgotten ends a seat that dates from an earlier era of the store.
-func (r *localRoom) dismissForgotten(s *seat) bool {
+// dismissForgotten ends a client session that dates from an earlier era of the store.
+func (r *localRoom) dismissForgotten(s *clientSession) bool {
 	forgotten := s.admission == nil && s.epoch != 0 && s.epoch < r.g.directory.eraStart[r.shard].Load()
 	if forgotten {
 		s.end(failure(signalpb.Error_CODE_REJOIN, "the store began a new era"))
@@ -56,7 +56,7 @@ func (r *localRoom) dismissForgotten(s *seat) bool {
 	return forgotten
 }
 
-// follow moves every seat to the owner under claim, if that is news.
+// follow moves every client session to the owner under claim, if that is news.
 func (r *localRoom) follow(claim *logpb.Claim) bool {
 	if claim.GetEpoch() <= r.claim.GetEpoch() || claim.GetOwner() == nil {
 		return false
@@ -64,8 +64,8 @@ func (r *localRoom) follow(claim *logpb.Claim) bool {
 	moving := r.claim.GetOwner() != nil
 	r.claim, r.ticket = claim, r.g.sealTicket(r.name, claim)
 	r.followed, r.backoff = time.Now(), 0
-	for s := range r.seats {
-		if !s.orphan {
+	for s := range r.clientSessions {
+		if !s.roomDeleted {
 			s.handedOff = moving
 			s.endSession()
 			r.connect(s)
@@ -73,13 +73,13 @@ func (r *localRoom) follow(claim *logpb.Claim) bool {
 	}
 	if moving {
 		handoffs.Inc()
-		slog.Debug("following a room", "room", r.name, "epoch", claim.GetEpoch(), "worker", claim.GetOwner().GetName(), "clients", len(r.seats))
+		slog.Debug("following a room", "room", r.name, "epoch", claim.GetEpoch(), "worker", claim.GetOwner().GetName(), "clients", len(r.clientSessions))
 	}
 	return true
 }
 
-// connect does what can be done now for a seat that is not live with the room's owner.
-func (r *localRoom) connect(s *seat) {
+// connect does what can be done now for a client session that is not live with the room's owner.
+func (r *localRoom) connect(s *clientSession) {
 	down := r.g.storeDown(r.shard)
 	if !down && s.behind() {
 		s.endSession()
@@ -126,8 +126,8 @@ func (r *localRoom) retry() {
 		return
 	}
 	doubtful := r.backoff == lastRetry && time.Since(r.located) > locateEvery
-	for s := range r.seats {
-		if s.live && !s.behind() || s.orphan {
+	for s := range r.clientSessions {
+		if s.live && !s.behind() || s.roomDeleted {
 			continue
 		}
 		if doubtful && s.session == 0 {
@@ -147,7 +147,7 @@ func (r *localRoom) locate() {
 	}
 	r.locating, r.located = true, time.Now()
 	question, known := &clusterpb.Locate{Room: r.name}, r.claim
-	for s := range r.seats {
+	for s := range r.clientSessions {
 		if s.admission != nil {
 			question.Create, question.ExpectedSize = true, max(question.GetExpectedSize(), s.expectedSize)
 		}
@@ -173,7 +173,7 @@ func (r *localRoom) locate() {
 }
 
 func (r *localRoom) full() {
-	for s := range r.seats {
+	for s := range r.clientSessions {
 		if s.fresh() {
 			s.end(failure(signalpb.Error_CODE_FULL, "no worker has room for another meeting"))
 		}
@@ -186,9 +186,9 @@ func (r *localRoom) deleted(epoch uint64) {
 	if epoch < r.claim.GetEpoch() {
 		return
 	}
-	for s := range r.seats {
+	for s := range r.clientSessions {
 		switch {
-		case s.orphan:
+		case s.roomDeleted:
 		case s.admission != nil:
 			s.endSession()
 			r.retryLater()
@@ -196,7 +196,7 @@ func (r *localRoom) deleted(epoch uint64) {
 		case s.session == 0:
 			s.end(gone())
 		default:
-			s.orphan = true
+			s.roomDeleted = true
 			time.AfterFunc(lastEventsGrace, func() {
 				r.mu.Lock()
 				defer r.mu.Unlock()

@@ -19,8 +19,8 @@ const (
 	maxLinger  = 150 * time.Millisecond
 )
 
-// news is a worker's message, with the work that all its recipients share done once.
-type news struct {
+// workerMessage is a worker's message, with the work that all its recipients share done once.
+type workerMessage struct {
 	*clusterpb.FromWorker
 	// encoded is a message that goes to every recipient as it is.
 	encoded []byte
@@ -28,8 +28,8 @@ type news struct {
 	actor   uint32
 }
 
-func prepare(m *clusterpb.FromWorker) *news {
-	n := &news{FromWorker: m}
+func prepare(m *clusterpb.FromWorker) *workerMessage {
+	n := &workerMessage{FromWorker: m}
 	delivery, talkers := m.GetDelivery(), m.GetMessage().GetTalkers()
 	if talkers != nil {
 		n.encoded = encode(m.GetMessage())
@@ -45,8 +45,8 @@ func prepare(m *clusterpb.FromWorker) *news {
 	return n
 }
 
-// hear takes a worker's message for one of the seat's sessions, past or present.
-func (s *seat) hear(session uint64, n *news) {
+// hear takes a worker's message for one of the client session's sessions, past or present.
+func (s *clientSession) hear(session uint64, n *workerMessage) {
 	s.room.mu.Lock()
 	defer s.room.mu.Unlock()
 	if session != s.session {
@@ -58,33 +58,33 @@ func (s *seat) hear(session uint64, n *news) {
 	case *clusterpb.FromWorker_Message:
 		s.tell(kind.Message, n)
 	case *clusterpb.FromWorker_Detach:
-		if s.orphan || !s.room.follow(kind.Detach.GetSuccessor()) {
-			s.stranded()
+		if s.roomDeleted || !s.room.follow(kind.Detach.GetSuccessor()) {
+			s.detached()
 		}
 	}
 }
 
 // linkLost takes the end of the link that carried a session.
-func (s *seat) linkLost(session uint64) {
+func (s *clientSession) linkLost(session uint64) {
 	s.room.mu.Lock()
 	defer s.room.mu.Unlock()
 	if session == s.session {
-		s.stranded()
+		s.detached()
 	}
 }
 
-// stranded takes the end of a session that the gateway did not ask for.
-func (s *seat) stranded() {
+// detached takes the end of a session that the gateway did not ask for.
+func (s *clientSession) detached() {
 	s.endSession()
-	if s.orphan {
+	if s.roomDeleted {
 		s.end(gone())
 		return
 	}
 	s.room.retryLater()
 }
 
-// deliver turns the positions since the seat's last event into a counted run.
-func (s *seat) deliver(m *clusterpb.Delivery, n *news) {
+// deliver turns the positions since the client session's last event into a counted run.
+func (s *clientSession) deliver(m *clusterpb.Delivery, n *workerMessage) {
 	within := n.within
 	if n.actor == s.participant.Load() {
 		within = 0
@@ -95,7 +95,7 @@ func (s *seat) deliver(m *clusterpb.Delivery, n *news) {
 	}
 }
 
-func (s *seat) tell(m *signalpb.ServerMessage, n *news) {
+func (s *clientSession) tell(m *signalpb.ServerMessage, n *workerMessage) {
 	switch kind := m.GetKind().(type) {
 	case *signalpb.ServerMessage_Attached:
 		s.attached(kind.Attached)
@@ -104,7 +104,7 @@ func (s *seat) tell(m *signalpb.ServerMessage, n *news) {
 	case *signalpb.ServerMessage_Closed:
 		s.client.endWith(m)
 		s.endSession()
-		delete(s.room.seats, s)
+		delete(s.room.clientSessions, s)
 		return
 	}
 	encoded := n.encoded
@@ -115,7 +115,7 @@ func (s *seat) tell(m *signalpb.ServerMessage, n *news) {
 }
 
 // attached completes an Attached, and makes the session live.
-func (s *seat) attached(m *signalpb.Attached) {
+func (s *clientSession) attached(m *signalpb.Attached) {
 	r := s.room
 	if s.admission != nil {
 		s.participant.Store(m.GetParticipant())
@@ -137,7 +137,7 @@ func (s *seat) attached(m *signalpb.Attached) {
 }
 
 // routed completes a Route, and notes the highest SSRC that each slot has been given.
-func (s *seat) routed(m *signalpb.Route) {
+func (s *clientSession) routed(m *signalpb.Route) {
 	m.IceServers = s.client.g.relay.servers(s.room.name, s.participant.Load(), time.Now())
 	sameTransport := s.transport == 0 || s.transport == m.GetTransport()+1
 	s.transport, s.transportSequence = m.GetTransport()+1, m.GetTransportSequence()

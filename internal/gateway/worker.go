@@ -24,14 +24,14 @@ const (
 	lastRedial  = 500 * time.Millisecond
 
 	keepaliveEvery = time.Second
-	// sightingEvery is how often bad news about a worker is repeated to the store.
-	sightingEvery = 100 * time.Millisecond
+	// reachReportEvery is how often bad news about a worker is repeated to the store.
+	reachReportEvery = 100 * time.Millisecond
 )
 
-// listener is the gateway's end of a session: a seat or an admin command.
+// listener is the gateway's end of a session: a client session or an admin command.
 // Neither method is called under the worker's lock.
 type listener interface {
-	hear(session uint64, n *news)
+	hear(session uint64, n *workerMessage)
 	linkLost(session uint64)
 }
 
@@ -50,10 +50,10 @@ type worker struct {
 	// broken is set from a failed link or dial until the next link.
 	broken  bool
 	silence time.Duration
-	// vouches lists the shards that the worker last said were available.
-	vouches   []uint32
-	keptAlive time.Time
-	sighted   time.Time // Zero unless the last sighting was bad news.
+	// shardHints lists the shards that the worker last said were available.
+	shardHints []uint32
+	keptAlive  time.Time
+	sighted    time.Time // Zero unless the last reachability report was bad news.
 }
 
 func dialWorker(ctx context.Context, g *gateway, who *logpb.Worker) *worker {
@@ -97,7 +97,7 @@ func (w *worker) serve(ctx context.Context) error {
 		w.heard.Store(true)
 		w.mu.Lock()
 		if len(m.GetSessions()) == 0 {
-			w.vouches = m.GetShardsAvailable()
+			w.shardHints = m.GetShardsAvailable()
 		}
 		for _, session := range m.GetSessions() {
 			listeners = append(listeners, w.sessions[session])
@@ -190,7 +190,7 @@ func (w *worker) lostLocked() bool { return w.broken || w.silence >= silentAfter
 // inspect does the link's timed work, and reports whether the worker is lost,
 // and if not, which shards it vouches for.
 // Silence is counted in the time for which the gateway itself was listening.
-func (w *worker) inspect(now time.Time, listened time.Duration) (lost bool, vouches []uint32) {
+func (w *worker) inspect(now time.Time, listened time.Duration) (lost bool, shardHints []uint32) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.silence += listened; w.heard.Swap(false) {
@@ -204,13 +204,13 @@ func (w *worker) inspect(now time.Time, listened time.Duration) (lost bool, vouc
 		w.keptAlive = now
 		w.conn.Send(&clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Keepalive{Keepalive: &clusterpb.Keepalive{}}})
 	}
-	if now.Sub(w.sighted) >= sightingEvery {
+	if now.Sub(w.sighted) >= reachReportEvery {
 		w.sight(now)
 	}
 	if w.lostLocked() {
 		return true, nil
 	}
-	return false, w.vouches
+	return false, w.shardHints
 }
 
 // sight tells the store what is wrong, or once that nothing is any more.
@@ -222,7 +222,7 @@ func (w *worker) sight(now time.Time) {
 	if w.sighted = now; !wrong {
 		w.sighted = time.Time{}
 	}
-	w.g.store.Broadcast(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Sighting{Sighting: &clusterpb.Sighting{
+	w.g.store.Broadcast(&clusterpb.ToStore{Kind: &clusterpb.ToStore_ReachReport{ReachReport: &clusterpb.ReachReport{
 		Worker: w.who.GetId(), LinkLost: w.lostLocked(), Clients: uint32(len(w.sessions)), ClientsLost: uint32(len(w.unreached)),
 	}}})
 }

@@ -71,10 +71,10 @@ func (c *call) openRoom() {
 	}
 }
 
-func (*call) Share(*forward.Packet)         {}
-func (*call) Ask(uint32, int, bool)         {}
-func (*call) Rolling(*forward.Member)       { panic("a slot ran out of indexes") }
-func (*call) Talking([speaker.Seats]uint32) {}
+func (*call) Share(*forward.Packet)               {}
+func (*call) Ask(uint32, int, bool)               {}
+func (*call) Rotating(*forward.Member)            { panic("a slot ran out of indexes") }
+func (*call) Talking([speaker.TalkerSlots]uint32) {}
 
 func (p *peer) Buffer() []byte { return make([]byte, 0, 1500) }
 
@@ -125,11 +125,11 @@ func (p *peer) watch(slot int, publisher *peer, layer uint32) {
 	p.member.Subscribe(sub)
 }
 
-// handOff moves the room to a successor, with a gift or as after a crash.
+// handOff moves the room to a successor, with a handoff state or as after a crash.
 func (c *call) handOff(drain bool) {
 	old := c.room
 	if c.succeed(drain); drain {
-		c.room.Inherit(old.Surrender(c.now), c.now)
+		c.room.Import(old.Export(c.now), c.now)
 	}
 }
 

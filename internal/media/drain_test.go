@@ -9,27 +9,27 @@ import (
 	"github.com/lanternwork/lantern/internal/media/index"
 )
 
-func TestAGiftHoldsOnlyWhatNoPreviewHad(t *testing.T) {
+func TestAHandoffStateHoldsOnlyWhatNoPrecopyHad(t *testing.T) {
 	c, v := meeting(1, 0, false)
 	c.run(3 * time.Second)
 	old := c.room
-	preview := proto.CloneOf(old.Preview(c.now))
+	precopy := proto.CloneOf(old.Precopy(c.now))
 	c.run(10 * ms)
-	v.down.Loss = 1 // The successor must repair this from what the preview brought.
+	v.down.Loss = 1 // The successor must repair this from what the pre-copy brought.
 	c.run(10 * ms)
-	second := proto.CloneOf(old.Preview(c.now))
+	second := proto.CloneOf(old.Precopy(c.now))
 	c.run(40 * ms)
-	third := proto.CloneOf(old.Preview(c.now))
+	third := proto.CloneOf(old.Precopy(c.now))
 	v.down.Loss = 0
-	gift := old.Surrender(c.now)
-	if size := proto.Size(gift); size > proto.Size(preview)/20 {
-		t.Errorf("a gift of %d bytes after a preview of %d", size, proto.Size(preview))
+	handoffState := old.Export(c.now)
+	if size := proto.Size(handoffState); size > proto.Size(precopy)/20 {
+		t.Errorf("a gift of %d bytes after a preview of %d", size, proto.Size(precopy))
 	}
 	c.succeed(true)
-	c.room.TakePreview(preview, c.now)
-	c.room.TakePreview(second, c.now)
-	c.room.TakePreview(third, c.now)
-	c.room.Inherit(gift, c.now)
+	c.room.TakePrecopy(precopy, c.now)
+	c.room.TakePrecopy(second, c.now)
+	c.room.TakePrecopy(third, c.now)
+	c.room.Import(handoffState, c.now)
 	c.run(2 * time.Second)
 	if _, usable, _ := v.summary(); usable < 3*60 || c.keyframesSent() > 0 {
 		t.Errorf("%d usable frames of 180, and %d keyframes", usable, c.keyframesSent())

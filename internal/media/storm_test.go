@@ -50,8 +50,8 @@ func newStorm(seed uint64) *storm {
 	return s
 }
 
-// strike spoils one thing. Links stay spoiled until they are struck again, or the storm ends.
-func (s *storm) strike() {
+// inject spoils one thing. Links stay spoiled until they are struck again, or the storm ends.
+func (s *storm) inject() {
 	who := oneOf(s, 0, s.random.IntN(len(s.peers)))
 	p, way := s.peers[who], oneOf(s, "down", "down", "up")
 	link := map[string]*linktest.Link{"down": &p.down, "up": &p.up}[way]
@@ -72,7 +72,7 @@ func (s *storm) strike() {
 		s.stall = [2]time.Duration{s.now, s.now + s.upTo(oneOf(s, 300*ms, 3*time.Second))}
 		s.tell("the worker stalls until %v", s.stall[1]-start)
 	case 7:
-		// A second crash could roll a slot, which these clients cannot follow.
+		// A second crash could rotate a slot, which these clients cannot follow.
 		drain := oneOf(s, false, true) || s.crashed
 		s.crashed = s.crashed || !drain
 		s.handOff(drain)
@@ -101,7 +101,7 @@ func TestEveryTileComesBackAfterAStorm(t *testing.T) {
 			s := newStorm(seed)
 			s.run(oneOf(s, 0, 2*time.Second))
 			for range 1 + s.random.IntN(12) {
-				s.strike()
+				s.inject()
 				s.run(s.upTo(oneOf(s, 300*ms, 4*time.Second)))
 			}
 			s.pass()

@@ -130,10 +130,10 @@ const maxClaims = 4096
 // rehome finds owners for the rooms that have none. It is never refused for
 // want of capacity: a crowded call is better than none.
 func (p *Placer) rehome() {
-	if len(p.homeless) == 0 || !slices.ContainsFunc(p.workers, (*worker).alive) {
+	if len(p.unassigned) == 0 || !slices.ContainsFunc(p.workers, (*worker).alive) {
 		return
 	}
-	for _, r := range slices.SortedFunc(maps.Keys(p.homeless), largestFirst) {
+	for _, r := range slices.SortedFunc(maps.Keys(p.unassigned), largestFirst) {
 		if len(p.plan.Moves) == maxClaims {
 			return
 		}

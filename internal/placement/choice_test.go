@@ -250,7 +250,7 @@ func BenchmarkStep(b *testing.B) {
 	}
 	f.tick()
 	for b.Loop() {
-		f.Step(f.time, f.witnesses[0].Tick(f.time), 2)
+		f.Step(f.time, f.observers[0].Tick(f.time), 2)
 	}
 }
 

@@ -14,13 +14,13 @@ import (
 
 const testCapacity = 3000
 
-// fleet plays workers, three witnesses and two gateways against a placer, in virtual time.
+// fleet plays workers, three observers and two gateways against a placer, in virtual time.
 type fleet struct {
 	testing.TB
 	*Placer
 	time time.Time
-	// witnesses[0] leads.
-	witnesses [3]*Witness
+	// observers[0] leads.
+	observers [3]*Observer
 	stalled   [3]bool
 	members   []*member
 	owners    map[string]*member
@@ -38,7 +38,7 @@ type timedMove struct {
 
 type member struct {
 	hello *clusterpb.Hello
-	// unheard says which witnesses get no heartbeats.
+	// unheard says which observers get no heartbeats.
 	unheard                  [3]bool
 	dead, stopping, unlinked bool
 	lostClients              int
@@ -53,8 +53,8 @@ func (m *member) cutOff(cut bool) { m.unheard = [3]bool{cut, cut, cut} }
 func newFleet(t testing.TB, size int) *fleet {
 	f := &fleet{TB: t, time: time.Unix(1e9, 0), owners: map[string]*member{}, sizes: map[string]int{}}
 	f.Placer = New(f.time, roomlog.NewTable(), 0)
-	for i := range f.witnesses {
-		f.witnesses[i] = NewWitness(f.time)
+	for i := range f.observers {
+		f.observers[i] = NewObserver(f.time)
 	}
 	for range size {
 		f.add(func(h *clusterpb.Hello) { h.UptimeMs = 3_600_000 })
@@ -69,7 +69,7 @@ func (f *fleet) add(edits ...func(*clusterpb.Hello)) *member {
 	for _, edit := range edits {
 		edit(m.hello)
 	}
-	for _, w := range f.witnesses {
+	for _, w := range f.observers {
 		w.Opened(f.time, m.hello)
 	}
 	f.members = append(f.members, m)
@@ -79,7 +79,7 @@ func (f *fleet) add(edits ...func(*clusterpb.Hello)) *member {
 func (f *fleet) kill(m *member) {
 	if !m.dead {
 		m.dead, m.unlinked = true, true
-		for _, w := range f.witnesses {
+		for _, w := range f.observers {
 			w.Closed(f.time, m.id())
 		}
 	}
@@ -155,16 +155,16 @@ func (f *fleet) emptied(members ...*member) time.Duration {
 func (f *fleet) tick() {
 	f.time = f.time.Add(TickEvery)
 	f.report()
-	for i := 1; i < len(f.witnesses); i++ {
+	for i := 1; i < len(f.observers); i++ {
 		if !f.stalled[i] {
-			f.Testify(f.time, fmt.Sprint(i), Lost(f.witnesses[i].Tick(f.time)))
+			f.Testify(f.time, fmt.Sprint(i), Lost(f.observers[i].Tick(f.time)))
 		}
 	}
 	if f.stalled[0] {
 		return
 	}
 	f.SetGateways(2)
-	plan := f.Step(f.time, f.witnesses[0].Tick(f.time), 2)
+	plan := f.Step(f.time, f.observers[0].Tick(f.time), 2)
 	f.verdicts, f.alerts = append(f.verdicts, plan.Verdicts...), append(f.alerts, plan.Quarantined...)
 	for _, move := range plan.Moves {
 		f.owners[move.Room], f.moves = f.members[move.To.GetId()-1], append(f.moves, timedMove{move, f.time})
@@ -175,14 +175,14 @@ func (f *fleet) report() {
 	people := f.people()
 	for _, m := range f.members {
 		heartbeat := &clusterpb.Heartbeat{Stopping: m.stopping, Capacity: testCapacity, Participants: uint32(people[m]), Load: m.cost * float32(people[m])}
-		for i, w := range f.witnesses {
+		for i, w := range f.observers {
 			if !m.dead && !m.unheard[i] && !f.stalled[i] {
 				w.Heard(f.time, m.id(), heartbeat)
 			}
 		}
 		if m.unlinked || m.lostClients > 0 {
 			for _, gateway := range []string{"a", "b"} {
-				f.Sight(f.time, gateway, &clusterpb.Sighting{Worker: m.id(), LinkLost: m.unlinked, Clients: uint32(people[m] / 2), ClientsLost: uint32(m.lostClients / 2)})
+				f.Sight(f.time, gateway, &clusterpb.ReachReport{Worker: m.id(), LinkLost: m.unlinked, Clients: uint32(people[m] / 2), ClientsLost: uint32(m.lostClients / 2)})
 			}
 		}
 	}

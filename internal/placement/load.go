@@ -25,9 +25,9 @@ type room struct {
 	headroom int
 	claimed  time.Time
 	released bool
-	// stranded is since when the room has had no owner, and only older workers to go to.
-	stranded time.Time
-	suspicion
+	// unplaceableSince is since when the room has had no owner, and only older workers to go to.
+	unplaceableSince time.Time
+	crashHistory
 }
 
 // seats is what the room is owed, for admission.
@@ -51,7 +51,7 @@ func largestFirst(a, b *room) int {
 type worker struct {
 	Observation
 	identity *logpb.Worker
-	// observed means that the worker was in the witness's last view.
+	// observed means that the worker was in the observer's last view.
 	observed bool
 	listed   bool
 	drained  bool

@@ -48,8 +48,8 @@ type Placer struct {
 	// workers is sorted by id.
 	workers []*worker
 	rooms   map[string]*room
-	// homeless holds the rooms whose owner failed or gave them up.
-	homeless map[*room]struct{}
+	// unassigned holds the rooms whose owner failed or gave them up.
+	unassigned map[*room]struct{}
 	// growing holds the rooms that have headroom.
 	growing map[*room]struct{}
 	// quarantine holds the rooms that keep killing their owners.
@@ -72,7 +72,7 @@ func New(now time.Time, table *roomlog.Table, outage time.Duration) *Placer {
 	p := &Placer{
 		now:        now,
 		rooms:      make(map[string]*room, table.Len()),
-		homeless:   map[*room]struct{}{},
+		unassigned: map[*room]struct{}{},
 		growing:    map[*room]struct{}{},
 		quarantine: map[*room]struct{}{},
 		evidence:   newEvidence(now, outage),
@@ -94,7 +94,7 @@ func New(now time.Time, table *roomlog.Table, outage time.Duration) *Placer {
 }
 
 // Step takes the leader's own view of the workers, and returns what to do now.
-// A verdict needs quorum witnesses, the leader among them.
+// A verdict needs quorum observers, the leader among them.
 func (p *Placer) Step(now time.Time, view []Observation, quorum int) Plan {
 	p.observe(now, view)
 	p.judge(quorum)
@@ -103,7 +103,7 @@ func (p *Placer) Step(now time.Time, view []Observation, quorum int) Plan {
 	p.balance()
 	p.tidy()
 	plan := p.plan
-	if plan.Rest = Rest(view); len(p.homeless) > 0 || p.lastDrain.Equal(now) {
+	if plan.Rest = Rest(view); len(p.unassigned) > 0 || p.lastDrain.Equal(now) {
 		plan.Rest = min(plan.Rest, TickEvery)
 	}
 	p.plan = Plan{}
@@ -139,7 +139,7 @@ func (p *Placer) Delete(name string) {
 	r := p.rooms[name]
 	r.owner.disown(r)
 	delete(p.rooms, name)
-	delete(p.homeless, r)
+	delete(p.unassigned, r)
 	delete(p.growing, r)
 	delete(p.quarantine, r)
 }
@@ -151,7 +151,7 @@ func (p *Placer) Release(now time.Time, name string, panicked bool) {
 		return
 	}
 	r.released = true
-	p.homeless[r] = struct{}{}
+	p.unassigned[r] = struct{}{}
 	if panicked {
 		p.now = now // The back-off counts from here, not from the last Step.
 		p.blamePanic(r)
@@ -219,14 +219,14 @@ func (p *Placer) Status() (status []*clusterpb.WorkerStatus) {
 // Census counts what an operator would alert on.
 type Census struct {
 	Serving, Draining, Failed int
-	Homeless, Quarantined     int
+	Unassigned, Quarantined   int
 	// Guarded means that no worker fails unless the gateways have lost it too.
 	Guarded bool
 }
 
 // Census returns the current counts.
 func (p *Placer) Census() Census {
-	c := Census{Homeless: len(p.homeless), Quarantined: len(p.quarantine), Guarded: p.evidence.guarded(p.now)}
+	c := Census{Unassigned: len(p.unassigned), Quarantined: len(p.quarantine), Guarded: p.evidence.guarded(p.now)}
 	for _, w := range p.workers {
 		switch {
 		case w.failed != "":
@@ -244,8 +244,8 @@ func (p *Placer) move(r *room, to *worker, cause logpb.Claim_Cause, why string) 
 	r.owner.disown(r)
 	to.adopt(r)
 	to.arriving += r.weight()
-	r.claimed, r.released, r.deathsBefore, r.stranded = p.now, false, p.deaths, time.Time{}
-	delete(p.homeless, r)
+	r.claimed, r.released, r.deathsBefore, r.unplaceableSince = p.now, false, p.deaths, time.Time{}
+	delete(p.unassigned, r)
 	p.plan.Moves = append(p.plan.Moves, Move{r.name, to.identity, cause, why})
 }
 
@@ -258,7 +258,7 @@ func (p *Placer) tidy() {
 				delete(p.growing, r)
 			}
 		}
-		p.acquit()
+		p.clearQuarantines()
 	}
 	p.workers = slices.DeleteFunc(p.workers, func(w *worker) bool {
 		forgotten := !w.observed && len(w.rooms) == 0

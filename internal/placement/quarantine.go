@@ -7,32 +7,32 @@ import (
 )
 
 const (
-	// strikeWindow is how soon after a claim an owner's death counts as a strike.
+	// crashLoopWindow is how soon after a claim an owner's death counts as a strike.
 	// Most rooms that kill do so as they load or as their people resume.
-	strikeWindow = 3 * time.Second
-	// From guiltyStrikes, a room is quarantined if no other was there for every death.
-	guiltyStrikes = 3
-	// From hopelessStrikes it is quarantined anyway: the fleet is too small for
+	crashLoopWindow = 3 * time.Second
+	// From quarantineCrashes, a room is quarantined if no other was there for every death.
+	quarantineCrashes = 3
+	// From maxQuickCrashes it is quarantined anyway: the fleet is too small for
 	// takeovers to part the suspects, or several are guilty.
-	hopelessStrikes = 8
+	maxQuickCrashes = 8
 	// A room whose owners last longer is quarantined once fewer innocent rooms
 	// than this would be expected to share its history.
-	guiltyChance = 0.001
+	quarantineChance = 0.001
 	// That needs a fleet of this size. In a smaller one the same rooms meet
 	// every failure too easily, and a worker is too much to set aside on a guess.
 	fleetForChance = 8
 
 	firstBackoff = 50 * time.Millisecond
 	maxBackoff   = time.Minute
-	// acquitAfter is how long a room must run without harm to clear its record.
-	acquitAfter = time.Minute
+	// clearAfter is how long a room must run without harm to clear its record.
+	clearAfter = time.Minute
 )
 
-// suspicion is a room's history of dead owners.
-type suspicion struct {
+// crashHistory is a room's history of dead owners.
+type crashHistory struct {
 	// streak counts the owners in a row that died with the room, and strikes
 	// those of them, in a row, that died at once.
-	streak, strikes int
+	streak, quickCrashes int
 	// chance is how many rooms would have such a streak by bad luck alone.
 	chance float64
 	// deathsBefore is the fleet's count of deaths when the room was claimed.
@@ -42,28 +42,28 @@ type suspicion struct {
 	notBefore   time.Time
 }
 
-// charge is a death that was counted against a room, and the odds of meeting it by luck.
-type charge struct {
+// countedCrash is a death that was counted against a room, and the odds of meeting it by luck.
+type countedCrash struct {
 	room *room
 	odds float64
 }
 
-// pardon takes back what a worker's death was held to prove, as it has turned
+// uncountCrash takes back what a worker's death was held to prove, as it has turned
 // out to be alive. Overload can silence one owner after another, and follows a
 // large room without being its fault.
-func (p *Placer) pardon(w *worker) {
-	for _, c := range w.charges {
+func (p *Placer) uncountCrash(w *worker) {
+	for _, c := range w.countedCrashes {
 		r := c.room
 		if p.rooms[r.name] != r || r.streak == 0 {
 			continue
 		}
-		r.streak, r.strikes, r.chance = r.streak-1, max(r.strikes-1, 0), r.chance/c.odds
-		if r.quarantined && r.streak < guiltyStrikes {
+		r.streak, r.quickCrashes, r.chance = r.streak-1, max(r.quickCrashes-1, 0), r.chance/c.odds
+		if r.quarantined && r.streak < quarantineCrashes {
 			r.change(func() { r.quarantined, r.notBefore = false, time.Time{} })
 			delete(p.quarantine, r)
 		}
 	}
-	w.charges = nil
+	w.countedCrashes = nil
 }
 
 // blameDeath counts a worker's death against its rooms. Most were only unlucky,
@@ -73,12 +73,12 @@ func (p *Placer) blameDeath(w *worker, fleet int) {
 	longest, ties := 0, 0
 	for _, r := range w.rooms {
 		odds := min(float64(p.deaths-r.deathsBefore)/float64(fleet), 1)
-		if p.strike(r); r.streak == 1 {
+		if p.countCrash(r); r.streak == 1 {
 			r.chance = float64(len(w.rooms))
 		} else {
 			r.chance *= odds
 		}
-		w.charges = append(w.charges, charge{r, odds})
+		w.countedCrashes = append(w.countedCrashes, countedCrash{r, odds})
 		if r.streak > longest {
 			longest, ties = r.streak, 0
 		}
@@ -88,37 +88,37 @@ func (p *Placer) blameDeath(w *worker, fleet int) {
 	}
 	for _, r := range slices.SortedFunc(maps.Values(w.rooms), largestFirst) {
 		alone := r.streak == longest && ties == 1
-		if r.quarantined || r.strikes >= hopelessStrikes || alone && (r.strikes >= guiltyStrikes || r.chance < guiltyChance && fleet >= fleetForChance) {
-			p.convict(r)
+		if r.quarantined || r.quickCrashes >= maxQuickCrashes || alone && (r.quickCrashes >= quarantineCrashes || r.chance < quarantineChance && fleet >= fleetForChance) {
+			p.startQuarantine(r)
 		}
 	}
 }
 
 // blamePanic counts a panic against the room whose code it was.
 func (p *Placer) blamePanic(r *room) {
-	if p.strike(r); r.streak == 1 {
+	if p.countCrash(r); r.streak == 1 {
 		r.chance = 1
 	}
-	if r.streak >= guiltyStrikes {
-		p.convict(r)
+	if r.streak >= quarantineCrashes {
+		p.startQuarantine(r)
 	}
 	r.backOff(p.now)
 }
 
-func (p *Placer) strike(r *room) {
+func (p *Placer) countCrash(r *room) {
 	age := p.now.Sub(r.claimed)
-	if age > strikeWindow {
-		r.strikes = 0
+	if age > crashLoopWindow {
+		r.quickCrashes = 0
 	}
-	if age > acquitAfter {
+	if age > clearAfter {
 		r.streak = 0
 	}
-	r.strikes++
+	r.quickCrashes++
 	r.streak++
 }
 
-func (p *Placer) convict(r *room) {
-	if r.strikes > 1 {
+func (p *Placer) startQuarantine(r *room) {
+	if r.quickCrashes > 1 {
 		r.backOff(p.now)
 	}
 	if !r.quarantined {
@@ -129,13 +129,13 @@ func (p *Placer) convict(r *room) {
 }
 
 func (r *room) backOff(now time.Time) {
-	r.notBefore = now.Add(min(firstBackoff<<min(r.strikes-1, 16), maxBackoff))
+	r.notBefore = now.Add(min(firstBackoff<<min(r.quickCrashes-1, 16), maxBackoff))
 }
 
-func (p *Placer) acquit() {
+func (p *Placer) clearQuarantines() {
 	for r := range p.quarantine {
-		if _, homeless := p.homeless[r]; !homeless && p.now.Sub(r.claimed) > acquitAfter {
-			r.change(func() { r.suspicion = suspicion{} })
+		if _, unassigned := p.unassigned[r]; !unassigned && p.now.Sub(r.claimed) > clearAfter {
+			r.change(func() { r.crashHistory = crashHistory{} })
 			delete(p.quarantine, r)
 		}
 	}

@@ -11,9 +11,9 @@ import (
 const (
 	// TestifyEvery is how often a follower repeats that it has lost a worker.
 	TestifyEvery = 100 * time.Millisecond
-	// testimonyLife and sightingLife are how long a report counts unrepeated.
-	testimonyLife = 3 * TestifyEvery
-	sightingLife  = 400 * time.Millisecond
+	// suspicionReportLife and reachReportLife are how long a report counts unrepeated.
+	suspicionReportLife = 3 * TestifyEvery
+	reachReportLife     = 400 * time.Millisecond
 
 	// doubtAfter is the silence after which a worker is passed over for rooms, and
 	// counts toward a mass silence. Workers that go quiet together reach
@@ -43,9 +43,9 @@ type Finding string
 
 // All but Recovered are failures.
 const (
-	// Closed: a majority of witnesses lost it, and the leader saw its link close.
+	// Closed: a majority of observers lost it, and the leader saw its link close.
 	Closed Finding = "closed"
-	// Silent: a majority of witnesses lost it.
+	// Silent: a majority of observers lost it.
 	Silent Finding = "silent"
 	// CutOff: it is still running, but has long been out of the leader's reach.
 	CutOff Finding = "cut_off"
@@ -61,30 +61,30 @@ type Verdict struct {
 	Finding Finding
 	// Silence is how long ago the leader heard its last heartbeat.
 	Silence             time.Duration
-	Witnesses           int
+	Observers           int
 	Rooms, Participants int
 }
 
 // standing is a worker's record of failures.
 type standing struct {
 	// failed is empty while the worker is in good standing or on probation.
-	failed    Finding
-	failedAt  time.Time
-	probation time.Duration
-	trustedAt time.Time
-	charges   []charge
+	failed         Finding
+	failedAt       time.Time
+	probation      time.Duration
+	trustedAt      time.Time
+	countedCrashes []countedCrash
 
-	sightings map[string]sighting
+	reachReports map[string]reachReport
 	// unlinkedSince is when most gateways lost their links to it, or zero.
 	unlinkedSince time.Time
 }
 
-type sighting struct {
-	*clusterpb.Sighting
+type reachReport struct {
+	*clusterpb.ReachReport
 	at time.Time
 }
 
-type testimony struct {
+type suspicionReport struct {
 	lost []uint64
 	at   time.Time
 }
@@ -92,13 +92,13 @@ type testimony struct {
 // evidence is what others have told the leader.
 type evidence struct {
 	began      time.Time
-	witnesses  map[string]testimony
+	observers  map[string]suspicionReport
 	gateways   int
 	guardUntil time.Time
 }
 
 func newEvidence(now time.Time, outage time.Duration) evidence {
-	e := evidence{began: now, witnesses: map[string]testimony{}}
+	e := evidence{began: now, observers: map[string]suspicionReport{}}
 	// What cut the store's nodes off from each other may have cut off the workers too.
 	if outage > longOutage {
 		e.guardUntil = now.Add(guardLinger)
@@ -109,30 +109,30 @@ func newEvidence(now time.Time, outage time.Duration) evidence {
 func (e *evidence) guarded(now time.Time) bool { return now.Before(e.guardUntil) }
 
 // Testify records which workers another store node had lost at a time.
-func (p *Placer) Testify(at time.Time, witness string, lost []uint64) {
-	if !at.Before(p.evidence.witnesses[witness].at) {
-		p.evidence.witnesses[witness] = testimony{lost, at}
+func (p *Placer) Testify(at time.Time, observer string, lost []uint64) {
+	if !at.Before(p.evidence.observers[observer].at) {
+		p.evidence.observers[observer] = suspicionReport{lost, at}
 	}
 }
 
 // Sight records a gateway's view of a worker.
-func (p *Placer) Sight(now time.Time, gateway string, s *clusterpb.Sighting) {
+func (p *Placer) Sight(now time.Time, gateway string, s *clusterpb.ReachReport) {
 	i, found := p.find(s.GetWorker())
 	if !found {
 		return
 	}
 	w := p.workers[i]
-	if w.sightings == nil {
-		w.sightings = map[string]sighting{}
+	if w.reachReports == nil {
+		w.reachReports = map[string]reachReport{}
 	}
-	w.sightings[gateway] = sighting{s, now}
+	w.reachReports[gateway] = reachReport{s, now}
 }
 
 // SetGateways says how many gateways are connected.
 func (p *Placer) SetGateways(count int) { p.evidence.gateways = count }
 
 // Isolated reports whether the leader has long lost most of the workers while
-// the other witnesses hear them. Another node would then make a better leader.
+// the other observers hear them. Another node would then make a better leader.
 func (p *Placer) Isolated() bool {
 	owners, lost := 0, 0
 	for _, w := range p.workers {
@@ -149,10 +149,10 @@ func (p *Placer) Isolated() bool {
 func (p *Placer) judge(quorum int) {
 	var fleet, doubted int
 	var unreachable []*worker
-	shunned := 0
+	foundUnreachable := 0
 	for _, w := range p.workers {
 		if w.failed == Unreachable {
-			shunned++
+			foundUnreachable++
 		}
 		// One that went before this term, and left no room behind, is old news.
 		past := w.Lost() && w.Silence > p.now.Sub(p.evidence.began) && len(w.rooms) == 0
@@ -160,7 +160,7 @@ func (p *Placer) judge(quorum int) {
 			continue
 		}
 		fleet++
-		if reachable := p.weighSightings(w); w.doubted() {
+		if reachable := p.assessReachability(w); w.doubted() {
 			doubted++
 		} else if !reachable {
 			unreachable = append(unreachable, w)
@@ -182,7 +182,7 @@ func (p *Placer) judge(quorum int) {
 	}
 	// When clients lose many workers, or the only one, the fault is likelier
 	// to be on their side, and moving rooms would spread it.
-	if suspect := len(unreachable) + shunned; !mass(suspect, fleet+shunned) && len(unreachable) < fleet-doubted {
+	if suspect := len(unreachable) + foundUnreachable; !mass(suspect, fleet+foundUnreachable) && len(unreachable) < fleet-doubted {
 		for _, w := range unreachable {
 			p.fail(w, Unreachable)
 		}
@@ -253,21 +253,21 @@ func (p *Placer) votes(w *worker) (votes int) {
 	if w.Lost() {
 		votes++
 	}
-	for _, t := range p.evidence.witnesses {
-		if p.now.Sub(t.at) < testimonyLife && slices.Contains(t.lost, w.ID) {
+	for _, t := range p.evidence.observers {
+		if p.now.Sub(t.at) < suspicionReportLife && slices.Contains(t.lost, w.ID) {
 			votes++
 		}
 	}
 	return votes
 }
 
-// weighSightings updates unlinkedSince, and reports whether the worker is within
+// assessReachability updates unlinkedSince, and reports whether the worker is within
 // reach of its clients and gateways.
-func (p *Placer) weighSightings(w *worker) bool {
+func (p *Placer) assessReachability(w *worker) bool {
 	var unlinked, clients, lost int
-	for gateway, s := range w.sightings {
-		if p.now.Sub(s.at) > sightingLife {
-			delete(w.sightings, gateway)
+	for gateway, s := range w.reachReports {
+		if p.now.Sub(s.at) > reachReportLife {
+			delete(w.reachReports, gateway)
 			continue
 		}
 		clients += int(s.GetClients())
@@ -295,9 +295,9 @@ func (p *Placer) fail(w *worker, finding Finding) {
 		w.probation = 0
 	}
 	w.probation = min(max(2*w.probation, firstProbation), maxProbation)
-	w.failed, w.failedAt, w.sightings, w.unlinkedSince = finding, p.now, nil, time.Time{}
+	w.failed, w.failedAt, w.reachReports, w.unlinkedSince = finding, p.now, nil, time.Time{}
 	for _, r := range w.rooms {
-		p.homeless[r] = struct{}{}
+		p.unassigned[r] = struct{}{}
 	}
 }
 
@@ -306,20 +306,20 @@ func (p *Placer) fail(w *worker, finding Finding) {
 func (p *Placer) reconsider(w *worker) {
 	// An unreachable worker never stopped its heartbeats. Only a call could show
 	// that it is well again, so it is the last resort for as long as can be.
-	shunned := w.failed == Unreachable
-	if w.Heartbeat == nil || w.doubted() || shunned && p.now.Sub(w.failedAt) < w.probation {
+	foundUnreachable := w.failed == Unreachable
+	if w.Heartbeat == nil || w.doubted() || foundUnreachable && p.now.Sub(w.failedAt) < w.probation {
 		return
 	}
 	w.failed, w.trustedAt = "", p.now.Add(w.probation)
-	if shunned {
+	if foundUnreachable {
 		w.trustedAt = p.now.Add(maxProbation)
 	}
 	for _, r := range w.rooms {
 		if !r.released {
-			delete(p.homeless, r)
+			delete(p.unassigned, r)
 		}
 	}
-	p.pardon(w)
+	p.uncountCrash(w)
 	p.record(w, Recovered)
 }
 

@@ -74,7 +74,7 @@ func TestLeaderThatHearsNobodyIsTheOneAtFault(t *testing.T) {
 	f.expectCalm()
 }
 
-func TestStalledWitnessesAbstain(t *testing.T) {
+func TestStalledObserversAbstain(t *testing.T) {
 	f := newFleet(t, 3)
 	f.populate(30, 5)
 	f.stalled = [3]bool{true, true, true}
@@ -173,9 +173,9 @@ func TestTheGuardDoesNotCoverAWorkerThatWasRestarted(t *testing.T) {
 	f.expectWithin(f.emptied(old), 0, FailAfter)
 }
 
-func TestWitnessMissesAnOwnerThatItNeverHeard(t *testing.T) {
+func TestObserverMissesAnOwnerThatItNeverHeard(t *testing.T) {
 	now := time.Unix(0, 0)
-	w := NewWitness(now)
+	w := NewObserver(now)
 	w.Expect(now, slices.Values([]uint64{9}))
 	for len(Lost(w.Tick(now))) == 0 {
 		now = now.Add(TickEvery)
@@ -219,7 +219,7 @@ func TestRoomsWaitForAWorker(t *testing.T) {
 	f.populate(10, 5)
 	f.kill(f.members[0])
 	f.run(time.Minute)
-	if f.create("new", 1, 0) || f.Census().Homeless != 10 {
+	if f.create("new", 1, 0) || f.Census().Unassigned != 10 {
 		t.Errorf("with no worker: %+v", f.Census())
 	}
 	f.add()
@@ -258,7 +258,7 @@ func TestRoomThatKillsItsOwnersIsQuarantined(t *testing.T) {
 		// Once it stops killing, it runs alone for a while and is then acquitted.
 		f.until(func() bool { return !f.owners["room-7"].dead })
 		f.until(func() bool { return f.roomsOn(f.owners["room-7"]) == 1 })
-		f.expectWithin(f.until(func() bool { return !f.Quarantined("room-7") }), acquitAfter-5*time.Second, acquitAfter+2*time.Second)
+		f.expectWithin(f.until(func() bool { return !f.Quarantined("room-7") }), clearAfter-5*time.Second, clearAfter+2*time.Second)
 	}
 }
 
@@ -284,7 +284,7 @@ func TestARoomWhoseOwnersComeBackIsInnocent(t *testing.T) {
 			m.cutOff(false)
 		}
 		if f.run(100 * time.Millisecond); f.Census().Quarantined > 0 || f.rooms["room-7"].streak > 0 {
-			t.Errorf("after silences of %v, its record is %+v", silence, f.rooms["room-7"].suspicion)
+			t.Errorf("after silences of %v, its record is %+v", silence, f.rooms["room-7"].crashHistory)
 		}
 	}
 }

@@ -27,10 +27,10 @@ func (p *Placer) CommonVersion() (common uint32) {
 func (p *Placer) strand(r *room) {
 	switch {
 	case slices.ContainsFunc(p.workers, func(w *worker) bool { return w.alive() && w.Hello.GetVersion() >= r.Version }):
-		r.stranded = time.Time{}
-	case r.stranded.IsZero():
-		r.stranded = p.now
-	case p.now.Sub(r.stranded) >= abandonAfter:
+		r.unplaceableSince = time.Time{}
+	case r.unplaceableSince.IsZero():
+		r.unplaceableSince = p.now
+	case p.now.Sub(r.unplaceableSince) >= abandonAfter:
 		p.plan.Abandoned = append(p.plan.Abandoned, r.name)
 	}
 }

@@ -109,7 +109,7 @@ func (s *State) Command(id uint64, change *signalpb.Change) *logpb.Entry {
 func (s *State) decide(actor *logpb.Member, grants *signalpb.Grants, change *signalpb.Change) *logpb.Entry {
 	d := decision{State: s, actor: actor, self: actor.GetParticipant().GetId(), grants: grants}
 	d.entry = &logpb.Entry{Event: &signalpb.Event{}}
-	if refusal := d.weigh(change); refusal != nil {
+	if refusal := d.validate(change); refusal != nil {
 		return &logpb.Entry{Event: &signalpb.Event{Kind: &signalpb.Event_Rejected{Rejected: refusal}}}
 	}
 	return d.entry
@@ -124,7 +124,7 @@ type decision struct {
 	entry  *logpb.Entry
 }
 
-func (d decision) weigh(change *signalpb.Change) *signalpb.Error {
+func (d decision) validate(change *signalpb.Change) *signalpb.Error {
 	event := d.entry.Event
 	switch kind := change.GetKind().(type) {
 	case *signalpb.Change_Publish:

@@ -13,7 +13,7 @@ import (
 func BenchmarkChange(b *testing.B) {
 	const rooms, kept = 40_000, 300
 	table := NewTable()
-	d := NewDraft(table)
+	d := NewPendingBatch(table)
 	commit := func() {
 		if err := table.Apply(d.Batch()); err != nil {
 			b.Fatal(err)
@@ -26,7 +26,7 @@ func BenchmarkChange(b *testing.B) {
 		writers[i], ends[i] = Writer{name, d.Claim(name, &logpb.Worker{Id: 1}, logpb.Claim_CAUSE_CREATED).GetEpoch(), 1}, 1
 	}
 	commit()
-	d = NewDraft(table) // The first grew to hold every room.
+	d = NewPendingBatch(table) // The first grew to hold every room.
 	entries, state := [][]byte{make([]byte, 48)}, make([]byte, 6<<10)
 	for n := 0; b.Loop(); n++ {
 		i := rand.N(rooms)

@@ -7,13 +7,13 @@ import (
 )
 
 // A batch is a Header followed by operations. Numbers are unsigned varints,
-// and strings are a length and bytes. Operations are facts that a Draft has
+// and strings are a length and bytes. Operations are facts that a PendingBatch has
 // checked, and each names the position that it follows, so a replay may start
 // at any batch.
 const (
 	plainFormat = 1
-	// spoolFormat marks the batches that use the spool, which older builds cannot read.
-	spoolFormat = 2
+	// chunkedFormat marks the batches that use the chunked write, which older builds cannot read.
+	chunkedFormat = 2
 )
 
 // Every operation starts with its kind, the room, the room's last position
@@ -24,11 +24,11 @@ const (
 	opSnapshot = 3 // newest claim, position, keep-from, state
 	opDelete   = 4
 
-	// opSpooled, added to opRecords or opSnapshot, replaces the last string with its start and end in the spool.
-	opSpooled = 8
+	// opChunked, added to opRecords or opSnapshot, replaces the last string with its start and end in the chunked write.
+	opChunked = 8
 )
 
-// opPiece belongs to no room. It has an offset in the spool, and the bytes that go there.
+// opPiece belongs to no room. It has an offset in the chunked write, and the bytes that go there.
 const opPiece = 5
 
 var errDamaged = errors.New("the stored log is damaged")
@@ -53,8 +53,8 @@ func (h *Header) appendTo(b []byte, format uint64) []byte {
 }
 
 func readHeader(r *reader) (Header, error) {
-	if found := r.number(); found != plainFormat && found != spoolFormat {
-		return Header{}, fmt.Errorf("the stored log has format %d, and this build reads only up to format %d", found, spoolFormat)
+	if found := r.number(); found != plainFormat && found != chunkedFormat {
+		return Header{}, fmt.Errorf("the stored log has format %d, and this build reads only up to format %d", found, chunkedFormat)
 	}
 	h := Header{Era: uint32(r.number()), Time: int64(r.number()), Floor: r.number(), Shard: uint32(r.number()), Shards: uint32(r.number())}
 	for n := r.number(); n > 0 && r.err == nil; n-- {

@@ -18,7 +18,7 @@ import (
 // shard commits drafts a second apart, and remembers the batches.
 type shard struct {
 	*testing.T
-	*Draft
+	*PendingBatch
 	table   *Table
 	batches [][]byte
 	times   []int64
@@ -27,7 +27,7 @@ type shard struct {
 
 func newShard(t *testing.T) *shard {
 	s := &shard{T: t, table: NewTable()}
-	s.Draft = NewDraft(s.table)
+	s.PendingBatch = NewPendingBatch(s.table)
 	s.apply(Fence(s.table, 1, 1))
 	return s
 }
@@ -43,10 +43,10 @@ func (s *shard) apply(batch []byte) {
 
 func (s *shard) commit() { s.apply(s.Batch()) }
 
-// settle commits until nothing waits for the spool, and returns the largest batch's size.
+// settle commits until nothing waits for the chunked write, and returns the largest batch's size.
 func (s *shard) settle() (largest int) {
-	for s.commit(); s.Spooling(); s.commit() {
-		s.Spool()
+	for s.commit(); s.Chunking(); s.commit() {
+		s.ChunkedWrite()
 		largest = max(largest, s.Size())
 	}
 	return largest
@@ -131,7 +131,7 @@ func TestClaimFencesEveryWriteEvenInItsOwnBatch(t *testing.T) {
 	}
 }
 
-func TestAbandonedDraftLeavesNoTrace(t *testing.T) {
+func TestAbandonedPendingBatchLeavesNoTrace(t *testing.T) {
 	s := newShard(t)
 	w := s.claim("r", 7)
 	s.commit()
@@ -222,7 +222,7 @@ func TestReplayFromTheHorizon(t *testing.T) {
 			for range random.IntN(2) {
 				s.act(random, writers)
 			}
-			s.Spool()
+			s.ChunkedWrite()
 			for range random.IntN(5) {
 				s.act(random, writers)
 			}
@@ -286,11 +286,11 @@ func TestLargeRoomGoesInPiecesWhileItChanges(t *testing.T) {
 	s.expect(s.add(w, 2, "a", "b"), nil)
 	s.expect(s.Snapshot(w, 2, []byte("replaced"), 2), nil)
 	s.expect(s.Snapshot(w, 3, []byte("0123456789"), 3), nil)
-	s.Spool()
+	s.ChunkedWrite()
 	s.expect(s.add(w, 4, "c"), nil)
 	s.commit()
 	s.expectLog(s.table.Room("r").Log(0, true), "@0 from 1: claim7 a b c")
-	s.Spool()
+	s.ChunkedWrite()
 	s.Begin(0) // That piece is abandoned.
 	s.settle()
 	s.expectLog(s.table.Room("r").Log(0, true), "0123456789@3 from 3: b c")
@@ -298,14 +298,14 @@ func TestLargeRoomGoesInPiecesWhileItChanges(t *testing.T) {
 	// A takeover does not wait for a copy, which includes it. It ends the old owner's snapshot.
 	began := s.Header.Time
 	s.Rewrite("r")
-	s.Spool()
+	s.ChunkedWrite()
 	s.expect(s.Snapshot(w, 4, []byte("too late"), 5), nil)
 	s.commit()
 	s.expect(s.add(s.claim("r", 8), 6, "d"), nil)
 	s.settle()
 	s.expectLog(s.table.Room("r").Log(0, true), "0123456789@3 from 3: b c claim8 d")
-	if horizon, _ := s.Survey(0); horizon != began || s.table.spool.bytes != nil {
-		t.Errorf("the horizon is %d, not %d, and the spool holds %q", horizon, began, s.table.spool.bytes)
+	if horizon, _ := s.Survey(0); horizon != began || s.table.chunkedWrite.bytes != nil {
+		t.Errorf("the horizon is %d, not %d, and the spool holds %q", horizon, began, s.table.chunkedWrite.bytes)
 	}
 }
 
@@ -324,7 +324,7 @@ func TestLargestRoomMakesNoLargeBatch(t *testing.T) {
 }
 
 // Disks hold batches like these, so they must never be regenerated.
-func TestReadsAStoredSpool(t *testing.T) {
+func TestReadsAStoredChunkedWrite(t *testing.T) {
 	s := newShard(t)
 	for _, batch := range []string{
 		"\x02\x01\xc1\x96\xb1\x02\x80\x80\x80\x80\x10\x00\x00\x00\x05\x00\x18abcdefghijklmnopqrstuvwx",
@@ -339,14 +339,14 @@ func TestReadsAStoredSpool(t *testing.T) {
 }
 
 func TestUnknownFormatIsNamed(t *testing.T) {
-	if err := NewTable().Apply([]byte{spoolFormat + 1}); err == nil || !strings.Contains(err.Error(), "format 3") {
+	if err := NewTable().Apply([]byte{chunkedFormat + 1}); err == nil || !strings.Contains(err.Error(), "format 3") {
 		t.Error(err)
 	}
 }
 
 func FuzzApply(f *testing.F) {
 	table := NewTable()
-	d := NewDraft(table)
+	d := NewPendingBatch(table)
 	d.Begin(1)
 	w := Writer{"r", d.Claim("r", &logpb.Worker{Id: 7}, logpb.Claim_CAUSE_CREATED).GetEpoch(), 7}
 	_, _ = d.Append(w, 2, [][]byte{[]byte("a"), []byte("b")}, 1, 1)
@@ -355,7 +355,7 @@ func FuzzApply(f *testing.F) {
 	d.pieceSize = 1
 	_ = d.Snapshot(w, 3, []byte("state"), 2)
 	d.pieceSize = maxPiece
-	d.Spool()
+	d.ChunkedWrite()
 	f.Add(d.Batch())
 	f.Add(bytes.Repeat([]byte{1}, 40))
 	f.Fuzz(func(_ *testing.T, batch []byte) {

@@ -1,5 +1,5 @@
 // Package roomlog holds a shard's room logs in memory. The leader checks writes
-// in a Draft, which yields a batch of bytes. Once a batch is committed, every
+// in a PendingBatch, which yields a batch of bytes. Once a batch is committed, every
 // node applies it to its Table, the leader too. The package is pure.
 package roomlog
 
@@ -22,9 +22,9 @@ type Table struct {
 	header Header
 	rooms  map[string]*Room
 	// owners counts each worker's rooms.
-	owners map[uint64]int
-	size   int
-	spool  spool
+	owners       map[uint64]int
+	size         int
+	chunkedWrite chunkedWrite
 }
 
 // NewTable returns an empty table.
@@ -95,7 +95,7 @@ func (t *Table) Apply(batch []byte) error {
 func (t *Table) applyOp(r *reader) error {
 	kind := r.number()
 	if kind == opPiece {
-		t.spool.add(r.number(), r.bytes(), t.header.Time)
+		t.chunkedWrite.add(r.number(), r.bytes(), t.header.Time)
 		return r.err
 	}
 	name, end := r.bytes(), r.number()
@@ -114,7 +114,7 @@ func (t *Table) applyOp(r *reader) error {
 
 	t.size -= room.size()
 	switch kind {
-	case opRecords, opRecords | opSpooled:
+	case opRecords, opRecords | opChunked:
 		if err := t.applyRecords(room, r, kind != opRecords); err != nil {
 			return err
 		}
@@ -124,7 +124,7 @@ func (t *Table) applyOp(r *reader) error {
 		if err := t.setClaim(room, claim); err != nil {
 			return err
 		}
-	case opSnapshot, opSnapshot | opSpooled:
+	case opSnapshot, opSnapshot | opChunked:
 		if err := t.applySnapshot(room, r, kind != opSnapshot); err != nil {
 			return err
 		}
@@ -139,9 +139,9 @@ func (t *Table) applyOp(r *reader) error {
 	return r.err
 }
 
-func (t *Table) applyRecords(room *Room, r *reader, spooled bool) error {
+func (t *Table) applyRecords(room *Room, r *reader, chunked bool) error {
 	count := r.number()
-	switch records, time, ok := t.payload(r, spooled); {
+	switch records, time, ok := t.payload(r, chunked); {
 	case count > MaxRoomSize || ok && count > uint64(len(records)):
 		return errDamaged
 	case ok:
@@ -153,11 +153,11 @@ func (t *Table) applyRecords(room *Room, r *reader, spooled bool) error {
 	return nil
 }
 
-func (t *Table) applySnapshot(room *Room, r *reader, spooled bool) error {
+func (t *Table) applySnapshot(room *Room, r *reader, chunked bool) error {
 	claim, position, keepFrom := r.bytes(), r.number(), r.number()
-	state, time, _ := t.payload(r, spooled)
-	if spooled {
-		t.spool = spool{} // A snapshot is the last operation to use it.
+	state, time, _ := t.payload(r, chunked)
+	if chunked {
+		t.chunkedWrite = chunkedWrite{} // A snapshot is the last operation to use it.
 	}
 	if position > room.End || keepFrom > position+1 {
 		return errDamaged

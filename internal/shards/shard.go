@@ -19,14 +19,14 @@ type shard struct {
 	started time.Time
 
 	leader atomic.Pointer[link.Conn]
-	// pulsed is when the last Pulse came, counted from started; 0 before the first.
-	pulsed atomic.Int64
-	clock  Clock
+	// heardLeader is when the last LeaderHeartbeat came, counted from started; 0 before the first.
+	heardLeader atomic.Int64
+	clock       Clock
 
 	// delivery orders the callbacks, and guards term and furthest.
 	delivery sync.Mutex
 	term     uint64
-	furthest *clusterpb.Pulse
+	furthest *clusterpb.LeaderHeartbeat
 
 	// mu guards the calls. The leader changes under it, so that each call is
 	// sent once to each leader.
@@ -50,13 +50,13 @@ func (s *shard) hello() *clusterpb.Hello {
 	return hello
 }
 
-func (s *shard) available() bool { return s.pulsed.Load() != 0 && s.patience() > 0 }
+func (s *shard) available() bool { return s.heardLeader.Load() != 0 && s.patience() > 0 }
 
-// patience returns how much longer a call may wait if no Pulse comes.
+// patience returns how much longer a call may wait if no LeaderHeartbeat comes.
 func (s *shard) patience() time.Duration {
-	until := firstPulseWait
-	if pulsed := time.Duration(s.pulsed.Load()); pulsed != 0 {
-		until = pulsed + pulseLife
+	until := firstLeaderHeartbeatWait
+	if heardLeader := time.Duration(s.heardLeader.Load()); heardLeader != 0 {
+		until = heardLeader + leaderHeartbeatLife
 	}
 	return until - time.Since(s.started)
 }
@@ -68,8 +68,8 @@ func (s *shard) receive(from *link.Conn, m *clusterpb.FromStore) {
 	case *clusterpb.FromStore_Reply:
 		// A reply follows a fenced commit, so it holds even if its sender has been deposed since.
 		s.answer(kind.Reply)
-	case *clusterpb.FromStore_Pulse:
-		s.pulse(from, kind.Pulse)
+	case *clusterpb.FromStore_LeaderHeartbeat:
+		s.leaderHeartbeat(from, kind.LeaderHeartbeat)
 	default:
 		s.delivery.Lock()
 		defer s.delivery.Unlock()
@@ -79,26 +79,26 @@ func (s *shard) receive(from *link.Conn, m *clusterpb.FromStore) {
 	}
 }
 
-func (s *shard) pulse(from *link.Conn, pulse *clusterpb.Pulse) {
+func (s *shard) leaderHeartbeat(from *link.Conn, leaderHeartbeat *clusterpb.LeaderHeartbeat) {
 	s.delivery.Lock()
 	defer s.delivery.Unlock()
-	term, earlier := pulse.GetTerm(), s.furthest
-	if pulse.GetProgress() > earlier.GetProgress() {
-		s.furthest = pulse
+	term, earlier := leaderHeartbeat.GetTerm(), s.furthest
+	if leaderHeartbeat.GetProgress() > earlier.GetProgress() {
+		s.furthest = leaderHeartbeat
 	}
 	// A lower term is a straggler from a deposed leader, unless the higher one
 	// has gone quiet: then the store may have been founded again.
 	if term < s.term && s.available() {
 		return
 	}
-	s.pulsed.Store(int64(max(time.Since(s.started), 1)))
-	s.clock.Observe(pulse.GetTimeUs(), time.Since(s.started))
+	s.heardLeader.Store(int64(max(time.Since(s.started), 1)))
+	s.clock.Observe(leaderHeartbeat.GetTimeUs(), time.Since(s.started))
 	if term == s.term && s.leader.Load() == from {
 		return
 	}
 	s.term = term
 	if earlier != nil {
-		from.Send(&clusterpb.ToStore{Kind: &clusterpb.ToStore_LastPulse{LastPulse: earlier}})
+		from.Send(&clusterpb.ToStore{Kind: &clusterpb.ToStore_LastLeaderHeartbeat{LastLeaderHeartbeat: earlier}})
 	}
 	s.mu.Lock()
 	s.leader.Store(from)

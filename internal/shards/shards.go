@@ -15,11 +15,11 @@ import (
 )
 
 const (
-	// pulseLife outlasts an election, so a change of leader refuses nobody,
+	// leaderHeartbeatLife outlasts an election, so a change of leader refuses nobody,
 	// and is short enough to refuse within a second when the quorum is lost.
-	pulseLife = 750 * time.Millisecond
-	// firstPulseWait is how long calls wait for the links of a new Set.
-	firstPulseWait = 2 * time.Second
+	leaderHeartbeatLife = 750 * time.Millisecond
+	// firstLeaderHeartbeatWait is how long calls wait for the links of a new Set.
+	firstLeaderHeartbeatWait = 2 * time.Second
 )
 
 // ErrUnavailable means that a shard has no leader in reach. A call that fails
@@ -36,7 +36,7 @@ type Config struct {
 	Hello *clusterpb.Hello
 	// OnLeader reports a new term or a new link to the leader: send a Sync now.
 	OnLeader func(shard int)
-	// OnMessage gets the current leader's messages in order, except for Pulse
+	// OnMessage gets the current leader's messages in order, except for LeaderHeartbeat
 	// and Reply, and may keep them.
 	OnMessage func(shard int, m *clusterpb.FromStore)
 }

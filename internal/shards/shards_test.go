@@ -66,8 +66,8 @@ func (s *script) accept(node int) *link.Conn {
 	return conn
 }
 
-func pulse(conn *link.Conn, term uint64) {
-	conn.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Pulse{Pulse: &clusterpb.Pulse{Term: term}}})
+func leaderHeartbeat(conn *link.Conn, term uint64) {
+	conn.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_LeaderHeartbeat{LeaderHeartbeat: &clusterpb.LeaderHeartbeat{Term: term}}})
 }
 
 func say(conn *link.Conn, word string) {
@@ -100,18 +100,18 @@ func TestCallFollowsTheLeaderAndStragglersAreIgnored(t *testing.T) {
 			_, err := s.Call(t.Context(), 0, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Inspect{}})
 			result <- err
 		}()
-		pulse(old, 1)
-		pulse(old, 1)
+		leaderHeartbeat(old, 1)
+		leaderHeartbeat(old, 1)
 		say(old, "one")
 		s.expect("leader", "one")
 		first := s.receive(old).GetCall()
 
-		pulse(next, 2)
+		leaderHeartbeat(next, 2)
 		s.expect("leader")
 		if again := s.receive(next).GetCall(); again != first {
 			t.Fatalf("call %d was repeated as %d", first, again)
 		}
-		pulse(old, 1)
+		leaderHeartbeat(old, 1)
 		say(old, "stale")
 		old.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Reply{Reply: &clusterpb.Reply{Call: first}}})
 		if err := <-result; err != nil {
@@ -122,12 +122,12 @@ func TestCallFollowsTheLeaderAndStragglersAreIgnored(t *testing.T) {
 	})
 }
 
-func TestCallFailsWhenPulsesStop(t *testing.T) {
+func TestCallFailsWhenLeaderHeartbeatsStop(t *testing.T) {
 	play(t, func(t *testing.T, s *script) {
 		if s.Available(0) {
 			t.Error("available before any pulse")
 		}
-		pulse(s.accept(0), 1)
+		leaderHeartbeat(s.accept(0), 1)
 		s.expect("leader")
 		if _, err := s.Call(t.Context(), 0, &clusterpb.ToStore{}); !errors.Is(err, ErrUnavailable) || s.Available(0) {
 			t.Errorf("got %v", err)

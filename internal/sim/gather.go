@@ -23,7 +23,7 @@ const gatherLimit = 5 * time.Minute
 
 var errGather = fmt.Errorf("waited for %v", gatherLimit)
 
-// member is the conductor's line to one share.
+// member is the coordinator's line to one share.
 type member struct {
 	index  int
 	client *rpc.Client
@@ -54,7 +54,7 @@ func serve(own *share.Share, conn io.ReadWriteCloser) {
 	server.ServeConn(conn)
 }
 
-func (cfg Config) conductorAddress() netip.AddrPort {
+func (cfg Config) coordinatorAddress() netip.AddrPort {
 	return netip.AddrPortFrom(cfg.Hosts[0].IP, uint16(cfg.FirstPort))
 }
 
@@ -75,7 +75,7 @@ func gather(ctx context.Context, cfg Config, own *share.Share) ([]*member, error
 	if err != nil {
 		return members, err
 	}
-	listener, err := tls.Listen("tcp", cluster.Config{Bind: cfg.Bind}.Bound(cfg.conductorAddress()).String(), admin.ServerTLS())
+	listener, err := tls.Listen("tcp", cluster.Config{Bind: cfg.Bind}.Bound(cfg.coordinatorAddress()).String(), admin.ServerTLS())
 	if err != nil {
 		return members, err
 	}
@@ -137,7 +137,7 @@ func missing(members []*member) []int {
 func accompany(ctx context.Context, cfg Config, own *share.Share) (int, error) {
 	conn, err := callIn(ctx, cfg)
 	if err != nil {
-		return 0, fmt.Errorf("calling host 0 at %s: %w", cfg.conductorAddress(), err)
+		return 0, fmt.Errorf("calling host 0 at %s: %w", cfg.coordinatorAddress(), err)
 	}
 	defer func() { _ = conn.Close() }()
 	cfg.tell("host %d of %d is in the run; host 0 shows its progress", cfg.Host, len(cfg.Hosts))
@@ -178,7 +178,7 @@ func callIn(ctx context.Context, cfg Config) (net.Conn, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, gatherLimit, errGather)
 	defer cancel()
 	for {
-		raw, err := new(net.Dialer).DialContext(ctx, "tcp", cfg.conductorAddress().String())
+		raw, err := new(net.Dialer).DialContext(ctx, "tcp", cfg.coordinatorAddress().String())
 		if err == nil {
 			conn := tls.Client(raw, admin.ClientTLS(credentials.Admin))
 			if err := conn.HandshakeContext(ctx); err != nil {

@@ -15,11 +15,11 @@ func (cfg Config) tell(format string, args ...any) {
 	_, _ = fmt.Fprintf(cfg.Progress, format+"\n", args...)
 }
 
-func (c *conductor) note(at time.Duration, format string, args ...any) {
+func (c *coordinator) note(at time.Duration, format string, args ...any) {
 	c.tell("%7.2fs  %s", at.Seconds(), fmt.Sprintf(format, args...))
 }
 
-func (c *conductor) showProgress(ctx context.Context) {
+func (c *coordinator) showProgress(ctx context.Context) {
 	step := max(c.Scenario.Duration/progressLines, time.Second).Round(time.Second)
 	var before load.Census
 	var then time.Duration

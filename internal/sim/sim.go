@@ -2,7 +2,7 @@
 // reports whether lantern kept its promises.
 //
 // Each host runs a share of the servers and clients (package share). The first
-// also runs the conductor, which keeps the time, chooses the faults' targets
+// also runs the coordinator, which keeps the time, chooses the faults' targets
 // and merges the shares' records. One machine is the case of a single share.
 package sim
 
@@ -97,7 +97,7 @@ func (cfg Config) share() share.Config {
 	}
 	for _, host := range cfg.Hosts {
 		servers.Hosts = append(servers.Hosts, host.Host)
-		servers.FirstPort = cfg.FirstPort + 1 // The first is the conductor's.
+		servers.FirstPort = cfg.FirstPort + 1 // The first is the coordinator's.
 	}
 	return share.Config{Scenario: s, Cluster: servers, Rooms: cfg.deal(rooms), Digest: cfg.digest()}
 }

@@ -24,7 +24,7 @@ type survey struct {
 	shards []*clusterpb.Shard
 }
 
-func (d *director) survey(faults []int) survey {
+func (d *injector) survey(faults []int) survey {
 	var s survey
 	var asked sync.WaitGroup
 	asked.Go(func() { s.census, _ = d.census(true) }) // An error has ended the run.
@@ -35,7 +35,7 @@ func (d *director) survey(faults []int) survey {
 	return s
 }
 
-func (d *director) inspect(withRooms bool, limit time.Duration) []*clusterpb.Shard {
+func (d *injector) inspect(withRooms bool, limit time.Duration) []*clusterpb.Shard {
 	ctx, cancel := context.WithTimeout(d.playing, limit)
 	defer cancel()
 	store := d.cluster.Store()
@@ -54,7 +54,7 @@ func (d *director) inspect(withRooms bool, limit time.Duration) []*clusterpb.Sha
 }
 
 // pick chooses a fault's target. The caller holds the lock.
-func (d *director) pick(index int, s survey) (names []string, settled bool) {
+func (d *injector) pick(index int, s survey) (names []string, settled bool) {
 	fault := d.Scenario.Faults[index]
 	role := fault.Target.Role.Process()
 	people, largest := d.count(role, s.census)
@@ -85,7 +85,7 @@ func (d *director) pick(index int, s survey) (names []string, settled bool) {
 }
 
 // count returns, by the name of each of a role's processes, its participants and the size of its largest room.
-func (d *director) count(role cluster.Role, census load.Census) (people, largest map[string]int) {
+func (d *injector) count(role cluster.Role, census load.Census) (people, largest map[string]int) {
 	people, largest = map[string]int{}, map[string]int{}
 	gateways := map[string]string{}
 	for _, p := range d.cluster.Processes(cluster.Gateway) {
@@ -112,7 +112,7 @@ func (d *director) count(role cluster.Role, census load.Census) (people, largest
 }
 
 // await waits for the election or the takeover that a target depends on.
-func (d *director) await(index int, s survey) []string {
+func (d *injector) await(index int, s survey) []string {
 	target := d.Scenario.Faults[index].Target
 	// A minority or majority of a shard that has no leader is as good as any.
 	const electionLimit = 2 * time.Second
@@ -133,7 +133,7 @@ func (d *director) await(index int, s survey) []string {
 
 // reserve keeps other faults off the chosen processes until they are struck,
 // and notes whose successor is meant from now on. The caller holds the lock.
-func (d *director) reserve(index int, names []string, s survey) {
+func (d *injector) reserve(index int, names []string, s survey) {
 	fault := d.Scenario.Faults[index]
 	for _, name := range names {
 		d.reserved[name] = fault.Do != scenario.Upgrade // Its later waves may be far off.

@@ -10,8 +10,8 @@ import (
 	"github.com/lanternwork/lantern/internal/sim/scenario"
 )
 
-// blow is what one fault did to one process. A stage that it never reached is at check.Never.
-type blow struct {
+// injection is what one fault did to one process. A stage that it never reached is at check.Never.
+type injection struct {
 	index   int
 	fault   scenario.Fault
 	process *cluster.Process
@@ -22,13 +22,13 @@ type blow struct {
 }
 
 // final reports whether the process will never be back.
-func (b *blow) final() bool {
+func (b *injection) final() bool {
 	return b.fault.Do == scenario.Lose && b.returning == check.Never ||
 		!b.fault.Restart && !b.overtaken && (b.fault.Do == scenario.Kill || b.fault.Do == scenario.Drain)
 }
 
-// over returns when the blow stopped being in force.
-func (b *blow) over() time.Duration {
+// over returns when the injection stopped being in force.
+func (b *injection) over() time.Duration {
 	switch {
 	case b.overtaken:
 		return b.struck
@@ -42,7 +42,7 @@ func (b *blow) over() time.Duration {
 }
 
 // absence returns when a store node surely could not vote, or a worker could not take a room.
-func (b *blow) absence(shardSize int) check.Span {
+func (b *injection) absence(shardSize int) check.Span {
 	switch {
 	case b.overtaken:
 		return check.Span{}
@@ -57,10 +57,10 @@ func (b *blow) absence(shardSize int) check.Span {
 	}
 }
 
-func compile(faults []check.Fault, blows []*blow, shards [][]*cluster.Process, workers []*cluster.Process) check.Timeline {
+func compile(faults []check.Fault, injections []*injection, shards [][]*cluster.Process, workers []*cluster.Process) check.Timeline {
 	timeline := check.Timeline{Faults: faults}
 	absences := map[*cluster.Process][]check.Span{}
-	for _, b := range blows {
+	for _, b := range injections {
 		faults[b.index].Until = max(faults[b.index].Until, b.over())
 		absences[b.process] = append(absences[b.process], b.absence(len(shards[0])))
 	}

@@ -15,11 +15,11 @@ func TestTimeline(t *testing.T) {
 	node := func() *cluster.Process { return &cluster.Process{Role: cluster.Store} }
 	s1, s2, s3, s4, s5, s6 := node(), node(), node(), node(), node(), node()
 	w1, w2 := &cluster.Process{Role: cluster.Worker}, &cluster.Process{Role: cluster.Worker}
-	var blows []*blow
+	var injections []*injection
 	var until []time.Duration
 	fall := func(do scenario.Action, p *cluster.Process, struck, gone, returning, ready, over time.Duration) {
-		blows = append(blows, &blow{
-			index: len(blows), fault: scenario.Fault{Do: do}, process: p,
+		injections = append(injections, &injection{
+			index: len(injections), fault: scenario.Fault{Do: do}, process: p,
 			struck: struck, gone: gone, returning: returning, ready: ready,
 		})
 		until = append(until, over)
@@ -33,7 +33,7 @@ func TestTimeline(t *testing.T) {
 	fall(scenario.Drain, w1, 50, 70, never, never, 70)
 	fall(scenario.Add, w2, 55, 56, 56, 60, 60)
 
-	got := compile(make([]check.Fault, len(blows)), blows, [][]*cluster.Process{{s1, s2, s3}, {s4, s5, s6}}, []*cluster.Process{w1, w2})
+	got := compile(make([]check.Fault, len(injections)), injections, [][]*cluster.Process{{s1, s2, s3}, {s4, s5, s6}}, []*cluster.Process{w1, w2})
 	if want := [][]check.Span{{{From: 21, To: 30}, {From: 38, To: 40}}, nil}; !reflect.DeepEqual(got.NoQuorum, want) {
 		t.Errorf("no quorum in %v, want %v", got.NoQuorum, want)
 	}

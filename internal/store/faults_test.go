@@ -9,7 +9,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/internal/sim/cluster"
-	"github.com/lanternwork/lantern/internal/store/ledger"
+	"github.com/lanternwork/lantern/internal/store/batchlog"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
@@ -49,7 +49,7 @@ func TestBatchReadAsATermEndsIsKept(t *testing.T) {
 	s, nodes := startLocal(t, 1, 0)
 	s.inspect()
 	r, _ := nodes["s1"].restart(t)
-	table, writer := roomlog.NewTable(), ledger.Open(r.server)
+	table, writer := roomlog.NewTable(), batchlog.Open(r.server)
 	for more := true; more; {
 		batch, err := writer.Next(t.Context())
 		if err != nil {
@@ -60,9 +60,9 @@ func TestBatchReadAsATermEndsIsKept(t *testing.T) {
 	if _, err := r.catchUp(t.Context()); err != nil {
 		t.Fatal(err)
 	}
-	draft := roomlog.NewDraft(table)
-	draft.Claim("r", &logpb.Worker{Id: 1}, logpb.Claim_CAUSE_CREATED)
-	if err := writer.Append(t.Context(), draft.Batch()); err != nil {
+	pendingBatch := roomlog.NewPendingBatch(table)
+	pendingBatch.Claim("r", &logpb.Worker{Id: 1}, logpb.Claim_CAUSE_CREATED)
+	if err := writer.Append(t.Context(), pendingBatch.Batch()); err != nil {
 		t.Fatal(err)
 	}
 	for _, ctx := range []context.Context{endsLate{t.Context()}, t.Context()} {
@@ -163,7 +163,7 @@ func TestAllDisksOldStartsANewEra(t *testing.T) {
 	}
 }
 
-// etcd replaces the database of a node that is too far behind, under the ledger's feet.
+// etcd replaces the database of a node that is too far behind, under the batch log's feet.
 func TestFollowerThatIsSentTheDatabaseCanLead(t *testing.T) {
 	s, c := startProcesses(t)
 	workers := s.populate(3, 12)

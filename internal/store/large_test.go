@@ -11,7 +11,7 @@ import (
 	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/lanternwork/lantern/internal/store/ledger"
+	"github.com/lanternwork/lantern/internal/store/batchlog"
 )
 
 // enlarge gives a worker's first room a snapshot, and waits until it is committed.
@@ -46,7 +46,7 @@ func TestLargeRoomIsStoredAndCopiedForwardInSmallCommits(t *testing.T) {
 	stop()
 
 	r, load := nodes["s1"].restart(t)
-	for chain := ledger.Open(r.server); ; {
+	for chain := batchlog.Open(r.server); ; {
 		batch := must(chain.Next(t.Context()))
 		if batch == nil {
 			break

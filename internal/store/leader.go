@@ -10,8 +10,8 @@ import (
 
 	"github.com/lanternwork/lantern/internal/placement"
 	"github.com/lanternwork/lantern/internal/roomlog"
+	"github.com/lanternwork/lantern/internal/store/batchlog"
 	"github.com/lanternwork/lantern/internal/store/lead"
-	"github.com/lanternwork/lantern/internal/store/ledger"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
@@ -21,8 +21,8 @@ const (
 	commitEvery = 5 * time.Millisecond
 	// Each commit also costs a system call for every writer that it answers, so
 	// hundreds of them wait up to twice as long.
-	restPerWriter = 40 * time.Microsecond
-	pulseEvery    = 100 * time.Millisecond
+	restPerWriter        = 40 * time.Microsecond
+	leaderHeartbeatEvery = 100 * time.Millisecond
 	// handOverEvery spaces attempts to pass the lead to another node.
 	handOverEvery = time.Second
 )
@@ -30,10 +30,10 @@ const (
 // leader is a replica during one term.
 type leader struct {
 	*replica
-	term      *lead.Term
-	number    uint64
-	testimony *testimony
-	nextPulse time.Time
+	term                *lead.Term
+	number              uint64
+	suspicionReport     *suspicionReport
+	nextLeaderHeartbeat time.Time
 	// alarmed means that a link has closed since the last round.
 	alarmed bool
 	// writes are taken from the queue, and wait for a batch with space.
@@ -44,20 +44,20 @@ type leader struct {
 	// forgot means that a peer has heard of a commit that this log lacks.
 	forgot bool
 
-	// errands are the etcd calls that must not hold up commits. One runs at a time.
-	errands  sync.WaitGroup
-	onErrand atomic.Bool
+	// backgroundTasks are the etcd calls that must not hold up commits. One runs at a time.
+	backgroundTasks sync.WaitGroup
+	taskRunning     atomic.Bool
 }
 
 // lead serves one term, which ends when the member stops leading or a commit
 // fails. It returns an error only if the stored log cannot be used.
 func (r *replica) lead(ctx context.Context) error {
 	ctx, depose := context.WithCancel(ctx)
-	l := &leader{replica: r, testimony: watchTestimony(ctx, r.server)}
-	defer l.testimony.close()
-	defer l.errands.Wait()
+	l := &leader{replica: r, suspicionReport: watchSuspicionReport(ctx, r.server)}
+	defer l.suspicionReport.close()
+	defer l.backgroundTasks.Wait()
 	defer depose()
-	l.errands.Go(func() {
+	l.backgroundTasks.Go(func() {
 		r.awaitDeposition(ctx)
 		depose()
 	})
@@ -86,9 +86,9 @@ func (r *replica) lead(ctx context.Context) error {
 			}
 			l.await(ctx, began.Add(l.spacing()), nil)
 		}
-		l.runErrands(ctx)
+		l.runBackgroundTasks(ctx)
 		if !l.busy() {
-			l.await(ctx, began.Add(min(l.term.Rest(), l.nextPulse.Sub(began))), r.links.work)
+			l.await(ctx, began.Add(min(l.term.Rest(), l.nextLeaderHeartbeat.Sub(began))), r.links.work)
 		}
 		if ctx.Err() != nil {
 			slog.Info("no longer leading", "term", l.number)
@@ -125,7 +125,7 @@ func (l *leader) fence(ctx context.Context) error {
 		previous := l.table.Header().Time
 		batch := roomlog.Fence(l.table, max(l.member.Era(), l.table.Header().Era), l.clock.at(now))
 		switch err := l.commit(ctx, batch); {
-		case errors.Is(err, ledger.ErrFenced):
+		case errors.Is(err, batchlog.ErrFenced):
 			continue
 		case err != nil:
 			slog.Warn("cannot commit a fence", "error", err)
@@ -153,10 +153,10 @@ func (l *leader) await(ctx context.Context, until time.Time, work <-chan struct{
 	case <-time.After(time.Until(until)):
 	case <-work:
 	case <-ctx.Done():
-	case <-l.witness.alarm:
+	case <-l.observer.alarm:
 		l.alarmed = true
-	case response := <-l.testimony.stream.Chan():
-		l.testimony.add(response)
+	case response := <-l.suspicionReport.stream.Chan():
+		l.suspicionReport.add(response)
 	}
 }
 
@@ -170,7 +170,7 @@ func (l *leader) spacing() time.Duration {
 
 // busy reports whether there is work that nothing will signal again.
 func (l *leader) busy() bool {
-	return len(l.writes) > 0 || l.ahead || l.alarmed || len(l.testimony.unheard) > 0
+	return len(l.writes) > 0 || l.ahead || l.alarmed || len(l.suspicionReport.unheard) > 0
 }
 
 // prepare runs a round up to its commit, and returns nil if it needs none.
@@ -178,9 +178,9 @@ func (l *leader) prepare(now time.Time) []byte {
 	l.chores(now)
 	l.alarmed, l.ahead = false, false
 	l.term.Begin(now, l.clock.at(now))
-	l.testimony.deliver(func(witness string, t *clusterpb.Testimony) {
-		if witness != l.cfg.Member.Name {
-			l.term.Placer.Testify(l.clock.when(t.GetTimeUs()), witness, t.GetLost())
+	l.suspicionReport.deliver(func(observer string, t *clusterpb.SuspicionReport) {
+		if observer != l.cfg.Member.Name {
+			l.term.Placer.Testify(l.clock.when(t.GetTimeUs()), observer, t.GetLost())
 		}
 	})
 	if l.handleWrites() {
@@ -188,16 +188,16 @@ func (l *leader) prepare(now time.Time) []byte {
 		l.handleWrites()
 	}
 	for _, call := range l.links.calls.take() {
-		if heard := call.message.GetLastPulse(); heard != nil {
+		if heard := call.message.GetLastLeaderHeartbeat(); heard != nil {
 			l.forgot = l.forgot || l.lacks(heard)
 		} else {
 			l.term.Handle(call.from, call.message)
 		}
 	}
 	if l.links.newcomer.Swap(false) {
-		l.nextPulse = now
+		l.nextLeaderHeartbeat = now
 	}
-	if batch, wanted := l.term.Seal(l.witness.view()); wanted || !now.Before(l.nextPulse) {
+	if batch, wanted := l.term.Seal(l.observer.view()); wanted || !now.Before(l.nextLeaderHeartbeat) {
 		return batch
 	}
 	return nil
@@ -243,40 +243,40 @@ func (l *leader) finish(began time.Time, batch []byte) error {
 	}
 	committed := time.Now()
 	report := l.term.Conclude(l.clock.at(committed))
-	if !began.Before(l.nextPulse) {
-		l.nextPulse = began.Add(pulseEvery)
-		pulse := &clusterpb.Pulse{Term: l.number, Progress: l.progress(), TimeUs: l.clock.at(committed)}
-		l.links.broadcast(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Pulse{Pulse: pulse}})
+	if !began.Before(l.nextLeaderHeartbeat) {
+		l.nextLeaderHeartbeat = began.Add(leaderHeartbeatEvery)
+		leaderHeartbeat := &clusterpb.LeaderHeartbeat{Term: l.number, Progress: l.progress(), TimeUs: l.clock.at(committed)}
+		l.links.broadcast(&clusterpb.FromStore{Kind: &clusterpb.FromStore_LeaderHeartbeat{LeaderHeartbeat: leaderHeartbeat}})
 		recordCensus(l.term.Placer.Census())
 	}
 	recordRound(&report, len(batch), committed.Sub(began), time.Since(committed))
 	return nil
 }
 
-func (l *leader) runErrands(ctx context.Context) {
-	var errand func()
+func (l *leader) runBackgroundTasks(ctx context.Context) {
+	var backgroundTask func()
 	switch {
-	case l.onErrand.Load():
+	case l.taskRunning.Load():
 		return
 	case len(l.milestones) > 0 && l.milestones[0].time < l.term.Horizon():
 		revision := l.milestones[0].revision
 		l.milestones = l.milestones[1:]
-		errand = func() { l.trim(ctx, revision) }
+		backgroundTask = func() { l.trim(ctx, revision) }
 	case l.term.Placer.Isolated():
-		errand = func() { l.handOver(ctx) }
+		backgroundTask = func() { l.handOver(ctx) }
 	default:
 		return
 	}
-	l.onErrand.Store(true)
-	l.errands.Go(func() {
-		defer l.onErrand.Store(false)
-		errand()
+	l.taskRunning.Store(true)
+	l.backgroundTasks.Go(func() {
+		defer l.taskRunning.Store(false)
+		backgroundTask()
 	})
 }
 
 func (l *leader) trim(ctx context.Context, revision int64) {
 	trims.Inc()
-	if err := l.ledger.Trim(ctx, revision); err != nil && ctx.Err() == nil {
+	if err := l.batchlog.Trim(ctx, revision); err != nil && ctx.Err() == nil {
 		slog.Warn("cannot trim the ledger", "error", err)
 	}
 }

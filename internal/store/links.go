@@ -27,16 +27,16 @@ const (
 	helloLimit = 5 * time.Second
 )
 
-// links serves workers, gateways and tools. It gives heartbeats to the witness,
+// links serves workers, gateways and tools. It gives heartbeats to the observer,
 // and queues the rest for the leader.
 type links struct {
-	witness *witness
+	observer *observer
 
 	// Calls have their own queue, so that a backlog of writes keeps nobody from joining.
 	writes, calls queue
 	// work signals that a queue is not empty.
 	work chan struct{}
-	// newcomer means that a link is waiting for its first Pulse.
+	// newcomer means that a link is waiting for its first LeaderHeartbeat.
 	newcomer atomic.Bool
 	// layout is how the shard's rooms were hashed, or nil if it has none.
 	layout atomic.Pointer[roomlog.Header]
@@ -45,9 +45,9 @@ type links struct {
 	peers map[*link.Conn]struct{}
 }
 
-func newLinks(w *witness) *links {
+func newLinks(w *observer) *links {
 	work := make(chan struct{}, 1)
-	return &links{witness: w, writes: queue{work: work}, calls: queue{work: work}, work: work, peers: map[*link.Conn]struct{}{}}
+	return &links{observer: w, writes: queue{work: work}, calls: queue{work: work}, work: work, peers: map[*link.Conn]struct{}{}}
 }
 
 // setLeading says whether requests are to be queued or dropped.
@@ -88,8 +88,8 @@ func (l *links) serve(conn *link.Conn) {
 	}
 	conn.SetReadDeadline(time.Time{})
 	if worker := hello.GetWorker(); worker != nil {
-		l.witness.opened(hello)
-		defer l.witness.closed(worker.GetId())
+		l.observer.opened(hello)
+		defer l.observer.closed(worker.GetId())
 	}
 	conn.Send(&clusterpb.FromStore{})
 	defer l.enrol(conn)()
@@ -119,7 +119,7 @@ func (l *links) admit(role credentials.Role, hello *clusterpb.Hello) error {
 	return nil
 }
 
-// enrol adds a link to those that get the Pulse, and returns the undo.
+// enrol adds a link to those that get the LeaderHeartbeat, and returns the undo.
 func (l *links) enrol(conn *link.Conn) func() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -174,12 +174,12 @@ func (l *links) read(conn *link.Conn, role credentials.Role, hello *clusterpb.He
 			allowed = false
 		case *clusterpb.ToStore_Heartbeat:
 			if allowed = role == credentials.Worker; allowed {
-				l.witness.heard(hello.GetWorker().GetId(), kind.Heartbeat)
+				l.observer.heard(hello.GetWorker().GetId(), kind.Heartbeat)
 				continue
 			}
 		case *clusterpb.ToStore_Append, *clusterpb.ToStore_Snapshot, *clusterpb.ToStore_Release:
 			queue, allowed = &l.writes, role == credentials.Worker
-		case *clusterpb.ToStore_Sighting:
+		case *clusterpb.ToStore_ReachReport:
 			allowed = role == credentials.Gateway
 		case *clusterpb.ToStore_Drain:
 			allowed = role != credentials.Worker
@@ -204,7 +204,7 @@ func (l *links) enqueue(q *queue, r request) {
 	pushBacks.Inc()
 	for {
 		if worker := r.from.Hello.GetWorker(); worker != nil {
-			l.witness.unread(worker.GetId())
+			l.observer.unread(worker.GetId())
 		}
 		select {
 		case <-taken:

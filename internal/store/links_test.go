@@ -14,10 +14,10 @@ import (
 // A worker repeats its whole backlog on a new link, maybe before any heartbeat.
 func TestWorkerLeftUnreadOnANewLinkIsNotLost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l, hello := newLinks(newWitness()), &clusterpb.Hello{Worker: &logpb.Worker{Id: 1}}
+		l, hello := newLinks(newObserver()), &clusterpb.Hello{Worker: &logpb.Worker{Id: 1}}
 		l.setLeading(true)
 		defer l.setLeading(false)
-		l.witness.opened(hello)
+		l.observer.opened(hello)
 		go func() {
 			for range queueLength {
 				l.enqueue(&l.writes, request{from: &lead.Peer{Hello: hello}})
@@ -26,7 +26,7 @@ func TestWorkerLeftUnreadOnANewLinkIsNotLost(t *testing.T) {
 		lostWithin := func(span time.Duration) (lost bool) {
 			for range span / placement.RestEvery {
 				time.Sleep(placement.RestEvery)
-				lost = lost || len(placement.Lost(l.witness.view())) > 0
+				lost = lost || len(placement.Lost(l.observer.view())) > 0
 			}
 			return lost
 		}

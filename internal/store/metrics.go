@@ -19,7 +19,7 @@ var (
 	roomsHeld    = gauge("rooms", "Rooms in this node's copy of the shard.")
 	roomBytes    = gauge("room_bytes", "Bytes of those rooms' snapshots and records.")
 	leadingNow   = gauge("leading", "1 while this node runs the log service.")
-	homeless     = gauge("rooms_homeless", "Rooms that are waiting for an owner.")
+	unassigned   = gauge("rooms_homeless", "Rooms that are waiting for an owner.")
 	quarantined  = gauge("rooms_quarantined", "Rooms that keep killing their owners.")
 	guarded      = gauge("guarded", "1 while a mass silence or an outage makes verdicts wait for the gateways.")
 	terms        = counter("terms_total", "Fences that this node has committed.")
@@ -80,7 +80,7 @@ func recordRound(r *lead.Report, size int, commit, send time.Duration) {
 			detectSeconds.Observe(v.Silence.Seconds())
 			claimSeconds.Observe((commit + send).Seconds())
 		}
-		slog.Warn("a worker has failed", "worker", v.Worker.GetName(), "finding", v.Finding, "witnesses", v.Witnesses,
+		slog.Warn("a worker has failed", "worker", v.Worker.GetName(), "finding", v.Finding, "witnesses", v.Observers,
 			"rooms", v.Rooms, "participants", v.Participants, "silence", v.Silence, "commit", commit, "send", send)
 	}
 	for i, move := range r.Moves {
@@ -107,7 +107,7 @@ func recordCensus(c placement.Census) {
 	workers.WithLabelValues("serving").Set(float64(c.Serving))
 	workers.WithLabelValues("draining").Set(float64(c.Draining))
 	workers.WithLabelValues("failed").Set(float64(c.Failed))
-	homeless.Set(float64(c.Homeless))
+	unassigned.Set(float64(c.Unassigned))
 	quarantined.Set(float64(c.Quarantined))
 	if c.Guarded {
 		guarded.Set(1)

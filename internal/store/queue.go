@@ -29,8 +29,8 @@ func (r *request) parse(parser *lead.AppendParser) *clusterpb.ToStore {
 	return parser.Parse(r.encoded)
 }
 
-// tray keeps encoded requests side by side, in the order that the leader reads them.
-type tray struct {
+// requestBuffer keeps encoded requests side by side, in the order that the leader reads them.
+type requestBuffer struct {
 	requests []request
 	bytes    []byte
 }
@@ -44,13 +44,13 @@ type queue struct {
 
 	mu sync.Mutex
 	// Links fill one tray while the leader works through the other.
-	filling, handed tray
+	filling, handed requestBuffer
 	open            bool
 	// taken is set while the queue is full, and closed when it is emptied.
 	taken chan struct{}
 }
 
-// push copies a request, or drops it if this node does not lead: the next Pulse
+// push copies a request, or drops it if this node does not lead: the next LeaderHeartbeat
 // makes its sender repeat it. If the queue is now full, the caller must wait on
 // the result before it pushes again.
 func (q *queue) push(r request) <-chan struct{} {
@@ -76,7 +76,7 @@ func (q *queue) push(r request) <-chan struct{} {
 // and one goroutine at a time may make that.
 func (q *queue) take() []request {
 	clear(q.handed.requests)
-	q.handed = tray{q.handed.requests[:0], q.handed.bytes[:0]}
+	q.handed = requestBuffer{q.handed.requests[:0], q.handed.bytes[:0]}
 	if cap(q.handed.bytes) > keptBytes {
 		q.handed.bytes = nil
 	}

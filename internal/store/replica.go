@@ -12,17 +12,17 @@ import (
 
 	"github.com/lanternwork/lantern/internal/placement"
 	"github.com/lanternwork/lantern/internal/roomlog"
-	"github.com/lanternwork/lantern/internal/store/ledger"
+	"github.com/lanternwork/lantern/internal/store/batchlog"
 	"github.com/lanternwork/lantern/internal/store/member"
 )
 
 const (
-	// choresEvery is how often the table is shown to the witness, the links and the metrics.
+	// choresEvery is how often the table is shown to the observer, the links and the metrics.
 	choresEvery = 100 * time.Millisecond
 	// trimStep is how many revisions one compaction drops. Each also reads the
-	// last batch under every key of the ledger, which a smaller step would repeat more often.
+	// last batch under every key of the batch log, which a smaller step would repeat more often.
 	trimStep = 256
-	// stuckAfter is how many pulses a leader may miss: few enough that its heir
+	// stuckAfter is how many leader heartbeats a leader may miss: few enough that its heir
 	// serves before anybody is refused. It is a count so that a pause is no part of it.
 	stuckAfter = 4
 )
@@ -31,11 +31,11 @@ const (
 // owns it, and both follows and leads.
 type replica struct {
 	*node
-	member *member.Member
-	server *etcdserver.EtcdServer
-	ledger *ledger.Ledger
-	table  *roomlog.Table
-	// milestones are the batches that the ledger may later be trimmed to, oldest first.
+	member   *member.Member
+	server   *etcdserver.EtcdServer
+	batchlog *batchlog.Log
+	table    *roomlog.Table
+	// milestones are the batches that the batch log may later be trimmed to, oldest first.
 	milestones []milestone
 	nextChores time.Time
 	// commits counts this node's own, for the watchdog.
@@ -45,7 +45,7 @@ type replica struct {
 type milestone struct{ revision, time int64 }
 
 func newReplica(n *node, m *member.Member) *replica {
-	return &replica{node: n, member: m, server: m.Server(), ledger: ledger.Open(m.Server()), table: roomlog.NewTable()}
+	return &replica{node: n, member: m, server: m.Server(), batchlog: batchlog.Open(m.Server()), table: roomlog.NewTable()}
 }
 
 // run returns nil when ctx ends, and an error if the stored log cannot be used.
@@ -65,7 +65,7 @@ func (r *replica) run(ctx context.Context) error {
 	}
 	slog.Info("loaded the room logs", "rooms", r.table.Len(), "bytes", r.table.Size(), "took", time.Since(began))
 	r.ready.Store(true)
-	background.Go(func() { r.testify(ctx) })
+	background.Go(func() { r.reportSuspicions(ctx) })
 
 	ticker := time.NewTicker(placement.RestEvery)
 	defer ticker.Stop()
@@ -98,7 +98,7 @@ func (r *replica) watchdog(ctx context.Context) {
 	var commits uint64
 	for idle := 0; ; {
 		select {
-		case <-time.After(pulseEvery):
+		case <-time.After(leaderHeartbeatEvery):
 		case <-ctx.Done():
 			return
 		}
@@ -112,9 +112,9 @@ func (r *replica) watchdog(ctx context.Context) {
 	}
 }
 
-// commit appends a batch to the ledger. The caller applies it.
+// commit appends a batch to the batch log. The caller applies it.
 func (r *replica) commit(ctx context.Context, batch []byte) error {
-	err := r.ledger.Append(ctx, batch)
+	err := r.batchlog.Append(ctx, batch)
 	if err == nil {
 		r.commits.Add(1)
 	}
@@ -124,13 +124,13 @@ func (r *replica) commit(ctx context.Context, batch []byte) error {
 func (r *replica) leading() bool { return r.server.Leader() == r.server.MemberID() }
 
 // catchUp applies the batches that this node has, and reports whether there were any.
-// The table outlives a term's ctx, so it takes whatever the ledger has moved
+// The table outlives a term's ctx, so it takes whatever the batch log has moved
 // past, even if ctx ended during the read.
 func (r *replica) catchUp(ctx context.Context) (applied bool, err error) {
 	for {
-		batch, err := r.ledger.Next(ctx)
+		batch, err := r.batchlog.Next(ctx)
 		switch {
-		case errors.Is(err, ledger.ErrTrimmed):
+		case errors.Is(err, batchlog.ErrTrimmed):
 			slog.Warn("this node fell behind the oldest batch kept, and loads the room logs again")
 			r.table, r.milestones = roomlog.NewTable(), nil
 		case batch != nil:
@@ -146,12 +146,12 @@ func (r *replica) catchUp(ctx context.Context) (applied bool, err error) {
 	}
 }
 
-// apply takes the batch that the ledger has just read or appended.
+// apply takes the batch that the batch log has just read or appended.
 func (r *replica) apply(batch []byte) error {
 	if err := r.table.Apply(batch); err != nil {
 		return err
 	}
-	reached := milestone{r.ledger.Revision(), r.table.Header().Time}
+	reached := milestone{r.batchlog.Revision(), r.table.Header().Time}
 	r.clock.raise(time.Now(), reached.time)
 	if n := len(r.milestones); n == 0 || reached.revision-r.milestones[n-1].revision >= trimStep {
 		r.milestones = append(r.milestones, reached)
@@ -164,7 +164,7 @@ func (r *replica) chores(now time.Time) {
 		return
 	}
 	r.nextChores = now.Add(choresEvery)
-	r.witness.expect(r.table.Owners())
+	r.observer.expect(r.table.Owners())
 	r.links.pin(r.table)
 	for trimmed := r.server.KV().FirstRev(); len(r.milestones) > 0 && r.milestones[0].revision <= trimmed; {
 		r.milestones = r.milestones[1:]

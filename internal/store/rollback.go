@@ -11,19 +11,19 @@ import (
 )
 
 // No disk can show that most disks are old, but workers and gateways can: each
-// tells a new leader the last Pulse that it heard, before it asks for anything.
+// tells a new leader the last LeaderHeartbeat that it heard, before it asks for anything.
 // A log that has gone back would hand out epochs and packet indexes again.
 
 const eraShift = 32
 
 // progress numbers the last batch. It rises with every batch and every era.
 func (r *replica) progress() uint64 {
-	return uint64(r.table.Header().Era)<<eraShift + uint64(r.ledger.Revision())
+	return uint64(r.table.Header().Era)<<eraShift + uint64(r.batchlog.Revision())
 }
 
-// lacks reports whether a Pulse of this era came from a batch that this log does
+// lacks reports whether a LeaderHeartbeat of this era came from a batch that this log does
 // not have. Every earlier term ended before this one's fence.
-func (l *leader) lacks(heard *clusterpb.Pulse) bool {
+func (l *leader) lacks(heard *clusterpb.LeaderHeartbeat) bool {
 	if heard.GetTerm()>>eraShift != uint64(l.table.Header().Era) {
 		return false
 	}

@@ -1,5 +1,5 @@
 // Package store runs one store node: an etcd member, a copy of the shard's
-// rooms, a witness of the workers and, while the member leads, the log service.
+// rooms, an observer of the workers and, while the member leads, the log service.
 package store
 
 import (
@@ -59,18 +59,18 @@ func Tune(ctx context.Context) {
 
 // node is what outlives one run of the etcd member.
 type node struct {
-	cfg     Config
-	clock   *clock
-	witness *witness
-	links   *links
-	ready   atomic.Bool
+	cfg      Config
+	clock    *clock
+	observer *observer
+	links    *links
+	ready    atomic.Bool
 }
 
 // Run serves until ctx ends. A leader hands over before it returns.
 func Run(ctx context.Context, cfg Config) error {
 	cfg.retention = cmp.Or(cfg.retention, defaultRetention)
-	n := &node{cfg: cfg, clock: newClock(), witness: newWitness()}
-	n.links = newLinks(n.witness)
+	n := &node{cfg: cfg, clock: newClock(), observer: newObserver()}
+	n.links = newLinks(n.observer)
 
 	// The links outlast the member, or this node would testify that they all closed.
 	linked, unlink := context.WithCancel(context.WithoutCancel(ctx))

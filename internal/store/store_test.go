@@ -224,7 +224,7 @@ func TestLinksAreHeldToTheirRolesAndShard(t *testing.T) {
 	})
 	for role, forbidden := range map[credentials.Role]*clusterpb.ToStore{
 		credentials.Gateway: {Kind: &clusterpb.ToStore_Append{Append: &clusterpb.Append{Room: "room-0"}}},
-		credentials.Admin:   {Kind: &clusterpb.ToStore_Sighting{Sighting: &clusterpb.Sighting{}}},
+		credentials.Admin:   {Kind: &clusterpb.ToStore_ReachReport{ReachReport: &clusterpb.ReachReport{}}},
 		credentials.Worker:  locate("other", true),
 	} {
 		hello := &clusterpb.Hello{Shards: 1}

@@ -38,7 +38,7 @@ type calls struct {
 	inData  [Batch]unix.Iovec
 	sources [Batch]sockaddr
 
-	trains       trains
+	gsoBatches   gsoBatches
 	out          [Batch]message
 	outData      [Batch + maxSegments]unix.Iovec
 	destinations [Batch]sockaddr
@@ -89,7 +89,7 @@ func (s *Socket) receive() int {
 func (s *Socket) send() {
 	c := &s.calls
 	messages, datagrams := 0, 0
-	for _, t := range c.trains.form(s.queue) {
+	for _, t := range c.gsoBatches.form(s.queue) {
 		first, m := s.queue[t.first], &c.out[messages]
 		m.Msghdr = unix.Msghdr{
 			Name:    &c.destinations[messages][0],
@@ -112,7 +112,7 @@ func (s *Socket) send() {
 		}
 		place := t.first
 		for range t.count {
-			c.outData[datagrams], place = iovec(s.queue[place].data), c.trains.next[place]
+			c.outData[datagrams], place = iovec(s.queue[place].data), c.gsoBatches.next[place]
 			datagrams++
 		}
 		if messages++; datagrams >= Batch {

@@ -24,7 +24,7 @@ func TestAnUnboundSocketSendsFromTheAddressThatItIsGiven(t *testing.T) {
 			}
 			send([]byte("alone"))
 			send([]byte("a train"), []byte("of two"))
-			// Without checksums the kernel refuses trains.
+			// Without checksums the kernel refuses GSO batches.
 			if err := unix.SetsockoptInt(sender.fd, unix.SOL_SOCKET, unix.SO_NO_CHECK, 1); err != nil {
 				t.Fatal(err)
 			}

@@ -45,9 +45,9 @@ func (d *demand) need(layers uint32, now time.Duration) {
 	}
 }
 
-// inherit keeps what a drained owner had in demand, for a linger of its own: a
+// importState keeps what a drained owner had in demand, for a linger of its own: a
 // slot may still play a layer that it has asked to leave.
-func (d *demand) inherit(layers uint32, now time.Duration) {
+func (d *demand) importState(layers uint32, now time.Duration) {
 	d.layers = max(d.layers, min(layers, room.MaxLayers))
 	d.need(d.layers, now)
 }

@@ -95,7 +95,7 @@ func TestALayerLingersAcrossADrain(t *testing.T) {
 	w.watch(0)
 	w.keeps(3, demandLinger)
 	w.keeps(1, time.Second)
-	w.demands[w.track.Id].inherit(3, w.now)
+	w.demands[w.track.Id].importState(3, w.now)
 	w.keeps(3, demandLinger)
 	w.keeps(1, time.Second)
 }

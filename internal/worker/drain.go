@@ -11,28 +11,28 @@ import (
 )
 
 const (
-	// giftTimeout is how long a successor waits for word from the old owner before
+	// handoffStateTimeout is how long a successor waits for word from the old owner before
 	// it treats it as crashed. Media flows for most of that wait, so it can be generous.
-	giftTimeout = 400 * time.Millisecond
-	// Each preview holds what came while the last one crossed, so they shrink. The
-	// cut waits for none that is smaller than smallPreview bytes.
-	maxPreviews, smallPreview = 4, 128 << 10
+	handoffStateTimeout = 400 * time.Millisecond
+	// Each pre-copy holds what came while the last one crossed, so they shrink. The
+	// cut waits for none that is smaller than smallPrecopy bytes.
+	maxPrecopies, smallPrecopy = 4, 128 << 10
 	// A relay ends when every client has moved and it has been idle, or in any
 	// case after relayLimit.
 	relayIdle  = 400 * time.Millisecond
 	relayLimit = 5 * time.Second
-	// A replaced owner that is never asked for its gift stops once its clients
+	// A replaced owner that is never asked for its handoff state stops once its clients
 	// have been gone for this long.
 	replacedIdle = 2 * time.Second
 	// handoffLimit bounds the life of the link between the two.
-	handoffLimit = (maxPreviews+1)*giftTimeout + relayLimit + time.Second
+	handoffLimit = (maxPrecopies+1)*handoffStateTimeout + relayLimit + time.Second
 )
 
 // handoff is an owner's dealings with the owners before and after it.
 type handoff struct {
 	claim *logpb.Claim
 	cause string
-	// seamless says that the room began with a gift.
+	// seamless says that the room began with a handoff state.
 	seamless bool
 
 	// previous relays for the clients in unmoved. heard is when it last sent anything.
@@ -42,9 +42,9 @@ type handoff struct {
 
 	next      conn
 	successor *logpb.Claim
-	// previews counts those sent, and waiting says that the last needs an answer.
-	previews int
-	waiting  bool
+	// precopies counts those sent, and waiting says that the last needs an answer.
+	precopies int
+	waiting   bool
 }
 
 func (h *handoff) close() {
@@ -59,8 +59,8 @@ func (h *handoff) close() {
 func (o *owner) tickHandoff(now time.Duration) {
 	h, age := &o.handoff, now-o.since
 	switch {
-	case o.phase == starting && now-h.heard > giftTimeout:
-		o.noGift()
+	case o.phase == starting && now-h.heard > handoffStateTimeout:
+		o.noHandoffState()
 	case o.phase == relaying && age > relayLimit+time.Second:
 		o.stop()
 	case o.phase == replaced && age > replacedIdle:
@@ -70,10 +70,10 @@ func (o *owner) tickHandoff(now time.Duration) {
 	}
 }
 
-// fetchGift is the successor's end of the link.
-func fetchGift(ctx context.Context, o *owner, claim *logpb.Claim, config *tls.Config) {
+// fetchHandoffState is the successor's end of the link.
+func fetchHandoffState(ctx context.Context, o *owner, claim *logpb.Claim, config *tls.Config) {
 	defer o.post(o.previousGone)
-	dial, cancel := context.WithTimeout(ctx, giftTimeout)
+	dial, cancel := context.WithTimeout(ctx, handoffStateTimeout)
 	defer cancel()
 	c, err := link.Dial(dial, claim.GetPrevious().GetAddress(), config)
 	if err != nil {
@@ -87,7 +87,7 @@ func fetchGift(ctx context.Context, o *owner, claim *logpb.Claim, config *tls.Co
 			c.Close()
 			return
 		}
-		c.Send(&clusterpb.GiftRequest{Room: o.name, Claim: claim})
+		c.Send(&clusterpb.HandoffRequest{Room: o.name, Claim: claim})
 	})
 	receiveHandoff(c, o, o.fromPrevious)
 }
@@ -96,7 +96,7 @@ func fetchGift(ctx context.Context, o *owner, claim *logpb.Claim, config *tls.Co
 // claim has committed, and it often comes before the store's Revoke.
 func (w *worker) serveSuccessor(c *link.Conn) {
 	c.SetReadDeadline(time.Now().Add(handoffLimit))
-	request := &clusterpb.GiftRequest{}
+	request := &clusterpb.HandoffRequest{}
 	if c.Receive(request) != nil {
 		return
 	}
@@ -117,19 +117,19 @@ func receiveHandoff(c *link.Conn, o *owner, handle func(conn, *clusterpb.Handoff
 	}
 }
 
-// noGift has the room claimed again, as after a crash.
-func (o *owner) noGift() {
+// noHandoffState has the room claimed again, as after a crash.
+func (o *owner) noHandoffState() {
 	o.log.Warn("no gift came", "from", o.handoff.claim.GetPrevious().GetName())
 	o.release(clusterpb.Release_REASON_RECLAIM)
 }
 
 func (o *owner) previousGone() {
 	if o.phase == starting {
-		o.noGift()
+		o.noHandoffState()
 	} else if h := &o.handoff; h.previous != nil {
 		h.previous.Close()
 		h.previous = nil
-		o.eachLane(func(l *lane) { l.toPrevious.conn = nil })
+		o.eachPartition(func(l *partition) { l.toPrevious.conn = nil })
 	}
 }
 
@@ -141,15 +141,15 @@ func (o *owner) nextGone(next conn) {
 
 func (o *owner) fromPrevious(previous conn, m *clusterpb.Handoff) {
 	switch kind := m.Kind.(type) {
-	case *clusterpb.Handoff_Preview:
-		o.takePreview(previous, kind.Preview)
-	case *clusterpb.Handoff_Gift:
-		o.inherit(previous, kind.Gift)
+	case *clusterpb.Handoff_Precopy:
+		o.takePrecopy(previous, kind.Precopy)
+	case *clusterpb.Handoff_HandoffState:
+		o.importState(previous, kind.HandoffState)
 	case *clusterpb.Handoff_Relay: // What clients sent to the old owner's address.
 		o.distribute(kind.Relay, func(p *peer, datagram []byte) {
 			if len(datagram) == 0 {
-				p.endCrossing()
-			} else if !p.lane.toPrevious.stale {
+				p.endPathSwitch()
+			} else if !p.partition.toPrevious.stale {
 				p.receiveMedia(datagram)
 			}
 		})
@@ -162,12 +162,12 @@ func (o *owner) fromNext(next conn, m *clusterpb.Handoff) {
 	case next != h.next:
 	case m.GetReady() && h.waiting:
 		h.waiting = false
-		o.preview()
+		o.precopy()
 	case m.GetRelay() != nil: // What the successor sends to clients that have not moved.
 		o.distribute(m.GetRelay(), func(p *peer, datagram []byte) {
 			if len(datagram) == 0 {
-				p.lane.toNext.add(p.id, nil) // See crossing.
-			} else if !p.lane.toNext.stale {
+				p.partition.toNext.add(p.id, nil) // See path switch.
+			} else if !p.partition.toNext.stale {
 				p.sendCopy(datagram)
 			}
 		})
@@ -175,7 +175,7 @@ func (o *owner) fromNext(next conn, m *clusterpb.Handoff) {
 }
 
 func (o *owner) distribute(m *clusterpb.Relay, handle func(*peer, []byte)) {
-	o.eachLane(func(l *lane) {
+	o.eachPartition(func(l *partition) {
 		for _, d := range m.Datagrams {
 			if p := l.peers[d.Participant]; p != nil {
 				handle(p, d.Data)
@@ -187,8 +187,8 @@ func (o *owner) distribute(m *clusterpb.Relay, handle func(*peer, []byte)) {
 // stopIfDeserted ends a replaced owner whose successor must have failed. While
 // clients still send here it goes on, as the store may be down.
 func (o *owner) stopIfDeserted(now time.Duration) {
-	heard := make([]time.Duration, len(o.lanes))
-	o.round(func(i int, l *lane) { heard[i] = l.media.Heard() }, func() {
+	heard := make([]time.Duration, len(o.partitions))
+	o.round(func(i int, l *partition) { heard[i] = l.media.Heard() }, func() {
 		for _, at := range heard {
 			if now-at < replacedIdle {
 				return

@@ -116,8 +116,8 @@ func (o *owner) finishFeed(s *session, attach *clusterpb.Attach) {
 
 // talking announces the talkers. They are no part of the log, so they change
 // even while the store is down.
-func (o *owner) talking(seats [speaker.Seats]uint32) {
-	o.talkers = &signalpb.Talkers{Tracks: slice.Without(seats[:], 0)}
+func (o *owner) talking(talkerSlots [speaker.TalkerSlots]uint32) {
+	o.talkers = &signalpb.Talkers{Tracks: slice.Without(talkerSlots[:], 0)}
 	o.broadcast(o.talkersMessage())
 }
 

@@ -33,8 +33,8 @@ type session struct {
 	ended   atomic.Bool
 	// resumes says that it is a participant's, and so needs no entry in the log.
 	resumes bool
-	// vouched says that the gateway found the store available when it opened the session.
-	vouched bool
+	// storeHint says that the gateway found the store available when it opened the session.
+	storeHint bool
 	// person is the owner's alone. It is nil until the client has been attached.
 	person *person
 }
@@ -84,7 +84,7 @@ func (w *worker) fromGateway(g *gateway, m *clusterpb.ToWorker) {
 		enter := func() { w.route(s, kind.Attach.Room, kind.Attach.Epoch, func(o *owner) { o.attach(s, kind.Attach) }) }
 		if s.resumes {
 			enter()
-		} else if !w.door.knock(enter, kind.Attach.Admission.Retry) {
+		} else if !w.admissionQueue.enqueue(enter, kind.Attach.Admission.Retry) {
 			s.finish(forClient(kind.Attach.Epoch, &signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Closed{Closed: crowded()}}))
 		}
 	case *clusterpb.ToWorker_Command:
@@ -106,7 +106,7 @@ func (w *worker) fromGateway(g *gateway, m *clusterpb.ToWorker) {
 func (g *gateway) open(first *clusterpb.ToWorker) *session {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	s := &session{gateway: g, id: first.Session, vouched: first.StoreAvailable}
+	s := &session{gateway: g, id: first.Session, storeHint: first.StoreAvailable}
 	g.sessions[s.id] = s
 	return s
 }

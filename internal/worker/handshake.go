@@ -46,7 +46,7 @@ func (p *peer) receiveDTLS(datagram []byte) {
 		}
 		return
 	case p.handshake != nil:
-	case protocol.ContentType(datagram[0]) == protocol.ContentTypeHandshake && !p.lane.cut:
+	case protocol.ContentType(datagram[0]) == protocol.ContentTypeHandshake && !p.partition.cut:
 		p.handshake = startHandshake(p)
 	default:
 		return
@@ -66,14 +66,14 @@ func startHandshake(p *peer) *handshake {
 	h.input.SetLimitCount(maxHandshakeBacklog)
 	go func() {
 		defer cancel()
-		o := p.lane.owner
+		o := p.partition.owner
 		keys, err := h.run(ctx, o.worker.certificate)
 		h.passTurn(nil)
 		if err != nil {
 			if !errors.Is(err, context.Canceled) {
 				o.log.Warn("handshake failed", "participant", p.id, "error", err)
 			}
-			p.lane.post(func() { p.handshake = nil })
+			p.partition.post(func() { p.handshake = nil })
 			return
 		}
 		h.mu.Lock()
@@ -128,7 +128,7 @@ func (h *handshake) ReadFrom(b []byte) (int, net.Addr, error) {
 	h.passTurn(nil)
 	n, _, err := h.input.Read(b, nil)
 	if err == nil {
-		h.passTurn(h.peer.lane.owner.worker.door.turn())
+		h.passTurn(h.peer.partition.owner.worker.admissionQueue.turn())
 	}
 	return n, h.LocalAddr(), err
 }
@@ -155,7 +155,7 @@ func (h *handshake) WriteTo(b []byte, _ net.Addr) (int, error) {
 	case kind == protocol.ContentTypeChangeCipherSpec || h.lastFlight != nil:
 		h.lastFlight = append(h.lastFlight, datagram)
 	default:
-		h.peer.lane.post(func() { h.peer.sendCopy(datagram) })
+		h.peer.partition.post(func() { h.peer.sendCopy(datagram) })
 	}
 	return len(b), nil
 }

@@ -29,7 +29,7 @@ func (l *loop) receiveCheck(d udp.Datagram) {
 	username, _ := request.Get(stun.AttrUsername)
 	ufrag, _, _ := bytes.Cut(username, []byte(":"))
 	p := l.byUfrag[string(ufrag)]
-	if p == nil || !l.enter(p.lane) {
+	if p == nil || !l.enter(p.partition) {
 		return
 	}
 	integrity := stun.NewShortTermIntegrity(p.password)
@@ -40,8 +40,8 @@ func (l *loop) receiveCheck(d udp.Datagram) {
 	if response.Build(request, stun.BindingSuccess, &mapped, integrity, stun.Fingerprint) != nil {
 		return
 	}
-	if !p.address.IsValid() && p.lane.toPrevious.conn != nil {
-		p.startCrossing()
+	if !p.address.IsValid() && p.partition.toPrevious.conn != nil {
+		p.startPathSwitch()
 	}
 	p.queue(d.From, append(p.Buffer(), response.Raw...))
 	if p.passed(d.From, request.Contains(stun.AttrUseCandidate)) {
@@ -52,7 +52,7 @@ func (l *loop) receiveCheck(d udp.Datagram) {
 // passed takes an address that has sent an authentic check, and reports
 // whether it is new.
 func (p *peer) passed(from netip.AddrPort, nominated bool) bool {
-	l, now := p.lane, p.lane.now()
+	l, now := p.partition, p.partition.now()
 	fresh := l.loop.byAddress[from] != p
 	if fresh {
 		if p.checked = slice.Without(p.checked, from); len(p.checked) == maxAddresses {
@@ -80,10 +80,10 @@ func (p *peer) passed(from netip.AddrPort, nominated bool) bool {
 }
 
 // heardMedia follows a client to wherever its authentic packets now come from.
-func (p *peer) heardMedia(from netip.AddrPort) { p.address, p.mediaAt = from, p.lane.now() }
+func (p *peer) heardMedia(from netip.AddrPort) { p.address, p.mediaAt = from, p.partition.now() }
 
 func (p *peer) forget(address netip.AddrPort) {
-	if byAddress := p.lane.loop.byAddress; byAddress[address] == p {
+	if byAddress := p.partition.loop.byAddress; byAddress[address] == p {
 		delete(byAddress, address)
 	}
 }

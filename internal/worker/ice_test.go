@@ -49,7 +49,7 @@ func FuzzCheck(f *testing.F) {
 
 		socket := &echoSocket{}
 		l := newLoop(w, socket, nil)
-		p := &peer{lane: &lane{owner: &owner{worker: w}, loop: l}, ufrag: ufrag, password: password}
+		p := &peer{partition: &partition{owner: &owner{worker: w}, loop: l}, ufrag: ufrag, password: password}
 		l.byUfrag[ufrag] = p
 		l.receive(udp.Datagram{Data: request.Raw, From: from})
 		if answered := len(socket.sent) > 0; answered != want || (l.byAddress[from] == p) != want {

@@ -186,7 +186,7 @@ func (o *owner) propose(entry *logpb.Entry) {
 		commitSeconds.Observe((o.clock() - proposed).Seconds())
 		o.deliver(position)
 		o.webhooks.add(o.epoch, entry.Event)
-		o.enact(entry)
+		o.applyCommitted(entry)
 	})
 }
 

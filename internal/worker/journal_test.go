@@ -8,11 +8,11 @@ import (
 )
 
 func TestMovesDoNotPutSnapshotsOff(t *testing.T) {
-	const tenure = 5 * time.Second
+	const epochSpan = 5 * time.Second
 	for _, name := range []string{"a", "b", "c", "d", "e", "f"} {
 		snapshots := 0
-		for claimed := time.Hour; claimed < time.Hour+2*snapshotInterval; claimed += tenure {
-			if newJournal(&logpb.Log{Room: name, Claim: &logpb.Claim{TimeUs: claimed.Microseconds()}}).snapshotDue <= tenure {
+		for claimed := time.Hour; claimed < time.Hour+2*snapshotInterval; claimed += epochSpan {
+			if newJournal(&logpb.Log{Room: name, Claim: &logpb.Claim{TimeUs: claimed.Microseconds()}}).snapshotDue <= epochSpan {
 				snapshots++
 			}
 		}

@@ -55,15 +55,15 @@ type socket interface {
 	TakeDropped() uint64
 }
 
-// loop forwards for the lanes on one socket. Only its inbox, its addresses and
+// loop forwards for the partitions on one socket. Only its inbox, its addresses and
 // its atomics may be used from other goroutines.
 type loop struct {
 	worker    *worker
 	socket    socket
 	addresses []string
-	inbox     *mailbox[laneTask]
+	inbox     *mailbox[partitionTask]
 
-	// reserved is the places that small lanes keep for people yet to come.
+	// reserved is the places that small partitions keep for people yet to come.
 	people, reserved atomic.Int32
 	// passed is when the loop last read the clock, or 0 while the loop has nothing to do.
 	passed atomic.Int64
@@ -80,25 +80,25 @@ type loop struct {
 	behind  time.Duration
 	shedder shedder
 
-	lanes     []*lane
-	swept     bool
-	byUfrag   map[string]*peer
-	byAddress map[netip.AddrPort]*peer
-	// current is the lane to blame for a panic.
-	current *lane
+	partitions []*partition
+	swept      bool
+	byUfrag    map[string]*peer
+	byAddress  map[netip.AddrPort]*peer
+	// current is the partition to blame for a panic.
+	current *partition
 
 	scratch           forward.Scratch
 	request, response stun.Message
 }
 
-type laneTask struct {
-	lane *lane
-	run  func()
+type partitionTask struct {
+	partition *partition
+	run       func()
 }
 
 func newLoop(w *worker, s socket, addresses []string) *loop {
 	return &loop{
-		worker: w, socket: s, addresses: addresses, inbox: newMailbox[laneTask](),
+		worker: w, socket: s, addresses: addresses, inbox: newMailbox[partitionTask](),
 		byUfrag: map[string]*peer{}, byAddress: map[netip.AddrPort]*peer{},
 	}
 }
@@ -144,7 +144,7 @@ func (l *loop) weight() float32 {
 
 func (l *loop) run(ctx context.Context) {
 	for ctx.Err() == nil {
-		if spare := l.pass(); len(l.lanes) > 0 {
+		if spare := l.pass(); len(l.partitions) > 0 {
 			rest(spare)
 			continue
 		}
@@ -176,9 +176,9 @@ func (l *loop) pass() time.Duration {
 	}
 	if l.advance(); l.now >= l.tickDue {
 		l.tickDue = l.now + forward.TickInterval
-		each(l, l.lanes, l.tick)
+		each(l, l.partitions, l.tick)
 	}
-	each(l, l.lanes, l.flush)
+	each(l, l.partitions, l.flush)
 	l.socket.Flush()
 	l.sweep()
 
@@ -202,10 +202,10 @@ func (l *loop) advance() (stalled bool) {
 	if stalled = passed != 0 && now-passed > stallTimeout; stalled {
 		stalls.Inc()
 		l.socket.Discard()
-		for _, lane := range l.lanes {
-			lane.media.Silence()
-			lane.dropCrossings()
-			lane.toPrevious.stale, lane.toNext.stale = true, lane.cut
+		for _, partition := range l.partitions {
+			partition.media.Silence()
+			partition.dropPathSwitches()
+			partition.toPrevious.stale, partition.toNext.stale = true, partition.cut
 		}
 	}
 	l.now = now
@@ -255,27 +255,27 @@ func (l *loop) contain() {
 	o.post(func() { o.fail(err) })
 }
 
-// enter reports whether a lane may run, and notes that it is running.
-func (l *loop) enter(lane *lane) bool {
-	l.current = lane
-	return !lane.closed
+// enter reports whether a partition may run, and notes that it is running.
+func (l *loop) enter(partition *partition) bool {
+	l.current = partition
+	return !partition.closed
 }
 
-func (l *loop) runTask(task laneTask) {
-	if l.enter(task.lane) {
+func (l *loop) runTask(task partitionTask) {
+	if l.enter(task.partition) {
 		task.run()
 	}
 }
 
-func (l *loop) tick(lane *lane) {
-	if l.enter(lane) {
-		lane.tick()
+func (l *loop) tick(partition *partition) {
+	if l.enter(partition) {
+		partition.tick()
 	}
 }
 
-func (l *loop) flush(lane *lane) {
-	if l.enter(lane) {
-		lane.flush()
+func (l *loop) flush(partition *partition) {
+	if l.enter(partition) {
+		partition.flush()
 	}
 }
 
@@ -289,7 +289,7 @@ func (l *loop) prefetch(datagrams []udp.Datagram) {
 	arrivals := make([]forward.Arrival, 0, udp.Batch)
 	for i, d := range datagrams {
 		if p := peers[i]; p != nil && p.member != nil {
-			prefetch.Value(p.lane)
+			prefetch.Value(p.partition)
 			arrivals = append(arrivals, forward.Arrival{Member: p.member, Datagram: d.Data})
 		}
 	}
@@ -307,7 +307,7 @@ func (l *loop) receive(d udp.Datagram) {
 		return
 	}
 	p := l.byAddress[d.From]
-	if p == nil || !l.enter(p.lane) {
+	if p == nil || !l.enter(p.partition) {
 		return
 	}
 	l.heard = l.now
@@ -321,26 +321,26 @@ func (l *loop) receive(d udp.Datagram) {
 	}
 }
 
-func (l *loop) add(lane *lane) {
-	lane.running = true
-	lane.media.Use(&l.scratch)
-	l.lanes, l.heard = append(l.lanes, lane), l.now
-	for _, p := range lane.peers {
+func (l *loop) add(partition *partition) {
+	partition.running = true
+	partition.media.Use(&l.scratch)
+	l.partitions, l.heard = append(l.partitions, partition), l.now
+	for _, p := range partition.peers {
 		l.byUfrag[p.ufrag] = p
 	}
 }
 
 // remove runs none of the forwarder's code, as that may be what panicked.
-func (l *loop) remove(lane *lane) {
-	lane.closed, l.swept = true, false
-	for _, p := range lane.peers {
+func (l *loop) remove(partition *partition) {
+	partition.closed, l.swept = true, false
+	for _, p := range partition.peers {
 		p.close()
 	}
 }
 
-// sweep forgets closed lanes, which could not be done while going through them.
+// sweep forgets closed partitions, which could not be done while going through them.
 func (l *loop) sweep() {
 	if !l.swept {
-		l.lanes, l.swept = slices.DeleteFunc(l.lanes, func(lane *lane) bool { return lane.closed }), true
+		l.partitions, l.swept = slices.DeleteFunc(l.partitions, func(partition *partition) bool { return partition.closed }), true
 	}
 }

@@ -76,5 +76,5 @@ func observeMedia(c forward.Counts) {
 	packetsResent.Add(float64(c.Retransmitted))
 	keyframeRequests.Add(float64(c.KeyframeRequests))
 	overloads.Add(float64(c.Overloads))
-	slotsRolled.Add(float64(c.Rolls))
+	slotsRolled.Add(float64(c.Rotations))
 }

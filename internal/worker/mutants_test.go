@@ -21,15 +21,15 @@ type mutant struct {
 }
 
 const (
-	blocksGo = "media/index/blocks.go"
-	senderGo = "media/index/sender.go"
-	draftGo  = "roomlog/draft.go"
+	blocksGo       = "media/index/blocks.go"
+	senderGo       = "media/index/sender.go"
+	pendingBatchGo = "roomlog/pending.go"
 )
 
 var mutants = []mutant{
 	// The log.
-	{"the store refuses an old epoch", "AZombieCommitsNothing", "P1|P2", []string{draftGo, " && h.epoch == w.Epoch && h.owner == w.Worker", ""}},
-	{"a repeated append is skipped", "LeadersFallWithCommitsInFlight", "P1", []string{draftGo, "known := h.end + 1 - position", "known := uint64(0)"}},
+	{"the store refuses an old epoch", "AZombieCommitsNothing", "P1|P2", []string{pendingBatchGo, " && h.epoch == w.Epoch && h.owner == w.Worker", ""}},
+	{"a repeated append is skipped", "LeadersFallWithCommitsInFlight", "P1", []string{pendingBatchGo, "known := h.end + 1 - position", "known := uint64(0)"}},
 	{"nothing is told before it commits", "AnOwnerDiesWithChangesUncommitted", "P1", []string{"worker/journal.go", "o.journal.after(func() {", "func(f func()) { f() }(func() {"}},
 	{"appends are sent again to a new leader", "LeadersFallWithCommitsInFlight", "P1|P6", []string{"worker/owner.go", "o.journal.rewind()", ""}},
 	{"a Sync repairs a lost Assign", "AnAssignIsLostWithItsLeader", "P6", []string{"store/lead/ownership.go", "if !held[name] {", "if !held[name] && t.table.Room(name).End < 4 {"}},
@@ -37,7 +37,7 @@ var mutants = []mutant{
 	{"a join takes effect once", "AJoinCommitsAndItsOwnerDies", "P1", []string{"worker/sessions.go", "if o.state.Holder(secret) == 0 {", "{"}},
 	{"a join that was passed on is never refused", "ARetriedJoinOvertakesItsFirstAttempt", "P1", []string{"worker/sessions.go", "!admission.Retry && ", ""}},
 	{"an owner stands by its refusals", "ARetriedChangeOvertakesItsFirstAttempt", "P1", []string{"worker/sessions.go", "request.Counter > p.refused && ", ""}},
-	{"changes are refused in an outage", "AnOutageOutlastsEveryBlockAndTimeout", "P7", []string{"worker/sessions.go", "p.refused && o.expectsStore(vouched)", "p.refused"}},
+	{"changes are refused in an outage", "AnOutageOutlastsEveryBlockAndTimeout", "P7", []string{"worker/sessions.go", "p.refused && o.expectsStore(storeHint)", "p.refused"}},
 	{"timeouts stop in an outage", "AnOutageOutlastsEveryBlockAndTimeout", "P1", []string{"worker/owner.go", "if o.storeUp() {\n\t\t// A long", "{\n\t\t// A long"}},
 	{"history outlives a snapshot", "AClientIsAwayAcrossASnapshotAndACrash", "P2", []string{"worker/journal.go", "KeepFrom: j.first", "KeepFrom: position + 1"}},
 	{"a resume brings an idle feed up to date", "AnIdleClientIsBrieflyAwayAtEverySnapshot", "P2", []string{"worker/feed.go", "s.send(delivery(position, nil))", ""}},
@@ -51,42 +51,42 @@ var mutants = []mutant{
 	{"SRTCP has blocks too", "EveryWorkerDies", "P4", []string{blocksGo, "if b := *block; b != nil {\n\t\t\t\tb.Floor", "if b := *block; b != nil && kind(k) != kindRTCP {\n\t\t\t\tb.Floor"}},
 	{"a raise is not used before it commits", "AnOwnerDiesWithItsBlocksUsedUp", "P4|P5", []string{senderGo, "if s.unlogged {", "{"}},
 	{"the jump stays within reach", "TakeoversThatAClientMissesAddUp", "P5", []string{senderGo, "s.known+reach, ", ""}},
-	{"the log keeps what the receiver has", "TakeoversThatAClientFollowsNeverRoll", "P5", []string{senderGo, ", Known: stream.known}", "}"}},
-	{"a successor sends on silent streams", "TakeoversThatAClientFollowsNeverRoll", "P5", []string{"media/forward/member.go", "m.probes--", "if m.probes--; true {\nreturn\n}"}},
-	{"a slot rolls when its block runs out", "AnOutageOutlastsEveryBlockAndTimeout", "P7", []string{"media/forward/member.go", "m.roll(now)", ""}},
-	{"each epoch has its own SSRCs", "OwnerAfterOwnerRollsUnloggedAndDies", "P4|P5", []string{senderGo, "if claims == 0 {", "{"}},
-	{"a first ceiling binds once proposed", "ARolledSlotsFirstCeilingCommitsUnheard", "P4|P5", []string{
+	{"the log keeps what the receiver has", "TakeoversThatAClientFollowsNeverRotate", "P5", []string{senderGo, ", Known: stream.known}", "}"}},
+	{"a successor sends on silent streams", "TakeoversThatAClientFollowsNeverRotate", "P5", []string{"media/forward/member.go", "m.probes--", "if m.probes--; true {\nreturn\n}"}},
+	{"a slot rotates when its block runs out", "AnOutageOutlastsEveryBlockAndTimeout", "P7", []string{"media/forward/member.go", "m.rotate(now)", ""}},
+	{"each epoch has its own SSRCs", "OwnerAfterOwnerRotatesUnloggedAndDies", "P4|P5", []string{senderGo, "if claims == 0 {", "{"}},
+	{"a first ceiling binds once proposed", "ARotatedSlotsFirstCeilingCommitsUnheard", "P4|P5", []string{
 		senderGo, "if s.unlogged {", "if false {",
 		senderGo, "max(s.streams[k].ceiling, (*block).GetCeiling())", "(*block).GetCeiling()",
 	}},
-	{"a slot never goes back to an old SSRC", "OwnerAfterOwnerRollsUnloggedAndDies", "P5", []string{"worker/sessions.go", "case p.outrunBy(attach.Ssrcs):", "case false:"}},
-	{"retransmissions use RTX", "TakeoversThatAClientFollowsNeverRoll", "P4", []string{
+	{"a slot never goes back to an old SSRC", "OwnerAfterOwnerRotatesUnloggedAndDies", "P5", []string{"worker/sessions.go", "case p.lacksSSRC(attach.Ssrcs):", "case false:"}},
+	{"retransmissions use RTX", "TakeoversThatAClientFollowsNeverRotate", "P4", []string{
 		"media/forward/send.go", "m.transmit(stream, stream.Next(), g.app", "stream != nil && m.transmit(s.indexes.Media(), out, g.app",
 		senderGo, " || !s.free(index)", "",
 	}},
-	{"owners share the store's clock", "TakeoversThatAClientFollowsNeverRoll", "P5|P6", []string{"worker/owner.go", "now - w.now()", "time.Hour + 0*now"}},
+	{"owners share the store's clock", "TakeoversThatAClientFollowsNeverRotate", "P5|P6", []string{"worker/owner.go", "now - w.now()", "time.Hour + 0*now"}},
 	{"a late Assign does not set the clock", "AnAssignWaitsOutAStallWhileTheOldOwnerStillSends", "P5", []string{"worker/owner.go", "w.store.Time(w.store.For(name))", "0"}},
 
 	// Handoffs.
 	{"the old owner stops before it gives", "ADrainLosesNoFrameAndNeedsNoKeyframe", "P4|P5", []string{
-		"worker/gift.go", "l.cut = true", "",
-		"media/forward/gift.go", "\tm.lose()\n", "",
+		"worker/handoffstate.go", "l.cut = true", "",
+		"media/forward/handoffstate.go", "\tm.lose()\n", "",
 		senderGo, "stream.window = startingAt(rtpLimit)", "",
 		senderGo, "s.ssrc = math.MaxUint32", "",
 	}},
-	{"a successor starts where the gift says", "ADrainLosesNoFrameAndNeedsNoKeyframe", "P4", []string{
+	{"a successor starts where the handoff state says", "ADrainLosesNoFrameAndNeedsNoKeyframe", "P4", []string{
 		"worker/takeover.go", "if drained {\n\t\to.handoff.heard", "if drained && false {\n\t\to.handoff.heard",
 		"worker/takeover.go", "if !drained {", "{",
 	}},
 	{"the old owner forwards until it is asked", "ADrainLosesNoFrameAndNeedsNoKeyframe", "P6", []string{"worker/owner.go", "o.enter(replaced)", "o.stop()"}},
 	{"the old owner serves resumes in an outage", "AnOutageBeginsBeforeADrainsSuccessorHearsOfIt", "P7", []string{"worker/sessions.go", "s.resumes && ", "false && "}},
 	{"the old owner relays to clients", "ADrainLosesNoFrameAndNeedsNoKeyframe", "P6", []string{"worker/peer.go", "relay.add(p.id, datagram)", ""}},
-	{"the old owner relays from clients", "ADrainLosesNoFrameAndNeedsNoKeyframe", "P6", []string{"worker/peer.go", "p.lane.toNext.add(p.id, datagram)", ""}},
-	{"a successor gives up on a gift", "AGiftNeverComes", "P6", []string{"worker/drain.go", "now-h.heard > giftTimeout:", "false:"}},
+	{"the old owner relays from clients", "ADrainLosesNoFrameAndNeedsNoKeyframe", "P6", []string{"worker/peer.go", "p.partition.toNext.add(p.id, datagram)", ""}},
+	{"a successor gives up on a handoff state", "AHandoffStateNeverComes", "P6", []string{"worker/drain.go", "now-h.heard > handoffStateTimeout:", "false:"}},
 	{"packets carry their epoch", "EveryWorkerDies", "P3", []string{"media/forward/room.go", "epoch: uint32(epoch)", "epoch: 2"}},
 	{"a stalled worker falls silent", "AZombieThatWakesSendsNothing", "P3", []string{"worker/loop.go", "passed != 0 && now-passed > stallTimeout", "passed < 0"}},
-	{"a stalled old owner drops what was relayed", "AnOldOwnerThatStallsDiscardsWhatWasRelayed", "P3", []string{"worker/loop.go", "= true, lane.cut", "= true, false"}},
-	{"a stalled successor drops what was relayed", "ASuccessorThatStallsDiscardsWhatWasRelayed", "P3", []string{"worker/loop.go", "lane.toPrevious.stale, lane.toNext.stale = true, lane.cut", ""}},
+	{"a stalled old owner drops what was relayed", "AnOldOwnerThatStallsDiscardsWhatWasRelayed", "P3", []string{"worker/loop.go", "= true, partition.cut", "= true, false"}},
+	{"a stalled successor drops what was relayed", "ASuccessorThatStallsDiscardsWhatWasRelayed", "P3", []string{"worker/loop.go", "partition.toPrevious.stale, partition.toNext.stale = true, partition.cut", ""}},
 	{"a new transport starts a new run", "APublisherComesBackOnAnotherLoop", "P6", []string{"media/forward/member.go", "l.restart(m.keyedAt << 32)", "_ = l"}},
 	{"old deaths are no mass failure", "ANewLeaderDoesNotTakeOldDeathsForAMassFailure", "P6", []string{"placement/verdict.go", " || past {", " || past && false {"}},
 }
@@ -109,7 +109,8 @@ func TestEachRuleIsNeeded(t *testing.T) {
 	}
 }
 
-func (m mutant) build(t *testing.T) string {
+// overlay writes the edited files, and returns the overlay that puts them in place.
+func (m mutant) overlay(t *testing.T) string {
 	dir, replace := t.TempDir(), map[string]string{}
 	for edit := m.edits; len(edit) > 0; edit = edit[3:] {
 		original, edited := orPanic(filepath.Abs(filepath.Join("..", edit[0]))), filepath.Join(dir, strings.ReplaceAll(edit[0], "/", "_"))
@@ -124,8 +125,13 @@ func (m mutant) build(t *testing.T) string {
 		write(t, edited, []byte(strings.Replace(source, edit[1], edit[2], 1)))
 		replace[original] = edited
 	}
-	overlay, binary := filepath.Join(dir, "overlay.json"), filepath.Join(dir, "mutant.test")
+	overlay := filepath.Join(dir, "overlay.json")
 	write(t, overlay, orPanic(json.Marshal(map[string]any{"Replace": replace})))
+	return overlay
+}
+
+func (m mutant) build(t *testing.T) string {
+	overlay, binary := m.overlay(t), filepath.Join(t.TempDir(), "mutant.test")
 	if out, err := exec.Command("go", "test", "-c", "-vet=off", "-overlay", overlay, "-o", binary).CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}
@@ -135,5 +141,13 @@ func (m mutant) build(t *testing.T) string {
 func write(t *testing.T, name string, data []byte) {
 	if err := os.WriteFile(name, data, 0o600); err != nil {
 		t.Fatal(err)
+	}
+}
+
+// TestEveryMutantApplies is the quick half of TestEachRuleIsNeeded: it notices
+// when a change to the source has left a mutant behind.
+func TestEveryMutantApplies(t *testing.T) {
+	for _, m := range mutants {
+		t.Run(m.rule, func(t *testing.T) { m.overlay(t) })
 	}
 }

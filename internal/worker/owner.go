@@ -29,12 +29,12 @@ const (
 type phase int
 
 const (
-	// starting: loading the log, or waiting for a gift. Sessions wait.
+	// starting: loading the log, or waiting for a handoff state. Sessions wait.
 	starting phase = iota
 	running
-	// replaced: a drain has claimed the room. Media flows until the gift is asked for.
+	// replaced: a drain has claimed the room. Media flows until the handoff state is asked for.
 	replaced
-	// relaying: the gift is given, and only datagrams pass through.
+	// relaying: the handoff state is given, and only datagrams pass through.
 	relaying
 	// releasing: the room has stopped, and the store has yet to confirm that.
 	releasing
@@ -75,10 +75,10 @@ type owner struct {
 	audience audience
 	talkers  *signalpb.Talkers
 
-	lanes    []*lane
-	demands  map[uint32]*demand
-	handoff  handoff
-	webhooks webhooks
+	partitions []*partition
+	demands    map[uint32]*demand
+	handoff    handoff
+	webhooks   webhooks
 
 	// fleetVersion is the version to open the room with, if it is new.
 	fleetVersion uint32
@@ -267,10 +267,10 @@ func (o *owner) stop() {
 // close lets go of the sessions and the media. Clients are sent nothing that
 // would end their transport, as the next owner continues it.
 func (o *owner) close() {
-	for _, l := range o.lanes {
+	for _, l := range o.partitions {
 		l.close()
 	}
-	o.lanes, o.held = nil, nil
+	o.partitions, o.held = nil, nil
 	o.handoff.close()
 	o.stopWebhooks()
 	o.detachAll()

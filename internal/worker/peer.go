@@ -14,11 +14,11 @@ import (
 )
 
 // peer is the worker's end of one transport, under one epoch. It belongs to its
-// lane, but for the fields that never change.
+// partition, but for the fields that never change.
 type peer struct {
-	lane     *lane
-	id       uint32
-	identity string
+	partition *partition
+	id        uint32
+	identity  string
 	// The ICE credentials are new for each epoch, so a check names its owner.
 	ufrag, password string
 	fingerprint     []byte
@@ -31,8 +31,8 @@ type peer struct {
 	// mediaAt is when address last brought authentic media.
 	mediaAt time.Duration
 	// roundTrip is the time from the Route to the first check, which bounds it.
-	roundTrip time.Duration
-	crossing  *crossing
+	roundTrip  time.Duration
+	pathSwitch *pathSwitch
 
 	handshake *handshake
 	// lastFlight is kept to answer a client that did not get it.
@@ -45,27 +45,27 @@ type peer struct {
 	paused []uint32
 }
 
-func newPeer(l *lane, id uint32, identity string, fingerprint []byte) *peer {
-	return &peer{lane: l, id: id, identity: identity, ufrag: rand.Text()[:16], password: rand.Text(), fingerprint: fingerprint}
+func newPeer(l *partition, id uint32, identity string, fingerprint []byte) *peer {
+	return &peer{partition: l, id: id, identity: identity, ufrag: rand.Text()[:16], password: rand.Text(), fingerprint: fingerprint}
 }
 
 // key adds the peer to the forwarder.
 func (p *peer) key(logged *logpb.Member, keys *index.Keys) {
-	p.member = p.lane.media.Add(logged, keys, p, p.lane.owner.clock())
+	p.member = p.partition.media.Add(logged, keys, p, p.partition.owner.clock())
 }
 
 // start begins the media of a transport whose keys have just committed.
 func (p *peer) start(logged *logpb.Member, keys *index.Keys, lastFlight [][]byte) {
 	p.key(logged, keys)
-	p.member.Begin(logged, p.lane.now())
+	p.member.Begin(logged, p.partition.now())
 	p.member.GuessRoundTrip(p.roundTrip)
 	p.handshake, p.lastFlight = nil, lastFlight
 	p.sendLastFlight()
-	p.member.Hear(p.lane.now())
+	p.member.Hear(p.partition.now())
 }
 
 func (p *peer) close() {
-	loop := p.lane.loop
+	loop := p.partition.loop
 	delete(loop.byUfrag, p.ufrag)
 	for _, address := range p.checked {
 		p.forget(address)
@@ -76,14 +76,14 @@ func (p *peer) close() {
 }
 
 // Buffer implements forward.Path.
-func (p *peer) Buffer() []byte { return p.lane.loop.socket.Buffer() }
+func (p *peer) Buffer() []byte { return p.partition.loop.socket.Buffer() }
 
 // Send implements forward.Path. Until a client has found this worker, the old
 // owner of a drain is the way to it.
 func (p *peer) Send(datagram []byte) {
 	if p.address.IsValid() {
 		p.queue(p.address, datagram)
-	} else if relay := &p.lane.toPrevious; relay.conn != nil {
+	} else if relay := &p.partition.toPrevious; relay.conn != nil {
 		relay.add(p.id, datagram)
 	}
 }
@@ -92,11 +92,11 @@ func (p *peer) sendCopy(datagram []byte) { p.Send(append(p.Buffer(), datagram...
 
 // receiveMedia takes SRTP or SRTCP, and reports whether it was authentic and new.
 func (p *peer) receiveMedia(datagram []byte) bool {
-	if p.lane.cut {
-		p.lane.toNext.add(p.id, datagram)
+	if p.partition.cut {
+		p.partition.toNext.add(p.id, datagram)
 		return false
 	}
-	return p.member != nil && p.member.Receive(datagram, p.lane.now())
+	return p.member != nil && p.member.Receive(datagram, p.partition.now())
 }
 
 func (p *peer) subscribe(sub *signalpb.Subscription) {
@@ -105,8 +105,8 @@ func (p *peer) subscribe(sub *signalpb.Subscription) {
 	}
 }
 
-func (p *peer) outrun(ssrcs []uint32) {
-	p.member.Outrun(ssrcs)
+func (p *peer) rotatePast(ssrcs []uint32) {
+	p.member.RotatePast(ssrcs)
 	p.announceSSRCs()
 }
 
@@ -118,9 +118,9 @@ func (p *peer) confirm(ssrcs []uint32) {
 }
 
 func (p *peer) announceSSRCs() {
-	o := p.lane.owner
+	o := p.partition.owner
 	ssrcs, confirm := p.member.SSRCs()
-	o.post(func() { o.rolled(p, ssrcs, confirm) })
+	o.post(func() { o.rotated(p, ssrcs, confirm) })
 }
 
 func (p *peer) resumeSequence(announced uint32) {
@@ -135,14 +135,14 @@ func (p *peer) announceSequence() {
 		return
 	}
 	if sequence, news := p.member.SequenceNews(); news {
-		o := p.lane.owner
+		o := p.partition.owner
 		o.post(func() { o.sequenced(p, sequence) })
 	}
 }
 
 func (p *peer) announcePaused() {
 	if tracks := p.member.Paused(); !slices.Equal(tracks, p.paused) {
-		o := p.lane.owner
+		o := p.partition.owner
 		p.paused = tracks
 		o.post(func() { o.setPaused(o.personOf(p), tracks) })
 	}

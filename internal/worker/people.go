@@ -53,29 +53,29 @@ func (p *person) holds(secret []byte) bool {
 
 // connect gives a participant a new transport, which has no keys yet.
 func (o *owner) connect(p *person, transport *signalpb.Transport, counter uint64) {
-	peer := newPeer(o.chooseLane(), p.id, p.identity, transport.Fingerprint)
+	peer := newPeer(o.choosePartition(), p.id, p.identity, transport.Fingerprint)
 	p.peer, p.transport, p.keyed, p.confirm, p.ssrcs, p.sequence = peer, counter, false, false, nil, 0
 	for number := index.FirstAudio; number < index.FirstVideo+int(transport.VideoSlots); number++ {
 		p.ssrcs = append(p.ssrcs, index.InitialSSRC(number))
 	}
 	o.setPaused(p, nil)
-	peer.lane.count(1)
-	peer.lane.do(func() { peer.lane.add(peer) })
+	peer.partition.count(1)
+	peer.partition.do(func() { peer.partition.add(peer) })
 }
 
 func (o *owner) disconnect(p *person) {
 	peer := p.peer
-	peer.lane.count(-1)
-	peer.lane.do(func() {
-		peer.lane.logTotals(peer)
-		peer.lane.remove(peer)
+	peer.partition.count(-1)
+	peer.partition.do(func() {
+		peer.partition.logTotals(peer)
+		peer.partition.remove(peer)
 	})
 }
 
 func (o *owner) routeOf(p *person) *signalpb.Route {
 	p.peer.told.Store(int64(o.clock()))
 	return &signalpb.Route{
-		Transport: p.transport, Addresses: p.peer.lane.loop.addresses,
+		Transport: p.transport, Addresses: p.peer.partition.loop.addresses,
 		IceUfrag: p.peer.ufrag, IcePassword: p.peer.password, Fingerprint: o.worker.fingerprint,
 		Keyed: p.keyed, Ssrcs: p.ssrcs, Confirm: p.confirm, TransportSequence: p.sequence,
 	}
@@ -93,8 +93,8 @@ func (o *owner) personOf(peer *peer) *person {
 	return nil
 }
 
-// rolled takes a lane's news of a transport's SSRCs.
-func (o *owner) rolled(peer *peer, ssrcs []uint32, confirm bool) {
+// rotated takes a partition's news of a transport's SSRCs.
+func (o *owner) rotated(peer *peer, ssrcs []uint32, confirm bool) {
 	if p := o.personOf(peer); p != nil {
 		news := !slices.Equal(p.ssrcs, ssrcs)
 		if p.ssrcs, p.confirm = ssrcs, confirm; news {
@@ -103,7 +103,7 @@ func (o *owner) rolled(peer *peer, ssrcs []uint32, confirm bool) {
 	}
 }
 
-// sequenced takes a lane's news of a transport-wide sequence.
+// sequenced takes a partition's news of a transport-wide sequence.
 func (o *owner) sequenced(peer *peer, sequence uint32) {
 	if p := o.personOf(peer); p != nil {
 		p.sequence = sequence
@@ -123,8 +123,8 @@ func (o *owner) pausedMessage(p *person) *clusterpb.FromWorker {
 	return forClient(o.epoch, &signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Paused{Paused: &signalpb.Paused{Tracks: p.paused}}})
 }
 
-// outrunBy reports whether a client names an SSRC that this owner does not know.
-func (p *person) outrunBy(named []uint32) bool {
+// lacksSSRC reports whether a client names an SSRC that this owner does not know.
+func (p *person) lacksSSRC(named []uint32) bool {
 	for i := range min(len(named), len(p.ssrcs)) {
 		if p.keyed && named[i] > p.ssrcs[i] {
 			return true
@@ -150,12 +150,12 @@ func (o *owner) handshaken(peer *peer, keys *index.Keys, lastFlight [][]byte) {
 	logged := proto.CloneOf(member)
 	o.after(func() {
 		p.keyed = true
-		peer.lane.do(func() { peer.start(logged, keys, lastFlight) })
+		peer.partition.do(func() { peer.start(logged, keys, lastFlight) })
 	})
 }
 
-// enact makes a committed entry take effect.
-func (o *owner) enact(entry *logpb.Entry) {
+// applyCommitted makes a committed entry take effect.
+func (o *owner) applyCommitted(entry *logpb.Entry) {
 	event := entry.Event
 	switch kind := event.GetKind().(type) {
 	case *signalpb.Event_Joined:
@@ -168,19 +168,19 @@ func (o *owner) enact(entry *logpb.Entry) {
 		for _, track := range p.tracks {
 			delete(o.demands, track)
 		}
-		o.eachLane(func(l *lane) { l.media.UnpublishAll(p.id) })
+		o.eachPartition(func(l *partition) { l.media.UnpublishAll(p.id) })
 	case *signalpb.Event_Published:
 		o.addTrack(kind.Published)
-		o.eachLane(func(l *lane) { l.media.Publish(kind.Published) })
+		o.eachPartition(func(l *partition) { l.media.Publish(kind.Published) })
 	case *signalpb.Event_Unpublished:
 		o.removeTrack(kind.Unpublished.Track)
-		o.eachLane(func(l *lane) { l.media.Unpublish(kind.Unpublished.Track) })
+		o.eachPartition(func(l *partition) { l.media.Unpublish(kind.Unpublished.Track) })
 	case *signalpb.Event_Muted:
-		o.eachLane(func(l *lane) { l.media.Mute(kind.Muted.Track, kind.Muted.Muted) })
+		o.eachPartition(func(l *partition) { l.media.Mute(kind.Muted.Track, kind.Muted.Muted) })
 	case *signalpb.Event_Subscribed:
 		o.raiseDemand(kind.Subscribed)
 		peer := o.people[event.Actor].peer
-		peer.lane.do(func() { peer.subscribe(kind.Subscribed) })
+		peer.partition.do(func() { peer.subscribe(kind.Subscribed) })
 	case *signalpb.Event_Reconnected:
 		p := o.people[event.Actor]
 		o.disconnect(p)

@@ -22,7 +22,7 @@ type qualityLine struct {
 }
 
 // review logs the transports that have been lossy since the last review.
-func (l *lane) review(now time.Duration) {
+func (l *partition) review(now time.Duration) {
 	if now < l.reviewDue {
 		return
 	}
@@ -52,7 +52,7 @@ func lossy(q forward.Quality) bool {
 }
 
 // logTotals accounts for transports that have ended, or go on under another owner.
-func (l *lane) logTotals(peers ...*peer) {
+func (l *partition) logTotals(peers ...*peer) {
 	var lines []qualityLine
 	for _, p := range peers {
 		if p.member != nil {

@@ -89,8 +89,8 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 
 	w.launch = func(o *owner) { background.Go(func() { o.run(life) }) }
-	w.fetchGift = func(o *owner, claim *logpb.Claim) {
-		background.Go(func() { fetchGift(life, o, claim, cfg.Credentials.ClientTLS(credentials.Worker)) })
+	w.fetchHandoffState = func(o *owner, claim *logpb.Claim) {
+		background.Go(func() { fetchHandoffState(life, o, claim, cfg.Credentials.ClientTLS(credentials.Worker)) })
 	}
 	// The callbacks take w.mu before they use w.store, so they wait for it to be set.
 	w.mu.Lock()
@@ -121,9 +121,9 @@ func newWorker(name string, keys sealer) (*worker, error) {
 	fingerprint, start := sha256.Sum256(certificate.Certificate[0]), time.Now()
 	return &worker{
 		name: name, keys: keys, certificate: certificate, fingerprint: fingerprint[:],
-		door:      newDoor(runtime.GOMAXPROCS(0)),
-		now:       func() time.Duration { return time.Since(start) },
-		takeovers: make(chan struct{}, 1), smallPreview: smallPreview,
+		admissionQueue: newAdmissionQueue(runtime.GOMAXPROCS(0)),
+		now:            func() time.Duration { return time.Since(start) },
+		takeovers:      make(chan struct{}, 1), smallPrecopy: smallPrecopy,
 		owners: map[string][]*owner{}, started: map[string]uint64{}, early: map[string][]earlyAttach{},
 	}, nil
 }
@@ -204,11 +204,11 @@ func (w *worker) beat(ctx context.Context, stores *shards.Set, capacity int) {
 		if healthy {
 			stores.Broadcast(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Heartbeat{Heartbeat: heartbeat}})
 		}
-		w.door.beat(heartbeat.Load)
+		w.admissionQueue.beat(heartbeat.Load)
 	}
 }
 
-// serve runs a link from a gateway, or from a successor that wants a gift.
+// serve runs a link from a gateway, or from a successor that wants a handoff state.
 func (w *worker) serve(c *link.Conn) {
 	switch credentials.PeerRole(c.State()) {
 	case credentials.Gateway:

@@ -31,7 +31,7 @@ func schedule(t *testing.T, settings *logpb.Settings, script func(*world, *simRo
 	w.verdict(t, append(reached, "checks of P6")...)
 }
 
-// leave keeps clients from their gateways, so that they cannot follow a roll or a handoff.
+// leave keeps clients from their gateways, so that they cannot follow a rotation or a handoff.
 func leave(length time.Duration, clients ...*simClient) {
 	for _, c := range clients {
 		c.disconnect(length)
@@ -80,7 +80,7 @@ func TestASuccessorThatStallsDiscardsWhatWasRelayed(t *testing.T) {
 func TestAnOldOwnerThatStallsDiscardsWhatWasRelayed(t *testing.T) {
 	schedule(t, shortBlocks, func(w *world, r *simRoom) {
 		leave(300*ms, r.clients[0])
-		r.at(giftArrived, func() {
+		r.at(handoffStateArrived, func() {
 			r.previous().pause(2 * second)
 			w.after(150*ms, nil, r.owner().kill)
 		})
@@ -239,7 +239,7 @@ func TestAnOutageOutlastsEveryBlockAndTimeout(t *testing.T) {
 func TestAnOwnerDiesWithItsBlocksUsedUp(t *testing.T) {
 	schedule(t, shortBlocks, func(w *world, r *simRoom) {
 		// The raise is proposed, and never commits.
-		w.until(func() bool { return r.running().lanes[0].checkpointing })
+		w.until(func() bool { return r.running().partitions[0].checkpointing })
 		w.store.depose(21 * second)
 		leave(20*second, r.clients...)
 		w.run(19 * second)
@@ -248,7 +248,7 @@ func TestAnOwnerDiesWithItsBlocksUsedUp(t *testing.T) {
 	})
 }
 
-func TestOwnerAfterOwnerRollsUnloggedAndDies(t *testing.T) {
+func TestOwnerAfterOwnerRotatesUnloggedAndDies(t *testing.T) {
 	schedule(t, shortBlocks, func(w *world, r *simRoom) {
 		for range 2 {
 			w.store.depose(20 * second)
@@ -259,7 +259,7 @@ func TestOwnerAfterOwnerRollsUnloggedAndDies(t *testing.T) {
 	}, "rolls")
 }
 
-func TestARolledSlotsFirstCeilingCommitsUnheard(t *testing.T) {
+func TestARotatedSlotsFirstCeilingCommitsUnheard(t *testing.T) {
 	schedule(t, shortBlocks, func(w *world, r *simRoom) {
 		w.store.depose(16 * second)
 		var spring func()
@@ -289,7 +289,7 @@ func TestTakeoversThatAClientMissesAddUp(t *testing.T) {
 	}, "rolls")
 }
 
-func TestTakeoversThatAClientFollowsNeverRoll(t *testing.T) {
+func TestTakeoversThatAClientFollowsNeverRotate(t *testing.T) {
 	schedule(t, longJumps, func(w *world, r *simRoom) {
 		w.loss = 0.01
 		for range 6 {
@@ -309,7 +309,7 @@ func TestAPublisherComesBackOnAnotherLoop(t *testing.T) {
 			}
 			w.run(3 * second)
 		}
-		w.require(len(r.running().lanes) == 2, "schedule", "the room is on one loop")
+		w.require(len(r.running().partitions) == 2, "schedule", "the room is on one loop")
 	})
 }
 
@@ -347,7 +347,7 @@ func TestEveryMishapAtEveryStepOfAHandoff(t *testing.T) {
 			for name, begin := range handoffs {
 				t.Run(name+", "+string(s)+", "+m.name, func(t *testing.T) {
 					schedule(t, shortBlocks, func(_ *world, r *simRoom) {
-						r.at(s, func() { m.strike(r) })
+						r.at(s, func() { m.inject(r) })
 						begin(r.owner())
 					})
 				})
@@ -356,7 +356,7 @@ func TestEveryMishapAtEveryStepOfAHandoff(t *testing.T) {
 	}
 }
 
-func TestAGiftNeverComes(t *testing.T) {
+func TestAHandoffStateNeverComes(t *testing.T) {
 	schedule(t, shortBlocks, func(w *world, r *simRoom) {
 		r.at(claimCommitted, func() { r.previous().pause(10 * second) })
 		r.owner().drain()
@@ -387,7 +387,7 @@ func TestARoomThatPanicsHarmsNoOther(t *testing.T) {
 	bug := func() { panic("planted") }
 	for place, plant := range map[string]func(*owner){
 		"owner": func(o *owner) { o.post(bug) },
-		"loop":  func(o *owner) { o.lanes[0].post(bug) },
+		"loop":  func(o *owner) { o.partitions[0].post(bug) },
 	} {
 		t.Run(place, func(t *testing.T) {
 			t.Parallel()

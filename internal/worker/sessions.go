@@ -30,8 +30,8 @@ func unavailable() *signalpb.Error {
 // expectsStore reports whether a change is likely to commit soon. If a gateway
 // vouches for a store that this worker has lost, then either the link comes
 // back, or the room moves and the change is repeated to its next owner.
-func (o *owner) expectsStore(vouched bool) bool {
-	return o.storeUp() || vouched && o.clock()-o.storeSeen < cutOffPatience
+func (o *owner) expectsStore(storeHint bool) bool {
+	return o.storeUp() || storeHint && o.clock()-o.storeSeen < cutOffPatience
 }
 
 // accept takes a new session, and runs start for it once the room is running.
@@ -66,17 +66,17 @@ func (o *owner) attach(s *session, attach *clusterpb.Attach) {
 		o.hangUp(s, &signalpb.Error{Code: signalpb.Error_CODE_INVALID, Message: "the position is past the end of the log"})
 	case attach.Position+1 < o.journal.first:
 		o.hangUp(s, &signalpb.Error{Code: signalpb.Error_CODE_REJOIN, Message: "the log no longer reaches back to that position"})
-	case p.outrunBy(attach.Ssrcs):
-		// The Route must not take the client back, so the lane rolls first.
+	case p.lacksSSRC(attach.Ssrcs):
+		// The Route must not take the client back, so the partition rotates first.
 		named, peer := attach.Ssrcs, p.peer
 		attach.Ssrcs = nil
-		peer.lane.do(func() {
-			peer.outrun(named)
+		peer.partition.do(func() {
+			peer.rotatePast(named)
 			o.post(func() { o.accept(s, func() { o.attach(s, attach) }) })
 		})
 	default:
 		peer, sequence := p.peer, attach.TransportSequence
-		peer.lane.do(func() { peer.resumeSequence(sequence) })
+		peer.partition.do(func() { peer.resumeSequence(sequence) })
 		o.welcome(s, p, attach.Position, nil)
 	}
 }
@@ -88,7 +88,7 @@ func (o *owner) admit(s *session, secret []byte, admission *clusterpb.Admission)
 		return
 	}
 	if o.state.Holder(secret) == 0 {
-		if !admission.Retry && !o.expectsStore(s.vouched) {
+		if !admission.Retry && !o.expectsStore(s.storeHint) {
 			o.hangUp(s, unavailable())
 			return
 		}
@@ -150,7 +150,7 @@ func (o *owner) fromClient(s *session, m *clusterpb.ToWorker) {
 		}
 	case *clusterpb.ToWorker_Confirm:
 		peer := p.peer
-		peer.lane.do(func() { peer.confirm(kind.Confirm.Ssrcs) })
+		peer.partition.do(func() { peer.confirm(kind.Confirm.Ssrcs) })
 	case *clusterpb.ToWorker_Report:
 		if kind.Report.Epoch == o.epoch && !p.reported {
 			p.reported = true
@@ -164,14 +164,14 @@ func (o *owner) fromClient(s *session, m *clusterpb.ToWorker) {
 // retry can be refused here: copies sent to earlier owners are in the log or
 // fenced, those sent to this one meet the same refusal, and a client that has
 // sent one to a later owner drops this epoch's messages.
-func (o *owner) request(s *session, request *signalpb.Request, vouched bool) {
+func (o *owner) request(s *session, request *signalpb.Request, storeHint bool) {
 	p := s.person
 	// A counter that the log has decided is answered by the feed.
 	entry := o.state.Request(p.id, request.Counter, request.Change)
 	if entry == nil {
 		return
 	}
-	if request.Counter > p.refused && o.expectsStore(vouched) && o.journal.last()-o.journal.committed < maxUncommitted {
+	if request.Counter > p.refused && o.expectsStore(storeHint) && o.journal.last()-o.journal.committed < maxUncommitted {
 		o.propose(entry)
 		return
 	}
@@ -187,7 +187,7 @@ func (o *owner) command(s *session, command *clusterpb.Command) {
 	}
 	outcome := o.state.Outcome(command.Id)
 	if outcome == nil {
-		if !command.Retry && !o.expectsStore(s.vouched) {
+		if !command.Retry && !o.expectsStore(s.storeHint) {
 			answer(&signalpb.Event{Kind: &signalpb.Event_Rejected{Rejected: unavailable()}})
 			return
 		}

@@ -25,18 +25,18 @@ func newWorld(seed uint64, settings ...*logpb.Settings) *world {
 	for range 4 {
 		w.addWorker()
 	}
-	draft := roomlog.NewDraft(w.store.table)
-	draft.Begin(w.store.micros())
+	pendingBatch := roomlog.NewPendingBatch(w.store.table)
+	pendingBatch.Begin(w.store.micros())
 	for i, s := range settings {
 		r := &simRoom{w: w, name: string(rune('a' + i)), decided: map[string]bool{}, refusals: map[string]bool{}}
 		w.rooms = append(w.rooms, r)
 		if owner := w.workers[i%4].self; s != nil {
-			writer := roomlog.Writer{Room: r.name, Epoch: draft.Claim(r.name, owner, logpb.Claim_CAUSE_CREATED).Epoch, Worker: owner.Id}
-			orPanic(draft.Append(writer, 2, [][]byte{mustMarshal(&logpb.Entry{Detail: &logpb.Entry_Opened{Opened: s}})}, 0, 1))
-			draft.Claim(r.name, owner, logpb.Claim_CAUSE_RELEASED)
+			writer := roomlog.Writer{Room: r.name, Epoch: pendingBatch.Claim(r.name, owner, logpb.Claim_CAUSE_CREATED).Epoch, Worker: owner.Id}
+			orPanic(pendingBatch.Append(writer, 2, [][]byte{mustMarshal(&logpb.Entry{Detail: &logpb.Entry_Opened{Opened: s}})}, 0, 1))
+			pendingBatch.Claim(r.name, owner, logpb.Claim_CAUSE_RELEASED)
 		}
 	}
-	w.store.commit(draft.Batch())
+	w.store.commit(pendingBatch.Batch())
 	w.store.elect()
 	w.addGateway()
 	w.addGateway()
@@ -174,21 +174,21 @@ func (r *simRoom) owner() *simWorker { return r.w.workerOf(r.claim.Owner) }
 type step string
 
 const (
-	claimCommitted step = "claim committed"
-	ownerReplaced  step = "old owner told"
-	giftAsked      step = "gift asked for"
-	previewArrived step = "preview arrived"
-	ownerCut       step = "old owner cut"
-	giftArrived    step = "gift arrived"
-	successorRuns  step = "successor running"
-	clientMoved    step = "client moved"
+	claimCommitted      step = "claim committed"
+	ownerReplaced       step = "old owner told"
+	handoffStateAsked   step = "gift asked for"
+	precopyArrived      step = "preview arrived"
+	ownerCut            step = "old owner cut"
+	handoffStateArrived step = "gift arrived"
+	successorRuns       step = "successor running"
+	clientMoved         step = "client moved"
 
 	joinCommitted       step = "join committed"
 	keysCommitted       step = "keys committed"
 	checkpointCommitted step = "checkpoint committed"
 )
 
-var steps = []step{claimCommitted, ownerReplaced, giftAsked, previewArrived, ownerCut, giftArrived, successorRuns, clientMoved}
+var steps = []step{claimCommitted, ownerReplaced, handoffStateAsked, precopyArrived, ownerCut, handoffStateArrived, successorRuns, clientMoved}
 
 // trap is a fault that waits for a step.
 type trap struct {
@@ -221,7 +221,7 @@ func (w *world) entered(o *owner) {
 // mishap is a fault that can strike a room in the middle of a handoff.
 type mishap struct {
 	name   string
-	strike func(*simRoom)
+	inject func(*simRoom)
 }
 
 func (r *simRoom) previous() *simWorker {
@@ -252,8 +252,8 @@ func (sw *simWorker) cutLinks() {
 	sw.w.after(sw.w.upTo(50*ms), nil, sw.shards.dial)
 }
 
-// strike draws one fault.
-func (w *world) strike() {
+// inject draws one fault.
+func (w *world) inject() {
 	r, c := pick(w, w.rooms...), pick(w, w.clients...)
 	if r.claim == nil {
 		return
@@ -269,7 +269,7 @@ func (w *world) strike() {
 	case 4:
 		sw.drain()
 	case 5, 6:
-		r.at(pick(w, steps...), func() { pick(w, mishaps...).strike(r) })
+		r.at(pick(w, steps...), func() { pick(w, mishaps...).inject(r) })
 		pick(w, sw.drain, sw.drain, sw.kill)()
 	case 7:
 		w.store.depose(10*ms + w.upTo(600*ms))
@@ -305,7 +305,7 @@ func (w *world) strike() {
 	case 16:
 		pick(w, w.gateways...).isolate(w.upTo(4 * time.Second))
 	case 17:
-		r.at(pick(w, joinCommitted, keysCommitted, checkpointCommitted), func() { pick(w, mishaps...).strike(r) })
+		r.at(pick(w, joinCommitted, keysCommitted, checkpointCommitted), func() { pick(w, mishaps...).inject(r) })
 	}
 }
 
@@ -342,7 +342,7 @@ func randomRun(seed uint64) *world {
 	w.loss, w.jitter = pick(w, 0, 0.005), pick(w, 0, 4*ms)
 	w.run(w.upTo(pick(w, 300*ms, 4*time.Second)))
 	for faults := 4 + w.random.IntN(10); faults > 0 && w.broken == ""; faults-- {
-		w.strike()
+		w.inject()
 		w.run(w.upTo(pick(w, 20*ms, 500*ms, 3*time.Second, 8*time.Second)))
 	}
 	w.finish()

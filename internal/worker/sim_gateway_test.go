@@ -14,15 +14,15 @@ import (
 // itself, so that every refusal is a worker's.
 type simGateway struct {
 	process
-	w       *world
-	shards  *simShards
-	claims  map[string]*logpb.Claim
-	links   map[*simWorker]*simConn
-	seats   []*simSeat
-	session uint64
+	w           *world
+	shards      *simShards
+	claims      map[string]*logpb.Claim
+	links       map[*simWorker]*simConn
+	talkerSlots []*simSession
+	session     uint64
 }
 
-type simSeat struct {
+type simSession struct {
 	g      *simGateway
 	client *simConn
 	attach *clusterpb.Attach
@@ -64,7 +64,7 @@ func (g *simGateway) follow(room string, claim *logpb.Claim) {
 		return
 	}
 	g.claims[room] = claim
-	for _, s := range g.seats {
+	for _, s := range g.talkerSlots {
 		if s.attach.Room == room {
 			s.connect()
 		}
@@ -72,7 +72,7 @@ func (g *simGateway) follow(room string, claim *logpb.Claim) {
 }
 
 func (g *simGateway) retry() {
-	for _, s := range g.seats {
+	for _, s := range g.talkerSlots {
 		if !s.link.open() || !g.storeDown() && s.tried != g.claims[s.attach.Room] {
 			s.connect()
 		}
@@ -90,7 +90,7 @@ func (g *simGateway) report() {
 	}
 	for _, sw := range g.w.workers {
 		if (sw.dead || sw.paused) && slices.ContainsFunc(g.w.rooms, func(r *simRoom) bool { return r.claim.GetOwner().GetId() == sw.self.Id }) {
-			g.shards.Send(0, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Sighting{Sighting: &clusterpb.Sighting{Worker: sw.self.Id, LinkLost: true}}})
+			g.shards.Send(0, &clusterpb.ToStore{Kind: &clusterpb.ToStore_ReachReport{ReachReport: &clusterpb.ReachReport{Worker: sw.self.Id, LinkLost: true}}})
 		}
 	}
 }
@@ -101,7 +101,7 @@ func (g *simGateway) linkTo(sw *simWorker) *simConn {
 		g.links[sw] = near
 		sw.serve(far)
 		listen(near, func(m *clusterpb.FromWorker) {
-			for _, s := range slices.Clone(g.seats) {
+			for _, s := range slices.Clone(g.talkerSlots) {
 				if slices.Contains(m.Sessions, s.session) {
 					s.hear(m)
 				}
@@ -113,10 +113,10 @@ func (g *simGateway) linkTo(sw *simWorker) *simConn {
 
 // accept serves a client's connection.
 func (g *simGateway) accept(c *simConn, room, identity string) {
-	s := &simSeat{g: g, client: c, attach: &clusterpb.Attach{Room: room}}
+	s := &simSession{g: g, client: c, attach: &clusterpb.Attach{Room: room}}
 	c.closed = func() {
 		s.link.Send(&clusterpb.ToWorker{Session: s.session, Kind: &clusterpb.ToWorker_Detach{Detach: &clusterpb.Detach{}}})
-		g.seats = slice.Without(g.seats, s)
+		g.talkerSlots = slice.Without(g.talkerSlots, s)
 	}
 	listen(c, func(m *signalpb.ClientMessage) {
 		a := s.attach
@@ -144,14 +144,14 @@ func (g *simGateway) accept(c *simConn, room, identity string) {
 			}
 			return
 		}
-		g.seats = append(g.seats, s)
+		g.talkerSlots = append(g.talkerSlots, s)
 		s.connect()
 	})
 }
 
 // connect starts a new session with the newest owner that the gateway knows. In an
 // outage it alternates between that one and the last that served the seat.
-func (s *simSeat) connect() {
+func (s *simSession) connect() {
 	s.link, s.session, s.live = nil, 0, false
 	claim := s.g.claims[s.attach.Room]
 	if claim == nil {
@@ -172,7 +172,7 @@ func (s *simSeat) connect() {
 	}
 }
 
-func (s *simSeat) hear(m *clusterpb.FromWorker) {
+func (s *simSession) hear(m *clusterpb.FromWorker) {
 	a := s.attach
 	switch kind := m.Kind.(type) {
 	case *clusterpb.FromWorker_Detach:
@@ -194,7 +194,7 @@ func (s *simSeat) hear(m *clusterpb.FromWorker) {
 	}
 }
 
-func (s *simSeat) pass(m *signalpb.ServerMessage) {
+func (s *simSession) pass(m *signalpb.ServerMessage) {
 	a, route := s.attach, m.GetRoute()
 	if attached := m.GetAttached(); attached != nil {
 		if a.Admission != nil {
@@ -214,7 +214,7 @@ func (s *simSeat) pass(m *signalpb.ServerMessage) {
 		}
 	}
 	if m.GetClosed() != nil {
-		s.g.seats = slice.Without(s.g.seats, s)
+		s.g.talkerSlots = slice.Without(s.g.talkerSlots, s)
 	}
 	s.client.Send(m)
 }

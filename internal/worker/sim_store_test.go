@@ -15,19 +15,19 @@ import (
 // list of batches. A batch in flight when its leader falls may commit or not.
 type simStore struct {
 	process
-	w       *world
-	table   *roomlog.Table
-	batches []simBatch
-	witness *placement.Witness
-	clients []*simShards
+	w        *world
+	table    *roomlog.Table
+	batches  []simBatch
+	observer *placement.Observer
+	clients  []*simShards
 
 	// term is nil while there is no leader, as there has been none since fell.
-	term      *lead.Term
-	number    uint64
-	fell      time.Duration
-	inbox     []func()
-	inFlight  []byte
-	nextPulse time.Duration
+	term                *lead.Term
+	number              uint64
+	fell                time.Duration
+	inbox               []func()
+	inFlight            []byte
+	nextLeaderHeartbeat time.Duration
 }
 
 type simBatch struct {
@@ -36,7 +36,7 @@ type simBatch struct {
 }
 
 func newStore(w *world) *simStore {
-	s := &simStore{w: w, table: roomlog.NewTable(), witness: placement.NewWitness(w.clock())}
+	s := &simStore{w: w, table: roomlog.NewTable(), observer: placement.NewObserver(w.clock())}
 	s.commit(roomlog.Fence(s.table, 1, s.micros()))
 	w.every(placement.RestEvery, nil, func() { s.view() })
 	return s
@@ -45,8 +45,8 @@ func newStore(w *world) *simStore {
 func (s *simStore) micros() int64 { return s.w.clock().UnixMicro() }
 
 func (s *simStore) view() []placement.Observation {
-	s.witness.Expect(s.w.clock(), s.table.Owners())
-	return s.witness.Tick(s.w.clock())
+	s.observer.Expect(s.w.clock(), s.table.Owners())
+	return s.observer.Tick(s.w.clock())
 }
 
 func (s *simStore) commit(batch []byte) {
@@ -109,8 +109,8 @@ func (s *simStore) round(term *lead.Term) {
 	}
 	s.inbox = nil
 	batch, wanted := term.Seal(s.view())
-	pulse := w.now >= s.nextPulse
-	if !wanted && !pulse {
+	leaderHeartbeat := w.now >= s.nextLeaderHeartbeat
+	if !wanted && !leaderHeartbeat {
 		w.after(placement.TickEvery, nil, again)
 		return
 	}
@@ -121,22 +121,22 @@ func (s *simStore) round(term *lead.Term) {
 		}
 		s.inFlight = nil
 		if s.commit(batch); s.term == term { // A trap may have ended it.
-			s.finish(pulse)
+			s.finish(leaderHeartbeat)
 			w.after(2*ms, nil, again)
 		}
 	})
 }
 
-func (s *simStore) finish(pulse bool) {
+func (s *simStore) finish(leaderHeartbeat bool) {
 	s.term.Acknowledge()
 	s.term.Conclude(s.micros())
 	s.batches = slices.DeleteFunc(s.batches, func(b simBatch) bool { return b.time < s.term.Horizon() })
-	if !pulse {
+	if !leaderHeartbeat {
 		return
 	}
-	s.nextPulse = s.w.now + 100*ms
+	s.nextLeaderHeartbeat = s.w.now + 100*ms
 	for _, c := range s.clients {
-		c.served.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Pulse{Pulse: &clusterpb.Pulse{Term: s.number, TimeUs: s.micros()}}})
+		c.served.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_LeaderHeartbeat{LeaderHeartbeat: &clusterpb.LeaderHeartbeat{Term: s.number, TimeUs: s.micros()}}})
 	}
 }
 
@@ -150,9 +150,9 @@ type simShards struct {
 
 	isolated bool
 	// served is the store's end of the newest link, and leader this end of the
-	// last one that brought a Pulse.
+	// last one that brought a LeaderHeartbeat.
 	served, leader *simConn
-	pulsed         time.Duration
+	heardLeader    time.Duration
 	clock          shards.Clock
 }
 
@@ -171,13 +171,13 @@ func (c *simShards) dial() {
 	}
 	near, far := s.w.link(c.in, &s.process, ms)
 	term, peer := s.term, &lead.Peer{Link: far, Hello: c.hello}
-	c.served, s.nextPulse = far, 0
+	c.served, s.nextLeaderHeartbeat = far, 0
 	listen(far, func(m *clusterpb.ToStore) { s.inbox = append(s.inbox, func() { term.Handle(peer, m) }) })
 	listen(near, func(m *clusterpb.FromStore) {
 		switch {
-		case m.GetPulse() != nil:
-			c.clock.Observe(m.GetPulse().TimeUs, s.w.now)
-			if c.pulsed = s.w.now; c.leader != near {
+		case m.GetLeaderHeartbeat() != nil:
+			c.clock.Observe(m.GetLeaderHeartbeat().TimeUs, s.w.now)
+			if c.heardLeader = s.w.now; c.leader != near {
 				c.leader = near
 				c.onLeader(0)
 			}
@@ -190,4 +190,6 @@ func (c *simShards) dial() {
 func (c *simShards) Time(int) time.Duration           { return c.clock.At(c.store.w.now) }
 func (c *simShards) For(string) int                   { return 0 }
 func (c *simShards) Send(_ int, m *clusterpb.ToStore) { c.leader.Send(m) }
-func (c *simShards) Available(int) bool               { return c.leader != nil && c.store.w.now-c.pulsed < 750*ms }
+func (c *simShards) Available(int) bool {
+	return c.leader != nil && c.store.w.now-c.heardLeader < 750*ms
+}

@@ -63,10 +63,10 @@ func (w *world) addWorker() {
 	born := w.now - w.upTo(time.Hour)
 	sw.now = func() time.Duration { return w.now - born }
 	sw.launch = func(o *owner) { sw.actors = append(sw.actors, &simOwner{owner: o}) }
-	sw.door = newDoor(1)
-	sw.fetchGift = sw.askForGift
+	sw.admissionQueue = newAdmissionQueue(1)
+	sw.fetchHandoffState = sw.askForHandoffState
 	if number%2 == 0 {
-		sw.smallPreview = 0 // As for a room with heavy media.
+		sw.smallPrecopy = 0 // As for a room with heavy media.
 	}
 	sw.settle = sw.schedule
 	for port := range uint16(2) {
@@ -78,7 +78,7 @@ func (w *world) addWorker() {
 	hello := &clusterpb.Hello{Worker: self, Version: room.Version, Shards: 1}
 	sw.shards = w.store.connect(&simShards{in: &sw.process, hello: hello, onLeader: sw.sync, onMessage: sw.fromStore})
 	sw.store = sw.shards
-	w.store.witness.Opened(w.clock(), hello)
+	w.store.observer.Opened(w.clock(), hello)
 	w.every(heartbeatInterval, &sw.process, sw.beatOnce)
 	w.workers = append(w.workers, sw)
 }
@@ -98,9 +98,9 @@ func (sw *simWorker) beatOnce() {
 		return
 	}
 	sw.expire()
-	sw.door.beat(0)
+	sw.admissionQueue.beat(0)
 	if !sw.shards.isolated {
-		w.store.witness.Heard(w.clock(), sw.self.Id, beat)
+		w.store.observer.Heard(w.clock(), sw.self.Id, beat)
 	}
 }
 
@@ -110,7 +110,7 @@ func (sw *simWorker) exit() {
 		c.Close()
 	}
 	if !sw.shards.isolated {
-		sw.w.store.witness.Closed(sw.w.clock(), sw.self.Id)
+		sw.w.store.observer.Closed(sw.w.clock(), sw.self.Id)
 	}
 }
 
@@ -157,7 +157,7 @@ func (sw *simWorker) pass(i int) {
 	default:
 	}
 	rest := l.pass()
-	if sw.awake[i] = len(l.lanes) > 0; sw.awake[i] {
+	if sw.awake[i] = len(l.partitions) > 0; sw.awake[i] {
 		sw.w.after(rest+sw.w.upTo(6*ms), &sw.process, func() { sw.pass(i) })
 	} else {
 		l.passed.Store(0)
@@ -175,8 +175,8 @@ func (sw *simWorker) crowd(full int) {
 	}
 }
 
-// askForGift is fetchGift and serveSuccessor over a simulated link.
-func (sw *simWorker) askForGift(o *owner, claim *logpb.Claim) {
+// askForHandoffState is fetchHandoffState and serveSuccessor over a simulated link.
+func (sw *simWorker) askForHandoffState(o *owner, claim *logpb.Claim) {
 	w, old := sw.w, sw.w.workerOf(claim.Previous)
 	near, far := w.link(&sw.process, &old.process, 2*ms)
 	if slices.ContainsFunc(w.traps, func(t *trap) bool { return t.room == o.name && t.step == ownerReplaced }) {
@@ -185,13 +185,13 @@ func (sw *simWorker) askForGift(o *owner, claim *logpb.Claim) {
 	}
 	near.closed = func() { o.post(o.previousGone) }
 	listen(near, func(m *clusterpb.Handoff) {
-		if o.post(func() { o.fromPrevious(near, m) }); m.GetGift() != nil {
-			w.reach(giftArrived, o.name)
-		} else if m.GetPreview() != nil {
-			w.reach(previewArrived, o.name)
+		if o.post(func() { o.fromPrevious(near, m) }); m.GetHandoffState() != nil {
+			w.reach(handoffStateArrived, o.name)
+		} else if m.GetPrecopy() != nil {
+			w.reach(precopyArrived, o.name)
 		}
 	})
-	listen(far, func(request *clusterpb.GiftRequest) {
+	listen(far, func(request *clusterpb.HandoffRequest) {
 		previous := old.owner(request.Room, request.Claim.Epoch-1)
 		if previous == nil {
 			far.Close()
@@ -201,8 +201,8 @@ func (sw *simWorker) askForGift(o *owner, claim *logpb.Claim) {
 		listen(far, func(m *clusterpb.Handoff) { previous.post(func() { previous.fromNext(far, m) }) })
 		far.closed = func() { previous.post(func() { previous.nextGone(far) }) }
 	})
-	near.Send(&clusterpb.GiftRequest{Room: o.name, Claim: claim})
-	w.reach(giftAsked, o.name)
+	near.Send(&clusterpb.HandoffRequest{Room: o.name, Claim: claim})
+	w.reach(handoffStateAsked, o.name)
 }
 
 // serve is serveGateway over a simulated link.
@@ -236,9 +236,9 @@ func (s *simSocket) Receive() []udp.Datagram {
 		if d.Data[0] != handshakeByte || p != nil && p.member != nil {
 			continue
 		}
-		if batch[i].Data = nil; p != nil && p.handshake == nil && !p.lane.cut && bytes.Equal(p.fingerprint, t.description.Fingerprint) {
+		if batch[i].Data = nil; p != nil && p.handshake == nil && !p.partition.cut && bytes.Equal(p.fingerprint, t.description.Fingerprint) {
 			p.handshake = &handshake{cancel: func() {}}
-			o := p.lane.owner
+			o := p.partition.owner
 			o.post(func() { o.handshaken(p, &t.keys, [][]byte{{handshakeByte}}) })
 		}
 	}

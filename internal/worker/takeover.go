@@ -17,14 +17,14 @@ import (
 var errEpochUsed = errors.New("the epoch has been run before")
 
 // load is the one takeover path. It serves a new room, a crash and a drain;
-// a drain differs only in waiting for a gift in place of beginning new blocks.
+// a drain differs only in waiting for a handoff state in place of beginning new blocks.
 func (o *owner) load(log *logpb.Log) error {
 	if n := len(log.Records); n == 0 || log.Records[n-1].GetClaim().GetEpoch() != o.epoch {
 		return errEpochUsed
 	}
 	drained := log.Claim.Cause == logpb.Claim_CAUSE_DRAINED
 	if drained {
-		o.worker.fetchGift(o, log.Claim) // It dials meanwhile, and asks once this has returned.
+		o.worker.fetchHandoffState(o, log.Claim) // It dials meanwhile, and asks once this has returned.
 	}
 	var err error
 	o.journal = newJournal(log)
@@ -45,9 +45,9 @@ func (o *owner) load(log *logpb.Log) error {
 	for _, member := range members {
 		o.connect(o.addPerson(member.Participant, member.Credentials), member.Credentials.Transport, member.TransportCounter)
 	}
-	together(o.lanes, func(_ int, l *lane) {
+	together(o.partitions, func(_ int, l *partition) {
 		for _, member := range members {
-			if p := o.people[member.Participant.Id]; p.peer.lane == l {
+			if p := o.people[member.Participant.Id]; p.peer.partition == l {
 				o.restore(p, member, drained)
 			}
 		}
@@ -69,7 +69,7 @@ func (o *owner) load(log *logpb.Log) error {
 	return nil
 }
 
-// restore adds a participant to its lane's forwarder.
+// restore adds a participant to its partition's forwarder.
 func (o *owner) restore(p *person, member *logpb.Member, drained bool) {
 	keys := o.openKeys(member)
 	if keys == nil {
@@ -116,7 +116,7 @@ func (o *owner) openKeys(member *logpb.Member) *index.Keys {
 	return (*index.Keys)(plain)
 }
 
-// begin hands the lanes, which were the owner's to build until now, to their
+// begin hands the partitions, which were the owner's to build until now, to their
 // loops, and then tells the clients.
 func (o *owner) begin() {
 	for _, p := range o.people {
@@ -124,7 +124,7 @@ func (o *owner) begin() {
 			p.ssrcs, p.confirm = p.peer.member.SSRCs()
 		}
 	}
-	for _, l := range o.lanes {
+	for _, l := range o.partitions {
 		l.install()
 	}
 	loading := o.clock() - o.since

@@ -2,8 +2,8 @@
 //
 // Two kinds of actor do the work, each on its own goroutine with its own
 // mailbox. An owner runs one room's log and sessions. A loop runs one UDP
-// socket. Where they meet is a lane: the part of a room that lives on one loop.
-// An owner tells its lanes only of what has committed, and a loop never waits
+// socket. Where they meet is a partition: the part of a room that lives on one loop.
+// An owner tells its partitions only of what has committed, and a loop never waits
 // for an owner.
 package worker
 
@@ -51,26 +51,26 @@ type conn interface {
 
 // worker routes what the store and the gateways say to the rooms' owners.
 type worker struct {
-	name        string
-	store       store
-	shards      int
-	keys        sealer
-	certificate tls.Certificate
-	fingerprint []byte
-	loops       []*loop
-	door        *door
-	webhooks    *webhook.Sender
+	name           string
+	store          store
+	shards         int
+	keys           sealer
+	certificate    tls.Certificate
+	fingerprint    []byte
+	loops          []*loop
+	admissionQueue *admissionQueue
+	webhooks       *webhook.Sender
 	// takeovers has a value if a room has come from another worker since it was last received from.
 	takeovers    chan struct{}
-	smallPreview int
+	smallPrecopy int
 
 	// now is monotonic. It and the next two are all that an owner knows of the
 	// world, so that tests can run owners in virtual time.
 	now func() time.Duration
 	// launch starts calling the owner's step.
 	launch func(*owner)
-	// fetchGift asks a room's previous owner for its gift, in the background.
-	fetchGift func(o *owner, claim *logpb.Claim)
+	// fetchHandoffState asks a room's previous owner for its handoff state, in the background.
+	fetchHandoffState func(o *owner, claim *logpb.Claim)
 
 	mu     sync.Mutex
 	owners map[string][]*owner // An older epoch may linger, to relay.

@@ -31,7 +31,7 @@ const (
 	Release_REASON_UNSPECIFIED Release_Reason = 0
 	// The room is over: delete it.
 	Release_REASON_ENDED Release_Reason = 1
-	// The gift never came, or this worker has run the epoch already: claim
+	// The handoff state never came, or this worker has run the epoch already: claim
 	// the room again, for this same worker if it still takes rooms.
 	Release_REASON_RECLAIM Release_Reason = 2
 	// The room's code panicked: claim it again, with back-off.
@@ -138,12 +138,12 @@ type ToStore struct {
 	//
 	//	*ToStore_Hello
 	//	*ToStore_Heartbeat
-	//	*ToStore_Sighting
+	//	*ToStore_ReachReport
 	//	*ToStore_Sync
 	//	*ToStore_Append
 	//	*ToStore_Snapshot
 	//	*ToStore_Release
-	//	*ToStore_LastPulse
+	//	*ToStore_LastLeaderHeartbeat
 	//	*ToStore_Locate
 	//	*ToStore_Read
 	//	*ToStore_Inspect
@@ -215,10 +215,10 @@ func (x *ToStore) GetHeartbeat() *Heartbeat {
 	return nil
 }
 
-func (x *ToStore) GetSighting() *Sighting {
+func (x *ToStore) GetReachReport() *ReachReport {
 	if x != nil {
-		if x, ok := x.Kind.(*ToStore_Sighting); ok {
-			return x.Sighting
+		if x, ok := x.Kind.(*ToStore_ReachReport); ok {
+			return x.ReachReport
 		}
 	}
 	return nil
@@ -260,10 +260,10 @@ func (x *ToStore) GetRelease() *Release {
 	return nil
 }
 
-func (x *ToStore) GetLastPulse() *Pulse {
+func (x *ToStore) GetLastLeaderHeartbeat() *LeaderHeartbeat {
 	if x != nil {
-		if x, ok := x.Kind.(*ToStore_LastPulse); ok {
-			return x.LastPulse
+		if x, ok := x.Kind.(*ToStore_LastLeaderHeartbeat); ok {
+			return x.LastLeaderHeartbeat
 		}
 	}
 	return nil
@@ -318,8 +318,8 @@ type ToStore_Heartbeat struct {
 	Heartbeat *Heartbeat `protobuf:"bytes,3,opt,name=heartbeat,proto3,oneof"`
 }
 
-type ToStore_Sighting struct {
-	Sighting *Sighting `protobuf:"bytes,4,opt,name=sighting,proto3,oneof"`
+type ToStore_ReachReport struct {
+	ReachReport *ReachReport `protobuf:"bytes,4,opt,name=reach_report,json=reachReport,proto3,oneof"`
 }
 
 type ToStore_Sync struct {
@@ -339,10 +339,10 @@ type ToStore_Release struct {
 	Release *Release `protobuf:"bytes,8,opt,name=release,proto3,oneof"`
 }
 
-type ToStore_LastPulse struct {
-	// The furthest Pulse that the sender had heard before this term or link. It
+type ToStore_LastLeaderHeartbeat struct {
+	// The furthest LeaderHeartbeat that the sender had heard before this term or link. It
 	// precedes the Sync, and shows up a store whose disks have gone back in time.
-	LastPulse *Pulse `protobuf:"bytes,13,opt,name=last_pulse,json=lastPulse,proto3,oneof"`
+	LastLeaderHeartbeat *LeaderHeartbeat `protobuf:"bytes,13,opt,name=last_leader_heartbeat,json=lastLeaderHeartbeat,proto3,oneof"`
 }
 
 type ToStore_Locate struct {
@@ -366,7 +366,7 @@ func (*ToStore_Hello) isToStore_Kind() {}
 
 func (*ToStore_Heartbeat) isToStore_Kind() {}
 
-func (*ToStore_Sighting) isToStore_Kind() {}
+func (*ToStore_ReachReport) isToStore_Kind() {}
 
 func (*ToStore_Sync) isToStore_Kind() {}
 
@@ -376,7 +376,7 @@ func (*ToStore_Snapshot) isToStore_Kind() {}
 
 func (*ToStore_Release) isToStore_Kind() {}
 
-func (*ToStore_LastPulse) isToStore_Kind() {}
+func (*ToStore_LastLeaderHeartbeat) isToStore_Kind() {}
 
 func (*ToStore_Locate) isToStore_Kind() {}
 
@@ -392,7 +392,7 @@ type FromStore struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Kind:
 	//
-	//	*FromStore_Pulse
+	//	*FromStore_LeaderHeartbeat
 	//	*FromStore_Assign
 	//	*FromStore_Revoke
 	//	*FromStore_Acks
@@ -442,10 +442,10 @@ func (x *FromStore) GetKind() isFromStore_Kind {
 	return nil
 }
 
-func (x *FromStore) GetPulse() *Pulse {
+func (x *FromStore) GetLeaderHeartbeat() *LeaderHeartbeat {
 	if x != nil {
-		if x, ok := x.Kind.(*FromStore_Pulse); ok {
-			return x.Pulse
+		if x, ok := x.Kind.(*FromStore_LeaderHeartbeat); ok {
+			return x.LeaderHeartbeat
 		}
 	}
 	return nil
@@ -518,8 +518,8 @@ type isFromStore_Kind interface {
 	isFromStore_Kind()
 }
 
-type FromStore_Pulse struct {
-	Pulse *Pulse `protobuf:"bytes,1,opt,name=pulse,proto3,oneof"`
+type FromStore_LeaderHeartbeat struct {
+	LeaderHeartbeat *LeaderHeartbeat `protobuf:"bytes,1,opt,name=leader_heartbeat,json=leaderHeartbeat,proto3,oneof"`
 }
 
 type FromStore_Assign struct {
@@ -551,7 +551,7 @@ type FromStore_Refusal struct {
 	Refusal string `protobuf:"bytes,8,opt,name=refusal,proto3,oneof"`
 }
 
-func (*FromStore_Pulse) isFromStore_Kind() {}
+func (*FromStore_LeaderHeartbeat) isFromStore_Kind() {}
 
 func (*FromStore_Assign) isFromStore_Kind() {}
 
@@ -761,9 +761,9 @@ func (x *Heartbeat) GetCapacity() uint32 {
 	return 0
 }
 
-// Sighting is a gateway's view of one worker. It is repeated while anything
+// ReachReport is a gateway's view of one worker. It is repeated while anything
 // is wrong, and lapses when it is not.
-type Sighting struct {
+type ReachReport struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Worker uint64                 `protobuf:"fixed64,1,opt,name=worker,proto3" json:"worker,omitempty"`
 	// The gateway's own link to the worker is closed or silent.
@@ -775,20 +775,20 @@ type Sighting struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Sighting) Reset() {
-	*x = Sighting{}
+func (x *ReachReport) Reset() {
+	*x = ReachReport{}
 	mi := &file_clusterpb_store_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Sighting) String() string {
+func (x *ReachReport) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Sighting) ProtoMessage() {}
+func (*ReachReport) ProtoMessage() {}
 
-func (x *Sighting) ProtoReflect() protoreflect.Message {
+func (x *ReachReport) ProtoReflect() protoreflect.Message {
 	mi := &file_clusterpb_store_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -800,42 +800,42 @@ func (x *Sighting) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Sighting.ProtoReflect.Descriptor instead.
-func (*Sighting) Descriptor() ([]byte, []int) {
+// Deprecated: Use ReachReport.ProtoReflect.Descriptor instead.
+func (*ReachReport) Descriptor() ([]byte, []int) {
 	return file_clusterpb_store_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *Sighting) GetWorker() uint64 {
+func (x *ReachReport) GetWorker() uint64 {
 	if x != nil {
 		return x.Worker
 	}
 	return 0
 }
 
-func (x *Sighting) GetLinkLost() bool {
+func (x *ReachReport) GetLinkLost() bool {
 	if x != nil {
 		return x.LinkLost
 	}
 	return false
 }
 
-func (x *Sighting) GetClients() uint32 {
+func (x *ReachReport) GetClients() uint32 {
 	if x != nil {
 		return x.Clients
 	}
 	return 0
 }
 
-func (x *Sighting) GetClientsLost() uint32 {
+func (x *ReachReport) GetClientsLost() uint32 {
 	if x != nil {
 		return x.ClientsLost
 	}
 	return 0
 }
 
-// Pulse comes from the leader about every 100 ms, each after a fenced commit,
+// LeaderHeartbeat comes from the leader about every 100 ms, each after a fenced commit,
 // and at once on a new term or link.
-type Pulse struct {
+type LeaderHeartbeat struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Rises with each fence.
 	Term uint64 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
@@ -847,20 +847,20 @@ type Pulse struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Pulse) Reset() {
-	*x = Pulse{}
+func (x *LeaderHeartbeat) Reset() {
+	*x = LeaderHeartbeat{}
 	mi := &file_clusterpb_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Pulse) String() string {
+func (x *LeaderHeartbeat) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Pulse) ProtoMessage() {}
+func (*LeaderHeartbeat) ProtoMessage() {}
 
-func (x *Pulse) ProtoReflect() protoreflect.Message {
+func (x *LeaderHeartbeat) ProtoReflect() protoreflect.Message {
 	mi := &file_clusterpb_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -872,26 +872,26 @@ func (x *Pulse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Pulse.ProtoReflect.Descriptor instead.
-func (*Pulse) Descriptor() ([]byte, []int) {
+// Deprecated: Use LeaderHeartbeat.ProtoReflect.Descriptor instead.
+func (*LeaderHeartbeat) Descriptor() ([]byte, []int) {
 	return file_clusterpb_store_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *Pulse) GetTerm() uint64 {
+func (x *LeaderHeartbeat) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
 	}
 	return 0
 }
 
-func (x *Pulse) GetProgress() uint64 {
+func (x *LeaderHeartbeat) GetProgress() uint64 {
 	if x != nil {
 		return x.Progress
 	}
 	return 0
 }
 
-func (x *Pulse) GetTimeUs() int64 {
+func (x *LeaderHeartbeat) GetTimeUs() int64 {
 	if x != nil {
 		return x.TimeUs
 	}
@@ -2192,8 +2192,8 @@ func (x *RoomStatus) GetQuarantined() bool {
 	return false
 }
 
-// Testimony is what a follower tells the leader, through etcd.
-type Testimony struct {
+// SuspicionReport is what a follower tells the leader, through etcd.
+type SuspicionReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The shard's clock.
 	TimeUs int64 `protobuf:"varint,1,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
@@ -2203,20 +2203,20 @@ type Testimony struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Testimony) Reset() {
-	*x = Testimony{}
+func (x *SuspicionReport) Reset() {
+	*x = SuspicionReport{}
 	mi := &file_clusterpb_store_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Testimony) String() string {
+func (x *SuspicionReport) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Testimony) ProtoMessage() {}
+func (*SuspicionReport) ProtoMessage() {}
 
-func (x *Testimony) ProtoReflect() protoreflect.Message {
+func (x *SuspicionReport) ProtoReflect() protoreflect.Message {
 	mi := &file_clusterpb_store_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -2228,19 +2228,19 @@ func (x *Testimony) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Testimony.ProtoReflect.Descriptor instead.
-func (*Testimony) Descriptor() ([]byte, []int) {
+// Deprecated: Use SuspicionReport.ProtoReflect.Descriptor instead.
+func (*SuspicionReport) Descriptor() ([]byte, []int) {
 	return file_clusterpb_store_proto_rawDescGZIP(), []int{26}
 }
 
-func (x *Testimony) GetTimeUs() int64 {
+func (x *SuspicionReport) GetTimeUs() int64 {
 	if x != nil {
 		return x.TimeUs
 	}
 	return 0
 }
 
-func (x *Testimony) GetLost() []uint64 {
+func (x *SuspicionReport) GetLost() []uint64 {
 	if x != nil {
 		return x.Lost
 	}
@@ -2311,26 +2311,25 @@ var File_clusterpb_store_proto protoreflect.FileDescriptor
 
 const file_clusterpb_store_proto_rawDesc = "" +
 	"\n" +
-	"\x15clusterpb/store.proto\x12\x0flantern.cluster\x1a\x12logpb/record.proto\"\x98\x05\n" +
+	"\x15clusterpb/store.proto\x12\x0flantern.cluster\x1a\x12logpb/record.proto\"\xc1\x05\n" +
 	"\aToStore\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x12.\n" +
 	"\x05hello\x18\x02 \x01(\v2\x16.lantern.cluster.HelloH\x00R\x05hello\x12:\n" +
-	"\theartbeat\x18\x03 \x01(\v2\x1a.lantern.cluster.HeartbeatH\x00R\theartbeat\x127\n" +
-	"\bsighting\x18\x04 \x01(\v2\x19.lantern.cluster.SightingH\x00R\bsighting\x12+\n" +
+	"\theartbeat\x18\x03 \x01(\v2\x1a.lantern.cluster.HeartbeatH\x00R\theartbeat\x12A\n" +
+	"\freach_report\x18\x04 \x01(\v2\x1c.lantern.cluster.ReachReportH\x00R\vreachReport\x12+\n" +
 	"\x04sync\x18\x05 \x01(\v2\x15.lantern.cluster.SyncH\x00R\x04sync\x121\n" +
 	"\x06append\x18\x06 \x01(\v2\x17.lantern.cluster.AppendH\x00R\x06append\x127\n" +
 	"\bsnapshot\x18\a \x01(\v2\x19.lantern.cluster.SnapshotH\x00R\bsnapshot\x124\n" +
-	"\arelease\x18\b \x01(\v2\x18.lantern.cluster.ReleaseH\x00R\arelease\x127\n" +
-	"\n" +
-	"last_pulse\x18\r \x01(\v2\x16.lantern.cluster.PulseH\x00R\tlastPulse\x121\n" +
+	"\arelease\x18\b \x01(\v2\x18.lantern.cluster.ReleaseH\x00R\arelease\x12V\n" +
+	"\x15last_leader_heartbeat\x18\r \x01(\v2 .lantern.cluster.LeaderHeartbeatH\x00R\x13lastLeaderHeartbeat\x121\n" +
 	"\x06locate\x18\t \x01(\v2\x17.lantern.cluster.LocateH\x00R\x06locate\x12+\n" +
 	"\x04read\x18\n" +
 	" \x01(\v2\x15.lantern.cluster.ReadH\x00R\x04read\x124\n" +
 	"\ainspect\x18\v \x01(\v2\x18.lantern.cluster.InspectH\x00R\ainspect\x12.\n" +
 	"\x05drain\x18\f \x01(\v2\x16.lantern.cluster.DrainH\x00R\x05drainB\x06\n" +
-	"\x04kind\"\x91\x03\n" +
-	"\tFromStore\x12.\n" +
-	"\x05pulse\x18\x01 \x01(\v2\x16.lantern.cluster.PulseH\x00R\x05pulse\x121\n" +
+	"\x04kind\"\xb0\x03\n" +
+	"\tFromStore\x12M\n" +
+	"\x10leader_heartbeat\x18\x01 \x01(\v2 .lantern.cluster.LeaderHeartbeatH\x00R\x0fleaderHeartbeat\x121\n" +
 	"\x06assign\x18\x02 \x01(\v2\x17.lantern.cluster.AssignH\x00R\x06assign\x121\n" +
 	"\x06revoke\x18\x03 \x01(\v2\x17.lantern.cluster.RevokeH\x00R\x06revoke\x12+\n" +
 	"\x04acks\x18\x04 \x01(\v2\x15.lantern.cluster.AcksH\x00R\x04acks\x12:\n" +
@@ -2354,13 +2353,13 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\fparticipants\x18\x02 \x01(\rR\fparticipants\x12\x14\n" +
 	"\x05rooms\x18\x03 \x01(\rR\x05rooms\x12\x12\n" +
 	"\x04load\x18\x04 \x01(\x02R\x04load\x12\x1a\n" +
-	"\bcapacity\x18\x05 \x01(\rR\bcapacity\"|\n" +
-	"\bSighting\x12\x16\n" +
+	"\bcapacity\x18\x05 \x01(\rR\bcapacity\"\x7f\n" +
+	"\vReachReport\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\x06R\x06worker\x12\x1b\n" +
 	"\tlink_lost\x18\x02 \x01(\bR\blinkLost\x12\x18\n" +
 	"\aclients\x18\x03 \x01(\rR\aclients\x12!\n" +
-	"\fclients_lost\x18\x04 \x01(\rR\vclientsLost\"P\n" +
-	"\x05Pulse\x12\x12\n" +
+	"\fclients_lost\x18\x04 \x01(\rR\vclientsLost\"Z\n" +
+	"\x0fLeaderHeartbeat\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bprogress\x18\x02 \x01(\x04R\bprogress\x12\x17\n" +
 	"\atime_us\x18\x03 \x01(\x03R\x06timeUs\"<\n" +
@@ -2461,8 +2460,8 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x05claim\x18\x02 \x01(\v2\x12.lantern.log.ClaimR\x05claim\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\"\n" +
 	"\fparticipants\x18\x04 \x01(\rR\fparticipants\x12 \n" +
-	"\vquarantined\x18\x05 \x01(\bR\vquarantined\"8\n" +
-	"\tTestimony\x12\x17\n" +
+	"\vquarantined\x18\x05 \x01(\bR\vquarantined\">\n" +
+	"\x0fSuspicionReport\x12\x17\n" +
 	"\atime_us\x18\x01 \x01(\x03R\x06timeUs\x12\x12\n" +
 	"\x04lost\x18\x02 \x03(\x06R\x04lost\"V\n" +
 	"\n" +
@@ -2486,54 +2485,54 @@ func file_clusterpb_store_proto_rawDescGZIP() []byte {
 var file_clusterpb_store_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_clusterpb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_clusterpb_store_proto_goTypes = []any{
-	(Release_Reason)(0),  // 0: lantern.cluster.Release.Reason
-	(Reply_Failure)(0),   // 1: lantern.cluster.Reply.Failure
-	(*ToStore)(nil),      // 2: lantern.cluster.ToStore
-	(*FromStore)(nil),    // 3: lantern.cluster.FromStore
-	(*Hello)(nil),        // 4: lantern.cluster.Hello
-	(*Heartbeat)(nil),    // 5: lantern.cluster.Heartbeat
-	(*Sighting)(nil),     // 6: lantern.cluster.Sighting
-	(*Pulse)(nil),        // 7: lantern.cluster.Pulse
-	(*Sync)(nil),         // 8: lantern.cluster.Sync
-	(*Holding)(nil),      // 9: lantern.cluster.Holding
-	(*Synced)(nil),       // 10: lantern.cluster.Synced
-	(*Assign)(nil),       // 11: lantern.cluster.Assign
-	(*Revoke)(nil),       // 12: lantern.cluster.Revoke
-	(*Append)(nil),       // 13: lantern.cluster.Append
-	(*Acks)(nil),         // 14: lantern.cluster.Acks
-	(*Ack)(nil),          // 15: lantern.cluster.Ack
-	(*Snapshot)(nil),     // 16: lantern.cluster.Snapshot
-	(*Release)(nil),      // 17: lantern.cluster.Release
-	(*Directory)(nil),    // 18: lantern.cluster.Directory
-	(*Ownership)(nil),    // 19: lantern.cluster.Ownership
-	(*Locate)(nil),       // 20: lantern.cluster.Locate
-	(*Read)(nil),         // 21: lantern.cluster.Read
-	(*Inspect)(nil),      // 22: lantern.cluster.Inspect
-	(*Drain)(nil),        // 23: lantern.cluster.Drain
-	(*Reply)(nil),        // 24: lantern.cluster.Reply
-	(*Shard)(nil),        // 25: lantern.cluster.Shard
-	(*WorkerStatus)(nil), // 26: lantern.cluster.WorkerStatus
-	(*RoomStatus)(nil),   // 27: lantern.cluster.RoomStatus
-	(*Testimony)(nil),    // 28: lantern.cluster.Testimony
-	(*NodeStatus)(nil),   // 29: lantern.cluster.NodeStatus
-	(*logpb.Worker)(nil), // 30: lantern.log.Worker
-	(*logpb.Log)(nil),    // 31: lantern.log.Log
-	(*logpb.Claim)(nil),  // 32: lantern.log.Claim
+	(Release_Reason)(0),     // 0: lantern.cluster.Release.Reason
+	(Reply_Failure)(0),      // 1: lantern.cluster.Reply.Failure
+	(*ToStore)(nil),         // 2: lantern.cluster.ToStore
+	(*FromStore)(nil),       // 3: lantern.cluster.FromStore
+	(*Hello)(nil),           // 4: lantern.cluster.Hello
+	(*Heartbeat)(nil),       // 5: lantern.cluster.Heartbeat
+	(*ReachReport)(nil),     // 6: lantern.cluster.ReachReport
+	(*LeaderHeartbeat)(nil), // 7: lantern.cluster.LeaderHeartbeat
+	(*Sync)(nil),            // 8: lantern.cluster.Sync
+	(*Holding)(nil),         // 9: lantern.cluster.Holding
+	(*Synced)(nil),          // 10: lantern.cluster.Synced
+	(*Assign)(nil),          // 11: lantern.cluster.Assign
+	(*Revoke)(nil),          // 12: lantern.cluster.Revoke
+	(*Append)(nil),          // 13: lantern.cluster.Append
+	(*Acks)(nil),            // 14: lantern.cluster.Acks
+	(*Ack)(nil),             // 15: lantern.cluster.Ack
+	(*Snapshot)(nil),        // 16: lantern.cluster.Snapshot
+	(*Release)(nil),         // 17: lantern.cluster.Release
+	(*Directory)(nil),       // 18: lantern.cluster.Directory
+	(*Ownership)(nil),       // 19: lantern.cluster.Ownership
+	(*Locate)(nil),          // 20: lantern.cluster.Locate
+	(*Read)(nil),            // 21: lantern.cluster.Read
+	(*Inspect)(nil),         // 22: lantern.cluster.Inspect
+	(*Drain)(nil),           // 23: lantern.cluster.Drain
+	(*Reply)(nil),           // 24: lantern.cluster.Reply
+	(*Shard)(nil),           // 25: lantern.cluster.Shard
+	(*WorkerStatus)(nil),    // 26: lantern.cluster.WorkerStatus
+	(*RoomStatus)(nil),      // 27: lantern.cluster.RoomStatus
+	(*SuspicionReport)(nil), // 28: lantern.cluster.SuspicionReport
+	(*NodeStatus)(nil),      // 29: lantern.cluster.NodeStatus
+	(*logpb.Worker)(nil),    // 30: lantern.log.Worker
+	(*logpb.Log)(nil),       // 31: lantern.log.Log
+	(*logpb.Claim)(nil),     // 32: lantern.log.Claim
 }
 var file_clusterpb_store_proto_depIdxs = []int32{
 	4,  // 0: lantern.cluster.ToStore.hello:type_name -> lantern.cluster.Hello
 	5,  // 1: lantern.cluster.ToStore.heartbeat:type_name -> lantern.cluster.Heartbeat
-	6,  // 2: lantern.cluster.ToStore.sighting:type_name -> lantern.cluster.Sighting
+	6,  // 2: lantern.cluster.ToStore.reach_report:type_name -> lantern.cluster.ReachReport
 	8,  // 3: lantern.cluster.ToStore.sync:type_name -> lantern.cluster.Sync
 	13, // 4: lantern.cluster.ToStore.append:type_name -> lantern.cluster.Append
 	16, // 5: lantern.cluster.ToStore.snapshot:type_name -> lantern.cluster.Snapshot
 	17, // 6: lantern.cluster.ToStore.release:type_name -> lantern.cluster.Release
-	7,  // 7: lantern.cluster.ToStore.last_pulse:type_name -> lantern.cluster.Pulse
+	7,  // 7: lantern.cluster.ToStore.last_leader_heartbeat:type_name -> lantern.cluster.LeaderHeartbeat
 	20, // 8: lantern.cluster.ToStore.locate:type_name -> lantern.cluster.Locate
 	21, // 9: lantern.cluster.ToStore.read:type_name -> lantern.cluster.Read
 	22, // 10: lantern.cluster.ToStore.inspect:type_name -> lantern.cluster.Inspect
 	23, // 11: lantern.cluster.ToStore.drain:type_name -> lantern.cluster.Drain
-	7,  // 12: lantern.cluster.FromStore.pulse:type_name -> lantern.cluster.Pulse
+	7,  // 12: lantern.cluster.FromStore.leader_heartbeat:type_name -> lantern.cluster.LeaderHeartbeat
 	11, // 13: lantern.cluster.FromStore.assign:type_name -> lantern.cluster.Assign
 	12, // 14: lantern.cluster.FromStore.revoke:type_name -> lantern.cluster.Revoke
 	14, // 15: lantern.cluster.FromStore.acks:type_name -> lantern.cluster.Acks
@@ -2573,19 +2572,19 @@ func file_clusterpb_store_proto_init() {
 	file_clusterpb_store_proto_msgTypes[0].OneofWrappers = []any{
 		(*ToStore_Hello)(nil),
 		(*ToStore_Heartbeat)(nil),
-		(*ToStore_Sighting)(nil),
+		(*ToStore_ReachReport)(nil),
 		(*ToStore_Sync)(nil),
 		(*ToStore_Append)(nil),
 		(*ToStore_Snapshot)(nil),
 		(*ToStore_Release)(nil),
-		(*ToStore_LastPulse)(nil),
+		(*ToStore_LastLeaderHeartbeat)(nil),
 		(*ToStore_Locate)(nil),
 		(*ToStore_Read)(nil),
 		(*ToStore_Inspect)(nil),
 		(*ToStore_Drain)(nil),
 	}
 	file_clusterpb_store_proto_msgTypes[1].OneofWrappers = []any{
-		(*FromStore_Pulse)(nil),
+		(*FromStore_LeaderHeartbeat)(nil),
 		(*FromStore_Assign)(nil),
 		(*FromStore_Revoke)(nil),
 		(*FromStore_Acks)(nil),

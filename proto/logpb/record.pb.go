@@ -30,10 +30,10 @@ const (
 	Claim_CAUSE_CREATED     Claim_Cause = 1
 	// The previous owner was declared failed.
 	Claim_CAUSE_FAILED Claim_Cause = 2
-	// A planned move: the previous owner is asked for a gift, and the claim
+	// A planned move: the previous owner is asked for a handoff state, and the claim
 	// brings no new index blocks.
 	Claim_CAUSE_DRAINED Claim_Cause = 3
-	// The previous owner gave the room up: a gift never came, or its code panicked.
+	// The previous owner gave the room up: a handoff state never came, or its code panicked.
 	Claim_CAUSE_RELEASED Claim_Cause = 4
 )
 

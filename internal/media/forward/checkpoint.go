@@ -12,7 +12,7 @@ const leadStep = 25 * time.Millisecond
 
 // Checkpoint returns what the log should now be told, or nil. The caller must
 // propose it, and should not ask while the store is down: a proposal binds a
-// rolled slot to ceilings that then cannot be raised.
+// rotated slot to ceilings that then cannot be raised.
 func (r *Room) Checkpoint(now time.Duration) *logpb.Checkpoint {
 	var all []*logpb.Progress
 	for _, m := range r.members {

@@ -324,16 +324,16 @@ func (m *Member) resumeDownlink(estimate uint32, now time.Duration) {
 	if estimate > 0 && m.listens {
 		for _, t := range m.room.tracks {
 			if t.audio() && !t.muted && t.info.Participant != m.id {
-				d.audioRate = min(d.audioRate+talkerRate, speaker.Seats*talkerRate)
+				d.audioRate = min(d.audioRate+talkerRate, speaker.TalkerSlots*talkerRate)
 			}
 		}
 	}
 	m.allocate(now)
 }
 
-// inheritDownlink keeps what each slot is playing until the layers have been
+// importDownlink keeps what each slot is playing until the layers have been
 // weighed here, so that a drain costs no keyframe.
-func (m *Member) inheritDownlink(estimate uint32, now time.Duration) {
+func (m *Member) importDownlink(estimate uint32, now time.Duration) {
 	m.downlink.audioBytes = m.audioBytes()
 	if m.downlink.Start(int(estimate)); estimate == 0 {
 		return

@@ -24,8 +24,8 @@ const (
 	// A keyframe that arrived this recently is live: a playing slot may switch to it.
 	keyframeLive = 50 * time.Millisecond
 
-	// maxLevelling is the most padding that is worth adding to keep a frame in one train.
-	maxLevelling = 32
+	// maxSegmentPadding is the most padding that is worth adding to keep a frame in one train.
+	maxSegmentPadding = 32
 )
 
 // layer is one encoding of a track, and for video its recent packets.
@@ -126,12 +126,12 @@ func (l *layer) keep(p *Packet, now time.Duration) *Packet {
 	return kept
 }
 
-// levelling returns the padding that makes p as long as the rest of its frame.
+// segmentPadding returns the padding that makes p as long as the rest of its frame.
 // The kernel takes datagrams as one train only if all but the last are of one
 // size, and libwebrtc makes a frame's last packets a byte longer than its first.
-func (l *layer) levelling(p *Packet) uint8 {
+func (l *layer) segmentPadding(p *Packet) uint8 {
 	short := l.largest - len(p.Payload)
-	if p.Marker || p.Timestamp != l.frame || short < 0 || short > maxLevelling {
+	if p.Marker || p.Timestamp != l.frame || short < 0 || short > maxSegmentPadding {
 		return 0
 	}
 	return uint8(short)

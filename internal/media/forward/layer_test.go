@@ -21,7 +21,7 @@ func TestAFrameIsPaddedToOneSizeWhereThatIsCheap(t *testing.T) {
 		}
 		var got []int
 		for i := first; i < l.next; i++ {
-			got = append(got, len(l.at(i).Payload)+int(l.levelling(l.at(i))))
+			got = append(got, len(l.at(i).Payload)+int(l.segmentPadding(l.at(i))))
 		}
 		if !slices.Equal(got, c.want) {
 			t.Errorf("packets of %v bytes leave as %v, want %v", c.sizes, got, c.want)

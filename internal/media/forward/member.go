@@ -51,7 +51,7 @@ type Member struct {
 	loggedTransportSequence uint32
 	announcement            announcement
 	probes                  int
-	rollDue                 time.Duration
+	rotationDue             time.Duration
 	resends                 budget
 	downlink                downlink
 
@@ -77,7 +77,7 @@ type Quality struct {
 }
 
 // Add adds a member as the log has it, and keeps nothing of logged that the log
-// may change. The member can send nothing until Begin, or the Room's Inherit.
+// may change. The member can send nothing until Begin, or the Room's Import.
 func (r *Room) Add(logged *logpb.Member, keys *index.Keys, path Path, now time.Duration) *Member {
 	progress, transport := logged.Progress, logged.Credentials.Transport
 	m := &Member{
@@ -132,14 +132,14 @@ func (m *Member) Begin(logged *logpb.Member, now time.Duration) {
 			s.skipPictures(from, now)
 		}
 		if s.indexes.SSRC() != from.Ssrc && i != index.ControlSlot {
-			m.room.counts.Rolls++
+			m.room.counts.Rotations++
 			s.unshown = 0
 		}
 	}
 }
 
 // skipPictures moves the picture id past any that earlier owners may have used. Skips that no
-// packet shows add up, so the slot rolls before the 15-bit id would seem to go back.
+// packet shows add up, so the slot rotates before the 15-bit id would seem to go back.
 func (s *slot) skipPictures(from *logpb.Slot, now time.Duration) {
 	// No more frames were sent than indexes, nor than the time since allowed.
 	since := max(now-time.Duration(from.TimeUs)*time.Microsecond, 0) + replayedFrames
@@ -149,7 +149,7 @@ func (s *slot) skipPictures(from *logpb.Slot, now time.Duration) {
 	}
 	unshown := uint64(from.Unshown) + frames
 	if unshown >= codec.PictureMask/2 && s.indexes.SSRC() == from.Ssrc {
-		s.indexes.Roll()
+		s.indexes.Rotate()
 	}
 	s.picture, s.unshown, s.loggedUnshown = uint16(from.Picture)+uint16(frames), uint16(unshown), from.Unshown > 0
 }
@@ -256,7 +256,7 @@ func (m *Member) service(now time.Duration) {
 	m.repair(now)
 	m.regulate(now)
 	m.report(now)
-	m.roll(now)
+	m.rotate(now)
 }
 
 // wake has the member serviced by a certain time.

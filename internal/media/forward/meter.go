@@ -24,8 +24,8 @@ type meter struct {
 	since time.Duration
 }
 
-// weigh counts a packet of the layer.
-func (l *layer) weigh(p *Packet, now time.Duration) {
+// measure counts a packet of the layer.
+func (l *layer) measure(p *Packet, now time.Duration) {
 	if len(p.Payload) == 0 {
 		return
 	}

@@ -108,14 +108,14 @@ func prefetchSlots(slots []*slot) {
 	}
 }
 
-// prefetchSeat is prefetchSlots for one audio slot of each member.
-func prefetchSeat(members []*Member, seat int) {
+// prefetchTalkerSlot is prefetchSlots for one audio slot of each member.
+func prefetchTalkerSlot(members []*Member, talkerSlot int) {
 	for _, m := range members {
 		prefetch.Value(m)
 	}
 	slots := make([]*slot, 0, prefetchBatch)
 	for _, m := range members {
-		slots = append(slots, &m.slots[index.FirstAudio+seat])
+		slots = append(slots, &m.slots[index.FirstAudio+talkerSlot])
 	}
 	prefetchSlots(slots)
 }

@@ -96,7 +96,7 @@ func (b *bench) handOff(cause logpb.Claim_Cause) {
 		}
 	}
 	if cause == logpb.Claim_CAUSE_DRAINED {
-		b.room.Inherit(proto.CloneOf(old.Surrender(b.now)), b.now)
+		b.room.Import(proto.CloneOf(old.Export(b.now)), b.now)
 	}
 }
 
@@ -120,10 +120,10 @@ func (b *bench) Share(p *Packet) {
 	}
 }
 
-func (*bench) Ask(uint32, int, bool)         {}
-func (*bench) Rolling(*Member)               {}
-func (*bench) Talking([speaker.Seats]uint32) {}
-func (b *bench) Buffer() []byte              { return b.buffer[:0] }
+func (*bench) Ask(uint32, int, bool)               {}
+func (*bench) Rotating(*Member)                    {}
+func (*bench) Talking([speaker.TalkerSlots]uint32) {}
+func (b *bench) Buffer() []byte                    { return b.buffer[:0] }
 
 func (b *bench) Send(datagram []byte) {
 	if b.sent += len(datagram); len(datagram) > 1500-28 {

@@ -40,7 +40,7 @@ type Room struct {
 	dirty, waiting []*track
 
 	speakers  speaker.Selector
-	announced [speaker.Seats]uint32
+	announced [speaker.TalkerSlots]uint32
 
 	shed    int
 	counts  Counts
@@ -55,10 +55,10 @@ type Host interface {
 	Share(p *Packet)
 	// Ask passes a wish for a keyframe to the other Rooms' Asked.
 	Ask(track uint32, layer int, urgent bool)
-	// Rolling says that a member must be told of new SSRCs, and Confirm them.
-	Rolling(m *Member)
+	// Rotating says that a member must be told of new SSRCs, and Confirm them.
+	Rotating(m *Member)
 	// Talking says that the talkers have changed.
-	Talking(tracks [speaker.Seats]uint32)
+	Talking(tracks [speaker.TalkerSlots]uint32)
 }
 
 // Counts are events since the last call of TakeCounts.
@@ -67,7 +67,7 @@ type Counts struct {
 	Overloads int
 
 	Received, Rejected, Sent, Retransmitted int
-	KeyframeRequests, Rolls                 int
+	KeyframeRequests, Rotations             int
 }
 
 // NewRoom returns an empty Room.

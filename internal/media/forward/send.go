@@ -85,7 +85,7 @@ func (g *segment) appendPacket(m *Member, payloadType uint8, p *Packet, prefix [
 	payload := len(packet)
 	packet = append(packet, p.Payload...)
 	p.info.Renumber(packet[payload:], g.picture, g.base)
-	if size := g.layer.levelling(p); size > 0 && prefix == nil {
+	if size := g.layer.segmentPadding(p); size > 0 && prefix == nil {
 		return appendPadding(packet, size)
 	}
 	return packet

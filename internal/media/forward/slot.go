@@ -62,7 +62,7 @@ type slot struct {
 	subscribed bool
 
 	refresh
-	rolling
+	rotating
 }
 
 // watch points a video slot at a track, or at nothing.

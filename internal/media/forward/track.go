@@ -129,7 +129,7 @@ func (t *track) accept(p *Packet, now time.Duration) {
 	if p = l.keep(p, now); p == nil {
 		return
 	}
-	l.weigh(p, now)
+	l.measure(p, now)
 	if late {
 		for _, s := range t.watchers {
 			s.fill(l, p, now)
@@ -145,15 +145,15 @@ func (t *track) accept(p *Packet, now time.Duration) {
 
 // speak sends a talker's packet to everybody else, in the slot of its seat.
 func (t *track) speak(l *layer, p *Packet, now time.Duration) {
-	seat, seated := t.room.speakers.Observe(t.info.Id, p.Level, now)
-	if !seated {
+	talkerSlot, selected := t.room.speakers.Observe(t.info.Id, p.Level, now)
+	if !selected {
 		return
 	}
 	for batch := range slices.Chunk(t.room.members, prefetchBatch) {
-		prefetchSeat(batch, seat)
+		prefetchTalkerSlot(batch, talkerSlot)
 		for _, m := range batch {
 			if m.live && m.listens && m.id != t.info.Participant {
-				m.slots[index.FirstAudio+seat].play(l, p, now)
+				m.slots[index.FirstAudio+talkerSlot].play(l, p, now)
 			}
 		}
 	}

@@ -40,7 +40,7 @@ const (
 
 // DefaultSettings returns the block sizes for a new room. The video block is
 // about a minute of HD. With its guard it fits twice into reach, so two
-// takeovers in a row that deliver nothing need no roll.
+// takeovers in a row that deliver nothing need no rotate.
 func DefaultSettings() *logpb.Settings {
 	return &logpb.Settings{
 		AudioBlock: 4096,

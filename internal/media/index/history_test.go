@@ -235,9 +235,9 @@ func (h *history) flow(t *rapid.T) {
 	}
 }
 
-func (h *history) roll(t *rapid.T) {
+func (h *history) rotate(t *rapid.T) {
 	_, _, slot := h.draw(t)
-	slot.Roll()
+	slot.Rotate()
 }
 
 func (h *history) crash(*rapid.T) {
@@ -251,11 +251,11 @@ func (h *history) drain(t *rapid.T) {
 	for i := range old.slots {
 		switch fate {
 		case "arrives":
-			successor.Slot(i).Inherit(proto.CloneOf(old.Slot(i).Surrender()))
+			successor.Slot(i).Import(proto.CloneOf(old.Slot(i).Export()))
 		case "omits the participant":
-			successor.Slot(i).Inherit(nil)
+			successor.Slot(i).Import(nil)
 		case "is lost":
-			old.Slot(i).Surrender()
+			old.Slot(i).Export()
 		}
 	}
 	if fate == "is lost" || fate == "is never made" {
@@ -270,7 +270,7 @@ func checkHistories(t *testing.T, receiver func(*Keys) stock) {
 		h := newHistory(t, receiver)
 		actions := map[string]func(*rapid.T){
 			"send": h.send, "send again": h.send, "send RTCP": h.sendRTCP, "report": h.report, "flow": h.flow,
-			"propose": h.propose, "commit": h.commit, "hear": h.hear, "roll": h.roll, "crash": h.crash, "drain": h.drain,
+			"propose": h.propose, "commit": h.commit, "hear": h.hear, "roll": h.rotate, "crash": h.crash, "drain": h.drain,
 		}
 		for range 4 {
 			t.Repeat(actions)

@@ -61,12 +61,12 @@ func ResumeSource(index uint64, age time.Duration) Source {
 	return Source{window: startingAt(index + 1), rollovers: uint64(max(age, 0)/fastestRollover) + 1}
 }
 
-// InheritSource continues a stream where Export left it.
-func InheritSource(gift *clusterpb.Window) Source {
-	return Source{window: importWindow(gift), locked: true}
+// ImportSource continues a stream where Export left it.
+func ImportSource(handoffState *clusterpb.Window) Source {
+	return Source{window: importWindow(handoffState), locked: true}
 }
 
-// Export returns the state for a gift, or nil if no packet has come yet.
+// Export returns the state for a handoff state, or nil if no packet has come yet.
 func (s *Source) Export() *clusterpb.Window {
 	if !s.locked {
 		return nil

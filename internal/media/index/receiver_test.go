@@ -39,7 +39,7 @@ func TestAStreamOpensOnceAcrossWrapsLossAndDrains(t *testing.T) {
 				opened[index], highest = true, max(highest, index)
 			}
 			if rapid.Bool().Draw(t, "drain") {
-				source = InheritSource(source.Export())
+				source = ImportSource(source.Export())
 			}
 		}
 	})

@@ -24,9 +24,9 @@ type Slot struct {
 	sender *Sender
 	number uint32
 	ssrc   uint32
-	// reserved is the SSRC to roll to, if it is above ssrc.
+	// reserved is the SSRC to rotate to, if it is above ssrc.
 	reserved uint32
-	// unlogged marks a rolled SSRC for which no ceiling has been proposed. No
+	// unlogged marks a rotated SSRC for which no ceiling has been proposed. No
 	// successor will touch it, so its whole index space is this owner's.
 	unlogged bool
 	streams  [kinds]Stream
@@ -44,7 +44,7 @@ type Stream struct {
 }
 
 // NewSender returns a Sender for a participant as the log has it. It cannot
-// encrypt until Begin or Inherit says where in its blocks to start.
+// encrypt until Begin or Import says where in its blocks to start.
 func NewSender(keys *Keys, settings *logpb.Settings, logged []*logpb.Slot, claims uint32) *Sender {
 	s := &Sender{settings: settings, slots: make([]Slot, len(logged))}
 	s.rtp, s.rtcp = keys.sessions(serverSide)
@@ -70,7 +70,7 @@ func NewSender(keys *Keys, settings *logpb.Settings, logged []*logpb.Slot, claim
 
 // Begin starts every stream at its floor. That is right under new keys and
 // after a crash claim, once per epoch. A slot whose jump would be too long for
-// the receiver rolls instead.
+// the receiver rotates instead.
 func (s *Sender) Begin(logged []*logpb.Slot) {
 	for i := range s.slots {
 		slot := &s.slots[i]
@@ -78,7 +78,7 @@ func (s *Sender) Begin(logged []*logpb.Slot) {
 			slot.streams[k].window = startingAt((*block).GetFloor())
 		}
 		if slot.Low() {
-			slot.Roll()
+			slot.Rotate()
 		}
 	}
 }
@@ -98,7 +98,7 @@ func (s *Slot) Media() *Stream { return &s.streams[kindMedia] }
 // RTX is the slot's stream of retransmissions.
 func (s *Slot) RTX() *Stream { return &s.streams[kindRTX] }
 
-// Reserve returns the SSRC that the slot will have after Roll. That is its
+// Reserve returns the SSRC that the slot will have after Rotate. That is its
 // present one if the epoch's range is used up.
 func (s *Slot) Reserve() uint32 {
 	if from := s.sender; s.reserved <= s.ssrc && from.fresh+2 <= from.freshEnd {
@@ -111,8 +111,8 @@ func (s *Slot) Reserve() uint32 {
 // Newest is the slot's reserved SSRC if it has one, and else its present one.
 func (s *Slot) Newest() uint32 { return max(s.ssrc, s.reserved) }
 
-// Roll restarts the slot's streams on a fresh SSRC.
-func (s *Slot) Roll() {
+// Rotate restarts the slot's streams on a fresh SSRC.
+func (s *Slot) Rotate() {
 	if to := s.Reserve(); to > s.ssrc {
 		s.restart(to)
 	}
@@ -129,7 +129,7 @@ func (s *Slot) restart(ssrc uint32) {
 	}
 }
 
-// Low reports that a stream is about to run out, so the slot should roll.
+// Low reports that a stream is about to run out, so the slot should rotate.
 func (s *Slot) Low() bool {
 	for k := range s.streams {
 		stream := &s.streams[k]
@@ -140,7 +140,7 @@ func (s *Slot) Low() bool {
 	return false
 }
 
-// Stale reports that the log should hear of this slot: it has rolled, used a
+// Stale reports that the log should hear of this slot: it has rotated, used a
 // quarter of a block, or learned that the receiver followed a jump.
 func (s *Slot) Stale() bool {
 	for k := range s.streams {
@@ -154,7 +154,7 @@ func (s *Slot) Stale() bool {
 }
 
 // Propose returns higher ceilings for the log. They cannot be used until
-// Commit. A rolled SSRC's first ceilings bind it from now on, because they may
+// Commit. A rotated SSRC's first ceilings bind it from now on, because they may
 // commit unheard, and a successor would then start just above them.
 func (s *Slot) Propose() *logpb.Slot {
 	news := &logpb.Slot{Number: s.number, Ssrc: s.ssrc}
@@ -184,35 +184,35 @@ func (s *Slot) Commit(news *logpb.Slot) {
 	}
 }
 
-// Surrender gives away the rest of the slot's blocks. The slot sends nothing
-// afterwards, and cannot roll.
-func (s *Slot) Surrender() *clusterpb.IndexGift {
-	gift := &clusterpb.IndexGift{Ssrc: s.ssrc}
+// Export gives away the rest of the slot's blocks. The slot sends nothing
+// afterwards, and cannot rotate.
+func (s *Slot) Export() *clusterpb.IndexState {
+	handoffState := &clusterpb.IndexState{Ssrc: s.ssrc}
 	for k := range s.streams {
 		stream := &s.streams[k]
-		gift.Next = append(gift.Next, stream.next)
-		gift.Known = append(gift.Known, stream.known)
+		handoffState.Next = append(handoffState.Next, stream.next)
+		handoffState.Known = append(handoffState.Known, stream.known)
 		stream.window = startingAt(rtpLimit)
 	}
 	s.ssrc = math.MaxUint32
-	return gift
+	return handoffState
 }
 
-// Inherit continues exactly where the previous owner surrendered the slot. The
+// Import continues exactly where the previous owner surrendered the slot. The
 // ceilings stay the log's: the claim fenced every proposal that is not in it.
 // Holes that it left stay unused, so that a later epoch's indexes are all higher.
-// If the gift does not fit the log, the slot rolls and Inherit reports false.
-func (s *Slot) Inherit(gift *clusterpb.IndexGift) bool {
-	if gift.GetSsrc() < s.ssrc || len(gift.Next) != int(kinds) || len(gift.Known) != int(kinds) {
-		s.Roll()
+// If the handoff state does not fit the log, the slot rotates and Import reports false.
+func (s *Slot) Import(handoffState *clusterpb.IndexState) bool {
+	if handoffState.GetSsrc() < s.ssrc || len(handoffState.Next) != int(kinds) || len(handoffState.Known) != int(kinds) {
+		s.Rotate()
 		return false
 	}
-	if gift.Ssrc > s.ssrc {
-		s.restart(gift.Ssrc)
+	if handoffState.Ssrc > s.ssrc {
+		s.restart(handoffState.Ssrc)
 	}
 	for k := range s.streams {
-		s.streams[k].window = startingAt(gift.Next[k])
-		s.streams[k].known = gift.Known[k]
+		s.streams[k].window = startingAt(handoffState.Next[k])
+		s.streams[k].known = handoffState.Known[k]
 	}
 	return true
 }

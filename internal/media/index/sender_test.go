@@ -100,8 +100,8 @@ func TestIndexesEndWhereTheirSpaceDoes(t *testing.T) {
 	keys := &Keys{2}
 	sender, _ := begun(keys, DefaultSettings())
 	slot, control := sender.Slot(FirstVideo), sender.Slot(ControlSlot)
-	slot.Roll()
-	control.Roll()
+	slot.Rotate()
+	control.Rotate()
 	media, rtcp := slot.Media(), &control.streams[kindRTCP]
 	media.window, media.known, rtcp.window = startingAt(rtpLimit-1), rtpLimit-2, startingAt(rtcpLimit-1)
 
@@ -117,14 +117,14 @@ func TestIndexesEndWhereTheirSpaceDoes(t *testing.T) {
 	}
 }
 
-func TestAnEpochRollsOnlyWithinItsOwnSSRCs(t *testing.T) {
+func TestAnEpochRotatesOnlyWithinItsOwnSSRCs(t *testing.T) {
 	log := Initial(DefaultSettings(), 1, 0)
 	owners := map[uint32]uint32{}
 	for _, claims := range []uint32{0, 1, 2, 1<<20 - 257, 1<<20 - 256, 1<<32 - 1} {
 		slot := NewSender(&Keys{}, DefaultSettings(), log, claims).Slot(FirstVideo)
 		for range ssrcsPerEpoch {
 			before := slot.SSRC()
-			if slot.Roll(); slot.SSRC() == before {
+			if slot.Rotate(); slot.SSRC() == before {
 				continue
 			}
 			if other, taken := owners[slot.SSRC()]; taken || slot.SSRC() < before || slot.SSRC()%2 != 0 {

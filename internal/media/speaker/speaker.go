@@ -8,8 +8,8 @@ package speaker
 
 import "time"
 
-// Seats is how many talkers are heard at once.
-const Seats = 3
+// TalkerSlots is how many talkers are heard at once.
+const TalkerSlots = 3
 
 // Loudness here is decibels above silence, which is -127 dBov.
 const (
@@ -37,11 +37,11 @@ const (
 
 // Selector assigns seats to tracks, whose ids are never 0. The zero value has every seat free.
 type Selector struct {
-	seats      [Seats]seat
-	contenders [4]contender
+	talkerSlots [TalkerSlots]talkerSlot
+	contenders  [4]contender
 }
 
-type seat struct {
+type talkerSlot struct {
 	track    uint32
 	peak     int           // in the window that holds heard
 	lastPeak int           // in the window before it
@@ -55,7 +55,7 @@ type contender struct {
 }
 
 // peaks returns the seat's peaks in now's window and the one before.
-func (s *seat) peaks(now time.Duration) (int, int) {
+func (s *talkerSlot) peaks(now time.Duration) (int, int) {
 	switch now/window - s.heard/window {
 	case 0:
 		return s.peak, s.lastPeak
@@ -65,7 +65,7 @@ func (s *seat) peaks(now time.Duration) (int, int) {
 	return 0, 0
 }
 
-func (s *seat) loudness(now time.Duration) int {
+func (s *talkerSlot) loudness(now time.Duration) int {
 	if s.track == 0 {
 		return -1
 	}
@@ -80,11 +80,11 @@ func (s *seat) loudness(now time.Duration) int {
 // it has one now. A track keeps the same seat for as long as it is seated.
 func (s *Selector) Observe(track uint32, level uint8, now time.Duration) (int, bool) {
 	loudness := silence - int(level&0x7f)
-	for i := range s.seats {
-		if own := &s.seats[i]; own.track == track {
+	for i := range s.talkerSlots {
+		if own := &s.talkerSlots[i]; own.track == track {
 			if loudness >= audible {
 				peak, lastPeak := own.peaks(now)
-				*own = seat{track, max(peak, loudness), lastPeak, now, now}
+				*own = talkerSlot{track, max(peak, loudness), lastPeak, now, now}
 			}
 			own.sent = now
 			return i, true
@@ -95,7 +95,7 @@ func (s *Selector) Observe(track uint32, level uint8, now time.Duration) (int, b
 	}
 	i, held := s.quietest(now)
 	if held < speech && loudness >= held+clearMargin || loudness >= held+margin && s.contend(track, now) {
-		s.seats[i] = seat{track: track, peak: loudness, heard: now, sent: now}
+		s.talkerSlots[i] = talkerSlot{track: track, peak: loudness, heard: now, sent: now}
 		return i, true
 	}
 	return 0, false
@@ -103,8 +103,8 @@ func (s *Selector) Observe(track uint32, level uint8, now time.Duration) (int, b
 
 func (s *Selector) quietest(now time.Duration) (place, loudness int) {
 	loudness = silence + 1
-	for i := range s.seats {
-		if l := s.seats[i].loudness(now); l < loudness {
+	for i := range s.talkerSlots {
+		if l := s.talkerSlots[i].loudness(now); l < loudness {
 			place, loudness = i, l
 		}
 	}
@@ -131,45 +131,45 @@ func (s *Selector) contend(track uint32, now time.Duration) bool {
 
 // Remove frees the seat of a track that was muted or has ended.
 func (s *Selector) Remove(track uint32) {
-	for i := range s.seats {
-		if s.seats[i].track == track {
-			s.seats[i] = seat{}
+	for i := range s.talkerSlots {
+		if s.talkerSlots[i].track == track {
+			s.talkerSlots[i] = talkerSlot{}
 		}
 	}
 }
 
 // Expire frees the seats that have been inaudible for two seconds.
 func (s *Selector) Expire(now time.Duration) {
-	for i := range s.seats {
-		if now-s.seats[i].heard >= vacateAfter {
-			s.seats[i] = seat{}
+	for i := range s.talkerSlots {
+		if now-s.talkerSlots[i].heard >= vacateAfter {
+			s.talkerSlots[i] = talkerSlot{}
 		}
 	}
 }
 
-// Seated returns each seat's track, or 0 for a free one.
-func (s *Selector) Seated() (tracks [Seats]uint32) {
-	for i := range s.seats {
-		tracks[i] = s.seats[i].track
+// Selected returns each seat's track, or 0 for a free one.
+func (s *Selector) Selected() (tracks [TalkerSlots]uint32) {
+	for i := range s.talkerSlots {
+		tracks[i] = s.talkerSlots[i].track
 	}
 	return tracks
 }
 
-// Speaking is Seated without the holders who are only an open microphone. In a small room
+// Speaking is Selected without the holders who are only an open microphone. In a small room
 // everybody has a seat, so the seats alone would not show who talks.
-func (s *Selector) Speaking(now time.Duration) (tracks [Seats]uint32) {
-	for i := range s.seats {
-		if peak, lastPeak := s.seats[i].peaks(now); max(peak, lastPeak) >= speech {
-			tracks[i] = s.seats[i].track
+func (s *Selector) Speaking(now time.Duration) (tracks [TalkerSlots]uint32) {
+	for i := range s.talkerSlots {
+		if peak, lastPeak := s.talkerSlots[i].peaks(now); max(peak, lastPeak) >= speech {
+			tracks[i] = s.talkerSlots[i].track
 		}
 	}
 	return tracks
 }
 
 // Restore seats the tracks that a predecessor had seated, as if each had just spoken.
-func (s *Selector) Restore(tracks [Seats]uint32, now time.Duration) {
+func (s *Selector) Restore(tracks [TalkerSlots]uint32, now time.Duration) {
 	*s = Selector{}
 	for i, track := range tracks {
-		s.seats[i] = seat{track: track, peak: speech, heard: now, sent: now}
+		s.talkerSlots[i] = talkerSlot{track: track, peak: speech, heard: now, sent: now}
 	}
 }

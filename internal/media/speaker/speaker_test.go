@@ -34,18 +34,18 @@ func TestWhoIsClipped(t *testing.T) {
 	const forever = time.Hour
 	loud, hum := steady(25), steady(70)
 	for name, c := range map[string]struct {
-		others  [Seats]voice
+		others  [TalkerSlots]voice
 		subject voice
 		clipped time.Duration // of the subject's sound
 		first   bool          // the subject is seated before the others
 	}{
-		"a whisper in a silent room":          {[Seats]voice{steady(silence), steady(silence), steady(silence)}, between(time.Second, forever, 75), 0, false},
-		"a soft voice among open microphones": {[Seats]voice{hum, hum, hum}, between(time.Second, forever, 58), 0, false},
-		"after a talker has stopped":          {[Seats]voice{loud, loud, between(0, time.Second, 25)}, between(2200*ms, forever, 40), 0, false},
-		"pauses between words":                {[Seats]voice{loud, loud, steady(28)}, words(30), 0, true},
-		"a fourth, louder talker":             {[Seats]voice{loud, loud, steady(35)}, between(time.Second, forever, 27), contest, false},
-		"a fourth, equal talker":              {[Seats]voice{loud, loud, loud}, between(time.Second, 2*time.Second, 22), time.Second, false},
-		"a cough among three talkers":         {[Seats]voice{loud, loud, loud}, between(time.Second, 1160*ms, 5), 160 * ms, false},
+		"a whisper in a silent room":          {[TalkerSlots]voice{steady(silence), steady(silence), steady(silence)}, between(time.Second, forever, 75), 0, false},
+		"a soft voice among open microphones": {[TalkerSlots]voice{hum, hum, hum}, between(time.Second, forever, 58), 0, false},
+		"after a talker has stopped":          {[TalkerSlots]voice{loud, loud, between(0, time.Second, 25)}, between(2200*ms, forever, 40), 0, false},
+		"pauses between words":                {[TalkerSlots]voice{loud, loud, steady(28)}, words(30), 0, true},
+		"a fourth, louder talker":             {[TalkerSlots]voice{loud, loud, steady(35)}, between(time.Second, forever, 27), contest, false},
+		"a fourth, equal talker":              {[TalkerSlots]voice{loud, loud, loud}, between(time.Second, 2*time.Second, 22), time.Second, false},
+		"a cough among three talkers":         {[TalkerSlots]voice{loud, loud, loud}, between(time.Second, 1160*ms, 5), 160 * ms, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var s Selector
@@ -57,7 +57,7 @@ func TestWhoIsClipped(t *testing.T) {
 				for i, other := range c.others {
 					s.Observe(uint32(i+1), other(at), start+at)
 				}
-				if _, seated := s.Observe(9, c.subject(at), start+at); !seated && c.subject(at) != silence {
+				if _, selected := s.Observe(9, c.subject(at), start+at); !selected && c.subject(at) != silence {
 					clipped += 20 * ms
 				}
 				s.Expire(start + at)
@@ -71,37 +71,37 @@ func TestWhoIsClipped(t *testing.T) {
 
 func TestSeatsAreKeptFreedAndRestored(t *testing.T) {
 	var s Selector
-	check := func(want [Seats]uint32) {
+	check := func(want [TalkerSlots]uint32) {
 		t.Helper()
-		if got := s.Seated(); got != want {
+		if got := s.Selected(); got != want {
 			t.Fatalf("seated %v, want %v", got, want)
 		}
 	}
-	s.Restore([Seats]uint32{7, 0, 9}, start)
-	if seat, seated := s.Observe(9, 30, start+time.Second); seat != 2 || !seated {
-		t.Fatalf("a restored track got seat %d, %v", seat, seated)
+	s.Restore([TalkerSlots]uint32{7, 0, 9}, start)
+	if talkerSlot, selected := s.Observe(9, 30, start+time.Second); talkerSlot != 2 || !selected {
+		t.Fatalf("a restored track got seat %d, %v", talkerSlot, selected)
 	}
 	s.Observe(8, 30, start+time.Second)
-	check([Seats]uint32{7, 8, 9})
+	check([TalkerSlots]uint32{7, 8, 9})
 	s.Expire(start + vacateAfter)
-	check([Seats]uint32{0, 8, 9})
+	check([TalkerSlots]uint32{0, 8, 9})
 	s.Remove(9)
-	check([Seats]uint32{0, 8, 0})
+	check([TalkerSlots]uint32{0, 8, 0})
 }
 
 func TestAHolderThatStopsSendingYieldsItsSeat(t *testing.T) {
 	var s Selector
-	for track := range uint32(Seats) {
+	for track := range uint32(TalkerSlots) {
 		s.Observe(track+1, 20, start)
 	}
 	for at := 20 * ms; at <= stopped+20*ms; at += 20 * ms {
 		s.Observe(1, 20, start+at)
 		s.Observe(2, silence, start+at) // between words
-		if _, seated := s.Observe(9, 23, start+at); seated != (at > stopped) {
-			t.Fatalf("seated is %v after %v", seated, at)
+		if _, selected := s.Observe(9, 23, start+at); selected != (at > stopped) {
+			t.Fatalf("seated is %v after %v", selected, at)
 		}
 	}
-	if got := s.Seated(); got != [Seats]uint32{1, 2, 9} {
+	if got := s.Selected(); got != [TalkerSlots]uint32{1, 2, 9} {
 		t.Errorf("the seats hold %v", got)
 	}
 }
@@ -110,10 +110,10 @@ func TestAnOpenMicrophoneIsSeatedButNotSpeaking(t *testing.T) {
 	var s Selector
 	s.Observe(1, 30, start)
 	s.Observe(2, 70, start)
-	if seated, speaking := s.Seated(), s.Speaking(start+500*ms); seated != [Seats]uint32{1, 2} || speaking != [Seats]uint32{1} {
-		t.Errorf("seated %v, speaking %v", seated, speaking)
+	if selected, speaking := s.Selected(), s.Speaking(start+500*ms); selected != [TalkerSlots]uint32{1, 2} || speaking != [TalkerSlots]uint32{1} {
+		t.Errorf("seated %v, speaking %v", selected, speaking)
 	}
-	if speaking := s.Speaking(start + 2*window); speaking != [Seats]uint32{} {
+	if speaking := s.Speaking(start + 2*window); speaking != [TalkerSlots]uint32{} {
 		t.Errorf("after a silence, speaking %v", speaking)
 	}
 }

@@ -41,7 +41,7 @@ func (r *Room) Audit(log *logpb.Log, now time.Duration) error {
 
 func (r *Room) claimed(claim *logpb.Claim) {
 	if claim != nil {
-		t := r.tenures.learn(claim.GetEpoch(), claim.GetOwner().GetName(), Never)
+		t := r.epochSpans.learn(claim.GetEpoch(), claim.GetOwner().GetName(), Never)
 		t.cause, t.claimed = claim.GetCause(), time.UnixMicro(claim.GetTimeUs()).Sub(r.run.origin)
 	}
 }

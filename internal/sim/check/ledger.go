@@ -143,7 +143,7 @@ func witnessName(p *Participant) string {
 // apply follows what an event means for the participant that got it.
 func (p *Participant) apply(e *signalpb.Event, now time.Duration) {
 	if moved := e.GetMoved(); moved != nil {
-		p.room.tenures.learn(moved.GetEpoch(), moved.GetWorker(), now)
+		p.room.epochSpans.learn(moved.GetEpoch(), moved.GetWorker(), now)
 	}
 	if e.GetActor() != p.id {
 		return

@@ -134,7 +134,7 @@ func epochName(epoch uint64) string { return fmt.Sprint(uint32(epoch)) }
 func (p *Participant) attached(epoch uint64, a *signalpb.Attached, now time.Duration) {
 	h := p.handoff(epoch)
 	h.noticed = min(h.noticed, now)
-	t := p.room.tenures.learn(epoch, a.GetWorker(), now)
+	t := p.room.epochSpans.learn(epoch, a.GetWorker(), now)
 	t.seamless = t.seamless || a.GetSeamless()
 	p.routed(a.GetRoute())
 	switch {
@@ -297,7 +297,7 @@ func (p *Participant) waiting(now time.Duration) string {
 
 // starved says what the participant has lacked for longer than patience, if anything.
 func (p *Participant) starved(now, patience time.Duration) string {
-	newest := p.room.tenures.newest()
+	newest := p.room.epochSpans.newest()
 	switch {
 	case p.connected == Never && now-p.session.From >= patience:
 		return "has no media connection to " + newest.worker

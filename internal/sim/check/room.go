@@ -18,15 +18,15 @@ type Room struct {
 	run  *Run
 	plan scenario.Room
 
-	mu        sync.Mutex
-	everybody []*Participant // Past and present.
-	present   []*Participant // Those who have not begun to leave.
-	members   map[uint32]*Participant
-	sources   map[uint32]*Source // By track.
-	keyframes []time.Duration
-	ledger    ledger
-	tenures   tenures
-	woke      time.Duration // Since when it has media: Never while it has none.
+	mu         sync.Mutex
+	everybody  []*Participant // Past and present.
+	present    []*Participant // Those who have not begun to leave.
+	members    map[uint32]*Participant
+	sources    map[uint32]*Source // By track.
+	keyframes  []time.Duration
+	ledger     ledger
+	epochSpans epochSpans
+	woke       time.Duration // Since when it has media: Never while it has none.
 }
 
 // Wake records that a room without media gets some.
@@ -105,7 +105,7 @@ type Status struct {
 func (r *Room) Status(now time.Duration) Status {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	status := Status{Worker: r.tenures.newest().worker, Gateways: map[string]int{}}
+	status := Status{Worker: r.epochSpans.newest().worker, Gateways: map[string]int{}}
 	for _, p := range r.everybody {
 		p.mu.Lock()
 		status.Packets += p.received

@@ -102,7 +102,7 @@ func (r *Run) LastMoves(timeline Timeline) []time.Duration {
 	for _, room := range r.allRooms() {
 		room.mu.Lock()
 		for i, f := range faults {
-			for _, b := range room.tenures.blows(f) {
+			for _, b := range room.epochSpans.injections(f) {
 				if b.next != nil {
 					last[i] = max(last[i], b.next.since()-start)
 				}

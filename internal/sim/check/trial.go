@@ -18,10 +18,10 @@ type trial struct {
 	summary  *Summary
 	group    *GroupSummary
 
-	blows    [][]blow // By fault.
-	noQuorum []Span   // Of the room's shard.
-	helpless []Span   // With no quorum or no worker.
-	stalls   []Span   // Of the generator.
+	injections [][]injection // By fault.
+	noQuorum   []Span        // Of the room's shard.
+	helpless   []Span        // With no quorum or no worker.
+	stalls     []Span        // Of the generator.
 	// struck has the windows of the faults that hit the room's owner, and
 	// failed those of them that were not planned.
 	struck, failed []Span
@@ -42,9 +42,9 @@ func (r *Room) judge(timeline Timeline, stalls []Span, summary *Summary) {
 	}
 	t.helpless = union(slices.Concat(t.noQuorum, timeline.NoWorker))
 	for _, f := range timeline.Faults {
-		blows := r.tenures.blows(f)
-		t.blows = append(t.blows, blows)
-		if len(blows) > 0 {
+		injections := r.epochSpans.injections(f)
+		t.injections = append(t.injections, injections)
+		if len(injections) > 0 {
 			t.struck = append(t.struck, f.window())
 			if f.failure() {
 				t.failed = append(t.failed, f.window())
@@ -63,11 +63,11 @@ func (r *Room) judge(timeline Timeline, stalls []Span, summary *Summary) {
 
 // judgeMoves looks for a reason for each move.
 func (t *trial) judgeMoves() {
-	tenures := t.room.tenures
-	for i := 1; i < len(tenures); i++ {
-		moved, caused, justified := tenures[i], false, false
+	epochSpans := t.room.epochSpans
+	for i := 1; i < len(epochSpans); i++ {
+		moved, caused, justified := epochSpans[i], false, false
 		for j, f := range t.timeline.Faults {
-			if slices.ContainsFunc(t.blows[j], func(b blow) bool { return b.next == moved }) {
+			if slices.ContainsFunc(t.injections[j], func(b injection) bool { return b.next == moved }) {
 				caused, justified = true, justified || f.failure()
 			}
 		}
@@ -76,7 +76,7 @@ func (t *trial) judgeMoves() {
 				t.group.fault(j).BystanderMoves++
 			}
 		}
-		if worker := tenures[i-1].worker; !justified && tenures.condemned(i) {
+		if worker := epochSpans[i-1].worker; !justified && epochSpans.condemned(i) {
 			what := fmt.Sprintf("was declared failed: %s moved to %s in epoch %s", t.room.plan.Name, moved.worker, epochName(moved.epoch))
 			put(&t.summary.Misjudged, worker, Violation{NeedlessMove, millis(moved.since() - t.measured.From), worker, what})
 		}
@@ -91,7 +91,7 @@ func (t *trial) countRoom() {
 		if t.measured.Contains(at) {
 			t.group.Counts[keyframesSent]++
 		}
-		for i := range t.blows {
+		for i := range t.injections {
 			if t.nearMove(i, at) {
 				t.group.fault(i).Keyframes++
 			}
@@ -109,7 +109,7 @@ func (t *trial) countRoom() {
 }
 
 func (t *trial) nearMove(fault int, at time.Duration) bool {
-	return slices.ContainsFunc(t.blows[fault], func(b blow) bool {
+	return slices.ContainsFunc(t.injections[fault], func(b injection) bool {
 		if b.next == nil {
 			return false
 		}
@@ -134,7 +134,7 @@ func (t *trial) judgeMedia(p *Participant) {
 		if t.affects(i, p) {
 			t.measureAffected(i, p, gaps)
 		}
-		if len(t.blows[i]) == 0 {
+		if len(t.injections[i]) == 0 {
 			t.measureBystander(f, t.group.fault(i), p, gaps)
 		}
 	}
@@ -144,11 +144,11 @@ func (t *trial) judgeMedia(p *Participant) {
 }
 
 // silentGaps stands in for the gaps of a participant without media: from each
-// blow to the new owner's STUN answer. A draining worker serves the room until
+// injection to the new owner's STUN answer. A draining worker serves the room until
 // its turn comes, so there the gap starts with the move.
 func (t *trial) silentGaps(p *Participant) (gaps []gap) {
 	for i, f := range t.timeline.Faults {
-		for _, b := range t.blows[i] {
+		for _, b := range t.injections[i] {
 			s := Span{b.From, min(p.session.To, t.stop)}
 			switch {
 			case b.From >= t.room.woke || !p.during(b) || b.next == nil && f.Do.Planned():
@@ -167,7 +167,7 @@ func (t *trial) silentGaps(p *Participant) (gaps []gap) {
 	return gaps
 }
 
-func (p *Participant) during(b blow) bool { return p.session.From < b.To && p.session.To > b.From }
+func (p *Participant) during(b injection) bool { return p.session.From < b.To && p.session.To > b.From }
 
 func (t *trial) affects(fault int, p *Participant) bool {
 	switch f := t.timeline.Faults[fault]; {
@@ -178,16 +178,16 @@ func (t *trial) affects(fault int, p *Participant) bool {
 	case f.Target.Role == scenario.Gateway:
 		return p.session.Contains(f.At) && slices.Contains(f.Gateways, p.gatewayAt(f.At))
 	}
-	return slices.ContainsFunc(t.blows[fault], p.during)
+	return slices.ContainsFunc(t.injections[fault], p.during)
 }
 
-// window ends a fault's window at the next blow to the room. That blow's own
+// window ends a fault's window at the next injection to the room. That injection's own
 // gap starts at the last frame before it, so the end is a little earlier.
 func (t *trial) window(f Fault) Span {
 	window := f.window()
 	for i, next := range t.timeline.Faults {
-		if len(t.blows[i]) > 0 && next.At > f.At {
-			window.To = min(window.To, max(f.At, t.blows[i][0].From-frozenGap))
+		if len(t.injections[i]) > 0 && next.At > f.At {
+			window.To = min(window.To, max(f.At, t.injections[i][0].From-frozenGap))
 		}
 	}
 	return window
@@ -215,8 +215,8 @@ func (t *trial) measureAffected(fault int, p *Participant, all []gap) {
 			s.LostPackets += l.packets
 		}
 	}
-	if i := slices.IndexFunc(t.blows[fault], p.during); i >= 0 && t.blows[fault][i].next != nil {
-		next := t.blows[fault][i].next
+	if i := slices.IndexFunc(t.injections[fault], p.during); i >= 0 && t.injections[fault][i].next != nil {
+		next := t.injections[fault][i].next
 		steps := p.since(next.epoch)
 		for m, at := range map[measure]time.Duration{toClaim: next.claimed, toNotice: steps.noticed, toAnswer: steps.answered, toFrame: steps.shown} {
 			if at != Never {
@@ -250,7 +250,7 @@ func (t *trial) judgeGaps(p *Participant, gaps []gap) {
 		}
 		blamed := -1
 		for i, f := range t.timeline.Faults {
-			if g.touches(f.window()) && (blamed < 0 || len(t.blows[i]) >= len(t.blows[blamed])) {
+			if g.touches(f.window()) && (blamed < 0 || len(t.injections[i]) >= len(t.injections[blamed])) {
 				blamed = i
 			}
 		}
@@ -260,7 +260,7 @@ func (t *trial) judgeGaps(p *Participant, gaps []gap) {
 	}
 	for i, g := range worst {
 		f, kind := t.timeline.Faults[i], BystanderHit
-		if f.Do.Planned() && (len(t.blows[i]) > 0 || f.Target.Role == scenario.Gateway && t.affects(i, p)) {
+		if f.Do.Planned() && (len(t.injections[i]) > 0 || f.Target.Role == scenario.Gateway && t.affects(i, p)) {
 			kind = SlowDrain
 		}
 		var stalled time.Duration // The longest: a lag does not add up while it lasts.
@@ -277,11 +277,11 @@ func (t *trial) judgeGaps(p *Participant, gaps []gap) {
 
 // owners says who had the room during a span.
 func (t *trial) owners(s Span) (text string) {
-	for _, tenure := range t.room.tenures {
-		if at := tenure.since(); at <= s.From {
-			text = "the room was on " + tenure.worker
+	for _, epochSpan := range t.room.epochSpans {
+		if at := epochSpan.since(); at <= s.From {
+			text = "the room was on " + epochSpan.worker
 		} else if at <= s.To {
-			text += fmt.Sprintf(", then on %s from %.0f ms into it", tenure.worker, millis(at-s.From))
+			text += fmt.Sprintf(", then on %s from %.0f ms into it", epochSpan.worker, millis(at-s.From))
 		}
 	}
 	return text

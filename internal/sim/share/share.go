@@ -2,7 +2,7 @@
 // clients, the faults that fall on them, and the records of all that.
 //
 // A share takes from its own copy of the scenario what to start and what each
-// fault does. The conductor, which may be on another host, tells it only when
+// fault does. The coordinator, which may be on another host, tells it only when
 // the others are ready, when measured time starts, and whom a fault has chosen.
 package share
 
@@ -39,7 +39,7 @@ type Config struct {
 	Digest string
 }
 
-// Share serves the conductor through net/rpc, in the order of the methods below.
+// Share serves the coordinator through net/rpc, in the order of the methods below.
 type Share struct {
 	cfg  Config
 	born time.Time
@@ -59,8 +59,8 @@ type Share struct {
 	// stopFollowing returns once the logs are no longer being read.
 	stopFollowing func()
 
-	mu    sync.Mutex
-	blows map[Blow]*course
+	mu         sync.Mutex
+	injections map[Injection]*course
 }
 
 // Nothing is the argument or the reply of a method that has none.
@@ -68,7 +68,7 @@ type Nothing struct{}
 
 // New returns a share that has started nothing yet.
 func New(ctx context.Context, cfg Config) *Share {
-	s := &Share{cfg: cfg, born: time.Now(), usage: make(chan Usage, 1), verdict: make(chan int, 1), blows: map[Blow]*course{}}
+	s := &Share{cfg: cfg, born: time.Now(), usage: make(chan Usage, 1), verdict: make(chan int, 1), injections: map[Injection]*course{}}
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
 	s.playing, s.stopPlaying = context.WithCancel(s.ctx)
 	return s

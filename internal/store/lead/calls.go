@@ -16,7 +16,7 @@ type call struct {
 	failure clusterpb.Reply_Failure
 }
 
-// decide adds what a call changes to the draft.
+// decide adds what a call changes to the pending batch.
 func (t *Term) decide(c *call) {
 	switch kind := c.request.GetKind().(type) {
 	case *clusterpb.ToStore_Locate:
@@ -34,20 +34,20 @@ func (t *Term) decide(c *call) {
 // create makes sure that a room exists, and reports whether it does.
 func (t *Term) create(from *Peer, l *clusterpb.Locate) bool {
 	name, expected := l.GetRoom(), l.GetExpectedSize()
-	traits, exists := t.draft.Traits(name)
+	traits, exists := t.pendingBatch.Traits(name)
 	if !exists {
 		owner := t.Placer.Create(name, expected)
 		if owner == nil {
 			return false
 		}
-		t.draft.Header.Shard, t.draft.Header.Shards = from.Hello.GetShard(), from.Hello.GetShards()
+		t.pendingBatch.Header.Shard, t.pendingBatch.Header.Shards = from.Hello.GetShard(), from.Hello.GetShards()
 		r := &t.round
 		r.Moves = append(r.Moves, placement.Move{Room: name, To: owner, Cause: logpb.Claim_CAUSE_CREATED, Why: "created"})
-		r.Claims = append(r.Claims, t.draft.Claim(name, owner, logpb.Claim_CAUSE_CREATED))
+		r.Claims = append(r.Claims, t.pendingBatch.Claim(name, owner, logpb.Claim_CAUSE_CREATED))
 	}
 	if expected > traits.Expected {
 		traits.Expected = expected
-		t.draft.Expect(name, expected)
+		t.pendingBatch.Expect(name, expected)
 		t.Placer.Update(name, traits)
 	}
 	return true

@@ -49,7 +49,7 @@ type Peer struct {
 
 // Config describes a Term.
 type Config struct {
-	// Quorum is how many witnesses make a majority.
+	// Quorum is how many observers make a majority.
 	Quorum int
 	// Outage is how long the shard went without a commit before the term's fence.
 	Outage time.Duration
@@ -66,10 +66,10 @@ type Term struct {
 	// Placer is for the caller to testify to and to ask; only the Term changes rooms.
 	Placer *placement.Placer
 
-	cfg   Config
-	table *roomlog.Table
-	draft *roomlog.Draft
-	now   time.Time
+	cfg          Config
+	table        *roomlog.Table
+	pendingBatch *roomlog.PendingBatch
+	now          time.Time
 
 	// workers and gateways hold the peers that have sent a Sync in this term.
 	workers  map[uint64]*Peer
@@ -105,11 +105,11 @@ type Report struct {
 // New starts a term on a table that ends with the term's fence.
 func New(now time.Time, table *roomlog.Table, cfg Config) *Term {
 	return &Term{
-		Placer:  placement.New(now, table, cfg.Outage),
-		cfg:     cfg,
-		table:   table,
-		draft:   roomlog.NewDraft(table),
-		workers: map[uint64]*Peer{},
+		Placer:       placement.New(now, table, cfg.Outage),
+		cfg:          cfg,
+		table:        table,
+		pendingBatch: roomlog.NewPendingBatch(table),
+		workers:      map[uint64]*Peer{},
 		// The first moments of a term belong to the rooms that lost their owner.
 		nextSurvey: now.Add(surveyEvery),
 	}
@@ -120,7 +120,7 @@ func (t *Term) Horizon() int64 { return t.horizon }
 
 // Rest returns how long after this round's Begin the next can wait, if no news comes.
 func (t *Term) Rest() time.Duration {
-	if t.draft.Spooling() || len(t.stale) > 0 {
+	if t.pendingBatch.Chunking() || len(t.stale) > 0 {
 		return min(t.sealed.Rest, rewriteEvery)
 	}
 	return t.sealed.Rest
@@ -129,24 +129,24 @@ func (t *Term) Rest() time.Duration {
 // Begin starts a round. Clock is the shard's clock.
 func (t *Term) Begin(now time.Time, clock int64) {
 	t.now = now
-	t.draft.Begin(clock)
+	t.pendingBatch.Begin(clock)
 
 	if len(t.stale) == 0 && !now.Before(t.nextSurvey) {
 		t.nextSurvey = now.Add(surveyEvery)
-		t.horizon, t.stale = t.draft.Survey(clock - t.cfg.Retention.Microseconds())
+		t.horizon, t.stale = t.pendingBatch.Survey(clock - t.cfg.Retention.Microseconds())
 	}
 	if !now.Before(t.nextRewrite) {
-		before := t.draft.Size()
-		for ; len(t.stale) > 0 && t.draft.Size() < before+rewriteSize; t.stale = t.stale[1:] {
-			t.draft.Rewrite(t.stale[0])
+		before := t.pendingBatch.Size()
+		for ; len(t.stale) > 0 && t.pendingBatch.Size() < before+rewriteSize; t.stale = t.stale[1:] {
+			t.pendingBatch.Rewrite(t.stale[0])
 		}
-		t.draft.Spool()
-		t.nextRewrite = now.Add(rewriteEvery * time.Duration(t.draft.Size()-before) / rewriteSize)
+		t.pendingBatch.ChunkedWrite()
+		t.nextRewrite = now.Add(rewriteEvery * time.Duration(t.pendingBatch.Size()-before) / rewriteSize)
 	}
 }
 
 // Full reports whether further writes should wait for the next round.
-func (t *Term) Full() bool { return t.draft.Size() >= fullBatch }
+func (t *Term) Full() bool { return t.pendingBatch.Size() >= fullBatch }
 
 // Writers returns how many the last sealed round acknowledges.
 func (t *Term) Writers() int { return len(t.sealed.acks) }
@@ -162,8 +162,8 @@ func (t *Term) Handle(from *Peer, m *clusterpb.ToStore) {
 		t.snapshot(from, kind.Snapshot)
 	case *clusterpb.ToStore_Release:
 		t.release(from, kind.Release)
-	case *clusterpb.ToStore_Sighting:
-		t.Placer.Sight(t.now, from.Hello.GetGateway(), kind.Sighting)
+	case *clusterpb.ToStore_ReachReport:
+		t.Placer.Sight(t.now, from.Hello.GetGateway(), kind.ReachReport)
 	default:
 		t.round.calls = append(t.round.calls, call{from: from, request: m})
 	}
@@ -187,7 +187,7 @@ func (t *Term) Seal(view []placement.Observation) (batch []byte, wanted bool) {
 	t.Placer.SetGateways(t.countGateways())
 	r.Plan = t.Placer.Step(t.now, view, t.cfg.Quorum)
 	for _, move := range r.Moves {
-		r.Claims = append(r.Claims, t.draft.Claim(move.Room, move.To, move.Cause))
+		r.Claims = append(r.Claims, t.pendingBatch.Claim(move.Room, move.To, move.Cause))
 	}
 	for _, name := range r.Abandoned {
 		claim := t.table.Room(name).Claim
@@ -196,11 +196,11 @@ func (t *Term) Seal(view []placement.Observation) (batch []byte, wanted bool) {
 	for i := range r.calls {
 		t.decide(&r.calls[i])
 	}
-	t.draft.Header.Draining = t.Placer.Drained()
+	t.pendingBatch.Header.Draining = t.Placer.Drained()
 	waiting := len(r.acks) + len(r.revokes) + len(r.calls) + len(r.Verdicts) + len(r.Listed) + len(r.Unlisted) + len(r.Quarantined) + len(r.Oversized)
-	wanted = t.draft.Size() > 0 || waiting > 0
+	wanted = t.pendingBatch.Size() > 0 || waiting > 0
 	t.sealed, t.round = t.round, round{}
-	return t.draft.Batch(), wanted
+	return t.pendingBatch.Batch(), wanted
 }
 
 // Acknowledge tells writers that the round's batch is committed. It does not

@@ -219,7 +219,7 @@ func TestDeadGatewaysCannotBlockAVerdict(t *testing.T) {
 	s.worker()
 	s.view[0].Silence, s.view[2].Silence = time.Second, time.Second
 	for _, want := range []string{"w1", "w2"} {
-		s.term.Handle(g, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Sighting{Sighting: &clusterpb.Sighting{Worker: 1, LinkLost: true}}})
+		s.term.Handle(g, &clusterpb.ToStore{Kind: &clusterpb.ToStore_ReachReport{ReachReport: &clusterpb.ReachReport{Worker: 1, LinkLost: true}}})
 		batch, _ := s.term.Seal(s.view)
 		if err := s.table.Apply(batch); err != nil || s.table.Room("r").Claim.GetOwner().GetName() != want {
 			t.Fatalf("the room is with %v, not %s (%v)", s.table.Room("r").Claim, want, err)

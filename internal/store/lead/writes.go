@@ -22,13 +22,13 @@ func (p *Peer) worker() uint64 { return p.Hello.GetWorker().GetId() }
 
 func (t *Term) append(from *Peer, a *clusterpb.Append) {
 	w := roomlog.Writer{Room: a.GetRoom(), Epoch: a.GetEpoch(), Worker: from.worker()}
-	changed, err := t.draft.Append(w, a.GetPosition(), a.GetEntries(), a.GetParticipants(), a.GetVersion())
+	changed, err := t.pendingBatch.Append(w, a.GetPosition(), a.GetEntries(), a.GetParticipants(), a.GetVersion())
 	if err != nil {
 		t.refuse(from, w, err)
 		return
 	}
 	if changed {
-		traits, _ := t.draft.Traits(w.Room)
+		traits, _ := t.pendingBatch.Traits(w.Room)
 		t.Placer.Update(w.Room, traits)
 	}
 
@@ -43,7 +43,7 @@ func (t *Term) append(from *Peer, a *clusterpb.Append) {
 
 func (t *Term) snapshot(from *Peer, s *clusterpb.Snapshot) {
 	w := roomlog.Writer{Room: s.GetRoom(), Epoch: s.GetEpoch(), Worker: from.worker()}
-	if err := t.draft.Snapshot(w, s.GetPosition(), s.GetState(), s.GetKeepFrom()); err != nil {
+	if err := t.pendingBatch.Snapshot(w, s.GetPosition(), s.GetState(), s.GetKeepFrom()); err != nil {
 		t.refuse(from, w, err)
 	}
 }
@@ -53,7 +53,7 @@ func (t *Term) release(from *Peer, r *clusterpb.Release) {
 	switch {
 	case r.GetReason() == clusterpb.Release_REASON_ENDED:
 		t.delete(w)
-	case t.draft.Holds(w):
+	case t.pendingBatch.Holds(w):
 		// The next claim answers it.
 		t.Placer.Release(t.now, w.Room, r.GetReason() == clusterpb.Release_REASON_PANICKED)
 		return
@@ -63,13 +63,13 @@ func (t *Term) release(from *Peer, r *clusterpb.Release) {
 
 // delete removes a room, if the writer holds it.
 func (t *Term) delete(w roomlog.Writer) {
-	if t.draft.Delete(w) == nil {
+	if t.pendingBatch.Delete(w) == nil {
 		t.Placer.Delete(w.Room)
 		t.round.deleted = append(t.round.deleted, &clusterpb.Ownership{Room: w.Room, Epoch: w.Epoch})
 	}
 }
 
-// refuse deals with a write that the draft did not take. One that is out of
+// refuse deals with a write that the pending batch did not take. One that is out of
 // order needs nothing: it was sent before the Sync, and will be sent again.
 func (t *Term) refuse(from *Peer, w roomlog.Writer, err error) {
 	switch {

@@ -33,8 +33,8 @@ type verdict struct {
 	lineage lineage
 	// term is above any that had a leader, so that new entries outrank all old ones.
 	term uint64
-	// seats has an ID of zero for a vote that is kept for an absent node.
-	seats seats
+	// raftMembers has an ID of zero for a vote that is kept for an absent node.
+	raftMembers raftMembers
 }
 
 // compare decides how a store with no quorum goes on, or says why it cannot yet.
@@ -54,7 +54,7 @@ func compare(v view, names []string, rule ruling, now time.Time) (verdict, error
 		if !present {
 			continue
 		}
-		result.seats = append(result.seats, seat{ID: s.ID, Name: name, Voter: true})
+		result.raftMembers = append(result.raftMembers, raftMember{ID: s.ID, Name: name, Voter: true})
 		result.term = max(result.term, s.Disk.Vote+1)
 		result.lineage.Era = max(result.lineage.Era, s.Disk.Era)
 		if s.Disk.Index > 0 && s.Disk.compare(best.Disk) > 0 {
@@ -91,7 +91,7 @@ func compare(v view, names []string, rule ruling, now time.Time) (verdict, error
 	if len(v) >= majority(len(names)) {
 		for _, name := range names {
 			if _, present := v[name]; !present {
-				result.seats = append(result.seats, seat{Name: name, Voter: true})
+				result.raftMembers = append(result.raftMembers, raftMember{Name: name, Voter: true})
 			}
 		}
 	}

@@ -71,7 +71,7 @@ type etcdMember = membership.Member
 
 // newEtcdMember keeps the turn in the URL's user, which is never sent. That also
 // gets past etcd's rule that no two members share a URL.
-func newEtcdMember(s seat, address string) *etcdMember {
+func newEtcdMember(s raftMember, address string) *etcdMember {
 	peer := url.URL{Scheme: "https", User: url.User(strconv.Itoa(s.Turn)), Host: address}
 	return &etcdMember{
 		ID:             types.ID(s.ID),
@@ -80,10 +80,10 @@ func newEtcdMember(s seat, address string) *etcdMember {
 	}
 }
 
-func seatOf(member *etcdMember) seat {
+func raftMemberOf(member *etcdMember) raftMember {
 	user, _, _ := strings.Cut(strings.TrimPrefix(member.PeerURLs[0], "https://"), "@")
 	turn, _ := strconv.Atoi(user)
-	return seat{ID: uint64(member.ID), Name: member.Name, Voter: !member.IsLearner, Turn: turn}
+	return raftMember{ID: uint64(member.ID), Name: member.Name, Voter: !member.IsLearner, Turn: turn}
 }
 
 // startEtcd shows the node as running only once it has applied its whole log,

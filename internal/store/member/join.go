@@ -33,20 +33,20 @@ func (m *Member) join(ctx context.Context) error {
 	m.mu.Unlock()
 
 	// An earlier era may still be running, on nodes that were only cut off.
-	offersSeat := func(s status) bool { return s.Seats.has(self.ID) }
+	offersMembership := func(s status) bool { return s.Seats.has(self.ID) }
 	leads := func(s status) bool { return s.Leading && (s.Disk.Era >= disk.Era || s.Disk.Store != disk.Store) }
 
 	explainAt := time.Now().Add(time.Second)
 	for {
-		v := m.survey(ctx, func(s status) bool { return offersSeat(s) || leads(s) })
+		v := m.survey(ctx, func(s status) bool { return offersMembership(s) || leads(s) })
 		var obstacle error
-		if source, ok := v.find(offersSeat); ok {
-			return m.takeSeat(ctx, self, source)
+		if source, ok := v.find(offersMembership); ok {
+			return m.takeMembership(ctx, self, source)
 		} else if leader, ok := v.find(leads); ok {
 			if disk.Store != 0 && disk.Store != leader.Disk.Store {
 				return fmt.Errorf("%w: empty %s to join the store that %s leads", errForeign, m.cfg.Data, leader.Name)
 			}
-			if obstacle = m.askForSeat(ctx, leader, false); obstacle == nil {
+			if obstacle = m.askForMembership(ctx, leader, false); obstacle == nil {
 				continue
 			}
 		} else if result, err := compare(v, m.names, m.currentRuling(), time.Now()); err != nil {
@@ -89,7 +89,7 @@ func (m *Member) lead(ctx context.Context, self status, result verdict) error {
 	}
 	origin := origin{lineage: result.lineage, Cluster: newID(), Term: result.term}
 	var members []*etcdMember
-	for _, s := range result.seats {
+	for _, s := range result.raftMembers {
 		if s.ID == 0 {
 			s.ID = newID()
 		}
@@ -102,10 +102,10 @@ func (m *Member) lead(ctx context.Context, self status, result verdict) error {
 	return m.startEtcd(ctx, copied, origin)
 }
 
-// takeSeat copies the database of a node that has this one as a member. The old
+// takeMembership copies the database of a node that has this one as a member. The old
 // log stays until the copy is safe on disk: it may hold the only other record
 // of an acknowledged write.
-func (m *Member) takeSeat(ctx context.Context, self, source status) error {
+func (m *Member) takeMembership(ctx context.Context, self, source status) error {
 	m.setPhase(busy)
 	image, err := m.peers.image(ctx, source.Name)
 	if err != nil {

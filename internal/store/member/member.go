@@ -6,7 +6,7 @@
 // under a random ID, and is never restarted. A node that starts either
 //
 //   - finds a leader, copies the database as a learner, and then takes over its
-//     predecessor's vote (join.go, seats.go); or
+//     predecessor's vote (join.go, membership.go); or
 //   - finds every node waiting as it is, and the one with the most complete log
 //     seats them all in a new cluster (compare.go).
 //
@@ -91,9 +91,9 @@ type Member struct {
 	ruling ruling
 	probed time.Time // When self.DiskDelay was set.
 
-	seating    sync.Mutex // One change of seats at a time.
-	seen       atomic.Pointer[view]
-	reluctance reluctance // The watching goroutine's.
+	reconfiguring sync.Mutex // One change of seats at a time.
+	seen          atomic.Pointer[view]
+	reluctance    reluctance // The watching goroutine's.
 
 	stopWatching context.CancelFunc
 	done         chan struct{}

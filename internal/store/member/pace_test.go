@@ -14,7 +14,7 @@ func withDelays(delays ...int) (status, view) {
 	v := view{}
 	for i, delay := range delays {
 		name := fmt.Sprint("s", i)
-		leader.Peers, leader.Seats = append(leader.Peers, name), append(leader.Seats, seat{ID: uint64(i), Voter: true})
+		leader.Peers, leader.Seats = append(leader.Peers, name), append(leader.Seats, raftMember{ID: uint64(i), Voter: true})
 		v[name] = status{Name: name, ID: uint64(i), Phase: running, DiskDelay: time.Duration(delay) * time.Millisecond}
 	}
 	leader.DiskDelay = v["s0"].DiskDelay

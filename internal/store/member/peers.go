@@ -13,10 +13,10 @@ import (
 )
 
 const (
-	statusPath = "/lantern/status"
-	seatPath   = "/lantern/seat"
-	imagePath  = "/lantern/image"
-	rulingPath = "/lantern/ruling"
+	statusPath     = "/lantern/status"
+	membershipPath = "/lantern/seat"
+	imagePath      = "/lantern/image"
+	rulingPath     = "/lantern/ruling"
 
 	// answerTimeout is how long a peer has to give its status.
 	answerTimeout = time.Second
@@ -136,8 +136,8 @@ func (m *Member) survey(ctx context.Context, enough func(status) bool) view {
 	return v
 }
 
-func (m *Member) askForSeat(ctx context.Context, leader status, caughtUp bool) error {
-	request := seatRequest{ID: m.status().ID, Name: m.cfg.Name, Address: m.cfg.Peers[m.cfg.Name], CaughtUp: caughtUp}
-	_, err := m.peers.ask(ctx, seatingTimeout, leader.Name, seatPath, request)
+func (m *Member) askForMembership(ctx context.Context, leader status, caughtUp bool) error {
+	request := membershipRequest{ID: m.status().ID, Name: m.cfg.Name, Address: m.cfg.Peers[m.cfg.Name], CaughtUp: caughtUp}
+	_, err := m.peers.ask(ctx, reconfigureTimeout, leader.Name, membershipPath, request)
 	return err
 }

@@ -27,7 +27,7 @@ func (m *Member) listen() error {
 	}
 	mux := http.NewServeMux()
 	mux.HandleFunc("POST "+statusPath, answer(m, func(*http.Request, struct{}) error { return nil }))
-	mux.HandleFunc("POST "+seatPath, answer(m, func(r *http.Request, request seatRequest) error {
+	mux.HandleFunc("POST "+membershipPath, answer(m, func(r *http.Request, request membershipRequest) error {
 		return m.grant(r.Context(), request)
 	}))
 	mux.HandleFunc("POST "+rulingPath, answer(m, func(_ *http.Request, rule ruling) error {

@@ -31,7 +31,7 @@ type status struct {
 	Cluster uint64
 	Leading bool
 	Applied uint64
-	Seats   seats
+	Seats   raftMembers
 	// StaleTrust means that the authorities changed since etcd, which reads them once, started.
 	StaleTrust bool
 	// DiskDelay is how long the disk has typically kept a write waiting lately, or 0 if that is not known.
@@ -82,8 +82,8 @@ func (e evidence) compare(other evidence) int {
 	return cmp.Or(cmp.Compare(e.Era, other.Era), cmp.Compare(e.Term, other.Term), cmp.Compare(e.Index, other.Index))
 }
 
-// seat is one member as etcd sees it. A name has two while one run replaces another.
-type seat struct {
+// raftMember is one member as etcd sees it. A name has two while one run replaces another.
+type raftMember struct {
 	ID    uint64
 	Name  string
 	Voter bool
@@ -91,17 +91,17 @@ type seat struct {
 	Turn int
 }
 
-type seats []seat
+type raftMembers []raftMember
 
-func (s seats) has(id uint64) bool {
-	return slices.ContainsFunc(s, func(x seat) bool { return x.ID == id })
+func (s raftMembers) has(id uint64) bool {
+	return slices.ContainsFunc(s, func(x raftMember) bool { return x.ID == id })
 }
 
-func (s seats) votes(id uint64) bool {
-	return slices.ContainsFunc(s, func(x seat) bool { return x.ID == id && x.Voter })
+func (s raftMembers) votes(id uint64) bool {
+	return slices.ContainsFunc(s, func(x raftMember) bool { return x.ID == id && x.Voter })
 }
 
-func (s seats) voters() int {
+func (s raftMembers) voters() int {
 	n := 0
 	for _, x := range s {
 		if x.Voter {
@@ -128,7 +128,7 @@ func (m *Member) status() status {
 	// Read before the seats, so that they are at least this recent.
 	s.Applied = max(r.etcd.AppliedIndex(), r.base)
 	for _, member := range r.etcd.Cluster().Members() {
-		s.Seats = append(s.Seats, seatOf(member))
+		s.Seats = append(s.Seats, raftMemberOf(member))
 	}
 	s.StaleTrust = !r.trusted.Equal(m.cfg.Credentials.Trusted())
 	return s

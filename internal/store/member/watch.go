@@ -26,7 +26,7 @@ var (
 // settled reports whether this node has its predecessor's vote, and a leader.
 func (m *Member) settled() bool {
 	self := m.status()
-	next, _ := nextChange(self.Seats, seatRequest{ID: self.ID, Name: self.Name, CaughtUp: true})
+	next, _ := nextChange(self.Seats, membershipRequest{ID: self.ID, Name: self.Name, CaughtUp: true})
 	return self.Seats.votes(self.ID) && next == noChange && m.Server().Lead() != 0
 }
 
@@ -82,7 +82,7 @@ func (m *Member) watch(ctx context.Context, until func() bool) error {
 		case led:
 			stuck = 0
 			if goal != 0 && self.Applied >= goal {
-				_ = m.askForSeat(ctx, leader, true) // Asked again until it is settled.
+				_ = m.askForMembership(ctx, leader, true) // Asked again until it is settled.
 			}
 			if self.Applied >= goal {
 				goal = leader.Applied
@@ -116,7 +116,7 @@ func mayGiveUp(self status, v view, rule ruling) bool {
 func hopeless(self status, v view) bool {
 	left := 0
 	for _, s := range v {
-		if s.Cluster == self.Cluster && slices.ContainsFunc([]seats{self.Seats, s.Seats}, func(x seats) bool { return x.votes(s.ID) }) {
+		if s.Cluster == self.Cluster && slices.ContainsFunc([]raftMembers{self.Seats, s.Seats}, func(x raftMembers) bool { return x.votes(s.ID) }) {
 			left++
 		}
 	}

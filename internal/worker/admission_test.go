@@ -9,14 +9,14 @@ import (
 )
 
 func TestARushComesInWithTheHeartbeatsAndInOrder(t *testing.T) {
-	d := newDoor(1)
+	d := newAdmissionQueue(1)
 	var entered []int
-	for i := range joinsPerTurn + maxAtDoor {
-		if !d.knock(func() { entered = append(entered, i) }, false) {
+	for i := range joinsPerTurn + maxQueuedJoins {
+		if !d.enqueue(func() { entered = append(entered, i) }, false) {
 			t.Fatalf("join %d was turned away", i)
 		}
 	}
-	if d.knock(func() {}, false) || !d.knock(func() {}, true) {
+	if d.enqueue(func() {}, false) || !d.enqueue(func() {}, true) {
 		t.Error("a full queue must refuse a first attempt, and take a retry")
 	}
 	for _, step := range []struct {
@@ -36,7 +36,7 @@ func TestARushComesInWithTheHeartbeatsAndInOrder(t *testing.T) {
 
 func TestHandshakesTakeTurnsAndOneThatHangsLosesIts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		d := newDoor(4)
+		d := newAdmissionQueue(4)
 		hung := d.turn()
 		var done atomic.Int32
 		for range 100 {

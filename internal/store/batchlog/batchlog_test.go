@@ -1,4 +1,4 @@
-package ledger
+package batchlog
 
 import (
 	"errors"
@@ -32,7 +32,7 @@ func startEtcd(t *testing.T) *etcdserver.EtcdServer {
 }
 
 // expect reads to the end, and wants the batches numbered from first to last.
-func expect(t *testing.T, l *Ledger, first, last int) {
+func expect(t *testing.T, l *Log, first, last int) {
 	t.Helper()
 	for n := first; n <= last+1; n++ {
 		batch, err := l.Next(t.Context())

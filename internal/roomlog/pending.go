@@ -15,7 +15,7 @@ const MaxRoomSize = 48 << 20
 // eraShift starts an era's epochs above those of all earlier eras.
 const eraShift = 32
 
-// Why a Draft refuses a write.
+// Why a PendingBatch refuses a write.
 var (
 	ErrFenced   = errors.New("the writer does not own the room under that epoch")
 	ErrPosition = errors.New("the position is out of order")
@@ -29,10 +29,10 @@ type Writer struct {
 	Worker uint64
 }
 
-// Draft builds the next batch. Each write is checked against the table and the
-// draft's earlier writes. The table does not change, so a batch that fails to
+// PendingBatch builds the next batch. Each write is checked against the table and the
+// pending batch's earlier writes. The table does not change, so a batch that fails to
 // commit leaves nothing to undo.
-type Draft struct {
+type PendingBatch struct {
 	// Header starts as the table's. The caller may change Shard, Shards and Draining.
 	Header Header
 
@@ -50,7 +50,7 @@ type Draft struct {
 	pieceSize int
 }
 
-// head is a room as the draft leaves it. Its claim is nil if there is no such room.
+// head is a room as the pending batch leaves it. Its claim is nil if there is no such room.
 type head struct {
 	claim            *logpb.Claim
 	epoch, owner     uint64
@@ -71,14 +71,14 @@ func Fence(t *Table, era uint32, time int64) []byte {
 	return h.appendTo(nil, plainFormat)
 }
 
-// NewDraft returns a draft for the batches of a table.
-func NewDraft(t *Table) *Draft {
-	return &Draft{table: t, format: plainFormat, heads: map[string]head{}, sealed: map[string]head{}, pieceSize: maxPiece}
+// NewPendingBatch returns a pending batch for the batches of a table.
+func NewPendingBatch(t *Table) *PendingBatch {
+	return &PendingBatch{table: t, format: plainFormat, heads: map[string]head{}, sealed: map[string]head{}, pieceSize: maxPiece}
 }
 
 // Begin starts a batch, with any writes made since Batch. The previous one must
 // have been applied, or else abandoned with no such writes.
-func (d *Draft) Begin(time int64) {
+func (d *PendingBatch) Begin(time int64) {
 	d.Header = d.table.header
 	d.Header.Time = max(time, d.Header.Time+1)
 	if !d.ended {
@@ -88,17 +88,17 @@ func (d *Draft) Begin(time int64) {
 	clear(d.sealed)
 }
 
-func (d *Draft) reset() {
+func (d *PendingBatch) reset() {
 	d.ops, d.format = d.ops[:0], plainFormat
 	clear(d.heads)
 }
 
 // Size returns the bytes of the batch's operations so far.
-func (d *Draft) Size() int { return len(d.ops) }
+func (d *PendingBatch) Size() int { return len(d.ops) }
 
 // Batch ends the batch and returns it. Append and Snapshot may start on the next
 // at once, as if this one had committed. The other writes wait for Begin.
-func (d *Draft) Batch() []byte {
+func (d *PendingBatch) Batch() []byte {
 	batch := append(d.Header.appendTo(nil, d.format), d.ops...)
 	d.heads, d.sealed, d.ended = d.sealed, d.heads, true
 	d.reset()
@@ -106,16 +106,16 @@ func (d *Draft) Batch() []byte {
 }
 
 // Traits returns a room's traits, and whether the room exists.
-func (d *Draft) Traits(room string) (Traits, bool) {
+func (d *PendingBatch) Traits(room string) (Traits, bool) {
 	h := d.head(room)
 	return h.traits, h.claim != nil
 }
 
 // Holds reports whether a writer's title is good.
-func (d *Draft) Holds(w Writer) bool { return d.head(w.Room).heldBy(w) }
+func (d *PendingBatch) Holds(w Writer) bool { return d.head(w.Room).heldBy(w) }
 
 // Claim gives a room to an owner under the next epoch, and creates the room if need be.
-func (d *Draft) Claim(room string, owner *logpb.Worker, cause logpb.Claim_Cause) *logpb.Claim {
+func (d *PendingBatch) Claim(room string, owner *logpb.Worker, cause logpb.Claim_Cause) *logpb.Claim {
 	h := d.head(room)
 	claim := &logpb.Claim{Epoch: d.Header.Floor + 1, Cause: cause, Owner: owner, TimeUs: d.Header.Time}
 	if h.claim != nil {
@@ -130,7 +130,7 @@ func (d *Draft) Claim(room string, owner *logpb.Worker, cause logpb.Claim_Cause)
 }
 
 // Expect records how many people are announced for a room that exists.
-func (d *Draft) Expect(room string, people uint32) {
+func (d *PendingBatch) Expect(room string, people uint32) {
 	h := d.head(room)
 	h.traits.Expected = people
 	d.putRecords(room, h, 0, content{})
@@ -138,7 +138,7 @@ func (d *Draft) Expect(room string, people uint32) {
 
 // Append adds entries at a position, skipping those that the log has already.
 // It reports whether the room's traits have changed.
-func (d *Draft) Append(w Writer, position uint64, entries [][]byte, participants, version uint32) (bool, error) {
+func (d *PendingBatch) Append(w Writer, position uint64, entries [][]byte, participants, version uint32) (bool, error) {
 	h := d.head(w.Room)
 	if !h.heldBy(w) {
 		return false, ErrFenced
@@ -164,8 +164,8 @@ func (d *Draft) Append(w Writer, position uint64, entries [][]byte, participants
 }
 
 // Snapshot replaces a room's snapshot, and drops the records before keepFrom
-// that it covers. A large state is kept for Spool, which may yet drop it.
-func (d *Draft) Snapshot(w Writer, position uint64, state []byte, keepFrom uint64) error {
+// that it covers. A large state is kept for ChunkedWrite, which may yet drop it.
+func (d *PendingBatch) Snapshot(w Writer, position uint64, state []byte, keepFrom uint64) error {
 	h, keepFrom, err := d.checkSnapshot(w, position, len(state), keepFrom)
 	switch {
 	case err != nil:
@@ -178,7 +178,7 @@ func (d *Draft) Snapshot(w Writer, position uint64, state []byte, keepFrom uint6
 }
 
 // checkSnapshot returns the room's head, and the first record to keep.
-func (d *Draft) checkSnapshot(w Writer, position uint64, size int, keepFrom uint64) (head, uint64, error) {
+func (d *PendingBatch) checkSnapshot(w Writer, position uint64, size int, keepFrom uint64) (head, uint64, error) {
 	h := d.head(w.Room)
 	switch {
 	case !h.heldBy(w):
@@ -197,7 +197,7 @@ func (d *Draft) checkSnapshot(w Writer, position uint64, size int, keepFrom uint
 }
 
 // Delete removes a room. No later room of any name will reuse its epochs.
-func (d *Draft) Delete(w Writer) error {
+func (d *PendingBatch) Delete(w Writer) error {
 	h := d.head(w.Room)
 	if !h.heldBy(w) {
 		return ErrFenced
@@ -209,8 +209,8 @@ func (d *Draft) Delete(w Writer) error {
 }
 
 // Rewrite copies a room into this batch, so that it needs no earlier one, or
-// leaves a large one for Spool. It does nothing if the room is gone or the draft has changed it.
-func (d *Draft) Rewrite(name string) {
+// leaves a large one for ChunkedWrite. It does nothing if the room is gone or the pending batch has changed it.
+func (d *PendingBatch) Rewrite(name string) {
 	room := d.table.rooms[name]
 	switch _, changed := d.heads[name]; {
 	case changed || room == nil:
@@ -221,7 +221,7 @@ func (d *Draft) Rewrite(name string) {
 	}
 }
 
-func (d *Draft) putRoom(room *Room, snapshot, records content) {
+func (d *PendingBatch) putRoom(room *Room, snapshot, records content) {
 	h := d.head(room.Name)
 	d.op(opDelete, room.Name, h)
 	h.end, h.recordsSize = room.first-1, 0
@@ -229,7 +229,7 @@ func (d *Draft) putRoom(room *Room, snapshot, records content) {
 	d.putSnapshot(room.Name, d.heads[room.Name], room.snapshotPosition, room.first, snapshot)
 }
 
-func (d *Draft) putRecords(room string, h head, count uint64, records content) {
+func (d *PendingBatch) putRecords(room string, h head, count uint64, records content) {
 	d.op(records.kind(opRecords), room, h)
 	d.ops = records.appendTo(appendNumbers(d.ops, count))
 	h.end += count
@@ -237,7 +237,7 @@ func (d *Draft) putRecords(room string, h head, count uint64, records content) {
 	d.heads[room] = h
 }
 
-func (d *Draft) putSnapshot(room string, h head, position, keepFrom uint64, state content) {
+func (d *PendingBatch) putSnapshot(room string, h head, position, keepFrom uint64, state content) {
 	d.op(state.kind(opSnapshot), room, h)
 	d.ops = appendString(d.ops, encode(h.claim))
 	d.ops = state.appendTo(appendNumbers(d.ops, position, keepFrom))
@@ -245,12 +245,12 @@ func (d *Draft) putSnapshot(room string, h head, position, keepFrom uint64, stat
 	d.heads[room] = h
 }
 
-func (d *Draft) op(kind uint64, room string, h head) {
+func (d *PendingBatch) op(kind uint64, room string, h head) {
 	d.ops = appendString(appendNumbers(d.ops, kind), room)
 	d.ops = appendNumbers(d.ops, h.end, uint64(h.traits.Participants), uint64(h.traits.Version), uint64(h.traits.Expected))
 }
 
-func (d *Draft) head(name string) head {
+func (d *PendingBatch) head(name string) head {
 	if h, ok := d.heads[name]; ok {
 		return h
 	}

@@ -25,8 +25,8 @@ const (
 	overtime = 5 * time.Second
 )
 
-// conductor takes the shares through a run.
-type conductor struct {
+// coordinator takes the shares through a run.
+type coordinator struct {
 	Config
 	// ctx ends on the first failure of any share.
 	ctx     context.Context
@@ -36,7 +36,7 @@ type conductor struct {
 }
 
 func conduct(ctx context.Context, cfg Config, own *share.Share, report *Report) {
-	c := &conductor{Config: cfg}
+	c := &coordinator{Config: cfg}
 	c.ctx, c.fail = context.WithCancelCause(ctx)
 	defer c.fail(nil)
 	var err error
@@ -49,7 +49,7 @@ func conduct(ctx context.Context, cfg Config, own *share.Share, report *Report) 
 	c.dismiss(ctx, report.status)
 }
 
-func (c *conductor) run(own *share.Share, report *Report) error {
+func (c *coordinator) run(own *share.Share, report *Report) error {
 	for _, fault := range c.Scenario.Faults {
 		if fault.Do == scenario.Lose {
 			c.members[fault.Host].dispensable = true
@@ -65,7 +65,7 @@ func (c *conductor) run(own *share.Share, report *Report) error {
 	if err := c.begin(); err != nil {
 		return err
 	}
-	faults := newDirector(c, own.Cluster())
+	faults := newInjector(c, own.Cluster())
 	if err := c.play(faults); err != nil {
 		return err
 	}
@@ -79,7 +79,7 @@ func (c *conductor) run(own *share.Share, report *Report) error {
 }
 
 // blame fails the run for a share's error, unless it is that of a host meant to be lost.
-func (c *conductor) blame(m *member, err error) {
+func (c *coordinator) blame(m *member, err error) {
 	if excused := m.dispensable && isSilence(err); err != nil && !excused {
 		c.fail(err)
 	}
@@ -88,7 +88,7 @@ func (c *conductor) blame(m *member, err error) {
 // warmUp starts everything and waits for the first participants' media. If some
 // never get it, it says so and lets the run go on: only the checker can tell a
 // slow generator from a broken server.
-func (c *conductor) warmUp(own *share.Share) (unsettled string, err error) {
+func (c *coordinator) warmUp(own *share.Share) (unsettled string, err error) {
 	size := c.Scenario.Cluster
 	c.tell("starting %d store nodes, %d gateways and %d workers", size.StoreNodes, size.Gateways, size.Workers)
 	if err := c.all("StartServers"); err != nil {
@@ -122,7 +122,7 @@ func (c *conductor) warmUp(own *share.Share) (unsettled string, err error) {
 }
 
 // begin gives every share the same moment for the start of measured time.
-func (c *conductor) begin() error {
+func (c *coordinator) begin() error {
 	if err := c.all("SaveDisks"); err != nil {
 		return err
 	}
@@ -140,7 +140,7 @@ func (c *conductor) begin() error {
 }
 
 // play runs the measured time, and on until the last fault can be judged.
-func (c *conductor) play(faults *director) error {
+func (c *coordinator) play(faults *injector) error {
 	showing, stopShowing := context.WithCancel(c.ctx)
 	defer stopShowing()
 	go c.showProgress(showing)
@@ -158,7 +158,7 @@ func (c *conductor) play(faults *director) error {
 	}
 }
 
-func (c *conductor) judge(faults *director, report *Report) error {
+func (c *coordinator) judge(faults *injector, report *Report) error {
 	if err := c.all("Stop"); err != nil {
 		return err
 	}
@@ -190,7 +190,7 @@ func (c *conductor) judge(faults *director, report *Report) error {
 }
 
 // dismiss gives the other shares the run's exit status.
-func (c *conductor) dismiss(ctx context.Context, status int) {
+func (c *coordinator) dismiss(ctx context.Context, status int) {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
 	var told sync.WaitGroup
@@ -205,7 +205,7 @@ func (c *conductor) dismiss(ctx context.Context, status int) {
 	told.Wait()
 }
 
-func (c *conductor) census(byRoom bool) (load.Census, error) {
+func (c *coordinator) census(byRoom bool) (load.Census, error) {
 	parts, err := each(c, func(m *member) (load.Census, error) {
 		if m.dispensable {
 			return load.Census{}, nil // It has no clients, and may never answer.
@@ -222,7 +222,7 @@ func (c *conductor) census(byRoom bool) (load.Census, error) {
 }
 
 // each does something with every share at once. One that is lost gives the zero reply.
-func each[Reply any](c *conductor, do func(*member) (Reply, error)) ([]Reply, error) {
+func each[Reply any](c *coordinator, do func(*member) (Reply, error)) ([]Reply, error) {
 	replies := make([]Reply, len(c.members))
 	var group errgroup.Group
 	for i, m := range c.members {
@@ -241,17 +241,17 @@ func each[Reply any](c *conductor, do func(*member) (Reply, error)) ([]Reply, er
 	return replies, nil
 }
 
-func ask[Reply any](c *conductor, method string, argument any) ([]Reply, error) {
+func ask[Reply any](c *coordinator, method string, argument any) ([]Reply, error) {
 	return each(c, func(m *member) (Reply, error) { return call[Reply](c.ctx, m, method, argument) })
 }
 
-func (c *conductor) all(method string) error {
+func (c *coordinator) all(method string) error {
 	_, err := ask[share.Nothing](c, method, share.Nothing{})
 	return err
 }
 
-func (c *conductor) now() time.Duration { return time.Since(c.start) }
+func (c *coordinator) now() time.Duration { return time.Since(c.start) }
 
-func (c *conductor) sleepUntil(ctx context.Context, moment time.Duration) bool {
+func (c *coordinator) sleepUntil(ctx context.Context, moment time.Duration) bool {
 	return share.Sleep(ctx, moment-c.now()) && ctx.Err() == nil
 }

@@ -8,28 +8,28 @@ import (
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
-const giftHistory = 300 * time.Millisecond
+const handoffStateHistory = 300 * time.Millisecond
 
-// Preview returns the local publishers' recent packets that it has not returned
-// before. They are most of a gift's bytes, and so cross while media still flows.
+// Precopy returns the local publishers' recent packets that it has not returned
+// before. They are most of a handoff state's bytes, and so cross while media still flows.
 // The payloads are only lent.
-func (r *Room) Preview(now time.Duration) *clusterpb.Gift {
-	gift := &clusterpb.Gift{}
+func (r *Room) Precopy(now time.Duration) *clusterpb.HandoffState {
+	handoffState := &clusterpb.HandoffState{}
 	for _, m := range r.members {
 		for _, t := range m.tracks {
 			for _, l := range t.layers {
 				if l.next != 0 {
-					gift.Layers = append(gift.Layers, l.give(now))
+					handoffState.Layers = append(handoffState.Layers, l.give(now))
 				}
 			}
 		}
 	}
-	return gift
+	return handoffState
 }
 
-// TakePreview caches the packets of a preview, or of a gift.
-func (r *Room) TakePreview(gift *clusterpb.Gift, now time.Duration) {
-	for _, from := range gift.Layers {
+// TakePrecopy caches the packets of a pre-copy, or of a handoff state.
+func (r *Room) TakePrecopy(handoffState *clusterpb.HandoffState, now time.Duration) {
+	for _, from := range handoffState.Layers {
 		l := r.layerOf(from.Track, from.Layer)
 		if l == nil {
 			continue
@@ -46,49 +46,49 @@ func (r *Room) TakePreview(gift *clusterpb.Gift, now time.Duration) {
 	}
 }
 
-// Surrender returns the exact state of the Room's streams, for the successor
+// Export returns the exact state of the Room's streams, for the successor
 // in a drain. The Room can send nothing afterwards. Every Room of the room
 // must have stopped receiving, and been given what the others shared.
-func (r *Room) Surrender(now time.Duration) *clusterpb.Gift {
+func (r *Room) Export(now time.Duration) *clusterpb.HandoffState {
 	r.Flush(now)
-	gift, seated := r.Preview(now), r.speakers.Seated()
-	gift.Seats = seated[:]
+	handoffState, selected := r.Precopy(now), r.speakers.Selected()
+	handoffState.TalkerSlots = selected[:]
 	for _, m := range r.members {
-		gift.Members = append(gift.Members, m.surrender(now))
+		handoffState.Members = append(handoffState.Members, m.exportState(now))
 	}
-	return gift
+	return handoffState
 }
 
-// Inherit continues the streams of a gift. A member that the gift does not
+// Import continues the streams of a handoff state. A member that the handoff state does not
 // cover gets fresh SSRCs, which is always safe.
-func (r *Room) Inherit(gift *clusterpb.Gift, now time.Duration) {
-	var seats [speaker.Seats]uint32
-	copy(seats[:], gift.Seats)
-	r.speakers.Restore(seats, now)
+func (r *Room) Import(handoffState *clusterpb.HandoffState, now time.Duration) {
+	var talkerSlots [speaker.TalkerSlots]uint32
+	copy(talkerSlots[:], handoffState.TalkerSlots)
+	r.speakers.Restore(talkerSlots, now)
 
-	given := make(map[uint32]*clusterpb.MemberGift, len(gift.Members))
-	for _, from := range gift.Members {
+	given := make(map[uint32]*clusterpb.MemberState, len(handoffState.Members))
+	for _, from := range handoffState.Members {
 		given[from.Participant] = from
 	}
 	for _, m := range r.members {
 		if from := given[m.id]; from.GetKeyedAt() == m.keyedAt {
-			m.inheritInbound(from)
+			m.importInbound(from)
 		} else {
 			delete(given, m.id)
 		}
 	}
-	r.TakePreview(gift, now)
-	layers := map[*layer]*clusterpb.LayerGift{}
-	for _, from := range gift.Layers {
+	r.TakePrecopy(handoffState, now)
+	layers := map[*layer]*clusterpb.LayerState{}
+	for _, from := range handoffState.Layers {
 		layers[r.layerOf(from.Track, from.Layer)] = from
 	}
 	for _, t := range r.tracks {
 		for _, l := range t.layers {
-			l.inherit(layers[l], now)
+			l.importState(layers[l], now)
 		}
 	}
 	for _, m := range r.members {
-		m.inherit(given[m.id], now)
+		m.importState(given[m.id], now)
 	}
 }
 
@@ -101,88 +101,88 @@ func (r *Room) layerOf(track, number uint32) *layer {
 	return nil
 }
 
-func (m *Member) surrender(now time.Duration) *clusterpb.MemberGift {
+func (m *Member) exportState(now time.Duration) *clusterpb.MemberState {
 	if m.live {
 		m.sendFeedback()
 	}
-	gift := &clusterpb.MemberGift{
+	handoffState := &clusterpb.MemberState{
 		Participant: m.id, KeyedAt: m.keyedAt, Live: m.live,
 		TransportSequence: m.transportSequence, RoundTrip: int64(m.roundTrip), Downlink: uint32(m.downlink.Estimate()),
 		LossyUntil: int64(m.downlink.lossiness.until),
 	}
 	for i := range m.slots {
-		gift.Slots = append(gift.Slots, m.slots[i].surrender(now))
+		handoffState.Slots = append(handoffState.Slots, m.slots[i].exportState(now))
 	}
 	for _, in := range m.inbound {
 		if window := in.indexes.Export(); window != nil {
-			gift.Inbound = append(gift.Inbound, &clusterpb.InboundGift{Ssrc: in.ssrc, Mid: in.mid, Rid: in.rid, Rtx: in.rtx, Window: window})
+			handoffState.Inbound = append(handoffState.Inbound, &clusterpb.InboundState{Ssrc: in.ssrc, Mid: in.mid, Rid: in.rid, Rtx: in.rtx, Window: window})
 		}
 	}
 	m.lose()
-	return gift
+	return handoffState
 }
 
-func (m *Member) inheritInbound(gift *clusterpb.MemberGift) {
-	for _, from := range gift.Inbound {
+func (m *Member) importInbound(handoffState *clusterpb.MemberState) {
+	for _, from := range handoffState.Inbound {
 		in := m.inboundOf(from.Ssrc)
 		if in == nil {
 			in = &inbound{ssrc: from.Ssrc}
 			m.remember(in)
 		}
-		in.indexes = index.InheritSource(from.Window)
+		in.indexes = index.ImportSource(from.Window)
 		m.label(in, from.Mid, from.Rid, from.Rtx)
 	}
 }
 
-func (m *Member) inherit(gift *clusterpb.MemberGift, now time.Duration) {
+func (m *Member) importState(handoffState *clusterpb.MemberState, now time.Duration) {
 	for i := range m.slots {
-		var from *clusterpb.SlotGift
-		if i < len(gift.GetSlots()) {
-			from = gift.Slots[i]
+		var from *clusterpb.SlotState
+		if i < len(handoffState.GetSlots()) {
+			from = handoffState.Slots[i]
 		}
-		m.slots[i].inherit(from)
+		m.slots[i].importState(from)
 	}
-	if gift == nil {
+	if handoffState == nil {
 		return
 	}
-	m.transportSequence, m.roundTrip = gift.TransportSequence, time.Duration(gift.RoundTrip)
-	m.inheritDownlink(gift.Downlink, now)
-	m.downlink.lossiness.until = time.Duration(gift.LossyUntil)
-	if gift.Live {
+	m.transportSequence, m.roundTrip = handoffState.TransportSequence, time.Duration(handoffState.RoundTrip)
+	m.importDownlink(handoffState.Downlink, now)
+	m.downlink.lossiness.until = time.Duration(handoffState.LossyUntil)
+	if handoffState.Live {
 		m.Hear(now)
 	} else if m.slots[index.FirstAudio].indexes.Media().Jumped() {
 		m.probes = maxProbes // It never reached the old owner after a crash.
 	}
 }
 
-func (s *slot) surrender(now time.Duration) *clusterpb.SlotGift {
-	gift := &clusterpb.SlotGift{
-		Indexes: s.indexes.Surrender(), Open: s.playing() != nil, Seen: s.seen,
+func (s *slot) exportState(now time.Duration) *clusterpb.SlotState {
+	handoffState := &clusterpb.SlotState{
+		Indexes: s.indexes.Export(), Open: s.playing() != nil, Seen: s.seen,
 		Picture: uint32(s.picture), BasePicture: uint32(s.base), Packets: s.packets, Octets: s.octets,
 		Skipped: uint32(s.skipped), SkippedTimestamp: s.skippedStamp,
 		Timestamp: s.timestamp, Stamped: int64(s.stamped), Stuck: s.stuck, Unshown: uint32(s.unshown),
 	}
 	for i, g := range s.segments {
 		if g.current() && (i == len(s.segments)-1 || !g.layer.stale(g.end-1, now)) {
-			gift.Segments = append(gift.Segments, &clusterpb.Segment{
+			handoffState.Segments = append(handoffState.Segments, &clusterpb.Segment{
 				Track: g.layer.track.info.Id, Layer: uint32(g.layer.number), In: g.in, End: g.end, Out: g.out,
 				TimestampOffset: g.offset, Origin: g.origin, Lag: g.lag,
 				PictureOffset: uint32(g.picture), BaseOffset: uint32(g.base), Temporal: uint32(g.temporal),
 			})
 		}
 	}
-	return gift
+	return handoffState
 }
 
-func (s *slot) inherit(gift *clusterpb.SlotGift) {
-	if !s.indexes.Inherit(gift.GetIndexes()) {
+func (s *slot) importState(handoffState *clusterpb.SlotState) {
+	if !s.indexes.Import(handoffState.GetIndexes()) {
 		return
 	}
-	s.seen, s.skipped, s.skippedStamp = gift.Seen, uint16(gift.Skipped), gift.SkippedTimestamp
-	s.timestamp, s.stamped, s.stuck = gift.Timestamp, time.Duration(gift.Stamped), gift.Stuck
-	s.picture, s.base, s.packets, s.octets = uint16(gift.Picture), uint8(gift.BasePicture), gift.Packets, gift.Octets
-	s.unshown, s.loggedUnshown = uint16(gift.Unshown), gift.Unshown > 0
-	for _, g := range gift.Segments {
+	s.seen, s.skipped, s.skippedStamp = handoffState.Seen, uint16(handoffState.Skipped), handoffState.SkippedTimestamp
+	s.timestamp, s.stamped, s.stuck = handoffState.Timestamp, time.Duration(handoffState.Stamped), handoffState.Stuck
+	s.picture, s.base, s.packets, s.octets = uint16(handoffState.Picture), uint8(handoffState.BasePicture), handoffState.Packets, handoffState.Octets
+	s.unshown, s.loggedUnshown = uint16(handoffState.Unshown), handoffState.Unshown > 0
+	for _, g := range handoffState.Segments {
 		l := s.member.room.layerOf(g.Track, g.Layer)
 		// The log may also hold a subscription that the old owner never heard of.
 		if l == nil || l.next == 0 || s.rate == videoRate && l.track != s.track {
@@ -195,7 +195,7 @@ func (s *slot) inherit(gift *clusterpb.SlotGift) {
 			picture: uint16(g.PictureOffset), base: uint8(g.BaseOffset), temporal: uint8(g.Temporal),
 		})
 	}
-	s.open = gift.Open && len(s.segments) > 0
+	s.open = handoffState.Open && len(s.segments) > 0
 }
 
 // stale reports that a packet is too old to be asked for again.
@@ -204,12 +204,12 @@ func (l *layer) stale(index uint64, now time.Duration) bool {
 		return false
 	}
 	p := &l.cache[index&uint64(len(l.cache)-1)]
-	return p.Index > index || p.Index == index && now-p.Captured >= giftHistory
+	return p.Index > index || p.Index == index && now-p.Captured >= handoffStateHistory
 }
 
 // give holds only what may be needed: the packets that may still be asked for
 // again, and a keyframe to start from.
-func (l *layer) give(now time.Duration) *clusterpb.LayerGift {
+func (l *layer) give(now time.Duration) *clusterpb.LayerState {
 	first := l.next - 1
 	for l.next-first < uint64(len(l.cache)) && !l.stale(first, now) {
 		first--
@@ -217,40 +217,40 @@ func (l *layer) give(now time.Duration) *clusterpb.LayerGift {
 	if l.keyframe(false, now) != nil {
 		first = min(first, l.key)
 	}
-	gift := &clusterpb.LayerGift{
+	handoffState := &clusterpb.LayerState{
 		Track: l.track.info.Id, Layer: uint32(l.number), Ssrc: l.in.ssrc, Run: l.run, First: first, Next: l.next,
 		Heard: int64(l.heard), AnchorTimestamp: l.clock.timestamp, AnchorTime: int64(l.clock.at), KeyArrived: int64(l.keyArrived),
 	}
 	for i := first; i < l.next; i++ {
 		if p := l.at(i); p != nil && !p.given {
 			p.given = true
-			gift.Packets = append(gift.Packets, &clusterpb.CachedPacket{
+			handoffState.Packets = append(handoffState.Packets, &clusterpb.CachedPacket{
 				Index: i, Timestamp: p.Timestamp, Captured: int64(p.Captured), Marker: p.Marker, Payload: p.Payload,
 			})
 		}
 	}
-	return gift
+	return handoffState
 }
 
-// inherit goes on with the run whose packets are in the cache. gift is nil if
-// that run ended after a preview, or never began.
-func (l *layer) inherit(gift *clusterpb.LayerGift, now time.Duration) {
+// importState goes on with the run whose packets are in the cache. handoff state is nil if
+// that run ended after a pre-copy, or never began.
+func (l *layer) importState(handoffState *clusterpb.LayerState, now time.Duration) {
 	t := l.track
-	if gift != nil && t.publisher != nil {
-		l.in = t.publisher.inboundOf(gift.Ssrc)
+	if handoffState != nil && t.publisher != nil {
+		l.in = t.publisher.inboundOf(handoffState.Ssrc)
 	}
 	// Under other keys than the old owner knew, the run cannot go on either.
-	if gift == nil || t.publisher != nil && (l.in == nil || !l.in.indexes.Locked()) {
+	if handoffState == nil || t.publisher != nil && (l.in == nil || !l.in.indexes.Locked()) {
 		l.restart(l.run + 1)
 		return
 	}
-	l.next, l.heard, l.keyArrived = gift.Next, time.Duration(gift.Heard), time.Duration(gift.KeyArrived)
+	l.next, l.heard, l.keyArrived = handoffState.Next, time.Duration(handoffState.Heard), time.Duration(handoffState.KeyArrived)
 	t.heard = max(t.heard, l.heard)
 	if t.publisher == nil {
 		return
 	}
-	l.clock, l.first = clock{gift.AnchorTimestamp, time.Duration(gift.AnchorTime)}, gift.Next
-	for i := gift.First; i < gift.Next; i++ {
+	l.clock, l.first = clock{handoffState.AnchorTimestamp, time.Duration(handoffState.AnchorTime)}, handoffState.Next
+	for i := handoffState.First; i < handoffState.Next; i++ {
 		if l.at(i) != nil {
 			l.first = min(l.first, i)
 			l.losses.Observe(i, now)

@@ -11,13 +11,13 @@ import (
 )
 
 const (
-	seatingTimeout  = 2 * time.Second
-	handOverTimeout = 500 * time.Millisecond
+	reconfigureTimeout = 2 * time.Second
+	handOverTimeout    = 500 * time.Millisecond
 )
 
-// seatRequest asks the leader for a seat as a learner or, once the node has
+// membershipRequest asks the leader for a seat as a learner or, once the node has
 // caught up, for its predecessor's vote. It is safe to repeat.
-type seatRequest struct {
+type membershipRequest struct {
 	ID       uint64
 	Name     string
 	Address  string
@@ -39,15 +39,15 @@ const (
 // the new one comes first. Either way the size of the quorum stays the same: a
 // larger one could halt the store if the newcomer died, and a smaller one would
 // acknowledge writes that only a minority has.
-func nextChange(current seats, request seatRequest) (change, seat) {
+func nextChange(current raftMembers, request membershipRequest) (change, raftMember) {
 	// Finish any replacement that was cut short.
 	for _, old := range current {
-		if slices.ContainsFunc(current, func(s seat) bool { return s.Voter && s.Name == old.Name && s.Turn > old.Turn }) {
+		if slices.ContainsFunc(current, func(s raftMember) bool { return s.Voter && s.Name == old.Name && s.Turn > old.Turn }) {
 			return remove, old
 		}
 	}
-	own := seat{ID: request.ID, Name: request.Name}
-	var predecessor seat
+	own := raftMember{ID: request.ID, Name: request.Name}
+	var predecessor raftMember
 	for _, s := range current {
 		switch {
 		case s.Name != own.Name || s.ID == own.ID:
@@ -61,7 +61,7 @@ func nextChange(current seats, request seatRequest) (change, seat) {
 	case !current.has(own.ID) && !request.CaughtUp:
 		return addLearner, own
 	case !current.has(own.ID) || !request.CaughtUp || current.votes(own.ID):
-		return noChange, seat{}
+		return noChange, raftMember{}
 	case predecessor.Voter && current.voters()%2 == 1:
 		return remove, predecessor
 	}
@@ -69,23 +69,23 @@ func nextChange(current seats, request seatRequest) (change, seat) {
 }
 
 // grant runs on the leader.
-func (m *Member) grant(ctx context.Context, request seatRequest) error {
+func (m *Member) grant(ctx context.Context, request membershipRequest) error {
 	if !slices.Contains(m.names, request.Name) || request.Name == m.cfg.Name {
 		return fmt.Errorf("%s does not have %s in --peers", m.cfg.Name, request.Name)
 	}
-	return m.changeSeats(ctx, request.Address, func(current seats) (change, seat) { return nextChange(current, request) })
+	return m.changeMembership(ctx, request.Address, func(current raftMembers) (change, raftMember) { return nextChange(current, request) })
 }
 
-// changeSeats makes the changes that decide asks for, until it asks for none.
-func (m *Member) changeSeats(ctx context.Context, address string, decide func(seats) (change, seat)) error {
-	m.seating.Lock()
-	defer m.seating.Unlock()
+// changeMembership makes the changes that decide asks for, until it asks for none.
+func (m *Member) changeMembership(ctx context.Context, address string, decide func(raftMembers) (change, raftMember)) error {
+	m.reconfiguring.Lock()
+	defer m.reconfiguring.Unlock()
 	r := m.running()
 	if r == nil || ctx.Err() != nil {
 		return errors.New("not running")
 	}
 	// A change that is abandoned may still commit, behind the next one's back.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), seatingTimeout)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), reconfigureTimeout)
 	defer cancel()
 	if _, err := r.etcd.MemberList(ctx, &etcdserverpb.MemberListRequest{Linearizable: true}); err != nil {
 		return err
@@ -115,7 +115,7 @@ func (m *Member) changeSeats(ctx context.Context, address string, decide func(se
 // refreshTrust has nodes join again, one at a time and only while all are well,
 // after the certificate authorities have changed: etcd reads those only at start.
 func (m *Member) refreshTrust(ctx context.Context, self status, v view) error {
-	allWell := func(current seats) bool {
+	allWell := func(current raftMembers) bool {
 		_, unwell := v.find(func(s status) bool { return s.Phase != running || !current.votes(s.ID) })
 		return !unwell && len(v) == len(m.names) && len(current) == len(v)
 	}
@@ -130,11 +130,11 @@ func (m *Member) refreshTrust(ctx context.Context, self status, v view) error {
 		return nil
 	}
 	m.log.Info("the certificate authorities have changed; having a node join again", "peer", stale.Name)
-	return m.changeSeats(ctx, "", func(current seats) (change, seat) {
+	return m.changeMembership(ctx, "", func(current raftMembers) (change, raftMember) {
 		if !allWell(current) {
-			return noChange, seat{}
+			return noChange, raftMember{}
 		}
-		return remove, seat{ID: stale.ID}
+		return remove, raftMember{ID: stale.ID}
 	})
 }
 

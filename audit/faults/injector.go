@@ -31,8 +31,8 @@ const (
 	rest = 3100 * time.Millisecond
 )
 
-// Director runs plays against a cluster that a crowd is using.
-type Director struct {
+// Injector runs plays against a cluster that a crowd is using.
+type Injector struct {
 	Cluster  *cluster.Cluster
 	Crowd    *crowd.Crowd
 	Recorder *record.Recorder
@@ -41,19 +41,19 @@ type Director struct {
 
 	ctx     context.Context
 	play    string
-	struck  []*blow
+	struck  []*injection
 	lastHit record.Time
 	err     error
 }
 
-// blow is a fault that is still in force.
-type blow struct {
+// injection is a fault that is still in force.
+type injection struct {
 	record.Fault
 	node *cluster.Node
 }
 
 // Run plays those named, in that order. With no names it plays all that the cluster allows, shuffled.
-func (d *Director) Run(ctx context.Context, names []string) error {
+func (d *Injector) Run(ctx context.Context, names []string) error {
 	d.ctx = ctx
 	if len(names) == 0 {
 		for _, p := range plays {
@@ -71,8 +71,8 @@ func (d *Director) Run(ctx context.Context, names []string) error {
 		d.play = name
 		plays[i].run(d)
 		// Drains come last, since they may be waiting for the others.
-		d.mend(func(b *blow) bool { return b.Action != record.Drain })
-		d.mend(func(*blow) bool { return true })
+		d.mend(func(b *injection) bool { return b.Action != record.Drain })
+		d.mend(func(*injection) bool { return true })
 		if !d.settle() || d.err != nil {
 			break
 		}
@@ -82,7 +82,7 @@ func (d *Director) Run(ctx context.Context, names []string) error {
 }
 
 // SaveDisks keeps a copy of each store node's disk, to come back with later.
-func (d *Director) SaveDisks() error {
+func (d *Injector) SaveDisks() error {
 	for _, n := range d.Cluster.Of(record.Store) {
 		n.Signal(syscall.SIGSTOP)
 		time.Sleep(10 * time.Millisecond)
@@ -93,9 +93,9 @@ func (d *Director) SaveDisks() error {
 	return d.err
 }
 
-func (d *Director) check(err error) { d.err = errors.Join(d.err, err) }
+func (d *Injector) check(err error) { d.err = errors.Join(d.err, err) }
 
-func (d *Director) sleep(t time.Duration) {
+func (d *Injector) sleep(t time.Duration) {
 	select {
 	case <-d.ctx.Done():
 	case <-time.After(t):
@@ -103,12 +103,12 @@ func (d *Director) sleep(t time.Duration) {
 }
 
 // wait sleeps for a random number of milliseconds.
-func (d *Director) wait(least, most int) {
+func (d *Injector) wait(least, most int) {
 	d.sleep(time.Duration(least+d.Random.IntN(most-least+1)) * time.Millisecond)
 }
 
-func (d *Director) strike(action record.Action, n *cluster.Node, detail string, do func()) *blow {
-	b := &blow{record.Fault{Play: d.play, Action: action, Role: n.Role, Node: n.Name, Detail: detail}, n}
+func (d *Injector) inject(action record.Action, n *cluster.Node, detail string, do func()) *injection {
+	b := &injection{record.Fault{Play: d.play, Action: action, Role: n.Role, Node: n.Name, Detail: detail}, n}
 	b.From = d.Recorder.Now()
 	do()
 	b.Struck = d.Recorder.Now()
@@ -126,17 +126,17 @@ const (
 
 var signals = map[record.Action]syscall.Signal{record.Kill: syscall.SIGKILL, record.Pause: syscall.SIGSTOP, record.Drain: syscall.SIGTERM}
 
-func (d *Director) hit(action record.Action, n *cluster.Node, detail string) *blow {
-	return d.strike(action, n, detail, func() { n.Signal(signals[action]) })
+func (d *Injector) hit(action record.Action, n *cluster.Node, detail string) *injection {
+	return d.inject(action, n, detail, func() { n.Signal(signals[action]) })
 }
 
 // fail kills or pauses.
-func (d *Director) fail(n *cluster.Node) *blow {
+func (d *Injector) fail(n *cluster.Node) *injection {
 	return d.hit(pick(d, record.Kill, record.Pause), n, "")
 }
 
 // cut parts a node from all hosts of some roles. The empty role stands for the clients.
-func (d *Director) cut(n *cluster.Node, roles ...record.Role) {
+func (d *Injector) cut(n *cluster.Node, roles ...record.Role) {
 	var hosts []string
 	for _, other := range d.Cluster.Nodes {
 		if other != n && slices.Contains(roles, other.Role) {
@@ -146,13 +146,13 @@ func (d *Director) cut(n *cluster.Node, roles ...record.Role) {
 	if slices.Contains(roles, clients) {
 		hosts = append(hosts, cluster.Clients)
 	}
-	d.strike(record.Cut, n, fmt.Sprint("from ", hosts), func() { d.check(d.Cluster.Hosts.Cut(n.Name, hosts)) })
+	d.inject(record.Cut, n, fmt.Sprint("from ", hosts), func() { d.check(d.Cluster.Hosts.Cut(n.Name, hosts)) })
 }
 
-// mend undoes the blows that are in force and match.
-func (d *Director) mend(matches func(*blow) bool) {
+// mend undoes the injections that are in force and match.
+func (d *Injector) mend(matches func(*injection) bool) {
 	healed := record.Time(0)
-	d.struck = slices.DeleteFunc(d.struck, func(b *blow) bool {
+	d.struck = slices.DeleteFunc(d.struck, func(b *injection) bool {
 		if !matches(b) {
 			return false
 		}
@@ -170,7 +170,7 @@ func (d *Director) mend(matches func(*blow) bool) {
 	})
 }
 
-func (d *Director) undo(b *blow) {
+func (d *Injector) undo(b *injection) {
 	n := b.node
 	switch {
 	case b.Action == record.Pause:
@@ -203,7 +203,7 @@ func (d *Director) undo(b *blow) {
 }
 
 // settle waits until every node is ready, and every store node votes.
-func (d *Director) settle() bool {
+func (d *Injector) settle() bool {
 	from, trouble := d.Recorder.Now(), error(nil)
 	settled := cluster.Await(d.ctx, patience, func() bool {
 		for _, n := range d.Cluster.Nodes {
@@ -223,10 +223,10 @@ func (d *Director) settle() bool {
 	return settled
 }
 
-// probe holds the servers that no blow has touched to their health checks.
-func (d *Director) probe() {
+// probe holds the servers that no injection has touched to their health checks.
+func (d *Injector) probe() {
 	for _, n := range d.Cluster.Nodes {
-		if slices.ContainsFunc(d.struck, func(b *blow) bool { return b.node == n }) {
+		if slices.ContainsFunc(d.struck, func(b *injection) bool { return b.node == n }) {
 			continue
 		}
 		path, from := "/livez", d.Recorder.Now()
@@ -239,7 +239,7 @@ func (d *Director) probe() {
 	}
 }
 
-func (d *Director) admin(method, path string, answer proto.Message) bool {
+func (d *Injector) admin(method, path string, answer proto.Message) bool {
 	return cluster.Await(d.ctx, 5*time.Second, func() bool {
 		status, body := d.Crowd.Admin(d.ctx, method, path, "", nil)
 		if status != http.StatusOK {
@@ -252,7 +252,7 @@ func (d *Director) admin(method, path string, answer proto.Message) bool {
 	})
 }
 
-func (d *Director) shard() *adminpb.Shard {
+func (d *Injector) shard() *adminpb.Shard {
 	var status adminpb.Status
 	if !d.admin(http.MethodGet, "/v1/status", &status) || len(status.Shards) == 0 {
 		return nil
@@ -260,4 +260,4 @@ func (d *Director) shard() *adminpb.Shard {
 	return status.Shards[0]
 }
 
-func pick[T any](d *Director, among ...T) T { return among[d.Random.IntN(len(among))] }
+func pick[T any](d *Injector, among ...T) T { return among[d.Random.IntN(len(among))] }

@@ -5,7 +5,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        (unknown)
-// source: clusterpb/gift.proto
+// source: clusterpb/handoff.proto
 
 package clusterpb
 
@@ -25,8 +25,8 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// GiftRequest comes first. From then on both send Handoff messages, until either closes.
-type GiftRequest struct {
+// HandoffRequest comes first. From then on both send Handoff messages, until either closes.
+type HandoffRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Room  string                 `protobuf:"bytes,1,opt,name=room,proto3" json:"room,omitempty"`
 	// The successor's. Its epoch must directly follow the old owner's.
@@ -35,21 +35,21 @@ type GiftRequest struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *GiftRequest) Reset() {
-	*x = GiftRequest{}
-	mi := &file_clusterpb_gift_proto_msgTypes[0]
+func (x *HandoffRequest) Reset() {
+	*x = HandoffRequest{}
+	mi := &file_clusterpb_handoff_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *GiftRequest) String() string {
+func (x *HandoffRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*GiftRequest) ProtoMessage() {}
+func (*HandoffRequest) ProtoMessage() {}
 
-func (x *GiftRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_gift_proto_msgTypes[0]
+func (x *HandoffRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_handoff_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -60,19 +60,19 @@ func (x *GiftRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use GiftRequest.ProtoReflect.Descriptor instead.
-func (*GiftRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_gift_proto_rawDescGZIP(), []int{0}
+// Deprecated: Use HandoffRequest.ProtoReflect.Descriptor instead.
+func (*HandoffRequest) Descriptor() ([]byte, []int) {
+	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *GiftRequest) GetRoom() string {
+func (x *HandoffRequest) GetRoom() string {
 	if x != nil {
 		return x.Room
 	}
 	return ""
 }
 
-func (x *GiftRequest) GetClaim() *logpb.Claim {
+func (x *HandoffRequest) GetClaim() *logpb.Claim {
 	if x != nil {
 		return x.Claim
 	}
@@ -83,9 +83,9 @@ type Handoff struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Kind:
 	//
-	//	*Handoff_Preview
+	//	*Handoff_Precopy
 	//	*Handoff_Ready
-	//	*Handoff_Gift
+	//	*Handoff_HandoffState
 	//	*Handoff_Relay
 	Kind          isHandoff_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
@@ -94,7 +94,7 @@ type Handoff struct {
 
 func (x *Handoff) Reset() {
 	*x = Handoff{}
-	mi := &file_clusterpb_gift_proto_msgTypes[1]
+	mi := &file_clusterpb_handoff_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -106,7 +106,7 @@ func (x *Handoff) String() string {
 func (*Handoff) ProtoMessage() {}
 
 func (x *Handoff) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_gift_proto_msgTypes[1]
+	mi := &file_clusterpb_handoff_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -119,7 +119,7 @@ func (x *Handoff) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handoff.ProtoReflect.Descriptor instead.
 func (*Handoff) Descriptor() ([]byte, []int) {
-	return file_clusterpb_gift_proto_rawDescGZIP(), []int{1}
+	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Handoff) GetKind() isHandoff_Kind {
@@ -129,10 +129,10 @@ func (x *Handoff) GetKind() isHandoff_Kind {
 	return nil
 }
 
-func (x *Handoff) GetPreview() *Parts {
+func (x *Handoff) GetPrecopy() *Parts {
 	if x != nil {
-		if x, ok := x.Kind.(*Handoff_Preview); ok {
-			return x.Preview
+		if x, ok := x.Kind.(*Handoff_Precopy); ok {
+			return x.Precopy
 		}
 	}
 	return nil
@@ -147,10 +147,10 @@ func (x *Handoff) GetReady() bool {
 	return false
 }
 
-func (x *Handoff) GetGift() *Parts {
+func (x *Handoff) GetHandoffState() *Parts {
 	if x != nil {
-		if x, ok := x.Kind.(*Handoff_Gift); ok {
-			return x.Gift
+		if x, ok := x.Kind.(*Handoff_HandoffState); ok {
+			return x.HandoffState
 		}
 	}
 	return nil
@@ -169,34 +169,34 @@ type isHandoff_Kind interface {
 	isHandoff_Kind()
 }
 
-type Handoff_Preview struct {
+type Handoff_Precopy struct {
 	// The old owner's recent packets, sent while it still forwards. It may wait
 	// for the successor's ready, and send another.
-	Preview *Parts `protobuf:"bytes,1,opt,name=preview,proto3,oneof"`
+	Precopy *Parts `protobuf:"bytes,1,opt,name=precopy,proto3,oneof"`
 }
 
 type Handoff_Ready struct {
 	Ready bool `protobuf:"varint,2,opt,name=ready,proto3,oneof"`
 }
 
-type Handoff_Gift struct {
+type Handoff_HandoffState struct {
 	// The old owner has stopped for good. After this, both send only relay.
-	Gift *Parts `protobuf:"bytes,3,opt,name=gift,proto3,oneof"`
+	HandoffState *Parts `protobuf:"bytes,3,opt,name=handoff_state,json=handoffState,proto3,oneof"`
 }
 
 type Handoff_Relay struct {
 	Relay *Relay `protobuf:"bytes,4,opt,name=relay,proto3,oneof"`
 }
 
-func (*Handoff_Preview) isHandoff_Kind() {}
+func (*Handoff_Precopy) isHandoff_Kind() {}
 
 func (*Handoff_Ready) isHandoff_Kind() {}
 
-func (*Handoff_Gift) isHandoff_Kind() {}
+func (*Handoff_HandoffState) isHandoff_Kind() {}
 
 func (*Handoff_Relay) isHandoff_Kind() {}
 
-// Parts add up to one Gift. Each is encoded apart, so that a large room's cores can share the work.
+// Parts add up to one HandoffState. Each is encoded apart, so that a large room's cores can share the work.
 type Parts struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Encoded       [][]byte               `protobuf:"bytes,1,rep,name=encoded,proto3" json:"encoded,omitempty"`
@@ -206,7 +206,7 @@ type Parts struct {
 
 func (x *Parts) Reset() {
 	*x = Parts{}
-	mi := &file_clusterpb_gift_proto_msgTypes[2]
+	mi := &file_clusterpb_handoff_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -218,7 +218,7 @@ func (x *Parts) String() string {
 func (*Parts) ProtoMessage() {}
 
 func (x *Parts) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_gift_proto_msgTypes[2]
+	mi := &file_clusterpb_handoff_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -231,7 +231,7 @@ func (x *Parts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parts.ProtoReflect.Descriptor instead.
 func (*Parts) Descriptor() ([]byte, []int) {
-	return file_clusterpb_gift_proto_rawDescGZIP(), []int{2}
+	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Parts) GetEncoded() [][]byte {
@@ -251,7 +251,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_clusterpb_gift_proto_msgTypes[3]
+	mi := &file_clusterpb_handoff_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -263,7 +263,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_gift_proto_msgTypes[3]
+	mi := &file_clusterpb_handoff_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -276,7 +276,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_clusterpb_gift_proto_rawDescGZIP(), []int{3}
+	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Relay) GetDatagrams() []*Datagram {
@@ -298,7 +298,7 @@ type Datagram struct {
 
 func (x *Datagram) Reset() {
 	*x = Datagram{}
-	mi := &file_clusterpb_gift_proto_msgTypes[4]
+	mi := &file_clusterpb_handoff_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -310,7 +310,7 @@ func (x *Datagram) String() string {
 func (*Datagram) ProtoMessage() {}
 
 func (x *Datagram) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_gift_proto_msgTypes[4]
+	mi := &file_clusterpb_handoff_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -323,7 +323,7 @@ func (x *Datagram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Datagram.ProtoReflect.Descriptor instead.
 func (*Datagram) Descriptor() ([]byte, []int) {
-	return file_clusterpb_gift_proto_rawDescGZIP(), []int{4}
+	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Datagram) GetParticipant() uint32 {
@@ -340,35 +340,35 @@ func (x *Datagram) GetData() []byte {
 	return nil
 }
 
-// Gift is the exact state of a room's streams at the moment that the old owner
-// stopped for good. A preview has only layers. Times are on the room's clock, in nanoseconds since 1970.
-type Gift struct {
+// HandoffState is the exact state of a room's streams at the moment that the old owner
+// stopped for good. A pre-copy has only layers. Times are on the room's clock, in nanoseconds since 1970.
+type HandoffState struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
-	Members []*MemberGift          `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
-	Layers  []*LayerGift           `protobuf:"bytes,2,rep,name=layers,proto3" json:"layers,omitempty"`
+	Members []*MemberState         `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
+	Layers  []*LayerState          `protobuf:"bytes,2,rep,name=layers,proto3" json:"layers,omitempty"`
 	// The audio track in each seat.
-	Seats []uint32 `protobuf:"varint,3,rep,packed,name=seats,proto3" json:"seats,omitempty"`
+	TalkerSlots []uint32 `protobuf:"varint,3,rep,packed,name=talker_slots,json=talkerSlots,proto3" json:"talker_slots,omitempty"`
 	// The layers that each track's publisher was last told to send.
 	Demands       map[uint32]uint32 `protobuf:"bytes,4,rep,name=demands,proto3" json:"demands,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Gift) Reset() {
-	*x = Gift{}
-	mi := &file_clusterpb_gift_proto_msgTypes[5]
+func (x *HandoffState) Reset() {
+	*x = HandoffState{}
+	mi := &file_clusterpb_handoff_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Gift) String() string {
+func (x *HandoffState) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Gift) ProtoMessage() {}
+func (*HandoffState) ProtoMessage() {}
 
-func (x *Gift) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_gift_proto_msgTypes[5]
+func (x *HandoffState) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_handoff_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -379,72 +379,72 @@ func (x *Gift) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Gift.ProtoReflect.Descriptor instead.
-func (*Gift) Descriptor() ([]byte, []int) {
-	return file_clusterpb_gift_proto_rawDescGZIP(), []int{5}
+// Deprecated: Use HandoffState.ProtoReflect.Descriptor instead.
+func (*HandoffState) Descriptor() ([]byte, []int) {
+	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *Gift) GetMembers() []*MemberGift {
+func (x *HandoffState) GetMembers() []*MemberState {
 	if x != nil {
 		return x.Members
 	}
 	return nil
 }
 
-func (x *Gift) GetLayers() []*LayerGift {
+func (x *HandoffState) GetLayers() []*LayerState {
 	if x != nil {
 		return x.Layers
 	}
 	return nil
 }
 
-func (x *Gift) GetSeats() []uint32 {
+func (x *HandoffState) GetTalkerSlots() []uint32 {
 	if x != nil {
-		return x.Seats
+		return x.TalkerSlots
 	}
 	return nil
 }
 
-func (x *Gift) GetDemands() map[uint32]uint32 {
+func (x *HandoffState) GetDemands() map[uint32]uint32 {
 	if x != nil {
 		return x.Demands
 	}
 	return nil
 }
 
-type MemberGift struct {
+type MemberState struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Participant uint32                 `protobuf:"varint,1,opt,name=participant,proto3" json:"participant,omitempty"`
 	// The position of the Keys entry that these streams run under.
 	KeyedAt uint64 `protobuf:"varint,2,opt,name=keyed_at,json=keyedAt,proto3" json:"keyed_at,omitempty"`
 	// The old owner could reach the participant.
-	Live              bool           `protobuf:"varint,3,opt,name=live,proto3" json:"live,omitempty"`
-	TransportSequence uint32         `protobuf:"varint,4,opt,name=transport_sequence,json=transportSequence,proto3" json:"transport_sequence,omitempty"`
-	RoundTrip         int64          `protobuf:"varint,5,opt,name=round_trip,json=roundTrip,proto3" json:"round_trip,omitempty"`
-	Downlink          uint32         `protobuf:"varint,6,opt,name=downlink,proto3" json:"downlink,omitempty"`
-	Slots             []*SlotGift    `protobuf:"bytes,7,rep,name=slots,proto3" json:"slots,omitempty"`
-	Inbound           []*InboundGift `protobuf:"bytes,8,rep,name=inbound,proto3" json:"inbound,omitempty"`
+	Live              bool            `protobuf:"varint,3,opt,name=live,proto3" json:"live,omitempty"`
+	TransportSequence uint32          `protobuf:"varint,4,opt,name=transport_sequence,json=transportSequence,proto3" json:"transport_sequence,omitempty"`
+	RoundTrip         int64           `protobuf:"varint,5,opt,name=round_trip,json=roundTrip,proto3" json:"round_trip,omitempty"`
+	Downlink          uint32          `protobuf:"varint,6,opt,name=downlink,proto3" json:"downlink,omitempty"`
+	Slots             []*SlotState    `protobuf:"bytes,7,rep,name=slots,proto3" json:"slots,omitempty"`
+	Inbound           []*InboundState `protobuf:"bytes,8,rep,name=inbound,proto3" json:"inbound,omitempty"`
 	// Until when its audio is sent with redundancy.
 	LossyUntil    int64 `protobuf:"varint,9,opt,name=lossy_until,json=lossyUntil,proto3" json:"lossy_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *MemberGift) Reset() {
-	*x = MemberGift{}
-	mi := &file_clusterpb_gift_proto_msgTypes[6]
+func (x *MemberState) Reset() {
+	*x = MemberState{}
+	mi := &file_clusterpb_handoff_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *MemberGift) String() string {
+func (x *MemberState) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*MemberGift) ProtoMessage() {}
+func (*MemberState) ProtoMessage() {}
 
-func (x *MemberGift) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_gift_proto_msgTypes[6]
+func (x *MemberState) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_handoff_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -455,77 +455,77 @@ func (x *MemberGift) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use MemberGift.ProtoReflect.Descriptor instead.
-func (*MemberGift) Descriptor() ([]byte, []int) {
-	return file_clusterpb_gift_proto_rawDescGZIP(), []int{6}
+// Deprecated: Use MemberState.ProtoReflect.Descriptor instead.
+func (*MemberState) Descriptor() ([]byte, []int) {
+	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *MemberGift) GetParticipant() uint32 {
+func (x *MemberState) GetParticipant() uint32 {
 	if x != nil {
 		return x.Participant
 	}
 	return 0
 }
 
-func (x *MemberGift) GetKeyedAt() uint64 {
+func (x *MemberState) GetKeyedAt() uint64 {
 	if x != nil {
 		return x.KeyedAt
 	}
 	return 0
 }
 
-func (x *MemberGift) GetLive() bool {
+func (x *MemberState) GetLive() bool {
 	if x != nil {
 		return x.Live
 	}
 	return false
 }
 
-func (x *MemberGift) GetTransportSequence() uint32 {
+func (x *MemberState) GetTransportSequence() uint32 {
 	if x != nil {
 		return x.TransportSequence
 	}
 	return 0
 }
 
-func (x *MemberGift) GetRoundTrip() int64 {
+func (x *MemberState) GetRoundTrip() int64 {
 	if x != nil {
 		return x.RoundTrip
 	}
 	return 0
 }
 
-func (x *MemberGift) GetDownlink() uint32 {
+func (x *MemberState) GetDownlink() uint32 {
 	if x != nil {
 		return x.Downlink
 	}
 	return 0
 }
 
-func (x *MemberGift) GetSlots() []*SlotGift {
+func (x *MemberState) GetSlots() []*SlotState {
 	if x != nil {
 		return x.Slots
 	}
 	return nil
 }
 
-func (x *MemberGift) GetInbound() []*InboundGift {
+func (x *MemberState) GetInbound() []*InboundState {
 	if x != nil {
 		return x.Inbound
 	}
 	return nil
 }
 
-func (x *MemberGift) GetLossyUntil() int64 {
+func (x *MemberState) GetLossyUntil() int64 {
 	if x != nil {
 		return x.LossyUntil
 	}
 	return 0
 }
 
-type SlotGift struct {
+type SlotState struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
-	Indexes  *IndexGift             `protobuf:"bytes,1,opt,name=indexes,proto3" json:"indexes,omitempty"`
+	Indexes  *IndexState            `protobuf:"bytes,1,opt,name=indexes,proto3" json:"indexes,omitempty"`
 	Segments []*Segment             `protobuf:"bytes,2,rep,name=segments,proto3" json:"segments,omitempty"`
 	// The last segment is still being forwarded.
 	Open bool `protobuf:"varint,3,opt,name=open,proto3" json:"open,omitempty"`
@@ -549,21 +549,21 @@ type SlotGift struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *SlotGift) Reset() {
-	*x = SlotGift{}
-	mi := &file_clusterpb_gift_proto_msgTypes[7]
+func (x *SlotState) Reset() {
+	*x = SlotState{}
+	mi := &file_clusterpb_handoff_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *SlotGift) String() string {
+func (x *SlotState) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*SlotGift) ProtoMessage() {}
+func (*SlotState) ProtoMessage() {}
 
-func (x *SlotGift) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_gift_proto_msgTypes[7]
+func (x *SlotState) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_handoff_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -574,111 +574,111 @@ func (x *SlotGift) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use SlotGift.ProtoReflect.Descriptor instead.
-func (*SlotGift) Descriptor() ([]byte, []int) {
-	return file_clusterpb_gift_proto_rawDescGZIP(), []int{7}
+// Deprecated: Use SlotState.ProtoReflect.Descriptor instead.
+func (*SlotState) Descriptor() ([]byte, []int) {
+	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{7}
 }
 
-func (x *SlotGift) GetIndexes() *IndexGift {
+func (x *SlotState) GetIndexes() *IndexState {
 	if x != nil {
 		return x.Indexes
 	}
 	return nil
 }
 
-func (x *SlotGift) GetSegments() []*Segment {
+func (x *SlotState) GetSegments() []*Segment {
 	if x != nil {
 		return x.Segments
 	}
 	return nil
 }
 
-func (x *SlotGift) GetOpen() bool {
+func (x *SlotState) GetOpen() bool {
 	if x != nil {
 		return x.Open
 	}
 	return false
 }
 
-func (x *SlotGift) GetSeen() uint64 {
+func (x *SlotState) GetSeen() uint64 {
 	if x != nil {
 		return x.Seen
 	}
 	return 0
 }
 
-func (x *SlotGift) GetTimestamp() uint32 {
+func (x *SlotState) GetTimestamp() uint32 {
 	if x != nil {
 		return x.Timestamp
 	}
 	return 0
 }
 
-func (x *SlotGift) GetPicture() uint32 {
+func (x *SlotState) GetPicture() uint32 {
 	if x != nil {
 		return x.Picture
 	}
 	return 0
 }
 
-func (x *SlotGift) GetBasePicture() uint32 {
+func (x *SlotState) GetBasePicture() uint32 {
 	if x != nil {
 		return x.BasePicture
 	}
 	return 0
 }
 
-func (x *SlotGift) GetPackets() uint32 {
+func (x *SlotState) GetPackets() uint32 {
 	if x != nil {
 		return x.Packets
 	}
 	return 0
 }
 
-func (x *SlotGift) GetOctets() uint32 {
+func (x *SlotState) GetOctets() uint32 {
 	if x != nil {
 		return x.Octets
 	}
 	return 0
 }
 
-func (x *SlotGift) GetSkipped() uint32 {
+func (x *SlotState) GetSkipped() uint32 {
 	if x != nil {
 		return x.Skipped
 	}
 	return 0
 }
 
-func (x *SlotGift) GetSkippedTimestamp() uint32 {
+func (x *SlotState) GetSkippedTimestamp() uint32 {
 	if x != nil {
 		return x.SkippedTimestamp
 	}
 	return 0
 }
 
-func (x *SlotGift) GetStamped() int64 {
+func (x *SlotState) GetStamped() int64 {
 	if x != nil {
 		return x.Stamped
 	}
 	return 0
 }
 
-func (x *SlotGift) GetStuck() bool {
+func (x *SlotState) GetStuck() bool {
 	if x != nil {
 		return x.Stuck
 	}
 	return false
 }
 
-func (x *SlotGift) GetUnshown() uint32 {
+func (x *SlotState) GetUnshown() uint32 {
 	if x != nil {
 		return x.Unshown
 	}
 	return 0
 }
 
-// IndexGift hands over the unused rest of a slot's blocks.
-type IndexGift struct {
+// IndexState hands over the unused rest of a slot's blocks.
+type IndexState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Ssrc  uint32                 `protobuf:"varint,1,opt,name=ssrc,proto3" json:"ssrc,omitempty"`
 	// For media, RTX and RTCP: the lowest index above all that were used, and the
@@ -689,21 +689,21 @@ type IndexGift struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *IndexGift) Reset() {
-	*x = IndexGift{}
-	mi := &file_clusterpb_gift_proto_msgTypes[8]
+func (x *IndexState) Reset() {
+	*x = IndexState{}
+	mi := &file_clusterpb_handoff_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *IndexGift) String() string {
+func (x *IndexState) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*IndexGift) ProtoMessage() {}
+func (*IndexState) ProtoMessage() {}
 
-func (x *IndexGift) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_gift_proto_msgTypes[8]
+func (x *IndexState) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_handoff_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -714,26 +714,26 @@ func (x *IndexGift) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use IndexGift.ProtoReflect.Descriptor instead.
-func (*IndexGift) Descriptor() ([]byte, []int) {
-	return file_clusterpb_gift_proto_rawDescGZIP(), []int{8}
+// Deprecated: Use IndexState.ProtoReflect.Descriptor instead.
+func (*IndexState) Descriptor() ([]byte, []int) {
+	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *IndexGift) GetSsrc() uint32 {
+func (x *IndexState) GetSsrc() uint32 {
 	if x != nil {
 		return x.Ssrc
 	}
 	return 0
 }
 
-func (x *IndexGift) GetNext() []uint64 {
+func (x *IndexState) GetNext() []uint64 {
 	if x != nil {
 		return x.Next
 	}
 	return nil
 }
 
-func (x *IndexGift) GetKnown() []uint64 {
+func (x *IndexState) GetKnown() []uint64 {
 	if x != nil {
 		return x.Known
 	}
@@ -751,7 +751,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_clusterpb_gift_proto_msgTypes[9]
+	mi := &file_clusterpb_handoff_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -763,7 +763,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_gift_proto_msgTypes[9]
+	mi := &file_clusterpb_handoff_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -776,7 +776,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_clusterpb_gift_proto_rawDescGZIP(), []int{9}
+	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Window) GetNext() uint64 {
@@ -813,7 +813,7 @@ type Segment struct {
 
 func (x *Segment) Reset() {
 	*x = Segment{}
-	mi := &file_clusterpb_gift_proto_msgTypes[10]
+	mi := &file_clusterpb_handoff_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -825,7 +825,7 @@ func (x *Segment) String() string {
 func (*Segment) ProtoMessage() {}
 
 func (x *Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_gift_proto_msgTypes[10]
+	mi := &file_clusterpb_handoff_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -838,7 +838,7 @@ func (x *Segment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segment.ProtoReflect.Descriptor instead.
 func (*Segment) Descriptor() ([]byte, []int) {
-	return file_clusterpb_gift_proto_rawDescGZIP(), []int{10}
+	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Segment) GetTrack() uint32 {
@@ -918,7 +918,7 @@ func (x *Segment) GetTemporal() uint32 {
 	return 0
 }
 
-type InboundGift struct {
+type InboundState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ssrc          uint32                 `protobuf:"varint,1,opt,name=ssrc,proto3" json:"ssrc,omitempty"`
 	Mid           string                 `protobuf:"bytes,2,opt,name=mid,proto3" json:"mid,omitempty"`
@@ -929,21 +929,21 @@ type InboundGift struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *InboundGift) Reset() {
-	*x = InboundGift{}
-	mi := &file_clusterpb_gift_proto_msgTypes[11]
+func (x *InboundState) Reset() {
+	*x = InboundState{}
+	mi := &file_clusterpb_handoff_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *InboundGift) String() string {
+func (x *InboundState) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*InboundGift) ProtoMessage() {}
+func (*InboundState) ProtoMessage() {}
 
-func (x *InboundGift) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_gift_proto_msgTypes[11]
+func (x *InboundState) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_handoff_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -954,47 +954,47 @@ func (x *InboundGift) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use InboundGift.ProtoReflect.Descriptor instead.
-func (*InboundGift) Descriptor() ([]byte, []int) {
-	return file_clusterpb_gift_proto_rawDescGZIP(), []int{11}
+// Deprecated: Use InboundState.ProtoReflect.Descriptor instead.
+func (*InboundState) Descriptor() ([]byte, []int) {
+	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{11}
 }
 
-func (x *InboundGift) GetSsrc() uint32 {
+func (x *InboundState) GetSsrc() uint32 {
 	if x != nil {
 		return x.Ssrc
 	}
 	return 0
 }
 
-func (x *InboundGift) GetMid() string {
+func (x *InboundState) GetMid() string {
 	if x != nil {
 		return x.Mid
 	}
 	return ""
 }
 
-func (x *InboundGift) GetRid() string {
+func (x *InboundState) GetRid() string {
 	if x != nil {
 		return x.Rid
 	}
 	return ""
 }
 
-func (x *InboundGift) GetRtx() bool {
+func (x *InboundState) GetRtx() bool {
 	if x != nil {
 		return x.Rtx
 	}
 	return false
 }
 
-func (x *InboundGift) GetWindow() *Window {
+func (x *InboundState) GetWindow() *Window {
 	if x != nil {
 		return x.Window
 	}
 	return nil
 }
 
-type LayerGift struct {
+type LayerState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Track uint32                 `protobuf:"varint,1,opt,name=track,proto3" json:"track,omitempty"`
 	Layer uint32                 `protobuf:"varint,2,opt,name=layer,proto3" json:"layer,omitempty"`
@@ -1004,7 +1004,7 @@ type LayerGift struct {
 	// An RTP timestamp and the time of its capture.
 	AnchorTimestamp uint32 `protobuf:"varint,6,opt,name=anchor_timestamp,json=anchorTimestamp,proto3" json:"anchor_timestamp,omitempty"`
 	AnchorTime      int64  `protobuf:"varint,7,opt,name=anchor_time,json=anchorTime,proto3" json:"anchor_time,omitempty"`
-	// Those from the index first on that no preview had, oldest first.
+	// Those from the index first on that no pre-copy had, oldest first.
 	Packets    []*CachedPacket `protobuf:"bytes,8,rep,name=packets,proto3" json:"packets,omitempty"`
 	KeyArrived int64           `protobuf:"varint,9,opt,name=key_arrived,json=keyArrived,proto3" json:"key_arrived,omitempty"`
 	First      uint64          `protobuf:"varint,10,opt,name=first,proto3" json:"first,omitempty"`
@@ -1014,21 +1014,21 @@ type LayerGift struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *LayerGift) Reset() {
-	*x = LayerGift{}
-	mi := &file_clusterpb_gift_proto_msgTypes[12]
+func (x *LayerState) Reset() {
+	*x = LayerState{}
+	mi := &file_clusterpb_handoff_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *LayerGift) String() string {
+func (x *LayerState) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*LayerGift) ProtoMessage() {}
+func (*LayerState) ProtoMessage() {}
 
-func (x *LayerGift) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_gift_proto_msgTypes[12]
+func (x *LayerState) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_handoff_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,82 +1039,82 @@ func (x *LayerGift) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use LayerGift.ProtoReflect.Descriptor instead.
-func (*LayerGift) Descriptor() ([]byte, []int) {
-	return file_clusterpb_gift_proto_rawDescGZIP(), []int{12}
+// Deprecated: Use LayerState.ProtoReflect.Descriptor instead.
+func (*LayerState) Descriptor() ([]byte, []int) {
+	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{12}
 }
 
-func (x *LayerGift) GetTrack() uint32 {
+func (x *LayerState) GetTrack() uint32 {
 	if x != nil {
 		return x.Track
 	}
 	return 0
 }
 
-func (x *LayerGift) GetLayer() uint32 {
+func (x *LayerState) GetLayer() uint32 {
 	if x != nil {
 		return x.Layer
 	}
 	return 0
 }
 
-func (x *LayerGift) GetSsrc() uint32 {
+func (x *LayerState) GetSsrc() uint32 {
 	if x != nil {
 		return x.Ssrc
 	}
 	return 0
 }
 
-func (x *LayerGift) GetNext() uint64 {
+func (x *LayerState) GetNext() uint64 {
 	if x != nil {
 		return x.Next
 	}
 	return 0
 }
 
-func (x *LayerGift) GetHeard() int64 {
+func (x *LayerState) GetHeard() int64 {
 	if x != nil {
 		return x.Heard
 	}
 	return 0
 }
 
-func (x *LayerGift) GetAnchorTimestamp() uint32 {
+func (x *LayerState) GetAnchorTimestamp() uint32 {
 	if x != nil {
 		return x.AnchorTimestamp
 	}
 	return 0
 }
 
-func (x *LayerGift) GetAnchorTime() int64 {
+func (x *LayerState) GetAnchorTime() int64 {
 	if x != nil {
 		return x.AnchorTime
 	}
 	return 0
 }
 
-func (x *LayerGift) GetPackets() []*CachedPacket {
+func (x *LayerState) GetPackets() []*CachedPacket {
 	if x != nil {
 		return x.Packets
 	}
 	return nil
 }
 
-func (x *LayerGift) GetKeyArrived() int64 {
+func (x *LayerState) GetKeyArrived() int64 {
 	if x != nil {
 		return x.KeyArrived
 	}
 	return 0
 }
 
-func (x *LayerGift) GetFirst() uint64 {
+func (x *LayerState) GetFirst() uint64 {
 	if x != nil {
 		return x.First
 	}
 	return 0
 }
 
-func (x *LayerGift) GetRun() uint64 {
+func (x *LayerState) GetRun() uint64 {
 	if x != nil {
 		return x.Run
 	}
@@ -1134,7 +1134,7 @@ type CachedPacket struct {
 
 func (x *CachedPacket) Reset() {
 	*x = CachedPacket{}
-	mi := &file_clusterpb_gift_proto_msgTypes[13]
+	mi := &file_clusterpb_handoff_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1146,7 +1146,7 @@ func (x *CachedPacket) String() string {
 func (*CachedPacket) ProtoMessage() {}
 
 func (x *CachedPacket) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_gift_proto_msgTypes[13]
+	mi := &file_clusterpb_handoff_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1159,7 +1159,7 @@ func (x *CachedPacket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CachedPacket.ProtoReflect.Descriptor instead.
 func (*CachedPacket) Descriptor() ([]byte, []int) {
-	return file_clusterpb_gift_proto_rawDescGZIP(), []int{13}
+	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CachedPacket) GetIndex() uint64 {
@@ -1197,18 +1197,18 @@ func (x *CachedPacket) GetPayload() []byte {
 	return nil
 }
 
-var File_clusterpb_gift_proto protoreflect.FileDescriptor
+var File_clusterpb_handoff_proto protoreflect.FileDescriptor
 
-const file_clusterpb_gift_proto_rawDesc = "" +
+const file_clusterpb_handoff_proto_rawDesc = "" +
 	"\n" +
-	"\x14clusterpb/gift.proto\x12\x0flantern.cluster\x1a\x12logpb/record.proto\"K\n" +
-	"\vGiftRequest\x12\x12\n" +
+	"\x17clusterpb/handoff.proto\x12\x0flantern.cluster\x1a\x12logpb/record.proto\"N\n" +
+	"\x0eHandoffRequest\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12(\n" +
-	"\x05claim\x18\x02 \x01(\v2\x12.lantern.log.ClaimR\x05claim\"\xbb\x01\n" +
+	"\x05claim\x18\x02 \x01(\v2\x12.lantern.log.ClaimR\x05claim\"\xcc\x01\n" +
 	"\aHandoff\x122\n" +
-	"\apreview\x18\x01 \x01(\v2\x16.lantern.cluster.PartsH\x00R\apreview\x12\x16\n" +
-	"\x05ready\x18\x02 \x01(\bH\x00R\x05ready\x12,\n" +
-	"\x04gift\x18\x03 \x01(\v2\x16.lantern.cluster.PartsH\x00R\x04gift\x12.\n" +
+	"\aprecopy\x18\x01 \x01(\v2\x16.lantern.cluster.PartsH\x00R\aprecopy\x12\x16\n" +
+	"\x05ready\x18\x02 \x01(\bH\x00R\x05ready\x12=\n" +
+	"\rhandoff_state\x18\x03 \x01(\v2\x16.lantern.cluster.PartsH\x00R\fhandoffState\x12.\n" +
 	"\x05relay\x18\x04 \x01(\v2\x16.lantern.cluster.RelayH\x00R\x05relayB\x06\n" +
 	"\x04kind\"!\n" +
 	"\x05Parts\x12\x18\n" +
@@ -1217,30 +1217,29 @@ const file_clusterpb_gift_proto_rawDesc = "" +
 	"\tdatagrams\x18\x01 \x03(\v2\x19.lantern.cluster.DatagramR\tdatagrams\"@\n" +
 	"\bDatagram\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\rR\vparticipant\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\x81\x02\n" +
-	"\x04Gift\x125\n" +
-	"\amembers\x18\x01 \x03(\v2\x1b.lantern.cluster.MemberGiftR\amembers\x122\n" +
-	"\x06layers\x18\x02 \x03(\v2\x1a.lantern.cluster.LayerGiftR\x06layers\x12\x14\n" +
-	"\x05seats\x18\x03 \x03(\rR\x05seats\x12<\n" +
-	"\ademands\x18\x04 \x03(\v2\".lantern.cluster.Gift.DemandsEntryR\ademands\x1a:\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\xa0\x02\n" +
+	"\fHandoffState\x126\n" +
+	"\amembers\x18\x01 \x03(\v2\x1c.lantern.cluster.MemberStateR\amembers\x123\n" +
+	"\x06layers\x18\x02 \x03(\v2\x1b.lantern.cluster.LayerStateR\x06layers\x12!\n" +
+	"\ftalker_slots\x18\x03 \x03(\rR\vtalkerSlots\x12D\n" +
+	"\ademands\x18\x04 \x03(\v2*.lantern.cluster.HandoffState.DemandsEntryR\ademands\x1a:\n" +
 	"\fDemandsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xd1\x02\n" +
-	"\n" +
-	"MemberGift\x12 \n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xd4\x02\n" +
+	"\vMemberState\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\rR\vparticipant\x12\x19\n" +
 	"\bkeyed_at\x18\x02 \x01(\x04R\akeyedAt\x12\x12\n" +
 	"\x04live\x18\x03 \x01(\bR\x04live\x12-\n" +
 	"\x12transport_sequence\x18\x04 \x01(\rR\x11transportSequence\x12\x1d\n" +
 	"\n" +
 	"round_trip\x18\x05 \x01(\x03R\troundTrip\x12\x1a\n" +
-	"\bdownlink\x18\x06 \x01(\rR\bdownlink\x12/\n" +
-	"\x05slots\x18\a \x03(\v2\x19.lantern.cluster.SlotGiftR\x05slots\x126\n" +
-	"\ainbound\x18\b \x03(\v2\x1c.lantern.cluster.InboundGiftR\ainbound\x12\x1f\n" +
+	"\bdownlink\x18\x06 \x01(\rR\bdownlink\x120\n" +
+	"\x05slots\x18\a \x03(\v2\x1a.lantern.cluster.SlotStateR\x05slots\x127\n" +
+	"\ainbound\x18\b \x03(\v2\x1d.lantern.cluster.InboundStateR\ainbound\x12\x1f\n" +
 	"\vlossy_until\x18\t \x01(\x03R\n" +
-	"lossyUntil\"\xbc\x03\n" +
-	"\bSlotGift\x124\n" +
-	"\aindexes\x18\x01 \x01(\v2\x1a.lantern.cluster.IndexGiftR\aindexes\x124\n" +
+	"lossyUntil\"\xbe\x03\n" +
+	"\tSlotState\x125\n" +
+	"\aindexes\x18\x01 \x01(\v2\x1b.lantern.cluster.IndexStateR\aindexes\x124\n" +
 	"\bsegments\x18\x02 \x03(\v2\x18.lantern.cluster.SegmentR\bsegments\x12\x12\n" +
 	"\x04open\x18\x03 \x01(\bR\x04open\x12\x12\n" +
 	"\x04seen\x18\x04 \x01(\x04R\x04seen\x12\x1c\n" +
@@ -1254,8 +1253,9 @@ const file_clusterpb_gift_proto_rawDesc = "" +
 	"\x11skipped_timestamp\x18\v \x01(\rR\x10skippedTimestamp\x12\x18\n" +
 	"\astamped\x18\f \x01(\x03R\astamped\x12\x14\n" +
 	"\x05stuck\x18\r \x01(\bR\x05stuck\x12\x18\n" +
-	"\aunshown\x18\x0e \x01(\rR\aunshown\"I\n" +
-	"\tIndexGift\x12\x12\n" +
+	"\aunshown\x18\x0e \x01(\rR\aunshown\"J\n" +
+	"\n" +
+	"IndexState\x12\x12\n" +
 	"\x04ssrc\x18\x01 \x01(\rR\x04ssrc\x12\x12\n" +
 	"\x04next\x18\x02 \x03(\x04R\x04next\x12\x14\n" +
 	"\x05known\x18\x03 \x03(\x04R\x05known\"0\n" +
@@ -1275,14 +1275,15 @@ const file_clusterpb_gift_proto_rawDesc = "" +
 	"\vbase_offset\x18\n" +
 	" \x01(\rR\n" +
 	"baseOffset\x12\x1a\n" +
-	"\btemporal\x18\v \x01(\rR\btemporal\"\x88\x01\n" +
-	"\vInboundGift\x12\x12\n" +
+	"\btemporal\x18\v \x01(\rR\btemporal\"\x89\x01\n" +
+	"\fInboundState\x12\x12\n" +
 	"\x04ssrc\x18\x01 \x01(\rR\x04ssrc\x12\x10\n" +
 	"\x03mid\x18\x02 \x01(\tR\x03mid\x12\x10\n" +
 	"\x03rid\x18\x03 \x01(\tR\x03rid\x12\x10\n" +
 	"\x03rtx\x18\x04 \x01(\bR\x03rtx\x12/\n" +
-	"\x06window\x18\x05 \x01(\v2\x17.lantern.cluster.WindowR\x06window\"\xc3\x02\n" +
-	"\tLayerGift\x12\x14\n" +
+	"\x06window\x18\x05 \x01(\v2\x17.lantern.cluster.WindowR\x06window\"\xc4\x02\n" +
+	"\n" +
+	"LayerState\x12\x14\n" +
 	"\x05track\x18\x01 \x01(\rR\x05track\x12\x14\n" +
 	"\x05layer\x18\x02 \x01(\rR\x05layer\x12\x12\n" +
 	"\x04ssrc\x18\x03 \x01(\rR\x04ssrc\x12\x12\n" +
@@ -1305,51 +1306,51 @@ const file_clusterpb_gift_proto_rawDesc = "" +
 	"\apayload\x18\x05 \x01(\fR\apayloadB0Z.github.com/lanternwork/lantern/proto/clusterpbb\x06proto3"
 
 var (
-	file_clusterpb_gift_proto_rawDescOnce sync.Once
-	file_clusterpb_gift_proto_rawDescData []byte
+	file_clusterpb_handoff_proto_rawDescOnce sync.Once
+	file_clusterpb_handoff_proto_rawDescData []byte
 )
 
-func file_clusterpb_gift_proto_rawDescGZIP() []byte {
-	file_clusterpb_gift_proto_rawDescOnce.Do(func() {
-		file_clusterpb_gift_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_clusterpb_gift_proto_rawDesc), len(file_clusterpb_gift_proto_rawDesc)))
+func file_clusterpb_handoff_proto_rawDescGZIP() []byte {
+	file_clusterpb_handoff_proto_rawDescOnce.Do(func() {
+		file_clusterpb_handoff_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_clusterpb_handoff_proto_rawDesc), len(file_clusterpb_handoff_proto_rawDesc)))
 	})
-	return file_clusterpb_gift_proto_rawDescData
+	return file_clusterpb_handoff_proto_rawDescData
 }
 
-var file_clusterpb_gift_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
-var file_clusterpb_gift_proto_goTypes = []any{
-	(*GiftRequest)(nil),  // 0: lantern.cluster.GiftRequest
-	(*Handoff)(nil),      // 1: lantern.cluster.Handoff
-	(*Parts)(nil),        // 2: lantern.cluster.Parts
-	(*Relay)(nil),        // 3: lantern.cluster.Relay
-	(*Datagram)(nil),     // 4: lantern.cluster.Datagram
-	(*Gift)(nil),         // 5: lantern.cluster.Gift
-	(*MemberGift)(nil),   // 6: lantern.cluster.MemberGift
-	(*SlotGift)(nil),     // 7: lantern.cluster.SlotGift
-	(*IndexGift)(nil),    // 8: lantern.cluster.IndexGift
-	(*Window)(nil),       // 9: lantern.cluster.Window
-	(*Segment)(nil),      // 10: lantern.cluster.Segment
-	(*InboundGift)(nil),  // 11: lantern.cluster.InboundGift
-	(*LayerGift)(nil),    // 12: lantern.cluster.LayerGift
-	(*CachedPacket)(nil), // 13: lantern.cluster.CachedPacket
-	nil,                  // 14: lantern.cluster.Gift.DemandsEntry
-	(*logpb.Claim)(nil),  // 15: lantern.log.Claim
+var file_clusterpb_handoff_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_clusterpb_handoff_proto_goTypes = []any{
+	(*HandoffRequest)(nil), // 0: lantern.cluster.HandoffRequest
+	(*Handoff)(nil),        // 1: lantern.cluster.Handoff
+	(*Parts)(nil),          // 2: lantern.cluster.Parts
+	(*Relay)(nil),          // 3: lantern.cluster.Relay
+	(*Datagram)(nil),       // 4: lantern.cluster.Datagram
+	(*HandoffState)(nil),   // 5: lantern.cluster.HandoffState
+	(*MemberState)(nil),    // 6: lantern.cluster.MemberState
+	(*SlotState)(nil),      // 7: lantern.cluster.SlotState
+	(*IndexState)(nil),     // 8: lantern.cluster.IndexState
+	(*Window)(nil),         // 9: lantern.cluster.Window
+	(*Segment)(nil),        // 10: lantern.cluster.Segment
+	(*InboundState)(nil),   // 11: lantern.cluster.InboundState
+	(*LayerState)(nil),     // 12: lantern.cluster.LayerState
+	(*CachedPacket)(nil),   // 13: lantern.cluster.CachedPacket
+	nil,                    // 14: lantern.cluster.HandoffState.DemandsEntry
+	(*logpb.Claim)(nil),    // 15: lantern.log.Claim
 }
-var file_clusterpb_gift_proto_depIdxs = []int32{
-	15, // 0: lantern.cluster.GiftRequest.claim:type_name -> lantern.log.Claim
-	2,  // 1: lantern.cluster.Handoff.preview:type_name -> lantern.cluster.Parts
-	2,  // 2: lantern.cluster.Handoff.gift:type_name -> lantern.cluster.Parts
+var file_clusterpb_handoff_proto_depIdxs = []int32{
+	15, // 0: lantern.cluster.HandoffRequest.claim:type_name -> lantern.log.Claim
+	2,  // 1: lantern.cluster.Handoff.precopy:type_name -> lantern.cluster.Parts
+	2,  // 2: lantern.cluster.Handoff.handoff_state:type_name -> lantern.cluster.Parts
 	3,  // 3: lantern.cluster.Handoff.relay:type_name -> lantern.cluster.Relay
 	4,  // 4: lantern.cluster.Relay.datagrams:type_name -> lantern.cluster.Datagram
-	6,  // 5: lantern.cluster.Gift.members:type_name -> lantern.cluster.MemberGift
-	12, // 6: lantern.cluster.Gift.layers:type_name -> lantern.cluster.LayerGift
-	14, // 7: lantern.cluster.Gift.demands:type_name -> lantern.cluster.Gift.DemandsEntry
-	7,  // 8: lantern.cluster.MemberGift.slots:type_name -> lantern.cluster.SlotGift
-	11, // 9: lantern.cluster.MemberGift.inbound:type_name -> lantern.cluster.InboundGift
-	8,  // 10: lantern.cluster.SlotGift.indexes:type_name -> lantern.cluster.IndexGift
-	10, // 11: lantern.cluster.SlotGift.segments:type_name -> lantern.cluster.Segment
-	9,  // 12: lantern.cluster.InboundGift.window:type_name -> lantern.cluster.Window
-	13, // 13: lantern.cluster.LayerGift.packets:type_name -> lantern.cluster.CachedPacket
+	6,  // 5: lantern.cluster.HandoffState.members:type_name -> lantern.cluster.MemberState
+	12, // 6: lantern.cluster.HandoffState.layers:type_name -> lantern.cluster.LayerState
+	14, // 7: lantern.cluster.HandoffState.demands:type_name -> lantern.cluster.HandoffState.DemandsEntry
+	7,  // 8: lantern.cluster.MemberState.slots:type_name -> lantern.cluster.SlotState
+	11, // 9: lantern.cluster.MemberState.inbound:type_name -> lantern.cluster.InboundState
+	8,  // 10: lantern.cluster.SlotState.indexes:type_name -> lantern.cluster.IndexState
+	10, // 11: lantern.cluster.SlotState.segments:type_name -> lantern.cluster.Segment
+	9,  // 12: lantern.cluster.InboundState.window:type_name -> lantern.cluster.Window
+	13, // 13: lantern.cluster.LayerState.packets:type_name -> lantern.cluster.CachedPacket
 	14, // [14:14] is the sub-list for method output_type
 	14, // [14:14] is the sub-list for method input_type
 	14, // [14:14] is the sub-list for extension type_name
@@ -1357,32 +1358,32 @@ var file_clusterpb_gift_proto_depIdxs = []int32{
 	0,  // [0:14] is the sub-list for field type_name
 }
 
-func init() { file_clusterpb_gift_proto_init() }
-func file_clusterpb_gift_proto_init() {
-	if File_clusterpb_gift_proto != nil {
+func init() { file_clusterpb_handoff_proto_init() }
+func file_clusterpb_handoff_proto_init() {
+	if File_clusterpb_handoff_proto != nil {
 		return
 	}
-	file_clusterpb_gift_proto_msgTypes[1].OneofWrappers = []any{
-		(*Handoff_Preview)(nil),
+	file_clusterpb_handoff_proto_msgTypes[1].OneofWrappers = []any{
+		(*Handoff_Precopy)(nil),
 		(*Handoff_Ready)(nil),
-		(*Handoff_Gift)(nil),
+		(*Handoff_HandoffState)(nil),
 		(*Handoff_Relay)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_gift_proto_rawDesc), len(file_clusterpb_gift_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_handoff_proto_rawDesc), len(file_clusterpb_handoff_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
-		GoTypes:           file_clusterpb_gift_proto_goTypes,
-		DependencyIndexes: file_clusterpb_gift_proto_depIdxs,
-		MessageInfos:      file_clusterpb_gift_proto_msgTypes,
+		GoTypes:           file_clusterpb_handoff_proto_goTypes,
+		DependencyIndexes: file_clusterpb_handoff_proto_depIdxs,
+		MessageInfos:      file_clusterpb_handoff_proto_msgTypes,
 	}.Build()
-	File_clusterpb_gift_proto = out.File
-	file_clusterpb_gift_proto_goTypes = nil
-	file_clusterpb_gift_proto_depIdxs = nil
+	File_clusterpb_handoff_proto = out.File
+	file_clusterpb_handoff_proto_goTypes = nil
+	file_clusterpb_handoff_proto_depIdxs = nil
 }

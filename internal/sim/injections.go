@@ -14,18 +14,18 @@ import (
 	"github.com/lanternwork/lantern/internal/sim/share"
 )
 
-// strike has a fault applied to reserved processes, all at once, and follows it to its end.
-func (d *director) strike(index int, names []string, at time.Duration) {
+// inject has a fault applied to reserved processes, all at once, and follows it to its end.
+func (d *injector) inject(index int, names []string, at time.Duration) {
 	var struck sync.WaitGroup
 	for _, name := range names {
 		b := d.enter(index, name, at)
 		struck.Go(func() {
-			argument := share.Blow{Fault: index, Target: name}
+			argument := share.Injection{Fault: index, Target: name}
 			var err error
 			if b.fault.Do == scenario.Isolate {
-				_, err = ask[string](d.conductor, "Strike", argument)
+				_, err = ask[string](d.coordinator, "Inject", argument)
 			} else {
-				_, err = call[string](d.ctx, d.members[b.process.Host], "Strike", argument)
+				_, err = call[string](d.ctx, d.members[b.process.Host], "Inject", argument)
 			}
 			if err != nil {
 				d.fail(err)
@@ -37,12 +37,12 @@ func (d *director) strike(index int, names []string, at time.Duration) {
 	struck.Wait()
 }
 
-func (d *director) add(index int, at time.Duration) {
+func (d *injector) add(index int, at time.Duration) {
 	fault := d.Scenario.Faults[index]
 	var names []string
 	var ready sync.WaitGroup
 	for range fault.Count {
-		replies, err := ask[string](d.conductor, "Strike", share.Blow{Fault: index})
+		replies, err := ask[string](d.coordinator, "Inject", share.Injection{Fault: index})
 		if err != nil {
 			return
 		}
@@ -62,15 +62,15 @@ func (d *director) add(index int, at time.Duration) {
 	})
 }
 
-// enter records that a blow has fallen.
-func (d *director) enter(index int, name string, at time.Duration) *blow {
-	b := &blow{
+// enter records that an injection has fallen.
+func (d *injector) enter(index int, name string, at time.Duration) *injection {
+	b := &injection{
 		index: index, fault: d.Scenario.Faults[index], process: d.cluster.Process(name),
 		struck: at, gone: check.Never, returning: check.Never, ready: check.Never,
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.blows, d.last = append(d.blows, b), max(d.last, at)
+	d.injections, d.last = append(d.injections, b), max(d.last, at)
 	if d.reserved[name] = false; b.fault.Do.Planned() {
 		d.draining[name] = true
 	} else {
@@ -79,11 +79,11 @@ func (d *director) enter(index int, name string, at time.Duration) *blow {
 	return b
 }
 
-// follow records the stages of a blow as the process's share reports them.
-func (d *director) follow(b *blow) {
+// follow records the stages of an injection as the process's share reports them.
+func (d *injector) follow(b *injection) {
 	name, host := b.process.Name, d.members[b.process.Host]
 	reaches := func(stage share.Stage, record func(at time.Duration)) bool {
-		at, err := call[time.Duration](d.playing, host, "Await", share.Milestone{Blow: share.Blow{Fault: b.index, Target: name}, Stage: stage})
+		at, err := call[time.Duration](d.playing, host, "Await", share.Milestone{Injection: share.Injection{Fault: b.index, Target: name}, Stage: stage})
 		if err != nil {
 			return false // The run is over, or the share's own failure will end it.
 		}
@@ -117,7 +117,7 @@ const (
 
 // watchHost records a fault that the operator makes: from the host's last
 // answer before a silence, to its next.
-func (d *director) watchHost(index int) {
+func (d *injector) watchHost(index int) {
 	host := d.members[d.Scenario.Faults[index].Host]
 	answers := func(limit time.Duration) bool {
 		ctx, cancel := context.WithTimeout(d.playing, limit)
@@ -137,17 +137,17 @@ func (d *director) watchHost(index int) {
 	}
 	host.lost.Store(true)
 	var names []string
-	var blows []*blow
+	var injections []*injection
 	for _, p := range d.cluster.Processes(d.Scenario.Faults[index].Target.Role.Process()) {
 		if p.Host == host.index {
-			names, blows = append(names, p.Name), append(blows, d.enter(index, p.Name, heard))
+			names, injections = append(names, p.Name), append(injections, d.enter(index, p.Name, heard))
 		}
 	}
 	d.open(index, names, heard)
 	back := answers(check.Never)
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	for _, b := range blows {
+	for _, b := range injections {
 		if b.gone = heard + 2*pingEvery; back {
 			b.returning, b.ready = d.now(), d.now()
 			d.down[b.process.Name]--
@@ -165,7 +165,7 @@ func isSilence(err error) bool {
 }
 
 // timeline returns what the faults did, once they have stopped.
-func (d *director) timeline() check.Timeline {
+func (d *injector) timeline() check.Timeline {
 	d.running.Wait()
-	return compile(d.faults, d.blows, d.cluster.Shards(), d.cluster.Processes(cluster.Worker))
+	return compile(d.faults, d.injections, d.cluster.Shards(), d.cluster.Processes(cluster.Worker))
 }

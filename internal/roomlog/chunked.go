@@ -4,23 +4,23 @@ import "slices"
 
 // A Raft leader sends no heartbeats while it writes a commit to its disk, and
 // every room waits for each commit. So a large snapshot, or a large room that is
-// copied forward, goes into a spool, a piece with each batch. The operation comes
-// with the last piece, and refers to the spool. Until then the room goes on as if
-// nothing had been asked, so a spool that is abandoned leaves nothing to undo.
+// copied forward, goes into a chunked write, a piece with each batch. The operation comes
+// with the last piece, and refers to the chunked write. Until then the room goes on as if
+// nothing had been asked, so a chunked write that is abandoned leaves nothing to undo.
 
 // maxPiece is the most of a snapshot, or of a room that is copied forward, that one batch takes.
 const maxPiece = 256 << 10
 
-// spool is the pieces that a table has, and the time of the batch with the first.
-type spool struct {
+// chunkedWrite is the pieces that a table has, and the time of the batch with the first.
+type chunkedWrite struct {
 	bytes []byte
 	time  int64
 }
 
-// add ignores the pieces of a spool that began before the table did.
-func (s *spool) add(offset uint64, piece []byte, time int64) {
+// add ignores the pieces of a chunked write that began before the table did.
+func (s *chunkedWrite) add(offset uint64, piece []byte, time int64) {
 	if offset == 0 {
-		*s = spool{time: time}
+		*s = chunkedWrite{time: time}
 	}
 	if offset == uint64(len(s.bytes)) {
 		s.bytes = append(s.bytes, piece...)
@@ -28,25 +28,25 @@ func (s *spool) add(offset uint64, piece []byte, time int64) {
 }
 
 // payload reads an operation's last string, and the time of the oldest batch that holds
-// any of it. If the spool lacks it, it is from before the horizon, and later operations drop it.
-func (t *Table) payload(r *reader, spooled bool) (payload []byte, time int64, ok bool) {
-	if !spooled {
+// any of it. If the chunked write lacks it, it is from before the horizon, and later operations drop it.
+func (t *Table) payload(r *reader, chunked bool) (payload []byte, time int64, ok bool) {
+	if !chunked {
 		return r.bytes(), t.header.Time, true
 	}
 	from, to := r.number(), r.number()
-	if from > to || to > uint64(len(t.spool.bytes)) {
+	if from > to || to > uint64(len(t.chunkedWrite.bytes)) {
 		return nil, t.header.Time, false
 	}
-	return t.spool.bytes[from:to], t.spool.time, true
+	return t.chunkedWrite.bytes[from:to], t.chunkedWrite.time, true
 }
 
-// job waits for the spool. It is a Snapshot if it has a state, and otherwise a Rewrite.
+// job waits for the chunked write. It is a Snapshot if it has a state, and otherwise a Rewrite.
 type job struct {
 	Writer
 	position, keepFrom uint64
 	state              []byte
 
-	// sent is how much is in the spool.
+	// sent is how much is in the chunked write.
 	sent int
 	// A Rewrite is of this room with this snapshot. Its records can then only grow.
 	room         *Room
@@ -54,7 +54,7 @@ type job struct {
 }
 
 // enqueue keeps one waiting job for a room: the newest snapshot, if there is one.
-func (d *Draft) enqueue(j job) {
+func (d *PendingBatch) enqueue(j job) {
 	switch i := slices.IndexFunc(d.jobs, func(old job) bool { return old.Room == j.Room && (old.sent == 0 || j.state == nil) }); {
 	case i < 0:
 		d.jobs = append(d.jobs, j)
@@ -63,39 +63,39 @@ func (d *Draft) enqueue(j job) {
 	}
 }
 
-// Spooling reports whether Spool has work.
-func (d *Draft) Spooling() bool { return len(d.jobs) > 0 }
+// Chunking reports whether ChunkedWrite has work.
+func (d *PendingBatch) Chunking() bool { return len(d.jobs) > 0 }
 
 // Survey returns the horizon: the batches from that time on are enough to build
-// the table again, and what the spool will add to it. It also lists the rooms that
-// hold the horizon before a cutoff, oldest first. Rewrite frees them. Call it before Spool.
-func (d *Draft) Survey(cutoff int64) (horizon int64, stale []string) {
+// the table again, and what the chunked write will add to it. It also lists the rooms that
+// hold the horizon before a cutoff, oldest first. Rewrite frees them. Call it before ChunkedWrite.
+func (d *PendingBatch) Survey(cutoff int64) (horizon int64, stale []string) {
 	horizon, stale = d.table.survey(cutoff)
-	if d.Spooling() && d.jobs[0].sent > 0 {
-		horizon = min(horizon, d.table.spool.time)
+	if d.Chunking() && d.jobs[0].sent > 0 {
+		horizon = min(horizon, d.table.chunkedWrite.time)
 	}
 	return horizon, stale
 }
 
-// Spool adds the next piece, if any. Call it at most once in a batch, after Begin.
-func (d *Draft) Spool() {
+// ChunkedWrite adds the next piece, if any. Call it at most once in a batch, after Begin.
+func (d *PendingBatch) ChunkedWrite() {
 	if len(d.jobs) == 0 {
 		return
 	}
 	j := &d.jobs[0]
-	if j.sent != len(d.table.spool.bytes) {
+	if j.sent != len(d.table.chunkedWrite.bytes) {
 		j.sent = 0 // A batch was abandoned.
 	}
-	advance := d.spoolRewrite
+	advance := d.chunkedRewrite
 	if j.state != nil {
-		advance = d.spoolSnapshot
+		advance = d.chunkedSnapshot
 	}
 	if over := advance(j); over {
 		d.jobs = slices.Delete(d.jobs, 0, 1)
 	}
 }
 
-func (d *Draft) spoolSnapshot(j *job) (over bool) {
+func (d *PendingBatch) chunkedSnapshot(j *job) (over bool) {
 	h, keepFrom, err := d.checkSnapshot(j.Writer, j.position, len(j.state), j.keepFrom)
 	if err != nil {
 		return true // The room has moved on.
@@ -103,11 +103,11 @@ func (d *Draft) spoolSnapshot(j *job) (over bool) {
 	if !d.putPiece(j, j.state, nil) {
 		return false
 	}
-	d.putSnapshot(j.Room, h, j.position, keepFrom, inSpool(0, len(j.state)))
+	d.putSnapshot(j.Room, h, j.position, keepFrom, inChunkedWrite(0, len(j.state)))
 	return true
 }
 
-func (d *Draft) spoolRewrite(j *job) (over bool) {
+func (d *PendingBatch) chunkedRewrite(j *job) (over bool) {
 	room := d.table.rooms[j.Room]
 	if room != nil && j.sent == 0 {
 		j.room, j.snapshotTime = room, room.snapshotTime
@@ -118,43 +118,43 @@ func (d *Draft) spoolRewrite(j *job) (over bool) {
 	if _, changed := d.heads[j.Room]; !d.putPiece(j, room.snapshot, room.records) || changed {
 		return false
 	}
-	d.putRoom(room, inSpool(0, len(room.snapshot)), inSpool(len(room.snapshot), room.size()))
+	d.putRoom(room, inChunkedWrite(0, len(room.snapshot)), inChunkedWrite(len(room.snapshot), room.size()))
 	return true
 }
 
 // putPiece goes on spooling two strings, and reports whether that is all of them.
-func (d *Draft) putPiece(j *job, first, second []byte) bool {
+func (d *PendingBatch) putPiece(j *job, first, second []byte) bool {
 	rest := first[min(j.sent, len(first)):]
 	if len(rest) == 0 {
 		rest = second[j.sent-len(first):]
 	}
 	piece := rest[:min(len(rest), d.pieceSize)]
-	d.ops, d.format = appendString(appendNumbers(d.ops, opPiece, uint64(j.sent)), piece), spoolFormat
+	d.ops, d.format = appendString(appendNumbers(d.ops, opPiece, uint64(j.sent)), piece), chunkedFormat
 	j.sent += len(piece)
 	return j.sent == len(first)+len(second)
 }
 
-// content is an operation's last string: bytes, or a range of the spool.
+// content is an operation's last string: bytes, or a range of the chunked write.
 type content struct {
 	bytes    []byte
-	spooled  bool
+	chunked  bool
 	from, to int
 }
 
-func inSpool(from, to int) content { return content{spooled: true, from: from, to: to} }
+func inChunkedWrite(from, to int) content { return content{chunked: true, from: from, to: to} }
 
 func (c content) size() int { return len(c.bytes) + c.to - c.from }
 
 // kind returns the variant of an operation that carries this content.
 func (c content) kind(plain uint64) uint64 {
-	if !c.spooled {
+	if !c.chunked {
 		return plain
 	}
-	return plain | opSpooled
+	return plain | opChunked
 }
 
 func (c content) appendTo(b []byte) []byte {
-	if !c.spooled {
+	if !c.chunked {
 		return appendString(b, c.bytes)
 	}
 	return appendNumbers(b, uint64(c.from), uint64(c.to))

@@ -9,27 +9,27 @@ import (
 
 // The kernel's limits on one segmented send.
 const (
-	maxSegments   = 64
-	maxTrainBytes = 65000
+	maxSegments = 64
+	maxGSOBytes = 65000
 )
 
-// train is a run of datagrams for one destination that the kernel takes as one buffer and cuts up
+// gsoBatch is a run of datagrams for one destination that the kernel takes as one buffer and cuts up
 // late (UDP_SEGMENT). All must be of one size, but for a shorter last one.
-type train struct {
+type gsoBatch struct {
 	first, last uint16 // places in the queue
 	count       uint16
 }
 
 const tableBits = 10 // twice queueLength, so that probes stay short
 
-// trains sorts a queue into the fewest trains that keep each destination's order.
-type trains struct {
-	list   [queueLength]train
-	next   [queueLength]uint16    // by place in the queue: the following datagram of the same train
-	newest [1 << tableBits]uint16 // hash table from destination to 1 + its last train
+// gsoBatches sorts a queue into the fewest GSO batches that keep each destination's order.
+type gsoBatches struct {
+	list   [queueLength]gsoBatch
+	next   [queueLength]uint16    // by place in the queue: the following datagram of the same GSO batch
+	newest [1 << tableBits]uint16 // hash table from destination to 1 + its last GSO batch
 }
 
-func (t *trains) form(queue []outgoing) []train {
+func (t *gsoBatches) form(queue []outgoing) []gsoBatch {
 	clear(t.newest[:])
 	list := t.list[:0]
 	for i, d := range queue {
@@ -41,13 +41,13 @@ func (t *trains) form(queue []outgoing) []train {
 			open := &list[t.newest[cell]-1]
 			segment := len(queue[open.first].data)
 			if len(d.data) <= segment && len(queue[open.last].data) == segment &&
-				open.count < maxSegments && int(open.count+1)*segment <= maxTrainBytes {
+				open.count < maxSegments && int(open.count+1)*segment <= maxGSOBytes {
 				t.next[open.last], open.last = place, place
 				open.count++
 				continue
 			}
 		}
-		list = append(list, train{first: place, last: place, count: 1})
+		list = append(list, gsoBatch{first: place, last: place, count: 1})
 		t.newest[cell] = uint16(len(list))
 	}
 	return list

@@ -15,10 +15,10 @@ import (
 
 const checkpointInterval = 500 * time.Millisecond
 
-// lane is the part of a room that lives on one loop: some of its peers, and a
+// partition is the part of a room that lives on one loop: some of its peers, and a
 // forwarder that knows all of its tracks. The owner builds it, and from install
 // on touches it only through do.
-type lane struct {
+type partition struct {
 	owner *owner
 	loop  *loop
 	// These are the owner's.
@@ -27,10 +27,10 @@ type lane struct {
 
 	media *forward.Room
 	peers map[uint32]*peer
-	// siblings are the room's other lanes, and shared what they have yet to be sent.
-	siblings []*lane
+	// siblings are the room's other partitions, and shared what they have yet to be sent.
+	siblings []*partition
 	shared   *sharedPackets
-	// first marks the lane whose choice of talkers is announced.
+	// first marks the partition whose choice of talkers is announced.
 	first bool
 
 	checkpointDue time.Duration
@@ -39,7 +39,7 @@ type lane struct {
 
 	// cut says that a drain has stopped the room: what clients send is relayed.
 	running, cut, closed bool
-	crossing             []*peer
+	pathSwitch           []*peer
 	toPrevious, toNext   relayQueue
 }
 
@@ -62,7 +62,7 @@ func (q *relayQueue) flush() {
 	}
 }
 
-// sharedPackets is one pass's packets, on their way to a lane's siblings. The
+// sharedPackets is one pass's packets, on their way to a partition's siblings. The
 // last sibling to read them returns them to the pool.
 type sharedPackets struct {
 	packets  []forward.Packet
@@ -72,10 +72,10 @@ type sharedPackets struct {
 
 var sharedPool = sync.Pool{New: func() any { return &sharedPackets{} }}
 
-func (l *lane) now() time.Duration { return l.loop.now + l.owner.offset }
+func (l *partition) now() time.Duration { return l.loop.now + l.owner.offset }
 
-// do runs a task on the lane, in order with all earlier ones.
-func (l *lane) do(task func()) {
+// do runs a task on the partition, in order with all earlier ones.
+func (l *partition) do(task func()) {
 	if l.installed {
 		l.post(task)
 	} else {
@@ -83,32 +83,32 @@ func (l *lane) do(task func()) {
 	}
 }
 
-// post is do for any goroutine, once the lane is installed.
-func (l *lane) post(task func()) { l.loop.inbox.post(laneTask{l, task}) }
+// post is do for any goroutine, once the partition is installed.
+func (l *partition) post(task func()) { l.loop.inbox.post(partitionTask{l, task}) }
 
-// count tracks how many people the owner has put on the lane.
-func (l *lane) count(change int) {
+// count tracks how many people the owner has put on the partition.
+func (l *partition) count(change int) {
 	before := l.reserved()
 	l.people += change
 	l.loop.people.Add(int32(change))
 	l.loop.reserved.Add(int32(l.reserved() - before))
 }
 
-func (l *lane) reserved() int {
+func (l *partition) reserved() int {
 	if l.people == 0 {
 		return 0
 	}
 	return max(usualRoom-l.people, 0)
 }
 
-func (l *lane) install() {
+func (l *partition) install() {
 	l.installed = true
 	// An idle loop has work from now on, so a stall before it wakes counts.
 	l.loop.passed.CompareAndSwap(0, int64(max(l.owner.worker.now(), 1)))
 	l.post(func() { l.loop.add(l) })
 }
 
-func (l *lane) close() {
+func (l *partition) close() {
 	l.count(-l.people)
 	if l.installed {
 		l.post(func() {
@@ -118,14 +118,14 @@ func (l *lane) close() {
 	}
 }
 
-func (l *lane) add(p *peer) {
+func (l *partition) add(p *peer) {
 	l.peers[p.id] = p
 	if l.running {
 		l.loop.byUfrag[p.ufrag] = p
 	}
 }
 
-func (l *lane) remove(p *peer) {
+func (l *partition) remove(p *peer) {
 	delete(l.peers, p.id)
 	p.close()
 	if p.member != nil {
@@ -133,8 +133,8 @@ func (l *lane) remove(p *peer) {
 	}
 }
 
-// tick does the lane's timed work.
-func (l *lane) tick() {
+// tick does the partition's timed work.
+func (l *partition) tick() {
 	if l.cut {
 		return
 	}
@@ -160,7 +160,7 @@ func (l *lane) tick() {
 	}
 }
 
-func (o *owner) checkpoint(l *lane, checkpoint *logpb.Checkpoint) {
+func (o *owner) checkpoint(l *partition, checkpoint *logpb.Checkpoint) {
 	if o.phase != running {
 		return
 	}
@@ -178,17 +178,17 @@ func (o *owner) checkpoint(l *lane, checkpoint *logpb.Checkpoint) {
 }
 
 // flush ends a pass of the loop.
-func (l *lane) flush() {
+func (l *partition) flush() {
 	if !l.cut {
 		l.media.Flush(l.now())
 	}
-	l.expireCrossings()
+	l.expirePathSwitches()
 	l.toPrevious.flush()
 	l.toNext.flush()
 	l.sendShared()
 }
 
-func (l *lane) sendShared() {
+func (l *partition) sendShared() {
 	shared := l.shared
 	if shared == nil {
 		return
@@ -209,7 +209,7 @@ func (l *lane) sendShared() {
 }
 
 // Share implements forward.Host.
-func (l *lane) Share(p *forward.Packet) {
+func (l *partition) Share(p *forward.Packet) {
 	if len(l.siblings) == 0 {
 		return
 	}
@@ -223,34 +223,34 @@ func (l *lane) Share(p *forward.Packet) {
 }
 
 // Ask implements forward.Host.
-func (l *lane) Ask(track uint32, layer int, urgent bool) {
+func (l *partition) Ask(track uint32, layer int, urgent bool) {
 	for _, sibling := range l.siblings {
 		sibling.post(func() { sibling.media.Asked(track, layer, urgent, sibling.now()) })
 	}
 }
 
-// Rolling implements forward.Host.
-func (l *lane) Rolling(m *forward.Member) { l.peers[m.ID()].announceSSRCs() }
+// Rotating implements forward.Host.
+func (l *partition) Rotating(m *forward.Member) { l.peers[m.ID()].announceSSRCs() }
 
 // Talking implements forward.Host.
-func (l *lane) Talking(seats [speaker.Seats]uint32) {
+func (l *partition) Talking(talkerSlots [speaker.TalkerSlots]uint32) {
 	if o := l.owner; l.first {
-		o.post(func() { o.talking(seats) })
+		o.post(func() { o.talking(talkerSlots) })
 	}
 }
 
-// chooseLane returns the lane for one more participant. Rooms are packed onto
+// choosePartition returns the partition for one more participant. Rooms are packed onto
 // few loops, since a loop's wake-ups cost the same however little it does, and
 // a room spills onto another loop only when its own are full.
-func (o *owner) chooseLane() *lane {
-	for _, l := range o.lanes {
+func (o *owner) choosePartition() *partition {
+	for _, l := range o.partitions {
 		if l.loop.hasRoom(spillMargin) {
 			return l
 		}
 	}
 	chosen := o.worker.chooseLoop()
-	for _, l := range o.lanes {
-		// Every lane gets a copy of every packet, so a small one must be worth more.
+	for _, l := range o.partitions {
+		// Every partition gets a copy of every packet, so a small one must be worth more.
 		tolerance := float32(spillMargin) / fullLoop
 		if l.people < spillMargin {
 			tolerance *= 3
@@ -259,45 +259,45 @@ func (o *owner) chooseLane() *lane {
 			return l
 		}
 	}
-	return o.addLane(chosen)
+	return o.addPartition(chosen)
 }
 
-func (o *owner) addLane(on *loop) *lane {
-	l := &lane{owner: o, loop: on, peers: map[uint32]*peer{}, siblings: slices.Clone(o.lanes), first: len(o.lanes) == 0}
+func (o *owner) addPartition(on *loop) *partition {
+	l := &partition{owner: o, loop: on, peers: map[uint32]*peer{}, siblings: slices.Clone(o.partitions), first: len(o.partitions) == 0}
 	l.media = forward.NewRoom(l, o.state.Settings(), o.epoch, o.clock())
-	// These may be ahead of the commits, whose effects then bring the lane to the same place.
+	// These may be ahead of the commits, whose effects then bring the partition to the same place.
 	for _, track := range o.state.Tracks() {
 		l.media.Publish(track)
 	}
 	if o.phase == running {
 		l.install()
 	}
-	o.eachLane(func(sibling *lane) {
+	o.eachPartition(func(sibling *partition) {
 		if sibling.siblings = append(sibling.siblings, l); sibling.running {
 			sibling.media.ShareKeyframes(sibling.now())
 		}
 	})
-	if o.lanes = append(o.lanes, l); !l.first {
-		o.log.Info("room spread to another loop", "loops", len(o.lanes))
+	if o.partitions = append(o.partitions, l); !l.first {
+		o.log.Info("room spread to another loop", "loops", len(o.partitions))
 	}
 	return l
 }
 
-func (o *owner) eachLane(task func(*lane)) {
-	for _, l := range o.lanes {
+func (o *owner) eachPartition(task func(*partition)) {
+	for _, l := range o.partitions {
 		l.do(func() { task(l) })
 	}
 }
 
-// round runs a task on every lane, and then another on the owner. What a lane
+// round runs a task on every partition, and then another on the owner. What a partition
 // shared before its task reaches its siblings before anything that then does.
-func (o *owner) round(task func(int, *lane), then func()) {
-	if len(o.lanes) == 0 {
+func (o *owner) round(task func(int, *partition), then func()) {
+	if len(o.partitions) == 0 {
 		then()
 	}
 	left := &countdown{}
-	left.Store(int32(len(o.lanes)))
-	for i, l := range o.lanes {
+	left.Store(int32(len(o.partitions)))
+	for i, l := range o.partitions {
 		l.do(func() {
 			l.loop.heard = l.loop.now // Rounds come in a row, and a drain waits for each.
 			l.sendShared()

@@ -9,8 +9,8 @@ import (
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
-// tenure is one epoch of a room.
-type tenure struct {
+// epochSpan is one epoch of a room.
+type epochSpan struct {
 	epoch  uint64
 	worker string
 	// noticed is when a client first heard of it, and claimed is the log's
@@ -20,50 +20,50 @@ type tenure struct {
 	seamless         bool
 }
 
-// since is when the tenure began.
-func (t *tenure) since() time.Duration { return min(t.noticed, t.claimed) }
+// since is when the epoch span began.
+func (t *epochSpan) since() time.Duration { return min(t.noticed, t.claimed) }
 
 // known is when the clients turned to it.
-func (t *tenure) known() time.Duration {
+func (t *epochSpan) known() time.Duration {
 	if t.noticed == Never {
 		return t.claimed
 	}
 	return t.noticed
 }
 
-// tenures are in order of epoch.
-type tenures []*tenure
+// epochSpans are in order of epoch.
+type epochSpans []*epochSpan
 
-func (ts *tenures) learn(epoch uint64, worker string, noticed time.Duration) *tenure {
-	i, ok := slices.BinarySearchFunc(*ts, epoch, func(t *tenure, epoch uint64) int { return cmp.Compare(t.epoch, epoch) })
+func (ts *epochSpans) learn(epoch uint64, worker string, noticed time.Duration) *epochSpan {
+	i, ok := slices.BinarySearchFunc(*ts, epoch, func(t *epochSpan, epoch uint64) int { return cmp.Compare(t.epoch, epoch) })
 	if !ok {
-		*ts = slices.Insert(*ts, i, &tenure{epoch: epoch, worker: worker, noticed: Never, claimed: Never})
+		*ts = slices.Insert(*ts, i, &epochSpan{epoch: epoch, worker: worker, noticed: Never, claimed: Never})
 	}
 	t := (*ts)[i]
 	t.noticed = min(t.noticed, noticed)
 	return t
 }
 
-func (ts tenures) newest() *tenure {
+func (ts epochSpans) newest() *epochSpan {
 	if len(ts) == 0 {
-		return &tenure{}
+		return &epochSpan{}
 	}
 	return ts[len(ts)-1]
 }
 
-// blow is a fault's hit on a room's owner.
-type blow struct {
+// injection is a fault's hit on a room's owner.
+type injection struct {
 	// Span is while the room was on the worker, from the fault on.
 	Span
-	// next is the tenure that the fault led to; nil if the room stayed.
-	next *tenure
+	// next is the epoch span that the fault led to; nil if the room stayed.
+	next *epochSpan
 }
 
 // verdictDelay is how long after a fault has ended a move may still be its doing.
 const verdictDelay = 2 * time.Second
 
-// blows returns a fault's hits on the room. An upgrade may deal several.
-func (ts tenures) blows(f Fault) (blows []blow) {
+// injections returns a fault's hits on the room. An upgrade may deal several.
+func (ts epochSpans) injections(f Fault) (injections []injection) {
 	if f.Target.Role != scenario.Worker || f.Do == scenario.Add {
 		return nil
 	}
@@ -74,7 +74,7 @@ func (ts tenures) blows(f Fault) (blows []blow) {
 	}
 	for i, t := range ts {
 		held := Span{t.since(), Never}
-		var next *tenure
+		var next *epochSpan
 		if i+1 < len(ts) {
 			next, held.To = ts[i+1], ts[i+1].known()
 		}
@@ -84,19 +84,19 @@ func (ts tenures) blows(f Fault) (blows []blow) {
 		if next != nil && f.Do != scenario.Kill && next.since() > f.Until+verdictDelay {
 			next, held.To = nil, f.Until
 		}
-		blows = append(blows, blow{Span{max(f.At, held.From), held.To}, next})
+		injections = append(injections, injection{Span{max(f.At, held.From), held.To}, next})
 	}
-	return blows
+	return injections
 }
 
-// condemned reports whether the i-th tenure began because the owner before it
-// was declared failed. Without the claim, a move that brought no gift shows it.
-func (ts tenures) condemned(i int) bool {
+// condemned reports whether the i-th epoch span began because the owner before it
+// was declared failed. Without the claim, a move that brought no handoff state shows it.
+func (ts epochSpans) condemned(i int) bool {
 	t, before := ts[i], ts[i-1]
 	if t.cause != logpb.Claim_CAUSE_UNSPECIFIED {
 		return t.cause == logpb.Claim_CAUSE_FAILED
 	}
-	// A gift that never comes is followed at once by a second claim for the same worker.
+	// A handoff state that never comes is followed at once by a second claim for the same worker.
 	reclaimed := i+1 < len(ts) && ts[i+1].worker == t.worker
 	return !t.seamless && !reclaimed && t.worker != before.worker
 }

@@ -11,13 +11,13 @@ import (
 	"github.com/lanternwork/lantern/internal/sim/scenario"
 )
 
-// Blow is a fault of the scenario, by its index, falling on one process.
-type Blow struct {
+// Injection is a fault of the scenario, by its index, falling on one process.
+type Injection struct {
 	Fault  int
 	Target string
 }
 
-// Stage is a point in the course of a blow.
+// Stage is a point in the course of an injection.
 type Stage int
 
 // The stages, in order. Gone is just after the process stopped serving, and
@@ -29,7 +29,7 @@ const (
 	stages
 )
 
-// course records when a blow reached each stage.
+// course records when an injection reached each stage.
 type course struct {
 	struck  time.Duration
 	reached [stages]chan struct{}
@@ -45,26 +45,26 @@ func (c *course) reach(at time.Duration) {
 	c.next++
 }
 
-// Strike applies a fault to the process that was chosen for it, and returns its
+// Inject applies a fault to the process that was chosen for it, and returns its
 // name: an add has none beforehand. The rest of the fault follows by itself.
 // Adds and isolations concern every share, and other faults the process's own.
-func (s *Share) Strike(blow Blow, name *string) error {
-	if blow.Fault < 0 || blow.Fault >= len(s.cfg.Scenario.Faults) {
-		return fmt.Errorf("the scenario has no fault %d", blow.Fault)
+func (s *Share) Inject(injection Injection, name *string) error {
+	if injection.Fault < 0 || injection.Fault >= len(s.cfg.Scenario.Faults) {
+		return fmt.Errorf("the scenario has no fault %d", injection.Fault)
 	}
-	fault := s.cfg.Scenario.Faults[blow.Fault]
+	fault := s.cfg.Scenario.Faults[injection.Fault]
 	c := &course{struck: s.now()}
-	p, err := s.strike(fault, blow.Target)
+	p, err := s.inject(fault, injection.Target)
 	// A drain may finish just as the next fault chooses its process.
 	if err != nil && !errors.Is(err, os.ErrProcessDone) {
 		return err
 	}
-	blow.Target, *name = p.Name, p.Name
+	injection.Target, *name = p.Name, p.Name
 	for i := range c.reached {
 		c.reached[i] = make(chan struct{})
 	}
 	s.mu.Lock()
-	s.blows[blow] = c
+	s.injections[injection] = c
 	s.mu.Unlock()
 	go func() {
 		if err := s.follow(fault, p, c); err != nil && s.playing.Err() == nil {
@@ -77,7 +77,7 @@ func (s *Share) Strike(blow Blow, name *string) error {
 	return nil
 }
 
-func (s *Share) strike(fault scenario.Fault, target string) (*cluster.Process, error) {
+func (s *Share) inject(fault scenario.Fault, target string) (*cluster.Process, error) {
 	if fault.Do == scenario.Add {
 		return s.cluster.Add(fault.Target.Role)
 	}
@@ -118,14 +118,14 @@ func (s *Share) prepareIsolations() {
 func (s *Share) overtakeDrains(target string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for blow, c := range s.blows {
-		if blow.Target == target && s.cfg.Scenario.Faults[blow.Fault].Do.Planned() {
+	for injection, c := range s.injections {
+		if injection.Target == target && s.cfg.Scenario.Faults[injection.Fault].Do.Planned() {
 			c.overtaken = true
 		}
 	}
 }
 
-// follow takes a blow through its stages, as far as it goes.
+// follow takes an injection through its stages, as far as it goes.
 func (s *Share) follow(fault scenario.Fault, p *cluster.Process, c *course) error {
 	if (fault.Do == scenario.Kill || fault.Do.Planned()) && !s.exits(p, c) {
 		return nil
@@ -158,7 +158,7 @@ func (s *Share) follow(fault scenario.Fault, p *cluster.Process, c *course) erro
 	return nil
 }
 
-// exits waits for the exit that a blow asked for, and reports whether that blow brought it about.
+// exits waits for the exit that an injection asked for, and reports whether that injection brought it about.
 func (s *Share) exits(p *cluster.Process, c *course) bool {
 	select {
 	case <-p.Exited():
@@ -203,17 +203,17 @@ func (s *Share) restore(fault scenario.Fault, p *cluster.Process) error {
 
 func (s *Share) now() time.Duration { return time.Since(s.start) }
 
-// Milestone names a stage of a blow.
+// Milestone names a stage of an injection.
 type Milestone struct {
-	Blow  Blow
-	Stage Stage
+	Injection Injection
+	Stage     Stage
 }
 
-// Await returns when a blow reaches a stage, with the measured time at which it
+// Await returns when an injection reaches a stage, with the measured time at which it
 // did. That is check.Never if it has not by the time of Audit.
 func (s *Share) Await(m Milestone, at *time.Duration) error {
 	s.mu.Lock()
-	c := s.blows[m.Blow]
+	c := s.injections[m.Injection]
 	s.mu.Unlock()
 	if c == nil || m.Stage < Gone || m.Stage > Ready {
 		return fmt.Errorf("no blow has the milestone %v", m)

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// FailAfter is the silence after which a witness gives a worker up: twelve heartbeats.
+	// FailAfter is the silence after which an observer gives a worker up: twelve heartbeats.
 	FailAfter = 300 * time.Millisecond
 	// TickEvery is how often Placer.Step should run while rooms are on the move.
 	TickEvery = 10 * time.Millisecond
@@ -18,15 +18,15 @@ const (
 	// what a quiet node spends.
 	RestEvery = 50 * time.Millisecond
 
-	// stallAfter is the gap between ticks that shows the witness itself was not running.
+	// stallAfter is the gap between ticks that shows the observer itself was not running.
 	stallAfter = RestEvery + 30*time.Millisecond
-	// dialGrace is how long a new witness waits for workers to find it.
+	// dialGrace is how long a new observer waits for workers to find it.
 	dialGrace = 700 * time.Millisecond
 	// forgetAfter is how long a silent worker with no rooms is remembered.
 	forgetAfter = 10 * time.Second
 )
 
-// Observation is what one witness knows of one worker.
+// Observation is what one observer knows of one worker.
 type Observation struct {
 	ID uint64
 	// Hello is nil for an owner that never connected, and Heartbeat until the first one.
@@ -34,16 +34,16 @@ type Observation struct {
 	Heartbeat *clusterpb.Heartbeat
 	// Started is when the worker's process started.
 	Started time.Time
-	// Silence leaves out the time for which the witness was stalled.
+	// Silence leaves out the time for which the observer was stalled.
 	Silence time.Duration
 	// Closed means that the worker had a link and now has none.
 	Closed bool
 }
 
-// Lost reports whether the witness votes that the worker has failed.
+// Lost reports whether the observer votes that the worker has failed.
 func (o *Observation) Lost() bool { return o.Closed || o.Silence >= FailAfter }
 
-// Lost returns a follower's testimony: the workers in its view that it votes have failed.
+// Lost returns a follower's suspicion report: the workers in its view that it votes have failed.
 func Lost(view []Observation) (lost []uint64) {
 	for _, o := range view {
 		if o.Lost() {
@@ -53,7 +53,7 @@ func Lost(view []Observation) (lost []uint64) {
 	return lost
 }
 
-// Rest returns how long a witness with this view may wait for its next tick.
+// Rest returns how long an observer with this view may wait for its next tick.
 func Rest(view []Observation) time.Duration {
 	rest := RestEvery
 	for _, o := range view {
@@ -64,9 +64,9 @@ func Rest(view []Observation) time.Duration {
 	return rest
 }
 
-// Witness is one store node's view of the workers. Every node keeps one,
+// Observer is one store node's view of the workers. Every node keeps one,
 // leading or not, so an election does not restart anybody's timeout.
-type Witness struct {
+type Observer struct {
 	// watched is sorted by id.
 	watched []*watched
 	started time.Time
@@ -80,11 +80,11 @@ type watched struct {
 	owner bool
 }
 
-// NewWitness returns a witness that starts listening now.
-func NewWitness(now time.Time) *Witness { return &Witness{started: now, ticked: now} }
+// NewObserver returns an observer that starts listening now.
+func NewObserver(now time.Time) *Observer { return &Observer{started: now, ticked: now} }
 
 // Opened records a new link from a worker.
-func (w *Witness) Opened(now time.Time, hello *clusterpb.Hello) {
+func (w *Observer) Opened(now time.Time, hello *clusterpb.Hello) {
 	x := w.watch(now, hello.GetWorker().GetId())
 	if x.Hello == nil {
 		x.Hello, x.Started = hello, now.Add(-time.Duration(hello.GetUptimeMs())*time.Millisecond)
@@ -99,25 +99,25 @@ func (w *Witness) Opened(now time.Time, hello *clusterpb.Hello) {
 }
 
 // Heard records a heartbeat.
-func (w *Witness) Heard(now time.Time, id uint64, heartbeat *clusterpb.Heartbeat) {
+func (w *Observer) Heard(now time.Time, id uint64, heartbeat *clusterpb.Heartbeat) {
 	x := w.watch(now, id)
 	x.heard, x.Heartbeat = now, heartbeat
 }
 
 // Unread records that a worker's link is left unread. Its heartbeats then wait
 // behind its writes, through no fault of its own.
-func (w *Witness) Unread(now time.Time, id uint64) { w.watch(now, id).heard = now }
+func (w *Observer) Unread(now time.Time, id uint64) { w.watch(now, id).heard = now }
 
 // Closed records the end of a link that was opened.
-func (w *Witness) Closed(now time.Time, id uint64) {
+func (w *Observer) Closed(now time.Time, id uint64) {
 	x := w.watch(now, id)
 	x.links--
 	x.Closed = x.links == 0
 }
 
 // Expect names the workers that own rooms. Their silence counts even if they
-// died before this witness started.
-func (w *Witness) Expect(now time.Time, owners iter.Seq[uint64]) {
+// died before this observer started.
+func (w *Observer) Expect(now time.Time, owners iter.Seq[uint64]) {
 	for _, x := range w.watched {
 		x.owner = false
 	}
@@ -126,8 +126,8 @@ func (w *Witness) Expect(now time.Time, owners iter.Seq[uint64]) {
 	}
 }
 
-// Tick returns the witness's view, sorted by id.
-func (w *Witness) Tick(now time.Time) []Observation {
+// Tick returns the observer's view, sorted by id.
+func (w *Observer) Tick(now time.Time) []Observation {
 	stall := now.Sub(w.ticked)
 	if stall < stallAfter {
 		stall = 0
@@ -147,7 +147,7 @@ func (w *Witness) Tick(now time.Time) []Observation {
 	return view
 }
 
-func (w *Witness) watch(now time.Time, id uint64) *watched {
+func (w *Observer) watch(now time.Time, id uint64) *watched {
 	i, found := slices.BinarySearchFunc(w.watched, id, func(x *watched, id uint64) int { return cmp.Compare(x.ID, id) })
 	if !found {
 		heard := later(now, w.started.Add(dialGrace))

@@ -18,9 +18,9 @@ import (
 // wavePatience is how long an upgrade may go without a new wave, once the measured time is over.
 const wavePatience = 2 * time.Minute
 
-// director plays the faults for the conductor, and keeps their timeline.
-type director struct {
-	*conductor
+// injector plays the faults for the coordinator, and keeps their timeline.
+type injector struct {
+	*coordinator
 	// cluster is the first share's, which knows of every process.
 	cluster *cluster.Cluster
 	playing context.Context
@@ -28,10 +28,10 @@ type director struct {
 	// running counts the goroutines that write the record, and upgrades those among them that prolong the run.
 	running, upgrades sync.WaitGroup
 
-	mu     sync.Mutex
-	faults []check.Fault
-	blows  []*blow
-	last   time.Duration
+	mu         sync.Mutex
+	faults     []check.Fault
+	injections []*injection
+	last       time.Duration
 	// down counts the faults that keep a process from being live.
 	down               map[string]int
 	draining, reserved map[string]bool
@@ -39,9 +39,9 @@ type director struct {
 	orphans map[string]string
 }
 
-func newDirector(c *conductor, servers *cluster.Cluster) *director {
-	d := &director{
-		conductor: c, cluster: servers, last: -overtime,
+func newInjector(c *coordinator, servers *cluster.Cluster) *injector {
+	d := &injector{
+		coordinator: c, cluster: servers, last: -overtime,
 		down: map[string]int{}, draining: map[string]bool{}, reserved: map[string]bool{},
 	}
 	d.playing, d.stop = context.WithCancel(c.ctx)
@@ -52,7 +52,7 @@ func newDirector(c *conductor, servers *cluster.Cluster) *director {
 }
 
 // play returns once it has chosen the last fault's target, or begun to wait for it.
-func (d *director) play() {
+func (d *injector) play() {
 	moments := map[time.Duration][]int{}
 	for i, fault := range d.Scenario.Faults {
 		moment := max(fault.At-fault.MediaAhead, 0)
@@ -74,7 +74,7 @@ func (d *director) play() {
 }
 
 // act starts faults that have the same time.
-func (d *director) act(faults []int, s survey) {
+func (d *injector) act(faults []int, s survey) {
 	chosen := d.chooseAll(faults, s)
 	at := d.now()
 	var adds []int
@@ -112,7 +112,7 @@ func (d *director) act(faults []int, s survey) {
 }
 
 // chooseAll reserves the targets of those faults that need not wait for theirs.
-func (d *director) chooseAll(faults []int, s survey) map[int][]string {
+func (d *injector) chooseAll(faults []int, s survey) map[int][]string {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	chosen := map[int][]string{}
@@ -129,17 +129,17 @@ func (d *director) chooseAll(faults []int, s survey) map[int][]string {
 }
 
 // wake starts the media of the workers' rooms that have none.
-func (d *director) wake(workers []string, s survey) {
+func (d *injector) wake(workers []string, s survey) {
 	var rooms []string
 	for name, room := range s.census.Rooms {
 		if slices.Contains(workers, room.Worker) {
 			rooms = append(rooms, name)
 		}
 	}
-	_, _ = ask[share.Nothing](d.conductor, "Wake", rooms) // An error has ended the run.
+	_, _ = ask[share.Nothing](d.coordinator, "Wake", rooms) // An error has ended the run.
 }
 
-func (d *director) apply(index int, names []string, at time.Duration) {
+func (d *injector) apply(index int, names []string, at time.Duration) {
 	fault := d.Scenario.Faults[index]
 	if fault.Do == scenario.Upgrade {
 		defer d.upgrades.Done()
@@ -150,7 +150,7 @@ func (d *director) apply(index int, names []string, at time.Duration) {
 	}
 	d.open(index, names, at)
 	if fault.Do != scenario.Upgrade {
-		d.strike(index, names, at)
+		d.inject(index, names, at)
 		return
 	}
 	for pending := names; len(pending) > 0 && d.playing.Err() == nil; {
@@ -160,18 +160,18 @@ func (d *director) apply(index int, names []string, at time.Duration) {
 			continue
 		}
 		d.note(d.now(), "upgrading %s", list(wave))
-		d.strike(index, wave, d.now())
+		d.inject(index, wave, d.now())
 	}
 }
 
 // nextWave reserves up to size processes for an upgrade. Those that another
 // fault has taken wait for a later wave, unless they are gone for good.
-func (d *director) nextWave(pending []string, size int) (wave, rest []string) {
+func (d *injector) nextWave(pending []string, size int) (wave, rest []string) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, name := range pending {
 		switch {
-		case slices.ContainsFunc(d.blows, func(b *blow) bool { return b.process.Name == name && b.final() }):
+		case slices.ContainsFunc(d.injections, func(b *injection) bool { return b.process.Name == name && b.final() }):
 		case len(wave) < size && d.down[name] == 0 && !d.draining[name] && !d.reserved[name]:
 			wave, d.reserved[name] = append(wave, name), true
 		default:
@@ -181,7 +181,7 @@ func (d *director) nextWave(pending []string, size int) (wave, rest []string) {
 	return wave, rest
 }
 
-func (d *director) awaitUpgrades() {
+func (d *injector) awaitUpgrades() {
 	done, finish := context.WithCancel(d.playing)
 	go func() { d.upgrades.Wait(); finish() }()
 	for share.Sleep(done, pollEvery) {
@@ -192,7 +192,7 @@ func (d *director) awaitUpgrades() {
 }
 
 // open enters a fault in the timeline.
-func (d *director) open(index int, names []string, at time.Duration) {
+func (d *injector) open(index int, names []string, at time.Duration) {
 	d.mu.Lock()
 	f := &d.faults[index]
 	f.Hit, f.At, f.Until = names, at, at
@@ -205,8 +205,8 @@ func (d *director) open(index int, names []string, at time.Duration) {
 	d.note(at, "%s %s: %s", f.Do, f.Target, list(names))
 }
 
-// latest returns the time of the last blow.
-func (d *director) latest() time.Duration {
+// latest returns the time of the last injection.
+func (d *injector) latest() time.Duration {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return d.last

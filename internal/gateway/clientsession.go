@@ -11,9 +11,9 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-// seat is a client's place in a room, and all that it takes to attach the
+// clientSession is a client's place in a room, and all that it takes to attach the
 // client to the next owner. The room's lock guards it.
-type seat struct {
+type clientSession struct {
 	client *client
 	room   *localRoom
 	secret []byte
@@ -42,9 +42,9 @@ type seat struct {
 	served, tried *logpb.Claim
 	// handedOff is set from a change of epoch until the next Attached.
 	handedOff bool
-	// orphan is set when the room is deleted. The seat waits for the last
+	// roomDeleted is set when the room is deleted. The client session waits for the last
 	// events of its session, and gets no other.
-	orphan bool
+	roomDeleted bool
 	// unsent holds the refusals that an outage would bring for the requests that
 	// were dropped since the last Attached, and that no worker has had.
 	unsent []*signalpb.Refusal
@@ -54,7 +54,7 @@ type seat struct {
 }
 
 // handle takes any message from the client but its first.
-func (s *seat) handle(m *signalpb.ClientMessage) *signalpb.Error {
+func (s *clientSession) handle(m *signalpb.ClientMessage) *signalpb.Error {
 	if ping := m.GetPing(); ping != nil {
 		s.client.socket.Reply(encode(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Pong{Pong: ping}}))
 		return nil
@@ -84,7 +84,7 @@ func (s *seat) handle(m *signalpb.ClientMessage) *signalpb.Error {
 
 // request passes a request on, refuses it or drops it. A dropped one is not
 // lost: an Attached is still to come, after which the client sends it again.
-func (s *seat) request(m *signalpb.Request) {
+func (s *clientSession) request(m *signalpb.Request) {
 	counter := m.GetCounter()
 	if m.GetAttachment() != s.attachment {
 		if !m.GetRetry() {
@@ -111,13 +111,13 @@ func (s *seat) request(m *signalpb.Request) {
 	}
 }
 
-func (s *seat) overtake(counter uint64) {
+func (s *clientSession) overtake(counter uint64) {
 	if len(s.overtaken) < messageBurst {
 		s.overtaken = append(s.overtaken, counter)
 	}
 }
 
-func (s *seat) pass(m *clusterpb.ToWorker) {
+func (s *clientSession) pass(m *clusterpb.ToWorker) {
 	if s.live {
 		m.Session = s.session
 		s.worker.send(m)
@@ -125,21 +125,21 @@ func (s *seat) pass(m *clusterpb.ToWorker) {
 }
 
 // refuse needs no lock.
-func (s *seat) refuse(refusal *signalpb.Refusal) {
+func (s *clientSession) refuse(refusal *signalpb.Refusal) {
 	refusals.WithLabelValues(admin.Word(refusal.GetError().GetCode())).Inc()
 	s.client.socket.Send(encode(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Refusal{Refusal: refusal}}), 0)
 }
 
 // fresh reports a join that no worker can have.
-func (s *seat) fresh() bool { return s.admission != nil && !s.admission.GetRetry() }
+func (s *clientSession) fresh() bool { return s.admission != nil && !s.admission.GetRetry() }
 
 // behind reports a session with an earlier owner than the room's.
-func (s *seat) behind() bool { return s.session != 0 && s.epoch < s.room.claim.GetEpoch() }
+func (s *clientSession) behind() bool { return s.session != 0 && s.epoch < s.room.claim.GetEpoch() }
 
 // fallback returns the claim to try in an outage. The store may have fallen before
 // it told the room's new owner, while the last one forwards on and needs its clients
-// to roll slots. So a seat that the one has not taken tries the other.
-func (s *seat) fallback() *logpb.Claim {
+// to roll slots. So a client session that the one has not taken tries the other.
+func (s *clientSession) fallback() *logpb.Claim {
 	claim, last := s.room.claim, s.served
 	if s.tried == claim && last != nil && last.GetEpoch() < claim.GetEpoch() && !s.room.g.fleet.worker(last.GetOwner()).lost() {
 		return last
@@ -148,7 +148,7 @@ func (s *seat) fallback() *logpb.Claim {
 }
 
 // attach opens a session with a claim's owner, unless its link is down.
-func (s *seat) attach(claim *logpb.Claim) {
+func (s *clientSession) attach(claim *logpb.Claim) {
 	s.tried = claim
 	w, epoch := s.room.g.fleet.worker(claim.GetOwner()), claim.GetEpoch()
 	attach := &clusterpb.Attach{
@@ -164,8 +164,8 @@ func (s *seat) attach(claim *logpb.Claim) {
 	}
 }
 
-// endSession makes the seat deaf to whatever else comes for its session.
-func (s *seat) endSession() {
+// endSession makes the client session deaf to whatever else comes for its session.
+func (s *clientSession) endSession() {
 	if s.session != 0 {
 		// Once the next epoch's media has come, the client drops what is left of this one.
 		s.client.socket.Flush()
@@ -176,7 +176,7 @@ func (s *seat) endSession() {
 
 // evict sends the client to another gateway. A join has nothing to resume, and
 // may yet commit, so its connection ends without an answer.
-func (s *seat) evict(why string) {
+func (s *clientSession) evict(why string) {
 	if s.admission != nil {
 		s.end(nil)
 		return
@@ -185,17 +185,17 @@ func (s *seat) evict(why string) {
 }
 
 // end closes the connection, and tells the worker.
-func (s *seat) end(reason *signalpb.Error) {
+func (s *clientSession) end(reason *signalpb.Error) {
 	s.client.end(reason)
 	if s.session != 0 {
 		s.worker.send(&clusterpb.ToWorker{Session: s.session, Kind: &clusterpb.ToWorker_Detach{Detach: &clusterpb.Detach{}}})
 	}
 	s.endSession()
-	delete(s.room.seats, s)
+	delete(s.room.clientSessions, s)
 }
 
-// leave is the last call on a seat.
-func (s *seat) leave() {
+// leave is the last call on a client session.
+func (s *clientSession) leave() {
 	s.room.mu.Lock()
 	s.end(nil)
 	s.room.mu.Unlock()

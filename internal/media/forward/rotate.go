@@ -6,13 +6,13 @@ import (
 	"github.com/lanternwork/lantern/internal/media/index"
 )
 
-// keyframePatience is how long a roll waits for a keyframe to have in hand.
+// keyframePatience is how long a rotation waits for a keyframe to have in hand.
 const keyframePatience = 2 * time.Second
 
-// rolling is a slot's way to a fresh SSRC. The worker reserves one, tells the
+// rotating is a slot's way to a fresh SSRC. The worker reserves one, tells the
 // client, and uses it once the client confirms. So a client knows every SSRC
 // that was ever used, and can tell a successor of those that the log missed.
-type rolling struct {
+type rotating struct {
 	lowSince time.Duration
 	// retired says that the client has left the present SSRC already.
 	retired bool
@@ -29,10 +29,10 @@ func (m *Member) SSRCs() (ssrcs []uint32, confirm bool) {
 	return ssrcs, confirm
 }
 
-// Outrun takes the SSRCs that a resuming client names. A slot that the client
-// knows under a newer one was rolled by an earlier owner, which may have used
-// any index of it, so it must roll again.
-func (m *Member) Outrun(ssrcs []uint32) {
+// RotatePast takes the SSRCs that a resuming client names. A slot that the client
+// knows under a newer one was rotated by an earlier owner, which may have used
+// any index of it, so it must rotate again.
+func (m *Member) RotatePast(ssrcs []uint32) {
 	m.eachNamed(ssrcs, func(s *slot, ssrc uint32) {
 		if ssrc > s.indexes.Newest() {
 			s.retired = s.indexes.Reserve() != s.indexes.SSRC()
@@ -46,9 +46,9 @@ func (m *Member) Confirm(ssrcs []uint32) {
 	m.eachNamed(ssrcs, func(s *slot, ssrc uint32) {
 		if ssrc == s.indexes.Newest() && ssrc != s.indexes.SSRC() {
 			s.stop()
-			s.indexes.Roll()
-			s.rolling, s.packets, s.octets = rolling{}, 0, 0
-			m.room.counts.Rolls++
+			s.indexes.Rotate()
+			s.rotating, s.packets, s.octets = rotating{}, 0, 0
+			m.room.counts.Rotations++
 			if s.track != nil {
 				s.track.touch()
 			}
@@ -62,15 +62,15 @@ func (m *Member) eachNamed(ssrcs []uint32, visit func(*slot, uint32)) {
 	}
 }
 
-// roll starts a roll for each slot that is running out of indexes.
-func (m *Member) roll(now time.Duration) {
-	if now < m.rollDue {
+// rotate starts a rotation for each slot that is running out of indexes.
+func (m *Member) rotate(now time.Duration) {
+	if now < m.rotationDue {
 		return
 	}
-	m.rollDue = now + reportInterval/2
+	m.rotationDue = now + reportInterval/2
 	// Nothing is tied to the SSRC of the worker's own RTCP, so nobody is told.
 	if control := m.sender.Slot(index.ControlSlot); control.Low() {
-		control.Roll()
+		control.Rotate()
 	}
 	news := false
 	for i := index.FirstAudio; i < len(m.slots); i++ {
@@ -81,12 +81,12 @@ func (m *Member) roll(now time.Duration) {
 		case s.ready(now):
 			news = s.indexes.Reserve() != s.indexes.SSRC() || news
 		default:
-			m.rollDue = now
+			m.rotationDue = now
 			m.wake(now)
 		}
 	}
 	if news {
-		m.room.host.Rolling(m)
+		m.room.host.Rotating(m)
 	}
 }
 

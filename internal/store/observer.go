@@ -21,41 +21,41 @@ import (
 // Followers testify by writing a key each. That reaches whoever leads, over the
 // same path as the votes that made it leader, and needs no further links.
 const (
-	testimonyPrefix = "lantern/witness/"
-	testimonyEnd    = "lantern/witness0"
+	suspicionReportPrefix = "lantern/witness/"
+	suspicionReportEnd    = "lantern/witness0"
 )
 
-// witness shares a placement.Witness between the links and the replica.
-type witness struct {
+// observer shares a placement.Observer between the links and the replica.
+type observer struct {
 	mu sync.Mutex
-	w  *placement.Witness
+	w  *placement.Observer
 	// A closed link signals alarm for the leader, and summons for a follower.
 	alarm, summons chan struct{}
 }
 
-func newWitness() *witness {
-	return &witness{w: placement.NewWitness(time.Now()), alarm: make(chan struct{}, 1), summons: make(chan struct{}, 1)}
+func newObserver() *observer {
+	return &observer{w: placement.NewObserver(time.Now()), alarm: make(chan struct{}, 1), summons: make(chan struct{}, 1)}
 }
 
-func (w *witness) opened(hello *clusterpb.Hello) {
+func (w *observer) opened(hello *clusterpb.Hello) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.w.Opened(time.Now(), hello)
 }
 
-func (w *witness) heard(id uint64, heartbeat *clusterpb.Heartbeat) {
+func (w *observer) heard(id uint64, heartbeat *clusterpb.Heartbeat) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.w.Heard(time.Now(), id, heartbeat)
 }
 
-func (w *witness) unread(id uint64) {
+func (w *observer) unread(id uint64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.w.Unread(time.Now(), id)
 }
 
-func (w *witness) closed(id uint64) {
+func (w *observer) closed(id uint64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.w.Closed(time.Now(), id)
@@ -63,13 +63,13 @@ func (w *witness) closed(id uint64) {
 	signal(w.summons)
 }
 
-func (w *witness) expect(owners iter.Seq[uint64]) {
+func (w *observer) expect(owners iter.Seq[uint64]) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.w.Expect(time.Now(), owners)
 }
 
-func (w *witness) view() []placement.Observation {
+func (w *observer) view() []placement.Observation {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.w.Tick(time.Now())
@@ -82,9 +82,9 @@ func signal(c chan<- struct{}) {
 	}
 }
 
-// testify keeps the witness ticking, whatever the replica waits for, and tells
+// reportSuspicions keeps the observer ticking, whatever the replica waits for, and tells
 // the leader which workers it has lost.
-func (r *replica) testify(ctx context.Context) {
+func (r *replica) reportSuspicions(ctx context.Context) {
 	var puts sync.WaitGroup
 	defer puts.Wait()
 	rest := time.NewTimer(0)
@@ -95,12 +95,12 @@ func (r *replica) testify(ctx context.Context) {
 	for {
 		select {
 		case <-rest.C:
-		case <-r.witness.summons:
+		case <-r.observer.summons:
 		case <-r.server.LeaderChangedNotify():
 		case <-ctx.Done():
 			return
 		}
-		view := r.witness.view()
+		view := r.observer.view()
 		rest.Reset(placement.Rest(view))
 		lost := placement.Lost(view)
 		now, leader := time.Now(), r.server.Lead()
@@ -109,49 +109,49 @@ func (r *replica) testify(ctx context.Context) {
 			continue
 		}
 		told, toldTo, toldAt = lost, leader, now
-		value, _ := proto.Marshal(&clusterpb.Testimony{TimeUs: r.clock.at(now), Lost: lost}) // Numbers always encode.
+		value, _ := proto.Marshal(&clusterpb.SuspicionReport{TimeUs: r.clock.at(now), Lost: lost}) // Numbers always encode.
 		puts.Go(func() {
 			ctx, cancel := context.WithTimeout(ctx, placement.TestifyEvery)
 			defer cancel()
 			// One that is lost is repeated, or else lapses.
-			_, _ = r.server.Put(ctx, &pb.PutRequest{Key: []byte(testimonyPrefix + r.cfg.Member.Name), Value: value})
+			_, _ = r.server.Put(ctx, &pb.PutRequest{Key: []byte(suspicionReportPrefix + r.cfg.Member.Name), Value: value})
 		})
 	}
 }
 
-// testimony is the leader's end of testify.
-type testimony struct {
+// suspicionReport is the leader's end of testify.
+type suspicionReport struct {
 	stream  mvcc.WatchStream
 	unheard []*mvccpb.KeyValue
 }
 
-func watchTestimony(ctx context.Context, server *etcdserver.EtcdServer) *testimony {
-	t := &testimony{stream: server.KV().NewWatchStream()}
+func watchSuspicionReport(ctx context.Context, server *etcdserver.EtcdServer) *suspicionReport {
+	t := &suspicionReport{stream: server.KV().NewWatchStream()}
 	// Neither call can fail on a fixed range at the current revision, unless ctx has ended.
-	_, _ = t.stream.Watch(ctx, 0, []byte(testimonyPrefix), []byte(testimonyEnd), 0)
-	if current, err := server.KV().Range(ctx, []byte(testimonyPrefix), []byte(testimonyEnd), mvcc.RangeOptions{}); err == nil {
+	_, _ = t.stream.Watch(ctx, 0, []byte(suspicionReportPrefix), []byte(suspicionReportEnd), 0)
+	if current, err := server.KV().Range(ctx, []byte(suspicionReportPrefix), []byte(suspicionReportEnd), mvcc.RangeOptions{}); err == nil {
 		t.unheard = current.KVs
 	}
 	return t
 }
 
-func (t *testimony) add(response mvcc.WatchResponse) {
+func (t *suspicionReport) add(response mvcc.WatchResponse) {
 	for _, event := range response.Events {
 		t.unheard = append(t.unheard, event.GetKv())
 	}
 }
 
-// deliver hands over all the testimony that has come.
-func (t *testimony) deliver(hear func(witness string, t *clusterpb.Testimony)) {
+// deliver hands over all the suspicion report that has come.
+func (t *suspicionReport) deliver(hear func(observer string, t *clusterpb.SuspicionReport)) {
 	for range len(t.stream.Chan()) {
 		t.add(<-t.stream.Chan())
 	}
 	for _, kv := range t.unheard {
-		if m := (&clusterpb.Testimony{}); proto.Unmarshal(kv.GetValue(), m) == nil {
-			hear(strings.TrimPrefix(string(kv.GetKey()), testimonyPrefix), m)
+		if m := (&clusterpb.SuspicionReport{}); proto.Unmarshal(kv.GetValue(), m) == nil {
+			hear(strings.TrimPrefix(string(kv.GetKey()), suspicionReportPrefix), m)
 		}
 	}
 	t.unheard = nil
 }
 
-func (t *testimony) close() { t.stream.Close() }
+func (t *suspicionReport) close() { t.stream.Close() }

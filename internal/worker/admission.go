@@ -12,41 +12,41 @@ const (
 	// joinsPerTurn is how many joins one heartbeat lets in for each turn: about
 	// as many as a core can shake hands with until the next.
 	joinsPerTurn = 16
-	// maxAtDoor is some seconds' worth, and well over the largest room.
-	maxAtDoor = 4096
+	// maxQueuedJoins is some seconds' worth, and well over the largest room.
+	maxQueuedJoins = 4096
 	// turnLimit ends the turn of a handshake whose client has made it wait.
 	turnLimit = 20 * time.Millisecond
 )
 
-// door keeps a rush of joins from starving the loops and the heartbeats. Go runs
+// admissionQueue keeps a rush of joins from starving the loops and the heartbeats. Go runs
 // its goroutines in order of arrival, so a thousand handshakes that are ready
 // together would put a second's work ahead of both. Joins therefore come in with
 // the heartbeats, and handshakes compute in turns. Resumes never wait here.
-type door struct {
+type admissionQueue struct {
 	// turns holds a value for each handshake that is computing, and queued counts those that would like to.
 	turns  chan struct{}
 	queued atomic.Int32
 
 	mu      sync.Mutex
-	places  int
+	tokens  int
 	waiting []func()
 }
 
-// newDoor leaves half of the cores to the calls in progress.
-func newDoor(cores int) *door {
-	return &door{turns: make(chan struct{}, max(cores/2, 1)), places: joinsPerTurn}
+// newAdmissionQueue leaves half of the cores to the calls in progress.
+func newAdmissionQueue(cores int) *admissionQueue {
+	return &admissionQueue{turns: make(chan struct{}, max(cores/2, 1)), tokens: joinsPerTurn}
 }
 
 func crowded() *signalpb.Error {
 	return &signalpb.Error{Code: signalpb.Error_CODE_UNAVAILABLE, Message: "too many people are joining at once", RetryAfterMs: 2000}
 }
 
-// knock calls enter now or at a later beat, unless too many are waiting. A retry
+// enqueue calls enter now or at a later beat, unless too many are waiting. A retry
 // may have committed already, so it cannot be turned away.
-func (d *door) knock(enter func(), retry bool) bool {
+func (d *admissionQueue) enqueue(enter func(), retry bool) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if len(d.waiting) >= maxAtDoor && !retry {
+	if len(d.waiting) >= maxQueuedJoins && !retry {
 		return false
 	}
 	d.waiting = append(d.waiting, enter)
@@ -55,24 +55,24 @@ func (d *door) knock(enter func(), retry bool) bool {
 }
 
 // beat lets in as many as the loops' load and the handshakes' backlog leave room for.
-func (d *door) beat(load float32) {
+func (d *admissionQueue) beat(load float32) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	most := joinsPerTurn * cap(d.turns)
-	d.places = max(int(float32(most)*(1-load)), most/4) - int(d.queued.Load())
+	d.tokens = max(int(float32(most)*(1-load)), most/4) - int(d.queued.Load())
 	d.admit()
 	joinsWaiting.Set(float64(len(d.waiting)))
 }
 
-func (d *door) admit() {
-	for ; d.places > 0 && len(d.waiting) > 0; d.places-- {
+func (d *admissionQueue) admit() {
+	for ; d.tokens > 0 && len(d.waiting) > 0; d.tokens-- {
 		d.waiting[0]()
 		d.waiting[0], d.waiting = nil, d.waiting[1:]
 	}
 }
 
 // turn waits until a handshake may compute, and returns what ends its turn.
-func (d *door) turn() (end func()) {
+func (d *admissionQueue) turn() (end func()) {
 	d.queued.Add(1)
 	d.turns <- struct{}{}
 	d.queued.Add(-1)
