@@ -40,8 +40,8 @@ type ToWorker struct {
 	//	*ToWorker_Command
 	//	*ToWorker_Keepalive
 	Kind isToWorker_Kind `protobuf_oneof:"kind"`
-	// With a join, a request or a command: the gateway finds the room's shard
-	// available. A worker that has lately lost the store holds it all the same.
+	// With a join, a request or a command: the gateway has no reason to think that the
+	// room's shard is down. A worker that has lately lost the store then holds it.
 	StoreAvailable bool `protobuf:"varint,15,opt,name=store_available,json=storeAvailable,proto3" json:"store_available,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -225,7 +225,9 @@ type FromWorker struct {
 	// a gateway that has lost a shard whether the fault is its own.
 	ShardsAvailable []uint32 `protobuf:"varint,6,rep,packed,name=shards_available,json=shardsAvailable,proto3" json:"shards_available,omitempty"`
 	// With news for a whole room: its size, over all gateways.
-	Audience      uint32 `protobuf:"varint,8,opt,name=audience,proto3" json:"audience,omitempty"`
+	Audience uint32 `protobuf:"varint,8,opt,name=audience,proto3" json:"audience,omitempty"`
+	// In a keepalive: the worker's id, which shows a gateway who answered its dial.
+	Worker        uint64 `protobuf:"fixed64,9,opt,name=worker,proto3" json:"worker,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -320,6 +322,13 @@ func (x *FromWorker) GetShardsAvailable() []uint32 {
 func (x *FromWorker) GetAudience() uint32 {
 	if x != nil {
 		return x.Audience
+	}
+	return 0
+}
+
+func (x *FromWorker) GetWorker() uint64 {
+	if x != nil {
+		return x.Worker
 	}
 	return 0
 }
@@ -474,7 +483,11 @@ type Admission struct {
 	Grants      *signalpb.Grants      `protobuf:"bytes,2,opt,name=grants,proto3" json:"grants,omitempty"`
 	Transport   *signalpb.Transport   `protobuf:"bytes,3,opt,name=transport,proto3" json:"transport,omitempty"`
 	// The client or the gateway passed this join on before.
-	Retry         bool `protobuf:"varint,4,opt,name=retry,proto3" json:"retry,omitempty"`
+	Retry bool `protobuf:"varint,4,opt,name=retry,proto3" json:"retry,omitempty"`
+	// The token's iat, or 0 if it has none, and its exp, in microseconds since 1970.
+	// A removal holds against the tokens from before it.
+	IssuedUs      int64 `protobuf:"varint,5,opt,name=issued_us,json=issuedUs,proto3" json:"issued_us,omitempty"`
+	ExpiresUs     int64 `protobuf:"varint,6,opt,name=expires_us,json=expiresUs,proto3" json:"expires_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -535,6 +548,20 @@ func (x *Admission) GetRetry() bool {
 		return x.Retry
 	}
 	return false
+}
+
+func (x *Admission) GetIssuedUs() int64 {
+	if x != nil {
+		return x.IssuedUs
+	}
+	return 0
+}
+
+func (x *Admission) GetExpiresUs() int64 {
+	if x != nil {
+		return x.ExpiresUs
+	}
+	return 0
 }
 
 type Detach struct {
@@ -681,8 +708,18 @@ type Command struct {
 	Change *signalpb.Change       `protobuf:"bytes,3,opt,name=change,proto3" json:"change,omitempty"`
 	// Random. A repeat with the same id, to this owner or a later one, takes
 	// effect once.
-	Id            uint64 `protobuf:"fixed64,4,opt,name=id,proto3" json:"id,omitempty"`
-	Retry         bool   `protobuf:"varint,5,opt,name=retry,proto3" json:"retry,omitempty"`
+	Id    uint64 `protobuf:"fixed64,4,opt,name=id,proto3" json:"id,omitempty"`
+	Retry bool   `protobuf:"varint,5,opt,name=retry,proto3" json:"retry,omitempty"`
+	// Any epoch of the meeting that the command is meant for, so that it cannot reach
+	// the next meeting of that name. 0 stands for whichever is running.
+	Life uint64 `protobuf:"varint,6,opt,name=life,proto3" json:"life,omitempty"`
+	// Whom the change is about, or a message's recipient. The owner looks up the id.
+	Identity string `protobuf:"bytes,7,opt,name=identity,proto3" json:"identity,omitempty"`
+	// A hash of the call's Idempotency-Key and body, or 0 if it had no key.
+	Digest uint64 `protobuf:"fixed64,8,opt,name=digest,proto3" json:"digest,omitempty"`
+	// Start a meeting if none is running, and restart its wait for a first
+	// participant. The change is then optional.
+	Create        bool `protobuf:"varint,9,opt,name=create,proto3" json:"create,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -752,6 +789,34 @@ func (x *Command) GetRetry() bool {
 	return false
 }
 
+func (x *Command) GetLife() uint64 {
+	if x != nil {
+		return x.Life
+	}
+	return 0
+}
+
+func (x *Command) GetIdentity() string {
+	if x != nil {
+		return x.Identity
+	}
+	return ""
+}
+
+func (x *Command) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
+func (x *Command) GetCreate() bool {
+	if x != nil {
+		return x.Create
+	}
+	return false
+}
+
 var File_clusterpb_worker_proto protoreflect.FileDescriptor
 
 const file_clusterpb_worker_proto_rawDesc = "" +
@@ -767,7 +832,7 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\acommand\x18\a \x01(\v2\x18.lantern.cluster.CommandH\x00R\acommand\x12:\n" +
 	"\tkeepalive\x18\b \x01(\v2\x1a.lantern.cluster.KeepaliveH\x00R\tkeepalive\x12'\n" +
 	"\x0fstore_available\x18\x0f \x01(\bR\x0estoreAvailableB\x06\n" +
-	"\x04kind\"\xd1\x02\n" +
+	"\x04kind\"\xe9\x02\n" +
 	"\n" +
 	"FromWorker\x12\x1a\n" +
 	"\bsessions\x18\x01 \x03(\x04R\bsessions\x129\n" +
@@ -776,7 +841,8 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\x06detach\x18\x04 \x01(\v2\x17.lantern.cluster.DetachH\x00R\x06detach\x121\n" +
 	"\aoutcome\x18\x05 \x01(\v2\x15.lantern.signal.EventH\x00R\aoutcome\x12)\n" +
 	"\x10shards_available\x18\x06 \x03(\rR\x0fshardsAvailable\x12\x1a\n" +
-	"\baudience\x18\b \x01(\rR\baudienceB\x06\n" +
+	"\baudience\x18\b \x01(\rR\baudience\x12\x16\n" +
+	"\x06worker\x18\t \x01(\x06R\x06workerB\x06\n" +
 	"\x04kind\"\x87\x02\n" +
 	"\x06Attach\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
@@ -786,24 +852,31 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\vparticipant\x18\x05 \x01(\rR\vparticipant\x12\x1a\n" +
 	"\bposition\x18\x06 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05ssrcs\x18\a \x03(\rR\x05ssrcs\x12-\n" +
-	"\x12transport_sequence\x18\b \x01(\rR\x11transportSequence\"\xc9\x01\n" +
+	"\x12transport_sequence\x18\b \x01(\rR\x11transportSequence\"\x85\x02\n" +
 	"\tAdmission\x12=\n" +
 	"\vparticipant\x18\x01 \x01(\v2\x1b.lantern.signal.ParticipantR\vparticipant\x12.\n" +
 	"\x06grants\x18\x02 \x01(\v2\x16.lantern.signal.GrantsR\x06grants\x127\n" +
 	"\ttransport\x18\x03 \x01(\v2\x19.lantern.signal.TransportR\ttransport\x12\x14\n" +
-	"\x05retry\x18\x04 \x01(\bR\x05retry\":\n" +
+	"\x05retry\x18\x04 \x01(\bR\x05retry\x12\x1b\n" +
+	"\tissued_us\x18\x05 \x01(\x03R\bissuedUs\x12\x1d\n" +
+	"\n" +
+	"expires_us\x18\x06 \x01(\x03R\texpiresUs\":\n" +
 	"\x06Detach\x120\n" +
 	"\tsuccessor\x18\x01 \x01(\v2\x12.lantern.log.ClaimR\tsuccessor\"\v\n" +
 	"\tKeepalive\"<\n" +
 	"\bDelivery\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
-	"\x05event\x18\x02 \x01(\fR\x05event\"\x89\x01\n" +
+	"\x05event\x18\x02 \x01(\fR\x05event\"\xe9\x01\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12.\n" +
 	"\x06change\x18\x03 \x01(\v2\x16.lantern.signal.ChangeR\x06change\x12\x0e\n" +
 	"\x02id\x18\x04 \x01(\x06R\x02id\x12\x14\n" +
-	"\x05retry\x18\x05 \x01(\bR\x05retryB0Z.github.com/lanternwork/lantern/proto/clusterpbb\x06proto3"
+	"\x05retry\x18\x05 \x01(\bR\x05retry\x12\x12\n" +
+	"\x04life\x18\x06 \x01(\x04R\x04life\x12\x1a\n" +
+	"\bidentity\x18\a \x01(\tR\bidentity\x12\x16\n" +
+	"\x06digest\x18\b \x01(\x06R\x06digest\x12\x16\n" +
+	"\x06create\x18\t \x01(\bR\x06createB0Z.github.com/lanternwork/lantern/proto/clusterpbb\x06proto3"
 
 var (
 	file_clusterpb_worker_proto_rawDescOnce sync.Once
