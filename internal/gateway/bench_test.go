@@ -36,7 +36,7 @@ func BenchmarkHandoff(b *testing.B) {
 	var told sync.WaitGroup
 	for i := range clients {
 		names[i%rooms] = fmt.Sprint("room", i%rooms)
-		c, _ := r.clientSession(names[i%rooms], uint32(i+1))
+		c, _ := r.enter(names[i%rooms], uint32(i+1))
 		go func() {
 			for {
 				if _, _, err := c.ws.Read(context.Background()); err != nil {

@@ -118,11 +118,9 @@ func (c *client) read() *signalpb.Error {
 	}
 }
 
+// timeOut ends a silent connection. One that has yet to say who it is gets no
+// reason, since a client gives up on most of those, and its page may only have been blocked.
 func (c *client) timeOut() {
-	if c.clientSession.Load() == nil {
-		c.end(failure(signalpb.Error_CODE_INVALID, "no Join or Resume came within %v", helloTimeout))
-		return
-	}
 	c.evict(fmt.Sprintf("the connection was silent for %v", idleTimeout))
 }
 

@@ -15,17 +15,25 @@ const commandRecheck = 50 * time.Millisecond
 
 // command follows a room from owner to owner until one of them decides a
 // change. It refuses the change only while no worker can have it.
+//
+// The command is for the meeting that is running when the room is first found.
+// The owner of a later meeting of that name refuses it.
 func (g *gateway) command(ctx context.Context, m *clusterpb.Command) (*signalpb.Event, error) {
-	question := &clusterpb.ToStore{Kind: &clusterpb.ToStore_Locate{Locate: &clusterpb.Locate{Room: m.GetRoom()}}}
+	question := &clusterpb.ToStore{Kind: &clusterpb.ToStore_Locate{Locate: &clusterpb.Locate{Room: m.GetRoom(), Create: m.GetCreate()}}}
 	for {
 		reply, err := g.store.Call(ctx, g.store.For(m.GetRoom()), question)
 		switch {
 		case err != nil && !m.GetRetry():
 			return nil, err
 		case err != nil:
+		case reply.GetFailure() == clusterpb.Reply_FAILURE_FULL:
+			return &signalpb.Event{Kind: &signalpb.Event_Rejected{Rejected: fleetFull()}}, nil
 		case reply.GetClaim() == nil:
 			return nil, admin.ErrNoRoom
 		default:
+			if m.GetLife() == 0 && !m.GetCreate() {
+				m.Life = reply.GetClaim().GetEpoch()
+			}
 			if outcome := g.attempt(ctx, reply.GetClaim(), m); outcome != nil {
 				return outcome, nil
 			}

@@ -21,7 +21,7 @@ import (
 
 func TestBadHellosAreToldWhyAndReachNoWorker(t *testing.T) {
 	inRig(t, 1, func(t *testing.T, r *rig) {
-		bystander, _ := r.clientSession("r", 1)
+		bystander, _ := r.enter("r", 1)
 		good := token.Claims{Room: "r", Identity: "ada", Expires: time.Now().Add(time.Hour)}
 		forged, err := token.Sign(token.Key{ID: r.set.TokenKeys()[0].ID, Secret: make([]byte, 32)}, good)
 		if err != nil {
@@ -64,8 +64,10 @@ func TestBadHellosAreToldWhyAndReachNoWorker(t *testing.T) {
 func TestSilentConnectionsAreClosed(t *testing.T) {
 	inRig(t, 1, func(t *testing.T, r *rig) {
 		mute := r.dial()
-		idle, _ := r.clientSession("r", 1)
-		mute.closed(signalpb.Error_CODE_INVALID)
+		idle, _ := r.enter("r", 1)
+		if m, err := mute.receive(); err == nil {
+			t.Errorf("a page that was blocked before its first message got %v, and would give up", m)
+		}
 		idle.evicted("silent")
 		if got := r.workers[0].next(); got.GetDetach() == nil {
 			t.Errorf("the worker got %v", got)
@@ -75,7 +77,7 @@ func TestSilentConnectionsAreClosed(t *testing.T) {
 
 func TestAFloodIsRefusedButItsRetriesAreOnlySlowed(t *testing.T) {
 	inRig(t, 1, func(t *testing.T, r *rig) {
-		c, _ := r.clientSession("r", 1)
+		c, _ := r.enter("r", 1)
 		const flood, retries = 100, 2
 		bulky := &signalpb.Change{Kind: &signalpb.Change_Metadata{Metadata: &signalpb.Metadata{Value: strings.Repeat("x", 50<<10)}}}
 		for counter := range uint64(flood + retries) {
@@ -98,8 +100,8 @@ func TestAFloodIsRefusedButItsRetriesAreOnlySlowed(t *testing.T) {
 
 func TestAClientThatStopsReadingIsCutOffAloneAndCanResume(t *testing.T) {
 	inRig(t, 1, func(t *testing.T, r *rig) {
-		stuck, stuckSession := r.clientSession("r", 1)
-		reader, s := r.clientSession("r", 2)
+		stuck, stuckSession := r.enter("r", 1)
+		reader, s := r.enter("r", 2)
 		position := uint64(10)
 		for text := strings.Repeat("x", 16<<10); len(r.workers[0].inbox) == 0; {
 			if position++; position > 10000 {
@@ -142,7 +144,7 @@ func TestNewsForACrowdIsCoalescedInOrder(t *testing.T) {
 	inRig(t, 1, func(t *testing.T, r *rig) {
 		callers, sessions := make([]*caller, 40), make([]session, 40)
 		for i := range callers {
-			callers[i], sessions[i] = r.clientSession("r", uint32(i+1))
+			callers[i], sessions[i] = r.enter("r", uint32(i+1))
 		}
 		const events = 200
 		for i := range uint64(events) {
@@ -158,7 +160,7 @@ func TestNewsForACrowdIsCoalescedInOrder(t *testing.T) {
 
 func TestACrowdIsJudgedByTheRoomAndNotByOneGatewaysShare(t *testing.T) {
 	inRig(t, 1, func(t *testing.T, r *rig) {
-		c, s := r.clientSession("r", 1)
+		c, s := r.enter("r", 1)
 		const events = 100
 		for i := range uint64(events) {
 			event := marshal(&signalpb.Event{Position: 11 + i})
@@ -186,7 +188,7 @@ func TestRoutesCarryRelayCredentials(t *testing.T) {
 			t.Fatal(err)
 		}
 		r.startGateway(func(cfg *gateway.Config) { cfg.Relay = relay })
-		c, _ := r.clientSession("r", 1)
+		c, _ := r.enter("r", 1)
 		server := c.last.GetRoute().GetIceServers()[0]
 		mac := hmac.New(sha1.New, []byte(shared))
 		mac.Write([]byte(server.GetUsername()))

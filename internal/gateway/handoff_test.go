@@ -12,7 +12,7 @@ import (
 
 func TestHandoffCarriesThePositionAndTheHighestSSRCs(t *testing.T) {
 	inRig(t, 2, func(t *testing.T, r *rig) {
-		c, old := r.clientSession("r", 5, 100, 200)
+		c, old := r.enter("r", 5, 100, 200)
 		old.deliver(14, "a")
 		old.tell(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Route{Route: &signalpb.Route{Ssrcs: []uint32{90, 300}, TransportSequence: 9000}}})
 		c.next()
@@ -52,7 +52,7 @@ func TestHandoffCarriesThePositionAndTheHighestSSRCs(t *testing.T) {
 
 func TestADeliveryWithoutAnEventIsOnlyCounted(t *testing.T) {
 	inRig(t, 1, func(t *testing.T, r *rig) {
-		c, s := r.clientSession("r", 1)
+		c, s := r.enter("r", 1)
 		s.deliver(20, "news")
 		s.send(&clusterpb.FromWorker{Kind: &clusterpb.FromWorker_Delivery{Delivery: &clusterpb.Delivery{Position: 50}}})
 		if c.feedTo(50); !slices.Equal(c.positions(), []uint64{20}) {
@@ -86,8 +86,8 @@ func TestAJoinThatWasPassedOnBecomesARetry(t *testing.T) {
 
 func TestTheDirectoryMayOutrunARoomsLastEvents(t *testing.T) {
 	inRig(t, 1, func(t *testing.T, r *rig) {
-		told, s := r.clientSession("r", 1)
-		untold, _ := r.clientSession("r", 2)
+		told, s := r.enter("r", 1)
+		untold, _ := r.enter("r", 2)
 		joining := r.join("r", false)
 		r.workers[0].next()
 
@@ -111,7 +111,7 @@ func TestTheDirectoryMayOutrunARoomsLastEvents(t *testing.T) {
 
 func TestAResumeIntoADeletedRoomIsGone(t *testing.T) {
 	inRig(t, 1, func(_ *testing.T, r *rig) {
-		c, _ := r.clientSession("r", 1)
+		c, _ := r.enter("r", 1)
 		r.store.delete("r")
 		r.startGateway()
 		c.resume(r.url).closed(signalpb.Error_CODE_GONE)
@@ -121,7 +121,7 @@ func TestAResumeIntoADeletedRoomIsGone(t *testing.T) {
 
 func TestANewEraSendsClientsToJoinAgain(t *testing.T) {
 	inRig(t, 1, func(_ *testing.T, r *rig) {
-		c, _ := r.clientSession("r", 1)
+		c, _ := r.enter("r", 1)
 		r.store.newEra()
 		c.closed(signalpb.Error_CODE_REJOIN)
 		c.resume(r.url).closed(signalpb.Error_CODE_REJOIN)
@@ -132,8 +132,8 @@ func TestANewEraSendsClientsToJoinAgain(t *testing.T) {
 
 func TestReachReports(t *testing.T) {
 	inRig(t, 2, func(t *testing.T, r *rig) {
-		c, _ := r.clientSession("r", 1)
-		r.clientSession("r", 2)
+		c, _ := r.enter("r", 1)
+		r.enter("r", 2)
 		await := func(want func(*clusterpb.ReachReport) bool) {
 			t.Helper()
 			for deadline := time.Now().Add(patience); !want(take(t, r.store.reachReports)); {
@@ -162,7 +162,7 @@ func TestReachReports(t *testing.T) {
 
 func TestStoppingSendsClientsElsewhere(t *testing.T) {
 	inRig(t, 1, func(t *testing.T, r *rig) {
-		c, _ := r.clientSession("r", 1)
+		c, _ := r.enter("r", 1)
 		joining := r.join("r", false)
 		r.workers[0].next()
 		go r.stop()
@@ -175,7 +175,7 @@ func TestStoppingSendsClientsElsewhere(t *testing.T) {
 
 func TestTheOldOwnerNamesItsSuccessorWhenTheStoreCannot(t *testing.T) {
 	inRig(t, 2, func(t *testing.T, r *rig) {
-		c, old := r.clientSession("r", 5)
+		c, old := r.enter("r", 5)
 		r.outage()
 
 		successor := &logpb.Claim{Epoch: firstEpoch + 1, Owner: r.workers[1].who}

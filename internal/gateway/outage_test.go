@@ -12,7 +12,7 @@ import (
 
 func TestInAnOutageOnlyWhatWasNeverPassedOnIsRefused(t *testing.T) {
 	inRig(t, 2, func(t *testing.T, r *rig) {
-		c, _ := r.clientSession("r", 1)
+		c, _ := r.enter("r", 1)
 		passed := r.join("r", false)
 		r.workers[0].next()
 		r.outage()
@@ -58,7 +58,7 @@ func TestInAnOutageOnlyWhatWasNeverPassedOnIsRefused(t *testing.T) {
 
 func TestAHandoffRefusesNothingUntilTheStoreGoes(t *testing.T) {
 	inRig(t, 2, func(t *testing.T, r *rig) {
-		c, _ := r.clientSession("r", 1)
+		c, _ := r.enter("r", 1)
 		r.workers[0].kill()
 		for s := take(t, r.store.reachReports); s.GetWorker() != 1; {
 			s = take(t, r.store.reachReports)
@@ -77,7 +77,7 @@ func TestAHandoffRefusesNothingUntilTheStoreGoes(t *testing.T) {
 
 func TestATicketLeadsANewGatewayToTheOwner(t *testing.T) {
 	inRig(t, 1, func(t *testing.T, r *rig) {
-		c, _ := r.clientSession("r", 1, 100)
+		c, _ := r.enter("r", 1, 100)
 		r.outage()
 		r.startGateway()
 
@@ -95,7 +95,7 @@ func TestATicketLeadsANewGatewayToTheOwner(t *testing.T) {
 
 func TestAClientSessionFallsBackWhileAnOutageKeepsTheNewOwnerWaiting(t *testing.T) {
 	inRig(t, 2, func(t *testing.T, r *rig) {
-		c, _ := r.clientSession("r", 1)
+		c, _ := r.enter("r", 1)
 		r.store.move([]string{"r"}, r.workers[1])
 		unaware := r.workers[1].next()
 		r.outage()
@@ -124,10 +124,10 @@ func TestAClientSessionFallsBackWhileAnOutageKeepsTheNewOwnerWaiting(t *testing.
 
 func TestATicketNewerThanTheDirectoryWins(t *testing.T) {
 	inRig(t, 2, func(t *testing.T, r *rig) {
-		behind, _ := r.clientSession("r", 1)
+		behind, _ := r.enter("r", 1)
 		stale := r.url
 		r.startGateway()
-		ahead, _ := r.clientSession("r", 2)
+		ahead, _ := r.enter("r", 2)
 		r.store.mu.Lock()
 		r.store.conns = r.store.conns[len(r.store.conns)-1:]
 		r.store.mu.Unlock()
@@ -151,8 +151,8 @@ func TestAGatewayCutOffFromTheStoreKeepsOnlyWhomItCanServe(t *testing.T) {
 		for _, w := range r.workers {
 			w.shardHints.Store(true)
 		}
-		moved, s := r.clientSession("moved", 1)
-		other, _ := r.clientSession("other", 1)
+		moved, s := r.enter("moved", 1)
+		other, _ := r.enter("other", 1)
 		r.store.silent.Store(true)
 		if m, err := r.join("new", false).receive(); err == nil {
 			t.Fatalf("a join that another gateway could grant got %v", m)
@@ -167,7 +167,7 @@ func TestAGatewayCutOffFromTheStoreKeepsOnlyWhomItCanServe(t *testing.T) {
 
 func TestAGatewayThatHearsNobodyTakesNoClients(t *testing.T) {
 	inRig(t, 1, func(t *testing.T, r *rig) {
-		c, _ := r.clientSession("r", 1)
+		c, _ := r.enter("r", 1)
 		r.workers[0].silent.Store(true)
 		r.store.silent.Store(true)
 		c.evicted("cannot reach the store")
@@ -188,7 +188,7 @@ func TestAFullFleetRefusesOnlyFirstAttempts(t *testing.T) {
 // The client repeats such a change, and would ignore any refusal of that but a final one.
 func TestAChangeThatCrossesAnAttachedIsRefusedInAnOutage(t *testing.T) {
 	inRig(t, 1, func(t *testing.T, r *rig) {
-		c, s := r.clientSession("r", 1)
+		c, s := r.enter("r", 1)
 		s.detach()
 		r.workers[0].next().accept(1)
 		c.attached()
@@ -210,7 +210,7 @@ func TestAChangeThatCrossesAnAttachedIsRefusedInAnOutage(t *testing.T) {
 
 func TestAChangeThatCrossesAnAttachedIsRefusedWithNoWorkerAtHand(t *testing.T) {
 	inRig(t, 1, func(t *testing.T, r *rig) {
-		c, first := r.clientSession("r", 1)
+		c, first := r.enter("r", 1)
 		first.detach()
 		second := r.workers[0].next()
 		second.accept(1)

@@ -128,8 +128,8 @@ func (r *rig) join(room string, retry bool) *caller {
 	return c
 }
 
-// clientSession joins a client to a room on the first worker.
-func (r *rig) clientSession(room string, participant uint32, ssrcs ...uint32) (*caller, session) {
+// enter joins a client to a room on the first worker.
+func (r *rig) enter(room string, participant uint32, ssrcs ...uint32) (*caller, session) {
 	r.t.Helper()
 	c := r.join(room, false)
 	s := r.workers[0].next()

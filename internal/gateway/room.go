@@ -45,6 +45,10 @@ type localRoom struct {
 
 func gone() *signalpb.Error { return failure(signalpb.Error_CODE_GONE, "the room has ended") }
 
+func fleetFull() *signalpb.Error {
+	return failure(signalpb.Error_CODE_FULL, "no worker has room for another meeting")
+}
+
 func (r *localRoom) storeAvailable() bool { return r.g.store.Available(r.shard) }
 
 // dismissForgotten ends a client session that dates from an earlier era of the store.
@@ -175,7 +179,7 @@ func (r *localRoom) locate() {
 func (r *localRoom) full() {
 	for s := range r.clientSessions {
 		if s.fresh() {
-			s.end(failure(signalpb.Error_CODE_FULL, "no worker has room for another meeting"))
+			s.end(fleetFull())
 		}
 	}
 }
