@@ -78,7 +78,7 @@ func (x Release_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Release_Reason.Descriptor instead.
 func (Release_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{15, 0}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{19, 0}
 }
 
 type Reply_Failure int32
@@ -87,6 +87,8 @@ const (
 	Reply_FAILURE_UNSPECIFIED Reply_Failure = 0
 	Reply_FAILURE_NOT_FOUND   Reply_Failure = 1
 	Reply_FAILURE_FULL        Reply_Failure = 2
+	// Too many large answers are waiting to be sent. Ask again in a second.
+	Reply_FAILURE_BUSY Reply_Failure = 3
 )
 
 // Enum value maps for Reply_Failure.
@@ -95,11 +97,13 @@ var (
 		0: "FAILURE_UNSPECIFIED",
 		1: "FAILURE_NOT_FOUND",
 		2: "FAILURE_FULL",
+		3: "FAILURE_BUSY",
 	}
 	Reply_Failure_value = map[string]int32{
 		"FAILURE_UNSPECIFIED": 0,
 		"FAILURE_NOT_FOUND":   1,
 		"FAILURE_FULL":        2,
+		"FAILURE_BUSY":        3,
 	}
 )
 
@@ -127,7 +131,7 @@ func (x Reply_Failure) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Reply_Failure.Descriptor instead.
 func (Reply_Failure) EnumDescriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{22, 0}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{27, 0}
 }
 
 type ToStore struct {
@@ -144,10 +148,12 @@ type ToStore struct {
 	//	*ToStore_Snapshot
 	//	*ToStore_Release
 	//	*ToStore_LastLeaderHeartbeat
+	//	*ToStore_Prepared
 	//	*ToStore_Locate
 	//	*ToStore_Read
 	//	*ToStore_Inspect
 	//	*ToStore_Drain
+	//	*ToStore_Cancel
 	Kind          isToStore_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -269,6 +275,15 @@ func (x *ToStore) GetLastLeaderHeartbeat() *LeaderHeartbeat {
 	return nil
 }
 
+func (x *ToStore) GetPrepared() *Prepared {
+	if x != nil {
+		if x, ok := x.Kind.(*ToStore_Prepared); ok {
+			return x.Prepared
+		}
+	}
+	return nil
+}
+
 func (x *ToStore) GetLocate() *Locate {
 	if x != nil {
 		if x, ok := x.Kind.(*ToStore_Locate); ok {
@@ -300,6 +315,15 @@ func (x *ToStore) GetDrain() *Drain {
 	if x != nil {
 		if x, ok := x.Kind.(*ToStore_Drain); ok {
 			return x.Drain
+		}
+	}
+	return nil
+}
+
+func (x *ToStore) GetCancel() *Cancel {
+	if x != nil {
+		if x, ok := x.Kind.(*ToStore_Cancel); ok {
+			return x.Cancel
 		}
 	}
 	return nil
@@ -345,6 +369,10 @@ type ToStore_LastLeaderHeartbeat struct {
 	LastLeaderHeartbeat *LeaderHeartbeat `protobuf:"bytes,13,opt,name=last_leader_heartbeat,json=lastLeaderHeartbeat,proto3,oneof"`
 }
 
+type ToStore_Prepared struct {
+	Prepared *Prepared `protobuf:"bytes,14,opt,name=prepared,proto3,oneof"`
+}
+
 type ToStore_Locate struct {
 	// Calls, to the leader.
 	Locate *Locate `protobuf:"bytes,9,opt,name=locate,proto3,oneof"`
@@ -360,6 +388,11 @@ type ToStore_Inspect struct {
 
 type ToStore_Drain struct {
 	Drain *Drain `protobuf:"bytes,12,opt,name=drain,proto3,oneof"`
+}
+
+type ToStore_Cancel struct {
+	// The sender no longer waits for the answer to this call.
+	Cancel *Cancel `protobuf:"bytes,15,opt,name=cancel,proto3,oneof"`
 }
 
 func (*ToStore_Hello) isToStore_Kind() {}
@@ -378,6 +411,8 @@ func (*ToStore_Release) isToStore_Kind() {}
 
 func (*ToStore_LastLeaderHeartbeat) isToStore_Kind() {}
 
+func (*ToStore_Prepared) isToStore_Kind() {}
+
 func (*ToStore_Locate) isToStore_Kind() {}
 
 func (*ToStore_Read) isToStore_Kind() {}
@@ -386,8 +421,11 @@ func (*ToStore_Inspect) isToStore_Kind() {}
 
 func (*ToStore_Drain) isToStore_Kind() {}
 
-// Every node sends an empty FromStore in answer to a Hello, and twice a second
-// after that, to show that the link works. The latter are answered with an empty ToStore.
+func (*ToStore_Cancel) isToStore_Kind() {}
+
+// A FromStore of no kind is a keepalive. Every node sends one in answer to a Hello,
+// four times a second after that, and when it gains or loses its leader. Some of
+// them are answered with an empty ToStore.
 type FromStore struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Kind:
@@ -400,7 +438,13 @@ type FromStore struct {
 	//	*FromStore_Reply
 	//	*FromStore_Synced
 	//	*FromStore_Refusal
-	Kind          isFromStore_Kind `protobuf_oneof:"kind"`
+	//	*FromStore_ReplyPart
+	//	*FromStore_Prepare
+	Kind isFromStore_Kind `protobuf_oneof:"kind"`
+	// With a keepalive.
+	Node *NodeState `protobuf:"bytes,11,opt,name=node,proto3" json:"node,omitempty"`
+	// With a refusal: the sender's list of shards disagrees with the cluster's.
+	WrongLayout   bool `protobuf:"varint,12,opt,name=wrong_layout,json=wrongLayout,proto3" json:"wrong_layout,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -514,6 +558,38 @@ func (x *FromStore) GetRefusal() string {
 	return ""
 }
 
+func (x *FromStore) GetReplyPart() *ReplyPart {
+	if x != nil {
+		if x, ok := x.Kind.(*FromStore_ReplyPart); ok {
+			return x.ReplyPart
+		}
+	}
+	return nil
+}
+
+func (x *FromStore) GetPrepare() *Prepare {
+	if x != nil {
+		if x, ok := x.Kind.(*FromStore_Prepare); ok {
+			return x.Prepare
+		}
+	}
+	return nil
+}
+
+func (x *FromStore) GetNode() *NodeState {
+	if x != nil {
+		return x.Node
+	}
+	return nil
+}
+
+func (x *FromStore) GetWrongLayout() bool {
+	if x != nil {
+		return x.WrongLayout
+	}
+	return false
+}
+
 type isFromStore_Kind interface {
 	isFromStore_Kind()
 }
@@ -551,6 +627,14 @@ type FromStore_Refusal struct {
 	Refusal string `protobuf:"bytes,8,opt,name=refusal,proto3,oneof"`
 }
 
+type FromStore_ReplyPart struct {
+	ReplyPart *ReplyPart `protobuf:"bytes,9,opt,name=reply_part,json=replyPart,proto3,oneof"`
+}
+
+type FromStore_Prepare struct {
+	Prepare *Prepare `protobuf:"bytes,10,opt,name=prepare,proto3,oneof"`
+}
+
 func (*FromStore_LeaderHeartbeat) isFromStore_Kind() {}
 
 func (*FromStore_Assign) isFromStore_Kind() {}
@@ -567,6 +651,66 @@ func (*FromStore_Synced) isFromStore_Kind() {}
 
 func (*FromStore_Refusal) isFromStore_Kind() {}
 
+func (*FromStore_ReplyPart) isFromStore_Kind() {}
+
+func (*FromStore_Prepare) isFromStore_Kind() {}
+
+// NodeState is what any node, leader or not, knows of its shard. It does not wait
+// for commits, so it tells a slow shard from one that has no quorum.
+type NodeState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The node has a Raft leader, or had one less than an election ago.
+	HasQuorum bool `protobuf:"varint,1,opt,name=has_quorum,json=hasQuorum,proto3" json:"has_quorum,omitempty"`
+	// The shard's clock at the newest commit that the node has, if another node leads.
+	FollowedUs    int64 `protobuf:"varint,2,opt,name=followed_us,json=followedUs,proto3" json:"followed_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeState) Reset() {
+	*x = NodeState{}
+	mi := &file_clusterpb_store_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeState) ProtoMessage() {}
+
+func (x *NodeState) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_store_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeState.ProtoReflect.Descriptor instead.
+func (*NodeState) Descriptor() ([]byte, []int) {
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *NodeState) GetHasQuorum() bool {
+	if x != nil {
+		return x.HasQuorum
+	}
+	return false
+}
+
+func (x *NodeState) GetFollowedUs() int64 {
+	if x != nil {
+		return x.FollowedUs
+	}
+	return 0
+}
+
 type Hello struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Set by workers only.
@@ -582,14 +726,23 @@ type Hello struct {
 	Shard  uint32 `protobuf:"varint,7,opt,name=shard,proto3" json:"shard,omitempty"`
 	Shards uint32 `protobuf:"varint,8,opt,name=shards,proto3" json:"shards,omitempty"`
 	// How long the sender has been running. Drains prefer young workers.
-	UptimeMs      uint64 `protobuf:"varint,9,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
+	UptimeMs uint64 `protobuf:"varint,9,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
+	// Every shard has accepted the sender's list of shards.
+	LayoutAgreed bool `protobuf:"varint,10,opt,name=layout_agreed,json=layoutAgreed,proto3" json:"layout_agreed,omitempty"`
+	// The sender cannot reach the leader. Once this is answered, the connection
+	// carries a link of its own, TLS included, to the leader.
+	Tunnel bool `protobuf:"varint,11,opt,name=tunnel,proto3" json:"tunnel,omitempty"`
+	// The sender takes a large Reply as ReplyParts.
+	TakesParts bool `protobuf:"varint,12,opt,name=takes_parts,json=takesParts,proto3" json:"takes_parts,omitempty"`
+	// The worker answers a Prepare.
+	Prepares      bool `protobuf:"varint,13,opt,name=prepares,proto3" json:"prepares,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_clusterpb_store_proto_msgTypes[2]
+	mi := &file_clusterpb_store_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -601,7 +754,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[2]
+	mi := &file_clusterpb_store_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -614,7 +767,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{2}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Hello) GetWorker() *logpb.Worker {
@@ -680,6 +833,34 @@ func (x *Hello) GetUptimeMs() uint64 {
 	return 0
 }
 
+func (x *Hello) GetLayoutAgreed() bool {
+	if x != nil {
+		return x.LayoutAgreed
+	}
+	return false
+}
+
+func (x *Hello) GetTunnel() bool {
+	if x != nil {
+		return x.Tunnel
+	}
+	return false
+}
+
+func (x *Hello) GetTakesParts() bool {
+	if x != nil {
+		return x.TakesParts
+	}
+	return false
+}
+
+func (x *Hello) GetPrepares() bool {
+	if x != nil {
+		return x.Prepares
+	}
+	return false
+}
+
 // Heartbeat is sent about every 25 ms, while the forwarding loops make progress.
 type Heartbeat struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -691,14 +872,16 @@ type Heartbeat struct {
 	// The share of its forwarding capacity in use, from 0 to 1.
 	Load float32 `protobuf:"fixed32,4,opt,name=load,proto3" json:"load,omitempty"`
 	// The most participants that it takes.
-	Capacity      uint32 `protobuf:"varint,5,opt,name=capacity,proto3" json:"capacity,omitempty"`
+	Capacity uint32 `protobuf:"varint,5,opt,name=capacity,proto3" json:"capacity,omitempty"`
+	// No client has ever reached this worker's media address, though some have tried.
+	Unreached     bool `protobuf:"varint,6,opt,name=unreached,proto3" json:"unreached,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_clusterpb_store_proto_msgTypes[3]
+	mi := &file_clusterpb_store_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +893,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[3]
+	mi := &file_clusterpb_store_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +906,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{3}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Heartbeat) GetStopping() bool {
@@ -761,6 +944,13 @@ func (x *Heartbeat) GetCapacity() uint32 {
 	return 0
 }
 
+func (x *Heartbeat) GetUnreached() bool {
+	if x != nil {
+		return x.Unreached
+	}
+	return false
+}
+
 // ReachReport is a gateway's view of one worker. It is repeated while anything
 // is wrong, and lapses when it is not.
 type ReachReport struct {
@@ -770,14 +960,19 @@ type ReachReport struct {
 	LinkLost bool   `protobuf:"varint,2,opt,name=link_lost,json=linkLost,proto3" json:"link_lost,omitempty"`
 	Clients  uint32 `protobuf:"varint,3,opt,name=clients,proto3" json:"clients,omitempty"`
 	// How many of those cannot reach the worker over UDP.
-	ClientsLost   uint32 `protobuf:"varint,4,opt,name=clients_lost,json=clientsLost,proto3" json:"clients_lost,omitempty"`
+	ClientsLost uint32 `protobuf:"varint,4,opt,name=clients_lost,json=clientsLost,proto3" json:"clients_lost,omitempty"`
+	// A hash of the room and participant for each of those, so that a person counts
+	// once, on however many connections and gateways.
+	PeopleLost []uint64 `protobuf:"fixed64,5,rep,packed,name=people_lost,json=peopleLost,proto3" json:"people_lost,omitempty"`
+	// How long the report counts if it is not repeated; 400 ms if 0.
+	ValidMs       uint32 `protobuf:"varint,6,opt,name=valid_ms,json=validMs,proto3" json:"valid_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReachReport) Reset() {
 	*x = ReachReport{}
-	mi := &file_clusterpb_store_proto_msgTypes[4]
+	mi := &file_clusterpb_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -789,7 +984,7 @@ func (x *ReachReport) String() string {
 func (*ReachReport) ProtoMessage() {}
 
 func (x *ReachReport) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[4]
+	mi := &file_clusterpb_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -802,7 +997,7 @@ func (x *ReachReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReachReport.ProtoReflect.Descriptor instead.
 func (*ReachReport) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{4}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReachReport) GetWorker() uint64 {
@@ -833,6 +1028,20 @@ func (x *ReachReport) GetClientsLost() uint32 {
 	return 0
 }
 
+func (x *ReachReport) GetPeopleLost() []uint64 {
+	if x != nil {
+		return x.PeopleLost
+	}
+	return nil
+}
+
+func (x *ReachReport) GetValidMs() uint32 {
+	if x != nil {
+		return x.ValidMs
+	}
+	return 0
+}
+
 // LeaderHeartbeat comes from the leader about every 100 ms, each after a fenced commit,
 // and at once on a new term or link.
 type LeaderHeartbeat struct {
@@ -842,14 +1051,19 @@ type LeaderHeartbeat struct {
 	// Equals the term at its fence, and rises with each commit.
 	Progress uint64 `protobuf:"varint,2,opt,name=progress,proto3" json:"progress,omitempty"`
 	// The shard's clock, as in Assign.
-	TimeUs        int64 `protobuf:"varint,3,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
+	TimeUs int64 `protobuf:"varint,3,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
+	// How many shards there were when this one last made a room; 0 if it never has.
+	Shards uint32 `protobuf:"varint,4,opt,name=shards,proto3" json:"shards,omitempty"`
+	// How far apart a worker should space its writes to the link. It rises with the
+	// number of workers that write, so the leader's packets do not.
+	WriteGapUs    uint32 `protobuf:"varint,5,opt,name=write_gap_us,json=writeGapUs,proto3" json:"write_gap_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LeaderHeartbeat) Reset() {
 	*x = LeaderHeartbeat{}
-	mi := &file_clusterpb_store_proto_msgTypes[5]
+	mi := &file_clusterpb_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -861,7 +1075,7 @@ func (x *LeaderHeartbeat) String() string {
 func (*LeaderHeartbeat) ProtoMessage() {}
 
 func (x *LeaderHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[5]
+	mi := &file_clusterpb_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -874,7 +1088,7 @@ func (x *LeaderHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderHeartbeat.ProtoReflect.Descriptor instead.
 func (*LeaderHeartbeat) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{5}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LeaderHeartbeat) GetTerm() uint64 {
@@ -898,19 +1112,35 @@ func (x *LeaderHeartbeat) GetTimeUs() int64 {
 	return 0
 }
 
+func (x *LeaderHeartbeat) GetShards() uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return 0
+}
+
+func (x *LeaderHeartbeat) GetWriteGapUs() uint32 {
+	if x != nil {
+		return x.WriteGapUs
+	}
+	return 0
+}
+
 // Sync lists the rooms that a worker runs. The leader answers with an Assign
-// or Revoke for each difference, and then Synced. A gateway's Sync is empty,
-// and is answered with a whole Directory and Synced.
+// or Revoke for each difference, and then Synced. A gateway's Sync is answered
+// with a Directory and Synced.
 type Sync struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Holdings      []*Holding             `protobuf:"bytes,1,rep,name=holdings,proto3" json:"holdings,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Holdings []*Holding             `protobuf:"bytes,1,rep,name=holdings,proto3" json:"holdings,omitempty"`
+	// What a gateway has already. Without it, the answer is a whole Directory.
+	Directory     *DirectoryCursor `protobuf:"bytes,2,opt,name=directory,proto3" json:"directory,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Sync) Reset() {
 	*x = Sync{}
-	mi := &file_clusterpb_store_proto_msgTypes[6]
+	mi := &file_clusterpb_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -922,7 +1152,7 @@ func (x *Sync) String() string {
 func (*Sync) ProtoMessage() {}
 
 func (x *Sync) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[6]
+	mi := &file_clusterpb_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -935,7 +1165,7 @@ func (x *Sync) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sync.ProtoReflect.Descriptor instead.
 func (*Sync) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{6}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Sync) GetHoldings() []*Holding {
@@ -945,17 +1175,88 @@ func (x *Sync) GetHoldings() []*Holding {
 	return nil
 }
 
+func (x *Sync) GetDirectory() *DirectoryCursor {
+	if x != nil {
+		return x.Directory
+	}
+	return nil
+}
+
+type DirectoryCursor struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Era   uint32                 `protobuf:"varint,1,opt,name=era,proto3" json:"era,omitempty"`
+	// 0 if the gateway has no complete list of rooms.
+	Revision uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	// The workers that this shard has listed.
+	Workers       []uint64 `protobuf:"fixed64,3,rep,packed,name=workers,proto3" json:"workers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DirectoryCursor) Reset() {
+	*x = DirectoryCursor{}
+	mi := &file_clusterpb_store_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DirectoryCursor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DirectoryCursor) ProtoMessage() {}
+
+func (x *DirectoryCursor) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_store_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DirectoryCursor.ProtoReflect.Descriptor instead.
+func (*DirectoryCursor) Descriptor() ([]byte, []int) {
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *DirectoryCursor) GetEra() uint32 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
+func (x *DirectoryCursor) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *DirectoryCursor) GetWorkers() []uint64 {
+	if x != nil {
+		return x.Workers
+	}
+	return nil
+}
+
 type Holding struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Room          string                 `protobuf:"bytes,1,opt,name=room,proto3" json:"room,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Room  string                 `protobuf:"bytes,1,opt,name=room,proto3" json:"room,omitempty"`
+	Epoch uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// As in Append.
+	Ended         bool `protobuf:"varint,3,opt,name=ended,proto3" json:"ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_clusterpb_store_proto_msgTypes[7]
+	mi := &file_clusterpb_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -967,7 +1268,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[7]
+	mi := &file_clusterpb_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -980,7 +1281,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{7}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Holding) GetRoom() string {
@@ -997,6 +1298,13 @@ func (x *Holding) GetEpoch() uint64 {
 	return 0
 }
 
+func (x *Holding) GetEnded() bool {
+	if x != nil {
+		return x.Ended
+	}
+	return false
+}
+
 type Synced struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1005,7 +1313,7 @@ type Synced struct {
 
 func (x *Synced) Reset() {
 	*x = Synced{}
-	mi := &file_clusterpb_store_proto_msgTypes[8]
+	mi := &file_clusterpb_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1017,7 +1325,7 @@ func (x *Synced) String() string {
 func (*Synced) ProtoMessage() {}
 
 func (x *Synced) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[8]
+	mi := &file_clusterpb_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1030,7 +1338,7 @@ func (x *Synced) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Synced.ProtoReflect.Descriptor instead.
 func (*Synced) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{8}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{10}
 }
 
 // Assign tells a worker to run a room, under log.claim.
@@ -1042,14 +1350,17 @@ type Assign struct {
 	TimeUs int64 `protobuf:"varint,2,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
 	// For a room that is yet to be opened: the newest version that every live
 	// worker can run, so that any of them can take it over.
-	Version       uint32 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	Version uint32 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	// If set, the log has no snapshot, and only the records after this position,
+	// which the worker named in its Prepared.
+	Prepared      uint64 `protobuf:"varint,4,opt,name=prepared,proto3" json:"prepared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Assign) Reset() {
 	*x = Assign{}
-	mi := &file_clusterpb_store_proto_msgTypes[9]
+	mi := &file_clusterpb_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1061,7 +1372,7 @@ func (x *Assign) String() string {
 func (*Assign) ProtoMessage() {}
 
 func (x *Assign) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[9]
+	mi := &file_clusterpb_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1074,7 +1385,7 @@ func (x *Assign) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assign.ProtoReflect.Descriptor instead.
 func (*Assign) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{9}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Assign) GetLog() *logpb.Log {
@@ -1098,6 +1409,131 @@ func (x *Assign) GetVersion() uint32 {
 	return 0
 }
 
+func (x *Assign) GetPrepared() uint64 {
+	if x != nil {
+		return x.Prepared
+	}
+	return 0
+}
+
+// Prepare asks a worker to load a room that is about to be drained to it. It
+// commits nothing, and no Assign need follow.
+type Prepare struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The log so far, under the present owner's claim.
+	Log *logpb.Log `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
+	// As in Assign.
+	TimeUs        int64 `protobuf:"varint,2,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Prepare) Reset() {
+	*x = Prepare{}
+	mi := &file_clusterpb_store_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Prepare) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Prepare) ProtoMessage() {}
+
+func (x *Prepare) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_store_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
+func (*Prepare) Descriptor() ([]byte, []int) {
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Prepare) GetLog() *logpb.Log {
+	if x != nil {
+		return x.Log
+	}
+	return nil
+}
+
+func (x *Prepare) GetTimeUs() int64 {
+	if x != nil {
+		return x.TimeUs
+	}
+	return 0
+}
+
+// Prepared says that a worker has loaded a Prepare's log through a position.
+type Prepared struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Room  string                 `protobuf:"bytes,1,opt,name=room,proto3" json:"room,omitempty"`
+	// That of the present owner's claim.
+	Epoch         uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Position      uint64 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Prepared) Reset() {
+	*x = Prepared{}
+	mi := &file_clusterpb_store_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Prepared) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Prepared) ProtoMessage() {}
+
+func (x *Prepared) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_store_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Prepared.ProtoReflect.Descriptor instead.
+func (*Prepared) Descriptor() ([]byte, []int) {
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Prepared) GetRoom() string {
+	if x != nil {
+		return x.Room
+	}
+	return ""
+}
+
+func (x *Prepared) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Prepared) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
 // Revoke tells a worker that the room is no longer its own under this epoch.
 // It also answers any write with a stale epoch.
 type Revoke struct {
@@ -1105,14 +1541,16 @@ type Revoke struct {
 	Room  string                 `protobuf:"bytes,1,opt,name=room,proto3" json:"room,omitempty"`
 	Epoch uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The room's newest claim; unset if the room is gone.
-	Claim         *logpb.Claim `protobuf:"bytes,3,opt,name=claim,proto3" json:"claim,omitempty"`
+	Claim *logpb.Claim `protobuf:"bytes,3,opt,name=claim,proto3" json:"claim,omitempty"`
+	// The shard's era. It tells a room that ended from one that was lost with the store.
+	Era           uint32 `protobuf:"varint,4,opt,name=era,proto3" json:"era,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Revoke) Reset() {
 	*x = Revoke{}
-	mi := &file_clusterpb_store_proto_msgTypes[10]
+	mi := &file_clusterpb_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1124,7 +1562,7 @@ func (x *Revoke) String() string {
 func (*Revoke) ProtoMessage() {}
 
 func (x *Revoke) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[10]
+	mi := &file_clusterpb_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1137,7 +1575,7 @@ func (x *Revoke) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revoke.ProtoReflect.Descriptor instead.
 func (*Revoke) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{10}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Revoke) GetRoom() string {
@@ -1161,6 +1599,13 @@ func (x *Revoke) GetClaim() *logpb.Claim {
 	return nil
 }
 
+func (x *Revoke) GetEra() uint32 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
 // Append adds entries at a position. Those that the log already has under this
 // epoch are skipped, so it is safe to repeat. One that would leave a hole is
 // dropped: it was sent before the Sync, and will be sent again.
@@ -1171,15 +1616,17 @@ type Append struct {
 	Position uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
 	Entries  [][]byte               `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
 	// For placement: the room's size, and the oldest worker version that can run it.
-	Participants  uint32 `protobuf:"varint,5,opt,name=participants,proto3" json:"participants,omitempty"`
-	Version       uint32 `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"`
+	Participants uint32 `protobuf:"varint,5,opt,name=participants,proto3" json:"participants,omitempty"`
+	Version      uint32 `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"`
+	// The meeting is over, and only its log is kept. Inspect leaves such a room out.
+	Ended         bool `protobuf:"varint,7,opt,name=ended,proto3" json:"ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Append) Reset() {
 	*x = Append{}
-	mi := &file_clusterpb_store_proto_msgTypes[11]
+	mi := &file_clusterpb_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1191,7 +1638,7 @@ func (x *Append) String() string {
 func (*Append) ProtoMessage() {}
 
 func (x *Append) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[11]
+	mi := &file_clusterpb_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1204,7 +1651,7 @@ func (x *Append) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Append.ProtoReflect.Descriptor instead.
 func (*Append) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{11}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Append) GetRoom() string {
@@ -1249,6 +1696,13 @@ func (x *Append) GetVersion() uint32 {
 	return 0
 }
 
+func (x *Append) GetEnded() bool {
+	if x != nil {
+		return x.Ended
+	}
+	return false
+}
+
 type Acks struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Acks          []*Ack                 `protobuf:"bytes,1,rep,name=acks,proto3" json:"acks,omitempty"`
@@ -1258,7 +1712,7 @@ type Acks struct {
 
 func (x *Acks) Reset() {
 	*x = Acks{}
-	mi := &file_clusterpb_store_proto_msgTypes[12]
+	mi := &file_clusterpb_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1270,7 +1724,7 @@ func (x *Acks) String() string {
 func (*Acks) ProtoMessage() {}
 
 func (x *Acks) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[12]
+	mi := &file_clusterpb_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1283,7 +1737,7 @@ func (x *Acks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acks.ProtoReflect.Descriptor instead.
 func (*Acks) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{12}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Acks) GetAcks() []*Ack {
@@ -1305,7 +1759,7 @@ type Ack struct {
 
 func (x *Ack) Reset() {
 	*x = Ack{}
-	mi := &file_clusterpb_store_proto_msgTypes[13]
+	mi := &file_clusterpb_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1317,7 +1771,7 @@ func (x *Ack) String() string {
 func (*Ack) ProtoMessage() {}
 
 func (x *Ack) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[13]
+	mi := &file_clusterpb_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1330,7 +1784,7 @@ func (x *Ack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ack.ProtoReflect.Descriptor instead.
 func (*Ack) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{13}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Ack) GetRoom() string {
@@ -1369,7 +1823,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_clusterpb_store_proto_msgTypes[14]
+	mi := &file_clusterpb_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1381,7 +1835,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[14]
+	mi := &file_clusterpb_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1394,7 +1848,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{14}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Snapshot) GetRoom() string {
@@ -1444,7 +1898,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_clusterpb_store_proto_msgTypes[15]
+	mi := &file_clusterpb_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1456,7 +1910,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[15]
+	mi := &file_clusterpb_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1469,7 +1923,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{15}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Release) GetRoom() string {
@@ -1493,24 +1947,36 @@ func (x *Release) GetReason() Release_Reason {
 	return Release_REASON_UNSPECIFIED
 }
 
-// Directory tells gateways who owns what.
+// Directory tells gateways who owns what. The answer to a Sync comes first, and
+// then each commit's changes. A revision names a state of the list of rooms.
+// Revisions rise, but not by one, and mean the same under every leader of an era.
 type Directory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// This replaces all that the gateway knew of the shard.
+	// This replaces all that the gateway knew of the shard. It answers a Sync with no cursor.
 	Whole bool `protobuf:"varint,1,opt,name=whole,proto3" json:"whole,omitempty"`
 	// Workers that are new, so that the gateway can dial them ahead of need.
 	Workers     []*logpb.Worker `protobuf:"bytes,2,rep,name=workers,proto3" json:"workers,omitempty"`
 	WorkersGone []uint64        `protobuf:"fixed64,3,rep,packed,name=workers_gone,json=workersGone,proto3" json:"workers_gone,omitempty"`
 	Rooms       []*Ownership    `protobuf:"bytes,4,rep,name=rooms,proto3" json:"rooms,omitempty"`
-	// The shard's era, with whole.
-	Era           uint32 `protobuf:"varint,5,opt,name=era,proto3" json:"era,omitempty"`
+	Era         uint32          `protobuf:"varint,5,opt,name=era,proto3" json:"era,omitempty"`
+	// Rooms holds every change from one revision to another, in order.
+	After    uint64 `protobuf:"varint,6,opt,name=after,proto3" json:"after,omitempty"`
+	Revision uint64 `protobuf:"varint,7,opt,name=revision,proto3" json:"revision,omitempty"`
+	// This answers a Sync. Its workers are the difference from the cursor's.
+	Answer bool `protobuf:"varint,8,opt,name=answer,proto3" json:"answer,omitempty"`
+	// With answer: the changes since the cursor are not known, so pages follow.
+	CopyFollows bool `protobuf:"varint,9,opt,name=copy_follows,json=copyFollows,proto3" json:"copy_follows,omitempty"`
+	// Rooms is a part of the list as it was at revision. Pages are paced, and later
+	// changes overtake them, so a gateway applies those over the finished copy.
+	Page          bool `protobuf:"varint,10,opt,name=page,proto3" json:"page,omitempty"`
+	LastPage      bool `protobuf:"varint,11,opt,name=last_page,json=lastPage,proto3" json:"last_page,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Directory) Reset() {
 	*x = Directory{}
-	mi := &file_clusterpb_store_proto_msgTypes[16]
+	mi := &file_clusterpb_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1522,7 +1988,7 @@ func (x *Directory) String() string {
 func (*Directory) ProtoMessage() {}
 
 func (x *Directory) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[16]
+	mi := &file_clusterpb_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1535,7 +2001,7 @@ func (x *Directory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directory.ProtoReflect.Descriptor instead.
 func (*Directory) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{16}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Directory) GetWhole() bool {
@@ -1573,6 +2039,48 @@ func (x *Directory) GetEra() uint32 {
 	return 0
 }
 
+func (x *Directory) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *Directory) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *Directory) GetAnswer() bool {
+	if x != nil {
+		return x.Answer
+	}
+	return false
+}
+
+func (x *Directory) GetCopyFollows() bool {
+	if x != nil {
+		return x.CopyFollows
+	}
+	return false
+}
+
+func (x *Directory) GetPage() bool {
+	if x != nil {
+		return x.Page
+	}
+	return false
+}
+
+func (x *Directory) GetLastPage() bool {
+	if x != nil {
+		return x.LastPage
+	}
+	return false
+}
+
 type Ownership struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Room  string                 `protobuf:"bytes,1,opt,name=room,proto3" json:"room,omitempty"`
@@ -1586,7 +2094,7 @@ type Ownership struct {
 
 func (x *Ownership) Reset() {
 	*x = Ownership{}
-	mi := &file_clusterpb_store_proto_msgTypes[17]
+	mi := &file_clusterpb_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1598,7 +2106,7 @@ func (x *Ownership) String() string {
 func (*Ownership) ProtoMessage() {}
 
 func (x *Ownership) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[17]
+	mi := &file_clusterpb_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1611,7 +2119,7 @@ func (x *Ownership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ownership.ProtoReflect.Descriptor instead.
 func (*Ownership) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{17}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Ownership) GetRoom() string {
@@ -1648,7 +2156,7 @@ type Locate struct {
 
 func (x *Locate) Reset() {
 	*x = Locate{}
-	mi := &file_clusterpb_store_proto_msgTypes[18]
+	mi := &file_clusterpb_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1660,7 +2168,7 @@ func (x *Locate) String() string {
 func (*Locate) ProtoMessage() {}
 
 func (x *Locate) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[18]
+	mi := &file_clusterpb_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1673,7 +2181,7 @@ func (x *Locate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locate.ProtoReflect.Descriptor instead.
 func (*Locate) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{18}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Locate) GetRoom() string {
@@ -1697,19 +2205,24 @@ func (x *Locate) GetExpectedSize() uint32 {
 	return 0
 }
 
-// Read returns a room's log from a position, or from the oldest one kept.
+// Read returns a room's log from a position, or from the oldest one kept. With the
+// snapshot it begins no later than the record after that.
 type Read struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Room          string                 `protobuf:"bytes,1,opt,name=room,proto3" json:"room,omitempty"`
-	From          uint64                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
-	WithSnapshot  bool                   `protobuf:"varint,3,opt,name=with_snapshot,json=withSnapshot,proto3" json:"with_snapshot,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Room         string                 `protobuf:"bytes,1,opt,name=room,proto3" json:"room,omitempty"`
+	From         uint64                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
+	WithSnapshot bool                   `protobuf:"varint,3,opt,name=with_snapshot,json=withSnapshot,proto3" json:"with_snapshot,omitempty"`
+	// Leave out the records that the snapshot covers.
+	WithoutHistory bool `protobuf:"varint,4,opt,name=without_history,json=withoutHistory,proto3" json:"without_history,omitempty"`
+	// If set, the records stop at the first that brings them to this size.
+	MaxBytes      uint32 `protobuf:"varint,5,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_clusterpb_store_proto_msgTypes[19]
+	mi := &file_clusterpb_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1721,7 +2234,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[19]
+	mi := &file_clusterpb_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1734,7 +2247,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{19}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Read) GetRoom() string {
@@ -1758,6 +2271,20 @@ func (x *Read) GetWithSnapshot() bool {
 	return false
 }
 
+func (x *Read) GetWithoutHistory() bool {
+	if x != nil {
+		return x.WithoutHistory
+	}
+	return false
+}
+
+func (x *Read) GetMaxBytes() uint32 {
+	if x != nil {
+		return x.MaxBytes
+	}
+	return 0
+}
+
 // Inspect returns the shard's workers and nodes.
 type Inspect struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1768,7 +2295,7 @@ type Inspect struct {
 
 func (x *Inspect) Reset() {
 	*x = Inspect{}
-	mi := &file_clusterpb_store_proto_msgTypes[20]
+	mi := &file_clusterpb_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1780,7 +2307,7 @@ func (x *Inspect) String() string {
 func (*Inspect) ProtoMessage() {}
 
 func (x *Inspect) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[20]
+	mi := &file_clusterpb_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1793,7 +2320,7 @@ func (x *Inspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspect.ProtoReflect.Descriptor instead.
 func (*Inspect) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{20}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Inspect) GetWithRooms() bool {
@@ -1814,7 +2341,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_clusterpb_store_proto_msgTypes[21]
+	mi := &file_clusterpb_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1826,7 +2353,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[21]
+	mi := &file_clusterpb_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1839,7 +2366,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{21}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Drain) GetWorker() uint64 {
@@ -1856,6 +2383,42 @@ func (x *Drain) GetUndo() bool {
 	return false
 }
 
+type Cancel struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Cancel) Reset() {
+	*x = Cancel{}
+	mi := &file_clusterpb_store_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Cancel) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Cancel) ProtoMessage() {}
+
+func (x *Cancel) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_store_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Cancel.ProtoReflect.Descriptor instead.
+func (*Cancel) Descriptor() ([]byte, []int) {
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{26}
+}
+
 // Reply answers a call, after a fenced commit that began after the call came.
 type Reply struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1869,14 +2432,18 @@ type Reply struct {
 	Shard *Shard `protobuf:"bytes,5,opt,name=shard,proto3" json:"shard,omitempty"`
 	// The shard's era, with FAILURE_NOT_FOUND. It tells a room that ended from
 	// one that was lost with the store.
-	Era           uint32 `protobuf:"varint,6,opt,name=era,proto3" json:"era,omitempty"`
+	Era uint32 `protobuf:"varint,6,opt,name=era,proto3" json:"era,omitempty"`
+	// For Read: the log's last position.
+	End uint64 `protobuf:"varint,7,opt,name=end,proto3" json:"end,omitempty"`
+	// For Locate: how much longer a room that keeps killing its owners waits for the next.
+	QuarantineMs  uint32 `protobuf:"varint,8,opt,name=quarantine_ms,json=quarantineMs,proto3" json:"quarantine_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_clusterpb_store_proto_msgTypes[22]
+	mi := &file_clusterpb_store_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1888,7 +2455,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[22]
+	mi := &file_clusterpb_store_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1901,7 +2468,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{22}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Reply) GetCall() uint64 {
@@ -1946,6 +2513,90 @@ func (x *Reply) GetEra() uint32 {
 	return 0
 }
 
+func (x *Reply) GetEnd() uint64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
+func (x *Reply) GetQuarantineMs() uint32 {
+	if x != nil {
+		return x.QuarantineMs
+	}
+	return 0
+}
+
+// ReplyPart is a piece of an encoded Reply. Other messages may come between the pieces.
+type ReplyPart struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Call  uint64                 `protobuf:"varint,1,opt,name=call,proto3" json:"call,omitempty"`
+	// Where the data goes in the encoding, and how long that is in all.
+	Offset        uint32 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	Size          uint32 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	Data          []byte `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplyPart) Reset() {
+	*x = ReplyPart{}
+	mi := &file_clusterpb_store_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplyPart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplyPart) ProtoMessage() {}
+
+func (x *ReplyPart) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_store_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplyPart.ProtoReflect.Descriptor instead.
+func (*ReplyPart) Descriptor() ([]byte, []int) {
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *ReplyPart) GetCall() uint64 {
+	if x != nil {
+		return x.Call
+	}
+	return 0
+}
+
+func (x *ReplyPart) GetOffset() uint32 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *ReplyPart) GetSize() uint32 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *ReplyPart) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
 type Shard struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Leader        string                 `protobuf:"bytes,1,opt,name=leader,proto3" json:"leader,omitempty"`
@@ -1960,7 +2611,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_clusterpb_store_proto_msgTypes[23]
+	mi := &file_clusterpb_store_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1972,7 +2623,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[23]
+	mi := &file_clusterpb_store_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1985,7 +2636,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{23}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Shard) GetLeader() string {
@@ -2045,7 +2696,7 @@ type WorkerStatus struct {
 
 func (x *WorkerStatus) Reset() {
 	*x = WorkerStatus{}
-	mi := &file_clusterpb_store_proto_msgTypes[24]
+	mi := &file_clusterpb_store_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2057,7 +2708,7 @@ func (x *WorkerStatus) String() string {
 func (*WorkerStatus) ProtoMessage() {}
 
 func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[24]
+	mi := &file_clusterpb_store_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2070,7 +2721,7 @@ func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerStatus.ProtoReflect.Descriptor instead.
 func (*WorkerStatus) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{24}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *WorkerStatus) GetHello() *Hello {
@@ -2129,7 +2780,7 @@ type RoomStatus struct {
 
 func (x *RoomStatus) Reset() {
 	*x = RoomStatus{}
-	mi := &file_clusterpb_store_proto_msgTypes[25]
+	mi := &file_clusterpb_store_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2141,7 +2792,7 @@ func (x *RoomStatus) String() string {
 func (*RoomStatus) ProtoMessage() {}
 
 func (x *RoomStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[25]
+	mi := &file_clusterpb_store_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2154,7 +2805,7 @@ func (x *RoomStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomStatus.ProtoReflect.Descriptor instead.
 func (*RoomStatus) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{25}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RoomStatus) GetRoom() string {
@@ -2205,7 +2856,7 @@ type SuspicionReport struct {
 
 func (x *SuspicionReport) Reset() {
 	*x = SuspicionReport{}
-	mi := &file_clusterpb_store_proto_msgTypes[26]
+	mi := &file_clusterpb_store_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2217,7 +2868,7 @@ func (x *SuspicionReport) String() string {
 func (*SuspicionReport) ProtoMessage() {}
 
 func (x *SuspicionReport) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[26]
+	mi := &file_clusterpb_store_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2230,7 +2881,7 @@ func (x *SuspicionReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuspicionReport.ProtoReflect.Descriptor instead.
 func (*SuspicionReport) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{26}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SuspicionReport) GetTimeUs() int64 {
@@ -2258,7 +2909,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_clusterpb_store_proto_msgTypes[27]
+	mi := &file_clusterpb_store_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2270,7 +2921,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[27]
+	mi := &file_clusterpb_store_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2283,7 +2934,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{27}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -2311,7 +2962,7 @@ var File_clusterpb_store_proto protoreflect.FileDescriptor
 
 const file_clusterpb_store_proto_rawDesc = "" +
 	"\n" +
-	"\x15clusterpb/store.proto\x12\x0flantern.cluster\x1a\x12logpb/record.proto\"\xc1\x05\n" +
+	"\x15clusterpb/store.proto\x12\x0flantern.cluster\x1a\x12logpb/record.proto\"\xad\x06\n" +
 	"\aToStore\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x12.\n" +
 	"\x05hello\x18\x02 \x01(\v2\x16.lantern.cluster.HelloH\x00R\x05hello\x12:\n" +
@@ -2321,13 +2972,15 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x06append\x18\x06 \x01(\v2\x17.lantern.cluster.AppendH\x00R\x06append\x127\n" +
 	"\bsnapshot\x18\a \x01(\v2\x19.lantern.cluster.SnapshotH\x00R\bsnapshot\x124\n" +
 	"\arelease\x18\b \x01(\v2\x18.lantern.cluster.ReleaseH\x00R\arelease\x12V\n" +
-	"\x15last_leader_heartbeat\x18\r \x01(\v2 .lantern.cluster.LeaderHeartbeatH\x00R\x13lastLeaderHeartbeat\x121\n" +
+	"\x15last_leader_heartbeat\x18\r \x01(\v2 .lantern.cluster.LeaderHeartbeatH\x00R\x13lastLeaderHeartbeat\x127\n" +
+	"\bprepared\x18\x0e \x01(\v2\x19.lantern.cluster.PreparedH\x00R\bprepared\x121\n" +
 	"\x06locate\x18\t \x01(\v2\x17.lantern.cluster.LocateH\x00R\x06locate\x12+\n" +
 	"\x04read\x18\n" +
 	" \x01(\v2\x15.lantern.cluster.ReadH\x00R\x04read\x124\n" +
 	"\ainspect\x18\v \x01(\v2\x18.lantern.cluster.InspectH\x00R\ainspect\x12.\n" +
-	"\x05drain\x18\f \x01(\v2\x16.lantern.cluster.DrainH\x00R\x05drainB\x06\n" +
-	"\x04kind\"\xb0\x03\n" +
+	"\x05drain\x18\f \x01(\v2\x16.lantern.cluster.DrainH\x00R\x05drain\x121\n" +
+	"\x06cancel\x18\x0f \x01(\v2\x17.lantern.cluster.CancelH\x00R\x06cancelB\x06\n" +
+	"\x04kind\"\xf6\x04\n" +
 	"\tFromStore\x12M\n" +
 	"\x10leader_heartbeat\x18\x01 \x01(\v2 .lantern.cluster.LeaderHeartbeatH\x00R\x0fleaderHeartbeat\x121\n" +
 	"\x06assign\x18\x02 \x01(\v2\x17.lantern.cluster.AssignH\x00R\x06assign\x121\n" +
@@ -2336,8 +2989,19 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\tdirectory\x18\x05 \x01(\v2\x1a.lantern.cluster.DirectoryH\x00R\tdirectory\x12.\n" +
 	"\x05reply\x18\x06 \x01(\v2\x16.lantern.cluster.ReplyH\x00R\x05reply\x121\n" +
 	"\x06synced\x18\a \x01(\v2\x17.lantern.cluster.SyncedH\x00R\x06synced\x12\x1a\n" +
-	"\arefusal\x18\b \x01(\tH\x00R\arefusalB\x06\n" +
-	"\x04kind\"\xf1\x01\n" +
+	"\arefusal\x18\b \x01(\tH\x00R\arefusal\x12;\n" +
+	"\n" +
+	"reply_part\x18\t \x01(\v2\x1a.lantern.cluster.ReplyPartH\x00R\treplyPart\x124\n" +
+	"\aprepare\x18\n" +
+	" \x01(\v2\x18.lantern.cluster.PrepareH\x00R\aprepare\x12.\n" +
+	"\x04node\x18\v \x01(\v2\x1a.lantern.cluster.NodeStateR\x04node\x12!\n" +
+	"\fwrong_layout\x18\f \x01(\bR\vwrongLayoutB\x06\n" +
+	"\x04kind\"K\n" +
+	"\tNodeState\x12\x1d\n" +
+	"\n" +
+	"has_quorum\x18\x01 \x01(\bR\thasQuorum\x12\x1f\n" +
+	"\vfollowed_us\x18\x02 \x01(\x03R\n" +
+	"followedUs\"\xeb\x02\n" +
 	"\x05Hello\x12+\n" +
 	"\x06worker\x18\x01 \x01(\v2\x13.lantern.log.WorkerR\x06worker\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x14\n" +
@@ -2347,43 +3011,72 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\agateway\x18\x06 \x01(\tR\agateway\x12\x14\n" +
 	"\x05shard\x18\a \x01(\rR\x05shard\x12\x16\n" +
 	"\x06shards\x18\b \x01(\rR\x06shards\x12\x1b\n" +
-	"\tuptime_ms\x18\t \x01(\x04R\buptimeMs\"\x91\x01\n" +
+	"\tuptime_ms\x18\t \x01(\x04R\buptimeMs\x12#\n" +
+	"\rlayout_agreed\x18\n" +
+	" \x01(\bR\flayoutAgreed\x12\x16\n" +
+	"\x06tunnel\x18\v \x01(\bR\x06tunnel\x12\x1f\n" +
+	"\vtakes_parts\x18\f \x01(\bR\n" +
+	"takesParts\x12\x1a\n" +
+	"\bprepares\x18\r \x01(\bR\bprepares\"\xaf\x01\n" +
 	"\tHeartbeat\x12\x1a\n" +
 	"\bstopping\x18\x01 \x01(\bR\bstopping\x12\"\n" +
 	"\fparticipants\x18\x02 \x01(\rR\fparticipants\x12\x14\n" +
 	"\x05rooms\x18\x03 \x01(\rR\x05rooms\x12\x12\n" +
 	"\x04load\x18\x04 \x01(\x02R\x04load\x12\x1a\n" +
-	"\bcapacity\x18\x05 \x01(\rR\bcapacity\"\x7f\n" +
+	"\bcapacity\x18\x05 \x01(\rR\bcapacity\x12\x1c\n" +
+	"\tunreached\x18\x06 \x01(\bR\tunreached\"\xbb\x01\n" +
 	"\vReachReport\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\x06R\x06worker\x12\x1b\n" +
 	"\tlink_lost\x18\x02 \x01(\bR\blinkLost\x12\x18\n" +
 	"\aclients\x18\x03 \x01(\rR\aclients\x12!\n" +
-	"\fclients_lost\x18\x04 \x01(\rR\vclientsLost\"Z\n" +
+	"\fclients_lost\x18\x04 \x01(\rR\vclientsLost\x12\x1f\n" +
+	"\vpeople_lost\x18\x05 \x03(\x06R\n" +
+	"peopleLost\x12\x19\n" +
+	"\bvalid_ms\x18\x06 \x01(\rR\avalidMs\"\x94\x01\n" +
 	"\x0fLeaderHeartbeat\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bprogress\x18\x02 \x01(\x04R\bprogress\x12\x17\n" +
-	"\atime_us\x18\x03 \x01(\x03R\x06timeUs\"<\n" +
+	"\atime_us\x18\x03 \x01(\x03R\x06timeUs\x12\x16\n" +
+	"\x06shards\x18\x04 \x01(\rR\x06shards\x12 \n" +
+	"\fwrite_gap_us\x18\x05 \x01(\rR\n" +
+	"writeGapUs\"|\n" +
 	"\x04Sync\x124\n" +
-	"\bholdings\x18\x01 \x03(\v2\x18.lantern.cluster.HoldingR\bholdings\"3\n" +
+	"\bholdings\x18\x01 \x03(\v2\x18.lantern.cluster.HoldingR\bholdings\x12>\n" +
+	"\tdirectory\x18\x02 \x01(\v2 .lantern.cluster.DirectoryCursorR\tdirectory\"Y\n" +
+	"\x0fDirectoryCursor\x12\x10\n" +
+	"\x03era\x18\x01 \x01(\rR\x03era\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x18\n" +
+	"\aworkers\x18\x03 \x03(\x06R\aworkers\"I\n" +
 	"\aHolding\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\b\n" +
-	"\x06Synced\"_\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
+	"\x05ended\x18\x03 \x01(\bR\x05ended\"\b\n" +
+	"\x06Synced\"{\n" +
 	"\x06Assign\x12\"\n" +
 	"\x03log\x18\x01 \x01(\v2\x10.lantern.log.LogR\x03log\x12\x17\n" +
 	"\atime_us\x18\x02 \x01(\x03R\x06timeUs\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\rR\aversion\"\\\n" +
+	"\aversion\x18\x03 \x01(\rR\aversion\x12\x1a\n" +
+	"\bprepared\x18\x04 \x01(\x04R\bprepared\"F\n" +
+	"\aPrepare\x12\"\n" +
+	"\x03log\x18\x01 \x01(\v2\x10.lantern.log.LogR\x03log\x12\x17\n" +
+	"\atime_us\x18\x02 \x01(\x03R\x06timeUs\"P\n" +
+	"\bPrepared\x12\x12\n" +
+	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\"n\n" +
 	"\x06Revoke\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12(\n" +
-	"\x05claim\x18\x03 \x01(\v2\x12.lantern.log.ClaimR\x05claim\"\xa6\x01\n" +
+	"\x05claim\x18\x03 \x01(\v2\x12.lantern.log.ClaimR\x05claim\x12\x10\n" +
+	"\x03era\x18\x04 \x01(\rR\x03era\"\xbc\x01\n" +
 	"\x06Append\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x18\n" +
 	"\aentries\x18\x04 \x03(\fR\aentries\x12\"\n" +
 	"\fparticipants\x18\x05 \x01(\rR\fparticipants\x12\x18\n" +
-	"\aversion\x18\x06 \x01(\rR\aversion\"0\n" +
+	"\aversion\x18\x06 \x01(\rR\aversion\x12\x14\n" +
+	"\x05ended\x18\a \x01(\bR\x05ended\"0\n" +
 	"\x04Acks\x12(\n" +
 	"\x04acks\x18\x01 \x03(\v2\x14.lantern.cluster.AckR\x04acks\"K\n" +
 	"\x03Ack\x12\x12\n" +
@@ -2404,13 +3097,20 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fREASON_ENDED\x10\x01\x12\x12\n" +
 	"\x0eREASON_RECLAIM\x10\x02\x12\x13\n" +
-	"\x0fREASON_PANICKED\x10\x03\"\xb7\x01\n" +
+	"\x0fREASON_PANICKED\x10\x03\"\xd5\x02\n" +
 	"\tDirectory\x12\x14\n" +
 	"\x05whole\x18\x01 \x01(\bR\x05whole\x12-\n" +
 	"\aworkers\x18\x02 \x03(\v2\x13.lantern.log.WorkerR\aworkers\x12!\n" +
 	"\fworkers_gone\x18\x03 \x03(\x06R\vworkersGone\x120\n" +
 	"\x05rooms\x18\x04 \x03(\v2\x1a.lantern.cluster.OwnershipR\x05rooms\x12\x10\n" +
-	"\x03era\x18\x05 \x01(\rR\x03era\"M\n" +
+	"\x03era\x18\x05 \x01(\rR\x03era\x12\x14\n" +
+	"\x05after\x18\x06 \x01(\x04R\x05after\x12\x1a\n" +
+	"\brevision\x18\a \x01(\x04R\brevision\x12\x16\n" +
+	"\x06answer\x18\b \x01(\bR\x06answer\x12!\n" +
+	"\fcopy_follows\x18\t \x01(\bR\vcopyFollows\x12\x12\n" +
+	"\x04page\x18\n" +
+	" \x01(\bR\x04page\x12\x1b\n" +
+	"\tlast_page\x18\v \x01(\bR\blastPage\"M\n" +
 	"\tOwnership\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -2418,28 +3118,39 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x06Locate\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x16\n" +
 	"\x06create\x18\x02 \x01(\bR\x06create\x12#\n" +
-	"\rexpected_size\x18\x03 \x01(\rR\fexpectedSize\"S\n" +
+	"\rexpected_size\x18\x03 \x01(\rR\fexpectedSize\"\x99\x01\n" +
 	"\x04Read\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12#\n" +
-	"\rwith_snapshot\x18\x03 \x01(\bR\fwithSnapshot\"(\n" +
+	"\rwith_snapshot\x18\x03 \x01(\bR\fwithSnapshot\x12'\n" +
+	"\x0fwithout_history\x18\x04 \x01(\bR\x0ewithoutHistory\x12\x1b\n" +
+	"\tmax_bytes\x18\x05 \x01(\rR\bmaxBytes\"(\n" +
 	"\aInspect\x12\x1d\n" +
 	"\n" +
 	"with_rooms\x18\x01 \x01(\bR\twithRooms\"3\n" +
 	"\x05Drain\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\x06R\x06worker\x12\x12\n" +
-	"\x04undo\x18\x02 \x01(\bR\x04undo\"\xb0\x02\n" +
+	"\x04undo\x18\x02 \x01(\bR\x04undo\"\b\n" +
+	"\x06Cancel\"\xf9\x02\n" +
 	"\x05Reply\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x128\n" +
 	"\afailure\x18\x02 \x01(\x0e2\x1e.lantern.cluster.Reply.FailureR\afailure\x12(\n" +
 	"\x05claim\x18\x03 \x01(\v2\x12.lantern.log.ClaimR\x05claim\x12\"\n" +
 	"\x03log\x18\x04 \x01(\v2\x10.lantern.log.LogR\x03log\x12,\n" +
 	"\x05shard\x18\x05 \x01(\v2\x16.lantern.cluster.ShardR\x05shard\x12\x10\n" +
-	"\x03era\x18\x06 \x01(\rR\x03era\"K\n" +
+	"\x03era\x18\x06 \x01(\rR\x03era\x12\x10\n" +
+	"\x03end\x18\a \x01(\x04R\x03end\x12#\n" +
+	"\rquarantine_ms\x18\b \x01(\rR\fquarantineMs\"]\n" +
 	"\aFailure\x12\x17\n" +
 	"\x13FAILURE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11FAILURE_NOT_FOUND\x10\x01\x12\x10\n" +
-	"\fFAILURE_FULL\x10\x02\"\xe4\x01\n" +
+	"\fFAILURE_FULL\x10\x02\x12\x10\n" +
+	"\fFAILURE_BUSY\x10\x03\"_\n" +
+	"\tReplyPart\x12\x12\n" +
+	"\x04call\x18\x01 \x01(\x04R\x04call\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x12\n" +
+	"\x04size\x18\x03 \x01(\rR\x04size\x12\x12\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\xe4\x01\n" +
 	"\x05Shard\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x10\n" +
@@ -2483,85 +3194,98 @@ func file_clusterpb_store_proto_rawDescGZIP() []byte {
 }
 
 var file_clusterpb_store_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_clusterpb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_clusterpb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_clusterpb_store_proto_goTypes = []any{
 	(Release_Reason)(0),     // 0: lantern.cluster.Release.Reason
 	(Reply_Failure)(0),      // 1: lantern.cluster.Reply.Failure
 	(*ToStore)(nil),         // 2: lantern.cluster.ToStore
 	(*FromStore)(nil),       // 3: lantern.cluster.FromStore
-	(*Hello)(nil),           // 4: lantern.cluster.Hello
-	(*Heartbeat)(nil),       // 5: lantern.cluster.Heartbeat
-	(*ReachReport)(nil),     // 6: lantern.cluster.ReachReport
-	(*LeaderHeartbeat)(nil), // 7: lantern.cluster.LeaderHeartbeat
-	(*Sync)(nil),            // 8: lantern.cluster.Sync
-	(*Holding)(nil),         // 9: lantern.cluster.Holding
-	(*Synced)(nil),          // 10: lantern.cluster.Synced
-	(*Assign)(nil),          // 11: lantern.cluster.Assign
-	(*Revoke)(nil),          // 12: lantern.cluster.Revoke
-	(*Append)(nil),          // 13: lantern.cluster.Append
-	(*Acks)(nil),            // 14: lantern.cluster.Acks
-	(*Ack)(nil),             // 15: lantern.cluster.Ack
-	(*Snapshot)(nil),        // 16: lantern.cluster.Snapshot
-	(*Release)(nil),         // 17: lantern.cluster.Release
-	(*Directory)(nil),       // 18: lantern.cluster.Directory
-	(*Ownership)(nil),       // 19: lantern.cluster.Ownership
-	(*Locate)(nil),          // 20: lantern.cluster.Locate
-	(*Read)(nil),            // 21: lantern.cluster.Read
-	(*Inspect)(nil),         // 22: lantern.cluster.Inspect
-	(*Drain)(nil),           // 23: lantern.cluster.Drain
-	(*Reply)(nil),           // 24: lantern.cluster.Reply
-	(*Shard)(nil),           // 25: lantern.cluster.Shard
-	(*WorkerStatus)(nil),    // 26: lantern.cluster.WorkerStatus
-	(*RoomStatus)(nil),      // 27: lantern.cluster.RoomStatus
-	(*SuspicionReport)(nil), // 28: lantern.cluster.SuspicionReport
-	(*NodeStatus)(nil),      // 29: lantern.cluster.NodeStatus
-	(*logpb.Worker)(nil),    // 30: lantern.log.Worker
-	(*logpb.Log)(nil),       // 31: lantern.log.Log
-	(*logpb.Claim)(nil),     // 32: lantern.log.Claim
+	(*NodeState)(nil),       // 4: lantern.cluster.NodeState
+	(*Hello)(nil),           // 5: lantern.cluster.Hello
+	(*Heartbeat)(nil),       // 6: lantern.cluster.Heartbeat
+	(*ReachReport)(nil),     // 7: lantern.cluster.ReachReport
+	(*LeaderHeartbeat)(nil), // 8: lantern.cluster.LeaderHeartbeat
+	(*Sync)(nil),            // 9: lantern.cluster.Sync
+	(*DirectoryCursor)(nil), // 10: lantern.cluster.DirectoryCursor
+	(*Holding)(nil),         // 11: lantern.cluster.Holding
+	(*Synced)(nil),          // 12: lantern.cluster.Synced
+	(*Assign)(nil),          // 13: lantern.cluster.Assign
+	(*Prepare)(nil),         // 14: lantern.cluster.Prepare
+	(*Prepared)(nil),        // 15: lantern.cluster.Prepared
+	(*Revoke)(nil),          // 16: lantern.cluster.Revoke
+	(*Append)(nil),          // 17: lantern.cluster.Append
+	(*Acks)(nil),            // 18: lantern.cluster.Acks
+	(*Ack)(nil),             // 19: lantern.cluster.Ack
+	(*Snapshot)(nil),        // 20: lantern.cluster.Snapshot
+	(*Release)(nil),         // 21: lantern.cluster.Release
+	(*Directory)(nil),       // 22: lantern.cluster.Directory
+	(*Ownership)(nil),       // 23: lantern.cluster.Ownership
+	(*Locate)(nil),          // 24: lantern.cluster.Locate
+	(*Read)(nil),            // 25: lantern.cluster.Read
+	(*Inspect)(nil),         // 26: lantern.cluster.Inspect
+	(*Drain)(nil),           // 27: lantern.cluster.Drain
+	(*Cancel)(nil),          // 28: lantern.cluster.Cancel
+	(*Reply)(nil),           // 29: lantern.cluster.Reply
+	(*ReplyPart)(nil),       // 30: lantern.cluster.ReplyPart
+	(*Shard)(nil),           // 31: lantern.cluster.Shard
+	(*WorkerStatus)(nil),    // 32: lantern.cluster.WorkerStatus
+	(*RoomStatus)(nil),      // 33: lantern.cluster.RoomStatus
+	(*SuspicionReport)(nil), // 34: lantern.cluster.SuspicionReport
+	(*NodeStatus)(nil),      // 35: lantern.cluster.NodeStatus
+	(*logpb.Worker)(nil),    // 36: lantern.log.Worker
+	(*logpb.Log)(nil),       // 37: lantern.log.Log
+	(*logpb.Claim)(nil),     // 38: lantern.log.Claim
 }
 var file_clusterpb_store_proto_depIdxs = []int32{
-	4,  // 0: lantern.cluster.ToStore.hello:type_name -> lantern.cluster.Hello
-	5,  // 1: lantern.cluster.ToStore.heartbeat:type_name -> lantern.cluster.Heartbeat
-	6,  // 2: lantern.cluster.ToStore.reach_report:type_name -> lantern.cluster.ReachReport
-	8,  // 3: lantern.cluster.ToStore.sync:type_name -> lantern.cluster.Sync
-	13, // 4: lantern.cluster.ToStore.append:type_name -> lantern.cluster.Append
-	16, // 5: lantern.cluster.ToStore.snapshot:type_name -> lantern.cluster.Snapshot
-	17, // 6: lantern.cluster.ToStore.release:type_name -> lantern.cluster.Release
-	7,  // 7: lantern.cluster.ToStore.last_leader_heartbeat:type_name -> lantern.cluster.LeaderHeartbeat
-	20, // 8: lantern.cluster.ToStore.locate:type_name -> lantern.cluster.Locate
-	21, // 9: lantern.cluster.ToStore.read:type_name -> lantern.cluster.Read
-	22, // 10: lantern.cluster.ToStore.inspect:type_name -> lantern.cluster.Inspect
-	23, // 11: lantern.cluster.ToStore.drain:type_name -> lantern.cluster.Drain
-	7,  // 12: lantern.cluster.FromStore.leader_heartbeat:type_name -> lantern.cluster.LeaderHeartbeat
-	11, // 13: lantern.cluster.FromStore.assign:type_name -> lantern.cluster.Assign
-	12, // 14: lantern.cluster.FromStore.revoke:type_name -> lantern.cluster.Revoke
-	14, // 15: lantern.cluster.FromStore.acks:type_name -> lantern.cluster.Acks
-	18, // 16: lantern.cluster.FromStore.directory:type_name -> lantern.cluster.Directory
-	24, // 17: lantern.cluster.FromStore.reply:type_name -> lantern.cluster.Reply
-	10, // 18: lantern.cluster.FromStore.synced:type_name -> lantern.cluster.Synced
-	30, // 19: lantern.cluster.Hello.worker:type_name -> lantern.log.Worker
-	9,  // 20: lantern.cluster.Sync.holdings:type_name -> lantern.cluster.Holding
-	31, // 21: lantern.cluster.Assign.log:type_name -> lantern.log.Log
-	32, // 22: lantern.cluster.Revoke.claim:type_name -> lantern.log.Claim
-	15, // 23: lantern.cluster.Acks.acks:type_name -> lantern.cluster.Ack
-	0,  // 24: lantern.cluster.Release.reason:type_name -> lantern.cluster.Release.Reason
-	30, // 25: lantern.cluster.Directory.workers:type_name -> lantern.log.Worker
-	19, // 26: lantern.cluster.Directory.rooms:type_name -> lantern.cluster.Ownership
-	1,  // 27: lantern.cluster.Reply.failure:type_name -> lantern.cluster.Reply.Failure
-	32, // 28: lantern.cluster.Reply.claim:type_name -> lantern.log.Claim
-	31, // 29: lantern.cluster.Reply.log:type_name -> lantern.log.Log
-	25, // 30: lantern.cluster.Reply.shard:type_name -> lantern.cluster.Shard
-	26, // 31: lantern.cluster.Shard.workers:type_name -> lantern.cluster.WorkerStatus
-	27, // 32: lantern.cluster.Shard.rooms:type_name -> lantern.cluster.RoomStatus
-	29, // 33: lantern.cluster.Shard.nodes:type_name -> lantern.cluster.NodeStatus
-	4,  // 34: lantern.cluster.WorkerStatus.hello:type_name -> lantern.cluster.Hello
-	5,  // 35: lantern.cluster.WorkerStatus.heartbeat:type_name -> lantern.cluster.Heartbeat
-	32, // 36: lantern.cluster.RoomStatus.claim:type_name -> lantern.log.Claim
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	5,  // 0: lantern.cluster.ToStore.hello:type_name -> lantern.cluster.Hello
+	6,  // 1: lantern.cluster.ToStore.heartbeat:type_name -> lantern.cluster.Heartbeat
+	7,  // 2: lantern.cluster.ToStore.reach_report:type_name -> lantern.cluster.ReachReport
+	9,  // 3: lantern.cluster.ToStore.sync:type_name -> lantern.cluster.Sync
+	17, // 4: lantern.cluster.ToStore.append:type_name -> lantern.cluster.Append
+	20, // 5: lantern.cluster.ToStore.snapshot:type_name -> lantern.cluster.Snapshot
+	21, // 6: lantern.cluster.ToStore.release:type_name -> lantern.cluster.Release
+	8,  // 7: lantern.cluster.ToStore.last_leader_heartbeat:type_name -> lantern.cluster.LeaderHeartbeat
+	15, // 8: lantern.cluster.ToStore.prepared:type_name -> lantern.cluster.Prepared
+	24, // 9: lantern.cluster.ToStore.locate:type_name -> lantern.cluster.Locate
+	25, // 10: lantern.cluster.ToStore.read:type_name -> lantern.cluster.Read
+	26, // 11: lantern.cluster.ToStore.inspect:type_name -> lantern.cluster.Inspect
+	27, // 12: lantern.cluster.ToStore.drain:type_name -> lantern.cluster.Drain
+	28, // 13: lantern.cluster.ToStore.cancel:type_name -> lantern.cluster.Cancel
+	8,  // 14: lantern.cluster.FromStore.leader_heartbeat:type_name -> lantern.cluster.LeaderHeartbeat
+	13, // 15: lantern.cluster.FromStore.assign:type_name -> lantern.cluster.Assign
+	16, // 16: lantern.cluster.FromStore.revoke:type_name -> lantern.cluster.Revoke
+	18, // 17: lantern.cluster.FromStore.acks:type_name -> lantern.cluster.Acks
+	22, // 18: lantern.cluster.FromStore.directory:type_name -> lantern.cluster.Directory
+	29, // 19: lantern.cluster.FromStore.reply:type_name -> lantern.cluster.Reply
+	12, // 20: lantern.cluster.FromStore.synced:type_name -> lantern.cluster.Synced
+	30, // 21: lantern.cluster.FromStore.reply_part:type_name -> lantern.cluster.ReplyPart
+	14, // 22: lantern.cluster.FromStore.prepare:type_name -> lantern.cluster.Prepare
+	4,  // 23: lantern.cluster.FromStore.node:type_name -> lantern.cluster.NodeState
+	36, // 24: lantern.cluster.Hello.worker:type_name -> lantern.log.Worker
+	11, // 25: lantern.cluster.Sync.holdings:type_name -> lantern.cluster.Holding
+	10, // 26: lantern.cluster.Sync.directory:type_name -> lantern.cluster.DirectoryCursor
+	37, // 27: lantern.cluster.Assign.log:type_name -> lantern.log.Log
+	37, // 28: lantern.cluster.Prepare.log:type_name -> lantern.log.Log
+	38, // 29: lantern.cluster.Revoke.claim:type_name -> lantern.log.Claim
+	19, // 30: lantern.cluster.Acks.acks:type_name -> lantern.cluster.Ack
+	0,  // 31: lantern.cluster.Release.reason:type_name -> lantern.cluster.Release.Reason
+	36, // 32: lantern.cluster.Directory.workers:type_name -> lantern.log.Worker
+	23, // 33: lantern.cluster.Directory.rooms:type_name -> lantern.cluster.Ownership
+	1,  // 34: lantern.cluster.Reply.failure:type_name -> lantern.cluster.Reply.Failure
+	38, // 35: lantern.cluster.Reply.claim:type_name -> lantern.log.Claim
+	37, // 36: lantern.cluster.Reply.log:type_name -> lantern.log.Log
+	31, // 37: lantern.cluster.Reply.shard:type_name -> lantern.cluster.Shard
+	32, // 38: lantern.cluster.Shard.workers:type_name -> lantern.cluster.WorkerStatus
+	33, // 39: lantern.cluster.Shard.rooms:type_name -> lantern.cluster.RoomStatus
+	35, // 40: lantern.cluster.Shard.nodes:type_name -> lantern.cluster.NodeStatus
+	5,  // 41: lantern.cluster.WorkerStatus.hello:type_name -> lantern.cluster.Hello
+	6,  // 42: lantern.cluster.WorkerStatus.heartbeat:type_name -> lantern.cluster.Heartbeat
+	38, // 43: lantern.cluster.RoomStatus.claim:type_name -> lantern.log.Claim
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_store_proto_init() }
@@ -2578,10 +3302,12 @@ func file_clusterpb_store_proto_init() {
 		(*ToStore_Snapshot)(nil),
 		(*ToStore_Release)(nil),
 		(*ToStore_LastLeaderHeartbeat)(nil),
+		(*ToStore_Prepared)(nil),
 		(*ToStore_Locate)(nil),
 		(*ToStore_Read)(nil),
 		(*ToStore_Inspect)(nil),
 		(*ToStore_Drain)(nil),
+		(*ToStore_Cancel)(nil),
 	}
 	file_clusterpb_store_proto_msgTypes[1].OneofWrappers = []any{
 		(*FromStore_LeaderHeartbeat)(nil),
@@ -2592,6 +3318,8 @@ func file_clusterpb_store_proto_init() {
 		(*FromStore_Reply)(nil),
 		(*FromStore_Synced)(nil),
 		(*FromStore_Refusal)(nil),
+		(*FromStore_ReplyPart)(nil),
+		(*FromStore_Prepare)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2599,7 +3327,7 @@ func file_clusterpb_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_store_proto_rawDesc), len(file_clusterpb_store_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   28,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -147,7 +147,9 @@ type Claim struct {
 	// Unset for a new room.
 	Previous *Worker `protobuf:"bytes,4,opt,name=previous,proto3" json:"previous,omitempty"`
 	// The shard's clock, in microseconds since 1970.
-	TimeUs        int64 `protobuf:"varint,5,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
+	TimeUs int64 `protobuf:"varint,5,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
+	// Set on a room's first claim in a new era, whose epoch does not follow from the last.
+	PreviousEpoch uint64 `protobuf:"varint,6,opt,name=previous_epoch,json=previousEpoch,proto3" json:"previous_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -213,6 +215,13 @@ func (x *Claim) GetPrevious() *Worker {
 func (x *Claim) GetTimeUs() int64 {
 	if x != nil {
 		return x.TimeUs
+	}
+	return 0
+}
+
+func (x *Claim) GetPreviousEpoch() uint64 {
+	if x != nil {
+		return x.PreviousEpoch
 	}
 	return 0
 }
@@ -376,13 +385,14 @@ const file_logpb_record_proto_rawDesc = "" +
 	"\x12logpb/record.proto\x12\vlantern.log\"H\n" +
 	"\x06Record\x12\x14\n" +
 	"\x05entry\x18\x01 \x01(\fR\x05entry\x12(\n" +
-	"\x05claim\x18\x02 \x01(\v2\x12.lantern.log.ClaimR\x05claim\"\xae\x02\n" +
+	"\x05claim\x18\x02 \x01(\v2\x12.lantern.log.ClaimR\x05claim\"\xd5\x02\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12.\n" +
 	"\x05cause\x18\x02 \x01(\x0e2\x18.lantern.log.Claim.CauseR\x05cause\x12)\n" +
 	"\x05owner\x18\x03 \x01(\v2\x13.lantern.log.WorkerR\x05owner\x12/\n" +
 	"\bprevious\x18\x04 \x01(\v2\x13.lantern.log.WorkerR\bprevious\x12\x17\n" +
-	"\atime_us\x18\x05 \x01(\x03R\x06timeUs\"j\n" +
+	"\atime_us\x18\x05 \x01(\x03R\x06timeUs\x12%\n" +
+	"\x0eprevious_epoch\x18\x06 \x01(\x04R\rpreviousEpoch\"j\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rCAUSE_CREATED\x10\x01\x12\x10\n" +
