@@ -24,6 +24,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Waiting_Reason int32
+
+const (
+	// The wait is over.
+	Waiting_REASON_UNSPECIFIED Waiting_Reason = 0
+	// The store has no quorum, or is out of reach.
+	Waiting_REASON_OUTAGE Waiting_Reason = 1
+	// The room's owners keep dying, so it waits before it gets the next.
+	Waiting_REASON_QUARANTINE Waiting_Reason = 2
+)
+
+// Enum value maps for Waiting_Reason.
+var (
+	Waiting_Reason_name = map[int32]string{
+		0: "REASON_UNSPECIFIED",
+		1: "REASON_OUTAGE",
+		2: "REASON_QUARANTINE",
+	}
+	Waiting_Reason_value = map[string]int32{
+		"REASON_UNSPECIFIED": 0,
+		"REASON_OUTAGE":      1,
+		"REASON_QUARANTINE":  2,
+	}
+)
+
+func (x Waiting_Reason) Enum() *Waiting_Reason {
+	p := new(Waiting_Reason)
+	*p = x
+	return p
+}
+
+func (x Waiting_Reason) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Waiting_Reason) Descriptor() protoreflect.EnumDescriptor {
+	return file_signalpb_signal_proto_enumTypes[0].Descriptor()
+}
+
+func (Waiting_Reason) Type() protoreflect.EnumType {
+	return &file_signalpb_signal_proto_enumTypes[0]
+}
+
+func (x Waiting_Reason) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Waiting_Reason.Descriptor instead.
+func (Waiting_Reason) EnumDescriptor() ([]byte, []int) {
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{17, 0}
+}
+
 // The first message on a connection is a Join or a Resume.
 type ClientMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -201,6 +253,8 @@ type ServerMessage struct {
 	//	*ServerMessage_Talkers
 	//	*ServerMessage_Demand
 	//	*ServerMessage_Paused
+	//	*ServerMessage_Waiting
+	//	*ServerMessage_TryElsewhere
 	//	*ServerMessage_Closed
 	Kind          isServerMessage_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
@@ -323,6 +377,24 @@ func (x *ServerMessage) GetPaused() *Paused {
 	return nil
 }
 
+func (x *ServerMessage) GetWaiting() *Waiting {
+	if x != nil {
+		if x, ok := x.Kind.(*ServerMessage_Waiting); ok {
+			return x.Waiting
+		}
+	}
+	return nil
+}
+
+func (x *ServerMessage) GetTryElsewhere() *TryElsewhere {
+	if x != nil {
+		if x, ok := x.Kind.(*ServerMessage_TryElsewhere); ok {
+			return x.TryElsewhere
+		}
+	}
+	return nil
+}
+
 func (x *ServerMessage) GetClosed() *Error {
 	if x != nil {
 		if x, ok := x.Kind.(*ServerMessage_Closed); ok {
@@ -368,6 +440,14 @@ type ServerMessage_Paused struct {
 	Paused *Paused `protobuf:"bytes,10,opt,name=paused,proto3,oneof"`
 }
 
+type ServerMessage_Waiting struct {
+	Waiting *Waiting `protobuf:"bytes,11,opt,name=waiting,proto3,oneof"`
+}
+
+type ServerMessage_TryElsewhere struct {
+	TryElsewhere *TryElsewhere `protobuf:"bytes,12,opt,name=try_elsewhere,json=tryElsewhere,proto3,oneof"`
+}
+
 type ServerMessage_Closed struct {
 	// The last message on a connection.
 	Closed *Error `protobuf:"bytes,9,opt,name=closed,proto3,oneof"`
@@ -388,6 +468,10 @@ func (*ServerMessage_Talkers) isServerMessage_Kind() {}
 func (*ServerMessage_Demand) isServerMessage_Kind() {}
 
 func (*ServerMessage_Paused) isServerMessage_Kind() {}
+
+func (*ServerMessage_Waiting) isServerMessage_Kind() {}
+
+func (*ServerMessage_TryElsewhere) isServerMessage_Kind() {}
 
 func (*ServerMessage_Closed) isServerMessage_Kind() {}
 
@@ -474,8 +558,11 @@ type Resume struct {
 	// From the newest Route.
 	Ssrcs             []uint32 `protobuf:"varint,6,rep,packed,name=ssrcs,proto3" json:"ssrcs,omitempty"`
 	TransportSequence uint32   `protobuf:"varint,7,opt,name=transport_sequence,json=transportSequence,proto3" json:"transport_sequence,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// In answer to TryElsewhere: the client still has another connection, so a
+	// gateway that cannot reach the room's store should close this one with RESUME.
+	Probe         bool `protobuf:"varint,8,opt,name=probe,proto3" json:"probe,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Resume) Reset() {
@@ -555,6 +642,13 @@ func (x *Resume) GetTransportSequence() uint32 {
 		return x.TransportSequence
 	}
 	return 0
+}
+
+func (x *Resume) GetProbe() bool {
+	if x != nil {
+		return x.Probe
+	}
+	return false
 }
 
 // Attached says that the room's owner now serves this connection. It follows
@@ -1402,6 +1496,108 @@ func (x *Paused) GetTracks() []uint32 {
 	return nil
 }
 
+// Waiting says why joins and changes are not being answered. Each replaces the
+// last, and a new connection starts with none.
+type Waiting struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Reason Waiting_Reason         `protobuf:"varint,1,opt,name=reason,proto3,enum=lantern.signal.Waiting_Reason" json:"reason,omitempty"`
+	// For people to read.
+	Message string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	// How much longer, or 0 if that is not known.
+	ForMs         uint32 `protobuf:"varint,3,opt,name=for_ms,json=forMs,proto3" json:"for_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Waiting) Reset() {
+	*x = Waiting{}
+	mi := &file_signalpb_signal_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Waiting) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Waiting) ProtoMessage() {}
+
+func (x *Waiting) ProtoReflect() protoreflect.Message {
+	mi := &file_signalpb_signal_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Waiting.ProtoReflect.Descriptor instead.
+func (*Waiting) Descriptor() ([]byte, []int) {
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Waiting) GetReason() Waiting_Reason {
+	if x != nil {
+		return x.Reason
+	}
+	return Waiting_REASON_UNSPECIFIED
+}
+
+func (x *Waiting) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
+}
+
+func (x *Waiting) GetForMs() uint32 {
+	if x != nil {
+		return x.ForMs
+	}
+	return 0
+}
+
+// TryElsewhere asks for one attempt to resume on another gateway, which may
+// serve the client better. The client keeps this connection until that works.
+type TryElsewhere struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TryElsewhere) Reset() {
+	*x = TryElsewhere{}
+	mi := &file_signalpb_signal_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TryElsewhere) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TryElsewhere) ProtoMessage() {}
+
+func (x *TryElsewhere) ProtoReflect() protoreflect.Message {
+	mi := &file_signalpb_signal_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TryElsewhere.ProtoReflect.Descriptor instead.
+func (*TryElsewhere) Descriptor() ([]byte, []int) {
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{18}
+}
+
 var File_signalpb_signal_proto protoreflect.FileDescriptor
 
 const file_signalpb_signal_proto_rawDesc = "" +
@@ -1415,7 +1611,7 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\aconfirm\x18\x05 \x01(\v2\x17.lantern.signal.ConfirmH\x00R\aconfirm\x12-\n" +
 	"\x05reach\x18\x06 \x01(\v2\x15.lantern.signal.ReachH\x00R\x05reach\x120\n" +
 	"\x06report\x18\a \x01(\v2\x16.lantern.signal.ReportH\x00R\x06reportB\x06\n" +
-	"\x04kind\"\xeb\x03\n" +
+	"\x04kind\"\xe5\x04\n" +
 	"\rServerMessage\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x126\n" +
 	"\battached\x18\x02 \x01(\v2\x18.lantern.signal.AttachedH\x00R\battached\x12-\n" +
@@ -1426,14 +1622,16 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\atalkers\x18\a \x01(\v2\x17.lantern.signal.TalkersH\x00R\atalkers\x120\n" +
 	"\x06demand\x18\b \x01(\v2\x16.lantern.signal.DemandH\x00R\x06demand\x120\n" +
 	"\x06paused\x18\n" +
-	" \x01(\v2\x16.lantern.signal.PausedH\x00R\x06paused\x12/\n" +
+	" \x01(\v2\x16.lantern.signal.PausedH\x00R\x06paused\x123\n" +
+	"\awaiting\x18\v \x01(\v2\x17.lantern.signal.WaitingH\x00R\awaiting\x12C\n" +
+	"\rtry_elsewhere\x18\f \x01(\v2\x1c.lantern.signal.TryElsewhereH\x00R\ftryElsewhere\x12/\n" +
 	"\x06closed\x18\t \x01(\v2\x15.lantern.signal.ErrorH\x00R\x06closedB\x06\n" +
 	"\x04kind\"\x83\x01\n" +
 	"\x04Join\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x16\n" +
 	"\x06secret\x18\x02 \x01(\fR\x06secret\x127\n" +
 	"\ttransport\x18\x03 \x01(\v2\x19.lantern.signal.TransportR\ttransport\x12\x14\n" +
-	"\x05retry\x18\x04 \x01(\bR\x05retry\"\xcf\x01\n" +
+	"\x05retry\x18\x04 \x01(\bR\x05retry\"\xe5\x01\n" +
 	"\x06Resume\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12 \n" +
 	"\vparticipant\x18\x02 \x01(\rR\vparticipant\x12\x16\n" +
@@ -1441,7 +1639,8 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\bposition\x18\x04 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06ticket\x18\x05 \x01(\fR\x06ticket\x12\x14\n" +
 	"\x05ssrcs\x18\x06 \x03(\rR\x05ssrcs\x12-\n" +
-	"\x12transport_sequence\x18\a \x01(\rR\x11transportSequence\"\xb9\x02\n" +
+	"\x12transport_sequence\x18\a \x01(\rR\x11transportSequence\x12\x14\n" +
+	"\x05probe\x18\b \x01(\bR\x05probe\"\xb9\x02\n" +
 	"\bAttached\x12\x1e\n" +
 	"\n" +
 	"attachment\x18\x01 \x01(\rR\n" +
@@ -1504,7 +1703,16 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\x05track\x18\x01 \x01(\rR\x05track\x12\x16\n" +
 	"\x06layers\x18\x02 \x01(\rR\x06layers\" \n" +
 	"\x06Paused\x12\x16\n" +
-	"\x06tracks\x18\x01 \x03(\rR\x06tracksB/Z-github.com/lanternwork/lantern/proto/signalpbb\x06proto3"
+	"\x06tracks\x18\x01 \x03(\rR\x06tracks\"\xbe\x01\n" +
+	"\aWaiting\x126\n" +
+	"\x06reason\x18\x01 \x01(\x0e2\x1e.lantern.signal.Waiting.ReasonR\x06reason\x12\x18\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\x12\x15\n" +
+	"\x06for_ms\x18\x03 \x01(\rR\x05forMs\"J\n" +
+	"\x06Reason\x12\x16\n" +
+	"\x12REASON_UNSPECIFIED\x10\x00\x12\x11\n" +
+	"\rREASON_OUTAGE\x10\x01\x12\x15\n" +
+	"\x11REASON_QUARANTINE\x10\x02\"\x0e\n" +
+	"\fTryElsewhereB/Z-github.com/lanternwork/lantern/proto/signalpbb\x06proto3"
 
 var (
 	file_signalpb_signal_proto_rawDescOnce sync.Once
@@ -1518,62 +1726,69 @@ func file_signalpb_signal_proto_rawDescGZIP() []byte {
 	return file_signalpb_signal_proto_rawDescData
 }
 
-var file_signalpb_signal_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_signalpb_signal_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_signalpb_signal_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_signalpb_signal_proto_goTypes = []any{
-	(*ClientMessage)(nil), // 0: lantern.signal.ClientMessage
-	(*ServerMessage)(nil), // 1: lantern.signal.ServerMessage
-	(*Join)(nil),          // 2: lantern.signal.Join
-	(*Resume)(nil),        // 3: lantern.signal.Resume
-	(*Attached)(nil),      // 4: lantern.signal.Attached
-	(*Route)(nil),         // 5: lantern.signal.Route
-	(*IceServer)(nil),     // 6: lantern.signal.IceServer
-	(*Confirm)(nil),       // 7: lantern.signal.Confirm
-	(*Request)(nil),       // 8: lantern.signal.Request
-	(*Refusal)(nil),       // 9: lantern.signal.Refusal
-	(*Feed)(nil),          // 10: lantern.signal.Feed
-	(*Ping)(nil),          // 11: lantern.signal.Ping
-	(*Reach)(nil),         // 12: lantern.signal.Reach
-	(*Report)(nil),        // 13: lantern.signal.Report
-	(*Talkers)(nil),       // 14: lantern.signal.Talkers
-	(*Demand)(nil),        // 15: lantern.signal.Demand
-	(*Paused)(nil),        // 16: lantern.signal.Paused
-	(*Error)(nil),         // 17: lantern.signal.Error
-	(*Transport)(nil),     // 18: lantern.signal.Transport
-	(*Roster)(nil),        // 19: lantern.signal.Roster
-	(*Grants)(nil),        // 20: lantern.signal.Grants
-	(*Change)(nil),        // 21: lantern.signal.Change
-	(*Event)(nil),         // 22: lantern.signal.Event
+	(Waiting_Reason)(0),   // 0: lantern.signal.Waiting.Reason
+	(*ClientMessage)(nil), // 1: lantern.signal.ClientMessage
+	(*ServerMessage)(nil), // 2: lantern.signal.ServerMessage
+	(*Join)(nil),          // 3: lantern.signal.Join
+	(*Resume)(nil),        // 4: lantern.signal.Resume
+	(*Attached)(nil),      // 5: lantern.signal.Attached
+	(*Route)(nil),         // 6: lantern.signal.Route
+	(*IceServer)(nil),     // 7: lantern.signal.IceServer
+	(*Confirm)(nil),       // 8: lantern.signal.Confirm
+	(*Request)(nil),       // 9: lantern.signal.Request
+	(*Refusal)(nil),       // 10: lantern.signal.Refusal
+	(*Feed)(nil),          // 11: lantern.signal.Feed
+	(*Ping)(nil),          // 12: lantern.signal.Ping
+	(*Reach)(nil),         // 13: lantern.signal.Reach
+	(*Report)(nil),        // 14: lantern.signal.Report
+	(*Talkers)(nil),       // 15: lantern.signal.Talkers
+	(*Demand)(nil),        // 16: lantern.signal.Demand
+	(*Paused)(nil),        // 17: lantern.signal.Paused
+	(*Waiting)(nil),       // 18: lantern.signal.Waiting
+	(*TryElsewhere)(nil),  // 19: lantern.signal.TryElsewhere
+	(*Error)(nil),         // 20: lantern.signal.Error
+	(*Transport)(nil),     // 21: lantern.signal.Transport
+	(*Roster)(nil),        // 22: lantern.signal.Roster
+	(*Grants)(nil),        // 23: lantern.signal.Grants
+	(*Change)(nil),        // 24: lantern.signal.Change
+	(*Event)(nil),         // 25: lantern.signal.Event
 }
 var file_signalpb_signal_proto_depIdxs = []int32{
-	2,  // 0: lantern.signal.ClientMessage.join:type_name -> lantern.signal.Join
-	3,  // 1: lantern.signal.ClientMessage.resume:type_name -> lantern.signal.Resume
-	8,  // 2: lantern.signal.ClientMessage.request:type_name -> lantern.signal.Request
-	11, // 3: lantern.signal.ClientMessage.ping:type_name -> lantern.signal.Ping
-	7,  // 4: lantern.signal.ClientMessage.confirm:type_name -> lantern.signal.Confirm
-	12, // 5: lantern.signal.ClientMessage.reach:type_name -> lantern.signal.Reach
-	13, // 6: lantern.signal.ClientMessage.report:type_name -> lantern.signal.Report
-	4,  // 7: lantern.signal.ServerMessage.attached:type_name -> lantern.signal.Attached
-	5,  // 8: lantern.signal.ServerMessage.route:type_name -> lantern.signal.Route
-	10, // 9: lantern.signal.ServerMessage.feed:type_name -> lantern.signal.Feed
-	9,  // 10: lantern.signal.ServerMessage.refusal:type_name -> lantern.signal.Refusal
-	11, // 11: lantern.signal.ServerMessage.pong:type_name -> lantern.signal.Ping
-	14, // 12: lantern.signal.ServerMessage.talkers:type_name -> lantern.signal.Talkers
-	15, // 13: lantern.signal.ServerMessage.demand:type_name -> lantern.signal.Demand
-	16, // 14: lantern.signal.ServerMessage.paused:type_name -> lantern.signal.Paused
-	17, // 15: lantern.signal.ServerMessage.closed:type_name -> lantern.signal.Error
-	18, // 16: lantern.signal.Join.transport:type_name -> lantern.signal.Transport
-	19, // 17: lantern.signal.Attached.roster:type_name -> lantern.signal.Roster
-	5,  // 18: lantern.signal.Attached.route:type_name -> lantern.signal.Route
-	20, // 19: lantern.signal.Attached.grants:type_name -> lantern.signal.Grants
-	6,  // 20: lantern.signal.Route.ice_servers:type_name -> lantern.signal.IceServer
-	21, // 21: lantern.signal.Request.change:type_name -> lantern.signal.Change
-	17, // 22: lantern.signal.Refusal.error:type_name -> lantern.signal.Error
-	22, // 23: lantern.signal.Feed.events:type_name -> lantern.signal.Event
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	3,  // 0: lantern.signal.ClientMessage.join:type_name -> lantern.signal.Join
+	4,  // 1: lantern.signal.ClientMessage.resume:type_name -> lantern.signal.Resume
+	9,  // 2: lantern.signal.ClientMessage.request:type_name -> lantern.signal.Request
+	12, // 3: lantern.signal.ClientMessage.ping:type_name -> lantern.signal.Ping
+	8,  // 4: lantern.signal.ClientMessage.confirm:type_name -> lantern.signal.Confirm
+	13, // 5: lantern.signal.ClientMessage.reach:type_name -> lantern.signal.Reach
+	14, // 6: lantern.signal.ClientMessage.report:type_name -> lantern.signal.Report
+	5,  // 7: lantern.signal.ServerMessage.attached:type_name -> lantern.signal.Attached
+	6,  // 8: lantern.signal.ServerMessage.route:type_name -> lantern.signal.Route
+	11, // 9: lantern.signal.ServerMessage.feed:type_name -> lantern.signal.Feed
+	10, // 10: lantern.signal.ServerMessage.refusal:type_name -> lantern.signal.Refusal
+	12, // 11: lantern.signal.ServerMessage.pong:type_name -> lantern.signal.Ping
+	15, // 12: lantern.signal.ServerMessage.talkers:type_name -> lantern.signal.Talkers
+	16, // 13: lantern.signal.ServerMessage.demand:type_name -> lantern.signal.Demand
+	17, // 14: lantern.signal.ServerMessage.paused:type_name -> lantern.signal.Paused
+	18, // 15: lantern.signal.ServerMessage.waiting:type_name -> lantern.signal.Waiting
+	19, // 16: lantern.signal.ServerMessage.try_elsewhere:type_name -> lantern.signal.TryElsewhere
+	20, // 17: lantern.signal.ServerMessage.closed:type_name -> lantern.signal.Error
+	21, // 18: lantern.signal.Join.transport:type_name -> lantern.signal.Transport
+	22, // 19: lantern.signal.Attached.roster:type_name -> lantern.signal.Roster
+	6,  // 20: lantern.signal.Attached.route:type_name -> lantern.signal.Route
+	23, // 21: lantern.signal.Attached.grants:type_name -> lantern.signal.Grants
+	7,  // 22: lantern.signal.Route.ice_servers:type_name -> lantern.signal.IceServer
+	24, // 23: lantern.signal.Request.change:type_name -> lantern.signal.Change
+	20, // 24: lantern.signal.Refusal.error:type_name -> lantern.signal.Error
+	25, // 25: lantern.signal.Feed.events:type_name -> lantern.signal.Event
+	0,  // 26: lantern.signal.Waiting.reason:type_name -> lantern.signal.Waiting.Reason
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_signalpb_signal_proto_init() }
@@ -1600,6 +1815,8 @@ func file_signalpb_signal_proto_init() {
 		(*ServerMessage_Talkers)(nil),
 		(*ServerMessage_Demand)(nil),
 		(*ServerMessage_Paused)(nil),
+		(*ServerMessage_Waiting)(nil),
+		(*ServerMessage_TryElsewhere)(nil),
 		(*ServerMessage_Closed)(nil),
 	}
 	type x struct{}
@@ -1607,13 +1824,14 @@ func file_signalpb_signal_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_signalpb_signal_proto_rawDesc), len(file_signalpb_signal_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   17,
+			NumEnums:      1,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_signalpb_signal_proto_goTypes,
 		DependencyIndexes: file_signalpb_signal_proto_depIdxs,
+		EnumInfos:         file_signalpb_signal_proto_enumTypes,
 		MessageInfos:      file_signalpb_signal_proto_msgTypes,
 	}.Build()
 	File_signalpb_signal_proto = out.File

@@ -5,8 +5,8 @@
 // @generated from file signalpb/signal.proto (package lantern.signal, syntax proto3)
 /* eslint-disable */
 
-import type { GenFile, GenMessage } from "@bufbuild/protobuf/codegenv2";
-import { fileDesc, messageDesc } from "@bufbuild/protobuf/codegenv2";
+import type { GenEnum, GenFile, GenMessage } from "@bufbuild/protobuf/codegenv2";
+import { enumDesc, fileDesc, messageDesc } from "@bufbuild/protobuf/codegenv2";
 import type { Change, Error, Event, Grants, Roster, Transport } from "./room_pb.js";
 import { file_signalpb_room } from "./room_pb.js";
 import type { Message } from "@bufbuild/protobuf";
@@ -15,7 +15,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file signalpb/signal.proto.
  */
 export const file_signalpb_signal: GenFile = /*@__PURE__*/
-  fileDesc("ChVzaWduYWxwYi9zaWduYWwucHJvdG8SDmxhbnRlcm4uc2lnbmFsIrcCCg1DbGllbnRNZXNzYWdlEiQKBGpvaW4YASABKAsyFC5sYW50ZXJuLnNpZ25hbC5Kb2luSAASKAoGcmVzdW1lGAIgASgLMhYubGFudGVybi5zaWduYWwuUmVzdW1lSAASKgoHcmVxdWVzdBgDIAEoCzIXLmxhbnRlcm4uc2lnbmFsLlJlcXVlc3RIABIkCgRwaW5nGAQgASgLMhQubGFudGVybi5zaWduYWwuUGluZ0gAEioKB2NvbmZpcm0YBSABKAsyFy5sYW50ZXJuLnNpZ25hbC5Db25maXJtSAASJgoFcmVhY2gYBiABKAsyFS5sYW50ZXJuLnNpZ25hbC5SZWFjaEgAEigKBnJlcG9ydBgHIAEoCzIWLmxhbnRlcm4uc2lnbmFsLlJlcG9ydEgAQgYKBGtpbmQinQMKDVNlcnZlck1lc3NhZ2USDQoFZXBvY2gYASABKAQSLAoIYXR0YWNoZWQYAiABKAsyGC5sYW50ZXJuLnNpZ25hbC5BdHRhY2hlZEgAEiYKBXJvdXRlGAMgASgLMhUubGFudGVybi5zaWduYWwuUm91dGVIABIkCgRmZWVkGAQgASgLMhQubGFudGVybi5zaWduYWwuRmVlZEgAEioKB3JlZnVzYWwYBSABKAsyFy5sYW50ZXJuLnNpZ25hbC5SZWZ1c2FsSAASJAoEcG9uZxgGIAEoCzIULmxhbnRlcm4uc2lnbmFsLlBpbmdIABIqCgd0YWxrZXJzGAcgASgLMhcubGFudGVybi5zaWduYWwuVGFsa2Vyc0gAEigKBmRlbWFuZBgIIAEoCzIWLmxhbnRlcm4uc2lnbmFsLkRlbWFuZEgAEigKBnBhdXNlZBgKIAEoCzIWLmxhbnRlcm4uc2lnbmFsLlBhdXNlZEgAEicKBmNsb3NlZBgJIAEoCzIVLmxhbnRlcm4uc2lnbmFsLkVycm9ySABCBgoEa2luZCJiCgRKb2luEg0KBXRva2VuGAEgASgJEg4KBnNlY3JldBgCIAEoDBIsCgl0cmFuc3BvcnQYAyABKAsyGS5sYW50ZXJuLnNpZ25hbC5UcmFuc3BvcnQSDQoFcmV0cnkYBCABKAgiiAEKBlJlc3VtZRIMCgRyb29tGAEgASgJEhMKC3BhcnRpY2lwYW50GAIgASgNEg4KBnNlY3JldBgDIAEoDBIQCghwb3NpdGlvbhgEIAEoBBIOCgZ0aWNrZXQYBSABKAwSDQoFc3NyY3MYBiADKA0SGgoSdHJhbnNwb3J0X3NlcXVlbmNlGAcgASgNIukBCghBdHRhY2hlZBISCgphdHRhY2htZW50GAEgASgNEgwKBHJvb20YAiABKAkSEwoLcGFydGljaXBhbnQYAyABKA0SDgoGd29ya2VyGAQgASgJEg4KBnRpY2tldBgFIAEoDBImCgZyb3N0ZXIYBiABKAsyFi5sYW50ZXJuLnNpZ25hbC5Sb3N0ZXISJAoFcm91dGUYByABKAsyFS5sYW50ZXJuLnNpZ25hbC5Sb3V0ZRIQCghzZWFtbGVzcxgIIAEoCBImCgZncmFudHMYCSABKAsyFi5sYW50ZXJuLnNpZ25hbC5HcmFudHMi5gEKBVJvdXRlEhEKCXRyYW5zcG9ydBgBIAEoBBIRCglhZGRyZXNzZXMYAiADKAkSEQoJaWNlX3VmcmFnGAMgASgJEhQKDGljZV9wYXNzd29yZBgEIAEoCRITCgtmaW5nZXJwcmludBgFIAEoDBINCgVrZXllZBgGIAEoCBINCgVzc3JjcxgHIAMoDRIPCgdjb25maXJtGAggASgIEi4KC2ljZV9zZXJ2ZXJzGAkgAygLMhkubGFudGVybi5zaWduYWwuSWNlU2VydmVyEhoKEnRyYW5zcG9ydF9zZXF1ZW5jZRgKIAEoDSI/CglJY2VTZXJ2ZXISDAoEdXJscxgBIAMoCRIQCgh1c2VybmFtZRgCIAEoCRISCgpjcmVkZW50aWFsGAMgASgJIhgKB0NvbmZpcm0SDQoFc3NyY3MYASADKA0iZQoHUmVxdWVzdBIPCgdjb3VudGVyGAEgASgEEhIKCmF0dGFjaG1lbnQYAiABKA0SDQoFcmV0cnkYAyABKAgSJgoGY2hhbmdlGAQgASgLMhYubGFudGVybi5zaWduYWwuQ2hhbmdlIk8KB1JlZnVzYWwSDwoHY291bnRlchgBIAEoBBIkCgVlcnJvchgCIAEoCzIVLmxhbnRlcm4uc2lnbmFsLkVycm9yEg0KBWZpbmFsGAMgASgIIkoKBEZlZWQSDQoFZmlyc3QYASABKAQSDAoEbGFzdBgCIAEoBBIlCgZldmVudHMYAyADKAsyFS5sYW50ZXJuLnNpZ25hbC5FdmVudCIVCgRQaW5nEg0KBW5vbmNlGAEgASgEIiQKBVJlYWNoEg0KBWVwb2NoGAEgASgEEgwKBGxvc3QYAiABKAgiJwoGUmVwb3J0Eg0KBWVwb2NoGAEgASgEEg4KBmdhcF9tcxgCIAEoDSIZCgdUYWxrZXJzEg4KBnRyYWNrcxgBIAMoDSInCgZEZW1hbmQSDQoFdHJhY2sYASABKA0SDgoGbGF5ZXJzGAIgASgNIhgKBlBhdXNlZBIOCgZ0cmFja3MYASADKA1CL1otZ2l0aHViLmNvbS9sYW50ZXJud29yay9sYW50ZXJuL3Byb3RvL3NpZ25hbHBiYgZwcm90bzM", [file_signalpb_room]);
+  fileDesc("ChVzaWduYWxwYi9zaWduYWwucHJvdG8SDmxhbnRlcm4uc2lnbmFsIrcCCg1DbGllbnRNZXNzYWdlEiQKBGpvaW4YASABKAsyFC5sYW50ZXJuLnNpZ25hbC5Kb2luSAASKAoGcmVzdW1lGAIgASgLMhYubGFudGVybi5zaWduYWwuUmVzdW1lSAASKgoHcmVxdWVzdBgDIAEoCzIXLmxhbnRlcm4uc2lnbmFsLlJlcXVlc3RIABIkCgRwaW5nGAQgASgLMhQubGFudGVybi5zaWduYWwuUGluZ0gAEioKB2NvbmZpcm0YBSABKAsyFy5sYW50ZXJuLnNpZ25hbC5Db25maXJtSAASJgoFcmVhY2gYBiABKAsyFS5sYW50ZXJuLnNpZ25hbC5SZWFjaEgAEigKBnJlcG9ydBgHIAEoCzIWLmxhbnRlcm4uc2lnbmFsLlJlcG9ydEgAQgYKBGtpbmQigAQKDVNlcnZlck1lc3NhZ2USDQoFZXBvY2gYASABKAQSLAoIYXR0YWNoZWQYAiABKAsyGC5sYW50ZXJuLnNpZ25hbC5BdHRhY2hlZEgAEiYKBXJvdXRlGAMgASgLMhUubGFudGVybi5zaWduYWwuUm91dGVIABIkCgRmZWVkGAQgASgLMhQubGFudGVybi5zaWduYWwuRmVlZEgAEioKB3JlZnVzYWwYBSABKAsyFy5sYW50ZXJuLnNpZ25hbC5SZWZ1c2FsSAASJAoEcG9uZxgGIAEoCzIULmxhbnRlcm4uc2lnbmFsLlBpbmdIABIqCgd0YWxrZXJzGAcgASgLMhcubGFudGVybi5zaWduYWwuVGFsa2Vyc0gAEigKBmRlbWFuZBgIIAEoCzIWLmxhbnRlcm4uc2lnbmFsLkRlbWFuZEgAEigKBnBhdXNlZBgKIAEoCzIWLmxhbnRlcm4uc2lnbmFsLlBhdXNlZEgAEioKB3dhaXRpbmcYCyABKAsyFy5sYW50ZXJuLnNpZ25hbC5XYWl0aW5nSAASNQoNdHJ5X2Vsc2V3aGVyZRgMIAEoCzIcLmxhbnRlcm4uc2lnbmFsLlRyeUVsc2V3aGVyZUgAEicKBmNsb3NlZBgJIAEoCzIVLmxhbnRlcm4uc2lnbmFsLkVycm9ySABCBgoEa2luZCJiCgRKb2luEg0KBXRva2VuGAEgASgJEg4KBnNlY3JldBgCIAEoDBIsCgl0cmFuc3BvcnQYAyABKAsyGS5sYW50ZXJuLnNpZ25hbC5UcmFuc3BvcnQSDQoFcmV0cnkYBCABKAgilwEKBlJlc3VtZRIMCgRyb29tGAEgASgJEhMKC3BhcnRpY2lwYW50GAIgASgNEg4KBnNlY3JldBgDIAEoDBIQCghwb3NpdGlvbhgEIAEoBBIOCgZ0aWNrZXQYBSABKAwSDQoFc3NyY3MYBiADKA0SGgoSdHJhbnNwb3J0X3NlcXVlbmNlGAcgASgNEg0KBXByb2JlGAggASgIIukBCghBdHRhY2hlZBISCgphdHRhY2htZW50GAEgASgNEgwKBHJvb20YAiABKAkSEwoLcGFydGljaXBhbnQYAyABKA0SDgoGd29ya2VyGAQgASgJEg4KBnRpY2tldBgFIAEoDBImCgZyb3N0ZXIYBiABKAsyFi5sYW50ZXJuLnNpZ25hbC5Sb3N0ZXISJAoFcm91dGUYByABKAsyFS5sYW50ZXJuLnNpZ25hbC5Sb3V0ZRIQCghzZWFtbGVzcxgIIAEoCBImCgZncmFudHMYCSABKAsyFi5sYW50ZXJuLnNpZ25hbC5HcmFudHMi5gEKBVJvdXRlEhEKCXRyYW5zcG9ydBgBIAEoBBIRCglhZGRyZXNzZXMYAiADKAkSEQoJaWNlX3VmcmFnGAMgASgJEhQKDGljZV9wYXNzd29yZBgEIAEoCRITCgtmaW5nZXJwcmludBgFIAEoDBINCgVrZXllZBgGIAEoCBINCgVzc3JjcxgHIAMoDRIPCgdjb25maXJtGAggASgIEi4KC2ljZV9zZXJ2ZXJzGAkgAygLMhkubGFudGVybi5zaWduYWwuSWNlU2VydmVyEhoKEnRyYW5zcG9ydF9zZXF1ZW5jZRgKIAEoDSI/CglJY2VTZXJ2ZXISDAoEdXJscxgBIAMoCRIQCgh1c2VybmFtZRgCIAEoCRISCgpjcmVkZW50aWFsGAMgASgJIhgKB0NvbmZpcm0SDQoFc3NyY3MYASADKA0iZQoHUmVxdWVzdBIPCgdjb3VudGVyGAEgASgEEhIKCmF0dGFjaG1lbnQYAiABKA0SDQoFcmV0cnkYAyABKAgSJgoGY2hhbmdlGAQgASgLMhYubGFudGVybi5zaWduYWwuQ2hhbmdlIk8KB1JlZnVzYWwSDwoHY291bnRlchgBIAEoBBIkCgVlcnJvchgCIAEoCzIVLmxhbnRlcm4uc2lnbmFsLkVycm9yEg0KBWZpbmFsGAMgASgIIkoKBEZlZWQSDQoFZmlyc3QYASABKAQSDAoEbGFzdBgCIAEoBBIlCgZldmVudHMYAyADKAsyFS5sYW50ZXJuLnNpZ25hbC5FdmVudCIVCgRQaW5nEg0KBW5vbmNlGAEgASgEIiQKBVJlYWNoEg0KBWVwb2NoGAEgASgEEgwKBGxvc3QYAiABKAgiJwoGUmVwb3J0Eg0KBWVwb2NoGAEgASgEEg4KBmdhcF9tcxgCIAEoDSIZCgdUYWxrZXJzEg4KBnRyYWNrcxgBIAMoDSInCgZEZW1hbmQSDQoFdHJhY2sYASABKA0SDgoGbGF5ZXJzGAIgASgNIhgKBlBhdXNlZBIOCgZ0cmFja3MYASADKA0ipgEKB1dhaXRpbmcSLgoGcmVhc29uGAEgASgOMh4ubGFudGVybi5zaWduYWwuV2FpdGluZy5SZWFzb24SDwoHbWVzc2FnZRgCIAEoCRIOCgZmb3JfbXMYAyABKA0iSgoGUmVhc29uEhYKElJFQVNPTl9VTlNQRUNJRklFRBAAEhEKDVJFQVNPTl9PVVRBR0UQARIVChFSRUFTT05fUVVBUkFOVElORRACIg4KDFRyeUVsc2V3aGVyZUIvWi1naXRodWIuY29tL2xhbnRlcm53b3JrL2xhbnRlcm4vcHJvdG8vc2lnbmFscGJiBnByb3RvMw", [file_signalpb_room]);
 
 /**
  * The first message on a connection is a Join or a Resume.
@@ -142,6 +142,18 @@ export type ServerMessage = Message<"lantern.signal.ServerMessage"> & {
     case: "paused";
   } | {
     /**
+     * @generated from field: lantern.signal.Waiting waiting = 11;
+     */
+    value: Waiting;
+    case: "waiting";
+  } | {
+    /**
+     * @generated from field: lantern.signal.TryElsewhere try_elsewhere = 12;
+     */
+    value: TryElsewhere;
+    case: "tryElsewhere";
+  } | {
+    /**
      * The last message on a connection.
      *
      * @generated from field: lantern.signal.Error closed = 9;
@@ -239,6 +251,14 @@ export type Resume = Message<"lantern.signal.Resume"> & {
    * @generated from field: uint32 transport_sequence = 7;
    */
   transportSequence: number;
+
+  /**
+   * In answer to TryElsewhere: the client still has another connection, so a
+   * gateway that cannot reach the room's store should close this one with RESUME.
+   *
+   * @generated from field: bool probe = 8;
+   */
+  probe: boolean;
 };
 
 /**
@@ -684,4 +704,86 @@ export type Paused = Message<"lantern.signal.Paused"> & {
  */
 export const PausedSchema: GenMessage<Paused> = /*@__PURE__*/
   messageDesc(file_signalpb_signal, 16);
+
+/**
+ * Waiting says why joins and changes are not being answered. Each replaces the
+ * last, and a new connection starts with none.
+ *
+ * @generated from message lantern.signal.Waiting
+ */
+export type Waiting = Message<"lantern.signal.Waiting"> & {
+  /**
+   * @generated from field: lantern.signal.Waiting.Reason reason = 1;
+   */
+  reason: Waiting_Reason;
+
+  /**
+   * For people to read.
+   *
+   * @generated from field: string message = 2;
+   */
+  message: string;
+
+  /**
+   * How much longer, or 0 if that is not known.
+   *
+   * @generated from field: uint32 for_ms = 3;
+   */
+  forMs: number;
+};
+
+/**
+ * Describes the message lantern.signal.Waiting.
+ * Use `create(WaitingSchema)` to create a new message.
+ */
+export const WaitingSchema: GenMessage<Waiting> = /*@__PURE__*/
+  messageDesc(file_signalpb_signal, 17);
+
+/**
+ * @generated from enum lantern.signal.Waiting.Reason
+ */
+export enum Waiting_Reason {
+  /**
+   * The wait is over.
+   *
+   * @generated from enum value: REASON_UNSPECIFIED = 0;
+   */
+  UNSPECIFIED = 0,
+
+  /**
+   * The store has no quorum, or is out of reach.
+   *
+   * @generated from enum value: REASON_OUTAGE = 1;
+   */
+  OUTAGE = 1,
+
+  /**
+   * The room's owners keep dying, so it waits before it gets the next.
+   *
+   * @generated from enum value: REASON_QUARANTINE = 2;
+   */
+  QUARANTINE = 2,
+}
+
+/**
+ * Describes the enum lantern.signal.Waiting.Reason.
+ */
+export const Waiting_ReasonSchema: GenEnum<Waiting_Reason> = /*@__PURE__*/
+  enumDesc(file_signalpb_signal, 17, 0);
+
+/**
+ * TryElsewhere asks for one attempt to resume on another gateway, which may
+ * serve the client better. The client keeps this connection until that works.
+ *
+ * @generated from message lantern.signal.TryElsewhere
+ */
+export type TryElsewhere = Message<"lantern.signal.TryElsewhere"> & {
+};
+
+/**
+ * Describes the message lantern.signal.TryElsewhere.
+ * Use `create(TryElsewhereSchema)` to create a new message.
+ */
+export const TryElsewhereSchema: GenMessage<TryElsewhere> = /*@__PURE__*/
+  messageDesc(file_signalpb_signal, 18);
 
