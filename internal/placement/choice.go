@@ -137,12 +137,15 @@ func (p *Placer) rehome() {
 		if len(p.plan.Moves) == maxClaims {
 			return
 		}
-		if p.now.Before(r.notBefore) {
-			continue
-		}
 		cause, why := logpb.Claim_CAUSE_FAILED, "failed"
 		if r.owner.failed == "" {
 			cause, why = logpb.Claim_CAUSE_RELEASED, "released"
+		}
+		if p.now.Before(r.notBefore) {
+			if to := p.placeDuringBackOff(r); to != nil {
+				p.move(r, to, cause, why)
+			}
+			continue
 		}
 		to := p.cheapest(r, func(w *worker) float64 {
 			if w == r.owner && !r.quarantined && !w.draining() {
@@ -153,7 +156,7 @@ func (p *Placer) rehome() {
 		if to != nil {
 			p.move(r, to, cause, why)
 		} else {
-			p.strand(r)
+			p.noteUnplaceable(r)
 		}
 	}
 }

@@ -29,6 +29,7 @@ type fleet struct {
 	verdicts []Verdict
 	moves    []timedMove
 	alerts   []string
+	holds    []Hold
 }
 
 type timedMove struct {
@@ -166,6 +167,7 @@ func (f *fleet) tick() {
 	f.SetGateways(2)
 	plan := f.Step(f.time, f.observers[0].Tick(f.time), 2)
 	f.verdicts, f.alerts = append(f.verdicts, plan.Verdicts...), append(f.alerts, plan.Quarantined...)
+	f.holds = append(f.holds, plan.Held...)
 	for _, move := range plan.Moves {
 		f.owners[move.Room], f.moves = f.members[move.To.GetId()-1], append(f.moves, timedMove{move, f.time})
 	}

@@ -31,6 +31,8 @@ type Plan struct {
 	Moves    []Move
 	// Quarantined names the rooms that have just been found to kill their owners.
 	Quarantined []string
+	// Held lists the rooms that have just begun to wait out a back-off.
+	Held []Hold
 	// Abandoned names the rooms to delete, because only a build that is gone could run them.
 	Abandoned []string
 	// Listed and Unlisted are the changes to the workers that gateways should dial.
@@ -245,6 +247,7 @@ func (p *Placer) move(r *room, to *worker, cause logpb.Claim_Cause, why string) 
 	to.adopt(r)
 	to.arriving += r.weight()
 	r.claimed, r.released, r.deathsBefore, r.unplaceableSince = p.now, false, p.deaths, time.Time{}
+	r.notBefore, r.held = time.Time{}, false
 	delete(p.unassigned, r)
 	p.plan.Moves = append(p.plan.Moves, Move{r.name, to.identity, cause, why})
 }

@@ -10,6 +10,8 @@ import (
 const (
 	// settleTime lets a handoff finish before the same room has another.
 	settleTime = time.Second
+	// LargeRoom is the size from which rooms are kept on separate workers.
+	LargeRoom = 500
 	// A planned move keeps both of its workers busy for this long, so that 150
 	// rooms with 2,000 people leave in about 1.3 s.
 	moveTime          = 5 * time.Millisecond

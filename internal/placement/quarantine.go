@@ -2,12 +2,13 @@ package placement
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 )
 
 const (
-	// crashLoopWindow is how soon after a claim an owner's death counts as a strike.
+	// crashLoopWindow is how soon after a claim an owner's death counts as a quick crash.
 	// Most rooms that kill do so as they load or as their people resume.
 	crashLoopWindow = 3 * time.Second
 	// From quarantineCrashes, a room is quarantined if no other was there for every death.
@@ -24,6 +25,8 @@ const (
 
 	firstBackoff = 50 * time.Millisecond
 	maxBackoff   = time.Minute
+	// usefulRun is how long an owner must last for the room's people to have had a call from it.
+	usefulRun = time.Second
 	// clearAfter is how long a room must run without harm to clear its record.
 	clearAfter = time.Minute
 )
@@ -39,7 +42,44 @@ type crashHistory struct {
 	deathsBefore int
 
 	quarantined bool
-	notBefore   time.Time
+	// notBefore ends the back-off, for which the room is left without an owner.
+	notBefore time.Time
+	// useful means that the last owner crashed only after a usefulRun. The back-off
+	// then only protects other rooms, and an idle worker may take the room at once.
+	useful bool
+	// held means that the back-off is keeping the room waiting, and that a Plan has said so.
+	held bool
+}
+
+// Hold is a room that is left without an owner because it keeps crashing them.
+type Hold struct {
+	Room string
+	For  time.Duration
+}
+
+// HeldFor returns how much longer a room is held back, or 0 if it is not.
+func (p *Placer) HeldFor(name string) time.Duration {
+	if r := p.rooms[name]; r != nil && r.held {
+		return max(r.notBefore.Sub(p.now), 0)
+	}
+	return 0
+}
+
+// placeDuringBackOff returns an owner for a room that is backing off, if one can take it at no risk to others.
+func (p *Placer) placeDuringBackOff(r *room) (to *worker) {
+	if r.useful {
+		to = p.cheapest(r, func(w *worker) float64 {
+			if len(w.rooms) > 0 || w.elsewhere > 0 {
+				return math.Inf(1)
+			}
+			return p.cost(w, r)
+		})
+	}
+	if to == nil && !r.held {
+		r.held = true
+		p.plan.Held = append(p.plan.Held, Hold{r.name, r.notBefore.Sub(p.now)})
+	}
+	return to
 }
 
 // countedCrash is a death that was counted against a room, and the odds of meeting it by luck.
@@ -113,6 +153,7 @@ func (p *Placer) countCrash(r *room) {
 	if age > clearAfter {
 		r.streak = 0
 	}
+	r.useful = age >= usefulRun
 	r.quickCrashes++
 	r.streak++
 }

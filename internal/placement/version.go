@@ -21,10 +21,10 @@ func (p *Placer) CommonVersion() (common uint32) {
 	return max(common, 1)
 }
 
-// strand deals with a room that found no owner. If every worker is too old for
+// noteUnplaceable deals with a room that found no owner. If every worker is too old for
 // it, as after a rollback that did not wait for drains, it is deleted in the
 // end: only an owner could end it, and until then nobody can use its name.
-func (p *Placer) strand(r *room) {
+func (p *Placer) noteUnplaceable(r *room) {
 	switch {
 	case slices.ContainsFunc(p.workers, func(w *worker) bool { return w.alive() && w.Hello.GetVersion() >= r.Version }):
 		r.unplaceableSince = time.Time{}
