@@ -6,18 +6,22 @@
 package token
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/lanternwork/lantern/internal/names"
 )
 
 // MinSecret is the length of the shortest signing secret (RFC 7518, section 3.2).
 const MinSecret = 32
 
-// issuerSkew is how far ahead an issuer's clock may run. It applies to "nbf",
-// which many libraries set to the present, and never to the expiry.
+// issuerSkew is how far ahead an issuer's clock may run. It applies to "nbf"
+// and "iat", which many libraries set to the present, and never to the expiry.
 const issuerSkew = 30 * time.Second
 
 // lastExpiry is in the year 5138. As milliseconds it is in 1973, so an "exp" that was
@@ -38,6 +42,9 @@ type Grants struct {
 	Publish bool `json:"publish,omitempty"`
 	// Subscribe allows receiving other people's tracks.
 	Subscribe bool `json:"subscribe,omitempty"`
+	// Message allows sending app messages. If it is nil, they are allowed with
+	// any of Publish, Subscribe and Moderate. Write new(false) to forbid them.
+	Message *bool `json:"message,omitempty"`
 	// Moderate allows muting and removing others, and changing or ending the room.
 	Moderate bool `json:"moderate,omitempty"`
 	// FullFeed adds other people's private events to the feed.
@@ -52,7 +59,7 @@ type Claims struct {
 	// an identity that is in the room replaces the earlier participant.
 	Room     string `json:"room,omitempty"`
 	Identity string `json:"-"`
-	// Name and Attributes are shown to the rest of the room.
+	// Name and Attributes are shown to the rest of the room. The holder cannot change them.
 	Name       string            `json:"name,omitempty"`
 	Attributes map[string]string `json:"attributes,omitempty"`
 	Grants     Grants            `json:"grants"`
@@ -60,12 +67,46 @@ type Claims struct {
 	ExpectedSize uint32 `json:"expected_size,omitempty"`
 	// Expires is required. It bounds when the holder may join, not how long the call lasts.
 	Expires time.Time `json:"-"`
+	// Issued is when the token was made; Sign takes the present if it is zero.
+	// Somebody who was removed from a room needs a token that was issued later.
+	Issued time.Time `json:"-"`
 }
 
-// payload is Claims as a JWT holds them: Identity is "sub" and Expires is "exp".
+// payload is Claims as a JWT holds them: Identity is "sub", Expires is "exp" and Issued is "iat".
 type payload struct {
 	Claims
 	jwt.RegisteredClaims
+	// RawRoom tells a room that is absent from one that is "" or null.
+	RawRoom json.RawMessage `json:"room,omitempty"`
+	// IssuedSeconds keeps the fraction, which the library's own field rounds away.
+	IssuedSeconds float64 `json:"iat,omitempty"`
+}
+
+func newPayload(claims Claims) payload {
+	p := payload{Claims: claims, IssuedSeconds: float64(claims.Issued.UnixMilli()) / 1000}
+	p.Subject, p.ExpiresAt = claims.Identity, jwt.NewNumericDate(claims.Expires)
+	if claims.Room != "" {
+		p.RawRoom, _ = json.Marshal(claims.Room) // A string always encodes.
+	}
+	return p
+}
+
+func (p payload) claims() (Claims, error) {
+	c := p.Claims
+	c.Identity = p.Subject
+	// An admin token with no room manages every room, so an unset variable must not read as none.
+	if p.RawRoom != nil && (json.Unmarshal(p.RawRoom, &c.Room) != nil || c.Room == "") {
+		return Claims{}, fmt.Errorf("the token names no room: its room is %.40s", p.RawRoom)
+	}
+	if p.ExpiresAt != nil {
+		c.Expires = p.ExpiresAt.Time
+	}
+	if p.IssuedSeconds > lastExpiry {
+		return Claims{}, errors.New("the token's issue time (iat) must be in seconds since 1970, not milliseconds")
+	} else if p.IssuedSeconds > 0 {
+		c.Issued = time.UnixMilli(int64(math.Round(p.IssuedSeconds * 1000)))
+	}
+	return c, c.check()
 }
 
 func (c Claims) check() error {
@@ -78,8 +119,10 @@ func (c Claims) check() error {
 		return errors.New("the token names no room")
 	case c.Identity == "" && !c.Grants.Admin:
 		return errors.New("the token names no identity (sub)")
+	case c.Identity == "" || c.Room == "":
+		return nil // It joins nothing.
 	}
-	return nil
+	return errors.Join(names.CheckRoom(c.Room), names.CheckIdentity(c.Identity))
 }
 
 // Sign returns a token that holds claims.
@@ -90,8 +133,10 @@ func Sign(key Key, claims Claims) (string, error) {
 	if err := claims.check(); err != nil {
 		return "", err
 	}
-	registered := jwt.RegisteredClaims{Subject: claims.Identity, ExpiresAt: jwt.NewNumericDate(claims.Expires)}
-	t := jwt.NewWithClaims(jwt.SigningMethodHS256, payload{claims, registered})
+	if claims.Issued.IsZero() {
+		claims.Issued = time.Now()
+	}
+	t := jwt.NewWithClaims(jwt.SigningMethodHS256, newPayload(claims))
 	if key.ID != "" {
 		t.Header["kid"] = key.ID
 	}
@@ -102,7 +147,7 @@ func Sign(key Key, claims Claims) (string, error) {
 // valid at now. A token without a key id is tried against every key.
 func Verify(keys []Key, token string, now time.Time) (Claims, error) {
 	var p payload
-	_, err := jwt.ParseWithClaims(token, &p,
+	parsed, err := jwt.ParseWithClaims(token, &p,
 		func(t *jwt.Token) (any, error) { return candidates(keys, t.Header["kid"]) },
 		jwt.WithValidMethods([]string{jwt.SigningMethodHS256.Alg()}), jwt.WithoutClaimsValidation())
 	if errors.Is(err, errUnknownKey) {
@@ -111,20 +156,23 @@ func Verify(keys []Key, token string, now time.Time) (Claims, error) {
 	if err != nil {
 		return Claims{}, err
 	}
-	p.Identity = p.Subject
-	if p.ExpiresAt != nil {
-		p.Expires = p.ExpiresAt.Time
+	// RFC 7515, section 4.1.11: "crit" lists extensions that must be understood, and none is.
+	if _, present := parsed.Header["crit"]; present {
+		return Claims{}, errors.New("the token's header has critical extensions (crit), and none is supported")
 	}
-	if err := p.check(); err != nil {
+	claims, err := p.claims()
+	switch latest := now.Add(issuerSkew); {
+	case err != nil:
 		return Claims{}, err
-	}
-	if !now.Before(p.Expires) {
-		return Claims{}, fmt.Errorf("the token expired at %s", p.Expires.UTC().Format(time.RFC3339))
-	}
-	if p.NotBefore != nil && now.Add(issuerSkew).Before(p.NotBefore.Time) {
+	case !now.Before(claims.Expires):
+		return Claims{}, fmt.Errorf("the token expired at %s", claims.Expires.UTC().Format(time.RFC3339))
+	case p.NotBefore != nil && latest.Before(p.NotBefore.Time):
 		return Claims{}, fmt.Errorf("the token is not valid before %s", p.NotBefore.UTC().Format(time.RFC3339))
+	case latest.Before(claims.Issued):
+		// It would outrank every removal until then.
+		return Claims{}, fmt.Errorf("the token's issue time (iat) is in the future, at %s", claims.Issued.UTC().Format(time.RFC3339))
 	}
-	return p.Claims, nil
+	return claims, nil
 }
 
 func candidates(keys []Key, id any) (jwt.VerificationKeySet, error) {

@@ -21,7 +21,8 @@ var (
 func TestEveryKeyOfTheRingVerifies(t *testing.T) {
 	want := token.Claims{
 		Room: "standup", Identity: "ada", Name: "Ada", Attributes: map[string]string{"team": "media"},
-		Grants: token.Grants{Publish: true, FullFeed: true}, ExpectedSize: 40, Expires: now.Add(time.Hour),
+		Grants: token.Grants{Publish: true, Message: new(false), FullFeed: true}, ExpectedSize: 40,
+		Issued: now.Add(-123 * time.Millisecond), Expires: now.Add(time.Hour),
 	}
 	for _, key := range keys {
 		signed, err := token.Sign(key, want)
@@ -59,6 +60,9 @@ func TestTokensFromOtherLibraries(t *testing.T) {
 		{"expired", set("exp", now.Unix()), current.Secret, "expired at"},
 		{"no expiry", set("exp", nil), current.Secret, "no expiry"},
 		{"expiry in milliseconds", set("exp", now.UnixMilli()), current.Secret, "not milliseconds"},
+		{"issued by a clock that is ahead", set("iat", now.Unix()+5), current.Secret, ""},
+		{"issued in the future", set("iat", now.Unix()+45), current.Secret, "in the future"},
+		{"issued in milliseconds", set("iat", now.UnixMilli()), current.Secret, "not milliseconds"},
 		{"no room", set("room", ""), current.Secret, "no room"},
 		{"no identity", set("sub", ""), current.Secret, "no identity"},
 		{"grants of the wrong type", set("grants", "all"), current.Secret, "malformed"},

@@ -70,7 +70,7 @@ func contains(t *testing.T, text string, parts ...string) {
 
 func TestEachRoomCommandIsALoggedChange(t *testing.T) {
 	l := startLive(t, 1)
-	const room, identity = "team/a b?", "../ada\x1b[2J"
+	const room, identity = "team/a b?", "..x/ada\x1b[2J"
 	contains(t, l.cli("rooms", "create", room, "--metadata", "agenda"), "agenda", "w1")
 	signed, err := l.Command("token", "--credentials", l.Credentials(credentials.Admin), "--room", room, "--identity", identity, "--attribute", "a=1;2").Output()
 	must(t, err)

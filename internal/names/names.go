@@ -1,0 +1,35 @@
+// Package names keeps out the room names and identities that would stand for
+// something else in a URL path. Some proxies decode a path and tidy it before they
+// pass it on, so that removing "../../board" from one room would end another.
+package names
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// CheckIdentity says why nobody may join under this identity, if nobody may.
+func CheckIdentity(identity string) error { return check("identity", identity) }
+
+// CheckRoom says why no new room may have this name, if none may.
+func CheckRoom(name string) error {
+	for _, route := range []string{"/participants/", "/removals/"} {
+		if strings.Contains(name, route) {
+			return fmt.Errorf("the room name may not contain %q, which is part of the admin API's paths", route)
+		}
+	}
+	return check("room name", name)
+}
+
+func check(what, name string) error {
+	switch parts := strings.Split(name, "/"); {
+	case strings.HasPrefix(name, "/") || strings.HasSuffix(name, "/"):
+		return fmt.Errorf("the %s may not begin or end with a slash", what)
+	case slices.Contains(parts, ".") || slices.Contains(parts, ".."):
+		return fmt.Errorf(`the %s may not be "." or "..", or have one of them next to a slash`, what)
+	case strings.Contains(name, "\x00"):
+		return fmt.Errorf("the %s may not contain a NUL character, which no command line can carry", what)
+	}
+	return nil
+}
