@@ -59,7 +59,7 @@ func (p *Placer) cost(w *worker, r *room) float64 {
 }
 
 func (p *Placer) trusted(w *worker) bool {
-	return !w.doubted() && w.unlinkedSince.IsZero() && !p.now.Before(w.trustedAt)
+	return !w.doubted() && !w.Heartbeat.GetUnreached() && w.unlinkedSince.IsZero() && !p.now.Before(w.trustedAt)
 }
 
 // admit returns the owner for a new room, or nil if the fleet is full.

@@ -42,6 +42,7 @@ type member struct {
 	// unheard says which observers get no heartbeats.
 	unheard                  [3]bool
 	dead, stopping, unlinked bool
+	unreached                bool
 	lostClients              int
 	// cost is the load of each participant.
 	cost float32
@@ -176,7 +177,7 @@ func (f *fleet) tick() {
 func (f *fleet) report() {
 	people := f.people()
 	for _, m := range f.members {
-		heartbeat := &clusterpb.Heartbeat{Stopping: m.stopping, Capacity: testCapacity, Participants: uint32(people[m]), Load: m.cost * float32(people[m])}
+		heartbeat := &clusterpb.Heartbeat{Stopping: m.stopping, Unreached: m.unreached, Capacity: testCapacity, Participants: uint32(people[m]), Load: m.cost * float32(people[m])}
 		for i, w := range f.observers {
 			if !m.dead && !m.unheard[i] && !f.stalled[i] {
 				w.Heard(f.time, m.id(), heartbeat)

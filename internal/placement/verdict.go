@@ -4,16 +4,14 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
 const (
 	// TestifyEvery is how often a follower repeats that it has lost a worker.
 	TestifyEvery = 100 * time.Millisecond
-	// suspicionReportLife and reachReportLife are how long a report counts unrepeated.
+	// suspicionReportLife is how long such a report counts if it is not repeated.
 	suspicionReportLife = 3 * TestifyEvery
-	reachReportLife     = 400 * time.Millisecond
 
 	// doubtAfter is the silence after which a worker is passed over for rooms, and
 	// counts toward a mass silence. Workers that go quiet together reach
@@ -29,8 +27,6 @@ const (
 	// cutOffAfter is how long a worker may be out of reach of the leader alone,
 	// or of the gateways alone. Either stops its rooms from changing.
 	cutOffAfter = 1500 * time.Millisecond
-	// fewestLostClients keeps one household's bad network from failing a quiet worker.
-	fewestLostClients = 3
 
 	firstProbation = 2 * time.Second
 	maxProbation   = time.Minute
@@ -79,11 +75,6 @@ type standing struct {
 	unlinkedSince time.Time
 }
 
-type reachReport struct {
-	*clusterpb.ReachReport
-	at time.Time
-}
-
 type suspicionReport struct {
 	lost []uint64
 	at   time.Time
@@ -114,22 +105,6 @@ func (p *Placer) Testify(at time.Time, observer string, lost []uint64) {
 		p.evidence.observers[observer] = suspicionReport{lost, at}
 	}
 }
-
-// Sight records a gateway's view of a worker.
-func (p *Placer) Sight(now time.Time, gateway string, s *clusterpb.ReachReport) {
-	i, found := p.find(s.GetWorker())
-	if !found {
-		return
-	}
-	w := p.workers[i]
-	if w.reachReports == nil {
-		w.reachReports = map[string]reachReport{}
-	}
-	w.reachReports[gateway] = reachReport{s, now}
-}
-
-// SetGateways says how many gateways are connected.
-func (p *Placer) SetGateways(count int) { p.evidence.gateways = count }
 
 // Isolated reports whether the leader has long lost most of the workers while
 // the other observers hear them. Another node would then make a better leader.
@@ -178,13 +153,17 @@ func (p *Placer) judge(quorum int) {
 			if p.fail(w, finding); finding != CutOff {
 				p.blameDeath(w, fleet)
 			}
+		} else if p.disqualified(w) {
+			p.fail(w, Unreachable)
 		}
 	}
 	// When clients lose many workers, or the only one, the fault is likelier
 	// to be on their side, and moving rooms would spread it.
 	if suspect := len(unreachable) + foundUnreachable; !mass(suspect, fleet+foundUnreachable) && len(unreachable) < fleet-doubted {
 		for _, w := range unreachable {
-			p.fail(w, Unreachable)
+			if w.failed == "" {
+				p.fail(w, Unreachable)
+			}
 		}
 	}
 }
@@ -261,34 +240,6 @@ func (p *Placer) votes(w *worker) (votes int) {
 	return votes
 }
 
-// assessReachability updates unlinkedSince, and reports whether the worker is within
-// reach of its clients and gateways.
-func (p *Placer) assessReachability(w *worker) bool {
-	var unlinked, clients, lost int
-	for gateway, s := range w.reachReports {
-		if p.now.Sub(s.at) > reachReportLife {
-			delete(w.reachReports, gateway)
-			continue
-		}
-		clients += int(s.GetClients())
-		lost += int(s.GetClientsLost())
-		if s.GetLinkLost() {
-			unlinked++
-		}
-	}
-	// Half is enough to confirm a silence, since the other half may have failed too.
-	if unlinked == 0 || 2*unlinked < p.evidence.gateways {
-		w.unlinkedSince = time.Time{}
-	} else if w.unlinkedSince.IsZero() {
-		w.unlinkedSince = p.now
-	}
-	if 2*unlinked > p.evidence.gateways && p.now.Sub(w.unlinkedSince) > cutOffAfter {
-		return false
-	}
-	// Gateways with nothing to report send no count, so the heartbeat gives the total.
-	return lost < fewestLostClients || 2*lost <= max(clients, int(w.Heartbeat.GetParticipants()))
-}
-
 func (p *Placer) fail(w *worker, finding Finding) {
 	p.record(w, finding)
 	if p.now.Sub(w.failedAt) > cleanSlate {
@@ -307,7 +258,7 @@ func (p *Placer) reconsider(w *worker) {
 	// An unreachable worker never stopped its heartbeats. Only a call could show
 	// that it is well again, so it is the last resort for as long as can be.
 	foundUnreachable := w.failed == Unreachable
-	if w.Heartbeat == nil || w.doubted() || foundUnreachable && p.now.Sub(w.failedAt) < w.probation {
+	if w.Heartbeat == nil || w.doubted() || p.disqualified(w) || foundUnreachable && p.now.Sub(w.failedAt) < w.probation {
 		return
 	}
 	w.failed, w.trustedAt = "", p.now.Add(w.probation)

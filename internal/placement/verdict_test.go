@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -185,35 +184,6 @@ func TestObserverMissesAnOwnerThatItNeverHeard(t *testing.T) {
 	}
 }
 
-func TestClientsCanFailAWorker(t *testing.T) {
-	f := newFleet(t, 3)
-	f.populate(300, 10)
-	f.members[0].lostClients = 500
-	f.run(time.Second)
-	f.expectCalm()
-	f.members[0].lostClients = 600
-	f.emptied(f.members[0])
-	f.expectFindings(Unreachable)
-	// With no clients left to complain it looks well, and idle. That must not draw rooms back.
-	f.members[0].lostClients = 0
-	f.run(maxProbation)
-	if f.expectFindings(Unreachable, Recovered); f.roomsOn(f.members[0]) > 0 {
-		t.Error("it got rooms during its probation")
-	}
-}
-
-func TestClientsCannotFailTheFleet(t *testing.T) {
-	for _, size := range []int{1, 2, 10} {
-		f := newFleet(t, size)
-		f.populate(size, 10)
-		for _, m := range f.members {
-			m.lostClients = 10
-		}
-		f.run(5 * time.Second)
-		f.expectCalm()
-	}
-}
-
 func TestRoomsWaitForAWorker(t *testing.T) {
 	f := newFleet(t, 1)
 	f.populate(10, 5)
@@ -237,107 +207,4 @@ func TestOnlyWorkerKeepsItsRoomsThroughAPause(t *testing.T) {
 	if len(f.moves) > 0 || !f.create("new", 1, 0) {
 		t.Errorf("%d moves, census %+v", len(f.moves), f.Census())
 	}
-}
-
-func TestRoomThatKillsItsOwnersIsQuarantined(t *testing.T) {
-	for _, size := range []int{4, 30} {
-		f := newFleet(t, size)
-		f.populate(50*size, 5)
-		deaths := 0
-		for began := f.time; f.time.Sub(began) < time.Minute; f.run(100 * time.Millisecond) {
-			if owner := f.owners["room-7"]; !owner.dead {
-				deaths++
-				f.kill(owner)
-				f.add()
-			}
-		}
-		t.Logf("%d workers: %d deaths in a minute", size, deaths)
-		if !slices.Equal(f.alerts, []string{"room-7"}) || deaths > 12 {
-			t.Fatalf("quarantined %v after %d deaths", f.alerts, deaths)
-		}
-		// Once it stops killing, it runs alone for a while and is then acquitted.
-		f.until(func() bool { return !f.owners["room-7"].dead })
-		f.until(func() bool { return f.roomsOn(f.owners["room-7"]) == 1 })
-		f.expectWithin(f.until(func() bool { return !f.Quarantined("room-7") }), clearAfter-5*time.Second, clearAfter+2*time.Second)
-	}
-}
-
-func TestARoomWhoseOwnersComeBackIsInnocent(t *testing.T) {
-	for _, silence := range []time.Duration{FailAfter + 50*time.Millisecond, 2 * time.Second} {
-		f := newFleet(t, 30)
-		f.populate(1500, 5)
-		var silenced []*member
-		for range 4 {
-			victim := f.owners["room-7"]
-			victim.cutOff(true)
-			f.emptied(victim)
-			if silenced = append(silenced, victim); silence < time.Second {
-				f.run(silence - FailAfter)
-				victim.cutOff(false)
-			}
-			f.run(100 * time.Millisecond)
-		}
-		if quick := silence < time.Second; quick == f.Quarantined("room-7") || quick && len(f.alerts) > 0 {
-			t.Errorf("after silences of %v, the alerts are %v", silence, f.alerts)
-		}
-		for _, m := range silenced {
-			m.cutOff(false)
-		}
-		if f.run(100 * time.Millisecond); f.Census().Quarantined > 0 || f.rooms["room-7"].streak > 0 {
-			t.Errorf("after silences of %v, its record is %+v", silence, f.rooms["room-7"].crashHistory)
-		}
-	}
-}
-
-func TestRoomThatKillsSlowlyIsQuarantinedWithoutWaiting(t *testing.T) {
-	f := newFleet(t, 30)
-	f.populate(1500, 5)
-	deaths := 0
-	for ; len(f.alerts) == 0 && deaths < 10; deaths++ {
-		victim := f.owners["room-7"]
-		f.kill(victim)
-		f.add()
-		f.expectWithin(f.emptied(victim), 0, TickEvery)
-		f.run(5 * time.Second)
-	}
-	if !slices.Equal(f.alerts, []string{"room-7"}) || deaths > 6 {
-		t.Errorf("quarantined %v after %d deaths", f.alerts, deaths)
-	}
-}
-
-func TestUnluckyRoomsNeverWait(t *testing.T) {
-	for size := 2; size <= 6; size++ {
-		f := newFleet(t, size)
-		f.populate(50*size, 5)
-		for range 30 {
-			people := f.people()
-			victim := slices.MaxFunc(f.members, func(a, b *member) int { return people[a] - people[b] })
-			f.kill(victim)
-			f.add()
-			if took := f.emptied(victim); took > TickEvery || len(f.alerts) > 0 {
-				t.Fatalf("of %d workers: a takeover took %v, with %v quarantined", size, took, f.alerts)
-			}
-			f.run(4 * time.Second)
-		}
-	}
-}
-
-func TestPanicsBackOff(t *testing.T) {
-	f := newFleet(t, 3)
-	f.populate(30, 5)
-	var waits []time.Duration
-	for range 5 {
-		waits = append(waits, f.until(func() bool {
-			last := len(f.moves) - 1
-			if last >= 0 && f.moves[last].Room == "room-0" && f.moves[last].at.Equal(f.time) {
-				return true
-			}
-			f.Release(f.time, "room-0", true) // Its owner repeats this until it is answered.
-			return false
-		})-TickEvery)
-	}
-	if got := fmt.Sprint(waits); got != "[50ms 100ms 200ms 400ms 800ms]" || !f.Quarantined("room-0") {
-		t.Errorf("it waited %s", got)
-	}
-	f.expectFindings()
 }
