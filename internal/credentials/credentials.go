@@ -70,6 +70,8 @@ type contents struct {
 	trusted  *x509.CertPool
 	sealing  ring
 	tokens   ring
+
+	identityPEM, trustPEM []byte
 }
 
 // Load reads one role's folder.
@@ -134,6 +136,7 @@ func read(dir string) (*contents, error) {
 	if !c.trusted.AppendCertsFromPEM(text) {
 		return nil, fmt.Errorf("%s holds no certificate", path)
 	}
+	c.trustPEM = text
 
 	path = filepath.Join(dir, identityFile)
 	if text, err = readText(path); err != nil {
@@ -142,6 +145,7 @@ func read(dir string) (*contents, error) {
 	if c.identity, err = tls.X509KeyPair(text, text); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
+	c.identityPEM = text
 	if c.role = roleOf(c.identity.Leaf); c.role == "" {
 		return nil, fmt.Errorf("%s names no role", path)
 	}

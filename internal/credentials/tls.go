@@ -69,6 +69,13 @@ func (s *Set) Files() (identity, trust string) {
 	return filepath.Join(s.dir, identityFile), filepath.Join(s.dir, trustFile)
 }
 
+// PEM returns the certificate with its key, and the authorities, as they were when
+// last found valid. It is for a library that parses them itself.
+func (s *Set) PEM() (identity, trust []byte) {
+	c := s.current()
+	return c.identityPEM, c.trustPEM
+}
+
 // PeerRole returns the role of the other end of a connection that was made with
 // ServerTLS or ClientTLS.
 func PeerRole(state tls.ConnectionState) Role {
