@@ -46,6 +46,10 @@ type Config struct {
 	Env  []string
 	// Isolate lists the roles whose processes may be isolated. Their links go through proxies.
 	Isolate []Role
+	// TLS has the gateways serve clients over TLS; see HTTPClient.
+	TLS bool
+	// Balancer puts a Balancer in front of the gateways, and Gateways returns its URL alone.
+	Balancer bool
 
 	// The rest spreads a cluster over machines. Each has its own Cluster, which
 	// knows of every process and runs those of Hosts[Host].
@@ -70,13 +74,15 @@ type Cluster struct {
 	cfg     Config
 	dir     string
 	admin   *credentials.Set
-	store   *shards.Set
+	store   func() *shards.Set
 	janitor *janitor
 	ports   *ports
 	network *network
-	// storeFlags tell this host's workers and gateways where the store is.
-	storeFlags []string
-	shards     [][]*Process
+	// balancer is nil without Config.Balancer.
+	balancer *Balancer
+	// flags are those that all of a role's processes on this host share.
+	flags  map[Role][]string
+	shards [][]*Process
 
 	ctx    context.Context
 	cancel context.CancelCauseFunc
@@ -128,7 +134,7 @@ func prepare(cfg Config) (_ *Cluster, err error) {
 	return c, nil
 }
 
-func (c *Cluster) launch(ctx context.Context) error {
+func (c *Cluster) launch(ctx context.Context) (err error) {
 	local := c.Local()
 	for _, p := range local {
 		if err := p.start(p.Role == Store); err != nil {
@@ -144,10 +150,14 @@ func (c *Cluster) launch(ctx context.Context) error {
 	for _, nodes := range c.shards {
 		addresses = append(addresses, collect(nodes, func(p *Process) string { return p.Listen.String() }))
 	}
-	c.store = shards.Dial(c.ctx, shards.Config{
-		Shards: addresses, TLS: c.admin.ClientTLS(credentials.Store), Hello: &clusterpb.Hello{},
+	// In a fleet most hosts never ask the store anything, and need no links to it.
+	c.store = sync.OnceValue(func() *shards.Set {
+		return shards.Dial(c.ctx, shards.Config{Shards: addresses, TLS: c.admin.ClientTLS(credentials.Store), Hello: &clusterpb.Hello{}})
 	})
-	return nil
+	if c.cfg.Balancer {
+		c.balancer, err = c.NewBalancer()
+	}
+	return err
 }
 
 // Add starts one more worker or gateway. It does not wait until that is ready.
@@ -160,7 +170,12 @@ func (c *Cluster) Add(role Role) (*Process, error) {
 }
 
 // Command returns a lantern command that will not outlive the cluster.
-func (c *Cluster) Command(args ...string) *exec.Cmd { return c.janitor.command(c.cfg.Binary, args) }
+func (c *Cluster) Command(args ...string) *exec.Cmd { return c.CommandOf(c.cfg.Binary, args...) }
+
+// CommandOf is like Command, for any program.
+func (c *Cluster) CommandOf(program string, args ...string) *exec.Cmd {
+	return c.janitor.command(program, args)
+}
 
 // Close ends every process and removes the cluster's files.
 func (c *Cluster) Close() {
@@ -220,11 +235,11 @@ func (c *Cluster) Token(claims token.Claims) (string, error) {
 }
 
 // Store returns a client of the store, which no isolation affects.
-func (c *Cluster) Store() *shards.Set { return c.store }
+func (c *Cluster) Store() *shards.Set { return c.store() }
 
 // Inspect returns a shard's leader, workers and rooms.
 func (c *Cluster) Inspect(ctx context.Context, shard int) (*clusterpb.Shard, error) {
-	reply, err := c.store.Call(ctx, shard, &clusterpb.ToStore{
+	reply, err := c.store().Call(ctx, shard, &clusterpb.ToStore{
 		Kind: &clusterpb.ToStore_Inspect{Inspect: &clusterpb.Inspect{WithRooms: true}},
 	})
 	return reply.GetShard(), err
@@ -249,8 +264,13 @@ func (c *Cluster) Local() []*Process { return c.find(func(p *Process) bool { ret
 // Shards returns each shard's nodes.
 func (c *Cluster) Shards() [][]*Process { return c.shards }
 
-// Gateways returns every gateway's WebSocket URL.
-func (c *Cluster) Gateways() []string { return collect(c.Processes(Gateway), (*Process).SignalURL) }
+// Gateways returns the URLs that clients are given: every gateway's WebSocket URL, or the balancer's.
+func (c *Cluster) Gateways() []string {
+	if c.balancer != nil {
+		return []string{c.balancer.URL()}
+	}
+	return collect(c.Processes(Gateway), (*Process).SignalURL)
+}
 
 func (c *Cluster) find(match func(*Process) bool) []*Process {
 	c.mu.Lock()

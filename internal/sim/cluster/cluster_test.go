@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -42,7 +43,7 @@ func reachesStore(t *testing.T, c *cluster.Cluster, gateway string) bool {
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, c.Process(gateway).URL()+"/v1/workers", nil)
 	must(t, err)
 	request.Header.Set("Authorization", "Bearer "+admin)
-	response, err := http.DefaultClient.Do(request)
+	response, err := c.HTTPClient().Do(request)
 	must(t, err)
 	must(t, response.Body.Close())
 	return response.StatusCode == http.StatusOK
@@ -66,6 +67,59 @@ func TestIsolationCutsOffOneProcess(t *testing.T) {
 	must(t, c.Process(first).Isolate(scenario.FromServers))
 	eventually(t, "another node leads", func() bool { now := leader(); return now != "" && now != first })
 	eventually(t, "g1 has the new leader", func() bool { return reachesStore(t, c, "g1") })
+}
+
+func TestANodeCanLoseTheGatewaysAlone(t *testing.T) {
+	c := clustertest.Start(t, cluster.Config{StoreNodes: 1, Gateways: 1, Workers: 1, Isolate: []cluster.Role{cluster.Store}})
+	must(t, c.Process("s1").Isolate(scenario.FromGateways))
+	eventually(t, "g1 has lost the store", func() bool { return !reachesStore(t, c, "g1") })
+	added, err := c.Add(cluster.Worker)
+	must(t, err)
+	eventually(t, "a new worker reaches the store", func() bool { return knows(t, c, added.Name) })
+	c.Process("s1").Heal()
+	eventually(t, "g1 has the store again", func() bool { return reachesStore(t, c, "g1") })
+}
+
+// knows reports whether the store counts a worker as one of the fleet.
+func knows(t *testing.T, c *cluster.Cluster, worker string) bool {
+	t.Helper()
+	shard, _ := c.Inspect(t.Context(), 0)
+	return strings.Contains(shard.String(), strconv.Quote(worker))
+}
+
+func TestProcessesThatAreCutOffTogetherReachEachOther(t *testing.T) {
+	c := clustertest.Start(t, cluster.Config{StoreNodes: 1, Gateways: 2, Isolate: []cluster.Role{cluster.Gateway, cluster.Store}})
+	must(t, c.IsolateTogether(c.Process("s1"), c.Process("g1")))
+	eventually(t, "g2 has lost the store", func() bool { return !reachesStore(t, c, "g2") })
+	if !reachesStore(t, c, "g1") {
+		t.Error("g1 has lost the store too")
+	}
+}
+
+func TestTheBalancerKeepsToReadyGateways(t *testing.T) {
+	c := clustertest.Start(t, cluster.Config{StoreNodes: 1, Gateways: 2, TLS: true})
+	balancer, err := c.NewBalancer()
+	must(t, err)
+	answers := func(limit time.Duration) bool {
+		client := c.HTTPClient()
+		client.Timeout = limit
+		response, err := client.Get(balancer.URL())
+		return err == nil && response.Body.Close() == nil && response.TLS != nil
+	}
+	must(t, c.Process("g1").Kill())
+	inARow := 0
+	eventually(t, "30 connections in a row are answered", func() bool {
+		if inARow++; !answers(time.Minute) {
+			inARow = 0
+		}
+		return inARow == 30
+	})
+	if balancer.Cut(); answers(200 * time.Millisecond) {
+		t.Error("a request passed a balancer that is cut")
+	}
+	if balancer.Heal(); !answers(time.Minute) {
+		t.Error("the balancer has not healed")
+	}
 }
 
 func TestAStoreNodeComesBackWithAnyDisk(t *testing.T) {

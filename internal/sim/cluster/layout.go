@@ -40,6 +40,7 @@ func (c *Cluster) plan() (err error) {
 		}
 	}
 	c.shards = slices.Collect(slices.Chunk(c.Processes(Store), c.shardSize()))
+	var storeFlags []string
 	for _, nodes := range c.shards {
 		var addresses []string
 		for _, node := range nodes {
@@ -51,9 +52,14 @@ func (c *Cluster) plan() (err error) {
 			}
 			addresses = append(addresses, address.String())
 		}
-		c.storeFlags = append(c.storeFlags, "--store", strings.Join(addresses, ","))
+		storeFlags = append(storeFlags, "--store", strings.Join(addresses, ","))
 	}
-	return nil
+	var tlsFlags []string
+	if c.cfg.TLS {
+		tlsFlags, err = c.tlsFlags()
+	}
+	c.flags = map[Role][]string{Worker: storeFlags, Gateway: slices.Concat(storeFlags, tlsFlags)}
+	return err
 }
 
 func (c *Cluster) shardSize() int {
@@ -159,11 +165,9 @@ func (c *Cluster) arguments(p *Process, found bool) []string {
 			// Admission keeps room for the loss of a host, which cannot be the only one.
 			args = append(args, "--host", p.Name)
 		}
-		fallthrough
 	default:
-		args = append(args, c.storeFlags...)
 	}
-	return append(args, c.cfg.Args[p.Role]...)
+	return slices.Concat(args, c.flags[p.Role], c.cfg.Args[p.Role])
 }
 
 // Peers returns a shard's --peers.

@@ -19,14 +19,14 @@ import (
 // privileges. A cut link is what TCP makes of dropped packets: neither bytes
 // nor a close get through, and everything arrives in order once it heals.
 //
-// A proxy knows whom a link leads to. Who dialled it matters only for an
-// isolated process, and is looked up among that process's sockets.
+// A proxy knows whom a link leads to. Who dialled it matters only in an
+// isolation, and is looked up among the processes' sockets.
 type network struct {
 	mu        sync.Mutex
 	changed   sync.Cond
 	listeners []io.Closer
 	links     map[ends]*relay
-	isolated  map[*Process]scenario.Side
+	isolated  map[*Process]isolation
 	// prepared is set once all links have been traced.
 	prepared, closed bool
 
@@ -38,6 +38,12 @@ type network struct {
 // ends are a link's ports as its dialler sees them.
 type ends struct{ local, remote uint16 }
 
+// isolation is what a process cannot reach. It still reaches those that it was cut off with.
+type isolation struct {
+	from scenario.Side
+	with []*Process
+}
+
 type relay struct {
 	// from is nil until it has been traced.
 	from, to *Process
@@ -46,25 +52,49 @@ type relay struct {
 }
 
 func newNetwork() *network {
-	n := &network{links: map[ends]*relay{}, isolated: map[*Process]scenario.Side{}}
+	n := &network{links: map[ends]*relay{}, isolated: map[*Process]isolation{}}
 	n.changed.L = &n.mu
 	return n
 }
 
-// Isolate silently drops the process's traffic with all other servers, or with
-// the store. Its role must be in Config.Isolate. On several hosts, call it on each.
-func (p *Process) Isolate(from scenario.Side) error {
-	if !slices.Contains(p.cluster.cfg.Isolate, p.Role) || from == scenario.FromClients {
-		return fmt.Errorf("this cluster cannot isolate a %s from %s", p.Role, from)
+// Isolate silently drops the process's traffic with all other servers, with the store
+// or with the gateways. Its role must be in Config.Isolate. On several hosts, call it on each.
+func (p *Process) Isolate(from scenario.Side) error { return p.cluster.isolate(from, []*Process{p}) }
+
+// IsolateTogether cuts processes off from all other servers, but not from each other. Each has its own Heal.
+func (c *Cluster) IsolateTogether(processes ...*Process) error {
+	return c.isolate(scenario.FromServers, processes)
+}
+
+func (c *Cluster) isolate(from scenario.Side, processes []*Process) error {
+	for _, p := range processes {
+		if !slices.Contains(c.cfg.Isolate, p.Role) || from == scenario.FromClients || from == scenario.FromGateways && p.Role == Gateway {
+			return fmt.Errorf("this cluster cannot isolate a %s from %s", p.Role, from)
+		}
 	}
-	n := p.cluster.network
+	n := c.network
 	var prepared bool
-	n.set(func() { n.isolated[p], prepared = from, n.prepared })
-	if prepared {
-		go n.traceIsolated() // For the few links that are newer.
-		return nil
+	if n.set(func() { prepared = n.prepared }); !prepared {
+		// Tracing first makes the cut whole from its first moment.
+		if err := n.trace(c.diallers(from, processes)...); err != nil {
+			return err
+		}
 	}
-	return n.trace(p)
+	n.set(func() {
+		for _, p := range processes {
+			n.isolated[p] = isolation{from, processes}
+		}
+	})
+	go n.traceIsolated() // For the few links that are newer.
+	return nil
+}
+
+// diallers returns the processes whose own links an isolation must tell from others'.
+func (c *Cluster) diallers(from scenario.Side, isolated []*Process) []*Process {
+	if from == scenario.FromGateways {
+		return c.Processes(Gateway)
+	}
+	return isolated
 }
 
 // TraceLinks finds out who dialled each link so far. Among tens of thousands of
@@ -125,9 +155,13 @@ func (n *network) traceIsolated() {
 		return
 	}
 	n.traced = time.Now()
-	var isolated []*Process
-	n.set(func() { isolated = slices.Collect(maps.Keys(n.isolated)) })
-	_ = n.trace(isolated...) // It fails for a process that has just exited.
+	var isolated map[*Process]isolation
+	n.set(func() { isolated = maps.Clone(n.isolated) })
+	var diallers []*Process
+	for p, cut := range isolated {
+		diallers = append(diallers, p.cluster.diallers(cut.from, cut.with)...)
+	}
+	_ = n.trace(diallers...) // It fails for a process that has just exited.
 }
 
 // proxy relays links from an address to one of a process's, and returns the address bound.
@@ -137,19 +171,9 @@ func (n *network) proxy(address netip.AddrPort, to *Process, behind netip.AddrPo
 		return address, err
 	}
 	n.set(func() { n.listeners = append(n.listeners, listener) })
-	go func() {
-		for {
-			conn, err := listener.Accept()
-			if err != nil {
-				return
-			}
-			go n.serve(conn, &relay{to: to, peers: behind == to.peer}, behind)
-		}
-	}()
+	go accept(listener, func(conn net.Conn) { n.serve(conn, &relay{to: to, peers: behind == to.peer}, behind) })
 	return netip.AddrPortFrom(address.Addr(), portOf(listener.Addr())), nil
 }
-
-func portOf(address net.Addr) uint16 { return address.(*net.TCPAddr).AddrPort().Port() }
 
 func (n *network) serve(near net.Conn, link *relay, behind netip.AddrPort) {
 	key := ends{portOf(near.RemoteAddr()), portOf(near.LocalAddr())}
@@ -160,29 +184,7 @@ func (n *network) serve(near net.Conn, link *relay, behind netip.AddrPort) {
 		n.traceIsolated()
 	}
 	n.await(link)
-	far, err := net.DialTCP("tcp", nil, net.TCPAddrFromAddrPort(behind))
-	if err != nil {
-		_ = near.Close()
-		return
-	}
-	go n.pump(link, near, far)
-	n.pump(link, far, near)
-}
-
-// pump copies one way, and then closes the side that it wrote to.
-func (n *network) pump(link *relay, to, from net.Conn) {
-	defer func() { _ = to.Close() }()
-	buffer := make([]byte, 16<<10)
-	for {
-		size, err := from.Read(buffer)
-		n.await(link)
-		if err != nil {
-			return
-		}
-		if _, err := to.Write(buffer[:size]); err != nil {
-			return
-		}
-	}
+	splice(near, behind, func() { n.await(link) })
 }
 
 // await waits until a link is not cut.
@@ -195,9 +197,24 @@ func (n *network) await(link *relay) {
 }
 
 func (n *network) cut(link *relay) bool {
-	from, to := n.isolated[link.from], n.isolated[link.to]
-	return from == scenario.FromServers || to == scenario.FromServers ||
-		from == scenario.FromStore && link.to.Role == Store || to == scenario.FromStore && link.peers
+	caller, callee := n.isolated[link.from], n.isolated[link.to]
+	if slices.Contains(callee.with, link.from) {
+		return false
+	}
+	switch callee.from {
+	case scenario.FromServers:
+		return true
+	case scenario.FromStore:
+		if link.peers {
+			return true
+		}
+	case scenario.FromGateways:
+		if link.from != nil && link.from.Role == Gateway {
+			return true
+		}
+	default:
+	}
+	return caller.from == scenario.FromServers || caller.from == scenario.FromStore && link.to.Role == Store
 }
 
 // close stops listening. The links end with the processes.

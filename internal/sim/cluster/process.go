@@ -49,10 +49,12 @@ type run struct {
 }
 
 // URL returns a gateway's base URL.
-func (p *Process) URL() string { return "http://" + p.Listen.String() }
+func (p *Process) URL() string { return p.cluster.scheme("http") + p.Listen.String() }
 
 // SignalURL returns a gateway's WebSocket URL.
-func (p *Process) SignalURL() string { return "ws://" + p.Listen.String() + "/v1/signal" }
+func (p *Process) SignalURL() string {
+	return p.cluster.scheme("ws") + p.Listen.String() + "/v1/signal"
+}
 
 // Log returns the path of the file that holds the output of all its runs.
 func (p *Process) Log() string { return filepath.Join(p.cluster.dir, p.Name+".log") }
@@ -96,11 +98,11 @@ func (p *Process) watch(cmd *exec.Cmd, r *run) {
 	}
 }
 
-var crash = regexp.MustCompile(`^(panic|fatal error|SIG[A-Z]+): `)
+var crash = regexp.MustCompile(`^(panic|fatal error|SIG[A-Z]+|WARNING): `)
 
 // lastWords returns the start of a crash's report, or else the end of the log.
 func (p *Process) lastWords() []byte {
-	const shown = 20
+	const shown = 40
 	log, _ := os.ReadFile(p.Log())
 	lines := bytes.Split(bytes.TrimSpace(log), []byte("\n"))
 	from := max(len(lines)-shown, 0)
@@ -115,19 +117,23 @@ func (p *Process) lastWords() []byte {
 
 var probes = &http.Client{Timeout: time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
 
-// Ready waits until the process says that it is ready, has been ended on purpose, or ctx ends.
-func (p *Process) Ready(ctx context.Context) error {
+// isReady asks the process once.
+func (p *Process) isReady(ctx context.Context) bool {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+p.Ops.String()+"/readyz", nil)
 	if err != nil {
-		return err
+		return false
 	}
-	for exited := p.Exited(); ; {
-		if response, err := probes.Do(request); err == nil {
-			_ = response.Body.Close()
-			if response.StatusCode == http.StatusOK {
-				return nil
-			}
-		}
+	response, err := probes.Do(request)
+	if err != nil {
+		return false
+	}
+	_ = response.Body.Close()
+	return response.StatusCode == http.StatusOK
+}
+
+// Ready waits until the process says that it is ready, has been ended on purpose, or ctx ends.
+func (p *Process) Ready(ctx context.Context) error {
+	for exited := p.Exited(); !p.isReady(ctx); {
 		select {
 		case <-time.After(20 * time.Millisecond):
 		case <-exited:
@@ -138,6 +144,7 @@ func (p *Process) Ready(ctx context.Context) error {
 			return fmt.Errorf("%s is not ready: %w", p.Name, context.Cause(ctx))
 		}
 	}
+	return nil
 }
 
 // Exited is closed once the latest run has ended.

@@ -178,9 +178,10 @@ type Side string
 
 // The sides of an isolation.
 const (
-	FromServers Side = "servers"
-	FromStore   Side = "store"
-	FromClients Side = "clients"
+	FromServers  Side = "servers"
+	FromStore    Side = "store"
+	FromGateways Side = "gateways"
+	FromClients  Side = "clients"
 )
 
 // Target says which processes a fault hits.
