@@ -11,6 +11,7 @@ import (
 	"github.com/lanternwork/lantern/client"
 	"github.com/lanternwork/lantern/internal/sim/cluster"
 	"github.com/lanternwork/lantern/internal/sim/cluster/clustertest"
+	"github.com/lanternwork/lantern/internal/sim/standstill"
 	"github.com/lanternwork/lantern/proto/signalpb"
 	"github.com/lanternwork/lantern/token"
 )
@@ -58,15 +59,28 @@ func (c *call) await(problem func() error) {
 	c.awaitWithin(patience, problem)
 }
 
-// awaitWithin does not count the time for which this process was stalled.
+// awaitWithin does not count the time for which the machine stood still.
 func (c *call) awaitWithin(limit time.Duration, problem func() error) {
 	c.t.Helper()
-	for last := time.Now(); problem() != nil; time.Sleep(5 * time.Millisecond) {
-		now := time.Now()
-		if limit, last = limit-min(now.Sub(last), 20*time.Millisecond), now; limit < 0 {
+	machine, began := standstill.Watch(c.t), time.Now()
+	for ; problem() != nil; time.Sleep(5 * time.Millisecond) {
+		if time.Since(began) > limit && machine.Elapsed() > limit {
 			c.check(problem())
 		}
 	}
+}
+
+// dropsAfter is how long a worker must be held up before it drops what it had queued.
+const dropsAfter = 300 * time.Millisecond
+
+// framesExcused is how many frames each stream may have lost because the machine stood still.
+func framesExcused(machine *standstill.Watcher, interval time.Duration) (frames int) {
+	for _, s := range machine.Spans() {
+		if still := s.To.Sub(s.From); still >= dropsAfter {
+			frames += int(still/interval) + 1
+		}
+	}
+	return frames
 }
 
 // revive starts a process again once it has exited.
@@ -83,8 +97,6 @@ type person struct {
 	call *call
 	name string
 	wire *wire
-	// handshakesCut counts those that the room's moving cut short, before the test's own fault.
-	handshakesCut uint64
 
 	mu        sync.Mutex
 	onMessage func(*signalpb.ServerMessage)
@@ -120,13 +132,17 @@ func (c *call) join(name string, options ...option) *person {
 	return p
 }
 
+func (c *call) dial(ctx context.Context, url string) (client.Conn, error) {
+	return client.DialWebSocket(ctx, url, c.HTTPClient())
+}
+
 // invite returns a person who has yet to join.
 func (c *call) invite(name string, options ...option) *person {
 	c.t.Helper()
 	p := &person{t: c.t, call: c, name: name, wire: &wire{slots: map[uint32]int{}}, slots: map[[2]int]*playback{}, played: map[view]int{}}
 	claims := token.Claims{Room: "standup", Identity: name, Grants: token.Grants{Publish: true, Subscribe: true}}
 	cfg := client.Config{
-		Gateways: c.Gateways(), VideoSlots: 4, Listen: p.wire.listen,
+		Gateways: c.Gateways(), VideoSlots: 4, Listen: p.wire.listen, Dial: c.dial,
 		OnEvent: p.event, OnFrame: p.frame, OnPacket: p.packet,
 		Trace: client.Trace{Keys: p.wire.setKeys, Received: p.received, Admitted: p.admitted},
 	}
@@ -145,6 +161,7 @@ func (c *call) invite(name string, options ...option) *person {
 	c.t.Cleanup(func() {
 		p.Close()
 		<-closed
+		p.wire.close()
 		p.wire.audit(c.t, name)
 		if c.t.Failed() {
 			c.t.Logf("%s: %+v %+v", name, p.Session(), p.Stats())
@@ -155,11 +172,7 @@ func (c *call) invite(name string, options ...option) *person {
 
 func (p *person) must(r *client.Request) {
 	p.t.Helper()
-	ctx := p.call.context()
-	for r.Change.GetPublish() == nil && p.refusedInAStall(ctx, r) {
-		r = p.Submit(r.Change)
-	}
-	if err := r.Wait(ctx); err != nil {
+	if err := r.Wait(p.call.context()); err != nil {
 		p.t.Fatalf("%s: %v: %v", p.name, r.Change, err)
 	}
 }
@@ -357,7 +370,7 @@ func (p pair) flows() {
 func keptTheirKeys(t *testing.T, people ...*person) {
 	t.Helper()
 	for _, p := range people {
-		if s := p.Stats(); s.Reconnects > p.handshakesCut || s.Rejoins > 0 || p.Err() != nil {
+		if s := p.Stats(); s.Reconnects > 0 || s.Rejoins > 0 || p.Err() != nil {
 			t.Errorf("%s started over: %v, %+v", p.name, p.Err(), s)
 		}
 	}

@@ -1,13 +1,13 @@
 package e2e
 
 import (
-	"errors"
 	"fmt"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/sim/cluster"
+	"github.com/lanternwork/lantern/internal/sim/standstill"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -79,27 +79,21 @@ func TestADrainLosesNothing(t *testing.T) {
 		}
 		return all
 	}
-	var drained *cluster.Process
-	c.lossless(func() error {
-		if drained != nil {
-			c.revive(drained)
+	flows()
+	machine, before := standstill.Watch(t), records()
+	receive(t, people[0].handOff(drain).Exited())
+	flows()
+	after := records()
+	excused := 4*framesExcused(machine, frameInterval) + framesExcused(machine, audioInterval)
+	for i, got := range after {
+		want := before[i]
+		if lost := got.skips - want.skips; excused > 0 && lost <= excused {
+			want.skips, want.keyframes = got.skips, min(got.keyframes, want.keyframes+len(machine.Spans()))
 		}
-		flows()
-		before := records()
-		drained = people[0].handOff(drain)
-		receive(t, drained.Exited())
-		flows()
-		after := records()
-		for i := range after { // No stall excuses these.
-			if after[i].id != before[i].id || after[i].membership != before[i].membership {
-				t.Errorf("the drain changed %+v to %+v", before[i], after[i])
-			}
+		if got != want {
+			t.Errorf("the drain changed %+v to %+v; the machine stood still for %v", before[i], got, machine.Total())
 		}
-		if after != before {
-			return fmt.Errorf("the drain changed\n%+v to\n%+v", before, after)
-		}
-		return nil
-	})
+	}
 	keptTheirKeys(t, people...)
 }
 
@@ -233,7 +227,7 @@ func TestACrashInTheMiddleOfAJoin(t *testing.T) {
 func TestFiftySubscribersResumeOneAfterAnother(t *testing.T) {
 	c := startCall(t, 2)
 	ada := c.join("ada")
-	camera, epoch := ada.camera(), ada.Session().Epoch
+	camera := ada.camera()
 	var viewers []*person
 	for i := range 50 {
 		v := c.invite(fmt.Sprint("viewer", i), checkingAfter(time.Duration(i)*40*time.Millisecond))
@@ -244,7 +238,6 @@ func TestFiftySubscribersResumeOneAfterAnother(t *testing.T) {
 	}
 	for _, v := range viewers {
 		v.playsFrames(camera, 0, 1)
-		v.handshakesCut = min(v.Stats().Reconnects, v.Session().Epoch-epoch)
 	}
 
 	camera.mu.Lock()
@@ -283,39 +276,29 @@ func TestEachViewerResumesOnItsLayer(t *testing.T) {
 		return nil
 	})
 
-	var killed *cluster.Process
-	c.lossless(func() (lost error) {
-		if killed != nil { // Each trial tests a successor's first repairs.
-			c.revive(killed)
-		}
-		killed = ada.handOff(kill)
-		for layer, v := range viewers {
-			v.plays(camera, layer)
-		}
-		var skips, repairs [3]int
-		resent := ada.Stats().Retransmitted
-		ada.wire.filter(nil, losingVideo(13))
-		for layer, v := range viewers {
-			skips[layer], repairs[layer] = v.tally()
-			v.wire.filter(losingVideo(17), nil)
-		}
-		for layer, v := range viewers {
-			c.await(func() error {
-				if _, repaired := v.tally(); repaired < repairs[layer]+3 || ada.Stats().Retransmitted == resent {
-					return fmt.Errorf("%s has had %d retransmissions, and ada has sent %d", v.name, repaired, ada.Stats().Retransmitted)
-				}
-				return nil
-			})
-			v.playsFrames(camera, v.layer(0), 1)
-			if now, _ := v.tally(); now != skips[layer] {
-				lost = errors.Join(lost, fmt.Errorf("%s lost %d frames for good", v.name, now-skips[layer]))
+	ada.handOff(kill)
+	for layer, v := range viewers {
+		v.plays(camera, layer)
+	}
+	var skips, repairs [3]int
+	machine, resent := standstill.Watch(t), ada.Stats().Retransmitted
+	ada.wire.filter(nil, losingVideo(13))
+	for layer, v := range viewers {
+		skips[layer], repairs[layer] = v.tally()
+		v.wire.filter(losingVideo(17), nil)
+	}
+	for layer, v := range viewers {
+		c.await(func() error {
+			if _, repaired := v.tally(); repaired < repairs[layer]+3 || ada.Stats().Retransmitted == resent {
+				return fmt.Errorf("%s has had %d retransmissions, and ada has sent %d", v.name, repaired, ada.Stats().Retransmitted)
 			}
+			return nil
+		})
+		v.playsFrames(camera, v.layer(0), 1)
+		if now, _ := v.tally(); now-skips[layer] > framesExcused(machine, frameInterval) {
+			t.Errorf("%s lost %d frames for good", v.name, now-skips[layer])
 		}
-		for _, p := range append(viewers, ada) {
-			p.wire.filter(nil, nil)
-		}
-		return lost
-	})
+	}
 }
 
 // losingVideo drops every nth first transmission of each video stream.

@@ -13,6 +13,7 @@ import (
 
 const (
 	frameInterval = time.Second / 30
+	audioInterval = 20 * time.Millisecond
 	// keyframeThrottle is how long a browser ignores requests after a keyframe.
 	keyframeThrottle = 300 * time.Millisecond
 	// stampAt leaves room for a VP8 keyframe's header.
@@ -73,7 +74,7 @@ func (p *person) camera(layers ...client.Layer) *source {
 
 func (p *person) microphone() *source {
 	p.t.Helper()
-	return p.publish(client.TrackConfig{Source: signalpb.Source_SOURCE_MICROPHONE}, 20*time.Millisecond)
+	return p.publish(client.TrackConfig{Source: signalpb.Source_SOURCE_MICROPHONE}, audioInterval)
 }
 
 // simulcast returns three layers with unrelated numbers, two of them about to wrap.
@@ -95,9 +96,6 @@ func (p *person) publish(cfg client.TrackConfig, interval time.Duration) *source
 		s.wanted = s.video
 	}
 	track, request := p.Publish(cfg)
-	for ctx := p.call.context(); p.refusedInAStall(ctx, request); {
-		track, request = p.Publish(cfg)
-	}
 	s.Track = track
 	p.must(request)
 	go func() {

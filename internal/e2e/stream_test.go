@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/client"
+	"github.com/lanternwork/lantern/internal/sim/standstill"
 )
 
 // flood advances a camera's sequence numbers with tiny frames, at a pace that the worker's socket can take.
@@ -111,19 +112,17 @@ func TestForgedAndReplayedPacketsAreNotForwarded(t *testing.T) {
 	sent := p.ada.wire.current().sent
 	recorded := sent[max(0, len(sent)-60):]
 	past := map[uint32]uint32{p.camera.ID(): p.camera.frames(), p.microphone.ID(): p.microphone.frames()}
-	c.lossless(func() error {
-		p.flows()
-		skips, _ := p.bob.tally()
-		meddle(recorded) // playback fails on a frame that repeats or is corrupt
+	p.flows()
+	machine := standstill.Watch(t)
+	skips, _ := p.bob.tally()
+	meddle(recorded) // playback fails on a frame that repeats or is corrupt
 
-		// Until a live packet comes, a successor has only timestamps to go by, and they
-		// cannot tell a replay of the last 600 ms from a packet that was delayed.
-		p.bob.playsFrames(p.camera, 0, 25)
-		if now, _ := p.bob.tally(); now != skips {
-			return fmt.Errorf("bob lost %d frames", now-skips)
-		}
-		return nil
-	})
+	// Until a live packet comes, a successor has only timestamps to go by, and they
+	// cannot tell a replay of the last 600 ms from a packet that was delayed.
+	p.bob.playsFrames(p.camera, 0, 25)
+	if now, _ := p.bob.tally(); now-skips > framesExcused(machine, frameInterval)+framesExcused(machine, audioInterval) {
+		t.Fatalf("bob lost %d frames", now-skips)
+	}
 	p.bob.mu.Lock()
 	p.bob.past = past
 	p.bob.mu.Unlock()

@@ -51,6 +51,8 @@ type socket struct {
 	keys           client.Keys
 	worker         netip.AddrPort // where it sent last
 	received, sent []datagram
+	// left is set once the client has closed it. It stays open as a tap, to see what a zombie still sends there.
+	left bool
 }
 
 func (w *wire) filter(in, out filter) {
@@ -65,9 +67,11 @@ func (w *wire) listen(receive client.Receiver) (_ client.Socket, err error) {
 		kept := datagram(slices.Clone(d))
 		w.mu.Lock()
 		s.received = append(s.received, kept)
-		in := w.in
+		in, left := w.in, s.left
 		w.mu.Unlock()
-		in.apply(kept, func() { receive(slices.Clone(kept), from) })
+		if !left {
+			in.apply(kept, func() { receive(slices.Clone(kept), from) })
+		}
 	})
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -83,6 +87,22 @@ func (s *socket) Send(datagrams [][]byte, to netip.AddrPort) {
 		out := s.wire.out
 		s.wire.mu.Unlock()
 		out.apply(kept, func() { s.Socket.Send([][]byte{kept}, to) })
+	}
+}
+
+func (s *socket) Close() error {
+	s.wire.mu.Lock()
+	defer s.wire.mu.Unlock()
+	s.left = true
+	return nil
+}
+
+// close closes the sockets for good.
+func (w *wire) close() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, s := range w.sockets {
+		_ = s.Socket.Close()
 	}
 }
 

@@ -1,0 +1,149 @@
+// Package standstill tells a test for how long the whole machine stood still, as a
+// virtual machine does when its host is busy. That is the only time that a test
+// of real processes may discount.
+//
+// The measure is an idle child process that does nothing but sleep and read the
+// clock. The kernel runs such a process ahead of busy ones, so neither a server
+// that burns CPU nor the test's own work can make it late.
+package standstill
+
+import (
+	"encoding/gob"
+	"errors"
+	"io"
+	"os"
+	"os/exec"
+	"sync"
+	"testing"
+	"time"
+)
+
+const (
+	nap = 2 * time.Millisecond
+	// least is the shortest delay that counts. Shorter ones are ordinary scheduling.
+	least = 50 * time.Millisecond
+	// asChild makes the test's executable the idle process.
+	asChild = "STANDSTILL_CHILD"
+)
+
+// Span is a time in which the machine stood still.
+type Span struct{ From, To time.Time }
+
+func init() {
+	if os.Getenv(asChild) != "" {
+		idle(os.Stdin, os.Stdout)
+		os.Exit(0)
+	}
+}
+
+// idle answers each byte of its input with all the spans so far, until the input ends.
+func idle(in io.Reader, out io.Writer) {
+	asked := make(chan struct{})
+	go func() {
+		defer close(asked)
+		for {
+			if _, err := in.Read(make([]byte, 1)); err != nil {
+				return
+			}
+			asked <- struct{}{}
+		}
+	}()
+	var spans []Span
+	answers := gob.NewEncoder(out)
+	for open := true; open; {
+		due, answer := time.Now().Add(nap), false
+		select {
+		case <-time.After(nap):
+		case _, open = <-asked:
+			answer = open
+		}
+		if now := time.Now(); now.Sub(due) >= least {
+			spans = append(spans, Span{due, now})
+		}
+		if answer && answers.Encode(spans) != nil {
+			return
+		}
+	}
+}
+
+// child is the idle process. It exits when its parent does.
+type child struct {
+	process   *os.Process
+	mu        sync.Mutex
+	questions io.Writer
+	answers   *gob.Decoder
+}
+
+var shared = sync.OnceValues(start)
+
+func start() (*child, error) {
+	self, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	cmd := exec.Command(self)
+	cmd.Env = append(os.Environ(), asChild+"=1")
+	in, inErr := cmd.StdinPipe()
+	out, outErr := cmd.StdoutPipe()
+	if err := errors.Join(inErr, outErr, cmd.Start()); err != nil {
+		return nil, err
+	}
+	c := &child{process: cmd.Process, questions: in, answers: gob.NewDecoder(out)}
+	_, err = c.spans() // It is measuring once it answers.
+	return c, err
+}
+
+func (c *child) spans() (spans []Span, err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if _, err := c.questions.Write([]byte{0}); err != nil {
+		return nil, err
+	}
+	err = c.answers.Decode(&spans)
+	return spans, err
+}
+
+// Watcher measures from the moment that it was made.
+type Watcher struct {
+	t     testing.TB
+	child *child
+	began time.Time
+}
+
+// Watch starts to measure.
+func Watch(t testing.TB) *Watcher {
+	t.Helper()
+	c, err := shared()
+	if err != nil {
+		t.Fatalf("starting the idle process: %v", err)
+	}
+	return &Watcher{t, c, time.Now()}
+}
+
+// Spans returns the standstills so far, in order.
+func (w *Watcher) Spans() (since []Span) {
+	all, err := w.child.spans()
+	if err != nil {
+		w.t.Errorf("asking the idle process: %v", err)
+	}
+	for _, s := range all {
+		if s.From.Before(w.began) {
+			s.From = w.began
+		}
+		if s.To.After(s.From) {
+			since = append(since, s)
+		}
+	}
+	return since
+}
+
+// Total returns for how long the machine has stood still so far.
+func (w *Watcher) Total() (total time.Duration) {
+	for _, s := range w.Spans() {
+		total += s.To.Sub(s.From)
+	}
+	return total
+}
+
+// Elapsed returns the time so far in which the machine ran.
+func (w *Watcher) Elapsed() time.Duration { return time.Since(w.began) - w.Total() }
