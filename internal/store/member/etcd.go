@@ -65,6 +65,8 @@ type run struct {
 	open sync.RWMutex
 	// silences counts the surveys that found no leader, and waited in vain for a peer.
 	silences atomic.Uint64
+	// members is the last list read from etcd, which may hold its own locked while it waits for the disk.
+	members atomic.Pointer[raftMembers]
 }
 
 type etcdMember = membership.Member
@@ -128,6 +130,7 @@ func (m *Member) startEtcd(ctx context.Context, copied replica, from origin) err
 	}
 	r.handler = etcdhttp.NewPeerHandler(logger, r.etcd)
 	r.etcd.Start()
+	r.readMembers()
 	r.etcd.GoAttach(func() { r.purgeLog(logger) })
 	r.etcd.GoAttach(func() { m.timeDisk(r.etcd) })
 	for max(r.etcd.AppliedIndex(), copied.base) < copied.last {
@@ -140,6 +143,14 @@ func (m *Member) startEtcd(ctx context.Context, copied replica, from origin) err
 	defer m.mu.Unlock()
 	m.run, m.self.Phase, m.self.Disk = r, running, evidence{lineage: from.lineage}
 	return nil
+}
+
+func (r *run) readMembers() (members raftMembers) {
+	for _, member := range r.etcd.Cluster().Members() {
+		members = append(members, raftMemberOf(member))
+	}
+	r.members.Store(&members)
+	return members
 }
 
 // purgeLog deletes the write-ahead files that etcd has released, until it stops.

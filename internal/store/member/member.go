@@ -48,6 +48,8 @@ type Config struct {
 	Credentials *credentials.Set
 	// OnDiskFull may replace the process. etcd is about to end it, over a write that found no space.
 	OnDiskFull func()
+	// Tunnel, if set, serves other nodes' requests for TunnelPath.
+	Tunnel http.Handler
 }
 
 func (c *Config) check() error {
@@ -164,6 +166,29 @@ func (m *Member) becomeVoter(ctx context.Context) error {
 
 // Server returns the running etcd. It is good until Close.
 func (m *Member) Server() *etcdserver.EtcdServer { return m.running().etcd }
+
+// Leader names the node that leads, as far as this one knows, or is empty. It never waits for the disk.
+func (m *Member) Leader() string {
+	r := m.running()
+	if r == nil {
+		return ""
+	}
+	for _, s := range *r.members.Load() {
+		if s.ID == r.etcd.Lead() {
+			return s.Name
+		}
+	}
+	return ""
+}
+
+// Leading reports whether this node leads.
+func (m *Member) Leading() bool {
+	r := m.running()
+	return r != nil && r.etcd.Leader() == r.etcd.MemberID()
+}
+
+// LeaderChanged is closed when the next leader is elected.
+func (m *Member) LeaderChanged() <-chan struct{} { return m.Server().LeaderChangedNotify() }
 
 // Era is when the store last lost its past, in seconds since 2026. It rises when
 // a majority is lost for good and when the store is founded again; nothing written in

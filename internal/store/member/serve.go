@@ -15,6 +15,10 @@ import (
 	"github.com/lanternwork/lantern/internal/credentials"
 )
 
+// TunnelPath is where Config.Tunnel is served, to POST. A connection on the peer port
+// fails if one read or write takes 5 s.
+const TunnelPath = "/lantern/tunnel"
+
 // rulingLasts is how long an operator's ruling holds after it was last repeated.
 const rulingLasts = 2 * time.Second
 
@@ -40,6 +44,9 @@ func (m *Member) listen() error {
 	mux.HandleFunc("POST "+imagePath, m.withEtcd(func(r *run, w http.ResponseWriter, _ *http.Request) {
 		_ = r.writeImage(w) // The reader finds that the checksum is missing.
 	}))
+	if m.cfg.Tunnel != nil {
+		mux.Handle("POST "+TunnelPath, m.cfg.Tunnel)
+	}
 	mux.HandleFunc("/", m.withEtcd(func(r *run, w http.ResponseWriter, request *http.Request) {
 		r.handler.ServeHTTP(neverRemoved{w}, request)
 	}))

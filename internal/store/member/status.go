@@ -127,9 +127,7 @@ func (m *Member) status() status {
 	s.Leading = r.etcd.Lead() == s.ID
 	// Read before the seats, so that they are at least this recent.
 	s.Applied = max(r.etcd.AppliedIndex(), r.base)
-	for _, member := range r.etcd.Cluster().Members() {
-		s.Seats = append(s.Seats, raftMemberOf(member))
-	}
+	s.Seats = r.readMembers()
 	s.StaleTrust = !r.trusted.Equal(m.cfg.Credentials.Trusted())
 	return s
 }
