@@ -4,15 +4,14 @@ package link
 
 import (
 	"bufio"
-	"context"
 	"crypto/tls"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"io"
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -21,170 +20,56 @@ import (
 const (
 	// MaxMessage is the largest message that a link accepts.
 	MaxMessage = 64 << 20
-	// maxBacklog is how much a peer may leave unread before it is cut off.
-	maxBacklog = 2 * MaxMessage
 	// keptBuffer is the largest buffer that outlives the burst that needed it.
 	keptBuffer = 256 << 10
-
-	handshakeTimeout = 5 * time.Second
-	headerSize       = 4
+	headerSize = 4
 )
-
-// ErrBacklog ends a link whose peer stopped reading.
-var ErrBacklog = errors.New("link: the peer is not reading")
 
 // Conn is one link. Any goroutine may send; one at a time may receive.
 type Conn struct {
 	conn   *tls.Conn
+	input  input
 	reader *bufio.Reader
 	inbuf  []byte
 
 	mu     sync.Mutex
-	gap    time.Duration
-	queued []byte
+	output output
 	err    error
 	wake   chan struct{}
 	done   chan struct{}
 }
 
-// Dialer makes the connection under a link.
-type Dialer interface {
-	DialContext(ctx context.Context, network, address string) (net.Conn, error)
-}
-
-type dialerKey struct{}
-
-// WithDialer has every Dial under the returned context use d in place of TCP.
-func WithDialer(ctx context.Context, d Dialer) context.Context {
-	return context.WithValue(ctx, dialerKey{}, d)
-}
-
-// Dial connects to a server and completes the handshake.
-func Dial(ctx context.Context, address string, config *tls.Config) (*Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
-	defer cancel()
-	dialer, ok := ctx.Value(dialerKey{}).(Dialer)
-	if !ok {
-		dialer = new(net.Dialer)
-	}
-	raw, err := dialer.DialContext(ctx, "tcp", address)
-	if err != nil {
-		return nil, err
-	}
-	conn := tls.Client(raw, config)
-	if err := conn.HandshakeContext(ctx); err != nil {
-		_ = raw.Close()
-		return nil, err
-	}
-	return start(conn), nil
-}
-
-// Serve runs handle on its own goroutine for each peer that passes the
-// handshake, and closes the link when handle returns. When ctx ends it closes
-// the listener and every link, and waits for the handlers.
-func Serve(ctx context.Context, listener net.Listener, config *tls.Config, handle func(*Conn)) {
-	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
-	var handlers sync.WaitGroup
-	defer handlers.Wait()
-	for {
-		raw, err := listener.Accept()
-		if errors.Is(err, net.ErrClosed) {
-			return
-		}
-		if err != nil {
-			time.Sleep(10 * time.Millisecond) // Out of descriptors, most likely.
-			continue
-		}
-		handlers.Go(func() {
-			conn := tls.Server(raw, config)
-			deadline, cancel := context.WithTimeout(ctx, handshakeTimeout)
-			defer cancel()
-			if conn.HandshakeContext(deadline) != nil {
-				_ = raw.Close()
-				return
-			}
-			c := start(conn)
-			defer c.Close()
-			defer context.AfterFunc(ctx, c.Close)()
-			handle(c)
-		})
-	}
-}
-
 func start(conn *tls.Conn) *Conn {
 	c := &Conn{
-		conn:   conn,
-		reader: bufio.NewReaderSize(conn, 16<<10),
-		wake:   make(chan struct{}, 1),
-		done:   make(chan struct{}),
+		conn:  conn,
+		input: input{conn: conn, opened: time.Now()},
+		wake:  make(chan struct{}, 1),
+		done:  make(chan struct{}),
 	}
+	c.reader = bufio.NewReaderSize(&c.input, 16<<10)
 	go c.write()
 	return c
 }
 
-// Send queues a message and never waits for the network. The caller may reuse
-// m at once. A failure ends the link, which Receive then reports.
-func (c *Conn) Send(m proto.Message) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.err != nil {
-		return
-	}
-	header := len(c.queued)
-	queued, err := proto.MarshalOptions{}.MarshalAppend(append(c.queued, 0, 0, 0, 0), m)
-	if err == nil && len(queued) > maxBacklog {
-		err = ErrBacklog
-	}
-	if err != nil {
-		c.failLocked(err)
-		return
-	}
-	binary.BigEndian.PutUint32(queued[header:], uint32(len(queued)-header-headerSize))
-	c.queued = queued
-	select {
-	case c.wake <- struct{}{}:
-	default:
-	}
+// input notes when bytes last came, so that a large message on its way is not taken for silence.
+type input struct {
+	conn   *tls.Conn
+	opened time.Time
+	// heard is counted from opened.
+	heard atomic.Int64
 }
 
-// Pace keeps the link's writes at least gap apart. A write costs both ends far
-// more than the bytes in it. A message after a lull still leaves at once.
-func (c *Conn) Pace(gap time.Duration) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.gap = gap
+func (in *input) Read(p []byte) (int, error) {
+	n, err := in.conn.Read(p)
+	if n > 0 {
+		in.heard.Store(int64(time.Since(in.opened)))
+	}
+	return n, err
 }
 
-// write sends whatever has queued up in one call, so batches grow with load.
-func (c *Conn) write() {
-	var batch []byte
-	for {
-		select {
-		case <-c.wake:
-		case <-c.done:
-			return
-		}
-		c.mu.Lock()
-		batch, c.queued = c.queued, batch[:0]
-		gap := c.gap
-		c.mu.Unlock()
-		if len(batch) == 0 {
-			continue // The last write took what this wake-up was for.
-		}
-		if _, err := c.conn.Write(batch); err != nil {
-			_ = c.fail(err)
-			return
-		}
-		if cap(batch) > keptBuffer {
-			batch = nil
-		}
-		if gap > 0 {
-			select {
-			case <-time.After(gap):
-			case <-c.done:
-			}
-		}
-	}
+// Quiet returns how long it is since anything was read from the link.
+func (c *Conn) Quiet() time.Duration {
+	return time.Since(c.input.opened) - time.Duration(c.input.heard.Load())
 }
 
 // Receive waits for the next message. Any error ends the link.
@@ -226,6 +111,22 @@ func (c *Conn) SetReadDeadline(t time.Time) { _ = c.conn.SetReadDeadline(t) }
 // State returns the handshake's result, which holds the peer's certificate.
 func (c *Conn) State() tls.ConnectionState { return c.conn.ConnectionState() }
 
+// Stream gives up messages, and returns the connection for the caller's own
+// bytes. Both ends must have agreed on that. Closing it ends the link.
+func (c *Conn) Stream() net.Conn { return stream{c.conn, c} }
+
+type stream struct {
+	net.Conn
+	link *Conn
+}
+
+func (s stream) Read(p []byte) (int, error) { return s.link.reader.Read(p) }
+
+func (s stream) Close() error {
+	s.link.Close()
+	return nil
+}
+
 // Done is closed when the link has ended.
 func (c *Conn) Done() <-chan struct{} { return c.done }
 
@@ -244,8 +145,12 @@ func (c *Conn) failLocked(err error) {
 	if c.err != nil {
 		return
 	}
-	c.err, c.queued = err, nil
+	c.err, c.output = err, output{}
 	close(c.done)
 	// A TLS goodbye would wait on a peer that is not reading.
-	_ = c.conn.NetConn().Close()
+	raw := c.conn.NetConn()
+	if outer, tunnelled := raw.(*tls.Conn); tunnelled {
+		raw = outer.NetConn()
+	}
+	_ = raw.Close()
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -19,10 +18,12 @@ const (
 	quietLimit = 1500 * time.Millisecond
 	// dialLimit is below TCP's second SYN retry, for the same reason.
 	dialLimit = 2 * time.Second
+	// answerGap spaces the answers to keepalives, so that about two go each second.
+	answerGap = 400 * time.Millisecond
 
-	// writeGap gathers the appends of a worker's rooms. The leader's CPU follows
+	// minWriteGap gathers the appends of a worker's rooms. The leader's CPU follows
 	// the number of writes that it is sent, and not the number of changes.
-	writeGap = 5 * time.Millisecond
+	minWriteGap = 5 * time.Millisecond
 
 	minRedial = 10 * time.Millisecond
 	maxRedial = 200 * time.Millisecond
@@ -33,31 +34,33 @@ type node struct {
 	shard   *shard
 	address string
 	conn    atomic.Pointer[link.Conn]
+	// hasQuorum is the node's last word, and counts while its link is not quiet.
+	hasQuorum atomic.Bool
+	// objects means that the node has refused this process's list of shards.
+	objects atomic.Bool
 }
 
 // keep holds a link open until ctx ends. A store node takes a closed link for
 // a dead worker, so a quiet link is closed only once its replacement works.
 func (n *node) keep(ctx context.Context) {
-	pause, complaint := minRedial, ""
+	redial, complaint := minRedial, ""
 	for ctx.Err() == nil {
 		conn, err := n.dial(ctx)
 		if err == nil {
-			pause, complaint = minRedial, ""
+			redial, complaint = minRedial, ""
 			if old := n.conn.Swap(conn); old != nil {
 				old.Close()
 			}
-			n.watch(ctx, conn)
+			go n.read(conn, false)
+			awaitQuiet(ctx, conn)
 		} else if err.Error() != complaint && ctx.Err() == nil {
 			complaint = err.Error()
 			slog.Warn("cannot reach a store node", "address", n.address, "error", err)
 		}
-		select {
-		case <-time.After(pause/2 + rand.N(pause/2)):
-		case <-ctx.Done():
-		}
-		pause = min(2*pause, maxRedial)
+		pause(ctx, redial)
+		redial = min(2*redial, maxRedial)
 	}
-	if conn := n.conn.Load(); conn != nil {
+	if conn := n.conn.Swap(nil); conn != nil {
 		conn.Close()
 	}
 }
@@ -66,47 +69,82 @@ func (n *node) keep(ctx context.Context) {
 func (n *node) dial(ctx context.Context) (*link.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialLimit)
 	defer cancel()
-	conn, err := link.Dial(ctx, n.address, n.shard.cfg.TLS)
+	conn, err := link.Dial(ctx, n.address, n.shard.set.cfg.TLS)
 	if err != nil {
 		return nil, err
 	}
+	state, err := n.greet(ctx, conn, n.shard.hello())
+	if err != nil {
+		return nil, err
+	}
+	n.objects.Store(false)
+	n.hasQuorum.Store(state.GetHasQuorum())
+	return conn, nil
+}
+
+// greet sends a Hello and waits for its answer. It closes the link if it fails.
+func (n *node) greet(ctx context.Context, conn *link.Conn, hello *clusterpb.Hello) (*clusterpb.NodeState, error) {
 	defer context.AfterFunc(ctx, conn.Close)()
-	conn.Send(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Hello{Hello: n.shard.hello()}})
+	conn.Send(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Hello{Hello: hello}})
 	var answer clusterpb.FromStore
 	if err := conn.Receive(&answer); err != nil {
 		return nil, fmt.Errorf("no answer to the hello: %w", err)
 	}
-	if refusal := answer.GetRefusal(); refusal != "" {
-		conn.Close()
-		return nil, errors.New(refusal)
+	if answer.GetRefusal() != "" {
+		n.refused(conn, &answer)
+		return nil, errors.New(answer.GetRefusal())
 	}
-	conn.Pace(writeGap)
-	return conn, nil
+	conn.Pace(minWriteGap)
+	return answer.GetNode(), nil
 }
 
-// watch starts reading a link, and returns when it has ended or gone quiet.
-func (n *node) watch(ctx context.Context, conn *link.Conn) {
-	var heard atomic.Bool
-	go func() {
-		for {
-			m := &clusterpb.FromStore{}
-			if conn.Receive(m) != nil {
-				return
-			}
-			heard.Store(true)
-			n.shard.receive(conn, m)
-		}
-	}()
+func (n *node) refused(conn *link.Conn, m *clusterpb.FromStore) {
+	conn.Close()
+	if m.GetWrongLayout() {
+		n.objects.Store(true)
+		n.shard.objected(n.address, m.GetRefusal())
+	}
+}
+
+// read takes a link's messages until it ends. A tunnelled one is from the leader, not from this node.
+func (n *node) read(conn *link.Conn, tunnelled bool) {
+	var answered time.Time
 	for {
+		m := &clusterpb.FromStore{}
+		if conn.Receive(m) != nil {
+			return
+		}
+		switch m.GetKind().(type) {
+		case nil:
+			if !tunnelled {
+				n.hasQuorum.Store(m.GetNode().GetHasQuorum())
+				n.shard.tunnel.consider(n, m.GetNode().GetFollowedUs())
+			}
+			if time.Since(answered) >= answerGap {
+				answered = time.Now()
+				conn.Send(&clusterpb.ToStore{})
+			}
+		case *clusterpb.FromStore_Refusal:
+			n.refused(conn, m)
+		default:
+			n.shard.receive(conn, m, tunnelled)
+		}
+	}
+}
+
+// awaitQuiet returns when a link has ended or gone quiet. It looks twice, since a
+// process that was itself stopped has yet to read what came meanwhile.
+func awaitQuiet(ctx context.Context, conn *link.Conn) {
+	for looks := 0; looks < 2; {
 		select {
 		case <-conn.Done():
 			return
 		case <-ctx.Done():
 			return
-		case <-time.After(quietLimit):
-			if !heard.Swap(false) {
-				return
-			}
+		case <-time.After(quietLimit / 2):
+		}
+		if looks++; conn.Quiet() < quietLimit/2 {
+			looks = 0
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package shards
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,127 +14,140 @@ import (
 
 // shard follows one shard's leader.
 type shard struct {
-	index   int
-	cfg     *Config
-	nodes   []*node
-	started time.Time
+	set    *Set
+	index  int
+	nodes  []*node
+	tunnel tunnel
+	calls  calls
 
 	leader atomic.Pointer[link.Conn]
-	// heardLeader is when the last LeaderHeartbeat came, counted from started; 0 before the first.
-	heardLeader atomic.Int64
-	clock       Clock
+	// heardLeader is the Set's uptime at the leader's last heartbeat, or 0 before
+	// the first. heardUs is the shard's clock in the last one, used or not.
+	heardLeader, heardUs atomic.Int64
+	clock                Clock
 
 	// delivery orders the callbacks, and guards term and furthest.
 	delivery sync.Mutex
 	term     uint64
 	furthest *clusterpb.LeaderHeartbeat
-
-	// mu guards the calls. The leader changes under it, so that each call is
-	// sent once to each leader.
-	mu       sync.Mutex
-	calls    map[uint64]*call
-	lastCall uint64
 }
 
-type call struct {
-	request *clusterpb.ToStore
-	reply   chan *clusterpb.Reply
+func newShard(set *Set, index int, addresses []string) *shard {
+	s := &shard{set: set, index: index, calls: calls{waiting: map[uint64]*call{}}}
+	s.tunnel = tunnel{shard: s, offers: make(chan *node)}
+	for _, address := range addresses {
+		s.nodes = append(s.nodes, &node{shard: s, address: address})
+	}
+	return s
+}
+
+// connect keeps the shard's links until ctx ends.
+func (s *shard) connect(ctx context.Context) {
+	var links sync.WaitGroup
+	for _, n := range s.nodes {
+		links.Go(func() { n.keep(ctx) })
+	}
+	s.tunnel.keep(ctx)
+	links.Wait()
+
+	s.delivery.Lock()
+	defer s.delivery.Unlock()
+	s.leader.Store(nil)
+	s.heardLeader.Store(0)
+	s.calls.redirect(nil)
 }
 
 func (s *shard) hello() *clusterpb.Hello {
 	hello := &clusterpb.Hello{
-		Shard:    uint32(s.index),
-		Shards:   uint32(len(s.cfg.Shards)),
-		UptimeMs: uint64(time.Since(s.started).Milliseconds()),
+		Shard:        uint32(s.index),
+		Shards:       uint32(len(s.set.shards)),
+		UptimeMs:     uint64(s.set.uptime().Milliseconds()),
+		LayoutAgreed: s.set.layout.agreed.Load(),
+		TakesParts:   true,
 	}
-	proto.Merge(hello, s.cfg.Hello)
+	proto.Merge(hello, s.set.cfg.Hello)
 	return hello
 }
 
-func (s *shard) available() bool { return s.heardLeader.Load() != 0 && s.patience() > 0 }
-
-// patience returns how much longer a call may wait if no LeaderHeartbeat comes.
-func (s *shard) patience() time.Duration {
-	until := firstLeaderHeartbeatWait
-	if heardLeader := time.Duration(s.heardLeader.Load()); heardLeader != 0 {
-		until = heardLeader + leaderHeartbeatLife
+// objected takes a node's refusal of the list of shards. A process that every
+// shard has accepted has calls to lose, so it then takes the word of most nodes.
+func (s *shard) objected(address, reason string) {
+	objections := 0
+	for _, n := range s.nodes {
+		if n.objects.Load() {
+			objections++
+		}
 	}
-	return until - time.Since(s.started)
+	if !s.set.layout.agreed.Load() || 2*objections > len(s.nodes) {
+		s.set.layout.refuse(address, reason)
+	}
 }
 
-func (s *shard) receive(from *link.Conn, m *clusterpb.FromStore) {
+func (s *shard) receive(from *link.Conn, m *clusterpb.FromStore, tunnelled bool) {
 	switch kind := m.GetKind().(type) {
-	case nil:
-		from.Send(&clusterpb.ToStore{})
 	case *clusterpb.FromStore_Reply:
 		// A reply follows a fenced commit, so it holds even if its sender has been deposed since.
-		s.answer(kind.Reply)
+		s.calls.answer(kind.Reply)
+	case *clusterpb.FromStore_ReplyPart:
+		s.calls.answerInPart(from, kind.ReplyPart)
 	case *clusterpb.FromStore_LeaderHeartbeat:
-		s.leaderHeartbeat(from, kind.LeaderHeartbeat)
+		if s.heartbeat(from, kind.LeaderHeartbeat) && !tunnelled {
+			s.tunnel.close()
+		}
 	default:
 		s.delivery.Lock()
 		defer s.delivery.Unlock()
-		if s.leader.Load() == from && s.cfg.OnMessage != nil {
-			s.cfg.OnMessage(s.index, m)
+		if s.leader.Load() == from && s.set.cfg.OnMessage != nil {
+			s.set.cfg.OnMessage(s.index, m)
 		}
 	}
 }
 
-func (s *shard) leaderHeartbeat(from *link.Conn, leaderHeartbeat *clusterpb.LeaderHeartbeat) {
+// heartbeat reports whether the link that it came on is now the leader's.
+func (s *shard) heartbeat(from *link.Conn, beat *clusterpb.LeaderHeartbeat) bool {
 	s.delivery.Lock()
 	defer s.delivery.Unlock()
-	term, earlier := leaderHeartbeat.GetTerm(), s.furthest
-	if leaderHeartbeat.GetProgress() > earlier.GetProgress() {
-		s.furthest = leaderHeartbeat
+	if s.straggles(from, beat) {
+		return false
 	}
-	// A lower term is a straggler from a deposed leader, unless the higher one
-	// has gone quiet: then the store may have been founded again.
-	if term < s.term && s.available() {
-		return
+	s.heardUs.Store(beat.GetTimeUs())
+	if !s.set.layout.accept(s.index, beat.GetShards()) {
+		return false
 	}
-	s.heardLeader.Store(int64(max(time.Since(s.started), 1)))
-	s.clock.Observe(leaderHeartbeat.GetTimeUs(), time.Since(s.started))
-	if term == s.term && s.leader.Load() == from {
-		return
+	earlier := s.furthest
+	if beat.GetProgress() > earlier.GetProgress() {
+		s.furthest = beat
 	}
-	s.term = term
+	now := s.set.uptime()
+	s.heardLeader.Store(int64(max(now, 1)))
+	s.clock.Observe(beat.GetTimeUs(), now)
+	if s.set.cfg.Hello.GetWorker() != nil {
+		from.Pace(max(minWriteGap, time.Duration(beat.GetWriteGapUs())*time.Microsecond))
+	}
+	if beat.GetTerm() == s.term && s.leader.Load() == from {
+		return true
+	}
+	s.term = beat.GetTerm()
 	if earlier != nil {
 		from.Send(&clusterpb.ToStore{Kind: &clusterpb.ToStore_LastLeaderHeartbeat{LastLeaderHeartbeat: earlier}})
 	}
-	s.mu.Lock()
 	s.leader.Store(from)
-	for _, c := range s.calls {
-		from.Send(c.request)
+	s.calls.redirect(from)
+	if s.set.cfg.OnLeader != nil {
+		s.set.cfg.OnLeader(s.index)
 	}
-	s.mu.Unlock()
-	if s.cfg.OnLeader != nil {
-		s.cfg.OnLeader(s.index)
-	}
+	return true
 }
 
-func (s *shard) open(m *clusterpb.ToStore) *call {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.lastCall++
-	c := &call{&clusterpb.ToStore{Call: s.lastCall, Kind: m.GetKind()}, make(chan *clusterpb.Reply, 1)}
-	s.calls[s.lastCall] = c
-	if leader := s.leader.Load(); leader != nil {
-		leader.Send(c.request)
+// straggles reports whether a heartbeat is from a deposed leader, or was held up on
+// a link that another has overtaken. Once the newer ones stop, any counts: the
+// store may have been founded again.
+func (s *shard) straggles(from *link.Conn, beat *clusterpb.LeaderHeartbeat) bool {
+	select {
+	case <-from.Done():
+		return true
+	default:
 	}
-	return c
-}
-
-func (s *shard) answer(reply *clusterpb.Reply) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if c := s.calls[reply.GetCall()]; c != nil {
-		delete(s.calls, reply.GetCall())
-		c.reply <- reply
-	}
-}
-
-func (s *shard) forget(c *call) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	delete(s.calls, c.request.GetCall())
+	overtaken := beat.GetTerm() == s.term && from != s.leader.Load() && beat.GetProgress() < s.furthest.GetProgress()
+	return (beat.GetTerm() < s.term || overtaken) && s.promptFor() > 0
 }

@@ -4,9 +4,9 @@
 package shards
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
-	"errors"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -15,16 +15,11 @@ import (
 )
 
 const (
-	// leaderHeartbeatLife outlasts an election, so a change of leader refuses nobody,
-	// and is short enough to refuse within a second when the quorum is lost.
-	leaderHeartbeatLife = 750 * time.Millisecond
-	// firstLeaderHeartbeatWait is how long calls wait for the links of a new Set.
-	firstLeaderHeartbeatWait = 2 * time.Second
+	// startupWait is how long calls wait for the links of a new Set.
+	startupWait = 2 * time.Second
+	// recheckEvery is how often a call to a slow shard looks whether it still has a quorum.
+	recheckEvery = 25 * time.Millisecond
 )
-
-// ErrUnavailable means that a shard has no leader in reach. A call that fails
-// with it may still have taken effect.
-var ErrUnavailable = errors.New("the store has no quorum, or cannot be reached")
 
 // Config describes a Set. A shard's callbacks run one at a time. They may use
 // Send and Broadcast, but must not wait for a Call. Either may be nil.
@@ -43,23 +38,23 @@ type Config struct {
 
 // Set is a client of all shards. It is safe for concurrent use.
 type Set struct {
-	shards []*shard
+	cfg     Config
+	started time.Time
+	shards  []*shard
+	layout  layout
 }
 
 // Dial returns at once, and keeps a link to every node until ctx ends.
 func Dial(ctx context.Context, cfg Config) *Set {
-	s := &Set{}
+	s := &Set{cfg: cfg, started: time.Now()}
 	for i, addresses := range cfg.Shards {
-		sh := &shard{index: i, cfg: &cfg, started: time.Now(), calls: map[uint64]*call{}}
-		for _, address := range addresses {
-			n := &node{shard: sh, address: address}
-			sh.nodes = append(sh.nodes, n)
-			go n.keep(ctx)
-		}
-		s.shards = append(s.shards, sh)
+		s.shards = append(s.shards, newShard(s, i, addresses))
 	}
+	go s.connect(ctx)
 	return s
 }
+
+func (s *Set) uptime() time.Duration { return time.Since(s.started) }
 
 // Count returns the number of shards.
 func (s *Set) Count() int { return len(s.shards) }
@@ -83,41 +78,70 @@ func (s *Set) Send(shard int, m *clusterpb.ToStore) {
 
 // Broadcast queues m for every node that is connected.
 func (s *Set) Broadcast(m *clusterpb.ToStore) {
+	if s.Refusal() != nil {
+		return // A worker's heartbeats would get it rooms.
+	}
 	for _, sh := range s.shards {
 		for _, n := range sh.nodes {
 			if conn := n.conn.Load(); conn != nil {
 				conn.Send(m)
 			}
 		}
+		if conn := sh.tunnel.conn.Load(); conn != nil {
+			conn.Send(m)
+		}
 	}
 }
 
 // Call asks a shard's leader, and asks each new one again, until there is an
-// answer or the shard is unavailable.
+// answer, the shard is unavailable or ctx ends. A slow shard is waited for.
 func (s *Set) Call(ctx context.Context, shard int, m *clusterpb.ToStore) (*clusterpb.Reply, error) {
 	sh := s.shards[shard]
-	if sh.patience() <= 0 {
-		return nil, ErrUnavailable
+	if err := sh.outage(); err != nil {
+		return nil, err
 	}
-	c := sh.open(m)
-	defer sh.forget(c)
-	for wait := sh.patience(); wait > 0; wait = sh.patience() {
+	c := sh.calls.open(m)
+	defer sh.calls.close(c)
+	for {
 		select {
 		case reply := <-c.reply:
 			return reply, nil
 		case <-ctx.Done():
 			return nil, ctx.Err()
-		case <-time.After(wait):
+		case <-time.After(cmp.Or(sh.promptFor(), recheckEvery)):
+		}
+		if err := sh.outage(); err != nil {
+			return nil, err
 		}
 	}
-	return nil, ErrUnavailable
 }
 
-// Available reports whether a shard's leader has shown lately that it can commit.
-func (s *Set) Available(shard int) bool { return s.shards[shard].available() }
+// Health returns what is known of a shard now.
+func (s *Set) Health(shard int) Health {
+	if s.Refusal() != nil {
+		return Unreachable
+	}
+	return s.shards[shard].health()
+}
+
+// Available reports whether a shard has a quorum within reach, however slow.
+// Nothing may be refused for want of the store while it does.
+func (s *Set) Available(shard int) bool { return s.Health(shard) >= Slow }
+
+// Prompt reports whether a shard's leader has shown lately that it commits.
+func (s *Set) Prompt(shard int) bool { return s.Health(shard) == Prompt }
+
+// Refusal returns why the store refuses this process's list of shards, or nil.
+// A refused Set uses no shard, and asks again every few seconds.
+func (s *Set) Refusal() error {
+	if err := s.layout.refusal.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
 
 // Time returns a shard's clock, as the time since 1970. It never runs ahead of the
 // leader's by more than clocks drift.
 func (s *Set) Time(shard int) time.Duration {
-	return s.shards[shard].clock.At(time.Since(s.shards[shard].started))
+	return s.shards[shard].clock.At(s.uptime())
 }

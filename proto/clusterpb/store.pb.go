@@ -873,8 +873,10 @@ type Heartbeat struct {
 	Load float32 `protobuf:"fixed32,4,opt,name=load,proto3" json:"load,omitempty"`
 	// The most participants that it takes.
 	Capacity uint32 `protobuf:"varint,5,opt,name=capacity,proto3" json:"capacity,omitempty"`
-	// No client has ever reached this worker's media address, though some have tried.
-	Unreached     bool `protobuf:"varint,6,opt,name=unreached,proto3" json:"unreached,omitempty"`
+	// Most of the people who were moved here cannot reach this worker's media address.
+	Unreached bool `protobuf:"varint,6,opt,name=unreached,proto3" json:"unreached,omitempty"`
+	// How many of its rooms, over all shards, have at least placement.LargeRoom people.
+	LargeRooms    uint32 `protobuf:"varint,7,opt,name=large_rooms,json=largeRooms,proto3" json:"large_rooms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -949,6 +951,13 @@ func (x *Heartbeat) GetUnreached() bool {
 		return x.Unreached
 	}
 	return false
+}
+
+func (x *Heartbeat) GetLargeRooms() uint32 {
+	if x != nil {
+		return x.LargeRooms
+	}
+	return 0
 }
 
 // ReachReport is a gateway's view of one worker. It is repeated while anything
@@ -3017,14 +3026,16 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x06tunnel\x18\v \x01(\bR\x06tunnel\x12\x1f\n" +
 	"\vtakes_parts\x18\f \x01(\bR\n" +
 	"takesParts\x12\x1a\n" +
-	"\bprepares\x18\r \x01(\bR\bprepares\"\xaf\x01\n" +
+	"\bprepares\x18\r \x01(\bR\bprepares\"\xd0\x01\n" +
 	"\tHeartbeat\x12\x1a\n" +
 	"\bstopping\x18\x01 \x01(\bR\bstopping\x12\"\n" +
 	"\fparticipants\x18\x02 \x01(\rR\fparticipants\x12\x14\n" +
 	"\x05rooms\x18\x03 \x01(\rR\x05rooms\x12\x12\n" +
 	"\x04load\x18\x04 \x01(\x02R\x04load\x12\x1a\n" +
 	"\bcapacity\x18\x05 \x01(\rR\bcapacity\x12\x1c\n" +
-	"\tunreached\x18\x06 \x01(\bR\tunreached\"\xbb\x01\n" +
+	"\tunreached\x18\x06 \x01(\bR\tunreached\x12\x1f\n" +
+	"\vlarge_rooms\x18\a \x01(\rR\n" +
+	"largeRooms\"\xbb\x01\n" +
 	"\vReachReport\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\x06R\x06worker\x12\x1b\n" +
 	"\tlink_lost\x18\x02 \x01(\bR\blinkLost\x12\x18\n" +

@@ -150,6 +150,8 @@ type Claim struct {
 	TimeUs int64 `protobuf:"varint,5,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
 	// Set on a room's first claim in a new era, whose epoch does not follow from the last.
 	PreviousEpoch uint64 `protobuf:"varint,6,opt,name=previous_epoch,json=previousEpoch,proto3" json:"previous_epoch,omitempty"`
+	// Unset for most claims.
+	Crashes       *Crashes `protobuf:"bytes,7,opt,name=crashes,proto3" json:"crashes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -226,6 +228,93 @@ func (x *Claim) GetPreviousEpoch() uint64 {
 	return 0
 }
 
+func (x *Claim) GetCrashes() *Crashes {
+	if x != nil {
+		return x.Crashes
+	}
+	return nil
+}
+
+// Crashes is what placement knew when it made a claim, so that a later leader knows it too.
+type Crashes struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many owners in a row have died with the room, and how many of those, in a row, at once.
+	Streak uint32 `protobuf:"varint,1,opt,name=streak,proto3" json:"streak,omitempty"`
+	Quick  uint32 `protobuf:"varint,2,opt,name=quick,proto3" json:"quick,omitempty"`
+	// How many rooms would have such a streak by bad luck alone.
+	Chance      float32 `protobuf:"fixed32,3,opt,name=chance,proto3" json:"chance,omitempty"`
+	Quarantined bool    `protobuf:"varint,4,opt,name=quarantined,proto3" json:"quarantined,omitempty"`
+	// The previous owner's probation, if it had failed.
+	ProbationMs   uint32 `protobuf:"varint,5,opt,name=probation_ms,json=probationMs,proto3" json:"probation_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Crashes) Reset() {
+	*x = Crashes{}
+	mi := &file_logpb_record_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Crashes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Crashes) ProtoMessage() {}
+
+func (x *Crashes) ProtoReflect() protoreflect.Message {
+	mi := &file_logpb_record_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Crashes.ProtoReflect.Descriptor instead.
+func (*Crashes) Descriptor() ([]byte, []int) {
+	return file_logpb_record_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Crashes) GetStreak() uint32 {
+	if x != nil {
+		return x.Streak
+	}
+	return 0
+}
+
+func (x *Crashes) GetQuick() uint32 {
+	if x != nil {
+		return x.Quick
+	}
+	return 0
+}
+
+func (x *Crashes) GetChance() float32 {
+	if x != nil {
+		return x.Chance
+	}
+	return 0
+}
+
+func (x *Crashes) GetQuarantined() bool {
+	if x != nil {
+		return x.Quarantined
+	}
+	return false
+}
+
+func (x *Crashes) GetProbationMs() uint32 {
+	if x != nil {
+		return x.ProbationMs
+	}
+	return 0
+}
+
 // Worker names one run of a worker process.
 type Worker struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -240,7 +329,7 @@ type Worker struct {
 
 func (x *Worker) Reset() {
 	*x = Worker{}
-	mi := &file_logpb_record_proto_msgTypes[2]
+	mi := &file_logpb_record_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -252,7 +341,7 @@ func (x *Worker) String() string {
 func (*Worker) ProtoMessage() {}
 
 func (x *Worker) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_record_proto_msgTypes[2]
+	mi := &file_logpb_record_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -265,7 +354,7 @@ func (x *Worker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Worker.ProtoReflect.Descriptor instead.
 func (*Worker) Descriptor() ([]byte, []int) {
-	return file_logpb_record_proto_rawDescGZIP(), []int{2}
+	return file_logpb_record_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Worker) GetId() uint64 {
@@ -308,7 +397,7 @@ type Log struct {
 
 func (x *Log) Reset() {
 	*x = Log{}
-	mi := &file_logpb_record_proto_msgTypes[3]
+	mi := &file_logpb_record_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -320,7 +409,7 @@ func (x *Log) String() string {
 func (*Log) ProtoMessage() {}
 
 func (x *Log) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_record_proto_msgTypes[3]
+	mi := &file_logpb_record_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -333,7 +422,7 @@ func (x *Log) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Log.ProtoReflect.Descriptor instead.
 func (*Log) Descriptor() ([]byte, []int) {
-	return file_logpb_record_proto_rawDescGZIP(), []int{3}
+	return file_logpb_record_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Log) GetRoom() string {
@@ -385,20 +474,27 @@ const file_logpb_record_proto_rawDesc = "" +
 	"\x12logpb/record.proto\x12\vlantern.log\"H\n" +
 	"\x06Record\x12\x14\n" +
 	"\x05entry\x18\x01 \x01(\fR\x05entry\x12(\n" +
-	"\x05claim\x18\x02 \x01(\v2\x12.lantern.log.ClaimR\x05claim\"\xd5\x02\n" +
+	"\x05claim\x18\x02 \x01(\v2\x12.lantern.log.ClaimR\x05claim\"\x85\x03\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12.\n" +
 	"\x05cause\x18\x02 \x01(\x0e2\x18.lantern.log.Claim.CauseR\x05cause\x12)\n" +
 	"\x05owner\x18\x03 \x01(\v2\x13.lantern.log.WorkerR\x05owner\x12/\n" +
 	"\bprevious\x18\x04 \x01(\v2\x13.lantern.log.WorkerR\bprevious\x12\x17\n" +
 	"\atime_us\x18\x05 \x01(\x03R\x06timeUs\x12%\n" +
-	"\x0eprevious_epoch\x18\x06 \x01(\x04R\rpreviousEpoch\"j\n" +
+	"\x0eprevious_epoch\x18\x06 \x01(\x04R\rpreviousEpoch\x12.\n" +
+	"\acrashes\x18\a \x01(\v2\x14.lantern.log.CrashesR\acrashes\"j\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rCAUSE_CREATED\x10\x01\x12\x10\n" +
 	"\fCAUSE_FAILED\x10\x02\x12\x11\n" +
 	"\rCAUSE_DRAINED\x10\x03\x12\x12\n" +
-	"\x0eCAUSE_RELEASED\x10\x04\"F\n" +
+	"\x0eCAUSE_RELEASED\x10\x04\"\x94\x01\n" +
+	"\aCrashes\x12\x16\n" +
+	"\x06streak\x18\x01 \x01(\rR\x06streak\x12\x14\n" +
+	"\x05quick\x18\x02 \x01(\rR\x05quick\x12\x16\n" +
+	"\x06chance\x18\x03 \x01(\x02R\x06chance\x12 \n" +
+	"\vquarantined\x18\x04 \x01(\bR\vquarantined\x12!\n" +
+	"\fprobation_ms\x18\x05 \x01(\rR\vprobationMs\"F\n" +
 	"\x06Worker\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -424,26 +520,28 @@ func file_logpb_record_proto_rawDescGZIP() []byte {
 }
 
 var file_logpb_record_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_logpb_record_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_logpb_record_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_logpb_record_proto_goTypes = []any{
 	(Claim_Cause)(0), // 0: lantern.log.Claim.Cause
 	(*Record)(nil),   // 1: lantern.log.Record
 	(*Claim)(nil),    // 2: lantern.log.Claim
-	(*Worker)(nil),   // 3: lantern.log.Worker
-	(*Log)(nil),      // 4: lantern.log.Log
+	(*Crashes)(nil),  // 3: lantern.log.Crashes
+	(*Worker)(nil),   // 4: lantern.log.Worker
+	(*Log)(nil),      // 5: lantern.log.Log
 }
 var file_logpb_record_proto_depIdxs = []int32{
 	2, // 0: lantern.log.Record.claim:type_name -> lantern.log.Claim
 	0, // 1: lantern.log.Claim.cause:type_name -> lantern.log.Claim.Cause
-	3, // 2: lantern.log.Claim.owner:type_name -> lantern.log.Worker
-	3, // 3: lantern.log.Claim.previous:type_name -> lantern.log.Worker
-	2, // 4: lantern.log.Log.claim:type_name -> lantern.log.Claim
-	1, // 5: lantern.log.Log.records:type_name -> lantern.log.Record
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	4, // 2: lantern.log.Claim.owner:type_name -> lantern.log.Worker
+	4, // 3: lantern.log.Claim.previous:type_name -> lantern.log.Worker
+	3, // 4: lantern.log.Claim.crashes:type_name -> lantern.log.Crashes
+	2, // 5: lantern.log.Log.claim:type_name -> lantern.log.Claim
+	1, // 6: lantern.log.Log.records:type_name -> lantern.log.Record
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_logpb_record_proto_init() }
@@ -457,7 +555,7 @@ func file_logpb_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_logpb_record_proto_rawDesc), len(file_logpb_record_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

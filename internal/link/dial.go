@@ -1,0 +1,85 @@
+package link
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"sync"
+	"time"
+)
+
+const handshakeTimeout = 5 * time.Second
+
+// Dialer makes the connection under a link.
+type Dialer interface {
+	DialContext(ctx context.Context, network, address string) (net.Conn, error)
+}
+
+type dialerKey struct{}
+
+// WithDialer has every Dial under the returned context use d in place of TCP.
+func WithDialer(ctx context.Context, d Dialer) context.Context {
+	return context.WithValue(ctx, dialerKey{}, d)
+}
+
+// Dial connects to a server and completes the handshake.
+func Dial(ctx context.Context, address string, config *tls.Config) (*Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	dialer, ok := ctx.Value(dialerKey{}).(Dialer)
+	if !ok {
+		dialer = new(net.Dialer)
+	}
+	raw, err := dialer.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return Open(ctx, raw, config)
+}
+
+// Open is Dial over a connection that the caller has made. It closes that if it fails.
+func Open(ctx context.Context, raw net.Conn, config *tls.Config) (*Conn, error) {
+	return handshake(ctx, tls.Client(raw, config))
+}
+
+func handshake(ctx context.Context, conn *tls.Conn) (*Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	if err := conn.HandshakeContext(ctx); err != nil {
+		_ = conn.NetConn().Close()
+		return nil, err
+	}
+	return start(conn), nil
+}
+
+// Serve runs handle on its own goroutine for each peer that passes the
+// handshake, and closes the link when handle returns. When ctx ends it closes
+// the listener and every link, and waits for the handlers.
+func Serve(ctx context.Context, listener net.Listener, config *tls.Config, handle func(*Conn)) {
+	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
+	var handlers sync.WaitGroup
+	defer handlers.Wait()
+	for {
+		raw, err := listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			time.Sleep(10 * time.Millisecond) // Out of descriptors, most likely.
+			continue
+		}
+		handlers.Go(func() { ServeConn(ctx, raw, config, handle) })
+	}
+}
+
+// ServeConn is Serve for one connection, which it closes before it returns.
+func ServeConn(ctx context.Context, raw net.Conn, config *tls.Config, handle func(*Conn)) {
+	c, err := handshake(ctx, tls.Server(raw, config))
+	if err != nil {
+		return
+	}
+	defer c.Close()
+	defer context.AfterFunc(ctx, c.Close)()
+	handle(c)
+}

@@ -1,0 +1,106 @@
+package shards
+
+import (
+	"sync"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/internal/link"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+)
+
+// calls holds a shard's unanswered calls, and sends each once to each leader.
+type calls struct {
+	mu      sync.Mutex
+	leader  *link.Conn
+	waiting map[uint64]*call
+	last    uint64
+}
+
+type call struct {
+	request *clusterpb.ToStore
+	reply   chan *clusterpb.Reply
+	// parts is as much of a large reply as has come.
+	parts []byte
+}
+
+func (cs *calls) open(m *clusterpb.ToStore) *call {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	cs.last++
+	c := &call{request: &clusterpb.ToStore{Call: cs.last, Kind: m.GetKind()}, reply: make(chan *clusterpb.Reply, 1)}
+	cs.waiting[cs.last] = c
+	if cs.leader != nil {
+		cs.leader.Send(c.request)
+	}
+	return c
+}
+
+// close forgets a call, and spares the leader the rest of an answer that may be large.
+func (cs *calls) close(c *call) {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	id := c.request.GetCall()
+	if cs.waiting[id] != nil && cs.leader != nil && (c.request.GetRead() != nil || c.request.GetInspect() != nil) {
+		cs.leader.Send(&clusterpb.ToStore{Call: id, Kind: &clusterpb.ToStore_Cancel{Cancel: &clusterpb.Cancel{}}})
+	}
+	delete(cs.waiting, id)
+}
+
+// redirect asks a new leader, or waits for one if it is nil.
+func (cs *calls) redirect(leader *link.Conn) {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	if cs.leader = leader; leader == nil {
+		return
+	}
+	for _, c := range cs.waiting {
+		leader.Send(c.request)
+	}
+}
+
+func (cs *calls) answer(reply *clusterpb.Reply) {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	if c := cs.waiting[reply.GetCall()]; c != nil {
+		delete(cs.waiting, reply.GetCall())
+		c.reply <- reply
+	}
+}
+
+// collect returns a reply's encoding once it has the last part. Two leaders' answers
+// may differ, so only the present one's parts count.
+func (cs *calls) collect(from *link.Conn, part *clusterpb.ReplyPart) []byte {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	c := cs.waiting[part.GetCall()]
+	if c == nil || from != cs.leader {
+		return nil
+	}
+	if part.GetOffset() == 0 {
+		c.parts = make([]byte, 0, min(part.GetSize(), link.MaxMessage))
+	}
+	if int(part.GetOffset()) != len(c.parts) {
+		return nil
+	}
+	if c.parts = append(c.parts, part.GetData()...); len(c.parts) < int(part.GetSize()) {
+		return nil
+	}
+	return c.parts
+}
+
+func (cs *calls) answerInPart(from *link.Conn, part *clusterpb.ReplyPart) {
+	encoded := cs.collect(from, part)
+	if encoded == nil {
+		return
+	}
+	// Parsing megabytes would hold up the claims that follow on the link.
+	go func() {
+		reply := &clusterpb.Reply{}
+		if proto.Unmarshal(encoded, reply) != nil {
+			from.Close() // The call is made again on the next link.
+			return
+		}
+		cs.answer(reply)
+	}()
+}

@@ -1,0 +1,85 @@
+package shards
+
+import (
+	"errors"
+	"time"
+)
+
+// freshFor is how long word from the store counts. It outlasts an election, and
+// is short enough to refuse within a second when the quorum is lost.
+const freshFor = 750 * time.Millisecond
+
+// Health is what a process knows of a shard, from worst to best.
+type Health int
+
+// A shard has a quorum if it is Slow or Prompt.
+const (
+	// Unreachable means that no node is heard, or no leader has been yet. Others may hear them.
+	Unreachable Health = iota
+	// NoQuorum means that nodes are heard, and none of them has a leader.
+	NoQuorum
+	// Slow means that a node has a leader, whose commits are late to arrive here.
+	Slow
+	// Prompt means that the leader has lately shown that it commits.
+	Prompt
+)
+
+func (h Health) String() string { return [...]string{"unreachable", "no quorum", "slow", "prompt"}[h] }
+
+// ErrUnavailable matches each of the errors below. A call that fails with it may
+// still have taken effect.
+var ErrUnavailable = errors.New("the store has no quorum, or cannot be reached")
+
+// Why a shard is unavailable.
+var (
+	ErrUnreachable error = unavailable("the store cannot be reached")
+	ErrNoQuorum    error = unavailable("the store has no quorum")
+	ErrRefused     error = unavailable("the store refuses this process's --store flags")
+)
+
+type unavailable string
+
+func (u unavailable) Error() string        { return string(u) }
+func (u unavailable) Is(target error) bool { return target == ErrUnavailable }
+
+// promptFor returns how much longer the shard stays Prompt if no heartbeat comes.
+func (s *shard) promptFor() time.Duration {
+	heard := time.Duration(s.heardLeader.Load())
+	if heard == 0 {
+		return 0
+	}
+	return max(heard+freshFor-s.set.uptime(), 0)
+}
+
+func (s *shard) health() Health {
+	if s.promptFor() > 0 {
+		return Prompt
+	}
+	health := Unreachable
+	for _, n := range s.nodes {
+		switch conn := n.conn.Load(); {
+		case conn == nil || conn.Quiet() >= freshFor:
+		case !n.hasQuorum.Load():
+			health = NoQuorum
+		case s.leader.Load() == nil:
+			return Unreachable
+		default:
+			return Slow
+		}
+	}
+	return health
+}
+
+// outage returns why a call cannot be answered, or nil if it should wait.
+func (s *shard) outage() error {
+	if err := s.set.Refusal(); err != nil {
+		return err
+	}
+	switch health := s.health(); {
+	case health >= Slow, s.heardLeader.Load() == 0 && s.set.uptime() < startupWait:
+		return nil
+	case health == NoQuorum:
+		return ErrNoQuorum
+	}
+	return ErrUnreachable
+}
