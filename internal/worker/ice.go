@@ -66,6 +66,7 @@ func (p *peer) passed(from netip.AddrPort, nominated bool) bool {
 	case !p.address.IsValid():
 		// Sending starts here, and not at the nomination, which Chromium sends much later.
 		p.address, p.roundTrip = from, now-time.Duration(p.told.Load())
+		p.answered.Store(true)
 		if p.member != nil {
 			p.member.GuessRoundTrip(p.roundTrip)
 			resumeSeconds.Observe(p.roundTrip.Seconds())

@@ -24,6 +24,9 @@ type peer struct {
 	fingerprint     []byte
 	// told is when the client was last sent its Route.
 	told atomic.Int64
+	// heard and answered are for the owner: see lastHeard and reached.
+	heard    atomic.Int64
+	answered atomic.Bool
 
 	// address is where to send, and checked all that have passed STUN, oldest first.
 	address netip.AddrPort
@@ -96,8 +99,25 @@ func (p *peer) receiveMedia(datagram []byte) bool {
 		p.partition.toNext.add(p.id, datagram)
 		return false
 	}
-	return p.member != nil && p.member.Receive(datagram, p.partition.now())
+	now := p.partition.now()
+	if p.member == nil || !p.member.Receive(datagram, now) {
+		return false
+	}
+	if now-p.lastHeard() >= heardPrecision {
+		p.heard.Store(int64(now))
+	}
+	return true
 }
+
+// heardPrecision spares most packets an atomic store.
+const heardPrecision = 100 * time.Millisecond
+
+// lastHeard is when the peer last brought fresh, authentic SRTP or SRTCP, directly
+// or through a drain's relay, or 0. Any goroutine may call it.
+func (p *peer) lastHeard() time.Duration { return time.Duration(p.heard.Load()) }
+
+// reached reports whether the client has passed an ICE check here. Any goroutine may call it.
+func (p *peer) reached() bool { return p.answered.Load() }
 
 func (p *peer) subscribe(sub *signalpb.Subscription) {
 	if p.member != nil {
