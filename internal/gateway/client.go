@@ -167,10 +167,6 @@ func failure(code signalpb.Error_Code, format string, args ...any) *signalpb.Err
 	return e
 }
 
-func unavailable() *signalpb.Error {
-	return failure(signalpb.Error_CODE_UNAVAILABLE, "the store has no quorum")
-}
-
 // encode cannot fail: the only cause is text that is not UTF-8, and all text
 // here has been through a decoder that rules that out.
 func encode(m proto.Message) []byte {

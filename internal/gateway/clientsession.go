@@ -42,8 +42,8 @@ type clientSession struct {
 	served, tried *logpb.Claim
 	// handedOff is set from a change of epoch until the next Attached.
 	handedOff bool
-	// roomDeleted is set when the room is deleted. The client session waits for the last
-	// events of its session, and gets no other.
+	// roomDeleted is set when the room is deleted. The client waits for the
+	// last events of its session, and gets no other.
 	roomDeleted bool
 	// unsent holds the refusals that an outage would bring for the requests that
 	// were dropped since the last Attached, and that no worker has had.
@@ -51,6 +51,7 @@ type clientSession struct {
 	// overtaken lists the requests that the client is about to repeat for an
 	// Attached, and that no worker has had.
 	overtaken []uint64
+	notices   notices
 }
 
 // handle takes any message from the client but its first.
@@ -95,17 +96,18 @@ func (s *clientSession) request(m *signalpb.Request) {
 	overtaken := slices.Contains(s.overtaken, counter)
 	s.overtaken = slice.Without(s.overtaken, counter)
 	refusable := !m.GetRetry() || overtaken
-	// It can be final, as the client's next copy would follow an Attached, and this reaches it first.
-	refusal := func() *signalpb.Refusal {
-		return &signalpb.Refusal{Counter: counter, Error: unavailable(), Final: overtaken}
-	}
-	switch {
+	// A client ignores the refusal of a retry unless it is final. This one can be: the
+	// client sends no further copy before another Attached, which the refusal precedes.
+	refusal := func() *signalpb.Refusal { return &signalpb.Refusal{Counter: counter, Final: overtaken} }
+	switch v := s.client.g.health.verdict(s.room.shard); {
 	// The worker would refuse it too, but may have just gone silent, and then nobody could.
-	case refusable && s.client.g.storeDown(s.room.shard):
-		s.refuse(refusal())
+	case refusable && v.refuses():
+		refused := refusal()
+		refused.Error = v.refusal()
+		s.refuse(refused)
 	case s.live:
 		requests.Inc()
-		s.pass(&clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Request{Request: m}, StoreAvailable: s.room.storeAvailable()})
+		s.pass(&clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Request{Request: m}, StoreAvailable: s.room.expectsStore()})
 	case refusable && len(s.unsent) < messageBurst:
 		s.unsent = append(s.unsent, refusal())
 	}
@@ -138,7 +140,7 @@ func (s *clientSession) behind() bool { return s.session != 0 && s.epoch < s.roo
 
 // fallback returns the claim to try in an outage. The store may have fallen before
 // it told the room's new owner, while the last one forwards on and needs its clients
-// to roll slots. So a client session that the one has not taken tries the other.
+// to roll slots. So attempts alternate between the two.
 func (s *clientSession) fallback() *logpb.Claim {
 	claim, last := s.room.claim, s.served
 	if s.tried == claim && last != nil && last.GetEpoch() < claim.GetEpoch() && !s.room.g.fleet.worker(last.GetOwner()).lost() {
@@ -155,7 +157,7 @@ func (s *clientSession) attach(claim *logpb.Claim) {
 		Room: s.room.name, Epoch: epoch, Secret: s.secret, Admission: s.admission,
 		Participant: s.participant.Load(), Position: s.position, Ssrcs: s.ssrcs, TransportSequence: s.transportSequence,
 	}
-	if s.session = w.open(s, &clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Attach{Attach: attach}, StoreAvailable: s.room.storeAvailable()}); s.session == 0 {
+	if s.session = w.open(s, &clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Attach{Attach: attach}, StoreAvailable: s.room.expectsStore()}); s.session == 0 {
 		return
 	}
 	s.worker, s.epoch = w, epoch
@@ -164,7 +166,7 @@ func (s *clientSession) attach(claim *logpb.Claim) {
 	}
 }
 
-// endSession makes the client session deaf to whatever else comes for its session.
+// endSession forgets the session with the worker, and ignores whatever else comes for it.
 func (s *clientSession) endSession() {
 	if s.session != 0 {
 		// Once the next epoch's media has come, the client drops what is left of this one.

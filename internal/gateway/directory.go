@@ -1,8 +1,11 @@
 package gateway
 
 import (
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -17,8 +20,9 @@ type directory struct {
 
 	mu sync.Mutex
 	// owners has a table for each shard, which is nil until the shard has been heard.
-	owners []map[string]ownership
-	local  map[string]*localRoom
+	owners         []map[string]ownership
+	local          map[string]*localRoom
+	quarantinesEnd time.Time
 }
 
 type ownership struct{ epoch, worker uint64 }
@@ -57,6 +61,28 @@ func (d *directory) release(r *localRoom) {
 	}
 }
 
+func (d *directory) rooms() []*localRoom {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return slices.Collect(maps.Values(d.local))
+}
+
+// noteQuarantine records that some room is held back until a time.
+func (d *directory) noteQuarantine(until time.Time) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if until.After(d.quarantinesEnd) {
+		d.quarantinesEnd = until
+	}
+}
+
+// quarantines reports whether any room here may be held back.
+func (d *directory) quarantines(now time.Time) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return now.Before(d.quarantinesEnd)
+}
+
 // epoch returns a room's listed epoch, or 0.
 func (d *directory) epoch(name string) uint64 {
 	d.mu.Lock()
@@ -75,9 +101,9 @@ func (d *directory) noteEra(shard int, era uint32) {
 }
 
 // update applies a shard's news, and moves the clients whose rooms have moved.
-func (d *directory) update(shard int, workerMessage *clusterpb.Directory) {
-	d.noteEra(shard, workerMessage.GetEra())
-	for _, c := range d.record(shard, workerMessage) {
+func (d *directory) update(shard int, m *clusterpb.Directory) {
+	d.noteEra(shard, m.GetEra())
+	for _, c := range d.record(shard, m) {
 		r, claim := c.room, d.claim(c.ownership)
 		r.mu.Lock()
 		switch {
@@ -99,14 +125,14 @@ type change struct {
 }
 
 // record updates the table, and returns what that means for the local rooms, in order.
-func (d *directory) record(shard int, workerMessage *clusterpb.Directory) (changes []change) {
+func (d *directory) record(shard int, m *clusterpb.Directory) (changes []change) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if workerMessage.GetWhole() || d.owners[shard] == nil {
-		d.owners[shard] = make(map[string]ownership, len(workerMessage.GetRooms()))
+	if m.GetWhole() || d.owners[shard] == nil {
+		d.owners[shard] = make(map[string]ownership, len(m.GetRooms()))
 	}
 	owners := d.owners[shard]
-	for _, entry := range workerMessage.GetRooms() {
+	for _, entry := range m.GetRooms() {
 		name, o := entry.GetRoom(), ownership{entry.GetEpoch(), entry.GetWorker()}
 		if owners[name] = o; o.worker == 0 {
 			delete(owners, name)
@@ -115,7 +141,7 @@ func (d *directory) record(shard int, workerMessage *clusterpb.Directory) (chang
 			changes = append(changes, change{r, o})
 		}
 	}
-	if workerMessage.GetWhole() {
+	if m.GetWhole() {
 		for name, r := range d.local {
 			if _, listed := owners[name]; !listed && r.shard == shard {
 				changes = append(changes, change{room: r})

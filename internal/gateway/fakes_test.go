@@ -78,6 +78,8 @@ type fakeStore struct {
 	workers []*logpb.Worker
 	rooms   map[string]*logpb.Claim
 	conns   []*link.Conn
+	// quarantine is when the rooms get their next owners, if they are held back.
+	quarantine time.Time
 }
 
 func startStore(t testing.TB, listener net.Listener, set *credentials.Set, workers []*logpb.Worker) *fakeStore {
@@ -118,7 +120,7 @@ func (s *fakeStore) handle(conn *link.Conn, m *clusterpb.ToStore) {
 		default:
 			s.publish(&clusterpb.Directory{Rooms: []*clusterpb.Ownership{s.claim(name, s.workers[0])}})
 		}
-		reply.Claim = s.rooms[name]
+		reply.Claim, reply.QuarantineMs = s.rooms[name], uint32(max(time.Until(s.quarantine), 0).Milliseconds())
 		conn.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Reply{Reply: reply}})
 	}
 }
@@ -147,11 +149,11 @@ func (s *fakeStore) publish(d *clusterpb.Directory) {
 func (s *fakeStore) move(names []string, to ...*fakeWorker) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	workerMessage := new(clusterpb.Directory)
+	news := new(clusterpb.Directory)
 	for i, name := range names {
-		workerMessage.Rooms = append(workerMessage.Rooms, s.claim(name, to[i%len(to)].who))
+		news.Rooms = append(news.Rooms, s.claim(name, to[i%len(to)].who))
 	}
-	s.publish(workerMessage)
+	s.publish(news)
 }
 
 func (s *fakeStore) delete(name string) {
@@ -189,7 +191,7 @@ type session struct {
 func startWorker(t testing.TB, listener net.Listener, set *credentials.Set, id uint64) *fakeWorker {
 	w := &fakeWorker{t: t, inbox: make(chan session, 10000)}
 	keepalive := func(conn *link.Conn) {
-		m := new(clusterpb.FromWorker)
+		m := &clusterpb.FromWorker{Worker: id}
 		if w.shardHints.Load() {
 			m.ShardsAvailable = []uint32{0}
 		}

@@ -32,20 +32,20 @@ type fleetWorker struct {
 
 func newFleet(g *gateway) *fleet { return &fleet{g: g, members: map[uint64]*fleetWorker{}} }
 
-func (f *fleet) update(shard int, workerMessage *clusterpb.Directory) {
+func (f *fleet) update(shard int, news *clusterpb.Directory) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if workerMessage.GetWhole() {
+	if news.GetWhole() {
 		for _, m := range f.members {
 			delete(m.listedBy, shard)
 		}
 	}
-	for _, id := range workerMessage.GetWorkersGone() {
+	for _, id := range news.GetWorkersGone() {
 		if m := f.members[id]; m != nil {
 			delete(m.listedBy, shard)
 		}
 	}
-	for _, who := range workerMessage.GetWorkers() {
+	for _, who := range news.GetWorkers() {
 		f.want(who).listedBy[shard] = true
 	}
 }
@@ -76,6 +76,22 @@ func (f *fleet) named(id uint64) *logpb.Worker {
 		return m.who
 	}
 	return nil
+}
+
+// listed reports whether a shard counts on a worker.
+func (f *fleet) listed(id uint64, shard int) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	m := f.members[id]
+	return m != nil && m.listedBy[shard]
+}
+
+func (f *fleet) repeatReports() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, m := range f.members {
+		m.repeatReport()
+	}
 }
 
 // sweep drops the workers that are gone, and appends the rest to workers.

@@ -10,6 +10,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"io"
 	"log/slog"
 	"maps"
 	"net"
@@ -76,13 +77,14 @@ func Run(ctx context.Context, cfg Config) error {
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	g := start(running, cfg)
-	if err := ops.Serve(running, cfg.Ops, g.ready); err != nil {
+	if err := ops.Start(running, ops.Config{Role: "gateway", Address: cfg.Ops, Ready: g.ready}); err != nil {
 		return err
 	}
 
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /v1/signal", g.accept)
 	mux.Handle("/v1/", admin.Handler(admin.Config{Gateway: cfg.Name, Store: g.store, Verify: g.verify, Command: g.command}))
+	mux.HandleFunc("GET /readyz", g.serveReadiness)
 	mux.Handle("/", web.Handler())
 	server := &http.Server{
 		Handler:        refuseDots(mux),
@@ -122,11 +124,21 @@ func refuseDots(next http.Handler) http.Handler {
 	})
 }
 
+// serveReadiness is for proxies that cannot ask the ops port. Anybody can ask here,
+// so it keeps the reason to itself.
+func (g *gateway) serveReadiness(w http.ResponseWriter, _ *http.Request) {
+	if g.ready() != nil {
+		http.Error(w, "not ready", http.StatusServiceUnavailable)
+		return
+	}
+	_, _ = io.WriteString(w, "ok\n")
+}
+
 func start(ctx context.Context, cfg Config) *gateway {
 	g := &gateway{ctx: ctx, credentials: cfg.Credentials, relay: cfg.Relay, clients: map[*client]struct{}{}}
 	g.directory = newDirectory(g, len(cfg.Shards))
 	g.fleet = newFleet(g)
-	g.health.shards = make([]shardHealth, len(cfg.Shards))
+	g.health.verdicts = make([]atomic.Int32, len(cfg.Shards))
 	dialled := make(chan struct{})
 	g.store = shards.Dial(ctx, shards.Config{
 		Shards: cfg.Shards,
@@ -135,17 +147,18 @@ func start(ctx context.Context, cfg Config) *gateway {
 		OnLeader: func(shard int) {
 			<-dialled
 			g.store.Send(shard, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Sync{Sync: &clusterpb.Sync{}}})
+			g.fleet.repeatReports()
 		},
 		OnMessage: func(shard int, m *clusterpb.FromStore) {
 			<-dialled
-			if workerMessage := m.GetDirectory(); workerMessage != nil {
-				g.fleet.update(shard, workerMessage)
-				g.directory.update(shard, workerMessage)
+			if news := m.GetDirectory(); news != nil {
+				g.fleet.update(shard, news)
+				g.directory.update(shard, news)
 			}
 		},
 	})
 	close(dialled)
-	go g.watch()
+	go newWatch(g).run()
 	return g
 }
 

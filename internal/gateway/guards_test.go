@@ -223,3 +223,13 @@ func TestACallOutlivesItsToken(t *testing.T) {
 		}
 	})
 }
+
+func TestAnAdmissionCarriesItsTokensTimes(t *testing.T) {
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		issued, expires := time.Now().Add(-1234*time.Millisecond), time.Now().Add(time.Minute)
+		r.dial().join(r.sign(token.Claims{Room: "r", Identity: "ada", Issued: issued, Expires: expires}), false)
+		if got := r.workers[0].next().GetAttach().GetAdmission(); got.GetIssuedUs() != issued.UnixMicro() || got.GetExpiresUs() != expires.UnixMicro() {
+			t.Errorf("the worker got %v", got)
+		}
+	})
+}

@@ -142,16 +142,13 @@ func TestReachReports(t *testing.T) {
 				}
 			}
 		}
-		reach := func(lost bool) {
-			c.send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Reach{Reach: &signalpb.Reach{Epoch: firstEpoch, Lost: lost}}})
-		}
-		reach(true)
+		c.reach(true)
 		for range 2 {
 			await(func(s *clusterpb.ReachReport) bool {
 				return s.GetWorker() == 1 && s.GetClients() == 2 && s.GetClientsLost() == 1
 			})
 		}
-		reach(false)
+		c.reach(false)
 		await(func(s *clusterpb.ReachReport) bool { return s.GetWorker() == 1 && s.GetClientsLost() == 0 })
 		r.workers[0].silent.Store(true)
 		await(func(s *clusterpb.ReachReport) bool { return s.GetWorker() == 1 && s.GetLinkLost() })

@@ -1,9 +1,15 @@
 package gateway
 
 import (
+	"errors"
+	"fmt"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/lanternwork/lantern/internal/ops"
+	"github.com/lanternwork/lantern/internal/shards"
 )
 
 const (
@@ -13,67 +19,73 @@ const (
 	// the store for abstainFor.
 	stalledAfter = 300 * time.Millisecond
 	abstainFor   = 500 * time.Millisecond
-	// doubtFor covers the time by which workers' word on a shard may lag.
-	doubtFor = 300 * time.Millisecond
-	// stayFor keeps clients from racing between gateways that are all cut off.
-	stayFor = 250 * time.Millisecond
 )
 
-// verdict is what the gateway makes of a shard.
-type verdict int32
-
-const (
-	shardAvailable verdict = iota
-	// shardDown: neither the gateway nor the workers hear it. What was never
-	// passed on is refused.
-	shardDown
-	// shardCutOff: the gateway does not hear it, but a worker does, or no worker
-	// can be heard either. The fault is likely the gateway's own, so it refuses
-	// nothing, and sends away those whom it cannot serve.
-	shardCutOff
-)
-
-var verdictNames = [...]string{"available", "down", "cut off from this gateway"}
-
+// health is what the watch has concluded, for every goroutine to read.
 type health struct {
-	shards []shardHealth
+	verdicts []atomic.Int32
+	// judging is set unless the watch abstains.
+	judging atomic.Bool
 	// isolated means that neither a shard nor a worker can be heard.
 	isolated atomic.Bool
+	progress ops.Progress
 }
 
-type shardHealth struct {
-	verdict atomic.Int32
-	// These are the watch's alone. certain is when there was last no sign of
-	// being cut off.
-	storeHint bool
-	certain   time.Time
-}
+func (h *health) verdict(shard int) verdict { return verdict(h.verdicts[shard].Load()) }
 
-func (g *gateway) verdict(shard int) verdict { return verdict(g.health.shards[shard].verdict.Load()) }
-
-// storeDown is the only ground for refusing anything as unavailable.
-func (g *gateway) storeDown(shard int) bool { return g.verdict(shard) == shardDown }
-
-// ready holds through a store outage, when clients still need a gateway to resume on.
-func (g *gateway) ready() bool {
-	for shard := range g.health.shards {
-		if v := g.verdict(shard); v == shardCutOff || v == shardAvailable && !g.directory.synced(shard) {
-			return false
+// ready returns why the gateway should get no new clients. It stays ready through
+// a store outage, even one that it started in, as clients still need to resume.
+func (g *gateway) ready() error {
+	if g.stopping.Load() {
+		return errors.New(stoppingMessage)
+	}
+	if err := g.store.Refusal(); err != nil {
+		return err
+	}
+	for shard := range g.health.verdicts {
+		switch v, synced := g.health.verdict(shard), g.directory.synced(shard); {
+		case v == shardCutOff, v == shardUnreachable && synced:
+			return fmt.Errorf("store shard %d is %v, and may be up for others", shard+1, v)
+		case v == shardAvailable && !synced:
+			return fmt.Errorf("store shard %d has yet to send its directory", shard+1)
 		}
 	}
-	return !g.stopping.Load()
+	return g.health.progress.Check("the watch on workers and the store")
 }
 
-// watch keeps the verdicts on workers and shards up to date.
-func (g *gateway) watch() {
+// survey is the state of every worker's link at one moment.
+type survey struct {
+	workerCounts
+	links map[uint64]linkState
+	// vouched says, for each shard, that a worker which can be heard has it.
+	vouched []bool
+}
+
+// watch keeps the verdicts on workers and shards up to date, and tells clients of them.
+type watch struct {
+	g        *gateway
+	judges   []judge
+	notifier *notifier
+	workers  []*worker
+	survey   survey
+}
+
+func newWatch(g *gateway) *watch {
+	count := g.store.Count()
+	return &watch{
+		g: g, judges: make([]judge, count), notifier: newNotifier(g),
+		survey: survey{links: map[uint64]linkState{}, vouched: make([]bool, count)},
+	}
+}
+
+func (w *watch) run() {
 	ticker := time.NewTicker(watchEvery)
 	defer ticker.Stop()
-	var workers []*worker
 	last := time.Now()
 	awake := last
 	for {
 		select {
-		case <-g.ctx.Done():
+		case <-w.g.ctx.Done():
 			return
 		case <-ticker.C:
 		}
@@ -82,75 +94,62 @@ func (g *gateway) watch() {
 		if last = now; listened > stalledAfter {
 			awake = now
 		}
-		workers = g.fleet.sweep(workers[:0], now)
-		lost := g.inspect(workers, now, min(listened, 2*watchEvery))
-		g.judge(now, now.Sub(awake) < abstainFor, lost > 0 && lost == len(workers))
+		judging := now.Sub(awake) >= abstainFor
+		w.inspect(now, min(listened, 2*watchEvery))
+		if w.judge(now, judging); judging {
+			w.notifier.sweep(now, &w.survey)
+		}
+		w.g.health.progress.Mark()
 	}
 }
 
-// inspect notes which shards the workers vouch for, and returns how many workers are lost.
-func (g *gateway) inspect(workers []*worker, now time.Time, listened time.Duration) (lost int) {
-	shards := g.health.shards
-	for shard := range shards {
-		shards[shard].storeHint = false
-	}
-	for _, w := range workers {
-		isLost, shardHints := w.inspect(now, listened)
-		if isLost {
-			lost++
-		}
-		for _, shard := range shardHints {
-			if int(shard) < len(shards) {
-				shards[shard].storeHint = true
-			}
-		}
-	}
-	workersGauge.Set(float64(len(workers)))
-	workersLostGauge.Set(float64(lost))
-	return lost
-}
-
-func (g *gateway) judge(now time.Time, abstain, fleetLost bool) {
-	var count [len(verdictNames)]int
-	for shard := range g.health.shards {
-		h, was := &g.health.shards[shard], g.verdict(shard)
-		// Without a directory, the few workers that tickets have named are no sample of the fleet.
-		suspect := h.storeHint || fleetLost && g.directory.synced(shard)
-		v := was
+// inspect does the timed work of each worker's link, and takes the survey.
+func (w *watch) inspect(now time.Time, listened time.Duration) {
+	s := &w.survey
+	s.workerCounts = workerCounts{}
+	clear(s.links)
+	clear(s.vouched)
+	w.workers = w.g.fleet.sweep(w.workers[:0], now)
+	for _, worker := range w.workers {
+		state := worker.inspect(now, listened)
+		s.links[worker.who.GetId()] = state
 		switch {
-		case g.store.Available(shard):
-			v, h.certain = shardAvailable, now
-		case abstain:
-			h.certain = now
-		case !suspect:
-			v, h.certain = shardDown, now
-		case now.Sub(h.certain) > doubtFor:
-			v = shardCutOff
+		case state.dead:
+			s.dead++
+		case state.lost():
+			s.silent++
+		default:
+			s.heard++
 		}
-		if count[v]++; v != was {
-			h.verdict.Store(int32(v))
-			slog.Warn("a store shard is "+verdictNames[v], "shard", shard)
+		for shard := range s.vouched {
+			s.vouched[shard] = s.vouched[shard] || state.vouches(shard)
 		}
 	}
-	shardsDownGauge.Set(float64(count[shardDown] + count[shardCutOff]))
-	g.health.isolated.Store(fleetLost && count[shardCutOff] == len(g.health.shards))
-	if count[shardCutOff] > 0 {
-		g.evictDetached()
-	}
+	workersGauge.Set(float64(len(w.workers)))
+	workersLostGauge.Set(float64(s.lost()))
 }
 
-// evictDetached sends away the clients that need a shard which is cut off. The
-// others stay: if every gateway were cut off, they would have nowhere to go.
-func (g *gateway) evictDetached() {
-	for _, c := range g.connected() {
-		s := c.clientSession.Load()
-		if s == nil || g.verdict(s.room.shard) != shardCutOff || time.Since(c.connected) < stayFor {
-			continue
+func (w *watch) judge(now time.Time, judging bool) {
+	g, unavailable := w.g, 0
+	for shard := range w.judges {
+		j, state := &w.judges[shard], g.store.Health(shard)
+		e := evidence{
+			available: g.store.Available(shard), nodesHeard: state != shards.Unreachable,
+			synced: g.directory.synced(shard), vouched: w.survey.vouched[shard], workerCounts: w.survey.workerCounts,
 		}
-		s.room.mu.Lock()
-		if !s.live || s.worker.lost() {
-			s.evict(cutOffMessage)
+		if judging || e.available {
+			j.weigh(now, e)
+		} else {
+			j.abstain()
 		}
-		s.room.mu.Unlock()
+		if verdict(g.health.verdicts[shard].Swap(int32(j.verdict))) != j.verdict {
+			slog.Warn("a store shard is "+j.verdict.String(), "shard", shard, "workers_heard", e.heard, "workers_lost", e.lost())
+		}
+		if j.verdict != shardAvailable {
+			unavailable++
+		}
 	}
+	shardsDownGauge.Set(float64(unavailable))
+	g.health.judging.Store(judging)
+	g.health.isolated.Store(w.survey.allLost() && !slices.ContainsFunc(w.judges, func(j judge) bool { return j.verdict != shardCutOff }))
 }

@@ -41,7 +41,14 @@ func (c *client) join(m *signalpb.Join) *signalpb.Error {
 	if err := room.CheckJoin(participant, m.GetTransport()); err != nil {
 		return failure(signalpb.Error_CODE_INVALID, "%v", err)
 	}
+	if refusal := c.g.store.Refusal(); refusal != nil && !m.GetRetry() {
+		return failure(signalpb.Error_CODE_UNAVAILABLE, "%v", refusal)
+	}
 	grants := claims.Grants
+	var issuedUs int64
+	if !claims.Issued.IsZero() {
+		issuedUs = claims.Issued.UnixMicro()
+	}
 	hellos.WithLabelValues("join").Inc()
 	c.sit(claims.Room, nil, &clientSession{
 		secret:       m.GetSecret(),
@@ -51,6 +58,8 @@ func (c *client) join(m *signalpb.Join) *signalpb.Error {
 			Grants:      &signalpb.Grants{Publish: grants.Publish, Subscribe: grants.Subscribe, Moderate: grants.Moderate, FullFeed: grants.FullFeed},
 			Transport:   m.GetTransport(),
 			Retry:       m.GetRetry(),
+			IssuedUs:    issuedUs,
+			ExpiresUs:   claims.Expires.UnixMicro(),
 		},
 	})
 	return nil
@@ -63,6 +72,12 @@ func (c *client) resume(m *signalpb.Resume) *signalpb.Error {
 	}
 	if m.GetParticipant() == 0 || len(m.GetSsrcs()) > maxSSRCs {
 		return failure(signalpb.Error_CODE_INVALID, "a Resume needs a participant id, and no more SSRCs than slots")
+	}
+	if refusal := c.g.store.Refusal(); refusal != nil {
+		return failure(signalpb.Error_CODE_RESUME, "%v", refusal)
+	}
+	if m.GetProbe() && !c.g.store.Available(c.g.store.For(m.GetRoom())) {
+		return failure(signalpb.Error_CODE_RESUME, cutOffMessage)
 	}
 	ticket := c.g.openTicket(m.GetRoom(), m.GetTicket())
 	s := &clientSession{secret: m.GetSecret(), position: m.GetPosition(), ssrcs: m.GetSsrcs(), transportSequence: m.GetTransportSequence(), epoch: ticket.GetEpoch(), served: ticket}

@@ -20,6 +20,7 @@ var (
 	requests   = counters("requests_total", "Requests passed on to workers.").WithLabelValues()
 	deliveries = counters("deliveries_total", "Events from workers, once for each recipient.").WithLabelValues()
 	laggards   = counters("slow_clients_total", "Clients cut off for not reading.").WithLabelValues()
+	advice     = counters("try_elsewhere_total", "Times that a client was asked to try another gateway.").WithLabelValues()
 	handoffs   = counters("handoffs_total", "Rooms followed to a new epoch.").WithLabelValues()
 
 	reattachSeconds = promauto.NewHistogram(prometheus.HistogramOpts{

@@ -147,16 +147,14 @@ func TestATicketNewerThanTheDirectoryWins(t *testing.T) {
 }
 
 func TestAGatewayCutOffFromTheStoreKeepsOnlyWhomItCanServe(t *testing.T) {
-	inRig(t, 2, func(t *testing.T, r *rig) {
+	inRig(t, 2, func(_ *testing.T, r *rig) {
 		for _, w := range r.workers {
 			w.shardHints.Store(true)
 		}
 		moved, s := r.enter("moved", 1)
 		other, _ := r.enter("other", 1)
 		r.store.silent.Store(true)
-		if m, err := r.join("new", false).receive(); err == nil {
-			t.Fatalf("a join that another gateway could grant got %v", m)
-		}
+		r.join("new", false).hungUp() // Another gateway could grant it.
 		s.detach()
 		moved.evicted("cannot reach the store")
 		other.quiet()

@@ -243,7 +243,7 @@ func (c *caller) until(done func(*signalpb.ServerMessage) bool) *signalpb.Server
 func (c *caller) next() *signalpb.ServerMessage {
 	c.t.Helper()
 	return c.until(func(m *signalpb.ServerMessage) bool {
-		return m.GetFeed() == nil && m.GetTalkers() == nil && m.GetDemand() == nil
+		return m.GetFeed() == nil && m.GetTalkers() == nil && m.GetDemand() == nil && m.GetWaiting() == nil && m.GetTryElsewhere() == nil
 	})
 }
 
@@ -279,6 +279,16 @@ func (c *caller) evicted(why string) {
 	c.t.Helper()
 	if got := c.closed(signalpb.Error_CODE_RESUME).GetMessage(); !strings.Contains(got, why) {
 		c.t.Fatalf("sent away because %s", got)
+	}
+}
+
+// hungUp checks that the connection ends without an answer.
+func (c *caller) hungUp() {
+	c.t.Helper()
+	for m, err := c.receive(); err == nil; m, err = c.receive() {
+		if m.GetWaiting() == nil {
+			c.t.Fatalf("got %v, want no answer", m)
+		}
 	}
 }
 

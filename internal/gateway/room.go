@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// Client sessions without a session are tried again at doubling intervals.
+	// Clients without a worker are tried again at doubling intervals.
 	firstRetry = 5 * time.Millisecond
 	lastRetry  = 250 * time.Millisecond
 	// locateEvery spaces out the questions about a room whose owner is known
@@ -41,6 +41,8 @@ type localRoom struct {
 	backoff  time.Duration
 	locating bool
 	located  time.Time
+	// quarantinedUntil is when the store will next give the room an owner, if it is holding it back.
+	quarantinedUntil time.Time
 }
 
 func gone() *signalpb.Error { return failure(signalpb.Error_CODE_GONE, "the room has ended") }
@@ -49,7 +51,12 @@ func fleetFull() *signalpb.Error {
 	return failure(signalpb.Error_CODE_FULL, "no worker has room for another meeting")
 }
 
-func (r *localRoom) storeAvailable() bool { return r.g.store.Available(r.shard) }
+// expectsStore tells a worker to hold a change although it has lost the store. Until
+// the gateway finds the store down, the two may be cut off together, and the client will move.
+func (r *localRoom) expectsStore() bool {
+	h := &r.g.health
+	return r.g.store.Available(r.shard) || h.judging.Load() && !h.verdict(r.shard).refuses()
+}
 
 // dismissForgotten ends a client session that dates from an earlier era of the store.
 func (r *localRoom) dismissForgotten(s *clientSession) bool {
@@ -67,7 +74,7 @@ func (r *localRoom) follow(claim *logpb.Claim) bool {
 	}
 	moving := r.claim.GetOwner() != nil
 	r.claim, r.ticket = claim, r.g.sealTicket(r.name, claim)
-	r.followed, r.backoff = time.Now(), 0
+	r.followed, r.backoff, r.quarantinedUntil = time.Now(), 0, time.Time{}
 	for s := range r.clientSessions {
 		if !s.roomDeleted {
 			s.handedOff = moving
@@ -84,7 +91,8 @@ func (r *localRoom) follow(claim *logpb.Claim) bool {
 
 // connect does what can be done now for a client session that is not live with the room's owner.
 func (r *localRoom) connect(s *clientSession) {
-	down := r.g.storeDown(r.shard)
+	v := r.g.health.verdict(r.shard)
+	down := v.refuses()
 	if !down && s.behind() {
 		s.endSession()
 	}
@@ -104,11 +112,12 @@ func (r *localRoom) connect(s *clientSession) {
 	}
 	if down {
 		for _, refusal := range s.unsent {
+			refusal.Error = v.refusal()
 			s.refuse(refusal)
 		}
 		s.unsent = nil
 		if s.fresh() {
-			s.end(unavailable())
+			s.end(v.refusal())
 		}
 	}
 	r.retryLater()
@@ -129,18 +138,23 @@ func (r *localRoom) retry() {
 	if r.g.ctx.Err() != nil {
 		return
 	}
-	doubtful := r.backoff == lastRetry && time.Since(r.located) > locateEvery
 	for s := range r.clientSessions {
 		if s.live && !s.behind() || s.roomDeleted {
 			continue
 		}
-		if doubtful && s.session == 0 {
-			r.locate()
+		if r.backoff == lastRetry && s.session == 0 {
+			r.locateIfDue()
 		}
 		r.connect(s)
 	}
 	if !r.retrying {
 		r.backoff = 0
+	}
+}
+
+func (r *localRoom) locateIfDue() {
+	if time.Since(r.located) > locateEvery {
+		r.locate()
 	}
 }
 
@@ -166,6 +180,7 @@ func (r *localRoom) locate() {
 		case err != nil: // The next retry asks again, or refuses.
 		case reply.GetClaim() != nil:
 			r.follow(reply.GetClaim())
+			r.noteQuarantine(reply)
 		case r.claim != known: // Later news has overtaken the answer.
 		case reply.GetFailure() == clusterpb.Reply_FAILURE_FULL:
 			r.deleted(known.GetEpoch())
@@ -174,6 +189,15 @@ func (r *localRoom) locate() {
 			r.deleted(known.GetEpoch())
 		}
 	}()
+}
+
+// noteQuarantine keeps the first answer about each wait, so that clients are told once.
+func (r *localRoom) noteQuarantine(reply *clusterpb.Reply) {
+	now, wait := time.Now(), time.Duration(reply.GetQuarantineMs())*time.Millisecond
+	if wait > 0 && reply.GetClaim().GetEpoch() == r.claim.GetEpoch() && !now.Before(r.quarantinedUntil) {
+		r.quarantinedUntil = now.Add(wait)
+		r.g.directory.noteQuarantine(r.quarantinedUntil)
+	}
 }
 
 func (r *localRoom) full() {

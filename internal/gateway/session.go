@@ -45,7 +45,7 @@ func prepare(m *clusterpb.FromWorker) *workerMessage {
 	return n
 }
 
-// hear takes a worker's message for one of the client session's sessions, past or present.
+// hear takes a worker's message for one of the client's sessions, past or present.
 func (s *clientSession) hear(session uint64, n *workerMessage) {
 	s.room.mu.Lock()
 	defer s.room.mu.Unlock()
@@ -83,7 +83,7 @@ func (s *clientSession) detached() {
 	s.room.retryLater()
 }
 
-// deliver turns the positions since the client session's last event into a counted run.
+// deliver turns the positions since the client's last event into a counted run.
 func (s *clientSession) deliver(m *clusterpb.Delivery, n *workerMessage) {
 	within := n.within
 	if n.actor == s.participant.Load() {
@@ -124,6 +124,7 @@ func (s *clientSession) attached(m *signalpb.Attached) {
 		reattachSeconds.Observe(time.Since(r.followed).Seconds())
 	}
 	s.attachment++
+	s.worker.noteAttached(s.session, personOf(r.name, s.participant.Load()))
 	for _, dropped := range s.unsent {
 		s.overtake(dropped.GetCounter())
 	}

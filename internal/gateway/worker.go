@@ -2,9 +2,13 @@ package gateway
 
 import (
 	"context"
+	"errors"
+	"io"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/credentials"
@@ -24,9 +28,11 @@ const (
 	lastRedial  = 500 * time.Millisecond
 
 	keepaliveEvery = time.Second
-	// reachReportEvery is how often bad news about a worker is repeated to the store.
-	reachReportEvery = 100 * time.Millisecond
 )
+
+// errWrongWorker means that a worker's address leads to another, as after a
+// restart, or when a cloned machine advertises its original's address.
+var errWrongWorker = errors.New("another worker answers at its address")
 
 // listener is the gateway's end of a session: a client session or an admin command.
 // Neither method is called under the worker's lock.
@@ -45,19 +51,31 @@ type worker struct {
 	mu       sync.Mutex
 	conn     *link.Conn // nil while the link is down.
 	sessions map[uint64]listener
-	// unreached holds the sessions whose clients get no answer over UDP.
-	unreached map[uint64]struct{}
-	// broken is set from a failed link or dial until the next link.
-	broken  bool
+	reach    reachReporter
+	// broken is why the last link or dial failed, and nil while there is a link.
+	broken  error
 	silence time.Duration
 	// shardHints lists the shards that the worker last said were available.
 	shardHints []uint32
 	keptAlive  time.Time
-	sighted    time.Time // Zero unless the last reachability report was bad news.
 }
 
+// linkState is what an inspection found.
+type linkState struct {
+	// lostFor is how long nothing has come from a worker that counts as lost, and else 0.
+	lostFor time.Duration
+	// dead says that the worker's machine closed the link, or turned the dial away.
+	dead       bool
+	shardHints []uint32
+}
+
+func (s linkState) lost() bool { return s.lostFor > 0 }
+
+// vouches reports that the worker can be heard, and has a shard.
+func (s linkState) vouches(shard int) bool { return slices.Contains(s.shardHints, uint32(shard)) }
+
 func dialWorker(ctx context.Context, g *gateway, who *logpb.Worker) *worker {
-	w := &worker{g: g, who: who, sessions: map[uint64]listener{}, unreached: map[uint64]struct{}{}}
+	w := &worker{g: g, who: who, sessions: map[uint64]listener{}, reach: newReachReporter()}
 	go func() {
 		for pause := firstRedial; ctx.Err() == nil; pause = min(2*pause, lastRedial) {
 			began := time.Now()
@@ -83,12 +101,23 @@ func (w *worker) serve(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	defer conn.Close()
 	defer context.AfterFunc(ctx, conn.Close)()
+
+	// A worker opens each link with a keepalive. Older builds do not name themselves in it.
+	var m clusterpb.FromWorker
+	conn.SetReadDeadline(time.Now().Add(redialAfter))
+	if err := conn.Receive(&m); err != nil {
+		return err
+	}
+	if id := m.GetWorker(); id != 0 && id != w.who.GetId() {
+		return errWrongWorker
+	}
+	conn.SetReadDeadline(time.Time{})
 	w.mu.Lock()
-	w.conn, w.broken, w.silence = conn, false, 0
+	w.conn, w.broken, w.silence, w.shardHints = conn, nil, 0, m.GetShardsAvailable()
 	w.mu.Unlock()
 
-	var m clusterpb.FromWorker
 	var listeners []listener
 	for {
 		if err := conn.Receive(&m); err != nil {
@@ -117,13 +146,12 @@ func (w *worker) serve(ctx context.Context) error {
 // fail tells the store of a lost link before anybody else, since that starts the failover.
 func (w *worker) fail(cause error) {
 	w.mu.Lock()
-	sessions, known := w.sessions, w.broken
-	w.conn, w.broken = nil, true
-	if !known {
-		w.sight(time.Now())
+	sessions, known := w.sessions, w.broken != nil
+	w.conn, w.broken, w.sessions = nil, cause, map[uint64]listener{}
+	w.report(time.Now())
+	for session := range sessions {
+		w.reach.forget(session)
 	}
-	w.sessions = map[uint64]listener{}
-	clear(w.unreached)
 	w.mu.Unlock()
 	for session, l := range sessions {
 		l.linkLost(session)
@@ -159,17 +187,29 @@ func (w *worker) forget(session uint64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	delete(w.sessions, session)
-	delete(w.unreached, session)
+	w.reach.forget(session)
+}
+
+// noteAttached gives a session's person a vote on whether the worker can be reached.
+func (w *worker) noteAttached(session uint64, who person) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.sessions[session] != nil {
+		w.reach.attached[session] = who
+	}
 }
 
 func (w *worker) noteReach(session uint64, lost bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if lost && w.sessions[session] != nil {
-		w.unreached[session] = struct{}{}
-	} else {
-		delete(w.unreached, session)
-	}
+	w.reach.note(session, lost)
+}
+
+// repeatReport has any trouble reported afresh, for a leader that has not heard of it.
+func (w *worker) repeatReport() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.reach.changed = true
 }
 
 func (w *worker) idle() bool {
@@ -185,12 +225,11 @@ func (w *worker) lost() bool {
 	return w.lostLocked()
 }
 
-func (w *worker) lostLocked() bool { return w.broken || w.silence >= silentAfter }
+func (w *worker) lostLocked() bool { return w.broken != nil || w.silence >= silentAfter }
 
-// inspect does the link's timed work, and reports whether the worker is lost,
-// and if not, which shards it vouches for.
-// Silence is counted in the time for which the gateway itself was listening.
-func (w *worker) inspect(now time.Time, listened time.Duration) (lost bool, shardHints []uint32) {
+// inspect does the link's timed work. Silence is counted in the time for which
+// the gateway itself was listening.
+func (w *worker) inspect(now time.Time, listened time.Duration) linkState {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.silence += listened; w.heard.Swap(false) {
@@ -204,25 +243,24 @@ func (w *worker) inspect(now time.Time, listened time.Duration) (lost bool, shar
 		w.keptAlive = now
 		w.conn.Send(&clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Keepalive{Keepalive: &clusterpb.Keepalive{}}})
 	}
-	if now.Sub(w.sighted) >= reachReportEvery {
-		w.sight(now)
-	}
+	w.report(now)
 	if w.lostLocked() {
-		return true, nil
+		return linkState{lostFor: max(w.silence, listened), dead: turnedAway(w.broken)}
 	}
-	return false, w.shardHints
+	return linkState{shardHints: w.shardHints}
 }
 
-// sight tells the store what is wrong, or once that nothing is any more.
-func (w *worker) sight(now time.Time) {
-	wrong := w.lostLocked() || len(w.unreached) > 0
-	if !wrong && w.sighted.IsZero() {
-		return
+// turnedAway tells a failure that the far machine reported from one that is only silence.
+func turnedAway(err error) bool {
+	answers := []error{errWrongWorker, io.EOF, io.ErrUnexpectedEOF, syscall.ECONNREFUSED, syscall.ECONNRESET, syscall.EPIPE}
+	return slices.ContainsFunc(answers, func(answer error) bool { return errors.Is(err, answer) })
+}
+
+// report tells each shard's leader what is wrong, or once that nothing is any more.
+func (w *worker) report(now time.Time) {
+	if report := w.reach.due(now, w.who.GetId(), w.lostLocked()); report != nil {
+		for shard := range w.g.store.Count() {
+			w.g.store.Send(shard, &clusterpb.ToStore{Kind: &clusterpb.ToStore_ReachReport{ReachReport: report}})
+		}
 	}
-	if w.sighted = now; !wrong {
-		w.sighted = time.Time{}
-	}
-	w.g.store.Broadcast(&clusterpb.ToStore{Kind: &clusterpb.ToStore_ReachReport{ReachReport: &clusterpb.ReachReport{
-		Worker: w.who.GetId(), LinkLost: w.lostLocked(), Clients: uint32(len(w.sessions)), ClientsLost: uint32(len(w.unreached)),
-	}}})
 }

@@ -1,0 +1,104 @@
+package gateway
+
+import (
+	"maps"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/lanternwork/lantern/proto/clusterpb"
+)
+
+// News about a worker goes to the store within firstReportGap. A lost link is
+// repeated at that pace. Lost clients are repeated ever more rarely, since somebody
+// behind a firewall stays lost for a whole call.
+const (
+	firstReportGap = 100 * time.Millisecond
+	lastReportGap  = 5 * time.Second
+)
+
+// person names a participant across connections and gateways, so that each has one vote.
+type person uint64
+
+func personOf(room string, participant uint32) person {
+	return person(xxhash.Sum64String(strconv.FormatUint(uint64(participant), 10) + " " + room))
+}
+
+// reachReporter gathers whether one worker's clients can reach it, and decides when to tell the store.
+type reachReporter struct {
+	// attached has the person of each live session, and lost those that get no answer over UDP.
+	attached, lost map[uint64]person
+
+	// last is the newest report if it told of trouble, and else nil.
+	last            *clusterpb.ReachReport
+	changed         bool
+	sent, sameSince time.Time
+}
+
+func newReachReporter() reachReporter {
+	return reachReporter{attached: map[uint64]person{}, lost: map[uint64]person{}}
+}
+
+func (r *reachReporter) note(session uint64, lost bool) {
+	who, live := r.attached[session]
+	if _, was := r.lost[session]; !live || lost == was {
+		return
+	}
+	if r.changed = true; lost {
+		r.lost[session] = who
+	} else {
+		delete(r.lost, session)
+	}
+}
+
+func (r *reachReporter) forget(session uint64) {
+	r.note(session, false)
+	delete(r.attached, session)
+}
+
+// due returns the report to send now, or nil. A link that has just been lost starts
+// a failover, so it never waits.
+func (r *reachReporter) due(now time.Time, worker uint64, linkLost bool) *clusterpb.ReachReport {
+	trouble := linkLost || len(r.lost) > 0
+	changed := r.changed || linkLost != r.last.GetLinkLost()
+	gap := firstReportGap
+	switch {
+	case !trouble && r.last == nil:
+		return nil
+	case linkLost && !r.last.GetLinkLost():
+		gap = 0
+	case !changed && !linkLost:
+		gap = r.gap()
+	}
+	if now.Sub(r.sent) < gap {
+		return nil
+	}
+	if r.changed, r.sent = false, now; changed {
+		r.sameSince = now
+	}
+	lost := distinct(r.lost)
+	report := &clusterpb.ReachReport{
+		Worker: worker, LinkLost: linkLost, Clients: uint32(len(distinct(r.attached))), ClientsLost: uint32(len(lost)), PeopleLost: lost,
+	}
+	if !linkLost {
+		report.ValidMs = uint32(3 * r.gap().Milliseconds())
+	}
+	if r.last = report; !trouble {
+		r.last = nil
+	}
+	return report
+}
+
+// gap returns how long after the last report an unchanged one is due.
+func (r *reachReporter) gap() time.Duration {
+	return min(max(r.sent.Sub(r.sameSince)/4, firstReportGap), lastReportGap)
+}
+
+func distinct(sessions map[uint64]person) (people []uint64) {
+	for _, who := range slices.Compact(slices.Sorted(maps.Values(sessions))) {
+		people = append(people, uint64(who))
+	}
+	return people
+}
