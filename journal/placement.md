@@ -66,6 +66,45 @@ people after 4.1 s. It settled between 494 and 962 people a worker, and nothing 
 
 The largest room never moves for balance. That one rule is all that "make space for the all-hands" needs.
 
+## Shards that cannot see each other
+
+In the whole fleet one worker held three rooms of 1,500, one from each shard, in both runs. Each placer
+is deterministic and saw the same fleet, so all three chose the same emptiest worker at the same moment.
+A heartbeat cannot prevent that: a room of one person says nothing until it has grown.
+
+Each worker now has a *home* shard, its id modulo the count, and seems a quarter fuller to the others.
+Placers then disagree without talking. It is a preference and not a cell: any shard may use any worker,
+so there is no membership to manage, and a shard with few home workers overflows.
+
+| 12 workers, 3 shards (`shards_test.go`) | No home | 1.15 | 1.25, chosen | 1.4 |
+| --- | --- | --- | --- | --- |
+| Workers that got three announced all-hands | 1 | 3 | 3 | 3 |
+| Rooms away from home, of 720 | 480 | 203 | 99 | 51 |
+
+The factor also bounds how uneven homes can make the fleet, which is why it is not higher. We expected 1.15
+to keep nearly every room at home. It does not, since a shard counts its own new rooms ahead of themselves
+and sees the others' only as they are.
+
+Rooms can still grow large side by side, so heartbeats count rooms of 500 or more, and all but one leave.
+Six such rooms that began on one worker ended as 3, 1, 1 and 1 by balancing alone, and one to a worker with
+this rule. We first meant to report the largest room's size. Two rooms of 1,500 then look like one.
+
+Pace is shared too. An empty worker beside 30 with 1,500 people each took in this many people in its worst 100 ms:
+
+| Both rules | Without a shard's share of the pace | Without the slower pace for balancing |
+| --- | --- | --- |
+| 75 | 150 | 150 |
+
+In each case it had 750 after 10 s. Twelve added workers took load as quickly as before, in 4.06 s.
+
+## What outlives a leader
+
+A new leader forgot quarantine and probation. With an election before each crash, the planted room below
+killed 600 workers in a minute, and an unreachable worker was given 67 rooms back within 30 s. We looked at
+a field in the batch header, which needs a new store format, and at replaying each room's claims, which
+cannot tell who was alone at each death. Claims are protobuf and are written at just the moments when
+these facts change, so each now carries them. A failed worker that had no rooms leaves no claim, and is forgotten.
+
 ## A room that kills its owners
 
 When a worker dies, all its rooms are suspects. Takeovers scatter them, so after the next death few have
@@ -80,6 +119,11 @@ What failed:
 - **Doubling the wait at every death of a quarantined room.** Browser tests that killed one room's owner
   several times in a row then saw gaps of 3 to 11 s, for failures well apart. Now only deaths within 3 s
   of the claim lengthen the wait.
+- **Making a room wait beside idle workers.** Killing a lone room's owner every 2 s, as the meeting page
+  invites, made it wait 210 ms at the third kill and a minute at the twelfth
+  (`TestARoomBesideIdleWorkersNeverWaitsForKillsSecondsApart`). The wait protects other rooms, and an idle worker
+  has none. Waiving it always would let an instant killer go through a dozen fresh workers in a second, so
+  it is waived only if the last owner ran for a second.
 - **Convicting on chance alone in small fleets.** For a room that kills slowly we multiply out how many
   innocent rooms would share its history, and convict below 0.001. With five workers, and the busiest
   killed 30 times, an innocent room met that bar, even with the odds doubled: placement and "the busiest"

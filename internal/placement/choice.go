@@ -16,6 +16,13 @@ const (
 	// rest is for its rooms to grow into, and for takeovers.
 	maxLoad = 0.85
 
+	// awayFactor makes a worker seem fuller to every shard but its home. Shards that
+	// place rooms at the same moment then choose different workers, and most of a
+	// worker's writes go to one leader, in fewer packets.
+	awayFactor = 1.25
+	// largeNeighbour is how much fuller each large room makes a worker seem to another.
+	largeNeighbour = 0.2
+
 	// Penalties rank the last resorts. Each outweighs any difference in fill.
 	penaltyVictim    = 10
 	penaltyCrowded   = 1e4
@@ -43,6 +50,12 @@ func (p *Placer) cost(w *worker, r *room) float64 {
 	// Rooms that arrive together count twice: their people all resume at once,
 	// so even an empty worker should not get the whole storm.
 	cost := p.fill(w, r.weight()+w.arriving)
+	if !w.home() {
+		cost *= awayFactor
+	}
+	if r.large() {
+		cost += largeNeighbour * float64(w.largeRooms())
+	}
 	if r.quarantined {
 		// It harms the fewest beside its own kind, or else on the emptiest worker.
 		cost += penaltyVictim * float64(len(w.rooms)-w.quarantined)

@@ -20,11 +20,14 @@ type fleet struct {
 	*Placer
 	time time.Time
 	// observers[0] leads.
-	observers [3]*Observer
-	stalled   [3]bool
-	members   []*member
-	owners    map[string]*member
-	sizes     map[string]int
+	observers   [3]*Observer
+	stalled     [3]bool
+	members     []*member
+	owners      map[string]*member
+	sizes       map[string]int
+	firstOwners map[string]*logpb.Worker
+	// shards lists every shard's fleet, this one included. They have the same members, in the same order.
+	shards []*fleet
 
 	verdicts []Verdict
 	moves    []timedMove
@@ -53,7 +56,8 @@ func (m *member) id() uint64 { return m.hello.GetWorker().GetId() }
 func (m *member) cutOff(cut bool) { m.unheard = [3]bool{cut, cut, cut} }
 
 func newFleet(t testing.TB, size int) *fleet {
-	f := &fleet{TB: t, time: time.Unix(1e9, 0), owners: map[string]*member{}, sizes: map[string]int{}}
+	f := &fleet{TB: t, time: time.Unix(1e9, 0), owners: map[string]*member{}, sizes: map[string]int{}, firstOwners: map[string]*logpb.Worker{}}
+	f.shards = []*fleet{f}
 	f.Placer = New(f.time, roomlog.NewTable(), 0)
 	for i := range f.observers {
 		f.observers[i] = NewObserver(f.time)
@@ -91,7 +95,7 @@ func (f *fleet) kill(m *member) {
 func (f *fleet) create(name string, size int, expected uint32) bool {
 	owner := f.Create(name, expected)
 	if owner != nil {
-		f.owners[name] = f.members[owner.GetId()-1]
+		f.owners[name], f.firstOwners[name] = f.members[owner.GetId()-1], owner
 		f.resize(name, size)
 	}
 	return owner != nil
@@ -174,18 +178,34 @@ func (f *fleet) tick() {
 	}
 }
 
+// whole returns each member's people and large rooms, over all shards.
+func (f *fleet) whole() (people, large []int) {
+	people, large = make([]int, len(f.members)), make([]int, len(f.members))
+	for _, shard := range f.shards {
+		for name, owner := range shard.owners {
+			if people[owner.id()-1] += shard.sizes[name]; shard.sizes[name] >= LargeRoom {
+				large[owner.id()-1]++
+			}
+		}
+	}
+	return people, large
+}
+
 func (f *fleet) report() {
-	people := f.people()
-	for _, m := range f.members {
-		heartbeat := &clusterpb.Heartbeat{Stopping: m.stopping, Unreached: m.unreached, Capacity: testCapacity, Participants: uint32(people[m]), Load: m.cost * float32(people[m])}
-		for i, w := range f.observers {
-			if !m.dead && !m.unheard[i] && !f.stalled[i] {
+	people, large := f.whole()
+	for i, m := range f.members {
+		heartbeat := &clusterpb.Heartbeat{
+			Stopping: m.stopping, Unreached: m.unreached, Capacity: testCapacity,
+			Participants: uint32(people[i]), LargeRooms: uint32(large[i]), Load: m.cost * float32(people[i]),
+		}
+		for node, w := range f.observers {
+			if !m.dead && !m.unheard[node] && !f.stalled[node] {
 				w.Heard(f.time, m.id(), heartbeat)
 			}
 		}
 		if m.unlinked || m.lostClients > 0 {
 			for _, gateway := range []string{"a", "b"} {
-				f.Sight(f.time, gateway, &clusterpb.ReachReport{Worker: m.id(), LinkLost: m.unlinked, Clients: uint32(people[m] / 2), ClientsLost: uint32(m.lostClients / 2)})
+				f.Sight(f.time, gateway, &clusterpb.ReachReport{Worker: m.id(), LinkLost: m.unlinked, Clients: uint32(people[i] / 2), ClientsLost: uint32(m.lostClients / 2)})
 			}
 		}
 	}

@@ -9,6 +9,9 @@ import (
 )
 
 const (
+	// LargeRoom is the size from which rooms are kept on separate workers. A large
+	// room's handoff keeps a core busy, so two of them would wait for each other.
+	LargeRoom = 500
 	// newRoomHeadroom stands in for people who have not joined yet, so that a
 	// burst of new rooms does not all go to the worker that was emptiest.
 	newRoomHeadroom  = 6
@@ -36,6 +39,8 @@ func (r *room) seats() int { return int(max(r.Participants, r.Expected, 1)) }
 // weight is what the room is likely to need soon, for spreading.
 func (r *room) weight() int { return max(r.seats(), int(r.Participants)+r.headroom) }
 
+func (r *room) large() bool { return r.seats() >= LargeRoom }
+
 // change keeps the owner's sums right while edit changes the room.
 func (r *room) change(edit func()) {
 	r.owner.count(r, -1)
@@ -59,9 +64,9 @@ type worker struct {
 
 	rooms map[string]*room
 	// These are sums over rooms.
-	participants, seats, weight, quarantined int
-	// elsewhere counts the worker's participants in other shards.
-	elsewhere int
+	participants, seats, weight, large, quarantined int
+	// elsewhere and largeElsewhere count the worker's participants and large rooms in other shards.
+	elsewhere, largeElsewhere int
 	// load and reported are the smoothed load and participants of its heartbeats.
 	load, reported float64
 
@@ -87,6 +92,9 @@ func (w *worker) count(r *room, sign int) {
 	w.participants += sign * int(r.Participants)
 	w.seats += sign * r.seats()
 	w.weight += sign * r.weight()
+	if r.large() {
+		w.large += sign
+	}
 	if r.quarantined {
 		w.quarantined += sign
 	}
@@ -94,6 +102,14 @@ func (w *worker) count(r *room, sign int) {
 
 // alive reports whether the leader could hand the worker a room right now.
 func (w *worker) alive() bool { return w.Heartbeat != nil && w.failed == "" && !w.Closed }
+
+// shards is how many shards place rooms on the worker, each unaware of the others' plans.
+func (w *worker) shards() int { return max(int(w.Hello.GetShards()), 1) }
+
+// home reports whether this shard has the first call on a worker. Each worker has one home shard.
+func (w *worker) home() bool { return w.ID%uint64(w.shards()) == uint64(w.Hello.GetShard()) }
+
+func (w *worker) largeRooms() int { return w.large + w.largeElsewhere }
 
 func (w *worker) draining() bool { return w.drained || w.Heartbeat.GetStopping() }
 
@@ -129,7 +145,8 @@ func (p *Placer) observe(now time.Time, view []Observation) {
 		}
 		w.Observation, w.observed = o, true
 		w.identity = cmp.Or(o.Hello.GetWorker(), w.identity)
-		if o.Hello.GetShards() > 1 {
+		if w.shards() > 1 {
+			w.largeElsewhere = max(int(o.Heartbeat.GetLargeRooms())-w.large, 0)
 			w.elsewhere = max(int(o.Heartbeat.GetParticipants())-w.participants, 0)
 		}
 		if reported := float64(o.Heartbeat.GetLoad()); reported >= 0 { // Not NaN.

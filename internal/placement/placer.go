@@ -23,6 +23,8 @@ type Move struct {
 	Cause logpb.Claim_Cause
 	// Why is a word for logs and metrics.
 	Why string
+	// Crashes goes into the claim. It is nil for a move that no crash has to do with.
+	Crashes *logpb.Crashes
 }
 
 // Plan is the outcome of a Step.
@@ -58,6 +60,8 @@ type Placer struct {
 	quarantine map[*room]struct{}
 
 	evidence evidence
+	// probations holds those that an earlier leader imposed, by worker.
+	probations map[uint64]standing
 	// deaths counts the workers that closed or went silent in this term.
 	deaths int
 	// intensity is the fleet's load for each share of its seats in use.
@@ -77,6 +81,7 @@ func New(now time.Time, table *roomlog.Table, outage time.Duration) *Placer {
 		unassigned: map[*room]struct{}{},
 		growing:    map[*room]struct{}{},
 		quarantine: map[*room]struct{}{},
+		probations: map[uint64]standing{},
 		evidence:   newEvidence(now, outage),
 		intensity:  1,
 	}
@@ -85,9 +90,13 @@ func New(now time.Time, table *roomlog.Table, outage time.Duration) *Placer {
 		age := time.Duration(header.Time-stored.Claim.GetTimeUs()) * time.Microsecond
 		r := &room{name: stored.Name, Traits: stored.Traits, claimed: now.Add(-age)}
 		p.rooms[r.name] = r
+		p.recall(r, stored.Claim)
 		owner := p.worker(stored.Claim.GetOwner().GetId())
 		owner.identity = stored.Claim.GetOwner()
 		owner.adopt(r)
+	}
+	for _, w := range p.workers {
+		w.standing = p.probations[w.ID]
 	}
 	for _, id := range header.Draining {
 		p.worker(id).drained = true
@@ -243,13 +252,13 @@ func (p *Placer) Census() Census {
 }
 
 func (p *Placer) move(r *room, to *worker, cause logpb.Claim_Cause, why string) {
+	p.plan.Moves = append(p.plan.Moves, Move{r.name, to.identity, cause, why, r.crashes()})
 	r.owner.disown(r)
 	to.adopt(r)
 	to.arriving += r.weight()
 	r.claimed, r.released, r.deathsBefore, r.unplaceableSince = p.now, false, p.deaths, time.Time{}
 	r.notBefore, r.held = time.Time{}, false
 	delete(p.unassigned, r)
-	p.plan.Moves = append(p.plan.Moves, Move{r.name, to.identity, cause, why})
 }
 
 // tidy ages what is temporary, and brings the gateways' list of workers up to date.
@@ -284,7 +293,7 @@ func (p *Placer) find(id uint64) (int, bool) {
 func (p *Placer) worker(id uint64) *worker {
 	i, found := p.find(id)
 	if !found {
-		p.workers = slices.Insert(p.workers, i, &worker{Observation: Observation{ID: id}, rooms: map[string]*room{}})
+		p.workers = slices.Insert(p.workers, i, &worker{Observation: Observation{ID: id}, standing: p.probations[id], rooms: map[string]*room{}})
 	}
 	return p.workers[i]
 }

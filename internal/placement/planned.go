@@ -10,8 +10,6 @@ import (
 const (
 	// settleTime lets a handoff finish before the same room has another.
 	settleTime = time.Second
-	// LargeRoom is the size from which rooms are kept on separate workers.
-	LargeRoom = 500
 	// A planned move keeps both of its workers busy for this long, so that 150
 	// rooms with 2,000 people leave in about 1.3 s.
 	moveTime          = 5 * time.Millisecond
@@ -21,22 +19,6 @@ const (
 	// youthBonus is how much fuller than its elders a worker that has just
 	// started may get during a drain. It is probably upgraded already.
 	youthBonus = 0.3
-
-	// Each heavy worker sheds at most one room in balanceEvery, once it has
-	// been heavy for balancePatience.
-	balanceEvery    = 50 * time.Millisecond
-	balancePatience = time.Second
-	// A worker is heavy from warmFill if another has under half its fill, as
-	// when workers are added; and from hotFill if another has hotGap less, as
-	// when one of its rooms swells.
-	warmFill = 0.3
-	hotFill  = 0.7
-	hotGap   = 0.2
-	// waveQuiet is how long after a drain only hot workers shed rooms. Evening
-	// out a rolling upgrade would send rooms back to workers that are next to go.
-	waveQuiet = 30 * time.Second
-	// restTime keeps a room from being moved for balance again and again.
-	restTime = 5 * time.Second
 )
 
 // drain empties the workers that are leaving, and clears the neighbours away
@@ -76,7 +58,7 @@ func (p *Placer) evacuate(from *worker, why string, chosen func(*room) bool) {
 		case to.busyUntil.After(p.now):
 			return
 		default:
-			p.handOver(r, to, why)
+			p.handOver(r, to, why, 1)
 		}
 	}
 }
@@ -85,54 +67,6 @@ func (p *Placer) evacuate(from *worker, why string, chosen func(*room) bool) {
 func (p *Placer) youth(w, elder *worker) float64 {
 	// The extra seconds keep a fleet that has only just started from seeming to have generations.
 	return max(float64(w.Started.Sub(elder.Started)), 0) / float64(p.now.Sub(elder.Started)+2*time.Second)
-}
-
-// balance moves rooms from heavy workers to light ones. A worker's largest room
-// stays, so a swelling room gets space from its neighbours and is not disturbed.
-func (p *Placer) balance() {
-	if p.now.Before(p.nextBalance) {
-		return
-	}
-	p.nextBalance = p.now.Add(balanceEvery)
-	lightest := math.Inf(1)
-	for _, w := range p.workers {
-		if p.welcoming(w) && w.quarantined == 0 {
-			lightest = min(lightest, p.fill(w, 0))
-		}
-	}
-	for _, w := range p.workers {
-		if !p.welcoming(w) || !p.heavy(p.fill(w, 0), lightest) {
-			w.heavySince = time.Time{}
-			continue
-		}
-		if w.heavySince.IsZero() {
-			w.heavySince = p.now
-		}
-		if p.now.Sub(w.heavySince) >= balancePatience && !w.busyUntil.After(p.now) {
-			p.shed(w, lightest)
-		}
-	}
-}
-
-func (p *Placer) heavy(fill, lightest float64) bool {
-	return fill >= hotFill && fill-lightest >= hotGap ||
-		fill >= warmFill && lightest < fill/2 && p.now.Sub(p.lastDrain) > waveQuiet
-}
-
-// shed moves one room that narrows the gap and cannot reverse it.
-func (p *Placer) shed(from *worker, lightest float64) {
-	anchor := p.largest(from, 0, func(*room) bool { return true })
-	r := p.largest(from, restTime, func(r *room) bool {
-		after := p.fill(from, -r.weight())
-		return r != anchor && !r.quarantined && after-lightest >= p.fill(from, 0)-after
-	})
-	if r == nil {
-		return
-	}
-	to := p.destination(r, func(*worker) float64 { return 0 })
-	if to != nil && to.quarantined == 0 && !to.busyUntil.After(p.now) && p.fill(to, r.weight()) <= p.fill(from, -r.weight()) {
-		p.handOver(r, to, "balance")
-	}
 }
 
 // largest returns the largest chosen room that has been running on a worker for a time.
@@ -163,10 +97,17 @@ func (p *Placer) destination(r *room, bonus func(*worker) float64) *worker {
 	})
 }
 
-func (p *Placer) handOver(r *room, to *worker, why string) {
-	// Time left over from the last tick is kept, or the tick would set the pace.
-	for _, w := range []*worker{r.owner, to} {
-		w.busyUntil = later(w.busyUntil, p.now.Add(-TickEvery)).Add(moveTime + time.Duration(r.Participants)*moveTimePerPerson)
-	}
+// handOver starts a planned move. Slowdown multiplies the time for which it keeps its destination busy.
+func (p *Placer) handOver(r *room, to *worker, why string, slowdown time.Duration) {
+	took := moveTime + time.Duration(r.Participants)*moveTimePerPerson
+	p.occupy(r.owner, took)
+	p.occupy(to, slowdown*took)
 	p.move(r, to, logpb.Claim_CAUSE_DRAINED, why)
+}
+
+// occupy keeps a worker from further planned moves for a time. Every shard may
+// be moving rooms there, so each takes only its share of the worker's pace.
+func (p *Placer) occupy(w *worker, d time.Duration) {
+	// Time left over from the last tick is kept, or the tick would set the pace.
+	w.busyUntil = later(w.busyUntil, p.now.Add(-TickEvery)).Add(d * time.Duration(w.shards()))
 }

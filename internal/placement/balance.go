@@ -1,0 +1,101 @@
+package placement
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// Each heavy worker sheds at most one room in balanceEvery, once it has
+	// been heavy for balancePatience.
+	balanceEvery    = 50 * time.Millisecond
+	balancePatience = time.Second
+	// A worker is heavy from warmFill if another has under half its fill, as
+	// when workers are added; and from hotFill if another has hotGap less, as
+	// when one of its rooms swells.
+	warmFill = 0.3
+	hotFill  = 0.7
+	hotGap   = 0.2
+	// waveQuiet is how long after a drain only hot workers shed rooms. Evening
+	// out a rolling upgrade would send rooms back to workers that are next to go.
+	waveQuiet = 30 * time.Second
+	// restTime keeps a room from being moved for balance again and again.
+	restTime = 5 * time.Second
+	// balanceSlowdown is how much longer a move for balance keeps its destination
+	// busy than a drain's does. Every other worker has rooms for one that is empty.
+	balanceSlowdown = 4
+	// Rooms of up to smallRoom people move first, since their handoffs disturb least.
+	smallRoom = 100
+)
+
+// balance moves rooms from heavy workers to light ones. A worker's largest room
+// stays, so a swelling room gets space from its neighbours and is not disturbed.
+func (p *Placer) balance() {
+	if p.now.Before(p.nextBalance) {
+		return
+	}
+	p.nextBalance = p.now.Add(balanceEvery)
+	lightest := math.Inf(1)
+	for _, w := range p.workers {
+		if p.welcoming(w) && w.quarantined == 0 {
+			lightest = min(lightest, p.fill(w, 0))
+		}
+	}
+	for _, w := range p.workers {
+		if w.large > 0 && w.largeRooms() > 1 && p.welcoming(w) && !w.busyUntil.After(p.now) {
+			p.separate(w)
+		}
+		if !p.welcoming(w) || !p.heavy(p.fill(w, 0), lightest) {
+			w.heavySince = time.Time{}
+			continue
+		}
+		if w.heavySince.IsZero() {
+			w.heavySince = p.now
+		}
+		if p.now.Sub(w.heavySince) >= balancePatience && !w.busyUntil.After(p.now) {
+			p.shed(w, lightest)
+		}
+	}
+}
+
+func (p *Placer) heavy(fill, lightest float64) bool {
+	return fill >= hotFill && fill-lightest >= hotGap ||
+		fill >= warmFill && lightest < fill/2 && p.now.Sub(p.lastDrain) > waveQuiet
+}
+
+// shed moves one room that narrows the gap and cannot reverse it.
+func (p *Placer) shed(from *worker, lightest float64) {
+	anchor := p.largest(from, 0, func(*room) bool { return true })
+	narrows := func(r *room) bool {
+		after := p.fill(from, -r.weight())
+		return r != anchor && !r.quarantined && after-lightest >= p.fill(from, 0)-after
+	}
+	r := p.largest(from, restTime, func(r *room) bool { return r.seats() <= smallRoom && narrows(r) })
+	if r == nil {
+		r = p.largest(from, restTime, narrows)
+	}
+	if r == nil {
+		return
+	}
+	to := p.destination(r, func(*worker) float64 { return 0 })
+	if to != nil && to.quarantined == 0 && !to.busyUntil.After(p.now) && p.fill(to, r.weight()) <= p.fill(from, -r.weight()) {
+		p.handOver(r, to, "balance", balanceSlowdown)
+	}
+}
+
+// separate moves a large room away from another. Rooms start small, so placement
+// cannot always tell. The largest of the home shard's rooms is the one that stays.
+func (p *Placer) separate(from *worker) {
+	var stays *room
+	if from.home() || from.largeElsewhere == 0 {
+		stays = p.largest(from, 0, (*room).large)
+	}
+	r := p.largest(from, restTime, func(r *room) bool { return r.large() && r != stays && !r.quarantined })
+	if r == nil {
+		return
+	}
+	to := p.destination(r, func(*worker) float64 { return 0 })
+	if to != nil && to.largeRooms()+to.quarantined == 0 && !to.busyUntil.After(p.now) && p.fill(to, r.weight()) < maxLoad {
+		p.handOver(r, to, "balance", balanceSlowdown)
+	}
+}

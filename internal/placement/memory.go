@@ -1,0 +1,44 @@
+package placement
+
+import (
+	"time"
+
+	"github.com/lanternwork/lantern/proto/logpb"
+)
+
+// A Placer lasts one term. What it has learned from crashes goes into the claims
+// that it asks for, and the next leader reads it back from each room's newest claim.
+
+// crashes returns what the room's next claim must record, or nil if there is nothing.
+func (r *room) crashes() *logpb.Crashes {
+	var probation time.Duration
+	switch r.owner.failed {
+	case "":
+	case Unreachable:
+		probation = maxProbation
+	default:
+		probation = r.owner.probation
+	}
+	if r.streak == 0 && probation == 0 {
+		return nil
+	}
+	return &logpb.Crashes{
+		Streak: uint32(r.streak), Quick: uint32(r.quickCrashes), Chance: float32(r.chance), Quarantined: r.quarantined,
+		ProbationMs: uint32(probation.Milliseconds()),
+	}
+}
+
+// recall restores what a claim records. The room must not have an owner yet.
+func (p *Placer) recall(r *room, claim *logpb.Claim) {
+	c, age := claim.GetCrashes(), p.now.Sub(r.claimed)
+	if age <= clearAfter {
+		r.crashHistory = crashHistory{streak: int(c.GetStreak()), quickCrashes: int(c.GetQuick()), chance: float64(c.GetChance()), quarantined: c.GetQuarantined()}
+	}
+	if r.quarantined {
+		p.quarantine[r] = struct{}{}
+	}
+	previous, probation := claim.GetPrevious().GetId(), time.Duration(c.GetProbationMs())*time.Millisecond
+	if probation > 0 && age <= cleanSlate && r.claimed.After(p.probations[previous].failedAt) {
+		p.probations[previous] = standing{failedAt: r.claimed, probation: probation, trustedAt: r.claimed.Add(probation)}
+	}
+}

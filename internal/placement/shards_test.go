@@ -1,0 +1,110 @@
+package placement
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternwork/lantern/proto/clusterpb"
+)
+
+// sharded is one set of workers under three shards, which know of each other only through heartbeats.
+type sharded []*fleet
+
+func newSharded(t testing.TB, workers, roomsEach, size int) sharded {
+	s := sharded{newFleet(t, 0), newFleet(t, 0), newFleet(t, 0)}
+	for _, f := range s {
+		f.shards = s
+	}
+	for range workers {
+		s.add()
+	}
+	s.run(time.Second)
+	for room := range workers * roomsEach {
+		if s[room%len(s)].create(fmt.Sprint(room), size, 0); room%workers == 0 {
+			s.run(200 * time.Millisecond)
+		}
+	}
+	s.run(2 * restTime)
+	return s
+}
+
+func (s sharded) add() {
+	for shard, f := range s {
+		f.add(func(h *clusterpb.Hello) { h.Shard, h.Shards = uint32(shard), uint32(len(s)) })
+	}
+}
+
+func (s sharded) run(d time.Duration) {
+	for range d / TickEvery {
+		for _, f := range s {
+			f.tick()
+		}
+	}
+}
+
+func TestShardsDoNotStartTheirAllHandsOnOneWorker(t *testing.T) {
+	owners := map[uint64]bool{}
+	for _, f := range newSharded(t, 12, 30, 20) {
+		f.create("all-hands", 1, 1500)
+		owners[f.owners["all-hands"].id()] = true
+	}
+	if len(owners) != 3 {
+		t.Errorf("three of them went to the workers %v", owners)
+	}
+}
+
+func TestLargeRoomsThatShareAWorkerAreSeparated(t *testing.T) {
+	s := newSharded(t, 1, 0, 0)
+	for _, f := range s {
+		f.create("first", 1, 0)
+		f.create("second", 1, 0)
+	}
+	for range 8 {
+		s.add()
+	}
+	for _, f := range s {
+		f.resize("first", LargeRoom)
+		f.resize("second", LargeRoom)
+	}
+	s.run(15 * time.Second)
+	moves := len(s[0].moves) + len(s[1].moves) + len(s[2].moves)
+	if _, large := s[0].whole(); slices.Max(large) > 1 || moves > 7 {
+		t.Errorf("after %d moves, the workers have %v large rooms", moves, large)
+	}
+}
+
+func TestMostOfAWorkersRoomsAreInOneShard(t *testing.T) {
+	s, away := newSharded(t, 12, 60, 10), 0
+	for shard, f := range s {
+		for _, owner := range f.owners {
+			if int(owner.id())%len(s) != shard {
+				away++
+			}
+		}
+	}
+	people, _ := s[0].whole()
+	if t.Logf("%d of 720 rooms are away from home; people: %v", away, people); 5*away > 720 || 10*slices.Max(people) > 12*slices.Min(people) {
+		t.Fail()
+	}
+}
+
+// Every other worker has rooms to spare for it, in every shard.
+func TestAnEmptyWorkerIsFilledGently(t *testing.T) {
+	s := newSharded(t, 30, 60, 25)
+	s.add()
+	var history []int
+	for range 100 {
+		s.run(100 * time.Millisecond)
+		people, _ := s[0].whole()
+		history = append(history, people[30])
+	}
+	steepest := 0
+	for i := 1; i < len(history); i++ {
+		steepest = max(steepest, history[i]-history[i-1])
+	}
+	if t.Logf("at most %d people came in 100 ms, and %d in all", steepest, history[99]); steepest > 100 || history[99] < 600 {
+		t.Fail()
+	}
+}
