@@ -98,10 +98,10 @@ func (p *Placer) destination(r *room, bonus func(*worker) float64) *worker {
 }
 
 // handOver starts a planned move. Slowdown multiplies the time for which it keeps its destination busy.
-func (p *Placer) handOver(r *room, to *worker, why string, slowdown time.Duration) {
+func (p *Placer) handOver(r *room, to *worker, why string, slowdown int) {
 	took := moveTime + time.Duration(r.Participants)*moveTimePerPerson
 	p.occupy(r.owner, took)
-	p.occupy(to, slowdown*took)
+	p.occupy(to, took*time.Duration(slowdown))
 	p.move(r, to, logpb.Claim_CAUSE_DRAINED, why)
 }
 
