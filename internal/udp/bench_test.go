@@ -35,7 +35,7 @@ func BenchmarkBareLoop(b *testing.B) {
 						sent++
 						binary.BigEndian.PutUint64(nonce[4:], uint64(sent))
 						out := append(sender.Buffer(), packet[:header]...)
-						sender.Queue(s.Addr(), s.Seal(out, nonce, packet[header:], packet[:header]))
+						sender.Queue(Path{Remote: s.Addr()}, s.Seal(out, nonce, packet[header:], packet[:header]))
 					}
 				}
 				sender.Flush()

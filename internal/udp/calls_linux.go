@@ -28,7 +28,7 @@ type segmentSize struct {
 // control is a message's control messages. Either may be left out.
 type control struct {
 	segment segmentSize
-	source  [unix.SizeofCmsghdr + 24]byte // IP_PKTINFO or IPV6_PKTINFO
+	source  pktinfo
 }
 
 // calls holds the arguments of the system calls. They are raw calls, which spare the scheduler's
@@ -37,35 +37,28 @@ type calls struct {
 	in      [Batch]message
 	inData  [Batch]unix.Iovec
 	sources [Batch]sockaddr
+	locals  [Batch]pktinfo
 
 	gsoBatches   gsoBatches
 	out          [Batch]message
 	outData      [Batch + maxSegments]unix.Iovec
 	destinations [Batch]sockaddr
 	controls     [Batch]control
-	// from4 and from6 are the control messages that set each family's source, if any.
-	from4, from6 []byte
 	fragmenting  bool
 }
 
 func (s *Socket) prepare() {
 	c := &s.calls
-	// The kernel writes back only the address's length, which is the same every time.
+	// The kernel writes back only the lengths of the address and the pktinfo, which never change.
 	for i := range c.in {
 		c.inData[i] = iovec(s.input[i][:])
 		c.in[i].Msghdr = unix.Msghdr{Name: &c.sources[i][0], Namelen: unix.SizeofSockaddrInet6, Iov: &c.inData[i], Iovlen: 1}
+		if local := c.locals[i].bytes(); s.unbound() {
+			c.in[i].Control = &local[0]
+			c.in[i].SetControllen(len(local))
+		}
 	}
 	s.fragment(false)
-}
-
-// SendFrom makes a local address the source for its family. On a socket that is bound to every
-// address the kernel otherwise picks one by the route.
-func (s *Socket) SendFrom(source netip.Addr) {
-	if source = source.Unmap(); source.Is4() {
-		s.calls.from4 = unix.PktInfo4(&unix.Inet4Pktinfo{Spec_dst: source.As4()})
-	} else {
-		s.calls.from6 = unix.PktInfo6(&unix.Inet6Pktinfo{Addr: source.As16()})
-	}
 }
 
 func (s *Socket) call(trap uintptr, messages []message) (int, unix.Errno) {
@@ -81,7 +74,7 @@ func (s *Socket) receive() int {
 	c := &s.calls
 	n, _ := s.call(unix.SYS_RECVMMSG, c.in[:])
 	for i := range n {
-		s.accept(i, int(c.in[i].size), c.sources[i].get())
+		s.accept(i, int(c.in[i].size), c.sources[i].get(), c.locals[i].get())
 	}
 	return n
 }
@@ -93,22 +86,20 @@ func (s *Socket) send() {
 		first, m := s.queue[t.first], &c.out[messages]
 		m.Msghdr = unix.Msghdr{
 			Name:    &c.destinations[messages][0],
-			Namelen: c.destinations[messages].set(first.to, s.addr.Addr().Is4()),
+			Namelen: c.destinations[messages].set(first.to.Remote, s.addr.Addr().Is4()),
 			Iov:     &c.outData[datagrams],
 		}
 		m.SetIovlen(int(t.count))
-		control, source := &c.controls[messages], c.from6
-		if first.to.Addr().Is4() {
-			source = c.from4
-		}
+		control := &c.controls[messages]
+		sourceSize := control.source.set(first.to.Local)
 		if t.count > 1 {
 			control.segment = segmentSize{unix.Cmsghdr{Level: unix.SOL_UDP, Type: unix.UDP_SEGMENT}, uint16(len(first.data))}
 			control.segment.SetLen(unix.CmsgLen(2))
 			m.Control = (*byte)(unsafe.Pointer(control))
-			m.SetControllen(unix.CmsgSpace(2) + copy(control.source[:], source))
-		} else if source != nil {
-			m.Control = &source[0]
-			m.SetControllen(len(source))
+			m.SetControllen(unix.CmsgSpace(2) + sourceSize)
+		} else if sourceSize > 0 {
+			m.Control = &control.source.bytes()[0]
+			m.SetControllen(sourceSize)
 		}
 		place := t.first
 		for range t.count {
@@ -146,7 +137,7 @@ func (s *Socket) refused(one []message, errno unix.Errno) {
 	}
 	s.fragment(true)
 	if len(datagrams) > 1 {
-		m.Control = &(*control)(unsafe.Pointer(m.Control)).source[0]
+		m.Control = &(*control)(unsafe.Pointer(m.Control)).source.bytes()[0]
 		m.SetControllen(int(m.Controllen) - unix.CmsgSpace(2))
 	}
 	for i := range datagrams {

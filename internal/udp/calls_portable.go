@@ -10,27 +10,26 @@ import (
 
 // calls holds the arguments of the system calls.
 type calls struct {
-	to4 unix.SockaddrInet4
-	to6 unix.SockaddrInet6
+	to4   unix.SockaddrInet4
+	to6   unix.SockaddrInet6
+	local pktinfo
 }
-
-// SendFrom does nothing here: the kernel picks each datagram's source.
-func (*Socket) SendFrom(netip.Addr) {}
 
 func (*Socket) prepare() {}
 
 // receive fills the batch, and returns how many datagrams it took from the kernel.
 func (s *Socket) receive() int {
 	for i := range Batch {
-		size, from, err := unix.Recvfrom(s.fd, s.input[i][:], 0)
+		s.calls.local = pktinfo{}
+		size, _, _, from, err := unix.Recvmsg(s.fd, s.input[i][:], s.calls.local.bytes(), 0)
 		if err != nil {
 			return i
 		}
 		switch from := from.(type) {
 		case *unix.SockaddrInet4:
-			s.accept(i, size, netip.AddrPortFrom(netip.AddrFrom4(from.Addr), uint16(from.Port)))
+			s.accept(i, size, netip.AddrPortFrom(netip.AddrFrom4(from.Addr), uint16(from.Port)), s.calls.local.get())
 		case *unix.SockaddrInet6:
-			s.accept(i, size, netip.AddrPortFrom(netip.AddrFrom16(from.Addr), uint16(from.Port)))
+			s.accept(i, size, netip.AddrPortFrom(netip.AddrFrom16(from.Addr), uint16(from.Port)), s.calls.local.get())
 		}
 	}
 	return Batch
@@ -40,11 +39,12 @@ func (s *Socket) send() {
 	for _, d := range s.queue {
 		var to unix.Sockaddr
 		if s.addr.Addr().Is4() {
-			s.calls.to4, to = unix.SockaddrInet4{Port: int(d.to.Port()), Addr: d.to.Addr().As4()}, &s.calls.to4
+			s.calls.to4, to = unix.SockaddrInet4{Port: int(d.to.Remote.Port()), Addr: d.to.Remote.Addr().As4()}, &s.calls.to4
 		} else {
-			s.calls.to6, to = unix.SockaddrInet6{Port: int(d.to.Port()), Addr: d.to.Addr().As16()}, &s.calls.to6
+			s.calls.to6, to = unix.SockaddrInet6{Port: int(d.to.Remote.Port()), Addr: d.to.Remote.Addr().As16()}, &s.calls.to6
 		}
-		if unix.Sendto(s.fd, d.data, 0, to) != nil {
+		size := s.calls.local.set(d.to.Local)
+		if unix.Sendmsg(s.fd, d.data, s.calls.local.bytes()[:size], to, 0) != nil {
 			s.dropped++
 		}
 	}

@@ -33,14 +33,14 @@ func (t *gsoBatches) form(queue []outgoing) []gsoBatch {
 	clear(t.newest[:])
 	list := t.list[:0]
 	for i, d := range queue {
-		place, cell := uint16(i), hash(d.to)
-		for t.newest[cell] != 0 && queue[list[t.newest[cell]-1].first].to != d.to {
+		place, cell := uint16(i), hash(d.to.Remote)
+		for t.newest[cell] != 0 && queue[list[t.newest[cell]-1].first].to.Remote != d.to.Remote {
 			cell = (cell + 1) % len(t.newest)
 		}
 		if t.newest[cell] != 0 {
 			open := &list[t.newest[cell]-1]
 			segment := len(queue[open.first].data)
-			if len(d.data) <= segment && len(queue[open.last].data) == segment &&
+			if len(d.data) <= segment && len(queue[open.last].data) == segment && queue[open.first].to.Local == d.to.Local &&
 				open.count < maxSegments && int(open.count+1)*segment <= maxGSOBytes {
 				t.next[open.last], open.last = place, place
 				open.count++

@@ -35,7 +35,7 @@ func TestANarrowRouteStillGetsEverything(t *testing.T) {
 		sender, receiver := listen(t, address), listen(t, "127.0.0.1:0")
 		want := [][]byte{make([]byte, 1300), make([]byte, 1400), make([]byte, 1400), make([]byte, 100), make([]byte, 1500)}
 		for _, data := range want {
-			sender.Queue(receiver.Addr(), data)
+			sender.Queue(Path{Remote: receiver.Addr()}, data)
 		}
 		sender.Flush()
 		expect(t, receiver, netip.AddrPortFrom(receiver.Addr().Addr(), sender.Addr().Port()), want...)

@@ -31,11 +31,22 @@ const (
 type Datagram struct {
 	Data []byte
 	From netip.AddrPort // never an IPv4-mapped IPv6 address
+	// To is the local address that it came to, on a socket that is bound to every address.
+	To netip.Addr
+}
+
+// Path returns the way back to the datagram's sender.
+func (d *Datagram) Path() Path { return Path{d.From, d.To} }
+
+// Path is the two ends of a flow. Without Local, the kernel picks the source by its routes.
+type Path struct {
+	Remote netip.AddrPort
+	Local  netip.Addr
 }
 
 type outgoing struct {
 	data []byte
-	to   netip.AddrPort
+	to   Path
 }
 
 // Socket is a bound UDP socket. One goroutine owns it.
@@ -79,6 +90,11 @@ func Listen(addr netip.AddrPort) (*Socket, error) {
 		output:   make([]byte, 0, queueLength*MaxDatagram),
 		queue:    make([]outgoing, 0, queueLength),
 	}
+	if s.unbound() {
+		if err := s.reportLocalAddresses(); err != nil {
+			return nil, errors.Join(fmt.Errorf("listen udp %v: %w", addr, err), s.Close())
+		}
+	}
 	s.prepare()
 	return s, nil
 }
@@ -101,6 +117,9 @@ func unmap(addr netip.AddrPort) netip.AddrPort {
 // Addr returns the bound address.
 func (s *Socket) Addr() netip.AddrPort { return s.addr }
 
+// unbound reports that the socket serves every address of the machine.
+func (s *Socket) unbound() bool { return s.addr.Addr().IsUnspecified() }
+
 // Close releases the socket, without sending what is queued.
 func (s *Socket) Close() error {
 	fd := s.fd
@@ -117,9 +136,9 @@ func (s *Socket) Receive() []Datagram {
 }
 
 // accept adds the first size bytes of an input buffer to the batch.
-func (s *Socket) accept(buffer, size int, from netip.AddrPort) {
+func (s *Socket) accept(buffer, size int, from netip.AddrPort, to netip.Addr) {
 	if size > 0 && size <= MaxDatagram {
-		s.received = append(s.received, Datagram{s.input[buffer][:size], unmap(from)})
+		s.received = append(s.received, Datagram{s.input[buffer][:size], unmap(from), to})
 	}
 }
 
@@ -132,8 +151,9 @@ func (s *Socket) Buffer() []byte {
 
 // Queue adds a datagram to the output, and flushes if that is full. One built in Buffer is not
 // copied. Datagrams for one destination leave in order.
-func (s *Socket) Queue(to netip.AddrPort, datagram []byte) {
-	if to = unmap(to); len(datagram) == 0 || len(datagram) > MaxDatagram || !to.IsValid() || to.Addr().Is6() && s.addr.Addr().Is4() {
+func (s *Socket) Queue(to Path, datagram []byte) {
+	to.Remote = unmap(to.Remote)
+	if len(datagram) == 0 || len(datagram) > MaxDatagram || !to.Remote.IsValid() || to.Remote.Addr().Is6() && s.addr.Addr().Is4() {
 		s.dropped++
 		return
 	}

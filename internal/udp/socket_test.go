@@ -50,7 +50,7 @@ func TestEachDestinationGetsItsDatagramsInOrder(t *testing.T) {
 			for n := range 3 * queueLength {
 				size := []int{1200, 1200, 1200, 1199, 80, MaxDatagram}[random.IntN(6)]
 				i, data := random.IntN(len(receivers)), bytes.Repeat([]byte{byte(n)}, size)
-				sender.Queue(receivers[i].Addr(), append(sender.Buffer(), data...))
+				sender.Queue(Path{Remote: receivers[i].Addr()}, append(sender.Buffer(), data...))
 				want[i] = append(want[i], data)
 			}
 			sender.Flush()
@@ -66,7 +66,7 @@ func TestLongRunsAreCutToTheKernelsLimits(t *testing.T) {
 	for size, count := range map[int]int{10: 150, MaxDatagram: 50} {
 		want := slices.Repeat([][]byte{make([]byte, size)}, count)
 		for _, data := range want {
-			sender.Queue(receiver.Addr(), data)
+			sender.Queue(Path{Remote: receiver.Addr()}, data)
 		}
 		sender.Flush()
 		expect(t, receiver, sender.Addr(), want...)
@@ -79,11 +79,11 @@ func TestBadDestinationsCostTheOthersNothing(t *testing.T) {
 	var want [][]byte
 	for _, to := range bad {
 		want = append(want, make([]byte, 100+len(want)))
-		sender.Queue(to, []byte("one"))
-		sender.Queue(to, []byte("two"))
-		sender.Queue(receiver.Addr(), want[len(want)-1])
+		sender.Queue(Path{Remote: to}, []byte("one"))
+		sender.Queue(Path{Remote: to}, []byte("two"))
+		sender.Queue(Path{Remote: receiver.Addr()}, want[len(want)-1])
 	}
-	sender.Queue(receiver.Addr(), make([]byte, MaxDatagram+1))
+	sender.Queue(Path{Remote: receiver.Addr()}, make([]byte, MaxDatagram+1))
 	sender.Flush()
 	expect(t, receiver, sender.Addr(), want...)
 	if got := sender.TakeDropped(); got != 7 {
@@ -94,11 +94,11 @@ func TestBadDestinationsCostTheOthersNothing(t *testing.T) {
 func TestIPv6SocketSpeaksIPv4(t *testing.T) {
 	both, four := listen(t, "[::]:0"), listen(t, "127.0.0.1:0")
 	address := netip.AddrPortFrom(four.Addr().Addr(), both.Addr().Port())
-	four.Queue(address, []byte("ping"))
+	four.Queue(Path{Remote: address}, []byte("ping"))
 	four.Flush()
 	expect(t, both, four.Addr(), []byte("ping"))
-	both.Queue(four.Addr(), []byte("pong"))
-	both.Queue(four.Addr(), []byte("pong"))
+	both.Queue(Path{Remote: four.Addr()}, []byte("pong"))
+	both.Queue(Path{Remote: four.Addr()}, []byte("pong"))
 	both.Flush()
 	expect(t, four, address, []byte("pong"), []byte("pong"))
 }
@@ -106,15 +106,15 @@ func TestIPv6SocketSpeaksIPv4(t *testing.T) {
 func TestDiscardDropsInputAndOutput(t *testing.T) {
 	stalled, peer := listen(t, "127.0.0.1:0"), listen(t, "127.0.0.1:0")
 	for range 2*Batch + 1 {
-		peer.Queue(stalled.Addr(), []byte("stale"))
+		peer.Queue(Path{Remote: stalled.Addr()}, []byte("stale"))
 	}
 	peer.Flush()
 	time.Sleep(20 * time.Millisecond) // loopback delivery is not synchronous everywhere
-	stalled.Queue(peer.Addr(), []byte("stale"))
+	stalled.Queue(Path{Remote: peer.Addr()}, []byte("stale"))
 	stalled.Discard()
 
 	for _, pair := range [][2]*Socket{{stalled, peer}, {peer, stalled}} {
-		pair[0].Queue(pair[1].Addr(), []byte("fresh"))
+		pair[0].Queue(Path{Remote: pair[1].Addr()}, []byte("fresh"))
 		pair[0].Flush()
 		expect(t, pair[1], pair[0].Addr(), []byte("fresh"))
 	}

@@ -40,39 +40,39 @@ func (l *loop) receiveCheck(d udp.Datagram) {
 	if response.Build(request, stun.BindingSuccess, &mapped, integrity, stun.Fingerprint) != nil {
 		return
 	}
-	if !p.address.IsValid() && p.partition.toPrevious.conn != nil {
+	if !p.path.Remote.IsValid() && p.partition.toPrevious.conn != nil {
 		p.startPathSwitch()
 	}
-	p.queue(d.From, append(p.Buffer(), response.Raw...))
-	if p.passed(d.From, request.Contains(stun.AttrUseCandidate)) {
+	p.queue(d.Path(), append(p.Buffer(), response.Raw...))
+	if p.passed(d.Path(), request.Contains(stun.AttrUseCandidate)) {
 		l.heard = l.now
 	}
 }
 
-// passed takes an address that has sent an authentic check, and reports
-// whether it is new.
-func (p *peer) passed(from netip.AddrPort, nominated bool) bool {
-	l, now := p.partition, p.partition.now()
+// passed takes the path of an authentic check, and reports whether the client's
+// address is new.
+func (p *peer) passed(path udp.Path, nominated bool) bool {
+	l, now, from := p.partition, p.partition.now(), path.Remote
 	fresh := l.loop.byAddress[from] != p
 	if fresh {
 		if p.checked = slice.Without(p.checked, from); len(p.checked) == maxAddresses {
-			oldest := p.checked[slices.IndexFunc(p.checked, func(a netip.AddrPort) bool { return a != p.address })]
+			oldest := p.checked[slices.IndexFunc(p.checked, func(a netip.AddrPort) bool { return a != p.path.Remote })]
 			p.forget(oldest)
 			p.checked = slice.Without(p.checked, oldest)
 		}
 		p.checked, l.loop.byAddress[from] = append(p.checked, from), p
 	}
 	switch {
-	case !p.address.IsValid():
+	case !p.path.Remote.IsValid():
 		// Sending starts here, and not at the nomination, which Chromium sends much later.
-		p.address, p.roundTrip = from, now-time.Duration(p.told.Load())
+		p.path, p.roundTrip = path, now-time.Duration(p.told.Load())
 		p.answered.Store(true)
 		if p.member != nil {
 			p.member.GuessRoundTrip(p.roundTrip)
 			resumeSeconds.Observe(p.roundTrip.Seconds())
 		}
 	case nominated && now-p.mediaAt > nominationQuiet:
-		p.address = from
+		p.path = path
 	}
 	if p.member != nil && !l.cut {
 		p.member.Hear(now)
@@ -81,7 +81,7 @@ func (p *peer) passed(from netip.AddrPort, nominated bool) bool {
 }
 
 // heardMedia follows a client to wherever its authentic packets now come from.
-func (p *peer) heardMedia(from netip.AddrPort) { p.address, p.mediaAt = from, p.partition.now() }
+func (p *peer) heardMedia(path udp.Path) { p.path, p.mediaAt = path, p.partition.now() }
 
 func (p *peer) forget(address netip.AddrPort) {
 	if byAddress := p.partition.loop.byAddress; byAddress[address] == p {

@@ -15,8 +15,8 @@ type echoSocket struct {
 	sent []udp.Datagram
 }
 
-func (s *echoSocket) Queue(to netip.AddrPort, datagram []byte) {
-	s.sent = append(s.sent, udp.Datagram{Data: datagram, From: to})
+func (s *echoSocket) Queue(to udp.Path, datagram []byte) {
+	s.sent = append(s.sent, udp.Datagram{Data: datagram, From: to.Remote})
 }
 
 // Only a Binding request that was signed with the password is answered, and lets

@@ -49,7 +49,7 @@ const (
 type socket interface {
 	Receive() []udp.Datagram
 	Buffer() []byte
-	Queue(to netip.AddrPort, datagram []byte)
+	Queue(to udp.Path, datagram []byte)
 	Flush()
 	Discard()
 	TakeDropped() uint64
@@ -314,7 +314,7 @@ func (l *loop) receive(d udp.Datagram) {
 	switch first := d.Data[0]; {
 	case first >= 128 && first < 192:
 		if p.receiveMedia(d.Data) {
-			p.heardMedia(d.From)
+			p.heardMedia(d.Path())
 		}
 	case first >= 20 && first < 64:
 		p.receiveDTLS(d.Data)

@@ -2,8 +2,9 @@ package worker
 
 import (
 	"bytes"
-	"net/netip"
 	"time"
+
+	"github.com/lanternwork/lantern/internal/udp"
 )
 
 // pathSwitchLimit bounds the wait for an old owner that does not answer.
@@ -19,7 +20,7 @@ type pathSwitch struct {
 }
 
 type heldDatagram struct {
-	to   netip.AddrPort
+	to   udp.Path
 	data []byte
 }
 
@@ -32,7 +33,7 @@ func (p *peer) startPathSwitch() {
 }
 
 // queue is the way to the socket for all that a peer is sent.
-func (p *peer) queue(to netip.AddrPort, datagram []byte) {
+func (p *peer) queue(to udp.Path, datagram []byte) {
 	if c := p.pathSwitch; c != nil {
 		c.held = append(c.held, heldDatagram{to, bytes.Clone(datagram)})
 		return

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/media/forward"
 	"github.com/lanternwork/lantern/internal/media/index"
+	"github.com/lanternwork/lantern/internal/udp"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -28,10 +29,12 @@ type peer struct {
 	heard    atomic.Int64
 	answered atomic.Bool
 
-	// address is where to send, and checked all that have passed STUN, oldest first.
-	address netip.AddrPort
+	// path is where to send. A client takes datagrams only from the address that it
+	// sent to (RFC 8445 section 7.2.5.2.1), so that is part of it.
+	path udp.Path
+	// checked are the client's addresses that have passed STUN, oldest first.
 	checked []netip.AddrPort
-	// mediaAt is when address last brought authentic media.
+	// mediaAt is when path last brought authentic media.
 	mediaAt time.Duration
 	// roundTrip is the time from the Route to the first check, which bounds it.
 	roundTrip  time.Duration
@@ -84,8 +87,8 @@ func (p *peer) Buffer() []byte { return p.partition.loop.socket.Buffer() }
 // Send implements forward.Path. Until a client has found this worker, the old
 // owner of a drain is the way to it.
 func (p *peer) Send(datagram []byte) {
-	if p.address.IsValid() {
-		p.queue(p.address, datagram)
+	if p.path.Remote.IsValid() {
+		p.queue(p.path, datagram)
 	} else if relay := &p.partition.toPrevious; relay.conn != nil {
 		relay.add(p.id, datagram)
 	}

@@ -3,7 +3,6 @@ package worker
 import (
 	"context"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -21,7 +20,6 @@ import (
 	"github.com/lanternwork/lantern/internal/ops"
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/shards"
-	"github.com/lanternwork/lantern/internal/udp"
 	"github.com/lanternwork/lantern/internal/webhook"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -126,49 +124,6 @@ func newWorker(name string, keys sealer) (*worker, error) {
 		takeovers:      make(chan struct{}, 1), smallPrecopy: smallPrecopy,
 		owners: map[string][]*owner{}, started: map[string]uint64{}, early: map[string][]earlyAttach{},
 	}, nil
-}
-
-func (w *worker) openLoops(ctx context.Context, cfg Config, background *sync.WaitGroup) error {
-	public, sources := cfg.MediaAdvertise, []netip.Addr(nil)
-	switch bound := cfg.Media.Addr(); {
-	case len(public) == 0 && bound.IsUnspecified():
-		return fmt.Errorf("clients cannot send to %s: bind one address, or give --media-advertise", bound)
-	case len(public) == 0:
-		public = []netip.Addr{bound}
-	case bound.IsUnspecified():
-		var err error
-		if sources, err = mediaSources(public); err != nil {
-			return err
-		}
-	}
-	if cfg.Loops < 1 || int(cfg.Media.Port())+cfg.Loops > 1<<16 {
-		return errors.New("--loops must be at least 1, and the loops' ports must end below 65536")
-	}
-	reserveProcs(cfg.Loops)
-	for i := range cfg.Loops {
-		port := cfg.Media.Port()
-		if port != 0 {
-			port += uint16(i)
-		}
-		socket, err := udp.Listen(netip.AddrPortFrom(cfg.Media.Addr(), port))
-		if err != nil {
-			return fmt.Errorf("media port %d: %w", port, err)
-		}
-		for _, ip := range sources {
-			socket.SendFrom(ip)
-		}
-		var addresses []string
-		for _, ip := range public {
-			addresses = append(addresses, netip.AddrPortFrom(ip, socket.Addr().Port()).String())
-		}
-		l := newLoop(w, socket, addresses)
-		w.loops = append(w.loops, l)
-		background.Go(func() {
-			l.run(ctx)
-			_ = socket.Close()
-		})
-	}
-	return nil
 }
 
 func allAvailable(stores *shards.Set) bool {

@@ -245,8 +245,8 @@ func (s *simSocket) Receive() []udp.Datagram {
 	return batch
 }
 
-func (s *simSocket) Queue(to netip.AddrPort, datagram []byte) {
-	s.of.w.transports[to].wire(s, bytes.Clone(datagram))
+func (s *simSocket) Queue(to udp.Path, datagram []byte) {
+	s.of.w.transports[to.Remote].wire(s, bytes.Clone(datagram))
 }
 
 func (s *simSocket) Buffer() []byte      { return s.buffer[:0] }

@@ -1,0 +1,62 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"sync"
+
+	"github.com/lanternwork/lantern/internal/udp"
+)
+
+// openLoops binds a socket for each loop, and starts the loops.
+func (w *worker) openLoops(ctx context.Context, cfg Config, background *sync.WaitGroup) error {
+	public, err := publicAddresses(cfg.Media.Addr(), cfg.MediaAdvertise)
+	if err != nil {
+		return err
+	}
+	if cfg.Loops < 1 || int(cfg.Media.Port())+cfg.Loops > 1<<16 {
+		return errors.New("--loops must be at least 1, and the loops' ports must end below 65536")
+	}
+	reserveProcs(cfg.Loops)
+	for i := range cfg.Loops {
+		port := cfg.Media.Port()
+		if port != 0 {
+			port += uint16(i)
+		}
+		socket, err := udp.Listen(netip.AddrPortFrom(cfg.Media.Addr(), port))
+		if err != nil {
+			return fmt.Errorf("media port %d: %w", port, err)
+		}
+		var addresses []string
+		for _, ip := range public {
+			addresses = append(addresses, netip.AddrPortFrom(ip, socket.Addr().Port()).String())
+		}
+		l := newLoop(w, socket, addresses)
+		w.loops = append(w.loops, l)
+		background.Go(func() {
+			l.run(ctx)
+			_ = socket.Close()
+		})
+	}
+	return nil
+}
+
+// publicAddresses returns the addresses that clients are told. It refuses any
+// that a socket bound to the given address could never hear from.
+func publicAddresses(bound netip.Addr, advertised []netip.Addr) ([]netip.Addr, error) {
+	bound = bound.Unmap()
+	if len(advertised) == 0 {
+		if bound.IsUnspecified() {
+			return nil, fmt.Errorf("clients cannot send to %s: bind one address, or give --media-advertise", bound)
+		}
+		return []netip.Addr{bound}, nil
+	}
+	for _, ip := range advertised {
+		if ip.Unmap().Is4() != bound.Is4() && bound != netip.IPv6Unspecified() {
+			return nil, fmt.Errorf("--media-advertise has %s, but --media binds only %s, of the other IP version: bind [::] to serve both", ip, bound)
+		}
+	}
+	return advertised, nil
+}

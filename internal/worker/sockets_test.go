@@ -1,0 +1,73 @@
+package worker
+
+import (
+	"context"
+	"net"
+	"net/netip"
+	"runtime"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/pion/stun/v4"
+)
+
+func startLoops(t *testing.T, bind string, advertise ...string) (*worker, error) {
+	cfg := Config{Media: netip.MustParseAddrPort(bind), Loops: 1}
+	for _, ip := range advertise {
+		cfg.MediaAdvertise = append(cfg.MediaAdvertise, netip.MustParseAddr(ip))
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	var background sync.WaitGroup
+	t.Cleanup(func() { cancel(); background.Wait() })
+	w := orPanic(newWorker("w", plainKeys{}))
+	return w, w.openLoops(ctx, cfg, &background)
+}
+
+func TestAFamilyThatIsNotBoundIsRefused(t *testing.T) {
+	for _, c := range [][]string{{"0.0.0.0:0", "127.0.0.1", "::1"}, {"127.0.0.1:0", "::1"}, {"[::1]:0", "127.0.0.1"}} {
+		if _, err := startLoops(t, c[0], c[1:]...); err == nil || !strings.Contains(err.Error(), "--media-advertise") {
+			t.Errorf("binding %s and advertising %v: %v", c[0], c[1:], err)
+		}
+	}
+}
+
+// The advertised address is not the machine's, as behind a one-to-one NAT that maps it to 127.0.0.2.
+func TestAWorkerAnswersFromTheAddressThatWasChecked(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux has all of 127.0.0.0/8")
+	}
+	w, err := startLoops(t, "0.0.0.0:0", "203.0.113.10")
+	if err != nil {
+		t.Fatal(err)
+	}
+	l := w.loops[0]
+	part := barePartition(w, l)
+	p := newPeer(part, 1, "ada", nil)
+	part.add(p)
+	part.install()
+
+	client := orPanic(net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+	defer func() { _ = client.Close() }()
+	expectFrom := func(want netip.AddrPort) {
+		t.Helper()
+		_ = client.SetReadDeadline(time.Now().Add(5 * time.Second))
+		if _, from, err := client.ReadFromUDPAddrPort(make([]byte, 1500)); from != want {
+			t.Fatalf("a datagram came from %v (%v), want %v", from, err, want)
+		}
+	}
+	port := netip.MustParseAddrPort(l.addresses[0]).Port()
+	second, third := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.2"), port), netip.AddrPortFrom(netip.MustParseAddr("127.0.0.3"), port)
+	check := stun.MustBuild(stun.BindingRequest, stun.TransactionID, stun.NewUsername(p.ufrag+":x"), stun.NewShortTermIntegrity(p.password))
+	installed := make(chan struct{})
+	part.post(func() { close(installed) })
+	<-installed
+	for _, checked := range []netip.AddrPort{second, third} {
+		orPanic(client.WriteToUDPAddrPort(check.Raw, checked))
+		expectFrom(checked)
+	}
+	// Media stays on the first pair, since the other was not nominated.
+	part.post(func() { p.sendCopy([]byte("media")) })
+	expectFrom(second)
+}
