@@ -6,14 +6,6 @@ import (
 	"time"
 )
 
-const (
-	// beatInterval spaces routine pings and ICE checks.
-	beatInterval = 5 * time.Second
-	// idleInterval spaces the pings of a client with no media to miss. Nothing
-	// else would show it a silent gateway, behind which its room may have moved.
-	idleInterval = time.Second
-)
-
 var clockStart = time.Now()
 
 // clock is monotonic, and counts from 1970 so that it also serves for NTP.

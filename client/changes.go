@@ -7,23 +7,28 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
+// requester has the methods that ask for changes.
+type requester struct {
+	client *Client
+}
+
 // Subscribe points a video slot at a track, or changes its layer. The worker
 // may send a lower layer than the one asked for. Track 0 clears the slot.
 // Audio needs no subscription.
-func (c *Client) Subscribe(slot int, track uint32, layer int) *Request {
-	return c.Submit(&signalpb.Change{Kind: &signalpb.Change_Subscribe{
+func (q requester) Subscribe(slot int, track uint32, layer int) *Request {
+	return q.Submit(&signalpb.Change{Kind: &signalpb.Change_Subscribe{
 		Subscribe: &signalpb.Subscription{Slot: uint32(slot), Track: track, Layer: uint32(layer)},
 	}})
 }
 
 // SetAttributes merges values into the participant's own. An empty value deletes its key.
-func (c *Client) SetAttributes(values map[string]string) *Request {
-	return c.Submit(&signalpb.Change{Kind: &signalpb.Change_Attributes{Attributes: &signalpb.Attributes{Values: maps.Clone(values)}}})
+func (q requester) SetAttributes(values map[string]string) *Request {
+	return q.Submit(&signalpb.Change{Kind: &signalpb.Change_Attributes{Attributes: &signalpb.Attributes{Values: maps.Clone(values)}}})
 }
 
 // SendMessage sends data to one participant, or to the room if to is 0, in order with the room's changes.
-func (c *Client) SendMessage(to uint32, topic string, data []byte) *Request {
-	return c.Submit(&signalpb.Change{Kind: &signalpb.Change_Message{Message: &signalpb.AppMessage{Topic: topic, Data: slices.Clone(data), To: to}}})
+func (q requester) SendMessage(to uint32, topic string, data []byte) *Request {
+	return q.Submit(&signalpb.Change{Kind: &signalpb.Change_Message{Message: &signalpb.AppMessage{Topic: topic, Data: slices.Clone(data), To: to}}})
 }
 
 // Leave stops the participant's tracks at once. When it is acknowledged, the client ends with ErrLeft.
@@ -37,13 +42,17 @@ func (c *Client) Leave() *Request {
 }
 
 // Remove puts another participant out of the room. It needs the moderate grant.
-func (c *Client) Remove(participant uint32) *Request {
-	return c.Submit(&signalpb.Change{Kind: &signalpb.Change_Leave{Leave: &signalpb.Leave{Participant: participant}}})
+func (q requester) Remove(participant uint32) *Request {
+	change := &signalpb.Change{Kind: &signalpb.Change_Leave{Leave: &signalpb.Leave{Participant: participant}}}
+	if participant == 0 { // which on the wire means oneself
+		return q.client.turnDown(change, signalpb.Error_CODE_INVALID, "participant ids start at 1")
+	}
+	return q.Submit(change)
 }
 
 // Mute mutes another participant's track. It needs the moderate grant.
-func (c *Client) Mute(track uint32) *Request {
-	return c.Submit(muteChange(track, true))
+func (q requester) Mute(track uint32) *Request {
+	return q.Submit(muteChange(track, true))
 }
 
 func muteChange(track uint32, muted bool) *signalpb.Change {
@@ -51,11 +60,11 @@ func muteChange(track uint32, muted bool) *signalpb.Change {
 }
 
 // SetMetadata replaces the room's metadata. It needs the moderate grant.
-func (c *Client) SetMetadata(value string) *Request {
-	return c.Submit(&signalpb.Change{Kind: &signalpb.Change_Metadata{Metadata: &signalpb.Metadata{Value: value}}})
+func (q requester) SetMetadata(value string) *Request {
+	return q.Submit(&signalpb.Change{Kind: &signalpb.Change_Metadata{Metadata: &signalpb.Metadata{Value: value}}})
 }
 
 // EndRoom ends the room for everybody. It needs the moderate grant.
-func (c *Client) EndRoom() *Request {
-	return c.Submit(&signalpb.Change{Kind: &signalpb.Change_End{End: &signalpb.End{}}})
+func (q requester) EndRoom() *Request {
+	return q.Submit(&signalpb.Change{Kind: &signalpb.Change_End{End: &signalpb.End{}}})
 }

@@ -19,6 +19,7 @@ import (
 
 // Client is one participant. It is safe for concurrent use.
 type Client struct {
+	requester
 	cfg    Config
 	ctx    context.Context // ends with the client
 	cancel context.CancelFunc
@@ -35,6 +36,7 @@ type Client struct {
 	signal    signalling
 	session   session
 	requests  requests
+	rejoining bool // from the end of one stay until the application is told of the next
 	gate      gate
 	transport *transport // nil before Join
 	media     mediaState
@@ -58,7 +60,7 @@ func New(cfg Config) (*Client, error) {
 	}
 	c := &Client{cfg: cfg, joined: make(chan struct{}), session: newSession()}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
-	c.signal.urls = urls
+	c.requester, c.signal.urls = requester{client: c}, urls
 	c.alarm.init(func() { c.step(c.tick) })
 	return c, nil
 }
@@ -70,7 +72,9 @@ func (c *Client) Join(ctx context.Context) error {
 	c.mu.Lock()
 	if c.err == nil && c.transport == nil {
 		c.openTransport()
-		go c.stayConnected()
+		if c.err == nil {
+			c.dial(false, clock())
+		}
 	}
 	c.unlock()
 
@@ -80,7 +84,7 @@ func (c *Client) Join(ctx context.Context) error {
 	case <-c.ctx.Done():
 	case <-ctx.Done():
 		c.mu.Lock()
-		c.end(fmt.Errorf("join: %w", errors.Join(context.Cause(ctx), c.signal.lastErr)))
+		c.end(fmt.Errorf("join: %w", errors.Join(context.Cause(ctx), c.signal.obstacle())))
 		c.unlock()
 	}
 	return c.Err()
@@ -128,7 +132,7 @@ func (c *Client) Err() error {
 }
 
 // SetToken replaces the token. A call outlives its token, so only a client that
-// has to join again, after the store lost its room, needs a fresh one.
+// has to join again needs a fresh one. Config.RefreshToken supplies it just in time.
 func (c *Client) SetToken(token string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -205,6 +209,9 @@ func (c *Client) tick(now time.Duration) {
 	if c.err == nil {
 		c.tickSignalling(now)
 		c.transport.tick(now)
+		for _, t := range c.tracks {
+			t.tick(now)
+		}
 	}
 }
 
@@ -214,7 +221,7 @@ func (c *Client) end(err error) {
 	}
 	c.err = err
 	c.alarm.timer.Stop()
-	c.hangUp(err)
+	c.release(err, clock())
 	if c.transport != nil {
 		c.transport.close()
 	}

@@ -20,6 +20,11 @@ type Config struct {
 	Gateways []string
 	// Token is the access token that names the room and the identity.
 	Token string
+	// RefreshToken is asked for a token whenever the client has to join again, as
+	// when the store has lost the room. An error ends the client. Without it, a
+	// client that was disconnected at the time ends with CODE_REJOIN, since it
+	// may have been removed meanwhile. It runs on a goroutine of its own.
+	RefreshToken func(context.Context) (string, error)
 	// VideoSlots is how many videos can be watched at once.
 	VideoSlots int
 	// SkipRoster saves the memory of a roster, for a client that never calls Roster.
@@ -28,7 +33,7 @@ type Config struct {
 	// OnJoined brings the roster that the events continue from. It runs a
 	// second time only if the store lost the room and the client joined again:
 	// its tracks are then published anew, but every id has changed and its
-	// slots are empty.
+	// slots are empty. Between the two stays, requests are refused with CODE_REJOIN.
 	OnJoined func(self uint32, roster *signalpb.Roster)
 	// OnEvent brings the room's changes, each once and in the log's order.
 	OnEvent func(*signalpb.Event)
@@ -46,6 +51,9 @@ type Config struct {
 	// with an error that wraps ErrUnreachable when the worker has not answered
 	// for five seconds. The client keeps trying.
 	OnMediaState func(error)
+	// OnWaiting says why joins and requests are not being answered, as in an outage
+	// of the store. They stay pending. It is called with nil when the wait is over.
+	OnWaiting func(*signalpb.Waiting)
 	// OnClose is the last callback, and brings what Err returns.
 	OnClose func(error)
 

@@ -27,6 +27,7 @@ type encoding struct {
 	rid           string
 	media, repair outbound
 
+	timeline        timeline
 	started         bool
 	timestamp       uint32 // the first, and once started the one of Sample.Time 0
 	pictureID       uint16
@@ -78,11 +79,15 @@ func (e *encoding) bind(t *transport) {
 }
 
 func (e *encoding) send(s Sample, now time.Duration) {
-	perMillisecond := int64(audioRate / 1000)
-	if e.track.video {
-		perMillisecond = videoRate / 1000
+	perMillisecond, lasts := int64(videoRate/1000), time.Duration(0)
+	if !e.track.video {
+		perMillisecond, lasts = audioRate/1000, opusDuration(s.Data)
 	}
-	ticks := uint32(s.Time.Microseconds() * perMillisecond / 1000)
+	at, guessed := e.timeline.place(s.Time, lasts, now)
+	if t := e.track; guessed || s.Time != t.captured || t.capturedAt == 0 {
+		t.captured, t.capturedAt = s.Time, now
+	}
+	ticks := uint32(at.Microseconds() * perMillisecond / 1000)
 	if !e.started {
 		e.started, e.timestamp = true, e.timestamp-ticks
 	}
@@ -92,7 +97,7 @@ func (e *encoding) send(s Sample, now time.Duration) {
 	if e.track.video {
 		e.addFrame(b, s, timestamp, now)
 	} else {
-		e.addSound(b, red.Frame{Timestamp: timestamp, Data: s.Data}, s.Level)
+		e.addSound(b, red.Frame{Timestamp: timestamp, Data: s.Data}, s.level())
 	}
 	if now >= e.reportAt {
 		e.reportAt = now + reportInterval
@@ -104,7 +109,7 @@ func (e *encoding) send(s Sample, now time.Duration) {
 // addSound repeats the last frame too (RFC 2198), as audio is never sent again.
 func (e *encoding) addSound(b *burst, frame red.Frame, level uint8) {
 	const voice = 0x80
-	extension := []byte{voice | min(level, 127)}
+	extension := []byte{voice | level}
 	if red.Fits(e.spoken, frame) {
 		var space [maxPayload]byte
 		e.addMedia(b, redType, frame.Timestamp, extension, red.Append(space[:0], opusType, e.spoken, frame))
@@ -118,6 +123,9 @@ func (e *encoding) addSound(b *burst, frame red.Frame, level uint8) {
 func (e *encoding) addFrame(b *burst, s Sample, timestamp uint32, now time.Duration) {
 	// The payload descriptor of RFC 7741, section 4.2.
 	const extended, start, hasPictureID, hasTemporal, longPictureID, layerSync = 0x80, 0x10, 0x80, 0x60, 0x80, 0x20
+	if isKeyframe(s.Data) || !e.track.cfg.TemporalLayers {
+		s.Temporal = 0 // every later frame depends on a keyframe
+	}
 	if s.Temporal == 0 {
 		e.baseFrames++
 	}

@@ -2,7 +2,6 @@ package client
 
 import (
 	"errors"
-	"math/rand/v2"
 	"strings"
 	"time"
 
@@ -39,16 +38,4 @@ func (e *Error) Error() string {
 // Temporary reports whether the same request may succeed later.
 func (e *Error) Temporary() bool {
 	return e.Code == signalpb.Error_CODE_UNAVAILABLE || e.Code == signalpb.Error_CODE_FULL || e.RetryAfter > 0
-}
-
-// Backoff is how long to wait after a number of failures in a row, the last of
-// which was err: 100 ms doubling to 2 s, or the service's hint if that is
-// longer, spread so that a crowd does not come back together.
-func Backoff(failures int, err error) time.Duration {
-	wait := min(100*time.Millisecond<<min(max(failures-1, 0), 5), 2*time.Second) / 2
-	spread := rand.N(wait)
-	if refusal, ok := errors.AsType[*Error](err); ok {
-		wait = max(wait, refusal.RetryAfter)
-	}
-	return wait + spread
 }

@@ -50,11 +50,11 @@ func attend(ctx context.Context) error {
 		return err
 	}
 	silence := []byte{0xf8, 0xff, 0xfe}
-	for at := time.Duration(0); at < 10*time.Second; at += 20 * time.Millisecond {
+	for start, at := time.Now(), time.Duration(0); at < 10*time.Second; at += 20 * time.Millisecond {
+		time.Sleep(at - time.Since(start))
 		if err := microphone.Write(client.Sample{Data: silence, Time: at, Level: 127}); err != nil {
 			return err
 		}
-		time.Sleep(20 * time.Millisecond)
 	}
 	return c.Leave().Wait(ctx)
 }

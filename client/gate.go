@@ -77,7 +77,7 @@ func (c *Client) gateMessage(conn *connection, m *signalpb.ServerMessage, now ti
 		// Media raised the mark first. The gateway believes this delivered, so only
 		// a resume gets the same from the new owner.
 		if attached != nil || m.GetFeed() != nil {
-			c.hangUp(errStaleOwner)
+			c.hangUp(errStaleOwner, now)
 		}
 		return
 	}

@@ -17,9 +17,7 @@ const (
 	// firstRetry is well under most round trips. A spare check costs little, and
 	// the wait for a lost one is added to a handoff's gap.
 	firstRetry = 20 * time.Millisecond
-	// lostAfter is when the gateway hears that the worker is silent, and
-	// unreachableAfter when the application does.
-	lostAfter        = 600 * time.Millisecond
+	// unreachableAfter is when the application hears that the worker is silent.
 	unreachableAfter = 5 * time.Second
 	// maxOutstanding is how many unanswered checks are remembered.
 	maxOutstanding = 32
@@ -108,11 +106,13 @@ func (i *ice) check(now time.Duration) {
 	i.t.c.alarm.set(&i.checkAt, now+wait)
 }
 
+func (i *ice) username() stun.Username { return stun.NewUsername(i.ufrag + ":lantern") }
+
 // sendCheck nominates with every check that it can, so that the worker follows
 // at once when a NAT gives this socket a new address.
 func (i *ice) sendCheck(to netip.AddrPort, nominate bool, now time.Duration) {
 	setters := []stun.Setter{
-		stun.BindingRequest, stun.TransactionID, stun.NewUsername(i.ufrag + ":lantern"),
+		stun.BindingRequest, stun.TransactionID, i.username(),
 		stun.RawAttribute{Type: stun.AttrPriority, Value: binary.BigEndian.AppendUint32(nil, peerReflexivePriority)},
 		stun.RawAttribute{Type: stun.AttrICEControlling, Value: binary.BigEndian.AppendUint64(nil, rand.Uint64())},
 	}
@@ -214,4 +214,7 @@ func (i *ice) tick(now time.Duration) {
 		c.setMedia(fmt.Errorf("%w at %v: a firewall may be blocking it", ErrUnreachable, i.candidates))
 	}
 	i.check(now)
+	if !c.signal.served() {
+		i.t.receiver.showPresence(now)
+	}
 }

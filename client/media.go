@@ -52,6 +52,8 @@ type Sample struct {
 	// Data is a VP8 frame or an Opus packet.
 	Data []byte
 	// Time is when it was captured, counted from any moment that the track's layers share.
+	// If it is left out, or starts again as in a looped clip, the sample follows
+	// the last one by the clock.
 	Time time.Duration
 	// Layer is the index into TrackConfig.Layers.
 	Layer int
@@ -60,8 +62,9 @@ type Sample struct {
 	// LayerSync says that the frame depends only on temporal layer 0. A viewer
 	// whose frame rate was lowered gets it back only at such a frame, or a keyframe.
 	LayerSync bool
-	// Level is the audio level in -dBov, from 0 for the loudest to 127 for
-	// silence. The room hears its three loudest talkers.
+	// Level is the audio level in -dBov, from 1 for the loudest to 127 for
+	// silence. The room hears its three loudest talkers. If it is left out, a
+	// packet of up to 8 bytes counts as silence, and any other as quiet speech.
 	Level uint8
 }
 

@@ -33,6 +33,7 @@ type receiver struct {
 	lastSSRC   uint32
 
 	feedbackAt, nackAt, reportAt time.Duration
+	presenceShown                time.Duration
 
 	// These belong to the turn. The second goes first, if it is marked as Recovered.
 	packet, recovered Packet
@@ -147,7 +148,7 @@ func (r *receiver) receive(d []byte, now time.Duration) (*slot, bool) {
 	r.recovered.Recovered = false
 	if s.video() && r.unwrapVideo(s, header.Marker, now) || !s.video() && r.unwrapAudio(s, header.PayloadType) {
 		to = &r.slots[s.slot]
-		r.gap.media(c, epoch, now)
+		r.gap.media(c, r.packet.Origin, now)
 	}
 	if r.recovered.Recovered {
 		r.recovered.Recovered = c.gatePacket(to, &r.recovered, sequence, now)

@@ -69,7 +69,8 @@ type requests struct {
 
 // Submit asks for a change, which must not be modified afterwards. Like every
 // method that returns a Request, it does not block. Tracks go through Publish.
-func (c *Client) Submit(change *signalpb.Change) *Request {
+func (q requester) Submit(change *signalpb.Change) *Request {
+	c := q.client
 	data, err := proto.Marshal(change)
 	switch {
 	case err != nil:
@@ -81,6 +82,9 @@ func (c *Client) Submit(change *signalpb.Change) *Request {
 	}
 	c.mu.Lock()
 	defer c.unlock()
+	if c.err == nil && c.rejoining {
+		return c.turnDown(change, signalpb.Error_CODE_REJOIN, "the request is for a stay in the room that is over")
+	}
 	return c.submit(change, nil, clock())
 }
 

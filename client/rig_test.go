@@ -44,6 +44,9 @@ type rig struct {
 	given     []string // what the application got
 	pings     int
 	mute      bool // the gateways answer no ping
+	hangs     int  // how many more dials get no answer
+	dials     int
+	sockets   int // opened so far
 
 	toClient, fromClient *srtp.Context
 	transportSequence    uint16
@@ -51,22 +54,26 @@ type rig struct {
 }
 
 type sentDatagram struct {
-	data []byte
-	to   netip.AddrPort
+	data   []byte
+	to     netip.AddrPort
+	socket int
 }
 
 // inRig runs test on a client whose Join has just reached a gateway.
-func inRig(t *testing.T, test func(r *rig)) {
+func inRig(t *testing.T, test func(r *rig), options ...func(*Config)) {
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
 		r := &rig{t: t, toClient: newContext(testKeys.WorkerKey, testKeys.WorkerSalt), fromClient: newContext(testKeys.ClientKey, testKeys.ClientSalt)}
-		var err error
-		r.Client, err = New(Config{
-			Gateways: []string{"http://g1", "http://g2"}, Token: "token", VideoSlots: 1, Dial: r.dial,
-			Listen:  func(receive Receiver) (Socket, error) { r.receiver = receive; return rigSocket{r}, nil },
+		cfg := Config{
+			Gateways: []string{"http://g1", "http://g2"}, Token: "token", VideoSlots: 1, Dial: r.dial, Listen: r.listen,
 			OnEvent: func(e *signalpb.Event) { r.note("event %d", e.Position) },
 			OnFrame: func(f *Frame) { r.note("epoch %d frame %s", f.Epoch, f.Data[1:]) },
-		})
+		}
+		for _, apply := range options {
+			apply(&cfg)
+		}
+		var err error
+		r.Client, err = New(cfg)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -78,7 +85,7 @@ func inRig(t *testing.T, test func(r *rig)) {
 }
 
 // inCall runs test on a client that is attached and keyed under epoch 1.
-func inCall(t *testing.T, test func(r *rig)) {
+func inCall(t *testing.T, test func(r *rig), options ...func(*Config)) {
 	t.Helper()
 	inRig(t, func(r *rig) {
 		r.attach(1, false)
@@ -87,7 +94,7 @@ func inCall(t *testing.T, test func(r *rig)) {
 		r.transport.finishHandshake(testKeys)
 		r.conn().take()
 		test(r)
-	})
+	}, options...)
 }
 
 func (r *rig) note(format string, args ...any) {
@@ -108,7 +115,22 @@ func (r *rig) wantGiven(want ...string) {
 	r.given = nil
 }
 
-type rigSocket struct{ r *rig }
+// set changes how the gateways behave.
+func (r *rig) set(mute bool, hangs int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.mute, r.hangs = mute, hangs
+}
+
+type rigSocket struct {
+	r      *rig
+	number int
+}
+
+func (r *rig) listen(receive Receiver) (Socket, error) {
+	r.receiver, r.sockets = receive, r.sockets+1
+	return rigSocket{r, r.sockets}, nil
+}
 
 func (s rigSocket) Close() error { return nil }
 
@@ -116,7 +138,7 @@ func (s rigSocket) Send(datagrams [][]byte, to netip.AddrPort) {
 	s.r.mu.Lock()
 	defer s.r.mu.Unlock()
 	for _, d := range datagrams {
-		s.r.datagrams = append(s.r.datagrams, sentDatagram{slices.Clone(d), to})
+		s.r.datagrams = append(s.r.datagrams, sentDatagram{slices.Clone(d), to, s.number})
 	}
 }
 
@@ -231,8 +253,15 @@ type pipe struct {
 	attachment uint32
 }
 
-func (r *rig) dial(_ context.Context, url string) (Conn, error) {
+func (r *rig) dial(ctx context.Context, url string) (Conn, error) {
 	r.mu.Lock()
+	r.dials++
+	if r.hangs > 0 {
+		r.hangs--
+		r.mu.Unlock()
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
 	defer r.mu.Unlock()
 	p := &pipe{r: r, url: url, in: make(chan []byte, 8), closed: make(chan struct{})}
 	r.conns = append(r.conns, p)
@@ -292,8 +321,20 @@ func (r *rig) one() *signalpb.ClientMessage {
 	return messages[0]
 }
 
-func (r *rig) say(m *signalpb.ServerMessage) {
-	r.conn().in <- must(proto.Marshal(m))
+func (p *pipe) isClosed() bool {
+	synctest.Wait()
+	select {
+	case <-p.closed:
+		return true
+	default:
+		return false
+	}
+}
+
+func (r *rig) say(m *signalpb.ServerMessage) { r.conn().say(m) }
+
+func (p *pipe) say(m *signalpb.ServerMessage) {
+	p.in <- must(proto.Marshal(m))
 	synctest.Wait()
 }
 

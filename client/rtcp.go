@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/media/feedback"
-	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 const (
@@ -20,6 +19,7 @@ const (
 
 // tick sends the RTCP that is due.
 func (r *receiver) tick(now time.Duration) {
+	r.gap.tick(r.t.c, now)
 	alarm := &r.t.c.alarm
 	arrivals, nacks, reports := alarm.due(&r.feedbackAt, now), alarm.due(&r.nackAt, now), alarm.due(&r.reportAt, now)
 	if !arrivals && !nacks && !reports {
@@ -66,6 +66,18 @@ func (r *receiver) addReports(b *burst, now time.Duration) {
 			blocks = blocks[:0]
 		}
 	}
+}
+
+// showPresence sends an empty report. Without signalling the worker keeps a
+// participant only on fresh SRTP or SRTCP, and a quiet room gives no cause for either.
+func (r *receiver) showPresence(now time.Duration) {
+	if r.t.cipher == nil || now-r.presenceShown < reportInterval {
+		return
+	}
+	r.presenceShown = now
+	b := r.t.newBurst()
+	b.addRTCP(feedback.AppendReceiverReport(b.buffer(), r.ssrc, nil))
+	b.send()
 }
 
 // refetch treats packets that came as lost.
@@ -125,30 +137,4 @@ func (t *transport) receiveReport(p feedback.Packet, now time.Duration) {
 			e.repair.known = e.repair.known || block.SSRC == e.repair.ssrc
 		}
 	}
-}
-
-// gap measures the interruption of media across a handoff, for the operators.
-type gap struct {
-	epoch    uint64 // of the last media
-	last     time.Duration
-	awaited  uint64 // the epoch whose first media ends the gap, or 0
-	reportBy time.Duration
-}
-
-// begin is called at a new route. The silence before it is a gap only if media
-// was flowing until the worker fell quiet, and starts again soon after.
-func (g *gap) begin(epoch uint64, quietSince, now time.Duration) {
-	if g.epoch < epoch && (g.awaited != 0 || quietSince-g.last < 2*silence) {
-		g.awaited, g.reportBy = epoch, now+2*time.Second
-	}
-}
-
-func (g *gap) media(c *Client, epoch uint64, now time.Duration) {
-	if g.awaited != 0 && epoch >= g.awaited {
-		if g.awaited = 0; now < g.reportBy {
-			report := &signalpb.Report{Epoch: epoch, GapMs: uint32((now - g.last).Milliseconds())}
-			c.send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Report{Report: report}})
-		}
-	}
-	g.epoch, g.last = epoch, now
 }

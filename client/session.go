@@ -3,7 +3,6 @@ package client
 import (
 	"crypto/rand"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -31,6 +30,7 @@ type session struct {
 	Session
 	secret         [32]byte
 	joinUnanswered bool
+	awaitsToken    bool
 	ticket         []byte
 	route          *signalpb.Route // the newest
 	roster         roster
@@ -51,7 +51,7 @@ func (c *Client) apply(conn *connection, m *signalpb.ServerMessage, now time.Dur
 	case *signalpb.ServerMessage_Attached:
 		c.attach(conn, kind.Attached, now)
 	case *signalpb.ServerMessage_Feed:
-		c.applyFeed(kind.Feed)
+		c.applyFeed(kind.Feed, now)
 	case *signalpb.ServerMessage_Refusal:
 		c.applyRefusal(kind.Refusal)
 	case *signalpb.ServerMessage_Talkers:
@@ -65,7 +65,7 @@ func (c *Client) apply(conn *connection, m *signalpb.ServerMessage, now time.Dur
 			}
 		}
 	case *signalpb.ServerMessage_Closed:
-		c.applyClosed(errorOf(kind.Closed), now)
+		c.applyClosed(conn, m, now)
 	}
 }
 
@@ -78,15 +78,7 @@ func (c *Client) attach(conn *connection, a *signalpb.Attached, now time.Duratio
 		if !c.cfg.SkipRoster {
 			s.roster = newRoster(a.Roster)
 		}
-		first := c.stats.Rejoins == 0
-		c.callbacks = append(c.callbacks, func() {
-			if c.cfg.OnJoined != nil {
-				c.cfg.OnJoined(a.Participant, a.Roster)
-			}
-			if first {
-				close(c.joined)
-			}
-		})
+		c.announceJoin(a)
 	}
 	c.setPaused(nil)
 	for _, r := range c.requests.undecided {
@@ -101,10 +93,10 @@ func (c *Client) setPaused(tracks []uint32) {
 	}
 }
 
-func (c *Client) applyFeed(feed *signalpb.Feed) {
+func (c *Client) applyFeed(feed *signalpb.Feed, now time.Duration) {
 	s := &c.session
 	if feed.First > s.Position+1 {
-		c.hangUp(errFeedGap)
+		c.hangUp(errFeedGap, now)
 		return
 	}
 	for _, e := range feed.Events {
@@ -117,6 +109,7 @@ func (c *Client) applyFeed(feed *signalpb.Feed) {
 		}
 		notify(c, c.cfg.OnEvent, e)
 		c.applyToTracks(e)
+		c.transport.receiver.gap.event(c, e, now)
 		if e.Actor == s.Participant && e.Counter != 0 {
 			c.decide(e)
 		}
@@ -145,8 +138,9 @@ func (s *session) endedBy(e *signalpb.Event) error {
 	}
 }
 
-func (c *Client) applyClosed(why *Error, now time.Duration) {
-	c.hangUp(why)
+func (c *Client) applyClosed(conn *connection, m *signalpb.ServerMessage, now time.Duration) {
+	why := errorOf(m.GetClosed())
+	c.hangUp(why, now)
 	switch why.Code {
 	case signalpb.Error_CODE_UNAVAILABLE, signalpb.Error_CODE_FULL:
 		if c.session.Participant == 0 {
@@ -154,24 +148,10 @@ func (c *Client) applyClosed(why *Error, now time.Duration) {
 		}
 	case signalpb.Error_CODE_RESUME:
 	case signalpb.Error_CODE_REJOIN:
-		c.rejoin(why, now)
+		// An owner knows who was removed, and a client that stayed attached would have
+		// been told. A store that has lost the room cannot vouch for one that was away.
+		c.rejoin(why, m.Epoch != 0 || conn.attachment > 0 || conn.probe, now)
 	default:
 		c.end(why)
-	}
-}
-
-// rejoin starts over as a new participant with the same tracks.
-func (c *Client) rejoin(why error, now time.Duration) {
-	joined := c.session.Participant != 0
-	c.session = newSession()
-	c.openTransport()
-	if !joined {
-		return
-	}
-	c.stats.Rejoins++
-	c.settleAll(fmt.Errorf("%w: %s", ErrUndecided, why.Error()))
-	c.requests = requests{}
-	for _, t := range c.tracks {
-		t.announce(now)
 	}
 }

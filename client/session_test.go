@@ -3,7 +3,6 @@ package client
 import (
 	"bytes"
 	"errors"
-	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -55,7 +54,7 @@ func TestOnlyAnUnansweredJoinIsARetry(t *testing.T) {
 		if time.Sleep(990 * time.Millisecond); r.conn() != refusing {
 			r.t.Error("the client did not wait as told")
 		}
-		time.Sleep(100 * time.Millisecond)
+		time.Sleep(510 * time.Millisecond)
 		second := r.one().GetJoin()
 		_ = r.conn().Close()
 		third := r.one().GetJoin()
@@ -126,34 +125,6 @@ func TestASilentGatewayIsLeftByAClientWithoutMedia(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestGatewayAfterSilentGatewayIsGivenLongerForAWhile(t *testing.T) {
-	inCall(t, func(r *rig) {
-		mute := func(on bool) {
-			r.mu.Lock()
-			defer r.mu.Unlock()
-			r.mute = on
-		}
-		// trusted returns how long the present gateway may leave a ping unanswered.
-		trusted := func() time.Duration {
-			mute(true)
-			conn, began := r.conn(), time.Now()
-			for r.step(r.probeGateway); r.conn() == conn; synctest.Wait() {
-				time.Sleep(10 * time.Millisecond)
-			}
-			took := time.Since(began)
-			mute(false)
-			r.attach(1, false)
-			time.Sleep(2500 * time.Millisecond)
-			return took.Truncate(silence)
-		}
-		got := []time.Duration{trusted(), trusted(), trusted(), trusted()}
-		time.Sleep(waryFor)
-		if want := []time.Duration{silence, 2 * silence, 4 * silence, 4 * silence, silence}; !slices.Equal(append(got, trusted()), want) {
-			r.t.Errorf("gateways were trusted for %v, want %v", got, want)
-		}
-	})
 }
 
 func TestNewsFromTheGatewaySparesAPing(t *testing.T) {
@@ -246,23 +217,6 @@ func TestARouteWithoutKeysCallsForANewTransport(t *testing.T) {
 		r.say(&signalpb.ServerMessage{Epoch: 2, Kind: &signalpb.ServerMessage_Route{Route: route}})
 		if len(r.takeDatagrams(stun.IsMessage)) != 1 {
 			r.t.Error("the new route was not checked")
-		}
-	})
-}
-
-func TestARejoinPublishesTheTracksAgain(t *testing.T) {
-	inCall(t, func(r *rig) {
-		secret := r.session.secret
-		track := r.publish(TrackConfig{Source: signalpb.Source_SOURCE_CAMERA})
-		pending := track.SetMuted(true)
-		r.closeWith(signalpb.Error_CODE_REJOIN, 0)
-		r.wantState(pending, "undecided")
-		if join := r.one().GetJoin(); join.GetRetry() || bytes.Equal(join.GetSecret(), secret[:]) {
-			r.t.Errorf("the join is %v", join)
-		}
-		r.attach(2, false)
-		if request := r.one().GetRequest(); request.GetCounter() != 1 || !request.GetChange().GetPublish().GetMuted() {
-			r.t.Errorf("the request is %v", request)
 		}
 	})
 }

@@ -12,39 +12,37 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-const (
-	// silence is how long an expected thing may be missing before the client asks why.
-	silence = 300 * time.Millisecond
-	// dialTimeout is short because a paused gateway accepts connections too.
-	dialTimeout = time.Second
-	// ownStall is how late a timer must be to show that this process was not running.
-	ownStall = 50 * time.Millisecond
-	// A client that has left a silent gateway gives the next one longer, for this
-	// long. If the fault is a congested network, each new connection adds to it.
-	waryFor = 30 * time.Second
-)
+// ownStall is how late a timer must be to show that this process was not running.
+const ownStall = 50 * time.Millisecond
 
 var errGatewaySilent = errors.New("the gateway did not answer a ping")
 
 // signalling is the client's hold on the gateways.
 type signalling struct {
-	urls    []string
-	conn    *connection // nil between connections
+	dialer
+	conn    *connection // carries the session; nil between connections
 	rtt     time.Duration
+	waiting *signalpb.Waiting // what the application was told last
 	lastErr error
 }
 
 // connection is one conversation with one gateway.
 type connection struct {
-	Conn
+	Conn    // nil until the dial has succeeded
+	index   int
 	gateway string
-	// patience is how often to double timeouts. It grows while no gateway works, so that a
-	// slow network is not taken for a row of dead gateways for ever.
-	patience   int
-	began      time.Duration
+	began   time.Duration
+	probe   bool
+	// cancel closes a candidate. After keep, it no longer does.
+	cancel context.CancelFunc
+	keep   func() bool
+
 	attachment uint32
 	open       bool // requests may be sent
-	err        error
+	// silent is set while a pong is overdue. The connection is kept, since it may
+	// only be slow, until another gateway has answered.
+	silent  bool
+	waiting *signalpb.Waiting
 
 	outbox  [][]byte
 	writing bool
@@ -53,126 +51,97 @@ type connection struct {
 	pingAt, pongBy, probeAt, openAt time.Duration
 }
 
-// stayConnected is the client's one goroutine. It goes round the gateways, and
-// waits only when one told it to or all have failed in a row.
-func (c *Client) stayConnected() {
-	gateways := len(c.signal.urls)
-	failures, refusals, silences := 0, 0, 0
-	for next := 0; c.ctx.Err() == nil; next++ {
-		began := clock()
-		attached, err := c.converse(next%gateways, max(min(failures/gateways, 3), min(silences, 2)))
-		if attached && clock()-began > time.Second {
-			failures, refusals = 0, 0
-		}
-		if clock()-began > waryFor {
-			silences = 0
-		}
-		if errors.Is(err, errGatewaySilent) {
-			silences++
-		}
-		var wait time.Duration
-		if refusal, ok := errors.AsType[*Error](err); ok && refusal.Temporary() {
-			refusals++
-			wait = Backoff(refusals, err)
-		} else if failures++; failures > gateways {
-			wait = Backoff(failures-gateways, err)
-		}
-		select {
-		case <-time.After(wait):
-		case <-c.ctx.Done():
-		}
+// adopt makes a candidate the connection that carries the session.
+func (c *Client) adopt(conn *connection, now time.Duration) {
+	s := &c.signal
+	c.release(errGatewaySilent, now)
+	conn.keep()
+	s.take(conn)
+	s.abandon(func(*connection) bool { return true })
+	s.conn, s.dialAt, s.next = conn, 0, (conn.index+1)%len(s.urls)
+	// A dial takes two round trips or more. The last gateway's slowness says nothing about this one.
+	if bound := s.lastDial / 2; s.rtt == 0 || bound < s.rtt {
+		s.rtt = bound
 	}
-}
-
-// converse runs one connection to its end.
-func (c *Client) converse(gateway, patience int) (attached bool, err error) {
-	began := clock()
-	ctx, cancel := context.WithTimeout(c.ctx, dialTimeout<<patience)
-	raw, err := c.cfg.Dial(ctx, c.signal.urls[gateway])
-	cancel()
-	if err != nil {
-		c.step(func(time.Duration) { c.signal.lastErr = err })
-		return false, err
-	}
-	defer func() { _ = raw.Close() }()
-
-	conn, greeted := &connection{Conn: raw, gateway: c.cfg.Gateways[gateway], patience: patience, began: began}, false
-	c.step(func(now time.Duration) {
-		if c.signal.rtt == 0 {
-			c.signal.rtt = (now - began) / 2 // TCP, then the upgrade
-		}
-		c.greet(conn, now)
-		greeted = true
-	})
-	for greeted && err == nil {
-		err = c.read(conn)
-	}
-	c.step(func(now time.Duration) {
-		// What the gate holds came over this connection, and a resume must not repeat it.
-		c.releaseGate(now)
-		c.hangUp(fmt.Errorf("%s: %w", conn.gateway, err))
-		attached, err = conn.attachment > 0, conn.err
-		c.signal.lastErr = err
-		if refusal, ok := errors.AsType[*Error](err); !ok || refusal.Code == signalpb.Error_CODE_RESUME {
-			c.session.joinUnanswered = true
-		}
-	})
-	return attached, err
-}
-
-func (c *Client) read(conn *connection) error {
-	data, err := conn.Read()
-	if err != nil {
-		return err
-	}
-	m := new(signalpb.ServerMessage)
-	if err := proto.Unmarshal(data, m); err != nil {
-		return err
-	}
-	c.step(func(now time.Duration) {
-		if c.signal.conn == conn {
-			c.receiveMessage(conn, m, now)
-		}
-	})
-	return nil
-}
-
-func (c *Client) greet(conn *connection, now time.Duration) {
-	c.signal.conn = conn
+	c.setWaiting(conn.waiting)
 	c.alarm.set(&conn.pingAt, now+idleInterval)
-	s := &c.session
-	if s.Participant == 0 {
-		c.send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Join{Join: &signalpb.Join{
-			Token: strings.TrimSpace(c.cfg.Token), Secret: s.secret[:], Transport: c.transport.description, Retry: s.joinUnanswered,
-		}}})
-		c.alarm.set(&conn.probeAt, now+time.Second)
+	if c.session.Participant == 0 {
+		c.alarm.set(&conn.probeAt, now+idleInterval)
 		return
 	}
 	c.stats.Resumes++
-	c.send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Resume{Resume: &signalpb.Resume{
-		Room: s.Room, Participant: s.Participant, Secret: s.secret[:], Position: s.Position, Ticket: s.ticket,
-		Ssrcs: s.route.GetSsrcs(), TransportSequence: s.route.GetTransportSequence(),
-	}}})
 	// A request that went ahead of Attached would have to be repeated, and could
 	// then no longer be refused. But with no owner in reach, refusal is its due.
-	c.alarm.set(&conn.openAt, now+silence+c.signal.rtt)
-	c.alarm.set(&conn.probeAt, now+silence+c.signal.rtt)
+	c.alarm.set(&conn.openAt, now+silence+s.rtt)
+	c.alarm.set(&conn.probeAt, now+silence+s.rtt)
 }
 
-// hangUp ends the current connection, if there is one. Another follows.
-func (c *Client) hangUp(why error) {
-	if conn := c.signal.conn; conn != nil {
-		c.signal.conn, conn.err = nil, why
-		go func() { _ = conn.Close() }() // closing may wait for the reader, which may be the caller
+// greet sends a connection's first message.
+func (c *Client) greet(conn *connection, now time.Duration) {
+	s := &c.session
+	conn.pingSent = now
+	if s.Participant == 0 {
+		c.sendOn(conn, &signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Join{Join: &signalpb.Join{
+			Token: strings.TrimSpace(c.cfg.Token), Secret: s.secret[:], Transport: c.transport.description, Retry: s.joinUnanswered,
+		}}})
+		return
+	}
+	c.sendOn(conn, &signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Resume{Resume: &signalpb.Resume{
+		Room: s.Room, Participant: s.Participant, Secret: s.secret[:], Position: s.Position, Ticket: s.ticket,
+		Ssrcs: s.route.GetSsrcs(), TransportSequence: s.route.GetTransportSequence(), Probe: conn.probe,
+	}}})
+}
+
+// hangUp ends the current connection, if there is one, and plans the next.
+func (c *Client) hangUp(why error, now time.Duration) {
+	if s := &c.signal; s.conn != nil {
+		c.release(why, now)
+		c.setWaiting(nil)
+		c.alarm.set(&s.dialAt, now+s.pause(why))
+	}
+}
+
+// release closes the current connection, if there is one.
+func (c *Client) release(why error, now time.Duration) {
+	s := &c.signal
+	conn := s.conn
+	if conn == nil {
+		return
+	}
+	s.settle(conn, now)
+	s.conn, s.lastErr = nil, why
+	if refusal, ok := errors.AsType[*Error](why); !ok || refusal.Code == signalpb.Error_CODE_RESUME {
+		c.session.joinUnanswered = true
+	}
+	go func() { _ = conn.Close() }() // closing may wait for the reader, which may be the caller
+}
+
+// obstacle says what has kept the client out so far, or is nil.
+func (s *signalling) obstacle() error {
+	if s.waiting != nil {
+		return &Error{Code: signalpb.Error_CODE_UNAVAILABLE, Message: s.waiting.Message}
+	}
+	return s.lastErr
+}
+
+func (c *Client) setWaiting(w *signalpb.Waiting) {
+	if w.GetReason() == signalpb.Waiting_REASON_UNSPECIFIED {
+		w = nil
+	}
+	if !proto.Equal(w, c.signal.waiting) {
+		c.signal.waiting = w
+		notify(c, c.cfg.OnWaiting, w)
 	}
 }
 
 // send never blocks. Between connections it drops m.
 func (c *Client) send(m *signalpb.ClientMessage) {
-	conn := c.signal.conn
-	if conn == nil {
-		return
+	if conn := c.signal.conn; conn != nil {
+		c.sendOn(conn, m)
 	}
+}
+
+func (c *Client) sendOn(conn *connection, m *signalpb.ClientMessage) {
 	data, err := proto.Marshal(m)
 	if err != nil { // only a token that is not UTF-8: Submit checks changes
 		c.end(fmt.Errorf("client: %w", err))
@@ -203,52 +172,83 @@ func (c *Client) write(conn *connection) {
 	}
 }
 
-// probeGateway makes sure that the gateway is alive.
+// probeGateway makes sure that the gateway is alive. While a pong is due it only
+// repeats the routine ping, without which the gateway would close a slow connection.
 func (c *Client) probeGateway(now time.Duration) {
-	conn := c.signal.conn
-	if conn == nil || conn.pongBy != 0 {
-		return
-	}
-	conn.pingSent = now
-	c.send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Ping{Ping: &signalpb.Ping{Nonce: uint64(now)}}})
-	c.awaitPong(conn, now)
-}
-
-func (c *Client) awaitPong(conn *connection, now time.Duration) {
-	if now-conn.began > waryFor {
-		conn.patience = 0
-	}
-	c.alarm.set(&conn.pongBy, now+silence<<conn.patience+2*c.signal.rtt)
-}
-
-func (c *Client) receiveMessage(conn *connection, m *signalpb.ServerMessage, now time.Duration) {
-	notify(c, c.cfg.Trace.Received, m)
-	if m.GetPong() == nil {
-		conn.heard = now
-	}
-	switch {
-	case conn.pongBy == 0:
-	case m.GetPong().GetNonce() == uint64(conn.pingSent):
-		conn.pongBy = 0
-		c.signal.rtt = smooth(c.signal.rtt, now-conn.pingSent)
-		c.tick(now) // spares an idle client the wake-up for that deadline
-	default:
-		c.awaitPong(conn, now) // it may be queued behind a backlog
-	}
-	c.gateMessage(conn, m, now)
-}
-
-func (c *Client) tickSignalling(now time.Duration) {
 	conn := c.signal.conn
 	if conn == nil {
 		return
 	}
+	asked := conn.pongBy != 0 || conn.silent
+	if asked && now-conn.pingSent < beatInterval {
+		return
+	}
+	conn.pingSent = now
+	c.send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Ping{Ping: &signalpb.Ping{Nonce: uint64(now)}}})
+	if !asked {
+		c.awaitPong(conn, now)
+	}
+}
+
+func (c *Client) awaitPong(conn *connection, now time.Duration) {
+	c.alarm.set(&conn.pongBy, now+silence+2*c.signal.rtt)
+}
+
+func (c *Client) receiveMessage(conn *connection, m *signalpb.ServerMessage, now time.Duration) {
+	s := &c.signal
+	notify(c, c.cfg.Trace.Received, m)
+	if m.GetPong() == nil {
+		conn.heard = now
+	}
+	asked := conn.pongBy != 0 || conn.silent
+	if conn.silent {
+		conn.silent, s.dialAt = false, 0
+		s.abandon(func(other *connection) bool { return !other.probe })
+	}
+	switch {
+	case !asked:
+	case m.GetPong().GetNonce() == uint64(conn.pingSent):
+		conn.pongBy = 0
+		// A slow answer lengthens the next wait, so a busy gateway is not sent more dials.
+		s.rtt = smooth(s.rtt, now-conn.pingSent)
+		c.tick(now) // spares an idle client the wake-up for that deadline
+	default:
+		c.awaitPong(conn, now) // it may be queued behind a backlog
+	}
+	switch kind := m.Kind.(type) {
+	case *signalpb.ServerMessage_Waiting:
+		c.setWaiting(kind.Waiting)
+	case *signalpb.ServerMessage_TryElsewhere:
+		c.tryElsewhere(now)
+	default:
+		c.gateMessage(conn, m, now)
+	}
+}
+
+// served reports whether the room's owner is known to have a session for this client.
+func (s *signalling) served() bool {
+	return s.conn != nil && s.conn.attachment > 0 && !s.conn.silent && s.waiting == nil
+}
+
+func (c *Client) tickSignalling(now time.Duration) {
+	s := &c.signal
+	if s.conn != nil {
+		c.tickConnection(s.conn, now)
+	}
+	if c.alarm.due(&s.dialAt, now) && c.needsGateway() {
+		c.dial(false, now)
+	}
+}
+
+func (c *Client) tickConnection(conn *connection, now time.Duration) {
 	if by := conn.pongBy; c.alarm.due(&conn.pongBy, now) {
-		if now-by < ownStall {
-			c.hangUp(errGatewaySilent)
-			return
+		if s := &c.signal; now-by < ownStall {
+			s.settle(conn, now)
+			conn.silent, s.lastErr, s.dialAt = true, errGatewaySilent, now+s.pause(errGatewaySilent)
+			s.next = (conn.index + 1) % len(s.urls)
+		} else {
+			c.awaitPong(conn, now) // the pong may be waiting unread
 		}
-		c.awaitPong(conn, now) // the pong may be waiting unread
 	}
 	if c.alarm.due(&conn.pingAt, now) {
 		// News from the gateway shows as much as a pong would.
@@ -263,7 +263,7 @@ func (c *Client) tickSignalling(now time.Duration) {
 		}
 	}
 	if c.alarm.due(&conn.probeAt, now) && (conn.attachment == 0 || len(c.requests.undecided) > 0) {
-		c.alarm.set(&conn.probeAt, now+time.Second)
+		c.alarm.set(&conn.probeAt, now+idleInterval)
 		c.probeGateway(now)
 	}
 	if c.alarm.due(&conn.openAt, now) {

@@ -10,8 +10,12 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-// maxOpus is the largest Opus frame (RFC 6716, section 3.2.1).
-const maxOpus = 1275
+const (
+	// maxOpus is the largest Opus frame (RFC 6716, section 3.2.1).
+	maxOpus = 1275
+	// maxTemporal fills the two bits that a VP8 packet has for it.
+	maxTemporal = 3
+)
 
 // Track is a microphone, camera or screen that this client publishes.
 type Track struct {
@@ -20,12 +24,15 @@ type Track struct {
 	mid   string
 	video bool
 
-	id        uint32 // 0 until acknowledged
-	muted     bool
-	live      bool // the encodings have SSRCs on the current transport
-	stopped   bool
-	demand    uint32
-	encodings []encoding
+	id         uint32 // 0 until acknowledged
+	stay       uint64 // Stats.Rejoins when it was published, since id holds for that stay only
+	refusals   int
+	announceAt time.Duration
+	muted      bool
+	live       bool // the encodings have SSRCs on the current transport
+	stopped    bool
+	demand     uint32
+	encodings  []encoding
 
 	// The newest Sample.Time, and when it was first written.
 	captured, capturedAt time.Duration
@@ -49,11 +56,12 @@ func (c *Client) Publish(cfg TrackConfig) (*Track, *Request) {
 	}
 	c.mids++
 	c.tracks = append(c.tracks, t)
+	t.stay = c.stats.Rejoins
 	return t, t.announce(clock())
 }
 
 func (t *Track) announce(now time.Duration) *Request {
-	t.id = 0
+	t.id, t.announceAt = 0, 0
 	t.setDemand(1<<len(t.encodings) - 1)
 	track := &signalpb.Track{Source: t.cfg.Source, Codec: signalpb.Codec_CODEC_OPUS, Mid: t.mid, Muted: t.muted}
 	if t.video {
@@ -65,13 +73,26 @@ func (t *Track) announce(now time.Duration) *Request {
 		})
 	}
 	return t.c.submit(&signalpb.Change{Kind: &signalpb.Change_Publish{Publish: track}}, func(o Outcome) {
-		if o.Err == nil {
-			t.id = o.Event.GetPublished().GetId()
+		refusal, refused := errors.AsType[*Error](o.Err)
+		switch {
+		case o.Err == nil:
+			t.id, t.stay, t.refusals = o.Event.GetPublished().GetId(), t.c.stats.Rejoins, 0
 			t.goLive()
-		} else if !errors.Is(o.Err, ErrUndecided) { // a rejoin announces it again
+		case !refused: // a rejoin announces it again
+		case refusal.Temporary() && t.stay != t.c.stats.Rejoins:
+			// This was a rejoin's own request, so the application cannot repeat it.
+			t.refusals++
+			t.c.alarm.set(&t.announceAt, clock()+Backoff(t.refusals, refusal))
+		default:
 			t.stop()
 		}
 	}, now)
+}
+
+func (t *Track) tick(now time.Duration) {
+	if t.c.alarm.due(&t.announceAt, now) {
+		t.announce(now)
+	}
 }
 
 // ID is 0 until the track is acknowledged.
@@ -89,6 +110,8 @@ func (t *Track) Write(s Sample) error {
 		return fmt.Errorf("client: the track has no layer %d", s.Layer)
 	case len(s.Data) == 0:
 		return errors.New("client: the sample is empty")
+	case s.Temporal > maxTemporal:
+		return fmt.Errorf("client: VP8 has no temporal layer %d", s.Temporal)
 	case !t.video && len(s.Data) > maxOpus:
 		return fmt.Errorf("client: an Opus packet of %d bytes is over the limit of %d", len(s.Data), maxOpus)
 	}
@@ -96,11 +119,7 @@ func (t *Track) Write(s Sample) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.err == nil && t.live && !t.muted {
-		now := clock()
-		if s.Time != t.captured || t.capturedAt == 0 {
-			t.captured, t.capturedAt = s.Time, now
-		}
-		t.encodings[s.Layer].send(s, now)
+		t.encodings[s.Layer].send(s, clock())
 	}
 	return c.err
 }
@@ -127,6 +146,9 @@ func (t *Track) Unpublish() *Request {
 func (t *Track) request(change func() *signalpb.Change) *Request {
 	c := t.c
 	i := slices.IndexFunc(c.requests.undecided, func(r *Request) bool { return r.Change.GetPublish().GetMid() == t.mid })
+	if i < 0 && t.stay != c.stats.Rejoins {
+		return c.turnDown(change(), signalpb.Error_CODE_REJOIN, "the track has not been published since the client joined again")
+	}
 	if i < 0 {
 		return c.submit(change(), nil, clock())
 	}

@@ -48,6 +48,7 @@ type transport struct {
 
 	// orphaned says that a worker has crashed, and no successor has answered yet.
 	orphaned bool
+	notice   notice
 
 	ice      ice
 	receiver receiver
@@ -110,7 +111,17 @@ func (c *Client) Rebind() error {
 	if t == nil || c.err != nil {
 		return c.err
 	}
-	socket, err := c.cfg.Listen(t.receive)
+	if err := t.rebind(); err != nil {
+		return err
+	}
+	if t.ice.ufrag != "" {
+		t.ice.check(clock())
+	}
+	return nil
+}
+
+func (t *transport) rebind() error {
+	socket, err := t.c.cfg.Listen(t.receive)
 	if err != nil {
 		return err
 	}
@@ -118,9 +129,6 @@ func (c *Client) Rebind() error {
 	t.socket = socket
 	if t.cipher != nil {
 		t.traceKeys()
-	}
-	if t.ice.ufrag != "" {
-		t.ice.check(clock())
 	}
 	return nil
 }
@@ -162,9 +170,15 @@ func (t *transport) follow(epoch uint64, route *signalpb.Route, seamless bool, n
 			c.reconnect(now)
 			return
 		}
-		t.receiver.gap.begin(epoch, t.ice.quietSince(now), now)
-		t.orphaned = t.orphaned || t.cipher != nil && !seamless
+		t.receiver.gap.begin(c, epoch, t.ice.quietSince(now), now)
+		if t.cipher != nil && !seamless {
+			t.orphaned, t.notice = true, newNotice(&t.ice, route.Succession, now)
+			// The old owner may still be running, so stop listening where it sends. With
+			// no socket to be had the call goes on here, and the gate drops what it sends.
+			_ = t.rebind()
+		}
 		t.ice.restart(epoch, route, seamless, now)
+		t.notice.tick(t, now)
 	}
 	t.ice.epoch = epoch
 	t.receiver.expect(route.Ssrcs)
@@ -257,5 +271,6 @@ func (t *transport) tick(now time.Duration) {
 		t.request(now)
 	}
 	t.ice.tick(now)
+	t.notice.tick(t, now)
 	t.receiver.tick(now)
 }

@@ -793,8 +793,12 @@ type Route struct {
 	// How far the transport-wide sequence toward the client has come, or 0 if the
 	// log knows. The Route is sent again for this every few thousand packets.
 	TransportSequence uint32 `protobuf:"varint,10,opt,name=transport_sequence,json=transportSequence,proto3" json:"transport_sequence,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Set by an owner that took the room over after a crash: an opaque proof that
+	// earlier owners were replaced. A client that can should show it to its
+	// previous owner, which then stops.
+	Succession    []byte `protobuf:"bytes,11,opt,name=succession,proto3" json:"succession,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Route) Reset() {
@@ -895,6 +899,13 @@ func (x *Route) GetTransportSequence() uint32 {
 		return x.TransportSequence
 	}
 	return 0
+}
+
+func (x *Route) GetSuccession() []byte {
+	if x != nil {
+		return x.Succession
+	}
+	return nil
 }
 
 type IceServer struct {
@@ -1652,7 +1663,7 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\x06roster\x18\x06 \x01(\v2\x16.lantern.signal.RosterR\x06roster\x12+\n" +
 	"\x05route\x18\a \x01(\v2\x15.lantern.signal.RouteR\x05route\x12\x1a\n" +
 	"\bseamless\x18\b \x01(\bR\bseamless\x12.\n" +
-	"\x06grants\x18\t \x01(\v2\x16.lantern.signal.GrantsR\x06grants\"\xd6\x02\n" +
+	"\x06grants\x18\t \x01(\v2\x16.lantern.signal.GrantsR\x06grants\"\xf6\x02\n" +
 	"\x05Route\x12\x1c\n" +
 	"\ttransport\x18\x01 \x01(\x04R\ttransport\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12\x1b\n" +
@@ -1665,7 +1676,10 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\vice_servers\x18\t \x03(\v2\x19.lantern.signal.IceServerR\n" +
 	"iceServers\x12-\n" +
 	"\x12transport_sequence\x18\n" +
-	" \x01(\rR\x11transportSequence\"[\n" +
+	" \x01(\rR\x11transportSequence\x12\x1e\n" +
+	"\n" +
+	"succession\x18\v \x01(\fR\n" +
+	"succession\"[\n" +
 	"\tIceServer\x12\x12\n" +
 	"\x04urls\x18\x01 \x03(\tR\x04urls\x12\x1a\n" +
 	"\busername\x18\x02 \x01(\tR\busername\x12\x1e\n" +

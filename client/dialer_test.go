@@ -1,0 +1,141 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/pion/rtcp"
+	"github.com/pion/stun/v4"
+
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+func oneURL(cfg *Config) { cfg.Gateways = cfg.Gateways[:1] }
+
+// stall makes media stop, which prompts a ping.
+func (r *rig) stall() { r.arrive(r.audio(1, 1), r.audio(1, 2)) }
+
+type tally struct{ dials, conns, pings int }
+
+func (r *rig) tally() tally {
+	synctest.Wait()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return tally{r.dials, len(r.conns), r.pings}
+}
+
+// until returns how long it takes for a condition to hold.
+func (r *rig) until(holds func() bool) time.Duration {
+	r.t.Helper()
+	began := time.Now()
+	for synctest.Wait(); !holds(); synctest.Wait() {
+		if time.Sleep(10 * time.Millisecond); time.Since(began) > time.Minute {
+			r.t.Fatal("waited for a minute")
+		}
+	}
+	return time.Since(began)
+}
+
+func TestABalancerThatPicksASilentGatewayTwiceCostsUnderTwoSeconds(t *testing.T) {
+	inCall(t, func(r *rig) {
+		first := r.conn()
+		r.set(true, 2)
+		r.stall()
+		if took := r.until(func() bool { return r.conn() != first }); took > 1400*time.Millisecond {
+			r.t.Errorf("the client reached a gateway after %v", took)
+		}
+		if r.conn().take()[0].GetResume() == nil || !first.isClosed() {
+			r.t.Error("the client did not move its session")
+		}
+	}, oneURL)
+}
+
+func TestASlowGatewayIsKeptUntilAnotherAnswers(t *testing.T) {
+	inCall(t, func(r *rig) {
+		first := r.conn()
+		r.set(true, 1000)
+		r.stall()
+		time.Sleep(30 * time.Second)
+		if first.isClosed() {
+			r.t.Fatal("the client gave up the only connection that it had")
+		}
+		if n := r.tally(); n.dials > 12 || n.pings < 6 {
+			r.t.Errorf("%d dials and %d pings in 30 s", n.dials, n.pings)
+		}
+		r.set(false, 1000)
+		r.feed(1, 11, 11, &signalpb.Event{Position: 11})
+		r.wantGiven("epoch 1 frame 1", "epoch 1 frame 2", "event 11")
+		time.Sleep(2 * beatInterval)
+		dials := r.tally().dials
+		if time.Sleep(time.Minute); r.conn() != first || r.tally().dials != dials {
+			r.t.Error("the client went on dialling after its gateway had recovered")
+		}
+	})
+}
+
+func TestADialOverAVerySlowLinkIsNotCutShort(t *testing.T) {
+	inRig(t, func(r *rig) {
+		if took := r.until(func() bool { return r.tally().conns > 0 }); took > 5*time.Second {
+			r.t.Errorf("a dial of 5 s took %v", took)
+		}
+	}, func(cfg *Config) {
+		dial := cfg.Dial
+		cfg.Dial = func(ctx context.Context, url string) (Conn, error) {
+			select {
+			case <-time.After(5 * time.Second):
+				return dial(ctx, url)
+			case <-ctx.Done():
+				return nil, ctx.Err()
+			}
+		}
+	})
+}
+
+func TestOneSilentGatewayDoesNotSlowTheLeavingOfTheNext(t *testing.T) {
+	inCall(t, func(r *rig) {
+		for range 4 {
+			conn := r.conn()
+			r.set(true, 0)
+			r.step(r.probeGateway)
+			if took := r.until(func() bool { return r.conn() != conn }); took > silence {
+				r.t.Errorf("a silent gateway was trusted for %v", took)
+			}
+			r.set(false, 0)
+			r.attach(1, false)
+			time.Sleep(2500 * time.Millisecond)
+		}
+	})
+}
+
+func TestAQuietClientWithoutSignallingShowsThatItIsPresent(t *testing.T) {
+	inCall(t, func(r *rig) {
+		r.set(false, 1000)
+		_ = r.conn().Close()
+		for range 24 {
+			time.Sleep(beatInterval)
+			if r.answerCheck(1); len(takeRTCP[*rtcp.ReceiverReport](r)) == 0 {
+				r.t.Fatal("no SRTCP for 5 s")
+			}
+		}
+		if r.Err() != nil {
+			r.t.Error(r.Err())
+		}
+	})
+}
+
+func TestAfterACrashTheOldSocketIsLeftButNotInADrain(t *testing.T) {
+	inCall(t, func(r *rig) {
+		var sockets []int
+		for epoch, seamless := range []bool{true, false} {
+			r.takeDatagrams(stun.IsMessage)
+			r.attach(uint64(2+epoch), seamless)
+			sockets = append(sockets, r.takeDatagrams(stun.IsMessage)[0].socket)
+		}
+		if !slices.Equal(sockets, []int{1, 2}) {
+			r.t.Errorf("after a drain and a crash the checks came from sockets %v", sockets)
+		}
+	})
+}

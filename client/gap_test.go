@@ -1,0 +1,44 @@
+package client
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+func TestTheGapIsThatOfTheSlowestStream(t *testing.T) {
+	picture := func(r *rig, epoch, index uint64) {
+		r.arrive(r.protect(epoch, videoSSRC, index, true, []byte{0x10, 0, 0}))
+	}
+	for name, c := range map[string]struct {
+		then func(r *rig)
+		want uint32
+	}{
+		"it returns late":  {func(r *rig) { picture(r, 2, 3000) }, 5700},
+		"it never returns": {func(*rig) { time.Sleep(30 * time.Second) }, 30_100},
+		"its publisher mutes it": {func(r *rig) {
+			r.feed(2, 11, 11, &signalpb.Event{Position: 11, Kind: &signalpb.Event_Muted{Muted: &signalpb.Mute{Track: 1, Muted: true}}})
+		}, 139},
+	} {
+		inCall(t, func(r *rig) {
+			r.arrive(r.audio(1, 1))
+			picture(r, 1, 1)
+			time.Sleep(100 * time.Millisecond)
+			r.attach(2, false)
+			time.Sleep(39 * time.Millisecond)
+			r.arrive(r.audio(2, 3000))
+			time.Sleep(5561 * time.Millisecond)
+			c.then(r)
+			var reports []uint32
+			for _, m := range r.conn().take() {
+				if report := m.GetReport(); report != nil {
+					reports = append(reports, report.GapMs)
+				}
+			}
+			if len(reports) != 1 || reports[0] != c.want {
+				r.t.Errorf("when %s the reports are %v, want %d", name, reports, c.want)
+			}
+		})
+	}
+}

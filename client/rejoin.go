@@ -1,0 +1,74 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// rejoin starts over as a new participant with the same tracks. Unless trusted,
+// it needs the application's word that the participant is still welcome.
+func (c *Client) rejoin(why *Error, trusted bool, now time.Duration) {
+	joined := c.session.Participant != 0
+	leaving := slices.ContainsFunc(c.requests.undecided, func(r *Request) bool {
+		return r.Change.GetLeave() != nil && r.Change.GetLeave().Participant == 0
+	})
+	switch {
+	case joined && leaving:
+		c.end(ErrLeft)
+		return
+	case joined && !trusted && c.cfg.RefreshToken == nil:
+		why.Message += ", and joining again takes a fresh token"
+		c.end(why)
+		return
+	}
+	c.signal.abandon(func(*connection) bool { return true })
+	c.session = newSession()
+	c.openTransport()
+	if !joined {
+		return
+	}
+	c.stats.Rejoins++
+	c.rejoining = true
+	c.settleAll(fmt.Errorf("%w: %s", ErrUndecided, why.Error()))
+	c.requests = requests{}
+	for _, t := range c.tracks {
+		t.announce(now)
+	}
+	if c.cfg.RefreshToken != nil {
+		c.session.awaitsToken = true
+		go c.refreshToken(why)
+	}
+}
+
+func (c *Client) refreshToken(why *Error) {
+	token, err := c.cfg.RefreshToken(c.ctx)
+	c.step(func(now time.Duration) {
+		if err != nil {
+			c.end(errors.Join(why, err))
+			return
+		}
+		c.cfg.Token, c.session.awaitsToken = token, false
+		c.dial(false, now)
+	})
+}
+
+// announceJoin queues OnJoined. Requests are taken again from the moment it
+// starts, since until then the application has only the ids of the last stay.
+func (c *Client) announceJoin(a *signalpb.Attached) {
+	rejoins := c.stats.Rejoins
+	c.callbacks = append(c.callbacks, func() {
+		c.mu.Lock()
+		c.rejoining = c.stats.Rejoins != rejoins
+		c.mu.Unlock()
+		if c.cfg.OnJoined != nil {
+			c.cfg.OnJoined(a.Participant, a.Roster)
+		}
+		if rejoins == 0 {
+			close(c.joined)
+		}
+	})
+}

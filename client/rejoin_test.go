@@ -1,0 +1,80 @@
+package client
+
+import (
+	"bytes"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+func wantCode(t *testing.T, err error, code signalpb.Error_Code) {
+	t.Helper()
+	if refusal, ok := errors.AsType[*Error](err); !ok || refusal.Code != code {
+		t.Errorf("got %v, want %v", err, code)
+	}
+}
+
+func TestARejoinPublishesTheTracksAgainUntilTheyAreTaken(t *testing.T) {
+	inCall(t, func(r *rig) {
+		secret := r.session.secret
+		track := r.publish(TrackConfig{Source: signalpb.Source_SOURCE_CAMERA})
+		pending := track.SetMuted(true)
+		r.closeWith(signalpb.Error_CODE_REJOIN, 0)
+		r.wantState(pending, "undecided")
+		if join := r.one().GetJoin(); join.GetRetry() || bytes.Equal(join.GetSecret(), secret[:]) {
+			r.t.Errorf("the join is %v", join)
+		}
+		r.attach(2, false)
+		for counter := uint64(1); counter <= 2; counter++ {
+			if request := r.one().GetRequest(); request.GetCounter() != counter || !request.GetChange().GetPublish().GetMuted() {
+				r.t.Errorf("the request is %v", request)
+			}
+			r.refuse(counter)
+			time.Sleep(100 * time.Millisecond)
+		}
+	})
+}
+
+func TestNoRequestCrossesIntoTheNextLifeOfTheRoom(t *testing.T) {
+	inCall(t, func(r *rig) {
+		ended := r.publish(TrackConfig{Source: signalpb.Source_SOURCE_CAMERA})
+		ended.Unpublish()
+		r.closeWith(signalpb.Error_CODE_REJOIN, 0)
+		r.one()
+		requests := []*Request{r.Remove(2), r.Mute(1), r.SendMessage(2, "private", nil), r.Subscribe(0, 1, 0), r.EndRoom()}
+		r.attach(2, false)
+		requests = append(requests, ended.Unpublish(), ended.SetMuted(true), r.Remove(0))
+		if sent := r.conn().take(); len(sent) > 0 {
+			r.t.Errorf("the next meeting was sent %v", sent)
+		}
+		for _, request := range requests {
+			r.wantState(request, "refused")
+		}
+		r.wantState(r.Remove(2), "pending")
+	})
+}
+
+func TestSomebodyWhoIsLeavingDoesNotJoinAgain(t *testing.T) {
+	inCall(t, func(r *rig) {
+		r.Leave()
+		if r.closeWith(signalpb.Error_CODE_REJOIN, 0); !errors.Is(r.Err(), ErrLeft) {
+			r.t.Errorf("the client's error is %v", r.Err())
+		}
+	})
+}
+
+// forgottenWhileAway answers a resume as a gateway does in a new era of the store.
+func (r *rig) forgottenWhileAway() {
+	_ = r.conn().Close()
+	r.one()
+	r.closeWith(signalpb.Error_CODE_REJOIN, 0)
+}
+
+func TestSomebodyWhoMayHaveBeenRemovedDoesNotComeBackUnasked(t *testing.T) {
+	inCall(t, func(r *rig) {
+		r.forgottenWhileAway()
+		wantCode(r.t, r.Err(), signalpb.Error_CODE_REJOIN)
+	})
+}

@@ -1,0 +1,51 @@
+package client
+
+import (
+	"errors"
+	"math/rand/v2"
+	"time"
+)
+
+// The browser SDK has the same values. "Timeouts" in docs/protocol.md explains
+// them, and a test on each side compares them with that table.
+const (
+	// silence is how long an expected thing may be missing before the client asks why.
+	silence = 300 * time.Millisecond
+	// beatInterval spaces routine pings and ICE checks.
+	beatInterval = 5 * time.Second
+	// idleInterval spaces the pings of a client with no media to miss. Nothing
+	// else would show it a silent gateway, behind which its room may have moved.
+	idleInterval = time.Second
+	// dialTimeout is long because a slow dial does not hold up the next one.
+	dialTimeout = 8 * time.Second
+	// settledAfter is how long a connection must last to end a run of failures.
+	settledAfter = time.Second
+
+	firstBackoff = 100 * time.Millisecond
+	lastBackoff  = 2 * time.Second
+
+	// lostAfter is when the gateway hears that the worker is silent.
+	lostAfter = 600 * time.Millisecond
+	// longestGap is how long after a handoff a stream is still waited for.
+	longestGap = 30 * time.Second
+)
+
+// Backoff is how long to wait after a number of failures in a row, the last of
+// which was err: 100 ms doubling to 2 s, or the service's hint if that is
+// longer, spread so that a crowd does not come back together.
+func Backoff(failures int, err error) time.Duration {
+	half := min(firstBackoff<<min(max(failures-1, 0), 5), lastBackoff) / 2
+	var hint time.Duration
+	if refusal, ok := errors.AsType[*Error](err); ok {
+		hint = refusal.RetryAfter
+	}
+	return max(half, hint) + rand.N(max(half, hint/2))
+}
+
+// dialPatience is how long the newest of a number of unanswered dials has
+// before another starts, given how long the last successful one took. The first
+// three are quick, since a load balancer may pick the same silent gateway again.
+func dialPatience(unanswered int, lastDial time.Duration) time.Duration {
+	wait := (silence + 2*lastDial) << min(max(unanswered-3, 0), 5)
+	return min(wait+rand.N(wait/4), dialTimeout)
+}
