@@ -8,9 +8,14 @@ import (
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
-// MaxRoomSize bounds a room's snapshot and records, so that a room always fits
-// in one message to its next owner.
-const MaxRoomSize = 48 << 20
+const (
+	// MaxRoomSize is what an owner must keep its room's snapshot and records within.
+	MaxRoomSize = 48 << 20
+	// hardLimit is where appends are refused, so that a room always fits in one message
+	// to its next owner. The difference lets the owner of a full log commit what it
+	// has proposed, and go on while its snapshot is written.
+	hardLimit = 60 << 20
+)
 
 // eraShift starts an era's epochs above those of all earlier eras.
 const eraShift = 32
@@ -154,7 +159,7 @@ func (d *PendingBatch) Append(w Writer, position uint64, entries [][]byte, parti
 	for _, entry := range entries[known:] {
 		d.records = appendRecord(d.records, fieldRecordEntry, entry)
 	}
-	if h.snapshotSize+h.recordsSize+len(d.records) > MaxRoomSize {
+	if h.snapshotSize+h.recordsSize+len(d.records) > hardLimit {
 		return false, ErrTooLarge
 	}
 	before := h.traits
@@ -185,10 +190,10 @@ func (d *PendingBatch) checkSnapshot(w Writer, position uint64, size int, keepFr
 		return h, 0, ErrFenced
 	case position > h.end || position < h.snapshotPosition:
 		return h, 0, ErrPosition
-	case size > MaxRoomSize/2:
+	case size > MaxRoomSize:
 		return h, 0, ErrTooLarge
 	case size+h.recordsSize > MaxRoomSize*3/4:
-		if position < h.end && size+h.recordsSize-d.table.rooms[w.Room].sizeThrough(position) > MaxRoomSize {
+		if position < h.end && size+h.recordsSize-d.table.rooms[w.Room].sizeThrough(position) > hardLimit {
 			return h, 0, ErrTooLarge
 		}
 		keepFrom = position + 1 // History gives way before the room does.

@@ -2,7 +2,6 @@ package roomlog
 
 import (
 	"math"
-	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -46,7 +45,8 @@ type Room struct {
 
 	// records holds positions first to End, encoded as the records field of a
 	// Log. The collector has no pointers to follow in it, and a takeover sends
-	// it without decoding it.
+	// it without decoding it. Its bytes are never overwritten, nor are the
+	// snapshot's, so an Excerpt can share them.
 	records []byte
 	first   uint64
 	marks   []mark
@@ -60,18 +60,13 @@ type mark struct {
 	time     int64
 }
 
-// Log returns the room's log from a position, or from the oldest one kept. The
-// result is for sending: its records appear once it has been marshalled and parsed.
+// Log returns all of an Excerpt's log.
 func (r *Room) Log(from uint64, withSnapshot bool) *logpb.Log {
-	log := &logpb.Log{Room: r.Name, Claim: r.Claim}
-	if withSnapshot {
-		log.Snapshot, log.SnapshotPosition = r.snapshot, r.snapshotPosition
-		from = min(from, r.snapshotPosition+1)
-	}
-	log.First = min(max(from, r.first), r.End+1)
-	log.ProtoReflect().SetUnknown(slices.Clip(r.from(log.GetFirst())))
-	return log
+	return r.Excerpt(from, withSnapshot, math.MaxInt).Log()
 }
+
+// SnapshotPosition returns the last position that the snapshot covers, or 0.
+func (r *Room) SnapshotPosition() uint64 { return r.snapshotPosition }
 
 func (r *Room) size() int { return len(r.snapshot) + len(r.records) }
 
@@ -97,12 +92,15 @@ func (r *Room) since() int64 {
 
 // from returns the encoded records from a position between first and End+1.
 func (r *Room) from(position uint64) []byte {
-	rest := r.records
-	for range position - r.first {
-		_, _, size := protowire.ConsumeField(rest)
-		rest = rest[max(size, 0):]
+	return skipRecords(r.records, position-r.first)
+}
+
+func skipRecords(records []byte, count uint64) []byte {
+	for range count {
+		_, _, size := protowire.ConsumeField(records)
+		records = records[max(size, 0):]
 	}
-	return rest
+	return records
 }
 
 func (r *Room) add(records []byte, count uint64, time int64) {

@@ -185,10 +185,40 @@ func TestRoomSizeIsBounded(t *testing.T) {
 	w := s.claim("r", 7)
 	third := strings.Repeat("x", MaxRoomSize/3)
 	s.expect(s.add(w, 2, third, third), nil)
-	s.expect(s.add(w, 4, third), ErrTooLarge)
+	s.expect(s.add(w, 4, third, third), ErrTooLarge)
 	s.expect(s.Snapshot(w, 3, []byte(third), 1), nil)
 	s.settle()
-	s.expect(s.add(w, 4, third), nil)
+	s.expect(s.add(w, 4, third, third), nil)
+}
+
+// Its owner snapshots only what has committed, so a full log must take a little more.
+func TestFullLogTakesWhatItsOwnerNeedsToTrimIt(t *testing.T) {
+	s := newShard(t)
+	w := s.claim("r", 7)
+	s.expect(s.add(w, 2, strings.Repeat("x", MaxRoomSize-100)), nil)
+	s.commit()
+	s.expect(s.add(w, 3, strings.Repeat("x", 1<<20)), nil)
+	state := make([]byte, MaxRoomSize*2/3)
+	s.expect(s.Snapshot(w, 3, state, 1), nil)
+	s.expect(s.add(w, 4, "meanwhile"), nil)
+	if s.settle(); s.table.Size() > len(state)+100 {
+		t.Errorf("the room takes %d bytes", s.table.Size())
+	}
+}
+
+func TestExcerptOutlivesChangesAndStopsAtItsSize(t *testing.T) {
+	s := newShard(t)
+	w := s.claim("r", 7)
+	s.expect(s.add(w, 2, "a", "b", "c", "d"), nil)
+	s.expect(s.Snapshot(w, 2, []byte("S"), 1), nil)
+	s.commit()
+	whole, page := s.table.Room("r").Excerpt(3, true, math.MaxInt), s.table.Room("r").Excerpt(2, false, 6)
+	s.expect(s.add(w, 6, "e"), nil)
+	s.expect(s.Snapshot(w, 5, []byte("T"), 6), nil)
+	s.expect(s.add(w, 7, "f"), nil)
+	s.commit()
+	s.expectLog(whole.Log(), "S@2 from 3: b c d")
+	s.expectLog(page.Log(), "@0 from 2: a b")
 }
 
 // A room over the limit could not be sent to its next owner.

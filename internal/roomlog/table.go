@@ -142,7 +142,7 @@ func (t *Table) applyOp(r *reader) error {
 func (t *Table) applyRecords(room *Room, r *reader, chunked bool) error {
 	count := r.number()
 	switch records, time, ok := t.payload(r, chunked); {
-	case count > MaxRoomSize || ok && count > uint64(len(records)):
+	case count > hardLimit || ok && count > uint64(len(records)):
 		return errDamaged
 	case ok:
 		room.add(records, count, time)

@@ -120,7 +120,7 @@ func freeAddresses(t testing.TB, count int) (addresses []string) {
 
 func (s *shard) await(what string, done func() bool) {
 	s.Helper()
-	for deadline := time.Now().Add(2 * time.Minute); !done(); time.Sleep(2 * time.Millisecond) {
+	for deadline := time.Now().Add(30 * time.Second); !done(); time.Sleep(2 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			s.Fatalf("gave up waiting for %s", what)
 		}

@@ -65,6 +65,7 @@ func (r *replica) lead(ctx context.Context) error {
 	if err := l.fence(ctx); err != nil || l.term == nil {
 		return err
 	}
+	l.backgroundTasks.Go(func() { l.term.Bulk.Run(ctx) })
 	r.links.setLeading(true)
 	defer r.links.setLeading(false)
 	leadingNow.Set(1)
@@ -245,8 +246,10 @@ func (l *leader) finish(began time.Time, batch []byte) error {
 	report := l.term.Conclude(l.clock.at(committed))
 	if !began.Before(l.nextLeaderHeartbeat) {
 		l.nextLeaderHeartbeat = began.Add(leaderHeartbeatEvery)
-		leaderHeartbeat := &clusterpb.LeaderHeartbeat{Term: l.number, Progress: l.progress(), TimeUs: l.clock.at(committed)}
-		l.links.broadcast(&clusterpb.FromStore{Kind: &clusterpb.FromStore_LeaderHeartbeat{LeaderHeartbeat: leaderHeartbeat}})
+		l.links.pin(l.table) // A heartbeat accepts its receiver's layout.
+		l.links.peers.heartbeat(&clusterpb.LeaderHeartbeat{
+			Term: l.number, Progress: l.progress(), TimeUs: l.clock.at(committed), Shards: l.table.Header().Shards,
+		})
 		recordCensus(l.term.Placer.Census())
 	}
 	recordRound(&report, len(batch), committed.Sub(began), time.Since(committed))

@@ -16,20 +16,22 @@ var (
 	metrics = promauto.With(prometheus.WrapRegistererWithPrefix("lantern_store_", prometheus.DefaultRegisterer))
 	seconds = prometheus.ExponentialBuckets(0.0005, 2, 14)
 
-	roomsHeld    = gauge("rooms", "Rooms in this node's copy of the shard.")
-	roomBytes    = gauge("room_bytes", "Bytes of those rooms' snapshots and records.")
-	leadingNow   = gauge("leading", "1 while this node runs the log service.")
-	unassigned   = gauge("rooms_homeless", "Rooms that are waiting for an owner.")
-	quarantined  = gauge("rooms_quarantined", "Rooms that keep killing their owners.")
-	guarded      = gauge("guarded", "1 while a mass silence or an outage makes verdicts wait for the gateways.")
-	terms        = counter("terms_total", "Fences that this node has committed.")
-	trims        = counter("trims_total", "Compactions that this node has asked for.")
-	entries      = counter("entries_total", "Log entries acknowledged.")
-	commitBytes  = counter("commit_bytes_total", "Bytes of batches committed.")
-	fenced       = counter("writes_fenced_total", "Writes refused for a stale epoch.")
-	roomsRefused = counter("rooms_refused_total", "New rooms refused because the fleet was full.")
-	pushBacks    = counter("push_backs_total", "Times that a link had to wait for a full queue.")
-	linksRefused = counter("links_refused_total", "Links refused for their role, their shard or a forbidden message.")
+	roomsHeld      = gauge("rooms", "Rooms in this node's copy of the shard.")
+	roomBytes      = gauge("room_bytes", "Bytes of those rooms' snapshots and records.")
+	leadingNow     = gauge("leading", "1 while this node runs the log service.")
+	unassigned     = gauge("rooms_homeless", "Rooms that are waiting for an owner.")
+	quarantined    = gauge("rooms_quarantined", "Rooms that keep killing their owners.")
+	guarded        = gauge("guarded", "1 while a mass silence or an outage makes verdicts wait for the gateways.")
+	tunnelsCarried = gauge("tunnels", "Links that this node carries to the leader, for processes that cannot reach it.")
+	readsRefused   = counter("reads_refused_total", "Reads refused because too many large answers were waiting.")
+	terms          = counter("terms_total", "Fences that this node has committed.")
+	trims          = counter("trims_total", "Compactions that this node has asked for.")
+	entries        = counter("entries_total", "Log entries acknowledged.")
+	commitBytes    = counter("commit_bytes_total", "Bytes of batches committed.")
+	fenced         = counter("writes_fenced_total", "Writes refused for a stale epoch.")
+	roomsRefused   = counter("rooms_refused_total", "New rooms refused because the fleet was full.")
+	pushBacks      = counter("push_backs_total", "Times that a link had to wait for a full queue.")
+	linksRefused   = counter("links_refused_total", "Links refused for their role, their shard or a forbidden message.")
 
 	// eraNow has no series until it is known: a zero would look like an earlier era.
 	eraNow = metrics.NewGaugeVec(prometheus.GaugeOpts{Name: "era", Help: "When the store last lost its past, in seconds since 2026."}, nil)
@@ -69,6 +71,7 @@ func recordRound(r *lead.Report, size int, commit, send time.Duration) {
 	entries.Add(float64(r.Entries))
 	fenced.Add(float64(r.Fenced))
 	roomsRefused.Add(float64(r.RoomsFull))
+	readsRefused.Add(float64(r.ReadsRefused))
 
 	for _, v := range r.Verdicts {
 		verdicts.WithLabelValues(string(v.Finding)).Inc()
@@ -99,7 +102,7 @@ func recordRound(r *lead.Report, size int, commit, send time.Duration) {
 		slog.Error("deleted a room, because every worker is too old to run it", "room", room)
 	}
 	for _, room := range r.Oversized {
-		slog.Error("a room's log has outgrown the limit, so its owner loses it", "room", room)
+		slog.Error("a room's log is full, so the room is claimed again, to be trimmed as it loads", "room", room)
 	}
 }
 

@@ -5,6 +5,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -77,7 +78,9 @@ func Run(ctx context.Context, cfg Config) error {
 	var serving sync.WaitGroup
 	defer serving.Wait()
 	defer unlink()
-	if err := ops.Serve(linked, cfg.Ops, n.ready.Load); err != nil {
+	n.links.standing.name, n.links.tunnels = cfg.Member.Name, newTunnels(linked, cfg.Member, n.links)
+	n.cfg.Member.Tunnel = n.links.tunnels
+	if err := ops.Start(linked, ops.Config{Role: "store", Address: cfg.Ops, Ready: n.readiness}); err != nil {
 		return err
 	}
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", cfg.Listen)
@@ -85,6 +88,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return fmt.Errorf("listen for workers and gateways: %w", err)
 	}
 	serving.Go(func() { link.Serve(linked, listener, cfg.Member.Credentials.ServerTLS(), n.links.serve) })
+	serving.Go(func() { n.links.standing.publish(linked, n.links.peers.keepAlive) })
 
 	for {
 		err := n.runMember(ctx)
@@ -98,6 +102,13 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 }
 
+func (n *node) readiness() error {
+	if !n.ready.Load() {
+		return errors.New("this node does not vote yet, or is still loading the rooms")
+	}
+	return n.links.standing.progress.Check("the loop that applies commits")
+}
+
 // runMember serves for one run of the etcd member.
 func (n *node) runMember(ctx context.Context) error {
 	m, err := member.Start(ctx, n.cfg.Member)
@@ -106,6 +117,9 @@ func (n *node) runMember(ctx context.Context) error {
 	}
 	defer m.Close()
 	defer n.ready.Store(false)
+	n.links.standing.member.Store(m)
+	defer n.links.standing.member.Store(nil)
+	defer n.links.standing.progress.Stop()
 
 	server := m.Server()
 	running, stop := context.WithCancel(ctx)

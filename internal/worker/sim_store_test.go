@@ -140,6 +140,11 @@ func (s *simStore) finish(leaderHeartbeat bool) {
 	}
 }
 
+// roomyLink is a link whose network takes everything at once.
+type roomyLink struct{ *simConn }
+
+func (roomyLink) Backlog() int { return 0 }
+
 // simShards stands in for shards.Set.
 type simShards struct {
 	store     *simStore
@@ -170,7 +175,7 @@ func (c *simShards) dial() {
 		return
 	}
 	near, far := s.w.link(c.in, &s.process, ms)
-	term, peer := s.term, &lead.Peer{Link: far, Hello: c.hello}
+	term, peer := s.term, &lead.Peer{Link: roomyLink{far}, Hello: c.hello}
 	c.served, s.nextLeaderHeartbeat = far, 0
 	listen(far, func(m *clusterpb.ToStore) { s.inbox = append(s.inbox, func() { term.Handle(peer, m) }) })
 	listen(near, func(m *clusterpb.FromStore) {

@@ -2,7 +2,7 @@ package lead
 
 import (
 	"cmp"
-	"slices"
+	"sync"
 
 	"github.com/lanternwork/lantern/internal/placement"
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -36,6 +36,9 @@ func (t *Term) create(from *Peer, l *clusterpb.Locate) bool {
 	name, expected := l.GetRoom(), l.GetExpectedSize()
 	traits, exists := t.pendingBatch.Traits(name)
 	if !exists {
+		if h := &t.pendingBatch.Header; (t.table.Len() > 0 || len(t.round.Moves) > 0) && (h.Shard != from.Hello.GetShard() || h.Shards != from.Hello.GetShards()) {
+			return false // Its link is about to be refused for its layout.
+		}
 		owner := t.Placer.Create(name, expected)
 		if owner == nil {
 			return false
@@ -54,61 +57,43 @@ func (t *Term) create(from *Peer, l *clusterpb.Locate) bool {
 }
 
 func (t *Term) answer(clock int64) {
-	var whole *clusterpb.FromStore
+	whole, rooms := sync.OnceValue(t.wholeDirectory), sync.OnceValue(t.roomStatus)
 	for _, c := range t.sealed.calls {
-		sync := c.request.GetSync()
-		switch {
-		case sync == nil:
-			c.from.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Reply{Reply: t.reply(c)}})
+		if c.from.gone() {
 			continue
-		case c.from.gone():
-			continue
-		case c.from.Hello.GetWorker() != nil:
-			t.syncWorker(c.from, sync, clock)
-		case c.from.Hello.GetGateway() != "":
-			if whole == nil {
-				whole = t.wholeDirectory()
+		}
+		reply := &clusterpb.Reply{Call: c.request.GetCall(), Failure: c.failure, Era: t.table.Header().Era}
+		switch kind := c.request.GetKind().(type) {
+		case *clusterpb.ToStore_Sync:
+			if c.from.Hello.GetWorker() != nil {
+				t.syncWorker(c.from, kind.Sync, clock)
+			} else if c.from.Hello.GetGateway() != "" {
+				t.syncGateway(c.from, whole())
 			}
-			t.syncGateway(c.from, whole)
+			c.from.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Synced{Synced: &clusterpb.Synced{}}})
+		case *clusterpb.ToStore_Read:
+			t.read(c, reply)
+		case *clusterpb.ToStore_Inspect:
+			t.inspect(c, reply, rooms)
+		case *clusterpb.ToStore_Locate:
+			t.locate(kind.Locate.GetRoom(), reply)
+			c.from.reply(reply)
+		default:
+			c.from.reply(reply)
 		}
-		c.from.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Synced{Synced: &clusterpb.Synced{}}})
 	}
 }
 
-func (t *Term) reply(c call) *clusterpb.Reply {
-	reply := &clusterpb.Reply{Call: c.request.GetCall(), Failure: c.failure, Era: t.table.Header().Era}
-	missing := cmp.Or(c.failure, clusterpb.Reply_FAILURE_NOT_FOUND)
-	switch kind := c.request.GetKind().(type) {
-	case *clusterpb.ToStore_Locate:
-		if room := t.table.Room(kind.Locate.GetRoom()); room != nil {
-			reply.Claim, reply.Failure = room.Claim, clusterpb.Reply_FAILURE_UNSPECIFIED
-		} else {
-			reply.Failure = missing
-		}
-	case *clusterpb.ToStore_Read:
-		if room := t.table.Room(kind.Read.GetRoom()); room != nil {
-			reply.Log = room.Log(kind.Read.GetFrom(), kind.Read.GetWithSnapshot())
-		} else {
-			reply.Failure = missing
-		}
-	case *clusterpb.ToStore_Inspect:
-		reply.Shard = t.inspect(kind.Inspect.GetWithRooms())
+func (t *Term) locate(name string, reply *clusterpb.Reply) {
+	room := t.table.Room(name)
+	if room == nil {
+		reply.Failure = cmp.Or(reply.GetFailure(), clusterpb.Reply_FAILURE_NOT_FOUND)
+		return
 	}
-	return reply
+	reply.Claim, reply.Failure = room.Claim, clusterpb.Reply_FAILURE_UNSPECIFIED
+	reply.QuarantineMs = uint32(t.Placer.HeldFor(name).Milliseconds())
 }
 
-func (t *Term) inspect(withRooms bool) *clusterpb.Shard {
-	shard := t.cfg.Describe()
-	shard.Era, shard.Workers = t.table.Header().Era, t.Placer.Status()
-	if !withRooms {
-		return shard
-	}
-	for room := range t.table.Rooms() {
-		shard.Rooms = append(shard.Rooms, &clusterpb.RoomStatus{
-			Room: room.Name, Claim: room.Claim, Position: room.End,
-			Participants: room.Participants, Quarantined: t.Placer.Quarantined(room.Name),
-		})
-	}
-	slices.SortFunc(shard.GetRooms(), func(a, b *clusterpb.RoomStatus) int { return cmp.Compare(a.GetRoom(), b.GetRoom()) })
-	return shard
+func (p *Peer) reply(reply *clusterpb.Reply) {
+	p.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Reply{Reply: reply}})
 }

@@ -3,8 +3,6 @@ package lead
 import (
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
@@ -42,6 +40,7 @@ func (t *Term) syncWorker(worker *Peer, sync *clusterpb.Sync, clock int64) {
 		room := t.table.Room(h.GetRoom())
 		if room != nil && room.Claim.GetEpoch() == h.GetEpoch() && room.Claim.GetOwner().GetId() == id {
 			held[h.GetRoom()] = true
+			t.noteEnded(h.GetRoom(), h.GetEnded())
 		} else {
 			t.sendRevoke(revoke{worker, h.GetRoom(), h.GetEpoch()})
 		}
@@ -67,14 +66,15 @@ func (t *Term) syncGateway(gateway *Peer, whole *clusterpb.FromStore) {
 
 // countGateways counts the gateways that could report a lost worker. One whose
 // machine is gone has an open link for a while yet, and must not block a verdict.
-func (t *Term) countGateways() (count int) {
+func (t *Term) countGateways() int {
 	t.gateways = slices.DeleteFunc(t.gateways, (*Peer).gone)
+	heard := make(map[string]struct{}, len(t.gateways)) // One that has used a tunnel has two links.
 	for _, gateway := range t.gateways {
 		if t.now.Sub(gateway.heard) < gatewayQuiet {
-			count++
+			heard[gateway.Hello.GetGateway()] = struct{}{}
 		}
 	}
-	return count
+	return len(heard)
 }
 
 func (t *Term) wholeDirectory() *clusterpb.FromStore {
@@ -87,11 +87,7 @@ func (t *Term) wholeDirectory() *clusterpb.FromStore {
 
 // directoryMessage encodes a directory once for all gateways.
 func directoryMessage(d *clusterpb.Directory) *clusterpb.FromStore {
-	encoded, err := proto.Marshal(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Directory{Directory: d}})
-	if err != nil {
-		panic(err) // Only invalid UTF-8 fails, and these strings came out of parsed messages.
-	}
-	return encodedMessage(encoded)
+	return encodedMessage(mustMarshal(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Directory{Directory: d}}))
 }
 
 func ownership(room *roomlog.Room) *clusterpb.Ownership {
@@ -99,6 +95,11 @@ func ownership(room *roomlog.Room) *clusterpb.Ownership {
 }
 
 func (t *Term) assign(to *Peer, room *roomlog.Room, clock int64) {
+	if room.Version > to.Hello.GetVersion() {
+		// A new era has raised the room's version past its owner's.
+		t.Placer.Release(t.now, room.Name, false)
+		return
+	}
 	m := &clusterpb.Assign{Log: room.Log(0, true), TimeUs: clock}
 	if room.Version == 0 {
 		m.Version = t.Placer.CommonVersion()

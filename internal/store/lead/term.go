@@ -10,10 +10,9 @@ package lead
 import (
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/lanternwork/lantern/internal/placement"
 	"github.com/lanternwork/lantern/internal/roomlog"
+	"github.com/lanternwork/lantern/internal/store/bulk"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
@@ -32,15 +31,9 @@ const (
 	rewriteSize  = 128 << 10
 )
 
-// Link is the sending side of a link.Conn.
-type Link interface {
-	Send(proto.Message)
-	Done() <-chan struct{}
-}
-
 // Peer is a link whose sender may send what it does: the caller checks roles.
 type Peer struct {
-	Link
+	bulk.Link
 	Hello *clusterpb.Hello
 	heard time.Time
 	// acksAt is where in a round's acks this peer last had some.
@@ -65,6 +58,8 @@ type Config struct {
 type Term struct {
 	// Placer is for the caller to testify to and to ask; only the Term changes rooms.
 	Placer *placement.Placer
+	// Bulk holds the large answers, which the caller must have sent.
+	Bulk *bulk.Queue
 
 	cfg          Config
 	table        *roomlog.Table
@@ -74,6 +69,10 @@ type Term struct {
 	// workers and gateways hold the peers that have sent a Sync in this term.
 	workers  map[uint64]*Peer
 	gateways []*Peer
+	// ended holds the rooms whose owners say that the meeting is over.
+	ended map[string]bool
+	// full holds the epochs whose logs have refused an append, oldest first.
+	full []fullLog
 
 	// round is being filled, and sealed is being committed.
 	round, sealed round
@@ -97,9 +96,9 @@ type Report struct {
 	placement.Plan
 	// Claims holds the claim for each of the plan's moves.
 	Claims []*logpb.Claim
-	// Oversized names the rooms that were taken from their owners for their size.
-	Oversized                  []string
-	Entries, Fenced, RoomsFull int
+	// Oversized names the rooms whose logs are full.
+	Oversized                                []string
+	Entries, Fenced, RoomsFull, ReadsRefused int
 }
 
 // New starts a term on a table that ends with the term's fence.
@@ -110,6 +109,8 @@ func New(now time.Time, table *roomlog.Table, cfg Config) *Term {
 		table:        table,
 		pendingBatch: roomlog.NewPendingBatch(table),
 		workers:      map[uint64]*Peer{},
+		ended:        map[string]bool{},
+		Bulk:         bulk.NewQueue(),
 		// The first moments of a term belong to the rooms that lost their owner.
 		nextSurvey: now.Add(surveyEvery),
 	}
@@ -130,6 +131,7 @@ func (t *Term) Rest() time.Duration {
 func (t *Term) Begin(now time.Time, clock int64) {
 	t.now = now
 	t.pendingBatch.Begin(clock)
+	t.releaseFull()
 
 	if len(t.stale) == 0 && !now.Before(t.nextSurvey) {
 		t.nextSurvey = now.Add(surveyEvery)
@@ -162,6 +164,8 @@ func (t *Term) Handle(from *Peer, m *clusterpb.ToStore) {
 		t.snapshot(from, kind.Snapshot)
 	case *clusterpb.ToStore_Release:
 		t.release(from, kind.Release)
+	case *clusterpb.ToStore_Cancel:
+		t.Bulk.Cancel(from.Link, m.GetCall())
 	case *clusterpb.ToStore_ReachReport:
 		t.Placer.Sight(t.now, from.Hello.GetGateway(), kind.ReachReport)
 	default:

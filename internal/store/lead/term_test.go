@@ -34,6 +34,8 @@ type recorder struct {
 
 func (r recorder) Done() <-chan struct{} { return nil }
 
+func (r recorder) Backlog() int { return 0 }
+
 func (r recorder) Send(sent proto.Message) {
 	encoded, err := proto.Marshal(sent)
 	m := &clusterpb.FromStore{}
@@ -229,11 +231,18 @@ func TestDeadGatewaysCannotBlockAVerdict(t *testing.T) {
 	}
 }
 
-func TestOversizedRoomLosesItsEpoch(t *testing.T) {
+func TestFullLogIsClaimedAgainAndIsNoPanic(t *testing.T) {
 	s, w1, _, _ := withRoom(t)
-	s.append(w1, 1, 2, make([]byte, roomlog.MaxRoomSize))
-	s.commit() // It backs off, as after a panic.
-	s.commit("g: directory r=w1/2", "w1: revoke r/1 for w1/2", "w1: assign r w1/2 CAUSE_RELEASED, 2 records")
+	tooMuch := make([]byte, 2*roomlog.MaxRoomSize)
+	for epoch := uint64(1); epoch < 6; epoch++ {
+		s.append(w1, epoch, epoch+1, tooMuch)
+		s.commit()
+		s.commit(fmt.Sprint("g: directory r=w1/", epoch+1), fmt.Sprintf("w1: revoke r/%d for w1/%d", epoch, epoch+1),
+			fmt.Sprintf("w1: assign r w1/%d CAUSE_RELEASED, %[1]d records", epoch+1))
+	}
+	if s.term.Placer.Quarantined("r") {
+		t.Error("it is quarantined")
+	}
 }
 
 func TestIdleRoomDoesNotHoldTheHorizon(t *testing.T) {

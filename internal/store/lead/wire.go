@@ -4,6 +4,7 @@ import (
 	"unicode/utf8"
 
 	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
@@ -21,6 +22,7 @@ const (
 	tagEntry        = 4<<3 | byte(protowire.BytesType)
 	tagParticipants = 5<<3 | byte(protowire.VarintType)
 	tagVersion      = 6<<3 | byte(protowire.VarintType)
+	tagEnded        = 7<<3 | byte(protowire.VarintType)
 
 	tagAcks = 4<<3 | byte(protowire.BytesType)
 	tagAck  = 1<<3 | byte(protowire.BytesType)
@@ -44,7 +46,7 @@ func (p *AppendParser) Parse(encoded []byte) *clusterpb.ToStore {
 		return nil
 	}
 	a := &p.append
-	a.Room, a.Epoch, a.Position, a.Entries, a.Participants, a.Version = "", 0, 0, a.Entries[:0], 0, 0
+	a.Room, a.Epoch, a.Position, a.Entries, a.Participants, a.Version, a.Ended = "", 0, 0, a.Entries[:0], 0, 0, false
 	for len(fields) > 0 {
 		if size = p.field(fields[0], fields[1:]); size < 0 {
 			return nil
@@ -80,6 +82,8 @@ func (p *AppendParser) field(tag byte, b []byte) int {
 		a.Participants = uint32(value)
 	case tagVersion:
 		a.Version = uint32(value)
+	case tagEnded:
+		a.Ended = value != 0
 	default:
 		return -1
 	}
@@ -97,6 +101,14 @@ func appendAck(b []byte, room string, epoch, position uint64) []byte {
 
 func acksMessage(acks []byte) *clusterpb.FromStore {
 	return encodedMessage(protowire.AppendBytes(append(make([]byte, 0, len(acks)+8), tagAcks), acks))
+}
+
+func mustMarshal(m proto.Message) []byte {
+	encoded, err := proto.Marshal(m)
+	if err != nil {
+		panic(err) // Only invalid UTF-8 fails, and these strings came out of parsed messages.
+	}
+	return encoded
 }
 
 // encodedMessage returns a message that marshals to the given bytes.

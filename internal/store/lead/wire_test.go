@@ -10,7 +10,7 @@ import (
 )
 
 func fullAppend(t testing.TB) []byte {
-	a := &clusterpb.Append{Room: "räum", Epoch: 1 << 60, Position: 300, Entries: [][]byte{[]byte("a"), {}}, Participants: 15, Version: 2}
+	a := &clusterpb.Append{Room: "räum", Epoch: 1 << 60, Position: 300, Entries: [][]byte{[]byte("a"), {}}, Participants: 15, Version: 2, Ended: true}
 	set := 0
 	a.ProtoReflect().Range(func(protoreflect.FieldDescriptor, protoreflect.Value) bool { set++; return true })
 	if set != a.ProtoReflect().Descriptor().Fields().Len() {

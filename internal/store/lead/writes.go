@@ -2,10 +2,21 @@ package lead
 
 import (
 	"errors"
+	"slices"
+	"time"
 
 	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
+
+// fullPause is how long a room with a full log waits for its next claim. It keeps
+// an owner that cannot trim the log from being replaced at every commit.
+const fullPause = time.Second
+
+type fullLog struct {
+	roomlog.Writer
+	since time.Time
+}
 
 type pendingAcks struct {
 	to      *Peer
@@ -27,6 +38,7 @@ func (t *Term) append(from *Peer, a *clusterpb.Append) {
 		t.refuse(from, w, err)
 		return
 	}
+	t.noteEnded(w.Room, a.GetEnded())
 	if changed {
 		traits, _ := t.pendingBatch.Traits(w.Room)
 		t.Placer.Update(w.Room, traits)
@@ -43,7 +55,8 @@ func (t *Term) append(from *Peer, a *clusterpb.Append) {
 
 func (t *Term) snapshot(from *Peer, s *clusterpb.Snapshot) {
 	w := roomlog.Writer{Room: s.GetRoom(), Epoch: s.GetEpoch(), Worker: from.worker()}
-	if err := t.pendingBatch.Snapshot(w, s.GetPosition(), s.GetState(), s.GetKeepFrom()); err != nil {
+	// Nobody waits for a snapshot, so one that does not fit is only dropped.
+	if err := t.pendingBatch.Snapshot(w, s.GetPosition(), s.GetState(), s.GetKeepFrom()); errors.Is(err, roomlog.ErrFenced) {
 		t.refuse(from, w, err)
 	}
 }
@@ -65,6 +78,7 @@ func (t *Term) release(from *Peer, r *clusterpb.Release) {
 func (t *Term) delete(w roomlog.Writer) {
 	if t.pendingBatch.Delete(w) == nil {
 		t.Placer.Delete(w.Room)
+		delete(t.ended, w.Room)
 		t.round.deleted = append(t.round.deleted, &clusterpb.Ownership{Room: w.Room, Epoch: w.Epoch})
 	}
 }
@@ -76,15 +90,32 @@ func (t *Term) refuse(from *Peer, w roomlog.Writer, err error) {
 	case errors.Is(err, roomlog.ErrFenced):
 		t.round.Fenced++
 		t.round.revokes = append(t.round.revokes, revoke{from, w.Room, w.Epoch})
-	case errors.Is(err, roomlog.ErrTooLarge):
-		// Only a claim can settle entries that will never commit.
+	case errors.Is(err, roomlog.ErrTooLarge) && !slices.ContainsFunc(t.full, func(f fullLog) bool { return f.Writer == w }):
 		t.round.Oversized = append(t.round.Oversized, w.Room)
-		t.Placer.Release(t.now, w.Room, true)
+		t.full = append(t.full, fullLog{w, t.now})
+	}
+}
+
+// releaseFull has the rooms with full logs claimed again, since only a claim can
+// settle entries that will never commit. It is no panic, and counts against nobody.
+func (t *Term) releaseFull() {
+	for ; len(t.full) > 0 && t.now.Sub(t.full[0].since) >= fullPause; t.full = t.full[1:] {
+		if w := t.full[0].Writer; t.pendingBatch.Holds(w) {
+			t.Placer.Release(t.now, w.Room, false)
+		}
+	}
+}
+
+func (t *Term) noteEnded(room string, ended bool) {
+	if ended {
+		t.ended[room] = true
+	} else {
+		delete(t.ended, room)
 	}
 }
 
 func (t *Term) sendRevoke(r revoke) {
-	m := &clusterpb.Revoke{Room: r.room, Epoch: r.epoch}
+	m := &clusterpb.Revoke{Room: r.room, Epoch: r.epoch, Era: t.table.Header().Era}
 	if room := t.table.Room(r.room); room != nil {
 		m.Claim = room.Claim
 	}

@@ -1,0 +1,130 @@
+package lead
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/internal/store/bulk"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+)
+
+// An answer that may be large is fixed by the round, which takes only references
+// to what never changes. The bulk queue encodes and sends it later.
+
+const (
+	// roomListTopic is no room's name, which is never empty.
+	roomListTopic = ""
+	// roomStatusSize is about what a RoomStatus takes on the wire.
+	roomStatusSize = 100
+)
+
+// read answers a Read.
+func (t *Term) read(c call, reply *clusterpb.Reply) {
+	read := c.request.GetRead()
+	room := t.table.Room(read.GetRoom())
+	if room == nil {
+		reply.Failure = clusterpb.Reply_FAILURE_NOT_FOUND
+		c.from.reply(reply)
+		return
+	}
+	if t.refuseBusy(c, room.Name) {
+		return
+	}
+	from := read.GetFrom()
+	if read.GetWithoutHistory() {
+		from = max(from, room.SnapshotPosition()+1)
+	}
+	excerpt := room.Excerpt(from, read.GetWithSnapshot(), cmp.Or(int(read.GetMaxBytes()), math.MaxInt))
+	reply.End = room.End
+	t.replyInBulk(c, reply, room.Name, excerpt.Size(), func() { reply.Log = excerpt.Log() })
+}
+
+// inspect answers an Inspect.
+func (t *Term) inspect(c call, reply *clusterpb.Reply, rooms func() []*clusterpb.RoomStatus) {
+	shard := t.cfg.Describe()
+	shard.Era, shard.Workers = t.table.Header().Era, t.workerStatus()
+	if !c.request.GetInspect().GetWithRooms() {
+		reply.Shard = shard
+		c.from.reply(reply)
+		return
+	}
+	if t.refuseBusy(c, roomListTopic) {
+		return
+	}
+	listed := rooms()
+	t.replyInBulk(c, reply, roomListTopic, len(listed)*roomStatusSize, func() {
+		reply.Shard, shard.Rooms = shard, slices.Clone(listed)
+		slices.SortFunc(shard.Rooms, func(a, b *clusterpb.RoomStatus) int { return cmp.Compare(a.GetRoom(), b.GetRoom()) })
+	})
+}
+
+// workerStatus leaves the rooms whose meetings have ended out of the counts.
+func (t *Term) workerStatus() []*clusterpb.WorkerStatus {
+	ended := map[uint64]uint32{}
+	for name := range t.ended {
+		if room := t.table.Room(name); room != nil {
+			ended[room.Claim.GetOwner().GetId()]++
+		}
+	}
+	status := t.Placer.Status()
+	for _, w := range status {
+		w.Rooms -= min(ended[w.GetHello().GetWorker().GetId()], w.GetRooms())
+	}
+	return status
+}
+
+func (t *Term) roomStatus() []*clusterpb.RoomStatus {
+	status := make([]*clusterpb.RoomStatus, 0, t.table.Len())
+	for room := range t.table.Rooms() {
+		if !t.ended[room.Name] {
+			status = append(status, &clusterpb.RoomStatus{
+				Room: room.Name, Claim: room.Claim, Position: room.End,
+				Participants: room.Participants, Quarantined: t.Placer.Quarantined(room.Name),
+			})
+		}
+	}
+	return status
+}
+
+// refuseBusy answers a call that would wait too long, and reports whether it did.
+func (t *Term) refuseBusy(c call, topic string) bool {
+	if !t.Bulk.Busy(topic) {
+		return false
+	}
+	t.sealed.ReadsRefused++
+	c.from.reply(&clusterpb.Reply{Call: c.request.GetCall(), Failure: clusterpb.Reply_FAILURE_BUSY})
+	return true
+}
+
+// replyInBulk queues a reply, which fill completes when its turn comes.
+func (t *Term) replyInBulk(c call, reply *clusterpb.Reply, topic string, size int, fill func()) {
+	parts := &replyParts{reply: reply, fill: fill, whole: !c.from.Hello.GetTakesParts()}
+	t.Bulk.Add(bulk.Transfer{To: c.from.Link, Call: reply.GetCall(), Topic: topic, Size: size, Next: parts.next})
+}
+
+// replyParts cuts a reply up, unless it is small or its receiver takes it only whole.
+type replyParts struct {
+	reply *clusterpb.Reply
+	fill  func()
+	whole bool
+
+	encoded []byte
+	sent    int
+}
+
+func (p *replyParts) next() (_ proto.Message, last bool) {
+	if p.encoded == nil {
+		p.fill()
+		if p.whole || proto.Size(p.reply) <= bulk.PartSize {
+			return &clusterpb.FromStore{Kind: &clusterpb.FromStore_Reply{Reply: p.reply}}, true
+		}
+		p.encoded = mustMarshal(p.reply)
+	}
+	part := &clusterpb.ReplyPart{Call: p.reply.GetCall(), Offset: uint32(p.sent), Size: uint32(len(p.encoded))}
+	part.Data = p.encoded[p.sent:min(p.sent+bulk.PartSize, len(p.encoded))]
+	p.sent += len(part.Data)
+	return &clusterpb.FromStore{Kind: &clusterpb.FromStore_ReplyPart{ReplyPart: part}}, p.sent == len(p.encoded)
+}

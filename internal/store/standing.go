@@ -1,0 +1,84 @@
+package store
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/ops"
+	"github.com/lanternwork/lantern/internal/placement"
+	"github.com/lanternwork/lantern/internal/store/member"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+)
+
+const (
+	keepaliveEvery = 250 * time.Millisecond
+	// electionGrace is how long a node without a leader still vouches for the quorum.
+	// Raft takes up to 400 ms to miss its leader, so the loss is told within 750.
+	electionGrace = 250 * time.Millisecond
+	// stalledAfter is how long a quorum may commit nothing before it counts as none.
+	stalledAfter = 5 * time.Second
+)
+
+// standing is what a node can say of itself and its shard without waiting for
+// the replica, which may be busy or stuck. Any goroutine may read it.
+type standing struct {
+	name string
+	// member is nil between runs of the etcd member.
+	member atomic.Pointer[member.Member]
+	// progress is marked by the replica's loop.
+	progress ops.Progress
+	// committedUs is the shard's clock at the newest batch that the replica has shown.
+	committedUs atomic.Int64
+	state       atomic.Pointer[clusterpb.NodeState]
+}
+
+// leader names the node that Raft says leads, or is empty.
+func (s *standing) leader() string {
+	if m := s.member.Load(); m != nil {
+		return m.Leader()
+	}
+	return ""
+}
+
+// publish keeps the state up to date until ctx ends. It announces it with every
+// keepalive, and at once when the quorum comes or goes.
+func (s *standing) publish(ctx context.Context, announce func(*clusterpb.NodeState)) {
+	ticker := time.NewTicker(placement.RestEvery)
+	defer ticker.Stop()
+	var quorum quorumWatch
+	var announced time.Time
+	for {
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+		now, leader, committedUs := time.Now(), s.leader(), s.committedUs.Load()
+		state := &clusterpb.NodeState{HasQuorum: quorum.observe(now, leader != "", committedUs)}
+		if leader != "" && leader != s.name {
+			state.FollowedUs = committedUs
+		}
+		was := s.state.Swap(state)
+		if state.GetHasQuorum() != was.GetHasQuorum() || now.Sub(announced) > keepaliveEvery-placement.RestEvery/2 {
+			announced = now
+			announce(state)
+		}
+	}
+}
+
+// quorumWatch judges whether a shard has a quorum, from what one node sees.
+type quorumWatch struct {
+	led, committed time.Time
+	committedUs    int64
+}
+
+func (q *quorumWatch) observe(now time.Time, hasLeader bool, committedUs int64) bool {
+	if hasLeader {
+		q.led = now
+	}
+	if committedUs != q.committedUs {
+		q.committed, q.committedUs = now, committedUs
+	}
+	return now.Sub(q.led) < electionGrace && now.Sub(q.committed) < stalledAfter
+}

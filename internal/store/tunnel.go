@@ -1,0 +1,90 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/credentials"
+	"github.com/lanternwork/lantern/internal/link"
+	"github.com/lanternwork/lantern/internal/store/member"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+)
+
+// A worker or gateway that cannot reach the leader asks a follower for a tunnel.
+// The follower passes bytes to the leader's peer port, which Raft shows to be within
+// its reach. The link inside has its own TLS, so the leader checks the role as ever.
+
+const (
+	tunnelProtocol  = "lantern-link"
+	tunnelDialLimit = time.Second
+)
+
+// tunnels is both ends of that, on one node.
+type tunnels struct {
+	// ctx ends the links that other nodes carry here.
+	ctx    context.Context
+	cfg    member.Config
+	links  *links
+	client *http.Client
+}
+
+func newTunnels(ctx context.Context, cfg member.Config, l *links) *tunnels {
+	transport := &http.Transport{TLSClientConfig: cfg.Credentials.ClientTLS(credentials.Store), DisableKeepAlives: true}
+	return &tunnels{ctx: ctx, cfg: cfg, links: l, client: &http.Client{Transport: transport}}
+}
+
+// carry answers a Hello that asks for a tunnel, and returns when that has ended.
+func (t *tunnels) carry(conn *link.Conn) error {
+	far, err := t.dial(t.links.standing.leader())
+	if err != nil {
+		return err
+	}
+	defer func() { _ = far.Close() }()
+	tunnelsCarried.Inc()
+	defer tunnelsCarried.Dec()
+	conn.Send(&clusterpb.FromStore{})
+	near := conn.Stream()
+	go func() {
+		_, _ = io.Copy(near, far)
+		conn.Close()
+	}()
+	_, _ = io.Copy(far, near) // Either end sees for itself that its link is gone.
+	return nil
+}
+
+func (t *tunnels) dial(leader string) (io.ReadWriteCloser, error) {
+	if leader == "" || leader == t.cfg.Name {
+		return nil, errors.New("this node follows no leader")
+	}
+	ctx, cancel := context.WithTimeout(t.ctx, tunnelDialLimit)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+t.cfg.Peers[leader]+member.TunnelPath, nil)
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Connection", "Upgrade")
+	request.Header.Set("Upgrade", tunnelProtocol)
+	response, err := t.client.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	if far, upgraded := response.Body.(io.ReadWriteCloser); upgraded {
+		return far, nil
+	}
+	_ = response.Body.Close()
+	return nil, fmt.Errorf("%s answered %s", leader, response.Status)
+}
+
+// ServeHTTP serves a link that another node carries.
+func (t *tunnels) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
+	w.Header().Set("Connection", "Upgrade")
+	w.Header().Set("Upgrade", tunnelProtocol)
+	w.WriteHeader(http.StatusSwitchingProtocols)
+	if raw, _, err := http.NewResponseController(w).Hijack(); err == nil {
+		link.ServeConn(t.ctx, raw, t.cfg.Credentials.ServerTLS(), t.links.serve)
+	}
+}
