@@ -121,8 +121,13 @@ func (d *PendingBatch) Holds(w Writer) bool { return d.head(w.Room).heldBy(w) }
 
 // Claim gives a room to an owner under the next epoch, and creates the room if need be.
 func (d *PendingBatch) Claim(room string, owner *logpb.Worker, cause logpb.Claim_Cause) *logpb.Claim {
+	return d.ClaimAfter(nil, room, owner, cause)
+}
+
+// ClaimAfter is Claim for a room that has met crashes, which the claim records.
+func (d *PendingBatch) ClaimAfter(crashes *logpb.Crashes, room string, owner *logpb.Worker, cause logpb.Claim_Cause) *logpb.Claim {
 	h := d.head(room)
-	claim := &logpb.Claim{Epoch: d.Header.Floor + 1, Cause: cause, Owner: owner, TimeUs: d.Header.Time}
+	claim := &logpb.Claim{Epoch: d.Header.Floor + 1, Cause: cause, Owner: owner, TimeUs: d.Header.Time, Crashes: crashes}
 	if h.claim != nil {
 		claim.Epoch, claim.Previous = h.epoch+1, h.claim.GetOwner()
 	}

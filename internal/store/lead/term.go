@@ -191,7 +191,7 @@ func (t *Term) Seal(view []placement.Observation) (batch []byte, wanted bool) {
 	t.Placer.SetGateways(t.countGateways())
 	r.Plan = t.Placer.Step(t.now, view, t.cfg.Quorum)
 	for _, move := range r.Moves {
-		r.Claims = append(r.Claims, t.pendingBatch.Claim(move.Room, move.To, move.Cause))
+		r.Claims = append(r.Claims, t.pendingBatch.ClaimAfter(move.Crashes, move.Room, move.To, move.Cause))
 	}
 	for _, name := range r.Abandoned {
 		claim := t.table.Room(name).Claim
