@@ -13,16 +13,13 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-// rememberedCommands is how many admin commands a repeat is recognised among.
-const rememberedCommands = 256
-
 // rememberedDepartures is how many spent secrets a late join is recognised among.
 const rememberedDepartures = 1024
 
 // Claim applies the log's next record, which is a claim.
 func (s *State) Claim(claim *logpb.Claim) {
 	s.position++
-	s.epoch = claim.Epoch
+	s.enterEpoch(Epoch(claim.Epoch))
 	for _, m := range s.members {
 		if m.Progress == nil {
 			continue
@@ -32,6 +29,11 @@ func (s *State) Claim(claim *logpb.Claim) {
 			index.Advance(s.settings, m.Progress)
 		}
 	}
+}
+
+// NeedsTime reports whether an entry must carry the room's clock when it is added.
+func NeedsTime(entry *logpb.Entry) bool {
+	return entry.Command != 0 || entry.Event.GetMoved() != nil || entry.Event.GetLeft().GetReason() == signalpb.Leave_REASON_REMOVED
 }
 
 // Add applies the log's next entry, and never changes it.
@@ -52,18 +54,18 @@ func (s *State) absorb(entry *logpb.Entry) {
 		s.happen(event, entry)
 	}
 	if entry.Command != 0 {
-		outcome := &signalpb.Event{Position: s.position}
-		if rejected := entry.Event.GetRejected(); rejected != nil {
-			outcome.Kind = &signalpb.Event_Rejected{Rejected: rejected}
-		}
-		s.commands = append(s.commands, &logpb.Command{Id: entry.Command, Outcome: outcome})
-		s.commands = s.commands[max(0, len(s.commands)-rememberedCommands):]
+		s.commands.remember(s.position, entry)
 	}
 	switch detail := entry.Detail.(type) {
 	case *logpb.Entry_Opened:
 		s.settings = detail.Opened
 	case *logpb.Entry_Notified:
 		s.notified = detail.Notified
+	case *logpb.Entry_WebhooksLost:
+		s.webhooksLost = detail.WebhooksLost
+	case *logpb.Entry_Presence:
+		s.markMediaOnly(detail.Presence.MediaOnly, true)
+		s.markMediaOnly(detail.Presence.NotMediaOnly, false)
 	case *logpb.Entry_Keys:
 		if m := s.members[detail.Keys.Participant]; m != nil && s.settings != nil {
 			m.SealedKeys, m.Claims = detail.Keys.Sealed, 0
@@ -87,9 +89,15 @@ func (s *State) happen(event *signalpb.Event, entry *logpb.Entry) {
 	switch kind := event.Kind.(type) {
 	case *signalpb.Event_Joined:
 		s.lastID = kind.Joined.Id
-		s.add(&logpb.Member{Participant: kind.Joined, Credentials: entry.GetCredentials()})
+		s.add(&logpb.Member{Participant: kind.Joined, Credentials: entry.GetCredentials(), JoinedAt: s.position})
 	case *signalpb.Event_Left:
+		// Older builds logged no time, and their removals kept nobody out.
+		if kind.Left.Reason == signalpb.Leave_REASON_REMOVED && entry.TimeUs != 0 {
+			s.removals.add(kind.Left.Identity, s.members[kind.Left.Participant].GetCredentials(), entry.TimeUs)
+		}
 		s.remove(kind.Left.Participant)
+	case *signalpb.Event_Readmitted:
+		delete(s.removals, kind.Readmitted.Identity)
 	case *signalpb.Event_Published:
 		s.lastID = kind.Published.Id
 		s.tracks[kind.Published.Id] = kind.Published
@@ -104,15 +112,14 @@ func (s *State) happen(event *signalpb.Event, entry *logpb.Entry) {
 		if m := s.members[kind.Attributes.Participant]; m != nil {
 			m.Participant = proto.CloneOf(m.Participant)
 			m.Participant.Attributes = merged(m.Participant.Attributes, kind.Attributes.Values)
+			m.AdminKeys = adminKeys(m, kind.Attributes.Values, event.Actor == 0)
 		}
 	case *signalpb.Event_Metadata:
 		s.metadata = kind.Metadata.Value
 	case *signalpb.Event_Ended:
-		s.ended = true
-		clear(s.members)
-		clear(s.tracks)
-		clear(s.byIdentity)
-		clear(s.bySecret)
+		s.endMeeting(kind.Ended.Reason)
+	case *signalpb.Event_Moved:
+		s.startMeeting(entry.TimeUs)
 	case *signalpb.Event_Subscribed:
 		if m := s.members[event.Actor]; m != nil {
 			dropSubscriptions(m, func(old *signalpb.Subscription) bool { return old.Slot == kind.Subscribed.Slot })
@@ -124,11 +131,19 @@ func (s *State) happen(event *signalpb.Event, entry *logpb.Entry) {
 	case *signalpb.Event_Reconnected:
 		if m := s.members[event.Actor]; m != nil {
 			transport := entry.GetTransport()
-			m.Credentials = &logpb.Credentials{
-				SecretHash: m.Credentials.GetSecretHash(), Grants: m.Credentials.GetGrants(), Transport: transport,
-			}
+			credentials := &logpb.Credentials{}
+			proto.Merge(credentials, m.Credentials)
+			credentials.Transport, m.Credentials = transport, credentials
 			m.TransportCounter, m.SealedKeys, m.Progress = event.Counter, nil, nil
 			dropSubscriptions(m, func(old *signalpb.Subscription) bool { return old.Slot >= transport.GetVideoSlots() })
+		}
+	}
+}
+
+func (s *State) markMediaOnly(ids []uint32, mediaOnly bool) {
+	for _, id := range ids {
+		if m := s.members[id]; m != nil {
+			m.MediaOnly = mediaOnly
 		}
 	}
 }

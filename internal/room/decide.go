@@ -4,11 +4,13 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/media/index"
+	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -43,12 +45,16 @@ func (s *State) Holder(secret []byte) uint32 { return s.bySecret[string(HashSecr
 
 // Admit returns the entries that let somebody in. The first of two removes an
 // earlier participant of the same identity.
-func (s *State) Admit(who *signalpb.Participant, secret []byte, grants *signalpb.Grants, transport *signalpb.Transport) ([]*logpb.Entry, *signalpb.Error) {
+func (s *State) Admit(secret []byte, admission *clusterpb.Admission) ([]*logpb.Entry, *signalpb.Error) {
 	if len(secret) != SecretSize {
 		return nil, refuse(signalpb.Error_CODE_INVALID, "the secret must have %d bytes", SecretSize)
 	}
-	if err := CheckJoin(who, transport); err != nil {
+	who := proto.CloneOf(admission.GetParticipant())
+	if err := CheckJoin(who, admission.GetTransport()); err != nil {
 		return nil, refuse(signalpb.Error_CODE_INVALID, "%v", err)
+	}
+	if s.removals.bars(who.Identity, admission.IssuedUs) {
+		return nil, refuse(signalpb.Error_CODE_FORBIDDEN, "%q was removed from the room, and the token was not issued after that", who.Identity)
 	}
 	// A gateway that was paused or cut off passes on joins that others have long since served.
 	if s.Spent(secret) {
@@ -60,13 +66,16 @@ func (s *State) Admit(who *signalpb.Participant, secret []byte, grants *signalpb
 	} else if len(s.members) >= MaxParticipants {
 		return nil, refuse(signalpb.Error_CODE_LIMIT, "the room is at its limit of %d participants", MaxParticipants)
 	}
-	who = proto.CloneOf(who)
+	credentials := &logpb.Credentials{
+		SecretHash: HashSecret(secret), Grants: admission.Grants, Transport: admission.Transport,
+		IssuedUs: admission.IssuedUs, ExpiresUs: admission.ExpiresUs, SignedKeys: slices.Sorted(maps.Keys(who.Attributes)),
+	}
 	who.Id = s.lastID + 1
+	// An empty value only reserves its key.
+	maps.DeleteFunc(who.Attributes, func(_, value string) bool { return value == "" })
 	return append(entries, &logpb.Entry{
-		Event: &signalpb.Event{Actor: who.Id, Kind: &signalpb.Event_Joined{Joined: who}},
-		Detail: &logpb.Entry_Credentials{Credentials: &logpb.Credentials{
-			SecretHash: HashSecret(secret), Grants: grants, Transport: transport,
-		}},
+		Event:  &signalpb.Event{Actor: who.Id, Kind: &signalpb.Event_Joined{Joined: who}},
+		Detail: &logpb.Entry_Credentials{Credentials: credentials},
 	}), nil
 }
 
@@ -98,21 +107,24 @@ func (s *State) Request(actor uint32, counter uint64, change *signalpb.Change) *
 	return entry
 }
 
-// Command returns the entry that decides a change from the admin API.
-func (s *State) Command(id uint64, change *signalpb.Change) *logpb.Entry {
-	entry := s.decide(nil, &signalpb.Grants{Moderate: true}, change)
-	entry.Command = id
-	return entry
-}
-
 // decide takes a nil actor for the admin API.
 func (s *State) decide(actor *logpb.Member, grants *signalpb.Grants, change *signalpb.Change) *logpb.Entry {
 	d := decision{State: s, actor: actor, self: actor.GetParticipant().GetId(), grants: grants}
 	d.entry = &logpb.Entry{Event: &signalpb.Event{}}
 	if refusal := d.validate(change); refusal != nil {
-		return &logpb.Entry{Event: &signalpb.Event{Kind: &signalpb.Event_Rejected{Rejected: refusal}}}
+		return &logpb.Entry{Event: Rejection(refusal)}
 	}
 	return d.entry
+}
+
+// Rejection returns the event that turns a change down.
+func Rejection(why *signalpb.Error) *signalpb.Event {
+	return &signalpb.Event{Kind: &signalpb.Event_Rejected{Rejected: why}}
+}
+
+// Reject turns an entry that is yet to be added into the rejection of what it answers.
+func Reject(entry *logpb.Entry, why *signalpb.Error) {
+	entry.Event.Kind, entry.Detail = Rejection(why).Kind, nil
 }
 
 // decision fills in its entry as it goes; a refusal discards that.
@@ -151,8 +163,10 @@ func (d decision) validate(change *signalpb.Change) *signalpb.Error {
 		event.Kind = &signalpb.Event_Metadata{Metadata: kind.Metadata}
 		return needs(d.grants.GetModerate(), "moderate")
 	case *signalpb.Change_End:
-		event.Kind = &signalpb.Event_Ended{Ended: &signalpb.End{}}
+		event.Kind = End(signalpb.End_REASON_REQUESTED).Event.Kind
 		return needs(d.grants.GetModerate(), "moderate")
+	case *signalpb.Change_Readmit:
+		return d.readmit(kind.Readmit)
 	}
 	return refuse(signalpb.Error_CODE_INVALID, "the change is empty, or of a kind that this worker does not know")
 }
@@ -227,7 +241,21 @@ func (d decision) leave(leave *signalpb.Leave) *signalpb.Error {
 	}
 	dismissal := d.Dismiss(id, reason)
 	d.entry.Event.Kind, d.entry.Detail = dismissal.Event.Kind, dismissal.Detail
+	if refusal == nil && id != d.self && !d.removals.hasRoomFor(dismissal.Event.GetLeft().Identity) {
+		return refuse(signalpb.Error_CODE_LIMIT, "the room is at its limit of %d removals: readmit somebody first", MaxRemovals)
+	}
 	return refusal
+}
+
+func (d decision) readmit(readmit *signalpb.Readmit) *signalpb.Error {
+	if refusal := needs(d.grants.GetModerate(), "moderate"); refusal != nil {
+		return refusal
+	}
+	if d.removals[readmit.GetIdentity()] == nil {
+		return refuse(signalpb.Error_CODE_NOT_FOUND, "no removal holds against the identity %.*q", MaxIdentity, readmit.GetIdentity())
+	}
+	d.entry.Event.Kind = &signalpb.Event_Readmitted{Readmitted: readmit}
+	return nil
 }
 
 func (d decision) reconnect(transport *signalpb.Transport) *signalpb.Error {
@@ -252,11 +280,17 @@ func (d decision) attributes(change *signalpb.Attributes) *signalpb.Error {
 			return refuse(signalpb.Error_CODE_LIMIT, "%v", err)
 		}
 	}
+	if key, found := lockedKey(d.actor, change.GetValues()); found && id == d.self {
+		return refuse(signalpb.Error_CODE_FORBIDDEN, "the app's server set the attribute %.64q, so its holder cannot change it", key)
+	}
 	d.entry.Event.Kind = &signalpb.Event_Attributes{Attributes: &signalpb.Attributes{Participant: id, Values: change.GetValues()}}
 	return nil
 }
 
 func (d decision) message(message *signalpb.AppMessage) *signalpb.Error {
+	if refusal := needs(MaySend(d.grants), "message"); refusal != nil {
+		return refusal
+	}
 	if size := len(message.GetTopic()) + len(message.GetData()); size > MaxMessage {
 		return refuse(signalpb.Error_CODE_LIMIT, "%v", tooLong("the message", size, MaxMessage))
 	}

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/encoding/prototext"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -34,7 +35,7 @@ func transport() *signalpb.Transport {
 }
 
 func join(s *State, identity string, secret int, grants *signalpb.Grants) signalpb.Error_Code {
-	entries, refusal := s.Admit(&signalpb.Participant{Identity: identity}, secretOf(secret), grants, transport())
+	entries, refusal := s.Admit(secretOf(secret), &clusterpb.Admission{Participant: &signalpb.Participant{Identity: identity}, Grants: grants, Transport: transport()})
 	for _, entry := range entries {
 		s.Add(entry)
 	}
@@ -43,7 +44,7 @@ func join(s *State, identity string, secret int, grants *signalpb.Grants) signal
 
 // ask makes a participant's next request, or the admin API's for actor 0.
 func ask(s *State, actor uint32, change *signalpb.Change) signalpb.Error_Code {
-	entry := s.Command(s.Position(), change)
+	entry := s.Command(&clusterpb.Command{Id: s.Position(), Change: change})
 	if actor != 0 {
 		entry = s.Request(actor, s.Member(actor).Counter+1, change)
 	}
@@ -125,9 +126,13 @@ var decisions = []struct {
 	{moderator, sized(`metadata {value: %q}`, MaxMetadata), accepted},
 	{moderator, sized(`metadata {value: %q}`, MaxMetadata+1), limit},
 	{publisher, `metadata {}`, forbidden},
-	{guest, sized(`message {topic: "t" data: %q}`, MaxMessage-1), accepted},
-	{guest, sized(`message {topic: "t" data: %q}`, MaxMessage), limit},
-	{guest, `message {to: 9}`, notFound},
+	{publisher, sized(`message {topic: "t" data: %q}`, MaxMessage-1), accepted},
+	{publisher, sized(`message {topic: "t" data: %q}`, MaxMessage), limit},
+	{publisher, `message {to: 9}`, notFound},
+	{guest, `message {}`, forbidden},
+	{guest, `message {to: 1}`, forbidden},
+	{guest, `readmit {identity: "x"}`, forbidden},
+	{moderator, `readmit {identity: "x"}`, notFound},
 	{publisher, `end {}`, forbidden},
 	{admin, `end {}`, accepted},
 }

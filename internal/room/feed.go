@@ -9,19 +9,26 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-// EventOf returns what feeds show of a record, or nil for bookkeeping.
+// EventOf returns what feeds show of a record, or nil for bookkeeping. A sealed
+// message has only its recipient.
 func EventOf(position uint64, record *logpb.Record) (*signalpb.Event, error) {
+	entry, err := entryOf(position, record)
+	return entry.GetEvent(), err
+}
+
+// entryOf decodes a record. A claim counts as an entry with its event.
+func entryOf(position uint64, record *logpb.Record) (*logpb.Entry, error) {
 	if claim := record.GetClaim(); claim != nil {
-		return moved(position, claim), nil
+		return &logpb.Entry{Event: moved(position, claim)}, nil
 	}
-	var entry logpb.Entry
-	if err := proto.Unmarshal(record.GetEntry(), &entry); err != nil {
+	entry := &logpb.Entry{}
+	if err := proto.Unmarshal(record.GetEntry(), entry); err != nil {
 		return nil, fmt.Errorf("position %d: %w", position, err)
 	}
 	if entry.Event != nil {
 		entry.Event.Position = position
 	}
-	return entry.Event, nil
+	return entry, nil
 }
 
 func moved(position uint64, claim *logpb.Claim) *signalpb.Event {
@@ -32,7 +39,9 @@ func moved(position uint64, claim *logpb.Claim) *signalpb.Event {
 // Audience is whom an event is for: everybody, or else its actor and at most one
 // more participant. Holders of the full feed see every event.
 type Audience struct {
-	Everybody    bool
+	Everybody bool
+	// Readers narrows everybody to those who may read the room's messages.
+	Readers      bool
 	Actor, Other uint32
 }
 
@@ -40,15 +49,21 @@ type Audience struct {
 func AudienceOf(event *signalpb.Event) Audience {
 	a := Audience{Everybody: true, Actor: event.GetActor()}
 	switch kind := event.GetKind().(type) {
-	case *signalpb.Event_Subscribed, *signalpb.Event_Reconnected, *signalpb.Event_Rejected:
+	case *signalpb.Event_Subscribed, *signalpb.Event_Reconnected, *signalpb.Event_Rejected, *signalpb.Event_Readmitted:
 		a.Everybody = false
 	case *signalpb.Event_Message:
 		a.Everybody, a.Other = kind.Message.To == 0, kind.Message.To
+		a.Readers = a.Everybody
 	}
 	return a
 }
 
-// Includes reports whether the event belongs in a participant's feed.
+// Reaches reports whether the event belongs in the feed of a participant with some grants.
+func (a Audience) Reaches(participant uint32, grants *signalpb.Grants) bool {
+	return a.Includes(participant, grants.GetFullFeed()) && (!a.Readers || MayRead(grants))
+}
+
+// Includes is Reaches for a participant who may read the room's messages.
 func (a Audience) Includes(participant uint32, fullFeed bool) bool {
 	return a.Everybody || fullFeed || participant == a.Actor || participant == a.Other
 }

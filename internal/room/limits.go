@@ -25,6 +25,7 @@ const (
 	MaxVideoSlots   = 32
 	MaxTracks       = 8 // For each participant.
 	MaxLayers       = 3
+	MaxRemovals     = 10000
 	// MaxLabel bounds a MID or RID; it is what a one-byte header extension holds.
 	MaxLabel = 16
 	// MaxInbound is how many of a publisher's SSRCs are remembered.

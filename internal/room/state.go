@@ -14,22 +14,27 @@ import (
 // Version is the newest kind of room that this build can run. It rises when
 // an entry is added that an older build would apply wrongly, and that entry is
 // then written only in rooms whose Settings have the new version.
-const Version = 1
+const Version = 2
+
+// Version 2 seals private messages, and lets a log hold one meeting after another.
+const sealingVersion, successionVersion = 2, 2
 
 // State is what a log adds up to. Participants, tracks, subscriptions and
 // credentials are replaced and never changed, so that callers may keep them.
 type State struct {
-	position uint64
-	epoch    uint64
-	settings *logpb.Settings
-	lastID   uint32
-	metadata string
-	ended    bool
-	notified uint64
-	commands []*logpb.Command
-	departed []uint64
-	members  map[uint32]*logpb.Member
-	tracks   map[uint32]*signalpb.Track
+	position     uint64
+	epoch        Epoch
+	settings     *logpb.Settings
+	lastID       uint32
+	metadata     string
+	meeting      succession
+	notified     uint64
+	webhooksLost uint64
+	commands     commandMemory
+	removals     removals
+	departed     []uint64
+	members      map[uint32]*logpb.Member
+	tracks       map[uint32]*signalpb.Track
 
 	byIdentity map[string]uint32
 	bySecret   map[string]uint32
@@ -38,10 +43,20 @@ type State struct {
 // restore is the inverse of Snapshot.
 func restore(from *logpb.State) *State {
 	s := &State{
-		position: from.Position, epoch: from.Epoch, settings: from.Settings, lastID: from.LastId,
-		metadata: from.Metadata, ended: from.Ended, notified: from.Notified, commands: from.Commands, departed: from.Departed,
+		position: from.Position, epoch: Epoch(from.Epoch), settings: from.Settings, lastID: from.LastId,
+		metadata: from.Metadata, notified: from.Notified, webhooksLost: from.WebhooksLost, departed: from.Departed,
+		meeting: succession{
+			life: Life(from.Life), ended: from.Ended, endedIn: Epoch(from.EndedIn), endReason: from.EndReason, interrupted: from.Interrupted,
+		},
+		commands: commandMemory{byID: map[uint64]*logpb.Command{}, repeatableUntilUs: from.RepeatableUntilUs}, removals: removals{},
 		members: map[uint32]*logpb.Member{}, tracks: map[uint32]*signalpb.Track{},
 		byIdentity: map[string]uint32{}, bySecret: map[string]uint32{},
+	}
+	for _, c := range from.Commands {
+		s.commands.add(c)
+	}
+	for _, r := range from.Removals {
+		s.removals[r.Identity] = r
 	}
 	for _, m := range from.Members {
 		s.add(m)
@@ -56,15 +71,18 @@ func restore(from *logpb.State) *State {
 // clone it before the state next changes.
 func (s *State) Snapshot() *logpb.State {
 	return &logpb.State{
-		Position: s.position, Epoch: s.epoch, Settings: s.settings, LastId: s.lastID,
-		Metadata: s.metadata, Ended: s.ended, Notified: s.notified, Commands: s.commands, Departed: s.departed,
+		Position: s.position, Epoch: uint64(s.epoch), Settings: s.settings, LastId: s.lastID,
+		Metadata: s.metadata, Notified: s.notified, WebhooksLost: s.webhooksLost, Departed: s.departed, Removals: s.removals.sorted(),
+		Life: uint64(s.meeting.life), Ended: s.meeting.ended, EndedIn: uint64(s.meeting.endedIn),
+		EndReason: s.meeting.endReason, Interrupted: s.meeting.interrupted,
+		Commands: slices.Concat(s.commands.plain, s.commands.keyed), RepeatableUntilUs: s.commands.repeatableUntilUs,
 		Members: s.Members(), Tracks: s.Tracks(),
 	}
 }
 
 // Roster returns what participants may know of the state.
 func (s *State) Roster() *signalpb.Roster {
-	roster := &signalpb.Roster{Position: s.position, Metadata: s.metadata, Tracks: s.Tracks()}
+	roster := &signalpb.Roster{Position: s.position, Life: uint64(s.meeting.life), Metadata: s.metadata, Tracks: s.Tracks()}
 	for _, m := range s.Members() {
 		roster.Participants = append(roster.Participants, m.Participant)
 	}
@@ -77,17 +95,20 @@ func (s *State) Position() uint64 { return s.position }
 // Settings is nil until the room's first owner has opened it.
 func (s *State) Settings() *logpb.Settings { return s.settings }
 
-// Ended reports whether the room is over.
-func (s *State) Ended() bool { return s.ended }
-
 // Notified is the position through which webhooks were delivered.
 func (s *State) Notified() uint64 { return s.notified }
+
+// WebhooksLost is the last position through which webhooks were given up.
+func (s *State) WebhooksLost() uint64 { return s.webhooksLost }
 
 // Size is the number of participants.
 func (s *State) Size() int { return len(s.members) }
 
 // Member returns a participant's state, or nil.
 func (s *State) Member(id uint32) *logpb.Member { return s.members[id] }
+
+// Identified returns the participant that has an identity, or nil.
+func (s *State) Identified(identity string) *logpb.Member { return s.members[s.byIdentity[identity]] }
 
 // Members returns all participants, in the order that they joined.
 func (s *State) Members() []*logpb.Member {
@@ -99,16 +120,6 @@ func (s *State) Members() []*logpb.Member {
 // Tracks returns all tracks, in the order that they were published.
 func (s *State) Tracks() []*signalpb.Track {
 	return slices.SortedFunc(maps.Values(s.tracks), func(a, b *signalpb.Track) int { return cmp.Compare(a.Id, b.Id) })
-}
-
-// Outcome returns how a recent admin command was decided, or nil.
-func (s *State) Outcome(command uint64) *signalpb.Event {
-	for _, c := range s.commands {
-		if c.Id == command {
-			return c.Outcome
-		}
-	}
-	return nil
 }
 
 func (s *State) add(m *logpb.Member) {

@@ -10,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/lanternwork/lantern/internal/media/index"
+	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -50,6 +51,9 @@ type life struct {
 }
 
 func (l *life) add(entry *logpb.Entry) {
+	if NeedsTime(entry) {
+		entry.TimeUs = int64(l.Position())
+	}
 	l.log = append(l.log, &logpb.Record{Entry: must(proto.Marshal(entry))})
 	l.entries = append(l.entries, entry)
 	l.Add(entry)
@@ -77,14 +81,15 @@ func (l *life) drawChange(t *rapid.T) *signalpb.Change {
 		fmt.Sprintf(`attributes {values {key: "%d" value: "%.*s"}}`, id%2, small, "ab"),
 		fmt.Sprintf(`metadata {value: "%d"}`, small),
 		fmt.Sprintf(`message {to: %d}`, id),
+		fmt.Sprintf(`readmit {identity: "%c"}`, 'a'+small),
 	}).Draw(t, "change"))
 }
 
 func (l *life) join(t *rapid.T) {
 	l.secrets++
-	who := &signalpb.Participant{Identity: rapid.SampledFrom([]string{"a", "b", "c", "d"}).Draw(t, "identity")}
+	who := &signalpb.Participant{Identity: rapid.SampledFrom([]string{"a", "b", "c", "d"}).Draw(t, "identity"), Attributes: map[string]string{"role": "guest"}}
 	grants := &signalpb.Grants{Publish: true, Subscribe: true, Moderate: rapid.Bool().Draw(t, "moderate")}
-	entries, _ := l.Admit(who, secretOf(l.secrets), grants, transport())
+	entries, _ := l.Admit(secretOf(l.secrets), &clusterpb.Admission{Participant: who, Grants: grants, Transport: transport(), IssuedUs: int64(l.Position()) + 1})
 	for _, entry := range entries {
 		l.add(entry)
 	}
@@ -103,9 +108,12 @@ func (l *life) request(t *rapid.T) {
 }
 
 func (l *life) command(t *rapid.T) {
-	id := l.Position()
-	if l.add(l.Command(id, l.drawChange(t))); l.Outcome(id).GetPosition() != l.Position() {
-		t.Fatal("a repeat of the command would not be recognised")
+	command := &clusterpb.Command{Id: l.Position(), Digest: rapid.Uint64Range(0, 1).Draw(t, "digest"), Change: l.drawChange(t)}
+	entry := l.Command(command)
+	l.add(entry)
+	first := proto.CloneOf(entry.Event)
+	if first.Position = l.Position(); !proto.Equal(l.Answer(command), first) {
+		t.Fatalf("a repeat of the command gets %v, and not %v", l.Answer(command), first)
 	}
 }
 
@@ -128,7 +136,7 @@ func (l *life) checkpoint(t *rapid.T) {
 
 func (l *life) claim(t *rapid.T) {
 	cause := rapid.SampledFrom([]logpb.Claim_Cause{logpb.Claim_CAUSE_FAILED, logpb.Claim_CAUSE_DRAINED}).Draw(t, "cause")
-	record := &logpb.Record{Claim: &logpb.Claim{Epoch: l.epoch + 1, Cause: cause}}
+	record := &logpb.Record{Claim: &logpb.Claim{Epoch: uint64(l.epoch) + 1, Cause: cause}}
 	l.log, l.entries = append(l.log, record), append(l.entries, nil)
 	l.Claim(record.Claim)
 	if rapid.Bool().Draw(t, "from a snapshot") {

@@ -78,7 +78,13 @@ func TestOpensTheDataOfEarlierVersions(t *testing.T) {
 }
 
 func contents(log *logpb.Log) map[string]proto.Message {
-	return map[string]proto.Message{"logs/": log, "states/": must(room.Load(log)).Snapshot()}
+	// The first archives are from before a state had these, which follow from the log's claims and positions.
+	state := must(room.Load(log)).Snapshot()
+	state.Life = 0
+	for _, m := range state.GetMembers() {
+		m.JoinedAt = 0
+	}
+	return map[string]proto.Message{"logs/": log, "states/": state}
 }
 
 func TestWriteFixture(t *testing.T) {

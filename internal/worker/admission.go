@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,8 +19,8 @@ const (
 	turnLimit = 20 * time.Millisecond
 )
 
-// admissionQueue keeps a rush of joins from starving the loops and the heartbeats. Go runs
-// its goroutines in order of arrival, so a thousand handshakes that are ready
+// admissionQueue keeps a rush of joins from starving the loops and the heartbeats. Go
+// runs its goroutines in order of arrival, so a thousand handshakes that are ready
 // together would put a second's work ahead of both. Joins therefore come in with
 // the heartbeats, and handshakes compute in turns. Resumes never wait here.
 type admissionQueue struct {
@@ -29,8 +30,15 @@ type admissionQueue struct {
 
 	mu      sync.Mutex
 	tokens  int
-	waiting []func()
+	waiting []queuedJoin
 }
+
+type queuedJoin struct {
+	session *session
+	enter   func()
+}
+
+func (j queuedJoin) abandoned() bool { return j.session.ended.Load() }
 
 // newAdmissionQueue leaves half of the cores to the calls in progress.
 func newAdmissionQueue(cores int) *admissionQueue {
@@ -41,15 +49,14 @@ func crowded() *signalpb.Error {
 	return &signalpb.Error{Code: signalpb.Error_CODE_UNAVAILABLE, Message: "too many people are joining at once", RetryAfterMs: 2000}
 }
 
-// enqueue calls enter now or at a later beat, unless too many are waiting. A retry
-// may have committed already, so it cannot be turned away.
-func (d *admissionQueue) enqueue(enter func(), retry bool) bool {
+// enqueue calls enter now or at a later beat, unless too many are waiting.
+func (d *admissionQueue) enqueue(s *session, enter func()) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if len(d.waiting) >= maxQueuedJoins && !retry {
+	if len(d.waiting) >= maxQueuedJoins {
 		return false
 	}
-	d.waiting = append(d.waiting, enter)
+	d.waiting = append(d.waiting, queuedJoin{s, enter})
 	d.admit()
 	return true
 }
@@ -58,6 +65,7 @@ func (d *admissionQueue) enqueue(enter func(), retry bool) bool {
 func (d *admissionQueue) beat(load float32) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	d.waiting = slices.DeleteFunc(d.waiting, queuedJoin.abandoned)
 	most := joinsPerTurn * cap(d.turns)
 	d.tokens = max(int(float32(most)*(1-load)), most/4) - int(d.queued.Load())
 	d.admit()
@@ -66,8 +74,8 @@ func (d *admissionQueue) beat(load float32) {
 
 func (d *admissionQueue) admit() {
 	for ; d.tokens > 0 && len(d.waiting) > 0; d.tokens-- {
-		d.waiting[0]()
-		d.waiting[0], d.waiting = nil, d.waiting[1:]
+		d.waiting[0].enter()
+		d.waiting[0], d.waiting = queuedJoin{}, d.waiting[1:]
 	}
 }
 

@@ -12,12 +12,12 @@ func TestARushComesInWithTheHeartbeatsAndInOrder(t *testing.T) {
 	d := newAdmissionQueue(1)
 	var entered []int
 	for i := range joinsPerTurn + maxQueuedJoins {
-		if !d.enqueue(func() { entered = append(entered, i) }, false) {
+		if !d.enqueue(&session{}, func() { entered = append(entered, i) }) {
 			t.Fatalf("join %d was turned away", i)
 		}
 	}
-	if d.enqueue(func() {}, false) || !d.enqueue(func() {}, true) {
-		t.Error("a full queue must refuse a first attempt, and take a retry")
+	if d.enqueue(&session{}, func() {}) {
+		t.Error("a full queue takes another join")
 	}
 	for _, step := range []struct {
 		load         float32

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -30,8 +31,10 @@ func newWatcher(t *testing.T) *watcher {
 	}
 	state.Add(room.Open(room.Version))
 	secret := make([]byte, room.SecretSize)
-	entries, _ := state.Admit(&signalpb.Participant{Identity: "ann"}, secret, &signalpb.Grants{Publish: true, Subscribe: true},
-		&signalpb.Transport{Fingerprint: secret, VideoSlots: 1, Vp8PayloadType: 96})
+	entries, _ := state.Admit(secret, &clusterpb.Admission{
+		Participant: &signalpb.Participant{Identity: "ann"}, Grants: &signalpb.Grants{Publish: true, Subscribe: true},
+		Transport: &signalpb.Transport{Fingerprint: secret, VideoSlots: 1, Vp8PayloadType: 96},
+	})
 	state.Add(entries[0])
 	w.owner = &owner{worker: &worker{store: w, now: func() time.Duration { return w.now }}, state: state, people: map[uint32]*person{1: {}}}
 	w.track = w.propose(&signalpb.Change{Kind: &signalpb.Change_Publish{Publish: &signalpb.Track{

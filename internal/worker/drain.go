@@ -3,9 +3,11 @@ package worker
 import (
 	"context"
 	"crypto/tls"
+	"maps"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/link"
+	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
@@ -17,15 +19,18 @@ const (
 	// Each pre-copy holds what came while the last one crossed, so they shrink. The
 	// cut waits for none that is smaller than smallPrecopy bytes.
 	maxPrecopies, smallPrecopy = 4, 128 << 10
-	// A relay ends when every client has moved and it has been idle, or in any
-	// case after relayLimit.
-	relayIdle  = 400 * time.Millisecond
-	relayLimit = 5 * time.Second
+	// A relay ends when every client has moved and it has been idle for relayIdle. A client
+	// that sends nothing for relaySilence is not waited for.
+	relayIdle, relaySilence = 400 * time.Millisecond, mediaSilence + 2*tickInterval
+	// drainDeadline is how long a stopping worker goes on relaying, while the store has a quorum.
+	drainDeadline = time.Minute
+	// A successor says every second that it still needs the relay.
+	successorSilence = 6 * time.Second
 	// A replaced owner that is never asked for its handoff state stops once its clients
 	// have been gone for this long.
 	replacedIdle = 2 * time.Second
-	// handoffLimit bounds the life of the link between the two.
-	handoffLimit = (maxPrecopies+1)*handoffStateTimeout + relayLimit + time.Second
+	// handoffLinkSilence ends a link that no owner is left to close.
+	handoffLinkSilence = 2 * relaySilence
 )
 
 // handoff is an owner's dealings with the owners before and after it.
@@ -39,9 +44,13 @@ type handoff struct {
 	previous conn
 	unmoved  map[uint32]bool
 	heard    time.Duration
+	// began is when the room began to run, and renewed when previous was last asked to go on.
+	began, renewed time.Duration
 
 	next      conn
 	successor *logpb.Claim
+	// heardNext is when next last sent anything. deadline is on the awake clock, or 0.
+	heardNext, deadline time.Duration
 	// precopies counts those sent, and waiting says that the last needs an answer.
 	precopies int
 	waiting   bool
@@ -57,16 +66,42 @@ func (h *handoff) close() {
 }
 
 func (o *owner) tickHandoff(now time.Duration) {
-	h, age := &o.handoff, now-o.since
-	switch {
+	switch h := &o.handoff; {
 	case o.phase == starting && now-h.heard > handoffStateTimeout:
 		o.noHandoffState()
-	case o.phase == relaying && age > relayLimit+time.Second:
+	case o.phase == relaying && (now-max(h.heardNext, o.since) > successorSilence || o.pastDeadline()):
 		o.stop()
-	case o.phase == replaced && age > replacedIdle:
+	case o.phase == replaced && now-o.since > replacedIdle:
 		o.stopIfDeserted(now)
-	case h.previous != nil && (age > relayLimit || len(h.unmoved) == 0 && now-h.heard > relayIdle):
+	}
+	if o.handoff.previous != nil {
+		o.tendRelay(now)
+	}
+}
+
+// pastDeadline reports that a stopping worker has relayed for as long as it may.
+// A relay costs little, so any other goes on until nobody needs it.
+func (o *owner) pastDeadline() bool {
+	h := &o.handoff
+	if h.deadline == 0 && o.worker.stopping.Load() {
+		h.deadline = o.awake + drainDeadline
+	}
+	return h.deadline != 0 && o.awake > h.deadline
+}
+
+// tendRelay keeps the old owner relaying while any client's media still goes through it.
+// A client cannot be told its new route without signalling, and may be unable to use it.
+func (o *owner) tendRelay(now time.Duration) {
+	h := &o.handoff
+	maps.DeleteFunc(h.unmoved, func(id uint32, _ bool) bool {
+		p := o.people[id]
+		return p == nil || now-max(p.peer.lastHeard(), h.began) > relaySilence
+	})
+	if len(h.unmoved) == 0 && now-h.heard > relayIdle {
 		o.previousGone()
+	} else if now-h.renewed >= tickInterval/2 {
+		h.renewed = now
+		h.previous.Send(&clusterpb.Handoff{Kind: &clusterpb.Handoff_Relay{Relay: &clusterpb.Relay{}}})
 	}
 }
 
@@ -81,7 +116,6 @@ func fetchHandoffState(ctx context.Context, o *owner, claim *logpb.Claim, config
 	}
 	defer c.Close()
 	defer context.AfterFunc(ctx, c.Close)()
-	c.SetReadDeadline(time.Now().Add(handoffLimit))
 	o.post(func() {
 		if o.phase != starting {
 			c.Close()
@@ -95,12 +129,12 @@ func fetchHandoffState(ctx context.Context, o *owner, claim *logpb.Claim, config
 // serveSuccessor is the old owner's end. The request itself is proof that the
 // claim has committed, and it often comes before the store's Revoke.
 func (w *worker) serveSuccessor(c *link.Conn) {
-	c.SetReadDeadline(time.Now().Add(handoffLimit))
+	c.SetReadDeadline(time.Now().Add(handoffLinkSilence))
 	request := &clusterpb.HandoffRequest{}
 	if c.Receive(request) != nil {
 		return
 	}
-	if o := w.owner(request.Room, request.Claim.GetEpoch()-1); o != nil {
+	if o := w.owner(request.Room, uint64(room.Before(request.Claim))); o != nil {
 		o.post(func() { o.asked(c, request.Claim) })
 		receiveHandoff(c, o, o.fromNext)
 		o.post(func() { o.nextGone(c) })
@@ -110,6 +144,7 @@ func (w *worker) serveSuccessor(c *link.Conn) {
 func receiveHandoff(c *link.Conn, o *owner, handle func(conn, *clusterpb.Handoff)) {
 	for {
 		m := &clusterpb.Handoff{}
+		c.SetReadDeadline(time.Now().Add(handoffLinkSilence))
 		if c.Receive(m) != nil {
 			return
 		}
@@ -119,7 +154,7 @@ func receiveHandoff(c *link.Conn, o *owner, handle func(conn, *clusterpb.Handoff
 
 // noHandoffState has the room claimed again, as after a crash.
 func (o *owner) noHandoffState() {
-	o.log.Warn("no gift came", "from", o.handoff.claim.GetPrevious().GetName())
+	o.log.Warn("no handoff state came", "from", o.handoff.claim.GetPrevious().GetName())
 	o.release(clusterpb.Release_REASON_RECLAIM)
 }
 
@@ -127,8 +162,12 @@ func (o *owner) previousGone() {
 	if o.phase == starting {
 		o.noHandoffState()
 	} else if h := &o.handoff; h.previous != nil {
+		if len(h.unmoved) > 0 {
+			drainsUnreached.Add(float64(len(h.unmoved)))
+			o.log.Warn("a drain's relay ended before everybody had moved", "participants", len(h.unmoved))
+		}
 		h.previous.Close()
-		h.previous = nil
+		h.previous, h.unmoved = nil, nil
 		o.eachPartition(func(l *partition) { l.toPrevious.conn = nil })
 	}
 }
@@ -158,8 +197,12 @@ func (o *owner) fromPrevious(previous conn, m *clusterpb.Handoff) {
 }
 
 func (o *owner) fromNext(next conn, m *clusterpb.Handoff) {
-	switch h := &o.handoff; {
-	case next != h.next:
+	h := &o.handoff
+	if next != h.next {
+		return
+	}
+	h.heardNext = o.clock()
+	switch {
 	case m.GetReady() && h.waiting:
 		h.waiting = false
 		o.precopy()

@@ -2,15 +2,20 @@ package worker
 
 import (
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/media/speaker"
+	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/slice"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
+
+// talkersSettle is time enough for those who talk through a handoff to be heard again.
+const talkersSettle = 500 * time.Millisecond
 
 // audience is a room's attached sessions, grouped so that a room-wide message
 // is sent once to each gateway.
@@ -20,8 +25,9 @@ type audience struct {
 }
 
 type audienceGroup struct {
-	gateway  *gateway
-	sessions []uint64
+	gateway *gateway
+	// readers are those of the sessions that may read the room's messages.
+	sessions, readers []uint64
 }
 
 func (a *audience) group(g *gateway) int {
@@ -34,6 +40,9 @@ func (a *audience) add(s *session) {
 		i, a.groups = len(a.groups), append(a.groups, audienceGroup{gateway: s.gateway})
 	}
 	a.groups[i].sessions = append(a.groups[i].sessions, s.id)
+	if room.MayRead(s.person.grants) {
+		a.groups[i].readers = append(a.groups[i].readers, s.id)
+	}
 	if s.person.grants.GetFullFeed() {
 		a.fullFeed = append(a.fullFeed, s)
 	}
@@ -41,17 +50,22 @@ func (a *audience) add(s *session) {
 
 func (a *audience) remove(s *session) {
 	i := a.group(s.gateway)
+	a.groups[i].readers = slice.Without(a.groups[i].readers, s.id)
 	if a.groups[i].sessions = slice.Without(a.groups[i].sessions, s.id); len(a.groups[i].sessions) == 0 {
 		a.groups = slices.Delete(a.groups, i, i+1)
 	}
 	a.fullFeed = slice.Without(a.fullFeed, s)
 }
 
-func (o *owner) broadcast(m *clusterpb.FromWorker) {
+func (o *owner) broadcast(m *clusterpb.FromWorker, onlyReaders bool) {
 	m.Audience = uint32(len(o.people))
 	for _, group := range o.audience.groups {
-		m.Sessions = group.sessions
-		group.gateway.conn.Send(m)
+		if m.Sessions = group.sessions; onlyReaders {
+			m.Sessions = group.readers
+		}
+		if len(m.Sessions) > 0 {
+			group.gateway.conn.Send(m)
+		}
 	}
 }
 
@@ -65,9 +79,9 @@ func (o *owner) deliver(position uint64) {
 	if !r.shown {
 		return
 	}
-	m := delivery(position, r.encoded(position))
+	m := delivery(position, o.journal.encoded(position))
 	if r.Everybody {
-		o.broadcast(m)
+		o.broadcast(m, r.Readers)
 		return
 	}
 	o.people[r.Actor].tell(m)
@@ -85,8 +99,13 @@ func (o *owner) deliver(position uint64) {
 func (o *owner) replay(s *session, p *person, position, through uint64) {
 	for position < through {
 		position++
-		if r := o.journal.at(position); r.seenBy(p) {
-			s.send(delivery(position, r.encoded(position)))
+		if o.journal.at(position).seenBy(p) {
+			event := o.journal.encoded(position)
+			if event == nil {
+				o.hangUp(s, rejoin("a message that was missed is sealed under a retired key"))
+				return
+			}
+			s.send(delivery(position, event))
 		} else if position == through {
 			// It may have been away when a snapshot brought the other feeds up to date.
 			s.send(delivery(position, nil))
@@ -100,15 +119,20 @@ func (o *owner) finishFeed(s *session, attach *clusterpb.Attach) {
 	if attach.Position+1 < o.journal.first || !o.state.Spent(attach.Secret) {
 		return
 	}
-	for position := attach.Position + 1; position <= o.journal.committed; position++ {
+	from := attach.Position
+	for position := from + 1; position <= o.journal.committed; position++ {
 		var entry logpb.Entry
 		r := o.journal.at(position)
-		if !r.Everybody || proto.Unmarshal(r.Entry, &entry) != nil || entry.Event.GetLeft() == nil {
+		if !r.Everybody || r.Readers || proto.Unmarshal(r.Entry, &entry) != nil || entry.GetCredentials() == nil {
 			continue
 		}
-		gone := &person{id: entry.Event.GetLeft().Participant, secretHash: entry.GetCredentials().GetSecretHash(), grants: entry.GetCredentials().GetGrants()}
-		if gone.holds(attach.Secret) {
-			o.replay(s, gone, attach.Position, position)
+		gone := &person{id: entry.Event.GetLeft().GetParticipant(), secretHash: entry.GetCredentials().SecretHash, grants: entry.GetCredentials().Grants}
+		switch {
+		case !gone.holds(attach.Secret):
+		case entry.Event.GetJoined() != nil:
+			from = position // Nothing from before the join is this participant's to see.
+		default:
+			o.replay(s, gone, from, position)
 			return
 		}
 	}
@@ -118,7 +142,16 @@ func (o *owner) finishFeed(s *session, attach *clusterpb.Attach) {
 // even while the store is down.
 func (o *owner) talking(talkerSlots [speaker.TalkerSlots]uint32) {
 	o.talkers = &signalpb.Talkers{Tracks: slice.Without(talkerSlots[:], 0)}
-	o.broadcast(o.talkersMessage())
+	o.broadcast(o.talkersMessage(), false)
+}
+
+// settleTalkers says that nobody is talking, if nobody has since the takeover.
+// Clients still show whoever was talking under the last owner.
+func (o *owner) settleTalkers(now time.Duration) {
+	if o.talkers == nil && o.handoff.claim.Previous != nil && now-o.since >= talkersSettle {
+		o.talkers = &signalpb.Talkers{}
+		o.broadcast(o.talkersMessage(), false)
+	}
 }
 
 func (o *owner) talkersMessage() *clusterpb.FromWorker {

@@ -82,9 +82,13 @@ func (w *worker) fromGateway(g *gateway, m *clusterpb.ToWorker) {
 		s := g.open(m)
 		s.resumes = kind.Attach.Admission == nil
 		enter := func() { w.route(s, kind.Attach.Room, kind.Attach.Epoch, func(o *owner) { o.attach(s, kind.Attach) }) }
-		if s.resumes {
+		switch {
+		case s.resumes:
 			enter()
-		} else if !w.admissionQueue.enqueue(enter, kind.Attach.Admission.Retry) {
+		case w.admissionQueue.enqueue(s, enter):
+		case kind.Attach.Admission.Retry:
+			s.detach(nil) // It may have committed, so it is not refused: the gateway asks again later.
+		default:
 			s.finish(forClient(kind.Attach.Epoch, &signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Closed{Closed: crowded()}}))
 		}
 	case *clusterpb.ToWorker_Command:

@@ -1,9 +1,6 @@
 package worker
 
 import (
-	"hash/crc32"
-	"time"
-
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/room"
@@ -12,35 +9,30 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-const (
-	snapshotInterval = 30 * time.Second
-	// historyWindow covers the resume window, and the time that it takes a
-	// gateway to notice that a client has gone.
-	historyWindow = resumeWindow + 20*time.Second
-	// maxAppend keeps one Append well inside a store commit.
-	maxAppend = 256 << 10
-)
+// maxAppend keeps one Append well inside a store commit.
+const maxAppend = 256 << 10
 
 // journal is an owner's copy of its room's log: the recent past, for returning
 // clients, and the entries that are not yet committed.
 type journal struct {
+	room string
+	keys room.Sealer
 	// records[0] is at position first.
 	first   uint64
 	records []record
+	// total is the size of all records so far, trimmed ones too.
+	total int
 	// The log is committed through one position, and sent through another.
 	committed, sent uint64
 	// waiting is in order of position.
 	waiting []waiter
-
-	// snapshots are those since the oldest that history must reach back to.
-	snapshots   []snapshotMark
-	snapshotted uint64
-	snapshotDue time.Duration
 }
 
 // record is a log record, and what feeds show of it once that has been needed.
 type record struct {
 	*logpb.Record
+	// offset is the size of the records before it.
+	offset int
 	// shown is unset for bookkeeping. Both are unset until the record has been decoded.
 	decoded, shown bool
 	room.Audience
@@ -52,29 +44,40 @@ type waiter struct {
 	run      func()
 }
 
-type snapshotMark struct {
-	position uint64
-	awake    time.Duration
-}
-
-func newJournal(log *logpb.Log) *journal {
-	position := log.First + uint64(len(log.Records)) - 1
-	// A room's snapshots keep their own phase of the shard's clock. So rooms that
-	// moved together do not write together, and moving often does not put them off.
-	phase := snapshotInterval * time.Duration(crc32.ChecksumIEEE([]byte(log.Room))%64) / 64
-	claimed := time.Duration(log.GetClaim().GetTimeUs()) * time.Microsecond
-	j := &journal{
-		first: log.First, records: make([]record, len(log.Records)),
-		committed: position, sent: position, snapshotted: log.SnapshotPosition,
-		snapshotDue: snapshotInterval - (claimed+phase)%snapshotInterval,
+func newJournal(log *logpb.Log, keys room.Sealer) *journal {
+	j := &journal{room: log.Room, keys: keys, first: log.First, records: make([]record, 0, len(log.Records))}
+	for _, r := range log.Records {
+		j.add(r)
 	}
-	for i, r := range log.Records {
-		j.records[i].Record = r
-	}
+	j.committed, j.sent = j.last(), j.last()
 	return j
 }
 
+func (j *journal) add(r *logpb.Record) {
+	// The store spends a few bytes on each record, and a few more on a claim.
+	const framing = 8
+	j.records = append(j.records, record{Record: r, offset: j.total})
+	j.total += framing + len(r.Entry) + proto.Size(r.Claim)
+}
+
 func (j *journal) last() uint64 { return j.first + uint64(len(j.records)) - 1 }
+
+// sizeAfter returns the size of the records that are kept after a position.
+func (j *journal) sizeAfter(position uint64) int {
+	if position >= j.last() || len(j.records) == 0 {
+		return 0
+	}
+	return j.total - j.records[max(position+1, j.first)-j.first].offset
+}
+
+// dropThrough forgets the records up to a position.
+func (j *journal) dropThrough(position uint64) {
+	if position >= j.first {
+		old := j.records[:position+1-j.first]
+		clear(old)
+		j.first, j.records = position+1, j.records[len(old):]
+	}
+}
 
 // after runs f once all that has been added is committed.
 func (j *journal) after(f func()) {
@@ -116,7 +119,9 @@ func (j *journal) unsent() (position uint64, entries [][]byte) {
 func (j *journal) at(position uint64) *record {
 	r := &j.records[position-j.first]
 	if !r.decoded {
-		j.note(position, r.decode(position))
+		// History that does not decode was never applied, so there is nothing to show.
+		event, _ := room.EventOf(position, r.Record)
+		j.note(position, event)
 	}
 	return r
 }
@@ -129,36 +134,19 @@ func (j *journal) note(position uint64, event *signalpb.Event) {
 	}
 }
 
-func (r *record) decode(position uint64) *signalpb.Event {
-	// History that does not decode was never applied, so there is nothing to show.
-	event, _ := room.EventOf(position, r.Record)
-	return event
-}
-
-// encoded returns the event of a record that is shown. Of those that an earlier
-// owner wrote, few are ever needed.
-func (r *record) encoded(position uint64) []byte {
+// encoded returns the event of a record that is shown, or nil if it is sealed under a key
+// that has been retired. Of the records that an earlier owner wrote, few are ever needed.
+func (j *journal) encoded(position uint64) []byte {
+	r := j.at(position)
 	if r.event == nil {
-		r.event = mustMarshal(r.decode(position))
+		if event, err := room.OpenEvent(j.room, position, r.Record, j.keys); err == nil {
+			r.event = mustMarshal(event)
+		}
 	}
 	return r.event
 }
 
-func (r *record) seenBy(p *person) bool {
-	return r.shown && r.Includes(p.id, p.grants.GetFullFeed())
-}
-
-// trim notes a snapshot, and forgets the history that nobody can need. Unless
-// owed is 0, a webhook needs the history from there.
-func (j *journal) trim(position uint64, awake time.Duration, owed uint64) {
-	j.snapshotted, j.snapshotDue = position, awake+snapshotInterval
-	j.snapshots = append(j.snapshots, snapshotMark{position, awake})
-	for awake-j.snapshots[0].awake > historyWindow && (owed == 0 || j.snapshots[0].position < owed) {
-		old := j.records[:j.snapshots[0].position+1-j.first]
-		clear(old)
-		j.first, j.records, j.snapshots = j.snapshots[0].position+1, j.records[len(old):], j.snapshots[1:]
-	}
-}
+func (r *record) seenBy(p *person) bool { return r.shown && r.Reaches(p.id, p.grants) }
 
 // mustMarshal is for messages whose strings came out of other messages, and so
 // are valid.
@@ -173,15 +161,22 @@ func mustMarshal(m proto.Message) []byte {
 // propose adds an entry to the log. Nothing outside the owner hears of it
 // before it commits.
 func (o *owner) propose(entry *logpb.Entry) {
+	proposed := o.clock()
+	if room.NeedsTime(entry) {
+		entry.TimeUs = proposed.Microseconds()
+	}
 	o.state.Add(entry)
 	position := o.state.Position()
-	o.journal.records = append(o.journal.records, record{Record: &logpb.Record{Entry: mustMarshal(entry)}})
+	encoded, err := o.state.Encode(o.name, entry, o.worker.keys)
+	if err != nil {
+		panic(err) // As in mustMarshal.
+	}
+	o.journal.add(encoded)
 	if entry.Event != nil {
 		entry.Event.Position = position
 		o.journal.records[position-o.journal.first].event = mustMarshal(entry.Event)
 	}
 	o.journal.note(position, entry.Event)
-	proposed := o.clock()
 	o.after(func() {
 		commitSeconds.Observe((o.clock() - proposed).Seconds())
 		o.deliver(position)
@@ -202,29 +197,13 @@ func (o *owner) after(f func()) {
 // flush sends the store what was proposed since the last call.
 func (o *owner) flush() {
 	for position, entries := o.journal.unsent(); entries != nil; position, entries = o.journal.unsent() {
-		o.worker.store.Send(o.shard, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Append{Append: &clusterpb.Append{
-			Room: o.name, Epoch: o.epoch, Position: position, Entries: entries,
-			Participants: uint32(o.state.Size()), Version: o.state.Settings().GetVersion(),
-		}}})
+		o.sendAppend(position, entries)
 	}
 }
 
-// snapshot replaces the store's snapshot from time to time, which bounds both
-// the log and a successor's replay.
-func (o *owner) snapshot() {
-	j, position := o.journal, o.state.Position()
-	if o.awake < j.snapshotDue || position == j.snapshotted {
-		return
-	}
-	j.snapshotDue = o.awake + snapshotInterval
-	state := mustMarshal(o.state.Snapshot())
-	o.after(func() {
-		// Bring every feed up to here, so that none needs older history later.
-		o.broadcast(delivery(position, nil))
-		_, owed := o.webhooks.progress()
-		j.trim(position, o.awake, owed)
-		o.worker.store.Send(o.shard, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Snapshot{Snapshot: &clusterpb.Snapshot{
-			Room: o.name, Epoch: o.epoch, Position: position, State: state, KeepFrom: j.first,
-		}}})
-	})
+func (o *owner) sendAppend(position uint64, entries [][]byte) {
+	o.worker.store.Send(o.shard, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Append{Append: &clusterpb.Append{
+		Room: o.name, Epoch: o.epoch, Position: position, Entries: entries,
+		Participants: uint32(o.state.Size()), Version: o.state.Settings().GetVersion(), Ended: o.state.Ended(),
+	}}})
 }

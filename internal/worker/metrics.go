@@ -12,9 +12,10 @@ import (
 )
 
 var (
-	roomsGauge        = gauge("rooms", "Rooms that the worker runs.")
+	roomsGauge        = gauge("rooms", "Meetings that the worker runs.")
 	participantsGauge = gauge("participants", "Participants in those rooms.")
 	joinsWaiting      = gauge("joins_waiting", "Joins that wait for their turn in a rush.")
+	unreachedGauge    = gauge("participants_unreached", "Participants that have had a route for 10 s, and have not reached this worker over UDP.")
 	loadGauge         = gauge("load", "Share of the forwarding loops' time in use.")
 
 	packetsReceived  = counter("packets_received_total", "Authentic SRTP and SRTCP packets.")
@@ -27,6 +28,8 @@ var (
 	sendDrops        = counter("datagrams_dropped_total", "Datagrams that the kernel refused to send.")
 	sheds            = counter("sheds_total", "Times that an overloaded loop shed a step of video.")
 	stalls           = counter("stalls_total", "Times that a loop found it had not run for the failure timeout.")
+	drainsUnreached  = counter("drain_unreached_total", "Participants whose media stopped because a drain's relay ended before they had moved.")
+	overBudget       = counter("over_budget_total", "Changes rejected because their room was over its budget.")
 	roomFailures     = counter("room_failures_total", "Rooms given up after a panic or an unreadable log.")
 
 	commitSeconds    = histogram("commit_seconds", "From an entry's proposal to its commit.").WithLabelValues()

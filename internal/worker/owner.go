@@ -19,10 +19,8 @@ const (
 	tickInterval = time.Second
 	// busyTickInterval serves an owner that is waiting for a handoff to finish.
 	busyTickInterval = 50 * time.Millisecond
-
-	// resumeWindow is how long a participant may have no connection, and a room
-	// no participant. Time without a store quorum does not count.
-	resumeWindow = 30 * time.Second
+	// settleTime is how long a handoff is watched that closely.
+	settleTime = 5 * time.Second
 )
 
 // phase is where an owner is in its life. It only moves forward.
@@ -41,14 +39,16 @@ const (
 	stopped
 )
 
-// owner runs one room under one epoch. Only name, epoch, shard, revoked, clock
-// and post may be used from other goroutines.
+// owner runs one room under one epoch. Only name, epoch, shard, revoked, ended,
+// clock and post may be used from other goroutines.
 type owner struct {
 	worker  *worker
 	name    string
 	epoch   uint64
 	shard   int
 	revoked atomic.Bool
+	// ended says that the log has no meeting in progress.
+	ended atomic.Bool
 	// offset takes the worker's clock to the room's.
 	offset time.Duration
 	inbox  *mailbox[func()]
@@ -68,12 +68,18 @@ type owner struct {
 	// state runs ahead, through every entry proposed. people follows the commits.
 	state   *room.State
 	journal *journal
+	history history
+	budget  budget
 	people  map[uint32]*person
+	counted headcount
+	// wanted is when somebody first asked for the name of a meeting that has ended, or 0.
+	wanted time.Duration
 
 	sessions map[*session]bool
 	held     []func()
 	audience audience
-	talkers  *signalpb.Talkers
+	// talkers is nil until this owner has listened for long enough to know them.
+	talkers *signalpb.Talkers
 
 	partitions []*partition
 	demands    map[uint32]*demand
@@ -142,6 +148,9 @@ func (o *owner) step() bool {
 		o.guard(o.tick)
 	}
 	if o.phase == running {
+		o.guard(o.snapshot)
+	}
+	if o.phase == running {
 		o.guard(o.flush)
 	}
 	if o.phase != stopped {
@@ -180,39 +189,26 @@ func (o *owner) tick() {
 		o.storeSeen = now
 	}
 	o.ticked, o.due = now, now+tickInterval
-	if o.phase != running || o.handoff.previous != nil {
+	if o.phase == starting || o.wanted != 0 || now-o.since < settleTime && (o.phase != running || o.handoff.previous != nil) {
 		o.due = now + busyTickInterval
 	}
 	o.tickHandoff(now)
 	switch o.phase {
 	case running:
 		if o.storeUp() {
-			o.expire()
+			o.checkPresence(now)
 			o.noteWebhooks()
-			o.snapshot()
+			o.endIfEmpty()
+			o.retire()
 		}
+		o.settleTalkers(now)
 		o.lowerDemands(now)
 	case releasing:
 		o.due = now + tickInterval/4
 		o.resend()
 	default:
 	}
-}
-
-// expire removes those who have been away too long, and ends an empty room.
-func (o *owner) expire() {
-	// The awake clock moves in ticks, so an absence may have begun a tick later than it says.
-	const window = resumeWindow + tickInterval
-	if o.state.Size() > 0 {
-		o.occupied = o.awake
-	} else if o.awake-o.occupied > window && !o.state.Ended() {
-		o.propose(o.state.Command(0, &signalpb.Change{Kind: &signalpb.Change_End{End: &signalpb.End{}}}))
-	}
-	for id, p := range o.people {
-		if len(p.sessions) == 0 && o.awake-p.absentSince > window && o.state.Member(id) != nil {
-			o.propose(o.state.Dismiss(id, signalpb.Leave_REASON_TIMED_OUT))
-		}
-	}
+	o.count(now)
 }
 
 // resend repeats what a new leader may not have heard.
@@ -221,16 +217,14 @@ func (o *owner) resend() {
 	case running:
 		o.journal.rewind()
 	case releasing:
-		if !o.heldForWebhooks() {
-			o.worker.store.Send(o.shard, release(o.name, o.epoch, o.released))
-		}
+		o.worker.store.Send(o.shard, release(o.name, o.epoch, o.released))
 	default:
 	}
 }
 
 // revoke takes the news that the room has a newer claim, or none.
 func (o *owner) revoke(claim *logpb.Claim) {
-	drained := claim.GetCause() == logpb.Claim_CAUSE_DRAINED && claim.Epoch == o.epoch+1
+	drained := claim.GetCause() == logpb.Claim_CAUSE_DRAINED && room.Before(claim) == room.Epoch(o.epoch)
 	switch {
 	case o.phase == relaying || o.phase == stopped || drained && o.phase == replaced:
 	case drained && o.phase == running:
@@ -267,11 +261,17 @@ func (o *owner) stop() {
 // close lets go of the sessions and the media. Clients are sent nothing that
 // would end their transport, as the next owner continues it.
 func (o *owner) close() {
-	for _, l := range o.partitions {
-		l.close()
-	}
-	o.partitions, o.held = nil, nil
+	o.closeMedia()
+	o.held = nil
 	o.handoff.close()
 	o.stopWebhooks()
 	o.detachAll()
+	o.count(o.clock())
+}
+
+func (o *owner) closeMedia() {
+	for _, l := range o.partitions {
+		l.close()
+	}
+	o.partitions = nil
 }

@@ -1,10 +1,10 @@
 package worker
 
 import (
+	"cmp"
 	"crypto/subtle"
 	"encoding/binary"
 	"slices"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -22,11 +22,13 @@ type person struct {
 	identity   string
 	secretHash []byte
 	grants     *signalpb.Grants
+	joinedAt   uint64
 	tracks     []uint32
 
 	sessions []*session
-	// absentSince is on the owner's awake clock.
-	absentSince time.Duration
+	presence
+	// allowance is the participant's own part of the room's budget.
+	allowance meter
 	// refused is the highest request counter that this owner has turned away.
 	refused  uint64
 	reported bool
@@ -41,8 +43,9 @@ type person struct {
 	paused    []uint32
 }
 
-func (o *owner) addPerson(who *signalpb.Participant, credentials *logpb.Credentials) *person {
-	p := &person{id: who.Id, identity: who.Identity, secretHash: credentials.SecretHash, grants: credentials.Grants, absentSince: o.awake}
+func (o *owner) addPerson(who *signalpb.Participant, credentials *logpb.Credentials, joinedAt uint64) *person {
+	p := &person{id: who.Id, identity: who.Identity, secretHash: credentials.SecretHash, grants: credentials.Grants, joinedAt: joinedAt}
+	p.absentSince = o.awake
 	o.people[p.id] = p
 	return p
 }
@@ -58,6 +61,7 @@ func (o *owner) connect(p *person, transport *signalpb.Transport, counter uint64
 	for number := index.FirstAudio; number < index.FirstVideo+int(transport.VideoSlots); number++ {
 		p.ssrcs = append(p.ssrcs, index.InitialSSRC(number))
 	}
+	p.routed, p.reached = 0, false
 	o.setPaused(p, nil)
 	peer.partition.count(1)
 	peer.partition.do(func() { peer.partition.add(peer) })
@@ -65,6 +69,7 @@ func (o *owner) connect(p *person, transport *signalpb.Transport, counter uint64
 
 func (o *owner) disconnect(p *person) {
 	peer := p.peer
+	delete(o.handoff.unmoved, p.id)
 	peer.partition.count(-1)
 	peer.partition.do(func() {
 		peer.partition.logTotals(peer)
@@ -74,6 +79,7 @@ func (o *owner) disconnect(p *person) {
 
 func (o *owner) routeOf(p *person) *signalpb.Route {
 	p.peer.told.Store(int64(o.clock()))
+	p.routed = cmp.Or(p.routed, o.clock())
 	return &signalpb.Route{
 		Transport: p.transport, Addresses: p.peer.partition.loop.addresses,
 		IceUfrag: p.peer.ufrag, IcePassword: p.peer.password, Fingerprint: o.worker.fingerprint,
@@ -159,7 +165,7 @@ func (o *owner) applyCommitted(entry *logpb.Entry) {
 	event := entry.Event
 	switch kind := event.GetKind().(type) {
 	case *signalpb.Event_Joined:
-		o.connect(o.addPerson(kind.Joined, entry.GetCredentials()), entry.GetCredentials().Transport, 0)
+		o.connect(o.addPerson(kind.Joined, entry.GetCredentials(), event.Position), entry.GetCredentials().Transport, 0)
 	case *signalpb.Event_Left:
 		p := o.people[kind.Left.Participant]
 		o.hangUpOn(p, "the participant has left the room")
@@ -187,11 +193,7 @@ func (o *owner) applyCommitted(entry *logpb.Entry) {
 		o.connect(p, entry.GetTransport(), event.Counter)
 		o.sendRoute(p)
 	case *signalpb.Event_Ended:
-		for _, p := range o.people {
-			o.hangUpOn(p, "the room has ended")
-		}
-		// After whatever else waits for this entry, such as the command's answer.
-		o.post(func() { o.release(clusterpb.Release_REASON_ENDED) })
+		o.closeMeeting()
 	}
 }
 

@@ -40,8 +40,7 @@ func TestAnAbsentParticipantIsKeptForTheWholeWindow(t *testing.T) {
 	schedule(t, index.DefaultSettings(), func(w *world, r *simRoom) {
 		c := r.dismissed()
 		w.run(r.running().due - r.running().clock() + tickInterval/2)
-		c.absence = time.Hour
-		c.conn.Close()
+		c.vanish()
 		w.run(tickInterval/2 - 50*ms)
 		r.owner().pause(100 * ms) // Real ticks come late too.
 		w.run(resumeWindow - tickInterval/2)

@@ -25,13 +25,6 @@ import (
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
-const (
-	heartbeatInterval = 25 * time.Millisecond
-	// A stopping worker waits this long with no rooms, for any that the store
-	// gave it before it heard.
-	stopLinger = 200 * time.Millisecond
-)
-
 // Config describes a worker.
 type Config struct {
 	Name, Host, Zone, Build string
@@ -101,16 +94,18 @@ func Run(ctx context.Context, cfg Config) error {
 	w.mu.Unlock()
 	background.Go(func() { link.Serve(life, listener, cfg.Credentials.ServerTLS(), w.serve) })
 
-	if err := ops.Serve(life, cfg.Ops, func() bool { return ctx.Err() == nil && allAvailable(stores) }); err != nil {
+	heart := &heart{worker: w, capacity: uint32(cfg.Capacity)}
+	if err := ops.Start(life, ops.Config{Role: "worker", Address: cfg.Ops, Ready: func() error { return heart.ready(stores) }}); err != nil {
 		return err
 	}
 	slog.Info("worker started", "name", cfg.Name, "address", self.Address, "media", w.loops[0].addresses, "loops", cfg.Loops)
-	w.beat(ctx, stores, cfg.Capacity)
+	defer context.AfterFunc(ctx, func() { w.stopping.Store(true) })()
+	heart.run(stores)
 	slog.Info("worker drained", "name", cfg.Name)
 	return nil
 }
 
-func newWorker(name string, keys sealer) (*worker, error) {
+func newWorker(name string, keys room.Sealer) (*worker, error) {
 	// No successor needs this certificate: it takes the SRTP keys from the log.
 	certificate, err := selfsign.GenerateSelfSigned()
 	if err != nil {
@@ -124,43 +119,6 @@ func newWorker(name string, keys sealer) (*worker, error) {
 		takeovers:      make(chan struct{}, 1), smallPrecopy: smallPrecopy,
 		owners: map[string][]*owner{}, started: map[string]uint64{}, early: map[string][]earlyAttach{},
 	}, nil
-}
-
-func allAvailable(stores *shards.Set) bool {
-	for shard := range stores.Count() {
-		if !stores.Available(shard) {
-			return false
-		}
-	}
-	return true
-}
-
-// beat sends heartbeats until ctx has ended and no room is left.
-func (w *worker) beat(ctx context.Context, stores *shards.Set, capacity int) {
-	ticker := time.NewTicker(heartbeatInterval)
-	defer ticker.Stop()
-	var busyAt time.Duration
-	for range ticker.C {
-		now := w.now()
-		heartbeat := &clusterpb.Heartbeat{Stopping: ctx.Err() != nil, Rooms: uint32(w.rooms()), Capacity: uint32(capacity)}
-		if !heartbeat.Stopping || heartbeat.Rooms > 0 {
-			busyAt = now
-		} else if now-busyAt > stopLinger {
-			return
-		}
-		w.expire()
-		healthy := true
-		for _, l := range w.loops {
-			healthy = healthy && l.progressing(now)
-			heartbeat.Participants += uint32(l.people.Load())
-			heartbeat.Load += l.pressure() / float32(len(w.loops))
-		}
-		observeLoad(heartbeat)
-		if healthy {
-			stores.Broadcast(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Heartbeat{Heartbeat: heartbeat}})
-		}
-		w.admissionQueue.beat(heartbeat.Load)
-	}
 }
 
 // serve runs a link from a gateway, or from a successor that wants a handoff state.

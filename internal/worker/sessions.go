@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/slice"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -15,16 +16,21 @@ const (
 	// A participant has several sessions while a gateway has yet to notice that
 	// it lost the client. Ending the older one could end the wrong one.
 	maxSessions = 4
-	// maxUncommitted bounds what can pile up behind a slow store.
-	maxUncommitted = 1 << 16
-	retryAfterMs   = 500
+	// These bound what can pile up behind a slow store.
+	maxUncommitted, maxUncommittedSize = 1 << 16, 4 << 20
+
+	retryAfterMs = 500
 	// cutOffPatience outlasts the store's wait before it moves the rooms of
 	// workers that it alone has lost.
 	cutOffPatience = 6 * time.Second
 )
 
-func unavailable() *signalpb.Error {
-	return &signalpb.Error{Code: signalpb.Error_CODE_UNAVAILABLE, Message: "the store has no quorum", RetryAfterMs: retryAfterMs}
+func unavailable(why string) *signalpb.Error {
+	return &signalpb.Error{Code: signalpb.Error_CODE_UNAVAILABLE, Message: why, RetryAfterMs: retryAfterMs}
+}
+
+func rejoin(why string) *signalpb.Error {
+	return &signalpb.Error{Code: signalpb.Error_CODE_REJOIN, Message: why}
 }
 
 // expectsStore reports whether a change is likely to commit soon. If a gateway
@@ -32,6 +38,17 @@ func unavailable() *signalpb.Error {
 // back, or the room moves and the change is repeated to its next owner.
 func (o *owner) expectsStore(storeHint bool) bool {
 	return o.storeUp() || storeHint && o.clock()-o.storeSeen < cutOffPatience
+}
+
+// outage says why a change could not commit soon.
+func (o *owner) outage(storeHint bool) *signalpb.Error {
+	switch {
+	case o.storeUp():
+		return unavailable("the room has too many changes waiting for the store")
+	case storeHint:
+		return unavailable("the room's worker cannot reach the store")
+	}
+	return unavailable("the store has no quorum")
 }
 
 // accept takes a new session, and runs start for it once the room is running.
@@ -47,7 +64,6 @@ func (o *owner) accept(s *session, start func()) {
 		o.sessions[s] = true
 		start()
 	default:
-		o.webhooks.wanted = true
 		s.detach(o.handoff.successor)
 	}
 }
@@ -61,11 +77,13 @@ func (o *owner) attach(s *session, attach *clusterpb.Attach) {
 	switch {
 	case p == nil || !p.holds(attach.Secret):
 		o.finishFeed(s, attach)
-		o.hangUp(s, &signalpb.Error{Code: signalpb.Error_CODE_GONE, Message: "the participant is not in the room"})
+		o.hangUp(s, o.whyAbsent(attach.Secret))
+	case attach.Position < p.joinedAt:
+		o.hangUp(s, &signalpb.Error{Code: signalpb.Error_CODE_INVALID, Message: "the position is from before the join"})
 	case attach.Position > o.journal.committed:
 		o.hangUp(s, &signalpb.Error{Code: signalpb.Error_CODE_INVALID, Message: "the position is past the end of the log"})
 	case attach.Position+1 < o.journal.first:
-		o.hangUp(s, &signalpb.Error{Code: signalpb.Error_CODE_REJOIN, Message: "the log no longer reaches back to that position"})
+		o.hangUp(s, rejoin("the log no longer reaches back to that position"))
 	case p.lacksSSRC(attach.Ssrcs):
 		// The Route must not take the client back, so the partition rotates first.
 		named, peer := attach.Ssrcs, p.peer
@@ -77,24 +95,30 @@ func (o *owner) attach(s *session, attach *clusterpb.Attach) {
 	default:
 		peer, sequence := p.peer, attach.TransportSequence
 		peer.partition.do(func() { peer.resumeSequence(sequence) })
+		p.resumedFrom, p.resumedAt = attach.Position, o.clock()
 		o.welcome(s, p, attach.Position, nil)
 	}
 }
 
-func (o *owner) admit(s *session, secret []byte, admission *clusterpb.Admission) {
-	if o.state.Ended() {
-		// The gateway will find the room deleted, and create it anew.
-		o.after(func() { o.unbind(s); s.detach(o.handoff.successor) })
-		return
+func (o *owner) whyAbsent(secret []byte) *signalpb.Error {
+	if o.state.Continues() && !o.state.Spent(secret) {
+		return rejoin("the store began a new era")
 	}
+	return &signalpb.Error{Code: signalpb.Error_CODE_GONE, Message: "the participant is not in the room"}
+}
+
+func (o *owner) admit(s *session, secret []byte, admission *clusterpb.Admission) {
 	if o.state.Holder(secret) == 0 {
 		if !admission.Retry && !o.expectsStore(s.storeHint) {
-			o.hangUp(s, unavailable())
+			o.hangUp(s, o.outage(s.storeHint))
 			return
 		}
-		entries, refusal := o.state.Admit(admission.Participant, secret, admission.Grants, admission.Transport)
-		if refusal != nil {
+		entries, refusal := o.state.Admit(secret, admission)
+		if refusal = cmp.Or(refusal, o.refuseGrowth()); refusal != nil {
 			o.hangUp(s, refusal)
+			return
+		}
+		if !o.ensureMeeting(s) {
 			return
 		}
 		for _, entry := range entries {
@@ -121,11 +145,15 @@ func (o *owner) welcome(s *session, p *person, position uint64, roster *signalpb
 		Roster: roster, Route: o.routeOf(p), Seamless: o.handoff.seamless,
 	}
 	if roster != nil {
-		attached.Grants = p.grants
+		attached.Grants = room.Explicit(p.grants)
 	}
 	s.send(forClient(o.epoch, &signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Attached{Attached: attached}}))
 	o.replay(s, p, position, o.journal.committed)
-	if len(o.talkers.GetTracks()) > 0 {
+	if s.person == nil {
+		return
+	}
+	// Somebody who resumes may still show a talker who has stopped.
+	if len(o.talkers.GetTracks()) > 0 || o.talkers != nil && roster == nil {
 		s.send(o.talkersMessage())
 	}
 	if len(p.paused) > 0 {
@@ -171,31 +199,16 @@ func (o *owner) request(s *session, request *signalpb.Request, storeHint bool) {
 	if entry == nil {
 		return
 	}
-	if request.Counter > p.refused && o.expectsStore(storeHint) && o.journal.last()-o.journal.committed < maxUncommitted {
+	j := o.journal
+	backlog := j.last()-j.committed >= maxUncommitted || j.sizeAfter(j.committed) >= maxUncommittedSize
+	if request.Counter > p.refused && o.expectsStore(storeHint) && !backlog {
+		o.charge(&p.allowance, entry)
 		o.propose(entry)
 		return
 	}
 	p.refused = max(p.refused, request.Counter)
-	refusal := &signalpb.Refusal{Counter: request.Counter, Error: unavailable(), Final: true}
+	refusal := &signalpb.Refusal{Counter: request.Counter, Error: o.outage(storeHint), Final: true}
 	s.send(forClient(o.epoch, &signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Refusal{Refusal: refusal}}))
-}
-
-func (o *owner) command(s *session, command *clusterpb.Command) {
-	answer := func(outcome *signalpb.Event) {
-		o.unbind(s)
-		s.finish(&clusterpb.FromWorker{Kind: &clusterpb.FromWorker_Outcome{Outcome: outcome}})
-	}
-	outcome := o.state.Outcome(command.Id)
-	if outcome == nil {
-		if !command.Retry && !o.expectsStore(s.storeHint) {
-			answer(&signalpb.Event{Kind: &signalpb.Event_Rejected{Rejected: unavailable()}})
-			return
-		}
-		entry := o.state.Command(command.Id, command.Change)
-		outcome = entry.Event
-		o.propose(entry)
-	}
-	o.after(func() { answer(outcome) })
 }
 
 // hangUp ends a client's connection, with a reason.
@@ -208,7 +221,8 @@ func (o *owner) unbind(s *session) {
 	delete(o.sessions, s)
 	if p := s.person; p != nil {
 		o.audience.remove(s)
-		s.person, p.sessions, p.absentSince = nil, slice.Without(p.sessions, s), o.awake
+		s.person, p.sessions = nil, slice.Without(p.sessions, s)
+		p.absentSince, p.detachedAt = o.awake, o.clock()
 	}
 }
 

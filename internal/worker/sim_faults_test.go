@@ -122,9 +122,9 @@ func (sw *simWorker) isolate(length time.Duration) {
 }
 
 func (sw *simWorker) drain() {
-	if !sw.dead && !sw.stopping {
+	if !sw.dead && !sw.stopping.Load() {
 		sw.w.tell("%s is told to stop", sw.name)
-		sw.stopping = true
+		sw.stopping.Store(true)
 		sw.w.addWorker()
 	}
 }
@@ -133,6 +133,12 @@ func (c *simClient) disconnect(length time.Duration) {
 	c.w.tell("%s loses its connection for %v", c.name, length)
 	c.w.upset(length)
 	c.absence = length
+	c.conn.Close()
+}
+
+// vanish ends a client's signalling and media for good, without a goodbye.
+func (c *simClient) vanish() {
+	c.absence, c.transport.route = time.Hour, nil
 	c.conn.Close()
 }
 

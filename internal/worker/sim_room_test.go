@@ -59,7 +59,7 @@ func (r *simRoom) follow(stored *roomlog.Room) {
 	}
 	for _, record := range received(stored.Log(uint64(len(r.records))+1, false)).Records {
 		r.records = append(r.records, record)
-		event := orPanic(room.EventOf(uint64(len(r.records)), record))
+		event := orPanic(room.OpenEvent(r.name, uint64(len(r.records)), record, plainKeys{}))
 		r.events = append(r.events, event)
 		entry := &logpb.Entry{}
 		mustUnmarshal(record.Entry, entry)

@@ -25,8 +25,10 @@ type simWorker struct {
 	// awake says which loops are polling.
 	awake []bool
 
-	stopping bool
-	busyAt   time.Duration
+	heart    heart
+	lastBeat *clusterpb.Heartbeat
+	// firewalled drops all that clients send.
+	firewalled bool
 	// hurt is when a fault on it last ended, or will.
 	hurt time.Duration
 	// left holds the transports that had moved on when it woke from a stall.
@@ -40,14 +42,20 @@ type simOwner struct {
 	last   phase
 }
 
-// plainKeys seals nothing, but binds the context as the real thing does.
+// plainKeys only turns the bytes round, but binds the context as the real thing does.
 type plainKeys struct{}
 
-func (plainKeys) Seal(plain, context []byte) []byte { return slices.Concat(context, plain) }
+func reversed(b []byte) []byte {
+	b = slices.Clone(b)
+	slices.Reverse(b)
+	return b
+}
+
+func (plainKeys) Seal(plain, context []byte) []byte { return slices.Concat(context, reversed(plain)) }
 
 func (plainKeys) Open(sealed, context []byte) ([]byte, error) {
 	if plain, ok := bytes.CutPrefix(sealed, context); ok {
-		return plain, nil
+		return reversed(plain), nil
 	}
 	return nil, fmt.Errorf("sealed for another context than %q", context)
 }
@@ -59,7 +67,7 @@ func (w *world) addWorker() {
 	if err != nil {
 		panic(err)
 	}
-	sw := &simWorker{worker: inner, w: w, self: self, hurt: -time.Hour}
+	sw := &simWorker{worker: inner, w: w, self: self, heart: heart{worker: inner, capacity: 1000}, hurt: -time.Hour}
 	born := w.now - w.upTo(time.Hour)
 	sw.now = func() time.Duration { return w.now - born }
 	sw.launch = func(o *owner) { sw.actors = append(sw.actors, &simOwner{owner: o}) }
@@ -89,14 +97,14 @@ func (sw *simWorker) healthy() bool { return !sw.dead && !sw.paused && !sw.shard
 
 func (sw *simWorker) beatOnce() {
 	w := sw.w
-	beat := &clusterpb.Heartbeat{Stopping: sw.stopping, Rooms: uint32(sw.rooms()), Capacity: 1000}
-	if !beat.Stopping || beat.Rooms > 0 {
-		sw.busyAt = w.now
-	} else if w.now-sw.busyAt > stopLinger {
+	beat, drained := sw.heart.next()
+	if drained {
 		w.tell("%s has drained", sw.name)
 		sw.exit()
 		return
 	}
+	beat.Participants, beat.Load = 0, 0 // See crowd.
+	sw.lastBeat = beat
 	sw.expire()
 	sw.admissionQueue.beat(0)
 	if !sw.shards.isolated {
@@ -221,7 +229,7 @@ type simSocket struct {
 }
 
 func (s *simSocket) arrive(d udp.Datagram) {
-	if !s.of.dead && len(s.input) < 512 {
+	if !s.of.dead && !s.of.firewalled && len(s.input) < 512 {
 		s.input = append(s.input, d)
 	}
 }

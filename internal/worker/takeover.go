@@ -8,7 +8,6 @@ import (
 
 	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/internal/room"
-	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
@@ -27,7 +26,8 @@ func (o *owner) load(log *logpb.Log) error {
 		o.worker.fetchHandoffState(o, log.Claim) // It dials meanwhile, and asks once this has returned.
 	}
 	var err error
-	o.journal = newJournal(log)
+	o.journal = newJournal(log, o.worker.keys)
+	o.history = newHistory(log)
 	sideBySide := func(tasks []func()) { together(tasks, func(_ int, task func()) { task() }) }
 	if o.state, err = room.Replay(log, sideBySide, o.journal.note); err != nil {
 		return err
@@ -43,7 +43,7 @@ func (o *owner) load(log *logpb.Log) error {
 
 	members := o.state.Members()
 	for _, member := range members {
-		o.connect(o.addPerson(member.Participant, member.Credentials), member.Credentials.Transport, member.TransportCounter)
+		o.connect(o.addPerson(member.Participant, member.Credentials, member.JoinedAt), member.Credentials.Transport, member.TransportCounter)
 	}
 	together(o.partitions, func(_ int, l *partition) {
 		for _, member := range members {
@@ -129,13 +129,9 @@ func (o *owner) begin() {
 	}
 	loading := o.clock() - o.since
 	o.enter(running)
-	if o.state.Settings() == nil {
-		o.propose(room.Open(o.fleetVersion))
-	}
-	if o.state.Ended() {
-		o.release(clusterpb.Release_REASON_ENDED)
-		return
-	}
+	o.handoff.began = o.since
+	o.snapshot() // A log that is full must be trimmed before anything is added to it.
+	o.openMeeting()
 	held := o.held
 	o.held = nil
 	for _, accept := range held {

@@ -2,7 +2,6 @@ package worker
 
 import (
 	"context"
-	"time"
 
 	"github.com/lanternwork/lantern/internal/webhook"
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -10,18 +9,12 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-// endedPatience is how long the webhooks of an ended room may keep its name
-// from somebody who wants it. After that they go on from memory alone.
-const endedPatience = 2 * time.Second
-
 // webhooks is an owner's share in telling the app. The log is the queue: a
 // successor starts again after the last notified entry, so the records from the
 // first one owed must stay in the store. The zero value sends nothing.
 type webhooks struct {
 	queue  *webhook.Queue
 	cancel context.CancelFunc
-	// wanted is set once a session has been turned away.
-	wanted bool
 }
 
 func (o *owner) startWebhooks(log *logpb.Log) (err error) {
@@ -61,8 +54,8 @@ func (o *owner) noteWebhooks() {
 	}
 }
 
-// heldForWebhooks reports that an ended room must not be deleted yet.
-func (o *owner) heldForWebhooks() bool {
-	_, owed := o.webhooks.progress()
-	return o.released == clusterpb.Release_REASON_ENDED && owed != 0 && (!o.webhooks.wanted || o.clock()-o.since < endedPatience)
+// owes reports whether the app has yet to hear of something in the log.
+func (h *webhooks) owes() bool {
+	_, owed := h.progress()
+	return owed != 0
 }

@@ -13,10 +13,12 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/slice"
 	"github.com/lanternwork/lantern/internal/webhook"
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -37,12 +39,6 @@ type store interface {
 	Time(shard int) time.Duration
 }
 
-// sealer is the worker's side of credentials.Set.
-type sealer interface {
-	Seal(plain, context []byte) []byte
-	Open(sealed, context []byte) ([]byte, error)
-}
-
 // conn is the sending side of a link.
 type conn interface {
 	Send(m proto.Message)
@@ -54,7 +50,7 @@ type worker struct {
 	name           string
 	store          store
 	shards         int
-	keys           sealer
+	keys           room.Sealer
 	certificate    tls.Certificate
 	fingerprint    []byte
 	loops          []*loop
@@ -63,6 +59,9 @@ type worker struct {
 	// takeovers has a value if a room has come from another worker since it was last received from.
 	takeovers    chan struct{}
 	smallPrecopy int
+	census       census
+	// stopping is set once the worker has been told to stop.
+	stopping atomic.Bool
 
 	// now is monotonic. It and the next two are all that an owner knows of the
 	// world, so that tests can run owners in virtual time.
@@ -106,7 +105,7 @@ func (w *worker) sync(shard int) {
 	for _, name := range slices.Sorted(maps.Keys(w.owners)) {
 		owners := w.owners[name]
 		if o := owners[len(owners)-1]; o.shard == shard && !o.revoked.Load() {
-			sync.Holdings = append(sync.Holdings, &clusterpb.Holding{Room: o.name, Epoch: o.epoch})
+			sync.Holdings = append(sync.Holdings, &clusterpb.Holding{Room: o.name, Epoch: o.epoch, Ended: o.ended.Load()})
 			held = append(held, o)
 		}
 	}

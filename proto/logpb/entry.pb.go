@@ -40,9 +40,18 @@ type Entry struct {
 	//	*Entry_Keys
 	//	*Entry_Checkpoint
 	//	*Entry_Notified
+	//	*Entry_SealedMessage
+	//	*Entry_Presence
+	//	*Entry_Created
+	//	*Entry_WebhooksLost
 	Detail isEntry_Detail `protobuf_oneof:"detail"`
 	// The id of the admin command that this answers.
-	Command       uint64 `protobuf:"fixed64,8,opt,name=command,proto3" json:"command,omitempty"`
+	Command uint64 `protobuf:"fixed64,8,opt,name=command,proto3" json:"command,omitempty"`
+	// That command's digest, if it had an idempotency key.
+	Digest uint64 `protobuf:"fixed64,9,opt,name=digest,proto3" json:"digest,omitempty"`
+	// With a command, a removal or the start of a meeting: the room's clock, in
+	// microseconds since 1970.
+	TimeUs        int64 `protobuf:"varint,10,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -145,9 +154,59 @@ func (x *Entry) GetNotified() uint64 {
 	return 0
 }
 
+func (x *Entry) GetSealedMessage() []byte {
+	if x != nil {
+		if x, ok := x.Detail.(*Entry_SealedMessage); ok {
+			return x.SealedMessage
+		}
+	}
+	return nil
+}
+
+func (x *Entry) GetPresence() *Presence {
+	if x != nil {
+		if x, ok := x.Detail.(*Entry_Presence); ok {
+			return x.Presence
+		}
+	}
+	return nil
+}
+
+func (x *Entry) GetCreated() bool {
+	if x != nil {
+		if x, ok := x.Detail.(*Entry_Created); ok {
+			return x.Created
+		}
+	}
+	return false
+}
+
+func (x *Entry) GetWebhooksLost() uint64 {
+	if x != nil {
+		if x, ok := x.Detail.(*Entry_WebhooksLost); ok {
+			return x.WebhooksLost
+		}
+	}
+	return 0
+}
+
 func (x *Entry) GetCommand() uint64 {
 	if x != nil {
 		return x.Command
+	}
+	return 0
+}
+
+func (x *Entry) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
+func (x *Entry) GetTimeUs() int64 {
+	if x != nil {
+		return x.TimeUs
 	}
 	return 0
 }
@@ -183,6 +242,26 @@ type Entry_Notified struct {
 	Notified uint64 `protobuf:"varint,7,opt,name=notified,proto3,oneof"`
 }
 
+type Entry_SealedMessage struct {
+	// With a private message, whose event then has only the recipient: the
+	// whole AppMessage, which only workers can open. From version 2.
+	SealedMessage []byte `protobuf:"bytes,11,opt,name=sealed_message,json=sealedMessage,proto3,oneof"`
+}
+
+type Entry_Presence struct {
+	Presence *Presence `protobuf:"bytes,12,opt,name=presence,proto3,oneof"`
+}
+
+type Entry_Created struct {
+	// An admin command asked for a meeting, and there was one.
+	Created bool `protobuf:"varint,13,opt,name=created,proto3,oneof"`
+}
+
+type Entry_WebhooksLost struct {
+	// Webhooks were given up through this position, and the app is yet to be told.
+	WebhooksLost uint64 `protobuf:"varint,14,opt,name=webhooks_lost,json=webhooksLost,proto3,oneof"`
+}
+
 func (*Entry_Opened) isEntry_Detail() {}
 
 func (*Entry_Credentials) isEntry_Detail() {}
@@ -194,6 +273,67 @@ func (*Entry_Keys) isEntry_Detail() {}
 func (*Entry_Checkpoint) isEntry_Detail() {}
 
 func (*Entry_Notified) isEntry_Detail() {}
+
+func (*Entry_SealedMessage) isEntry_Detail() {}
+
+func (*Entry_Presence) isEntry_Detail() {}
+
+func (*Entry_Created) isEntry_Detail() {}
+
+func (*Entry_WebhooksLost) isEntry_Detail() {}
+
+// Presence lists those who have begun, and ceased, to have media without signalling.
+type Presence struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	MediaOnly     []uint32               `protobuf:"varint,1,rep,packed,name=media_only,json=mediaOnly,proto3" json:"media_only,omitempty"`
+	NotMediaOnly  []uint32               `protobuf:"varint,2,rep,packed,name=not_media_only,json=notMediaOnly,proto3" json:"not_media_only,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Presence) Reset() {
+	*x = Presence{}
+	mi := &file_logpb_entry_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Presence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Presence) ProtoMessage() {}
+
+func (x *Presence) ProtoReflect() protoreflect.Message {
+	mi := &file_logpb_entry_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Presence.ProtoReflect.Descriptor instead.
+func (*Presence) Descriptor() ([]byte, []int) {
+	return file_logpb_entry_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Presence) GetMediaOnly() []uint32 {
+	if x != nil {
+		return x.MediaOnly
+	}
+	return nil
+}
+
+func (x *Presence) GetNotMediaOnly() []uint32 {
+	if x != nil {
+		return x.NotMediaOnly
+	}
+	return nil
+}
 
 // Settings are written once, by the first owner, so that all later ones
 // compute the same index blocks whatever their version.
@@ -215,7 +355,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_logpb_entry_proto_msgTypes[1]
+	mi := &file_logpb_entry_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -227,7 +367,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[1]
+	mi := &file_logpb_entry_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -240,7 +380,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{1}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Settings) GetVersion() uint32 {
@@ -295,16 +435,21 @@ func (x *Settings) GetFirstIndex() uint32 {
 type Credentials struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// SHA-256 of the resume secret.
-	SecretHash    []byte              `protobuf:"bytes,1,opt,name=secret_hash,json=secretHash,proto3" json:"secret_hash,omitempty"`
-	Grants        *signalpb.Grants    `protobuf:"bytes,2,opt,name=grants,proto3" json:"grants,omitempty"`
-	Transport     *signalpb.Transport `protobuf:"bytes,3,opt,name=transport,proto3" json:"transport,omitempty"`
+	SecretHash []byte              `protobuf:"bytes,1,opt,name=secret_hash,json=secretHash,proto3" json:"secret_hash,omitempty"`
+	Grants     *signalpb.Grants    `protobuf:"bytes,2,opt,name=grants,proto3" json:"grants,omitempty"`
+	Transport  *signalpb.Transport `protobuf:"bytes,3,opt,name=transport,proto3" json:"transport,omitempty"`
+	// The token's iat, or 0, and its exp, in microseconds since 1970.
+	IssuedUs  int64 `protobuf:"varint,4,opt,name=issued_us,json=issuedUs,proto3" json:"issued_us,omitempty"`
+	ExpiresUs int64 `protobuf:"varint,5,opt,name=expires_us,json=expiresUs,proto3" json:"expires_us,omitempty"`
+	// The keys of the token's attributes, sorted.
+	SignedKeys    []string `protobuf:"bytes,6,rep,name=signed_keys,json=signedKeys,proto3" json:"signed_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_logpb_entry_proto_msgTypes[2]
+	mi := &file_logpb_entry_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -316,7 +461,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[2]
+	mi := &file_logpb_entry_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -329,7 +474,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{2}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Credentials) GetSecretHash() []byte {
@@ -353,6 +498,27 @@ func (x *Credentials) GetTransport() *signalpb.Transport {
 	return nil
 }
 
+func (x *Credentials) GetIssuedUs() int64 {
+	if x != nil {
+		return x.IssuedUs
+	}
+	return 0
+}
+
+func (x *Credentials) GetExpiresUs() int64 {
+	if x != nil {
+		return x.ExpiresUs
+	}
+	return 0
+}
+
+func (x *Credentials) GetSignedKeys() []string {
+	if x != nil {
+		return x.SignedKeys
+	}
+	return nil
+}
+
 // Keys are a transport's SRTP master keys. They start its slots afresh.
 type Keys struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -367,7 +533,7 @@ type Keys struct {
 
 func (x *Keys) Reset() {
 	*x = Keys{}
-	mi := &file_logpb_entry_proto_msgTypes[3]
+	mi := &file_logpb_entry_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -379,7 +545,7 @@ func (x *Keys) String() string {
 func (*Keys) ProtoMessage() {}
 
 func (x *Keys) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[3]
+	mi := &file_logpb_entry_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -392,7 +558,7 @@ func (x *Keys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keys.ProtoReflect.Descriptor instead.
 func (*Keys) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{3}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Keys) GetParticipant() uint32 {
@@ -426,7 +592,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_logpb_entry_proto_msgTypes[4]
+	mi := &file_logpb_entry_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -438,7 +604,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[4]
+	mi := &file_logpb_entry_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -451,7 +617,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{4}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Checkpoint) GetProgress() []*Progress {
@@ -479,7 +645,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_logpb_entry_proto_msgTypes[5]
+	mi := &file_logpb_entry_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -491,7 +657,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[5]
+	mi := &file_logpb_entry_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -504,7 +670,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{5}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Progress) GetParticipant() uint32 {
@@ -574,7 +740,7 @@ type Slot struct {
 
 func (x *Slot) Reset() {
 	*x = Slot{}
-	mi := &file_logpb_entry_proto_msgTypes[6]
+	mi := &file_logpb_entry_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -586,7 +752,7 @@ func (x *Slot) String() string {
 func (*Slot) ProtoMessage() {}
 
 func (x *Slot) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[6]
+	mi := &file_logpb_entry_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -599,7 +765,7 @@ func (x *Slot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slot.ProtoReflect.Descriptor instead.
 func (*Slot) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{6}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Slot) GetNumber() uint32 {
@@ -693,7 +859,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_logpb_entry_proto_msgTypes[7]
+	mi := &file_logpb_entry_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -705,7 +871,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[7]
+	mi := &file_logpb_entry_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -718,7 +884,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{7}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Block) GetFloor() uint64 {
@@ -760,7 +926,7 @@ type Inbound struct {
 
 func (x *Inbound) Reset() {
 	*x = Inbound{}
-	mi := &file_logpb_entry_proto_msgTypes[8]
+	mi := &file_logpb_entry_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -772,7 +938,7 @@ func (x *Inbound) String() string {
 func (*Inbound) ProtoMessage() {}
 
 func (x *Inbound) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[8]
+	mi := &file_logpb_entry_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -785,7 +951,7 @@ func (x *Inbound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inbound.ProtoReflect.Descriptor instead.
 func (*Inbound) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{8}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Inbound) GetSsrc() uint32 {
@@ -848,19 +1014,31 @@ type State struct {
 	Members  []*Member              `protobuf:"bytes,6,rep,name=members,proto3" json:"members,omitempty"`
 	Tracks   []*signalpb.Track      `protobuf:"bytes,7,rep,name=tracks,proto3" json:"tracks,omitempty"`
 	Ended    bool                   `protobuf:"varint,8,opt,name=ended,proto3" json:"ended,omitempty"`
-	// The newest admin commands, oldest first.
+	// The newest admin commands without a digest, then those with one, each oldest first.
 	Commands []*Command `protobuf:"bytes,9,rep,name=commands,proto3" json:"commands,omitempty"`
 	Notified uint64     `protobuf:"varint,10,opt,name=notified,proto3" json:"notified,omitempty"`
 	// The start of the secret's hash for those who left last, oldest first. A copy
 	// of their join may still be on its way.
-	Departed      []uint64 `protobuf:"fixed64,11,rep,packed,name=departed,proto3" json:"departed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Departed []uint64 `protobuf:"fixed64,11,rep,packed,name=departed,proto3" json:"departed,omitempty"`
+	// The epoch in which the present meeting began, or 0 if that is not known.
+	Life uint64 `protobuf:"varint,12,opt,name=life,proto3" json:"life,omitempty"`
+	// The epoch in which a meeting last ended, and why.
+	EndedIn   uint64              `protobuf:"varint,13,opt,name=ended_in,json=endedIn,proto3" json:"ended_in,omitempty"`
+	EndReason signalpb.End_Reason `protobuf:"varint,14,opt,name=end_reason,json=endReason,proto3,enum=lantern.signal.End_Reason" json:"end_reason,omitempty"`
+	// The store has begun a new era, and the meeting's end is yet to be logged.
+	Interrupted bool `protobuf:"varint,15,opt,name=interrupted,proto3" json:"interrupted,omitempty"`
+	// By identity.
+	Removals []*Removal `protobuf:"bytes,16,rep,name=removals,proto3" json:"removals,omitempty"`
+	// Until when an admin command may be repeated, in microseconds since 1970.
+	RepeatableUntilUs int64  `protobuf:"varint,17,opt,name=repeatable_until_us,json=repeatableUntilUs,proto3" json:"repeatable_until_us,omitempty"`
+	WebhooksLost      uint64 `protobuf:"varint,18,opt,name=webhooks_lost,json=webhooksLost,proto3" json:"webhooks_lost,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_logpb_entry_proto_msgTypes[9]
+	mi := &file_logpb_entry_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -872,7 +1050,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[9]
+	mi := &file_logpb_entry_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -885,7 +1063,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{9}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *State) GetPosition() uint64 {
@@ -965,17 +1143,131 @@ func (x *State) GetDeparted() []uint64 {
 	return nil
 }
 
+func (x *State) GetLife() uint64 {
+	if x != nil {
+		return x.Life
+	}
+	return 0
+}
+
+func (x *State) GetEndedIn() uint64 {
+	if x != nil {
+		return x.EndedIn
+	}
+	return 0
+}
+
+func (x *State) GetEndReason() signalpb.End_Reason {
+	if x != nil {
+		return x.EndReason
+	}
+	return signalpb.End_Reason(0)
+}
+
+func (x *State) GetInterrupted() bool {
+	if x != nil {
+		return x.Interrupted
+	}
+	return false
+}
+
+func (x *State) GetRemovals() []*Removal {
+	if x != nil {
+		return x.Removals
+	}
+	return nil
+}
+
+func (x *State) GetRepeatableUntilUs() int64 {
+	if x != nil {
+		return x.RepeatableUntilUs
+	}
+	return 0
+}
+
+func (x *State) GetWebhooksLost() uint64 {
+	if x != nil {
+		return x.WebhooksLost
+	}
+	return 0
+}
+
+// Removal keeps an identity's older tokens out. Times are in microseconds since 1970.
+type Removal struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Identity string                 `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
+	// Only a token that was issued after this is admitted.
+	CutoffUs int64 `protobuf:"varint,2,opt,name=cutoff_us,json=cutoffUs,proto3" json:"cutoff_us,omitempty"`
+	// When the token that was in use expires.
+	ExpiresUs     int64 `protobuf:"varint,3,opt,name=expires_us,json=expiresUs,proto3" json:"expires_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Removal) Reset() {
+	*x = Removal{}
+	mi := &file_logpb_entry_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Removal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Removal) ProtoMessage() {}
+
+func (x *Removal) ProtoReflect() protoreflect.Message {
+	mi := &file_logpb_entry_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Removal.ProtoReflect.Descriptor instead.
+func (*Removal) Descriptor() ([]byte, []int) {
+	return file_logpb_entry_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Removal) GetIdentity() string {
+	if x != nil {
+		return x.Identity
+	}
+	return ""
+}
+
+func (x *Removal) GetCutoffUs() int64 {
+	if x != nil {
+		return x.CutoffUs
+	}
+	return 0
+}
+
+func (x *Removal) GetExpiresUs() int64 {
+	if x != nil {
+		return x.ExpiresUs
+	}
+	return 0
+}
+
 type Command struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	Outcome       *signalpb.Event        `protobuf:"bytes,2,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Without the message, metadata or attributes, which a repeat brings again.
+	Outcome       *signalpb.Event `protobuf:"bytes,2,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	Digest        uint64          `protobuf:"fixed64,3,opt,name=digest,proto3" json:"digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_logpb_entry_proto_msgTypes[10]
+	mi := &file_logpb_entry_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -987,7 +1279,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[10]
+	mi := &file_logpb_entry_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1000,7 +1292,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{10}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Command) GetId() uint64 {
@@ -1015,6 +1307,13 @@ func (x *Command) GetOutcome() *signalpb.Event {
 		return x.Outcome
 	}
 	return nil
+}
+
+func (x *Command) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
 }
 
 // Member is all that the room holds for one participant.
@@ -1032,14 +1331,20 @@ type Member struct {
 	SealedKeys []byte    `protobuf:"bytes,6,opt,name=sealed_keys,json=sealedKeys,proto3" json:"sealed_keys,omitempty"`
 	Progress   *Progress `protobuf:"bytes,7,opt,name=progress,proto3" json:"progress,omitempty"`
 	// How many claims there have been since; it picks the epoch's range of SSRCs.
-	Claims        uint32 `protobuf:"varint,8,opt,name=claims,proto3" json:"claims,omitempty"`
+	Claims uint32 `protobuf:"varint,8,opt,name=claims,proto3" json:"claims,omitempty"`
+	// The position of the join. The participant's feed has nothing from before it.
+	JoinedAt uint64 `protobuf:"varint,9,opt,name=joined_at,json=joinedAt,proto3" json:"joined_at,omitempty"`
+	// The keys of the attributes that the admin API set, sorted.
+	AdminKeys []string `protobuf:"bytes,10,rep,name=admin_keys,json=adminKeys,proto3" json:"admin_keys,omitempty"`
+	// The participant was last known to have media, and no signalling.
+	MediaOnly     bool `protobuf:"varint,11,opt,name=media_only,json=mediaOnly,proto3" json:"media_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_logpb_entry_proto_msgTypes[11]
+	mi := &file_logpb_entry_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1051,7 +1356,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[11]
+	mi := &file_logpb_entry_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1064,7 +1369,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{11}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Member) GetParticipant() *signalpb.Participant {
@@ -1123,11 +1428,32 @@ func (x *Member) GetClaims() uint32 {
 	return 0
 }
 
+func (x *Member) GetJoinedAt() uint64 {
+	if x != nil {
+		return x.JoinedAt
+	}
+	return 0
+}
+
+func (x *Member) GetAdminKeys() []string {
+	if x != nil {
+		return x.AdminKeys
+	}
+	return nil
+}
+
+func (x *Member) GetMediaOnly() bool {
+	if x != nil {
+		return x.MediaOnly
+	}
+	return false
+}
+
 var File_logpb_entry_proto protoreflect.FileDescriptor
 
 const file_logpb_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x11logpb/entry.proto\x12\vlantern.log\x1a\x13signalpb/room.proto\"\x84\x03\n" +
+	"\x11logpb/entry.proto\x12\vlantern.log\x1a\x13signalpb/room.proto\"\xd6\x04\n" +
 	"\x05Entry\x12+\n" +
 	"\x05event\x18\x01 \x01(\v2\x15.lantern.signal.EventR\x05event\x12/\n" +
 	"\x06opened\x18\x02 \x01(\v2\x15.lantern.log.SettingsH\x00R\x06opened\x12<\n" +
@@ -1137,9 +1463,20 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\n" +
 	"checkpoint\x18\x06 \x01(\v2\x17.lantern.log.CheckpointH\x00R\n" +
 	"checkpoint\x12\x1c\n" +
-	"\bnotified\x18\a \x01(\x04H\x00R\bnotified\x12\x18\n" +
-	"\acommand\x18\b \x01(\x06R\acommandB\b\n" +
-	"\x06detail\"\xd9\x01\n" +
+	"\bnotified\x18\a \x01(\x04H\x00R\bnotified\x12'\n" +
+	"\x0esealed_message\x18\v \x01(\fH\x00R\rsealedMessage\x123\n" +
+	"\bpresence\x18\f \x01(\v2\x15.lantern.log.PresenceH\x00R\bpresence\x12\x1a\n" +
+	"\acreated\x18\r \x01(\bH\x00R\acreated\x12%\n" +
+	"\rwebhooks_lost\x18\x0e \x01(\x04H\x00R\fwebhooksLost\x12\x18\n" +
+	"\acommand\x18\b \x01(\x06R\acommand\x12\x16\n" +
+	"\x06digest\x18\t \x01(\x06R\x06digest\x12\x17\n" +
+	"\atime_us\x18\n" +
+	" \x01(\x03R\x06timeUsB\b\n" +
+	"\x06detail\"O\n" +
+	"\bPresence\x12\x1d\n" +
+	"\n" +
+	"media_only\x18\x01 \x03(\rR\tmediaOnly\x12$\n" +
+	"\x0enot_media_only\x18\x02 \x03(\rR\fnotMediaOnly\"\xd9\x01\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1f\n" +
 	"\vaudio_block\x18\x02 \x01(\rR\n" +
@@ -1151,12 +1488,17 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"rtcp_block\x18\x05 \x01(\rR\trtcpBlock\x12\x14\n" +
 	"\x05guard\x18\x06 \x01(\rR\x05guard\x12\x1f\n" +
 	"\vfirst_index\x18\a \x01(\rR\n" +
-	"firstIndex\"\x97\x01\n" +
+	"firstIndex\"\xf4\x01\n" +
 	"\vCredentials\x12\x1f\n" +
 	"\vsecret_hash\x18\x01 \x01(\fR\n" +
 	"secretHash\x12.\n" +
 	"\x06grants\x18\x02 \x01(\v2\x16.lantern.signal.GrantsR\x06grants\x127\n" +
-	"\ttransport\x18\x03 \x01(\v2\x19.lantern.signal.TransportR\ttransport\"Y\n" +
+	"\ttransport\x18\x03 \x01(\v2\x19.lantern.signal.TransportR\ttransport\x12\x1b\n" +
+	"\tissued_us\x18\x04 \x01(\x03R\bissuedUs\x12\x1d\n" +
+	"\n" +
+	"expires_us\x18\x05 \x01(\x03R\texpiresUs\x12\x1f\n" +
+	"\vsigned_keys\x18\x06 \x03(\tR\n" +
+	"signedKeys\"Y\n" +
 	"\x04Keys\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\rR\vparticipant\x12\x16\n" +
 	"\x06sealed\x18\x02 \x01(\fR\x06sealed\x12\x17\n" +
@@ -1195,7 +1537,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x03rtx\x18\x04 \x01(\bR\x03rtx\x12\x14\n" +
 	"\x05index\x18\x05 \x01(\x04R\x05index\x12\x1c\n" +
 	"\ttimestamp\x18\x06 \x01(\rR\ttimestamp\x12\x17\n" +
-	"\atime_us\x18\a \x01(\x03R\x06timeUs\"\xff\x02\n" +
+	"\atime_us\x18\a \x01(\x03R\x06timeUs\"\x92\x05\n" +
 	"\x05State\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x121\n" +
@@ -1208,10 +1550,24 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\bcommands\x18\t \x03(\v2\x14.lantern.log.CommandR\bcommands\x12\x1a\n" +
 	"\bnotified\x18\n" +
 	" \x01(\x04R\bnotified\x12\x1a\n" +
-	"\bdeparted\x18\v \x03(\x06R\bdeparted\"J\n" +
+	"\bdeparted\x18\v \x03(\x06R\bdeparted\x12\x12\n" +
+	"\x04life\x18\f \x01(\x04R\x04life\x12\x19\n" +
+	"\bended_in\x18\r \x01(\x04R\aendedIn\x129\n" +
+	"\n" +
+	"end_reason\x18\x0e \x01(\x0e2\x1a.lantern.signal.End.ReasonR\tendReason\x12 \n" +
+	"\vinterrupted\x18\x0f \x01(\bR\vinterrupted\x120\n" +
+	"\bremovals\x18\x10 \x03(\v2\x14.lantern.log.RemovalR\bremovals\x12.\n" +
+	"\x13repeatable_until_us\x18\x11 \x01(\x03R\x11repeatableUntilUs\x12#\n" +
+	"\rwebhooks_lost\x18\x12 \x01(\x04R\fwebhooksLost\"a\n" +
+	"\aRemoval\x12\x1a\n" +
+	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x1b\n" +
+	"\tcutoff_us\x18\x02 \x01(\x03R\bcutoffUs\x12\x1d\n" +
+	"\n" +
+	"expires_us\x18\x03 \x01(\x03R\texpiresUs\"b\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12/\n" +
-	"\aoutcome\x18\x02 \x01(\v2\x15.lantern.signal.EventR\aoutcome\"\xfa\x02\n" +
+	"\aoutcome\x18\x02 \x01(\v2\x15.lantern.signal.EventR\aoutcome\x12\x16\n" +
+	"\x06digest\x18\x03 \x01(\x06R\x06digest\"\xd5\x03\n" +
 	"\x06Member\x12=\n" +
 	"\vparticipant\x18\x01 \x01(\v2\x1b.lantern.signal.ParticipantR\vparticipant\x12:\n" +
 	"\vcredentials\x18\x02 \x01(\v2\x18.lantern.log.CredentialsR\vcredentials\x12\x18\n" +
@@ -1221,7 +1577,13 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\vsealed_keys\x18\x06 \x01(\fR\n" +
 	"sealedKeys\x121\n" +
 	"\bprogress\x18\a \x01(\v2\x15.lantern.log.ProgressR\bprogress\x12\x16\n" +
-	"\x06claims\x18\b \x01(\rR\x06claimsB,Z*github.com/lanternwork/lantern/proto/logpbb\x06proto3"
+	"\x06claims\x18\b \x01(\rR\x06claims\x12\x1b\n" +
+	"\tjoined_at\x18\t \x01(\x04R\bjoinedAt\x12\x1d\n" +
+	"\n" +
+	"admin_keys\x18\n" +
+	" \x03(\tR\tadminKeys\x12\x1d\n" +
+	"\n" +
+	"media_only\x18\v \x01(\bR\tmediaOnlyB,Z*github.com/lanternwork/lantern/proto/logpbb\x06proto3"
 
 var (
 	file_logpb_entry_proto_rawDescOnce sync.Once
@@ -1235,56 +1597,62 @@ func file_logpb_entry_proto_rawDescGZIP() []byte {
 	return file_logpb_entry_proto_rawDescData
 }
 
-var file_logpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_logpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_logpb_entry_proto_goTypes = []any{
 	(*Entry)(nil),                 // 0: lantern.log.Entry
-	(*Settings)(nil),              // 1: lantern.log.Settings
-	(*Credentials)(nil),           // 2: lantern.log.Credentials
-	(*Keys)(nil),                  // 3: lantern.log.Keys
-	(*Checkpoint)(nil),            // 4: lantern.log.Checkpoint
-	(*Progress)(nil),              // 5: lantern.log.Progress
-	(*Slot)(nil),                  // 6: lantern.log.Slot
-	(*Block)(nil),                 // 7: lantern.log.Block
-	(*Inbound)(nil),               // 8: lantern.log.Inbound
-	(*State)(nil),                 // 9: lantern.log.State
-	(*Command)(nil),               // 10: lantern.log.Command
-	(*Member)(nil),                // 11: lantern.log.Member
-	(*signalpb.Event)(nil),        // 12: lantern.signal.Event
-	(*signalpb.Transport)(nil),    // 13: lantern.signal.Transport
-	(*signalpb.Grants)(nil),       // 14: lantern.signal.Grants
-	(*signalpb.Track)(nil),        // 15: lantern.signal.Track
-	(*signalpb.Participant)(nil),  // 16: lantern.signal.Participant
-	(*signalpb.Subscription)(nil), // 17: lantern.signal.Subscription
+	(*Presence)(nil),              // 1: lantern.log.Presence
+	(*Settings)(nil),              // 2: lantern.log.Settings
+	(*Credentials)(nil),           // 3: lantern.log.Credentials
+	(*Keys)(nil),                  // 4: lantern.log.Keys
+	(*Checkpoint)(nil),            // 5: lantern.log.Checkpoint
+	(*Progress)(nil),              // 6: lantern.log.Progress
+	(*Slot)(nil),                  // 7: lantern.log.Slot
+	(*Block)(nil),                 // 8: lantern.log.Block
+	(*Inbound)(nil),               // 9: lantern.log.Inbound
+	(*State)(nil),                 // 10: lantern.log.State
+	(*Removal)(nil),               // 11: lantern.log.Removal
+	(*Command)(nil),               // 12: lantern.log.Command
+	(*Member)(nil),                // 13: lantern.log.Member
+	(*signalpb.Event)(nil),        // 14: lantern.signal.Event
+	(*signalpb.Transport)(nil),    // 15: lantern.signal.Transport
+	(*signalpb.Grants)(nil),       // 16: lantern.signal.Grants
+	(*signalpb.Track)(nil),        // 17: lantern.signal.Track
+	(signalpb.End_Reason)(0),      // 18: lantern.signal.End.Reason
+	(*signalpb.Participant)(nil),  // 19: lantern.signal.Participant
+	(*signalpb.Subscription)(nil), // 20: lantern.signal.Subscription
 }
 var file_logpb_entry_proto_depIdxs = []int32{
-	12, // 0: lantern.log.Entry.event:type_name -> lantern.signal.Event
-	1,  // 1: lantern.log.Entry.opened:type_name -> lantern.log.Settings
-	2,  // 2: lantern.log.Entry.credentials:type_name -> lantern.log.Credentials
-	13, // 3: lantern.log.Entry.transport:type_name -> lantern.signal.Transport
-	3,  // 4: lantern.log.Entry.keys:type_name -> lantern.log.Keys
-	4,  // 5: lantern.log.Entry.checkpoint:type_name -> lantern.log.Checkpoint
-	14, // 6: lantern.log.Credentials.grants:type_name -> lantern.signal.Grants
-	13, // 7: lantern.log.Credentials.transport:type_name -> lantern.signal.Transport
-	5,  // 8: lantern.log.Checkpoint.progress:type_name -> lantern.log.Progress
-	6,  // 9: lantern.log.Progress.slots:type_name -> lantern.log.Slot
-	8,  // 10: lantern.log.Progress.inbound:type_name -> lantern.log.Inbound
-	7,  // 11: lantern.log.Slot.media:type_name -> lantern.log.Block
-	7,  // 12: lantern.log.Slot.rtx:type_name -> lantern.log.Block
-	7,  // 13: lantern.log.Slot.rtcp:type_name -> lantern.log.Block
-	1,  // 14: lantern.log.State.settings:type_name -> lantern.log.Settings
-	11, // 15: lantern.log.State.members:type_name -> lantern.log.Member
-	15, // 16: lantern.log.State.tracks:type_name -> lantern.signal.Track
-	10, // 17: lantern.log.State.commands:type_name -> lantern.log.Command
-	12, // 18: lantern.log.Command.outcome:type_name -> lantern.signal.Event
-	16, // 19: lantern.log.Member.participant:type_name -> lantern.signal.Participant
-	2,  // 20: lantern.log.Member.credentials:type_name -> lantern.log.Credentials
-	17, // 21: lantern.log.Member.subscriptions:type_name -> lantern.signal.Subscription
-	5,  // 22: lantern.log.Member.progress:type_name -> lantern.log.Progress
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	14, // 0: lantern.log.Entry.event:type_name -> lantern.signal.Event
+	2,  // 1: lantern.log.Entry.opened:type_name -> lantern.log.Settings
+	3,  // 2: lantern.log.Entry.credentials:type_name -> lantern.log.Credentials
+	15, // 3: lantern.log.Entry.transport:type_name -> lantern.signal.Transport
+	4,  // 4: lantern.log.Entry.keys:type_name -> lantern.log.Keys
+	5,  // 5: lantern.log.Entry.checkpoint:type_name -> lantern.log.Checkpoint
+	1,  // 6: lantern.log.Entry.presence:type_name -> lantern.log.Presence
+	16, // 7: lantern.log.Credentials.grants:type_name -> lantern.signal.Grants
+	15, // 8: lantern.log.Credentials.transport:type_name -> lantern.signal.Transport
+	6,  // 9: lantern.log.Checkpoint.progress:type_name -> lantern.log.Progress
+	7,  // 10: lantern.log.Progress.slots:type_name -> lantern.log.Slot
+	9,  // 11: lantern.log.Progress.inbound:type_name -> lantern.log.Inbound
+	8,  // 12: lantern.log.Slot.media:type_name -> lantern.log.Block
+	8,  // 13: lantern.log.Slot.rtx:type_name -> lantern.log.Block
+	8,  // 14: lantern.log.Slot.rtcp:type_name -> lantern.log.Block
+	2,  // 15: lantern.log.State.settings:type_name -> lantern.log.Settings
+	13, // 16: lantern.log.State.members:type_name -> lantern.log.Member
+	17, // 17: lantern.log.State.tracks:type_name -> lantern.signal.Track
+	12, // 18: lantern.log.State.commands:type_name -> lantern.log.Command
+	18, // 19: lantern.log.State.end_reason:type_name -> lantern.signal.End.Reason
+	11, // 20: lantern.log.State.removals:type_name -> lantern.log.Removal
+	14, // 21: lantern.log.Command.outcome:type_name -> lantern.signal.Event
+	19, // 22: lantern.log.Member.participant:type_name -> lantern.signal.Participant
+	3,  // 23: lantern.log.Member.credentials:type_name -> lantern.log.Credentials
+	20, // 24: lantern.log.Member.subscriptions:type_name -> lantern.signal.Subscription
+	6,  // 25: lantern.log.Member.progress:type_name -> lantern.log.Progress
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_logpb_entry_proto_init() }
@@ -1299,6 +1667,10 @@ func file_logpb_entry_proto_init() {
 		(*Entry_Keys)(nil),
 		(*Entry_Checkpoint)(nil),
 		(*Entry_Notified)(nil),
+		(*Entry_SealedMessage)(nil),
+		(*Entry_Presence)(nil),
+		(*Entry_Created)(nil),
+		(*Entry_WebhooksLost)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1306,7 +1678,7 @@ func file_logpb_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_logpb_entry_proto_rawDesc), len(file_logpb_entry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -183,6 +183,60 @@ func (Leave_Reason) EnumDescriptor() ([]byte, []int) {
 	return file_signalpb_room_proto_rawDescGZIP(), []int{11, 0}
 }
 
+type End_Reason int32
+
+const (
+	End_REASON_UNSPECIFIED End_Reason = 0
+	End_REASON_REQUESTED   End_Reason = 1
+	// Nobody was in the room for 30 s.
+	End_REASON_EMPTY End_Reason = 2
+	// The store began a new era, and everybody must join again.
+	End_REASON_STORE_RESET End_Reason = 3
+)
+
+// Enum value maps for End_Reason.
+var (
+	End_Reason_name = map[int32]string{
+		0: "REASON_UNSPECIFIED",
+		1: "REASON_REQUESTED",
+		2: "REASON_EMPTY",
+		3: "REASON_STORE_RESET",
+	}
+	End_Reason_value = map[string]int32{
+		"REASON_UNSPECIFIED": 0,
+		"REASON_REQUESTED":   1,
+		"REASON_EMPTY":       2,
+		"REASON_STORE_RESET": 3,
+	}
+)
+
+func (x End_Reason) Enum() *End_Reason {
+	p := new(End_Reason)
+	*p = x
+	return p
+}
+
+func (x End_Reason) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (End_Reason) Descriptor() protoreflect.EnumDescriptor {
+	return file_signalpb_room_proto_enumTypes[3].Descriptor()
+}
+
+func (End_Reason) Type() protoreflect.EnumType {
+	return &file_signalpb_room_proto_enumTypes[3]
+}
+
+func (x End_Reason) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use End_Reason.Descriptor instead.
+func (End_Reason) EnumDescriptor() ([]byte, []int) {
+	return file_signalpb_room_proto_rawDescGZIP(), []int{15, 0}
+}
+
 type Error_Code int32
 
 const (
@@ -249,11 +303,11 @@ func (x Error_Code) String() string {
 }
 
 func (Error_Code) Descriptor() protoreflect.EnumDescriptor {
-	return file_signalpb_room_proto_enumTypes[3].Descriptor()
+	return file_signalpb_room_proto_enumTypes[4].Descriptor()
 }
 
 func (Error_Code) Type() protoreflect.EnumType {
-	return &file_signalpb_room_proto_enumTypes[3]
+	return &file_signalpb_room_proto_enumTypes[4]
 }
 
 func (x Error_Code) Number() protoreflect.EnumNumber {
@@ -262,16 +316,19 @@ func (x Error_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Error_Code.Descriptor instead.
 func (Error_Code) EnumDescriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{18, 0}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{19, 0}
 }
 
 // Roster is a room's public state at one log position.
 type Roster struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
-	Metadata      string                 `protobuf:"bytes,2,opt,name=metadata,proto3" json:"metadata,omitempty"`
-	Participants  []*Participant         `protobuf:"bytes,3,rep,name=participants,proto3" json:"participants,omitempty"`
-	Tracks        []*Track               `protobuf:"bytes,4,rep,name=tracks,proto3" json:"tracks,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Position     uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	Metadata     string                 `protobuf:"bytes,2,opt,name=metadata,proto3" json:"metadata,omitempty"`
+	Participants []*Participant         `protobuf:"bytes,3,rep,name=participants,proto3" json:"participants,omitempty"`
+	Tracks       []*Track               `protobuf:"bytes,4,rep,name=tracks,proto3" json:"tracks,omitempty"`
+	// Tells this meeting from every other of the same name: the epoch in which it
+	// began. Ids mean something only within one life. 0 if an older worker began it.
+	Life          uint64 `protobuf:"varint,5,opt,name=life,proto3" json:"life,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -334,9 +391,16 @@ func (x *Roster) GetTracks() []*Track {
 	return nil
 }
 
+func (x *Roster) GetLife() uint64 {
+	if x != nil {
+		return x.Life
+	}
+	return 0
+}
+
 type Participant struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Participant and track ids start at 1 and are not reused within a room.
+	// Participant and track ids are never 0, and are not reused within a meeting.
 	Id uint32 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Unique in the room: a join under the same identity replaces the earlier one.
 	Identity      string            `protobuf:"bytes,2,opt,name=identity,proto3" json:"identity,omitempty"`
@@ -405,11 +469,13 @@ func (x *Participant) GetAttributes() map[string]string {
 }
 
 type Grants struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Publish       bool                   `protobuf:"varint,1,opt,name=publish,proto3" json:"publish,omitempty"`
-	Subscribe     bool                   `protobuf:"varint,2,opt,name=subscribe,proto3" json:"subscribe,omitempty"`
-	Moderate      bool                   `protobuf:"varint,3,opt,name=moderate,proto3" json:"moderate,omitempty"`
-	FullFeed      bool                   `protobuf:"varint,4,opt,name=full_feed,json=fullFeed,proto3" json:"full_feed,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Publish   bool                   `protobuf:"varint,1,opt,name=publish,proto3" json:"publish,omitempty"`
+	Subscribe bool                   `protobuf:"varint,2,opt,name=subscribe,proto3" json:"subscribe,omitempty"`
+	Moderate  bool                   `protobuf:"varint,3,opt,name=moderate,proto3" json:"moderate,omitempty"`
+	FullFeed  bool                   `protobuf:"varint,4,opt,name=full_feed,json=fullFeed,proto3" json:"full_feed,omitempty"`
+	// May send messages. If unset, any of publish, subscribe and moderate implies it.
+	Message       *bool `protobuf:"varint,5,opt,name=message,proto3,oneof" json:"message,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -468,6 +534,13 @@ func (x *Grants) GetModerate() bool {
 func (x *Grants) GetFullFeed() bool {
 	if x != nil {
 		return x.FullFeed
+	}
+	return false
+}
+
+func (x *Grants) GetMessage() bool {
+	if x != nil && x.Message != nil {
+		return *x.Message
 	}
 	return false
 }
@@ -814,6 +887,7 @@ type Change struct {
 	//	*Change_Metadata
 	//	*Change_Message
 	//	*Change_End
+	//	*Change_Readmit
 	Kind          isChange_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -946,6 +1020,15 @@ func (x *Change) GetEnd() *End {
 	return nil
 }
 
+func (x *Change) GetReadmit() *Readmit {
+	if x != nil {
+		if x, ok := x.Kind.(*Change_Readmit); ok {
+			return x.Readmit
+		}
+	}
+	return nil
+}
+
 type isChange_Kind interface {
 	isChange_Kind()
 }
@@ -992,6 +1075,10 @@ type Change_End struct {
 	End *End `protobuf:"bytes,10,opt,name=end,proto3,oneof"`
 }
 
+type Change_Readmit struct {
+	Readmit *Readmit `protobuf:"bytes,11,opt,name=readmit,proto3,oneof"`
+}
+
 func (*Change_Publish) isChange_Kind() {}
 
 func (*Change_Unpublish) isChange_Kind() {}
@@ -1011,6 +1098,8 @@ func (*Change_Metadata) isChange_Kind() {}
 func (*Change_Message) isChange_Kind() {}
 
 func (*Change_End) isChange_Kind() {}
+
+func (*Change_Readmit) isChange_Kind() {}
 
 // Event is one entry of the room's log, less its secrets.
 type Event struct {
@@ -1035,6 +1124,7 @@ type Event struct {
 	//	*Event_Subscribed
 	//	*Event_Reconnected
 	//	*Event_Rejected
+	//	*Event_Readmitted
 	Kind          isEvent_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1215,6 +1305,15 @@ func (x *Event) GetRejected() *Error {
 	return nil
 }
 
+func (x *Event) GetReadmitted() *Readmit {
+	if x != nil {
+		if x, ok := x.Kind.(*Event_Readmitted); ok {
+			return x.Readmitted
+		}
+	}
+	return nil
+}
+
 type isEvent_Kind interface {
 	isEvent_Kind()
 }
@@ -1275,6 +1374,10 @@ type Event_Rejected struct {
 	Rejected *Error `protobuf:"bytes,16,opt,name=rejected,proto3,oneof"`
 }
 
+type Event_Readmitted struct {
+	Readmitted *Readmit `protobuf:"bytes,17,opt,name=readmitted,proto3,oneof"`
+}
+
 func (*Event_Joined) isEvent_Kind() {}
 
 func (*Event_Left) isEvent_Kind() {}
@@ -1300,6 +1403,8 @@ func (*Event_Subscribed) isEvent_Kind() {}
 func (*Event_Reconnected) isEvent_Kind() {}
 
 func (*Event_Rejected) isEvent_Kind() {}
+
+func (*Event_Readmitted) isEvent_Kind() {}
 
 type Unpublish struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1626,7 +1731,7 @@ type AppMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Topic string                 `protobuf:"bytes,1,opt,name=topic,proto3" json:"topic,omitempty"`
 	Data  []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
-	// One recipient, or 0 for the whole room.
+	// The one recipient of a private message, or 0 for the whole room.
 	To            uint32 `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1684,7 +1789,9 @@ func (x *AppMessage) GetTo() uint32 {
 }
 
 type End struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The worker sets it.
+	Reason        End_Reason `protobuf:"varint,1,opt,name=reason,proto3,enum=lantern.signal.End_Reason" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1719,6 +1826,58 @@ func (*End) Descriptor() ([]byte, []int) {
 	return file_signalpb_room_proto_rawDescGZIP(), []int{15}
 }
 
+func (x *End) GetReason() End_Reason {
+	if x != nil {
+		return x.Reason
+	}
+	return End_REASON_UNSPECIFIED
+}
+
+// Readmit lifts a removal, so that the identity's older tokens work again.
+type Readmit struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Identity      string                 `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Readmit) Reset() {
+	*x = Readmit{}
+	mi := &file_signalpb_room_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Readmit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Readmit) ProtoMessage() {}
+
+func (x *Readmit) ProtoReflect() protoreflect.Message {
+	mi := &file_signalpb_room_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Readmit.ProtoReflect.Descriptor instead.
+func (*Readmit) Descriptor() ([]byte, []int) {
+	return file_signalpb_room_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Readmit) GetIdentity() string {
+	if x != nil {
+		return x.Identity
+	}
+	return ""
+}
+
 type Reconnected struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1727,7 +1886,7 @@ type Reconnected struct {
 
 func (x *Reconnected) Reset() {
 	*x = Reconnected{}
-	mi := &file_signalpb_room_proto_msgTypes[16]
+	mi := &file_signalpb_room_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1739,7 +1898,7 @@ func (x *Reconnected) String() string {
 func (*Reconnected) ProtoMessage() {}
 
 func (x *Reconnected) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[16]
+	mi := &file_signalpb_room_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1752,21 +1911,24 @@ func (x *Reconnected) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reconnected.ProtoReflect.Descriptor instead.
 func (*Reconnected) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{16}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{17}
 }
 
 // Moved records that the room got a new owner.
 type Moved struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Worker        string                 `protobuf:"bytes,2,opt,name=worker,proto3" json:"worker,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Epoch  uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Worker string                 `protobuf:"bytes,2,opt,name=worker,proto3" json:"worker,omitempty"`
+	// A new meeting begins here, in the log of one that has ended. Position 1 always
+	// begins one, and does not say so.
+	Started       bool `protobuf:"varint,3,opt,name=started,proto3" json:"started,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Moved) Reset() {
 	*x = Moved{}
-	mi := &file_signalpb_room_proto_msgTypes[17]
+	mi := &file_signalpb_room_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1778,7 +1940,7 @@ func (x *Moved) String() string {
 func (*Moved) ProtoMessage() {}
 
 func (x *Moved) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[17]
+	mi := &file_signalpb_room_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1791,7 +1953,7 @@ func (x *Moved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moved.ProtoReflect.Descriptor instead.
 func (*Moved) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{17}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Moved) GetEpoch() uint64 {
@@ -1808,6 +1970,13 @@ func (x *Moved) GetWorker() string {
 	return ""
 }
 
+func (x *Moved) GetStarted() bool {
+	if x != nil {
+		return x.Started
+	}
+	return false
+}
+
 type Error struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Code          Error_Code             `protobuf:"varint,1,opt,name=code,proto3,enum=lantern.signal.Error_Code" json:"code,omitempty"`
@@ -1819,7 +1988,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_signalpb_room_proto_msgTypes[18]
+	mi := &file_signalpb_room_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1831,7 +2000,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[18]
+	mi := &file_signalpb_room_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1844,7 +2013,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{18}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Error) GetCode() Error_Code {
@@ -1872,12 +2041,13 @@ var File_signalpb_room_proto protoreflect.FileDescriptor
 
 const file_signalpb_room_proto_rawDesc = "" +
 	"\n" +
-	"\x13signalpb/room.proto\x12\x0elantern.signal\"\xb0\x01\n" +
+	"\x13signalpb/room.proto\x12\x0elantern.signal\"\xc4\x01\n" +
 	"\x06Roster\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1a\n" +
 	"\bmetadata\x18\x02 \x01(\tR\bmetadata\x12?\n" +
 	"\fparticipants\x18\x03 \x03(\v2\x1b.lantern.signal.ParticipantR\fparticipants\x12-\n" +
-	"\x06tracks\x18\x04 \x03(\v2\x15.lantern.signal.TrackR\x06tracks\"\xd9\x01\n" +
+	"\x06tracks\x18\x04 \x03(\v2\x15.lantern.signal.TrackR\x06tracks\x12\x12\n" +
+	"\x04life\x18\x05 \x01(\x04R\x04life\"\xd9\x01\n" +
 	"\vParticipant\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1a\n" +
 	"\bidentity\x18\x02 \x01(\tR\bidentity\x12\x12\n" +
@@ -1887,12 +2057,15 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"attributes\x1a=\n" +
 	"\x0fAttributesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"y\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa4\x01\n" +
 	"\x06Grants\x12\x18\n" +
 	"\apublish\x18\x01 \x01(\bR\apublish\x12\x1c\n" +
 	"\tsubscribe\x18\x02 \x01(\bR\tsubscribe\x12\x1a\n" +
 	"\bmoderate\x18\x03 \x01(\bR\bmoderate\x12\x1b\n" +
-	"\tfull_feed\x18\x04 \x01(\bR\bfullFeed\"\xed\x01\n" +
+	"\tfull_feed\x18\x04 \x01(\bR\bfullFeed\x12\x1d\n" +
+	"\amessage\x18\x05 \x01(\bH\x00R\amessage\x88\x01\x01B\n" +
+	"\n" +
+	"\b_message\"\xed\x01\n" +
 	"\x05Track\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12 \n" +
 	"\vparticipant\x18\x02 \x01(\rR\vparticipant\x12.\n" +
@@ -1923,7 +2096,7 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"\x16repaired_rid_extension\x18\n" +
 	" \x01(\rR\x14repairedRidExtension\x122\n" +
 	"\x15audio_level_extension\x18\v \x01(\rR\x13audioLevelExtension\x12@\n" +
-	"\x1ctransport_sequence_extension\x18\f \x01(\rR\x1atransportSequenceExtension\"\xa9\x04\n" +
+	"\x1ctransport_sequence_extension\x18\f \x01(\rR\x1atransportSequenceExtension\"\xde\x04\n" +
 	"\x06Change\x121\n" +
 	"\apublish\x18\x01 \x01(\v2\x15.lantern.signal.TrackH\x00R\apublish\x129\n" +
 	"\tunpublish\x18\x02 \x01(\v2\x19.lantern.signal.UnpublishH\x00R\tunpublish\x12*\n" +
@@ -1937,8 +2110,9 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"\bmetadata\x18\b \x01(\v2\x18.lantern.signal.MetadataH\x00R\bmetadata\x126\n" +
 	"\amessage\x18\t \x01(\v2\x1a.lantern.signal.AppMessageH\x00R\amessage\x12'\n" +
 	"\x03end\x18\n" +
-	" \x01(\v2\x13.lantern.signal.EndH\x00R\x03endB\x06\n" +
-	"\x04kind\"\xa3\x06\n" +
+	" \x01(\v2\x13.lantern.signal.EndH\x00R\x03end\x123\n" +
+	"\areadmit\x18\v \x01(\v2\x17.lantern.signal.ReadmitH\x00R\areadmitB\x06\n" +
+	"\x04kind\"\xde\x06\n" +
 	"\x05Event\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\rR\x05actor\x12\x18\n" +
@@ -1960,7 +2134,10 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"subscribed\x18\x0e \x01(\v2\x1c.lantern.signal.SubscriptionH\x00R\n" +
 	"subscribed\x12?\n" +
 	"\vreconnected\x18\x0f \x01(\v2\x1b.lantern.signal.ReconnectedH\x00R\vreconnected\x123\n" +
-	"\brejected\x18\x10 \x01(\v2\x15.lantern.signal.ErrorH\x00R\brejectedB\x06\n" +
+	"\brejected\x18\x10 \x01(\v2\x15.lantern.signal.ErrorH\x00R\brejected\x129\n" +
+	"\n" +
+	"readmitted\x18\x11 \x01(\v2\x17.lantern.signal.ReadmitH\x00R\n" +
+	"readmittedB\x06\n" +
 	"\x04kind\"!\n" +
 	"\tUnpublish\x12\x14\n" +
 	"\x05track\x18\x01 \x01(\rR\x05track\"2\n" +
@@ -1994,12 +2171,21 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"AppMessage\x12\x14\n" +
 	"\x05topic\x18\x01 \x01(\tR\x05topic\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x0e\n" +
-	"\x02to\x18\x03 \x01(\rR\x02to\"\x05\n" +
-	"\x03End\"\r\n" +
-	"\vReconnected\"5\n" +
+	"\x02to\x18\x03 \x01(\rR\x02to\"\x9b\x01\n" +
+	"\x03End\x122\n" +
+	"\x06reason\x18\x01 \x01(\x0e2\x1a.lantern.signal.End.ReasonR\x06reason\"`\n" +
+	"\x06Reason\x12\x16\n" +
+	"\x12REASON_UNSPECIFIED\x10\x00\x12\x14\n" +
+	"\x10REASON_REQUESTED\x10\x01\x12\x10\n" +
+	"\fREASON_EMPTY\x10\x02\x12\x16\n" +
+	"\x12REASON_STORE_RESET\x10\x03\"%\n" +
+	"\aReadmit\x12\x1a\n" +
+	"\bidentity\x18\x01 \x01(\tR\bidentity\"\r\n" +
+	"\vReconnected\"O\n" +
 	"\x05Moved\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
-	"\x06worker\x18\x02 \x01(\tR\x06worker\"\xd0\x02\n" +
+	"\x06worker\x18\x02 \x01(\tR\x06worker\x12\x18\n" +
+	"\astarted\x18\x03 \x01(\bR\astarted\"\xd0\x02\n" +
 	"\x05Error\x12.\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x1a.lantern.signal.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
@@ -2043,73 +2229,78 @@ func file_signalpb_room_proto_rawDescGZIP() []byte {
 	return file_signalpb_room_proto_rawDescData
 }
 
-var file_signalpb_room_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_signalpb_room_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_signalpb_room_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
+var file_signalpb_room_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_signalpb_room_proto_goTypes = []any{
 	(Source)(0),          // 0: lantern.signal.Source
 	(Codec)(0),           // 1: lantern.signal.Codec
 	(Leave_Reason)(0),    // 2: lantern.signal.Leave.Reason
-	(Error_Code)(0),      // 3: lantern.signal.Error.Code
-	(*Roster)(nil),       // 4: lantern.signal.Roster
-	(*Participant)(nil),  // 5: lantern.signal.Participant
-	(*Grants)(nil),       // 6: lantern.signal.Grants
-	(*Track)(nil),        // 7: lantern.signal.Track
-	(*Layer)(nil),        // 8: lantern.signal.Layer
-	(*Transport)(nil),    // 9: lantern.signal.Transport
-	(*Change)(nil),       // 10: lantern.signal.Change
-	(*Event)(nil),        // 11: lantern.signal.Event
-	(*Unpublish)(nil),    // 12: lantern.signal.Unpublish
-	(*Mute)(nil),         // 13: lantern.signal.Mute
-	(*Subscription)(nil), // 14: lantern.signal.Subscription
-	(*Leave)(nil),        // 15: lantern.signal.Leave
-	(*Attributes)(nil),   // 16: lantern.signal.Attributes
-	(*Metadata)(nil),     // 17: lantern.signal.Metadata
-	(*AppMessage)(nil),   // 18: lantern.signal.AppMessage
-	(*End)(nil),          // 19: lantern.signal.End
-	(*Reconnected)(nil),  // 20: lantern.signal.Reconnected
-	(*Moved)(nil),        // 21: lantern.signal.Moved
-	(*Error)(nil),        // 22: lantern.signal.Error
-	nil,                  // 23: lantern.signal.Participant.AttributesEntry
-	nil,                  // 24: lantern.signal.Attributes.ValuesEntry
+	(End_Reason)(0),      // 3: lantern.signal.End.Reason
+	(Error_Code)(0),      // 4: lantern.signal.Error.Code
+	(*Roster)(nil),       // 5: lantern.signal.Roster
+	(*Participant)(nil),  // 6: lantern.signal.Participant
+	(*Grants)(nil),       // 7: lantern.signal.Grants
+	(*Track)(nil),        // 8: lantern.signal.Track
+	(*Layer)(nil),        // 9: lantern.signal.Layer
+	(*Transport)(nil),    // 10: lantern.signal.Transport
+	(*Change)(nil),       // 11: lantern.signal.Change
+	(*Event)(nil),        // 12: lantern.signal.Event
+	(*Unpublish)(nil),    // 13: lantern.signal.Unpublish
+	(*Mute)(nil),         // 14: lantern.signal.Mute
+	(*Subscription)(nil), // 15: lantern.signal.Subscription
+	(*Leave)(nil),        // 16: lantern.signal.Leave
+	(*Attributes)(nil),   // 17: lantern.signal.Attributes
+	(*Metadata)(nil),     // 18: lantern.signal.Metadata
+	(*AppMessage)(nil),   // 19: lantern.signal.AppMessage
+	(*End)(nil),          // 20: lantern.signal.End
+	(*Readmit)(nil),      // 21: lantern.signal.Readmit
+	(*Reconnected)(nil),  // 22: lantern.signal.Reconnected
+	(*Moved)(nil),        // 23: lantern.signal.Moved
+	(*Error)(nil),        // 24: lantern.signal.Error
+	nil,                  // 25: lantern.signal.Participant.AttributesEntry
+	nil,                  // 26: lantern.signal.Attributes.ValuesEntry
 }
 var file_signalpb_room_proto_depIdxs = []int32{
-	5,  // 0: lantern.signal.Roster.participants:type_name -> lantern.signal.Participant
-	7,  // 1: lantern.signal.Roster.tracks:type_name -> lantern.signal.Track
-	23, // 2: lantern.signal.Participant.attributes:type_name -> lantern.signal.Participant.AttributesEntry
+	6,  // 0: lantern.signal.Roster.participants:type_name -> lantern.signal.Participant
+	8,  // 1: lantern.signal.Roster.tracks:type_name -> lantern.signal.Track
+	25, // 2: lantern.signal.Participant.attributes:type_name -> lantern.signal.Participant.AttributesEntry
 	0,  // 3: lantern.signal.Track.source:type_name -> lantern.signal.Source
 	1,  // 4: lantern.signal.Track.codec:type_name -> lantern.signal.Codec
-	8,  // 5: lantern.signal.Track.layers:type_name -> lantern.signal.Layer
-	7,  // 6: lantern.signal.Change.publish:type_name -> lantern.signal.Track
-	12, // 7: lantern.signal.Change.unpublish:type_name -> lantern.signal.Unpublish
-	13, // 8: lantern.signal.Change.mute:type_name -> lantern.signal.Mute
-	14, // 9: lantern.signal.Change.subscribe:type_name -> lantern.signal.Subscription
-	15, // 10: lantern.signal.Change.leave:type_name -> lantern.signal.Leave
-	9,  // 11: lantern.signal.Change.reconnect:type_name -> lantern.signal.Transport
-	16, // 12: lantern.signal.Change.attributes:type_name -> lantern.signal.Attributes
-	17, // 13: lantern.signal.Change.metadata:type_name -> lantern.signal.Metadata
-	18, // 14: lantern.signal.Change.message:type_name -> lantern.signal.AppMessage
-	19, // 15: lantern.signal.Change.end:type_name -> lantern.signal.End
-	5,  // 16: lantern.signal.Event.joined:type_name -> lantern.signal.Participant
-	15, // 17: lantern.signal.Event.left:type_name -> lantern.signal.Leave
-	7,  // 18: lantern.signal.Event.published:type_name -> lantern.signal.Track
-	12, // 19: lantern.signal.Event.unpublished:type_name -> lantern.signal.Unpublish
-	13, // 20: lantern.signal.Event.muted:type_name -> lantern.signal.Mute
-	16, // 21: lantern.signal.Event.attributes:type_name -> lantern.signal.Attributes
-	17, // 22: lantern.signal.Event.metadata:type_name -> lantern.signal.Metadata
-	18, // 23: lantern.signal.Event.message:type_name -> lantern.signal.AppMessage
-	19, // 24: lantern.signal.Event.ended:type_name -> lantern.signal.End
-	21, // 25: lantern.signal.Event.moved:type_name -> lantern.signal.Moved
-	14, // 26: lantern.signal.Event.subscribed:type_name -> lantern.signal.Subscription
-	20, // 27: lantern.signal.Event.reconnected:type_name -> lantern.signal.Reconnected
-	22, // 28: lantern.signal.Event.rejected:type_name -> lantern.signal.Error
-	2,  // 29: lantern.signal.Leave.reason:type_name -> lantern.signal.Leave.Reason
-	24, // 30: lantern.signal.Attributes.values:type_name -> lantern.signal.Attributes.ValuesEntry
-	3,  // 31: lantern.signal.Error.code:type_name -> lantern.signal.Error.Code
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	9,  // 5: lantern.signal.Track.layers:type_name -> lantern.signal.Layer
+	8,  // 6: lantern.signal.Change.publish:type_name -> lantern.signal.Track
+	13, // 7: lantern.signal.Change.unpublish:type_name -> lantern.signal.Unpublish
+	14, // 8: lantern.signal.Change.mute:type_name -> lantern.signal.Mute
+	15, // 9: lantern.signal.Change.subscribe:type_name -> lantern.signal.Subscription
+	16, // 10: lantern.signal.Change.leave:type_name -> lantern.signal.Leave
+	10, // 11: lantern.signal.Change.reconnect:type_name -> lantern.signal.Transport
+	17, // 12: lantern.signal.Change.attributes:type_name -> lantern.signal.Attributes
+	18, // 13: lantern.signal.Change.metadata:type_name -> lantern.signal.Metadata
+	19, // 14: lantern.signal.Change.message:type_name -> lantern.signal.AppMessage
+	20, // 15: lantern.signal.Change.end:type_name -> lantern.signal.End
+	21, // 16: lantern.signal.Change.readmit:type_name -> lantern.signal.Readmit
+	6,  // 17: lantern.signal.Event.joined:type_name -> lantern.signal.Participant
+	16, // 18: lantern.signal.Event.left:type_name -> lantern.signal.Leave
+	8,  // 19: lantern.signal.Event.published:type_name -> lantern.signal.Track
+	13, // 20: lantern.signal.Event.unpublished:type_name -> lantern.signal.Unpublish
+	14, // 21: lantern.signal.Event.muted:type_name -> lantern.signal.Mute
+	17, // 22: lantern.signal.Event.attributes:type_name -> lantern.signal.Attributes
+	18, // 23: lantern.signal.Event.metadata:type_name -> lantern.signal.Metadata
+	19, // 24: lantern.signal.Event.message:type_name -> lantern.signal.AppMessage
+	20, // 25: lantern.signal.Event.ended:type_name -> lantern.signal.End
+	23, // 26: lantern.signal.Event.moved:type_name -> lantern.signal.Moved
+	15, // 27: lantern.signal.Event.subscribed:type_name -> lantern.signal.Subscription
+	22, // 28: lantern.signal.Event.reconnected:type_name -> lantern.signal.Reconnected
+	24, // 29: lantern.signal.Event.rejected:type_name -> lantern.signal.Error
+	21, // 30: lantern.signal.Event.readmitted:type_name -> lantern.signal.Readmit
+	2,  // 31: lantern.signal.Leave.reason:type_name -> lantern.signal.Leave.Reason
+	26, // 32: lantern.signal.Attributes.values:type_name -> lantern.signal.Attributes.ValuesEntry
+	3,  // 33: lantern.signal.End.reason:type_name -> lantern.signal.End.Reason
+	4,  // 34: lantern.signal.Error.code:type_name -> lantern.signal.Error.Code
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_signalpb_room_proto_init() }
@@ -2117,6 +2308,7 @@ func file_signalpb_room_proto_init() {
 	if File_signalpb_room_proto != nil {
 		return
 	}
+	file_signalpb_room_proto_msgTypes[2].OneofWrappers = []any{}
 	file_signalpb_room_proto_msgTypes[6].OneofWrappers = []any{
 		(*Change_Publish)(nil),
 		(*Change_Unpublish)(nil),
@@ -2128,6 +2320,7 @@ func file_signalpb_room_proto_init() {
 		(*Change_Metadata)(nil),
 		(*Change_Message)(nil),
 		(*Change_End)(nil),
+		(*Change_Readmit)(nil),
 	}
 	file_signalpb_room_proto_msgTypes[7].OneofWrappers = []any{
 		(*Event_Joined)(nil),
@@ -2143,14 +2336,15 @@ func file_signalpb_room_proto_init() {
 		(*Event_Subscribed)(nil),
 		(*Event_Reconnected)(nil),
 		(*Event_Rejected)(nil),
+		(*Event_Readmitted)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_signalpb_room_proto_rawDesc), len(file_signalpb_room_proto_rawDesc)),
-			NumEnums:      4,
-			NumMessages:   21,
+			NumEnums:      5,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -18,6 +18,7 @@ import (
 	"github.com/lanternwork/lantern/internal/media/red"
 	"github.com/lanternwork/lantern/internal/media/speaker"
 	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -57,10 +58,10 @@ func newBench(t testing.TB) *bench {
 	b.state.Add(room.Open(room.Version))
 	for id := uint32(1); id <= 2; id++ {
 		secret := binary.BigEndian.AppendUint32(make([]byte, room.SecretSize-4), id)
-		entries, _ := b.state.Admit(&signalpb.Participant{Identity: string(rune('a' + id))}, secret, &signalpb.Grants{Publish: true, Subscribe: true}, &signalpb.Transport{
+		entries, _ := b.state.Admit(secret, &clusterpb.Admission{Participant: &signalpb.Participant{Identity: string(rune('a' + id))}, Grants: &signalpb.Grants{Publish: true, Subscribe: true}, Transport: &signalpb.Transport{
 			Fingerprint: secret, VideoSlots: 1, OpusPayloadType: 111, RedPayloadType: 63, Vp8PayloadType: 96, Vp8RtxPayloadType: 97,
 			TransportSequenceExtension: 1, AudioLevelExtension: 2, MidExtension: 3, RidExtension: 4, RepairedRidExtension: 5,
-		})
+		}})
 		b.state.Add(entries[0])
 		b.state.Add(&logpb.Entry{Detail: &logpb.Entry_Keys{Keys: &logpb.Keys{Participant: id}}})
 	}

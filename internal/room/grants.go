@@ -1,0 +1,53 @@
+package room
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// MaySend reports whether grants allow sending messages.
+func MaySend(g *signalpb.Grants) bool {
+	if g != nil && g.Message != nil {
+		return *g.Message
+	}
+	return g.GetPublish() || g.GetSubscribe() || g.GetModerate()
+}
+
+// MayRead reports whether grants allow reading messages to the whole room. A
+// private message always reaches its recipient.
+func MayRead(g *signalpb.Grants) bool {
+	return MaySend(g) || g.GetSubscribe() || g.GetModerate() || g.GetFullFeed()
+}
+
+// Explicit returns grants with nothing left to be implied.
+func Explicit(g *signalpb.Grants) *signalpb.Grants {
+	return &signalpb.Grants{
+		Publish: g.GetPublish(), Subscribe: g.GetSubscribe(), Moderate: g.GetModerate(), FullFeed: g.GetFullFeed(), Message: new(MaySend(g)),
+	}
+}
+
+// lockedKey returns the first key of a change that the app's server has set, in
+// the holder's token or through the admin API.
+func lockedKey(holder *logpb.Member, changes map[string]string) (key string, found bool) {
+	for _, key := range slices.Sorted(maps.Keys(changes)) {
+		_, signed := slices.BinarySearch(holder.GetCredentials().GetSignedKeys(), key)
+		if _, set := slices.BinarySearch(holder.GetAdminKeys(), key); signed || set {
+			return key, true
+		}
+	}
+	return "", false
+}
+
+// adminKeys returns the keys that the admin API holds once a change has been merged.
+// Deleting one frees it, so that the app can lower a hand that its owner may raise again.
+func adminKeys(m *logpb.Member, changes map[string]string, byAdmin bool) []string {
+	keys := slices.Clone(m.AdminKeys)
+	if byAdmin {
+		keys = slices.AppendSeq(keys, maps.Keys(changes))
+		slices.Sort(keys)
+	}
+	return slices.DeleteFunc(slices.Compact(keys), func(key string) bool { return m.Participant.Attributes[key] == "" })
+}

@@ -1,0 +1,98 @@
+package room
+
+import (
+	"time"
+
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// Life tells one meeting from the others of its name: it is the epoch in which
+// the meeting began. It is 0 for one whose snapshot an older build wrote.
+type Life Epoch
+
+// Follows reports whether the meeting began after an epoch, which was then another meeting's.
+func (l Life) Follows(epoch Epoch) bool { return Epoch(l) > epoch }
+
+// succession is where a log stands in its series of meetings. A log outlasts
+// its meeting for as long as something still depends on it, and the next meeting
+// of that name then goes on in the same log.
+type succession struct {
+	life  Life
+	ended bool
+	// These are of the last end, even once another meeting has begun.
+	endedIn   Epoch
+	endReason signalpb.End_Reason
+	// interrupted is set from a claim in a new era until the end that it causes is logged.
+	interrupted bool
+}
+
+// Life is that of the present meeting, or of the last if it has ended.
+func (s *State) Life() Life { return s.meeting.life }
+
+// Ended reports whether the meeting is over.
+func (s *State) Ended() bool { return s.meeting.ended }
+
+// Interrupted reports that the store has begun a new era. The owner must log the
+// meeting's end, and the start of the one that continues it.
+func (s *State) Interrupted() bool { return s.meeting.interrupted }
+
+// Continues reports whether the meeting took the place of one that a new era interrupted.
+func (s *State) Continues() bool {
+	return !s.meeting.ended && s.meeting.endReason == signalpb.End_REASON_STORE_RESET
+}
+
+// HasSuccessors reports whether another meeting may ever follow in this log.
+func (s *State) HasSuccessors() bool { return s.settings.GetVersion() >= successionVersion }
+
+// CanStart reports whether the next meeting can start now. It needs an epoch of its
+// own, since requests name their meeting by an epoch.
+func (s *State) CanStart() bool { return s.HasSuccessors() && s.epoch > s.meeting.endedIn }
+
+// NeededUntil is when, on the room's clock, the last repeat of a command stops depending on the log.
+func (s *State) NeededUntil() time.Duration {
+	return time.Duration(s.commands.repeatableUntilUs) * time.Microsecond
+}
+
+// End returns the entry that ends the meeting.
+func End(reason signalpb.End_Reason) *logpb.Entry {
+	return &logpb.Entry{Event: &signalpb.Event{Kind: &signalpb.Event_Ended{Ended: &signalpb.End{Reason: reason}}}}
+}
+
+// Start returns the entry that starts the next meeting, on a worker.
+func (s *State) Start(worker string) *logpb.Entry {
+	started := &signalpb.Moved{Epoch: uint64(s.epoch), Worker: worker, Started: true}
+	return &logpb.Entry{Event: &signalpb.Event{Kind: &signalpb.Event_Moved{Moved: started}}}
+}
+
+func (s *State) enterEpoch(epoch Epoch) {
+	switch {
+	case s.position == 1:
+		s.meeting.life = Life(epoch)
+	case epoch.Era() > s.epoch.Era() && !s.meeting.ended:
+		// This copy of the log may lack index ceilings that were used, so no key may be used again.
+		s.meeting.interrupted = true
+		s.dropEverybody()
+	}
+	s.epoch = epoch
+}
+
+func (s *State) endMeeting(reason signalpb.End_Reason) {
+	s.meeting = succession{life: s.meeting.life, ended: true, endedIn: s.epoch, endReason: reason}
+	s.dropEverybody()
+}
+
+func (s *State) startMeeting(nowUs int64) {
+	s.meeting.life, s.meeting.ended = Life(s.epoch), false
+	if !s.Continues() {
+		s.metadata = ""
+		s.removals.expire(nowUs)
+	}
+}
+
+func (s *State) dropEverybody() {
+	clear(s.members)
+	clear(s.tracks)
+	clear(s.byIdentity)
+	clear(s.bySecret)
+}

@@ -1,0 +1,45 @@
+package room
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lanternwork/lantern/proto/logpb"
+)
+
+// maxRemovalAfterEnd bounds how long a removal keeps an ended meeting's log in the store.
+const maxRemovalAfterEnd = 24 * time.Hour
+
+// removals keeps removed participants from coming back with the tokens that they
+// had. A removal holds for the whole meeting, and in later ones that start before the token expires.
+type removals map[string]*logpb.Removal
+
+// Removed returns the identities that a removal holds against, sorted.
+func (s *State) Removed() []string { return slices.Sorted(maps.Keys(s.removals)) }
+
+func (r removals) add(identity string, held *logpb.Credentials, nowUs int64) {
+	// The issuer's clock may be ahead of the room's, and the token in use must be barred all the same.
+	r[identity] = &logpb.Removal{
+		Identity:  identity,
+		CutoffUs:  max(nowUs, held.GetIssuedUs(), r[identity].GetCutoffUs()),
+		ExpiresUs: max(min(held.GetExpiresUs(), nowUs+maxRemovalAfterEnd.Microseconds()), r[identity].GetExpiresUs()),
+	}
+}
+
+func (r removals) bars(identity string, issuedUs int64) bool {
+	return r[identity] != nil && issuedUs <= r[identity].CutoffUs
+}
+
+func (r removals) hasRoomFor(identity string) bool { return len(r) < MaxRemovals || r[identity] != nil }
+
+func (r removals) expire(nowUs int64) {
+	maps.DeleteFunc(r, func(_ string, removal *logpb.Removal) bool { return removal.ExpiresUs <= nowUs })
+}
+
+func (r removals) sorted() (all []*logpb.Removal) {
+	for _, identity := range slices.Sorted(maps.Keys(r)) {
+		all = append(all, r[identity])
+	}
+	return all
+}

@@ -1,0 +1,130 @@
+//go:build !race
+
+package worker
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/roomlog"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+func messageOf(size int) *signalpb.Change {
+	return &signalpb.Change{Kind: &signalpb.Change_Message{Message: &signalpb.AppMessage{Data: make([]byte, size)}}}
+}
+
+func TestAChattyRoomIsRefusedTheExcessAndGoesOn(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		quiet := d.join(d.pass("quiet"))
+		epoch := d.claim().Epoch
+		var loud []*deskSession
+		for i := range 5 {
+			loud = append(loud, d.join(d.pass(fmt.Sprint(i))))
+		}
+		for _, s := range loud {
+			d.w.every(time.Second/11, nil, func() { s.submit(messageOf(room.MaxMessage)) })
+		}
+		var past []uint64
+		for i := 0; i < 24 && d.claim().Epoch == epoch; i++ {
+			expect(t, "a short message", quiet.ask(`message {topic: "hello"}`), 0)
+			past = append(past, quiet.position)
+			d.w.run(5 * time.Second)
+		}
+		if moves := d.claim().Epoch - epoch; moves > 0 {
+			t.Fatalf("the room has moved %d times by %v", moves, d.w.now)
+		}
+		for _, s := range loud {
+			passed, named := 0, 0
+			for _, e := range s.events {
+				if why := e.GetRejected(); why.GetCode() == signalpb.Error_CODE_LIMIT && why.RetryAfterMs > 0 && strings.Contains(why.Message, "256 KiB a second") {
+					named++
+				} else if e.Actor == s.attached.Participant && e.GetMessage() != nil {
+					passed++
+				}
+			}
+			if passed < 100 || named == 0 || passed+named < int(s.counter)-1 {
+				t.Errorf("of %d messages, %d pass and %d are refused by name", s.counter, passed, named)
+			}
+		}
+		d.move((*simWorker).kill)
+		quiet.position = past[len(past)-9]
+		expect(t, "a resume from 45 s before a crash", quiet.resume().closed, nil)
+	})
+}
+
+func TestARoomWhoseLogIsFullHeals(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		s, owner := d.w.store, d.w.workers[0].self
+		s.depose(time.Second)
+		d.w.run(time.Second - ms/2)
+		batch := roomlog.NewPendingBatch(s.table)
+		batch.Begin(s.micros())
+		writer := roomlog.Writer{Room: d.room, Epoch: batch.Claim(d.room, owner, logpb.Claim_CAUSE_CREATED).Epoch, Worker: owner.Id}
+		orPanic(batch.Append(writer, 2, [][]byte{mustMarshal(room.Open(1))}, 0, 1))
+		// It is filled until the store takes no more, of ever smaller entries.
+		for position, size := uint64(3), room.MaxMessage; size > 0; {
+			entry := mustMarshal(&logpb.Entry{Event: &signalpb.Event{Kind: &signalpb.Event_Message{Message: messageOf(size).GetMessage()}}})
+			if _, err := batch.Append(writer, position, [][]byte{entry}, 0, 1); err != nil {
+				size /= 2
+			} else {
+				position++
+			}
+		}
+		epoch := batch.Claim(d.room, owner, logpb.Claim_CAUSE_RELEASED).Epoch
+		s.commit(batch.Batch())
+
+		expect(t, "somebody gets in", d.join(d.pass("ada")).attached != nil, true)
+		// An append in the same commit as the snapshot still finds the log full.
+		expect(t, "it moves once at most", d.claim().Epoch-epoch <= 1, true)
+		if size := len(mustMarshal(d.log())); size > roomlog.MaxRoomSize*3/4 {
+			t.Errorf("the log still has %d MiB", size>>20)
+		}
+	})
+}
+
+func TestARoomThatKeepsMovingHasItsHistoryTrimmed(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		ada := d.join(d.pass("ada"))
+		for range 7 {
+			ada.ask(`message {}`)
+			d.w.run(16 * time.Second)
+			d.move((*simWorker).drain)
+			ada = ada.resume()
+		}
+		if log := d.log(); log.First < 5 {
+			t.Errorf("after %v the log still starts at position %d", d.w.now, log.First)
+		}
+	})
+}
+
+func TestTheAdmissionQueueIsBoundedAndDropsJoinsThatWereGivenUp(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.join(d.pass("ada"))
+		queue := d.owner().admissionQueue
+		var retries []*deskSession
+		for range 2 * maxQueuedJoins {
+			attach := &clusterpb.Attach{Room: d.room, Epoch: d.claim().Epoch, Admission: &clusterpb.Admission{Retry: true}}
+			retries = append(retries, d.send(d.claim(), &clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Attach{Attach: attach}}))
+		}
+		d.w.run(10 * ms)
+		if len(queue.waiting) > maxQueuedJoins {
+			t.Errorf("%d joins wait", len(queue.waiting))
+		}
+		if last := retries[len(retries)-1]; last.closed != nil || !last.detached {
+			t.Errorf("a retry that does not fit must be left to the gateway, and not refused: %v", last.closed)
+		}
+		for _, s := range retries {
+			s.link.Send(&clusterpb.ToWorker{Session: s.id, Kind: &clusterpb.ToWorker_Detach{Detach: &clusterpb.Detach{}}})
+		}
+		asked := d.w.now
+		if d.join(d.pass("bob")); d.w.now-asked > 200*ms {
+			t.Errorf("a live join takes %v", d.w.now-asked)
+		}
+	})
+}

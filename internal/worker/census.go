@@ -1,0 +1,103 @@
+package worker
+
+import (
+	"errors"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/placement"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+)
+
+const (
+	// A client that has had its route for reachPatience, and still needs a drain's relay, cannot use it.
+	reachPatience = 2 * time.Second
+	// unreachedAfter is when any client that has not used its route shows in the metrics.
+	unreachedAfter = 10 * time.Second
+	// One person's firewall says nothing about a worker.
+	minStranded = 2
+)
+
+var errUnreached = errors.New("the people who were moved to this worker cannot reach its media address: check --media-advertise and the firewall")
+
+// census adds up what a worker's owners have counted.
+type census struct {
+	ended, large, stranded, unreached atomic.Int32
+	// reached counts the transports that have ever reached the worker.
+	reached atomic.Int64
+	// unreachableAt is one more than what reached was when the worker was found unreachable, or 0.
+	unreachableAt atomic.Int64
+}
+
+// headcount is one owner's part of the census.
+type headcount struct {
+	// These are 1 for a room that has ended, or is large.
+	ended, large int32
+	// stranded people have their route, and media only through a drain's relay.
+	// unreached ones have long had their route, and never used it.
+	stranded, unreached int32
+}
+
+// count brings the owner's part of the census up to date.
+func (o *owner) count(now time.Duration) {
+	var h headcount
+	c := &o.worker.census
+	o.ended.Store(o.state != nil && o.state.Ended())
+	if o.ended.Load() && o.phase != stopped {
+		h.ended = 1
+	}
+	if o.phase == running {
+		if len(o.people) >= placement.LargeRoom {
+			h.large = 1
+		}
+		for _, p := range o.people {
+			o.countPerson(&h, p, now)
+		}
+	}
+	c.ended.Add(h.ended - o.counted.ended)
+	c.large.Add(h.large - o.counted.large)
+	c.stranded.Add(h.stranded - o.counted.stranded)
+	c.unreached.Add(h.unreached - o.counted.unreached)
+	o.counted = h
+}
+
+func (o *owner) countPerson(h *headcount, p *person, now time.Duration) {
+	switch {
+	case p.reached:
+	case p.peer.reached():
+		p.reached = true
+		o.worker.census.reached.Add(1)
+	case len(p.sessions) > 0:
+		if now-p.routed > reachPatience && o.handoff.unmoved[p.id] && p.peer.lastHeard() > p.routed+reachPatience/2 {
+			h.stranded++
+		}
+		if now-p.routed > unreachedAfter {
+			h.unreached++
+		}
+	}
+}
+
+// report fills in a heartbeat whose Rooms counts every owner. A worker that is found
+// unreachable stays so after its rooms have left, until some client does reach it.
+func (c *census) report(beat *clusterpb.Heartbeat) {
+	reached, stranded := c.reached.Load(), int64(c.stranded.Load())
+	switch was := c.unreachableAt.Load(); {
+	case stranded >= minStranded && stranded > reached:
+		if c.unreachableAt.Store(reached + 1); was == 0 {
+			slog.Error("not ready", "error", errUnreached, "participants", stranded)
+		}
+	case was != 0 && reached >= was:
+		c.unreachableAt.Store(0)
+	}
+	beat.Rooms -= min(uint32(c.ended.Load()), beat.Rooms)
+	beat.LargeRooms, beat.Unreached = uint32(c.large.Load()), c.reachable() != nil
+	unreachedGauge.Set(float64(c.unreached.Load()))
+}
+
+func (c *census) reachable() error {
+	if c.unreachableAt.Load() != 0 {
+		return errUnreached
+	}
+	return nil
+}

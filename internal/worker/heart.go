@@ -1,0 +1,89 @@
+package worker
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/ops"
+	"github.com/lanternwork/lantern/internal/shards"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+)
+
+const (
+	heartbeatInterval = 25 * time.Millisecond
+	// A stopping worker waits this long with no rooms, for any that the store
+	// gave it before it heard.
+	stopLinger = 200 * time.Millisecond
+	// It waits only this long for the logs of ended meetings to be moved, since no call depends on them.
+	endedLinger = 2 * time.Second
+)
+
+// heart sends a worker's heartbeats, and decides when it is ready and when it has drained.
+type heart struct {
+	worker   *worker
+	capacity uint32
+	// hadMeetings and hadRooms are when the worker last had any, or was not stopping.
+	hadMeetings, hadRooms time.Duration
+	progress              ops.Progress
+}
+
+// run beats until the worker has drained.
+func (h *heart) run(stores *shards.Set) {
+	ticker := time.NewTicker(heartbeatInterval)
+	defer ticker.Stop()
+	w := h.worker
+	for range ticker.C {
+		beat, drained := h.next()
+		if drained {
+			return
+		}
+		w.expire()
+		observeLoad(beat)
+		if w.progressing() {
+			h.progress.Mark()
+			stores.Broadcast(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Heartbeat{Heartbeat: beat}})
+		}
+		w.admissionQueue.beat(beat.Load)
+	}
+}
+
+func (h *heart) next() (beat *clusterpb.Heartbeat, drained bool) {
+	w, now := h.worker, h.worker.now()
+	beat = &clusterpb.Heartbeat{Stopping: w.stopping.Load(), Rooms: uint32(w.rooms()), Capacity: h.capacity}
+	if !beat.Stopping || beat.Rooms > 0 {
+		h.hadRooms = now
+	}
+	if w.census.report(beat); !beat.Stopping || beat.Rooms > 0 {
+		h.hadMeetings = now
+	}
+	for _, l := range w.loops {
+		beat.Participants += uint32(l.people.Load())
+		beat.Load += l.pressure() / float32(len(w.loops))
+	}
+	return beat, now-h.hadRooms > stopLinger || now-h.hadMeetings > endedLinger
+}
+
+func (w *worker) progressing() bool {
+	now := w.now()
+	for _, l := range w.loops {
+		if !l.progressing(now) {
+			return false
+		}
+	}
+	return true
+}
+
+// ready says why the worker should not be counted on, or returns nil.
+func (h *heart) ready(stores *shards.Set) error {
+	if h.worker.stopping.Load() {
+		return errors.New("the worker is stopping")
+	}
+	for shard := range stores.Count() {
+		if !stores.Available(shard) {
+			return fmt.Errorf("store shard %d is unavailable", shard)
+		}
+	}
+	return cmp.Or(h.progress.Check("a forwarding loop"), h.worker.census.reachable())
+}

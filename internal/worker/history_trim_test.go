@@ -1,0 +1,39 @@
+package worker
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternwork/lantern/proto/logpb"
+)
+
+func TestMovesDoNotPutSnapshotsOff(t *testing.T) {
+	const epochSpan = 5 * time.Second
+	for _, name := range []string{"a", "b", "c", "d", "e", "f"} {
+		snapshots := 0
+		for claimed := time.Hour; claimed < time.Hour+2*snapshotInterval; claimed += epochSpan {
+			if newHistory(&logpb.Log{Room: name, Claim: &logpb.Claim{TimeUs: claimed.Microseconds()}}).due <= epochSpan {
+				snapshots++
+			}
+		}
+		if snapshots != 2 {
+			t.Errorf("room %s had %d snapshots in two intervals", name, snapshots)
+		}
+	}
+}
+
+func TestHistoryIsKeptFromTheFirstWebhookOwed(t *testing.T) {
+	log := &logpb.Log{First: 1, Records: slices.Repeat([]*logpb.Record{{}}, 100)}
+	j, h := newJournal(log, nil), newHistory(log)
+	for i := range uint64(9) {
+		now := time.Duration(i) * time.Minute
+		h.trim(j, mark{10 * (i + 1), now}, need{since: now - historyWindow, after: 29})
+	}
+	if j.first != 21 {
+		t.Errorf("with position 30 owed, history starts at %d", j.first)
+	}
+	if h.trim(j, mark{100, time.Hour}, need{since: time.Hour - historyWindow, after: 100}); j.first != 91 {
+		t.Errorf("with nothing owed, history starts at %d", j.first)
+	}
+}
