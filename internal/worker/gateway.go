@@ -5,17 +5,11 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/lanternwork/lantern/internal/link"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
-)
-
-const (
-	keepaliveInterval = 100 * time.Millisecond
-	gatewayTimeout    = 10 * time.Second
 )
 
 // gateway is one gateway's link, and the sessions on it.
@@ -42,38 +36,15 @@ type session struct {
 func (w *worker) serveGateway(c *link.Conn) {
 	g := &gateway{conn: c, sessions: map[uint64]*session{}}
 	defer g.drop()
-	go func() {
-		for {
-			c.Send(w.keepalive())
-			select {
-			// All links keep one phase, and so share a wake-up.
-			case <-time.After(keepaliveInterval - w.now()%keepaliveInterval):
-			case <-c.Done():
-				return
-			}
-		}
-	}()
-	c.SetReadDeadline(time.Now().Add(gatewayTimeout))
+	keepalives := startKeepalives(w, c)
 	for {
 		m := &clusterpb.ToWorker{}
 		if c.Receive(m) != nil {
 			return
 		}
-		if m.GetKeepalive() != nil {
-			c.SetReadDeadline(time.Now().Add(gatewayTimeout))
-		}
+		keepalives.received(m)
 		w.fromGateway(g, m)
 	}
-}
-
-func (w *worker) keepalive() *clusterpb.FromWorker {
-	m := &clusterpb.FromWorker{}
-	for shard := range w.shards {
-		if w.store.Available(shard) {
-			m.ShardsAvailable = append(m.ShardsAvailable, uint32(shard))
-		}
-	}
-	return m
 }
 
 func (w *worker) fromGateway(g *gateway, m *clusterpb.ToWorker) {

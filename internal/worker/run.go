@@ -65,12 +65,15 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := w.openLoops(life, cfg, &background); err != nil {
 		return err
 	}
+	if err := checkAdvertise(ctx, cfg); err != nil {
+		return err
+	}
 	listener, err := net.Listen("tcp", cfg.Listen)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = listener.Close() }()
-	self := &logpb.Worker{Id: rand.Uint64() | 1, Name: cfg.Name, Address: cfg.Advertise}
+	self := &logpb.Worker{Id: w.id, Name: cfg.Name, Address: cfg.Advertise}
 	if self.Address == "" {
 		bound := listener.Addr().(*net.TCPAddr)
 		if bound.IP.IsUnspecified() {
@@ -113,7 +116,7 @@ func newWorker(name string, keys room.Sealer) (*worker, error) {
 	}
 	fingerprint, start := sha256.Sum256(certificate.Certificate[0]), time.Now()
 	return &worker{
-		name: name, keys: keys, certificate: certificate, fingerprint: fingerprint[:],
+		id: rand.Uint64() | 1, name: name, keys: keys, certificate: certificate, fingerprint: fingerprint[:],
 		admissionQueue: newAdmissionQueue(runtime.GOMAXPROCS(0)),
 		now:            func() time.Duration { return time.Since(start) },
 		takeovers:      make(chan struct{}, 1), smallPrecopy: smallPrecopy,

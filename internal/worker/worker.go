@@ -47,6 +47,7 @@ type conn interface {
 
 // worker routes what the store and the gateways say to the rooms' owners.
 type worker struct {
+	id             uint64
 	name           string
 	store          store
 	shards         int
