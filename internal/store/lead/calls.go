@@ -36,7 +36,7 @@ func (t *Term) create(from *Peer, l *clusterpb.Locate) bool {
 	name, expected := l.GetRoom(), l.GetExpectedSize()
 	traits, exists := t.pendingBatch.Traits(name)
 	if !exists {
-		if h := &t.pendingBatch.Header; (t.table.Len() > 0 || len(t.round.Moves) > 0) && (h.Shard != from.Hello.GetShard() || h.Shards != from.Hello.GetShards()) {
+		if !t.sharesLayout(from.Hello) {
 			return false // Its link is about to be refused for its layout.
 		}
 		owner := t.Placer.Create(name, expected)
@@ -54,6 +54,13 @@ func (t *Term) create(from *Peer, l *clusterpb.Locate) bool {
 		t.Placer.Update(name, traits)
 	}
 	return true
+}
+
+// sharesLayout reports whether a peer hashes rooms as the shard's rooms were hashed, if there are any.
+func (t *Term) sharesLayout(hello *clusterpb.Hello) bool {
+	h := &t.pendingBatch.Header
+	empty := h.Shards == 0 || t.table.Len() == 0 && len(t.round.Moves) == 0
+	return empty || h.Shard == hello.GetShard() && h.Shards == hello.GetShards()
 }
 
 func (t *Term) answer(clock int64) {
