@@ -2,8 +2,9 @@ package webhook
 
 import (
 	"context"
-	"fmt"
+	"errors"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -18,17 +19,11 @@ import (
 )
 
 const (
-	// An event is given up once it has waited for maxAge under one owner, or has
-	// maxQueued others behind it: until then the store keeps all of the room's
-	// history from that event on.
-	maxAge    = 5 * time.Minute
-	maxQueued = 20000
-	// maxBatch is the most events in one request. With one request at a time for
-	// a room, batches are what keeps up with a burst of joins.
-	maxBatch = 100
-
 	firstRetry = 200 * time.Millisecond
 	lastRetry  = 10 * time.Second
+	// An ended room's log is kept for lossPatience to announce a loss. After that, one
+	// notice stands for all such rooms, or a dead endpoint would fill the store with them.
+	lossPatience = 15 * time.Minute
 )
 
 var (
@@ -42,104 +37,166 @@ var (
 	})
 )
 
-// Queue holds one room's undelivered events. Its methods never wait for the endpoint.
+// Queue delivers one room's events. Its methods never wait for the endpoint.
 type Queue struct {
 	ctx    context.Context
 	sender *Sender
 	room   string
+	shard  uint32
 
 	mu      sync.Mutex
-	waiting []waiter
+	backlog backlog
 	sending bool
-	done    uint64
+	// epoch is the newest one seen, and ended says that the room's last webhook was its end.
+	epoch uint64
+	ended bool
 }
 
-type waiter struct {
-	*adminpb.Notice
-	since time.Time
+// From is where a room's earlier owners got to, as its log records.
+type From struct {
+	Shard int
+	// Notified and Lost are what their queues last reported, as done and from Lost.
+	Notified, Lost uint64
 }
 
-// Queue starts a room's deliveries from a log's records after the position
-// notified. They go on until ctx ends.
+func (s *Sender) newQueue(ctx context.Context, room string, shard int) *Queue {
+	return &Queue{ctx: ctx, sender: s, room: room, shard: uint32(shard)}
+}
+
+// Queue is Resume for a log that records no loss.
 func (s *Sender) Queue(ctx context.Context, log *logpb.Log, notified uint64) (*Queue, error) {
-	q := &Queue{ctx: ctx, sender: s, room: log.GetRoom(), done: notified}
+	return s.Resume(ctx, log, From{Notified: notified})
+}
+
+// Resume starts a room's deliveries with what its log still owes. They go on until ctx ends.
+func (s *Sender) Resume(ctx context.Context, log *logpb.Log, from From) (*Queue, error) {
+	q := s.newQueue(ctx, log.GetRoom(), from.Shard)
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.backlog.done, q.epoch = from.Notified, log.GetClaim().GetEpoch()
+	// The id of a loss needs an epoch that is neither before its own nor after the next event's.
+	lossEpoch := q.epoch
 	for i, epoch := range room.Epochs(log) {
-		if position := log.GetFirst() + uint64(i); position > notified {
+		position := log.GetFirst() + uint64(i)
+		if i == 0 || position <= from.Lost {
+			lossEpoch = epoch
+		}
+		// The last event that was dealt with is read only to see whether it was the end.
+		if settled := max(from.Notified, from.Lost); position >= settled {
 			event, err := room.EventOf(position, log.GetRecords()[i])
 			if err != nil {
 				return nil, err
 			}
-			q.Add(epoch, event)
+			if q.ended = q.ended || typeOf(event) == typeEnded; position > settled {
+				q.add(epoch, event)
+			}
 		}
 	}
+	if from.Lost > from.Notified {
+		q.backlog.loss = &pending{newNotice(typeLost, lossEpoch, &signalpb.Event{Position: from.Lost}), time.Now()}
+	}
+	q.wake()
 	return q, nil
-}
-
-func typeOf(event *signalpb.Event) string {
-	switch event.GetKind().(type) {
-	case *signalpb.Event_Moved:
-		if event.GetPosition() == 1 {
-			return "room.started"
-		}
-	case *signalpb.Event_Ended:
-		return "room.ended"
-	case *signalpb.Event_Joined:
-		return "participant.joined"
-	case *signalpb.Event_Left:
-		return "participant.left"
-	case *signalpb.Event_Published:
-		return "track.published"
-	case *signalpb.Event_Unpublished:
-		return "track.unpublished"
-	}
-	return ""
 }
 
 // Add takes the room's next committed event, and the epoch that wrote it. It
 // keeps those that have a webhook, and never changes them.
 func (q *Queue) Add(epoch uint64, event *signalpb.Event) {
-	kind := typeOf(event)
-	if kind == "" {
+	if typeOf(event) == "" {
 		return
 	}
-	notice := &adminpb.Notice{Id: fmt.Sprintf("%016x-%016x", epoch, event.GetPosition()), Type: kind, Event: event}
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.waiting = append(q.waiting, waiter{notice, time.Now()})
-	if !q.sending {
+	q.add(epoch, event)
+	q.wake()
+}
+
+func (q *Queue) add(epoch uint64, event *signalpb.Event) {
+	if kind := typeOf(event); kind != "" {
+		q.epoch, q.ended = max(q.epoch, epoch), kind == typeEnded
+		q.backlog.waiting = append(q.backlog.waiting, pending{newNotice(kind, epoch, event), time.Now()})
+	}
+}
+
+// StoreReset tells the app that the room was lost with the store's last era. No log
+// has that event, so it takes the era's last id, which is the same from any owner.
+func (q *Queue) StoreReset() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if !q.ended {
+		end := &signalpb.End{}
+		q.add(q.epoch|math.MaxUint32, &signalpb.Event{Position: math.MaxInt64, Kind: &signalpb.Event_Ended{Ended: end}})
+		q.wake()
+	}
+}
+
+// Progress returns the position through which the app has heard of everything, and
+// that of the first event still owed, which is 0 if there is none.
+func (q *Queue) Progress() (done, owed uint64) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if len(q.backlog.waiting) > 0 {
+		owed = q.backlog.waiting[0].position()
+	}
+	return q.backlog.done, owed
+}
+
+// Lost returns the position through which events were given up, or 0 once the app has been told.
+func (q *Queue) Lost() uint64 {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.backlog.loss == nil {
+		return 0
+	}
+	return q.backlog.loss.position()
+}
+
+// GiveUp drops the events before a position, which the log can no longer keep.
+func (q *Queue) GiveUp(before uint64) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.drop(q.backlog.countWhile(func(p pending) bool { return p.position() < before }))
+}
+
+func (q *Queue) drop(n int) {
+	if n > 0 {
+		q.backlog.giveUp(n, time.Now())
+		dropped.Add(float64(n))
+		slog.Error("gave up on webhook events", "room", q.room, "events", n, "through", q.backlog.loss.position())
+	}
+}
+
+// adoptLoss is for the sender's queue of no room. Its ids rise with the time.
+func (q *Queue) adoptLoss(now time.Time) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.backlog.loss = &pending{newNotice(typeLost, 0, &signalpb.Event{Position: uint64(now.UnixMicro())}), now}
+	q.wake()
+}
+
+func (q *Queue) wake() {
+	if !q.sending && (q.backlog.loss != nil || len(q.backlog.waiting) > 0) {
 		q.sending = true
 		go q.send()
 	}
 }
 
-// Progress returns the position of the last event that was delivered or given
-// up, and that of the first one still owed, which is 0 if there is none.
-func (q *Queue) Progress() (done, owed uint64) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	if len(q.waiting) > 0 {
-		owed = q.waiting[0].GetEvent().GetPosition()
-	}
-	return q.done, owed
-}
-
 func (q *Queue) send() {
-	for pause := time.Duration(0); ; {
-		batch := q.next()
-		if len(batch) == 0 {
-			return
-		}
-		err := q.sender.post(q.ctx, &adminpb.Webhook{Room: q.room, Events: batch})
-		if err == nil {
-			delivered.Add(float64(len(batch)))
+	size, pause := maxBatchBytes, time.Duration(0)
+	for batch := q.next(size); len(batch) > 0; batch = q.next(size) {
+		err := q.sender.post(q.ctx, &adminpb.Webhook{Room: q.room, Shard: q.shard, Events: batch})
+		switch {
+		case err == nil:
 			q.mu.Lock()
-			q.pop(len(batch))
+			delivered.Add(float64(q.backlog.acknowledge(batch[len(batch)-1].GetEvent().GetPosition())))
 			q.mu.Unlock()
 			pause = 0
 			continue
-		}
-		if q.ctx.Err() != nil {
+		case q.ctx.Err() != nil:
 			return
+		case errors.Is(err, errTooLarge) && len(batch) > 1:
+			size /= 2
+			continue
 		}
 		if failures.Inc(); pause == 0 {
 			slog.Warn("a webhook failed, and will be tried again", "room", q.room, "error", err)
@@ -153,27 +210,16 @@ func (q *Queue) send() {
 }
 
 // next gives up what is overdue, and returns the next batch.
-func (q *Queue) next() (batch []*adminpb.Notice) {
+func (q *Queue) next(size int) []*adminpb.Notice {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	overdue := max(0, len(q.waiting)-maxQueued)
-	for overdue < len(q.waiting) && time.Since(q.waiting[overdue].since) > maxAge {
-		overdue++
+	b, now := &q.backlog, time.Now()
+	q.drop(b.overdue(now))
+	if q.ended && len(b.waiting) == 0 && b.loss != nil && now.Sub(b.loss.since) > lossPatience {
+		q.sender.orphans.adoptLoss(now)
+		b.acknowledge(b.loss.position())
 	}
-	if overdue > 0 {
-		q.pop(overdue)
-		dropped.Add(float64(overdue))
-		slog.Error("gave up on webhook events", "room", q.room, "events", overdue, "through", q.done)
-	}
-	for _, w := range q.waiting[:min(len(q.waiting), maxBatch)] {
-		batch = append(batch, w.Notice)
-	}
+	batch := b.batch(size)
 	q.sending = len(batch) > 0
 	return batch
-}
-
-func (q *Queue) pop(n int) {
-	q.done = q.waiting[n-1].GetEvent().GetPosition()
-	clear(q.waiting[:n])
-	q.waiting = q.waiting[n:]
 }

@@ -4,6 +4,7 @@ package webhook
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/hmac"
 	"crypto/sha256"
@@ -12,6 +13,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"strconv"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
@@ -28,39 +30,61 @@ const (
 	requestTimeout = 10 * time.Second
 	// maxConnections keeps a takeover of many rooms from swamping the app.
 	maxConnections = 64
+	// An HTTP/2 connection carries every room's requests, so one that has died
+	// silently must be found before they time out.
+	pingAfter, pingTimeout = 3 * time.Second, 3 * time.Second
 	// maxAnswer is how much of an answer is read so that its connection can be used again.
 	maxAnswer = 64 << 10
 )
+
+// encoding spells out zeros and empty lists, as the admin API does.
+var encoding = protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}
+
+var errTooLarge = errors.New("the endpoint answered 413, that the request is too large")
 
 // Sender posts to one endpoint. All of a worker's rooms share it.
 type Sender struct {
 	url    string
 	secret []byte
 	client *http.Client
+	// orphans announces the losses of rooms that are gone.
+	orphans *Queue
 }
 
 // NewSender reads the signing secret from a file.
 func NewSender(endpoint, secretFile string) (*Sender, error) {
-	if u, err := url.Parse(endpoint); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
-		return nil, errors.New("the webhook URL must look like https://app.example.com/hooks")
+	if !usable(endpoint) {
+		return nil, errors.New("--webhook-url must look like https://app.example.com/hooks")
 	}
 	key, err := secret.Read(secretFile)
 	if err != nil {
-		return nil, fmt.Errorf("the webhook secret: %w", err)
+		return nil, fmt.Errorf("--webhook-secret-file: %w", err)
 	}
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.MaxConnsPerHost, transport.MaxIdleConnsPerHost = maxConnections, maxConnections
-	return &Sender{url: endpoint, secret: key, client: &http.Client{
+	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingTimeout}
+	s := &Sender{url: endpoint, secret: key, client: &http.Client{
 		Transport: transport,
 		Timeout:   requestTimeout,
 		// Following a redirect would turn the POST into a GET, whose success means nothing.
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-	}}, nil
+	}}
+	s.orphans = s.newQueue(context.Background(), "", 0)
+	return s, nil
+}
+
+func usable(endpoint string) bool {
+	u, err := url.Parse(endpoint)
+	if err != nil || u.Hostname() == "" || u.Scheme != "http" && u.Scheme != "https" {
+		return false
+	}
+	port, err := strconv.ParseUint(cmp.Or(u.Port(), "80"), 10, 16)
+	return err == nil && port != 0
 }
 
 // post returns errors without the URL, which may hold a secret of the app's.
 func (s *Sender) post(ctx context.Context, m *adminpb.Webhook) error {
-	body, err := protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal(m)
+	body, err := encoding.Marshal(m)
 	if err != nil {
 		return err
 	}
@@ -74,10 +98,17 @@ func (s *Sender) post(ctx context.Context, m *adminpb.Webhook) error {
 	request.Header.Set("Content-Type", "application/json")
 	response, err := s.client.Do(request)
 	if err != nil {
+		if ctx.Err() == nil {
+			// What killed this connection has likely killed the idle ones, and each would cost a timeout.
+			s.client.CloseIdleConnections()
+		}
 		return errors.Unwrap(err)
 	}
 	_, _ = io.CopyN(io.Discard, response.Body, maxAnswer)
 	_ = response.Body.Close()
+	if response.StatusCode == http.StatusRequestEntityTooLarge {
+		return errTooLarge
+	}
 	if response.StatusCode/100 != 2 {
 		return fmt.Errorf("the endpoint answered %s", response.Status)
 	}

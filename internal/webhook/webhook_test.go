@@ -33,27 +33,38 @@ type endpoint struct {
 	mu       sync.Mutex
 	status   int
 	requests int
-	got      []*adminpb.Notice
+	// limit is the largest body that it takes, if it is not 0.
+	limit, tooLarge int
+	got             []*adminpb.Notice
 }
 
 func (e *endpoint) RoundTrip(r *http.Request) (*http.Response, error) {
-	time.Sleep(50 * time.Millisecond)
+	select {
+	case <-time.After(50 * time.Millisecond):
+	case <-r.Context().Done():
+		return nil, r.Context().Err()
+	}
 	body, _ := io.ReadAll(r.Body)
 	stamp, _, _ := strings.Cut(strings.TrimPrefix(r.Header.Get(SignatureHeader), "t="), ",")
 	mac := hmac.New(sha256.New, []byte(testSecret))
 	mac.Write([]byte(stamp + "." + string(body)))
 	var m adminpb.Webhook
-	if want := fmt.Sprintf("t=%s,v1=%x", stamp, mac.Sum(nil)); r.Header.Get(SignatureHeader) != want || protojson.Unmarshal(body, &m) != nil || m.GetRoom() != "r" {
+	if want := fmt.Sprintf("t=%s,v1=%x", stamp, mac.Sum(nil)); r.Header.Get(SignatureHeader) != want || protojson.Unmarshal(body, &m) != nil || m.GetRoom() != "r" && m.GetEvents()[0].GetType() != "events.lost" {
 		e.t.Errorf("got %s with %v", body, r.Header)
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if e.requests++; e.status == http.StatusOK {
+	status := e.status
+	if e.limit > 0 && len(body) > e.limit {
+		status = http.StatusRequestEntityTooLarge
+		e.tooLarge++
+	}
+	if e.requests++; status == http.StatusOK {
 		e.got = append(e.got, m.GetEvents()...)
 	}
 	w := httptest.NewRecorder()
 	w.Header().Set("Location", "/elsewhere")
-	w.WriteHeader(e.status)
+	w.WriteHeader(status)
 	return w.Result(), nil
 }
 
@@ -63,22 +74,51 @@ func (e *endpoint) answer(status int) {
 	e.status = status
 }
 
-func start(t *testing.T, status int, log *logpb.Log, notified uint64) (*Queue, *endpoint) {
+// handled returns the types of the notices that the manual's rule keeps.
+func (e *endpoint) handled() (types []string) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	last := ""
+	for _, notice := range e.got {
+		if notice.GetId() > last {
+			last, types = notice.GetId(), append(types, notice.GetType())
+		}
+	}
+	return types
+}
+
+func (e *endpoint) want(types ...string) {
+	e.t.Helper()
+	if got := e.handled(); !slices.Equal(got, types) {
+		e.t.Errorf("the app handled %v, want %v", got, types)
+	}
+}
+
+func newSender(t *testing.T, url string) *Sender {
 	file := filepath.Join(t.TempDir(), "secret")
 	if err := os.WriteFile(file, []byte(testSecret+"\n"), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	sender, err := NewSender("http://127.0.0.1/hooks", file)
+	sender, err := NewSender(url, file)
 	if err != nil {
 		t.Fatal(err)
 	}
-	e := &endpoint{t: t, status: status}
-	sender.client.Transport, log.Room = e, "r"
-	q, err := sender.Queue(t.Context(), log, notified)
+	return sender
+}
+
+func resume(t *testing.T, sender *Sender, log *logpb.Log, notified uint64) *Queue {
+	log.Room = "r"
+	q, err := sender.Resume(t.Context(), log, From{Notified: notified})
 	if err != nil {
 		t.Fatal(err)
 	}
-	return q, e
+	return q
+}
+
+func start(t *testing.T, status int, log *logpb.Log, notified uint64) (*Queue, *endpoint) {
+	sender, e := newSender(t, "http://127.0.0.1/hooks"), &endpoint{t: t, status: status}
+	sender.client.Transport = e
+	return resume(t, sender, log, notified), e
 }
 
 func joined(position uint64) *signalpb.Event {
@@ -134,8 +174,68 @@ func TestADeadEndpointHoldsHistoryOnlyWithinTheBounds(t *testing.T) {
 			q.Add(7, joined(position+1))
 		}
 		time.Sleep(maxAge - time.Second)
-		wantProgress(t, q, 5, 6)
+		if wantProgress(t, q, 0, 6); q.Lost() != 5 {
+			t.Errorf("lost through %d, want 5", q.Lost())
+		}
 		time.Sleep(2 * lastRetry)
-		wantProgress(t, q, maxQueued+5, 0)
+		if wantProgress(t, q, 0, 0); q.Lost() != maxQueued+5 {
+			t.Errorf("lost through %d, want all", q.Lost())
+		}
+	})
+}
+
+func TestASuccessorAnnouncesALoss(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first, e := start(t, http.StatusOK, &logpb.Log{}, 0)
+		first.Add(15, joined(2))
+		time.Sleep(time.Second)
+		entry, _ := proto.Marshal(&logpb.Entry{Event: joined(0)})
+		claim := &logpb.Claim{Epoch: 16}
+		log := &logpb.Log{Room: "r", Claim: claim, First: 90, Records: []*logpb.Record{{Entry: entry}, {Claim: claim}}}
+		second, err := first.sender.Resume(t.Context(), log, From{Notified: 2, Lost: 40})
+		if err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(time.Second)
+		e.want("participant.joined", "events.lost", "participant.joined")
+		if wantProgress(t, second, 90, 0); second.Lost() != 0 {
+			t.Error("the loss is still owed")
+		}
+	})
+}
+
+func TestTheLossOfAnEndedRoomOutlivesItsLog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q, e := start(t, http.StatusBadGateway, &logpb.Log{}, 0)
+		q.Add(7, joined(2))
+		q.Add(7, ended(3))
+		if q.GiveUp(3); q.Lost() != 2 {
+			t.Errorf("lost through %d, want 2", q.Lost())
+		}
+		time.Sleep(maxAge + lossPatience + time.Minute)
+		if wantProgress(t, q, 3, 0); q.Lost() != 0 {
+			t.Error("the room's log is still held")
+		}
+		e.answer(http.StatusOK)
+		time.Sleep(time.Minute)
+		e.want("events.lost")
+	})
+}
+
+func TestAStoreResetEndsARoomOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const era = 9 << 32
+		zombie, e := start(t, http.StatusOK, &logpb.Log{Claim: &logpb.Claim{Epoch: era + 1}}, 0)
+		owner := resume(t, zombie.sender, &logpb.Log{Claim: &logpb.Claim{Epoch: era + 2}}, 0)
+		owner.Add(era+2, joined(5))
+		owner.StoreReset()
+		time.Sleep(time.Second)
+		zombie.StoreReset()
+		time.Sleep(time.Second)
+		next := resume(t, zombie.sender, &logpb.Log{}, 0)
+		next.Add(10<<32+1, ended(2))
+		next.StoreReset()
+		time.Sleep(time.Second)
+		e.want("participant.joined", "room.ended", "room.ended")
 	})
 }

@@ -139,7 +139,9 @@ type Room struct {
 	// The room keeps killing its owners, and runs alone. Only in a list.
 	Quarantined *bool `protobuf:"varint,6,opt,name=quarantined,proto3,oneof" json:"quarantined,omitempty"`
 	// Not in a list.
-	Roster        *signalpb.Roster `protobuf:"bytes,7,opt,name=roster,proto3" json:"roster,omitempty"`
+	Roster *signalpb.Roster `protobuf:"bytes,7,opt,name=roster,proto3" json:"roster,omitempty"`
+	// The identities whose removal holds. Not in a list.
+	Removed       []string `protobuf:"bytes,8,rep,name=removed,proto3" json:"removed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -223,6 +225,66 @@ func (x *Room) GetRoster() *signalpb.Roster {
 	return nil
 }
 
+func (x *Room) GetRemoved() []string {
+	if x != nil {
+		return x.Removed
+	}
+	return nil
+}
+
+// Person is one participant, with the tracks that it publishes.
+type Person struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Participant   *signalpb.Participant  `protobuf:"bytes,1,opt,name=participant,proto3" json:"participant,omitempty"`
+	Tracks        []*signalpb.Track      `protobuf:"bytes,2,rep,name=tracks,proto3" json:"tracks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Person) Reset() {
+	*x = Person{}
+	mi := &file_adminpb_admin_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Person) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Person) ProtoMessage() {}
+
+func (x *Person) ProtoReflect() protoreflect.Message {
+	mi := &file_adminpb_admin_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Person.ProtoReflect.Descriptor instead.
+func (*Person) Descriptor() ([]byte, []int) {
+	return file_adminpb_admin_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Person) GetParticipant() *signalpb.Participant {
+	if x != nil {
+		return x.Participant
+	}
+	return nil
+}
+
+func (x *Person) GetTracks() []*signalpb.Track {
+	if x != nil {
+		return x.Tracks
+	}
+	return nil
+}
+
 type Log struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Entries       []*LogEntry            `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
@@ -232,7 +294,7 @@ type Log struct {
 
 func (x *Log) Reset() {
 	*x = Log{}
-	mi := &file_adminpb_admin_proto_msgTypes[3]
+	mi := &file_adminpb_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -244,7 +306,7 @@ func (x *Log) String() string {
 func (*Log) ProtoMessage() {}
 
 func (x *Log) ProtoReflect() protoreflect.Message {
-	mi := &file_adminpb_admin_proto_msgTypes[3]
+	mi := &file_adminpb_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -257,7 +319,7 @@ func (x *Log) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Log.ProtoReflect.Descriptor instead.
 func (*Log) Descriptor() ([]byte, []int) {
-	return file_adminpb_admin_proto_rawDescGZIP(), []int{3}
+	return file_adminpb_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Log) GetEntries() []*LogEntry {
@@ -285,7 +347,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_adminpb_admin_proto_msgTypes[4]
+	mi := &file_adminpb_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -297,7 +359,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_adminpb_admin_proto_msgTypes[4]
+	mi := &file_adminpb_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -310,7 +372,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_adminpb_admin_proto_rawDescGZIP(), []int{4}
+	return file_adminpb_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LogEntry) GetPosition() uint64 {
@@ -398,7 +460,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_adminpb_admin_proto_msgTypes[5]
+	mi := &file_adminpb_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -410,7 +472,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_adminpb_admin_proto_msgTypes[5]
+	mi := &file_adminpb_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -423,7 +485,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_adminpb_admin_proto_rawDescGZIP(), []int{5}
+	return file_adminpb_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Claim) GetCause() string {
@@ -463,15 +525,15 @@ type SendMessage struct {
 	//	*SendMessage_Text
 	//	*SendMessage_Data
 	Payload isSendMessage_Payload `protobuf_oneof:"payload"`
-	// One recipient's identity, or empty for the whole room.
-	To            string `protobuf:"bytes,4,opt,name=to,proto3" json:"to,omitempty"`
+	// One recipient's identity. Leave it out to address the whole room.
+	To            *string `protobuf:"bytes,4,opt,name=to,proto3,oneof" json:"to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SendMessage) Reset() {
 	*x = SendMessage{}
-	mi := &file_adminpb_admin_proto_msgTypes[6]
+	mi := &file_adminpb_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -483,7 +545,7 @@ func (x *SendMessage) String() string {
 func (*SendMessage) ProtoMessage() {}
 
 func (x *SendMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_adminpb_admin_proto_msgTypes[6]
+	mi := &file_adminpb_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -496,7 +558,7 @@ func (x *SendMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendMessage.ProtoReflect.Descriptor instead.
 func (*SendMessage) Descriptor() ([]byte, []int) {
-	return file_adminpb_admin_proto_rawDescGZIP(), []int{6}
+	return file_adminpb_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SendMessage) GetTopic() string {
@@ -532,8 +594,8 @@ func (x *SendMessage) GetData() []byte {
 }
 
 func (x *SendMessage) GetTo() string {
-	if x != nil {
-		return x.To
+	if x != nil && x.To != nil {
+		return *x.To
 	}
 	return ""
 }
@@ -563,7 +625,7 @@ type Workers struct {
 
 func (x *Workers) Reset() {
 	*x = Workers{}
-	mi := &file_adminpb_admin_proto_msgTypes[7]
+	mi := &file_adminpb_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -575,7 +637,7 @@ func (x *Workers) String() string {
 func (*Workers) ProtoMessage() {}
 
 func (x *Workers) ProtoReflect() protoreflect.Message {
-	mi := &file_adminpb_admin_proto_msgTypes[7]
+	mi := &file_adminpb_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -588,7 +650,7 @@ func (x *Workers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Workers.ProtoReflect.Descriptor instead.
 func (*Workers) Descriptor() ([]byte, []int) {
-	return file_adminpb_admin_proto_rawDescGZIP(), []int{7}
+	return file_adminpb_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Workers) GetWorkers() []*Worker {
@@ -620,7 +682,7 @@ type Worker struct {
 
 func (x *Worker) Reset() {
 	*x = Worker{}
-	mi := &file_adminpb_admin_proto_msgTypes[8]
+	mi := &file_adminpb_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -632,7 +694,7 @@ func (x *Worker) String() string {
 func (*Worker) ProtoMessage() {}
 
 func (x *Worker) ProtoReflect() protoreflect.Message {
-	mi := &file_adminpb_admin_proto_msgTypes[8]
+	mi := &file_adminpb_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -645,7 +707,7 @@ func (x *Worker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Worker.ProtoReflect.Descriptor instead.
 func (*Worker) Descriptor() ([]byte, []int) {
-	return file_adminpb_admin_proto_rawDescGZIP(), []int{8}
+	return file_adminpb_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Worker) GetName() string {
@@ -741,7 +803,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_adminpb_admin_proto_msgTypes[9]
+	mi := &file_adminpb_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -753,7 +815,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_adminpb_admin_proto_msgTypes[9]
+	mi := &file_adminpb_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -766,7 +828,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_adminpb_admin_proto_rawDescGZIP(), []int{9}
+	return file_adminpb_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Status) GetGateway() string {
@@ -818,7 +880,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_adminpb_admin_proto_msgTypes[10]
+	mi := &file_adminpb_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -830,7 +892,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_adminpb_admin_proto_msgTypes[10]
+	mi := &file_adminpb_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -843,7 +905,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_adminpb_admin_proto_rawDescGZIP(), []int{10}
+	return file_adminpb_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Shard) GetAvailable() bool {
@@ -892,7 +954,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_adminpb_admin_proto_msgTypes[11]
+	mi := &file_adminpb_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -904,7 +966,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_adminpb_admin_proto_msgTypes[11]
+	mi := &file_adminpb_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -917,7 +979,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_adminpb_admin_proto_rawDescGZIP(), []int{11}
+	return file_adminpb_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Node) GetName() string {
@@ -951,7 +1013,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_adminpb_admin_proto_msgTypes[12]
+	mi := &file_adminpb_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -963,7 +1025,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_adminpb_admin_proto_msgTypes[12]
+	mi := &file_adminpb_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -976,7 +1038,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_adminpb_admin_proto_rawDescGZIP(), []int{12}
+	return file_adminpb_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Error) GetCode() string {
@@ -995,16 +1057,19 @@ func (x *Error) GetMessage() string {
 
 // Webhook is the body of a webhook request: some of one room's events, in order.
 type Webhook struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Room          string                 `protobuf:"bytes,1,opt,name=room,proto3" json:"room,omitempty"`
-	Events        []*Notice              `protobuf:"bytes,2,rep,name=events,proto3" json:"events,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty for an events.lost that may be about any room.
+	Room   string    `protobuf:"bytes,1,opt,name=room,proto3" json:"room,omitempty"`
+	Events []*Notice `protobuf:"bytes,2,rep,name=events,proto3" json:"events,omitempty"`
+	// The store shard that keeps the room.
+	Shard         uint32 `protobuf:"varint,3,opt,name=shard,proto3" json:"shard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Webhook) Reset() {
 	*x = Webhook{}
-	mi := &file_adminpb_admin_proto_msgTypes[13]
+	mi := &file_adminpb_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1016,7 +1081,7 @@ func (x *Webhook) String() string {
 func (*Webhook) ProtoMessage() {}
 
 func (x *Webhook) ProtoReflect() protoreflect.Message {
-	mi := &file_adminpb_admin_proto_msgTypes[13]
+	mi := &file_adminpb_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1029,7 +1094,7 @@ func (x *Webhook) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Webhook.ProtoReflect.Descriptor instead.
 func (*Webhook) Descriptor() ([]byte, []int) {
-	return file_adminpb_admin_proto_rawDescGZIP(), []int{13}
+	return file_adminpb_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Webhook) GetRoom() string {
@@ -1046,21 +1111,30 @@ func (x *Webhook) GetEvents() []*Notice {
 	return nil
 }
 
+func (x *Webhook) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
 type Notice struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The same in every delivery of the event, and rising as text for a room
 	// name, even across rooms that end and start again.
 	Id string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Such as participant.joined.
-	Type          string          `protobuf:"bytes,2,opt,name=type,proto3" json:"type,omitempty"`
-	Event         *signalpb.Event `protobuf:"bytes,3,opt,name=event,proto3" json:"event,omitempty"`
+	Type  string          `protobuf:"bytes,2,opt,name=type,proto3" json:"type,omitempty"`
+	Event *signalpb.Event `protobuf:"bytes,3,opt,name=event,proto3" json:"event,omitempty"`
+	// The shard's era. A new one ends every meeting of the shard's earlier eras.
+	Era           uint32 `protobuf:"varint,4,opt,name=era,proto3" json:"era,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_adminpb_admin_proto_msgTypes[14]
+	mi := &file_adminpb_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1072,7 +1146,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_adminpb_admin_proto_msgTypes[14]
+	mi := &file_adminpb_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1085,7 +1159,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_adminpb_admin_proto_rawDescGZIP(), []int{14}
+	return file_adminpb_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Notice) GetId() string {
@@ -1109,6 +1183,13 @@ func (x *Notice) GetEvent() *signalpb.Event {
 	return nil
 }
 
+func (x *Notice) GetEra() uint32 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
 var File_adminpb_admin_proto protoreflect.FileDescriptor
 
 const file_adminpb_admin_proto_rawDesc = "" +
@@ -1120,7 +1201,7 @@ const file_adminpb_admin_proto_rawDesc = "" +
 	"\rexpected_size\x18\x02 \x01(\rR\fexpectedSize\x12\x1a\n" +
 	"\bmetadata\x18\x03 \x01(\tR\bmetadata\"2\n" +
 	"\x05Rooms\x12)\n" +
-	"\x05rooms\x18\x01 \x03(\v2\x13.lantern.admin.RoomR\x05rooms\"\xef\x01\n" +
+	"\x05rooms\x18\x01 \x03(\v2\x13.lantern.admin.RoomR\x05rooms\"\x89\x02\n" +
 	"\x04Room\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -1128,8 +1209,12 @@ const file_adminpb_admin_proto_rawDesc = "" +
 	"\bposition\x18\x04 \x01(\x04R\bposition\x12\"\n" +
 	"\fparticipants\x18\x05 \x01(\rR\fparticipants\x12%\n" +
 	"\vquarantined\x18\x06 \x01(\bH\x00R\vquarantined\x88\x01\x01\x12.\n" +
-	"\x06roster\x18\a \x01(\v2\x16.lantern.signal.RosterR\x06rosterB\x0e\n" +
-	"\f_quarantined\"8\n" +
+	"\x06roster\x18\a \x01(\v2\x16.lantern.signal.RosterR\x06roster\x12\x18\n" +
+	"\aremoved\x18\b \x03(\tR\aremovedB\x0e\n" +
+	"\f_quarantined\"v\n" +
+	"\x06Person\x12=\n" +
+	"\vparticipant\x18\x01 \x01(\v2\x1b.lantern.signal.ParticipantR\vparticipant\x12-\n" +
+	"\x06tracks\x18\x02 \x03(\v2\x15.lantern.signal.TrackR\x06tracks\"8\n" +
 	"\x03Log\x121\n" +
 	"\aentries\x18\x01 \x03(\v2\x17.lantern.admin.LogEntryR\aentries\"\xc5\x01\n" +
 	"\bLogEntry\x12\x1a\n" +
@@ -1143,13 +1228,14 @@ const file_adminpb_admin_proto_rawDesc = "" +
 	"\x05cause\x18\x01 \x01(\tR\x05cause\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\tR\x06worker\x12\x1a\n" +
 	"\bprevious\x18\x03 \x01(\tR\bprevious\x12.\n" +
-	"\x04time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"j\n" +
+	"\x04time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"v\n" +
 	"\vSendMessage\x12\x14\n" +
 	"\x05topic\x18\x01 \x01(\tR\x05topic\x12\x14\n" +
 	"\x04text\x18\x02 \x01(\tH\x00R\x04text\x12\x14\n" +
-	"\x04data\x18\x03 \x01(\fH\x00R\x04data\x12\x0e\n" +
-	"\x02to\x18\x04 \x01(\tR\x02toB\t\n" +
-	"\apayload\":\n" +
+	"\x04data\x18\x03 \x01(\fH\x00R\x04data\x12\x13\n" +
+	"\x02to\x18\x04 \x01(\tH\x01R\x02to\x88\x01\x01B\t\n" +
+	"\apayloadB\x05\n" +
+	"\x03_to\":\n" +
 	"\aWorkers\x12/\n" +
 	"\aworkers\x18\x01 \x03(\v2\x15.lantern.admin.WorkerR\aworkers\"\x84\x02\n" +
 	"\x06Worker\x12\x12\n" +
@@ -1186,14 +1272,16 @@ const file_adminpb_admin_proto_rawDesc = "" +
 	"\treachable\x18\x03 \x01(\bR\treachable\"5\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"L\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"b\n" +
 	"\aWebhook\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12-\n" +
-	"\x06events\x18\x02 \x03(\v2\x15.lantern.admin.NoticeR\x06events\"Y\n" +
+	"\x06events\x18\x02 \x03(\v2\x15.lantern.admin.NoticeR\x06events\x12\x14\n" +
+	"\x05shard\x18\x03 \x01(\rR\x05shard\"k\n" +
 	"\x06Notice\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12+\n" +
-	"\x05event\x18\x03 \x01(\v2\x15.lantern.signal.EventR\x05eventB.Z,github.com/lanternwork/lantern/proto/adminpbb\x06proto3"
+	"\x05event\x18\x03 \x01(\v2\x15.lantern.signal.EventR\x05event\x12\x10\n" +
+	"\x03era\x18\x04 \x01(\rR\x03eraB.Z,github.com/lanternwork/lantern/proto/adminpbb\x06proto3"
 
 var (
 	file_adminpb_admin_proto_rawDescOnce sync.Once
@@ -1207,46 +1295,51 @@ func file_adminpb_admin_proto_rawDescGZIP() []byte {
 	return file_adminpb_admin_proto_rawDescData
 }
 
-var file_adminpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_adminpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_adminpb_admin_proto_goTypes = []any{
 	(*CreateRoom)(nil),            // 0: lantern.admin.CreateRoom
 	(*Rooms)(nil),                 // 1: lantern.admin.Rooms
 	(*Room)(nil),                  // 2: lantern.admin.Room
-	(*Log)(nil),                   // 3: lantern.admin.Log
-	(*LogEntry)(nil),              // 4: lantern.admin.LogEntry
-	(*Claim)(nil),                 // 5: lantern.admin.Claim
-	(*SendMessage)(nil),           // 6: lantern.admin.SendMessage
-	(*Workers)(nil),               // 7: lantern.admin.Workers
-	(*Worker)(nil),                // 8: lantern.admin.Worker
-	(*Status)(nil),                // 9: lantern.admin.Status
-	(*Shard)(nil),                 // 10: lantern.admin.Shard
-	(*Node)(nil),                  // 11: lantern.admin.Node
-	(*Error)(nil),                 // 12: lantern.admin.Error
-	(*Webhook)(nil),               // 13: lantern.admin.Webhook
-	(*Notice)(nil),                // 14: lantern.admin.Notice
-	nil,                           // 15: lantern.admin.Status.WorkersEntry
-	(*signalpb.Roster)(nil),       // 16: lantern.signal.Roster
-	(*signalpb.Event)(nil),        // 17: lantern.signal.Event
-	(*timestamppb.Timestamp)(nil), // 18: google.protobuf.Timestamp
+	(*Person)(nil),                // 3: lantern.admin.Person
+	(*Log)(nil),                   // 4: lantern.admin.Log
+	(*LogEntry)(nil),              // 5: lantern.admin.LogEntry
+	(*Claim)(nil),                 // 6: lantern.admin.Claim
+	(*SendMessage)(nil),           // 7: lantern.admin.SendMessage
+	(*Workers)(nil),               // 8: lantern.admin.Workers
+	(*Worker)(nil),                // 9: lantern.admin.Worker
+	(*Status)(nil),                // 10: lantern.admin.Status
+	(*Shard)(nil),                 // 11: lantern.admin.Shard
+	(*Node)(nil),                  // 12: lantern.admin.Node
+	(*Error)(nil),                 // 13: lantern.admin.Error
+	(*Webhook)(nil),               // 14: lantern.admin.Webhook
+	(*Notice)(nil),                // 15: lantern.admin.Notice
+	nil,                           // 16: lantern.admin.Status.WorkersEntry
+	(*signalpb.Roster)(nil),       // 17: lantern.signal.Roster
+	(*signalpb.Participant)(nil),  // 18: lantern.signal.Participant
+	(*signalpb.Track)(nil),        // 19: lantern.signal.Track
+	(*signalpb.Event)(nil),        // 20: lantern.signal.Event
+	(*timestamppb.Timestamp)(nil), // 21: google.protobuf.Timestamp
 }
 var file_adminpb_admin_proto_depIdxs = []int32{
 	2,  // 0: lantern.admin.Rooms.rooms:type_name -> lantern.admin.Room
-	16, // 1: lantern.admin.Room.roster:type_name -> lantern.signal.Roster
-	4,  // 2: lantern.admin.Log.entries:type_name -> lantern.admin.LogEntry
-	17, // 3: lantern.admin.LogEntry.event:type_name -> lantern.signal.Event
-	5,  // 4: lantern.admin.LogEntry.claim:type_name -> lantern.admin.Claim
-	18, // 5: lantern.admin.Claim.time:type_name -> google.protobuf.Timestamp
-	8,  // 6: lantern.admin.Workers.workers:type_name -> lantern.admin.Worker
-	10, // 7: lantern.admin.Status.shards:type_name -> lantern.admin.Shard
-	15, // 8: lantern.admin.Status.workers:type_name -> lantern.admin.Status.WorkersEntry
-	11, // 9: lantern.admin.Shard.nodes:type_name -> lantern.admin.Node
-	14, // 10: lantern.admin.Webhook.events:type_name -> lantern.admin.Notice
-	17, // 11: lantern.admin.Notice.event:type_name -> lantern.signal.Event
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	17, // 1: lantern.admin.Room.roster:type_name -> lantern.signal.Roster
+	18, // 2: lantern.admin.Person.participant:type_name -> lantern.signal.Participant
+	19, // 3: lantern.admin.Person.tracks:type_name -> lantern.signal.Track
+	5,  // 4: lantern.admin.Log.entries:type_name -> lantern.admin.LogEntry
+	20, // 5: lantern.admin.LogEntry.event:type_name -> lantern.signal.Event
+	6,  // 6: lantern.admin.LogEntry.claim:type_name -> lantern.admin.Claim
+	21, // 7: lantern.admin.Claim.time:type_name -> google.protobuf.Timestamp
+	9,  // 8: lantern.admin.Workers.workers:type_name -> lantern.admin.Worker
+	11, // 9: lantern.admin.Status.shards:type_name -> lantern.admin.Shard
+	16, // 10: lantern.admin.Status.workers:type_name -> lantern.admin.Status.WorkersEntry
+	12, // 11: lantern.admin.Shard.nodes:type_name -> lantern.admin.Node
+	15, // 12: lantern.admin.Webhook.events:type_name -> lantern.admin.Notice
+	20, // 13: lantern.admin.Notice.event:type_name -> lantern.signal.Event
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_adminpb_admin_proto_init() }
@@ -1255,12 +1348,12 @@ func file_adminpb_admin_proto_init() {
 		return
 	}
 	file_adminpb_admin_proto_msgTypes[2].OneofWrappers = []any{}
-	file_adminpb_admin_proto_msgTypes[4].OneofWrappers = []any{
+	file_adminpb_admin_proto_msgTypes[5].OneofWrappers = []any{
 		(*LogEntry_Event)(nil),
 		(*LogEntry_Claim)(nil),
 		(*LogEntry_Bookkeeping)(nil),
 	}
-	file_adminpb_admin_proto_msgTypes[6].OneofWrappers = []any{
+	file_adminpb_admin_proto_msgTypes[7].OneofWrappers = []any{
 		(*SendMessage_Text)(nil),
 		(*SendMessage_Data)(nil),
 	}
@@ -1270,7 +1363,7 @@ func file_adminpb_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_adminpb_admin_proto_rawDesc), len(file_adminpb_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
