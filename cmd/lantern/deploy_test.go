@@ -5,7 +5,6 @@ import (
 	"regexp"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/alecthomas/kong"
 	"github.com/prometheus/client_golang/prometheus"
@@ -64,13 +63,5 @@ func TestAlertsCountFromZero(t *testing.T) {
 		if !exported[strings.TrimSuffix(match[1], "_bucket")] {
 			t.Errorf("a new process has no series for %s", match[1])
 		}
-	}
-}
-
-func TestJSONLogsKeepEveryDigitOfAnEpoch(t *testing.T) {
-	var out strings.Builder
-	(&commandLine{LogFormat: "json"}).logger(&out).With("epoch", uint64(1<<57+1)).Info("", "sent", uint64(3), "took", time.Second)
-	if want := `"epoch":"144115188075855873","sent":3,"took":"1s"`; !strings.Contains(out.String(), want) {
-		t.Errorf("got %s", &out)
 	}
 }

@@ -5,20 +5,25 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"os"
 	"os/signal"
 	"runtime/debug"
 	"syscall"
+	"time"
 
 	"github.com/alecthomas/kong"
 
+	"github.com/lanternwork/lantern/internal/logging"
 	"github.com/lanternwork/lantern/internal/settings"
 )
 
-// exitUsage is the exit status for a bad command line or configuration.
-const exitUsage = 2
+const (
+	// exitUsage is the exit status for a bad command line or configuration.
+	exitUsage = 2
+	// exitPatience is how long a process that is done waits for its log to be read.
+	exitPatience = 2 * time.Second
+)
 
 type commandLine struct {
 	settings.Flags
@@ -28,9 +33,9 @@ type commandLine struct {
 	Sim         simCommand         `cmd:"" help:"Play a scenario of load and faults against real processes, and check the promises."`
 	SimClients  simClientsCommand  `cmd:"" hidden:""`
 	Dev         devCommand         `cmd:"" help:"Run a whole cluster on this machine, with a meeting page."`
-	Store       storeCommand       `cmd:"" help:"Run a store node, which keeps the room logs and places rooms on workers."`
-	Worker      workerCommand      `cmd:"" help:"Run a worker, which owns rooms and forwards their media. SIGTERM drains it."`
-	Gateway     gatewayCommand     `cmd:"" help:"Run a gateway, which holds clients' WebSockets and serves the admin API."`
+	Store       storeCommand       `cmd:"" server:"" help:"Run a store node, which keeps the room logs and places rooms on workers."`
+	Worker      workerCommand      `cmd:"" server:"" help:"Run a worker, which owns rooms and forwards their media. SIGTERM drains it."`
+	Gateway     gatewayCommand     `cmd:"" server:"" help:"Run a gateway, which holds clients' WebSockets and serves the admin API."`
 	Credentials credentialsCommand `cmd:"" help:"Make and rotate a cluster's certificates and keys."`
 	Token       tokenCommand       `cmd:"" help:"Print an access token."`
 	Status      statusCommand      `cmd:"" help:"Show the health of a cluster."`
@@ -43,9 +48,15 @@ type commandLine struct {
 
 func main() {
 	var line commandLine
+	stderr := logging.NewWriter(os.Stderr)
+	exit := func(status int) {
+		stderr.Flush(exitPatience)
+		os.Exit(status)
+	}
 	parser := kong.Must(&line,
 		kong.Name("lantern"),
 		kong.Description("A WebRTC media server whose calls survive the loss of a worker."),
+		kong.Writers(os.Stdout, stderr), kong.Exit(exit),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 	)
 	args := os.Args[1:]
@@ -56,11 +67,15 @@ func main() {
 	if err != nil {
 		parser.Errorf("%s", err)
 		if bad, ok := errors.AsType[*kong.ParseError](err); ok {
-			fmt.Fprintf(os.Stderr, "Run %q for usage.\n", helpCommand(bad.Context))
+			_, _ = fmt.Fprintf(stderr, "Run %q for usage.\n", helpCommand(bad.Context))
 		}
-		os.Exit(exitUsage)
+		exit(exitUsage)
 	}
-	slog.SetDefault(line.logger(os.Stderr))
+	slog.SetDefault(logging.New(stderr, line.LogLevel, line.LogFormat == "json"))
+	if command.Selected().Tag.Has("server") {
+		// A server outlives the reader of its log, and the terminal that started it.
+		signal.Ignore(syscall.SIGPIPE, syscall.SIGHUP)
+	}
 
 	// The first signal asks for a graceful stop, and a second one kills.
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM, os.Interrupt)
@@ -68,6 +83,7 @@ func main() {
 	command.BindTo(ctx, (*context.Context)(nil))
 	// The exit status is 1, unless the error has an ExitCode method.
 	parser.FatalIfErrorf(command.Run())
+	stderr.Flush(exitPatience)
 }
 
 func helpCommand(parsed *kong.Context) string {
@@ -76,22 +92,6 @@ func helpCommand(parsed *kong.Context) string {
 		words = node.Name + " " + words
 	}
 	return "lantern " + words
-}
-
-func (c *commandLine) logger(to io.Writer) *slog.Logger {
-	options := &slog.HandlerOptions{Level: c.LogLevel}
-	if c.LogFormat == "json" {
-		options.ReplaceAttr = func(_ []string, a slog.Attr) slog.Attr {
-			// A duration reads as "190ms". Epochs and terms are strings, as in the admin
-			// API, since most readers of JSON would round away the digits that change.
-			if kind := a.Value.Kind(); kind == slog.KindDuration || kind == slog.KindUint64 && a.Value.Uint64() > 1<<53 {
-				return slog.String(a.Key, a.Value.String())
-			}
-			return a
-		}
-		return slog.New(slog.NewJSONHandler(to, options))
-	}
-	return slog.New(slog.NewTextHandler(to, options))
 }
 
 type versionCommand struct{}
