@@ -23,7 +23,7 @@ import (
 type adminFlags struct {
 	Gateway     string `required:"" placeholder:"URL" help:"Any gateway, such as https://meet.example.com."`
 	Credentials string `placeholder:"DIR" help:"The admin folder from 'lantern credentials init'."`
-	Token       string `placeholder:"JWT" help:"An admin token, in place of --credentials."`
+	Token       string `nonempty:"" placeholder:"JWT" help:"An admin token, in place of --credentials."`
 	JSON        bool   `name:"json" help:"Print the API's JSON in place of a table."`
 }
 

@@ -1,11 +1,16 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
+	"net/netip"
+	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 )
 
 // barredPorts are those above 1023 on Firefox's list of unsafe ports.
@@ -28,10 +33,50 @@ func checkAddress(flag, address string) error {
 	if number, bad := strconv.ParseUint(port, 10, 16); err != nil || bad != nil || number == 0 {
 		return fmt.Errorf("%s: %q is not HOST:PORT", flag, address)
 	}
-	if host == "" || net.ParseIP(host).IsUnspecified() {
+	if host == "" || net.ParseIP(host).IsUnspecified() || strings.ContainsAny(host, " \t/@#") {
 		return fmt.Errorf("%s: %q names no machine", flag, address)
 	}
 	return nil
+}
+
+// unreachable reports an address that no client could be told to send media to.
+func unreachable(ip netip.Addr) bool {
+	return ip.Zone() != "" || !ip.IsGlobalUnicast() && !ip.IsLoopback()
+}
+
+// checkPeers refuses a shard whose nodes could never all find each other.
+func checkPeers(peers map[string]string) error {
+	named := map[string]string{}
+	for _, name := range slices.Sorted(maps.Keys(peers)) {
+		address := peers[name]
+		if err := checkAddress("--peers", address); err != nil {
+			return err
+		}
+		if other, taken := named[address]; taken {
+			return fmt.Errorf("--peers: %s and %s have the same address", other, name)
+		}
+		named[address] = name
+	}
+	return nil
+}
+
+// turnURL is the grammar of RFC 7065, which browsers hold to.
+var turnURL = regexp.MustCompile(`^(turns?):([\w.-]+|\[[[:xdigit:]:.]+\])(?::(\d+))?(?:\?transport=(udp|tcp))?$`)
+
+// checkTurnURL refuses a URL with which a browser makes no connection at all, not even a direct one.
+func checkTurnURL(url string) error {
+	parts := turnURL.FindStringSubmatch(url)
+	if parts == nil {
+		return fmt.Errorf("--turn-url: %q must look like turn:HOST:3478 or turns:HOST:443?transport=tcp, with no slashes", url)
+	}
+	scheme, host, port, transport := parts[1], parts[2], cmp.Or(parts[3], "3478"), parts[4]
+	if _, err := netip.ParseAddr(strings.Trim(host, "[]")); err != nil && host[0] == '[' {
+		return fmt.Errorf("--turn-url: %s is not an IPv6 address", host)
+	}
+	if scheme == "turns" && transport == "udp" {
+		return fmt.Errorf("--turn-url: %q: browsers reach a turns: server only over TCP", url)
+	}
+	return checkAddress("--turn-url", host+":"+port)
 }
 
 // checkName refuses an empty name, such as an unset variable gives. The store

@@ -54,7 +54,7 @@ func (c *rotateUseCommand) Run() error {
 
 type rotateAddCommand struct {
 	Dir  string             `arg:"" help:"The folder from 'lantern credentials init'."`
-	Only []credentials.Kind `enum:"certificates,sealing,tokens" default:"certificates,sealing,tokens" help:"Which of these to act on: ${enum}."`
+	Only []credentials.Kind `nonempty:"" enum:"certificates,sealing,tokens" default:"certificates,sealing,tokens" help:"Which of these to act on: ${enum}."`
 }
 
 func (c *rotateAddCommand) Run() error {

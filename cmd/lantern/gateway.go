@@ -16,11 +16,20 @@ type gatewayCommand struct {
 	Listen      string `required:"" placeholder:"HOST:PORT" help:"Where to serve clients, the admin API and the meeting page."`
 	Ops         string `placeholder:"HOST:PORT" help:"Where to serve /livez, /readyz, /metrics and profiles."`
 
-	TLSCert string `name:"tls-cert" and:"tls" placeholder:"FILE" help:"Serve --listen over TLS with this PEM certificate chain. A renewed file is picked up."`
-	TLSKey  string `name:"tls-key" and:"tls" placeholder:"FILE" help:"The certificate's PEM key."`
+	TLSCert string `name:"tls-cert" nonempty:"" and:"tls" placeholder:"FILE" help:"Serve --listen over TLS with this PEM certificate chain. A renewed file is picked up."`
+	TLSKey  string `name:"tls-key" nonempty:"" and:"tls" placeholder:"FILE" help:"The certificate's PEM key."`
 
 	TurnURL        []string `name:"turn-url" and:"turn" placeholder:"URL" help:"A TURN server for clients without UDP, such as turns:relay.example.com:443?transport=tcp."`
 	TurnSecretFile string   `and:"turn" placeholder:"FILE" help:"Holds the TURN server's static-auth-secret."`
+}
+
+func (c *gatewayCommand) Validate() error {
+	for _, url := range c.TurnURL {
+		if err := checkTurnURL(url); err != nil {
+			return err
+		}
+	}
+	return c.shardFlags.Validate()
 }
 
 func (c *gatewayCommand) Run(ctx context.Context) (err error) {

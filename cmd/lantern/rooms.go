@@ -210,10 +210,13 @@ type roomsSendCommand struct {
 	roomArgument `embed:""`
 	Text         string `arg:"" help:"The message."`
 	Topic        string `help:"Tells the app what kind of message this is."`
-	To           string `placeholder:"IDENTITY" help:"The one recipient, in place of the whole room."`
+	To           string `nonempty:"" placeholder:"IDENTITY" help:"The one recipient, in place of the whole room."`
 }
 
 func (c *roomsSendCommand) Run(ctx context.Context, parent *roomsCommand) error {
-	message := &adminpb.SendMessage{Topic: c.Topic, To: c.To, Payload: &adminpb.SendMessage_Text{Text: c.Text}}
+	message := &adminpb.SendMessage{Topic: c.Topic, Payload: &adminpb.SendMessage_Text{Text: c.Text}}
+	if c.To != "" {
+		message.To = &c.To
+	}
 	return parent.change(ctx, http.MethodPost, c.path("messages"), message)
 }

@@ -22,6 +22,8 @@ type storeCommand struct {
 	Ops         string            `placeholder:"HOST:PORT" help:"Where to serve /livez, /readyz, /metrics and profiles."`
 }
 
+func (c *storeCommand) Validate() error { return checkPeers(c.Peers) }
+
 func (c *storeCommand) Run(ctx context.Context) error {
 	set, err := credentials.LoadRole(c.Credentials, credentials.Store)
 	if err != nil {

@@ -13,11 +13,11 @@ import (
 
 type tokenCommand struct {
 	Credentials  string            `required:"" placeholder:"DIR" help:"The admin folder from 'lantern credentials init'."`
-	Room         string            `help:"The room to join. In an admin token, the only room that it may manage."`
+	Room         string            `nonempty:"" help:"The room to join. In an admin token, the only room that it may manage."`
 	Identity     string            `help:"Who joins. A later join under the same identity replaces the earlier one."`
 	DisplayName  string            `placeholder:"NAME" help:"The name that others see."`
-	Attribute    map[string]string `placeholder:"KEY=VALUE" mapsep:"none" help:"An attribute that others see. Repeat it for more."`
-	Grant        []string          `enum:"publish,subscribe,moderate,full-feed,admin" default:"publish,subscribe" help:"What the holder may do, from: ${enum}."`
+	Attribute    map[string]string `placeholder:"KEY=VALUE" mapsep:"none" help:"An attribute that others see, and the holder cannot change. Repeat it for more."`
+	Grant        []string          `nonempty:"" enum:"publish,subscribe,message,no-message,moderate,full-feed,full_feed,admin" default:"publish,subscribe" help:"What the holder may do, from: publish, subscribe, message, moderate, full-feed and admin. Publish, subscribe and moderate bring message along, unless no-message is given."`
 	ExpectedSize uint32            `placeholder:"N" help:"How many people the room should get."`
 	ValidFor     time.Duration     `default:"1h" help:"How long the token admits its holder. A call outlives its token."`
 }
@@ -28,6 +28,8 @@ func (c *tokenCommand) Validate() error {
 		return errors.New("--valid-for must be above zero")
 	case (c.Room == "" || c.Identity == "") && !slices.Contains(c.Grant, "admin"):
 		return errors.New("give --room and --identity, or --grant admin")
+	case slices.Contains(c.Grant, "message") && slices.Contains(c.Grant, "no-message"):
+		return errors.New("--grant has both message and no-message")
 	case c.Room != "":
 		return room.CheckName(c.Room)
 	}
@@ -36,6 +38,10 @@ func (c *tokenCommand) Validate() error {
 
 func (c *tokenCommand) Run() error {
 	granted := func(name string) bool { return slices.Contains(c.Grant, name) }
+	var message *bool
+	if granted("message") || granted("no-message") {
+		message = new(granted("message"))
+	}
 	key, err := signingKey(c.Credentials)
 	if err != nil {
 		return err
@@ -43,8 +49,8 @@ func (c *tokenCommand) Run() error {
 	signed, err := token.Sign(key, token.Claims{
 		Room: c.Room, Identity: c.Identity, Name: c.DisplayName, Attributes: c.Attribute,
 		Grants: token.Grants{
-			Publish: granted("publish"), Subscribe: granted("subscribe"), Moderate: granted("moderate"),
-			FullFeed: granted("full-feed"), Admin: granted("admin"),
+			Publish: granted("publish"), Subscribe: granted("subscribe"), Message: message, Moderate: granted("moderate"),
+			FullFeed: granted("full-feed") || granted("full_feed"), Admin: granted("admin"),
 		},
 		ExpectedSize: c.ExpectedSize, Expires: time.Now().Add(c.ValidFor),
 	})

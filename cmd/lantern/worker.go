@@ -36,7 +36,11 @@ func (c *workerCommand) Validate() error {
 	switch {
 	case c.Capacity == 0:
 		return errors.New("--capacity must be at least 1")
-	case slices.ContainsFunc(c.MediaAdvertise, netip.Addr.IsUnspecified):
+	case c.Loops < 0:
+		return errors.New("--loops must be at least 1")
+	case c.Media.IsValid() && !c.Media.Addr().IsUnspecified() && len(c.MediaAdvertise) == 0 && unreachable(c.Media.Addr()):
+		return errors.New("--media must be an address that clients can send to, unless --media-advertise is")
+	case slices.ContainsFunc(c.MediaAdvertise, unreachable):
 		return errors.New("--media-advertise must be an address that clients can send to")
 	case c.Advertise != "":
 		if err := checkAddress("--advertise", c.Advertise); err != nil {

@@ -16,6 +16,16 @@ import (
 	"go.yaml.in/yaml/v3"
 )
 
+// Struct tags for a grammar.
+const (
+	// nonEmptyTag is for a flag whose absence means more: every room, or no TLS. An
+	// empty value, as an unset shell variable gives, is then refused.
+	nonEmptyTag = "nonempty"
+	// serverTag is for a command that refuses unknown LANTERN_ variables. The tools do
+	// not, since they also run inside apps that have such variables of their own.
+	serverTag = "server"
+)
+
 // Flags goes in a kong grammar's root, as an embedded field.
 type Flags struct {
 	Config string `placeholder:"FILE" help:"A YAML file with a section of flags for each command. Any flag can also be set as LANTERN_FLAG_NAME."`
@@ -30,10 +40,15 @@ type setting struct {
 
 // BeforeResolve is called by kong.
 func (Flags) BeforeResolve(ctx *kong.Context) error {
+	if command := ctx.Selected(); command != nil && command.Tag.Has(serverTag) {
+		if err := checkEnvironment(ctx.Model.Node); err != nil {
+			return err
+		}
+	}
 	flags := ctx.Flags()
 	path, _ := ctx.FlagValue(flags[slices.IndexFunc(flags, func(f *kong.Flag) bool { return f.Name == "config" })]).(string)
 	if path == "" {
-		path = os.Getenv(variable("config"))
+		path = strings.TrimSuffix(os.Getenv(variable("config")), "\r")
 	}
 	file := map[*kong.Flag]setting{}
 	if path != "" {
@@ -42,16 +57,22 @@ func (Flags) BeforeResolve(ctx *kong.Context) error {
 		}
 	}
 	ctx.AddResolver(kong.ResolverFunc(func(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (any, error) {
-		if value := os.Getenv(variable(flag.Name)); value != "" && flag != ctx.Model.HelpFlag {
-			return value, setting{value: value, source: variable(flag.Name)}.check(flag)
+		if s, set := fromEnvironment(flag); set && flag != ctx.Model.HelpFlag {
+			return s.value, s.check(flag)
 		}
 		return file[flag].value, nil
 	}))
 	return nil
 }
 
-func variable(flag string) string {
-	return "LANTERN_" + strings.ToUpper(strings.ReplaceAll(flag, "-", "_"))
+// AfterApply is called by kong, once every source has given its values.
+func (Flags) AfterApply(ctx *kong.Context) error {
+	for _, step := range ctx.Path {
+		if flag := step.Flag; flag != nil && flag.Tag.Has(nonEmptyTag) && flag.Target.Len() == 0 {
+			return fmt.Errorf("--%s is empty: give it a value, or leave it out", flag.Name)
+		}
+	}
+	return nil
 }
 
 // check parses a value ahead of kong, whose error would not say where it is from.
@@ -87,7 +108,7 @@ func readFile(path string, root *kong.Node, into map[*kong.Flag]setting) error {
 	return readSection(path, "", document.Content[0], root, into)
 }
 
-func readSection(path, prefix string, section *yaml.Node, command *kong.Node, into map[*kong.Flag]setting) error {
+func readSection(path, parents string, section *yaml.Node, command *kong.Node, into map[*kong.Flag]setting) error {
 	if section.Tag == "!!null" {
 		return nil
 	}
@@ -97,14 +118,14 @@ func readSection(path, prefix string, section *yaml.Node, command *kong.Node, in
 	seen := map[string]bool{}
 	for pair := range slices.Chunk(section.Content, 2) {
 		key, node := pair[0].Value, resolve(pair[1])
-		source := fmt.Sprintf("%s:%d: %s%s", path, pair[0].Line, prefix, key)
+		source := fmt.Sprintf("%s:%d: %s%s", path, pair[0].Line, parents, key)
 		if seen[key] {
 			return fmt.Errorf("%s: set twice", source)
 		}
 		seen[key] = true
 
 		if i := slices.IndexFunc(command.Children, func(n *kong.Node) bool { return n.Name == key }); i >= 0 {
-			if err := readSection(path, prefix+key+".", node, command.Children[i], into); err != nil {
+			if err := readSection(path, parents+key+".", node, command.Children[i], into); err != nil {
 				return err
 			}
 			continue
