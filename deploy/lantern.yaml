@@ -2,8 +2,9 @@
 # What differs between machines goes in /etc/lantern/machine.env:
 #
 #   LANTERN_NAME=w1
-#   LANTERN_ADVERTISE=10.0.1.1:7100        # Workers only.
-#   LANTERN_MEDIA_ADVERTISE=203.0.113.10   # Workers only.
+#   # Workers only. A comment needs a line of its own.
+#   LANTERN_ADVERTISE=10.0.1.1:7100
+#   LANTERN_MEDIA_ADVERTISE=203.0.113.10
 
 log-format: json
 

@@ -1,3 +1,7 @@
+# The store's names are fully qualified and end in a dot. A short name with no record in
+# the cluster would be asked of public DNS, where .store is a real domain. Change them if
+# your namespace or cluster domain differs.
+
 log-format: json
 
 store:
@@ -6,16 +10,16 @@ store:
   listen: :7000
   peer-listen: :7001
   ops: :7009
-  peers:
-    store-0: store-0.store:7001
-    store-1: store-1.store:7001
-    store-2: store-2.store:7001
+  peers: &peers
+    store-0: store-0.store.lantern.svc.cluster.local.:7001
+    store-1: store-1.store.lantern.svc.cluster.local.:7001
+    store-2: store-2.store.lantern.svc.cluster.local.:7001
   found: true
 
 worker:
   credentials: /credentials
   store: &shards
-    - store-0.store:7000,store-1.store:7000,store-2.store:7000
+    - store-0.store.lantern.svc.cluster.local.:7000,store-1.store.lantern.svc.cluster.local.:7000,store-2.store.lantern.svc.cluster.local.:7000
   media: 0.0.0.0:20000
 
 gateway:
@@ -25,3 +29,7 @@ gateway:
   tls-cert: /tls/tls.crt
   tls-key: /tls/tls.key
   ops: :7209
+
+recover:
+  credentials: /credentials
+  peers: *peers

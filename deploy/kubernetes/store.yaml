@@ -18,8 +18,11 @@ metadata:
 spec:
   serviceName: store
   replicas: 3
-  # Without a quorum no node is ready until all are up. Updates still go one at a time.
+  # Without a quorum no node is ready until all are up, so all must start together.
   podManagementPolicy: Parallel
+  # A rolling update of such a set deletes a pod even while another is unready, and
+  # ignores the budget below. roll-store.sh updates the pods by evicting them.
+  updateStrategy: {type: OnDelete}
   selector:
     matchLabels: {app: lantern, role: store}
   template:
@@ -85,5 +88,7 @@ metadata:
   name: store
 spec:
   maxUnavailable: 1
+  # An unready node may be the one that the others wait for, so it can always be replaced.
+  unhealthyPodEvictionPolicy: AlwaysAllow
   selector:
     matchLabels: {app: lantern, role: store}
