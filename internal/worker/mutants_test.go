@@ -39,7 +39,7 @@ var mutants = []mutant{
 	{"an owner stands by its refusals", "ARetriedChangeOvertakesItsFirstAttempt", "P1", []string{"worker/sessions.go", "request.Counter > p.refused && ", ""}},
 	{"changes are refused in an outage", "AnOutageOutlastsEveryBlockAndTimeout", "P7", []string{"worker/sessions.go", "p.refused && o.expectsStore(storeHint)", "p.refused"}},
 	{"timeouts stop in an outage", "AnOutageOutlastsEveryBlockAndTimeout", "P1", []string{"worker/owner.go", "if o.storeUp() {\n\t\t// A long", "{\n\t\t// A long"}},
-	{"history outlives a snapshot", "AClientIsAwayAcrossASnapshotAndACrash", "P2", []string{"worker/journal.go", "KeepFrom: j.first", "KeepFrom: position + 1"}},
+	{"history outlives a snapshot", "AClientIsAwayAcrossASnapshotAndACrash", "P2", []string{"worker/history.go", "KeepFrom: j.first", "KeepFrom: position + 1"}},
 	{"a resume brings an idle feed up to date", "AnIdleClientIsBrieflyAwayAtEverySnapshot", "P2", []string{"worker/feed.go", "s.send(delivery(position, nil))", ""}},
 	{"a worker starts an epoch once", "AWorkerIsAssignedAnEpochThatItHasRun", "P4", []string{"worker/worker.go", "if claim.GetEpoch() <= w.started[name] {", "if false {"}},
 	{"keys commit before the handshake ends", "AnOwnerDiesBeforeItsKeysCommit", "P1", []string{"worker/people.go", "o.after(func() {\n\t\tp.keyed", "func(f func()) { f() }(func() {\n\t\tp.keyed"}},

@@ -1,0 +1,66 @@
+package placement
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/roomlog"
+	"github.com/lanternwork/lantern/proto/logpb"
+)
+
+// elect starts a new term, on a table that has each room's claims so far.
+func (f *fleet) elect() {
+	table := roomlog.NewTable()
+	batch := roomlog.NewPendingBatch(table)
+	commit := func(at time.Time, write func()) {
+		batch.Begin(at.UnixMicro())
+		write()
+		if err := table.Apply(batch.Batch()); err != nil {
+			f.Fatal(err)
+		}
+	}
+	commit(time.Unix(1, 0), func() {
+		for name, owner := range f.firstOwners {
+			batch.Claim(name, owner, logpb.Claim_CAUSE_CREATED)
+		}
+	})
+	for _, move := range f.moves {
+		commit(move.at, func() { batch.ClaimAfter(move.Crashes, move.Room, move.To, move.Cause) })
+	}
+	commit(f.time, func() {})
+	f.Placer = New(f.time, table, 0)
+	for name, size := range f.sizes {
+		f.resize(name, size)
+	}
+}
+
+func TestQuarantineOutlivesItsLeader(t *testing.T) {
+	f := newFleet(t, 4)
+	f.populate(40, 5)
+	deaths := 0
+	for began := f.time; f.time.Sub(began) < time.Minute; f.run(100 * time.Millisecond) {
+		if owner := f.owners["room-7"]; !owner.dead {
+			deaths++
+			f.elect()
+			f.kill(owner)
+			f.add()
+		}
+	}
+	if !f.Quarantined("room-7") || deaths > 12 {
+		t.Errorf("with a new leader before each, it crashed %d workers in a minute", deaths)
+	}
+}
+
+func TestProbationOutlivesItsLeader(t *testing.T) {
+	f := newFleet(t, 3)
+	f.populate(300, 10)
+	sick := f.members[0]
+	sick.lostClients = 600
+	f.emptied(sick)
+	sick.lostClients = 0
+	f.elect()
+	if f.run(maxProbation / 2); f.roomsOn(sick) > 0 {
+		t.Errorf("it got %d rooms during its probation", f.roomsOn(sick))
+	}
+	f.until(func() bool { return f.roomsOn(sick) > 0 })
+}
