@@ -37,6 +37,13 @@ func (r removals) expire(nowUs int64) {
 	maps.DeleteFunc(r, func(_ string, removal *logpb.Removal) bool { return removal.ExpiresUs <= nowUs })
 }
 
+func (r removals) untilUs() (until int64) {
+	for _, removal := range r {
+		until = max(until, removal.ExpiresUs)
+	}
+	return until
+}
+
 func (r removals) sorted() (all []*logpb.Removal) {
 	for _, identity := range slices.Sorted(maps.Keys(r)) {
 		all = append(all, r[identity])

@@ -200,6 +200,7 @@ func TestARemovalHoldsAgainstOlderTokens(t *testing.T) {
 		expect(t, "a newer token admits her", d.join(d.pass("eve")).attached != nil, true)
 		barred("beside that")
 		d.admin(`end {}`)
+		d.w.run(time.Minute)
 		barred("after the end")
 		d.join(d.pass("ada"))
 		barred("in the next meeting")
