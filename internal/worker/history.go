@@ -92,6 +92,7 @@ func (o *owner) snapshot() {
 		// Bring every feed up to here, so that none needs older history later.
 		o.broadcast(delivery(position, nil), false)
 		h.trim(j, mark{position, o.clock()}, o.neededHistory())
+		o.giveUpWebhooks()
 		o.worker.store.Send(o.shard, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Snapshot{Snapshot: &clusterpb.Snapshot{
 			Room: o.name, Epoch: o.epoch, Position: position, State: state, KeepFrom: j.first,
 		}}})

@@ -222,6 +222,16 @@ func (o *owner) resend() {
 	}
 }
 
+// revokeInEra is revoke for news from the store, which may have begun a new era since this epoch.
+func (o *owner) revokeInEra(claim *logpb.Claim, era uint32) {
+	// If the store kept the log, the successor logs the end.
+	newEra := max(era, room.Epoch(claim.GetEpoch()).Era()) > room.Epoch(o.epoch).Era()
+	if newEra && (claim == nil || claim.Cause == logpb.Claim_CAUSE_CREATED) && o.phase < relaying {
+		o.webhooks.announceReset()
+	}
+	o.revoke(claim)
+}
+
 // revoke takes the news that the room has a newer claim, or none.
 func (o *owner) revoke(claim *logpb.Claim) {
 	drained := claim.GetCause() == logpb.Claim_CAUSE_DRAINED && room.Before(claim) == room.Epoch(o.epoch)

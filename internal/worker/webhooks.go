@@ -21,7 +21,7 @@ func (o *owner) startWebhooks(log *logpb.Log) (err error) {
 	if sender := o.worker.webhooks; sender != nil {
 		var ctx context.Context
 		ctx, o.webhooks.cancel = context.WithCancel(context.Background())
-		o.webhooks.queue, err = sender.Queue(ctx, log, o.state.Notified())
+		o.webhooks.queue, err = sender.Resume(ctx, log, webhook.From{Shard: o.shard, Notified: o.state.Notified(), Lost: o.state.WebhooksLost()})
 	}
 	return err
 }
@@ -47,8 +47,35 @@ func (h *webhooks) progress() (done, owed uint64) {
 	return h.queue.Progress()
 }
 
+// lost returns the position through which events were given up, until the app has been told.
+func (h *webhooks) lost() uint64 {
+	if h.queue == nil {
+		return 0
+	}
+	return h.queue.Lost()
+}
+
+// giveUpWebhooks drops the events that the log has had to trim.
+func (o *owner) giveUpWebhooks() {
+	if _, owed := o.webhooks.progress(); owed != 0 && owed < o.journal.first {
+		o.webhooks.queue.GiveUp(o.journal.first)
+		o.noteWebhooks()
+	}
+}
+
+// announceReset tells the app of a meeting whose log the store has lost, since no successor can.
+func (h *webhooks) announceReset() {
+	if h.queue != nil {
+		h.queue.StoreReset()
+		h.cancel = nil
+	}
+}
+
 // noteWebhooks logs how far deliveries have come.
 func (o *owner) noteWebhooks() {
+	if lost := o.webhooks.lost(); lost > o.state.WebhooksLost() {
+		o.propose(&logpb.Entry{Detail: &logpb.Entry_WebhooksLost{WebhooksLost: lost}})
+	}
 	if done, _ := o.webhooks.progress(); done > o.state.Notified() {
 		o.propose(&logpb.Entry{Detail: &logpb.Entry_Notified{Notified: done}})
 	}
@@ -57,5 +84,5 @@ func (o *owner) noteWebhooks() {
 // owes reports whether the app has yet to hear of something in the log.
 func (h *webhooks) owes() bool {
 	_, owed := h.progress()
-	return owed != 0
+	return owed != 0 || h.lost() != 0
 }

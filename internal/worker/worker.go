@@ -123,7 +123,7 @@ func (w *worker) fromStore(_ int, m *clusterpb.FromStore) {
 	case *clusterpb.FromStore_Revoke:
 		if o := w.owner(kind.Revoke.Room, kind.Revoke.Epoch); o != nil {
 			o.revoked.Store(true)
-			o.post(func() { o.revoke(kind.Revoke.Claim) })
+			o.post(func() { o.revokeInEra(kind.Revoke.Claim, kind.Revoke.Era) })
 		}
 	case *clusterpb.FromStore_Acks:
 		for _, ack := range kind.Acks.Acks {
@@ -147,7 +147,7 @@ func (w *worker) assign(assign *clusterpb.Assign) {
 		return
 	}
 	for _, older := range w.owners[name] {
-		older.post(func() { older.revoke(claim) })
+		older.post(func() { older.revokeInEra(claim, 0) })
 	}
 	if claim.GetPrevious() != nil {
 		signal(w.takeovers)
