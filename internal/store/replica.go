@@ -38,7 +38,7 @@ type replica struct {
 	// milestones are the batches that the batch log may later be trimmed to, oldest first.
 	milestones []milestone
 	nextChores time.Time
-	// commits counts this node's own, for the watchdog.
+	// commits counts the batches applied since the rooms were loaded, for the watchdog.
 	commits atomic.Uint64
 }
 
@@ -70,7 +70,7 @@ func (r *replica) run(ctx context.Context) error {
 	ticker := time.NewTicker(placement.RestEvery)
 	defer ticker.Stop()
 	for ctx.Err() == nil {
-		elected := r.server.LeaderChangedNotify()
+		elected := r.member.LeaderChanged()
 		applied, err := r.catchUp(ctx)
 		if err != nil {
 			return err
@@ -114,14 +114,10 @@ func (r *replica) watchdog(ctx context.Context) {
 
 // commit appends a batch to the batch log. The caller applies it.
 func (r *replica) commit(ctx context.Context, batch []byte) error {
-	err := r.batchlog.Append(ctx, batch)
-	if err == nil {
-		r.commits.Add(1)
-	}
-	return err
+	return r.batchlog.Append(ctx, batch)
 }
 
-func (r *replica) leading() bool { return r.server.Leader() == r.server.MemberID() }
+func (r *replica) leading() bool { return r.member.Leading() }
 
 // catchUp applies the batches that this node has, and reports whether there were any.
 // The table outlives a term's ctx, so it takes whatever the batch log has moved
@@ -151,6 +147,9 @@ func (r *replica) apply(batch []byte) error {
 	if err := r.table.Apply(batch); err != nil {
 		return err
 	}
+	if r.ready.Load() {
+		r.commits.Add(1)
+	}
 	reached := milestone{r.batchlog.Revision(), r.table.Header().Time}
 	r.clock.raise(time.Now(), reached.time)
 	if n := len(r.milestones); n == 0 || reached.revision-r.milestones[n-1].revision >= trimStep {
@@ -166,7 +165,7 @@ func (r *replica) chores(now time.Time) {
 	r.nextChores = now.Add(choresEvery)
 	r.observer.expect(r.table.Owners())
 	r.links.pin(r.table)
-	for trimmed := r.server.KV().FirstRev(); len(r.milestones) > 0 && r.milestones[0].revision <= trimmed; {
+	for trimmed := r.batchlog.Trimmed(); len(r.milestones) > 0 && r.milestones[0].revision <= trimmed; {
 		r.milestones = r.milestones[1:]
 	}
 	if era := r.table.Header().Era; era != 0 {

@@ -1,4 +1,4 @@
-package batchlog
+package batchlog_test
 
 import (
 	"errors"
@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver"
 
 	"github.com/lanternwork/lantern/internal/credentials"
+	"github.com/lanternwork/lantern/internal/store/batchlog"
 	"github.com/lanternwork/lantern/internal/store/member"
 )
 
@@ -32,7 +33,7 @@ func startEtcd(t *testing.T) *etcdserver.EtcdServer {
 }
 
 // expect reads to the end, and wants the batches numbered from first to last.
-func expect(t *testing.T, l *Log, first, last int) {
+func expect(t *testing.T, l *batchlog.Log, first, last int) {
 	t.Helper()
 	for n := first; n <= last+1; n++ {
 		batch, err := l.Next(t.Context())
@@ -43,9 +44,9 @@ func expect(t *testing.T, l *Log, first, last int) {
 }
 
 func TestChainIsFencedReadAndTrimmed(t *testing.T) {
-	const count = 2*slots + 10
+	count := 2*256 + 10
 	server := startEtcd(t)
-	writer, stale := Open(server), Open(server)
+	writer, stale := batchlog.Open(server), batchlog.Open(server)
 	var revisions []int64
 	for n := range count {
 		if err := writer.Append(t.Context(), fmt.Append(nil, n)); err != nil {
@@ -59,22 +60,29 @@ func TestChainIsFencedReadAndTrimmed(t *testing.T) {
 		if _, err := server.Put(t.Context(), &pb.PutRequest{Key: []byte("other")}); err != nil {
 			t.Fatal(err)
 		}
-		if err := stale.Append(t.Context(), []byte("stale")); !errors.Is(err, ErrFenced) {
+		if err := stale.Append(t.Context(), []byte("stale")); !errors.Is(err, batchlog.ErrFenced) {
 			t.Fatalf("a writer that missed %d batches got %v", n+1, err)
 		}
 	}
-	expect(t, Open(server), 0, count-1)
+	expect(t, batchlog.Open(server), 0, count-1)
 
 	for _, through := range []int{300, 200} {
-		if err := writer.Trim(t.Context(), revisions[through]); err != nil {
+		trimmed := make(chan error, 1)
+		go func() { trimmed <- writer.Trim(t.Context(), revisions[through]) }()
+		for ; len(trimmed) == 0; count++ { // A trim waits for a batch to record it.
+			if err := writer.Append(t.Context(), fmt.Append(nil, count)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if err := <-trimmed; err != nil {
 			t.Fatal(err)
 		}
 	}
-	expect(t, Open(server), 301, count-1)
-	if err := stale.Append(t.Context(), []byte("stale")); !errors.Is(err, ErrFenced) {
+	expect(t, batchlog.Open(server), 301, count-1)
+	if err := stale.Append(t.Context(), []byte("stale")); !errors.Is(err, batchlog.ErrFenced) {
 		t.Fatalf("a writer from before the trim got %v", err)
 	}
-	if _, err := stale.Next(t.Context()); !errors.Is(err, ErrTrimmed) {
+	if _, err := stale.Next(t.Context()); !errors.Is(err, batchlog.ErrTrimmed) {
 		t.Fatalf("a reader from before the trim got %v", err)
 	}
 	expect(t, stale, 301, count-1)
@@ -82,7 +90,7 @@ func TestChainIsFencedReadAndTrimmed(t *testing.T) {
 	if err := stale.Append(t.Context(), fmt.Append(nil, count)); err != nil {
 		t.Fatal(err)
 	}
-	if err := writer.Append(t.Context(), []byte("deposed")); !errors.Is(err, ErrFenced) {
+	if err := writer.Append(t.Context(), []byte("deposed")); !errors.Is(err, batchlog.ErrFenced) {
 		t.Fatalf("the deposed writer got %v", err)
 	}
 	expect(t, writer, count, count)

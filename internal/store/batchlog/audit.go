@@ -1,0 +1,113 @@
+package batchlog
+
+import (
+	"bytes"
+	"strings"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+)
+
+// Audit checks the chain in a database that no etcd has opened, from its records.
+type Audit struct {
+	trimmed int64
+	last    position
+	// unsealed means that some batch that is kept has no seal.
+	unsealed bool
+	seals    map[Seal]int64
+	lastSeal Seal
+
+	// The rest is what the revision being read has written.
+	revision int64
+	head     []byte
+	hasHead  bool
+	written  slot
+}
+
+// NewAudit starts on a database that says that it is trimmed through a revision, or 0.
+func NewAudit(trimmed int64) *Audit {
+	// etcd's first write is revision 2.
+	return &Audit{trimmed: trimmed, last: position{revision: trimmed}, seals: map[Seal]int64{}, revision: max(trimmed, 1)}
+}
+
+// Add takes the next record, in etcd's order. It keeps the record until its revision ends.
+func (a *Audit) Add(record *mvccpb.KeyValue) error {
+	revision, key := record.GetModRevision(), string(record.GetKey())
+	if s, ok := SealIn(record); ok {
+		a.seals[s] = revision
+	}
+	if revision <= a.trimmed {
+		return nil // etcd keeps each key's last value, and nothing reads it.
+	}
+	if revision != a.revision {
+		if err := a.endRevision(); err != nil {
+			return err
+		}
+		if a.revision++; revision != a.revision {
+			return damaged(a.revision, "the revision is missing")
+		}
+	}
+	switch {
+	case key == headKey:
+		a.head, a.hasHead = record.GetValue(), true
+	case key == batchKey(a.last.revision) || key == sealKey(a.last.revision):
+		a.written.set(key, record.GetValue())
+	case a.hasHead || strings.HasPrefix(key, slotPrefix) && !strings.HasSuffix(key, sealSuffix):
+		return damaged(revision, "a batch is under the wrong key")
+	}
+	return nil
+}
+
+func (a *Audit) endRevision() (err error) {
+	head, hasHead, written := a.head, a.hasHead, a.written
+	a.head, a.hasHead, a.written = nil, false, slot{}
+	if a.last, err = a.last.step(a.revision, written); err != nil || written.batch == nil && !hasHead {
+		return err
+	}
+	var want []byte
+	if a.lastSeal, _ = parseSeal(written.seal); written.seal != nil {
+		want = a.last.id.bytes()
+	}
+	if written.batch == nil || !hasHead || !bytes.Equal(head, want) {
+		return damaged(a.revision, "the head and the batch disagree")
+	}
+	a.unsealed = a.unsealed || written.seal == nil
+	return nil
+}
+
+// End finishes the audit, after the last record.
+func (a *Audit) End() error {
+	if err := a.endRevision(); err != nil {
+		return err
+	}
+	// A writer that seals nothing records no trims either.
+	if a.trimmed > a.last.trimmable && !a.unsealed {
+		return damaged(a.trimmed, "no seal allows the log to be trimmed this far")
+	}
+	return nil
+}
+
+// Revision returns the last revision that the database has.
+func (a *Audit) Revision() int64 { return a.revision }
+
+// LastSeal returns the seal of the last batch, or the zero Seal if it has none.
+func (a *Audit) LastSeal() Seal { return a.lastSeal }
+
+// Find returns the revision that wrote a seal, or 0.
+func (a *Audit) Find(s Seal) int64 { return a.seals[s] }
+
+// SealOf returns the seal that a transaction writes, if it is an attempt to commit a batch.
+func SealOf(txn *pb.TxnRequest) (Seal, bool) {
+	if len(txn.GetFailure()) != 1 {
+		return Seal{}, false
+	}
+	return parseSeal(txn.GetFailure()[0].GetRequestPut().GetValue())
+}
+
+// SealIn returns the seal that a record holds, if it holds one.
+func SealIn(record *mvccpb.KeyValue) (Seal, bool) {
+	if !bytes.HasSuffix(record.GetKey(), []byte(sealSuffix)) {
+		return Seal{}, false
+	}
+	return parseSeal(record.GetValue())
+}
