@@ -80,9 +80,12 @@ func (h *heart) ready(stores *shards.Set) error {
 	if h.worker.stopping.Load() {
 		return errors.New("the worker is stopping")
 	}
+	if err := stores.Refusal(); err != nil {
+		return err
+	}
 	for shard := range stores.Count() {
 		if !stores.Available(shard) {
-			return fmt.Errorf("store shard %d is unavailable", shard)
+			return fmt.Errorf("store shard %d is unavailable: %v", shard, stores.Health(shard))
 		}
 	}
 	return cmp.Or(h.progress.Check("a forwarding loop"), h.worker.census.reachable())
