@@ -11,9 +11,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
 
+	"github.com/lanternwork/lantern/internal/sim/cluster"
 	"github.com/lanternwork/lantern/proto/adminpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -22,9 +24,10 @@ import (
 type app struct {
 	down atomic.Bool
 
-	mu    sync.Mutex
-	last  string
-	types []string
+	mu sync.Mutex
+	// newest has each room's last notice.
+	newest map[string]*adminpb.Notice
+	types  []string
 }
 
 func (a *app) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -37,10 +40,17 @@ func (a *app) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, notice := range m.GetEvents() {
-		if notice.GetId() > a.last {
-			a.last, a.types = notice.GetId(), append(a.types, notice.GetType())
+		if notice.GetId() > a.newest[m.GetRoom()].GetId() {
+			a.newest[m.GetRoom()], a.types = notice, append(a.types, notice.GetType())
 		}
 	}
+}
+
+// last returns the last notice of the room "r".
+func (a *app) last() *adminpb.Notice {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.newest["r"]
 }
 
 func (a *app) await(t *testing.T, want ...string) {
@@ -58,7 +68,7 @@ func (a *app) await(t *testing.T, want ...string) {
 }
 
 func startWithApp(t *testing.T, workers int) (*live, *app) {
-	a, secret := new(app), filepath.Join(t.TempDir(), "secret")
+	a, secret := &app{newest: map[string]*adminpb.Notice{}}, filepath.Join(t.TempDir(), "secret")
 	server := httptest.NewServer(a)
 	t.Cleanup(server.Close)
 	must(t, os.WriteFile(secret, []byte("a secret that the app has too\n"), 0o600))
@@ -93,4 +103,46 @@ func TestADeadEndpointDoesNotKeepANameFromItsNextMeeting(t *testing.T) {
 	l.enter("r", "bob")
 	l.cli("rooms", "end", "r")
 	contains(t, l.cli("rooms", "create", "r"), "w1")
+}
+
+func TestAMeetingsLastEventsComeBeforeThoseOfTheNext(t *testing.T) {
+	l, a := startWithApp(t, 3)
+	for name, disturb := range map[string]func(*cluster.Process) error{"drain": (*cluster.Process).Drain, "kill": (*cluster.Process).Kill, "nothing": nil} {
+		t.Log("the owner meets", name)
+		ada := l.enter(name, "ada")
+		a.await(t, "room.started", "participant.joined")
+		a.down.Store(true)
+		ada.change(&signalpb.Change{Kind: &signalpb.Change_Leave{Leave: &signalpb.Leave{}}})
+		l.cli("rooms", "end", name)
+		l.enter(name, "bob")
+		if owner := l.Process(ada.last.GetWorker()); disturb != nil {
+			must(t, disturb(owner))
+			<-owner.Exited()
+		}
+		a.down.Store(false)
+		a.await(t, "participant.left", "room.ended", "room.started", "participant.joined")
+	}
+}
+
+func TestTheAppHearsOfRoomsThatANewEraEnded(t *testing.T) {
+	t.Setenv("LANTERN_FOUND", "true")
+	l, a := startWithApp(t, 1)
+	l.enter("r", "ada")
+	a.await(t, "room.started", "participant.joined")
+	era := a.last().GetEra()
+
+	store := l.Process("s1")
+	must(t, store.Kill())
+	<-store.Exited()
+	must(t, os.RemoveAll(store.Disk()))
+	time.Sleep(time.Second) // Eras are numbered by the second.
+	must(t, store.Restart(t.Context()))
+	a.await(t, "room.ended")
+	if got := a.last().GetEvent().GetEnded().GetReason(); got != signalpb.End_REASON_STORE_RESET {
+		t.Errorf("it ended for %v", got)
+	}
+	l.enter("r", "ada")
+	if a.await(t, "room.started", "participant.joined"); a.last().GetEra() <= era {
+		t.Errorf("the era went from %d to %d", era, a.last().GetEra())
+	}
 }

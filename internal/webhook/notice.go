@@ -15,9 +15,9 @@ const (
 
 // typeOf returns "" for an event that has no webhook.
 func typeOf(event *signalpb.Event) string {
-	switch event.GetKind().(type) {
+	switch kind := event.GetKind().(type) {
 	case *signalpb.Event_Moved:
-		if event.GetPosition() == 1 {
+		if event.GetPosition() == 1 || kind.Moved.GetStarted() {
 			return "room.started"
 		}
 	case *signalpb.Event_Ended:

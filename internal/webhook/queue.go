@@ -63,11 +63,6 @@ func (s *Sender) newQueue(ctx context.Context, room string, shard int) *Queue {
 	return &Queue{ctx: ctx, sender: s, room: room, shard: uint32(shard)}
 }
 
-// Queue is Resume for a log that records no loss.
-func (s *Sender) Queue(ctx context.Context, log *logpb.Log, notified uint64) (*Queue, error) {
-	return s.Resume(ctx, log, From{Notified: notified})
-}
-
 // Resume starts a room's deliveries with what its log still owes. They go on until ctx ends.
 func (s *Sender) Resume(ctx context.Context, log *logpb.Log, from From) (*Queue, error) {
 	q := s.newQueue(ctx, log.GetRoom(), from.Shard)
@@ -124,7 +119,7 @@ func (q *Queue) StoreReset() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if !q.ended {
-		end := &signalpb.End{}
+		end := &signalpb.End{Reason: signalpb.End_REASON_STORE_RESET}
 		q.add(q.epoch|math.MaxUint32, &signalpb.Event{Position: math.MaxInt64, Kind: &signalpb.Event_Ended{Ended: end}})
 		q.wake()
 	}
