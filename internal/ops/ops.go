@@ -3,7 +3,6 @@ package ops
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -27,16 +26,6 @@ type Config struct {
 	Address string
 	// Ready says why the process should not be given work, or returns nil.
 	Ready func() error
-}
-
-// Serve is Start for a process that gives no reason for not being ready.
-func Serve(ctx context.Context, address string, ready func() bool) error {
-	return Start(ctx, Config{Address: address, Ready: func() error {
-		if !ready() {
-			return errors.New("see the log")
-		}
-		return nil
-	}})
 }
 
 // Start binds the address, then serves in the background until ctx ends. A process
@@ -76,7 +65,7 @@ func metricsOf(role string) prometheus.GathererFunc {
 		return slices.DeleteFunc(families, func(family *dto.MetricFamily) bool {
 			for prefix, owner := range owners {
 				if strings.HasPrefix(family.GetName(), prefix) {
-					return role != "" && owner != role
+					return owner != role
 				}
 			}
 			return false
