@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"net/url"
 	"strconv"
 	"strings"
 	"time"
@@ -29,7 +30,8 @@ type roomsCommand struct {
 	Create     roomsCreateCommand     `cmd:"" help:"Make a room ahead of its first join."`
 	End        roomsEndCommand        `cmd:"" help:"End a room for everybody."`
 	Mute       roomsMuteCommand       `cmd:"" help:"Mute a track."`
-	Remove     roomsRemoveCommand     `cmd:"" help:"Remove a participant."`
+	Remove     roomsRemoveCommand     `cmd:"" help:"Remove a participant, and keep its present tokens out."`
+	Readmit    roomsReadmitCommand    `cmd:"" help:"Let a removed participant's tokens in again."`
 	Metadata   roomsMetadataCommand   `cmd:"" help:"Set a room's metadata."`
 	Attributes roomsAttributesCommand `cmd:"" help:"Set some of a participant's attributes."`
 	Send       roomsSendCommand       `cmd:"" help:"Send an app message."`
@@ -101,6 +103,9 @@ func (c *roomsCommand) describe(ctx context.Context, method, path string, in pro
 		row("Epoch", r.GetEpoch())
 		row("Position", r.GetPosition())
 		row("Metadata", r.GetRoster().GetMetadata())
+		for _, identity := range r.GetRemoved() {
+			row("Removed", identity)
+		}
 		row()
 		row("PARTICIPANT", "IDENTITY", "NAME", "ATTRIBUTES")
 		identities := map[uint32]string{}
@@ -124,7 +129,8 @@ type roomsLogCommand struct {
 
 func (c *roomsLogCommand) Run(ctx context.Context, parent *roomsCommand) error {
 	var log adminpb.Log
-	if err := parent.call(ctx, http.MethodGet, fmt.Sprint(c.path("log"), "?from=", c.From), nil, &log); err != nil {
+	path := admin.PathWith(url.Values{"from": {fmt.Sprint(c.From)}}, "rooms", c.Room, "log")
+	if err := parent.call(ctx, http.MethodGet, path, nil, &log); err != nil {
 		return err
 	}
 	return parent.show(&log, func(row func(...any)) {
@@ -177,6 +183,12 @@ type roomsRemoveCommand struct {
 
 func (c *roomsRemoveCommand) Run(ctx context.Context, parent *roomsCommand) error {
 	return parent.change(ctx, http.MethodDelete, c.path("participants", c.Identity), nil)
+}
+
+type roomsReadmitCommand struct{ roomsRemoveCommand }
+
+func (c *roomsReadmitCommand) Run(ctx context.Context, parent *roomsCommand) error {
+	return parent.change(ctx, http.MethodDelete, c.path("removals", c.Identity), nil)
 }
 
 type roomsMetadataCommand struct {

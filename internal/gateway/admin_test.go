@@ -109,8 +109,8 @@ func TestEachRoomCommandIsALoggedChange(t *testing.T) {
 		t.Errorf("the ended room is shown:\n%s", out)
 	}
 	contains(t, l.cli("rooms", "create", room), room)
-	contains(t, l.cli("rooms", "create", ".."), "..")
-	contains(t, l.cli("rooms", "show", ".."), "..")
+	contains(t, l.cli("rooms", "create", "..."), "...")
+	contains(t, l.cli("rooms", "show", "..."), "...")
 }
 
 func TestTheAdminAPIGuardsItself(t *testing.T) {
@@ -139,6 +139,12 @@ func TestTheAdminAPIGuardsItself(t *testing.T) {
 		{admin, "GET /v1/rooms/%ff", "", 400, "UTF-8"},
 		{admin, "GET /v1/rooms/r/log?from=x", "", 400, "position"},
 		{admin, "POST /v1/rooms", `{"title": "x"}`, 400, "title"},
+		{admin, "POST /v1/rooms", `{"name": "x/../r"}`, 400, "next to a slash"},
+		{admin, "GET /v1/rooms/-/participants/-?room=r&identity=ada", "", 200, `"identity": "ada"`},
+		{scoped, "DELETE /v1/rooms/-?room=r", "", 403, "only for the room"},
+		{scoped, "DELETE /v1/rooms/mine?room=r", "", 400, "in that name's place"},
+		{admin, "DELETE /v1/rooms/-?room=", "", 400, "not empty"},
+		{admin, "DELETE /v1/rooms/r?life=0", "", 400, "life"},
 		{admin, "POST /v1/rooms/r/tracks/99/mute", "", 404, "no track 99"},
 		{admin, "DELETE /v1/rooms/r/participants/bob", "", 404, "bob"},
 		{admin, "DELETE /v1/rooms/r/participants/..", "", 400, "%2E"},
@@ -152,6 +158,7 @@ func TestTheAdminAPIGuardsItself(t *testing.T) {
 			t.Errorf("%s: got %d %s", c.call, status, answer)
 		}
 	}
+	eventually(t, func() bool { return strings.Contains(l.log("g1"), "/v1/workers/w9/drain") })
 	if log := l.log("g1"); strings.Contains(log, admin) || !strings.Contains(log, "admin call") {
 		t.Errorf("the gateway logged:\n%s", log)
 	}

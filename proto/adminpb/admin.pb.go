@@ -436,7 +436,7 @@ type LogEntry_Claim struct {
 }
 
 type LogEntry_Bookkeeping struct {
-	// What the owner noted for itself: opened, keys, checkpoint or notified.
+	// What the owner noted for itself: opened, keys, checkpoint and so on.
 	Bookkeeping string `protobuf:"bytes,5,opt,name=bookkeeping,proto3,oneof"`
 }
 

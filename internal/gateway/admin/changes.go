@@ -1,18 +1,12 @@
 package admin
 
 import (
-	"cmp"
-	"crypto/rand"
-	"crypto/sha256"
-	"encoding/binary"
-	"fmt"
 	"strconv"
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/structpb"
 
 	"github.com/lanternwork/lantern/proto/adminpb"
-	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -30,15 +24,20 @@ func (c *call) setMetadata() (proto.Message, error) {
 
 func (c *call) sendMessage() (proto.Message, error) {
 	var m adminpb.SendMessage
-	err := c.decode(&m)
-	message := &signalpb.AppMessage{Topic: m.GetTopic(), Data: append(m.GetData(), m.GetText()...)}
-	if err == nil && m.GetTo() != "" {
-		message.To, err = c.participant(m.GetTo())
-	}
-	if err != nil {
+	if err := c.decode(&m); err != nil {
 		return nil, err
 	}
-	return c.change(&signalpb.Change{Kind: &signalpb.Change_Message{Message: message}})
+	message := func(to uint32) *signalpb.Change {
+		data := append([]byte(m.GetText()), m.GetData()...)
+		return &signalpb.Change{Kind: &signalpb.Change_Message{Message: &signalpb.AppMessage{Topic: m.GetTopic(), Data: data, To: to}}}
+	}
+	switch {
+	case m.GetTo() != "":
+		return c.changePerson(m.GetTo(), message)
+	case c.bodyHas("to"):
+		return nil, refusal(signalpb.Error_CODE_INVALID, `"to" is empty: name a recipient, or leave it out to address the whole room`)
+	}
+	return c.change(message(0))
 }
 
 func (c *call) mute() (proto.Message, error) {
@@ -50,11 +49,13 @@ func (c *call) mute() (proto.Message, error) {
 }
 
 func (c *call) remove() (proto.Message, error) {
-	id, err := c.participant(c.PathValue("identity"))
-	if err != nil {
-		return nil, err
-	}
-	return c.change(&signalpb.Change{Kind: &signalpb.Change_Leave{Leave: &signalpb.Leave{Participant: id}}})
+	return c.changePerson(c.PathValue("identity"), func(id uint32) *signalpb.Change {
+		return &signalpb.Change{Kind: &signalpb.Change_Leave{Leave: &signalpb.Leave{Participant: id}}}
+	})
+}
+
+func (c *call) readmit() (proto.Message, error) {
+	return c.change(&signalpb.Change{Kind: &signalpb.Change_Readmit{Readmit: &signalpb.Readmit{Identity: c.PathValue("identity")}}})
 }
 
 // setAttributes takes a JSON merge patch, where null deletes a key.
@@ -71,38 +72,7 @@ func (c *call) setAttributes() (proto.Message, error) {
 		}
 		values[key] = text
 	}
-	id, err := c.participant(c.PathValue("identity"))
-	if err != nil {
-		return nil, err
-	}
-	return c.change(&signalpb.Change{Kind: &signalpb.Change_Attributes{Attributes: &signalpb.Attributes{Participant: id, Values: values}}})
-}
-
-func (c *call) participant(identity string) (uint32, error) {
-	r, err := c.describe()
-	if err != nil {
-		return 0, err
-	}
-	for _, p := range r.GetRoster().GetParticipants() {
-		if p.GetIdentity() == identity {
-			return p.GetId(), nil
-		}
-	}
-	return 0, refusal(signalpb.Error_CODE_NOT_FOUND, "nobody in the room has the identity %q", identity)
-}
-
-// change returns the event of a committed change.
-func (c *call) change(change *signalpb.Change) (proto.Message, error) {
-	key := c.Header.Get("Idempotency-Key")
-	id := sha256.Sum256(fmt.Appendf(nil, "%q %q %q", c.Method, c.URL.Path, cmp.Or(key, rand.Text())))
-	// A call with a key may be the repeat of one that is still pending, so it is never refused.
-	command := &clusterpb.Command{Room: c.room, Change: change, Id: binary.BigEndian.Uint64(id[:]) | 1, Retry: key != ""}
-	event, err := c.Command(c.Context(), command)
-	if err != nil {
-		return nil, err
-	}
-	if rejected := event.GetRejected(); rejected != nil {
-		return nil, refusal(rejected.GetCode(), "%s", rejected.GetMessage())
-	}
-	return event, nil
+	return c.changePerson(c.PathValue("identity"), func(id uint32) *signalpb.Change {
+		return &signalpb.Change{Kind: &signalpb.Change_Attributes{Attributes: &signalpb.Attributes{Participant: id, Values: values}}}
+	})
 }

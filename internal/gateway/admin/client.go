@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/url"
 	"strings"
 
 	"google.golang.org/protobuf/encoding/protojson"
@@ -33,18 +32,8 @@ type Client struct {
 	Token string
 }
 
-// Path returns the route with the given segments, each escaped.
-func Path(segments ...string) string {
-	var path strings.Builder
-	path.WriteString("/v1")
-	for _, segment := range segments {
-		if segment = url.PathEscape(segment); segment == "." || segment == ".." {
-			segment = strings.ReplaceAll(segment, ".", "%2E")
-		}
-		path.WriteString("/" + segment)
-	}
-	return path.String()
-}
+// direct follows no redirect: that would turn a DELETE into a GET, whose success means nothing.
+var direct = &http.Client{CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 
 // Call sends in, which may be nil, and reads the answer into out. If the
 // gateway turns the call down, the error is an *Error.
@@ -63,7 +52,7 @@ func (c Client) Call(ctx context.Context, method, path string, in, out proto.Mes
 		return err
 	}
 	request.Header.Set("Authorization", "Bearer "+c.Token)
-	response, err := http.DefaultClient.Do(request)
+	response, err := direct.Do(request)
 	if err != nil {
 		return err
 	}
@@ -77,7 +66,9 @@ func (c Client) Call(ctx context.Context, method, path string, in, out proto.Mes
 	case response.StatusCode == http.StatusOK && lenient.Unmarshal(body, out) == nil:
 		return nil
 	case lenient.Unmarshal(body, &failed) == nil && failed.GetCode() != "":
-		return &Error{response.StatusCode, failed.GetCode(), failed.GetMessage()}
+		return &Error{Status: response.StatusCode, Code: failed.GetCode(), Message: failed.GetMessage()}
+	case response.Header.Get("Location") != "":
+		return fmt.Errorf("%s answered %q, with a redirect to %q: give the gateway's final URL", c.URL, response.Status, response.Header.Get("Location"))
 	}
 	return fmt.Errorf("%s answered %q, and not as a lantern gateway does", c.URL, response.Status)
 }

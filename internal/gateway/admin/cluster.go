@@ -125,7 +125,7 @@ func (c *call) askAll(m *clusterpb.ToStore) ([]*clusterpb.Reply, error) {
 	replies, errs := make([]*clusterpb.Reply, c.Store.Count()), make([]error, c.Store.Count())
 	var asking sync.WaitGroup
 	for shard := range replies {
-		asking.Go(func() { replies[shard], errs[shard] = c.Store.Call(c.Context(), shard, proto.CloneOf(m)) })
+		asking.Go(func() { replies[shard], errs[shard] = c.askShard(c.Context(), shard, proto.CloneOf(m)) })
 	}
 	asking.Wait()
 	return replies, errors.Join(errs...)

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"slices"
 	"strconv"
@@ -11,6 +12,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	"github.com/lanternwork/lantern/internal/names"
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/adminpb"
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -45,65 +47,76 @@ func (c *call) createRoom() (proto.Message, error) {
 	if err := c.enter(m.GetName()); err != nil {
 		return nil, err
 	}
+	if err := names.CheckRoom(c.room); err != nil {
+		return nil, refusal(signalpb.Error_CODE_INVALID, "%v", err)
+	}
 	if len(m.GetMetadata()) > room.MaxMetadata {
 		return nil, refusal(signalpb.Error_CODE_LIMIT, "the metadata may be %d bytes at most", room.MaxMetadata)
 	}
-	created, err := c.create(&m)
+	return c.create(&m)
+}
+
+func (c *call) create(m *adminpb.CreateRoom) (*adminpb.Room, error) {
+	if m.GetExpectedSize() > 0 {
+		locate := &clusterpb.Locate{Room: c.room, Create: true, ExpectedSize: m.GetExpectedSize()}
+		if _, err := c.ask(c.Context(), c.room, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Locate{Locate: locate}}); err != nil {
+			return nil, err
+		}
+	}
+	command := &clusterpb.Command{Create: true}
+	if m.GetMetadata() != "" {
+		command.Change = &signalpb.Change{Kind: &signalpb.Change_Metadata{Metadata: &signalpb.Metadata{Value: m.GetMetadata()}}}
+	}
+	event, err := c.submit(command)
+	if err != nil && !tooOldToCreate(err) {
+		return nil, err
+	}
+	created, err := c.rooms.describe(c.Context(), c.room)
 	if errors.Is(err, ErrNoRoom) {
-		// A room that has ended still holds the name. Any change tells its owner
-		// that the name is wanted, and fails once the room is deleted.
-		_, _ = c.Command(c.Context(), &clusterpb.Command{Room: c.room})
-		return c.create(&m)
+		// It was made, and has ended since: long since, if this call is a repeat.
+		roster := &signalpb.Roster{Position: event.GetPosition(), Metadata: m.GetMetadata()}
+		return &adminpb.Room{Name: c.room, Position: event.GetPosition(), Roster: roster}, nil
 	}
 	return created, err
 }
 
-func (c *call) create(m *adminpb.CreateRoom) (*adminpb.Room, error) {
-	locate := &clusterpb.Locate{Room: c.room, Create: true, ExpectedSize: m.GetExpectedSize()}
-	if _, err := c.ask(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Locate{Locate: locate}}); err != nil {
-		return nil, err
-	}
-	r, err := c.describe()
-	if err != nil || m.GetMetadata() == "" {
-		return r, err
-	}
-	metadata := &signalpb.Metadata{Value: m.GetMetadata()}
-	if _, err := c.change(&signalpb.Change{Kind: &signalpb.Change_Metadata{Metadata: metadata}}); err != nil {
-		return nil, err
-	}
-	return c.describe()
-}
+func (c *call) showRoom() (proto.Message, error) { return c.rooms.describe(c.Context(), c.room) }
 
-func (c *call) showRoom() (proto.Message, error) { return c.describe() }
+func (c *call) showPerson() (proto.Message, error) { return c.person(c.PathValue("identity")) }
 
-func (c *call) describe() (*adminpb.Room, error) {
-	log, err := c.read(&clusterpb.Read{Room: c.room, WithSnapshot: true})
+func (c *call) person(identity string) (*adminpb.Person, error) {
+	r, err := c.rooms.describe(c.Context(), c.room)
 	if err != nil {
 		return nil, err
 	}
-	state, err := room.Load(log)
-	if err != nil {
-		return nil, err
+	people := r.GetRoster().GetParticipants()
+	i := slices.IndexFunc(people, func(p *signalpb.Participant) bool { return p.GetIdentity() == identity })
+	if i < 0 {
+		return nil, refusal(signalpb.Error_CODE_NOT_FOUND, "nobody in the room has the identity %q", identity)
 	}
-	if state.Ended() {
-		return nil, ErrNoRoom
+	person := &adminpb.Person{Participant: people[i]}
+	for _, track := range r.GetRoster().GetTracks() {
+		if track.GetParticipant() == people[i].GetId() {
+			person.Tracks = append(person.Tracks, track)
+		}
 	}
-	roster := state.Roster()
-	return &adminpb.Room{
-		Name: c.room, Epoch: log.GetClaim().GetEpoch(), Worker: log.GetClaim().GetOwner().GetName(),
-		Position: roster.GetPosition(), Participants: uint32(len(roster.GetParticipants())), Roster: roster,
-	}, nil
+	return person, nil
 }
 
 func (c *call) readLog() (proto.Message, error) {
-	from, err := strconv.ParseUint(cmp.Or(c.URL.Query().Get("from"), "0"), 10, 64)
+	from, err := strconv.ParseUint(cmp.Or(c.query.Get("from"), "0"), 10, 64)
 	if err != nil {
 		return nil, refusal(signalpb.Error_CODE_INVALID, "from must be a log position")
 	}
-	log, err := c.read(&clusterpb.Read{Room: c.room, From: from})
+	// The store may keep the log of a meeting that is over.
+	if _, err := c.rooms.describe(c.Context(), c.room); errors.Is(err, ErrNoRoom) {
+		return nil, err
+	}
+	log, err := c.read(c.Context(), &clusterpb.Read{Room: c.room, From: from})
 	if err != nil {
 		return nil, err
 	}
+	log = room.Public(log)
 	entries := make([]*adminpb.LogEntry, len(log.GetRecords()))
 	for i, epoch := range room.Epochs(log) {
 		if entries[i], err = logEntry(log.GetFirst()+uint64(i), epoch, log.GetRecords()[i]); err != nil {
@@ -146,14 +159,14 @@ func Which(m proto.Message, oneof protoreflect.Name) (string, protoreflect.Value
 	return string(field.Name()), message.Get(field)
 }
 
-func (c *call) read(m *clusterpb.Read) (*logpb.Log, error) {
-	reply, err := c.ask(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Read{Read: m}})
+func (cfg Config) read(ctx context.Context, m *clusterpb.Read) (*logpb.Log, error) {
+	reply, err := cfg.ask(ctx, m.GetRoom(), &clusterpb.ToStore{Kind: &clusterpb.ToStore_Read{Read: m}})
 	return reply.GetLog(), err
 }
 
-// ask calls the room's shard.
-func (c *call) ask(m *clusterpb.ToStore) (*clusterpb.Reply, error) {
-	reply, err := c.Store.Call(c.Context(), c.Store.For(c.room), m)
+// ask calls a room's shard.
+func (cfg Config) ask(ctx context.Context, room string, m *clusterpb.ToStore) (*clusterpb.Reply, error) {
+	reply, err := cfg.askShard(ctx, cfg.Store.For(room), m)
 	switch {
 	case err != nil:
 		return nil, err
@@ -163,4 +176,12 @@ func (c *call) ask(m *clusterpb.ToStore) (*clusterpb.Reply, error) {
 		return nil, refusal(signalpb.Error_CODE_FULL, "no worker has room for another meeting")
 	}
 	return reply, nil
+}
+
+func (cfg Config) askShard(ctx context.Context, shard int, m *clusterpb.ToStore) (*clusterpb.Reply, error) {
+	reply, err := cfg.Store.Call(ctx, shard, m)
+	if reply.GetFailure() == clusterpb.Reply_FAILURE_BUSY {
+		return nil, busy("the store has too many large reads waiting", time.Second)
+	}
+	return reply, err
 }

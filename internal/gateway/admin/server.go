@@ -5,11 +5,13 @@ package admin
 import (
 	"bytes"
 	"context"
-	"errors"
-	"fmt"
+	"encoding/json"
 	"io"
 	"log/slog"
+	"math"
 	"net/http"
+	"net/url"
+	"strconv"
 	"strings"
 	"time"
 
@@ -31,44 +33,6 @@ const (
 	callTimeout = 10 * time.Second
 )
 
-// Error is a failed call.
-type Error struct {
-	Status        int
-	Code, Message string
-}
-
-func (e *Error) Error() string { return e.Message }
-
-// The errors that Config.Command may return, besides those of the store.
-var (
-	ErrNoRoom  = &Error{http.StatusNotFound, "not_found", "there is no such room"}
-	ErrPending = &Error{http.StatusGatewayTimeout, "pending", "the change is undecided, and may still take effect"}
-)
-
-var statuses = map[signalpb.Error_Code]int{
-	signalpb.Error_CODE_UNAUTHENTICATED: http.StatusUnauthorized,
-	signalpb.Error_CODE_FORBIDDEN:       http.StatusForbidden,
-	signalpb.Error_CODE_NOT_FOUND:       http.StatusNotFound,
-	signalpb.Error_CODE_GONE:            http.StatusNotFound,
-	signalpb.Error_CODE_LIMIT:           http.StatusRequestEntityTooLarge,
-	signalpb.Error_CODE_UNAVAILABLE:     http.StatusServiceUnavailable,
-	signalpb.Error_CODE_FULL:            http.StatusServiceUnavailable,
-}
-
-func refusal(code signalpb.Error_Code, format string, args ...any) *Error {
-	status, known := statuses[code]
-	if !known {
-		status = http.StatusBadRequest
-	}
-	return &Error{status, Word(code), fmt.Sprintf(format, args...)}
-}
-
-// Word turns an enum value such as CODE_NOT_FOUND into not_found.
-func Word(value fmt.Stringer) string {
-	_, word, _ := strings.Cut(value.String(), "_")
-	return strings.ToLower(word)
-}
-
 var calls = promauto.NewCounterVec(prometheus.CounterOpts{
 	Name: "lantern_gateway_admin_calls_total", Help: "Admin API calls, by route and outcome.",
 }, []string{"route", "code"})
@@ -86,13 +50,18 @@ type Config struct {
 type call struct {
 	Config
 	*http.Request
+	rooms  *roomReader
 	claims token.Claims
+	query  url.Values
 	room   string
+	// body is set by decode, from rawBody.
+	body    proto.Message
+	rawBody []byte
 }
 
 // Handler serves the API under /v1/.
 func Handler(cfg Config) http.Handler {
-	mux := http.NewServeMux()
+	mux, rooms := http.NewServeMux(), newRoomReader(cfg.read)
 	for pattern, handle := range map[string]func(*call) (proto.Message, error){
 		"GET /v1/status":                    (*call).status,
 		"GET /v1/workers":                   (*call).listWorkers,
@@ -104,24 +73,29 @@ func Handler(cfg Config) http.Handler {
 		"GET /v1/rooms/{room}":     (*call).showRoom,
 		"GET /v1/rooms/{room}/log": (*call).readLog,
 
+		"GET /v1/rooms/{room}/participants/{identity}": (*call).showPerson,
+
 		"DELETE /v1/rooms/{room}":                                   (*call).endRoom,
 		"PUT /v1/rooms/{room}/metadata":                             (*call).setMetadata,
 		"POST /v1/rooms/{room}/messages":                            (*call).sendMessage,
 		"POST /v1/rooms/{room}/tracks/{track}/mute":                 (*call).mute,
 		"DELETE /v1/rooms/{room}/participants/{identity}":           (*call).remove,
 		"PATCH /v1/rooms/{room}/participants/{identity}/attributes": (*call).setAttributes,
+		"DELETE /v1/rooms/{room}/removals/{identity}":               (*call).readmit,
 
 		"/v1/": (*call).unknown,
 	} {
-		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) { serve(cfg, handle, w, r) })
+		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+			serve(&call{Config: cfg, Request: r, rooms: rooms}, handle, w)
+		})
 	}
 	return mux
 }
 
-func serve(cfg Config, handle func(*call) (proto.Message, error), w http.ResponseWriter, r *http.Request) {
-	ctx, cancel := context.WithTimeout(r.Context(), callTimeout)
+func serve(c *call, handle func(*call) (proto.Message, error), w http.ResponseWriter) {
+	ctx, cancel := context.WithTimeout(c.Context(), callTimeout)
 	defer cancel()
-	c := &call{Config: cfg, Request: r.WithContext(ctx)}
+	c.Request = c.WithContext(ctx)
 	var body proto.Message
 	err := c.authenticate()
 	admitted := err == nil
@@ -134,30 +108,21 @@ func serve(cfg Config, handle func(*call) (proto.Message, error), w http.Respons
 		failed := explain(err)
 		status, code = failed.Status, failed.Code
 		body = &adminpb.Error{Code: code, Message: strings.ToValidUTF8(failed.Message, "?")}
+		if failed.RetryAfter > 0 {
+			w.Header().Set("Retry-After", strconv.Itoa(int(math.Ceil(failed.RetryAfter.Seconds()))))
+		}
 	}
-	calls.WithLabelValues(r.Pattern, code).Inc()
-	if admitted && r.Method != http.MethodGet {
-		slog.Info("admin call", "method", r.Method, "path", r.URL.Path, "by", c.claims.Identity, "remote", r.RemoteAddr, "outcome", code)
+	calls.WithLabelValues(c.Pattern, code).Inc()
+	if admitted && c.Method != http.MethodGet {
+		slog.Info("admin call", "method", c.Method, "path", c.target(), "by", c.claims.Identity,
+			"remote", c.RemoteAddr, "forwarded_for", strings.Join(c.Header.Values("X-Forwarded-For"), ", "), "outcome", code)
 	}
-	switch status {
-	case http.StatusUnauthorized:
+	if status == http.StatusUnauthorized {
 		w.Header().Set("WWW-Authenticate", "Bearer")
-	case http.StatusServiceUnavailable:
-		w.Header().Set("Retry-After", "1")
 	}
 	w.Header().Set("Content-Type", "application/json")
 	w.WriteHeader(status)
 	_, _ = w.Write(JSON(body))
-}
-
-func explain(err error) *Error {
-	if failed, ok := errors.AsType[*Error](err); ok {
-		return failed
-	}
-	if errors.Is(err, shards.ErrUnavailable) || errors.Is(err, context.DeadlineExceeded) {
-		return refusal(signalpb.Error_CODE_UNAVAILABLE, "%v", shards.ErrUnavailable)
-	}
-	return &Error{http.StatusInternalServerError, "internal", err.Error()}
 }
 
 func (c *call) authenticate() (err error) {
@@ -170,6 +135,9 @@ func (c *call) authenticate() (err error) {
 	}
 	if !c.claims.Grants.Admin {
 		return refusal(signalpb.Error_CODE_FORBIDDEN, "the token lacks the admin grant")
+	}
+	if err := c.resolveNames(); err != nil {
+		return err
 	}
 	if c.Pattern == "POST /v1/rooms" {
 		return nil // The room is in the body.
@@ -206,11 +174,17 @@ func (c *call) decode(m proto.Message) error {
 	if len(body) > maxBody {
 		return refusal(signalpb.Error_CODE_LIMIT, "the body may be %d bytes at most", maxBody)
 	}
-	if err == nil {
-		err = protojson.Unmarshal(bytes.TrimPrefix(body, []byte("\uFEFF")), m)
+	if c.body, c.rawBody = m, bytes.TrimPrefix(body, []byte("\uFEFF")); err == nil {
+		err = protojson.Unmarshal(c.rawBody, m)
 	}
 	if err != nil {
 		return refusal(signalpb.Error_CODE_INVALID, "the body is not the JSON that this call takes: %v", err)
 	}
 	return nil
+}
+
+// bodyHas reports whether the decoded body has a key, even if its value is null.
+func (c *call) bodyHas(key string) bool {
+	var fields map[string]json.RawMessage
+	return json.Unmarshal(c.rawBody, &fields) != nil || fields[key] != nil
 }

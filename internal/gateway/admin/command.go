@@ -1,0 +1,89 @@
+package admin
+
+import (
+	"cmp"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+const keyHeader = "Idempotency-Key"
+
+// change returns the event of a committed change.
+func (c *call) change(change *signalpb.Change) (*signalpb.Event, error) {
+	return c.submit(&clusterpb.Command{Change: change})
+}
+
+// changePerson makes a change about somebody, whom the room's owner looks up.
+func (c *call) changePerson(identity string, change func(participant uint32) *signalpb.Change) (*signalpb.Event, error) {
+	// In a rolling upgrade the owner may be too old to know of identities. It must
+	// then find nobody, rather than take 0 for everybody.
+	const nobody = math.MaxUint32
+	event, err := c.submit(&clusterpb.Command{Identity: identity, Change: change(nobody)})
+	if err == nil || err.Error() != fmt.Sprint("there is no participant ", uint32(nobody)) {
+		return event, err
+	}
+	person, err := c.person(identity)
+	if err != nil {
+		return nil, err
+	}
+	id := person.GetParticipant().GetId()
+	return c.submit(&clusterpb.Command{Change: change(id)}, id)
+}
+
+// submit has the room's owner decide a command. Any parts tell it from the call's other commands.
+func (c *call) submit(command *clusterpb.Command, parts ...any) (_ *signalpb.Event, err error) {
+	if c.query.Has("life") {
+		if command.Life, err = strconv.ParseUint(c.query.Get("life"), 10, 64); err != nil || command.Life == 0 || command.Create {
+			return nil, refusal(signalpb.Error_CODE_INVALID, "life must be that of a room's roster, and is not for making a room")
+		}
+	}
+	key := c.Header.Get(keyHeader)
+	if len(c.Header.Values(keyHeader)) > 0 && key == "" {
+		return nil, refusal(signalpb.Error_CODE_INVALID, "the %s header is empty", keyHeader)
+	}
+	if key != "" {
+		// A call with a key may be the repeat of one that is still pending, so it is never refused.
+		command.Retry = true
+		body, err := proto.MarshalOptions{Deterministic: true}.Marshal(c.body)
+		if err != nil {
+			return nil, err
+		}
+		command.Digest = hash(fmt.Sprintf("%q %d %x", key, command.Life, body))
+	}
+	command.Room = c.room
+	command.Id = hash(fmt.Sprintf("%q %q %q", c.Method, c.target(), cmp.Or(key, rand.Text())) + fmt.Sprint(parts...))
+
+	event, err := c.Command(c.Context(), command)
+	if rejected := event.GetRejected(); rejected != nil {
+		return nil, rejection(rejected)
+	}
+	return event, err
+}
+
+// hash is never 0, which stands for none.
+func hash(text string) uint64 {
+	sum := sha256.Sum256([]byte(text))
+	return binary.BigEndian.Uint64(sum[:]) | 1
+}
+
+func rejection(rejected *signalpb.Error) *Error {
+	wait := time.Duration(rejected.GetRetryAfterMs()) * time.Millisecond
+	if rejected.GetCode() == signalpb.Error_CODE_LIMIT && wait > 0 {
+		return busy(rejected.GetMessage(), wait)
+	}
+	return refusal(rejected.GetCode(), "%s", rejected.GetMessage())
+}
+
+// tooOldToCreate recognises an older owner's answer to a command with no change. The room is there all the same.
+func tooOldToCreate(err error) bool { return strings.HasPrefix(err.Error(), "the change is empty") }
