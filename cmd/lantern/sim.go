@@ -19,6 +19,7 @@ type simCommand struct {
 	Random   *uint64 `help:"Play a fault scenario drawn from this seed instead, and print it first." placeholder:"SEED"`
 	Report   string  `help:"Write the report to this file, as JSON." placeholder:"FILE"`
 	KeepLogs bool    `help:"Keep the servers' logs even if the run is good."`
+	Servers  string  `help:"Start the servers from this build of lantern. The clients stay this one's." placeholder:"FILE"`
 
 	Hosts       []string   `group:"Many machines" help:"Every machine, in the same order on each: ADDRESS, or ADDRESS=ROLE+ROLE of store, gateway, worker and clients." placeholder:"HOST"`
 	Index       int        `group:"Many machines" help:"This machine's place in --hosts, from 0. Host 0 conducts the run and writes the report."`
@@ -58,7 +59,7 @@ func (c *simCommand) Run(ctx context.Context) error {
 
 func (c *simCommand) config(ctx context.Context) (cfg sim.Config, err error) {
 	cfg = sim.Config{
-		Progress: os.Stderr, KeepLogs: c.KeepLogs,
+		Progress: os.Stderr, KeepLogs: c.KeepLogs, Servers: c.Servers,
 		Host: c.Index, Bind: c.Bind, FirstPort: int(c.FirstPort), Credentials: c.Credentials,
 	}
 	switch {

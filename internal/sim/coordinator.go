@@ -98,6 +98,9 @@ func (c *coordinator) warmUp(own *share.Share) (unsettled string, err error) {
 	if err := c.all("StartClients"); err != nil {
 		return "", err
 	}
+	if size.Balancer {
+		go c.balance()
+	}
 	var best load.Census
 	for improved, told := time.Now(), time.Now(); ; share.Sleep(c.ctx, pollEvery) {
 		census, err := c.census(false)

@@ -10,64 +10,36 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/lanternwork/lantern/internal/credentials"
 	"github.com/lanternwork/lantern/internal/sim"
 	"github.com/lanternwork/lantern/internal/sim/check"
 	"github.com/lanternwork/lantern/internal/sim/cluster/clustertest"
 	"github.com/lanternwork/lantern/internal/sim/scenario"
+	"github.com/lanternwork/lantern/internal/sim/standstill"
 )
 
-func configure(t *testing.T, name string) sim.Config {
+// configure is for one run. It discounts only the time in which the whole machine stood still.
+func configure(t *testing.T, path string) sim.Config {
 	t.Helper()
-	played, err := scenario.Load(filepath.Join("testdata", name+".yaml"))
+	played, err := scenario.Load(path + ".yaml")
 	if err != nil {
 		t.Fatal(err)
 	}
-	return sim.Config{Scenario: played, Binary: clustertest.Binary(t), Progress: t.Output()}
-}
-
-// verdict plays until a run counts. A void one, in which the generator found that it had
-// itself stalled, neither passes nor fails, unless it has a violation that the stall cannot explain.
-func verdict(t *testing.T, play func() *sim.Report) *sim.Report {
-	t.Helper()
-	const void, plays = 3, 8
-	for played := 1; ; played++ {
-		report := play()
-		if report.ExitCode() != void || !stallExplains(report) || played == plays {
-			return report
-		}
-		t.Log(report.Summary())
+	machine := standstill.Watch(t)
+	return sim.Config{
+		Scenario: played, Binary: clustertest.OwnBinary(t), Servers: clustertest.Binary(t), Progress: t.Output(),
+		Standstill: func(start time.Time) (spans []check.Span) {
+			for _, s := range machine.Spans() {
+				spans = append(spans, check.Span{From: s.From.Sub(start), To: s.To.Sub(start)})
+			}
+			return spans
+		},
 	}
-}
-
-// leastStallMs is the shortest stall of the machine that could lead to each violation. A run is
-// void from a lag of 50 ms, which drops no call. Any kind that is missing here is final.
-var leastStallMs = map[check.Kind]float64{
-	check.SlowDrain: 50, check.BystanderHit: 50,
-	check.NeedlessMove: 150, check.RefusedWithQuorum: 150, // Half the failure timeout.
-	check.SlowRecovery: 500, check.RequestUnanswered: 500, check.CallDropped: 1000,
-}
-
-func stallExplains(report *sim.Report) bool {
-	for kind, count := range report.Violations {
-		if least, excusable := leastStallMs[kind]; count > 0 && (!excusable || report.GeneratorLag.Max < least) {
-			return false
-		}
-	}
-	// A stall that is too short to fail a worker adds only its own length to a gap.
-	if stall := report.GeneratorLag.Max; stall < leastStallMs[check.NeedlessMove] {
-		return !slices.ContainsFunc(report.Faults, func(f check.FaultReport) bool {
-			const limitMs = 200
-			return report.Violations[check.BystanderHit] > 0 && f.BystanderGap.Max > limitMs+2*stall ||
-				report.Violations[check.SlowDrain] > 0 && (f.Do == scenario.Drain || f.Do == scenario.Upgrade) && f.Gap.Max > limitMs+2*stall
-		})
-	}
-	return true
 }
 
 // passed also checks that the run put the servers to the test.
@@ -90,13 +62,13 @@ func passed(t *testing.T, report *sim.Report) {
 func TestFaults(t *testing.T) {
 	for _, name := range []string{"workers", "isolations", "drains", "store", "gateways"} {
 		t.Run(name, func(t *testing.T) {
-			passed(t, verdict(t, func() *sim.Report { return sim.Run(t.Context(), configure(t, name)) }))
+			passed(t, sim.Run(t.Context(), configure(t, "testdata/"+name)))
 		})
 	}
 }
 
 func TestFaultsOnSeveralHosts(t *testing.T) {
-	cfg := configure(t, "hosts")
+	cfg := configure(t, "testdata/hosts")
 	cfg.Credentials, cfg.FirstPort = filepath.Join(t.TempDir(), "credentials"), 7000
 	if err := credentials.Init(cfg.Credentials); err != nil {
 		t.Fatal(err)
@@ -113,15 +85,13 @@ func TestFaultsOnSeveralHosts(t *testing.T) {
 		t.Skip("only Linux has many loopback addresses")
 	}
 	reports := make([]*sim.Report, len(cfg.Hosts))
-	passed(t, verdict(t, func() *sim.Report {
-		var shares sync.WaitGroup
-		for cfg.Host = range cfg.Hosts {
-			own := cfg
-			shares.Go(func() { reports[own.Host] = sim.Run(t.Context(), own) })
-		}
-		shares.Wait()
-		return reports[0]
-	}))
+	var shares sync.WaitGroup
+	for cfg.Host = range cfg.Hosts {
+		own := cfg
+		shares.Go(func() { reports[own.Host] = sim.Run(t.Context(), own) })
+	}
+	shares.Wait()
+	passed(t, reports[0])
 	if reports[0].Participants != 24 || reports[1].ExitCode() != 0 || reports[2].ExitCode() != 0 {
 		t.Errorf("%d of 24 people took part; the other hosts say:%s%s", reports[0].Participants, reports[1].Summary(), reports[2].Summary())
 	}
@@ -135,6 +105,7 @@ func TestFaultsOnSeveralHosts(t *testing.T) {
 		affected bystander_moves gap_ms audio_gap_ms video_gap_ms frozen_ms bystander_gap_ms bystander_ack_ms
 		bystander_join_ms slots_rolled join_ms change_ack_ms calm_ack_ms forward_ms changes_per_s changes_offered_per_s
 		changes_refused joins_refused packets_per_s delivery_ratio keyframes_per_s cpu_s peak_rss_mb groups
+		goodput settle_ms messages_accepted messages_refused signalling_packets_per_s audio_usable_ratio first_tile_usable_ratio
 		count p50 p99 p999 max worker gateway store clients`) {
 		if !strings.Contains(string(encoded), `"`+key+`":`) {
 			t.Errorf("the report lacks %q", key)

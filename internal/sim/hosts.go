@@ -85,7 +85,8 @@ func (cfg Config) checkFaultOnHosts(fault scenario.Fault) error {
 		}
 	case fault.Do == scenario.Isolate && len(cfg.Hosts) > 1:
 		// A proxy can tell who dialled it only on its own host, and those for the store alone are on every host.
-		if role == cluster.Store || role == cluster.Gateway && fault.From != scenario.FromStore {
+		storeLinksOnly := role == cluster.Gateway && fault.From == scenario.FromStore || role == cluster.Store && fault.From == scenario.FromGateways
+		if len(fault.With) > 0 || !storeLinksOnly && (role != cluster.Worker || fault.From == scenario.FromGateways) {
 			return errors.New("across hosts, partition the real network for this, and use `do: lose`")
 		}
 	}

@@ -16,13 +16,17 @@ import (
 
 // inject has a fault applied to reserved processes, all at once, and follows it to its end.
 func (d *injector) inject(index int, names []string, at time.Duration) {
+	var together []string
+	if len(d.Scenario.Faults[index].With) > 0 {
+		together = names
+	}
 	var struck sync.WaitGroup
 	for _, name := range names {
 		b := d.enter(index, name, at)
 		struck.Go(func() {
-			argument := share.Injection{Fault: index, Target: name}
+			argument := share.Order{Injection: share.Injection{Fault: index, Target: name}, Together: together, Rooms: d.roomsOf(index)}
 			var err error
-			if b.fault.Do == scenario.Isolate {
+			if share.IsForAll(b.fault.Do) {
 				_, err = ask[string](d.coordinator, "Inject", argument)
 			} else {
 				_, err = call[string](d.ctx, d.members[b.process.Host], "Inject", argument)
@@ -42,7 +46,7 @@ func (d *injector) add(index int, at time.Duration) {
 	var names []string
 	var ready sync.WaitGroup
 	for range fault.Count {
-		replies, err := ask[string](d.coordinator, "Inject", share.Injection{Fault: index})
+		replies, err := ask[string](d.coordinator, "Inject", share.Order{Injection: share.Injection{Fault: index}})
 		if err != nil {
 			return
 		}
@@ -60,6 +64,15 @@ func (d *injector) add(index int, at time.Duration) {
 			_ = d.all("GatewaysReady") // An error has ended the run.
 		}
 	})
+}
+
+// away records a fault that the clients play by themselves, on the scenario's schedule.
+func (d *injector) away(index int) {
+	fault := d.Scenario.Faults[index]
+	d.open(index, []string{fault.Target.String()}, fault.At)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.faults[index].Until, d.last = fault.At+fault.For, max(d.last, fault.At+fault.For)
 }
 
 // enter records that an injection has fallen.
@@ -167,5 +180,9 @@ func isSilence(err error) bool {
 // timeline returns what the faults did, once they have stopped.
 func (d *injector) timeline() check.Timeline {
 	d.running.Wait()
-	return compile(d.faults, d.injections, d.cluster.Shards(), d.cluster.Processes(cluster.Worker))
+	timeline := compile(d.faults, d.injections, d.cluster.Shards(), d.cluster.Processes(cluster.Worker))
+	if d.Standstill != nil {
+		timeline.Standstill = d.Standstill(d.start)
+	}
+	return timeline
 }

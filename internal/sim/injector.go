@@ -46,7 +46,7 @@ func newInjector(c *coordinator, servers *cluster.Cluster) *injector {
 	}
 	d.playing, d.stop = context.WithCancel(c.ctx)
 	for _, fault := range c.Scenario.Faults {
-		d.faults = append(d.faults, check.Fault{Do: fault.Do, Target: fault.Target, At: fault.At, Until: fault.At})
+		d.faults = append(d.faults, check.Fault{Do: fault.Do, Target: fault.Target, With: fault.With, At: fault.At, Until: fault.At})
 	}
 	return d
 }
@@ -82,6 +82,9 @@ func (d *injector) act(faults []int, s survey) {
 		switch d.Scenario.Faults[index].Do {
 		case scenario.Add:
 			adds = append(adds, index)
+			continue
+		case scenario.Away:
+			d.away(index)
 			continue
 		case scenario.Lose:
 			d.running.Go(func() { d.watchHost(index) })
@@ -197,12 +200,19 @@ func (d *injector) open(index int, names []string, at time.Duration) {
 	f := &d.faults[index]
 	f.Hit, f.At, f.Until = names, at, at
 	for _, name := range names {
-		if p := d.cluster.Process(name); p.Role == cluster.Gateway {
+		if p := d.cluster.Process(name); p != nil && p.Role == cluster.Gateway {
 			f.Gateways = append(f.Gateways, p.URL())
 		}
 	}
 	d.mu.Unlock()
 	d.note(at, "%s %s: %s", f.Do, f.Target, list(names))
+}
+
+// roomsOf returns the rooms that a fault is limited to, if it is.
+func (d *injector) roomsOf(index int) []string {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.faults[index].Rooms
 }
 
 // latest returns the time of the last injection.

@@ -7,16 +7,19 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"io"
 	"net/netip"
+	"os"
 	"os/exec"
-	"slices"
 	"strconv"
+	"time"
 
+	"github.com/lanternwork/lantern/internal/sim/check"
 	"github.com/lanternwork/lantern/internal/sim/cluster"
 	"github.com/lanternwork/lantern/internal/sim/scenario"
 	"github.com/lanternwork/lantern/internal/sim/share"
@@ -25,12 +28,16 @@ import (
 // Config describes a run.
 type Config struct {
 	Scenario *scenario.Scenario
-	// Binary is the lantern command; by default, the running one.
-	Binary string
+	// Binary is the lantern command; by default, the running one. Servers is
+	// another build to start the servers from.
+	Binary, Servers string
 	// Progress is told how the run is going.
 	Progress io.Writer
 	// KeepLogs keeps the servers' logs of a good run too.
 	KeepLogs bool
+	// Standstill is for tests on one machine. It returns when the machine stood still,
+	// counting from a start. That time is not held against any limit.
+	Standstill func(start time.Time) []check.Span
 
 	// Hosts is empty for a run on loopback. Otherwise this is Hosts[Host],
 	// and all of them have the same FirstPort and copies of the same Credentials.
@@ -44,6 +51,11 @@ type Config struct {
 
 // Check says what keeps the scenario from being played as configured.
 func (cfg Config) Check() error {
+	if cfg.Servers != "" {
+		if _, err := exec.LookPath(cfg.Servers); err != nil {
+			return fmt.Errorf("--servers: %w", err)
+		}
+	}
 	for i, fault := range cfg.Scenario.Faults {
 		if err := cfg.checkFault(fault); err != nil {
 			return fmt.Errorf("fault %d (%s %s): %w", i+1, fault.Do, fault.Target, err)
@@ -65,6 +77,12 @@ func (cfg Config) checkFault(fault scenario.Fault) error {
 // report with the run's exit status, but only the first one's has figures.
 func Run(ctx context.Context, cfg Config) *Report {
 	report := &Report{Scenario: cfg.Scenario.Name, Seed: cfg.Scenario.Seed}
+	self, err := os.Executable()
+	if err != nil {
+		report.fail(err)
+		return report
+	}
+	cfg.Binary = cmp.Or(cfg.Binary, self)
 	own := share.New(ctx, cfg.share())
 	if cfg.Host == 0 {
 		conduct(ctx, cfg, own, report)
@@ -84,22 +102,27 @@ func (cfg Config) share() share.Config {
 	s, rooms := cfg.Scenario, cfg.Scenario.Rooms()
 	servers := cluster.Config{
 		StoreNodes: s.Cluster.StoreNodes, Gateways: s.Cluster.Gateways, Workers: s.Cluster.Workers,
-		Binary: cfg.Binary, Loops: loopsFor(s, rooms), Host: cfg.Host, Bind: cfg.Bind, Credentials: cfg.Credentials,
+		Binary: cmp.Or(cfg.Servers, cfg.Binary), Loops: loopsFor(s, rooms),
+		TLS: s.Cluster.TLS, Cores: s.Cluster.Cores, Added: map[cluster.Role]int{},
+		Host: cfg.Host, Bind: cfg.Bind, Credentials: cfg.Credentials,
 	}
 	if s.Cluster.Capacity > 0 {
 		servers.Args = map[cluster.Role][]string{cluster.Worker: {"--capacity", strconv.Itoa(s.Cluster.Capacity)}}
 	}
 	for _, fault := range s.Faults {
-		role := fault.Target.Role.Process()
-		if fault.Do == scenario.Isolate && fault.From != scenario.FromClients && !slices.Contains(servers.Isolate, role) {
-			servers.Isolate = append(servers.Isolate, role)
+		if fault.Do == scenario.Add {
+			servers.Added[fault.Target.Role] += fault.Count
+		} else if fault.CutsLinks() {
+			for _, target := range fault.Targets() {
+				servers.Isolate = append(servers.Isolate, target.Role.Process())
+			}
 		}
 	}
 	for _, host := range cfg.Hosts {
 		servers.Hosts = append(servers.Hosts, host.Host)
 		servers.FirstPort = cfg.FirstPort + 1 // The first is the coordinator's.
 	}
-	return share.Config{Scenario: s, Cluster: servers, Rooms: cfg.deal(rooms), Digest: cfg.digest()}
+	return share.Config{Scenario: s, Cluster: servers, Generators: cfg.Binary, Rooms: cfg.deal(rooms), Digest: cfg.digest()}
 }
 
 // digest covers all that the shares of a run must agree on.

@@ -2,6 +2,8 @@ package sim
 
 import (
 	"context"
+	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -28,7 +30,7 @@ func (d *injector) survey(faults []int) survey {
 	var s survey
 	var asked sync.WaitGroup
 	asked.Go(func() { s.census, _ = d.census(true) }) // An error has ended the run.
-	if slices.ContainsFunc(faults, func(i int) bool { return needsLeader(d.Scenario.Faults[i].Target) }) {
+	if slices.ContainsFunc(faults, func(i int) bool { return slices.ContainsFunc(d.Scenario.Faults[i].Targets(), needsLeader) }) {
 		s.shards = d.inspect(false, inspectLimit)
 	}
 	asked.Wait()
@@ -53,10 +55,30 @@ func (d *injector) inspect(withRooms bool, limit time.Duration) []*clusterpb.Sha
 	return shards
 }
 
-// pick chooses a fault's target. The caller holds the lock.
+// pick chooses a fault's targets. The caller holds the lock.
 func (d *injector) pick(index int, s survey) (names []string, settled bool) {
-	fault := d.Scenario.Faults[index]
-	role := fault.Target.Role.Process()
+	fault, random := d.Scenario.Faults[index], d.random(index)
+	settled = true
+	for _, target := range fault.Targets() {
+		role := target.Role.Process()
+		live := slices.DeleteFunc(d.candidates(role, fault.Do, s), func(c candidate) bool { return slices.Contains(names, c.name) })
+		size := len(live)
+		if role == cluster.Store {
+			size = len(d.cluster.Shards()[0])
+		}
+		chosen, final := choose(target, live, size, random)
+		names, settled = append(names, chosen...), settled && final
+	}
+	return names, settled
+}
+
+// random returns the source of a fault's choices, from its start.
+func (d *injector) random(index int) *rand.Rand {
+	return rand.New(rand.NewPCG(^d.Scenario.Seed, uint64(index)))
+}
+
+// candidates returns a role's processes that an action could hit now.
+func (d *injector) candidates(role cluster.Role, do scenario.Action, s survey) (live []candidate) {
 	people, largest := d.count(role, s.census)
 	inherited := map[string]int{}
 	for _, shard := range s.shards {
@@ -66,9 +88,8 @@ func (d *injector) pick(index int, s survey) (names []string, settled bool) {
 			}
 		}
 	}
-	var live []candidate
 	for _, p := range d.cluster.Processes(role) {
-		if d.down[p.Name] > 0 || d.reserved[p.Name] || d.draining[p.Name] && fault.Do.Planned() {
+		if d.down[p.Name] > 0 || d.reserved[p.Name] || d.draining[p.Name] && do.Planned() {
 			continue
 		}
 		live = append(live, candidate{
@@ -77,11 +98,7 @@ func (d *injector) pick(index int, s survey) (names []string, settled bool) {
 			participants: people[p.Name], largestRoom: largest[p.Name], inherited: inherited[p.Name],
 		})
 	}
-	size := len(live)
-	if role == cluster.Store {
-		size = len(d.cluster.Shards()[0])
-	}
-	return choose(fault.Target, live, size, rand.New(rand.NewPCG(^d.Scenario.Seed, uint64(index))))
+	return live
 }
 
 // count returns, by the name of each of a role's processes, its participants and the size of its largest room.
@@ -156,5 +173,11 @@ func (d *injector) reserve(index int, names []string, s survey) {
 		if slices.Contains(names, owner) {
 			d.orphans[room] = owner
 		}
+	}
+	if fault.Rooms > 0 {
+		rooms := slices.Sorted(maps.Keys(d.orphans))
+		d.random(index).Shuffle(len(rooms), func(i, j int) { rooms[i], rooms[j] = rooms[j], rooms[i] })
+		d.faults[index].Rooms = rooms[:int(math.Ceil(fault.Rooms*float64(len(rooms))))]
+		d.faults[index].Partial = true
 	}
 }

@@ -44,14 +44,14 @@ func (b *injection) over() time.Duration {
 // absence returns when a store node surely could not vote, or a worker could not take a room.
 func (b *injection) absence(shardSize int) check.Span {
 	switch {
-	case b.overtaken:
+	case b.overtaken || b.fault.Do.Degrades() || b.fault.Rooms > 0:
 		return check.Span{}
 	case b.fault.Do == scenario.Add:
 		return check.Span{From: -check.Never, To: b.ready}
 	case b.process.Role == cluster.Worker:
 		return check.Span{From: b.struck, To: b.ready}
-	case shardSize == 1 && b.fault.From == scenario.FromStore:
-		return check.Span{} // It has no peers to lose.
+	case b.fault.From == scenario.FromGateways || shardSize == 1 && b.fault.From == scenario.FromStore:
+		return check.Span{} // It loses no peer.
 	default:
 		return check.Span{From: b.gone, To: b.returning}
 	}
@@ -59,12 +59,16 @@ func (b *injection) absence(shardSize int) check.Span {
 
 func compile(faults []check.Fault, injections []*injection, shards [][]*cluster.Process, workers []*cluster.Process) check.Timeline {
 	timeline := check.Timeline{Faults: faults}
-	absences := map[*cluster.Process][]check.Span{}
+	// A store node is surely absent for less time than it may be: it has to catch up before it votes.
+	surely, possibly := map[*cluster.Process][]check.Span{}, map[*cluster.Process][]check.Span{}
 	for _, b := range injections {
 		faults[b.index].Until = max(faults[b.index].Until, b.over())
-		absences[b.process] = append(absences[b.process], b.absence(len(shards[0])))
+		if absence := b.absence(len(shards[0])); absence != (check.Span{}) {
+			surely[b.process] = append(surely[b.process], absence)
+			possibly[b.process] = append(possibly[b.process], check.Span{From: b.struck, To: b.ready})
+		}
 	}
-	atLeast := func(n int, processes []*cluster.Process) []check.Span {
+	atLeast := func(n int, processes []*cluster.Process, absences map[*cluster.Process][]check.Span) []check.Span {
 		var spans []check.Span
 		for _, p := range processes {
 			spans = append(spans, covered(1, absences[p])...)
@@ -72,9 +76,10 @@ func compile(faults []check.Fault, injections []*injection, shards [][]*cluster.
 		return covered(n, spans)
 	}
 	for _, nodes := range shards {
-		timeline.NoQuorum = append(timeline.NoQuorum, atLeast(len(nodes)/2+1, nodes))
+		timeline.NoQuorum = append(timeline.NoQuorum, atLeast(len(nodes)/2+1, nodes, surely))
+		timeline.QuorumInDoubt = append(timeline.QuorumInDoubt, atLeast(len(nodes)/2+1, nodes, possibly))
 	}
-	timeline.NoWorker = atLeast(len(workers), workers)
+	timeline.NoWorker = atLeast(len(workers), workers, surely)
 	return timeline
 }
 

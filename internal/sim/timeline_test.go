@@ -37,6 +37,9 @@ func TestTimeline(t *testing.T) {
 	if want := [][]check.Span{{{From: 21, To: 30}, {From: 38, To: 40}}, nil}; !reflect.DeepEqual(got.NoQuorum, want) {
 		t.Errorf("no quorum in %v, want %v", got.NoQuorum, want)
 	}
+	if want := [][]check.Span{{{From: 20, To: 35}, {From: 36, To: 41}}, nil}; !reflect.DeepEqual(got.QuorumInDoubt, want) {
+		t.Errorf("the quorum is in doubt in %v, want %v", got.QuorumInDoubt, want)
+	}
 	if want := []check.Span{{From: 50, To: 60}}; !reflect.DeepEqual(got.NoWorker, want) {
 		t.Errorf("no worker in %v, want %v", got.NoWorker, want)
 	}

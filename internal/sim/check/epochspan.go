@@ -63,8 +63,8 @@ type injection struct {
 const verdictDelay = 2 * time.Second
 
 // injections returns a fault's hits on the room. An upgrade may deal several.
-func (ts epochSpans) injections(f Fault) (injections []injection) {
-	if f.Target.Role != scenario.Worker || f.Do == scenario.Add {
+func (ts epochSpans) injections(f Fault, room string) (injections []injection) {
+	if !f.hits(scenario.Worker) || f.Do == scenario.Add || f.Partial && !slices.Contains(f.Rooms, room) {
 		return nil
 	}
 	reach := Span{f.At, f.Until}

@@ -177,7 +177,7 @@ func TestWhatIsUsable(t *testing.T) {
 			s.play(time.Second)
 			r := s.report()
 			about(t, "gap", r.Gap.Max, c.frames*period)
-			if !r.OK {
+			if long := c.frames*period >= 300; r.OK == long || len(r.Examples) != r.Violations[check.UnexplainedGap] {
 				t.Error(r.Examples)
 			}
 		})
@@ -250,6 +250,65 @@ func TestLossyGroupsAreReportedButNotJudged(t *testing.T) {
 	if r := s.report(); !r.OK || r.Faults[0].Gap.Max < 500 {
 		t.Errorf("report = %+v", r)
 	}
+}
+
+func TestTheWarmUpWantsEachStreamOnceAndNotAllAtOnce(t *testing.T) {
+	s := newStage(t, func(g *scenario.Group) { g.Network.Loss = 0.05 })
+	s.run.Begin(s.now + time.Minute)
+	s.now += time.Second
+	if status := s.room.Status(s.now); status.Unsettled != 0 {
+		t.Errorf("a stream that has flowed holds the warm-up up: %s", status.Example)
+	}
+	s.people[ann].Captures(7, false, cadence).Capture(true, s.now)
+	if status := s.room.Status(s.now); status.Unsettled != 1 {
+		t.Errorf("%d wait for a talker who was never heard", status.Unsettled)
+	}
+}
+
+func TestThoseTurnedAwayDoNotHoldTheWarmUpUp(t *testing.T) {
+	s := newStage(t)
+	p := s.room.Arrive("late", s.now)
+	p.Dials(s.now)
+	before := s.room.Status(s.now).Unsettled
+	p.Admitted(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Closed{Closed: &signalpb.Error{Code: signalpb.Error_CODE_FULL}}}, s.now)
+	p.Dials(s.now)
+	if after := s.room.Status(s.now).Unsettled; before != 1 || after != 0 || !p.TurnedAway() {
+		t.Errorf("%d waited before the refusal, and %d after", before, after)
+	}
+}
+
+func TestAPausedTileIsUnusable(t *testing.T) {
+	s := newStage(t)
+	s.pause(camera)
+	s.now, s.key = s.now+5*time.Second, true
+	s.pause()
+	s.play(15 * time.Second)
+	r := s.report()
+	about(t, "the first tile's usable share", r.FirstTileUsableRatio, 0.75)
+	about(t, "the audio's", r.AudioUsableRatio, 1)
+}
+
+func TestGoodputAndSettling(t *testing.T) {
+	s := newStage(t)
+	changes := func(lasts, every, takes time.Duration) {
+		for end := s.now + lasts; s.now < end; s.play(every - takes) {
+			e := metadata("x")
+			request := s.request(ann, e)
+			s.play(takes)
+			s.tell(s.commit(e))
+			request.Decided(e.GetCounter(), nil, s.now)
+		}
+	}
+	changes(4*time.Second, 100*ms, 10*ms)
+	s.fault(scenario.Throttle, scenario.Gateway, "g1", 4*time.Second)
+	changes(5*time.Second, 200*ms, 150*ms)
+	s.people[bob].Detached(s.now)
+	changes(500*ms, 100*ms, 10*ms)
+	s.people[bob].Uses("g2", s.now)
+	changes(10*time.Second, 100*ms, 10*ms)
+	f := s.report().Faults[0]
+	about(t, "goodput", *f.Goodput, 0.5)
+	about(t, "settling", *f.SettleMs, 1500)
 }
 
 func TestVoid(t *testing.T) {

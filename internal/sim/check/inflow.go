@@ -187,9 +187,16 @@ func (in *inflow) count(p *Participant, a assembly, captured time.Duration) {
 	if p.room.run.Measured().Contains(captured) {
 		p.counts[packetsDue] += uint64(total)
 		p.counts[packetsDelivered] += uint64(got)
-		p.counts[framesDue]++
-		if a.state&usable != 0 {
-			p.counts[framesUsable]++
+		frame := func(due, got counter) {
+			if p.counts[due]++; a.state&usable != 0 {
+				p.counts[got]++
+			}
+		}
+		switch frame(framesDue, framesUsable); in.slot {
+		case audioSlot:
+			frame(audioDue, audioUsable)
+		case 0:
+			frame(firstTileDue, firstTileUsable)
 		}
 	}
 }

@@ -16,6 +16,7 @@ type ledger struct {
 	lines      []line            // By position.
 	effects    map[effect]uint64 // The position at which each request took effect.
 	joins      map[string]uint64 // By identity.
+	rejoining  map[string]bool   // The identities that were told to join again.
 	publishers map[uint32]uint32 // By track.
 	gone       map[uint32]time.Duration
 	audited    bool // The final state was compared.
@@ -41,8 +42,13 @@ type effect struct {
 // feed is how far a participant's feed has come, and what it acknowledged.
 type feed struct {
 	from, position uint64 // It covers the positions after from.
-	counter        uint64
-	tracks         map[uint32]uint64 // The position at which each of its own was published.
+	// next is where its connection's next Feed must begin. A client may resume on a second
+	// connection while the first still feeds it, so a new connection's first Feed may go
+	// back as far as the position at the dial.
+	next, dialledAt   uint64
+	dialling, resumed bool
+	counter           uint64
+	tracks            map[uint32]uint64 // The position at which each of its own was published.
 }
 
 // farthest bounds how far a position may lie beyond all others.
@@ -73,7 +79,7 @@ func public(e *signalpb.Event) bool {
 // seated starts a feed, and holds its roster to what was acknowledged before.
 func (p *Participant) seated(roster *signalpb.Roster, now time.Duration) {
 	position := roster.GetPosition()
-	p.feed.from, p.feed.position = position, position
+	p.feed.from, p.feed.position, p.feed.next, p.feed.dialledAt = position, position, position+1, position
 	listed := map[uint32]bool{}
 	for _, other := range roster.GetParticipants() {
 		listed[other.GetId()] = true
@@ -82,7 +88,9 @@ func (p *Participant) seated(roster *signalpb.Roster, now time.Duration) {
 		listed[track.GetId()] = true
 		put(&p.room.ledger.publishers, track.GetId(), track.GetParticipant())
 	}
-	p.room.holdTo(position, func(id uint32) bool { return listed[id] }, "the roster of "+p.name, now)
+	// One who reads nothing cannot have told us that it was put out.
+	has := func(id uint32) bool { other := p.room.members[id]; return listed[id] || other != nil && other.exempt }
+	p.room.holdTo(position, has, "the roster of "+p.name, now)
 }
 
 // holdTo checks that a state has the participants and tracks that were
@@ -106,7 +114,8 @@ func (r *Room) holdTo(position uint64, has func(id uint32) bool, state string, n
 
 func (p *Participant) fed(f *signalpb.Feed, now time.Duration) {
 	l := &p.room.ledger
-	if f.GetFirst() != p.feed.position+1 || f.GetLast() > uint64(len(l.lines))+farthest {
+	follows := f.GetFirst() == p.feed.next || p.feed.resumed && f.GetFirst() > p.feed.dialledAt && f.GetFirst() <= p.feed.position+1
+	if p.feed.next, p.feed.resumed = f.GetLast()+1, false; !follows || f.GetLast() > uint64(len(l.lines))+farthest {
 		p.found(OrderGap, now, "its feed went from position %d to positions %d to %d", p.feed.position, f.GetFirst(), f.GetLast())
 		if f.GetLast() > uint64(len(l.lines))+farthest {
 			return
@@ -116,7 +125,9 @@ func (p *Participant) fed(f *signalpb.Feed, now time.Duration) {
 	for position := f.GetFirst(); position <= f.GetLast(); position++ {
 		if len(events) > 0 && events[0].GetPosition() == position {
 			p.room.show(position, events[0], p, now)
-			p.apply(events[0], now)
+			if position > p.feed.position {
+				p.apply(events[0], now)
+			}
 			events = events[1:]
 			continue
 		}
@@ -215,7 +226,7 @@ func (r *Room) note(position uint64, e *signalpb.Event, now time.Duration) {
 	switch kind := e.GetKind().(type) {
 	case *signalpb.Event_Joined:
 		identity := kind.Joined.GetIdentity()
-		if first, happened := l.joins[identity]; happened {
+		if first, happened := l.joins[identity]; happened && !l.rejoining[identity] {
 			twice("the join of "+identity, first)
 		}
 		put(&l.joins, identity, position)

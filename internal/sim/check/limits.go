@@ -18,6 +18,20 @@ const (
 	mediaGrace = time.Second
 	// refusalLimit is how quickly a request is refused without a quorum.
 	refusalLimit = time.Second
-	// storeGrace is how long after a store fault a request may still be refused.
-	storeGrace = 2 * time.Second
+	// refusalGrace is how long after its reason has passed a request may still be refused.
+	refusalGrace = 2 * time.Second
+	// unexplainedGap is too long where no fault is near.
+	unexplainedGap = 300 * time.Millisecond
+	// Baseline is the time before a fault that stands for the load without it.
+	Baseline = 3 * time.Second
+)
+
+// The service's limits, from docs/limits.md. A refusal is fair only beyond them.
+const (
+	// roomBytesPerSecond is a room's budget for messages.
+	roomBytesPerSecond = 256 << 10
+	// messagesPerSecond is a connection's. Each full KiB counts as one more.
+	messagesPerSecond = 200
+	// defaultCapacity is how many participants a worker takes.
+	defaultCapacity = 5000
 )

@@ -12,8 +12,8 @@ import (
 // Participant is the record of one client. Its media is judged under its own
 // lock alone; anything else takes the room's first.
 type Participant struct {
-	room *Room
-	name string
+	room           *Room
+	name, identity string
 
 	mu   sync.Mutex
 	over bool   // The record is closed.
@@ -29,17 +29,20 @@ type Participant struct {
 	// Its first transport came up, a stream became due, and a frame was usable. Each may be Never.
 	connected, firstDue, served time.Duration
 	leaving                     bool
-	gateways                    []visit
-	handoffs                    []handoff
-	route                       *signalpb.Route
-	feed                        feed
-	requests                    []*Request
-	pending                     int
+	// Only the safety promises apply to one that is exempt. turnedAway says that its last refusal was as FULL.
+	exempt, turnedAway bool
+	gateways           []visit
+	detached           []Span // The times between connections. The last may end at Never.
+	handoffs           []handoff
+	route              *signalpb.Route
+	feed               feed
+	requests           []*Request
+	pending            int
 
 	received, acknowledged uint64
 }
 
-// visit is a connection to a gateway.
+// visit is a stay on a gateway.
 type visit struct {
 	url   string
 	since time.Duration
@@ -56,7 +59,7 @@ func (r *Room) Arrive(identity string, now time.Duration) *Participant {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	p := &Participant{
-		room: r, name: r.plan.Name + "/" + identity,
+		room: r, name: r.plan.Name + "/" + identity, identity: identity,
 		arrived: now, session: Span{Never, Never}, connected: Never, firstDue: Never, served: Never,
 		early: r.woke != Never && !r.flowing(),
 	}
@@ -81,18 +84,48 @@ func (p *Participant) control(f func()) {
 }
 
 func (p *Participant) found(kind Kind, at time.Duration, format string, args ...any) {
-	p.room.run.found(kind, at, p.name, format, args...)
+	if !p.exempt || kind.safety() {
+		p.room.run.found(kind, at, p.name, format, args...)
+	}
+}
+
+// Exempt declares a participant that does not read its signalling, and so can expect no service.
+func (p *Participant) Exempt() { p.control(func() { p.exempt = true }) }
+
+// TurnedAway reports whether it is kept out because the fleet is full.
+func (p *Participant) TurnedAway() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.id == 0 && p.turnedAway
 }
 
 // Dials records the start of a connection to a gateway. Before the first
 // Attached, that is an attempt to join.
-func (p *Participant) Dials(url string, now time.Duration) {
+func (p *Participant) Dials(now time.Duration) {
 	p.control(func() {
-		p.gateways = append(p.gateways, visit{url, now})
 		if p.id == 0 && p.pending == 0 {
 			p.open(&Request{join: true, due: p.arrived, sent: now})
 		}
+		if !p.feed.dialling {
+			p.feed.dialling, p.feed.dialledAt = true, p.feed.position
+		}
 	})
+}
+
+// Uses records that a new connection, to a gateway, is about to bring its first Attached.
+func (p *Participant) Uses(url string, now time.Duration) {
+	p.control(func() {
+		p.gateways = append(p.gateways, visit{url, now})
+		p.feed.dialling, p.feed.resumed = false, true
+		if last := len(p.detached) - 1; last >= 0 && p.detached[last].To == Never {
+			p.detached[last].To = now
+		}
+	})
+}
+
+// Detached records the end of the connection that the participant was attached on.
+func (p *Participant) Detached(now time.Duration) {
+	p.control(func() { p.detached = append(p.detached, Span{now, Never}) })
 }
 
 // Admitted records a message that the client's epoch gate let through.
@@ -113,12 +146,22 @@ func (p *Participant) Admitted(m *signalpb.ServerMessage, now time.Duration) {
 			p.fed(kind.Feed, now)
 		case *signalpb.ServerMessage_Talkers:
 			p.hears(kind.Talkers.GetTracks(), now)
+		case *signalpb.ServerMessage_Paused:
+			p.pauses(kind.Paused.GetTracks(), now)
 		case *signalpb.ServerMessage_Closed:
-			if code := kind.Closed.GetCode(); p.id == 0 && p.pending > 0 && code != signalpb.Error_CODE_RESUME {
-				p.decide(p.requests[len(p.requests)-1], refused, kind.Closed, now)
-			}
+			p.closedBy(kind.Closed, now)
 		}
 	})
+}
+
+func (p *Participant) closedBy(why *signalpb.Error, now time.Duration) {
+	switch code := why.GetCode(); {
+	case p.id == 0 && p.pending > 0 && code != signalpb.Error_CODE_RESUME:
+		p.turnedAway = code == signalpb.Error_CODE_FULL
+		p.decide(p.requests[len(p.requests)-1], refused, why, now)
+	case code == signalpb.Error_CODE_REJOIN:
+		put(&p.room.ledger.rejoining, p.identity, true)
+	}
 }
 
 func (p *Participant) handedOver(epoch uint64, what string, now time.Duration) {
@@ -137,6 +180,7 @@ func (p *Participant) attached(epoch uint64, a *signalpb.Attached, now time.Dura
 	t := p.room.epochSpans.learn(epoch, a.GetWorker(), now)
 	t.seamless = t.seamless || a.GetSeamless()
 	p.routed(a.GetRoute())
+	p.pauses(nil, now)
 	switch {
 	case p.id == 0:
 		p.id, p.session.From = a.GetParticipant(), now
@@ -283,7 +327,7 @@ func (p *Participant) gatewayAt(t time.Duration) string {
 // waiting says what the participant waits for, if anything.
 func (p *Participant) waiting(now time.Duration) string {
 	switch {
-	case p.over:
+	case p.over || p.id == 0 && p.turnedAway || p.exempt && p.connected != Never:
 		return ""
 	case p.id == 0:
 		return "has not joined"

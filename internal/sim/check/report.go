@@ -43,13 +43,19 @@ type Figures struct {
 	ChangesOfferedPerS float64 `json:"changes_offered_per_s"`
 	ChangesRefused     uint64  `json:"changes_refused"`
 	JoinsRefused       uint64  `json:"joins_refused"`
+	MessagesAccepted   uint64  `json:"messages_accepted"`
+	MessagesRefused    uint64  `json:"messages_refused"`
+	// SignallingPacketsPerS counts TCP segments, both ways.
+	SignallingPacketsPerS float64 `json:"signalling_packets_per_s"`
 
 	PacketsPerS     float64 `json:"packets_per_s"`
 	PayloadMbitPerS float64 `json:"payload_mbit_per_s"`
 	DeliveryRatio   float64 `json:"delivery_ratio"`
 	// UsableRatio is the share of the frames due that were usable.
-	UsableRatio   float64 `json:"usable_ratio"`
-	KeyframesPerS float64 `json:"keyframes_per_s"`
+	UsableRatio          float64 `json:"usable_ratio"`
+	AudioUsableRatio     float64 `json:"audio_usable_ratio"`
+	FirstTileUsableRatio float64 `json:"first_tile_usable_ratio"`
+	KeyframesPerS        float64 `json:"keyframes_per_s"`
 	// Unauthenticated datagrams looked like SRTP but fitted no key and index.
 	Unauthenticated uint64 `json:"unauthenticated_datagrams"`
 	// LogsAudited counts the rooms whose final log was read back and compared.
@@ -80,6 +86,11 @@ type FaultReport struct {
 	// the moves that the fault caused.
 	LostPackets int `json:"lost_packets"`
 	Keyframes   int `json:"keyframes"`
+
+	// Goodput is the rate of acknowledgements while it lasted, over that just before.
+	Goodput *float64 `json:"goodput,omitempty"`
+	// SettleMs is how long after its end the service was calm again. A pool has neither.
+	SettleMs *float64 `json:"settle_ms,omitempty"`
 }
 
 // Pooled is several faults of one kind, taken as one. Its counts are sums, and
@@ -182,28 +193,35 @@ func (r *Report) ExitCode() int {
 func (g *GroupSummary) figures(duration time.Duration, timeline Timeline) Figures {
 	n := &g.Counts
 	figures := Figures{
-		Faults:             []FaultReport{},
-		StaleEpochDropped:  n[staleDropped],
-		SlotsRolled:        n[slotsRolled],
-		Join:               g.Join.Distribution(),
-		ChangeAck:          g.ChangeAck.Distribution(),
-		CalmAck:            g.CalmAck.Distribution(),
-		Forward:            g.Forward.Distribution(),
-		Gap:                g.Gap.Distribution(),
-		LogsAudited:        n[logsAudited],
-		ChangesPerS:        perSecond(n[changesAcked], duration),
-		ChangesOfferedPerS: perSecond(n[changesOffered], duration),
-		ChangesRefused:     n[changesRefused],
-		JoinsRefused:       n[joinsRefused],
-		PacketsPerS:        perSecond(n[packetsReceived], duration),
-		PayloadMbitPerS:    perSecond(8*n[bytesReceived], duration) / 1e6,
-		DeliveryRatio:      share(n[packetsDelivered], n[packetsDue]),
-		UsableRatio:        share(n[framesUsable], n[framesDue]),
-		KeyframesPerS:      perSecond(n[keyframesSent], duration),
-		Unauthenticated:    n[unauthenticated],
+		Faults:                []FaultReport{},
+		StaleEpochDropped:     n[staleDropped],
+		SlotsRolled:           n[slotsRolled],
+		Join:                  g.Join.Distribution(),
+		ChangeAck:             g.ChangeAck.Distribution(),
+		CalmAck:               g.CalmAck.Distribution(),
+		Forward:               g.Forward.Distribution(),
+		Gap:                   g.Gap.Distribution(),
+		LogsAudited:           n[logsAudited],
+		ChangesPerS:           perSecond(n[changesAcked], duration),
+		ChangesOfferedPerS:    perSecond(n[changesOffered], duration),
+		ChangesRefused:        n[changesRefused],
+		JoinsRefused:          n[joinsRefused],
+		MessagesAccepted:      n[messagesAccepted],
+		MessagesRefused:       n[messagesRefused],
+		SignallingPacketsPerS: perSecond(n[segments], duration),
+		PacketsPerS:           perSecond(n[packetsReceived], duration),
+		PayloadMbitPerS:       perSecond(8*n[bytesReceived], duration) / 1e6,
+		DeliveryRatio:         share(n[packetsDelivered], n[packetsDue]),
+		UsableRatio:           share(n[framesUsable], n[framesDue]),
+		AudioUsableRatio:      share(n[audioUsable], n[audioDue]),
+		FirstTileUsableRatio:  share(n[firstTileUsable], n[firstTileDue]),
+		KeyframesPerS:         perSecond(n[keyframesSent], duration),
+		Unauthenticated:       n[unauthenticated],
 	}
 	for i, f := range timeline.Faults {
-		figures.Faults = append(figures.Faults, g.fault(i).report(f))
+		report := g.fault(i).report(f)
+		report.Goodput, report.SettleMs = g.goodput(f, duration), new(millis(g.settling(f, duration)))
+		figures.Faults = append(figures.Faults, report)
 	}
 	figures.Pooled = g.pool(timeline.Faults, figures.Faults)
 	return figures

@@ -5,15 +5,14 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/sim/scenario"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 // Request is the record of one attempt at a join or a change.
 type Request struct {
-	p            *Participant
-	join, repeat bool
-	subscription *signalpb.Subscription
+	p                     *Participant
+	join, repeat, message bool
+	subscription          *signalpb.Subscription
 	// due is when the first attempt was to be sent.
 	due, sent, decided time.Duration
 	counter            uint64
@@ -37,13 +36,15 @@ type Attempt struct {
 	Due time.Duration
 	// Repeat is set if it follows a refusal.
 	Repeat bool
+	// Message is set for an app message, which is counted apart from changes.
+	Message bool
 	// Subscription is set if that is what it asks for.
 	Subscription *signalpb.Subscription
 }
 
 // Requests records an attempt.
 func (p *Participant) Requests(a Attempt, now time.Duration) *Request {
-	r := &Request{p: p, repeat: a.Repeat, subscription: a.Subscription, due: a.Due, sent: now}
+	r := &Request{p: p, repeat: a.Repeat, message: a.Message, subscription: a.Subscription, due: a.Due, sent: now}
 	p.control(func() {
 		p.open(r)
 		if s := r.subscription; s != nil {
@@ -91,6 +92,8 @@ func (r *Request) String() string {
 	switch {
 	case r.join:
 		return "its join"
+	case r.message:
+		return "its message"
 	case r.counter == 0:
 		return "a change"
 	}
@@ -105,7 +108,7 @@ func (t *trial) judgeRequests(p *Participant) {
 			if !outage.Contains(r.sent) {
 				continue
 			}
-			deadline := r.sent + refusalLimit
+			deadline := r.sent + refusalLimit + Span{r.sent, r.decided}.overlap(t.unheard...)
 			if r.outcome == acknowledged && r.decided < outage.To {
 				p.found(AckedWithoutQuorum, r.decided, "%v was sent %v into an outage, and acknowledged during it", r, r.sent-outage.From)
 			} else if r.sent > outage.From+refusalLimit && deadline < min(outage.To, t.stop, r.decided) {
@@ -115,7 +118,8 @@ func (t *trial) judgeRequests(p *Participant) {
 		switch r.outcome {
 		case undecided:
 			// A client repeats a refused join by itself, so one may have only just been sent.
-			if r.sent+refusalLimit < t.stop && !touches(Span{t.stop, t.stop}, t.noQuorum) {
+			waited := t.stop - r.sent - Span{r.sent, t.stop}.overlap(t.unheard...)
+			if waited > refusalLimit && !touches(Span{t.stop, t.stop}, t.noQuorum) {
 				p.found(RequestUnanswered, r.sent, "%v was still pending at the end, after %v", r, t.stop-r.sent)
 			}
 		case refused:
@@ -125,42 +129,28 @@ func (t *trial) judgeRequests(p *Participant) {
 	}
 }
 
-func (t *trial) judgeRefusal(p *Participant, r *Request) {
-	if position, ok := t.room.ledger.effects[effect{p.id, r.counter}]; ok && !r.join {
-		p.found(RefusedChangeApplied, r.decided, "%v was refused (%v), but took effect at position %d", r, r.refusal, position)
-	}
-	if !t.excused(r) {
-		p.found(RefusedWithQuorum, r.decided, "%v was refused: %v", r, r.refusal)
-	}
-}
-
-// excused reports whether a refusal had a reason that the promises allow.
-func (t *trial) excused(r *Request) bool {
-	code := r.refusal.GetCode()
-	if code == signalpb.Error_CODE_FULL && t.room.run.scenario.Cluster.Capacity > 0 {
-		return true
-	}
-	if code == signalpb.Error_CODE_FULL || code == signalpb.Error_CODE_UNAVAILABLE {
-		recently := Span{r.sent - storeGrace, r.decided}
-		return touches(recently, t.timeline.NoWorker) || slices.ContainsFunc(t.timeline.Faults, func(f Fault) bool {
-			return f.hitsStore() && f.Do != scenario.Add && recently.touches(Span{f.At, f.Until})
-		})
-	}
-	// A subscription is not valid once its track has gone.
-	gone, ok := t.room.ledger.gone[t.room.ledger.publishers[r.subscription.GetTrack()]]
-	return ok && gone <= r.decided
-}
-
 func (t *trial) countRequest(r *Request) {
 	n := &t.group.Counts
+	if r.outcome == refused {
+		t.count(r.decided, Tick{Refused: 1})
+	}
 	switch {
 	case r.join && r.outcome == refused:
 		n[joinsRefused]++
+	case r.message && r.outcome == refused:
+		n[messagesRefused]++
+	case r.message && r.outcome == acknowledged:
+		n[messagesAccepted]++
 	case r.outcome == refused:
 		n[changesRefused]++
 	}
-	if r.join || !t.measured.Contains(r.due) {
+	if r.join || r.message || !t.measured.Contains(r.due) {
 		return
+	}
+	if r.decided-r.due < promptAck {
+		t.count(r.due, Tick{Prompt: 1})
+	} else {
+		t.count(r.due, Tick{Slow: 1})
 	}
 	if !r.repeat {
 		n[changesOffered]++
@@ -172,6 +162,7 @@ func (t *trial) countRequest(r *Request) {
 		}
 		if t.measured.Contains(r.decided) {
 			n[changesAcked]++
+			t.count(r.decided, Tick{Acked: 1})
 		}
 	}
 }

@@ -14,6 +14,7 @@ import (
 // order room, participant, run.
 type Run struct {
 	scenario *scenario.Scenario
+	crowded  bool
 	origin   time.Time
 	start    atomic.Int64 // Of measured time.
 	stop     atomic.Int64
@@ -22,8 +23,10 @@ type Run struct {
 	rooms    []*Room
 	findings Findings
 	forward  []Histogram // By group.
-	lag      Histogram
-	stalls   []Span
+	segments []uint64    // By group.
+	// A sample of the generator's lag is in one of these two.
+	lag    Histogram
+	stalls []Span
 }
 
 // stall is the least lag that is remembered with its time.
@@ -31,7 +34,10 @@ const stall = 20 * time.Millisecond
 
 // NewRun starts a record whose times count from origin.
 func NewRun(played *scenario.Scenario, origin time.Time) *Run {
-	r := &Run{scenario: played, origin: origin, forward: make([]Histogram, len(played.Groups))}
+	r := &Run{
+		scenario: played, crowded: crowded(played), origin: origin,
+		forward: make([]Histogram, len(played.Groups)), segments: make([]uint64, len(played.Groups)),
+	}
 	r.start.Store(int64(Never))
 	r.stop.Store(int64(Never))
 	return r
@@ -68,10 +74,18 @@ func (r *Run) Lagged(due, now time.Duration) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.lag.Add(now - due)
 	if now-due >= stall {
 		r.stalls = append(r.stalls, Span{due, now})
+	} else {
+		r.lag.Add(now - due)
 	}
+}
+
+// Signalled records how many TCP segments a group's signalling took in measured time.
+func (r *Run) Signalled(group int, segments uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.segments[group] += segments
 }
 
 // Violations is how many have been found so far.
@@ -102,7 +116,7 @@ func (r *Run) LastMoves(timeline Timeline) []time.Duration {
 	for _, room := range r.allRooms() {
 		room.mu.Lock()
 		for i, f := range faults {
-			for _, b := range room.epochSpans.injections(f) {
+			for _, b := range room.epochSpans.injections(f, room.plan.Name) {
 				if b.next != nil {
 					last[i] = max(last[i], b.next.since()-start)
 				}
@@ -127,8 +141,12 @@ func (r *Run) Judge(timeline Timeline) *Summary {
 	defer r.mu.Unlock()
 	for i, forward := range r.forward {
 		summary.Group(i).Forward.Merge(forward)
+		summary.Group(i).Counts[segments] += r.segments[i]
 	}
 	summary.Lag.Merge(r.lag)
+	for _, s := range stalls {
+		summary.Lag.Add(s.To - s.From - s.overlap(timeline.Standstill...))
+	}
 	summary.Findings.merge(r.findings, r.Measured().From)
 	return summary
 }

@@ -70,7 +70,7 @@ func newStage(t *testing.T, options ...func(*scenario.Group)) *stage {
 		timeline: check.Timeline{NoQuorum: [][]check.Span{nil}},
 	}
 	s.run = check.NewRun(s.scenario, origin)
-	s.room = s.run.NewRoom(scenario.Room{Name: "r", Size: 2, Talkers: group.Talkers, Media: group.Media})
+	s.room = s.run.NewRoom(scenario.Room{Name: "r", Size: 2, Messengers: 2, Talkers: group.Talkers, Media: group.Media})
 	var err error
 	s.srtp, err = srtp.CreateContext(masterKey, masterSalt, srtp.ProtectionProfileAeadAes128Gcm)
 	s.must(err)
@@ -148,7 +148,8 @@ func (s *stage) join(id uint32, edits ...func(*signalpb.Roster)) {
 	identity := fmt.Sprint("p", id)
 	s.tell(s.commit(&signalpb.Event{Kind: &signalpb.Event_Joined{Joined: &signalpb.Participant{Id: id, Identity: identity}}}))
 	p := s.room.Arrive(identity, s.now)
-	p.Dials("g1", s.now)
+	p.Dials(s.now)
+	p.Uses("g1", s.now)
 	s.people[id] = p
 	roster := s.roster()
 	for _, edit := range edits {
@@ -206,6 +207,11 @@ func (s *stage) move(worker string, cause logpb.Claim_Cause) {
 		s.index += 3000
 	}
 	s.key = true
+}
+
+// pause tells Bob which tracks are held back.
+func (s *stage) pause(tracks ...uint32) {
+	s.people[bob].Admitted(&signalpb.ServerMessage{Epoch: s.epoch, Kind: &signalpb.ServerMessage_Paused{Paused: &signalpb.Paused{Tracks: tracks}}}, s.now)
 }
 
 // fault adds a fault that starts now.

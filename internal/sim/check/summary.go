@@ -28,6 +28,8 @@ type Presence struct {
 type GroupSummary struct {
 	Join, ChangeAck, CalmAck, Forward, Gap Histogram
 	Counts                                 [counters]uint64
+	// Ticks follow the measured time.
+	Ticks []Tick
 	// Faults are by their index in the scenario.
 	Faults map[int]*FaultSummary
 }
@@ -40,11 +42,18 @@ const (
 	changesAcked
 	changesRefused
 	joinsRefused
+	messagesAccepted
+	messagesRefused
+	segments
 	packetsReceived
 	packetsDue
 	packetsDelivered
 	framesDue
 	framesUsable
+	audioDue
+	audioUsable
+	firstTileDue
+	firstTileUsable
 	keyframesSent
 	bytesReceived
 	staleDropped
@@ -68,7 +77,7 @@ const (
 	anyGap measure = iota
 	audioGap
 	videoGap
-	// owedGap is anyGap less the time with no quorum or no worker.
+	// owedGap is anyGap less the time in which no server could have done better.
 	owedGap
 	frozen
 	bystanderGap
@@ -125,6 +134,9 @@ func (g *GroupSummary) merge(other *GroupSummary) {
 	g.Gap.Merge(other.Gap)
 	for i, n := range other.Counts {
 		g.Counts[i] += n
+	}
+	for i, tick := range other.Ticks {
+		g.tick(i).add(tick)
 	}
 	for i, theirs := range other.Faults {
 		g.fault(i).merge(theirs)

@@ -50,18 +50,27 @@ type Timeline struct {
 	// NoQuorum has, for each shard, the spans in which it surely had no quorum:
 	// from after the signal that took it to before the step that could bring it back.
 	NoQuorum [][]Span
+	// QuorumInDoubt has the wider spans in which it may have had none: from before that
+	// signal until enough nodes were ready again.
+	QuorumInDoubt [][]Span
 	// NoWorker has the spans in which no worker could take a room.
 	NoWorker []Span
+	// Standstill has the spans in which the machine stood still, if a test measured that.
+	Standstill []Span
 }
 
 // Fault is one fault as it happened.
 type Fault struct {
 	Do     scenario.Action
 	Target scenario.Target
+	With   []scenario.Target
 	// Hit names the processes. A worker goes by the name that its clients are told.
 	Hit []string
 	// Gateways are the base URLs of the gateways among them.
 	Gateways []string
+	// A Partial fault hits only some of a worker's Rooms.
+	Partial bool
+	Rooms   []string
 	// At is taken just before the first signal. Faults that act together have the same.
 	At time.Duration
 	// Until is when it was over: the process ran or was reachable again after a
@@ -72,8 +81,9 @@ type Fault struct {
 	LastMove time.Duration
 }
 
-func (f Fault) hitsStore() bool {
-	return f.Target.Role == scenario.Store || f.Target.Role == scenario.Placer
+func (f Fault) hits(role scenario.Role) bool {
+	is := func(t scenario.Target) bool { return t.Role.Process() == role }
+	return is(f.Target) || slices.ContainsFunc(f.With, is)
 }
 
 func (f Fault) failure() bool { return !f.Do.Planned() && f.Do != scenario.Add }
@@ -81,14 +91,24 @@ func (f Fault) failure() bool { return !f.Do.Planned() && f.Do != scenario.Add }
 // soon is the time over which bystanders and frozen time are measured.
 func (f Fault) soon() Span { return Span{f.At, f.At + aftermath} }
 
-// window is the time over which the fault's gaps are taken. A store or gateway
-// fault moves no room, so it is watched for as long as it lasts.
-func (f Fault) window() Span {
+// handoffWindow is the time over which the gaps of the rooms whose owner was hit are taken.
+// A worker that is only degraded may keep its rooms for as long as the fault lasts.
+func (f Fault) handoffWindow() Span {
 	end := max(f.At, f.LastMove)
-	if f.Target.Role != scenario.Worker {
+	if f.Do.Degrades() {
 		end = max(end, f.Until)
 	}
 	return Span{f.At, end + aftermath}
+}
+
+// window is the time over which all other gaps are taken. A fault of the store, a
+// gateway or the clients moves no room, so it is watched for as long as it lasts.
+func (f Fault) window() Span {
+	window := f.handoffWindow()
+	if f.hits(scenario.Store) || f.hits(scenario.Gateway) || f.hits(scenario.Clients) {
+		window.To = max(window.To, f.Until+aftermath)
+	}
+	return window
 }
 
 // shifted returns the timeline on a clock that read start when measured time began.
@@ -99,9 +119,12 @@ func (t Timeline) shifted(start time.Duration) Timeline {
 		}
 		return moved
 	}
-	moved := Timeline{NoWorker: shift(t.NoWorker)}
+	moved := Timeline{NoWorker: shift(t.NoWorker), Standstill: shift(t.Standstill)}
 	for _, spans := range t.NoQuorum {
 		moved.NoQuorum = append(moved.NoQuorum, shift(spans))
+	}
+	for _, spans := range t.QuorumInDoubt {
+		moved.QuorumInDoubt = append(moved.QuorumInDoubt, shift(spans))
 	}
 	for _, f := range t.Faults {
 		f.At, f.Until, f.LastMove = f.At+start, f.Until+start, f.LastMove+start

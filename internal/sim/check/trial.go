@@ -19,10 +19,13 @@ type trial struct {
 	group    *GroupSummary
 
 	injections [][]injection // By fault.
-	noQuorum   []Span        // Of the room's shard.
-	helpless   []Span        // With no quorum or no worker.
-	stalls     []Span        // Of the generator.
-	// struck has the windows of the faults that hit the room's owner, and
+	// These two are of the room's shard.
+	noQuorum, quorumInDoubt []Span
+	// unheard is when the room's people were away or the machine stood still, and
+	// helpless adds the times with no quorum or no worker.
+	unheard, helpless []Span
+	stalls            []Span // Of the generator.
+	// struck has the windows of the faults that hit the room's owner or its people, and
 	// failed those of them that were not planned.
 	struck, failed []Span
 }
@@ -40,17 +43,24 @@ func (r *Room) judge(timeline Timeline, stalls []Span, summary *Summary) {
 	if n := len(timeline.NoQuorum); n > 0 {
 		t.noQuorum = timeline.NoQuorum[shards.Of(r.plan.Name, n)]
 	}
-	t.helpless = union(slices.Concat(t.noQuorum, timeline.NoWorker))
+	if n := len(timeline.QuorumInDoubt); n > 0 {
+		t.quorumInDoubt = timeline.QuorumInDoubt[shards.Of(r.plan.Name, n)]
+	}
+	var away []Span
 	for _, f := range timeline.Faults {
-		injections := r.epochSpans.injections(f)
+		injections, window := r.epochSpans.injections(f, r.plan.Name), f.handoffWindow()
 		t.injections = append(t.injections, injections)
-		if len(injections) > 0 {
-			t.struck = append(t.struck, f.window())
-			if f.failure() {
-				t.failed = append(t.failed, f.window())
-			}
+		if t.isAway(f) {
+			away, window = append(away, Span{f.At, f.Until}), f.window()
+		} else if len(injections) == 0 {
+			continue
+		}
+		if t.struck = append(t.struck, window); f.failure() {
+			t.failed = append(t.failed, window)
 		}
 	}
+	t.unheard = union(slices.Concat(away, timeline.Standstill))
+	t.helpless = union(slices.Concat(t.noQuorum, timeline.NoWorker, t.unheard))
 	t.judgeMoves()
 	t.countRoom()
 	for _, p := range r.everybody {
@@ -59,6 +69,10 @@ func (r *Room) judge(timeline Timeline, stalls []Span, summary *Summary) {
 		t.judgeMedia(p)
 		p.mu.Unlock()
 	}
+}
+
+func (t *trial) isAway(f Fault) bool {
+	return f.Do == scenario.Away && f.Target.Group == t.room.group().Name
 }
 
 // judgeMoves looks for a reason for each move.
@@ -122,11 +136,22 @@ func (t *trial) nearMove(fault int, at time.Duration) bool {
 }
 
 func (t *trial) judgeMedia(p *Participant) {
+	if took, ok := p.joinTime(); ok {
+		t.group.Join.Add(took)
+	}
+	if p.exempt {
+		for _, i := range []counter{packetsReceived, bytesReceived, staleDropped, unauthenticated, overflowed} {
+			t.group.Counts[i] += p.counts[i]
+		}
+		return
+	}
 	for i, n := range p.counts {
 		t.group.Counts[i] += n
 	}
-	if took, ok := p.joinTime(); ok {
-		t.group.Join.Add(took)
+	for _, s := range p.detached {
+		for at := s.From; at < min(s.To, p.session.To, t.stop); at += tickLength {
+			t.count(at, Tick{Detached: 1})
+		}
 	}
 	gaps := append(t.silentGaps(p), p.gaps.all...)
 	longest(&t.group.Gap, within(gaps, Span{t.measured.From, t.stop}), gapLength)
@@ -144,21 +169,21 @@ func (t *trial) judgeMedia(p *Participant) {
 }
 
 // silentGaps stands in for the gaps of a participant without media: from each
-// injection to the new owner's STUN answer. A draining worker serves the room until
-// its turn comes, so there the gap starts with the move.
+// injection to the new owner's STUN answer. A draining or degraded worker serves the
+// room until it moves, so there the gap starts with the move.
 func (t *trial) silentGaps(p *Participant) (gaps []gap) {
 	for i, f := range t.timeline.Faults {
 		for _, b := range t.injections[i] {
-			s := Span{b.From, min(p.session.To, t.stop)}
+			s, served := Span{b.From, min(p.session.To, t.stop)}, f.Do.Planned() || f.Do.Degrades()
 			switch {
-			case b.From >= t.room.woke || !p.during(b) || b.next == nil && f.Do.Planned():
+			case b.From >= t.room.woke || !p.during(b) || b.next == nil && served:
 				continue
 			case b.next == nil && f.Do != scenario.Kill:
 				s.To = min(s.To, f.Until)
 			case b.next != nil:
 				s.To = min(s.To, p.since(b.next.epoch).answered)
 			}
-			if f.Do.Planned() {
+			if served {
 				s.From = b.next.since()
 			}
 			gaps = append(gaps, gap{Span: s, length: s.To - s.From, slot: noSlot})
@@ -173,10 +198,10 @@ func (t *trial) affects(fault int, p *Participant) bool {
 	switch f := t.timeline.Faults[fault]; {
 	case f.Do == scenario.Add:
 		return false
-	case f.hitsStore():
+	case f.hits(scenario.Store) || t.isAway(f):
 		return p.session.Contains(f.At)
-	case f.Target.Role == scenario.Gateway:
-		return p.session.Contains(f.At) && slices.Contains(f.Gateways, p.gatewayAt(f.At))
+	case p.session.Contains(f.At) && slices.Contains(f.Gateways, p.gatewayAt(f.At)):
+		return true
 	}
 	return slices.ContainsFunc(t.injections[fault], p.during)
 }
@@ -238,53 +263,6 @@ func (t *trial) measureBystander(f Fault, s *FaultSummary, p *Participant, gaps 
 	if took, ok := p.joinTime(); ok && f.soon().Contains(p.arrived) && spared(Span{p.arrived, p.served}) {
 		s.Histograms[bystanderJoin].Add(took)
 	}
-}
-
-// judgeGaps finds the noticeable gaps that no failure of the room's owner
-// explains. A participant counts once for each fault, with its longest.
-func (t *trial) judgeGaps(p *Participant, gaps []gap) {
-	worst := map[int]gap{}
-	for _, g := range gaps {
-		if g.length < noticeableGap || touches(g.Span, t.failed) {
-			continue
-		}
-		blamed := -1
-		for i, f := range t.timeline.Faults {
-			if g.touches(f.window()) && (blamed < 0 || len(t.injections[i]) >= len(t.injections[blamed])) {
-				blamed = i
-			}
-		}
-		if blamed >= 0 && g.length > worst[blamed].length {
-			worst[blamed] = g
-		}
-	}
-	for i, g := range worst {
-		f, kind := t.timeline.Faults[i], BystanderHit
-		if f.Do.Planned() && (len(t.injections[i]) > 0 || f.Target.Role == scenario.Gateway && t.affects(i, p)) {
-			kind = SlowDrain
-		}
-		var stalled time.Duration // The longest: a lag does not add up while it lasts.
-		for _, stall := range t.stalls {
-			stalled = max(stalled, g.overlap(stall))
-		}
-		if g.length-stalled < noticeableGap {
-			t.summary.Stalled++
-		}
-		p.found(kind, g.From, "%v, %.0f ms after %s %v; %s; the generator stalled for %.0f ms of it",
-			g, millis(g.From-f.At), f.Do, f.Hit, t.owners(g.Span), millis(stalled))
-	}
-}
-
-// owners says who had the room during a span.
-func (t *trial) owners(s Span) (text string) {
-	for _, epochSpan := range t.room.epochSpans {
-		if at := epochSpan.since(); at <= s.From {
-			text = "the room was on " + epochSpan.worker
-		} else if at <= s.To {
-			text += fmt.Sprintf(", then on %s from %.0f ms into it", epochSpan.worker, millis(at-s.From))
-		}
-	}
-	return text
 }
 
 func gapLength(g gap) time.Duration { return g.length }

@@ -11,6 +11,7 @@ type viewer struct {
 	inflows  []*inflow
 	tiles    []tile
 	selected []uint32 // The talkers that the worker last named.
+	paused   []uint32 // The tracks that the worker says it is holding back.
 	gaps     gaps
 	losses   []loss
 	shown    uint64 // The epoch of the last usable frame.
@@ -200,6 +201,8 @@ func (p *Participant) expect(slot int, s *Source, wanted, due bool, now time.Dur
 		in.allowed = min(in.allowed, now)
 	}
 	in.setDue(due, now)
+	// A paused tile's frames count as unusable, but nobody waits for them.
+	due = due && !slices.Contains(p.paused, s.track)
 	switch w := p.watchOf(in); {
 	case due && w.due == nil:
 		*w, p.firstDue = watch{due: in, since: max(now, s.reaches)}, min(p.firstDue, now)
@@ -247,16 +250,25 @@ func (p *Participant) hears(tracks []uint32, now time.Duration) {
 	}
 }
 
+func (p *Participant) pauses(tracks []uint32, now time.Duration) {
+	old := p.paused
+	p.paused = slices.Clone(tracks)
+	for _, track := range slices.Concat(old, tracks) {
+		p.reconsider(p.room.sources[track], now)
+	}
+}
+
 // unfed names a stream that has gone without a usable frame for longer than
 // patience, or with none, that is not flowing. A worker may rightly pause
-// video on a narrow downlink, so there any one stream will do.
+// video on a narrow downlink, so there any one stream will do. The warm-up asks
+// only that each has had a frame, since on a lossy link some stream is always late.
 func (p *Participant) unfed(now, patience time.Duration) string {
 	var hungry *watch
-	flowing := false
+	flowing, begun := false, now >= p.room.run.Measured().From
 	for _, in := range p.inflows {
 		switch w := p.watchOf(in); {
 		case w.due != in:
-		case now-w.since >= max(patience, noticeableGap) || patience == 0 && !w.fed:
+		case begun && now-w.since >= max(patience, noticeableGap) || patience == 0 && !w.fed:
 			hungry = w
 		default:
 			flowing = true

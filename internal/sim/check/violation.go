@@ -27,13 +27,14 @@ const (
 	SlowDrain            Kind = "slow_drain"
 	BystanderHit         Kind = "bystander_hit"
 	NeedlessMove         Kind = "needless_move"
+	UnexplainedGap       Kind = "unexplained_gap"
 )
 
 // Kinds lists them all.
 var Kinds = []Kind{
 	LostAckedChange, RefusedChangeApplied, AckedWithoutQuorum, RefusedWithQuorum, RequestUnanswered,
 	OrderGap, OrderFork, StaleEpochDelivered, IndexReused, SequenceRegressed, WrongMedia,
-	CallDropped, SlowRecovery, SlowDrain, BystanderHit, NeedlessMove,
+	CallDropped, SlowRecovery, SlowDrain, BystanderHit, NeedlessMove, UnexplainedGap,
 }
 
 // safety reports whether the kind is one that no slowness can cause.

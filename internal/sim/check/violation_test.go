@@ -69,12 +69,41 @@ var logPlots = []plot{
 		e.Actor = bob
 		s.feed(bob, s.commit(e).Position)
 	}},
+	{"a second connection repeats what the first brought after the dial", nil, func(s *stage) {
+		s.people[bob].Dials(s.now)
+		repeatOnResume(s)
+	}},
+	{"a resume repeats what came before the dial", kinds(check.OrderGap), func(s *stage) {
+		e := s.commit(metadata("x"))
+		s.tell(e)
+		s.people[bob].Dials(s.now)
+		s.people[bob].Uses("g2", s.now)
+		s.attach(bob, &signalpb.Attached{})
+		s.feed(bob, e.Position, e)
+	}},
+	{"a feed repeats itself after a handoff, on one connection", kinds(check.OrderGap), func(s *stage) {
+		e := s.commit(metadata("x"))
+		s.tell(e)
+		s.attach(bob, &signalpb.Attached{})
+		s.feed(bob, e.Position, e)
+	}},
 	{"two feeds disagree", kinds(check.OrderFork), func(s *stage) {
 		e, other := s.commit(metadata("x")), metadata("y")
 		other.Position = e.Position
 		s.feed(ann, e.Position, e)
 		s.feed(bob, e.Position, other)
 	}},
+}
+
+func repeatOnResume(s *stage) {
+	first, second := s.commit(metadata("x")), s.commit(metadata("y"))
+	s.tell(first)
+	s.tell(second)
+	s.people[bob].Uses("g2", s.now)
+	s.attach(bob, &signalpb.Attached{})
+	s.feed(bob, first.Position, first)
+	s.feed(bob, second.Position, second)
+	s.change(ann, metadata("z"))
 }
 
 var storePlots = []plot{
@@ -96,12 +125,30 @@ var storePlots = []plot{
 		s.play(3100 * ms)
 		s.refuse(ann, metadata("x"))
 	}},
+	{"the loss of one node is taken for the loss of the quorum", kinds(check.RefusedWithQuorum), func(s *stage) {
+		s.fault(scenario.Kill, scenario.Store, "s1", time.Second)
+		s.refuse(ann, metadata("x"))
+	}},
+	{"a throttled gateway says that it is busy", nil, func(s *stage) { throttled(s, "the gateway is busy") }},
+	{"a throttled gateway blames the store", kinds(check.RefusedWithQuorum), func(s *stage) { throttled(s, "no quorum") }},
+	{"a message is refused beyond the room's budget", nil, func(s *stage) { refuseMessage(s, 20) }},
+	{"a message is refused within it", kinds(check.RefusedWithQuorum), func(s *stage) { refuseMessage(s, 10) }},
 	{"a change from the start of an outage waits it out", nil, func(s *stage) { waitOut(s, 900*ms) }},
 	{"a change from well into an outage waits it out", kinds(check.RequestUnanswered), func(s *stage) { waitOut(s, 1100*ms) }},
 	{"a change is never answered", kinds(check.RequestUnanswered), func(s *stage) {
 		s.request(ann, metadata("x"))
 		s.play(5 * time.Second)
 	}},
+}
+
+func throttled(s *stage, reason string) {
+	s.fault(scenario.Throttle, scenario.Gateway, "g1", time.Second)
+	s.request(ann, metadata("x")).Decided(9, &signalpb.Error{Code: signalpb.Error_CODE_UNAVAILABLE, Message: reason}, s.now)
+}
+
+func refuseMessage(s *stage, perSecond float64) {
+	s.scenario.Groups[0].Messages = scenario.Messages{Senders: 2, PerSecond: perSecond, Bytes: 8000}
+	s.people[ann].Requests(check.Attempt{Due: s.now, Message: true}, s.now).Decided(9, &signalpb.Error{Code: signalpb.Error_CODE_LIMIT}, s.now)
 }
 
 func waitOut(s *stage, into time.Duration) {
@@ -137,6 +184,10 @@ var wirePlots = []plot{
 		s.crash("w2", 300*ms)
 		s.play(time.Second)
 		s.wire(s.epoch-1, videoSSRC, s.index-5, []byte("late"))
+	}},
+	{"an index is used again at the client's next socket", kinds(check.IndexReused), func(s *stage) {
+		s.must(s.people[bob].Keyed(masterKey, masterSalt))
+		s.wire(s.epoch, videoSSRC, s.index-5, []byte("again"))
 	}},
 	{"an SRTCP index is used again", kinds(check.IndexReused), func(s *stage) {
 		s.wireRTCP(70, 1)
@@ -241,6 +292,47 @@ var recoveryPlots = []plot{
 		s.now, s.key = s.now+250*ms, true
 		s.play(time.Second)
 	}},
+	{"media stalls for 250 ms with no fault near", nil, func(s *stage) { freeze(s, 250*ms) }},
+	{"media stalls for 300 ms with no fault near", kinds(check.UnexplainedGap), func(s *stage) { freeze(s, 300*ms) }},
+	{"media stalls when a zombie wakes, long after its rooms moved", kinds(check.UnexplainedGap), func(s *stage) {
+		s.fault(scenario.Pause, scenario.Worker, s.worker, 10*time.Second)
+		s.move("w2", logpb.Claim_CAUSE_FAILED)
+		s.play(10 * time.Second)
+		freeze(s, time.Second)
+	}},
+	{"media stalls while the machine stands still", nil, func(s *stage) { standStill(s, 800*ms) }},
+	{"media stalls for longer than the machine stands still", kinds(check.UnexplainedGap), func(s *stage) { standStill(s, 600*ms) }},
+	{"a tile is declared paused", nil, func(s *stage) {
+		s.pause(camera)
+		s.now += 3 * time.Second
+		s.pause()
+		freeze(s, 100*ms)
+	}},
+	{"a tile stays dark after its pause", kinds(check.UnexplainedGap), func(s *stage) {
+		s.pause(camera)
+		s.pause()
+		freeze(s, time.Second)
+	}},
+	{"those who were away have media soon after", nil, func(s *stage) { away(s, 1900*ms) }},
+	{"those who were away wait too long for media", kinds(check.SlowRecovery), func(s *stage) { away(s, 2100*ms) }},
+	{"a stuttering worker keeps its rooms, and its gaps stay short of a crash's", nil, func(s *stage) {
+		s.fault(scenario.Stutter, scenario.Worker, s.worker, 12*time.Second)
+		s.play(10 * time.Second)
+		freeze(s, time.Second)
+	}},
+	{"a room that its people could reach is taken from a worker with the others", kinds(check.NeedlessMove), func(s *stage) {
+		s.fault(scenario.Isolate, scenario.Worker, s.worker, 10*time.Second)
+		s.timeline.Faults[0].Partial, s.timeline.Faults[0].Rooms = true, []string{"another"}
+		s.move("w2", logpb.Claim_CAUSE_FAILED)
+	}},
+	{"a stalled reader loses its call", nil, func(s *stage) {
+		s.people[bob].Exempt()
+		s.attach(bob, &signalpb.Attached{Participant: 9})
+	}},
+	{"a stalled reader gets a corrupt payload", kinds(check.WrongMedia), func(s *stage) {
+		s.people[bob].Exempt()
+		s.deliver(s.epoch, []byte("junk"))
+	}},
 	{"a healthy worker is declared failed", kinds(check.NeedlessMove), func(s *stage) {
 		s.move("w2", logpb.Claim_CAUSE_FAILED)
 	}},
@@ -262,6 +354,22 @@ func stall(s *stage, role scenario.Role, name string) {
 	s.fault(scenario.Kill, role, name, time.Second)
 	s.now, s.key = s.now+250*ms, true
 	s.play(time.Second)
+}
+
+func freeze(s *stage, lasts time.Duration) {
+	s.now, s.key = s.now+lasts, true
+	s.play(time.Second)
+}
+
+func standStill(s *stage, lasts time.Duration) {
+	s.timeline.Standstill = []check.Span{{From: s.now - start, To: s.now - start + lasts}}
+	freeze(s, time.Second)
+}
+
+func away(s *stage, recovery time.Duration) {
+	s.fault(scenario.Away, scenario.Clients, "clients:g", 10*time.Second)
+	s.timeline.Faults[0].Target.Group = "g"
+	freeze(s, 10*time.Second+recovery)
 }
 
 func TestPlantedBugs(t *testing.T) {

@@ -30,6 +30,7 @@ type lane struct {
 }
 
 type key struct {
+	master    string
 	rtp, rtcp seal
 	streams   []*stream
 }
@@ -77,7 +78,12 @@ func (p *Participant) Keyed(masterKey, masterSalt []byte) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	w := &p.wire
-	w.keys = slices.Insert(w.keys, 0, &key{rtp: rtp, rtcp: rtcp})
+	// A new socket reports the keys again. Its indexes must be held against the old one's.
+	master := string(masterKey) + string(masterSalt)
+	if slices.ContainsFunc(w.keys, func(k *key) bool { return k.master == master }) {
+		return nil
+	}
+	w.keys = slices.Insert(w.keys, 0, &key{master: master, rtp: rtp, rtcp: rtcp})
 	if len(w.early) > 0 {
 		scratch := new(Scratch)
 		w.early = slices.DeleteFunc(w.early, func(d datagram) bool { return p.inspect(d.bytes, d.at, scratch) })

@@ -50,6 +50,9 @@ type Config struct {
 	TLS bool
 	// Balancer puts a Balancer in front of the gateways, and Gateways returns its URL alone.
 	Balancer bool
+	// Cores confines each process of a role to that many cores of its own, on Linux.
+	// Added is how many more of each role will be added, for which cores are kept too.
+	Cores, Added map[Role]int
 
 	// The rest spreads a cluster over machines. Each has its own Cluster, which
 	// knows of every process and runs those of Hosts[Host].
@@ -83,6 +86,7 @@ type Cluster struct {
 	// flags are those that all of a role's processes on this host share.
 	flags  map[Role][]string
 	shards [][]*Process
+	cores  cores
 
 	ctx    context.Context
 	cancel context.CancelCauseFunc

@@ -30,6 +30,9 @@ func (c *Cluster) plan() (err error) {
 	if c.admin, err = credentials.LoadRole(c.Credentials(credentials.Admin), credentials.Admin); err != nil {
 		return err
 	}
+	if c.cores, err = c.divideCores(); err != nil {
+		return err
+	}
 	for _, role := range slices.Concat(
 		slices.Repeat([]Role{Store}, c.cfg.StoreNodes),
 		slices.Repeat([]Role{Gateway}, c.cfg.Gateways),
@@ -86,7 +89,7 @@ func (c *Cluster) place(role Role) (*Process, error) {
 	host := hosts[number%len(hosts)]
 	p := &Process{
 		Name: string(role[0]) + strconv.Itoa(number+1), Role: role, Host: host, Local: host == c.cfg.Host,
-		cluster: c, binary: c.cfg.Binary,
+		cluster: c, binary: c.cfg.Binary, cores: c.cores.of(role, number/len(hosts)),
 	}
 	if role == Store {
 		p.Shard = number / c.shardSize()
@@ -175,7 +178,9 @@ func (c *Cluster) Peers(shard int) string {
 	return strings.Join(collect(c.shards[shard], func(node *Process) string { return node.Name + "=" + node.advertised.String() }), ",")
 }
 
-func (c *Cluster) loops() int { return min(c.cfg.Loops, runtime.GOMAXPROCS(0)) }
+func (c *Cluster) loops() int {
+	return min(c.cfg.Loops, cmp.Or(c.cfg.Cores[Worker], runtime.GOMAXPROCS(0)))
+}
 
 func (c *Cluster) environment(p *Process) []string {
 	env := os.Environ()

@@ -33,6 +33,8 @@ type Process struct {
 	cluster *Cluster
 	// advertised is where other servers dial a worker's Listen or a store node's peer.
 	peer, advertised netip.AddrPort
+	// cores is nil unless it is confined to some.
+	cores []int
 
 	mu     sync.Mutex
 	binary string
@@ -76,7 +78,7 @@ func (p *Process) start(found bool) error {
 	defer func() { _ = log.Close() }()
 	cmd := c.janitor.command(p.binary, c.arguments(p, found))
 	cmd.Stdout, cmd.Stderr, cmd.Env = log, log, c.environment(p)
-	if err := cmd.Start(); err != nil {
+	if err := onCores(p.cores, cmd.Start); err != nil {
 		return fmt.Errorf("starting %s: %w", p.Name, err)
 	}
 	p.run = &run{os: cmd.Process, exited: make(chan struct{})}

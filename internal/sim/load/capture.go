@@ -144,6 +144,9 @@ func (c *capture) send(frame *check.Frame) {
 	l := c.p.loop
 	frame.Sent = l.g.now()
 	l.frame = frame.Append(l.frame[:0])
+	if c.video() && c.p.room.group.Paced {
+		defer c.p.sockets.pace(frame.Layer)()
+	}
 	// This fails only once the client has ended, which OnClose reports.
 	_ = c.track.Write(client.Sample{Data: l.frame, Time: frame.Captured, Layer: frame.Layer, Level: c.level})
 }

@@ -9,7 +9,6 @@ import (
 	"runtime"
 	"runtime/debug"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -18,6 +17,7 @@ import (
 	"github.com/lanternwork/lantern/internal/memory"
 	"github.com/lanternwork/lantern/internal/sim/check"
 	"github.com/lanternwork/lantern/internal/sim/load/poll"
+	"github.com/lanternwork/lantern/internal/sim/scenario"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
@@ -40,7 +40,6 @@ func Serve(in io.Reader, out io.WriteCloser) error {
 	g := &generator{origin: time.Now(), rooms: map[string]*room{}}
 	g.ctx, g.fail = context.WithCancelCause(context.Background())
 	g.playing, g.stop = context.WithCancel(g.ctx)
-	g.blocked.Store(new([]netip.AddrPort))
 	defer g.fail(nil)
 	server := rpc.NewServer()
 	if err := server.RegisterName("Generator", g); err != nil {
@@ -64,24 +63,27 @@ type generator struct {
 	rooms   map[string]*room
 	loops   []*loop
 	address netip.Addr // That the sockets bind.
+	front   *front
+	uplinks *uplinks // Nil unless the scenario congests a worker.
+	// segments counts each group's signalling.
+	segments []segmentMeter
 
 	arrivals atomic.Uint32
-	gateways atomic.Pointer[[]string]
-	blocked  atomic.Pointer[[]netip.AddrPort]
-	blocking sync.Mutex // Held to change blocked.
 }
 
 func (g *generator) now() time.Duration { return time.Since(g.origin) }
 
 func (g *generator) nextLoop() *loop { return g.loops[int(g.arrivals.Add(1))%len(g.loops)] }
 
-func (g *generator) blocks(worker netip.AddrPort) bool {
-	return slices.Contains(*g.blocked.Load(), worker)
-}
-
-func (g *generator) Start(job Job, _ *struct{}) error {
+func (g *generator) Start(job Job, _ *struct{}) (err error) {
 	g.job, g.record, g.address = job, check.NewRun(job.Scenario, g.origin), localAddress(job.Gateways)
-	g.gateways.Store(&job.Gateways)
+	if g.front, err = newFront(job); err != nil {
+		return err
+	}
+	if slices.ContainsFunc(job.Scenario.Faults, func(f scenario.Fault) bool { return f.Do == scenario.Congest }) {
+		g.uplinks = newUplinks()
+	}
+	g.segments = make([]segmentMeter, len(job.Scenario.Groups))
 	people, packets, dormant, largest := 0, 0, 0, 0
 	var initial []*room
 	for _, plan := range job.Rooms {
@@ -160,26 +162,44 @@ func (g *generator) Begin(start time.Time, _ *struct{}) error {
 	for _, r := range g.rooms {
 		r.after(0, r.begin)
 	}
+	go g.countSegments()
 	return nil
 }
 
 func (g *generator) SetGateways(urls []string, _ *struct{}) error {
-	g.gateways.Store(&urls)
+	g.front.all.Store(&urls)
 	return nil
 }
 
-func (g *generator) Block(media []netip.AddrPort, _ *struct{}) error {
-	g.blocking.Lock()
-	defer g.blocking.Unlock()
-	g.blocked.Store(new(slices.Concat(*g.blocked.Load(), media)))
+func (g *generator) Balance(ready []string, _ *struct{}) error {
+	g.front.ready.Store(&ready)
 	return nil
 }
 
-func (g *generator) Unblock(media []netip.AddrPort, _ *struct{}) error {
-	g.blocking.Lock()
-	defer g.blocking.Unlock()
-	rest := slices.DeleteFunc(slices.Clone(*g.blocked.Load()), func(a netip.AddrPort) bool { return slices.Contains(media, a) })
-	g.blocked.Store(&rest)
+func (g *generator) Block(b Block, _ *struct{}) error {
+	g.reblock(b, func(blocked []netip.AddrPort) []netip.AddrPort { return slices.Concat(blocked, b.Media) })
+	return nil
+}
+
+func (g *generator) Unblock(b Block, _ *struct{}) error {
+	g.reblock(b, func(blocked []netip.AddrPort) []netip.AddrPort {
+		return slices.DeleteFunc(slices.Clone(blocked), func(a netip.AddrPort) bool { return slices.Contains(b.Media, a) })
+	})
+	return nil
+}
+
+func (g *generator) reblock(b Block, change func([]netip.AddrPort) []netip.AddrPort) {
+	for name, r := range g.rooms {
+		if b.AllRooms || slices.Contains(b.Rooms, name) {
+			r.mu.Lock()
+			r.blocked.Store(new(change(*r.blocked.Load())))
+			r.mu.Unlock()
+		}
+	}
+}
+
+func (g *generator) Congest(c Congestion, _ *struct{}) error {
+	g.uplinks.congest(c, g.now())
 	return nil
 }
 

@@ -16,12 +16,26 @@ const (
 	udpOverhead = 28
 )
 
+// link sends datagrams one after another.
+type link struct {
+	busy time.Duration // Until when.
+}
+
+// send returns when a datagram has left at a rate in bits a second, unless its wait would be too long.
+func (l *link) send(size int, now time.Duration, rate int, queue time.Duration) (sent time.Duration, ok bool) {
+	sent = max(now, l.busy) + time.Duration(8*(size+udpOverhead))*time.Second/time.Duration(rate)
+	if ok = sent-now <= queue; ok {
+		l.busy = sent
+	}
+	return sent, ok
+}
+
 // path is one direction of an emulated network. Like a real one, it keeps
 // datagrams in order: jitter bunches them up.
 type path struct {
 	network  scenario.Network
 	random   *rand.Rand
-	busy     time.Duration // Until when the link is sending.
+	link     link
 	inFlight []flight
 }
 
@@ -38,11 +52,10 @@ func (p *path) enter(datagram []byte, peer netip.AddrPort, now time.Duration, ra
 		return
 	}
 	if rate > 0 {
-		sent := max(now, p.busy) + time.Duration(8*(len(datagram)+udpOverhead))*time.Second/time.Duration(rate)
-		if sent-now > downlinkQueue {
+		var queued bool
+		if now, queued = p.link.send(len(datagram), now, rate, downlinkQueue); !queued {
 			return
 		}
-		p.busy, now = sent, sent
 	}
 	lands := now + p.network.Delay + time.Duration(p.random.Float64()*float64(p.network.Jitter))
 	if last := len(p.inFlight) - 1; last >= 0 {

@@ -70,7 +70,7 @@ func (e echo) Read() ([]byte, error) {
 
 func TestSignallingIsDelayedBothWays(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		conn, began := delayed(make(echo, 2), 40*ms), time.Now()
+		conn, began := delayed(make(echo, 2), func() time.Duration { return 40 * ms }), time.Now()
 		if err := errors.Join(conn.Write([]byte("a")), conn.Write([]byte("b"))); err != nil {
 			t.Fatal(err)
 		}
@@ -83,5 +83,6 @@ func TestSignallingIsDelayedBothWays(t *testing.T) {
 		if _, err := conn.Read(); err == nil {
 			t.Error("read from a closed connection")
 		}
+		time.Sleep(40 * ms) // The close reaches the other end.
 	})
 }

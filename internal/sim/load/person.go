@@ -27,6 +27,7 @@ const (
 	upStream
 	downStream
 	captureStream
+	messageStream = captureStream + 4 // Captures add their number of layers.
 )
 
 // Chromium starts its ICE checks on a timer.
@@ -37,16 +38,16 @@ const (
 
 // person is one simulated participant.
 type person struct {
-	room     *room
-	loop     *loop
-	seat     int
-	turn     int // How many had the seat before.
-	seed     uint64
-	gateways []string
-	client   *client.Client
-	record   *check.Participant
+	room   *room
+	loop   *loop
+	seat   int
+	turn   int // How many had the seat before.
+	seed   uint64
+	client *client.Client
+	record *check.Participant
 
-	socket atomic.Pointer[socket]
+	sockets sockets
+	line    line
 	// arrival is when the datagram came that the client is working on, or 0.
 	arrival atomic.Int64
 	tallied sync.Once
@@ -64,34 +65,37 @@ func (r *room) arrive(seat, turn int) {
 	p := &person{room: r, loop: g.nextLoop(), seat: seat, turn: turn}
 	p.seed = rand.NewPCG(r.plan.Seed, uint64(seat)<<32|uint64(turn)).Uint64()
 	p.random = rand.New(rand.NewPCG(p.seed, choiceStream))
-	p.gateways = slices.Clone(*g.gateways.Load())
-	p.random.Shuffle(len(p.gateways), func(i, j int) { p.gateways[i], p.gateways[j] = p.gateways[j], p.gateways[i] })
-	far := func(url string) bool { return !slices.Contains(g.job.Nearby, url) }
-	p.gateways = append(slices.DeleteFunc(slices.Clone(p.gateways), far), slices.DeleteFunc(p.gateways, func(url string) bool { return !far(url) })...)
-	if r.sizes != nil {
+	gateways := g.front.urls(p.random)
+	if r.sizes != nil && p.reads() {
 		p.tiles = make([]tile, r.group.Tiles)
 	}
 	signed, err := token.Sign(g.job.Key, token.Claims{
 		Room: r.plan.Name, Identity: identity, Grants: token.Grants{Publish: true, Subscribe: true},
-		Expires: time.Now().Add(g.job.Scenario.Duration + time.Hour),
+		Attributes: attributes(r.group.Attributes, p.seed), Expires: time.Now().Add(g.job.Scenario.Duration + time.Hour),
 	})
 	if err == nil {
-		p.client, err = client.New(p.config(signed))
+		p.client, err = client.New(p.config(gateways, signed))
 	}
 	if err != nil {
 		g.fail(err)
 		return
 	}
 	p.record = r.record.Arrive(identity, g.now())
+	if !p.reads() {
+		p.record.Exempt()
+	}
 	r.seats[seat] = p
 	r.people = append(r.people, p)
 	go func() { _ = p.client.Join(g.ctx) }() // OnClose reports a failure.
 }
 
-func (p *person) config(signed string) client.Config {
+// reads is false for a stalled reader.
+func (p *person) reads() bool { return p.seat < p.room.plan.Readers }
+
+func (p *person) config(gateways []string, signed string) client.Config {
 	r := p.room
 	cfg := client.Config{
-		Gateways: p.gateways, Token: signed, VideoSlots: len(p.tiles), SkipRoster: true,
+		Gateways: gateways, Token: signed, VideoSlots: len(p.tiles), SkipRoster: true,
 		Listen: p.listen, Dial: p.dial,
 		OnJoined: func(uint32, *signalpb.Roster) { r.after(0, p.settleIn) },
 		OnPacket: func(packet *client.Packet) {
@@ -103,15 +107,17 @@ func (p *person) config(signed string) client.Config {
 		OnMediaState: func(err error) {
 			if err == nil {
 				p.record.Connected(r.g.now())
+				p.line.in.Store(true)
 			}
 		},
 		OnClose: func(cause error) {
 			p.record.Closed(cause, r.g.now())
 			p.tally()
+			p.sockets.closeAll()
 			r.after(0, p.gone)
 		},
 		Trace: client.Trace{
-			Admitted: func(m *signalpb.ServerMessage) { p.record.Admitted(m, r.g.now()) },
+			Admitted: p.admitted,
 			Answered: func(epoch uint64) { p.record.Answered(epoch, p.now()) },
 			Waited:   func() time.Duration { return max(0, r.g.now()-p.now()) },
 			Keys: func(keys client.Keys) {
@@ -140,11 +146,8 @@ func (p *person) now() time.Duration {
 // tally records what only the client and the socket have counted.
 func (p *person) tally() {
 	p.tallied.Do(func() {
-		stats, overflow := p.client.Stats(), uint64(0)
-		if s := p.socket.Load(); s != nil {
-			overflow = s.udp.Dropped()
-		}
-		p.record.Discarded(stats.StalePackets+stats.StaleMessages, overflow)
+		stats := p.client.Stats()
+		p.record.Discarded(stats.StalePackets+stats.StaleMessages, p.sockets.dropped())
 	})
 }
 
@@ -171,7 +174,13 @@ func (p *person) settleIn() {
 
 // startHabits begins what a person does now and then in measured time.
 func (p *person) startHabits() {
+	if !p.reads() {
+		return
+	}
 	group := p.room.group
+	if p.seat < p.room.plan.Messengers {
+		p.startMessages()
+	}
 	p.every(group.LayerSwitchEvery, switchStream, p.switchLayer)
 	p.every(group.ResubscribeEvery, resubscribeStream, p.resubscribe)
 	p.every(group.ChurnEvery, churnStream, p.leave)
@@ -180,14 +189,19 @@ func (p *person) startHabits() {
 // every acts at exponential intervals. Each counts from when the last was due,
 // so a slow server does not thin the load.
 func (p *person) every(mean time.Duration, stream uint64, act func(due time.Duration)) {
-	if mean == 0 {
-		return
+	if mean > 0 {
+		random := rand.New(rand.NewPCG(p.seed, stream))
+		p.repeat(func() time.Duration { return time.Duration(random.ExpFloat64() * float64(mean)) }, act)
 	}
-	r, random := p.room, rand.New(rand.NewPCG(p.seed, stream))
+}
+
+// repeat acts after each interval, in measured time, until the person leaves.
+func (p *person) repeat(interval func() time.Duration, act func(due time.Duration)) {
+	r := p.room
 	measured := r.g.record.Measured()
 	var plan func(last time.Duration)
 	plan = func(last time.Duration) {
-		due := last + time.Duration(random.ExpFloat64()*float64(mean))
+		due := last + interval()
 		if !measured.Contains(due) {
 			return
 		}

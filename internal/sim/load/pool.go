@@ -45,6 +45,8 @@ type Job struct {
 	Nearby []string
 	// Key signs the participants' tokens.
 	Key token.Key
+	// Credentials is a folder whose authority signed the gateways' certificates.
+	Credentials string
 	// Generators is how many share the host. The pool sets it.
 	Generators int
 }
@@ -182,14 +184,32 @@ func (p *Pool) SetGateways(ctx context.Context, urls []string) error {
 	return p.tell(ctx, "SetGateways", urls)
 }
 
-// Block starts or stops dropping all datagrams to and from a worker's media addresses.
-func (p *Pool) Block(ctx context.Context, media []netip.AddrPort, on bool) error {
-	method := "Unblock"
-	if on {
-		method = "Block"
-	}
-	return p.tell(ctx, method, media)
+// Balance names the gateways that the balancer gives new connections to.
+func (p *Pool) Balance(ctx context.Context, ready []string) error {
+	return p.tell(ctx, "Balance", ready)
 }
+
+// Block is a worker that the people of some rooms cannot reach.
+type Block struct {
+	Media    []netip.AddrPort
+	AllRooms bool
+	Rooms    []string
+}
+
+// Block drops all datagrams between those people and the worker, until Unblock.
+func (p *Pool) Block(ctx context.Context, b Block) error { return p.tell(ctx, "Block", b) }
+
+// Unblock ends a Block.
+func (p *Pool) Unblock(ctx context.Context, b Block) error { return p.tell(ctx, "Unblock", b) }
+
+// Congestion limits what a worker sends to a share of its recent rate. A share of 0 lifts the limit.
+type Congestion struct {
+	Media []netip.AddrPort
+	Share float64
+}
+
+// Congest starts or ends a congestion. The scenario must have such a fault.
+func (p *Pool) Congest(ctx context.Context, c Congestion) error { return p.tell(ctx, "Congest", c) }
 
 // Wake starts the media of those of the rooms that are played here and have
 // none only through their group's WithoutMedia.

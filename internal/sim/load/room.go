@@ -3,8 +3,10 @@ package load
 import (
 	"maps"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/sim/check"
@@ -19,6 +21,10 @@ type room struct {
 	group  *scenario.Group
 	record *check.Room
 	sizes  []int // Of a camera's layers.
+	// absences are the faults that take its people off the network.
+	absences []scenario.Fault
+	// blocked has the addresses that they cannot exchange datagrams with.
+	blocked atomic.Pointer[[]netip.AddrPort]
 
 	// mu guards the rest. A client's callbacks never take it: they go through after.
 	mu      sync.Mutex
@@ -33,12 +39,34 @@ type room struct {
 
 func (g *generator) newRoom(plan scenario.Room) *room {
 	group := &g.job.Scenario.Groups[plan.Group]
-	return &room{
+	r := &room{
 		g: g, plan: plan, group: group, record: g.record.NewRoom(plan),
 		sizes: frameSizes(group.Media), silent: plan.Media.Kind == scenario.None,
 		random: rand.New(rand.NewPCG(plan.Seed, ^uint64(0))),
 		seats:  make([]*person, plan.Size), floor: make([]*capture, plan.Talkers),
 	}
+	r.blocked.Store(new([]netip.AddrPort))
+	for _, fault := range g.job.Scenario.Faults {
+		if fault.Do == scenario.Away && fault.Target.Group == group.Name {
+			r.absences = append(r.absences, fault)
+		}
+	}
+	return r
+}
+
+// back returns the first moment, from a time on, at which signalling gets through, or media.
+func (r *room) back(at time.Duration, media bool) time.Duration {
+	for _, fault := range r.absences {
+		if from := r.g.record.Measured().From + fault.At; at >= from && at < from+fault.For && (fault.MediaToo || !media) {
+			return r.back(from+fault.For, media)
+		}
+	}
+	return at
+}
+
+// blocks reports whether a datagram to or from a worker is lost.
+func (r *room) blocks(worker netip.AddrPort, at time.Duration) bool {
+	return slices.Contains(*r.blocked.Load(), worker) || r.back(at, true) > at
 }
 
 // after runs f under the room's lock after a wait, unless the run has stopped by then.
@@ -123,5 +151,5 @@ func (r *room) census() Census {
 
 func (p *person) starting() bool {
 	waits := func(c *capture) bool { return c != nil && c.source == nil }
-	return !p.leaving && (!p.joined || waits(p.camera) || waits(p.microphone))
+	return !p.leaving && (!p.joined && !p.record.TurnedAway() || waits(p.camera) || waits(p.microphone))
 }

@@ -2,118 +2,87 @@ package load
 
 import (
 	"context"
-	"net"
-	"net/http"
-	"net/url"
+	"crypto/tls"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternwork/lantern/client"
+	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-// direct ignores any proxy that the environment names, and gives up connecting
-// when ctx ends. net/http would go on for minutes, and hold a file for each attempt.
-func direct(ctx context.Context) *http.Client {
-	return &http.Client{Transport: &http.Transport{
-		DialContext: func(_ context.Context, network, address string) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, network, address)
-		},
-	}}
+// line is a person's signalling. The client may have two connections for a moment.
+type line struct {
+	// heard brought the newest message, and attached the newest Attached.
+	heard, attached atomic.Pointer[connection]
+	// in is set once the person has a media connection.
+	in atomic.Bool
+	// sessions has a TLS session cache for each host that was dialled, as a browser would.
+	sessions sync.Map
+}
+
+// connection tells the record which gateway serves a person, and when none does.
+type connection struct {
+	client.Conn
+	p       *person
+	gateway string
 }
 
 // dial is the client's Dial.
-func (p *person) dial(ctx context.Context, address string) (client.Conn, error) {
-	for _, base := range p.gateways {
-		if hostOf(base) == hostOf(address) {
-			p.record.Dials(base, p.room.g.now())
-		}
+func (p *person) dial(ctx context.Context, url string) (client.Conn, error) {
+	r, g := p.room, p.room.g
+	p.record.Dials(g.now())
+	roundTrips := 2 // For TCP and the upgrade.
+	var sessions tls.ClientSessionCache
+	if g.front.tls != nil {
+		cache, _ := p.line.sessions.LoadOrStore(url, tls.NewLRUClientSessionCache(1))
+		sessions, roundTrips = cache.(tls.ClientSessionCache), 3
 	}
-	delay := p.room.group.Network.Delay
-	time.Sleep(4 * delay) // A round trip for TCP, and one for the upgrade.
-	dialer := direct(ctx)
-	defer dialer.CloseIdleConnections()
-	conn, err := client.DialWebSocket(ctx, address, dialer)
-	if err != nil || delay == 0 {
-		return conn, err
-	}
-	return delayed(conn, delay), nil
-}
-
-func hostOf(address string) string {
-	u, err := url.Parse(address)
-	if err != nil {
-		return ""
-	}
-	return u.Host
-}
-
-// delayedConn holds each message back for a time, both ways.
-type delayedConn struct {
-	conn    client.Conn
-	delay   time.Duration
-	in, out chan parcel
-	closed  <-chan struct{}
-	close   context.CancelFunc
-}
-
-type parcel struct {
-	message []byte
-	err     error
-	due     time.Time
-}
-
-// parcelsInFlight stands for the TCP window.
-const parcelsInFlight = 256
-
-func delayed(conn client.Conn, delay time.Duration) client.Conn {
-	ctx, cancel := context.WithCancel(context.Background())
-	d := &delayedConn{conn, delay, make(chan parcel, parcelsInFlight), make(chan parcel, parcelsInFlight), ctx.Done(), cancel}
-	go func() {
-		for {
-			message, err := conn.Read()
-			if d.post(d.in, message, err) != nil || err != nil {
-				return
-			}
-		}
-	}()
-	go func() {
-		for {
-			message, err := d.collect(d.out)
-			if err != nil {
-				return
-			}
-			_ = conn.Write(message) // The reader learns of a broken connection.
-		}
-	}()
-	return d
-}
-
-func (d *delayedConn) post(to chan<- parcel, message []byte, err error) error {
-	select {
-	case to <- parcel{message, err, time.Now().Add(d.delay)}:
-		return nil
-	case <-d.closed:
-		return net.ErrClosed
-	}
-}
-
-func (d *delayedConn) collect(from <-chan parcel) ([]byte, error) {
-	select {
-	case p := <-from:
+	delay := r.group.Network.Delay
+	absent := func() time.Duration { now := g.now(); return r.back(now, false) - now }
+	if wait := absent() + time.Duration(2*roundTrips)*delay; wait > 0 {
 		select {
-		case <-time.After(time.Until(p.due)):
-			return p.message, p.err
-		case <-d.closed:
+		case <-time.After(wait):
+		case <-ctx.Done():
+			return nil, ctx.Err()
 		}
-	case <-d.closed:
 	}
-	return nil, net.ErrClosed
+	gateway, path := g.front.route(url)
+	dialer := g.front.httpClient(ctx, sessions, &g.segments[r.plan.Group])
+	defer dialer.CloseIdleConnections()
+	conn, err := client.DialWebSocket(ctx, gateway+path, dialer)
+	if err != nil {
+		return nil, err
+	}
+	if !p.reads() {
+		conn = stall(conn, p.line.in.Load)
+	}
+	if delay > 0 || len(r.absences) > 0 {
+		conn = delayed(conn, func() time.Duration { return absent() + delay })
+	}
+	return &connection{conn, p, gateway}, nil
 }
 
-func (d *delayedConn) Read() ([]byte, error) { return d.collect(d.in) }
+func (c *connection) Read() ([]byte, error) {
+	message, err := c.Conn.Read()
+	if err == nil {
+		c.p.line.heard.Store(c)
+	}
+	return message, err
+}
 
-func (d *delayedConn) Write(message []byte) error { return d.post(d.out, message, nil) }
+func (c *connection) Close() error {
+	if c.p.line.attached.CompareAndSwap(c, nil) {
+		c.p.record.Detached(c.p.room.g.now())
+	}
+	return c.Conn.Close()
+}
 
-func (d *delayedConn) Close() error {
-	d.close()
-	return d.conn.Close()
+// admitted is the client's Trace.Admitted.
+func (p *person) admitted(m *signalpb.ServerMessage) {
+	now := p.room.g.now()
+	if conn := p.line.heard.Load(); m.GetAttached() != nil && p.line.attached.Swap(conn) != conn {
+		p.record.Uses(conn.gateway, now)
+	}
+	p.record.Admitted(m, now)
 }

@@ -3,7 +3,9 @@ package load
 import (
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternwork/lantern/client"
@@ -11,52 +13,132 @@ import (
 	"github.com/lanternwork/lantern/internal/slice"
 )
 
+// mostTaps bounds the sockets that stay open after the client has left them.
+const mostTaps = 3
+
+// sockets are a person's, oldest first. The client moves to a new one after a crash.
+// The old ones stay open as taps, or a zombie could reuse an index unseen.
+type sockets struct {
+	mu   sync.Mutex
+	open []*socket
+	// overflowed counts the drops of those that are closed.
+	overflowed uint64
+}
+
+func (ss *sockets) add(s *socket) {
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	ss.open = append(ss.open, s)
+	ss.keep(1 + mostTaps)
+}
+
+func (ss *sockets) closeAll() {
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	ss.keep(0)
+}
+
+func (ss *sockets) keep(newest int) {
+	old := max(len(ss.open)-newest, 0)
+	for _, s := range ss.open[:old] {
+		ss.overflowed += s.udp.Dropped()
+		s.p.loop.do(s.udp.Close)
+	}
+	ss.open = slices.Delete(ss.open, 0, old)
+}
+
+// dropped is how many datagrams the sockets had no room for.
+func (ss *sockets) dropped() uint64 {
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	dropped := ss.overflowed
+	for _, s := range ss.open {
+		dropped += s.udp.Dropped()
+	}
+	return dropped
+}
+
+// pace has the video packets that are sent until done is called wait for a layer's pacer.
+func (ss *sockets) pace(layer int) (done func()) {
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	if len(ss.open) == 0 {
+		return func() {}
+	}
+	s := ss.open[len(ss.open)-1]
+	set := func(l *pacedLayer) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.pacer.writing = l
+	}
+	set(&s.pacer.layers[layer])
+	return func() { set(nil) }
+}
+
 // socket is a participant's UDP socket, with the emulated network between it
 // and the client.
 type socket struct {
 	p       *person
 	udp     *poll.Socket
 	receive client.Receiver
+	// left is set once the client has closed it. Only the checker then sees what arrives.
+	left atomic.Bool
 
-	// Both paths are nil on a perfect network. down belongs to the loop.
-	down *path
-	mu   sync.Mutex
-	up   *path
+	// Each of these is nil where it has nothing to do. down belongs to the loop.
+	down  *path
+	mu    sync.Mutex
+	up    *path
+	pacer *pacer
 }
 
 // listen is the client's Listen.
 func (p *person) listen(receive client.Receiver) (client.Socket, error) {
-	s := &socket{p: p, receive: receive}
-	if network := p.room.group.Network; network.Lossy() || network.Delay > 0 || network.Jitter > 0 {
+	r, s := p.room, &socket{p: p, receive: receive}
+	network := r.group.Network
+	if network.Lossy() || network.Delay > 0 || network.Jitter > 0 {
 		s.up = &path{network: network, random: rand.New(rand.NewPCG(p.seed, upStream))}
+	}
+	if s.up != nil || r.g.uplinks != nil {
 		s.down = &path{network: network, random: rand.New(rand.NewPCG(p.seed, downStream))}
 	}
+	if r.group.Paced && p.seat < r.plan.Cameras {
+		s.pacer = newPacer(r.sizes)
+	}
 	var err error
-	if s.udp, err = p.loop.poller.Open(p.room.g.address, s.arrive); err != nil {
-		p.room.g.fail(err)
+	if s.udp, err = p.loop.poller.Open(r.g.address, s.arrive); err != nil {
+		r.g.fail(err)
 		return nil, err
 	}
-	p.socket.Store(s)
-	if s.down != nil {
+	p.sockets.add(s)
+	if s.emulates() {
 		p.loop.do(func() { p.loop.emulated = append(p.loop.emulated, s) })
 	}
 	return s, nil
 }
 
+func (s *socket) emulates() bool { return s.down != nil || s.pacer != nil }
+
 func (s *socket) arrive(datagram []byte, from netip.AddrPort, at time.Duration) {
-	g, l := s.p.room.g, s.p.loop
+	r, l := s.p.room, s.p.loop
 	l.waited = max(l.waited, l.polled-at)
 	s.p.record.Reaches(datagram, at, &l.scratch)
+	passes, passed := at, true
+	if r.g.uplinks != nil {
+		passes, passed = r.g.uplinks.pass(len(datagram), from, at)
+	}
 	switch {
-	case g.blocks(from):
-	case s.down != nil:
-		s.down.enter(datagram, from, at, s.down.network.DownlinkAt(at-g.record.Measured().From))
+	case !passed || s.left.Load() || r.blocks(from, at):
+	case s.up != nil || s.down != nil && (passes > at || len(s.down.inFlight) > 0):
+		s.down.enter(datagram, from, passes, s.down.network.DownlinkAt(at-r.g.record.Measured().From))
 	default:
 		s.deliver(datagram, from, at)
 	}
 }
 
 func (s *socket) deliver(datagram []byte, from netip.AddrPort, at time.Duration) {
+	if s.left.Load() {
+		return
+	}
 	s.p.arrival.Store(int64(at))
 	s.receive(datagram, from)
 	s.p.arrival.Store(0)
@@ -64,37 +146,48 @@ func (s *socket) deliver(datagram []byte, from netip.AddrPort, at time.Duration)
 
 // Send implements client.Socket.
 func (s *socket) Send(datagrams [][]byte, to netip.AddrPort) {
-	g := s.p.room.g
-	if g.blocks(to) {
-		return
-	}
-	if s.up == nil {
-		for _, datagram := range datagrams {
-			s.udp.Send(datagram, to)
-		}
+	now := s.p.room.g.now()
+	if s.p.room.blocks(to, now) {
 		return
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, datagram := range datagrams {
-		s.up.enter(datagram, to, g.now(), 0)
+		if s.pacer == nil || !s.pacer.hold(datagram, to, now) {
+			s.launch(datagram, to, now)
+		}
+	}
+}
+
+// launch puts a datagram on the network. The caller holds the lock.
+func (s *socket) launch(datagram []byte, to netip.AddrPort, at time.Duration) {
+	if s.up != nil {
+		s.up.enter(datagram, to, at, 0)
+	} else {
+		s.udp.Send(datagram, to)
 	}
 }
 
 // advance lets out what has crossed the emulated network by now.
 func (s *socket) advance(now time.Duration) {
-	s.down.leave(now, s.deliver)
+	if s.down != nil {
+		s.down.leave(now, s.deliver)
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.up.leave(now, func(datagram []byte, to netip.AddrPort, _ time.Duration) { s.udp.Send(datagram, to) })
+	if s.pacer != nil {
+		s.pacer.release(now, s.launch)
+	}
+	if s.up != nil {
+		s.up.leave(now, func(datagram []byte, to netip.AddrPort, _ time.Duration) { s.udp.Send(datagram, to) })
+	}
 }
 
 // Close implements client.Socket.
 func (s *socket) Close() error {
-	l := s.p.loop
-	l.do(func() {
-		l.emulated = slice.Without(l.emulated, s)
-		s.udp.Close()
-	})
+	if s.left.Store(true); s.emulates() {
+		l := s.p.loop
+		l.do(func() { l.emulated = slice.Without(l.emulated, s) })
+	}
 	return nil
 }

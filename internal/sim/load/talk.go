@@ -18,7 +18,7 @@ func (r *room) microphones() int {
 	if r.plan.Talkers == 0 || r.silent {
 		return 0
 	}
-	return max(panel, 2*r.plan.Talkers)
+	return min(max(panel, 2*r.plan.Talkers), r.plan.Readers)
 }
 
 func (p *person) plugInMicrophone() {

@@ -1,126 +1,161 @@
 package scenario
 
 import (
-	"fmt"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
-
-	"go.yaml.in/yaml/v3"
 )
 
-// options are the keys that only some actions take.
-var options = []struct {
-	key     string
-	actions []Action
-}{
-	{"restart_after", []Action{Kill, Drain}},
-	{"disk", []Action{Kill}},
-	{"for", []Action{Pause, Isolate}},
-	{"from", []Action{Isolate}},
-	{"wave", []Action{Upgrade}},
-	{"binary", []Action{Upgrade}},
-	{"count", []Action{Add}},
-	{"host", []Action{Lose}},
-	{"media_ahead", []Action{Kill, Pause, Isolate, Drain}},
+// Fault is something done to the cluster during the measured time.
+type Fault struct {
+	At     time.Duration
+	Do     Action
+	Target Target
+	// Restart says whether a Kill or Drain is followed by a start, RestartAfter the exit.
+	Restart      bool
+	RestartAfter time.Duration
+	// Disk is what a killed store node finds when it restarts.
+	Disk Disk
+	// For is the length of a fault that ends by itself.
+	For time.Duration
+	// From is what an Isolate cuts off, and With those who are cut off together with its target.
+	From Side
+	With []Target
+	// Rooms limits an Isolate from clients to that share of the worker's rooms. 0 is all.
+	Rooms float64
+	// To is the share of its CPU that a Throttle leaves, or of its sending rate a Congest.
+	To float64
+	// A Stutter stops its target for Stop in every Period.
+	Stop, Period time.Duration
+	// MediaToo makes an Away drop media as well as signalling.
+	MediaToo bool
+	// Wave is how many processes an Upgrade takes at once.
+	Wave int
+	// Binary is what an Upgrade restarts them with; empty keeps the one they have.
+	Binary string
+	// Count is how many processes an Add starts.
+	Count int
+	// Host is the one that a Lose concerns, by its place among the run's hosts.
+	Host int
+	// MediaAhead is how long before At the target is chosen, so that those of
+	// its rooms that their group left without media can start it.
+	MediaAhead time.Duration
 }
 
-// maxRepeats bounds how many faults one entry can stand for.
-const maxRepeats = 10_000
+// Targets returns the target, and those that share its fate.
+func (f Fault) Targets() []Target { return slices.Concat([]Target{f.Target}, f.With) }
 
-// readSeries reads an entry of the faults, which may repeat.
-func (s *Scenario) readSeries(series *[]Fault, node *yaml.Node) error {
-	f, times, every := &Fault{Disk: Kept, From: FromServers, Wave: 1, Count: 1}, 1, time.Duration(0)
-	found, err := keys{
-		"times":  whole(&times, 1, maxRepeats),
-		"every":  duration(&every, time.Millisecond),
-		"at":     s.moment(&f.At),
-		"do":     oneOf(&f.Do, Kill, Pause, Isolate, Drain, Upgrade, Add, Lose),
-		"target": f.Target.read,
-		"restart_after": func(n *yaml.Node) error {
-			if f.Restart = n.Value != "never"; !f.Restart {
-				return nil
-			}
-			return duration(&f.RestartAfter, 0)(n)
-		},
-		"disk":        oneOf(&f.Disk, Kept, Empty, Old),
-		"for":         duration(&f.For, time.Millisecond),
-		"from":        oneOf(&f.From, FromServers, FromStore, FromClients),
-		"wave":        whole(&f.Wave, 1, maxProcesses),
-		"binary":      text(&f.Binary),
-		"count":       whole(&f.Count, 1, maxProcesses),
-		"host":        whole(&f.Host, 1, maxProcesses),
-		"media_ahead": duration(&f.MediaAhead, 0),
-	}.read(node, "at", "do", "target")
-	if err != nil {
-		return err
+// CutsLinks reports whether the fault cuts links between servers.
+func (f Fault) CutsLinks() bool { return f.Do == Isolate && f.From != FromClients }
+
+// Action is a kind of fault.
+type Action string
+
+// The kinds of fault.
+const (
+	Kill    Action = "kill"
+	Pause   Action = "pause"
+	Isolate Action = "isolate"
+	Drain   Action = "drain"
+	Upgrade Action = "upgrade"
+	Add     Action = "add"
+	// These three leave their target running, but badly.
+	Throttle Action = "throttle"
+	Stutter  Action = "stutter"
+	Congest  Action = "congest"
+	// Away takes a group's clients off the network.
+	Away Action = "away"
+	// Lose is the operator's doing: a whole host is cut off or destroyed.
+	Lose Action = "lose"
+)
+
+// Planned reports whether the action begins with a drain.
+func (a Action) Planned() bool { return a == Drain || a == Upgrade }
+
+// Degrades reports whether the target goes on serving, but badly.
+func (a Action) Degrades() bool { return a == Throttle || a == Stutter || a == Congest }
+
+// Disk is the state of a store node's data at a restart.
+type Disk string
+
+// The states of a disk. Old is as at the start of measured time.
+const (
+	Kept  Disk = "kept"
+	Empty Disk = "empty"
+	Old   Disk = "old"
+)
+
+// Side is what an isolated process cannot reach.
+type Side string
+
+// The sides of an isolation.
+const (
+	FromServers  Side = "servers"
+	FromStore    Side = "store"
+	FromGateways Side = "gateways"
+	FromClients  Side = "clients"
+)
+
+// Target says which processes a fault hits.
+type Target struct {
+	Role Role
+	// Which is empty for an Add, a Lose or an Away.
+	Which Which
+	// Count goes with Some, and Group with Clients.
+	Count int
+	Group string
+}
+
+// Role is a kind of process.
+type Role string
+
+// The roles. A Placer is a store node that leads its shard.
+const (
+	Worker  Role = "worker"
+	Gateway Role = "gateway"
+	Store   Role = "store"
+	Placer  Role = "placer"
+	Clients Role = "clients"
+)
+
+// IsStore reports whether the role's processes are store nodes.
+func (r Role) IsStore() bool { return r == Store || r == Placer }
+
+// Process returns the role that its processes are started in.
+func (r Role) Process() Role {
+	if r == Placer {
+		return Store
 	}
+	return r
+}
+
+// Which chooses among a role's live processes.
+type Which string
+
+// The choices. Some is written as a number.
+const (
+	Any         Which = "any"
+	All         Which = "all"
+	Some        Which = "some"
+	Busiest     Which = "busiest"
+	LargestRoom Which = "largest-room"
+	Successor   Which = "successor"
+	Leader      Which = "leader"
+	Minority    Which = "minority"
+	Majority    Which = "majority"
+	Host        Which = "host"
+)
+
+// String returns the target as a scenario spells it.
+func (t Target) String() string {
 	switch {
-	case found.has("times") && !found.has("every"):
-		return found.wrong("times", `say how far apart they are, with "every"`)
-	case found.has("every") && !found.has("times"):
-		return found.wrong("every", `say how many there are, with "times"`)
-	case times > 1 && (s.Duration-f.At)/every < time.Duration(times-1):
-		return found.wrong("times", "the last would come after the duration, %v", s.Duration)
+	case t.Role == Clients:
+		return string(t.Role) + ":" + t.Group
+	case t.Which == "":
+		return string(t.Role)
+	case t.Which == Some:
+		return string(t.Role) + ":" + strconv.Itoa(t.Count)
+	default:
+		return string(t.Role) + ":" + string(t.Which)
 	}
-	for range times {
-		*series = append(*series, *f)
-		f.At += every
-	}
-	return f.check(found, node)
-}
-
-func (f *Fault) check(found given, node *yaml.Node) error {
-	for _, option := range options {
-		if found.has(option.key) && !slices.Contains(option.actions, f.Do) {
-			return found.wrong(option.key, "%s does not take this key; it is for %q", f.Do, option.actions)
-		}
-	}
-	store, alone := f.Target.Role.IsStore(), f.Do == Add || f.Do == Lose
-	switch {
-	case (f.Do == Pause || f.Do == Isolate) && !found.has("for"):
-		return &Error{Line: node.Line, Key: "for", Reason: fmt.Sprintf("%s needs this key", f.Do)}
-	case f.Do == Lose && !found.has("host"):
-		return &Error{Line: node.Line, Key: "host", Reason: "lose needs this key"}
-	case found.has("media_ahead") && f.Target.Role != Worker:
-		return found.wrong("media_ahead", "only a worker has rooms")
-	case found.has("disk") && !store:
-		return found.wrong("disk", "only a store node has a disk")
-	case f.From == FromClients && f.Target.Role != Worker:
-		return found.wrong("from", "only a worker exchanges media with clients")
-	case f.Do == Add && store:
-		return found.wrong("target", "only workers and gateways can be added: a shard's nodes are fixed")
-	case alone && f.Target.Which != "":
-		return found.wrong("target", "%s takes the role alone, %q", f.Do, f.Target.Role)
-	case !alone && f.Target.Which == "":
-		return found.wrong("target", `say which, as in "%s:any"`, f.Target.Role)
-	}
-	return nil
-}
-
-func (t *Target) read(node *yaml.Node) error {
-	var spelled string
-	if text(&spelled)(node) != nil {
-		return fmt.Errorf("want ROLE:WHICH with no space, such as %q", "worker:busiest")
-	}
-	part := func(s string) *yaml.Node { return &yaml.Node{Kind: yaml.ScalarNode, Value: s} }
-	role, which, both := strings.Cut(spelled, ":")
-	if err := oneOf(&t.Role, Worker, Gateway, Store, Placer)(part(role)); err != nil || !both {
-		return err
-	}
-	if _, err := strconv.Atoi(strings.TrimSpace(which)); err == nil {
-		t.Which = Some
-		return whole(&t.Count, 1, maxProcesses)(part(which))
-	}
-	choices := []Which{Any, All, Busiest, LargestRoom, Minority, Majority, Host}
-	if t.Role == Worker {
-		choices = append(choices, Successor)
-	} else if t.Role.IsStore() {
-		choices = append(choices, Leader)
-	}
-	if err := oneOf(&t.Which, choices...)(part(which)); err != nil {
-		return fmt.Errorf("after %q, unless it is a count, %w", t.Role+":", err)
-	}
-	return nil
 }

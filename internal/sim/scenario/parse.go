@@ -23,6 +23,9 @@ const (
 	// MaxLoops is the most forwarding loops that a worker is given.
 	MaxLoops = 64
 	maxTiles = 49
+	// These two are the service's own limits.
+	maxAttributes = 4 << 10
+	maxMessage    = 16 << 10
 )
 
 // Load reads a scenario file. The name defaults to the file's, and an
@@ -117,10 +120,37 @@ func (c *Cluster) read(node *yaml.Node) error {
 		"store_nodes": whole(&c.StoreNodes, 1, 96),
 		"loops":       whole(&c.Loops, 1, MaxLoops),
 		"capacity":    whole(&c.Capacity, 1, 1_000_000),
+		"tls":         boolean(&c.TLS),
+		"balancer":    boolean(&c.Balancer),
+		"cores":       c.readCores,
 	}.read(node)
 	if err == nil && c.StoreNodes != 1 && c.StoreNodes != 5 && c.StoreNodes%3 != 0 {
 		return found.wrong("store_nodes", "want 1, 3, 5 or a larger multiple of 3, not %d", c.StoreNodes)
 	}
+	return err
+}
+
+func (c *Cluster) readCores(node *yaml.Node) error {
+	c.Cores = map[Role]int{}
+	roles := keys{}
+	for _, role := range []Role{Worker, Gateway, Store} {
+		roles[string(role)] = func(n *yaml.Node) error {
+			var cores int
+			err := whole(&cores, 1, MaxLoops)(n)
+			c.Cores[role] = cores
+			return err
+		}
+	}
+	_, err := roles.read(node)
+	return err
+}
+
+func (m *Messages) read(node *yaml.Node) error {
+	_, err := keys{
+		"senders": whole(&m.Senders, 1, maxRoomSize),
+		"per_s":   number(&m.PerSecond, 0.001, 1000),
+		"bytes":   whole(&m.Bytes, 1, maxMessage),
+	}.read(node, "senders", "per_s", "bytes")
 	return err
 }
 
@@ -144,6 +174,10 @@ func (s *Scenario) readGroup(g *Group, node *yaml.Node) error {
 		"client":             oneOf(&client, "native", "browser"),
 		"joins":              func(n *yaml.Node) error { return s.readJoins(g, n) },
 		"network":            g.Network.read,
+		"attributes":         whole(&g.Attributes, 0, maxAttributes),
+		"messages":           g.Messages.read,
+		"stalled_readers":    share(&g.StalledReaders),
+		"paced":              boolean(&g.Paced),
 	}.read(node, "size")
 	if err != nil {
 		return err

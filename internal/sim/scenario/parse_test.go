@@ -56,7 +56,7 @@ func TestParse(t *testing.T) {
 		Cluster: Cluster{Workers: 3, Gateways: 2, StoreNodes: 3},
 		Groups:  []Group{standups, pairs},
 		Faults: []Fault{{
-			At: 10500 * time.Millisecond, Do: Kill, Target: Target{Store, Some, 2},
+			At: 10500 * time.Millisecond, Do: Kill, Target: Target{Role: Store, Which: Some, Count: 2},
 			Restart: true, Disk: Old, From: FromServers, Wave: 1, Count: 1,
 		}},
 	}
@@ -82,6 +82,7 @@ func TestFaultsRepeat(t *testing.T) {
 }
 
 func TestErrorsNameTheKeyAndLine(t *testing.T) {
+	const kill = `do: kill, target: "store:2", restart_after: 0s, disk: old`
 	for _, c := range []struct{ old, new, want string }{
 		{"tiles: 4", "tile: 4", "line 10: tile: unknown key"},
 		{"delay:", "lag:", "line 16: lag: unknown key"},
@@ -101,6 +102,16 @@ func TestErrorsNameTheKeyAndLine(t *testing.T) {
 		{"store:2", "store:successor", `line 19: target: after "store:"`},
 		{"store:2", "store", "line 19: target: say which"},
 		{"do: kill", "do: pause", "line 19: restart_after: pause does not take"},
+		{"store:2", "clients:nobody", `line 19: target: no group is called "nobody"`},
+		{"store:2", "clients:pairs", "line 19: target: away goes with"},
+		{kill, "do: throttle, target: 'worker:any', for: 1s", "line 19: to: throttle needs this key"},
+		{kill, "do: congest, target: 'worker:any', for: 1s, to: 0%", "line 19: to: want more than"},
+		{kill, "do: stutter, target: 'worker:any', for: 1s, stop: 1s, period: 1s", "line 19: stop: want less than"},
+		{kill, "do: isolate, target: 'worker:any', for: 1s, rooms: 5%", "line 19: rooms: this key goes with"},
+		{kill, "do: isolate, target: 'worker:any', for: 1s, with: [gateway]", "line 19: with: want servers"},
+		{kill, "do: isolate, target: 'gateway:any', for: 1s, from: gateways", "line 19: from: gateways have no links"},
+		{"tiles: 4", "messages: {senders: 1, bytes: 9}", "line 10: per_s: this key is required"},
+		{"seed: 7", "cluster: {tls: 1}", "line 2: tls: want true or false"},
 		{"seed: 7", "cluster: {store_nodes: 4}", "line 2: store_nodes: want 1, 3, 5"},
 		{"size: 2}", "size: 2}\n  - &loop {<<: *loop}", "line 3: rooms: it merges itself"},
 		{"duration: 30s", "duration: 30s\n---\nname: more", "line 21: a second document"},

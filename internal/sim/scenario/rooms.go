@@ -14,8 +14,10 @@ type Room struct {
 	// Group indexes the scenario's Groups.
 	Group int
 	Size  int
-	// Cameras and Talkers are at most Size.
-	Cameras, Talkers int
+	// Readers is Size less the stalled readers, who have the last seats.
+	Readers int
+	// Cameras, Talkers and Messengers are at most Readers.
+	Cameras, Talkers, Messengers int
 	// Media is the group's, or None for its share without media.
 	Media Media
 	// Seed is for every random choice within the room.
@@ -31,14 +33,17 @@ func (s *Scenario) Rooms() []Room {
 		sizes := group.Size.draw(group.Count, random)
 		for rank, i := range random.Perm(group.Count) {
 			size := sizes[i]
+			readers := size - int(math.Round(group.StalledReaders*float64(size)))
 			room := Room{
-				Name:    fmt.Sprintf("group%d-room%d", g+1, rank+1),
-				Group:   g,
-				Size:    size,
-				Cameras: group.Cameras.among(size),
-				Talkers: min(group.Talkers, size),
-				Media:   group.Media,
-				Seed:    random.Uint64(),
+				Name:       fmt.Sprintf("group%d-room%d", g+1, rank+1),
+				Group:      g,
+				Size:       size,
+				Readers:    readers,
+				Cameras:    min(group.Cameras.among(size), readers),
+				Talkers:    min(group.Talkers, readers),
+				Messengers: min(group.Messages.Senders, readers),
+				Media:      group.Media,
+				Seed:       random.Uint64(),
 			}
 			// Evenly along the order of size, so that the share holds for people too.
 			if math.Round(float64(i+1)*group.WithoutMedia) > math.Round(float64(i)*group.WithoutMedia) {

@@ -193,6 +193,28 @@ func share(to *float64) reader {
 	})
 }
 
+// someShare is a share that is more than nothing.
+func someShare(to *float64) reader {
+	return func(node *yaml.Node) error {
+		err := share(to)(node)
+		if err == nil && *to == 0 {
+			return errors.New(`want more than "0%"`)
+		}
+		return err
+	}
+}
+
+func number(to *float64, least, most float64) reader {
+	return scalar(to, fmt.Sprintf("a number from %v to %v", least, most), func(s string) (float64, bool) {
+		n, ok := measure(s, map[string]float64{"": 1})
+		return n, ok && n >= least && n <= most
+	})
+}
+
+func boolean(to *bool) reader {
+	return scalar(to, "true or false", func(s string) (bool, bool) { return s == "true", s == "true" || s == "false" })
+}
+
 func rate(to *int) reader {
 	return scalar(to, `a rate such as "500kbit" or "2Mbit", from 8kbit to 100Gbit, or 0 for no limit`, func(s string) (int, bool) {
 		bits, ok := measure(strings.TrimSuffix(s, "/s"), map[string]float64{"kbit": 1e3, "mbit": 1e6, "gbit": 1e9})

@@ -1,13 +1,16 @@
 package share
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/sim/check"
 	"github.com/lanternwork/lantern/internal/sim/cluster"
+	"github.com/lanternwork/lantern/internal/sim/load"
 	"github.com/lanternwork/lantern/internal/sim/scenario"
 )
 
@@ -15,6 +18,15 @@ import (
 type Injection struct {
 	Fault  int
 	Target string
+}
+
+// Order asks for an injection.
+type Order struct {
+	Injection
+	// Together names all who are cut off with the target, itself included.
+	Together []string
+	// Rooms are those that an isolation from some of a worker's clients chose.
+	Rooms []string
 }
 
 // Stage is a point in the course of an injection.
@@ -37,6 +49,8 @@ type course struct {
 	next    Stage
 	// overtaken is set on a drain whose process was killed. The share's lock guards it.
 	overtaken bool
+	// undo ends a fault that needs no restart.
+	undo func() error
 }
 
 func (c *course) reach(at time.Duration) {
@@ -47,14 +61,15 @@ func (c *course) reach(at time.Duration) {
 
 // Inject applies a fault to the process that was chosen for it, and returns its
 // name: an add has none beforehand. The rest of the fault follows by itself.
-// Adds and isolations concern every share, and other faults the process's own.
-func (s *Share) Inject(injection Injection, name *string) error {
+// Every share must get the order if IsForAll says so, and otherwise the process's own.
+func (s *Share) Inject(order Order, name *string) error {
+	injection := order.Injection
 	if injection.Fault < 0 || injection.Fault >= len(s.cfg.Scenario.Faults) {
 		return fmt.Errorf("the scenario has no fault %d", injection.Fault)
 	}
 	fault := s.cfg.Scenario.Faults[injection.Fault]
 	c := &course{struck: s.now()}
-	p, err := s.inject(fault, injection.Target)
+	p, err := s.inject(fault, order, c)
 	// A drain may finish just as the next fault chooses its process.
 	if err != nil && !errors.Is(err, os.ErrProcessDone) {
 		return err
@@ -77,40 +92,59 @@ func (s *Share) Inject(injection Injection, name *string) error {
 	return nil
 }
 
-func (s *Share) inject(fault scenario.Fault, target string) (*cluster.Process, error) {
-	if fault.Do == scenario.Add {
-		return s.cluster.Add(fault.Target.Role)
-	}
-	p := s.cluster.Process(target)
-	if p == nil || p.Role != fault.Target.Role.Process() {
-		return nil, fmt.Errorf("%q is no %s", target, fault.Target.Role)
-	}
-	switch {
-	case fault.Do == scenario.Kill:
-		s.overtakeDrains(target)
-		return p, p.Kill()
-	case fault.Do == scenario.Pause:
-		return p, p.Pause()
-	case fault.Do.Planned():
-		return p, p.Drain()
-	case fault.From == scenario.FromClients:
-		return p, s.pool.Block(s.ctx, p.Media, true)
-	default:
-		return p, p.Isolate(fault.From)
-	}
+// IsForAll reports whether a fault acts on every host, and not only on its target's.
+func IsForAll(do scenario.Action) bool {
+	return do == scenario.Add || do == scenario.Isolate || do == scenario.Congest
 }
 
-// prepareIsolations has the links traced a little before each isolation.
-func (s *Share) prepareIsolations() {
-	const ahead = 2 * time.Second
-	for _, fault := range s.cfg.Scenario.Faults {
-		if fault.Do == scenario.Isolate && fault.From != scenario.FromClients {
-			go func() {
-				if Sleep(s.playing, fault.At-ahead-s.now()) {
-					_ = s.cluster.TraceLinks() // The isolation itself would fail likewise.
-				}
-			}()
+func (s *Share) inject(fault scenario.Fault, order Order, c *course) (p *cluster.Process, err error) {
+	if fault.Do == scenario.Add {
+		c.undo = func() error { return nil }
+		return s.cluster.Add(fault.Target.Role)
+	}
+	var hit []*cluster.Process
+	for _, name := range slices.Concat([]string{order.Target}, order.Together) {
+		p := s.cluster.Process(name)
+		if p == nil || !slices.ContainsFunc(fault.Targets(), func(t scenario.Target) bool { return t.Role.Process() == p.Role }) {
+			return nil, fmt.Errorf("%q is no %s", name, fault.Target.Role)
 		}
+		hit = append(hit, p)
+	}
+	switch p = hit[0]; {
+	case fault.Do == scenario.Kill:
+		s.overtakeDrains(p.Name)
+		return p, p.Kill()
+	case fault.Do.Planned():
+		return p, p.Drain()
+	case fault.Do == scenario.Pause:
+		c.undo, err = p.Resume, p.Pause()
+	case fault.Do == scenario.Throttle:
+		cores := fault.To * s.coresUsed(order.Fault, p)
+		c.undo = s.meanwhile(func(ctx context.Context) error { return p.Throttle(ctx, cores) })
+	case fault.Do == scenario.Stutter:
+		c.undo = s.meanwhile(func(ctx context.Context) error { return p.Stutter(ctx, fault.Stop, fault.Period) })
+	case fault.Do == scenario.Congest:
+		c.undo = func() error { return s.pool.Congest(s.ctx, load.Congestion{Media: p.Media}) }
+		err = s.pool.Congest(s.ctx, load.Congestion{Media: p.Media, Share: fault.To})
+	case fault.From == scenario.FromClients:
+		block := load.Block{Media: p.Media, AllRooms: fault.Rooms == 0, Rooms: order.Rooms}
+		c.undo, err = func() error { return s.pool.Unblock(s.ctx, block) }, s.pool.Block(s.ctx, block)
+	case len(order.Together) > 0:
+		c.undo, err = func() error { p.Heal(); return nil }, s.cluster.IsolateTogether(hit[1:]...)
+	default:
+		c.undo, err = func() error { p.Heal(); return nil }, p.Isolate(fault.From)
+	}
+	return p, err
+}
+
+// meanwhile runs a fault that takes steady work, and returns the function that ends it.
+func (s *Share) meanwhile(run func(context.Context) error) (end func() error) {
+	ctx, cancel := context.WithCancel(s.playing)
+	done := make(chan error, 1)
+	go func() { done <- run(ctx) }()
+	return func() error {
+		cancel()
+		return <-done
 	}
 }
 
@@ -144,7 +178,7 @@ func (s *Share) follow(fault scenario.Fault, p *cluster.Process, c *course) erro
 		return err
 	}
 	returning := s.now()
-	if err := s.restore(fault, p); err != nil || s.playing.Err() != nil {
+	if err := s.restore(fault, p, c); err != nil || s.playing.Err() != nil {
 		return err
 	}
 	c.reach(returning)
@@ -181,21 +215,14 @@ func prepareDisk(p *cluster.Process, disk scenario.Disk) error {
 	}
 }
 
-func (s *Share) restore(fault scenario.Fault, p *cluster.Process) error {
-	switch {
-	case fault.Do == scenario.Add:
-		return nil
-	case fault.Do == scenario.Pause:
-		if err := p.Resume(); !errors.Is(err, os.ErrProcessDone) {
+func (s *Share) restore(fault scenario.Fault, p *cluster.Process, c *course) error {
+	if c.undo != nil {
+		if err := c.undo(); !errors.Is(err, os.ErrProcessDone) {
 			return err
 		}
 		return nil
-	case fault.From == scenario.FromClients:
-		return s.pool.Block(s.ctx, p.Media, false)
-	case fault.Do == scenario.Isolate:
-		p.Heal()
-		return nil
-	case fault.Binary != "":
+	}
+	if fault.Binary != "" {
 		p.SetBinary(fault.Binary)
 	}
 	return p.Restart(s.ctx)
@@ -216,7 +243,7 @@ func (s *Share) Await(m Milestone, at *time.Duration) error {
 	c := s.injections[m.Injection]
 	s.mu.Unlock()
 	if c == nil || m.Stage < Gone || m.Stage > Ready {
-		return fmt.Errorf("no blow has the milestone %v", m)
+		return fmt.Errorf("no injection has the milestone %v", m)
 	}
 	<-c.reached[m.Stage]
 	*at = c.at[m.Stage]

@@ -5,12 +5,13 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/sim/cluster"
+	"github.com/lanternwork/lantern/internal/sim/scenario"
 )
 
 const sampleEvery = 250 * time.Millisecond
 
 // Clients is the generators' name in a Usage, beside the servers' roles.
-const Clients = "clients"
+const Clients = string(scenario.Clients)
 
 // Usage is what each role's processes took in measured time.
 type Usage struct {

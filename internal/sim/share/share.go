@@ -17,6 +17,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/credentials"
 	"github.com/lanternwork/lantern/internal/sim/check"
 	"github.com/lanternwork/lantern/internal/sim/cluster"
 	"github.com/lanternwork/lantern/internal/sim/load"
@@ -33,6 +34,8 @@ const readyLimit = 2 * time.Minute
 type Config struct {
 	Scenario *scenario.Scenario
 	Cluster  cluster.Config
+	// Generators is the lantern command that plays the clients.
+	Generators string
 	// Rooms are those whose clients run here.
 	Rooms []scenario.Room
 	// Digest is the same for all the shares of one run.
@@ -61,6 +64,7 @@ type Share struct {
 
 	mu         sync.Mutex
 	injections map[Injection]*course
+	cpuBefore  map[int]cpuSample // By fault.
 }
 
 // Nothing is the argument or the reply of a method that has none.
@@ -68,7 +72,10 @@ type Nothing struct{}
 
 // New returns a share that has started nothing yet.
 func New(ctx context.Context, cfg Config) *Share {
-	s := &Share{cfg: cfg, born: time.Now(), usage: make(chan Usage, 1), verdict: make(chan int, 1), injections: map[Injection]*course{}}
+	s := &Share{
+		cfg: cfg, born: time.Now(), usage: make(chan Usage, 1), verdict: make(chan int, 1),
+		injections: map[Injection]*course{}, cpuBefore: map[int]cpuSample{},
+	}
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
 	s.playing, s.stopPlaying = context.WithCancel(s.ctx)
 	return s
@@ -125,16 +132,20 @@ func (s *Share) StartClients(Nothing, *Nothing) error {
 	defer func() { _ = log.Close() }()
 	job := load.Job{
 		Scenario: s.cfg.Scenario, Rooms: s.cfg.Rooms, Gateways: s.gateways(), Key: token.Key(s.cluster.Admin().TokenKeys()[0]),
+		Credentials: s.cluster.Credentials(credentials.Admin),
 	}
 	for _, gateway := range s.cluster.Processes(cluster.Gateway) {
 		if gateway.Local && len(s.cfg.Cluster.Hosts) > 1 {
 			job.Nearby = append(job.Nearby, gateway.URL())
 		}
 	}
-	s.pool, err = load.Start(s.ctx, job, func() *exec.Cmd {
-		cmd := s.cluster.Command(GeneratorCommand)
-		cmd.Stderr = log
-		return cmd
+	err = s.cluster.OnSpareCores(func() (err error) {
+		s.pool, err = load.Start(s.ctx, job, func() *exec.Cmd {
+			cmd := s.cluster.CommandOf(s.cfg.Generators, GeneratorCommand)
+			cmd.Stderr = log
+			return cmd
+		})
+		return err
 	})
 	if err != nil {
 		return err
@@ -196,7 +207,7 @@ func (s *Share) Clock(_ Nothing, now *time.Duration) error {
 func (s *Share) Begin(at time.Duration, _ *Nothing) error {
 	s.start = s.born.Add(at)
 	go func() { s.usage <- s.meter() }()
-	s.prepareIsolations()
+	s.prepareFaults()
 	return s.pool.Begin(s.ctx, s.start)
 }
 
@@ -204,6 +215,17 @@ func (s *Share) Begin(at time.Duration, _ *Nothing) error {
 func (s *Share) GatewaysReady(Nothing, *Nothing) error {
 	return s.pool.SetGateways(s.ctx, s.gateways())
 }
+
+// CheckGateways returns the base URLs of those of this host's gateways that are ready.
+func (s *Share) CheckGateways(_ Nothing, urls *[]string) error {
+	for _, gateway := range s.cluster.ReadyGateways(s.ctx) {
+		*urls = append(*urls, gateway.URL())
+	}
+	return nil
+}
+
+// Balance tells this host's clients' balancer which gateways are ready.
+func (s *Share) Balance(ready []string, _ *Nothing) error { return s.pool.Balance(s.ctx, ready) }
 
 // Wake starts the media of those of the rooms that are this host's, and that their group left without.
 func (s *Share) Wake(rooms []string, _ *Nothing) error { return s.pool.Wake(s.ctx, rooms) }

@@ -1,0 +1,73 @@
+package check
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/sim/scenario"
+)
+
+// noFault stands for a fault's index where no window holds a gap.
+const noFault = -1
+
+// judgeGaps finds the gaps that are too long, and that no failure of the room's owner
+// explains. A participant counts once for each fault, with its longest, and once for all the rest.
+func (t *trial) judgeGaps(p *Participant, gaps []gap) {
+	worst := map[int]gap{}
+	for _, g := range gaps {
+		if g.length < noticeableGap || touches(g.Span, t.failed) {
+			continue
+		}
+		fault, limit := t.blame(g)
+		if g.length-g.overlap(t.timeline.Standstill...) >= limit && g.length > worst[fault].length {
+			worst[fault] = g
+		}
+	}
+	for i, g := range worst {
+		kind, when := UnexplainedGap, "near no fault"
+		if i != noFault {
+			f := t.timeline.Faults[i]
+			kind, when = BystanderHit, fmt.Sprintf("%.0f ms after %s %v", millis(g.From-f.At), f.Do, f.Hit)
+			if f.Do.Planned() && (len(t.injections[i]) > 0 || f.hits(scenario.Gateway) && t.affects(i, p)) {
+				kind = SlowDrain
+			}
+		}
+		var stalled time.Duration // The longest: a lag does not add up while it lasts.
+		for _, stall := range t.stalls {
+			stalled = max(stalled, g.overlap(stall))
+		}
+		if _, limit := t.blame(g); g.length-stalled < limit {
+			t.summary.Stalled++
+		}
+		p.found(kind, g.From, "%v, %s; %s; the generator stalled for %.0f ms of it", g, when, t.owners(g.Span), millis(stalled))
+	}
+}
+
+// blame returns the fault whose window holds a gap, preferring one that hit the room, and the limit that follows.
+func (t *trial) blame(g gap) (fault int, limit time.Duration) {
+	fault = noFault
+	for i, f := range t.timeline.Faults {
+		if g.touches(f.window()) && (fault == noFault || len(t.injections[i]) >= len(t.injections[fault])) {
+			fault = i
+		}
+	}
+	switch {
+	case fault != noFault:
+		return fault, noticeableGap
+	case g.To < t.measured.From:
+		return fault, Never // The warm-up has its own patience.
+	}
+	return fault, unexplainedGap
+}
+
+// owners says who had the room during a span.
+func (t *trial) owners(s Span) (text string) {
+	for _, epochSpan := range t.room.epochSpans {
+		if at := epochSpan.since(); at <= s.From {
+			text = "the room was on " + epochSpan.worker
+		} else if at <= s.To {
+			text += fmt.Sprintf(", then on %s from %.0f ms into it", epochSpan.worker, millis(at-s.From))
+		}
+	}
+	return text
+}

@@ -1,0 +1,60 @@
+package check
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/lanternwork/lantern/internal/sim/scenario"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+func (t *trial) judgeRefusal(p *Participant, r *Request) {
+	if position, ok := t.room.ledger.effects[effect{p.id, r.counter}]; ok && !r.join {
+		p.found(RefusedChangeApplied, r.decided, "%v was refused (%v), but took effect at position %d", r, r.refusal, position)
+	}
+	if !t.excused(r) {
+		p.found(RefusedWithQuorum, r.decided, "%v was refused: %v", r, r.refusal)
+	}
+}
+
+// excused reports whether a refusal's reason was true.
+func (t *trial) excused(r *Request) bool {
+	recently := Span{r.sent - refusalGrace, r.decided}
+	noQuorum := touches(recently, t.noQuorum) || touches(recently, t.quorumInDoubt)
+	switch code := r.refusal.GetCode(); {
+	case strings.Contains(r.refusal.GetMessage(), "quorum"):
+		return noQuorum
+	case code == signalpb.Error_CODE_FULL || code == signalpb.Error_CODE_UNAVAILABLE:
+		return noQuorum || touches(recently, t.timeline.NoWorker) || t.overloaded(r, recently)
+	case code == signalpb.Error_CODE_LIMIT && r.message:
+		return t.overloaded(r, recently)
+	}
+	// A subscription is not valid once its track has gone.
+	gone, ok := t.room.ledger.gone[t.room.ledger.publishers[r.subscription.GetTrack()]]
+	return ok && gone <= r.decided
+}
+
+// overloaded reports whether the scenario asked for more than the service had to give.
+func (t *trial) overloaded(r *Request, recently Span) bool {
+	starved := func(f Fault) bool { return f.Do.Degrades() && recently.touches(Span{f.At, f.Until}) }
+	switch m := t.room.group().Messages; {
+	case slices.ContainsFunc(t.timeline.Faults, starved):
+		return true
+	case r.join:
+		return t.room.run.crowded
+	case r.message:
+		// Those that waited out a fault of the room's own arrive in a burst.
+		return m.PerSecond*float64(t.room.plan.Messengers*m.Bytes) > roomBytesPerSecond ||
+			m.PerSecond*float64(1+m.Bytes>>10) > messagesPerSecond || touches(recently, t.failed)
+	}
+	return false
+}
+
+// crowded reports whether a scenario limits its servers, or brings more people than they take with one worker gone.
+func crowded(s *scenario.Scenario) bool {
+	var people float64
+	for _, g := range s.Groups {
+		people += float64(g.Count) * g.Size.Mean
+	}
+	return s.Cluster.Capacity > 0 || len(s.Cluster.Cores) > 0 || people > float64(defaultCapacity*max(s.Cluster.Workers-1, 1))
+}
