@@ -64,3 +64,15 @@ func TestProbationOutlivesItsLeader(t *testing.T) {
 	}
 	f.until(func() bool { return f.roomsOn(sick) > 0 })
 }
+
+func TestANewLeaderDoesNotRepeatAVerdict(t *testing.T) {
+	f := newFleet(t, 3)
+	f.populate(30, 5)
+	f.kill(f.members[0])
+	f.run(time.Second)
+	f.elect()
+	f.run(time.Second)
+	if f.expectFindings(Closed); f.Census().Failed != 1 {
+		t.Errorf("the census is %+v", f.Census())
+	}
+}

@@ -129,9 +129,7 @@ func (p *Placer) judge(quorum int) {
 		if w.failed == Unreachable {
 			foundUnreachable++
 		}
-		// One that went before this term, and left no room behind, is old news.
-		past := w.Lost() && w.Silence > p.now.Sub(p.evidence.began) && len(w.rooms) == 0
-		if w.failed != "" || !w.observed || w.exited() || past {
+		if w.failed != "" || !w.observed || w.exited() || p.judgedBefore(w) {
 			continue
 		}
 		fleet++
@@ -150,7 +148,9 @@ func (p *Placer) judge(quorum int) {
 		if w.failed != "" {
 			p.reconsider(w)
 		} else if finding := p.silence(w, quorum, spare); finding != "" {
-			if p.fail(w, finding); finding != CutOff {
+			if p.judgedBefore(w) {
+				w.failed, w.failedAt = finding, p.now
+			} else if p.fail(w, finding); finding != CutOff {
 				p.blameDeath(w, fleet)
 			}
 		} else if p.disqualified(w) {
@@ -166,6 +166,12 @@ func (p *Placer) judge(quorum int) {
 			}
 		}
 	}
+}
+
+// judgedBefore reports whether a worker was lost before this term and left no
+// room behind. An earlier leader has dealt with it, and has counted the failure.
+func (p *Placer) judgedBefore(w *worker) bool {
+	return w.Lost() && w.Silence > p.now.Sub(p.evidence.began) && len(w.rooms) == 0
 }
 
 // mass reports whether so many workers are in trouble at once that a shared

@@ -88,7 +88,7 @@ var mutants = []mutant{
 	{"a stalled old owner drops what was relayed", "AnOldOwnerThatStallsDiscardsWhatWasRelayed", "P3", []string{"worker/loop.go", "= true, partition.cut", "= true, false"}},
 	{"a stalled successor drops what was relayed", "ASuccessorThatStallsDiscardsWhatWasRelayed", "P3", []string{"worker/loop.go", "partition.toPrevious.stale, partition.toNext.stale = true, partition.cut", ""}},
 	{"a new transport starts a new run", "APublisherComesBackOnAnotherLoop", "P6", []string{"media/forward/member.go", "l.restart(m.keyedAt << 32)", "_ = l"}},
-	{"old deaths are no mass failure", "ANewLeaderDoesNotTakeOldDeathsForAMassFailure", "P6", []string{"placement/verdict.go", " || past {", " || past && false {"}},
+	{"old deaths are no mass failure", "ANewLeaderDoesNotTakeOldDeathsForAMassFailure", "P6", []string{"placement/verdict.go", " || p.judgedBefore(w) {", " {"}},
 }
 
 // TestEachRuleIsNeeded builds each mutant with an overlay, and changes no file.
