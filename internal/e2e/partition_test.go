@@ -4,11 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os/exec"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/lanternwork/lantern/client"
+	"github.com/lanternwork/lantern/internal/credentials"
 	"github.com/lanternwork/lantern/internal/sim/cluster"
 	"github.com/lanternwork/lantern/proto/signalpb"
 	"github.com/lanternwork/lantern/token"
@@ -80,4 +83,19 @@ func TestAChangeThatMeetsTheStartOfAnOutageIsExplained(t *testing.T) {
 	c.check(store.Resume())
 	ada.must(change)
 	c.await(told(false))
+}
+
+func TestAWorkerWithAnothersAddressDoesNotStart(t *testing.T) {
+	c := startCall(t, 1)
+	taken := c.Process("w1").Listen.String()
+	clone := c.Command("worker", "--name", "clone", "--credentials", c.Credentials(credentials.Worker), "--store", c.Process("s1").Listen.String(),
+		"--listen", "127.0.0.1:0", "--ops", "127.0.0.1:0", "--media", "127.0.0.1:0", "--loops", "1", "--advertise", taken)
+	var said strings.Builder
+	clone.Stderr = &said
+	c.check(clone.Start())
+	defer time.AfterFunc(recovery, func() { _ = clone.Process.Kill() }).Stop()
+	failure, _ := errors.AsType[*exec.ExitError](clone.Wait())
+	if failure == nil || !failure.Exited() || !strings.Contains(said.String(), "--advertise "+taken) {
+		t.Errorf("the clone ended with %v, and said:\n%s", failure, &said)
+	}
 }

@@ -201,5 +201,5 @@ func (s *clientSession) leave() {
 	s.room.mu.Lock()
 	s.end(nil)
 	s.room.mu.Unlock()
-	s.client.g.directory.release(s.room)
+	s.client.g.rooms.release(s.room)
 }

@@ -57,7 +57,7 @@ func (g *gateway) attempt(ctx context.Context, claim *logpb.Claim, m *clusterpb.
 	}
 	defer w.forget(session)
 	m.Retry = true
-	for g.directory.epoch(m.GetRoom()) <= m.GetEpoch() {
+	for g.rooms.epoch(m.GetRoom()) <= m.GetEpoch() {
 		select {
 		case event := <-outcome:
 			return event

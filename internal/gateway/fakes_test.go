@@ -190,6 +190,7 @@ type session struct {
 
 func startWorker(t testing.TB, listener net.Listener, set *credentials.Set, id uint64) *fakeWorker {
 	w := &fakeWorker{t: t, inbox: make(chan session, 10000)}
+	w.shardHints.Store(true)
 	keepalive := func(conn *link.Conn) {
 		m := &clusterpb.FromWorker{Worker: id}
 		if w.shardHints.Load() {

@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
@@ -32,20 +31,15 @@ type fleetWorker struct {
 
 func newFleet(g *gateway) *fleet { return &fleet{g: g, members: map[uint64]*fleetWorker{}} }
 
-func (f *fleet) update(shard int, news *clusterpb.Directory) {
+func (f *fleet) update(shard int, listed []*logpb.Worker, unlisted []uint64) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if news.GetWhole() {
-		for _, m := range f.members {
-			delete(m.listedBy, shard)
-		}
-	}
-	for _, id := range news.GetWorkersGone() {
+	for _, id := range unlisted {
 		if m := f.members[id]; m != nil {
 			delete(m.listedBy, shard)
 		}
 	}
-	for _, who := range news.GetWorkers() {
+	for _, who := range listed {
 		f.want(who).listedBy[shard] = true
 	}
 }

@@ -2,7 +2,7 @@
 // worker that owns its room. It keeps nothing that matters: any other gateway
 // can take a client over from what the client itself knows.
 //
-// Locks nest in one order: a room's, the directory's or the fleet's, a
+// Locks nest in one order: a room's, that of all rooms, the fleet's, a
 // worker's, a socket's. Nothing waits for the network under a lock.
 package gateway
 
@@ -62,7 +62,7 @@ type gateway struct {
 	credentials *credentials.Set
 	relay       *Relay
 	store       *shards.Set
-	directory   *directory
+	rooms       *rooms
 	fleet       *fleet
 	health      health
 	stopping    atomic.Bool
@@ -136,7 +136,7 @@ func (g *gateway) serveReadiness(w http.ResponseWriter, _ *http.Request) {
 
 func start(ctx context.Context, cfg Config) *gateway {
 	g := &gateway{ctx: ctx, credentials: cfg.Credentials, relay: cfg.Relay, clients: map[*client]struct{}{}}
-	g.directory = newDirectory(g, len(cfg.Shards))
+	g.rooms = newRooms(g, len(cfg.Shards))
 	g.fleet = newFleet(g)
 	g.health.verdicts = make([]atomic.Int32, len(cfg.Shards))
 	dialled := make(chan struct{})
@@ -146,14 +146,13 @@ func start(ctx context.Context, cfg Config) *gateway {
 		Hello:  &clusterpb.Hello{Gateway: cfg.Name, Build: cfg.Build},
 		OnLeader: func(shard int) {
 			<-dialled
-			g.store.Send(shard, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Sync{Sync: &clusterpb.Sync{}}})
+			g.rooms.sync(shard)
 			g.fleet.repeatReports()
 		},
 		OnMessage: func(shard int, m *clusterpb.FromStore) {
 			<-dialled
 			if news := m.GetDirectory(); news != nil {
-				g.fleet.update(shard, news)
-				g.directory.update(shard, news)
+				g.rooms.update(shard, news)
 			}
 		},
 	})

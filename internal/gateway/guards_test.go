@@ -165,7 +165,7 @@ func TestACrowdIsJudgedByTheRoomAndNotByOneGatewaysShare(t *testing.T) {
 		for i := range uint64(events) {
 			event := marshal(&signalpb.Event{Position: 11 + i})
 			s.send(&clusterpb.FromWorker{Audience: 1500, Kind: &clusterpb.FromWorker_Delivery{Delivery: &clusterpb.Delivery{Position: 11 + i, Event: event}}})
-			time.Sleep(10 * time.Millisecond)
+			time.Sleep(10*time.Millisecond + time.Microsecond) // An event that ties with a write may get one of its own.
 		}
 		if c.feedTo(10 + events); len(c.events) != events || c.feeds > events/10 {
 			t.Fatalf("got %d events in %d feeds", len(c.events), c.feeds)
@@ -224,11 +224,12 @@ func TestACallOutlivesItsToken(t *testing.T) {
 	})
 }
 
-func TestAnAdmissionCarriesItsTokensTimes(t *testing.T) {
+func TestAnAdmissionCarriesItsTokensTimesAndGrants(t *testing.T) {
 	inRig(t, 1, func(t *testing.T, r *rig) {
 		issued, expires := time.Now().Add(-1234*time.Millisecond), time.Now().Add(time.Minute)
-		r.dial().join(r.sign(token.Claims{Room: "r", Identity: "ada", Issued: issued, Expires: expires}), false)
-		if got := r.workers[0].next().GetAttach().GetAdmission(); got.GetIssuedUs() != issued.UnixMicro() || got.GetExpiresUs() != expires.UnixMicro() {
+		r.dial().join(r.sign(token.Claims{Room: "r", Identity: "ada", Issued: issued, Expires: expires, Grants: token.Grants{Message: new(true)}}), false)
+		got := r.workers[0].next().GetAttach().GetAdmission()
+		if got.GetIssuedUs() != issued.UnixMicro() || got.GetExpiresUs() != expires.UnixMicro() || !got.GetGrants().GetMessage() {
 			t.Errorf("the worker got %v", got)
 		}
 	})

@@ -43,7 +43,7 @@ func (g *gateway) ready() error {
 		return err
 	}
 	for shard := range g.health.verdicts {
-		switch v, synced := g.health.verdict(shard), g.directory.synced(shard); {
+		switch v, synced := g.health.verdict(shard), g.rooms.synced(shard); {
 		case v == shardCutOff, v == shardUnreachable && synced:
 			return fmt.Errorf("store shard %d is %v, and may be up for others", shard+1, v)
 		case v == shardAvailable && !synced:
@@ -135,7 +135,7 @@ func (w *watch) judge(now time.Time, judging bool) {
 		j, state := &w.judges[shard], g.store.Health(shard)
 		e := evidence{
 			available: g.store.Available(shard), nodesHeard: state != shards.Unreachable,
-			synced: g.directory.synced(shard), vouched: w.survey.vouched[shard], workerCounts: w.survey.workerCounts,
+			synced: g.rooms.synced(shard), vouched: w.survey.vouched[shard], workerCounts: w.survey.workerCounts,
 		}
 		if judging || e.available {
 			j.weigh(now, e)

@@ -55,7 +55,7 @@ func (c *client) join(m *signalpb.Join) *signalpb.Error {
 		expectedSize: claims.ExpectedSize,
 		admission: &clusterpb.Admission{
 			Participant: participant,
-			Grants:      &signalpb.Grants{Publish: grants.Publish, Subscribe: grants.Subscribe, Moderate: grants.Moderate, FullFeed: grants.FullFeed},
+			Grants:      &signalpb.Grants{Publish: grants.Publish, Subscribe: grants.Subscribe, Moderate: grants.Moderate, FullFeed: grants.FullFeed, Message: grants.Message},
 			Transport:   m.GetTransport(),
 			Retry:       m.GetRetry(),
 			IssuedUs:    issuedUs,
@@ -98,7 +98,7 @@ func checkHello(name string, secret []byte) *signalpb.Error {
 }
 
 func (c *client) sit(name string, ticket *logpb.Claim, s *clientSession) {
-	r, listed := c.g.directory.acquire(name)
+	r, listed := c.g.rooms.acquire(name)
 	s.client, s.room = c, r
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -14,14 +14,15 @@ var (
 	workersLostGauge = gauge("workers_lost", "Workers whose link is closed or silent.")
 	shardsDownGauge  = gauge("shards_unavailable", "Store shards without a leader in reach.")
 
-	hellos     = counters("hellos_total", "Well-formed joins and resumes.", "kind")
-	closures   = counters("closed_total", "Connections ended with a reason, by its code.", "code")
-	refusals   = counters("refusals_total", "Requests that the gateway refused by itself, by code.", "code")
-	requests   = counters("requests_total", "Requests passed on to workers.").WithLabelValues()
-	deliveries = counters("deliveries_total", "Events from workers, once for each recipient.").WithLabelValues()
-	laggards   = counters("slow_clients_total", "Clients cut off for not reading.").WithLabelValues()
-	advice     = counters("try_elsewhere_total", "Times that a client was asked to try another gateway.").WithLabelValues()
-	handoffs   = counters("handoffs_total", "Rooms followed to a new epoch.").WithLabelValues()
+	hellos           = counters("hellos_total", "Well-formed joins and resumes.", "kind")
+	closures         = counters("closed_total", "Connections ended with a reason, by its code.", "code")
+	refusals         = counters("refusals_total", "Requests that the gateway refused by itself, by code.", "code")
+	requests         = counters("requests_total", "Requests passed on to workers.").WithLabelValues()
+	deliveries       = counters("deliveries_total", "Events from workers, once for each recipient.").WithLabelValues()
+	laggards         = counters("slow_clients_total", "Clients cut off for not reading.").WithLabelValues()
+	advice           = counters("try_elsewhere_total", "Times that a client was asked to try another gateway.").WithLabelValues()
+	directoryEntries = counters("directory_entries_total", "Claims and deletions received from the store, copies included.").WithLabelValues()
+	handoffs         = counters("handoffs_total", "Rooms followed to a new epoch.").WithLabelValues()
 
 	reattachSeconds = promauto.NewHistogram(prometheus.HistogramOpts{
 		Name:    metricPrefix + "reattach_seconds",

@@ -82,7 +82,7 @@ func (n *notifier) sweep(now time.Time, s *survey) {
 	}
 	before := n.troubled
 	n.troubled = map[*localRoom]bool{}
-	for _, r := range n.g.directory.rooms() {
+	for _, r := range n.g.rooms.all() {
 		r.mu.Lock()
 		if s.links[r.claim.GetOwner().GetId()].lostFor > strandedAfter && n.g.store.Prompt(r.shard) {
 			r.locateIfDue() // The store may be holding the room back.
@@ -112,7 +112,7 @@ func (n *notifier) calm(now time.Time, s *survey) bool {
 			}
 		}
 	}
-	return !n.g.directory.quarantines(now)
+	return !n.g.rooms.anyQuarantined(now)
 }
 
 // assess needs the room's lock.

@@ -45,7 +45,7 @@ func TestInAnOutageOnlyWhatWasNeverPassedOnIsRefused(t *testing.T) {
 			pending.quiet()
 		}
 		r.workers[0].silent.Store(false)
-		r.store.silent.Store(false)
+		r.setStore(true)
 		for {
 			if s := r.workers[0].next(); s.GetAttach().GetRoom() == "new" {
 				s.accept(1)
@@ -69,7 +69,7 @@ func TestAHandoffRefusesNothingUntilTheStoreGoes(t *testing.T) {
 		c.quiet()
 		joining.quiet()
 
-		r.store.silent.Store(true)
+		r.setStore(false)
 		c.refused(1, signalpb.Error_CODE_UNAVAILABLE)
 		joining.closed(signalpb.Error_CODE_UNAVAILABLE)
 	})
@@ -110,7 +110,7 @@ func TestAClientSessionFallsBackWhileAnOutageKeepsTheNewOwnerWaiting(t *testing.
 		back.attached()
 
 		// The old owner may be a zombie, which will never let go.
-		r.store.silent.Store(false)
+		r.setStore(true)
 		for range 2 {
 			r.workers[1].next().accept(1)
 		}
@@ -148,9 +148,6 @@ func TestATicketNewerThanTheDirectoryWins(t *testing.T) {
 
 func TestAGatewayCutOffFromTheStoreKeepsOnlyWhomItCanServe(t *testing.T) {
 	inRig(t, 2, func(_ *testing.T, r *rig) {
-		for _, w := range r.workers {
-			w.shardHints.Store(true)
-		}
 		moved, s := r.enter("moved", 1)
 		other, _ := r.enter("other", 1)
 		r.store.silent.Store(true)

@@ -73,7 +73,6 @@ func within(t *testing.T, limit time.Duration, what string, do func()) {
 
 func TestAGatewayCutOffWithAWorkerSendsItsClientsElsewhereAndKeepsThem(t *testing.T) {
 	inRig(t, 4, func(t *testing.T, r *rig) {
-		r.setStore(true)
 		c, _ := r.enter("r", 1)
 		time.Sleep(time.Second)
 		r.cutOff(1)
@@ -111,7 +110,6 @@ func TestAGatewayCutOffWithAWorkerSendsItsClientsElsewhereAndKeepsThem(t *testin
 
 func TestAGatewayCutOffWithMostWorkersStillHasItsClientsLookElsewhere(t *testing.T) {
 	inRig(t, 4, func(t *testing.T, r *rig) {
-		r.setStore(true)
 		c, _ := r.enter("r", 1)
 		time.Sleep(time.Second)
 		r.cutOff(3)
@@ -121,7 +119,6 @@ func TestAGatewayCutOffWithMostWorkersStillHasItsClientsLookElsewhere(t *testing
 
 func TestAnOutageThatEveryWorkerConfirmsMovesNobody(t *testing.T) {
 	inRig(t, 2, func(t *testing.T, r *rig) {
-		r.setStore(true)
 		c, _ := r.enter("r", 1)
 		r.setStore(false)
 		if got := c.adviceWithin(10 * time.Second); got > 0 || !r.isReady() {
@@ -137,7 +134,6 @@ func TestAnOutageThatEveryWorkerConfirmsMovesNobody(t *testing.T) {
 
 func TestAnOutageWithASilentWorkerCostsFewHandshakes(t *testing.T) {
 	inRig(t, 3, func(t *testing.T, r *rig) {
-		r.setStore(true)
 		var callers []*caller
 		for i := range uint32(400) {
 			c, _ := r.enter("r", i+1)
@@ -160,7 +156,6 @@ func TestAnOutageWithASilentWorkerCostsFewHandshakes(t *testing.T) {
 
 func TestAClientWhoseOwnerOnlyThisGatewayHasLostLooksElsewhere(t *testing.T) {
 	inRig(t, 2, func(t *testing.T, r *rig) {
-		r.setStore(true)
 		c, _ := r.enter("r", 1)
 		r.workers[0].silent.Store(true)
 		if got := c.adviceWithin(900 * time.Millisecond); got > 0 {
@@ -177,7 +172,6 @@ func TestAChangeThatAnOutageHoldsIsExplainedWithinASecond(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			inRig(t, 2, func(t *testing.T, r *rig) {
-				r.setStore(true)
 				c, _ := r.enter("r", 1)
 				time.Sleep(time.Second)
 				begin(r)
@@ -202,7 +196,6 @@ func TestAQuarantinedRoomsClientsAreToldWhyAndForHowLong(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			inRig(t, 2, func(t *testing.T, r *rig) {
-				r.setStore(true)
 				c, _ := r.enter("r", 1)
 				time.Sleep(time.Second)
 				until := time.Now().Add(8 * time.Second)

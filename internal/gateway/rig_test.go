@@ -116,7 +116,7 @@ func (r *rig) sign(claims token.Claims) string {
 
 // outage silences the store, and returns once the gateway has noticed.
 func (r *rig) outage() {
-	r.store.silent.Store(true)
+	r.setStore(false)
 	r.join("a room that needs the store", false).closed(signalpb.Error_CODE_UNAVAILABLE)
 }
 

@@ -27,7 +27,7 @@ type localRoom struct {
 	g     *gateway
 	name  string
 	shard int
-	users int // Guarded by the directory's lock.
+	users int // Guarded by the lock of all rooms.
 
 	mu             sync.Mutex
 	clientSessions map[*clientSession]struct{}
@@ -60,7 +60,7 @@ func (r *localRoom) expectsStore() bool {
 
 // dismissForgotten ends a client session that dates from an earlier era of the store.
 func (r *localRoom) dismissForgotten(s *clientSession) bool {
-	forgotten := s.admission == nil && s.epoch != 0 && s.epoch < r.g.directory.eraStart[r.shard].Load()
+	forgotten := s.admission == nil && s.epoch != 0 && s.epoch < r.g.rooms.eraStart[r.shard].Load()
 	if forgotten {
 		s.end(failure(signalpb.Error_CODE_REJOIN, "the store began a new era"))
 	}
@@ -175,7 +175,7 @@ func (r *localRoom) locate() {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		r.locating = false
-		r.g.directory.noteEra(r.shard, reply.GetEra())
+		r.g.rooms.noteEra(r.shard, reply.GetEra())
 		switch {
 		case err != nil: // The next retry asks again, or refuses.
 		case reply.GetClaim() != nil:
@@ -196,7 +196,7 @@ func (r *localRoom) noteQuarantine(reply *clusterpb.Reply) {
 	now, wait := time.Now(), time.Duration(reply.GetQuarantineMs())*time.Millisecond
 	if wait > 0 && reply.GetClaim().GetEpoch() == r.claim.GetEpoch() && !now.Before(r.quarantinedUntil) {
 		r.quarantinedUntil = now.Add(wait)
-		r.g.directory.noteQuarantine(r.quarantinedUntil)
+		r.g.rooms.noteQuarantine(r.quarantinedUntil)
 	}
 }
 

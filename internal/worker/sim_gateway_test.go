@@ -1,21 +1,24 @@
 package worker
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
+	"github.com/lanternwork/lantern/internal/gateway/directory"
 	"github.com/lanternwork/lantern/internal/slice"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-// simGateway follows the directory and carries sessions. It refuses nothing
+// simGateway runs the production directory, and a model of the sessions. It refuses nothing
 // itself, so that every refusal is a worker's.
 type simGateway struct {
 	process
 	w           *world
 	shards      *simShards
+	directory   *directory.Shard
 	claims      map[string]*logpb.Claim
 	links       map[*simWorker]*simConn
 	talkerSlots []*simSession
@@ -37,26 +40,34 @@ type simSession struct {
 }
 
 func (w *world) addGateway() {
-	g := &simGateway{w: w, claims: map[string]*logpb.Claim{}, links: map[*simWorker]*simConn{}}
+	g := &simGateway{w: w, directory: directory.New(), claims: map[string]*logpb.Claim{}, links: map[*simWorker]*simConn{}}
 	g.session = uint64(len(w.gateways)) << 32
 	g.shards = w.store.connect(&simShards{
 		in: &g.process, hello: &clusterpb.Hello{Gateway: fmt.Sprint("g", len(w.gateways)+1), Shards: 1},
-		onLeader: func(int) {
-			g.shards.Send(0, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Sync{Sync: &clusterpb.Sync{}}})
-		},
-		onMessage: func(_ int, m *clusterpb.FromStore) {
-			for _, r := range w.rooms {
-				for _, o := range m.GetDirectory().GetRooms() {
-					if o.Room == r.name {
-						g.follow(o.Room, &logpb.Claim{Epoch: o.Epoch, Owner: &logpb.Worker{Id: o.Worker}})
-					}
-				}
-			}
-		},
+		onLeader:  func(int) { g.sync() },
+		onMessage: func(_ int, m *clusterpb.FromStore) { g.receive(m.GetDirectory()) },
 	})
 	w.every(25*ms, &g.process, g.retry)
 	w.every(100*ms, &g.process, g.report)
 	w.gateways = append(w.gateways, g)
+}
+
+func (g *simGateway) sync() { g.shards.Send(0, g.directory.Sync()) }
+
+func (g *simGateway) receive(m *clusterpb.Directory) {
+	if m == nil {
+		return
+	}
+	g.w.seen["directory entries sent"] += len(m.Rooms) + len(m.Workers) + len(m.WorkersGone)
+	update := g.directory.Apply(m)
+	g.w.require(!update.Gap, "P6", "a gateway's directory misses the changes before revision %d", m.After)
+	// A copy lists rooms in no fixed order, and a seed must replay exactly.
+	slices.SortStableFunc(update.Rooms, func(a, b *clusterpb.Ownership) int { return cmp.Compare(a.Room, b.Room) })
+	for _, o := range update.Rooms {
+		if o.Worker != 0 {
+			g.follow(o.Room, &logpb.Claim{Epoch: o.Epoch, Owner: &logpb.Worker{Id: o.Worker}})
+		}
+	}
 }
 
 func (g *simGateway) follow(room string, claim *logpb.Claim) {

@@ -1,0 +1,163 @@
+package gateway
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/gateway/directory"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
+)
+
+// rooms holds the rooms that have clients here, and keeps them with the owners
+// that the store's directories name.
+type rooms struct {
+	g *gateway
+	// eraStart is the first epoch of each shard's present era, or 0 if that is not known.
+	eraStart []atomic.Uint64
+
+	mu     sync.Mutex
+	shards []*directory.Shard
+	local  map[string]*localRoom
+	// quarantinesEnd is the latest time until which any room was said to be held back.
+	quarantinesEnd time.Time
+}
+
+func newRooms(g *gateway, shards int) *rooms {
+	rs := &rooms{g: g, eraStart: make([]atomic.Uint64, shards), local: map[string]*localRoom{}}
+	for range shards {
+		rs.shards = append(rs.shards, directory.New())
+	}
+	return rs
+}
+
+func (rs *rooms) synced(shard int) bool {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	return rs.shards[shard].Complete()
+}
+
+// acquire returns a room, which lasts until its release, and its claim if that is listed.
+func (rs *rooms) acquire(name string) (*localRoom, *logpb.Claim) {
+	rs.mu.Lock()
+	r := rs.local[name]
+	if r == nil {
+		r = &localRoom{g: rs.g, name: name, shard: rs.g.store.For(name), clientSessions: map[*clientSession]struct{}{}}
+		rs.local[name] = r
+		roomsGauge.Inc()
+	}
+	r.users++
+	listed := rs.shards[r.shard].Owner(name)
+	rs.mu.Unlock()
+	return r, rs.claim(listed)
+}
+
+func (rs *rooms) release(r *localRoom) {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	if r.users--; r.users == 0 {
+		delete(rs.local, r.name)
+		roomsGauge.Dec()
+	}
+}
+
+func (rs *rooms) all() []*localRoom {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	return slices.Collect(maps.Values(rs.local))
+}
+
+// noteQuarantine records that some room is held back until a time.
+func (rs *rooms) noteQuarantine(until time.Time) {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	if until.After(rs.quarantinesEnd) {
+		rs.quarantinesEnd = until
+	}
+}
+
+// anyQuarantined reports whether any room here may be held back.
+func (rs *rooms) anyQuarantined(now time.Time) bool {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	return now.Before(rs.quarantinesEnd)
+}
+
+// epoch returns a room's listed epoch, or 0.
+func (rs *rooms) epoch(name string) uint64 {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	return rs.shards[rs.g.store.For(name)].Owner(name).Epoch
+}
+
+func (rs *rooms) claim(o directory.Owner) *logpb.Claim {
+	return &logpb.Claim{Epoch: o.Epoch, Owner: rs.g.fleet.named(o.Worker)}
+}
+
+func (rs *rooms) noteEra(shard int, era uint32) {
+	if era != 0 {
+		rs.eraStart[shard].Store(uint64(era) << 32)
+	}
+}
+
+// sync asks a shard's leader for what its directory has gained.
+func (rs *rooms) sync(shard int) {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	rs.g.store.Send(shard, rs.shards[shard].Sync())
+}
+
+// update applies a shard's news, and moves the clients whose rooms have moved.
+func (rs *rooms) update(shard int, m *clusterpb.Directory) {
+	u, moves := rs.apply(shard, m)
+	if u.Gap {
+		rs.sync(shard)
+	}
+	for _, move := range moves {
+		r, claim := move.room, rs.claim(move.to)
+		r.mu.Lock()
+		switch {
+		case claim.GetOwner() != nil:
+			r.follow(claim)
+		case move.to.Epoch != 0 && move.to.Worker == 0:
+			r.deleted(move.to.Epoch)
+		default:
+			// A room that is not listed may be newer than the list, or of an earlier era.
+			r.locate()
+		}
+		r.mu.Unlock()
+	}
+}
+
+type move struct {
+	room *localRoom
+	to   directory.Owner
+}
+
+// apply updates the directory, and returns what that means for the local rooms, in order.
+func (rs *rooms) apply(shard int, m *clusterpb.Directory) (u directory.Update, moves []move) {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	d := rs.shards[shard]
+	u = d.Apply(m)
+	directoryEntries.Add(float64(len(m.GetRooms())))
+	rs.noteEra(shard, d.Era())
+	// Under the lock, so that nobody finds a room whose worker is still unknown.
+	rs.g.fleet.update(shard, u.Listed, u.Unlisted)
+	for _, entry := range u.Rooms {
+		if r := rs.local[entry.GetRoom()]; r != nil {
+			moves = append(moves, move{r, directory.Owner{Epoch: entry.GetEpoch(), Worker: entry.GetWorker()}})
+		}
+	}
+	if u.Replaced {
+		for name, r := range rs.local {
+			if r.shard == shard && d.Owner(name) == (directory.Owner{}) {
+				moves = append(moves, move{room: r})
+			}
+		}
+	}
+	return u, moves
+}
