@@ -44,7 +44,7 @@ func (c *gatewayCommand) Run(ctx context.Context) (err error) {
 		return err
 	}
 	if c.TLSCert != "" {
-		if cfg.TLS, err = gateway.ServerTLS(c.TLSCert, c.TLSKey); err != nil {
+		if cfg.TLS, err = credentials.SiteTLS(c.TLSCert, c.TLSKey); err != nil {
 			return err
 		}
 	}

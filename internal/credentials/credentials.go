@@ -16,9 +16,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
-
 	"github.com/lanternwork/lantern/internal/disk"
 )
 
@@ -46,11 +43,6 @@ const (
 
 // recheckEvery is how long a change to the files may go unnoticed.
 const recheckEvery = time.Second
-
-var expiryMetric = promauto.NewGaugeVec(prometheus.GaugeOpts{
-	Name: "lantern_certificate_expiry_timestamp_seconds",
-	Help: "When the certificate that this process presents to other servers expires.",
-}, []string{"role"})
 
 // Set is one role's credentials. It follows changes to their files, and is
 // safe for concurrent use.
@@ -83,8 +75,9 @@ func Load(dir string) (*Set, error) {
 	if err != nil {
 		return nil, fmt.Errorf("credentials: %w", err)
 	}
-	held.report()
-	return &Set{dir: dir, held: held, checked: time.Now()}, nil
+	s := &Set{dir: dir, held: held, checked: time.Now()}
+	expiryMetric.sets.Store(held.role, s)
+	return s, nil
 }
 
 // LoadRole is Load for a process that can use only one role's folder.
@@ -114,7 +107,6 @@ func (s *Set) current() *contents {
 	}
 	if err == nil {
 		s.held, s.failure = fresh, ""
-		fresh.report()
 	} else if err.Error() != s.failure {
 		s.failure = err.Error()
 		slog.Error("cannot reload credentials; keeping the old ones", "dir", s.dir, "err", err)
@@ -122,11 +114,24 @@ func (s *Set) current() *contents {
 	return s.held
 }
 
-func (c *contents) report() {
-	expiryMetric.WithLabelValues(string(c.role)).Set(float64(c.identity.Leaf.NotAfter.Unix()))
+// read returns a folder's credentials if they can be used now.
+func read(dir string) (*contents, error) {
+	c, err := readAnyAge(dir)
+	if err != nil {
+		return nil, err
+	}
+	path, leaf := filepath.Join(dir, identityFile), c.identity.Leaf
+	if time.Now().After(leaf.NotAfter) {
+		return nil, fmt.Errorf("%s expired on %s: run `lantern credentials rotate add` and then `use`, and copy the folders again", path, leaf.NotAfter.Format(time.DateOnly))
+	}
+	if err := c.verify([]*x509.Certificate{leaf}); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return c, nil
 }
 
-func read(dir string) (*contents, error) {
+// readAnyAge takes expired credentials too, so that they can be rotated.
+func readAnyAge(dir string) (*contents, error) {
 	c := &contents{trusted: x509.NewCertPool()}
 	path := filepath.Join(dir, trustFile)
 	text, err := readText(path)
@@ -149,7 +154,7 @@ func read(dir string) (*contents, error) {
 	if c.role = roleOf(c.identity.Leaf); c.role == "" {
 		return nil, fmt.Errorf("%s names no role", path)
 	}
-	if err := c.verify([]*x509.Certificate{c.identity.Leaf}); err != nil {
+	if _, err := c.identity.Leaf.Verify(x509.VerifyOptions{Roots: c.trusted, CurrentTime: c.identity.Leaf.NotAfter}); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 

@@ -105,7 +105,7 @@ func Use(dir string) error {
 func useCertificates(dir, next string) error {
 	identities := map[Role][]byte{}
 	for _, role := range roles {
-		current, err := read(filepath.Join(dir, string(role)))
+		current, err := readAnyAge(filepath.Join(dir, string(role)))
 		added, nextErr := read(filepath.Join(next, string(role)))
 		if err := errors.Join(err, nextErr); err != nil {
 			return err
@@ -163,7 +163,7 @@ func Retire(dir string, kinds []Kind, held func(id string) bool) (kept []string,
 
 // retireAuthorities keeps the one that signed the folder's own certificate.
 func retireAuthorities(folder string) error {
-	current, err := read(folder)
+	current, err := readAnyAge(folder)
 	if err != nil {
 		return err
 	}
@@ -205,7 +205,7 @@ func editRings(dir string, kinds []Kind, edit func(file string, role Role, curre
 
 func checkFolders(dir string) error {
 	for _, role := range roles {
-		if _, err := read(filepath.Join(dir, string(role))); err != nil {
+		if _, err := readAnyAge(filepath.Join(dir, string(role))); err != nil {
 			return fmt.Errorf("want the folder from `lantern credentials init`, with every role in it: %w", err)
 		}
 	}
