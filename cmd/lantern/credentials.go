@@ -7,15 +7,17 @@ import (
 	"maps"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/credentials"
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/shards"
 	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
 )
 
 type credentialsCommand struct {
@@ -85,8 +87,10 @@ func (c *rotateRetireCommand) Run(ctx context.Context) error {
 	}
 	for _, id := range kept {
 		rooms := slices.Sorted(maps.Keys(holders[id]))
-		fmt.Printf("Kept sealing key %s for the calls in %d room(s), such as %s. Run this again once they are over.\n",
-			id, len(rooms), strings.Join(rooms[:min(len(rooms), 3)], ", "))
+		fmt.Printf("Kept sealing key %s for the calls in %d room(s). Run this again once they are over.\n", id, len(rooms))
+		for _, name := range rooms {
+			fmt.Printf("  %q\n", name)
+		}
 	}
 	fmt.Println("Retired. Copy each role's folder to its machines.")
 	return nil
@@ -111,7 +115,7 @@ func (c *rotateRetireCommand) sealingKeyHolders(ctx context.Context) (map[string
 	var mu sync.Mutex
 	holders := map[string]map[string]bool{}
 	for shard := range store.Count() {
-		reply, err := store.Call(ctx, shard, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Inspect{Inspect: &clusterpb.Inspect{WithRooms: true}}})
+		reply, err := callPatiently(ctx, store, shard, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Inspect{Inspect: &clusterpb.Inspect{WithRooms: true}}})
 		if err != nil {
 			return nil, fmt.Errorf("listing the rooms of shard %d: %w", shard, errors.Join(err, reads.Wait()))
 		}
@@ -134,7 +138,7 @@ func (c *rotateRetireCommand) sealingKeyHolders(ctx context.Context) (map[string
 }
 
 func sealingKeysOf(ctx context.Context, store *shards.Set, shard int, name string) ([]string, error) {
-	reply, err := store.Call(ctx, shard, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Read{Read: &clusterpb.Read{Room: name, WithSnapshot: true}}})
+	reply, err := callPatiently(ctx, store, shard, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Read{Read: &clusterpb.Read{Room: name, WithSnapshot: true}}})
 	if err != nil || reply.GetFailure() == clusterpb.Reply_FAILURE_NOT_FOUND {
 		return nil, err
 	}
@@ -146,5 +150,23 @@ func sealingKeysOf(ctx context.Context, store *shards.Set, shard int, name strin
 	for _, member := range state.Snapshot().GetMembers() {
 		ids = append(ids, credentials.SealedUnder(member.GetSealedKeys()))
 	}
+	// A client that resumes is sent the private messages that it missed.
+	for _, record := range reply.GetLog().GetRecords() {
+		var entry logpb.Entry
+		if proto.Unmarshal(record.GetEntry(), &entry) == nil && entry.GetSealedMessage() != nil {
+			ids = append(ids, credentials.SealedUnder(entry.GetSealedMessage()))
+		}
+	}
 	return ids, nil
+}
+
+// callPatiently waits out a busy store, whose empty answer would read as no key being held.
+func callPatiently(ctx context.Context, store *shards.Set, shard int, m *clusterpb.ToStore) (*clusterpb.Reply, error) {
+	for {
+		reply, err := store.Call(ctx, shard, proto.CloneOf(m))
+		if reply.GetFailure() != clusterpb.Reply_FAILURE_BUSY {
+			return reply, err
+		}
+		time.Sleep(time.Second)
+	}
 }
