@@ -178,13 +178,23 @@ func (n *network) proxy(address netip.AddrPort, to *Process, behind netip.AddrPo
 func (n *network) serve(near net.Conn, link *relay, behind netip.AddrPort) {
 	key := ends{portOf(near.RemoteAddr()), portOf(near.LocalAddr())}
 	var suspect bool
-	n.set(func() { n.links[key], suspect = link, len(n.isolated) > 0 })
+	n.set(func() { n.links[key], suspect = link, n.mayCut(link) })
 	defer n.set(func() { delete(n.links, key) })
 	if suspect {
 		n.traceIsolated()
 	}
 	n.await(link)
 	splice(near, behind, func() { n.await(link) })
+}
+
+// mayCut reports whether it matters who dialled a link. Finding out can hold the link up for a second.
+func (n *network) mayCut(link *relay) bool {
+	for p, isolation := range n.isolated {
+		if isolation.from != scenario.FromGateways || p == link.to && !link.peers {
+			return true
+		}
+	}
+	return false
 }
 
 // await waits until a link is not cut.
