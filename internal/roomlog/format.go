@@ -14,6 +14,8 @@ const (
 	plainFormat = 1
 	// chunkedFormat marks the batches that use the chunked write, which older builds cannot read.
 	chunkedFormat = 2
+	// newEraFormat marks a batch that takes rooms into a new era. In the other formats a new era drops them.
+	newEraFormat = 3
 )
 
 // Every operation starts with its kind, the room, the room's last position
@@ -52,15 +54,15 @@ func (h *Header) appendTo(b []byte, format uint64) []byte {
 	return appendNumbers(b, h.Draining...)
 }
 
-func readHeader(r *reader) (Header, error) {
-	if found := r.number(); found != plainFormat && found != chunkedFormat {
-		return Header{}, fmt.Errorf("the stored log has format %d, and this build reads only up to format %d", found, chunkedFormat)
+func readHeader(r *reader) (_ Header, format uint64, _ error) {
+	if format = r.number(); format < plainFormat || format > newEraFormat {
+		return Header{}, 0, fmt.Errorf("the stored log has format %d, and this build reads only up to format %d", format, newEraFormat)
 	}
 	h := Header{Era: uint32(r.number()), Time: int64(r.number()), Floor: r.number(), Shard: uint32(r.number()), Shards: uint32(r.number())}
 	for n := r.number(); n > 0 && r.err == nil; n-- {
 		h.Draining = append(h.Draining, r.number())
 	}
-	return h, r.err
+	return h, format, r.err
 }
 
 func appendNumbers(b []byte, numbers ...uint64) []byte {

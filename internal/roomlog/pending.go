@@ -17,9 +17,6 @@ const (
 	hardLimit = 60 << 20
 )
 
-// eraShift starts an era's epochs above those of all earlier eras.
-const eraShift = 32
-
 // Why a PendingBatch refuses a write.
 var (
 	ErrFenced   = errors.New("the writer does not own the room under that epoch")
@@ -64,16 +61,6 @@ type head struct {
 	snapshotPosition uint64
 	snapshotSize     int
 	recordsSize      int
-}
-
-// Fence returns a batch that changes no room, unless era is new: then it drops them all.
-func Fence(t *Table, era uint32, time int64) []byte {
-	h := t.header
-	if era != h.Era {
-		h = Header{Era: era, Floor: uint64(era) << eraShift}
-	}
-	h.Time = max(time, t.header.Time+1)
-	return h.appendTo(nil, plainFormat)
 }
 
 // NewPendingBatch returns a pending batch for the batches of a table.

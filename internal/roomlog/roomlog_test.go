@@ -172,11 +172,23 @@ func TestEpochsNeverRepeat(t *testing.T) {
 	s.expectLog(s.table.Room("r").Log(0, true), "@0 from 1: claim7")
 
 	s.apply(Fence(s.table, 2, 0))
-	if s.table.Len() != 0 || s.table.Size() != 0 {
-		t.Error("a room outlived its era")
+	s.expectLog(s.table.Room("r").Log(0, true), "@0 from 1: claim7 claim7")
+	if kept := s.table.Room("r"); kept.Claim.GetEpoch() != 2<<eraShift+1 || kept.Claim.GetPreviousEpoch() != again.Epoch || kept.Version != eraVersion {
+		t.Errorf("the room went into the new era as %v, in version %d", kept.Claim, kept.Version)
 	}
+	s.expect(s.add(again, 3, "late"), ErrFenced)
 	if later := s.claim("r", 7); again.Epoch <= last.Epoch || later.Epoch <= again.Epoch {
 		t.Errorf("epochs went %d, %d, %d", last.Epoch, again.Epoch, later.Epoch)
+	}
+}
+
+// Disks hold batches like this, in which a new era was the end of every room.
+func TestStoredEraOfFormatOneDropsTheRooms(t *testing.T) {
+	s := newShard(t)
+	s.claim("r", 7)
+	s.commit()
+	if s.apply([]byte("\x01\x02\xc1\x96\xb1\x02\x80\x80\x80\x80\x20\x00\x00\x00")); s.table.Len() != 0 || s.table.Size() != 0 {
+		t.Error("a room outlived its era")
 	}
 }
 
@@ -257,6 +269,12 @@ func TestReplayFromTheHorizon(t *testing.T) {
 				s.act(random, writers)
 			}
 			s.commit()
+			if random.IntN(50) == 0 {
+				s.apply(Fence(s.table, s.Header.Era+1, s.Header.Time))
+				for name, w := range writers {
+					writers[name] = Writer{name, s.Header.Floor + 1, w.Worker}
+				}
+			}
 			s.checkReplay(random)
 		}
 		if horizon, _ := s.Survey(0); horizon < s.times[len(s.times)/2] {
@@ -369,7 +387,7 @@ func TestReadsAStoredChunkedWrite(t *testing.T) {
 }
 
 func TestUnknownFormatIsNamed(t *testing.T) {
-	if err := NewTable().Apply([]byte{chunkedFormat + 1}); err == nil || !strings.Contains(err.Error(), "format 3") {
+	if err := NewTable().Apply([]byte{newEraFormat + 1}); err == nil || !strings.Contains(err.Error(), "format 4") {
 		t.Error(err)
 	}
 }

@@ -76,11 +76,11 @@ func (t *Table) survey(cutoff int64) (horizon int64, stale []string) {
 // are then incomplete until it has caught up with the batch that was surveyed.
 func (t *Table) Apply(batch []byte) error {
 	r := &reader{rest: batch}
-	header, err := readHeader(r)
+	header, format, err := readHeader(r)
 	if err != nil {
 		return err
 	}
-	if header.Era != t.header.Era {
+	if header.Era != t.header.Era && format != newEraFormat {
 		*t = *NewTable()
 	}
 	t.header = header

@@ -149,16 +149,20 @@ func TestAllDisksOldStartsANewEra(t *testing.T) {
 	old := s.call(locate("room-0", false)).GetClaim().GetEpoch()
 
 	restart((*cluster.Process).RollBackDisk)
-	if now := s.inspect(); now.GetEra() <= era || len(now.GetRooms()) > 0 {
+	if now := s.inspect(); now.GetEra() <= era || len(now.GetRooms()) != 4 {
 		t.Fatalf("era %d went on as %v", era, now)
 	}
-	s.await("the workers to drop their rooms", func() bool { return held(workers...) == 0 })
-	s.await("a higher epoch", func() bool { return s.call(locate("room-0", true)).GetClaim().GetEpoch() > old })
-
 	era = s.inspect().GetEra()
+	s.await("every room to be run under the new era", func() bool {
+		return held(workers...) == 4 && sumRooms(workers, func(r *fakeRoom) int { return int(uint64(era) - r.epoch()>>32) }) == 0
+	})
+	if now := s.call(locate("room-0", false)).GetClaim().GetEpoch(); now <= old {
+		t.Fatalf("epoch %d followed %d", now, old)
+	}
+
 	s.await("the metric", func() bool { return metric(t, c.Process("s1"), "lantern_store_era") == float64(era) })
 	restart(keep)
-	if now := s.inspect(); now.GetEra() != era || len(now.GetRooms()) != 1 {
+	if now := s.inspect(); now.GetEra() != era || len(now.GetRooms()) != 4 {
 		t.Fatalf("a restart in the new era left %v", now)
 	}
 }

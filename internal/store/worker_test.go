@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/credentials"
+	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/shards"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -45,7 +46,7 @@ type fakeRoom struct {
 func (s *shard) startWorker(name string) *fakeWorker {
 	ctx, kill := context.WithCancel(s.Context())
 	w := &fakeWorker{id: rand.Uint64(), kill: kill, rooms: map[string]*fakeRoom{}, acked: map[string]uint64{}}
-	cfg := s.config(credentials.Worker, &clusterpb.Hello{Worker: &logpb.Worker{Id: w.id, Name: name}})
+	cfg := s.config(credentials.Worker, &clusterpb.Hello{Worker: &logpb.Worker{Id: w.id, Name: name}, Version: room.Version})
 	cfg.OnLeader, cfg.OnMessage = w.sync, w.receive
 	w.mu.Lock()
 	defer w.mu.Unlock()

@@ -1,0 +1,43 @@
+package roomlog
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/lanternwork/lantern/proto/logpb"
+)
+
+const (
+	// eraShift starts an era's epochs above those of all earlier eras.
+	eraShift = 32
+	// eraVersion is the first version of the worker that ends a room's meeting at a
+	// claim in a new era. An older one would go on with keys and index ceilings that
+	// the log may have lost.
+	eraVersion = 2
+)
+
+// Fence returns a batch that changes no room, unless era is new. Then the log may
+// lack changes that were acknowledged, so it claims every room again, for the same
+// owner, under the era's first epoch.
+func Fence(t *Table, era uint32, time int64) []byte {
+	d := &PendingBatch{table: t, Header: t.header, format: plainFormat}
+	d.Header.Time = max(time, t.header.Time+1)
+	if era != t.header.Era {
+		d.Header.Era, d.Header.Floor = era, uint64(era)<<eraShift
+		for _, name := range slices.Sorted(maps.Keys(t.rooms)) {
+			d.claimInNewEra(name)
+		}
+	}
+	return append(d.Header.appendTo(nil, d.format), d.ops...)
+}
+
+func (d *PendingBatch) claimInNewEra(room string) {
+	h := d.head(room)
+	h.traits.Version = max(h.traits.Version, eraVersion)
+	d.format = newEraFormat
+	d.op(opClaim, room, h)
+	d.ops = appendString(d.ops, encode(&logpb.Claim{
+		Epoch: d.Header.Floor + 1, PreviousEpoch: h.epoch, Cause: logpb.Claim_CAUSE_FAILED,
+		Owner: h.claim.GetOwner(), Previous: h.claim.GetOwner(), TimeUs: d.Header.Time,
+	}))
+}
