@@ -1,6 +1,7 @@
 package shards
 
 import (
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -19,8 +20,9 @@ type script struct {
 	*testing.T
 	*Set
 	// links yields each node's links, after their Hello and before its answer.
-	links  [2]chan *link.Conn
-	events chan string
+	links     [2]chan *link.Conn
+	events    chan string
+	serverTLS *tls.Config
 }
 
 // play runs a test in virtual time.
@@ -39,13 +41,13 @@ func newScript(t *testing.T) *script {
 	if err := errors.Join(initErr, storeErr, gatewayErr); err != nil {
 		t.Fatal(err)
 	}
-	s := &script{T: t, events: make(chan string, 10)}
+	s := &script{T: t, events: make(chan string, 10), serverTLS: store.ServerTLS()}
 	network := new(memnet.Network)
 	var addresses []string
 	for i := range s.links {
 		listener := network.Listen()
 		addresses, s.links[i] = append(addresses, listener.Addr().String()), make(chan *link.Conn, 10)
-		go link.Serve(t.Context(), listener, store.ServerTLS(), func(conn *link.Conn) {
+		go link.Serve(t.Context(), listener, s.serverTLS, func(conn *link.Conn) {
 			if conn.Receive(&clusterpb.ToStore{}) == nil {
 				s.links[i] <- conn
 				<-conn.Done()

@@ -53,10 +53,11 @@ func eldest(peers iter.Seq[*peer]) (eldest *peer) {
 	return eldest
 }
 
-// checkEldest holds a Hello to the eldest link's layout. A process that every shard
-// has accepted is exempt: it may be serving calls in the others.
-func checkEldest(eldest *peer, hello *clusterpb.Hello) error {
-	if eldest == nil || hello.GetLayoutAgreed() || layoutOf(eldest.Hello) == layoutOf(hello) {
+// checkEldest holds a worker or gateway to the eldest link's layout. One that every
+// shard has accepted is exempt: it may be serving calls in the others.
+func checkEldest(eldest, p *peer) error {
+	hello := p.Hello
+	if p.role == credentials.Admin || hello.GetLayoutAgreed() || layoutOf(eldest.Hello) == layoutOf(hello) {
 		return nil
 	}
 	name := cmp.Or(eldest.Hello.GetGateway(), eldest.Hello.GetWorker().GetName())

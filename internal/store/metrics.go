@@ -50,6 +50,9 @@ func init() {
 	for _, finding := range []placement.Finding{placement.Closed, placement.Silent, placement.CutOff, placement.Unreachable, placement.Recovered} {
 		verdicts.WithLabelValues(string(finding))
 	}
+	for _, why := range []string{"created", "failed", "released", "drain", "quarantine", "balance"} {
+		claims.WithLabelValues(why)
+	}
 }
 
 func gauge(name, help string) prometheus.Gauge {

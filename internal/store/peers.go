@@ -75,13 +75,13 @@ func (ps *peers) heartbeat(beat *clusterpb.LeaderHeartbeat) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	m, rooms := &clusterpb.FromStore{Kind: &clusterpb.FromStore_LeaderHeartbeat{LeaderHeartbeat: beat}}, ps.rooms.Load()
-	check := func(hello *clusterpb.Hello) error { return checkRooms(rooms, hello) }
+	check := func(p *peer) error { return checkRooms(rooms, p.Hello) }
 	if rooms == nil {
 		first := eldest(maps.Keys(ps.all))
-		check = func(hello *clusterpb.Hello) error { return checkEldest(first, hello) }
+		check = func(p *peer) error { return checkEldest(first, p) }
 	}
 	for p := range ps.all {
-		ps.sendOrRefuse(p, m, check(p.Hello))
+		ps.sendOrRefuse(p, m, check(p))
 	}
 }
 

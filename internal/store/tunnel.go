@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/credentials"
@@ -19,7 +20,10 @@ import (
 // its reach. The link inside has its own TLS, so the leader checks the role as ever.
 
 const (
-	tunnelProtocol  = "lantern-link"
+	tunnelProtocol = "lantern-link"
+	// tunnelBody keeps the HTTP server from reading ahead while the handler runs. Hijack
+	// stops such a read with a deadline, which the peer port's listener would override.
+	tunnelBody      = "link"
 	tunnelDialLimit = time.Second
 )
 
@@ -62,7 +66,7 @@ func (t *tunnels) dial(leader string) (io.ReadWriteCloser, error) {
 	}
 	ctx, cancel := context.WithTimeout(t.ctx, tunnelDialLimit)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+t.cfg.Peers[leader]+member.TunnelPath, nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+t.cfg.Peers[leader]+member.TunnelPath, strings.NewReader(tunnelBody))
 	if err != nil {
 		return nil, err
 	}
@@ -81,10 +85,12 @@ func (t *tunnels) dial(leader string) (io.ReadWriteCloser, error) {
 
 // ServeHTTP serves a link that another node carries.
 func (t *tunnels) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
-	w.Header().Set("Connection", "Upgrade")
-	w.Header().Set("Upgrade", tunnelProtocol)
-	w.WriteHeader(http.StatusSwitchingProtocols)
-	if raw, _, err := http.NewResponseController(w).Hijack(); err == nil {
-		link.ServeConn(t.ctx, raw, t.cfg.Credentials.ServerTLS(), t.links.serve)
+	raw, buffered, err := http.NewResponseController(w).Hijack()
+	if err != nil {
+		return
 	}
+	_, _ = buffered.Discard(len(tunnelBody))
+	// If that or this fails, so does the handshake.
+	_, _ = io.WriteString(raw, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+tunnelProtocol+"\r\n\r\n")
+	link.ServeConn(t.ctx, raw, t.cfg.Credentials.ServerTLS(), t.links.serve)
 }

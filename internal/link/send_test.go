@@ -1,0 +1,79 @@
+package link
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"github.com/lanternwork/lantern/internal/credentials"
+	"github.com/lanternwork/lantern/internal/link/memnet"
+)
+
+// inMemory runs a test on a link in virtual time.
+func inMemory(t *testing.T, test func(t *testing.T, client, server *Conn)) {
+	synctest.Test(t, func(t *testing.T) {
+		set, network, accepted := newCluster(t), new(memnet.Network), make(chan *Conn)
+		listener := network.Listen()
+		go Serve(t.Context(), listener, set.ServerTLS(), func(c *Conn) {
+			accepted <- c
+			<-c.Done()
+		})
+		client := must(Dial(WithDialer(t.Context(), network), listener.Addr().String(), set.ClientTLS(credentials.Worker)))
+		defer client.Close()
+		test(t, client, <-accepted)
+	})
+}
+
+func TestMessagesWaitForTheirTimeAndKeepTheirOrder(t *testing.T) {
+	const ms = time.Millisecond
+	inMemory(t, func(t *testing.T, client, server *Conn) {
+		began := time.Now()
+		expect := func(at time.Duration, words ...string) {
+			t.Helper()
+			for _, want := range words {
+				var got wrapperspb.StringValue
+				if err := server.Receive(&got); err != nil || got.GetValue() != want || time.Since(began) != at {
+					t.Fatalf("got %q after %v, want %q after %v (%v)", got.GetValue(), time.Since(began), want, at, err)
+				}
+			}
+		}
+		client.SendWithin(wrapperspb.String("a"), 10*ms)
+		client.SendWithin(wrapperspb.String("b"), 50*ms)
+		expect(10*ms, "a", "b")
+
+		client.SendWithin(wrapperspb.String("c"), 50*ms)
+		time.Sleep(ms)
+		client.Send(wrapperspb.String("d"))
+		expect(11*ms, "c", "d")
+
+		client.Pace(5 * ms)
+		client.Send(wrapperspb.String("e"))
+		expect(16*ms, "e")
+		time.Sleep(20 * ms)
+		if quiet := server.Quiet(); quiet != 20*ms {
+			t.Errorf("quiet for %v", quiet)
+		}
+		client.Send(wrapperspb.String("f"))
+		expect(36*ms, "f")
+	})
+}
+
+func TestAFullLinkRefusesAndRecovers(t *testing.T) {
+	inMemory(t, func(t *testing.T, client, server *Conn) {
+		m, sent := wrapperspb.Bytes(make([]byte, 64<<10)), 0
+		for ; client.TrySend(m); sent++ {
+			synctest.Wait()
+		}
+		if backlog := client.Backlog(); backlog < FullBacklog || backlog > FullBacklog+(65<<10) {
+			t.Errorf("it refused at %d bytes", backlog)
+		}
+		for range sent {
+			must(server.ReceiveEncoded())
+		}
+		if synctest.Wait(); client.Backlog() != 0 || !client.TrySend(m) {
+			t.Error("it is still full")
+		}
+	})
+}

@@ -1,0 +1,151 @@
+package shards
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/link"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+)
+
+// keepAlive plays a node that says the same for a time.
+func keepAlive(conn *link.Conn, state *clusterpb.NodeState, span time.Duration) {
+	for range span / (250 * time.Millisecond) {
+		conn.Send(&clusterpb.FromStore{Node: state})
+		time.Sleep(250 * time.Millisecond)
+	}
+}
+
+func (s *script) expectHealth(want Health) {
+	s.Helper()
+	synctest.Wait()
+	if got := s.Health(0); got != want || s.Available(0) != (want >= Slow) {
+		s.Fatalf("the shard is %v, not %v", got, want)
+	}
+}
+
+func (s *script) call(ctx context.Context) <-chan error {
+	result := make(chan error, 1)
+	go func() {
+		_, err := s.Call(ctx, 0, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Read{Read: &clusterpb.Read{}}})
+		result <- err
+	}()
+	return result
+}
+
+func TestOnlyTheNodesWordEndsAQuorum(t *testing.T) {
+	play(t, func(t *testing.T, s *script) {
+		leader, follower := s.accept(0), s.accept(1)
+		leaderHeartbeat(leader, 1)
+		s.expectHealth(Prompt)
+		result := s.call(t.Context())
+
+		keepAlive(follower, &clusterpb.NodeState{HasQuorum: true}, 10*time.Second)
+		if s.expectHealth(Slow); len(result) > 0 {
+			t.Fatalf("a slow call ended with %v", <-result)
+		}
+		keepAlive(follower, &clusterpb.NodeState{}, 250*time.Millisecond)
+		if s.expectHealth(NoQuorum); len(result) == 0 || !errors.Is(<-result, ErrNoQuorum) {
+			t.Fatal("the call was not refused for the quorum")
+		}
+		keepAlive(follower, &clusterpb.NodeState{HasQuorum: true}, 250*time.Millisecond)
+		time.Sleep(500 * time.Millisecond)
+		if s.expectHealth(Unreachable); !errors.Is(<-s.call(t.Context()), ErrUnreachable) {
+			t.Fatal("silence was not told from a lost quorum")
+		}
+	})
+}
+
+func TestAFollowerCarriesTheLinkOnlyWhileTheLeaderCommitsUnheard(t *testing.T) {
+	play(t, func(t *testing.T, s *script) {
+		leader, follower := s.accept(0), s.accept(1)
+		leaderHeartbeat(leader, 1)
+		s.expect("leader")
+		if keepAlive(follower, &clusterpb.NodeState{HasQuorum: true, FollowedUs: 100_000}, time.Second); len(s.links[1]) > 0 {
+			t.Fatal("a leader that has stopped committing was sought")
+		}
+
+		keepAlive(follower, &clusterpb.NodeState{HasQuorum: true, FollowedUs: 1_000_000}, 250*time.Millisecond)
+		carried := make(chan *link.Conn)
+		go link.ServeConn(t.Context(), s.accept(1).Stream(), s.serverTLS, func(conn *link.Conn) {
+			carried <- conn
+			for conn.Receive(&clusterpb.ToStore{}) == nil {
+				conn.Send(&clusterpb.FromStore{})
+			}
+		})
+		tunnel := <-carried
+		time.Sleep(time.Millisecond)
+		leaderHeartbeat(tunnel, 1)
+		say(tunnel, "carried")
+		s.expect("leader", "carried")
+
+		leaderHeartbeat(leader, 1)
+		s.expect("leader")
+		<-tunnel.Done()
+	})
+}
+
+func TestARefusedSetHoldsNoLinkUntilItIsAccepted(t *testing.T) {
+	play(t, func(t *testing.T, s *script) {
+		willing := s.accept(0)
+		go func() { _ = willing.Receive(&clusterpb.ToStore{}) }()
+		(<-s.links[1]).Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Refusal{Refusal: "shard 1 of 2"}, WrongLayout: true})
+		<-willing.Done()
+		if err := <-s.call(t.Context()); !errors.Is(err, ErrRefused) || !errors.Is(err, ErrUnavailable) || !strings.Contains(err.Error(), "shard 1 of 2") {
+			t.Errorf("a call got %v", err)
+		}
+		again := s.accept(0)
+		if synctest.Wait(); s.Refusal() == nil {
+			t.Error("a mere link ended the refusal")
+		}
+		leaderHeartbeat(again, 1)
+		if s.expect("leader"); s.Refusal() != nil {
+			t.Error(s.Refusal())
+		}
+	})
+}
+
+func TestAShardIsUsedOnceAllAgreeOrItKnowsTheLayout(t *testing.T) {
+	var l layout
+	l.reset(3, func() {})
+	if l.accept(0, 0) || !l.accept(1, 3) || l.accept(0, 2) {
+		t.Error("only the shard that made rooms as one of three may be used while the third is down")
+	}
+	if !l.accept(2, 0) || !l.accept(0, 0) {
+		t.Error("all have agreed")
+	}
+}
+
+func TestAReplyComesInPartsFromOneLeader(t *testing.T) {
+	play(t, func(t *testing.T, s *script) {
+		old, next := s.accept(0), s.accept(1)
+		leaderHeartbeat(old, 1)
+		result := s.call(t.Context())
+		id := s.receive(old).GetCall()
+		part := func(conn *link.Conn, offset uint32, data ...byte) {
+			conn.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_ReplyPart{ReplyPart: &clusterpb.ReplyPart{Call: id, Offset: offset, Size: 2, Data: data}}})
+			synctest.Wait()
+		}
+		part(old, 0, 0xff)
+		leaderHeartbeat(next, 2)
+		part(next, 0, 1<<3)
+		part(old, 1, 0xff)
+		part(next, 1, byte(id))
+		if err := <-result; err != nil {
+			t.Fatal(err)
+		}
+
+		s.receive(next)
+		ctx, cancel := context.WithCancel(t.Context())
+		s.call(ctx)
+		id = s.receive(next).GetCall()
+		cancel()
+		if m := s.receive(next); m.GetCancel() == nil || m.GetCall() != id {
+			t.Errorf("the leader was sent %v", m)
+		}
+	})
+}
