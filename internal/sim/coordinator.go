@@ -95,6 +95,7 @@ func (c *coordinator) warmUp(own *share.Share) (unsettled string, err error) {
 		return "", err
 	}
 	c.tell("gateways: %s", list(own.Cluster().Gateways()))
+	own.Cluster().Store() // Its links must be up by the first fault that asks for a leader.
 	if err := c.all("StartClients"); err != nil {
 		return "", err
 	}

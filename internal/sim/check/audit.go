@@ -12,7 +12,7 @@ import (
 
 // Audit compares a part of the room's log with the feeds. Once the run has
 // stopped, a log that gives the room's whole state is taken for the final one.
-// A log with no claim says that the store has no such room.
+// Its claims must be dated by this host's wall clock. A log with no claim says that the store has no such room.
 func (r *Room) Audit(log *logpb.Log, now time.Duration) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()

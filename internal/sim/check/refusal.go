@@ -1,12 +1,15 @@
 package check
 
 import (
+	"regexp"
 	"slices"
-	"strings"
 
 	"github.com/lanternwork/lantern/internal/sim/scenario"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
+
+// blamesTheStore tells the refusals for an outage from those for overload, which have the same code.
+var blamesTheStore = regexp.MustCompile(`quorum|store cannot be reached`)
 
 func (t *trial) judgeRefusal(p *Participant, r *Request) {
 	if position, ok := t.room.ledger.effects[effect{p.id, r.counter}]; ok && !r.join {
@@ -22,7 +25,7 @@ func (t *trial) excused(r *Request) bool {
 	recently := Span{r.sent - refusalGrace, r.decided}
 	noQuorum := touches(recently, t.noQuorum) || touches(recently, t.quorumInDoubt)
 	switch code := r.refusal.GetCode(); {
-	case strings.Contains(r.refusal.GetMessage(), "quorum"):
+	case blamesTheStore.MatchString(r.refusal.GetMessage()):
 		return noQuorum
 	case code == signalpb.Error_CODE_FULL || code == signalpb.Error_CODE_UNAVAILABLE:
 		return noQuorum || touches(recently, t.timeline.NoWorker) || t.overloaded(r, recently)
@@ -52,9 +55,5 @@ func (t *trial) overloaded(r *Request, recently Span) bool {
 
 // crowded reports whether a scenario limits its servers, or brings more people than they take with one worker gone.
 func crowded(s *scenario.Scenario) bool {
-	var people float64
-	for _, g := range s.Groups {
-		people += float64(g.Count) * g.Size.Mean
-	}
-	return s.Cluster.Capacity > 0 || len(s.Cluster.Cores) > 0 || people > float64(defaultCapacity*max(s.Cluster.Workers-1, 1))
+	return s.Cluster.Capacity > 0 || len(s.Cluster.Cores) > 0 || s.People() > float64(defaultCapacity*max(s.Cluster.Workers-1, 1))
 }

@@ -55,6 +55,14 @@ func (s *Scenario) Rooms() []Room {
 	return rooms
 }
 
+// People is about how many the rooms hold together.
+func (s *Scenario) People() (people float64) {
+	for _, group := range s.Groups {
+		people += float64(group.Count) * group.Size.Mean
+	}
+	return people
+}
+
 func (c Cameras) among(size int) int {
 	if c.Share > 0 {
 		const slack = 1e-9 // 35% of 20 is 7, whatever the rounding of 0.35.

@@ -18,53 +18,72 @@ import (
 
 const (
 	// readEvery is well inside the time for which the store keeps a record, or an empty room.
-	readEvery = 10 * time.Second
+	readEvery = 20 * time.Second
 	readTick  = 100 * time.Millisecond
-	// readBatch bounds the reads in flight, and the logs held at once.
-	readBatch = 64
+	// shardBudget is how many bytes a second all hosts together read from one shard: a third of
+	// the least network that a store node may have. Each read counts for leastRead or more.
+	shardBudget = 8 << 20
+	leastRead   = 4 << 10
+	// mostInFlight bounds one host's reads at once, and the logs that it holds.
+	mostInFlight = 64
 	// finalPatience is how long the store may stay out of reach at the end.
 	finalPatience = time.Minute
 )
 
-// logReader reads rooms' logs back from the store and hands them to the checker.
+// errNotNow is a read that the store did not answer, and may later.
+var errNotNow = errors.New("the store is out of reach or busy")
+
+// logStore is the part of a shards.Set that the log reader uses.
+type logStore interface {
+	Count() int
+	For(room string) int
+	Prompt(shard int) bool
+	Time(shard int) time.Duration
+	Call(ctx context.Context, shard int, m *clusterpb.ToStore) (*clusterpb.Reply, error)
+}
+
+// logReader reads rooms' logs back from the store and hands them to the checker. The
+// reads are no part of the scenario, so they are a small steady load and never a burst.
 type logReader struct {
-	store *shards.Set
-	audit func(context.Context, []*logpb.Log) error
-	rooms []*bookmark
+	store  logStore
+	audit  func(context.Context, []*logpb.Log) error
+	rooms  []*bookmark
+	clocks shardClocks
+	// budget is this host's part, in bytes a second, and rested is when its last batch is paid for.
+	budget float64
+	rested time.Time
 }
 
 // bookmark is how far a room's log has been read.
 type bookmark struct {
 	room     string
+	shard    int
 	due      time.Time
 	position uint64
 	record   *logpb.Record
 }
 
-func newLogReader(store *shards.Set, rooms []scenario.Room, audit func(context.Context, []*logpb.Log) error) *logReader {
-	r := &logReader{store: store, audit: audit}
-	now := time.Now()
+// newLogReader reads some of a scenario's rooms. Its part of the budget is their part of the people.
+func newLogReader(store logStore, played *scenario.Scenario, rooms []scenario.Room, audit func(context.Context, []*logpb.Log) error) *logReader {
+	r := &logReader{store: store, audit: audit, clocks: shardClocks{readings: map[int][]clockReading{}}}
+	now, people := time.Now(), 0
 	for i, room := range rooms {
-		// Spread out, the reads are a small steady load on the store.
-		r.rooms = append(r.rooms, &bookmark{room: room.Name, due: now.Add(readEvery * time.Duration(i) / time.Duration(len(rooms)))})
+		due := now.Add(readEvery * time.Duration(i) / time.Duration(len(rooms)))
+		r.rooms, people = append(r.rooms, &bookmark{room: room.Name, shard: store.For(room.Name), due: due}), people+room.Size
 	}
+	r.budget = float64(shardBudget*store.Count()) * min(float64(people)/played.People(), 1)
 	return r
 }
 
-// follow reads each room's new records before they are trimmed, until it is stopped.
-// A room that could not be read stays due, so it is read as soon as an outage is over.
-func (r *logReader) follow(ctx context.Context, stop <-chan struct{}) error {
-	for Sleep(ctx, readTick) {
-		select {
-		case <-stop:
-			return nil
-		default:
-		}
+// follow reads each room's new records before they are trimmed, until reading ends. It leaves
+// a shard that is slow or down alone, and then catches up within its budget.
+func (r *logReader) follow(ctx, reading context.Context) error {
+	go r.clocks.follow(ctx, r.store)
+	for Sleep(reading, readTick) {
 		now := time.Now()
-		due := slices.DeleteFunc(slices.Clone(r.rooms), func(b *bookmark) bool {
-			return b.due.After(now) || !r.store.Available(r.store.For(b.room))
-		})
-		if err := r.each(ctx, due, r.readNews); err != nil {
+		due := slices.DeleteFunc(slices.Clone(r.rooms), func(b *bookmark) bool { return b.due.After(now) })
+		slices.SortFunc(due, func(a, b *bookmark) int { return a.due.Compare(b.due) })
+		if err := r.each(ctx, reading, due, r.readNews); err != nil {
 			return err
 		}
 	}
@@ -73,36 +92,52 @@ func (r *logReader) follow(ctx context.Context, stop <-chan struct{}) error {
 
 // readAll reads all that the store has of each room.
 func (r *logReader) readAll(ctx context.Context) error {
-	return r.each(ctx, r.rooms, func(ctx context.Context, b *bookmark) (*logpb.Log, error) {
-		for began := time.Now(); ; Sleep(ctx, readTick) {
-			log, err := r.read(ctx, b.room, 0)
+	return r.each(ctx, ctx, r.rooms, func(ctx context.Context, b *bookmark) (*logpb.Log, error) {
+		patience, cancel := context.WithTimeout(ctx, finalPatience)
+		defer cancel()
+		for {
+			log, err := r.read(patience, b, 0)
 			switch {
 			case err == nil && log == nil:
 				return &logpb.Log{Room: b.room}, nil
 			case err == nil:
 				return log, nil
-			case !errors.Is(err, shards.ErrUnavailable) || time.Since(began) > finalPatience:
+			case !errors.Is(err, errNotNow) || !Sleep(patience, time.Second):
 				return nil, fmt.Errorf("reading the log of %s back: %w", b.room, err)
 			}
 		}
 	})
 }
 
-func (r *logReader) each(ctx context.Context, rooms []*bookmark, read func(context.Context, *bookmark) (*logpb.Log, error)) error {
-	for batch := range slices.Chunk(rooms, readBatch) {
-		logs := make([]*logpb.Log, len(batch))
+// each reads rooms in paced batches. The end of reading stops the reads, but never a hand-over that has begun.
+func (r *logReader) each(ctx, reading context.Context, rooms []*bookmark, read func(context.Context, *bookmark) (*logpb.Log, error)) error {
+	size := min(max(int(r.budget*readTick.Seconds()/leastRead), 1), mostInFlight)
+	for batch := range slices.Chunk(rooms, size) {
+		if !Sleep(reading, time.Until(r.rested)) {
+			return ctx.Err()
+		}
+		began, logs := time.Now(), make([]*logpb.Log, len(batch))
 		var group errgroup.Group
 		for i, b := range batch {
 			group.Go(func() (err error) {
-				logs[i], err = read(ctx, b)
+				logs[i], err = read(reading, b)
 				return err
 			})
 		}
 		if err := group.Wait(); err != nil {
 			return err
 		}
-		if err := r.audit(ctx, slices.DeleteFunc(logs, func(log *logpb.Log) bool { return log == nil })); err != nil {
-			return err
+		logs = slices.DeleteFunc(logs, func(log *logpb.Log) bool { return log == nil })
+		cost := 0
+		for _, log := range logs {
+			cost += max(proto.Size(log), leastRead)
+			r.clocks.localizeLog(r.store.For(log.GetRoom()), log)
+		}
+		r.rested = began.Add(time.Duration(float64(cost) / r.budget * float64(time.Second)))
+		if len(logs) > 0 {
+			if err := r.audit(ctx, logs); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
@@ -111,11 +146,15 @@ func (r *logReader) each(ctx context.Context, rooms []*bookmark, read func(conte
 // readNews reads from the last record seen. If that one is gone or differs,
 // as when the room has ended and begun again, it reads everything.
 func (r *logReader) readNews(ctx context.Context, b *bookmark) (*logpb.Log, error) {
-	log, err := r.read(ctx, b.room, b.position)
-	if log != nil && b.position > 0 && !b.begins(log) {
-		log, err = r.read(ctx, b.room, 0)
+	if !r.store.Prompt(b.shard) {
+		return nil, nil
 	}
-	if errors.Is(err, shards.ErrUnavailable) {
+	log, err := r.read(ctx, b, b.position)
+	if log != nil && b.position > 0 && !b.begins(log) {
+		log, err = r.read(ctx, b, 0)
+	}
+	if errors.Is(err, errNotNow) {
+		b.due = time.Now().Add(time.Second)
 		return nil, nil
 	}
 	b.due = time.Now().Add(readEvery)
@@ -130,9 +169,12 @@ func (b *bookmark) begins(log *logpb.Log) bool {
 }
 
 // read returns nil for a room that the store does not have. Position 0 reads the snapshot too.
-func (r *logReader) read(ctx context.Context, room string, from uint64) (*logpb.Log, error) {
-	reply, err := r.store.Call(ctx, r.store.For(room), &clusterpb.ToStore{
-		Kind: &clusterpb.ToStore_Read{Read: &clusterpb.Read{Room: room, From: from, WithSnapshot: from == 0}},
+func (r *logReader) read(ctx context.Context, b *bookmark, from uint64) (*logpb.Log, error) {
+	reply, err := r.store.Call(ctx, b.shard, &clusterpb.ToStore{
+		Kind: &clusterpb.ToStore_Read{Read: &clusterpb.Read{Room: b.room, From: from, WithSnapshot: from == 0}},
 	})
+	if errors.Is(err, shards.ErrUnavailable) || err != nil && ctx.Err() != nil || reply.GetFailure() == clusterpb.Reply_FAILURE_BUSY {
+		return nil, errNotNow
+	}
 	return reply.GetLog(), err
 }

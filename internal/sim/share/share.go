@@ -55,7 +55,7 @@ type Share struct {
 
 	cluster *cluster.Cluster
 	pool    *load.Pool
-	logs    *logReader
+	logs    *logReader // Nil on a host without clients.
 	start   time.Time
 	usage   chan Usage
 	verdict chan int
@@ -150,12 +150,16 @@ func (s *Share) StartClients(Nothing, *Nothing) error {
 	if err != nil {
 		return err
 	}
-	s.logs = newLogReader(s.cluster.Store(), s.cfg.Rooms, s.pool.Audit)
-	stop, stopped := make(chan struct{}), make(chan struct{})
-	s.stopFollowing = sync.OnceFunc(func() { close(stop); <-stopped })
+	if len(s.cfg.Rooms) == 0 {
+		return nil
+	}
+	s.logs = newLogReader(s.cluster.Store(), s.cfg.Scenario, s.cfg.Rooms, s.pool.Audit)
+	reading, stop := context.WithCancel(s.ctx)
+	stopped := make(chan struct{})
+	s.stopFollowing = func() { stop(); <-stopped }
 	go func() {
 		defer close(stopped)
-		if err := s.logs.follow(s.ctx, stop); err != nil {
+		if err := s.logs.follow(s.ctx, reading); err != nil {
 			s.cancel(err)
 		}
 	}()
@@ -233,7 +237,9 @@ func (s *Share) Wake(rooms []string, _ *Nothing) error { return s.pool.Wake(s.ct
 // Stop closes the record.
 func (s *Share) Stop(Nothing, *Nothing) error {
 	// The checker takes the first log that it gets after this for the final one.
-	s.stopFollowing()
+	if s.logs != nil {
+		s.stopFollowing()
+	}
 	return s.pool.Stop(s.ctx)
 }
 
@@ -241,7 +247,9 @@ func (s *Share) Stop(Nothing, *Nothing) error {
 // have stopped. Store nodes that are still down come back for it.
 func (s *Share) Audit(_ Nothing, usage *Usage) error {
 	s.stopPlaying()
-	*usage = <-s.usage
+	if *usage = <-s.usage; s.logs == nil {
+		return nil
+	}
 	return s.logs.readAll(s.ctx)
 }
 
@@ -291,6 +299,9 @@ func (s *Share) Close(keepLogs bool) (logs string) {
 
 // Sleep reports whether d passed before ctx ended.
 func Sleep(ctx context.Context, d time.Duration) bool {
+	if d <= 0 {
+		return ctx.Err() == nil
+	}
 	select {
 	case <-time.After(d):
 		return true
