@@ -141,6 +141,13 @@ var doctorings = []struct {
 			f.Events = append(f.Events, &signalpb.Event{Kind: &signalpb.Event_Message{Message: &signalpb.AppMessage{Data: key}}})
 		})
 	}},
+	{"the log shows a private message", judge.Secrets, func(d doctor) {
+		d.lastLogs(func(l *adminpb.Log) {
+			last := l.Entries[len(l.Entries)-1]
+			private := &signalpb.Event{Position: last.Position + 1, Kind: &signalpb.Event_Message{Message: &signalpb.AppMessage{To: 1, Topic: "whisper"}}}
+			l.Entries = append(l.Entries, &adminpb.LogEntry{Position: private.Position, Epoch: last.Epoch, Kind: &adminpb.LogEntry_Event{Event: private}})
+		})
+	}},
 	{"history is dropped early", judge.History, func(d doctor) {
 		d.lastLogs(func(l *adminpb.Log) { l.Entries = l.Entries[10:] })
 	}},
@@ -150,33 +157,36 @@ var doctorings = []struct {
 	{"a server exits", judge.ServersUp, func(d doctor) { d.Incidents = append(d.Incidents, record.Incident{Text: "w1 exited"}) }},
 }
 
+// timed are the checks that rest on a limit on time. This test is of the judge, and leaves the
+// servers' speed to others. Every other check must hold in the true record.
+var timed = []judge.Check{
+	judge.Recovery, judge.Drain, judge.Bystander, judge.Outage, judge.OutageMedia, judge.Available, judge.Seamless,
+}
+
 func TestTheJudgeCatchesDoctoredRecords(t *testing.T) {
 	dir := t.TempDir()
 	o := options{Lantern: filepath.Join(dir, "lantern"), Seed: 1, People: 8, Plays: []string{"kill-worker", "drain-worker", "lose-quorum"}}
 	if output, err := exec.Command("go", "build", "-o", o.Lantern, "../cmd/lantern").CombinedOutput(); err != nil {
 		t.Fatal(err, string(output))
 	}
-	// This tests the judge, not the servers. A real gap where one is to be forged would
-	// hide the forgery, so it prefers a record that a stall of the machine has not marked.
-	var truth *record.Record
-	for takes := 0; takes == 0 || takes < 5 && len(judge.Judge(truth).Findings) > 0; takes++ {
-		var err error
-		truth, err = o.perform(t.Context(), t.TempDir())
-		must(t, err)
-		truth.Lags, truth.SlowSyncs = nil, nil
-	}
+	truth, err := o.perform(t.Context(), t.TempDir())
+	must(t, err)
+	truth.Lags, truth.SlowSyncs = nil, nil
 	path := filepath.Join(dir, "record")
 	must(t, truth.Save(path))
-	// A busy machine may have left findings in the true record, so a doctoring must add to them.
-	count := func(v *judge.Verdict, check judge.Check) (n int) {
-		for _, f := range v.Findings {
-			if f.Check == check && !f.Starved {
-				n++
-			}
-		}
-		return n
-	}
 	before := judge.Judge(truth)
+	for _, f := range before.Findings {
+		if !slices.Contains(timed, f.Check) {
+			t.Errorf("the true record breaks %s: %s", f.Check, f.Text)
+		}
+	}
+	// A busy machine may have left gaps in the true record, so a doctoring must bring a finding of its own.
+	breaks := func(v *judge.Verdict, check judge.Check) bool {
+		return slices.ContainsFunc(v.Findings, func(f judge.Finding) bool {
+			known := func(old judge.Finding) bool { return old.Check == f.Check && old.At == f.At && old.Text == f.Text }
+			return f.Check == check && !f.Starved && !slices.ContainsFunc(before.Findings, known)
+		})
+	}
 	copyOfTruth := func(t *testing.T) doctor {
 		r, err := record.Load(path)
 		must(t, err)
@@ -189,7 +199,7 @@ func TestTheJudgeCatchesDoctoredRecords(t *testing.T) {
 		t.Run(c.name, func(t *testing.T) {
 			d := copyOfTruth(t)
 			c.doctor(d)
-			if after := judge.Judge(d.Record); count(after, c.breaks) <= count(before, c.breaks) {
+			if after := judge.Judge(d.Record); !breaks(after, c.breaks) {
 				t.Errorf("%s held. There were %d findings", c.breaks, len(after.Findings))
 			}
 		})
@@ -204,7 +214,7 @@ func TestTheJudgeCatchesDoctoredRecords(t *testing.T) {
 			d.silence(d.calm(), length)
 			d.Lags = []record.Span{{From: d.calm(), To: d.calm() + 250*ms}}
 			after := judge.Judge(d.Record)
-			if len(after.Findings) <= len(before.Findings) || (count(after, judge.Bystander) > count(before, judge.Bystander)) != broken {
+			if found := slices.ContainsFunc(after.Findings, func(f judge.Finding) bool { return f.Check == judge.Bystander }); !found || breaks(after, judge.Bystander) != broken {
 				t.Errorf("a gap of %v gave %v", length, after.Findings)
 			}
 		}

@@ -94,7 +94,7 @@ func report(r *record.Record) int {
 	if verdict.Broken() {
 		status, word = broken, "BROKEN"
 	} else if len(verdict.Findings) > 0 {
-		status, word = void, "VOID: the machine was too busy to tell. Run it again"
+		status, word = void, "VOID: the machine was too busy to tell"
 	}
 	fmt.Printf("\n%s (seed %d)\n", word, r.Seed)
 	return status

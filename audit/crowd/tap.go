@@ -29,6 +29,9 @@ type tap struct {
 	connections atomic.Uint32
 	// straggles says that some of the client's RTP packets are held up, each way.
 	straggles atomic.Bool
+	// sockets has every one that the client opened, and keys the newest that it reported.
+	sockets []*net.UDPConn
+	keys    []byte
 }
 
 const longestHold = 600 * time.Millisecond
@@ -52,6 +55,9 @@ func (t *tap) close() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.closed = true
+	for _, socket := range t.sockets {
+		_ = socket.Close()
+	}
 }
 
 func (t *tap) install(cfg *client.Config) {
@@ -69,7 +75,11 @@ func (t *tap) install(cfg *client.Config) {
 		t.note(record.GotFrame, 0, append(delivery(f.Origin, crc32.ChecksumIEEE(f.Data)), stamp[:]...))
 	}
 	cfg.Trace.Keys = func(k client.Keys) {
-		t.note(record.Keys, 0, slices.Concat(k.ClientKey, k.ClientSalt, k.WorkerKey, k.WorkerSalt))
+		// A new socket reports the same keys again.
+		if keys := slices.Concat(k.ClientKey, k.ClientSalt, k.WorkerKey, k.WorkerSalt); !slices.Equal(keys, t.keys) {
+			t.keys = keys
+			t.note(record.Keys, 0, keys)
+		}
 	}
 	cfg.Trace.Admitted = func(m *signalpb.ServerMessage) {
 		t.note(record.GotControl, 0, binary.BigEndian.AppendUint64(nil, m.Epoch))
@@ -115,9 +125,16 @@ func (c tappedConn) Write(message []byte) error {
 	return c.Conn.Write(message)
 }
 
+// tappedSocket stays open when the client has left it, so that the record has what a zombie still sends there.
 type tappedSocket struct {
 	*net.UDPConn
-	tap *tap
+	tap  *tap
+	left atomic.Bool
+}
+
+func (s *tappedSocket) Close() error {
+	s.left.Store(true)
+	return nil
 }
 
 func (t *tap) listen(receive client.Receiver) (client.Socket, error) {
@@ -125,6 +142,10 @@ func (t *tap) listen(receive client.Receiver) (client.Socket, error) {
 	if err != nil {
 		return nil, err
 	}
+	s := &tappedSocket{UDPConn: conn, tap: t}
+	t.mu.Lock()
+	t.sockets = append(t.sockets, conn)
+	t.mu.Unlock()
 	var oneAtATime sync.Mutex
 	go func() {
 		buffer := make([]byte, 4096)
@@ -136,15 +157,16 @@ func (t *tap) listen(receive client.Receiver) (client.Socket, error) {
 			t.pass(buffer[:n], func(d []byte) {
 				oneAtATime.Lock()
 				defer oneAtATime.Unlock()
-				t.note(record.DatagramIn, 0, d)
-				receive(d, from)
+				if t.note(record.DatagramIn, 0, d); !s.left.Load() {
+					receive(d, from)
+				}
 			})
 		}
 	}()
-	return tappedSocket{conn, t}, conn.SetReadBuffer(4 << 20)
+	return s, conn.SetReadBuffer(4 << 20)
 }
 
-func (s tappedSocket) Send(datagrams [][]byte, to netip.AddrPort) {
+func (s *tappedSocket) Send(datagrams [][]byte, to netip.AddrPort) {
 	for _, d := range datagrams {
 		s.tap.pass(d, func(d []byte) {
 			s.tap.note(record.DatagramOut, 0, d)

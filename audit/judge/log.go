@@ -130,5 +130,21 @@ func (t *trial) readLog(r *room) {
 			}
 			r.tracks[track.Id] = track
 		}
+		t.unseal(r, e.GetEvent())
+	}
+}
+
+// unseal gives a private message the text that its sender asked for. The log must show only its recipient.
+func (t *trial) unseal(r *room, e *signalpb.Event) {
+	sealed := e.GetMessage()
+	if sealed.GetTo() == 0 {
+		return
+	}
+	if sealed.Topic != "" || len(sealed.Data) > 0 {
+		t.fail(Secrets, r.seenAt(e.Position), "the log of %s shows the private {%v}", r.name, e)
+	}
+	if s := r.byID[e.Actor]; s != nil && s.requests[e.Counter] != nil {
+		asked := s.requests[e.Counter].change.GetMessage()
+		sealed.Topic, sealed.Data = asked.GetTopic(), asked.GetData()
 	}
 }

@@ -28,7 +28,7 @@ func (t *trial) checkRosters(r *room) {
 		}
 		shown[position] = append(shown[position], room.Roster)
 	})
-	state := model{people: map[uint32]*signalpb.Participant{}, tracks: map[uint32]*signalpb.Track{}}
+	state := model{life: r.log[1].GetEpoch(), people: map[uint32]*signalpb.Participant{}, tracks: map[uint32]*signalpb.Track{}}
 	for position := uint64(1); position <= r.last; position++ {
 		state.apply(r.event(position))
 		for _, got := range shown[position] {
@@ -44,6 +44,7 @@ func (t *trial) checkRosters(r *room) {
 
 // model is a room's public state, as room.proto describes it.
 type model struct {
+	life     uint64
 	metadata string
 	people   map[uint32]*signalpb.Participant
 	tracks   map[uint32]*signalpb.Track
@@ -79,7 +80,7 @@ func (m *model) apply(e *signalpb.Event) {
 
 func (m *model) roster(position uint64) *signalpb.Roster {
 	return &signalpb.Roster{
-		Position: position, Metadata: m.metadata,
+		Position: position, Life: m.life, Metadata: m.metadata,
 		Participants: slices.SortedFunc(maps.Values(m.people), byID), Tracks: slices.SortedFunc(maps.Values(m.tracks), byID),
 	}
 }

@@ -3,24 +3,17 @@ package judge
 import (
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-const (
-	// crashJump is the least that sequence numbers jump after a crash.
-	crashJump = 2000
-	// repairTime is enough for a worker to fetch a packet again from a publisher on this network.
-	repairTime = 50 * time.Millisecond
-)
+// crashJump is the least that sequence numbers jump after a crash.
+const crashJump = 2000
 
 // stream is all that arrived on one SSRC under one key, stale packets too.
 type stream struct {
 	index                 runs
 	timestamps, pictureID counter
-	// opening is the track of each epoch's first packet.
-	opening map[uint64]uint32
 }
 
 // runs holds the least and greatest of some number in each epoch.
@@ -86,12 +79,8 @@ func (r *receiver) receive(d *direction, at moment, p packet, index uint64, payl
 	}
 	st := d.streams[p.ssrc]
 	if st == nil {
-		st = &stream{index: runs{}, opening: map[uint64]uint32{}}
+		st = &stream{index: runs{}}
 		d.streams[p.ssrc] = st
-	}
-	track := be.Uint32(p.csrcs[4:])
-	if st.index[epoch] == nil {
-		st.opening[epoch] = track
 	}
 	st.index.add(at, epoch, int64(index))
 	if number := p.extension(r.s.transport.GetTransportSequenceExtension()); len(number) != 2 {
@@ -108,6 +97,7 @@ func (r *receiver) receive(d *direction, at moment, p packet, index uint64, payl
 		p.ssrc, p.sequence, payload = p.ssrc-1, be.Uint16(payload), payload[2:]
 	}
 	f := fragment{sequence: p.sequence, first: true, last: true, data: payload}
+	track := be.Uint32(p.csrcs[4:])
 	switch p.payloadType {
 	case r.s.transport.GetOpusPayloadType():
 	case r.s.transport.GetRedPayloadType():
@@ -156,9 +146,6 @@ func (r *receiver) checkStreams(d *direction) {
 			switch {
 			case step < 1, step <= crashJump && r.s.room.epochSpan(to).cause == "failed":
 				r.fail(Sequence, at, "%v: the index of %d stepped by %d from epoch %d to %d", r.s, ssrc, step, from, to)
-			case step == 2 && r.heldUp(st.opening[to]) && (r.s.goneBy(at+repairTime) || r.lookedAway(st.opening[to], at)):
-				// A worker keeps the index of a packet that is late on its way in, and fills it for those who stay.
-				r.tally["holes left unfilled for a viewer who had gone or switched"]++
 			case step > 1 && to == from+1 && seamless[to] && !r.failed(from, to):
 				r.fail(Seamless, at, "%v: %d skipped %d packets in the drain to epoch %d", r.s, ssrc, step-1, to)
 			}
@@ -167,32 +154,6 @@ func (r *receiver) checkStreams(d *direction) {
 			r.tally["streams that rolled over"]++
 		}
 	}
-}
-
-// heldUp reports whether the audit delays some of a track's packets at its publisher.
-func (r *receiver) heldUp(track uint32) bool {
-	sender := r.s.room.byID[r.s.room.tracks[track].GetParticipant()]
-	return sender != nil && sender.Straggles
-}
-
-// lookedAway reports whether a tile stopped showing a track within repairTime of some moment.
-func (r *receiver) lookedAway(track uint32, at moment) bool {
-	for from, spans := range r.subscriptions() {
-		if from.track == track && slices.ContainsFunc(spans, func(s span) bool { return (s.To - at).Abs() <= repairTime }) {
-			return true
-		}
-	}
-	return false
-}
-
-// goneBy reports whether the call was over. Asking to leave is not enough: in an outage it goes on for seconds more.
-func (s *session) goneBy(at moment) bool {
-	for _, r := range s.requests {
-		if r.change.GetLeave() != nil && r.acknowledged() && r.answered <= at {
-			return true
-		}
-	}
-	return s.vanished && s.until <= at
 }
 
 // failed reports whether the owner of either epoch failed near the handoff between them.

@@ -59,6 +59,8 @@ type epochSpan struct {
 	span
 	epoch         uint64
 	worker, cause string
+	// claimed is when the log gave it the room.
+	claimed moment
 	// faults are those that hit its worker meanwhile, as indexes into Verdict.faults.
 	faults []int
 }
@@ -69,9 +71,6 @@ func (r *room) epochSpan(epoch uint64) *epochSpan {
 	}
 	return &r.epochSpans[epoch-r.epochSpans[0].epoch]
 }
-
-// wakeTime is enough for a drain's successor to finish its takeover after a pause.
-const wakeTime = 50 * time.Millisecond
 
 // checkEpochSpans holds the log to one owner at a time, and each takeover to a fault.
 func (t *trial) checkEpochSpans(r *room) {
@@ -85,7 +84,9 @@ func (t *trial) checkEpochSpans(r *room) {
 				t.fail(Epochs, r.seenAt(position), "%s went from epoch %d to %d", r.name, epoch, e.Epoch)
 			}
 			epoch = e.Epoch
-			r.epochSpans = append(r.epochSpans, epochSpan{span: span{From: never}, epoch: epoch, worker: claim.Worker, cause: claim.Cause})
+			r.epochSpans = append(r.epochSpans, epochSpan{
+				span: span{From: never}, epoch: epoch, worker: claim.Worker, cause: claim.Cause, claimed: claim.Time.AsTime().Sub(t.Began),
+			})
 			t.count("claims: "+claim.Cause, 1)
 		case e.Epoch != epoch:
 			t.fail(Epochs, r.seenAt(position), "position %d of %s was written in epoch %d, under the claim of %d", position, r.name, e.Epoch, epoch)
@@ -111,7 +112,7 @@ func (t *trial) checkEpochSpans(r *room) {
 			epochSpan.From, held.From = next, next-recoveryLimit
 		}
 		if epochSpan.cause == "drained" { // A successor that stalls after its claim is heard of only once it wakes.
-			held.From -= wakeTime
+			held.From = min(held.From, epochSpan.claimed)
 		}
 		next = epochSpan.From
 		for j, f := range t.faults {

@@ -25,7 +25,9 @@ func (s Span) Length() Time { return s.To - s.From }
 
 // Record is everything that the judge may know.
 type Record struct {
-	Seed      uint64
+	Seed uint64
+	// Began is the wall clock at Time 0. The servers share it.
+	Began     time.Time
 	People    []*Person
 	Faults    []Fault
 	Calls     []Call

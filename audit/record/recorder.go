@@ -14,7 +14,10 @@ type Recorder struct {
 }
 
 // NewRecorder starts the clock.
-func NewRecorder() *Recorder { return &Recorder{start: time.Now()} }
+func NewRecorder() *Recorder {
+	now := time.Now()
+	return &Recorder{start: now, record: Record{Began: now.Round(0)}}
+}
 
 // Now reads the clock.
 func (r *Recorder) Now() Time { return time.Since(r.start) }
