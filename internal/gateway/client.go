@@ -29,16 +29,20 @@ const (
 	// retryAfter is the hint that goes with a refusal that may pass.
 	retryAfter = time.Second
 
+	maxForwardedFor = 256
+
 	stoppingMessage = "the gateway is stopping"
 	cutOffMessage   = "the gateway cannot reach the store: use another"
 )
 
 // client is one WebSocket.
 type client struct {
-	g         *gateway
-	socket    *socket.Socket
-	remote    string
-	connected time.Time
+	g      *gateway
+	socket *socket.Socket
+	remote string
+	// forwardedFor is what the client or its proxies claim, and is only for the log.
+	forwardedFor string
+	connected    time.Time
 	// clientSession is set by the first message.
 	clientSession atomic.Pointer[clientSession]
 }
@@ -52,8 +56,9 @@ func (g *gateway) accept(w http.ResponseWriter, r *http.Request) {
 	if err != nil {
 		return
 	}
+	forwardedFor := fmt.Sprintf("%.*s", maxForwardedFor, strings.Join(r.Header.Values("X-Forwarded-For"), ", "))
 	// Returning frees all that net/http holds for the request.
-	go (&client{g: g, socket: s, remote: r.RemoteAddr, connected: time.Now()}).serve()
+	go (&client{g: g, socket: s, remote: r.RemoteAddr, forwardedFor: forwardedFor, connected: time.Now()}).serve()
 }
 
 func (c *client) serve() {
@@ -153,10 +158,11 @@ func (c *client) endWith(m *signalpb.ServerMessage) {
 }
 
 func (c *client) describe() []any {
+	attributes := []any{"remote", c.remote, "forwarded_for", c.forwardedFor}
 	if s := c.clientSession.Load(); s != nil {
-		return []any{"remote", c.remote, "room", s.room.name, "participant", s.participant.Load()}
+		return append(attributes, "room", s.room.name, "participant", s.participant.Load())
 	}
-	return []any{"remote", c.remote}
+	return attributes
 }
 
 func failure(code signalpb.Error_Code, format string, args ...any) *signalpb.Error {

@@ -203,7 +203,7 @@ func TestAGatewayStartedInAnOutageServesResumes(t *testing.T) {
 	if out, err := l.try("status"); err == nil || !strings.Contains(out, "unavailable") {
 		t.Errorf("status printed %q and returned %v", out, err)
 	}
-	if out, err := l.try("rooms", "end", "r"); err == nil || !strings.Contains(out, "no quorum") {
+	if out, err := l.try("rooms", "end", "r"); err == nil || !strings.Contains(out, "cannot be reached") {
 		t.Errorf("end printed %q and returned %v", out, err)
 	}
 

@@ -2,9 +2,11 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/gateway/admin"
+	"github.com/lanternwork/lantern/internal/shards"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -25,6 +27,10 @@ func (g *gateway) command(ctx context.Context, m *clusterpb.Command) (*signalpb.
 		switch {
 		case err != nil && !m.GetRetry():
 			return nil, err
+		case errors.Is(err, shards.ErrUnavailable):
+			pending := *admin.ErrPending
+			pending.Message += ": " + err.Error()
+			return nil, &pending
 		case err != nil:
 		case reply.GetFailure() == clusterpb.Reply_FAILURE_FULL:
 			return &signalpb.Event{Kind: &signalpb.Event_Rejected{Rejected: fleetFull()}}, nil
@@ -46,7 +52,7 @@ func (g *gateway) command(ctx context.Context, m *clusterpb.Command) (*signalpb.
 	}
 }
 
-// attempt returns nil if the owner is lost or replaced before it answers.
+// attempt returns nil if the owner is lost or replaced, or the store is, before it answers.
 func (g *gateway) attempt(ctx context.Context, claim *logpb.Claim, m *clusterpb.Command) *signalpb.Event {
 	m.Epoch = claim.GetEpoch()
 	w, outcome := g.fleet.worker(claim.GetOwner()), make(answer, 1)
@@ -57,7 +63,7 @@ func (g *gateway) attempt(ctx context.Context, claim *logpb.Claim, m *clusterpb.
 	}
 	defer w.forget(session)
 	m.Retry = true
-	for g.rooms.epoch(m.GetRoom()) <= m.GetEpoch() {
+	for g.rooms.epoch(m.GetRoom()) <= m.GetEpoch() && g.store.Available(g.store.For(m.GetRoom())) {
 		select {
 		case event := <-outcome:
 			return event

@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -42,5 +43,19 @@ func TestACommandNamesTheMeetingThatItFirstFound(t *testing.T) {
 		if got := take(t, status); got != http.StatusNotFound {
 			t.Errorf("the call got %d", got)
 		}
+	})
+}
+
+func TestACommandThatAnOutageHoldsIsAnsweredWithinASecond(t *testing.T) {
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		r.store.move([]string{"r"}, r.workers[0])
+		status := r.endRoom("r")
+		r.workers[0].next()
+		r.setStore(false)
+		within(t, time.Second, "the answer", func() {
+			if got := take(t, status); got != http.StatusGatewayTimeout {
+				t.Errorf("a change that may yet commit got %d", got)
+			}
+		})
 	})
 }

@@ -80,6 +80,8 @@ type fakeStore struct {
 	conns   []*link.Conn
 	// quarantine is when the rooms get their next owners, if they are held back.
 	quarantine time.Time
+	// refusal, if set, is what the store says of a new link's list of shards.
+	refusal string
 }
 
 func startStore(t testing.TB, listener net.Listener, set *credentials.Set, workers []*logpb.Worker) *fakeStore {
@@ -104,6 +106,8 @@ func (s *fakeStore) handle(conn *link.Conn, m *clusterpb.ToStore) {
 		case s.reachReports <- m.GetReachReport():
 		default:
 		}
+	case m.GetHello() != nil && s.refusal != "":
+		conn.Send(&clusterpb.FromStore{WrongLayout: true, Kind: &clusterpb.FromStore_Refusal{Refusal: s.refusal}})
 	case s.silent.Load():
 	case m.GetSync() != nil:
 		s.conns = append(s.conns, conn)

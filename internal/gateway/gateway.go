@@ -37,6 +37,9 @@ const (
 	evictionSpread = 5 * time.Second
 	// stopGrace is how long it then waits for goodbyes and admin calls.
 	stopGrace = 2 * time.Second
+	// httpIdleTimeout outlasts load balancers' own, which are up to 10 minutes. Otherwise
+	// a request could be sent on a connection just as the gateway closes it.
+	httpIdleTimeout = 620 * time.Second
 )
 
 // Config describes a gateway.
@@ -90,7 +93,7 @@ func Run(ctx context.Context, cfg Config) error {
 		Handler:        refuseDots(mux),
 		ReadTimeout:    helloTimeout,
 		WriteTimeout:   time.Minute,
-		IdleTimeout:    time.Minute,
+		IdleTimeout:    httpIdleTimeout,
 		MaxHeaderBytes: 64 << 10,
 		ErrorLog:       slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 	}

@@ -3,6 +3,9 @@ package gateway
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/lanternwork/lantern/internal/gateway/admin"
+	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 const metricPrefix = "lantern_gateway_"
@@ -30,6 +33,17 @@ var (
 		Buckets: prometheus.ExponentialBuckets(0.001, 2, 12),
 	})
 )
+
+// Prometheus sees no increase in a series that begins with its first event.
+func init() {
+	hellos.WithLabelValues("join")
+	hellos.WithLabelValues("resume")
+	for number := range signalpb.Error_Code_name {
+		code := admin.Word(signalpb.Error_Code(number))
+		closures.WithLabelValues(code)
+		refusals.WithLabelValues(code)
+	}
+}
 
 func gauge(name, help string) prometheus.Gauge {
 	return promauto.NewGauge(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help})

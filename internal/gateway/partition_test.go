@@ -218,3 +218,23 @@ func TestAQuarantinedRoomsClientsAreToldWhyAndForHowLong(t *testing.T) {
 		})
 	}
 }
+
+func TestAGatewayWhoseShardsAreRefusedServesNothingAndSaysWhy(t *testing.T) {
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		const why = "give every process the same --store flags"
+		c, _ := r.enter("r", 1)
+		r.store.mu.Lock()
+		r.store.refusal = why
+		r.store.mu.Unlock()
+		r.setStore(false)
+		r.startGateway()
+		if time.Sleep(3 * time.Second); r.isReady() {
+			t.Error("the gateway is ready")
+		}
+		if got := r.join("r", false).closed(signalpb.Error_CODE_UNAVAILABLE); !strings.Contains(got.GetMessage(), why) {
+			t.Errorf("a join got %v", got)
+		}
+		c.resume(r.url).evicted(why)
+		r.join("r", true).hungUp() // It may have committed through another gateway.
+	})
+}

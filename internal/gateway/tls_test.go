@@ -21,7 +21,7 @@ func TestARenewedCertificateIsPickedUp(t *testing.T) {
 		}
 		// Any two certificates will do, and each of these has its key in the same file.
 		file, renewed := filepath.Join(dir, "gateway", "identity.pem"), filepath.Join(dir, "admin", "identity.pem")
-		config, err := gateway.ServerTLS(file, file)
+		config, err := credentials.SiteTLS(file, file)
 		if err != nil {
 			t.Fatal(err)
 		}
