@@ -13,7 +13,7 @@ JOBS ?= $(shell echo $$(( ($$(nproc 2>/dev/null || sysctl -n hw.ncpu) + 7) / 8 )
 # The packages whose tests start clusters of real processes.
 CLUSTER_TESTS = $(shell go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | awk '/ .*clustertest/ {print $$1}')
 
-.PHONY: audit build test test-libsrtp test-seeds test-mutants fuzz lint lint-sdk check-generated cross compile-tests test-unit test-portable test-cluster test-faults test-sdk test-browser bench bench-recovery bench-soak bench-browsers bench-cost bench-features generate release clean
+.PHONY: audit build programs check-mutants test test-libsrtp test-seeds test-mutants fuzz lint lint-sdk check-generated cross compile-tests test-unit test-portable test-cluster test-faults test-sdk test-browser bench bench-recovery bench-soak bench-browsers bench-cost bench-features generate release clean
 
 build:
 	CGO_ENABLED=0 go build -trimpath -buildvcs=auto -o bin/lantern ./cmd/lantern
@@ -21,9 +21,16 @@ build:
 # Whatever installs, compiles or lints comes first, so that it cannot disturb what watches the clock.
 # What that wrote is flushed too, or the store's own syncs would wait behind it.
 test:
-	$(MAKE) -j $(JOBS) lint lint-sdk check-generated cross compile-tests
+	$(MAKE) -j $(JOBS) programs lint lint-sdk check-generated check-mutants cross compile-tests
 	sync
 	$(MAKE) -j 1 test-libsrtp test-unit test-portable test-sdk test-cluster test-faults test-browser
+
+# The programs that tests run beside lantern, and their Debian packages.
+PROGRAMS := nginx haproxy turnserver nft ip promtool
+programs:
+	@for program in $(PROGRAMS); do PATH=$$PATH:/usr/sbin command -v $$program >/dev/null || missing=1; done; \
+	  [ -z "$$missing" ] || { apt-get update && \
+	  apt-get install --yes --no-install-recommends nginx-light haproxy coturn nftables iproute2 prometheus; }
 
 lint: $(GOLANGCI_LINT)
 	go vet -tags faults,libsrtp,mutants ./...
@@ -36,6 +43,9 @@ check-generated: $(BUF)
 	@rm -rf .tools/generated
 	cd proto && ../$(BUF) generate --output ../.tools/generated
 	@diff -r -q -x '*.proto' -x '*.yaml' .tools/generated proto || { echo 'Generated code is stale: run make generate.'; exit 1; }
+
+check-mutants:
+	go test -tags mutants -count 1 -run TestEveryMutantApplies ./internal/worker
 
 cross:
 	CGO_ENABLED=0 GOOS=darwin GOARCH=arm64 go build ./...
