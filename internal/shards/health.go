@@ -75,8 +75,11 @@ func (s *shard) outage() error {
 	if err := s.set.Refusal(); err != nil {
 		return err
 	}
+	if s.heardLeader.Load() == 0 && s.set.uptime() < startupWait {
+		return nil
+	}
 	switch health := s.health(); {
-	case health >= Slow, s.heardLeader.Load() == 0 && s.set.uptime() < startupWait:
+	case health >= Slow:
 		return nil
 	case health == NoQuorum:
 		return ErrNoQuorum

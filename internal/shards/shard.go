@@ -119,8 +119,8 @@ func (s *shard) heartbeat(from *link.Conn, beat *clusterpb.LeaderHeartbeat) bool
 		s.furthest = beat
 	}
 	now := s.set.uptime()
-	s.heardLeader.Store(int64(max(now, 1)))
 	s.clock.Observe(beat.GetTimeUs(), now)
+	s.heardLeader.Store(int64(max(now, 1)))
 	if s.set.cfg.Hello.GetWorker() != nil {
 		from.Pace(max(minWriteGap, time.Duration(beat.GetWriteGapUs())*time.Microsecond))
 	}
