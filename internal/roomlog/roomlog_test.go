@@ -192,6 +192,42 @@ func TestStoredEraOfFormatOneDropsTheRooms(t *testing.T) {
 	}
 }
 
+func TestChangesAreKeptByRevision(t *testing.T) {
+	s := newShard(t)
+	w := s.claim("r", 7)
+	s.commit()
+	created := s.table.Revision()
+	s.Rewrite("r")
+	s.expect(s.add(w, 2, "a"), nil)
+	if s.commit(); s.table.Revision() != created {
+		t.Error("a room that was copied forward counts as changed")
+	}
+	s.expect(s.Delete(w), nil)
+	again := s.claim("r", 8)
+	s.commit()
+	now := s.table.Revision()
+	if got, ok := s.table.ChangesAfter(created); !ok || !slices.Equal(got, []Change{{now, "r", w.Epoch, 0}, {now, "r", again.Epoch, 8}}) {
+		t.Errorf("the changes are %v", got)
+	}
+	for _, foreign := range []uint64{created + 1, now + 1} {
+		if _, ok := s.table.ChangesAfter(foreign); ok {
+			t.Errorf("revision %d is of another log", foreign)
+		}
+	}
+	for i := range 2 * keptChanges {
+		s.claim(fmt.Sprint(i), 7)
+	}
+	s.commit()
+	if got, ok := s.table.ChangesAfter(now); !ok || len(got) != 2*keptChanges {
+		t.Errorf("the last batch has %d changes", len(got))
+	}
+	s.commit()
+	_, old := s.table.ChangesAfter(now)
+	if _, current := s.table.ChangesAfter(s.table.Revision()); old || !current || len(s.table.changes.recent) > keptChanges {
+		t.Errorf("%d changes are kept", len(s.table.changes.recent))
+	}
+}
+
 func TestRoomSizeIsBounded(t *testing.T) {
 	s := newShard(t)
 	w := s.claim("r", 7)
@@ -318,6 +354,13 @@ func (s *shard) checkReplay(random *rand.Rand) {
 	}
 	if replayed.Len() != s.table.Len() || replayed.Size() != s.table.Size() || replayed.Header().Floor != s.table.Header().Floor {
 		s.Fatalf("replayed %d rooms of %d bytes, not %d of %d", replayed.Len(), replayed.Size(), s.table.Len(), s.table.Size())
+	}
+	// Any revision that both know has the same changes after it.
+	for _, at := range s.times {
+		got, known := replayed.ChangesAfter(uint64(at))
+		if want, alsoKnown := s.table.ChangesAfter(uint64(at)); known && alsoKnown && !slices.Equal(got, want) {
+			s.Fatalf("replayed the changes %v, not %v", got, want)
+		}
 	}
 	for want := range s.table.Rooms() {
 		got := replayed.Room(want.Name)

@@ -23,6 +23,7 @@ type Table struct {
 	rooms  map[string]*Room
 	// owners counts each worker's rooms.
 	owners       map[uint64]int
+	changes      changeLog
 	size         int
 	chunkedWrite chunkedWrite
 }
@@ -80,10 +81,14 @@ func (t *Table) Apply(batch []byte) error {
 	if err != nil {
 		return err
 	}
-	if header.Era != t.header.Era && format != newEraFormat {
+	newEra := header.Era != t.header.Era
+	if newEra && format != newEraFormat {
 		*t = *NewTable()
 	}
-	t.header = header
+	if t.header = header; newEra {
+		t.restartChanges()
+	}
+	t.changes.trim()
 	for len(r.rest) > 0 {
 		if err := t.applyOp(r); err != nil {
 			return err
@@ -124,11 +129,13 @@ func (t *Table) applyOp(r *reader) error {
 		if err := t.setClaim(room, claim); err != nil {
 			return err
 		}
+		t.noteChange(room.Name, room.epoch, room.owner)
 	case opSnapshot, opSnapshot | opChunked:
 		if err := t.applySnapshot(room, r, kind != opSnapshot); err != nil {
 			return err
 		}
 	case opDelete:
+		t.noteDeletion(room, *r)
 		t.disown(room)
 		delete(t.rooms, room.Name)
 		return r.err

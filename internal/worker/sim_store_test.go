@@ -130,6 +130,7 @@ func (s *simStore) round(term *lead.Term) {
 func (s *simStore) finish(leaderHeartbeat bool) {
 	s.term.Acknowledge()
 	s.term.Conclude(s.micros())
+	s.sendBulk(s.term)
 	s.batches = slices.DeleteFunc(s.batches, func(b simBatch) bool { return b.time < s.term.Horizon() })
 	if !leaderHeartbeat {
 		return
@@ -138,6 +139,15 @@ func (s *simStore) finish(leaderHeartbeat bool) {
 	for _, c := range s.clients {
 		c.served.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_LeaderHeartbeat{LeaderHeartbeat: &clusterpb.LeaderHeartbeat{Term: s.number, TimeUs: s.micros()}}})
 	}
+}
+
+// sendBulk sends the large answers late, so that later commits overtake them.
+func (s *simStore) sendBulk(term *lead.Term) {
+	s.w.after(10*ms, nil, func() {
+		if s.term == term {
+			term.Bulk.SendNext()
+		}
+	})
 }
 
 // roomyLink is a link whose network takes everything at once.

@@ -101,7 +101,7 @@ func (q *Queue) Add(transfer Transfer) {
 	}
 }
 
-// Cancel drops what is left of a link's transfers for a call.
+// Cancel drops what is left of a link's transfers for a call. None of it is sent once that has returned.
 func (q *Queue) Cancel(to Link, call uint64) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -160,13 +160,16 @@ func (q *Queue) SendNext() (cost time.Duration, waiting bool) {
 		return 0, waiting
 	}
 	m, last := transfer.Next()
-	transfer.To.Send(m)
-	if last {
-		q.mu.Lock()
-		q.drop(t, func(other *Transfer) bool { return other == transfer })
-		q.mu.Unlock()
+	cost = time.Duration(max(proto.Size(m), minCost)) * time.Second / Rate
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if slices.Contains(t.transfers, transfer) { // It may have been cancelled meanwhile.
+		transfer.To.Send(m)
 	}
-	return time.Duration(max(proto.Size(m), minCost)) * time.Second / Rate, true
+	if last {
+		q.drop(t, func(other *Transfer) bool { return other == transfer })
+	}
+	return cost, true
 }
 
 // choose gives the turn to the next topic that has a transfer whose link has space.

@@ -64,7 +64,7 @@ func (t *Term) sharesLayout(hello *clusterpb.Hello) bool {
 }
 
 func (t *Term) answer(clock int64) {
-	whole, rooms := sync.OnceValue(t.wholeDirectory), sync.OnceValue(t.roomStatus)
+	whole, rooms := sync.OnceValue(t.directory.whole), sync.OnceValue(t.roomStatus)
 	for _, c := range t.sealed.calls {
 		if c.from.gone() {
 			continue
@@ -75,7 +75,7 @@ func (t *Term) answer(clock int64) {
 			if c.from.Hello.GetWorker() != nil {
 				t.syncWorker(c.from, kind.Sync, clock)
 			} else if c.from.Hello.GetGateway() != "" {
-				t.syncGateway(c.from, whole())
+				t.directory.subscribe(c.from, kind.Sync.GetDirectory(), whole)
 			}
 			c.from.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Synced{Synced: &clusterpb.Synced{}}})
 		case *clusterpb.ToStore_Read:

@@ -15,8 +15,9 @@ import (
 // to what never changes. The bulk queue encodes and sends it later.
 
 const (
-	// roomListTopic is no room's name, which is never empty.
-	roomListTopic = ""
+	roomListTopic = "rooms"
+	// roomTopic, with a name added, is a room's.
+	roomTopic = "room "
 	// roomStatusSize is about what a RoomStatus takes on the wire.
 	roomStatusSize = 100
 )
@@ -30,7 +31,7 @@ func (t *Term) read(c call, reply *clusterpb.Reply) {
 		c.from.reply(reply)
 		return
 	}
-	if t.refuseBusy(c, room.Name) {
+	if t.refuseBusy(c, roomTopic+room.Name) {
 		return
 	}
 	from := read.GetFrom()
@@ -39,7 +40,7 @@ func (t *Term) read(c call, reply *clusterpb.Reply) {
 	}
 	excerpt := room.Excerpt(from, read.GetWithSnapshot(), cmp.Or(int(read.GetMaxBytes()), math.MaxInt))
 	reply.End = room.End
-	t.replyInBulk(c, reply, room.Name, excerpt.Size(), func() { reply.Log = excerpt.Log() })
+	t.replyInBulk(c, reply, roomTopic+room.Name, excerpt.Size(), func() { reply.Log = excerpt.Log() })
 }
 
 // inspect answers an Inspect.

@@ -22,9 +22,6 @@ const (
 	// added regardless, so a backlog of writes delays them by one commit at most.
 	fullBatch = 1 << 20
 
-	// gatewayQuiet is two keepalives and a margin.
-	gatewayQuiet = 1200 * time.Millisecond
-
 	surveyEvery = time.Second
 	// Stale rooms and large snapshots are written at about 13 MB/s at most.
 	rewriteEvery = 10 * time.Millisecond
@@ -66,9 +63,9 @@ type Term struct {
 	pendingBatch *roomlog.PendingBatch
 	now          time.Time
 
-	// workers and gateways hold the peers that have sent a Sync in this term.
-	workers  map[uint64]*Peer
-	gateways []*Peer
+	directory directory
+	// workers holds those that have sent a Sync in this term.
+	workers map[uint64]*Peer
 	// ended holds the rooms whose owners say that the meeting is over.
 	ended map[string]bool
 	// full holds the epochs whose logs have refused an append, oldest first.
@@ -87,7 +84,6 @@ type round struct {
 	Report
 	acks    []pendingAcks
 	revokes []revoke
-	deleted []*clusterpb.Ownership
 	calls   []call
 }
 
@@ -103,14 +99,16 @@ type Report struct {
 
 // New starts a term on a table that ends with the term's fence.
 func New(now time.Time, table *roomlog.Table, cfg Config) *Term {
+	queue := bulk.NewQueue()
 	return &Term{
+		directory:    newDirectory(table, queue),
 		Placer:       placement.New(now, table, cfg.Outage),
 		cfg:          cfg,
 		table:        table,
 		pendingBatch: roomlog.NewPendingBatch(table),
 		workers:      map[uint64]*Peer{},
 		ended:        map[string]bool{},
-		Bulk:         bulk.NewQueue(),
+		Bulk:         queue,
 		// The first moments of a term belong to the rooms that lost their owner.
 		nextSurvey: now.Add(surveyEvery),
 	}
@@ -188,7 +186,7 @@ func (t *Term) HandleAhead(from *Peer, m *clusterpb.ToStore) bool {
 // drop the round.
 func (t *Term) Seal(view []placement.Observation) (batch []byte, wanted bool) {
 	r := &t.round
-	t.Placer.SetGateways(t.countGateways())
+	t.Placer.SetGateways(t.directory.countGateways(t.now))
 	r.Plan = t.Placer.Step(t.now, view, t.cfg.Quorum)
 	for _, move := range r.Moves {
 		r.Claims = append(r.Claims, t.pendingBatch.ClaimAfter(move.Crashes, move.Room, move.To, move.Cause))

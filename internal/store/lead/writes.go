@@ -79,7 +79,6 @@ func (t *Term) delete(w roomlog.Writer) {
 	if t.pendingBatch.Delete(w) == nil {
 		t.Placer.Delete(w.Room)
 		delete(t.ended, w.Room)
-		t.round.deleted = append(t.round.deleted, &clusterpb.Ownership{Room: w.Room, Epoch: w.Epoch})
 	}
 }
 

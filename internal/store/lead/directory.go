@@ -1,0 +1,168 @@
+package lead
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/internal/roomlog"
+	"github.com/lanternwork/lantern/internal/store/bulk"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
+)
+
+const (
+	// gatewayQuiet is two answers to keepalives and a margin.
+	gatewayQuiet = 1200 * time.Millisecond
+
+	directoryTopic = "directory"
+	// copyCall names a copy in the bulk queue. Real calls count from 1.
+	copyCall = 0
+	// entryOverhead is about what an Ownership takes on the wire, beside its name.
+	entryOverhead = 24
+)
+
+// directory tells gateways who owns what. A gateway is sent only what it lacks,
+// so the cost of a new term does not follow the number of rooms.
+type directory struct {
+	table *roomlog.Table
+	bulk  *bulk.Queue
+	// gateways have sent a Sync in this term.
+	gateways []*Peer
+	// revision and workers are what they have been told.
+	revision uint64
+	workers  map[uint64]*logpb.Worker
+	// listing is every room at that revision, or nil until a copy needs it. It never changes.
+	listing []roomlog.Change
+}
+
+func newDirectory(table *roomlog.Table, queue *bulk.Queue) directory {
+	return directory{table: table, bulk: queue, revision: table.Revision(), workers: map[uint64]*logpb.Worker{}}
+}
+
+// publish sends the changes of the batch that the table has just applied.
+func (d *directory) publish(listed []*logpb.Worker, unlisted []uint64) {
+	changes, _ := d.table.ChangesAfter(d.revision)
+	if len(changes)+len(listed)+len(unlisted) == 0 {
+		return
+	}
+	for _, id := range unlisted {
+		delete(d.workers, id)
+	}
+	for _, worker := range listed {
+		d.workers[worker.GetId()] = worker
+	}
+	update := &clusterpb.Directory{Era: d.table.Header().Era, After: d.revision, Revision: d.table.Revision(), Workers: listed, WorkersGone: unlisted}
+	if len(changes) > 0 {
+		update.Rooms, d.revision, d.listing = d.stillTrue(changes), update.GetRevision(), nil
+	}
+	m := encodedMessage(mustMarshal(directoryMessage(update)))
+	for _, gateway := range d.gateways {
+		gateway.Send(m)
+	}
+}
+
+// stillTrue leaves out the claims that later changes have overtaken. Deletions stay, as they end calls.
+func (d *directory) stillTrue(changes []roomlog.Change) (rooms []*clusterpb.Ownership) {
+	for _, c := range changes {
+		if room := d.table.Room(c.Room); c.Worker == 0 || room != nil && room.Claim.GetEpoch() == c.Epoch {
+			rooms = append(rooms, ownership(c))
+		}
+	}
+	return rooms
+}
+
+// subscribe answers a gateway's Sync.
+func (d *directory) subscribe(gateway *Peer, cursor *clusterpb.DirectoryCursor, whole func() *clusterpb.FromStore) {
+	if !slices.Contains(d.gateways, gateway) {
+		d.gateways = append(d.gateways, gateway)
+	}
+	if cursor == nil {
+		gateway.Send(whole())
+		return
+	}
+	answer := &clusterpb.Directory{Answer: true, Era: d.table.Header().Era, Revision: d.revision}
+	answer.Workers, answer.WorkersGone = d.workersSince(cursor.GetWorkers())
+	changes, known := d.table.ChangesAfter(cursor.GetRevision())
+	if known && cursor.GetRevision() != 0 && cursor.GetEra() == answer.GetEra() {
+		answer.After, answer.Rooms = cursor.GetRevision(), d.stillTrue(changes)
+		gateway.Send(directoryMessage(answer))
+		return
+	}
+	d.bulk.Cancel(gateway.Link, copyCall) // An earlier copy's last page would end this one.
+	answer.CopyFollows = true
+	gateway.Send(directoryMessage(answer))
+	pages := &directoryPages{era: answer.GetEra(), revision: d.revision, rest: d.list()}
+	d.bulk.Add(bulk.Transfer{To: gateway.Link, Call: copyCall, Topic: directoryTopic, Next: pages.next})
+}
+
+// workersSince returns what a gateway must add to its list of workers, and drop from it.
+func (d *directory) workersSince(known []uint64) (added []*logpb.Worker, gone []uint64) {
+	known = slices.Sorted(slices.Values(known))
+	for _, id := range slices.Sorted(maps.Keys(d.workers)) {
+		if _, found := slices.BinarySearch(known, id); !found {
+			added = append(added, d.workers[id])
+		}
+	}
+	return added, slices.DeleteFunc(known, func(id uint64) bool { return d.workers[id] != nil })
+}
+
+func (d *directory) list() []roomlog.Change {
+	if d.listing == nil {
+		d.listing = make([]roomlog.Change, 0, d.table.Len())
+		for room := range d.table.Rooms() {
+			d.listing = append(d.listing, roomlog.Change{Room: room.Name, Epoch: room.Claim.GetEpoch(), Worker: room.Claim.GetOwner().GetId()})
+		}
+	}
+	return d.listing
+}
+
+// whole is the answer for a gateway of a build that has no revisions.
+func (d *directory) whole() *clusterpb.FromStore {
+	whole := &clusterpb.Directory{Whole: true, Era: d.table.Header().Era, Revision: d.revision}
+	whole.Workers, _ = d.workersSince(nil)
+	for _, room := range d.list() {
+		whole.Rooms = append(whole.Rooms, ownership(room))
+	}
+	return encodedMessage(mustMarshal(directoryMessage(whole)))
+}
+
+// countGateways counts the gateways that could report a lost worker. One whose
+// machine is gone has an open link for a while yet, and must not block a verdict.
+func (d *directory) countGateways(now time.Time) int {
+	d.gateways = slices.DeleteFunc(d.gateways, (*Peer).gone)
+	heard := make(map[string]struct{}, len(d.gateways)) // One that has used a tunnel has two links.
+	for _, gateway := range d.gateways {
+		if now.Sub(gateway.heard) < gatewayQuiet {
+			heard[gateway.Hello.GetGateway()] = struct{}{}
+		}
+	}
+	return len(heard)
+}
+
+// directoryPages cuts up a copy of the directory.
+type directoryPages struct {
+	era      uint32
+	revision uint64
+	rest     []roomlog.Change
+}
+
+func (p *directoryPages) next() (_ proto.Message, last bool) {
+	page := &clusterpb.Directory{Page: true, Era: p.era, Revision: p.revision}
+	for size := 0; len(p.rest) > 0 && size < bulk.PartSize; p.rest = p.rest[1:] {
+		page.Rooms = append(page.Rooms, ownership(p.rest[0]))
+		size += len(p.rest[0].Room) + entryOverhead
+	}
+	page.LastPage = len(p.rest) == 0
+	return directoryMessage(page), page.GetLastPage()
+}
+
+func directoryMessage(d *clusterpb.Directory) *clusterpb.FromStore {
+	return &clusterpb.FromStore{Kind: &clusterpb.FromStore_Directory{Directory: d}}
+}
+
+func ownership(c roomlog.Change) *clusterpb.Ownership {
+	return &clusterpb.Ownership{Room: c.Room, Epoch: c.Epoch, Worker: c.Worker}
+}

@@ -1,0 +1,133 @@
+package lead
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	gatewayside "github.com/lanternwork/lantern/internal/gateway/directory"
+	"github.com/lanternwork/lantern/internal/roomlog"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+)
+
+// follower is a gateway's real directory, and a count of the bytes that it is sent.
+type follower struct {
+	recorder
+	*gatewayside.Shard
+	peer  *Peer
+	bytes int
+}
+
+func (f *follower) Send(sent proto.Message) {
+	encoded, err := proto.Marshal(sent)
+	m := &clusterpb.FromStore{}
+	if err = errors.Join(err, proto.Unmarshal(encoded, m)); err != nil {
+		f.Fatal(err)
+	}
+	f.bytes += len(encoded)
+	if m.GetDirectory() != nil && f.Apply(m.GetDirectory()).Gap {
+		f.Fatalf("a gap before %v", m)
+	}
+}
+
+func (s *service) follower() *follower {
+	f := &follower{recorder: recorder{service: s}, Shard: gatewayside.New()}
+	f.peer = &Peer{Link: f, Hello: &clusterpb.Hello{Gateway: "g"}}
+	return f
+}
+
+func (f *follower) ask() {
+	f.bytes = 0
+	f.term.Handle(f.peer, f.Sync())
+}
+
+func (f *follower) expectWhole(rooms int) {
+	f.Helper()
+	for i := range rooms {
+		var want gatewayside.Owner
+		if room := f.table.Room(fmt.Sprint("room-", i)); room != nil {
+			want = gatewayside.Owner{Epoch: room.Claim.GetEpoch(), Worker: room.Claim.GetOwner().GetId()}
+		}
+		if got := f.Owner(fmt.Sprint("room-", i)); got != want || !f.Complete() {
+			f.Fatalf("room %d is listed with %v, not %v", i, got, want)
+		}
+	}
+}
+
+// withFleet returns a service whose workers have 50 rooms each.
+func withFleet(t *testing.T, rooms int) *service {
+	s := newService(t)
+	batch := roomlog.NewPendingBatch(s.table)
+	batch.Begin(s.now.UnixMicro())
+	for i := range rooms {
+		if i%50 == 0 {
+			s.worker()
+		}
+		batch.Claim(fmt.Sprint("room-", i), s.view[i/50].Hello.GetWorker(), 0)
+	}
+	if err := s.table.Apply(batch.Batch()); err != nil {
+		t.Fatal(err)
+	}
+	s.now = s.now.Add(time.Second)
+	s.elect()
+	return s
+}
+
+func (s *service) sendBulk() {
+	for waiting := true; waiting; {
+		_, waiting = s.term.Bulk.SendNext()
+	}
+}
+
+func (s *service) end(name string) {
+	claim := s.table.Room(name).Claim
+	owner := &Peer{Link: s.follower(), Hello: &clusterpb.Hello{Worker: claim.GetOwner()}}
+	s.term.Handle(owner, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Release{Release: &clusterpb.Release{
+		Room: name, Epoch: claim.GetEpoch(), Reason: clusterpb.Release_REASON_ENDED,
+	}}})
+}
+
+func TestANewLeaderSendsAGatewayOnlyWhatItMissed(t *testing.T) {
+	const rooms = 13_000
+	s := withFleet(t, rooms)
+	g := s.follower()
+	g.ask()
+	s.commit()
+	s.sendBulk()
+	g.expectWhole(rooms)
+	whole := g.bytes
+
+	s.elect()
+	s.view[0].Closed = true
+	s.end("room-100")
+	s.commit()
+	g.ask()
+	s.commit()
+	if g.expectWhole(rooms); g.bytes > 50*40 {
+		t.Errorf("one worker's rooms took %d bytes, and the whole directory %d", g.bytes, whole)
+	}
+}
+
+func TestClaimsOvertakeACopyAndAreNotUndoneByIt(t *testing.T) {
+	const rooms = 13_000
+	s := withFleet(t, rooms)
+	g := s.follower()
+	g.ask()
+	s.commit()
+	s.term.Bulk.SendNext()
+	g.ask() // The first copy is abandoned, with the same revision.
+	s.commit()
+	s.term.Bulk.SendNext()
+
+	s.view[0].Closed = true
+	s.end("room-100")
+	s.commit()
+	if owner := g.Owner("room-0").Worker; owner <= 1 || g.Complete() {
+		t.Errorf("during the copy, the failed worker's room is listed with worker %d", owner)
+	}
+	s.sendBulk()
+	g.expectWhole(rooms)
+}
