@@ -15,8 +15,10 @@ Every call about a person first read the room's whole log from the store, to tur
 | 40 `GET`s at once, first round | 38 got 503 | All 200, in 133 ms |
 | Later rounds | 826 and 474 ms | 17 and 30 ms |
 
-**Changes read nothing.** The command carries the identity, and the owner looks it up. That alone is the first
-row. It also ended the 404 for somebody who reloads, whose id changed between the read and the change.
+"After" includes the store's own pacing of large answers.
+
+**Changes read nothing.** The command carries the identity, and the owner looks it up.
+That also ended the 404 for somebody who reloads, whose id changed between the read and the change.
 An owner of the previous release ignores the identity, and would take a recipient of 0 for everybody. So the change
 names a participant that cannot exist, and only that particular rejection makes the gateway look the person up itself.
 
@@ -29,8 +31,8 @@ names a participant that cannot exist, and only that particular rejection makes 
 | Ask the owner | Cheapest, but a room with no owner, or one that kills its owners, is the one that an operator wants to see |
 | Share the *next* read (chosen) | At most one extra round trip, and never stale |
 
-Sharing gives the second row. It still reloads megabytes for each round, so the gateway keeps a state that was costly to
-load for 10 s and reads only what follows it, which gives the third. Position alone cannot show that a log is the one
+With sharing alone, every round took 121 to 126 ms, since each reloads megabytes. So the gateway keeps a state that was costly to
+load for 10 s and reads only what follows it, which gives the third row. Position alone cannot show that a log is the one
 that was read before, since a name's next log starts at 1 again. The epoch can, so any new claim reloads. Small rooms are
 not kept: an app that polls 40,000 of them would put the whole store in each gateway.
 
