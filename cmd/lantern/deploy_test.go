@@ -2,6 +2,7 @@ package main
 
 import (
 	"os"
+	"os/exec"
 	"regexp"
 	"strings"
 	"testing"
@@ -45,7 +46,7 @@ func TestMonitoringUsesMetricsThatExist(t *testing.T) {
 	}
 }
 
-// A series that appears with its first event shows no increase, so its alert would miss that event.
+// A series that appears with its first event shows no increase, so an alert or a panel would miss that event.
 func TestAlertsCountFromZero(t *testing.T) {
 	families, err := prometheus.DefaultGatherer.Gather()
 	if err != nil {
@@ -55,13 +56,25 @@ func TestAlertsCountFromZero(t *testing.T) {
 	for _, family := range families {
 		exported[family.GetName()] = true
 	}
-	text, err := os.ReadFile("../../deploy/monitoring/alerts.yaml")
-	if err != nil {
-		t.Fatal(err)
-	}
-	for _, match := range regexp.MustCompile(`(?:rate|increase)\((\w+)`).FindAllStringSubmatch(string(text), -1) {
-		if !exported[strings.TrimSuffix(match[1], "_bucket")] {
-			t.Errorf("a new process has no series for %s", match[1])
+	for _, file := range []string{"alerts.yaml", "dashboard.json"} {
+		text, err := os.ReadFile("../../deploy/monitoring/" + file)
+		if err != nil {
+			t.Fatal(err)
 		}
+		for _, match := range regexp.MustCompile(`(?:rate|increase)\((\w+)`).FindAllStringSubmatch(string(text), -1) {
+			if !exported[strings.TrimSuffix(match[1], "_bucket")] {
+				t.Errorf("%s: a new process has no series for %s", file, match[1])
+			}
+		}
+	}
+}
+
+func TestAlertsFireWhenTheyShould(t *testing.T) {
+	promtool, err := exec.LookPath("promtool")
+	if err != nil {
+		t.Skip("this needs Prometheus's promtool")
+	}
+	if out, err := exec.CommandContext(t.Context(), promtool, "test", "rules", "../../deploy/monitoring/alerts_test.yaml").CombinedOutput(); err != nil {
+		t.Errorf("%v\n%s", err, out)
 	}
 }

@@ -11,6 +11,49 @@ groups:
         annotations:
           summary: The store has no leader. Media flows, but nobody can join and no room can move.
 
+      - alert: LanternRoleIsAbsent
+        expr: |
+          label_replace(absent(up{job="lantern-gateway"} == 1), "job", "lantern-gateway", "", "")
+          or label_replace(absent(up{job="lantern-worker"} == 1), "job", "lantern-worker", "", "")
+          or label_replace(absent(up{job="lantern-store"} == 1), "job", "lantern-store", "", "")
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: No {{ $labels.job }} process answers.
+
+      # One person's firewall pages nobody.
+      - alert: LanternPeopleHaveNoMedia
+        expr: |
+          max_over_time(lantern_worker_participants_unreached[30s]) >= 3
+          and 2 * max_over_time(lantern_worker_participants_unreached[30s]) > lantern_worker_participants
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} people have joined on {{ $labels.instance }}, and cannot reach its media address."
+
+      - alert: LanternJoinsAreFailing
+        expr: |
+          sum(increase(lantern_gateway_closed_total{code=~"unavailable|full|unauthenticated"}[2m]))
+            > 0.25 * sum(increase(lantern_gateway_hellos_total{kind="join"}[2m])) + 10
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: Many joins are refused for the store, for capacity or for their tokens.
+
+      - alert: LanternWorkerIsShedding
+        expr: increase(lantern_worker_sheds_total[2m]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has an overloaded loop, and is lowering people's video."
+
+      - alert: LanternCertificateIsExpiring
+        expr: |
+          min by (role) (lantern_certificate_expiry_timestamp_seconds) - time() < 7 * 86400
+          or label_replace(min(lantern_gateway_tls_expiry_timestamp_seconds > 0), "role", "site", "", "") - time() < 2 * 86400
+        labels: {severity: page}
+        annotations:
+          summary: The {{ $labels.role }} certificate is about to expire, or has. No new connection can be made without it.
+
       - alert: LanternRoomsHaveNoOwner
         expr: lantern_store_rooms_homeless > 0
         for: 30s
@@ -88,6 +131,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} gave up on some webhook events."
+
+      - alert: LanternLogLinesAreDropped
+        expr: increase(lantern_log_lines_dropped_total[15m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: Nothing reads the standard error of {{ $labels.instance }}.
 
       - alert: LanternCertificateExpiresSoon
         expr: min by (role) (lantern_certificate_expiry_timestamp_seconds) - time() < 60 * 86400
