@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -26,7 +27,7 @@ import (
 // configure is for one run. It discounts only the time in which the whole machine stood still.
 func configure(t *testing.T, path string) sim.Config {
 	t.Helper()
-	played, err := scenario.Load(path + ".yaml")
+	played, err := scenario.Load(path)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -59,16 +60,40 @@ func passed(t *testing.T, report *sim.Report) {
 	}
 }
 
+// coresEach keeps scenarios that are played side by side from disturbing each other.
+const coresEach = 8
+
 func TestFaults(t *testing.T) {
-	for _, name := range []string{"workers", "isolations", "drains", "store", "gateways"} {
-		t.Run(name, func(t *testing.T) {
-			passed(t, sim.Run(t.Context(), configure(t, "testdata/"+name)))
+	turns := make(chan struct{}, max(runtime.NumCPU()/coresEach, 1))
+	paths, _ := filepath.Glob("testdata/faults/*.yaml") // The pattern is well formed.
+	if runtime.NumCPU() >= coresEach {
+		paths = slices.Insert(paths, 0, "../../scenarios/zone-cut.yaml") // The others fit on two cores.
+	}
+	for _, path := range paths {
+		t.Run(strings.TrimSuffix(filepath.Base(path), ".yaml"), func(t *testing.T) {
+			t.Parallel()
+			turns <- struct{}{}
+			defer func() { <-turns }()
+			passed(t, sim.Run(t.Context(), configure(t, path)))
 		})
 	}
 }
 
+// A race ends its process, and so the run. The detector slows the servers about
+// tenfold, so of the promises only those that no slowness can break are checked.
+func TestFaultsUnderTheRaceDetector(t *testing.T) {
+	cfg := configure(t, "testdata/races.yaml")
+	cfg.Servers = clustertest.RaceBinary(t)
+	report := sim.Run(t.Context(), cfg)
+	t.Log(report.Summary())
+	if report.Error != "" || !report.Safe() || report.PacketsPerS == 0 || report.ChangesPerS == 0 || report.MessagesAccepted == 0 {
+		t.Fatal("the run failed, broke a safety promise or had no load")
+	}
+	_ = os.RemoveAll(report.Logs) // They were kept if a limit on time was missed.
+}
+
 func TestFaultsOnSeveralHosts(t *testing.T) {
-	cfg := configure(t, "testdata/hosts")
+	cfg := configure(t, "testdata/hosts.yaml")
 	cfg.Credentials, cfg.FirstPort = filepath.Join(t.TempDir(), "credentials"), 7000
 	if err := credentials.Init(cfg.Credentials); err != nil {
 		t.Fatal(err)

@@ -177,14 +177,18 @@ func (s *Summary) void(all *GroupSummary, broken int) string {
 	return ""
 }
 
+// Safe reports whether every promise held that no slowness can break.
+func (r *Report) Safe() bool {
+	return !slices.ContainsFunc(Kinds, func(k Kind) bool { return k.safety() && r.Violations[k] > 0 })
+}
+
 // ExitCode is 0 if every promise held, 1 if one broke and 3 for a void run. A
 // safety violation is 1 even in a void run.
 func (r *Report) ExitCode() int {
-	unsafe := slices.ContainsFunc(Kinds, func(k Kind) bool { return k.safety() && r.Violations[k] > 0 })
 	switch {
 	case r.OK:
 		return 0
-	case r.Void != "" && !unsafe:
+	case r.Void != "" && r.Safe():
 		return 3
 	}
 	return 1
