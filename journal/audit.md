@@ -136,3 +136,13 @@ such a call goes on for seconds. A doctored record now tests that.
 - **Two findings were the recorder's own.** It dropped the packets that it was holding when a person
   left, which looked like loss in a drain; and it recorded one outage as two. Both were mended in the
   recorder, and no check was changed for them.
+
+## The excuses are withdrawn
+
+Three commits had taught the judge to excuse one missing index in a drain, if the audit holds up that
+publisher's packets and the viewer left or switched within 50 ms. The rule never showed that the missing
+packet was one that the audit had held, so it would also have excused a drain that lost it. It is gone, and
+`seamless` again wants every index. The two seeds above would be reported again, and the record then shows which it was.
+
+A drain's successor was also blamed for any fault in the 50 ms before clients heard of it. The log has the
+time of its claim, on the same machine's clock, so it now answers for exactly the faults since then.

@@ -100,3 +100,16 @@ signalling queue in the generator.
 
 With the default collector setting and no media, 12,384 sessions making 4,400 changes a second took 2.9 cores, and 77 KiB each, through a
 join burst and a kill. A third of that CPU is Go's scheduler waking for single messages.
+
+## Stricter rules
+
+| Rule | Why |
+| --- | --- |
+| `unexplained_gap` | Gaps were judged only near a fault. A freeze when a zombie woke, 10 s after its rooms had moved, or one from balancing, passed. |
+| "No quorum" is true only near a real loss of it | Any store fault used to excuse any refusal for as long as it lasted, so a leader cut off for 40 s excused 40 s of them. |
+| The warm-up wants a first frame of each stream | It wanted every stream of everybody under 200 ms old at one poll, which lossy links never give. |
+| Keys that are reported twice are one key | The client reports them again on each new socket. The checker began a fresh record of indexes each time, and would have missed a reuse across a crash. |
+
+One rule had to give. A client now resumes on a second connection while the first still feeds it, so a
+new connection's first `Feed` may go back to the position at which it was dialled. The repeated events
+are still compared, and any other repeat is an `order_gap`.

@@ -85,3 +85,52 @@ drain's 200 ms (seed 7: 228 ms). And with no media to miss, a client finds a pau
 request or its 5 s ping, so it follows a failed worker late (seed 12: 2.3 s).
 
 After those changes, seeds 2, 12 and 17 to 47 each passed at the first attempt.
+
+## A test runs once
+
+Three harnesses played a run again, up to eight times, when their own process had been late. A server
+that burns CPU makes the test late, so it could buy itself another try. The audit's test took up to
+five records and kept the last, whatever it held. When private messages were sealed and rosters gained
+a life, the last had 134 false findings, and the test said only that three doctorings went unnoticed.
+
+| What may excuse a late result | Outcome |
+| --- | --- |
+| The test's own timer, or the generator's lag | What we had. Both share their runtime and their cores with the work. |
+| The kernel's steal time | Linux only, in ticks, and zero on a host that does not report it. Not tried. |
+| One idle thread pinned to each core | It would excuse a stall of any one core, which is more than "the machine stood still". Not tried. |
+| One idle child process | Chosen. It sleeps 2 ms at a time, so the scheduler runs it ahead of anything busy. |
+
+The standstill is subtracted from gaps and from the generator's lag, and the rest is held to the usual
+limits. It excuses no refusal and no move of a room. `lantern sim` itself discounts nothing.
+
+## The balancer is a choice, not a proxy
+
+A proxy in the path would put every client's signalling through one process, and would hide from the
+checker which gateway serves whom, which `gateway:busiest` and `affected` need. So the coordinator
+polls `/readyz` once a second and each generator picks a gateway as it dials. The client sees what it
+would behind a proxy: one URL, and a different gateway each time. Go tests, which are small, get a real one.
+
+With it, `zone-cut.yaml` on the servers of 9036f28 dropped 115 calls, refused 6,175 changes as "no
+quorum" and had a p99 gap of 39.8 s.
+
+## Reading the logs back was a fault of its own
+
+In the whole fleet each of 160 hosts read 64 logs at a time. After a change of leader every room that
+had fallen due was read at once, and at the end all 40,000 were: up to 10,000 reads in flight, which
+set off another change of leader. Hosts now share one budget by their part of the people, 8 MiB a
+second for each shard with 4 KiB as the least that a read costs. That is a third of the 200 Mbit/s that
+a store node must have. They read every 20 s instead of 10, skip a shard that is not prompt, and a host
+with no clients no longer opens links to the store. `TestAllHostsTogetherKeepToTheBudget` has 40 hosts
+come out of an outage in virtual time.
+
+We considered reading only each log's tail at the end. The whole log is what shows a record that
+changed after it was first read, so it stays, at about 35 s for the fleet by arithmetic.
+
+## A claim's time is not ours
+
+Across machines the `claim` phase read 8 ms where the failure timeout alone was 60. The checker took
+the claim's time, which is on the shard's clock, for its own wall clock. The same error moved the start
+of a drain's gap for people without media. Asking each store host for its wall clock would have needed
+to know who led at each claim. But every client of the store already follows the shard's clock from the
+leader's heartbeats, so the log reader samples that ten times a second, and converts a claim by the first
+sample after it. The error is one heartbeat's trip, and makes a claim late rather than early.
