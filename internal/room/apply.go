@@ -52,6 +52,7 @@ func (s *State) absorb(entry *logpb.Entry) {
 			actor.Counter = max(actor.Counter, event.Counter)
 		}
 		s.happen(event, entry)
+		s.roster.note(event)
 	}
 	if entry.Command != 0 {
 		s.commands.remember(s.position, entry)

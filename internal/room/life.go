@@ -92,6 +92,7 @@ func (s *State) startMeeting(nowUs int64) {
 }
 
 func (s *State) dropEverybody() {
+	s.roster = encodedRoster{}
 	clear(s.members)
 	clear(s.tracks)
 	clear(s.byIdentity)

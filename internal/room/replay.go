@@ -42,7 +42,21 @@ func Replay(log *logpb.Log, run func(tasks []func()), show func(position uint64,
 		return nil, fmt.Errorf("the snapshot is of position %d, not %d", snapshot.Position, position)
 	}
 	s := restore(snapshot)
-	for i, record := range tail {
+	s.follow(tail, entries, show)
+	return s, nil
+}
+
+// Continue is Replay for the records that directly follow a state.
+func (s *State) Continue(records []*logpb.Record, run func(tasks []func()), show func(position uint64, event *signalpb.Event)) error {
+	_, entries, err := decode(nil, records, s.position+1, run)
+	if err == nil {
+		s.follow(records, entries, show)
+	}
+	return err
+}
+
+func (s *State) follow(records []*logpb.Record, entries []*logpb.Entry, show func(uint64, *signalpb.Event)) {
+	for i, record := range records {
 		if claim := record.GetClaim(); claim != nil {
 			s.Claim(claim)
 			show(s.position, moved(s.position, claim))
@@ -51,7 +65,6 @@ func Replay(log *logpb.Log, run func(tasks []func()), show func(position uint64,
 			show(s.position, entries[i].Event)
 		}
 	}
-	return s, nil
 }
 
 // decode returns a snapshot, and the entries of the records from a position on.

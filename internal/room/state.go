@@ -38,6 +38,7 @@ type State struct {
 
 	byIdentity map[string]uint32
 	bySecret   map[string]uint32
+	roster     encodedRoster
 }
 
 // restore is the inverse of Snapshot.

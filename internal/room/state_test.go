@@ -154,6 +154,11 @@ func live(t *rapid.T) *life {
 			"key": l.key, "checkpoint": l.checkpoint, "claim": l.claim,
 			"": func(t *rapid.T) {
 				checkSound(t, l.State)
+				if sent := (&signalpb.Roster{}); rapid.Bool().Draw(t, "send a roster") {
+					if proto.Unmarshal(must(proto.Marshal(l.RosterToSend())), sent) != nil || !proto.Equal(sent, l.Roster()) {
+						t.Fatalf("%v is sent, and not %v", sent, l.Roster())
+					}
+				}
 				l.snapshots = append(l.snapshots, must(proto.Marshal(l.Snapshot())))
 			},
 		})

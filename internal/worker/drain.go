@@ -1,13 +1,9 @@
 package worker
 
 import (
-	"context"
-	"crypto/tls"
 	"maps"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/link"
-	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
@@ -29,8 +25,6 @@ const (
 	// A replaced owner that is never asked for its handoff state stops once its clients
 	// have been gone for this long.
 	replacedIdle = 2 * time.Second
-	// handoffLinkSilence ends a link that no owner is left to close.
-	handoffLinkSilence = 2 * relaySilence
 )
 
 // handoff is an owner's dealings with the owners before and after it.
@@ -40,6 +34,8 @@ type handoff struct {
 	// seamless says that the room began with a handoff state.
 	seamless bool
 
+	// stream leads to the old owner of a drain. It becomes previous with the handoff state.
+	stream conn
 	// previous relays for the clients in unmoved. heard is when it last sent anything.
 	previous conn
 	unmoved  map[uint32]bool
@@ -57,12 +53,12 @@ type handoff struct {
 }
 
 func (h *handoff) close() {
-	for _, c := range []conn{h.previous, h.next} {
+	for _, c := range []conn{h.stream, h.next} {
 		if c != nil {
 			c.Close()
 		}
 	}
-	h.previous, h.next = nil, nil
+	h.stream, h.previous, h.next = nil, nil, nil
 }
 
 func (o *owner) tickHandoff(now time.Duration) {
@@ -102,53 +98,6 @@ func (o *owner) tendRelay(now time.Duration) {
 	} else if now-h.renewed >= tickInterval/2 {
 		h.renewed = now
 		h.previous.Send(&clusterpb.Handoff{Kind: &clusterpb.Handoff_Relay{Relay: &clusterpb.Relay{}}})
-	}
-}
-
-// fetchHandoffState is the successor's end of the link.
-func fetchHandoffState(ctx context.Context, o *owner, claim *logpb.Claim, config *tls.Config) {
-	defer o.post(o.previousGone)
-	dial, cancel := context.WithTimeout(ctx, handoffStateTimeout)
-	defer cancel()
-	c, err := link.Dial(dial, claim.GetPrevious().GetAddress(), config)
-	if err != nil {
-		return
-	}
-	defer c.Close()
-	defer context.AfterFunc(ctx, c.Close)()
-	o.post(func() {
-		if o.phase != starting {
-			c.Close()
-			return
-		}
-		c.Send(&clusterpb.HandoffRequest{Room: o.name, Claim: claim})
-	})
-	receiveHandoff(c, o, o.fromPrevious)
-}
-
-// serveSuccessor is the old owner's end. The request itself is proof that the
-// claim has committed, and it often comes before the store's Revoke.
-func (w *worker) serveSuccessor(c *link.Conn) {
-	c.SetReadDeadline(time.Now().Add(handoffLinkSilence))
-	request := &clusterpb.HandoffRequest{}
-	if c.Receive(request) != nil {
-		return
-	}
-	if o := w.owner(request.Room, uint64(room.Before(request.Claim))); o != nil {
-		o.post(func() { o.asked(c, request.Claim) })
-		receiveHandoff(c, o, o.fromNext)
-		o.post(func() { o.nextGone(c) })
-	}
-}
-
-func receiveHandoff(c *link.Conn, o *owner, handle func(conn, *clusterpb.Handoff)) {
-	for {
-		m := &clusterpb.Handoff{}
-		c.SetReadDeadline(time.Now().Add(handoffLinkSilence))
-		if c.Receive(m) != nil {
-			return
-		}
-		o.post(func() { handle(c, m) })
 	}
 }
 

@@ -46,11 +46,16 @@ type waiter struct {
 
 func newJournal(log *logpb.Log, keys room.Sealer) *journal {
 	j := &journal{room: log.Room, keys: keys, first: log.First, records: make([]record, 0, len(log.Records))}
-	for _, r := range log.Records {
+	j.extend(log.Records)
+	return j
+}
+
+// extend adds records that the store has already.
+func (j *journal) extend(records []*logpb.Record) {
+	for _, r := range records {
 		j.add(r)
 	}
 	j.committed, j.sent = j.last(), j.last()
-	return j
 }
 
 func (j *journal) add(r *logpb.Record) {

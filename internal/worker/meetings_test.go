@@ -32,7 +32,7 @@ func atDesk(t *testing.T, script func(*desk)) {
 func expect[T comparable](t *testing.T, what string, got, want T) {
 	t.Helper()
 	if got != want {
-		t.Errorf("%s: got %v, want %v", what, got, want)
+		t.Errorf("expectation broken: %s: got %v, want %v", what, got, want)
 	}
 }
 

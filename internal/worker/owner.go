@@ -76,7 +76,7 @@ type owner struct {
 	wanted time.Duration
 
 	sessions map[*session]bool
-	held     []func()
+	held     []heldSession
 	audience audience
 	// talkers is nil until this owner has listened for long enough to know them.
 	talkers *signalpb.Talkers
@@ -90,7 +90,8 @@ type owner struct {
 	fleetVersion uint32
 }
 
-func newOwner(w *worker, assign *clusterpb.Assign) *owner {
+// newOwner takes a nil preparation unless the Assign continues one.
+func newOwner(w *worker, assign *clusterpb.Assign, prepared *preparation) *owner {
 	name, epoch := assign.Log.Room, assign.Log.Claim.Epoch
 	// The Assign may have waited out a stall. A clock that late would take timestamps back.
 	now := max(time.Duration(assign.TimeUs)*time.Microsecond, w.store.Time(w.store.For(name)))
@@ -102,7 +103,7 @@ func newOwner(w *worker, assign *clusterpb.Assign) *owner {
 	}
 	o.since, o.ticked, o.storeSeen = o.clock(), o.clock(), o.clock()
 	o.post(func() {
-		if err := o.load(assign.Log); errors.Is(err, errEpochUsed) {
+		if err := o.load(assign.Log, prepared); errors.Is(err, errEpochUsed) {
 			o.release(clusterpb.Release_REASON_RECLAIM)
 		} else if err != nil {
 			o.fail(err)
@@ -144,6 +145,7 @@ func (o *owner) step() bool {
 	for _, task := range o.inbox.take() {
 		o.guard(task)
 	}
+	o.guard(o.serveHeld)
 	if o.clock() >= o.due {
 		o.guard(o.tick)
 	}

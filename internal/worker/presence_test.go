@@ -106,3 +106,13 @@ func TestSomebodyWhoseMediaStopsTooIsRemovedAndHoldsNoDrain(t *testing.T) {
 		w.require(r.running().state.Member(c.id) == nil, "P1", "%s is never removed", c.name)
 	})
 }
+
+func TestTimeoutsStopInAnOutage(t *testing.T) {
+	alone(t, func(w *world, r *simRoom) {
+		c := r.dismissed()
+		w.store.depose(70 * second)
+		c.vanish()
+		w.run(90 * second)
+		w.require(r.running().state.Member(c.id) != nil, "P1", "%s is removed for the time of an outage", c.name)
+	})
+}

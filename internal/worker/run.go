@@ -83,14 +83,15 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 
 	w.launch = func(o *owner) { background.Go(func() { o.run(life) }) }
-	w.fetchHandoffState = func(o *owner, claim *logpb.Claim) {
-		background.Go(func() { fetchHandoffState(life, o, claim, cfg.Credentials.ClientTLS(credentials.Worker)) })
+	w.background = background.Go
+	w.dialWorker = func(l *handoffLink) {
+		background.Go(func() { l.dial(life, cfg.Credentials.ClientTLS(credentials.Worker)) })
 	}
 	// The callbacks take w.mu before they use w.store, so they wait for it to be set.
 	w.mu.Lock()
 	stores := shards.Dial(life, shards.Config{
 		Shards: cfg.Shards, TLS: cfg.Credentials.ClientTLS(credentials.Store),
-		Hello:    &clusterpb.Hello{Worker: self, Version: room.Version, Build: cfg.Build, Host: cfg.Host, Zone: cfg.Zone},
+		Hello:    &clusterpb.Hello{Worker: self, Version: room.Version, Build: cfg.Build, Host: cfg.Host, Zone: cfg.Zone, Prepares: true},
 		OnLeader: w.sync, OnMessage: w.fromStore,
 	})
 	w.store, w.shards = stores, stores.Count()
@@ -115,16 +116,19 @@ func newWorker(name string, keys room.Sealer) (*worker, error) {
 		return nil, err
 	}
 	fingerprint, start := sha256.Sum256(certificate.Certificate[0]), time.Now()
-	return &worker{
+	w := &worker{
 		id: rand.Uint64() | 1, name: name, keys: keys, certificate: certificate, fingerprint: fingerprint[:],
 		admissionQueue: newAdmissionQueue(runtime.GOMAXPROCS(0)),
 		now:            func() time.Duration { return time.Since(start) },
 		takeovers:      make(chan struct{}, 1), smallPrecopy: smallPrecopy,
 		owners: map[string][]*owner{}, started: map[string]uint64{}, early: map[string][]earlyAttach{},
-	}, nil
+		preparations: map[string]*preparation{},
+	}
+	w.handoffLinks.worker = w
+	return w, nil
 }
 
-// serve runs a link from a gateway, or from a successor that wants a handoff state.
+// serve runs a link from a gateway, or from a worker that rooms are drained to.
 func (w *worker) serve(c *link.Conn) {
 	switch credentials.PeerRole(c.State()) {
 	case credentials.Gateway:

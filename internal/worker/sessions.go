@@ -16,6 +16,8 @@ const (
 	// A participant has several sessions while a gateway has yet to notice that
 	// it lost the client. Ending the older one could end the wrong one.
 	maxSessions = 4
+	// sessionsPerStep take about a millisecond to attach.
+	sessionsPerStep = 64
 	// These bound what can pile up behind a slow store.
 	maxUncommitted, maxUncommittedSize = 1 << 16, 4 << 20
 
@@ -51,19 +53,46 @@ func (o *owner) outage(storeHint bool) *signalpb.Error {
 	return unavailable("the store has no quorum")
 }
 
+// heldSession is a new session that waits for its turn.
+type heldSession struct {
+	session *session
+	start   func()
+}
+
 // accept takes a new session, and runs start for it once the room is running.
+// A drain's relayed media passes through the owner, so sessions then wait behind it.
 func (o *owner) accept(s *session, start func()) {
+	if o.phase == starting || o.phase == running && o.handoff.previous != nil {
+		o.sessions[s] = true
+		o.held = append(o.held, heldSession{s, start})
+	} else {
+		o.serve(s, start)
+	}
+}
+
+// serveHeld serves a few of the sessions that wait, and leaves the rest for the next step.
+func (o *owner) serveHeld() {
+	for served := 0; o.phase != starting && len(o.held) > 0; served++ {
+		if served == sessionsPerStep {
+			signal(o.inbox.filled)
+			return
+		}
+		next := o.held[0]
+		o.held[0], o.held = heldSession{}, o.held[1:]
+		o.serve(next.session, next.start)
+	}
+}
+
+func (o *owner) serve(s *session, start func()) {
 	switch {
 	case s.ended.Load():
-	case o.phase == starting:
-		o.sessions[s] = true
-		o.held = append(o.held, func() { o.accept(s, start) })
 	// An outage may have kept a drain's successor from hearing of its claim. Slots
 	// must then go on rolling here, which takes a way to the clients.
 	case o.phase == running, o.phase == replaced && s.resumes && !o.storeUp():
 		o.sessions[s] = true
 		start()
 	default:
+		delete(o.sessions, s)
 		s.detach(o.handoff.successor)
 	}
 }
@@ -77,7 +106,7 @@ func (o *owner) attach(s *session, attach *clusterpb.Attach) {
 	switch {
 	case p == nil || !p.holds(attach.Secret):
 		o.finishFeed(s, attach)
-		o.hangUp(s, o.whyAbsent(attach.Secret))
+		o.turnAway(s, attach.Secret)
 	case attach.Position < p.joinedAt:
 		o.hangUp(s, &signalpb.Error{Code: signalpb.Error_CODE_INVALID, Message: "the position is from before the join"})
 	case attach.Position > o.journal.committed:
@@ -100,11 +129,15 @@ func (o *owner) attach(s *session, attach *clusterpb.Attach) {
 	}
 }
 
-func (o *owner) whyAbsent(secret []byte) *signalpb.Error {
-	if o.state.Continues() && !o.state.Spent(secret) {
-		return rejoin("the store began a new era")
+// turnAway ends the resume of somebody who is not in the room.
+func (o *owner) turnAway(s *session, secret []byte) {
+	if !o.state.Continues() || o.state.Spent(secret) {
+		o.hangUp(s, &signalpb.Error{Code: signalpb.Error_CODE_GONE, Message: "the participant is not in the room"})
+		return
 	}
-	return &signalpb.Error{Code: signalpb.Error_CODE_GONE, Message: "the participant is not in the room"}
+	// Without an epoch, this tells the client that the store may have forgotten a removal.
+	o.unbind(s)
+	s.finish(forClient(0, &signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Closed{Closed: rejoin("the store began a new era")}}))
 }
 
 func (o *owner) admit(s *session, secret []byte, admission *clusterpb.Admission) {
@@ -125,7 +158,7 @@ func (o *owner) admit(s *session, secret []byte, admission *clusterpb.Admission)
 			o.propose(entry)
 		}
 	}
-	id, roster := o.state.Holder(secret), o.state.Roster()
+	id, roster := o.state.Holder(secret), o.state.RosterToSend()
 	o.after(func() { o.welcome(s, o.people[id], roster.Position, roster) })
 }
 

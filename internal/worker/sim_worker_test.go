@@ -2,10 +2,13 @@ package worker
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"net/netip"
 	"slices"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/slice"
@@ -72,7 +75,8 @@ func (w *world) addWorker() {
 	sw.now = func() time.Duration { return w.now - born }
 	sw.launch = func(o *owner) { sw.actors = append(sw.actors, &simOwner{owner: o}) }
 	sw.admissionQueue = newAdmissionQueue(1)
-	sw.fetchHandoffState = sw.askForHandoffState
+	sw.dialWorker = sw.dial
+	sw.background = func(task func()) { w.after(w.upTo(4*ms), &sw.process, task) }
 	if number%2 == 0 {
 		sw.smallPrecopy = 0 // As for a room with heavy media.
 	}
@@ -83,7 +87,7 @@ func (w *world) addWorker() {
 		w.sockets[socket.address] = socket
 		sw.loops, sw.awake = append(sw.loops, socket.loop), append(sw.awake, false)
 	}
-	hello := &clusterpb.Hello{Worker: self, Version: room.Version, Shards: 1}
+	hello := &clusterpb.Hello{Worker: self, Version: room.Version, Shards: 1, Prepares: number%3 != 0}
 	sw.shards = w.store.connect(&simShards{in: &sw.process, hello: hello, onLeader: sw.sync, onMessage: sw.fromStore})
 	sw.store = sw.shards
 	w.store.observer.Opened(w.clock(), hello)
@@ -183,34 +187,51 @@ func (sw *simWorker) crowd(full int) {
 	}
 }
 
-// askForHandoffState is fetchHandoffState and serveSuccessor over a simulated link.
-func (sw *simWorker) askForHandoffState(o *owner, claim *logpb.Claim) {
-	w, old := sw.w, sw.w.workerOf(claim.Previous)
+// dial is handoffLink.dial and serveSuccessor over a simulated link.
+func (sw *simWorker) dial(l *handoffLink) {
+	w, old := sw.w, sw.w.workerOf(l.peer)
+	w.seen["links between workers"]++
 	near, far := w.link(&sw.process, &old.process, 2*ms)
-	if slices.ContainsFunc(w.traps, func(t *trap) bool { return t.room == o.name && t.step == ownerReplaced }) {
-		// That step is skipped if the request outruns the store's Revoke.
-		near.latency = 20 * ms
-	}
-	near.closed = func() { o.post(o.previousGone) }
+	tap := &handoffTap{simConn: near, rooms: map[uint32]string{}}
+	near.closed = l.lost
 	listen(near, func(m *clusterpb.Handoff) {
-		if o.post(func() { o.fromPrevious(near, m) }); m.GetHandoffState() != nil {
-			w.reach(handoffStateArrived, o.name)
+		if l.receive(m); m.GetHandoffState() != nil {
+			w.reach(handoffStateArrived, tap.rooms[m.Stream])
 		} else if m.GetPrecopy() != nil {
-			w.reach(precopyArrived, o.name)
+			w.reach(precopyArrived, tap.rooms[m.Stream])
 		}
 	})
-	listen(far, func(request *clusterpb.HandoffRequest) {
-		previous := old.owner(request.Room, request.Claim.Epoch-1)
-		if previous == nil {
-			far.Close()
-			return
-		}
-		previous.post(func() { previous.asked(far, request.Claim) })
-		listen(far, func(m *clusterpb.Handoff) { previous.post(func() { previous.fromNext(far, m) }) })
-		far.closed = func() { previous.post(func() { previous.nextGone(far) }) }
+	w.after(0, &old.process, func() {
+		served := old.acceptHandoffLink(far)
+		far.closed = served.lost
+		listen(far, func(request *clusterpb.HandoffRequest) {
+			served.first(request)
+			listen(far, served.receive)
+		})
 	})
-	near.Send(&clusterpb.HandoffRequest{Room: o.name, Claim: claim})
-	w.reach(handoffStateAsked, o.name)
+	w.after(0, &sw.process, func() { l.connected(tap) })
+}
+
+// handoffTap notes the requests on a successor's end of a link.
+type handoffTap struct {
+	*simConn
+	rooms map[uint32]string
+}
+
+func (c *handoffTap) Send(m proto.Message) {
+	request, _ := m.(*clusterpb.HandoffRequest)
+	later, _ := m.(*clusterpb.Handoff)
+	if request = cmp.Or(request, later.GetRequest()); request == nil {
+		c.simConn.Send(m)
+		return
+	}
+	if slices.ContainsFunc(c.w.traps, func(t *trap) bool { return t.room == request.Room && t.step == ownerReplaced }) {
+		c.stall(20 * ms) // That step is skipped if the request outruns the store's Revoke.
+	}
+	c.simConn.Send(m)
+	c.rooms[later.GetStream()] = request.Room
+	// The link is locked, and a trap may close it.
+	c.w.after(0, nil, func() { c.w.reach(handoffStateAsked, request.Room) })
 }
 
 // serve is serveGateway over a simulated link.

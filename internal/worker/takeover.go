@@ -17,21 +17,19 @@ var errEpochUsed = errors.New("the epoch has been run before")
 
 // load is the one takeover path. It serves a new room, a crash and a drain;
 // a drain differs only in waiting for a handoff state in place of beginning new blocks.
-func (o *owner) load(log *logpb.Log) error {
+func (o *owner) load(log *logpb.Log, prepared *preparation) error {
 	if n := len(log.Records); n == 0 || log.Records[n-1].GetClaim().GetEpoch() != o.epoch {
 		return errEpochUsed
 	}
 	drained := log.Claim.Cause == logpb.Claim_CAUSE_DRAINED
 	if drained {
-		o.worker.fetchHandoffState(o, log.Claim) // It dials meanwhile, and asks once this has returned.
+		o.worker.handoffLinks.open(log.Claim.Previous) // If it is not open yet, it is dialled meanwhile.
 	}
-	var err error
-	o.journal = newJournal(log, o.worker.keys)
-	o.history = newHistory(log)
-	sideBySide := func(tasks []func()) { together(tasks, func(_ int, task func()) { task() }) }
-	if o.state, err = room.Replay(log, sideBySide, o.journal.note); err != nil {
+	loaded, err := prepared.complete(log, o.worker.keys)
+	if err != nil {
 		return err
 	}
+	log, o.state, o.journal, o.history = loaded.log, loaded.state, loaded.journal, newHistory(loaded.log)
 	if version := o.state.Settings().GetVersion(); version > room.Version {
 		return fmt.Errorf("the room needs version %d, and this worker has %d", version, room.Version)
 	}
@@ -63,6 +61,7 @@ func (o *owner) load(log *logpb.Log) error {
 	}
 	if drained {
 		o.handoff.heard = o.clock()
+		o.handoff.stream = o.worker.handoffLinks.ask(o, log.Claim)
 	} else {
 		o.begin()
 	}
@@ -132,11 +131,6 @@ func (o *owner) begin() {
 	o.handoff.began = o.since
 	o.snapshot() // A log that is full must be trimmed before anything is added to it.
 	o.openMeeting()
-	held := o.held
-	o.held = nil
-	for _, accept := range held {
-		accept()
-	}
 
 	claim := o.handoff.claim
 	takeoverSeconds.WithLabelValues(o.handoff.cause).Observe(loading.Seconds())

@@ -22,7 +22,6 @@ import (
 	"github.com/lanternwork/lantern/internal/slice"
 	"github.com/lanternwork/lantern/internal/webhook"
 	"github.com/lanternwork/lantern/proto/clusterpb"
-	"github.com/lanternwork/lantern/proto/logpb"
 )
 
 const (
@@ -64,13 +63,17 @@ type worker struct {
 	// stopping is set once the worker has been told to stop.
 	stopping atomic.Bool
 
-	// now is monotonic. It and the next two are all that an owner knows of the
+	// now is monotonic. It and the next three are all that an owner knows of the
 	// world, so that tests can run owners in virtual time.
 	now func() time.Duration
 	// launch starts calling the owner's step.
 	launch func(*owner)
-	// fetchHandoffState asks a room's previous owner for its handoff state, in the background.
-	fetchHandoffState func(o *owner, claim *logpb.Claim)
+	// background runs a task on a goroutine of its own.
+	background func(task func())
+	// dialWorker connects a link to another worker, in the background.
+	dialWorker func(l *handoffLink)
+
+	handoffLinks handoffLinks
 
 	mu     sync.Mutex
 	owners map[string][]*owner // An older epoch may linger, to relay.
@@ -79,8 +82,9 @@ type worker struct {
 	started map[string]uint64
 	// ended lists the owners that have stopped, oldest first. The store has
 	// revoked each and will not assign it again, so started need not keep it for ever.
-	ended []endedEpoch
-	early map[string][]earlyAttach
+	ended        []endedEpoch
+	early        map[string][]earlyAttach
+	preparations map[string]*preparation
 }
 
 type endedEpoch struct {
@@ -116,10 +120,14 @@ func (w *worker) sync(shard int) {
 	}
 }
 
-func (w *worker) fromStore(_ int, m *clusterpb.FromStore) {
+func (w *worker) fromStore(shard int, m *clusterpb.FromStore) {
 	switch kind := m.Kind.(type) {
 	case *clusterpb.FromStore_Assign:
-		w.assign(kind.Assign)
+		if !w.assign(kind.Assign) {
+			w.sync(shard) // The answer has the whole log.
+		}
+	case *clusterpb.FromStore_Prepare:
+		w.prepare(shard, kind.Prepare.Log)
 	case *clusterpb.FromStore_Revoke:
 		if o := w.owner(kind.Revoke.Room, kind.Revoke.Epoch); o != nil {
 			o.revoked.Store(true)
@@ -134,17 +142,22 @@ func (w *worker) fromStore(_ int, m *clusterpb.FromStore) {
 	}
 }
 
-func (w *worker) assign(assign *clusterpb.Assign) {
+// assign reports false if the Assign continues a preparation that the worker does not have.
+func (w *worker) assign(assign *clusterpb.Assign) bool {
 	name, claim := assign.Log.GetRoom(), assign.Log.GetClaim()
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.ownerLocked(name, claim.GetEpoch()) != nil {
-		return
+		return true
 	}
 	if claim.GetEpoch() <= w.started[name] {
 		slog.Warn("refusing to run an epoch again", "room", name, "epoch", claim.GetEpoch())
 		w.store.Send(w.store.For(name), release(name, claim.GetEpoch(), clusterpb.Release_REASON_RECLAIM))
-		return
+		return true
+	}
+	prepared := w.takePreparation(assign)
+	if assign.Prepared != 0 && prepared == nil {
+		return false
 	}
 	for _, older := range w.owners[name] {
 		older.post(func() { older.revokeInEra(claim, 0) })
@@ -152,7 +165,7 @@ func (w *worker) assign(assign *clusterpb.Assign) {
 	if claim.GetPrevious() != nil {
 		signal(w.takeovers)
 	}
-	o := newOwner(w, assign)
+	o := newOwner(w, assign, prepared)
 	w.started[name] = o.epoch
 	w.owners[name] = append(w.owners[name], o)
 	w.dropEarly(name, func(a earlyAttach) bool {
@@ -162,6 +175,7 @@ func (w *worker) assign(assign *clusterpb.Assign) {
 		return a.epoch == o.epoch
 	})
 	w.launch(o)
+	return true
 }
 
 func release(room string, epoch uint64, reason clusterpb.Release_Reason) *clusterpb.ToStore {
@@ -212,11 +226,13 @@ func (w *worker) route(s *session, room string, epoch uint64, start func(*owner)
 	}
 }
 
-// expire turns away the sessions whose epoch did not come, and forgets old epochs.
+// expire turns away the sessions whose epoch did not come, and forgets what else has waited too long.
 func (w *worker) expire() {
+	w.handoffLinks.closeIdle()
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	now := w.now()
+	maps.DeleteFunc(w.preparations, func(_ string, p *preparation) bool { return now-p.at > preparationLife })
 	for ; len(w.ended) > 0 && now-w.ended[0].at > epochMemory; w.ended = w.ended[1:] {
 		if old := w.ended[0]; w.started[old.room] == old.epoch {
 			delete(w.started, old.room)

@@ -1,0 +1,256 @@
+package worker
+
+import (
+	"context"
+	"crypto/tls"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/internal/link"
+	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
+)
+
+// A successor closes a link that has had no room for linkIdle. The other end waits for longer.
+const linkIdle = 10 * time.Second
+
+// handoffLinks holds the links that a worker has dialled, to workers whose rooms are drained to it.
+type handoffLinks struct {
+	worker *worker
+	mu     sync.Mutex
+	links  []*handoffLink
+}
+
+// handoffLink carries the drains from one worker to another, with a stream for each
+// room. So a room pays for no TLS handshake, and relays share their packets.
+type handoffLink struct {
+	worker *worker
+	// peer is nil at the old owner's end.
+	peer *logpb.Worker
+
+	mu sync.Mutex
+	// conn is nil until the dial is done, and pending is the request that waits for that.
+	conn    conn
+	pending *clusterpb.HandoffRequest
+	streams map[uint32]*handoffStream
+	opened  uint32
+	// shared says that the other end takes further streams. Older builds take one.
+	shared, closed bool
+	used           time.Duration
+}
+
+// handoffStream is one room's part of a link.
+type handoffStream struct {
+	link   *handoffLink
+	id     uint32
+	owner  *owner
+	handle func(conn, *clusterpb.Handoff)
+	gone   func(conn)
+	// heard is guarded by the link's lock.
+	heard bool
+}
+
+// open dials a worker, unless there is a link to it that can take a stream.
+func (h *handoffLinks) open(peer *logpb.Worker) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.to(peer)
+}
+
+func (h *handoffLinks) to(peer *logpb.Worker) *handoffLink {
+	for _, l := range h.links {
+		if l.peer.GetId() == peer.GetId() && l.takesStream() {
+			return l
+		}
+	}
+	l := &handoffLink{worker: h.worker, peer: peer, streams: map[uint32]*handoffStream{}, used: h.worker.now()}
+	h.links = append(h.links, l)
+	h.worker.dialWorker(l)
+	return l
+}
+
+// ask requests a room's handoff state from the owner that a claim replaced.
+func (h *handoffLinks) ask(o *owner, claim *logpb.Claim) conn {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	l := h.to(claim.Previous)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	s := &handoffStream{link: l, id: l.opened, owner: o, handle: o.fromPrevious, gone: func(conn) { o.previousGone() }}
+	l.streams[s.id] = s
+	l.opened++
+	switch request := (&clusterpb.HandoffRequest{Room: o.name, Claim: claim, Shared: true}); {
+	case l.closed:
+		s.end()
+	case l.conn == nil:
+		l.pending = request
+	case s.id == 0:
+		l.conn.Send(request)
+	default:
+		l.conn.Send(&clusterpb.Handoff{Stream: s.id, Kind: &clusterpb.Handoff_Request{Request: request}})
+	}
+	return s
+}
+
+func (h *handoffLinks) closeIdle() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.links = slices.DeleteFunc(h.links, func(l *handoffLink) bool {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		if len(l.streams) == 0 && l.worker.now()-l.used > linkIdle+time.Second {
+			l.close()
+		}
+		return l.closed
+	})
+}
+
+func (l *handoffLink) takesStream() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return !l.closed && (l.shared || l.opened == 0) && l.worker.now()-l.used < linkIdle
+}
+
+// dial runs the successor's end.
+func (l *handoffLink) dial(ctx context.Context, config *tls.Config) {
+	defer l.lost()
+	c, err := link.Dial(ctx, l.peer.GetAddress(), config)
+	if err != nil {
+		return
+	}
+	defer context.AfterFunc(ctx, c.Close)()
+	l.connected(c)
+	l.read(c)
+}
+
+// serveSuccessor runs the old owner's end.
+func (w *worker) serveSuccessor(c *link.Conn) {
+	l := w.acceptHandoffLink(c)
+	defer l.lost()
+	request := &clusterpb.HandoffRequest{}
+	if c.SetReadDeadline(time.Now().Add(2 * linkIdle)); c.Receive(request) == nil {
+		l.first(request)
+		l.read(c)
+	}
+}
+
+func (l *handoffLink) read(c *link.Conn) {
+	for {
+		m := &clusterpb.Handoff{}
+		if c.SetReadDeadline(time.Now().Add(2*linkIdle + relaySilence)); c.Receive(m) != nil {
+			return
+		}
+		l.receive(m)
+	}
+}
+
+func (l *handoffLink) connected(c conn) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.conn = c; l.closed {
+		c.Close()
+	} else if l.pending != nil {
+		c.Send(l.pending)
+	}
+}
+
+func (w *worker) acceptHandoffLink(c conn) *handoffLink {
+	c.Send(&clusterpb.Handoff{Kind: &clusterpb.Handoff_Shared{Shared: true}})
+	return &handoffLink{worker: w, conn: c, streams: map[uint32]*handoffStream{}}
+}
+
+// first takes the request that opens stream 0.
+func (l *handoffLink) first(request *clusterpb.HandoffRequest) {
+	l.mu.Lock()
+	l.shared = request.Shared
+	l.mu.Unlock()
+	l.serve(0, request)
+}
+
+// serve gives a stream to the room's owner. The request itself is proof that the
+// claim has committed, and it often comes before the store's Revoke.
+func (l *handoffLink) serve(id uint32, request *clusterpb.HandoffRequest) {
+	o := l.worker.owner(request.Room, uint64(room.Before(request.Claim)))
+	s := &handoffStream{link: l, id: id, owner: o, handle: o.fromNext, gone: o.nextGone, heard: true}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if o == nil {
+		l.release(s)
+		return
+	}
+	l.streams[id] = s
+	o.post(func() { o.asked(s, request.Claim) })
+}
+
+func (l *handoffLink) receive(m *clusterpb.Handoff) {
+	if request := m.GetRequest(); request != nil {
+		l.serve(m.Stream, request)
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch s := l.streams[m.Stream]; {
+	case m.GetShared():
+		l.shared = true
+	case s == nil:
+	case m.GetClose():
+		s.end()
+	default:
+		s.heard, l.used = true, l.worker.now()
+		s.owner.post(func() { s.handle(s, m) })
+	}
+}
+
+// lost takes the end of the connection.
+func (l *handoffLink) lost() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.close()
+}
+
+func (l *handoffLink) close() {
+	if l.closed = true; l.conn != nil {
+		l.conn.Close()
+	}
+	for _, id := range slices.Sorted(maps.Keys(l.streams)) {
+		l.streams[id].end()
+	}
+}
+
+// release tells the other end that a stream is over.
+func (l *handoffLink) release(s *handoffStream) {
+	// A link that left a request unanswered may be stuck, so the next room gets another.
+	if l.shared = l.shared && s.heard; !l.shared && len(l.streams) == 0 {
+		l.close()
+	} else {
+		l.conn.Send(&clusterpb.Handoff{Stream: s.id, Kind: &clusterpb.Handoff_Close{Close: true}})
+	}
+}
+
+// end forgets the stream, and tells its owner. The link is locked.
+func (s *handoffStream) end() {
+	delete(s.link.streams, s.id)
+	s.link.used = s.link.worker.now()
+	s.owner.post(func() { s.gone(s) })
+}
+
+// Send takes only Handoff messages, and is for once the other end has spoken.
+func (s *handoffStream) Send(m proto.Message) {
+	m.(*clusterpb.Handoff).Stream = s.id
+	s.link.conn.Send(m)
+}
+
+func (s *handoffStream) Close() {
+	l := s.link
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.streams[s.id] == s {
+		s.end()
+		l.release(s)
+	}
+}

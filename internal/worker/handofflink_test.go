@@ -1,0 +1,31 @@
+//go:build !race
+
+package worker
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/lanternwork/lantern/internal/media/index"
+	"github.com/lanternwork/lantern/proto/logpb"
+)
+
+func TestRoomsThatAreDrainedShareALinkAndItIsClosedAfterwards(t *testing.T) {
+	t.Parallel()
+	w := newWorld(1, slices.Repeat([]*logpb.Settings{index.DefaultSettings()}, 12)...)
+	w.run(4500 * ms)
+	drains := w.seen["CAUSE_DRAINED"]
+	for _, sw := range w.workers[:3] {
+		sw.stopping.Store(true)
+	}
+	w.run(3 * second)
+	if links, drains := w.seen["links between workers"], w.seen["CAUSE_DRAINED"]-drains; drains < 9 || 2*links > drains {
+		t.Errorf("%d drains took %d links", drains, links)
+	}
+	w.addWorker()
+	w.store.term.Placer.Drain(w.workers[3].self.Id, true)
+	w.run(linkIdle + 5*second)
+	expect(t, "links left open", len(w.workers[4].handoffLinks.links), 0)
+	w.finish()
+	w.verdict(t, "checks of P6")
+}
