@@ -26,6 +26,8 @@ type census struct {
 	ended, large, stranded, unreached atomic.Int32
 	// reached counts the transports that have ever reached the worker.
 	reached atomic.Int64
+	// inUse is when a room last had a session, media or a relay, on the worker's clock.
+	inUse atomic.Int64
 	// unreachableAt is one more than what reached was when the worker was found unreachable, or 0.
 	unreachableAt atomic.Int64
 }
@@ -55,11 +57,26 @@ func (o *owner) count(now time.Duration) {
 			o.countPerson(&h, p, now)
 		}
 	}
+	if o.inUse(now) {
+		c.inUse.Store(int64(o.worker.now()))
+	}
 	c.ended.Add(h.ended - o.counted.ended)
 	c.large.Add(h.large - o.counted.large)
 	c.stranded.Add(h.stranded - o.counted.stranded)
 	c.unreached.Add(h.unreached - o.counted.unreached)
 	o.counted = h
+}
+
+func (o *owner) inUse(now time.Duration) bool {
+	if len(o.sessions) > 0 || o.phase == relaying {
+		return true
+	}
+	for _, p := range o.people {
+		if heard := p.peer.lastHeard(); heard != 0 && now-heard < 2*tickInterval {
+			return true
+		}
+	}
+	return false
 }
 
 func (o *owner) countPerson(h *headcount, p *person, now time.Duration) {

@@ -2,7 +2,12 @@
 
 package worker
 
-import "testing"
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/media/index"
+)
 
 func TestASuccessorThatNobodyCanReachSaysSo(t *testing.T) {
 	alone(t, func(w *world, r *simRoom) {
@@ -25,4 +30,24 @@ func TestASuccessorThatNobodyCanReachSaysSo(t *testing.T) {
 		expect(t, "it is ready once the room has left", successor.census.reachable() == nil, false)
 		expect(t, "the next owner says so", r.owner().lastBeat.Unreached, false)
 	})
+}
+
+func TestAStoppingWorkerWaitsOutAnOutageOnlyForCalls(t *testing.T) {
+	t.Parallel()
+	w := newWorld(1, index.DefaultSettings())
+	w.run(4500 * ms)
+	r := w.rooms[0]
+	w.store.depose(time.Hour)
+	r.owner().drain()
+	for _, c := range r.clients {
+		c.disconnect(time.Hour)
+	}
+	r.flows(30 * second)
+	for _, c := range r.clients {
+		c.vanish()
+		c.trouble(time.Hour)
+	}
+	w.run(13 * second)
+	expect(t, "the worker has exited", r.owner().dead, true)
+	w.verdict(t)
 }

@@ -18,15 +18,18 @@ const (
 	stopLinger = 200 * time.Millisecond
 	// It waits only this long for the logs of ended meetings to be moved, since no call depends on them.
 	endedLinger = 2 * time.Second
+	// Nor does any depend on rooms that nobody has used for this long, and there may
+	// be no store or worker left to move them. They are claimed later, as after a crash.
+	unusedLinger = 10 * time.Second
 )
 
 // heart sends a worker's heartbeats, and decides when it is ready and when it has drained.
 type heart struct {
 	worker   *worker
 	capacity uint32
-	// hadMeetings and hadRooms are when the worker last had any, or was not stopping.
-	hadMeetings, hadRooms time.Duration
-	progress              ops.Progress
+	// These are when the worker last had any, or was not stopping.
+	hadCalls, hadMeetings, hadRooms time.Duration
+	progress                        ops.Progress
 }
 
 // run beats until the worker has drained.
@@ -58,11 +61,14 @@ func (h *heart) next() (beat *clusterpb.Heartbeat, drained bool) {
 	if w.census.report(beat); !beat.Stopping || beat.Rooms > 0 {
 		h.hadMeetings = now
 	}
+	if h.hadCalls = max(h.hadCalls, time.Duration(w.census.inUse.Load())); !beat.Stopping {
+		h.hadCalls = now
+	}
 	for _, l := range w.loops {
 		beat.Participants += uint32(l.people.Load())
 		beat.Load += l.pressure() / float32(len(w.loops))
 	}
-	return beat, now-h.hadRooms > stopLinger || now-h.hadMeetings > endedLinger
+	return beat, now-h.hadRooms > stopLinger || now-h.hadMeetings > endedLinger || now-h.hadCalls > unusedLinger
 }
 
 func (w *worker) progressing() bool {
