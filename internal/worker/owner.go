@@ -69,9 +69,11 @@ type owner struct {
 	state   *room.State
 	journal *journal
 	history history
-	budget  budget
-	people  map[uint32]*person
-	counted headcount
+	// resending is set while the uncommitted entries wait for their turn to be sent again.
+	resending bool
+	budget    budget
+	people    map[uint32]*person
+	counted   headcount
 	// wanted is when somebody first asked for the name of a meeting that has ended, or 0.
 	wanted time.Duration
 
@@ -152,7 +154,7 @@ func (o *owner) step() bool {
 	if o.phase == running {
 		o.guard(o.snapshot)
 	}
-	if o.phase == running {
+	if o.phase == running && !o.resending {
 		o.guard(o.flush)
 	}
 	if o.phase != stopped {
@@ -218,6 +220,7 @@ func (o *owner) resend() {
 	switch o.phase {
 	case running:
 		o.journal.rewind()
+		o.awaitResend()
 	case releasing:
 		o.worker.store.Send(o.shard, release(o.name, o.epoch, o.released))
 	default:

@@ -60,7 +60,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	w.webhooks = cfg.Webhooks
+	w.webhooks, w.resends = cfg.Webhooks, make([]resendQueue, len(cfg.Shards))
 	background.Go(func() { heap.Tend(life, w.takeovers) })
 	if err := w.openLoops(life, cfg, &background); err != nil {
 		return err

@@ -75,6 +75,7 @@ func (w *world) addWorker() {
 	sw.now = func() time.Duration { return w.now - born }
 	sw.launch = func(o *owner) { sw.actors = append(sw.actors, &simOwner{owner: o}) }
 	sw.admissionQueue = newAdmissionQueue(1)
+	sw.resends = make([]resendQueue, 1)
 	sw.dialWorker = sw.dial
 	sw.background = func(task func()) { w.after(w.upTo(4*ms), &sw.process, task) }
 	if number%2 == 0 {

@@ -74,6 +74,8 @@ type worker struct {
 	dialWorker func(l *handoffLink)
 
 	handoffLinks handoffLinks
+	// resends has a queue for each shard.
+	resends []resendQueue
 
 	mu     sync.Mutex
 	owners map[string][]*owner // An older epoch may linger, to relay.
@@ -134,6 +136,7 @@ func (w *worker) fromStore(shard int, m *clusterpb.FromStore) {
 			o.post(func() { o.revokeInEra(kind.Revoke.Claim, kind.Revoke.Era) })
 		}
 	case *clusterpb.FromStore_Acks:
+		w.resends[shard].advance(true, w.now())
 		for _, ack := range kind.Acks.Acks {
 			if o := w.owner(ack.Room, ack.Epoch); o != nil {
 				o.post(func() { o.journal.commit(ack.Position) })
@@ -229,6 +232,9 @@ func (w *worker) route(s *session, room string, epoch uint64, start func(*owner)
 // expire turns away the sessions whose epoch did not come, and forgets what else has waited too long.
 func (w *worker) expire() {
 	w.handoffLinks.closeIdle()
+	for shard := range w.resends {
+		w.resends[shard].advance(false, w.now())
+	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	now := w.now()
