@@ -46,6 +46,8 @@ type Config struct {
 	Env  []string
 	// Isolate lists the roles whose processes may be isolated. Their links go through proxies.
 	Isolate []Role
+	// Manual lets a person kill or stop a process from outside, without failing the cluster.
+	Manual bool
 	// TLS has the gateways serve clients over TLS; see HTTPClient.
 	TLS bool
 	// Balancer puts a Balancer in front of the gateways, and Gateways returns its URL alone.

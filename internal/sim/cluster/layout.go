@@ -57,12 +57,8 @@ func (c *Cluster) plan() (err error) {
 		}
 		storeFlags = append(storeFlags, "--store", strings.Join(addresses, ","))
 	}
-	var tlsFlags []string
-	if c.cfg.TLS {
-		tlsFlags, err = c.tlsFlags()
-	}
-	c.flags = map[Role][]string{Worker: storeFlags, Gateway: slices.Concat(storeFlags, tlsFlags)}
-	return err
+	c.flags = map[Role][]string{Worker: storeFlags, Gateway: slices.Concat(storeFlags, c.tlsFlags())}
+	return nil
 }
 
 func (c *Cluster) shardSize() int {

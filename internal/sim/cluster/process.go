@@ -93,7 +93,8 @@ func (p *Process) watch(cmd *exec.Cmd, r *run) {
 	p.mu.Lock()
 	r.ended = true
 	p.spent += cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()
-	expected := r.killed || r.draining && err == nil
+	byHand := p.cluster.cfg.Manual && (err == nil || !cmd.ProcessState.Exited())
+	expected := r.killed || r.draining && err == nil || byHand
 	p.mu.Unlock()
 	if !expected {
 		p.cluster.cancel(fmt.Errorf("%s exited when it should not have (%v); its log says:\n%s", p.Name, cmd.ProcessState, p.lastWords()))

@@ -3,19 +3,19 @@ package cluster
 import (
 	"crypto/tls"
 	"net/http"
+	"path/filepath"
 
 	"github.com/lanternwork/lantern/internal/credentials"
 )
 
 // With Config.TLS a gateway shows clients its own certificate from the cluster's
 // credentials, which every host can verify.
-func (c *Cluster) tlsFlags() ([]string, error) {
-	gateway, err := credentials.LoadRole(c.Credentials(credentials.Gateway), credentials.Gateway)
-	if err != nil {
-		return nil, err
+func (c *Cluster) tlsFlags() []string {
+	if !c.cfg.TLS {
+		return nil
 	}
-	identity, _ := gateway.Files()
-	return []string{"--tls-cert", identity, "--tls-key", identity}, nil
+	identity := filepath.Join(c.Credentials(credentials.Gateway), "identity.pem")
+	return []string{"--tls-cert", identity, "--tls-key", identity}
 }
 
 // ClientTLS returns a configuration that accepts the gateways of the cluster that issued the credentials.
