@@ -62,8 +62,10 @@ func claimedAt(claim *logpb.Claim) time.Duration {
 
 // overgrown reports that a snapshot cannot wait for its time.
 func (h *history) overgrown(j *journal) bool {
-	growth := j.sizeAfter(h.position)
-	return growth >= snapshotGrowth || h.size+j.sizeAfter(0) > maxKept+snapshotGrowth+maxUncommittedSize && h.position < j.committed
+	kept := j.sizeAfter(0)
+	// An earlier owner may have let the history grow further than this one would.
+	overfull := kept > max(maxKept-h.size, 0)+snapshotGrowth+maxUncommittedSize && h.position < j.committed
+	return overfull || j.sizeAfter(h.position) >= snapshotGrowth
 }
 
 // trim drops the records that nobody needs, and then the oldest of those that do
