@@ -134,3 +134,9 @@ of a drain's gap for people without media. Asking each store host for its wall c
 to know who led at each claim. But every client of the store already follows the shard's clock from the
 leader's heartbeats, so the log reader samples that ten times a second, and converts a claim by the first
 sample after it. The error is one heartbeat's trip, and makes a claim late rather than early.
+
+## The race detector that was not there
+
+The first test of the servers under the race detector passed, and also passed with a race planted in
+the worker. It built them with `go tool`, as the other tests do, which takes `-race` from `GOFLAGS`
+without a word and ignores it. It now uses `go build -race`, and the planted race ends the run.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -19,35 +20,20 @@ import (
 // earlier commit, to show that a test fails there. The tests' own clients stay this tree's.
 const otherServers = "TEST_SERVER_BINARY"
 
+const command = "github.com/lanternwork/lantern/cmd/lantern"
+
 // build has the go command link lantern into its own cache, where every test
 // package shares it and nothing needs removing.
-func build(flags ...string) (string, error) {
+var build = sync.OnceValues(func() (string, error) {
 	var complaints strings.Builder
-	cmd := exec.Command("go", "tool", "-n", "github.com/lanternwork/lantern/cmd/lantern")
+	cmd := exec.Command("go", "tool", "-n", command)
 	cmd.Stderr = &complaints
-	if len(flags) > 0 {
-		cmd.Env = append(os.Environ(), "GOFLAGS="+os.Getenv("GOFLAGS")+" "+strings.Join(flags, " "))
-	}
 	path, err := cmd.Output()
 	if err != nil {
 		return "", fmt.Errorf("building lantern: %w\n%s", err, &complaints)
 	}
 	return strings.TrimSpace(string(path)), nil
-}
-
-var (
-	plain = sync.OnceValues(func() (string, error) { return build() })
-	raced = sync.OnceValues(func() (string, error) { return build("-race") })
-)
-
-func built(t testing.TB, binary func() (string, error)) string {
-	t.Helper()
-	path, err := binary()
-	if err != nil {
-		t.Fatal(err)
-	}
-	return path
-}
+})
 
 // Binary returns the lantern command under test: the one that TEST_SERVER_BINARY names, or else OwnBinary.
 func Binary(t testing.TB) string {
@@ -62,14 +48,23 @@ func Binary(t testing.TB) string {
 // the servers, so it has no race detector even if the test has.
 func OwnBinary(t testing.TB) string {
 	t.Helper()
-	return built(t, plain)
+	path, err := build()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return path
 }
 
 // RaceBinary is OwnBinary with the race detector. For the rest of the test, a process exits at its first race.
 func RaceBinary(t testing.TB) string {
 	t.Helper()
 	t.Setenv("GORACE", "halt_on_error=1")
-	return built(t, raced)
+	path := filepath.Join(t.TempDir(), "lantern")
+	// go tool would silently ignore -race.
+	if output, err := exec.CommandContext(t.Context(), "go", "build", "-race", "-o", path, command).CombinedOutput(); err != nil {
+		t.Fatalf("building lantern: %v\n%s", err, output)
+	}
+	return path
 }
 
 // Start starts a cluster that ends with the test. A process that exits by
