@@ -59,7 +59,8 @@ type worker struct {
 	// observed means that the worker was in the observer's last view.
 	observed bool
 	listed   bool
-	drained  bool
+	// drained is an operator's word on this process, and cordoned on its name.
+	drained, cordoned bool
 	standing
 
 	rooms map[string]*room
@@ -111,7 +112,7 @@ func (w *worker) home() bool { return w.ID%uint64(w.shards()) == uint64(w.Hello.
 
 func (w *worker) largeRooms() int { return w.large + w.largeElsewhere }
 
-func (w *worker) draining() bool { return w.drained || w.Heartbeat.GetStopping() }
+func (w *worker) draining() bool { return w.drained || w.cordoned || w.Heartbeat.GetStopping() }
 
 func (w *worker) capacity() int { return max(int(w.Heartbeat.GetCapacity()), 1) }
 
@@ -145,6 +146,7 @@ func (p *Placer) observe(now time.Time, view []Observation) {
 		}
 		w.Observation, w.observed = o, true
 		w.identity = cmp.Or(o.Hello.GetWorker(), w.identity)
+		p.applyCordon(w)
 		if w.shards() > 1 {
 			w.largeElsewhere = max(int(o.Heartbeat.GetLargeRooms())-w.large, 0)
 			w.elsewhere = max(int(o.Heartbeat.GetParticipants())-w.participants, 0)

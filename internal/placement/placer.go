@@ -59,6 +59,9 @@ type Placer struct {
 	// quarantine holds the rooms that keep killing their owners.
 	quarantine map[*room]struct{}
 
+	// cordons is sorted.
+	cordons []uint64
+
 	evidence evidence
 	// probations holds those that an earlier leader imposed, by worker.
 	probations map[uint64]standing
@@ -99,7 +102,11 @@ func New(now time.Time, table *roomlog.Table, outage time.Duration) *Placer {
 		w.standing = p.probations[w.ID]
 	}
 	for _, id := range header.Draining {
-		p.worker(id).drained = true
+		if isCordon(id) {
+			p.cordon(id, true)
+		} else {
+			p.worker(id).drained = true
+		}
 	}
 	return p
 }
@@ -170,7 +177,11 @@ func (p *Placer) Release(now time.Time, name string, panicked bool) {
 }
 
 // Drain starts or stops an operator's drain, and reports whether the worker is known.
+// The id may be a Cordon.
 func (p *Placer) Drain(id uint64, on bool) bool {
+	if isCordon(id) {
+		return p.cordon(id, on)
+	}
 	i, found := p.find(id)
 	if found {
 		p.workers[i].drained = on
@@ -178,8 +189,9 @@ func (p *Placer) Drain(id uint64, on bool) bool {
 	return found
 }
 
-// Drained lists the workers that an operator is draining.
-func (p *Placer) Drained() (ids []uint64) {
+// Drained lists the workers that an operator is draining, and the cordons.
+func (p *Placer) Drained() []uint64 {
+	ids := slices.Clone(p.cordons)
 	for _, w := range p.workers {
 		if w.drained {
 			ids = append(ids, w.ID)

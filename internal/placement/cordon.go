@@ -1,0 +1,36 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// maxCordons bounds the list that every batch's header repeats.
+const maxCordons = 256
+
+// Cordon returns the id under which Drain acts on every worker of a name, those yet to
+// start included. It is even, and so no worker's own.
+func Cordon(name string) uint64 { return xxhash.Sum64String(name)&^1 | 1<<63 }
+
+func isCordon(id uint64) bool { return id&1 == 0 && id>>63 == 1 }
+
+// cordon reports false for a cordon too many, and for lifting one that is not there.
+func (p *Placer) cordon(id uint64, on bool) bool {
+	switch i, found := slices.BinarySearch(p.cordons, id); {
+	case found && !on:
+		p.cordons = slices.Delete(p.cordons, i, i+1)
+	case !found && on && len(p.cordons) < maxCordons:
+		p.cordons = slices.Insert(p.cordons, i, id)
+	case !found:
+		return false
+	}
+	for _, w := range p.workers {
+		p.applyCordon(w)
+	}
+	return true
+}
+
+func (p *Placer) applyCordon(w *worker) {
+	w.cordoned = len(p.cordons) > 0 && slices.Contains(p.cordons, Cordon(w.identity.GetName()))
+}
