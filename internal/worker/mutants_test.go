@@ -38,12 +38,21 @@ var mutants = []mutant{
 	{"a join that was passed on is never refused", "ARetriedJoinOvertakesItsFirstAttempt", "P1", []string{"worker/sessions.go", "!admission.Retry && ", ""}},
 	{"an owner stands by its refusals", "ARetriedChangeOvertakesItsFirstAttempt", "P1", []string{"worker/sessions.go", "request.Counter > p.refused && ", ""}},
 	{"changes are refused in an outage", "AnOutageOutlastsEveryBlockAndTimeout", "P7", []string{"worker/sessions.go", "p.refused && o.expectsStore(storeHint)", "p.refused"}},
-	{"timeouts stop in an outage", "AnOutageOutlastsEveryBlockAndTimeout", "P1", []string{"worker/owner.go", "if o.storeUp() {\n\t\t// A long", "{\n\t\t// A long"}},
+	{"timeouts stop in an outage", "TimeoutsStopInAnOutage", "P1", []string{"worker/owner.go", "if o.storeUp() {\n\t\t// A long", "{\n\t\t// A long"}},
 	{"history outlives a snapshot", "AClientIsAwayAcrossASnapshotAndACrash", "P2", []string{"worker/history.go", "KeepFrom: j.first", "KeepFrom: position + 1"}},
 	{"a resume brings an idle feed up to date", "AnIdleClientIsBrieflyAwayAtEverySnapshot", "P2", []string{"worker/feed.go", "s.send(delivery(position, nil))", ""}},
 	{"a worker starts an epoch once", "AWorkerIsAssignedAnEpochThatItHasRun", "P4", []string{"worker/worker.go", "if claim.GetEpoch() <= w.started[name] {", "if false {"}},
 	{"keys commit before the handshake ends", "AnOwnerDiesBeforeItsKeysCommit", "P1", []string{"worker/people.go", "o.after(func() {\n\t\tp.keyed", "func(f func()) { f() }(func() {\n\t\tp.keyed"}},
 	{"a stream's name commits before it is reported on", "AnOwnerDiesBeforeItLogsAStreamsName", "P6", []string{"media/forward/reports.go", "in.committed && ", ""}},
+
+	// Meetings and presence.
+	{"a command stays in its meeting", "ACommandNeverReachesTheNextMeeting", "expectation", []string{"room/commands.go", "command.Life != 0 && ", "false && "}},
+	{"the next meeting has its own epoch", "ACommandNeverReachesTheNextMeeting", "expectation", []string{"room/life.go", " && s.epoch > s.meeting.endedIn", ""}},
+	{"a removal bars older tokens", "ARemovalHoldsAgainstOlderTokens", "expectation", []string{"room/removals.go", "nowUs, held.GetIssuedUs(), ", "nowUs, "}},
+	{"a feed starts at its join", "TheNextMeetingInheritsNothingOfTheLast", "expectation", []string{"worker/sessions.go", "attach.Position < p.joinedAt", "false"}},
+	{"fresh media is presence", "MediaIsPresence", "P1", []string{"worker/presence.go", "heard > p.heard {", "false {"}},
+	{"the absent hold the history", "MediaIsPresence", "P2", []string{"worker/history.go", "n.since = min(n.since, p.detachedAt-feedLag)", ""}},
+	{"the log says who has only media", "SomebodyWithoutSignallingKeepsTheirPlaceThroughACrash", "P1", []string{"room/apply.go", "m.MediaOnly = mediaOnly", "_ = mediaOnly"}},
 
 	// Indexes.
 	{"a crash claim brings new blocks", "EveryWorkerDies", "P4", []string{"room/apply.go", "index.Advance(s.settings, m.Progress)", ""}},
