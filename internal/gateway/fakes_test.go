@@ -85,7 +85,7 @@ type fakeStore struct {
 }
 
 func startStore(t testing.TB, listener net.Listener, set *credentials.Set, workers []*logpb.Worker) *fakeStore {
-	s := &fakeStore{reachReports: make(chan *clusterpb.ReachReport, 1000), era: 1, next: firstEpoch, workers: workers, rooms: map[string]*logpb.Claim{}}
+	s := &fakeStore{reachReports: make(chan *clusterpb.ReachReport, 10000), era: 1, next: firstEpoch, workers: workers, rooms: map[string]*logpb.Claim{}}
 	leaderHeartbeat := func(conn *link.Conn) {
 		conn.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_LeaderHeartbeat{LeaderHeartbeat: &clusterpb.LeaderHeartbeat{Term: 1}}})
 	}
@@ -184,6 +184,9 @@ type fakeWorker struct {
 	inbox chan session
 	// shardHints says that the worker hears the store.
 	shardHints atomic.Bool
+	// owesAnswer is set if it was asked for a keepalive while it was silent.
+	owesAnswer atomic.Bool
+	keepalives atomic.Int64
 }
 
 // session is a gateway's message, and the means to answer it.
@@ -195,17 +198,31 @@ type session struct {
 func startWorker(t testing.TB, listener net.Listener, set *credentials.Set, id uint64) *fakeWorker {
 	w := &fakeWorker{t: t, inbox: make(chan session, 10000)}
 	w.shardHints.Store(true)
-	keepalive := func(conn *link.Conn) {
-		m := &clusterpb.FromWorker{Worker: id}
-		if w.shardHints.Load() {
+	// It sends keepalives as worker.proto says: once asked, only in answer or with news.
+	var told sync.Map
+	keepalive := func(conn *link.Conn, answer bool) {
+		m, hint := &clusterpb.FromWorker{Worker: id}, w.shardHints.Load()
+		if hint {
 			m.ShardsAvailable = []uint32{0}
 		}
-		conn.Send(m)
+		last, asked := told.Load(conn)
+		if answer || asked {
+			told.Store(conn, hint)
+		}
+		if answer || !asked || last != hint {
+			w.keepalives.Add(1)
+			conn.Send(m)
+		}
 	}
-	w.serve(t, listener, set.ServerTLS(), keepalive, func(conn *link.Conn) {
+	w.serve(t, listener, set.ServerTLS(), func(conn *link.Conn) { keepalive(conn, w.owesAnswer.Swap(false)) }, func(conn *link.Conn) {
 		for m := new(clusterpb.ToWorker); conn.Receive(m) == nil; m = new(clusterpb.ToWorker) {
-			if m.GetKeepalive() == nil {
+			switch {
+			case m.GetKeepalive() == nil:
 				w.inbox <- session{m, conn}
+			case w.silent.Load():
+				w.owesAnswer.Store(true)
+			case m.GetKeepalive().GetAsk():
+				keepalive(conn, true)
 			}
 		}
 	})

@@ -68,6 +68,7 @@ type watch struct {
 	notifier *notifier
 	workers  []*worker
 	survey   survey
+	sampler  sampler
 }
 
 func newWatch(g *gateway) *watch {
@@ -90,12 +91,12 @@ func (w *watch) run() {
 		case <-ticker.C:
 		}
 		now := time.Now()
-		listened := now.Sub(last)
-		if last = now; listened > stalledAfter {
+		elapsed := now.Sub(last)
+		if last = now; elapsed > stalledAfter {
 			awake = now
 		}
 		judging := now.Sub(awake) >= abstainFor
-		w.inspect(now, min(listened, 2*watchEvery))
+		w.inspect(now, min(elapsed, 2*watchEvery))
 		if w.judge(now, judging); judging {
 			w.notifier.sweep(now, &w.survey)
 		}
@@ -112,6 +113,7 @@ func (w *watch) inspect(now time.Time, listened time.Duration) {
 	w.workers = w.g.fleet.sweep(w.workers[:0], now)
 	for _, worker := range w.workers {
 		state := worker.inspect(now, listened)
+		w.sampler.consider(worker, state.silence)
 		s.links[worker.who.GetId()] = state
 		switch {
 		case state.dead:
@@ -125,6 +127,7 @@ func (w *watch) inspect(now time.Time, listened time.Duration) {
 			s.vouched[shard] = s.vouched[shard] || state.vouches(shard)
 		}
 	}
+	w.sampler.ask(now)
 	workersGauge.Set(float64(len(w.workers)))
 	workersLostGauge.Set(float64(s.lost()))
 }

@@ -18,16 +18,12 @@ import (
 )
 
 const (
-	// A worker sends a keepalive every 100 ms. After silentAfter the gateway
-	// says that it has lost it, and after redialAfter it gives the link up,
-	// because TCP's own back-off would outlast a healed partition.
-	silentAfter = 300 * time.Millisecond
+	// redialAfter is the silence at which a link is given up, because TCP's own
+	// back-off would outlast a healed partition.
 	redialAfter = 3 * time.Second
 
 	firstRedial = 20 * time.Millisecond
 	lastRedial  = 500 * time.Millisecond
-
-	keepaliveEvery = time.Second
 )
 
 // errWrongWorker means that a worker's address leads to another, as after a
@@ -54,10 +50,9 @@ type worker struct {
 	reach    reachReporter
 	// broken is why the last link or dial failed, and nil while there is a link.
 	broken  error
-	silence time.Duration
+	silence silence
 	// shardHints lists the shards that the worker last said were available.
 	shardHints []uint32
-	keptAlive  time.Time
 }
 
 // linkState is what an inspection found.
@@ -66,6 +61,7 @@ type linkState struct {
 	lostFor time.Duration
 	// dead says that the worker's machine closed the link, or turned the dial away.
 	dead       bool
+	silence    silence
 	shardHints []uint32
 }
 
@@ -115,7 +111,8 @@ func (w *worker) serve(ctx context.Context) error {
 	}
 	conn.SetReadDeadline(time.Time{})
 	w.mu.Lock()
-	w.conn, w.broken, w.silence, w.shardHints = conn, nil, 0, m.GetShardsAvailable()
+	w.conn, w.broken, w.silence, w.shardHints = conn, nil, silence{}, m.GetShardsAvailable()
+	w.askLocked() // This stops the keepalives that nobody asked for.
 	w.mu.Unlock()
 
 	var listeners []listener
@@ -225,29 +222,41 @@ func (w *worker) lost() bool {
 	return w.lostLocked()
 }
 
-func (w *worker) lostLocked() bool { return w.broken != nil || w.silence >= silentAfter }
+func (w *worker) lostLocked() bool { return w.broken != nil || w.silence.lost() }
 
-// inspect does the link's timed work. Silence is counted in the time for which
-// the gateway itself was listening.
+// inspect does the link's timed work. Listened is for how long since the last
+// inspection the gateway itself was running.
 func (w *worker) inspect(now time.Time, listened time.Duration) linkState {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.silence += listened; w.heard.Swap(false) {
-		w.silence = 0
-	}
 	switch {
 	case w.conn == nil:
-	case w.silence >= redialAfter:
+		w.silence.doubt(listened)
+	// Part of a large message counts too.
+	case w.silence.pass(listened, w.heard.Swap(false) || w.conn.Quiet() < listened):
+		w.askLocked()
+	case w.silence.length() >= redialAfter:
 		w.conn.Close()
-	case now.Sub(w.keptAlive) >= keepaliveEvery:
-		w.keptAlive = now
-		w.conn.Send(&clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Keepalive{Keepalive: &clusterpb.Keepalive{}}})
 	}
 	w.report(now)
 	if w.lostLocked() {
-		return linkState{lostFor: max(w.silence, listened), dead: turnedAway(w.broken)}
+		return linkState{lostFor: max(w.silence.length(), listened), dead: turnedAway(w.broken)}
 	}
-	return linkState{shardHints: w.shardHints}
+	return linkState{silence: w.silence, shardHints: w.shardHints}
+}
+
+// ask has the worker show that it is alive.
+func (w *worker) ask() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.conn != nil {
+		w.askLocked()
+	}
+}
+
+func (w *worker) askLocked() {
+	w.silence.ask()
+	w.conn.Send(&clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Keepalive{Keepalive: &clusterpb.Keepalive{Ask: true}}})
 }
 
 // turnedAway tells a failure that the far machine reported from one that is only silence.

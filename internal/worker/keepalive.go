@@ -1,6 +1,8 @@
 package worker
 
 import (
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/link"
@@ -17,6 +19,12 @@ const (
 type keepalives struct {
 	worker *worker
 	conn   *link.Conn
+
+	// mu keeps an older list of shards from overtaking a newer one.
+	mu sync.Mutex
+	// asked is set once the gateway has shown that it asks for the keepalives that it needs.
+	asked bool
+	told  []uint32
 }
 
 func startKeepalives(w *worker, c *link.Conn) *keepalives {
@@ -28,7 +36,7 @@ func startKeepalives(w *worker, c *link.Conn) *keepalives {
 
 func (k *keepalives) run() {
 	for {
-		k.conn.Send(k.message())
+		k.send(false)
 		select {
 		// All links keep one phase, and so share a wake-up.
 		case <-time.After(keepaliveInterval - k.worker.now()%keepaliveInterval):
@@ -43,14 +51,23 @@ func (k *keepalives) received(m *clusterpb.ToWorker) {
 	if m.GetKeepalive() != nil {
 		k.conn.SetReadDeadline(time.Now().Add(gatewayTimeout))
 	}
+	if m.GetKeepalive().GetAsk() {
+		k.send(true)
+	}
 }
 
-func (k *keepalives) message() *clusterpb.FromWorker {
-	m := &clusterpb.FromWorker{Worker: k.worker.id}
+// send leaves out a keepalive that was not asked for, if the gateway has no need of it.
+func (k *keepalives) send(answer bool) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	var available []uint32
 	for shard := range k.worker.shards {
 		if k.worker.store.Available(shard) {
-			m.ShardsAvailable = append(m.ShardsAvailable, uint32(shard))
+			available = append(available, uint32(shard))
 		}
 	}
-	return m
+	if answer || !k.asked || !slices.Equal(available, k.told) {
+		k.conn.Send(&clusterpb.FromWorker{Worker: k.worker.id, ShardsAvailable: available})
+	}
+	k.asked, k.told = k.asked || answer, available
 }

@@ -192,7 +192,7 @@ type ToWorker_Command struct {
 }
 
 type ToWorker_Keepalive struct {
-	// Sent every second. A worker closes a link that is silent for 10 s.
+	// Sent at least every 3 s. A worker closes a link that is silent for 10 s.
 	Keepalive *Keepalive `protobuf:"bytes,8,opt,name=keepalive,proto3,oneof"`
 }
 
@@ -212,7 +212,7 @@ func (*ToWorker_Keepalive) isToWorker_Kind() {}
 
 type FromWorker struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Whom this is for. None: a keepalive, sent every 100 ms.
+	// Whom this is for. None: a keepalive, sent every 100 ms until the gateway asks for one.
 	Sessions []uint64 `protobuf:"varint,1,rep,packed,name=sessions,proto3" json:"sessions,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
@@ -611,7 +611,10 @@ func (x *Detach) GetSuccessor() *logpb.Claim {
 }
 
 type Keepalive struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Asks for a keepalive at once. From then on the worker sends others only when its
+	// available shards change, so a link that carries anything else needs next to none.
+	Ask           bool `protobuf:"varint,1,opt,name=ask,proto3" json:"ask,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -644,6 +647,13 @@ func (x *Keepalive) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Keepalive.ProtoReflect.Descriptor instead.
 func (*Keepalive) Descriptor() ([]byte, []int) {
 	return file_clusterpb_worker_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Keepalive) GetAsk() bool {
+	if x != nil {
+		return x.Ask
+	}
+	return false
 }
 
 type Delivery struct {
@@ -862,8 +872,9 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\n" +
 	"expires_us\x18\x06 \x01(\x03R\texpiresUs\":\n" +
 	"\x06Detach\x120\n" +
-	"\tsuccessor\x18\x01 \x01(\v2\x12.lantern.log.ClaimR\tsuccessor\"\v\n" +
-	"\tKeepalive\"<\n" +
+	"\tsuccessor\x18\x01 \x01(\v2\x12.lantern.log.ClaimR\tsuccessor\"\x1d\n" +
+	"\tKeepalive\x12\x10\n" +
+	"\x03ask\x18\x01 \x01(\bR\x03ask\"<\n" +
 	"\bDelivery\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05event\x18\x02 \x01(\fR\x05event\"\xe9\x01\n" +
