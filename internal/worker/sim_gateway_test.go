@@ -12,6 +12,8 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
+const entriesSent = "directory entries sent"
+
 // simGateway runs the production directory, and a model of the sessions. It refuses nothing
 // itself, so that every refusal is a worker's.
 type simGateway struct {
@@ -58,7 +60,7 @@ func (g *simGateway) receive(m *clusterpb.Directory) {
 	if m == nil {
 		return
 	}
-	g.w.seen["directory entries sent"] += len(m.Rooms) + len(m.Workers) + len(m.WorkersGone)
+	g.w.seen[entriesSent] += len(m.Rooms) + len(m.Workers) + len(m.WorkersGone)
 	update := g.directory.Apply(m)
 	g.w.require(!update.Gap, "P6", "a gateway's directory misses the changes before revision %d", m.After)
 	// A copy lists rooms in no fixed order, and a seed must replay exactly.
