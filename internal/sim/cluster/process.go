@@ -165,6 +165,15 @@ func (p *Process) Exited() <-chan struct{} {
 // Kill sends SIGKILL.
 func (p *Process) Kill() error { return p.signal(syscall.SIGKILL) }
 
+// AllowCrash lets the latest run end in any way without failing the cluster.
+func (p *Process) AllowCrash() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.run != nil {
+		p.run.killed = true
+	}
+}
+
 // Drain sends SIGTERM. The process exits once it has handed over its work.
 func (p *Process) Drain() error { return p.signal(syscall.SIGTERM) }
 
