@@ -53,6 +53,7 @@ cross:
 compile-tests:
 	go test -race -exec true ./... >/dev/null
 	go tool -n lantern >/dev/null
+	go build -race -o /dev/null ./cmd/lantern
 
 test-unit:
 	go test -race -p $(JOBS) -timeout 20m $(filter-out $(CLUSTER_TESTS),$(shell go list ./...))
