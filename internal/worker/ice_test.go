@@ -28,6 +28,7 @@ func FuzzCheck(f *testing.F) {
 		{stun.BindingRequest, stun.NewUsername(ufrag + ":x")},
 		{stun.BindingRequest, stun.NewUsername(ufrag + ":x"), stun.RawAttribute{Type: stun.AttrUseCandidate}},
 		{stun.BindingRequest, stun.NewUsername(ufrag + ":x"), stun.NewShortTermIntegrity("guess"), stun.Fingerprint},
+		{stun.BindingRequest, stun.NewUsername(ufrag + ":x"), stun.RawAttribute{Type: stun.AttrMessageIntegritySHA256}},
 		{stun.BindingRequest, stun.NewUsername("other:x")},
 		{stun.BindingSuccess, stun.NewUsername(ufrag + ":x")},
 	} {
@@ -43,6 +44,8 @@ func FuzzCheck(f *testing.F) {
 			request.Raw = request.Raw[:20+request.Length]
 			signed = integrity.AddTo(request) == nil
 		}
+		// A signature that follows MESSAGE-INTEGRITY-SHA256 must be ignored (RFC 8489, section 14.6).
+		signed = signed && !request.Contains(stun.AttrMessageIntegritySHA256)
 		username, _ := request.Get(stun.AttrUsername)
 		named := string(username) == ufrag || len(username) > len(ufrag) && string(username[:len(ufrag)+1]) == ufrag+":"
 		want := signed && named && request.Type == stun.BindingRequest && request.Raw[0] < 4
