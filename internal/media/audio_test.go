@@ -21,7 +21,7 @@ func (s sound) check(t *testing.T, least int) {
 }
 
 func TestAudioSurvivesTwoPercentLossOnBothLegs(t *testing.T) {
-	for seed := range uint64(seeds) {
+	for seed := range *seeds {
 		c, _, listener := conversation(seed, 0.02, 0.02)
 		c.run(60 * time.Second)
 		t.Logf("%d of 3000 frames", len(listener.frames))
@@ -55,7 +55,7 @@ func TestOnlyALossyListenerThatCanTakeRedundancyGetsIt(t *testing.T) {
 }
 
 func TestALossyListenerWithoutRedundancyGetsEachFrameTwice(t *testing.T) {
-	for seed := range uint64(seeds) {
+	for seed := range *seeds {
 		c, _, listener := conversation(seed, 0.02, 0.05)
 		listener.logged.Credentials.Transport.RedPayloadType = 0
 		c.run(10 * time.Second)
@@ -102,7 +102,7 @@ func TestRedundancyNeverMixesTalkers(t *testing.T) {
 }
 
 func TestRedundancyGoesOnAfterAHandoff(t *testing.T) {
-	for seed := range uint64(4 * seeds) {
+	for seed := range 4 * *seeds {
 		c, _, listener := conversation(seed, 0.02, 0.02)
 		c.handOff(seed%2 == 0)
 		c.run(10 * time.Second)

@@ -97,6 +97,17 @@ func must[T any](value T, err error) T {
 	return value
 }
 
+func newMember(id uint32, now time.Duration) *logpb.Member {
+	return &logpb.Member{
+		Participant: &signalpb.Participant{Id: id},
+		Credentials: &logpb.Credentials{Grants: &signalpb.Grants{Subscribe: true}, Transport: &signalpb.Transport{
+			VideoSlots: videoSlots, OpusPayloadType: opus, RedPayloadType: redundant, Vp8PayloadType: vp8, Vp8RtxPayloadType: vp8RTX,
+			AudioLevelExtension: levelID, TransportSequenceExtension: sequenceID,
+		}},
+		Progress: &logpb.Progress{Participant: id, KeyedAt: 1, Slots: index.Initial(index.DefaultSettings(), videoSlots, now.Microseconds())},
+	}
+}
+
 // join adds a client that is 80 ms away.
 func (c *call) join(loss float64) *peer {
 	id := uint32(len(c.peers) + 1)
@@ -104,14 +115,7 @@ func (c *call) join(loss float64) *peer {
 	p := &peer{call: c, up: link, down: link, keys: index.Keys(bytes.Repeat([]byte{byte(id)}, index.KeysSize))}
 	p.seal = must(srtp.CreateContext(p.keys[:16], p.keys[:12], srtp.ProtectionProfileAeadAes128Gcm))
 	p.open = must(srtp.CreateContext(p.keys[:16], p.keys[:12], srtp.ProtectionProfileAeadAes128Gcm))
-	p.logged = &logpb.Member{
-		Participant: &signalpb.Participant{Id: id},
-		Credentials: &logpb.Credentials{Grants: &signalpb.Grants{Subscribe: true}, Transport: &signalpb.Transport{
-			VideoSlots: videoSlots, OpusPayloadType: opus, RedPayloadType: redundant, Vp8PayloadType: vp8, Vp8RtxPayloadType: vp8RTX,
-			AudioLevelExtension: levelID, TransportSequenceExtension: sequenceID,
-		}},
-		Progress: &logpb.Progress{Participant: id, KeyedAt: 1, Slots: index.Initial(index.DefaultSettings(), videoSlots, c.now.Microseconds())},
-	}
+	p.logged = newMember(id, c.now)
 	p.member = c.room.Add(p.logged, &p.keys, p, c.now)
 	p.member.Begin(p.logged, c.now)
 	p.member.Hear(c.now)

@@ -9,7 +9,7 @@ import (
 
 // The picture leaves the talker 120 ms behind the sound, so only sender reports can align them.
 func TestSenderReportsKeepLipsInSync(t *testing.T) {
-	for seed := range uint64(seeds) {
+	for seed := range *seeds {
 		c := newCall(seed)
 		v, talker := c.join(0.01), c.join(0.01).publish(true, false)
 		talker.encoding = 120 * ms

@@ -1,6 +1,7 @@
 package media_test
 
 import (
+	"flag"
 	"fmt"
 	"slices"
 	"testing"
@@ -9,7 +10,7 @@ import (
 	"github.com/lanternwork/lantern/internal/media/forward"
 )
 
-const seeds = 3
+var seeds = flag.Uint64("seeds", 3, "how many seeds each seeded test plays")
 
 var chosen = []int{2, 1, 1}
 
@@ -26,7 +27,7 @@ func meeting(seed uint64, loss float64, temporal bool) (*call, *peer) {
 
 // eachSeed runs a test on a meeting with and without temporal layers.
 func eachSeed(t *testing.T, loss float64, test func(t *testing.T, c *call, v *peer)) {
-	for seed := range uint64(seeds) {
+	for seed := range *seeds {
 		for _, temporal := range []bool{false, true} {
 			t.Run(fmt.Sprintf("seed=%d,temporal=%v", seed, temporal), func(t *testing.T) {
 				t.Parallel()
@@ -102,7 +103,7 @@ func TestDownlinkFallsAndComesBack(t *testing.T) {
 }
 
 func TestAFallDoesNotFillADeepQueue(t *testing.T) {
-	for seed := range uint64(4 * seeds) {
+	for seed := range 4 * *seeds {
 		c := newCall(seed)
 		v := c.join(0)
 		v.watch(0, c.join(0).publish(true, false), 2)

@@ -414,7 +414,7 @@ type HandoffState struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Members []*MemberState         `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
 	Layers  []*LayerState          `protobuf:"bytes,2,rep,name=layers,proto3" json:"layers,omitempty"`
-	// The audio track in each seat.
+	// The audio track in each talker slot.
 	TalkerSlots []uint32 `protobuf:"varint,3,rep,packed,name=talker_slots,json=talkerSlots,proto3" json:"talker_slots,omitempty"`
 	// The layers that each track's publisher was last told to send.
 	Demands       map[uint32]uint32 `protobuf:"bytes,4,rep,name=demands,proto3" json:"demands,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
@@ -875,8 +875,11 @@ type Segment struct {
 	PictureOffset   uint32                 `protobuf:"varint,9,opt,name=picture_offset,json=pictureOffset,proto3" json:"picture_offset,omitempty"`
 	BaseOffset      uint32                 `protobuf:"varint,10,opt,name=base_offset,json=baseOffset,proto3" json:"base_offset,omitempty"`
 	Temporal        uint32                 `protobuf:"varint,11,opt,name=temporal,proto3" json:"temporal,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// If capped, no packet is stamped past ceiling, where a later segment began.
+	Ceiling       uint32 `protobuf:"varint,12,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
+	Capped        bool   `protobuf:"varint,13,opt,name=capped,proto3" json:"capped,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Segment) Reset() {
@@ -986,6 +989,20 @@ func (x *Segment) GetTemporal() uint32 {
 	return 0
 }
 
+func (x *Segment) GetCeiling() uint32 {
+	if x != nil {
+		return x.Ceiling
+	}
+	return 0
+}
+
+func (x *Segment) GetCapped() bool {
+	if x != nil {
+		return x.Capped
+	}
+	return false
+}
+
 type InboundState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ssrc          uint32                 `protobuf:"varint,1,opt,name=ssrc,proto3" json:"ssrc,omitempty"`
@@ -1077,7 +1094,10 @@ type LayerState struct {
 	KeyArrived int64           `protobuf:"varint,9,opt,name=key_arrived,json=keyArrived,proto3" json:"key_arrived,omitempty"`
 	First      uint64          `protobuf:"varint,10,opt,name=first,proto3" json:"first,omitempty"`
 	// Packets of another run are of no more use.
-	Run           uint64 `protobuf:"varint,11,opt,name=run,proto3" json:"run,omitempty"`
+	Run      uint64    `protobuf:"varint,11,opt,name=run,proto3" json:"run,omitempty"`
+	Timeline *Timeline `protobuf:"bytes,12,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	// An H.264 payload with the stream's SPS and PPSs, if they are known.
+	ParameterSets []byte `protobuf:"bytes,13,opt,name=parameter_sets,json=parameterSets,proto3" json:"parameter_sets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1189,20 +1209,142 @@ func (x *LayerState) GetRun() uint64 {
 	return 0
 }
 
+func (x *LayerState) GetTimeline() *Timeline {
+	if x != nil {
+		return x.Timeline
+	}
+	return nil
+}
+
+func (x *LayerState) GetParameterSets() []byte {
+	if x != nil {
+		return x.ParameterSets
+	}
+	return nil
+}
+
+// Timeline is how a layer's timestamps and VP8 picture ids are kept in order.
+type Timeline struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The newest frame's, and when it came.
+	Timestamp uint32 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Picture   uint32 `protobuf:"varint,2,opt,name=picture,proto3" json:"picture,omitempty"`
+	Arrived   int64  `protobuf:"varint,3,opt,name=arrived,proto3" json:"arrived,omitempty"`
+	// That frame is complete.
+	Ended bool `protobuf:"varint,4,opt,name=ended,proto3" json:"ended,omitempty"`
+	// Some frame had a picture id.
+	Numbered bool `protobuf:"varint,5,opt,name=numbered,proto3" json:"numbered,omitempty"`
+	// Added to what the publisher sends.
+	TimestampShift uint32 `protobuf:"varint,6,opt,name=timestamp_shift,json=timestampShift,proto3" json:"timestamp_shift,omitempty"`
+	PictureShift   uint32 `protobuf:"varint,7,opt,name=picture_shift,json=pictureShift,proto3" json:"picture_shift,omitempty"`
+	// The newest frame's temporal layer.
+	Temporal      uint32 `protobuf:"varint,8,opt,name=temporal,proto3" json:"temporal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Timeline) Reset() {
+	*x = Timeline{}
+	mi := &file_clusterpb_handoff_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Timeline) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Timeline) ProtoMessage() {}
+
+func (x *Timeline) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_handoff_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Timeline.ProtoReflect.Descriptor instead.
+func (*Timeline) Descriptor() ([]byte, []int) {
+	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Timeline) GetTimestamp() uint32 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *Timeline) GetPicture() uint32 {
+	if x != nil {
+		return x.Picture
+	}
+	return 0
+}
+
+func (x *Timeline) GetArrived() int64 {
+	if x != nil {
+		return x.Arrived
+	}
+	return 0
+}
+
+func (x *Timeline) GetEnded() bool {
+	if x != nil {
+		return x.Ended
+	}
+	return false
+}
+
+func (x *Timeline) GetNumbered() bool {
+	if x != nil {
+		return x.Numbered
+	}
+	return false
+}
+
+func (x *Timeline) GetTimestampShift() uint32 {
+	if x != nil {
+		return x.TimestampShift
+	}
+	return 0
+}
+
+func (x *Timeline) GetPictureShift() uint32 {
+	if x != nil {
+		return x.PictureShift
+	}
+	return 0
+}
+
+func (x *Timeline) GetTemporal() uint32 {
+	if x != nil {
+		return x.Temporal
+	}
+	return 0
+}
+
 type CachedPacket struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	Timestamp     uint32                 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	Captured      int64                  `protobuf:"varint,3,opt,name=captured,proto3" json:"captured,omitempty"`
-	Marker        bool                   `protobuf:"varint,4,opt,name=marker,proto3" json:"marker,omitempty"`
-	Payload       []byte                 `protobuf:"bytes,5,opt,name=payload,proto3" json:"payload,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Index     uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Timestamp uint32                 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Captured  int64                  `protobuf:"varint,3,opt,name=captured,proto3" json:"captured,omitempty"`
+	Marker    bool                   `protobuf:"varint,4,opt,name=marker,proto3" json:"marker,omitempty"`
+	Payload   []byte                 `protobuf:"bytes,5,opt,name=payload,proto3" json:"payload,omitempty"`
+	// What must go ahead of this H.264 keyframe, which came without.
+	ParameterSets []byte `protobuf:"bytes,6,opt,name=parameter_sets,json=parameterSets,proto3" json:"parameter_sets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CachedPacket) Reset() {
 	*x = CachedPacket{}
-	mi := &file_clusterpb_handoff_proto_msgTypes[13]
+	mi := &file_clusterpb_handoff_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1214,7 +1356,7 @@ func (x *CachedPacket) String() string {
 func (*CachedPacket) ProtoMessage() {}
 
 func (x *CachedPacket) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_handoff_proto_msgTypes[13]
+	mi := &file_clusterpb_handoff_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1227,7 +1369,7 @@ func (x *CachedPacket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CachedPacket.ProtoReflect.Descriptor instead.
 func (*CachedPacket) Descriptor() ([]byte, []int) {
-	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{13}
+	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CachedPacket) GetIndex() uint64 {
@@ -1261,6 +1403,13 @@ func (x *CachedPacket) GetMarker() bool {
 func (x *CachedPacket) GetPayload() []byte {
 	if x != nil {
 		return x.Payload
+	}
+	return nil
+}
+
+func (x *CachedPacket) GetParameterSets() []byte {
+	if x != nil {
+		return x.ParameterSets
 	}
 	return nil
 }
@@ -1334,7 +1483,7 @@ const file_clusterpb_handoff_proto_rawDesc = "" +
 	"\x05known\x18\x03 \x03(\x04R\x05known\"0\n" +
 	"\x06Window\x12\x12\n" +
 	"\x04next\x18\x01 \x01(\x04R\x04next\x12\x12\n" +
-	"\x04used\x18\x02 \x03(\x06R\x04used\"\xa2\x02\n" +
+	"\x04used\x18\x02 \x03(\x06R\x04used\"\xd4\x02\n" +
 	"\aSegment\x12\x14\n" +
 	"\x05track\x18\x01 \x01(\rR\x05track\x12\x14\n" +
 	"\x05layer\x18\x02 \x01(\rR\x05layer\x12\x0e\n" +
@@ -1348,13 +1497,15 @@ const file_clusterpb_handoff_proto_rawDesc = "" +
 	"\vbase_offset\x18\n" +
 	" \x01(\rR\n" +
 	"baseOffset\x12\x1a\n" +
-	"\btemporal\x18\v \x01(\rR\btemporal\"\x89\x01\n" +
+	"\btemporal\x18\v \x01(\rR\btemporal\x12\x18\n" +
+	"\aceiling\x18\f \x01(\rR\aceiling\x12\x16\n" +
+	"\x06capped\x18\r \x01(\bR\x06capped\"\x89\x01\n" +
 	"\fInboundState\x12\x12\n" +
 	"\x04ssrc\x18\x01 \x01(\rR\x04ssrc\x12\x10\n" +
 	"\x03mid\x18\x02 \x01(\tR\x03mid\x12\x10\n" +
 	"\x03rid\x18\x03 \x01(\tR\x03rid\x12\x10\n" +
 	"\x03rtx\x18\x04 \x01(\bR\x03rtx\x12/\n" +
-	"\x06window\x18\x05 \x01(\v2\x17.lantern.cluster.WindowR\x06window\"\xc4\x02\n" +
+	"\x06window\x18\x05 \x01(\v2\x17.lantern.cluster.WindowR\x06window\"\xa2\x03\n" +
 	"\n" +
 	"LayerState\x12\x14\n" +
 	"\x05track\x18\x01 \x01(\rR\x05track\x12\x14\n" +
@@ -1370,13 +1521,25 @@ const file_clusterpb_handoff_proto_rawDesc = "" +
 	"keyArrived\x12\x14\n" +
 	"\x05first\x18\n" +
 	" \x01(\x04R\x05first\x12\x10\n" +
-	"\x03run\x18\v \x01(\x04R\x03run\"\x90\x01\n" +
+	"\x03run\x18\v \x01(\x04R\x03run\x125\n" +
+	"\btimeline\x18\f \x01(\v2\x19.lantern.cluster.TimelineR\btimeline\x12%\n" +
+	"\x0eparameter_sets\x18\r \x01(\fR\rparameterSets\"\xf8\x01\n" +
+	"\bTimeline\x12\x1c\n" +
+	"\ttimestamp\x18\x01 \x01(\rR\ttimestamp\x12\x18\n" +
+	"\apicture\x18\x02 \x01(\rR\apicture\x12\x18\n" +
+	"\aarrived\x18\x03 \x01(\x03R\aarrived\x12\x14\n" +
+	"\x05ended\x18\x04 \x01(\bR\x05ended\x12\x1a\n" +
+	"\bnumbered\x18\x05 \x01(\bR\bnumbered\x12'\n" +
+	"\x0ftimestamp_shift\x18\x06 \x01(\rR\x0etimestampShift\x12#\n" +
+	"\rpicture_shift\x18\a \x01(\rR\fpictureShift\x12\x1a\n" +
+	"\btemporal\x18\b \x01(\rR\btemporal\"\xb7\x01\n" +
 	"\fCachedPacket\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\rR\ttimestamp\x12\x1a\n" +
 	"\bcaptured\x18\x03 \x01(\x03R\bcaptured\x12\x16\n" +
 	"\x06marker\x18\x04 \x01(\bR\x06marker\x12\x18\n" +
-	"\apayload\x18\x05 \x01(\fR\apayloadB0Z.github.com/lanternwork/lantern/proto/clusterpbb\x06proto3"
+	"\apayload\x18\x05 \x01(\fR\apayload\x12%\n" +
+	"\x0eparameter_sets\x18\x06 \x01(\fR\rparameterSetsB0Z.github.com/lanternwork/lantern/proto/clusterpbb\x06proto3"
 
 var (
 	file_clusterpb_handoff_proto_rawDescOnce sync.Once
@@ -1390,7 +1553,7 @@ func file_clusterpb_handoff_proto_rawDescGZIP() []byte {
 	return file_clusterpb_handoff_proto_rawDescData
 }
 
-var file_clusterpb_handoff_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_clusterpb_handoff_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_clusterpb_handoff_proto_goTypes = []any{
 	(*HandoffRequest)(nil), // 0: lantern.cluster.HandoffRequest
 	(*Handoff)(nil),        // 1: lantern.cluster.Handoff
@@ -1405,12 +1568,13 @@ var file_clusterpb_handoff_proto_goTypes = []any{
 	(*Segment)(nil),        // 10: lantern.cluster.Segment
 	(*InboundState)(nil),   // 11: lantern.cluster.InboundState
 	(*LayerState)(nil),     // 12: lantern.cluster.LayerState
-	(*CachedPacket)(nil),   // 13: lantern.cluster.CachedPacket
-	nil,                    // 14: lantern.cluster.HandoffState.DemandsEntry
-	(*logpb.Claim)(nil),    // 15: lantern.log.Claim
+	(*Timeline)(nil),       // 13: lantern.cluster.Timeline
+	(*CachedPacket)(nil),   // 14: lantern.cluster.CachedPacket
+	nil,                    // 15: lantern.cluster.HandoffState.DemandsEntry
+	(*logpb.Claim)(nil),    // 16: lantern.log.Claim
 }
 var file_clusterpb_handoff_proto_depIdxs = []int32{
-	15, // 0: lantern.cluster.HandoffRequest.claim:type_name -> lantern.log.Claim
+	16, // 0: lantern.cluster.HandoffRequest.claim:type_name -> lantern.log.Claim
 	2,  // 1: lantern.cluster.Handoff.precopy:type_name -> lantern.cluster.Parts
 	2,  // 2: lantern.cluster.Handoff.handoff_state:type_name -> lantern.cluster.Parts
 	3,  // 3: lantern.cluster.Handoff.relay:type_name -> lantern.cluster.Relay
@@ -1418,18 +1582,19 @@ var file_clusterpb_handoff_proto_depIdxs = []int32{
 	4,  // 5: lantern.cluster.Relay.datagrams:type_name -> lantern.cluster.Datagram
 	6,  // 6: lantern.cluster.HandoffState.members:type_name -> lantern.cluster.MemberState
 	12, // 7: lantern.cluster.HandoffState.layers:type_name -> lantern.cluster.LayerState
-	14, // 8: lantern.cluster.HandoffState.demands:type_name -> lantern.cluster.HandoffState.DemandsEntry
+	15, // 8: lantern.cluster.HandoffState.demands:type_name -> lantern.cluster.HandoffState.DemandsEntry
 	7,  // 9: lantern.cluster.MemberState.slots:type_name -> lantern.cluster.SlotState
 	11, // 10: lantern.cluster.MemberState.inbound:type_name -> lantern.cluster.InboundState
 	8,  // 11: lantern.cluster.SlotState.indexes:type_name -> lantern.cluster.IndexState
 	10, // 12: lantern.cluster.SlotState.segments:type_name -> lantern.cluster.Segment
 	9,  // 13: lantern.cluster.InboundState.window:type_name -> lantern.cluster.Window
-	13, // 14: lantern.cluster.LayerState.packets:type_name -> lantern.cluster.CachedPacket
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	14, // 14: lantern.cluster.LayerState.packets:type_name -> lantern.cluster.CachedPacket
+	13, // 15: lantern.cluster.LayerState.timeline:type_name -> lantern.cluster.Timeline
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_handoff_proto_init() }
@@ -1452,7 +1617,7 @@ func file_clusterpb_handoff_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_handoff_proto_rawDesc), len(file_clusterpb_handoff_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,5 +1,5 @@
-// Package codec reads the little that a forwarder must know of a video payload,
-// and rewrites the counters in it. It allocates nothing.
+// Package codec reads the little that a forwarder must know of a payload,
+// and rewrites the counters in it. Neither allocates.
 package codec
 
 import (
@@ -19,14 +19,16 @@ type Info struct {
 	Base    uint8
 	// Temporal is the frame's temporal layer.
 	Temporal uint8
-	// Key marks the packet where a decoder can start.
+	// Key marks the first packet of a VP8 keyframe.
 	Key bool
 	// Start marks a VP8 frame's first packet. Sync says that the frame depends
 	// only on the base layer, so that its temporal layer can be joined here.
 	Start, Sync bool
+	// Units is what an H.264 payload holds.
+	Units Units
 
 	// Where the counters are in the payload, or 0.
-	pictureAt, baseAt uint8
+	pictureAt, baseAt, temporalAt uint8
 }
 
 // Inspect reads a payload. A malformed one yields the zero Info.
@@ -35,7 +37,7 @@ func Inspect(codec signalpb.Codec, payload []byte) Info {
 	case signalpb.Codec_CODEC_VP8:
 		return inspectVP8(payload)
 	case signalpb.Codec_CODEC_H264:
-		return Info{Key: startsH264(payload)}
+		return inspectH264(payload)
 	default:
 		return Info{}
 	}
@@ -51,16 +53,28 @@ func (i Info) Renumber(payload []byte, picture uint16, base uint8) {
 	}
 }
 
+// Relabel gives the inspected payload another picture id and temporal layer, if it has them.
+func (i *Info) Relabel(payload []byte, picture uint16, temporal uint8) {
+	if i.pictureAt > 0 {
+		i.Picture = picture & PictureMask
+		i.Renumber(payload, 0, 0)
+	}
+	if i.temporalAt > 0 {
+		i.Temporal, payload[i.temporalAt] = temporal, temporal<<6|payload[i.temporalAt]&0x3f
+	}
+}
+
 // Numbered reports whether the payload has a 15-bit picture id.
 func (i Info) Numbered() bool { return i.pictureAt > 0 }
 
-// inspectVP8 follows RFC 7741 section 4.2.
+// The bits of a VP8 payload descriptor (RFC 7741 section 4.2), and of the frame after it.
+const (
+	extended, start, partition                 = 0x80, 0x10, 0x07
+	hasPicture, hasBase, hasTemporal, hasKeyID = 0x80, 0x40, 0x20, 0x10
+	longPicture, layerSync, interframe         = 0x80, 0x20, 0x01
+)
+
 func inspectVP8(payload []byte) Info {
-	const (
-		extended, start, partition                 = 0x80, 0x10, 0x07
-		hasPicture, hasBase, hasTemporal, hasKeyID = 0x80, 0x40, 0x20, 0x10
-		longPicture, layerSync, interframe         = 0x80, 0x20, 0x01
-	)
 	// The longest descriptor, and the frame's first byte.
 	var b [7]byte
 	copy(b[:], payload)
@@ -80,7 +94,7 @@ func inspectVP8(payload []byte) Info {
 			at++
 		}
 		if b[1]&hasTemporal != 0 {
-			info.Temporal, info.Sync = b[at]>>6, b[at]&layerSync != 0
+			info.temporalAt, info.Temporal, info.Sync = at, b[at]>>6, b[at]&layerSync != 0
 		}
 		if b[1]&(hasTemporal|hasKeyID) != 0 {
 			at++
@@ -93,21 +107,12 @@ func inspectVP8(payload []byte) Info {
 	return info
 }
 
-// startsH264 looks for a sequence parameter set (RFC 6184 section 5). WebRTC
-// senders put one before each IDR picture, which cannot be decoded without it.
-func startsH264(payload []byte) bool {
-	const typeMask, sps, aggregate = 0x1f, 7, 24
-	if len(payload) == 0 {
-		return false
+// Widen appends a VP8 payload to dst with its 7-bit picture id made 15 bits long, which is what
+// Renumber needs. It returns any other payload as it is.
+func Widen(dst, payload []byte) []byte {
+	const at = 2
+	if len(payload) <= at || payload[0]&extended == 0 || payload[1]&hasPicture == 0 || payload[at]&longPicture != 0 {
+		return payload
 	}
-	if payload[0]&typeMask != aggregate {
-		return payload[0]&typeMask == sps
-	}
-	for rest := payload[1:]; len(rest) > 2; {
-		if rest[2]&typeMask == sps {
-			return true
-		}
-		rest = rest[min(len(rest), 2+int(binary.BigEndian.Uint16(rest))):]
-	}
-	return false
+	return append(append(append(dst, payload[:at]...), longPicture), payload[at:]...)
 }

@@ -3,6 +3,7 @@ package codec
 import (
 	"bytes"
 	"testing"
+	"time"
 
 	"github.com/pion/rtp/codecs"
 
@@ -23,13 +24,15 @@ var payloads = []struct {
 	{"a later partition", vp8, []byte{0x11, 0x00}, Info{}},
 	{"a 7-bit picture id", vp8, []byte{0x90, 0x80, 0x11, 0x00}, Info{Start: true, Key: true}},
 	{"a key index alone", vp8, []byte{0x90, 0x10, 0xe1, 0x00}, Info{Start: true, Key: true}},
-	{"every field", vp8, []byte{0x90, 0xf0, 0xff, 0xfe, 0x07, 0xa0, 0x01}, Info{Start: true, Picture: 0x7ffe, Base: 7, Temporal: 2, Sync: true, pictureAt: 2, baseAt: 4}},
+	{"every field", vp8, []byte{0x90, 0xf0, 0xff, 0xfe, 0x07, 0xa0, 0x01}, Info{Start: true, Picture: 0x7ffe, Base: 7, Temporal: 2, Sync: true, pictureAt: 2, baseAt: 4, temporalAt: 5}},
 	{"a descriptor and no frame", vp8, []byte{0x90, 0xe0, 0x80, 0x01, 0x07, 0x00}, Info{}},
 	{"nothing", vp8, nil, Info{}},
-	{"an SPS", h264, []byte{0x67, 0x42}, Info{Key: true}},
-	{"an SPS after an SEI", h264, []byte{0x78, 0, 2, 0x06, 0x00, 0, 2, 0x67, 0x42}, Info{Key: true}},
-	{"a PPS alone", h264, []byte{0x78, 0, 2, 0x68, 0x67}, Info{}},
-	{"a fragment of an IDR picture", h264, []byte{0x7c, 0x85, 0x67}, Info{}},
+	{"an SPS", h264, []byte{0x67, 0x42}, Info{Units: SPS}},
+	{"an SPS after an SEI", h264, []byte{0x78, 0, 2, 0x06, 0x00, 0, 2, 0x67, 0x42}, Info{Units: SPS}},
+	{"a PPS alone", h264, []byte{0x78, 0, 2, 0x68, 0x67}, Info{Units: PPS}},
+	{"the start of an IDR picture", h264, []byte{0x7c, 0x85, 0x88}, Info{Units: Slice | IDR}},
+	{"a later fragment of it", h264, []byte{0x7c, 0x05, 0x88}, Info{Units: Slice}},
+	{"a later slice of it", h264, []byte{0x65, 0x40}, Info{Units: Slice}},
 	{"a length past the end", h264, []byte{0x78, 0xff, 0xff, 0x06, 0x67}, Info{}},
 	{"audio", signalpb.Codec_CODEC_OPUS, []byte{0x10, 0x00}, Info{}},
 }
@@ -42,13 +45,27 @@ func TestInspect(t *testing.T) {
 	}
 }
 
+func TestOpusDuration(t *testing.T) {
+	for payload, want := range map[string]time.Duration{
+		"\xf8": 20_000, "\x80": 2_500, "\x18": 60_000, "\x60": 10_000, "\x79": 40_000, "\xfb\x03": 60_000, "\x1b\x3f": 120_000,
+	} {
+		if got := OpusDuration([]byte(payload)); got != want*time.Microsecond {
+			t.Errorf("%x lasts %v, want %d µs", payload, got, want)
+		}
+	}
+}
+
 // VP8 reads as pion reads it, and renumbering changes the counters and nothing else.
 func FuzzInspect(f *testing.F) {
 	for _, c := range payloads {
 		f.Add(c.payload, uint16(3), uint8(250))
 	}
 	f.Fuzz(func(t *testing.T, payload []byte, picture uint16, base uint8) {
-		Inspect(h264, payload)
+		var sets ParameterSets
+		sets.Observe(payload, Inspect(h264, payload).Units)
+		if len(sets.Payload()) > maxParameterSets || OpusDuration(payload) > MaxOpusDuration {
+			t.Fatalf("%d bytes of parameter sets, and %v of audio", len(sets.Payload()), OpusDuration(payload))
+		}
 		info, changed := Inspect(vp8, payload), bytes.Clone(payload)
 		info.Renumber(changed, picture, base)
 

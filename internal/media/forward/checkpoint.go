@@ -7,8 +7,12 @@ import (
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
-// leadStep is how far a slot's timestamps may run past its logged lead.
-const leadStep = 25 * time.Millisecond
+const (
+	// leadStep is how far a slot's timestamps may run past its logged lead.
+	leadStep = 25 * time.Millisecond
+	// maxLead lets a talker whose clock is 1% fast go on for four days. Then the excess is dropped.
+	maxLead = time.Hour
+)
 
 // Checkpoint returns what the log should now be told, or nil. The caller must
 // propose it, and should not ask while the store is down: a proposal binds a
@@ -29,14 +33,14 @@ func (r *Room) Checkpoint(now time.Duration) *logpb.Checkpoint {
 func (m *Member) progress(now time.Duration) *logpb.Progress {
 	var slots []*logpb.Slot
 	for i := range m.slots {
-		if s := &m.slots[i]; s.indexes.Stale() || s.skew > s.loggedLead+leadStep || s.subscribed && s.track == nil || s.loggedUnshown && s.unshown == 0 {
+		if s := &m.slots[i]; s.indexes.Stale() || s.lead() > s.loggedLead+leadStep || s.subscribed && s.track == nil || s.loggedUnshown && s.unshown == 0 {
 			slots = append(slots, s.propose(now))
 		}
 	}
 	var streams []*logpb.Inbound
 	for _, in := range m.inbound {
-		if in.stale(now) {
-			streams = append(streams, in.propose())
+		if news := in.progress(now); news != nil {
+			streams = append(streams, news)
 		}
 	}
 	if slots == nil && streams == nil && !m.downlink.stale() && m.transportSequence-m.loggedTransportSequence < index.TransportStep {
@@ -49,9 +53,12 @@ func (m *Member) progress(now time.Duration) *logpb.Progress {
 	}
 }
 
+// lead is how far the slot's timestamps are ahead of the room's clock.
+func (s *slot) lead() time.Duration { return min(max(s.skew, 0), maxLead) }
+
 func (s *slot) propose(now time.Duration) *logpb.Slot {
 	news := s.indexes.Propose()
-	s.loggedLead = max(s.skew, 0)
+	s.loggedLead = s.lead()
 	s.safeLead = min(s.safeLead, s.loggedLead)
 	news.Lead = s.rate.ticks(s.loggedLead)
 	news.Picture, news.PictureIndex, news.TimeUs = uint32(s.picture), s.indexes.Media().Next(), now.Microseconds()

@@ -22,6 +22,8 @@ const (
 	maxHold = 600 * time.Millisecond
 	// maxPadding packets a tick is 17 Mbit/s. It bounds what forged feedback can draw.
 	maxPadding = 64
+	// maxReleases packets a tick is 240 Mbit/s. It ends the pacer's turn even if they are all dropped at no cost.
+	maxReleases = 256
 	// The log hears of an estimate once it has moved by this part of itself.
 	loggedEstimateError = 5
 )
@@ -79,6 +81,7 @@ type ladders struct {
 
 // transportFeedback takes the member's report of what reached it, and when.
 func (m *Member) transportFeedback(packet feedback.Packet, now time.Duration) {
+	m.departure.fedBack = now
 	before, lost := m.downlink.Estimate(), m.downlink.Lost()
 	changed := m.downlink.Feedback(packet, now)
 	if m.downlink.lossiness.observe(lost, m.downlink.Lost(), m.downlink.Congested(), now); !changed {
@@ -134,7 +137,7 @@ func (m *Member) regulate(now time.Duration) {
 		}
 		m.wake(d.due)
 	}
-	for d.held && d.Ready(now) {
+	for released := 0; released < maxReleases && d.held && d.Ready(now); released++ {
 		m.release(now)
 	}
 	video := m.slots[index.FirstVideo:]
@@ -159,7 +162,7 @@ func (s *slot) hold(p *Packet, now time.Duration) bool {
 	d.held, s.waiting = true, p.Captured
 	s.member.wake(now)
 	if l := s.playing().layer; l.at(l.next-1).Captured-p.Captured > maxHold {
-		s.stop()
+		s.abandon()
 	}
 	return true
 }

@@ -3,6 +3,7 @@ package forward
 import (
 	"time"
 
+	"github.com/lanternwork/lantern/internal/media/codec"
 	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/internal/media/speaker"
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -14,22 +15,22 @@ const handoffStateHistory = 300 * time.Millisecond
 // before. They are most of a handoff state's bytes, and so cross while media still flows.
 // The payloads are only lent.
 func (r *Room) Precopy(now time.Duration) *clusterpb.HandoffState {
-	handoffState := &clusterpb.HandoffState{}
+	state := &clusterpb.HandoffState{}
 	for _, m := range r.members {
 		for _, t := range m.tracks {
 			for _, l := range t.layers {
 				if l.next != 0 {
-					handoffState.Layers = append(handoffState.Layers, l.give(now))
+					state.Layers = append(state.Layers, l.give(now))
 				}
 			}
 		}
 	}
-	return handoffState
+	return state
 }
 
 // TakePrecopy caches the packets of a pre-copy, or of a handoff state.
-func (r *Room) TakePrecopy(handoffState *clusterpb.HandoffState, now time.Duration) {
-	for _, from := range handoffState.Layers {
+func (r *Room) TakePrecopy(state *clusterpb.HandoffState, now time.Duration) {
+	for _, from := range state.Layers {
 		l := r.layerOf(from.Track, from.Layer)
 		if l == nil {
 			continue
@@ -38,10 +39,15 @@ func (r *Room) TakePrecopy(handoffState *clusterpb.HandoffState, now time.Durati
 			l.restart(from.Run)
 		}
 		for _, p := range from.Packets {
-			l.keep(&Packet{
+			kept := Packet{
 				Track: from.Track, Layer: l.number, Run: l.run, Index: p.Index,
 				Timestamp: p.Timestamp, Captured: time.Duration(p.Captured), Marker: p.Marker, Payload: p.Payload,
-			}, now)
+				info: codec.Inspect(l.track.info.Codec, p.Payload),
+			}
+			if p.ParameterSets != nil {
+				kept.parameterSets = &p.ParameterSets
+			}
+			l.keep(&kept, now)
 		}
 	}
 }
@@ -51,23 +57,23 @@ func (r *Room) TakePrecopy(handoffState *clusterpb.HandoffState, now time.Durati
 // must have stopped receiving, and been given what the others shared.
 func (r *Room) Export(now time.Duration) *clusterpb.HandoffState {
 	r.Flush(now)
-	handoffState, selected := r.Precopy(now), r.speakers.Selected()
-	handoffState.TalkerSlots = selected[:]
+	state, selected := r.Precopy(now), r.speakers.Selected()
+	state.TalkerSlots = selected[:]
 	for _, m := range r.members {
-		handoffState.Members = append(handoffState.Members, m.exportState(now))
+		state.Members = append(state.Members, m.exportState(now))
 	}
-	return handoffState
+	return state
 }
 
 // Import continues the streams of a handoff state. A member that the handoff state does not
 // cover gets fresh SSRCs, which is always safe.
-func (r *Room) Import(handoffState *clusterpb.HandoffState, now time.Duration) {
+func (r *Room) Import(state *clusterpb.HandoffState, now time.Duration) {
 	var talkerSlots [speaker.TalkerSlots]uint32
-	copy(talkerSlots[:], handoffState.TalkerSlots)
+	copy(talkerSlots[:], state.TalkerSlots)
 	r.speakers.Restore(talkerSlots, now)
 
-	given := make(map[uint32]*clusterpb.MemberState, len(handoffState.Members))
-	for _, from := range handoffState.Members {
+	given := make(map[uint32]*clusterpb.MemberState, len(state.Members))
+	for _, from := range state.Members {
 		given[from.Participant] = from
 	}
 	for _, m := range r.members {
@@ -77,9 +83,9 @@ func (r *Room) Import(handoffState *clusterpb.HandoffState, now time.Duration) {
 			delete(given, m.id)
 		}
 	}
-	r.TakePrecopy(handoffState, now)
+	r.TakePrecopy(state, now)
 	layers := map[*layer]*clusterpb.LayerState{}
-	for _, from := range handoffState.Layers {
+	for _, from := range state.Layers {
 		layers[r.layerOf(from.Track, from.Layer)] = from
 	}
 	for _, t := range r.tracks {
@@ -105,50 +111,50 @@ func (m *Member) exportState(now time.Duration) *clusterpb.MemberState {
 	if m.live {
 		m.sendFeedback()
 	}
-	handoffState := &clusterpb.MemberState{
+	state := &clusterpb.MemberState{
 		Participant: m.id, KeyedAt: m.keyedAt, Live: m.live,
 		TransportSequence: m.transportSequence, RoundTrip: int64(m.roundTrip), Downlink: uint32(m.downlink.Estimate()),
 		LossyUntil: int64(m.downlink.lossiness.until),
 	}
 	for i := range m.slots {
-		handoffState.Slots = append(handoffState.Slots, m.slots[i].exportState(now))
+		state.Slots = append(state.Slots, m.slots[i].exportState(now))
 	}
 	for _, in := range m.inbound {
 		if window := in.indexes.Export(); window != nil {
-			handoffState.Inbound = append(handoffState.Inbound, &clusterpb.InboundState{Ssrc: in.ssrc, Mid: in.mid, Rid: in.rid, Rtx: in.rtx, Window: window})
+			state.Inbound = append(state.Inbound, &clusterpb.InboundState{Ssrc: in.ssrc, Mid: in.mid, Rid: in.rid, Rtx: in.rtx, Window: window})
 		}
 	}
 	m.lose()
-	return handoffState
+	return state
 }
 
-func (m *Member) importInbound(handoffState *clusterpb.MemberState) {
-	for _, from := range handoffState.Inbound {
+func (m *Member) importInbound(state *clusterpb.MemberState) {
+	for _, from := range state.Inbound {
 		in := m.inboundOf(from.Ssrc)
 		if in == nil {
 			in = &inbound{ssrc: from.Ssrc}
 			m.remember(in)
 		}
-		in.indexes = index.ImportSource(from.Window)
+		in.indexes, in.unproven = index.ImportSource(from.Window), false
 		m.label(in, from.Mid, from.Rid, from.Rtx)
 	}
 }
 
-func (m *Member) importState(handoffState *clusterpb.MemberState, now time.Duration) {
+func (m *Member) importState(state *clusterpb.MemberState, now time.Duration) {
 	for i := range m.slots {
 		var from *clusterpb.SlotState
-		if i < len(handoffState.GetSlots()) {
-			from = handoffState.Slots[i]
+		if i < len(state.GetSlots()) {
+			from = state.Slots[i]
 		}
 		m.slots[i].importState(from)
 	}
-	if handoffState == nil {
+	if state == nil {
 		return
 	}
-	m.transportSequence, m.roundTrip = handoffState.TransportSequence, time.Duration(handoffState.RoundTrip)
-	m.importDownlink(handoffState.Downlink, now)
-	m.downlink.lossiness.until = time.Duration(handoffState.LossyUntil)
-	if handoffState.Live {
+	m.transportSequence, m.roundTrip = state.TransportSequence, time.Duration(state.RoundTrip)
+	m.importDownlink(state.Downlink, now)
+	m.downlink.lossiness.until = time.Duration(state.LossyUntil)
+	if state.Live {
 		m.Hear(now)
 	} else if m.slots[index.FirstAudio].indexes.Media().Jumped() {
 		m.probes = maxProbes // It never reached the old owner after a crash.
@@ -156,7 +162,7 @@ func (m *Member) importState(handoffState *clusterpb.MemberState, now time.Durat
 }
 
 func (s *slot) exportState(now time.Duration) *clusterpb.SlotState {
-	handoffState := &clusterpb.SlotState{
+	state := &clusterpb.SlotState{
 		Indexes: s.indexes.Export(), Open: s.playing() != nil, Seen: s.seen,
 		Picture: uint32(s.picture), BasePicture: uint32(s.base), Packets: s.packets, Octets: s.octets,
 		Skipped: uint32(s.skipped), SkippedTimestamp: s.skippedStamp,
@@ -164,25 +170,25 @@ func (s *slot) exportState(now time.Duration) *clusterpb.SlotState {
 	}
 	for i, g := range s.segments {
 		if g.current() && (i == len(s.segments)-1 || !g.layer.stale(g.end-1, now)) {
-			handoffState.Segments = append(handoffState.Segments, &clusterpb.Segment{
+			state.Segments = append(state.Segments, &clusterpb.Segment{
 				Track: g.layer.track.info.Id, Layer: uint32(g.layer.number), In: g.in, End: g.end, Out: g.out,
-				TimestampOffset: g.offset, Origin: g.origin, Lag: g.lag,
+				TimestampOffset: g.offset, Origin: g.origin, Lag: g.lag, Ceiling: g.ceiling, Capped: g.capped,
 				PictureOffset: uint32(g.picture), BaseOffset: uint32(g.base), Temporal: uint32(g.temporal),
 			})
 		}
 	}
-	return handoffState
+	return state
 }
 
-func (s *slot) importState(handoffState *clusterpb.SlotState) {
-	if !s.indexes.Import(handoffState.GetIndexes()) {
+func (s *slot) importState(state *clusterpb.SlotState) {
+	if !s.indexes.Import(state.GetIndexes()) {
 		return
 	}
-	s.seen, s.skipped, s.skippedStamp = handoffState.Seen, uint16(handoffState.Skipped), handoffState.SkippedTimestamp
-	s.timestamp, s.stamped, s.stuck = handoffState.Timestamp, time.Duration(handoffState.Stamped), handoffState.Stuck
-	s.picture, s.base, s.packets, s.octets = uint16(handoffState.Picture), uint8(handoffState.BasePicture), handoffState.Packets, handoffState.Octets
-	s.unshown, s.loggedUnshown = uint16(handoffState.Unshown), handoffState.Unshown > 0
-	for _, g := range handoffState.Segments {
+	s.seen, s.skipped, s.skippedStamp = state.Seen, uint16(state.Skipped), state.SkippedTimestamp
+	s.timestamp, s.stamped, s.stuck = state.Timestamp, time.Duration(state.Stamped), state.Stuck
+	s.picture, s.base, s.packets, s.octets = uint16(state.Picture), uint8(state.BasePicture), state.Packets, state.Octets
+	s.unshown, s.loggedUnshown = uint16(state.Unshown), state.Unshown > 0
+	for _, g := range state.Segments {
 		l := s.member.room.layerOf(g.Track, g.Layer)
 		// The log may also hold a subscription that the old owner never heard of.
 		if l == nil || l.next == 0 || s.rate == videoRate && l.track != s.track {
@@ -191,11 +197,11 @@ func (s *slot) importState(handoffState *clusterpb.SlotState) {
 		}
 		s.push(segment{
 			layer: l, run: l.run, in: g.In, end: g.End, out: g.Out,
-			offset: g.TimestampOffset, origin: g.Origin, lag: g.Lag,
+			offset: g.TimestampOffset, origin: g.Origin, lag: g.Lag, ceiling: g.Ceiling, capped: g.Capped,
 			picture: uint16(g.PictureOffset), base: uint8(g.BaseOffset), temporal: uint8(g.Temporal),
 		})
 	}
-	s.open = handoffState.Open && len(s.segments) > 0
+	s.open = state.Open && len(s.segments) > 0
 }
 
 // stale reports that a packet is too old to be asked for again.
@@ -217,43 +223,72 @@ func (l *layer) give(now time.Duration) *clusterpb.LayerState {
 	if l.keyframe(false, now) != nil {
 		first = min(first, l.key)
 	}
-	handoffState := &clusterpb.LayerState{
+	state := &clusterpb.LayerState{
 		Track: l.track.info.Id, Layer: uint32(l.number), Ssrc: l.in.ssrc, Run: l.run, First: first, Next: l.next,
 		Heard: int64(l.heard), AnchorTimestamp: l.clock.timestamp, AnchorTime: int64(l.clock.at), KeyArrived: int64(l.keyArrived),
+		Timeline: l.timeline.export(), ParameterSets: l.parameterSets.Payload(),
 	}
 	for i := first; i < l.next; i++ {
 		if p := l.at(i); p != nil && !p.given {
 			p.given = true
-			handoffState.Packets = append(handoffState.Packets, &clusterpb.CachedPacket{
-				Index: i, Timestamp: p.Timestamp, Captured: int64(p.Captured), Marker: p.Marker, Payload: p.Payload,
-			})
+			cached := &clusterpb.CachedPacket{Index: i, Timestamp: p.Timestamp, Captured: int64(p.Captured), Marker: p.Marker, Payload: p.Payload}
+			if p.parameterSets != nil {
+				cached.ParameterSets = *p.parameterSets
+			}
+			state.Packets = append(state.Packets, cached)
 		}
 	}
-	return handoffState
+	return state
 }
 
-// importState goes on with the run whose packets are in the cache. handoff state is nil if
+// importState goes on with the run whose packets are in the cache. state is nil if
 // that run ended after a pre-copy, or never began.
-func (l *layer) importState(handoffState *clusterpb.LayerState, now time.Duration) {
+func (l *layer) importState(state *clusterpb.LayerState, now time.Duration) {
 	t := l.track
-	if handoffState != nil && t.publisher != nil {
-		l.in = t.publisher.inboundOf(handoffState.Ssrc)
+	if state != nil && t.publisher != nil {
+		l.in = t.publisher.inboundOf(state.Ssrc)
 	}
 	// Under other keys than the old owner knew, the run cannot go on either.
-	if handoffState == nil || t.publisher != nil && (l.in == nil || !l.in.indexes.Locked()) {
+	if state == nil || t.publisher != nil && (l.in == nil || !l.in.indexes.Locked()) {
 		l.restart(l.run + 1)
 		return
 	}
-	l.next, l.heard, l.keyArrived = handoffState.Next, time.Duration(handoffState.Heard), time.Duration(handoffState.KeyArrived)
+	l.next, l.heard, l.keyArrived = state.Next, time.Duration(state.Heard), time.Duration(state.KeyArrived)
 	t.heard = max(t.heard, l.heard)
 	if t.publisher == nil {
 		return
 	}
-	l.clock, l.first = clock{handoffState.AnchorTimestamp, time.Duration(handoffState.AnchorTime)}, handoffState.Next
-	for i := handoffState.First; i < handoffState.Next; i++ {
+	l.clock, l.first = clock{state.AnchorTimestamp, time.Duration(state.AnchorTime)}, state.Next
+	if l.timeline = importTimeline(state.Timeline); l.timeline.started && t.audio() {
+		l.timeline.remember(l.next-1, l.timeline.newest.timestamp)
+	}
+	l.parameterSets.Observe(state.ParameterSets, codec.SPS)
+	for i := state.First; i < state.Next; i++ {
 		if l.at(i) != nil {
 			l.first = min(l.first, i)
 			l.losses.Observe(i, now)
 		}
+	}
+}
+
+func (t *timeline) export() *clusterpb.Timeline {
+	if !t.started {
+		return nil
+	}
+	return &clusterpb.Timeline{
+		Timestamp: t.newest.timestamp, Picture: uint32(t.newest.picture), Temporal: uint32(t.newest.temporal),
+		Arrived: int64(t.at), Ended: t.ended, Numbered: t.numbered,
+		TimestampShift: t.shift.timestamp, PictureShift: uint32(t.shift.picture),
+	}
+}
+
+func importTimeline(state *clusterpb.Timeline) timeline {
+	if state == nil {
+		return timeline{}
+	}
+	shift := frameID{timestamp: state.TimestampShift, picture: uint16(state.PictureShift)}
+	return timeline{
+		started: true, ended: state.Ended, numbered: state.Numbered, shift: shift, earlier: shift,
+		newest: frameID{state.Timestamp, uint16(state.Picture), uint8(state.Temporal)}, at: time.Duration(state.Arrived),
 	}
 }

@@ -17,12 +17,6 @@ const (
 	// when it falls silent, and when its timestamps stray from what the log predicts.
 	inboundStep    = 1 << 14
 	inboundSilence = time.Second
-	inboundDrift   = 200 * time.Millisecond
-
-	// A successor has no replay window. For its first moments it refuses packets
-	// whose timestamps are older than this; after them, live ones have set the window.
-	replayAge   = 2 * inboundDrift
-	replayWatch = time.Second
 )
 
 // inbound is one SSRC that a member sends.
@@ -35,8 +29,13 @@ type inbound struct {
 	indexes   index.Source
 	reception feedback.Reception
 
-	// The newest packet, and the one that the log was last told of.
+	// The newest packet, and the one that the log was last told of, as if that had come with the least delay.
 	newest, logged sighting
+	// quickest is the frame with the least delay since the last checkpoint, and
+	// punctual when that last agreed with the log.
+	quickest sighting
+	punctual time.Duration
+	replayGuard
 	// labelled says that the log was told of mid and rid, and committed that it has them.
 	labelled, committed bool
 }
@@ -47,52 +46,46 @@ type sighting struct {
 	at        time.Duration
 }
 
-// sequences is the span of transport-wide sequence numbers that a member has
-// sent to this owner. It is 0 to 0 before the first.
-type sequences struct{ first, newest uint64 }
-
-func (s *sequences) add(sequence uint16) {
-	if s.first == 0 {
-		s.first = indexBase + uint64(sequence)
-	}
-	s.newest = max(s.newest, index.Extend(max(s.newest, s.first), sequence))
-}
-
-func (s *sequences) precedes(sequence uint16) bool { return index.Extend(s.newest, sequence) < s.first }
-
 func resumeInbound(from *logpb.Inbound, now time.Duration) *inbound {
 	logged := sighting{from.Index, from.Timestamp, time.Duration(from.TimeUs) * time.Microsecond}
 	return &inbound{
 		ssrc: from.Ssrc, mid: from.Mid, rid: from.Rid, rtx: from.Rtx,
 		indexes: index.ResumeSource(from.Index, now-logged.at),
-		newest:  logged, logged: logged, labelled: true, committed: true,
+		newest:  logged, logged: logged, labelled: true, committed: true, punctual: now, replayGuard: replayGuard{unproven: true},
 	}
 }
 
-// lateBy returns how far a timestamp seen at some time lags the log's prediction.
-func (in *inbound) lateBy(timestamp uint32, at time.Duration) time.Duration {
-	rate := in.layer.track.rate
-	return rate.between(timestamp, in.logged.timestamp+rate.ticks(at-in.logged.at))
-}
-
-// stale reports that the log should hear of the stream.
-func (in *inbound) stale(now time.Duration) bool {
-	switch {
-	case in.mid == "" || !in.indexes.Locked():
-		return false
-	case !in.labelled || in.newest.index >= in.logged.index+inboundStep:
-		return true
-	case in.rtx || in.layer == nil || in.newest.index == in.logged.index:
-		return false
+// sight notes an authentic packet. Padding has no timestamp of its own.
+func (in *inbound) sight(index uint64, timestamp uint32, media bool, now time.Duration) {
+	if index < in.newest.index {
+		return
 	}
-	return now-in.newest.at > inboundSilence || in.lateBy(in.newest.timestamp, in.newest.at).Abs() > inboundDrift
+	if in.newest.index, in.newest.at = index, now; media && (timestamp != in.newest.timestamp || in.quickest.at == 0) {
+		if in.newest.timestamp = timestamp; in.layer != nil && !in.rtx {
+			in.time(timestamp, now)
+		}
+	}
 }
 
-func (in *inbound) propose() *logpb.Inbound {
-	in.logged, in.labelled = in.newest, true
+// progress returns what the log should now be told of the stream, or nil.
+func (in *inbound) progress(now time.Duration) *logpb.Inbound {
+	correction := in.correction(now)
+	if in.mid == "" || !in.indexes.Locked() {
+		return nil
+	}
+	timed := !in.rtx && in.layer != nil
+	silent := timed && in.newest.index != in.logged.index && now-in.newest.at > inboundSilence
+	if in.labelled && in.newest.index < in.logged.index+inboundStep && !silent && correction == 0 {
+		return nil
+	}
+	logged := in.newest
+	if timed && (in.labelled || correction != 0) {
+		logged.at += correction - in.lateBy(logged.timestamp, logged.at)
+	}
+	in.logged, in.labelled = logged, true
 	return &logpb.Inbound{
 		Ssrc: in.ssrc, Mid: in.mid, Rid: in.rid, Rtx: in.rtx,
-		Index: in.newest.index, Timestamp: in.newest.timestamp, TimeUs: in.newest.at.Microseconds(),
+		Index: logged.index, Timestamp: logged.timestamp, TimeUs: logged.at.Microseconds(),
 	}
 }
 

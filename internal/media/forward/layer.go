@@ -47,11 +47,13 @@ type layer struct {
 	// hole is the last index missing among the padding since an audio frame, or 0.
 	hole uint64
 
+	// idr is the first index of the run's newest H.264 IDR picture, or 0.
+	idr uint64
 	// The run's newest keyframe: its first packet's index, or 0, and its arrival.
 	key        uint64
 	keyArrived time.Duration
 	asked      time.Duration
-	// askedUrgently keeps a viewer that can wait from speaking for one that cannot.
+	// askedUrgently says that the last request was urgent. If not, an urgent one need not wait its turn.
 	askedUrgently bool
 
 	upstream // Used only in the publisher's Room.
@@ -59,9 +61,10 @@ type layer struct {
 
 // upstream is a layer's side of the dealings with its publisher.
 type upstream struct {
-	in     *inbound
-	clock  clock
-	losses feedback.Losses
+	in       *inbound
+	timeline timeline
+	clock    clock
+	losses   feedback.Losses
 	// first is the index at which the run began.
 	first uint64
 	// asks counts keyframe requests since the last keyframe, from askedSince.
@@ -70,13 +73,15 @@ type upstream struct {
 	// reachDue is when packets before the first may be asked for, or 0 for never, and reach how many were.
 	reachDue time.Duration
 	reach    uint64
+
+	parameterSets codec.ParameterSets
 }
 
 // restart begins a run that does not follow on from the last. Slots notice,
 // and wait for a keyframe.
 func (l *layer) restart(run uint64) {
-	l.run, l.next, l.key, l.spokenIndex, l.hole = run, 0, 0, 0, 0
-	l.clock, l.losses, l.reachDue, l.reach = clock{}, feedback.Losses{}, 0, 0
+	l.run, l.next, l.key, l.idr, l.spokenIndex, l.hole = run, 0, 0, 0, 0, 0
+	l.timeline, l.clock, l.losses, l.reachDue, l.reach = timeline{}, clock{}, feedback.Losses{}, 0, 0
 	for i := range l.cache {
 		l.cache[i].Index = 0
 	}
@@ -108,20 +113,22 @@ func (l *layer) keep(p *Packet, now time.Duration) *Packet {
 	if kept.Index >= p.Index {
 		return nil
 	}
+	if len(kept.Payload) > 0 {
+		l.timeline.forget(kept.neighbour())
+	}
 	buffer := kept.Payload[:0]
 	if cap(buffer) < len(p.Payload) && len(p.Payload) > fullPayload/2 {
 		buffer = make([]byte, 0, fullPayload)
 	}
 	*kept = *p
-	buffer = append(buffer, p.Payload...)
-	kept.Payload, kept.info = buffer, codec.Inspect(l.track.info.Codec, buffer)
+	kept.Payload = append(buffer, p.Payload...)
 	l.next = max(l.next, p.Index+1)
 	if p.Timestamp != l.frame {
 		l.frame, l.largest = p.Timestamp, 0
 	}
 	l.largest = max(l.largest, len(p.Payload))
-	if kept.info.Key && p.Index > l.key {
-		l.key, l.keyArrived, l.asks = p.Index, now, 0
+	if key := l.keyStart(kept); key > l.key {
+		l.key, l.keyArrived, l.asks = key, now, 0
 	}
 	return kept
 }
@@ -163,7 +170,7 @@ func (l *layer) place(p *Packet) *Packet {
 // now, or nil. A slot that is playing takes only a live one, as an older one
 // would rewind its picture.
 func (l *layer) keyframe(playing bool, now time.Duration) *Packet {
-	if l.key == 0 {
+	if l.key == 0 || l.next-l.key > maxCache {
 		return nil
 	}
 	key, newest := l.at(l.key), l.at(l.next-1)

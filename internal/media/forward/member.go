@@ -52,7 +52,7 @@ type Member struct {
 	announcement            announcement
 	probes                  int
 	rotationDue             time.Duration
-	resends                 budget
+	resends, starts         budget
 	downlink                downlink
 
 	// From the member.
@@ -61,11 +61,15 @@ type Member struct {
 	tracks    []*track
 	arrivals  feedback.Arrivals
 	sequences sequences
+	reported  budget
 	// ntpOffset takes the member's wall clock to the room's; 0 until its first report.
 	ntpOffset time.Duration
 
 	reports
-	quality Quality
+	quality   Quality
+	departure departure
+	// unknown is the index state of any SSRC that is not in inbound.
+	unknown index.Source
 }
 
 // Quality is how a member's transport has fared under this owner, in packets.
@@ -74,6 +78,8 @@ type Quality struct {
 	// Nacked of those Sent were asked for again, and Repaired of those Received
 	// came only when the worker asked, or as redundancy.
 	Sent, Nacked, Received, Repaired int
+	// Throttled is how many of its packets were dropped for being over a limit.
+	Throttled int
 }
 
 // Add adds a member as the log has it, and keeps nothing of logged that the log

@@ -79,6 +79,9 @@ func (l *layer) upcoming() *Packet {
 func (l *layer) prefetchKeep() {
 	t := l.track
 	prefetch.Value(t.info)
+	if sounds := l.timeline.sounds; sounds != nil {
+		prefetch.Value(&sounds[l.next%soundMemory])
+	}
 	prefetch.Slice(t.layers)
 	prefetch.Slice(t.watchers[:min(len(t.watchers), prefetchBatch)])
 	if p := l.upcoming(); p != nil {

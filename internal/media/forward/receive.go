@@ -1,14 +1,17 @@
 package forward
 
 import (
+	"cmp"
 	"encoding/binary"
 	"time"
 	"unicode/utf8"
 
 	"github.com/pion/rtp"
 
+	"github.com/lanternwork/lantern/internal/media/codec"
 	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 const (
@@ -27,6 +30,7 @@ const (
 // Scratch is working memory that lasts for one call.
 type Scratch struct {
 	plain   [MaxDatagram]byte
+	widened [MaxDatagram]byte
 	header  rtp.Header
 	packet  Packet
 	nacks   []uint16
@@ -58,21 +62,18 @@ func (m *Member) Receive(datagram []byte, now time.Duration) bool {
 func isRTCP(datagram []byte) bool { return datagram[1] >= 192 && datagram[1] <= 223 }
 
 func (m *Member) receiveRTP(datagram []byte, now time.Duration) bool {
-	scratch := m.room.scratch
-	header := &scratch.header
+	header := &m.room.scratch.header
 	ssrc := binary.BigEndian.Uint32(datagram[8:])
 	in := m.inboundOf(ssrc)
-	var unknown index.Source
-	source := &unknown
-	if in != nil {
-		source = &in.indexes
-	}
-	payload, at, ok := m.receiver.Open(scratch.plain[:0], datagram, source)
+	payload, at, ok := m.open(datagram, in, now)
 	if !ok {
 		return false
 	}
-	if _, err := header.Unmarshal(datagram); err != nil || in != nil && m.replayed(in, header, now) {
+	if _, err := header.Unmarshal(datagram); err != nil || in != nil && m.replayed(in, header, payload, now) {
 		return false
+	}
+	if header.Padding && len(payload) > 0 {
+		payload = payload[:max(0, len(payload)-int(payload[len(payload)-1]))]
 	}
 	if in == nil {
 		in = &inbound{ssrc: ssrc}
@@ -81,13 +82,10 @@ func (m *Member) receiveRTP(datagram []byte, now time.Duration) bool {
 	// Only a stream's first packet, just after a takeover. What precedes any other start may have been muted.
 	resumed := !in.indexes.Locked() && now-m.room.started < eagerSpan
 	in.indexes.Accept(at)
-	if at >= in.newest.index {
-		in.newest = sighting{at, header.Timestamp, now}
-	}
 	m.Hear(now)
 	if sequence, ok := m.sequenceOf(header); ok {
 		// An old packet's number may seem to lie ahead, so only a timely one starts the span.
-		if m.sequences.first != 0 || in.layer != nil && !in.rtx && in.lateBy(header.Timestamp, now).Abs() <= replayAge {
+		if m.sequences.first != 0 || in.layer != nil && !in.rtx && in.lateBy(header.Timestamp, now).Abs() <= 2*farLate {
 			m.sequences.add(sequence)
 		}
 		m.arrived(sequence, now)
@@ -95,19 +93,17 @@ func (m *Member) receiveRTP(datagram []byte, now time.Duration) bool {
 	if in.layer == nil {
 		m.readLabels(in, header)
 	}
+	in.sight(at, header.Timestamp, len(payload) > 0, now)
 	l := in.layer
 	if l == nil {
 		return true
 	}
 	in.reception.Observe(at, header.Timestamp, int(l.track.rate)*1000, now)
-	if header.Padding && len(payload) > 0 {
-		payload = payload[:max(0, len(payload)-int(payload[len(payload)-1]))]
-	}
-	if l.track.muted {
+	p := &m.room.scratch.packet
+	*p = Packet{Index: indexBase + at, Timestamp: header.Timestamp, Marker: header.Marker, Payload: payload, Level: silentLevel}
+	if l.track.muted || !l.afford(in, p, now) {
 		return true
 	}
-	p := &scratch.packet
-	*p = Packet{Index: indexBase + at, Timestamp: header.Timestamp, Marker: header.Marker, Payload: payload, Level: silentLevel}
 	if in.rtx {
 		l.retransmitted(p, now)
 		return true
@@ -126,17 +122,16 @@ func (m *Member) receiveRTP(datagram []byte, now time.Duration) bool {
 	return true
 }
 
-// replayed judges a stream's first packet after a crash, for which there is no
-// window yet. Whatever was sent before a packet that this owner has accepted
-// went to an earlier one. Failing that proof, the timestamp has to do.
-func (m *Member) replayed(in *inbound, header *rtp.Header, now time.Duration) bool {
-	if in.indexes.Locked() || !in.committed || in.rtx || in.layer == nil {
-		return false
+// open decrypts a packet of a stream, or of an unknown one if in is nil.
+func (m *Member) open(datagram []byte, in *inbound, now time.Duration) (payload []byte, index uint64, ok bool) {
+	source, last := &m.unknown, m.room.started
+	if in != nil {
+		source, last = &in.indexes, cmp.Or(in.newest.at, last)
 	}
-	if sequence, ok := m.sequenceOf(header); ok && m.sequences.precedes(sequence) {
-		return true
+	if payload, index, ok = m.receiver.Open(m.room.scratch.plain[:0], datagram, source); !ok {
+		source.Idle(now - last)
 	}
-	return (m.connected == 0 || now-m.connected < replayWatch) && in.lateBy(header.Timestamp, now) > replayAge
+	return payload, index, ok
 }
 
 func (m *Member) sequenceOf(header *rtp.Header) (uint16, bool) {
@@ -168,9 +163,14 @@ func extension(header *rtp.Header, id uint32) []byte {
 	return header.GetExtension(uint8(id))
 }
 
+// continues reports whether p belongs to the layer's present run.
+func (l *layer) continues(in *inbound, p *Packet) bool {
+	return l.next != 0 && in == l.in && p.Index <= l.next+maxHole
+}
+
 // arrived takes a packet from one of the layer's own SSRCs.
 func (l *layer) arrived(in *inbound, p *Packet, now time.Duration) {
-	if l.next != 0 && (in != l.in || p.Index > l.next+maxHole) {
+	if l.next != 0 && !l.continues(in, p) {
 		l.restart(l.run + 1)
 	}
 	if l.next == 0 {
@@ -187,7 +187,7 @@ func (l *layer) retransmitted(p *Packet, now time.Duration) {
 	p.Index, p.Payload = index.Extend(l.next, binary.BigEndian.Uint16(p.Payload)), p.Payload[2:]
 	switch t := l.track; {
 	case p.Index+l.reach < l.first || p.Index >= l.next || l.at(p.Index) != nil:
-	case p.Index < l.first && l.clock.captured(p.Timestamp, t.rate, false, now) < t.room.started:
+	case p.Index < l.first && l.clock.captured(p.Timestamp+l.timeline.shift.timestamp, t.rate, false, now) < t.room.started:
 		// It went to an earlier owner, where it may have been muted, or shown long ago.
 		l.losses.Observe(p.Index, now)
 	default:
@@ -199,6 +199,15 @@ func (l *layer) retransmitted(p *Packet, now time.Duration) {
 func (l *layer) admit(p *Packet, now time.Duration) {
 	t := l.track
 	p.Track, p.Layer, p.Run = t.info.Id, l.number, l.run
+	if t.info.Codec == signalpb.Codec_CODEC_VP8 {
+		p.Payload = codec.Widen(t.room.scratch.widened[:0], p.Payload)
+	}
+	if p.info = codec.Inspect(t.info.Codec, p.Payload); !l.order(p, now) {
+		return
+	}
+	if t.info.Codec == signalpb.Codec_CODEC_H264 {
+		l.noteParameterSets(p)
+	}
 	p.Captured = l.clock.captured(p.Timestamp, t.rate, p.Index >= l.next && len(p.Payload) > 0, now)
 	if !t.audio() {
 		if l.losses.Observe(p.Index, now); l.losses.Missing() > 0 {

@@ -188,15 +188,16 @@ func TestWhatASuccessorTakesForAReplay(t *testing.T) {
 		live     time.Duration
 		replayed int
 	}{
-		"after a drain, any":                           {logpb.Claim_CAUSE_DRAINED, 0, all},
-		"after one live packet of another stream, any": {logpb.Claim_CAUSE_FAILED, frame, all},
-		"long after, on a stream that is silent, any":  {logpb.Claim_CAUSE_FAILED, 5 * time.Second, all},
-		"before any live packet, those over 400 ms":    {logpb.Claim_CAUSE_FAILED, 0, all - int(replayAge/frame)},
+		"after a drain, any":                                             {logpb.Claim_CAUSE_DRAINED, 0, all},
+		"after one live packet of another stream, any":                   {logpb.Claim_CAUSE_FAILED, frame, all},
+		"long after, on a stream that is silent, any":                    {logpb.Claim_CAUSE_FAILED, 5 * time.Second, all},
+		"before any live packet, all but a keyframe from the last 30 ms": {logpb.Claim_CAUSE_FAILED, 0, all - int(maxLate/frame)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			b := newBench(t)
 			recorded := b.talk(all*frame, camera, microphone)[camera]
 			b.handOff(c.cause)
+			b.wait(frame) // The client hears of it.
 			b.talk(c.live, microphone)
 			if i := slices.IndexFunc(recorded[:c.replayed], b.forwards); i >= 0 {
 				t.Errorf("packet %d is forwarded twice", i)
@@ -214,6 +215,7 @@ func TestAStreamMayStayAwayWhileTheTransportSequenceWraps(t *testing.T) {
 		b := newBench(t)
 		b.talk(time.Second, camera, microphone)
 		b.handOff(logpb.Claim_CAUSE_FAILED)
+		b.wait(frame)
 		b.talk(away, microphone)
 		b.talk(frame, camera)
 	}
@@ -225,6 +227,7 @@ func TestAnAncientReplayCannotShutOutLivePackets(t *testing.T) {
 	b.talk(20_000*frame, camera, microphone)
 	b.handOff(logpb.Claim_CAUSE_FAILED)
 	b.forwards(ancient)
+	b.wait(frame)
 	b.talk(frame, camera, microphone)
 }
 

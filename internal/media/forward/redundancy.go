@@ -42,9 +42,9 @@ func (m *Member) needsRedundancy(now time.Duration) bool {
 // have gone through an earlier owner, or have been said while muted.
 func (l *layer) unwrap(in *inbound, p *Packet, opus uint8, now time.Duration) {
 	previous, primary, _ := red.Parse(p.Payload, opus, p.Timestamp)
-	follows := l.next != 0 && in == l.in && l.next <= p.Index && p.Index <= l.next+maxHole
+	follows := l.continues(in, p) && l.next <= p.Index
 	// What is missing may be padding, and then the frame has been here.
-	if hole := l.holeBefore(p); follows && hole != 0 && len(previous.Data) > 0 && previous.Timestamp != l.frame {
+	if hole := l.holeBefore(p); follows && hole != 0 && len(previous.Data) > 0 && previous.Timestamp+l.timeline.shift.timestamp != l.frame {
 		carrier := *p
 		p.Index, p.Timestamp, p.Marker, p.Payload = hole, previous.Timestamp, false, previous.Data
 		l.track.publisher.quality.Repaired++

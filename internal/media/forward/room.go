@@ -68,6 +68,8 @@ type Counts struct {
 
 	Received, Rejected, Sent, Retransmitted int
 	KeyframeRequests, Rotations             int
+	// Throttled are authentic packets that were over their sender's limits.
+	Throttled int
 }
 
 // NewRoom returns an empty Room.

@@ -8,9 +8,6 @@ import (
 )
 
 const (
-	// One viewer may have this many packets sent again in a second, and at once.
-	resendRate, resendBurst = 200, 300
-
 	// A viewer's keyframe requests count this far apart. The distance doubles
 	// while it keeps asking, so that one bad link costs the others little.
 	minRefreshSpacing, maxRefreshSpacing = 500 * time.Millisecond, 8 * time.Second
@@ -23,25 +20,14 @@ const (
 
 // refresh is a video slot's dealings with its viewer's keyframe requests.
 type refresh struct {
-	// stuck says that the viewer needs a newer keyframe than the one at keyIndex,
-	// which it was sent at keyAt.
-	stuck    bool
-	keyIndex uint64
-	keyAt    time.Duration
+	// stuck says that the viewer needs a newer keyframe than the one at keyIndex
+	// of keyLayer, which it was sent at keyAt. abandoned says that the slot gave that one up.
+	stuck, abandoned bool
+	keyLayer         *layer
+	keyIndex         uint64
+	keyAt            time.Duration
 
 	refreshed, spacing time.Duration
-}
-
-// budget is a token bucket, kept as the time at which it will be full again.
-type budget struct{ full time.Duration }
-
-func (b *budget) take(now time.Duration) bool {
-	const cost = time.Second / resendRate
-	if b.full-now > resendBurst*cost {
-		return false
-	}
-	b.full = max(b.full, now) + cost
-	return true
 }
 
 func (m *Member) receiveRTCP(datagram []byte, now time.Duration) bool {
@@ -51,6 +37,10 @@ func (m *Member) receiveRTCP(datagram []byte, now time.Duration) bool {
 	}
 	m.Hear(now)
 	for packet := range feedback.Packets(plain) {
+		if !m.reported.take(1, reportLimit, now) {
+			m.throttled()
+			break
+		}
 		switch packet.Kind() {
 		case feedback.SenderReport:
 			m.senderReport(packet, now)
@@ -97,7 +87,7 @@ func (m *Member) senderReport(packet feedback.Packet, now time.Duration) {
 		m.ntpOffset = min(offset, m.ntpOffset+ntpCreep)
 	}
 	if l := in.layer; l != nil && l.in == in {
-		l.clock = clock{timestamp, sent + m.ntpOffset}
+		l.clock = clock{timestamp + l.timeline.shift.timestamp, sent + m.ntpOffset}
 	}
 }
 
@@ -128,7 +118,7 @@ func (m *Member) nack(packet feedback.Packet, now time.Duration) {
 	}
 	for sequence := range packet.Nacked() {
 		m.quality.Nacked++
-		if !m.downlink.ReadyToRepair(now) || !m.resends.take(now) {
+		if !m.downlink.ReadyToRepair(now) || !m.resends.take(1, resendLimit, now) {
 			return
 		}
 		if s.resend(sequence, now) {

@@ -23,6 +23,9 @@ type segment struct {
 	// offset puts timestamps on the room's clock. The frame at origin is stamped
 	// lag later than that, and those after it ever less.
 	offset, origin, lag uint32
+	// A segment is capped once a later one has begun at ceiling. No late packet is stamped past that.
+	ceiling uint32
+	capped  bool
 
 	// Added to the VP8 counters.
 	picture uint16
@@ -36,11 +39,21 @@ func (g *segment) current() bool { return g.run == g.layer.run }
 func (g *segment) outEnd() uint64 { return g.out + g.end - g.in }
 
 func (g *segment) stamp(timestamp uint32) uint32 {
-	since := int64(int32(timestamp - g.origin))
+	since, stamp := int64(int32(timestamp-g.origin)), timestamp+g.offset
 	if rest := int64(g.lag) - since + since/squeeze; since >= 0 && rest > 0 {
-		return timestamp + g.offset + uint32(rest)
+		stamp += uint32(rest)
 	}
-	return timestamp + g.offset
+	if g.capped && int32(stamp-g.ceiling) > 0 {
+		return g.ceiling
+	}
+	return stamp
+}
+
+// settle forgets a lag that has long been made up, or it would return when the timestamps wrap.
+func (g *segment) settle(timestamp uint32) {
+	if g.lag != 0 && int32(timestamp-g.origin) > 1<<30 {
+		g.lag = 0
+	}
 }
 
 func (g *segment) pictureOf(p *Packet) uint16 {

@@ -65,6 +65,9 @@ func (s *slot) resend(sequence uint16, now time.Duration) bool {
 			}
 			return false
 		}
+		if !s.mayFill(g, p, now) {
+			return false
+		}
 		original := [2]byte{byte(sequence >> 8), byte(sequence)}
 		stream := s.indexes.RTX()
 		return m.transmit(stream, stream.Next(), g.appendPacket(m, rtx, p, original[:]), now)

@@ -10,13 +10,7 @@ import (
 )
 
 const (
-	// A slot that was idle this long is sure to be behind the room's clock.
-	stampMemory = 10 * time.Second
-	// A slot goes back to the room's clock if its source strays this far from it.
-	maxSkew = time.Second
-
-	audioFrame = 20 * time.Millisecond
-	// A longer hole in a talker's packets is a time when it had no seat.
+	// A longer hole in a talker's packets is a time when it was not selected.
 	maxAudioHole = 10
 )
 
@@ -45,13 +39,14 @@ type slot struct {
 
 	// The newest frame sent, and how far its source ran ahead of the room's clock.
 	timestamp uint32
+	duration  uint16
 	stamped   time.Duration
 	skew      time.Duration
 	// The VP8 counters for the next keyframe.
 	picture uint16
 	base    uint8
-	// unshown is how far crashes have moved picture on since a packet last showed it,
-	// and loggedUnshown says that the log may hold some.
+	// Each crash skips some picture ids. unshown counts those skipped since the viewer
+	// was last sent one, and loggedUnshown says that the log may have a count above 0.
 	loggedUnshown bool
 	unshown       uint16
 
@@ -116,13 +111,16 @@ func (s *slot) pump(now time.Duration) {
 		current = g.layer
 	}
 	if want := t.choose(min(s.want, s.cap.spatial), current, now); want != current || s.stuck {
-		if l, key := s.entry(want, current, now); key != nil && m.live {
+		if l, key := s.entry(want, current, now); key != nil && m.live && s.mayStart(l, now) {
 			// After a drain's cut or a long pass, frames from before the keyframe may wait.
 			if current != nil && l != current && !m.tight() {
 				s.catchUp(current, key.Captured-shortestFrame, now)
 			}
 			s.begin(l, key, now)
-			s.keyIndex, s.keyAt, s.stuck = key.Index, now, false
+			s.keyLayer, s.keyIndex, s.keyAt, s.stuck, s.abandoned = l, key.Index, now, false, false
+			if key.parameterSets != nil {
+				s.sendParameterSets(key, now)
+			}
 			current = l
 		}
 	}
@@ -131,8 +129,35 @@ func (s *slot) pump(now time.Duration) {
 	}
 }
 
+// mayStart charges the viewer for all that a layer holds from its keyframe on.
+func (s *slot) mayStart(l *layer, now time.Duration) bool {
+	if s.member.starts.take(l.next-l.key, startLimit, now) {
+		return true
+	}
+	l.track.wait()
+	return false
+}
+
+// abandon stops a slot that cannot go on. It waits for a newer keyframe, since
+// the one that it started from would only lead here again.
+func (s *slot) abandon() {
+	s.stop()
+	s.abandoned = true
+}
+
+// keyframe returns the layer's keyframe, if the slot may start from it.
+func (s *slot) keyframe(l *layer, liveOnly bool, now time.Duration) *Packet {
+	if s.abandoned && l == s.keyLayer && l.key == s.keyIndex {
+		return nil
+	}
+	return l.keyframe(liveOnly, now)
+}
+
 // catchUp sends what the open segment's layer captured before a time.
 func (s *slot) catchUp(l *layer, before, now time.Duration) {
+	if l.next > s.seen+maxCache {
+		s.abandon()
+	}
 	for i := s.seen; s.open && i < l.next; i++ {
 		if p := l.at(i); p != nil {
 			if p.Captured >= before || s.hold(p, now) {
@@ -149,7 +174,7 @@ func (s *slot) catchUp(l *layer, before, now time.Duration) {
 func (s *slot) entry(want, current *layer, now time.Duration) (*layer, *Packet) {
 	blank := current == nil || !current.sending() && want != current
 	liveOnly := !blank || s.member.tight()
-	if key := want.keyframe(liveOnly, now); key != nil && (want != current || key.Index != s.keyIndex) {
+	if key := s.keyframe(want, liveOnly, now); key != nil && (want != current || key.Index != s.keyIndex) {
 		return want, key
 	}
 	// A viewer that loses the first packets after a takeover's jump cannot know
@@ -160,7 +185,7 @@ func (s *slot) entry(want, current *layer, now time.Duration) (*layer, *Packet) 
 	}
 	for _, l := range s.track.layers[:min(s.cap.spatial+1, len(s.track.layers))] {
 		// A keyframe that has only just come may be the first of a set.
-		if key := l.keyframe(false, now); key != nil && l != current && now-l.keyArrived >= keyframeLive {
+		if key := s.keyframe(l, false, now); key != nil && l != current && now-l.keyArrived >= keyframeLive {
 			return l, key
 		}
 	}
@@ -196,27 +221,7 @@ func (s *slot) begin(l *layer, p *Packet, now time.Duration) {
 	s.retime(&g, p, now)
 	s.realign(now)
 	s.push(g)
-	s.open, s.seen, s.skipped = true, p.Index, 0
-}
-
-// retime puts a segment on the room's clock from p on, but never behind what
-// the slot has sent. Video catches up by squeezing frames together. Audio
-// cannot overlap, so it stays ahead until its next segment.
-func (s *slot) retime(g *segment, p *Packet, now time.Duration) {
-	natural := s.rate.ticks(p.Captured)
-	g.offset, g.origin, g.lag = natural-p.Timestamp, p.Timestamp, 0
-	step := time.Millisecond
-	if s.rate == audioRate {
-		step = audioFrame
-	}
-	ahead := int32(s.timestamp + s.rate.ticks(step) - natural)
-	switch {
-	case ahead <= 0 || now-s.stamped > stampMemory:
-	case s.rate == audioRate:
-		g.offset += uint32(ahead)
-	default:
-		g.lag = uint32(ahead)
-	}
+	s.open, s.seen, s.skipped, s.skippedStamp = true, p.Index, 0, p.Timestamp-1
 }
 
 func (s *slot) push(g segment) {
@@ -265,7 +270,7 @@ func (s *slot) advance(p *Packet, now time.Duration) {
 		g.temporal = temporal
 	}
 	if p.info.Temporal > g.temporal {
-		if s.skipped == 0 || p.Timestamp != s.skippedStamp {
+		if p.info.Numbered() && p.Timestamp != s.skippedStamp {
 			s.skipped, s.skippedStamp = s.skipped+1, p.Timestamp
 		}
 		s.seen++
@@ -277,32 +282,21 @@ func (s *slot) advance(p *Packet, now time.Duration) {
 	}
 	g = s.cover(p.Index + 1)
 	if !s.send(g, p, now) {
-		s.stop()
+		s.abandon()
 		return
 	}
+	s.sent(g, p, now)
+}
+
+// sent notes the slot's newest packet.
+func (s *slot) sent(g *segment, p *Packet, now time.Duration) {
 	if len(p.Payload) > 0 {
-		s.timestamp, s.stamped = g.stamp(p.Timestamp), now
+		s.timestamp, s.stamped, s.duration = g.stamp(p.Timestamp), now, p.duration
 	}
 	if p.info.Numbered() {
 		s.picture, s.base = (g.pictureOf(p)+1)&codec.PictureMask, p.info.Base+g.base+1
 		s.unshown = 0
 	}
-}
-
-// keepTime holds the slot's timestamps to the room's clock, and reports whether p can
-// be sent. A stream that begins with a burst of delayed packets would run ahead of
-// where a successor starts. Video is then squeezed; audio cannot be, and drops the excess.
-func (s *slot) keepTime(g *segment, p *Packet, now time.Duration) bool {
-	captured, limit := s.rate.ticks(p.Captured), s.rate.ticks(now+s.safeLead+leadStep)
-	s.skew = s.rate.between(captured, p.Timestamp+g.offset)
-	early := s.rate == videoRate && s.rate.between(limit, p.Timestamp+g.offset) > 0
-	if (early || s.skew.Abs() > maxSkew) && g.stamp(p.Timestamp) != s.timestamp {
-		g = s.split()
-		s.retime(g, p, now)
-		s.skew = s.rate.between(captured, p.Timestamp+g.offset)
-	}
-	// A successor's first audio frame follows one that it takes to have been sent.
-	return s.rate == videoRate || s.rate.between(limit, g.stamp(p.Timestamp)) <= clockMargin+audioFrame
 }
 
 // temporalFor returns the highest temporal layer to send from p on. A layer
@@ -324,7 +318,7 @@ func (s *slot) fill(l *layer, p *Packet, now time.Duration) {
 	for i := len(s.segments) - 1; i >= 0; i-- {
 		if g := &s.segments[i]; g.layer == l && g.current() && g.in <= p.Index && p.Index < g.end {
 			// A hole that an earlier owner left can be filled only over RTX.
-			if !s.send(g, p, now) && s.track != nil {
+			if s.mayFill(g, p, now) && !s.send(g, p, now) && s.track != nil {
 				s.resend(uint16(g.out+p.Index-g.in), now)
 			}
 			return

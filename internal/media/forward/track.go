@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/media/codec"
 	"github.com/lanternwork/lantern/internal/media/index"
+	"github.com/lanternwork/lantern/internal/media/speaker"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -36,8 +37,20 @@ type Packet struct {
 	Payload []byte
 
 	info codec.Info
+	// duration is an audio packet's, in ticks, or 0 if it is not known.
+	duration uint16
 	// given says that a drain's successor has been sent it.
 	given bool
+	// parameterSets is a payload that must go ahead of this H.264 keyframe, for a viewer that starts here.
+	parameterSets *[]byte
+}
+
+// audioLength takes a packet's duration in ticks, or 0 for one that is not known.
+func audioLength(duration uint16) time.Duration {
+	if duration == 0 {
+		return audioFrame
+	}
+	return audioRate.between(0, uint32(duration))
 }
 
 type track struct {
@@ -52,6 +65,7 @@ type track struct {
 	layers    []*layer
 	watchers  []*slot
 	loss      listenerLoss
+	budget    budget
 
 	// heard is the newest packet's arrival, and since the first after a silence.
 	heard, since time.Duration
@@ -143,9 +157,9 @@ func (t *track) accept(p *Packet, now time.Duration) {
 	t.touch()
 }
 
-// speak sends a talker's packet to everybody else, in the slot of its seat.
+// speak sends a talker's packet to everybody else, in the audio slot that the talker holds.
 func (t *track) speak(l *layer, p *Packet, now time.Duration) {
-	talkerSlot, selected := t.room.speakers.Observe(t.info.Id, p.Level, now)
+	talkerSlot, selected := t.room.speakers.Observe(t.info.Id, speaker.Sound{Level: p.Level, Captured: p.Captured, Duration: audioLength(p.duration)}, now)
 	if !selected {
 		return
 	}

@@ -35,8 +35,8 @@ type reporter struct {
 type Source struct {
 	window
 	locked bool
-	// Until it is locked, the stream may have wrapped this often more than
-	// twice since next. The search for that count goes on from packet to packet.
+	// The stream may have wrapped this often more than twice since next. The
+	// search for that count goes on from packet to packet.
 	rollovers, cursor uint64
 }
 
@@ -58,8 +58,13 @@ func (r *Receiver) PrefetchRTCP() {
 
 // ResumeSource returns the state of a stream that had reached an index so long ago.
 func ResumeSource(index uint64, age time.Duration) Source {
-	return Source{window: startingAt(index + 1), rollovers: uint64(max(age, 0)/fastestRollover) + 1}
+	s := Source{window: startingAt(index + 1)}
+	s.Idle(age)
+	return s
 }
+
+// Idle says how long ago the stream's last packet came. Any number may have been lost since.
+func (s *Source) Idle(age time.Duration) { s.rollovers = uint64(max(age, 0)/fastestRollover) + 1 }
 
 // ImportSource continues a stream where Export left it.
 func ImportSource(handoffState *clusterpb.Window) Source {
@@ -83,7 +88,7 @@ func (s *Source) Accept(index uint64) {
 		// The previous owner may have forwarded any packet before this one.
 		s.window = startingAt(index)
 	}
-	s.locked = true
+	s.locked, s.rollovers, s.cursor = true, 0, 0
 	s.take(index)
 }
 
@@ -110,7 +115,7 @@ func (r *Receiver) Open(dst, packet []byte, source *Source) (payload []byte, ind
 		first = source.next + uint64(sequence-uint16(source.next))
 	}
 	// The second try finds a stream whose packets were lost across a wrap.
-	if try(first) || try(first+1<<16) || source.locked {
+	if try(first) || try(first+1<<16) {
 		return payload, index, ok
 	}
 	for range min(source.rollovers, searchWidth) {

@@ -2,8 +2,8 @@
 // (RFC 6464).
 //
 // It decides on each packet and not on a timer, so a first syllable is forwarded. Anything audible
-// gets a free seat, and a seat is only ever taken from the quietest holder, so nobody is clipped
-// until more people talk than there are seats.
+// gets a free slot, and a slot is only ever taken from the quietest holder, so nobody is clipped
+// until more people talk than there are slots.
 package speaker
 
 import "time"
@@ -17,13 +17,13 @@ const (
 	audible = silence - 90 // the last bit of 16-bit audio
 	speech  = silence - 50 // below this, a holder is a murmur or an open microphone
 
-	// A newcomer this much louder than a holder that is not speaking takes the seat at once.
+	// A newcomer this much louder than a holder that is not speaking takes the slot at once.
 	clearMargin = 10
 	// Any other must be louder by margin for contest, with no lapse, so a cough or a click
-	// unseats nobody.
+	// replaces nobody. Both measure the sound, and not its arrival.
 	margin  = 6
 	contest = 200 * time.Millisecond
-	lapse   = 100 * time.Millisecond
+	lapse   = 80 * time.Millisecond
 
 	// A holder is as loud as its loudest packet of this window and the last, which carries it
 	// over the pauses between words.
@@ -31,14 +31,16 @@ const (
 	// One that has sent nothing at all for this long has stopped: discontinuous transmission
 	// begins only after a longer silence than any between words.
 	stopped = 100 * time.Millisecond
+	// A track that comes in bursts is waited for longer, if they are at most this far apart.
+	longestWait = time.Second
 	// vacateAfter is how long an inaudible holder is still forwarded.
 	vacateAfter = 2 * time.Second
 )
 
-// Selector assigns seats to tracks, whose ids are never 0. The zero value has every seat free.
+// Selector assigns slots to tracks, whose ids are never 0. The zero value has every slot free.
 type Selector struct {
 	talkerSlots [TalkerSlots]talkerSlot
-	contenders  [4]contender
+	contenders  [16]contender
 }
 
 type talkerSlot struct {
@@ -46,15 +48,44 @@ type talkerSlot struct {
 	peak     int           // in the window that holds heard
 	lastPeak int           // in the window before it
 	heard    time.Duration // its last audible packet
-	sent     time.Duration // its last packet
+	cadence
 }
 
 type contender struct {
-	track       uint32
-	since, last time.Duration
+	track  uint32
+	spoken time.Duration // its unbroken sound before the newest packet
+	cadence
 }
 
-// peaks returns the seat's peaks in now's window and the one before.
+// Sound is what one packet holds.
+type Sound struct {
+	// Level is in -dBov, where 127 is silence.
+	Level uint8
+	// Captured is when it begins, on the same scale as its arrival.
+	Captured, Duration time.Duration
+}
+
+// cadence is how a track's packets arrive. A link may deliver them in bursts,
+// and the wait for the next burst says nothing about the talker.
+type cadence struct {
+	arrived time.Duration // its last packet
+	ends    time.Duration // the end of its newest sound
+	wait    time.Duration // the longest recent wait within an unbroken sound
+}
+
+// observe takes a packet, and reports whether its sound follows the last with no lapse.
+func (c *cadence) observe(sound Sound, now time.Duration) (unbroken bool) {
+	if unbroken = sound.Captured-c.ends <= lapse; unbroken {
+		c.wait = min(max(c.wait-c.wait/256, now-c.arrived), longestWait)
+	}
+	c.arrived, c.ends = now, max(c.ends, sound.Captured+sound.Duration)
+	return unbroken
+}
+
+// overdue reports that the track has stopped sending.
+func (c *cadence) overdue(now time.Duration) bool { return now-c.arrived > max(stopped, c.wait*3/2) }
+
+// peaks returns the slot's peaks in now's window and the one before.
 func (s *talkerSlot) peaks(now time.Duration) (int, int) {
 	switch now/window - s.heard/window {
 	case 0:
@@ -69,24 +100,24 @@ func (s *talkerSlot) loudness(now time.Duration) int {
 	if s.track == 0 {
 		return -1
 	}
-	if now-s.sent > stopped {
+	if s.overdue(now) {
 		return 0
 	}
 	peak, lastPeak := s.peaks(now)
 	return max(peak, lastPeak)
 }
 
-// Observe takes one packet's level in -dBov, where 127 is silence, and returns the track's seat if
-// it has one now. A track keeps the same seat for as long as it is seated.
-func (s *Selector) Observe(track uint32, level uint8, now time.Duration) (int, bool) {
-	loudness := silence - int(level&0x7f)
+// Observe takes one packet, and returns the track's slot if it has one now. A track keeps the
+// same slot for as long as it is selected.
+func (s *Selector) Observe(track uint32, sound Sound, now time.Duration) (int, bool) {
+	loudness := silence - int(sound.Level&0x7f)
 	for i := range s.talkerSlots {
 		if own := &s.talkerSlots[i]; own.track == track {
 			if loudness >= audible {
-				peak, lastPeak := own.peaks(now)
-				*own = talkerSlot{track, max(peak, loudness), lastPeak, now, now}
+				own.peak, own.lastPeak = own.peaks(now)
+				own.peak, own.heard = max(own.peak, loudness), now
 			}
-			own.sent = now
+			own.observe(sound, now)
 			return i, true
 		}
 	}
@@ -94,11 +125,15 @@ func (s *Selector) Observe(track uint32, level uint8, now time.Duration) (int, b
 		return 0, false
 	}
 	i, held := s.quietest(now)
-	if held < speech && loudness >= held+clearMargin || loudness >= held+margin && s.contend(track, now) {
-		s.talkerSlots[i] = talkerSlot{track: track, peak: loudness, heard: now, sent: now}
-		return i, true
+	if loudness < held+margin {
+		return 0, false
 	}
-	return 0, false
+	c := s.contend(track, sound, now)
+	if (held >= speech || loudness < held+clearMargin) && c.spoken < contest {
+		return 0, false
+	}
+	s.talkerSlots[i] = talkerSlot{track: track, peak: loudness, heard: now, cadence: c.cadence}
+	return i, true
 }
 
 func (s *Selector) quietest(now time.Duration) (place, loudness int) {
@@ -111,25 +146,30 @@ func (s *Selector) quietest(now time.Duration) (place, loudness int) {
 	return place, loudness
 }
 
-// contend notes that track is louder than a holder, and reports whether it has been for long enough.
-func (s *Selector) contend(track uint32, now time.Duration) bool {
-	var vacant *contender
+// contend notes that track is louder than a holder. If too many are, it is not remembered.
+func (s *Selector) contend(track uint32, sound Sound, now time.Duration) contender {
+	var stalest *contender
 	for i := range s.contenders {
 		switch c := &s.contenders[i]; {
-		case c.track == 0 || now-c.last > lapse:
-			vacant = c
 		case c.track == track:
-			c.last = now
-			return now-c.since >= contest
+			// A first burst's packets all seem to have been captured as it arrived.
+			c.spoken += sound.Duration + max(sound.Captured-c.ends, 0)
+			if !c.observe(sound, now) {
+				c.spoken = 0
+			}
+			return *c
+		case c.overdue(now) && (stalest == nil || c.arrived < stalest.arrived):
+			stalest = c
 		}
 	}
-	if vacant != nil {
-		*vacant = contender{track, now, now}
+	c := contender{track, 0, cadence{arrived: now, ends: sound.Captured + sound.Duration}}
+	if stalest != nil {
+		*stalest = c
 	}
-	return false
+	return c
 }
 
-// Remove frees the seat of a track that was muted or has ended.
+// Remove frees the slot of a track that was muted or has ended.
 func (s *Selector) Remove(track uint32) {
 	for i := range s.talkerSlots {
 		if s.talkerSlots[i].track == track {
@@ -138,7 +178,7 @@ func (s *Selector) Remove(track uint32) {
 	}
 }
 
-// Expire frees the seats that have been inaudible for two seconds.
+// Expire frees the slots that have been inaudible for two seconds.
 func (s *Selector) Expire(now time.Duration) {
 	for i := range s.talkerSlots {
 		if now-s.talkerSlots[i].heard >= vacateAfter {
@@ -147,7 +187,7 @@ func (s *Selector) Expire(now time.Duration) {
 	}
 }
 
-// Selected returns each seat's track, or 0 for a free one.
+// Selected returns each slot's track, or 0 for a free one.
 func (s *Selector) Selected() (tracks [TalkerSlots]uint32) {
 	for i := range s.talkerSlots {
 		tracks[i] = s.talkerSlots[i].track
@@ -156,7 +196,7 @@ func (s *Selector) Selected() (tracks [TalkerSlots]uint32) {
 }
 
 // Speaking is Selected without the holders who are only an open microphone. In a small room
-// everybody has a seat, so the seats alone would not show who talks.
+// everybody has a slot, so the slots alone would not show who talks.
 func (s *Selector) Speaking(now time.Duration) (tracks [TalkerSlots]uint32) {
 	for i := range s.talkerSlots {
 		if peak, lastPeak := s.talkerSlots[i].peaks(now); max(peak, lastPeak) >= speech {
@@ -166,10 +206,10 @@ func (s *Selector) Speaking(now time.Duration) (tracks [TalkerSlots]uint32) {
 	return tracks
 }
 
-// Restore seats the tracks that a predecessor had seated, as if each had just spoken.
+// Restore selects the tracks that a predecessor had selected, as if each had just spoken.
 func (s *Selector) Restore(tracks [TalkerSlots]uint32, now time.Duration) {
 	*s = Selector{}
 	for i, track := range tracks {
-		s.talkerSlots[i] = talkerSlot{track: track, peak: speech, heard: now, sent: now}
+		s.talkerSlots[i] = talkerSlot{track: track, peak: speech, heard: now, cadence: cadence{arrived: now, ends: now}}
 	}
 }

@@ -51,13 +51,13 @@ func TestWhoIsClipped(t *testing.T) {
 			var s Selector
 			var clipped time.Duration
 			if c.first {
-				s.Observe(9, c.subject(0), start)
+				s.hear(9, c.subject(0), start)
 			}
 			for at := time.Duration(0); at < 10*time.Second; at += 20 * ms {
 				for i, other := range c.others {
-					s.Observe(uint32(i+1), other(at), start+at)
+					s.hear(uint32(i+1), other(at), start+at)
 				}
-				if _, selected := s.Observe(9, c.subject(at), start+at); !selected && c.subject(at) != silence {
+				if _, selected := s.hear(9, c.subject(at), start+at); !selected && c.subject(at) != silence {
 					clipped += 20 * ms
 				}
 				s.Expire(start + at)
@@ -78,10 +78,10 @@ func TestSeatsAreKeptFreedAndRestored(t *testing.T) {
 		}
 	}
 	s.Restore([TalkerSlots]uint32{7, 0, 9}, start)
-	if talkerSlot, selected := s.Observe(9, 30, start+time.Second); talkerSlot != 2 || !selected {
+	if talkerSlot, selected := s.hear(9, 30, start+time.Second); talkerSlot != 2 || !selected {
 		t.Fatalf("a restored track got seat %d, %v", talkerSlot, selected)
 	}
-	s.Observe(8, 30, start+time.Second)
+	s.hear(8, 30, start+time.Second)
 	check([TalkerSlots]uint32{7, 8, 9})
 	s.Expire(start + vacateAfter)
 	check([TalkerSlots]uint32{0, 8, 9})
@@ -92,12 +92,12 @@ func TestSeatsAreKeptFreedAndRestored(t *testing.T) {
 func TestAHolderThatStopsSendingYieldsItsSeat(t *testing.T) {
 	var s Selector
 	for track := range uint32(TalkerSlots) {
-		s.Observe(track+1, 20, start)
+		s.hear(track+1, 20, start)
 	}
 	for at := 20 * ms; at <= stopped+20*ms; at += 20 * ms {
-		s.Observe(1, 20, start+at)
-		s.Observe(2, silence, start+at) // between words
-		if _, selected := s.Observe(9, 23, start+at); selected != (at > stopped) {
+		s.hear(1, 20, start+at)
+		s.hear(2, silence, start+at) // between words
+		if _, selected := s.hear(9, 23, start+at); selected != (at > stopped) {
 			t.Fatalf("seated is %v after %v", selected, at)
 		}
 	}
@@ -108,12 +108,17 @@ func TestAHolderThatStopsSendingYieldsItsSeat(t *testing.T) {
 
 func TestAnOpenMicrophoneIsSeatedButNotSpeaking(t *testing.T) {
 	var s Selector
-	s.Observe(1, 30, start)
-	s.Observe(2, 70, start)
+	s.hear(1, 30, start)
+	s.hear(2, 70, start)
 	if selected, speaking := s.Selected(), s.Speaking(start+500*ms); selected != [TalkerSlots]uint32{1, 2} || speaking != [TalkerSlots]uint32{1} {
 		t.Errorf("seated %v, speaking %v", selected, speaking)
 	}
 	if speaking := s.Speaking(start + 2*window); speaking != [TalkerSlots]uint32{} {
 		t.Errorf("after a silence, speaking %v", speaking)
 	}
+}
+
+// hear takes a packet of 20 ms that had no delay.
+func (s *Selector) hear(track uint32, level uint8, now time.Duration) (int, bool) {
+	return s.Observe(track, Sound{level, now, 20 * ms}, now)
 }

@@ -1,0 +1,66 @@
+package forward
+
+import "time"
+
+// Every packet that a participant sends can cost one for each of a room's members.
+// These limits keep that in proportion, whatever the packets say. Each is a rate
+// a second, and the most at once.
+var (
+	// A video track's packets, in all its layers: some 14 Mbit/s. The numbers that
+	// it skips count too, as each takes an index of every viewer's.
+	videoLimit = newLimit(1500, 3000)
+	// An audio track's, likewise. That leaves room for padding between frames of 10 ms.
+	audioLimit = newLimit(150, 300)
+	// The RTCP messages that a member sends.
+	reportLimit = newLimit(1000, 1000)
+	// The packets that a viewer is sent again.
+	resendLimit = newLimit(200, 300)
+	// The packets that a viewer is sent from caches, as its slots start at keyframes.
+	startLimit = newLimit(1000, 4000)
+)
+
+// restartCost is how many packets a break in a video layer's numbering counts as.
+const restartCost = 32
+
+// limit is the time in which one token is earned, and in which a full bucket is.
+type limit struct{ each, burst time.Duration }
+
+func newLimit(rate, burst time.Duration) limit {
+	return limit{time.Second / rate, burst * time.Second / rate}
+}
+
+// budget is a token bucket, kept as the time at which it will be full again.
+type budget struct{ full time.Duration }
+
+// take spends tokens if the bucket has any. It may go into debt, so that a large cost cannot starve.
+func (b *budget) take(tokens uint64, l limit, now time.Duration) bool {
+	if b.full-now > l.burst {
+		return false
+	}
+	b.full = max(b.full, now) + time.Duration(tokens)*l.each
+	return true
+}
+
+// afford reports whether the layer's track may have another packet now.
+func (l *layer) afford(in *inbound, p *Packet, now time.Duration) bool {
+	t, cost, limit := l.track, uint64(1), videoLimit
+	switch {
+	case t.audio():
+		cost, limit = 1+min(p.Index-min(p.Index, l.next), maxAudioHole), audioLimit
+	case in.rtx:
+	case !l.continues(in, p):
+		cost = restartCost
+	case p.Index > l.next:
+		cost += p.Index - l.next
+	}
+	if t.budget.take(cost, limit, now) {
+		return true
+	}
+	t.publisher.throttled()
+	return false
+}
+
+func (m *Member) throttled() {
+	m.quality.Throttled++
+	m.room.counts.Throttled++
+}

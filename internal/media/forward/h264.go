@@ -1,0 +1,61 @@
+package forward
+
+import (
+	"time"
+
+	"github.com/lanternwork/lantern/internal/media/codec"
+	"github.com/lanternwork/lantern/internal/room"
+)
+
+// maxPreamble is how many packets before an IDR picture its parameter sets are looked for.
+const maxPreamble = 64
+
+// keyStart returns the index at which a decoder can start, if p has just made
+// that known, or 0. An H.264 keyframe is an IDR picture with the parameter sets
+// before it, and those packets may come in any order.
+func (l *layer) keyStart(p *Packet) uint64 {
+	if p.info.Key {
+		return p.Index
+	}
+	if p.info.Units.Has(codec.IDR) {
+		l.idr = max(l.idr, p.Index)
+	}
+	if p.Index > l.idr {
+		return 0
+	}
+	var found codec.Units
+	for i := l.idr; i > l.idr-maxPreamble; i-- {
+		earlier := l.at(i)
+		if earlier == nil {
+			return 0
+		}
+		if i < l.idr && earlier.info.Units.Has(codec.Slice) {
+			break
+		}
+		if found |= earlier.info.Units; found.Has(codec.SPS | codec.PPS) {
+			return i
+		}
+	}
+	if l.at(l.idr).parameterSets != nil {
+		return l.idr
+	}
+	return 0
+}
+
+// noteParameterSets gives the start of a keyframe the parameter sets that it lacks.
+func (l *layer) noteParameterSets(p *Packet) {
+	if missing := l.parameterSets.Observe(p.Payload, p.info.Units); missing != nil {
+		p.parameterSets = new(missing)
+	}
+}
+
+// sendParameterSets goes just ahead of the keyframe that a slot has begun at, under an index of its own.
+func (s *slot) sendParameterSets(key *Packet, now time.Duration) {
+	m, g := s.member, &s.segments[len(s.segments)-1]
+	payloadType, _ := room.PayloadTypes(m.transport, g.layer.track.info.Codec)
+	packet := append(m.header(payloadType, g.stamp(key.Timestamp), key.Track), *key.parameterSets...)
+	if m.transmit(s.indexes.Media(), g.out, packet, now) {
+		g.out++
+		s.timestamp, s.stamped = g.stamp(key.Timestamp), now
+	}
+}

@@ -1,0 +1,111 @@
+package forward
+
+import (
+	"time"
+
+	"github.com/pion/rtp"
+
+	"github.com/lanternwork/lantern/internal/media/codec"
+	"github.com/lanternwork/lantern/internal/media/index"
+)
+
+// A crash loses the replay windows. So the log ties each stream's timestamps to the
+// time at which they would arrive with the least delay, and a successor refuses
+// every packet that was due before it took over.
+const (
+	// The log is put right at once if a packet comes this much sooner than it predicts.
+	maxEarly = 10 * time.Millisecond
+	// It is put right if all come maxLate after that for latePatience, or at once if they come farLate after it.
+	maxLate, farLate = 30 * time.Millisecond, 200 * time.Millisecond
+	latePatience     = 3 * time.Second
+
+	// A stream that has been refused for this long may be live, with timestamps that broke unlogged.
+	refusalPatience = 500 * time.Millisecond
+)
+
+// replayGuard is a stream's state from a crash until one of its packets is shown to be new.
+type replayGuard struct {
+	unproven bool
+	// The first and the last of a run of refusals.
+	refusedSince, refusedAt time.Duration
+}
+
+// replayed judges an authentic packet that no replay window covers.
+func (m *Member) replayed(in *inbound, header *rtp.Header, payload []byte, now time.Duration) bool {
+	// A retransmission can only fill a hole of this owner's.
+	if !in.unproven || in.rtx || in.layer == nil {
+		return false
+	}
+	// Whatever was sent before a packet that this owner has accepted went to an earlier one.
+	if sequence, ok := m.sequenceOf(header); ok && m.sequences.precedes(sequence) {
+		return true
+	}
+	fence := m.room.started + maxEarly
+	if info := codec.Inspect(in.layer.track.info.Codec, payload); info.Key || info.Units.Has(codec.SPS) {
+		// A publisher makes a keyframe as soon as it hears of the takeover. To refuse that
+		// over an error in the prediction would freeze every viewer until the next.
+		fence = m.room.started - maxLate
+	}
+	if in.unproven = now-in.lateBy(header.Timestamp, now) <= fence; in.unproven {
+		if now-in.refusedAt > refusalPatience {
+			in.refusedSince = now
+		}
+		in.refusedAt = now
+	}
+	return in.unproven
+}
+
+// NeedsKeys reports that a stream keeps coming, but cannot be told from a replay.
+// Under new keys there is nothing to replay, so the member should make a new transport.
+func (m *Member) NeedsKeys(now time.Duration) bool {
+	for _, in := range m.inbound {
+		if in.unproven && in.refusedAt-in.refusedSince >= refusalPatience && now-in.refusedAt <= refusalPatience {
+			return true
+		}
+	}
+	return false
+}
+
+// sequences is the span of transport-wide sequence numbers that a member has
+// sent to this owner. It is 0 to 0 before the first.
+type sequences struct{ first, newest uint64 }
+
+func (s *sequences) add(sequence uint16) {
+	if s.first == 0 {
+		s.first = indexBase + uint64(sequence)
+	}
+	s.newest = max(s.newest, index.Extend(max(s.newest, s.first), sequence))
+}
+
+func (s *sequences) precedes(sequence uint16) bool { return index.Extend(s.newest, sequence) < s.first }
+
+// lateBy returns how far a timestamp seen at some time lags the log's prediction.
+func (in *inbound) lateBy(timestamp uint32, at time.Duration) time.Duration {
+	rate := in.layer.track.rate
+	return rate.between(timestamp, in.logged.timestamp+rate.ticks(at-in.logged.at))
+}
+
+// time notes a frame's arrival, if it had less delay than any since the last checkpoint.
+func (in *inbound) time(timestamp uint32, now time.Duration) {
+	if q := in.quickest; q.at == 0 || (now-q.at).Microseconds()*int64(in.layer.track.rate) < int64(int32(timestamp-q.timestamp))*1000 {
+		in.quickest = sighting{timestamp: timestamp, at: now}
+	}
+}
+
+// correction returns what to add to the log's prediction, or 0 if that is good
+// enough. It judges the frames that have come since the last call.
+func (in *inbound) correction(now time.Duration) time.Duration {
+	q := in.quickest
+	if in.quickest = (sighting{}); q.at == 0 || in.layer == nil {
+		return 0
+	}
+	late := in.lateBy(q.timestamp, q.at)
+	if late < -maxEarly || late > farLate || late > maxLate && now-in.punctual > latePatience || !in.labelled {
+		in.punctual = now
+		return late
+	}
+	if late <= maxLate {
+		in.punctual = now
+	}
+	return 0
+}

@@ -1,0 +1,91 @@
+package forward
+
+import "time"
+
+const (
+	// A slot that was idle this long is sure to be behind the room's clock.
+	stampMemory = 2 * maxLead
+	// A slot goes back to the room's clock if its source strays this far from it.
+	maxSkew = time.Second
+
+	audioFrame = 20 * time.Millisecond
+)
+
+// retime puts a segment on the room's clock from p on, but never behind what
+// the slot has sent. Video catches up by squeezing frames together. Audio
+// cannot overlap, so it stays ahead until its next segment.
+func (s *slot) retime(g *segment, p *Packet, now time.Duration) {
+	natural := s.rate.ticks(p.Captured)
+	g.offset, g.origin, g.lag = natural-p.Timestamp, p.Timestamp, 0
+	ahead := int32(s.timestamp + s.step(now) - natural)
+	switch {
+	case now-s.stamped > stampMemory:
+		s.timestamp, s.stamped = natural-1, now
+	case ahead <= 0:
+	case s.rate == audioRate:
+		g.offset += uint32(ahead)
+	default:
+		g.lag = uint32(ahead)
+	}
+	for i := range s.segments {
+		if earlier := &s.segments[i]; earlier != g && (!earlier.capped || int32(earlier.ceiling-g.stamp(p.Timestamp)) > 0) {
+			earlier.capped, earlier.ceiling = true, g.stamp(p.Timestamp)
+		}
+	}
+}
+
+// step returns the least that a new segment's first timestamp must add to the last one sent.
+func (s *slot) step(now time.Duration) uint32 {
+	// A long lead is kept through pauses, but for this much of each. A listener would
+	// take a pause that the timestamps do not show for delay, and buffer for it.
+	const leadDecay = 100 * time.Millisecond
+	switch {
+	case s.rate == videoRate && s.rate.between(s.horizon(now), s.timestamp) > 0:
+		return 1
+	case s.rate == videoRate:
+		return s.rate.ticks(time.Millisecond)
+	case s.skew > maxSkew:
+		return s.rate.ticks(max(audioLength(s.duration), now-s.stamped-leadDecay))
+	}
+	return s.rate.ticks(audioLength(s.duration))
+}
+
+// horizon is the latest timestamp that a successor to a crash would be sure to follow.
+func (s *slot) horizon(now time.Duration) uint32 {
+	if s.rate == audioRate {
+		// A successor's first audio frame follows one that it takes to have been sent.
+		now += clockMargin + audioFrame
+	}
+	return s.rate.ticks(now + s.safeLead + leadStep)
+}
+
+// keepTime holds the slot's timestamps to the room's clock, and reports whether p can
+// be sent. A burst of delayed packets, or a fast clock, would run ahead of where a
+// successor starts. Video is then squeezed. Audio cannot be: it keeps its lead, which
+// the log follows, and drops what is ahead of that.
+func (s *slot) keepTime(g *segment, p *Packet, now time.Duration) bool {
+	captured, limit := s.rate.ticks(p.Captured), s.horizon(now)
+	s.skew = s.rate.between(captured, p.Timestamp+g.offset)
+	early := int32(p.Timestamp+g.offset-limit) > 0
+	if (early || s.skew < -maxSkew || s.skew > maxSkew && s.rate == videoRate) && g.stamp(p.Timestamp) != s.timestamp {
+		g = s.split()
+		s.retime(g, p, now)
+		s.skew = s.rate.between(captured, p.Timestamp+g.offset)
+	}
+	g.settle(p.Timestamp)
+	return s.rate == videoRate || int32(g.stamp(p.Timestamp)-limit) <= 0
+}
+
+// mayFill reports whether a late packet can be sent. If only padding and dropped
+// frames followed its hole, it is the newest that the viewer gets, and is held to the clock.
+func (s *slot) mayFill(g *segment, p *Packet, now time.Duration) bool {
+	stamp := g.stamp(p.Timestamp)
+	if len(p.Payload) == 0 || p.info.Temporal > g.temporal || int32(stamp-s.timestamp) <= 0 {
+		return true
+	}
+	if int32(stamp-s.horizon(now)) > 0 {
+		return false
+	}
+	s.sent(g, p, now)
+	return true
+}

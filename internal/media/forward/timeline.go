@@ -1,0 +1,219 @@
+package forward
+
+import (
+	"time"
+
+	"github.com/lanternwork/lantern/internal/media/codec"
+)
+
+// soundMemory is how many audio frames a late one is placed among.
+const soundMemory = 32
+
+// timeline repairs a layer's timestamps and VP8 picture ids as its packets arrive.
+// A publisher's may go back, stand still or leap. Afterwards they rise with the
+// index from frame to frame, which is what slots rely on. Those of a publisher
+// that behaves are not changed.
+type timeline struct {
+	started bool
+	// ended says that the newest frame is complete, and numbered that some frame had a picture id.
+	ended, numbered bool
+	// newest is the newest frame, and at its arrival.
+	newest frameID
+	at     time.Duration
+	// shift is added to what the publisher sends. It was earlier before the last repair.
+	shift, earlier frameID
+	// duration is that of an audio packet, in ticks, or 0 if it is not known yet.
+	duration uint16
+	// sounds are the newest audio frames by index, since audio has no cache.
+	sounds *[soundMemory]sound
+	// forgotten is the newest packet that has left those or the cache. One from before it comes too late.
+	forgotten neighbour
+}
+
+// frameID is what all packets of a frame have in common.
+type frameID struct {
+	timestamp uint32
+	picture   uint16
+	temporal  uint8
+}
+
+type sound struct {
+	index     uint64
+	timestamp uint32
+}
+
+// order repairs p, and reports whether it has a place in the layer.
+func (l *layer) order(p *Packet, now time.Duration) bool {
+	t, audio := &l.timeline, l.track.audio()
+	switch {
+	case !t.started:
+		t.started, t.newest.timestamp, t.at = true, p.Timestamp, now
+		t.follow(p, p.frame())
+	case p.Index >= l.next && len(p.Payload) == 0:
+		p.Timestamp = t.newest.timestamp
+	case p.Index >= l.next:
+		t.extend(p, l.track.rate, p.Index+1-l.next, now)
+	case p.Index < t.forgotten.index:
+		return false
+	default:
+		t.insert(p, l.neighbour(p.Index, -1), l.neighbour(p.Index, 1))
+	}
+	if audio && len(p.Payload) > 0 {
+		t.remember(p.Index, p.Timestamp)
+		p.duration = t.duration
+	}
+	return true
+}
+
+func (t *timeline) remember(index uint64, timestamp uint32) {
+	if t.sounds == nil {
+		t.sounds = new([soundMemory]sound)
+	}
+	s := &t.sounds[index%soundMemory]
+	t.forget(s.neighbour())
+	*s = sound{index, timestamp}
+}
+
+// forget takes a packet that is no longer kept.
+func (t *timeline) forget(n neighbour) {
+	if n.index > t.forgotten.index {
+		t.forgotten = n
+	}
+}
+
+// extend takes a packet that is some indexes past the newest.
+func (t *timeline) extend(p *Packet, rate clockRate, indexes uint64, now time.Duration) {
+	id := frameID{p.Timestamp + t.shift.timestamp, (p.info.Picture + t.shift.picture) & codec.PictureMask, p.info.Temporal}
+	ticks := int32(id.timestamp - t.newest.timestamp)
+	if ticks == 0 && rate == videoRate && !t.ended && !p.info.Start {
+		if id.temporal = t.newest.temporal; t.numbered {
+			id.picture = t.newest.picture
+		}
+		t.follow(p, id)
+		return
+	}
+	shift, elapsed := t.shift, now-t.at
+	// Most frames come within a second, which spares them the second comparison's division.
+	if ticks <= 0 || int64(ticks) > int64(rate)*1000 && rate.between(t.newest.timestamp, id.timestamp) > elapsed+maxSkew {
+		id.timestamp = t.newest.timestamp + rate.ticks(guessInterval(p, rate, indexes, elapsed))
+		shift.timestamp = id.timestamp - p.Timestamp
+	}
+	if step := (id.picture - t.newest.picture) & codec.PictureMask; t.numbered && p.info.Numbered() && (step == 0 || uint64(step) > indexes) {
+		// A 7-bit id that wrapped is right in its low bits.
+		if step &= 0x7f; step == 0 || uint64(step) > indexes {
+			step = 1
+		}
+		id.picture = (t.newest.picture + step) & codec.PictureMask
+		shift.picture = id.picture - p.info.Picture
+	}
+	if shift != t.shift {
+		t.shift, t.earlier = shift, t.shift
+	}
+	if ticks := id.timestamp - t.newest.timestamp; rate == audioRate && indexes == 1 && ticks <= audioRate.ticks(codec.MaxOpusDuration) {
+		t.duration = uint16(ticks)
+	}
+	t.at = now
+	t.follow(p, id)
+}
+
+// guessInterval returns how long after the newest frame one was captured whose timestamp is of no use.
+func guessInterval(p *Packet, rate clockRate, indexes uint64, elapsed time.Duration) time.Duration {
+	// An audio packet that is later than this follows a pause, and was not only delayed.
+	const pause = 200 * time.Millisecond
+	if played := time.Duration(indexes) * codec.OpusDuration(p.Payload); rate == audioRate && (elapsed-played).Abs() < pause {
+		return played
+	}
+	return min(max(elapsed, time.Millisecond), time.Hour)
+}
+
+// follow makes p part of the newest frame.
+func (t *timeline) follow(p *Packet, id frameID) {
+	p.set(id)
+	t.newest.timestamp, t.newest.temporal, t.ended = id.timestamp, p.info.Temporal, p.endsFrame()
+	if p.info.Numbered() {
+		t.newest.picture, t.numbered = id.picture, true
+	}
+}
+
+// neighbour is a packet with a payload, as a bound for a late one. Its index is 0 if there is none.
+type neighbour struct {
+	index uint64
+	frameID
+	ends bool
+}
+
+func (s sound) neighbour() neighbour {
+	return neighbour{s.index, frameID{timestamp: s.timestamp}, true}
+}
+
+func (p *Packet) neighbour() neighbour { return neighbour{p.Index, p.frame(), p.endsFrame()} }
+
+// neighbour returns the nearest one on one side of an index.
+func (l *layer) neighbour(index uint64, direction int) neighbour {
+	t := &l.timeline
+	for range maxCache {
+		if index += uint64(direction); index >= l.next || index <= t.forgotten.index {
+			break
+		}
+		if t.sounds != nil && t.sounds[index%soundMemory].index == index {
+			return t.sounds[index%soundMemory].neighbour()
+		}
+		if p := l.at(index); p != nil && len(p.Payload) > 0 {
+			return p.neighbour()
+		}
+	}
+	if direction < 0 {
+		return t.forgotten
+	}
+	return neighbour{l.next, t.newest, t.ended}
+}
+
+// insert fits a late packet between its neighbours.
+func (t *timeline) insert(p *Packet, before, after neighbour) {
+	if before.index == 0 {
+		const lookBack = 1 << 20 // ticks, which is longer than any packet is kept
+		before = neighbour{0, frameID{timestamp: after.timestamp - lookBack, picture: after.picture - maxCache}, true}
+	}
+	span := after.timestamp - before.timestamp
+	fits := func(timestamp uint32) bool {
+		since := timestamp - before.timestamp
+		return since <= span && (since > 0 || !before.ends) && (since < span || !p.endsFrame())
+	}
+	shift, id := t.shift, after.frameID
+	if !fits(p.Timestamp + shift.timestamp) {
+		shift = t.earlier
+	}
+	switch {
+	case fits(p.Timestamp + shift.timestamp):
+		id.timestamp = p.Timestamp + shift.timestamp
+	case !before.ends:
+		id.timestamp = before.timestamp
+	case p.endsFrame() && before.index != 0:
+		id.timestamp = before.timestamp + span/2
+	}
+	pictures := (after.picture - before.picture) & codec.PictureMask
+	switch step := (p.info.Picture + shift.picture - before.picture) & codec.PictureMask; {
+	case id.timestamp == after.timestamp:
+	case id.timestamp == before.timestamp || p.info.Numbered() && pictures < 2:
+		id = before.frameID
+	case step > 0 && step < pictures:
+		id.picture, id.temporal = before.picture+step, p.info.Temporal
+	default:
+		id.picture, id.temporal = before.picture+pictures/2, p.info.Temporal
+	}
+	p.set(id)
+}
+
+// endsFrame reports that the next packet with a payload begins another frame. Some
+// senders mark an H.264 parameter set, though its picture follows with its timestamp.
+func (p *Packet) endsFrame() bool {
+	return p.Marker && (p.info.Units == 0 || p.info.Units.Has(codec.Slice))
+}
+
+func (p *Packet) frame() frameID { return frameID{p.Timestamp, p.info.Picture, p.info.Temporal} }
+
+func (p *Packet) set(id frameID) {
+	if p.Timestamp = id.timestamp; id != p.frame() {
+		p.info.Relabel(p.Payload, id.picture, id.temporal)
+	}
+}
