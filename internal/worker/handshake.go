@@ -38,6 +38,21 @@ type handshake struct {
 	endTurn    func()
 }
 
+// handshakeAttempts keeps a client whose handshakes fail from taking the turns of others.
+type handshakeAttempts struct {
+	count int
+	last  time.Duration
+}
+
+func (a *handshakeAttempts) allow(now time.Duration) bool {
+	const atOnce, spacing = 3, time.Second
+	if a.count >= atOnce && now-a.last < spacing {
+		return false
+	}
+	a.count, a.last = a.count+1, now
+	return true
+}
+
 func (p *peer) receiveDTLS(datagram []byte) {
 	switch {
 	case p.member != nil:
@@ -46,7 +61,7 @@ func (p *peer) receiveDTLS(datagram []byte) {
 		}
 		return
 	case p.handshake != nil:
-	case protocol.ContentType(datagram[0]) == protocol.ContentTypeHandshake && !p.partition.cut:
+	case protocol.ContentType(datagram[0]) == protocol.ContentTypeHandshake && !p.partition.cut && p.handshakes.allow(p.partition.now()):
 		p.handshake = startHandshake(p)
 	default:
 		return

@@ -19,11 +19,13 @@ const (
 	nominationQuiet = 500 * time.Millisecond
 )
 
+var bindingIndication = stun.NewType(stun.MethodBinding, stun.ClassIndication)
+
 // receiveCheck is all of an ICE-lite agent (RFC 8445 section 7.3): it answers
-// an authentic Binding request, and ignores anything else.
+// an authentic Binding request. An indication may bring news of a successor.
 func (l *loop) receiveCheck(d udp.Datagram) {
 	request, response := &l.request, &l.response
-	if request.Raw = d.Data; request.Decode() != nil || request.Type != stun.BindingRequest {
+	if request.Raw = d.Data; request.Decode() != nil || request.Type != stun.BindingRequest && request.Type != bindingIndication {
 		return
 	}
 	username, _ := request.Get(stun.AttrUsername)
@@ -34,6 +36,10 @@ func (l *loop) receiveCheck(d udp.Datagram) {
 	}
 	integrity := stun.NewShortTermIntegrity(p.password)
 	if integrity.Check(request) != nil {
+		return
+	}
+	if request.Type == bindingIndication {
+		p.receiveNotice(request)
 		return
 	}
 	mapped := stun.XORMappedAddress{IP: d.From.Addr().AsSlice(), Port: int(d.From.Port())}
@@ -75,7 +81,7 @@ func (p *peer) passed(path udp.Path, nominated bool) bool {
 		p.path = path
 	}
 	if p.member != nil && !l.cut {
-		p.member.Hear(now)
+		p.member.Checked(nominated, now)
 	}
 	return fresh
 }

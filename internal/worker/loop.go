@@ -143,6 +143,7 @@ func (l *loop) weight() float32 {
 }
 
 func (l *loop) run(ctx context.Context) {
+	defer watch("a forwarding loop", &l.passed, loopPatience)()
 	for ctx.Err() == nil {
 		if spare := l.pass(); len(l.partitions) > 0 {
 			rest(spare)

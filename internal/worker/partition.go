@@ -33,6 +33,10 @@ type partition struct {
 	// first marks the partition whose choice of talkers is announced.
 	first bool
 
+	// proof is for the Routes of its peers, if the room came here by a crash. It never changes.
+	proof []byte
+
+	departuresDue time.Duration
 	checkpointDue time.Duration
 	checkpointing bool
 	reviewDue     time.Duration
@@ -141,6 +145,10 @@ func (l *partition) tick() {
 	now := l.now()
 	l.media.Shed(l.loop.shedder.steps, now)
 	l.media.Tick(now)
+	if now >= l.departuresDue {
+		l.departuresDue = max(l.departuresDue, now-forward.DepartureInterval/2) + forward.DepartureInterval
+		l.media.NoticeDepartures(!l.owner.storeUp(), now)
+	}
 	if now < l.checkpointDue {
 		return
 	}
@@ -151,6 +159,9 @@ func (l *partition) tick() {
 		p := l.peers[m.ID()]
 		p.announceSequence()
 		p.announcePaused()
+		if m.NeedsKeys(now) {
+			p.askForKeys()
+		}
 	}
 	if o := l.owner; !l.checkpointing && o.storeUp() {
 		if checkpoint := l.media.Checkpoint(now); checkpoint != nil {
@@ -264,7 +275,7 @@ func (o *owner) choosePartition() *partition {
 
 func (o *owner) addPartition(on *loop) *partition {
 	l := &partition{owner: o, loop: on, peers: map[uint32]*peer{}, siblings: slices.Clone(o.partitions), first: len(o.partitions) == 0}
-	l.media = forward.NewRoom(l, o.state.Settings(), o.epoch, o.clock())
+	l.media, l.proof = forward.NewRoom(l, o.state.Settings(), o.epoch, o.clock()), o.successionProof()
 	// These may be ahead of the commits, whose effects then bring the partition to the same place.
 	for _, track := range o.state.Tracks() {
 		l.media.Publish(track)

@@ -40,7 +40,11 @@ type peer struct {
 	roundTrip  time.Duration
 	pathSwitch *pathSwitch
 
-	handshake *handshake
+	// noticed is when a proof of succession was last looked at.
+	noticed time.Duration
+
+	handshake  *handshake
+	handshakes handshakeAttempts
 	// lastFlight is kept to answer a client that did not get it.
 	lastFlight [][]byte
 	// member is nil until the keys have committed.
@@ -52,8 +56,10 @@ type peer struct {
 }
 
 func newPeer(l *partition, id uint32, identity string, fingerprint []byte) *peer {
-	return &peer{partition: l, id: id, identity: identity, ufrag: rand.Text()[:16], password: rand.Text(), fingerprint: fingerprint}
+	return &peer{partition: l, id: id, identity: identity, ufrag: newUfrag(), password: rand.Text(), fingerprint: fingerprint}
 }
+
+func newUfrag() string { return rand.Text()[:16] }
 
 // key adds the peer to the forwarder.
 func (p *peer) key(logged *logpb.Member, keys *index.Keys) {
@@ -169,4 +175,18 @@ func (p *peer) announcePaused() {
 		p.paused = tracks
 		o.post(func() { o.setPaused(o.personOf(p), tracks) })
 	}
+}
+
+// askForKeys has the client make a new transport, by a Route that has no keys. This
+// one goes on meanwhile, as the client may have no way to hear of that.
+func (p *peer) askForKeys() {
+	o := p.partition.owner
+	o.post(func() {
+		if person := o.personOf(p); person != nil && o.storeUp() {
+			o.log.Warn("a stream cannot be told from a replay", "participant", p.id, "identity", p.identity)
+			route := o.routeOf(person)
+			route.IceUfrag, route.Keyed = newUfrag(), false
+			person.tell(forClient(o.epoch, &signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Route{Route: route}}))
+		}
+	})
 }

@@ -21,29 +21,33 @@ type qualityLine struct {
 	forward.Quality
 }
 
-// review logs the transports that have been lossy since the last review.
+// review logs the transports that have been lossy, or over their limits, since the last review.
 func (l *partition) review(now time.Duration) {
 	if now < l.reviewDue {
 		return
 	}
 	l.reviewDue = now + reviewInterval
-	var lines []qualityLine
+	var lines, throttled []qualityLine
 	for _, p := range l.peers {
 		if p.member == nil {
 			continue
 		}
 		total := p.member.Quality()
-		if q := since(p.reviewed, total); lossy(q) {
+		if q := since(p.reviewed, total); q.Throttled > 0 {
+			throttled = append(throttled, qualityLine{p.id, p.identity, q})
+		} else if lossy(q) {
 			lines = append(lines, qualityLine{p.id, p.identity, q})
 		}
 		p.reviewed = total
 	}
 	logQuality(l.owner.log, "transport is lossy", lines)
+	logQuality(l.owner.log, "transport sends more packets than it may", throttled)
 }
 
 func since(before, q forward.Quality) forward.Quality {
 	q.Sent, q.Nacked = q.Sent-before.Sent, q.Nacked-before.Nacked
 	q.Received, q.Repaired = q.Received-before.Received, q.Repaired-before.Repaired
+	q.Throttled -= before.Throttled
 	return q
 }
 
@@ -70,7 +74,7 @@ func logQuality(log *slog.Logger, message string, lines []qualityLine) {
 	go func() {
 		for _, q := range lines {
 			log.Info(message, "participant", q.participant, "identity", q.identity, "round_trip_ms", q.RoundTrip.Milliseconds(),
-				"sent", q.Sent, "nacked", q.Nacked, "received", q.Received, "repaired", q.Repaired)
+				"sent", q.Sent, "nacked", q.Nacked, "received", q.Received, "repaired", q.Repaired, "throttled", q.Throttled)
 		}
 	}()
 }

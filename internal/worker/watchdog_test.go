@@ -1,0 +1,54 @@
+package worker
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+)
+
+// The test runs itself again, as a worker with one loop. That is first paused
+// for longer than a loop may be stuck, and then given a task that never ends.
+func TestAStuckWorkerExitsAndAPausedOneDoesNot(t *testing.T) {
+	const inside = "WORKER_TEST_STUCK"
+	if os.Getenv(inside) != "" {
+		w := orPanic(startLoops(t, "127.0.0.1:0"))
+		part := barePartition(w, w.loops[0])
+		part.install()
+		part.post(func() { fmt.Println("running") })
+		_, _ = fmt.Scanln()
+		part.post(func() {
+			fmt.Println("spinning")
+			for part.running {
+				time.Sleep(time.Millisecond)
+			}
+		})
+		time.Sleep(time.Hour)
+	}
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), 40*time.Second)
+	defer cancel()
+	child := exec.CommandContext(ctx, os.Args[0], "-test.run=^"+t.Name()+"$")
+	var stderr strings.Builder
+	child.Env, child.Stderr = append(os.Environ(), inside+"=1"), &stderr
+	stdin, stdout := orPanic(child.StdinPipe()), bufio.NewScanner(orPanic(child.StdoutPipe()))
+	if err := child.Start(); err != nil || !stdout.Scan() {
+		t.Fatalf("the worker did not start: %v", err)
+	}
+	_ = child.Process.Signal(syscall.SIGSTOP)
+	time.Sleep(6 * time.Second)
+	_ = child.Process.Signal(syscall.SIGCONT)
+	time.Sleep(time.Second)
+	if _, _ = fmt.Fprintln(stdin); !stdout.Scan() {
+		t.Error("the worker did not survive a pause")
+	}
+	_ = child.Wait()
+	if child.ProcessState.ExitCode() != 2 || !strings.Contains(stderr.String(), "a forwarding loop has made no progress") {
+		t.Errorf("the stuck worker ended with %v:\n%.300s", child.ProcessState, stderr.String())
+	}
+}
