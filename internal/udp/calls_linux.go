@@ -45,6 +45,7 @@ type calls struct {
 	destinations [Batch]sockaddr
 	controls     [Batch]control
 	fragmenting  bool
+	gso          gsoSwitch
 }
 
 func (s *Socket) prepare() {
@@ -82,7 +83,8 @@ func (s *Socket) receive() int {
 func (s *Socket) send() {
 	c := &s.calls
 	messages, datagrams := 0, 0
-	for _, t := range c.gsoBatches.form(s.queue) {
+	defer c.gso.settle()
+	for _, t := range c.gsoBatches.form(s.queue, c.gso.limit()) {
 		first, m := s.queue[t.first], &c.out[messages]
 		m.Msghdr = unix.Msghdr{
 			Name:    &c.destinations[messages][0],
@@ -93,6 +95,7 @@ func (s *Socket) send() {
 		control := &c.controls[messages]
 		sourceSize := control.source.set(first.to.Local)
 		if t.count > 1 {
+			c.gso.tried++
 			control.segment = segmentSize{unix.Cmsghdr{Level: unix.SOL_UDP, Type: unix.UDP_SEGMENT}, uint16(len(first.data))}
 			control.segment.SetLen(unix.CmsgLen(2))
 			m.Control = (*byte)(unsafe.Pointer(control))
@@ -137,6 +140,7 @@ func (s *Socket) refused(one []message, errno unix.Errno) {
 	}
 	s.fragment(true)
 	if len(datagrams) > 1 {
+		s.calls.gso.refused++
 		m.Control = &(*control)(unsafe.Pointer(m.Control)).source.bytes()[0]
 		m.SetControllen(int(m.Controllen) - unix.CmsgSpace(2))
 	}
@@ -155,6 +159,14 @@ func (s *Socket) fragment(may bool) {
 		mode = unix.IP_PMTUDISC_WANT
 	}
 	_ = unix.SetsockoptInt(s.fd, unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, mode) // Any open socket takes both.
+}
+
+func (s *Socket) kernelDrops() uint32 {
+	var info [unix.SK_MEMINFO_VARS]uint32
+	size := uint32(unsafe.Sizeof(info))
+	// Any open socket takes it.
+	_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(s.fd), unix.SOL_SOCKET, unix.SO_MEMINFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+	return info[unix.SK_MEMINFO_DROPS]
 }
 
 func iovec(data []byte) unix.Iovec {

@@ -5,6 +5,7 @@ package udp
 import (
 	"net/netip"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -24,5 +25,49 @@ func TestABatchThatIsCutUpKeepsItsSource(t *testing.T) {
 			sender.Flush()
 			expect(t, receiver, netip.AddrPortFrom(path.Local, sender.Addr().Port()), want...)
 		})
+	}
+}
+
+func TestSegmentationRestsAfterRefusalsAndComesBack(t *testing.T) {
+	sender, receiver := listen(t, "127.0.0.1:0"), listen(t, "127.0.0.1:0")
+	// segmented sends two datagrams, and reports whether they were offered as one batch.
+	segmented := func(refuse int) bool {
+		if err := unix.SetsockoptInt(sender.fd, unix.SOL_SOCKET, unix.SO_NO_CHECK, refuse); err != nil {
+			t.Fatal(err)
+		}
+		want := [][]byte{[]byte("one"), []byte("two")}
+		for _, data := range want {
+			sender.Queue(Path{Remote: receiver.Addr()}, data)
+		}
+		sender.Flush()
+		expect(t, receiver, sender.Addr(), want...)
+		return sender.calls.gsoBatches.list[0].count == 2
+	}
+	for i := range gsoPatience + gsoRest {
+		if got := segmented(1); got != (i < gsoPatience) {
+			t.Fatalf("send %d was segmented: %v", i, got)
+		}
+	}
+	if !segmented(0) || !segmented(0) {
+		t.Error("segmentation did not come back")
+	}
+}
+
+func TestASmallBufferAndItsOverflowsAreReported(t *testing.T) {
+	sender, receiver := listen(t, "127.0.0.1:0"), listen(t, "127.0.0.1:0")
+	if err := unix.SetsockoptInt(receiver.fd, unix.SOL_SOCKET, unix.SO_RCVBUF, 4096); err != nil || receiver.CheckBuffers() == nil {
+		t.Fatalf("a small buffer passed the check: %v", err)
+	}
+	const sent = 50
+	for range sent {
+		sender.Queue(Path{Remote: receiver.Addr()}, make([]byte, 1000))
+		sender.Flush()
+	}
+	var received, overflows int
+	for deadline := time.Now().Add(10 * time.Second); received+overflows < sent && time.Now().Before(deadline); {
+		received, overflows = received+len(receiver.Receive()), overflows+int(receiver.TakeOverflows())
+	}
+	if overflows == 0 || received+overflows != sent {
+		t.Errorf("of %d, %d were received and %d counted as dropped", sent, received, overflows)
 	}
 }

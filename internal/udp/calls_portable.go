@@ -17,6 +17,8 @@ type calls struct {
 
 func (*Socket) prepare() {}
 
+func (*Socket) kernelDrops() uint32 { return 0 }
+
 // receive fills the batch, and returns how many datagrams it took from the kernel.
 func (s *Socket) receive() int {
 	for i := range Batch {

@@ -29,7 +29,7 @@ type gsoBatches struct {
 	newest [1 << tableBits]uint16 // hash table from destination to 1 + its last GSO batch
 }
 
-func (t *gsoBatches) form(queue []outgoing) []gsoBatch {
+func (t *gsoBatches) form(queue []outgoing, limit uint16) []gsoBatch {
 	clear(t.newest[:])
 	list := t.list[:0]
 	for i, d := range queue {
@@ -41,7 +41,7 @@ func (t *gsoBatches) form(queue []outgoing) []gsoBatch {
 			open := &list[t.newest[cell]-1]
 			segment := len(queue[open.first].data)
 			if len(d.data) <= segment && len(queue[open.last].data) == segment && queue[open.first].to.Local == d.to.Local &&
-				open.count < maxSegments && int(open.count+1)*segment <= maxGSOBytes {
+				open.count < limit && int(open.count+1)*segment <= maxGSOBytes {
 				t.next[open.last], open.last = place, place
 				open.count++
 				continue
@@ -51,6 +51,40 @@ func (t *gsoBatches) form(queue []outgoing) []gsoBatch {
 		t.newest[cell] = uint16(len(list))
 	}
 	return list
+}
+
+// After gsoPatience sends in a row had every GSO batch refused, none is made for gsoRest sends,
+// some ten seconds of a busy loop. One client's narrow route does not turn it off for the others.
+const gsoPatience, gsoRest = 8, 4096
+
+// gsoSwitch turns segmentation off where the network device cannot do it. Each refused
+// batch costs three system calls, and then one for each datagram.
+type gsoSwitch struct {
+	// tried and refused count the batches of the present send.
+	tried, refused    int
+	failures, resting int
+}
+
+func (g *gsoSwitch) limit() uint16 {
+	if g.resting > 0 {
+		return 1
+	}
+	return maxSegments
+}
+
+// settle ends a send.
+func (g *gsoSwitch) settle() {
+	switch {
+	case g.resting > 0:
+		g.resting--
+	case g.refused < g.tried:
+		g.failures = 0
+	case g.refused > 0:
+		if g.failures++; g.failures >= gsoPatience {
+			g.resting = gsoRest
+		}
+	}
+	g.tried, g.refused = 0, 0
 }
 
 func hash(to netip.AddrPort) int {

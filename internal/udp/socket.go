@@ -61,6 +61,8 @@ type Socket struct {
 	output  []byte // the queued datagrams, end to end
 	queue   []outgoing
 	dropped uint64
+	// overflows is the kernel's count, as of the last TakeOverflows.
+	overflows uint32
 
 	calls calls
 }
@@ -179,6 +181,24 @@ func (s *Socket) Flush() {
 func (s *Socket) TakeDropped() (dropped uint64) {
 	dropped, s.dropped = s.dropped, 0
 	return dropped
+}
+
+// TakeOverflows returns how many arrivals the kernel has dropped since the last call,
+// mostly for a full buffer. Only Linux tells.
+func (s *Socket) TakeOverflows() uint32 {
+	last := s.overflows
+	s.overflows = s.kernelDrops()
+	return s.overflows - last
+}
+
+// CheckBuffers says how to mend it if the system gave the socket smaller buffers than it asked for.
+func (s *Socket) CheckBuffers() error {
+	for _, option := range []int{unix.SO_RCVBUF, unix.SO_SNDBUF} {
+		if size, err := unix.GetsockoptInt(s.fd, unix.SOL_SOCKET, option); err == nil && size < kernelBuffer {
+			return fmt.Errorf("a buffer has %d bytes: raise net.core.rmem_max and net.core.wmem_max to %d", size, kernelBuffer)
+		}
+	}
+	return nil
 }
 
 // Discard drops the unsent output and the input that waits in the kernel.

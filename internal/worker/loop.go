@@ -213,6 +213,8 @@ func (l *loop) advance() (stalled bool) {
 	return stalled
 }
 
+var receiveDrops = counter("datagrams_overflowed_total", "Arriving datagrams that the kernel dropped, as a socket's buffer was full.")
+
 func (l *loop) measure(worked time.Duration, backlog bool) {
 	l.worked += worked
 	if backlog || worked > longPass {
@@ -222,6 +224,9 @@ func (l *loop) measure(worked time.Duration, backlog bool) {
 		l.busy.Store(math.Float32bits((l.load() + min(float32(l.worked)/float32(window), 1)) / 2))
 		l.carried.Store((l.carried.Load() + l.people.Load()) / 2)
 		sendDrops.Add(float64(l.socket.TakeDropped()))
+		if socket, ok := l.socket.(*udp.Socket); ok {
+			receiveDrops.Add(float64(socket.TakeOverflows()))
+		}
 		l.shedder.rest(l.load(), l.now)
 		l.overloaded.Store(l.shedder.observe(float32(l.behind)/float32(window), l.now) > 0)
 		l.worked, l.behind, l.measured = 0, 0, l.now

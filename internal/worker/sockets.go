@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/netip"
 	"sync"
 
@@ -28,6 +29,9 @@ func (w *worker) openLoops(ctx context.Context, cfg Config, background *sync.Wai
 		socket, err := udp.Listen(netip.AddrPortFrom(cfg.Media.Addr(), port))
 		if err != nil {
 			return fmt.Errorf("media port %d: %w", port, err)
+		}
+		if err := socket.CheckBuffers(); err != nil && i == 0 {
+			slog.Warn("a short stall will lose media packets", "because", err)
 		}
 		var addresses []string
 		for _, ip := range public {
