@@ -48,7 +48,7 @@ func TestSegmentationRestsAfterRefusalsAndComesBack(t *testing.T) {
 			t.Fatalf("send %d was segmented: %v", i, got)
 		}
 	}
-	if !segmented(0) || !segmented(0) {
+	if first, second := segmented(0), segmented(0); !first || !second {
 		t.Error("segmentation did not come back")
 	}
 }

@@ -3,7 +3,6 @@ package codec
 import (
 	"bytes"
 	"testing"
-	"time"
 
 	"github.com/pion/rtp/codecs"
 
@@ -46,10 +45,10 @@ func TestInspect(t *testing.T) {
 }
 
 func TestOpusDuration(t *testing.T) {
-	for payload, want := range map[string]time.Duration{
+	for payload, want := range map[string]int64{
 		"\xf8": 20_000, "\x80": 2_500, "\x18": 60_000, "\x60": 10_000, "\x79": 40_000, "\xfb\x03": 60_000, "\x1b\x3f": 120_000,
 	} {
-		if got := OpusDuration([]byte(payload)); got != want*time.Microsecond {
+		if got := OpusDuration([]byte(payload)); got.Microseconds() != want {
 			t.Errorf("%x lasts %v, want %d µs", payload, got, want)
 		}
 	}

@@ -14,7 +14,7 @@ func OpusDuration(payload []byte) time.Duration {
 	var frame time.Duration
 	switch config := payload[0] >> 3; {
 	case config < 12: // SILK
-		frame = shortest * [...]time.Duration{4, 8, 16, 24}[config%4]
+		frame = [...]time.Duration{4 * shortest, 8 * shortest, 16 * shortest, 24 * shortest}[config%4]
 	case config < 16: // hybrid
 		frame = 4 * shortest << (config % 2)
 	default: // CELT

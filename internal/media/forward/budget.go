@@ -25,8 +25,9 @@ const restartCost = 32
 // limit is the time in which one token is earned, and in which a full bucket is.
 type limit struct{ each, burst time.Duration }
 
-func newLimit(rate, burst time.Duration) limit {
-	return limit{time.Second / rate, burst * time.Second / rate}
+func newLimit(rate, burst int) limit {
+	each := time.Second / time.Duration(rate)
+	return limit{each, time.Duration(burst) * each}
 }
 
 // budget is a token bucket, kept as the time at which it will be full again.

@@ -121,7 +121,8 @@ func (l *layer) keep(p *Packet, now time.Duration) *Packet {
 		buffer = make([]byte, 0, fullPayload)
 	}
 	*kept = *p
-	kept.Payload = append(buffer, p.Payload...)
+	buffer = append(buffer, p.Payload...)
+	kept.Payload = buffer
 	l.next = max(l.next, p.Index+1)
 	if p.Timestamp != l.frame {
 		l.frame, l.largest = p.Timestamp, 0
