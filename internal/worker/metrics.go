@@ -20,6 +20,7 @@ var (
 
 	packetsReceived  = counter("packets_received_total", "Authentic SRTP and SRTCP packets.")
 	packetsRejected  = counter("packets_rejected_total", "Forged or replayed packets from addresses that passed STUN.")
+	packetsThrottled = counter("packets_throttled_total", "Authentic packets dropped because their sender was over its limits.")
 	packetsSent      = counter("packets_sent_total", "SRTP packets, with retransmissions and padding.")
 	packetsResent    = counter("packets_resent_total", "Retransmissions to subscribers.")
 	keyframeRequests = counter("keyframe_requests_total", "Keyframe requests to publishers.")
@@ -75,6 +76,7 @@ func observeLoad(h *clusterpb.Heartbeat) {
 func observeMedia(c forward.Counts) {
 	packetsReceived.Add(float64(c.Received))
 	packetsRejected.Add(float64(c.Rejected))
+	packetsThrottled.Add(float64(c.Throttled))
 	packetsSent.Add(float64(c.Sent))
 	packetsResent.Add(float64(c.Retransmitted))
 	keyframeRequests.Add(float64(c.KeyframeRequests))

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"runtime/debug"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -131,7 +132,9 @@ func (o *owner) enter(p phase) {
 func (o *owner) run(ctx context.Context) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	for o.step() {
+	var steps atomic.Int64 // There is one at least every tickInterval.
+	defer watch("the owner of room "+strconv.Quote(o.name), &steps, ownerPatience)()
+	for steps.Add(1); o.step(); steps.Add(1) {
 		timer.Reset(o.due - o.clock())
 		select {
 		case <-o.inbox.filled:

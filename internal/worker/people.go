@@ -83,7 +83,7 @@ func (o *owner) routeOf(p *person) *signalpb.Route {
 	return &signalpb.Route{
 		Transport: p.transport, Addresses: p.peer.partition.loop.addresses,
 		IceUfrag: p.peer.ufrag, IcePassword: p.peer.password, Fingerprint: o.worker.fingerprint,
-		Keyed: p.keyed, Ssrcs: p.ssrcs, Confirm: p.confirm, TransportSequence: p.sequence,
+		Keyed: p.keyed, Ssrcs: p.ssrcs, Confirm: p.confirm, TransportSequence: p.sequence, Succession: p.peer.partition.proof,
 	}
 }
 
