@@ -117,7 +117,11 @@ func (w *worker) serve(ctx context.Context) error {
 
 	var listeners []listener
 	for {
-		if err := conn.Receive(&m); err != nil {
+		encoded, err := conn.ReceiveEncoded()
+		if err != nil {
+			return err
+		}
+		if err := decode(encoded, &m); err != nil {
 			return err
 		}
 		w.heard.Store(true)
