@@ -71,15 +71,19 @@ func (d *PendingBatch) Chunking() bool { return len(d.jobs) > 0 }
 // hold the horizon before a cutoff, oldest first. Rewrite frees them. Call it before ChunkedWrite.
 func (d *PendingBatch) Survey(cutoff int64) (horizon int64, stale []string) {
 	horizon, stale = d.table.survey(cutoff)
-	if d.Chunking() && d.jobs[0].sent > 0 {
+	if d.table.chunkedWrite.bytes != nil && (d.Chunking() && d.jobs[0].sent > 0 || d.pieceInFlight()) {
 		horizon = min(horizon, d.table.chunkedWrite.time)
 	}
 	return horizon, stale
 }
 
-// ChunkedWrite adds the next piece, if any. Call it at most once in a batch, after Begin.
+func (d *PendingBatch) pieceInFlight() bool {
+	return slices.ContainsFunc(d.inFlight, func(b sealedBatch) bool { return b.hasPiece })
+}
+
+// ChunkedWrite adds the next piece, if the table has the last one. Call it at most once in a batch, after Begin.
 func (d *PendingBatch) ChunkedWrite() {
-	if len(d.jobs) == 0 {
+	if len(d.jobs) == 0 || d.pieceInFlight() {
 		return
 	}
 	j := &d.jobs[0]
@@ -115,14 +119,11 @@ func (d *PendingBatch) chunkedRewrite(j *job) (over bool) {
 	if room == nil || room != j.room || room.snapshotTime != j.snapshotTime {
 		return true // The next survey tells whether it is still stale.
 	}
-	if _, changed := d.heads[j.Room]; !d.putPiece(j, room.snapshot, room.records) || changed {
-		return false
-	}
-	d.putRoom(room, inChunkedWrite(0, len(room.snapshot)), inChunkedWrite(len(room.snapshot), room.size()))
-	return true
+	return d.putPiece(j, room.snapshot, room.records) &&
+		d.putRoom(room, inChunkedWrite(0, len(room.snapshot)), inChunkedWrite(len(room.snapshot), room.size()))
 }
 
-// putPiece goes on spooling two strings, and reports whether that is all of them.
+// putPiece goes on with two strings, and reports whether that is all of them.
 func (d *PendingBatch) putPiece(j *job, first, second []byte) bool {
 	rest := first[min(j.sent, len(first)):]
 	if len(rest) == 0 {

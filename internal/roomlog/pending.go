@@ -2,6 +2,7 @@ package roomlog
 
 import (
 	"errors"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -31,25 +32,35 @@ type Writer struct {
 	Worker uint64
 }
 
-// PendingBatch builds the next batch. Each write is checked against the table and the
-// pending batch's earlier writes. The table does not change, so a batch that fails to
-// commit leaves nothing to undo.
+// PendingBatch builds the next batch. Each write is checked against the table, the
+// batches that are still being committed and this one's earlier writes. The table
+// does not change, so a batch that fails to commit leaves nothing to undo.
 type PendingBatch struct {
-	// Header starts as the table's. The caller may change Shard, Shards and Draining.
+	// Header starts as the last batch's. The caller may change Shard, Shards and Draining.
 	Header Header
 
 	table *Table
-	heads map[string]head
-	// sealed holds the heads of the last batch, from when it has ended until the table has it.
-	sealed  map[string]head
-	ended   bool
+	// inFlight has the batches that have ended and that the table lacks, oldest first.
+	inFlight []sealedBatch
+	heads    map[string]head
+	// spare is the maps of batches that the table has, for reuse.
+	spare   []map[string]head
 	ops     []byte
 	format  uint64
 	records []byte
+	// blocked means that a room could not be copied forward, as it has changes in flight.
+	blocked bool
 
 	jobs []job
 	// pieceSize is maxPiece, except in tests.
 	pieceSize int
+}
+
+type sealedBatch struct {
+	header Header
+	heads  map[string]head
+	// hasPiece means that it goes on with a chunked write.
+	hasPiece bool
 }
 
 // head is a room as the pending batch leaves it. Its claim is nil if there is no such room.
@@ -60,42 +71,60 @@ type head struct {
 	traits           Traits
 	snapshotPosition uint64
 	snapshotSize     int
-	recordsSize      int
+	// recordsSize may count records that a snapshot in flight drops. Of it, added is this batch's.
+	recordsSize, added int
+	// changed means that the table lacks some of this.
+	changed bool
 }
 
 // NewPendingBatch returns a pending batch for the batches of a table.
 func NewPendingBatch(t *Table) *PendingBatch {
-	return &PendingBatch{table: t, format: plainFormat, heads: map[string]head{}, sealed: map[string]head{}, pieceSize: maxPiece}
+	return &PendingBatch{table: t, format: plainFormat, heads: map[string]head{}, pieceSize: maxPiece}
 }
 
-// Begin starts a batch, with any writes made since Batch. The previous one must
-// have been applied, or else abandoned with no such writes.
+// Begin starts a batch, and drops any writes made since the last one ended.
 func (d *PendingBatch) Begin(time int64) {
-	d.Header = d.table.header
-	d.Header.Time = max(time, d.Header.Time+1)
-	if !d.ended {
-		d.reset()
+	for len(d.inFlight) > 0 && d.inFlight[0].header.Time <= d.table.header.Time {
+		clear(d.inFlight[0].heads)
+		d.spare, d.inFlight = append(d.spare, d.inFlight[0].heads), slices.Delete(d.inFlight, 0, 1)
 	}
-	d.ended = false
-	clear(d.sealed)
-}
-
-func (d *PendingBatch) reset() {
-	d.ops, d.format = d.ops[:0], plainFormat
+	d.Header = d.table.header
+	if n := len(d.inFlight); n > 0 {
+		d.Header = d.inFlight[n-1].header
+	}
+	d.Header.Time = max(time, d.Header.Time+1)
+	d.ops, d.format, d.blocked = d.ops[:0], plainFormat, false
 	clear(d.heads)
 }
 
 // Size returns the bytes of the batch's operations so far.
 func (d *PendingBatch) Size() int { return len(d.ops) }
 
-// Batch ends the batch and returns it. Append and Snapshot may start on the next
-// at once, as if this one had committed. The other writes wait for Begin.
+// Batch ends the batch and returns it. Later batches take it as committed, so it
+// must be, before any of them. If it fails, the PendingBatch is of no further use.
 func (d *PendingBatch) Batch() []byte {
 	batch := append(d.Header.appendTo(nil, d.format), d.ops...)
-	d.heads, d.sealed, d.ended = d.sealed, d.heads, true
-	d.reset()
+	d.inFlight = append(d.inFlight, sealedBatch{d.Header, d.heads, d.format == chunkedFormat})
+	if n := len(d.spare); n > 0 {
+		d.heads, d.spare = d.spare[n-1], d.spare[:n-1]
+	} else {
+		d.heads = map[string]head{}
+	}
+	d.ops, d.format = d.ops[:0], plainFormat
 	return batch
 }
+
+// Blocked reports whether a copy in this batch had to wait for batches in flight.
+// It is sure to succeed in a batch that begins with none.
+func (d *PendingBatch) Blocked() bool { return d.blocked }
+
+// ChangesRooms reports whether this batch, or one in flight, changes any room.
+func (d *PendingBatch) ChangesRooms() bool {
+	return len(d.heads) > 0 || slices.ContainsFunc(d.inFlight, func(b sealedBatch) bool { return len(b.heads) > 0 })
+}
+
+// Holder returns a room's newest claim, or nil if there is no such room.
+func (d *PendingBatch) Holder(room string) *logpb.Claim { return d.head(room).claim }
 
 // Traits returns a room's traits, and whether the room exists.
 func (d *PendingBatch) Traits(room string) (Traits, bool) {
@@ -205,32 +234,39 @@ func (d *PendingBatch) Delete(w Writer) error {
 	return nil
 }
 
-// Rewrite copies a room into this batch, so that it needs no earlier one, or
-// leaves a large one for ChunkedWrite. It does nothing if the room is gone or the pending batch has changed it.
-func (d *PendingBatch) Rewrite(name string) {
-	room := d.table.rooms[name]
-	switch _, changed := d.heads[name]; {
-	case changed || room == nil:
+// Rewrite copies a room into this batch, so that it needs no earlier one, or leaves
+// a large one for ChunkedWrite. It reports false if it must be asked again, as the
+// table lacks changes to the room.
+func (d *PendingBatch) Rewrite(name string) bool {
+	switch room := d.table.rooms[name]; {
+	case room == nil:
 	case room.size() > d.pieceSize:
 		d.enqueue(job{Writer: Writer{Room: name}})
 	default:
-		d.putRoom(room, content{bytes: room.snapshot}, content{bytes: room.records})
+		return d.putRoom(room, content{bytes: room.snapshot}, content{bytes: room.records})
 	}
+	return true
 }
 
-func (d *PendingBatch) putRoom(room *Room, snapshot, records content) {
+// putRoom copies the table's room, and reports false if that is out of date.
+func (d *PendingBatch) putRoom(room *Room, snapshot, records content) bool {
 	h := d.head(room.Name)
+	if h.changed {
+		d.blocked = true
+		return false
+	}
 	d.op(opDelete, room.Name, h)
-	h.end, h.recordsSize = room.first-1, 0
+	h.end, h.added = room.first-1, -records.size()
 	d.putRecords(room.Name, h, room.End-h.end, records)
 	d.putSnapshot(room.Name, d.heads[room.Name], room.snapshotPosition, room.first, snapshot)
+	return true
 }
 
 func (d *PendingBatch) putRecords(room string, h head, count uint64, records content) {
 	d.op(records.kind(opRecords), room, h)
 	d.ops = records.appendTo(appendNumbers(d.ops, count))
 	h.end += count
-	h.recordsSize += records.size()
+	h.added += records.size()
 	d.heads[room] = h
 }
 
@@ -247,18 +283,28 @@ func (d *PendingBatch) op(kind uint64, room string, h head) {
 	d.ops = appendNumbers(d.ops, h.end, uint64(h.traits.Participants), uint64(h.traits.Version), uint64(h.traits.Expected))
 }
 
-func (d *PendingBatch) head(name string) head {
-	if h, ok := d.heads[name]; ok {
-		return h
+func (d *PendingBatch) head(name string) (h head) {
+	if r := d.table.rooms[name]; r != nil {
+		h = head{
+			claim: r.Claim, epoch: r.epoch, owner: r.owner, end: r.End, traits: r.Traits,
+			snapshotPosition: r.snapshotPosition, snapshotSize: len(r.snapshot), recordsSize: len(r.records),
+		}
 	}
-	if h, ok := d.sealed[name]; ok {
-		return h
+	for i := range d.inFlight {
+		h.advance(d.inFlight[i].heads, name)
 	}
-	r := d.table.rooms[name]
-	if r == nil {
-		return head{}
+	h.added = 0
+	h.advance(d.heads, name)
+	return h
+}
+
+// advance takes what a later batch has done to the room, if anything. The size of the
+// records is summed afresh each time, since only the table knows what a snapshot drops.
+func (h *head) advance(heads map[string]head, name string) {
+	if later, ok := heads[name]; ok {
+		later.recordsSize, later.changed = h.recordsSize+later.added, true
+		*h = later
 	}
-	return head{r.Claim, r.epoch, r.owner, r.End, r.Traits, r.snapshotPosition, len(r.snapshot), len(r.records)}
 }
 
 func (h head) heldBy(w Writer) bool {

@@ -68,6 +68,9 @@ func (r *Room) Log(from uint64, withSnapshot bool) *logpb.Log {
 // SnapshotPosition returns the last position that the snapshot covers, or 0.
 func (r *Room) SnapshotPosition() uint64 { return r.snapshotPosition }
 
+// Keeps reports whether the log has the record at a position.
+func (r *Room) Keeps(position uint64) bool { return r.first <= position && position <= r.End }
+
 func (r *Room) size() int { return len(r.snapshot) + len(r.records) }
 
 // sizeThrough returns the bytes of the records up to a position. The room may be nil.

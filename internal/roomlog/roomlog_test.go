@@ -15,14 +15,15 @@ import (
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
-// shard commits drafts a second apart, and remembers the batches.
+// shard commits batches a second apart, and remembers the batches.
 type shard struct {
 	*testing.T
 	*PendingBatch
-	table   *Table
-	batches [][]byte
-	times   []int64
-	horizon int64
+	table     *Table
+	batches   [][]byte
+	times     []int64
+	horizon   int64
+	unapplied [][]byte
 }
 
 func newShard(t *testing.T) *shard {
@@ -41,7 +42,18 @@ func (s *shard) apply(batch []byte) {
 	s.Begin(s.table.Header().Time + 1_000_000)
 }
 
-func (s *shard) commit() { s.apply(s.Batch()) }
+func (s *shard) commit() { s.commitBehind(0) }
+
+// commitBehind ends the batch, and applies all but the newest few.
+func (s *shard) commitBehind(left int) {
+	s.Helper()
+	s.unapplied = append(s.unapplied, s.Batch())
+	time := s.Header.Time
+	for ; len(s.unapplied) > left; s.unapplied = s.unapplied[1:] {
+		s.apply(s.unapplied[0])
+	}
+	s.Begin(time + 1_000_000)
+}
 
 // settle commits until nothing waits for the chunked write, and returns the largest batch's size.
 func (s *shard) settle() (largest int) {
@@ -228,6 +240,38 @@ func TestChangesAreKeptByRevision(t *testing.T) {
 	}
 }
 
+func TestBatchesInFlightCountAndABusyRoomShrinksWithItsSnapshot(t *testing.T) {
+	s := newShard(t)
+	w := s.claim("r", 7)
+	third := strings.Repeat("x", hardLimit/3)
+	s.expect(s.add(w, 2, third), nil)
+	s.commitBehind(2)
+	s.expect(s.add(w, 3, third), nil)
+	s.commitBehind(2)
+	s.expect(s.add(w, 4, third), ErrTooLarge)
+	s.expect(s.Snapshot(w, 3, nil, 4), nil)
+	for position := uint64(4); position < 8; position++ {
+		s.expect(s.add(w, position, "x"), nil)
+		s.commitBehind(2)
+	}
+	s.expect(s.add(w, 8, third, third), nil)
+}
+
+func TestRoomIsCopiedForwardOnlyWithNothingInFlight(t *testing.T) {
+	s := newShard(t)
+	w := s.claim("r", 7)
+	s.commit()
+	s.expect(s.add(w, 2, "a"), nil)
+	if s.commitBehind(1); s.Rewrite("r") || !s.Blocked() {
+		t.Error("the copy would lack a record")
+	}
+	if s.commit(); !s.Rewrite("r") || s.Blocked() {
+		t.Error("it was not copied")
+	}
+	s.commit()
+	s.expectLog(s.table.Room("r").Log(0, true), "@0 from 1: claim7 a")
+}
+
 func TestRoomSizeIsBounded(t *testing.T) {
 	s := newShard(t)
 	w := s.claim("r", 7)
@@ -286,9 +330,11 @@ func TestSnapshotThatCoversLittleCannotOverfillARoom(t *testing.T) {
 
 // Whatever happens, a node that starts from the horizon must end up with the same rooms.
 func TestReplayFromTheHorizon(t *testing.T) {
-	for seed := range uint64(60) {
+	for seed := range uint64(80) {
 		s, random := newShard(t), rand.New(rand.NewPCG(seed, 0))
-		s.pieceSize = []int{maxPiece, 100}[seed%2]
+		// Pieces go one at a time, so they are larger where more batches are in flight.
+		inFlight := int(seed / 2 % 4)
+		s.pieceSize = []int{maxPiece, 100 + 40*inFlight}[seed%2]
 		writers := map[string]Writer{}
 		for range 150 {
 			if random.IntN(4) == 0 {
@@ -304,8 +350,12 @@ func TestReplayFromTheHorizon(t *testing.T) {
 			for range random.IntN(5) {
 				s.act(random, writers)
 			}
-			s.commit()
-			if random.IntN(50) == 0 {
+			left := random.IntN(1 + inFlight)
+			if s.Blocked() {
+				left = 0
+			}
+			if s.commitBehind(left); random.IntN(50) == 0 {
+				s.commit()
 				s.apply(Fence(s.table, s.Header.Era+1, s.Header.Time))
 				for name, w := range writers {
 					writers[name] = Writer{name, s.Header.Floor + 1, w.Worker}

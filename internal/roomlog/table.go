@@ -21,8 +21,8 @@ import (
 type Table struct {
 	header Header
 	rooms  map[string]*Room
-	// owners counts each worker's rooms.
-	owners       map[uint64]int
+	// owners has the names of each worker's rooms.
+	owners       map[uint64]map[string]struct{}
 	changes      changeLog
 	size         int
 	chunkedWrite chunkedWrite
@@ -30,7 +30,7 @@ type Table struct {
 
 // NewTable returns an empty table.
 func NewTable() *Table {
-	return &Table{rooms: map[string]*Room{}, owners: map[uint64]int{}}
+	return &Table{rooms: map[string]*Room{}, owners: map[uint64]map[string]struct{}{}}
 }
 
 // Header returns the newest batch's header.
@@ -44,6 +44,23 @@ func (t *Table) Rooms() iter.Seq[*Room] { return maps.Values(t.rooms) }
 
 // Owners yields the workers that own a room, in no order.
 func (t *Table) Owners() iter.Seq[uint64] { return maps.Keys(t.owners) }
+
+// Owner returns the name and address of one of those.
+func (t *Table) Owner(worker uint64) *logpb.Worker {
+	for name := range t.owners[worker] {
+		return t.rooms[name].Claim.GetOwner()
+	}
+	return nil
+}
+
+// OwnerCount returns how many workers own a room.
+func (t *Table) OwnerCount() int { return len(t.owners) }
+
+// RoomsOf lists a worker's rooms by name.
+func (t *Table) RoomsOf(worker uint64) []string { return slices.Sorted(maps.Keys(t.owners[worker])) }
+
+// RoomCount returns the number of those.
+func (t *Table) RoomCount(worker uint64) int { return len(t.owners[worker]) }
 
 // Len returns the number of rooms.
 func (t *Table) Len() int { return len(t.rooms) }
@@ -184,7 +201,10 @@ func (t *Table) setClaim(room *Room, encoded []byte) error {
 	}
 	t.disown(room)
 	room.Claim, room.epoch, room.owner = claim, claim.GetEpoch(), claim.GetOwner().GetId()
-	t.owners[room.owner]++
+	if t.owners[room.owner] == nil {
+		t.owners[room.owner] = map[string]struct{}{}
+	}
+	t.owners[room.owner][room.Name] = struct{}{}
 	return nil
 }
 
@@ -192,7 +212,7 @@ func (t *Table) disown(room *Room) {
 	if room.Claim == nil {
 		return
 	}
-	if t.owners[room.owner]--; t.owners[room.owner] == 0 {
+	if delete(t.owners[room.owner], room.Name); len(t.owners[room.owner]) == 0 {
 		delete(t.owners, room.owner)
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"iter"
 
-	"github.com/lanternwork/lantern/internal/credentials"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
@@ -30,7 +29,7 @@ func (e *layoutError) Error() string {
 
 // checkRooms holds a Hello to the layout of the shard's rooms, which is nil if it has none.
 func checkRooms(rooms *layout, hello *clusterpb.Hello) error {
-	if rooms == nil || *rooms == layoutOf(hello) {
+	if rooms == nil || hello.GetNode() != "" || *rooms == layoutOf(hello) {
 		return nil
 	}
 	return &layoutError{"this node holds the rooms of", *rooms, layoutOf(hello)}
@@ -46,7 +45,7 @@ func eldest(peers iter.Seq[*peer]) (eldest *peer) {
 		return 1
 	}
 	for p := range peers {
-		if p.role != credentials.Admin && (eldest == nil || cmp.Or(cmp.Compare(rank(p), rank(eldest)), cmp.Compare(p.serial, eldest.serial)) < 0) {
+		if p.serves() && (eldest == nil || cmp.Or(cmp.Compare(rank(p), rank(eldest)), cmp.Compare(p.serial, eldest.serial)) < 0) {
 			eldest = p
 		}
 	}
@@ -57,7 +56,7 @@ func eldest(peers iter.Seq[*peer]) (eldest *peer) {
 // shard has accepted is exempt: it may be serving calls in the others.
 func checkEldest(eldest, p *peer) error {
 	hello := p.Hello
-	if p.role == credentials.Admin || hello.GetLayoutAgreed() || layoutOf(eldest.Hello) == layoutOf(hello) {
+	if !p.serves() || hello.GetLayoutAgreed() || layoutOf(eldest.Hello) == layoutOf(hello) {
 		return nil
 	}
 	name := cmp.Or(eldest.Hello.GetGateway(), eldest.Hello.GetWorker().GetName())

@@ -16,31 +16,29 @@ import (
 )
 
 const (
-	// commitEvery spaces commits, since etcd's cost follows their number. A
-	// takeover does not wait for it.
-	commitEvery = 5 * time.Millisecond
-	// Each commit also costs a system call for every writer that it answers, so
-	// hundreds of them wait up to twice as long.
-	restPerWriter        = 40 * time.Microsecond
 	leaderHeartbeatEvery = 100 * time.Millisecond
 	// handOverEvery spaces attempts to pass the lead to another node.
 	handOverEvery = time.Second
+
+	// Workers are asked to space their writes so that the leader gets one in every
+	// gapPerWorker from all of them together, unless that would delay each by over maxWriteGap.
+	gapPerWorker = 60 * time.Microsecond
+	maxWriteGap  = 20 * time.Millisecond
 )
 
 // leader is a replica during one term.
 type leader struct {
 	*replica
-	term                *lead.Term
-	number              uint64
-	suspicionReport     *suspicionReport
-	nextLeaderHeartbeat time.Time
-	// alarmed means that a link has closed since the last round.
-	alarmed bool
+	term     *lead.Term
+	number   uint64
+	pipeline pipeline
+	// lastRound is when the last round began, whether or not it needed a commit.
+	lastRound, nextHeartbeat time.Time
+	// asked means that requests have come since then, and alarmed that a worker may have failed.
+	asked, alarmed bool
 	// writes are taken from the queue, and wait for a batch with space.
 	writes []request
 	parser lead.AppendParser
-	// ahead means that the next batch has writes already.
-	ahead bool
 	// forgot means that a peer has heard of a commit that this log lacks.
 	forgot bool
 
@@ -53,8 +51,7 @@ type leader struct {
 // fails. It returns an error only if the stored log cannot be used.
 func (r *replica) lead(ctx context.Context) error {
 	ctx, depose := context.WithCancel(ctx)
-	l := &leader{replica: r, suspicionReport: watchSuspicionReport(ctx, r.server)}
-	defer l.suspicionReport.close()
+	l := &leader{replica: r}
 	defer l.backgroundTasks.Wait()
 	defer depose()
 	l.backgroundTasks.Go(func() {
@@ -70,38 +67,73 @@ func (r *replica) lead(ctx context.Context) error {
 	defer r.links.setLeading(false)
 	leadingNow.Set(1)
 	defer recordAbdication()
+	l.sendHeartbeat()
 
-	for {
-		began := time.Now()
-		batch := l.prepare(began)
-		if l.forgot {
-			return l.startEra(ctx)
+	if err := l.serve(ctx); err != nil || !l.forgot || !l.pipeline.empty() {
+		return err
+	}
+	return l.startEra(ctx)
+}
+
+// serve starts rounds and concludes them, until the term is over or a new era must begin.
+func (l *leader) serve(ctx context.Context) error {
+	writer, timer := l.batchlog.NewWriter(ctx), time.NewTimer(0)
+	defer timer.Stop()
+	for !l.forgot || !l.pipeline.empty() {
+		var due <-chan time.Time
+		if at, ok := l.nextRound(); ok {
+			timer.Reset(time.Until(at))
+			due = timer.C
 		}
-		if batch != nil {
-			if err := l.commitAndWorkAhead(ctx, batch); err != nil {
-				slog.Warn("a commit failed, which ends the term", "term", l.number, "leading", r.leading(), "error", err)
+		select {
+		case <-due:
+			l.startRound(writer)
+			l.runBackgroundTasks(ctx)
+		case <-l.links.work:
+			l.asked = true
+		case <-l.links.greeted:
+			l.greet()
+		case <-l.observer.alarm:
+			l.alarmed = true
+		case result := <-l.pipeline.oldest():
+			if result.Err != nil {
+				slog.Warn("a commit failed, which ends the term", "term", l.number, "leading", l.leading(), "error", result.Err)
 				return nil
 			}
-			if err := l.finish(began, batch); err != nil {
+			if err := l.finish(result); err != nil {
 				return err
 			}
-			l.await(ctx, began.Add(l.spacing()), nil)
-		}
-		l.runBackgroundTasks(ctx)
-		if !l.busy() {
-			l.await(ctx, began.Add(min(l.term.Rest(), l.nextLeaderHeartbeat.Sub(began))), r.links.work)
-		}
-		if ctx.Err() != nil {
+		case <-ctx.Done():
 			slog.Info("no longer leading", "term", l.number)
 			return nil
 		}
 	}
+	return nil
+}
+
+// nextRound returns when the next round should begin, unless it must wait for a commit.
+func (l *leader) nextRound() (at time.Time, ok bool) {
+	switch {
+	case l.forgot, l.pipeline.full(l.alarmed):
+		return at, false
+	case l.alarmed:
+		return at, true
+	case l.term.AwaitsEmptyPipeline() && !l.pipeline.empty():
+		return at, false
+	case len(l.writes) > 0: // A leader that is behind does not wait.
+		return at, true
+	}
+	at = l.lastRound.Add(min(l.term.Rest(), l.nextHeartbeat.Sub(l.lastRound)))
+	if next := l.pipeline.next(l.term.Writers()); l.asked && next.Before(at) {
+		at = next
+	}
+	return at, true
 }
 
 // awaitDeposition returns when the member has stopped leading. etcd would let
 // a commit wait for seconds after that.
 func (r *replica) awaitDeposition(ctx context.Context) {
-	changed := r.server.LeaderChangedNotify()
+	changed := r.member.LeaderChanged()
 	for r.leading() {
 		select {
 		case <-time.After(placement.RestEvery): // A leader that steps down has no successor to announce.
@@ -148,60 +180,48 @@ func (l *leader) fence(ctx context.Context) error {
 	}
 }
 
-// await waits until a time or for work. News of a lost worker cuts it short.
-func (l *leader) await(ctx context.Context, until time.Time, work <-chan struct{}) {
-	select {
-	case <-time.After(time.Until(until)):
-	case <-work:
-	case <-ctx.Done():
-	case <-l.observer.alarm:
-		l.alarmed = true
-	case response := <-l.suspicionReport.stream.Chan():
-		l.suspicionReport.add(response)
-	}
-}
-
-// spacing returns how long after a commit began the next should. A leader that is behind does not wait.
-func (l *leader) spacing() time.Duration {
-	if len(l.writes) > 0 || l.term.Full() {
-		return 0
-	}
-	return min(max(commitEvery, restPerWriter*time.Duration(l.term.Writers())), 2*commitEvery)
-}
-
-// busy reports whether there is work that nothing will signal again.
-func (l *leader) busy() bool {
-	return len(l.writes) > 0 || l.ahead || l.alarmed || len(l.suspicionReport.unheard) > 0
-}
-
-// prepare runs a round up to its commit, and returns nil if it needs none.
-func (l *leader) prepare(now time.Time) []byte {
+// startRound runs a round up to its commit, if it needs one.
+func (l *leader) startRound(writer *batchlog.Writer) {
+	now := time.Now()
+	l.lastRound, l.asked, l.alarmed = now, false, false
 	l.chores(now)
-	l.alarmed, l.ahead = false, false
 	l.term.Begin(now, l.clock.at(now))
-	l.suspicionReport.deliver(func(observer string, t *clusterpb.SuspicionReport) {
-		if observer != l.cfg.Member.Name {
-			l.term.Placer.Testify(l.clock.when(t.GetTimeUs()), observer, t.GetLost())
-		}
-	})
+	for node, report := range l.observer.lastReports() {
+		l.term.Placer.Testify(l.clock.when(report.GetTimeUs()), node, report.GetLost())
+	}
 	if l.handleWrites() {
 		l.writes = l.links.writes.take()
 		l.handleWrites()
+	} else {
+		l.asked = true // The queue may hold more, and will not signal again.
 	}
-	for _, call := range l.links.calls.take() {
-		if heard := call.message.GetLastLeaderHeartbeat(); heard != nil {
+	// A peer's greeting comes before its requests, and may show that none can be answered.
+	calls := l.links.calls.take()
+	if l.greet(); l.forgot {
+		return
+	}
+	for _, call := range calls {
+		l.term.Handle(call.from, call.message)
+	}
+	heartbeat := l.links.newcomer.Swap(false) || !now.Before(l.nextHeartbeat)
+	if heartbeat {
+		l.nextHeartbeat = now.Add(leaderHeartbeatEvery)
+	}
+	if batch := l.term.Seal(l.observer.view(), heartbeat); batch != nil {
+		l.pipeline.push(flight{result: writer.Submit(batch), size: len(batch), began: now, heartbeat: heartbeat})
+	}
+}
+
+// greet takes the peers that have found this leader.
+func (l *leader) greet() {
+	for _, greeting := range l.links.greetings.take() {
+		if heard := greeting.message.GetLastLeaderHeartbeat(); heard != nil {
 			l.forgot = l.forgot || l.lacks(heard)
-		} else {
-			l.term.Handle(call.from, call.message)
+		} else if now := time.Now(); !l.forgot {
+			l.term.Subscribe(greeting.from, greeting.message, now, l.clock.at(now))
+			l.asked = true
 		}
 	}
-	if l.links.newcomer.Swap(false) {
-		l.nextLeaderHeartbeat = now
-	}
-	if batch, wanted := l.term.Seal(l.observer.view()); wanted || !now.Before(l.nextLeaderHeartbeat) {
-		return batch
-	}
-	return nil
 }
 
 // handleWrites fills the batch, and reports whether every write found space in it.
@@ -212,48 +232,37 @@ func (l *leader) handleWrites() bool {
 	return len(l.writes) == 0
 }
 
-// commitAndWorkAhead checks writes for the next batch while etcd commits this
-// one. The two take about as long, so a leader that is behind catches up far sooner.
-func (l *leader) commitAndWorkAhead(ctx context.Context, batch []byte) error {
-	var working sync.WaitGroup
-	var over atomic.Bool
-	defer working.Wait()
-	defer over.Store(true)
-	working.Go(func() {
-		for ; !over.Load() && !l.term.Full(); l.writes = l.writes[1:] {
-			if len(l.writes) == 0 {
-				l.writes = l.links.writes.take()
-			}
-			if len(l.writes) == 0 || !l.term.HandleAhead(l.writes[0].from, l.writes[0].parse(&l.parser)) {
-				return
-			}
-			l.ahead = true
-		}
-	})
-	return l.commit(ctx, batch)
-}
-
-// finish completes a round whose batch is committed.
-func (l *leader) finish(began time.Time, batch []byte) error {
+// finish completes the oldest round, whose batch is committed. A leader that has
+// found its log wanting only applies the batch, and answers nobody.
+func (l *leader) finish(result batchlog.Result) error {
+	flight := l.pipeline.pop(time.Now())
+	l.batchlog.Pass(result)
+	if l.forgot {
+		return l.apply(result.Batch)
+	}
 	var acknowledging sync.WaitGroup
 	acknowledging.Go(l.term.Acknowledge)
-	err := l.apply(batch)
+	err := l.apply(result.Batch)
 	acknowledging.Wait()
 	if err != nil {
 		return err
 	}
 	committed := time.Now()
 	report := l.term.Conclude(l.clock.at(committed))
-	if !began.Before(l.nextLeaderHeartbeat) {
-		l.nextLeaderHeartbeat = began.Add(leaderHeartbeatEvery)
-		l.links.pin(l.table) // A heartbeat accepts its receiver's layout.
-		l.links.peers.heartbeat(&clusterpb.LeaderHeartbeat{
-			Term: l.number, Progress: l.progress(), TimeUs: l.clock.at(committed), Shards: l.table.Header().Shards,
-		})
+	if flight.heartbeat {
+		l.sendHeartbeat()
 		recordCensus(l.term.Placer.Census())
 	}
-	recordRound(&report, len(batch), committed.Sub(began), time.Since(committed))
+	recordRound(&report, flight.size, committed.Sub(flight.began), time.Since(committed))
 	return nil
+}
+
+func (l *leader) sendHeartbeat() {
+	l.links.pin(l.table) // A heartbeat accepts its receiver's layout.
+	l.links.peers.heartbeat(&clusterpb.LeaderHeartbeat{
+		Term: l.number, Progress: l.progress(), TimeUs: l.clock.at(time.Now()), Shards: l.table.Header().Shards,
+		WriteGapUs: uint32(min(gapPerWorker*time.Duration(l.table.OwnerCount()), maxWriteGap).Microseconds()),
+	})
 }
 
 func (l *leader) runBackgroundTasks(ctx context.Context) {

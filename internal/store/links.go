@@ -27,8 +27,10 @@ type links struct {
 
 	// Calls have their own queue, so that a backlog of writes keeps nobody from joining.
 	writes, calls queue
-	// work signals that a queue is not empty.
-	work chan struct{}
+	// greetings has what a peer says first to a new leader, which waits for no round.
+	greetings queue
+	// greeted signals that there are greetings, and work that another queue is not empty.
+	work, greeted chan struct{}
 	// newcomer means that a link is waiting for its first LeaderHeartbeat.
 	newcomer atomic.Bool
 
@@ -38,14 +40,18 @@ type links struct {
 }
 
 func newLinks(w *observer) *links {
-	work := make(chan struct{}, 1)
-	return &links{observer: w, writes: queue{work: work}, calls: queue{work: work}, work: work, peers: peers{all: map[*peer]struct{}{}}}
+	work, greeted := make(chan struct{}, 1), make(chan struct{}, 1)
+	return &links{
+		observer: w, writes: queue{work: work}, calls: queue{work: work}, greetings: queue{work: greeted},
+		work: work, greeted: greeted, peers: peers{all: map[*peer]struct{}{}},
+	}
 }
 
 // setLeading says whether requests are to be queued or dropped.
 func (l *links) setLeading(leading bool) {
 	l.writes.setOpen(leading)
 	l.calls.setOpen(leading)
+	l.greetings.setOpen(leading)
 }
 
 // pin shows the links the table. The replica's loop calls it for as long as it makes progress.
@@ -88,7 +94,8 @@ func (l *links) admit(role credentials.Role, hello *clusterpb.Hello) error {
 	switch worker := hello.GetWorker(); {
 	case hello == nil:
 		return errors.New("a link must start with a hello")
-	case (worker != nil) != (role == credentials.Worker), hello.GetGateway() != "" && role != credentials.Gateway:
+	case (worker != nil) != (role == credentials.Worker), hello.GetGateway() != "" && role != credentials.Gateway,
+		(hello.GetNode() != "") != (role == credentials.Store):
 		return fmt.Errorf("this hello does not go with %s credentials", role)
 	case worker != nil && worker.GetId() == 0:
 		return errors.New("a worker needs an id")
@@ -141,6 +148,17 @@ func (l *links) read(p *peer) error {
 			}
 		case *clusterpb.ToStore_Append, *clusterpb.ToStore_Snapshot, *clusterpb.ToStore_Release:
 			queue, allowed = &l.writes, role == credentials.Worker
+		case *clusterpb.ToStore_SuspicionReport:
+			if allowed = role == credentials.Store; allowed {
+				l.observer.reported(p.Hello.GetNode(), kind.SuspicionReport)
+				continue
+			}
+		case nil:
+			if role != credentials.Gateway {
+				continue // Only gateways are counted by their answers to keepalives.
+			}
+		case *clusterpb.ToStore_Sync, *clusterpb.ToStore_LastLeaderHeartbeat:
+			queue = &l.greetings
 		case *clusterpb.ToStore_Prepared:
 			allowed = role == credentials.Worker
 		case *clusterpb.ToStore_ReachReport:

@@ -26,6 +26,9 @@ type peer struct {
 	unanswered atomic.Int32
 }
 
+// serves reports whether the peer is a worker or a gateway, and not a tool or another node.
+func (p *peer) serves() bool { return p.role == credentials.Worker || p.role == credentials.Gateway }
+
 // peers is the set of links that a node speaks to all at once.
 type peers struct {
 	// rooms is the layout of the shard's rooms, or nil if it has none.
@@ -81,7 +84,9 @@ func (ps *peers) heartbeat(beat *clusterpb.LeaderHeartbeat) {
 		check = func(p *peer) error { return checkEldest(first, p) }
 	}
 	for p := range ps.all {
-		ps.sendOrRefuse(p, m, check(p))
+		if p.role != credentials.Store {
+			ps.sendOrRefuse(p, m, check(p))
+		}
 	}
 }
 

@@ -63,6 +63,7 @@ type node struct {
 	cfg      Config
 	clock    *clock
 	observer *observer
+	siblings siblings
 	links    *links
 	ready    atomic.Bool
 }
@@ -78,7 +79,7 @@ func Run(ctx context.Context, cfg Config) error {
 	var serving sync.WaitGroup
 	defer serving.Wait()
 	defer unlink()
-	n.links.standing.name, n.links.tunnels = cfg.Member.Name, newTunnels(linked, cfg.Member, n.links)
+	n.links.standing.name, n.links.tunnels = cfg.Member.Name, &tunnels{ctx: linked, cfg: cfg.Member, links: n.links}
 	n.cfg.Member.Tunnel = n.links.tunnels
 	if err := ops.Start(linked, ops.Config{Role: "store", Address: cfg.Ops, Ready: n.readiness}); err != nil {
 		return err
@@ -89,6 +90,8 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	serving.Go(func() { link.Serve(linked, listener, cfg.Member.Credentials.ServerTLS(), n.links.serve) })
 	serving.Go(func() { n.links.standing.publish(linked, n.links.peers.keepAlive) })
+	n.siblings.tunnels = n.links.tunnels
+	serving.Go(func() { n.siblings.connect(linked) })
 
 	for {
 		err := n.runMember(ctx)

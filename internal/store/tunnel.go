@@ -1,10 +1,13 @@
 package store
 
 import (
+	"bufio"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"time"
@@ -30,20 +33,18 @@ const (
 // tunnels is both ends of that, on one node.
 type tunnels struct {
 	// ctx ends the links that other nodes carry here.
-	ctx    context.Context
-	cfg    member.Config
-	links  *links
-	client *http.Client
-}
-
-func newTunnels(ctx context.Context, cfg member.Config, l *links) *tunnels {
-	transport := &http.Transport{TLSClientConfig: cfg.Credentials.ClientTLS(credentials.Store), DisableKeepAlives: true}
-	return &tunnels{ctx: ctx, cfg: cfg, links: l, client: &http.Client{Transport: transport}}
+	ctx   context.Context
+	cfg   member.Config
+	links *links
 }
 
 // carry answers a Hello that asks for a tunnel, and returns when that has ended.
 func (t *tunnels) carry(conn *link.Conn) error {
-	far, err := t.dial(t.links.standing.leader())
+	leader := t.links.standing.leader()
+	if leader == "" || leader == t.cfg.Name {
+		return errors.New("this node follows no leader")
+	}
+	far, err := t.dial(leader)
 	if err != nil {
 		return err
 	}
@@ -60,27 +61,34 @@ func (t *tunnels) carry(conn *link.Conn) error {
 	return nil
 }
 
-func (t *tunnels) dial(leader string) (io.ReadWriteCloser, error) {
-	if leader == "" || leader == t.cfg.Name {
-		return nil, errors.New("this node follows no leader")
-	}
+// dial returns a connection to another node, on which that serves a link.
+func (t *tunnels) dial(node string) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(t.ctx, tunnelDialLimit)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+t.cfg.Peers[leader]+member.TunnelPath, strings.NewReader(tunnelBody))
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+t.cfg.Peers[node]+member.TunnelPath, strings.NewReader(tunnelBody))
 	if err != nil {
 		return nil, err
 	}
 	request.Header.Set("Connection", "Upgrade")
 	request.Header.Set("Upgrade", tunnelProtocol)
-	response, err := t.client.Do(request)
+	conn, err := (&tls.Dialer{Config: t.cfg.Credentials.ClientTLS(credentials.Store)}).DialContext(ctx, "tcp", request.URL.Host)
 	if err != nil {
 		return nil, err
 	}
-	if far, upgraded := response.Body.(io.ReadWriteCloser); upgraded {
-		return far, nil
+	keep := context.AfterFunc(ctx, func() { _ = conn.Close() })
+	if err := request.Write(conn); err != nil {
+		return nil, err
+	}
+	// Nothing follows the answer until the link's first message, so the buffer takes none of the link.
+	response, err := http.ReadResponse(bufio.NewReader(conn), request)
+	if err != nil {
+		return nil, err
 	}
 	_ = response.Body.Close()
-	return nil, fmt.Errorf("%s answered %s", leader, response.Status)
+	if response.StatusCode != http.StatusSwitchingProtocols || !keep() {
+		return nil, fmt.Errorf("%s answered %s", node, response.Status)
+	}
+	return conn, nil
 }
 
 // ServeHTTP serves a link that another node carries.

@@ -12,7 +12,7 @@ import (
 )
 
 // simStore is a shard: the production leader over a model of etcd, which is a
-// list of batches. A batch in flight when its leader falls may commit or not.
+// list of batches. When a leader falls, the first few of its batches in flight may yet commit.
 type simStore struct {
 	process
 	w        *world
@@ -22,11 +22,14 @@ type simStore struct {
 	clients  []*simShards
 
 	// term is nil while there is no leader, as there has been none since fell.
-	term                *lead.Term
-	number              uint64
-	fell                time.Duration
-	inbox               []func()
+	term   *lead.Term
+	number uint64
+	fell   time.Duration
+	inbox  []func()
+	// pipeline has the batches that commit in order. The last is inFlight, and is due at lastDue.
 	inFlight            []byte
+	pipeline            [][]byte
+	lastDue             time.Duration
 	nextLeaderHeartbeat time.Duration
 }
 
@@ -90,39 +93,57 @@ func (s *simStore) depose(outage time.Duration) {
 	for _, c := range s.clients {
 		c.served.Close()
 	}
-	if batch := s.inFlight; batch != nil && s.w.chance(0.5) {
+	var late [][]byte
+	for len(late) < len(s.pipeline) && s.w.chance(0.5) {
 		s.w.seen["commits that nobody heard of"]++
-		s.w.after(s.w.upTo(outage-1), nil, func() { s.commit(batch) })
+		late = s.pipeline[:len(late)+1]
 	}
-	s.inFlight = nil
+	s.w.after(s.w.upTo(outage-1), nil, func() {
+		for _, batch := range late {
+			s.commit(batch)
+		}
+	})
+	s.pipeline, s.inFlight = nil, nil
 	s.w.after(outage, nil, s.elect)
 }
 
+// round starts rounds, up to three in flight, for as long as a term lasts.
 func (s *simStore) round(term *lead.Term) {
 	if s.term != term {
 		return
 	}
-	w, again := s.w, func() { s.round(term) }
+	w, rest := s.w, 2*ms+s.w.upTo(4*ms)
+	defer func() { w.after(rest, nil, func() { s.round(term) }) }()
+	if n := len(s.pipeline); n == 3 || n > 0 && term.AwaitsEmptyPipeline() {
+		return
+	}
 	term.Begin(w.clock(), s.micros())
 	for _, handle := range s.inbox {
 		handle()
 	}
 	s.inbox = nil
-	batch, wanted := term.Seal(s.view())
 	leaderHeartbeat := w.now >= s.nextLeaderHeartbeat
-	if !wanted && !leaderHeartbeat {
-		w.after(placement.TickEvery, nil, again)
+	if leaderHeartbeat {
+		s.nextLeaderHeartbeat = w.now + 100*ms
+	}
+	batch := term.Seal(s.view(), leaderHeartbeat)
+	if batch == nil {
+		rest = placement.TickEvery
 		return
 	}
-	s.inFlight = batch
-	w.after(ms+w.upTo(6*ms), nil, func() {
+	if s.pipeline, s.inFlight = append(s.pipeline, batch), batch; len(s.pipeline) > 1 {
+		w.seen["commits behind another in flight"]++
+	}
+	s.lastDue = max(s.lastDue+1, w.now+ms+w.upTo(6*ms))
+	w.after(s.lastDue-w.now, nil, func() {
 		if s.term != term {
 			return
 		}
-		s.inFlight = nil
+		if s.pipeline = s.pipeline[1:]; len(s.pipeline) == 0 {
+			s.inFlight = nil
+		}
 		if s.commit(batch); s.term == term { // A trap may have ended it.
 			s.finish(leaderHeartbeat)
-			w.after(2*ms, nil, again)
 		}
 	})
 }
@@ -135,7 +156,6 @@ func (s *simStore) finish(leaderHeartbeat bool) {
 	if !leaderHeartbeat {
 		return
 	}
-	s.nextLeaderHeartbeat = s.w.now + 100*ms
 	for _, c := range s.clients {
 		c.served.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_LeaderHeartbeat{LeaderHeartbeat: &clusterpb.LeaderHeartbeat{Term: s.number, TimeUs: s.micros()}}})
 	}
@@ -187,7 +207,13 @@ func (c *simShards) dial() {
 	near, far := s.w.link(c.in, &s.process, ms)
 	term, peer := s.term, &lead.Peer{Link: roomyLink{far}, Hello: c.hello}
 	c.served, s.nextLeaderHeartbeat = far, 0
-	listen(far, func(m *clusterpb.ToStore) { s.inbox = append(s.inbox, func() { term.Handle(peer, m) }) })
+	listen(far, func(m *clusterpb.ToStore) {
+		if m.GetSync() != nil && s.term == term {
+			term.Subscribe(peer, m, s.w.clock(), s.micros())
+		} else {
+			s.inbox = append(s.inbox, func() { term.Handle(peer, m) })
+		}
+	})
 	listen(near, func(m *clusterpb.FromStore) {
 		switch {
 		case m.GetLeaderHeartbeat() != nil:

@@ -143,6 +143,7 @@ type ToStore struct {
 	//	*ToStore_Hello
 	//	*ToStore_Heartbeat
 	//	*ToStore_ReachReport
+	//	*ToStore_SuspicionReport
 	//	*ToStore_Sync
 	//	*ToStore_Append
 	//	*ToStore_Snapshot
@@ -225,6 +226,15 @@ func (x *ToStore) GetReachReport() *ReachReport {
 	if x != nil {
 		if x, ok := x.Kind.(*ToStore_ReachReport); ok {
 			return x.ReachReport
+		}
+	}
+	return nil
+}
+
+func (x *ToStore) GetSuspicionReport() *SuspicionReport {
+	if x != nil {
+		if x, ok := x.Kind.(*ToStore_SuspicionReport); ok {
+			return x.SuspicionReport
 		}
 	}
 	return nil
@@ -346,6 +356,10 @@ type ToStore_ReachReport struct {
 	ReachReport *ReachReport `protobuf:"bytes,4,opt,name=reach_report,json=reachReport,proto3,oneof"`
 }
 
+type ToStore_SuspicionReport struct {
+	SuspicionReport *SuspicionReport `protobuf:"bytes,16,opt,name=suspicion_report,json=suspicionReport,proto3,oneof"`
+}
+
 type ToStore_Sync struct {
 	// To the leader. A Sync comes first, and again for each new term or link.
 	Sync *Sync `protobuf:"bytes,5,opt,name=sync,proto3,oneof"`
@@ -400,6 +414,8 @@ func (*ToStore_Hello) isToStore_Kind() {}
 func (*ToStore_Heartbeat) isToStore_Kind() {}
 
 func (*ToStore_ReachReport) isToStore_Kind() {}
+
+func (*ToStore_SuspicionReport) isToStore_Kind() {}
 
 func (*ToStore_Sync) isToStore_Kind() {}
 
@@ -735,7 +751,9 @@ type Hello struct {
 	// The sender takes a large Reply as ReplyParts.
 	TakesParts bool `protobuf:"varint,12,opt,name=takes_parts,json=takesParts,proto3" json:"takes_parts,omitempty"`
 	// The worker answers a Prepare.
-	Prepares      bool `protobuf:"varint,13,opt,name=prepares,proto3" json:"prepares,omitempty"`
+	Prepares bool `protobuf:"varint,13,opt,name=prepares,proto3" json:"prepares,omitempty"`
+	// Set by store nodes only: their name. They send nothing but SuspicionReports.
+	Node          string `protobuf:"bytes,14,opt,name=node,proto3" json:"node,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -859,6 +877,13 @@ func (x *Hello) GetPrepares() bool {
 		return x.Prepares
 	}
 	return false
+}
+
+func (x *Hello) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
 }
 
 // Heartbeat is sent about every 25 ms, while the forwarding loops make progress.
@@ -2852,7 +2877,7 @@ func (x *RoomStatus) GetQuarantined() bool {
 	return false
 }
 
-// SuspicionReport is what a follower tells the leader, through etcd.
+// SuspicionReport is what a store node tells the others of its shard.
 type SuspicionReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The shard's clock.
@@ -2971,12 +2996,13 @@ var File_clusterpb_store_proto protoreflect.FileDescriptor
 
 const file_clusterpb_store_proto_rawDesc = "" +
 	"\n" +
-	"\x15clusterpb/store.proto\x12\x0flantern.cluster\x1a\x12logpb/record.proto\"\xad\x06\n" +
+	"\x15clusterpb/store.proto\x12\x0flantern.cluster\x1a\x12logpb/record.proto\"\xfc\x06\n" +
 	"\aToStore\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x12.\n" +
 	"\x05hello\x18\x02 \x01(\v2\x16.lantern.cluster.HelloH\x00R\x05hello\x12:\n" +
 	"\theartbeat\x18\x03 \x01(\v2\x1a.lantern.cluster.HeartbeatH\x00R\theartbeat\x12A\n" +
-	"\freach_report\x18\x04 \x01(\v2\x1c.lantern.cluster.ReachReportH\x00R\vreachReport\x12+\n" +
+	"\freach_report\x18\x04 \x01(\v2\x1c.lantern.cluster.ReachReportH\x00R\vreachReport\x12M\n" +
+	"\x10suspicion_report\x18\x10 \x01(\v2 .lantern.cluster.SuspicionReportH\x00R\x0fsuspicionReport\x12+\n" +
 	"\x04sync\x18\x05 \x01(\v2\x15.lantern.cluster.SyncH\x00R\x04sync\x121\n" +
 	"\x06append\x18\x06 \x01(\v2\x17.lantern.cluster.AppendH\x00R\x06append\x127\n" +
 	"\bsnapshot\x18\a \x01(\v2\x19.lantern.cluster.SnapshotH\x00R\bsnapshot\x124\n" +
@@ -3010,7 +3036,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\n" +
 	"has_quorum\x18\x01 \x01(\bR\thasQuorum\x12\x1f\n" +
 	"\vfollowed_us\x18\x02 \x01(\x03R\n" +
-	"followedUs\"\xeb\x02\n" +
+	"followedUs\"\xff\x02\n" +
 	"\x05Hello\x12+\n" +
 	"\x06worker\x18\x01 \x01(\v2\x13.lantern.log.WorkerR\x06worker\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x14\n" +
@@ -3026,7 +3052,8 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x06tunnel\x18\v \x01(\bR\x06tunnel\x12\x1f\n" +
 	"\vtakes_parts\x18\f \x01(\bR\n" +
 	"takesParts\x12\x1a\n" +
-	"\bprepares\x18\r \x01(\bR\bprepares\"\xd0\x01\n" +
+	"\bprepares\x18\r \x01(\bR\bprepares\x12\x12\n" +
+	"\x04node\x18\x0e \x01(\tR\x04node\"\xd0\x01\n" +
 	"\tHeartbeat\x12\x1a\n" +
 	"\bstopping\x18\x01 \x01(\bR\bstopping\x12\"\n" +
 	"\fparticipants\x18\x02 \x01(\rR\fparticipants\x12\x14\n" +
@@ -3251,52 +3278,53 @@ var file_clusterpb_store_proto_depIdxs = []int32{
 	5,  // 0: lantern.cluster.ToStore.hello:type_name -> lantern.cluster.Hello
 	6,  // 1: lantern.cluster.ToStore.heartbeat:type_name -> lantern.cluster.Heartbeat
 	7,  // 2: lantern.cluster.ToStore.reach_report:type_name -> lantern.cluster.ReachReport
-	9,  // 3: lantern.cluster.ToStore.sync:type_name -> lantern.cluster.Sync
-	17, // 4: lantern.cluster.ToStore.append:type_name -> lantern.cluster.Append
-	20, // 5: lantern.cluster.ToStore.snapshot:type_name -> lantern.cluster.Snapshot
-	21, // 6: lantern.cluster.ToStore.release:type_name -> lantern.cluster.Release
-	8,  // 7: lantern.cluster.ToStore.last_leader_heartbeat:type_name -> lantern.cluster.LeaderHeartbeat
-	15, // 8: lantern.cluster.ToStore.prepared:type_name -> lantern.cluster.Prepared
-	24, // 9: lantern.cluster.ToStore.locate:type_name -> lantern.cluster.Locate
-	25, // 10: lantern.cluster.ToStore.read:type_name -> lantern.cluster.Read
-	26, // 11: lantern.cluster.ToStore.inspect:type_name -> lantern.cluster.Inspect
-	27, // 12: lantern.cluster.ToStore.drain:type_name -> lantern.cluster.Drain
-	28, // 13: lantern.cluster.ToStore.cancel:type_name -> lantern.cluster.Cancel
-	8,  // 14: lantern.cluster.FromStore.leader_heartbeat:type_name -> lantern.cluster.LeaderHeartbeat
-	13, // 15: lantern.cluster.FromStore.assign:type_name -> lantern.cluster.Assign
-	16, // 16: lantern.cluster.FromStore.revoke:type_name -> lantern.cluster.Revoke
-	18, // 17: lantern.cluster.FromStore.acks:type_name -> lantern.cluster.Acks
-	22, // 18: lantern.cluster.FromStore.directory:type_name -> lantern.cluster.Directory
-	29, // 19: lantern.cluster.FromStore.reply:type_name -> lantern.cluster.Reply
-	12, // 20: lantern.cluster.FromStore.synced:type_name -> lantern.cluster.Synced
-	30, // 21: lantern.cluster.FromStore.reply_part:type_name -> lantern.cluster.ReplyPart
-	14, // 22: lantern.cluster.FromStore.prepare:type_name -> lantern.cluster.Prepare
-	4,  // 23: lantern.cluster.FromStore.node:type_name -> lantern.cluster.NodeState
-	36, // 24: lantern.cluster.Hello.worker:type_name -> lantern.log.Worker
-	11, // 25: lantern.cluster.Sync.holdings:type_name -> lantern.cluster.Holding
-	10, // 26: lantern.cluster.Sync.directory:type_name -> lantern.cluster.DirectoryCursor
-	37, // 27: lantern.cluster.Assign.log:type_name -> lantern.log.Log
-	37, // 28: lantern.cluster.Prepare.log:type_name -> lantern.log.Log
-	38, // 29: lantern.cluster.Revoke.claim:type_name -> lantern.log.Claim
-	19, // 30: lantern.cluster.Acks.acks:type_name -> lantern.cluster.Ack
-	0,  // 31: lantern.cluster.Release.reason:type_name -> lantern.cluster.Release.Reason
-	36, // 32: lantern.cluster.Directory.workers:type_name -> lantern.log.Worker
-	23, // 33: lantern.cluster.Directory.rooms:type_name -> lantern.cluster.Ownership
-	1,  // 34: lantern.cluster.Reply.failure:type_name -> lantern.cluster.Reply.Failure
-	38, // 35: lantern.cluster.Reply.claim:type_name -> lantern.log.Claim
-	37, // 36: lantern.cluster.Reply.log:type_name -> lantern.log.Log
-	31, // 37: lantern.cluster.Reply.shard:type_name -> lantern.cluster.Shard
-	32, // 38: lantern.cluster.Shard.workers:type_name -> lantern.cluster.WorkerStatus
-	33, // 39: lantern.cluster.Shard.rooms:type_name -> lantern.cluster.RoomStatus
-	35, // 40: lantern.cluster.Shard.nodes:type_name -> lantern.cluster.NodeStatus
-	5,  // 41: lantern.cluster.WorkerStatus.hello:type_name -> lantern.cluster.Hello
-	6,  // 42: lantern.cluster.WorkerStatus.heartbeat:type_name -> lantern.cluster.Heartbeat
-	38, // 43: lantern.cluster.RoomStatus.claim:type_name -> lantern.log.Claim
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	34, // 3: lantern.cluster.ToStore.suspicion_report:type_name -> lantern.cluster.SuspicionReport
+	9,  // 4: lantern.cluster.ToStore.sync:type_name -> lantern.cluster.Sync
+	17, // 5: lantern.cluster.ToStore.append:type_name -> lantern.cluster.Append
+	20, // 6: lantern.cluster.ToStore.snapshot:type_name -> lantern.cluster.Snapshot
+	21, // 7: lantern.cluster.ToStore.release:type_name -> lantern.cluster.Release
+	8,  // 8: lantern.cluster.ToStore.last_leader_heartbeat:type_name -> lantern.cluster.LeaderHeartbeat
+	15, // 9: lantern.cluster.ToStore.prepared:type_name -> lantern.cluster.Prepared
+	24, // 10: lantern.cluster.ToStore.locate:type_name -> lantern.cluster.Locate
+	25, // 11: lantern.cluster.ToStore.read:type_name -> lantern.cluster.Read
+	26, // 12: lantern.cluster.ToStore.inspect:type_name -> lantern.cluster.Inspect
+	27, // 13: lantern.cluster.ToStore.drain:type_name -> lantern.cluster.Drain
+	28, // 14: lantern.cluster.ToStore.cancel:type_name -> lantern.cluster.Cancel
+	8,  // 15: lantern.cluster.FromStore.leader_heartbeat:type_name -> lantern.cluster.LeaderHeartbeat
+	13, // 16: lantern.cluster.FromStore.assign:type_name -> lantern.cluster.Assign
+	16, // 17: lantern.cluster.FromStore.revoke:type_name -> lantern.cluster.Revoke
+	18, // 18: lantern.cluster.FromStore.acks:type_name -> lantern.cluster.Acks
+	22, // 19: lantern.cluster.FromStore.directory:type_name -> lantern.cluster.Directory
+	29, // 20: lantern.cluster.FromStore.reply:type_name -> lantern.cluster.Reply
+	12, // 21: lantern.cluster.FromStore.synced:type_name -> lantern.cluster.Synced
+	30, // 22: lantern.cluster.FromStore.reply_part:type_name -> lantern.cluster.ReplyPart
+	14, // 23: lantern.cluster.FromStore.prepare:type_name -> lantern.cluster.Prepare
+	4,  // 24: lantern.cluster.FromStore.node:type_name -> lantern.cluster.NodeState
+	36, // 25: lantern.cluster.Hello.worker:type_name -> lantern.log.Worker
+	11, // 26: lantern.cluster.Sync.holdings:type_name -> lantern.cluster.Holding
+	10, // 27: lantern.cluster.Sync.directory:type_name -> lantern.cluster.DirectoryCursor
+	37, // 28: lantern.cluster.Assign.log:type_name -> lantern.log.Log
+	37, // 29: lantern.cluster.Prepare.log:type_name -> lantern.log.Log
+	38, // 30: lantern.cluster.Revoke.claim:type_name -> lantern.log.Claim
+	19, // 31: lantern.cluster.Acks.acks:type_name -> lantern.cluster.Ack
+	0,  // 32: lantern.cluster.Release.reason:type_name -> lantern.cluster.Release.Reason
+	36, // 33: lantern.cluster.Directory.workers:type_name -> lantern.log.Worker
+	23, // 34: lantern.cluster.Directory.rooms:type_name -> lantern.cluster.Ownership
+	1,  // 35: lantern.cluster.Reply.failure:type_name -> lantern.cluster.Reply.Failure
+	38, // 36: lantern.cluster.Reply.claim:type_name -> lantern.log.Claim
+	37, // 37: lantern.cluster.Reply.log:type_name -> lantern.log.Log
+	31, // 38: lantern.cluster.Reply.shard:type_name -> lantern.cluster.Shard
+	32, // 39: lantern.cluster.Shard.workers:type_name -> lantern.cluster.WorkerStatus
+	33, // 40: lantern.cluster.Shard.rooms:type_name -> lantern.cluster.RoomStatus
+	35, // 41: lantern.cluster.Shard.nodes:type_name -> lantern.cluster.NodeStatus
+	5,  // 42: lantern.cluster.WorkerStatus.hello:type_name -> lantern.cluster.Hello
+	6,  // 43: lantern.cluster.WorkerStatus.heartbeat:type_name -> lantern.cluster.Heartbeat
+	38, // 44: lantern.cluster.RoomStatus.claim:type_name -> lantern.log.Claim
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_store_proto_init() }
@@ -3308,6 +3336,7 @@ func file_clusterpb_store_proto_init() {
 		(*ToStore_Hello)(nil),
 		(*ToStore_Heartbeat)(nil),
 		(*ToStore_ReachReport)(nil),
+		(*ToStore_SuspicionReport)(nil),
 		(*ToStore_Sync)(nil),
 		(*ToStore_Append)(nil),
 		(*ToStore_Snapshot)(nil),

@@ -14,6 +14,8 @@ type call struct {
 	from    *Peer
 	request *clusterpb.ToStore
 	failure clusterpb.Reply_Failure
+	// subscribed means that a gateway's Sync has had its Directory already.
+	subscribed bool
 }
 
 // decide adds what a call changes to the pending batch.
@@ -44,9 +46,7 @@ func (t *Term) create(from *Peer, l *clusterpb.Locate) bool {
 			return false
 		}
 		t.pendingBatch.Header.Shard, t.pendingBatch.Header.Shards = from.Hello.GetShard(), from.Hello.GetShards()
-		r := &t.round
-		r.Moves = append(r.Moves, placement.Move{Room: name, To: owner, Cause: logpb.Claim_CAUSE_CREATED, Why: "created"})
-		r.Claims = append(r.Claims, t.pendingBatch.Claim(name, owner, logpb.Claim_CAUSE_CREATED))
+		t.claim(placement.Move{Room: name, To: owner, Cause: logpb.Claim_CAUSE_CREATED, Why: "created"}, 0)
 	}
 	if expected > traits.Expected {
 		traits.Expected = expected
@@ -59,13 +59,13 @@ func (t *Term) create(from *Peer, l *clusterpb.Locate) bool {
 // sharesLayout reports whether a peer hashes rooms as the shard's rooms were hashed, if there are any.
 func (t *Term) sharesLayout(hello *clusterpb.Hello) bool {
 	h := &t.pendingBatch.Header
-	empty := h.Shards == 0 || t.table.Len() == 0 && len(t.round.Moves) == 0
+	empty := h.Shards == 0 || t.table.Len() == 0 && !t.pendingBatch.ChangesRooms()
 	return empty || h.Shard == hello.GetShard() && h.Shards == hello.GetShards()
 }
 
-func (t *Term) answer(clock int64) {
+func (t *Term) answer(r *round) {
 	whole, rooms := sync.OnceValue(t.directory.whole), sync.OnceValue(t.roomStatus)
-	for _, c := range t.sealed.calls {
+	for _, c := range r.calls {
 		if c.from.gone() {
 			continue
 		}
@@ -73,15 +73,15 @@ func (t *Term) answer(clock int64) {
 		switch kind := c.request.GetKind().(type) {
 		case *clusterpb.ToStore_Sync:
 			if c.from.Hello.GetWorker() != nil {
-				t.syncWorker(c.from, kind.Sync, clock)
-			} else if c.from.Hello.GetGateway() != "" {
+				t.revokeStale(c.from, kind.Sync)
+			} else if c.from.Hello.GetGateway() != "" && !c.subscribed {
 				t.directory.subscribe(c.from, kind.Sync.GetDirectory(), whole)
 			}
 			c.from.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Synced{Synced: &clusterpb.Synced{}}})
 		case *clusterpb.ToStore_Read:
-			t.read(c, reply)
+			t.read(r, c, reply)
 		case *clusterpb.ToStore_Inspect:
-			t.inspect(c, reply, rooms)
+			t.inspect(r, c, reply, rooms)
 		case *clusterpb.ToStore_Locate:
 			t.locate(kind.Locate.GetRoom(), reply)
 			c.from.reply(reply)
@@ -98,7 +98,9 @@ func (t *Term) locate(name string, reply *clusterpb.Reply) {
 		return
 	}
 	reply.Claim, reply.Failure = room.Claim, clusterpb.Reply_FAILURE_UNSPECIFIED
-	reply.QuarantineMs = uint32(t.Placer.HeldFor(name).Milliseconds())
+	if t.placed(name) {
+		reply.QuarantineMs = uint32(t.Placer.HeldFor(name).Milliseconds())
+	}
 }
 
 func (p *Peer) reply(reply *clusterpb.Reply) {

@@ -34,25 +34,46 @@ type directory struct {
 	// revision and workers are what they have been told.
 	revision uint64
 	workers  map[uint64]*logpb.Worker
+	// provisional means that the placer has yet to list the workers.
+	provisional bool
 	// listing is every room at that revision, or nil until a copy needs it. It never changes.
 	listing []roomlog.Change
 }
 
+// newDirectory starts with the owners of the table's rooms, so that a gateway that
+// comes before the placer's first word keeps its list.
 func newDirectory(table *roomlog.Table, queue *bulk.Queue) directory {
-	return directory{table: table, bulk: queue, revision: table.Revision(), workers: map[uint64]*logpb.Worker{}}
+	d := directory{table: table, bulk: queue, revision: table.Revision(), workers: map[uint64]*logpb.Worker{}, provisional: true}
+	for id := range table.Owners() {
+		d.workers[id] = table.Owner(id)
+	}
+	return d
+}
+
+// relist takes the placer's changes to the list of workers, and returns those that are news.
+func (d *directory) relist(listed []*logpb.Worker, unlisted []uint64) (added []*logpb.Worker, gone []uint64) {
+	if gone = unlisted; d.provisional {
+		d.provisional = false
+		gone = slices.DeleteFunc(slices.Sorted(maps.Keys(d.workers)), func(id uint64) bool {
+			return slices.ContainsFunc(listed, func(worker *logpb.Worker) bool { return worker.GetId() == id })
+		})
+	}
+	for _, id := range gone {
+		delete(d.workers, id)
+	}
+	for _, worker := range listed {
+		if d.workers[worker.GetId()] == nil {
+			d.workers[worker.GetId()], added = worker, append(added, worker)
+		}
+	}
+	return added, gone
 }
 
 // publish sends the changes of the batch that the table has just applied.
 func (d *directory) publish(listed []*logpb.Worker, unlisted []uint64) {
 	changes, _ := d.table.ChangesAfter(d.revision)
-	if len(changes)+len(listed)+len(unlisted) == 0 {
+	if listed, unlisted = d.relist(listed, unlisted); len(changes)+len(listed)+len(unlisted) == 0 {
 		return
-	}
-	for _, id := range unlisted {
-		delete(d.workers, id)
-	}
-	for _, worker := range listed {
-		d.workers[worker.GetId()] = worker
 	}
 	update := &clusterpb.Directory{Era: d.table.Header().Era, After: d.revision, Revision: d.table.Revision(), Workers: listed, WorkersGone: unlisted}
 	if len(changes) > 0 {
@@ -74,6 +95,12 @@ func (d *directory) stillTrue(changes []roomlog.Change) (rooms []*clusterpb.Owne
 	return rooms
 }
 
+// knows reports whether the log has every change since a cursor.
+func (d *directory) knows(cursor *clusterpb.DirectoryCursor) bool {
+	_, known := d.table.ChangesAfter(cursor.GetRevision())
+	return known && cursor.GetRevision() != 0 && cursor.GetEra() == d.table.Header().Era
+}
+
 // subscribe answers a gateway's Sync.
 func (d *directory) subscribe(gateway *Peer, cursor *clusterpb.DirectoryCursor, whole func() *clusterpb.FromStore) {
 	if !slices.Contains(d.gateways, gateway) {
@@ -85,8 +112,8 @@ func (d *directory) subscribe(gateway *Peer, cursor *clusterpb.DirectoryCursor, 
 	}
 	answer := &clusterpb.Directory{Answer: true, Era: d.table.Header().Era, Revision: d.revision}
 	answer.Workers, answer.WorkersGone = d.workersSince(cursor.GetWorkers())
-	changes, known := d.table.ChangesAfter(cursor.GetRevision())
-	if known && cursor.GetRevision() != 0 && cursor.GetEra() == answer.GetEra() {
+	if d.knows(cursor) {
+		changes, _ := d.table.ChangesAfter(cursor.GetRevision())
 		answer.After, answer.Rooms = cursor.GetRevision(), d.stillTrue(changes)
 		gateway.Send(directoryMessage(answer))
 		return

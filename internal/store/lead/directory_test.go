@@ -41,7 +41,7 @@ func (s *service) follower() *follower {
 
 func (f *follower) ask() {
 	f.bytes = 0
-	f.term.Handle(f.peer, f.Sync())
+	f.term.Subscribe(f.peer, f.Sync(), f.now, f.now.UnixMicro())
 }
 
 func (f *follower) expectWhole(rooms int) {
@@ -93,21 +93,27 @@ func (s *service) end(name string) {
 func TestANewLeaderSendsAGatewayOnlyWhatItMissed(t *testing.T) {
 	const rooms = 13_000
 	s := withFleet(t, rooms)
-	g := s.follower()
-	g.ask()
+	early, late := s.follower(), s.follower()
+	early.ask()
+	late.ask()
 	s.commit()
 	s.sendBulk()
-	g.expectWhole(rooms)
-	whole := g.bytes
+	late.expectWhole(rooms)
+	whole := late.bytes
 
 	s.elect()
 	s.view[0].Closed = true
 	s.end("room-100")
+	early.ask()
 	s.commit()
-	g.ask()
-	s.commit()
-	if g.expectWhole(rooms); g.bytes > 50*40 {
-		t.Errorf("one worker's rooms took %d bytes, and the whole directory %d", g.bytes, whole)
+	late.ask() // It is answered with no commit.
+	for _, g := range []*follower{early, late} {
+		if g.expectWhole(rooms); g.bytes > 50*40 {
+			t.Errorf("one worker's rooms took %d bytes, and the whole directory %d", g.bytes, whole)
+		}
+		if listed := g.Sync().GetSync().GetDirectory().GetWorkers(); len(listed) != len(s.view)-1 {
+			t.Errorf("%d workers are listed", len(listed))
+		}
 	}
 }
 

@@ -1,14 +1,16 @@
 package lead
 
 import (
+	"maps"
+	"time"
+
 	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
 // announce tells everyone of the round's claims. Peers that have not sent their
 // Sync yet learn of them from its answer.
-func (t *Term) announce(clock int64) {
-	r := &t.sealed
+func (t *Term) announce(r *round, clock int64) {
 	t.directory.publish(r.Listed, r.Unlisted)
 	for i, move := range r.Moves {
 		claim := r.Claims[i]
@@ -16,43 +18,77 @@ func (t *Term) announce(clock int64) {
 			t.sendRevoke(revoke{previous, move.Room, claim.GetEpoch() - 1})
 		}
 		if owner := t.workers[claim.GetOwner().GetId()]; owner != nil {
-			t.assign(owner, t.table.Room(move.Room), clock)
+			t.assign(owner, t.table.Room(move.Room), r.loaded[i], clock)
+		}
+	}
+	for _, p := range r.prepares {
+		t.sendPrepare(p, clock)
+	}
+}
+
+// Subscribe takes a Sync, at any time. It tells the sender at once of
+// the claims that it lacks, since a new term's first commits are its slowest, and
+// people wait for those claims. A committed claim is as true from a deposed leader
+// as it is in a message that comes late. What the sender must give up is not, so that
+// waits for the next round's commit. The caller must first have held the log to the
+// sender's last heartbeat.
+func (t *Term) Subscribe(from *Peer, m *clusterpb.ToStore, now time.Time, clock int64) {
+	from.heard = now
+	c, cursor := call{from: from, request: m}, m.GetSync().GetDirectory()
+	switch {
+	case from.Hello.GetWorker() != nil:
+		t.assignMissing(from, m.GetSync(), clock)
+	case from.Hello.GetGateway() != "" && t.directory.knows(cursor):
+		t.directory.subscribe(from, cursor, nil)
+		c.subscribed = true
+	}
+	t.round.calls = append(t.round.calls, c)
+}
+
+func (t *Term) assignMissing(worker *Peer, sync *clusterpb.Sync, clock int64) {
+	maps.DeleteFunc(t.workers, func(_ uint64, other *Peer) bool { return other.gone() })
+	t.workers[worker.worker()] = worker
+	held := map[string]bool{}
+	for _, h := range sync.GetHoldings() {
+		if held[h.GetRoom()] = t.owns(worker, h); held[h.GetRoom()] {
+			t.noteEnded(h.GetRoom(), h.GetEnded() && t.placed(h.GetRoom()))
+		}
+	}
+	for _, name := range t.table.RoomsOf(worker.worker()) {
+		if !held[name] {
+			t.assign(worker, t.table.Room(name), 0, clock)
 		}
 	}
 }
 
-func (t *Term) syncWorker(worker *Peer, sync *clusterpb.Sync, clock int64) {
-	id := worker.worker()
-	t.workers[id] = worker
-	held := map[string]bool{}
+func (t *Term) revokeStale(worker *Peer, sync *clusterpb.Sync) {
 	for _, h := range sync.GetHoldings() {
-		room := t.table.Room(h.GetRoom())
-		if room != nil && room.Claim.GetEpoch() == h.GetEpoch() && room.Claim.GetOwner().GetId() == id {
-			held[h.GetRoom()] = true
-			t.noteEnded(h.GetRoom(), h.GetEnded())
-		} else {
+		if !t.owns(worker, h) {
 			t.sendRevoke(revoke{worker, h.GetRoom(), h.GetEpoch()})
 		}
 	}
-	for _, name := range t.Placer.RoomsOf(id) {
-		if !held[name] {
-			t.assign(worker, t.table.Room(name), clock)
-		}
-	}
-	for id, other := range t.workers {
-		if other.gone() {
-			delete(t.workers, id)
-		}
-	}
 }
 
-func (t *Term) assign(to *Peer, room *roomlog.Room, clock int64) {
+func (t *Term) owns(worker *Peer, h *clusterpb.Holding) bool {
+	room := t.table.Room(h.GetRoom())
+	return room != nil && room.Claim.GetEpoch() == h.GetEpoch() && room.Claim.GetOwner().GetId() == worker.worker()
+}
+
+// assign sends a room to its owner, which has the log through loaded already.
+func (t *Term) assign(to *Peer, room *roomlog.Room, loaded uint64, clock int64) {
 	if room.Version > to.Hello.GetVersion() {
 		// A new era has raised the room's version past its owner's.
-		t.Placer.Release(t.now, room.Name, false)
+		if t.pendingBatch.Holds(roomlog.Writer{Room: room.Name, Epoch: room.Claim.GetEpoch(), Worker: to.worker()}) {
+			t.Placer.Release(t.now, room.Name, false)
+		}
 		return
 	}
-	m := &clusterpb.Assign{Log: room.Log(0, true), TimeUs: clock}
+	m := &clusterpb.Assign{TimeUs: clock}
+	if loaded > 0 && room.Keeps(loaded+1) {
+		m.Log, m.Prepared = room.Log(loaded+1, false), loaded
+	} else {
+		m.Log = room.Log(0, true)
+	}
 	if room.Version == 0 {
 		m.Version = t.Placer.CommonVersion()
 	}

@@ -23,7 +23,7 @@ const (
 )
 
 // read answers a Read.
-func (t *Term) read(c call, reply *clusterpb.Reply) {
+func (t *Term) read(r *round, c call, reply *clusterpb.Reply) {
 	read := c.request.GetRead()
 	room := t.table.Room(read.GetRoom())
 	if room == nil {
@@ -31,7 +31,7 @@ func (t *Term) read(c call, reply *clusterpb.Reply) {
 		c.from.reply(reply)
 		return
 	}
-	if t.refuseBusy(c, roomTopic+room.Name) {
+	if t.refuseBusy(r, c, roomTopic+room.Name) {
 		return
 	}
 	from := read.GetFrom()
@@ -44,7 +44,7 @@ func (t *Term) read(c call, reply *clusterpb.Reply) {
 }
 
 // inspect answers an Inspect.
-func (t *Term) inspect(c call, reply *clusterpb.Reply, rooms func() []*clusterpb.RoomStatus) {
+func (t *Term) inspect(r *round, c call, reply *clusterpb.Reply, rooms func() []*clusterpb.RoomStatus) {
 	shard := t.cfg.Describe()
 	shard.Era, shard.Workers = t.table.Header().Era, t.workerStatus()
 	if !c.request.GetInspect().GetWithRooms() {
@@ -52,7 +52,7 @@ func (t *Term) inspect(c call, reply *clusterpb.Reply, rooms func() []*clusterpb
 		c.from.reply(reply)
 		return
 	}
-	if t.refuseBusy(c, roomListTopic) {
+	if t.refuseBusy(r, c, roomListTopic) {
 		return
 	}
 	listed := rooms()
@@ -62,9 +62,10 @@ func (t *Term) inspect(c call, reply *clusterpb.Reply, rooms func() []*clusterpb
 	})
 }
 
-// workerStatus leaves the rooms whose meetings have ended out of the counts.
+// workerStatus counts the rooms that each worker runs now, whatever moves the
+// placer has planned, and leaves out those whose meetings have ended.
 func (t *Term) workerStatus() []*clusterpb.WorkerStatus {
-	ended := map[uint64]uint32{}
+	ended := map[uint64]int{}
 	for name := range t.ended {
 		if room := t.table.Room(name); room != nil {
 			ended[room.Claim.GetOwner().GetId()]++
@@ -72,7 +73,8 @@ func (t *Term) workerStatus() []*clusterpb.WorkerStatus {
 	}
 	status := t.Placer.Status()
 	for _, w := range status {
-		w.Rooms -= min(ended[w.GetHello().GetWorker().GetId()], w.GetRooms())
+		id := w.GetHello().GetWorker().GetId()
+		w.Rooms = uint32(t.table.RoomCount(id) - ended[id])
 	}
 	return status
 }
@@ -83,7 +85,7 @@ func (t *Term) roomStatus() []*clusterpb.RoomStatus {
 		if !t.ended[room.Name] {
 			status = append(status, &clusterpb.RoomStatus{
 				Room: room.Name, Claim: room.Claim, Position: room.End,
-				Participants: room.Participants, Quarantined: t.Placer.Quarantined(room.Name),
+				Participants: room.Participants, Quarantined: t.placed(room.Name) && t.Placer.Quarantined(room.Name),
 			})
 		}
 	}
@@ -91,11 +93,11 @@ func (t *Term) roomStatus() []*clusterpb.RoomStatus {
 }
 
 // refuseBusy answers a call that would wait too long, and reports whether it did.
-func (t *Term) refuseBusy(c call, topic string) bool {
+func (t *Term) refuseBusy(r *round, c call, topic string) bool {
 	if !t.Bulk.Busy(topic) {
 		return false
 	}
-	t.sealed.ReadsRefused++
+	r.ReadsRefused++
 	c.from.reply(&clusterpb.Reply{Call: c.request.GetCall(), Failure: clusterpb.Reply_FAILURE_BUSY})
 	return true
 }

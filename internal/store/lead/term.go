@@ -1,13 +1,15 @@
 // Package lead is the log service as the leader runs it, without its clocks,
-// links or disk. A round goes Begin, any number of Handles, Seal, and then, once
-// the caller has committed the batch, Acknowledge and Conclude. Only those two
-// send anything, so every answer, refusals and reads included, follows a fenced
-// commit. A commit that fails ends the Term.
+// links or disk. A round goes Begin, any number of Handles, and Seal. Once the
+// caller has committed the batch, it ends with Acknowledge and Conclude. So every
+// answer, refusals and reads included, follows a fenced commit. The exception is
+// Subscribe, which only repeats committed claims. A commit that fails ends the Term.
 //
-// While a batch commits, HandleAhead may start on the next round.
+// Further rounds may begin while earlier ones commit, and they end in order. The
+// placer and the pending batch are then ahead of the table, and answers come from the table.
 package lead
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/placement"
@@ -17,16 +19,9 @@ import (
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
-const (
-	// fullBatch is the size at which a batch takes no more writes. Claims are
-	// added regardless, so a backlog of writes delays them by one commit at most.
-	fullBatch = 1 << 20
-
-	surveyEvery = time.Second
-	// Stale rooms and large snapshots are written at about 13 MB/s at most.
-	rewriteEvery = 10 * time.Millisecond
-	rewriteSize  = 128 << 10
-)
+// fullBatch is the size at which a batch takes no more writes. Claims are added
+// regardless, so a backlog of writes delays them only by what is in flight.
+const fullBatch = 512 << 10
 
 // Peer is a link whose sender may send what it does: the caller checks roles.
 type Peer struct {
@@ -53,7 +48,7 @@ type Config struct {
 // Term is one leader's service from one fence to the next. It is not safe for
 // concurrent use.
 type Term struct {
-	// Placer is for the caller to testify to and to ask; only the Term changes rooms.
+	// Placer is for the caller to give reports to and to ask; only the Term changes rooms.
 	Placer *placement.Placer
 	// Bulk holds the large answers, which the caller must have sent.
 	Bulk *bulk.Queue
@@ -71,20 +66,27 @@ type Term struct {
 	// full holds the epochs whose logs have refused an append, oldest first.
 	full []fullLog
 
-	// round is being filled, and sealed is being committed.
-	round, sealed round
+	preparing map[string]*preparation
 
-	horizon                 int64
-	stale                   []string
-	nextSurvey, nextRewrite time.Time
+	// round is being filled, and those inFlight are being committed, oldest first.
+	round    round
+	inFlight []round
+	// rest and writers are from the last round.
+	rest    time.Duration
+	writers int
+
+	upkeep upkeep
 }
 
 // round is what waits for the commit.
 type round struct {
 	Report
-	acks    []pendingAcks
-	revokes []revoke
-	calls   []call
+	acks     []pendingAcks
+	revokes  []revoke
+	calls    []call
+	prepares []*preparation
+	// loaded says, for each move, how far its new owner has the log already.
+	loaded []uint64
 }
 
 // Report is what a round did, for logs and metrics.
@@ -108,50 +110,43 @@ func New(now time.Time, table *roomlog.Table, cfg Config) *Term {
 		pendingBatch: roomlog.NewPendingBatch(table),
 		workers:      map[uint64]*Peer{},
 		ended:        map[string]bool{},
+		preparing:    map[string]*preparation{},
 		Bulk:         queue,
 		// The first moments of a term belong to the rooms that lost their owner.
-		nextSurvey: now.Add(surveyEvery),
+		upkeep: upkeep{nextSurvey: now.Add(surveyEvery)},
 	}
 }
 
 // Horizon returns the time, on the shard's clock, before which no batch is needed.
-func (t *Term) Horizon() int64 { return t.horizon }
+func (t *Term) Horizon() int64 { return t.upkeep.horizon }
 
 // Rest returns how long after this round's Begin the next can wait, if no news comes.
 func (t *Term) Rest() time.Duration {
-	if t.pendingBatch.Chunking() || len(t.stale) > 0 {
-		return min(t.sealed.Rest, rewriteEvery)
+	if t.pendingBatch.Chunking() || len(t.upkeep.stale) > 0 {
+		return min(t.rest, rewriteEvery)
 	}
-	return t.sealed.Rest
+	return t.rest
 }
+
+// AwaitsEmptyPipeline reports whether the next round should wait until all earlier ones
+// have ended. A busy room can be copied forward only when none of its writes is in flight.
+func (t *Term) AwaitsEmptyPipeline() bool { return t.pendingBatch.Blocked() }
 
 // Begin starts a round. Clock is the shard's clock.
 func (t *Term) Begin(now time.Time, clock int64) {
 	t.now = now
 	t.pendingBatch.Begin(clock)
 	t.releaseFull()
-
-	if len(t.stale) == 0 && !now.Before(t.nextSurvey) {
-		t.nextSurvey = now.Add(surveyEvery)
-		t.horizon, t.stale = t.pendingBatch.Survey(clock - t.cfg.Retention.Microseconds())
-	}
-	if !now.Before(t.nextRewrite) {
-		before := t.pendingBatch.Size()
-		for ; len(t.stale) > 0 && t.pendingBatch.Size() < before+rewriteSize; t.stale = t.stale[1:] {
-			t.pendingBatch.Rewrite(t.stale[0])
-		}
-		t.pendingBatch.ChunkedWrite()
-		t.nextRewrite = now.Add(rewriteEvery * time.Duration(t.pendingBatch.Size()-before) / rewriteSize)
-	}
+	t.upkeep.run(t.pendingBatch, now, clock-t.cfg.Retention.Microseconds())
 }
 
 // Full reports whether further writes should wait for the next round.
 func (t *Term) Full() bool { return t.pendingBatch.Size() >= fullBatch }
 
 // Writers returns how many the last sealed round acknowledges.
-func (t *Term) Writers() int { return len(t.sealed.acks) }
+func (t *Term) Writers() int { return t.writers }
 
-// Handle takes any message but a Hello or a Heartbeat. It keeps no part of an Append but the room's name.
+// Handle takes any message but a Hello, a Heartbeat or a Sync. It keeps no part of an Append but the room's name.
 func (t *Term) Handle(from *Peer, m *clusterpb.ToStore) {
 	from.heard = t.now
 	switch kind := m.GetKind().(type) {
@@ -162,6 +157,8 @@ func (t *Term) Handle(from *Peer, m *clusterpb.ToStore) {
 		t.snapshot(from, kind.Snapshot)
 	case *clusterpb.ToStore_Release:
 		t.release(from, kind.Release)
+	case *clusterpb.ToStore_Prepared:
+		t.prepared(from, kind.Prepared)
 	case *clusterpb.ToStore_Cancel:
 		t.Bulk.Cancel(from.Link, m.GetCall())
 	case *clusterpb.ToStore_ReachReport:
@@ -171,57 +168,58 @@ func (t *Term) Handle(from *Peer, m *clusterpb.ToStore) {
 	}
 }
 
-// HandleAhead takes a message between Seal and Acknowledge, for the next round,
-// and reports whether it could. Only writes that change no room's owner can.
-func (t *Term) HandleAhead(from *Peer, m *clusterpb.ToStore) bool {
-	if m.GetAppend() == nil && m.GetSnapshot() == nil {
-		return false
-	}
-	t.Handle(from, m)
-	return true
-}
-
-// Seal places rooms by the leader's view of the workers, and returns the
-// round's batch. If wanted is false, nobody waits for it, and the caller may
-// drop the round.
-func (t *Term) Seal(view []placement.Observation) (batch []byte, wanted bool) {
+// Seal places rooms by the leader's view of the workers, and returns the round's
+// batch. If nobody waits for that and it is not forced, the round is dropped, with nil.
+func (t *Term) Seal(view []placement.Observation, force bool) []byte {
 	r := &t.round
 	t.Placer.SetGateways(t.directory.countGateways(t.now))
 	r.Plan = t.Placer.Step(t.now, view, t.cfg.Quorum)
-	for _, move := range r.Moves {
-		r.Claims = append(r.Claims, t.pendingBatch.ClaimAfter(move.Crashes, move.Room, move.To, move.Cause))
-	}
+	t.claimMoves()
 	for _, name := range r.Abandoned {
-		claim := t.table.Room(name).Claim
+		claim := t.pendingBatch.Holder(name)
 		t.delete(roomlog.Writer{Room: name, Epoch: claim.GetEpoch(), Worker: claim.GetOwner().GetId()})
 	}
 	for i := range r.calls {
 		t.decide(&r.calls[i])
 	}
 	t.pendingBatch.Header.Draining = t.Placer.Drained()
-	waiting := len(r.acks) + len(r.revokes) + len(r.calls) + len(r.Verdicts) + len(r.Listed) + len(r.Unlisted) + len(r.Quarantined) + len(r.Oversized)
-	wanted = t.pendingBatch.Size() > 0 || waiting > 0
-	t.sealed, t.round = t.round, round{}
-	return t.pendingBatch.Batch(), wanted
+
+	sealed := t.round
+	t.round, t.rest = round{}, sealed.Rest
+	if !force && t.pendingBatch.Size() == 0 && sealed.idle() {
+		return nil
+	}
+	t.inFlight, t.writers = append(t.inFlight, sealed), len(sealed.acks)
+	return t.pendingBatch.Batch()
 }
 
-// Acknowledge tells writers that the round's batch is committed. It does not
+// idle reports whether the round has nothing to send or to report.
+func (r *round) idle() bool {
+	return len(r.acks)+len(r.revokes)+len(r.calls)+len(r.prepares)+len(r.Verdicts)+
+		len(r.Listed)+len(r.Unlisted)+len(r.Quarantined)+len(r.Oversized) == 0
+}
+
+// Acknowledge tells writers that the oldest round's batch is committed. It does not
 // use the table, so it may run while the batch is being applied.
 func (t *Term) Acknowledge() {
-	for _, pending := range t.sealed.acks {
+	for _, pending := range t.inFlight[0].acks {
 		pending.to.Send(acksMessage(pending.encoded))
 	}
 }
 
-// Conclude sends the rest of what the round owes, once the table has the batch.
+// Conclude sends the rest of what the oldest round owes, once the table has its batch.
 // It follows Acknowledge, so that an owner hears what it committed before it
 // hears that it is deposed. Clock is the shard's clock.
 func (t *Term) Conclude(clock int64) Report {
-	r := &t.sealed
+	r := t.inFlight[0]
+	t.inFlight = slices.Delete(t.inFlight, 0, 1)
 	for _, revoke := range r.revokes {
 		t.sendRevoke(revoke)
 	}
-	t.announce(clock)
-	t.answer(clock)
+	t.announce(&r, clock)
+	t.answer(&r)
 	return r.Report
 }
+
+// placed reports whether the placer has a room. It forgets one as soon as a round deletes it.
+func (t *Term) placed(name string) bool { return t.pendingBatch.Holder(name) != nil }

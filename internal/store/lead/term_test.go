@@ -19,12 +19,13 @@ import (
 type service struct {
 	*testing.T
 	now        time.Time
+	step       time.Duration
 	table      *roomlog.Table
 	term       *Term
 	view       []placement.Observation
 	transcript []string
-	// meanwhile runs while the next batch commits.
-	meanwhile func()
+	// inFlight has the batches that are sealed and not yet committed.
+	inFlight [][]byte
 }
 
 type recorder struct {
@@ -55,7 +56,13 @@ func describe(m *clusterpb.FromStore) (text string) {
 	switch kind := m.GetKind().(type) {
 	case *clusterpb.FromStore_Assign:
 		log := kind.Assign.GetLog()
-		return fmt.Sprintf("assign %s %s %v, %d records", log.GetRoom(), claim(log.GetClaim()), log.GetClaim().GetCause(), len(log.GetRecords()))
+		if prepared := kind.Assign.GetPrepared(); prepared != 0 {
+			text = fmt.Sprint(" after ", prepared)
+		}
+		return fmt.Sprintf("assign %s %s %v, %d records%s", log.GetRoom(), claim(log.GetClaim()), log.GetClaim().GetCause(), len(log.GetRecords()), text)
+	case *clusterpb.FromStore_Prepare:
+		log := kind.Prepare.GetLog()
+		return fmt.Sprintf("prepare %s %s, %d records", log.GetRoom(), claim(log.GetClaim()), len(log.GetRecords()))
 	case *clusterpb.FromStore_Revoke:
 		return fmt.Sprintf("revoke %s/%d for %s", kind.Revoke.GetRoom(), kind.Revoke.GetEpoch(), claim(kind.Revoke.GetClaim()))
 	case *clusterpb.FromStore_Acks:
@@ -84,7 +91,7 @@ func describe(m *clusterpb.FromStore) (text string) {
 }
 
 func newService(t *testing.T) *service {
-	s := &service{T: t, now: time.Unix(1e9, 0), table: roomlog.NewTable()}
+	s := &service{T: t, now: time.Unix(1e9, 0), step: time.Second, table: roomlog.NewTable()}
 	s.elect()
 	return s
 }
@@ -94,28 +101,36 @@ func (s *service) elect() {
 	s.term.Begin(s.now, s.now.UnixMicro())
 }
 
-// commit ends the round, and checks what was sent.
-func (s *service) commit(want ...string) {
+// seal ends the round, but commits nothing.
+func (s *service) seal() {
 	s.Helper()
-	batch, wanted := s.term.Seal(s.view)
+	if batch := s.term.Seal(s.view, false); batch != nil {
+		s.inFlight = append(s.inFlight, batch)
+	}
 	if len(s.transcript) > 0 {
 		s.Fatalf("sent before the commit: %q", s.transcript)
 	}
-	if s.meanwhile != nil {
-		s.meanwhile()
-		s.meanwhile = nil
-	}
-	if wanted {
+}
+
+// overtake begins the next round while this one is in flight.
+func (s *service) overtake() {
+	s.Helper()
+	s.seal()
+	s.term.Begin(s.now, s.now.UnixMicro())
+}
+
+// commit ends the round, commits all that is in flight, and checks what was sent.
+func (s *service) commit(want ...string) {
+	s.Helper()
+	for s.seal(); len(s.inFlight) > 0; s.inFlight = s.inFlight[1:] {
 		s.term.Acknowledge()
-		if err := s.table.Apply(batch); err != nil {
+		if err := s.table.Apply(s.inFlight[0]); err != nil {
 			s.Fatal(err)
 		}
 		s.term.Conclude(s.now.UnixMicro())
 	}
-	if got, want := strings.Join(s.transcript, "\n"), strings.Join(want, "\n"); got != want {
-		s.Fatalf("sent:\n%s\nwant:\n%s", got, want)
-	}
-	s.now, s.transcript = s.now.Add(time.Second), nil
+	s.sent(want...)
+	s.now = s.now.Add(s.step)
 	s.term.Begin(s.now, s.now.UnixMicro())
 }
 
@@ -131,7 +146,16 @@ func (s *service) gateway(name string) *Peer {
 }
 
 func (s *service) sync(from *Peer, holdings ...*clusterpb.Holding) {
-	s.term.Handle(from, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Sync{Sync: &clusterpb.Sync{Holdings: holdings}}})
+	s.term.Subscribe(from, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Sync{Sync: &clusterpb.Sync{Holdings: holdings}}}, s.now, s.now.UnixMicro())
+}
+
+// sent checks what was sent since the last check.
+func (s *service) sent(want ...string) {
+	s.Helper()
+	if got, want := strings.Join(s.transcript, "\n"), strings.Join(want, "\n"); got != want {
+		s.Fatalf("sent:\n%s\nwant:\n%s", got, want)
+	}
+	s.transcript = nil
 }
 
 func (s *service) locate(from *Peer, create bool) {
@@ -207,8 +231,8 @@ func TestSyncRepairsWhatAnOldLeaderNeverSaid(t *testing.T) {
 	s.sync(w1, &clusterpb.Holding{Room: "r", Epoch: 1}, &clusterpb.Holding{Room: "gone", Epoch: 1})
 	s.sync(w2)
 	s.sync(g)
-	s.commit("w1: revoke r/1 for w2/2", "w1: revoke gone/1 for nobody", "w1: synced",
-		"w2: assign r w2/2 CAUSE_DRAINED, 2 records", "w2: synced", "g: directory +w1 +w2 r=w2/2", "g: synced")
+	s.sent("w2: assign r w2/2 CAUSE_DRAINED, 2 records")
+	s.commit("w1: revoke r/1 for w2/2", "w1: revoke gone/1 for nobody", "w1: synced", "w2: synced", "g: directory +w1 +w2 r=w2/2", "g: synced")
 	s.sync(w2, &clusterpb.Holding{Room: "r", Epoch: 2})
 	s.commit("w2: synced")
 }
@@ -222,7 +246,7 @@ func TestDeadGatewaysCannotBlockAVerdict(t *testing.T) {
 	s.view[0].Silence, s.view[2].Silence = time.Second, time.Second
 	for _, want := range []string{"w1", "w2"} {
 		s.term.Handle(g, &clusterpb.ToStore{Kind: &clusterpb.ToStore_ReachReport{ReachReport: &clusterpb.ReachReport{Worker: 1, LinkLost: true}}})
-		batch, _ := s.term.Seal(s.view)
+		batch := s.term.Seal(s.view, true)
 		if err := s.table.Apply(batch); err != nil || s.table.Room("r").Claim.GetOwner().GetName() != want {
 			t.Fatalf("the room is with %v, not %s (%v)", s.table.Room("r").Claim, want, err)
 		}
@@ -270,22 +294,28 @@ func TestARoomThatNoWorkerCanRunGivesUpItsName(t *testing.T) {
 	s.commit("g: directory -w1 r=w2/2", "w2: assign r w2/2 CAUSE_CREATED, 1 records", "g: reply w2/2")
 }
 
-func TestWritesHandledAheadFollowTheBatchAndWaitForTheirOwn(t *testing.T) {
-	s, w1, _, _ := withRoom(t)
+func TestRoundsInFlightBuildOnEachOtherAndAnswerInOrder(t *testing.T) {
+	s, w1, _, g := withRoom(t)
 	s.append(w1, 1, 2, nil)
-	s.meanwhile = func() { s.term.HandleAhead(w1, appending(1, 3, nil)) }
-	s.commit("w1: ack r@2")
-	if end := s.table.Room("r").End; end != 2 {
-		t.Fatalf("the log ends at %d", end)
-	}
-
+	s.locate(g, false)
+	s.overtake()
+	s.append(w1, 1, 3, nil)
 	s.view[0].Silence = time.Second
-	s.meanwhile = func() {
-		s.term.HandleAhead(w1, appending(1, 4, nil))
-		if s.term.HandleAhead(w1, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Release{Release: &clusterpb.Release{}}}) {
-			t.Error("a release was handled ahead")
-		}
-	}
-	s.commit("w1: ack r@3", "g: directory -w1 r=w2/2", "w1: revoke r/1 for w2/2", "w2: assign r w2/2 CAUSE_FAILED, 4 records")
-	s.commit("w1: revoke r/1 for w2/2")
+	s.overtake()
+	s.append(w1, 1, 4, nil)
+	s.commit("w1: ack r@2", "g: reply w1/1",
+		"w1: ack r@3", "g: directory -w1 r=w2/2", "w1: revoke r/1 for w2/2", "w2: assign r w2/2 CAUSE_FAILED, 4 records",
+		"w1: revoke r/1 for w2/2")
+}
+
+func TestAnswersComeFromTheTableWhileThePlacerIsAhead(t *testing.T) {
+	s, w1, _, g := withRoom(t)
+	s.term.cfg.Describe = func() *clusterpb.Shard { return &clusterpb.Shard{} }
+	s.sync(w1)
+	s.sent("w1: assign r w1/1 CAUSE_CREATED, 1 records")
+	s.locate(g, false)
+	s.term.Handle(g, &clusterpb.ToStore{Call: 1, Kind: &clusterpb.ToStore_Inspect{Inspect: &clusterpb.Inspect{WithRooms: true}}})
+	s.overtake()
+	s.release(w1, 1, clusterpb.Release_REASON_ENDED)
+	s.commit("w1: synced", "g: reply w1/1", "w1: revoke r/1 for nobody", "g: directory r=w0/1")
 }

@@ -79,6 +79,7 @@ func (t *Term) delete(w roomlog.Writer) {
 	if t.pendingBatch.Delete(w) == nil {
 		t.Placer.Delete(w.Room)
 		delete(t.ended, w.Room)
+		delete(t.preparing, w.Room)
 	}
 }
 

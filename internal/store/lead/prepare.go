@@ -1,0 +1,96 @@
+package lead
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/placement"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
+)
+
+// From its claim until its successor runs, a drained room can commit nothing. So
+// the successor is sent the log first, and the claim waits until it has loaded
+// that. The placer takes the move as made meanwhile. Preparing commits nothing,
+// so a term that ends leaves nothing to undo.
+
+// prepareLimit is how long a claim waits for its successor to load the room.
+const prepareLimit = time.Second
+
+// preparation is a planned move whose claim is held back.
+type preparation struct {
+	placement.Move
+	// from is the claim that the room still runs under.
+	from  *logpb.Claim
+	began time.Time
+	// loaded is how far the successor has the log, or 0 until it says so.
+	loaded uint64
+}
+
+// claimMoves makes the claims that the round's plan and the preparations call for,
+// and leaves just those in its Moves.
+func (t *Term) claimMoves() {
+	r := &t.round
+	planned := r.Moves
+	r.Moves = nil
+	for _, move := range planned {
+		t.plan(move)
+	}
+	for _, name := range slices.Sorted(maps.Keys(t.preparing)) {
+		p := t.preparing[name]
+		switch {
+		case r.failed(p.from.GetOwner()):
+			p.Cause, p.Why = logpb.Claim_CAUSE_FAILED, "failed"
+		case p.loaded == 0 && t.now.Sub(p.began) < prepareLimit:
+			continue
+		}
+		t.claim(p.Move, p.loaded)
+	}
+}
+
+func (t *Term) plan(move placement.Move) {
+	from := t.pendingBatch.Holder(move.Room)
+	if t.preparing[move.Room] != nil && move.Cause == logpb.Claim_CAUSE_FAILED && !t.round.failed(from.GetOwner()) {
+		// It is the successor that has failed, and the room is none the worse.
+		move.Cause, move.Why = logpb.Claim_CAUSE_DRAINED, t.preparing[move.Room].Why
+	}
+	delete(t.preparing, move.Room)
+	switch successor := t.workers[move.To.GetId()]; {
+	case move.Cause != logpb.Claim_CAUSE_DRAINED:
+		t.claim(move, 0)
+	case move.To.GetId() == from.GetOwner().GetId():
+	case successor == nil || !successor.Hello.GetPrepares():
+		t.claim(move, 0)
+	default:
+		p := &preparation{Move: move, from: from, began: t.now}
+		t.preparing[move.Room], t.round.prepares = p, append(t.round.prepares, p)
+	}
+}
+
+// failed reports whether the round has found that a worker has failed.
+func (r *round) failed(worker *logpb.Worker) bool {
+	return slices.ContainsFunc(r.Verdicts, func(v placement.Verdict) bool {
+		return v.Worker.GetId() == worker.GetId() && v.Finding != placement.Recovered
+	})
+}
+
+// claim adds a move to the batch. Its new owner has the log through loaded already.
+func (t *Term) claim(move placement.Move, loaded uint64) {
+	r := &t.round
+	delete(t.preparing, move.Room)
+	r.Moves, r.loaded = append(r.Moves, move), append(r.loaded, loaded)
+	r.Claims = append(r.Claims, t.pendingBatch.ClaimAfter(move.Crashes, move.Room, move.To, move.Cause))
+}
+
+func (t *Term) sendPrepare(p *preparation, clock int64) {
+	if successor, room := t.workers[p.To.GetId()], t.table.Room(p.Room); successor != nil && room != nil {
+		successor.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Prepare{Prepare: &clusterpb.Prepare{Log: room.Log(0, true), TimeUs: clock}}})
+	}
+}
+
+func (t *Term) prepared(from *Peer, m *clusterpb.Prepared) {
+	if p := t.preparing[m.GetRoom()]; p != nil && p.To.GetId() == from.worker() && p.from.GetEpoch() == m.GetEpoch() {
+		p.loaded = m.GetPosition()
+	}
+}

@@ -1,0 +1,78 @@
+package store
+
+import (
+	"time"
+
+	"github.com/lanternwork/lantern/internal/placement"
+	"github.com/lanternwork/lantern/internal/store/batchlog"
+)
+
+const (
+	// maxInFlight commits may be under way at once, and one more for a failed worker's rooms.
+	maxInFlight = 3
+	// maxInFlightBytes bounds what a claim can find ahead of it on the way to the followers.
+	maxInFlightBytes = 1 << 20
+
+	// commitEvery spaces commits, since etcd's cost follows their number. A
+	// takeover does not wait for it.
+	commitEvery = 5 * time.Millisecond
+	// Each commit also costs a system call for every writer that it answers, so
+	// hundreds of them wait up to twice as long.
+	restPerWriter = 40 * time.Microsecond
+)
+
+// pipeline is a term's commits that are in flight, and the pace of further ones.
+type pipeline struct {
+	// flights is oldest first.
+	flights []flight
+	bytes   int
+	// submitted is when the newest began, and latency how long the last to end took.
+	submitted time.Time
+	latency   time.Duration
+}
+
+type flight struct {
+	result <-chan batchlog.Result
+	size   int
+	began  time.Time
+	// heartbeat means that the leader's heartbeat is to follow it.
+	heartbeat bool
+}
+
+func (p *pipeline) push(f flight) {
+	p.flights, p.bytes, p.submitted = append(p.flights, f), p.bytes+f.size, f.began
+}
+
+// oldest yields the next result, or blocks if nothing is in flight.
+func (p *pipeline) oldest() <-chan batchlog.Result {
+	if p.empty() {
+		return nil
+	}
+	return p.flights[0].result
+}
+
+func (p *pipeline) pop(now time.Time) flight {
+	f := p.flights[0]
+	p.flights, p.bytes, p.latency = p.flights[1:], p.bytes-f.size, now.Sub(f.began)
+	return f
+}
+
+func (p *pipeline) empty() bool { return len(p.flights) == 0 }
+
+// full reports whether the next commit must wait for one to end.
+func (p *pipeline) full(urgent bool) bool {
+	if urgent {
+		return len(p.flights) > maxInFlight
+	}
+	return len(p.flights) >= maxInFlight || p.bytes >= maxInFlightBytes
+}
+
+// next returns when the next commit of writes should begin. Slow commits are spread
+// out, or the first few milliseconds' writes would take every place.
+func (p *pipeline) next(writers int) time.Time {
+	spacing := min(max(commitEvery, restPerWriter*time.Duration(writers)), 2*commitEvery)
+	if !p.empty() {
+		spacing = max(spacing, min(p.latency/maxInFlight, placement.RestEvery))
+	}
+	return p.submitted.Add(spacing)
+}

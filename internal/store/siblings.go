@@ -1,0 +1,79 @@
+package store
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/credentials"
+	"github.com/lanternwork/lantern/internal/link"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+)
+
+const (
+	// siblingQuiet is four keepalives. After a partition, TCP's own back-off would take far longer.
+	siblingQuiet  = 4 * keepaliveEvery
+	siblingRedial = 100 * time.Millisecond
+)
+
+// siblings keeps a link to each other node of the shard, for suspicion reports.
+// As writes to the log they would each cost a commit, and make the leader send
+// its batches in flight again, just when a failure has it busiest.
+type siblings struct {
+	tunnels *tunnels
+	// conns maps a node's name to its *link.Conn.
+	conns sync.Map
+}
+
+// connect keeps the links until ctx ends.
+func (s *siblings) connect(ctx context.Context) {
+	var links sync.WaitGroup
+	defer links.Wait()
+	for name := range s.tunnels.cfg.Peers {
+		if name == s.tunnels.cfg.Name {
+			continue
+		}
+		links.Go(func() {
+			for ctx.Err() == nil {
+				s.serve(ctx, name)
+				select {
+				case <-time.After(siblingRedial):
+				case <-ctx.Done():
+				}
+			}
+		})
+	}
+}
+
+// serve makes one link and answers its keepalives until it ends. The member
+// reports on nodes that are out of reach, so errors need no word here.
+func (s *siblings) serve(ctx context.Context, name string) {
+	raw, err := s.tunnels.dial(name)
+	if err != nil {
+		return
+	}
+	dialling, cancel := context.WithTimeout(ctx, tunnelDialLimit)
+	defer cancel()
+	conn, err := link.Open(dialling, raw, s.tunnels.cfg.Credentials.ClientTLS(credentials.Store))
+	if err != nil {
+		return
+	}
+	defer context.AfterFunc(ctx, conn.Close)()
+	conn.Send(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Hello{Hello: &clusterpb.Hello{Node: s.tunnels.cfg.Name}}})
+	s.conns.Store(name, conn)
+	for {
+		conn.SetReadDeadline(time.Now().Add(siblingQuiet))
+		if conn.Receive(&clusterpb.FromStore{}) != nil {
+			return
+		}
+		conn.Send(&clusterpb.ToStore{})
+	}
+}
+
+// send drops a report for a node that has no link. Reports are repeated, or else lapse.
+func (s *siblings) send(report *clusterpb.SuspicionReport) {
+	m := &clusterpb.ToStore{Kind: &clusterpb.ToStore_SuspicionReport{SuspicionReport: report}}
+	for _, conn := range s.conns.Range {
+		conn.(*link.Conn).Send(m)
+	}
+}
