@@ -15,20 +15,20 @@ func whilePreparing(t *testing.T) (s *service, w1, w2 *Peer) {
 	return s, w1, w2
 }
 
-func (s *service) prepared(from *Peer, epoch, position uint64) {
-	s.term.Handle(from, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Prepared{Prepared: &clusterpb.Prepared{Room: "r", Epoch: epoch, Position: position}}})
+func (s *service) prepared(from *Peer, epoch uint64) {
+	s.term.Handle(from, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Prepared{Prepared: &clusterpb.Prepared{Room: "r", Epoch: epoch, Position: 2}}})
 }
 
 func TestADrainedRoomGoesOnUntilItsSuccessorHasLoadedIt(t *testing.T) {
 	s, w1, w2 := whilePreparing(t)
 	s.append(w1, 1, 3, nil)
-	s.prepared(w1, 1, 2)
-	s.prepared(w2, 9, 2)
+	s.prepared(w1, 1)
+	s.prepared(w2, 9)
 	s.commit("w1: ack r@3")
 	if status := s.term.workerStatus(); status[0].GetRooms() != 1 || status[1].GetRooms() != 0 {
 		t.Errorf("the workers are shown as %v", status)
 	}
-	s.prepared(w2, 1, 2)
+	s.prepared(w2, 1)
 	s.commit("g: directory r=w2/2", "w1: revoke r/1 for w2/2", "w2: assign r w2/2 CAUSE_DRAINED, 2 records after 2")
 }
 
@@ -42,7 +42,7 @@ func TestASuccessorGetsTheWholeLogIfItIsLateOrTheLogWasTrimmed(t *testing.T) {
 	s, w1, w2 := whilePreparing(t)
 	s.append(w1, 1, 3, nil)
 	s.term.Handle(w1, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Snapshot{Snapshot: &clusterpb.Snapshot{Room: "r", Epoch: 1, Position: 3, KeepFrom: 4}}})
-	s.prepared(w2, 1, 2)
+	s.prepared(w2, 1)
 	s.commit("w1: ack r@3", "g: directory r=w2/2", "w1: revoke r/1 for w2/2", "w2: assign r w2/2 CAUSE_DRAINED, 1 records")
 }
 
@@ -65,11 +65,11 @@ func TestASuccessorThatFailsDuringAPreparationCostsTheRoomNothing(t *testing.T) 
 func TestARoomThatEndsOrIsReleasedDuringAPreparationIsNotDrained(t *testing.T) {
 	s, w1, w2 := whilePreparing(t)
 	s.release(w1, 1, clusterpb.Release_REASON_ENDED)
-	s.prepared(w2, 1, 2)
+	s.prepared(w2, 1)
 	s.commit("w1: revoke r/1 for nobody", "g: directory r=w0/1")
 
 	s, w1, w2 = whilePreparing(t)
 	s.release(w1, 1, clusterpb.Release_REASON_RECLAIM)
-	s.prepared(w2, 1, 2)
+	s.prepared(w2, 1)
 	s.commit("g: directory r=w2/2", "w1: revoke r/1 for w2/2", "w2: assign r w2/2 CAUSE_RELEASED, 3 records")
 }
