@@ -322,7 +322,9 @@ type Worker struct {
 	Id   uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// Where gateways and other workers dial it.
-	Address       string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	Address string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	// It takes many drained rooms on one link from another worker.
+	SharesLinks   bool `protobuf:"varint,4,opt,name=shares_links,json=sharesLinks,proto3" json:"shares_links,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -376,6 +378,13 @@ func (x *Worker) GetAddress() string {
 		return x.Address
 	}
 	return ""
+}
+
+func (x *Worker) GetSharesLinks() bool {
+	if x != nil {
+		return x.SharesLinks
+	}
+	return false
 }
 
 // Log is what the store keeps of a room.
@@ -494,11 +503,12 @@ const file_logpb_record_proto_rawDesc = "" +
 	"\x05quick\x18\x02 \x01(\rR\x05quick\x12\x16\n" +
 	"\x06chance\x18\x03 \x01(\x02R\x06chance\x12 \n" +
 	"\vquarantined\x18\x04 \x01(\bR\vquarantined\x12!\n" +
-	"\fprobation_ms\x18\x05 \x01(\rR\vprobationMs\"F\n" +
+	"\fprobation_ms\x18\x05 \x01(\rR\vprobationMs\"i\n" +
 	"\x06Worker\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
-	"\aaddress\x18\x03 \x01(\tR\aaddress\"\xd1\x01\n" +
+	"\aaddress\x18\x03 \x01(\tR\aaddress\x12!\n" +
+	"\fshares_links\x18\x04 \x01(\bR\vsharesLinks\"\xd1\x01\n" +
 	"\x03Log\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12(\n" +
 	"\x05claim\x18\x02 \x01(\v2\x12.lantern.log.ClaimR\x05claim\x12\x1a\n" +
