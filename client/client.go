@@ -153,7 +153,7 @@ func (c *Client) Session() Session {
 func (c *Client) Roster() *signalpb.Roster {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.session.roster.at(c.session.Position)
+	return c.session.roster.at(c.session.Life, c.session.Position)
 }
 
 // Stats returns the client's counts.

@@ -94,6 +94,22 @@ func TestADialOverAVerySlowLinkIsNotCutShort(t *testing.T) {
 	})
 }
 
+func TestARosterThatHoldsUpEveryPongGetsThroughInTheEnd(t *testing.T) {
+	inRig(t, func(r *rig) {
+		r.set(true, 0)
+		conn, since := r.conn(), time.Now()
+		took := r.until(func() bool {
+			if r.conn() != conn {
+				conn, since = r.conn(), time.Now()
+			}
+			return time.Since(since) >= 3*time.Second
+		})
+		if took > 15*time.Second {
+			r.t.Errorf("no connection was given 3 s for %v", took)
+		}
+	})
+}
+
 func TestOneSilentGatewayDoesNotSlowTheLeavingOfTheNext(t *testing.T) {
 	inCall(t, func(r *rig) {
 		for range 4 {

@@ -103,6 +103,22 @@ func TestTheSuccessorsProofIsCarriedToTheOldOwner(t *testing.T) {
 	})
 }
 
+func TestRequestsBoundToALifeDoNotOutliveIt(t *testing.T) {
+	inCall(t, func(r *rig) {
+		before := r.In(r.Roster().Life)
+		r.closeWith(signalpb.Error_CODE_REJOIN, 0)
+		r.one()
+		r.say(&signalpb.ServerMessage{Epoch: 9, Kind: &signalpb.ServerMessage_Attached{Attached: &signalpb.Attached{
+			Attachment: 1, Participant: 1, Roster: &signalpb.Roster{Life: 9},
+		}}})
+		wantCode(r.t, before.Remove(2).Wait(r.t.Context()), signalpb.Error_CODE_REJOIN)
+		r.In(r.Session().Life).Remove(3)
+		if leave := r.one().GetRequest().GetChange().GetLeave(); leave.GetParticipant() != 3 {
+			r.t.Errorf("the client sent %v", leave)
+		}
+	})
+}
+
 func TestTheApplicationDecidesWhoJoinsAgain(t *testing.T) {
 	removed := errors.New("she was removed")
 	for _, verdict := range []error{nil, removed} {

@@ -82,7 +82,7 @@ func (q requester) Submit(change *signalpb.Change) *Request {
 	}
 	c.mu.Lock()
 	defer c.unlock()
-	if c.err == nil && c.rejoining {
+	if c.err == nil && (c.rejoining || q.bound && q.life != c.session.Life) {
 		return c.turnDown(change, signalpb.Error_CODE_REJOIN, "the request is for a stay in the room that is over")
 	}
 	return c.submit(change, nil, clock())

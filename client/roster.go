@@ -41,8 +41,8 @@ func newRoster(from *signalpb.Roster) roster {
 	}
 }
 
-func (r *roster) at(position uint64) *signalpb.Roster {
-	return &signalpb.Roster{Position: position, Metadata: r.metadata, Participants: slices.Clone(r.participants), Tracks: slices.Clone(r.tracks)}
+func (r *roster) at(life, position uint64) *signalpb.Roster {
+	return &signalpb.Roster{Life: life, Position: position, Metadata: r.metadata, Participants: slices.Clone(r.participants), Tracks: slices.Clone(r.tracks)}
 }
 
 func (r *roster) apply(e *signalpb.Event) {

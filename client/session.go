@@ -14,7 +14,9 @@ var errFeedGap = errors.New("the feed skipped a position")
 
 // Session says who and where a participant is. It is empty before the join.
 type Session struct {
-	Room        string
+	Room string
+	// Life differs between meetings that have had the same room name. Ids hold within one.
+	Life        uint64
 	Participant uint32
 	Grants      *signalpb.Grants
 	// Gateway and Worker served the participant last.
@@ -75,6 +77,7 @@ func (c *Client) attach(conn *connection, a *signalpb.Attached, now time.Duratio
 	s.Gateway, s.Worker, s.ticket = conn.gateway, a.Worker, a.Ticket
 	if s.Participant == 0 {
 		s.Room, s.Participant, s.Grants, s.Position = a.Room, a.Participant, a.Grants, a.Roster.GetPosition()
+		s.Life = a.Roster.GetLife()
 		if !c.cfg.SkipRoster {
 			s.roster = newRoster(a.Roster)
 		}

@@ -20,10 +20,13 @@ var errGatewaySilent = errors.New("the gateway did not answer a ping")
 // signalling is the client's hold on the gateways.
 type signalling struct {
 	dialer
-	conn    *connection // carries the session; nil between connections
-	rtt     time.Duration
-	waiting *signalpb.Waiting // what the application was told last
-	lastErr error
+	conn *connection // carries the session; nil between connections
+	rtt  time.Duration
+	// unproven counts the connections that were left for silence since one last
+	// answered a ping after attaching.
+	unproven int
+	waiting  *signalpb.Waiting // what the application was told last
+	lastErr  error
 }
 
 // connection is one conversation with one gateway.
@@ -54,6 +57,9 @@ type connection struct {
 // adopt makes a candidate the connection that carries the session.
 func (c *Client) adopt(conn *connection, now time.Duration) {
 	s := &c.signal
+	if s.conn != nil && s.conn.silent {
+		s.unproven++
+	}
 	c.release(errGatewaySilent, now)
 	conn.keep()
 	s.take(conn)
@@ -191,7 +197,7 @@ func (c *Client) probeGateway(now time.Duration) {
 }
 
 func (c *Client) awaitPong(conn *connection, now time.Duration) {
-	c.alarm.set(&conn.pongBy, now+silence+2*c.signal.rtt)
+	c.alarm.set(&conn.pongBy, now+pongPatience(c.signal.unproven)+2*c.signal.rtt)
 }
 
 func (c *Client) receiveMessage(conn *connection, m *signalpb.ServerMessage, now time.Duration) {
@@ -208,7 +214,9 @@ func (c *Client) receiveMessage(conn *connection, m *signalpb.ServerMessage, now
 	switch {
 	case !asked:
 	case m.GetPong().GetNonce() == uint64(conn.pingSent):
-		conn.pongBy = 0
+		if conn.pongBy = 0; conn.attachment > 0 {
+			s.unproven = 0
+		}
 		// A slow answer lengthens the next wait, so a busy gateway is not sent more dials.
 		s.rtt = smooth(s.rtt, now-conn.pingSent)
 		c.tick(now) // spares an idle client the wake-up for that deadline

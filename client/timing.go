@@ -49,3 +49,10 @@ func dialPatience(unanswered int, lastDial time.Duration) time.Duration {
 	wait := (silence + 2*lastDial) << min(max(unanswered-3, 0), 5)
 	return min(wait+rand.N(wait/4), dialTimeout)
 }
+
+// pongPatience is how long a pong may take, beyond the round trip, after a number
+// of silent connections in a row. A large message on a slow link holds the pong
+// up on every connection, and must get through in the end.
+func pongPatience(silent int) time.Duration {
+	return silence << min(max(silent-1, 0), 5)
+}
