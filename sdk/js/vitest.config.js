@@ -4,8 +4,8 @@ export default defineConfig({
   test: {
     // Browsers and a cluster fill a small machine, so the limits only tell "slow" from "never".
     fileParallelism: false,
-    testTimeout: 300_000,
+    testTimeout: 120_000,
     hookTimeout: 600_000,
-    expect: { poll: { timeout: 60_000, interval: 100 } },
+    expect: { poll: { timeout: 20_000, interval: 100 } },
   },
 });

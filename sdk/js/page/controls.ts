@@ -1,57 +1,43 @@
-import type { Publication, Room, Source } from "../src/index.js";
+import type { Room, Source } from "../src/index.js";
 import { describe, find, toast } from "./dom.js";
+import { Switch } from "./switch.js";
 import { testPicture, testTone } from "./testcard.js";
 
 const sources: Source[] = ["microphone", "camera", "screen"];
 
 /** Controls runs the buttons that turn one's own microphone, camera and screen on and off. */
 export class Controls {
-  readonly #live = new Map<Source, Publication>();
-  readonly #starting = new Set<Source>();
+  readonly #switches = new Map<Source, Switch>();
 
   constructor(
     private readonly room: Room,
     private readonly synthetic: boolean,
     private readonly changed: () => void,
   ) {
-    for (const source of sources) find(`#${source}`).onclick = () => this.toggle(source);
+    for (const source of sources) {
+      const control = new Switch(room, source, () => this.#capture(source), this.#draw);
+      this.#switches.set(source, control);
+      find(`#${source}`).onclick = () => {
+        sessionStorage.setItem(source, control.on ? "off" : "on");
+        control.set(!control.on).catch(toast);
+      };
+    }
     // Phones cannot share a screen.
     find("#screen").hidden = !navigator.mediaDevices?.getDisplayMedia;
-    room.on("roster", () => this.#draw());
+    room.on("roster", this.#draw);
     room.on("closed", () => {
-      for (const { track } of this.#live.values()) track.stop();
+      for (const control of this.#switches.values()) control.stop();
     });
   }
 
   track(source: Source): MediaStreamTrack | undefined {
-    return this.#live.get(source)?.track;
+    return this.#switches.get(source)?.track;
   }
 
-  async toggle(source: Source): Promise<void> {
-    const publication = this.#live.get(source);
-    if (!publication) await this.#start(source).catch(toast);
-    else if (source === "microphone") publication.setMuted(!publication.muted).catch(toast);
-    else {
-      // Only stopping the track puts the camera's light out.
-      publication.track.stop();
-      publication.unpublish().catch(toast);
-    }
-    this.#draw();
-  }
-
-  async #start(source: Source): Promise<void> {
-    if (this.#starting.has(source)) return;
-    this.#starting.add(source);
-    let track: MediaStreamTrack | undefined;
-    try {
-      track = await this.#capture(source);
-      this.#live.set(source, await this.room.publish(track, { source }));
-      track.addEventListener("ended", () => this.#draw());
-    } catch (error) {
-      track?.stop();
-      throw error;
-    } finally {
-      this.#starting.delete(source);
+  /** Turns on the microphone and the camera, unless one was off before the page was reloaded. */
+  start(): void {
+    for (const source of ["microphone", "camera"] as const) {
+      if (sessionStorage.getItem(source) !== "off") this.#switches.get(source)?.set(true).catch(toast);
     }
   }
 
@@ -69,18 +55,13 @@ export class Controls {
     }
   }
 
-  #draw(): void {
-    for (const source of sources) {
-      const publication = this.#live.get(source);
-      // The browser's own "stop sharing" ends a track, and a moderator can unpublish one.
-      if (publication?.stopped) {
-        publication.track.stop();
-        this.#live.delete(source);
-      }
+  readonly #draw = (): void => {
+    for (const [source, control] of this.#switches) {
+      control.tidy();
       const button = find<HTMLButtonElement>(`#${source}`);
-      button.ariaPressed = String(this.#live.get(source)?.muted === false);
+      button.ariaPressed = String(control.on);
       button.disabled = !this.room.grants?.publish;
     }
     this.changed();
-  }
+  };
 }

@@ -6,6 +6,7 @@ import { Dev } from "./dev.js";
 import { describe, find, toast } from "./dom.js";
 import { Panel } from "./panel.js";
 import { mostTiles, Stage } from "./stage.js";
+import { showWaiting } from "./waiting.js";
 
 const field = (id: string) => find<HTMLInputElement>(`#${id}`);
 const here = new URL(".", location.href).href;
@@ -25,7 +26,9 @@ field("name").value = sessionStorage.getItem("name") ?? "";
 field("room").value = new URLSearchParams(location.search).get("room") ?? "";
 field("token").value = sessionStorage.getItem("token") ?? "";
 field("token").required = !gateways;
-field("synthetic").checked = !devices.some(({ kind }) => kind === "videoinput");
+const cameraless = !devices.some(({ kind }) => kind === "videoinput");
+field("synthetic").checked = (sessionStorage.getItem("synthetic") ?? String(cameraless)) === "true";
+field("synthetic").onchange = () => sessionStorage.setItem("synthetic", String(field("synthetic").checked));
 for (const label of document.querySelectorAll<HTMLElement>("[data-mode]")) {
   label.hidden = label.dataset.mode !== (gateways ? "dev" : "token");
 }
@@ -61,6 +64,7 @@ async function meet(): Promise<void> {
     find("#state").textContent = find("#state").dataset.state = room.state;
   };
   room.on("state", drawState);
+  room.on("waiting", showWaiting);
   room.on("error", toast);
   room.on("audioBlocked", () => {
     toast("Tap anywhere to hear the meeting.");
@@ -77,7 +81,7 @@ async function meet(): Promise<void> {
   document.title = `${room.name} · Lantern`;
   find("#lobby").hidden = true;
   find("#meeting").hidden = false;
-  if (room.grants?.publish) await Promise.all([controls.toggle("microphone"), controls.toggle("camera")]);
+  if (room.grants?.publish) controls.start();
 }
 
 /** Never copies one's own token: a guest who used it would take one's place. */

@@ -1,4 +1,5 @@
 import { type Gap, Room } from "../src/index.js";
+import { sleep } from "../src/timing.js";
 import { type Dev, type Fault, unrelatedMs } from "./dev.js";
 import { find, toast } from "./dom.js";
 import { testPicture, testTone } from "./testcard.js";
@@ -88,8 +89,4 @@ export class Panel {
     await guest.connect();
     await Promise.all([guest.publish(testPicture(name)), guest.publish(testTone(name))]);
   }
-}
-
-function sleep(ms: number): Promise<void> {
-  return new Promise((resolve) => setTimeout(resolve, ms));
 }

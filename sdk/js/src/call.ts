@@ -1,4 +1,5 @@
-import { LanternError } from "./errors.js";
+import { check, checkChoice, checkOptions } from "./arguments.js";
+import { backOff, LanternError } from "./errors.js";
 import { GateThread, type Observation } from "./gate/thread.js";
 import type { Event } from "./gen/signalpb/room_pb.js";
 import type { Attached } from "./gen/signalpb/signal_pb.js";
@@ -8,21 +9,24 @@ import { draft, type Peer } from "./peer.js";
 import { Publisher } from "./publisher.js";
 import { type Notice, Roster } from "./roster.js";
 import { audioSlots } from "./sdp.js";
-import { Session } from "./session.js";
+import { type Rejoin, Session } from "./session.js";
 import { signalUrl } from "./socket.js";
 import { Speakers } from "./speakers.js";
-import type { ConnectOptions, Grants, LeaveReason, Owner, RoomEvents, State } from "./types.js";
+import { sleep } from "./timing.js";
+import type { ConnectOptions, Grants, LeaveReason, Owner, RoomEvents, State, Waiting } from "./types.js";
 import { Viewer } from "./viewer.js";
 
 export type Emit = <Name extends keyof RoomEvents>(name: Name, ...args: RoomEvents[Name]) => void;
 
 const maxVideoSlots = 32;
+const leaveTimeoutMs = 1000;
 
 const farewells: Record<LeaveReason, string> = {
   left: "you left the room",
   removed: "you were removed from the room",
   replaced: "you joined the room from somewhere else",
   timed_out: "you were disconnected for too long",
+  rejoined: "you joined the room anew",
 };
 
 /** Call wires the parts together: it passes what the session hears to whichever part it concerns. */
@@ -34,11 +38,14 @@ export class Call {
   session: Session | undefined;
   media: Media | undefined;
   state: State = "connecting";
-  seat: { room: string; participant: number; grants: Grants } | undefined;
+  membership: { room: string; participant: number; grants: Grants } | undefined;
   owner: Owner | undefined;
   paused: ReadonlySet<number> = new Set();
-  /** The participant has asked to leave, so its departure is no error. */
-  leaving = false;
+  waiting: Waiting | undefined;
+  /** Set from the end of one session until the application has been told the next one's roster. */
+  rejoining = false;
+  /** Set once the participant has asked to leave, so that its departure is no error. */
+  #leaving: Promise<void> | undefined;
   readonly #urls: string[];
   readonly #videoSlots: number;
   readonly #gate: GateThread;
@@ -49,21 +56,22 @@ export class Call {
     private readonly options: ConnectOptions,
     private readonly emit: Emit,
   ) {
+    checkOptions(options);
     this.#urls = [options.url].flat().map(signalUrl);
     if (!this.#urls.length) throw new LanternError("invalid", "no gateway's address was given");
-    this.#videoSlots = options.videoSlots ?? 9;
-    if (!Number.isInteger(this.#videoSlots) || this.#videoSlots < 0 || this.#videoSlots > maxVideoSlots) {
-      throw new LanternError(
-        "invalid",
-        `videoSlots must be from 0 to ${maxVideoSlots}, not ${this.#videoSlots}`,
-      );
-    }
+    const { token, videoSlots = 9 } = options;
+    check(["string", "function"].includes(typeof token), "token", "a string or a function", token);
+    const slotsFit = Number.isInteger(videoSlots) && videoSlots >= 0 && videoSlots <= maxVideoSlots;
+    check(slotsFit, "videoSlots", `from 0 to ${maxVideoSlots}`, videoSlots);
+    checkChoice("playAudio", options.playAudio, [true, false]);
+    checkChoice("iceTransportPolicy", options.iceTransportPolicy, ["all", "relay"]);
+    this.#videoSlots = videoSlots;
     this.#gate = new GateThread(
       (observation) => this.#observe(observation),
       (error) => this.close(error),
     );
     this.publisher = new Publisher(audioSlots + this.#videoSlots, this.#warn);
-    this.viewer = new Viewer(this.#videoSlots, this.roster.tracks, this.#warn);
+    this.viewer = new Viewer(this.#videoSlots, this.roster.tracks, this.#gate, this.#warn);
     this.speakers = options.playAudio === false ? undefined : new Speakers(() => emit("audioBlocked"));
   }
 
@@ -75,17 +83,19 @@ export class Call {
       typeof source === "function" ? source() : source,
     ]);
     if (this.state === "closed") return;
+    check(typeof token === "string", "what the token function returns", "a string", token);
     const session: Session = new Session(
       { urls: this.#urls, token, transport: blueprint.transport, gate: this.#gate },
       {
         attached: (attached, epoch) => this.#attach(session, attached, epoch),
-        detached: () => this.#setAttached(false),
+        served: (served) => this.#setAttached(served),
+        waiting: (waiting) => this.#setWaiting(waiting),
         route: (route) => media.route(route),
         event: (event) => this.#event(event),
         talkers: (tracks) => this.emit("talkers", this.#speakersOf(tracks)),
         paused: (tracks) => this.#setPaused(tracks),
         demand: (demand) => this.publisher.demand(demand),
-        ended: (error, rejoin) => (rejoin && !this.leaving ? this.#rejoin() : this.close(error)),
+        ended: (error, rejoin) => this.#ended(error, rejoin),
       },
     );
     const media = new Media(session, blueprint, iceTransportPolicy, {
@@ -93,14 +103,23 @@ export class Call {
       stateChanged: () => this.#setAttached(this.#attached),
       rescued: () => this.publisher.forceKeyframes(),
       error: this.#warn,
+      failed: (error) => this.close(error),
     });
     [this.session, this.media] = [session, media];
     this.publisher.rejoined(session);
   }
 
+  leave(): Promise<void> {
+    this.media?.close();
+    const { session } = this;
+    const told = () => Promise.race([session?.greeted && sayGoodbye(session), sleep(leaveTimeoutMs)]);
+    this.#leaving ??= told().then(() => this.close(undefined));
+    return this.#leaving;
+  }
+
   close(error: LanternError | undefined): void {
     if (this.state === "closed") return;
-    this.state = "closed";
+    [this.state, this.rejoining, this.waiting] = ["closed", false, undefined];
     this.session?.close(error ?? new LanternError("gone", farewells.left));
     this.media?.close();
     this.publisher.close();
@@ -109,7 +128,7 @@ export class Call {
     this.#lipSync.close();
     this.#gate.close();
     this.emit("state", "closed");
-    this.emit("closed", this.leaving ? undefined : error);
+    this.emit("closed", this.#leaving ? undefined : error);
   }
 
   readonly #warn = (cause: unknown): void => {
@@ -118,22 +137,44 @@ export class Call {
     if (this.state !== "closed" && error.code !== "gone") this.emit("error", error);
   };
 
-  #rejoin(): void {
-    this.media?.close();
-    this.#setAttached(false);
-    this.join().catch((cause) => this.close(new LanternError("gone", `cannot join again: ${cause}`)));
+  #ended(why: LanternError, rejoin: Rejoin): void {
+    if (rejoin === "no" || this.#leaving) {
+      this.close(why);
+    } else if (rejoin === "unvouched" && this.membership && typeof this.options.token !== "function") {
+      this.close(new LanternError("gone", `${why.message}, and joining again takes a fresh token`));
+    } else {
+      this.rejoining = this.membership !== undefined;
+      this.media?.close();
+      this.publisher.detached();
+      this.#setWaiting(undefined);
+      this.#setAttached(false);
+      if (this.rejoining) this.emit("rejoining", why);
+      this.join().catch((cause) => this.close(new LanternError("gone", `cannot join again: ${cause}`)));
+    }
+  }
+
+  #setWaiting(waiting: Waiting | undefined): void {
+    if (waiting === this.waiting || this.state === "closed") return;
+    this.waiting = waiting;
+    this.emit("waiting", waiting);
   }
 
   #attach(session: Session, attached: Attached, epoch: bigint): void {
+    if (this.#leaving) return;
     const before = this.owner;
     this.owner = { worker: attached.worker, epoch };
     this.media?.attached(epoch, attached.seamless);
     if (attached.roster) {
-      const { publish = false, subscribe = false, moderate = false } = attached.grants ?? {};
+      const { publish = false, subscribe = false, moderate = false, message = true } = attached.grants ?? {};
       const { room, participant } = attached;
-      this.seat = { room, participant, grants: { publish, subscribe, moderate } };
+      this.membership = { room, participant, grants: { publish, subscribe, moderate, message } };
       this.viewer.joined(session);
-      this.#announce(this.roster.load(attached.roster));
+      const notices = this.roster.load(attached.roster);
+      // The last stay's departures come first, and a request made from one of them has the old ids.
+      const departures = notices.filter(([name]) => name === "left" || name === "unpublished");
+      this.#announce(departures);
+      this.rejoining = false;
+      this.#announce(notices.slice(departures.length));
     }
     if (before && before.epoch !== epoch) this.emit("handoff", this.owner, attached.seamless);
     this.#setPaused([]);
@@ -164,9 +205,14 @@ export class Call {
   }
 
   #event(event: Event): void {
-    const self = this.seat?.participant;
-    if (event.actor !== self) this.publisher.event(event);
+    // Somebody who left during a join was given no roster.
+    if (!this.membership || this.rejoining) return;
+    const self = this.membership.participant;
+    this.publisher.event(event, event.actor === self);
     const notices = this.roster.apply(event);
+    for (const [name, track] of notices) {
+      if (name === "unpublished" || (name === "muted" && track.muted)) this.#gate.stopped(track.id);
+    }
     if (notices.some(([name]) => name === "unpublished")) this.viewer.update();
     this.#announce(notices);
     for (const notice of notices) {
@@ -176,7 +222,8 @@ export class Call {
     const { kind } = event;
     if (kind.case === "ended") this.close(new LanternError("gone", "the meeting has ended"));
     if (kind.case === "message") {
-      this.emit("message", { from: event.actor, topic: kind.value.topic, data: kind.value.data });
+      const { topic, data, to } = kind.value;
+      this.emit("message", { from: event.actor, topic, data, private: to !== 0, ...(to !== 0 && { to }) });
     }
   }
 
@@ -192,8 +239,7 @@ export class Call {
     switch (observation.kind) {
       case "carrying":
         this.#lipSync.carrying(observation.slot, observation.track);
-        if (observation.slot >= audioSlots)
-          this.viewer.carrying(observation.slot - audioSlots, observation.track);
+        if (observation.slot >= audioSlots) this.viewer.carrying(observation.slot - audioSlots, observation);
         break;
       case "quiet":
         if (observation.first) this.session?.probe();
@@ -206,5 +252,15 @@ export class Call {
         this.emit("gap", observation.gap);
       }
     }
+  }
+}
+
+/** Asks to leave until the room agrees, or the session is over. */
+async function sayGoodbye(session: Session): Promise<void> {
+  const wait = backOff();
+  try {
+    while (!(await session.request({ case: "leave", value: {} }).decided.catch(wait)));
+  } catch {
+    // The participant is out either way.
   }
 }

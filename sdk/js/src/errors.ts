@@ -1,4 +1,5 @@
 import { Error_Code, type Error as WireError } from "./gen/signalpb/room_pb.js";
+import { backoffMs, sleep } from "./timing.js";
 
 export type ErrorCode =
   /** The request is malformed or impossible. */
@@ -51,9 +52,15 @@ export function fromWire(error: WireError | undefined): LanternError {
   return new LanternError(codes[error.code] ?? "invalid", error.message, error.retryAfterMs);
 }
 
-/** Waits until a refused change is worth asking for again, or throws the error if it never will be. */
-export async function backOff(error: unknown): Promise<void> {
-  if (!(error instanceof LanternError) || (error.code !== "unavailable" && !error.retryAfterMs)) throw error;
-  const delay = (error.retryAfterMs || 500) * (1 + Math.random() / 2);
-  await new Promise((resolve) => setTimeout(resolve, delay));
+/**
+ * Returns the handler for one run of refusals. It waits until the change is worth asking for again, or
+ * throws the error if it never will be.
+ */
+export function backOff(): (error: unknown) => Promise<void> {
+  let refusals = 0;
+  return async (error) => {
+    if (!(error instanceof LanternError) || (error.code !== "unavailable" && !error.retryAfterMs))
+      throw error;
+    await sleep(backoffMs(++refusals, error.retryAfterMs));
+  };
 }

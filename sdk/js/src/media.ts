@@ -11,6 +11,8 @@ export interface MediaListener {
   /** Media has begun to reach the successor of a crashed worker, which has no keyframe. */
   rescued(): void;
   error(error: LanternError): void;
+  /** This browser can make no connection at all. */
+  failed(error: LanternError): void;
 }
 
 // Browsers take 15 to 30 s to call a connection failed, and Firefox cannot revive one after that.
@@ -48,7 +50,12 @@ export class Media {
 
   route(route: Route): void {
     if (this.#closed) return;
-    if (route.transport === this.#next?.transport) this.#replace(this.#next.blueprint, route);
+    try {
+      if (route.transport === this.#next?.transport) this.#replace(this.#next.blueprint, route);
+    } catch (cause) {
+      this.listener.failed(new LanternError("unsupported", `the browser made no media connection: ${cause}`));
+      return;
+    }
     const peer = this.peer;
     if (route.transport !== peer?.route.transport) {
       this.#rebuild();
@@ -100,6 +107,7 @@ export class Media {
     this.peer?.connection.close();
     const peer = new Peer(blueprint, route, this.policy, {
       stateChanged: () => this.#watch(peer),
+      warn: (error) => this.listener.error(error),
       broken: (cause) => {
         this.listener.error(new LanternError("unsupported", `the browser refused a negotiation: ${cause}`));
         this.#giveUpLater(peer);
@@ -123,9 +131,9 @@ export class Media {
     const giveUp = () => {
       if (!peer.secured) {
         const where = peer.route.addresses.join(" or ");
-        this.listener.error(
-          new LanternError("unreachable", `no media connection to ${where}: is UDP blocked?`),
-        );
+        const guess =
+          this.policy === "relay" ? "does the gateway name a TURN server that works?" : "is UDP blocked?";
+        this.listener.error(new LanternError("unreachable", `no media connection to ${where}: ${guess}`));
       }
       this.#rebuild();
     };
@@ -137,10 +145,10 @@ export class Media {
     this.#rebuilding = true;
     try {
       const blueprint = await draft(this.first.transport.videoSlots);
-      for (;;) {
+      for (const wait = backOff(); ; ) {
         const { counter, decided } = this.session.request({ case: "reconnect", value: blueprint.transport });
         this.#next = { blueprint, transport: counter };
-        if (await decided.catch(backOff)) return;
+        if (await decided.catch(wait)) return;
       }
     } catch (error) {
       this.#rebuilding = false;

@@ -15,6 +15,7 @@ export interface Blueprint {
 
 export interface PeerListener {
   stateChanged(): void;
+  warn(error: LanternError): void;
   /** A negotiation failed, so this connection is of no more use. */
   broken(cause: unknown): void;
 }
@@ -64,10 +65,6 @@ function addSlots(connection: RTCPeerConnection, videoSlots: number): RTCRtpRece
   });
 }
 
-function iceServers(route: Route): RTCIceServer[] {
-  return route.iceServers.map(({ urls, username, credential }) => ({ urls, username, credential }));
-}
-
 /** Peer is one RTCPeerConnection. It negotiates with itself, and outlives any number of workers. */
 export class Peer {
   readonly connection: RTCPeerConnection;
@@ -95,9 +92,9 @@ export class Peer {
     this.connection = new RTCPeerConnection({
       certificates: [certificate],
       bundlePolicy: "max-bundle",
-      iceServers: iceServers(route),
       iceTransportPolicy,
     });
+    this.#useRelays(route);
     this.receivers = addSlots(this.connection, transport.videoSlots);
     this.#sections = this.receivers.length;
     this.connection.onconnectionstatechange = () => {
@@ -179,13 +176,29 @@ export class Peer {
     });
   }
 
+  /** Most people need no relay, so one that the browser will not take must not cost them the call. */
+  #useRelays(route: Route): void {
+    if (!route.iceServers.length) return;
+    const iceServers = route.iceServers.map(({ urls, username, credential }) => ({
+      urls,
+      username,
+      credential,
+    }));
+    try {
+      this.connection.setConfiguration({ ...this.connection.getConfiguration(), iceServers });
+    } catch (cause) {
+      const urls = iceServers.flatMap((server) => server.urls).join(", ");
+      this.listener.warn(
+        new LanternError("unsupported", `the browser refuses the TURN servers ${urls}: ${cause}`),
+      );
+    }
+  }
+
   #negotiate(): Promise<void> {
     return this.#enqueue(async () => {
       const { connection, route } = this;
       const iceRestart = route.iceUfrag !== this.#answeredUfrag;
-      if (iceRestart && route.iceServers.length) {
-        connection.setConfiguration({ ...connection.getConfiguration(), iceServers: iceServers(route) });
-      }
+      if (iceRestart) this.#useRelays(route);
       const offer = await connection.createOffer({ iceRestart });
       await connection.setLocalDescription(offer);
       const sdp = writeAnswer(offer.sdp ?? "", this.#transport, route, ++this.#version);

@@ -1,6 +1,9 @@
+import { checkLiveTrack, checkType } from "./arguments.js";
 import { backOff, LanternError } from "./errors.js";
+import type { Track } from "./gen/signalpb/room_pb.js";
 import { type Encoding, planLayers } from "./layers.js";
 import type { Peer } from "./peer.js";
+import type { Change } from "./requests.js";
 import { wireCodecs, wireSources } from "./roster.js";
 import type { Session } from "./session.js";
 import type { Codec, Source } from "./types.js";
@@ -44,16 +47,25 @@ async function forceKeyframe(sender: RTCRtpSender): Promise<void> {
   }
 }
 
+interface OutletOwner {
+  carrying(track: MediaStreamTrack): Outlet | undefined;
+  forget(): void;
+  error(error: unknown): void;
+}
+
 /** Outlet is a Publication's inside. It outlives peer connections, and sessions too. */
 export class Outlet implements Publication {
   id = 0;
   muted: boolean;
   stopped = false;
+  mid = 0;
+  /** Settles when the room has first accepted or refused the track. */
+  announced: Promise<void> = Promise.resolve();
   /** What the room was told, and what suits the present track. That may be fewer. */
   readonly #layers: Encoding[];
   #sending: Encoding[];
   #session: Session | undefined;
-  #mid = 0;
+  #accepted = false;
   #link: { peer: Peer; transceiver: RTCRtpTransceiver } | undefined;
   #demand = allLayers;
   #mutedInRoom = false;
@@ -67,8 +79,8 @@ export class Outlet implements Publication {
   constructor(
     public track: MediaStreamTrack,
     readonly source: Source,
-    private readonly codec: Codec,
-    private readonly owner: { forget(outlet: Outlet): void; error(error: unknown): void },
+    readonly codec: Codec,
+    private readonly owner: OutletOwner,
   ) {
     // A track reports no size until its first frame, and the layers are only a guide to viewers.
     const { width, height } = track.getSettings();
@@ -79,44 +91,50 @@ export class Outlet implements Publication {
   }
 
   /** Asks a session's room to accept the track. Nothing is sent before it has. */
-  async announce(session: Session, mid: number): Promise<void> {
-    [this.#session, this.#mid, this.id, this.#mutedInRoom] = [session, mid, 0, this.muted];
-    this.#demand = allLayers;
-    const value = {
-      source: wireSources[this.source],
-      codec: wireCodecs[this.codec],
-      mid: String(mid),
-      layers: this.#layers,
-      muted: this.muted,
-    };
-    const { kind } = await session.request({ case: "publish", value }).decided;
-    if (kind.case === "published") this.id = kind.value.id;
+  announce(session: Session, mid: number): Promise<void> {
+    [this.#session, this.mid, this.#demand] = [session, mid, allLayers];
+    return this.#tell();
+  }
+
+  /** The room no longer has the track. */
+  detach(): void {
+    [this.#session, this.id] = [undefined, 0];
+  }
+
+  published({ id, muted }: Track): void {
+    [this.id, this.#mutedInRoom, this.#accepted] = [id, muted, true];
     this.#tune();
-    // The application may have changed its mind meanwhile.
-    this.#tell().catch(this.owner.error);
   }
 
   connect(peer: Peer): void {
-    this.#link = { peer, transceiver: peer.addSender(this.#mid, this.codec, this.#layers) };
+    this.#link = { peer, transceiver: peer.addSender(this.mid, this.codec, this.#layers) };
     // A call that was under way when the last connection closed never settles.
     this.#tuning = Promise.resolve();
     this.#tune();
   }
 
-  setMuted(muted: boolean): Promise<void> {
+  async setMuted(muted: boolean): Promise<void> {
+    checkType("muted", muted, "boolean");
+    if (!muted) this.#checkRunning();
+    // The track may belong to a later publication by now.
+    if (this.stopped) return;
     this.muted = muted;
     this.track.enabled = !muted;
     this.#tune();
-    return this.#tell();
+    await this.#tell();
   }
 
-  /** Takes a change that somebody else made. A moderator can mute a track, but never opens one. */
-  mutedByRoom(muted: boolean): void {
+  /** A moderator can mute a track, but never opens one. */
+  mutedInRoom(muted: boolean, own: boolean): void {
     this.#mutedInRoom = muted;
-    this.setMuted(muted || this.muted).catch(this.owner.error);
+    if (!own) this.setMuted(muted || this.muted).catch(this.owner.error);
   }
 
   async replaceTrack(track: MediaStreamTrack): Promise<void> {
+    checkLiveTrack(track);
+    this.#checkRunning();
+    if ((this.owner.carrying(track) ?? this) !== this)
+      throw new LanternError("invalid", "track is being sent already, by another publication");
     if (track.kind !== this.track.kind) {
       throw new LanternError("invalid", `a ${this.source} cannot send a track of kind ${track.kind}`);
     }
@@ -141,7 +159,7 @@ export class Outlet implements Publication {
     if (this.stopped) return;
     this.stopped = true;
     this.track.removeEventListener("ended", this.#ended);
-    this.owner.forget(this);
+    this.owner.forget();
     this.#tune();
     this.#link?.peer.removeSender(this.#link.transceiver);
   }
@@ -155,6 +173,10 @@ export class Outlet implements Publication {
     if (!this.#link || this.codec === "opus") return;
     const { peer, transceiver } = this.#link;
     if (!this.stopped) peer.whenStable(() => forceKeyframe(transceiver.sender)).catch(this.#report);
+  }
+
+  #checkRunning(): void {
+    if (this.stopped) throw new LanternError("invalid", "the publication has stopped");
   }
 
   /** Brings the sender in line with this object. Calls queue. */
@@ -185,20 +207,44 @@ export class Outlet implements Publication {
     if (JSON.stringify(parameters.encodings) !== before) await sender.setParameters(parameters);
   }
 
+  /** What the room has yet to be told. */
+  #difference(): Change | undefined {
+    const { id: track, muted } = this;
+    if (this.stopped) return track ? { case: "unpublish", value: { track } } : undefined;
+    if (track) return muted === this.#mutedInRoom ? undefined : { case: "mute", value: { track, muted } };
+    const [source, codec] = [wireSources[this.source], wireCodecs[this.codec]];
+    return { case: "publish", value: { source, codec, mid: String(this.mid), layers: this.#layers, muted } };
+  }
+
   /** Brings the room in line with this object, one request at a time, asking again if refused. */
   #tell(): Promise<void> {
     const step = async () => {
-      while (this.#session && this.id && (this.stopped || this.muted !== this.#mutedInRoom)) {
-        const { id: track, muted, stopped } = this;
-        const { decided } = this.#session.request(
-          stopped ? { case: "unpublish", value: { track } } : { case: "mute", value: { track, muted } },
-        );
-        if (!(await decided.catch(backOff))) continue;
-        if (stopped) this.id = 0;
-        this.#mutedInRoom = muted;
+      const wait = backOff();
+      for (let change = this.#difference(); change && this.#session; change = this.#difference()) {
+        await this.#ask(this.#session, change, wait);
       }
     };
     this.#telling = this.#telling.then(step, step);
     return this.#telling;
+  }
+
+  async #ask(session: Session, change: Change, wait: (error: unknown) => Promise<void>): Promise<void> {
+    try {
+      const { kind } = await session.request(change).decided;
+      // The publisher passes no events to a stopped outlet.
+      if (this.stopped && kind.case === "published") this.published(kind.value);
+      if (kind.case === "unpublished") this.detach();
+    } catch (error) {
+      const code = error instanceof LanternError && error.code;
+      const ended = code === "not_found" || (code === "gone" && change.case === "unpublish");
+      if (ended && this.stopped) this.detach();
+      // The request is moot if the track has gone from the room, or has a new session to go to.
+      if (this.#accepted && session !== this.#session) return;
+      // The application hears of a first refusal, and may try again. Later requests are this object's own.
+      await (this.#accepted ? wait(error) : Promise.reject(error)).catch((final) => {
+        if (change.case === "publish") this.stop();
+        throw final;
+      });
+    }
   }
 }

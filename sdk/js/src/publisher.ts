@@ -1,10 +1,11 @@
-import { backOff, LanternError } from "./errors.js";
+import { checkChoice, checkLiveTrack, checkOptions } from "./arguments.js";
+import { LanternError } from "./errors.js";
 import type { Event } from "./gen/signalpb/room_pb.js";
 import type { Demand } from "./gen/signalpb/signal_pb.js";
 import { type Peer, supports } from "./peer.js";
 import { Outlet, type Publication } from "./publication.js";
 import type { Session } from "./session.js";
-import type { Source, VideoCodec } from "./types.js";
+import type { Codec, Source, VideoCodec } from "./types.js";
 
 export interface PublishOptions {
   /** The default is `microphone` for an audio track and `camera` for a video track. */
@@ -28,42 +29,46 @@ export class Publisher {
   }
 
   async publish(session: Session, track: MediaStreamTrack, options: PublishOptions): Promise<Publication> {
-    const source = options.source ?? (track.kind === "audio" ? "microphone" : "camera");
+    checkLiveTrack(track);
+    checkOptions(options);
+    checkChoice("options.source", options.source, ["microphone", "camera", "screen"]);
+    checkChoice("options.codec", options.codec, ["vp8", "h264"]);
+    const earlier = this.carrying(track);
+    const source = options.source ?? earlier?.source ?? (track.kind === "audio" ? "microphone" : "camera");
     if ((source === "microphone") !== (track.kind === "audio")) {
       throw new LanternError("invalid", `a ${source} cannot send a track of kind ${track.kind}`);
     }
     if (track.readyState === "ended") throw new LanternError("invalid", "the track has ended");
-    const codec = source === "microphone" ? "opus" : (options.codec ?? "vp8");
+    const codec = source === "microphone" ? "opus" : (options.codec ?? earlier?.codec ?? "vp8");
     if (!supports(RTCRtpSender, codec))
       throw new LanternError("unsupported", `this browser cannot send ${codec}`);
     if (source === "screen") track.contentHint ||= "detail";
+    if (earlier && (earlier.source !== source || earlier.codec !== codec))
+      throw new LanternError(
+        "invalid",
+        `track is being sent already, as a ${earlier.source} in ${earlier.codec}`,
+      );
 
-    const outlet = new Outlet(track, source, codec, {
-      forget: (o) => this.#outlets.delete(o),
-      error: this.error,
-    });
-    this.#outlets.add(outlet);
-    const announced = outlet.announce(session, this.#nextMid++);
-    if (this.#peer) outlet.connect(this.#peer);
-    try {
-      await announced;
-    } catch (error) {
-      outlet.stop();
-      throw error;
-    }
+    const outlet = earlier ?? this.#add(session, track, source, codec);
+    await outlet.announced;
     return outlet;
+  }
+
+  /** The publication that sends a track, if there is one. */
+  carrying(track: MediaStreamTrack): Outlet | undefined {
+    return [...this.#outlets].find((outlet) => outlet.track === track);
+  }
+
+  /** The session is over, and its track ids with it. */
+  detached(): void {
+    this.#peer = undefined;
+    for (const outlet of this.#outlets) outlet.detach();
   }
 
   /** Publishes everything again for a new participant, whose first connection is yet to come. */
   rejoined(session: Session): void {
-    this.#peer = undefined;
     this.#nextMid = this.slots;
-    for (const outlet of this.#outlets) {
-      const mid = this.#nextMid++;
-      const announce = (): Promise<void> =>
-        outlet.announce(session, mid).catch((e) => backOff(e).then(announce));
-      announce().catch(this.error);
-    }
+    for (const outlet of this.#outlets) outlet.announce(session, this.#nextMid++).catch(this.error);
   }
 
   connect(peer: Peer): void {
@@ -79,18 +84,32 @@ export class Publisher {
     for (const outlet of this.#outlets) outlet.forceKeyframe();
   }
 
-  /** Takes an event that somebody else caused. */
-  event({ kind }: Event): void {
-    if (kind.case === "muted") this.#find(kind.value.track)?.mutedByRoom(kind.value.muted);
+  /** Takes every event in the feed's order, which a request's promise would not keep. */
+  event({ kind }: Event, own: boolean): void {
+    if (kind.case === "published" && own)
+      [...this.#outlets].find(({ mid }) => String(mid) === kind.value.mid)?.published(kind.value);
+    if (kind.case === "muted") this.#find(kind.value.track)?.mutedInRoom(kind.value.muted, own);
     if (kind.case === "unpublished") {
       const outlet = this.#find(kind.value.track);
-      if (outlet) outlet.id = 0;
+      outlet?.detach();
       outlet?.stop();
     }
   }
 
   close(): void {
     for (const outlet of this.#outlets) outlet.stop();
+  }
+
+  #add(session: Session, track: MediaStreamTrack, source: Source, codec: Codec): Outlet {
+    const outlet = new Outlet(track, source, codec, {
+      carrying: (other) => this.carrying(other),
+      forget: () => this.#outlets.delete(outlet),
+      error: this.error,
+    });
+    this.#outlets.add(outlet);
+    outlet.announced = outlet.announce(session, this.#nextMid++);
+    if (this.#peer) outlet.connect(this.#peer);
+    return outlet;
   }
 
   #find(track: number): Outlet | undefined {

@@ -1,4 +1,5 @@
 import { splitAddress } from "./sdp.js";
+import { lostAfterMs } from "./timing.js";
 
 export interface Traffic {
   /** Bytes and STUN responses that came from the worker. Only a change matters. */
@@ -7,8 +8,6 @@ export interface Traffic {
   /** The browser itself says that its checks fail. Firefox does not count them. */
   readonly down: boolean;
 }
-
-const lostAfterMs = 600;
 
 /**
  * Reach judges whether the worker has stopped answering. Silence alone proves nothing, as the room

@@ -1,3 +1,4 @@
+import { attributesOf, bytesOf, check, checkType, isId, typeOf } from "./arguments.js";
 import { Call } from "./call.js";
 import { Emitter } from "./emitter.js";
 import { LanternError } from "./errors.js";
@@ -5,11 +6,19 @@ import type { Publication } from "./publication.js";
 import type { PublishOptions } from "./publisher.js";
 import type { Change } from "./requests.js";
 import type { Session } from "./session.js";
-import type { ConnectOptions, Grants, Owner, Participant, RoomEvents, State, Track } from "./types.js";
+import type {
+  ConnectOptions,
+  Grants,
+  Owner,
+  Participant,
+  RoomEvents,
+  State,
+  Track,
+  Waiting,
+} from "./types.js";
 import type { AttachOptions } from "./viewer.js";
 
 const joinTimeoutMs = 15_000;
-const leaveTimeoutMs = 1000;
 
 /**
  * Room is one participant's place in a meeting. Add listeners, then `connect`. From there on it
@@ -17,6 +26,7 @@ const leaveTimeoutMs = 1000;
  *
  * A method that changes the room resolves once the change is durable. It rejects with a
  * `LanternError` only if the change did not happen, or with `gone` if the call ended first.
+ * An argument of the wrong type is `invalid`.
  */
 export class Room extends Emitter<RoomEvents> {
   readonly #call: Call;
@@ -33,15 +43,15 @@ export class Room extends Emitter<RoomEvents> {
 
   /** The room's name, which comes from the token. */
   get name(): string | undefined {
-    return this.#call.seat?.room;
+    return this.#call.membership?.room;
   }
 
   get self(): Participant | undefined {
-    return this.participants.get(this.#call.seat?.participant ?? 0);
+    return this.participants.get(this.#call.membership?.participant ?? 0);
   }
 
   get grants(): Grants | undefined {
-    return this.#call.seat?.grants;
+    return this.#call.membership?.grants;
   }
 
   get owner(): Owner | undefined {
@@ -61,6 +71,11 @@ export class Room extends Emitter<RoomEvents> {
   /** The ids of the attached tracks that get no video for now, for lack of bandwidth. */
   get paused(): ReadonlySet<number> {
     return this.#call.paused;
+  }
+
+  /** Set while joins and changes are pending on an outage. */
+  get waiting(): Waiting | undefined {
+    return this.#call.waiting;
   }
 
   get metadata(): string {
@@ -93,9 +108,18 @@ export class Room extends Emitter<RoomEvents> {
     }
   }
 
-  /** Sends a microphone, a camera (in up to three sizes) or a screen. A disabled track starts muted. */
+  /**
+   * Sends a microphone, a camera (in up to three sizes) or a screen. A disabled track starts muted.
+   * For a track that is being sent already, it returns the same publication.
+   */
   async publish(track: MediaStreamTrack, options: PublishOptions = {}): Promise<Publication> {
     return this.#call.publisher.publish(this.#session, track, options);
+  }
+
+  /** Stops sending a track, even if its `publish` is still pending. The track is left running. */
+  async unpublish(track: MediaStreamTrack): Promise<void> {
+    check(typeOf(track).endsWith("Track"), "track", "a MediaStreamTrack", track);
+    await this.#call.publisher.carrying(track)?.unpublish();
   }
 
   /**
@@ -104,6 +128,10 @@ export class Room extends Emitter<RoomEvents> {
    * attaching: the three loudest talkers are played.
    */
   attach(track: Track, element: HTMLVideoElement, options: AttachOptions = {}): () => void {
+    check(isId(track?.id) && "source" in track, "track", "a Track from room.tracks", track);
+    check(typeOf(element) === "HTMLVideoElement", "element", "a video element", element);
+    // Like any track that has ended, it shows nothing.
+    if (this.#call.roster.outdated(track)) return () => {};
     return this.#call.viewer.attach(track, element, options);
   }
 
@@ -114,33 +142,49 @@ export class Room extends Emitter<RoomEvents> {
 
   /** Plays the room through another of `enumerateDevices`' audio outputs. */
   async setAudioOutput(deviceId: string): Promise<void> {
+    checkType("deviceId", deviceId, "string");
     await this.#call.speakers?.setDevice(deviceId);
   }
 
-  /** Sends a message to the room or to one participant, in order with the room's other changes. */
-  send(topic: string, data: Uint8Array | string, to = 0): Promise<void> {
-    const bytes = typeof data === "string" ? new TextEncoder().encode(data) : data;
-    return this.#change({ case: "message", value: { topic, data: bytes, to } });
+  /**
+   * Sends a message to the room or to one participant, in order with the room's other changes. A
+   * recipient that is passed but undefined is an error, so a private message never goes to everybody.
+   */
+  async send(
+    topic: string,
+    data: Uint8Array | string,
+    ...to: [] | [to: Participant | number]
+  ): Promise<void> {
+    checkType("topic", topic, "string");
+    const value = { topic, data: bytesOf(data), to: this.#optionalId("to", to) };
+    await this.#change({ case: "message", value });
   }
 
-  /** Merges attributes into one's own, or as a moderator into another's. An empty value deletes. */
-  setAttributes(values: Record<string, string>, participant = 0): Promise<void> {
-    return this.#change({ case: "attributes", value: { participant, values } });
+  /** Merges attributes into one's own, or as a moderator into another's. `null` or "" deletes. */
+  async setAttributes(
+    values: Record<string, string | null>,
+    ...participant: [] | [participant: Participant | number]
+  ): Promise<void> {
+    const value = { values: attributesOf(values), participant: this.#optionalId("participant", participant) };
+    await this.#change({ case: "attributes", value });
   }
 
   /** For moderators. */
-  setMetadata(value: string): Promise<void> {
-    return this.#change({ case: "metadata", value: { value } });
+  async setMetadata(value: string): Promise<void> {
+    checkType("value", value, "string");
+    await this.#change({ case: "metadata", value: { value } });
   }
 
   /** For moderators: mutes somebody else's track. */
-  mute(track: Track): Promise<void> {
-    return this.#change({ case: "mute", value: { track: track.id, muted: true } });
+  async mute(track: Track): Promise<void> {
+    check(isId(track?.id) && !("identity" in track), "track", "a Track from room.tracks", track);
+    await this.#change({ case: "mute", value: { track: this.#idOf(track), muted: true } });
   }
 
   /** For moderators: puts somebody out of the room. */
-  remove(participant: Participant): Promise<void> {
-    return this.#change({ case: "leave", value: { participant: participant.id } });
+  async remove(participant: Participant): Promise<void> {
+    check(isParticipant(participant), "participant", "a Participant from room.participants", participant);
+    await this.#change({ case: "leave", value: { participant: this.#idOf(participant) } });
   }
 
   /** For moderators: ends the meeting for everybody. */
@@ -154,24 +198,37 @@ export class Room extends Emitter<RoomEvents> {
   }
 
   /** Stops sending at once and leaves. If the room cannot be told, it notices within 30 s. */
-  async leave(): Promise<void> {
-    const call = this.#call;
-    call.leaving = true;
-    call.media?.close();
-    if (call.seat) {
-      const told = this.#change({ case: "leave", value: {} }).catch(() => {});
-      await Promise.race([told, new Promise((resolve) => setTimeout(resolve, leaveTimeoutMs))]);
-    }
-    call.close(undefined);
+  leave(): Promise<void> {
+    return this.#call.leave();
   }
 
   get #session(): Session {
-    const { session, seat } = this.#call;
-    if (!session || !seat) throw new LanternError("invalid", "the room is not connected yet");
+    const { session, membership, rejoining } = this.#call;
+    if (!session || !membership) throw new LanternError("invalid", "the room is not connected yet");
+    if (rejoining) throw new LanternError("gone", "the room is being joined anew, and its ids will change");
     return session;
+  }
+
+  #idOf(entry: Participant | Track): number {
+    if (this.#call.roster.outdated(entry))
+      throw new LanternError("not_found", "that dates from before the room was joined anew");
+    return entry.id;
+  }
+
+  /** Returns 0 only if the argument was left out altogether. */
+  #optionalId(name: string, given: [] | [Participant | number]): number {
+    if (!given.length) return 0;
+    const [who] = given;
+    check(isId(who) || isParticipant(who), name, "a Participant or its id", who);
+    return typeof who === "number" ? who : this.#idOf(who);
   }
 
   async #change(change: Change): Promise<void> {
     await this.#session.request(change).decided;
   }
+}
+
+/** A track has an id too, which would name some other participant. */
+function isParticipant(value: Participant | number): boolean {
+  return typeof value === "object" && isId(value?.id) && !("source" in value);
 }

@@ -13,7 +13,7 @@ export const wireCodecs: Record<Codec, wire.Codec> = {
   h264: wire.Codec.H264,
 };
 
-const wireReasons: Record<LeaveReason, wire.Leave_Reason> = {
+const wireReasons: Record<Exclude<LeaveReason, "rejoined">, wire.Leave_Reason> = {
   left: wire.Leave_Reason.LEFT,
   removed: wire.Leave_Reason.REMOVED,
   replaced: wire.Leave_Reason.REPLACED,
@@ -29,15 +29,27 @@ type Name = "joined" | "left" | "published" | "unpublished" | "muted" | "roster"
 /** An event for the application, with its arguments. */
 export type Notice = { [N in Name]: [N, ...RoomEvents[N]] }[Name];
 
+/** The snapshot that each entry descends from. Its id means somebody else in any other. */
+const origins = new WeakMap<Participant | Track, symbol>();
+
 /** Roster is the room's public state. Its entries are replaced, never changed in place. */
 export class Roster {
   readonly participants = new Map<number, Participant>();
   readonly tracks = new Map<number, Track>();
   metadata = "";
+  #origin = Symbol();
+
+  /** Whether an entry dates from an earlier stay. A copy can be told only by what it holds. */
+  outdated(entry: Participant | Track): boolean {
+    if (origins.has(entry)) return origins.get(entry) !== this.#origin;
+    if ("identity" in entry) return (this.participants.get(entry.id) ?? entry).identity !== entry.identity;
+    return "participant" in entry && (this.tracks.get(entry.id) ?? entry).participant !== entry.participant;
+  }
 
   /** Starts again from a snapshot. Whoever was listed before leaves, since ids do not carry over. */
   load(roster: wire.Roster): Notice[] {
-    const gone = [...this.participants.keys()].flatMap((id) => this.#leave(id, "left"));
+    const gone = [...this.participants.keys()].flatMap((id) => this.#leave(id, "rejoined"));
+    this.#origin = Symbol();
     this.metadata = roster.metadata;
     return [
       ...gone,
@@ -66,7 +78,7 @@ export class Roster {
         const before = this.tracks.get(kind.value.track);
         if (!before) return undefined;
         const track = { ...before, muted: kind.value.muted };
-        this.tracks.set(track.id, track);
+        this.#put(this.tracks, track);
         return [["muted", track]];
       }
       case "attributes": {
@@ -74,7 +86,7 @@ export class Roster {
         if (!before) return undefined;
         const merged = Object.entries({ ...before.attributes, ...kind.value.values });
         const attributes = Object.fromEntries(merged.filter(([, value]) => value !== ""));
-        this.participants.set(before.id, { ...before, attributes });
+        this.#put(this.participants, { ...before, attributes });
         return [];
       }
       case "metadata":
@@ -85,9 +97,14 @@ export class Roster {
     }
   }
 
+  #put<Entry extends Participant | Track>(entries: Map<number, Entry>, entry: Entry): void {
+    entries.set(entry.id, entry);
+    origins.set(entry, this.#origin);
+  }
+
   #join({ id, identity, name, attributes }: wire.Participant): Notice[] {
     const participant = { id, identity, name, attributes };
-    this.participants.set(id, participant);
+    this.#put(this.participants, participant);
     return [["joined", participant]];
   }
 
@@ -106,7 +123,7 @@ export class Roster {
     if (!source || !codec) return [];
     const layers = from.layers.map(({ width, height, bitrate }) => ({ width, height, bitrate }));
     const track = { id: from.id, participant: from.participant, source, codec, layers, muted: from.muted };
-    this.tracks.set(track.id, track);
+    this.#put(this.tracks, track);
     return [["published", track]];
   }
 

@@ -1,7 +1,7 @@
 import { create, fromBinary, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
 import { afterEach, beforeEach, expect, test, vi } from "vitest";
 import { Error_Code, TransportSchema } from "./gen/signalpb/room_pb.js";
-import { ClientMessageSchema, ServerMessageSchema } from "./gen/signalpb/signal_pb.js";
+import { ClientMessageSchema, ServerMessageSchema, Waiting_Reason } from "./gen/signalpb/signal_pb.js";
 import { Session } from "./session.js";
 import { signalUrl } from "./socket.js";
 
@@ -9,6 +9,9 @@ import { signalUrl } from "./socket.js";
 class Wire {
   static OPEN = 1;
   static newest: Wire;
+  /** How long each coming dial takes. Those beyond the list take no time. */
+  static dialsMs: number[] = [];
+  closed = false;
   readonly readyState = Wire.OPEN;
   readonly heard: unknown[] = [];
   onopen?: () => void;
@@ -17,26 +20,29 @@ class Wire {
 
   constructor(readonly url: string) {
     Wire.newest = this;
-    setTimeout(() => this.onopen?.());
+    setTimeout(() => this.onopen?.(), Wire.dialsMs.shift());
   }
 
   send(data: Uint8Array): void {
     this.heard.push(fromBinary(ClientMessageSchema, data).kind);
   }
 
-  close(): void {}
+  close(): void {
+    this.closed = true;
+  }
 
-  say(kind: MessageInitShape<typeof ServerMessageSchema>["kind"]): void {
+  say(kind: MessageInitShape<typeof ServerMessageSchema>["kind"], epoch = 1n): void {
     this.onmessage?.({
-      data: toBinary(ServerMessageSchema, create(ServerMessageSchema, { epoch: 1n, kind })),
+      data: toBinary(ServerMessageSchema, create(ServerMessageSchema, { epoch, kind })),
     });
   }
 }
 
-function setUp() {
+function setUp(urls = ["a", "b"]) {
   const listener = {
     attached: vi.fn(),
-    detached: vi.fn(),
+    served: vi.fn(),
+    waiting: vi.fn(),
     route: vi.fn(),
     event: vi.fn(),
     talkers: vi.fn(),
@@ -45,16 +51,13 @@ function setUp() {
     ended: vi.fn(),
   };
   const gate = { admit: (_: bigint, __: boolean, verdict: (passed: boolean) => void) => verdict(true) };
-  const session = new Session(
-    { urls: ["a", "b"], token: "t", transport: create(TransportSchema), gate },
-    listener,
-  );
+  const session = new Session({ urls, token: "t", transport: create(TransportSchema), gate }, listener);
   vi.advanceTimersByTime(1);
   return { session, listener };
 }
 
-function seat() {
-  const made = setUp();
+function seat(urls?: string[]) {
+  const made = setUp(urls);
   const value = {
     room: "r",
     participant: 4,
@@ -67,6 +70,7 @@ function seat() {
 
 beforeEach(() => {
   vi.useFakeTimers();
+  Wire.dialsMs = [];
   vi.stubGlobal("WebSocket", Wire);
 });
 afterEach(() => vi.clearAllTimers());
@@ -142,6 +146,79 @@ test("a roster that takes three seconds to arrive gets through in the end", () =
   expect(waited).toBe(3000);
 });
 
+const never = 1e6;
+
+test("a silent gateway is kept until another has answered", () => {
+  const { session, listener } = seat();
+  const first = Wire.newest;
+  Wire.dialsMs = Array(100).fill(never);
+  session.probe();
+  vi.advanceTimersByTime(30_000);
+  expect(first.closed).toBe(false);
+  expect(100 - Wire.dialsMs.length).toBeLessThanOrEqual(14);
+  first.say({ case: "pong", value: {} });
+  expect(listener.served.mock.calls).toEqual([[false], [true]]);
+  expect(Wire.newest.closed).toBe(true);
+});
+
+test("behind one address, two dials that hang cost about a second", () => {
+  const { session } = seat(["a"]);
+  Wire.dialsMs = [never, never];
+  session.probe();
+  vi.advanceTimersByTime(1100);
+  expect(Wire.newest.heard).toMatchObject([{ case: "resume" }]);
+});
+
+test.each([[["a"]], [["a", "b"]]])("a first dial of three seconds to %j is not cut short", (urls) => {
+  Wire.dialsMs = Array(100).fill(3000);
+  const { session } = setUp(urls);
+  vi.advanceTimersByTime(3000);
+  expect(session.greeted).toBe(true);
+});
+
+test("asked to try elsewhere, it moves only when an owner answers there", async () => {
+  const { session, listener } = seat();
+  const first = Wire.newest;
+  const probe = () => {
+    first.say({ case: "tryElsewhere", value: {} }, 0n);
+    vi.advanceTimersByTime(1);
+    expect(Wire.newest).toMatchObject({ url: "b", heard: [{ case: "resume", value: { probe: true } }] });
+  };
+  probe();
+  Wire.newest.say({ case: "closed", value: { code: Error_Code.RESUME } }, 0n);
+  expect([first.closed, Wire.newest.closed]).toEqual([false, true]);
+
+  probe();
+  const { decided } = session.request({ case: "end", value: {} });
+  first.say({ case: "feed", value: { first: 11n, last: 11n, events: [{ position: 11n }] } });
+  Wire.newest.say({ case: "attached", value: { attachment: 1, participant: 4 } }, 2n);
+  expect(first.closed).toBe(true);
+  expect(Wire.newest.heard.at(-1)).toMatchObject({ case: "request", value: { retry: true } });
+  const events = [{ position: 11n }, { position: 12n, actor: 4, counter: 1n }];
+  Wire.newest.say({ case: "feed", value: { first: 11n, last: 12n, events } }, 2n);
+  await decided;
+  expect(listener.event.mock.calls).toMatchObject([[{ position: 11n }], [{ position: 12n }]]);
+  expect(listener.served).not.toHaveBeenCalled();
+});
+
+test("a wait is passed on until it is over, or its connection is", () => {
+  const { session, listener } = seat();
+  const outage = { reason: Waiting_Reason.OUTAGE, message: "no quorum" };
+  for (const value of [outage, {}, outage]) Wire.newest.say({ case: "waiting", value }, 0n);
+  expect(session.obstacle.message).toBe("no quorum");
+  Wire.newest.onclose?.();
+  const told = { reason: "outage", message: "no quorum", forMs: 0 };
+  expect(listener.waiting.mock.calls).toEqual([[told], [undefined], [told], [undefined]]);
+});
+
+test("nobody vouches for a participant that was away when the store lost its room", () => {
+  const { listener } = seat();
+  Wire.newest.onclose?.();
+  vi.advanceTimersByTime(10);
+  Wire.newest.say({ case: "closed", value: { code: Error_Code.REJOIN } }, 0n);
+  expect(listener.ended).toHaveBeenCalledWith(expect.anything(), "unvouched");
+});
+
 test("a temporary refusal is honoured for as long as it asks", () => {
   setUp();
   Wire.newest.say({ case: "closed", value: { code: Error_Code.FULL, retryAfterMs: 1000 } });
@@ -152,8 +229,8 @@ test("a temporary refusal is honoured for as long as it asks", () => {
 });
 
 test.each([
-  [Error_Code.GONE, false],
-  [Error_Code.REJOIN, true],
+  [Error_Code.GONE, "no"],
+  [Error_Code.REJOIN, "yes"],
 ])("code %i ends the session and its requests", async (code, rejoin) => {
   const { session, listener } = seat();
   const { decided } = session.request({ case: "end", value: {} });

@@ -1,145 +1,128 @@
 import { fromWire, LanternError } from "./errors.js";
-import type { Verdict } from "./gate/gate.js";
+import { type Connection, type ControlGate, Gateways } from "./gateways.js";
 import { Error_Code, type Event, type Transport, type Error as WireError } from "./gen/signalpb/room_pb.js";
 import type { Attached, Demand, Feed, Route, ServerMessage } from "./gen/signalpb/signal_pb.js";
+import * as wire from "./gen/signalpb/signal_pb.js";
 import { type Change, type Pending, Requests } from "./requests.js";
-import { type Outgoing, Socket } from "./socket.js";
+import type { Outgoing } from "./socket.js";
+import { silenceMs } from "./timing.js";
+import type { Waiting } from "./types.js";
+
+/**
+ * Whether a new session should take an ended one's place. `unvouched` means that the room was lost
+ * while the participant was away, so nobody but the application knows if it had been removed.
+ */
+export type Rejoin = "no" | "yes" | "unvouched";
 
 export interface SessionListener {
   attached(attached: Attached, epoch: bigint): void;
-  /** The gateway is lost, and another is being tried. */
-  detached(): void;
+  /** The gateway is lost or silent and another is being tried, or it answers after all. */
+  served(served: boolean): void;
+  waiting(waiting: Waiting | undefined): void;
   route(route: Route): void;
   event(event: Event): void;
   talkers(tracks: number[]): void;
   paused(tracks: number[]): void;
   demand(demand: Demand): void;
-  /** The session is over. With `rejoin`, a new one should take its place. */
-  ended(error: LanternError, rejoin: boolean): void;
+  ended(error: LanternError, rejoin: Rejoin): void;
 }
 
 export interface SessionConfig {
   urls: readonly string[];
   token: string;
   transport: Transport;
-  gate: { admit(epoch: bigint, abrupt: boolean, verdict: Verdict): void };
+  gate: ControlGate;
 }
-
-// A roster of 3,000 can hold a pong up for seconds, so patience doubles with each round of failures.
-const maxDoublings = 4;
 
 /** Session is one participant's signalling: it joins once, and resumes on any gateway after that. */
 export class Session {
-  /** Why the newest attempt to attach failed. */
-  obstacle = new LanternError("unavailable", "the gateway did not answer the join");
+  /** A gateway has been sent the join, so the participant may be in the room. */
+  greeted = false;
   readonly #secret = crypto.getRandomValues(new Uint8Array(32));
   readonly #requests = new Requests((value) => this.send({ case: "request", value }));
-  #socket: Socket | undefined;
-  #redial: ReturnType<typeof setTimeout> | undefined;
-  #gateway = 0;
-  #failures = 0;
+  readonly #gateways: Gateways;
   #joinUnanswered = false;
-  #seat: Attached | undefined;
+  #attachment: Attached | undefined;
   #position = 0n;
   #newestRoute: Route | undefined;
+  #waiting: Waiting | undefined;
   #over: LanternError | undefined;
 
   constructor(
     private readonly config: SessionConfig,
     private readonly listener: SessionListener,
   ) {
-    this.#dial();
+    this.#gateways = new Gateways(config.urls, config.gate, {
+      greeting: (probe) => this.#greeting(probe),
+      message: (message, from) => this.#receive(message, from),
+      released: (refused) => {
+        this.#joinUnanswered ||= !refused;
+        this.#requests.detached();
+      },
+      served: (served) => listener.served(served),
+      waiting: (waiting) => this.#setWaiting(waiting),
+    });
+  }
+
+  /** What has kept the participant out so far. */
+  get obstacle(): LanternError {
+    return this.#waiting ? new LanternError("unavailable", this.#waiting.message) : this.#gateways.obstacle;
   }
 
   request(change: Change): Pending {
-    return this.#over ? { counter: 0n, decided: Promise.reject(this.#over) } : this.#requests.add(change);
+    if (this.#over) return { counter: 0n, decided: Promise.reject(this.#over) };
+    const pending = this.#requests.add(change);
+    const overdue = setTimeout(() => this.probe(), silenceMs);
+    const answered = () => clearTimeout(overdue);
+    pending.decided.then(answered, answered);
+    return pending;
   }
 
   send(message: Outgoing): void {
-    this.#socket?.send(message);
+    this.#gateways.socket?.send(message);
   }
 
-  /** Checks at once that the gateway still answers, and moves to another if it does not. */
+  /** Checks at once that the gateway still answers, and looks for another if it does not. */
   probe(): void {
-    this.#socket?.ping();
+    this.#gateways.socket?.ping();
   }
 
   /** Probes about once a second, for as long as it keeps being called. */
   idle(): void {
-    this.#socket?.pingIdle();
+    this.#gateways.socket?.pingIdle();
   }
 
   /** Ends the session without a word to the room or the listener. */
   close(reason: LanternError): void {
     this.#over ??= reason;
-    this.#hangUp();
+    this.#gateways.close();
     this.#requests.abandon(reason);
   }
 
-  #dial(): void {
-    const { urls } = this.config;
-    const url = urls[this.#gateway++ % urls.length] ?? "";
-    let joining = false;
-    // The gate may hold a message for a moment. What it lets through counts only if the
-    // connection is still the current one, since a Resume has it all sent again.
-    const inTurn = (epoch: bigint, abrupt: boolean, act: Verdict) =>
-      this.config.gate.admit(epoch, abrupt, (passed) => this.#socket === socket && act(passed));
-    const patience = 2 ** Math.min(Math.floor(this.#failures / urls.length), maxDoublings);
-    const socket: Socket = new Socket(url, patience, {
-      opened: () => {
-        joining = !this.#seat;
-        socket.send(this.#greeting());
-      },
-      message: (message) => {
-        const { epoch, kind } = message;
-        // A feed with no events tells the application nothing, so a stale one may still count.
-        const harmless = kind.case === "feed" && !kind.value.events.length;
-        inTurn(epoch, kind.case === "attached" && !kind.value.seamless, (passed) => {
-          if (passed || harmless) this.#receive(message);
-        });
-      },
-      lost: () =>
-        inTurn(0n, false, () => {
-          this.#joinUnanswered ||= joining;
-          this.obstacle = new LanternError("unavailable", `no gateway answers at ${url}`);
-          this.#retry(0);
-        }),
-    });
-    this.#socket = socket;
-  }
-
-  #greeting(): Outgoing {
+  #greeting(probe: boolean): Outgoing {
     const secret = this.#secret;
-    if (!this.#seat) {
+    this.greeted = true;
+    if (!this.#attachment) {
       const { token, transport } = this.config;
       return { case: "join", value: { token, secret, transport, retry: this.#joinUnanswered } };
     }
-    const { room, participant, ticket } = this.#seat;
+    const { room, participant, ticket } = this.#attachment;
     const { ssrcs, transportSequence } = this.#newestRoute ?? {};
     const position = this.#position;
     return {
       case: "resume",
-      value: { room, participant, secret, position, ticket, ssrcs, transportSequence },
+      value: { room, participant, secret, position, ticket, ssrcs, transportSequence, probe },
     };
   }
 
-  #hangUp(): void {
-    clearTimeout(this.#redial);
-    this.#socket?.close();
-    this.#socket = undefined;
-    this.#requests.detached();
+  #setWaiting(from: wire.Waiting | undefined): void {
+    if (!from?.reason && !this.#waiting) return;
+    const reason = from?.reason === wire.Waiting_Reason.QUARANTINE ? "quarantine" : "outage";
+    this.#waiting = from?.reason ? { reason, message: from.message, forMs: from.forMs } : undefined;
+    this.listener.waiting(this.#waiting);
   }
 
-  /** Tries each gateway in turn with no delay, and slows down once all have failed. */
-  #retry(atLeastMs: number): void {
-    this.#hangUp();
-    const rounds = Math.floor(this.#failures++ / this.config.urls.length);
-    const delay = Math.max(atLeastMs, rounds && Math.min(2000, 50 * 2 ** rounds));
-    this.#redial = setTimeout(() => this.#dial(), delay * (1 + Math.random() / 2));
-    this.listener.detached();
-  }
-
-  #receive({ epoch, kind }: ServerMessage): void {
+  #receive({ epoch, kind }: ServerMessage, from: Connection): void {
     switch (kind.case) {
       case "attached":
         this.#attached(kind.value, epoch);
@@ -163,14 +146,14 @@ export class Session {
         this.listener.demand(kind.value);
         break;
       case "closed":
-        this.#closed(kind.value);
+        // An owner knows who was removed, and a client that stayed attached would have been told.
+        this.#closed(kind.value, epoch !== 0n || from.attached || from.probe);
         break;
     }
   }
 
   #attached(attached: Attached, epoch: bigint): void {
-    this.#seat = attached;
-    this.#failures = 0;
+    this.#attachment = attached;
     if (attached.roster) this.#position = attached.roster.position;
     this.#requests.attached(attached.attachment);
     this.listener.attached(attached, epoch);
@@ -178,32 +161,35 @@ export class Session {
   }
 
   #route(route: Route): void {
+    // A probe's first route may be older than what the last connection brought meanwhile.
+    if (route.transport < (this.#newestRoute?.transport ?? 0n)) return;
     this.#newestRoute = route;
     this.listener.route(route);
   }
 
   #feed({ first, last, events }: Feed): void {
-    // The gate dropped an old owner's last feed. A resume fetches it from the new one.
-    if (first !== this.#position + 1n) {
-      this.#retry(0);
+    if (first > this.#position + 1n) {
+      this.#gateways.hangUp();
       return;
     }
-    this.#position = last;
-    for (const event of events) {
+    // A probe's feed repeats what the last connection brought meanwhile.
+    const fresh = events.filter(({ position }) => position > this.#position);
+    if (last > this.#position) this.#position = last;
+    for (const event of fresh) {
       if (this.#over) return;
-      if (event.actor === this.#seat?.participant) this.#requests.decided(event);
+      if (event.actor === this.#attachment?.participant) this.#requests.decided(event);
       this.listener.event(event);
     }
   }
 
-  #closed(reason: WireError): void {
+  #closed(reason: WireError, vouched: boolean): void {
     const error = fromWire(reason);
     if (error.code === "unavailable" || error.code === "full") {
-      this.obstacle = error;
-      this.#retry(reason.retryAfterMs);
+      this.#gateways.obstacle = error;
+      this.#gateways.hangUp(reason.code === Error_Code.RESUME ? undefined : error);
       return;
     }
     this.close(error);
-    this.listener.ended(error, reason.code === Error_Code.REJOIN);
+    this.listener.ended(error, reason.code !== Error_Code.REJOIN ? "no" : vouched ? "yes" : "unvouched");
   }
 }

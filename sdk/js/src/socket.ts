@@ -1,24 +1,29 @@
 import { create, fromBinary, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
 import { LanternError } from "./errors.js";
 import { ClientMessageSchema, type ServerMessage, ServerMessageSchema } from "./gen/signalpb/signal_pb.js";
+import { beatIntervalMs, dialTimeoutMs, idleIntervalMs, silenceMs } from "./timing.js";
 
 export type Outgoing = NonNullable<MessageInitShape<typeof ClientMessageSchema>["kind"]>;
 
 export interface SocketListener {
   opened(): void;
   message(message: ServerMessage): void;
-  /** The gateway closed the connection, or stopped answering. */
-  lost(): void;
+  pong(): void;
+  /** A pong is overdue, or the gateway has been heard again. */
+  silent(silent: boolean): void;
+  /** The connection has closed, or never opened. */
+  lost(why: string): void;
 }
 
-const openTimeoutMs = 3000;
-const pingIntervalMs = 5000;
-const idlePingIntervalMs = 1000;
-const pongGraceMs = 300;
+// A busy page may have a pong queued behind the timer that waits for it, so a second timer decides.
+const queuedPongMs = 20;
 
 /** Completes a gateway's address, given with or without its path, as http(s) or ws(s). */
 export function signalUrl(address: string): string {
-  const url = URL.canParse(address) ? new URL(address.replace(/^http/i, "ws")) : undefined;
+  const url =
+    typeof address === "string" && URL.canParse(address)
+      ? new URL(address.replace(/^http/i, "ws"))
+      : undefined;
   if (!url || !/^wss?:$/.test(url.protocol)) {
     throw new LanternError(
       "invalid",
@@ -32,87 +37,112 @@ export function signalUrl(address: string): string {
 
 /** Socket is one connection to one gateway, with the pings that show whether it is alive. */
 export class Socket {
-  readonly #socket: WebSocket;
+  silent = false;
+  /** Stretches the wait for a pong. */
+  patience = 1;
+  #socket: WebSocket | undefined;
+  #expiry = setTimeout(() => this.#lose("no gateway answers"), dialTimeoutMs);
   #pinger: ReturnType<typeof setInterval> | undefined;
-  #deadline: ReturnType<typeof setTimeout> | undefined;
+  #pongDue: ReturnType<typeof setTimeout> | undefined;
   #askedAt = performance.now();
   #roundTrip = 0;
 
   constructor(
     url: string,
-    /** Stretches the wait for the first pong, so that a slow network is not taken for a row of dead gateways for ever. */
-    private patience: number,
     private readonly listener: SocketListener,
   ) {
-    this.#socket = new WebSocket(url);
+    try {
+      this.#socket = new WebSocket(url);
+    } catch (cause) {
+      // A secure page may not open ws://, for one.
+      clearTimeout(this.#expiry);
+      this.#expiry = setTimeout(() => this.#lose(`the browser refuses the gateway (${cause})`));
+      return;
+    }
     this.#socket.binaryType = "arraybuffer";
-    this.#expect(openTimeoutMs);
-    this.#socket.onclose = () => this.#lose();
+    this.#socket.onclose = () => this.#lose("no gateway answers");
     this.#socket.onopen = () => {
-      this.#answered();
-      this.#pinger = setInterval(() => this.ping(), pingIntervalMs);
+      // A dial takes two round trips or more.
+      this.#roundTrip = (performance.now() - this.#askedAt) / 2;
       listener.opened();
     };
-    this.#socket.onmessage = ({ data }: MessageEvent<ArrayBuffer>) => {
-      const message = fromBinary(ServerMessageSchema, new Uint8Array(data));
-      if (message.kind.case === "pong") {
-        this.patience = 1;
-        this.#answered();
-      } else {
-        // The pong may be queued behind a backlog.
-        if (this.#deadline !== undefined) this.#expectPong();
-        listener.message(message);
-      }
-    };
+    this.#socket.onmessage = ({ data }: MessageEvent<ArrayBuffer>) =>
+      this.#receive(fromBinary(ServerMessageSchema, new Uint8Array(data)));
+  }
+
+  /** Lets the connection outlive the time that a dial is given. */
+  keep(): void {
+    clearTimeout(this.#expiry);
+    // The gateway closes a connection that says nothing, so these go out even while a pong is due.
+    this.#pinger = setInterval(() => this.#ask(), beatIntervalMs);
   }
 
   /** Drops the message if the connection is not open. */
   send(kind: Outgoing): void {
-    if (this.#socket.readyState !== WebSocket.OPEN) return;
+    if (this.#socket?.readyState !== WebSocket.OPEN) return;
     this.#socket.send(toBinary(ClientMessageSchema, create(ClientMessageSchema, { kind })));
   }
 
   ping(): void {
-    if (this.#deadline !== undefined || this.#socket.readyState !== WebSocket.OPEN) return;
-    this.#askedAt = performance.now();
-    this.send({ case: "ping", value: {} });
-    this.#expectPong();
+    if (this.#pongDue === undefined) this.#ask();
   }
 
   /** For while no media flows: nothing else would show that news of a handoff cannot get through. */
   pingIdle(): void {
-    if (performance.now() - this.#askedAt >= idlePingIntervalMs) this.ping();
+    if (performance.now() - this.#askedAt >= idleIntervalMs) this.ping();
   }
 
   /** Ends the connection. The listener hears no more. */
   close(): void {
     clearInterval(this.#pinger);
-    clearTimeout(this.#deadline);
+    clearTimeout(this.#expiry);
+    clearTimeout(this.#pongDue);
+    if (!this.#socket) return;
     this.#socket.onopen = this.#socket.onmessage = this.#socket.onclose = null;
     this.#socket.close();
+    this.#socket = undefined;
   }
 
-  #expectPong(): void {
-    this.#expect(pongGraceMs * this.patience + 2 * this.#roundTrip);
+  #ask(): void {
+    if (!this.#socket) return;
+    this.send({ case: "ping", value: {} });
+    if (this.#pongDue !== undefined) return;
+    this.#askedAt = performance.now();
+    this.#awaitPong();
   }
 
-  #expect(withinMs: number): void {
-    clearTimeout(this.#deadline);
-    // A busy page may have the answer queued behind the first timer, so a second one decides.
-    this.#deadline = setTimeout(() => {
-      this.#deadline = setTimeout(() => this.#lose(), 20);
-    }, withinMs);
+  #awaitPong(): void {
+    const overdue = () => {
+      this.#pongDue = setTimeout(() => this.#setSilent(true), queuedPongMs);
+    };
+    clearTimeout(this.#pongDue);
+    this.#pongDue = setTimeout(overdue, silenceMs * this.patience + 2 * this.#roundTrip);
   }
 
-  #answered(): void {
-    clearTimeout(this.#deadline);
-    this.#deadline = undefined;
-    const sample = performance.now() - this.#askedAt;
-    this.#roundTrip = this.#roundTrip ? (3 * this.#roundTrip + sample) / 4 : sample;
+  #receive(message: ServerMessage): void {
+    const pong = message.kind.case === "pong";
+    if (this.#pongDue !== undefined && pong) {
+      clearTimeout(this.#pongDue);
+      this.#pongDue = undefined;
+      // A slow answer lengthens the next wait, so a busy gateway is not sent more dials.
+      this.#roundTrip += (Math.min(performance.now() - this.#askedAt, beatIntervalMs) - this.#roundTrip) / 4;
+    } else if (this.#pongDue !== undefined) {
+      // The pong may be queued behind a backlog.
+      this.#awaitPong();
+    }
+    this.#setSilent(false);
+    if (pong) this.listener.pong();
+    else if (this.#socket) this.listener.message(message);
   }
 
-  #lose(): void {
+  #setSilent(silent: boolean): void {
+    if (silent === this.silent) return;
+    this.silent = silent;
+    this.listener.silent(silent);
+  }
+
+  #lose(why: string): void {
     this.close();
-    this.listener.lost();
+    this.listener.lost(why);
   }
 }

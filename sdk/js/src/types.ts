@@ -3,7 +3,10 @@ import type { LanternError } from "./errors.js";
 export interface ConnectOptions {
   /** A gateway's address, such as `wss://meet.example.com`, or several to fall back on. */
   url: string | readonly string[];
-  /** An access token. A function is asked again in the rare case that the room must be joined anew. */
+  /**
+   * An access token. A function is asked again in the rare case that the room must be joined anew.
+   * Without one, somebody who was disconnected when the store lost the room does not come back.
+   */
   token: string | (() => Promise<string>);
   /** The most video tracks that can be shown at once, up to 32. The default is 9. */
   videoSlots?: number;
@@ -45,6 +48,8 @@ export interface Grants {
   readonly publish: boolean;
   readonly subscribe: boolean;
   readonly moderate: boolean;
+  /** May send messages. */
+  readonly message: boolean;
 }
 
 export interface Message {
@@ -52,6 +57,9 @@ export interface Message {
   readonly from: number;
   readonly topic: string;
   readonly data: Uint8Array;
+  /** The one recipient of a private message. It is missing if the whole room was sent it. */
+  readonly to?: number;
+  readonly private: boolean;
 }
 
 /** The worker that serves the room, and the epoch of its ownership. */
@@ -70,7 +78,17 @@ export interface Gap {
 /** `reconnecting` means that the gateway or the media connection is down, and is being replaced. */
 export type State = "connecting" | "connected" | "reconnecting" | "closed";
 
-export type LeaveReason = "left" | "removed" | "replaced" | "timed_out";
+/** `rejoined` means that one has joined the room anew oneself, and so has a new roster with new ids. */
+export type LeaveReason = "left" | "removed" | "replaced" | "timed_out" | "rejoined";
+
+/** Why joins and changes are not being answered. They stay pending. */
+export interface Waiting {
+  /** The store has no quorum, or the room's workers keep dying and it must wait for the next. */
+  readonly reason: "outage" | "quarantine";
+  readonly message: string;
+  /** How much longer it was to last when the event came, or 0 if that is not known. */
+  readonly forMs: number;
+}
 
 /** What `Room.on` listens to, with each listener's arguments. */
 export interface RoomEvents {
@@ -90,6 +108,10 @@ export interface RoomEvents {
   /** The room has a new owner. `seamless` tells a drain from a failure. */
   handoff: [owner: Owner, seamless: boolean];
   gap: [gap: Gap];
+  /** A wait has begun or changed, or is over. */
+  waiting: [waiting: Waiting | undefined];
+  /** The service has lost this participant or the whole room, and the SDK is joining anew. */
+  rejoining: [why: LanternError];
   /** The browser will not play sound before a click. Call `startAudio` from one. */
   audioBlocked: [];
   /** Something went wrong that did not end the call. */

@@ -1,6 +1,9 @@
+import { check, checkOptions } from "./arguments.js";
 import { backOff, LanternError } from "./errors.js";
 import { pickLayer } from "./layers.js";
 import { supports } from "./peer.js";
+import { type Carrying, Picture } from "./picture.js";
+import { audioSlots } from "./sdp.js";
 import type { Session } from "./session.js";
 import { assignSlots, type Choice, empty } from "./slots.js";
 import type { Track } from "./types.js";
@@ -19,10 +22,16 @@ interface Slot {
   /** What the room's log has. */
   granted: Choice;
   asking: boolean;
-  /** The track whose frames are arriving, which lags behind `granted`. */
-  carrying: number;
-  stream?: MediaStream;
 }
+
+/** The gate's side of the video slots, which it counts after the audio slots. */
+export interface SlotGate {
+  expect(slot: number, track: number): void;
+  requestKeyframe(slot: number): void;
+}
+
+// An element shows only the frames that come after it is given a stream, and a still picture sends few.
+const firstFrameMs = 500;
 
 // Layout changes come in bursts, and each change of layer costs the publisher a keyframe.
 const resizeSettleMs = 200;
@@ -30,6 +39,7 @@ const resizeSettleMs = 200;
 /** Viewer points the video slots at the tracks whose elements can be seen. */
 export class Viewer {
   readonly #views = new Map<HTMLVideoElement, View>();
+  readonly #pictures: Picture[];
   #session: Session | undefined;
   #slots: Slot[] = [];
   #choices: Choice[] = [];
@@ -49,8 +59,13 @@ export class Viewer {
   constructor(
     private readonly slotCount: number,
     private readonly tracks: ReadonlyMap<number, Track>,
+    private readonly gate: SlotGate,
     private readonly error: (error: unknown) => void,
   ) {
+    this.#pictures = Array.from(
+      { length: slotCount },
+      (_, index) => new Picture((track) => gate.expect(audioSlots + index, track), this.#show),
+    );
     document.addEventListener("visibilitychange", this.update);
   }
 
@@ -59,23 +74,28 @@ export class Viewer {
     for (const element of this.#views.keys()) this.#detach(element);
     this.#session = session;
     this.#choices = Array(this.slotCount).fill(empty);
-    this.#slots = this.#choices.map((granted) => ({ granted, asking: false, carrying: 0 }));
-  }
-
-  connect(receivers: readonly RTCRtpReceiver[]): void {
-    for (const [index, slot] of this.#slots.entries()) {
-      slot.stream = new MediaStream(receivers.slice(index, index + 1).map(({ track }) => track));
+    this.#slots = this.#choices.map((granted) => ({ granted, asking: false }));
+    for (const picture of this.#pictures) {
+      picture.clear();
+      picture.expect(0);
     }
   }
 
+  connect(receivers: readonly RTCRtpReceiver[]): void {
+    for (const [index, receiver] of receivers.entries()) this.#pictures[index]?.connect(receiver);
+  }
+
   attach(track: Track, element: HTMLVideoElement, options: AttachOptions): () => void {
+    checkOptions(options);
+    const { layer } = options;
+    check(layer === undefined || Number.isInteger(layer), "options.layer", "a whole number", layer);
     if (track.source === "microphone")
       throw new LanternError("invalid", "only video is attached: audio plays by itself");
     if (!supports(RTCRtpReceiver, track.codec)) {
       throw new LanternError("unsupported", `this browser cannot play ${track.codec}`);
     }
     this.#detach(element);
-    const view = { ...options, track: track.id, onScreen: false };
+    const view = { layer, track: track.id, onScreen: false };
     this.#views.set(element, view);
     element.autoplay = element.muted = element.playsInline = true;
     this.#sizes.observe(element);
@@ -90,10 +110,8 @@ export class Viewer {
     };
   }
 
-  carrying(index: number, track: number): void {
-    const slot = this.#slots[index];
-    if (slot) slot.carrying = track;
-    this.#show();
+  carrying(index: number, carrying: Carrying): void {
+    this.#pictures[index]?.carrying(carrying);
   }
 
   /** Works out the subscriptions again, and asks for those that differ. */
@@ -107,23 +125,26 @@ export class Viewer {
       }
     }
     this.#choices = assignSlots(this.#choices, wanted);
+    for (const [index, { track }] of this.#choices.entries()) this.#pictures[index]?.expect(track);
+    this.#show();
     for (const [index, slot] of this.#slots.entries()) {
       // The room clears the slots of a track that has ended.
       if (!this.tracks.has(slot.granted.track)) slot.granted = empty;
       if (!slot.asking) this.#ask(index, slot).catch(this.error);
     }
-    this.#show();
   };
 
   close(): void {
     clearTimeout(this.#settling);
     document.removeEventListener("visibilitychange", this.update);
     for (const element of this.#views.keys()) this.#detach(element);
+    for (const picture of this.#pictures) picture.clear();
     this.#slots = [];
   }
 
   async #ask(index: number, slot: Slot): Promise<void> {
     slot.asking = true;
+    const wait = backOff();
     try {
       while (this.#session && this.#slots[index] === slot) {
         const choice = this.#choices[index] ?? empty;
@@ -131,22 +152,25 @@ export class Viewer {
         const { decided } = this.#session.request({ case: "subscribe", value: { slot: index, ...choice } });
         // A refusal is moot once the choice has changed, as it does when the track ends first.
         const moot = () => this.#choices[index]?.track !== choice.track;
-        if (await decided.catch((error) => (moot() ? undefined : backOff(error)))) slot.granted = choice;
+        if (await decided.catch((error) => (moot() ? undefined : wait(error)))) slot.granted = choice;
       }
     } finally {
       slot.asking = false;
     }
   }
 
-  /** Goes by the frames, since a slot carries its old track until the room has granted the new one. */
-  #show(): void {
+  /** Goes by the frames, since a slot plays its old track for a while after the room has granted a new one. */
+  readonly #show = (): void => {
     for (const [element, view] of this.#views) {
-      const slots = this.#slots.filter((slot) => slot.carrying === view.track);
-      const current = slots.find((slot) => this.#choices[this.#slots.indexOf(slot)]?.track === view.track);
-      const stream = (current ?? slots[0])?.stream ?? null;
-      if (element.srcObject !== stream) element.srcObject = stream;
+      const showing = [...this.#pictures.keys()].filter((slot) => this.#pictures[slot]?.track === view.track);
+      const slot = showing.find((each) => this.#choices[each]?.track === view.track) ?? showing[0] ?? -1;
+      const stream = this.#pictures[slot]?.stream ?? null;
+      if (element.srcObject === stream) continue;
+      element.srcObject = stream;
+      const blank = () => element.srcObject === stream && element.readyState < element.HAVE_CURRENT_DATA;
+      if (stream) setTimeout(() => blank() && this.gate.requestKeyframe(audioSlots + slot), firstFrameMs);
     }
-  }
+  };
 
   #detach(element: HTMLVideoElement): void {
     if (!this.#views.delete(element)) return;

@@ -3,7 +3,7 @@ import { afterEach, beforeAll, beforeEach, expect, test } from "vitest";
 import { type Fault, unrelatedMs } from "../page/dev.js";
 import type { GuestReport } from "./cluster.js";
 import { Participant, sleep, total } from "./participant.js";
-import { lossless, useRig } from "./rig.js";
+import { useRig } from "./rig.js";
 
 const rig = useRig();
 const { cluster } = rig;
@@ -92,20 +92,17 @@ test("a drain causes no keyframe and loses no packet", async () => {
         .some((sender) => sender.getParameters().encodings[1]?.active === false),
     );
   await expect.poll(() => both(stopped)).toEqual([true, true]);
-  const handoffs = () => both((browser) => browser.events(/^handoff/));
-  await lossless(async () => {
-    await Promise.all([flowing(), calm()]);
-    const [before, earlier] = [await counts(), await handoffs()];
-    expect(before.flatMap(Object.values)).not.toContain(Number.NaN);
-    await strike("drain");
-    await cluster.whole();
-    await flowing();
-    const [after, later] = [await counts(), await handoffs()];
-    return () => {
-      expect(after).toEqual(before);
-      expect(later).toEqual(earlier.map((events) => [...events, "handoff seamless"]));
-    };
-  });
+  await flowing();
+  const before = await counts();
+  expect(before.flatMap(Object.values)).not.toContain(Number.NaN);
+  await strike("drain");
+  await cluster.whole();
+  await flowing();
+  expect(await counts()).toEqual(before);
+  expect(await both((browser) => browser.events(/^handoff/))).toEqual([
+    ["handoff seamless"],
+    ["handoff seamless"],
+  ]);
 });
 
 test("a kill", async () => {

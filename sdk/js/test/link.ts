@@ -6,6 +6,12 @@ const loopback = "127.0.0.1";
 /** The queue in front of a limited downlink, as in a home router. */
 const queueMs = 200;
 
+/** One TCP connection's steps that have yet to get through. */
+interface Flow {
+  stalled: boolean;
+  held: (() => void)[];
+}
+
 /** Link is one browser's path to the workers, which a test can thin or cut. It acts as a NAT. */
 export class Link {
   cut = false;
@@ -15,9 +21,16 @@ export class Link {
   /** The share of the downlink's datagrams that are lost. */
   loss = 0;
   uplinkLoss = 0;
+  /** The downlink saves datagrams up and delivers them this often, as a busy Wi-Fi network does. */
+  burstMs = 0;
+  /** The way to the gateways holds everything back, on new connections too. */
+  signallingCut = false;
+  /** How many more connections to a gateway are accepted and never answered. */
+  deadEnds = 0;
   /** Picks downlink datagrams to lose. */
   drops: (datagram: Buffer) => boolean = () => false;
   readonly #sockets: (Socket | Server)[] = [];
+  readonly #flows: Flow[] = [];
   readonly #ports = new Map<number, number>();
   readonly #queue: { due: number; deliver(): void }[] = [];
   readonly #timer = setInterval(() => this.#drain(), 1);
@@ -48,11 +61,20 @@ export class Link {
     const url = new URL(gateway);
     const port = Number(url.port);
     const proxy = createServer({ noDelay: true }, (near) => {
-      const far = connect({ port, host: loopback, noDelay: true });
-      far.on("data", (bytes) => setTimeout(() => near.write(bytes), this.delayMs));
-      far.on("close", () => setTimeout(() => near.end(), this.delayMs));
-      for (const side of [near, far]) side.on("error", () => far.destroy());
-      near.pipe(far);
+      near.on("error", () => {});
+      if (this.deadEnds > 0) {
+        this.deadEnds--;
+        near.resume();
+        return;
+      }
+      const far = connect({ port, host: loopback, noDelay: true }).on("error", () => {});
+      const flow: Flow = { stalled: false, held: [] };
+      const pass = (step: () => void) => flow.held.push(step) && this.#release(flow);
+      this.#flows.push(flow);
+      far.on("data", (bytes) => setTimeout(() => pass(() => near.write(bytes)), this.delayMs));
+      far.on("close", () => setTimeout(() => pass(() => near.end()), this.delayMs));
+      near.on("data", (bytes) => pass(() => far.write(bytes)));
+      near.on("close", () => pass(() => far.end()));
     }).listen(0, loopback);
     this.#sockets.push(proxy);
     await once(proxy, "listening");
@@ -60,9 +82,18 @@ export class Link {
     return url.href;
   }
 
+  /** Silences the open connections to gateways for good, as when their machine freezes. */
+  stallGateways(): void {
+    for (const flow of this.#flows) flow.stalled = true;
+  }
+
   close(): void {
     clearInterval(this.#timer);
     for (const socket of this.#sockets) socket.close();
+  }
+
+  #release({ stalled, held }: Flow): void {
+    if (!stalled && !this.signallingCut) for (const step of held.splice(0)) step();
   }
 
   #open(): Socket {
@@ -81,7 +112,8 @@ export class Link {
   }
 
   #drain(): void {
-    const now = performance.now();
+    for (const flow of this.#flows) this.#release(flow);
+    const now = performance.now() - (performance.now() % this.burstMs || 0);
     while (this.#queue[0] && this.#queue[0].due + this.delayMs <= now) this.#queue.shift()?.deliver();
   }
 }

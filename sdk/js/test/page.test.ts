@@ -1,6 +1,8 @@
 // The meeting page that is embedded in the binary, used as a newcomer would.
 import type { Page } from "puppeteer-core";
-import { expect, test } from "vitest";
+import { expect, onTestFinished, test } from "vitest";
+import { Link } from "./link.js";
+import { Participant } from "./participant.js";
 import { useRig } from "./rig.js";
 
 const rig = useRig();
@@ -49,4 +51,79 @@ test("from a gateway it takes a token, has no panel, and pages its tiles on a ph
   await expect.poll(() => playing(page)).toBe(1);
   await page.click("#leave");
   await page.waitForSelector("#lobby:not([hidden])");
+});
+
+const pressed = (page: Page) =>
+  page.$$eval('footer [aria-pressed="true"]', (all) => all.map((button) => button.id));
+
+/** Stands in for the devices, and counts the tracks that were ever captured and those that still are. */
+function fakeDevices(): void {
+  const captured: MediaStreamTrack[] = [];
+  const picture = async () => {
+    const canvas = document.createElement("canvas");
+    canvas.getContext("2d");
+    return canvas.captureStream();
+  };
+  const capture = async ({ audio }: MediaStreamConstraints = {}) => {
+    const stream = audio ? new AudioContext().createMediaStreamDestination().stream : await picture();
+    captured.push(...stream.getTracks());
+    return stream;
+  };
+  const enumerateDevices = async () => [{ kind: "videoinput" }];
+  Object.assign(navigator.mediaDevices, {
+    getUserMedia: capture,
+    getDisplayMedia: capture,
+    enumerateDevices,
+  });
+  const live = () => captured.filter(({ readyState }) => readyState === "live");
+  Object.assign(globalThis, { captures: () => ({ ever: captured.length, live: live().length }) });
+}
+
+async function openWithDevices(url: string): Promise<Page> {
+  const page = await rig.browsers.open("chromium", "about:blank");
+  await page.evaluateOnNewDocument(fakeDevices);
+  await page.goto(url);
+  onTestFinished(() => page.browserContext().close());
+  return page;
+}
+
+test("a camera or a share that is cancelled while reconnecting is never sent", async () => {
+  const link = new Link();
+  onTestFinished(() => link.close());
+  const { host } = new URL(await link.toGateway(rig.cluster.gateways[0] ?? ""));
+  const page = await openWithDevices(`http://${host}/#token=${await rig.cluster.dev.token("cancel", "ada")}`);
+  const bob = await Participant.join(rig, "chromium", "cancel", "bob");
+  const sent = () =>
+    bob.page.evaluate(() => [...probe.room.tracks.values()].map(({ source, muted }) => `${source} ${muted}`));
+  await enter(page, false);
+  await expect.poll(sent).toHaveLength(2);
+  await page.click("#camera");
+  await expect.poll(sent).toHaveLength(1);
+
+  link.signallingCut = true;
+  await expect.poll(() => texts(page, "#state")).toEqual(["reconnecting"]);
+  for (const button of ["#camera", "#screen"]) await page.click(button, { count: 2, delay: 50 });
+  expect(await pressed(page)).toEqual(["microphone"]);
+  expect.soft(await page.evaluate("captures()")).toEqual({ ever: 4, live: 1 });
+  await page.click("#microphone");
+  link.signallingCut = false;
+  await expect.poll(sent, { timeout: 10_000 }).toEqual(["microphone true"]);
+  expect(await pressed(page)).toEqual([]);
+  await bob.leave();
+});
+
+test("a reload keeps the choice of a test picture, and of what is switched off", async () => {
+  const page = await openWithDevices(`${rig.cluster.origin}/?room=reload`);
+  await page.locator("#synthetic").click();
+  const joinAfterReload = async () => {
+    await page.reload();
+    await page.locator("#enter").click();
+    await expect.poll(() => texts(page, "#state")).toEqual(["connected"]);
+  };
+  await joinAfterReload();
+  await expect.poll(() => pressed(page)).toEqual(["microphone", "camera"]);
+  expect(await page.evaluate("captures()")).toEqual({ ever: 0, live: 0 });
+  await page.click("#microphone");
+  await joinAfterReload();
+  await expect.poll(() => pressed(page)).toEqual(["camera"]);
 });

@@ -1,6 +1,8 @@
 // The page that the browser tests drive: a participant built on the SDK, watched from outside it.
 // Its picture spells out the time of capture, so a receiver knows what it is really showing.
+import { fromBinary, toBinary } from "@bufbuild/protobuf";
 import { testTone } from "../page/testcard.js";
+import { ServerMessageSchema } from "../src/gen/signalpb/signal_pb.js";
 import {
   type ConnectOptions,
   type Publication,
@@ -14,6 +16,7 @@ export interface Camera extends PublishOptions {
   fps: number;
   /** Much motion makes the encoder use all the bits that it is allowed. */
   busy?: boolean;
+  background?: string;
 }
 
 /** A frame that reached the screen, or the speakers, at a Unix time. */
@@ -27,7 +30,7 @@ const stampBits = 24;
 const cells = stampBits + 8;
 const check = (stamp: number) => (stamp ^ (stamp >> 8) ^ (stamp >> 16) ^ 0xa5) & 0xff;
 
-function stampedPicture({ width, fps, busy }: Camera): MediaStreamTrack {
+function stampedPicture({ width, fps, busy, background = "#234" }: Camera): MediaStreamTrack {
   const height = (width * 9) / 16;
   const canvas = Object.assign(document.createElement("canvas"), { width, height });
   const pen = canvas.getContext("2d") as CanvasRenderingContext2D;
@@ -40,7 +43,7 @@ function stampedPicture({ width, fps, busy }: Camera): MediaStreamTrack {
       pen.fillStyle = (word >>> cell) & 1 ? "#fff" : "#000";
       pen.fillRect((cell * width) / cells, 0, width / cells, height / 4);
     }
-    pen.fillStyle = "#234";
+    pen.fillStyle = background;
     pen.fillRect(0, height / 4, width, height);
     for (let ball = 1; ball <= (busy ? 40 : 3); ball++) {
       const [x, y] = [
@@ -127,6 +130,30 @@ export class Probe {
       ? (await navigator.mediaDevices.getUserMedia({ audio })).getTracks()
       : [];
     this.publications.set("microphone", await this.room.publish(track));
+  }
+
+  tone(): MediaStreamTrack {
+    return testTone("");
+  }
+
+  /** Makes every route that comes with an attachment name this TURN server. */
+  spoilRelays(url: string): void {
+    const { get } = Object.getOwnPropertyDescriptor(MessageEvent.prototype, "data") ?? {};
+    Object.defineProperty(MessageEvent.prototype, "data", {
+      get() {
+        const data = get?.call(this);
+        if (!(data instanceof ArrayBuffer)) return data;
+        const message = fromBinary(ServerMessageSchema, new Uint8Array(data));
+        const relay = {
+          $typeName: "lantern.signal.IceServer" as const,
+          urls: [url],
+          username: "u",
+          credential: "c",
+        };
+        if (message.kind.case === "attached") message.kind.value.route?.iceServers.push(relay);
+        return toBinary(ServerMessageSchema, message).slice().buffer;
+      },
+    });
   }
 
   async film(camera: Camera): Promise<void> {

@@ -22,13 +22,38 @@ test("reports the worst of the streams that were flowing", () => {
   expect(gaps).toEqual([{ epoch: 2n, audioMs: 80, videoMs: 200 }]);
 });
 
-test("gives up on a stream that does not come back", () => {
-  const { gaps, meter } = setUp();
-  for (const stream of ["audio", 3] as const) meter.frame(stream, 1000);
-  meter.epoch(2n, 1050);
-  meter.frame("audio", 1100);
-  meter.epoch(2n, 5000);
-  expect(gaps).toEqual([{ epoch: 2n, audioMs: 100 }]);
+function lateVideo() {
+  const made = setUp();
+  for (const stream of ["audio", 3] as const) made.meter.frame(stream, 1000);
+  made.meter.epoch(2n, 1050);
+  made.meter.frame("audio", 1139);
+  made.meter.epoch(2n, 5000);
+  return made;
+}
+
+test("waits for a stream that takes seconds to come back", () => {
+  const { gaps, meter } = lateVideo();
+  meter.frame(3, 6700);
+  expect(gaps).toEqual([{ epoch: 2n, audioMs: 139, videoMs: 5700 }]);
+});
+
+test("counts a picture that never comes back as frozen", () => {
+  const { gaps, meter } = lateVideo();
+  meter.epoch(2n, 31_100);
+  expect(gaps).toEqual([{ epoch: 2n, audioMs: 139, videoMs: 30_100 }]);
+});
+
+test("leaves out a stream that stopped for a reason of its own", () => {
+  const { gaps, meter } = lateVideo();
+  meter.stopped(3, 5000);
+  meter.frame(3, 5020);
+  meter.frame("audio", 5020);
+  meter.epoch(3n, 5050);
+  meter.frame("audio", 5100);
+  expect(gaps).toEqual([
+    { epoch: 2n, audioMs: 139 },
+    { epoch: 3n, audioMs: 80 },
+  ]);
 });
 
 test("two handoffs with no frame between are one gap", () => {

@@ -1,3 +1,4 @@
+import { longestGapMs } from "../timing.js";
 import type { Gap } from "../types.js";
 
 /** A video slot's number, or all the audio slots together: talkers may swap those at a handoff. */
@@ -5,13 +6,13 @@ export type Stream = number | "audio";
 
 // A stream counts as flowing if its last frame was this close to the last frame of any.
 const flowingMs = 500;
-// A stream that is not back this long after a handoff has probably ended for a reason of its own.
-const patienceMs = 3000;
 
 /** Meter measures how long each flowing stream waits for its first frame from a new owner. */
 export class Meter {
   #epoch = 0n;
   readonly #last = new Map<Stream, number>();
+  /** When the room last gave each stream a reason to stop. Its last frames may come after that. */
+  readonly #stopped = new Map<Stream, number>();
   #open: { waiting: Set<Stream>; until: number; audioMs?: number; videoMs?: number } | undefined;
 
   constructor(private readonly report: (gap: Gap) => void) {}
@@ -19,15 +20,21 @@ export class Meter {
   /** Takes the gate's mark. Call it before each frame, and whenever the mark may have risen. */
   epoch(epoch: bigint, now: number): void {
     if (epoch === this.#epoch) {
-      if (this.#open && now > this.#open.until) this.#finish();
+      if (this.#open && now > this.#open.until) this.#giveUp(now);
       return;
     }
     this.#epoch = epoch;
     const latest = Math.max(...this.#last.values());
-    const flowing = [...this.#last].filter(([, at]) => at >= latest - flowingMs).map(([stream]) => stream);
+    const flowing = [...this.#last]
+      .filter(
+        ([stream, at]) =>
+          at >= latest - flowingMs &&
+          at - flowingMs > (this.#stopped.get(stream) ?? Number.NEGATIVE_INFINITY),
+      )
+      .map(([stream]) => stream);
     // One handoff on the heels of another is one interruption.
     const waiting = new Set([...(this.#open?.waiting ?? []), ...flowing]);
-    this.#open = { ...this.#open, waiting, until: now + patienceMs };
+    this.#open = { ...this.#open, waiting, until: now + longestGapMs };
   }
 
   frame(stream: Stream, now: number): void {
@@ -38,6 +45,19 @@ export class Meter {
       if (!open.waiting.size) this.#finish();
     }
     this.#last.set(stream, now);
+  }
+
+  /** The stream was muted, has ended or is no longer wanted, so it is not waited for. */
+  stopped(stream: Stream, now: number): void {
+    this.#stopped.set(stream, now);
+    if (this.#open?.waiting.delete(stream) && !this.#open.waiting.size) this.#finish();
+  }
+
+  /** A picture that is not back has been frozen until now. Sound is left out, as its talker may have finished. */
+  #giveUp(now: number): void {
+    const frozen = [...(this.#open?.waiting ?? [])].filter((stream) => stream !== "audio");
+    for (const stream of frozen) this.frame(stream, now);
+    this.#finish();
   }
 
   #finish(): void {

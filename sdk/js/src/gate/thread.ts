@@ -1,6 +1,6 @@
 import { LanternError } from "../errors.js";
 import type { Verdict } from "./gate.js";
-import type { Finding, Question } from "./worker.js";
+import type { Finding, Order } from "./worker.js";
 
 /** The text of worker.ts, put here by build.js. */
 declare const GATE_WORKER: string;
@@ -30,12 +30,30 @@ export class GateThread {
   admit(epoch: bigint, abrupt: boolean, verdict: Verdict): void {
     const id = ++this.#id;
     this.#asked.set(id, verdict);
-    this.#worker.postMessage({ id, epoch, abrupt } satisfies Question);
+    this.#post({ kind: "admit", id, epoch, abrupt });
   }
 
   /** Sends a slot's frames through the gate. */
   guard(receiver: RTCRtpReceiver, slot: number): void {
     receiver.transform = new RTCRtpScriptTransform(this.#worker, { slot });
+  }
+
+  /** Names the track that a video slot is about to be asked for. It may change to no other. */
+  expect(slot: number, track: number): void {
+    this.#post({ kind: "expect", slot, track });
+  }
+
+  requestKeyframe(slot: number): void {
+    this.#post({ kind: "keyframe", slot });
+  }
+
+  /** A track was muted or has ended, so its silence is no handoff's doing. */
+  stopped(track: number): void {
+    this.#post({ kind: "stopped", track });
+  }
+
+  #post(order: Order): void {
+    this.#worker.postMessage(order);
   }
 
   close(): void {

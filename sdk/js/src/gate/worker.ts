@@ -1,21 +1,25 @@
 // The web worker that every received frame passes through. It owns the epoch mark, so the page asks
 // it about control messages too, and acts on them in the order of its answers.
+import type { Carrying } from "../picture.js";
 import { audioSlots } from "../sdp.js";
+import { silenceMs } from "../timing.js";
 import type { Gap } from "../types.js";
+import { TrackFilter } from "./filter.js";
 import { Gate } from "./gate.js";
 import { Mender } from "./mender.js";
 import { Meter } from "./meter.js";
 
-export interface Question {
-  id: number;
-  epoch: bigint;
-  abrupt: boolean;
-}
+/** What the page sends: see the methods of GateThread. */
+export type Order =
+  | { kind: "admit"; id: number; epoch: bigint; abrupt: boolean }
+  | { kind: "expect"; slot: number; track: number }
+  | { kind: "keyframe"; slot: number }
+  | { kind: "stopped"; track: number };
 
 export type Finding =
   | { kind: "verdict"; id: number; passed: boolean }
-  /** A slot, counting audio slots too, has begun to carry this track. */
-  | { kind: "carrying"; slot: number; track: number }
+  /** A slot, counting audio slots too, has begun to carry this track, or was given an `expect` order. */
+  | ({ kind: "carrying"; slot: number } & Carrying)
   | { kind: "gap"; gap: Gap }
   /** Repeated while no frame comes. `first` is set when frames were flowing until now. */
   | { kind: "quiet"; first: boolean };
@@ -29,12 +33,20 @@ interface Transformer extends ReadableWritablePair<Frame, Frame> {
 
 const scope = self as unknown as {
   postMessage(finding: Finding): void;
-  onmessage(event: MessageEvent<Question>): void;
+  onmessage(event: MessageEvent<Order>): void;
   onrtctransform(event: { transformer: Transformer }): void;
 };
 
-const quietMs = 300;
+interface Slot {
+  expected: number;
+  orders: number;
+  /** Each peer connection has its own. */
+  filter: TrackFilter;
+  transformer?: Transformer;
+}
 
+const slots: Slot[] = [];
+let lastAudioTrack = 0;
 const gate = new Gate();
 const meter = new Meter((gap) => scope.postMessage({ kind: "gap", gap }));
 let lastFrame = Number.NEGATIVE_INFINITY;
@@ -47,41 +59,80 @@ function schedule(): void {
   timer = setTimeout(() => gate.tick(gate.deadline), gate.deadline - performance.now());
 }
 
-scope.onmessage = ({ data: { id, epoch, abrupt } }) => {
-  gate.control(epoch, abrupt, performance.now(), (passed) => {
-    meter.epoch(gate.mark, performance.now());
-    scope.postMessage({ kind: "verdict", id, passed });
-  });
-  schedule();
+function slotAt(index: number): Slot {
+  slots[index] ??= { expected: 0, orders: 0, filter: new TrackFilter() };
+  return slots[index];
+}
+
+function tellCarrying(slot: number): void {
+  const { filter, orders } = slotAt(slot);
+  scope.postMessage({ kind: "carrying", slot, track: filter.carrying, since: filter.since, orders });
+}
+
+function requestKeyframe(slot: number): void {
+  slotAt(slot).transformer?.sendKeyFrameRequest?.().catch(ignoreClosed);
+}
+
+scope.onmessage = ({ data: order }) => {
+  const now = performance.now();
+  switch (order.kind) {
+    case "admit":
+      gate.control(order.epoch, order.abrupt, now, (passed) => {
+        meter.epoch(gate.mark, performance.now());
+        scope.postMessage({ kind: "verdict", id: order.id, passed });
+      });
+      schedule();
+      break;
+    case "expect": {
+      const slot = slotAt(order.slot);
+      [slot.expected, slot.orders] = [order.track, slot.orders + 1];
+      if (order.track !== slot.filter.carrying) meter.stopped(order.slot, now);
+      tellCarrying(order.slot);
+      break;
+    }
+    case "keyframe":
+      requestKeyframe(order.slot);
+      break;
+    case "stopped":
+      if (order.track === lastAudioTrack) meter.stopped("audio", now);
+      for (const [index, slot] of slots.entries()) {
+        if (slot?.filter.carrying === order.track) meter.stopped(index, now);
+      }
+  }
 };
 
 scope.onrtctransform = ({ transformer }) => {
-  const { slot } = transformer.options;
+  const index = transformer.options.slot;
+  const video = index >= audioSlots;
   const writer = transformer.writable.getWriter();
-  const mender = new Mender();
-  let carrying = 0;
+  const [mender, filter] = [new Mender(), new TrackFilter()];
+  const slot = Object.assign(slotAt(index), { filter, transformer });
 
-  function pass(frame: Frame, track: number): void {
-    if (track !== carrying) scope.postMessage({ kind: "carrying", slot, track });
-    carrying = track;
+  /** Returns false if the decoder lacks frames that went before this one. */
+  function pass(frame: Frame, track: number, timestamp: number): boolean {
     lastFrame = performance.now();
     flowing = true;
+    const before = filter.carrying;
+    const verdict = filter.judge(track, timestamp, video ? slot.expected : track);
+    if (verdict === "drop") return true;
+    if (track !== before) tellCarrying(index);
+    if (!video) lastAudioTrack = track;
     meter.epoch(gate.mark, lastFrame);
-    meter.frame(slot < audioSlots ? "audio" : slot, lastFrame);
+    meter.frame(video ? index : "audio", lastFrame);
     writer.write(frame).catch(ignoreClosed);
+    return verdict === "pass";
   }
 
   function write(frame: Frame): void {
-    const sources = frame.getMetadata().contributingSources;
+    const { contributingSources: sources, rtpTimestamp = frame.timestamp } = frame.getMetadata();
     if (!sources) reportError(new Error("this browser does not tell a frame's contributing sources"));
     const [epoch = 0, track = 0] = sources ?? [];
     // Track 0 is padding, which moves the receiver's replay window and holds nothing to play.
     if (track === 0) return;
     const key = "type" in frame && frame.type === "key";
     gate.frame(epoch, performance.now(), (passed) => {
-      if (passed) pass(frame, track);
-      if (slot >= audioSlots && mender.asks(passed, key, performance.now()))
-        transformer.sendKeyFrameRequest?.().catch(ignoreClosed);
+      const whole = passed && (pass(frame, track, rtpTimestamp) || key);
+      if (video && mender.asks(whole, key, performance.now())) requestKeyframe(index);
     });
     schedule();
   }
@@ -95,7 +146,7 @@ function ignoreClosed(): void {}
 setInterval(() => {
   const now = performance.now();
   meter.epoch(gate.mark, now);
-  if (now - lastFrame < quietMs) return;
+  if (now - lastFrame < silenceMs) return;
   scope.postMessage({ kind: "quiet", first: flowing });
   flowing = false;
 }, 100);

@@ -13,7 +13,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file signalpb/room.proto.
  */
 export const file_signalpb_room: GenFile = /*@__PURE__*/
-  fileDesc("ChNzaWduYWxwYi9yb29tLnByb3RvEg5sYW50ZXJuLnNpZ25hbCKGAQoGUm9zdGVyEhAKCHBvc2l0aW9uGAEgASgEEhAKCG1ldGFkYXRhGAIgASgJEjEKDHBhcnRpY2lwYW50cxgDIAMoCzIbLmxhbnRlcm4uc2lnbmFsLlBhcnRpY2lwYW50EiUKBnRyYWNrcxgEIAMoCzIVLmxhbnRlcm4uc2lnbmFsLlRyYWNrIq0BCgtQYXJ0aWNpcGFudBIKCgJpZBgBIAEoDRIQCghpZGVudGl0eRgCIAEoCRIMCgRuYW1lGAMgASgJEj8KCmF0dHJpYnV0ZXMYBCADKAsyKy5sYW50ZXJuLnNpZ25hbC5QYXJ0aWNpcGFudC5BdHRyaWJ1dGVzRW50cnkaMQoPQXR0cmlidXRlc0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoCToCOAEiUQoGR3JhbnRzEg8KB3B1Ymxpc2gYASABKAgSEQoJc3Vic2NyaWJlGAIgASgIEhAKCG1vZGVyYXRlGAMgASgIEhEKCWZ1bGxfZmVlZBgEIAEoCCK5AQoFVHJhY2sSCgoCaWQYASABKA0SEwoLcGFydGljaXBhbnQYAiABKA0SJgoGc291cmNlGAMgASgOMhYubGFudGVybi5zaWduYWwuU291cmNlEiQKBWNvZGVjGAQgASgOMhUubGFudGVybi5zaWduYWwuQ29kZWMSCwoDbWlkGAUgASgJEiUKBmxheWVycxgGIAMoCzIVLmxhbnRlcm4uc2lnbmFsLkxheWVyEg0KBW11dGVkGAcgASgIImQKBUxheWVyEgsKA3JpZBgBIAEoCRINCgV3aWR0aBgCIAEoDRIOCgZoZWlnaHQYAyABKA0SDwoHYml0cmF0ZRgEIAEoDRIMCgRzc3JjGAUgASgNEhAKCHJ0eF9zc3JjGAYgASgNIu8CCglUcmFuc3BvcnQSEwoLZmluZ2VycHJpbnQYASABKAwSEwoLdmlkZW9fc2xvdHMYAiABKA0SGQoRb3B1c19wYXlsb2FkX3R5cGUYAyABKA0SGAoQdnA4X3BheWxvYWRfdHlwZRgEIAEoDRIcChR2cDhfcnR4X3BheWxvYWRfdHlwZRgFIAEoDRIZChFoMjY0X3BheWxvYWRfdHlwZRgGIAEoDRIdChVoMjY0X3J0eF9wYXlsb2FkX3R5cGUYByABKA0SGAoQcmVkX3BheWxvYWRfdHlwZRgNIAEoDRIVCg1taWRfZXh0ZW5zaW9uGAggASgNEhUKDXJpZF9leHRlbnNpb24YCSABKA0SHgoWcmVwYWlyZWRfcmlkX2V4dGVuc2lvbhgKIAEoDRIdChVhdWRpb19sZXZlbF9leHRlbnNpb24YCyABKA0SJAocdHJhbnNwb3J0X3NlcXVlbmNlX2V4dGVuc2lvbhgMIAEoDSLOAwoGQ2hhbmdlEigKB3B1Ymxpc2gYASABKAsyFS5sYW50ZXJuLnNpZ25hbC5UcmFja0gAEi4KCXVucHVibGlzaBgCIAEoCzIZLmxhbnRlcm4uc2lnbmFsLlVucHVibGlzaEgAEiQKBG11dGUYAyABKAsyFC5sYW50ZXJuLnNpZ25hbC5NdXRlSAASMQoJc3Vic2NyaWJlGAQgASgLMhwubGFudGVybi5zaWduYWwuU3Vic2NyaXB0aW9uSAASJgoFbGVhdmUYBSABKAsyFS5sYW50ZXJuLnNpZ25hbC5MZWF2ZUgAEi4KCXJlY29ubmVjdBgGIAEoCzIZLmxhbnRlcm4uc2lnbmFsLlRyYW5zcG9ydEgAEjAKCmF0dHJpYnV0ZXMYByABKAsyGi5sYW50ZXJuLnNpZ25hbC5BdHRyaWJ1dGVzSAASLAoIbWV0YWRhdGEYCCABKAsyGC5sYW50ZXJuLnNpZ25hbC5NZXRhZGF0YUgAEi0KB21lc3NhZ2UYCSABKAsyGi5sYW50ZXJuLnNpZ25hbC5BcHBNZXNzYWdlSAASIgoDZW5kGAogASgLMhMubGFudGVybi5zaWduYWwuRW5kSABCBgoEa2luZCKMBQoFRXZlbnQSEAoIcG9zaXRpb24YASABKAQSDQoFYWN0b3IYAiABKA0SDwoHY291bnRlchgDIAEoBBItCgZqb2luZWQYBCABKAsyGy5sYW50ZXJuLnNpZ25hbC5QYXJ0aWNpcGFudEgAEiUKBGxlZnQYBSABKAsyFS5sYW50ZXJuLnNpZ25hbC5MZWF2ZUgAEioKCXB1Ymxpc2hlZBgGIAEoCzIVLmxhbnRlcm4uc2lnbmFsLlRyYWNrSAASMAoLdW5wdWJsaXNoZWQYByABKAsyGS5sYW50ZXJuLnNpZ25hbC5VbnB1Ymxpc2hIABIlCgVtdXRlZBgIIAEoCzIULmxhbnRlcm4uc2lnbmFsLk11dGVIABIwCgphdHRyaWJ1dGVzGAkgASgLMhoubGFudGVybi5zaWduYWwuQXR0cmlidXRlc0gAEiwKCG1ldGFkYXRhGAogASgLMhgubGFudGVybi5zaWduYWwuTWV0YWRhdGFIABItCgdtZXNzYWdlGAsgASgLMhoubGFudGVybi5zaWduYWwuQXBwTWVzc2FnZUgAEiQKBWVuZGVkGAwgASgLMhMubGFudGVybi5zaWduYWwuRW5kSAASJgoFbW92ZWQYDSABKAsyFS5sYW50ZXJuLnNpZ25hbC5Nb3ZlZEgAEjIKCnN1YnNjcmliZWQYDiABKAsyHC5sYW50ZXJuLnNpZ25hbC5TdWJzY3JpcHRpb25IABIyCgtyZWNvbm5lY3RlZBgPIAEoCzIbLmxhbnRlcm4uc2lnbmFsLlJlY29ubmVjdGVkSAASKQoIcmVqZWN0ZWQYECABKAsyFS5sYW50ZXJuLnNpZ25hbC5FcnJvckgAQgYKBGtpbmQiGgoJVW5wdWJsaXNoEg0KBXRyYWNrGAEgASgNIiQKBE11dGUSDQoFdHJhY2sYASABKA0SDQoFbXV0ZWQYAiABKAgiOgoMU3Vic2NyaXB0aW9uEgwKBHNsb3QYASABKA0SDQoFdHJhY2sYAiABKA0SDQoFbGF5ZXIYAyABKA0izgEKBUxlYXZlEhMKC3BhcnRpY2lwYW50GAEgASgNEiwKBnJlYXNvbhgCIAEoDjIcLmxhbnRlcm4uc2lnbmFsLkxlYXZlLlJlYXNvbhIQCghpZGVudGl0eRgDIAEoCSJwCgZSZWFzb24SFgoSUkVBU09OX1VOU1BFQ0lGSUVEEAASDwoLUkVBU09OX0xFRlQQARISCg5SRUFTT05fUkVNT1ZFRBACEhMKD1JFQVNPTl9SRVBMQUNFRBADEhQKEFJFQVNPTl9USU1FRF9PVVQQBCKIAQoKQXR0cmlidXRlcxITCgtwYXJ0aWNpcGFudBgBIAEoDRI2CgZ2YWx1ZXMYAiADKAsyJi5sYW50ZXJuLnNpZ25hbC5BdHRyaWJ1dGVzLlZhbHVlc0VudHJ5Gi0KC1ZhbHVlc0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoCToCOAEiGQoITWV0YWRhdGESDQoFdmFsdWUYASABKAkiNQoKQXBwTWVzc2FnZRINCgV0b3BpYxgBIAEoCRIMCgRkYXRhGAIgASgMEgoKAnRvGAMgASgNIgUKA0VuZCINCgtSZWNvbm5lY3RlZCImCgVNb3ZlZBINCgVlcG9jaBgBIAEoBBIOCgZ3b3JrZXIYAiABKAkiswIKBUVycm9yEigKBGNvZGUYASABKA4yGi5sYW50ZXJuLnNpZ25hbC5FcnJvci5Db2RlEg8KB21lc3NhZ2UYAiABKAkSFgoOcmV0cnlfYWZ0ZXJfbXMYAyABKA0i1gEKBENvZGUSFAoQQ09ERV9VTlNQRUNJRklFRBAAEhAKDENPREVfSU5WQUxJRBABEhgKFENPREVfVU5BVVRIRU5USUNBVEVEEAISEgoOQ09ERV9GT1JCSURERU4QAxISCg5DT0RFX05PVF9GT1VORBAEEg4KCkNPREVfTElNSVQQBRIUChBDT0RFX1VOQVZBSUxBQkxFEAYSDQoJQ09ERV9GVUxMEAcSDQoJQ09ERV9HT05FEAgSDwoLQ09ERV9SRVNVTUUQCRIPCgtDT0RFX1JFSk9JThAKKl0KBlNvdXJjZRIWChJTT1VSQ0VfVU5TUEVDSUZJRUQQABIVChFTT1VSQ0VfTUlDUk9QSE9ORRABEhEKDVNPVVJDRV9DQU1FUkEQAhIRCg1TT1VSQ0VfU0NSRUVOEAMqTQoFQ29kZWMSFQoRQ09ERUNfVU5TUEVDSUZJRUQQABIOCgpDT0RFQ19PUFVTEAESDQoJQ09ERUNfVlA4EAISDgoKQ09ERUNfSDI2NBADQi9aLWdpdGh1Yi5jb20vbGFudGVybndvcmsvbGFudGVybi9wcm90by9zaWduYWxwYmIGcHJvdG8z");
+  fileDesc("ChNzaWduYWxwYi9yb29tLnByb3RvEg5sYW50ZXJuLnNpZ25hbCKUAQoGUm9zdGVyEhAKCHBvc2l0aW9uGAEgASgEEhAKCG1ldGFkYXRhGAIgASgJEjEKDHBhcnRpY2lwYW50cxgDIAMoCzIbLmxhbnRlcm4uc2lnbmFsLlBhcnRpY2lwYW50EiUKBnRyYWNrcxgEIAMoCzIVLmxhbnRlcm4uc2lnbmFsLlRyYWNrEgwKBGxpZmUYBSABKAQirQEKC1BhcnRpY2lwYW50EgoKAmlkGAEgASgNEhAKCGlkZW50aXR5GAIgASgJEgwKBG5hbWUYAyABKAkSPwoKYXR0cmlidXRlcxgEIAMoCzIrLmxhbnRlcm4uc2lnbmFsLlBhcnRpY2lwYW50LkF0dHJpYnV0ZXNFbnRyeRoxCg9BdHRyaWJ1dGVzRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgJOgI4ASJzCgZHcmFudHMSDwoHcHVibGlzaBgBIAEoCBIRCglzdWJzY3JpYmUYAiABKAgSEAoIbW9kZXJhdGUYAyABKAgSEQoJZnVsbF9mZWVkGAQgASgIEhQKB21lc3NhZ2UYBSABKAhIAIgBAUIKCghfbWVzc2FnZSK5AQoFVHJhY2sSCgoCaWQYASABKA0SEwoLcGFydGljaXBhbnQYAiABKA0SJgoGc291cmNlGAMgASgOMhYubGFudGVybi5zaWduYWwuU291cmNlEiQKBWNvZGVjGAQgASgOMhUubGFudGVybi5zaWduYWwuQ29kZWMSCwoDbWlkGAUgASgJEiUKBmxheWVycxgGIAMoCzIVLmxhbnRlcm4uc2lnbmFsLkxheWVyEg0KBW11dGVkGAcgASgIImQKBUxheWVyEgsKA3JpZBgBIAEoCRINCgV3aWR0aBgCIAEoDRIOCgZoZWlnaHQYAyABKA0SDwoHYml0cmF0ZRgEIAEoDRIMCgRzc3JjGAUgASgNEhAKCHJ0eF9zc3JjGAYgASgNIu8CCglUcmFuc3BvcnQSEwoLZmluZ2VycHJpbnQYASABKAwSEwoLdmlkZW9fc2xvdHMYAiABKA0SGQoRb3B1c19wYXlsb2FkX3R5cGUYAyABKA0SGAoQdnA4X3BheWxvYWRfdHlwZRgEIAEoDRIcChR2cDhfcnR4X3BheWxvYWRfdHlwZRgFIAEoDRIZChFoMjY0X3BheWxvYWRfdHlwZRgGIAEoDRIdChVoMjY0X3J0eF9wYXlsb2FkX3R5cGUYByABKA0SGAoQcmVkX3BheWxvYWRfdHlwZRgNIAEoDRIVCg1taWRfZXh0ZW5zaW9uGAggASgNEhUKDXJpZF9leHRlbnNpb24YCSABKA0SHgoWcmVwYWlyZWRfcmlkX2V4dGVuc2lvbhgKIAEoDRIdChVhdWRpb19sZXZlbF9leHRlbnNpb24YCyABKA0SJAocdHJhbnNwb3J0X3NlcXVlbmNlX2V4dGVuc2lvbhgMIAEoDSL6AwoGQ2hhbmdlEigKB3B1Ymxpc2gYASABKAsyFS5sYW50ZXJuLnNpZ25hbC5UcmFja0gAEi4KCXVucHVibGlzaBgCIAEoCzIZLmxhbnRlcm4uc2lnbmFsLlVucHVibGlzaEgAEiQKBG11dGUYAyABKAsyFC5sYW50ZXJuLnNpZ25hbC5NdXRlSAASMQoJc3Vic2NyaWJlGAQgASgLMhwubGFudGVybi5zaWduYWwuU3Vic2NyaXB0aW9uSAASJgoFbGVhdmUYBSABKAsyFS5sYW50ZXJuLnNpZ25hbC5MZWF2ZUgAEi4KCXJlY29ubmVjdBgGIAEoCzIZLmxhbnRlcm4uc2lnbmFsLlRyYW5zcG9ydEgAEjAKCmF0dHJpYnV0ZXMYByABKAsyGi5sYW50ZXJuLnNpZ25hbC5BdHRyaWJ1dGVzSAASLAoIbWV0YWRhdGEYCCABKAsyGC5sYW50ZXJuLnNpZ25hbC5NZXRhZGF0YUgAEi0KB21lc3NhZ2UYCSABKAsyGi5sYW50ZXJuLnNpZ25hbC5BcHBNZXNzYWdlSAASIgoDZW5kGAogASgLMhMubGFudGVybi5zaWduYWwuRW5kSAASKgoHcmVhZG1pdBgLIAEoCzIXLmxhbnRlcm4uc2lnbmFsLlJlYWRtaXRIAEIGCgRraW5kIrsFCgVFdmVudBIQCghwb3NpdGlvbhgBIAEoBBINCgVhY3RvchgCIAEoDRIPCgdjb3VudGVyGAMgASgEEi0KBmpvaW5lZBgEIAEoCzIbLmxhbnRlcm4uc2lnbmFsLlBhcnRpY2lwYW50SAASJQoEbGVmdBgFIAEoCzIVLmxhbnRlcm4uc2lnbmFsLkxlYXZlSAASKgoJcHVibGlzaGVkGAYgASgLMhUubGFudGVybi5zaWduYWwuVHJhY2tIABIwCgt1bnB1Ymxpc2hlZBgHIAEoCzIZLmxhbnRlcm4uc2lnbmFsLlVucHVibGlzaEgAEiUKBW11dGVkGAggASgLMhQubGFudGVybi5zaWduYWwuTXV0ZUgAEjAKCmF0dHJpYnV0ZXMYCSABKAsyGi5sYW50ZXJuLnNpZ25hbC5BdHRyaWJ1dGVzSAASLAoIbWV0YWRhdGEYCiABKAsyGC5sYW50ZXJuLnNpZ25hbC5NZXRhZGF0YUgAEi0KB21lc3NhZ2UYCyABKAsyGi5sYW50ZXJuLnNpZ25hbC5BcHBNZXNzYWdlSAASJAoFZW5kZWQYDCABKAsyEy5sYW50ZXJuLnNpZ25hbC5FbmRIABImCgVtb3ZlZBgNIAEoCzIVLmxhbnRlcm4uc2lnbmFsLk1vdmVkSAASMgoKc3Vic2NyaWJlZBgOIAEoCzIcLmxhbnRlcm4uc2lnbmFsLlN1YnNjcmlwdGlvbkgAEjIKC3JlY29ubmVjdGVkGA8gASgLMhsubGFudGVybi5zaWduYWwuUmVjb25uZWN0ZWRIABIpCghyZWplY3RlZBgQIAEoCzIVLmxhbnRlcm4uc2lnbmFsLkVycm9ySAASLQoKcmVhZG1pdHRlZBgRIAEoCzIXLmxhbnRlcm4uc2lnbmFsLlJlYWRtaXRIAEIGCgRraW5kIhoKCVVucHVibGlzaBINCgV0cmFjaxgBIAEoDSIkCgRNdXRlEg0KBXRyYWNrGAEgASgNEg0KBW11dGVkGAIgASgIIjoKDFN1YnNjcmlwdGlvbhIMCgRzbG90GAEgASgNEg0KBXRyYWNrGAIgASgNEg0KBWxheWVyGAMgASgNIs4BCgVMZWF2ZRITCgtwYXJ0aWNpcGFudBgBIAEoDRIsCgZyZWFzb24YAiABKA4yHC5sYW50ZXJuLnNpZ25hbC5MZWF2ZS5SZWFzb24SEAoIaWRlbnRpdHkYAyABKAkicAoGUmVhc29uEhYKElJFQVNPTl9VTlNQRUNJRklFRBAAEg8KC1JFQVNPTl9MRUZUEAESEgoOUkVBU09OX1JFTU9WRUQQAhITCg9SRUFTT05fUkVQTEFDRUQQAxIUChBSRUFTT05fVElNRURfT1VUEAQiiAEKCkF0dHJpYnV0ZXMSEwoLcGFydGljaXBhbnQYASABKA0SNgoGdmFsdWVzGAIgAygLMiYubGFudGVybi5zaWduYWwuQXR0cmlidXRlcy5WYWx1ZXNFbnRyeRotCgtWYWx1ZXNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAk6AjgBIhkKCE1ldGFkYXRhEg0KBXZhbHVlGAEgASgJIjUKCkFwcE1lc3NhZ2USDQoFdG9waWMYASABKAkSDAoEZGF0YRgCIAEoDBIKCgJ0bxgDIAEoDSKTAQoDRW5kEioKBnJlYXNvbhgBIAEoDjIaLmxhbnRlcm4uc2lnbmFsLkVuZC5SZWFzb24iYAoGUmVhc29uEhYKElJFQVNPTl9VTlNQRUNJRklFRBAAEhQKEFJFQVNPTl9SRVFVRVNURUQQARIQCgxSRUFTT05fRU1QVFkQAhIWChJSRUFTT05fU1RPUkVfUkVTRVQQAyIbCgdSZWFkbWl0EhAKCGlkZW50aXR5GAEgASgJIg0KC1JlY29ubmVjdGVkIjcKBU1vdmVkEg0KBWVwb2NoGAEgASgEEg4KBndvcmtlchgCIAEoCRIPCgdzdGFydGVkGAMgASgIIrMCCgVFcnJvchIoCgRjb2RlGAEgASgOMhoubGFudGVybi5zaWduYWwuRXJyb3IuQ29kZRIPCgdtZXNzYWdlGAIgASgJEhYKDnJldHJ5X2FmdGVyX21zGAMgASgNItYBCgRDb2RlEhQKEENPREVfVU5TUEVDSUZJRUQQABIQCgxDT0RFX0lOVkFMSUQQARIYChRDT0RFX1VOQVVUSEVOVElDQVRFRBACEhIKDkNPREVfRk9SQklEREVOEAMSEgoOQ09ERV9OT1RfRk9VTkQQBBIOCgpDT0RFX0xJTUlUEAUSFAoQQ09ERV9VTkFWQUlMQUJMRRAGEg0KCUNPREVfRlVMTBAHEg0KCUNPREVfR09ORRAIEg8KC0NPREVfUkVTVU1FEAkSDwoLQ09ERV9SRUpPSU4QCipdCgZTb3VyY2USFgoSU09VUkNFX1VOU1BFQ0lGSUVEEAASFQoRU09VUkNFX01JQ1JPUEhPTkUQARIRCg1TT1VSQ0VfQ0FNRVJBEAISEQoNU09VUkNFX1NDUkVFThADKk0KBUNvZGVjEhUKEUNPREVDX1VOU1BFQ0lGSUVEEAASDgoKQ09ERUNfT1BVUxABEg0KCUNPREVDX1ZQOBACEg4KCkNPREVDX0gyNjQQA0IvWi1naXRodWIuY29tL2xhbnRlcm53b3JrL2xhbnRlcm4vcHJvdG8vc2lnbmFscGJiBnByb3RvMw");
 
 /**
  * Roster is a room's public state at one log position.
@@ -40,6 +40,14 @@ export type Roster = Message<"lantern.signal.Roster"> & {
    * @generated from field: repeated lantern.signal.Track tracks = 4;
    */
   tracks: Track[];
+
+  /**
+   * Tells this meeting from every other of the same name: the epoch in which it
+   * began. Ids mean something only within one life. 0 if an older worker began it.
+   *
+   * @generated from field: uint64 life = 5;
+   */
+  life: bigint;
 };
 
 /**
@@ -54,7 +62,7 @@ export const RosterSchema: GenMessage<Roster> = /*@__PURE__*/
  */
 export type Participant = Message<"lantern.signal.Participant"> & {
   /**
-   * Participant and track ids start at 1 and are not reused within a room.
+   * Participant and track ids are never 0, and are not reused within a meeting.
    *
    * @generated from field: uint32 id = 1;
    */
@@ -108,6 +116,13 @@ export type Grants = Message<"lantern.signal.Grants"> & {
    * @generated from field: bool full_feed = 4;
    */
   fullFeed: boolean;
+
+  /**
+   * May send messages. If unset, any of publish, subscribe and moderate implies it.
+   *
+   * @generated from field: optional bool message = 5;
+   */
+  message?: boolean | undefined;
 };
 
 /**
@@ -376,6 +391,12 @@ export type Change = Message<"lantern.signal.Change"> & {
      */
     value: End;
     case: "end";
+  } | {
+    /**
+     * @generated from field: lantern.signal.Readmit readmit = 11;
+     */
+    value: Readmit;
+    case: "readmit";
   } | { case: undefined; value?: undefined };
 };
 
@@ -499,6 +520,12 @@ export type Event = Message<"lantern.signal.Event"> & {
      */
     value: Error;
     case: "rejected";
+  } | {
+    /**
+     * @generated from field: lantern.signal.Readmit readmitted = 17;
+     */
+    value: Readmit;
+    case: "readmitted";
   } | { case: undefined; value?: undefined };
 };
 
@@ -710,7 +737,7 @@ export type AppMessage = Message<"lantern.signal.AppMessage"> & {
   data: Uint8Array;
 
   /**
-   * One recipient, or 0 for the whole room.
+   * The one recipient of a private message, or 0 for the whole room.
    *
    * @generated from field: uint32 to = 3;
    */
@@ -728,6 +755,12 @@ export const AppMessageSchema: GenMessage<AppMessage> = /*@__PURE__*/
  * @generated from message lantern.signal.End
  */
 export type End = Message<"lantern.signal.End"> & {
+  /**
+   * The worker sets it.
+   *
+   * @generated from field: lantern.signal.End.Reason reason = 1;
+   */
+  reason: End_Reason;
 };
 
 /**
@@ -736,6 +769,60 @@ export type End = Message<"lantern.signal.End"> & {
  */
 export const EndSchema: GenMessage<End> = /*@__PURE__*/
   messageDesc(file_signalpb_room, 15);
+
+/**
+ * @generated from enum lantern.signal.End.Reason
+ */
+export enum End_Reason {
+  /**
+   * @generated from enum value: REASON_UNSPECIFIED = 0;
+   */
+  UNSPECIFIED = 0,
+
+  /**
+   * @generated from enum value: REASON_REQUESTED = 1;
+   */
+  REQUESTED = 1,
+
+  /**
+   * Nobody was in the room for 30 s.
+   *
+   * @generated from enum value: REASON_EMPTY = 2;
+   */
+  EMPTY = 2,
+
+  /**
+   * The store began a new era, and everybody must join again.
+   *
+   * @generated from enum value: REASON_STORE_RESET = 3;
+   */
+  STORE_RESET = 3,
+}
+
+/**
+ * Describes the enum lantern.signal.End.Reason.
+ */
+export const End_ReasonSchema: GenEnum<End_Reason> = /*@__PURE__*/
+  enumDesc(file_signalpb_room, 15, 0);
+
+/**
+ * Readmit lifts a removal, so that the identity's older tokens work again.
+ *
+ * @generated from message lantern.signal.Readmit
+ */
+export type Readmit = Message<"lantern.signal.Readmit"> & {
+  /**
+   * @generated from field: string identity = 1;
+   */
+  identity: string;
+};
+
+/**
+ * Describes the message lantern.signal.Readmit.
+ * Use `create(ReadmitSchema)` to create a new message.
+ */
+export const ReadmitSchema: GenMessage<Readmit> = /*@__PURE__*/
+  messageDesc(file_signalpb_room, 16);
 
 /**
  * @generated from message lantern.signal.Reconnected
@@ -748,7 +835,7 @@ export type Reconnected = Message<"lantern.signal.Reconnected"> & {
  * Use `create(ReconnectedSchema)` to create a new message.
  */
 export const ReconnectedSchema: GenMessage<Reconnected> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 16);
+  messageDesc(file_signalpb_room, 17);
 
 /**
  * Moved records that the room got a new owner.
@@ -765,6 +852,14 @@ export type Moved = Message<"lantern.signal.Moved"> & {
    * @generated from field: string worker = 2;
    */
   worker: string;
+
+  /**
+   * A new meeting begins here, in the log of one that has ended. Position 1 always
+   * begins one, and does not say so.
+   *
+   * @generated from field: bool started = 3;
+   */
+  started: boolean;
 };
 
 /**
@@ -772,7 +867,7 @@ export type Moved = Message<"lantern.signal.Moved"> & {
  * Use `create(MovedSchema)` to create a new message.
  */
 export const MovedSchema: GenMessage<Moved> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 17);
+  messageDesc(file_signalpb_room, 18);
 
 /**
  * @generated from message lantern.signal.Error
@@ -799,7 +894,7 @@ export type Error = Message<"lantern.signal.Error"> & {
  * Use `create(ErrorSchema)` to create a new message.
  */
 export const ErrorSchema: GenMessage<Error> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 18);
+  messageDesc(file_signalpb_room, 19);
 
 /**
  * @generated from enum lantern.signal.Error.Code
@@ -883,7 +978,7 @@ export enum Error_Code {
  * Describes the enum lantern.signal.Error.Code.
  */
 export const Error_CodeSchema: GenEnum<Error_Code> = /*@__PURE__*/
-  enumDesc(file_signalpb_room, 18, 0);
+  enumDesc(file_signalpb_room, 19, 0);
 
 /**
  * @generated from enum lantern.signal.Source

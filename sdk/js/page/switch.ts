@@ -1,0 +1,68 @@
+import type { Publication, Room, Source } from "../src/index.js";
+
+interface Run {
+  track?: MediaStreamTrack;
+  publication?: Publication;
+}
+
+/** Switch sends one source for exactly as long as it is on, however slow the device or the room is. */
+export class Switch {
+  /** The latest time that it was turned on. A microphone's lasts through muting. */
+  #run: Run | undefined;
+
+  constructor(
+    private readonly room: Room,
+    private readonly source: Source,
+    private readonly capture: () => Promise<MediaStreamTrack>,
+    private readonly changed: () => void,
+  ) {}
+
+  /** It is on from the press, since from then on it may be sent at any moment. */
+  get on(): boolean {
+    return this.#run !== undefined && !this.#run.publication?.muted;
+  }
+
+  get track(): MediaStreamTrack | undefined {
+    return this.#run?.track;
+  }
+
+  async set(on: boolean): Promise<void> {
+    if (on === this.on) return;
+    const publication = this.#run?.publication;
+    const mutes = publication && (on || this.source === "microphone");
+    const done = mutes ? publication.setMuted(!on) : on ? this.#start() : this.stop();
+    this.changed();
+    await done.finally(this.changed);
+  }
+
+  async stop(): Promise<void> {
+    const track = this.#run?.track;
+    this.#run = undefined;
+    // Only stopping the track puts the camera's light out.
+    track?.stop();
+    if (track) await this.room.unpublish(track);
+  }
+
+  /** Notices a publication that the browser's own "stop sharing" or a moderator has ended. */
+  tidy(): void {
+    if (this.#run?.publication?.stopped) this.stop();
+  }
+
+  async #start(): Promise<void> {
+    const run: Run = {};
+    this.#run = run;
+    try {
+      run.track = await this.capture();
+      if (this.#run !== run) return;
+      run.track.addEventListener("ended", () => this.#run === run && this.stop().finally(this.changed));
+      this.changed();
+      run.publication = await this.room.publish(run.track, { source: this.source });
+    } catch (error) {
+      if (this.#run !== run) return;
+      this.#run = undefined;
+      throw error;
+    } finally {
+      if (this.#run !== run) run.track?.stop();
+    }
+  }
+}

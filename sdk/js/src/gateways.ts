@@ -1,0 +1,222 @@
+import { LanternError } from "./errors.js";
+import type { Verdict } from "./gate/gate.js";
+import { Error_Code } from "./gen/signalpb/room_pb.js";
+import type { ServerMessage, Waiting } from "./gen/signalpb/signal_pb.js";
+import { type Outgoing, Socket } from "./socket.js";
+import { backoffMs, dialPatienceMs, pongPatience, settledAfterMs } from "./timing.js";
+
+export interface ControlGate {
+  admit(epoch: bigint, abrupt: boolean, verdict: Verdict): void;
+}
+
+export interface GatewaysListener {
+  /** The first message for a new connection. */
+  greeting(probe: boolean): Outgoing;
+  /** Takes a message of the current connection that the epoch gate has let through. */
+  message(message: ServerMessage, from: Connection): void;
+  /** The current connection is over. `refused` says that the gateway turned it down. */
+  released(refused: boolean): void;
+  /** There is no connection that is attached and answers, or there is one again. */
+  served(served: boolean): void;
+  waiting(waiting: Waiting | undefined): void;
+}
+
+export interface Connection {
+  readonly index: number;
+  readonly began: number;
+  readonly socket: Socket;
+  /** It was made for a `TryElsewhere`, beside a connection that works. */
+  probe: boolean;
+  attached: boolean;
+  waiting?: Waiting;
+}
+
+// With one address a dial is cut short by the next, so the first must allow for any link.
+const assumedDialMs = 1500;
+const turnedDown = [Error_Code.RESUME, Error_Code.UNAVAILABLE, Error_Code.FULL];
+
+/** Gateways keeps one connection that works, and gives up a slow one only when another has answered. */
+export class Gateways {
+  /** Why the newest attempt to attach failed. */
+  obstacle = new LanternError("unavailable", "the gateway did not answer the join");
+  #current: Connection | undefined;
+  /** These have yet to answer. On a slow link the first is nearest to success, so only the second gives way. */
+  #candidates: Connection[] = [];
+  #next = 0;
+  #redial: ReturnType<typeof setTimeout> | undefined;
+  #run = { failures: 0, refusals: 0, unanswered: 0 };
+  /**
+   * Counts the connections that were left for silence since one last answered a ping after attaching.
+   */
+  #unproven = 0;
+  #lastDialMs: number | undefined;
+
+  constructor(
+    private readonly urls: readonly string[],
+    private readonly gate: ControlGate,
+    private readonly listener: GatewaysListener,
+  ) {
+    this.#dial(false);
+  }
+
+  get socket(): Socket | undefined {
+    return this.#current?.socket;
+  }
+
+  /** Ends the current connection, and dials another. A refusal says how long to wait at least. */
+  hangUp(refusal?: LanternError): void {
+    this.#settle();
+    this.#release(refusal !== undefined);
+    this.#dialAfter(refusal ? backoffMs(++this.#run.refusals, refusal.retryAfterMs) : this.#pause());
+    this.listener.waiting(undefined);
+    this.listener.served(false);
+  }
+
+  close(): void {
+    this.#release(false);
+    this.#stopDialling(() => true);
+  }
+
+  get #inNeed(): boolean {
+    return !this.#current || this.#current.socket.silent;
+  }
+
+  /** Counts a failure. Each gateway gets one try without a wait. */
+  #pause(): number {
+    const beyond = ++this.#run.failures - this.urls.length;
+    return beyond > 0 ? backoffMs(beyond) : 0;
+  }
+
+  #settle(): void {
+    if (this.#current?.attached && performance.now() - this.#current.began > settledAfterMs)
+      this.#run = { failures: 0, refusals: 0, unanswered: 0 };
+  }
+
+  #dialAfter(ms: number): void {
+    clearTimeout(this.#redial);
+    this.#redial = setTimeout(() => this.#dial(false), ms);
+  }
+
+  #stopDialling(unwanted: (candidate: Connection) => boolean): void {
+    clearTimeout(this.#redial);
+    this.#abandon(unwanted);
+  }
+
+  #abandon(unwanted: (candidate: Connection, place: number) => boolean): void {
+    const dropped = this.#candidates.filter(unwanted);
+    this.#candidates = this.#candidates.filter((each) => !dropped.includes(each));
+    for (const { socket } of dropped) socket.close();
+  }
+
+  #dial(probe: boolean): void {
+    const { length } = this.urls;
+    const avoided = probe ? this.#current : this.#candidates[0];
+    const index = (this.#next + Number(this.#next === avoided?.index)) % length;
+    this.#next = (index + 1) % length;
+    // A browser holds a handshake back until the last one to that server is over (RFC 6455, section 4.1).
+    this.#abandon((each, place) => place > 0 || each.index === index);
+    if (!probe) {
+      const lastDialMs = this.#lastDialMs ?? (length > 1 ? 0 : assumedDialMs);
+      this.#dialAfter(dialPatienceMs(++this.#run.unanswered, lastDialMs));
+    }
+    const url = this.urls[index] ?? "";
+    const socket = new Socket(url, {
+      opened: () => this.#opened(connection),
+      message: (message) => this.#admit(connection, message),
+      pong: () => {
+        if (connection.attached) [this.#unproven, socket.patience] = [0, 1];
+      },
+      silent: (silent) => connection === this.#current && this.#silent(connection, silent),
+      // The gate may still hold this connection's last messages.
+      lost: (why) => this.gate.admit(0n, false, () => this.#lost(connection, `${why} at ${url}`)),
+    });
+    const connection: Connection = { index, began: performance.now(), socket, probe, attached: false };
+    this.#candidates.push(connection);
+  }
+
+  #opened(connection: Connection): void {
+    this.#lastDialMs = performance.now() - connection.began;
+    if (this.#inNeed) {
+      connection.probe = false;
+      this.#adopt(connection);
+    }
+    connection.socket.send(this.listener.greeting(connection.probe));
+  }
+
+  #adopt(connection: Connection): void {
+    if (this.#current?.socket.silent) this.#unproven++;
+    connection.socket.patience = pongPatience(this.#unproven);
+    this.#release(false);
+    this.#candidates = this.#candidates.filter((each) => each !== connection);
+    this.#stopDialling(() => true);
+    [this.#current, this.#next] = [connection, (connection.index + 1) % this.urls.length];
+    connection.socket.keep();
+    this.listener.waiting(connection.waiting);
+  }
+
+  #release(refused: boolean): void {
+    if (!this.#current) return;
+    this.#current.socket.close();
+    this.#current = undefined;
+    this.listener.released(refused);
+  }
+
+  #silent(connection: Connection, silent: boolean): void {
+    if (silent) {
+      this.#settle();
+      this.#next = (connection.index + 1) % this.urls.length;
+      this.#dialAfter(this.#pause());
+    } else {
+      this.#stopDialling(({ probe }) => !probe);
+    }
+    this.listener.served(connection.attached && !silent);
+  }
+
+  #lost(connection: Connection, why: string): void {
+    const dialled = this.#candidates.includes(connection);
+    this.#abandon((each) => each === connection);
+    if (dialled ? connection.probe : connection !== this.#current) return;
+    this.obstacle = new LanternError("unavailable", why);
+    if (dialled) {
+      this.#run.unanswered = Math.max(this.#run.unanswered - 1, 0);
+      this.#dialAfter(this.#pause());
+    } else {
+      this.hangUp();
+    }
+  }
+
+  #admit(connection: Connection, message: ServerMessage): void {
+    const { epoch, kind } = message;
+    // A feed with no events tells the application nothing, so a stale one may still count.
+    const harmless = kind.case === "feed" && !kind.value.events.length;
+    this.gate.admit(epoch, kind.case === "attached" && !kind.value.seamless, (passed) => {
+      if (kind.case === "waiting") connection.waiting = kind.value;
+      else if (kind.case !== "tryElsewhere" && this.#candidates.includes(connection)) {
+        if (passed && !(kind.case === "closed" && turnedDown.includes(kind.value.code)))
+          this.#adopt(connection);
+        else this.#abandon((each) => each === connection);
+      }
+      // What came on a connection that has been given up comes again after the resume.
+      if (connection !== this.#current) return;
+      if (passed || harmless) this.#receive(connection, message);
+      else if (kind.case === "attached" || kind.case === "feed") this.hangUp();
+    });
+  }
+
+  #receive(connection: Connection, message: ServerMessage): void {
+    const { kind } = message;
+    if (kind.case === "waiting") this.listener.waiting(kind.value);
+    else if (kind.case === "tryElsewhere") this.#tryElsewhere();
+    else {
+      connection.attached ||= kind.case === "attached";
+      this.listener.message(message, connection);
+    }
+  }
+
+  /** Makes one attempt at another gateway. The gateway paces these. */
+  #tryElsewhere(): void {
+    const age = performance.now() - (this.#candidates.at(-1)?.began ?? Number.NEGATIVE_INFINITY);
+    const joined = this.listener.greeting(true).case === "resume";
+    if (joined && age >= dialPatienceMs(1, this.#lastDialMs ?? 0)) this.#dial(true);
+  }
+}

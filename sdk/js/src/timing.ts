@@ -1,0 +1,45 @@
+// The Go client has the same values. "Timeouts" in docs/protocol.md explains them, and a test on each
+// side compares them with that table.
+
+/** How long an expected thing may be missing before the client asks why. */
+export const silenceMs = 300;
+/** Spaces routine pings. */
+export const beatIntervalMs = 5000;
+/** Spaces the pings of a client with no media to miss. */
+export const idleIntervalMs = 1000;
+export const dialTimeoutMs = 8000;
+/** How long a connection must last to end a run of failures. */
+export const settledAfterMs = 1000;
+export const firstBackoffMs = 100;
+export const lastBackoffMs = 2000;
+/** When the gateway hears that the worker is silent. */
+export const lostAfterMs = 600;
+/** How long after a handoff a stream is still waited for. */
+export const longestGapMs = 30_000;
+
+/** The wait after a number of failures in a row, spread so that a crowd does not come back together. */
+export function backoffMs(failures: number, hintMs = 0): number {
+  const half = Math.min(firstBackoffMs * 2 ** Math.max(failures - 1, 0), lastBackoffMs) / 2;
+  return Math.max(half, hintMs) + Math.random() * Math.max(half, hintMs / 2);
+}
+
+/**
+ * How long the newest of a number of unanswered dials has before another starts. The first three are
+ * quick, since a load balancer may pick the same silent gateway again.
+ */
+export function dialPatienceMs(unanswered: number, lastDialMs: number): number {
+  const wait = (silenceMs + 2 * lastDialMs) * 2 ** Math.max(unanswered - 3, 0);
+  return Math.min(wait * (1 + Math.random() / 4), dialTimeoutMs);
+}
+
+/**
+ * How many times the usual wait a pong gets, after a number of silent connections in a row. A large
+ * message on a slow link holds the pong up on every connection, and must get through in the end.
+ */
+export function pongPatience(silent: number): number {
+  return 2 ** Math.min(Math.max(silent - 1, 0), 5);
+}
+
+export function sleep(ms: number): Promise<void> {
+  return new Promise((resolve) => setTimeout(resolve, ms));
+}

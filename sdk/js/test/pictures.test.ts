@@ -1,0 +1,57 @@
+// A tile must never show anybody but the person whose track it was given.
+import { expect, onTestFinished, test } from "vitest";
+import { Link } from "./link.js";
+import { Participant } from "./participant.js";
+import { useRig } from "./rig.js";
+
+const rig = useRig();
+
+/** Turns a gallery of one tile, and counts the pages on which the last person was seen in the new tile. */
+async function turnPages(turns: number): Promise<number> {
+  const pen = new OffscreenCanvas(1, 1).getContext("2d", { willReadFrequently: true });
+  const whoIsIn = (video: HTMLVideoElement) => {
+    if (!pen || video.readyState < video.HAVE_CURRENT_DATA) return undefined;
+    pen.clearRect(0, 0, 1, 1);
+    pen.drawImage(video, 0, video.videoHeight - 2, 2, 2, 0, 0, 1, 1);
+    const [red = 0, , blue = 0] = pen.getImageData(0, 0, 1, 1).data;
+    return red > blue + 100 ? "red" : blue > red + 100 ? "blue" : undefined;
+  };
+  for (const video of Object.values(probe.videos)) video.remove();
+  const cameras = [...probe.room.tracks.values()];
+  let wrong = 0;
+  for (let page = 0; page < turns; page++) {
+    const track = cameras[page % cameras.length];
+    if (!track) throw new Error("nobody has a camera");
+    const name = probe.room.participants.get(track.participant)?.name;
+    const video = document.body.appendChild(document.createElement("video"));
+    const detach = probe.room.attach(track, video);
+    const seen: string[] = [];
+    while (seen.filter((who) => who === name).length < 25) {
+      await new Promise((resolve) => setTimeout(resolve, 4));
+      seen.push(whoIsIn(video) ?? "");
+    }
+    wrong += Number(seen.some((who) => who && who !== name));
+    detach();
+    video.remove();
+  }
+  return wrong;
+}
+
+test.each(["chromium", "firefox"] as const)(
+  "%s pages a gallery on a link that delivers in bursts, and never shows the wrong person",
+  async (engine) => {
+    const link = Object.assign(new Link(), { burstMs: 120 });
+    onTestFinished(() => link.close());
+    const people = await Promise.all(
+      ["red", "blue"].map(async (background) => {
+        const person = await Participant.join(rig, "chromium", engine, background, { videoSlots: 0 });
+        await person.page.evaluate((camera) => probe.film(camera), { width: 320, fps: 30, background });
+        return person;
+      }),
+    );
+    const viewer = await Participant.join(rig, engine, engine, "viewer", { link, videoSlots: 1 });
+    await viewer.sees(Object.keys(await viewer.page.evaluate(() => probe.videos))[0] ?? "");
+    expect(await viewer.page.evaluate(turnPages, Number(process.env.TURNS ?? 8))).toBe(0);
+    await Promise.all([viewer, ...people].map((each) => each.leave()));
+  },
+);
