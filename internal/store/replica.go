@@ -22,9 +22,6 @@ const (
 	// trimStep is how many revisions one compaction drops. Each also reads the
 	// last batch under every key of the batch log, which a smaller step would repeat more often.
 	trimStep = 256
-	// stuckAfter is how many leader heartbeats a leader may miss: few enough that its heir
-	// serves before anybody is refused. It is a count so that a pause is no part of it.
-	stuckAfter = 4
 )
 
 // replica keeps a table up to date for one run of the member. One goroutine
@@ -48,13 +45,27 @@ func newReplica(n *node, m *member.Member) *replica {
 	return &replica{node: n, member: m, server: m.Server(), batchlog: batchlog.Open(m.Server()), table: roomlog.NewTable()}
 }
 
-// run returns nil when ctx ends, and an error if the stored log cannot be used.
+// run returns nil when ctx ends, and an error if this build cannot use the stored log.
 func (r *replica) run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var background sync.WaitGroup
 	defer background.Wait()
 	defer cancel()
-	background.Go(func() { r.watchdog(ctx) })
+	r.member.SetLoading(true)
+	background.Go(func() { r.watch(ctx) })
+	err := r.serve(ctx, &background)
+	if !errors.Is(err, batchlog.ErrDamaged) {
+		return err
+	}
+	// The table has all the batches before the bad one, but can go no further.
+	r.ready.Store(false)
+	r.member.SetLoading(true)
+	r.member.ReportDamage(err)
+	<-ctx.Done()
+	return nil
+}
+
+func (r *replica) serve(ctx context.Context, background *sync.WaitGroup) error {
 	if r.cfg.beforeLoad != nil {
 		r.cfg.beforeLoad(r)
 	}
@@ -65,6 +76,7 @@ func (r *replica) run(ctx context.Context) error {
 	}
 	slog.Info("loaded the room logs", "rooms", r.table.Len(), "bytes", r.table.Size(), "took", time.Since(began))
 	r.ready.Store(true)
+	r.member.SetLoading(false)
 	background.Go(func() { r.reportSuspicions(ctx) })
 
 	ticker := time.NewTicker(placement.RestEvery)
@@ -91,23 +103,19 @@ func (r *replica) run(ctx context.Context) error {
 	return nil
 }
 
-// watchdog passes the lead on when this node has it and commits nothing, because
-// it is still loading the rooms or its database is stuck on the disk. Raft would
-// leave it there: its heartbeats depend on neither.
-func (r *replica) watchdog(ctx context.Context) {
-	var commits uint64
-	for idle := 0; ; {
+// watch runs the watchdog.
+func (r *replica) watch(ctx context.Context) {
+	var dog watchdog
+	for {
 		select {
-		case <-time.After(leaderHeartbeatEvery):
+		case <-time.After(watchEvery):
 		case <-ctx.Done():
 			return
 		}
-		if now := r.commits.Load(); now != commits || !r.leading() {
-			commits, idle = now, 0
-		} else if idle++; idle == stuckAfter && len(r.cfg.Member.Peers) > 1 {
+		seen := progress{batches: r.commits.Load(), leading: r.leading(), loading: !r.ready.Load(), awaitsQuorum: r.batchlog.AwaitsQuorum()}
+		if dog.tick(seen) && len(r.cfg.Member.Peers) > 1 {
 			slog.Warn("this node leads but is not committing, so it hands over")
 			r.member.HandOver(ctx)
-			idle = 0
 		}
 	}
 }

@@ -1,2 +1,2 @@
-// Package disktest gives tests small disks that they can fill, on Linux.
+// Package disktest damages files for tests and, on Linux, gives them disks that are slow or can be filled.
 package disktest

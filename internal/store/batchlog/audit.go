@@ -14,8 +14,7 @@ type Audit struct {
 	last    position
 	// unsealed means that some batch that is kept has no seal.
 	unsealed bool
-	seals    map[Seal]int64
-	lastSeal Seal
+	seals    map[Seal]bool
 
 	// The rest is what the revision being read has written.
 	revision int64
@@ -27,14 +26,16 @@ type Audit struct {
 // NewAudit starts on a database that says that it is trimmed through a revision, or 0.
 func NewAudit(trimmed int64) *Audit {
 	// etcd's first write is revision 2.
-	return &Audit{trimmed: trimmed, last: position{revision: trimmed}, seals: map[Seal]int64{}, revision: max(trimmed, 1)}
+	return &Audit{trimmed: trimmed, last: position{revision: trimmed}, seals: map[Seal]bool{}, revision: max(trimmed, 1)}
 }
 
 // Add takes the next record, in etcd's order. It keeps the record until its revision ends.
 func (a *Audit) Add(record *mvccpb.KeyValue) error {
 	revision, key := record.GetModRevision(), string(record.GetKey())
-	if s, ok := SealIn(record); ok {
-		a.seals[s] = revision
+	if strings.HasSuffix(key, sealSuffix) {
+		if s, ok := parseSeal(record.GetValue()); ok {
+			a.seals[s] = true
+		}
 	}
 	if revision <= a.trimmed {
 		return nil // etcd keeps each key's last value, and nothing reads it.
@@ -65,7 +66,7 @@ func (a *Audit) endRevision() (err error) {
 		return err
 	}
 	var want []byte
-	if a.lastSeal, _ = parseSeal(written.seal); written.seal != nil {
+	if written.seal != nil {
 		want = a.last.id.bytes()
 	}
 	if written.batch == nil || !hasHead || !bytes.Equal(head, want) {
@@ -75,14 +76,15 @@ func (a *Audit) endRevision() (err error) {
 	return nil
 }
 
-// End finishes the audit, after the last record.
-func (a *Audit) End() error {
+// End follows the last record, and is told how far the database is trimmed by
+// then. Records of later revisions may still be added, with another End.
+func (a *Audit) End(trimmed int64) error {
 	if err := a.endRevision(); err != nil {
 		return err
 	}
 	// A writer that seals nothing records no trims either.
-	if a.trimmed > a.last.trimmable && !a.unsealed {
-		return damaged(a.trimmed, "no seal allows the log to be trimmed this far")
+	if trimmed > a.last.trimmable && !a.unsealed {
+		return damaged(trimmed, "no seal allows the log to be trimmed this far")
 	}
 	return nil
 }
@@ -90,11 +92,11 @@ func (a *Audit) End() error {
 // Revision returns the last revision that the database has.
 func (a *Audit) Revision() int64 { return a.revision }
 
-// LastSeal returns the seal of the last batch, or the zero Seal if it has none.
-func (a *Audit) LastSeal() Seal { return a.lastSeal }
+// LastBatch returns the revision of the last batch, or 0 if there is none.
+func (a *Audit) LastBatch() int64 { return a.last.revision }
 
-// Find returns the revision that wrote a seal, or 0.
-func (a *Audit) Find(s Seal) int64 { return a.seals[s] }
+// Has reports whether the database holds a seal, of a batch taken or refused.
+func (a *Audit) Has(s Seal) bool { return a.seals[s] }
 
 // SealOf returns the seal that a transaction writes, if it is an attempt to commit a batch.
 func SealOf(txn *pb.TxnRequest) (Seal, bool) {
@@ -102,12 +104,4 @@ func SealOf(txn *pb.TxnRequest) (Seal, bool) {
 		return Seal{}, false
 	}
 	return parseSeal(txn.GetFailure()[0].GetRequestPut().GetValue())
-}
-
-// SealIn returns the seal that a record holds, if it holds one.
-func SealIn(record *mvccpb.KeyValue) (Seal, bool) {
-	if !bytes.HasSuffix(record.GetKey(), []byte(sealSuffix)) {
-		return Seal{}, false
-	}
-	return parseSeal(record.GetValue())
 }

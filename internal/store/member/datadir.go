@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -36,6 +35,18 @@ type stamp struct {
 	lineage
 	Holders []string
 	Replica string
+	// Checksum covers the rest. Builds before it wrote none.
+	Checksum string `json:",omitempty"`
+}
+
+func (s stamp) sum() string {
+	return fmt.Sprintf("%08x", checksumOf(fmt.Appendf(nil, "%d %d %q %q", s.Store, s.Era, s.Holders, s.Replica)))
+}
+
+// stored is a stopped replica that has been verified.
+type stored struct {
+	log raftLog
+	db  *database
 }
 
 func openDataDir(path string, logger *zap.Logger) (*dataDir, error) {
@@ -64,54 +75,49 @@ func (d *dataDir) readStamp() (stamp, error) {
 	if err != nil {
 		return s, err
 	}
-	return s, json.Unmarshal(text, &s)
+	if json.Unmarshal(text, &s) != nil || s.Store == 0 || s.Checksum != "" && s.Checksum != s.sum() {
+		return stamp{}, fmt.Errorf("%w: %s is not valid", errDamaged, stampFile)
+	}
+	return s, nil
 }
 
-// examine returns as much as it could learn, even with an error.
-func (d *dataDir) examine() (evidence, error) {
+// examine returns as much as it could learn, even with an error. A disk with any
+// damage counts as lost, so it has no position and no stored replica.
+func (d *dataDir) examine() (evidence, *stored, error) {
 	s, err := d.readStamp()
 	if err != nil {
-		return evidence{Damaged: true}, err
+		return evidence{Damaged: true}, nil, err
 	}
 	found := evidence{lineage: s.lineage, Holders: s.Holders}
-	d.sweep(s.Replica)
 	if s.Store == 0 {
-		return found, nil
+		d.sweep("")
+		return found, nil, nil
 	}
-	log, err := readLog(filepath.Join(d.path, s.Replica))
+	own, err := readStored(filepath.Join(d.path, s.Replica))
 	if err != nil {
 		found.Damaged = true
-		return found, err
+		return found, nil, err
 	}
-	found.Term, found.Index = log.end()
-	found.Vote = max(log.vote, found.Term)
-	return found, nil
+	d.sweep(s.Replica)
+	found.Term, found.Index = own.log.end()
+	found.Vote = max(own.log.vote, found.Term, own.db.term)
+	return found, own, nil
 }
 
-// receive makes an image the current replica, for the member with the given ID.
-func (d *dataDir) receive(image io.Reader, id uint64, holders []string) (replica, origin, error) {
-	r, err := d.newReplica(id)
-	if err != nil {
-		return r, origin{}, err
+func readStored(dir string) (own *stored, err error) {
+	own = &stored{}
+	if own.log, err = readLog(dir); err != nil {
+		return nil, err
 	}
-	db, err := os.OpenFile(r.dbPath(), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return r, origin{}, err
+	if own.db, err = verifyPath(own.log.dbPath); err != nil {
+		return nil, err
 	}
-	from, err := readImage(image, db, d.checkSpace)
-	if err := errors.Join(err, db.Sync(), db.Close()); err != nil {
-		return r, from, err
-	}
-	if err := r.prepare(d.logger, id, from, nil, nil); err != nil {
-		return r, from, err
-	}
-	return r, from, d.commit(r, from.lineage, holders)
+	return own, own.db.agreesWith(own.log)
 }
 
 // reseat makes a replica with this disk's whole log, if it has one, and new members.
-func (d *dataDir) reseat(id uint64, from origin, holders []string, members []*etcdMember) (replica, error) {
-	s, err := d.readStamp()
-	if err := errors.Join(err, d.checkSpace(0)); err != nil {
+func (d *dataDir) reseat(id uint64, from origin, holders []string, members []*etcdMember, own *stored) (replica, error) {
+	if err := d.checkSpace(0); err != nil {
 		return replica{}, err
 	}
 	r, err := d.newReplica(id)
@@ -119,10 +125,8 @@ func (d *dataDir) reseat(id uint64, from origin, holders []string, members []*et
 		return r, err
 	}
 	var log raftLog
-	if s.Store != 0 {
-		if log, err = readLog(filepath.Join(d.path, s.Replica)); err != nil {
-			return r, err
-		}
+	if own != nil {
+		log = own.log
 		// The two replicas share the file. Only its members change, and those of a
 		// replica that has stopped are never used again.
 		if err := os.Link(log.dbPath, r.dbPath()); err != nil {
@@ -147,6 +151,7 @@ func (d *dataDir) commit(r replica, l lineage, holders []string) error {
 		}
 	}
 	s := stamp{lineage: l, Holders: holders, Replica: filepath.Base(r.dir)}
+	s.Checksum = s.sum()
 	text, err := json.Marshal(s)
 	if err != nil {
 		return err

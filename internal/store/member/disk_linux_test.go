@@ -2,7 +2,9 @@ package member
 
 import (
 	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/lanternwork/lantern/internal/disk/disktest"
 )
@@ -45,4 +47,34 @@ func TestFullDisks(t *testing.T) {
 		free()
 	}
 	s.checkWhole(era, s.nodes...)
+}
+
+// A node with no room for two copies deletes its own only once a peer has verified the other.
+func TestFullDiskKeepsItsCopyWhileTheOthersAreDamaged(t *testing.T) {
+	if !disktest.MayMount(t) {
+		return
+	}
+	s := newStore(t, 3)
+	n := s.nodes[0]
+	disktest.Mount(t, n.cfg.Data, 96<<20)
+	t.Cleanup(func() { kill(n) })
+	start(s.nodes...)
+	s.await(s.nodes...)
+	s.appendBatches(20, 5000)
+	want, own := n.batches(), n.databasePath()
+	kill(n)
+	defer disktest.Fill(t, n.cfg.Data)()
+	for _, other := range s.nodes[1:] {
+		other.damageBatch(want[3])
+	}
+	start(n)
+	s.eventually("both peers find their damage", func() bool {
+		return !slices.ContainsFunc(s.nodes[1:], func(other *testNode) bool {
+			return !other.use(func(m *Member) bool { return m.status().Damaged })
+		})
+	})
+	time.Sleep(2 * retryPause)
+	if _, err := verifyPath(own); err != nil {
+		t.Errorf("the only good copy is gone: %v", err)
+	}
 }

@@ -2,7 +2,6 @@ package member
 
 import (
 	"context"
-	"crypto/tls"
 	"crypto/x509"
 	"fmt"
 	"log/slog"
@@ -16,7 +15,6 @@ import (
 
 	"go.etcd.io/bbolt"
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
-	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/config"
 	"go.etcd.io/etcd/server/v3/etcdserver"
@@ -25,8 +23,6 @@ import (
 	"go.etcd.io/etcd/server/v3/features"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
-
-	"github.com/lanternwork/lantern/internal/credentials"
 )
 
 const (
@@ -37,7 +33,7 @@ const (
 	snapshotEvery = 500
 	// entriesKept stay in memory, for a node that has just copied the database to
 	// catch up from: 10 s of them at the peak. One that needs more is sent the database again.
-	entriesKept = 1000
+	entriesKept = 2000
 
 	// etcd applies nothing while it writes its database out or compacts it, so both
 	// go in small steps. Its defaults are meant for far smaller values than a batch.
@@ -74,12 +70,24 @@ type etcdMember = membership.Member
 // newEtcdMember keeps the turn in the URL's user, which is never sent. That also
 // gets past etcd's rule that no two members share a URL.
 func newEtcdMember(s raftMember, address string) *etcdMember {
-	peer := url.URL{Scheme: "https", User: url.User(strconv.Itoa(s.Turn)), Host: address}
+	peer := (&url.URL{Scheme: "https", User: url.User(strconv.Itoa(s.Turn)), Host: address}).String()
 	return &etcdMember{
 		ID:             types.ID(s.ID),
-		RaftAttributes: membership.RaftAttributes{PeerURLs: []string{peer.String()}, IsLearner: !s.Voter},
+		RaftAttributes: membership.RaftAttributes{PeerURLs: []string{peer + addressChecksum(s.Name, peer)}, IsLearner: !s.Voter},
 		Attributes:     membership.Attributes{Name: s.Name},
 	}
+}
+
+// addressChecksum goes in the URL's fragment, which is never sent either.
+func addressChecksum(name, peer string) string {
+	return fmt.Sprintf("#crc=%08x", checksumOf([]byte(name+" "+peer)))
+}
+
+// addressIntact can only parse the address of a member that a build without checksums added.
+func addressIntact(member *etcdMember) bool {
+	peer, _, summed := strings.Cut(member.PeerURLs[0], "#")
+	_, err := types.NewURLs([]string{peer})
+	return err == nil && (!summed || member.PeerURLs[0] == peer+addressChecksum(member.Name, peer))
 }
 
 func raftMemberOf(member *etcdMember) raftMember {
@@ -92,20 +100,19 @@ func raftMemberOf(member *etcdMember) raftMember {
 // so that a peer who copies its database gets all of it.
 func (m *Member) startEtcd(ctx context.Context, copied replica, from origin) error {
 	r := &run{origin: from, base: copied.base, trusted: m.cfg.Credentials.Trusted()}
-	identity, trust := m.cfg.Credentials.Files()
+	if err := m.tlsFiles.refresh(); err != nil {
+		return fmt.Errorf("passing the credentials to etcd: %w", err)
+	}
 	logger := m.data.logger
 	urls, err := types.NewURLs([]string{"https://" + m.cfg.Peers[m.cfg.Name]})
 	if err != nil {
 		return err
 	}
 	r.etcd, err = etcdserver.NewServer(config.ServerConfig{
-		Name:     m.cfg.Name,
-		DataDir:  copied.dir,
-		PeerURLs: urls,
-		PeerTLSInfo: transport.TLSInfo{
-			CertFile: identity, KeyFile: identity, TrustedCAFile: trust,
-			ServerName: string(credentials.Store), MinVersion: tls.VersionTLS13,
-		},
+		Name:                       m.cfg.Name,
+		DataDir:                    copied.dir,
+		PeerURLs:                   urls,
+		PeerTLSInfo:                m.tlsFiles.info(),
 		TickMs:                     heartbeatMs,
 		ElectionTicks:              electionTicks,
 		InitialElectionTickAdvance: true,
@@ -133,6 +140,8 @@ func (m *Member) startEtcd(ctx context.Context, copied replica, from origin) err
 	r.readMembers()
 	r.etcd.GoAttach(func() { r.purgeLog(logger) })
 	r.etcd.GoAttach(func() { m.timeDisk(r.etcd) })
+	r.etcd.GoAttach(func() { m.keepSlowQuorum(r) })
+	r.etcd.GoAttach(func() { m.scrubNowAndThen(r) })
 	for max(r.etcd.AppliedIndex(), copied.base) < copied.last {
 		if !pause(ctx, time.Millisecond) {
 			r.etcd.HardStop()
@@ -151,6 +160,16 @@ func (r *run) readMembers() (members raftMembers) {
 	}
 	r.members.Store(&members)
 	return members
+}
+
+// nameOf returns "" for an ID that is no member's. It never waits for the disk.
+func (r *run) nameOf(id uint64) string {
+	for _, s := range *r.members.Load() {
+		if s.ID == id {
+			return s.Name
+		}
+	}
+	return ""
 }
 
 // purgeLog deletes the write-ahead files that etcd has released, until it stops.

@@ -35,6 +35,8 @@ type testStore struct {
 	set         *credentials.Set
 	addresses   map[string]string
 	nodes       []*testNode
+	// carried counts the bytes that the proxies have passed on.
+	carried atomic.Int64
 
 	mu    sync.Mutex
 	acked []string
@@ -79,7 +81,7 @@ func (s *testStore) addNode() *testNode {
 // move gives a stopped node a new address.
 func (n *testNode) move() {
 	n.cfg.PeerListen = freeAddress(n.store.t)
-	n.store.addresses[n.cfg.Name] = proxy(n.store.t, n.cfg.PeerListen)
+	n.store.addresses[n.cfg.Name] = n.store.proxy(n.cfg.PeerListen)
 }
 
 // startStore leaves --found on every node for good, as a careless operator would.
@@ -108,7 +110,8 @@ func freeAddress(t testing.TB) string {
 	return ""
 }
 
-func proxy(t testing.TB, target string) string {
+func (s *testStore) proxy(target string) string {
+	t := s.t
 	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
@@ -125,12 +128,22 @@ func proxy(t testing.TB, target string) string {
 				if err != nil {
 					return
 				}
-				go func() { _, _ = io.Copy(out, in); _ = out.Close() }()
-				_, _ = io.Copy(in, out)
+				go func() { _, _ = io.Copy(counted{out, &s.carried}, in); _ = out.Close() }()
+				_, _ = io.Copy(counted{in, &s.carried}, out)
 			}()
 		}
 	}()
 	return listener.Addr().String()
+}
+
+type counted struct {
+	io.Writer
+	bytes *atomic.Int64
+}
+
+func (c counted) Write(b []byte) (int, error) {
+	c.bytes.Add(int64(len(b)))
+	return c.Writer.Write(b)
 }
 
 // start runs each node as the store role does, until it is killed.

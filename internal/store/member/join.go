@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
-	"syscall"
 	"time"
 )
 
@@ -23,8 +22,9 @@ func newID() uint64 { return rand.Uint64() | 1 }
 
 // join waits for a seat, and starts etcd in it.
 func (m *Member) join(ctx context.Context) error {
-	disk, err := m.data.examine()
+	disk, own, err := m.data.examine()
 	if err != nil {
+		damageFound.WithLabelValues().Inc()
 		m.log.Error("cannot read the log on this disk; counting it as lost", "err", err)
 	}
 	self := status{Name: m.cfg.Name, Phase: waiting, ID: newID(), Peers: m.names, Found: m.cfg.Found, Disk: disk}
@@ -41,7 +41,7 @@ func (m *Member) join(ctx context.Context) error {
 		v := m.survey(ctx, func(s status) bool { return offersMembership(s) || leads(s) })
 		var obstacle error
 		if source, ok := v.find(offersMembership); ok {
-			return m.takeMembership(ctx, self, source)
+			return m.takeMembership(ctx, self, source, own)
 		} else if leader, ok := v.find(leads); ok {
 			if disk.Store != 0 && disk.Store != leader.Disk.Store {
 				return fmt.Errorf("%w: empty %s to join the store that %s leads", errForeign, m.cfg.Data, leader.Name)
@@ -54,7 +54,7 @@ func (m *Member) join(ctx context.Context) error {
 		} else if result.leader != self.Name {
 			obstacle = fmt.Errorf("%s has the most complete log, and has yet to start", result.leader)
 		} else if m.stillHolds(ctx, v) {
-			return m.lead(ctx, self, result)
+			return m.lead(ctx, self, result, own)
 		}
 
 		if obstacle != nil && ctx.Err() == nil && time.Now().After(explainAt) {
@@ -76,7 +76,7 @@ func (m *Member) stillHolds(ctx context.Context, v view) bool {
 }
 
 // lead starts a new cluster from this node's log. The others find their seats in it.
-func (m *Member) lead(ctx context.Context, self status, result verdict) error {
+func (m *Member) lead(ctx context.Context, self status, result verdict, own *stored) error {
 	m.setPhase(busy)
 	switch {
 	case result.lineage.Store == 0:
@@ -95,32 +95,9 @@ func (m *Member) lead(ctx context.Context, self status, result verdict) error {
 		}
 		members = append(members, newEtcdMember(s, m.cfg.Peers[s.Name]))
 	}
-	copied, err := m.data.reseat(self.ID, origin, m.names, members)
+	copied, err := m.data.reseat(self.ID, origin, m.names, members, own)
 	if err != nil {
 		return err
-	}
-	return m.startEtcd(ctx, copied, origin)
-}
-
-// takeMembership copies the database of a node that has this one as a member. The old
-// log stays until the copy is safe on disk: it may hold the only other record
-// of an acknowledged write.
-func (m *Member) takeMembership(ctx context.Context, self, source status) error {
-	m.setPhase(busy)
-	image, err := m.peers.image(ctx, source.Name)
-	if err != nil {
-		return err
-	}
-	defer image.Close()
-	copied, origin, err := m.data.receive(image, self.ID, m.names)
-	if errors.Is(err, syscall.ENOSPC) && !source.Seats.votes(self.ID) && self.Disk.Store != 0 {
-		// A quorum without this node committed its seat as a learner, and so has
-		// everything that the old log could prove.
-		m.log.Warn("no room for two copies of the store; deleting the old one")
-		err = errors.Join(err, m.data.discard())
-	}
-	if err != nil {
-		return fmt.Errorf("copying from %s: %w", source.Name, err)
 	}
 	return m.startEtcd(ctx, copied, origin)
 }

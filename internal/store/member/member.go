@@ -5,12 +5,13 @@
 // tell an intact disk from an old one. So a voter here lives for one run of etcd,
 // under a random ID, and is never restarted. A node that starts either
 //
-//   - finds a leader, copies the database as a learner, and then takes over its
-//     predecessor's vote (join.go, membership.go); or
+//   - finds a leader, copies what its database lacks as a learner, and then takes
+//     over its predecessor's vote (join.go, copier.go, membership.go); or
 //   - finds every node waiting as it is, and the one with the most complete log
 //     seats them all in a new cluster (compare.go).
 //
-// Its disk serves only as evidence in the second case.
+// Its disk is evidence in the second case and saves copying in the first, but only
+// if all of it has been verified (verify.go).
 package member
 
 import (
@@ -95,7 +96,13 @@ type Member struct {
 
 	reconfiguring sync.Mutex // One change of seats at a time.
 	seen          atomic.Pointer[view]
-	reluctance    reluctance // The watching goroutine's.
+	scrubbing     sync.Mutex
+
+	// These belong to the goroutine that joins, and then to the one that watches.
+	reluctance reluctance
+	tlsFiles   tlsFiles
+	// badSources are the runs of other nodes from which a copy has failed.
+	badSources map[uint64]bool
 
 	stopWatching context.CancelFunc
 	done         chan struct{}
@@ -121,6 +128,9 @@ func Start(ctx context.Context, cfg Config) (*Member, error) {
 		peers: newPeers(cfg.Peers, cfg.Credentials),
 		self:  status{Name: cfg.Name, Phase: busy},
 		done:  make(chan struct{}),
+
+		tlsFiles:   tlsFiles{set: cfg.Credentials},
+		badSources: map[uint64]bool{},
 	}
 	if err := m.listen(); err != nil {
 		data.close()
@@ -173,18 +183,20 @@ func (m *Member) Leader() string {
 	if r == nil {
 		return ""
 	}
-	for _, s := range *r.members.Load() {
-		if s.ID == r.etcd.Lead() {
-			return s.Name
-		}
-	}
-	return ""
+	return r.nameOf(r.etcd.Lead())
 }
 
 // Leading reports whether this node leads.
 func (m *Member) Leading() bool {
 	r := m.running()
 	return r != nil && r.etcd.Leader() == r.etcd.MemberID()
+}
+
+// SetLoading says whether the node is unable to serve, were it to lead. No leader hands over to one that is.
+func (m *Member) SetLoading(loading bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.self.Loading = loading
 }
 
 // LeaderChanged is closed when the next leader is elected.
@@ -235,6 +247,7 @@ func (m *Member) release() {
 	_ = m.server.Close()
 	m.stopEtcd()
 	m.peers.client.CloseIdleConnections()
+	m.tlsFiles.close()
 	m.data.close()
 }
 

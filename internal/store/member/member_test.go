@@ -252,19 +252,24 @@ func TestABadImageIsRefused(t *testing.T) {
 	s := startStore(t, 1)
 	p := newPeers(s.addresses, s.set)
 	defer p.client.CloseIdleConnections()
-	body, err := p.image(t.Context(), s.nodes[0].cfg.Name)
+	body, err := p.image(t.Context(), s.nodes[0].cfg.Name, imageRequest{})
 	must(t, err)
 	defer body.Close()
 	good, err := io.ReadAll(body)
 	must(t, err)
-	anySize := func(int64) error { return nil }
-	_, err = readImage(bytes.NewReader(good), io.Discard, anySize)
-	must(t, err)
+	read := func(text []byte) error {
+		image, err := openImage(bytes.NewReader(text))
+		if err != nil {
+			return err
+		}
+		return image.copyFile(io.Discard)
+	}
+	must(t, read(good))
 
 	damaged := bytes.Clone(good)
 	damaged[len(damaged)/2]++
 	for _, image := range [][]byte{nil, []byte("hello\n"), good[:len(good)/2], damaged} {
-		if _, err := readImage(bytes.NewReader(image), io.Discard, anySize); err == nil {
+		if read(image) == nil {
 			t.Errorf("took a bad image of %d bytes", len(image))
 		}
 	}

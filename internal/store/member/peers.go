@@ -16,6 +16,7 @@ const (
 	statusPath     = "/lantern/status"
 	membershipPath = "/lantern/seat"
 	imagePath      = "/lantern/image"
+	scrubPath      = "/lantern/scrub"
 	rulingPath     = "/lantern/ruling"
 
 	// answerTimeout is how long a peer has to give its status.
@@ -105,28 +106,37 @@ func (p *peers) survey(ctx context.Context, except string, enough func(status) b
 	return v
 }
 
+// scrub has a node verify its own copy, and fails unless it is whole.
+func (p *peers) scrub(ctx context.Context, timeout time.Duration, name string) error {
+	_, err := p.ask(ctx, timeout, name, scrubPath, nil)
+	return err
+}
+
 // image opens a copy of a node's database.
-func (p *peers) image(ctx context.Context, name string) (io.ReadCloser, error) {
+func (p *peers) image(ctx context.Context, name string, request imageRequest) (*download, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	stall := time.AfterFunc(stallTimeout, cancel)
-	body, err := p.post(ctx, name, imagePath, nil)
+	body, err := p.post(ctx, name, imagePath, request)
 	if err != nil {
 		cancel()
 		return nil, err
 	}
-	return stallGuard{body, stall}, nil
+	return &download{ReadCloser: body, stall: stall}, nil
 }
 
-// stallGuard runs a timer while a read waits, and not while the reader's disk does.
-type stallGuard struct {
+// download fails if its source stalls. Its timer runs while a read waits, and not while the reader's disk does.
+type download struct {
 	io.ReadCloser
-	timer *time.Timer
+	stall *time.Timer
+	bytes int64
 }
 
-func (g stallGuard) Read(p []byte) (int, error) {
-	g.timer.Reset(stallTimeout)
-	defer g.timer.Stop()
-	return g.ReadCloser.Read(p)
+func (d *download) Read(p []byte) (int, error) {
+	d.stall.Reset(stallTimeout)
+	defer d.stall.Stop()
+	n, err := d.ReadCloser.Read(p)
+	d.bytes += int64(n)
+	return n, err
 }
 
 // survey includes this node.

@@ -3,6 +3,7 @@ package member
 import (
 	"errors"
 	"fmt"
+	"math"
 	"os"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -17,7 +18,7 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// replica is an etcd data directory. This file is all that knows what is in one.
+// replica is an etcd data directory.
 type replica struct {
 	dir string
 	// The database has the log through base, and the write-ahead log goes on to last.
@@ -39,6 +40,19 @@ func (l raftLog) end() (term, index uint64) {
 		return l.entries[n-1].GetTerm(), l.entries[n-1].GetIndex()
 	}
 	return l.snapshot.GetTerm(), l.snapshot.GetIndex()
+}
+
+// plausible finds a record that was read as another kind. etcd's checksums cover a
+// record's contents and not its kind, and a vote that is read as an entry has a member's ID for its term.
+func (l raftLog) plausible() bool {
+	term := l.snapshot.GetTerm()
+	for _, entry := range l.entries {
+		if entry.GetTerm() < term || entry.GetTerm() > math.MaxUint32<<8 {
+			return false
+		}
+		term = entry.GetTerm()
+	}
+	return true
 }
 
 // readLog changes nothing, and ignores a last record that a crash tore.
@@ -67,6 +81,9 @@ func readLog(dir string) (log raftLog, err error) {
 		return log, err
 	}
 	log.entries, log.vote = entries, state.GetTerm()
+	if !log.plausible() {
+		return log, fmt.Errorf("%s holds a record of the wrong kind", walDir)
+	}
 	// A snapshot from the leader is logged before its database is moved into place.
 	if log.dbPath, err = snap.New(quiet, datadir.ToSnapDir(dir)).DBFilePath(log.snapshot.GetIndex()); err != nil {
 		log.dbPath = datadir.ToBackendFileName(dir)

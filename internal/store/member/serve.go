@@ -1,9 +1,11 @@
 package member
 
 import (
+	"context"
 	"crypto/tls"
 	"encoding/json"
 	"errors"
+	"io"
 	"log/slog"
 	"net/http"
 	"sync/atomic"
@@ -41,9 +43,11 @@ func (m *Member) listen() error {
 		m.ruling = rule
 		return nil
 	}))
-	mux.HandleFunc("POST "+imagePath, m.withEtcd(func(r *run, w http.ResponseWriter, _ *http.Request) {
-		_ = r.writeImage(w) // The reader finds that the checksum is missing.
+	mux.HandleFunc("POST "+scrubPath, m.withEtcd(func(r *run, w http.ResponseWriter, request *http.Request) {
+		answer(m, func(*http.Request, struct{}) error { return m.scrub(r) })(w, request)
 	}))
+	mux.HandleFunc("POST "+imagePath, m.withEtcd(m.serveImage))
+	mux.HandleFunc(rafthttp.RaftSnapshotPrefix, m.withEtcd(m.receiveSnapshot))
 	if m.cfg.Tunnel != nil {
 		mux.Handle("POST "+TunnelPath, m.cfg.Tunnel)
 	}
@@ -75,6 +79,25 @@ func answer[T any](m *Member, act func(*http.Request, T) error) http.HandlerFunc
 			return
 		}
 		_ = json.NewEncoder(w).Encode(m.status())
+	}
+}
+
+func (m *Member) serveImage(r *run, w http.ResponseWriter, request *http.Request) {
+	var asked imageRequest
+	if err := json.NewDecoder(request.Body).Decode(&asked); err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+		return
+	}
+	// The request's own context ends after 5 s, when the connection has had nothing to read.
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	var to io.Writer = w
+	if asked.PacedFor != "" {
+		to = m.throttleTo(ctx, asked.PacedFor, w)
+	}
+	// After any error the reader finds that the end is missing.
+	if err := r.writeImage(to, asked.Have); isDamage(err) {
+		m.ReportDamage(err)
 	}
 }
 

@@ -30,6 +30,12 @@ type status struct {
 	// The rest is set while the node is running.
 	Cluster uint64
 	Leading bool
+	// Follows is the ID of the node that this one takes for the leader, or 0.
+	Follows uint64
+	// Loading means that it could not serve yet, were it to lead.
+	Loading bool
+	// Damaged means that it has found its copy to be so, and will replace it.
+	Damaged bool
 	Applied uint64
 	Seats   raftMembers
 	// StaleTrust means that the authorities changed since etcd, which reads them once, started.
@@ -38,9 +44,13 @@ type status struct {
 	DiskDelay time.Duration
 }
 
+// heirLag is how many entries an heir may be behind. Nothing commits while it catches up.
+const heirLag = 200
+
 // mayLeaveTo reports whether a leader could hand over to a node.
 func (s status) mayLeaveTo(heir status) bool {
-	return heir.ID != s.ID && heir.Phase == running && s.Seats.votes(heir.ID)
+	return heir.ID != s.ID && heir.Phase == running && s.Seats.votes(heir.ID) &&
+		!heir.Loading && !heir.Damaged && heir.Applied+heirLag >= s.Applied
 }
 
 // view holds the nodes that answered a survey, by name.
@@ -124,7 +134,8 @@ func (m *Member) status() status {
 		return s
 	}
 	s.Cluster = uint64(r.etcd.Cluster().ID())
-	s.Leading = r.etcd.Lead() == s.ID
+	s.Follows = r.etcd.Lead()
+	s.Leading = s.Follows == s.ID
 	// Read before the seats, so that they are at least this recent.
 	s.Applied = max(r.etcd.AppliedIndex(), r.base)
 	s.Seats = r.readMembers()

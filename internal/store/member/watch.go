@@ -33,7 +33,7 @@ func (m *Member) settled() bool {
 // watch looks after a running node. It returns nil once until does, or the
 // reason why this run must end.
 func (m *Member) watch(ctx context.Context, until func() bool) error {
-	var surveyed time.Time
+	var surveyed, triedToHeal time.Time
 	var goal uint64 // How far the leader had got, one survey ago.
 	stuck := 0
 	for !until() {
@@ -49,6 +49,15 @@ func (m *Member) watch(ctx context.Context, until func() bool) error {
 		report(self, settled)
 		if !self.Seats.has(self.ID) {
 			return errUnseated
+		}
+		if err := m.tlsFiles.refresh(); err != nil {
+			return fmt.Errorf("passing the credentials to etcd: %w", err)
+		}
+		if self.Damaged && time.Since(triedToHeal) >= leaderSurveyEvery {
+			if m.mayHeal(ctx) {
+				return errMustHeal
+			}
+			triedToHeal = time.Now()
 		}
 		if settled {
 			stuck = 0
