@@ -3,12 +3,14 @@
 package dev
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"path/filepath"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/credentials"
@@ -18,8 +20,10 @@ import (
 
 // Config describes a development cluster.
 type Config struct {
-	// Port is the meeting page's; 0 takes a free one.
+	// Port is the meeting page's; 0 takes a free one. With a chosen one, links and tokens outlast a restart.
 	Port uint16
+	// WebhookURL is where to post webhooks, or empty. By default their secret is made up.
+	WebhookURL, WebhookSecretFile string
 	// Binary is the lantern command; by default, the running one.
 	Binary string
 	// Out is told how to connect, and of each fault.
@@ -34,10 +38,22 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	defer func() { _ = listener.Close() }()
 
+	secrets, removeSecrets, err := openSecrets(cfg.Port)
+	if err != nil {
+		return err
+	}
+	defer removeSecrets()
+	layout := cluster.Config{StoreNodes: 3, Gateways: 2, Workers: 3, Binary: cfg.Binary, Credentials: filepath.Join(secrets, credentialsDir), Manual: true}
+	if cfg.WebhookURL != "" {
+		secret := cmp.Or(cfg.WebhookSecretFile, filepath.Join(secrets, webhookSecretFile))
+		layout.Args = map[cluster.Role][]string{cluster.Worker: {"--webhook-url", cfg.WebhookURL, "--webhook-secret-file", secret}}
+		_, _ = fmt.Fprintln(cfg.Out, "Webhooks are signed with the secret in", secret)
+	}
+
 	_, _ = fmt.Fprintln(cfg.Out, "Starting 3 store nodes, 2 gateways and 3 workers...")
 	starting, cancel := context.WithTimeoutCause(ctx, time.Minute, errors.New("waited for a minute"))
 	defer cancel()
-	c, err := cluster.Start(starting, cluster.Config{StoreNodes: 3, Gateways: 2, Workers: 3, Binary: cfg.Binary})
+	c, err := cluster.Start(starting, layout)
 	if errors.Is(err, context.Canceled) {
 		return nil
 	} else if err != nil {
@@ -45,11 +61,17 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	defer c.Close()
 
-	server := &http.Server{Handler: newPanel(c, cfg.Out).handler(), ReadHeaderTimeout: 10 * time.Second}
+	panel := newPanel(c, cfg.Out)
+	api := c.Processes(cluster.Gateway)[0].URL()
+	if cfg.Port != 0 {
+		panel.route(listener.Addr().String())
+		api = "http://" + listener.Addr().String() + "/" + c.Processes(cluster.Gateway)[0].Name
+	}
+	server := &http.Server{Handler: panel.handler(), ReadHeaderTimeout: 10 * time.Second}
 	defer func() { _ = server.Close() }()
 	served := make(chan error, 1)
 	go func() { served <- server.Serve(listener) }()
-	if err := welcome(cfg.Out, c, listener.Addr()); err != nil {
+	if err := welcome(cfg.Out, c, listener.Addr(), panel.gateways, api); err != nil {
 		return err
 	}
 	select {
@@ -62,7 +84,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 }
 
-func welcome(out io.Writer, c *cluster.Cluster, page net.Addr) error {
+func welcome(out io.Writer, c *cluster.Cluster, page net.Addr, gateways []string, api string) error {
 	guest, err := c.Token(token.Claims{Room: "demo", Identity: "guest", Grants: guestGrants})
 	if err != nil {
 		return err
@@ -71,7 +93,6 @@ func welcome(out io.Writer, c *cluster.Cluster, page net.Addr) error {
 	if err != nil {
 		return err
 	}
-	gateways := c.Processes(cluster.Gateway)
 	_, err = fmt.Fprintf(out, `
   Meeting page  http://%s/?room=demo
   Gateways      %s  %s
@@ -82,11 +103,11 @@ A token for the room "demo":
   %s
 
 The admin API:
-  curl -H 'Authorization: Bearer %s' http://%s/v1/rooms
+  curl -H 'Authorization: Bearer %s' %s/v1/rooms
 
 Open the page in two tabs, then kill the room's worker from its panel.
-Ctrl-C stops everything and removes its files.
-`, page, gateways[0].SignalURL(), gateways[1].SignalURL(), c.Credentials(credentials.Admin), c.Logs(),
-		guest, admin, gateways[0].Listen)
+Ctrl-C stops everything and removes its logs.
+`, page, gateways[0], gateways[1], c.Credentials(credentials.Admin), c.Logs(),
+		guest, admin, api)
 	return err
 }

@@ -1,18 +1,14 @@
 package dev
 
 import (
-	"cmp"
-	"context"
 	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"net/http"
+	"net/http/httputil"
 	"net/url"
-	"slices"
-	"sync"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/room"
@@ -22,31 +18,40 @@ import (
 	"github.com/lanternwork/lantern/token"
 )
 
-const (
-	defaultPause   = 5 * time.Second
-	defaultAbsence = time.Second
-	longestFault   = time.Hour
-)
+const longestFault = time.Hour
 
 var guestGrants = token.Grants{Publish: true, Subscribe: true}
 
 // panel is the server side of the meeting page's development panel.
 type panel struct {
-	cluster *cluster.Cluster
-	out     io.Writer
-
-	mu sync.Mutex
-	// down holds the processes that have yet to recover from a fault.
-	down map[string]bool
+	cluster    *cluster.Cluster
+	supervisor *supervisor
+	// run tells this start of lantern dev from an earlier one on the same port.
+	run string
+	// gateways are the URLs that clients are given.
+	gateways []string
 }
 
 func newPanel(c *cluster.Cluster, out io.Writer) *panel {
-	return &panel{cluster: c, out: out, down: map[string]bool{}}
+	return &panel{cluster: c, supervisor: supervise(c, out), run: rand.Text(), gateways: c.Gateways()}
+}
+
+// route gives clients the gateways under the page's own address. Their own ports are new at each start.
+func (p *panel) route(page string) {
+	p.gateways = nil
+	for _, gateway := range p.cluster.Processes(cluster.Gateway) {
+		p.gateways = append(p.gateways, "ws://"+page+"/"+gateway.Name+"/v1/signal")
+	}
 }
 
 func (p *panel) handler() http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("GET /", web.Handler())
+	mux.Handle("/", web.Handler())
+	for _, gateway := range p.cluster.Processes(cluster.Gateway) {
+		proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: gateway.Listen.String()})
+		mux.Handle("/"+gateway.Name+"/", http.StripPrefix("/"+gateway.Name, proxy))
+	}
+	mux.HandleFunc("GET /dev/state", p.state)
 	mux.HandleFunc("GET /dev/config", p.config)
 	mux.HandleFunc("POST /dev/token", call(p.token))
 	mux.HandleFunc("POST /dev/fault", call(p.fault))
@@ -77,7 +82,7 @@ func call[Request any](answer func(Request) (any, error)) http.HandlerFunc {
 			return
 		}
 		switch response, err := answer(request); {
-		case errors.Is(err, errDown):
+		case errors.Is(err, errDown), errors.Is(err, errStale):
 			http.Error(w, err.Error(), http.StatusConflict)
 		case err != nil:
 			http.Error(w, err.Error(), http.StatusBadRequest)
@@ -93,11 +98,13 @@ func reply(w http.ResponseWriter, response any) {
 }
 
 func (p *panel) config(w http.ResponseWriter, _ *http.Request) {
-	p.mu.Lock()
-	down := slices.AppendSeq([]string{}, maps.Keys(p.down))
-	p.mu.Unlock()
-	slices.Sort(down)
-	reply(w, map[string][]string{"gateways": p.cluster.Gateways(), "down": down})
+	down, _ := p.supervisor.state()
+	reply(w, map[string][]string{"gateways": p.gateways, "down": down})
+}
+
+func (p *panel) state(w http.ResponseWriter, _ *http.Request) {
+	down, faults := p.supervisor.state()
+	reply(w, map[string]any{"run": p.run, "down": down, "faults": faults})
 }
 
 type tokenRequest struct {
@@ -119,11 +126,16 @@ type faultRequest struct {
 	Target string          `json:"target"`
 	// ForMs is the length of a pause, or the time from an exit to the replacement.
 	ForMs int64 `json:"for_ms"`
+	// Run, if set, is that of the state in which the page saw the target.
+	Run string `json:"run"`
 }
 
-var errDown = errors.New("has not yet recovered from the last fault")
+var errStale = errors.New("lantern dev has been restarted since this page joined")
 
 func (p *panel) fault(r faultRequest) (any, error) {
+	if r.Run != "" && r.Run != p.run {
+		return nil, errStale
+	}
 	target := p.cluster.Process(r.Target)
 	if target == nil {
 		return nil, fmt.Errorf("target: there is no process called %q", r.Target)
@@ -131,52 +143,6 @@ func (p *panel) fault(r faultRequest) (any, error) {
 	if r.ForMs < 0 || r.ForMs > longestFault.Milliseconds() {
 		return nil, fmt.Errorf("for_ms: want 0 to %d", longestFault.Milliseconds())
 	}
-	signal := map[scenario.Action]func() error{
-		scenario.Kill: target.Kill, scenario.Pause: target.Pause, scenario.Drain: target.Drain,
-	}[r.Do]
-	if signal == nil {
-		return nil, fmt.Errorf("do: want kill, pause or drain, not %q", r.Do)
-	}
-
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.down[target.Name] {
-		return nil, fmt.Errorf("%s %w", target.Name, errDown)
-	}
 	at := time.Now()
-	if err := signal(); err != nil {
-		return nil, err
-	}
-	p.down[target.Name] = true
-	p.tell("%s %s", r.Do, target.Name)
-	go func() {
-		ctx := p.cluster.Context()
-		err := restore(ctx, target, r.Do, time.Duration(r.ForMs)*time.Millisecond)
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		if err == nil {
-			delete(p.down, target.Name)
-			p.tell("%s is back", target.Name)
-		} else if ctx.Err() == nil {
-			p.tell("%s stays down: %v", target.Name, err)
-		}
-	}()
-	return map[string]int64{"at_ms": at.UnixMilli()}, nil
-}
-
-func restore(ctx context.Context, target *cluster.Process, do scenario.Action, after time.Duration) error {
-	if do == scenario.Pause {
-		time.Sleep(cmp.Or(after, defaultPause))
-		return target.Resume()
-	}
-	<-target.Exited()
-	time.Sleep(cmp.Or(after, defaultAbsence))
-	if err := target.Restart(ctx); err != nil {
-		return err
-	}
-	return target.Ready(ctx)
-}
-
-func (p *panel) tell(format string, args ...any) {
-	_, _ = fmt.Fprintln(p.out, time.Now().Format(time.TimeOnly), fmt.Sprintf(format, args...))
+	return map[string]int64{"at_ms": at.UnixMilli()}, p.supervisor.inflict(target, r.Do, time.Duration(r.ForMs)*time.Millisecond)
 }

@@ -1,0 +1,148 @@
+package dev
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/sim/cluster"
+	"github.com/lanternwork/lantern/internal/sim/scenario"
+)
+
+const (
+	defaultPause   = 5 * time.Second
+	defaultAbsence = time.Second
+	// faultMemory is how long after a process is back a page may still ask what happened to it.
+	faultMemory = time.Second
+	// exited is the fault of a process that somebody ended from outside.
+	exited scenario.Action = "exit"
+)
+
+var errDown = errors.New("has not yet recovered from the last fault")
+
+// supervisor breaks processes on request, and brings back every one that ends.
+type supervisor struct {
+	ctx context.Context
+	out io.Writer
+
+	mu     sync.Mutex
+	faults map[string]*fault
+}
+
+// fault is the last thing that happened to a process.
+type fault struct {
+	action scenario.Action
+	// absence is the time from an exit to the replacement, or 0 for the default.
+	absence time.Duration
+	// over is zero until the process is back.
+	over time.Time
+}
+
+func supervise(c *cluster.Cluster, out io.Writer) *supervisor {
+	s := &supervisor{ctx: c.Context(), out: out, faults: map[string]*fault{}}
+	for _, p := range c.Local() {
+		go s.keepRunning(p)
+	}
+	return s
+}
+
+func (s *supervisor) keepRunning(p *cluster.Process) {
+	for {
+		<-p.Exited()
+		if s.ctx.Err() != nil {
+			return
+		}
+		f := s.noteExit(p)
+		time.Sleep(cmp.Or(f.absence, defaultAbsence))
+		if err := p.Restart(s.ctx); err != nil {
+			s.end(p, f, err)
+			return
+		}
+		// Ready also returns for a process that has ended again.
+		if err := p.Ready(s.ctx); !ended(p) {
+			s.end(p, f, err)
+		}
+	}
+}
+
+func ended(p *cluster.Process) bool {
+	select {
+	case <-p.Exited():
+		return true
+	default:
+		return false
+	}
+}
+
+func (s *supervisor) noteExit(p *cluster.Process) *fault {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if f := s.faults[p.Name]; f == nil || !f.over.IsZero() || f.action == scenario.Pause {
+		s.faults[p.Name] = &fault{action: exited}
+		s.tell("%s was ended from outside", p.Name)
+	}
+	return s.faults[p.Name]
+}
+
+// inflict starts a fault that lasts for length, or 0 for the default.
+func (s *supervisor) inflict(p *cluster.Process, action scenario.Action, length time.Duration) error {
+	signal := map[scenario.Action]func() error{scenario.Kill: p.Kill, scenario.Pause: p.Pause, scenario.Drain: p.Drain}[action]
+	if signal == nil {
+		return fmt.Errorf("do: want kill, pause or drain, not %q", action)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if f := s.faults[p.Name]; f != nil && f.over.IsZero() {
+		return fmt.Errorf("%s %w", p.Name, errDown)
+	}
+	if err := signal(); err != nil {
+		return err
+	}
+	f := &fault{action: action, absence: length}
+	s.faults[p.Name] = f
+	s.tell("%s %s", action, p.Name)
+	if action == scenario.Pause {
+		time.AfterFunc(cmp.Or(length, defaultPause), func() { s.end(p, f, p.Resume()) })
+	}
+	return nil
+}
+
+func (s *supervisor) end(p *cluster.Process, f *fault, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch {
+	case s.faults[p.Name] != f || s.ctx.Err() != nil:
+	case err != nil:
+		s.tell("%s stays down: %v", p.Name, err)
+	default:
+		f.over = time.Now()
+		s.tell("%s is back", p.Name)
+	}
+}
+
+// state returns the processes that have yet to recover, and the faults that are recent.
+func (s *supervisor) state() (down []string, recent map[string]scenario.Action) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	down, recent = []string{}, map[string]scenario.Action{}
+	for _, name := range slices.Sorted(maps.Keys(s.faults)) {
+		f := s.faults[name]
+		if f.over.IsZero() {
+			down = append(down, name)
+		}
+		if f.over.IsZero() || time.Since(f.over) < faultMemory {
+			recent[name] = f.action
+		}
+	}
+	return down, recent
+}
+
+func (s *supervisor) tell(format string, args ...any) {
+	_, _ = fmt.Fprintln(s.out, time.Now().Format(time.TimeOnly), fmt.Sprintf(format, args...))
+}
