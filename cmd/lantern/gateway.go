@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/credentials"
 	"github.com/lanternwork/lantern/internal/gateway"
+	"github.com/lanternwork/lantern/internal/ops"
 )
 
 type gatewayCommand struct {
@@ -33,7 +34,7 @@ func (c *gatewayCommand) Validate() error {
 }
 
 func (c *gatewayCommand) Run(ctx context.Context) (err error) {
-	cfg := gateway.Config{Name: c.Name, Build: version(), Ops: c.Ops}
+	cfg := gateway.Config{Name: c.Name, Build: ops.Version(), Ops: c.Ops}
 	if err := checkName(c.Name); err != nil {
 		return err
 	}

@@ -6,15 +6,17 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"syscall"
 	"time"
 
+	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/alecthomas/kong"
 
 	"github.com/lanternwork/lantern/internal/logging"
+	"github.com/lanternwork/lantern/internal/ops"
 	"github.com/lanternwork/lantern/internal/settings"
 )
 
@@ -73,8 +75,7 @@ func main() {
 	}
 	slog.SetDefault(logging.New(stderr, line.LogLevel, line.LogFormat == "json"))
 	if command.Selected().Tag.Has("server") {
-		// A server outlives the reader of its log, and the terminal that started it.
-		signal.Ignore(syscall.SIGPIPE, syscall.SIGHUP)
+		prepareServer(command.Selected().Name)
 	}
 
 	// The first signal asks for a graceful stop, and a second one kills.
@@ -84,6 +85,21 @@ func main() {
 	// The exit status is 1, unless the error has an ExitCode method.
 	parser.FatalIfErrorf(command.Run())
 	stderr.Flush(exitPatience)
+}
+
+func prepareServer(role string) {
+	// A server outlives the reader of its log, and the terminal that started it.
+	signal.Ignore(syscall.SIGPIPE, syscall.SIGHUP)
+	// The collector must work harder near a container's limit, or the kernel kills the process there.
+	limit, err := memlimit.Set()
+	if err != nil {
+		slog.Debug("found no memory limit", "error", err)
+	}
+	attrs := []any{"role", role, "version", ops.Version()}
+	if limit < math.MaxInt64 {
+		attrs = append(attrs, "memory_limit_mib", limit>>20)
+	}
+	slog.Info("starting", attrs...)
 }
 
 func helpCommand(parsed *kong.Context) string {
@@ -97,14 +113,6 @@ func helpCommand(parsed *kong.Context) string {
 type versionCommand struct{}
 
 func (versionCommand) Run() error {
-	_, err := fmt.Println("lantern", version())
+	_, err := fmt.Println("lantern", ops.Version())
 	return err
-}
-
-// version is the tag or commit that the go command stamped on this binary.
-func version() string {
-	if info, ok := debug.ReadBuildInfo(); ok {
-		return info.Main.Version
-	}
-	return "unknown"
 }

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"net/netip"
@@ -8,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/lanternwork/lantern/internal/credentials"
+	"github.com/lanternwork/lantern/internal/ops"
 	"github.com/lanternwork/lantern/internal/webhook"
 	"github.com/lanternwork/lantern/internal/worker"
 )
@@ -20,10 +23,10 @@ type workerCommand struct {
 	Advertise   string `placeholder:"HOST:PORT" help:"The address that they dial, if it is not --listen."`
 	Ops         string `placeholder:"HOST:PORT" help:"Where to serve /livez, /readyz, /metrics and profiles."`
 
-	Media          netip.AddrPort `required:"" placeholder:"IP:PORT" help:"The first UDP port for media. Each further loop takes the next."`
-	MediaAdvertise []netip.Addr   `placeholder:"IP" help:"The addresses that clients send media to, if they are not that of --media."`
-	Loops          int            `placeholder:"N" help:"Forwarding loops. The default is one for each core."`
-	Capacity       uint16         `default:"5000" help:"The most participants to take."`
+	Media          mediaAddress `required:"" placeholder:"[IP]:PORT" help:"The first UDP port for media. With no IP, every address of the families in --media-advertise. Each further loop takes the next."`
+	MediaAdvertise []netip.Addr `placeholder:"IP" help:"The addresses that clients send media to, if they are not that of --media."`
+	Loops          int          `placeholder:"N" help:"Forwarding loops. The default is one for each core."`
+	Capacity       uint16       `default:"5000" help:"The most participants to take."`
 
 	Host string `help:"The machine, so that spare capacity is kept for its loss."`
 	Zone string `help:"The machine's zone. With several, spare capacity is kept for the loss of one."`
@@ -32,13 +35,40 @@ type workerCommand struct {
 	WebhookSecretFile string `and:"webhook" placeholder:"FILE" help:"Holds the secret that signs them."`
 }
 
+// mediaAddress is IP:PORT, or :PORT for a file that machines of either family share.
+type mediaAddress struct {
+	ip   netip.Addr
+	port uint16
+}
+
+func (a *mediaAddress) UnmarshalText(text []byte) error {
+	anyIP := bytes.HasPrefix(text, []byte(":"))
+	if anyIP {
+		text = append([]byte("0.0.0.0"), text...)
+	}
+	parsed, err := netip.ParseAddrPort(string(text))
+	if *a = (mediaAddress{port: parsed.Port()}); !anyIP {
+		a.ip = parsed.Addr()
+	}
+	return err
+}
+
+// bind takes IPv6 only if it is advertised, since a machine may have it turned off.
+func (a mediaAddress) bind(advertised []netip.Addr) netip.AddrPort {
+	every := netip.IPv4Unspecified()
+	if slices.ContainsFunc(advertised, func(ip netip.Addr) bool { return ip.Unmap().Is6() }) {
+		every = netip.IPv6Unspecified()
+	}
+	return netip.AddrPortFrom(cmp.Or(a.ip, every), a.port)
+}
+
 func (c *workerCommand) Validate() error {
 	switch {
 	case c.Capacity == 0:
 		return errors.New("--capacity must be at least 1")
 	case c.Loops < 0:
 		return errors.New("--loops must be at least 1")
-	case c.Media.IsValid() && !c.Media.Addr().IsUnspecified() && len(c.MediaAdvertise) == 0 && unreachable(c.Media.Addr()):
+	case c.Media.ip.IsValid() && !c.Media.ip.IsUnspecified() && len(c.MediaAdvertise) == 0 && unreachable(c.Media.ip):
 		return errors.New("--media must be an address that clients can send to, unless --media-advertise is")
 	case slices.ContainsFunc(c.MediaAdvertise, unreachable):
 		return errors.New("--media-advertise must be an address that clients can send to")
@@ -52,13 +82,13 @@ func (c *workerCommand) Validate() error {
 
 func (c *workerCommand) Run(ctx context.Context) (err error) {
 	cfg := worker.Config{
-		Name: c.Name, Host: c.Host, Zone: c.Zone, Build: version(), Listen: c.Listen, Advertise: c.Advertise, Ops: c.Ops,
-		Media: c.Media, MediaAdvertise: c.MediaAdvertise, Loops: c.Loops, Capacity: int(c.Capacity),
+		Name: c.Name, Host: c.Host, Zone: c.Zone, Build: ops.Version(), Listen: c.Listen, Advertise: c.Advertise, Ops: c.Ops,
+		Media: c.Media.bind(c.MediaAdvertise), MediaAdvertise: c.MediaAdvertise, Loops: c.Loops, Capacity: int(c.Capacity),
 	}
 	if cfg.Loops == 0 {
 		cfg.Loops = runtime.GOMAXPROCS(0)
 	}
-	if err := errors.Join(checkName(c.Name), checkMediaPorts(c.Media.Port(), cfg.Loops)); err != nil {
+	if err := errors.Join(checkName(c.Name), checkMediaPorts(c.Media.port, cfg.Loops)); err != nil {
 		return err
 	}
 	if cfg.Shards, err = c.shards(); err != nil {

@@ -45,18 +45,21 @@ func (workersListCommand) Run(ctx context.Context, parent *workersCommand) error
 type workersDrainCommand struct {
 	Names    []string      `arg:"" name:"worker" help:"The workers' names."`
 	Deadline time.Duration `default:"5m" help:"Fail if rooms are left after this long. The drain goes on, and so do their calls."`
-	Undo     bool          `help:"Let the workers take rooms again."`
+	Cordon   bool          `xor:"how" help:"Keep workers of these names drained through restarts too."`
+	Undo     bool          `xor:"how" help:"Let the workers take rooms again."`
 }
 
 func (c *workersDrainCommand) Run(ctx context.Context, parent *workersCommand) error {
-	method := http.MethodPut
+	method, verb := http.MethodPut, "drain"
 	if c.Undo {
 		method = http.MethodDelete
+	} else if c.Cordon {
+		verb = "cordon"
 	}
 	var chosen adminpb.Workers
 	for _, name := range c.Names {
 		var named adminpb.Workers
-		if err := parent.call(ctx, method, admin.Path("workers", name, "drain"), nil, &named); err != nil {
+		if err := parent.call(ctx, method, admin.Path("workers", name, verb), nil, &named); err != nil {
 			return err
 		}
 		chosen.Workers = append(chosen.Workers, named.GetWorkers()...)

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/credentials"
+	"github.com/lanternwork/lantern/internal/sim/cluster"
 	"github.com/lanternwork/lantern/proto/signalpb"
 	"github.com/lanternwork/lantern/token"
 )
@@ -207,4 +208,29 @@ func TestDrainingAWorker(t *testing.T) {
 	if out := l.cli("workers", "--json"); strings.Count(out, `"state": "ready"`) != 2 {
 		t.Errorf("after the undo: %s", out)
 	}
+}
+
+func TestACordonOutlastsRestartsUntilItIsUndone(t *testing.T) {
+	l := startLive(t, 2)
+	ada := l.enter("r", "ada")
+	bad := l.Process(ada.last.GetWorker())
+	l.cli("workers", "drain", "--cordon", bad.Name)
+	for _, p := range []*cluster.Process{bad, l.Process("s1")} {
+		must(t, p.Drain())
+		must(t, p.Restart(t.Context()))
+		must(t, p.Ready(t.Context()))
+	}
+	states := func(want string) func() bool {
+		return func() bool { out, _ := l.try("status"); return strings.Contains(out, want) }
+	}
+	eventually(t, states("1 ready, 1 draining"))
+	for i := range 4 {
+		if got := l.enter(strconv.Itoa(i), "bob").last.GetWorker(); got == bad.Name {
+			t.Fatalf("a new room went to %s", got)
+		}
+	}
+	l.cli("workers", "drain", "--undo", bad.Name)
+	eventually(t, states("2 ready, 0 draining"))
+	l.cli("workers", "drain", "--cordon", "not running")
+	l.cli("workers", "drain", "--undo", "not running")
 }

@@ -796,7 +796,9 @@ type Status struct {
 	Rooms        uint32 `protobuf:"varint,3,opt,name=rooms,proto3" json:"rooms,omitempty"`
 	Participants uint32 `protobuf:"varint,4,opt,name=participants,proto3" json:"participants,omitempty"`
 	// By state.
-	Workers       map[string]uint32 `protobuf:"bytes,5,rep,name=workers,proto3" json:"workers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Workers map[string]uint32 `protobuf:"bytes,5,rep,name=workers,proto3" json:"workers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// That of the gateway.
+	Build         string `protobuf:"bytes,6,opt,name=build,proto3" json:"build,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -864,6 +866,13 @@ func (x *Status) GetWorkers() map[string]uint32 {
 		return x.Workers
 	}
 	return nil
+}
+
+func (x *Status) GetBuild() string {
+	if x != nil {
+		return x.Build
+	}
+	return ""
 }
 
 type Shard struct {
@@ -1250,13 +1259,14 @@ const file_adminpb_admin_proto_rawDesc = "" +
 	"\x04host\x18\t \x01(\tR\x04host\x12\x12\n" +
 	"\x04zone\x18\n" +
 	" \x01(\tR\x04zone\x12\x14\n" +
-	"\x05build\x18\v \x01(\tR\x05build\"\x84\x02\n" +
+	"\x05build\x18\v \x01(\tR\x05build\"\x9a\x02\n" +
 	"\x06Status\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12,\n" +
 	"\x06shards\x18\x02 \x03(\v2\x14.lantern.admin.ShardR\x06shards\x12\x14\n" +
 	"\x05rooms\x18\x03 \x01(\rR\x05rooms\x12\"\n" +
 	"\fparticipants\x18\x04 \x01(\rR\fparticipants\x12<\n" +
-	"\aworkers\x18\x05 \x03(\v2\".lantern.admin.Status.WorkersEntryR\aworkers\x1a:\n" +
+	"\aworkers\x18\x05 \x03(\v2\".lantern.admin.Status.WorkersEntryR\aworkers\x12\x14\n" +
+	"\x05build\x18\x06 \x01(\tR\x05build\x1a:\n" +
 	"\fWorkersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x8e\x01\n" +

@@ -10,6 +10,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternwork/lantern/internal/ops"
+	"github.com/lanternwork/lantern/internal/placement"
 	"github.com/lanternwork/lantern/proto/adminpb"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -25,7 +27,7 @@ const (
 // status answers during an outage too, which is when it is wanted.
 func (c *call) status() (proto.Message, error) {
 	shards, _ := c.inspect(false)
-	status := &adminpb.Status{Gateway: c.Gateway, Workers: map[string]uint32{Ready: 0, Draining: 0, Failed: 0}}
+	status := &adminpb.Status{Gateway: c.Gateway, Build: ops.Version(), Workers: map[string]uint32{Ready: 0, Draining: 0, Failed: 0}}
 	for _, shard := range shards {
 		s := &adminpb.Shard{Available: shard != nil, Leader: shard.GetLeader(), Term: shard.GetTerm(), Era: shard.GetEra()}
 		for _, node := range shard.GetNodes() {
@@ -48,9 +50,44 @@ func (c *call) listWorkers() (proto.Message, error) {
 	return &adminpb.Workers{Workers: workers(shards)}, err
 }
 
-// drain starts a drain, or undoes it, and returns the worker at once. A name
-// stands for every live process that has it.
-func (c *call) drain() (proto.Message, error) {
+// drain starts a drain, and returns the worker at once. A name stands for every live process that has it.
+func (c *call) drain() (proto.Message, error) { return c.setDrain(false) }
+
+// cordon drains every process of a name, and those that start later too.
+func (c *call) cordon() (proto.Message, error) {
+	replies, err := c.askAll(drainMessage(placement.Cordon(c.PathValue("worker")), false))
+	if err != nil {
+		return nil, err
+	}
+	if slices.ContainsFunc(replies, refused) {
+		return nil, refusal(signalpb.Error_CODE_LIMIT, "the store has all the cordons that it can keep, or is of an older build")
+	}
+	named, err := c.namedWorkers()
+	return &adminpb.Workers{Workers: named}, err
+}
+
+// undrain undoes a drain and a cordon.
+func (c *call) undrain() (proto.Message, error) {
+	replies, err := c.askAll(drainMessage(placement.Cordon(c.PathValue("worker")), true))
+	if err != nil {
+		return nil, err
+	}
+	undone, err := c.setDrain(true)
+	if failed, ok := errors.AsType[*Error](err); ok && failed.Status == http.StatusNotFound && !refused(replies[0]) {
+		return &adminpb.Workers{}, nil // There was a cordon, though no worker of that name runs.
+	}
+	return undone, err
+}
+
+func refused(reply *clusterpb.Reply) bool {
+	return reply.GetFailure() != clusterpb.Reply_FAILURE_UNSPECIFIED
+}
+
+func drainMessage(id uint64, undo bool) *clusterpb.ToStore {
+	return &clusterpb.ToStore{Kind: &clusterpb.ToStore_Drain{Drain: &clusterpb.Drain{Worker: id, Undo: undo}}}
+}
+
+func (c *call) setDrain(undo bool) (*adminpb.Workers, error) {
 	named, err := c.namedWorkers()
 	if err != nil {
 		return nil, err
@@ -59,8 +96,7 @@ func (c *call) drain() (proto.Message, error) {
 		return nil, refusal(signalpb.Error_CODE_NOT_FOUND, "no live worker is named %q", c.PathValue("worker"))
 	}
 	for _, w := range named {
-		drain := &clusterpb.Drain{Worker: w.GetId(), Undo: c.Method == http.MethodDelete}
-		if _, err := c.askAll(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Drain{Drain: drain}}); err != nil {
+		if _, err := c.askAll(drainMessage(w.GetId(), undo)); err != nil {
 			return nil, err
 		}
 	}

@@ -66,7 +66,8 @@ func Handler(cfg Config) http.Handler {
 		"GET /v1/status":                    (*call).status,
 		"GET /v1/workers":                   (*call).listWorkers,
 		"PUT /v1/workers/{worker}/drain":    (*call).drain,
-		"DELETE /v1/workers/{worker}/drain": (*call).drain,
+		"PUT /v1/workers/{worker}/cordon":   (*call).cordon,
+		"DELETE /v1/workers/{worker}/drain": (*call).undrain,
 
 		"GET /v1/rooms":            (*call).listRooms,
 		"POST /v1/rooms":           (*call).createRoom,
