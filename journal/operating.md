@@ -62,3 +62,16 @@ The certificate's expiry was set when the files were read, and they are read at 
 date, and its alert, after a rotation. The metric now looks when it is scraped. Rotation also checked that the old certificates were
 valid, so it refused expired ones and pointed to `init`, which pointed back. With certificates that expired under a running cluster, `add` and `use`
 back to back brought every node to the new ones without a restart, and a node that was then killed joined again.
+
+## Cordons
+
+A drain names a process, so a bad machine took rooms again once its supervisor restarted it. Making every drain outlast a restart would
+break the upgrade, which is a drain and then a restart. A flag on the machine would need a login on the machine that is suspect. So a cordon
+is a second kind of drain, by name. It needed no new store format: workers' ids are odd, so an even hash of the name goes in the same
+list, where an older leader sees only a worker that it does not know.
+
+## `lantern dev` on a chosen port
+
+Links died with each restart, as the gateways' ports and the keys were new. Fixed ports counted from the page's would collide with
+an app's own (3000 is followed by 3001), and could land on ports that browsers bar. So the page's port proxies the gateways, and the
+keys are kept for each port in the user's cache folder. Without `--port` nothing is kept, and clients dial the gateways directly.

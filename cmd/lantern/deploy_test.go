@@ -74,7 +74,9 @@ func TestAlertsFireWhenTheyShould(t *testing.T) {
 	if err != nil {
 		t.Skip("this needs Prometheus's promtool")
 	}
-	if out, err := exec.CommandContext(t.Context(), promtool, "test", "rules", "../../deploy/monitoring/alerts_test.yaml").CombinedOutput(); err != nil {
-		t.Errorf("%v\n%s", err, out)
+	for _, line := range []string{"test rules ../../deploy/monitoring/alerts_test.yaml", "check config ../../deploy/monitoring/prometheus.yaml"} {
+		if out, err := exec.CommandContext(t.Context(), promtool, strings.Fields(line)...).CombinedOutput(); err != nil {
+			t.Errorf("%v\n%s", err, out)
+		}
 	}
 }

@@ -1,9 +1,17 @@
 package main
 
 import (
+	"bytes"
+	"cmp"
+	"errors"
+	"io"
 	"maps"
 	"net"
+	"net/netip"
 	"os"
+	"os/exec"
+	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -59,5 +67,112 @@ func TestOnlyEvictionsReplaceStorePods(t *testing.T) {
 	}
 	if strategy, budget := specs["StatefulSet"].UpdateStrategy.Type, specs["PodDisruptionBudget"].MaxUnavailable; strategy != "OnDelete" || budget != 1 {
 		t.Errorf("the update strategy is %q, and the budget allows %d", strategy, budget)
+	}
+}
+
+// workload is as much of a Deployment, StatefulSet or ConfigMap as the tests read.
+type workload struct {
+	Kind     string
+	Metadata struct{ Name string }
+	Data     map[string]string
+	Spec     struct {
+		Template struct {
+			Metadata struct{ Annotations map[string]string }
+			Spec     struct {
+				Containers []struct {
+					Name string
+					Env  []struct{ Name, Value string }
+				}
+			}
+		}
+	}
+}
+
+// workloads returns each object by its kind and name.
+func workloads(t *testing.T, manifests []byte) map[string]workload {
+	objects := map[string]workload{}
+	for decoder := yaml.NewDecoder(bytes.NewReader(manifests)); ; {
+		var w workload
+		if err := decoder.Decode(&w); errors.Is(err, io.EOF) {
+			return objects
+		} else if err != nil {
+			t.Fatal(err)
+		}
+		objects[w.Kind+"/"+w.Metadata.Name] = w
+	}
+}
+
+// parseAsPod parses a role's settings with the variables that its pod gets on a node.
+func parseAsPod(t *testing.T, w workload, config, nodeIP string) (line commandLine) {
+	container := w.Spec.Template.Spec.Containers[0]
+	for _, v := range container.Env {
+		t.Setenv(v.Name, strings.ReplaceAll(cmp.Or(v.Value, "store-0"), "$(NODE_IP)", nodeIP))
+	}
+	if _, err := kong.Must(&line).Parse([]string{container.Name, "--config", config}); err != nil {
+		t.Fatalf("%s: %v", container.Name, err)
+	}
+	return line
+}
+
+func checkWorkerPod(t *testing.T, w workload, config string) {
+	for _, node := range []string{"10.0.0.7", "fd00::7"} {
+		t.Run(node, func(t *testing.T) {
+			worker, ip := parseAsPod(t, w, config, node).Worker, netip.MustParseAddr(node)
+			for _, address := range []string{worker.Listen, worker.Ops} {
+				if tcp, err := net.ResolveTCPAddr("tcp", address); err != nil || tcp.IP.String() != node {
+					t.Errorf("%s is %v: %v", address, tcp, err)
+				}
+			}
+			if bound := worker.Media.bind(worker.MediaAdvertise); bound.Addr().Is6() != ip.Is6() || bound.Port() != 20000 {
+				t.Errorf("media is bound to %v", bound)
+			}
+		})
+	}
+}
+
+func TestTheKubernetesWorkerStartsOnNodesOfEitherFamily(t *testing.T) {
+	manifests, err := os.ReadFile("../../deploy/kubernetes/worker.yaml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	checkWorkerPod(t, workloads(t, manifests)["Deployment/worker"], "../../deploy/kubernetes/lantern.yaml")
+}
+
+func TestTheHelmChart(t *testing.T) {
+	if _, err := exec.LookPath("helm"); err != nil {
+		t.Skip("this needs helm")
+	}
+	helm := func(verb string, settings ...string) []byte {
+		args := []string{verb, "../../deploy/helm/lantern", "--kube-version", "1.34.0"}
+		for _, setting := range settings {
+			args = append(args, "--set", setting)
+		}
+		out, err := exec.CommandContext(t.Context(), "helm", args...).Output()
+		if err != nil {
+			t.Fatalf("helm %q: %v\n%s", args, err, out)
+		}
+		return out
+	}
+	everything := []string{
+		"store.replicas=5", "monitoring.enabled=true", "gateway.turn.urls={turn:relay.example}", "gateway.turn.secret=turn",
+		"worker.webhook.url=https://app.example/hooks", "worker.webhook.secret=hooks",
+	}
+	helm("lint", everything...)
+	before, after := workloads(t, helm("template", everything...)), workloads(t, helm("template", append(everything, "worker.flags.capacity=900")...))
+	for role, name := range map[string]string{"store": "StatefulSet/store", "gateway": "Deployment/gateway", "worker": "Deployment/worker"} {
+		t.Run(role, func(t *testing.T) {
+			config := filepath.Join(t.TempDir(), "lantern.yaml")
+			if err := os.WriteFile(config, []byte(after["ConfigMap/lantern-"+role].Data["lantern.yaml"]), 0o600); err != nil {
+				t.Fatal(err)
+			}
+			if line := parseAsPod(t, after[name], config, "10.0.0.7"); role == "worker" {
+				if checkWorkerPod(t, after[name], config); line.Worker.Capacity != 900 {
+					t.Errorf("the capacity is %d", line.Worker.Capacity)
+				}
+			}
+			if restarts := !reflect.DeepEqual(before[name].Spec, after[name].Spec); restarts != (role == "worker") {
+				t.Errorf("a change to the workers' flags restarts it: %v", restarts)
+			}
+		})
 	}
 }

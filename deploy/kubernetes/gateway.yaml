@@ -38,7 +38,7 @@ spec:
         seccompProfile: {type: RuntimeDefault}
       containers:
         - name: gateway
-          image: lantern
+          image: lantern-gateway
           args: [gateway, --config, /config/lantern.yaml]
           env:
             - name: LANTERN_NAME

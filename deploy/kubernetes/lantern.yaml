@@ -20,7 +20,7 @@ worker:
   credentials: /credentials
   store: &shards
     - store-0.store.lantern.svc.cluster.local.:7000,store-1.store.lantern.svc.cluster.local.:7000,store-2.store.lantern.svc.cluster.local.:7000
-  media: 0.0.0.0:20000
+  media: :20000
 
 gateway:
   credentials: /credentials

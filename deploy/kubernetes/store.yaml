@@ -44,7 +44,7 @@ spec:
         seccompProfile: {type: RuntimeDefault}
       containers:
         - name: store
-          image: lantern
+          image: lantern-store
           args: [store, --config, /config/lantern.yaml]
           env:
             - name: LANTERN_NAME

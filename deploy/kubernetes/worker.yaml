@@ -29,7 +29,7 @@ spec:
         seccompProfile: {type: RuntimeDefault}
       containers:
         - name: worker
-          image: lantern
+          image: lantern-worker
           args: [worker, --config, /config/lantern.yaml]
           env:
             - name: LANTERN_NAME
@@ -38,8 +38,9 @@ spec:
               valueFrom: {fieldRef: {fieldPath: spec.nodeName}}
             - name: NODE_IP
               valueFrom: {fieldRef: {fieldPath: status.hostIP}}
-            - {name: LANTERN_LISTEN, value: "$(NODE_IP):7100"}
-            - {name: LANTERN_OPS, value: "$(NODE_IP):7109"}
+            # The brackets are for IPv6, and do no harm to IPv4.
+            - {name: LANTERN_LISTEN, value: "[$(NODE_IP)]:7100"}
+            - {name: LANTERN_OPS, value: "[$(NODE_IP)]:7109"}
             # Clients must be able to reach this. See "Public addresses" in docs/deploy.md.
             - {name: LANTERN_MEDIA_ADVERTISE, value: "$(NODE_IP)"}
           ports:

@@ -120,6 +120,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is close to dropping video layers."
 
+      - alert: LanternWorkerDropsArrivals
+        expr: rate(lantern_worker_datagrams_overflowed_total[5m]) > 0.001 * rate(lantern_worker_packets_received_total[5m]) + 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: The media sockets of {{ $labels.instance }} overflow.
+
       - alert: LanternRoomIsQuarantined
         expr: lantern_store_rooms_quarantined > 0
         labels: {severity: ticket}

@@ -1,0 +1,59 @@
+{{/* Each role's section of the configuration file, before its `flags`. */}}
+
+{{/* A final dot keeps a name that has no record from being asked of public DNS. */}}
+{{- define "lantern.storeDomain" -}}
+store.{{ .Release.Namespace }}.svc.{{ trimSuffix "." .Values.clusterDomain }}.
+{{- end }}
+
+{{- define "lantern.peers" -}}
+{{- range until (int .Values.store.replicas) }}
+store-{{ . }}: store-{{ . }}.{{ include "lantern.storeDomain" $ }}:7001
+{{- end }}
+{{- end }}
+
+{{- define "lantern.shard" -}}
+{{- range until (int .Values.store.replicas) }}{{ if . }},{{ end }}store-{{ . }}.{{ include "lantern.storeDomain" $ }}:7000{{ end }}
+{{- end }}
+
+{{- define "lantern.flags.store" -}}
+data: /data/store
+listen: ":7000"
+peer-listen: ":7001"
+ops: ":7009"
+found: true
+peers: {{- include "lantern.peers" . | indent 2 }}
+{{- end }}
+
+{{- define "lantern.flags.gateway" -}}
+store: [{{ include "lantern.shard" . | quote }}]
+listen: ":8443"
+ops: ":7209"
+{{- if .Values.gateway.tlsSecret }}
+tls-cert: /tls/tls.crt
+tls-key: /tls/tls.key
+{{- end }}
+{{- with .Values.gateway.turn.urls }}
+turn-url: {{ toJson . }}
+turn-secret-file: /turn/secret
+{{- end }}
+{{- end }}
+
+{{- define "lantern.flags.worker" -}}
+store: [{{ include "lantern.shard" . | quote }}]
+media: ":{{ .Values.worker.mediaPort }}"
+{{- with .Values.worker.webhook.url }}
+webhook-url: {{ quote . }}
+webhook-secret-file: /webhook/secret
+{{- end }}
+{{- end }}
+
+{{/* The whole file. It takes the chart's root and a role. */}}
+{{- define "lantern.config" -}}
+{{- $flags := include (print "lantern.flags." .role) .root | fromYaml }}
+{{- $flags = mergeOverwrite (set $flags "credentials" "/credentials") (get .root.Values .role).flags }}
+{{- $file := dict "log-format" "json" "log-level" .root.Values.logLevel .role $flags }}
+{{- if eq .role "store" }}
+{{- $_ := set $file "recover" (pick $flags "credentials" "peers") }}
+{{- end }}
+{{- toYaml $file }}
+{{- end }}

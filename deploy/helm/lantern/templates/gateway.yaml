@@ -1,0 +1,48 @@
+{{- $this := dict "root" . "role" "gateway" "secrets" dict }}
+{{- with .Values.gateway.tlsSecret }}{{ $_ := set $this.secrets "tls" . }}{{ end }}
+{{- if .Values.gateway.turn.urls }}
+{{- $_ := set $this.secrets "turn" (required "gateway.turn.urls needs gateway.turn.secret" .Values.gateway.turn.secret) }}
+{{- end -}}
+apiVersion: v1
+kind: Service
+metadata:
+  name: gateway
+  annotations: {{ toJson .Values.gateway.service.annotations }}
+spec:
+  type: {{ .Values.gateway.service.type }}
+  selector: {{ include "lantern.labels" $this }}
+  ports:
+    - {name: clients, port: {{ .Values.gateway.service.port }}, targetPort: clients}
+---
+apiVersion: apps/v1
+kind: Deployment
+metadata:
+  name: gateway
+spec:
+  replicas: {{ .Values.gateway.replicas }}
+  strategy:
+    rollingUpdate: {maxSurge: 1, maxUnavailable: 0}
+  selector:
+    matchLabels: {{ include "lantern.labels" $this }}
+  template:
+    metadata:
+      {{- include "lantern.podMetadata" $this | nindent 6 }}
+    spec:
+      {{- include "lantern.pod" $this | nindent 6 }}
+      topologySpreadConstraints:
+        - topologyKey: kubernetes.io/hostname
+          maxSkew: 1
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector:
+            matchLabels: {{ include "lantern.labels" $this }}
+      containers:
+        - {{ include "lantern.container" $this | indent 10 | trim }}
+          env:
+            - name: LANTERN_NAME
+              valueFrom: {fieldRef: {fieldPath: metadata.name}}
+          lifecycle:
+            # Let the load balancer forget this pod, or the clients that it sends away would come back to it.
+            preStop: {sleep: {seconds: 10}}
+          ports:
+            - {name: clients, containerPort: 8443}
+            - {name: ops, containerPort: 7209}

@@ -1,0 +1,24 @@
+{{- range $role := list "store" "gateway" "worker" }}
+{{- $this := dict "root" $ "role" $role }}
+---
+apiVersion: v1
+kind: ConfigMap
+metadata:
+  name: lantern-{{ $role }}
+data:
+  lantern.yaml: |
+    {{- include "lantern.config" $this | nindent 4 }}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: {{ $role }}
+spec:
+  maxUnavailable: 1
+  {{- if eq $role "store" }}
+  # An unready node may be the one that the others wait for, so it can always be replaced.
+  unhealthyPodEvictionPolicy: AlwaysAllow
+  {{- end }}
+  selector:
+    matchLabels: {{ include "lantern.labels" $this }}
+{{- end }}

@@ -1,0 +1,43 @@
+{{- $this := dict "root" . "role" "worker" "secrets" dict }}
+{{- if .Values.worker.webhook.url }}
+{{- $_ := set $this.secrets "webhook" (required "worker.webhook.url needs worker.webhook.secret" .Values.worker.webhook.secret) }}
+{{- end -}}
+# A Deployment, not a DaemonSet, so that `kubectl drain` evicts a worker and waits for it.
+apiVersion: apps/v1
+kind: Deployment
+metadata:
+  name: worker
+spec:
+  replicas: {{ .Values.worker.replicas }}
+  strategy:
+    rollingUpdate: {maxSurge: 1, maxUnavailable: 0}
+  selector:
+    matchLabels: {{ include "lantern.labels" $this }}
+  template:
+    metadata:
+      {{- include "lantern.podMetadata" $this | nindent 6 }}
+    spec:
+      {{- include "lantern.pod" $this | nindent 6 }}
+      # A drain waits for a store quorum and for room elsewhere, and a kill then would stop the calls.
+      terminationGracePeriodSeconds: 86400
+      # Clients send media straight to the node.
+      hostNetwork: true
+      dnsPolicy: ClusterFirstWithHostNet
+      containers:
+        - {{ include "lantern.container" $this | indent 10 | trim }}
+          env:
+            - name: LANTERN_NAME
+              valueFrom: {fieldRef: {fieldPath: metadata.name}}
+            - name: LANTERN_HOST
+              valueFrom: {fieldRef: {fieldPath: spec.nodeName}}
+            - name: NODE_IP
+              valueFrom: {fieldRef: {fieldPath: status.hostIP}}
+            # The brackets are for IPv6, and do no harm to IPv4.
+            - {name: LANTERN_LISTEN, value: "[$(NODE_IP)]:7100"}
+            - {name: LANTERN_OPS, value: "[$(NODE_IP)]:7109"}
+            {{- if not (hasKey .Values.worker.flags "media-advertise") }}
+            - {name: LANTERN_MEDIA_ADVERTISE, value: "$(NODE_IP)"}
+            {{- end }}
+          ports:
+            - {name: links, containerPort: 7100}
+            - {name: ops, containerPort: 7109}

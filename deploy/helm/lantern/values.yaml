@@ -1,0 +1,64 @@
+# docs/deploy.md says which secrets to make first.
+
+image:
+  repository: registry.example.com/lantern
+  pullSecrets: []
+
+clusterDomain: cluster.local
+logLevel: info
+
+# Each role has its own tag, so that an upgrade takes them in turn: store, gateway, worker.
+# `flags` adds to the role's section of the configuration file, and a change restarts that role alone.
+
+store:
+  # After a change to the store, run deploy/kubernetes/roll-store.sh.
+  tag: v0.1.0
+  replicas: 3
+  flags: {}
+  storage: 32Gi
+  # Empty for the cluster's default.
+  storageClass: ""
+  resources:
+    requests: {cpu: "4", memory: 8Gi}
+  nodeSelector: {}
+  tolerations: []
+
+gateway:
+  tag: v0.1.0
+  replicas: 2
+  flags: {}
+  # Empty if the load balancer ends TLS.
+  tlsSecret: lantern-tls
+  service:
+    type: LoadBalancer
+    port: 443
+    annotations: {}
+  turn:
+    urls: []
+    # A secret whose key `secret` holds coturn's static-auth-secret.
+    secret: ""
+  resources:
+    requests: {cpu: "2", memory: 2Gi}
+  nodeSelector: {}
+  tolerations: []
+
+worker:
+  tag: v0.1.0
+  # An update needs one more node than this.
+  replicas: 3
+  flags: {}
+  # Clients must reach a node at its own address, on this UDP port and one more for each further core.
+  mediaPort: 20000
+  webhook:
+    url: ""
+    # A secret whose key `secret` signs the webhooks.
+    secret: ""
+  resources:
+    requests: {cpu: "4", memory: 4Gi}
+  nodeSelector: {lantern/worker: "true"}
+  tolerations: []
+
+monitoring:
+  # Adds a PodMonitor and the alerts, for the Prometheus operator.
+  enabled: false
+  labels: {}
