@@ -34,9 +34,9 @@ type handoffLink struct {
 	peer *logpb.Worker
 
 	mu sync.Mutex
-	// conn is nil until the dial is done, and pending is the request that waits for that.
+	// conn is nil until the dial is done, and pending holds the messages that wait for that.
 	conn    conn
-	pending *clusterpb.HandoffRequest
+	pending []proto.Message
 	streams map[uint32]*handoffStream
 	opened  uint32
 	// shared says that the other end takes further streams. Older builds take one.
@@ -68,7 +68,7 @@ func (h *handoffLinks) to(peer *logpb.Worker) *handoffLink {
 			return l
 		}
 	}
-	l := &handoffLink{worker: h.worker, peer: peer, streams: map[uint32]*handoffStream{}, used: h.worker.now()}
+	l := &handoffLink{worker: h.worker, peer: peer, streams: map[uint32]*handoffStream{}, shared: peer.GetSharesLinks(), used: h.worker.now()}
 	h.links = append(h.links, l)
 	h.worker.dialWorker(l)
 	return l
@@ -87,12 +87,10 @@ func (h *handoffLinks) ask(o *owner, claim *logpb.Claim) conn {
 	switch request := (&clusterpb.HandoffRequest{Room: o.name, Claim: claim, Shared: true}); {
 	case l.closed:
 		s.end()
-	case l.conn == nil:
-		l.pending = request
 	case s.id == 0:
-		l.conn.Send(request)
+		l.send(request)
 	default:
-		l.conn.Send(&clusterpb.Handoff{Stream: s.id, Kind: &clusterpb.Handoff_Request{Request: request}})
+		l.send(&clusterpb.Handoff{Stream: s.id, Kind: &clusterpb.Handoff_Request{Request: request}})
 	}
 	return s
 }
@@ -154,13 +152,22 @@ func (l *handoffLink) connected(c conn) {
 	defer l.mu.Unlock()
 	if l.conn = c; l.closed {
 		c.Close()
-	} else if l.pending != nil {
-		c.Send(l.pending)
+	}
+	for _, m := range l.pending {
+		c.Send(m)
+	}
+	l.pending = nil
+}
+
+func (l *handoffLink) send(m proto.Message) {
+	if l.conn == nil {
+		l.pending = append(l.pending, m)
+	} else {
+		l.conn.Send(m)
 	}
 }
 
 func (w *worker) acceptHandoffLink(c conn) *handoffLink {
-	c.Send(&clusterpb.Handoff{Kind: &clusterpb.Handoff_Shared{Shared: true}})
 	return &handoffLink{worker: w, conn: c, streams: map[uint32]*handoffStream{}}
 }
 
@@ -195,8 +202,6 @@ func (l *handoffLink) receive(m *clusterpb.Handoff) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	switch s := l.streams[m.Stream]; {
-	case m.GetShared():
-		l.shared = true
 	case s == nil:
 	case m.GetClose():
 		s.end()
@@ -228,7 +233,7 @@ func (l *handoffLink) release(s *handoffStream) {
 	if l.shared = l.shared && s.heard; !l.shared && len(l.streams) == 0 {
 		l.close()
 	} else {
-		l.conn.Send(&clusterpb.Handoff{Stream: s.id, Kind: &clusterpb.Handoff_Close{Close: true}})
+		l.send(&clusterpb.Handoff{Stream: s.id, Kind: &clusterpb.Handoff_Close{Close: true}})
 	}
 }
 

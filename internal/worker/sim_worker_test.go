@@ -65,7 +65,7 @@ func (plainKeys) Open(sealed, context []byte) ([]byte, error) {
 
 func (w *world) addWorker() {
 	number := len(w.workers) + 1
-	self := &logpb.Worker{Id: uint64(number), Name: fmt.Sprint("w", number)}
+	self := &logpb.Worker{Id: uint64(number), Name: fmt.Sprint("w", number), SharesLinks: number%5 != 0}
 	inner, err := newWorker(self.Name, plainKeys{})
 	if err != nil {
 		panic(err)

@@ -98,7 +98,6 @@ type Handoff struct {
 	//	*Handoff_Relay
 	//	*Handoff_Request
 	//	*Handoff_Close
-	//	*Handoff_Shared
 	Kind          isHandoff_Kind `protobuf_oneof:"kind"`
 	Stream        uint32         `protobuf:"varint,8,opt,name=stream,proto3" json:"stream,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -196,15 +195,6 @@ func (x *Handoff) GetClose() bool {
 	return false
 }
 
-func (x *Handoff) GetShared() bool {
-	if x != nil {
-		if x, ok := x.Kind.(*Handoff_Shared); ok {
-			return x.Shared
-		}
-	}
-	return false
-}
-
 func (x *Handoff) GetStream() uint32 {
 	if x != nil {
 		return x.Stream
@@ -236,18 +226,13 @@ type Handoff_Relay struct {
 }
 
 type Handoff_Request struct {
-	// Opens a further stream. Only for a link that is shared.
+	// Opens a further stream. Only for an old owner that shares links.
 	Request *HandoffRequest `protobuf:"bytes,5,opt,name=request,proto3,oneof"`
 }
 
 type Handoff_Close struct {
 	// Ends the stream.
 	Close bool `protobuf:"varint,6,opt,name=close,proto3,oneof"`
-}
-
-type Handoff_Shared struct {
-	// The old owner's greeting: it takes further streams on this link.
-	Shared bool `protobuf:"varint,7,opt,name=shared,proto3,oneof"`
 }
 
 func (*Handoff_Precopy) isHandoff_Kind() {}
@@ -261,8 +246,6 @@ func (*Handoff_Relay) isHandoff_Kind() {}
 func (*Handoff_Request) isHandoff_Kind() {}
 
 func (*Handoff_Close) isHandoff_Kind() {}
-
-func (*Handoff_Shared) isHandoff_Kind() {}
 
 // Parts add up to one HandoffState. Each is encoded apart, so that a large room's cores can share the work.
 type Parts struct {
@@ -1422,15 +1405,14 @@ const file_clusterpb_handoff_proto_rawDesc = "" +
 	"\x0eHandoffRequest\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12(\n" +
 	"\x05claim\x18\x02 \x01(\v2\x12.lantern.log.ClaimR\x05claim\x12\x16\n" +
-	"\x06shared\x18\x03 \x01(\bR\x06shared\"\xd3\x02\n" +
+	"\x06shared\x18\x03 \x01(\bR\x06shared\"\xb9\x02\n" +
 	"\aHandoff\x122\n" +
 	"\aprecopy\x18\x01 \x01(\v2\x16.lantern.cluster.PartsH\x00R\aprecopy\x12\x16\n" +
 	"\x05ready\x18\x02 \x01(\bH\x00R\x05ready\x12=\n" +
 	"\rhandoff_state\x18\x03 \x01(\v2\x16.lantern.cluster.PartsH\x00R\fhandoffState\x12.\n" +
 	"\x05relay\x18\x04 \x01(\v2\x16.lantern.cluster.RelayH\x00R\x05relay\x12;\n" +
 	"\arequest\x18\x05 \x01(\v2\x1f.lantern.cluster.HandoffRequestH\x00R\arequest\x12\x16\n" +
-	"\x05close\x18\x06 \x01(\bH\x00R\x05close\x12\x18\n" +
-	"\x06shared\x18\a \x01(\bH\x00R\x06shared\x12\x16\n" +
+	"\x05close\x18\x06 \x01(\bH\x00R\x05close\x12\x16\n" +
 	"\x06stream\x18\b \x01(\rR\x06streamB\x06\n" +
 	"\x04kind\"!\n" +
 	"\x05Parts\x12\x18\n" +
@@ -1609,7 +1591,6 @@ func file_clusterpb_handoff_proto_init() {
 		(*Handoff_Relay)(nil),
 		(*Handoff_Request)(nil),
 		(*Handoff_Close)(nil),
-		(*Handoff_Shared)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
