@@ -82,6 +82,9 @@ func (h *history) trim(j *journal, snapshot mark, n need) {
 // snapshot replaces the store's snapshot when that is due, which bounds both
 // the log and a successor's replay.
 func (o *owner) snapshot() {
+	if o.phase != running {
+		return
+	}
 	h, j, position := &o.history, o.journal, o.state.Position()
 	// An ended meeting's log no longer grows, and its history must go all the same.
 	due := o.awake >= h.due && (position != h.position || len(j.records) > 0)

@@ -201,6 +201,9 @@ func (o *owner) after(f func()) {
 
 // flush sends the store what was proposed since the last call.
 func (o *owner) flush() {
+	if o.phase != running || o.resending {
+		return
+	}
 	for position, entries := o.journal.unsent(); entries != nil; position, entries = o.journal.unsent() {
 		o.sendAppend(position, entries)
 	}

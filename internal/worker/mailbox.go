@@ -44,3 +44,9 @@ func (m *mailbox[T]) take() []T {
 type countdown struct{ atomic.Int32 }
 
 func (c *countdown) done() bool { return c.Add(-1) == 0 }
+
+func (m *mailbox[T]) empty() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return len(m.queued) == 0
+}

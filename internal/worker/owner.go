@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"runtime/debug"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -18,6 +19,10 @@ import (
 
 const (
 	tickInterval = time.Second
+	// Ticks fall on multiples of tickGrid, so that many rooms share one wake-up.
+	tickGrid = tickInterval / 8
+	// briefRoom is the largest room whose requests and commits are quick enough for postBrief.
+	briefRoom = 64
 	// busyTickInterval serves an owner that is waiting for a handoff to finish.
 	busyTickInterval = 50 * time.Millisecond
 	// settleTime is how long a handoff is watched that closely.
@@ -41,7 +46,7 @@ const (
 )
 
 // owner runs one room under one epoch. Only name, epoch, shard, revoked, ended,
-// clock and post may be used from other goroutines.
+// clock, post and postBrief may be used from other goroutines.
 type owner struct {
 	worker  *worker
 	name    string
@@ -53,7 +58,9 @@ type owner struct {
 	// offset takes the worker's clock to the room's.
 	offset time.Duration
 	inbox  *mailbox[func()]
-	log    *slog.Logger
+	// turn is held by whichever goroutine is acting as the owner.
+	turn sync.Mutex
+	log  *slog.Logger
 
 	phase    phase
 	since    time.Duration // When the phase began.
@@ -135,7 +142,7 @@ func (o *owner) run(ctx context.Context) {
 	var steps atomic.Int64 // There is one at least every tickInterval.
 	defer watch("the owner of room "+strconv.Quote(o.name), &steps, ownerPatience)()
 	for steps.Add(1); o.step(); steps.Add(1) {
-		timer.Reset(o.due - o.clock())
+		timer.Reset(o.untilDue())
 		select {
 		case <-o.inbox.filled:
 		case <-timer.C:
@@ -145,8 +152,16 @@ func (o *owner) run(ctx context.Context) {
 	}
 }
 
+func (o *owner) untilDue() time.Duration {
+	o.turn.Lock()
+	defer o.turn.Unlock()
+	return o.due - o.clock()
+}
+
 // step does all that is waiting or due, and reports whether the owner lives on.
 func (o *owner) step() bool {
+	o.turn.Lock()
+	defer o.turn.Unlock()
 	for _, task := range o.inbox.take() {
 		o.guard(task)
 	}
@@ -154,12 +169,8 @@ func (o *owner) step() bool {
 	if o.clock() >= o.due {
 		o.guard(o.tick)
 	}
-	if o.phase == running {
-		o.guard(o.snapshot)
-	}
-	if o.phase == running && !o.resending {
-		o.guard(o.flush)
-	}
+	o.guard(o.snapshot)
+	o.guard(o.flush)
 	if o.phase != stopped {
 		return true
 	}
@@ -168,6 +179,26 @@ func (o *owner) step() bool {
 		o.guard(task)
 	}
 	return false
+}
+
+// postBrief is post for a task that takes microseconds in a small room. If the owner is
+// idle the caller runs it, since waking a thread would cost more than the task.
+func (o *owner) postBrief(task func()) {
+	if !o.turn.TryLock() {
+		o.post(task)
+		return
+	}
+	defer o.turn.Unlock()
+	if o.phase != running || len(o.people) > briefRoom || !o.inbox.empty() {
+		o.post(task)
+		return
+	}
+	due := o.due
+	o.guard(task)
+	if o.due < due || o.history.overgrown(o.journal) {
+		signal(o.inbox.filled)
+	}
+	o.guard(o.flush)
 }
 
 // guard keeps a bug in one room from ending the others on this worker.
@@ -195,7 +226,7 @@ func (o *owner) tick() {
 		o.awake += min(now-o.ticked, 2*tickInterval)
 		o.storeSeen = now
 	}
-	o.ticked, o.due = now, now+tickInterval
+	o.ticked, o.due = now, now+tickInterval-o.worker.now()%tickGrid
 	if o.phase == starting || o.wanted != 0 || now-o.since < settleTime && (o.phase != running || o.handoff.previous != nil) {
 		o.due = now + busyTickInterval
 	}
