@@ -1,0 +1,61 @@
+//go:build !race
+
+package worker
+
+import (
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
+)
+
+// drainPrepared drains a room to a worker that prepares it, and calls meanwhile
+// before that answers. It returns the Assigns that the worker is then sent.
+func (r *simRoom) drainPrepared(meanwhile func(*simWorker)) (assigns []*clusterpb.Assign) {
+	w, epoch := r.w, r.claim.Epoch
+	for _, sw := range w.workers {
+		sw.shards.hello.Prepares = true
+		sw.shards.onMessage = func(shard int, m *clusterpb.FromStore) {
+			if m.GetPrepare().GetLog().GetRoom() == r.name {
+				meanwhile(sw)
+			} else if m.GetAssign().GetLog().GetRoom() == r.name {
+				assigns = append(assigns, proto.CloneOf(m.GetAssign()))
+			}
+			sw.fromStore(shard, m)
+		}
+	}
+	r.owner().stopping.Store(true)
+	w.run(2 * second)
+	w.require(r.claim.Epoch == epoch+1 && r.claim.Cause == logpb.Claim_CAUSE_DRAINED, "P6", "the drain ends with %v", r.claim)
+	return assigns
+}
+
+func TestAPreparedSuccessorAppliesWhatWasLoggedMeanwhile(t *testing.T) {
+	schedule(t, shortBlocks, func(w *world, r *simRoom) {
+		var visitor *simClient
+		assigns := r.drainPrepared(func(sw *simWorker) {
+			sw.shards.leader.stall(600 * ms)
+			visitor = r.visit()
+		})
+		if len(assigns) != 1 || assigns[0].Prepared == 0 || len(assigns[0].Log.Records) < 3 || assigns[0].Log.Snapshot != nil {
+			t.Fatalf("the successor is sent %v", assigns)
+		}
+		state := r.running().state
+		w.until(func() bool { return state.Position() == uint64(len(r.records)) })
+		w.require(state.Member(visitor.id) != nil && proto.Equal(state.Snapshot(), r.replay(state.Position()).Snapshot()), "P1", "the successor's state is not the log's")
+	})
+}
+
+func TestASuccessorThatHasLostItsPreparationAsksForTheWholeLog(t *testing.T) {
+	schedule(t, shortBlocks, func(w *world, r *simRoom) {
+		assigns := r.drainPrepared(func(sw *simWorker) {
+			sw.shards.leader.stall(50 * ms)
+			w.after(20*ms, &sw.process, func() { clear(sw.preparations) })
+		})
+		if len(assigns) != 2 || assigns[0].Prepared == 0 || assigns[1].Prepared != 0 {
+			t.Errorf("the successor is sent %d Assigns", len(assigns))
+		}
+	})
+}
