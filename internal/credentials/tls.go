@@ -9,7 +9,6 @@ import (
 	"crypto/x509/pkix"
 	"encoding/pem"
 	"fmt"
-	"path/filepath"
 	"slices"
 	"time"
 )
@@ -62,12 +61,6 @@ func (s *Set) accept(state tls.ConnectionState, want ...Role) error {
 
 // Trusted returns the authorities whose certificates are accepted now.
 func (s *Set) Trusted() *x509.CertPool { return s.current().trusted }
-
-// Files returns the paths of the certificate with its key, and of the
-// authorities, for a library that reads them itself.
-func (s *Set) Files() (identity, trust string) {
-	return filepath.Join(s.dir, identityFile), filepath.Join(s.dir, trustFile)
-}
 
 // PEM returns the certificate with its key, and the authorities, as they were when
 // last found valid. It is for a library that parses them itself.
