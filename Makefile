@@ -131,18 +131,23 @@ generate: $(BUF)
 	cd proto && ../$(BUF) generate
 	$(MAKE) -C sdk/js generate page BUF=$(CURDIR)/$(BUF)
 
+# The manual, and all that it links to.
+MANUAL := README.md CHANGELOG.md LICENSE deploy docs scenarios journal proto/*/*.proto client audit/README.md sdk/js
+
 # An archive for each platform, and the browser SDK as an npm package.
 release:
 	rm -rf dist
+	mkdir dist
+	$(MAKE) -C sdk/js pack TO=$(CURDIR)/dist
 	set -e; for platform in $(PLATFORMS); do \
 		name=lantern-$(VERSION)-$${platform%/*}-$${platform#*/}; \
 		CGO_ENABLED=0 GOOS=$${platform%/*} GOARCH=$${platform#*/} \
 			go build -trimpath -buildvcs=true -ldflags=-s -o dist/$$name/lantern ./cmd/lantern; \
-		cp -R $(wildcard README.md CHANGELOG.md LICENSE deploy docs scenarios) dist/$$name; \
+		git archive HEAD $(wildcard $(MANUAL)) | tar -C dist/$$name -xf -; \
+		CGO_ENABLED=0 GOOS=$${platform%/*} GOARCH=$${platform#*/} .ci/notices > dist/$$name/NOTICES.txt; \
 		tar -C dist -czf dist/$$name.tar.gz $$name; \
 		rm -r dist/$$name; \
 	done
-	$(MAKE) -C sdk/js pack TO=$(CURDIR)/dist
 	cd dist && shasum -a 256 *.tar.gz *.tgz > SHA256SUMS
 
 clean:
