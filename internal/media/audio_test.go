@@ -3,6 +3,8 @@ package media_test
 import (
 	"testing"
 	"time"
+
+	"github.com/lanternwork/lantern/internal/media/linktest"
 )
 
 // conversation has a talker and a listener, whose links lose these shares each way.
@@ -21,12 +23,12 @@ func (s sound) check(t *testing.T, least int) {
 }
 
 func TestAudioSurvivesTwoPercentLossOnBothLegs(t *testing.T) {
-	for seed := range *seeds {
+	linktest.EachSeed(t, seeds, func(t *testing.T, seed uint64) {
 		c, _, listener := conversation(seed, 0.02, 0.02)
 		c.run(60 * time.Second)
 		t.Logf("%d of 3000 frames", len(listener.frames))
 		listener.check(t, 2990)
-	}
+	})
 }
 
 func TestATalkersPaddingDoesNotHinderRecovery(t *testing.T) {
@@ -55,7 +57,7 @@ func TestOnlyALossyListenerThatCanTakeRedundancyGetsIt(t *testing.T) {
 }
 
 func TestALossyListenerWithoutRedundancyGetsEachFrameTwice(t *testing.T) {
-	for seed := range *seeds {
+	linktest.EachSeed(t, seeds, func(t *testing.T, seed uint64) {
 		c, _, listener := conversation(seed, 0.02, 0.05)
 		listener.logged.Credentials.Transport.RedPayloadType = 0
 		c.run(10 * time.Second)
@@ -65,7 +67,7 @@ func TestALossyListenerWithoutRedundancyGetsEachFrameTwice(t *testing.T) {
 		if listener.check(t, 492); listener.redundant > 0 {
 			t.Errorf("%d redundant packets", listener.redundant)
 		}
-	}
+	})
 }
 
 func TestRedundancyDoesNotOverloadAThinLink(t *testing.T) {
@@ -102,12 +104,12 @@ func TestRedundancyNeverMixesTalkers(t *testing.T) {
 }
 
 func TestRedundancyGoesOnAfterAHandoff(t *testing.T) {
-	for seed := range 4 * *seeds {
+	linktest.EachSeed(t, 4*seeds, func(t *testing.T, seed uint64) {
 		c, _, listener := conversation(seed, 0.02, 0.02)
 		c.handOff(seed%2 == 0)
 		c.run(10 * time.Second)
 		listener.check(t, 495)
-	}
+	})
 }
 
 func TestADrainPassesOnThatALinkIsLossy(t *testing.T) {

@@ -5,11 +5,12 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/media/index"
+	"github.com/lanternwork/lantern/internal/media/linktest"
 )
 
 // The picture leaves the talker 120 ms behind the sound, so only sender reports can align them.
 func TestSenderReportsKeepLipsInSync(t *testing.T) {
-	for seed := range *seeds {
+	linktest.EachSeed(t, seeds, func(t *testing.T, seed uint64) {
 		c := newCall(seed)
 		v, talker := c.join(0.01), c.join(0.01).publish(true, false)
 		talker.encoding = 120 * ms
@@ -44,5 +45,5 @@ func TestSenderReportsKeepLipsInSync(t *testing.T) {
 				t.Errorf("seed %d, after %s: %+v", seed, step.name, v.tiles())
 			}
 		}
-	}
+	})
 }

@@ -1,16 +1,16 @@
 package media_test
 
 import (
-	"flag"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/media/forward"
+	"github.com/lanternwork/lantern/internal/media/linktest"
 )
 
-var seeds = flag.Uint64("seeds", 3, "how many seeds each seeded test plays")
+const seeds = 3
 
 var chosen = []int{2, 1, 1}
 
@@ -27,15 +27,15 @@ func meeting(seed uint64, loss float64, temporal bool) (*call, *peer) {
 
 // eachSeed runs a test on a meeting with and without temporal layers.
 func eachSeed(t *testing.T, loss float64, test func(t *testing.T, c *call, v *peer)) {
-	for seed := range *seeds {
+	linktest.EachSeed(t, seeds, func(t *testing.T, seed uint64) {
 		for _, temporal := range []bool{false, true} {
-			t.Run(fmt.Sprintf("seed=%d,temporal=%v", seed, temporal), func(t *testing.T) {
+			t.Run(fmt.Sprint("temporal=", temporal), func(t *testing.T) {
 				t.Parallel()
 				c, v := meeting(seed, loss, temporal)
 				test(t, c, v)
 			})
 		}
-	}
+	})
 }
 
 // summary returns the viewer's layers, its usable frames, and when its last tile settled.
@@ -103,7 +103,7 @@ func TestDownlinkFallsAndComesBack(t *testing.T) {
 }
 
 func TestAFallDoesNotFillADeepQueue(t *testing.T) {
-	for seed := range 4 * *seeds {
+	linktest.EachSeed(t, 4*seeds, func(t *testing.T, seed uint64) {
 		c := newCall(seed)
 		v := c.join(0)
 		v.watch(0, c.join(0).publish(true, false), 2)
@@ -114,7 +114,7 @@ func TestAFallDoesNotFillADeepQueue(t *testing.T) {
 		if layers, _, settled := v.summary(); v.audioQueue > 500*ms || layers[0] != 1 || settled > 2*time.Second {
 			t.Errorf("seed %d: audio waited %v, tiles %+v", seed, v.audioQueue, v.tiles())
 		}
-	}
+	})
 }
 
 func TestALoneTileComesBack(t *testing.T) {

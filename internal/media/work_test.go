@@ -10,6 +10,7 @@ import (
 	"github.com/pion/rtp"
 
 	"github.com/lanternwork/lantern/internal/media/index"
+	"github.com/lanternwork/lantern/internal/media/linktest"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -168,7 +169,7 @@ func complain(g *guest, in *script) {
 // end, within a bounded number of datagrams. No viewer's numbers may go back, and an honest
 // participant must lose nothing.
 func FuzzRoom(f *testing.F) {
-	for seed := range uint64(40) {
+	for seed := range linktest.Seeds(100) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		var data []byte
 		for range 100 {
@@ -177,6 +178,7 @@ func FuzzRoom(f *testing.F) {
 		f.Add(data)
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
+		t.Parallel()
 		mustEnd(t)
 		in, s := script(data[:min(len(data), 2000)]), newStudio(t)
 		attacker, honest := s.join(0), s.join(0)

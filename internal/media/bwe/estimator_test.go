@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/media/feedback"
+	"github.com/lanternwork/lantern/internal/media/linktest"
 )
 
 const seeds = 20
@@ -20,9 +21,10 @@ func spread[T int | time.Duration](values []T) string {
 }
 
 func TestDownlinkFallsAndComesBack(t *testing.T) {
+	t.Parallel()
 	for _, loss := range []float64{0, 0.02} {
 		var gaps, settled, back []time.Duration
-		for seed := range uint64(seeds) {
+		for seed := range linktest.Seeds(seeds) {
 			c := newCall(seed)
 			c.Loss = loss
 			c.run(5*time.Second + time.Duration(seed)*7*ms)
@@ -44,6 +46,7 @@ func TestDownlinkFallsAndComesBack(t *testing.T) {
 }
 
 func TestAFastEnoughLinkKeepsItsLayers(t *testing.T) {
+	t.Parallel()
 	for name, eachSecond := range map[string]func(c *call, second int){
 		"clean":            func(*call, int) {},
 		"2% loss":          func(c *call, _ int) { c.Loss = 0.02 },
@@ -55,7 +58,8 @@ func TestAFastEnoughLinkKeepsItsLayers(t *testing.T) {
 		"a drifting clock": func(c *call, _ int) { c.Delay += ms / 2 },
 	} {
 		t.Run(name, func(t *testing.T) {
-			for seed := range uint64(seeds) {
+			t.Parallel()
+			for seed := range linktest.Seeds(seeds) {
 				c := newCall(seed)
 				c.keyframes = true
 				for second := range 30 {
@@ -70,9 +74,10 @@ func TestAFastEnoughLinkKeepsItsLayers(t *testing.T) {
 }
 
 func TestFindsTheCapacity(t *testing.T) {
+	t.Parallel()
 	for _, queue := range []time.Duration{50 * ms, 200 * ms, 2 * time.Second} {
 		for _, rate := range []int{400_000, mbit, 2 * mbit, 2_750_000} {
-			for seed := range uint64(5) {
+			for seed := range linktest.Seeds(seeds) {
 				c := newCall(seed)
 				c.Rate, c.Queue = rate, queue
 				c.run(10 * time.Second)
@@ -87,7 +92,8 @@ func TestFindsTheCapacity(t *testing.T) {
 
 // A queue that fills in one step and stays level looks like a longer route, until it spills.
 func TestABarelyFullLinkIsNoticedAtItsFirstLosses(t *testing.T) {
-	for seed := range uint64(seeds) {
+	t.Parallel()
+	for seed := range linktest.Seeds(seeds) {
 		c := newCall(seed)
 		c.run(3 * time.Second)
 		c.Rate, c.Drained = 2_950_000, c.now+160*ms
@@ -100,11 +106,12 @@ func TestABarelyFullLinkIsNoticedAtItsFirstLosses(t *testing.T) {
 }
 
 func TestPacingKeepsKeyframesOutOfAudiosWay(t *testing.T) {
+	t.Parallel()
 	for _, queue := range []time.Duration{100 * ms, 200 * ms} {
 		var overflowed, audioLost [2]int
 		var audioQueue [2][]time.Duration
 		for i, unpaced := range []bool{false, true} {
-			for seed := range uint64(seeds) {
+			for seed := range linktest.Seeds(seeds) {
 				c := newCall(seed)
 				c.Rate, c.Queue, c.unpaced, c.keyframes = 1_200_000, queue, unpaced, true
 				c.run(5 * time.Second)
@@ -213,7 +220,8 @@ func BenchmarkPacket(b *testing.B) {
 
 // A machine that is short of CPU, at either end, makes delay grow for a moment and loses nothing.
 func TestPassingDelayPausesNoTile(t *testing.T) {
-	for seed := range uint64(seeds) {
+	t.Parallel()
+	for seed := range linktest.Seeds(seeds) {
 		c := newCall(seed)
 		c.tiles[0].Steps, c.tiles[0].Step = layers[:1], 0
 		c.tiles[1], c.tiles[2] = Tile{Step: Paused}, Tile{Step: Paused}

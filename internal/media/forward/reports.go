@@ -10,6 +10,8 @@ import (
 const (
 	reportInterval = time.Second
 	unnoticedSkew  = 20 * time.Millisecond
+	// A greater change is reported at once, and again in case that is lost.
+	promptReports, promptSpacing = 3, 50 * time.Millisecond
 	// fullCompound leaves room for one more sender report and the SRTCP trailer in 1,200 bytes.
 	fullCompound = 1150
 
@@ -23,7 +25,8 @@ const (
 
 // reports is the schedule of the RTCP that a member is sent.
 type reports struct {
-	reportDue time.Duration
+	reportDue     time.Duration
+	promptReports int
 	// Arrivals that no feedback has covered, and when the first of them came.
 	uncovered      int
 	uncoveredSince time.Duration
@@ -76,9 +79,10 @@ func (m *Member) report(now time.Duration) {
 		m.wake(m.feedbackDue())
 	}
 	if now >= m.reportDue {
-		m.reportDue = now + reportInterval
 		m.sendReports(now)
-		if m.probes > 0 {
+		if m.promptReports = max(m.promptReports-1, 0); m.promptReports > 0 {
+			m.reportDue = now + promptSpacing
+		} else if m.reportDue = now + reportInterval; m.probes > 0 {
 			m.probe(now)
 		}
 	}
@@ -110,6 +114,7 @@ func (m *Member) sendReports(now time.Duration) {
 			m.sendControl(packet)
 			packet = start()
 		}
+		s.reportedSkew = s.skew
 		news, packet = true, feedback.AppendSenderReport(packet, s.indexes.SSRC(), feedback.NTP(now), s.rate.ticks(now+s.skew), s.packets, s.octets)
 	}
 	if news {
@@ -117,12 +122,14 @@ func (m *Member) sendReports(now time.Duration) {
 	}
 }
 
-// realign brings the next report forward, when video returns to the room's clock
-// from a skew that lips would show.
+// realign brings the next report forward, once video's skew has changed by as much as lips would show.
 func (s *slot) realign(now time.Duration) {
-	if m := s.member; s.rate == videoRate && s.skew.Abs() > unnoticedSkew {
-		m.reportDue = now
-		m.wake(now)
+	if m := s.member; s.rate == videoRate && (s.skew-s.reportedSkew).Abs() > unnoticedSkew {
+		if s.reportedSkew = s.skew; m.promptReports == 0 {
+			m.reportDue = now
+			m.wake(now)
+		}
+		m.promptReports = promptReports
 	}
 }
 

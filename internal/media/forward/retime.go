@@ -11,11 +11,20 @@ const (
 	audioFrame = 20 * time.Millisecond
 )
 
-// retime puts a segment on the room's clock from p on, but never behind what
-// the slot has sent. Video catches up by squeezing frames together. Audio
+// keptSkew returns the skew for a new segment. Video that goes straight on keeps its
+// own, so that the viewer's last sender report stays true and lips stay in step.
+func (s *slot) keptSkew(now time.Duration) time.Duration {
+	if s.rate == videoRate && s.packets > 0 && now-s.stamped < reportInterval && s.skew.Abs() < maxSkew/2 {
+		return s.skew
+	}
+	return 0
+}
+
+// retime puts a segment on the room's clock from p on, plus a skew, but never behind
+// what the slot has sent. Video catches up by squeezing frames together. Audio
 // cannot overlap, so it stays ahead until its next segment.
-func (s *slot) retime(g *segment, p *Packet, now time.Duration) {
-	natural := s.rate.ticks(p.Captured)
+func (s *slot) retime(g *segment, p *Packet, skew, now time.Duration) {
+	natural := s.rate.ticks(p.Captured + skew)
 	g.offset, g.origin, g.lag = natural-p.Timestamp, p.Timestamp, 0
 	ahead := int32(s.timestamp + s.step(now) - natural)
 	switch {
@@ -69,10 +78,11 @@ func (s *slot) keepTime(g *segment, p *Packet, now time.Duration) bool {
 	early := int32(p.Timestamp+g.offset-limit) > 0
 	if (early || s.skew < -maxSkew || s.skew > maxSkew && s.rate == videoRate) && g.stamp(p.Timestamp) != s.timestamp {
 		g = s.split()
-		s.retime(g, p, now)
+		s.retime(g, p, 0, now)
 		s.skew = s.rate.between(captured, p.Timestamp+g.offset)
 	}
 	g.settle(p.Timestamp)
+	s.realign(now)
 	return s.rate == videoRate || int32(g.stamp(p.Timestamp)-limit) <= 0
 }
 

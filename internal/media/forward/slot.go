@@ -42,6 +42,8 @@ type slot struct {
 	duration  uint16
 	stamped   time.Duration
 	skew      time.Duration
+	// reportedSkew is the skew that the viewer was last told of, or is about to be.
+	reportedSkew time.Duration
 	// The VP8 counters for the next keyframe.
 	picture uint16
 	base    uint8
@@ -218,8 +220,7 @@ func (s *slot) begin(l *layer, p *Packet, now time.Duration) {
 		layer: l, run: l.run, in: p.Index, end: p.Index, out: s.nextIndex(),
 		picture: s.picture - p.info.Picture, base: s.base - p.info.Base, temporal: s.temporalCap(l),
 	}
-	s.retime(&g, p, now)
-	s.realign(now)
+	s.retime(&g, p, s.keptSkew(now), now)
 	s.push(g)
 	s.open, s.seen, s.skipped, s.skippedStamp = true, p.Index, 0, p.Timestamp-1
 }
