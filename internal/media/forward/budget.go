@@ -58,6 +58,10 @@ func (l *layer) afford(in *inbound, p *Packet, now time.Duration) bool {
 		return true
 	}
 	t.publisher.throttled()
+	// A hole would be asked for again, and its repairs would use up the budget in turn.
+	if !t.audio() && !in.rtx && l.next != 0 {
+		l.restart(l.run + 1)
+	}
 	return false
 }
 
