@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"errors"
 	"flag"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -73,8 +74,19 @@ func TestOpensTheDataOfEarlierVersions(t *testing.T) {
 					}
 				}
 			}
+			if got := fmt.Sprintf("format-%d", newestFormat(t, node)); !strings.HasPrefix(filepath.Base(path), got) {
+				t.Errorf("its newest batch is of %s", got)
+			}
 		})
 	}
+}
+
+func newestFormat(t *testing.T, node *localNode) (format byte) {
+	r, _ := node.restart(t)
+	for batch := must(r.batchlog.Next(t.Context())); batch != nil; batch = must(r.batchlog.Next(t.Context())) {
+		format = max(format, batch[0])
+	}
+	return format
 }
 
 func contents(log *logpb.Log) map[string]proto.Message {
@@ -95,9 +107,20 @@ func TestWriteFixture(t *testing.T) {
 	node := c.Processes(cluster.Store)[0]
 	s := newShard(t, []string{node.Listen.String()}, c.Credentials)
 
-	// One room has a snapshot and records after it. The other has records alone.
+	// One room outlives an era.
+	holdMeeting(t, c, "earlier-era")
+	era := s.inspect().GetEra()
+	check(node.SaveDisk())
+	time.Sleep(time.Second)
+	check(node.Kill())
+	<-node.Exited()
+	check(errors.Join(node.RollBackDisk(), node.Restart(t.Context())))
+	s.await("a new era", func() bool { return s.inspect().GetEra() > era })
+
+	// One has a snapshot and records after it, one a snapshot that is written in pieces, and one records alone.
 	holdMeeting(t, c, "with-snapshot")
-	for s.read("with-snapshot").GetSnapshot() == nil {
+	fillRoom(t, c, "large")
+	for s.read("with-snapshot").GetSnapshot() == nil || len(s.read("large").GetSnapshot()) < 256<<10 {
 		time.Sleep(time.Second)
 	}
 	ada := holdMeeting(t, c, "records-only")
@@ -157,4 +180,15 @@ func holdMeeting(t *testing.T, c *cluster.Cluster, name string) *client.Client {
 		}
 	}()
 	return ada
+}
+
+// fillRoom makes a room whose state takes over 256 KiB.
+func fillRoom(t *testing.T, c *cluster.Cluster, name string) {
+	for i := range 100 {
+		claims := token.Claims{Room: name, Identity: fmt.Sprint("guest", i)}
+		p := must(client.New(client.Config{Gateways: c.Gateways(), Token: must(c.Token(claims))}))
+		t.Cleanup(p.Close)
+		check(p.Join(t.Context()))
+		check(p.SetAttributes(map[string]string{"notes": strings.Repeat("x", 3000)}).Wait(t.Context()))
+	}
 }

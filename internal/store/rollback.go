@@ -21,11 +21,13 @@ func (r *replica) progress() uint64 {
 	return uint64(r.table.Header().Era)<<eraShift + uint64(r.batchlog.Revision())
 }
 
-// lacks reports whether a LeaderHeartbeat of this era came from a batch that this log does
-// not have. Every earlier term ended before this one's fence.
+// lacks reports whether a heartbeat came from a batch that this log does not have,
+// and notes its era. Every earlier term of this era ended before this one's fence.
 func (l *leader) lacks(heard *clusterpb.LeaderHeartbeat) bool {
-	if heard.GetTerm()>>eraShift != uint64(l.table.Header().Era) {
-		return false
+	era := uint32(heard.GetTerm() >> eraShift)
+	l.latestEra = max(l.latestEra, era)
+	if own := l.table.Header().Era; era != own {
+		return era > own
 	}
 	if heard.GetTerm() == l.number {
 		return heard.GetProgress() > l.progress()
@@ -33,11 +35,11 @@ func (l *leader) lacks(heard *clusterpb.LeaderHeartbeat) bool {
 	return heard.GetProgress() >= l.number
 }
 
-// startEra drops every room, and ends the term. A leader that has only been
+// startEra gives every room a new life, and ends the term. A leader that has only been
 // deposed also lacks batches, but it cannot commit this one.
 func (l *leader) startEra(ctx context.Context) error {
 	now := time.Now()
-	era := member.EraAfter(l.table.Header().Era, now)
+	era := member.EraAfter(max(l.table.Header().Era, l.latestEra), now)
 	batch := roomlog.Fence(l.table, era, l.clock.at(now))
 	if err := l.commit(ctx, batch); err != nil {
 		slog.Warn("a commit failed, which ends the term", "term", l.number, "error", err)

@@ -55,7 +55,10 @@ func TestSlowQuorumKeepsItsLeader(t *testing.T) {
 			began, term := time.Now(), m.inspect().GetTerm()
 			m.workers[0].kill()
 			m.await("the takeover", func() bool { return held(m.workers[1]) == 4 })
-			t.Log("a worker's rooms moved after", time.Since(began))
+			// The claim waits for a place among the commits in flight, and each of those may wait for two syncs.
+			if took := time.Since(began); took > 8*c.delay {
+				t.Errorf("a worker's rooms moved after %v", took)
+			}
 			if now := m.inspect().GetTerm(); now != term {
 				t.Errorf("the takeover cost a term")
 			}
