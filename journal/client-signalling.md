@@ -21,6 +21,10 @@ second is replaced whenever it is overdue. `docs/protocol.md` has the numbers, a
 | Keeping the connection | A gateway that stalls for 30 s with no other in reach loses no client, and each makes at most 11 dials |
 | Late pongs count toward the round trip | Possible only because the connection is kept. It replaces the 30 s of extra trust, so each gateway in a row is left after 300 ms |
 
+In real browsers, with the workers keeping whoever sends SRTP or SRTCP, calls outlived 50 s without signalling in Chromium and
+Firefox, quiet listeners too, and 50 s behind a `confirm()` dialog in Chromium. A change was acknowledged 10 to 625 ms after that ended.
+A quiet Go client sent no SRTCP at all, so it now sends an empty report at each beat while it has no signalling.
+
 ## Options
 
 | Option | Why not |

@@ -8,6 +8,14 @@ export interface DevConfig {
   down: string[];
 }
 
+export interface DevState {
+  /** Tells this start of `lantern dev` from any other. */
+  run: string;
+  down: string[];
+  /** Each process's last fault, whoever caused it, until it is back. */
+  faults: Record<string, Fault | "exit">;
+}
+
 /**
  * A room whose owners keep dying sooner than this after taking it is suspected of killing them, and
  * waits longer and longer for the next. Faults that are meant as unrelated must be this far apart.
@@ -24,13 +32,17 @@ export class Dev {
     return response.ok ? response.json() : undefined;
   }
 
+  async state(): Promise<DevState> {
+    return (await fetch(`${this.origin}/dev/state`)).json();
+  }
+
   async token(room: string, name: string): Promise<string> {
     return (await this.#post<{ token: string }>("token", { room, name })).token;
   }
 
-  /** Resolves with the time of the fault, in Unix milliseconds. */
-  async fault(fault: Fault, target: string, forMs = 0): Promise<number> {
-    return (await this.#post<{ at_ms: number }>("fault", { do: fault, target, for_ms: forMs })).at_ms;
+  /** Resolves with the time of the fault, in Unix milliseconds. Another start than `run` refuses it. */
+  async fault(fault: Fault, target: string, forMs = 0, run = ""): Promise<number> {
+    return (await this.#post<{ at_ms: number }>("fault", { do: fault, target, for_ms: forMs, run })).at_ms;
   }
 
   async #post<Reply>(path: string, body: object): Promise<Reply> {

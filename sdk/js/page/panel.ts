@@ -1,6 +1,6 @@
 import { type Gap, Room } from "../src/index.js";
 import { sleep } from "../src/timing.js";
-import { type Dev, type Fault, unrelatedMs } from "./dev.js";
+import { type Dev, type DevState, type Fault, unrelatedMs } from "./dev.js";
 import { find, toast } from "./dom.js";
 import { testPicture, testTone } from "./testcard.js";
 
@@ -16,7 +16,8 @@ export class Panel {
   readonly #rows = new Map<bigint, HTMLTableRowElement>();
   readonly #guests: Room[] = [];
   #worker = "";
-  #asked: Fault | undefined;
+  /** The start of `lantern dev` that this page joined, whose workers alone it may break. */
+  #run = "";
 
   constructor(
     private readonly room: Room,
@@ -33,18 +34,29 @@ export class Panel {
     room.on("gap", (gap) => this.#drawGap(gap));
     room.on("handoff", ({ worker, epoch }, seamless) => {
       const row = find<HTMLTableSectionElement>("#gaps").insertRow(0);
-      const cause = this.#asked ?? (seamless ? "drain" : "failure");
-      for (const text of [`${cause} ${this.#worker} → ${worker}`, "–", "–"])
-        row.insertCell().textContent = text;
+      const [before, label] = [this.#worker, row.insertCell()];
+      for (const text of ["–", "–"]) row.insertCell().textContent = text;
+      this.#look().then((state) => {
+        label.textContent = `${state?.faults[before] ?? (seamless ? "move" : "failure")} ${before} → ${worker}`;
+      });
       this.#rows.set(epoch, row);
       find<HTMLTableSectionElement>("#gaps").rows[mostRows]?.remove();
       find("#results").hidden = false;
-      this.#asked = undefined;
       this.#drawOwner();
     });
+    this.#look();
+    setInterval(() => this.#look(), 1000);
     addEventListener("pagehide", () => {
       for (const guest of this.#guests) guest.leave();
     });
+  }
+
+  /** Shows which processes are down. It resolves with nothing if `lantern dev` has stopped. */
+  async #look(): Promise<DevState | undefined> {
+    const state = await this.dev.state().catch(() => undefined);
+    this.#run ||= state?.run ?? "";
+    find("#down").textContent = state ? state.down.join(" ") || "none" : "all";
+    return state;
   }
 
   #drawOwner(): void {
@@ -70,11 +82,9 @@ export class Panel {
         await this.#addGuest();
         await sleep(2000);
       }
-      this.#asked = fault;
-      await this.dev.fault(fault, this.#worker);
+      await this.dev.fault(fault, this.#worker, 0, this.#run);
       await sleep(unrelatedMs);
     } catch (error) {
-      this.#asked = undefined;
       toast(error);
     }
     for (const button of this.#buttons) button.disabled = false;

@@ -31,6 +31,12 @@ test("alone under `lantern dev`, one click kills the worker and shows the gap", 
     .poll(() => texts(page, "#gaps td"))
     .toEqual([expect.stringContaining(`kill ${worker} →`), ms, ms]);
   expect(await texts(page, "#worker")).not.toEqual([worker]);
+  const [successor] = await texts(page, "#worker");
+  await rig.cluster.dev.fault("pause", successor ?? "", 2000);
+  await expect
+    .poll(() => texts(page, "#gaps td"))
+    .toContainEqual(expect.stringContaining(`pause ${successor} →`));
+  expect(await texts(page, "#down")).toEqual([expect.stringContaining(successor ?? "")]);
   expect(await texts(page, "bdi")).toEqual([`${name} (you)`, "Amber (test)"]);
   expect(await playing(page)).toBe(2);
   await page.browserContext().close();
