@@ -14,6 +14,10 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
+// News for a crowd waits for waitEach for everybody in it. Each event of a large
+// room would otherwise be a packet to every gateway.
+const crowd, waitEach, maxCrowdWait = 32, 200 * time.Microsecond, 100 * time.Millisecond
+
 // talkersSettle is time enough for those who talk through a handoff to be heard again.
 const talkersSettle = 500 * time.Millisecond
 
@@ -57,16 +61,34 @@ func (a *audience) remove(s *session) {
 	a.fullFeed = slice.Without(a.fullFeed, s)
 }
 
-func (o *owner) broadcast(m *clusterpb.FromWorker, onlyReaders bool) {
+// broadcast sends a message to a whole room. A packet costs far more than the bytes in it, so
+// it may wait to share one, except on its way to the actor, who may be nil.
+func (o *owner) broadcast(m *clusterpb.FromWorker, onlyReaders bool, actor *person, wait time.Duration) {
 	m.Audience = uint32(len(o.people))
 	for _, group := range o.audience.groups {
 		if m.Sessions = group.sessions; onlyReaders {
 			m.Sessions = group.readers
 		}
-		if len(m.Sessions) > 0 {
+		switch {
+		case len(m.Sessions) == 0:
+		case wait == 0 || actor.isOn(group.gateway):
 			group.gateway.conn.Send(m)
+		default:
+			group.gateway.conn.SendWithin(m, wait)
 		}
 	}
+}
+
+// crowdWait is how long the room's news may wait for more.
+func (o *owner) crowdWait() time.Duration {
+	if len(o.people) < crowd {
+		return 0
+	}
+	return min(time.Duration(len(o.people))*waitEach, maxCrowdWait)
+}
+
+func (p *person) isOn(g *gateway) bool {
+	return p != nil && slices.ContainsFunc(p.sessions, func(s *session) bool { return s.gateway == g })
 }
 
 func delivery(position uint64, event []byte) *clusterpb.FromWorker {
@@ -81,7 +103,7 @@ func (o *owner) deliver(position uint64) {
 	}
 	m := delivery(position, o.journal.encoded(position))
 	if r.Everybody {
-		o.broadcast(m, r.Readers)
+		o.broadcast(m, r.Readers, o.people[r.Actor], o.crowdWait())
 		return
 	}
 	o.people[r.Actor].tell(m)
@@ -142,7 +164,7 @@ func (o *owner) finishFeed(s *session, attach *clusterpb.Attach) {
 // even while the store is down.
 func (o *owner) talking(talkerSlots [speaker.TalkerSlots]uint32) {
 	o.talkers = &signalpb.Talkers{Tracks: slice.Without(talkerSlots[:], 0)}
-	o.broadcast(o.talkersMessage(), false)
+	o.broadcast(o.talkersMessage(), false, nil, o.crowdWait())
 }
 
 // settleTalkers says that nobody is talking, if nobody has since the takeover.
@@ -150,7 +172,7 @@ func (o *owner) talking(talkerSlots [speaker.TalkerSlots]uint32) {
 func (o *owner) settleTalkers(now time.Duration) {
 	if o.talkers == nil && o.handoff.claim.Previous != nil && now-o.since >= talkersSettle {
 		o.talkers = &signalpb.Talkers{}
-		o.broadcast(o.talkersMessage(), false)
+		o.broadcast(o.talkersMessage(), false, nil, o.crowdWait())
 	}
 }
 

@@ -5,6 +5,9 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/link"
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -12,9 +15,15 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
+// gatewayConn is the sending side of a gateway's link.
+type gatewayConn interface {
+	Send(m proto.Message)
+	SendWithin(m proto.Message, wait time.Duration)
+}
+
 // gateway is one gateway's link, and the sessions on it.
 type gateway struct {
-	conn     conn
+	conn     gatewayConn
 	mu       sync.Mutex
 	sessions map[uint64]*session
 }

@@ -95,7 +95,7 @@ func (o *owner) snapshot() {
 	h.position, h.size, h.due = position, len(state), o.awake+snapshotInterval
 	o.after(func() {
 		// Bring every feed up to here, so that none needs older history later.
-		o.broadcast(delivery(position, nil), false)
+		o.broadcast(delivery(position, nil), false, nil, tickInterval)
 		h.trim(j, mark{position, o.clock()}, o.neededHistory())
 		o.giveUpWebhooks()
 		o.worker.store.Send(o.shard, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Snapshot{Snapshot: &clusterpb.Snapshot{

@@ -4,6 +4,7 @@ package worker
 
 import (
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -19,7 +20,7 @@ func (c *transcript) Send(m proto.Message) {
 	c.said = append(c.said, m.(*clusterpb.FromWorker).GetMessage())
 }
 
-func (*transcript) Close() {}
+func (c *transcript) SendWithin(m proto.Message, _ time.Duration) { c.Send(m) }
 
 func TestAResumeFromBeforeTheHistoryIsToldToRejoin(t *testing.T) {
 	schedule(t, index.DefaultSettings(), func(w *world, r *simRoom) {

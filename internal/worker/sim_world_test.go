@@ -230,6 +230,11 @@ func (c *simConn) Send(m proto.Message) {
 	})
 }
 
+func (c *simConn) SendWithin(m proto.Message, _ time.Duration) {
+	c.w.seen["messages that may wait"]++
+	c.Send(m)
+}
+
 func (c *simConn) Done() <-chan struct{} { return c.done }
 
 func (c *simConn) Close() {
