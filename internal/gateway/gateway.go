@@ -23,8 +23,10 @@ import (
 
 	"github.com/lanternwork/lantern/internal/credentials"
 	"github.com/lanternwork/lantern/internal/gateway/admin"
+	"github.com/lanternwork/lantern/internal/link"
 	"github.com/lanternwork/lantern/internal/ops"
 	"github.com/lanternwork/lantern/internal/shards"
+	"github.com/lanternwork/lantern/internal/tick"
 	"github.com/lanternwork/lantern/internal/web"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
@@ -79,7 +81,15 @@ func Run(ctx context.Context, cfg Config) error {
 	defer func() { _ = cfg.Listener.Close() }()
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
-	g := start(running, cfg)
+	listener, dialing := cfg.Listener, running
+	if _, sockets := listener.(*net.TCPListener); sockets {
+		poller, err := tick.Start(running)
+		if err != nil {
+			return err
+		}
+		listener, dialing = poller.Listener(listener), link.WithDialer(running, poller)
+	}
+	g := start(dialing, cfg)
 	if err := ops.Start(running, ops.Config{Role: "gateway", Address: cfg.Ops, Ready: g.ready}); err != nil {
 		return err
 	}
@@ -98,7 +108,6 @@ func Run(ctx context.Context, cfg Config) error {
 		ErrorLog:       slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 	}
 	defer func() { _ = server.Close() }()
-	listener := cfg.Listener
 	if cfg.TLS != nil {
 		listener = tls.NewListener(listener, cfg.TLS)
 	}

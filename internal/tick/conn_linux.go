@@ -1,0 +1,195 @@
+package tick
+
+import (
+	"io"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// maxCall bounds one system call, during which its thread can run nothing else.
+const maxCall = 256 << 10
+
+// conn is a non-blocking socket whose goroutines wait for a Poller.
+type conn struct {
+	poller        *Poller
+	local, remote net.Addr
+	in, out       direction
+	// ended says that the peer has closed or reset, which no later event will repeat.
+	ended atomic.Bool
+
+	// open is shared by system calls, and taken by Close, so that none uses fd after it.
+	open   sync.RWMutex
+	fd     int
+	closed atomic.Bool
+}
+
+// direction is the reading or the writing half of a conn.
+type direction struct {
+	// turn admits one caller at a time.
+	turn sync.Mutex
+	// ready says that a call may make progress. The caller clears it before it makes one.
+	ready    atomic.Bool
+	wake     chan struct{}
+	deadline atomic.Pointer[time.Time]
+}
+
+func newConn(p *Poller, fd int, local, remote net.Addr) *conn {
+	c := &conn{poller: p, fd: fd, local: local, remote: remote}
+	for _, d := range []*direction{&c.in, &c.out} {
+		d.wake = make(chan struct{}, 1)
+		d.ready.Store(true)
+	}
+	return c
+}
+
+func (d *direction) signal() {
+	select {
+	case d.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (d *direction) setDeadline(t time.Time) {
+	if t.IsZero() {
+		d.deadline.Store(nil)
+	} else {
+		d.deadline.Store(&t)
+	}
+	d.signal()
+}
+
+func (c *conn) notify(events uint32) {
+	const broken = unix.EPOLLHUP | unix.EPOLLERR
+	if events&(unix.EPOLLRDHUP|broken) != 0 {
+		c.ended.Store(true)
+	}
+	if events&(unix.EPOLLIN|unix.EPOLLRDHUP|broken) != 0 {
+		c.in.ready.Store(true)
+		c.in.signal()
+	}
+	if events&(unix.EPOLLOUT|broken) != 0 && !c.out.ready.Swap(true) {
+		c.out.signal()
+	}
+}
+
+// await returns when a call is worth making.
+func (c *conn) await(d *direction) error {
+	for {
+		deadline := d.deadline.Load()
+		switch {
+		case c.closed.Load():
+			return net.ErrClosed
+		case deadline != nil && time.Until(*deadline) <= 0:
+			return os.ErrDeadlineExceeded
+		case d.ready.Swap(false):
+			return nil
+		case deadline == nil:
+			<-d.wake
+		default:
+			select {
+			case <-d.wake:
+			case <-time.After(time.Until(*deadline)):
+			}
+		}
+	}
+}
+
+// transfer makes one read or write that moves something, or that finds the end of the input.
+func (c *conn) transfer(d *direction, trap uintptr, b []byte) (int, error) {
+	for {
+		if err := c.await(d); err != nil {
+			return 0, err
+		}
+		c.open.RLock()
+		if c.closed.Load() {
+			c.open.RUnlock()
+			return 0, net.ErrClosed
+		}
+		n, _, errno := unix.RawSyscall6(trap, uintptr(c.fd), uintptr(unsafe.Pointer(&b[0])), uintptr(len(b)), unix.MSG_NOSIGNAL, 0, 0)
+		c.open.RUnlock()
+		// A short read has emptied the socket, which spares the call that would find it empty.
+		drained := errno == syscall.EAGAIN || d == &c.in && errno == 0 && int(n) < len(b) && !c.ended.Load()
+		if !drained {
+			d.ready.Store(true)
+		}
+		switch errno {
+		case 0:
+			return int(n), nil
+		case syscall.EAGAIN, syscall.EINTR:
+		default:
+			return 0, errno
+		}
+	}
+}
+
+func (c *conn) Read(b []byte) (int, error) {
+	if len(b) == 0 {
+		return 0, nil
+	}
+	c.in.turn.Lock()
+	defer c.in.turn.Unlock()
+	n, err := c.transfer(&c.in, unix.SYS_RECVFROM, b[:min(len(b), maxCall)])
+	if n == 0 && err == nil {
+		return 0, io.EOF
+	}
+	return n, c.explain("read", err)
+}
+
+func (c *conn) Write(b []byte) (written int, err error) {
+	c.out.turn.Lock()
+	defer c.out.turn.Unlock()
+	for written < len(b) && err == nil {
+		var n int
+		n, err = c.transfer(&c.out, unix.SYS_SENDTO, b[written:min(len(b), written+maxCall)])
+		written += n
+	}
+	return written, c.explain("write", err)
+}
+
+func (c *conn) explain(op string, err error) error {
+	if err == nil {
+		return nil
+	}
+	return &net.OpError{Op: op, Net: "tcp", Source: c.local, Addr: c.remote, Err: err}
+}
+
+// CloseWrite lets an HTTP server end a response before it closes on unread input.
+func (c *conn) CloseWrite() error {
+	c.open.RLock()
+	defer c.open.RUnlock()
+	if c.closed.Load() {
+		return c.explain("close", net.ErrClosed)
+	}
+	return c.explain("close", unix.Shutdown(c.fd, unix.SHUT_WR))
+}
+
+func (c *conn) Close() error {
+	if c.closed.Swap(true) {
+		return c.explain("close", net.ErrClosed)
+	}
+	c.in.signal()
+	c.out.signal()
+	c.poller.remove(c)
+	c.open.Lock()
+	defer c.open.Unlock()
+	return c.explain("close", unix.Close(c.fd))
+}
+
+func (c *conn) LocalAddr() net.Addr  { return c.local }
+func (c *conn) RemoteAddr() net.Addr { return c.remote }
+
+func (c *conn) SetDeadline(t time.Time) error {
+	c.in.setDeadline(t)
+	c.out.setDeadline(t)
+	return nil
+}
+
+func (c *conn) SetReadDeadline(t time.Time) error  { c.in.setDeadline(t); return nil }
+func (c *conn) SetWriteDeadline(t time.Time) error { c.out.setDeadline(t); return nil }
