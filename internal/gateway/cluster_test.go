@@ -45,7 +45,12 @@ func (l *live) sign(claims token.Claims) string {
 	return signed
 }
 
-func (l *live) dial() *caller { return dial(l.t, http.DefaultClient, l.url) }
+// dial allows for notices, since a stall of the machine can make the store slow.
+func (l *live) dial() *caller {
+	c := dial(l.t, http.DefaultClient, l.url)
+	*c.noticesDue = true
+	return c
+}
 
 // enter joins as a retry, which the gateway holds if a stall of the machine makes the store seem down.
 func (l *live) enter(room, identity string) *caller {

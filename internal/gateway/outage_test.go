@@ -163,8 +163,7 @@ func TestAGatewayCutOffFromTheStoreKeepsOnlyWhomItCanServe(t *testing.T) {
 func TestAGatewayThatHearsNobodyTakesNoClients(t *testing.T) {
 	inRig(t, 1, func(t *testing.T, r *rig) {
 		c, _ := r.enter("r", 1)
-		r.workers[0].silent.Store(true)
-		r.store.silent.Store(true)
+		r.cutOff(0)
 		c.evicted("cannot reach the store")
 		if _, response, err := websocket.Dial(t.Context(), r.url+"/v1/signal", &websocket.DialOptions{HTTPClient: r.http}); err == nil || response.StatusCode != http.StatusServiceUnavailable { //nolint:bodyclose // The library closes it.
 			t.Errorf("a new connection got %v, %v", response, err)

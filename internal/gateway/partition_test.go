@@ -24,6 +24,7 @@ func (r *rig) isReady() bool {
 // setStore brings the store up or down for the gateway and the workers alike.
 func (r *rig) setStore(up bool) {
 	r.store.silent.Store(!up)
+	r.noticesDue = r.noticesDue || !up
 	for _, w := range r.workers {
 		w.shardHints.Store(up)
 	}

@@ -38,12 +38,13 @@ func marshal(m proto.Message) []byte {
 
 // rig is a real gateway between a fake store and fake workers.
 type rig struct {
-	t       testing.TB
-	set     *credentials.Set
-	store   *fakeStore
-	workers []*fakeWorker
-	network network
-	http    *http.Client
+	t          testing.TB
+	set        *credentials.Set
+	store      *fakeStore
+	workers    []*fakeWorker
+	network    network
+	http       *http.Client
+	noticesDue bool
 	// url and stop are those of the newest gateway.
 	url  string
 	stop func()
@@ -120,7 +121,11 @@ func (r *rig) outage() {
 	r.join("a room that needs the store", false).closed(signalpb.Error_CODE_UNAVAILABLE)
 }
 
-func (r *rig) dial() *caller { return dial(r.t, r.http, r.url) }
+func (r *rig) dial() *caller {
+	c := dial(r.t, r.http, r.url)
+	c.noticesDue = &r.noticesDue
+	return c
+}
 
 func (r *rig) join(room string, retry bool) *caller {
 	c := r.dial()
@@ -140,15 +145,17 @@ func (r *rig) enter(room string, participant uint32, ssrcs ...uint32) (*caller, 
 
 // caller speaks the client protocol by hand, and checks that its feed has no gap.
 type caller struct {
-	t        testing.TB
-	http     *http.Client
-	ws       *websocket.Conn
-	secret   []byte
-	last     *signalpb.Attached
-	position uint64
-	events   []*signalpb.Event
-	feeds    int
-	counter  uint64
+	t    testing.TB
+	http *http.Client
+	// noticesDue is set once the test has caused trouble that clients should be told of.
+	noticesDue *bool
+	ws         *websocket.Conn
+	secret     []byte
+	last       *signalpb.Attached
+	position   uint64
+	events     []*signalpb.Event
+	feeds      int
+	counter    uint64
 }
 
 func dial(t testing.TB, client *http.Client, url string) *caller {
@@ -160,7 +167,7 @@ func dial(t testing.TB, client *http.Client, url string) *caller {
 	}
 	ws.SetReadLimit(-1)
 	t.Cleanup(func() { _ = ws.CloseNow() })
-	c := &caller{t: t, http: client, ws: ws, secret: make([]byte, 32)}
+	c := &caller{t: t, noticesDue: new(bool), http: client, ws: ws, secret: make([]byte, 32)}
 	_, _ = rand.Read(c.secret)
 	return c
 }
@@ -180,6 +187,7 @@ func (c *caller) join(signed string, retry bool) {
 // resume continues as the same participant on a new connection.
 func (c *caller) resume(url string, edits ...func(*signalpb.Resume)) *caller {
 	next := dial(c.t, c.http, url)
+	next.noticesDue = c.noticesDue
 	next.secret, next.last, next.position, next.events, next.counter = c.secret, c.last, c.position, c.events, c.counter
 	m := &signalpb.Resume{
 		Room: c.last.GetRoom(), Participant: c.last.GetParticipant(), Secret: c.secret,
@@ -243,7 +251,8 @@ func (c *caller) until(done func(*signalpb.ServerMessage) bool) *signalpb.Server
 func (c *caller) next() *signalpb.ServerMessage {
 	c.t.Helper()
 	return c.until(func(m *signalpb.ServerMessage) bool {
-		return m.GetFeed() == nil && m.GetTalkers() == nil && m.GetDemand() == nil && m.GetWaiting() == nil && m.GetTryElsewhere() == nil
+		expected := *c.noticesDue && (m.GetWaiting() != nil || m.GetTryElsewhere() != nil)
+		return m.GetFeed() == nil && m.GetTalkers() == nil && m.GetDemand() == nil && !expected
 	})
 }
 
