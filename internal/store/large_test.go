@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"io"
 	"net"
 	"testing"
 	"time"
@@ -63,30 +62,17 @@ func TestLargeRoomIsStoredAndCopiedForwardInSmallCommits(t *testing.T) {
 // throttle passes connections on to a node, which may answer at a limited rate.
 // Raft's streams are answers.
 func throttle(t testing.TB, target string, bytesPerSecond rate.Limit) string {
-	listener := must(new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0"))
-	t.Cleanup(func() { _ = listener.Close() })
 	const burst = 64 << 10
 	limiter := rate.NewLimiter(bytesPerSecond, burst)
-	relay := func(in net.Conn) {
-		defer func() { _ = in.Close() }()
-		out, err := new(net.Dialer).DialContext(t.Context(), "tcp", target)
-		if err != nil {
-			return
-		}
-		go func() { _, _ = io.Copy(out, in); _ = out.Close() }()
+	return proxy(t, target, func(to, from net.Conn) {
+		var err error
 		for buffer := make([]byte, burst/4); err == nil; {
 			var n int
-			if n, err = out.Read(buffer); n > 0 && limiter.WaitN(t.Context(), n) == nil {
-				_, err = in.Write(buffer[:n])
+			if n, err = from.Read(buffer); n > 0 && limiter.WaitN(t.Context(), n) == nil {
+				_, err = to.Write(buffer[:n])
 			}
 		}
-	}
-	go func() {
-		for in, err := listener.Accept(); err == nil; in, err = listener.Accept() {
-			go relay(in)
-		}
-	}()
-	return listener.Addr().String()
+	})
 }
 
 // BenchmarkLargeRoom shows what an idle room of 24 MB, copied forward every 5 s,

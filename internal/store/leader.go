@@ -124,7 +124,7 @@ func (l *leader) nextRound() (at time.Time, ok bool) {
 		return at, true
 	}
 	at = l.lastRound.Add(min(l.term.Rest(), l.nextHeartbeat.Sub(l.lastRound)))
-	if next := l.pipeline.next(l.term.Writers()); l.asked && next.Before(at) {
+	if next := l.pipeline.next(l.table.OwnerCount()); l.asked && next.Before(at) {
 		at = next
 	}
 	return at, true

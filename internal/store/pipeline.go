@@ -16,9 +16,8 @@ const (
 	// commitEvery spaces commits, since etcd's cost follows their number. A
 	// takeover does not wait for it.
 	commitEvery = 5 * time.Millisecond
-	// Each commit also costs a system call for every writer that it answers, so
-	// hundreds of them wait up to twice as long.
-	restPerWriter = 40 * time.Microsecond
+	// Hundreds of workers space their own writes by far more, so their commits wait up to twice as long.
+	restPerWorker = 40 * time.Microsecond
 )
 
 // pipeline is a term's commits that are in flight, and the pace of further ones.
@@ -69,8 +68,8 @@ func (p *pipeline) full(urgent bool) bool {
 
 // next returns when the next commit of writes should begin. Slow commits are spread
 // out, or the first few milliseconds' writes would take every place.
-func (p *pipeline) next(writers int) time.Time {
-	spacing := min(max(commitEvery, restPerWriter*time.Duration(writers)), 2*commitEvery)
+func (p *pipeline) next(workers int) time.Time {
+	spacing := min(max(commitEvery, restPerWorker*time.Duration(workers)), 2*commitEvery)
 	if !p.empty() {
 		spacing = max(spacing, min(p.latency/maxInFlight, placement.RestEvery))
 	}

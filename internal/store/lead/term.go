@@ -71,9 +71,8 @@ type Term struct {
 	// round is being filled, and those inFlight are being committed, oldest first.
 	round    round
 	inFlight []round
-	// rest and writers are from the last round.
-	rest    time.Duration
-	writers int
+	// rest is from the last round's plan.
+	rest time.Duration
 
 	upkeep upkeep
 }
@@ -143,9 +142,6 @@ func (t *Term) Begin(now time.Time, clock int64) {
 // Full reports whether further writes should wait for the next round.
 func (t *Term) Full() bool { return t.pendingBatch.Size() >= fullBatch }
 
-// Writers returns how many the last sealed round acknowledges.
-func (t *Term) Writers() int { return t.writers }
-
 // Handle takes any message but a Hello, a Heartbeat or a Sync. It keeps no part of an Append but the room's name.
 func (t *Term) Handle(from *Peer, m *clusterpb.ToStore) {
 	from.heard = t.now
@@ -189,7 +185,7 @@ func (t *Term) Seal(view []placement.Observation, force bool) []byte {
 	if !force && t.pendingBatch.Size() == 0 && sealed.idle() {
 		return nil
 	}
-	t.inFlight, t.writers = append(t.inFlight, sealed), len(sealed.acks)
+	t.inFlight = append(t.inFlight, sealed)
 	return t.pendingBatch.Batch()
 }
 
