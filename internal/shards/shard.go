@@ -12,6 +12,14 @@ import (
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
+// In a large fleet a follower's work is mostly heartbeats, so it is sent one in
+// followerShare. It may then give a worker up sooner, but never later, and a verdict
+// needs the leader's vote. A leader that has been quiet for leaderQuiet may be about to be replaced.
+const (
+	followerShare = 3
+	leaderQuiet   = 150 * time.Millisecond
+)
+
 // shard follows one shard's leader.
 type shard struct {
 	set    *Set
@@ -25,6 +33,10 @@ type shard struct {
 	// the first. heardUs is the shard's clock in the last one, used or not.
 	heardLeader, heardUs atomic.Int64
 	clock                Clock
+	// crowded means that the leader has asked for writes to be spaced, as it has many workers.
+	crowded atomic.Bool
+	// heartbeats counts those that this process has sent.
+	heartbeats atomic.Uint64
 
 	// delivery orders the callbacks, and guards term and furthest.
 	delivery sync.Mutex
@@ -67,6 +79,22 @@ func (s *shard) hello() *clusterpb.Hello {
 	}
 	proto.Merge(hello, s.set.cfg.Hello)
 	return hello
+}
+
+func (s *shard) broadcast(m *clusterpb.ToStore) {
+	leader := s.leader.Load()
+	if m.GetHeartbeat() != nil && s.heartbeats.Add(1)%followerShare != 0 && s.crowded.Load() && leader != nil && leader.Quiet() < leaderQuiet {
+		leader.Send(m)
+		return
+	}
+	for _, n := range s.nodes {
+		if conn := n.conn.Load(); conn != nil {
+			conn.Send(m)
+		}
+	}
+	if conn := s.tunnel.conn.Load(); conn != nil {
+		conn.Send(m)
+	}
 }
 
 // objected takes a node's refusal of the list of shards. A process that every
@@ -122,7 +150,9 @@ func (s *shard) heartbeat(from *link.Conn, beat *clusterpb.LeaderHeartbeat) bool
 	s.clock.Observe(beat.GetTimeUs(), now)
 	s.heardLeader.Store(int64(max(now, 1)))
 	if s.set.cfg.Hello.GetWorker() != nil {
-		from.Pace(max(minWriteGap, time.Duration(beat.GetWriteGapUs())*time.Microsecond))
+		gap := time.Duration(beat.GetWriteGapUs()) * time.Microsecond
+		from.Pace(max(minWriteGap, gap))
+		s.crowded.Store(gap > minWriteGap)
 	}
 	if beat.GetTerm() == s.term && s.leader.Load() == from {
 		return true

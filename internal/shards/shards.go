@@ -76,20 +76,14 @@ func (s *Set) Send(shard int, m *clusterpb.ToStore) {
 	}
 }
 
-// Broadcast queues m for every node that is connected.
+// Broadcast queues m for every node that is connected. In a large fleet, followers
+// get only some of a worker's heartbeats.
 func (s *Set) Broadcast(m *clusterpb.ToStore) {
 	if s.Refusal() != nil {
 		return // A worker's heartbeats would get it rooms.
 	}
 	for _, sh := range s.shards {
-		for _, n := range sh.nodes {
-			if conn := n.conn.Load(); conn != nil {
-				conn.Send(m)
-			}
-		}
-		if conn := sh.tunnel.conn.Load(); conn != nil {
-			conn.Send(m)
-		}
+		sh.broadcast(m)
 	}
 }
 

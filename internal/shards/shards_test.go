@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/lanternwork/lantern/internal/link"
 	"github.com/lanternwork/lantern/internal/link/memnet"
 	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
 )
 
 // script is a Set whose two nodes the test plays by hand.
@@ -56,6 +58,7 @@ func newScript(t *testing.T) *script {
 	}
 	s.Set = Dial(link.WithDialer(t.Context(), network), Config{
 		Shards: [][]string{addresses}, TLS: gateway.ClientTLS(credentials.Store),
+		Hello:     &clusterpb.Hello{Worker: &logpb.Worker{Id: 1}},
 		OnLeader:  func(int) { s.events <- "leader" },
 		OnMessage: func(_ int, m *clusterpb.FromStore) { s.events <- m.GetRevoke().GetRoom() },
 	})
@@ -149,6 +152,49 @@ func TestQuietLinkIsClosedOnlyOnceReplaced(t *testing.T) {
 		}
 		replacement.Send(&clusterpb.FromStore{})
 		<-quiet.Done()
+	})
+}
+
+func TestAWorkerInALargeFleetWritesLessOften(t *testing.T) {
+	play(t, func(t *testing.T, s *script) {
+		conns := []*link.Conn{s.accept(0), s.accept(1)}
+		var heartbeats, writes [2]atomic.Int32
+		for i, conn := range conns {
+			go func() {
+				var last time.Time
+				for m := new(clusterpb.ToStore); conn.Receive(m) == nil; last = time.Now() {
+					if m.GetHeartbeat() != nil {
+						heartbeats[i].Add(1)
+					}
+					if time.Now().After(last) {
+						writes[i].Add(1)
+					}
+				}
+			}()
+		}
+		// For 600 ms the worker appends every millisecond, and the leader asks for a gap, or says nothing.
+		expect := func(gapUs uint32, wantWrites, wantAtFollower int32) {
+			t.Helper()
+			for tick := range 600 {
+				if tick%100 == 0 && gapUs > 0 {
+					conns[0].Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_LeaderHeartbeat{LeaderHeartbeat: &clusterpb.LeaderHeartbeat{Term: 1, WriteGapUs: gapUs}}})
+				}
+				if time.Sleep(time.Millisecond); tick%25 == 0 {
+					s.Broadcast(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Heartbeat{Heartbeat: &clusterpb.Heartbeat{}}})
+				}
+				s.Send(0, &clusterpb.ToStore{})
+			}
+			time.Sleep(20 * time.Millisecond)
+			synctest.Wait()
+			wrote, atLeader, atFollower := writes[0].Swap(0), heartbeats[0].Swap(0), heartbeats[1].Swap(0)
+			if wrote < wantWrites || wrote > wantWrites+2 || atLeader != 24 || atFollower != wantAtFollower {
+				t.Errorf("with a gap of %d µs: %d writes, %d heartbeats at the leader and %d at the follower", gapUs, wrote, atLeader, atFollower)
+			}
+		}
+		expect(1000, 120, 24)
+		expect(20_000, 30, 8)
+		time.Sleep(leaderQuiet)
+		expect(0, 30, 24)
 	})
 }
 
