@@ -1,0 +1,75 @@
+# Slow, unreachable, or without a quorum
+
+## The problem
+
+A worker or gateway knew one thing about a shard: whether the leader's heartbeat had come in the last 750 ms. It refused
+joins and changes as "no quorum" if not. That heartbeat follows a commit and shares a link with everything else that the
+leader sends, so it was also late when the leader was busy, when its link was full, and when only that one link was cut.
+In the whole fleet 1.9 million changes were refused by a store that had a quorum throughout.
+
+`TestSlowAnswerIsNoOutage` shows it with one read of 2 MB over a link of 1 MB/s. It printed "the call returned 0 bytes: the
+store has no quorum, or cannot be reached".
+
+## Who can say that there is a quorum
+
+| Option | Why not |
+| --- | --- |
+| Wait longer for the heartbeat | A real outage must be refused within a second |
+| Count any bytes from the leader | Covers a full link, but not a slow commit, and a deposed leader goes on sending what it had queued |
+| A second connection to the leader, for heartbeats | Shares the leader's network card, and doubles its links |
+| **Every node says whether Raft gives it a leader** | Chosen |
+
+Followers' links are idle, so their word arrives when the leader's cannot, and it waits for no commit. It rides on the
+keepalive that was there already, now four times a second and at each change. The time adds up as it must: Raft takes up to
+400 ms to miss a leader, a node looks every 50 ms and allows 250 ms for an election, so the loss is told within 700 ms.
+A node that is itself killed or paused says nothing, and its last word lapses after 750 ms.
+
+A Raft leader that never commits would have read as slow for ever. So a node also needs to have seen a commit within 5 s.
+
+Silence is measured in bytes, not in messages, so that one large message on its way does not count as a dead link.
+
+## A leader that only some can reach
+
+With the leader cut off from the gateways alone, a failed worker's rooms were claimed in 0.4 s and nobody was told.
+`TestARoomMovesWhileTheGatewaysCannotReachTheLeader` printed "nobody has been told of the new owner".
+
+| Option | Why not |
+| --- | --- |
+| Hand over the lead when most gateways complain | Does nothing for a minority, costs everybody a term, and goes round in circles if different gateways miss different nodes |
+| Followers publish the directory | Tells of claims, but nobody could make a room, and a worker could not write |
+| A follower forwards messages, and vouches for the sender's role | A second way to be trusted, and a queue with its own back-pressure to get right |
+| **A follower carries the bytes of an ordinary link** | Chosen |
+
+The tunnel runs to the leader's peer port, which the follower must reach or it would not be following. TLS runs from end to end
+inside it, so the leader treats it as any other link, and `io.Copy` gives the back-pressure.
+
+The trigger must not fire when the leader has died or is slow, or hundreds of handshakes would land on the followers in the
+middle of an election. A timer cannot tell those cases apart, but the shard's clock can: a follower reports the time of its
+newest commit, and the client opens a tunnel only if that is 400 ms past the last heartbeat that it heard, on a link that is silent.
+
+### Wrong guesses
+
+- **"Hijacking an HTTP connection is routine."** The test failed about one run in six, with an EOF in the inner handshake. The HTTP
+  server reads one byte ahead while a handler runs, and had taken the first of the handshake. Answering only after the hijack
+  made it fail five times in six: the hijack ends that read with a deadline, and etcd's listener sets a deadline of its own
+  before each read. The request now has a body, which stops the read-ahead from starting. It then passed 18 runs of 18.
+- The test's own network held each new connection for 330 to 770 ms, to look up who had dialled it. That hid the first fault behind a second.
+
+## A wrong list of shards
+
+A shard with rooms refused a process that counted the shards differently, but the process went on using the others. A shard
+that was added by mistake is empty and has no objection, so a second room of the same name began there.
+`TestAProcessWithAnExtraShardServesNothing` printed "somebody joined through the gateway", and "/readyz says 200 OK".
+
+Three rules close it, each for a case that the others leave:
+
+1. One refusal closes the links to every shard.
+2. The mistaken shard may answer first. So a shard that has never made a room under this list is not used until all have accepted.
+   One that has is used at once, or a gateway could not start while any shard was down.
+3. The right shard may be empty too. Its leader then holds newcomers to the view of its oldest worker or gateway.
+
+The third rule has a danger: after a restart of the store, a wrong process could come first and have the whole fleet refused.
+So a process that every shard has accepted says so in its hello, is exempt from that rule, and gives up only if most of a shard's nodes refuse it.
+
+Listing three nodes as three shards needed no rule of its own. Two of them lead to followers, which tunnel to the same leader,
+and that sees one process under two views.
