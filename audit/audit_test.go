@@ -181,11 +181,14 @@ func TestTheJudgeCatchesDoctoredRecords(t *testing.T) {
 		}
 	}
 	// A busy machine may have left gaps in the true record, so a doctoring must bring a finding of its own.
-	breaks := func(v *judge.Verdict, check judge.Check) bool {
-		return slices.ContainsFunc(v.Findings, func(f judge.Finding) bool {
+	added := func(v *judge.Verdict, check judge.Check) []judge.Finding {
+		return slices.DeleteFunc(slices.Clone(v.Findings), func(f judge.Finding) bool {
 			known := func(old judge.Finding) bool { return old.Check == f.Check && old.At == f.At && old.Text == f.Text }
-			return f.Check == check && !f.Starved && !slices.ContainsFunc(before.Findings, known)
+			return f.Check != check || slices.ContainsFunc(before.Findings, known)
 		})
+	}
+	breaks := func(v *judge.Verdict, check judge.Check) bool {
+		return slices.ContainsFunc(added(v, check), func(f judge.Finding) bool { return !f.Starved })
 	}
 	copyOfTruth := func(t *testing.T) doctor {
 		r, err := record.Load(path)
@@ -214,7 +217,7 @@ func TestTheJudgeCatchesDoctoredRecords(t *testing.T) {
 			d.silence(d.calm(), length)
 			d.Lags = []record.Span{{From: d.calm(), To: d.calm() + 250*ms}}
 			after := judge.Judge(d.Record)
-			if found := slices.ContainsFunc(after.Findings, func(f judge.Finding) bool { return f.Check == judge.Bystander }); !found || breaks(after, judge.Bystander) != broken {
+			if len(added(after, judge.Bystander)) == 0 || breaks(after, judge.Bystander) != broken {
 				t.Errorf("a gap of %v gave %v", length, after.Findings)
 			}
 		}

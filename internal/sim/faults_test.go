@@ -53,6 +53,10 @@ func passed(t *testing.T, report *sim.Report) {
 	if report.PacketsPerS == 0 || report.ChangesPerS == 0 || report.CPU["worker"] == 0 || report.RSS["clients"] == 0 {
 		t.Error("the report shows no load")
 	}
+	// A paused tile is not due, so pauses could hide any gap. Every link here is clean and wide.
+	if report.PausedTileS > 0 {
+		t.Errorf("tiles were paused for %v s in all", report.PausedTileS)
+	}
 	for _, fault := range report.Faults {
 		if len(fault.Hit) == 0 || fault.Do != scenario.Add && fault.Gap.Count == 0 {
 			t.Errorf("%s %s hit %v, and measured %d gaps", fault.Do, fault.Target, fault.Hit, fault.Gap.Count)

@@ -97,6 +97,9 @@ func (r *Report) writeFigures(w io.Writer) {
 		r.PacketsPerS, 100*r.DeliveryRatio, 100*r.UsableRatio, r.KeyframesPerS, r.PacketsPerCPU)
 	say(w, "  changes\t%.0f/s of %.0f/s offered; %d changes and %d joins refused",
 		r.ChangesPerS, r.ChangesOfferedPerS, r.ChangesRefused, r.JoinsRefused)
+	if r.PausedTileS > 0 {
+		say(w, "  paused\t%.1f tile-seconds, which no gap below includes", r.PausedTileS)
+	}
 	if r.MessagesAccepted+r.MessagesRefused > 0 {
 		say(w, "  messages\t%d accepted, %d refused", r.MessagesAccepted, r.MessagesRefused)
 	}

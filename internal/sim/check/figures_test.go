@@ -285,6 +285,7 @@ func TestAPausedTileIsUnusable(t *testing.T) {
 	s.play(15 * time.Second)
 	r := s.report()
 	about(t, "the first tile's usable share", r.FirstTileUsableRatio, 0.75)
+	about(t, "the paused time", r.PausedTileS, 5)
 	about(t, "the audio's", r.AudioUsableRatio, 1)
 }
 

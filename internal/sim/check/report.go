@@ -55,7 +55,9 @@ type Figures struct {
 	UsableRatio          float64 `json:"usable_ratio"`
 	AudioUsableRatio     float64 `json:"audio_usable_ratio"`
 	FirstTileUsableRatio float64 `json:"first_tile_usable_ratio"`
-	KeyframesPerS        float64 `json:"keyframes_per_s"`
+	// PausedTileS sums the seconds for which workers declared tiles paused. Those are in no gap.
+	PausedTileS   float64 `json:"paused_tile_s"`
+	KeyframesPerS float64 `json:"keyframes_per_s"`
 	// Unauthenticated datagrams looked like SRTP but fitted no key and index.
 	Unauthenticated uint64 `json:"unauthenticated_datagrams"`
 	// LogsAudited counts the rooms whose final log was read back and compared.
@@ -219,6 +221,7 @@ func (g *GroupSummary) figures(duration time.Duration, timeline Timeline) Figure
 		UsableRatio:           share(n[framesUsable], n[framesDue]),
 		AudioUsableRatio:      share(n[audioUsable], n[audioDue]),
 		FirstTileUsableRatio:  share(n[firstTileUsable], n[firstTileDue]),
+		PausedTileS:           float64(n[pausedMicros]) / 1e6,
 		KeyframesPerS:         perSecond(n[keyframesSent], duration),
 		Unauthenticated:       n[unauthenticated],
 	}

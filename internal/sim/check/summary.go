@@ -54,6 +54,7 @@ const (
 	audioUsable
 	firstTileDue
 	firstTileUsable
+	pausedMicros
 	keyframesSent
 	bytesReceived
 	staleDropped

@@ -11,7 +11,8 @@ type viewer struct {
 	inflows  []*inflow
 	tiles    []tile
 	selected []uint32 // The talkers that the worker last named.
-	paused   []uint32 // The tracks that the worker says it is holding back.
+	paused   []uint32 // The tracks that the worker says it is holding back, since pausedAt.
+	pausedAt time.Duration
 	gaps     gaps
 	losses   []loss
 	shown    uint64 // The epoch of the last usable frame.
@@ -252,10 +253,17 @@ func (p *Participant) hears(tracks []uint32, now time.Duration) {
 
 func (p *Participant) pauses(tracks []uint32, now time.Duration) {
 	old := p.paused
+	p.countPaused(now)
 	p.paused = slices.Clone(tracks)
 	for _, track := range slices.Concat(old, tracks) {
 		p.reconsider(p.room.sources[track], now)
 	}
+}
+
+// countPaused adds up the time of paused tiles from the start of measured time, since no gap shows it.
+func (p *Participant) countPaused(now time.Duration) {
+	p.counts[pausedMicros] += uint64(len(p.paused)) * uint64(max(now-max(p.pausedAt, p.room.run.Measured().From), 0).Microseconds())
+	p.pausedAt = now
 }
 
 // unfed names a stream that has gone without a usable frame for longer than
@@ -292,6 +300,7 @@ func (p *Participant) stopWatching(now time.Duration) {
 		in.allowed = min(in.allowed, now)
 	}
 	p.forget(now)
+	p.countPaused(now)
 	p.gaps.flush()
 	p.flushDelays()
 }

@@ -4,7 +4,8 @@
 //
 // The measure is an idle child process that does nothing but sleep and read the
 // clock. The kernel runs such a process ahead of busy ones, so neither a server
-// that burns CPU nor the test's own work can make it late.
+// that burns CPU nor the test's own work can make it late. A container's CPU
+// quota can, since it stops all its processes together, so such a delay does not count.
 package standstill
 
 import (
@@ -13,6 +14,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -51,19 +53,33 @@ func idle(in io.Reader, out io.Writer) {
 	var spans []Span
 	answers := gob.NewEncoder(out)
 	for open := true; open; {
+		throttled := throttling()
 		due, answer := time.Now().Add(nap), false
 		select {
 		case <-time.After(nap):
 		case _, open = <-asked:
 			answer = open
 		}
-		if now := time.Now(); now.Sub(due) >= least {
+		if now := time.Now(); now.Sub(due) >= least && throttling() == throttled {
 			spans = append(spans, Span{due, now})
 		}
 		if answer && answers.Encode(spans) != nil {
 			return
 		}
 	}
+}
+
+// throttling returns the container's counts of the times that it ran out of its quota, if there are any.
+func throttling() (counts string) {
+	for _, path := range []string{"/sys/fs/cgroup/cpu.stat", "/sys/fs/cgroup/cpu/cpu.stat"} {
+		stat, _ := os.ReadFile(path) // At most one of them exists.
+		for line := range strings.Lines(string(stat)) {
+			if strings.Contains(line, "throttled") {
+				counts += line
+			}
+		}
+	}
+	return counts
 }
 
 // child is the idle process. It exits when its parent does.
