@@ -16,13 +16,13 @@ func clock() time.Duration {
 // alarm is a client's one timer. Deadlines are plain fields, 0 when unset, and
 // the alarm rings no later than the earliest of them.
 type alarm struct {
-	timer *time.Timer
+	timer Timer
 	at    time.Duration
 	phase time.Duration
 }
 
-func (a *alarm) init(ring func()) {
-	a.timer, a.phase = time.AfterFunc(math.MaxInt64, ring), rand.N(beatInterval)
+func (a *alarm) init(timer Timer) {
+	a.timer, a.phase = timer, rand.N(beatInterval)
 	a.clear()
 }
 

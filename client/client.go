@@ -11,6 +11,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 	"time"
 
@@ -58,10 +59,13 @@ func New(cfg Config) (*Client, error) {
 	if cfg.Dial == nil {
 		cfg.Dial = func(ctx context.Context, url string) (Conn, error) { return DialWebSocket(ctx, url, nil) }
 	}
+	if cfg.AfterFunc == nil {
+		cfg.AfterFunc = func(d time.Duration, f func()) Timer { return time.AfterFunc(d, f) }
+	}
 	c := &Client{cfg: cfg, joined: make(chan struct{}), session: newSession()}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.requester, c.signal.urls = requester{client: c}, urls
-	c.alarm.init(func() { c.step(c.tick) })
+	c.alarm.init(cfg.AfterFunc(math.MaxInt64, func() { c.step(c.tick) }))
 	return c, nil
 }
 

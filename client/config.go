@@ -63,6 +63,8 @@ type Config struct {
 	// Dial opens a signalling connection to a URL that ends in /v1/signal. The
 	// default is DialWebSocket with net/http's default client.
 	Dial func(ctx context.Context, url string) (Conn, error)
+	// AfterFunc makes the client's one timer. The default is time.AfterFunc.
+	AfterFunc func(d time.Duration, f func()) Timer
 	// Trace is for tests and diagnostics.
 	Trace Trace
 }

@@ -103,26 +103,44 @@ func (c *Client) tryElsewhere(now time.Duration) {
 	c.dial(true, now)
 }
 
-// converse is a connection's goroutine, from its dial to its end.
+// converse is a connection's goroutine, from its dial to its end. A PolledConn needs it only to dial.
 func (c *Client) converse(ctx context.Context, conn *connection, url string) {
-	defer conn.cancel()
-	raw, err := c.cfg.Dial(ctx, url)
-	if err == nil {
-		defer func() { _ = raw.Close() }()
-		keep := context.AfterFunc(ctx, func() { _ = raw.Close() })
-		c.step(func(now time.Duration) {
-			conn.Conn, conn.keep = raw, keep
-			c.dialed(conn, now)
-		})
-		err = fmt.Errorf("%s: %w", conn.gateway, c.read(conn, raw))
+	end := func(err error) {
+		c.step(func(now time.Duration) { c.ended(conn, err, now) })
+		conn.cancel()
 	}
-	c.step(func(now time.Duration) { c.ended(conn, err, now) })
+	raw, err := c.cfg.Dial(ctx, url)
+	if err != nil {
+		end(err)
+		return
+	}
+	keep := context.AfterFunc(ctx, func() { _ = raw.Close() })
+	c.step(func(now time.Duration) {
+		conn.Conn, conn.keep = raw, keep
+		c.dialed(conn, now)
+	})
+	read := func() {
+		if err != nil {
+			return
+		}
+		if err = c.read(conn, raw); err != nil {
+			end(fmt.Errorf("%s: %w", conn.gateway, err))
+			_ = raw.Close()
+		}
+	}
+	if polled, ok := raw.(PolledConn); ok {
+		polled.OnReadable(read)
+	} else {
+		read()
+	}
 }
 
+// read returns nil when a PolledConn has no more messages.
 func (c *Client) read(conn *connection, raw Conn) error {
+	_, polled := raw.(PolledConn)
 	for {
 		data, err := raw.Read()
-		if err != nil {
+		if err != nil || polled && data == nil {
 			return err
 		}
 		m := new(signalpb.ServerMessage)

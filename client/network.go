@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"time"
 
 	"github.com/coder/websocket"
 )
@@ -66,6 +67,24 @@ type Conn interface {
 	Write(message []byte) error
 	// Close ends the connection at once, and unblocks Read and Write.
 	Close() error
+}
+
+// A PolledConn is a Conn that never blocks, for a program that drives thousands of
+// clients from one loop. The client then needs no goroutine for it.
+//
+// Read returns nil and no error when there is no message yet. The client calls Write
+// under a lock.
+type PolledConn interface {
+	Conn
+	// OnReadable has f called whenever Read may have something new, which after Close is an
+	// error. The calls come one at a time, and never from within a method of the connection.
+	OnReadable(f func())
+}
+
+// A Timer is the part of a time.Timer that the client uses. It calls these under a lock.
+type Timer interface {
+	Reset(d time.Duration) bool
+	Stop() bool
 }
 
 // DialWebSocket opens a signalling connection through httpClient, which may be nil.

@@ -153,6 +153,10 @@ func (c *Client) sendOn(conn *connection, m *signalpb.ClientMessage) {
 		c.end(fmt.Errorf("client: %w", err))
 		return
 	}
+	if _, polled := conn.Conn.(PolledConn); polled {
+		_ = conn.Write(data) // the reader gets the reason
+		return
+	}
 	conn.outbox = append(conn.outbox, data)
 	if !conn.writing {
 		conn.writing = true
