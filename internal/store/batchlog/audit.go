@@ -5,7 +5,6 @@ import (
 	"strings"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/mvccpb"
 )
 
 // Audit checks the chain in a database that no etcd has opened, from its records.
@@ -29,11 +28,10 @@ func NewAudit(trimmed int64) *Audit {
 	return &Audit{trimmed: trimmed, last: position{revision: trimmed}, seals: map[Seal]bool{}, revision: max(trimmed, 1)}
 }
 
-// Add takes the next record, in etcd's order. It keeps the record until its revision ends.
-func (a *Audit) Add(record *mvccpb.KeyValue) error {
-	revision, key := record.GetModRevision(), string(record.GetKey())
+// Add takes the next write, in etcd's order. It keeps no part of the value.
+func (a *Audit) Add(revision int64, key string, value []byte) error {
 	if strings.HasSuffix(key, sealSuffix) {
-		if s, ok := parseSeal(record.GetValue()); ok {
+		if s, ok := parseSeal(value); ok {
 			a.seals[s] = true
 		}
 	}
@@ -50,9 +48,9 @@ func (a *Audit) Add(record *mvccpb.KeyValue) error {
 	}
 	switch {
 	case key == headKey:
-		a.head, a.hasHead = record.GetValue(), true
+		a.head, a.hasHead = bytes.Clone(value), true
 	case key == batchKey(a.last.revision) || key == sealKey(a.last.revision):
-		a.written.set(key, record.GetValue())
+		a.written.set(key, value)
 	case a.hasHead || strings.HasPrefix(key, slotPrefix) && !strings.HasSuffix(key, sealSuffix):
 		return damaged(revision, "a batch is under the wrong key")
 	}
@@ -62,17 +60,17 @@ func (a *Audit) Add(record *mvccpb.KeyValue) error {
 func (a *Audit) endRevision() (err error) {
 	head, hasHead, written := a.head, a.hasHead, a.written
 	a.head, a.hasHead, a.written = nil, false, slot{}
-	if a.last, err = a.last.step(a.revision, written); err != nil || written.batch == nil && !hasHead {
+	if a.last, err = a.last.step(a.revision, written); err != nil || !written.hasBatch && !hasHead {
 		return err
 	}
 	var want []byte
-	if written.seal != nil {
+	if written.hasSeal {
 		want = a.last.id.bytes()
 	}
-	if written.batch == nil || !hasHead || !bytes.Equal(head, want) {
+	if !written.hasBatch || !hasHead || !bytes.Equal(head, want) {
 		return damaged(a.revision, "the head and the batch disagree")
 	}
-	a.unsealed = a.unsealed || written.seal == nil
+	a.unsealed = a.unsealed || !written.hasSeal
 	return nil
 }
 

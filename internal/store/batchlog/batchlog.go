@@ -13,6 +13,7 @@
 package batchlog
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"sync/atomic"
@@ -83,18 +84,23 @@ func (l *Log) read(ctx context.Context, revision int64) ([]byte, error) {
 		return nil, err
 	}
 	var written slot
+	batch := []byte{}
 	for _, record := range found.KVs {
-		if record.GetModRevision() == revision {
-			written.set(string(record.GetKey()), record.GetValue())
+		if record.GetModRevision() != revision {
+			continue
+		}
+		written.set(string(record.GetKey()), record.GetValue())
+		if value := record.GetValue(); value != nil && !bytes.HasSuffix(record.GetKey(), []byte(sealSuffix)) {
+			batch = value
 		}
 	}
 	next, err := l.last.step(revision, written)
 	if err != nil {
 		return nil, err
 	}
-	if written.batch != nil {
+	if written.hasBatch {
 		l.moveTo(next)
-		return written.batch, nil
+		return batch, nil
 	}
 	// Damage could hide a batch, but then the head would show that there was one.
 	head, err := kv.Range(ctx, []byte(headKey), nil, at)

@@ -84,37 +84,41 @@ func (s Seal) at(revision int64) position {
 	return position{revision: revision, id: s.ID, known: true, trimmable: s.Trimmable}
 }
 
-// slot is what one revision wrote to a batch's key and to its seal's. Either may be nil.
-type slot struct{ batch, seal []byte }
+// slot is what one revision wrote to a batch's key and to its seal's.
+type slot struct {
+	hasBatch, hasSeal bool
+	checksum          uint32
+	seal              Seal
+	// intact means that the seal's own checksum is right.
+	intact bool
+}
 
 func (s *slot) set(key string, value []byte) {
-	if value == nil {
-		value = []byte{}
-	}
 	if strings.HasSuffix(key, sealSuffix) {
-		s.seal = value
+		s.hasSeal = true
+		s.seal, s.intact = parseSeal(value)
 	} else {
-		s.batch = value
+		s.hasBatch, s.checksum = true, checksum(value)
 	}
 }
 
 // step checks a revision's writes, and returns the position after them.
 func (p position) step(revision int64, written slot) (position, error) {
-	if written.seal == nil {
-		if written.batch != nil {
+	if !written.hasSeal {
+		if written.hasBatch {
 			p.revision, p.id, p.known = revision, id{}, true
 		}
 		return p, nil
 	}
-	switch s, ok := parseSeal(written.seal); {
-	case !ok:
+	switch s := written.seal; {
+	case !written.intact:
 		return p, damaged(revision, "the seal's checksum is wrong")
-	case written.batch == nil && p.known && p.precedes(s):
+	case !written.hasBatch && p.known && p.precedes(s):
 		// The other nodes took this batch, so this one's head was misread.
 		return p, damaged(revision, "a batch that follows the last was refused")
-	case written.batch == nil:
+	case !written.hasBatch:
 		return p, nil
-	case checksum(written.batch) != s.Checksum:
+	case written.checksum != s.Checksum:
 		return p, damaged(revision, "the batch's checksum is wrong")
 	case !p.precedes(s):
 		return p, damaged(revision, "the batch does not follow the last")

@@ -56,6 +56,7 @@ func (m *Member) takeMembership(ctx context.Context, self, source status, own *s
 	switch {
 	case err == nil:
 		m.log.Info("copied the database", "from", source.Name, "bytes", c.fetched, "took", time.Since(began).Round(time.Millisecond))
+		m.reportCopy(ctx, self, c)
 		return m.startEtcd(ctx, c.replica, c.origin)
 	case !errors.Is(err, syscall.ENOSPC):
 		m.badSources[source.ID] = true
@@ -71,6 +72,16 @@ func (m *Member) takeMembership(ctx context.Context, self, source status, own *s
 		err = errors.Join(err, m.data.discard())
 	}
 	return fmt.Errorf("copying from %s: %w", source.Name, err)
+}
+
+// reportCopy tells the leader how far the copy goes. If that fails, the leader may only send more than it needs to.
+func (m *Member) reportCopy(ctx context.Context, self status, c *copier) {
+	ctx, cancel := context.WithTimeout(ctx, sourceWait)
+	defer cancel()
+	leads := func(s status) bool { return s.Leading && s.Cluster == c.origin.Cluster && s.Seats.has(self.ID) }
+	if leader, ok := m.survey(ctx, leads).find(leads); ok {
+		_, _ = m.peers.ask(ctx, sourceWait, leader.Name, membershipPath, membershipRequest{ID: self.ID, Name: self.Name, Address: m.cfg.Peers[self.Name], Has: c.replica.base})
+	}
 }
 
 // chooseSource prefers a node whose copy has not failed before. It also prefers a

@@ -9,6 +9,7 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
@@ -136,4 +137,28 @@ func TestScrubFindsADamagedStamp(t *testing.T) {
 	n.use(func(m *Member) bool { return m.scrub(m.running()) == nil })
 	s.eventually("its next run", func() bool { return n.runs.Load() == 2 })
 	s.checkSameBatches(want)
+}
+
+// Raft keeps only its latest entries, and more than those are written during this copy.
+func TestLongCopyIsNotFollowedByAnother(t *testing.T) {
+	const size = 200 * 50_000
+	s := startStore(t, 3)
+	s.appendBatches(200, size/200)
+	n := s.followers()[0]
+	kill(n)
+	n.setDisk("")
+	s.slowBulk.Store(true)
+	before := s.carried.Load()
+	start(n)
+	s.eventually("the copy to begin", func() bool { return s.carried.Load() > before+size/100 })
+	var writers sync.WaitGroup
+	for range 20 {
+		writers.Go(func() { s.write((entriesKept + 2*snapshotEvery) / 20) })
+	}
+	writers.Wait()
+	s.slowBulk.Store(false)
+	s.await(s.nodes...)
+	if carried := s.carried.Load() - before; carried > size*3/2 {
+		t.Errorf("a database of %d bytes took %d to copy", size, carried)
+	}
 }

@@ -37,6 +37,8 @@ type testStore struct {
 	nodes       []*testNode
 	// carried counts the bytes that the proxies have passed on.
 	carried atomic.Int64
+	// slowBulk makes them slow to pass on large writes.
+	slowBulk atomic.Bool
 
 	mu    sync.Mutex
 	acked []string
@@ -128,22 +130,25 @@ func (s *testStore) proxy(target string) string {
 				if err != nil {
 					return
 				}
-				go func() { _, _ = io.Copy(counted{out, &s.carried}, in); _ = out.Close() }()
-				_, _ = io.Copy(counted{in, &s.carried}, out)
+				go func() { _, _ = io.Copy(proxied{out, s}, in); _ = out.Close() }()
+				_, _ = io.Copy(proxied{in, s}, out)
 			}()
 		}
 	}()
 	return listener.Addr().String()
 }
 
-type counted struct {
+type proxied struct {
 	io.Writer
-	bytes *atomic.Int64
+	store *testStore
 }
 
-func (c counted) Write(b []byte) (int, error) {
-	c.bytes.Add(int64(len(b)))
-	return c.Writer.Write(b)
+func (p proxied) Write(b []byte) (int, error) {
+	if len(b) > 16<<10 && p.store.slowBulk.Load() {
+		time.Sleep(100 * time.Millisecond)
+	}
+	p.store.carried.Add(int64(len(b)))
+	return p.Writer.Write(b)
 }
 
 // start runs each node as the store role does, until it is killed.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 const (
@@ -22,6 +23,8 @@ type membershipRequest struct {
 	Name     string
 	Address  string
 	CaughtUp bool
+	// Has is the index through which the node has copied the log, if it has yet to start etcd.
+	Has uint64
 }
 
 type change int
@@ -72,6 +75,13 @@ func nextChange(current raftMembers, request membershipRequest) (change, raftMem
 func (m *Member) grant(ctx context.Context, request membershipRequest) error {
 	if !slices.Contains(m.names, request.Name) || request.Name == m.cfg.Name {
 		return fmt.Errorf("%s does not have %s in --peers", m.cfg.Name, request.Name)
+	}
+	if r := m.running(); r != nil && request.Has != 0 {
+		// Raft would go on from where the log ended when it added the node. After a long
+		// copy those entries are gone, and it would send the whole database again, unasked.
+		return r.etcd.Process(ctx, &raftpb.Message{
+			Type: raftpb.MsgAppResp.Enum(), From: &request.ID, To: new(uint64(r.etcd.MemberID())), Index: &request.Has,
+		})
 	}
 	return m.changeMembership(ctx, request.Address, func(current raftMembers) (change, raftMember) { return nextChange(current, request) })
 }

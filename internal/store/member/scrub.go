@@ -1,19 +1,10 @@
 package member
 
 import (
-	"bytes"
 	"context"
-	"encoding/binary"
 	"errors"
-	"io"
 	"math/rand/v2"
-	"net/http"
-	"os"
-	"path/filepath"
 	"time"
-
-	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 )
 
 const (
@@ -21,8 +12,6 @@ const (
 	// damage from lying unnoticed until a second disk fails too.
 	scrubEvery   = 10 * time.Minute
 	scrubTimeout = 2 * time.Minute
-	// maxSnapshotMessage is far above a list of members.
-	maxSnapshotMessage = 1 << 20
 )
 
 var errMustHeal = errors.New("this node's copy is damaged")
@@ -82,46 +71,4 @@ func (m *Member) mayHeal(ctx context.Context) bool {
 		}
 	}
 	return staying >= majority(self.Seats.voters())
-}
-
-// receiveSnapshot stands before etcd's handler, which would replace this node's
-// database with whatever the leader sends to a follower that is far behind.
-func (m *Member) receiveSnapshot(r *run, w http.ResponseWriter, request *http.Request) {
-	// The body is a Raft message, with its length, and then the file.
-	var envelope bytes.Buffer
-	message, err := readMessage(io.TeeReader(request.Body, &envelope))
-	var file *os.File
-	if err == nil {
-		file, err = os.CreateTemp(filepath.Dir(r.etcd.Cfg.SnapDir()), "snapshot")
-	}
-	if err != nil {
-		http.Error(w, err.Error(), http.StatusInternalServerError)
-		return
-	}
-	defer os.Remove(file.Name())
-	defer file.Close()
-	size, err := io.Copy(file, request.Body)
-	if err == nil {
-		_, err = verifyPath(file.Name())
-	}
-	if err != nil {
-		if sender := r.nameOf(message.GetFrom()); isDamage(err) && sender != "" {
-			m.log.Error("refusing a damaged database", "from", sender, "err", err)
-			_ = m.peers.scrub(context.WithoutCancel(request.Context()), answerTimeout, sender) // It goes on, and mends itself.
-		}
-		http.Error(w, err.Error(), http.StatusInternalServerError)
-		return
-	}
-	request.Body = io.NopCloser(io.MultiReader(&envelope, io.NewSectionReader(file, 0, size)))
-	r.handler.ServeHTTP(neverRemoved{w}, request)
-}
-
-func readMessage(r io.Reader) (*raftpb.Message, error) {
-	var size uint64
-	if err := binary.Read(r, binary.BigEndian, &size); err != nil {
-		return nil, err
-	}
-	encoded, err := io.ReadAll(io.LimitReader(r, int64(min(size, maxSnapshotMessage))))
-	message := &raftpb.Message{}
-	return message, errors.Join(err, proto.Unmarshal(encoded, message))
 }

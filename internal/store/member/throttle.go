@@ -9,9 +9,12 @@ import (
 
 const (
 	// Rates are in bytes a second.
-	minRate   = 2 << 20
 	startRate = 8 << 20
 	maxRate   = 1 << 30
+	// The least rate grows by a step in each period. So however slow the answers, the
+	// largest database is copied in the two minutes for which batches are kept.
+	floorStep   = 4 << 20
+	floorPeriod = 20 * time.Second
 	// burst takes under 3 ms on the slowest link that a node may have.
 	burst = 64 << 10
 
@@ -38,10 +41,12 @@ func startThrottle(ctx context.Context, ping func() error) *throttle {
 	t := &throttle{}
 	t.rate.Store(startRate)
 	go func() {
-		for more := true; more; more = pause(ctx, probeLinkEvery) {
-			if began := time.Now(); ping() == nil {
+		for started := time.Now(); ctx.Err() == nil; pause(ctx, probeLinkEvery) {
+			began := time.Now()
+			if ping() == nil {
 				t.observe(time.Since(began))
 			}
+			t.rate.Store(max(t.rate.Load(), floorStep*int64(1+began.Sub(started)/floorPeriod)))
 		}
 	}()
 	return t
@@ -56,7 +61,7 @@ func (t *throttle) observe(roundTrip time.Duration) {
 	t.previous = roundTrip
 	switch rate := t.rate.Load(); {
 	case queue > queueLimit:
-		t.rate.Store(max(rate*3/4, minRate))
+		t.rate.Store(rate * 3 / 4)
 	case t.limited.Swap(false) && roundTrip-t.shortest <= queueLimit:
 		t.rate.Store(min(rate*9/8, maxRate))
 	}
@@ -88,7 +93,7 @@ type throttled struct {
 
 func (t throttled) Write(b []byte) (int, error) { return t.write(t.to, b) }
 
-// throttleTo paces what is written to a peer, until ctx ends.
+// throttleTo paces w, which writes to a peer or copies from it, until ctx ends.
 func (m *Member) throttleTo(ctx context.Context, name string, w io.Writer) io.Writer {
 	return throttled{w, startThrottle(ctx, func() error {
 		_, err := m.peers.ask(ctx, answerTimeout, name, statusPath, nil)

@@ -10,13 +10,13 @@ import (
 	"slices"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/version"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/disk/boltfile"
@@ -122,11 +122,9 @@ func (db *database) add(r record) error {
 	valid := false
 	switch r.Bucket {
 	case revisionsBucket:
-		var write mvccpb.KeyValue
 		revision, ok := parseRevision(r.Key)
-		if ok && proto.Unmarshal(r.Value, &write) == nil && len(write.ProtoReflect().GetUnknown()) == 0 &&
-			write.GetModRevision() == revision && len(write.GetKey()) > 0 && write.GetLease() == 0 {
-			return db.chain.Add(&write)
+		if key, value, modified := parseWrite(r.Value); ok && modified == revision && len(key) > 0 {
+			return db.chain.Add(revision, string(key), value)
 		}
 	case schema.Meta.String():
 		valid = db.addMeta(string(r.Key), r.Value)
@@ -145,6 +143,33 @@ func (db *database) add(r record) error {
 		return fmt.Errorf("%w: key %.40q in bucket %q is not valid", errDamaged, r.Key, r.Bucket)
 	}
 	return nil
+}
+
+// parseWrite reads an mvccpb.KeyValue without copying its value, which would take most of
+// the time. It returns no key unless the fields are in order, and have no lease among them.
+func parseWrite(encoded []byte) (key, value []byte, modified int64) {
+	const keyField, modRevisionField, valueField = 1, 3, 5
+	for last := protowire.Number(0); len(encoded) > 0; {
+		number, kind, tagSize := protowire.ConsumeTag(encoded)
+		size, isBytes := -1, number == keyField || number == valueField
+		switch rest := encoded[max(tagSize, 0):]; {
+		case number <= last || number > valueField:
+		case isBytes && kind == protowire.BytesType:
+			if value, size = protowire.ConsumeBytes(rest); number == keyField {
+				key, value = value, nil
+			}
+		case !isBytes && kind == protowire.VarintType:
+			var n uint64
+			if n, size = protowire.ConsumeVarint(rest); number == modRevisionField {
+				modified = int64(n)
+			}
+		}
+		if size < 0 {
+			return nil, nil, 0
+		}
+		last, encoded = number, encoded[tagSize+size:]
+	}
+	return key, value, modified
 }
 
 func (db *database) addMeta(key string, value []byte) (valid bool) {
