@@ -3,15 +3,19 @@ package load
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"math/rand/v2"
 	"net"
-	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 	"sync/atomic"
 
+	"github.com/gobwas/ws"
+
 	"github.com/lanternwork/lantern/internal/credentials"
 	"github.com/lanternwork/lantern/internal/sim/cluster"
+	"github.com/lanternwork/lantern/internal/sim/load/poll"
 )
 
 // balancerURL is all that the clients behind a balancer know. It is never dialled.
@@ -48,13 +52,13 @@ func (f *front) urls(random *rand.Rand) []string {
 	}
 	urls := slices.Clone(*f.all.Load())
 	random.Shuffle(len(urls), func(i, j int) { urls[i], urls[j] = urls[j], urls[i] })
-	far := func(url string) bool { return !slices.Contains(f.nearby, url) }
-	return append(slices.DeleteFunc(slices.Clone(urls), far), slices.DeleteFunc(urls, func(url string) bool { return !far(url) })...)
+	far := func(gateway string) bool { return !slices.Contains(f.nearby, gateway) }
+	return append(slices.DeleteFunc(slices.Clone(urls), far), slices.DeleteFunc(urls, func(gateway string) bool { return !far(gateway) })...)
 }
 
 // route splits the URL that a client dials into its gateway's base URL and the path.
-func (f *front) route(url string) (gateway, path string) {
-	gateway, path, _ = strings.Cut(url, "/v1/")
+func (f *front) route(dialled string) (gateway, path string) {
+	gateway, path, _ = strings.Cut(dialled, "/v1/")
 	if f.balanced {
 		choices := *f.ready.Load()
 		if len(choices) == 0 {
@@ -65,19 +69,30 @@ func (f *front) route(url string) (gateway, path string) {
 	return gateway, "/v1/" + path
 }
 
-// httpClient is for one connection. It ignores any proxy that the environment names, and gives up
-// connecting when ctx ends: net/http would go on for minutes, and hold a file for each attempt.
-func (f *front) httpClient(ctx context.Context, sessions tls.ClientSessionCache, meter *segmentMeter) *http.Client {
-	transport := &http.Transport{DialContext: func(_ context.Context, network, address string) (net.Conn, error) {
-		conn, err := new(net.Dialer).DialContext(ctx, network, address)
-		if err != nil {
-			return nil, err
-		}
-		return meter.watch(conn.(*net.TCPConn)), nil
-	}}
-	if f.tls != nil {
-		transport.TLSClientConfig = f.tls.Clone()
-		transport.TLSClientConfig.ClientSessionCache = sessions
+// connect opens a WebSocket, whose stream has yet to be watched.
+func (f *front) connect(ctx context.Context, address string, sessions tls.ClientSessionCache) (*poll.Stream, webSocket, error) {
+	u, err := url.Parse(address)
+	if err != nil {
+		return nil, webSocket{}, err
 	}
-	return &http.Client{Transport: transport}
+	tcp, err := new(net.Dialer).DialContext(ctx, "tcp", u.Host)
+	if err != nil {
+		return nil, webSocket{}, err
+	}
+	keep := context.AfterFunc(ctx, func() { _ = tcp.Close() })
+	stream := &poll.Stream{Conn: tcp}
+	socket := webSocket{stream: stream}
+	if f.tls != nil {
+		config := f.tls.Clone()
+		config.ClientSessionCache = sessions
+		socket.stream = tls.Client(stream, config)
+	}
+	early, _, err := ws.Dialer{}.Upgrade(socket.stream, u)
+	if !keep() || err != nil {
+		return nil, webSocket{}, errors.Join(err, ctx.Err(), tcp.Close())
+	}
+	if early != nil {
+		socket.buffer, _ = early.Peek(early.Buffered()) // It has that many.
+	}
+	return stream, socket, nil
 }

@@ -24,6 +24,8 @@ import (
 const (
 	// packetsPerLoop keeps a loop about half busy.
 	packetsPerLoop = 60_000
+	// packetsPerSession is what a person's signalling costs a loop, in packets a second.
+	packetsPerSession = 8
 	// heapPerPerson is a generous guess.
 	heapPerPerson = 512 << 10
 	// gcPercent spends memory on fewer collections, each of which holds the loops up.
@@ -62,7 +64,8 @@ type generator struct {
 	record  *check.Run
 	rooms   map[string]*room
 	loops   []*loop
-	address netip.Addr // That the sockets bind.
+	burst   chan func() // For the helpers.
+	address netip.Addr  // That the sockets bind.
 	front   *front
 	uplinks *uplinks // Nil unless the scenario congests a worker.
 	// segments counts each group's signalling.
@@ -99,21 +102,27 @@ func (g *generator) Start(job Job, _ *struct{}) (err error) {
 			initial, largest = append(initial, r), max(largest, plan.Size)
 		}
 	}
+	g.burst = make(chan func(), helpersBacklog)
 	memory.PreferHugePages(people * heapPerPerson)
 	debug.SetGCPercent(gcPercent)
-	for range min((packets+dormant)/packetsPerLoop+1, runtime.GOMAXPROCS(0)) {
+	for range min((packets+dormant+people*packetsPerSession)/packetsPerLoop+1, runtime.GOMAXPROCS(0)) {
 		poller, err := poll.New(g.origin)
 		if err != nil {
 			return err
 		}
-		l := &loop{g: g, poller: poller}
+		l := &loop{g: g, poller: poller, timers: timers{now: g.now}}
 		g.loops = append(g.loops, l)
 		go l.run(g.ctx)
 	}
-	// Most of an idle session's cost is the waking of idle threads, so on a
-	// crowded host a generator keeps to about its share.
+	for _, r := range g.rooms {
+		r.timers = &g.loops[r.plan.Seed%uint64(len(g.loops))].timers
+	}
+	// On a crowded host a generator keeps to about its share.
 	cores := runtime.GOMAXPROCS(0)
 	runtime.GOMAXPROCS(min(max(len(g.loops)+1, 2*cores/job.Generators), cores))
+	for range max(runtime.GOMAXPROCS(0)-len(g.loops), 1) {
+		go g.help()
+	}
 	var wait time.Duration
 	gap := warmUpGap
 	if job.Generators > 1 {

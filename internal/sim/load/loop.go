@@ -14,17 +14,24 @@ const (
 	// lagEvery spaces the samples of a loop's lag. They are taken by the clock,
 	// so a long stall counts for as many as it covers.
 	lagEvery = 10 * time.Millisecond
+	// ownWork is how long a loop spends on timers and signalling at each tick. It does that work itself,
+	// since waking another thread costs more than most of it. What is left of a burst goes to the helpers.
+	ownWork = 300 * time.Microsecond
+	// helpersBacklog is more than all of a generator's people can ask for at once.
+	helpersBacklog = 1 << 16
 )
 
-// loop is a goroutine that receives and captures for some of the participants.
+// loop is a goroutine that receives, captures and keeps the time for some of the participants.
 type loop struct {
 	g      *generator
 	poller *poll.Poller
+	timers timers
 
 	mu    sync.Mutex
 	tasks []func()
 
 	// The rest belongs to the goroutine.
+	work     []func() // What is due at this tick, and may run on any goroutine.
 	captures []*capture
 	emulated []*socket
 	polled   time.Duration // When the current poll began.
@@ -65,8 +72,31 @@ func (l *loop) run(ctx context.Context) {
 			s.advance(began)
 		}
 		l.polled = l.g.now()
-		if more := l.poller.Poll(); !more {
+		more := l.poller.Poll()
+		if l.dispatch(); !more {
 			time.Sleep(began + tick - l.g.now())
 		}
+	}
+}
+
+// dispatch runs the timers that are due, and reads the connections that have news.
+func (l *loop) dispatch() {
+	began := l.g.now()
+	l.work = l.timers.appendDue(l.work, began)
+	for _, work := range l.work {
+		if l.g.now()-began < ownWork {
+			work()
+		} else {
+			l.g.burst <- work
+		}
+	}
+	clear(l.work)
+	l.work = l.work[:0]
+}
+
+// help does the work that the loops have no time for. There are never so many helpers that a loop waits for a thread.
+func (g *generator) help() {
+	for work := range g.burst {
+		work()
 	}
 }

@@ -2,12 +2,9 @@ package load
 
 import (
 	"encoding/binary"
-	"errors"
-	"io"
 	"math/rand/v2"
 	"net/netip"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/sim/scenario"
@@ -53,36 +50,4 @@ func TestDownlinkQueuesAndDrops(t *testing.T) {
 	if last := delays[len(delays)-1]; len(delays) < 2545 || len(delays) > 2550 || delays[0] != 4*ms || last < 196*ms || last > 200*ms {
 		t.Errorf("%d landed, the first after %v and the last after %v", len(delays), delays[0], last)
 	}
-}
-
-// echo is a connection that returns what it is sent.
-type echo chan []byte
-
-func (e echo) Write(message []byte) error { e <- message; return nil }
-func (e echo) Close() error               { close(e); return nil }
-
-func (e echo) Read() ([]byte, error) {
-	if message, ok := <-e; ok {
-		return message, nil
-	}
-	return nil, io.EOF
-}
-
-func TestSignallingIsDelayedBothWays(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		conn, began := delayed(make(echo, 2), func() time.Duration { return 40 * ms }), time.Now()
-		if err := errors.Join(conn.Write([]byte("a")), conn.Write([]byte("b"))); err != nil {
-			t.Fatal(err)
-		}
-		for _, want := range []string{"a", "b"} {
-			if got, err := conn.Read(); string(got) != want || err != nil || time.Since(began) != 80*ms {
-				t.Errorf("read %q, %v after %v", got, err, time.Since(began))
-			}
-		}
-		_ = conn.Close()
-		if _, err := conn.Read(); err == nil {
-			t.Error("read from a closed connection")
-		}
-		time.Sleep(40 * ms) // The close reaches the other end.
-	})
 }

@@ -97,7 +97,8 @@ func (p *person) config(gateways []string, signed string) client.Config {
 	cfg := client.Config{
 		Gateways: gateways, Token: signed, VideoSlots: len(p.tiles), SkipRoster: true,
 		Listen: p.listen, Dial: p.dial,
-		OnJoined: func(uint32, *signalpb.Roster) { r.after(0, p.settleIn) },
+		AfterFunc: func(wait time.Duration, f func()) client.Timer { return p.loop.timers.after(wait, f) },
+		OnJoined:  func(uint32, *signalpb.Roster) { r.after(0, p.settleIn) },
 		OnPacket: func(packet *client.Packet) {
 			p.record.Receives(check.Packet{
 				Epoch: packet.Epoch, Track: packet.Track, Video: packet.Video, Slot: packet.Slot, Payload: packet.Payload,

@@ -20,6 +20,7 @@ type room struct {
 	plan   scenario.Room
 	group  *scenario.Group
 	record *check.Room
+	timers *timers
 	sizes  []int // Of a camera's layers.
 	// absences are the faults that take its people off the network.
 	absences []scenario.Fault
@@ -71,7 +72,7 @@ func (r *room) blocks(worker netip.AddrPort, at time.Duration) bool {
 
 // after runs f under the room's lock after a wait, unless the run has stopped by then.
 func (r *room) after(wait time.Duration, f func()) {
-	time.AfterFunc(wait, func() {
+	r.timers.after(wait, func() {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		if r.g.playing.Err() == nil {

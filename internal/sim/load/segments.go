@@ -1,47 +1,45 @@
 package load
 
 import (
-	"net"
 	"sync"
 	"time"
+
+	"github.com/lanternwork/lantern/internal/sim/load/poll"
 )
 
 // segmentMeter adds up the TCP segments of some connections, both ways, as the kernel counts them.
 type segmentMeter struct {
 	mu     sync.Mutex
-	open   map[*net.TCPConn]struct{}
+	open   map[*poll.Stream]struct{}
 	closed uint64
 }
 
-type meteredConn struct {
-	*net.TCPConn
-	meter *segmentMeter
-}
+func (r *room) segments() *segmentMeter { return &r.g.segments[r.plan.Group] }
 
-func (m *segmentMeter) watch(conn *net.TCPConn) net.Conn {
+func (m *segmentMeter) watch(stream *poll.Stream) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.open == nil {
-		m.open = map[*net.TCPConn]struct{}{}
+		m.open = map[*poll.Stream]struct{}{}
 	}
-	m.open[conn] = struct{}{}
-	return meteredConn{conn, m}
+	m.open[stream] = struct{}{}
 }
 
-func (c meteredConn) Close() error {
-	c.meter.mu.Lock()
-	defer c.meter.mu.Unlock()
-	c.meter.closed += segmentsOf(c.TCPConn)
-	delete(c.meter.open, c.TCPConn)
-	return c.TCPConn.Close()
+// close takes a stream's last count, and closes it.
+func (m *segmentMeter) close(stream *poll.Stream) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.closed += stream.Segments()
+	delete(m.open, stream)
+	_ = stream.Close()
 }
 
 func (m *segmentMeter) total() uint64 {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	total := m.closed
-	for conn := range m.open {
-		total += segmentsOf(conn)
+	for stream := range m.open {
+		total += stream.Segments()
 	}
 	return total
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/client"
+	"github.com/lanternwork/lantern/internal/sim/check"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -21,26 +22,18 @@ type line struct {
 	sessions sync.Map
 }
 
-// connection tells the record which gateway serves a person, and when none does.
-type connection struct {
-	client.Conn
-	p       *person
-	gateway string
-}
-
 // dial is the client's Dial.
 func (p *person) dial(ctx context.Context, url string) (client.Conn, error) {
-	r, g := p.room, p.room.g
-	p.record.Dials(g.now())
+	r, g, l := p.room, p.room.g, p.loop
+	now := g.now()
+	p.record.Dials(now)
 	roundTrips := 2 // For TCP and the upgrade.
 	var sessions tls.ClientSessionCache
 	if g.front.tls != nil {
 		cache, _ := p.line.sessions.LoadOrStore(url, tls.NewLRUClientSessionCache(1))
 		sessions, roundTrips = cache.(tls.ClientSessionCache), 3
 	}
-	delay := r.group.Network.Delay
-	absent := func() time.Duration { now := g.now(); return r.back(now, false) - now }
-	if wait := absent() + time.Duration(2*roundTrips)*delay; wait > 0 {
+	if wait := r.back(now, false) - now + time.Duration(2*roundTrips)*r.group.Network.Delay; wait > 0 {
 		select {
 		case <-time.After(wait):
 		case <-ctx.Done():
@@ -48,40 +41,26 @@ func (p *person) dial(ctx context.Context, url string) (client.Conn, error) {
 		}
 	}
 	gateway, path := g.front.route(url)
-	dialer := g.front.httpClient(ctx, sessions, &g.segments[r.plan.Group])
-	defer dialer.CloseIdleConnections()
-	conn, err := client.DialWebSocket(ctx, gateway+path, dialer)
-	if err != nil {
+	c := &connection{p: p, gateway: gateway, alarmAt: check.Never}
+	var err error
+	if c.stream, c.socket, err = g.front.connect(ctx, gateway+path, sessions); err != nil {
 		return nil, err
 	}
-	if !p.reads() {
-		conn = stall(conn, p.line.in.Load)
+	serve := c.serve
+	c.alarm = l.timers.after(0, serve)
+	if err := l.poller.Watch(c.stream, func() { l.work = append(l.work, serve) }); err != nil {
+		g.fail(err)
+		return nil, err
 	}
-	if delay > 0 || len(r.absences) > 0 {
-		conn = delayed(conn, func() time.Duration { return absent() + delay })
-	}
-	return &connection{conn, p, gateway}, nil
-}
-
-func (c *connection) Read() ([]byte, error) {
-	message, err := c.Conn.Read()
-	if err == nil {
-		c.p.line.heard.Store(c)
-	}
-	return message, err
-}
-
-func (c *connection) Close() error {
-	if c.p.line.attached.CompareAndSwap(c, nil) {
-		c.p.record.Detached(c.p.room.g.now())
-	}
-	return c.Conn.Close()
+	r.segments().watch(c.stream)
+	return c, nil
 }
 
 // admitted is the client's Trace.Admitted.
 func (p *person) admitted(m *signalpb.ServerMessage) {
 	now := p.room.g.now()
 	if conn := p.line.heard.Load(); m.GetAttached() != nil && p.line.attached.Swap(conn) != conn {
+		conn.attached.Store(true)
 		p.record.Uses(conn.gateway, now)
 	}
 	p.record.Admitted(m, now)

@@ -1,10 +1,11 @@
-// Package poll reads thousands of UDP sockets from one goroutine. Waking a
+// Package poll reads thousands of sockets from one goroutine. Waking a
 // goroutine costs more than a datagram does, so nothing here waits: the caller
 // polls on a short tick, and each datagram comes with the time that it arrived.
 package poll
 
 import (
 	"net/netip"
+	"syscall"
 	"time"
 )
 
@@ -13,6 +14,9 @@ const (
 	// readBuffer has room for several slots that start on HD keyframes at once.
 	readBuffer = 2 << 20
 )
+
+// ErrWouldBlock says that a Stream has nothing to read. It is temporary, so TLS carries on after it.
+const ErrWouldBlock = syscall.EAGAIN
 
 // A Handler takes a datagram, whose bytes it may change but not keep, and the
 // time of its arrival since the poller's origin.

@@ -28,11 +28,15 @@ type Poller struct {
 
 	mu      sync.Mutex
 	sockets map[int32]*Socket
+	// Streams are numbered downward from -1, so an event for one that is closed fits no other.
+	streams    map[int32]*Stream
+	lastStream int32
 
-	events   [socketsPerPoll]unix.EpollEvent
-	ready    [socketsPerPoll]*Socket
-	messages [datagramsPerRead]message
-	places   [datagramsPerRead]place
+	events       [socketsPerPoll]unix.EpollEvent
+	ready        [socketsPerPoll]*Socket
+	readyStreams [socketsPerPoll]*Stream
+	messages     [datagramsPerRead]message
+	places       [datagramsPerRead]place
 }
 
 // message is the kernel's struct mmsghdr.
@@ -69,7 +73,7 @@ func New(origin time.Time) (*Poller, error) {
 	if err != nil {
 		return nil, fmt.Errorf("epoll: %w", err)
 	}
-	p := &Poller{origin: origin, epoll: epoll, sockets: map[int32]*Socket{}}
+	p := &Poller{origin: origin, epoll: epoll, sockets: map[int32]*Socket{}, streams: map[int32]*Stream{}}
 	for i := range p.places {
 		place := &p.places[i]
 		place.vector.Base = &place.data[0]
@@ -129,14 +133,17 @@ func (p *Poller) Poll() (more bool) {
 	}
 	p.mu.Lock()
 	for i, event := range p.events[:count] {
-		p.ready[i] = p.sockets[event.Fd]
+		p.ready[i], p.readyStreams[i] = p.sockets[event.Fd], p.streams[event.Fd]
 	}
 	p.mu.Unlock()
 	// The kernel stamps datagrams by the wall clock, which may be stepped.
 	now := time.Now()
 	wallOrigin := now.UnixNano() - int64(now.Sub(p.origin))
-	for _, s := range p.ready[:count] {
-		for full := true; full; {
+	for i, s := range p.ready[:count] {
+		if stream := p.readyStreams[i]; stream != nil {
+			stream.notify(p.events[i].Events)
+		}
+		for full := s != nil; full; {
 			full = p.read(s, wallOrigin) == datagramsPerRead
 		}
 	}

@@ -21,6 +21,7 @@ const (
 type Poller struct {
 	origin   time.Time
 	arrivals chan arrival
+	readable chan func()
 }
 
 type arrival struct {
@@ -39,7 +40,7 @@ type Socket struct {
 
 // New returns a poller whose times count from origin.
 func New(origin time.Time) (*Poller, error) {
-	return &Poller{origin, make(chan arrival, backlog)}, nil
+	return &Poller{origin, make(chan arrival, backlog), make(chan func(), backlog)}, nil
 }
 
 // Close releases the poller, but not its sockets.
@@ -80,6 +81,9 @@ func (p *Poller) Poll() (more bool) {
 	for range min(len(p.arrivals), datagramsPerPoll) {
 		a := <-p.arrivals
 		a.socket.handle(a.datagram, a.from, a.at)
+	}
+	for range len(p.readable) {
+		(<-p.readable)()
 	}
 	return len(p.arrivals) > 0
 }
