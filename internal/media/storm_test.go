@@ -1,6 +1,7 @@
 package media_test
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"slices"
@@ -13,7 +14,7 @@ import (
 
 var (
 	firstStorm = flag.Uint64("storm", 0, "the first seed of TestEveryTileComesBackAfterAStorm")
-	storms     = flag.Uint64("storms", 30, "how many seeds it plays")
+	storms     = flag.Uint64("storms", 0, "how many seeds it plays, if not as many as -seeds says")
 )
 
 // cameras are the simulator's kinds of media: light, hd, and one layer alone.
@@ -95,7 +96,7 @@ func (s *storm) pass() {
 }
 
 func TestEveryTileComesBackAfterAStorm(t *testing.T) {
-	for seed := *firstStorm; seed < *firstStorm+*storms; seed++ {
+	for seed := *firstStorm; seed < *firstStorm+cmp.Or(*storms, linktest.Seeds(30)); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			s := newStorm(seed)

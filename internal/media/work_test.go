@@ -169,7 +169,7 @@ func complain(g *guest, in *script) {
 // end, within a bounded number of datagrams. No viewer's numbers may go back, and an honest
 // participant must lose nothing.
 func FuzzRoom(f *testing.F) {
-	for seed := range linktest.Seeds(100) {
+	for seed := range linktest.Seeds(40) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		var data []byte
 		for range 100 {

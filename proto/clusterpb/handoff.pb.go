@@ -858,9 +858,11 @@ type Segment struct {
 	PictureOffset   uint32                 `protobuf:"varint,9,opt,name=picture_offset,json=pictureOffset,proto3" json:"picture_offset,omitempty"`
 	BaseOffset      uint32                 `protobuf:"varint,10,opt,name=base_offset,json=baseOffset,proto3" json:"base_offset,omitempty"`
 	Temporal        uint32                 `protobuf:"varint,11,opt,name=temporal,proto3" json:"temporal,omitempty"`
-	// If capped, no packet is stamped past ceiling, where a later segment began.
+	// If capped, no packet is stamped past ceiling, where a later segment began
+	// with the frame that came as ceiling_frame.
 	Ceiling       uint32 `protobuf:"varint,12,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
 	Capped        bool   `protobuf:"varint,13,opt,name=capped,proto3" json:"capped,omitempty"`
+	CeilingFrame  uint32 `protobuf:"varint,14,opt,name=ceiling_frame,json=ceilingFrame,proto3" json:"ceiling_frame,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -984,6 +986,13 @@ func (x *Segment) GetCapped() bool {
 		return x.Capped
 	}
 	return false
+}
+
+func (x *Segment) GetCeilingFrame() uint32 {
+	if x != nil {
+		return x.CeilingFrame
+	}
+	return 0
 }
 
 type InboundState struct {
@@ -1465,7 +1474,7 @@ const file_clusterpb_handoff_proto_rawDesc = "" +
 	"\x05known\x18\x03 \x03(\x04R\x05known\"0\n" +
 	"\x06Window\x12\x12\n" +
 	"\x04next\x18\x01 \x01(\x04R\x04next\x12\x12\n" +
-	"\x04used\x18\x02 \x03(\x06R\x04used\"\xd4\x02\n" +
+	"\x04used\x18\x02 \x03(\x06R\x04used\"\xf9\x02\n" +
 	"\aSegment\x12\x14\n" +
 	"\x05track\x18\x01 \x01(\rR\x05track\x12\x14\n" +
 	"\x05layer\x18\x02 \x01(\rR\x05layer\x12\x0e\n" +
@@ -1481,7 +1490,8 @@ const file_clusterpb_handoff_proto_rawDesc = "" +
 	"baseOffset\x12\x1a\n" +
 	"\btemporal\x18\v \x01(\rR\btemporal\x12\x18\n" +
 	"\aceiling\x18\f \x01(\rR\aceiling\x12\x16\n" +
-	"\x06capped\x18\r \x01(\bR\x06capped\"\x89\x01\n" +
+	"\x06capped\x18\r \x01(\bR\x06capped\x12#\n" +
+	"\rceiling_frame\x18\x0e \x01(\rR\fceilingFrame\"\x89\x01\n" +
 	"\fInboundState\x12\x12\n" +
 	"\x04ssrc\x18\x01 \x01(\rR\x04ssrc\x12\x10\n" +
 	"\x03mid\x18\x02 \x01(\tR\x03mid\x12\x10\n" +

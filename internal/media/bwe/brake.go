@@ -10,8 +10,11 @@ const (
 	surgeRise  = 25 * time.Millisecond
 	surgeSpan  = 300 * time.Millisecond
 	surgeBytes = 3000
+	// One that would confirm a trial must grow further or spill, as a wrong one costs a layer.
+	confirmingRise = 40 * time.Millisecond
 	// So short a measurement is rough, and is a fall only under fallPercent of an estimate.
-	fallPercent = 70
+	fallPercent      = 70
+	remeasurePercent = 80
 
 	// maxDrain bounds the wait for the queue to drain, and so what a false alarm costs.
 	maxDrain = 200 * time.Millisecond
@@ -35,6 +38,9 @@ type brake struct {
 
 	surge                      // on trial
 	drained, end time.Duration // the trial
+	// When the trial began, and the newest arrival then.
+	applied time.Duration
+	alarm   progress
 }
 
 // surge is what the link delivered while its queue grew.
@@ -42,6 +48,8 @@ type surge struct {
 	rate    int
 	since   progress
 	spilled bool
+	// remeasured says that it is the surge on trial, measured better.
+	remeasured bool
 }
 
 // observe takes each newly reported arrival.
@@ -55,13 +63,30 @@ func (b *brake) observe(at progress) (s surge, surging bool) {
 	}
 	// A bottleneck also spaces packets evenly, where a radio holds some back and hands them over at once.
 	bunched := at.bytes-last.bytes > surgeBytes/6 && at.rateSince(last)/3 > at.rateSince(b.from)
+	if slower, ok := b.remeasure(at); ok {
+		return slower, true
+	}
 	if idle := last.arrived < at.sent+b.low; afresh || bunched || idle {
 		b.from = at
 	}
-	if delay-b.from.delay() < max(surgeRise, 5*b.scatter) || at.bytes-b.from.bytes < surgeBytes {
+	rise := surgeRise
+	if b.from.sent < b.end && !at.spilledSince(b.from) {
+		rise = confirmingRise
+	}
+	if delay-b.from.delay() < max(rise, 5*b.scatter) || at.bytes-b.from.bytes < surgeBytes {
 		return surge{}, false
 	}
-	return surge{max(at.rateSince(b.from), minEstimate), b.from, at.lost > b.from.lost}, true
+	return surge{max(at.rateSince(b.from), minEstimate), b.from, at.spilledSince(b.from), false}, true
+}
+
+// remeasure follows the packets that were queued when a trial began. A surge that began as
+// the link fell is measured partly at the old rate, and its trial would fill the queue again.
+func (b *brake) remeasure(at progress) (s surge, slower bool) {
+	if at.sent >= b.applied || at.bytes-b.alarm.bytes < 2*surgeBytes {
+		return surge{}, false
+	}
+	s = surge{max(at.rateSince(b.alarm), minEstimate), b.alarm, at.spilledSince(b.alarm), true}
+	return s, s.rate < b.rate/100*remeasurePercent && at.delay() > b.alarm.delay()
 }
 
 // refuted reports that the link has since been faster than the surge on trial allows.
@@ -69,16 +94,18 @@ func (b *brake) refuted(now time.Duration) bool {
 	return now < b.end && b.last.rateSince(b.since) > b.rate/100*probePercent
 }
 
-// confirms reports that a surge shows the link to be as slow as the one on trial did.
+// confirms reports that a surge shows the link to be as slow as the one on trial did. One
+// that is far slower than that, or than what the link has delivered since, is a chance bunching.
 func (b *brake) confirms(s surge) bool {
-	return s.since.sent < b.end && s.rate < b.rate/100*newsPercent
+	return !s.remeasured && s.since.sent < b.end && s.rate < b.rate/100*newsPercent &&
+		s.rate > max(b.rate, s.since.rateSince(b.alarm))/100*fallPercent
 }
 
 // apply starts a trial, and returns when the link will have delivered the bytes in flight.
 func (b *brake) apply(s surge, inFlight int64, now time.Duration) time.Duration {
 	queued := min(b.last.delay()-b.low+timeFor(inFlight, s.rate)-(now-b.last.sent), maxDrain)
 	b.surge, b.drained = s, now+max(queued-paceBurst, 0)
-	b.end = b.drained + trialLength
+	b.end, b.applied, b.alarm = b.drained+trialLength, now, b.last
 	return now + queued
 }
 
@@ -92,4 +119,4 @@ func (b *brake) pace(now time.Duration) int {
 }
 
 // release ends a trial, and ignores all that has been sent so far.
-func (b *brake) release(now time.Duration) { b.drained, b.end = now, now }
+func (b *brake) release(now time.Duration) { b.drained, b.end, b.applied = now, now, 0 }

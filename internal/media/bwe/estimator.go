@@ -28,8 +28,12 @@ const (
 	// doubtfulEstimate, where tiles are paused, only if it comes again within confirmWithin.
 	doubtfulEstimate = 600_000
 	confirmWithin    = 3 * time.Second
+	// A short measurement is off by a few percent, and too high an estimate keeps a queue standing.
+	measuredPercent = 97
 	// usablePercent of the link is allocated. The rest drains keyframes and carries repairs.
 	usablePercent = 85
+	// Behind a queue video is paced at drainPercent, since an estimate may be a little too high.
+	drainPercent = 92
 	// paceBurst is the queue that video may build at the bottleneck, and so what it costs audio.
 	paceBurst, repairBurst = 30 * time.Millisecond, 80 * time.Millisecond
 	// paceCredit is how much idle time can be made up for, so that a coarse tick loses no rate.
@@ -50,6 +54,8 @@ type Estimator struct {
 	brake    brake
 	busy     time.Duration // when the link will have delivered all that was sent
 	idle     time.Duration // when it last had
+	repaired time.Duration // when the share for repairs behind a backlog will be whole again
+	spilled  time.Duration // the last feedback that showed loss
 	cut      time.Duration // the last overload
 }
 
@@ -108,6 +114,8 @@ func (e *Estimator) pace(now time.Duration) int {
 		return trial
 	case e.detector.queue > longQueue && !e.Probing(now):
 		return e.estimate / 2 // better that video waits here than audio at the bottleneck
+	case e.detector.queue > busyQueue && !e.Probing(now):
+		return e.estimate / 100 * drainPercent
 	}
 	return e.estimate
 }
@@ -124,8 +132,21 @@ func (e *Estimator) Ready(now time.Duration) bool {
 	return e.busy <= now+paceBurst
 }
 
-// ReadyToRepair is Ready for a retransmission, which goes ahead of video that waits.
-func (e *Estimator) ReadyToRepair(now time.Duration) bool { return e.busy <= now+repairBurst }
+// AdmitRepair is Ready for a retransmission, which goes ahead of video that waits. A few pass
+// even behind a backlog, since one that is refused freezes a tile for another round trip.
+func (e *Estimator) AdmitRepair(now time.Duration) bool {
+	const packet, share, burst = 1200, 20, 400 * time.Millisecond
+	rate := e.pace(now)
+	if e.busy <= now+repairBurst || rate == 0 {
+		return true
+	}
+	repaired := max(e.repaired, now) + timeFor(packet*share, rate)
+	if repaired > now+burst {
+		return false
+	}
+	e.repaired = repaired
+	return true
+}
 
 // Want says what budget the subscriber's choice would need. While that is more than Budget, the
 // estimator probes from time to time. Call it a few times a second.
@@ -168,7 +189,7 @@ func (e *Estimator) Pad(now time.Duration) bool {
 // Feedback takes a transport-wide feedback packet, and reports whether to allocate again.
 // Whatever it says of numbers that were not passed to Sent is ignored.
 func (e *Estimator) Feedback(p feedback.Packet, now time.Duration) bool {
-	estimate, granted := e.estimate, e.granted
+	estimate, granted, lost := e.estimate, e.granted, e.history.lost
 	var alarm surge
 	for status := range p.Statuses() {
 		sent, news := e.history.acknowledge(status, now)
@@ -180,7 +201,7 @@ func (e *Estimator) Feedback(p feedback.Packet, now time.Duration) bool {
 			alarm = s
 		}
 		if since, overloaded := e.detector.observe(at, now); overloaded {
-			e.overloaded(at.rateSince(since), at.lost > since.lost, now)
+			e.overloaded(at.rateSince(since), at.spilledSince(since), now)
 			alarm = surge{}
 		} else if rate, done := e.prober.observe(at, now); done {
 			if rate > e.estimate/100*newsPercent {
@@ -192,6 +213,9 @@ func (e *Estimator) Feedback(p feedback.Packet, now time.Duration) bool {
 				e.busy = min(e.busy, now)
 			}
 		}
+	}
+	if e.history.lost > lost+1 {
+		e.spilled = now
 	}
 	// A probe or a keyframe that fills a link of about the known rate is no news.
 	if alarm.rate > 0 && (e.estimate == 0 || alarm.rate < e.estimate/100*fallPercent) {
@@ -212,8 +236,9 @@ func (e *Estimator) surged(s surge, now time.Duration) {
 }
 
 func (e *Estimator) overloaded(capacity int, spilled bool, now time.Duration) {
+	capacity = capacity / 100 * measuredPercent
 	e.prober.overloaded(spilled && capacity < e.Budget(), now)
-	if !spilled && now-e.cut > confirmWithin {
+	if !spilled && now-e.spilled > standingFor && now-e.cut > confirmWithin {
 		capacity = max(capacity, min(cmp.Or(e.estimate, doubtfulEstimate), doubtfulEstimate))
 	}
 	e.cut = now
@@ -229,6 +254,9 @@ type progress struct {
 }
 
 func (p progress) delay() time.Duration { return p.arrived - p.sent }
+
+// spilledSince reports loss between two arrivals. One missing packet may only have been overtaken.
+func (p progress) spilledSince(earlier progress) bool { return p.lost > earlier.lost+1 }
 
 // rateSince returns the rate at which the link delivered between two arrivals.
 func (p progress) rateSince(earlier progress) int {

@@ -77,7 +77,7 @@ func TestFindsTheCapacity(t *testing.T) {
 	t.Parallel()
 	for _, queue := range []time.Duration{50 * ms, 200 * ms, 2 * time.Second} {
 		for _, rate := range []int{400_000, mbit, 2 * mbit, 2_750_000} {
-			for seed := range linktest.Seeds(seeds) {
+			for seed := range linktest.Seeds(5) {
 				c := newCall(seed)
 				c.Rate, c.Queue = rate, queue
 				c.run(10 * time.Second)

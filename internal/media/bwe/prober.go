@@ -4,9 +4,10 @@ import "time"
 
 const (
 	// A probe sends probePercent of the estimate for probeLength. If the estimate was right, that
-	// queues 60 ms at the bottleneck, and loses nothing.
-	probePercent = 140
-	probeLength  = 150 * time.Millisecond
+	// queues 60 ms at the bottleneck, and loses nothing. A fast link shows as much in shortProbe.
+	probePercent         = 140
+	probeLength          = 150 * time.Millisecond
+	shortProbe, fastLink = 100 * time.Millisecond, 700_000
 	// passPercent of a probe's rate must arrive for the next to follow at once.
 	passPercent = 88
 	// A probe that shows less than newsPercent of the estimate has only measured the same link
@@ -23,12 +24,12 @@ const (
 
 // prober decides when to look for more capacity, and reads the answer.
 type prober struct {
-	rate        int // of the probe that awaits its answer, or 0
-	start       time.Duration
-	backlog     time.Duration // the pacer's, at the start
-	latest      time.Duration // when its last packet so far was sent
-	first, last progress      // of the probe's packets
-	answered    bool          // first and last are set
+	rate          int // of the probe that awaits its answer, or 0
+	start, length time.Duration
+	backlog       time.Duration // the pacer's, at the start
+	latest        time.Duration // when its last packet so far was sent
+	first, last   progress      // of the probe's packets
+	answered      bool          // first and last are set
 
 	next   time.Duration // the earliest start of another
 	wait   time.Duration // after a failure
@@ -39,7 +40,10 @@ type prober struct {
 // begin starts a probe. It replaces one whose feedback never came.
 func (p *prober) begin(estimate int, backlog, now time.Duration) {
 	p.rate, p.start, p.backlog, p.answered = estimate/100*probePercent, now, backlog, false
-	p.next = now + feedbackPatience
+	p.next, p.length = now+feedbackPatience, probeLength
+	if estimate >= fastLink {
+		p.length = shortProbe
+	}
 }
 
 func (p *prober) sent(now time.Duration) {
@@ -48,7 +52,7 @@ func (p *prober) sent(now time.Duration) {
 	}
 }
 
-func (p *prober) sending(now time.Duration) bool { return p.rate > 0 && now-p.start < probeLength }
+func (p *prober) sending(now time.Duration) bool { return p.rate > 0 && now-p.start < p.length }
 
 // allowance returns how far the probe may run ahead of the estimate.
 func (p *prober) allowance(now time.Duration) time.Duration {
@@ -63,14 +67,14 @@ func (p *prober) observe(at progress, now time.Duration) (rate int, done bool) {
 	if !p.answered {
 		p.first, p.answered = at, true
 	}
-	if at.sent-p.start < probeLength {
+	if at.sent-p.start < p.length {
 		p.last = at
-		if at.sent < p.latest || now-p.start < probeLength {
+		if at.sent < p.latest || now-p.start < p.length {
 			return 0, false
 		}
 	}
 	span := p.last.sent - p.first.sent
-	if span >= probeLength/2 {
+	if span >= p.length/2 {
 		rate = min(p.last.rateSince(p.first), p.rate)
 	}
 	// A slow probe is a dozen packets, and one more or less says nothing against a link that kept up.
@@ -78,9 +82,13 @@ func (p *prober) observe(at progress, now time.Duration) (rate int, done bool) {
 	if rate >= p.rate/100*passPercent || keptUp && rate > p.rate/probePercent*newsPercent {
 		p.wait, p.passed = 0, now
 	} else {
+		rate = rate / 100 * measuredPercent
 		p.wait = min(max(2*p.wait, minProbeWait), maxProbeWait)
 	}
 	p.rate, p.next = 0, now+p.wait
+	if span < p.length/2 && !at.spilledSince(p.first) {
+		p.next = now + minProbeWait/2 // Its feedback was lost, which says nothing of the link.
+	}
 	return rate, true
 }
 

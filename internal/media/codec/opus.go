@@ -2,12 +2,15 @@ package codec
 
 import "time"
 
-// MaxOpusDuration is the most audio that one packet can hold.
-const MaxOpusDuration = 120 * time.Millisecond
+// The least and the most audio that one packet can hold.
+const (
+	MinOpusDuration = 2500 * time.Microsecond
+	MaxOpusDuration = 120 * time.Millisecond
+)
 
 // OpusDuration returns how much audio a payload holds, by its first bytes (RFC 6716 section 3.1).
 func OpusDuration(payload []byte) time.Duration {
-	const shortest = 2500 * time.Microsecond
+	const shortest = MinOpusDuration
 	if len(payload) == 0 {
 		return 0
 	}

@@ -160,6 +160,9 @@ func (s *slot) hold(p *Packet, now time.Duration) bool {
 		return false
 	}
 	d.held, s.waiting = true, p.Captured
+	if p.Captured-s.keyCaptured < maxHold {
+		s.keyAt = now // The viewer has yet to catch up, and would ask for a keyframe that it has.
+	}
 	s.member.wake(now)
 	if l := s.playing().layer; l.at(l.next-1).Captured-p.Captured > maxHold {
 		s.abandon()

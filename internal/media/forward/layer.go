@@ -24,6 +24,10 @@ const (
 	// A keyframe that arrived this recently is live: a playing slot may switch to it.
 	keyframeLive = 50 * time.Millisecond
 
+	// A slot waits this long at a fresh hole, in case the packet was only overtaken. A viewer's
+	// bottleneck would draw the disorder out, until the viewer asked for packets that are on their way.
+	reorderWait = 6 * time.Millisecond
+
 	// maxSegmentPadding is the most padding that is worth adding to keep a frame in one train.
 	maxSegmentPadding = 32
 )
@@ -38,6 +42,9 @@ type layer struct {
 	heard time.Duration
 	meter meter
 	cache []Packet // By index, modulo its length.
+	// Holes from the index gap on are waited for until gapUntil.
+	gap      uint64
+	gapUntil time.Duration
 	// The newest frame's timestamp, and the size of its largest payload.
 	frame   uint32
 	largest int
@@ -123,6 +130,9 @@ func (l *layer) keep(p *Packet, now time.Duration) *Packet {
 	*kept = *p
 	buffer = append(buffer, p.Payload...)
 	kept.Payload = buffer
+	if l.next != 0 && p.Index > l.next && now >= l.gapUntil {
+		l.gap, l.gapUntil = l.next, now+reorderWait
+	}
 	l.next = max(l.next, p.Index+1)
 	if p.Timestamp != l.frame {
 		l.frame, l.largest = p.Timestamp, 0

@@ -37,8 +37,11 @@ func (s *slot) retime(g *segment, p *Packet, skew, now time.Duration) {
 		g.lag = uint32(ahead)
 	}
 	for i := range s.segments {
-		if earlier := &s.segments[i]; earlier != g && (!earlier.capped || int32(earlier.ceiling-g.stamp(p.Timestamp)) > 0) {
-			earlier.capped, earlier.ceiling = true, g.stamp(p.Timestamp)
+		if earlier := &s.segments[i]; earlier != g && !earlier.capped {
+			earlier.capped, earlier.ceiling, earlier.ceilingFrame = true, g.stamp(p.Timestamp), p.Timestamp
+			if earlier.layer != g.layer || p.Index < earlier.end {
+				earlier.ceilingFrame = earlier.origin - 1<<31 // None of its packets is of that frame.
+			}
 		}
 	}
 }

@@ -22,10 +22,10 @@ const (
 type refresh struct {
 	// stuck says that the viewer needs a newer keyframe than the one at keyIndex
 	// of keyLayer, which it was sent at keyAt. abandoned says that the slot gave that one up.
-	stuck, abandoned bool
-	keyLayer         *layer
-	keyIndex         uint64
-	keyAt            time.Duration
+	stuck, abandoned   bool
+	keyLayer           *layer
+	keyIndex           uint64
+	keyAt, keyCaptured time.Duration
 
 	refreshed, spacing time.Duration
 }
@@ -118,7 +118,7 @@ func (m *Member) nack(packet feedback.Packet, now time.Duration) {
 	}
 	for sequence := range packet.Nacked() {
 		m.quality.Nacked++
-		if !m.downlink.ReadyToRepair(now) || !m.resends.take(1, resendLimit, now) {
+		if !m.downlink.AdmitRepair(now) || !m.resends.take(1, resendLimit, now) {
 			return
 		}
 		if s.resend(sequence, now) {

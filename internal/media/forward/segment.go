@@ -23,9 +23,10 @@ type segment struct {
 	// offset puts timestamps on the room's clock. The frame at origin is stamped
 	// lag later than that, and those after it ever less.
 	offset, origin, lag uint32
-	// A segment is capped once a later one has begun at ceiling. No late packet is stamped past that.
-	ceiling uint32
-	capped  bool
+	// A segment is capped once a later one has begun at ceiling, with the frame that came
+	// as ceilingFrame. A late packet of an earlier frame is stamped before that.
+	ceiling, ceilingFrame uint32
+	capped                bool
 
 	// Added to the VP8 counters.
 	picture uint16
@@ -43,8 +44,12 @@ func (g *segment) stamp(timestamp uint32) uint32 {
 	if rest := int64(g.lag) - since + since/squeeze; since >= 0 && rest > 0 {
 		stamp += uint32(rest)
 	}
-	if g.capped && int32(stamp-g.ceiling) > 0 {
+	switch {
+	case !g.capped:
+	case timestamp == g.ceilingFrame:
 		return g.ceiling
+	case int32(stamp-g.ceiling) >= 0:
+		return g.ceiling - 1
 	}
 	return stamp
 }

@@ -120,6 +120,7 @@ func (s *slot) pump(now time.Duration) {
 			}
 			s.begin(l, key, now)
 			s.keyLayer, s.keyIndex, s.keyAt, s.stuck, s.abandoned = l, key.Index, now, false, false
+			s.keyCaptured = key.Captured
 			if key.parameterSets != nil {
 				s.sendParameterSets(key, now)
 			}
@@ -166,6 +167,9 @@ func (s *slot) catchUp(l *layer, before, now time.Duration) {
 				return
 			}
 			s.advance(p, now)
+		} else if i >= l.gap && now < l.gapUntil {
+			l.track.wait()
+			return
 		}
 	}
 }

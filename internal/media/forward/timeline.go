@@ -93,8 +93,9 @@ func (t *timeline) extend(p *Packet, rate clockRate, indexes uint64, now time.Du
 		return
 	}
 	shift, elapsed := t.shift, now-t.at
-	// Most frames come within a second, which spares them the second comparison's division.
-	if ticks <= 0 || int64(ticks) > int64(rate)*1000 && rate.between(t.newest.timestamp, id.timestamp) > elapsed+maxSkew {
+	// Frames closer than squeeze would be stamped alike by a slot that catches up. Most
+	// come within a second, which spares them the division.
+	if ticks <= 0 || ticks < squeeze && rate == videoRate || int64(ticks) > int64(rate)*1000 && rate.between(t.newest.timestamp, id.timestamp) > elapsed+maxSkew {
 		id.timestamp = t.newest.timestamp + rate.ticks(guessInterval(p, rate, indexes, elapsed))
 		shift.timestamp = id.timestamp - p.Timestamp
 	}
@@ -109,7 +110,8 @@ func (t *timeline) extend(p *Packet, rate clockRate, indexes uint64, now time.Du
 	if shift != t.shift {
 		t.shift, t.earlier = shift, t.shift
 	}
-	if ticks := id.timestamp - t.newest.timestamp; rate == audioRate && indexes == 1 && ticks <= audioRate.ticks(codec.MaxOpusDuration) {
+	if ticks := id.timestamp - t.newest.timestamp; rate == audioRate && indexes == 1 &&
+		ticks >= audioRate.ticks(codec.MinOpusDuration) && ticks <= audioRate.ticks(codec.MaxOpusDuration) {
 		t.duration = uint16(ticks)
 	}
 	t.at = now
