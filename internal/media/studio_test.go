@@ -33,6 +33,9 @@ type studio struct {
 	// checkpointed is when the log was last written, and sent counts the datagrams to everybody.
 	checkpointed time.Duration
 	sent         int
+	// deaf has the guests only count what they are sent.
+	deaf   bool
+	buffer [1500]byte
 }
 
 // guest is a client of a studio. It reports what it has received, and confirms new SSRCs.
@@ -229,17 +232,20 @@ func (s *studio) succeed() {
 	}
 }
 
-func (*guest) Buffer() []byte { return make([]byte, 0, 1500) }
+func (g *guest) Buffer() []byte { return g.buffer[:0] }
 
 func (g *guest) Send(datagram []byte) {
-	if g.sent++; datagram[1] >= 200 && datagram[1] <= 206 {
+	if g.sent++; g.deaf {
+		return
+	}
+	if datagram[1] >= 200 && datagram[1] <= 206 {
 		if datagram[1] == 206 {
 			g.keyframeRequests++
 		}
 		return
 	}
 	packet := new(rtp.Packet)
-	must(packet.Header.Unmarshal(datagram))
+	must(packet.Header.Unmarshal(slices.Clone(datagram)))
 	if g.got[packet.SSRC] == nil {
 		g.got[packet.SSRC] = &capture{packets: map[uint64]*rtp.Packet{}}
 	}
