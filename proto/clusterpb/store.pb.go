@@ -1386,7 +1386,7 @@ type Assign struct {
 	// worker can run, so that any of them can take it over.
 	Version uint32 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 	// If set, the log has no snapshot, and only the records after this position,
-	// which the worker named in its Prepared.
+	// which is the last of an earlier Prepare.
 	Prepared      uint64 `protobuf:"varint,4,opt,name=prepared,proto3" json:"prepared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1450,14 +1450,17 @@ func (x *Assign) GetPrepared() uint64 {
 	return 0
 }
 
-// Prepare asks a worker to load a room that is about to be drained to it. It
+// Prepare asks a worker to load a room that may be about to move to it. It
 // commits nothing, and no Assign need follow.
 type Prepare struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The log so far, under the present owner's claim.
 	Log *logpb.Log `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
 	// As in Assign.
-	TimeUs        int64 `protobuf:"varint,2,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
+	TimeUs int64 `protobuf:"varint,2,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
+	// The owner is suspected of having failed. No Prepared is needed: the Assign may
+	// come at any moment in the next 3 s, and goes on from this log's last position.
+	Standby       bool `protobuf:"varint,3,opt,name=standby,proto3" json:"standby,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1504,6 +1507,13 @@ func (x *Prepare) GetTimeUs() int64 {
 		return x.TimeUs
 	}
 	return 0
+}
+
+func (x *Prepare) GetStandby() bool {
+	if x != nil {
+		return x.Standby
+	}
+	return false
 }
 
 // Prepared says that a worker has loaded a Prepare's log through a position.
@@ -3094,10 +3104,11 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x03log\x18\x01 \x01(\v2\x10.lantern.log.LogR\x03log\x12\x17\n" +
 	"\atime_us\x18\x02 \x01(\x03R\x06timeUs\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\rR\aversion\x12\x1a\n" +
-	"\bprepared\x18\x04 \x01(\x04R\bprepared\"F\n" +
+	"\bprepared\x18\x04 \x01(\x04R\bprepared\"`\n" +
 	"\aPrepare\x12\"\n" +
 	"\x03log\x18\x01 \x01(\v2\x10.lantern.log.LogR\x03log\x12\x17\n" +
-	"\atime_us\x18\x02 \x01(\x03R\x06timeUs\"P\n" +
+	"\atime_us\x18\x02 \x01(\x03R\x06timeUs\x12\x18\n" +
+	"\astandby\x18\x03 \x01(\bR\astandby\"P\n" +
 	"\bPrepared\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
