@@ -74,7 +74,7 @@ func (l *loop) run(ctx context.Context) {
 		l.polled = l.g.now()
 		more := l.poller.Poll()
 		if l.dispatch(); !more {
-			time.Sleep(began + tick - l.g.now())
+			l.rest(began + tick)
 		}
 	}
 }
@@ -92,6 +92,18 @@ func (l *loop) dispatch() {
 	}
 	clear(l.work)
 	l.work = l.work[:0]
+}
+
+// rest waits until a time, and meanwhile helps with a burst.
+func (l *loop) rest(until time.Duration) {
+	for l.g.now() < until {
+		select {
+		case work := <-l.g.burst:
+			work()
+		default:
+			time.Sleep(until - l.g.now())
+		}
+	}
 }
 
 // help does the work that the loops have no time for. There are never so many helpers that a loop waits for a thread.

@@ -18,6 +18,7 @@ import (
 const (
 	socketsPerPoll   = 128
 	datagramsPerRead = 16
+	filesAhead       = 1 << 14
 )
 
 // Poller is a set of sockets. Poll and Socket.Close belong to one goroutine;
@@ -73,6 +74,11 @@ func New(origin time.Time) (*Poller, error) {
 	if err != nil {
 		return nil, fmt.Errorf("epoll: %w", err)
 	}
+	// The kernel holds up every new socket while it enlarges the table of files, so have that done
+	// now and not in a takeover. It fails only under a lower limit on open files.
+	if high, err := unix.FcntlInt(uintptr(epoll), unix.F_DUPFD_CLOEXEC, filesAhead-1); err == nil {
+		_ = unix.Close(high)
+	}
 	p := &Poller{origin: origin, epoll: epoll, sockets: map[int32]*Socket{}, streams: map[int32]*Stream{}}
 	for i := range p.places {
 		place := &p.places[i]
@@ -107,8 +113,6 @@ func (p *Poller) Open(address netip.Addr, handle Handler) (*Socket, error) {
 		return nil, fmt.Errorf("opening a UDP socket: %w", err)
 	}
 	s := &Socket{poller: p, fd: fd, ipv4: address.Is4(), handle: handle}
-	p.mu.Lock()
-	defer p.mu.Unlock()
 	err = errors.Join(
 		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, readBuffer),
 		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1),
@@ -120,6 +124,9 @@ func (p *Poller) Open(address netip.Addr, handle Handler) (*Socket, error) {
 		_ = unix.Close(fd)
 		return nil, fmt.Errorf("opening a UDP socket on %s: %w", address, err)
 	}
+	// Nobody knows its port before it sends, so no event can come ahead of this.
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	p.sockets[int32(fd)] = s
 	return s, nil
 }
