@@ -150,6 +150,28 @@ What went wrong:
 - On a busy machine, browsers seemed to freeze long after the fall. A second viewer on a clean link showed freezes at the same moments, so
   the measurement now has that witness.
 
+## Two hundred seeds
+
+The tests ran 3 seeds, or 5 or 20 in the estimator's own model. At 200, with no bound changed:
+
+| Failures | Cause | Cure, and what it gave |
+| --- | --- | --- |
+| Lips out of step, up to 1 s: 37 times | A switch took the slot back to the room's clock. Sync then hung on one sender report, and on how soon the lead was squeezed out | The slot keeps its skew, and a change is reported three times. None |
+| A deep queue reached 630 ms: 9 of 800 | A surge that began as the link fell was measured at twice the new rate, so the trial refilled the queue | It is measured again from the packets that were queued. None |
+| Audio waited over 120 ms at 400 kbit/s: 52 of 200 | An estimate 2% too high, paced at in full. The queue crept up, and was taken for a longer route | 92% behind a queue: 1 left, which had been taken for a slow receiver despite its losses |
+| A new viewer froze: 4 of 400 | The uplink reordered a keyframe, the bottleneck drew that out, and 54 packets were sent twice into a full queue | A slot waits 6 ms at a fresh hole. None |
+| A small tile at 7 frames a second froze: 5 of 400 | A probe's 60 ms of queue, or a keyframe that a viewer asked for while the last was still in the pacer | Probes of 100 ms on faster links, 97% of a measured rate, and such requests are ignored. None |
+| Layers came back after over 10 s: 2 of 400 | A probe whose feedback was lost counted as failed | It is repeated after 500 ms. None |
+| Jitter that keeps order cost a layer: 1 of 200 | Two chance surges in a row | The second must rise by 40 ms or spill: from 22 of 1,600 seeds to 1 |
+
+Wrong turns:
+
+- We took the new viewer's freeze for repairs that the brake refused, and let a twentieth of the link pass a backlog. That is kept, and saved 25 ms of 575.
+- Adding 5 ms to every measured span, to allow for jitter, halved the rate of a short surge, and cut a 5 Mbit/s link to 3.
+- Three rules about the two surges' rates each mended the one failing seed in 200, and another seed failed in its place. Only 1,600 seeds showed the rate, and what changed it.
+
+So the bounds hold with a probability, not always. `go test ./internal/media ./internal/media/bwe -seeds 200` takes about 9 minutes of CPU.
+
 ## Audio loss
 
 At 2% loss on each leg, 96.5% of audio packets arrived, against a target of 99%.

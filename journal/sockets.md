@@ -78,3 +78,11 @@ a fact about one route.
 A raw system call cannot be preempted, and so delays the garbage collector. Each covers about 64 datagrams.
 
 Not measured: a real network card, where driver work replaces loopback's delivery, and macOS.
+
+## Which address answers
+
+A socket bound to every address sent from the lone advertised one if the machine had it, and otherwise left the choice to the kernel. A client that reached a second
+address, directly or through one-to-one NAT, was answered from the first and dropped that: "a datagram came from 127.0.0.1, want 127.0.0.2" in `TestAWorkerAnswersFromTheAddressThatWasChecked`.
+
+A socket for each address would multiply every poll, and miss addresses that come later. A table from client to address inside the socket would cost a look-up for each send, and be wrong for a
+client that checks two of our addresses from one of its own. So each arrival carries its `IP_PKTINFO`, and a peer's path holds both ends. A socket bound to one address pays nothing.
