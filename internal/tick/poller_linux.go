@@ -13,15 +13,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const (
-	batch = 1024
-	// idleWaitMs is how long an idle poller may take to see that it should stop.
-	idleWaitMs = 200
-)
+const batch = 1024
 
 // Poller watches connections with an epoll instance of its own. It is safe for concurrent use.
 type Poller struct {
 	epoll int
+	alarm *alarm
 
 	mu sync.Mutex
 	// conns is nil once the poller has stopped.
@@ -34,7 +31,13 @@ func Start(ctx context.Context) (*Poller, error) {
 	if err != nil {
 		return nil, os.NewSyscallError("epoll_create1", err)
 	}
-	p := &Poller{epoll: epoll, conns: map[int32]*conn{}}
+	alarm, err := newAlarm(epoll)
+	if err != nil {
+		_ = unix.Close(epoll)
+		return nil, err
+	}
+	context.AfterFunc(ctx, alarm.close)
+	p := &Poller{epoll: epoll, alarm: alarm, conns: map[int32]*conn{}}
 	go p.run(ctx)
 	return p, nil
 }
@@ -43,8 +46,9 @@ func (p *Poller) run(ctx context.Context) {
 	defer p.stop()
 	events, ready := make([]unix.EpollEvent, batch), make([]*conn, batch)
 	for ctx.Err() == nil {
-		count := p.poll(events)
+		count := poll(p.epoll, events)
 		if count == 0 {
+			p.alarm.wait()
 			continue
 		}
 		p.mu.Lock()
@@ -63,14 +67,13 @@ func (p *Poller) run(ctx context.Context) {
 	}
 }
 
-// poll waits only if nothing is ready, since a call that may block wakes the runtime's monitor.
-func (p *Poller) poll(events []unix.EpollEvent) int {
-	ready, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.epoll), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
-	if errno == 0 && ready > 0 {
-		return int(ready)
+// poll never waits. It fails only for a signal, and then finds nothing.
+func poll(epoll int, events []unix.EpollEvent) int {
+	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(epoll), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
+	if errno != 0 {
+		return 0
 	}
-	count, _ := unix.EpollWait(p.epoll, events, idleWaitMs) // It fails only for a signal.
-	return max(count, 0)
+	return int(count)
 }
 
 func (p *Poller) stop() {

@@ -95,3 +95,17 @@ func TestAWriteToAPeerThatHasGoneFails(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestInputAfterAnyLullIsRead(t *testing.T) {
+	near, far := mustPair(t)
+	go func() { _, _ = io.Copy(far, far) }()
+	for step := range 200 {
+		time.Sleep(time.Duration(step) * 25 * time.Microsecond)
+		if _, err := near.Write([]byte{1}); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := near.Read(make([]byte, 1)); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
