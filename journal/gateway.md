@@ -57,7 +57,7 @@ HTTP handler returns after the upgrade, and net/http's 8 KiB of buffers are swap
 10,000 idle clients cost 18 KiB each of resident memory and 0.25 of a core (`BenchmarkIdle`). That is
 over 100 µs for each ping, far more than we guessed: the profile is thread wake-ups and system calls.
 Writing the pong from the reading goroutine brought it down from 0.28 and 0.33. Our own epoll loop would
-save more, at the price of our own WebSocket and TLS handling.
+save more, at the price of our own WebSocket and TLS handling. [gateway-cost.md](gateway-cost.md) found a way without that price.
 
 ## Saying no
 
@@ -74,7 +74,8 @@ worker's keepalive lists the shards that it hears. If a worker vouches for a sha
 heard either, the gateway takes the fault for its own: it refuses nothing, goes unready and sends away
 the clients that need the store. The same scenario then had no refusals and a gap of 101 ms. Clients
 that it can still serve stay, because if every gateway is cut off they have nowhere to go. The price is
-that with the store and all workers down, joins fail at the upgrade in place of being refused.
+that with the store and all workers down, joins fail at the upgrade in place of being refused. That rule
+missed a gateway that is cut off together with a worker: see [partitions.md](partitions.md).
 
 **A join that came twice.** In that run the partition healed and delivered a join whose participant had
 come through another gateway and left. The room knew a secret only while its holder was present, so it
