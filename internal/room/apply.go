@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/media/index"
+	"github.com/lanternwork/lantern/internal/slice"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -101,7 +102,7 @@ func (s *State) happen(event *signalpb.Event, entry *logpb.Entry) {
 		delete(s.removals, kind.Readmitted.Identity)
 	case *signalpb.Event_Published:
 		s.lastID = kind.Published.Id
-		s.tracks[kind.Published.Id] = kind.Published
+		s.publish(kind.Published)
 	case *signalpb.Event_Unpublished:
 		s.unpublish(kind.Unpublished.Track)
 	case *signalpb.Event_Muted:
@@ -126,6 +127,7 @@ func (s *State) happen(event *signalpb.Event, entry *logpb.Entry) {
 			dropSubscriptions(m, func(old *signalpb.Subscription) bool { return old.Slot == kind.Subscribed.Slot })
 			if kind.Subscribed.Track != 0 {
 				m.Subscriptions = append(m.Subscriptions, kind.Subscribed)
+				s.addViewer(kind.Subscribed.Track, event.Actor)
 				markBusy(m)
 			}
 		}
@@ -158,18 +160,26 @@ func (s *State) remove(id uint32) {
 	delete(s.byIdentity, m.Participant.GetIdentity())
 	delete(s.bySecret, string(m.Credentials.GetSecretHash()))
 	s.departed = append(s.departed[max(0, len(s.departed)+1-rememberedDepartures):], hashStart(m.Credentials.GetSecretHash()))
-	for _, track := range s.tracks {
-		if track.Participant == id {
-			s.unpublish(track.Id)
-		}
+	for _, sub := range m.Subscriptions {
+		delete(s.viewers[sub.Track], id)
 	}
+	for _, track := range slices.Clone(s.tracksOf[id]) {
+		s.unpublish(track)
+	}
+	delete(s.tracksOf, id)
 }
 
 func (s *State) unpublish(track uint32) {
-	delete(s.tracks, track)
-	for _, m := range s.members {
-		dropSubscriptions(m, func(old *signalpb.Subscription) bool { return old.Track == track })
+	if t := s.tracks[track]; t != nil {
+		s.tracksOf[t.Participant] = slice.Without(s.tracksOf[t.Participant], track)
 	}
+	for id := range s.viewers[track] {
+		if m := s.members[id]; m != nil {
+			dropSubscriptions(m, func(old *signalpb.Subscription) bool { return old.Track == track })
+		}
+	}
+	delete(s.tracks, track)
+	delete(s.viewers, track)
 }
 
 // markBusy notes which slots may be sending, whatever a checkpoint that a subscription overtook says.
@@ -203,10 +213,8 @@ func (s *State) advance(p, news *logpb.Progress) {
 	}
 	if extra := len(p.Inbound) - MaxInbound; extra > 0 {
 		published := map[string]bool{}
-		for _, track := range s.tracks {
-			if track.Participant == p.Participant {
-				published[track.Mid] = true
-			}
+		for _, track := range s.tracksOf[p.Participant] {
+			published[s.tracks[track].Mid] = true
 		}
 		worth := func(in *logpb.Inbound) time.Duration {
 			return Worth(published[in.Mid], time.Duration(in.TimeUs)*time.Microsecond)

@@ -178,17 +178,12 @@ func (d decision) publish(track *signalpb.Track) *signalpb.Error {
 	if err := checkTrack(track, d.actor.Credentials.Transport); err != nil {
 		return refuse(signalpb.Error_CODE_INVALID, "%v", err)
 	}
-	own := 0
-	for _, other := range d.tracks {
-		if other.Participant != d.self {
-			continue
-		}
-		if other.Mid == track.Mid {
+	for _, other := range d.tracksOf[d.self] {
+		if d.tracks[other].Mid == track.Mid {
 			return refuse(signalpb.Error_CODE_INVALID, "another track has the MID %q", track.Mid)
 		}
-		own++
 	}
-	if own >= MaxTracks {
+	if len(d.tracksOf[d.self]) >= MaxTracks {
 		return refuse(signalpb.Error_CODE_LIMIT, "a participant may publish at most %d tracks", MaxTracks)
 	}
 	track = proto.CloneOf(track)

@@ -95,6 +95,8 @@ func (s *State) dropEverybody() {
 	s.roster = encodedRoster{}
 	clear(s.members)
 	clear(s.tracks)
+	clear(s.tracksOf)
+	clear(s.viewers)
 	clear(s.byIdentity)
 	clear(s.bySecret)
 }

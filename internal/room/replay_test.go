@@ -1,6 +1,7 @@
 package room
 
 import (
+	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -8,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -38,5 +40,25 @@ func TestALongTailDecodesInAnyOrder(t *testing.T) {
 	log.Records[199].Entry = []byte{0xff}
 	if _, err := Load(log); err == nil || !strings.Contains(err.Error(), "position 200") {
 		t.Errorf("a corrupt entry gave %v", err)
+	}
+}
+
+// BenchmarkReplayAnExodus replays a room of 3,000 with cameras, which most have just left.
+func BenchmarkReplayAnExodus(b *testing.B) {
+	l := &life{State: must(Load(nil))}
+	l.add(Open(Version))
+	for i := range MaxParticipants {
+		admission := &clusterpb.Admission{Participant: &signalpb.Participant{Identity: fmt.Sprint(i)}, Grants: &signalpb.Grants{Publish: true, Subscribe: true}, Transport: transport()}
+		entries, _ := l.Admit(secretOf(i), admission)
+		l.add(entries[0])
+		id := l.lastID
+		l.add(l.Request(id, 1, parse(fmt.Sprintf(publishCamera, "v"))))
+		l.add(l.Request(id, 2, parse(`subscribe {track: 2}`)))
+	}
+	for _, m := range l.Members()[325:] {
+		l.add(l.Dismiss(m.Participant.Id, signalpb.Leave_REASON_LEFT))
+	}
+	for b.Loop() {
+		must(Load(&logpb.Log{First: 1, Records: l.log}))
 	}
 }

@@ -38,7 +38,10 @@ type State struct {
 
 	byIdentity map[string]uint32
 	bySecret   map[string]uint32
-	roster     encodedRoster
+	// tracksOf is by publisher. viewers has, for each track, at least those who subscribe to it.
+	tracksOf map[uint32][]uint32
+	viewers  map[uint32]map[uint32]struct{}
+	roster   encodedRoster
 }
 
 // restore is the inverse of Snapshot.
@@ -52,6 +55,7 @@ func restore(from *logpb.State) *State {
 		commands: commandMemory{byID: map[uint64]*logpb.Command{}, repeatableUntilUs: from.RepeatableUntilUs}, removals: removals{},
 		members: map[uint32]*logpb.Member{}, tracks: map[uint32]*signalpb.Track{},
 		byIdentity: map[string]uint32{}, bySecret: map[string]uint32{},
+		tracksOf: map[uint32][]uint32{}, viewers: map[uint32]map[uint32]struct{}{},
 	}
 	for _, c := range from.Commands {
 		s.commands.add(c)
@@ -63,7 +67,7 @@ func restore(from *logpb.State) *State {
 		s.add(m)
 	}
 	for _, t := range from.Tracks {
-		s.tracks[t.Id] = t
+		s.publish(t)
 	}
 	return s
 }
@@ -128,4 +132,19 @@ func (s *State) add(m *logpb.Member) {
 	s.members[id] = m
 	s.byIdentity[m.GetParticipant().GetIdentity()] = id
 	s.bySecret[string(m.GetCredentials().GetSecretHash())] = id
+	for _, sub := range m.Subscriptions {
+		s.addViewer(sub.Track, id)
+	}
+}
+
+func (s *State) publish(track *signalpb.Track) {
+	s.tracks[track.Id] = track
+	s.tracksOf[track.Participant] = append(s.tracksOf[track.Participant], track.Id)
+}
+
+func (s *State) addViewer(track, id uint32) {
+	if s.viewers[track] == nil {
+		s.viewers[track] = map[uint32]struct{}{}
+	}
+	s.viewers[track][id] = struct{}{}
 }

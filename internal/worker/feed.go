@@ -118,20 +118,25 @@ func (o *owner) deliver(position uint64) {
 }
 
 // replay sends a participant's feed after one position and through another.
-func (o *owner) replay(s *session, p *person, position, through uint64) {
-	for position < through {
-		position++
-		if o.journal.at(position).seenBy(p) {
-			event := o.journal.encoded(position)
-			if event == nil {
-				o.hangUp(s, rejoin("a message that was missed is sealed under a retired key"))
-				return
-			}
-			s.send(delivery(position, event))
-		} else if position == through {
-			// It may have been away when a snapshot brought the other feeds up to date.
-			s.send(delivery(position, nil))
+func (o *owner) replay(s *session, p *person, after, position uint64) {
+	sent := after
+	// The index forgets those who have left, from when that is proposed.
+	every := p.grants.GetFullFeed() || o.state.Member(p.id) == nil
+	for at := range o.journal.feeds.candidates(p.id, every, after, position) {
+		if !o.journal.at(at).seenBy(p) {
+			continue
 		}
+		event := o.journal.encoded(at)
+		if event == nil {
+			o.hangUp(s, rejoin("a message that was missed is sealed under a retired key"))
+			return
+		}
+		s.send(delivery(at, event))
+		sent = at
+	}
+	if sent < position {
+		// It may have been away when a snapshot brought the other feeds up to date.
+		s.send(delivery(position, nil))
 	}
 }
 

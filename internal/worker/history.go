@@ -44,16 +44,22 @@ type need struct {
 }
 
 func newHistory(log *logpb.Log) history {
+	h := history{position: log.SnapshotPosition, size: len(log.Snapshot)}
+	h.extend(log)
+	return h
+}
+
+// extend takes records that earlier owners wrote, and the newest claim.
+func (h *history) extend(log *logpb.Log) {
 	// A room's snapshots keep their own phase of the shard's clock. So rooms that
 	// moved together do not write together, and moving often does not put them off.
 	phase := snapshotInterval * time.Duration(crc32.ChecksumIEEE([]byte(log.Room))%64) / 64
-	h := history{position: log.SnapshotPosition, size: len(log.Snapshot), due: snapshotInterval - (claimedAt(log.Claim)+phase)%snapshotInterval}
+	h.due = snapshotInterval - (claimedAt(log.Claim)+phase)%snapshotInterval
 	for i, r := range log.Records {
 		if r.Claim != nil {
 			h.marks = append(h.marks, mark{log.First + uint64(i), claimedAt(r.Claim)})
 		}
 	}
-	return h
 }
 
 func claimedAt(claim *logpb.Claim) time.Duration {

@@ -26,6 +26,7 @@ type journal struct {
 	committed, sent uint64
 	// waiting is in order of position.
 	waiting []waiter
+	feeds   feedIndex
 }
 
 // record is a log record, and what feeds show of it once that has been needed.
@@ -45,7 +46,7 @@ type waiter struct {
 }
 
 func newJournal(log *logpb.Log, keys room.Sealer) *journal {
-	j := &journal{room: log.Room, keys: keys, first: log.First, records: make([]record, 0, len(log.Records))}
+	j := &journal{room: log.Room, keys: keys, first: log.First, records: make([]record, 0, len(log.Records)+len(log.Records)/8+2)}
 	j.extend(log.Records)
 	return j
 }
@@ -80,6 +81,7 @@ func (j *journal) dropThrough(position uint64) {
 	if position >= j.first {
 		old := j.records[:position+1-j.first]
 		clear(old)
+		j.feeds.dropThrough(position)
 		j.first, j.records = position+1, j.records[len(old):]
 	}
 }
@@ -126,14 +128,19 @@ func (j *journal) at(position uint64) *record {
 	if !r.decoded {
 		// History that does not decode was never applied, so there is nothing to show.
 		event, _ := room.EventOf(position, r.Record)
-		j.note(position, event)
+		r.note(event)
 	}
 	return r
 }
 
-// note takes a position's event, which is nil for bookkeeping.
+// note takes the event of the position after the last that it took, or nil for bookkeeping.
 func (j *journal) note(position uint64, event *signalpb.Event) {
 	r := &j.records[position-j.first]
+	r.note(event)
+	j.feeds.add(position, r, event.GetLeft().GetParticipant())
+}
+
+func (r *record) note(event *signalpb.Event) {
 	if r.decoded, r.shown = true, event != nil; r.shown {
 		r.Audience = room.AudienceOf(event)
 	}

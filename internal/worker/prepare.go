@@ -1,7 +1,7 @@
 package worker
 
 import (
-	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/room"
@@ -9,57 +9,83 @@ import (
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
-// preparationLife is well over the store's wait for an answer to its Prepare.
+// preparationLife is well over the store's wait between a Prepare and its claim.
 const preparationLife = 5 * time.Second
 
-// preparation is a room's log, replayed. A drain's successor makes one ahead of its claim,
-// so that clients do not wait for that. It has no effect outside the worker's memory.
-type preparation struct {
+// replica is a room's log, replayed.
+type replica struct {
 	log     *logpb.Log
 	state   *room.State
 	journal *journal
-	at      time.Duration
+	history history
+}
+
+// preparation is a replica that a likely successor makes ahead of its claim, for a drain or
+// while the owner is suspected. It holds no key and no index, and has no effect outside the worker's memory.
+type preparation struct {
+	// These describe the log that it is made from.
+	epoch room.Epoch
+	last  uint64
+	at    time.Duration
+	// load makes the replica, or waits for the goroutine that is making it.
+	load func() (*replica, error)
 }
 
 func sideBySide(tasks []func()) { together(tasks, func(_ int, task func()) { task() }) }
 
-func replayLog(log *logpb.Log, keys room.Sealer) (p *preparation, err error) {
-	p = &preparation{log: log, journal: newJournal(log, keys)}
-	p.state, err = room.Replay(log, sideBySide, p.journal.note)
-	return p, err
-}
-
-// complete applies what was logged since the preparation, through the claim. Without
-// a preparation, rest is the whole log.
-func (p *preparation) complete(rest *logpb.Log, keys room.Sealer) (*preparation, error) {
-	if p == nil {
-		return replayLog(rest, keys)
-	}
-	p.log.Claim, p.log.Records = rest.Claim, append(p.log.Records, rest.Records...)
-	p.journal.extend(rest.Records)
-	return p, p.state.Continue(rest.Records, sideBySide, p.journal.note)
-}
-
-// prepare loads a room that is about to be drained here, and opens a link to its owner.
-func (w *worker) prepare(shard int, log *logpb.Log) {
-	signal(w.takeovers)
-	w.handoffLinks.open(log.GetClaim().GetOwner())
-	w.background(func() {
-		// Without an answer the store sends the whole log with the claim, and the owner deals with what is wrong.
-		defer func() {
-			if cause := recover(); cause != nil {
-				slog.Error("cannot prepare a room", "room", log.GetRoom(), "error", panicked(cause))
-			}
-		}()
-		p, err := replayLog(log, w.keys)
-		if err != nil {
-			return
+func newReplica(log *logpb.Log, keys room.Sealer) (r *replica, err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = panicked(cause)
 		}
-		answer := &clusterpb.Prepared{Room: log.Room, Epoch: log.Claim.Epoch, Position: p.state.Position()}
-		w.mu.Lock()
-		defer w.mu.Unlock()
-		p.at, w.preparations[log.Room] = w.now(), p
-		w.store.Send(shard, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Prepared{Prepared: answer}})
+	}()
+	r = &replica{log: log, journal: newJournal(log, keys), history: newHistory(log)}
+	r.state, err = room.Replay(log, sideBySide, r.journal.note)
+	return r, err
+}
+
+// extend applies the records that directly follow the replica's.
+func (r *replica) extend(rest *logpb.Log) error {
+	r.log.Claim, r.log.Records = rest.Claim, append(r.log.Records, rest.Records...)
+	r.journal.extend(rest.Records)
+	r.history.extend(rest)
+	return r.state.Continue(rest.Records, sideBySide, r.journal.note)
+}
+
+// complete returns the replica through an Assign's claim. Without a preparation, rest is the whole log.
+func (w *worker) complete(p *preparation, rest *logpb.Log) (*replica, error) {
+	if p == nil {
+		return newReplica(rest, w.keys)
+	}
+	r, err := p.load()
+	if err != nil {
+		return nil, err
+	}
+	return r, r.extend(rest)
+}
+
+// prepare starts to load a room that may be about to come here.
+func (w *worker) prepare(shard int, m *clusterpb.Prepare) {
+	log := m.Log
+	answer := &clusterpb.Prepared{Room: log.GetRoom(), Epoch: log.GetClaim().GetEpoch(), Position: log.GetFirst() + uint64(len(log.GetRecords())) - 1}
+	p := &preparation{
+		epoch: room.Epoch(answer.Epoch), last: answer.Position, at: w.now(),
+		load: sync.OnceValues(func() (*replica, error) { return newReplica(log, w.keys) }),
+	}
+	w.mu.Lock()
+	w.preparations[answer.Room] = p
+	w.mu.Unlock()
+	if signal(w.takeovers); !m.Standby {
+		w.handoffLinks.open(log.GetClaim().GetOwner())
+	}
+	w.background(func() {
+		// A suspicion may be wrong, so the calls that are here already keep half of the cores.
+		w.preparing <- struct{}{}
+		_, err := p.load()
+		// What is wrong with a log is for its owner to report.
+		if <-w.preparing; err == nil && !m.Standby {
+			w.store.Send(shard, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Prepared{Prepared: answer}})
+		}
 	})
 }
 
@@ -69,7 +95,7 @@ func (w *worker) takePreparation(assign *clusterpb.Assign) *preparation {
 	rest := assign.Log
 	p := w.preparations[rest.Room]
 	delete(w.preparations, rest.Room)
-	if p == nil || assign.Prepared != p.state.Position() || rest.First != assign.Prepared+1 || room.Before(rest.Claim) != room.Epoch(p.log.Claim.Epoch) {
+	if p == nil || assign.Prepared != p.last || rest.First != p.last+1 || room.Before(rest.Claim) != p.epoch {
 		return nil
 	}
 	return p

@@ -59,3 +59,52 @@ func TestASuccessorThatHasLostItsPreparationAsksForTheWholeLog(t *testing.T) {
 		}
 	})
 }
+
+// suspect has a worker prepare the room as it is now, as the store does when the owner falls silent.
+func (r *simRoom) suspect() func(*simWorker) {
+	log := mustMarshal(r.w.store.table.Room(r.name).Log(0, true))
+	return func(sw *simWorker) {
+		m := &clusterpb.Prepare{Log: &logpb.Log{}, Standby: true}
+		mustUnmarshal(log, m.Log)
+		sw.fromStore(0, &clusterpb.FromStore{Kind: &clusterpb.FromStore_Prepare{Prepare: m}})
+	}
+}
+
+func TestAWrongSuspicionIsInvisible(t *testing.T) {
+	schedule(t, shortBlocks, func(w *world, r *simRoom) {
+		keyframes, claims := w.seen["keyframes"], len(r.claims)
+		for i := range 100 {
+			sw, prepare := w.workers[i%len(w.workers)], r.suspect()
+			w.after(0, &sw.process, func() { prepare(sw) })
+			r.flows(100 * ms)
+		}
+		w.run(preparationLife + 100*ms)
+		for _, sw := range w.workers {
+			expect(t, "preparations left", len(sw.preparations), 0)
+		}
+		expect(t, "keyframes", w.seen["keyframes"], keyframes)
+		expect(t, "claims", len(r.claims), claims)
+		expect(t, "links to the suspect", w.seen["links between workers"], 0)
+	})
+}
+
+// The owner has raised its ceilings since the preparation was made, and used them.
+func TestAStalePreparationIsNotContinued(t *testing.T) {
+	schedule(t, shortBlocks, func(w *world, r *simRoom) {
+		stale := r.suspect()
+		w.run(8 * second)
+		for _, sw := range w.workers {
+			sw.shards.onMessage = func(shard int, m *clusterpb.FromStore) {
+				if assign := m.GetAssign(); assign.GetLog().GetRoom() == r.name && w.seen["stale preparations"] == 0 {
+					w.seen["stale preparations"]++
+					stale(sw)
+					last := len(assign.Log.Records) - 1
+					assign.Prepared = assign.Log.First + uint64(last) - 1
+					assign.Log = &logpb.Log{Room: r.name, Claim: assign.Log.Claim, First: assign.Prepared + 1, Records: assign.Log.Records[last:]}
+				}
+				sw.fromStore(shard, m)
+			}
+		}
+		r.crash()
+	}, "stale preparations")
+}

@@ -25,11 +25,11 @@ func (o *owner) load(log *logpb.Log, prepared *preparation) error {
 	if drained {
 		o.worker.handoffLinks.open(log.Claim.Previous) // If it is not open yet, it is dialled meanwhile.
 	}
-	loaded, err := prepared.complete(log, o.worker.keys)
+	loaded, err := o.worker.complete(prepared, log)
 	if err != nil {
 		return err
 	}
-	log, o.state, o.journal, o.history = loaded.log, loaded.state, loaded.journal, newHistory(loaded.log)
+	log, o.state, o.journal, o.history = loaded.log, loaded.state, loaded.journal, loaded.history
 	if version := o.state.Settings().GetVersion(); version > room.Version {
 		return fmt.Errorf("the room needs version %d, and this worker has %d", version, room.Version)
 	}
@@ -84,6 +84,10 @@ func (o *owner) restore(p *person, member *logpb.Member, drained bool) {
 // together handles items side by side, since a large room's takeover is too much
 // for one core. A panic is passed on to the caller, so that it ends only this room.
 func together[T any](items []T, handle func(int, T)) {
+	if len(items) == 1 {
+		handle(0, items[0])
+		return
+	}
 	var all sync.WaitGroup
 	failures := make([]error, len(items))
 	for i, item := range items {

@@ -73,6 +73,8 @@ type worker struct {
 	// dialWorker connects a link to another worker, in the background.
 	dialWorker func(l *handoffLink)
 
+	// preparing has a value for each preparation that is being loaded.
+	preparing    chan struct{}
 	handoffLinks handoffLinks
 	// resends has a queue for each shard.
 	resends []resendQueue
@@ -129,7 +131,7 @@ func (w *worker) fromStore(shard int, m *clusterpb.FromStore) {
 			w.sync(shard) // The answer has the whole log.
 		}
 	case *clusterpb.FromStore_Prepare:
-		w.prepare(shard, kind.Prepare.Log)
+		w.prepare(shard, kind.Prepare)
 	case *clusterpb.FromStore_Revoke:
 		if o := w.owner(kind.Revoke.Room, kind.Revoke.Epoch); o != nil {
 			o.revoked.Store(true)

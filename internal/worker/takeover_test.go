@@ -1,0 +1,134 @@
+//go:build !race
+
+package worker
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/internal/media/index"
+	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// usualLog is a room's log halfway between two snapshots, with the resumes of its people.
+// Everybody has a microphone and switches a layer every 3 s, and four have cameras.
+func usualLog(name string, people int) (*logpb.Log, []*clusterpb.Attach) {
+	log := &logpb.Log{Room: name, First: 1, Claim: &logpb.Claim{Epoch: 1, Owner: &logpb.Worker{Id: 2}}}
+	log.Records = []*logpb.Record{{Claim: log.Claim}}
+	state, sealing := orPanic(room.Load(log)), &owner{name: name}
+	add := func(entry *logpb.Entry) *signalpb.Event {
+		state.Add(entry)
+		log.Records = append(log.Records, &logpb.Record{Entry: mustMarshal(entry)})
+		return entry.Event
+	}
+	ask := func(id uint32, change string) *signalpb.Event {
+		return add(state.Request(id, state.Member(id).Counter+1, changeOf(change)))
+	}
+	add(room.Open(room.Version))
+	var resumes []*clusterpb.Attach
+	var cameras []uint32
+	for i := range people {
+		secret := fmt.Appendf(nil, "%32d", i)
+		entries, _ := state.Admit(secret, &clusterpb.Admission{
+			Participant: &signalpb.Participant{Identity: fmt.Sprint(i)}, Grants: &signalpb.Grants{Publish: true, Subscribe: true},
+			Transport: &signalpb.Transport{Fingerprint: secret, VideoSlots: 3, OpusPayloadType: opusType, Vp8PayloadType: vp8Type, Vp8RtxPayloadType: rtxType},
+		})
+		id := add(entries[0]).Actor
+		add(&logpb.Entry{Detail: &logpb.Entry_Keys{Keys: &logpb.Keys{Participant: id, Sealed: plainKeys{}.Seal(make([]byte, index.KeysSize), sealing.sealContext(id))}}})
+		if i < 32 {
+			ask(id, `publish {source: SOURCE_MICROPHONE codec: CODEC_OPUS mid: "a" layers {}}`)
+		}
+		if i < 4 {
+			cameras = append(cameras, ask(id, `publish {source: SOURCE_CAMERA codec: CODEC_VP8 mid: "v" layers [{rid: "q"}, {rid: "h"}, {rid: "f"}]}`).GetPublished().Id)
+		}
+		resumes = append(resumes, &clusterpb.Attach{Room: name, Epoch: 2, Secret: secret, Participant: id})
+	}
+	for round := range 25 {
+		if round == 20 {
+			log.Snapshot, log.SnapshotPosition = mustMarshal(state.Snapshot()), state.Position()
+		}
+		for _, r := range resumes {
+			ask(r.Participant, fmt.Sprintf(`subscribe {slot: %d track: %d layer: %d}`, round%3, cameras[round%3%len(cameras)], round%2))
+			r.Position = state.Position() // That of its own last change.
+		}
+	}
+	return log, resumes
+}
+
+// discarded is a link that encodes what it is sent, as a real one does.
+type discarded struct{ buffer []byte }
+
+func (d *discarded) Send(m proto.Message) {
+	d.buffer = orPanic(proto.MarshalOptions{}.MarshalAppend(d.buffer[:0], m))
+}
+
+func (d *discarded) SendWithin(m proto.Message, _ time.Duration) { d.Send(m) }
+
+// BenchmarkTakeover is a successor's work from a crash's Assigns until it has
+// attached everybody, and its loops have taken them. Run it with -cpu 1.
+func BenchmarkTakeover(b *testing.B) {
+	for _, shape := range []struct{ rooms, people int }{{150, 14}, {1, 1500}, {1000, 2}} {
+		logs, resumes := make([][]byte, shape.rooms), []*clusterpb.Attach{}
+		for i := range logs {
+			log, r := usualLog(fmt.Sprint(i), shape.people)
+			logs[i], resumes = mustMarshal(log), append(resumes, r...)
+		}
+		for _, prepared := range []bool{false, true} {
+			b.Run(fmt.Sprintf("%dx%d/prepared=%v", shape.rooms, shape.people, prepared), func(b *testing.B) {
+				b.ReportAllocs()
+				for b.Loop() {
+					takeOver(b, logs, resumes, prepared)
+				}
+			})
+		}
+	}
+}
+
+func takeOver(b *testing.B, logs [][]byte, resumes []*clusterpb.Attach, prepared bool) {
+	b.StopTimer()
+	sw := newWorld(1).workers[0]
+	sw.background = func(task func()) { task() }
+	claim := &logpb.Claim{Epoch: 2, Cause: logpb.Claim_CAUSE_FAILED, Owner: sw.self, Previous: &logpb.Worker{Id: 2}}
+	var assigns [][]byte
+	for _, encoded := range logs {
+		assign := &clusterpb.Assign{Log: &logpb.Log{}}
+		if mustUnmarshal(encoded, assign.Log); prepared {
+			log := assign.Log
+			assign.Prepared = log.First + uint64(len(log.Records)) - 1
+			assign.Log = &logpb.Log{Room: log.Room, First: assign.Prepared + 1}
+			sw.fromStore(0, &clusterpb.FromStore{Kind: &clusterpb.FromStore_Prepare{Prepare: &clusterpb.Prepare{Log: log}}})
+		}
+		assign.Log.Claim, assign.Log.Records = claim, append(assign.Log.Records, &logpb.Record{Claim: claim})
+		assigns = append(assigns, mustMarshal(assign))
+	}
+	b.StartTimer()
+
+	for _, encoded := range assigns {
+		assign := &clusterpb.Assign{}
+		mustUnmarshal(encoded, assign)
+		sw.assign(assign)
+	}
+	g := &gateway{conn: &discarded{}, sessions: map[uint64]*session{}}
+	for i, r := range resumes {
+		sw.fromGateway(g, &clusterpb.ToWorker{Session: uint64(i + 1), Kind: &clusterpb.ToWorker_Attach{Attach: r}})
+	}
+	attached := 0
+	for _, o := range sw.actors {
+		for o.step(); len(o.held) > 0; {
+			o.step()
+		}
+		attached += len(o.sessions)
+	}
+	for _, l := range sw.loops {
+		l.pass()
+	}
+	if attached != len(resumes) {
+		b.Fatalf("%d of %d are attached", attached, len(resumes))
+	}
+}
