@@ -34,6 +34,10 @@ We thought that this made the slots' output ordered by construction. The fuzzer 
 
 The first cap gave a late frame the very timestamp of the next, which a real-process test with 75% loss noticed. It now stays one tick below.
 
+Two more came from taking the newest index for the newest frame. A frame that arrived late, behind padding, was merged into the one before. And after a drain from a release
+with no timeline, a repair was taken for the newest frame, so every later picture id was one too low and the camera stayed undecodable. An outside check of a rolling upgrade found the second
+(`TestALateFrameKeepsItsOwnNumbers`). Order alone, which is all that the fuzzer checks, was kept in both.
+
 One case is left. A successor to a crash skips picture ids for 120 frames a second. More than that, for long, can make the id of its first keyframe seem to go back.
 
 ## A fast clock

@@ -9,6 +9,7 @@ import (
 
 	"github.com/pion/rtp"
 
+	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -287,5 +288,42 @@ func TestShortPictureIDsAreMadeLong(t *testing.T) {
 		if want := []byte{0x90, 0x80, 0x80 | byte(frame>>8), byte(frame), byte(min(frame, 1)), 0xaa}; !bytes.Equal(packets[frame].Payload, want) {
 			t.Fatalf("frame %d is %x, want %x", frame, packets[frame].Payload, want)
 		}
+	}
+}
+
+func TestALateFrameKeepsItsOwnNumbers(t *testing.T) {
+	for name, meanwhile := range map[string]func(s *studio, camera *feed){
+		"behind padding": func(_ *studio, camera *feed) { camera.send(camera.next(rtp.Header{}, nil)) },
+		"first after a drain from a release that hands over no timeline": func(s *studio, camera *feed) {
+			camera.send(camera.frame(3000*6, 6, false))
+			s.wait(20 * ms)
+			s.drainWith(func(state *clusterpb.HandoffState) { state.Layers[0].Timeline = nil })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStudio(t)
+			publisher, viewer := s.join(0), s.join(0)
+			camera := publisher.publish(vp8Camera)
+			viewer.watch(0, camera)
+			for frame := uint16(0); frame < 10; frame++ {
+				datagram := camera.frame(3000*uint32(frame), frame, frame == 0)
+				if frame == 5 {
+					s.wait(34 * ms)
+					meanwhile(s, camera)
+					frame += uint16(len(viewer.from(camera)) - 5)
+				}
+				publisher.send(datagram)
+				s.wait(34 * ms)
+			}
+			packets := slices.DeleteFunc(viewer.from(camera), func(p *rtp.Packet) bool { return p.PayloadType != vp8 })
+			for _, p := range packets {
+				if frames := (p.Timestamp - packets[0].Timestamp) / 3000; uint32(p.Payload[3]) != frames {
+					t.Errorf("frame %d has picture id %d", frames, p.Payload[3])
+				}
+			}
+			if last := packets[len(packets)-1]; last.Payload[3] != 9 || len(packets) < 9 || packets[5].Timestamp == packets[4].Timestamp {
+				t.Errorf("%d frames, up to picture id %d", len(packets), last.Payload[3])
+			}
+		})
 	}
 }

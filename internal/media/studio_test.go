@@ -16,6 +16,7 @@ import (
 	"github.com/lanternwork/lantern/internal/media/forward"
 	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/internal/media/speaker"
+	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -212,8 +213,11 @@ func (s *studio) crash(gap time.Duration) {
 	}
 }
 
-func (s *studio) drain() {
+func (s *studio) drain() { s.drainWith(func(*clusterpb.HandoffState) {}) }
+
+func (s *studio) drainWith(alter func(*clusterpb.HandoffState)) {
 	state := proto.CloneOf(s.room.Export(s.now))
+	alter(state)
 	s.succeed()
 	for _, g := range s.guests {
 		g.member = s.room.Add(g.logged, &g.keys, g, s.now)

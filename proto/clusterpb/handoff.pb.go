@@ -1229,8 +1229,9 @@ type Timeline struct {
 	// Added to what the publisher sends.
 	TimestampShift uint32 `protobuf:"varint,6,opt,name=timestamp_shift,json=timestampShift,proto3" json:"timestamp_shift,omitempty"`
 	PictureShift   uint32 `protobuf:"varint,7,opt,name=picture_shift,json=pictureShift,proto3" json:"picture_shift,omitempty"`
-	// The newest frame's temporal layer.
+	// The newest frame's temporal layer, and the index of its newest packet.
 	Temporal      uint32 `protobuf:"varint,8,opt,name=temporal,proto3" json:"temporal,omitempty"`
+	Index         uint64 `protobuf:"varint,9,opt,name=index,proto3" json:"index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1317,6 +1318,13 @@ func (x *Timeline) GetPictureShift() uint32 {
 func (x *Timeline) GetTemporal() uint32 {
 	if x != nil {
 		return x.Temporal
+	}
+	return 0
+}
+
+func (x *Timeline) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
 	}
 	return 0
 }
@@ -1515,7 +1523,7 @@ const file_clusterpb_handoff_proto_rawDesc = "" +
 	" \x01(\x04R\x05first\x12\x10\n" +
 	"\x03run\x18\v \x01(\x04R\x03run\x125\n" +
 	"\btimeline\x18\f \x01(\v2\x19.lantern.cluster.TimelineR\btimeline\x12%\n" +
-	"\x0eparameter_sets\x18\r \x01(\fR\rparameterSets\"\xf8\x01\n" +
+	"\x0eparameter_sets\x18\r \x01(\fR\rparameterSets\"\x8e\x02\n" +
 	"\bTimeline\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\rR\ttimestamp\x12\x18\n" +
 	"\apicture\x18\x02 \x01(\rR\apicture\x12\x18\n" +
@@ -1524,7 +1532,8 @@ const file_clusterpb_handoff_proto_rawDesc = "" +
 	"\bnumbered\x18\x05 \x01(\bR\bnumbered\x12'\n" +
 	"\x0ftimestamp_shift\x18\x06 \x01(\rR\x0etimestampShift\x12#\n" +
 	"\rpicture_shift\x18\a \x01(\rR\fpictureShift\x12\x1a\n" +
-	"\btemporal\x18\b \x01(\rR\btemporal\"\xb7\x01\n" +
+	"\btemporal\x18\b \x01(\rR\btemporal\x12\x14\n" +
+	"\x05index\x18\t \x01(\x04R\x05index\"\xb7\x01\n" +
 	"\fCachedPacket\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\rR\ttimestamp\x12\x1a\n" +

@@ -259,8 +259,8 @@ func (l *layer) importState(state *clusterpb.LayerState, now time.Duration) {
 		return
 	}
 	l.clock, l.first = clock{state.AnchorTimestamp, time.Duration(state.AnchorTime)}, state.Next
-	if l.timeline = importTimeline(state.Timeline); l.timeline.started && t.audio() {
-		l.timeline.remember(l.next-1, l.timeline.newest.timestamp)
+	if l.timeline = importTimeline(state.Timeline); l.timeline.index != 0 && t.audio() {
+		l.timeline.remember(l.timeline.index, l.timeline.newest.timestamp)
 	}
 	l.parameterSets.Observe(state.ParameterSets, codec.SPS)
 	for i := state.First; i < state.Next; i++ {
@@ -272,11 +272,11 @@ func (l *layer) importState(state *clusterpb.LayerState, now time.Duration) {
 }
 
 func (t *timeline) export() *clusterpb.Timeline {
-	if !t.started {
+	if t.index == 0 {
 		return nil
 	}
 	return &clusterpb.Timeline{
-		Timestamp: t.newest.timestamp, Picture: uint32(t.newest.picture), Temporal: uint32(t.newest.temporal),
+		Index: t.index, Timestamp: t.newest.timestamp, Picture: uint32(t.newest.picture), Temporal: uint32(t.newest.temporal),
 		Arrived: int64(t.at), Ended: t.ended, Numbered: t.numbered,
 		TimestampShift: t.shift.timestamp, PictureShift: uint32(t.shift.picture),
 	}
@@ -288,7 +288,7 @@ func importTimeline(state *clusterpb.Timeline) timeline {
 	}
 	shift := frameID{timestamp: state.TimestampShift, picture: uint16(state.PictureShift)}
 	return timeline{
-		started: true, ended: state.Ended, numbered: state.Numbered, shift: shift, earlier: shift,
+		index: state.Index, ended: state.Ended, numbered: state.Numbered, shift: shift, earlier: shift,
 		newest: frameID{state.Timestamp, uint16(state.Picture), uint8(state.Temporal)}, at: time.Duration(state.Arrived),
 	}
 }

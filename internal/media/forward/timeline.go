@@ -14,7 +14,8 @@ const soundMemory = 32
 // index from frame to frame, which is what slots rely on. Those of a publisher
 // that behaves are not changed.
 type timeline struct {
-	started bool
+	// index is that of the newest packet with a payload, or 0 before the first.
+	index uint64
 	// ended says that the newest frame is complete, and numbered that some frame had a picture id.
 	ended, numbered bool
 	// newest is the newest frame, and at its arrival.
@@ -46,13 +47,15 @@ type sound struct {
 func (l *layer) order(p *Packet, now time.Duration) bool {
 	t, audio := &l.timeline, l.track.audio()
 	switch {
-	case !t.started:
-		t.started, t.newest.timestamp, t.at = true, p.Timestamp, now
+	case t.index == 0 && p.Index < l.next: // The run came from an owner that kept no timeline.
+		return true
+	case t.index == 0:
+		t.at = now
 		t.follow(p, p.frame())
-	case p.Index >= l.next && len(p.Payload) == 0:
+	case p.Index > t.index && len(p.Payload) == 0:
 		p.Timestamp = t.newest.timestamp
-	case p.Index >= l.next:
-		t.extend(p, l.track.rate, p.Index+1-l.next, now)
+	case p.Index > t.index:
+		t.extend(p, l.track.rate, 1+p.Index-min(p.Index, l.next), now)
 	case p.Index < t.forgotten.index:
 		return false
 	default:
@@ -81,7 +84,7 @@ func (t *timeline) forget(n neighbour) {
 	}
 }
 
-// extend takes a packet that is some indexes past the newest.
+// extend takes a packet that is newer than any, by some indexes that were not padding.
 func (t *timeline) extend(p *Packet, rate clockRate, indexes uint64, now time.Duration) {
 	id := frameID{p.Timestamp + t.shift.timestamp, (p.info.Picture + t.shift.picture) & codec.PictureMask, p.info.Temporal}
 	ticks := int32(id.timestamp - t.newest.timestamp)
@@ -99,9 +102,9 @@ func (t *timeline) extend(p *Packet, rate clockRate, indexes uint64, now time.Du
 		id.timestamp = t.newest.timestamp + rate.ticks(guessInterval(p, rate, indexes, elapsed))
 		shift.timestamp = id.timestamp - p.Timestamp
 	}
-	if step := (id.picture - t.newest.picture) & codec.PictureMask; t.numbered && p.info.Numbered() && (step == 0 || uint64(step) > indexes) {
+	if step := (id.picture - t.newest.picture) & codec.PictureMask; t.numbered && p.info.Numbered() && (step == 0 || uint64(step) > p.Index-t.index) {
 		// A 7-bit id that wrapped is right in its low bits.
-		if step &= 0x7f; step == 0 || uint64(step) > indexes {
+		if step &= 0x7f; step == 0 || uint64(step) > p.Index-t.index {
 			step = 1
 		}
 		id.picture = (t.newest.picture + step) & codec.PictureMask
@@ -131,7 +134,7 @@ func guessInterval(p *Packet, rate clockRate, indexes uint64, elapsed time.Durat
 // follow makes p part of the newest frame.
 func (t *timeline) follow(p *Packet, id frameID) {
 	p.set(id)
-	t.newest.timestamp, t.newest.temporal, t.ended = id.timestamp, p.info.Temporal, p.endsFrame()
+	t.index, t.newest.timestamp, t.newest.temporal, t.ended = p.Index, id.timestamp, p.info.Temporal, p.endsFrame()
 	if p.info.Numbered() {
 		t.newest.picture, t.numbered = id.picture, true
 	}
