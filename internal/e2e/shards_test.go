@@ -82,7 +82,9 @@ func TestAProcessWithAnExtraShardServesNothing(t *testing.T) {
 			stores := slices.Insert([]string{c.Process("s1").Listen.String()}, shards.Of("standup", 2), extra.Process("s1").Listen.String())
 			worker, gateway := c.startStray(cluster.Worker, stores...), c.startStray(cluster.Gateway, stores...)
 
-			bob := c.invite("bob", func(cfg *client.Config, _ *token.Claims) { cfg.Gateways = []string{"ws://" + gateway.listen + "/v1/signal"} })
+			bob := c.invite("bob", func(cfg *client.Config, _ *token.Claims) {
+				cfg.Gateways = []string{"ws://" + gateway.listen + "/v1/signal"}
+			})
 			ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
 			defer cancel()
 			if bob.Join(ctx) == nil {

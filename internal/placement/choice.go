@@ -72,7 +72,7 @@ func (p *Placer) cost(w *worker, r *room) float64 {
 }
 
 func (p *Placer) trusted(w *worker) bool {
-	return !w.doubted() && !w.Heartbeat.GetUnreached() && w.unlinkedSince.IsZero() && !p.now.Before(w.trustedAt)
+	return !w.suspected() && !w.Heartbeat.GetUnreached() && w.unlinkedSince.IsZero() && !p.now.Before(w.trustedAt)
 }
 
 // admit returns the owner for a new room, or nil if the fleet is full.
@@ -161,6 +161,9 @@ func (p *Placer) rehome() {
 			continue
 		}
 		to := p.cheapest(r, func(w *worker) float64 {
+			if w == r.standby && r.owner.prepared && !w.suspected() && !r.quarantined {
+				return -1 // It has loaded the room already.
+			}
 			if w == r.owner && !r.quarantined && !w.draining() {
 				return 0 // Its clients are on their way to it already.
 			}

@@ -29,6 +29,10 @@ type fleet struct {
 	// shards lists every shard's fleet, this one included. They have the same members, in the same order.
 	shards []*fleet
 
+	// eachTick runs before the placer's step.
+	eachTick func()
+
+	lastPlan Plan
 	verdicts []Verdict
 	moves    []timedMove
 	alerts   []string
@@ -47,6 +51,9 @@ type member struct {
 	dead, stopping, unlinked bool
 	unreached                bool
 	lostClients              int
+	// A worker that has observers sends a heartbeat only now and then.
+	observers int
+	lastBeat  time.Time
 	// cost is the load of each participant.
 	cost float32
 }
@@ -57,7 +64,7 @@ func (m *member) cutOff(cut bool) { m.unheard = [3]bool{cut, cut, cut} }
 
 func newFleet(t testing.TB, size int) *fleet {
 	f := &fleet{TB: t, time: time.Unix(1e9, 0), owners: map[string]*member{}, sizes: map[string]int{}, firstOwners: map[string]*logpb.Worker{}}
-	f.shards = []*fleet{f}
+	f.shards, f.eachTick = []*fleet{f}, func() {}
 	f.Placer = New(f.time, roomlog.NewTable(), 0)
 	for i := range f.observers {
 		f.observers[i] = NewObserver(f.time)
@@ -161,6 +168,7 @@ func (f *fleet) emptied(members ...*member) time.Duration {
 func (f *fleet) tick() {
 	f.time = f.time.Add(TickEvery)
 	f.report()
+	f.eachTick()
 	for i := 1; i < len(f.observers); i++ {
 		if !f.stalled[i] {
 			f.Testify(f.time, fmt.Sprint(i), Lost(f.observers[i].Tick(f.time)))
@@ -172,7 +180,7 @@ func (f *fleet) tick() {
 	f.SetGateways(2)
 	plan := f.Step(f.time, f.observers[0].Tick(f.time), 2)
 	f.verdicts, f.alerts = append(f.verdicts, plan.Verdicts...), append(f.alerts, plan.Quarantined...)
-	f.holds = append(f.holds, plan.Held...)
+	f.lastPlan, f.holds = plan, append(f.holds, plan.Held...)
 	for _, move := range plan.Moves {
 		f.owners[move.Room], f.moves = f.members[move.To.GetId()-1], append(f.moves, timedMove{move, f.time})
 	}
@@ -196,10 +204,14 @@ func (f *fleet) report() {
 	for i, m := range f.members {
 		heartbeat := &clusterpb.Heartbeat{
 			Stopping: m.stopping, Unreached: m.unreached, Capacity: testCapacity,
-			Participants: uint32(people[i]), LargeRooms: uint32(large[i]), Load: m.cost * float32(people[i]),
+			Observers: uint32(m.observers), Participants: uint32(people[i]), LargeRooms: uint32(large[i]), Load: m.cost * float32(people[i]),
+		}
+		due := m.observers == 0 || f.time.Sub(m.lastBeat) >= WatchedHeartbeatEvery
+		if due && !m.unheard[0] {
+			m.lastBeat = f.time
 		}
 		for node, w := range f.observers {
-			if !m.dead && !m.unheard[node] && !f.stalled[node] {
+			if due && !m.dead && !m.unheard[node] && !f.stalled[node] {
 				w.Heard(f.time, m.id(), heartbeat)
 			}
 		}

@@ -24,6 +24,8 @@ type room struct {
 	name string
 	roomlog.Traits
 	owner *worker
+	// standby is the successor that was asked to load the room when its owner became a suspect.
+	standby *worker
 	// headroom is how many more people the room seems about to have.
 	headroom int
 	claimed  time.Time
@@ -61,6 +63,8 @@ type worker struct {
 	listed   bool
 	// drained is an operator's word on this process, and cordoned on its name.
 	drained, cordoned bool
+	// prepared means that its rooms have standbys for its present silence.
+	prepared bool
 	standing
 
 	rooms map[string]*room

@@ -10,7 +10,11 @@ import (
 )
 
 const (
-	// FailAfter is the silence after which an observer gives a worker up: twelve heartbeats.
+	// HeartbeatEvery is how often a worker sends a heartbeat on its links to the store,
+	// and WatchedHeartbeatEvery how often it does while other workers watch it.
+	HeartbeatEvery        = 25 * time.Millisecond
+	WatchedHeartbeatEvery = 6 * HeartbeatEvery
+	// FailAfter is the silence after which a store node gives a worker up, with no other evidence.
 	FailAfter = 300 * time.Millisecond
 	// TickEvery is how often Placer.Step should run while rooms are on the move.
 	TickEvery = 10 * time.Millisecond
@@ -38,6 +42,9 @@ type Observation struct {
 	Silence time.Duration
 	// Closed means that the worker had a link and now has none.
 	Closed bool
+	// Suspected means that other workers no longer hear it, and Overdue that it has
+	// also left this node's probes unanswered for longer than it has lately stalled.
+	Suspected, Overdue bool
 }
 
 // Lost reports whether the observer votes that the worker has failed.
@@ -68,13 +75,15 @@ func Rest(view []Observation) time.Duration {
 // leading or not, so an election does not restart anybody's timeout.
 type Observer struct {
 	// watched is sorted by id.
-	watched []*watched
-	started time.Time
-	ticked  time.Time
+	watched   []*watched
+	started   time.Time
+	ticked    time.Time
+	probedAll time.Time
 }
 
 type watched struct {
 	Observation
+	suspicion
 	heard time.Time
 	links int
 	owner bool
@@ -102,6 +111,7 @@ func (w *Observer) Opened(now time.Time, hello *clusterpb.Hello) {
 func (w *Observer) Heard(now time.Time, id uint64, heartbeat *clusterpb.Heartbeat) {
 	x := w.watch(now, id)
 	x.heard, x.Heartbeat = now, heartbeat
+	x.alive()
 }
 
 // Unread records that a worker's link is left unread. Its heartbeats then wait
@@ -136,7 +146,7 @@ func (w *Observer) Tick(now time.Time) []Observation {
 	w.watched = slices.DeleteFunc(w.watched, func(x *watched) bool {
 		// Heartbeats from during a stall may still be in the socket, unread.
 		x.heard = x.heard.Add(max(min(stall, now.Sub(x.heard)), 0))
-		x.Silence = max(now.Sub(x.heard), 0)
+		x.Silence = x.silence(now)
 		if x.links == 0 && !x.owner && x.Silence > forgetAfter {
 			return true
 		}
@@ -148,12 +158,24 @@ func (w *Observer) Tick(now time.Time) []Observation {
 }
 
 func (w *Observer) watch(now time.Time, id uint64) *watched {
-	i, found := slices.BinarySearchFunc(w.watched, id, func(x *watched, id uint64) int { return cmp.Compare(x.ID, id) })
+	i, found := w.search(id)
 	if !found {
 		heard := later(now, w.started.Add(dialGrace))
 		w.watched = slices.Insert(w.watched, i, &watched{Observation: Observation{ID: id}, heard: heard})
 	}
 	return w.watched[i]
+}
+
+// find returns nil for a worker that this node does not know.
+func (w *Observer) find(id uint64) *watched {
+	if i, found := w.search(id); found {
+		return w.watched[i]
+	}
+	return nil
+}
+
+func (w *Observer) search(id uint64) (int, bool) {
+	return slices.BinarySearchFunc(w.watched, id, func(x *watched, id uint64) int { return cmp.Compare(x.ID, id) })
 }
 
 func later(a, b time.Time) time.Time {

@@ -27,10 +27,17 @@ type Move struct {
 	Crashes *logpb.Crashes
 }
 
+// Standby asks a worker to load a room whose owner may be about to fail.
+type Standby struct {
+	Room   string
+	Worker *logpb.Worker
+}
+
 // Plan is the outcome of a Step.
 type Plan struct {
 	Verdicts []Verdict
 	Moves    []Move
+	Standbys []Standby
 	// Quarantined names the rooms that have just been found to kill their owners.
 	Quarantined []string
 	// Held lists the rooms that have just begun to wait out a back-off.
@@ -63,6 +70,7 @@ type Placer struct {
 	cordons []uint64
 
 	evidence evidence
+	ration   ration
 	// probations holds those that an earlier leader imposed, by worker.
 	probations map[uint64]standing
 	// deaths counts the workers that closed or went silent in this term.
@@ -117,6 +125,7 @@ func (p *Placer) Step(now time.Time, view []Observation, quorum int) Plan {
 	p.observe(now, view)
 	p.judge(quorum)
 	p.rehome()
+	p.prepare()
 	p.drain()
 	p.balance()
 	p.tidy()
@@ -269,7 +278,7 @@ func (p *Placer) move(r *room, to *worker, cause logpb.Claim_Cause, why string) 
 	to.adopt(r)
 	to.arriving += r.weight()
 	r.claimed, r.released, r.deathsBefore, r.unplaceableSince = p.now, false, p.deaths, time.Time{}
-	r.notBefore, r.held = time.Time{}, false
+	r.notBefore, r.held, r.standby = time.Time{}, false, nil
 	delete(p.unassigned, r)
 }
 

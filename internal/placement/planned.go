@@ -26,7 +26,7 @@ const (
 func (p *Placer) drain() {
 	for _, w := range p.workers {
 		switch {
-		case !w.alive() || w.doubted():
+		case !w.alive() || w.suspected():
 		case w.draining():
 			p.lastDrain = p.now
 			p.evacuate(w, "drain", func(*room) bool { return true })

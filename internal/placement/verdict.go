@@ -41,7 +41,7 @@ type Finding string
 const (
 	// Closed: a majority of observers lost it, and the leader saw its link close.
 	Closed Finding = "closed"
-	// Silent: a majority of observers lost it.
+	// Silent: a majority of store nodes lost it, or other workers did and it answered no probe.
 	Silent Finding = "silent"
 	// CutOff: it is still running, but has long been out of the leader's reach.
 	CutOff Finding = "cut_off"
@@ -143,7 +143,7 @@ func (p *Placer) judge(quorum int) {
 		p.evidence.guardUntil = p.now.Add(guardLinger)
 	}
 
-	spare := p.evidence.guarded(p.now) && p.evidence.gateways > 0 && p.othersCanCarry()
+	spare := p.evidence.guarded(p.now) && p.evidence.gateways > 0 && p.canCarry(p.trusted)
 	for _, w := range p.workers {
 		if w.failed != "" {
 			p.reconsider(w)
@@ -189,7 +189,12 @@ func (w *worker) exited() bool { return w.Closed && w.draining() && len(w.rooms)
 // there is one. The leader must agree: a worker that it hears can still commit.
 // Spare means that the workers in reach could take every room.
 func (p *Placer) silence(w *worker, quorum int, spare bool) Finding {
-	if !w.Lost() || w.exited() || w.identity == nil {
+	switch {
+	case w.exited() || w.identity == nil:
+		return ""
+	case w.Overdue && !w.Closed && p.mayHurry(w):
+		return Silent
+	case !w.Lost():
 		return ""
 	}
 	silence := min(w.Silence, p.now.Sub(p.evidence.began))
@@ -218,16 +223,16 @@ func (p *Placer) replaced(lost *worker) bool {
 	})
 }
 
-// othersCanCarry reports whether the workers that are in no doubt have the seats
+// canCarry reports whether the live workers that pass a test have the seats
 // and the forwarding capacity for the whole fleet's rooms.
-func (p *Placer) othersCanCarry() bool {
+func (p *Placer) canCarry(sound func(*worker) bool) bool {
 	var taken, seats int
 	var load, limit float64
 	for _, w := range p.workers {
 		if w.failed == "" {
 			taken, load = taken+w.taken(), load+w.load
 		}
-		if w.alive() && !w.draining() && p.trusted(w) {
+		if w.alive() && !w.draining() && sound(w) {
 			seats, limit = seats+w.capacity(), limit+maxLoad
 		}
 	}
@@ -248,6 +253,7 @@ func (p *Placer) votes(w *worker) (votes int) {
 
 func (p *Placer) fail(w *worker, finding Finding) {
 	p.record(w, finding)
+	p.ration.lastFailed, p.ration.failedAt = w.Observation, p.now
 	if p.now.Sub(w.failedAt) > cleanSlate {
 		w.probation = 0
 	}
@@ -264,7 +270,7 @@ func (p *Placer) reconsider(w *worker) {
 	// An unreachable worker never stopped its heartbeats. Only a call could show
 	// that it is well again, so it is the last resort for as long as can be.
 	foundUnreachable := w.failed == Unreachable
-	if w.Heartbeat == nil || w.doubted() || p.disqualified(w) || foundUnreachable && p.now.Sub(w.failedAt) < w.probation {
+	if w.Heartbeat == nil || w.suspected() || p.disqualified(w) || foundUnreachable && p.now.Sub(w.failedAt) < w.probation {
 		return
 	}
 	w.failed, w.trustedAt = "", p.now.Add(w.probation)

@@ -83,7 +83,8 @@ func (s *shard) hello() *clusterpb.Hello {
 
 func (s *shard) broadcast(m *clusterpb.ToStore) {
 	leader := s.leader.Load()
-	if m.GetHeartbeat() != nil && s.heartbeats.Add(1)%followerShare != 0 && s.crowded.Load() && leader != nil && leader.Quiet() < leaderQuiet {
+	frequent := m.GetHeartbeat() != nil && m.GetHeartbeat().GetObservers() == 0
+	if frequent && s.heartbeats.Add(1)%followerShare != 0 && s.crowded.Load() && leader != nil && leader.Quiet() < leaderQuiet {
 		leader.Send(m)
 		return
 	}

@@ -107,6 +107,9 @@ func (l *links) servePeer(p *peer) {
 	if worker := p.Hello.GetWorker(); worker != nil {
 		l.observer.opened(p.Hello)
 		defer l.observer.closed(worker.GetId())
+		if p.Hello.GetAnswersProbes() {
+			go l.observer.resolve(p.Hello)
+		}
 	}
 	p.Send(&clusterpb.FromStore{Node: l.standing.state.Load()})
 	l.peers.add(p)
@@ -144,6 +147,11 @@ func (l *links) read(p *peer) error {
 		case *clusterpb.ToStore_Heartbeat:
 			if allowed = role == credentials.Worker; allowed {
 				l.observer.heard(p.Hello.GetWorker().GetId(), kind.Heartbeat)
+				continue
+			}
+		case *clusterpb.ToStore_Silence:
+			if allowed = role == credentials.Worker; allowed {
+				l.observer.silence(p.Hello.GetWorker().GetId(), kind.Silence)
 				continue
 			}
 		case *clusterpb.ToStore_Append, *clusterpb.ToStore_Snapshot, *clusterpb.ToStore_Release:

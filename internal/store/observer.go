@@ -21,12 +21,14 @@ type observer struct {
 	// A closed link or a report signals alarm, for the leader. A closed link also
 	// signals summons, to have it reported at once.
 	alarm, summons chan struct{}
+	// silenceReported wakes the prober.
+	silenceReported chan struct{}
 }
 
 func newObserver() *observer {
 	return &observer{
 		w: placement.NewObserver(time.Now()), reports: map[string]*clusterpb.SuspicionReport{},
-		alarm: make(chan struct{}, 1), summons: make(chan struct{}, 1),
+		alarm: make(chan struct{}, 1), summons: make(chan struct{}, 1), silenceReported: make(chan struct{}, 1),
 	}
 }
 

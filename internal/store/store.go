@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/netip"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -17,9 +18,11 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/link"
+	"github.com/lanternwork/lantern/internal/liveness"
 	"github.com/lanternwork/lantern/internal/memory"
 	"github.com/lanternwork/lantern/internal/ops"
 	"github.com/lanternwork/lantern/internal/store/member"
+	"github.com/lanternwork/lantern/internal/udp"
 )
 
 // defaultRetention is longer than a busy room keeps its history, so only idle
@@ -88,6 +91,14 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return fmt.Errorf("listen for workers and gateways: %w", err)
 	}
+	probing, err := udp.Listen(netip.AddrPortFrom(listener.Addr().(*net.TCPAddr).AddrPort().Addr(), 0))
+	if err != nil {
+		return errors.Join(err, listener.Close())
+	}
+	serving.Go(func() {
+		n.probe(linked, liveness.NewProber(probing))
+		_ = probing.Close()
+	})
 	serving.Go(func() { link.Serve(linked, listener, cfg.Member.Credentials.ServerTLS(), n.links.serve) })
 	serving.Go(func() { n.links.standing.publish(linked, n.links.peers.keepAlive) })
 	n.siblings.tunnels = n.links.tunnels

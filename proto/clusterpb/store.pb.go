@@ -144,6 +144,7 @@ type ToStore struct {
 	//	*ToStore_Heartbeat
 	//	*ToStore_ReachReport
 	//	*ToStore_SuspicionReport
+	//	*ToStore_Silence
 	//	*ToStore_Sync
 	//	*ToStore_Append
 	//	*ToStore_Snapshot
@@ -235,6 +236,15 @@ func (x *ToStore) GetSuspicionReport() *SuspicionReport {
 	if x != nil {
 		if x, ok := x.Kind.(*ToStore_SuspicionReport); ok {
 			return x.SuspicionReport
+		}
+	}
+	return nil
+}
+
+func (x *ToStore) GetSilence() *Silence {
+	if x != nil {
+		if x, ok := x.Kind.(*ToStore_Silence); ok {
+			return x.Silence
 		}
 	}
 	return nil
@@ -360,6 +370,10 @@ type ToStore_SuspicionReport struct {
 	SuspicionReport *SuspicionReport `protobuf:"bytes,16,opt,name=suspicion_report,json=suspicionReport,proto3,oneof"`
 }
 
+type ToStore_Silence struct {
+	Silence *Silence `protobuf:"bytes,20,opt,name=silence,proto3,oneof"`
+}
+
 type ToStore_Sync struct {
 	// To the leader. A Sync comes first, and again for each new term or link.
 	Sync *Sync `protobuf:"bytes,5,opt,name=sync,proto3,oneof"`
@@ -417,6 +431,8 @@ func (*ToStore_ReachReport) isToStore_Kind() {}
 
 func (*ToStore_SuspicionReport) isToStore_Kind() {}
 
+func (*ToStore_Silence) isToStore_Kind() {}
+
 func (*ToStore_Sync) isToStore_Kind() {}
 
 func (*ToStore_Append) isToStore_Kind() {}
@@ -456,6 +472,8 @@ type FromStore struct {
 	//	*FromStore_Refusal
 	//	*FromStore_ReplyPart
 	//	*FromStore_Prepare
+	//	*FromStore_Watch
+	//	*FromStore_Ping
 	Kind isFromStore_Kind `protobuf_oneof:"kind"`
 	// With a keepalive.
 	Node *NodeState `protobuf:"bytes,11,opt,name=node,proto3" json:"node,omitempty"`
@@ -592,6 +610,24 @@ func (x *FromStore) GetPrepare() *Prepare {
 	return nil
 }
 
+func (x *FromStore) GetWatch() *Watch {
+	if x != nil {
+		if x, ok := x.Kind.(*FromStore_Watch); ok {
+			return x.Watch
+		}
+	}
+	return nil
+}
+
+func (x *FromStore) GetPing() *Ping {
+	if x != nil {
+		if x, ok := x.Kind.(*FromStore_Ping); ok {
+			return x.Ping
+		}
+	}
+	return nil
+}
+
 func (x *FromStore) GetNode() *NodeState {
 	if x != nil {
 		return x.Node
@@ -651,6 +687,14 @@ type FromStore_Prepare struct {
 	Prepare *Prepare `protobuf:"bytes,10,opt,name=prepare,proto3,oneof"`
 }
 
+type FromStore_Watch struct {
+	Watch *Watch `protobuf:"bytes,20,opt,name=watch,proto3,oneof"`
+}
+
+type FromStore_Ping struct {
+	Ping *Ping `protobuf:"bytes,21,opt,name=ping,proto3,oneof"`
+}
+
 func (*FromStore_LeaderHeartbeat) isFromStore_Kind() {}
 
 func (*FromStore_Assign) isFromStore_Kind() {}
@@ -670,6 +714,10 @@ func (*FromStore_Refusal) isFromStore_Kind() {}
 func (*FromStore_ReplyPart) isFromStore_Kind() {}
 
 func (*FromStore_Prepare) isFromStore_Kind() {}
+
+func (*FromStore_Watch) isFromStore_Kind() {}
+
+func (*FromStore_Ping) isFromStore_Kind() {}
 
 // NodeState is what any node, leader or not, knows of its shard. It does not wait
 // for commits, so it tells a slow shard from one that has no quorum.
@@ -752,6 +800,8 @@ type Hello struct {
 	TakesParts bool `protobuf:"varint,12,opt,name=takes_parts,json=takesParts,proto3" json:"takes_parts,omitempty"`
 	// The worker answers a Prepare.
 	Prepares bool `protobuf:"varint,13,opt,name=prepares,proto3" json:"prepares,omitempty"`
+	// The worker answers UDP probes at its address.
+	AnswersProbes bool `protobuf:"varint,20,opt,name=answers_probes,json=answersProbes,proto3" json:"answers_probes,omitempty"`
 	// Set by store nodes only: their name. They send nothing but SuspicionReports.
 	Node          string `protobuf:"bytes,14,opt,name=node,proto3" json:"node,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -879,6 +929,13 @@ func (x *Hello) GetPrepares() bool {
 	return false
 }
 
+func (x *Hello) GetAnswersProbes() bool {
+	if x != nil {
+		return x.AnswersProbes
+	}
+	return false
+}
+
 func (x *Hello) GetNode() string {
 	if x != nil {
 		return x.Node
@@ -886,7 +943,8 @@ func (x *Hello) GetNode() string {
 	return ""
 }
 
-// Heartbeat is sent about every 25 ms, while the forwarding loops make progress.
+// Heartbeat is sent while the forwarding loops make progress: every 25 ms, or every
+// 150 ms by a worker that has observers.
 type Heartbeat struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The worker was told to stop, and exits once it has no rooms.
@@ -901,7 +959,9 @@ type Heartbeat struct {
 	// Most of the people who were moved here cannot reach this worker's media address.
 	Unreached bool `protobuf:"varint,6,opt,name=unreached,proto3" json:"unreached,omitempty"`
 	// How many of its rooms, over all shards, have at least placement.LargeRoom people.
-	LargeRooms    uint32 `protobuf:"varint,7,opt,name=large_rooms,json=largeRooms,proto3" json:"large_rooms,omitempty"`
+	LargeRooms uint32 `protobuf:"varint,7,opt,name=large_rooms,json=largeRooms,proto3" json:"large_rooms,omitempty"`
+	// How many workers get its UDP heartbeats.
+	Observers     uint32 `protobuf:"varint,10,opt,name=observers,proto3" json:"observers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -981,6 +1041,13 @@ func (x *Heartbeat) GetUnreached() bool {
 func (x *Heartbeat) GetLargeRooms() uint32 {
 	if x != nil {
 		return x.LargeRooms
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetObservers() uint32 {
+	if x != nil {
+		return x.Observers
 	}
 	return 0
 }
@@ -3006,13 +3073,14 @@ var File_clusterpb_store_proto protoreflect.FileDescriptor
 
 const file_clusterpb_store_proto_rawDesc = "" +
 	"\n" +
-	"\x15clusterpb/store.proto\x12\x0flantern.cluster\x1a\x12logpb/record.proto\"\xfc\x06\n" +
+	"\x15clusterpb/store.proto\x12\x0flantern.cluster\x1a\x18clusterpb/liveness.proto\x1a\x12logpb/record.proto\"\xb2\a\n" +
 	"\aToStore\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x12.\n" +
 	"\x05hello\x18\x02 \x01(\v2\x16.lantern.cluster.HelloH\x00R\x05hello\x12:\n" +
 	"\theartbeat\x18\x03 \x01(\v2\x1a.lantern.cluster.HeartbeatH\x00R\theartbeat\x12A\n" +
 	"\freach_report\x18\x04 \x01(\v2\x1c.lantern.cluster.ReachReportH\x00R\vreachReport\x12M\n" +
-	"\x10suspicion_report\x18\x10 \x01(\v2 .lantern.cluster.SuspicionReportH\x00R\x0fsuspicionReport\x12+\n" +
+	"\x10suspicion_report\x18\x10 \x01(\v2 .lantern.cluster.SuspicionReportH\x00R\x0fsuspicionReport\x124\n" +
+	"\asilence\x18\x14 \x01(\v2\x18.lantern.cluster.SilenceH\x00R\asilence\x12+\n" +
 	"\x04sync\x18\x05 \x01(\v2\x15.lantern.cluster.SyncH\x00R\x04sync\x121\n" +
 	"\x06append\x18\x06 \x01(\v2\x17.lantern.cluster.AppendH\x00R\x06append\x127\n" +
 	"\bsnapshot\x18\a \x01(\v2\x19.lantern.cluster.SnapshotH\x00R\bsnapshot\x124\n" +
@@ -3025,7 +3093,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\ainspect\x18\v \x01(\v2\x18.lantern.cluster.InspectH\x00R\ainspect\x12.\n" +
 	"\x05drain\x18\f \x01(\v2\x16.lantern.cluster.DrainH\x00R\x05drain\x121\n" +
 	"\x06cancel\x18\x0f \x01(\v2\x17.lantern.cluster.CancelH\x00R\x06cancelB\x06\n" +
-	"\x04kind\"\xf6\x04\n" +
+	"\x04kind\"\xd3\x05\n" +
 	"\tFromStore\x12M\n" +
 	"\x10leader_heartbeat\x18\x01 \x01(\v2 .lantern.cluster.LeaderHeartbeatH\x00R\x0fleaderHeartbeat\x121\n" +
 	"\x06assign\x18\x02 \x01(\v2\x17.lantern.cluster.AssignH\x00R\x06assign\x121\n" +
@@ -3039,6 +3107,8 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"reply_part\x18\t \x01(\v2\x1a.lantern.cluster.ReplyPartH\x00R\treplyPart\x124\n" +
 	"\aprepare\x18\n" +
 	" \x01(\v2\x18.lantern.cluster.PrepareH\x00R\aprepare\x12.\n" +
+	"\x05watch\x18\x14 \x01(\v2\x16.lantern.cluster.WatchH\x00R\x05watch\x12+\n" +
+	"\x04ping\x18\x15 \x01(\v2\x15.lantern.cluster.PingH\x00R\x04ping\x12.\n" +
 	"\x04node\x18\v \x01(\v2\x1a.lantern.cluster.NodeStateR\x04node\x12!\n" +
 	"\fwrong_layout\x18\f \x01(\bR\vwrongLayoutB\x06\n" +
 	"\x04kind\"K\n" +
@@ -3046,7 +3116,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\n" +
 	"has_quorum\x18\x01 \x01(\bR\thasQuorum\x12\x1f\n" +
 	"\vfollowed_us\x18\x02 \x01(\x03R\n" +
-	"followedUs\"\xff\x02\n" +
+	"followedUs\"\xa6\x03\n" +
 	"\x05Hello\x12+\n" +
 	"\x06worker\x18\x01 \x01(\v2\x13.lantern.log.WorkerR\x06worker\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x14\n" +
@@ -3062,8 +3132,9 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x06tunnel\x18\v \x01(\bR\x06tunnel\x12\x1f\n" +
 	"\vtakes_parts\x18\f \x01(\bR\n" +
 	"takesParts\x12\x1a\n" +
-	"\bprepares\x18\r \x01(\bR\bprepares\x12\x12\n" +
-	"\x04node\x18\x0e \x01(\tR\x04node\"\xd0\x01\n" +
+	"\bprepares\x18\r \x01(\bR\bprepares\x12%\n" +
+	"\x0eanswers_probes\x18\x14 \x01(\bR\ranswersProbes\x12\x12\n" +
+	"\x04node\x18\x0e \x01(\tR\x04node\"\xee\x01\n" +
 	"\tHeartbeat\x12\x1a\n" +
 	"\bstopping\x18\x01 \x01(\bR\bstopping\x12\"\n" +
 	"\fparticipants\x18\x02 \x01(\rR\fparticipants\x12\x14\n" +
@@ -3072,7 +3143,9 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\bcapacity\x18\x05 \x01(\rR\bcapacity\x12\x1c\n" +
 	"\tunreached\x18\x06 \x01(\bR\tunreached\x12\x1f\n" +
 	"\vlarge_rooms\x18\a \x01(\rR\n" +
-	"largeRooms\"\xbb\x01\n" +
+	"largeRooms\x12\x1c\n" +
+	"\tobservers\x18\n" +
+	" \x01(\rR\tobservers\"\xbb\x01\n" +
 	"\vReachReport\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\x06R\x06worker\x12\x1b\n" +
 	"\tlink_lost\x18\x02 \x01(\bR\blinkLost\x12\x18\n" +
@@ -3281,61 +3354,67 @@ var file_clusterpb_store_proto_goTypes = []any{
 	(*RoomStatus)(nil),      // 33: lantern.cluster.RoomStatus
 	(*SuspicionReport)(nil), // 34: lantern.cluster.SuspicionReport
 	(*NodeStatus)(nil),      // 35: lantern.cluster.NodeStatus
-	(*logpb.Worker)(nil),    // 36: lantern.log.Worker
-	(*logpb.Log)(nil),       // 37: lantern.log.Log
-	(*logpb.Claim)(nil),     // 38: lantern.log.Claim
+	(*Silence)(nil),         // 36: lantern.cluster.Silence
+	(*Watch)(nil),           // 37: lantern.cluster.Watch
+	(*Ping)(nil),            // 38: lantern.cluster.Ping
+	(*logpb.Worker)(nil),    // 39: lantern.log.Worker
+	(*logpb.Log)(nil),       // 40: lantern.log.Log
+	(*logpb.Claim)(nil),     // 41: lantern.log.Claim
 }
 var file_clusterpb_store_proto_depIdxs = []int32{
 	5,  // 0: lantern.cluster.ToStore.hello:type_name -> lantern.cluster.Hello
 	6,  // 1: lantern.cluster.ToStore.heartbeat:type_name -> lantern.cluster.Heartbeat
 	7,  // 2: lantern.cluster.ToStore.reach_report:type_name -> lantern.cluster.ReachReport
 	34, // 3: lantern.cluster.ToStore.suspicion_report:type_name -> lantern.cluster.SuspicionReport
-	9,  // 4: lantern.cluster.ToStore.sync:type_name -> lantern.cluster.Sync
-	17, // 5: lantern.cluster.ToStore.append:type_name -> lantern.cluster.Append
-	20, // 6: lantern.cluster.ToStore.snapshot:type_name -> lantern.cluster.Snapshot
-	21, // 7: lantern.cluster.ToStore.release:type_name -> lantern.cluster.Release
-	8,  // 8: lantern.cluster.ToStore.last_leader_heartbeat:type_name -> lantern.cluster.LeaderHeartbeat
-	15, // 9: lantern.cluster.ToStore.prepared:type_name -> lantern.cluster.Prepared
-	24, // 10: lantern.cluster.ToStore.locate:type_name -> lantern.cluster.Locate
-	25, // 11: lantern.cluster.ToStore.read:type_name -> lantern.cluster.Read
-	26, // 12: lantern.cluster.ToStore.inspect:type_name -> lantern.cluster.Inspect
-	27, // 13: lantern.cluster.ToStore.drain:type_name -> lantern.cluster.Drain
-	28, // 14: lantern.cluster.ToStore.cancel:type_name -> lantern.cluster.Cancel
-	8,  // 15: lantern.cluster.FromStore.leader_heartbeat:type_name -> lantern.cluster.LeaderHeartbeat
-	13, // 16: lantern.cluster.FromStore.assign:type_name -> lantern.cluster.Assign
-	16, // 17: lantern.cluster.FromStore.revoke:type_name -> lantern.cluster.Revoke
-	18, // 18: lantern.cluster.FromStore.acks:type_name -> lantern.cluster.Acks
-	22, // 19: lantern.cluster.FromStore.directory:type_name -> lantern.cluster.Directory
-	29, // 20: lantern.cluster.FromStore.reply:type_name -> lantern.cluster.Reply
-	12, // 21: lantern.cluster.FromStore.synced:type_name -> lantern.cluster.Synced
-	30, // 22: lantern.cluster.FromStore.reply_part:type_name -> lantern.cluster.ReplyPart
-	14, // 23: lantern.cluster.FromStore.prepare:type_name -> lantern.cluster.Prepare
-	4,  // 24: lantern.cluster.FromStore.node:type_name -> lantern.cluster.NodeState
-	36, // 25: lantern.cluster.Hello.worker:type_name -> lantern.log.Worker
-	11, // 26: lantern.cluster.Sync.holdings:type_name -> lantern.cluster.Holding
-	10, // 27: lantern.cluster.Sync.directory:type_name -> lantern.cluster.DirectoryCursor
-	37, // 28: lantern.cluster.Assign.log:type_name -> lantern.log.Log
-	37, // 29: lantern.cluster.Prepare.log:type_name -> lantern.log.Log
-	38, // 30: lantern.cluster.Revoke.claim:type_name -> lantern.log.Claim
-	19, // 31: lantern.cluster.Acks.acks:type_name -> lantern.cluster.Ack
-	0,  // 32: lantern.cluster.Release.reason:type_name -> lantern.cluster.Release.Reason
-	36, // 33: lantern.cluster.Directory.workers:type_name -> lantern.log.Worker
-	23, // 34: lantern.cluster.Directory.rooms:type_name -> lantern.cluster.Ownership
-	1,  // 35: lantern.cluster.Reply.failure:type_name -> lantern.cluster.Reply.Failure
-	38, // 36: lantern.cluster.Reply.claim:type_name -> lantern.log.Claim
-	37, // 37: lantern.cluster.Reply.log:type_name -> lantern.log.Log
-	31, // 38: lantern.cluster.Reply.shard:type_name -> lantern.cluster.Shard
-	32, // 39: lantern.cluster.Shard.workers:type_name -> lantern.cluster.WorkerStatus
-	33, // 40: lantern.cluster.Shard.rooms:type_name -> lantern.cluster.RoomStatus
-	35, // 41: lantern.cluster.Shard.nodes:type_name -> lantern.cluster.NodeStatus
-	5,  // 42: lantern.cluster.WorkerStatus.hello:type_name -> lantern.cluster.Hello
-	6,  // 43: lantern.cluster.WorkerStatus.heartbeat:type_name -> lantern.cluster.Heartbeat
-	38, // 44: lantern.cluster.RoomStatus.claim:type_name -> lantern.log.Claim
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	36, // 4: lantern.cluster.ToStore.silence:type_name -> lantern.cluster.Silence
+	9,  // 5: lantern.cluster.ToStore.sync:type_name -> lantern.cluster.Sync
+	17, // 6: lantern.cluster.ToStore.append:type_name -> lantern.cluster.Append
+	20, // 7: lantern.cluster.ToStore.snapshot:type_name -> lantern.cluster.Snapshot
+	21, // 8: lantern.cluster.ToStore.release:type_name -> lantern.cluster.Release
+	8,  // 9: lantern.cluster.ToStore.last_leader_heartbeat:type_name -> lantern.cluster.LeaderHeartbeat
+	15, // 10: lantern.cluster.ToStore.prepared:type_name -> lantern.cluster.Prepared
+	24, // 11: lantern.cluster.ToStore.locate:type_name -> lantern.cluster.Locate
+	25, // 12: lantern.cluster.ToStore.read:type_name -> lantern.cluster.Read
+	26, // 13: lantern.cluster.ToStore.inspect:type_name -> lantern.cluster.Inspect
+	27, // 14: lantern.cluster.ToStore.drain:type_name -> lantern.cluster.Drain
+	28, // 15: lantern.cluster.ToStore.cancel:type_name -> lantern.cluster.Cancel
+	8,  // 16: lantern.cluster.FromStore.leader_heartbeat:type_name -> lantern.cluster.LeaderHeartbeat
+	13, // 17: lantern.cluster.FromStore.assign:type_name -> lantern.cluster.Assign
+	16, // 18: lantern.cluster.FromStore.revoke:type_name -> lantern.cluster.Revoke
+	18, // 19: lantern.cluster.FromStore.acks:type_name -> lantern.cluster.Acks
+	22, // 20: lantern.cluster.FromStore.directory:type_name -> lantern.cluster.Directory
+	29, // 21: lantern.cluster.FromStore.reply:type_name -> lantern.cluster.Reply
+	12, // 22: lantern.cluster.FromStore.synced:type_name -> lantern.cluster.Synced
+	30, // 23: lantern.cluster.FromStore.reply_part:type_name -> lantern.cluster.ReplyPart
+	14, // 24: lantern.cluster.FromStore.prepare:type_name -> lantern.cluster.Prepare
+	37, // 25: lantern.cluster.FromStore.watch:type_name -> lantern.cluster.Watch
+	38, // 26: lantern.cluster.FromStore.ping:type_name -> lantern.cluster.Ping
+	4,  // 27: lantern.cluster.FromStore.node:type_name -> lantern.cluster.NodeState
+	39, // 28: lantern.cluster.Hello.worker:type_name -> lantern.log.Worker
+	11, // 29: lantern.cluster.Sync.holdings:type_name -> lantern.cluster.Holding
+	10, // 30: lantern.cluster.Sync.directory:type_name -> lantern.cluster.DirectoryCursor
+	40, // 31: lantern.cluster.Assign.log:type_name -> lantern.log.Log
+	40, // 32: lantern.cluster.Prepare.log:type_name -> lantern.log.Log
+	41, // 33: lantern.cluster.Revoke.claim:type_name -> lantern.log.Claim
+	19, // 34: lantern.cluster.Acks.acks:type_name -> lantern.cluster.Ack
+	0,  // 35: lantern.cluster.Release.reason:type_name -> lantern.cluster.Release.Reason
+	39, // 36: lantern.cluster.Directory.workers:type_name -> lantern.log.Worker
+	23, // 37: lantern.cluster.Directory.rooms:type_name -> lantern.cluster.Ownership
+	1,  // 38: lantern.cluster.Reply.failure:type_name -> lantern.cluster.Reply.Failure
+	41, // 39: lantern.cluster.Reply.claim:type_name -> lantern.log.Claim
+	40, // 40: lantern.cluster.Reply.log:type_name -> lantern.log.Log
+	31, // 41: lantern.cluster.Reply.shard:type_name -> lantern.cluster.Shard
+	32, // 42: lantern.cluster.Shard.workers:type_name -> lantern.cluster.WorkerStatus
+	33, // 43: lantern.cluster.Shard.rooms:type_name -> lantern.cluster.RoomStatus
+	35, // 44: lantern.cluster.Shard.nodes:type_name -> lantern.cluster.NodeStatus
+	5,  // 45: lantern.cluster.WorkerStatus.hello:type_name -> lantern.cluster.Hello
+	6,  // 46: lantern.cluster.WorkerStatus.heartbeat:type_name -> lantern.cluster.Heartbeat
+	41, // 47: lantern.cluster.RoomStatus.claim:type_name -> lantern.log.Claim
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_store_proto_init() }
@@ -3343,11 +3422,13 @@ func file_clusterpb_store_proto_init() {
 	if File_clusterpb_store_proto != nil {
 		return
 	}
+	file_clusterpb_liveness_proto_init()
 	file_clusterpb_store_proto_msgTypes[0].OneofWrappers = []any{
 		(*ToStore_Hello)(nil),
 		(*ToStore_Heartbeat)(nil),
 		(*ToStore_ReachReport)(nil),
 		(*ToStore_SuspicionReport)(nil),
+		(*ToStore_Silence)(nil),
 		(*ToStore_Sync)(nil),
 		(*ToStore_Append)(nil),
 		(*ToStore_Snapshot)(nil),
@@ -3371,6 +3452,8 @@ func file_clusterpb_store_proto_init() {
 		(*FromStore_Refusal)(nil),
 		(*FromStore_ReplyPart)(nil),
 		(*FromStore_Prepare)(nil),
+		(*FromStore_Watch)(nil),
+		(*FromStore_Ping)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -1,0 +1,116 @@
+package liveness
+
+import (
+	"context"
+	"net/netip"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/placement"
+	"github.com/lanternwork/lantern/internal/udp"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+)
+
+const (
+	beatEvery = 10 * time.Millisecond
+	// watchLife is how long a Watch holds if it is not repeated.
+	watchLife = 3 * placement.ProbeEvery
+	// maxBatches bounds the reading in one tick, so that a flood cannot stop the heartbeats.
+	maxBatches = 16
+)
+
+// Socket is the part of udp.Socket that this package uses.
+type Socket interface {
+	Receive() []udp.Datagram
+	Buffer() []byte
+	Queue(to udp.Path, datagram []byte)
+	Flush()
+}
+
+// Agent is a worker's side: it sends heartbeats, observes other workers', and answers
+// probes. It polls, since being woken for each datagram would cost several times as much.
+type Agent struct {
+	// Worker is the id of the worker that it speaks for.
+	Worker uint64
+	Keys   Sealer
+	// Healthy reports whether every forwarding loop is making progress. Otherwise the agent is silent.
+	Healthy func() bool
+	// Report sends a Silence to every store node. It must not block.
+	Report func(*clusterpb.Silence)
+
+	watch    atomic.Pointer[watch]
+	sequence uint64
+	subjects subjects
+}
+
+type watch struct {
+	observers []netip.AddrPort
+	expires   time.Time
+}
+
+// Watch takes the store's choice of observers. Any goroutine may call it.
+func (a *Agent) Watch(m *clusterpb.Watch) {
+	w := &watch{expires: time.Now().Add(watchLife)}
+	for _, spelled := range m.GetObservers() {
+		if address, err := netip.ParseAddrPort(spelled); err == nil {
+			w.observers = append(w.observers, address)
+		}
+	}
+	a.watch.Store(w)
+}
+
+// Observers returns where the heartbeats go now. Any goroutine may call it.
+func (a *Agent) Observers() []netip.AddrPort {
+	if w := a.watch.Load(); w != nil && time.Now().Before(w.expires) {
+		return w.observers
+	}
+	return nil
+}
+
+// Run serves on a socket until ctx ends.
+func (a *Agent) Run(ctx context.Context, socket Socket) {
+	a.subjects = subjects{all: map[uint64]*subject{}, ticked: time.Now()}
+	ticker := time.NewTicker(beatEvery)
+	defer ticker.Stop()
+	for ; ctx.Err() == nil; <-ticker.C {
+		a.tick(socket)
+	}
+}
+
+func (a *Agent) tick(socket Socket) {
+	now, healthy := time.Now(), a.Healthy()
+	if observers := a.Observers(); healthy && len(observers) > 0 {
+		a.sequence++
+		heartbeat := sealHeartbeat(a.Keys, a.Worker, a.sequence)
+		for _, observer := range observers {
+			socket.Queue(udp.Path{Remote: observer}, append(socket.Buffer(), heartbeat...))
+		}
+	}
+	caughtUp := receive(socket, func(d *udp.Datagram) {
+		if worker, sequence, ok := openHeartbeat(a.Keys, d.Data); ok {
+			a.subjects.hear(now, worker, sequence)
+		} else if healthy && isProbeFor(a.Worker, d.Data) {
+			socket.Queue(d.Path(), appendAnswer(socket.Buffer(), d.Data))
+		}
+	})
+	socket.Flush()
+	if caughtUp {
+		for _, report := range a.subjects.tick(now) {
+			a.Report(report)
+		}
+	}
+}
+
+// receive handles what is waiting, and reports whether that was all of it.
+func receive(socket Socket, handle func(*udp.Datagram)) (caughtUp bool) {
+	for range maxBatches {
+		datagrams := socket.Receive()
+		for i := range datagrams {
+			handle(&datagrams[i])
+		}
+		if len(datagrams) < udp.Batch {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,76 @@
+package placement
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	// quickSpacing is how long after a failure the slow rules apply. Takeovers make
+	// their successors stall, and a quick verdict on one of those would cascade.
+	quickSpacing = 2 * time.Second
+	// sameHostWindow is how far apart the workers of one lost machine may be found overdue.
+	sameHostWindow = 100 * time.Millisecond
+	// prepareSpacing bounds the loading that wrong suspicions can cause.
+	prepareSpacing = time.Second
+)
+
+// ration limits quick verdicts to one host at a time.
+type ration struct {
+	lastFailed           Observation
+	failedAt, preparedAt time.Time
+}
+
+// mayHurry reports whether a suspect may be failed as soon as it is overdue. If
+// workers on several hosts are silent, the cause may lie with the observers or the
+// network. If the others are short of room, a wrong verdict would overload them.
+func (p *Placer) mayHurry(suspect *worker) bool {
+	since := p.now.Sub(p.ration.failedAt)
+	if since < quickSpacing && (since > sameHostWindow || !sameHost(&suspect.Observation, &p.ration.lastFailed)) {
+		return false
+	}
+	elsewhere := func(w *worker) bool {
+		return w.failed == "" && w.observed && !w.exited() && w.suspected() && !sameHost(&w.Observation, &suspect.Observation)
+	}
+	return !p.evidence.guarded(p.now) && !slices.ContainsFunc(p.workers, elsewhere) &&
+		p.canCarry(func(w *worker) bool { return !w.suspected() })
+}
+
+func (w *worker) suspected() bool { return w.Suspected || w.doubted() }
+
+// prepare chooses successors for the rooms of a worker that has just become a suspect,
+// so that they can load them while the verdict is awaited.
+func (p *Placer) prepare() {
+	since := p.now.Sub(p.ration.preparedAt)
+	for _, w := range p.workers {
+		if !w.Suspected {
+			w.prepared = false
+		}
+		if !w.Suspected || w.prepared || w.failed != "" || since < prepareSpacing && since > SuspectAfter || !p.mayHurry(w) {
+			continue
+		}
+		if w.prepared = true; since >= prepareSpacing {
+			p.ration.preparedAt = p.now
+		}
+		for _, r := range slices.SortedFunc(maps.Values(w.rooms), largestFirst) {
+			r.standby = p.cheapest(r, func(to *worker) float64 {
+				if to.suspected() {
+					return math.Inf(1)
+				}
+				return p.cost(to, r)
+			})
+			if r.standby != nil {
+				// A room that has been moved counts twice, and this one has not been.
+				r.standby.arriving += 2 * r.weight()
+				p.plan.Standbys = append(p.plan.Standbys, Standby{r.name, r.standby.identity})
+			}
+		}
+	}
+	if len(p.plan.Standbys) > 0 {
+		for _, w := range p.workers {
+			w.arriving = 0
+		}
+	}
+}

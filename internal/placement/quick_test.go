@@ -1,0 +1,238 @@
+package placement
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternwork/lantern/proto/clusterpb"
+)
+
+// watchedFleet is a fleet whose workers watch each other, and answer the leader's probes.
+type watchedFleet struct {
+	*fleet
+	observers map[uint64][]Target
+	// stopped has the time at which each worker that is not running stopped.
+	stopped map[*member]time.Time
+	// noUDP is a worker whose UDP is blocked since blockedAt, and liar one that reports every other as silent.
+	noUDP, liar *member
+	blockedAt   time.Time
+	standbys    map[string]uint64
+}
+
+// newWatchedFleet puts perHost workers on each host, and 300 people on each worker.
+func newWatchedFleet(t testing.TB, size, perHost int) *watchedFleet {
+	f := &watchedFleet{fleet: newFleet(t, 0), stopped: map[*member]time.Time{}, standbys: map[string]uint64{}}
+	for i := range size {
+		m := f.add(func(h *clusterpb.Hello) { h.Host = fmt.Sprint("host-", i/perHost) })
+		f.fleet.observers[0].Resolved(m.id(), netip.AddrPortFrom(netip.IPv6Loopback(), uint16(m.id())))
+	}
+	f.eachTick = f.watch
+	f.run(time.Second)
+	f.populate(30*size, 10)
+	return f
+}
+
+func (f *watchedFleet) stop(members ...*member) {
+	for _, m := range members {
+		f.stopped[m] = f.time
+		m.cutOff(true)
+	}
+}
+
+func (f *watchedFleet) wake(m *member) {
+	delete(f.stopped, m)
+	m.cutOff(false)
+}
+
+func (f *watchedFleet) stall(m *member, d time.Duration) {
+	f.stop(m)
+	f.run(d)
+	f.wake(m)
+	f.run(time.Second)
+}
+
+// watch plays the UDP side of one tick.
+func (f *watchedFleet) watch() {
+	leader := f.fleet.observers[0]
+	for _, standby := range f.lastPlan.Standbys {
+		f.standbys[standby.Room] = standby.Worker.GetId()
+	}
+	if f.stalled[0] {
+		return
+	}
+	f.observers = leader.Watches(f.time)
+	for _, m := range f.members {
+		m.observers = len(f.observers[m.id()])
+		since, silent := f.stopped[m]
+		if m == f.noUDP {
+			since, silent = f.blockedAt, true
+		}
+		for _, o := range f.observers[m.id()] {
+			observer := f.members[o.Worker-1]
+			if observer == f.liar {
+				leader.Reported(f.time, o.Worker, m.id(), time.Minute)
+			} else if _, down := f.stopped[observer]; silent && !down && f.time.Sub(since) >= SuspectAfter && f.time.Sub(since) < 2*FailAfter {
+				leader.Reported(f.time, o.Worker, m.id(), f.time.Sub(since))
+			}
+		}
+	}
+	for _, now := range []time.Time{f.time.Add(-urgentProbeEvery), f.time} {
+		probes := leader.Probe(now)
+		for _, target := range probes.UDP {
+			if m := f.members[target.Worker-1]; !m.unheard[0] && m != f.noUDP {
+				leader.Answered(target.Worker, now)
+			}
+		}
+		for _, id := range probes.Ping {
+			f.members[id-1].lastBeat = time.Time{}
+		}
+	}
+}
+
+func TestASilentWorkerThatOthersWatchFailsAt70ms(t *testing.T) {
+	for _, c := range []struct{ size, perHost int }{{2, 1}, {2, 2}, {3, 1}, {12, 12}, {60, 3}} {
+		f := newWatchedFleet(t, c.size, c.perHost)
+		f.stop(f.members[0])
+		f.expectWithin(f.emptied(f.members[0]), quickAfter, quickAfter+TickEvery)
+		f.run(time.Second)
+		f.expectFindings(Silent)
+	}
+}
+
+func TestRoomsGoToTheWorkersThatWereAskedToLoadThem(t *testing.T) {
+	f := newWatchedFleet(t, 6, 1)
+	f.stop(f.members[0])
+	f.run(SuspectAfter + 2*TickEvery)
+	if f.expectCalm(); len(f.standbys) != 30 {
+		t.Fatalf("%d of 30 rooms have a standby", len(f.standbys))
+	}
+	f.create("meanwhile", 200, 0)
+	f.emptied(f.members[0])
+	for _, move := range f.moves {
+		if move.To.GetId() != f.standbys[move.Room] {
+			t.Errorf("%s went to %d, and %d had loaded it", move.Room, move.To.GetId(), f.standbys[move.Room])
+		}
+	}
+	if people := f.people(); people[f.members[5]] != 360 {
+		t.Errorf("a successor has %d people", people[f.members[5]])
+	}
+}
+
+func TestALostHostIsQuickAndTwoAreNot(t *testing.T) {
+	f := newWatchedFleet(t, 30, 3)
+	f.stop(f.members[:3]...)
+	f.expectWithin(f.emptied(f.members[:3]...), quickAfter, quickAfter+TickEvery)
+
+	f = newWatchedFleet(t, 30, 1)
+	f.stop(f.members[0], f.members[10])
+	f.run(FailAfter - TickEvery)
+	f.expectCalm()
+	f.emptied(f.members[0], f.members[10])
+}
+
+func TestAWorkerThatFailsWithItsObserversFailsByTheSlowRules(t *testing.T) {
+	f := newWatchedFleet(t, 30, 1)
+	f.stop(f.members[:4]...)
+	f.expectWithin(f.emptied(f.members[:4]...), FailAfter-HeartbeatEvery, FailAfter+WatchedHeartbeatEvery)
+}
+
+func TestQuickVerdictsDoNotCascade(t *testing.T) {
+	f := newWatchedFleet(t, 6, 6)
+	f.stop(f.members[0])
+	f.emptied(f.members[0])
+	f.run(150 * time.Millisecond)
+	f.stall(f.members[1], 250*time.Millisecond)
+	f.expectFindings(Silent)
+}
+
+func TestNoQuickVerdictOverloadsTheRest(t *testing.T) {
+	f := newWatchedFleet(t, 2, 1)
+	f.members[0].cost, f.members[1].cost = 0.002, 0.002
+	f.run(5 * time.Second)
+	f.stall(f.members[0], 250*time.Millisecond)
+	f.expectCalm()
+}
+
+func TestAFaultyObserverFailsNobody(t *testing.T) {
+	for _, size := range []int{2, 5} {
+		f := newWatchedFleet(t, size, 1)
+		f.liar = f.members[0]
+		f.run(10 * time.Second)
+		if f.expectCalm(); len(f.standbys) > 0 {
+			t.Errorf("%d rooms were loaded for nothing", len(f.standbys))
+		}
+	}
+}
+
+func TestAWorkerWhoseUDPIsBlockedGoesBackToTheSlowRules(t *testing.T) {
+	f := newWatchedFleet(t, 5, 1)
+	f.noUDP, f.blockedAt = f.members[0], f.time
+	f.run(10 * time.Second)
+	if f.expectCalm(); f.members[0].observers > 0 {
+		t.Fatalf("it still has %d observers", f.members[0].observers)
+	}
+	f.stop(f.members[0])
+	f.expectWithin(f.emptied(f.members[0]), FailAfter, FailAfter+TickEvery)
+}
+
+func TestALeaderThatStalledGivesNoQuickVerdictAtOnce(t *testing.T) {
+	f := newWatchedFleet(t, 5, 1)
+	f.stop(f.members[0])
+	f.run(50 * time.Millisecond)
+	f.stalled[0] = true
+	f.run(50 * time.Millisecond)
+	f.stalled[0] = false
+	f.run(2 * TickEvery)
+	f.expectCalm()
+}
+
+func TestTheWaitFollowsWhatAWorkerHasLatelyShown(t *testing.T) {
+	f := newWatchedFleet(t, 5, 1)
+	jittery := f.members[0]
+	for _, ms := range []time.Duration{50, 100, 200, 280} {
+		f.stall(jittery, ms*time.Millisecond)
+	}
+	f.expectCalm()
+	f.run(stallMemory)
+	f.stop(jittery)
+	f.expectWithin(f.emptied(jittery), quickAfter, quickAfter+TickEvery)
+}
+
+func TestAStallThatEndedInAVerdictExcusesNoOther(t *testing.T) {
+	f := newWatchedFleet(t, 5, 1)
+	for range 3 {
+		f.stall(f.members[0], 90*time.Millisecond)
+		f.run(quickSpacing)
+	}
+	f.expectFindings(Silent, Recovered, Silent, Recovered, Silent, Recovered)
+}
+
+func TestStallsOnSeveralHostsLengthenEverybodysWait(t *testing.T) {
+	f := newWatchedFleet(t, 10, 1)
+	f.stall(f.members[0], 50*time.Millisecond)
+	f.stall(f.members[1], 50*time.Millisecond)
+	f.stall(f.members[2], 100*time.Millisecond)
+	f.expectCalm()
+}
+
+func TestObserversAreInOtherZonesOrOnOtherHosts(t *testing.T) {
+	f := newWatchedFleet(t, 24, 4)
+	for _, zones := range []int{1, 3} {
+		for i, m := range f.members {
+			m.hello.Zone = fmt.Sprint(i / 4 % zones)
+		}
+		f.tick()
+		for _, m := range f.members {
+			near := func(o Target) bool {
+				other := f.members[o.Worker-1].hello
+				return other.Host == m.hello.Host || zones > 1 && other.Zone == m.hello.Zone
+			}
+			if observers := f.observers[m.id()]; len(observers) != observersEach || slices.ContainsFunc(observers, near) {
+				t.Errorf("in %d zones, worker %d has the observers %v", zones, m.id(), observers)
+			}
+		}
+	}
+}

@@ -1,0 +1,45 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// observersEach lets any two of a worker's observers speak for it while the third is down.
+const observersEach = 3
+
+// Watches returns the observers of each worker that answers probes. They are the
+// workers that follow it in the order of ids, so one that comes or goes changes few
+// others'. Those in other zones go first, and then those on other hosts, since they
+// are the least likely to fail with it.
+func (w *Observer) Watches(now time.Time) map[uint64][]Target {
+	ring := slices.DeleteFunc(slices.Clone(w.watched), func(x *watched) bool { return x.Closed || !x.answers(now) })
+	watches := make(map[uint64][]Target, len(ring))
+	for i, x := range ring {
+		others := slices.Concat(ring[i+1:], ring[:i])
+		slices.SortStableFunc(others, func(a, b *watched) int { return cmp.Compare(x.closeness(a), x.closeness(b)) })
+		var chosen []Target
+		for _, other := range others[:min(len(others), observersEach)] {
+			chosen = append(chosen, Target{other.ID, other.address})
+		}
+		watches[x.ID] = chosen
+	}
+	return watches
+}
+
+// closeness is 2 for a worker on the same host, 1 for one in the same zone, and otherwise 0.
+func (x *watched) closeness(other *watched) int {
+	switch {
+	case sameHost(&x.Observation, &other.Observation):
+		return 2
+	case x.Hello.GetZone() == other.Hello.GetZone():
+		return 1
+	}
+	return 0
+}
+
+// sameHost takes a worker that names no host to have one of its own.
+func sameHost(a, b *Observation) bool {
+	return a.ID == b.ID || a.Hello.GetHost() != "" && a.Hello.GetHost() == b.Hello.GetHost()
+}

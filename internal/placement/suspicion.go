@@ -1,0 +1,240 @@
+package placement
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+)
+
+// A quick verdict rests on three kinds of evidence that fail apart: other workers
+// no longer get a worker's UDP heartbeats, it answers none of this node's UDP
+// probes, and its TCP link has brought no heartbeat since it was asked for one.
+
+const (
+	// SuspectAfter is the silence that observers report: three UDP heartbeats.
+	SuspectAfter = 30 * time.Millisecond
+	// SilenceEvery is how often they repeat that, and silenceLife how long one report counts.
+	SilenceEvery = 20 * time.Millisecond
+	silenceLife  = 3 * SilenceEvery
+	// ProbeEvery is how often a worker is probed while nothing is wrong. That shows
+	// that probes get through, so that their going unanswered means something.
+	ProbeEvery = 2 * time.Second
+
+	// quickAfter is the least silence for which a worker is failed.
+	quickAfter = 70 * time.Millisecond
+	// A suspect is probed every urgentProbeEvery. It must leave urgentProbes in a row
+	// unanswered, which takes longer than its polling and a round trip within a region.
+	urgentProbeEvery = 5 * time.Millisecond
+	urgentProbes     = 6
+	// A worker whose TCP heartbeat is lateBy overdue is probed at that interval, too.
+	lateBy = 25 * time.Millisecond
+	// probeGrace is how long answers to probes excuse a silent link. The worker is
+	// alive, but its rooms cannot change.
+	probeGrace = time.Second
+
+	// A worker is given stallFactor times the longest stall that it has survived within stallMemory.
+	stallFactor = 2
+	stallMemory = 30 * time.Second
+)
+
+// suspicion is what a node knows of a worker beyond its TCP heartbeats.
+type suspicion struct {
+	address netip.AddrPort
+	// silences has the newest report of each observer.
+	silences map[uint64]silence
+	// probed is when the last probe was sent, and answered when the last one that was answered was.
+	probed, answered time.Time
+	// unanswered counts the urgent probes since the worker was last heard.
+	unanswered int
+	// suspectedSince is when the present silence began, or zero.
+	suspectedSince time.Time
+	// survived is the longest recent stall that ended before the worker was overdue,
+	// and shown the longest of any.
+	survived, shown stall
+}
+
+type silence struct{ since, expires time.Time }
+
+type stall struct {
+	length time.Duration
+	ended  time.Time
+}
+
+func (s *stall) note(now time.Time, length time.Duration) {
+	if length >= s.recent(now) {
+		*s = stall{length, now}
+	}
+}
+
+func (s *stall) recent(now time.Time) time.Duration {
+	if now.Sub(s.ended) > stallMemory {
+		return 0
+	}
+	return s.length
+}
+
+// Probes is what a node should send now.
+type Probes struct {
+	UDP []Target
+	// Ping lists the workers to ask for a heartbeat on their links.
+	Ping []uint64
+	// Alarm means that a worker has just become Suspected or Overdue.
+	Alarm bool
+	// Rest is how long the next call can wait, if no report comes.
+	Rest time.Duration
+}
+
+// Target is a worker and its UDP address.
+type Target struct {
+	Worker  uint64
+	Address netip.AddrPort
+}
+
+// Resolved records where a worker takes UDP.
+func (w *Observer) Resolved(id uint64, address netip.AddrPort) {
+	if x := w.find(id); x != nil {
+		x.address = address
+	}
+}
+
+// Reported records one worker's word that another has been silent for a time.
+func (w *Observer) Reported(now time.Time, observer, id uint64, silent time.Duration) {
+	if x := w.find(id); x != nil && observer != id {
+		if x.silences == nil {
+			x.silences = map[uint64]silence{}
+		}
+		x.silences[observer] = silence{now.Add(-silent), now.Add(silenceLife)}
+	}
+}
+
+// Answered records the answer to a probe that was sent at a time.
+func (w *Observer) Answered(id uint64, sent time.Time) {
+	if x := w.find(id); x != nil && sent.After(x.answered) {
+		x.answered = sent
+		x.alive()
+	}
+}
+
+// Probe updates who is Suspected and Overdue, and says whom to ask. It must follow
+// a read of all the answers that are waiting.
+func (w *Observer) Probe(now time.Time) Probes {
+	// A node that is late itself gives no evidence: what it sent may not have left either.
+	late := now.Sub(w.probedAll) > 3*urgentProbeEvery
+	w.probedAll = now
+	probes := Probes{Rest: RestEvery}
+	for _, x := range w.watched {
+		if !x.address.IsValid() || x.Closed {
+			continue
+		}
+		if late {
+			x.unanswered = 0
+		}
+		began := w.assess(now, x, &probes)
+		every := ProbeEvery
+		switch linkSilence := now.Sub(x.heard); {
+		case x.Suspected && now.Sub(x.suspectedSince) < FailAfter:
+			every = urgentProbeEvery
+		case x.answers(now) && linkSilence > x.slack()+2*lateBy && linkSilence < probeGrace:
+			every = lateBy
+		}
+		if probes.Rest = min(probes.Rest, every); len(x.silences) > 0 {
+			probes.Rest = urgentProbeEvery
+		}
+		if began || now.Sub(x.probed) > every-urgentProbeEvery/2 {
+			x.probed, probes.UDP = now, append(probes.UDP, Target{x.ID, x.address})
+			if every == urgentProbeEvery {
+				x.unanswered++
+			}
+		}
+	}
+	return probes
+}
+
+// assess follows one worker's silence from its start to its end, and reports whether it has just begun.
+func (w *Observer) assess(now time.Time, x *watched, probes *Probes) (began bool) {
+	since := x.silentSince(now)
+	if !x.suspectedSince.IsZero() && x.lastSign().After(x.suspectedSince) {
+		length := now.Sub(x.suspectedSince)
+		if length < FailAfter {
+			x.shown.note(now, length)
+		}
+		// A stall that was long enough for a verdict must not excuse the next one.
+		if length < w.patience(now, x) {
+			x.survived.note(now, length)
+		}
+		x.suspectedSince = time.Time{}
+	}
+	if since.IsZero() || now.Sub(since) < SuspectAfter {
+		x.alive()
+		return false
+	}
+	if began = !x.Suspected; began {
+		x.Suspected, probes.Ping, probes.Alarm = true, append(probes.Ping, x.ID), true
+		if x.suspectedSince.IsZero() {
+			x.suspectedSince = since
+		}
+	}
+	if !x.Overdue && x.unanswered >= urgentProbes && now.Sub(since) >= w.patience(now, x) {
+		x.Overdue, probes.Alarm = true, true
+	}
+	return began
+}
+
+// silentSince returns when a worker fell silent by the word of two observers, or of
+// its only one, and by all that this node has heard. It is zero if they do not say so.
+func (x *watched) silentSince(now time.Time) time.Time {
+	var starts []time.Time
+	for observer, s := range x.silences {
+		if now.After(s.expires) {
+			delete(x.silences, observer)
+		} else {
+			starts = append(starts, s.since)
+		}
+	}
+	needed := min(int(x.Heartbeat.GetObservers()), 2)
+	if needed == 0 || len(starts) < needed || !x.answers(now) {
+		return time.Time{}
+	}
+	slices.SortFunc(starts, time.Time.Compare)
+	return later(starts[needed-1], x.lastSign())
+}
+
+// patience is the silence after which a worker is overdue. Stalls on two hosts are
+// taken for the habit of the whole fleet's machines, and lengthen it for every worker.
+func (w *Observer) patience(now time.Time, x *watched) time.Duration {
+	worst := slices.MaxFunc(w.watched, func(a, b *watched) int { return int(a.shown.recent(now) - b.shown.recent(now)) })
+	longest := x.survived.recent(now)
+	for _, other := range w.watched {
+		if !sameHost(&other.Observation, &worst.Observation) {
+			longest = max(longest, other.shown.recent(now))
+		}
+	}
+	return min(max(stallFactor*longest, quickAfter), FailAfter)
+}
+
+// answers reports whether this node's probes lately got through to the worker.
+func (x *watched) answers(now time.Time) bool { return now.Sub(x.answered) < 3*ProbeEvery }
+
+func (x *watched) lastSign() time.Time { return later(x.heard, x.answered) }
+
+func (x *watched) alive() { x.Suspected, x.Overdue, x.unanswered = false, false, 0 }
+
+// slack is how much rarer than usual a worker's TCP heartbeats are, because others watch it.
+func (x *watched) slack() time.Duration {
+	if x.Heartbeat.GetObservers() > 0 {
+		return WatchedHeartbeatEvery - HeartbeatEvery
+	}
+	return 0
+}
+
+// silence is how long a worker has been silent by all the evidence.
+func (x *watched) silence(now time.Time) time.Duration {
+	silence := now.Sub(x.heard) - x.slack()
+	if now.Sub(x.heard) < probeGrace {
+		silence = min(silence, now.Sub(x.answered))
+	}
+	if x.Suspected {
+		silence = max(silence, now.Sub(x.suspectedSince))
+	}
+	return max(silence, 0)
+}
