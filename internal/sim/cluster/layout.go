@@ -110,11 +110,11 @@ func (c *Cluster) hostsFor(role Role) []int {
 // address gives a process its ports, and a proxy if others reach it through one.
 func (c *Cluster) address(p *Process) error {
 	ip := c.cfg.Hosts[p.Host].IP
-	tcp, err := c.ports.take(ip, forTCP, 4)
+	tcp, err := c.ports.take(ip, forServer, blockSize)
 	if err != nil {
 		return err
 	}
-	p.Listen, p.Ops, p.peer = tcp[0], tcp[1], tcp[2]
+	p.Ops, p.Listen, p.peer = tcp[0], tcp[1], tcp[2]
 	if !ip.IsLoopback() {
 		p.Ops = netip.AddrPortFrom(loopback, p.Ops.Port()) // It asks for no credentials.
 	}
@@ -122,8 +122,8 @@ func (c *Cluster) address(p *Process) error {
 	switch p.Role {
 	case Store:
 	case Worker:
-		behind, proxied = p.Listen, slices.Contains(c.cfg.Isolate, Worker) || slices.Contains(c.cfg.Isolate, Gateway)
-		if p.Media, err = c.ports.take(ip, forUDP, c.cfg.Loops); err != nil {
+		behind, proxied = p.Listen, len(c.cfg.Isolate) > 0
+		if p.Media, err = c.ports.take(ip, forMedia, c.cfg.Loops); err != nil {
 			return err
 		}
 	default:
@@ -132,8 +132,11 @@ func (c *Cluster) address(p *Process) error {
 	if p.advertised = behind; !proxied {
 		return nil
 	}
-	if p.advertised = tcp[3]; p.Local {
-		_, err = c.network.proxy(c.cfg.Bound(p.advertised), p, behind)
+	if p.advertised = tcp[3]; !p.Local {
+		return nil
+	}
+	if _, err = c.network.proxy(c.cfg.Bound(p.advertised), p, behind); err == nil && p.Role == Worker {
+		err = c.network.proxyDatagrams(c.cfg.Bound(p.advertised), p)
 	}
 	return err
 }

@@ -27,6 +27,8 @@ type network struct {
 	listeners []io.Closer
 	links     map[ends]*relay
 	isolated  map[*Process]isolation
+	// senders are those of datagrams, by their address.
+	senders map[netip.AddrPort]*Process
 	// prepared is set once all links have been traced.
 	prepared, closed bool
 
@@ -52,7 +54,7 @@ type relay struct {
 }
 
 func newNetwork() *network {
-	n := &network{links: map[ends]*relay{}, isolated: map[*Process]isolation{}}
+	n := &network{links: map[ends]*relay{}, isolated: map[*Process]isolation{}, senders: map[netip.AddrPort]*Process{}}
 	n.changed.L = &n.mu
 	return n
 }
@@ -215,7 +217,7 @@ func (n *network) cut(link *relay) bool {
 	case scenario.FromServers:
 		return true
 	case scenario.FromStore:
-		if link.peers {
+		if link.peers || link.from != nil && link.from.Role == Store && link.to.Role == Worker {
 			return true
 		}
 	case scenario.FromGateways:

@@ -16,16 +16,20 @@ const (
 	highestPort = 32767
 )
 
-type protocol bool
+// blockSize is how many ports a server has. Every run of ports starts at a multiple of it.
+const blockSize = 4
+
+type purpose bool
 
 const (
-	forTCP protocol = false
-	forUDP protocol = true
+	// forServer ports take TCP, and all but the first may take UDP as well. forMedia ports take only UDP.
+	forServer purpose = false
+	forMedia  purpose = true
 )
 
-// ports hands out port numbers. A free port is one that both TCP and UDP can
-// bind. To reserve it for one protocol we stay bound to it with the other, so
-// no other cluster finds it free, even while its process is down.
+// ports hands out port numbers. A free port is one that both TCP and UDP can bind. To reserve a
+// block we stay bound to its first port with the protocol that its process does not use there,
+// so no other cluster finds the block free, even while that process is down.
 type ports struct {
 	first int
 	used  map[netip.Addr]int
@@ -35,7 +39,7 @@ type ports struct {
 func newPorts(first int) *ports { return &ports{first: first, used: map[netip.Addr]int{}} }
 
 // take returns n consecutive ports.
-func (p *ports) take(ip netip.Addr, use protocol, n int) ([]netip.AddrPort, error) {
+func (p *ports) take(ip netip.Addr, use purpose, n int) ([]netip.AddrPort, error) {
 	if p.first != 0 {
 		from := p.first + p.used[ip]
 		if p.used[ip] += n; from+n-1 > math.MaxUint16 {
@@ -45,7 +49,7 @@ func (p *ports) take(ip netip.Addr, use protocol, n int) ([]netip.AddrPort, erro
 	}
 	var err error
 	for range 1000 {
-		run := consecutive(ip, lowestPort+rand.IntN(highestPort-lowestPort-n), n)
+		run := consecutive(ip, lowestPort+blockSize*rand.IntN((highestPort-lowestPort-n)/blockSize), n)
 		if err = p.reserve(run, use); err == nil {
 			return run, nil
 		}
@@ -61,25 +65,29 @@ func consecutive(ip netip.Addr, from, n int) []netip.AddrPort {
 	return run
 }
 
-func (p *ports) reserve(run []netip.AddrPort, use protocol) error {
+func (p *ports) reserve(run []netip.AddrPort, use purpose) error {
 	var held []io.Closer
-	for _, address := range run {
+	for i, address := range run {
 		hold, err := reserve(address, use)
 		if err != nil {
 			closeAll(held)
 			return err
 		}
-		held = append(held, hold)
+		if i%blockSize == 0 {
+			held = append(held, hold)
+		} else {
+			_ = hold.Close()
+		}
 	}
 	p.held = append(p.held, held...)
 	return nil
 }
 
-func reserve(address netip.AddrPort, use protocol) (io.Closer, error) {
+func reserve(address netip.AddrPort, use purpose) (io.Closer, error) {
 	bindTCP := func() (io.Closer, error) { return net.ListenTCP("tcp", net.TCPAddrFromAddrPort(address)) }
 	bindUDP := func() (io.Closer, error) { return net.ListenUDP("udp", net.UDPAddrFromAddrPort(address)) }
 	bindOther, bindOwn := bindUDP, bindTCP
-	if use == forUDP {
+	if use == forMedia {
 		bindOther, bindOwn = bindTCP, bindUDP
 	}
 	hold, err := bindOther()
