@@ -86,7 +86,25 @@ func (r *Report) Summary() string {
 	if r.Report != nil && r.Void != "" {
 		say(&text, "\nVOID: %s.", r.Void)
 	}
+	if r.Report != nil && len(r.Faults) > 0 {
+		say(&text, "\nGap p99 in ms: %s", strings.Join(r.gapsByKind(), "; "))
+	}
 	return text.String()
+}
+
+// gapsByKind has, for each action and target, the p99 over all its faults and that of the worst one.
+func (r *Report) gapsByKind() (kinds []string) {
+	for _, f := range r.Faults {
+		p := check.Pooled{FaultReport: f, Faults: 1, Worst: f}
+		if i := slices.IndexFunc(r.Pooled, func(p check.Pooled) bool { return p.Do == f.Do && p.Target == f.Target }); i >= 0 {
+			p = r.Pooled[i]
+		}
+		kind := fmt.Sprintf("%s %s x%d pooled %.1f worst %.1f", p.Do, p.Target, p.Faults, p.Gap.P99, p.Worst.Gap.P99)
+		if p.Gap.Count > 0 && !slices.Contains(kinds, kind) {
+			kinds = append(kinds, kind)
+		}
+	}
+	return kinds
 }
 
 func say(w io.Writer, format string, args ...any) { _, _ = fmt.Fprintf(w, format+"\n", args...) }
