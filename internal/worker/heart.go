@@ -6,13 +6,15 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/liveness"
 	"github.com/lanternwork/lantern/internal/ops"
+	"github.com/lanternwork/lantern/internal/placement"
 	"github.com/lanternwork/lantern/internal/shards"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
 const (
-	heartbeatInterval = 25 * time.Millisecond
+	heartbeatInterval = placement.HeartbeatEvery
 	// A stopping worker waits this long with no rooms, for any that the store
 	// gave it before it heard.
 	stopLinger = 200 * time.Millisecond
@@ -27,6 +29,9 @@ const (
 type heart struct {
 	worker   *worker
 	capacity uint32
+	agent    *liveness.Agent
+	// pinged has a value if the store wants a heartbeat at once.
+	pinged chan struct{}
 	// These are when the worker last had any, or was not stopping.
 	hadCalls, hadMeetings, hadRooms time.Duration
 	progress                        ops.Progress
@@ -37,18 +42,45 @@ func (h *heart) run(stores *shards.Set) {
 	ticker := time.NewTicker(heartbeatInterval)
 	defer ticker.Stop()
 	w := h.worker
-	for range ticker.C {
+	var sent *clusterpb.Heartbeat
+	for skipped := time.Duration(0); ; {
+		select {
+		case <-ticker.C:
+		case <-h.pinged:
+			skipped = placement.WatchedHeartbeatEvery
+		}
 		beat, drained := h.next()
 		if drained {
 			return
 		}
+		beat.Observers = uint32(len(h.agent.Observers()))
 		w.expire()
 		observeLoad(beat)
-		if w.progressing() {
+		if skipped += heartbeatInterval; w.progressing() {
 			h.progress.Mark()
-			stores.Broadcast(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Heartbeat{Heartbeat: beat}})
+			if skipped >= placement.WatchedHeartbeatEvery || urgent(sent, beat) {
+				sent, skipped = beat, 0
+				stores.Broadcast(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Heartbeat{Heartbeat: beat}})
+			}
 		}
 		w.admissionQueue.beat(beat.Load)
+	}
+}
+
+// urgent reports whether a heartbeat must go now. While other workers watch this one, most can be skipped.
+func urgent(last, beat *clusterpb.Heartbeat) bool {
+	return beat.Observers == 0 || beat.Observers != last.GetObservers() || beat.Stopping != last.GetStopping()
+}
+
+// fromStore takes the store's messages about liveness, and passes the others on.
+func (h *heart) fromStore(shard int, m *clusterpb.FromStore) {
+	switch {
+	case m.GetPing() != nil:
+		signal(h.pinged)
+	case m.GetWatch() == nil:
+		h.worker.fromStore(shard, m)
+	case shard == 0: // Shards may choose differently, and the observers should not change with each.
+		h.agent.Watch(m.GetWatch())
 	}
 }
 

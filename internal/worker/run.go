@@ -88,17 +88,20 @@ func Run(ctx context.Context, cfg Config) error {
 		background.Go(func() { l.dial(life, cfg.Credentials.ClientTLS(credentials.Worker)) })
 	}
 	// The callbacks take w.mu before they use w.store, so they wait for it to be set.
+	var stores *shards.Set
+	agent := w.newAgent(func(m *clusterpb.ToStore) { stores.Broadcast(m) })
+	heart := &heart{worker: w, agent: agent, capacity: uint32(cfg.Capacity), pinged: make(chan struct{}, 1)}
 	w.mu.Lock()
-	stores := shards.Dial(life, shards.Config{
+	stores = shards.Dial(life, shards.Config{
 		Shards: cfg.Shards, TLS: cfg.Credentials.ClientTLS(credentials.Store),
-		Hello:    &clusterpb.Hello{Worker: self, Version: room.Version, Build: cfg.Build, Host: cfg.Host, Zone: cfg.Zone, Prepares: true},
-		OnLeader: w.sync, OnMessage: w.fromStore,
+		Hello:    &clusterpb.Hello{Worker: self, Version: room.Version, Build: cfg.Build, Host: cfg.Host, Zone: cfg.Zone, Prepares: true, AnswersProbes: true},
+		OnLeader: w.sync, OnMessage: heart.fromStore,
 	})
 	w.store, w.shards = stores, stores.Count()
 	w.mu.Unlock()
 	background.Go(func() { link.Serve(life, listener, cfg.Credentials.ServerTLS(), w.serve) })
 
-	heart := &heart{worker: w, capacity: uint32(cfg.Capacity)}
+	background.Go(func() { runAgent(life, agent, listener.Addr().(*net.TCPAddr).AddrPort()) })
 	if err := ops.Start(life, ops.Config{Role: "worker", Address: cfg.Ops, Ready: func() error { return heart.ready(stores) }}); err != nil {
 		return err
 	}

@@ -1,0 +1,33 @@
+package worker
+
+import (
+	"context"
+	"log/slog"
+	"net/netip"
+
+	"github.com/lanternwork/lantern/internal/liveness"
+	"github.com/lanternwork/lantern/internal/udp"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+)
+
+// newAgent returns the worker's side of UDP failure detection. It reports through broadcast.
+func (w *worker) newAgent(broadcast func(*clusterpb.ToStore)) *liveness.Agent {
+	return &liveness.Agent{
+		Worker: w.id, Keys: w.keys, Healthy: w.progressing,
+		Report: func(silence *clusterpb.Silence) {
+			broadcast(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Silence{Silence: silence}})
+		},
+	}
+}
+
+// runAgent serves UDP on the address of the worker's links, until ctx ends.
+func runAgent(ctx context.Context, agent *liveness.Agent, address netip.AddrPort) {
+	socket, err := udp.Listen(address)
+	if err != nil {
+		// A media port may have the same number.
+		slog.Warn("other workers cannot watch this one, so its failure would be noticed later", "error", err)
+		return
+	}
+	defer func() { _ = socket.Close() }()
+	agent.Run(ctx, socket)
+}
