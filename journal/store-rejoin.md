@@ -28,7 +28,7 @@ Only the last was built. The rest were set aside by argument.
 | Keep the member ID, and hold back its votes until it has caught up | It would save the copy. But the leader remembers the member's old progress, which is the panic above, so each restart would need an election. It also needs a filter inside etcd's transport, which has no hook. |
 | etcd's own procedure: remove, wipe, add as a learner, promote | The probes served after 0.7, 5.5 and 5.6 s. A join asks each peer in turn, with timeouts of 5 s or more for a paused one. Wiping first destroys evidence, and removing first shrinks the quorum. |
 | `--force-new-cluster` when there is no quorum | It drops entries past the recorded commit index, and those may have been acknowledged. The node then commits alone until the others have joined. |
-| **A voter lives for one run of etcd; the disk is only evidence** | Chosen. Every restart copies the database. |
+| **A voter lives for one run of etcd; the disk is only evidence** | Chosen. Every restart copied the database, until [it fetched only what it lacks](store-catch-up.md). |
 
 ## The design
 

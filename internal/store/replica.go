@@ -114,7 +114,10 @@ func (r *replica) watch(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		seen := progress{batches: r.commits.Load(), leading: r.leading(), loading: !r.ready.Load(), awaitsQuorum: r.batchlog.AwaitsQuorum()}
+		seen := progress{
+			batches: r.commits.Load(), leading: r.leading(), loading: !r.ready.Load(),
+			awaitsQuorum: r.batchlog.AwaitsQuorum(), needed: r.member.Needed(),
+		}
 		if dog.tick(seen) && len(r.cfg.Member.Peers) > 1 {
 			slog.Warn("this node leads but is not committing, so it hands over")
 			r.member.HandOver(ctx)

@@ -9,34 +9,61 @@ import (
 	"github.com/lanternwork/lantern/internal/sim/cluster"
 )
 
+// startWithSlowDisk returns a store with one node on a disk that has no delay yet.
+func startWithSlowDisk(t *testing.T, slowLeads bool) (*meeting, *cluster.Process, *disktest.SlowDisk) {
+	disk := disktest.NewSlowDisk(t)
+	m := startMeeting(t)
+	slow := m.nodes()[1]
+	m.kill(slow)
+	disk.Start(func() { check(slow.Restart(t.Context())) })
+	m.awaitAll()
+	for leader := m.nodes()[0]; (leader == slow) != slowLeads; leader = m.nodes()[0] {
+		check(leader.Pause())
+		m.await("another leader", func() bool { return m.inspect().GetLeader() != leader.Name })
+		check(leader.Resume())
+		m.write()
+	}
+	return m, slow, disk
+}
+
+// The slow node's log is behind, so the other must win, with a vote that takes longer than any election timeout.
+func TestSlowQuorumElectsALeader(t *testing.T) {
+	t.Parallel()
+	m, slow, disk := startWithSlowDisk(t, false)
+	defer keepChanging(t.Context(), m.workers...)()
+	leader := m.nodes()[0]
+	check(slow.Pause())
+	// Raft sends 512 messages ahead, which wait in the socket.
+	const applied = "etcd_server_proposals_applied_total"
+	for until := metric(t, leader, applied) + 700; metric(t, leader, applied) < until; {
+		m.inspect()
+	}
+	disk.SetDelay(500 * time.Millisecond)
+	m.kill(leader)
+	check(slow.Resume())
+	began := time.Now()
+	m.await("another leader", func() bool { return m.inspect().GetLeader() != leader.Name })
+	t.Log("another node served after", time.Since(began))
+	disk.SetDelay(0)
+	m.checkAcknowledged(m.workers...)
+}
+
 func TestSlowQuorumKeepsItsLeader(t *testing.T) {
 	t.Parallel()
-	// A slow leader may hand over once, so that commits wait for its log and not for its database too.
 	for name, c := range map[string]struct {
 		slowLeads bool
 		delay     time.Duration
-		terms     int
 	}{
-		"slow follower":   {false, 200 * time.Millisecond, 1},
-		"slower follower": {false, 450 * time.Millisecond, 1},
-		"slow leader":     {true, 200 * time.Millisecond, 2},
+		"slow follower":   {false, 200 * time.Millisecond},
+		"slower follower": {false, 450 * time.Millisecond},
+		"slow leader":     {true, 200 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			disk := disktest.NewSlowDisk(t)
-			m := startMeeting(t)
-			slow := m.nodes()[1]
-			m.kill(slow)
-			disk.Start(func() { check(slow.Restart(t.Context())) })
-			m.awaitAll()
-			for leader := m.nodes()[0]; (leader == slow) != c.slowLeads; leader = m.nodes()[0] {
-				check(leader.Pause())
-				m.await("another leader", func() bool { return m.inspect().GetLeader() != leader.Name })
-				check(leader.Resume())
-				m.write()
-			}
+			m, slow, disk := startWithSlowDisk(t, c.slowLeads)
 			others := m.nodes()[1:]
 			m.kill(others[slices.IndexFunc(others, func(p *cluster.Process) bool { return p != slow })])
+			m.awaitVoters(2)
 
 			terms := map[uint64]bool{m.inspect().GetTerm(): true}
 			disk.SetDelay(c.delay)
@@ -46,11 +73,11 @@ func TestSlowQuorumKeepsItsLeader(t *testing.T) {
 				terms[m.inspect().GetTerm()] = true
 			}
 			waits := takeWaits(m.workers...)
-			if len(terms) > c.terms || len(waits) == 0 {
+			if len(terms) > 1 || len(waits) == 0 {
 				t.Fatalf("%d terms in 6 s, and %d changes acknowledged", len(terms), len(waits))
 			}
 			slices.Sort(waits)
-			t.Logf("%d terms; changes waited %v at the median, and %v at most", len(terms), waits[len(waits)/2], waits[len(waits)-1])
+			t.Logf("changes waited %v at the median, and %v at most", waits[len(waits)/2], waits[len(waits)-1])
 
 			began, term := time.Now(), m.inspect().GetTerm()
 			m.workers[0].kill()

@@ -7,7 +7,9 @@ const (
 	watchEvery = 100 * time.Millisecond
 	// minPatience is short enough that an heir serves before anybody is refused.
 	minPatience = 4
-	maxPatience = 30
+	// neededPatience is for a leader whose heir would wait for this same disk.
+	neededPatience = 12
+	maxPatience    = 30
 	// gapFactor times a recent gap between batches is still no sign of being stuck.
 	gapFactor = 4
 	// gapMemory is how long a gap counts as recent.
@@ -21,6 +23,8 @@ type progress struct {
 	leading, loading bool
 	// awaitsQuorum means that a commit is waiting for the other nodes, and not for this one.
 	awaitsQuorum bool
+	// needed means that the other nodes are no quorum without this one.
+	needed bool
 }
 
 // watchdog finds a leader that commits nothing, because it is still loading the
@@ -74,11 +78,14 @@ func (w *watchdog) noteGap() {
 }
 
 func (w *watchdog) patience(seen progress) int {
+	least := minPatience
 	switch {
 	case seen.loading:
 		return minPatience
 	case seen.awaitsQuorum:
 		return maxPatience
+	case seen.needed:
+		least = neededPatience
 	}
-	return min(max(gapFactor*w.longest, minPatience), maxPatience)
+	return min(max(gapFactor*w.longest, least), maxPatience)
 }

@@ -16,6 +16,7 @@ func TestWatchdogDeposesOnlyALeaderThatIsStuck(t *testing.T) {
 	}{
 		"stuck after a good run":            {[]span{{50, 1, leads}, {50, 0, leads}}, 4},
 		"elected while loading":             {[]span{{50, 0, progress{loading: true}}, {50, 0, progress{loading: true, leading: true}}}, 4},
+		"stuck with a node down":            {[]span{{50, 1, leads}, {50, 0, progress{leading: true, needed: true}}}, 12},
 		"slowing down":                      {[]span{{30, 3, leads}, {70, 7, leads}, {200, 20, leads}}, 0},
 		"stuck after a slow run":            {[]span{{30, 3, leads}, {50, 0, leads}}, 8},
 		"a slow spell is forgotten":         {[]span{{30, 3, leads}, {150, 1, leads}, {50, 0, leads}}, 4},

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 )
 
@@ -18,13 +17,10 @@ func BenchmarkRestart(b *testing.B) {
 	wal.SegmentSizeBytes = 64_000_000
 	for _, megabytes := range []int{0, 700} {
 		s := startStore(b, 3)
-		s.leader().use(func(m *Member) bool {
-			for i := range megabytes * 25 {
-				_, err := m.Server().Put(context.Background(), &etcdserverpb.PutRequest{Key: fmt.Append(nil, i), Value: make([]byte, 40_000)})
-				must(b, err)
-			}
-			return true
-		})
+		for range megabytes / 100 {
+			s.appendBatches(2500, 40_000)
+		}
+		s.appendBatches(1, 100)
 		for _, killed := range []int{1, 2, 3} {
 			b.Run(fmt.Sprintf("%dMB/%dof3", megabytes, killed), func(b *testing.B) {
 				var longest time.Duration

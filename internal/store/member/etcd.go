@@ -140,7 +140,7 @@ func (m *Member) startEtcd(ctx context.Context, copied replica, from origin) err
 	r.readMembers()
 	r.etcd.GoAttach(func() { r.purgeLog(logger) })
 	r.etcd.GoAttach(func() { m.timeDisk(r.etcd) })
-	r.etcd.GoAttach(func() { m.keepSlowQuorum(r) })
+	r.etcd.GoAttach((&slowQuorum{Member: m, etcd: r.etcd}).run)
 	r.etcd.GoAttach(func() { m.scrubNowAndThen(r) })
 	for max(r.etcd.AppliedIndex(), copied.base) < copied.last {
 		if !pause(ctx, time.Millisecond) {

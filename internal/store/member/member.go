@@ -233,6 +233,12 @@ func (m *Member) Nodes() []Node {
 	return nodes
 }
 
+// Needed reports whether the nodes that a leader last heard from are no quorum without it. It never waits for the disk.
+func (m *Member) Needed() bool {
+	seen := m.seen.Load()
+	return seen != nil && len(*seen)-1 < majority(len(m.names))
+}
+
 // Close hands over the lead, if this node has it, and stops.
 func (m *Member) Close() {
 	m.closing.Do(func() {

@@ -79,8 +79,7 @@ type reluctance struct {
 }
 
 // fasterHeir returns the node that a leader should give way to now, if any. There
-// is one if a quorum of the others is clearly faster. There is also one if all that are up
-// are: the heir then waits for this node's log, but no longer for its database.
+// is one only if a quorum of the others is clearly faster, since the heir needs that.
 func (r *reluctance) fasterHeir(now time.Time, self status, v view) (heir status, ok bool) {
 	var faster []status
 	for _, s := range v {
@@ -88,7 +87,7 @@ func (r *reluctance) fasterHeir(now time.Time, self status, v view) (heir status
 			faster = append(faster, s)
 		}
 	}
-	if len(faster) < max(1, min(majority(len(self.Peers)), len(v)-1)) || now.Sub(r.last) < r.wait {
+	if len(faster) < majority(len(self.Peers)) || now.Sub(r.last) < r.wait {
 		return status{}, false
 	}
 	if now.Sub(r.last) > 2*maxGiveWayWait {

@@ -32,7 +32,7 @@ func TestLeaderGivesWayOnlyWhereThatClearlyHelps(t *testing.T) {
 		"all are fast":              {[]int{9, 1, 1}, ""},
 		"the heir would wait too":   {[]int{80, 1, 70}, ""},
 		"one has not been measured": {[]int{80, 1, 0}, ""},
-		"the third is down":         {[]int{80, 1}, "s1"},
+		"the third is down":         {[]int{80, 1}, ""},
 		"alone":                     {[]int{80}, ""},
 	} {
 		leader, v := withDelays(c.delays...)

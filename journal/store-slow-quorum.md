@@ -1,0 +1,44 @@
+# A quorum that is slow
+
+## The problem
+
+With one node of three down and another's syncs taking 200 ms, the lead changed every second and changes were refused. The store should
+only have been slow.
+
+Earlier tests imitated a slow disk by holding the database's lock, which leaves the log fast. `disktest.SlowDisk` delays the real `fsync` and
+`fdatasync` of a real process, through a seccomp filter that needs no privileges. On the earlier build `TestSlowQuorumKeepsItsLeader` printed
+`gave up waiting for an answer` after 30 s, and the nodes had logged 27 handovers and 23 new terms.
+
+## Four causes
+
+| Cause | Change | Without this change alone |
+| --- | --- | --- |
+| The watchdog deposed any leader after 400 ms without a commit | Patience is four times the longest recent gap, which followers see too. It is 3 s while a commit waits for the others, and 1.2 s at least if the heir would need this node | Follower at 450 ms: 4 terms in 6 s |
+| etcd answers no heartbeat while it syncs, so the leader found no quorum and stepped down | While commits are late the leader asks followers for their status, and tells Raft of those that follow it | Follower at 450 ms: no answer in 30 s |
+| A vote must be synced, and came after the candidate had timed out, every time | Raft's clock slows while a quorum is in touch and elects nobody | Follower at 500 ms, leader killed: no leader in 30 s. With it, 3.7 to 4.4 s |
+| Followers' reports of a lost worker went through Raft, and had lapsed when they committed | They go directly between the nodes | A worker's rooms moved after 2.6 s, against 0.8 |
+
+Now, with one node down, in four runs, each in a single term:
+
+| Slow node | Changes waited, median | At most |
+| --- | --- | --- |
+| Follower, 200 ms | 0.49 s | 0.63 s |
+| Follower, 450 ms | 1.1 s | 1.4 s |
+| Leader, 200 ms | 0.61 s | 1.25 s |
+
+## Options set aside
+
+| Option | Why not |
+| --- | --- |
+| A watchdog of 3 s | A leader whose disk sticks would stop its shard for that long. It is still replaced in 490 ms |
+| A longer election timeout | Every leader's death would pay for it |
+| Patience that doubles at each node's own handover | The heir starts afresh, so the lead goes round once for each doubling. Gaps between batches are seen by all |
+| A long timeout in Raft, and elections started by us | It means writing pre-vote again, beside older nodes that have none of it |
+
+Slowing Raft's clock reaches etcd's ticker by reflection, as no setting can change at run time. `TestSlowQuorumElectsALeader` fails if an upgrade of etcd moves it.
+
+## Wrong guesses
+
+- **That a slow leader should hand over even with a node down.** The heir waits only for the slow node's log, and not its database, so the median fell from 0.61 s to 0.49.
+  But the election needs the slow node's vote. It stopped commits for 1.4 to 2.5 s, and in two runs a worker that died just afterwards waited 3 s. That was built, and taken out.
+- **That killing the leader would show the failed elections.** The slow follower had every entry in its socket, and so won by itself. It must first fall behind.
