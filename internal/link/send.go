@@ -26,6 +26,8 @@ type output struct {
 	// writing is the size of the write in progress.
 	writing int
 	gap     time.Duration
+	// hurry exempts the next write from the gap.
+	hurry bool
 }
 
 // Send queues a message and never waits for the network. The caller may reuse
@@ -73,6 +75,16 @@ func (c *Conn) Pace(gap time.Duration) {
 	c.output.gap = gap
 }
 
+// Hurry has what is queued leave without waiting for the link's pace.
+func (c *Conn) Hurry() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.output.queued) > 0 {
+		c.output.hurry = true
+		c.wakeWriter()
+	}
+}
+
 func (c *Conn) queue(m proto.Message, due time.Time) {
 	if c.err != nil {
 		return
@@ -91,10 +103,14 @@ func (c *Conn) queue(m proto.Message, due time.Time) {
 	out.queued = queued
 	if header == 0 || due.Before(out.due) {
 		out.due = due
-		select {
-		case c.wake <- struct{}{}:
-		default:
-		}
+		c.wakeWriter()
+	}
+}
+
+func (c *Conn) wakeWriter() {
+	select {
+	case c.wake <- struct{}{}:
+	default:
 	}
 }
 
@@ -139,7 +155,7 @@ func (c *Conn) take(spare []byte, wrote time.Time) (batch []byte, wait time.Dura
 	if out.writing = 0; len(out.queued) == 0 {
 		return nil, 0
 	}
-	if out.gap > 0 {
+	if out.gap > 0 && !out.hurry {
 		wait = time.Until(wrote.Add(out.gap))
 	}
 	if !out.due.IsZero() {
@@ -148,6 +164,6 @@ func (c *Conn) take(spare []byte, wrote time.Time) (batch []byte, wait time.Dura
 	if wait > 0 {
 		return nil, wait
 	}
-	batch, out.queued, out.writing = out.queued, spare, len(out.queued)
+	batch, out.queued, out.writing, out.hurry = out.queued, spare, len(out.queued), false
 	return batch, 0
 }

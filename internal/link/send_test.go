@@ -57,6 +57,11 @@ func TestMessagesWaitForTheirTimeAndKeepTheirOrder(t *testing.T) {
 		}
 		client.Send(wrapperspb.String("f"))
 		expect(36*ms, "f")
+		client.Send(wrapperspb.String("g"))
+		time.Sleep(ms)
+		client.Send(wrapperspb.String("h"))
+		client.Hurry()
+		expect(37*ms, "g", "h")
 	})
 }
 

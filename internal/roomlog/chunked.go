@@ -120,7 +120,7 @@ func (d *PendingBatch) chunkedRewrite(j *job) (over bool) {
 		return true // The next survey tells whether it is still stale.
 	}
 	return d.putPiece(j, room.snapshot, room.records) &&
-		d.putRoom(room, inChunkedWrite(0, len(room.snapshot)), inChunkedWrite(len(room.snapshot), room.size()))
+		d.putRoom(room, inChunkedWrite(0, len(room.snapshot)), inChunkedWrite(len(room.snapshot), room.Size()))
 }
 
 // putPiece goes on with two strings, and reports whether that is all of them.

@@ -240,7 +240,7 @@ func (d *PendingBatch) Delete(w Writer) error {
 func (d *PendingBatch) Rewrite(name string) bool {
 	switch room := d.table.rooms[name]; {
 	case room == nil:
-	case room.size() > d.pieceSize:
+	case room.Size() > d.pieceSize:
 		d.enqueue(job{Writer: Writer{Room: name}})
 	default:
 		return d.putRoom(room, content{bytes: room.snapshot}, content{bytes: room.records})

@@ -71,7 +71,8 @@ func (r *Room) SnapshotPosition() uint64 { return r.snapshotPosition }
 // Keeps reports whether the log has the record at a position.
 func (r *Room) Keeps(position uint64) bool { return r.first <= position && position <= r.End }
 
-func (r *Room) size() int { return len(r.snapshot) + len(r.records) }
+// Size returns the bytes of the snapshot and records.
+func (r *Room) Size() int { return len(r.snapshot) + len(r.records) }
 
 // sizeThrough returns the bytes of the records up to a position. The room may be nil.
 func (r *Room) sizeThrough(position uint64) int {

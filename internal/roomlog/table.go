@@ -134,7 +134,7 @@ func (t *Table) applyOp(r *reader) error {
 	}
 	room.Traits = Traits{uint32(r.number()), uint32(r.number()), uint32(r.number())}
 
-	t.size -= room.size()
+	t.size -= room.Size()
 	switch kind {
 	case opRecords, opRecords | opChunked:
 		if err := t.applyRecords(room, r, kind != opRecords); err != nil {
@@ -159,7 +159,7 @@ func (t *Table) applyOp(r *reader) error {
 	default:
 		return errDamaged
 	}
-	t.size += room.size()
+	t.size += room.Size()
 	return r.err
 }
 

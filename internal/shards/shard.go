@@ -35,6 +35,8 @@ type shard struct {
 	clock                Clock
 	// crowded means that the leader has asked for writes to be spaced, as it has many workers.
 	crowded atomic.Bool
+	// pinged means that the leader waits for the next heartbeat.
+	pinged atomic.Bool
 	// heartbeats counts those that this process has sent.
 	heartbeats atomic.Uint64
 
@@ -81,8 +83,20 @@ func (s *shard) hello() *clusterpb.Hello {
 	return hello
 }
 
+// send lets a message skip the link's pace if a handoff or a verdict waits for it. All such are rare.
+func send(conn *link.Conn, m *clusterpb.ToStore) {
+	conn.Send(m)
+	switch m.GetKind().(type) {
+	case *clusterpb.ToStore_Silence, *clusterpb.ToStore_Sync, *clusterpb.ToStore_Release, *clusterpb.ToStore_Prepared:
+		conn.Hurry()
+	}
+}
+
 func (s *shard) broadcast(m *clusterpb.ToStore) {
 	leader := s.leader.Load()
+	if m.GetHeartbeat() != nil && leader != nil && s.pinged.Swap(false) {
+		defer leader.Hurry()
+	}
 	frequent := m.GetHeartbeat() != nil && m.GetHeartbeat().GetObservers() == 0
 	if frequent && s.heartbeats.Add(1)%followerShare != 0 && s.crowded.Load() && leader != nil && leader.Quiet() < leaderQuiet {
 		leader.Send(m)
@@ -90,11 +104,11 @@ func (s *shard) broadcast(m *clusterpb.ToStore) {
 	}
 	for _, n := range s.nodes {
 		if conn := n.conn.Load(); conn != nil {
-			conn.Send(m)
+			send(conn, m)
 		}
 	}
 	if conn := s.tunnel.conn.Load(); conn != nil {
-		conn.Send(m)
+		send(conn, m)
 	}
 }
 
@@ -124,6 +138,9 @@ func (s *shard) receive(from *link.Conn, m *clusterpb.FromStore, tunnelled bool)
 			s.tunnel.close()
 		}
 	default:
+		if m.GetPing() != nil {
+			s.pinged.Store(true)
+		}
 		s.delivery.Lock()
 		defer s.delivery.Unlock()
 		if s.leader.Load() == from && s.set.cfg.OnMessage != nil {

@@ -72,7 +72,7 @@ func Of(room string, count int) int {
 // Send queues m for a shard's leader, or drops it if there is none.
 func (s *Set) Send(shard int, m *clusterpb.ToStore) {
 	if leader := s.shards[shard].leader.Load(); leader != nil {
-		leader.Send(m)
+		send(leader, m)
 	}
 }
 

@@ -24,6 +24,8 @@ var (
 	guarded        = gauge("guarded", "1 while a mass silence or an outage makes verdicts wait for the gateways.")
 	tunnelsCarried = gauge("tunnels", "Links that this node carries to the leader, for processes that cannot reach it.")
 	readsRefused   = counter("reads_refused_total", "Reads refused because too many large answers were waiting.")
+	standbysSent   = counter("standbys_total", "Rooms sent to a likely successor because their owner was suspected.")
+	standbysUsed   = counter("standbys_used_total", "Takeovers whose successor had been sent the room already.")
 	terms          = counter("terms_total", "Fences that this node has committed.")
 	trims          = counter("trims_total", "Compactions that this node has asked for.")
 	entries        = counter("entries_total", "Log entries acknowledged.")
@@ -74,6 +76,8 @@ func recordRound(r *lead.Report, size int, commit, send time.Duration) {
 	entries.Add(float64(r.Entries))
 	fenced.Add(float64(r.Fenced))
 	roomsRefused.Add(float64(r.RoomsFull))
+	standbysSent.Add(float64(r.StandbysSent))
+	standbysUsed.Add(float64(r.StandbysUsed))
 	readsRefused.Add(float64(r.ReadsRefused))
 
 	for _, v := range r.Verdicts {

@@ -56,7 +56,11 @@ func (t *Term) plan(move placement.Move) {
 		move.Cause, move.Why = logpb.Claim_CAUSE_DRAINED, t.preparing[move.Room].Why
 	}
 	delete(t.preparing, move.Room)
-	switch successor := t.workers[move.To.GetId()]; {
+	successor := t.workers[move.To.GetId()]
+	switch loaded := t.standbys.take(move, successor, from, t.now); {
+	case loaded > 0:
+		t.round.StandbysUsed++
+		t.claim(move, loaded)
 	case move.Cause != logpb.Claim_CAUSE_DRAINED:
 		t.claim(move, 0)
 	case move.To.GetId() == from.GetOwner().GetId():
@@ -85,7 +89,7 @@ func (t *Term) claim(move placement.Move, loaded uint64) {
 
 func (t *Term) sendPrepare(p *preparation, clock int64) {
 	if successor, room := t.workers[p.To.GetId()], t.table.Room(p.Room); successor != nil && room != nil {
-		successor.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Prepare{Prepare: &clusterpb.Prepare{Log: room.Log(0, true), TimeUs: clock}}})
+		successor.prepare(room, clock, false)
 	}
 }
 

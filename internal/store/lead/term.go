@@ -1,8 +1,8 @@
 // Package lead is the log service as the leader runs it, without its clocks,
 // links or disk. A round goes Begin, any number of Handles, and Seal. Once the
 // caller has committed the batch, it ends with Acknowledge and Conclude. So every
-// answer, refusals and reads included, follows a fenced commit. The exception is
-// Subscribe, which only repeats committed claims. A commit that fails ends the Term.
+// answer, refusals and reads included, follows a fenced commit. The exceptions are
+// Subscribe and standbys, which only repeat what is committed. A commit that fails ends the Term.
 //
 // Further rounds may begin while earlier ones commit, and they end in order. The
 // placer and the pending batch are then ahead of the table, and answers come from the table.
@@ -67,6 +67,7 @@ type Term struct {
 	full []fullLog
 
 	preparing map[string]*preparation
+	standbys  standbys
 
 	// round is being filled, and those inFlight are being committed, oldest first.
 	round    round
@@ -96,6 +97,8 @@ type Report struct {
 	// Oversized names the rooms whose logs are full.
 	Oversized                                []string
 	Entries, Fenced, RoomsFull, ReadsRefused int
+	// StandbysSent counts the rooms sent ahead of a verdict, and StandbysUsed the claims that built on one.
+	StandbysSent, StandbysUsed int
 }
 
 // New starts a term on a table that ends with the term's fence.
@@ -110,6 +113,7 @@ func New(now time.Time, table *roomlog.Table, cfg Config) *Term {
 		workers:      map[uint64]*Peer{},
 		ended:        map[string]bool{},
 		preparing:    map[string]*preparation{},
+		standbys:     newStandbys(),
 		Bulk:         queue,
 		// The first moments of a term belong to the rooms that lost their owner.
 		upkeep: upkeep{nextSurvey: now.Add(surveyEvery)},
@@ -171,6 +175,7 @@ func (t *Term) Seal(view []placement.Observation, force bool) []byte {
 	t.Placer.SetGateways(t.directory.countGateways(t.now))
 	r.Plan = t.Placer.Step(t.now, view, t.cfg.Quorum)
 	t.claimMoves()
+	t.sendStandbys(r.Standbys)
 	for _, name := range r.Abandoned {
 		claim := t.pendingBatch.Holder(name)
 		t.delete(roomlog.Writer{Room: name, Epoch: claim.GetEpoch(), Worker: claim.GetOwner().GetId()})
@@ -214,6 +219,7 @@ func (t *Term) Conclude(clock int64) Report {
 	}
 	t.announce(&r, clock)
 	t.answer(&r)
+	r.StandbysSent, t.standbys.unreported = t.standbys.unreported, 0
 	return r.Report
 }
 

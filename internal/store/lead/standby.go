@@ -1,0 +1,86 @@
+package lead
+
+import (
+	"maps"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/lanternwork/lantern/internal/placement"
+	"github.com/lanternwork/lantern/internal/roomlog"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
+)
+
+const (
+	// standbyLife is how long after a Prepare an Assign may build on it. Workers keep one for longer.
+	standbyLife = 3 * time.Second
+	// standbyFresh is how long a Prepare serves for further suspicions too.
+	standbyFresh = 2 * time.Second
+
+	// Most suspicions are wrong, so their logs get a budget: a few workers' rooms at
+	// once, and then a small share of the leader's network.
+	standbyBurst = 16 << 20
+	standbyRate  = 2 << 20
+)
+
+// standbys uses the wait for a verdict. It sends a suspect's rooms to their likely
+// successors, so that a claim has only the newer records to bring. It sends only what
+// is committed and changes nothing, so it waits for no commit and needs no undoing.
+type standbys struct {
+	budget *rate.Limiter
+	sent   map[string]standby
+	// unreported counts those sent since the last Report. Their own round may need no commit.
+	unreported int
+}
+
+// standby is a Prepare that was sent.
+type standby struct {
+	to *Peer
+	// The log was under an epoch, and ended at a position.
+	epoch, position uint64
+	at              time.Time
+}
+
+func newStandbys() standbys {
+	return standbys{budget: rate.NewLimiter(standbyRate, standbyBurst), sent: map[string]standby{}}
+}
+
+func (t *Term) sendStandbys(plan []placement.Standby) {
+	if len(plan) > 0 {
+		maps.DeleteFunc(t.standbys.sent, func(_ string, s standby) bool { return t.now.Sub(s.at) >= standbyLife })
+	}
+	for _, s := range plan {
+		to, room := t.workers[s.Worker.GetId()], t.table.Room(s.Room)
+		if to != nil && to.Hello.GetPrepares() && room != nil && t.preparing[s.Room] == nil && t.standbys.send(to, room, t.now, t.pendingBatch.Header.Time) {
+			t.standbys.unreported++
+		}
+	}
+}
+
+// send reports whether the room was needed, and fitted the budget.
+func (s *standbys) send(to *Peer, room *roomlog.Room, now time.Time, clock int64) bool {
+	last, epoch := s.sent[room.Name], room.Claim.GetEpoch()
+	if last.to == to && last.epoch == epoch && now.Sub(last.at) < standbyFresh || !s.budget.AllowN(now, room.Size()) {
+		return false
+	}
+	s.sent[room.Name] = standby{to, epoch, room.End, now}
+	to.prepare(room, clock, true)
+	return true
+}
+
+// take returns how far a move's new owner has the room's log, or 0. A standby serves
+// once, and only for the crash claim that directly follows the epoch that it loaded.
+func (s *standbys) take(move placement.Move, to *Peer, from *logpb.Claim, now time.Time) (loaded uint64) {
+	last, ok := s.sent[move.Room]
+	delete(s.sent, move.Room)
+	if ok && move.Cause == logpb.Claim_CAUSE_FAILED && last.to == to && last.epoch == from.GetEpoch() && now.Sub(last.at) < standbyLife {
+		return last.position
+	}
+	return 0
+}
+
+func (p *Peer) prepare(room *roomlog.Room, clock int64, standby bool) {
+	prepare := &clusterpb.Prepare{Log: room.Log(0, true), TimeUs: clock, Standby: standby}
+	p.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Prepare{Prepare: prepare}})
+}
