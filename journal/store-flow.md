@@ -99,3 +99,10 @@ since a follower that hears less gives a worker up no later, and it cannot cause
 A drained room commits nothing from its claim until its successor runs, and loading a room of 1,500 took 222 to 427 ms of that.
 The successor now loads it first. The placer did not need a third state for a room: it takes the move as made, and the term holds
 the claim back. If the owner fails meanwhile, the claim is made at once as for a crash. If the successor fails, the room stays where it is.
+
+## Standbys
+
+A suspect's rooms go to their likely successors in the same way, with two differences. The `Prepare` waits for no commit, since it
+repeats only what is committed. And the claim waits for no answer: the leader knows how far the log went that it sent, and the link keeps
+the order. The tail is then right whatever the suspect wrote meanwhile, and a successor that has lost the rest asks again.
+Most suspicions are wrong, so standbys get 16 MB at once and then 2 MB/s, and a room is not sent again within 2 s.

@@ -53,6 +53,11 @@ newest commit, and the client opens a tunnel only if that is 400 ms past the las
   server reads one byte ahead while a handler runs, and had taken the first of the handshake. Answering only after the hijack
   made it fail five times in six: the hijack ends that read with a deadline, and etcd's listener sets a deadline of its own
   before each read. The request now has a body, which stops the read-ahead from starting. It then passed 18 runs of 18.
+- **"A worker has one link to the leader, the one with its last Sync."** The outside audit found a healthy worker that was given rooms
+  and never told. It had woken from a pause, read a follower's word before the leader's heartbeats, opened a tunnel, and left it at
+  once. The tunnel's Sync had the longer way and arrived last, so the leader spoke into a closed link until the next term. The
+  leader now sends on every open link that has brought a Sync, which no order of arrival can upset, and needs no numbering that
+  older workers lack. A client also looks twice before it opens a tunnel. `TestAWorkerIsToldOnWhicheverLinkItKeeps` has the race.
 - The test's own network held each new connection for 330 to 770 ms, to look up who had dialled it. That hid the first fault behind a second.
 
 ## A wrong list of shards

@@ -69,6 +69,14 @@ func TestAFollowerCarriesTheLinkOnlyWhileTheLeaderCommitsUnheard(t *testing.T) {
 			t.Fatal("a leader that has stopped committing was sought")
 		}
 
+		// A process that wakes may read the follower's word first.
+		follower.Send(&clusterpb.FromStore{Node: &clusterpb.NodeState{HasQuorum: true, FollowedUs: 1_000_000}})
+		time.Sleep(10 * time.Millisecond)
+		leaderHeartbeat(leader, 1)
+		if time.Sleep(500 * time.Millisecond); len(s.links[1]) > 0 {
+			t.Fatal("a leader that was only unread was sought")
+		}
+
 		keepAlive(follower, &clusterpb.NodeState{HasQuorum: true, FollowedUs: 1_000_000}, 250*time.Millisecond)
 		carried := make(chan *link.Conn)
 		go link.ServeConn(t.Context(), s.accept(1).Stream(), s.serverTLS, func(conn *link.Conn) {

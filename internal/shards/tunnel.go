@@ -13,6 +13,7 @@ const (
 	// tunnelAfter is how long the leader must commit unheard before it is sought
 	// through a follower. It is longer than a TCP retransmission.
 	tunnelAfter = 400 * time.Millisecond
+	secondLook  = 100 * time.Millisecond
 	// tunnelDialLimit leaves time to try another follower.
 	tunnelDialLimit = time.Second
 )
@@ -44,13 +45,23 @@ func (t *tunnel) keep(ctx context.Context) {
 	for {
 		select {
 		case via := <-t.offers:
-			if time.Since(began) > tunnelAfter && silent(t.shard.leader.Load()) && silent(t.conn.Load()) {
+			if time.Since(began) > tunnelAfter && t.needed(ctx) {
 				t.open(ctx, via)
 			}
 		case <-ctx.Done():
 			return
 		}
 	}
+}
+
+// needed looks twice, since a process that was itself stopped has yet to read what the leader sent meanwhile.
+func (t *tunnel) needed(ctx context.Context) bool {
+	unheard := func() bool { return silent(t.shard.leader.Load()) && silent(t.conn.Load()) }
+	if !unheard() {
+		return false
+	}
+	pause(ctx, secondLook)
+	return unheard()
 }
 
 func silent(conn *link.Conn) bool { return conn == nil || conn.Quiet() > tunnelAfter }

@@ -1,7 +1,6 @@
 package lead
 
 import (
-	"maps"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/roomlog"
@@ -18,7 +17,7 @@ func (t *Term) announce(r *round, clock int64) {
 			t.sendRevoke(revoke{previous, move.Room, claim.GetEpoch() - 1})
 		}
 		if owner := t.workers[claim.GetOwner().GetId()]; owner != nil {
-			t.assign(owner, t.table.Room(move.Room), r.loaded[i], clock)
+			t.assign(owner, owner.hello, t.table.Room(move.Room), r.loaded[i], clock)
 		}
 	}
 	for _, p := range r.prepares {
@@ -46,8 +45,7 @@ func (t *Term) Subscribe(from *Peer, m *clusterpb.ToStore, now time.Time, clock 
 }
 
 func (t *Term) assignMissing(worker *Peer, sync *clusterpb.Sync, clock int64) {
-	maps.DeleteFunc(t.workers, func(_ uint64, other *Peer) bool { return other.gone() })
-	t.workers[worker.worker()] = worker
+	t.workers.add(worker)
 	held := map[string]bool{}
 	for _, h := range sync.GetHoldings() {
 		if held[h.GetRoom()] = t.owns(worker, h); held[h.GetRoom()] {
@@ -56,7 +54,7 @@ func (t *Term) assignMissing(worker *Peer, sync *clusterpb.Sync, clock int64) {
 	}
 	for _, name := range t.table.RoomsOf(worker.worker()) {
 		if !held[name] {
-			t.assign(worker, t.table.Room(name), 0, clock)
+			t.assign(worker, worker.Hello, t.table.Room(name), 0, clock)
 		}
 	}
 }
@@ -75,10 +73,10 @@ func (t *Term) owns(worker *Peer, h *clusterpb.Holding) bool {
 }
 
 // assign sends a room to its owner, which has the log through loaded already.
-func (t *Term) assign(to *Peer, room *roomlog.Room, loaded uint64, clock int64) {
-	if room.Version > to.Hello.GetVersion() {
+func (t *Term) assign(to sender, owner *clusterpb.Hello, room *roomlog.Room, loaded uint64, clock int64) {
+	if room.Version > owner.GetVersion() {
 		// A new era has raised the room's version past its owner's.
-		if t.pendingBatch.Holds(roomlog.Writer{Room: room.Name, Epoch: room.Claim.GetEpoch(), Worker: to.worker()}) {
+		if t.pendingBatch.Holds(roomlog.Writer{Room: room.Name, Epoch: room.Claim.GetEpoch(), Worker: owner.GetWorker().GetId()}) {
 			t.Placer.Release(t.now, room.Name, false)
 		}
 		return
@@ -93,13 +91,4 @@ func (t *Term) assign(to *Peer, room *roomlog.Room, loaded uint64, clock int64) 
 		m.Version = t.Placer.CommonVersion()
 	}
 	to.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Assign{Assign: m}})
-}
-
-func (p *Peer) gone() bool {
-	select {
-	case <-p.Done():
-		return true
-	default:
-		return false
-	}
 }

@@ -64,7 +64,7 @@ func (t *Term) plan(move placement.Move) {
 	case move.Cause != logpb.Claim_CAUSE_DRAINED:
 		t.claim(move, 0)
 	case move.To.GetId() == from.GetOwner().GetId():
-	case successor == nil || !successor.Hello.GetPrepares():
+	case successor == nil || !successor.hello.GetPrepares():
 		t.claim(move, 0)
 	default:
 		p := &preparation{Move: move, from: from, began: t.now}

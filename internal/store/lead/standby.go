@@ -36,7 +36,7 @@ type standbys struct {
 
 // standby is a Prepare that was sent.
 type standby struct {
-	to *Peer
+	to *subscriber
 	// The log was under an epoch, and ended at a position.
 	epoch, position uint64
 	at              time.Time
@@ -52,14 +52,14 @@ func (t *Term) sendStandbys(plan []placement.Standby) {
 	}
 	for _, s := range plan {
 		to, room := t.workers[s.Worker.GetId()], t.table.Room(s.Room)
-		if to != nil && to.Hello.GetPrepares() && room != nil && t.preparing[s.Room] == nil && t.standbys.send(to, room, t.now, t.pendingBatch.Header.Time) {
+		if to != nil && to.hello.GetPrepares() && room != nil && t.preparing[s.Room] == nil && t.standbys.send(to, room, t.now, t.pendingBatch.Header.Time) {
 			t.standbys.unreported++
 		}
 	}
 }
 
 // send reports whether the room was needed, and fitted the budget.
-func (s *standbys) send(to *Peer, room *roomlog.Room, now time.Time, clock int64) bool {
+func (s *standbys) send(to *subscriber, room *roomlog.Room, now time.Time, clock int64) bool {
 	last, epoch := s.sent[room.Name], room.Claim.GetEpoch()
 	if last.to == to && last.epoch == epoch && now.Sub(last.at) < standbyFresh || !s.budget.AllowN(now, room.Size()) {
 		return false
@@ -71,7 +71,7 @@ func (s *standbys) send(to *Peer, room *roomlog.Room, now time.Time, clock int64
 
 // take returns how far a move's new owner has the room's log, or 0. A standby serves
 // once, and only for the crash claim that directly follows the epoch that it loaded.
-func (s *standbys) take(move placement.Move, to *Peer, from *logpb.Claim, now time.Time) (loaded uint64) {
+func (s *standbys) take(move placement.Move, to *subscriber, from *logpb.Claim, now time.Time) (loaded uint64) {
 	last, ok := s.sent[move.Room]
 	delete(s.sent, move.Room)
 	if ok && move.Cause == logpb.Claim_CAUSE_FAILED && last.to == to && last.epoch == from.GetEpoch() && now.Sub(last.at) < standbyLife {
@@ -80,7 +80,7 @@ func (s *standbys) take(move placement.Move, to *Peer, from *logpb.Claim, now ti
 	return 0
 }
 
-func (p *Peer) prepare(room *roomlog.Room, clock int64, standby bool) {
+func (s *subscriber) prepare(room *roomlog.Room, clock int64, standby bool) {
 	prepare := &clusterpb.Prepare{Log: room.Log(0, true), TimeUs: clock, Standby: standby}
-	p.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Prepare{Prepare: prepare}})
+	s.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Prepare{Prepare: prepare}})
 }

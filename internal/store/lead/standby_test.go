@@ -49,11 +49,11 @@ func TestAStandbyServesNoLaterEpochAndNoOtherCause(t *testing.T) {
 	s.commit("w2: prepare r w1/1, 1 records")
 }
 
-func TestAStandbyLapsesWithTimeAndWithItsLink(t *testing.T) {
+func TestAStandbyLapsesWithTimeAndWithASync(t *testing.T) {
 	for _, lapse := range []func(*service, *Peer){
 		func(s *service, _ *Peer) { s.wait(standbyLife) },
 		func(s *service, w2 *Peer) {
-			s.sync(&Peer{Link: w2.Link, Hello: w2.Hello})
+			s.sync(w2)
 			s.commit("w2: synced")
 		},
 	} {

@@ -23,15 +23,6 @@ import (
 // regardless, so a backlog of writes delays them only by what is in flight.
 const fullBatch = 512 << 10
 
-// Peer is a link whose sender may send what it does: the caller checks roles.
-type Peer struct {
-	bulk.Link
-	Hello *clusterpb.Hello
-	heard time.Time
-	// acksAt is where in a round's acks this peer last had some.
-	acksAt int
-}
-
 // Config describes a Term.
 type Config struct {
 	// Quorum is how many observers make a majority.
@@ -59,8 +50,7 @@ type Term struct {
 	now          time.Time
 
 	directory directory
-	// workers holds those that have sent a Sync in this term.
-	workers map[uint64]*Peer
+	workers   subscribers
 	// ended holds the rooms whose owners say that the meeting is over.
 	ended map[string]bool
 	// full holds the epochs whose logs have refused an append, oldest first.
@@ -110,7 +100,7 @@ func New(now time.Time, table *roomlog.Table, cfg Config) *Term {
 		cfg:          cfg,
 		table:        table,
 		pendingBatch: roomlog.NewPendingBatch(table),
-		workers:      map[uint64]*Peer{},
+		workers:      subscribers{},
 		ended:        map[string]bool{},
 		preparing:    map[string]*preparation{},
 		standbys:     newStandbys(),

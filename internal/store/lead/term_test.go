@@ -319,3 +319,21 @@ func TestAnswersComeFromTheTableWhileThePlacerIsAhead(t *testing.T) {
 	s.release(w1, 1, clusterpb.Release_REASON_ENDED)
 	s.commit("w1: synced", "g: reply w1/1", "w1: revoke r/1 for nobody", "g: directory r=w0/1")
 }
+
+// A worker that leaves a tunnel for the direct link has sent a Sync on each, and the tunnel's has the longer way.
+func TestAWorkerIsToldOnWhicheverLinkItKeeps(t *testing.T) {
+	s, _, w2, _ := withRoom(t)
+	tunnel := closable{recorder{s, "tunnel"}, make(chan struct{})}
+	s.sync(&Peer{Link: tunnel, Hello: w2.Hello})
+	s.commit("tunnel: synced")
+	close(tunnel.done)
+	s.view[0].Silence = time.Second
+	s.commit("g: directory -w1 r=w2/2", "w1: revoke r/1 for w2/2", "w2: assign r w2/2 CAUSE_FAILED, 2 records")
+}
+
+type closable struct {
+	recorder
+	done chan struct{}
+}
+
+func (c closable) Done() <-chan struct{} { return c.done }

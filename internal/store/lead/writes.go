@@ -24,12 +24,10 @@ type pendingAcks struct {
 }
 
 type revoke struct {
-	to    *Peer
+	to    sender
 	room  string
 	epoch uint64
 }
-
-func (p *Peer) worker() uint64 { return p.Hello.GetWorker().GetId() }
 
 func (t *Term) append(from *Peer, a *clusterpb.Append) {
 	w := roomlog.Writer{Room: a.GetRoom(), Epoch: a.GetEpoch(), Worker: from.worker()}

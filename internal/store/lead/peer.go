@@ -1,0 +1,67 @@
+package lead
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/internal/store/bulk"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+)
+
+// Peer is a link whose sender may send what it does: the caller checks roles.
+type Peer struct {
+	bulk.Link
+	Hello *clusterpb.Hello
+	heard time.Time
+	// acksAt is where in a round's acks this peer last had some.
+	acksAt int
+}
+
+func (p *Peer) worker() uint64 { return p.Hello.GetWorker().GetId() }
+
+func (p *Peer) gone() bool {
+	select {
+	case <-p.Done():
+		return true
+	default:
+		return false
+	}
+}
+
+// sender is a Peer or a subscriber.
+type sender interface{ Send(proto.Message) }
+
+// subscriber is a worker that has sent a Sync in this term. It listens on the link of
+// the last Sync that it sent, which need not be the last to arrive. So it is sent
+// everything on every open link that has brought one. That is nearly always one.
+type subscriber struct {
+	hello *clusterpb.Hello
+	links []*Peer
+}
+
+func (s *subscriber) Send(m proto.Message) {
+	for _, link := range s.links {
+		if !link.gone() {
+			link.Send(m)
+		}
+	}
+}
+
+// subscribers holds them by id.
+type subscribers map[uint64]*subscriber
+
+// add takes a link that has brought a Sync. The worker gets a new subscriber, since
+// it may have missed what the old one was sent.
+func (ss subscribers) add(link *Peer) {
+	links := []*Peer{link}
+	if old := ss[link.worker()]; old != nil {
+		links = append(links, slices.DeleteFunc(old.links, func(other *Peer) bool { return other == link || other.gone() })...)
+	}
+	ss[link.worker()] = &subscriber{link.Hello, links}
+	maps.DeleteFunc(ss, func(_ uint64, s *subscriber) bool {
+		return !slices.ContainsFunc(s.links, func(p *Peer) bool { return !p.gone() })
+	})
+}
