@@ -24,7 +24,7 @@ func newID() uint64 { return rand.Uint64() | 1 }
 func (m *Member) join(ctx context.Context) error {
 	disk, own, err := m.data.examine()
 	if err != nil {
-		damageFound.WithLabelValues().Inc()
+		damageFound.Inc()
 		m.log.Error("cannot read the log on this disk; counting it as lost", "err", err)
 	}
 	self := status{Name: m.cfg.Name, Phase: waiting, ID: newID(), Peers: m.names, Found: m.cfg.Found, Disk: disk}

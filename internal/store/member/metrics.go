@@ -9,9 +9,9 @@ var (
 	votingMetric     = gauge("voting", "1 while this node has a vote and a leader.")
 	staleTrustMetric = gauge("stale_trust", "1 while this node has yet to take up a change of certificate authorities.")
 
-	damageFound = promauto.NewCounterVec(prometheus.CounterOpts{
+	damageFound = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "lantern_store_damage_found_total", Help: "Times that this node found its own copy of the store damaged.",
-	}, nil)
+	})
 )
 
 // gauge has no series until it is set, so the other roles do not export it.
@@ -22,7 +22,6 @@ func gauge(name, help string) func(float64) {
 
 func report(self status, voting bool) {
 	oneIf := map[bool]float64{true: 1}
-	damageFound.WithLabelValues() // An alert on its increase needs to have seen the zero.
 	votingMetric(oneIf[voting])
 	staleTrustMetric(oneIf[self.StaleTrust && len(self.Peers) > 1])
 }

@@ -25,7 +25,7 @@ func (m *Member) ReportDamage(err error) {
 	m.self.Damaged = true
 	m.mu.Unlock()
 	if !known {
-		damageFound.WithLabelValues().Inc()
+		damageFound.Inc()
 		m.log.Error("this node's copy of the store is damaged; it will take a peer's", "err", err)
 	}
 }
