@@ -13,9 +13,9 @@ With 200 rooms and 8 gateways, five changes of leader now send no entry. With th
 A copy comes in pages while changes go on. We first meant to build a second table and swap it in. One table and a set of the rooms that are known to be current
 is less code, and lets a page move clients as soon as it comes. A page skips rooms in that set, and the last page deletes those outside it.
 
-A model of the store under `rapid` found one hole, in its 141st run. Workers come as a difference from the cursor's list, and an answer whose rooms
-were dropped because two `Sync`s had crossed took its "this worker is gone" with it. The workers of every answer now count. That run also showed the model
-to be harsher than the store's client, which never delivers an old leader's message after a new one's, so it was narrowed.
+A model of the store under `rapid` failed in its 141st run, with a worker that the gateway went on listing. That run was the model's fault: it delivered an old
+leader's message after a new one's, which the store's client never does. But it pointed at a real hole. Workers come as a difference from the cursor's list, and an answer
+that is dropped because two `Sync`s crossed would take its "this worker is gone" with it. The workers of every answer now count.
 
 ## Keepalives
 

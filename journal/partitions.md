@@ -36,7 +36,7 @@ handshake, so that happens whenever any worker is unheard. `verdict.go` has the 
 | a worker has it | No | Passed on | Only those whose own worker lacks it |
 
 A worker whose machine refuses connections is dead, and not beyond a partition, so it is left out of the majority. Without that,
-an outage and one killed worker of two made every gateway unready. A firewall that rejects looks the same, which is why such a
+an outage and one killed worker of two would make every gateway unready. A firewall that rejects looks the same, which is why such a
 worker still counts as a reason to look elsewhere.
 
 ## Details that turned out to matter
@@ -50,7 +50,7 @@ keeps a budget, and the clients need no timer. `TestAnOutageWithASilentWorkerCos
 that has none. So `Resume.probe` says which it is, and the refusal costs no worker anything.
 
 **The zombie must not refuse.** It would answer "no quorum", finally, to changes that another owner could commit a moment later.
-We began on a queue of held requests in the gateway, with a byte budget and rules for order. It was not needed: the flag that tells a worker to hold a
+We first planned a queue of held requests in the gateway, with a byte budget and rules for order. It was not needed: the flag that tells a worker to hold a
 change now means "the gateway does not know the store to be down". The client repeats the change after its next `Attached`, and the zombie's copy is fenced.
 
 **Changes at the start of an outage.** Nobody can refuse one until an election has been waited out, so those of the first 0.9 s stay pending.
