@@ -24,11 +24,24 @@ type conn struct {
 	// ended says that the peer has closed or reset, which no later event will repeat.
 	ended atomic.Bool
 
+	// accepted says that its input waits in the poller's queue, where it is while queued is set.
+	accepted, queued bool
+	// reader is the state of the goroutine that reads.
+	reader atomic.Int32
+
 	// open is shared by system calls, and taken by Close, so that none uses fd after it.
 	open   sync.RWMutex
 	fd     int
 	closed atomic.Bool
 }
+
+// A reader counts toward the queue's limit only from being woken until it runs, so
+// one that is busy elsewhere holds up no other.
+const (
+	readerAway int32 = iota
+	readerParked
+	readerWoken
+)
 
 // direction is the reading or the writing half of a conn.
 type direction struct {
@@ -40,20 +53,13 @@ type direction struct {
 	deadline atomic.Pointer[time.Time]
 }
 
-func newConn(p *Poller, fd int, local, remote net.Addr) *conn {
-	c := &conn{poller: p, fd: fd, local: local, remote: remote}
+func newConn(p *Poller, fd int, local, remote net.Addr, accepted bool) *conn {
+	c := &conn{poller: p, fd: fd, local: local, remote: remote, accepted: accepted}
 	for _, d := range []*direction{&c.in, &c.out} {
 		d.wake = make(chan struct{}, 1)
 		d.ready.Store(true)
 	}
 	return c
-}
-
-func (d *direction) signal() {
-	select {
-	case d.wake <- struct{}{}:
-	default:
-	}
 }
 
 func (d *direction) setDeadline(t time.Time) {
@@ -62,7 +68,7 @@ func (d *direction) setDeadline(t time.Time) {
 	} else {
 		d.deadline.Store(&t)
 	}
-	d.signal()
+	signal(d.wake)
 }
 
 func (c *conn) notify(events uint32) {
@@ -70,13 +76,26 @@ func (c *conn) notify(events uint32) {
 	if events&(unix.EPOLLRDHUP|broken) != 0 {
 		c.ended.Store(true)
 	}
-	if events&(unix.EPOLLIN|unix.EPOLLRDHUP|broken) != 0 {
-		c.in.ready.Store(true)
-		c.in.signal()
-	}
 	if events&(unix.EPOLLOUT|broken) != 0 && !c.out.ready.Swap(true) {
-		c.out.signal()
+		signal(c.out.wake)
 	}
+	switch {
+	case events&(unix.EPOLLIN|unix.EPOLLRDHUP|broken) == 0:
+	case c.accepted:
+		c.poller.queue.add(c)
+	default:
+		c.wakeReader(false)
+	}
+}
+
+func (c *conn) wakeReader(counted bool) {
+	c.in.ready.Store(true)
+	if q := c.poller.queue; counted {
+		if q.woken.Add(1); !c.reader.CompareAndSwap(readerParked, readerWoken) {
+			q.woken.Add(-1)
+		}
+	}
+	signal(c.in.wake)
 }
 
 // await returns when a call is worth making.
@@ -90,14 +109,25 @@ func (c *conn) await(d *direction) error {
 			return os.ErrDeadlineExceeded
 		case d.ready.Swap(false):
 			return nil
-		case deadline == nil:
-			<-d.wake
-		default:
-			select {
-			case <-d.wake:
-			case <-time.After(time.Until(*deadline)):
-			}
 		}
+		c.park(d, deadline)
+	}
+}
+
+func (c *conn) park(d *direction, deadline *time.Time) {
+	var expired <-chan time.Time
+	if deadline != nil {
+		expired = time.After(time.Until(*deadline))
+	}
+	if d == &c.in {
+		c.reader.Store(readerParked)
+	}
+	select {
+	case <-d.wake:
+	case <-expired:
+	}
+	if d == &c.in && c.reader.Swap(readerAway) == readerWoken {
+		c.poller.queue.ran()
 	}
 }
 
@@ -174,8 +204,8 @@ func (c *conn) Close() error {
 	if c.closed.Swap(true) {
 		return c.explain("close", net.ErrClosed)
 	}
-	c.in.signal()
-	c.out.signal()
+	signal(c.in.wake)
+	signal(c.out.wake)
 	c.poller.remove(c)
 	c.open.Lock()
 	defer c.open.Unlock()

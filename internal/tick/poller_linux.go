@@ -2,6 +2,7 @@ package tick
 
 import (
 	"context"
+	"log/slog"
 	"maps"
 	"net"
 	"os"
@@ -17,8 +18,10 @@ const batch = 1024
 
 // Poller watches connections with an epoll instance of its own. It is safe for concurrent use.
 type Poller struct {
-	epoll int
-	alarm *alarm
+	epoll   int
+	alarm   *alarm
+	queue   *queue
+	stopped <-chan struct{}
 
 	mu sync.Mutex
 	// conns is nil once the poller has stopped.
@@ -37,7 +40,7 @@ func Start(ctx context.Context) (*Poller, error) {
 		return nil, err
 	}
 	context.AfterFunc(ctx, alarm.close)
-	p := &Poller{epoll: epoll, alarm: alarm, conns: map[int32]*conn{}}
+	p := &Poller{epoll: epoll, alarm: alarm, queue: newQueue(), stopped: ctx.Done(), conns: map[int32]*conn{}}
 	go p.run(ctx)
 	return p, nil
 }
@@ -47,10 +50,6 @@ func (p *Poller) run(ctx context.Context) {
 	events, ready := make([]unix.EpollEvent, batch), make([]*conn, batch)
 	for ctx.Err() == nil {
 		count := poll(p.epoll, events)
-		if count == 0 {
-			p.alarm.wait()
-			continue
-		}
 		p.mu.Lock()
 		for i, event := range events[:count] {
 			ready[i] = p.conns[event.Fd]
@@ -61,10 +60,59 @@ func (p *Poller) run(ctx context.Context) {
 				c.notify(events[i].Events)
 			}
 		}
-		if clear(ready[:count]); count < batch {
+		clear(ready[:count])
+		switch behind := p.queue.serve(time.Now()); {
+		case count == batch:
+		case behind:
+			select {
+			case <-p.queue.short:
+			case <-time.After(every):
+			}
+		case count > 0 || !p.queue.open():
 			time.Sleep(every)
+		default:
+			p.alarm.wait()
 		}
 	}
+}
+
+// accept takes the next connection once there is time for it. Until then dials wait in
+// the kernel, which costs this process nothing, and those that were given up are skipped.
+func (p *Poller) accept(from net.Listener) (net.Conn, error) {
+	waited := len(p.queue.accepts) == 0
+	select {
+	case <-p.queue.accepts:
+	case <-p.stopped:
+	}
+	for {
+		accepted, err := from.Accept()
+		if err != nil {
+			signal(p.queue.accepts)
+			return nil, err
+		}
+		if waited && hungUp(accepted) {
+			_ = accepted.Close()
+			continue
+		}
+		conn, err := p.adopt(accepted, true)
+		if err == nil {
+			return conn, nil
+		}
+		slog.Warn("dropping a new connection", "error", err)
+	}
+}
+
+// hungUp reports that the peer has closed its end, and so waits for no answer.
+func hungUp(conn net.Conn) (closed bool) {
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		if raw, err := tcp.SyscallConn(); err == nil {
+			_ = raw.Control(func(fd uintptr) {
+				ready, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}, 0)
+				closed = ready > 0
+			})
+		}
+	}
+	return closed
 }
 
 // poll never waits. It fails only for a signal, and then finds nothing.
@@ -89,7 +137,7 @@ func (p *Poller) stop() {
 
 // adopt takes a TCP connection from the runtime, which would otherwise go on waking for
 // it. It leaves any other kind as it is.
-func (p *Poller) adopt(original net.Conn) (net.Conn, error) {
+func (p *Poller) adopt(original net.Conn, accepted bool) (net.Conn, error) {
 	tcp, ok := original.(*net.TCPConn)
 	if !ok {
 		return original, nil
@@ -107,7 +155,7 @@ func (p *Poller) adopt(original net.Conn) (net.Conn, error) {
 	if failure != nil {
 		return nil, os.NewSyscallError("dup", failure)
 	}
-	c := newConn(p, fd, tcp.LocalAddr(), tcp.RemoteAddr())
+	c := newConn(p, fd, tcp.LocalAddr(), tcp.RemoteAddr(), accepted)
 	if err := p.add(c); err != nil {
 		_ = unix.Close(fd)
 		return nil, err

@@ -13,4 +13,6 @@ type Poller struct{}
 // Start returns a Poller.
 func Start(context.Context) (*Poller, error) { return new(Poller), nil }
 
-func (*Poller) adopt(conn net.Conn) (net.Conn, error) { return conn, nil }
+func (*Poller) accept(from net.Listener) (net.Conn, error) { return from.Accept() }
+
+func (*Poller) adopt(conn net.Conn, _ bool) (net.Conn, error) { return conn, nil }

@@ -2,12 +2,14 @@
 // thread for each packet, which costs more than handling a small message. A Poller
 // wakes all the readers that have something at once, and then rests.
 //
+// When the process falls behind, the connections that it dialled are served first, then
+// those that it has accepted, in turn, and new ones last.
+//
 // Its connections are ordinary ones, so TLS, HTTP and WebSockets run over them as they are.
 package tick
 
 import (
 	"context"
-	"log/slog"
 	"net"
 	"time"
 )
@@ -15,7 +17,7 @@ import (
 // every is the least time between polls. Input after a lull is read at once.
 const every = 2 * time.Millisecond
 
-// Listener returns a listener whose TCP connections are served by the poller.
+// Listener wraps a TCP listener, so that its connections are served by the poller.
 func (p *Poller) Listener(inner net.Listener) net.Listener { return &listener{inner, p} }
 
 type listener struct {
@@ -23,19 +25,7 @@ type listener struct {
 	poller *Poller
 }
 
-func (l *listener) Accept() (net.Conn, error) {
-	for {
-		accepted, err := l.Listener.Accept()
-		if err != nil {
-			return nil, err
-		}
-		conn, err := l.poller.adopt(accepted)
-		if err == nil {
-			return conn, nil
-		}
-		slog.Warn("dropping a new connection", "error", err)
-	}
-}
+func (l *listener) Accept() (net.Conn, error) { return l.poller.accept(l.Listener) }
 
 // DialContext is like that of [net.Dialer].
 func (p *Poller) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
@@ -43,5 +33,5 @@ func (p *Poller) DialContext(ctx context.Context, network, address string) (net.
 	if err != nil {
 		return nil, err
 	}
-	return p.adopt(conn)
+	return p.adopt(conn, false)
 }
