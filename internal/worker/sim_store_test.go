@@ -20,6 +20,8 @@ type simStore struct {
 	batches  []simBatch
 	observer *placement.Observer
 	clients  []*simShards
+	// wronged is a worker that is suspected however well it is heard, or 0.
+	wronged uint64
 
 	// term is nil while there is no leader, as there has been none since fell.
 	term   *lead.Term
@@ -42,6 +44,10 @@ func newStore(w *world) *simStore {
 	s := &simStore{w: w, table: roomlog.NewTable(), observer: placement.NewObserver(w.clock())}
 	s.commit(roomlog.Fence(s.table, 1, s.micros()))
 	w.every(placement.RestEvery, nil, func() { s.view() })
+	w.every(1700*ms, nil, func() {
+		s.wronged = 1 + uint64(w.now/second)%uint64(len(w.workers))
+		w.after(20*ms, nil, func() { s.wronged = 0 })
+	})
 	return s
 }
 
@@ -49,7 +55,12 @@ func (s *simStore) micros() int64 { return s.w.clock().UnixMicro() }
 
 func (s *simStore) view() []placement.Observation {
 	s.observer.Expect(s.w.clock(), s.table.Owners())
-	return s.observer.Tick(s.w.clock())
+	view := s.observer.Tick(s.w.clock())
+	for i, o := range view {
+		// This stands for other workers' reports, which are sometimes wrong.
+		view[i].Suspected = o.Silence > 3*placement.SuspectAfter || o.ID == s.wronged
+	}
+	return view
 }
 
 func (s *simStore) commit(batch []byte) {
@@ -150,7 +161,9 @@ func (s *simStore) round(term *lead.Term) {
 
 func (s *simStore) finish(leaderHeartbeat bool) {
 	s.term.Acknowledge()
-	s.term.Conclude(s.micros())
+	report := s.term.Conclude(s.micros())
+	s.w.seen["standbys sent"] += report.StandbysSent
+	s.w.seen["standbys used"] += report.StandbysUsed
 	s.sendBulk(s.term)
 	s.batches = slices.DeleteFunc(s.batches, func(b simBatch) bool { return b.time < s.term.Horizon() })
 	if !leaderHeartbeat {
