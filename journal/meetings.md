@@ -55,4 +55,7 @@ would now have leaked the last meeting's. A feed now starts no earlier than its 
 - **Messages.** A grant that is off unless given would have silenced every existing token. `publish`, `subscribe` and `moderate` imply it.
 - **Removals** compare the token's `iat` with the room's clock. An issuer whose clock is ahead would slip through, so the cutoff is
   at least the `iat` of the token that was in use.
+- **Leaving was a way out of both.** An outside check found that somebody who had just left could not be removed, and that a reload shed what
+  the admin API had set. We had tied both to the participant, and they belong to the identity. The state now keeps the last 1,024 who left.
+  Barring any identity that a call names would be simpler, and would turn a typing mistake's 404 into a 200.
 - **Private messages** are sealed like SRTP keys. A hash of the text would let a checker compare them, and let anybody guess short ones, so there is none.

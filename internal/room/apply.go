@@ -91,13 +91,19 @@ func (s *State) happen(event *signalpb.Event, entry *logpb.Entry) {
 	switch kind := event.Kind.(type) {
 	case *signalpb.Event_Joined:
 		s.lastID = kind.Joined.Id
-		s.add(&logpb.Member{Participant: kind.Joined, Credentials: entry.GetCredentials(), JoinedAt: s.position})
+		former := s.formers.take(kind.Joined.Identity)
+		s.add(&logpb.Member{
+			Participant: kind.Joined, Credentials: entry.GetCredentials(), JoinedAt: s.position,
+			AdminKeys: slices.Sorted(maps.Keys(former.GetAdminAttributes())), AdminSetUs: former.GetAdminSetUs(),
+		})
 	case *signalpb.Event_Left:
 		// Older builds logged no time, and their removals kept nobody out.
 		if kind.Left.Reason == signalpb.Leave_REASON_REMOVED && entry.TimeUs != 0 {
 			s.removals.add(kind.Left.Identity, s.members[kind.Left.Participant].GetCredentials(), entry.TimeUs)
 		}
 		s.remove(kind.Left.Participant)
+	case *signalpb.Event_Barred:
+		s.removals.add(kind.Barred.Identity, s.formers.find(kind.Barred.Identity), entry.TimeUs)
 	case *signalpb.Event_Readmitted:
 		delete(s.removals, kind.Readmitted.Identity)
 	case *signalpb.Event_Published:
@@ -115,6 +121,7 @@ func (s *State) happen(event *signalpb.Event, entry *logpb.Entry) {
 			m.Participant = proto.CloneOf(m.Participant)
 			m.Participant.Attributes = merged(m.Participant.Attributes, kind.Attributes.Values)
 			m.AdminKeys = adminKeys(m, kind.Attributes.Values, event.Actor == 0)
+			m.AdminSetUs = max(m.AdminSetUs, entry.TimeUs)
 		}
 	case *signalpb.Event_Metadata:
 		s.metadata = kind.Metadata.Value
@@ -156,6 +163,7 @@ func (s *State) remove(id uint32) {
 	if m == nil {
 		return
 	}
+	s.formers.add(m)
 	delete(s.members, id)
 	delete(s.byIdentity, m.Participant.GetIdentity())
 	delete(s.bySecret, string(m.Credentials.GetSecretHash()))

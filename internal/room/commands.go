@@ -99,12 +99,24 @@ func (s *State) Command(command *clusterpb.Command) (entry *logpb.Entry) {
 	case command.Identity == "":
 		entry = s.decide(nil, &signalpb.Grants{Moderate: true}, command.Change)
 	case id == 0:
-		entry = &logpb.Entry{Event: Rejection(refuse(signalpb.Error_CODE_NOT_FOUND, "nobody in the room has the identity %.*q", MaxIdentity, command.Identity))}
+		entry = &logpb.Entry{Event: s.aboutAbsent(command.Identity, command.Change)}
 	default:
 		entry = s.decide(nil, &signalpb.Grants{Moderate: true}, about(id, command.Change))
 	}
 	entry.Command, entry.Digest = command.Id, command.Digest
 	return entry
+}
+
+// aboutAbsent decides a change about somebody who is not in the room. One who has
+// left can still be removed, or leaving for a moment would be a way to avoid it.
+func (s *State) aboutAbsent(identity string, change *signalpb.Change) *signalpb.Event {
+	switch former := s.formers.find(identity); {
+	case change.GetLeave() == nil || former == nil || s.removals.bars(identity, former.IssuedUs):
+		return Rejection(refuse(signalpb.Error_CODE_NOT_FOUND, "nobody in the room has the identity %.*q", MaxIdentity, identity))
+	case !s.removals.hasRoomFor(identity):
+		return Rejection(tooManyRemovals())
+	}
+	return &signalpb.Event{Kind: &signalpb.Event_Barred{Barred: &signalpb.Barred{Identity: identity}}}
 }
 
 // about returns a copy of a change with its participant filled in.

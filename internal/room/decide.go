@@ -71,8 +71,11 @@ func (s *State) Admit(secret []byte, admission *clusterpb.Admission) ([]*logpb.E
 		IssuedUs: admission.IssuedUs, ExpiresUs: admission.ExpiresUs, SignedKeys: slices.Sorted(maps.Keys(who.Attributes)),
 	}
 	who.Id = s.lastID + 1
-	// An empty value only reserves its key.
-	maps.DeleteFunc(who.Attributes, func(_, value string) bool { return value == "" })
+	// An empty value only reserves its key, so the merge drops it.
+	who.Attributes = merged(who.Attributes, s.carriedOver(who, admission.IssuedUs))
+	if err := checkAttributes(who.Attributes); err != nil {
+		return nil, refuse(signalpb.Error_CODE_LIMIT, "with those that the admin API set, %v", err)
+	}
 	return append(entries, &logpb.Entry{
 		Event:  &signalpb.Event{Actor: who.Id, Kind: &signalpb.Event_Joined{Joined: who}},
 		Detail: &logpb.Entry_Credentials{Credentials: credentials},
@@ -237,9 +240,13 @@ func (d decision) leave(leave *signalpb.Leave) *signalpb.Error {
 	dismissal := d.Dismiss(id, reason)
 	d.entry.Event.Kind, d.entry.Detail = dismissal.Event.Kind, dismissal.Detail
 	if refusal == nil && id != d.self && !d.removals.hasRoomFor(dismissal.Event.GetLeft().Identity) {
-		return refuse(signalpb.Error_CODE_LIMIT, "the room is at its limit of %d removals: readmit somebody first", MaxRemovals)
+		return tooManyRemovals()
 	}
 	return refusal
+}
+
+func tooManyRemovals() *signalpb.Error {
+	return refuse(signalpb.Error_CODE_LIMIT, "the room is at its limit of %d removals: readmit somebody first", MaxRemovals)
 }
 
 func (d decision) readmit(readmit *signalpb.Readmit) *signalpb.Error {

@@ -49,7 +49,7 @@ type Audience struct {
 func AudienceOf(event *signalpb.Event) Audience {
 	a := Audience{Everybody: true, Actor: event.GetActor()}
 	switch kind := event.GetKind().(type) {
-	case *signalpb.Event_Subscribed, *signalpb.Event_Reconnected, *signalpb.Event_Rejected, *signalpb.Event_Readmitted:
+	case *signalpb.Event_Subscribed, *signalpb.Event_Reconnected, *signalpb.Event_Rejected, *signalpb.Event_Readmitted, *signalpb.Event_Barred:
 		a.Everybody = false
 	case *signalpb.Event_Message:
 		a.Everybody, a.Other = kind.Message.To == 0, kind.Message.To

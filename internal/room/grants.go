@@ -43,11 +43,15 @@ func lockedKey(holder *logpb.Member, changes map[string]string) (key string, fou
 
 // adminKeys returns the keys that the admin API holds once a change has been merged.
 // Deleting one frees it, so that the app can lower a hand that its owner may raise again.
+// A token's key stays, so that joining again does not bring it back.
 func adminKeys(m *logpb.Member, changes map[string]string, byAdmin bool) []string {
 	keys := slices.Clone(m.AdminKeys)
 	if byAdmin {
 		keys = slices.AppendSeq(keys, maps.Keys(changes))
 		slices.Sort(keys)
 	}
-	return slices.DeleteFunc(slices.Compact(keys), func(key string) bool { return m.Participant.Attributes[key] == "" })
+	return slices.DeleteFunc(slices.Compact(keys), func(key string) bool {
+		_, signed := slices.BinarySearch(m.Credentials.GetSignedKeys(), key)
+		return m.Participant.Attributes[key] == "" && !signed
+	})
 }

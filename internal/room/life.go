@@ -73,6 +73,9 @@ func (s *State) enterEpoch(epoch Epoch) {
 	case epoch.Era() > s.epoch.Era() && !s.meeting.ended:
 		// This copy of the log may lack index ceilings that were used, so no key may be used again.
 		s.meeting.interrupted = true
+		for _, m := range s.Members() {
+			s.formers.add(m)
+		}
 		s.dropEverybody()
 	}
 	s.epoch = epoch
@@ -80,6 +83,9 @@ func (s *State) enterEpoch(epoch Epoch) {
 
 func (s *State) endMeeting(reason signalpb.End_Reason) {
 	s.meeting = succession{life: s.meeting.life, ended: true, endedIn: s.epoch, endReason: reason}
+	if reason != signalpb.End_REASON_STORE_RESET {
+		s.formers = nil
+	}
 	s.dropEverybody()
 }
 

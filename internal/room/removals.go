@@ -15,10 +15,16 @@ const maxRemovalAfterEnd = 24 * time.Hour
 // had. A removal holds for the whole meeting, and in later ones that start before the token expires.
 type removals map[string]*logpb.Removal
 
+// heldToken has the times of the token that somebody joined with.
+type heldToken interface {
+	GetIssuedUs() int64
+	GetExpiresUs() int64
+}
+
 // Removed returns the identities that a removal holds against, sorted.
 func (s *State) Removed() []string { return slices.Sorted(maps.Keys(s.removals)) }
 
-func (r removals) add(identity string, held *logpb.Credentials, nowUs int64) {
+func (r removals) add(identity string, held heldToken, nowUs int64) {
 	// The issuer's clock may be ahead of the room's, and the token in use must be barred all the same.
 	r[identity] = &logpb.Removal{
 		Identity:  identity,

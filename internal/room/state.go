@@ -33,6 +33,7 @@ type State struct {
 	commands     commandMemory
 	removals     removals
 	departed     []uint64
+	formers      formers
 	members      map[uint32]*logpb.Member
 	tracks       map[uint32]*signalpb.Track
 
@@ -48,7 +49,7 @@ type State struct {
 func restore(from *logpb.State) *State {
 	s := &State{
 		position: from.Position, epoch: Epoch(from.Epoch), settings: from.Settings, lastID: from.LastId,
-		metadata: from.Metadata, notified: from.Notified, webhooksLost: from.WebhooksLost, departed: from.Departed,
+		metadata: from.Metadata, notified: from.Notified, webhooksLost: from.WebhooksLost, departed: from.Departed, formers: from.Formers,
 		meeting: succession{
 			life: Life(from.Life), ended: from.Ended, endedIn: Epoch(from.EndedIn), endReason: from.EndReason, interrupted: from.Interrupted,
 		},
@@ -77,7 +78,7 @@ func restore(from *logpb.State) *State {
 func (s *State) Snapshot() *logpb.State {
 	return &logpb.State{
 		Position: s.position, Epoch: uint64(s.epoch), Settings: s.settings, LastId: s.lastID,
-		Metadata: s.metadata, Notified: s.notified, WebhooksLost: s.webhooksLost, Departed: s.departed, Removals: s.removals.sorted(),
+		Metadata: s.metadata, Notified: s.notified, WebhooksLost: s.webhooksLost, Departed: s.departed, Formers: s.formers, Removals: s.removals.sorted(),
 		Life: uint64(s.meeting.life), Ended: s.meeting.ended, EndedIn: uint64(s.meeting.endedIn),
 		EndReason: s.meeting.endReason, Interrupted: s.meeting.interrupted,
 		Commands: slices.Concat(s.commands.plain, s.commands.keyed), RepeatableUntilUs: s.commands.repeatableUntilUs,

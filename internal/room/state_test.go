@@ -89,7 +89,7 @@ func (l *life) join(t *rapid.T) {
 	l.secrets++
 	who := &signalpb.Participant{Identity: rapid.SampledFrom([]string{"a", "b", "c", "d"}).Draw(t, "identity"), Attributes: map[string]string{"role": "guest"}}
 	grants := &signalpb.Grants{Publish: true, Subscribe: true, Moderate: rapid.Bool().Draw(t, "moderate")}
-	entries, _ := l.Admit(secretOf(l.secrets), &clusterpb.Admission{Participant: who, Grants: grants, Transport: transport(), IssuedUs: int64(l.Position()) + 1})
+	entries, _ := l.Admit(secretOf(l.secrets), &clusterpb.Admission{Participant: who, Grants: grants, Transport: transport(), ExpiresUs: 1, IssuedUs: int64(l.Position()) + 1})
 	for _, entry := range entries {
 		l.add(entry)
 	}

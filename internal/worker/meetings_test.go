@@ -226,3 +226,48 @@ func TestAPrivateMessageIsSealedInTheStore(t *testing.T) {
 		expect(t, "messages from the next owner", len(got), 2)
 	})
 }
+
+func TestSomebodyWhoHasJustLeftCanStillBeRemoved(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		ada, pass := d.join(d.pass("ada")), d.pass("eve")
+		d.join(pass).ask(`leave {}`)
+		d.w.run(snapshotInterval + time.Second)
+		d.move((*simWorker).kill)
+		remove := func(identity string) signalpb.Error_Code {
+			return d.command(&clusterpb.Command{Identity: identity, Change: changeOf(`leave {}`)}).GetRejected().GetCode()
+		}
+		expect(t, "her removal", remove("eve"), 0)
+		expect(t, "her return", d.join(pass).closed.GetCode(), forbidden)
+		expect(t, "a second removal", remove("eve"), notFound)
+		expect(t, "that of a stranger", remove("bob"), notFound)
+		expect(t, "Ada's call", ada.resume().closed, nil)
+	})
+}
+
+func TestWhatTheAppSetOutlastsAReload(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		signed := func(role string) *clusterpb.Admission {
+			pass := d.pass("bob")
+			pass.Participant.Attributes = map[string]string{"role": role, "badge": "staff"}
+			return pass
+		}
+		shown := func(s *deskSession) string {
+			return fmt.Sprint(s.attached.GetRoster().GetParticipants()[0].GetAttributes())
+		}
+		pass := signed("host")
+		bob := d.join(pass)
+		bob.ask(`attributes {values {key: "hand" value: "up"}}`)
+		d.command(&clusterpb.Command{Identity: "bob", Change: changeOf(`attributes {values [{key: "strikes" value: "3"}, {key: "role" value: "guest"}, {key: "badge"}]}`)})
+		for _, how := range []string{"replaces himself", "leaves and comes back", "does so again"} {
+			bob = d.join(pass)
+			expect(t, "his attributes when he "+how, shown(bob), "map[role:guest strikes:3]")
+			expect(t, "a change to them", bob.ask(`attributes {values {key: "strikes" value: "0"}}`), forbidden)
+			bob.ask(`leave {}`)
+		}
+		bob = d.join(signed("speaker"))
+		expect(t, "with a newer token", shown(bob), "map[badge:staff role:speaker strikes:3]")
+		bob.ask(`leave {}`)
+		d.admin(`end {}`)
+		expect(t, "in the next meeting", shown(d.join(pass)), "map[badge:staff role:host]")
+	})
+}

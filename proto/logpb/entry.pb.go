@@ -1032,8 +1032,10 @@ type State struct {
 	// Until when an admin command may be repeated, in microseconds since 1970.
 	RepeatableUntilUs int64  `protobuf:"varint,17,opt,name=repeatable_until_us,json=repeatableUntilUs,proto3" json:"repeatable_until_us,omitempty"`
 	WebhooksLost      uint64 `protobuf:"varint,18,opt,name=webhooks_lost,json=webhooksLost,proto3" json:"webhooks_lost,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Those who left the meeting last, oldest first.
+	Formers       []*Former `protobuf:"bytes,19,rep,name=formers,proto3" json:"formers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -1192,6 +1194,92 @@ func (x *State) GetWebhooksLost() uint64 {
 	return 0
 }
 
+func (x *State) GetFormers() []*Former {
+	if x != nil {
+		return x.Formers
+	}
+	return nil
+}
+
+// Former is what still holds for an identity that has left, and may come back.
+type Former struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Identity string                 `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
+	// As in Credentials.
+	IssuedUs  int64 `protobuf:"varint,2,opt,name=issued_us,json=issuedUs,proto3" json:"issued_us,omitempty"`
+	ExpiresUs int64 `protobuf:"varint,3,opt,name=expires_us,json=expiresUs,proto3" json:"expires_us,omitempty"`
+	// The attributes that the admin API had set, or deleted, and when it last did.
+	AdminAttributes map[string]string `protobuf:"bytes,4,rep,name=admin_attributes,json=adminAttributes,proto3" json:"admin_attributes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	AdminSetUs      int64             `protobuf:"varint,5,opt,name=admin_set_us,json=adminSetUs,proto3" json:"admin_set_us,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Former) Reset() {
+	*x = Former{}
+	mi := &file_logpb_entry_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Former) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Former) ProtoMessage() {}
+
+func (x *Former) ProtoReflect() protoreflect.Message {
+	mi := &file_logpb_entry_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Former.ProtoReflect.Descriptor instead.
+func (*Former) Descriptor() ([]byte, []int) {
+	return file_logpb_entry_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Former) GetIdentity() string {
+	if x != nil {
+		return x.Identity
+	}
+	return ""
+}
+
+func (x *Former) GetIssuedUs() int64 {
+	if x != nil {
+		return x.IssuedUs
+	}
+	return 0
+}
+
+func (x *Former) GetExpiresUs() int64 {
+	if x != nil {
+		return x.ExpiresUs
+	}
+	return 0
+}
+
+func (x *Former) GetAdminAttributes() map[string]string {
+	if x != nil {
+		return x.AdminAttributes
+	}
+	return nil
+}
+
+func (x *Former) GetAdminSetUs() int64 {
+	if x != nil {
+		return x.AdminSetUs
+	}
+	return 0
+}
+
 // Removal keeps an identity's older tokens out. Times are in microseconds since 1970.
 type Removal struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1206,7 +1294,7 @@ type Removal struct {
 
 func (x *Removal) Reset() {
 	*x = Removal{}
-	mi := &file_logpb_entry_proto_msgTypes[11]
+	mi := &file_logpb_entry_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1218,7 +1306,7 @@ func (x *Removal) String() string {
 func (*Removal) ProtoMessage() {}
 
 func (x *Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[11]
+	mi := &file_logpb_entry_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1231,7 +1319,7 @@ func (x *Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removal.ProtoReflect.Descriptor instead.
 func (*Removal) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{11}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Removal) GetIdentity() string {
@@ -1267,7 +1355,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_logpb_entry_proto_msgTypes[12]
+	mi := &file_logpb_entry_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1279,7 +1367,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[12]
+	mi := &file_logpb_entry_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1292,7 +1380,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{12}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Command) GetId() uint64 {
@@ -1337,14 +1425,16 @@ type Member struct {
 	// The keys of the attributes that the admin API set, sorted.
 	AdminKeys []string `protobuf:"bytes,10,rep,name=admin_keys,json=adminKeys,proto3" json:"admin_keys,omitempty"`
 	// The participant was last known to have media, and no signalling.
-	MediaOnly     bool `protobuf:"varint,11,opt,name=media_only,json=mediaOnly,proto3" json:"media_only,omitempty"`
+	MediaOnly bool `protobuf:"varint,11,opt,name=media_only,json=mediaOnly,proto3" json:"media_only,omitempty"`
+	// When the admin API last changed an attribute.
+	AdminSetUs    int64 `protobuf:"varint,12,opt,name=admin_set_us,json=adminSetUs,proto3" json:"admin_set_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_logpb_entry_proto_msgTypes[13]
+	mi := &file_logpb_entry_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1356,7 +1446,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[13]
+	mi := &file_logpb_entry_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1369,7 +1459,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{13}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Member) GetParticipant() *signalpb.Participant {
@@ -1447,6 +1537,13 @@ func (x *Member) GetMediaOnly() bool {
 		return x.MediaOnly
 	}
 	return false
+}
+
+func (x *Member) GetAdminSetUs() int64 {
+	if x != nil {
+		return x.AdminSetUs
+	}
+	return 0
 }
 
 var File_logpb_entry_proto protoreflect.FileDescriptor
@@ -1537,7 +1634,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x03rtx\x18\x04 \x01(\bR\x03rtx\x12\x14\n" +
 	"\x05index\x18\x05 \x01(\x04R\x05index\x12\x1c\n" +
 	"\ttimestamp\x18\x06 \x01(\rR\ttimestamp\x12\x17\n" +
-	"\atime_us\x18\a \x01(\x03R\x06timeUs\"\x92\x05\n" +
+	"\atime_us\x18\a \x01(\x03R\x06timeUs\"\xc1\x05\n" +
 	"\x05State\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x121\n" +
@@ -1558,7 +1655,19 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\vinterrupted\x18\x0f \x01(\bR\vinterrupted\x120\n" +
 	"\bremovals\x18\x10 \x03(\v2\x14.lantern.log.RemovalR\bremovals\x12.\n" +
 	"\x13repeatable_until_us\x18\x11 \x01(\x03R\x11repeatableUntilUs\x12#\n" +
-	"\rwebhooks_lost\x18\x12 \x01(\x04R\fwebhooksLost\"a\n" +
+	"\rwebhooks_lost\x18\x12 \x01(\x04R\fwebhooksLost\x12-\n" +
+	"\aformers\x18\x13 \x03(\v2\x13.lantern.log.FormerR\aformers\"\x9b\x02\n" +
+	"\x06Former\x12\x1a\n" +
+	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x1b\n" +
+	"\tissued_us\x18\x02 \x01(\x03R\bissuedUs\x12\x1d\n" +
+	"\n" +
+	"expires_us\x18\x03 \x01(\x03R\texpiresUs\x12S\n" +
+	"\x10admin_attributes\x18\x04 \x03(\v2(.lantern.log.Former.AdminAttributesEntryR\x0fadminAttributes\x12 \n" +
+	"\fadmin_set_us\x18\x05 \x01(\x03R\n" +
+	"adminSetUs\x1aB\n" +
+	"\x14AdminAttributesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"a\n" +
 	"\aRemoval\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x1b\n" +
 	"\tcutoff_us\x18\x02 \x01(\x03R\bcutoffUs\x12\x1d\n" +
@@ -1567,7 +1676,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12/\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x15.lantern.signal.EventR\aoutcome\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\x06R\x06digest\"\xd5\x03\n" +
+	"\x06digest\x18\x03 \x01(\x06R\x06digest\"\xf7\x03\n" +
 	"\x06Member\x12=\n" +
 	"\vparticipant\x18\x01 \x01(\v2\x1b.lantern.signal.ParticipantR\vparticipant\x12:\n" +
 	"\vcredentials\x18\x02 \x01(\v2\x18.lantern.log.CredentialsR\vcredentials\x12\x18\n" +
@@ -1583,7 +1692,9 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"admin_keys\x18\n" +
 	" \x03(\tR\tadminKeys\x12\x1d\n" +
 	"\n" +
-	"media_only\x18\v \x01(\bR\tmediaOnlyB,Z*github.com/lanternwork/lantern/proto/logpbb\x06proto3"
+	"media_only\x18\v \x01(\bR\tmediaOnly\x12 \n" +
+	"\fadmin_set_us\x18\f \x01(\x03R\n" +
+	"adminSetUsB,Z*github.com/lanternwork/lantern/proto/logpbb\x06proto3"
 
 var (
 	file_logpb_entry_proto_rawDescOnce sync.Once
@@ -1597,7 +1708,7 @@ func file_logpb_entry_proto_rawDescGZIP() []byte {
 	return file_logpb_entry_proto_rawDescData
 }
 
-var file_logpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_logpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_logpb_entry_proto_goTypes = []any{
 	(*Entry)(nil),                 // 0: lantern.log.Entry
 	(*Presence)(nil),              // 1: lantern.log.Presence
@@ -1610,27 +1721,29 @@ var file_logpb_entry_proto_goTypes = []any{
 	(*Block)(nil),                 // 8: lantern.log.Block
 	(*Inbound)(nil),               // 9: lantern.log.Inbound
 	(*State)(nil),                 // 10: lantern.log.State
-	(*Removal)(nil),               // 11: lantern.log.Removal
-	(*Command)(nil),               // 12: lantern.log.Command
-	(*Member)(nil),                // 13: lantern.log.Member
-	(*signalpb.Event)(nil),        // 14: lantern.signal.Event
-	(*signalpb.Transport)(nil),    // 15: lantern.signal.Transport
-	(*signalpb.Grants)(nil),       // 16: lantern.signal.Grants
-	(*signalpb.Track)(nil),        // 17: lantern.signal.Track
-	(signalpb.End_Reason)(0),      // 18: lantern.signal.End.Reason
-	(*signalpb.Participant)(nil),  // 19: lantern.signal.Participant
-	(*signalpb.Subscription)(nil), // 20: lantern.signal.Subscription
+	(*Former)(nil),                // 11: lantern.log.Former
+	(*Removal)(nil),               // 12: lantern.log.Removal
+	(*Command)(nil),               // 13: lantern.log.Command
+	(*Member)(nil),                // 14: lantern.log.Member
+	nil,                           // 15: lantern.log.Former.AdminAttributesEntry
+	(*signalpb.Event)(nil),        // 16: lantern.signal.Event
+	(*signalpb.Transport)(nil),    // 17: lantern.signal.Transport
+	(*signalpb.Grants)(nil),       // 18: lantern.signal.Grants
+	(*signalpb.Track)(nil),        // 19: lantern.signal.Track
+	(signalpb.End_Reason)(0),      // 20: lantern.signal.End.Reason
+	(*signalpb.Participant)(nil),  // 21: lantern.signal.Participant
+	(*signalpb.Subscription)(nil), // 22: lantern.signal.Subscription
 }
 var file_logpb_entry_proto_depIdxs = []int32{
-	14, // 0: lantern.log.Entry.event:type_name -> lantern.signal.Event
+	16, // 0: lantern.log.Entry.event:type_name -> lantern.signal.Event
 	2,  // 1: lantern.log.Entry.opened:type_name -> lantern.log.Settings
 	3,  // 2: lantern.log.Entry.credentials:type_name -> lantern.log.Credentials
-	15, // 3: lantern.log.Entry.transport:type_name -> lantern.signal.Transport
+	17, // 3: lantern.log.Entry.transport:type_name -> lantern.signal.Transport
 	4,  // 4: lantern.log.Entry.keys:type_name -> lantern.log.Keys
 	5,  // 5: lantern.log.Entry.checkpoint:type_name -> lantern.log.Checkpoint
 	1,  // 6: lantern.log.Entry.presence:type_name -> lantern.log.Presence
-	16, // 7: lantern.log.Credentials.grants:type_name -> lantern.signal.Grants
-	15, // 8: lantern.log.Credentials.transport:type_name -> lantern.signal.Transport
+	18, // 7: lantern.log.Credentials.grants:type_name -> lantern.signal.Grants
+	17, // 8: lantern.log.Credentials.transport:type_name -> lantern.signal.Transport
 	6,  // 9: lantern.log.Checkpoint.progress:type_name -> lantern.log.Progress
 	7,  // 10: lantern.log.Progress.slots:type_name -> lantern.log.Slot
 	9,  // 11: lantern.log.Progress.inbound:type_name -> lantern.log.Inbound
@@ -1638,21 +1751,23 @@ var file_logpb_entry_proto_depIdxs = []int32{
 	8,  // 13: lantern.log.Slot.rtx:type_name -> lantern.log.Block
 	8,  // 14: lantern.log.Slot.rtcp:type_name -> lantern.log.Block
 	2,  // 15: lantern.log.State.settings:type_name -> lantern.log.Settings
-	13, // 16: lantern.log.State.members:type_name -> lantern.log.Member
-	17, // 17: lantern.log.State.tracks:type_name -> lantern.signal.Track
-	12, // 18: lantern.log.State.commands:type_name -> lantern.log.Command
-	18, // 19: lantern.log.State.end_reason:type_name -> lantern.signal.End.Reason
-	11, // 20: lantern.log.State.removals:type_name -> lantern.log.Removal
-	14, // 21: lantern.log.Command.outcome:type_name -> lantern.signal.Event
-	19, // 22: lantern.log.Member.participant:type_name -> lantern.signal.Participant
-	3,  // 23: lantern.log.Member.credentials:type_name -> lantern.log.Credentials
-	20, // 24: lantern.log.Member.subscriptions:type_name -> lantern.signal.Subscription
-	6,  // 25: lantern.log.Member.progress:type_name -> lantern.log.Progress
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	14, // 16: lantern.log.State.members:type_name -> lantern.log.Member
+	19, // 17: lantern.log.State.tracks:type_name -> lantern.signal.Track
+	13, // 18: lantern.log.State.commands:type_name -> lantern.log.Command
+	20, // 19: lantern.log.State.end_reason:type_name -> lantern.signal.End.Reason
+	12, // 20: lantern.log.State.removals:type_name -> lantern.log.Removal
+	11, // 21: lantern.log.State.formers:type_name -> lantern.log.Former
+	15, // 22: lantern.log.Former.admin_attributes:type_name -> lantern.log.Former.AdminAttributesEntry
+	16, // 23: lantern.log.Command.outcome:type_name -> lantern.signal.Event
+	21, // 24: lantern.log.Member.participant:type_name -> lantern.signal.Participant
+	3,  // 25: lantern.log.Member.credentials:type_name -> lantern.log.Credentials
+	22, // 26: lantern.log.Member.subscriptions:type_name -> lantern.signal.Subscription
+	6,  // 27: lantern.log.Member.progress:type_name -> lantern.log.Progress
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_logpb_entry_proto_init() }
@@ -1678,7 +1793,7 @@ func file_logpb_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_logpb_entry_proto_rawDesc), len(file_logpb_entry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -316,7 +316,7 @@ func (x Error_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Error_Code.Descriptor instead.
 func (Error_Code) EnumDescriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{19, 0}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{20, 0}
 }
 
 // Roster is a room's public state at one log position.
@@ -1125,6 +1125,7 @@ type Event struct {
 	//	*Event_Reconnected
 	//	*Event_Rejected
 	//	*Event_Readmitted
+	//	*Event_Barred
 	Kind          isEvent_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1314,6 +1315,15 @@ func (x *Event) GetReadmitted() *Readmit {
 	return nil
 }
 
+func (x *Event) GetBarred() *Barred {
+	if x != nil {
+		if x, ok := x.Kind.(*Event_Barred); ok {
+			return x.Barred
+		}
+	}
+	return nil
+}
+
 type isEvent_Kind interface {
 	isEvent_Kind()
 }
@@ -1378,6 +1388,10 @@ type Event_Readmitted struct {
 	Readmitted *Readmit `protobuf:"bytes,17,opt,name=readmitted,proto3,oneof"`
 }
 
+type Event_Barred struct {
+	Barred *Barred `protobuf:"bytes,18,opt,name=barred,proto3,oneof"`
+}
+
 func (*Event_Joined) isEvent_Kind() {}
 
 func (*Event_Left) isEvent_Kind() {}
@@ -1405,6 +1419,8 @@ func (*Event_Reconnected) isEvent_Kind() {}
 func (*Event_Rejected) isEvent_Kind() {}
 
 func (*Event_Readmitted) isEvent_Kind() {}
+
+func (*Event_Barred) isEvent_Kind() {}
 
 type Unpublish struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1833,6 +1849,51 @@ func (x *End) GetReason() End_Reason {
 	return End_REASON_UNSPECIFIED
 }
 
+// Barred is the removal of somebody who had already left.
+type Barred struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Identity      string                 `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Barred) Reset() {
+	*x = Barred{}
+	mi := &file_signalpb_room_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Barred) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Barred) ProtoMessage() {}
+
+func (x *Barred) ProtoReflect() protoreflect.Message {
+	mi := &file_signalpb_room_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Barred.ProtoReflect.Descriptor instead.
+func (*Barred) Descriptor() ([]byte, []int) {
+	return file_signalpb_room_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Barred) GetIdentity() string {
+	if x != nil {
+		return x.Identity
+	}
+	return ""
+}
+
 // Readmit lifts a removal, so that the identity's older tokens work again.
 type Readmit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1843,7 +1904,7 @@ type Readmit struct {
 
 func (x *Readmit) Reset() {
 	*x = Readmit{}
-	mi := &file_signalpb_room_proto_msgTypes[16]
+	mi := &file_signalpb_room_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1855,7 +1916,7 @@ func (x *Readmit) String() string {
 func (*Readmit) ProtoMessage() {}
 
 func (x *Readmit) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[16]
+	mi := &file_signalpb_room_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1868,7 +1929,7 @@ func (x *Readmit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readmit.ProtoReflect.Descriptor instead.
 func (*Readmit) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{16}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Readmit) GetIdentity() string {
@@ -1886,7 +1947,7 @@ type Reconnected struct {
 
 func (x *Reconnected) Reset() {
 	*x = Reconnected{}
-	mi := &file_signalpb_room_proto_msgTypes[17]
+	mi := &file_signalpb_room_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1898,7 +1959,7 @@ func (x *Reconnected) String() string {
 func (*Reconnected) ProtoMessage() {}
 
 func (x *Reconnected) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[17]
+	mi := &file_signalpb_room_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1911,7 +1972,7 @@ func (x *Reconnected) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reconnected.ProtoReflect.Descriptor instead.
 func (*Reconnected) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{17}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{18}
 }
 
 // Moved records that the room got a new owner.
@@ -1928,7 +1989,7 @@ type Moved struct {
 
 func (x *Moved) Reset() {
 	*x = Moved{}
-	mi := &file_signalpb_room_proto_msgTypes[18]
+	mi := &file_signalpb_room_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1940,7 +2001,7 @@ func (x *Moved) String() string {
 func (*Moved) ProtoMessage() {}
 
 func (x *Moved) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[18]
+	mi := &file_signalpb_room_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1953,7 +2014,7 @@ func (x *Moved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moved.ProtoReflect.Descriptor instead.
 func (*Moved) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{18}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Moved) GetEpoch() uint64 {
@@ -1988,7 +2049,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_signalpb_room_proto_msgTypes[19]
+	mi := &file_signalpb_room_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2000,7 +2061,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[19]
+	mi := &file_signalpb_room_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2013,7 +2074,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{19}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Error) GetCode() Error_Code {
@@ -2112,7 +2173,7 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"\x03end\x18\n" +
 	" \x01(\v2\x13.lantern.signal.EndH\x00R\x03end\x123\n" +
 	"\areadmit\x18\v \x01(\v2\x17.lantern.signal.ReadmitH\x00R\areadmitB\x06\n" +
-	"\x04kind\"\xde\x06\n" +
+	"\x04kind\"\x90\a\n" +
 	"\x05Event\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\rR\x05actor\x12\x18\n" +
@@ -2137,7 +2198,8 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"\brejected\x18\x10 \x01(\v2\x15.lantern.signal.ErrorH\x00R\brejected\x129\n" +
 	"\n" +
 	"readmitted\x18\x11 \x01(\v2\x17.lantern.signal.ReadmitH\x00R\n" +
-	"readmittedB\x06\n" +
+	"readmitted\x120\n" +
+	"\x06barred\x18\x12 \x01(\v2\x16.lantern.signal.BarredH\x00R\x06barredB\x06\n" +
 	"\x04kind\"!\n" +
 	"\tUnpublish\x12\x14\n" +
 	"\x05track\x18\x01 \x01(\rR\x05track\"2\n" +
@@ -2178,7 +2240,9 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10REASON_REQUESTED\x10\x01\x12\x10\n" +
 	"\fREASON_EMPTY\x10\x02\x12\x16\n" +
-	"\x12REASON_STORE_RESET\x10\x03\"%\n" +
+	"\x12REASON_STORE_RESET\x10\x03\"$\n" +
+	"\x06Barred\x12\x1a\n" +
+	"\bidentity\x18\x01 \x01(\tR\bidentity\"%\n" +
 	"\aReadmit\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\"\r\n" +
 	"\vReconnected\"O\n" +
@@ -2230,7 +2294,7 @@ func file_signalpb_room_proto_rawDescGZIP() []byte {
 }
 
 var file_signalpb_room_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_signalpb_room_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_signalpb_room_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_signalpb_room_proto_goTypes = []any{
 	(Source)(0),          // 0: lantern.signal.Source
 	(Codec)(0),           // 1: lantern.signal.Codec
@@ -2253,17 +2317,18 @@ var file_signalpb_room_proto_goTypes = []any{
 	(*Metadata)(nil),     // 18: lantern.signal.Metadata
 	(*AppMessage)(nil),   // 19: lantern.signal.AppMessage
 	(*End)(nil),          // 20: lantern.signal.End
-	(*Readmit)(nil),      // 21: lantern.signal.Readmit
-	(*Reconnected)(nil),  // 22: lantern.signal.Reconnected
-	(*Moved)(nil),        // 23: lantern.signal.Moved
-	(*Error)(nil),        // 24: lantern.signal.Error
-	nil,                  // 25: lantern.signal.Participant.AttributesEntry
-	nil,                  // 26: lantern.signal.Attributes.ValuesEntry
+	(*Barred)(nil),       // 21: lantern.signal.Barred
+	(*Readmit)(nil),      // 22: lantern.signal.Readmit
+	(*Reconnected)(nil),  // 23: lantern.signal.Reconnected
+	(*Moved)(nil),        // 24: lantern.signal.Moved
+	(*Error)(nil),        // 25: lantern.signal.Error
+	nil,                  // 26: lantern.signal.Participant.AttributesEntry
+	nil,                  // 27: lantern.signal.Attributes.ValuesEntry
 }
 var file_signalpb_room_proto_depIdxs = []int32{
 	6,  // 0: lantern.signal.Roster.participants:type_name -> lantern.signal.Participant
 	8,  // 1: lantern.signal.Roster.tracks:type_name -> lantern.signal.Track
-	25, // 2: lantern.signal.Participant.attributes:type_name -> lantern.signal.Participant.AttributesEntry
+	26, // 2: lantern.signal.Participant.attributes:type_name -> lantern.signal.Participant.AttributesEntry
 	0,  // 3: lantern.signal.Track.source:type_name -> lantern.signal.Source
 	1,  // 4: lantern.signal.Track.codec:type_name -> lantern.signal.Codec
 	9,  // 5: lantern.signal.Track.layers:type_name -> lantern.signal.Layer
@@ -2277,7 +2342,7 @@ var file_signalpb_room_proto_depIdxs = []int32{
 	18, // 13: lantern.signal.Change.metadata:type_name -> lantern.signal.Metadata
 	19, // 14: lantern.signal.Change.message:type_name -> lantern.signal.AppMessage
 	20, // 15: lantern.signal.Change.end:type_name -> lantern.signal.End
-	21, // 16: lantern.signal.Change.readmit:type_name -> lantern.signal.Readmit
+	22, // 16: lantern.signal.Change.readmit:type_name -> lantern.signal.Readmit
 	6,  // 17: lantern.signal.Event.joined:type_name -> lantern.signal.Participant
 	16, // 18: lantern.signal.Event.left:type_name -> lantern.signal.Leave
 	8,  // 19: lantern.signal.Event.published:type_name -> lantern.signal.Track
@@ -2287,20 +2352,21 @@ var file_signalpb_room_proto_depIdxs = []int32{
 	18, // 23: lantern.signal.Event.metadata:type_name -> lantern.signal.Metadata
 	19, // 24: lantern.signal.Event.message:type_name -> lantern.signal.AppMessage
 	20, // 25: lantern.signal.Event.ended:type_name -> lantern.signal.End
-	23, // 26: lantern.signal.Event.moved:type_name -> lantern.signal.Moved
+	24, // 26: lantern.signal.Event.moved:type_name -> lantern.signal.Moved
 	15, // 27: lantern.signal.Event.subscribed:type_name -> lantern.signal.Subscription
-	22, // 28: lantern.signal.Event.reconnected:type_name -> lantern.signal.Reconnected
-	24, // 29: lantern.signal.Event.rejected:type_name -> lantern.signal.Error
-	21, // 30: lantern.signal.Event.readmitted:type_name -> lantern.signal.Readmit
-	2,  // 31: lantern.signal.Leave.reason:type_name -> lantern.signal.Leave.Reason
-	26, // 32: lantern.signal.Attributes.values:type_name -> lantern.signal.Attributes.ValuesEntry
-	3,  // 33: lantern.signal.End.reason:type_name -> lantern.signal.End.Reason
-	4,  // 34: lantern.signal.Error.code:type_name -> lantern.signal.Error.Code
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	23, // 28: lantern.signal.Event.reconnected:type_name -> lantern.signal.Reconnected
+	25, // 29: lantern.signal.Event.rejected:type_name -> lantern.signal.Error
+	22, // 30: lantern.signal.Event.readmitted:type_name -> lantern.signal.Readmit
+	21, // 31: lantern.signal.Event.barred:type_name -> lantern.signal.Barred
+	2,  // 32: lantern.signal.Leave.reason:type_name -> lantern.signal.Leave.Reason
+	27, // 33: lantern.signal.Attributes.values:type_name -> lantern.signal.Attributes.ValuesEntry
+	3,  // 34: lantern.signal.End.reason:type_name -> lantern.signal.End.Reason
+	4,  // 35: lantern.signal.Error.code:type_name -> lantern.signal.Error.Code
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_signalpb_room_proto_init() }
@@ -2337,6 +2403,7 @@ func file_signalpb_room_proto_init() {
 		(*Event_Reconnected)(nil),
 		(*Event_Rejected)(nil),
 		(*Event_Readmitted)(nil),
+		(*Event_Barred)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2344,7 +2411,7 @@ func file_signalpb_room_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_signalpb_room_proto_rawDesc), len(file_signalpb_room_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
