@@ -113,3 +113,32 @@ join burst and a kill. A third of that CPU is Go's scheduler waking for single m
 One rule had to give. A client now resumes on a second connection while the first still feeds it, so a
 new connection's first `Feed` may go back to the position at which it was dialled. The repeated events
 are still compared, and any other repeat is an `order_gap`.
+
+## Sessions at half the cost
+
+The generators took half of the whole fleet's CPU, though only 2% of its people had media. In a
+profile of 2,916 sessions over TLS, 42% was Go's scheduler: each message, write and timer started or
+woke a goroutine, and so a thread. Each row is one run of 20 s on a busy 32-core machine, and the
+first figure for comparison ran at the same time, or just before.
+
+| Variant | CPU-s, against the goroutines' | What else | Kept |
+| --- | --- | --- | --- |
+| Two threads | 9.8 against 15.4 | Join p99 225 ms against 123 | no |
+| One thread | 7.2 against 15.4 | Joins took 9 s, and ack p99 doubled | no |
+| One thread that sleeps 1 ms without yielding | 4.9 against 15.4 | Ack p50 38 ms against 9, as the runtime no longer polled. Gateways got a fifth cheaper, which would have flattered them | no |
+| Threads by load: all of them once a loop is 5 ms late | 12.6 against 13.6 | The machine's own jitter set it off several times a second | no |
+| The same, by the length of the run queue | 13.3 against 15.9 | Ack p99 22 ms against 16 | no |
+| Signalling and timers on the loops | 6.5 against 12.6 | 286 MiB against 411. Ack p50 14 ms against 13 | yes |
+
+We expected the number of threads to be enough, and it never was: few threads are cheap and cannot
+take a burst, and a rule that switches between them distorts what is being measured. The loops needed
+two hooks in the client, `PolledConn` and `AfterFunc`. A loop does up to 300 µs of this work at each tick,
+and hands the rest to a fixed set of helpers, so a takeover still has every thread at once.
+
+The price is in bursts. With four threads, the gap p99 of a drain of 1,500 people without media was
+105, 80, 134 and 79 ms before, and 133, 102, 122 and 98 beside those runs. The last two had a loop that helps
+instead of sleeping, and a table of files that is enlarged beforehand; we did not measure those apart.
+
+When 700 people of `chatty-room.yaml` came back from 10 s away, with 1.6 MB to read each, 700 goroutines
+queued for the room's lock while they held their clients' own, and the loops waited 3.5 s behind them.
+With bounded helpers the longest lag was about 200 ms, and events are now hashed outside that lock.

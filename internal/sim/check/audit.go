@@ -22,7 +22,7 @@ func (r *Room) Audit(log *logpb.Log, now time.Duration) error {
 		if err != nil {
 			return fmt.Errorf("the log of %s: %w", r.plan.Name, err)
 		}
-		r.show(position, event, nil, now)
+		r.show(position, event, digestOf(event), nil, now)
 		r.claimed(record.GetClaim())
 	}
 	r.claimed(log.GetClaim())

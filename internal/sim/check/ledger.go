@@ -3,6 +3,7 @@ package check
 import (
 	"fmt"
 	"hash/maphash"
+	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -20,7 +21,6 @@ type ledger struct {
 	publishers map[uint32]uint32 // By track.
 	gone       map[uint32]time.Duration
 	audited    bool // The final state was compared.
-	scratch    []byte
 }
 
 type line struct {
@@ -63,12 +63,17 @@ func (l *ledger) line(position uint64) *line {
 	return &l.lines[position]
 }
 
-func (l *ledger) digest(e *signalpb.Event) uint64 {
+var digestBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// digestOf needs no lock. A room's thousand readers of a long message would otherwise queue for one.
+func digestOf(e *signalpb.Event) uint64 {
 	if e == nil {
 		return 0
 	}
-	l.scratch, _ = proto.MarshalOptions{Deterministic: true}.MarshalAppend(l.scratch[:0], e) // It was just decoded.
-	return maphash.Bytes(digestSeed, l.scratch) | 1
+	buffer := digestBuffers.Get().(*[]byte)
+	defer digestBuffers.Put(buffer)
+	*buffer, _ = proto.MarshalOptions{Deterministic: true}.MarshalAppend((*buffer)[:0], e) // It was just decoded.
+	return maphash.Bytes(digestSeed, *buffer) | 1
 }
 
 // public is the checker's own reading of which events are for the whole room.
@@ -112,7 +117,7 @@ func (r *Room) holdTo(position uint64, has func(id uint32) bool, state string, n
 	}
 }
 
-func (p *Participant) fed(f *signalpb.Feed, now time.Duration) {
+func (p *Participant) fed(f *signalpb.Feed, digests []uint64, now time.Duration) {
 	l := &p.room.ledger
 	follows := f.GetFirst() == p.feed.next || p.feed.resumed && f.GetFirst() > p.feed.dialledAt && f.GetFirst() <= p.feed.position+1
 	if p.feed.next, p.feed.resumed = f.GetLast()+1, false; !follows || f.GetLast() > uint64(len(l.lines))+farthest {
@@ -124,11 +129,11 @@ func (p *Participant) fed(f *signalpb.Feed, now time.Duration) {
 	events := f.GetEvents()
 	for position := f.GetFirst(); position <= f.GetLast(); position++ {
 		if len(events) > 0 && events[0].GetPosition() == position {
-			p.room.show(position, events[0], p, now)
+			p.room.show(position, events[0], digests[0], p, now)
 			if position > p.feed.position {
 				p.apply(events[0], now)
 			}
-			events = events[1:]
+			events, digests = events[1:], digests[1:]
 			continue
 		}
 		switch line := l.line(position); {
@@ -172,9 +177,8 @@ func (p *Participant) apply(e *signalpb.Event, now time.Duration) {
 }
 
 // show takes what a feed, or with no witness the log, has at a position.
-func (r *Room) show(position uint64, e *signalpb.Event, witness *Participant, now time.Duration) {
-	l := &r.ledger
-	digest, at := l.digest(e), l.line(position)
+func (r *Room) show(position uint64, e *signalpb.Event, digest uint64, witness *Participant, now time.Duration) {
+	at := r.ledger.line(position)
 	if at.known {
 		if at.digest != digest {
 			r.dispute(position, e, witness, now)

@@ -133,6 +133,10 @@ func (p *Participant) Admitted(m *signalpb.ServerMessage, now time.Duration) {
 	if m.GetPong() != nil {
 		return
 	}
+	digests := make([]uint64, 0, 4)
+	for _, e := range m.GetFeed().GetEvents() {
+		digests = append(digests, digestOf(e))
+	}
 	p.control(func() {
 		if m.GetEpoch() != 0 {
 			p.handedOver(m.GetEpoch(), "a message", now)
@@ -143,7 +147,7 @@ func (p *Participant) Admitted(m *signalpb.ServerMessage, now time.Duration) {
 		case *signalpb.ServerMessage_Route:
 			p.routed(kind.Route)
 		case *signalpb.ServerMessage_Feed:
-			p.fed(kind.Feed, now)
+			p.fed(kind.Feed, digests, now)
 		case *signalpb.ServerMessage_Talkers:
 			p.hears(kind.Talkers.GetTracks(), now)
 		case *signalpb.ServerMessage_Paused:

@@ -23,9 +23,7 @@ import (
 
 const (
 	// packetsPerLoop keeps a loop about half busy.
-	packetsPerLoop = 60_000
-	// packetsPerSession is what a person's signalling costs a loop, in packets a second.
-	packetsPerSession = 8
+	packetsPerLoop = 50_000
 	// heapPerPerson is a generous guess.
 	heapPerPerson = 512 << 10
 	// gcPercent spends memory on fewer collections, each of which holds the loops up.
@@ -92,7 +90,7 @@ func (g *generator) Start(job Job, _ *struct{}) (err error) {
 	for _, plan := range job.Rooms {
 		r := g.newRoom(plan)
 		g.rooms[plan.Name] = r
-		people += plan.Size
+		people, packets = people+plan.Size, packets+signallingRate(plan, r.group)
 		if r.silent {
 			dormant = max(dormant, packetRate(plan, r.group)) // Only a few are ever woken.
 		} else {
@@ -105,7 +103,7 @@ func (g *generator) Start(job Job, _ *struct{}) (err error) {
 	g.burst = make(chan func(), helpersBacklog)
 	memory.PreferHugePages(people * heapPerPerson)
 	debug.SetGCPercent(gcPercent)
-	for range min((packets+dormant+people*packetsPerSession)/packetsPerLoop+1, runtime.GOMAXPROCS(0)) {
+	for range min((packets+dormant)/packetsPerLoop+1, runtime.GOMAXPROCS(0)) {
 		poller, err := poll.New(g.origin)
 		if err != nil {
 			return err

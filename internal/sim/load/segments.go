@@ -28,9 +28,9 @@ func (m *segmentMeter) watch(stream *poll.Stream) {
 // close takes a stream's last count, and closes it.
 func (m *segmentMeter) close(stream *poll.Stream) {
 	m.mu.Lock()
-	defer m.mu.Unlock()
 	m.closed += stream.Segments()
 	delete(m.open, stream)
+	m.mu.Unlock()
 	_ = stream.Close()
 }
 

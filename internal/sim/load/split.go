@@ -37,11 +37,18 @@ func packetRate(room scenario.Room, group *scenario.Group) int {
 	if group.Media.Kind == scenario.None {
 		return 0
 	}
-	const packetSize = 1100
+	const packetSize, feedback = 1100, 12
 	sizes, perFrame := frameSizes(group.Media), 0
 	for _, size := range sizes {
 		perFrame += size/packetSize + 1
 	}
 	received := int(time.Second/audioPeriod)*room.Talkers + frameRate*min(group.Tiles, room.Cameras)*perFrame/max(1, len(sizes))
-	return room.Size*received + room.Cameras*frameRate*perFrame
+	return room.Size*(received+feedback) + room.Cameras*frameRate*perFrame
+}
+
+// signallingRate estimates what a room's signalling costs a loop, in packets a second.
+func signallingRate(room scenario.Room, group *scenario.Group) int {
+	const perSession, bytesPerPacket = 8, 4000
+	messages := float64(room.Messengers) * group.Messages.PerSecond
+	return room.Size * (perSession + int(messages*float64(1+group.Messages.Bytes/bytesPerPacket)))
 }
