@@ -1,12 +1,15 @@
 package cluster
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"math"
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"syscall"
+	"time"
 )
 
 // Free ports come from below the range that the kernel hands to outgoing
@@ -100,6 +103,16 @@ func reserve(address netip.AddrPort, use purpose) (io.Closer, error) {
 		return nil, err
 	}
 	return hold, probe.Close()
+}
+
+// bindReserved binds a port that was found free a moment ago. A child that was
+// forked just then shares the socket that found it so, until that child has started.
+func bindReserved[S any](bind func() (S, error)) (S, error) {
+	for began := time.Now(); ; time.Sleep(time.Millisecond) {
+		if socket, err := bind(); !errors.Is(err, syscall.EADDRINUSE) || time.Since(began) > time.Second {
+			return socket, err
+		}
+	}
 }
 
 func (p *ports) release() { closeAll(p.held) }
