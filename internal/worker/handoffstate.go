@@ -3,6 +3,7 @@ package worker
 import (
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternwork/lantern/internal/media/forward"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
@@ -22,7 +23,7 @@ func (o *owner) asked(next conn, claim *logpb.Claim) {
 // precopy sends recent packets ahead of the handoff state, whose size is part of the gap.
 func (o *owner) precopy() {
 	parts := &clusterpb.Parts{Encoded: make([][]byte, len(o.partitions))}
-	o.round(func(i int, l *partition) { parts.Encoded[i] = mustMarshal(l.media.Precopy(l.now())) }, func() {
+	o.roundInSteps(encoding(parts, (*forward.Room).PrecopyParts), func() {
 		if o.phase != replaced {
 			return
 		}
@@ -36,6 +37,18 @@ func (o *owner) precopy() {
 	})
 }
 
+// encoding returns the steps in which each partition fills in its part. Encoded messages merge when they are joined.
+func encoding(parts *clusterpb.Parts, begin func(*forward.Room) forward.Parts) func(int, *partition) func() bool {
+	return func(i int, l *partition) func() bool {
+		next := begin(l.media)
+		return func() bool {
+			piece, more := next(l.now())
+			parts.Encoded[i] = append(parts.Encoded[i], mustMarshal(piece)...)
+			return more
+		}
+	}
+}
+
 // exportState stops the room for good and sends its handoff state. It takes two rounds, so
 // that each partition has had all that the others forwarded to it.
 func (o *owner) exportState() {
@@ -46,7 +59,7 @@ func (o *owner) exportState() {
 	}
 	parts := &clusterpb.Parts{Encoded: append(make([][]byte, len(o.partitions)), mustMarshal(own))}
 	o.round(func(_ int, l *partition) { l.cut = true }, func() {
-		o.round(func(i int, l *partition) { parts.Encoded[i] = mustMarshal(l.media.Export(l.now())) }, func() {
+		o.roundInSteps(encoding(parts, (*forward.Room).ExportParts), func() {
 			next.Send(&clusterpb.Handoff{Kind: &clusterpb.Handoff_HandoffState{HandoffState: parts}})
 			o.eachPartition(func(l *partition) { l.toNext.conn = next })
 			o.detachAll()

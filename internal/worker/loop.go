@@ -70,17 +70,20 @@ type loop struct {
 	busy   atomic.Uint32
 	// carried is how many people that load was measured with.
 	carried atomic.Int32
-	// overloaded says that shedder has taken layers away.
+	// overloaded says that a shedder has taken layers away.
 	overloaded atomic.Bool
 
 	now, tickDue, heard time.Duration
 	worked, measured    time.Duration
-	usualPass           time.Duration
+	usualPass, lastPass time.Duration
 	// behind is the part of worked that was spent in passes that fell behind.
 	behind  time.Duration
 	shedder shedder
 
 	partitions []*partition
+	// tasked are those with tasks to run, and backlogged counts those with video left over.
+	tasked     []*partition
+	backlogged int
 	swept      bool
 	byUfrag    map[string]*peer
 	byAddress  map[netip.AddrPort]*peer
@@ -89,11 +92,6 @@ type loop struct {
 
 	scratch           forward.Scratch
 	request, response stun.Message
-}
-
-type partitionTask struct {
-	partition *partition
-	run       func()
 }
 
 func newLoop(w *worker, s socket, addresses []string) *loop {
@@ -171,7 +169,7 @@ func (l *loop) pass() time.Duration {
 			datagrams = nil
 		}
 		// After the read, so that the task that made a peer runs before its first check.
-		each(l, l.inbox.take(), l.runTask)
+		l.runTasks(start)
 		l.prefetch(datagrams)
 		each(l, datagrams, l.receive)
 	}
@@ -184,9 +182,10 @@ func (l *loop) pass() time.Duration {
 	l.sweep()
 
 	l.advance()
+	leftOver := l.noteBacklogs(l.now - start)
 	l.measure(l.now-start, more)
 	switch {
-	case more:
+	case more || leftOver:
 		return 0
 	case l.now-l.heard > idleAfter:
 		return idlePollInterval
@@ -228,7 +227,8 @@ func (l *loop) measure(worked time.Duration, backlog bool) {
 			receiveDrops.Add(float64(socket.TakeOverflows()))
 		}
 		l.shedder.rest(l.load(), l.now)
-		l.overloaded.Store(l.shedder.observe(float32(l.behind)/float32(window), l.now) > 0)
+		steps := l.shedder.observe(float32(l.behind)/float32(window), l.now)
+		l.overloaded.Store(l.shedRooms(window) || steps > 0)
 		l.worked, l.behind, l.measured = 0, 0, l.now
 	}
 }
@@ -265,12 +265,6 @@ func (l *loop) contain() {
 func (l *loop) enter(partition *partition) bool {
 	l.current = partition
 	return !partition.closed
-}
-
-func (l *loop) runTask(task partitionTask) {
-	if l.enter(task.partition) {
-		task.run()
-	}
 }
 
 func (l *loop) tick(partition *partition) {
@@ -330,6 +324,7 @@ func (l *loop) receive(d udp.Datagram) {
 func (l *loop) add(partition *partition) {
 	partition.running = true
 	partition.media.Use(&l.scratch)
+	partition.media.LimitFlush(l.packetShare())
 	l.partitions, l.heard = append(l.partitions, partition), l.now
 	for _, p := range partition.peers {
 		l.byUfrag[p.ufrag] = p

@@ -25,6 +25,7 @@ type partition struct {
 	installed bool
 	people    int
 
+	turn  turn
 	media *forward.Room
 	peers map[uint32]*peer
 	// siblings are the room's other partitions, and shared what they have yet to be sent.
@@ -143,8 +144,8 @@ func (l *partition) tick() {
 		return
 	}
 	now := l.now()
-	l.media.Shed(l.loop.shedder.steps, now)
-	l.media.Tick(now)
+	l.media.Shed(max(l.loop.shedder.steps, l.turn.shedder.steps), now)
+	l.media.Service(now)
 	if now >= l.departuresDue {
 		l.departuresDue = max(l.departuresDue, now-forward.DepartureInterval/2) + forward.DepartureInterval
 		l.media.NoticeDepartures(!l.owner.storeUp(), now)
@@ -190,7 +191,7 @@ func (o *owner) checkpoint(l *partition, checkpoint *logpb.Checkpoint) {
 
 // flush ends a pass of the loop.
 func (l *partition) flush() {
-	if !l.cut {
+	if l.media.LimitFlush(l.loop.packetShare()); !l.cut {
 		l.media.Flush(l.now())
 	}
 	l.expirePathSwitches()
@@ -297,24 +298,5 @@ func (o *owner) addPartition(on *loop) *partition {
 func (o *owner) eachPartition(task func(*partition)) {
 	for _, l := range o.partitions {
 		l.do(func() { task(l) })
-	}
-}
-
-// round runs a task on every partition, and then another on the owner. What a partition
-// shared before its task reaches its siblings before anything that then does.
-func (o *owner) round(task func(int, *partition), then func()) {
-	if len(o.partitions) == 0 {
-		then()
-	}
-	left := &countdown{}
-	left.Store(int32(len(o.partitions)))
-	for i, l := range o.partitions {
-		l.do(func() {
-			l.loop.heard = l.loop.now // Rounds come in a row, and a drain waits for each.
-			l.sendShared()
-			if task(i, l); left.done() {
-				o.post(then)
-			}
-		})
 	}
 }

@@ -1,7 +1,10 @@
 package forward
 
 import (
+	"slices"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/media/codec"
 	"github.com/lanternwork/lantern/internal/media/index"
@@ -11,21 +14,52 @@ import (
 
 const handoffStateHistory = 300 * time.Millisecond
 
-// Precopy returns the local publishers' recent packets that it has not returned
-// before. They are most of a handoff state's bytes, and so cross while media still flows.
-// The payloads are only lent.
-func (r *Room) Precopy(now time.Duration) *clusterpb.HandoffState {
+// exportBatch is how many members' state is returned at a time, which takes about a millisecond.
+const exportBatch = 32
+
+// Parts returns a handoff state piece by piece, so that a large room's does not hold up
+// its goroutine. The pieces add up as protobuf merges them. Their payloads are only lent.
+type Parts func(now time.Duration) (part *clusterpb.HandoffState, more bool)
+
+// whole returns all of the pieces as one.
+func (next Parts) whole(now time.Duration) *clusterpb.HandoffState {
 	state := &clusterpb.HandoffState{}
-	for _, m := range r.members {
-		for _, t := range m.tracks {
-			for _, l := range t.layers {
-				if l.next != 0 {
-					state.Layers = append(state.Layers, l.give(now))
-				}
+	for more := true; more; {
+		var part *clusterpb.HandoffState
+		part, more = next(now)
+		proto.Merge(state, part)
+	}
+	return state
+}
+
+// inParts describes the members that the Room has now, a batch at a time.
+func (r *Room) inParts(describe func(*Member, *clusterpb.HandoffState, time.Duration)) Parts {
+	members := slices.Clone(r.members)
+	return func(now time.Duration) (*clusterpb.HandoffState, bool) {
+		part, batch := &clusterpb.HandoffState{}, members[:min(len(members), exportBatch)]
+		for _, m := range batch {
+			describe(m, part, now)
+		}
+		members = members[len(batch):]
+		return part, len(members) > 0
+	}
+}
+
+// PrecopyParts returns the local publishers' recent packets that it has not returned
+// before. They are most of a handoff state's bytes, and so cross while media still flows.
+func (r *Room) PrecopyParts() Parts { return r.inParts((*Member).precopy) }
+
+// Precopy is PrecopyParts in one piece.
+func (r *Room) Precopy(now time.Duration) *clusterpb.HandoffState { return r.PrecopyParts().whole(now) }
+
+func (m *Member) precopy(state *clusterpb.HandoffState, now time.Duration) {
+	for _, t := range m.tracks {
+		for _, l := range t.layers {
+			if l.next != 0 {
+				state.Layers = append(state.Layers, l.give(now))
 			}
 		}
 	}
-	return state
 }
 
 // TakePrecopy caches the packets of a pre-copy, or of a handoff state.
@@ -52,18 +86,31 @@ func (r *Room) TakePrecopy(state *clusterpb.HandoffState, now time.Duration) {
 	}
 }
 
-// Export returns the exact state of the Room's streams, for the successor
+// ExportParts returns the exact state of the Room's streams, for the successor
 // in a drain. The Room can send nothing afterwards. Every Room of the room
 // must have stopped receiving, and been given what the others shared.
-func (r *Room) Export(now time.Duration) *clusterpb.HandoffState {
-	r.Flush(now)
-	state, selected := r.Precopy(now), r.speakers.Selected()
-	state.TalkerSlots = selected[:]
-	for _, m := range r.members {
-		state.Members = append(state.Members, m.exportState(now))
+func (r *Room) ExportParts() Parts {
+	var members Parts
+	return func(now time.Duration) (*clusterpb.HandoffState, bool) {
+		if members != nil {
+			return members(now)
+		}
+		if r.Flush(now); r.backlog.current != nil {
+			return &clusterpb.HandoffState{}, true
+		}
+		members = r.inParts(func(m *Member, state *clusterpb.HandoffState, now time.Duration) {
+			m.precopy(state, now)
+			state.Members = append(state.Members, m.exportState(now))
+		})
+		first, more := members(now)
+		selected := r.speakers.Selected()
+		first.TalkerSlots = selected[:]
+		return first, more
 	}
-	return state
 }
+
+// Export is ExportParts in one piece.
+func (r *Room) Export(now time.Duration) *clusterpb.HandoffState { return r.ExportParts().whole(now) }
 
 // Import continues the streams of a handoff state. A member that the handoff state does not
 // cover gets fresh SSRCs, which is always safe.

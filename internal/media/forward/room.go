@@ -9,6 +9,7 @@
 package forward
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -18,7 +19,7 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-// TickInterval is how often Tick should be called.
+// TickInterval is how often Tick or Service should be called.
 const TickInterval = 10 * time.Millisecond
 
 // Room forwards for some of a room's members, usually all. A large room is
@@ -35,9 +36,9 @@ type Room struct {
 	tracks map[uint32]*track
 	// tracksOf has each participant's tracks, in the order that they were published.
 	tracksOf map[uint32][]*track
-	// dirty are the video tracks with news for their slots, and waiting are
-	// those with a slot that needs a keyframe.
-	dirty, waiting []*track
+	backlog  backlog
+	// waiting are the video tracks with a slot that needs a keyframe.
+	waiting []*track
 
 	speakers  speaker.Selector
 	announced [speaker.TalkerSlots]uint32
@@ -75,7 +76,8 @@ type Counts struct {
 // NewRoom returns an empty Room.
 func NewRoom(host Host, settings *logpb.Settings, epoch uint64, now time.Duration) *Room {
 	return &Room{
-		host: host, scratch: &Scratch{}, settings: settings, epoch: uint32(epoch), started: now,
+		backlog: backlog{left: math.MaxInt},
+		host:    host, scratch: &Scratch{}, settings: settings, epoch: uint32(epoch), started: now,
 		tracks: map[uint32]*track{}, tracksOf: map[uint32][]*track{},
 	}
 }
@@ -170,18 +172,14 @@ func (r *Room) Asked(track uint32, layer int, urgent bool, now time.Duration) {
 	}
 }
 
-// Flush sends the video that has arrived since the last call. Going through it
-// viewer by viewer, and not packet by packet, lets a frame leave as one train.
-func (r *Room) Flush(now time.Duration) {
-	for i, t := range r.dirty {
-		t.flush(now)
-		r.dirty[i] = nil
-	}
-	r.dirty = r.dirty[:0]
+// Tick is Service and Flush.
+func (r *Room) Tick(now time.Duration) {
+	r.Service(now)
+	r.Flush(now)
 }
 
-// Tick does the work that falls due with time.
-func (r *Room) Tick(now time.Duration) {
+// Service does the work that falls due with time, but for what it leaves to the next Flush.
+func (r *Room) Service(now time.Duration) {
 	if now >= r.due {
 		r.due = now + time.Hour
 		for _, m := range r.members {
@@ -192,7 +190,6 @@ func (r *Room) Tick(now time.Duration) {
 		}
 	}
 	r.waiting = slices.DeleteFunc(r.waiting, func(t *track) bool { return t.look(now) })
-	r.Flush(now)
 
 	r.speakers.Expire(now)
 	if speaking := r.speakers.Speaking(now); speaking != r.announced {

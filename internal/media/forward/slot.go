@@ -6,10 +6,10 @@ import (
 
 	"github.com/lanternwork/lantern/internal/media/codec"
 	"github.com/lanternwork/lantern/internal/media/index"
-	"github.com/lanternwork/lantern/internal/slice"
 )
 
 const (
+	forever = time.Duration(math.MaxInt64)
 	// A longer hole in a talker's packets is a time when it was not selected.
 	maxAudioHole = 10
 )
@@ -67,7 +67,7 @@ func (s *slot) watch(t *track, want int) {
 	s.want = want
 	if t != s.track {
 		if s.track != nil {
-			s.track.watchers = slice.Without(s.track.watchers, s)
+			s.track.unwatch(s)
 		}
 		if t != nil {
 			t.watchers = append(t.watchers, s)
@@ -128,7 +128,7 @@ func (s *slot) pump(now time.Duration) {
 		}
 	}
 	if current != nil {
-		s.catchUp(current, math.MaxInt64, now)
+		s.catchUp(current, forever, now)
 	}
 }
 
@@ -153,19 +153,22 @@ func (s *slot) keyframe(l *layer, liveOnly bool, now time.Duration) *Packet {
 	if s.abandoned && l == s.keyLayer && l.key == s.keyIndex {
 		return nil
 	}
-	return l.keyframe(liveOnly, now)
+	return l.keyframe(liveOnly, l.track.freshAt(now))
 }
 
 // catchUp sends what the open segment's layer captured before a time.
 func (s *slot) catchUp(l *layer, before, now time.Duration) {
+	left := &l.track.room.backlog.left
 	if l.next > s.seen+maxCache {
 		s.abandon()
 	}
 	for i := s.seen; s.open && i < l.next; i++ {
 		if p := l.at(i); p != nil {
-			if p.Captured >= before || s.hold(p, now) {
+			// A slot that is about to switch layers cannot go on later.
+			if p.Captured >= before || *left <= 0 && before == forever || s.hold(p, now) {
 				return
 			}
+			*left--
 			s.advance(p, now)
 		} else if i >= l.gap && now < l.gapUntil {
 			l.track.wait()

@@ -69,8 +69,10 @@ type track struct {
 
 	// heard is the newest packet's arrival, and since the first after a silence.
 	heard, since time.Duration
-	// The track is in its room's list of that name.
+	// dirty says that the track is in its room's backlog, and waiting that it is in the list of that name.
 	dirty, waiting bool
+	// touched is the first Flush that left it in the backlog, or 0.
+	touched time.Duration
 	// awaited is since when slots have waited without a break, and looked when a Tick last saw to them.
 	awaited, looked time.Duration
 }
@@ -88,15 +90,7 @@ func newTrack(r *Room, info *signalpb.Track) *track {
 
 func (t *track) audio() bool { return t.info.Codec == signalpb.Codec_CODEC_OPUS }
 
-// touch has the next Flush look at the track's slots.
-func (t *track) touch() {
-	if !t.dirty && len(t.watchers) > 0 {
-		t.dirty = true
-		t.room.dirty = append(t.room.dirty, t)
-	}
-}
-
-// wait has the next Tick look at them, even if no packet comes.
+// wait has the next Tick look at the track's slots, even if no packet comes.
 func (t *track) wait() {
 	if !t.waiting {
 		t.waiting = true
@@ -116,16 +110,6 @@ func (t *track) look(now time.Duration) bool {
 	t.looked, t.waiting = now, false
 	t.touch()
 	return true
-}
-
-func (t *track) flush(now time.Duration) {
-	t.dirty = false
-	for batch := range slices.Chunk(t.watchers, prefetchBatch) {
-		prefetchSlots(batch)
-		for _, s := range batch {
-			s.pump(now)
-		}
-	}
 }
 
 // accept takes a packet, from a local publisher or another Room.

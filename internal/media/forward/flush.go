@@ -1,0 +1,94 @@
+package forward
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+)
+
+// backlog is the video tracks that have news for their slots, oldest first.
+type backlog struct {
+	tracks []*track
+	// current is the track whose slots are being gone through, if any: those before
+	// next have been. It had news at since.
+	current *track
+	next    int
+	since   time.Duration
+	// limit is how many packets a Flush may send, or 0 for any number. left is what
+	// remains of that. Outside a Flush it is endless.
+	limit, left int
+}
+
+// LimitFlush has each Flush stop once it has sent some packets. The next goes on from there.
+func (r *Room) LimitFlush(packets int) { r.backlog.limit = packets }
+
+// Backlog reports whether Flush has left any video unsent, and how long the oldest has waited.
+func (r *Room) Backlog(now time.Duration) (waited time.Duration, left bool) {
+	if b := &r.backlog; b.current != nil {
+		return now - b.since, true
+	}
+	return 0, false
+}
+
+// touch has a Flush look at the track's slots.
+func (t *track) touch() {
+	if b := &t.room.backlog; !t.dirty && len(t.watchers) > 0 {
+		t.dirty, t.touched = true, 0
+		b.tracks = append(b.tracks, t)
+	}
+}
+
+// Flush sends the video that has arrived since the last call. Going through it
+// viewer by viewer, and not packet by packet, lets a frame leave as one GSO batch.
+func (r *Room) Flush(now time.Duration) {
+	b, taken := &r.backlog, 0
+	for b.left = cmp.Or(b.limit, math.MaxInt); b.current != nil || taken < len(b.tracks); b.current = nil {
+		if b.current == nil {
+			t := b.tracks[taken]
+			b.current, b.next, b.since, t.dirty = t, 0, cmp.Or(t.touched, now), false
+			taken++
+		}
+		if r.flushCurrent(now); b.next < len(b.current.watchers) {
+			break
+		}
+	}
+	b.tracks, b.left = slices.Delete(b.tracks, 0, taken), math.MaxInt
+	for _, t := range b.tracks {
+		t.touched = cmp.Or(t.touched, now)
+	}
+}
+
+// flushCurrent goes on through the current track's slots, until the Flush has sent all that it may.
+func (r *Room) flushCurrent(now time.Duration) {
+	b := &r.backlog
+	for watchers := b.current.watchers; b.next < len(watchers); {
+		batch := watchers[b.next:min(b.next+prefetchBatch, len(watchers))]
+		prefetchSlots(batch)
+		b.left-- // Slots that have nothing to send take time too.
+		for _, s := range batch {
+			if s.pump(now); b.left <= 0 {
+				return
+			}
+			b.next++
+		}
+	}
+}
+
+// unwatch takes a slot off the track.
+func (t *track) unwatch(s *slot) {
+	i := slices.Index(t.watchers, s)
+	t.watchers = slices.Delete(t.watchers, i, i+1)
+	if b := &t.room.backlog; b.current == t && i < b.next {
+		b.next--
+	}
+}
+
+// freshAt is the time by which a slot judges the track's keyframes. One that was
+// live when it joined the backlog is still taken, however long the slot's turn took to come.
+func (t *track) freshAt(now time.Duration) time.Duration {
+	if b := &t.room.backlog; b.current == t {
+		return b.since
+	}
+	return now
+}

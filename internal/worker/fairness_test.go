@@ -1,0 +1,194 @@
+package worker
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/pion/rtp"
+	"github.com/pion/srtp/v3"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/internal/media/forward"
+	"github.com/lanternwork/lantern/internal/media/index"
+	"github.com/lanternwork/lantern/internal/udp"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// sharedLoop is one loop in virtual time, on which each datagram sent takes 3 µs. It has a
+// large room of silent viewers, and a room of two in which one talks and films.
+type sharedLoop struct {
+	simSocket
+	now          time.Duration
+	large, small *partition
+	peers        []*peer
+	seals        map[*peer]*srtp.Context
+	sequences    map[uint32]uint16
+
+	// got counts the RTP packets that each peer was sent.
+	got []int
+	// The small room's next frame, since when one has waited, and the longest wait.
+	frameDue, waitingSince, longestWait time.Duration
+}
+
+const presenter, talker, listener, firstViewer = 0, 1, 2, 3
+
+func newSharedLoop(viewers int) *sharedLoop {
+	s := &sharedLoop{now: time.Hour, frameDue: time.Hour, seals: map[*peer]*srtp.Context{}, sequences: map[uint32]uint16{}}
+	w := orPanic(newWorker("w", plainKeys{}))
+	w.now = func() time.Duration { return s.now }
+	s.loop = newLoop(w, s, nil)
+	s.large, s.small = barePartition(w, s.loop), barePartition(w, s.loop)
+	for track, part := range []*partition{presenter: s.large, talker: s.small} {
+		part.media.Publish(&signalpb.Track{
+			Id: uint32(1 + track), Participant: uint32(track), Codec: signalpb.Codec_CODEC_VP8, Mid: "v", Layers: []*signalpb.Layer{{Ssrc: uint32(1 + track)}},
+		})
+		s.join(part, 0)
+	}
+	s.join(s.small, 1+talker)
+	for range viewers {
+		s.join(s.large, 1+presenter)
+	}
+	s.large.install()
+	s.small.install()
+	return s
+}
+
+func (s *sharedLoop) join(part *partition, watched uint32) {
+	id, settings := uint32(len(s.peers)), index.DefaultSettings()
+	p, keys := newPeer(part, id, "", nil), &index.Keys{}
+	logged := &logpb.Member{
+		Participant: &signalpb.Participant{Id: id}, Subscriptions: []*signalpb.Subscription{{Track: watched}},
+		Credentials: &logpb.Credentials{Transport: &signalpb.Transport{VideoSlots: 1, Vp8PayloadType: vp8Type}},
+		Progress:    &logpb.Progress{KeyedAt: 1, Slots: index.Initial(settings, 1, s.now.Microseconds())},
+	}
+	part.add(p)
+	s.loop.now = s.now
+	p.passed(udp.Path{Remote: netip.AddrPortFrom(netip.IPv6Loopback(), uint16(1+id))}, true)
+	p.start(logged, keys, nil)
+	s.seals[p] = orPanic(srtp.CreateContext(keys[:16], keys[32:44], srtp.ProtectionProfileAeadAes128Gcm))
+	s.peers, s.got = append(s.peers, p), append(s.got, 0)
+}
+
+func (s *sharedLoop) film(who, packets int, key bool) {
+	p, ssrc := s.peers[who], uint32(1+who)
+	for i := range packets {
+		payload := []byte{0, 1}
+		if i == 0 {
+			payload[0] = 0x10
+		}
+		if key {
+			payload[1] = 0
+		}
+		s.sequences[ssrc]++
+		packet := rtp.Packet{Payload: payload, Header: rtp.Header{
+			Version: 2, PayloadType: vp8Type, SSRC: ssrc, SequenceNumber: s.sequences[ssrc], Timestamp: uint32(s.now / ms * 90), Marker: i == packets-1,
+		}}
+		s.input = append(s.input, udp.Datagram{Data: orPanic(s.seals[p].EncryptRTP(nil, orPanic(packet.Marshal()), nil)), From: p.path.Remote})
+	}
+}
+
+func (s *sharedLoop) Receive() []udp.Datagram {
+	batch := s.input[:min(len(s.input), udp.Batch)]
+	s.input = s.input[len(batch):]
+	return batch
+}
+
+func (s *sharedLoop) Queue(to udp.Path, datagram []byte) {
+	s.now += 3 * time.Microsecond
+	if who := to.Remote.Port() - 1; datagram[1]&0x7f == vp8Type {
+		if s.got[who]++; who == listener && s.waitingSince != 0 {
+			s.longestWait, s.waitingSince = max(s.longestWait, s.now-s.waitingSince), 0
+		}
+	}
+}
+
+// run plays the small room for a while, and calls each with its every frame.
+func (s *sharedLoop) run(length time.Duration, each func()) {
+	for end := s.now + length; s.now < end; {
+		for ; s.frameDue <= s.now; s.frameDue += 20 * ms {
+			if s.film(talker, 1, true); s.waitingSince == 0 {
+				s.waitingSince = s.frameDue
+			}
+			each()
+		}
+		rest := s.loop.pass()
+		s.now += max(rest, time.Microsecond)
+	}
+}
+
+// As after a takeover, when every viewer starts on a keyframe at once.
+func TestALargeRoomsKeyframeHoldsUpNoOtherRoom(t *testing.T) {
+	const viewers, packets = 320, 150
+	s := newSharedLoop(viewers)
+	s.run(100*ms, func() {})
+	s.film(presenter, packets, true)
+	s.run(time.Second, func() {})
+	if s.longestWait > 10*ms {
+		t.Errorf("the other room's frame waited %v", s.longestWait)
+	}
+	for viewer, got := range s.got[firstViewer:] {
+		if got != packets {
+			t.Fatalf("viewer %d got %d packets of %d", viewer, got, packets)
+		}
+	}
+}
+
+// As in a drain, when a relay has brought the large room's datagrams in a heap.
+func TestALargeRoomsTasksHoldUpNoOtherRoom(t *testing.T) {
+	s := newSharedLoop(1)
+	s.run(100*ms, func() {})
+	done := 0
+	for i := range 100 {
+		s.large.post(func() {
+			if s.now += ms; done == i {
+				done++
+			}
+		})
+	}
+	if s.run(200*ms, func() {}); s.longestWait > 10*ms || done != 100 {
+		t.Errorf("the other room's frame waited %v, and %d tasks of 100 ran in order", s.longestWait, done)
+	}
+}
+
+// The presenter stays within its limits, but its viewers need 1.3 times what the loop can send.
+func TestARoomThatOverloadsItsLoopIsTheOneToShed(t *testing.T) {
+	s := newSharedLoop(320)
+	frames := 0
+	s.run(9*time.Second, func() {
+		s.film(presenter, 28, frames%25 == 0)
+		frames++
+	})
+	if s.longestWait > 10*ms || s.got[listener] < frames-1 {
+		t.Errorf("the other room got %d frames of %d, and one waited %v", s.got[listener], frames, s.longestWait)
+	}
+	if !s.loop.overloaded.Load() || len(s.peers[firstViewer].member.Paused()) == 0 {
+		t.Error("the large room's tile is not paused, or the loop does not say that it is full")
+	}
+}
+
+func TestALargeRoomIsHandedOverInSteps(t *testing.T) {
+	const viewers = 320
+	s := newSharedLoop(viewers)
+	s.film(presenter, 100, true)
+	s.run(10*ms, func() {})
+	o, parts, steps := s.large.owner, &clusterpb.Parts{Encoded: make([][]byte, 1)}, 0
+	o.partitions, s.large.cut = []*partition{s.large}, true
+	o.roundInSteps(func(i int, l *partition) func() bool {
+		step := encoding(parts, (*forward.Room).ExportParts)(i, l)
+		return func() bool {
+			s.now, steps = s.now+ms, steps+1
+			return step()
+		}
+	}, func() {})
+	s.run(400*ms, func() {})
+	state := &clusterpb.HandoffState{}
+	if err := proto.Unmarshal(parts.Encoded[0], state); err != nil || len(state.Members) != 1+viewers || len(state.Layers) != 1 || len(state.TalkerSlots) != 3 {
+		t.Errorf("%d members, %d layers and %d talker slots: %v", len(state.Members), len(state.Layers), len(state.TalkerSlots), err)
+	}
+	if last := s.got[len(s.got)-1]; s.longestWait > 10*ms || last != 100 {
+		t.Errorf("the other room's frame waited %v for %d steps, and the last viewer got %d packets", s.longestWait, steps, last)
+	}
+}
