@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"net"
@@ -37,12 +38,16 @@ func BenchmarkHandoff(b *testing.B) {
 	for i := range clients {
 		names[i%rooms] = fmt.Sprint("room", i%rooms)
 		c, _ := r.enter(names[i%rooms], uint32(i+1))
+		go c.keepPinging()
 		go func() {
 			for {
-				if _, _, err := c.ws.Read(context.Background()); err != nil {
+				_, message, err := c.ws.Read(context.Background())
+				if err != nil {
 					return
 				}
-				told.Done()
+				if bytes.Contains(message, []byte("ufragufrag")) {
+					told.Done()
+				}
 			}
 		}()
 	}
@@ -71,11 +76,13 @@ func (c *caller) linger() {
 			_, _, err = c.ws.Read(ctx)
 		}
 	}()
-	go func() {
-		for c.ws.Write(ctx, websocket.MessageBinary, ping) == nil {
-			time.Sleep(5 * time.Second)
-		}
-	}()
+	go c.keepPinging()
+}
+
+func (c *caller) keepPinging() {
+	for c.ws.Write(c.t.Context(), websocket.MessageBinary, ping) == nil {
+		time.Sleep(5 * time.Second)
+	}
 }
 
 func (l *live) gatewayUsage() cluster.Usage {
