@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -39,6 +40,7 @@ const (
 type client struct {
 	g      *gateway
 	socket *socket.Socket
+	conn   net.Conn
 	remote string
 	// forwardedFor is what the client or its proxies claim, and is only for the log.
 	forwardedFor string
@@ -58,7 +60,7 @@ func (g *gateway) accept(w http.ResponseWriter, r *http.Request) {
 	}
 	forwardedFor := fmt.Sprintf("%.*s", maxForwardedFor, strings.Join(r.Header.Values("X-Forwarded-For"), ", "))
 	// Returning frees all that net/http holds for the request.
-	go (&client{g: g, socket: s, remote: r.RemoteAddr, forwardedFor: forwardedFor, connected: time.Now()}).serve()
+	go (&client{g: g, socket: s, conn: connOf(r), remote: r.RemoteAddr, forwardedFor: forwardedFor, connected: time.Now()}).serve()
 }
 
 func (c *client) serve() {
@@ -81,6 +83,7 @@ func (c *client) serve() {
 	}
 
 	clientsGauge.Dec()
+	g.connections.forget(c.conn)
 	g.mu.Lock()
 	delete(g.clients, c)
 	g.mu.Unlock()

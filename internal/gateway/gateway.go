@@ -68,6 +68,7 @@ type gateway struct {
 	relay       *Relay
 	store       *shards.Set
 	rooms       *rooms
+	connections *connections
 	fleet       *fleet
 	health      health
 	stopping    atomic.Bool
@@ -81,15 +82,19 @@ func Run(ctx context.Context, cfg Config) error {
 	defer func() { _ = cfg.Listener.Close() }()
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
+	limit, err := connectionLimit()
+	if err != nil {
+		return err
+	}
 	listener, dialing := cfg.Listener, running
 	if _, sockets := listener.(*net.TCPListener); sockets {
-		poller, err := tick.Start(running)
+		poller, err := tick.Start(running, func(waiting int) { waitingGauge.Set(float64(waiting)) })
 		if err != nil {
 			return err
 		}
 		listener, dialing = poller.Listener(listener), link.WithDialer(running, poller)
 	}
-	g := start(dialing, cfg)
+	g := start(dialing, cfg, newConnections(limit))
 	if err := ops.Start(running, ops.Config{Role: "gateway", Address: cfg.Ops, Ready: g.ready}); err != nil {
 		return err
 	}
@@ -105,6 +110,8 @@ func Run(ctx context.Context, cfg Config) error {
 		WriteTimeout:   time.Minute,
 		IdleTimeout:    httpIdleTimeout,
 		MaxHeaderBytes: 64 << 10,
+		ConnContext:    withConn,
+		ConnState:      g.connections.track,
 		ErrorLog:       slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 	}
 	defer func() { _ = server.Close() }()
@@ -146,8 +153,8 @@ func (g *gateway) serveReadiness(w http.ResponseWriter, _ *http.Request) {
 	_, _ = io.WriteString(w, "ok\n")
 }
 
-func start(ctx context.Context, cfg Config) *gateway {
-	g := &gateway{ctx: ctx, credentials: cfg.Credentials, relay: cfg.Relay, clients: map[*client]struct{}{}}
+func start(ctx context.Context, cfg Config, conns *connections) *gateway {
+	g := &gateway{ctx: ctx, connections: conns, credentials: cfg.Credentials, relay: cfg.Relay, clients: map[*client]struct{}{}}
 	g.rooms = newRooms(g, len(cfg.Shards))
 	g.fleet = newFleet(g)
 	g.health.verdicts = make([]atomic.Int32, len(cfg.Shards))

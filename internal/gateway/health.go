@@ -42,6 +42,9 @@ func (g *gateway) ready() error {
 	if err := g.store.Refusal(); err != nil {
 		return err
 	}
+	if g.connections.full() {
+		return errNoFiles
+	}
 	for shard := range g.health.verdicts {
 		switch v, synced := g.health.verdict(shard), g.rooms.synced(shard); {
 		case v == shardCutOff, v == shardUnreachable && synced:

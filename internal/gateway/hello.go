@@ -50,6 +50,7 @@ func (c *client) join(m *signalpb.Join) *signalpb.Error {
 		issuedUs = claims.Issued.UnixMicro()
 	}
 	hellos.WithLabelValues("join").Inc()
+	c.g.connections.prove(c.conn)
 	c.sit(claims.Room, nil, &clientSession{
 		secret:       m.GetSecret(),
 		expectedSize: claims.ExpectedSize,
@@ -80,6 +81,9 @@ func (c *client) resume(m *signalpb.Resume) *signalpb.Error {
 		return failure(signalpb.Error_CODE_RESUME, cutOffMessage)
 	}
 	ticket := c.g.openTicket(m.GetRoom(), m.GetTicket())
+	if ticket != nil {
+		c.g.connections.prove(c.conn)
+	}
 	s := &clientSession{secret: m.GetSecret(), position: m.GetPosition(), ssrcs: m.GetSsrcs(), transportSequence: m.GetTransportSequence(), epoch: ticket.GetEpoch(), served: ticket}
 	s.participant.Store(m.GetParticipant())
 	hellos.WithLabelValues("resume").Inc()

@@ -13,6 +13,8 @@ const metricPrefix = "lantern_gateway_"
 var (
 	clientsGauge     = gauge("clients", "Open client connections.")
 	roomsGauge       = gauge("rooms", "Rooms with a client on this gateway.")
+	waitingGauge     = gauge("clients_waiting", "Connections whose input waits for the gateway to catch up.")
+	unprovenGauge    = gauge("connections_unproven", "Connections to the public port that belong to no participant, admin calls included.")
 	workersGauge     = gauge("workers", "Workers that the gateway keeps a link to.")
 	workersLostGauge = gauge("workers_lost", "Workers whose link is closed or silent.")
 	shardsDownGauge  = gauge("shards_unavailable", "Store shards without a leader in reach.")
@@ -25,6 +27,7 @@ var (
 	laggards         = counters("slow_clients_total", "Clients cut off for not reading.").WithLabelValues()
 	advice           = counters("try_elsewhere_total", "Times that a client was asked to try another gateway.").WithLabelValues()
 	directoryEntries = counters("directory_entries_total", "Claims and deletions received from the store, copies included.").WithLabelValues()
+	connectionsShed  = counters("connections_shed_total", "Unproven connections that were closed to make room.").WithLabelValues()
 	handoffs         = counters("handoffs_total", "Rooms followed to a new epoch.").WithLabelValues()
 
 	reattachSeconds = promauto.NewHistogram(prometheus.HistogramOpts{

@@ -123,7 +123,9 @@ func (s *clientSession) attached(m *signalpb.Attached) {
 	} else if s.handedOff {
 		reattachSeconds.Observe(time.Since(r.followed).Seconds())
 	}
-	s.attachment++
+	if s.attachment++; s.attachment == 1 {
+		r.g.connections.prove(s.client.conn)
+	}
 	s.worker.noteAttached(s.session, personOf(r.name, s.participant.Load()))
 	for _, dropped := range s.unsent {
 		s.overtake(dropped.GetCounter())

@@ -29,7 +29,8 @@ type Poller struct {
 }
 
 // Start returns a poller that runs until ctx ends, and then closes its connections.
-func Start(ctx context.Context) (*Poller, error) {
+// After each poll it tells observe how many connections are left waiting.
+func Start(ctx context.Context, observe func(waiting int)) (*Poller, error) {
 	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
 		return nil, os.NewSyscallError("epoll_create1", err)
@@ -41,11 +42,11 @@ func Start(ctx context.Context) (*Poller, error) {
 	}
 	context.AfterFunc(ctx, alarm.close)
 	p := &Poller{epoll: epoll, alarm: alarm, queue: newQueue(), stopped: ctx.Done(), conns: map[int32]*conn{}}
-	go p.run(ctx)
+	go p.run(ctx, observe)
 	return p, nil
 }
 
-func (p *Poller) run(ctx context.Context) {
+func (p *Poller) run(ctx context.Context, observe func(waiting int)) {
 	defer p.stop()
 	events, ready := make([]unix.EpollEvent, batch), make([]*conn, batch)
 	for ctx.Err() == nil {
@@ -61,7 +62,9 @@ func (p *Poller) run(ctx context.Context) {
 			}
 		}
 		clear(ready[:count])
-		switch behind := p.queue.serve(time.Now()); {
+		behind := p.queue.serve(time.Now())
+		observe(len(p.queue.waiting))
+		switch {
 		case count == batch:
 		case behind:
 			select {

@@ -11,7 +11,7 @@ import (
 type Poller struct{}
 
 // Start returns a Poller.
-func Start(context.Context) (*Poller, error) { return new(Poller), nil }
+func Start(context.Context, func(waiting int)) (*Poller, error) { return new(Poller), nil }
 
 func (*Poller) accept(from net.Listener) (net.Conn, error) { return from.Accept() }
 

@@ -1,0 +1,79 @@
+package gateway_test
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/coder/websocket"
+
+	"github.com/lanternwork/lantern/internal/sim/cluster/clustertest"
+	"github.com/lanternwork/lantern/internal/sim/standstill"
+)
+
+// limitFiles starts the gateway again under a limit on open files.
+func (l *live) limitFiles(files int) {
+	script := filepath.Join(l.t.TempDir(), "limited")
+	must(l.t, os.WriteFile(script, fmt.Appendf(nil, "#!/bin/sh\nulimit -n %d\nexec '%s' \"$@\"\n", files, clustertest.Binary(l.t)), 0o700))
+	g := l.Process("g1")
+	g.SetBinary(script)
+	must(l.t, g.Kill())
+	must(l.t, g.Restart(l.t.Context()))
+	must(l.t, g.Ready(l.t.Context()))
+}
+
+// readiness asks the ops port on a connection of its own.
+func (l *live) readiness() string {
+	ctx, cancel := context.WithTimeout(l.t.Context(), patience)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+l.Process("g1").Ops.String()+"/readyz", nil)
+	must(l.t, err)
+	response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
+	must(l.t, err)
+	defer func() { _ = response.Body.Close() }()
+	text, err := io.ReadAll(response.Body)
+	must(l.t, err)
+	return string(text)
+}
+
+func TestIdleSocketsKeepNobodyOutAndEndNoCall(t *testing.T) {
+	const files = 128
+	l := startLive(t, 1)
+	l.limitFiles(files)
+	ada := l.enter("r", "ada")
+	for i := range 2 * files {
+		if i < files/4 {
+			l.dial()
+			continue
+		}
+		conn, err := net.Dial("tcp", l.Process("g1").Listen.String())
+		must(t, err)
+		defer func() { _ = conn.Close() }()
+	}
+	machine := standstill.Watch(t)
+	l.enter("r", "bob")
+	if got, took := l.readiness(), machine.Elapsed(); got != "ok\n" || took > 3*time.Second {
+		t.Errorf("a join and a check took %v, and the check got %q", took, got)
+	}
+	ada.quiet()
+
+	for i := 2; i < files/2; i++ {
+		l.enter("r", fmt.Sprint("guest", i))
+	}
+	if got := l.readiness(); !strings.Contains(got, "open files") {
+		t.Errorf("a full gateway's check got %q", got)
+	}
+	if _, _, err := websocket.Dial(t.Context(), l.url+"/v1/signal", nil); err == nil { //nolint:bodyclose // The library closes it.
+		t.Error("a full gateway took another client")
+	}
+	ada.quiet()
+	_ = ada.ws.CloseNow()
+	eventually(t, func() bool { return l.readiness() == "ok\n" })
+}
