@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -106,9 +107,9 @@ func (o *owner) deliver(position uint64) {
 		o.broadcast(m, r.Readers, o.people[r.Actor], o.crowdWait())
 		return
 	}
-	o.people[r.Actor].tell(m)
+	o.people[r.Actor].deliver(m)
 	if r.Other != r.Actor {
-		o.people[r.Other].tell(m)
+		o.people[r.Other].deliver(m)
 	}
 	for _, s := range o.audience.fullFeed {
 		if id := s.person.id; id != r.Actor && id != r.Other {
@@ -117,18 +118,42 @@ func (o *owner) deliver(position uint64) {
 	}
 }
 
+// deliver is tell for an event, which must not overtake the history that a session still lacks.
+func (p *person) deliver(m *clusterpb.FromWorker) {
+	if p == nil {
+		return
+	}
+	for _, s := range p.sessions {
+		if !s.behind {
+			s.send(m)
+		}
+	}
+}
+
+// feedOf yields the positions of a participant's events, after one and through another.
+func (o *owner) feedOf(p *person, after, through uint64) iter.Seq[uint64] {
+	// The index forgets those who have left, from when that is proposed.
+	every := p.grants.GetFullFeed() || o.state.Member(p.id) == nil
+	return func(yield func(uint64) bool) {
+		for at := range o.journal.feeds.candidates(p.id, every, after, through) {
+			if o.journal.at(at).seenBy(p) && !yield(at) {
+				return
+			}
+		}
+	}
+}
+
+func retiredKey() *signalpb.Error {
+	return rejoin("a message that was missed is sealed under a retired key")
+}
+
 // replay sends a participant's feed after one position and through another.
 func (o *owner) replay(s *session, p *person, after, position uint64) {
 	sent := after
-	// The index forgets those who have left, from when that is proposed.
-	every := p.grants.GetFullFeed() || o.state.Member(p.id) == nil
-	for at := range o.journal.feeds.candidates(p.id, every, after, position) {
-		if !o.journal.at(at).seenBy(p) {
-			continue
-		}
+	for at := range o.feedOf(p, after, position) {
 		event := o.journal.encoded(at)
 		if event == nil {
-			o.hangUp(s, rejoin("a message that was missed is sealed under a retired key"))
+			o.hangUp(s, retiredKey())
 			return
 		}
 		s.send(delivery(at, event))
@@ -158,6 +183,8 @@ func (o *owner) finishFeed(s *session, attach *clusterpb.Attach) {
 		case !gone.holds(attach.Secret):
 		case entry.Event.GetJoined() != nil:
 			from = position // Nothing from before the join is this participant's to see.
+		case o.missed(gone, from, position) > shortHistory:
+			return // That is too much to send at once, to a client that is out of the call anyway.
 		default:
 			o.replay(s, gone, from, position)
 			return
@@ -178,6 +205,13 @@ func (o *owner) settleTalkers(now time.Duration) {
 	if o.talkers == nil && o.handoff.claim.Previous != nil && now-o.since >= talkersSettle {
 		o.talkers = &signalpb.Talkers{}
 		o.broadcast(o.talkersMessage(), false, nil, o.crowdWait())
+	}
+}
+
+// sendTalkers tells a session who is talking. One that resumes may still show somebody who has stopped.
+func (o *owner) sendTalkers(s *session, resumes bool) {
+	if len(o.talkers.GetTracks()) > 0 || o.talkers != nil && resumes {
+		s.send(o.talkersMessage())
 	}
 }
 

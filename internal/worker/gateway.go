@@ -40,6 +40,9 @@ type session struct {
 	storeHint bool
 	// person is the owner's alone. It is nil until the client has been attached.
 	person *person
+	// So are these. A session that is behind gets its feed from a sweep, and has had it through position.
+	behind   bool
+	position uint64
 }
 
 func (w *worker) serveGateway(c *link.Conn) {

@@ -121,6 +121,11 @@ func (o *owner) neededHistory() need {
 		if len(p.sessions) == 0 {
 			n.since = min(n.since, p.detachedAt-feedLag)
 		}
+		for _, s := range p.sessions {
+			if s.behind {
+				n.after = min(n.after, s.position)
+			}
+		}
 		// What it was sent when it resumed may not have arrived.
 		if p.resumedAt != 0 && p.attachedUntil(now)-p.resumedAt < feedLag {
 			n.after = min(n.after, p.resumedFrom)

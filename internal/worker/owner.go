@@ -88,6 +88,7 @@ type owner struct {
 	sessions map[*session]bool
 	held     []heldSession
 	audience audience
+	catchUp  catchUp
 	// talkers is nil until this owner has listened for long enough to know them.
 	talkers *signalpb.Talkers
 
@@ -228,6 +229,12 @@ func (o *owner) tick() {
 	}
 	o.ticked, o.due = now, now+tickInterval-o.worker.now()%tickGrid
 	if o.phase == starting || o.wanted != 0 || now-o.since < settleTime && (o.phase != running || o.handoff.previous != nil) {
+		o.due = now + busyTickInterval
+	}
+	for i := range o.catchUp {
+		o.advance(&o.catchUp[i])
+	}
+	if o.catchUp.busy() {
 		o.due = now + busyTickInterval
 	}
 	o.tickHandoff(now)

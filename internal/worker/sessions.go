@@ -171,7 +171,6 @@ func (o *owner) welcome(s *session, p *person, position uint64, roster *signalpb
 		o.hangUp(p.sessions[0], &signalpb.Error{Code: signalpb.Error_CODE_RESUME, Message: "the participant has newer connections"})
 	}
 	s.person, p.sessions = p, append(p.sessions, s)
-	o.audience.add(s)
 
 	attached := &signalpb.Attached{
 		Room: o.name, Participant: p.id, Worker: o.worker.name,
@@ -181,14 +180,11 @@ func (o *owner) welcome(s *session, p *person, position uint64, roster *signalpb
 		attached.Grants = room.Explicit(p.grants)
 	}
 	s.send(forClient(o.epoch, &signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Attached{Attached: attached}}))
-	o.replay(s, p, position, o.journal.committed)
+	o.startFeed(s, position)
 	if s.person == nil {
 		return
 	}
-	// Somebody who resumes may still show a talker who has stopped.
-	if len(o.talkers.GetTracks()) > 0 || o.talkers != nil && roster == nil {
-		s.send(o.talkersMessage())
-	}
+	o.sendTalkers(s, roster == nil)
 	if len(p.paused) > 0 {
 		s.send(o.pausedMessage(p))
 	}
@@ -253,7 +249,9 @@ func (o *owner) hangUp(s *session, reason *signalpb.Error) {
 func (o *owner) unbind(s *session) {
 	delete(o.sessions, s)
 	if p := s.person; p != nil {
-		o.audience.remove(s)
+		if !s.behind {
+			o.audience.remove(s)
+		}
 		s.person, p.sessions = nil, slice.Without(p.sessions, s)
 		p.absentSince, p.detachedAt = o.awake, o.clock()
 	}

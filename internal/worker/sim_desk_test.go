@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/encoding/prototext"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -21,6 +22,8 @@ type desk struct {
 	room     string
 	links    map[*simWorker]*simConn
 	sessions []*deskSession
+	// carried is the size of all that workers have sent.
+	carried int
 }
 
 // deskSession keeps what a worker has said on one session.
@@ -82,6 +85,7 @@ func (d *desk) send(claim *logpb.Claim, m *clusterpb.ToWorker) *deskSession {
 		d.links[sw] = near
 		sw.serve(far)
 		listen(near, func(m *clusterpb.FromWorker) {
+			d.carried += proto.Size(m)
 			for _, id := range m.Sessions {
 				d.sessions[id-1].handle(m)
 			}
@@ -105,6 +109,7 @@ func (s *deskSession) handle(m *clusterpb.FromWorker) {
 	case message.GetClosed() != nil:
 		s.closed = message.GetClosed()
 	case m.GetDelivery() != nil:
+		s.d.w.require(m.GetDelivery().Position >= s.position, "P2", "a feed goes back from %d to %d", s.position, m.GetDelivery().Position)
 		if s.position = m.GetDelivery().Position; len(m.GetDelivery().Event) > 0 {
 			event := &signalpb.Event{}
 			if mustUnmarshal(m.GetDelivery().Event, event); len(event.GetMessage().GetData()) > 1000 {

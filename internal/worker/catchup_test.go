@@ -1,0 +1,66 @@
+//go:build !race
+
+package worker
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+func TestThoseFarBehindShareOnePacedCopyOfTheHistory(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		sender := d.join(d.pass("sender"))
+		var away []*deskSession
+		for i := range 40 {
+			away = append(away, d.join(d.pass(fmt.Sprint(i))))
+		}
+		// They lose their connections one after another, while 4 MiB go by.
+		for i := range 256 {
+			if i < len(away) {
+				away[i].link.Send(&clusterpb.ToWorker{Session: away[i].id, Kind: &clusterpb.ToWorker_Detach{Detach: &clusterpb.Detach{}}})
+			}
+			sender.submit(messageOf(room.MaxMessage))
+			d.w.run(20 * ms)
+		}
+		private := fmt.Sprintf(`message {topic: "private" to: %d}`, away[0].attached.Participant)
+		sender.ask(private)
+
+		before := d.carried
+		var back []*deskSession
+		for _, s := range away {
+			attach := &clusterpb.Attach{Room: d.room, Epoch: d.claim().Epoch, Secret: s.secret, Participant: s.attached.Participant, Position: s.position}
+			back = append(back, d.send(d.claim(), &clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Attach{Attach: attach}}))
+		}
+		d.w.run(200 * ms)
+		expect(t, "everybody has a route", slices.ContainsFunc(back, func(s *deskSession) bool { return s.attached == nil }), false)
+		sender.ask(private)
+		if burst := d.carried - before; burst > 1<<20 {
+			t.Errorf("%d MiB are sent in the first moment", burst>>20)
+		}
+		// Somebody who has missed little does not wait for them.
+		sender.position -= 10
+		brief := sender.resume()
+		d.w.run(200 * ms)
+		expect(t, "the position of one who was briefly away", brief.position, d.w.store.table.Room(d.room).End)
+
+		d.w.run(3 * time.Second)
+		brief.ask(`message {topic: "last"}`)
+		if total := d.carried - before; total > 5<<20 {
+			t.Errorf("%d MiB cross the link for a history of 4", total>>20)
+		}
+		for i, s := range back {
+			messages := slices.DeleteFunc(slices.Concat(away[i].events, s.events), func(e *signalpb.Event) bool { return e.GetMessage() == nil })
+			want := 256 + 1
+			if i == 0 {
+				want += 2
+			}
+			expect(t, fmt.Sprint("messages to ", i), len(messages), want)
+		}
+	})
+}
