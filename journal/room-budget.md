@@ -37,6 +37,20 @@ moved every 20 s was never trimmed (`TestARoomThatKeepsMovingHasItsHistoryTrimme
 The outage turned out to be the wrong question. What matters is who may still resume: anybody without a connection holds the
 history, for however long. With that rule the claims in the log can serve as marks, on the room's clock.
 
+## History for many at once
+
+`chatty-room.yaml` still failed, at its kill. 300 clients that never read were cut off and resumed, again and again, and each was sent its own copy of 8 MB.
+The worker reached 1.8 GB and was declared failed. In `TestThoseFarBehindShareOnePacedCopyOfTheHistory`, a history of 4 MiB cost the link 148.
+
+| Option | Verdict |
+| --- | --- |
+| A rate for the room's history, shared among its sessions | 1,000 people who were away for 10 s need 1.6 GB. At any safe rate they never catch up |
+| A window for each session, which the gateway opens as the client reads | Stops the stalled readers, but those 1,000 still cost a copy each, and it needs both ends upgraded |
+| **A sweep through the log that takes every lagging session along** | Chosen |
+
+Sessions that each went at their own pace would never meet, so a sweep starts from the one that is furthest behind, and latecomers behind it wait for the next pass.
+A second sweep serves those who have missed under 1 MiB. The scenario then passed, with 484 MiB for both workers and a gap p99 of 105 ms at the kill (one run).
+
 ## The admission queue
 
 Retried joins were exempt from its bound, since one that may have committed must not be refused: 8,176 waited in

@@ -64,3 +64,27 @@ and after 80 s they overstate this cost.
 For a while the tails seemed to stay. The benchmark ran at a high priority beside other jobs, but Linux's
 autogroup scheduling applies `nice` only within a session. With its group's priority raised, kills
 went from a p99 of 183-243 ms to 135-171. A few other commits lay between those runs, so the priority may not be all of it.
+
+## Loading during the wait
+
+`BenchmarkTakeover` is a successor's whole work on one core, from the Assigns until everybody is attached. In milliseconds of one busy machine, in turns:
+
+| Rooms | Cold | Prepared | Prepared, and with the changes below |
+| --- | --- | --- | --- |
+| 150 of 14 | 97 | 47 | 44 |
+| One of 1,500 | 57 | 35 | 29 |
+| 1,000 of 2 | 103 | 68 | 70 |
+
+Repeats differ by a fifth, so only preparing and the large room's gain are real. Small rooms spread over all cores. What remains for the room of 1,500:
+
+| Part | ms | Runs on |
+| --- | --- | --- |
+| Deriving keys | 7 | Each of the room's loops' share, side by side |
+| Building members and senders | 7 | The same |
+| Peers, demands and routes | 5 | One core |
+| Attaching | 5, and 11 before | One core |
+
+So its floor with several loops is the 10 ms on one core. Keys could be derived ahead too. We left that: a preparation that holds no key cannot send, whatever else goes wrong.
+
+- **Resumes** looked at every record since the client's position, mostly other people's subscriptions. An index of the public events, and of each participant's last private one, skips them.
+- **Departures** scanned every track, and then every subscription. Replaying a room of 3,000 that 2,675 had just left went from 197 ms to 30 (`BenchmarkReplayAnExodus`).
