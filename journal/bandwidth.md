@@ -213,3 +213,10 @@ which it protects only at high loss. Real speech was not tested.
 ## Not tested
 
 Bursts of loss, of which redundancy repairs only the last packet. Real radio links, competing TCP flows, policers, and queues with active management.
+
+## When the thin link is the worker's
+
+Each estimator takes a worker's own congested link for its viewer's, and cuts video. The cure then hides the fault, and the estimates went along to the next owner, where video took many seconds to return.
+
+So a worker counts who suffers: a tenth of 50 packets lost, a queue, or an overload in the last 2 s. A sample of 30 would mark one viewer in five at 5% loss, by arithmetic. The brake does not count, as every keyframe can set it off.
+When half of the people suffer for 500 ms, in two rooms at least, the worker is impaired, and for 10 s gives no estimate to the log or a successor. A viewer whose own link is thin then overloads it once more, as a newcomer does.

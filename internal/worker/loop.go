@@ -77,8 +77,9 @@ type loop struct {
 	worked, measured    time.Duration
 	usualPass, lastPass time.Duration
 	// behind is the part of worked that was spent in passes that fell behind.
-	behind  time.Duration
-	shedder shedder
+	behind     time.Duration
+	shedder    shedder
+	impairment impairment
 
 	partitions []*partition
 	// tasked are those with tasks to run, and backlogged counts those with video left over.
@@ -149,6 +150,7 @@ func (l *loop) run(ctx context.Context) {
 		}
 		l.passed.Store(0)
 		l.busy.Store(0)
+		l.impairment.tally.Store(nil)
 		l.shedder = shedder{}
 		l.overloaded.Store(false)
 		select {
@@ -176,6 +178,7 @@ func (l *loop) pass() time.Duration {
 	if l.advance(); l.now >= l.tickDue {
 		l.tickDue = l.now + forward.TickInterval
 		each(l, l.partitions, l.tick)
+		l.surveySuffering()
 	}
 	each(l, l.partitions, l.flush)
 	l.socket.Flush()

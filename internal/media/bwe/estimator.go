@@ -73,6 +73,9 @@ func (e *Estimator) Estimate() int { return e.estimate }
 // Lost returns how many packets feedback has missed. It falls again for those that were only late.
 func (e *Estimator) Lost() int64 { return e.history.lost }
 
+// Reported returns how many packets feedback has told the fate of.
+func (e *Estimator) Reported() int64 { return e.history.packets }
+
 // Congested reports that the link has a queue, so that its losses may be overflow.
 func (e *Estimator) Congested() bool { return e.detector.queue > shortQueue }
 

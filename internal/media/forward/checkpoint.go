@@ -43,10 +43,10 @@ func (m *Member) progress(now time.Duration) *logpb.Progress {
 			streams = append(streams, news)
 		}
 	}
-	if slots == nil && streams == nil && !m.downlink.stale() && m.transportSequence-m.loggedTransportSequence < index.TransportStep {
+	if slots == nil && streams == nil && !m.downlink.stale(m.ownEstimate()) && m.transportSequence-m.loggedTransportSequence < index.TransportStep {
 		return nil
 	}
-	m.loggedTransportSequence, m.downlink.logged = m.transportSequence, m.downlink.Estimate()
+	m.loggedTransportSequence, m.downlink.logged = m.transportSequence, m.ownEstimate()
 	return &logpb.Progress{
 		Participant: m.id, KeyedAt: m.keyedAt, Slots: slots, Inbound: streams,
 		TransportSequence: m.transportSequence, Downlink: uint32(m.downlink.logged),

@@ -84,11 +84,13 @@ func (m *Member) transportFeedback(packet feedback.Packet, now time.Duration) {
 	m.departure.fedBack = now
 	before, lost := m.downlink.Estimate(), m.downlink.Lost()
 	changed := m.downlink.Feedback(packet, now)
+	m.suffering.observe(&m.downlink)
 	if m.downlink.lossiness.observe(lost, m.downlink.Lost(), m.downlink.Congested(), now); !changed {
 		return
 	}
 	if before == 0 || m.downlink.Estimate() < before {
 		m.room.counts.Overloads++
+		m.suffering.overloaded = now
 	}
 	m.downlink.changed = 0
 	m.allocate(now)
@@ -341,9 +343,13 @@ func (m *Member) resumeDownlink(estimate uint32, now time.Duration) {
 // weighed here, so that a drain costs no keyframe.
 func (m *Member) importDownlink(estimate uint32, now time.Duration) {
 	m.downlink.audioBytes = m.audioBytes()
-	if m.downlink.Start(int(estimate)); estimate == 0 {
+	if estimate == 0 {
+		// The log may have one that the old owner has since come to distrust.
+		m.downlink.Estimator = bwe.Estimator{}
+		m.allocate(now)
 		return
 	}
+	m.downlink.Start(int(estimate))
 	m.downlink.due, m.downlink.limited = now+meterWindow+allocateInterval, true
 	for i := index.FirstVideo; i < len(m.slots); i++ {
 		s := &m.slots[i]
@@ -353,8 +359,8 @@ func (m *Member) importDownlink(estimate uint32, now time.Duration) {
 	}
 }
 
-// stale reports that the log should hear of the estimate.
-func (d *downlink) stale() bool {
-	moved := d.Estimate() - d.logged
+// stale reports that the log should hear of an estimate.
+func (d *downlink) stale(estimate int) bool {
+	moved := estimate - d.logged
 	return max(moved, -moved) > d.logged/loggedEstimateError
 }

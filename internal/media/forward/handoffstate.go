@@ -160,7 +160,7 @@ func (m *Member) exportState(now time.Duration) *clusterpb.MemberState {
 	}
 	state := &clusterpb.MemberState{
 		Participant: m.id, KeyedAt: m.keyedAt, Live: m.live,
-		TransportSequence: m.transportSequence, RoundTrip: int64(m.roundTrip), Downlink: uint32(m.downlink.Estimate()),
+		TransportSequence: m.transportSequence, RoundTrip: int64(m.roundTrip), Downlink: uint32(m.ownEstimate()),
 		LossyUntil: int64(m.downlink.lossiness.until),
 	}
 	for i := range m.slots {

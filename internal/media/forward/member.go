@@ -68,6 +68,7 @@ type Member struct {
 	reports
 	quality   Quality
 	departure departure
+	suffering suffering
 	// unknown is the index state of any SSRC that is not in inbound.
 	unknown index.Source
 }
