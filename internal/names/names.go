@@ -19,6 +19,11 @@ func CheckRoom(name string) error {
 			return fmt.Errorf("the room name may not contain %q, which is part of the admin API's paths", route)
 		}
 	}
+	for _, route := range []string{"/participants", "/log"} {
+		if strings.HasSuffix(name, route) {
+			return fmt.Errorf("the room name may not end with %q, which is part of the admin API's paths", route)
+		}
+	}
 	return check("room name", name)
 }
 

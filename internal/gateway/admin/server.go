@@ -31,6 +31,8 @@ import (
 const (
 	maxBody     = 128 << 10
 	callTimeout = 10 * time.Second
+	// anyOther is the pattern of the calls that the API does not have.
+	anyOther = "/v1/"
 )
 
 var calls = promauto.NewCounterVec(prometheus.CounterOpts{
@@ -50,6 +52,7 @@ type Config struct {
 type call struct {
 	Config
 	*http.Request
+	route  route
 	rooms  *roomReader
 	claims token.Claims
 	query  url.Values
@@ -59,41 +62,51 @@ type call struct {
 	rawBody []byte
 }
 
+type route struct {
+	handle func(*call) (proto.Message, error)
+	// option is the one parameter, if any, that the query may have besides the path's names.
+	option string
+}
+
+var routes = map[string]route{
+	"GET /v1/status":                    {(*call).status, ""},
+	"GET /v1/workers":                   {(*call).listWorkers, ""},
+	"PUT /v1/workers/{worker}/drain":    {(*call).drain, ""},
+	"PUT /v1/workers/{worker}/cordon":   {(*call).cordon, ""},
+	"DELETE /v1/workers/{worker}/drain": {(*call).undrain, ""},
+
+	"GET /v1/rooms":            {(*call).listRooms, ""},
+	"POST /v1/rooms":           {(*call).createRoom, ""},
+	"GET /v1/rooms/{room}":     {(*call).showRoom, ""},
+	"GET /v1/rooms/{room}/log": {(*call).readLog, "from"},
+
+	"GET /v1/rooms/{room}/participants/{identity}": {(*call).showPerson, ""},
+
+	"DELETE /v1/rooms/{room}":                                   {(*call).endRoom, "life"},
+	"PUT /v1/rooms/{room}/metadata":                             {(*call).setMetadata, "life"},
+	"POST /v1/rooms/{room}/messages":                            {(*call).sendMessage, "life"},
+	"POST /v1/rooms/{room}/tracks/{track}/mute":                 {(*call).mute, "life"},
+	"DELETE /v1/rooms/{room}/participants/{identity}":           {(*call).remove, "life"},
+	"PATCH /v1/rooms/{room}/participants/{identity}/attributes": {(*call).setAttributes, "life"},
+	"DELETE /v1/rooms/{room}/removals/{identity}":               {(*call).readmit, "life"},
+}
+
 // Handler serves the API under /v1/.
 func Handler(cfg Config) http.Handler {
 	mux, rooms := http.NewServeMux(), newRoomReader(cfg.read)
-	for pattern, handle := range map[string]func(*call) (proto.Message, error){
-		"GET /v1/status":                    (*call).status,
-		"GET /v1/workers":                   (*call).listWorkers,
-		"PUT /v1/workers/{worker}/drain":    (*call).drain,
-		"PUT /v1/workers/{worker}/cordon":   (*call).cordon,
-		"DELETE /v1/workers/{worker}/drain": (*call).undrain,
-
-		"GET /v1/rooms":            (*call).listRooms,
-		"POST /v1/rooms":           (*call).createRoom,
-		"GET /v1/rooms/{room}":     (*call).showRoom,
-		"GET /v1/rooms/{room}/log": (*call).readLog,
-
-		"GET /v1/rooms/{room}/participants/{identity}": (*call).showPerson,
-
-		"DELETE /v1/rooms/{room}":                                   (*call).endRoom,
-		"PUT /v1/rooms/{room}/metadata":                             (*call).setMetadata,
-		"POST /v1/rooms/{room}/messages":                            (*call).sendMessage,
-		"POST /v1/rooms/{room}/tracks/{track}/mute":                 (*call).mute,
-		"DELETE /v1/rooms/{room}/participants/{identity}":           (*call).remove,
-		"PATCH /v1/rooms/{room}/participants/{identity}/attributes": (*call).setAttributes,
-		"DELETE /v1/rooms/{room}/removals/{identity}":               (*call).readmit,
-
-		"/v1/": (*call).unknown,
-	} {
+	add := func(pattern string, to route) {
 		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
-			serve(&call{Config: cfg, Request: r, rooms: rooms}, handle, w)
+			serve(&call{Config: cfg, Request: r, route: to, rooms: rooms}, w)
 		})
 	}
+	for pattern, to := range routes {
+		add(pattern, to)
+	}
+	add(anyOther, route{handle: (*call).unknown})
 	return mux
 }
 
-func serve(c *call, handle func(*call) (proto.Message, error), w http.ResponseWriter) {
+func serve(c *call, w http.ResponseWriter) {
 	ctx, cancel := context.WithTimeout(c.Context(), callTimeout)
 	defer cancel()
 	c.Request = c.WithContext(ctx)
@@ -101,7 +114,7 @@ func serve(c *call, handle func(*call) (proto.Message, error), w http.ResponseWr
 	err := c.authenticate()
 	admitted := err == nil
 	if admitted {
-		body, err = handle(c)
+		body, err = c.route.handle(c)
 	}
 
 	status, code := http.StatusOK, "ok"
@@ -136,6 +149,9 @@ func (c *call) authenticate() (err error) {
 	}
 	if !c.claims.Grants.Admin {
 		return refusal(signalpb.Error_CODE_FORBIDDEN, "the token lacks the admin grant")
+	}
+	if c.Pattern == anyOther {
+		return c.allow("")
 	}
 	if err := c.resolveNames(); err != nil {
 		return err

@@ -2,7 +2,6 @@ package admin
 
 import (
 	"net/url"
-	"slices"
 	"strings"
 	"unicode"
 
@@ -42,7 +41,7 @@ func fragile(name string) bool {
 }
 
 // resolveNames reads the query, and puts its names in their places in the path. An
-// empty parameter is refused, since leaving one out usually means more.
+// empty or unknown parameter is refused, since leaving one out usually means more.
 func (c *call) resolveNames() (err error) {
 	if c.query, err = url.ParseQuery(c.URL.RawQuery); err != nil {
 		return refusal(signalpb.Error_CODE_INVALID, "the query is malformed: %v", err)
@@ -51,7 +50,9 @@ func (c *call) resolveNames() (err error) {
 		switch {
 		case len(values) > 1 || values[0] == "":
 			return refusal(signalpb.Error_CODE_INVALID, "the parameter %q needs one value that is not empty", key)
-		case !slices.Contains([]string{"room", "identity", "worker"}, key):
+		case key == c.route.option && key != "":
+		case c.PathValue(key) == "":
+			return refusal(signalpb.Error_CODE_INVALID, "%s %s takes no parameter %q", c.Method, c.target(), key)
 		case c.PathValue(key) != inQuery:
 			return refusal(signalpb.Error_CODE_INVALID, "with the parameter %q, the path must have %q in that name's place", key, inQuery)
 		default:
