@@ -78,3 +78,22 @@ So a process that every shard has accepted says so in its hello, is exempt from 
 
 Listing three nodes as three shards needed no rule of its own. Two of them lead to followers, which tunnel to the same leader,
 and that sees one process under two views.
+
+## Nodes that the flags lack
+
+After a shard grew from three nodes to five, a new node could lead that no worker knew, and everything was refused. Tunnels
+alone would mend that, but every link would then pass through a follower, and the new nodes would hear no heartbeats. So nodes
+name each other. An `--advertise` flag for the store was the exact way, and one more thing to get wrong. A node's host in `--peers`
+with its own `--listen` port is right in every shipped deployment, and where it is not, the tunnel still works.
+
+The flags may give the same node under another address, and two links to one leader would take turns with every heartbeat.
+So nodes are matched by name, and until every given node has said its name, one is learnt only if the store's list is the longer.
+`TestWorkersAndGatewaysFindNodesThatTheirFlagsLack` gives two nodes of five and kills both.
+
+## Wall clocks
+
+After all nodes had restarted, the shard's clock took the leader's wall clock. With that 2 s ahead, the next takeover's timestamps
+leapt, and 2 s of video were lost. Going on from the last batch would be as wrong the other way, by the length of the outage. The
+ones whose timestamps must be matched are the workers, and they have kept the time, so each `Hello` brings its sender's reckoning.
+A new leader gets it too, which replaces a rule that let its wall clock add up to 100 ms at every change.
+`TestShardClockRunsOnThroughARestartWithWallClocksAhead` printed "the shard's clock leapt 2s" with the reckoning left out.

@@ -56,7 +56,7 @@ func (s *shard) health() Health {
 		return Prompt
 	}
 	health := Unreachable
-	for _, n := range s.nodes {
+	for _, n := range s.roster.nodes() {
 		switch conn := n.conn.Load(); {
 		case conn == nil || conn.Quiet() >= freshFor:
 		case !n.hasQuorum.Load():

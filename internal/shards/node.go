@@ -33,7 +33,10 @@ const (
 type node struct {
 	shard   *shard
 	address string
-	conn    atomic.Pointer[link.Conn]
+	// learnt means that the address came from the store. The roster's lock guards name.
+	learnt bool
+	name   string
+	conn   atomic.Pointer[link.Conn]
 	// hasQuorum is the node's last word, and counts while its link is not quiet.
 	hasQuorum atomic.Bool
 	// objects means that the node has refused this process's list of shards.
@@ -78,14 +81,19 @@ func (n *node) dial(ctx context.Context) (*link.Conn, error) {
 		return nil, err
 	}
 	n.objects.Store(false)
-	n.hasQuorum.Store(state.GetHasQuorum())
+	n.hear(state)
 	return conn, nil
+}
+
+func (n *node) hear(state *clusterpb.NodeState) {
+	n.hasQuorum.Store(state.GetHasQuorum())
+	n.shard.roster.hear(n, state)
 }
 
 // greet sends a Hello and waits for its answer. It closes the link if it fails.
 func (n *node) greet(ctx context.Context, conn *link.Conn, hello *clusterpb.Hello) (*clusterpb.NodeState, error) {
 	defer context.AfterFunc(ctx, conn.Close)()
-	conn.Send(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Hello{Hello: hello}})
+	conn.Send(&clusterpb.ToStore{TimeUs: n.shard.reckoning(), Kind: &clusterpb.ToStore_Hello{Hello: hello}})
 	var answer clusterpb.FromStore
 	if err := conn.Receive(&answer); err != nil {
 		return nil, fmt.Errorf("no answer to the hello: %w", err)
@@ -100,7 +108,7 @@ func (n *node) greet(ctx context.Context, conn *link.Conn, hello *clusterpb.Hell
 
 func (n *node) refused(conn *link.Conn, m *clusterpb.FromStore) {
 	conn.Close()
-	if m.GetWrongLayout() {
+	if m.GetWrongLayout() && !n.learnt {
 		n.objects.Store(true)
 		n.shard.objected(n.address, m.GetRefusal())
 	}
@@ -117,7 +125,7 @@ func (n *node) read(conn *link.Conn, tunnelled bool) {
 		switch m.GetKind().(type) {
 		case nil:
 			if !tunnelled {
-				n.hasQuorum.Store(m.GetNode().GetHasQuorum())
+				n.hear(m.GetNode())
 				n.shard.tunnel.consider(n, m.GetNode().GetFollowedUs())
 			}
 			if time.Since(answered) >= answerGap {

@@ -24,7 +24,7 @@ const (
 type shard struct {
 	set    *Set
 	index  int
-	nodes  []*node
+	roster roster
 	tunnel tunnel
 	calls  calls
 
@@ -50,17 +50,16 @@ func newShard(set *Set, index int, addresses []string) *shard {
 	s := &shard{set: set, index: index, calls: calls{waiting: map[uint64]*call{}}}
 	s.tunnel = tunnel{shard: s, offers: make(chan *node)}
 	for _, address := range addresses {
-		s.nodes = append(s.nodes, &node{shard: s, address: address})
+		s.roster.given = append(s.roster.given, &node{shard: s, address: address})
 	}
+	s.roster.publish()
 	return s
 }
 
 // connect keeps the shard's links until ctx ends.
 func (s *shard) connect(ctx context.Context) {
 	var links sync.WaitGroup
-	for _, n := range s.nodes {
-		links.Go(func() { n.keep(ctx) })
-	}
+	links.Go(func() { s.roster.connect(ctx) })
 	s.tunnel.keep(ctx)
 	links.Wait()
 
@@ -83,6 +82,14 @@ func (s *shard) hello() *clusterpb.Hello {
 	return hello
 }
 
+// reckoning returns the shard's clock in microseconds, or 0 if no leader has been heard.
+func (s *shard) reckoning() int64 {
+	if s.heardLeader.Load() == 0 {
+		return 0
+	}
+	return s.clock.At(s.set.uptime()).Microseconds()
+}
+
 // send lets a message skip the link's pace if a handoff or a verdict waits for it. All such are rare.
 func send(conn *link.Conn, m *clusterpb.ToStore) {
 	conn.Send(m)
@@ -102,7 +109,7 @@ func (s *shard) broadcast(m *clusterpb.ToStore) {
 		leader.Send(m)
 		return
 	}
-	for _, n := range s.nodes {
+	for _, n := range s.roster.nodes() {
 		if conn := n.conn.Load(); conn != nil {
 			send(conn, m)
 		}
@@ -116,12 +123,12 @@ func (s *shard) broadcast(m *clusterpb.ToStore) {
 // shard has accepted has calls to lose, so it then takes the word of most nodes.
 func (s *shard) objected(address, reason string) {
 	objections := 0
-	for _, n := range s.nodes {
+	for _, n := range s.roster.given {
 		if n.objects.Load() {
 			objections++
 		}
 	}
-	if !s.set.layout.agreed.Load() || 2*objections > len(s.nodes) {
+	if !s.set.layout.agreed.Load() || 2*objections > len(s.roster.given) {
 		s.set.layout.refuse(address, reason)
 	}
 }
@@ -177,7 +184,7 @@ func (s *shard) heartbeat(from *link.Conn, beat *clusterpb.LeaderHeartbeat) bool
 	}
 	s.term = beat.GetTerm()
 	if earlier != nil {
-		from.Send(&clusterpb.ToStore{Kind: &clusterpb.ToStore_LastLeaderHeartbeat{LastLeaderHeartbeat: earlier}})
+		from.Send(&clusterpb.ToStore{TimeUs: s.reckoning(), Kind: &clusterpb.ToStore_LastLeaderHeartbeat{LastLeaderHeartbeat: earlier}})
 	}
 	s.leader.Store(from)
 	s.calls.redirect(from)

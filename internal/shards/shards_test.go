@@ -23,6 +23,7 @@ type script struct {
 	*Set
 	// links yields each node's links, after their Hello and before its answer.
 	links     [2]chan *link.Conn
+	network   *memnet.Network
 	events    chan string
 	serverTLS *tls.Config
 }
@@ -45,6 +46,7 @@ func newScript(t *testing.T) *script {
 	}
 	s := &script{T: t, events: make(chan string, 10), serverTLS: store.ServerTLS()}
 	network := new(memnet.Network)
+	s.network = network
 	var addresses []string
 	for i := range s.links {
 		listener := network.Listen()

@@ -1,24 +1,31 @@
 package store
 
 import (
+	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 )
 
-// maxCatchUp is how far a new leader may move a running clock toward its wall
-// clock. It makes up for the replication delay that each change of leader loses.
-const maxCatchUp = 100 * time.Millisecond
+// redialWait is how long after a node starts every running worker and gateway has dialled it.
+const redialWait = 300 * time.Millisecond
 
 // clock is this node's copy of the shard's clock, in microseconds since 1970.
 // It runs on the monotonic clock from the newest time that it has seen in a
-// batch, so it neither goes back nor leaps when the leader changes. Any
-// goroutine may read it; one may change it.
+// batch, so it neither goes back nor leaps when the leader changes. Rooms' media
+// timestamps follow it. Any goroutine may read it; one may change it.
 type clock struct {
 	origin time.Time
 	offset atomic.Int64
 	// live means that the clock was set by a batch as it was committed, and
 	// not only by old ones from the disk.
 	live bool
+	// wallError is added to the wall clock, by tests.
+	wallError time.Duration
+
+	mu sync.Mutex
+	// remembered is the furthest offset that any peer's Hello has implied, or 0.
+	remembered int64
 }
 
 func newClock() *clock { return &clock{origin: time.Now()} }
@@ -33,12 +40,36 @@ func (c *clock) when(reading int64) time.Time {
 // raise makes sure that the clock shows at least a reading.
 func (c *clock) raise(now time.Time, reading int64) { c.offset.Add(max(reading-c.at(now), 0)) }
 
-// consult lets a new leader's wall clock have its say.
-func (c *clock) consult(now time.Time) {
-	wall := now.UnixMicro()
-	if c.live {
-		wall = min(wall, c.at(now)+maxCatchUp.Microseconds())
+// remember takes a peer's own reckoning of the shard's clock, or 0. Any goroutine may call it.
+func (c *clock) remember(now time.Time, reading int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if reading != 0 {
+		c.remembered = max(c.remembered, reading-now.Sub(c.origin).Microseconds())
 	}
-	c.raise(now, wall)
+}
+
+// resume starts a clock that stood still because every node was down. Workers and
+// gateways have kept the time meanwhile, and the wall clock counts only if none has.
+// If the shard has rooms, it waits for them to dial.
+func (c *clock) resume(ctx context.Context, hasRooms bool) {
+	if c.live {
+		return
+	}
+	if hasRooms {
+		select {
+		case <-time.After(time.Until(c.origin.Add(redialWait))):
+		case <-ctx.Done():
+			return
+		}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := time.Now()
+	reading := now.Add(c.wallError).UnixMicro()
+	if c.remembered != 0 {
+		reading = c.remembered + now.Sub(c.origin).Microseconds()
+	}
+	c.raise(now, reading)
 	c.live = true
 }

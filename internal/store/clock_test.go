@@ -2,27 +2,59 @@ package store
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"github.com/lanternwork/lantern/proto/logpb"
 )
 
-func TestNewLeadersWallClockHasLittleSay(t *testing.T) {
+func TestWallClockCountsOnlyIfNobodyKeptTheTime(t *testing.T) {
 	const hour = int64(time.Hour / time.Microsecond)
 	for _, c := range []struct {
-		name string
-		live bool
-		// The last batch's time and the wanted reading are relative to the wall clock.
-		last, want int64
+		name       string
+		live, kept bool
+		// The last batch's time, a peer's reckoning and the wanted reading are relative to the wall clock.
+		last, peer, want int64
 	}{
-		{"wall clock behind", true, hour, hour},
-		{"wall clock ahead", true, -hour, -hour + maxCatchUp.Microseconds()},
-		{"restart after an hour", false, -hour, 0},
-		{"restart with the wall clock behind", false, hour, hour},
+		{name: "wall clock behind", live: true, last: hour, want: hour},
+		{name: "wall clock ahead", live: true, last: -hour, want: -hour},
+		{name: "restart after an hour", last: -hour, want: 0},
+		{name: "restart with the wall clock behind", last: hour, want: hour},
+		{name: "restart with the wall clock ahead", kept: true, last: -2 * hour, peer: -hour, want: -hour},
+		{name: "long restart with the wall clock behind", kept: true, last: hour, peer: 2 * hour, want: 2 * hour},
 	} {
-		clock, now := newClock(), time.Now()
-		clock.raise(now, now.UnixMicro()+c.last)
-		clock.live = c.live
-		if clock.consult(now); clock.at(now)-now.UnixMicro() != c.want {
-			t.Errorf("%s: it is %d µs from the wall clock, want %d", c.name, clock.at(now)-now.UnixMicro(), c.want)
-		}
+		synctest.Test(t, func(t *testing.T) {
+			clock := newClock()
+			clock.raise(time.Now(), time.Now().UnixMicro()+c.last)
+			clock.live = c.live
+			time.AfterFunc(redialWait/2, func() {
+				if clock.remember(time.Now(), 0); c.kept {
+					clock.remember(time.Now(), time.Now().UnixMicro()+c.peer)
+				}
+			})
+			clock.resume(t.Context(), true)
+			if got := clock.at(time.Now()) - time.Now().UnixMicro(); got != c.want {
+				t.Errorf("%s: it is %d µs from the wall clock, want %d", c.name, got, c.want)
+			}
+		})
+	}
+}
+
+// A leap would put a successor's timestamps that far from its predecessor's.
+func TestShardClockRunsOnThroughARestartWithWallClocksAhead(t *testing.T) {
+	s, nodes := startLocal(t, 3, 0)
+	s.populate(1, 1)
+	began, before := time.Now(), s.gateway.Time(0)
+	for _, n := range nodes {
+		n.stop()
+	}
+	for _, n := range nodes {
+		n.cfg.wallError = 2 * time.Second
+		n.start(t)
+	}
+	var claim *logpb.Claim
+	s.await("a claim", func() bool { claim = s.call(locate("later", true)).GetClaim(); return claim != nil })
+	if ahead := time.Duration(claim.GetTimeUs())*time.Microsecond - before - time.Since(began); ahead > 500*time.Millisecond {
+		t.Errorf("the shard's clock leapt %v", ahead)
 	}
 }

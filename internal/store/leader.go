@@ -153,8 +153,8 @@ func (l *leader) fence(ctx context.Context) error {
 		if _, err := l.catchUp(ctx); err != nil {
 			return err
 		}
+		l.clock.resume(ctx, l.table.Len() > 0)
 		now := time.Now()
-		l.clock.consult(now)
 		previous := l.table.Header().Time
 		batch := roomlog.Fence(l.table, max(l.member.Era(), l.table.Header().Era), l.clock.at(now))
 		switch err := l.commit(ctx, batch); {
@@ -217,6 +217,8 @@ func (l *leader) greet() {
 	for _, greeting := range l.links.greetings.take() {
 		if heard := greeting.message.GetLastLeaderHeartbeat(); heard != nil {
 			l.forgot = l.forgot || l.lacks(heard)
+			// This node's copy was behind the last leader's by the time that a batch takes to reach it.
+			l.clock.raise(time.Now(), greeting.message.GetTimeUs())
 		} else if now := time.Now(); !l.forgot {
 			l.term.Subscribe(greeting.from, greeting.message, now, l.clock.at(now))
 			l.asked = true

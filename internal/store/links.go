@@ -24,6 +24,7 @@ const helloLimit = 5 * time.Second
 // and queues the rest for the leader.
 type links struct {
 	observer *observer
+	clock    *clock
 
 	// Calls have their own queue, so that a backlog of writes keeps nobody from joining.
 	writes, calls queue
@@ -39,10 +40,10 @@ type links struct {
 	tunnels  *tunnels
 }
 
-func newLinks(w *observer) *links {
+func newLinks(w *observer, c *clock) *links {
 	work, greeted := make(chan struct{}, 1), make(chan struct{}, 1)
 	return &links{
-		observer: w, writes: queue{work: work}, calls: queue{work: work}, greetings: queue{work: greeted},
+		observer: w, clock: c, writes: queue{work: work}, calls: queue{work: work}, greetings: queue{work: greeted},
 		work: work, greeted: greeted, peers: peers{all: map[*peer]struct{}{}},
 	}
 }
@@ -81,6 +82,7 @@ func (l *links) serve(conn *link.Conn) {
 	case hello.GetTunnel():
 		err = l.tunnels.carry(conn)
 	default:
+		l.clock.remember(time.Now(), first.GetTimeUs())
 		l.servePeer(&peer{Peer: lead.Peer{Link: conn, Hello: hello}, conn: conn, role: role})
 	}
 	if err != nil {
@@ -110,6 +112,9 @@ func (l *links) servePeer(p *peer) {
 		if p.Hello.GetAnswersProbes() {
 			go l.observer.resolve(p.Hello)
 		}
+	}
+	if node := p.Hello.GetNode(); node != "" {
+		l.standing.ports.Store(node, p.Hello.GetPort())
 	}
 	p.Send(&clusterpb.FromStore{Node: l.standing.state.Load()})
 	l.peers.add(p)

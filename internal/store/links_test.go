@@ -14,7 +14,7 @@ import (
 // A worker repeats its whole backlog on a new link, maybe before any heartbeat.
 func TestWorkerLeftUnreadOnANewLinkIsNotLost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l, hello := newLinks(newObserver()), &clusterpb.Hello{Worker: &logpb.Worker{Id: 1}}
+		l, hello := newLinks(newObserver(), newClock()), &clusterpb.Hello{Worker: &logpb.Worker{Id: 1}}
 		l.setLeading(true)
 		defer l.setLeading(false)
 		l.observer.opened(hello)

@@ -21,6 +21,8 @@ const (
 // its batches in flight again, just when a failure has it busiest.
 type siblings struct {
 	tunnels *tunnels
+	// port is where this node serves workers and gateways.
+	port uint32
 	// conns maps a node's name to its *link.Conn.
 	conns sync.Map
 }
@@ -59,7 +61,7 @@ func (s *siblings) serve(ctx context.Context, name string) {
 		return
 	}
 	defer context.AfterFunc(ctx, conn.Close)()
-	conn.Send(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Hello{Hello: &clusterpb.Hello{Node: s.tunnels.cfg.Name}}})
+	conn.Send(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Hello{Hello: &clusterpb.Hello{Node: s.tunnels.cfg.Name, Port: s.port}}})
 	s.conns.Store(name, conn)
 	for {
 		conn.SetReadDeadline(time.Now().Add(siblingQuiet))

@@ -2,6 +2,11 @@ package store
 
 import (
 	"context"
+	"fmt"
+	"maps"
+	"net"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -24,6 +29,9 @@ const (
 // the replica, which may be busy or stuck. Any goroutine may read it.
 type standing struct {
 	name string
+	// peers has every node's peer address, and ports the uint32 on which each that has been heard serves others.
+	peers map[string]string
+	ports sync.Map
 	// member is nil between runs of the etcd member.
 	member atomic.Pointer[member.Member]
 	// progress is marked by the replica's loop.
@@ -41,6 +49,22 @@ func (s *standing) leader() string {
 	return ""
 }
 
+// others says where the other nodes serve workers and gateways.
+func (s *standing) others() (others []*clusterpb.NodeAddress) {
+	for _, name := range slices.Sorted(maps.Keys(s.peers)) {
+		if name == s.name {
+			continue
+		}
+		other := &clusterpb.NodeAddress{Name: name}
+		if port, heard := s.ports.Load(name); heard {
+			host, _, _ := net.SplitHostPort(s.peers[name]) // The member refuses to start with a bad one.
+			other.Address = net.JoinHostPort(host, fmt.Sprint(port))
+		}
+		others = append(others, other)
+	}
+	return others
+}
+
 // publish keeps the state up to date until ctx ends. It announces it with every
 // keepalive, and at once when the quorum comes or goes.
 func (s *standing) publish(ctx context.Context, announce func(*clusterpb.NodeState)) {
@@ -55,7 +79,7 @@ func (s *standing) publish(ctx context.Context, announce func(*clusterpb.NodeSta
 			return
 		}
 		now, leader, committedUs := time.Now(), s.leader(), s.committedUs.Load()
-		state := &clusterpb.NodeState{HasQuorum: quorum.observe(now, leader != "", committedUs)}
+		state := &clusterpb.NodeState{HasQuorum: quorum.observe(now, leader != "", committedUs), Name: s.name, Others: s.others()}
 		if leader != "" && leader != s.name {
 			state.FollowedUs = committedUs
 		}

@@ -39,6 +39,8 @@ type Config struct {
 
 	// retention is for tests, which cannot wait for the default.
 	retention time.Duration
+	// wallError lets tests set the node's wall clock wrong.
+	wallError time.Duration
 	// beforeLoad lets tests hold up a node that has just got its vote.
 	beforeLoad func(*replica)
 }
@@ -75,14 +77,16 @@ type node struct {
 func Run(ctx context.Context, cfg Config) error {
 	cfg.retention = cmp.Or(cfg.retention, defaultRetention)
 	n := &node{cfg: cfg, clock: newClock(), observer: newObserver()}
-	n.links = newLinks(n.observer)
+	n.links = newLinks(n.observer, n.clock)
+	n.clock.wallError = cfg.wallError
 
-	// The links outlast the member, or this node would testify that they all closed.
+	// The links outlast the member, or this node would report that they all closed.
 	linked, unlink := context.WithCancel(context.WithoutCancel(ctx))
 	var serving sync.WaitGroup
 	defer serving.Wait()
 	defer unlink()
-	n.links.standing.name, n.links.tunnels = cfg.Member.Name, &tunnels{ctx: linked, cfg: cfg.Member, links: n.links}
+	n.links.standing.name, n.links.standing.peers = cfg.Member.Name, cfg.Member.Peers
+	n.links.tunnels = &tunnels{ctx: linked, cfg: cfg.Member, links: n.links}
 	n.cfg.Member.Tunnel = n.links.tunnels
 	if err := ops.Start(linked, ops.Config{Role: "store", Address: cfg.Ops, Ready: n.readiness}); err != nil {
 		return err
@@ -101,7 +105,7 @@ func Run(ctx context.Context, cfg Config) error {
 	})
 	serving.Go(func() { link.Serve(linked, listener, cfg.Member.Credentials.ServerTLS(), n.links.serve) })
 	serving.Go(func() { n.links.standing.publish(linked, n.links.peers.keepAlive) })
-	n.siblings.tunnels = n.links.tunnels
+	n.siblings.tunnels, n.siblings.port = n.links.tunnels, uint32(listener.Addr().(*net.TCPAddr).Port)
 	serving.Go(func() { n.siblings.connect(linked) })
 
 	for {

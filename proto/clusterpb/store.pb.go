@@ -78,7 +78,7 @@ func (x Release_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Release_Reason.Descriptor instead.
 func (Release_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{19, 0}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{20, 0}
 }
 
 type Reply_Failure int32
@@ -131,13 +131,16 @@ func (x Reply_Failure) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Reply_Failure.Descriptor instead.
 func (Reply_Failure) EnumDescriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{27, 0}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{28, 0}
 }
 
 type ToStore struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For calls: echoed by the Reply.
 	Call uint64 `protobuf:"varint,1,opt,name=call,proto3" json:"call,omitempty"`
+	// With a Hello or a last_leader_heartbeat: the shard's clock now, as the sender has
+	// kept it since that heartbeat; 0 if it has heard none. The shard's clock goes on from there.
+	TimeUs int64 `protobuf:"varint,17,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*ToStore_Hello
@@ -194,6 +197,13 @@ func (*ToStore) Descriptor() ([]byte, []int) {
 func (x *ToStore) GetCall() uint64 {
 	if x != nil {
 		return x.Call
+	}
+	return 0
+}
+
+func (x *ToStore) GetTimeUs() int64 {
+	if x != nil {
+		return x.TimeUs
 	}
 	return 0
 }
@@ -726,7 +736,10 @@ type NodeState struct {
 	// The node has a Raft leader, or had one less than an election ago.
 	HasQuorum bool `protobuf:"varint,1,opt,name=has_quorum,json=hasQuorum,proto3" json:"has_quorum,omitempty"`
 	// The shard's clock at the newest commit that the node has, if another node leads.
-	FollowedUs    int64 `protobuf:"varint,2,opt,name=followed_us,json=followedUs,proto3" json:"followed_us,omitempty"`
+	FollowedUs int64  `protobuf:"varint,2,opt,name=followed_us,json=followedUs,proto3" json:"followed_us,omitempty"`
+	Name       string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	// The rest of the shard's nodes.
+	Others        []*NodeAddress `protobuf:"bytes,4,rep,name=others,proto3" json:"others,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -775,6 +788,74 @@ func (x *NodeState) GetFollowedUs() int64 {
 	return 0
 }
 
+func (x *NodeState) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *NodeState) GetOthers() []*NodeAddress {
+	if x != nil {
+		return x.Others
+	}
+	return nil
+}
+
+type NodeAddress struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Where it serves workers and gateways: its host in --peers, and its --listen port.
+	// Empty until it has been heard.
+	Address       string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeAddress) Reset() {
+	*x = NodeAddress{}
+	mi := &file_clusterpb_store_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeAddress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeAddress) ProtoMessage() {}
+
+func (x *NodeAddress) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_store_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
+func (*NodeAddress) Descriptor() ([]byte, []int) {
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *NodeAddress) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *NodeAddress) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
 type Hello struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Set by workers only.
@@ -803,14 +884,16 @@ type Hello struct {
 	// The worker answers UDP probes at its address.
 	AnswersProbes bool `protobuf:"varint,20,opt,name=answers_probes,json=answersProbes,proto3" json:"answers_probes,omitempty"`
 	// Set by store nodes only: their name. They send nothing but SuspicionReports.
-	Node          string `protobuf:"bytes,14,opt,name=node,proto3" json:"node,omitempty"`
+	Node string `protobuf:"bytes,14,opt,name=node,proto3" json:"node,omitempty"`
+	// With node: the port on which it serves workers and gateways.
+	Port          uint32 `protobuf:"varint,15,opt,name=port,proto3" json:"port,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_clusterpb_store_proto_msgTypes[3]
+	mi := &file_clusterpb_store_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -822,7 +905,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[3]
+	mi := &file_clusterpb_store_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -835,7 +918,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{3}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Hello) GetWorker() *logpb.Worker {
@@ -943,6 +1026,13 @@ func (x *Hello) GetNode() string {
 	return ""
 }
 
+func (x *Hello) GetPort() uint32 {
+	if x != nil {
+		return x.Port
+	}
+	return 0
+}
+
 // Heartbeat is sent while the forwarding loops make progress: every 25 ms, or every
 // 150 ms by a worker that has observers.
 type Heartbeat struct {
@@ -968,7 +1058,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_clusterpb_store_proto_msgTypes[4]
+	mi := &file_clusterpb_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -980,7 +1070,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[4]
+	mi := &file_clusterpb_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -993,7 +1083,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{4}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Heartbeat) GetStopping() bool {
@@ -1073,7 +1163,7 @@ type ReachReport struct {
 
 func (x *ReachReport) Reset() {
 	*x = ReachReport{}
-	mi := &file_clusterpb_store_proto_msgTypes[5]
+	mi := &file_clusterpb_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1085,7 +1175,7 @@ func (x *ReachReport) String() string {
 func (*ReachReport) ProtoMessage() {}
 
 func (x *ReachReport) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[5]
+	mi := &file_clusterpb_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1098,7 +1188,7 @@ func (x *ReachReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReachReport.ProtoReflect.Descriptor instead.
 func (*ReachReport) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{5}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReachReport) GetWorker() uint64 {
@@ -1164,7 +1254,7 @@ type LeaderHeartbeat struct {
 
 func (x *LeaderHeartbeat) Reset() {
 	*x = LeaderHeartbeat{}
-	mi := &file_clusterpb_store_proto_msgTypes[6]
+	mi := &file_clusterpb_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1176,7 +1266,7 @@ func (x *LeaderHeartbeat) String() string {
 func (*LeaderHeartbeat) ProtoMessage() {}
 
 func (x *LeaderHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[6]
+	mi := &file_clusterpb_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1189,7 +1279,7 @@ func (x *LeaderHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderHeartbeat.ProtoReflect.Descriptor instead.
 func (*LeaderHeartbeat) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{6}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LeaderHeartbeat) GetTerm() uint64 {
@@ -1241,7 +1331,7 @@ type Sync struct {
 
 func (x *Sync) Reset() {
 	*x = Sync{}
-	mi := &file_clusterpb_store_proto_msgTypes[7]
+	mi := &file_clusterpb_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1253,7 +1343,7 @@ func (x *Sync) String() string {
 func (*Sync) ProtoMessage() {}
 
 func (x *Sync) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[7]
+	mi := &file_clusterpb_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1266,7 +1356,7 @@ func (x *Sync) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sync.ProtoReflect.Descriptor instead.
 func (*Sync) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{7}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Sync) GetHoldings() []*Holding {
@@ -1296,7 +1386,7 @@ type DirectoryCursor struct {
 
 func (x *DirectoryCursor) Reset() {
 	*x = DirectoryCursor{}
-	mi := &file_clusterpb_store_proto_msgTypes[8]
+	mi := &file_clusterpb_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1308,7 +1398,7 @@ func (x *DirectoryCursor) String() string {
 func (*DirectoryCursor) ProtoMessage() {}
 
 func (x *DirectoryCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[8]
+	mi := &file_clusterpb_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1321,7 +1411,7 @@ func (x *DirectoryCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryCursor.ProtoReflect.Descriptor instead.
 func (*DirectoryCursor) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{8}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DirectoryCursor) GetEra() uint32 {
@@ -1357,7 +1447,7 @@ type Holding struct {
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_clusterpb_store_proto_msgTypes[9]
+	mi := &file_clusterpb_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1369,7 +1459,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[9]
+	mi := &file_clusterpb_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1382,7 +1472,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{9}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Holding) GetRoom() string {
@@ -1414,7 +1504,7 @@ type Synced struct {
 
 func (x *Synced) Reset() {
 	*x = Synced{}
-	mi := &file_clusterpb_store_proto_msgTypes[10]
+	mi := &file_clusterpb_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1426,7 +1516,7 @@ func (x *Synced) String() string {
 func (*Synced) ProtoMessage() {}
 
 func (x *Synced) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[10]
+	mi := &file_clusterpb_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1439,7 +1529,7 @@ func (x *Synced) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Synced.ProtoReflect.Descriptor instead.
 func (*Synced) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{10}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{11}
 }
 
 // Assign tells a worker to run a room, under log.claim.
@@ -1461,7 +1551,7 @@ type Assign struct {
 
 func (x *Assign) Reset() {
 	*x = Assign{}
-	mi := &file_clusterpb_store_proto_msgTypes[11]
+	mi := &file_clusterpb_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1473,7 +1563,7 @@ func (x *Assign) String() string {
 func (*Assign) ProtoMessage() {}
 
 func (x *Assign) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[11]
+	mi := &file_clusterpb_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1486,7 +1576,7 @@ func (x *Assign) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assign.ProtoReflect.Descriptor instead.
 func (*Assign) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{11}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Assign) GetLog() *logpb.Log {
@@ -1534,7 +1624,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_clusterpb_store_proto_msgTypes[12]
+	mi := &file_clusterpb_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1546,7 +1636,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[12]
+	mi := &file_clusterpb_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1559,7 +1649,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{12}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Prepare) GetLog() *logpb.Log {
@@ -1596,7 +1686,7 @@ type Prepared struct {
 
 func (x *Prepared) Reset() {
 	*x = Prepared{}
-	mi := &file_clusterpb_store_proto_msgTypes[13]
+	mi := &file_clusterpb_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1608,7 +1698,7 @@ func (x *Prepared) String() string {
 func (*Prepared) ProtoMessage() {}
 
 func (x *Prepared) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[13]
+	mi := &file_clusterpb_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1621,7 +1711,7 @@ func (x *Prepared) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepared.ProtoReflect.Descriptor instead.
 func (*Prepared) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{13}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Prepared) GetRoom() string {
@@ -1661,7 +1751,7 @@ type Revoke struct {
 
 func (x *Revoke) Reset() {
 	*x = Revoke{}
-	mi := &file_clusterpb_store_proto_msgTypes[14]
+	mi := &file_clusterpb_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1673,7 +1763,7 @@ func (x *Revoke) String() string {
 func (*Revoke) ProtoMessage() {}
 
 func (x *Revoke) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[14]
+	mi := &file_clusterpb_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1686,7 +1776,7 @@ func (x *Revoke) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revoke.ProtoReflect.Descriptor instead.
 func (*Revoke) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{14}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Revoke) GetRoom() string {
@@ -1737,7 +1827,7 @@ type Append struct {
 
 func (x *Append) Reset() {
 	*x = Append{}
-	mi := &file_clusterpb_store_proto_msgTypes[15]
+	mi := &file_clusterpb_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1749,7 +1839,7 @@ func (x *Append) String() string {
 func (*Append) ProtoMessage() {}
 
 func (x *Append) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[15]
+	mi := &file_clusterpb_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1762,7 +1852,7 @@ func (x *Append) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Append.ProtoReflect.Descriptor instead.
 func (*Append) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{15}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Append) GetRoom() string {
@@ -1823,7 +1913,7 @@ type Acks struct {
 
 func (x *Acks) Reset() {
 	*x = Acks{}
-	mi := &file_clusterpb_store_proto_msgTypes[16]
+	mi := &file_clusterpb_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1835,7 +1925,7 @@ func (x *Acks) String() string {
 func (*Acks) ProtoMessage() {}
 
 func (x *Acks) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[16]
+	mi := &file_clusterpb_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1848,7 +1938,7 @@ func (x *Acks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acks.ProtoReflect.Descriptor instead.
 func (*Acks) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{16}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Acks) GetAcks() []*Ack {
@@ -1870,7 +1960,7 @@ type Ack struct {
 
 func (x *Ack) Reset() {
 	*x = Ack{}
-	mi := &file_clusterpb_store_proto_msgTypes[17]
+	mi := &file_clusterpb_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1882,7 +1972,7 @@ func (x *Ack) String() string {
 func (*Ack) ProtoMessage() {}
 
 func (x *Ack) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[17]
+	mi := &file_clusterpb_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1895,7 +1985,7 @@ func (x *Ack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ack.ProtoReflect.Descriptor instead.
 func (*Ack) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{17}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Ack) GetRoom() string {
@@ -1934,7 +2024,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_clusterpb_store_proto_msgTypes[18]
+	mi := &file_clusterpb_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1946,7 +2036,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[18]
+	mi := &file_clusterpb_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1959,7 +2049,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{18}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Snapshot) GetRoom() string {
@@ -2009,7 +2099,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_clusterpb_store_proto_msgTypes[19]
+	mi := &file_clusterpb_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2021,7 +2111,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[19]
+	mi := &file_clusterpb_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2034,7 +2124,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{19}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Release) GetRoom() string {
@@ -2087,7 +2177,7 @@ type Directory struct {
 
 func (x *Directory) Reset() {
 	*x = Directory{}
-	mi := &file_clusterpb_store_proto_msgTypes[20]
+	mi := &file_clusterpb_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2099,7 +2189,7 @@ func (x *Directory) String() string {
 func (*Directory) ProtoMessage() {}
 
 func (x *Directory) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[20]
+	mi := &file_clusterpb_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2112,7 +2202,7 @@ func (x *Directory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directory.ProtoReflect.Descriptor instead.
 func (*Directory) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{20}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Directory) GetWhole() bool {
@@ -2205,7 +2295,7 @@ type Ownership struct {
 
 func (x *Ownership) Reset() {
 	*x = Ownership{}
-	mi := &file_clusterpb_store_proto_msgTypes[21]
+	mi := &file_clusterpb_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2217,7 +2307,7 @@ func (x *Ownership) String() string {
 func (*Ownership) ProtoMessage() {}
 
 func (x *Ownership) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[21]
+	mi := &file_clusterpb_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2230,7 +2320,7 @@ func (x *Ownership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ownership.ProtoReflect.Descriptor instead.
 func (*Ownership) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{21}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Ownership) GetRoom() string {
@@ -2267,7 +2357,7 @@ type Locate struct {
 
 func (x *Locate) Reset() {
 	*x = Locate{}
-	mi := &file_clusterpb_store_proto_msgTypes[22]
+	mi := &file_clusterpb_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2279,7 +2369,7 @@ func (x *Locate) String() string {
 func (*Locate) ProtoMessage() {}
 
 func (x *Locate) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[22]
+	mi := &file_clusterpb_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2292,7 +2382,7 @@ func (x *Locate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locate.ProtoReflect.Descriptor instead.
 func (*Locate) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{22}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Locate) GetRoom() string {
@@ -2333,7 +2423,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_clusterpb_store_proto_msgTypes[23]
+	mi := &file_clusterpb_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2345,7 +2435,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[23]
+	mi := &file_clusterpb_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2358,7 +2448,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{23}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Read) GetRoom() string {
@@ -2406,7 +2496,7 @@ type Inspect struct {
 
 func (x *Inspect) Reset() {
 	*x = Inspect{}
-	mi := &file_clusterpb_store_proto_msgTypes[24]
+	mi := &file_clusterpb_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2418,7 +2508,7 @@ func (x *Inspect) String() string {
 func (*Inspect) ProtoMessage() {}
 
 func (x *Inspect) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[24]
+	mi := &file_clusterpb_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2431,7 +2521,7 @@ func (x *Inspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspect.ProtoReflect.Descriptor instead.
 func (*Inspect) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{24}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Inspect) GetWithRooms() bool {
@@ -2452,7 +2542,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_clusterpb_store_proto_msgTypes[25]
+	mi := &file_clusterpb_store_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2464,7 +2554,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[25]
+	mi := &file_clusterpb_store_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2477,7 +2567,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{25}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Drain) GetWorker() uint64 {
@@ -2502,7 +2592,7 @@ type Cancel struct {
 
 func (x *Cancel) Reset() {
 	*x = Cancel{}
-	mi := &file_clusterpb_store_proto_msgTypes[26]
+	mi := &file_clusterpb_store_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2514,7 +2604,7 @@ func (x *Cancel) String() string {
 func (*Cancel) ProtoMessage() {}
 
 func (x *Cancel) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[26]
+	mi := &file_clusterpb_store_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2527,7 +2617,7 @@ func (x *Cancel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cancel.ProtoReflect.Descriptor instead.
 func (*Cancel) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{26}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{27}
 }
 
 // Reply answers a call, after a fenced commit that began after the call came.
@@ -2554,7 +2644,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_clusterpb_store_proto_msgTypes[27]
+	mi := &file_clusterpb_store_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2566,7 +2656,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[27]
+	mi := &file_clusterpb_store_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2579,7 +2669,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{27}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Reply) GetCall() uint64 {
@@ -2652,7 +2742,7 @@ type ReplyPart struct {
 
 func (x *ReplyPart) Reset() {
 	*x = ReplyPart{}
-	mi := &file_clusterpb_store_proto_msgTypes[28]
+	mi := &file_clusterpb_store_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2664,7 +2754,7 @@ func (x *ReplyPart) String() string {
 func (*ReplyPart) ProtoMessage() {}
 
 func (x *ReplyPart) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[28]
+	mi := &file_clusterpb_store_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2677,7 +2767,7 @@ func (x *ReplyPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplyPart.ProtoReflect.Descriptor instead.
 func (*ReplyPart) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{28}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReplyPart) GetCall() uint64 {
@@ -2722,7 +2812,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_clusterpb_store_proto_msgTypes[29]
+	mi := &file_clusterpb_store_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2734,7 +2824,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[29]
+	mi := &file_clusterpb_store_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2747,7 +2837,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{29}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Shard) GetLeader() string {
@@ -2807,7 +2897,7 @@ type WorkerStatus struct {
 
 func (x *WorkerStatus) Reset() {
 	*x = WorkerStatus{}
-	mi := &file_clusterpb_store_proto_msgTypes[30]
+	mi := &file_clusterpb_store_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2819,7 +2909,7 @@ func (x *WorkerStatus) String() string {
 func (*WorkerStatus) ProtoMessage() {}
 
 func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[30]
+	mi := &file_clusterpb_store_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2832,7 +2922,7 @@ func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerStatus.ProtoReflect.Descriptor instead.
 func (*WorkerStatus) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{30}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *WorkerStatus) GetHello() *Hello {
@@ -2891,7 +2981,7 @@ type RoomStatus struct {
 
 func (x *RoomStatus) Reset() {
 	*x = RoomStatus{}
-	mi := &file_clusterpb_store_proto_msgTypes[31]
+	mi := &file_clusterpb_store_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2903,7 +2993,7 @@ func (x *RoomStatus) String() string {
 func (*RoomStatus) ProtoMessage() {}
 
 func (x *RoomStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[31]
+	mi := &file_clusterpb_store_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2916,7 +3006,7 @@ func (x *RoomStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomStatus.ProtoReflect.Descriptor instead.
 func (*RoomStatus) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{31}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RoomStatus) GetRoom() string {
@@ -2967,7 +3057,7 @@ type SuspicionReport struct {
 
 func (x *SuspicionReport) Reset() {
 	*x = SuspicionReport{}
-	mi := &file_clusterpb_store_proto_msgTypes[32]
+	mi := &file_clusterpb_store_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2979,7 +3069,7 @@ func (x *SuspicionReport) String() string {
 func (*SuspicionReport) ProtoMessage() {}
 
 func (x *SuspicionReport) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[32]
+	mi := &file_clusterpb_store_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2992,7 +3082,7 @@ func (x *SuspicionReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuspicionReport.ProtoReflect.Descriptor instead.
 func (*SuspicionReport) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{32}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SuspicionReport) GetTimeUs() int64 {
@@ -3020,7 +3110,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_clusterpb_store_proto_msgTypes[33]
+	mi := &file_clusterpb_store_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3032,7 +3122,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[33]
+	mi := &file_clusterpb_store_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3045,7 +3135,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{33}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -3073,9 +3163,10 @@ var File_clusterpb_store_proto protoreflect.FileDescriptor
 
 const file_clusterpb_store_proto_rawDesc = "" +
 	"\n" +
-	"\x15clusterpb/store.proto\x12\x0flantern.cluster\x1a\x18clusterpb/liveness.proto\x1a\x12logpb/record.proto\"\xb2\a\n" +
+	"\x15clusterpb/store.proto\x12\x0flantern.cluster\x1a\x18clusterpb/liveness.proto\x1a\x12logpb/record.proto\"\xcb\a\n" +
 	"\aToStore\x12\x12\n" +
-	"\x04call\x18\x01 \x01(\x04R\x04call\x12.\n" +
+	"\x04call\x18\x01 \x01(\x04R\x04call\x12\x17\n" +
+	"\atime_us\x18\x11 \x01(\x03R\x06timeUs\x12.\n" +
 	"\x05hello\x18\x02 \x01(\v2\x16.lantern.cluster.HelloH\x00R\x05hello\x12:\n" +
 	"\theartbeat\x18\x03 \x01(\v2\x1a.lantern.cluster.HeartbeatH\x00R\theartbeat\x12A\n" +
 	"\freach_report\x18\x04 \x01(\v2\x1c.lantern.cluster.ReachReportH\x00R\vreachReport\x12M\n" +
@@ -3111,12 +3202,17 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x04ping\x18\x15 \x01(\v2\x15.lantern.cluster.PingH\x00R\x04ping\x12.\n" +
 	"\x04node\x18\v \x01(\v2\x1a.lantern.cluster.NodeStateR\x04node\x12!\n" +
 	"\fwrong_layout\x18\f \x01(\bR\vwrongLayoutB\x06\n" +
-	"\x04kind\"K\n" +
+	"\x04kind\"\x95\x01\n" +
 	"\tNodeState\x12\x1d\n" +
 	"\n" +
 	"has_quorum\x18\x01 \x01(\bR\thasQuorum\x12\x1f\n" +
 	"\vfollowed_us\x18\x02 \x01(\x03R\n" +
-	"followedUs\"\xa6\x03\n" +
+	"followedUs\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\x124\n" +
+	"\x06others\x18\x04 \x03(\v2\x1c.lantern.cluster.NodeAddressR\x06others\";\n" +
+	"\vNodeAddress\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xba\x03\n" +
 	"\x05Hello\x12+\n" +
 	"\x06worker\x18\x01 \x01(\v2\x13.lantern.log.WorkerR\x06worker\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x14\n" +
@@ -3134,7 +3230,8 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"takesParts\x12\x1a\n" +
 	"\bprepares\x18\r \x01(\bR\bprepares\x12%\n" +
 	"\x0eanswers_probes\x18\x14 \x01(\bR\ranswersProbes\x12\x12\n" +
-	"\x04node\x18\x0e \x01(\tR\x04node\"\xee\x01\n" +
+	"\x04node\x18\x0e \x01(\tR\x04node\x12\x12\n" +
+	"\x04port\x18\x0f \x01(\rR\x04port\"\xee\x01\n" +
 	"\tHeartbeat\x12\x1a\n" +
 	"\bstopping\x18\x01 \x01(\bR\bstopping\x12\"\n" +
 	"\fparticipants\x18\x02 \x01(\rR\fparticipants\x12\x14\n" +
@@ -3316,105 +3413,107 @@ func file_clusterpb_store_proto_rawDescGZIP() []byte {
 }
 
 var file_clusterpb_store_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_clusterpb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_clusterpb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_clusterpb_store_proto_goTypes = []any{
 	(Release_Reason)(0),     // 0: lantern.cluster.Release.Reason
 	(Reply_Failure)(0),      // 1: lantern.cluster.Reply.Failure
 	(*ToStore)(nil),         // 2: lantern.cluster.ToStore
 	(*FromStore)(nil),       // 3: lantern.cluster.FromStore
 	(*NodeState)(nil),       // 4: lantern.cluster.NodeState
-	(*Hello)(nil),           // 5: lantern.cluster.Hello
-	(*Heartbeat)(nil),       // 6: lantern.cluster.Heartbeat
-	(*ReachReport)(nil),     // 7: lantern.cluster.ReachReport
-	(*LeaderHeartbeat)(nil), // 8: lantern.cluster.LeaderHeartbeat
-	(*Sync)(nil),            // 9: lantern.cluster.Sync
-	(*DirectoryCursor)(nil), // 10: lantern.cluster.DirectoryCursor
-	(*Holding)(nil),         // 11: lantern.cluster.Holding
-	(*Synced)(nil),          // 12: lantern.cluster.Synced
-	(*Assign)(nil),          // 13: lantern.cluster.Assign
-	(*Prepare)(nil),         // 14: lantern.cluster.Prepare
-	(*Prepared)(nil),        // 15: lantern.cluster.Prepared
-	(*Revoke)(nil),          // 16: lantern.cluster.Revoke
-	(*Append)(nil),          // 17: lantern.cluster.Append
-	(*Acks)(nil),            // 18: lantern.cluster.Acks
-	(*Ack)(nil),             // 19: lantern.cluster.Ack
-	(*Snapshot)(nil),        // 20: lantern.cluster.Snapshot
-	(*Release)(nil),         // 21: lantern.cluster.Release
-	(*Directory)(nil),       // 22: lantern.cluster.Directory
-	(*Ownership)(nil),       // 23: lantern.cluster.Ownership
-	(*Locate)(nil),          // 24: lantern.cluster.Locate
-	(*Read)(nil),            // 25: lantern.cluster.Read
-	(*Inspect)(nil),         // 26: lantern.cluster.Inspect
-	(*Drain)(nil),           // 27: lantern.cluster.Drain
-	(*Cancel)(nil),          // 28: lantern.cluster.Cancel
-	(*Reply)(nil),           // 29: lantern.cluster.Reply
-	(*ReplyPart)(nil),       // 30: lantern.cluster.ReplyPart
-	(*Shard)(nil),           // 31: lantern.cluster.Shard
-	(*WorkerStatus)(nil),    // 32: lantern.cluster.WorkerStatus
-	(*RoomStatus)(nil),      // 33: lantern.cluster.RoomStatus
-	(*SuspicionReport)(nil), // 34: lantern.cluster.SuspicionReport
-	(*NodeStatus)(nil),      // 35: lantern.cluster.NodeStatus
-	(*Silence)(nil),         // 36: lantern.cluster.Silence
-	(*Watch)(nil),           // 37: lantern.cluster.Watch
-	(*Ping)(nil),            // 38: lantern.cluster.Ping
-	(*logpb.Worker)(nil),    // 39: lantern.log.Worker
-	(*logpb.Log)(nil),       // 40: lantern.log.Log
-	(*logpb.Claim)(nil),     // 41: lantern.log.Claim
+	(*NodeAddress)(nil),     // 5: lantern.cluster.NodeAddress
+	(*Hello)(nil),           // 6: lantern.cluster.Hello
+	(*Heartbeat)(nil),       // 7: lantern.cluster.Heartbeat
+	(*ReachReport)(nil),     // 8: lantern.cluster.ReachReport
+	(*LeaderHeartbeat)(nil), // 9: lantern.cluster.LeaderHeartbeat
+	(*Sync)(nil),            // 10: lantern.cluster.Sync
+	(*DirectoryCursor)(nil), // 11: lantern.cluster.DirectoryCursor
+	(*Holding)(nil),         // 12: lantern.cluster.Holding
+	(*Synced)(nil),          // 13: lantern.cluster.Synced
+	(*Assign)(nil),          // 14: lantern.cluster.Assign
+	(*Prepare)(nil),         // 15: lantern.cluster.Prepare
+	(*Prepared)(nil),        // 16: lantern.cluster.Prepared
+	(*Revoke)(nil),          // 17: lantern.cluster.Revoke
+	(*Append)(nil),          // 18: lantern.cluster.Append
+	(*Acks)(nil),            // 19: lantern.cluster.Acks
+	(*Ack)(nil),             // 20: lantern.cluster.Ack
+	(*Snapshot)(nil),        // 21: lantern.cluster.Snapshot
+	(*Release)(nil),         // 22: lantern.cluster.Release
+	(*Directory)(nil),       // 23: lantern.cluster.Directory
+	(*Ownership)(nil),       // 24: lantern.cluster.Ownership
+	(*Locate)(nil),          // 25: lantern.cluster.Locate
+	(*Read)(nil),            // 26: lantern.cluster.Read
+	(*Inspect)(nil),         // 27: lantern.cluster.Inspect
+	(*Drain)(nil),           // 28: lantern.cluster.Drain
+	(*Cancel)(nil),          // 29: lantern.cluster.Cancel
+	(*Reply)(nil),           // 30: lantern.cluster.Reply
+	(*ReplyPart)(nil),       // 31: lantern.cluster.ReplyPart
+	(*Shard)(nil),           // 32: lantern.cluster.Shard
+	(*WorkerStatus)(nil),    // 33: lantern.cluster.WorkerStatus
+	(*RoomStatus)(nil),      // 34: lantern.cluster.RoomStatus
+	(*SuspicionReport)(nil), // 35: lantern.cluster.SuspicionReport
+	(*NodeStatus)(nil),      // 36: lantern.cluster.NodeStatus
+	(*Silence)(nil),         // 37: lantern.cluster.Silence
+	(*Watch)(nil),           // 38: lantern.cluster.Watch
+	(*Ping)(nil),            // 39: lantern.cluster.Ping
+	(*logpb.Worker)(nil),    // 40: lantern.log.Worker
+	(*logpb.Log)(nil),       // 41: lantern.log.Log
+	(*logpb.Claim)(nil),     // 42: lantern.log.Claim
 }
 var file_clusterpb_store_proto_depIdxs = []int32{
-	5,  // 0: lantern.cluster.ToStore.hello:type_name -> lantern.cluster.Hello
-	6,  // 1: lantern.cluster.ToStore.heartbeat:type_name -> lantern.cluster.Heartbeat
-	7,  // 2: lantern.cluster.ToStore.reach_report:type_name -> lantern.cluster.ReachReport
-	34, // 3: lantern.cluster.ToStore.suspicion_report:type_name -> lantern.cluster.SuspicionReport
-	36, // 4: lantern.cluster.ToStore.silence:type_name -> lantern.cluster.Silence
-	9,  // 5: lantern.cluster.ToStore.sync:type_name -> lantern.cluster.Sync
-	17, // 6: lantern.cluster.ToStore.append:type_name -> lantern.cluster.Append
-	20, // 7: lantern.cluster.ToStore.snapshot:type_name -> lantern.cluster.Snapshot
-	21, // 8: lantern.cluster.ToStore.release:type_name -> lantern.cluster.Release
-	8,  // 9: lantern.cluster.ToStore.last_leader_heartbeat:type_name -> lantern.cluster.LeaderHeartbeat
-	15, // 10: lantern.cluster.ToStore.prepared:type_name -> lantern.cluster.Prepared
-	24, // 11: lantern.cluster.ToStore.locate:type_name -> lantern.cluster.Locate
-	25, // 12: lantern.cluster.ToStore.read:type_name -> lantern.cluster.Read
-	26, // 13: lantern.cluster.ToStore.inspect:type_name -> lantern.cluster.Inspect
-	27, // 14: lantern.cluster.ToStore.drain:type_name -> lantern.cluster.Drain
-	28, // 15: lantern.cluster.ToStore.cancel:type_name -> lantern.cluster.Cancel
-	8,  // 16: lantern.cluster.FromStore.leader_heartbeat:type_name -> lantern.cluster.LeaderHeartbeat
-	13, // 17: lantern.cluster.FromStore.assign:type_name -> lantern.cluster.Assign
-	16, // 18: lantern.cluster.FromStore.revoke:type_name -> lantern.cluster.Revoke
-	18, // 19: lantern.cluster.FromStore.acks:type_name -> lantern.cluster.Acks
-	22, // 20: lantern.cluster.FromStore.directory:type_name -> lantern.cluster.Directory
-	29, // 21: lantern.cluster.FromStore.reply:type_name -> lantern.cluster.Reply
-	12, // 22: lantern.cluster.FromStore.synced:type_name -> lantern.cluster.Synced
-	30, // 23: lantern.cluster.FromStore.reply_part:type_name -> lantern.cluster.ReplyPart
-	14, // 24: lantern.cluster.FromStore.prepare:type_name -> lantern.cluster.Prepare
-	37, // 25: lantern.cluster.FromStore.watch:type_name -> lantern.cluster.Watch
-	38, // 26: lantern.cluster.FromStore.ping:type_name -> lantern.cluster.Ping
+	6,  // 0: lantern.cluster.ToStore.hello:type_name -> lantern.cluster.Hello
+	7,  // 1: lantern.cluster.ToStore.heartbeat:type_name -> lantern.cluster.Heartbeat
+	8,  // 2: lantern.cluster.ToStore.reach_report:type_name -> lantern.cluster.ReachReport
+	35, // 3: lantern.cluster.ToStore.suspicion_report:type_name -> lantern.cluster.SuspicionReport
+	37, // 4: lantern.cluster.ToStore.silence:type_name -> lantern.cluster.Silence
+	10, // 5: lantern.cluster.ToStore.sync:type_name -> lantern.cluster.Sync
+	18, // 6: lantern.cluster.ToStore.append:type_name -> lantern.cluster.Append
+	21, // 7: lantern.cluster.ToStore.snapshot:type_name -> lantern.cluster.Snapshot
+	22, // 8: lantern.cluster.ToStore.release:type_name -> lantern.cluster.Release
+	9,  // 9: lantern.cluster.ToStore.last_leader_heartbeat:type_name -> lantern.cluster.LeaderHeartbeat
+	16, // 10: lantern.cluster.ToStore.prepared:type_name -> lantern.cluster.Prepared
+	25, // 11: lantern.cluster.ToStore.locate:type_name -> lantern.cluster.Locate
+	26, // 12: lantern.cluster.ToStore.read:type_name -> lantern.cluster.Read
+	27, // 13: lantern.cluster.ToStore.inspect:type_name -> lantern.cluster.Inspect
+	28, // 14: lantern.cluster.ToStore.drain:type_name -> lantern.cluster.Drain
+	29, // 15: lantern.cluster.ToStore.cancel:type_name -> lantern.cluster.Cancel
+	9,  // 16: lantern.cluster.FromStore.leader_heartbeat:type_name -> lantern.cluster.LeaderHeartbeat
+	14, // 17: lantern.cluster.FromStore.assign:type_name -> lantern.cluster.Assign
+	17, // 18: lantern.cluster.FromStore.revoke:type_name -> lantern.cluster.Revoke
+	19, // 19: lantern.cluster.FromStore.acks:type_name -> lantern.cluster.Acks
+	23, // 20: lantern.cluster.FromStore.directory:type_name -> lantern.cluster.Directory
+	30, // 21: lantern.cluster.FromStore.reply:type_name -> lantern.cluster.Reply
+	13, // 22: lantern.cluster.FromStore.synced:type_name -> lantern.cluster.Synced
+	31, // 23: lantern.cluster.FromStore.reply_part:type_name -> lantern.cluster.ReplyPart
+	15, // 24: lantern.cluster.FromStore.prepare:type_name -> lantern.cluster.Prepare
+	38, // 25: lantern.cluster.FromStore.watch:type_name -> lantern.cluster.Watch
+	39, // 26: lantern.cluster.FromStore.ping:type_name -> lantern.cluster.Ping
 	4,  // 27: lantern.cluster.FromStore.node:type_name -> lantern.cluster.NodeState
-	39, // 28: lantern.cluster.Hello.worker:type_name -> lantern.log.Worker
-	11, // 29: lantern.cluster.Sync.holdings:type_name -> lantern.cluster.Holding
-	10, // 30: lantern.cluster.Sync.directory:type_name -> lantern.cluster.DirectoryCursor
-	40, // 31: lantern.cluster.Assign.log:type_name -> lantern.log.Log
-	40, // 32: lantern.cluster.Prepare.log:type_name -> lantern.log.Log
-	41, // 33: lantern.cluster.Revoke.claim:type_name -> lantern.log.Claim
-	19, // 34: lantern.cluster.Acks.acks:type_name -> lantern.cluster.Ack
-	0,  // 35: lantern.cluster.Release.reason:type_name -> lantern.cluster.Release.Reason
-	39, // 36: lantern.cluster.Directory.workers:type_name -> lantern.log.Worker
-	23, // 37: lantern.cluster.Directory.rooms:type_name -> lantern.cluster.Ownership
-	1,  // 38: lantern.cluster.Reply.failure:type_name -> lantern.cluster.Reply.Failure
-	41, // 39: lantern.cluster.Reply.claim:type_name -> lantern.log.Claim
-	40, // 40: lantern.cluster.Reply.log:type_name -> lantern.log.Log
-	31, // 41: lantern.cluster.Reply.shard:type_name -> lantern.cluster.Shard
-	32, // 42: lantern.cluster.Shard.workers:type_name -> lantern.cluster.WorkerStatus
-	33, // 43: lantern.cluster.Shard.rooms:type_name -> lantern.cluster.RoomStatus
-	35, // 44: lantern.cluster.Shard.nodes:type_name -> lantern.cluster.NodeStatus
-	5,  // 45: lantern.cluster.WorkerStatus.hello:type_name -> lantern.cluster.Hello
-	6,  // 46: lantern.cluster.WorkerStatus.heartbeat:type_name -> lantern.cluster.Heartbeat
-	41, // 47: lantern.cluster.RoomStatus.claim:type_name -> lantern.log.Claim
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	5,  // 28: lantern.cluster.NodeState.others:type_name -> lantern.cluster.NodeAddress
+	40, // 29: lantern.cluster.Hello.worker:type_name -> lantern.log.Worker
+	12, // 30: lantern.cluster.Sync.holdings:type_name -> lantern.cluster.Holding
+	11, // 31: lantern.cluster.Sync.directory:type_name -> lantern.cluster.DirectoryCursor
+	41, // 32: lantern.cluster.Assign.log:type_name -> lantern.log.Log
+	41, // 33: lantern.cluster.Prepare.log:type_name -> lantern.log.Log
+	42, // 34: lantern.cluster.Revoke.claim:type_name -> lantern.log.Claim
+	20, // 35: lantern.cluster.Acks.acks:type_name -> lantern.cluster.Ack
+	0,  // 36: lantern.cluster.Release.reason:type_name -> lantern.cluster.Release.Reason
+	40, // 37: lantern.cluster.Directory.workers:type_name -> lantern.log.Worker
+	24, // 38: lantern.cluster.Directory.rooms:type_name -> lantern.cluster.Ownership
+	1,  // 39: lantern.cluster.Reply.failure:type_name -> lantern.cluster.Reply.Failure
+	42, // 40: lantern.cluster.Reply.claim:type_name -> lantern.log.Claim
+	41, // 41: lantern.cluster.Reply.log:type_name -> lantern.log.Log
+	32, // 42: lantern.cluster.Reply.shard:type_name -> lantern.cluster.Shard
+	33, // 43: lantern.cluster.Shard.workers:type_name -> lantern.cluster.WorkerStatus
+	34, // 44: lantern.cluster.Shard.rooms:type_name -> lantern.cluster.RoomStatus
+	36, // 45: lantern.cluster.Shard.nodes:type_name -> lantern.cluster.NodeStatus
+	6,  // 46: lantern.cluster.WorkerStatus.hello:type_name -> lantern.cluster.Hello
+	7,  // 47: lantern.cluster.WorkerStatus.heartbeat:type_name -> lantern.cluster.Heartbeat
+	42, // 48: lantern.cluster.RoomStatus.claim:type_name -> lantern.log.Claim
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_store_proto_init() }
@@ -3461,7 +3560,7 @@ func file_clusterpb_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_store_proto_rawDesc), len(file_clusterpb_store_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
