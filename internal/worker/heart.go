@@ -69,7 +69,8 @@ func (h *heart) run(stores *shards.Set) {
 
 // urgent reports whether a heartbeat must go now. While other workers watch this one, most can be skipped.
 func urgent(last, beat *clusterpb.Heartbeat) bool {
-	return beat.Observers == 0 || beat.Observers != last.GetObservers() || beat.Stopping != last.GetStopping()
+	return beat.Observers == 0 || beat.Observers != last.GetObservers() ||
+		beat.Stopping != last.GetStopping() || beat.Impaired != last.GetImpaired()
 }
 
 // fromStore takes the store's messages about liveness, and passes the others on.
@@ -86,7 +87,7 @@ func (h *heart) fromStore(shard int, m *clusterpb.FromStore) {
 
 func (h *heart) next() (beat *clusterpb.Heartbeat, drained bool) {
 	w, now := h.worker, h.worker.now()
-	beat = &clusterpb.Heartbeat{Stopping: w.stopping.Load(), Rooms: uint32(w.rooms()), Capacity: h.capacity}
+	beat = &clusterpb.Heartbeat{Stopping: w.stopping.Load(), Rooms: uint32(w.rooms()), Capacity: h.capacity, Impaired: w.impaired(now)}
 	if !beat.Stopping || beat.Rooms > 0 {
 		h.hadRooms = now
 	}

@@ -1051,7 +1051,9 @@ type Heartbeat struct {
 	// How many of its rooms, over all shards, have at least placement.LargeRoom people.
 	LargeRooms uint32 `protobuf:"varint,7,opt,name=large_rooms,json=largeRooms,proto3" json:"large_rooms,omitempty"`
 	// How many workers get its UDP heartbeats.
-	Observers     uint32 `protobuf:"varint,10,opt,name=observers,proto3" json:"observers,omitempty"`
+	Observers uint32 `protobuf:"varint,10,opt,name=observers,proto3" json:"observers,omitempty"`
+	// Most of its clients have lately suffered loss or queues together, so its own link is the likely cause.
+	Impaired      bool `protobuf:"varint,11,opt,name=impaired,proto3" json:"impaired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1140,6 +1142,13 @@ func (x *Heartbeat) GetObservers() uint32 {
 		return x.Observers
 	}
 	return 0
+}
+
+func (x *Heartbeat) GetImpaired() bool {
+	if x != nil {
+		return x.Impaired
+	}
+	return false
 }
 
 // ReachReport is a gateway's view of one worker. It is repeated while anything
@@ -3231,7 +3240,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\bprepares\x18\r \x01(\bR\bprepares\x12%\n" +
 	"\x0eanswers_probes\x18\x14 \x01(\bR\ranswersProbes\x12\x12\n" +
 	"\x04node\x18\x0e \x01(\tR\x04node\x12\x12\n" +
-	"\x04port\x18\x0f \x01(\rR\x04port\"\xee\x01\n" +
+	"\x04port\x18\x0f \x01(\rR\x04port\"\x8a\x02\n" +
 	"\tHeartbeat\x12\x1a\n" +
 	"\bstopping\x18\x01 \x01(\bR\bstopping\x12\"\n" +
 	"\fparticipants\x18\x02 \x01(\rR\fparticipants\x12\x14\n" +
@@ -3242,7 +3251,8 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\vlarge_rooms\x18\a \x01(\rR\n" +
 	"largeRooms\x12\x1c\n" +
 	"\tobservers\x18\n" +
-	" \x01(\rR\tobservers\"\xbb\x01\n" +
+	" \x01(\rR\tobservers\x12\x1a\n" +
+	"\bimpaired\x18\v \x01(\bR\bimpaired\"\xbb\x01\n" +
 	"\vReachReport\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\x06R\x06worker\x12\x1b\n" +
 	"\tlink_lost\x18\x02 \x01(\bR\blinkLost\x12\x18\n" +
