@@ -13,6 +13,15 @@ var (
 	ErrClosed = errors.New("client closed")
 	// ErrLeft follows the participant's own Leave.
 	ErrLeft = errors.New("left the room")
+	// ErrRemoved follows a moderator's or the admin API's removal. Like the next
+	// three, it is wrapped in an *Error with CODE_GONE.
+	ErrRemoved = errors.New("removed")
+	// ErrReplaced follows another join under the same identity.
+	ErrReplaced = errors.New("replaced")
+	// ErrTimedOut follows too long an absence.
+	ErrTimedOut = errors.New("timed out")
+	// ErrRoomEnded follows the end of the meeting.
+	ErrRoomEnded = errors.New("the room ended")
 	// ErrUnreachable means that signalling works but UDP to the worker does not.
 	ErrUnreachable = errors.New("the room's worker does not answer over UDP")
 	// ErrUndecided means that the session ended before a request was decided.
@@ -25,7 +34,16 @@ type Error struct {
 	Code       signalpb.Error_Code
 	Message    string
 	RetryAfter time.Duration
+
+	reason error
 }
+
+func gone(reason error) *Error {
+	return &Error{Code: signalpb.Error_CODE_GONE, Message: reason.Error(), reason: reason}
+}
+
+// Unwrap returns why the call ended, if the feed said so.
+func (e *Error) Unwrap() error { return e.reason }
 
 func errorOf(e *signalpb.Error) *Error {
 	return &Error{Code: e.GetCode(), Message: e.GetMessage(), RetryAfter: time.Duration(e.GetRetryAfterMs()) * time.Millisecond}

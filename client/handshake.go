@@ -2,11 +2,13 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
+	"math"
 	"net"
 	"sync/atomic"
 	"time"
@@ -20,6 +22,8 @@ import (
 const (
 	// handshakeTimeout ends a handshake whose retransmissions have backed off too far to be of use.
 	handshakeTimeout = 8 * time.Second
+	// maxHello is how many datagrams a ClientHello can take.
+	maxHello = 2
 	// failedHandshakePause keeps a handshake that can never work from filling the room's log.
 	failedHandshakePause = time.Second
 )
@@ -43,17 +47,25 @@ type handshake struct {
 	worker net.Addr
 	cancel context.CancelFunc
 	over   atomic.Bool
+	// deadline runs from the first STUN answer. Until then the trouble would be ICE's.
+	deadline *time.Timer
+	// hello holds the first datagrams until that answer, under the client's lock.
+	hello    [][]byte
+	answered bool
 }
 
 func (t *transport) startHandshake() {
 	ctx, cancel := context.WithCancel(t.c.ctx)
-	h := &handshake{Buffer: packetio.NewBuffer(), t: t, worker: net.UDPAddrFromAddrPort(t.ice.selected), cancel: cancel}
+	h := &handshake{Buffer: packetio.NewBuffer(), t: t, worker: net.UDPAddrFromAddrPort(t.ice.sendTo), cancel: cancel}
+	attempt, giveUp := context.WithCancel(ctx)
+	h.deadline = time.AfterFunc(math.MaxInt64, giveUp)
 	h.SetLimitCount(64)
-	certificate, fingerprint, retry := *t.certificate, t.ice.fingerprint, 100*time.Millisecond+2*t.ice.rtt
+	certificate, fingerprint, retry := *t.certificate, t.ice.fingerprint, 100*time.Millisecond+cmp.Or(t.ice.rtt, t.c.signal.rtt)
 	t.handshake, t.certificate = h, nil
 	go func() {
 		defer cancel()
-		keys, err := h.run(ctx, certificate, fingerprint, retry)
+		defer h.deadline.Stop()
+		keys, err := h.run(attempt, certificate, fingerprint, retry)
 		if err == nil {
 			t.finishHandshake(keys)
 			return
@@ -80,7 +92,7 @@ func (t *transport) finishHandshake(keys Keys) {
 	if t.handshake = nil; !t.closed {
 		early = t.keyed(keys)
 	}
-	from := t.ice.selected
+	from := t.ice.sendTo
 	c.runCallbacks()
 	for _, d := range early {
 		t.receiveInTurn(d, from)
@@ -109,8 +121,6 @@ func (h *handshake) run(ctx context.Context, certificate tls.Certificate, finger
 		h.over.Store(true) // Close would send an alert
 		_ = conn.Close()
 	}()
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
-	defer cancel()
 	if err := conn.HandshakeContext(ctx); err != nil {
 		return Keys{}, err
 	}
@@ -121,6 +131,18 @@ func (h *handshake) run(ctx context.Context, certificate tls.Certificate, finger
 	}
 	k := config.Keys
 	return Keys{ClientKey: k.LocalMasterKey, ClientSalt: k.LocalMasterSalt, WorkerKey: k.RemoteMasterKey, WorkerSalt: k.RemoteMasterSalt}, nil
+}
+
+// reached takes a STUN answer, and repeats the hello if the worker may have dropped it.
+func (h *handshake) reached(repeat bool) {
+	if h.answered {
+		return
+	}
+	h.deadline.Reset(handshakeTimeout)
+	if repeat {
+		h.t.socket.Send(h.hello, h.t.ice.sendTo)
+	}
+	h.hello, h.answered = nil, true
 }
 
 func (h *handshake) push(d []byte) bool {
@@ -138,7 +160,10 @@ func (h *handshake) WriteTo(d []byte, _ net.Addr) (int, error) {
 	t.c.mu.Lock()
 	defer t.c.mu.Unlock()
 	if !h.over.Load() && !t.closed {
-		t.socket.Send([][]byte{d}, t.ice.selected)
+		t.socket.Send([][]byte{d}, t.ice.sendTo)
+	}
+	if !h.answered && len(h.hello) < maxHello {
+		h.hello = append(h.hello, bytes.Clone(d))
 	}
 	return len(d), nil
 }

@@ -54,7 +54,8 @@ type check struct {
 	nominates bool
 }
 
-func (i *ice) restart(epoch uint64, route *signalpb.Route, seamless bool, now time.Duration) {
+// restart reports whether datagrams may follow the first check, without waiting for its answer.
+func (i *ice) restart(epoch uint64, route *signalpb.Route, seamless bool, now time.Duration) (ahead bool) {
 	c := i.t.c
 	*i = ice{
 		t: i.t, sendTo: i.sendTo, rtt: i.rtt, lastMedia: i.lastMedia,
@@ -67,18 +68,19 @@ func (i *ice) restart(epoch uint64, route *signalpb.Route, seamless bool, now ti
 	}
 	if delay := c.cfg.Trace.CheckDelay; delay != nil {
 		c.alarm.set(&i.checkAt, now+delay())
-		return
+		return false
 	}
 	if seamless {
 		// The relay carries the media meanwhile, and a crowd's spare checks would only be in its way.
 		i.tries = 2
 	}
 	i.check(now)
-	// After a crash the old address is no use, and media that follows the check
-	// arrives behind it. That saves the listeners a round trip.
-	if !seamless && len(i.candidates) == 1 {
+	// Unless the old address is still of use, whatever follows the check arrives
+	// behind it and is taken. That saves a round trip.
+	if ahead = !seamless && len(i.candidates) == 1; ahead {
 		i.sendTo = i.candidates[0]
 	}
+	return ahead
 }
 
 // check sends a Binding request and plans the next. It tries every address
@@ -144,6 +146,7 @@ func (i *ice) receive(d []byte, from netip.AddrPort, now time.Duration) bool {
 		return false
 	}
 	c, answered := i.t.c, i.outstanding[n]
+	firstGotThrough := n == 0 && i.tries <= maxOutstanding && !i.selected.IsValid()
 	if !i.selected.IsValid() {
 		notify(c, c.cfg.Trace.Answered, i.epoch)
 	}
@@ -154,7 +157,7 @@ func (i *ice) receive(d []byte, from netip.AddrPort, now time.Duration) bool {
 		i.check(now)
 	}
 	i.setLost(false)
-	i.t.reached()
+	i.t.reached(firstGotThrough)
 	c.tick(now) // spares an idle client the wake-up for the retry
 	return true
 }

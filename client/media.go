@@ -79,7 +79,7 @@ type TrackConfig struct {
 
 	// OnLive is called when samples start to be sent: once the track is
 	// acknowledged and the transport is up, and again on each new transport. For
-	// video it is also called when a crashed worker's successor answers. Nobody can
+	// video it is also called when media turns to a crashed worker's successor. Nobody can
 	// see the track until the next keyframe, so make that one whatever the throttle.
 	OnLive func()
 	// OnKeyframeRequest asks the encoder for a keyframe on a layer. It follows

@@ -78,3 +78,20 @@ func TestSomebodyWhoMayHaveBeenRemovedDoesNotComeBackUnasked(t *testing.T) {
 		wantCode(r.t, r.Err(), signalpb.Error_CODE_REJOIN)
 	})
 }
+
+func TestEachEndHasItsOwnError(t *testing.T) {
+	left := func(reason signalpb.Leave_Reason) *signalpb.Event {
+		return &signalpb.Event{Position: 11, Kind: &signalpb.Event_Left{Left: &signalpb.Leave{Participant: self, Reason: reason}}}
+	}
+	for want, last := range map[error]*signalpb.Event{
+		ErrRemoved: left(signalpb.Leave_REASON_REMOVED), ErrReplaced: left(signalpb.Leave_REASON_REPLACED), ErrTimedOut: left(signalpb.Leave_REASON_TIMED_OUT),
+		ErrRoomEnded: {Position: 11, Kind: &signalpb.Event_Ended{Ended: &signalpb.End{}}},
+	} {
+		inCall(t, func(r *rig) {
+			if r.feed(1, 11, 11, last); !errors.Is(r.Err(), want) {
+				r.t.Errorf("got %v, want %v", r.Err(), want)
+			}
+			wantCode(r.t, r.Err(), signalpb.Error_CODE_GONE)
+		})
+	}
+}

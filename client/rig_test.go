@@ -88,8 +88,8 @@ func inRig(t *testing.T, test func(r *rig), options ...func(*Config)) {
 func inCall(t *testing.T, test func(r *rig), options ...func(*Config)) {
 	t.Helper()
 	inRig(t, func(r *rig) {
+		r.step(func(time.Duration) { r.transport.certificate = nil })
 		r.attach(1, false)
-		r.transport.certificate = nil
 		r.answerCheck(1)
 		r.transport.finishHandshake(testKeys)
 		r.conn().take()

@@ -4,7 +4,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -130,14 +129,17 @@ func (c *Client) applyFeed(feed *signalpb.Feed, now time.Duration) {
 func (s *session) endedBy(e *signalpb.Event) error {
 	switch left := e.GetLeft(); {
 	case e.GetEnded() != nil:
-		return &Error{Code: signalpb.Error_CODE_GONE, Message: "the room ended"}
+		return gone(ErrRoomEnded)
 	case left.GetParticipant() != s.Participant:
 		return nil
 	case left.Reason == signalpb.Leave_REASON_LEFT:
 		return ErrLeft
+	case left.Reason == signalpb.Leave_REASON_REPLACED:
+		return gone(ErrReplaced)
+	case left.Reason == signalpb.Leave_REASON_TIMED_OUT:
+		return gone(ErrTimedOut)
 	default:
-		reason := strings.ToLower(strings.TrimPrefix(left.Reason.String(), "REASON_"))
-		return &Error{Code: signalpb.Error_CODE_GONE, Message: strings.ReplaceAll(reason, "_", " ")}
+		return gone(ErrRemoved)
 	}
 }
 

@@ -106,7 +106,7 @@ func TestFeedbackToAPublisher(t *testing.T) {
 	})
 }
 
-func TestACameraStartsAfreshWhenASuccessorAnswersButNotInADrain(t *testing.T) {
+func TestACameraStartsAfreshAfterACrashButNotInADrain(t *testing.T) {
 	inCall(t, func(r *rig) {
 		r.publish(TrackConfig{
 			Source: signalpb.Source_SOURCE_CAMERA,
@@ -115,14 +115,29 @@ func TestACameraStartsAfreshWhenASuccessorAnswersButNotInADrain(t *testing.T) {
 		r.wantGiven("event 11", "live", "keyframe")
 		r.attach(2, true)
 		r.answerCheck(2)
-		r.attach(3, false)
 		r.wantGiven()
+		r.attach(3, false)
+		r.wantGiven("live", "keyframe")
 		r.attach(4, true) // A drain cannot hand over a keyframe that its worker never had.
 		r.answerCheck(4)
 		r.wantGiven("live", "keyframe")
 		r.attach(5, true)
 		r.answerCheck(5)
 		r.wantGiven()
+	})
+}
+
+func TestAKeyframeThatWentAheadIsRepeatedOnlyIfTheFirstCheckWasLost(t *testing.T) {
+	inCall(t, func(r *rig) {
+		r.publish(TrackConfig{Source: signalpb.Source_SOURCE_CAMERA, OnLive: func() { r.note("live") }})
+		r.wantGiven("event 11", "live")
+		r.attach(2, false)
+		r.answerCheck(2)
+		r.wantGiven("live")
+		r.attach(3, false)
+		time.Sleep(firstRetry)
+		r.answerCheck(3)
+		r.wantGiven("live", "live")
 	})
 }
 

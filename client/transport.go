@@ -48,7 +48,9 @@ type transport struct {
 
 	// orphaned says that a worker has crashed, and no successor has answered yet.
 	orphaned bool
-	notice   notice
+	// ahead says that the route was put to use behind its first check, before any answer.
+	ahead  bool
+	notice notice
 
 	ice      ice
 	receiver receiver
@@ -177,7 +179,9 @@ func (t *transport) follow(epoch uint64, route *signalpb.Route, seamless bool, n
 			// no socket to be had the call goes on here, and the gate drops what it sends.
 			_ = t.rebind()
 		}
-		t.ice.restart(epoch, route, seamless, now)
+		if t.ahead = t.ice.restart(epoch, route, seamless, now); t.ahead {
+			t.begin()
+		}
 		t.notice.tick(t, now)
 	}
 	t.ice.epoch = epoch
@@ -187,19 +191,31 @@ func (t *transport) follow(epoch uint64, route *signalpb.Route, seamless bool, n
 	}
 }
 
-// reached is called at each STUN answer.
-func (t *transport) reached() {
-	switch {
-	case t.cipher != nil:
+// reached is called at each STUN answer. Unless that is to the route's first
+// check, the worker may have dropped what was sent ahead.
+func (t *transport) reached(firstCheck bool) {
+	if t.cipher != nil {
 		t.c.setMedia(nil)
-		for _, track := range t.c.tracks {
-			if t.orphaned && track.live && track.video {
-				track.startAfresh()
-			}
-		}
-		t.orphaned = false
-	case t.certificate != nil:
+	}
+	lost := t.ahead && !firstCheck
+	if !t.ahead || lost {
+		t.begin()
+	}
+	if t.handshake != nil {
+		t.handshake.reached(lost)
+	}
+	t.orphaned, t.ahead = false, false
+}
+
+// begin sends what a new route needs first: a handshake, or after a crash keyframes.
+func (t *transport) begin() {
+	if t.cipher == nil && t.certificate != nil {
 		t.startHandshake()
+	}
+	for _, track := range t.c.tracks {
+		if t.orphaned && track.live && track.video {
+			track.startAfresh()
+		}
 	}
 }
 
@@ -242,11 +258,11 @@ func (t *transport) receiveInTurn(d []byte, from netip.AddrPort) {
 	case d[0] < 4:
 		ok = t.ice.receive(d, from, now)
 	case d[0] >= 20 && d[0] < 64:
-		ok = t.handshake != nil && from == t.ice.selected && t.handshake.push(d)
+		ok = t.handshake != nil && from == t.ice.sendTo && t.handshake.push(d)
 	case d[0]>>6 != 2:
 		ok = false
 	case t.cipher == nil:
-		if ok = t.handshake != nil && from == t.ice.selected && len(t.early) < maxEarly; ok {
+		if ok = t.handshake != nil && from == t.ice.sendTo && len(t.early) < maxEarly; ok {
 			t.early = append(t.early, slices.Clone(d))
 		}
 	case d[1] >= 192 && d[1] < 224:
