@@ -1,5 +1,6 @@
 import type { Room, Source } from "../src/index.js";
-import { describe, find, toast } from "./dom.js";
+import { find, toast } from "./dom.js";
+import { choose, chosen } from "./lobby.js";
 import { Switch } from "./switch.js";
 import { testPicture, testTone } from "./testcard.js";
 
@@ -18,7 +19,7 @@ export class Controls {
       const control = new Switch(room, source, () => this.#capture(source), this.#draw);
       this.#switches.set(source, control);
       find(`#${source}`).onclick = () => {
-        sessionStorage.setItem(source, control.on ? "off" : "on");
+        if (source !== "screen") choose(source, !control.on);
         control.set(!control.on).catch(toast);
       };
     }
@@ -34,10 +35,10 @@ export class Controls {
     return this.#switches.get(source)?.track;
   }
 
-  /** Turns on the microphone and the camera, unless one was off before the page was reloaded. */
+  /** Turns on the microphone and the camera, as they were last chosen. */
   start(): void {
     for (const source of ["microphone", "camera"] as const) {
-      if (sessionStorage.getItem(source) !== "off") this.#switches.get(source)?.set(true).catch(toast);
+      if (chosen(source)) this.#switches.get(source)?.set(true).catch(toast);
     }
   }
 
@@ -46,13 +47,9 @@ export class Controls {
     if (source === "screen") return first(await navigator.mediaDevices.getDisplayMedia());
     const name = this.room.self?.name ?? "";
     if (this.synthetic) return source === "camera" ? testPicture(name) : testTone(name);
-    try {
-      if (!navigator.mediaDevices) throw new Error("the page is not served over HTTPS");
-      const wanted = source === "camera" ? { video: { width: 1280, height: 720 } } : { audio: true };
-      return first(await navigator.mediaDevices.getUserMedia(wanted));
-    } catch (error) {
-      throw new Error(`No ${source}: ${describe(error)}. Join again to send a test picture and tone.`);
-    }
+    if (!navigator.mediaDevices) throw new Error("the page is not served over HTTPS");
+    const wanted = source === "camera" ? { video: { width: 1280, height: 720 } } : { audio: true };
+    return first(await navigator.mediaDevices.getUserMedia(wanted));
   }
 
   readonly #draw = (): void => {
@@ -60,6 +57,7 @@ export class Controls {
       control.tidy();
       const button = find<HTMLButtonElement>(`#${source}`);
       button.ariaPressed = String(control.on);
+      Object.assign(find(`#${source}-trouble`), { hidden: !control.trouble, textContent: control.trouble });
       button.disabled = !this.room.grants?.publish;
     }
     this.changed();

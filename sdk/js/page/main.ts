@@ -1,12 +1,14 @@
 // The meeting page. Under `lantern dev` it asks for a name and a room. From a gateway it needs a
 // token, in the address as #token=... or in a field; #invite=... sets the link that Invite copies.
 import { type ConnectOptions, Room } from "../src/index.js";
+import { showTrouble } from "./banner.js";
 import { Controls } from "./controls.js";
 import { Dev } from "./dev.js";
 import { describe, find, toast } from "./dom.js";
+import { Lobby } from "./lobby.js";
 import { Panel } from "./panel.js";
+import { listPeople } from "./people.js";
 import { mostTiles, Stage } from "./stage.js";
-import { showWaiting } from "./waiting.js";
 
 const field = (id: string) => find<HTMLInputElement>(`#${id}`);
 const here = new URL(".", location.href).href;
@@ -20,15 +22,16 @@ addEventListener("hashchange", () => location.reload());
 
 const dev = new Dev(location.origin);
 const gateways = (await dev.config().catch(() => undefined))?.gateways;
-const devices = (await navigator.mediaDevices?.enumerateDevices()) ?? [];
+const lobby = new Lobby();
 
 field("name").value = sessionStorage.getItem("name") ?? "";
 field("room").value = new URLSearchParams(location.search).get("room") ?? "";
 field("token").value = sessionStorage.getItem("token") ?? "";
 field("token").required = !gateways;
-const cameraless = !devices.some(({ kind }) => kind === "videoinput");
-field("synthetic").checked = (sessionStorage.getItem("synthetic") ?? String(cameraless)) === "true";
-field("synthetic").onchange = () => sessionStorage.setItem("synthetic", String(field("synthetic").checked));
+// A phone capitalises what is typed, and "Five" would not meet "five".
+field("room").onchange = () => {
+  field("room").value = field("room").value.toLowerCase();
+};
 for (const label of document.querySelectorAll<HTMLElement>("[data-mode]")) {
   label.hidden = label.dataset.mode !== (gateways ? "dev" : "token");
 }
@@ -40,6 +43,7 @@ find("#join").onsubmit = (event) => {
   event.preventDefault();
   find<HTMLButtonElement>("#enter").disabled = true;
   find("#notice").textContent = "";
+  lobby.close();
   meet().catch(backToLobby);
 };
 
@@ -52,7 +56,23 @@ function access(): ConnectOptions {
   const [room, name] = [field("room").value.trim() || "demo", field("name").value.trim()];
   sessionStorage.setItem("name", name);
   history.replaceState(null, "", `?${new URLSearchParams({ room })}`);
-  return { url: gateways, token: () => dev.token(room, name || "Guest") };
+  return { url: gateways, token: devToken(room, name || "Guest") };
+}
+
+/**
+ * Each token of `lantern dev` has an identity of its own. A reloaded page keeps its token, and so takes
+ * its own place even if its goodbye was lost. It is stored only in between, as a copied tab is another person.
+ */
+function devToken(room: string, name: string): () => Promise<string> {
+  const key = JSON.stringify(["token", room, name]);
+  let kept = sessionStorage.getItem(key);
+  sessionStorage.removeItem(key);
+  return async () => {
+    const token = kept ?? (await dev.token(room, name));
+    kept = null;
+    window.onpagehide = () => sessionStorage.setItem(key, token);
+    return token;
+  };
 }
 
 async function meet(): Promise<void> {
@@ -64,7 +84,8 @@ async function meet(): Promise<void> {
     find("#state").textContent = find("#state").dataset.state = room.state;
   };
   room.on("state", drawState);
-  room.on("waiting", showWaiting);
+  showTrouble(room);
+  listPeople(room);
   room.on("error", toast);
   room.on("audioBlocked", () => {
     toast("Tap anywhere to hear the meeting.");
@@ -97,8 +118,22 @@ async function invite(): Promise<void> {
   }
 }
 
-/** A fresh page is the surest way to release every device and timer. */
-function backToLobby(reason: unknown): void {
-  if (reason) sessionStorage.setItem("notice", describe(reason));
-  location.reload();
+/** A fresh page is the surest way to release every timer, but only a server that answers can give one. */
+async function backToLobby(reason?: unknown): Promise<void> {
+  if (reason) {
+    sessionStorage.setItem("notice", describe(reason));
+    // The token may be what went wrong.
+    window.onpagehide = null;
+  }
+  const response = await fetch(location.href, { cache: "no-store", signal: AbortSignal.timeout(2000) }).catch(
+    () => {},
+  );
+  if (response?.ok) return location.reload();
+  [find("#meeting").hidden, find("#banners").hidden, find("#lobby").hidden] = [true, true, false];
+  find("#notice").textContent = "The server cannot be reached.";
+  Object.assign(find("#enter"), { disabled: false, textContent: "Try again" }).focus();
+  find("#join").onsubmit = (event) => {
+    event.preventDefault();
+    backToLobby();
+  };
 }

@@ -25,6 +25,9 @@ export class Panel {
     private readonly gateways: string[],
   ) {
     find("#panel").hidden = false;
+    find("#fold").onclick = () => {
+      find("#fold").ariaExpanded = String(!find("#panel").classList.toggle("folded"));
+    };
     find("#guest").onclick = () => this.#addGuest().catch(toast);
     for (const button of this.#buttons) button.onclick = () => this.#break(button.dataset.fault as Fault);
     room.on("state", () => this.#drawOwner());
@@ -46,9 +49,11 @@ export class Panel {
     });
     this.#look();
     setInterval(() => this.#look(), 1000);
-    addEventListener("pagehide", () => {
+    const dismissGuests = () => {
       for (const guest of this.#guests) guest.leave();
-    });
+    };
+    room.on("closed", dismissGuests);
+    addEventListener("pagehide", dismissGuests);
   }
 
   /** Shows which processes are down. It resolves with nothing if `lantern dev` has stopped. */
@@ -75,7 +80,9 @@ export class Panel {
   }
 
   async #break(fault: Fault): Promise<void> {
-    for (const button of this.#buttons) button.disabled = true;
+    // A button that was really disabled would drop the keyboard's focus.
+    if (this.#buttons[0]?.ariaDisabled === "true") return;
+    for (const button of this.#buttons) button.ariaDisabled = "true";
     try {
       // With nobody to watch, there would be no gap to measure.
       if (this.room.participants.size === 1) {
@@ -87,7 +94,7 @@ export class Panel {
     } catch (error) {
       toast(error);
     }
-    for (const button of this.#buttons) button.disabled = false;
+    for (const button of this.#buttons) button.ariaDisabled = "false";
   }
 
   /** Joins a second participant from this same page. */

@@ -1,6 +1,7 @@
 import type { Room, Source } from "../src/index.js";
 import { find } from "./dom.js";
 import { spacing, tileSize } from "./layout.js";
+import { nameOf } from "./people.js";
 import { type Subject, Tile } from "./tile.js";
 
 /** A page holds at most this many tiles, so the page needs this many video slots. */
@@ -78,8 +79,8 @@ export class Stage {
     const { clientWidth: width, clientHeight: height, style } = this.#element;
     const { screens, people } = this.#subjects();
     // The newest screen stays above the pages. Any others take their turn among the people.
-    const pinned = screens.slice(0, 1);
-    const paged = [...screens.slice(1).map((subject) => ({ ...subject, screen: false })), ...people];
+    const pinned = screens.slice(0, 1).map((subject) => ({ ...subject, pinned: true }));
+    const paged = [...screens.slice(1), ...people];
     const perPage = width < 600 ? (pinned.length ? 2 : 4) : pinned.length ? 5 : mostTiles;
     const pages = Math.max(1, Math.ceil(paged.length / perPage));
     this.#page = Math.max(0, Math.min(this.#page, pages - 1));
@@ -91,11 +92,17 @@ export class Stage {
     style.setProperty("--screen-height", `${Math.floor(height * 0.8) - spacing}px`);
     this.#place([...pinned, ...shown]);
 
+    const unseen = people.filter(
+      ({ key, participant }) => this.#talkers.includes(participant.id) && !this.#tiles.has(key),
+    );
+    find("#talking").textContent =
+      `Talking: ${unseen.map(({ participant }) => nameOf(participant)).join(", ")}`;
+    find("#talking").hidden = !unseen.length;
     find("#count").textContent = people.length === 1 ? "only you" : `${people.length} people`;
     find("#pager").hidden = pages === 1;
     find("#page").textContent = `${this.#page + 1} / ${pages}`;
-    find<HTMLButtonElement>("#previous").disabled = this.#page === 0;
-    find<HTMLButtonElement>("#next").disabled = this.#page === pages - 1;
+    find("#previous").ariaDisabled = String(this.#page === 0);
+    find("#next").ariaDisabled = String(this.#page === pages - 1);
   }
 
   #place(subjects: Subject[]): void {

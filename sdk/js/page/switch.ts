@@ -1,4 +1,5 @@
 import type { Publication, Room, Source } from "../src/index.js";
+import { describe } from "./dom.js";
 
 interface Run {
   track?: MediaStreamTrack;
@@ -9,6 +10,8 @@ interface Run {
 export class Switch {
   /** The latest time that it was turned on. A microphone's lasts through muting. */
   #run: Run | undefined;
+  /** Why it is off, if that is not by choice. */
+  trouble = "";
 
   constructor(
     private readonly room: Room,
@@ -28,6 +31,7 @@ export class Switch {
 
   async set(on: boolean): Promise<void> {
     if (on === this.on) return;
+    this.trouble = "";
     const publication = this.#run?.publication;
     const mutes = publication && (on || this.source === "microphone");
     const done = mutes ? publication.setMuted(!on) : on ? this.#start() : this.stop();
@@ -48,19 +52,27 @@ export class Switch {
     if (this.#run?.publication?.stopped) this.stop();
   }
 
+  #ended(): void {
+    if (this.source !== "screen") this.trouble = `The ${this.source} was disconnected.`;
+    this.stop();
+    this.changed();
+  }
+
   async #start(): Promise<void> {
     const run: Run = {};
     this.#run = run;
     try {
       run.track = await this.capture();
       if (this.#run !== run) return;
-      run.track.addEventListener("ended", () => this.#run === run && this.stop().finally(this.changed));
+      run.track.addEventListener("ended", () => this.#run === run && this.#ended());
       this.changed();
       run.publication = await this.room.publish(run.track, { source: this.source });
     } catch (error) {
       if (this.#run !== run) return;
       this.#run = undefined;
-      throw error;
+      // Closing the browser's picker is a choice too.
+      const declined = this.source === "screen" && error instanceof Error && error.name === "NotAllowedError";
+      if (!declined) this.trouble = `No ${this.source}: ${describe(error)}.`;
     } finally {
       if (this.#run !== run) run.track?.stop();
     }

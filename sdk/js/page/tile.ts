@@ -1,5 +1,6 @@
 import type { Participant, Room, Track } from "../src/index.js";
 import { find, toast } from "./dom.js";
+import { nameOf } from "./people.js";
 import { hueOf } from "./testcard.js";
 
 /** What a tile is to show. */
@@ -7,6 +8,8 @@ export interface Subject {
   readonly key: string;
   readonly participant: Participant;
   readonly screen: boolean;
+  /** It stays above the pages, at full width. */
+  readonly pinned?: boolean;
   readonly video: Track | undefined;
   /** One's own picture, which needs no trip through the server. */
   readonly preview: MediaStreamTrack | undefined;
@@ -22,17 +25,24 @@ export class Tile {
   #showing: number | MediaStreamTrack | undefined;
   #detach: (() => void) | undefined;
 
-  constructor(private readonly room: Room) {}
+  constructor(private readonly room: Room) {
+    const enlarge = find(".enlarge", this.element);
+    enlarge.hidden = !document.fullscreenEnabled;
+    enlarge.onclick = () =>
+      (document.fullscreenElement ? document.exitFullscreen() : this.element.requestFullscreen()).catch(
+        toast,
+      );
+  }
 
-  draw({ participant, screen, video, preview, muted }: Subject, talking: boolean): void {
-    const name = participant.name || participant.identity;
+  draw({ participant, screen, pinned = false, video, preview, muted }: Subject, talking: boolean): void {
+    const name = nameOf(participant);
     const own = participant.id === this.room.self?.id;
     find("bdi", this.element).textContent = name + (screen ? " (screen)" : own ? " (you)" : "");
     find(".initial", this.element).textContent = [...name][0]?.toUpperCase() ?? "";
     this.element.style.setProperty("--hue", String(hueOf(name)));
     const dark = !video || video.muted;
     const mirrored = !screen && preview !== undefined && !("canvas" in preview);
-    const classes = { screen, dark, mirrored, muted: muted && !screen, talking: talking && !screen };
+    const classes = { screen, pinned, dark, mirrored, muted: muted && !screen, talking: talking && !screen };
     for (const [name, on] of Object.entries(classes)) this.element.classList.toggle(name, on);
     find(".paused", this.element).hidden = dark || !this.room.paused.has(video.id);
 

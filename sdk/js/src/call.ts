@@ -1,5 +1,5 @@
 import { check, checkChoice, checkOptions } from "./arguments.js";
-import { backOff, LanternError } from "./errors.js";
+import { backOff, gone, LanternError } from "./errors.js";
 import { GateThread, type Observation } from "./gate/thread.js";
 import type { Event } from "./gen/signalpb/room_pb.js";
 import type { Attached } from "./gen/signalpb/signal_pb.js";
@@ -13,21 +13,13 @@ import { type Rejoin, Session } from "./session.js";
 import { signalUrl } from "./socket.js";
 import { Speakers } from "./speakers.js";
 import { sleep } from "./timing.js";
-import type { ConnectOptions, Grants, LeaveReason, Owner, RoomEvents, State, Waiting } from "./types.js";
+import type { ConnectOptions, Grants, Owner, RoomEvents, State, Waiting } from "./types.js";
 import { Viewer } from "./viewer.js";
 
 export type Emit = <Name extends keyof RoomEvents>(name: Name, ...args: RoomEvents[Name]) => void;
 
 const maxVideoSlots = 32;
 const leaveTimeoutMs = 1000;
-
-const farewells: Record<LeaveReason, string> = {
-  left: "you left the room",
-  removed: "you were removed from the room",
-  replaced: "you joined the room from somewhere else",
-  timed_out: "you were disconnected for too long",
-  rejoined: "you joined the room anew",
-};
 
 /** Call wires the parts together: it passes what the session hears to whichever part it concerns. */
 export class Call {
@@ -72,20 +64,16 @@ export class Call {
     );
     this.publisher = new Publisher(audioSlots + this.#videoSlots, this.#warn);
     this.viewer = new Viewer(this.#videoSlots, this.roster.tracks, this.#gate, this.#warn);
-    this.speakers = options.playAudio === false ? undefined : new Speakers(() => emit("audioBlocked"));
+    this.speakers =
+      options.playAudio === false ? undefined : new Speakers(this.roster, () => emit("audioBlocked"));
+    addEventListener("online", this.#online);
   }
 
   /** Begins a session as a new participant. The outcome comes as a `roster` or a `closed` event. */
   async join(): Promise<void> {
     const { token: source, iceTransportPolicy = "all" } = this.options;
-    const [blueprint, token] = await Promise.all([
-      draft(this.#videoSlots),
-      typeof source === "function" ? source() : source,
-    ]);
-    if (this.state === "closed") return;
-    check(typeof token === "string", "what the token function returns", "a string", token);
     const session: Session = new Session(
-      { urls: this.#urls, token, transport: blueprint.transport, gate: this.#gate },
+      { urls: this.#urls, gate: this.#gate },
       {
         attached: (attached, epoch) => this.#attach(session, attached, epoch),
         served: (served) => this.#setAttached(served),
@@ -98,6 +86,13 @@ export class Call {
         ended: (error, rejoin) => this.#ended(error, rejoin),
       },
     );
+    this.session = session;
+    const [blueprint, token] = await Promise.all([
+      draft(this.#videoSlots),
+      typeof source === "function" ? source() : source,
+    ]);
+    if (this.state === "closed") return;
+    check(typeof token === "string", "what the token function returns", "a string", token);
     const media = new Media(session, blueprint, iceTransportPolicy, {
       peer: (peer) => this.#connect(peer),
       stateChanged: () => this.#setAttached(this.#attached),
@@ -105,8 +100,9 @@ export class Call {
       error: this.#warn,
       failed: (error) => this.close(error),
     });
-    [this.session, this.media] = [session, media];
+    this.media = media;
     this.publisher.rejoined(session);
+    session.join(token, blueprint.transport);
   }
 
   leave(): Promise<void> {
@@ -120,16 +116,22 @@ export class Call {
   close(error: LanternError | undefined): void {
     if (this.state === "closed") return;
     [this.state, this.rejoining, this.waiting] = ["closed", false, undefined];
-    this.session?.close(error ?? new LanternError("gone", farewells.left));
+    this.session?.close(error ?? gone("left"));
     this.media?.close();
     this.publisher.close();
     this.viewer.close();
     this.speakers?.close();
     this.#lipSync.close();
     this.#gate.close();
+    removeEventListener("online", this.#online);
     this.emit("state", "closed");
     this.emit("closed", this.#leaving ? undefined : error);
   }
+
+  readonly #online = (): void => {
+    this.session?.hurry();
+    this.media?.suspectNetwork();
+  };
 
   readonly #warn = (cause: unknown): void => {
     const error = cause instanceof LanternError ? cause : new LanternError("unsupported", String(cause));
@@ -139,9 +141,9 @@ export class Call {
 
   #ended(why: LanternError, rejoin: Rejoin): void {
     if (rejoin === "no" || this.#leaving) {
-      this.close(why);
+      this.close(why.code === "gone" ? gone("lost", why.message) : why);
     } else if (rejoin === "unvouched" && this.membership && typeof this.options.token !== "function") {
-      this.close(new LanternError("gone", `${why.message}, and joining again takes a fresh token`));
+      this.close(gone("lost", `${why.message}, and joining again takes a fresh token`));
     } else {
       this.rejoining = this.membership !== undefined;
       this.media?.close();
@@ -149,7 +151,9 @@ export class Call {
       this.#setWaiting(undefined);
       this.#setAttached(false);
       if (this.rejoining) this.emit("rejoining", why);
-      this.join().catch((cause) => this.close(new LanternError("gone", `cannot join again: ${cause}`)));
+      // A listener may have left by now.
+      if (this.state === "closed" || this.#leaving) return;
+      this.join().catch((cause) => this.close(gone("lost", `cannot join again: ${cause}`)));
     }
   }
 
@@ -163,7 +167,7 @@ export class Call {
     if (this.#leaving) return;
     const before = this.owner;
     this.owner = { worker: attached.worker, epoch };
-    this.media?.attached(epoch, attached.seamless);
+    this.media?.attached(epoch, attached.seamless, attached.attachment === 1);
     if (attached.roster) {
       const { publish = false, subscribe = false, moderate = false, message = true } = attached.grants ?? {};
       const { room, participant } = attached;
@@ -216,11 +220,11 @@ export class Call {
     if (notices.some(([name]) => name === "unpublished")) this.viewer.update();
     this.#announce(notices);
     for (const notice of notices) {
-      if (notice[0] === "left" && notice[1].id === self)
-        this.close(new LanternError("gone", farewells[notice[2]]));
+      if (notice[0] === "left" && notice[1].id === self && notice[2] !== "rejoined")
+        this.close(gone(notice[2]));
     }
     const { kind } = event;
-    if (kind.case === "ended") this.close(new LanternError("gone", "the meeting has ended"));
+    if (kind.case === "ended") this.close(gone("ended"));
     if (kind.case === "message") {
       const { topic, data, to } = kind.value;
       this.emit("message", { from: event.actor, topic, data, private: to !== 0, ...(to !== 0 && { to }) });
@@ -239,7 +243,12 @@ export class Call {
     switch (observation.kind) {
       case "carrying":
         this.#lipSync.carrying(observation.slot, observation.track);
+        this.speakers?.carrying(observation.slot, observation.track);
         if (observation.slot >= audioSlots) this.viewer.carrying(observation.slot - audioSlots, observation);
+        break;
+      case "flowing":
+        this.media?.flowing();
+        this.session?.hurry();
         break;
       case "quiet":
         if (observation.first) this.session?.probe();

@@ -22,6 +22,9 @@ export type ErrorCode =
   /** The browser, or the page's security policy, lacks something that is needed. */
   | "unsupported";
 
+/** Why a participant is `gone`. `lost` means that the service no longer knows it, nor what became of it. */
+export type EndReason = "left" | "removed" | "replaced" | "timed_out" | "ended" | "lost";
+
 export class LanternError extends Error {
   override readonly name = "LanternError";
 
@@ -30,9 +33,24 @@ export class LanternError extends Error {
     message: string,
     /** If above zero, the same request may succeed after this long. */
     readonly retryAfterMs = 0,
+    /** Set if the code is `gone` and the call is over. */
+    readonly reason?: EndReason,
   ) {
     super(message);
   }
+}
+
+const farewells: Record<EndReason, string> = {
+  left: "you left the room",
+  removed: "you were removed from the room",
+  replaced: "you joined the room from somewhere else",
+  timed_out: "you were disconnected for too long",
+  ended: "the meeting has ended",
+  lost: "you are no longer in the room",
+};
+
+export function gone(reason: EndReason, message = farewells[reason]): LanternError {
+  return new LanternError("gone", message, 0, reason);
 }
 
 const codes: Partial<Record<Error_Code, ErrorCode>> = {

@@ -42,6 +42,8 @@ export class Gateways {
   #current: Connection | undefined;
   /** These have yet to answer. On a slow link the first is nearest to success, so only the second gives way. */
   #candidates: Connection[] = [];
+  /** Until `start`, a connection that has opened waits here for its greeting. */
+  #early: { connection?: Connection } | undefined = {};
   #next = 0;
   #redial: ReturnType<typeof setTimeout> | undefined;
   #run = { failures: 0, refusals: 0, unanswered: 0 };
@@ -63,6 +65,13 @@ export class Gateways {
     return this.#current?.socket;
   }
 
+  /** The greeting is ready. The first dial has not waited for that. */
+  start(): void {
+    const waiting = this.#early?.connection;
+    this.#early = undefined;
+    if (waiting && this.#candidates.includes(waiting)) this.#greet(waiting);
+  }
+
   /** Ends the current connection, and dials another. A refusal says how long to wait at least. */
   hangUp(refusal?: LanternError): void {
     this.#settle();
@@ -70,6 +79,14 @@ export class Gateways {
     this.#dialAfter(refusal ? backoffMs(++this.#run.refusals, refusal.retryAfterMs) : this.#pause());
     this.listener.waiting(undefined);
     this.listener.served(false);
+  }
+
+  /** The network seems to work again, so past failures are no reason to wait. */
+  hurry(): void {
+    this.#current?.socket.ping();
+    if (!this.#inNeed || this.#run.failures + this.#run.unanswered <= 2) return;
+    this.#run = { ...this.#run, failures: 0, unanswered: 0 };
+    this.#dialAfter(backoffMs(1));
   }
 
   close(): void {
@@ -136,6 +153,15 @@ export class Gateways {
 
   #opened(connection: Connection): void {
     this.#lastDialMs = performance.now() - connection.began;
+    if (this.#early) {
+      this.#early.connection = connection;
+      this.#stopDialling((each) => each !== connection);
+    } else {
+      this.#greet(connection);
+    }
+  }
+
+  #greet(connection: Connection): void {
     if (this.#inNeed) {
       connection.probe = false;
       this.#adopt(connection);

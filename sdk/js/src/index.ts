@@ -1,4 +1,4 @@
-export { type ErrorCode, LanternError } from "./errors.js";
+export { type EndReason, type ErrorCode, LanternError } from "./errors.js";
 export type { Publication } from "./publication.js";
 export type { PublishOptions } from "./publisher.js";
 export { Room } from "./room.js";

@@ -18,6 +18,8 @@ export interface MediaListener {
 // Browsers take 15 to 30 s to call a connection failed, and Firefox cannot revive one after that.
 const patienceMs = { secured: 3000, fresh: 10_000 };
 const reachIntervalMs = 250;
+// How long after a sign of a new network a silence is blamed on that.
+const suspectForMs = 1500;
 
 /** Media keeps a session's peer connection pointed at the room's owner, and replaces it if it dies. */
 export class Media {
@@ -27,6 +29,7 @@ export class Media {
   #rebuilding = false;
   #closed = false;
   #orphaned = false;
+  #suspectUntil = 0;
   #patience: ReturnType<typeof setTimeout> | undefined;
   #reach = { epoch: 0n, judge: new Reach(), lost: false, checkedAt: 0 };
 
@@ -43,9 +46,24 @@ export class Media {
     return this.peer?.connection.connectionState === "connected" && !this.#reach.lost;
   }
 
-  attached(epoch: bigint, seamless: boolean): void {
-    if (epoch !== this.#reach.epoch && !seamless) this.#orphaned = true;
+  attached(epoch: bigint, seamless: boolean, resumed: boolean): void {
+    const moved = epoch !== this.#reach.epoch;
+    if (moved && !seamless) this.#orphaned = true;
+    // A new owner brings an ICE restart of its own.
+    if (moved) this.#suspectUntil = 0;
+    else if (resumed) this.suspectNetwork();
     this.#reach = { epoch, judge: new Reach(), lost: false, checkedAt: 0 };
+  }
+
+  /** This machine's address may have changed, which a browser would take many seconds to act on. */
+  suspectNetwork(): void {
+    this.#suspectUntil = performance.now() + suspectForMs;
+  }
+
+  /** Frames are arriving, which settles whether the worker is in reach. */
+  flowing(): void {
+    this.#reach = { ...this.#reach, judge: new Reach() };
+    this.#setLost(false);
   }
 
   route(route: Route): void {
@@ -71,20 +89,26 @@ export class Media {
     }
   }
 
-  /** Called while no frames come: tells the gateway if the worker has stopped answering altogether. */
+  /** Called while no frames come: looks for a new way to the worker, and tells the gateway if there is none. */
   async checkReach(): Promise<void> {
     const [reach, peer] = [this.#reach, this.peer];
-    if (!peer?.secured || this.#closed || performance.now() - reach.checkedAt < reachIntervalMs) return;
+    if (!peer?.secured || this.#closed) return;
+    if (performance.now() < this.#suspectUntil) {
+      this.#suspectUntil = 0;
+      peer.regather();
+    }
+    if (performance.now() - reach.checkedAt < reachIntervalMs) return;
     reach.checkedAt = performance.now();
     const stats = await peer.connection.getStats().catch(() => undefined);
     if (!stats || reach !== this.#reach) return;
     const down = ["disconnected", "failed"].includes(peer.connection.connectionState);
-    const lost = reach.judge.lost(readTraffic(stats, peer.route.addresses, down), performance.now());
-    // The call that withdraws the report must come even if frames are back.
-    if (lost) setTimeout(() => this.checkReach(), 2 * reachIntervalMs);
-    if (lost === reach.lost) return;
-    reach.lost = lost;
-    this.session.send({ case: "reach", value: { epoch: reach.epoch, lost } });
+    this.#setLost(reach.judge.lost(readTraffic(stats, peer.route.addresses, down), performance.now()));
+  }
+
+  #setLost(lost: boolean): void {
+    if (lost === this.#reach.lost) return;
+    this.#reach.lost = lost;
+    this.session.send({ case: "reach", value: { epoch: this.#reach.epoch, lost } });
     this.listener.stateChanged();
   }
 

@@ -79,6 +79,7 @@ export class Peer {
   #answeredUfrag: string;
   #sections: number;
   #hurried = false;
+  #regather = false;
 
   constructor(
     { certificate, transport }: Blueprint,
@@ -114,6 +115,12 @@ export class Peer {
     this.route = { ...route, fingerprint: before.fingerprint };
     const same = route.iceUfrag === before.iceUfrag && route.ssrcs.join() === before.ssrcs.join();
     return same ? this.#negotiations : this.#negotiate();
+  }
+
+  /** Looks for a new way to the same worker, from whatever addresses this machine has now. The old way stays in use meanwhile. */
+  regather(): void {
+    this.#regather = true;
+    this.#negotiate();
   }
 
   /** Resolves once media goes to the present route's worker, with false if the route has changed first. */
@@ -197,7 +204,8 @@ export class Peer {
   #negotiate(): Promise<void> {
     return this.#enqueue(async () => {
       const { connection, route } = this;
-      const iceRestart = route.iceUfrag !== this.#answeredUfrag;
+      const iceRestart = this.#regather || route.iceUfrag !== this.#answeredUfrag;
+      this.#regather = false;
       if (iceRestart) this.#useRelays(route);
       const offer = await connection.createOffer({ iceRestart });
       await connection.setLocalDescription(offer);

@@ -10,7 +10,7 @@ import type { Codec, Source } from "./types.js";
 
 /** A track that this participant sends. */
 export interface Publication {
-  /** The track's id in the room. */
+  /** The track's id in the room. It changes at a rejoin, and when a camera grows to need more layers. */
   readonly id: number;
   readonly source: Source;
   readonly track: MediaStreamTrack;
@@ -26,6 +26,8 @@ export interface Publication {
 }
 
 const allLayers = 0b111;
+// A track fires no event when its size changes, as after `applyConstraints` or a turn of a phone.
+const sizeCheckMs = 500;
 
 /** A browser ignores a keyframe request from the network for 300 ms after the last, but not one from the page. */
 async function forceKeyframe(sender: RTCRtpSender): Promise<void> {
@@ -50,6 +52,8 @@ async function forceKeyframe(sender: RTCRtpSender): Promise<void> {
 interface OutletOwner {
   carrying(track: MediaStreamTrack): Outlet | undefined;
   forget(): void;
+  /** Announces the outlet under a new MID, and gives it a new sender. */
+  renew(session: Session): void;
   error(error: unknown): void;
 }
 
@@ -62,10 +66,13 @@ export class Outlet implements Publication {
   /** Settles when the room has first accepted or refused the track. */
   announced: Promise<void> = Promise.resolve();
   /** What the room was told, and what suits the present track. That may be fewer. */
-  readonly #layers: Encoding[];
+  #layers: Encoding[];
   #sending: Encoding[];
   #session: Session | undefined;
   #accepted = false;
+  /** The id that the room still has of this track, from before it outgrew its layers. */
+  #outgrownId = 0;
+  readonly #sizeCheck: ReturnType<typeof setInterval> | undefined;
   #link: { peer: Peer; transceiver: RTCRtpTransceiver } | undefined;
   #demand = allLayers;
   #mutedInRoom = false;
@@ -87,6 +94,7 @@ export class Outlet implements Publication {
     this.#layers = planLayers(source, width && height ? { width, height } : { width: 640, height: 360 });
     this.#sending = this.#layers;
     this.muted = !track.enabled;
+    if (source === "camera") this.#sizeCheck = setInterval(() => this.#followSize(), sizeCheckMs);
     track.addEventListener("ended", this.#ended);
   }
 
@@ -98,7 +106,7 @@ export class Outlet implements Publication {
 
   /** The room no longer has the track. */
   detach(): void {
-    [this.#session, this.id] = [undefined, 0];
+    [this.#session, this.id, this.#outgrownId] = [undefined, 0, 0];
   }
 
   published({ id, muted }: Track): void {
@@ -142,10 +150,7 @@ export class Outlet implements Publication {
     track.addEventListener("ended", this.#ended);
     track.enabled = !this.muted;
     this.track = track;
-    // Chromium would drop the largest layers of a smaller picture, and leave only scaled-down ones.
-    const { width, height } = track.getSettings();
-    if (width && height)
-      this.#sending = planLayers(this.source, { width, height }).slice(-this.#layers.length);
+    this.#followSize();
     await this.#tune();
   }
 
@@ -158,6 +163,7 @@ export class Outlet implements Publication {
   stop(): void {
     if (this.stopped) return;
     this.stopped = true;
+    clearInterval(this.#sizeCheck);
     this.track.removeEventListener("ended", this.#ended);
     this.owner.forget();
     this.#tune();
@@ -175,6 +181,24 @@ export class Outlet implements Publication {
     if (!this.stopped) peer.whenStable(() => forceKeyframe(transceiver.sender)).catch(this.#report);
   }
 
+  /** Chromium would drop the largest layers of a smaller picture, and a larger one needs more of them. */
+  #followSize(): void {
+    const { width, height } = this.track.getSettings();
+    if (!width || !height || !this.id || !this.#session) return;
+    const plan = planLayers(this.source, { width, height });
+    if (JSON.stringify(plan) === JSON.stringify(this.#sending)) return;
+    this.#sending = plan;
+    if (plan.length <= this.#layers.length) {
+      this.#tune();
+      return;
+    }
+    // Neither a sender nor a room's track can gain a layer, so both are replaced.
+    [this.#layers, this.#outgrownId, this.id] = [plan, this.id, 0];
+    this.#link?.peer.removeSender(this.#link.transceiver);
+    this.#link = undefined;
+    this.owner.renew(this.#session);
+  }
+
   #checkRunning(): void {
     if (this.stopped) throw new LanternError("invalid", "the publication has stopped");
   }
@@ -185,14 +209,17 @@ export class Outlet implements Publication {
       if (!this.#link || this.#link.peer.connection.signalingState === "closed") return;
       const { peer, transceiver } = this.#link;
       const { sender } = transceiver;
-      const track = this.id && !this.stopped ? this.track : null;
+      // A disabled microphone would still send silence, 50 times a second.
+      const silent = this.muted && this.codec === "opus";
+      const track = this.id && !this.stopped && !silent ? this.track : null;
       if (sender.track !== track) await sender.replaceTrack(track);
       // Chromium sets each layer's state from an answer, which repeats the state at its offer.
       if (track && this.codec !== "opus")
         peer.whenStable(() => this.#switchLayers(sender)).catch(this.#report);
     };
-    this.#tuning = this.#tuning.then(step).catch(this.#report);
-    return this.#tuning;
+    const tuned = this.#tuning.then(step);
+    this.#tuning = tuned.catch(this.#report);
+    return tuned;
   }
 
   async #switchLayers(sender: RTCRtpSender): Promise<void> {
@@ -210,6 +237,7 @@ export class Outlet implements Publication {
   /** What the room has yet to be told. */
   #difference(): Change | undefined {
     const { id: track, muted } = this;
+    if (this.#outgrownId) return { case: "unpublish", value: { track: this.#outgrownId } };
     if (this.stopped) return track ? { case: "unpublish", value: { track } } : undefined;
     if (track) return muted === this.#mutedInRoom ? undefined : { case: "mute", value: { track, muted } };
     const [source, codec] = [wireSources[this.source], wireCodecs[this.codec]];
@@ -233,10 +261,13 @@ export class Outlet implements Publication {
       const { kind } = await session.request(change).decided;
       // The publisher passes no events to a stopped outlet.
       if (this.stopped && kind.case === "published") this.published(kind.value);
-      if (kind.case === "unpublished") this.detach();
+      if (kind.case === "unpublished" && this.stopped && !this.#outgrownId) this.detach();
+      if (kind.case === "unpublished") this.#outgrownId = 0;
     } catch (error) {
       const code = error instanceof LanternError && error.code;
       const ended = code === "not_found" || (code === "gone" && change.case === "unpublish");
+      // A moderator has ended the track that this one was about to replace.
+      if (ended && this.#outgrownId && change.case === "unpublish") this.stop();
       if (ended && this.stopped) this.detach();
       // The request is moot if the track has gone from the room, or has a new session to go to.
       if (this.#accepted && session !== this.#session) return;

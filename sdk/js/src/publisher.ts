@@ -104,12 +104,19 @@ export class Publisher {
     const outlet = new Outlet(track, source, codec, {
       carrying: (other) => this.carrying(other),
       forget: () => this.#outlets.delete(outlet),
+      renew: (current) => this.#start(outlet, current).catch(this.error),
       error: this.error,
     });
-    this.#outlets.add(outlet);
-    outlet.announced = outlet.announce(session, this.#nextMid++);
-    if (this.#peer) outlet.connect(this.#peer);
+    outlet.announced = this.#start(outlet, session);
     return outlet;
+  }
+
+  #start(outlet: Outlet, session: Session): Promise<void> {
+    this.#outlets.delete(outlet);
+    this.#outlets.add(outlet);
+    const announced = outlet.announce(session, this.#nextMid++);
+    if (this.#peer) outlet.connect(this.#peer);
+    return announced;
   }
 
   #find(track: number): Outlet | undefined {

@@ -41,9 +41,10 @@ export function readTraffic(
   const pairs = all.filter(({ type, remoteCandidateId }) => {
     if (type !== "candidate-pair") return false;
     const remote = stats.get(remoteCandidateId) as { address?: string; port?: number } | undefined;
+    // Some browsers keep addresses out of their statistics.
     return addresses
       .map(splitAddress)
-      .some(({ host, port }) => host === remote?.address && +port === remote.port);
+      .some(({ host, port }) => host === (remote?.address ?? host) && +port === (remote?.port ?? +port));
   });
   const selected = pairs.filter(({ id }) => all.some((each) => each.selectedCandidatePairId === id));
   let [heard, checksSent] = [0, 0];

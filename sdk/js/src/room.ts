@@ -88,8 +88,7 @@ export class Room extends Emitter<RoomEvents> {
       throw new LanternError("invalid", "a Room connects only once");
     this.#begun = true;
     const call = this.#call;
-    const silence = new LanternError("unavailable", "the token function did not return");
-    const timer = setTimeout(() => call.close(call.session?.obstacle ?? silence), joinTimeoutMs);
+    const timer = setTimeout(() => call.close(call.session?.obstacle), joinTimeoutMs);
     try {
       await new Promise<void>((resolve, reject) => {
         this.on("roster", resolve);
@@ -138,6 +137,13 @@ export class Room extends Emitter<RoomEvents> {
   /** Starts the sound after `audioBlocked`. Call it from a click. */
   startAudio(): void {
     this.#call.speakers?.play();
+  }
+
+  /** Sets how loud somebody is played here, from 0 to 1. It holds if they leave and come back. */
+  setVolume(participant: Participant, volume: number): void {
+    check(isParticipant(participant), "participant", "a Participant from room.participants", participant);
+    check(typeof volume === "number" && volume >= 0 && volume <= 1, "volume", "from 0 to 1", volume);
+    this.#call.speakers?.setVolume(participant, volume);
   }
 
   /** Plays the room through another of `enumerateDevices`' audio outputs. */

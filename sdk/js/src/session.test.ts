@@ -38,7 +38,7 @@ class Wire {
   }
 }
 
-function setUp(urls = ["a", "b"]) {
+function setUp(urls = ["a", "b"], ready = true) {
   const listener = {
     attached: vi.fn(),
     served: vi.fn(),
@@ -51,7 +51,8 @@ function setUp(urls = ["a", "b"]) {
     ended: vi.fn(),
   };
   const gate = { admit: (_: bigint, __: boolean, verdict: (passed: boolean) => void) => verdict(true) };
-  const session = new Session({ urls, token: "t", transport: create(TransportSchema), gate }, listener);
+  const session = new Session({ urls, gate }, listener);
+  if (ready) session.join("t", create(TransportSchema));
   vi.advanceTimersByTime(1);
   return { session, listener };
 }
@@ -85,6 +86,16 @@ test("an unanswered join is repeated elsewhere with its secret, as a retry", () 
     url: "b",
     heard: [{ case: "join", value: { ...first.value, retry: true } }],
   });
+});
+
+test("the dial does not wait for the token", () => {
+  const { session } = setUp(undefined, false);
+  const first = Wire.newest;
+  vi.advanceTimersByTime(2000);
+  session.idle();
+  expect(first.heard).toEqual([]);
+  session.join("t", create(TransportSchema));
+  expect(first).toMatchObject({ closed: false, heard: [{ case: "join", value: { token: "t" } }] });
 });
 
 test("a hole in the feed is fetched by a resume, and not skipped", () => {

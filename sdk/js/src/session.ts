@@ -29,8 +29,6 @@ export interface SessionListener {
 
 export interface SessionConfig {
   urls: readonly string[];
-  token: string;
-  transport: Transport;
   gate: ControlGate;
 }
 
@@ -41,6 +39,7 @@ export class Session {
   readonly #secret = crypto.getRandomValues(new Uint8Array(32));
   readonly #requests = new Requests((value) => this.send({ case: "request", value }));
   readonly #gateways: Gateways;
+  #admission: { token: string; transport: Transport } | undefined;
   #joinUnanswered = false;
   #attachment: Attached | undefined;
   #position = 0n;
@@ -49,7 +48,7 @@ export class Session {
   #over: LanternError | undefined;
 
   constructor(
-    private readonly config: SessionConfig,
+    config: SessionConfig,
     private readonly listener: SessionListener,
   ) {
     this.#gateways = new Gateways(config.urls, config.gate, {
@@ -64,8 +63,15 @@ export class Session {
     });
   }
 
+  /** The session starts to dial when it is made, so the token and the certificate can be got meanwhile. */
+  join(token: string, transport: Transport): void {
+    this.#admission = { token, transport };
+    this.#gateways.start();
+  }
+
   /** What has kept the participant out so far. */
   get obstacle(): LanternError {
+    if (!this.#admission) return new LanternError("unavailable", "the token function did not return");
     return this.#waiting ? new LanternError("unavailable", this.#waiting.message) : this.#gateways.obstacle;
   }
 
@@ -87,6 +93,10 @@ export class Session {
     this.#gateways.socket?.ping();
   }
 
+  hurry(): void {
+    if (!this.#over) this.#gateways.hurry();
+  }
+
   /** Probes about once a second, for as long as it keeps being called. */
   idle(): void {
     this.#gateways.socket?.pingIdle();
@@ -103,8 +113,7 @@ export class Session {
     const secret = this.#secret;
     this.greeted = true;
     if (!this.#attachment) {
-      const { token, transport } = this.config;
-      return { case: "join", value: { token, secret, transport, retry: this.#joinUnanswered } };
+      return { case: "join", value: { ...this.#admission, secret, retry: this.#joinUnanswered } };
     }
     const { room, participant, ticket } = this.#attachment;
     const { ssrcs, transportSequence } = this.#newestRoute ?? {};

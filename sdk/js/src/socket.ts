@@ -18,12 +18,18 @@ export interface SocketListener {
 // A busy page may have a pong queued behind the timer that waits for it, so a second timer decides.
 const queuedPongMs = 20;
 
+// Safari has had `URL.canParse` only since version 17.
+function parse(address: string): URL | undefined {
+  try {
+    return new URL(address.replace(/^http/i, "ws"));
+  } catch {
+    return undefined;
+  }
+}
+
 /** Completes a gateway's address, given with or without its path, as http(s) or ws(s). */
 export function signalUrl(address: string): string {
-  const url =
-    typeof address === "string" && URL.canParse(address)
-      ? new URL(address.replace(/^http/i, "ws"))
-      : undefined;
+  const url = parse(address);
   if (!url || !/^wss?:$/.test(url.protocol)) {
     throw new LanternError(
       "invalid",

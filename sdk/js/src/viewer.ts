@@ -1,21 +1,24 @@
-import { check, checkOptions } from "./arguments.js";
+import { check, checkChoice, checkOptions } from "./arguments.js";
 import { backOff, LanternError } from "./errors.js";
 import { pickLayer } from "./layers.js";
 import { supports } from "./peer.js";
 import { type Carrying, Picture } from "./picture.js";
 import { audioSlots } from "./sdp.js";
 import type { Session } from "./session.js";
+import { resizeSettleMs, Sight } from "./sight.js";
 import { assignSlots, type Choice, empty } from "./slots.js";
 import type { Track } from "./types.js";
 
 export interface AttachOptions {
   /** The highest layer to receive, 0 being the smallest. The default follows the element's size. */
   layer?: number;
+  /** Receives the track even while the element cannot be seen, as when it only feeds a canvas. */
+  always?: boolean;
 }
 
 interface View extends AttachOptions {
   readonly track: number;
-  onScreen: boolean;
+  readonly sight: Sight;
 }
 
 interface Slot {
@@ -33,9 +36,6 @@ export interface SlotGate {
 // An element shows only the frames that come after it is given a stream, and a still picture sends few.
 const firstFrameMs = 500;
 
-// Layout changes come in bursts, and each change of layer costs the publisher a keyframe.
-const resizeSettleMs = 200;
-
 /** Viewer points the video slots at the tracks whose elements can be seen. */
 export class Viewer {
   readonly #views = new Map<HTMLVideoElement, View>();
@@ -43,18 +43,8 @@ export class Viewer {
   #session: Session | undefined;
   #slots: Slot[] = [];
   #choices: Choice[] = [];
+  #batching: ReturnType<typeof setTimeout> | undefined;
   #settling: ReturnType<typeof setTimeout> | undefined;
-  readonly #sizes = new ResizeObserver(() => {
-    clearTimeout(this.#settling);
-    this.#settling = setTimeout(this.update, resizeSettleMs);
-  });
-  readonly #visibility = new IntersectionObserver((entries) => {
-    for (const { target, isIntersecting } of entries) {
-      const view = this.#views.get(target as HTMLVideoElement);
-      if (view) view.onScreen = isIntersecting;
-    }
-    this.update();
-  });
 
   constructor(
     private readonly slotCount: number,
@@ -66,7 +56,6 @@ export class Viewer {
       { length: slotCount },
       (_, index) => new Picture((track) => gate.expect(audioSlots + index, track), this.#show),
     );
-    document.addEventListener("visibilitychange", this.update);
   }
 
   /** Starts afresh for a new participant. Track ids do not carry over, so no element stays attached. */
@@ -87,7 +76,8 @@ export class Viewer {
 
   attach(track: Track, element: HTMLVideoElement, options: AttachOptions): () => void {
     checkOptions(options);
-    const { layer } = options;
+    const { layer, always } = options;
+    checkChoice("options.always", always, [true, false]);
     check(layer === undefined || Number.isInteger(layer), "options.layer", "a whole number", layer);
     if (track.source === "microphone")
       throw new LanternError("invalid", "only video is attached: audio plays by itself");
@@ -95,18 +85,17 @@ export class Viewer {
       throw new LanternError("unsupported", `this browser cannot play ${track.codec}`);
     }
     this.#detach(element);
-    const view = { layer, track: track.id, onScreen: false };
+    const sight = new Sight(element, (resized) => (resized ? this.#updateSoon() : this.#updateNext()));
+    const view = { layer, always, track: track.id, sight };
     this.#views.set(element, view);
     element.autoplay = element.muted = element.playsInline = true;
-    this.#sizes.observe(element);
-    this.#visibility.observe(element);
     this.#show();
+    if (always) this.#updateSoon();
     return () => {
       if (this.#views.get(element) !== view) return;
       this.#detach(element);
       // Elements that take this one's place report their visibility within a frame or two.
-      clearTimeout(this.#settling);
-      this.#settling = setTimeout(this.update, resizeSettleMs);
+      this.#updateSoon();
     };
   }
 
@@ -120,8 +109,8 @@ export class Viewer {
     for (const [element, view] of this.#views) {
       const track = this.tracks.get(view.track);
       if (!track) this.#detach(element);
-      else if (document.pictureInPictureElement === element || (view.onScreen && !document.hidden)) {
-        wanted.set(track.id, Math.max(wanted.get(track.id) ?? 0, layerFor(track, element, view)));
+      else if (view.always || view.sight.seen) {
+        wanted.set(track.id, Math.max(wanted.get(track.id) ?? 0, layerFor(track, view)));
       }
     }
     this.#choices = assignSlots(this.#choices, wanted);
@@ -136,10 +125,20 @@ export class Viewer {
 
   close(): void {
     clearTimeout(this.#settling);
-    document.removeEventListener("visibilitychange", this.update);
     for (const element of this.#views.keys()) this.#detach(element);
     for (const picture of this.#pictures) picture.clear();
     this.#slots = [];
+  }
+
+  /** Elements that appear together report one by one, in any order, and must get slots in the order of attaching. */
+  #updateNext(): void {
+    clearTimeout(this.#batching);
+    this.#batching = setTimeout(this.update);
+  }
+
+  #updateSoon(): void {
+    clearTimeout(this.#settling);
+    this.#settling = setTimeout(this.update, resizeSettleMs);
   }
 
   async #ask(index: number, slot: Slot): Promise<void> {
@@ -167,25 +166,22 @@ export class Viewer {
       const stream = this.#pictures[slot]?.stream ?? null;
       if (element.srcObject === stream) continue;
       element.srcObject = stream;
+      // Browsers hold autoplay back for an element that is not on the page.
+      if (stream) element.play().catch(() => {});
       const blank = () => element.srcObject === stream && element.readyState < element.HAVE_CURRENT_DATA;
       if (stream) setTimeout(() => blank() && this.gate.requestKeyframe(audioSlots + slot), firstFrameMs);
     }
   };
 
   #detach(element: HTMLVideoElement): void {
+    this.#views.get(element)?.sight.close();
     if (!this.#views.delete(element)) return;
-    this.#sizes.unobserve(element);
-    this.#visibility.unobserve(element);
     element.srcObject = null;
   }
 }
 
-function layerFor(track: Track, element: HTMLVideoElement, { layer }: View): number {
-  if (layer !== undefined) return Math.max(0, Math.min(layer, track.layers.length - 1));
-  // Past two device pixels to a CSS pixel, moving pictures look no sharper.
-  const density = Math.min(devicePixelRatio, 2);
-  return pickLayer(track.layers, {
-    width: element.clientWidth * density,
-    height: element.clientHeight * density,
-  });
+function layerFor({ layers }: Track, { layer, sight }: View): number {
+  return layer === undefined
+    ? pickLayer(layers, sight.size)
+    : Math.max(0, Math.min(layer, layers.length - 1));
 }

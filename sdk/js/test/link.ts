@@ -25,12 +25,16 @@ export class Link {
   burstMs = 0;
   /** The way to the gateways holds everything back, on new connections too. */
   signallingCut = false;
+  /** New connections to a gateway fail at once. */
+  refusing = false;
   /** How many more connections to a gateway are accepted and never answered. */
   deadEnds = 0;
   /** Picks downlink datagrams to lose. */
   drops: (datagram: Buffer) => boolean = () => false;
   readonly #sockets: (Socket | Server)[] = [];
   readonly #flows: Flow[] = [];
+  readonly #browserPorts = new Set<number>();
+  #deadPorts = new Set<number>();
   readonly #ports = new Map<number, number>();
   readonly #queue: { due: number; deliver(): void }[] = [];
   readonly #timer = setInterval(() => this.#drain(), 1);
@@ -42,10 +46,12 @@ export class Link {
     const near = this.#open();
     const mappings = new Map<number, Socket>();
     near.on("message", (datagram, browser) => {
+      if (this.#deadPorts.has(browser.port)) return;
+      this.#browserPorts.add(browser.port);
       const far =
         mappings.get(browser.port) ??
         this.#open().on("message", (reply) => {
-          if (!this.drops(reply))
+          if (!this.drops(reply) && !this.#deadPorts.has(browser.port))
             this.#enqueue(reply.length, () => near.send(reply, browser.port, browser.address));
         });
       mappings.set(browser.port, far);
@@ -62,6 +68,7 @@ export class Link {
     const port = Number(url.port);
     const proxy = createServer({ noDelay: true }, (near) => {
       near.on("error", () => {});
+      if (this.refusing) return void near.resetAndDestroy();
       if (this.deadEnds > 0) {
         this.deadEnds--;
         near.resume();
@@ -85,6 +92,12 @@ export class Link {
   /** Silences the open connections to gateways for good, as when their machine freezes. */
   stallGateways(): void {
     for (const flow of this.#flows) flow.stalled = true;
+  }
+
+  /** Kills every socket that the browser has used so far, as a move from Wi-Fi to cable does. New ones work. */
+  changeAddress(): void {
+    this.#deadPorts = new Set(this.#browserPorts);
+    this.stallGateways();
   }
 
   close(): void {

@@ -71,6 +71,7 @@ function fakeDevices(): void {
     return canvas.captureStream();
   };
   const capture = async ({ audio }: MediaStreamConstraints = {}) => {
+    if (location.search.includes("refused")) throw new Error(audio ? "it is in use" : "it is blocked");
     const stream = audio ? new AudioContext().createMediaStreamDestination().stream : await picture();
     captured.push(...stream.getTracks());
     return stream;
@@ -132,4 +133,64 @@ test("a reload keeps the choice of a test picture, and of what is switched off",
   await page.click("#microphone");
   await joinAfterReload();
   await expect.poll(() => pressed(page)).toEqual(["camera"]);
+});
+
+test("each device that fails has its own lasting reason, and no tone takes its place", async () => {
+  const page = await openWithDevices(`${rig.cluster.origin}/?room=refused`);
+  await page.locator("#enter").click();
+  await expect
+    .poll(() => texts(page, "#banners p:not([hidden])"))
+    .toEqual(["No microphone: It is in use.", "No camera: It is blocked."]);
+  expect(await pressed(page)).toEqual([]);
+});
+
+test("a reload whose goodbye is lost leaves no ghost", async () => {
+  const page = await openWithDevices(`${rig.cluster.origin}/`);
+  await page.locator("#room").fill("Ghost");
+  const bob = await Participant.join(rig, "chromium", "ghost", "bob");
+  await page.bringToFront();
+  await page.locator("#enter").click();
+  await expect.poll(() => bob.events(/Guest/)).toContain("joined Guest");
+  await page.evaluate(() => void Object.assign(WebSocket.prototype, { send: () => {} }));
+  await page.reload();
+  await page.locator("#enter").click();
+  await expect
+    .poll(() => bob.events(/^(joined|left) Guest/))
+    .toEqual(["joined Guest", "left Guest", "joined Guest"]);
+  await bob.leave();
+});
+
+test("on a phone, both of two screens can be read, and a talker without a tile is named", async () => {
+  const others = await Promise.all(
+    ["B", "C"].map((name) => Participant.join(rig, "chromium", "crowd", name, { videoSlots: 0 })),
+  );
+  for (const other of others)
+    await other.page.evaluate(() => probe.film({ width: 320, fps: 5, source: "screen" }));
+  await others[1]?.page.evaluate(() => probe.speak());
+  const page = await openWithDevices(`${rig.cluster.origin}/?room=crowd`);
+  await page.setViewport({ width: 390, height: 800 });
+  await page.locator("#enter").click();
+  await expect.poll(() => texts(page, ".screen bdi")).toEqual(["C (screen)", "B (screen)"]);
+  await expect.poll(() => texts(page, "#talking:not([hidden])")).toEqual(["Talking: C"]);
+  await page.click("#count");
+  await expect
+    .poll(async () => (await texts(page, "#people li")).map((text) => text?.split(" ")[0]).sort())
+    .toEqual(["B", "C", "Guest"]);
+  await Promise.all(others.map((other) => other.leave()));
+});
+
+test("with the server gone, Leave ends in the lobby with a plain message", async () => {
+  const link = new Link();
+  onTestFinished(() => link.close());
+  const { host } = new URL(await link.toGateway(rig.cluster.gateways[0] ?? ""));
+  const page = await openWithDevices(`http://${host}/#token=${await rig.cluster.dev.token("gone", "ada")}`);
+  await page.locator("#enter").click();
+  await expect.poll(() => pressed(page)).toHaveLength(2);
+  link.refusing = true;
+  link.stallGateways();
+  await page.click("#leave");
+  await expect
+    .poll(() => texts(page, "#lobby:not([hidden]) #notice"))
+    .toEqual(["The server cannot be reached."]);
+  expect(await page.evaluate("captures()")).toMatchObject({ live: 0 });
 });

@@ -33,6 +33,7 @@ const check = (stamp: number) => (stamp ^ (stamp >> 8) ^ (stamp >> 16) ^ 0xa5) &
 function stampedPicture({ width, fps, busy, background = "#234" }: Camera): MediaStreamTrack {
   const height = (width * 9) / 16;
   const canvas = Object.assign(document.createElement("canvas"), { width, height });
+  probe.canvases.push(canvas);
   const pen = canvas.getContext("2d") as CanvasRenderingContext2D;
   const track = canvas.captureStream().getVideoTracks()[0] as MediaStreamTrack;
   const timer = setInterval(() => {
@@ -82,6 +83,9 @@ export class Probe {
   /** By stream: "NAME camera", "NAME screen", or "audio N" for a slot. */
   readonly shown: Record<string, Shown[]> = {};
   readonly videos: Record<string, HTMLVideoElement> = {};
+  /** The elements through which the SDK plays its audio slots. */
+  readonly speakers: HTMLAudioElement[] = [];
+  readonly canvases: HTMLCanvasElement[] = [];
   /** While this is pending, the browser gets no answer, and so never reaches a new worker. */
   #answers: Promise<void> | undefined;
   releaseAnswers = () => {};
@@ -100,6 +104,12 @@ export class Probe {
       if ("detour" in globalThis)
         sdp = sdp.replace(` ${port} typ host`, ` ${await detour(Number(port))} typ host`);
       return original.call(this, { type: "answer", sdp });
+    };
+    globalThis.Audio = class extends Audio {
+      constructor() {
+        super();
+        probe.speakers.push(this);
+      }
     };
     addEventListener("error", ({ message }) => this.events.push(`error ${message}`));
     addEventListener("unhandledrejection", ({ reason }) => this.events.push(`error ${reason}`));

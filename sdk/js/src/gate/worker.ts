@@ -21,6 +21,8 @@ export type Finding =
   /** A slot, counting audio slots too, has begun to carry this track, or was given an `expect` order. */
   | ({ kind: "carrying"; slot: number } & Carrying)
   | { kind: "gap"; gap: Gap }
+  /** Frames have begun to come, after none did. */
+  | { kind: "flowing" }
   /** Repeated while no frame comes. `first` is set when frames were flowing until now. */
   | { kind: "quiet"; first: boolean };
 
@@ -111,6 +113,7 @@ scope.onrtctransform = ({ transformer }) => {
   /** Returns false if the decoder lacks frames that went before this one. */
   function pass(frame: Frame, track: number, timestamp: number): boolean {
     lastFrame = performance.now();
+    if (!flowing) scope.postMessage({ kind: "flowing" });
     flowing = true;
     const before = filter.carrying;
     const verdict = filter.judge(track, timestamp, video ? slot.expected : track);

@@ -1,0 +1,45 @@
+// Failures of the user's own network, which come far more often than a server's.
+import { describe, expect, onTestFinished, test } from "vitest";
+import type { Engine } from "./browsers.js";
+import { Link } from "./link.js";
+import { Participant, sleep } from "./participant.js";
+import { useRig } from "./rig.js";
+
+const rig = useRig();
+let rooms = 0;
+
+/** Starts a call in which ada's signalling and media both cross a link. */
+async function call(engine: Engine) {
+  const [link, room] = [new Link(), `room ${rooms++}`];
+  const url = await link.toGateway(rig.cluster.gateways[0] ?? "");
+  const ada = await Participant.join(rig, engine, room, "ada", { link, url });
+  const bob = await Participant.join(rig, "chromium", room, "bob");
+  onTestFinished(async () => {
+    await Promise.all([ada.leave(), bob.leave()]);
+    link.close();
+  });
+  await Promise.all([ada.publish(), bob.publish()]);
+  await Promise.all([ada.sees("bob camera"), bob.sees("ada camera")]);
+  return { link, ada, bob };
+}
+
+/** How long after a moment the first sound came that followed a silence. */
+async function silenceAfter(listener: Participant, moment: number): Promise<number> {
+  const heard = Object.entries(await listener.shown(moment)).filter(([key]) => key.startsWith("audio"));
+  const times = [moment, ...heard.flatMap(([, all]) => all.map(({ at }) => at)).sort()];
+  return Math.max(...times.slice(1).map((at, index) => at - (times[index] ?? at)));
+}
+
+describe.each(["chromium", "firefox"] as const)("%s", (engine) => {
+  test("a change of address costs under two seconds, and no handshake", async () => {
+    const { link, ada, bob } = await call(engine);
+    const moment = Date.now();
+    link.changeAddress();
+    await sleep(500);
+    await Promise.all([ada.sees("bob camera"), bob.sees("ada camera"), ada.hears(1), bob.hears(1)]);
+    const silences = [await silenceAfter(ada, moment), await silenceAfter(bob, moment)];
+    expect(Math.max(...silences)).toBeLessThan(2000);
+    expect(await ada.page.evaluate(() => probe.room.state)).toBe("connected");
+    expect(await ada.connections()).toEqual([1, 1]);
+  });
+});
