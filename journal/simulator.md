@@ -38,8 +38,11 @@ shells wait on pipes from the parent instead: one kills the servers' process gro
 the folder. A test kills the parent while a child is paused, and finds the ports free and the folder gone.
 
 A free port found by binding port 0 comes from the range of outgoing sockets, so a client can take it
-while its node is down. Ports come from below that range. Each is reserved by holding the same number
-in the other protocol, which needs no lock file and ends with the process.
+while its node is down. Ports come from below that range. Each was first reserved by holding the same
+number in the other protocol, which needs no lock file and ends with the process. That stopped working once
+workers took UDP on the port of their links, and it had a race all along: a child that another goroutine
+forks shares the socket that has just found a port free, until it has started. Now each block of eight ports has
+a lock port in a range of its own, and ports are tried under the runtime's fork lock.
 
 ## How many loops
 

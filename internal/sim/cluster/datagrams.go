@@ -13,7 +13,7 @@ var someStoreNode = &Process{Role: Store}
 
 // proxyDatagrams relays the UDP between other servers and a worker, and drops it where a link would be cut.
 func (n *network) proxyDatagrams(address netip.AddrPort, to *Process) error {
-	near, err := bindReserved(func() (*net.UDPConn, error) { return net.ListenUDP("udp", net.UDPAddrFromAddrPort(address)) })
+	near, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(address))
 	if err != nil {
 		return err
 	}

@@ -110,11 +110,11 @@ func (c *Cluster) hostsFor(role Role) []int {
 // address gives a process its ports, and a proxy if others reach it through one.
 func (c *Cluster) address(p *Process) error {
 	ip := c.cfg.Hosts[p.Host].IP
-	tcp, err := c.ports.take(ip, forServer, blockSize)
+	tcp, err := c.ports.take(ip, 4)
 	if err != nil {
 		return err
 	}
-	p.Ops, p.Listen, p.peer = tcp[0], tcp[1], tcp[2]
+	p.Listen, p.Ops, p.peer = tcp[0], tcp[1], tcp[2]
 	if !ip.IsLoopback() {
 		p.Ops = netip.AddrPortFrom(loopback, p.Ops.Port()) // It asks for no credentials.
 	}
@@ -123,7 +123,7 @@ func (c *Cluster) address(p *Process) error {
 	case Store:
 	case Worker:
 		behind, proxied = p.Listen, len(c.cfg.Isolate) > 0
-		if p.Media, err = c.ports.take(ip, forMedia, c.cfg.Loops); err != nil {
+		if p.Media, err = c.ports.take(ip, c.cfg.Loops); err != nil {
 			return err
 		}
 	default:

@@ -168,7 +168,7 @@ func (n *network) traceIsolated() {
 
 // proxy relays links from an address to one of a process's, and returns the address bound.
 func (n *network) proxy(address netip.AddrPort, to *Process, behind netip.AddrPort) (netip.AddrPort, error) {
-	listener, err := bindReserved(func() (*net.TCPListener, error) { return net.ListenTCP("tcp", net.TCPAddrFromAddrPort(address)) })
+	listener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(address))
 	if err != nil {
 		return address, err
 	}

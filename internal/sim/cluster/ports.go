@@ -9,40 +9,29 @@ import (
 	"net"
 	"net/netip"
 	"syscall"
-	"time"
 )
 
-// Free ports come from below the range that the kernel hands to outgoing
-// sockets, one of which could otherwise take the port of a node that is down.
+// Free ports come in blocks from below the range that the kernel hands to outgoing sockets, one of
+// which could otherwise take the port of a node that is down. Each block has a lock: a port of
+// another range, which its cluster stays bound to. So no cluster touches another's ports, even to try them.
 const (
-	lowestPort  = 10240
-	highestPort = 32767
+	blockSize = 8
+	blocks    = 2496
+	firstLock = 10240
+	firstFree = 32768 - blocks*blockSize
 )
 
-// blockSize is how many ports a server has. Every run of ports starts at a multiple of it.
-const blockSize = 4
-
-type purpose bool
-
-const (
-	// forServer ports take TCP, and all but the first may take UDP as well. forMedia ports take only UDP.
-	forServer purpose = false
-	forMedia  purpose = true
-)
-
-// ports hands out port numbers. A free port is one that both TCP and UDP can bind. To reserve a
-// block we stay bound to its first port with the protocol that its process does not use there,
-// so no other cluster finds the block free, even while that process is down.
+// ports hands out port numbers, each for both TCP and UDP.
 type ports struct {
 	first int
 	used  map[netip.Addr]int
-	held  []io.Closer
+	locks []io.Closer
 }
 
 func newPorts(first int) *ports { return &ports{first: first, used: map[netip.Addr]int{}} }
 
 // take returns n consecutive ports.
-func (p *ports) take(ip netip.Addr, use purpose, n int) ([]netip.AddrPort, error) {
+func (p *ports) take(ip netip.Addr, n int) ([]netip.AddrPort, error) {
 	if p.first != 0 {
 		from := p.first + p.used[ip]
 		if p.used[ip] += n; from+n-1 > math.MaxUint16 {
@@ -52,8 +41,8 @@ func (p *ports) take(ip netip.Addr, use purpose, n int) ([]netip.AddrPort, error
 	}
 	var err error
 	for range 1000 {
-		run := consecutive(ip, lowestPort+blockSize*rand.IntN((highestPort-lowestPort-n)/blockSize), n)
-		if err = p.reserve(run, use); err == nil {
+		run := consecutive(ip, firstFree+blockSize*rand.IntN(blocks-n/blockSize), n)
+		if err = p.reserve(run); err == nil {
 			return run, nil
 		}
 	}
@@ -68,54 +57,47 @@ func consecutive(ip netip.Addr, from, n int) []netip.AddrPort {
 	return run
 }
 
-func (p *ports) reserve(run []netip.AddrPort, use purpose) error {
-	var held []io.Closer
+// reserve locks the blocks of a run that starts one, and checks that no other program has its ports.
+func (p *ports) reserve(run []netip.AddrPort) error {
+	var locks []io.Closer
 	for i, address := range run {
-		hold, err := reserve(address, use)
+		var err error
+		if i%blockSize == 0 {
+			// One lock serves all of a host's addresses, since a server may bind them all.
+			var lock *net.UDPConn
+			if lock, err = net.ListenUDP("udp4", &net.UDPAddr{IP: loopback.AsSlice(), Port: firstLock + (int(address.Port())-firstFree)/blockSize}); err == nil {
+				locks = append(locks, lock)
+			}
+		}
+		if err == nil {
+			err = errors.Join(tryBind(address, syscall.SOCK_STREAM), tryBind(address, syscall.SOCK_DGRAM))
+		}
 		if err != nil {
-			closeAll(held)
+			closeAll(locks)
 			return err
 		}
-		if i%blockSize == 0 {
-			held = append(held, hold)
-		} else {
-			_ = hold.Close()
-		}
 	}
-	p.held = append(p.held, held...)
+	p.locks = append(p.locks, locks...)
 	return nil
 }
 
-func reserve(address netip.AddrPort, use purpose) (io.Closer, error) {
-	bindTCP := func() (io.Closer, error) { return net.ListenTCP("tcp", net.TCPAddrFromAddrPort(address)) }
-	bindUDP := func() (io.Closer, error) { return net.ListenUDP("udp", net.UDPAddrFromAddrPort(address)) }
-	bindOther, bindOwn := bindUDP, bindTCP
-	if use == forMedia {
-		bindOther, bindOwn = bindTCP, bindUDP
+// tryBind binds a port and lets it go. Meanwhile nothing may fork, or the child would keep the port for a moment more.
+func tryBind(address netip.AddrPort, kind int) error {
+	ip, port := address.Addr(), int(address.Port())
+	family, name := syscall.AF_INET6, syscall.Sockaddr(&syscall.SockaddrInet6{Addr: ip.As16(), Port: port})
+	if ip.Is4() {
+		family, name = syscall.AF_INET, &syscall.SockaddrInet4{Addr: ip.As4(), Port: port}
 	}
-	hold, err := bindOther()
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	fd, err := syscall.Socket(family, kind, 0)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	probe, err := bindOwn()
-	if err != nil {
-		_ = hold.Close()
-		return nil, err
-	}
-	return hold, probe.Close()
+	return errors.Join(syscall.Bind(fd, name), syscall.Close(fd))
 }
 
-// bindReserved binds a port that was found free a moment ago. A child that was
-// forked just then shares the socket that found it so, until that child has started.
-func bindReserved[S any](bind func() (S, error)) (S, error) {
-	for began := time.Now(); ; time.Sleep(time.Millisecond) {
-		if socket, err := bind(); !errors.Is(err, syscall.EADDRINUSE) || time.Since(began) > time.Second {
-			return socket, err
-		}
-	}
-}
-
-func (p *ports) release() { closeAll(p.held) }
+func (p *ports) release() { closeAll(p.locks) }
 
 func closeAll(all []io.Closer) {
 	for _, closer := range all {

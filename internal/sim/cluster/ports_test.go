@@ -1,41 +1,67 @@
 package cluster
 
 import (
+	"context"
 	"net"
+	"net/netip"
+	"os/exec"
 	"slices"
+	"sync"
 	"testing"
 )
 
 func TestReservedPortsAreOnlyTheirOwners(t *testing.T) {
-	for use, n := range map[purpose]int{forServer: blockSize, forMedia: 2*blockSize + 1} {
-		owner := newPorts(0)
-		run, err := owner.take(loopback, use, n)
-		if err != nil {
-			t.Fatal(err)
+	owner := newPorts(0)
+	defer owner.release()
+	run, err := owner.take(loopback, 2*blockSize+1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for block := range slices.Chunk(run, blockSize) {
+		if newPorts(0).reserve(block) == nil {
+			t.Errorf("the block at %s was reserved twice", block[0])
 		}
-		for block := range slices.Chunk(run, blockSize) {
-			for _, otherUse := range []purpose{forServer, forMedia} {
-				if block[0].Port()%blockSize != 0 || newPorts(0).reserve(block[:1], otherUse) == nil {
-					t.Errorf("the block at %s can be reserved twice", block[0])
-				}
+	}
+}
+
+func TestAReservedPortCanBeBoundAtOnceWhateverElseGoesOn(t *testing.T) {
+	ctx, stop := context.WithCancel(t.Context())
+	var forks, clusters sync.WaitGroup
+	for range 4 {
+		forks.Go(func() {
+			for ctx.Err() == nil {
+				_ = exec.CommandContext(ctx, "true").Run()
 			}
-		}
-		for i, address := range run {
-			if use == forServer {
-				listener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(address))
+		})
+		clusters.Go(func() {
+			// The locks are kept to the end, since this test's own sockets do leak into children.
+			owner := newPorts(0)
+			t.Cleanup(owner.release)
+			for range 50 {
+				run, err := owner.take(loopback, 4)
 				if err != nil {
-					t.Fatal(err)
+					t.Error(err)
 				}
-				_ = listener.Close()
-			}
-			if use == forMedia || i > 0 {
-				socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(address))
-				if err != nil {
-					t.Fatal(err)
+				for _, address := range run {
+					bind(t, address)
 				}
-				_ = socket.Close()
 			}
-		}
-		owner.release()
+		})
+	}
+	clusters.Wait()
+	stop()
+	forks.Wait()
+}
+
+func bind(t *testing.T, address netip.AddrPort) {
+	if listener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(address)); err != nil {
+		t.Error(err)
+	} else {
+		_ = listener.Close()
+	}
+	if socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(address)); err != nil {
+		t.Error(err)
+	} else {
+		_ = socket.Close()
 	}
 }
