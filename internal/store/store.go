@@ -124,6 +124,11 @@ func (n *node) readiness() error {
 	if !n.ready.Load() {
 		return errors.New("this node does not vote yet, or is still loading the rooms")
 	}
+	if m := n.links.standing.member.Load(); m != nil {
+		if err := m.Unreached(); err != nil {
+			return err
+		}
+	}
 	return n.links.standing.progress.Check("the loop that applies commits")
 }
 

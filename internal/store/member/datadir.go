@@ -45,6 +45,7 @@ func (s stamp) sum() string {
 
 // stored is a stopped replica that has been verified.
 type stored struct {
+	dir string
 	log raftLog
 	db  *database
 }
@@ -104,8 +105,20 @@ func (d *dataDir) examine() (evidence, *stored, error) {
 	return found, own, nil
 }
 
+// receipt returns what would let this replica run again, or else one that no peer keeps.
+func (s *stored) receipt() receipt {
+	if s == nil {
+		return receipt{}
+	}
+	// An attempt to join may have extended the database past the log.
+	if r := s.log.receipt(); s.db.index <= r.Index {
+		return r
+	}
+	return receipt{}
+}
+
 func readStored(dir string) (own *stored, err error) {
-	own = &stored{}
+	own = &stored{dir: dir}
 	if own.log, err = readLog(dir); err != nil {
 		return nil, err
 	}

@@ -63,6 +63,8 @@ type run struct {
 	silences atomic.Uint64
 	// members is the last list read from etcd, which may hold its own locked while it waits for the disk.
 	members atomic.Pointer[raftMembers]
+	// receipts has a key for each that peers have left here.
+	receipts sync.Map
 }
 
 type etcdMember = membership.Member
@@ -91,9 +93,10 @@ func addressIntact(member *etcdMember) bool {
 }
 
 func raftMemberOf(member *etcdMember) raftMember {
-	user, _, _ := strings.Cut(strings.TrimPrefix(member.PeerURLs[0], "https://"), "@")
+	user, rest, _ := strings.Cut(strings.TrimPrefix(member.PeerURLs[0], "https://"), "@")
+	address, _, _ := strings.Cut(rest, "#")
 	turn, _ := strconv.Atoi(user)
-	return raftMember{ID: uint64(member.ID), Name: member.Name, Voter: !member.IsLearner, Turn: turn}
+	return raftMember{ID: uint64(member.ID), Name: member.Name, Address: address, Voter: !member.IsLearner, Turn: turn}
 }
 
 // startEtcd shows the node as running only once it has applied its whole log,

@@ -53,6 +53,8 @@ type testNode struct {
 	mu     sync.RWMutex
 	member *Member // Nil unless it serves.
 	runs   atomic.Int32
+	// clean makes its next stop an orderly one.
+	clean  atomic.Bool
 	failed atomic.Pointer[error]
 }
 
@@ -175,6 +177,10 @@ func start(nodes ...*testNode) {
 					m.Close()
 				case <-ctx.Done(): // Like a crash, this hands nothing over.
 					n.serve(nil)
+					if n.clean.Swap(false) {
+						m.Close()
+						break
+					}
 					m.stopWatching()
 					<-m.Done()
 					m.release()
@@ -193,6 +199,11 @@ func kill(nodes ...*testNode) {
 		}
 	}
 	all.Wait()
+}
+
+func stopCleanly(n *testNode) {
+	n.clean.Store(true)
+	kill(n)
 }
 
 func (n *testNode) serve(m *Member) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"time"
 )
 
@@ -36,18 +37,24 @@ func (m *Member) join(ctx context.Context) error {
 	offersMembership := func(s status) bool { return s.Seats.has(self.ID) }
 	leads := func(s status) bool { return s.Leading && (s.Disk.Era >= disk.Era || s.Disk.Store != disk.Store) }
 
+	keepsReceipt := func(s status) bool { return slices.Contains(s.Receipts, own.receipt()) }
+
 	explainAt := time.Now().Add(time.Second)
 	for {
-		v := m.survey(ctx, func(s status) bool { return offersMembership(s) || leads(s) })
+		v := m.survey(ctx, func(s status) bool { return offersMembership(s) || leads(s) || keepsReceipt(s) && s.Follows == 0 })
 		var obstacle error
 		if source, ok := v.find(offersMembership); ok {
 			return m.takeMembership(ctx, self, source, own)
+		} else if keeper, ok := v.find(keepsReceipt); ok && m.lacksQuorum(ctx, keeper) {
+			return m.resume(ctx, keeper, own)
 		} else if leader, ok := v.find(leads); ok {
 			if disk.Store != 0 && disk.Store != leader.Disk.Store {
 				return fmt.Errorf("%w: empty %s to join the store that %s leads", errForeign, m.cfg.Data, leader.Name)
 			}
 			if obstacle = m.askForMembership(ctx, leader, false); obstacle == nil {
 				continue
+			} else if isSuperseded(obstacle) {
+				return obstacle
 			}
 		} else if result, err := compare(v, m.names, m.currentRuling(), time.Now()); err != nil {
 			obstacle = err

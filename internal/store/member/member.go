@@ -10,6 +10,8 @@
 //   - finds every node waiting as it is, and the one with the most complete log
 //     seats them all in a new cluster (compare.go).
 //
+// The one exception is a node that stopped cleanly, and left a receipt (receipt.go).
+//
 // Its disk is evidence in the second case and saves copying in the first, but only
 // if all of it has been verified (verify.go).
 package member
@@ -97,6 +99,7 @@ type Member struct {
 	reconfiguring sync.Mutex // One change of seats at a time.
 	seen          atomic.Pointer[view]
 	scrubbing     sync.Mutex
+	unreached     atomic.Pointer[error]
 
 	// These belong to the goroutine that joins, and then to the one that watches.
 	reluctance reluctance
@@ -144,6 +147,8 @@ func Start(ctx context.Context, cfg Config) (*Member, error) {
 	m.log.Info("store node votes", "era", m.Era(), "after", time.Since(began).Round(time.Millisecond))
 
 	ctx, m.stopWatching = context.WithCancel(context.WithoutCancel(ctx))
+	m.unreached.Store(new(errors.New("this node has yet to ask whether its peers reach it")))
+	go m.awaitReach(ctx)
 	go func() {
 		defer close(m.done)
 		if err := m.watch(ctx, func() bool { return false }); ctx.Err() == nil {
@@ -164,7 +169,7 @@ func (m *Member) becomeVoter(ctx context.Context) error {
 			}
 		}
 		m.stopEtcd()
-		if ctx.Err() != nil || errors.Is(err, errForeign) {
+		if ctx.Err() != nil || errors.Is(err, errForeign) || isSuperseded(err) {
 			return err
 		}
 		m.log.Warn("store node could not join; trying again", "cause", err)
@@ -245,6 +250,10 @@ func (m *Member) Close() {
 		m.stopWatching()
 		<-m.done
 		m.HandOver(context.Background())
+		last, r := m.status(), m.running()
+		_ = m.server.Close()
+		m.stopEtcd()
+		m.leaveReceipt(last, r)
 		m.release()
 	})
 }

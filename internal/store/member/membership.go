@@ -83,6 +83,11 @@ func (m *Member) grant(ctx context.Context, request membershipRequest) error {
 			Type: raftpb.MsgAppResp.Enum(), From: &request.ID, To: new(uint64(r.etcd.MemberID())), Index: &request.Has,
 		})
 	}
+	if current := m.status().Seats; !current.has(request.ID) {
+		if err := m.checkApplicant(ctx, current, request); err != nil {
+			return err
+		}
+	}
 	return m.changeMembership(ctx, request.Address, func(current raftMembers) (change, raftMember) { return nextChange(current, request) })
 }
 

@@ -16,6 +16,9 @@ const (
 	statusPath     = "/lantern/status"
 	membershipPath = "/lantern/seat"
 	imagePath      = "/lantern/image"
+	reachPath      = "/lantern/reach"
+	keepPath       = "/lantern/keep"
+	redeemPath     = "/lantern/redeem"
 	scrubPath      = "/lantern/scrub"
 	rulingPath     = "/lantern/ruling"
 
@@ -61,17 +64,26 @@ func (p *peers) post(ctx context.Context, name, path string, body any) (io.ReadC
 	return response.Body, nil
 }
 
-// ask makes a request that is answered with the peer's status.
-func (p *peers) ask(ctx context.Context, timeout time.Duration, name, path string, body any) (status, error) {
+// at returns a client that dials other addresses.
+func (p *peers) at(addresses map[string]string) *peers {
+	return &peers{addresses: addresses, client: p.client}
+}
+
+func (p *peers) call(ctx context.Context, timeout time.Duration, name, path string, body, reply any) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	answer, err := p.post(ctx, name, path, body)
 	if err != nil {
-		return status{}, err
+		return err
 	}
 	defer answer.Close()
+	return json.NewDecoder(answer).Decode(reply)
+}
+
+// ask makes a request that is answered with the peer's status.
+func (p *peers) ask(ctx context.Context, timeout time.Duration, name, path string, body any) (status, error) {
 	var s status
-	if err := json.NewDecoder(answer).Decode(&s); err != nil {
+	if err := p.call(ctx, timeout, name, path, body, &s); err != nil {
 		return status{}, err
 	}
 	if s.Name != name {

@@ -31,8 +31,9 @@ func (r *replica) dbPath() string { return datadir.ToBackendFileName(r.dir) }
 type raftLog struct {
 	snapshot *walpb.Snapshot
 	entries  []*raftpb.Entry
-	vote     uint64
-	dbPath   string
+	// id and cluster say whose it is, and vote and votedFor are as in a receipt.
+	id, cluster, vote, votedFor uint64
+	dbPath                      string
 }
 
 func (l raftLog) end() (term, index uint64) {
@@ -76,11 +77,13 @@ func readLog(dir string) (log raftLog, err error) {
 		return log, err
 	}
 	defer w.Close()
-	_, state, entries, err := w.ReadAll()
-	if err != nil {
+	encoded, state, entries, err := w.ReadAll()
+	var metadata etcdserverpb.Metadata
+	if err := errors.Join(err, proto.Unmarshal(encoded, &metadata)); err != nil {
 		return log, err
 	}
-	log.entries, log.vote = entries, state.GetTerm()
+	log.id, log.cluster = metadata.GetNodeID(), metadata.GetClusterID()
+	log.entries, log.vote, log.votedFor = entries, state.GetTerm(), state.GetVote()
 	if !log.plausible() {
 		return log, fmt.Errorf("%s holds a record of the wrong kind", walDir)
 	}

@@ -7,7 +7,9 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"maps"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -43,9 +45,12 @@ func (m *Member) listen() error {
 		m.ruling = rule
 		return nil
 	}))
-	mux.HandleFunc("POST "+scrubPath, m.withEtcd(func(r *run, w http.ResponseWriter, request *http.Request) {
-		answer(m, func(*http.Request, struct{}) error { return m.scrub(r) })(w, request)
-	}))
+	mux.HandleFunc("POST "+scrubPath, answerRunning(m, func(r *run, _ struct{}) error { return m.scrub(r) }))
+	mux.HandleFunc("POST "+keepPath, answerRunning(m, (*run).keep))
+	mux.HandleFunc("POST "+redeemPath, answerRunning(m, (*run).redeem))
+	mux.HandleFunc("POST "+reachPath, func(w http.ResponseWriter, request *http.Request) {
+		_ = json.NewEncoder(w).Encode(slices.Collect(maps.Keys(m.reach(request.Context(), m.status().Seats))))
+	})
 	mux.HandleFunc("POST "+imagePath, m.withEtcd(m.serveImage))
 	mux.HandleFunc(rafthttp.RaftSnapshotPrefix, m.withEtcd(m.receiveSnapshot))
 	if m.cfg.Tunnel != nil {
@@ -80,6 +85,13 @@ func answer[T any](m *Member, act func(*http.Request, T) error) http.HandlerFunc
 		}
 		_ = json.NewEncoder(w).Encode(m.status())
 	}
+}
+
+// answerRunning is answer for a request that needs etcd.
+func answerRunning[T any](m *Member, act func(*run, T) error) http.HandlerFunc {
+	return m.withEtcd(func(r *run, w http.ResponseWriter, request *http.Request) {
+		answer(m, func(_ *http.Request, body T) error { return act(r, body) })(w, request)
+	})
 }
 
 func (m *Member) serveImage(r *run, w http.ResponseWriter, request *http.Request) {

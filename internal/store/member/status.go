@@ -20,7 +20,7 @@ const (
 type status struct {
 	Name  string
 	Phase phase
-	// ID is drawn for each attempt to join, and at most one etcd ever runs under it.
+	// ID is drawn for each attempt to join, and at most one etcd ever runs under it, unless a receipt lets that one go on.
 	ID    uint64
 	Peers []string
 	Found bool
@@ -36,8 +36,12 @@ type status struct {
 	Loading bool
 	// Damaged means that it has found its copy to be so, and will replace it.
 	Damaged bool
-	Applied uint64
-	Seats   raftMembers
+	// Receipts are those that it keeps for peers.
+	Receipts []receipt
+	// TellsReach means that its build can say which nodes it reaches.
+	TellsReach bool
+	Applied    uint64
+	Seats      raftMembers
 	// StaleTrust means that the authorities changed since etcd, which reads them once, started.
 	StaleTrust bool
 	// DiskDelay is how long the disk has typically kept a write waiting lately, or 0 if that is not known.
@@ -94,9 +98,10 @@ func (e evidence) compare(other evidence) int {
 
 // raftMember is one member as etcd sees it. A name has two while one run replaces another.
 type raftMember struct {
-	ID    uint64
-	Name  string
-	Voter bool
+	ID      uint64
+	Name    string
+	Address string
+	Voter   bool
 	// Turn is higher than that of any earlier seat that the name still has.
 	Turn int
 }
@@ -109,6 +114,17 @@ func (s raftMembers) has(id uint64) bool {
 
 func (s raftMembers) votes(id uint64) bool {
 	return slices.ContainsFunc(s, func(x raftMember) bool { return x.ID == id && x.Voter })
+}
+
+// addresses returns where Raft dials each voter.
+func (s raftMembers) addresses() map[string]string {
+	named := map[string]string{}
+	for _, x := range s {
+		if x.Voter {
+			named[x.Name] = x.Address
+		}
+	}
+	return named
 }
 
 func (s raftMembers) voters() int {
@@ -139,6 +155,7 @@ func (m *Member) status() status {
 	// Read before the seats, so that they are at least this recent.
 	s.Applied = max(r.etcd.AppliedIndex(), r.base)
 	s.Seats = r.readMembers()
+	s.Receipts, s.TellsReach = r.listReceipts(s.Seats), true
 	s.StaleTrust = !r.trusted.Equal(m.cfg.Credentials.Trusted())
 	return s
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -35,7 +36,7 @@ func (m *Member) settled() bool {
 func (m *Member) watch(ctx context.Context, until func() bool) error {
 	var surveyed, triedToHeal time.Time
 	var goal uint64 // How far the leader had got, one survey ago.
-	stuck := 0
+	stuck, explainAt := 0, time.Now().Add(time.Second)
 	for !until() {
 		if !pause(ctx, pollEvery) {
 			return ctx.Err()
@@ -60,7 +61,7 @@ func (m *Member) watch(ctx context.Context, until func() bool) error {
 			triedToHeal = time.Now()
 		}
 		if settled {
-			stuck = 0
+			stuck, explainAt = 0, time.Now().Add(time.Second)
 			if !self.Leading || time.Since(surveyed) < leaderSurveyEvery {
 				continue
 			}
@@ -98,6 +99,10 @@ func (m *Member) watch(ctx context.Context, until func() bool) error {
 			}
 		case !mayGiveUp(self, v, m.currentRuling()):
 			stuck = 0
+			if missing := v.missing(m.names, m.currentRuling()); len(missing) > 0 && time.Now().After(explainAt) {
+				m.log.Warn("store node is waiting", "because", "it has no leader, and no answer from "+strings.Join(missing, ", "))
+				explainAt = time.Now().Add(explainEvery)
+			}
 		case hopeless(self, v):
 			return errNoQuorum
 		case stuck >= stuckAfter:

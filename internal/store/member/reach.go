@@ -1,0 +1,90 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+)
+
+// reachEvery paces a node that is waiting for its peers to reach it.
+const reachEvery = 100 * time.Millisecond
+
+// errSuperseded travels as text, at the end of the leader's refusal.
+var errSuperseded = errors.New("another machine has taken this node's place; stop one of the two")
+
+// checkApplicant runs on the leader, before it adds a node. Two machines under one
+// name would otherwise unseat each other for ever.
+func (m *Member) checkApplicant(ctx context.Context, current raftMembers, request membershipRequest) error {
+	addresses := []string{m.cfg.Peers[request.Name]}
+	for _, s := range current {
+		if s.Name == request.Name && !slices.Contains(addresses, s.Address) {
+			addresses = append(addresses, s.Address)
+		}
+	}
+	for _, address := range addresses {
+		rival, err := m.peers.at(map[string]string{request.Name: address}).ask(ctx, quickSurvey, request.Name, statusPath, nil)
+		if err == nil && rival.ID != request.ID && rival.Phase == running && current.has(rival.ID) {
+			return fmt.Errorf("%s is running at %s: %w", request.Name, address, errSuperseded)
+		}
+	}
+	return nil
+}
+
+func isSuperseded(refusal error) bool {
+	return strings.HasSuffix(refusal.Error(), errSuperseded.Error())
+}
+
+// reach returns the voters that answer at the addresses that Raft dials.
+func (m *Member) reach(ctx context.Context, members raftMembers) view {
+	ctx, cancel := context.WithTimeout(ctx, quickSurvey)
+	defer cancel()
+	v := m.peers.at(members.addresses()).survey(ctx, m.cfg.Name, nil)
+	maps.DeleteFunc(v, func(_ string, s status) bool { return !members.votes(s.ID) })
+	return v
+}
+
+// Unreached says why this node could not yet stand in for another, or is nil. A node
+// that has a new address can vote while some peers still dial the old one, and
+// restarting the next node then would stop the store.
+func (m *Member) Unreached() error { return *m.unreached.Load() }
+
+// awaitReach keeps Unreached up to date until it is nil.
+func (m *Member) awaitReach(ctx context.Context) {
+	for {
+		err := m.checkReach(ctx)
+		if m.unreached.Store(&err); err == nil || !pause(ctx, reachEvery) {
+			return
+		}
+	}
+}
+
+// checkReach ignores a node that nobody reaches, which is down, and one whose build cannot say.
+func (m *Member) checkReach(ctx context.Context) error {
+	self := m.status()
+	reached := m.reach(ctx, self.Seats)
+	if leader := m.Leader(); leader != self.Name && reached[leader].Name == "" {
+		return errors.New("this node does not reach a leader yet")
+	}
+	for name, peer := range reached {
+		if !peer.TellsReach {
+			continue
+		}
+		var theirs []string
+		if err := m.peers.at(self.Seats.addresses()).call(ctx, answerTimeout, name, reachPath, nil, &theirs); err != nil {
+			return err
+		}
+		if !slices.Contains(theirs, self.Name) {
+			return fmt.Errorf("%s does not reach this node at %s yet", name, m.cfg.Peers[self.Name])
+		}
+		for _, other := range theirs {
+			if other != self.Name && reached[other].Name == "" {
+				return fmt.Errorf("this node does not reach %s yet", other)
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,67 @@
+package store
+
+import (
+	"io"
+	"net"
+	"net/http"
+	"testing"
+	"time"
+)
+
+func TestCleanRestartWithANodeDownServesAgain(t *testing.T) {
+	t.Parallel()
+	m := startMeeting(t)
+	defer keepChanging(t.Context(), m.workers...)()
+	nodes := m.nodes()
+	m.kill(nodes[2])
+	for _, p := range nodes[:2] {
+		check(p.Drain())
+		check(p.Restart(t.Context()))
+		began := time.Now()
+		m.inspect()
+		t.Log("the store served after", time.Since(began))
+		check(p.Ready(t.Context()))
+		m.awaitProgress(m.workers...)
+	}
+	m.checkWhole()
+}
+
+// As behind a stale DNS cache, the node's name leads nowhere at first. It can still dial the others, and so votes.
+func TestNodeIsReadyOnlyOnceItsPeersReachIt(t *testing.T) {
+	t.Parallel()
+	s, nodes := startLocal(t, 3, 0)
+	s.awaitVoters(3)
+	n := nodes["s1"]
+	n.stop()
+	free := freeAddresses(t, 2)
+	n.cfg.Member.PeerListen, n.cfg.Ops = free[0], free[1]
+	n.start(t)
+	ask := func(path string) (status int, text []byte) {
+		request := must(http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+n.cfg.Ops+path, nil))
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			return 0, nil
+		}
+		defer func() { _ = response.Body.Close() }()
+		return response.StatusCode, must(io.ReadAll(response.Body))
+	}
+	for began := time.Now(); time.Since(began) < 3*time.Second; time.Sleep(20 * time.Millisecond) {
+		if status, _ := ask("/readyz"); status == http.StatusOK {
+			t.Fatal("it is ready, though no peer reaches it")
+		}
+	}
+	_, why := ask("/readyz")
+	t.Logf("%s", why)
+
+	listener := must(new(net.ListenConfig).Listen(t.Context(), "tcp", n.cfg.Member.Peers["s1"]))
+	defer func() { _ = listener.Close() }()
+	go func() {
+		for in, err := listener.Accept(); err == nil; in, err = listener.Accept() {
+			if out, err := new(net.Dialer).DialContext(t.Context(), "tcp", free[0]); err == nil {
+				go func() { _, _ = io.Copy(out, in); _ = out.Close() }()
+				go func() { _, _ = io.Copy(in, out); _ = in.Close() }()
+			}
+		}
+	}()
+	s.await("it to be ready", func() bool { status, _ := ask("/readyz"); return status == http.StatusOK })
+}
