@@ -45,6 +45,7 @@ spec:
             - {name: LANTERN_MEDIA_ADVERTISE, value: "$(NODE_IP)"}
           ports:
             - {name: links, containerPort: 7100}
+            - {name: liveness, containerPort: 7100, protocol: UDP}
             - {name: ops, containerPort: 7109}
           livenessProbe:
             httpGet: {path: /livez, port: ops}

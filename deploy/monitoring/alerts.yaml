@@ -74,6 +74,15 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is refusing joins, because it hears no store leader."
 
+      # Most damage is found as a node starts, before the first scrape could see a zero.
+      - alert: LanternStoreFoundDamage
+        expr: >-
+          increase(lantern_store_damage_found_total[1h]) > 0
+          or (lantern_store_damage_found_total > 0 and time() - process_start_time_seconds < 3600)
+        labels: {severity: ticket}
+        annotations:
+          summary: A store node found its files damaged, and takes a peer's copy.
+
       - alert: LanternStoreStartedNewEra
         expr: max by (shard) (lantern_store_era) > min by (shard) (min_over_time(lantern_store_era[1h]))
         labels: {severity: page}

@@ -30,6 +30,20 @@ tests:
               summary: The store lost a majority of its disks, and every client had to join again.
       - {eval_time: 80m, alertname: LanternStoreStartedNewEra, exp_alerts: []}
 
+  - name: damage that was found at the start opens a ticket
+    interval: 1m
+    input_series:
+      - {series: 'lantern_store_damage_found_total{instance="s1"}', values: 1x80}
+      - {series: 'process_start_time_seconds{instance="s1"}', values: 0x80}
+    alert_rule_test:
+      - eval_time: 5m
+        alertname: LanternStoreFoundDamage
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: s1}
+            exp_annotations:
+              summary: A store node found its files damaged, and takes a peer's copy.
+      - {eval_time: 70m, alertname: LanternStoreFoundDamage, exp_alerts: []}
+
   - name: losing every gateway pages, and losing one does not
     interval: 15s
     input_series:

@@ -40,4 +40,5 @@ spec:
             {{- end }}
           ports:
             - {name: links, containerPort: 7100}
+            - {name: liveness, containerPort: 7100, protocol: UDP}
             - {name: ops, containerPort: 7109}
