@@ -42,3 +42,8 @@ Slowing Raft's clock reaches etcd's ticker by reflection, as no setting can chan
 - **That a slow leader should hand over even with a node down.** The heir waits only for the slow node's log, and not its database, so the median fell from 0.61 s to 0.49.
   But the election needs the slow node's vote. It stopped commits for 1.4 to 2.5 s, and in two runs a worker that died just afterwards waited 3 s. That was built, and taken out.
 - **That killing the leader would show the failed elections.** The slow follower had every entry in its socket, and so won by itself. It must first fall behind.
+
+## A leader that is only a little slower
+
+In the whole fleet two leaders handed over for syncs of 15 and 17 ms against 1 ms, while commits took 40 to 150 ms for other reasons. That was not worth
+a new term at peak. A delay under 50 ms must now last for a minute. This has a unit test, and was not run in the fleet again before it was written down.

@@ -27,6 +27,10 @@ const (
 	// A leader gives way to nodes whose disks are this much faster, both ways.
 	clearFactor = 4
 	clearMargin = 10 * time.Millisecond
+	// A new term costs every room a pause. So a delay below severeDelay, which a busy
+	// machine shows now and then, must last for mildFor.
+	severeDelay = 50 * time.Millisecond
+	mildFor     = time.Minute
 
 	// It may be the lead itself that slows a node. So one that has given way is
 	// slower to do so again, until it has not for twice the longest wait.
@@ -76,6 +80,8 @@ func probeDisk(etcd *etcdserver.EtcdServer, dir string) error {
 type reluctance struct {
 	last time.Time
 	wait time.Duration
+	// slowSince is when this node became clearly the slower, or zero.
+	slowSince time.Time
 }
 
 // fasterHeir returns the node that a leader should give way to now, if any. There
@@ -87,12 +93,20 @@ func (r *reluctance) fasterHeir(now time.Time, self status, v view) (heir status
 			faster = append(faster, s)
 		}
 	}
-	if len(faster) < majority(len(self.Peers)) || now.Sub(r.last) < r.wait {
+	if len(faster) < majority(len(self.Peers)) {
+		r.slowSince = time.Time{}
+		return status{}, false
+	}
+	if r.slowSince.IsZero() {
+		r.slowSince = now
+	}
+	if now.Sub(r.last) < r.wait || self.DiskDelay < severeDelay && now.Sub(r.slowSince) < mildFor {
 		return status{}, false
 	}
 	if now.Sub(r.last) > 2*maxGiveWayWait {
 		r.wait = 0
 	}
+	r.slowSince = time.Time{}
 	r.last, r.wait = now, min(max(2*r.wait, minGiveWayWait), maxGiveWayWait)
 	return slices.MinFunc(faster, func(a, b status) int { return cmp.Compare(a.DiskDelay, b.DiskDelay) }), true
 }

@@ -42,6 +42,24 @@ func TestLeaderGivesWayOnlyWhereThatClearlyHelps(t *testing.T) {
 	}
 }
 
+func TestMildlySlowLeaderGivesWayOnlyIfThatLasts(t *testing.T) {
+	var r reluctance
+	now := time.Unix(1e9, 0)
+	givesWay := func(span time.Duration, delays ...int) (ok bool) {
+		leader, v := withDelays(delays...)
+		for end := now.Add(span); now.Before(end) && !ok; now = now.Add(time.Second) {
+			_, ok = r.fasterHeir(now, leader, v)
+		}
+		return ok
+	}
+	if givesWay(50*time.Second, 17, 1, 1) || givesWay(time.Second, 2, 1, 1) || givesWay(50*time.Second, 17, 1, 1) {
+		t.Error("it gave way over a passing delay")
+	}
+	if !givesWay(15*time.Second, 17, 1, 1) {
+		t.Error("it stayed after a minute")
+	}
+}
+
 func TestNodeThatTheLeadSlowsDoesNotKeepGivingWay(t *testing.T) {
 	leader, v := withDelays(80, 1, 1)
 	var r reluctance

@@ -60,6 +60,9 @@ func (m *Member) watch(ctx context.Context, until func() bool) error {
 			}
 			triedToHeal = time.Now()
 		}
+		if !self.Leading {
+			m.reluctance.slowSince = time.Time{}
+		}
 		if settled {
 			stuck, explainAt = 0, time.Now().Add(time.Second)
 			if !self.Leading || time.Since(surveyed) < leaderSurveyEvery {
