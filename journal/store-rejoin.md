@@ -109,3 +109,43 @@ On 260 MB disks that were filled to the last byte, one node and then all three w
 - No comparison of disks can detect a majority of old ones, or the old disk of a store of one. Running workers and gateways can: see [store-review.md](store-review.md).
 - `lantern recover` takes the operator's word. If the node that is gone had the only true record because another disk was also old, that is two losses, and `--new-era` is the answer.
 - `replica.go` writes etcd's files through its storage packages, which promise no stability. The tests of this package are the check on an etcd upgrade.
+
+## A clean restart with a node down
+
+A new ID needs a quorum to admit it. So with one node dead, a routine restart of another halted the store until somebody ran `lantern recover`
+(`TestCleanRestartWithANodeDownServesAgain`: `gave up waiting for an answer`).
+
+| Option | Why not |
+| --- | --- |
+| Trust the node that stayed up | It may have been cut off while the other two committed, and the one that returns may have an old disk |
+| A mark of a clean stop, on the disk | A snapshot of the stopped machine has the mark too |
+| A receipt left with every peer | Each peer would honour it once, and the second time the disk may have been rolled back to it |
+| **A receipt left with one peer, in one attempt, and redeemed before etcd starts** | Chosen. The store served 120 to 210 ms after the restart |
+
+The node uses its receipt only if the store has no quorum without it. Otherwise a new ID catches up more cheaply than Raft would.
+
+## Two machines, and one that nobody reaches
+
+A replaced machine that booted again asked for a seat like any other, and the two unseated each other for ever. The leader now asks at the name's known
+addresses first, and refuses if a member is running there. The refused node exits (`TestSupersededMachineStopsAndSaysWhy`). Neither disk can say which machine
+the operator meant, so the one that is running keeps its place.
+
+A node that only dials out can catch up and vote, since Raft's streams run from the receiver. So behind a stale DNS cache each restarted node was ready while nobody could
+reach it (`TestNodeIsReadyOnlyOnceItsPeersReachIt`: `it is ready, though no peer reaches it`). Readiness now waits until every running voter has reached it at the address that Raft dials.
+Its vote does not wait, or one broken path would cost a voter.
+
+## The model
+
+`internal/store/member/testdata/rejoin.pml` models three nodes for Spin: elections, appends, seats, comparisons, receipts, and one disk that comes back old, empty,
+damaged or never. It claims that no leader acknowledges a log that lacks an acknowledged write.
+
+| Bounds, with one write | States | Result |
+| --- | --- | --- |
+| 2 stops, 3 terms | 1.1 million | Holds |
+| 3 stops, 3 terms | 4.0 million | Holds |
+
+Five rules can be taken out, and Spin finds a lost write for each within the smaller bounds: comparing with a majority only, trusting the node that stayed up, resuming on any disk,
+a receipt that works twice, and a damaged disk as evidence. Run `go test ./internal/store/member -run TestModel -member.model '-DSTOPS=2 -DTERMS=3'`.
+
+The model was written from the code and is not generated from it. It takes the double survey and each replacement of a voter as one step, and leaves out eras and stores of five.
+`TestSeatingNeverChangesTheQuorum` walks the replacement's steps.

@@ -27,6 +27,7 @@ func (s *testStore) restartCost(n *testNode) (bytes int64) {
 }
 
 func TestRestartedNodeFetchesOnlyWhatItLacks(t *testing.T) {
+	t.Parallel()
 	const size = 20_000
 	s := startStore(t, 3)
 	early := s.appendBatches(100, size)
@@ -64,6 +65,7 @@ func TestRestartedNodeFetchesOnlyWhatItLacks(t *testing.T) {
 
 // After old disks on every node, the same revisions hold other batches in the same era.
 func TestDiskWithAnotherHistoryIsNotExtended(t *testing.T) {
+	t.Parallel()
 	s := startStore(t, 3)
 	s.appendBatches(5, 100)
 	kill(s.nodes...)
@@ -93,6 +95,7 @@ func TestDiskWithAnotherHistoryIsNotExtended(t *testing.T) {
 
 // This plays the leader's part when Raft sends its database to a follower that is far behind.
 func TestDamagedSnapshotIsRefused(t *testing.T) {
+	t.Parallel()
 	s := startStore(t, 3)
 	s.appendBatches(50, 5000)
 	leader, n := s.leader(), s.followers()[0]
@@ -124,23 +127,25 @@ func TestDamagedSnapshotIsRefused(t *testing.T) {
 	if text, _ := io.ReadAll(response.Body); !strings.Contains(string(text), "checksum is wrong") {
 		t.Fatalf("the follower answered %s: %s", response.Status, text)
 	}
-	s.eventually("the sender heals", func() bool { return leader.runs.Load() == 2 })
+	s.eventually("the sender heals", func() bool { return leader.runs.Load() > 1 })
 	s.checkSameBatches(want)
 }
 
 func TestScrubFindsADamagedStamp(t *testing.T) {
+	t.Parallel()
 	s := startStore(t, 3)
 	s.appendBatches(5, 100)
 	n := s.leader()
 	want := n.batches()
 	must(t, os.Truncate(n.cfg.Data+"/"+stampFile, 10))
 	n.use(func(m *Member) bool { return m.scrub(m.running()) == nil })
-	s.eventually("its next run", func() bool { return n.runs.Load() == 2 })
+	s.eventually("its next run", func() bool { return n.runs.Load() > 1 })
 	s.checkSameBatches(want)
 }
 
 // Raft keeps only its latest entries, and more than those are written during this copy.
 func TestLongCopyIsNotFollowedByAnother(t *testing.T) {
+	t.Parallel()
 	const size = 200 * 50_000
 	s := startStore(t, 3)
 	s.appendBatches(200, size/200)

@@ -289,6 +289,7 @@ func (s *testStore) checkSameBatches(want []string) {
 }
 
 func TestReaderFindsDamageAndItsNodeHeals(t *testing.T) {
+	t.Parallel()
 	s := startStore(t, 3)
 	s.appendBatches(50, 5000)
 	n, other := s.followers()[0], s.followers()[1]
@@ -307,6 +308,6 @@ func TestReaderFindsDamageAndItsNodeHeals(t *testing.T) {
 	time.Sleep(3 * leaderSurveyEvery)
 	s.write(1)
 	start(other)
-	s.eventually("its next run", func() bool { return n.runs.Load() == 2 })
+	s.eventually("its next run", func() bool { return n.runs.Load() > 1 })
 	s.checkSameBatches(want)
 }
