@@ -39,6 +39,11 @@ func (o *owner) load(log *logpb.Log, prepared *preparation) error {
 	o.handoff.claim = log.Claim
 	o.handoff.cause = causeName(log.Claim.Cause)
 
+	if drained {
+		// The old owner takes about as long to stop and export as the rest of this does.
+		o.handoff.stream = o.worker.handoffLinks.ask(o, log.Claim)
+	}
+
 	members := o.state.Members()
 	for _, member := range members {
 		o.connect(o.addPerson(member.Participant, member.Credentials, member.JoinedAt), member.Credentials.Transport, member.TransportCounter)
@@ -61,7 +66,6 @@ func (o *owner) load(log *logpb.Log, prepared *preparation) error {
 	}
 	if drained {
 		o.handoff.heard = o.clock()
-		o.handoff.stream = o.worker.handoffLinks.ask(o, log.Claim)
 	} else {
 		o.begin()
 	}
@@ -140,6 +144,7 @@ func (o *owner) begin() {
 	takeoverSeconds.WithLabelValues(o.handoff.cause).Observe(loading.Seconds())
 	if claim.Previous != nil {
 		o.log.Info("room taken over", "from", claim.Previous.Name, "cause", o.handoff.cause, "participants", len(o.people),
+			"log_kib", (o.history.size+o.journal.sizeAfter(0))>>10, "assign_to_running", loading.Round(100*time.Microsecond),
 			"claim_to_running", (o.clock() - time.Duration(claim.TimeUs)*time.Microsecond).Round(100*time.Microsecond))
 	}
 }
