@@ -101,7 +101,11 @@ func (s *State) happen(event *signalpb.Event, entry *logpb.Entry) {
 		if kind.Left.Reason == signalpb.Leave_REASON_REMOVED && entry.TimeUs != 0 {
 			s.removals.add(kind.Left.Identity, s.members[kind.Left.Participant].GetCredentials(), entry.TimeUs)
 		}
+		leaver := s.members[kind.Left.Participant]
 		s.remove(kind.Left.Participant)
+		if former := s.formers.find(kind.Left.Identity); former != nil && kind.Left.Reason == signalpb.Leave_REASON_TIMED_OUT {
+			former.TimedOut = hashStart(leaver.GetCredentials().GetSecretHash())
+		}
 	case *signalpb.Event_Barred:
 		s.removals.add(kind.Barred.Identity, s.formers.find(kind.Barred.Identity), entry.TimeUs)
 	case *signalpb.Event_Readmitted:

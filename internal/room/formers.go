@@ -65,3 +65,10 @@ func (s *State) carriedOver(who *signalpb.Participant, issuedUs int64) map[strin
 	})
 	return carried
 }
+
+// TimedOut reports whether a secret's holder is out of this meeting only for having
+// been away, and nobody has joined under that identity since.
+func (s *State) TimedOut(secret []byte) bool {
+	hash := hashStart(HashSecret(secret))
+	return !s.Ended() && slices.ContainsFunc(s.formers, func(f *logpb.Former) bool { return f.TimedOut == hash })
+}

@@ -3,6 +3,8 @@ package room
 import (
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -73,6 +75,11 @@ func (s *State) enterEpoch(epoch Epoch) {
 	case epoch.Era() > s.epoch.Era() && !s.meeting.ended:
 		// This copy of the log may lack index ceilings that were used, so no key may be used again.
 		s.meeting.interrupted = true
+		// It may lack a removal too, so it invites nobody back.
+		for i, former := range s.formers {
+			s.formers[i] = proto.CloneOf(former)
+			s.formers[i].TimedOut = 0
+		}
 		for _, m := range s.Members() {
 			s.formers.add(m)
 		}

@@ -104,6 +104,8 @@ func (o *owner) attach(s *session, attach *clusterpb.Attach) {
 	}
 	p := o.people[attach.Participant]
 	switch {
+	case p == nil && o.state.TimedOut(attach.Secret):
+		o.hangUp(s, rejoin("the participant was away for too long"))
 	case p == nil || !p.holds(attach.Secret):
 		o.finishFeed(s, attach)
 		o.turnAway(s, attach.Secret)

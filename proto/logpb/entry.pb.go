@@ -1211,8 +1211,10 @@ type Former struct {
 	// The attributes that the admin API had set, or deleted, and when it last did.
 	AdminAttributes map[string]string `protobuf:"bytes,4,rep,name=admin_attributes,json=adminAttributes,proto3" json:"admin_attributes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	AdminSetUs      int64             `protobuf:"varint,5,opt,name=admin_set_us,json=adminSetUs,proto3" json:"admin_set_us,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The start of its secret's hash, if it left only by being away for too long.
+	TimedOut      uint64 `protobuf:"fixed64,6,opt,name=timed_out,json=timedOut,proto3" json:"timed_out,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Former) Reset() {
@@ -1276,6 +1278,13 @@ func (x *Former) GetAdminAttributes() map[string]string {
 func (x *Former) GetAdminSetUs() int64 {
 	if x != nil {
 		return x.AdminSetUs
+	}
+	return 0
+}
+
+func (x *Former) GetTimedOut() uint64 {
+	if x != nil {
+		return x.TimedOut
 	}
 	return 0
 }
@@ -1656,7 +1665,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\bremovals\x18\x10 \x03(\v2\x14.lantern.log.RemovalR\bremovals\x12.\n" +
 	"\x13repeatable_until_us\x18\x11 \x01(\x03R\x11repeatableUntilUs\x12#\n" +
 	"\rwebhooks_lost\x18\x12 \x01(\x04R\fwebhooksLost\x12-\n" +
-	"\aformers\x18\x13 \x03(\v2\x13.lantern.log.FormerR\aformers\"\x9b\x02\n" +
+	"\aformers\x18\x13 \x03(\v2\x13.lantern.log.FormerR\aformers\"\xb8\x02\n" +
 	"\x06Former\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x1b\n" +
 	"\tissued_us\x18\x02 \x01(\x03R\bissuedUs\x12\x1d\n" +
@@ -1664,7 +1673,8 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"expires_us\x18\x03 \x01(\x03R\texpiresUs\x12S\n" +
 	"\x10admin_attributes\x18\x04 \x03(\v2(.lantern.log.Former.AdminAttributesEntryR\x0fadminAttributes\x12 \n" +
 	"\fadmin_set_us\x18\x05 \x01(\x03R\n" +
-	"adminSetUs\x1aB\n" +
+	"adminSetUs\x12\x1b\n" +
+	"\ttimed_out\x18\x06 \x01(\x06R\btimedOut\x1aB\n" +
 	"\x14AdminAttributesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"a\n" +
