@@ -22,12 +22,13 @@ told everybody their route. That put signalling into the media gap, which the re
 | --- | --- |
 | Attach 64 clients at a time, between relayed batches | Gap p99 from 102 to 79 ms, and for audio from 86 to 57, both at load 41. The released build had 110 and 76 at load 18 |
 | Replay before the claim | The first line above leaves the time in which the room can commit nothing. It was 45 ms once on a busy machine, and grows with the history. Whole runs differed by less than their noise |
+| Ask for the handoff state before building the members | From the claim until the room runs, a median of 60 ms became 44, in seven drains each on one loop, side by side at load 60 |
 | One link for each pair of workers, opened while preparing | No TLS handshake for each room: in the seeded simulation, one link for each pair where there was one for each drain. Its time was not measured |
 
 Without media, at load 31 to 53, the wait from the claim to the new owner's STUN answer had a p99 of 103 ms before and 154 after, and at load 112
 every build was over 400. Those runs measure the machine, so that figure is left to separate machines.
 
-Keys are still derived after the claim, about 8 ms for 1,500 on one loop. Doing that earlier means building a forwarder that can follow a log.
+Keys are still derived after the claim, about 8 ms for 1,500 on one loop, but now while the old owner exports. If the successor is the slower of the two, the difference is in the media gap.
 
 **Letting the relay bypass the owner** was the other way to free it. Its datagrams could then overtake the handoff state, or a path switch's marker, so it needs
 an order of its own. Yielding between batches needs none.
