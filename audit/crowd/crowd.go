@@ -5,6 +5,7 @@ package crowd
 import (
 	"context"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net/netip"
 	"sync"
@@ -33,6 +34,9 @@ type Crowd struct {
 	people sync.WaitGroup
 	// calls and busy are those of Start.
 	calls, busy context.Context
+	// sockets stay bound until the end. A worker rightly goes on sending to somebody who has
+	// vanished, and the kernel could give that port to another person.
+	sockets sync.Map
 }
 
 type owner struct {
@@ -93,7 +97,12 @@ func (c *Crowd) Rush(room, people int, random *rand.Rand) {
 }
 
 // Wait returns when every client has ended.
-func (c *Crowd) Wait() { c.people.Wait() }
+func (c *Crowd) Wait() {
+	c.people.Wait()
+	for socket := range c.sockets.Range {
+		_ = socket.(io.Closer).Close()
+	}
+}
 
 // Owner is the worker that a room's clients last heard from.
 func (c *Crowd) Owner(room string) string {

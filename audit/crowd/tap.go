@@ -29,9 +29,8 @@ type tap struct {
 	connections atomic.Uint32
 	// straggles says that some of the client's RTP packets are held up, each way.
 	straggles atomic.Bool
-	// sockets has every one that the client opened, and keys the newest that it reported.
-	sockets []*net.UDPConn
-	keys    []byte
+	// keys are the newest that the client reported.
+	keys []byte
 }
 
 const longestHold = 600 * time.Millisecond
@@ -55,9 +54,6 @@ func (t *tap) close() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.closed = true
-	for _, socket := range t.sockets {
-		_ = socket.Close()
-	}
 }
 
 func (t *tap) install(cfg *client.Config) {
@@ -143,9 +139,7 @@ func (t *tap) listen(receive client.Receiver) (client.Socket, error) {
 		return nil, err
 	}
 	s := &tappedSocket{UDPConn: conn, tap: t}
-	t.mu.Lock()
-	t.sockets = append(t.sockets, conn)
-	t.mu.Unlock()
+	t.crowd.sockets.Store(conn, nil)
 	var oneAtATime sync.Mutex
 	go func() {
 		buffer := make([]byte, 4096)
