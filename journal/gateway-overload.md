@@ -1,0 +1,55 @@
+# A gateway that is behind
+
+## The problem
+
+`scenarios/gateway-brownout.yaml` gives two gateways with 6,300 clients, on TLS, half of the CPU that they need for 35 s. Pongs come late, so
+clients dial the other gateway, which took every dial. Each handshake costs as much as dozens of pings, and brought a resume with it. After 20 s nearly everybody
+was waiting. The gateways also read their workers' links late, a healthy worker was declared failed just after the fault, and its rooms froze for up to 3.2 s.
+It took 12 s to calm down.
+
+## Options
+
+| Option | |
+| --- | --- |
+| Refuse the excess with 503 and a time to retry | The answer can come only after the handshake, which is the cost |
+| Accept and close at once while behind | Cheaper, but by estimate 3,000 dials a second at 60 to 100 µs each are still the whole budget |
+| A fixed limit on handshakes at once | Slow clients hold the places while they use no CPU, and a limit that suits overload slows the recovery from a lost gateway |
+| Refuse requests while behind | A refusal costs a read and a write, as an answer does |
+| **An order of service, with new connections last** | Chosen. The others were reasoned about, and not built |
+
+All input already passed one poller (`internal/tick`), so the order went there.
+
+1. Links to workers and the store are woken at once. A gateway that is behind then still hears of handoffs, and gives no false evidence.
+2. Clients wait in one queue, and at most 64 readers a core are woken ahead of the scheduler. Without that bound the queue is the runtime's, and the links wait in it.
+3. A connection is accepted only after a round in which nobody waited, and otherwise one every 100 ms. Dials wait in the kernel meanwhile. Those whose client has gone are closed unread.
+
+It needs no measure of load and no threshold. Clients keep a slow connection until another has been accepted, and have one ping outstanding at most. So a longer wait
+is itself the back-pressure: there are fewer pings, and more is done in each read.
+
+A reader counts toward the bound only from being woken until it runs. Counting it until its next read would have let 64 clients that are being slowed by the rate limit stop everybody.
+
+## Results
+
+On a 32-core virtual machine that was shared, at a load average of 40 to 70. One run each.
+
+| | Before | After | After, a void run |
+| --- | --- | --- | --- |
+| Changes acknowledged a second in the fault, of 2,200 offered | 20 to 4,600, in bursts | 800 to 2,900 | 0.89 of those before it |
+| Calm again after | 12 s | Under 2 s | |
+| Healthy workers declared failed | 1 | 0 | 0 |
+| Gap p99 in the fault | 2,875 ms | 183 ms | |
+| Bystanders with a gap over 200 ms | 320 | 3 | |
+
+The price is that joins wait: up to 34 s, the length of the fault. Changes took up to 15 s.
+
+## Idle sockets
+
+Under a limit of 128 open files, 256 sockets that never spoke held up a join for 21 s, until they had timed out in turn (`TestIdleSocketsKeepNobodyOutAndEndNoCall`).
+Refusing newcomers at a bound would give the gateway to whoever filled it first. So the socket that has been idle for longest, among those that have shown no
+token or ticket, makes room. Up to 1,024 files are kept for links and the ops port, and a gateway whose participants take all the rest is not ready.
+
+## Batched attaches, not built
+
+For a handoff of 2,000 clients (`BenchmarkHandoff`, profiled) the gateway spends 4.8 ms of CPU on sending attaches, 16 on reading the answers, and 37 on writing to
+the clients. The attaches already share packets, and leave while the successors load their rooms. A message for each room could save at most a twelfth of the
+CPU, and none of it on the critical path.
