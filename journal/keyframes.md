@@ -119,6 +119,19 @@ As first written it also took packets from before the crash, which the [audit's]
 and nothing is fetched after a mute. In turns, three runs each of ten `hd` kills and ten pauses, the worst fault's p99 went
 from 472, 470 and 393 ms (commit 50811c5) to 171, 180 and 233 (35c7e53) for kills, and from 770, 735 and 735 to 501, 488 and 485 for pauses.
 
+### From the first check to the first frame
+
+| Wait | ms | Whose |
+| --- | --- | --- |
+| The publisher's own check is read and answered | Up to 3, and a round trip | The round trip goes if the client forces its keyframe on hearing of the successor |
+| Its camera's next frame | Up to 33 | Nobody's. The last of three tiles waits 25 on average |
+| The keyframe is read and sent | Up to 3, and 3 more on another loop | The loop's polling |
+| Its turn among the room's viewers | About 3 µs for each packet ahead of it | The kernel's |
+
+These are from the code's constants, and were not measured apart. They leave the worker some 6 ms to gain, by polling faster after a takeover, which was not built.
+One real wait was found by reading: a viewer with an estimate took only a live keyframe, so one who came back 50 ms after the publisher waited out the 300 ms
+throttle. For a second after a takeover it now takes one of up to 200 ms (`TestAViewerOnAThinLinkStartsAtTheKeyframeThatItJustMissed`: 0 frames of 4 before).
+
 ## What real browsers showed
 
 - **A loss before a drain could freeze a tile for 3 s.** A frame takes its epoch from its first packet. If a later one is

@@ -85,3 +85,19 @@ func TestNothingFromBeforeAnUnmuteIsFetched(t *testing.T) {
 		t.Errorf("%d packets were fetched, and the viewer has %+v", publisher.streams[0].rtxSequence, v.tiles()[0])
 	}
 }
+
+// A browser's first check can come 100 ms after another's. The publisher would make no second keyframe for 300 ms.
+func TestAViewerOnAThinLinkStartsAtTheKeyframeThatItJustMissed(t *testing.T) {
+	s := newStudio(t)
+	publisher, viewer := s.join(0), s.join(1_000_000)
+	camera := publisher.publish(vp8Camera)
+	s.crash(100 * ms)
+	for frame := range uint16(4) {
+		publisher.send(camera.frame(s.ticks(90), frame, frame == 0))
+		s.wait(33 * ms)
+	}
+	viewer.watch(0, camera)
+	if s.wait(10 * ms); len(viewer.from(camera)) != 4 {
+		t.Errorf("the viewer has %d frames of 4", len(viewer.from(camera)))
+	}
+}

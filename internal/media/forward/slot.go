@@ -183,7 +183,9 @@ func (s *slot) catchUp(l *layer, before, now time.Duration) {
 func (s *slot) entry(want, current *layer, now time.Duration) (*layer, *Packet) {
 	blank := current == nil || !current.sending() && want != current
 	liveOnly := !blank || s.member.tight()
-	if key := s.keyframe(want, liveOnly, now); key != nil && (want != current || key.Index != s.keyIndex) {
+	// After a takeover everybody needs the same keyframe. A short backlog on a thin link is better than the wait for another.
+	justMissed := blank && now-s.member.room.started < eagerSpan && now-want.keyArrived < keyframeLife/2
+	if key := s.keyframe(want, liveOnly && !justMissed, now); key != nil && (want != current || key.Index != s.keyIndex) {
 		return want, key
 	}
 	// A viewer that loses the first packets after a takeover's jump cannot know
