@@ -12,6 +12,13 @@ A wrong guess is cheap, as the old pair stays in use until a new one works. A ne
 By reading, `state` could stay `reconnecting` afterwards because the report of a lost worker was withdrawn by a chain of timers, which any early
 return broke. Arriving frames now withdraw it.
 
+## Sleep
+
+Somebody who had been away for 30 s was told `gone`. The client cannot decide to come back: she may have joined from her phone since, and
+would be thrown off it, or the meeting may be over, and she would start another with her microphone on. The owner knows both, so it answers
+`REJOIN` when neither has happened. The mark is in the room's state and not in its log, which reaches back only a minute. After 60 s with
+everything cut, Chromium had media both ways in under 4.8 s, in one run.
+
 ## A muted microphone
 
 A disabled track still sends silence, 50 packets a second. Setting its encoding inactive stopped that in Chromium, and Firefox ignored it (60 packets
@@ -28,8 +35,13 @@ the application keeps the same `Publication`. No event tells of a change of size
 
 The SDK asked its own document whether an element could be seen. It now asks the element's, with that window's observers. Our first test moved
 the element to a pop-up, and passed on the old code too, for a reason that we did not find. Real Document Picture-in-Picture shows the fault.
+With an observer for each element, two that appeared together reported in either order, and the second could take the last slot. Their reports are now batched.
 
 ## Not done
 
+- A return within 2 s of a long outage. Signalling was back after 2.4 s in Chromium (30 s of refused connections), and after 0.2 and 3.8 s in Firefox
+  (40 and 55 s). Our own back-off is up to 2 s, and browsers delay WebSockets after failures. Asking `/readyz` first would spare those failures, but a
+  content security policy that allows only `wss:` blocks it, and behind a proxy the answer is opaque.
+- Telling the others within 3 s that somebody is away.
 - A level for each person. `getSynchronizationSources` has none, since the worker does not forward the extension.
 - Finding out before the join that a browser gives no contributing sources. Only a received frame shows it.
