@@ -86,8 +86,9 @@ func startBench(b *testing.B) (s *shard, ops []string) {
 type usage struct {
 	at time.Time
 	// The CPU time of the leader and the followers' mean, in seconds.
-	leading, following              float64
-	commits                         float64
+	leading, following float64
+	// committing is the time that the leader's commits took.
+	commits, committing             float64
 	rooms, heap, resident, database float64
 }
 
@@ -96,7 +97,7 @@ func measure(b *testing.B, ops []string) usage {
 	for _, address := range ops {
 		metric := scrape(b, address)
 		if cpu := metric("process_cpu_seconds_total"); metric("lantern_store_leading") == 1 {
-			u.leading, u.commits = cpu, metric("lantern_store_commit_seconds_count")
+			u.leading, u.commits, u.committing = cpu, metric("lantern_store_commit_seconds_count"), metric("lantern_store_commit_seconds_sum")
 		} else {
 			u.following += cpu / float64(len(ops)-1)
 		}
@@ -112,6 +113,7 @@ func (u usage) report(b *testing.B, before usage) {
 	elapsed := u.at.Sub(before.at).Seconds()
 	b.ReportMetric(0, "ns/op")
 	b.ReportMetric((u.commits-before.commits)/elapsed, "commits/s")
+	b.ReportMetric(1000*(u.committing-before.committing)/(u.commits-before.commits), "commit-ms")
 	b.ReportMetric((u.leading-before.leading)/elapsed, "leader-cores")
 	b.ReportMetric((u.following-before.following)/elapsed, "follower-cores")
 	b.ReportMetric(u.resident, "resident-MB")
