@@ -22,6 +22,8 @@ type simStore struct {
 	clients  []*simShards
 	// wronged is a worker that is suspected however well it is heard, or 0.
 	wronged uint64
+	// overdue is one that has left its probes unanswered for long enough to be failed early, or 0.
+	overdue uint64
 
 	// term is nil while there is no leader, as there has been none since fell.
 	term   *lead.Term
@@ -58,7 +60,8 @@ func (s *simStore) view() []placement.Observation {
 	view := s.observer.Tick(s.w.clock())
 	for i, o := range view {
 		// This stands for other workers' reports, which are sometimes wrong.
-		view[i].Suspected = o.Silence > 3*placement.SuspectAfter || o.ID == s.wronged
+		view[i].Suspected = o.Silence > 3*placement.SuspectAfter || o.ID == s.wronged || o.ID == s.overdue
+		view[i].Overdue = o.ID == s.overdue
 	}
 	return view
 }
