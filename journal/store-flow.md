@@ -91,6 +91,15 @@ So the gap buys a third fewer packets for about 5 ms at the median. The machine 
 runs says nothing: it went from 26 to 209 ms for the released build, and from 34 to 517 with the gap. Two more runs, at a load
 average near 100, failed or took seconds, and are left out.
 
+In the whole fleet, leaders on four cores were 65 to 75% busy, mostly in the kernel, sending about 20,000 packets a second. Commits took
+40 to 110 ms on average, with disks that sync in 1 ms. The probe of the disk read 15 ms on leaders and 1 ms on followers, which
+points to waiting for a core, though no trace was taken. So the gap now also follows the commits' time, up to twice its base: at 60 ms
+it is 30, and 10,000 writes a second. That is arithmetic, and has not been measured at that size.
+
+**Tried, and no gain:** letting only half of the threads write to links at once, so that a burst of acknowledgements could not
+stand ahead of the next commit in Go's run queues. With 150 workers and the leader on two threads, 70% busy, the mean commit was 12.4, 23.0 and 12.6 ms
+with it, and 17.4, 13.0 and 13.2 without. A write on loopback is several times cheaper than there, so it may yet help in the fleet.
+
 A follower's packets are nearly all heartbeats. In a fleet of over 83 workers it now gets one in three. That cannot delay a verdict,
 since a follower that hears less gives a worker up no later, and it cannot cause one, since the leader must agree. It was not measured by itself.
 

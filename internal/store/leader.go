@@ -19,11 +19,6 @@ const (
 	leaderHeartbeatEvery = 100 * time.Millisecond
 	// handOverEvery spaces attempts to pass the lead to another node.
 	handOverEvery = time.Second
-
-	// Workers are asked to space their writes so that the leader gets one in every
-	// gapPerWorker from all of them together, unless that would delay each by over maxWriteGap.
-	gapPerWorker = 60 * time.Microsecond
-	maxWriteGap  = 20 * time.Millisecond
 )
 
 // leader is a replica during one term.
@@ -263,7 +258,7 @@ func (l *leader) sendHeartbeat() {
 	l.links.pin(l.table) // A heartbeat accepts its receiver's layout.
 	l.links.peers.heartbeat(&clusterpb.LeaderHeartbeat{
 		Term: l.number, Progress: l.progress(), TimeUs: l.clock.at(time.Now()), Shards: l.table.Header().Shards,
-		WriteGapUs: uint32(min(gapPerWorker*time.Duration(l.table.OwnerCount()), maxWriteGap).Microseconds()),
+		WriteGapUs: uint32(l.pipeline.writeGap(l.table.OwnerCount()).Microseconds()),
 	})
 }
 
