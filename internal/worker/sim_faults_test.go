@@ -95,16 +95,40 @@ func (sw *simWorker) pause(length time.Duration) {
 	w.after(length, nil, func() {
 		sw.paused, sw.left = false, map[*simTransport]uint64{}
 		sw.excuse()
-		for _, c := range w.clients {
-			if t := c.transport; length > stallTimeout && t.answered && w.sockets[t.target].of != sw && w.now > c.room.claimed+100*ms {
-				sw.left[t] = c.mark
-			}
+		if length > stallTimeout {
+			sw.mustLeaveAlone(func(*simRoom) bool { return true })
+		} else {
+			w.after(newsTime, nil, sw.mustHaveHeard)
 		}
 		for _, run := range sw.backlog {
 			w.after(0, &sw.process, run)
 		}
 		sw.backlog = nil
 	})
+}
+
+// newsTime is how long a worker has to hear from the store that it was replaced.
+const newsTime = 100 * ms
+
+// mustLeaveAlone forbids the worker to send an old epoch to those of some rooms who have moved on.
+func (sw *simWorker) mustLeaveAlone(among func(*simRoom) bool) {
+	w := sw.w
+	for _, c := range w.clients {
+		if t := c.transport; among(c.room) && t.answered && w.sockets[t.target].of != sw && w.now > c.room.claimed+newsTime {
+			sw.left[t] = c.mark
+		}
+	}
+}
+
+// mustHaveHeard follows a pause that was too short for the worker to notice. It sends on when
+// it wakes, and P3 rests on the clients, but only until the store has told it.
+func (sw *simWorker) mustHaveHeard() {
+	w := sw.w
+	if sw.healthy() && w.store.fell == 0 { // After a change of leader the news takes longer.
+		sw.mustLeaveAlone(func(r *simRoom) bool {
+			return r.claim.GetCause() == logpb.Claim_CAUSE_FAILED && r.claim.GetPrevious().GetId() == sw.self.Id
+		})
+	}
 }
 
 // isolate cuts a worker off from the store, and not from its clients.
