@@ -51,7 +51,8 @@ func (p *Placer) cost(w *worker, r *room) float64 {
 	// so even an empty worker should not get the whole storm.
 	cost := p.fill(w, r.weight()+w.arriving)
 	if !w.home() {
-		cost *= awayFactor
+		// Its home shard is filling it too, probably as fast as this one fills its own.
+		cost = awayFactor * p.fill(w, r.weight()+w.arriving+p.homeHeadroom)
 	}
 	if r.large() {
 		cost += largeNeighbour * float64(w.largeRooms())
@@ -163,6 +164,9 @@ func (p *Placer) rehome() {
 		to := p.cheapest(r, func(w *worker) float64 {
 			if w == r.standby && r.owner.prepared && !w.suspected() && !r.quarantined {
 				return -1 // It has loaded the room already.
+			}
+			if w == r.previous && r.owner.Heartbeat.GetUnreached() && !w.suspected() {
+				return -1 // It still carries the room's media, and while it has rooms the rollout cannot go on.
 			}
 			if w == r.owner && !r.quarantined && !w.draining() {
 				return 0 // Its clients are on their way to it already.

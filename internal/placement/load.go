@@ -24,6 +24,8 @@ type room struct {
 	name string
 	roomlog.Traits
 	owner *worker
+	// previous had the room before that, in this term.
+	previous *worker
 	// standby is the successor that was asked to load the room when its owner became a suspect.
 	standby *worker
 	// headroom is how many more people the room seems about to have.
@@ -142,6 +144,7 @@ func (p *Placer) observe(now time.Time, view []Observation) {
 	}
 	// The starting values keep an idle fleet's noise out of the ratio.
 	load, seats := 0.05, 0.05
+	var headroom, homes int
 	for _, o := range view {
 		w := p.worker(o.ID)
 		weight := share
@@ -162,6 +165,9 @@ func (p *Placer) observe(now time.Time, view []Observation) {
 		if w.alive() {
 			load, seats = load+w.load, seats+w.reported/float64(w.capacity())
 		}
+		if w.alive() && w.home() {
+			headroom, homes = headroom+w.weight-w.participants, homes+1
+		}
 	}
-	p.intensity = max(load/seats, 1)
+	p.intensity, p.homeHeadroom = max(load/seats, 1), headroom/max(homes, 1)
 }

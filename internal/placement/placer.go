@@ -77,6 +77,8 @@ type Placer struct {
 	deaths int
 	// intensity is the fleet's load for each share of its seats in use.
 	intensity float64
+	// homeHeadroom is how many people a home worker expects beyond those it has, on average.
+	homeHeadroom int
 	// lastDrain is when a worker was last seen draining.
 	lastDrain time.Time
 	// nextBalance and nextDecay time the chores that need not run at every step.
@@ -274,6 +276,7 @@ func (p *Placer) Census() Census {
 
 func (p *Placer) move(r *room, to *worker, cause logpb.Claim_Cause, why string) {
 	p.plan.Moves = append(p.plan.Moves, Move{r.name, to.identity, cause, why, r.crashes()})
+	r.previous = r.owner
 	r.owner.disown(r)
 	to.adopt(r)
 	to.arriving += r.weight()

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -22,11 +23,14 @@ const (
 )
 
 // drain empties the workers that are leaving, and clears the neighbours away
-// from quarantined rooms.
+// from quarantined rooms. While clients cannot reach some worker, no other is emptied:
+// it may be the first of a rollout, and the workers that remain are the only good ones.
 func (p *Placer) drain() {
+	halted := slices.ContainsFunc(p.workers, p.disqualified)
 	for _, w := range p.workers {
 		switch {
 		case !w.alive() || w.suspected():
+		case w.draining() && halted:
 		case w.draining():
 			p.lastDrain = p.now
 			p.evacuate(w, "drain", func(*room) bool { return true })

@@ -56,6 +56,21 @@ func TestAPersonHasOneVoteOverAllGateways(t *testing.T) {
 	f.expectFindings(Unreachable)
 }
 
+func TestARolloutHaltsAtTheFirstUnreachedWorker(t *testing.T) {
+	f := newFleet(t, 4)
+	f.populate(80, 5)
+	old, fresh := f.members[0], f.add()
+	old.stopping = true
+	f.emptied(old)
+	lent := f.roomsOn(fresh)
+	fresh.unreached = true
+	if f.run(time.Minute); lent == 0 || f.roomsOn(old) != lent {
+		t.Fatalf("the stopping worker got %d of %d rooms back, and kept them", f.roomsOn(old), lent)
+	}
+	f.kill(fresh)
+	f.expectWithin(f.emptied(old), 0, time.Second)
+}
+
 func TestARolloutOfUnreachedWorkersGivesItsRoomsBack(t *testing.T) {
 	f := newFleet(t, 1)
 	f.populate(20, 5)

@@ -44,6 +44,18 @@ func (s sharded) run(d time.Duration) {
 	}
 }
 
+// away counts the rooms that are on a worker whose home is another shard.
+func (s sharded) away() (away int) {
+	for shard, f := range s {
+		for _, owner := range f.owners {
+			if int(owner.id())%len(s) != shard {
+				away++
+			}
+		}
+	}
+	return away
+}
+
 func TestShardsDoNotStartTheirAllHandsOnOneWorker(t *testing.T) {
 	owners := map[uint64]bool{}
 	for _, f := range newSharded(t, 12, 30, 20) {
@@ -76,14 +88,8 @@ func TestLargeRoomsThatShareAWorkerAreSeparated(t *testing.T) {
 }
 
 func TestMostOfAWorkersRoomsAreInOneShard(t *testing.T) {
-	s, away := newSharded(t, 12, 60, 10), 0
-	for shard, f := range s {
-		for _, owner := range f.owners {
-			if int(owner.id())%len(s) != shard {
-				away++
-			}
-		}
-	}
+	s := newSharded(t, 12, 60, 10)
+	away := s.away()
 	people, _ := s[0].whole()
 	if t.Logf("%d of 720 rooms are away from home; people: %v", away, people); 5*away > 720 || 10*slices.Max(people) > 12*slices.Min(people) {
 		t.Fail()
@@ -106,5 +112,18 @@ func TestAnEmptyWorkerIsFilledGently(t *testing.T) {
 	}
 	if t.Logf("at most %d people came in 100 ms, and %d in all", steepest, history[99]); steepest > 100 || history[99] < 600 {
 		t.Fail()
+	}
+}
+
+// Each shard counts its own new rooms ahead of themselves, and sees the others' only as they are.
+func TestRoomsThatAllOpenAtOnceStayAtHome(t *testing.T) {
+	s := newSharded(t, 12, 0, 0)
+	for room := range 1200 {
+		if s[room%len(s)].create(fmt.Sprint(room), 1, 0); room%12 == 11 {
+			s.run(TickEvery)
+		}
+	}
+	if away := s.away(); 5*away > 1200 {
+		t.Errorf("%d of 1,200 rooms are away from home", away)
 	}
 }
