@@ -41,6 +41,7 @@ type Agent struct {
 	watch    atomic.Pointer[watch]
 	sequence uint64
 	subjects subjects
+	machine  machine
 }
 
 type watch struct {
@@ -72,8 +73,13 @@ func (a *Agent) Run(ctx context.Context, socket Socket) {
 	a.subjects = subjects{all: map[uint64]*subject{}, ticked: time.Now()}
 	ticker := time.NewTicker(beatEvery)
 	defer ticker.Stop()
-	for ; ctx.Err() == nil; <-ticker.C {
+	for {
 		a.tick(socket)
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
 	}
 }
 
@@ -81,14 +87,14 @@ func (a *Agent) tick(socket Socket) {
 	now, healthy := time.Now(), a.Healthy()
 	if observers := a.Observers(); healthy && len(observers) > 0 {
 		a.sequence++
-		heartbeat := sealHeartbeat(a.Keys, a.Worker, a.sequence)
+		sealed := heartbeat{a.Worker, a.sequence, a.machine.jitter(now)}.seal(a.Keys)
 		for _, observer := range observers {
-			socket.Queue(udp.Path{Remote: observer}, append(socket.Buffer(), heartbeat...))
+			socket.Queue(udp.Path{Remote: observer}, append(socket.Buffer(), sealed...))
 		}
 	}
 	caughtUp := receive(socket, func(d *udp.Datagram) {
-		if worker, sequence, ok := openHeartbeat(a.Keys, d.Data); ok {
-			a.subjects.hear(now, worker, sequence)
+		if h, ok := openHeartbeat(a.Keys, d.Data); ok {
+			a.subjects.hear(now, h)
 		} else if healthy && isProbeFor(a.Worker, d.Data) {
 			socket.Queue(d.Path(), appendAnswer(socket.Buffer(), d.Data))
 		}

@@ -15,7 +15,7 @@ import (
 
 // A datagram's first byte is its kind.
 const (
-	// A heartbeat goes on with a sealed worker id and sequence number.
+	// A heartbeat goes on with its fields, sealed.
 	kindHeartbeat = 1 + iota
 	// A probe goes on with the worker's id, the time of sending and a MAC.
 	kindProbe
@@ -37,20 +37,29 @@ type Sealer interface {
 	Open(sealed, context []byte) ([]byte, error)
 }
 
-func sealHeartbeat(keys Sealer, worker, sequence uint64) []byte {
-	return append([]byte{kindHeartbeat}, keys.Seal(appendPair(nil, worker, sequence), heartbeatContext)...)
+type heartbeat struct {
+	worker, sequence uint64
+	// jitter is how late the worker itself expects its heartbeats to be.
+	jitter time.Duration
 }
 
-func openHeartbeat(keys Sealer, datagram []byte) (worker, sequence uint64, ok bool) {
+func (h heartbeat) seal(keys Sealer) []byte {
+	plain := binary.BigEndian.AppendUint64(appendPair(nil, h.worker, h.sequence), uint64(h.jitter))
+	return append([]byte{kindHeartbeat}, keys.Seal(plain, heartbeatContext)...)
+}
+
+// openHeartbeat ignores fields that a later version may add.
+func openHeartbeat(keys Sealer, datagram []byte) (h heartbeat, ok bool) {
 	if len(datagram) == 0 || datagram[0] != kindHeartbeat {
-		return 0, 0, false
+		return h, false
 	}
 	plain, err := keys.Open(datagram[1:], heartbeatContext)
-	if err != nil || len(plain) != 16 {
-		return 0, 0, false
+	if err != nil || len(plain) < 24 {
+		return h, false
 	}
-	worker, sequence = readPair(plain)
-	return worker, sequence, true
+	h.worker, h.sequence = readPair(plain)
+	h.jitter = time.Duration(binary.BigEndian.Uint64(plain[16:]))
+	return h, true
 }
 
 // probeKey is known to one store node alone. A worker only echoes a probe, so it

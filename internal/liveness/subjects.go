@@ -18,16 +18,25 @@ type subjects struct {
 }
 
 type subject struct {
-	sequence        uint64
-	heard, reported time.Time
+	last heartbeat
+	// arrived is when that came, and heard the same with an allowance for this observer's own stalls.
+	arrived, heard time.Time
+	reported       time.Time
+	jitter         placement.RecentMax
 }
 
-func (s *subjects) hear(now time.Time, worker, sequence uint64) {
-	if known := s.all[worker]; known == nil {
-		s.all[worker] = &subject{sequence: sequence, heard: now}
-	} else if sequence > known.sequence {
-		known.sequence, known.heard = sequence, now
+func (s *subjects) hear(now time.Time, h heartbeat) {
+	x := s.all[h.worker]
+	switch {
+	case x == nil:
+		x = &subject{}
+		s.all[h.worker] = x
+	case h.sequence <= x.last.sequence:
+		return
+	case now.Sub(x.arrived) < placement.QuickAfter:
+		x.jitter.Note(now, now.Sub(x.arrived)-beatEvery)
 	}
+	x.last, x.arrived, x.heard = h, now, now
 }
 
 // tick returns the reports that are due. It must follow a read of all that is waiting.
@@ -44,7 +53,8 @@ func (s *subjects) tick(now time.Time) (reports []*clusterpb.Silence) {
 			delete(s.all, worker)
 		case silent >= placement.SuspectAfter-beatEvery/2 && now.Sub(x.reported) >= placement.SilenceEvery-beatEvery/2:
 			x.reported = now
-			reports = append(reports, &clusterpb.Silence{Worker: worker, SilentMs: uint32(silent.Milliseconds())})
+			jitter := max(x.jitter.At(now), x.last.jitter)
+			reports = append(reports, &clusterpb.Silence{Worker: worker, SilentMs: uint32(silent.Milliseconds()), JitterMs: uint32(jitter.Milliseconds())})
 		}
 	}
 	return reports

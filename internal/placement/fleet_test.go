@@ -49,7 +49,7 @@ type member struct {
 	// unheard says which observers get no heartbeats.
 	unheard                  [3]bool
 	dead, stopping, unlinked bool
-	unreached                bool
+	unreached, impaired      bool
 	lostClients              int
 	// A worker that has observers sends a heartbeat only now and then.
 	observers int
@@ -203,7 +203,7 @@ func (f *fleet) report() {
 	people, large := f.whole()
 	for i, m := range f.members {
 		heartbeat := &clusterpb.Heartbeat{
-			Stopping: m.stopping, Unreached: m.unreached, Capacity: testCapacity,
+			Stopping: m.stopping, Unreached: m.unreached, Impaired: m.impaired, Capacity: testCapacity,
 			Observers: uint32(m.observers), Participants: uint32(people[i]), LargeRooms: uint32(large[i]), Load: m.cost * float32(people[i]),
 		}
 		due := m.observers == 0 || f.time.Sub(m.lastBeat) >= WatchedHeartbeatEvery

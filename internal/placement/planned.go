@@ -22,11 +22,21 @@ const (
 	youthBonus = 0.3
 )
 
-// drain empties the workers that are leaving, and clears the neighbours away
-// from quarantined rooms. While clients cannot reach some worker, no other is emptied:
+// drain empties the workers that are leaving or impaired, and clears the neighbours
+// away from quarantined rooms. While clients cannot reach some worker, no other is emptied:
 // it may be the first of a rollout, and the workers that remain are the only good ones.
 func (p *Placer) drain() {
 	halted := slices.ContainsFunc(p.workers, p.disqualified)
+	// If the clients of many workers suffer, the cause is not a worker's own link.
+	var impaired, fleet int
+	for _, w := range p.workers {
+		if w.alive() {
+			fleet++
+		}
+		if w.alive() && w.Heartbeat.GetImpaired() {
+			impaired++
+		}
+	}
 	for _, w := range p.workers {
 		switch {
 		case !w.alive() || w.suspected():
@@ -34,6 +44,10 @@ func (p *Placer) drain() {
 		case w.draining():
 			p.lastDrain = p.now
 			p.evacuate(w, "drain", func(*room) bool { return true })
+		case w.Heartbeat.GetImpaired() && !mass(impaired, fleet) && impaired < fleet:
+			// With its rooms gone it will look well, and must not be given them back.
+			w.trustedAt = p.now.Add(maxProbation)
+			p.evacuate(w, "impaired", func(*room) bool { return true })
 		case w.quarantined > 0:
 			p.evacuate(w, "quarantine", func(r *room) bool { return !r.quarantined })
 		}

@@ -19,6 +19,7 @@ type watchedFleet struct {
 	// noUDP is a worker whose UDP is blocked since blockedAt, and liar one that reports every other as silent.
 	noUDP, liar *member
 	blockedAt   time.Time
+	jitterMs    uint32
 	standbys    map[string]uint64
 }
 
@@ -73,9 +74,9 @@ func (f *watchedFleet) watch() {
 		for _, o := range f.observers[m.id()] {
 			observer := f.members[o.Worker-1]
 			if observer == f.liar {
-				leader.Reported(f.time, o.Worker, m.id(), time.Minute)
+				leader.Reported(f.time, o.Worker, &clusterpb.Silence{Worker: m.id(), SilentMs: 60_000})
 			} else if _, down := f.stopped[observer]; silent && !down && f.time.Sub(since) >= SuspectAfter && f.time.Sub(since) < 2*FailAfter {
-				leader.Reported(f.time, o.Worker, m.id(), f.time.Sub(since))
+				leader.Reported(f.time, o.Worker, &clusterpb.Silence{Worker: m.id(), SilentMs: uint32(f.time.Sub(since).Milliseconds()), JitterMs: f.jitterMs})
 			}
 		}
 	}
@@ -96,7 +97,7 @@ func TestASilentWorkerThatOthersWatchFailsAt70ms(t *testing.T) {
 	for _, c := range []struct{ size, perHost int }{{2, 1}, {2, 2}, {3, 1}, {12, 12}, {60, 3}} {
 		f := newWatchedFleet(t, c.size, c.perHost)
 		f.stop(f.members[0])
-		f.expectWithin(f.emptied(f.members[0]), quickAfter, quickAfter+TickEvery)
+		f.expectWithin(f.emptied(f.members[0]), QuickAfter, QuickAfter+TickEvery)
 		f.run(time.Second)
 		f.expectFindings(Silent)
 	}
@@ -124,7 +125,7 @@ func TestRoomsGoToTheWorkersThatWereAskedToLoadThem(t *testing.T) {
 func TestALostHostIsQuickAndTwoAreNot(t *testing.T) {
 	f := newWatchedFleet(t, 30, 3)
 	f.stop(f.members[:3]...)
-	f.expectWithin(f.emptied(f.members[:3]...), quickAfter, quickAfter+TickEvery)
+	f.expectWithin(f.emptied(f.members[:3]...), QuickAfter, QuickAfter+TickEvery)
 
 	f = newWatchedFleet(t, 30, 1)
 	f.stop(f.members[0], f.members[10])
@@ -198,7 +199,23 @@ func TestTheWaitFollowsWhatAWorkerHasLatelyShown(t *testing.T) {
 	f.expectCalm()
 	f.run(stallMemory)
 	f.stop(jittery)
-	f.expectWithin(f.emptied(jittery), quickAfter, quickAfter+TickEvery)
+	f.expectWithin(f.emptied(jittery), QuickAfter, QuickAfter+TickEvery)
+}
+
+func TestHeartbeatsThatHaveBeenUnevenLengthenTheWait(t *testing.T) {
+	f := newWatchedFleet(t, 5, 1)
+	f.jitterMs = 50
+	f.stop(f.members[0])
+	f.expectWithin(f.emptied(f.members[0]), 150*time.Millisecond, 150*time.Millisecond+TickEvery)
+}
+
+func TestAWorkerThatHasShownNothingYetGetsTheWholeWait(t *testing.T) {
+	f := newWatchedFleet(t, 5, 1)
+	fresh := f.add()
+	f.fleet.observers[0].Resolved(fresh.id(), netip.AddrPortFrom(netip.IPv6Loopback(), 99))
+	f.run(time.Second)
+	f.stall(fresh, 250*time.Millisecond)
+	f.expectCalm()
 }
 
 func TestAStallThatEndedInAVerdictExcusesNoOther(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
 )
 
 func TestClientsCanFailAWorker(t *testing.T) {
@@ -88,4 +89,20 @@ func TestARolloutOfUnreachedWorkersGivesItsRoomsBack(t *testing.T) {
 	// With nobody else left they are better than nothing, since some client may reach them.
 	f.kill(old)
 	f.expectWithin(f.emptied(old), 0, 2*TickEvery)
+}
+
+func TestAnImpairedWorkerIsDrainedUnlessManyAre(t *testing.T) {
+	f := newFleet(t, 5)
+	f.populate(500, 10)
+	for _, m := range f.members[:3] {
+		m.impaired = true
+	}
+	f.run(5 * time.Second)
+	f.expectCalm()
+	f.members[1].impaired, f.members[2].impaired = false, false
+	f.expectWithin(f.emptied(f.members[0]), 0, time.Second)
+	f.members[0].impaired = false
+	if f.run(maxProbation / 2); f.roomsOn(f.members[0]) > 0 || f.moves[0].Cause != logpb.Claim_CAUSE_DRAINED {
+		t.Errorf("it has %d rooms again, and the first move was %+v", f.roomsOn(f.members[0]), f.moves[0])
+	}
 }

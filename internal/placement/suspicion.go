@@ -4,6 +4,8 @@ import (
 	"net/netip"
 	"slices"
 	"time"
+
+	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
 // A quick verdict rests on three kinds of evidence that fail apart: other workers
@@ -20,8 +22,9 @@ const (
 	// that probes get through, so that their going unanswered means something.
 	ProbeEvery = 2 * time.Second
 
-	// quickAfter is the least silence for which a worker is failed.
-	quickAfter = 70 * time.Millisecond
+	// QuickAfter is the least silence for which a worker is failed.
+	QuickAfter = 70 * time.Millisecond
+
 	// A suspect is probed every urgentProbeEvery. It must leave urgentProbes in a row
 	// unanswered, which takes longer than its polling and a round trip within a region.
 	urgentProbeEvery = 5 * time.Millisecond
@@ -32,9 +35,11 @@ const (
 	// alive, but its rooms cannot change.
 	probeGrace = time.Second
 
-	// A worker is given stallFactor times the longest stall that it has survived within stallMemory.
-	stallFactor = 2
-	stallMemory = 30 * time.Second
+	// A worker is given stallFactor times the longest stall that it has lately survived,
+	// and jitterFactor times the most by which its heartbeats have lately been late.
+	stallFactor, jitterFactor = 2, 3
+	// A worker that has run for less than newFor has yet to show either.
+	newFor = 5 * time.Second
 )
 
 // suspicion is what a node knows of a worker beyond its TCP heartbeats.
@@ -50,27 +55,12 @@ type suspicion struct {
 	suspectedSince time.Time
 	// survived is the longest recent stall that ended before the worker was overdue,
 	// and shown the longest of any.
-	survived, shown stall
+	survived, shown RecentMax
 }
 
-type silence struct{ since, expires time.Time }
-
-type stall struct {
-	length time.Duration
-	ended  time.Time
-}
-
-func (s *stall) note(now time.Time, length time.Duration) {
-	if length >= s.recent(now) {
-		*s = stall{length, now}
-	}
-}
-
-func (s *stall) recent(now time.Time) time.Duration {
-	if now.Sub(s.ended) > stallMemory {
-		return 0
-	}
-	return s.length
+type silence struct {
+	since, expires time.Time
+	jitter         time.Duration
 }
 
 // Probes is what a node should send now.
@@ -97,13 +87,16 @@ func (w *Observer) Resolved(id uint64, address netip.AddrPort) {
 	}
 }
 
-// Reported records one worker's word that another has been silent for a time.
-func (w *Observer) Reported(now time.Time, observer, id uint64, silent time.Duration) {
-	if x := w.find(id); x != nil && observer != id {
+// Reported records one worker's word that another has fallen silent.
+func (w *Observer) Reported(now time.Time, observer uint64, report *clusterpb.Silence) {
+	if x := w.find(report.GetWorker()); x != nil && observer != x.ID {
 		if x.silences == nil {
 			x.silences = map[uint64]silence{}
 		}
-		x.silences[observer] = silence{now.Add(-silent), now.Add(silenceLife)}
+		x.silences[observer] = silence{
+			since: now.Add(-time.Duration(report.GetSilentMs()) * time.Millisecond), expires: now.Add(silenceLife),
+			jitter: time.Duration(report.GetJitterMs()) * time.Millisecond,
+		}
 	}
 }
 
@@ -156,11 +149,11 @@ func (w *Observer) assess(now time.Time, x *watched, probes *Probes) (began bool
 	if !x.suspectedSince.IsZero() && x.lastSign().After(x.suspectedSince) {
 		length := now.Sub(x.suspectedSince)
 		if length < FailAfter {
-			x.shown.note(now, length)
+			x.shown.Note(now, length)
 		}
 		// A stall that was long enough for a verdict must not excuse the next one.
 		if length < w.patience(now, x) {
-			x.survived.note(now, length)
+			x.survived.Note(now, length)
 		}
 		x.suspectedSince = time.Time{}
 	}
@@ -202,14 +195,22 @@ func (x *watched) silentSince(now time.Time) time.Time {
 // patience is the silence after which a worker is overdue. Stalls on two hosts are
 // taken for the habit of the whole fleet's machines, and lengthen it for every worker.
 func (w *Observer) patience(now time.Time, x *watched) time.Duration {
-	worst := slices.MaxFunc(w.watched, func(a, b *watched) int { return int(a.shown.recent(now) - b.shown.recent(now)) })
-	longest := x.survived.recent(now)
+	if now.Sub(x.Started) < newFor {
+		return FailAfter
+	}
+	// Jitter that only one observer has seen is that observer's own.
+	jitter := FailAfter * time.Duration(min(len(x.silences), 1))
+	for _, s := range x.silences {
+		jitter = min(jitter, s.jitter)
+	}
+	worst := slices.MaxFunc(w.watched, func(a, b *watched) int { return int(a.shown.At(now) - b.shown.At(now)) })
+	longest := x.survived.At(now)
 	for _, other := range w.watched {
 		if !sameHost(&other.Observation, &worst.Observation) {
-			longest = max(longest, other.shown.recent(now))
+			longest = max(longest, other.shown.At(now))
 		}
 	}
-	return min(max(stallFactor*longest, quickAfter), FailAfter)
+	return min(max(stallFactor*longest, jitterFactor*jitter, QuickAfter), FailAfter)
 }
 
 // answers reports whether this node's probes lately got through to the worker.

@@ -86,7 +86,7 @@ func (w *observer) resolve(hello *clusterpb.Hello) {
 func (w *observer) silence(observer uint64, report *clusterpb.Silence) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.w.Reported(time.Now(), observer, report.GetWorker(), time.Duration(report.GetSilentMs())*time.Millisecond)
+	w.w.Reported(time.Now(), observer, report)
 	signal(w.silenceReported)
 }
 

@@ -114,7 +114,10 @@ type Silence struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Worker uint64                 `protobuf:"fixed64,1,opt,name=worker,proto3" json:"worker,omitempty"`
 	// The time since the last heartbeat, less any for which the observer was itself stalled.
-	SilentMs      uint32 `protobuf:"varint,2,opt,name=silent_ms,json=silentMs,proto3" json:"silent_ms,omitempty"`
+	SilentMs uint32 `protobuf:"varint,2,opt,name=silent_ms,json=silentMs,proto3" json:"silent_ms,omitempty"`
+	// The most by which one of its heartbeats has lately been late, short of a verdict,
+	// or that it says itself to expect.
+	JitterMs      uint32 `protobuf:"varint,3,opt,name=jitter_ms,json=jitterMs,proto3" json:"jitter_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -163,6 +166,13 @@ func (x *Silence) GetSilentMs() uint32 {
 	return 0
 }
 
+func (x *Silence) GetJitterMs() uint32 {
+	if x != nil {
+		return x.JitterMs
+	}
+	return 0
+}
+
 var File_clusterpb_liveness_proto protoreflect.FileDescriptor
 
 const file_clusterpb_liveness_proto_rawDesc = "" +
@@ -170,10 +180,11 @@ const file_clusterpb_liveness_proto_rawDesc = "" +
 	"\x18clusterpb/liveness.proto\x12\x0flantern.cluster\"%\n" +
 	"\x05Watch\x12\x1c\n" +
 	"\tobservers\x18\x01 \x03(\tR\tobservers\"\x06\n" +
-	"\x04Ping\">\n" +
+	"\x04Ping\"[\n" +
 	"\aSilence\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\x06R\x06worker\x12\x1b\n" +
-	"\tsilent_ms\x18\x02 \x01(\rR\bsilentMsB0Z.github.com/lanternwork/lantern/proto/clusterpbb\x06proto3"
+	"\tsilent_ms\x18\x02 \x01(\rR\bsilentMs\x12\x1b\n" +
+	"\tjitter_ms\x18\x03 \x01(\rR\bjitterMsB0Z.github.com/lanternwork/lantern/proto/clusterpbb\x06proto3"
 
 var (
 	file_clusterpb_liveness_proto_rawDescOnce sync.Once
