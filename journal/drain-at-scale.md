@@ -61,3 +61,12 @@ Letting a large room's events wait up to 100 ms for a packet to each gateway too
 A worker sent all that was uncommitted at once, on the link that also carries its heartbeats: 160 KiB before any answer in
 `TestANewLeaderIsSentTheBacklogAWindowAtATime`. A fixed rate would be too slow for a small cluster or too fast for a large one. So each
 acknowledgement lets the next 32 KiB go. What this gains by itself in a fleet was not measured.
+
+## On separate machines
+
+In a sixth of the fleet, a rolling upgrade still had a gap p99 of 586 ms. The worst rooms came from one worker, whose machine had 39 to 49% of its time stolen and
+523 TCP retransmissions in two seconds. One of them got no handoff state within 400 ms, and was claimed again as after a crash. We did not trace the other slow drains.
+A retransmission timeout holds up every room on a shared link, which is a price of sharing that we have not measured.
+
+Crash takeovers of rooms of 1,500 took 139 to 446 ms from the claim, against about 50 of CPU here. We suspect the transfer of the whole history with the Assign.
+Sending the snapshot and tail first is not built. The takeover's log line now gives the log's size and the worker's own time, so that a run can tell.
