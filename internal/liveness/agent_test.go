@@ -127,10 +127,10 @@ func TestASilenceIsReportedFrom30msWhateverIsReplayed(t *testing.T) {
 
 func TestAReportSaysHowUnevenTheHeartbeatsHaveBeen(t *testing.T) {
 	play(t, func(t *testing.T, p *pair) {
-		for _, stall := range []time.Duration{40, 200, 50} {
+		for _, stall := range []int{40, 200, 50} {
 			p.silences()
 			p.stuck.Store(true)
-			time.Sleep(stall * time.Millisecond)
+			time.Sleep(time.Duration(stall) * time.Millisecond)
 			p.stuck.Store(false)
 			time.Sleep(100 * time.Millisecond)
 		}

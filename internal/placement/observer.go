@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// HeartbeatEvery is how often a worker sends a heartbeat on its links to the store,
-	// and WatchedHeartbeatEvery how often it does while other workers watch it.
-	HeartbeatEvery        = 25 * time.Millisecond
+	// HeartbeatEvery is how often a worker sends a heartbeat on its links to the store.
+	HeartbeatEvery = 25 * time.Millisecond
+	// WatchedHeartbeatEvery is how often it does while other workers watch it.
 	WatchedHeartbeatEvery = 6 * HeartbeatEvery
 	// FailAfter is the silence after which a store node gives a worker up, with no other evidence.
 	FailAfter = 300 * time.Millisecond

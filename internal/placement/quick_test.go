@@ -193,8 +193,8 @@ func TestALeaderThatStalledGivesNoQuickVerdictAtOnce(t *testing.T) {
 func TestTheWaitFollowsWhatAWorkerHasLatelyShown(t *testing.T) {
 	f := newWatchedFleet(t, 5, 1)
 	jittery := f.members[0]
-	for _, ms := range []time.Duration{50, 100, 200, 280} {
-		f.stall(jittery, ms*time.Millisecond)
+	for _, ms := range []int{50, 100, 200, 280} {
+		f.stall(jittery, time.Duration(ms)*time.Millisecond)
 	}
 	f.expectCalm()
 	f.run(stallMemory)
