@@ -52,7 +52,7 @@ func init() {
 	for _, finding := range []placement.Finding{placement.Closed, placement.Silent, placement.CutOff, placement.Unreachable, placement.Recovered} {
 		verdicts.WithLabelValues(string(finding))
 	}
-	for _, why := range []string{"created", "failed", "released", "drain", "quarantine", "balance"} {
+	for _, why := range []string{"created", "failed", "released", "drain", "quarantine", "impaired", "balance"} {
 		claims.WithLabelValues(why)
 	}
 }
@@ -90,7 +90,7 @@ func recordRound(r *lead.Report, size int, commit, send time.Duration) {
 			detectSeconds.Observe(v.Silence.Seconds())
 			claimSeconds.Observe((commit + send).Seconds())
 		}
-		slog.Warn("a worker has failed", "worker", v.Worker.GetName(), "finding", v.Finding, "witnesses", v.Observers,
+		slog.Warn("a worker has failed", "worker", v.Worker.GetName(), "finding", v.Finding, "evidence", evidence(v), "witnesses", v.Observers,
 			"rooms", v.Rooms, "participants", v.Participants, "silence", v.Silence, "commit", commit, "send", send)
 	}
 	for i, move := range r.Moves {
@@ -111,6 +111,18 @@ func recordRound(r *lead.Report, size int, commit, send time.Duration) {
 	for _, room := range r.Oversized {
 		slog.Error("a room's log is full, so the room is claimed again, to be trimmed as it loads", "room", room)
 	}
+}
+
+// evidence says what a verdict rests on. Its witnesses are the store nodes that have lost
+// the worker, and only the last kind needs any.
+func evidence(v placement.Verdict) string {
+	switch {
+	case v.Finding == placement.Unreachable:
+		return "reports_of_reach"
+	case v.Finding == placement.Silent && v.Silence < placement.FailAfter:
+		return "observers_and_probes"
+	}
+	return "store_links"
 }
 
 func recordCensus(c placement.Census) {
