@@ -10,6 +10,9 @@ FUZZTIME      ?= 30s
 # How many things run at once: one for every 8 cores.
 JOBS ?= $(shell echo $$(( ($$(nproc 2>/dev/null || sysctl -n hw.ncpu) + 7) / 8 )))
 
+# How many seeds each seeded test plays in `make test`: 200 on 32 cores.
+TEST_SEEDS ?= $(shell echo $$(( 50 * $(JOBS) )))
+
 # The packages whose tests start clusters of real processes.
 CLUSTER_TESTS = $(shell go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | awk '/ .*clustertest/ {print $$1}')
 
@@ -57,7 +60,8 @@ compile-tests:
 
 test-unit:
 	go test -race -p $(JOBS) -timeout 20m $(filter-out $(CLUSTER_TESTS),$(shell go list ./...))
-	go test ./internal/worker
+	go test ./internal/worker -seeds $(TEST_SEEDS)
+	GOGC=800 go test -timeout 20m ./internal/media ./internal/media/bwe -seeds $(TEST_SEEDS)
 
 test-portable:
 	go test -race -tags portable ./internal/udp
