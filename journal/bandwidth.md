@@ -131,7 +131,7 @@ detector needs for proof.
 | A quicker detector | Not built. Every keyframe would leave an estimate behind, and every false alarm would cost a layer. |
 | Deeper redundancy once loss starts | Not built. The losses are over by the time that the worker hears of them. |
 | A longer audio buffer in every browser | Not built. It would hide the step, and add some 100 ms to every conversation. |
-| **Hold video at the first sign, and change nothing else** | No packet lost, and about a third of the concealment: see [the figures](../docs/performance.md#lossy-and-narrow-links). |
+| **Hold video at the first sign, and change nothing else** | No packet lost, and about a third of the concealment: see [the figures](performance.md#lossy-and-narrow-links). |
 
 Holding costs nothing if the sign is true, since the video would have waited at the bottleneck. It also hides the evidence
 from the detector, so video then goes a little too fast on purpose, and a second surge is the proof. In 40 virtual falls with three

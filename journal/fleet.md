@@ -176,7 +176,7 @@ The fifth above repeats it with two gateways fewer, and without the two machines
 
 ## The second round
 
-Commit `6d8ac59` had seven runs, all of them in [scale.md](../docs/scale.md#on-separate-machines). The same tenth that had been void on 138 machines passed on 81.
+Commit `6d8ac59` had seven runs, all of them in [the record below](#on-separate-machines). The same tenth that had been void on 138 machines passed on 81.
 Workers took 11.7 cores where they had taken 23.4, and a kill's gap p99 went from 290 to 187 ms. The machines were quieter too, so not all of that is the code's:
 no generator was over 48 ms late. Each machine logged its busy and stolen time, packets and drops every second, and the causes below come from that.
 
@@ -191,3 +191,346 @@ no generator was over 48 ms late. Each machine logged its busy and stolen time, 
 - **Reading every log back at once** overran the store machines' tunnels after the first fifth and after the third, and the leader handed over. That is after measured time,
   but a tool that reads all rooms of a live fleet should pace itself.
 - **A pass says nothing of gaps between faults.** `fleet-tenth-losses` exited 0 with a longest gap of 2,665 ms. Read `gap_ms` as well.
+
+## The record up to the first release
+
+This was docs/scale.md at the first release, and speaks as of then.
+
+lantern is designed for 40,000 rooms, 600,000 people, 300 workers and 200,000 changes a second.
+**That whole load has not been run, because enough machines could not be had.** At the density of the runs below it needs about 700 machines of 4 cores.
+
+- **A tenth, 60,000 people, kept every promise** in three runs, through lost workers, gateways, store nodes and machines.
+- **A fifth failed twice:** with 916 gaps over the limit of 200 ms, and then, on more machines, with one.
+- **A third overloaded its gateways,** and took up to 4.9 s at p99 to recover from a fault.
+
+No run lost or reordered a change, reused an index or dropped a call.
+
+### On separate machines
+
+Unless a section says otherwise, these were AMD EPYC virtual machines of 4 cores at an MTU of 1,500, running commit `6d8ac59`. They shared
+their hosts with other tenants, and their speeds differed by a factor of up to 1.9. Traffic went through software
+tunnels, which carry 120,000 to 200,000 packets a second for each machine, and drop some in bursts. The cores below leave the tunnels out.
+
+Each column is one run of a scenario in `scenarios/bench`, [started on every machine](#running-it), and every run of that commit is here.
+All have the mix of rooms in `fleet.yaml`, and one shard on three machines. Media is `light`, and only for as many as the tunnels allow.
+For everyone else a gap is the wait for the new owner's STUN answer.
+
+#### From a tenth to a third
+
+| | `fleet-tenth` | `fleet-fifth` | `fleet-fifth`, on more machines | `fleet-third` |
+| --- | --- | --- | --- | --- |
+| **Result** | **Passed** | **Failed** | **Failed** | **Failed** |
+| Violations | None | 474 `slow_drain`, 442 `bystander_hit` | 1 `slow_drain` | 4 `slow_recovery`, 5,445 `slow_drain`, 37 `bystander_hit` |
+| People, rooms | 59,996, 4,000 | 120,002, 8,000 | 120,002, 8,000 | 200,073, 13,334 |
+| With real media | 7,359 | 7,353 | 7,353 | 9,351 |
+| Workers, gateways | 30, 16 | 60, 16 | 60, 16 | 100, 16 |
+| Machines for workers, gateways, clients | 30, 16, 32 | 30, 16, 32 | 60, 16, 64 | 60, 16, 64 |
+| Measured time | 72 s | 85 s | 85 s | 85 s |
+| Packets/s | 951,755 | 950,633 | 950,787 | 1,174,418 |
+| Changes/s | 20,874 | 41,684 | 41,680 | 69,309 |
+| Ack p50 / p99 outside faults, ms | 14 / 24 | 18 / 40 | 20 / 49 | 96 / 1,819 |
+| Ack p99, faults included | 27 | 57 | 81 | 4,997 |
+| **Gap p99 in ms (people affected)** | | | | |
+| The busiest worker killed | 187 (3,152) | 219 (3,091) | 216 (3,123) | 348 (3,095) |
+| The largest room's worker paused | 539 (3,031) | 549 (2,999) | 537 (3,000) | 3,473 (3,050) |
+| Twelve workers killed | See below | 629 (22,630) | 450 (26,251) | 2,712 (26,793) |
+| A gateway killed; only media has a gap | 69 (3,847) | 457 (7,711) | 55 (8,912) | 90 (19,938) |
+| A worker and the store's leader killed | 444 (1,775) | 655 (2,081) | 708 (1,526) | 4,932 (2,315) |
+| An upgrade of 6, 10, 10 and 16 workers, in two waves | 155 (11,942) | 219 (21,570) | 97 (19,112) | 698 (31,391) |
+| **Cores, and MiB, over all processes** | | | | |
+| Workers | 11.7, 6,646 | 18.6, 13,058 | 22.6, 13,187 | 34.2, 21,371 |
+| Gateways | 8.7, 2,026 | 11.3, 3,491 | 11.2, 3,577 | 16.4, 6,906 |
+| Store | 1.3, 1,365 | 1.8, 2,423 | 1.9, 2,391 | 2.3, 3,843 |
+| Clients | 24.3, 10,486 | 33.9, 19,058 | 42.6, 19,646 | 64.9, 34,196 |
+
+- **Growth.** Memory follows people in every role. A worker takes about 220 MiB and 0.3 to 0.4 cores at each size. Twice the people cost
+  the same gateways 1.3 times the cores, and the store 1.4 times.
+- **A fifth.** On the fewer machines, generators stalled for up to 416 ms, and tunnels dropped packets as the twelve were killed. The recorded `slow_drain`s
+  are all in one room of 1,500. On more machines, one person without media waited 235 ms in the upgrade, for a reason that is not known.
+- **A third.** With 12,500 clients each, the gateways' machines were about 80% busy, and their hosts withheld up to a fifth of a core's time.
+  Seven gateways reached those machines' limit of 20,000 open files, the first during the warm-up. It was not repeated with more gateways.
+- **Half** was run only at the older commit `a2e3fce`: 299,899 people and 150 workers on 138 machines, with media for 2,300. It was void, with the
+  median machine 94% busy. Acks took 97 ms at p50 and 920 at p99, and the worst fault's gap p99 was 1,683 ms.
+  [The journal](#the-runs-of-commit-a2e3fce) has its violations, and that commit's other runs, none of which passed.
+
+#### Larger losses, and media for everyone hit
+
+All three runs passed.
+
+| | `fleet-tenth-losses` | `fleet-tenth-media` | `fleet-gateway` |
+| --- | --- | --- | --- |
+| People | 59,996 | 59,996 | 19,553 |
+| With real media | 7,359 | 2,857, rising to 7,505 | 2,401 |
+| Workers, gateways | 30, 16 | 90, 16 | 10, 8 |
+| Machines for workers, gateways, clients | 30, 16, 32 | 30, 16, 32 | 10, 8, 20; the gateway killed had 8 cores |
+| Measured time | 85 s | 60 s | 70 s, with joins until 47 |
+| Changes/s | 20,870 | 15,353 | About 6,800 once all were in |
+| Ack p50 / p99 outside faults, ms | 14 / 25 | 13 / 27 | 17 / 33 |
+
+| Run | Fault | People affected | With media | Gap p50 / p99 / worst, ms |
+| --- | --- | --- | --- | --- |
+| `losses` | Twelve of the 30 workers killed | 23,888 | 3,095 | 135 / 297 / 603 |
+| | Two workers' machines and a store follower's cut off for 7 s: one worker | 1,492 | 177 | 357 / 416 / 418 |
+| | The other | 1,494 | 198 | 362 / 404 / 404 |
+| | A worker's machine destroyed | 1,777 | 150 | 401 / 472 / 472 |
+| `media` | The busiest worker killed | 3,000 | All, audio only | 143 / 202 / 213 |
+| | A worker paused | 1,026 | 1,024; 566 with video | 362 / 400 / 402 |
+| | A worker and the store's leader killed | 634 | All, with video | 339 / 370 / 375 |
+| `gateway` | A gateway killed | 19,297 | 2,366 | 40 / 49 / 70 |
+
+- A tunnel cannot carry video for 2,000 people. So the `media` run has three times the workers, and only audio in its large rooms, which therefore switch no layers.
+- In the 5 s after the gateway's death, acks took 319 ms at p99 and 574 at worst.
+- **The `losses` run also had gaps of up to 2,665 ms outside every fault,** where no promise is checked. The likely cause is one worker's tunnel, which
+  dropped 9,759 packets in one second between two faults. In the other runs that passed, no gap was over 540 ms.
+
+#### The store for half an hour
+
+[The store's benchmark](#the-store-at-the-full-rate) ran at 200,000 changes a second on three machines of 8 cores, with all 300 simulated workers on a fourth,
+at commit `6cb6486` and **an MTU of 60,000. It failed in its 28th minute,** and missed 50 ms in over half of the windows of 10 s before that.
+
+| Minutes | Ack p50 / p99 of the median window, ms | Worst window's p99 | Windows within 50 ms | Database, GB | Memory with the mapped database, GB |
+| --- | --- | --- | --- | --- | --- |
+| 0 to 5 | 29 / 69 | 724 | 1 of 29 | 1.81 | 4.24 |
+| 5 to 10 | 29 / 65 | 123 | 2 of 30 | 1.94 | 4.46 |
+| 10 to 15 | 25 / 57 | 101 | 12 of 30 | 2.02 | 4.55 |
+| 15 to 20 | 23 / 42 | 857 | 25 of 29 | 2.02 | 4.55 |
+| 20 to 25 | 22 / 44 | 54 | 27 of 30 | 2.02 | 4.56 |
+| 25 to 30 | 29 / 86 | 20,785 | 6 of 28 | 3.20 | 5.52 |
+
+The workers' machine sent and received 150,000 packets a second, which is about all that its tunnel carries. After 27 minutes the tunnel
+dropped 1.4 million packets in 150 s. The leader handed over, and 55 workers were declared failed. The last window had a p99 of 34 ms again.
+[Two earlier tries](#the-stores-half-hour) failed too.
+
+With all three nodes and the workers on **one** machine of 8 cores, and so no tunnel, it ran for the whole half hour at commit `35c7e53`.
+No leader changed and no worker was declared failed. That machine was overloaded, at a load average of about 18, and **acks missed the target:** 31 ms at p50 and 379 at p99.
+From the 10th minute on, a node's memory stayed near 4.8 GB, and the database file grew from 2.25 to 2.34 GB.
+
+A stall delays snapshots, so more of the log is kept, and the file stays at the largest size that it has needed.
+To drive nodes that run elsewhere, add `-store.nodes`, `-store.ops` and `-store.credentials`.
+
+#### Power loss
+
+Three store nodes of an older build ran on three machines. From a fourth, ten rooms each got numbered messages through the admin API, one
+at a time, for 40 s. The power loss was simulated: it killed the processes without closing their connections, and dropped
+the writes that they had not synced. Each node was started again 2 s later.
+
+| Power lost on | Longest wait for an acknowledgement |
+| --- | --- |
+| The leader | 246 ms |
+| All three, within half a second | 2,807 ms |
+| All three again | 2,672 ms |
+
+All 12,914 acknowledged messages were in the logs afterwards, once, in order and at the positions acknowledged.
+The store kept its era, and no client was dropped.
+
+### On one machine
+
+Each of these runs has one dimension at full size, or a share of all of them. None has a real network or separate disks.
+The machine was a 32-core AMD EPYC virtual machine that ran servers, clients and nothing else. Its host
+had other tenants, which on average kept 1 to 6 of its cores waiting. Each figure is from one run.
+
+#### The store at the full rate
+
+Three nodes on one disk, 300 simulated workers, 40,000 rooms, and a 6 KB snapshot of each room every 30 s.
+
+```sh
+go test ./internal/store -run '^$' -bench Peak -benchtime 1x -v -store.for 80s
+```
+
+| Shards | Changes/s | Length | Ack p50 / p99 / worst, ms | Cores: leader, follower | Memory of a node |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 199,700 | 80 s | 15 / 25 / 58 | 1.9, 0.8 | 3.6 GB, with a mapped database of 1.6 GB |
+| 2, as two benchmarks at once | 399,400 | 76 s | 15 / 27 / 62 | 1.9, 0.7 | 3.5 GB |
+
+Both meet the target of 50 ms at p99, in every window of 10 s, **but only while the machine has cores to spare.** Other work shared it
+during these runs, and each is the better of two. As that work grew, the other run with one shard had a p99 of 71 ms. At a load average of 126 to 248,
+the other with two shards had windows of up to 1,242 ms and changed leaders.
+
+#### Many workers, and many sessions
+
+These runs date from about commit `a2e3fce`, before takeovers got faster and workers kept a reserve of memory.
+
+```sh
+lantern sim scenarios/bench/scale-300-workers.yaml
+```
+
+| | `scale-300-workers` | `scale-600-workers` | `scale-sessions` |
+| --- | --- | --- | --- |
+| Workers, gateways, store nodes | 300, 4, 3 | 600, 4, 3 | 12, 3, 3 |
+| People, rooms | 5,999, 1,200 | 6,000, 1,200 | 24,085, 1,601 |
+| With real media | 5% of rooms, and the one worker killed alone | The same | None |
+| Measured time | 30 s | 30 s | 36 s |
+| Changes/s | 2,058 | 2,055 | 8,408 |
+| Ack p50 / p99, faults included | 12 / 77 ms | 26 / 144 ms | 10 / 132 ms |
+| Join p50 / p99, warm-up included | 103 / 621 ms | 440 / 1,978 ms | 89 / 2,236 ms |
+| **Gap p99 (people affected)** | | | |
+| One worker killed | 108 ms (25) | 147 ms (18) | 213 ms (2,654) |
+| Twelve killed | 182 ms (241) | 106 ms (121) | |
+| A gateway killed | 248 ms (1,510) | 218 ms (1,510) | None measurable without media (8,063) |
+| A worker and the store's leader killed | | | 477 ms (2,145) |
+| An upgrade in waves | 106 ms (501) | 287 ms (235) | 279 ms (24,364) |
+| **Cores, and memory, over all processes** | | | |
+| Workers | 11.4, 11,275 MiB | 16.6, 21,727 MiB | 5.2, 1,596 MiB |
+| Gateways | 2.5, 402 MiB | 2.6, 482 MiB | 5.3, 840 MiB |
+| Store | 3.8, 330 MiB | 4.1, 401 MiB | 1.8, 497 MiB |
+| Clients | 2.3, 820 MiB | 1.8, 825 MiB | 6.5, 3,046 MiB |
+| **Result** | **Void** | **Void** | **Failed** |
+
+No run lost or reordered a change, reused an index, dropped a call or failed a healthy worker, and every
+recovery was within 2 s. But none passed:
+
+- With 300 workers the generator stalled for up to 211 ms, which accounts for all 12 `bystander_hit`s.
+- With 600 it ran 140 ms late at p99. There were 145 `bystander_hit`s and 16 `slow_drain`s.
+- With 24,000 sessions the generator kept up, and 2,421 people waited from 200 to 284 ms in the
+  upgrade, against a limit of 200. The first of them were in the room of 1,500.
+
+An earlier run with 300 workers and 6,000 people, on a busier machine of the same size, used 12 cores for
+workers and 2.9 for the store. Killing twelve workers gave a gap p99 of 119 ms.
+
+### Sizing, by extrapolation
+
+This table is not a measurement. Workers and gateways are the second `fleet-fifth` multiplied out, faults and all.
+The store's figures are measured, at 20,000 and at 200,000 changes a second ([store.md](../docs/store.md#measured)).
+All assume 2,000 people a worker and a change every 3 s from each person.
+
+| | 6,000 people | 60,000 | 600,000 |
+| --- | --- | --- | --- |
+| Workers, before spares | 3 | 30 | 300 |
+| Their cores and memory, **with only 16,000 packets a second of media each** | 1.1, 0.6 GiB | 11, 6.4 GiB | 113, 64 GiB |
+| Gateways, at 7,500 people each and one spare | 2 | 9 | 81 |
+| Their cores and memory, before the spare | 0.6, 0.2 GiB | 5.6, 1.7 GiB | 56, 17 GiB |
+| Store leader's cores and memory, on one shard | 0.4, 0.14 GB | 1.2, 0.6 GB | 1.9, 4.6 GB |
+| Database | Under 0.2 GB | 0.2 GB | 2.0 GB, and 3.6 after stalls |
+| Store to provide | 3 nodes of 2 cores, 2 GB | 3 nodes of 4 cores, 4 GB | 2 shards of 3 nodes of 8 cores, 8 GB |
+
+- **More media comes on top, and is most of a worker's cost.** Divide the packets that it will send each second by the
+  packets per CPU-second in [performance.md](performance.md), and leave 30% free for takeovers.
+- **Two shards at full size** are advised because one leader then sends 200 Mbit/s to each follower, and handles 135,000 packets a second. The number of shards is
+  fixed while they hold rooms.
+- **Every store node hears every worker,** which costs it about half a core for each 300, whatever the number of shards.
+- **An almost idle worker** takes 0.04 cores and about 100 MiB, of which 64 are its [reserve for takeovers](../docs/architecture.md).
+- **Gateways keep a link to every worker.** The fifth had 60, so expect more than the table says with 300.
+- **Leave gateways room.** Clients leave one that is slow, and their resumes load the rest. Allow far more open files than clients.
+
+### Running it
+
+Give each machine the same binary, scenario and credentials, and its own `--index`
+([simulator.md](../docs/simulator.md#many-machines)). This is the full run, which has not been made. Its numbers of machines are a guess, and assume large ones on a real network.
+
+```sh
+lantern credentials init run-credentials
+lantern sim scenarios/fleet.yaml --report report.json --credentials run-credentials --index 0 \
+    --hosts=10.0.0.{1..3}=store --hosts=10.0.1.{1..10}=gateway \
+    --hosts=10.0.2.{1..40}=worker --hosts=10.0.3.{1..40}=clients
+```
+
+If they cannot carry all the media, give each group `without_media: 95%`, and the faults that hit one worker `media_ahead: 5s`.
+
+## The whole busiest hour, on 378 machines
+
+Commit 9036f28 played `scenarios/fleet-short.yaml`: 599,895 people in 40,000 rooms, 208,000 changes a second offered, 300 workers
+and then 312, 105 gateways and 3 shards. About 13,400 people had media, at 1.7 million packets a second. The machines were virtual, at an MTU of 1,500:
+9 of 4 cores for the store, 105 of 3 for gateways, 104 of 4 for workers and 160 of 4 for clients. They were about 55% busy, and the generators kept up (lag p99 5 ms).
+
+**Safety held at full size.** All 40,000 logs were read back: no change lost or reordered, no index reused, no call dropped. **Timing and availability failed.**
+The second run changed two constants, to see what lies behind the first bottleneck: `writeGap` from 5 to 20 ms, and `commitEvery` from 5 to 15. Each column is one run.
+
+| ms | As released | Fewer, larger writes | Promise or target |
+| --- | --- | --- | --- |
+| Ack p50 / p99, outside faults' windows | 339 / 4,325 | 83 / 3,908 | p99 50 |
+| Join p50 / p99 | 420 / 9,339 | 196 / 1,892 | 80 / 400 |
+| Gap p99: busiest worker killed (4,500 people) | 1,696 | 1,602 | 2,000 |
+| Largest room's worker paused | **4,391** | 901 | 2,000 |
+| Twelve workers killed | **2,957** | 674 | 2,000 |
+| A worker and a store leader killed | **6,046**, worst 17,001 | **2,163**, worst 16,184 | 2,000 |
+| 50 workers upgraded | **5,325**; 31,668 people over 200 | **1,065**; 42,624 people | Nobody over 200 |
+| Refused as "no quorum", with a quorum | **1,906,853** | **1,232,290** | 0 |
+| Bystanders with a gap over 200 | **981** | **581** | 0 |
+| Healthy workers declared failed | **1** | **1** | 0 |
+| Cores: workers, gateways, store, generators | 86, 58, 7, 157 | 92, 58, 7, 159 | |
+
+Most people had no media, so most gaps are waits for the new owner's STUN answer.
+
+### What broke
+
+1. **A leader's packets follow its links, not its load.** Each had a third of the changes, yet carried up to 130,000 packets a second, which is all that these machines' networks take:
+   300 workers each write every 5 ms and are answered. A follower carried 45,000. With fewer writes a leader carried 87,000, and no leader gave up until one was killed.
+   (The counters see each packet inside and outside the machines' tunnel, so these are halved, and approximate.)
+2. **A change of leader at peak does not settle.** In the second run the successor was elected in 0.4 s. Then the two survivors passed the lead back and forth for 16 s, each logging
+   "this node leads but is not committing, so it hands over". For 8 of those seconds nothing committed while the follower took in an extra 35,000 packets a second; what they carried was not traced.
+   Every new term makes every worker send its backlog again and every gateway fetch the whole directory, and the 400 ms watchdog then deposes the leader that is serving them. Reading the logs back set it off again.
+3. **A restarted store node took 44 to 48 s to return,** and did so only once the changes had stopped.
+4. **Shards place blind to each other.** In both runs one worker held three rooms of 1,500, one from each shard, where the mean was 1,920 people. Each leader also made about 1,000 balancing moves in three minutes.
+5. **A room of 1,500 took 222 to 427 ms** from its claim until it ran. For the killed worker the claim took 51 ms, but people were told after 382 (p99 719), and ICE was done after 715 (p99 1,602).
+6. **The first wave of 25 drains took 30 s.** It ended as the restarted store node came back, so it may have waited for that.
+7. **A gateway carried 13 packets a second for each person** (halved likewise), twice what it does beside 8 workers. Links to 300 workers do not batch, and each has ten keepalives a second.
+
+### The change of leader, on 132 cores
+
+`scenarios/leader-at-peak.yaml` has one shard's changes from 22,000 people. One run each:
+
+| Workers, gateways | Store's network | Gap p99, a worker killed with the leader | Refused | Watchdog's handovers |
+| --- | --- | --- | --- | --- |
+| 144, 12 | Not capped | 466 ms | 0 | 0 |
+| 60, 105 | Not capped | 1,692 ms | 0 | Not kept |
+| 60, 105 | 200 Mbit/s, the least that `docs/store.md` asks for | 4,456 ms | 103,511 | 4 |
+
+In each the claim came within 360 ms. The rest is the wait for gateways to hear of it.
+
+### A trial of the cures
+
+A throwaway patch on 9036f28 put each suspected cure behind a switch.
+
+**The directory is what unsettles a change of leader.** `leader-at-peak.yaml` with the store's network capped, and a worker killed with the leader:
+
+| Switches | Gap p99, ms | Refused |
+| --- | --- | --- |
+| None, three runs | 2,507, 6,390, 2,933 | 436,299, 201,636, 15,481 |
+| Only directories by revision, in turns with those | 756, 745, 770 | 0 |
+| All | 735 | 0 |
+| All but the directories | 2,605 | 14,295 |
+
+One of the three directory runs still hit 2 bystanders. A fourth, without the cap, had 936 ms, 2 bystanders and a healthy worker failed. The gateways' machines are nearly full in this layout,
+so its ack p99 of about 145 ms may not be the store's. One machine does not show the fault at all: a like scenario took 707 ms without the switch, and 647 with it.
+
+**With all of them, every crash in the whole fleet took under 1 s.** One run, in the same layout as above. What each switch gave by itself is not known, apart from the directories.
+The others: a watchdog of 3 s; any frame from the leader counts as a pulse; one write in flight for each worker, 10 ms apart, with paced resends; a budget for reads, and a simulator that spreads its own;
+a paced copy and a longer Raft tail; large rooms kept apart; slower drains and balancing; client back-off; rarer keepalives, and links that gather writes for 5 ms.
+
+| ms | As released | Trial | Promise or target |
+| --- | --- | --- | --- |
+| Gap p99: busiest worker killed | 1,696 | 471 | 2,000 |
+| Largest room's worker paused | 4,391 | 993 | 2,000 |
+| Twelve workers killed | 2,957 | 909 | 2,000 |
+| A worker and a store leader killed | 6,046 | 686 | 2,000 |
+| Refused as "no quorum" with a quorum; healthy workers failed | 1,906,853; 1 | 0; 0 | 0 |
+| 50 workers upgraded | 5,325 | **926**; 14,693 people over 200 | Nobody over 200 |
+| Bystanders with a gap over 200 | 981 | **247** | 0 |
+| Ack p50 / p99 | 339 / 4,325 | **119 / 471** | p99 50 |
+| Join p50 / p99 | 420 / 9,339 | **286 / 3,219** | 80 / 400 |
+
+So it still exits 1. What is left:
+
+- **Drains.** The 2,330 people with media stayed under 142 ms. Every violation was somebody without media, whose gap is the wait for the new owner's STUN answer while the old one would still be relaying.
+  No large room had media, so that is unproven for them. Each drained room costs a TLS handshake, and the two waves took 85 s.
+- **Bystanders.** Not traced. On 30 machines, two of nine runs had one burst of gaps of about 210 to 230 ms, just when a returned worker would be given rooms again. Suspect balancing.
+- **Acknowledgements.** A leader has one commit in flight. In its slow turns, about five a second, that commit mostly took 25 to 85 ms. It carried 70,000 to 100,000 packets a second.
+- **Heartbeats.** A follower carried 43,000 packets a second on two cores, tunnel included, and no less once the changes had stopped.
+- **From claim to notice** took 280 to 360 ms on workers with a large room.
+- **A restarted store node** copied 794 MB, and voted after 35 s.
+
+### Where the CPU went
+
+Generators took half of the processes' CPU, and the virtual machines' tunnels more than all processes together. So every packet saved makes the next run smaller.
+
+## After the cures
+
+[docs/scale.md](../docs/scale.md) has the last run of each scenario. These are the others, and what was learnt.
+
+- **`leader-at-peak` first failed,** on an earlier build and with gateway machines of 4 cores and workers' of 3: 7 `bystander_hit` and 2 `needless_move`.
+  Nothing was refused. Acks took 44 ms at p50 and 127 at p99 outside faults, joins 569 and 1,385, and the gap p99 was 858 ms. The killed store node was ready 9.2 s after its restart.
+  The run that passed had a later build and the two sizes swapped, so it does not show which of them helped.
+- **The whole fleet exited 1, and its report was lost.** Only servers' logs were kept. In those of two of the three shards no healthy worker was
+  declared failed, and commits took 40 to 150 ms. The upgrade's waves took 55 s.
+- **A sixth refused 14 of 4.7 million changes.** The report has no reasons, but none was a violation, and in that run the checker could excuse only one kind:
+  a subscription to a track whose publisher had left. The one group in which nobody leaves had none.
