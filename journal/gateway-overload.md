@@ -28,19 +28,28 @@ is itself the back-pressure: there are fewer pings, and more is done in each rea
 
 A reader counts toward the bound only from being woken until it runs. Counting it until its next read would have let 64 clients that are being slowed by the rate limit stop everybody.
 
+**The runtime's scheduler is not a queue.** The first version looked good on goodput, but 1% of changes took 7 to 23 s when the mean wait was 1.5 s. Goroutines that are preempted,
+or that overflow a core's own queue, go to a global one, which gets one turn in 61 while the poller keeps the core's own full. We inferred that writers were starving there, and did not trace it.
+The poller now yields before each round when it is behind, which puts it at the back of that global queue. The p99 fell to 4.4 s and the longest to 5.5.
+
 ## Results
 
-On a 32-core virtual machine that was shared, at a load average of 40 to 70. One run each.
+On a 32-core virtual machine that was shared, at a load average of 35 to 70. These are all the runs. Goodput is the changes acknowledged in the fault, over those before it.
 
-| | Before | After | After, a void run |
-| --- | --- | --- | --- |
-| Changes acknowledged a second in the fault, of 2,200 offered | 20 to 4,600, in bursts | 800 to 2,900 | 0.89 of those before it |
-| Calm again after | 12 s | Under 2 s | |
-| Healthy workers declared failed | 1 | 0 | 0 |
-| Gap p99 in the fault | 2,875 ms | 183 ms | |
-| Bystanders with a gap over 200 ms | 320 | 3 | |
+| | Before | In order | | | With the yield |
+| --- | --- | --- | --- | --- | --- |
+| Run | | 1 | 2, void | 3 | 4, void |
+| Goodput | Not kept | Not kept | 0.89 | 0.83 | 0.89 |
+| Calm again after, s | 12 | Under 2 | 29 | 0.6 | 7.9 |
+| Acknowledgement p99, s | Not kept | 12.3 | 7.2 | 23.5 | 4.4 |
+| Healthy workers declared failed | 1 | 0 | 0 | 0 | 0 |
+| Gap p99 in the fault, ms | 2,875 | 183 | 614 | 205 | 623 |
+| Bystanders with a gap over 200 ms | 320 | 3 | 1,488 | 21 | 666 |
 
-The price is that joins wait: up to 34 s, the length of the fault. Changes took up to 15 s.
+None of them exits 0. In runs 2 to 4 the listed gaps are stalls of the load generator, in the last two just as thousands of clients begin to dial. Run 1 had three of 400 to 535 ms
+that waited for a keyframe. We suspect a late `Demand`, which pauses a layer that a viewer has just moved to.
+
+The price is that joins wait: up to 35 s, the length of the fault, and nothing tells them why.
 
 ## Idle sockets
 

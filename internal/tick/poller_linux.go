@@ -6,6 +6,7 @@ import (
 	"maps"
 	"net"
 	"os"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -71,6 +72,9 @@ func (p *Poller) run(ctx context.Context, observe func(waiting int)) {
 			case <-p.queue.short:
 			case <-time.After(every):
 			}
+			// The scheduler prefers goroutines that were just woken to those that it has
+			// preempted or set aside. This lets all of those run before more are woken.
+			runtime.Gosched()
 		case count > 0 || !p.queue.open():
 			time.Sleep(every)
 		default:
