@@ -57,6 +57,19 @@ for waves that overlap or are uneven, which we have not measured. It goes by upt
 worker, so it needs no order among builds and serves a rollback too. Evening out is suspended during a
 wave, since it would send rooms back to workers that are about to go.
 
+**A wave is really a queue.** In the whole fleet each wave of 25 took 26 s, with one worker finishing every second. Every
+drain wants the newest empty worker, and waits for it. We tried letting a room take a destination 20 points worse if the best was
+busy. In virtual time that gave 2.6 s against 2.8, since an empty young worker is better by far more than that, and it was removed.
+All 300 would take over 5 minutes. Starting replacements before their predecessors stop would give a wave 25 destinations.
+
+## A rollout that clients cannot reach
+
+A worker says when most of the people who were moved to it never arrive. Failing it is not enough, for two reasons that we found in turn.
+Every new worker has the same fault, so the rule against mass failures protected them all, and it now does not apply to a worker's own word.
+Then, on six workers, five were replaced before the rollout halted: the bad worker's rooms went to other old workers, the stopping one
+exited, and the loop went on. So those rooms now go back to the worker that gave them, and no drain proceeds while such a worker runs.
+The price is that two guests who block a fresh worker's address can pause drains until an operator stops it.
+
 ## Balancing
 
 A move is lossless but not free, so there are two triggers, both with a second of patience: real load
@@ -84,6 +97,11 @@ so there is no membership to manage, and a shard with few home workers overflows
 The factor also bounds how uneven homes can make the fleet, which is why it is not higher. We expected 1.15
 to keep nearly every room at home. It does not, since a shard counts its own new rooms ahead of themselves
 and sees the others' only as they are.
+
+We took 1.25 for the cure, and the whole fleet showed that it was not: there all 40,000 rooms open within seconds, and a
+worker's rooms were split about evenly among the shards. A test with such a rush had 696 of 1,200 rooms away from home. A shard
+now assumes that the others expect as many people on their workers as it does on its own. The table's 99 became 2, and in
+a sixth of the fleet two killed workers had 170 of 171 and 124 of 126 rooms in one shard. What that saves at a leader was not measured by itself.
 
 Rooms can still grow large side by side, so heartbeats count rooms of 500 or more, and all but one leave.
 Six such rooms that began on one worker ended as 3, 1, 1 and 1 by balancing alone, and one to a worker with

@@ -1,0 +1,77 @@
+# Journal
+
+One file for each design decision: the problem, the options with their numbers, and what failed.
+These are records of their day. [docs/](../docs) describes the product as it is.
+
+## Safety
+
+- [Packet indexes across owners](index-scheme.md)
+- [What goes in a room's log, and when it is checked](room-log.md)
+- [One name, many meetings](meetings.md)
+- [A room that cannot fill its log](room-budget.md)
+- [Room versions: when a new build may write new entries](versions.md)
+- [Replays after a crash](replays.md)
+- [Stopping an owner that cannot hear the store](zombies.md)
+- [Trusting no publisher's clock](timestamps.md)
+- [Bounding what a participant's packets can cost](hostile-media.md)
+
+## Failure and handoff
+
+- [Deciding that a worker has failed](failure-detection.md)
+- [Failing a silent worker in 70 ms](quick-verdicts.md)
+- [Where rooms go](placement.md)
+- [What a takeover waits for](takeover.md)
+- [Keyframes, and the publisher's throttle](keyframes.md)
+- [The lossless drain](drain.md)
+- [Drains and changes, at the size of the fleet](drain-at-scale.md)
+- [Resuming a call, and the epoch gate](resume.md)
+- [Round trips in a join and a resume](round-trips.md)
+- [Calls without signalling](presence.md)
+- [A gateway in a partition](partitions.md)
+
+## The store
+
+- [Catching up, and commits in flight](store-catch-up.md)
+- [Damaged disks](store-damage.md)
+- [Large commits, and disks that are slow or full](store-disks.md)
+- [What a leader sends, and when](store-flow.md)
+- [Room logs in etcd](store-layout.md)
+- [Slow, unreachable, or without a quorum](store-liveness.md)
+- [Restarting a store node on any disk](store-rejoin.md)
+- [Reading the store against etcd's source](store-review.md)
+- [A quorum that is slow](store-slow-quorum.md)
+
+## Gateways and the admin API
+
+- [The gateway](gateway.md)
+- [What a gateway spends beside 300 workers](gateway-cost.md)
+- [A gateway that is behind](gateway-overload.md)
+- [The admin API under real use](admin-api.md)
+- [Webhooks that arrive, or say that they did not](webhooks.md)
+- [Failures that looked healthy](operating.md)
+
+## Media
+
+- [The cost of a forwarded packet](data-plane.md)
+- [The socket](sockets.md)
+- [A bound on each pass of a loop](turns.md)
+- [Fitting video to a downlink](bandwidth.md)
+
+## Clients
+
+- [The browser SDK](browser.md)
+- [Keeping a gateway, and finding another](client-signalling.md)
+- [Joining again, without the last meeting's ids](client-rejoin.md)
+- [Samples without a time or a level, and a true gap](client-samples.md)
+- [The user's own network, devices and windows](own-network.md)
+- [Never the wrong person in a tile](tiles.md)
+
+## Testing and measuring
+
+- [Reading the code against its libraries, the RFCs and browsers](assumptions.md)
+- [The outside audit](audit.md)
+- [The baseline](baseline.md)
+- [The checker and the load that it judges](checker.md)
+- [Making a fleet affordable, and what large runs broke](fleet.md)
+- [A cluster in virtual time](simulation.md)
+- [The simulator's cluster and runner](simulator.md)
