@@ -13,38 +13,28 @@ type Excerpt struct {
 	// records has count of them, and the first skip are not wanted.
 	records     []byte
 	count, skip uint64
-	maxBytes    int
 }
 
 // Excerpt returns the room's log from a position, or from the oldest one kept. With
-// the snapshot it begins no later than the record after that. The records stop at
-// the first that brings them to maxBytes.
-func (r *Room) Excerpt(from uint64, withSnapshot bool, maxBytes int) Excerpt {
+// the snapshot it begins no later than the record after that.
+func (r *Room) Excerpt(from uint64, withSnapshot bool) Excerpt {
 	log := &logpb.Log{Room: r.Name, Claim: r.Claim}
 	if withSnapshot {
 		log.Snapshot, log.SnapshotPosition = r.snapshot, r.snapshotPosition
 		from = min(from, r.snapshotPosition+1)
 	}
 	log.First = min(max(from, r.first), r.End+1)
-	return Excerpt{log: log, records: r.records, count: r.End + 1 - r.first, skip: log.GetFirst() - r.first, maxBytes: maxBytes}
+	return Excerpt{log: log, records: r.records, count: r.End + 1 - r.first, skip: log.GetFirst() - r.first}
 }
 
 // Size estimates the log's bytes, as if its records were all of one size.
 func (e Excerpt) Size() int {
 	records := uint64(len(e.records)) * (e.count - e.skip) / max(e.count, 1)
-	return len(e.log.GetSnapshot()) + min(int(records), e.maxBytes)
+	return len(e.log.GetSnapshot()) + int(records)
 }
 
 // Log returns the log for sending: its records appear once it has been marshalled and parsed.
 func (e Excerpt) Log() *logpb.Log {
-	records := skipRecords(e.records, e.skip)
-	if len(records) > e.maxBytes {
-		rest := records
-		for n := e.count - e.skip; n > 0 && len(records)-len(rest) < e.maxBytes; n-- {
-			rest = skipRecords(rest, 1)
-		}
-		records = records[:len(records)-len(rest)]
-	}
-	e.log.ProtoReflect().SetUnknown(slices.Clip(records))
+	e.log.ProtoReflect().SetUnknown(slices.Clip(skipRecords(e.records, e.skip)))
 	return e.log
 }

@@ -62,7 +62,7 @@ type mark struct {
 
 // Log returns all of an Excerpt's log.
 func (r *Room) Log(from uint64, withSnapshot bool) *logpb.Log {
-	return r.Excerpt(from, withSnapshot, math.MaxInt).Log()
+	return r.Excerpt(from, withSnapshot).Log()
 }
 
 // SnapshotPosition returns the last position that the snapshot covers, or 0.

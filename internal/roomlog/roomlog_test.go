@@ -298,19 +298,19 @@ func TestFullLogTakesWhatItsOwnerNeedsToTrimIt(t *testing.T) {
 	}
 }
 
-func TestExcerptOutlivesChangesAndStopsAtItsSize(t *testing.T) {
+func TestExcerptOutlivesChanges(t *testing.T) {
 	s := newShard(t)
 	w := s.claim("r", 7)
 	s.expect(s.add(w, 2, "a", "b", "c", "d"), nil)
 	s.expect(s.Snapshot(w, 2, []byte("S"), 1), nil)
 	s.commit()
-	whole, page := s.table.Room("r").Excerpt(3, true, math.MaxInt), s.table.Room("r").Excerpt(2, false, 6)
+	whole, records := s.table.Room("r").Excerpt(3, true), s.table.Room("r").Excerpt(2, false)
 	s.expect(s.add(w, 6, "e"), nil)
 	s.expect(s.Snapshot(w, 5, []byte("T"), 6), nil)
 	s.expect(s.add(w, 7, "f"), nil)
 	s.commit()
 	s.expectLog(whole.Log(), "S@2 from 3: b c d")
-	s.expectLog(page.Log(), "@0 from 2: a b")
+	s.expectLog(records.Log(), "@0 from 2: a b c d")
 }
 
 // A room over the limit could not be sent to its next owner.
@@ -446,7 +446,7 @@ func TestLargeRoomGoesInPiecesWhileItChanges(t *testing.T) {
 	s.settle()
 	s.expectLog(s.table.Room("r").Log(0, true), "0123456789@3 from 3: b c claim8 d")
 	if horizon, _ := s.Survey(0); horizon != began || s.table.chunkedWrite.bytes != nil {
-		t.Errorf("the horizon is %d, not %d, and the spool holds %q", horizon, began, s.table.chunkedWrite.bytes)
+		t.Errorf("the horizon is %d, not %d, and the chunked write holds %q", horizon, began, s.table.chunkedWrite.bytes)
 	}
 }
 

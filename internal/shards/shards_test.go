@@ -132,7 +132,7 @@ func TestCallFollowsTheLeaderAndStragglersAreIgnored(t *testing.T) {
 func TestCallFailsWhenLeaderHeartbeatsStop(t *testing.T) {
 	play(t, func(t *testing.T, s *script) {
 		if s.Available(0) {
-			t.Error("available before any pulse")
+			t.Error("available before any heartbeat")
 		}
 		leaderHeartbeat(s.accept(0), 1)
 		s.expect("leader")

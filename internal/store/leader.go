@@ -286,7 +286,7 @@ func (l *leader) runBackgroundTasks(ctx context.Context) {
 func (l *leader) trim(ctx context.Context, revision int64) {
 	trims.Inc()
 	if err := l.batchlog.Trim(ctx, revision); err != nil && ctx.Err() == nil {
-		slog.Warn("cannot trim the ledger", "error", err)
+		slog.Warn("cannot trim the batch log", "error", err)
 	}
 }
 

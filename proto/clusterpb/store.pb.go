@@ -2424,10 +2424,8 @@ type Read struct {
 	WithSnapshot bool                   `protobuf:"varint,3,opt,name=with_snapshot,json=withSnapshot,proto3" json:"with_snapshot,omitempty"`
 	// Leave out the records that the snapshot covers.
 	WithoutHistory bool `protobuf:"varint,4,opt,name=without_history,json=withoutHistory,proto3" json:"without_history,omitempty"`
-	// If set, the records stop at the first that brings them to this size.
-	MaxBytes      uint32 `protobuf:"varint,5,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Read) Reset() {
@@ -2486,13 +2484,6 @@ func (x *Read) GetWithoutHistory() bool {
 		return x.WithoutHistory
 	}
 	return false
-}
-
-func (x *Read) GetMaxBytes() uint32 {
-	if x != nil {
-		return x.MaxBytes
-	}
-	return 0
 }
 
 // Inspect returns the shard's workers and nodes.
@@ -3347,13 +3338,12 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x06Locate\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x16\n" +
 	"\x06create\x18\x02 \x01(\bR\x06create\x12#\n" +
-	"\rexpected_size\x18\x03 \x01(\rR\fexpectedSize\"\x99\x01\n" +
+	"\rexpected_size\x18\x03 \x01(\rR\fexpectedSize\"|\n" +
 	"\x04Read\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12#\n" +
 	"\rwith_snapshot\x18\x03 \x01(\bR\fwithSnapshot\x12'\n" +
-	"\x0fwithout_history\x18\x04 \x01(\bR\x0ewithoutHistory\x12\x1b\n" +
-	"\tmax_bytes\x18\x05 \x01(\rR\bmaxBytes\"(\n" +
+	"\x0fwithout_history\x18\x04 \x01(\bR\x0ewithoutHistory\"(\n" +
 	"\aInspect\x12\x1d\n" +
 	"\n" +
 	"with_rooms\x18\x01 \x01(\bR\twithRooms\"3\n" +

@@ -2,7 +2,6 @@ package lead
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -38,7 +37,7 @@ func (t *Term) read(r *round, c call, reply *clusterpb.Reply) {
 	if read.GetWithoutHistory() {
 		from = max(from, room.SnapshotPosition()+1)
 	}
-	excerpt := room.Excerpt(from, read.GetWithSnapshot(), cmp.Or(int(read.GetMaxBytes()), math.MaxInt))
+	excerpt := room.Excerpt(from, read.GetWithSnapshot())
 	reply.End = room.End
 	t.replyInBulk(c, reply, roomTopic+room.Name, excerpt.Size(), func() { reply.Log = excerpt.Log() })
 }
