@@ -44,11 +44,11 @@ type feed struct {
 	from, position uint64 // It covers the positions after from.
 	// next is where its connection's next Feed must begin. A client may resume on a second
 	// connection while the first still feeds it, so a new connection's first Feed may go
-	// back as far as the position at the dial.
-	next, dialledAt   uint64
-	dialling, resumed bool
-	counter           uint64
-	tracks            map[uint32]uint64 // The position at which each of its own was published.
+	// back as far as resumedAt, the position at its dial. dialledAt is that of the next dial.
+	next, resumedAt, dialledAt uint64
+	dialling, resumed          bool
+	counter                    uint64
+	tracks                     map[uint32]uint64 // The position at which each of its own was published.
 }
 
 // farthest bounds how far a position may lie beyond all others.
@@ -119,7 +119,7 @@ func (r *Room) holdTo(position uint64, has func(id uint32) bool, state string, n
 
 func (p *Participant) fed(f *signalpb.Feed, digests []uint64, now time.Duration) {
 	l := &p.room.ledger
-	follows := f.GetFirst() == p.feed.next || p.feed.resumed && f.GetFirst() > p.feed.dialledAt && f.GetFirst() <= p.feed.position+1
+	follows := f.GetFirst() == p.feed.next || p.feed.resumed && f.GetFirst() > p.feed.resumedAt && f.GetFirst() <= p.feed.position+1
 	if p.feed.next, p.feed.resumed = f.GetLast()+1, false; !follows || f.GetLast() > uint64(len(l.lines))+farthest {
 		p.found(OrderGap, now, "its feed went from position %d to positions %d to %d", p.feed.position, f.GetFirst(), f.GetLast())
 		if f.GetLast() > uint64(len(l.lines))+farthest {

@@ -116,7 +116,7 @@ func (p *Participant) Dials(now time.Duration) {
 func (p *Participant) Uses(url string, now time.Duration) {
 	p.control(func() {
 		p.gateways = append(p.gateways, visit{url, now})
-		p.feed.dialling, p.feed.resumed = false, true
+		p.feed.dialling, p.feed.resumed, p.feed.resumedAt = false, true, p.feed.dialledAt
 		if last := len(p.detached) - 1; last >= 0 && p.detached[last].To == Never {
 			p.detached[last].To = now
 		}

@@ -71,7 +71,11 @@ var logPlots = []plot{
 	}},
 	{"a second connection repeats what the first brought after the dial", nil, func(s *stage) {
 		s.people[bob].Dials(s.now)
-		repeatOnResume(s)
+		repeatOnResume(s, func() {})
+	}},
+	{"a third connection is dialled before the second repeats", nil, func(s *stage) {
+		s.people[bob].Dials(s.now)
+		repeatOnResume(s, func() { s.people[bob].Dials(s.now) })
 	}},
 	{"a resume repeats what came before the dial", kinds(check.OrderGap), func(s *stage) {
 		e := s.commit(metadata("x"))
@@ -95,12 +99,13 @@ var logPlots = []plot{
 	}},
 }
 
-func repeatOnResume(s *stage) {
+func repeatOnResume(s *stage, onceAttached func()) {
 	first, second := s.commit(metadata("x")), s.commit(metadata("y"))
 	s.tell(first)
 	s.tell(second)
 	s.people[bob].Uses("g2", s.now)
 	s.attach(bob, &signalpb.Attached{})
+	onceAttached()
 	s.feed(bob, first.Position, first)
 	s.feed(bob, second.Position, second)
 	s.change(ann, metadata("z"))
