@@ -51,6 +51,9 @@ that waited for a keyframe. We suspect a late `Demand`, which pauses a layer tha
 
 The price is that joins wait: up to 35 s, the length of the fault, and nothing tells them why.
 
+Putting new connections last could have slowed the recovery from a lost gateway, and did not. With 2,500 clients on TLS and one of two 2-core gateways killed, the slowest
+change took 2.3 and 2.2 s, against 4.8 and 3.3 s in a build from before the tick, run in turns. The median change of the run fell from 340 ms to 17.
+
 ## Idle sockets
 
 Under a limit of 128 open files, 256 sockets that never spoke held up a join for 21 s, until they had timed out in turn (`TestIdleSocketsKeepNobodyOutAndEndNoCall`).

@@ -86,6 +86,8 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
+	// Clients and links share one poller, so that it can serve the links first.
+	// A network in memory has no sockets to poll.
 	listener, dialing := cfg.Listener, running
 	if _, sockets := listener.(*net.TCPListener); sockets {
 		poller, err := tick.Start(running, func(waiting int) { waitingGauge.Set(float64(waiting)) })
