@@ -170,7 +170,8 @@ Wrong turns:
 - Adding 5 ms to every measured span, to allow for jitter, halved the rate of a short surge, and cut a 5 Mbit/s link to 3.
 - Three rules about the two surges' rates each mended the one failing seed in 200, and another seed failed in its place. Only 1,600 seeds showed the rate, and what changed it.
 
-So the bounds hold with a probability, not always. `go test ./internal/media ./internal/media/bwe -seeds 200` takes about 9 minutes of CPU.
+So the bounds hold with a probability, not always. Of 400 further seeds that no change had seen, the forwarder's three hardest tests failed on none, and the estimator's own on two:
+a fall that settled in 2,056 ms, and a layer lost at 5% loss. `go test ./internal/media ./internal/media/bwe -seeds 200` takes about 9 minutes of CPU.
 
 ## Audio loss
 

@@ -71,3 +71,16 @@ func TestADrainAfterAnOutageKeepsASlotsLead(t *testing.T) {
 		t.Errorf("audio stopped for %v", v.audioGap)
 	}
 }
+
+func TestATileThatAwaitsItsKeyframeOnAThinLinkStartsAfterADrain(t *testing.T) {
+	s := newStudio(t)
+	publisher, viewer := s.join(0), s.join(1_000_000)
+	camera := publisher.publish(vp8Camera)
+	viewer.watch(0, camera)
+	s.wait(100 * ms)
+	s.drain()
+	publisher.send(camera.frame(s.ticks(90), 0, true))
+	if s.wait(10 * ms); len(viewer.from(camera)) != 1 {
+		t.Errorf("the keyframe was not sent, and tracks %v are paused", viewer.member.Paused())
+	}
+}

@@ -595,7 +595,9 @@ type SlotState struct {
 	// The viewer waits for a keyframe.
 	Stuck bool `protobuf:"varint,13,opt,name=stuck,proto3" json:"stuck,omitempty"`
 	// As in the log's Slot.
-	Unshown       uint32 `protobuf:"varint,14,opt,name=unshown,proto3" json:"unshown,omitempty"`
+	Unshown uint32 `protobuf:"varint,14,opt,name=unshown,proto3" json:"unshown,omitempty"`
+	// The most that the viewer's link has room for. Unset if the tile is paused.
+	Allowed       *Quality `protobuf:"bytes,15,opt,name=allowed,proto3" json:"allowed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -728,6 +730,65 @@ func (x *SlotState) GetUnshown() uint32 {
 	return 0
 }
 
+func (x *SlotState) GetAllowed() *Quality {
+	if x != nil {
+		return x.Allowed
+	}
+	return nil
+}
+
+type Quality struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Spatial       uint32                 `protobuf:"varint,1,opt,name=spatial,proto3" json:"spatial,omitempty"`
+	Temporal      uint32                 `protobuf:"varint,2,opt,name=temporal,proto3" json:"temporal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Quality) Reset() {
+	*x = Quality{}
+	mi := &file_clusterpb_handoff_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Quality) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Quality) ProtoMessage() {}
+
+func (x *Quality) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_handoff_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Quality.ProtoReflect.Descriptor instead.
+func (*Quality) Descriptor() ([]byte, []int) {
+	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Quality) GetSpatial() uint32 {
+	if x != nil {
+		return x.Spatial
+	}
+	return 0
+}
+
+func (x *Quality) GetTemporal() uint32 {
+	if x != nil {
+		return x.Temporal
+	}
+	return 0
+}
+
 // IndexState hands over the unused rest of a slot's blocks.
 type IndexState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -742,7 +803,7 @@ type IndexState struct {
 
 func (x *IndexState) Reset() {
 	*x = IndexState{}
-	mi := &file_clusterpb_handoff_proto_msgTypes[8]
+	mi := &file_clusterpb_handoff_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -754,7 +815,7 @@ func (x *IndexState) String() string {
 func (*IndexState) ProtoMessage() {}
 
 func (x *IndexState) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_handoff_proto_msgTypes[8]
+	mi := &file_clusterpb_handoff_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -767,7 +828,7 @@ func (x *IndexState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexState.ProtoReflect.Descriptor instead.
 func (*IndexState) Descriptor() ([]byte, []int) {
-	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{8}
+	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *IndexState) GetSsrc() uint32 {
@@ -802,7 +863,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_clusterpb_handoff_proto_msgTypes[9]
+	mi := &file_clusterpb_handoff_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -814,7 +875,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_handoff_proto_msgTypes[9]
+	mi := &file_clusterpb_handoff_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -827,7 +888,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{9}
+	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Window) GetNext() uint64 {
@@ -869,7 +930,7 @@ type Segment struct {
 
 func (x *Segment) Reset() {
 	*x = Segment{}
-	mi := &file_clusterpb_handoff_proto_msgTypes[10]
+	mi := &file_clusterpb_handoff_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -881,7 +942,7 @@ func (x *Segment) String() string {
 func (*Segment) ProtoMessage() {}
 
 func (x *Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_handoff_proto_msgTypes[10]
+	mi := &file_clusterpb_handoff_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -894,7 +955,7 @@ func (x *Segment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segment.ProtoReflect.Descriptor instead.
 func (*Segment) Descriptor() ([]byte, []int) {
-	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{10}
+	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Segment) GetTrack() uint32 {
@@ -1008,7 +1069,7 @@ type InboundState struct {
 
 func (x *InboundState) Reset() {
 	*x = InboundState{}
-	mi := &file_clusterpb_handoff_proto_msgTypes[11]
+	mi := &file_clusterpb_handoff_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1020,7 +1081,7 @@ func (x *InboundState) String() string {
 func (*InboundState) ProtoMessage() {}
 
 func (x *InboundState) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_handoff_proto_msgTypes[11]
+	mi := &file_clusterpb_handoff_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1033,7 +1094,7 @@ func (x *InboundState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InboundState.ProtoReflect.Descriptor instead.
 func (*InboundState) Descriptor() ([]byte, []int) {
-	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{11}
+	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *InboundState) GetSsrc() uint32 {
@@ -1096,7 +1157,7 @@ type LayerState struct {
 
 func (x *LayerState) Reset() {
 	*x = LayerState{}
-	mi := &file_clusterpb_handoff_proto_msgTypes[12]
+	mi := &file_clusterpb_handoff_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1108,7 +1169,7 @@ func (x *LayerState) String() string {
 func (*LayerState) ProtoMessage() {}
 
 func (x *LayerState) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_handoff_proto_msgTypes[12]
+	mi := &file_clusterpb_handoff_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1121,7 +1182,7 @@ func (x *LayerState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LayerState.ProtoReflect.Descriptor instead.
 func (*LayerState) Descriptor() ([]byte, []int) {
-	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{12}
+	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LayerState) GetTrack() uint32 {
@@ -1238,7 +1299,7 @@ type Timeline struct {
 
 func (x *Timeline) Reset() {
 	*x = Timeline{}
-	mi := &file_clusterpb_handoff_proto_msgTypes[13]
+	mi := &file_clusterpb_handoff_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1250,7 +1311,7 @@ func (x *Timeline) String() string {
 func (*Timeline) ProtoMessage() {}
 
 func (x *Timeline) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_handoff_proto_msgTypes[13]
+	mi := &file_clusterpb_handoff_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1263,7 +1324,7 @@ func (x *Timeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timeline.ProtoReflect.Descriptor instead.
 func (*Timeline) Descriptor() ([]byte, []int) {
-	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{13}
+	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Timeline) GetTimestamp() uint32 {
@@ -1344,7 +1405,7 @@ type CachedPacket struct {
 
 func (x *CachedPacket) Reset() {
 	*x = CachedPacket{}
-	mi := &file_clusterpb_handoff_proto_msgTypes[14]
+	mi := &file_clusterpb_handoff_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1356,7 +1417,7 @@ func (x *CachedPacket) String() string {
 func (*CachedPacket) ProtoMessage() {}
 
 func (x *CachedPacket) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_handoff_proto_msgTypes[14]
+	mi := &file_clusterpb_handoff_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1369,7 +1430,7 @@ func (x *CachedPacket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CachedPacket.ProtoReflect.Descriptor instead.
 func (*CachedPacket) Descriptor() ([]byte, []int) {
-	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{14}
+	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CachedPacket) GetIndex() uint64 {
@@ -1458,7 +1519,7 @@ const file_clusterpb_handoff_proto_rawDesc = "" +
 	"\x05slots\x18\a \x03(\v2\x1a.lantern.cluster.SlotStateR\x05slots\x127\n" +
 	"\ainbound\x18\b \x03(\v2\x1d.lantern.cluster.InboundStateR\ainbound\x12\x1f\n" +
 	"\vlossy_until\x18\t \x01(\x03R\n" +
-	"lossyUntil\"\xbe\x03\n" +
+	"lossyUntil\"\xf2\x03\n" +
 	"\tSlotState\x125\n" +
 	"\aindexes\x18\x01 \x01(\v2\x1b.lantern.cluster.IndexStateR\aindexes\x124\n" +
 	"\bsegments\x18\x02 \x03(\v2\x18.lantern.cluster.SegmentR\bsegments\x12\x12\n" +
@@ -1474,7 +1535,11 @@ const file_clusterpb_handoff_proto_rawDesc = "" +
 	"\x11skipped_timestamp\x18\v \x01(\rR\x10skippedTimestamp\x12\x18\n" +
 	"\astamped\x18\f \x01(\x03R\astamped\x12\x14\n" +
 	"\x05stuck\x18\r \x01(\bR\x05stuck\x12\x18\n" +
-	"\aunshown\x18\x0e \x01(\rR\aunshown\"J\n" +
+	"\aunshown\x18\x0e \x01(\rR\aunshown\x122\n" +
+	"\aallowed\x18\x0f \x01(\v2\x18.lantern.cluster.QualityR\aallowed\"?\n" +
+	"\aQuality\x12\x18\n" +
+	"\aspatial\x18\x01 \x01(\rR\aspatial\x12\x1a\n" +
+	"\btemporal\x18\x02 \x01(\rR\btemporal\"J\n" +
 	"\n" +
 	"IndexState\x12\x12\n" +
 	"\x04ssrc\x18\x01 \x01(\rR\x04ssrc\x12\x12\n" +
@@ -1554,7 +1619,7 @@ func file_clusterpb_handoff_proto_rawDescGZIP() []byte {
 	return file_clusterpb_handoff_proto_rawDescData
 }
 
-var file_clusterpb_handoff_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_clusterpb_handoff_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_clusterpb_handoff_proto_goTypes = []any{
 	(*HandoffRequest)(nil), // 0: lantern.cluster.HandoffRequest
 	(*Handoff)(nil),        // 1: lantern.cluster.Handoff
@@ -1564,38 +1629,40 @@ var file_clusterpb_handoff_proto_goTypes = []any{
 	(*HandoffState)(nil),   // 5: lantern.cluster.HandoffState
 	(*MemberState)(nil),    // 6: lantern.cluster.MemberState
 	(*SlotState)(nil),      // 7: lantern.cluster.SlotState
-	(*IndexState)(nil),     // 8: lantern.cluster.IndexState
-	(*Window)(nil),         // 9: lantern.cluster.Window
-	(*Segment)(nil),        // 10: lantern.cluster.Segment
-	(*InboundState)(nil),   // 11: lantern.cluster.InboundState
-	(*LayerState)(nil),     // 12: lantern.cluster.LayerState
-	(*Timeline)(nil),       // 13: lantern.cluster.Timeline
-	(*CachedPacket)(nil),   // 14: lantern.cluster.CachedPacket
-	nil,                    // 15: lantern.cluster.HandoffState.DemandsEntry
-	(*logpb.Claim)(nil),    // 16: lantern.log.Claim
+	(*Quality)(nil),        // 8: lantern.cluster.Quality
+	(*IndexState)(nil),     // 9: lantern.cluster.IndexState
+	(*Window)(nil),         // 10: lantern.cluster.Window
+	(*Segment)(nil),        // 11: lantern.cluster.Segment
+	(*InboundState)(nil),   // 12: lantern.cluster.InboundState
+	(*LayerState)(nil),     // 13: lantern.cluster.LayerState
+	(*Timeline)(nil),       // 14: lantern.cluster.Timeline
+	(*CachedPacket)(nil),   // 15: lantern.cluster.CachedPacket
+	nil,                    // 16: lantern.cluster.HandoffState.DemandsEntry
+	(*logpb.Claim)(nil),    // 17: lantern.log.Claim
 }
 var file_clusterpb_handoff_proto_depIdxs = []int32{
-	16, // 0: lantern.cluster.HandoffRequest.claim:type_name -> lantern.log.Claim
+	17, // 0: lantern.cluster.HandoffRequest.claim:type_name -> lantern.log.Claim
 	2,  // 1: lantern.cluster.Handoff.precopy:type_name -> lantern.cluster.Parts
 	2,  // 2: lantern.cluster.Handoff.handoff_state:type_name -> lantern.cluster.Parts
 	3,  // 3: lantern.cluster.Handoff.relay:type_name -> lantern.cluster.Relay
 	0,  // 4: lantern.cluster.Handoff.request:type_name -> lantern.cluster.HandoffRequest
 	4,  // 5: lantern.cluster.Relay.datagrams:type_name -> lantern.cluster.Datagram
 	6,  // 6: lantern.cluster.HandoffState.members:type_name -> lantern.cluster.MemberState
-	12, // 7: lantern.cluster.HandoffState.layers:type_name -> lantern.cluster.LayerState
-	15, // 8: lantern.cluster.HandoffState.demands:type_name -> lantern.cluster.HandoffState.DemandsEntry
+	13, // 7: lantern.cluster.HandoffState.layers:type_name -> lantern.cluster.LayerState
+	16, // 8: lantern.cluster.HandoffState.demands:type_name -> lantern.cluster.HandoffState.DemandsEntry
 	7,  // 9: lantern.cluster.MemberState.slots:type_name -> lantern.cluster.SlotState
-	11, // 10: lantern.cluster.MemberState.inbound:type_name -> lantern.cluster.InboundState
-	8,  // 11: lantern.cluster.SlotState.indexes:type_name -> lantern.cluster.IndexState
-	10, // 12: lantern.cluster.SlotState.segments:type_name -> lantern.cluster.Segment
-	9,  // 13: lantern.cluster.InboundState.window:type_name -> lantern.cluster.Window
-	14, // 14: lantern.cluster.LayerState.packets:type_name -> lantern.cluster.CachedPacket
-	13, // 15: lantern.cluster.LayerState.timeline:type_name -> lantern.cluster.Timeline
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	12, // 10: lantern.cluster.MemberState.inbound:type_name -> lantern.cluster.InboundState
+	9,  // 11: lantern.cluster.SlotState.indexes:type_name -> lantern.cluster.IndexState
+	11, // 12: lantern.cluster.SlotState.segments:type_name -> lantern.cluster.Segment
+	8,  // 13: lantern.cluster.SlotState.allowed:type_name -> lantern.cluster.Quality
+	10, // 14: lantern.cluster.InboundState.window:type_name -> lantern.cluster.Window
+	15, // 15: lantern.cluster.LayerState.packets:type_name -> lantern.cluster.CachedPacket
+	14, // 16: lantern.cluster.LayerState.timeline:type_name -> lantern.cluster.Timeline
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_handoff_proto_init() }
@@ -1617,7 +1684,7 @@ func file_clusterpb_handoff_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_handoff_proto_rawDesc), len(file_clusterpb_handoff_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

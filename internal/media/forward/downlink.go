@@ -339,8 +339,8 @@ func (m *Member) resumeDownlink(estimate uint32, now time.Duration) {
 	m.allocate(now)
 }
 
-// importDownlink keeps what each slot is playing until the layers have been
-// weighed here, so that a drain costs no keyframe.
+// importDownlink keeps what each slot is playing, or was allowed to start, until
+// the layers have been measured here, so that a drain costs no keyframe.
 func (m *Member) importDownlink(estimate uint32, now time.Duration) {
 	m.downlink.audioBytes = m.audioBytes()
 	if estimate == 0 {
@@ -352,8 +352,7 @@ func (m *Member) importDownlink(estimate uint32, now time.Duration) {
 	m.downlink.Start(int(estimate))
 	m.downlink.due, m.downlink.limited = now+meterWindow+allocateInterval, true
 	for i := index.FirstVideo; i < len(m.slots); i++ {
-		s := &m.slots[i]
-		if s.cap = noQuality; s.playing() != nil {
+		if s := &m.slots[i]; s.playing() != nil {
 			s.cap = quality{s.playing().layer.number, s.playing().temporal}
 		}
 	}

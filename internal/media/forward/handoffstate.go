@@ -215,6 +215,9 @@ func (s *slot) exportState(now time.Duration) *clusterpb.SlotState {
 		Skipped: uint32(s.skipped), SkippedTimestamp: s.skippedStamp,
 		Timestamp: s.timestamp, Stamped: int64(s.stamped), Stuck: s.stuck, Unshown: uint32(s.unshown),
 	}
+	if s.cap != noQuality {
+		state.Allowed = &clusterpb.Quality{Spatial: uint32(s.cap.spatial), Temporal: uint32(s.cap.temporal)}
+	}
 	for i, g := range s.segments {
 		if g.current() && (i == len(s.segments)-1 || !g.layer.stale(g.end-1, now)) {
 			state.Segments = append(state.Segments, &clusterpb.Segment{
@@ -234,6 +237,9 @@ func (s *slot) importState(state *clusterpb.SlotState) {
 	s.seen, s.skipped, s.skippedStamp = state.Seen, uint16(state.Skipped), state.SkippedTimestamp
 	s.timestamp, s.stamped, s.stuck = state.Timestamp, time.Duration(state.Stamped), state.Stuck
 	s.picture, s.base, s.packets, s.octets = uint16(state.Picture), uint8(state.BasePicture), state.Packets, state.Octets
+	if s.cap = noQuality; state.Allowed != nil {
+		s.cap = quality{int(state.Allowed.Spatial), uint8(state.Allowed.Temporal)}
+	}
 	s.unshown, s.loggedUnshown = uint16(state.Unshown), state.Unshown > 0
 	for _, g := range state.Segments {
 		l := s.member.room.layerOf(g.Track, g.Layer)

@@ -62,7 +62,7 @@ func (in *inbound) sight(index uint64, timestamp uint32, media bool, now time.Du
 	}
 	if in.newest.index, in.newest.at = index, now; media && (timestamp != in.newest.timestamp || in.quickest.at == 0) {
 		if in.newest.timestamp = timestamp; in.layer != nil && !in.rtx {
-			in.time(timestamp, now)
+			in.noteDelay(timestamp, now)
 		}
 	}
 }

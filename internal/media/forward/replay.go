@@ -85,8 +85,8 @@ func (in *inbound) lateBy(timestamp uint32, at time.Duration) time.Duration {
 	return rate.between(timestamp, in.logged.timestamp+rate.ticks(at-in.logged.at))
 }
 
-// time notes a frame's arrival, if it had less delay than any since the last checkpoint.
-func (in *inbound) time(timestamp uint32, now time.Duration) {
+// noteDelay takes a frame's arrival, and keeps it if it had less delay than any since the last checkpoint.
+func (in *inbound) noteDelay(timestamp uint32, now time.Duration) {
 	if q := in.quickest; q.at == 0 || (now-q.at).Microseconds()*int64(in.layer.track.rate) < int64(int32(timestamp-q.timestamp))*1000 {
 		in.quickest = sighting{timestamp: timestamp, at: now}
 	}

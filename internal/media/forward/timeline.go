@@ -84,7 +84,7 @@ func (t *timeline) forget(n neighbour) {
 	}
 }
 
-// extend takes a packet that is newer than any, by some indexes that were not padding.
+// extend takes the newest packet. indexes counts it and those missing just before it.
 func (t *timeline) extend(p *Packet, rate clockRate, indexes uint64, now time.Duration) {
 	id := frameID{p.Timestamp + t.shift.timestamp, (p.info.Picture + t.shift.picture) & codec.PictureMask, p.info.Temporal}
 	ticks := int32(id.timestamp - t.newest.timestamp)
