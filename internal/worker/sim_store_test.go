@@ -47,7 +47,7 @@ func newStore(w *world) *simStore {
 	s.commit(roomlog.Fence(s.table, 1, s.micros()))
 	w.every(placement.RestEvery, nil, func() { s.view() })
 	w.every(1700*ms, nil, func() {
-		s.wronged = 1 + uint64(w.now/second)%uint64(len(w.workers))
+		s.wronged = 1 + uint64(w.now/time.Second)%uint64(len(w.workers))
 		w.after(20*ms, nil, func() { s.wronged = 0 })
 	})
 	return s
