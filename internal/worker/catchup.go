@@ -66,7 +66,7 @@ func (o *owner) missed(p *person, after, through uint64) (size int) {
 func (o *owner) advance(w *sweep) {
 	for _, s := range slices.Concat(w.riders, w.waiting) {
 		if s.person != nil && s.position+1 < o.journal.first {
-			o.hangUp(s, rejoin("the log no longer reaches back to that position"))
+			o.hangUp(s, historyGone())
 		}
 	}
 	gone := func(s *session) bool { return s.person == nil }

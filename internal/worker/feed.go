@@ -7,7 +7,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/lanternwork/lantern/internal/media/speaker"
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/slice"
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -18,9 +17,6 @@ import (
 // News for a crowd waits for waitEach for everybody in it. Each event of a large
 // room would otherwise be a packet to every gateway.
 const crowd, waitEach, maxCrowdWait = 32, 200 * time.Microsecond, 100 * time.Millisecond
-
-// talkersSettle is time enough for those who talk through a handoff to be heard again.
-const talkersSettle = 500 * time.Millisecond
 
 // audience is a room's attached sessions, grouped so that a room-wide message
 // is sent once to each gateway.
@@ -143,6 +139,8 @@ func (o *owner) feedOf(p *person, after, through uint64) iter.Seq[uint64] {
 	}
 }
 
+func historyGone() *signalpb.Error { return rejoin("the log no longer reaches back to that position") }
+
 func retiredKey() *signalpb.Error {
 	return rejoin("a message that was missed is sealed under a retired key")
 }
@@ -190,31 +188,4 @@ func (o *owner) finishFeed(s *session, attach *clusterpb.Attach) {
 			return
 		}
 	}
-}
-
-// talking announces the talkers. They are no part of the log, so they change
-// even while the store is down.
-func (o *owner) talking(talkerSlots [speaker.TalkerSlots]uint32) {
-	o.talkers = &signalpb.Talkers{Tracks: slice.Without(talkerSlots[:], 0)}
-	o.broadcast(o.talkersMessage(), false, nil, o.crowdWait())
-}
-
-// settleTalkers says that nobody is talking, if nobody has since the takeover.
-// Clients still show whoever was talking under the last owner.
-func (o *owner) settleTalkers(now time.Duration) {
-	if o.talkers == nil && o.handoff.claim.Previous != nil && now-o.since >= talkersSettle {
-		o.talkers = &signalpb.Talkers{}
-		o.broadcast(o.talkersMessage(), false, nil, o.crowdWait())
-	}
-}
-
-// sendTalkers tells a session who is talking. One that resumes may still show somebody who has stopped.
-func (o *owner) sendTalkers(s *session, resumes bool) {
-	if len(o.talkers.GetTracks()) > 0 || o.talkers != nil && resumes {
-		s.send(o.talkersMessage())
-	}
-}
-
-func (o *owner) talkersMessage() *clusterpb.FromWorker {
-	return forClient(o.epoch, &signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Talkers{Talkers: o.talkers}})
 }

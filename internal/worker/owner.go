@@ -1,12 +1,8 @@
 package worker
 
 import (
-	"context"
 	"errors"
-	"fmt"
 	"log/slog"
-	"runtime/debug"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,11 +17,9 @@ const (
 	tickInterval = time.Second
 	// Ticks fall on multiples of tickGrid, so that many rooms share one wake-up.
 	tickGrid = tickInterval / 8
-	// briefRoom is the largest room whose requests and commits are quick enough for postBrief.
-	briefRoom = 64
-	// busyTickInterval serves an owner that is waiting for a handoff to finish.
+	// busyTickInterval serves an owner that is busy.
 	busyTickInterval = 50 * time.Millisecond
-	// settleTime is how long a handoff is watched that closely.
+	// settleTime is how long a handoff keeps it so.
 	settleTime = 5 * time.Second
 )
 
@@ -137,83 +131,6 @@ func (o *owner) enter(p phase) {
 	o.due = min(o.due, o.since+busyTickInterval)
 }
 
-func (o *owner) run(ctx context.Context) {
-	timer := time.NewTimer(0)
-	defer timer.Stop()
-	var steps atomic.Int64 // There is one at least every tickInterval.
-	defer watch("the owner of room "+strconv.Quote(o.name), &steps, ownerPatience)()
-	for steps.Add(1); o.step(); steps.Add(1) {
-		timer.Reset(o.untilDue())
-		select {
-		case <-o.inbox.filled:
-		case <-timer.C:
-		case <-ctx.Done():
-			return
-		}
-	}
-}
-
-func (o *owner) untilDue() time.Duration {
-	o.turn.Lock()
-	defer o.turn.Unlock()
-	return o.due - o.clock()
-}
-
-// step does all that is waiting or due, and reports whether the owner lives on.
-func (o *owner) step() bool {
-	o.turn.Lock()
-	defer o.turn.Unlock()
-	for _, task := range o.inbox.take() {
-		o.guard(task)
-	}
-	o.guard(o.serveHeld)
-	if o.clock() >= o.due {
-		o.guard(o.tick)
-	}
-	o.guard(o.snapshot)
-	o.guard(o.flush)
-	if o.phase != stopped {
-		return true
-	}
-	// Sessions may have been routed here until the worker forgot the owner.
-	for _, task := range o.inbox.take() {
-		o.guard(task)
-	}
-	return false
-}
-
-// postBrief is post for a task that takes microseconds in a small room. If the owner is
-// idle the caller runs it, since waking a thread would cost more than the task.
-func (o *owner) postBrief(task func()) {
-	if !o.turn.TryLock() {
-		o.post(task)
-		return
-	}
-	defer o.turn.Unlock()
-	if o.phase != running || len(o.people) > briefRoom || !o.inbox.empty() {
-		o.post(task)
-		return
-	}
-	due := o.due
-	o.guard(task)
-	if o.due < due || o.history.overgrown(o.journal) {
-		signal(o.inbox.filled)
-	}
-	o.guard(o.flush)
-}
-
-// guard keeps a bug in one room from ending the others on this worker.
-func (o *owner) guard(task func()) {
-	defer func() {
-		if cause := recover(); cause != nil {
-			o.fail(panicked(cause))
-		}
-	}()
-	task()
-}
-
-func panicked(cause any) error { return fmt.Errorf("panic: %v\n%s", cause, debug.Stack()) }
-
 func (o *owner) fail(err error) {
 	o.log.Error("room failed", "error", err)
 	roomFailures.Inc()
@@ -228,13 +145,10 @@ func (o *owner) tick() {
 		o.storeSeen = now
 	}
 	o.ticked, o.due = now, now+tickInterval-o.worker.now()%tickGrid
-	if o.phase == starting || o.wanted != 0 || now-o.since < settleTime && (o.phase != running || o.handoff.previous != nil) {
-		o.due = now + busyTickInterval
-	}
 	for i := range o.catchUp {
 		o.advance(&o.catchUp[i])
 	}
-	if o.catchUp.busy() {
+	if o.busy(now) {
 		o.due = now + busyTickInterval
 	}
 	o.tickHandoff(now)
@@ -254,6 +168,12 @@ func (o *owner) tick() {
 	default:
 	}
 	o.count(now)
+}
+
+// busy reports that the owner needs frequent ticks: for a handoff, a sweep, or the next meeting's sake.
+func (o *owner) busy(now time.Duration) bool {
+	handingOff := o.phase != running || o.handoff.previous != nil
+	return o.phase == starting || handingOff && now-o.since < settleTime || o.catchUp.busy() || o.wanted != 0
 }
 
 // resend repeats what a new leader may not have heard.

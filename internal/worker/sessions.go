@@ -114,7 +114,7 @@ func (o *owner) attach(s *session, attach *clusterpb.Attach) {
 	case attach.Position > o.journal.committed:
 		o.hangUp(s, &signalpb.Error{Code: signalpb.Error_CODE_INVALID, Message: "the position is past the end of the log"})
 	case attach.Position+1 < o.journal.first:
-		o.hangUp(s, rejoin("the log no longer reaches back to that position"))
+		o.hangUp(s, historyGone())
 	case p.lacksSSRC(attach.Ssrcs):
 		// The Route must not take the client back, so the partition rotates first.
 		named, peer := attach.Ssrcs, p.peer
