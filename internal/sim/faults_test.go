@@ -96,6 +96,16 @@ func TestFaultsUnderTheRaceDetector(t *testing.T) {
 	_ = os.RemoveAll(report.Logs) // They were kept if a limit on time was missed.
 }
 
+func TestFaultsRunBehindADelayBothWays(t *testing.T) {
+	cfg := configure(t, "testdata/far.yaml")
+	report := sim.Run(t.Context(), cfg)
+	passed(t, report)
+	roundTrip := 2 * cfg.Scenario.Groups[0].Network.Delay
+	if report.ChangeAck.P50 < float64(roundTrip.Milliseconds()) {
+		t.Errorf("changes took %v ms at p50, under the round trip of %v", report.ChangeAck.P50, roundTrip)
+	}
+}
+
 func TestFaultsOnSeveralHosts(t *testing.T) {
 	cfg := configure(t, "testdata/hosts.yaml")
 	cfg.Credentials, cfg.FirstPort = filepath.Join(t.TempDir(), "credentials"), 7000
