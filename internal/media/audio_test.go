@@ -97,7 +97,7 @@ func TestRedundancyNeverMixesTalkers(t *testing.T) {
 		listener.check(t, 0)
 		heard += len(listener.frames)
 	}
-	// A newcomer waits up to 100 ms, or five frames, for its seat.
+	// A newcomer waits up to 100 ms, or five frames, for its slot.
 	if heard < 100*(75-5)*99/100 {
 		t.Errorf("%d frames were heard", heard)
 	}

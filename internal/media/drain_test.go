@@ -23,7 +23,7 @@ func TestAHandoffStateHoldsOnlyWhatNoPrecopyHad(t *testing.T) {
 	v.down.Loss = 0
 	handoffState := old.Export(c.now)
 	if size := proto.Size(handoffState); size > proto.Size(precopy)/20 {
-		t.Errorf("a gift of %d bytes after a preview of %d", size, proto.Size(precopy))
+		t.Errorf("a handoff state of %d bytes after a pre-copy of %d", size, proto.Size(precopy))
 	}
 	c.succeed(true)
 	c.room.TakePrecopy(precopy, c.now)

@@ -37,7 +37,7 @@ func TestWhoIsClipped(t *testing.T) {
 		others  [TalkerSlots]voice
 		subject voice
 		clipped time.Duration // of the subject's sound
-		first   bool          // the subject is seated before the others
+		first   bool          // the subject is selected before the others
 	}{
 		"a whisper in a silent room":          {[TalkerSlots]voice{steady(silence), steady(silence), steady(silence)}, between(time.Second, forever, 75), 0, false},
 		"a soft voice among open microphones": {[TalkerSlots]voice{hum, hum, hum}, between(time.Second, forever, 58), 0, false},
@@ -74,12 +74,12 @@ func TestSeatsAreKeptFreedAndRestored(t *testing.T) {
 	check := func(want [TalkerSlots]uint32) {
 		t.Helper()
 		if got := s.Selected(); got != want {
-			t.Fatalf("seated %v, want %v", got, want)
+			t.Fatalf("selected %v, want %v", got, want)
 		}
 	}
 	s.Restore([TalkerSlots]uint32{7, 0, 9}, start)
 	if talkerSlot, selected := s.hear(9, 30, start+time.Second); talkerSlot != 2 || !selected {
-		t.Fatalf("a restored track got seat %d, %v", talkerSlot, selected)
+		t.Fatalf("a restored track got slot %d, %v", talkerSlot, selected)
 	}
 	s.hear(8, 30, start+time.Second)
 	check([TalkerSlots]uint32{7, 8, 9})
@@ -98,11 +98,11 @@ func TestAHolderThatStopsSendingYieldsItsSeat(t *testing.T) {
 		s.hear(1, 20, start+at)
 		s.hear(2, silence, start+at) // between words
 		if _, selected := s.hear(9, 23, start+at); selected != (at > stopped) {
-			t.Fatalf("seated is %v after %v", selected, at)
+			t.Fatalf("selected is %v after %v", selected, at)
 		}
 	}
 	if got := s.Selected(); got != [TalkerSlots]uint32{1, 2, 9} {
-		t.Errorf("the seats hold %v", got)
+		t.Errorf("the slots hold %v", got)
 	}
 }
 
@@ -111,7 +111,7 @@ func TestAnOpenMicrophoneIsSeatedButNotSpeaking(t *testing.T) {
 	s.hear(1, 30, start)
 	s.hear(2, 70, start)
 	if selected, speaking := s.Selected(), s.Speaking(start+500*ms); selected != [TalkerSlots]uint32{1, 2} || speaking != [TalkerSlots]uint32{1} {
-		t.Errorf("seated %v, speaking %v", selected, speaking)
+		t.Errorf("selected %v, speaking %v", selected, speaking)
 	}
 	if speaking := s.Speaking(start + 2*window); speaking != [TalkerSlots]uint32{} {
 		t.Errorf("after a silence, speaking %v", speaking)
