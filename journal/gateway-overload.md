@@ -34,20 +34,19 @@ The poller now yields before each round when it is behind, which puts it at the 
 
 ## Results
 
-On a 32-core virtual machine that was shared, at a load average of 35 to 70. These are all the runs. Goodput is the changes acknowledged in the fault, over those before it.
+On a 32-core virtual machine that was shared, at a load average of 35 to 70, and of 17 in the last run. These are all the runs. Goodput is the changes acknowledged in the fault, over those before it.
 
-| | Before | In order | | | With the yield |
-| --- | --- | --- | --- | --- | --- |
-| Run | | 1 | 2, void | 3 | 4, void |
-| Goodput | Not kept | Not kept | 0.89 | 0.83 | 0.89 |
-| Calm again after, s | 12 | Under 2 | 29 | 0.6 | 7.9 |
-| Acknowledgement p99, s | Not kept | 12.3 | 7.2 | 23.5 | 4.4 |
-| Healthy workers declared failed | 1 | 0 | 0 | 0 | 0 |
-| Gap p99 in the fault, ms | 2,875 | 183 | 614 | 205 | 623 |
-| Bystanders with a gap over 200 ms | 320 | 3 | 1,488 | 21 | 666 |
+| | Before | In order: 1 | 2, void | 3 | With the yield: 4, void | 5 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Goodput | Not kept | Not kept | 0.89 | 0.83 | 0.89 | 0.90 |
+| Calm again after, s | 12 | Under 2 | 29 | 0.6 | 7.9 | 0.1 |
+| Acknowledgement p99, s | Not kept | 12.3 | 7.2 | 23.5 | 4.4 | 3.6 |
+| Healthy workers declared failed | 1 | 0 | 0 | 0 | 0 | 0 |
+| Gap p99 in the fault, ms | 2,875 | 183 | 614 | 205 | 623 | 103 |
+| Bystanders with a gap over 200 ms | 320 | 3 | 1,488 | 21 | 666 | 1 |
 
-None of them exits 0. In runs 2 to 4 the listed gaps are stalls of the load generator, in the last two just as thousands of clients begin to dial. Run 1 had three of 400 to 535 ms
-that waited for a keyframe. We suspect a late `Demand`, which pauses a layer that a viewer has just moved to.
+None of them exits 0. In runs 2 to 4 the listed gaps are stalls of the load generator, in the last two just as thousands of clients begin to dial. Runs 1 and 5 had four gaps of 299 to 535 ms
+that waited for a keyframe. We suspect a late `Demand`, which pauses a layer that a viewer has just moved to, and have not traced it.
 
 The price is that joins wait: up to 35 s, the length of the fault, and nothing tells them why.
 
