@@ -18,6 +18,7 @@ A follower was killed and started again. The machine was shared, at a load avera
 | | Empty | 474 | 27 s | | 15 / 82 |
 
 Loading the rooms took another 1.6 to 4.6 s. On 39 separate machines, in `leader-at-peak.yaml`, the restarted node voted after 8.2 s before, and 2.9 s with deltas.
+In the whole fleet it fetched 74 MB in 5.3 s and voted after 8.5 s, which misses the target of 5.
 What the pacing and the choice of a follower give, each by itself, was not measured.
 
 **Fetching only what is lacking.** The node's disk is still never trusted to be current, and it still joins under a new identity. But a verified database

@@ -57,7 +57,7 @@ Data on the disk turns over in two minutes, and every use of it is verified. The
 
 ## What the tests cover
 
-`TestDamageToADatabaseIsFoundOrHarmless` damages a small database that is trimmed and behind its log. With `-member.every-bit` it tried
+`TestDamageToADatabaseIsFoundOrHarmless` damages a small database that is trimmed and behind its log. With `-member.every-bit` one run tried
 90,089 damages: 46,499 were found, and the rest left the batches, the trim and the members as they were, mostly by landing in free pages.
 `TestDamageToAnyFileIsFoundOrLooksLikeAnOldDisk` does the same to the log and the stamp. `TestAnyDamageToOneNodeLosesNothing` strikes
 real processes, running and stopped. `TestUpgradeAndRollBack` mixes this build with an earlier one, given its binary.

@@ -108,7 +108,7 @@ On 260 MB disks that were filled to the last byte, one node and then all three w
 
 - No comparison of disks can detect a majority of old ones, or the old disk of a store of one. Running workers and gateways can: see [store-review.md](store-review.md).
 - `lantern recover` takes the operator's word. If the node that is gone had the only true record because another disk was also old, that is two losses, and `--new-era` is the answer.
-- `replica.go` writes etcd's files through its storage packages, which promise no stability. The tests of this package are the check on an etcd upgrade.
+- `replica.go`, `verify.go` and `delta.go` know etcd's files, and reach them through its storage packages, which promise no stability. The tests of this package are the check on an etcd upgrade.
 
 ## A clean restart with a node down
 
@@ -143,6 +143,7 @@ damaged or never. It claims that no leader acknowledges a log that lacks an ackn
 | --- | --- | --- |
 | 2 stops, 3 terms | 1.1 million | Holds |
 | 3 stops, 3 terms | 4.0 million | Holds |
+| 4 stops, 4 terms | 36 million | No error before it ran out of its 6 GB |
 
 Five rules can be taken out, and Spin finds a lost write for each within the smaller bounds: comparing with a majority only, trusting the node that stayed up, resuming on any disk,
 a receipt that works twice, and a damaged disk as evidence. Run `go test ./internal/store/member -run TestModel -member.model '-DSTOPS=2 -DTERMS=3'`.

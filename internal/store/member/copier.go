@@ -29,9 +29,8 @@ type copier struct {
 
 	replica replica
 	// db describes the replica's database, or is nil while it has none.
-	db      *database
-	origin  origin
-	fetched int64
+	db     *database
+	origin origin
 }
 
 // takeMembership copies the database of a node that has this one as a member. The old
@@ -55,8 +54,8 @@ func (m *Member) takeMembership(ctx context.Context, self, source status, own *s
 	err := c.build(ctx, self.ID, m.names, own)
 	switch {
 	case err == nil:
-		m.log.Info("copied the database", "from", source.Name, "bytes", c.fetched, "took", time.Since(began).Round(time.Millisecond))
-		m.reportCopy(ctx, self, c)
+		m.log.Info("copied the database", "from", source.Name, "bytes", c.replica.fetched, "took", time.Since(began).Round(time.Millisecond))
+		m.reportCopy(ctx, self, c, learner)
 		return m.startEtcd(ctx, c.replica, c.origin)
 	case !errors.Is(err, syscall.ENOSPC):
 		m.badSources[source.ID] = true
@@ -75,12 +74,21 @@ func (m *Member) takeMembership(ctx context.Context, self, source status, own *s
 }
 
 // reportCopy tells the leader how far the copy goes. If that fails, the leader may only send more than it needs to.
-func (m *Member) reportCopy(ctx context.Context, self status, c *copier) {
-	ctx, cancel := context.WithTimeout(ctx, sourceWait)
+func (m *Member) reportCopy(ctx context.Context, self status, c *copier, learner bool) {
+	patience := sourceWait // There may be no leader until this node votes.
+	if learner {
+		patience = 2 * reconfigureTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
+	request := membershipRequest{ID: self.ID, Name: self.Name, Address: m.cfg.Peers[self.Name], Has: c.replica.base}
 	leads := func(s status) bool { return s.Leading && s.Cluster == c.origin.Cluster && s.Seats.has(self.ID) }
-	if leader, ok := m.survey(ctx, leads).find(leads); ok {
-		_, _ = m.peers.ask(ctx, sourceWait, leader.Name, membershipPath, membershipRequest{ID: self.ID, Name: self.Name, Address: m.cfg.Peers[self.Name], Has: c.replica.base})
+	for again := true; again; again = learner && pause(ctx, pollEvery) {
+		if leader, ok := m.survey(ctx, leads).find(leads); ok {
+			if _, err := m.peers.ask(ctx, patience, leader.Name, membershipPath, request); err == nil {
+				return
+			}
+		}
 	}
 }
 
@@ -158,7 +166,7 @@ func (c *copier) fetch(ctx context.Context) (imageHeader, error) {
 		return imageHeader{}, err
 	}
 	defer body.Close()
-	defer func() { c.fetched += body.bytes }()
+	defer func() { c.replica.fetched += body.bytes }()
 	image, err := openImage(body)
 	if err != nil {
 		return imageHeader{}, err

@@ -9,7 +9,6 @@ import (
 	"os"
 	"strconv"
 	"strings"
-	"sync"
 	"testing"
 
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
@@ -17,13 +16,11 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// restartCost starts a node, and returns the bytes that pass between the nodes until it votes.
-func (s *testStore) restartCost(n *testNode) (bytes int64) {
-	s.t.Helper()
-	before := s.carried.Load()
-	start(n)
-	s.await(s.nodes...)
-	return s.carried.Load() - before
+func (n *testNode) fetched() (bytes int64) {
+	n.store.t.Helper()
+	n.store.await(n.store.nodes...)
+	n.store.eventually("its count", func() bool { return n.use(func(m *Member) bool { bytes = m.running().fetched.Load(); return true }) })
+	return bytes
 }
 
 func TestRestartedNodeFetchesOnlyWhatItLacks(t *testing.T) {
@@ -39,7 +36,8 @@ func TestRestartedNodeFetchesOnlyWhatItLacks(t *testing.T) {
 	s.appendBatches(20, size)
 	s.trim(early)
 	s.write(3)
-	if cost := s.restartCost(n); cost > 40*size {
+	start(n)
+	if cost := n.fetched(); cost > 25*size {
 		t.Errorf("it lacked %d bytes, and was sent %d", 20*size, cost)
 	}
 	want := s.leader().batches()
@@ -156,14 +154,9 @@ func TestLongCopyIsNotFollowedByAnother(t *testing.T) {
 	before := s.carried.Load()
 	start(n)
 	s.eventually("the copy to begin", func() bool { return s.carried.Load() > before+size/100 })
-	var writers sync.WaitGroup
-	for range 20 {
-		writers.Go(func() { s.write((entriesKept + 2*snapshotEvery) / 20) })
-	}
-	writers.Wait()
+	s.writeAtOnce(entriesKept + snapshotEvery + 100)
 	s.slowBulk.Store(false)
-	s.await(s.nodes...)
-	if carried := s.carried.Load() - before; carried > size*3/2 {
+	if carried := n.fetched(); carried > size*3/2 {
 		t.Errorf("a database of %d bytes took %d to copy", size, carried)
 	}
 }

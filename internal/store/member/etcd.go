@@ -63,6 +63,8 @@ type run struct {
 	silences atomic.Uint64
 	// members is the last list read from etcd, which may hold its own locked while it waits for the disk.
 	members atomic.Pointer[raftMembers]
+	// fetched counts the bytes of database that peers have sent for this run.
+	fetched atomic.Int64
 	// receipts has a key for each that peers have left here.
 	receipts sync.Map
 }
@@ -106,6 +108,7 @@ func (m *Member) startEtcd(ctx context.Context, copied replica, from origin) err
 	if err := m.tlsFiles.refresh(); err != nil {
 		return fmt.Errorf("passing the credentials to etcd: %w", err)
 	}
+	r.fetched.Store(copied.fetched)
 	logger := m.data.logger
 	urls, err := types.NewURLs([]string{"https://" + m.cfg.Peers[m.cfg.Name]})
 	if err != nil {

@@ -313,6 +313,15 @@ func (s *testStore) write(count int) {
 	}
 }
 
+func (s *testStore) writeAtOnce(count int) {
+	const writers = 50
+	var all sync.WaitGroup
+	for range writers {
+		all.Go(func() { s.write(count / writers) })
+	}
+	all.Wait()
+}
+
 // keepWriting writes until the function that it returns is called.
 func (s *testStore) keepWriting() (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())

@@ -3,7 +3,7 @@
 //
 // Raft assumes that a voter remembers what it has acknowledged, and a node cannot
 // tell an intact disk from an old one. So a voter here lives for one run of etcd,
-// under a random ID, and is never restarted. A node that starts either
+// under a random ID. A node that starts either
 //
 //   - finds a leader, copies what its database lacks as a learner, and then takes
 //     over its predecessor's vote (join.go, copier.go, membership.go); or
@@ -144,7 +144,7 @@ func Start(ctx context.Context, cfg Config) (*Member, error) {
 		m.release()
 		return nil, err
 	}
-	m.log.Info("store node votes", "era", m.Era(), "after", time.Since(began).Round(time.Millisecond))
+	m.log.Info("store node votes", "era", m.Era(), "fetched", m.running().fetched.Load(), "after", time.Since(began).Round(time.Millisecond))
 
 	ctx, m.stopWatching = context.WithCancel(context.WithoutCancel(ctx))
 	m.unreached.Store(new(errors.New("this node has yet to ask whether its peers reach it")))

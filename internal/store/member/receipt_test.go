@@ -9,7 +9,8 @@ func TestCleanRestartWithANodeDown(t *testing.T) {
 	t.Parallel()
 	s := startStore(t, 3)
 	era, down, up := s.era(), s.nodes[0], s.nodes[1:]
-	s.appendBatches(snapshotEvery+50, 100)
+	s.appendBatches(20, 100)
+	s.writeAtOnce(snapshotEvery) // etcd then restarts from a snapshot of its own.
 	defer s.keepWriting()()
 	kill(down)
 	for _, n := range slices.Concat(up, up) {

@@ -23,6 +23,8 @@ type replica struct {
 	dir string
 	// The database has the log through base, and the write-ahead log goes on to last.
 	base, last uint64
+	// fetched is how many bytes of it came from a peer.
+	fetched int64
 }
 
 func (r *replica) dbPath() string { return datadir.ToBackendFileName(r.dir) }

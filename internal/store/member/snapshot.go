@@ -42,6 +42,7 @@ func (m *Member) receiveSnapshot(r *run, w http.ResponseWriter, request *http.Re
 		to = m.throttleTo(ctx, sender, file)
 	}
 	size, err := io.Copy(to, request.Body)
+	r.fetched.Add(size)
 	if err == nil {
 		_, err = verifyPath(file.Name())
 	}

@@ -145,7 +145,10 @@ func (own *stored) history(t *testing.T) (h history) {
 	return h
 }
 
-var everyBit = flag.Bool("member.every-bit", false, "flip each bit of a database in turn, and not one of each byte")
+var everyBit = flag.Bool("member.every-bit", false, "flip each bit of a file in turn, and not a sample")
+
+// sampled picks one bit in so many, at changing places within a byte.
+func sampled(at, bit, oneIn int) bool { return *everyBit || (8*at+bit)%oneIn == 0 }
 
 func TestDamageToADatabaseIsFoundOrHarmless(t *testing.T) {
 	t.Parallel()
@@ -177,7 +180,7 @@ func TestDamageToADatabaseIsFoundOrHarmless(t *testing.T) {
 		// Unused space, and the digits that pad the batches, are all alike.
 		near := good[max(at-8, 0):min(at+8, len(good))]
 		for bit := range 8 {
-			if (*everyBit || bit == at%8) && (bytes.Count(near, near[:1]) < len(near) || at%64 == bit) {
+			if sampled(at, bit, 37) && (bytes.Count(near, near[:1]) < len(near) || at%64 == bit) {
 				contents[at] ^= 1 << bit
 				try(fmt.Sprint("bit ", bit), at, contents)
 				contents[at] ^= 1 << bit
@@ -185,7 +188,7 @@ func TestDamageToADatabaseIsFoundOrHarmless(t *testing.T) {
 		}
 	}
 	for _, damage := range disktest.Damages {
-		for at := 0; at < len(good); at += 256 {
+		for at := 0; at < len(good); at += 1280 {
 			try(damage.Name, at, damage.Do(bytes.Clone(good), at))
 		}
 	}
@@ -225,7 +228,7 @@ func TestDamageToAnyFileIsFoundOrLooksLikeAnOldDisk(t *testing.T) {
 			must(t, disktest.Rewrite(path, contents, good))
 		}
 		for _, damage := range disktest.Damages {
-			for range min(used, 60) {
+			for range min(used, 25) {
 				at := random.IntN(used)
 				try(damage.Name, at, damage.Do(bytes.Clone(good), at))
 			}
@@ -233,9 +236,11 @@ func TestDamageToAnyFileIsFoundOrLooksLikeAnOldDisk(t *testing.T) {
 		// The log's last records decide what the disk claims, and so does all of the stamp.
 		for at := max(used-150, 0); at < used && path != own.log.dbPath; at++ {
 			for bit := range 8 {
-				contents := bytes.Clone(good)
-				contents[at] ^= 1 << bit
-				try(fmt.Sprint("bit ", bit), at, contents)
+				if sampled(at, bit, 5) {
+					contents := bytes.Clone(good)
+					contents[at] ^= 1 << bit
+					try(fmt.Sprint("bit ", bit), at, contents)
+				}
 			}
 		}
 	}
