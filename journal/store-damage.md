@@ -70,6 +70,7 @@ real processes, running and stopped. `TestUpgradeAndRollBack` mixes this build w
 
 ## Left
 
+- Batches that the first version wrote have no seal. An outside check changed some just after an upgrade, and they were served as they were. That window is about two minutes.
 - Damage that etcd meets before we do, such as a truncated file under its memory map, ends the process. The next start heals it.
 - A log that has lost its end looks like an old disk, which a minority may be.
 - A store of one with a damaged disk does not start. Nothing salvages the rooms that are whole.

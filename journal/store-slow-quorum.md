@@ -26,6 +26,8 @@ Now, with one node down, in four runs, each in a single term:
 | Follower, 450 ms | 1.1 s | 1.4 s |
 | Leader, 200 ms | 0.61 s | 1.25 s |
 
+A worker's rooms then moved in 0.4 to 0.5 s at 200 ms, and in 0.9 to 1.1 s at 450.
+
 ## Options set aside
 
 | Option | Why not |
@@ -47,3 +49,10 @@ Slowing Raft's clock reaches etcd's ticker by reflection, as no setting can chan
 
 In the whole fleet two leaders handed over for syncs of 15 and 17 ms against 1 ms, while commits took 40 to 150 ms for other reasons. That was not worth
 a new term at peak. A delay under 50 ms must now last for a minute. This has a unit test, and was not run in the fleet again before it was written down.
+
+## A failure of the test
+
+Beside a full build it once printed `a worker's rooms moved after 2.43s`. About 0.6 s of that was a call that the test made after starting its clock, and before the kill.
+The claim's commit took the usual 404 ms, but began 1.4 s late, for two reasons whose shares are not known. A round without a verdict could take the place in the pipeline
+that is kept for claims. And the machine's own disk probably stalled on top of the injected delay: in the same run a copy of 5 KB took 802 ms. The failure was not reproduced.
+The test's disks now answer syncs without making them, its clock starts at the kill, and its bound went from eight delays to five.

@@ -9,21 +9,21 @@ import (
 	"github.com/lanternwork/lantern/internal/sim/cluster"
 )
 
-// startWithSlowDisk returns a store with one node on a disk that has no delay yet.
+// startWithSlowDisk returns a store whose disks have no delay yet, and one of its nodes with its disk.
 func startWithSlowDisk(t *testing.T, slowLeads bool) (*meeting, *cluster.Process, *disktest.SlowDisk) {
-	disk := disktest.NewSlowDisk(t)
+	disks := []*disktest.SlowDisk{disktest.NewSlowDisk(t), disktest.NewSlowDisk(t), disktest.NewSlowDisk(t)}
 	m := startMeeting(t)
-	slow := m.nodes()[1]
-	m.kill(slow)
-	disk.Start(func() { check(slow.Restart(t.Context())) })
-	m.awaitAll()
-	for leader := m.nodes()[0]; (leader == slow) != slowLeads; leader = m.nodes()[0] {
-		check(leader.Pause())
-		m.await("another leader", func() bool { return m.inspect().GetLeader() != leader.Name })
-		check(leader.Resume())
-		m.write()
+	nodes := m.nodes()
+	for i, p := range nodes {
+		m.kill(p)
+		disks[i].Start(func() { check(p.Restart(t.Context())) })
+		m.awaitAll()
 	}
-	return m, slow, disk
+	i := slices.Index(nodes, m.nodes()[1])
+	if slowLeads {
+		i = slices.Index(nodes, m.nodes()[0])
+	}
+	return m, nodes[i], disks[i]
 }
 
 // The slow node's log is behind, so the other must win, with a vote that takes longer than any election timeout.
@@ -79,11 +79,13 @@ func TestSlowQuorumKeepsItsLeader(t *testing.T) {
 			slices.Sort(waits)
 			t.Logf("changes waited %v at the median, and %v at most", waits[len(waits)/2], waits[len(waits)-1])
 
-			began, term := time.Now(), m.inspect().GetTerm()
+			term := m.inspect().GetTerm()
+			began := time.Now()
 			m.workers[0].kill()
 			m.await("the takeover", func() bool { return held(m.workers[1]) == 4 })
+			t.Log("a worker's rooms moved after", time.Since(began))
 			// The claim waits for a place among the commits in flight, and each of those may wait for two syncs.
-			if took := time.Since(began); took > 8*c.delay {
+			if took := time.Since(began); took > 5*c.delay {
 				t.Errorf("a worker's rooms moved after %v", took)
 			}
 			if now := m.inspect().GetTerm(); now != term {

@@ -11,8 +11,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// SlowDisk delays each fsync and fdatasync of the processes that are started on it.
-// A seccomp filter holds the call until the test lets it go on.
+// SlowDisk sets how long each fsync and fdatasync takes, for the processes that are
+// started on it. A seccomp filter holds the call, and then answers it without
+// syncing, so that whatever else the machine's disk is doing adds nothing.
 type SlowDisk struct {
 	delay atomic.Int64
 	calls chan func()
@@ -92,10 +93,9 @@ func (d *SlowDisk) serve(listener int) {
 		held.Go(func() {
 			time.Sleep(time.Duration(d.delay.Load()))
 			answer := struct { // struct seccomp_notif_resp
-				id    uint64
-				_     [12]byte
-				flags uint32
-			}{id: call.id, flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}
+				id uint64
+				_  [16]byte // Zeros mean success.
+			}{id: call.id}
 			ioctl(listener, unix.SECCOMP_IOCTL_NOTIF_SEND, unsafe.Pointer(&answer))
 		})
 	}
