@@ -73,6 +73,11 @@ Three things had leaned on there being one:
   the nodes, to all of them, which also takes a commit out of every verdict. While the nodes are half upgraded they do not hear each
   other's reports, and a failed worker is found by the leader alone, after 1.5 s.
 
+A fourth place is kept for a failed worker's rooms. At first any alarm could take it, with whatever writes were waiting. But the
+alarm for a closed link comes before the other nodes' reports, so the place was gone when the verdict came. With 200 ms syncs,
+`TestSlowQuorumKeepsItsLeader` then printed "a worker's rooms moved after 2.43s", of which 1.4 were the wait for a place. An alarm's round in
+a full pipeline now takes no requests, and commits only if it has a verdict.
+
 ## Fewer packets
 
 A leader's packets followed its links: 300 workers each wrote every 5 ms, and each write was answered. The leader now names

@@ -175,20 +175,37 @@ func (l *leader) fence(ctx context.Context) error {
 	}
 }
 
-// startRound runs a round up to its commit, if it needs one.
+// startRound runs a round up to its commit, if it needs one. A round that an alarm starts in a
+// full pipeline only judges workers, so that the last place stays free until there is a verdict.
 func (l *leader) startRound(writer *batchlog.Writer) {
-	now := time.Now()
-	l.lastRound, l.asked, l.alarmed = now, false, false
+	now, hasPlace := time.Now(), !l.pipeline.full(false)
+	l.lastRound, l.alarmed = now, false
 	l.chores(now)
 	l.term.Begin(now, l.clock.at(now))
 	for node, report := range l.observer.lastReports() {
 		l.term.Placer.Testify(l.clock.when(report.GetTimeUs()), node, report.GetLost())
 	}
-	if l.handleWrites() {
+	if hasPlace {
+		l.takeRequests()
+	}
+	if l.forgot {
+		return
+	}
+	heartbeat := hasPlace && (l.links.newcomer.Swap(false) || !now.Before(l.nextHeartbeat))
+	if heartbeat {
+		l.nextHeartbeat = now.Add(leaderHeartbeatEvery)
+	}
+	if batch := l.term.Seal(l.observer.view(), heartbeat); batch != nil {
+		l.pipeline.push(flight{result: writer.Submit(batch), size: len(batch), began: now, heartbeat: heartbeat})
+	}
+}
+
+// takeRequests gives the round every call that waits, and as many writes as fit.
+func (l *leader) takeRequests() {
+	// If writes are left over, the queue may hold more, and will not signal again.
+	if l.asked = !l.handleWrites(); !l.asked {
 		l.writes = l.links.writes.take()
 		l.handleWrites()
-	} else {
-		l.asked = true // The queue may hold more, and will not signal again.
 	}
 	// A peer's greeting comes before its requests, and may show that none can be answered.
 	calls := l.links.calls.take()
@@ -197,13 +214,6 @@ func (l *leader) startRound(writer *batchlog.Writer) {
 	}
 	for _, call := range calls {
 		l.term.Handle(call.from, call.message)
-	}
-	heartbeat := l.links.newcomer.Swap(false) || !now.Before(l.nextHeartbeat)
-	if heartbeat {
-		l.nextHeartbeat = now.Add(leaderHeartbeatEvery)
-	}
-	if batch := l.term.Seal(l.observer.view(), heartbeat); batch != nil {
-		l.pipeline.push(flight{result: writer.Submit(batch), size: len(batch), began: now, heartbeat: heartbeat})
 	}
 }
 
