@@ -3,6 +3,7 @@
 package worker
 
 import (
+	"slices"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -107,4 +108,29 @@ func TestAStalePreparationIsNotContinued(t *testing.T) {
 		}
 		r.crash()
 	}, "stale preparations")
+}
+
+func TestManyLostPreparationsCostOneWholeLogEach(t *testing.T) {
+	t.Parallel()
+	w := newWorld(1, slices.Repeat([]*logpb.Settings{shortBlocks}, 40)...)
+	w.chatty = false
+	w.run(2 * second)
+	victim, wholeLogs := w.workers[0], 0
+	rooms := w.store.table.RoomsOf(victim.self.Id)
+	for _, sw := range w.workers {
+		seen := map[string]bool{}
+		sw.shards.onMessage = func(shard int, m *clusterpb.FromStore) {
+			if assign := m.GetAssign(); assign != nil && seen[assign.Log.Room] {
+				wholeLogs++
+			} else if assign != nil {
+				seen[assign.Log.Room], assign.Prepared = true, 1
+			}
+			sw.fromStore(shard, m)
+		}
+	}
+	victim.kill()
+	w.run(300 * ms)
+	expect(t, "whole logs sent", wholeLogs, len(rooms))
+	expect(t, "a room is not running", slices.ContainsFunc(w.rooms, (*simRoom).failing), false)
+	w.verdict(t)
 }

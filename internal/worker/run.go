@@ -125,7 +125,7 @@ func newWorker(name string, keys room.Sealer) (*worker, error) {
 		now:            func() time.Duration { return time.Since(start) },
 		takeovers:      make(chan struct{}, 1), smallPrecopy: smallPrecopy,
 		owners: map[string][]*owner{}, started: map[string]uint64{}, early: map[string][]earlyAttach{},
-		preparations: map[string]*preparation{}, preparing: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1)),
+		syncs: map[int]bool{}, preparations: map[string]*preparation{}, preparing: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1)),
 	}
 	w.handoffLinks.worker = w
 	return w, nil

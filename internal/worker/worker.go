@@ -89,6 +89,8 @@ type worker struct {
 	ended        []endedEpoch
 	early        map[string][]earlyAttach
 	preparations map[string]*preparation
+	// syncs has the shards that have yet to answer a Sync, and whether another must follow.
+	syncs map[int]bool
 }
 
 type endedEpoch struct {
@@ -109,6 +111,7 @@ type earlyAttach struct {
 func (w *worker) sync(shard int) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.syncs[shard] = false
 	sync := &clusterpb.Sync{}
 	var held []*owner
 	for _, name := range slices.Sorted(maps.Keys(w.owners)) {
@@ -124,12 +127,36 @@ func (w *worker) sync(shard int) {
 	}
 }
 
+// askForLogs has the store send the whole logs of the rooms that do not run here yet. Each
+// Sync brings all of them, so there is only one at a time.
+func (w *worker) askForLogs(shard int) {
+	w.mu.Lock()
+	_, waiting := w.syncs[shard]
+	w.syncs[shard] = true
+	w.mu.Unlock()
+	if !waiting {
+		w.sync(shard)
+	}
+}
+
+func (w *worker) synced(shard int) {
+	w.mu.Lock()
+	again := w.syncs[shard]
+	delete(w.syncs, shard)
+	w.mu.Unlock()
+	if again {
+		w.sync(shard)
+	}
+}
+
 func (w *worker) fromStore(shard int, m *clusterpb.FromStore) {
 	switch kind := m.Kind.(type) {
 	case *clusterpb.FromStore_Assign:
 		if !w.assign(kind.Assign) {
-			w.sync(shard) // The answer has the whole log.
+			w.askForLogs(shard)
 		}
+	case *clusterpb.FromStore_Synced:
+		w.synced(shard)
 	case *clusterpb.FromStore_Prepare:
 		w.prepare(shard, kind.Prepare)
 	case *clusterpb.FromStore_Revoke:
