@@ -21,6 +21,9 @@ func (w *worker) openLoops(ctx context.Context, cfg Config, background *sync.Wai
 		return errors.New("--loops must be at least 1, and the loops' ports must end below 65536")
 	}
 	reserveProcs(cfg.Loops)
+	// Each loop reads the list of all, so none runs until that is complete.
+	built := make(chan struct{})
+	defer close(built)
 	for i := range cfg.Loops {
 		port := cfg.Media.Port()
 		if port != 0 {
@@ -40,6 +43,7 @@ func (w *worker) openLoops(ctx context.Context, cfg Config, background *sync.Wai
 		l := newLoop(w, socket, addresses)
 		w.loops = append(w.loops, l)
 		background.Go(func() {
+			<-built
 			l.run(ctx)
 			_ = socket.Close()
 		})
