@@ -525,12 +525,23 @@ Generators took half of the processes' CPU, and the virtual machines' tunnels mo
 
 ## After the cures
 
-[docs/scale.md](../docs/scale.md) has the last run of each scenario. These are the others, and what was learnt.
+[docs/scale.md](../docs/scale.md) has the last runs of each scenario. These are the others, and what was learnt.
 
 - **`leader-at-peak` first failed,** on an earlier build and with gateway machines of 4 cores and workers' of 3: 7 `bystander_hit` and 2 `needless_move`.
   Nothing was refused. Acks took 44 ms at p50 and 127 at p99 outside faults, joins 569 and 1,385, and the gap p99 was 858 ms. The killed store node was ready 9.2 s after its restart.
-  The run that passed had a later build and the two sizes swapped, so it does not show which of them helped.
+- **Its second run passed,** with a later build and the two sizes swapped, so it does not show which of them helped. Acks took 40 and 111 ms, joins 345 and 950, and the gap p99 was 770.
+  Workers used 12.3 cores, gateways 11.2, the store 2.1 and clients 8.3. Of the three runs after that, only the first passed.
 - **The whole fleet exited 1, and its report was lost.** Only servers' logs were kept. In those of two of the three shards no healthy worker was
   declared failed, and commits took 40 to 150 ms. The upgrade's waves took 55 s.
 - **A sixth refused 14 of 4.7 million changes.** The report has no reasons, but none was a violation, and in that run the checker could excuse only one kind:
   a subscription to a track whose publisher had left. The one group in which nobody leaves had none.
+
+One run each, on a machine of 8 cores that did nothing else:
+
+| Scenario | Result | |
+| --- | --- | --- |
+| `zone-cut` | Passed | Gap p99 873 ms |
+| `chatty-room` | Passed | |
+| `grey` | **Failed** | The congested worker healed in 1,034 ms, and a kill with the leader cut off from the gateways in 104. But 26 people, whose rooms alone could not reach their worker, waited the whole 12 s |
+| `stutter` | Passed | The worker was never moved, so gaps of 311 and 156 ms recurred. The slower rules for an unsteady machine are the likely reason; it was not checked |
+| `gateway-brownout` | Void | |
