@@ -3,6 +3,7 @@ package disktest
 import (
 	"bytes"
 	"errors"
+	"io"
 	"io/fs"
 	"math/rand/v2"
 	"os"
@@ -13,6 +14,8 @@ import (
 const (
 	sector = 512
 	page   = 4096
+	// strikeWithin spares reading the 64 MB of zeros that etcd reserves for its log.
+	strikeWithin = 2 << 20
 )
 
 // Damage is one way in which a file goes bad.
@@ -39,7 +42,12 @@ func block(b []byte, at, size int) []byte { return b[at/size*size : min(at/size*
 // Strike damages a file at some offsets that hold data, without disturbing the rest
 // under a process that is writing it. An empty file stays as it is.
 func (d Damage) Strike(path string, times int, random *rand.Rand) error {
-	before, err := os.ReadFile(path)
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	before, err := io.ReadAll(io.LimitReader(file, strikeWithin))
 	used := len(bytes.TrimRight(before, "\x00"))
 	if err != nil || used == 0 {
 		return err
