@@ -73,5 +73,7 @@ These are records of their day. [docs/](../docs) describes the product as it is.
 - [The baseline](baseline.md)
 - [The checker and the load that it judges](checker.md)
 - [Making a fleet affordable, and what large runs broke](fleet.md)
+- [Checking upgrades, and faults in a row](mixed-faults.md)
+- [The benchmarks up to the first release](performance.md)
 - [A cluster in virtual time](simulation.md)
 - [The simulator's cluster and runner](simulator.md)
