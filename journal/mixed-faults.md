@@ -55,6 +55,22 @@ a late packet within the 50 ms of a drain between two builds, which no test of o
 | A log entry that read `presence`, and then `unknown` | A gateway of 9036f28 has no name for it |
 | A second join after 45 s without gateways | The first had committed as the gateways died, was never answered, and timed out |
 
+## The finished version
+
+On a0ea59d, each run once, with the clients' lag under 30 ms:
+
+| Run | Result |
+| --- | --- |
+| The stock audit: seed 6, and seed 5 with `--hosts` | Passed |
+| 36 kills, with 120 people | Passed. The longest gap was 317 ms |
+| The runbook's upgrade with the released client, and faults in each mixed state | Passed |
+| All store nodes upgraded at once, a rollback, and the upgrade again | Passed |
+| 16 of the added plays, beside 549 meetings | All held, but a gateway that was cut off refused two newcomers, with the true reason |
+| 120 s without gateways, and a drain | Everybody who wanted to stay did. Two who had asked to leave meanwhile were closed as `GONE` with no feed, so their queued requests were undecided. By reading, the worker hung up on sessions that were still catching up |
+
+In the last run the judge also missed six log entries. Clients had them, and they were trimmed, two minutes old, before a gateway could read them.
+Publishers there fall silent once they need signalling, so it says little of gaps after the first minute.
+
 ## The changes to existing tests
 
 Every test, checker and bound that existed before this version was compared with its new form. The bounds that
