@@ -545,3 +545,11 @@ One run each, on a machine of 8 cores that did nothing else:
 | `grey` | **Failed** | The congested worker healed in 1,034 ms, and a kill with the leader cut off from the gateways in 104. But 26 people, whose rooms alone could not reach their worker, waited the whole 12 s |
 | `stutter` | Passed | The worker was never moved, so gaps of 311 and 156 ms recurred. The slower rules for an unsteady machine are the likely reason; it was not checked |
 | `gateway-brownout` | Void | |
+
+### Looking for the kill that takes 3.4 s
+
+Two of 72 kills [in the benchmark](../docs/performance.md#this-version) took 3.4 s, both to the same bucket of the histogram, which suggests a timer. It did not recur in these:
+
+- Sixteen machines of 8 cores each played 20 kills with 4,200 people, 15% of them with media. No gap came near 1 s, and the pooled p99 was 241 to 466 ms.
+  Five runs passed and seven were void. Four failed on bystanders' gaps of 200 to 290 ms, with the machine full.
+- Two runs of 37 kills on a shared machine passed, with a p99 of 246 and 244 ms.
