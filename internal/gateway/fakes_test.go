@@ -187,6 +187,8 @@ type fakeWorker struct {
 	// owesAnswer is set if it was asked for a keepalive while it was silent.
 	owesAnswer atomic.Bool
 	keepalives atomic.Int64
+	// stuck is a link on which no more keepalives get through.
+	stuck atomic.Pointer[link.Conn]
 }
 
 // session is a gateway's message, and the means to answer it.
@@ -201,6 +203,9 @@ func startWorker(t testing.TB, listener net.Listener, set *credentials.Set, id u
 	// It sends keepalives as worker.proto says: once asked, only in answer or with news.
 	var told sync.Map
 	keepalive := func(conn *link.Conn, answer bool) {
+		if conn == w.stuck.Load() {
+			return
+		}
 		m, hint := &clusterpb.FromWorker{Worker: id}, w.shardHints.Load()
 		if hint {
 			m.ShardsAvailable = []uint32{0}

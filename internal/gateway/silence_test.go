@@ -75,3 +75,20 @@ func TestAWorkerThatIsSendingIsSeldomAsked(t *testing.T) {
 		}
 	})
 }
+
+func TestALinkThatStallsInATakeoverIsReplacedInTime(t *testing.T) {
+	inRig(t, 2, func(t *testing.T, r *rig) {
+		c, _ := r.enter("r", 1)
+		successor := r.workers[1]
+		time.Sleep(time.Second)
+		r.noticesDue = true
+		within(t, 2*time.Second, "the takeover", func() {
+			r.workers[0].silent.Store(true)
+			time.Sleep(300 * time.Millisecond) // The store's slowest verdict.
+			r.store.move([]string{"r"}, successor)
+			successor.stuck.Store(successor.next().conn)
+			successor.next().accept(1)
+			c.attached()
+		})
+	})
+}

@@ -18,9 +18,11 @@ import (
 )
 
 const (
-	// redialAfter is the silence at which a link is given up, because TCP's own
-	// back-off would outlast a healed partition.
-	redialAfter = 3 * time.Second
+	// redialAfter is the silence at which a link is given up. TCP's own back-off can
+	// stall one for seconds, and its clients must have their owner within two.
+	redialAfter = 1200 * time.Millisecond
+	// greetingWithin is how long a new link may wait for the worker's first keepalive.
+	greetingWithin = 3 * time.Second
 
 	firstRedial = 20 * time.Millisecond
 	lastRedial  = 500 * time.Millisecond
@@ -102,7 +104,7 @@ func (w *worker) serve(ctx context.Context) error {
 
 	// A worker opens each link with a keepalive. Older builds do not name themselves in it.
 	var m clusterpb.FromWorker
-	conn.SetReadDeadline(time.Now().Add(redialAfter))
+	conn.SetReadDeadline(time.Now().Add(greetingWithin))
 	if err := conn.Receive(&m); err != nil {
 		return err
 	}
