@@ -64,3 +64,30 @@ func TestThoseFarBehindShareOnePacedCopyOfTheHistory(t *testing.T) {
 		}
 	})
 }
+
+func TestSomebodyWhoIsPutOutWhileCatchingUpGetsTheRestOfTheFeed(t *testing.T) {
+	for name, putOut := range map[string]func(ada, bob *deskSession){
+		"she leaves":    func(ada, _ *deskSession) { ada.submit(changeOf(`leave {}`)) },
+		"the room ends": func(_, bob *deskSession) { bob.submit(changeOf(`end {}`)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			atDesk(t, func(d *desk) {
+				host := d.pass("bob")
+				host.Grants.Moderate = true
+				ada, bob := d.join(d.pass("ada")), d.join(host)
+				from := ada.position
+				for range 40 {
+					bob.submit(messageOf(room.MaxMessage))
+				}
+				d.w.run(time.Second)
+				attach := &clusterpb.Attach{Room: d.room, Epoch: d.claim().Epoch, Secret: ada.secret, Participant: ada.attached.Participant, Position: from}
+				back := d.send(d.claim(), &clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Attach{Attach: attach}})
+				d.w.until(func() bool { return back.attached != nil })
+				putOut(back, bob)
+				d.w.until(func() bool { return back.closed != nil })
+				expect(t, "messages", len(back.heard()), 40)
+				expect(t, "she is told why", slices.ContainsFunc(back.events, func(e *signalpb.Event) bool { return e.GetLeft() != nil || e.GetEnded() != nil }), true)
+			})
+		})
+	}
+}

@@ -40,7 +40,7 @@ func (o *owner) endIfEmpty() {
 // closeMeeting sends everybody away once the meeting's end has committed.
 func (o *owner) closeMeeting() {
 	for _, p := range o.people {
-		o.hangUpOn(p, "the room has ended")
+		o.hangUpOn(p, "the room has ended", min(shortHistory, sweepFanOut/len(o.people)))
 	}
 	clear(o.people)
 	clear(o.demands)

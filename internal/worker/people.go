@@ -168,7 +168,7 @@ func (o *owner) applyCommitted(entry *logpb.Entry) {
 		o.connect(o.addPerson(kind.Joined, entry.GetCredentials(), event.Position), entry.GetCredentials().Transport, 0)
 	case *signalpb.Event_Left:
 		p := o.people[kind.Left.Participant]
-		o.hangUpOn(p, "the participant has left the room")
+		o.hangUpOn(p, "the participant has left the room", shortHistory)
 		o.disconnect(p)
 		delete(o.people, p.id)
 		for _, track := range p.tracks {

@@ -278,8 +278,13 @@ func (p *person) tell(m *clusterpb.FromWorker) {
 	}
 }
 
-func (o *owner) hangUpOn(p *person, why string) {
+// hangUpOn ends the sessions of somebody who is out. One that is still catching up is first sent
+// the rest of its feed, with the fate of its requests and the reason, if that is within most bytes.
+func (o *owner) hangUpOn(p *person, why string, most int) {
 	for _, s := range slices.Clone(p.sessions) {
+		if s.behind && s.position+1 >= o.journal.first && o.missed(p, s.position, o.journal.committed) <= most {
+			o.replay(s, p, s.position, o.journal.committed)
+		}
 		o.hangUp(s, &signalpb.Error{Code: signalpb.Error_CODE_GONE, Message: why})
 	}
 }
