@@ -73,14 +73,14 @@ var mutants = []mutant{
 		"media/forward/send.go", "m.transmit(stream, stream.Next(), g.app", "stream != nil && m.transmit(s.indexes.Media(), out, g.app",
 		senderGo, " || !s.free(index)", "",
 	}},
-	{"owners share the store's clock", "TakeoversThatAClientFollowsNeverRotate", "P5|P6", []string{"worker/owner.go", "now - w.now()", "time.Hour + 0*now"}},
+	{"owners share the store's clock", "ASuccessorThatStallsDiscardsWhatWasRelayed", "P5|P6", []string{"worker/owner.go", "now - w.now()", "time.Hour + 0*now"}},
 	{"a late Assign does not set the clock", "AnAssignWaitsOutAStallWhileTheOldOwnerStillSends", "P5", []string{"worker/owner.go", "w.store.Time(w.store.For(name))", "0"}},
 
 	// Handoffs.
 	{"a preparation is continued without a gap", "AStalePreparationIsNotContinued", "P1|P2|P4", []string{"worker/prepare.go", " || assign.Prepared != p.last || rest.First != p.last+1", ""}},
 	{"a prepared successor applies the log's tail", "APreparedSuccessorAppliesWhatWasLoggedMeanwhile", "P1|P2|P4|P6", []string{"worker/prepare.go", "r.state.Continue(rest.Records,", "r.state.Continue(rest.Records[len(rest.Records)-1:],"}},
-	{"a resume finds its own private events", "RepliesAreLost", "P2", []string{"worker/feedindex.go", "max(x.lastPrivate[id], x.first-1)", "x.first-1"}},
-	{"the old owner stops before it gives", "ADrainLosesNoFrameAndNeedsNoKeyframe", "P4|P5", []string{
+	{"a resume finds its own private events", "SomebodyWithoutSignallingKeepsTheirPlaceThroughACrash", "P2", []string{"worker/feedindex.go", "max(x.lastPrivate[id], x.first-1)", "x.first-1"}},
+	{"the old owner stops before it gives", "AnOutageBeginsBeforeADrainsSuccessorHearsOfIt", "P4|P5", []string{
 		"worker/handoffstate.go", "l.cut = true", "",
 		"media/forward/handoffstate.go", "\tm.lose()\n", "",
 		senderGo, "stream.window = startingAt(rtpLimit)", "",
