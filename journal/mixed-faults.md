@@ -71,6 +71,8 @@ On a0ea59d, each run once, with the clients' lag under 30 ms:
 In the last run the judge also missed six log entries. Clients had them, and they were trimmed, two minutes old, before a gateway could read them.
 Publishers there fall silent once they need signalling, so it says little of gaps after the first minute.
 
+6073851 finishes such a session's feed. On 55b8933, which has it, the same seed passed, and so did eight plays of partitions, outages and pauses.
+
 ## The changes to existing tests
 
 Every test, checker and bound that existed before this version was compared with its new form. The bounds that
