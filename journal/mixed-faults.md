@@ -71,7 +71,8 @@ On a0ea59d, each run once, with the clients' lag under 30 ms:
 In the last run the judge also missed six log entries. Clients had them, and they were trimmed, two minutes old, before a gateway could read them.
 Publishers there fall silent once they need signalling, so it says little of gaps after the first minute.
 
-6073851 finishes such a session's feed. On 55b8933, which has it, the same seed passed, and so did eight plays of partitions, outages and pauses.
+3961099 finishes such a session's feed, and its own test is the proof: the fault depends on who resumes first, and the same seed
+passed on 55b8933, which lacks the fix. With the fix, the stock audit passed on hosts (seed 7), and so did the upgrade with the released client.
 
 ## The changes to existing tests
 
