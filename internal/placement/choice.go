@@ -49,11 +49,12 @@ func (p *Placer) cheapest(r *room, cost func(*worker) float64) (best *worker) {
 func (p *Placer) cost(w *worker, r *room) float64 {
 	// Rooms that arrive together count twice: their people all resume at once,
 	// so even an empty worker should not get the whole storm.
-	cost := p.fill(w, r.weight()+w.arriving)
+	extra, factor := r.weight()+w.arriving, 1.0
 	if !w.home() {
 		// Its home shard is filling it too, probably as fast as this one fills its own.
-		cost = awayFactor * p.fill(w, r.weight()+w.arriving+p.homeHeadroom)
+		extra, factor = extra+p.homeHeadroom, awayFactor
 	}
+	cost := factor * p.fill(w, extra)
 	if r.large() {
 		cost += largeNeighbour * float64(w.largeRooms())
 	}

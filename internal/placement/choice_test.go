@@ -267,7 +267,7 @@ func TestMassLossIsClaimedInBoundedCommits(t *testing.T) {
 			t.Fatal("one step claimed too many rooms")
 		}
 	}
-	if held := len(f.RoomsOf(f.members[3].id())); held != 2*maxClaims {
+	if held := f.roomsOn(f.members[3]); held != 2*maxClaims {
 		t.Errorf("the survivor has %d rooms", held)
 	}
 }

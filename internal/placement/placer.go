@@ -7,7 +7,6 @@ package placement
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -209,14 +208,6 @@ func (p *Placer) Drained() []uint64 {
 		}
 	}
 	return ids
-}
-
-// RoomsOf lists a worker's rooms by name.
-func (p *Placer) RoomsOf(id uint64) []string {
-	if i, found := p.find(id); found {
-		return slices.Sorted(maps.Keys(p.workers[i].rooms))
-	}
-	return nil
 }
 
 // Quarantined reports whether a room keeps killing its owners.

@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"cmp"
 	"slices"
 	"time"
 )
@@ -17,13 +16,15 @@ func (w *Observer) Watches(now time.Time) map[uint64][]Target {
 	ring := slices.DeleteFunc(slices.Clone(w.watched), func(x *watched) bool { return x.Closed || !x.answers(now) })
 	watches := make(map[uint64][]Target, len(ring))
 	for i, x := range ring {
-		others := slices.Concat(ring[i+1:], ring[:i])
-		slices.SortStableFunc(others, func(a, b *watched) int { return cmp.Compare(x.closeness(a), x.closeness(b)) })
-		var chosen []Target
-		for _, other := range others[:min(len(others), observersEach)] {
-			chosen = append(chosen, Target{other.ID, other.address})
+		var byCloseness [3][]Target
+		for step := 1; step < len(ring); step++ {
+			other := ring[(i+step)%len(ring)]
+			if c := x.closeness(other); len(byCloseness[c]) < observersEach {
+				byCloseness[c] = append(byCloseness[c], Target{other.ID, other.address})
+			}
 		}
-		watches[x.ID] = chosen
+		chosen := slices.Concat(byCloseness[:]...)
+		watches[x.ID] = chosen[:min(len(chosen), observersEach)]
 	}
 	return watches
 }

@@ -411,7 +411,7 @@ func TestARoomThatPanicsHarmsNoOther(t *testing.T) {
 			if len(r.claims) > 12 {
 				t.Errorf("%d claims in 20 s show no back-off", len(r.claims))
 			}
-			if rooms := w.store.term.Placer.RoomsOf(r.owner().self.Id); len(rooms) != 1 {
+			if rooms := w.store.table.RoomsOf(r.owner().self.Id); len(rooms) != 1 {
 				t.Errorf("its worker runs %v", rooms)
 			}
 			// With the bug gone the same people carry on.
