@@ -20,7 +20,7 @@ So the task was evidence that is good at 70 ms. The slow rules of [failure-detec
 
 Probing on demand makes the leader a direct witness in a fleet of any size, at no steady cost. A verdict
 then needs three things that fail apart: the observers' word, six unanswered UDP probes, and no answer to a ping on the TCP link.
-Each has a test in which it alone saves a healthy worker (`internal/placement/quick_test.go`).
+`internal/placement/quick_test.go` has a lying observer and a worker whose UDP is blocked, and neither causes a verdict.
 
 We first left the TCP ping out. But a watched worker's TCP heartbeats are 150 ms apart, so 70 ms of TCP silence
 is routine, and a firewall that began to drop UDP would have failed it.
