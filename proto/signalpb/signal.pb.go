@@ -76,6 +76,62 @@ func (Waiting_Reason) EnumDescriptor() ([]byte, []int) {
 	return file_signalpb_signal_proto_rawDescGZIP(), []int{17, 0}
 }
 
+type Quality_Level int32
+
+const (
+	// Good. Such a participant is not listed.
+	Quality_LEVEL_UNSPECIFIED Quality_Level = 0
+	// Some packets are lost, or video is reduced.
+	Quality_LEVEL_FAIR Quality_Level = 1
+	// Many packets are lost, or video is paused.
+	Quality_LEVEL_POOR Quality_Level = 2
+	// Nothing arrives from the participant, who may yet come back.
+	Quality_LEVEL_AWAY Quality_Level = 3
+)
+
+// Enum value maps for Quality_Level.
+var (
+	Quality_Level_name = map[int32]string{
+		0: "LEVEL_UNSPECIFIED",
+		1: "LEVEL_FAIR",
+		2: "LEVEL_POOR",
+		3: "LEVEL_AWAY",
+	}
+	Quality_Level_value = map[string]int32{
+		"LEVEL_UNSPECIFIED": 0,
+		"LEVEL_FAIR":        1,
+		"LEVEL_POOR":        2,
+		"LEVEL_AWAY":        3,
+	}
+)
+
+func (x Quality_Level) Enum() *Quality_Level {
+	p := new(Quality_Level)
+	*p = x
+	return p
+}
+
+func (x Quality_Level) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Quality_Level) Descriptor() protoreflect.EnumDescriptor {
+	return file_signalpb_signal_proto_enumTypes[1].Descriptor()
+}
+
+func (Quality_Level) Type() protoreflect.EnumType {
+	return &file_signalpb_signal_proto_enumTypes[1]
+}
+
+func (x Quality_Level) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Quality_Level.Descriptor instead.
+func (Quality_Level) EnumDescriptor() ([]byte, []int) {
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{22, 0}
+}
+
 // The first message on a connection is a Join or a Resume.
 type ClientMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -88,6 +144,8 @@ type ClientMessage struct {
 	//	*ClientMessage_Confirm
 	//	*ClientMessage_Reach
 	//	*ClientMessage_Report
+	//	*ClientMessage_Lossy
+	//	*ClientMessage_Hearing
 	Kind          isClientMessage_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -193,6 +251,24 @@ func (x *ClientMessage) GetReport() *Report {
 	return nil
 }
 
+func (x *ClientMessage) GetLossy() *LossyMessage {
+	if x != nil {
+		if x, ok := x.Kind.(*ClientMessage_Lossy); ok {
+			return x.Lossy
+		}
+	}
+	return nil
+}
+
+func (x *ClientMessage) GetHearing() *Hearing {
+	if x != nil {
+		if x, ok := x.Kind.(*ClientMessage_Hearing); ok {
+			return x.Hearing
+		}
+	}
+	return nil
+}
+
 type isClientMessage_Kind interface {
 	isClientMessage_Kind()
 }
@@ -225,6 +301,14 @@ type ClientMessage_Report struct {
 	Report *Report `protobuf:"bytes,7,opt,name=report,proto3,oneof"`
 }
 
+type ClientMessage_Lossy struct {
+	Lossy *LossyMessage `protobuf:"bytes,8,opt,name=lossy,proto3,oneof"`
+}
+
+type ClientMessage_Hearing struct {
+	Hearing *Hearing `protobuf:"bytes,9,opt,name=hearing,proto3,oneof"`
+}
+
 func (*ClientMessage_Join) isClientMessage_Kind() {}
 
 func (*ClientMessage_Resume) isClientMessage_Kind() {}
@@ -238,6 +322,10 @@ func (*ClientMessage_Confirm) isClientMessage_Kind() {}
 func (*ClientMessage_Reach) isClientMessage_Kind() {}
 
 func (*ClientMessage_Report) isClientMessage_Kind() {}
+
+func (*ClientMessage_Lossy) isClientMessage_Kind() {}
+
+func (*ClientMessage_Hearing) isClientMessage_Kind() {}
 
 type ServerMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -255,6 +343,8 @@ type ServerMessage struct {
 	//	*ServerMessage_Paused
 	//	*ServerMessage_Waiting
 	//	*ServerMessage_TryElsewhere
+	//	*ServerMessage_Lossy
+	//	*ServerMessage_Qualities
 	//	*ServerMessage_Closed
 	Kind          isServerMessage_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
@@ -395,6 +485,24 @@ func (x *ServerMessage) GetTryElsewhere() *TryElsewhere {
 	return nil
 }
 
+func (x *ServerMessage) GetLossy() *LossyMessage {
+	if x != nil {
+		if x, ok := x.Kind.(*ServerMessage_Lossy); ok {
+			return x.Lossy
+		}
+	}
+	return nil
+}
+
+func (x *ServerMessage) GetQualities() *Qualities {
+	if x != nil {
+		if x, ok := x.Kind.(*ServerMessage_Qualities); ok {
+			return x.Qualities
+		}
+	}
+	return nil
+}
+
 func (x *ServerMessage) GetClosed() *Error {
 	if x != nil {
 		if x, ok := x.Kind.(*ServerMessage_Closed); ok {
@@ -448,6 +556,14 @@ type ServerMessage_TryElsewhere struct {
 	TryElsewhere *TryElsewhere `protobuf:"bytes,12,opt,name=try_elsewhere,json=tryElsewhere,proto3,oneof"`
 }
 
+type ServerMessage_Lossy struct {
+	Lossy *LossyMessage `protobuf:"bytes,13,opt,name=lossy,proto3,oneof"`
+}
+
+type ServerMessage_Qualities struct {
+	Qualities *Qualities `protobuf:"bytes,14,opt,name=qualities,proto3,oneof"`
+}
+
 type ServerMessage_Closed struct {
 	// The last message on a connection.
 	Closed *Error `protobuf:"bytes,9,opt,name=closed,proto3,oneof"`
@@ -472,6 +588,10 @@ func (*ServerMessage_Paused) isServerMessage_Kind() {}
 func (*ServerMessage_Waiting) isServerMessage_Kind() {}
 
 func (*ServerMessage_TryElsewhere) isServerMessage_Kind() {}
+
+func (*ServerMessage_Lossy) isServerMessage_Kind() {}
+
+func (*ServerMessage_Qualities) isServerMessage_Kind() {}
 
 func (*ServerMessage_Closed) isServerMessage_Kind() {}
 
@@ -783,8 +903,8 @@ type Route struct {
 	Fingerprint []byte `protobuf:"bytes,5,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	// The transport's SRTP keys are in the log, so no handshake is needed.
 	Keyed bool `protobuf:"varint,6,opt,name=keyed,proto3" json:"keyed,omitempty"`
-	// Each slot's SSRC: three audio slots, then the video slots. A video slot's
-	// RTX stream is its SSRC plus one. A slot's SSRC only ever rises.
+	// Each slot's SSRC: the transport's audio slots, then its video slots. A video
+	// slot's RTX stream is its SSRC plus one. A slot's SSRC only ever rises.
 	Ssrcs []uint32 `protobuf:"varint,7,rep,packed,name=ssrcs,proto3" json:"ssrcs,omitempty"`
 	// The worker waits for a Confirm before it uses the changed SSRCs.
 	Confirm bool `protobuf:"varint,8,opt,name=confirm,proto3" json:"confirm,omitempty"`
@@ -1609,11 +1729,237 @@ func (*TryElsewhere) Descriptor() ([]byte, []int) {
 	return file_signalpb_signal_proto_rawDescGZIP(), []int{18}
 }
 
+// LossyMessage carries an application's bytes that are soon out of date, such as
+// a cursor. It is not logged, has no answer, and may be dropped on the way.
+type LossyMessage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Topic string                 `protobuf:"bytes,1,opt,name=topic,proto3" json:"topic,omitempty"`
+	Data  []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	// The one recipient, or 0 for everybody else in the room.
+	To uint32 `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
+	// The worker sets it.
+	From          uint32 `protobuf:"varint,4,opt,name=from,proto3" json:"from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LossyMessage) Reset() {
+	*x = LossyMessage{}
+	mi := &file_signalpb_signal_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LossyMessage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LossyMessage) ProtoMessage() {}
+
+func (x *LossyMessage) ProtoReflect() protoreflect.Message {
+	mi := &file_signalpb_signal_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LossyMessage.ProtoReflect.Descriptor instead.
+func (*LossyMessage) Descriptor() ([]byte, []int) {
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *LossyMessage) GetTopic() string {
+	if x != nil {
+		return x.Topic
+	}
+	return ""
+}
+
+func (x *LossyMessage) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *LossyMessage) GetTo() uint32 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+func (x *LossyMessage) GetFrom() uint32 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+// Hearing says what a participant's audio slots carry. It is not logged: each
+// replaces the last, and a client repeats it after every Attached.
+type Hearing struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many of the loudest talkers are heard. Unset, as many as there are free slots.
+	Talkers *uint32 `protobuf:"varint,1,opt,name=talkers,proto3,oneof" json:"talkers,omitempty"`
+	// Audio tracks that are heard however quiet they are. Each takes a slot.
+	Pinned        []uint32 `protobuf:"varint,2,rep,packed,name=pinned,proto3" json:"pinned,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Hearing) Reset() {
+	*x = Hearing{}
+	mi := &file_signalpb_signal_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Hearing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Hearing) ProtoMessage() {}
+
+func (x *Hearing) ProtoReflect() protoreflect.Message {
+	mi := &file_signalpb_signal_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Hearing.ProtoReflect.Descriptor instead.
+func (*Hearing) Descriptor() ([]byte, []int) {
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Hearing) GetTalkers() uint32 {
+	if x != nil && x.Talkers != nil {
+		return *x.Talkers
+	}
+	return 0
+}
+
+func (x *Hearing) GetPinned() []uint32 {
+	if x != nil {
+		return x.Pinned
+	}
+	return nil
+}
+
+// Qualities lists the participants whose connection is not good. Each replaces
+// the last, and an Attached empties the list.
+type Qualities struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Participants  []*Quality             `protobuf:"bytes,1,rep,name=participants,proto3" json:"participants,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Qualities) Reset() {
+	*x = Qualities{}
+	mi := &file_signalpb_signal_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Qualities) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Qualities) ProtoMessage() {}
+
+func (x *Qualities) ProtoReflect() protoreflect.Message {
+	mi := &file_signalpb_signal_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Qualities.ProtoReflect.Descriptor instead.
+func (*Qualities) Descriptor() ([]byte, []int) {
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Qualities) GetParticipants() []*Quality {
+	if x != nil {
+		return x.Participants
+	}
+	return nil
+}
+
+type Quality struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Participant   uint32                 `protobuf:"varint,1,opt,name=participant,proto3" json:"participant,omitempty"`
+	Level         Quality_Level          `protobuf:"varint,2,opt,name=level,proto3,enum=lantern.signal.Quality_Level" json:"level,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Quality) Reset() {
+	*x = Quality{}
+	mi := &file_signalpb_signal_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Quality) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Quality) ProtoMessage() {}
+
+func (x *Quality) ProtoReflect() protoreflect.Message {
+	mi := &file_signalpb_signal_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Quality.ProtoReflect.Descriptor instead.
+func (*Quality) Descriptor() ([]byte, []int) {
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Quality) GetParticipant() uint32 {
+	if x != nil {
+		return x.Participant
+	}
+	return 0
+}
+
+func (x *Quality) GetLevel() Quality_Level {
+	if x != nil {
+		return x.Level
+	}
+	return Quality_LEVEL_UNSPECIFIED
+}
+
 var File_signalpb_signal_proto protoreflect.FileDescriptor
 
 const file_signalpb_signal_proto_rawDesc = "" +
 	"\n" +
-	"\x15signalpb/signal.proto\x12\x0elantern.signal\x1a\x13signalpb/room.proto\"\xec\x02\n" +
+	"\x15signalpb/signal.proto\x12\x0elantern.signal\x1a\x13signalpb/room.proto\"\xd7\x03\n" +
 	"\rClientMessage\x12*\n" +
 	"\x04join\x18\x01 \x01(\v2\x14.lantern.signal.JoinH\x00R\x04join\x120\n" +
 	"\x06resume\x18\x02 \x01(\v2\x16.lantern.signal.ResumeH\x00R\x06resume\x123\n" +
@@ -1621,8 +1967,10 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\x04ping\x18\x04 \x01(\v2\x14.lantern.signal.PingH\x00R\x04ping\x123\n" +
 	"\aconfirm\x18\x05 \x01(\v2\x17.lantern.signal.ConfirmH\x00R\aconfirm\x12-\n" +
 	"\x05reach\x18\x06 \x01(\v2\x15.lantern.signal.ReachH\x00R\x05reach\x120\n" +
-	"\x06report\x18\a \x01(\v2\x16.lantern.signal.ReportH\x00R\x06reportB\x06\n" +
-	"\x04kind\"\xe5\x04\n" +
+	"\x06report\x18\a \x01(\v2\x16.lantern.signal.ReportH\x00R\x06report\x124\n" +
+	"\x05lossy\x18\b \x01(\v2\x1c.lantern.signal.LossyMessageH\x00R\x05lossy\x123\n" +
+	"\ahearing\x18\t \x01(\v2\x17.lantern.signal.HearingH\x00R\ahearingB\x06\n" +
+	"\x04kind\"\xd6\x05\n" +
 	"\rServerMessage\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x126\n" +
 	"\battached\x18\x02 \x01(\v2\x18.lantern.signal.AttachedH\x00R\battached\x12-\n" +
@@ -1635,7 +1983,9 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\x06paused\x18\n" +
 	" \x01(\v2\x16.lantern.signal.PausedH\x00R\x06paused\x123\n" +
 	"\awaiting\x18\v \x01(\v2\x17.lantern.signal.WaitingH\x00R\awaiting\x12C\n" +
-	"\rtry_elsewhere\x18\f \x01(\v2\x1c.lantern.signal.TryElsewhereH\x00R\ftryElsewhere\x12/\n" +
+	"\rtry_elsewhere\x18\f \x01(\v2\x1c.lantern.signal.TryElsewhereH\x00R\ftryElsewhere\x124\n" +
+	"\x05lossy\x18\r \x01(\v2\x1c.lantern.signal.LossyMessageH\x00R\x05lossy\x129\n" +
+	"\tqualities\x18\x0e \x01(\v2\x19.lantern.signal.QualitiesH\x00R\tqualities\x12/\n" +
 	"\x06closed\x18\t \x01(\v2\x15.lantern.signal.ErrorH\x00R\x06closedB\x06\n" +
 	"\x04kind\"\x83\x01\n" +
 	"\x04Join\x12\x14\n" +
@@ -1726,7 +2076,30 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rREASON_OUTAGE\x10\x01\x12\x15\n" +
 	"\x11REASON_QUARANTINE\x10\x02\"\x0e\n" +
-	"\fTryElsewhereB/Z-github.com/lanternwork/lantern/proto/signalpbb\x06proto3"
+	"\fTryElsewhere\"\\\n" +
+	"\fLossyMessage\x12\x14\n" +
+	"\x05topic\x18\x01 \x01(\tR\x05topic\x12\x12\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\x12\x0e\n" +
+	"\x02to\x18\x03 \x01(\rR\x02to\x12\x12\n" +
+	"\x04from\x18\x04 \x01(\rR\x04from\"L\n" +
+	"\aHearing\x12\x1d\n" +
+	"\atalkers\x18\x01 \x01(\rH\x00R\atalkers\x88\x01\x01\x12\x16\n" +
+	"\x06pinned\x18\x02 \x03(\rR\x06pinnedB\n" +
+	"\n" +
+	"\b_talkers\"H\n" +
+	"\tQualities\x12;\n" +
+	"\fparticipants\x18\x01 \x03(\v2\x17.lantern.signal.QualityR\fparticipants\"\xb0\x01\n" +
+	"\aQuality\x12 \n" +
+	"\vparticipant\x18\x01 \x01(\rR\vparticipant\x123\n" +
+	"\x05level\x18\x02 \x01(\x0e2\x1d.lantern.signal.Quality.LevelR\x05level\"N\n" +
+	"\x05Level\x12\x15\n" +
+	"\x11LEVEL_UNSPECIFIED\x10\x00\x12\x0e\n" +
+	"\n" +
+	"LEVEL_FAIR\x10\x01\x12\x0e\n" +
+	"\n" +
+	"LEVEL_POOR\x10\x02\x12\x0e\n" +
+	"\n" +
+	"LEVEL_AWAY\x10\x03B/Z-github.com/lanternwork/lantern/proto/signalpbb\x06proto3"
 
 var (
 	file_signalpb_signal_proto_rawDescOnce sync.Once
@@ -1740,69 +2113,80 @@ func file_signalpb_signal_proto_rawDescGZIP() []byte {
 	return file_signalpb_signal_proto_rawDescData
 }
 
-var file_signalpb_signal_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_signalpb_signal_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_signalpb_signal_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_signalpb_signal_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_signalpb_signal_proto_goTypes = []any{
 	(Waiting_Reason)(0),   // 0: lantern.signal.Waiting.Reason
-	(*ClientMessage)(nil), // 1: lantern.signal.ClientMessage
-	(*ServerMessage)(nil), // 2: lantern.signal.ServerMessage
-	(*Join)(nil),          // 3: lantern.signal.Join
-	(*Resume)(nil),        // 4: lantern.signal.Resume
-	(*Attached)(nil),      // 5: lantern.signal.Attached
-	(*Route)(nil),         // 6: lantern.signal.Route
-	(*IceServer)(nil),     // 7: lantern.signal.IceServer
-	(*Confirm)(nil),       // 8: lantern.signal.Confirm
-	(*Request)(nil),       // 9: lantern.signal.Request
-	(*Refusal)(nil),       // 10: lantern.signal.Refusal
-	(*Feed)(nil),          // 11: lantern.signal.Feed
-	(*Ping)(nil),          // 12: lantern.signal.Ping
-	(*Reach)(nil),         // 13: lantern.signal.Reach
-	(*Report)(nil),        // 14: lantern.signal.Report
-	(*Talkers)(nil),       // 15: lantern.signal.Talkers
-	(*Demand)(nil),        // 16: lantern.signal.Demand
-	(*Paused)(nil),        // 17: lantern.signal.Paused
-	(*Waiting)(nil),       // 18: lantern.signal.Waiting
-	(*TryElsewhere)(nil),  // 19: lantern.signal.TryElsewhere
-	(*Error)(nil),         // 20: lantern.signal.Error
-	(*Transport)(nil),     // 21: lantern.signal.Transport
-	(*Roster)(nil),        // 22: lantern.signal.Roster
-	(*Grants)(nil),        // 23: lantern.signal.Grants
-	(*Change)(nil),        // 24: lantern.signal.Change
-	(*Event)(nil),         // 25: lantern.signal.Event
+	(Quality_Level)(0),    // 1: lantern.signal.Quality.Level
+	(*ClientMessage)(nil), // 2: lantern.signal.ClientMessage
+	(*ServerMessage)(nil), // 3: lantern.signal.ServerMessage
+	(*Join)(nil),          // 4: lantern.signal.Join
+	(*Resume)(nil),        // 5: lantern.signal.Resume
+	(*Attached)(nil),      // 6: lantern.signal.Attached
+	(*Route)(nil),         // 7: lantern.signal.Route
+	(*IceServer)(nil),     // 8: lantern.signal.IceServer
+	(*Confirm)(nil),       // 9: lantern.signal.Confirm
+	(*Request)(nil),       // 10: lantern.signal.Request
+	(*Refusal)(nil),       // 11: lantern.signal.Refusal
+	(*Feed)(nil),          // 12: lantern.signal.Feed
+	(*Ping)(nil),          // 13: lantern.signal.Ping
+	(*Reach)(nil),         // 14: lantern.signal.Reach
+	(*Report)(nil),        // 15: lantern.signal.Report
+	(*Talkers)(nil),       // 16: lantern.signal.Talkers
+	(*Demand)(nil),        // 17: lantern.signal.Demand
+	(*Paused)(nil),        // 18: lantern.signal.Paused
+	(*Waiting)(nil),       // 19: lantern.signal.Waiting
+	(*TryElsewhere)(nil),  // 20: lantern.signal.TryElsewhere
+	(*LossyMessage)(nil),  // 21: lantern.signal.LossyMessage
+	(*Hearing)(nil),       // 22: lantern.signal.Hearing
+	(*Qualities)(nil),     // 23: lantern.signal.Qualities
+	(*Quality)(nil),       // 24: lantern.signal.Quality
+	(*Error)(nil),         // 25: lantern.signal.Error
+	(*Transport)(nil),     // 26: lantern.signal.Transport
+	(*Roster)(nil),        // 27: lantern.signal.Roster
+	(*Grants)(nil),        // 28: lantern.signal.Grants
+	(*Change)(nil),        // 29: lantern.signal.Change
+	(*Event)(nil),         // 30: lantern.signal.Event
 }
 var file_signalpb_signal_proto_depIdxs = []int32{
-	3,  // 0: lantern.signal.ClientMessage.join:type_name -> lantern.signal.Join
-	4,  // 1: lantern.signal.ClientMessage.resume:type_name -> lantern.signal.Resume
-	9,  // 2: lantern.signal.ClientMessage.request:type_name -> lantern.signal.Request
-	12, // 3: lantern.signal.ClientMessage.ping:type_name -> lantern.signal.Ping
-	8,  // 4: lantern.signal.ClientMessage.confirm:type_name -> lantern.signal.Confirm
-	13, // 5: lantern.signal.ClientMessage.reach:type_name -> lantern.signal.Reach
-	14, // 6: lantern.signal.ClientMessage.report:type_name -> lantern.signal.Report
-	5,  // 7: lantern.signal.ServerMessage.attached:type_name -> lantern.signal.Attached
-	6,  // 8: lantern.signal.ServerMessage.route:type_name -> lantern.signal.Route
-	11, // 9: lantern.signal.ServerMessage.feed:type_name -> lantern.signal.Feed
-	10, // 10: lantern.signal.ServerMessage.refusal:type_name -> lantern.signal.Refusal
-	12, // 11: lantern.signal.ServerMessage.pong:type_name -> lantern.signal.Ping
-	15, // 12: lantern.signal.ServerMessage.talkers:type_name -> lantern.signal.Talkers
-	16, // 13: lantern.signal.ServerMessage.demand:type_name -> lantern.signal.Demand
-	17, // 14: lantern.signal.ServerMessage.paused:type_name -> lantern.signal.Paused
-	18, // 15: lantern.signal.ServerMessage.waiting:type_name -> lantern.signal.Waiting
-	19, // 16: lantern.signal.ServerMessage.try_elsewhere:type_name -> lantern.signal.TryElsewhere
-	20, // 17: lantern.signal.ServerMessage.closed:type_name -> lantern.signal.Error
-	21, // 18: lantern.signal.Join.transport:type_name -> lantern.signal.Transport
-	22, // 19: lantern.signal.Attached.roster:type_name -> lantern.signal.Roster
-	6,  // 20: lantern.signal.Attached.route:type_name -> lantern.signal.Route
-	23, // 21: lantern.signal.Attached.grants:type_name -> lantern.signal.Grants
-	7,  // 22: lantern.signal.Route.ice_servers:type_name -> lantern.signal.IceServer
-	24, // 23: lantern.signal.Request.change:type_name -> lantern.signal.Change
-	20, // 24: lantern.signal.Refusal.error:type_name -> lantern.signal.Error
-	25, // 25: lantern.signal.Feed.events:type_name -> lantern.signal.Event
-	0,  // 26: lantern.signal.Waiting.reason:type_name -> lantern.signal.Waiting.Reason
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	4,  // 0: lantern.signal.ClientMessage.join:type_name -> lantern.signal.Join
+	5,  // 1: lantern.signal.ClientMessage.resume:type_name -> lantern.signal.Resume
+	10, // 2: lantern.signal.ClientMessage.request:type_name -> lantern.signal.Request
+	13, // 3: lantern.signal.ClientMessage.ping:type_name -> lantern.signal.Ping
+	9,  // 4: lantern.signal.ClientMessage.confirm:type_name -> lantern.signal.Confirm
+	14, // 5: lantern.signal.ClientMessage.reach:type_name -> lantern.signal.Reach
+	15, // 6: lantern.signal.ClientMessage.report:type_name -> lantern.signal.Report
+	21, // 7: lantern.signal.ClientMessage.lossy:type_name -> lantern.signal.LossyMessage
+	22, // 8: lantern.signal.ClientMessage.hearing:type_name -> lantern.signal.Hearing
+	6,  // 9: lantern.signal.ServerMessage.attached:type_name -> lantern.signal.Attached
+	7,  // 10: lantern.signal.ServerMessage.route:type_name -> lantern.signal.Route
+	12, // 11: lantern.signal.ServerMessage.feed:type_name -> lantern.signal.Feed
+	11, // 12: lantern.signal.ServerMessage.refusal:type_name -> lantern.signal.Refusal
+	13, // 13: lantern.signal.ServerMessage.pong:type_name -> lantern.signal.Ping
+	16, // 14: lantern.signal.ServerMessage.talkers:type_name -> lantern.signal.Talkers
+	17, // 15: lantern.signal.ServerMessage.demand:type_name -> lantern.signal.Demand
+	18, // 16: lantern.signal.ServerMessage.paused:type_name -> lantern.signal.Paused
+	19, // 17: lantern.signal.ServerMessage.waiting:type_name -> lantern.signal.Waiting
+	20, // 18: lantern.signal.ServerMessage.try_elsewhere:type_name -> lantern.signal.TryElsewhere
+	21, // 19: lantern.signal.ServerMessage.lossy:type_name -> lantern.signal.LossyMessage
+	23, // 20: lantern.signal.ServerMessage.qualities:type_name -> lantern.signal.Qualities
+	25, // 21: lantern.signal.ServerMessage.closed:type_name -> lantern.signal.Error
+	26, // 22: lantern.signal.Join.transport:type_name -> lantern.signal.Transport
+	27, // 23: lantern.signal.Attached.roster:type_name -> lantern.signal.Roster
+	7,  // 24: lantern.signal.Attached.route:type_name -> lantern.signal.Route
+	28, // 25: lantern.signal.Attached.grants:type_name -> lantern.signal.Grants
+	8,  // 26: lantern.signal.Route.ice_servers:type_name -> lantern.signal.IceServer
+	29, // 27: lantern.signal.Request.change:type_name -> lantern.signal.Change
+	25, // 28: lantern.signal.Refusal.error:type_name -> lantern.signal.Error
+	30, // 29: lantern.signal.Feed.events:type_name -> lantern.signal.Event
+	0,  // 30: lantern.signal.Waiting.reason:type_name -> lantern.signal.Waiting.Reason
+	24, // 31: lantern.signal.Qualities.participants:type_name -> lantern.signal.Quality
+	1,  // 32: lantern.signal.Quality.level:type_name -> lantern.signal.Quality.Level
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_signalpb_signal_proto_init() }
@@ -1819,6 +2203,8 @@ func file_signalpb_signal_proto_init() {
 		(*ClientMessage_Confirm)(nil),
 		(*ClientMessage_Reach)(nil),
 		(*ClientMessage_Report)(nil),
+		(*ClientMessage_Lossy)(nil),
+		(*ClientMessage_Hearing)(nil),
 	}
 	file_signalpb_signal_proto_msgTypes[1].OneofWrappers = []any{
 		(*ServerMessage_Attached)(nil),
@@ -1831,15 +2217,18 @@ func file_signalpb_signal_proto_init() {
 		(*ServerMessage_Paused)(nil),
 		(*ServerMessage_Waiting)(nil),
 		(*ServerMessage_TryElsewhere)(nil),
+		(*ServerMessage_Lossy)(nil),
+		(*ServerMessage_Qualities)(nil),
 		(*ServerMessage_Closed)(nil),
 	}
+	file_signalpb_signal_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_signalpb_signal_proto_rawDesc), len(file_signalpb_signal_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   19,
+			NumEnums:      2,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -15,7 +15,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file signalpb/signal.proto.
  */
 export const file_signalpb_signal: GenFile = /*@__PURE__*/
-  fileDesc("ChVzaWduYWxwYi9zaWduYWwucHJvdG8SDmxhbnRlcm4uc2lnbmFsIrcCCg1DbGllbnRNZXNzYWdlEiQKBGpvaW4YASABKAsyFC5sYW50ZXJuLnNpZ25hbC5Kb2luSAASKAoGcmVzdW1lGAIgASgLMhYubGFudGVybi5zaWduYWwuUmVzdW1lSAASKgoHcmVxdWVzdBgDIAEoCzIXLmxhbnRlcm4uc2lnbmFsLlJlcXVlc3RIABIkCgRwaW5nGAQgASgLMhQubGFudGVybi5zaWduYWwuUGluZ0gAEioKB2NvbmZpcm0YBSABKAsyFy5sYW50ZXJuLnNpZ25hbC5Db25maXJtSAASJgoFcmVhY2gYBiABKAsyFS5sYW50ZXJuLnNpZ25hbC5SZWFjaEgAEigKBnJlcG9ydBgHIAEoCzIWLmxhbnRlcm4uc2lnbmFsLlJlcG9ydEgAQgYKBGtpbmQigAQKDVNlcnZlck1lc3NhZ2USDQoFZXBvY2gYASABKAQSLAoIYXR0YWNoZWQYAiABKAsyGC5sYW50ZXJuLnNpZ25hbC5BdHRhY2hlZEgAEiYKBXJvdXRlGAMgASgLMhUubGFudGVybi5zaWduYWwuUm91dGVIABIkCgRmZWVkGAQgASgLMhQubGFudGVybi5zaWduYWwuRmVlZEgAEioKB3JlZnVzYWwYBSABKAsyFy5sYW50ZXJuLnNpZ25hbC5SZWZ1c2FsSAASJAoEcG9uZxgGIAEoCzIULmxhbnRlcm4uc2lnbmFsLlBpbmdIABIqCgd0YWxrZXJzGAcgASgLMhcubGFudGVybi5zaWduYWwuVGFsa2Vyc0gAEigKBmRlbWFuZBgIIAEoCzIWLmxhbnRlcm4uc2lnbmFsLkRlbWFuZEgAEigKBnBhdXNlZBgKIAEoCzIWLmxhbnRlcm4uc2lnbmFsLlBhdXNlZEgAEioKB3dhaXRpbmcYCyABKAsyFy5sYW50ZXJuLnNpZ25hbC5XYWl0aW5nSAASNQoNdHJ5X2Vsc2V3aGVyZRgMIAEoCzIcLmxhbnRlcm4uc2lnbmFsLlRyeUVsc2V3aGVyZUgAEicKBmNsb3NlZBgJIAEoCzIVLmxhbnRlcm4uc2lnbmFsLkVycm9ySABCBgoEa2luZCJiCgRKb2luEg0KBXRva2VuGAEgASgJEg4KBnNlY3JldBgCIAEoDBIsCgl0cmFuc3BvcnQYAyABKAsyGS5sYW50ZXJuLnNpZ25hbC5UcmFuc3BvcnQSDQoFcmV0cnkYBCABKAgilwEKBlJlc3VtZRIMCgRyb29tGAEgASgJEhMKC3BhcnRpY2lwYW50GAIgASgNEg4KBnNlY3JldBgDIAEoDBIQCghwb3NpdGlvbhgEIAEoBBIOCgZ0aWNrZXQYBSABKAwSDQoFc3NyY3MYBiADKA0SGgoSdHJhbnNwb3J0X3NlcXVlbmNlGAcgASgNEg0KBXByb2JlGAggASgIIukBCghBdHRhY2hlZBISCgphdHRhY2htZW50GAEgASgNEgwKBHJvb20YAiABKAkSEwoLcGFydGljaXBhbnQYAyABKA0SDgoGd29ya2VyGAQgASgJEg4KBnRpY2tldBgFIAEoDBImCgZyb3N0ZXIYBiABKAsyFi5sYW50ZXJuLnNpZ25hbC5Sb3N0ZXISJAoFcm91dGUYByABKAsyFS5sYW50ZXJuLnNpZ25hbC5Sb3V0ZRIQCghzZWFtbGVzcxgIIAEoCBImCgZncmFudHMYCSABKAsyFi5sYW50ZXJuLnNpZ25hbC5HcmFudHMi+gEKBVJvdXRlEhEKCXRyYW5zcG9ydBgBIAEoBBIRCglhZGRyZXNzZXMYAiADKAkSEQoJaWNlX3VmcmFnGAMgASgJEhQKDGljZV9wYXNzd29yZBgEIAEoCRITCgtmaW5nZXJwcmludBgFIAEoDBINCgVrZXllZBgGIAEoCBINCgVzc3JjcxgHIAMoDRIPCgdjb25maXJtGAggASgIEi4KC2ljZV9zZXJ2ZXJzGAkgAygLMhkubGFudGVybi5zaWduYWwuSWNlU2VydmVyEhoKEnRyYW5zcG9ydF9zZXF1ZW5jZRgKIAEoDRISCgpzdWNjZXNzaW9uGAsgASgMIj8KCUljZVNlcnZlchIMCgR1cmxzGAEgAygJEhAKCHVzZXJuYW1lGAIgASgJEhIKCmNyZWRlbnRpYWwYAyABKAkiGAoHQ29uZmlybRINCgVzc3JjcxgBIAMoDSJlCgdSZXF1ZXN0Eg8KB2NvdW50ZXIYASABKAQSEgoKYXR0YWNobWVudBgCIAEoDRINCgVyZXRyeRgDIAEoCBImCgZjaGFuZ2UYBCABKAsyFi5sYW50ZXJuLnNpZ25hbC5DaGFuZ2UiTwoHUmVmdXNhbBIPCgdjb3VudGVyGAEgASgEEiQKBWVycm9yGAIgASgLMhUubGFudGVybi5zaWduYWwuRXJyb3ISDQoFZmluYWwYAyABKAgiSgoERmVlZBINCgVmaXJzdBgBIAEoBBIMCgRsYXN0GAIgASgEEiUKBmV2ZW50cxgDIAMoCzIVLmxhbnRlcm4uc2lnbmFsLkV2ZW50IhUKBFBpbmcSDQoFbm9uY2UYASABKAQiJAoFUmVhY2gSDQoFZXBvY2gYASABKAQSDAoEbG9zdBgCIAEoCCInCgZSZXBvcnQSDQoFZXBvY2gYASABKAQSDgoGZ2FwX21zGAIgASgNIhkKB1RhbGtlcnMSDgoGdHJhY2tzGAEgAygNIicKBkRlbWFuZBINCgV0cmFjaxgBIAEoDRIOCgZsYXllcnMYAiABKA0iGAoGUGF1c2VkEg4KBnRyYWNrcxgBIAMoDSKmAQoHV2FpdGluZxIuCgZyZWFzb24YASABKA4yHi5sYW50ZXJuLnNpZ25hbC5XYWl0aW5nLlJlYXNvbhIPCgdtZXNzYWdlGAIgASgJEg4KBmZvcl9tcxgDIAEoDSJKCgZSZWFzb24SFgoSUkVBU09OX1VOU1BFQ0lGSUVEEAASEQoNUkVBU09OX09VVEFHRRABEhUKEVJFQVNPTl9RVUFSQU5USU5FEAIiDgoMVHJ5RWxzZXdoZXJlQi9aLWdpdGh1Yi5jb20vbGFudGVybndvcmsvbGFudGVybi9wcm90by9zaWduYWxwYmIGcHJvdG8z", [file_signalpb_room]);
+  fileDesc("ChVzaWduYWxwYi9zaWduYWwucHJvdG8SDmxhbnRlcm4uc2lnbmFsIpIDCg1DbGllbnRNZXNzYWdlEiQKBGpvaW4YASABKAsyFC5sYW50ZXJuLnNpZ25hbC5Kb2luSAASKAoGcmVzdW1lGAIgASgLMhYubGFudGVybi5zaWduYWwuUmVzdW1lSAASKgoHcmVxdWVzdBgDIAEoCzIXLmxhbnRlcm4uc2lnbmFsLlJlcXVlc3RIABIkCgRwaW5nGAQgASgLMhQubGFudGVybi5zaWduYWwuUGluZ0gAEioKB2NvbmZpcm0YBSABKAsyFy5sYW50ZXJuLnNpZ25hbC5Db25maXJtSAASJgoFcmVhY2gYBiABKAsyFS5sYW50ZXJuLnNpZ25hbC5SZWFjaEgAEigKBnJlcG9ydBgHIAEoCzIWLmxhbnRlcm4uc2lnbmFsLlJlcG9ydEgAEi0KBWxvc3N5GAggASgLMhwubGFudGVybi5zaWduYWwuTG9zc3lNZXNzYWdlSAASKgoHaGVhcmluZxgJIAEoCzIXLmxhbnRlcm4uc2lnbmFsLkhlYXJpbmdIAEIGCgRraW5kIt8ECg1TZXJ2ZXJNZXNzYWdlEg0KBWVwb2NoGAEgASgEEiwKCGF0dGFjaGVkGAIgASgLMhgubGFudGVybi5zaWduYWwuQXR0YWNoZWRIABImCgVyb3V0ZRgDIAEoCzIVLmxhbnRlcm4uc2lnbmFsLlJvdXRlSAASJAoEZmVlZBgEIAEoCzIULmxhbnRlcm4uc2lnbmFsLkZlZWRIABIqCgdyZWZ1c2FsGAUgASgLMhcubGFudGVybi5zaWduYWwuUmVmdXNhbEgAEiQKBHBvbmcYBiABKAsyFC5sYW50ZXJuLnNpZ25hbC5QaW5nSAASKgoHdGFsa2VycxgHIAEoCzIXLmxhbnRlcm4uc2lnbmFsLlRhbGtlcnNIABIoCgZkZW1hbmQYCCABKAsyFi5sYW50ZXJuLnNpZ25hbC5EZW1hbmRIABIoCgZwYXVzZWQYCiABKAsyFi5sYW50ZXJuLnNpZ25hbC5QYXVzZWRIABIqCgd3YWl0aW5nGAsgASgLMhcubGFudGVybi5zaWduYWwuV2FpdGluZ0gAEjUKDXRyeV9lbHNld2hlcmUYDCABKAsyHC5sYW50ZXJuLnNpZ25hbC5UcnlFbHNld2hlcmVIABItCgVsb3NzeRgNIAEoCzIcLmxhbnRlcm4uc2lnbmFsLkxvc3N5TWVzc2FnZUgAEi4KCXF1YWxpdGllcxgOIAEoCzIZLmxhbnRlcm4uc2lnbmFsLlF1YWxpdGllc0gAEicKBmNsb3NlZBgJIAEoCzIVLmxhbnRlcm4uc2lnbmFsLkVycm9ySABCBgoEa2luZCJiCgRKb2luEg0KBXRva2VuGAEgASgJEg4KBnNlY3JldBgCIAEoDBIsCgl0cmFuc3BvcnQYAyABKAsyGS5sYW50ZXJuLnNpZ25hbC5UcmFuc3BvcnQSDQoFcmV0cnkYBCABKAgilwEKBlJlc3VtZRIMCgRyb29tGAEgASgJEhMKC3BhcnRpY2lwYW50GAIgASgNEg4KBnNlY3JldBgDIAEoDBIQCghwb3NpdGlvbhgEIAEoBBIOCgZ0aWNrZXQYBSABKAwSDQoFc3NyY3MYBiADKA0SGgoSdHJhbnNwb3J0X3NlcXVlbmNlGAcgASgNEg0KBXByb2JlGAggASgIIukBCghBdHRhY2hlZBISCgphdHRhY2htZW50GAEgASgNEgwKBHJvb20YAiABKAkSEwoLcGFydGljaXBhbnQYAyABKA0SDgoGd29ya2VyGAQgASgJEg4KBnRpY2tldBgFIAEoDBImCgZyb3N0ZXIYBiABKAsyFi5sYW50ZXJuLnNpZ25hbC5Sb3N0ZXISJAoFcm91dGUYByABKAsyFS5sYW50ZXJuLnNpZ25hbC5Sb3V0ZRIQCghzZWFtbGVzcxgIIAEoCBImCgZncmFudHMYCSABKAsyFi5sYW50ZXJuLnNpZ25hbC5HcmFudHMi+gEKBVJvdXRlEhEKCXRyYW5zcG9ydBgBIAEoBBIRCglhZGRyZXNzZXMYAiADKAkSEQoJaWNlX3VmcmFnGAMgASgJEhQKDGljZV9wYXNzd29yZBgEIAEoCRITCgtmaW5nZXJwcmludBgFIAEoDBINCgVrZXllZBgGIAEoCBINCgVzc3JjcxgHIAMoDRIPCgdjb25maXJtGAggASgIEi4KC2ljZV9zZXJ2ZXJzGAkgAygLMhkubGFudGVybi5zaWduYWwuSWNlU2VydmVyEhoKEnRyYW5zcG9ydF9zZXF1ZW5jZRgKIAEoDRISCgpzdWNjZXNzaW9uGAsgASgMIj8KCUljZVNlcnZlchIMCgR1cmxzGAEgAygJEhAKCHVzZXJuYW1lGAIgASgJEhIKCmNyZWRlbnRpYWwYAyABKAkiGAoHQ29uZmlybRINCgVzc3JjcxgBIAMoDSJlCgdSZXF1ZXN0Eg8KB2NvdW50ZXIYASABKAQSEgoKYXR0YWNobWVudBgCIAEoDRINCgVyZXRyeRgDIAEoCBImCgZjaGFuZ2UYBCABKAsyFi5sYW50ZXJuLnNpZ25hbC5DaGFuZ2UiTwoHUmVmdXNhbBIPCgdjb3VudGVyGAEgASgEEiQKBWVycm9yGAIgASgLMhUubGFudGVybi5zaWduYWwuRXJyb3ISDQoFZmluYWwYAyABKAgiSgoERmVlZBINCgVmaXJzdBgBIAEoBBIMCgRsYXN0GAIgASgEEiUKBmV2ZW50cxgDIAMoCzIVLmxhbnRlcm4uc2lnbmFsLkV2ZW50IhUKBFBpbmcSDQoFbm9uY2UYASABKAQiJAoFUmVhY2gSDQoFZXBvY2gYASABKAQSDAoEbG9zdBgCIAEoCCInCgZSZXBvcnQSDQoFZXBvY2gYASABKAQSDgoGZ2FwX21zGAIgASgNIhkKB1RhbGtlcnMSDgoGdHJhY2tzGAEgAygNIicKBkRlbWFuZBINCgV0cmFjaxgBIAEoDRIOCgZsYXllcnMYAiABKA0iGAoGUGF1c2VkEg4KBnRyYWNrcxgBIAMoDSKmAQoHV2FpdGluZxIuCgZyZWFzb24YASABKA4yHi5sYW50ZXJuLnNpZ25hbC5XYWl0aW5nLlJlYXNvbhIPCgdtZXNzYWdlGAIgASgJEg4KBmZvcl9tcxgDIAEoDSJKCgZSZWFzb24SFgoSUkVBU09OX1VOU1BFQ0lGSUVEEAASEQoNUkVBU09OX09VVEFHRRABEhUKEVJFQVNPTl9RVUFSQU5USU5FEAIiDgoMVHJ5RWxzZXdoZXJlIkUKDExvc3N5TWVzc2FnZRINCgV0b3BpYxgBIAEoCRIMCgRkYXRhGAIgASgMEgoKAnRvGAMgASgNEgwKBGZyb20YBCABKA0iOwoHSGVhcmluZxIUCgd0YWxrZXJzGAEgASgNSACIAQESDgoGcGlubmVkGAIgAygNQgoKCF90YWxrZXJzIjoKCVF1YWxpdGllcxItCgxwYXJ0aWNpcGFudHMYASADKAsyFy5sYW50ZXJuLnNpZ25hbC5RdWFsaXR5IpwBCgdRdWFsaXR5EhMKC3BhcnRpY2lwYW50GAEgASgNEiwKBWxldmVsGAIgASgOMh0ubGFudGVybi5zaWduYWwuUXVhbGl0eS5MZXZlbCJOCgVMZXZlbBIVChFMRVZFTF9VTlNQRUNJRklFRBAAEg4KCkxFVkVMX0ZBSVIQARIOCgpMRVZFTF9QT09SEAISDgoKTEVWRUxfQVdBWRADQi9aLWdpdGh1Yi5jb20vbGFudGVybndvcmsvbGFudGVybi9wcm90by9zaWduYWxwYmIGcHJvdG8z", [file_signalpb_room]);
 
 /**
  * The first message on a connection is a Join or a Resume.
@@ -68,6 +68,18 @@ export type ClientMessage = Message<"lantern.signal.ClientMessage"> & {
      */
     value: Report;
     case: "report";
+  } | {
+    /**
+     * @generated from field: lantern.signal.LossyMessage lossy = 8;
+     */
+    value: LossyMessage;
+    case: "lossy";
+  } | {
+    /**
+     * @generated from field: lantern.signal.Hearing hearing = 9;
+     */
+    value: Hearing;
+    case: "hearing";
   } | { case: undefined; value?: undefined };
 };
 
@@ -152,6 +164,18 @@ export type ServerMessage = Message<"lantern.signal.ServerMessage"> & {
      */
     value: TryElsewhere;
     case: "tryElsewhere";
+  } | {
+    /**
+     * @generated from field: lantern.signal.LossyMessage lossy = 13;
+     */
+    value: LossyMessage;
+    case: "lossy";
+  } | {
+    /**
+     * @generated from field: lantern.signal.Qualities qualities = 14;
+     */
+    value: Qualities;
+    case: "qualities";
   } | {
     /**
      * The last message on a connection.
@@ -389,8 +413,8 @@ export type Route = Message<"lantern.signal.Route"> & {
   keyed: boolean;
 
   /**
-   * Each slot's SSRC: three audio slots, then the video slots. A video slot's
-   * RTX stream is its SSRC plus one. A slot's SSRC only ever rises.
+   * Each slot's SSRC: the transport's audio slots, then its video slots. A video
+   * slot's RTX stream is its SSRC plus one. A slot's SSRC only ever rises.
    *
    * @generated from field: repeated uint32 ssrcs = 7;
    */
@@ -795,4 +819,153 @@ export type TryElsewhere = Message<"lantern.signal.TryElsewhere"> & {
  */
 export const TryElsewhereSchema: GenMessage<TryElsewhere> = /*@__PURE__*/
   messageDesc(file_signalpb_signal, 18);
+
+/**
+ * LossyMessage carries an application's bytes that are soon out of date, such as
+ * a cursor. It is not logged, has no answer, and may be dropped on the way.
+ *
+ * @generated from message lantern.signal.LossyMessage
+ */
+export type LossyMessage = Message<"lantern.signal.LossyMessage"> & {
+  /**
+   * @generated from field: string topic = 1;
+   */
+  topic: string;
+
+  /**
+   * @generated from field: bytes data = 2;
+   */
+  data: Uint8Array;
+
+  /**
+   * The one recipient, or 0 for everybody else in the room.
+   *
+   * @generated from field: uint32 to = 3;
+   */
+  to: number;
+
+  /**
+   * The worker sets it.
+   *
+   * @generated from field: uint32 from = 4;
+   */
+  from: number;
+};
+
+/**
+ * Describes the message lantern.signal.LossyMessage.
+ * Use `create(LossyMessageSchema)` to create a new message.
+ */
+export const LossyMessageSchema: GenMessage<LossyMessage> = /*@__PURE__*/
+  messageDesc(file_signalpb_signal, 19);
+
+/**
+ * Hearing says what a participant's audio slots carry. It is not logged: each
+ * replaces the last, and a client repeats it after every Attached.
+ *
+ * @generated from message lantern.signal.Hearing
+ */
+export type Hearing = Message<"lantern.signal.Hearing"> & {
+  /**
+   * How many of the loudest talkers are heard. Unset, as many as there are free slots.
+   *
+   * @generated from field: optional uint32 talkers = 1;
+   */
+  talkers?: number | undefined;
+
+  /**
+   * Audio tracks that are heard however quiet they are. Each takes a slot.
+   *
+   * @generated from field: repeated uint32 pinned = 2;
+   */
+  pinned: number[];
+};
+
+/**
+ * Describes the message lantern.signal.Hearing.
+ * Use `create(HearingSchema)` to create a new message.
+ */
+export const HearingSchema: GenMessage<Hearing> = /*@__PURE__*/
+  messageDesc(file_signalpb_signal, 20);
+
+/**
+ * Qualities lists the participants whose connection is not good. Each replaces
+ * the last, and an Attached empties the list.
+ *
+ * @generated from message lantern.signal.Qualities
+ */
+export type Qualities = Message<"lantern.signal.Qualities"> & {
+  /**
+   * @generated from field: repeated lantern.signal.Quality participants = 1;
+   */
+  participants: Quality[];
+};
+
+/**
+ * Describes the message lantern.signal.Qualities.
+ * Use `create(QualitiesSchema)` to create a new message.
+ */
+export const QualitiesSchema: GenMessage<Qualities> = /*@__PURE__*/
+  messageDesc(file_signalpb_signal, 21);
+
+/**
+ * @generated from message lantern.signal.Quality
+ */
+export type Quality = Message<"lantern.signal.Quality"> & {
+  /**
+   * @generated from field: uint32 participant = 1;
+   */
+  participant: number;
+
+  /**
+   * @generated from field: lantern.signal.Quality.Level level = 2;
+   */
+  level: Quality_Level;
+};
+
+/**
+ * Describes the message lantern.signal.Quality.
+ * Use `create(QualitySchema)` to create a new message.
+ */
+export const QualitySchema: GenMessage<Quality> = /*@__PURE__*/
+  messageDesc(file_signalpb_signal, 22);
+
+/**
+ * @generated from enum lantern.signal.Quality.Level
+ */
+export enum Quality_Level {
+  /**
+   * Good. Such a participant is not listed.
+   *
+   * @generated from enum value: LEVEL_UNSPECIFIED = 0;
+   */
+  UNSPECIFIED = 0,
+
+  /**
+   * Some packets are lost, or video is reduced.
+   *
+   * @generated from enum value: LEVEL_FAIR = 1;
+   */
+  FAIR = 1,
+
+  /**
+   * Many packets are lost, or video is paused.
+   *
+   * @generated from enum value: LEVEL_POOR = 2;
+   */
+  POOR = 2,
+
+  /**
+   * Nothing arrives from the participant, who may yet come back.
+   *
+   * @generated from enum value: LEVEL_AWAY = 3;
+   */
+  AWAY = 3,
+}
+
+/**
+ * Describes the enum lantern.signal.Quality.Level.
+ */
+export const Quality_LevelSchema: GenEnum<Quality_Level> = /*@__PURE__*/
+  enumDesc(file_signalpb_signal, 22, 0);
 
