@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lanternwork/lantern/internal/sim/check"
+	"github.com/lanternwork/lantern/internal/sim/cluster"
 	"github.com/lanternwork/lantern/internal/sim/load"
 	"github.com/lanternwork/lantern/internal/sim/scenario"
 	"github.com/lanternwork/lantern/internal/sim/share"
@@ -69,7 +70,7 @@ func (c *coordinator) run(own *share.Share, report *Report) error {
 	if err := c.play(faults); err != nil {
 		return err
 	}
-	if err := c.judge(faults, report); err != nil {
+	if err := c.judge(own.Cluster(), faults, report); err != nil {
 		return err
 	}
 	if unsettled != "" && report.status == 0 {
@@ -162,7 +163,7 @@ func (c *coordinator) play(faults *injector) error {
 	}
 }
 
-func (c *coordinator) judge(faults *injector, report *Report) error {
+func (c *coordinator) judge(servers *cluster.Cluster, faults *injector, report *Report) error {
 	if err := c.all("Stop"); err != nil {
 		return err
 	}
@@ -190,6 +191,8 @@ func (c *coordinator) judge(faults *injector, report *Report) error {
 		summary.Merge(&parts[i])
 	}
 	report.fill(summary.Report(c.Scenario, timeline), usages, c.Scenario.Duration)
+	report.Hosts = reportHosts(c.Hosts, servers, usages)
+	report.blameThefts()
 	return context.Cause(c.ctx)
 }
 

@@ -34,6 +34,8 @@ type Report struct {
 	RSS map[string]float64 `json:"peak_rss_mb,omitempty"`
 	// PacketsPerCPU counts the time of workers and gateways.
 	PacketsPerCPU float64 `json:"packets_per_cpu_s"`
+	// Hosts are in the order of the command line.
+	Hosts []HostReport `json:"hosts,omitempty"`
 
 	status int
 }
@@ -69,6 +71,7 @@ func (r *Report) Summary() string {
 		r.writeFaults(table)
 		_ = table.Flush()
 		r.writeViolations(&text)
+		r.writeIncidents(&text)
 	}
 	if r.Logs != "" {
 		say(&text, "\nLogs are in %s", r.Logs)
@@ -125,6 +128,7 @@ func (r *Report) writeFigures(w io.Writer) {
 	for _, role := range meteredRoles {
 		say(w, "  %s\t%.1f CPU-seconds, %.0f MiB", role, r.CPU[role], r.RSS[role])
 	}
+	r.writeHosts(w)
 	say(w, "\nIn milliseconds\tcount\tp50\tp99\tp99.9\tmax\t")
 	writeDistribution(w, "join", r.Join)
 	writeDistribution(w, "change acknowledged", r.ChangeAck)

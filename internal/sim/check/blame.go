@@ -36,9 +36,15 @@ func (t *trial) judgeGaps(p *Participant, gaps []gap) {
 		for _, stall := range t.stalls {
 			stalled = max(stalled, g.overlap(stall))
 		}
+		incident := Incident{
+			Kind: kind, AtMs: millis(g.From - t.measured.From), Workers: t.workers(g.Span),
+			People: 1, LongestMs: millis(g.length), Gateways: map[string]int{p.gatewayAt(g.From): 1},
+		}
 		if _, limit := t.blame(g); g.length-stalled < limit {
 			t.summary.Stalled++
+			incident.Stalled++
 		}
+		t.summary.Incidents.add(incident)
 		p.found(kind, g.From, "%v, %s; %s; the generator stalled for %.0f ms of it", g, when, t.owners(g.Span), millis(stalled))
 	}
 }
@@ -70,4 +76,16 @@ func (t *trial) owners(s Span) (text string) {
 		}
 	}
 	return text
+}
+
+// workers lists those that had the room during a span.
+func (t *trial) workers(s Span) (names []string) {
+	for _, epochSpan := range t.room.epochSpans {
+		if at := epochSpan.since(); at <= s.From {
+			names = []string{epochSpan.worker}
+		} else if at <= s.To {
+			names = append(names, epochSpan.worker)
+		}
+	}
+	return names
 }

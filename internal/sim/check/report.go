@@ -19,6 +19,8 @@ type Report struct {
 	Violations   map[Kind]int `json:"violations"`
 	// Examples has the first few violations of each kind.
 	Examples []Violation `json:"examples"`
+	// Incidents groups the gaps that are violations, the largest first.
+	Incidents []*Incident `json:"incidents,omitempty"`
 	Figures
 	GeneratorLag Distribution       `json:"generator_lag_ms"`
 	Groups       map[string]Figures `json:"groups"`
@@ -124,6 +126,7 @@ func (s *Summary) Report(played *scenario.Scenario, timeline Timeline) *Report {
 	r := &Report{
 		Violations:   map[Kind]int{},
 		Examples:     []Violation{},
+		Incidents:    s.Incidents.largest(),
 		GeneratorLag: s.Lag.Distribution(),
 		Groups:       map[string]Figures{},
 	}

@@ -11,6 +11,8 @@ type Summary struct {
 	// Stalled counts the gaps among the findings that would have been within
 	// their limit but for a stall of the generator itself.
 	Stalled int
+	// Incidents groups the gaps among the findings.
+	Incidents incidents
 	// Misjudged has an example for each healthy worker that was declared failed.
 	Misjudged map[string]Violation
 	// Present is, for each second of measured time, how many had a live session.
@@ -110,6 +112,9 @@ func (s *Summary) Merge(other *Summary) {
 	}
 	s.Findings.merge(other.Findings, 0)
 	s.Stalled += other.Stalled
+	for _, incident := range other.Incidents {
+		s.Incidents.add(*incident)
+	}
 	for worker, v := range other.Misjudged {
 		put(&s.Misjudged, worker, v)
 	}

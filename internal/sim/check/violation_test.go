@@ -392,6 +392,13 @@ func TestPlantedBugs(t *testing.T) {
 					t.Errorf("%s found: %v; all: %v", kind, found, report.Examples)
 				}
 			}
+			grouped := 0
+			for _, incident := range report.Incidents {
+				grouped += incident.People
+			}
+			if v := report.Violations; grouped != v[check.SlowDrain]+v[check.BystanderHit]+v[check.UnexplainedGap] {
+				t.Errorf("incidents have %d gaps of %v", grouped, v)
+			}
 			if want := min(len(p.want), 1); report.ExitCode() != want || report.Unauthenticated != 0 {
 				t.Errorf("exit code %d, want %d; %d datagrams not authenticated", report.ExitCode(), want, report.Unauthenticated)
 			}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"github.com/shirou/gopsutil/v4/cpu"
+
 	"github.com/lanternwork/lantern/internal/sim/cluster"
 	"github.com/lanternwork/lantern/internal/sim/scenario"
 )
@@ -18,6 +20,7 @@ type Usage struct {
 	CPU map[string]time.Duration
 	// Resident sums each process's peak, in bytes.
 	Resident map[string]uint64
+	Machine  Machine
 }
 
 // account follows one process, across its restarts.
@@ -30,7 +33,11 @@ type account struct {
 // meter samples this host's processes through the measured time.
 func (s *Share) meter() Usage {
 	accounts := map[any]*account{}
+	var machine machineMeter
 	sample := func(opening bool) {
+		if cores, err := cpu.Times(true); err == nil {
+			machine.sample(time.Since(s.start), cores)
+		}
 		book := func(key any, role string, usage cluster.Usage, err error) {
 			if err != nil {
 				return // It is exiting. The next sample has its whole run.
@@ -62,7 +69,7 @@ func (s *Share) meter() Usage {
 		more = Sleep(measured, sampleEvery)
 	}
 
-	total := Usage{CPU: map[string]time.Duration{}, Resident: map[string]uint64{}}
+	total := Usage{CPU: map[string]time.Duration{}, Resident: map[string]uint64{}, Machine: machine.machine()}
 	for _, a := range accounts {
 		total.CPU[a.role] += a.last - a.first
 		total.Resident[a.role] += a.peak
