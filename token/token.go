@@ -15,6 +15,7 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 
 	"github.com/lanternwork/lantern/internal/names"
+	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 // MinSecret is the length of the shortest signing secret (RFC 7518, section 3.2).
@@ -45,12 +46,28 @@ type Grants struct {
 	// Message allows sending app messages. If it is nil, they are allowed with
 	// any of Publish, Subscribe and Moderate. Write new(false) to forbid them.
 	Message *bool `json:"message,omitempty"`
-	// Moderate allows muting and removing others, and changing or ending the room.
+	// Microphone, Camera and Screen narrow Publish. Write new(false) to forbid one.
+	Microphone *bool `json:"microphone,omitempty"`
+	Camera     *bool `json:"camera,omitempty"`
+	Screen     *bool `json:"screen,omitempty"`
+	// Hidden keeps the holder out of the roster, as suits a recorder. It rules out Publish.
+	Hidden bool `json:"hidden,omitempty"`
+	// Wait sends the holder to the waiting room, until a moderator or the app admits them.
+	Wait bool `json:"wait,omitempty"`
+	// Moderate allows admitting, muting and removing others, changing their grants, and changing or ending the room.
 	Moderate bool `json:"moderate,omitempty"`
 	// FullFeed adds other people's private events to the feed.
 	FullFeed bool `json:"full_feed,omitempty"`
 	// Admin allows the admin API: for the token's room, or all of it if the token names none.
 	Admin bool `json:"admin,omitempty"`
+}
+
+// Proto returns the grants as a room's roster and events show them.
+func (g Grants) Proto() *signalpb.Grants {
+	return &signalpb.Grants{
+		Publish: g.Publish, Subscribe: g.Subscribe, Moderate: g.Moderate, FullFeed: g.FullFeed, Message: g.Message,
+		Microphone: g.Microphone, Camera: g.Camera, Screen: g.Screen, Hidden: g.Hidden, Wait: g.Wait,
+	}
 }
 
 // Claims are a token's contents.
@@ -119,6 +136,8 @@ func (c Claims) check() error {
 		return errors.New("the token names no room")
 	case c.Identity == "" && !c.Grants.Admin:
 		return errors.New("the token names no identity (sub)")
+	case c.Grants.Hidden && c.Grants.Publish:
+		return errors.New("the token's grants have both hidden and publish, but nobody can send tracks unseen")
 	case c.Identity == "" || c.Room == "":
 		return nil // It joins nothing.
 	}

@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -22,12 +24,16 @@ func MayRead(g *signalpb.Grants) bool {
 	return MaySend(g) || g.GetSubscribe() || g.GetModerate() || g.GetFullFeed()
 }
 
-// Explicit returns grants with nothing left to be implied.
+// Explicit returns grants in which the right to send messages is stated, and not implied.
 func Explicit(g *signalpb.Grants) *signalpb.Grants {
-	return &signalpb.Grants{
-		Publish: g.GetPublish(), Subscribe: g.GetSubscribe(), Moderate: g.GetModerate(), FullFeed: g.GetFullFeed(), Message: new(MaySend(g)),
-	}
+	explicit := &signalpb.Grants{}
+	proto.Merge(explicit, g)
+	explicit.Message = new(MaySend(g))
+	return explicit
 }
+
+// Hidden reports whether a participant is left out of rosters.
+func Hidden(p *signalpb.Participant) bool { return p.GetGrants().GetHidden() }
 
 // lockedKey returns the first key of a change that the app's server has set, in
 // the holder's token or through the admin API.

@@ -23,7 +23,8 @@ const (
 	MaxMetadata     = 16 << 10
 	MaxMessage      = 16 << 10 // Topic and data, together.
 	MaxVideoSlots   = 32
-	MaxTracks       = 8 // For each participant.
+	MaxAudioSlots   = 32 // Besides those of the loudest talkers.
+	MaxTracks       = 8  // For each participant.
 	MaxLayers       = 3
 	MaxRemovals     = 10000
 	// MaxLabel bounds a MID or RID; it is what a one-byte header extension holds.
@@ -34,6 +35,11 @@ const (
 	// SecretSize is the length of a resume secret.
 	SecretSize = 32
 )
+
+// Slots returns how many slots a transport fills by subscription: video, and then audio.
+func Slots(t *signalpb.Transport) uint32 {
+	return min(t.GetVideoSlots(), MaxVideoSlots) + min(t.GetAudioSlots(), MaxAudioSlots)
+}
 
 // Worth ranks a publisher's SSRCs when there are over MaxInbound: the longest silent is
 // forgotten first, but one of a present track only after all others. A browser does

@@ -31,6 +31,8 @@ const (
 	Source_SOURCE_MICROPHONE  Source = 1
 	Source_SOURCE_CAMERA      Source = 2
 	Source_SOURCE_SCREEN      Source = 3
+	// The sound of a shared screen, which may be stereo.
+	Source_SOURCE_SCREEN_AUDIO Source = 4
 )
 
 // Enum value maps for Source.
@@ -40,12 +42,14 @@ var (
 		1: "SOURCE_MICROPHONE",
 		2: "SOURCE_CAMERA",
 		3: "SOURCE_SCREEN",
+		4: "SOURCE_SCREEN_AUDIO",
 	}
 	Source_value = map[string]int32{
-		"SOURCE_UNSPECIFIED": 0,
-		"SOURCE_MICROPHONE":  1,
-		"SOURCE_CAMERA":      2,
-		"SOURCE_SCREEN":      3,
+		"SOURCE_UNSPECIFIED":  0,
+		"SOURCE_MICROPHONE":   1,
+		"SOURCE_CAMERA":       2,
+		"SOURCE_SCREEN":       3,
+		"SOURCE_SCREEN_AUDIO": 4,
 	}
 )
 
@@ -128,6 +132,61 @@ func (Codec) EnumDescriptor() ([]byte, []int) {
 	return file_signalpb_room_proto_rawDescGZIP(), []int{1}
 }
 
+type Guest_State int32
+
+const (
+	Guest_STATE_UNSPECIFIED Guest_State = 0
+	Guest_STATE_WAITING     Guest_State = 1
+	Guest_STATE_ADMITTED    Guest_State = 2
+	Guest_STATE_DENIED      Guest_State = 3
+	Guest_STATE_LEFT        Guest_State = 4
+)
+
+// Enum value maps for Guest_State.
+var (
+	Guest_State_name = map[int32]string{
+		0: "STATE_UNSPECIFIED",
+		1: "STATE_WAITING",
+		2: "STATE_ADMITTED",
+		3: "STATE_DENIED",
+		4: "STATE_LEFT",
+	}
+	Guest_State_value = map[string]int32{
+		"STATE_UNSPECIFIED": 0,
+		"STATE_WAITING":     1,
+		"STATE_ADMITTED":    2,
+		"STATE_DENIED":      3,
+		"STATE_LEFT":        4,
+	}
+)
+
+func (x Guest_State) Enum() *Guest_State {
+	p := new(Guest_State)
+	*p = x
+	return p
+}
+
+func (x Guest_State) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Guest_State) Descriptor() protoreflect.EnumDescriptor {
+	return file_signalpb_room_proto_enumTypes[2].Descriptor()
+}
+
+func (Guest_State) Type() protoreflect.EnumType {
+	return &file_signalpb_room_proto_enumTypes[2]
+}
+
+func (x Guest_State) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Guest_State.Descriptor instead.
+func (Guest_State) EnumDescriptor() ([]byte, []int) {
+	return file_signalpb_room_proto_rawDescGZIP(), []int{6, 0}
+}
+
 type Leave_Reason int32
 
 const (
@@ -167,11 +226,11 @@ func (x Leave_Reason) String() string {
 }
 
 func (Leave_Reason) Descriptor() protoreflect.EnumDescriptor {
-	return file_signalpb_room_proto_enumTypes[2].Descriptor()
+	return file_signalpb_room_proto_enumTypes[3].Descriptor()
 }
 
 func (Leave_Reason) Type() protoreflect.EnumType {
-	return &file_signalpb_room_proto_enumTypes[2]
+	return &file_signalpb_room_proto_enumTypes[3]
 }
 
 func (x Leave_Reason) Number() protoreflect.EnumNumber {
@@ -180,7 +239,7 @@ func (x Leave_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Leave_Reason.Descriptor instead.
 func (Leave_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{11, 0}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{18, 0}
 }
 
 type End_Reason int32
@@ -221,11 +280,11 @@ func (x End_Reason) String() string {
 }
 
 func (End_Reason) Descriptor() protoreflect.EnumDescriptor {
-	return file_signalpb_room_proto_enumTypes[3].Descriptor()
+	return file_signalpb_room_proto_enumTypes[4].Descriptor()
 }
 
 func (End_Reason) Type() protoreflect.EnumType {
-	return &file_signalpb_room_proto_enumTypes[3]
+	return &file_signalpb_room_proto_enumTypes[4]
 }
 
 func (x End_Reason) Number() protoreflect.EnumNumber {
@@ -234,7 +293,7 @@ func (x End_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use End_Reason.Descriptor instead.
 func (End_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{15, 0}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{22, 0}
 }
 
 type Error_Code int32
@@ -303,11 +362,11 @@ func (x Error_Code) String() string {
 }
 
 func (Error_Code) Descriptor() protoreflect.EnumDescriptor {
-	return file_signalpb_room_proto_enumTypes[4].Descriptor()
+	return file_signalpb_room_proto_enumTypes[5].Descriptor()
 }
 
 func (Error_Code) Type() protoreflect.EnumType {
-	return &file_signalpb_room_proto_enumTypes[4]
+	return &file_signalpb_room_proto_enumTypes[5]
 }
 
 func (x Error_Code) Number() protoreflect.EnumNumber {
@@ -316,7 +375,7 @@ func (x Error_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Error_Code.Descriptor instead.
 func (Error_Code) EnumDescriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{20, 0}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{27, 0}
 }
 
 // Roster is a room's public state at one log position.
@@ -328,7 +387,8 @@ type Roster struct {
 	Tracks       []*Track               `protobuf:"bytes,4,rep,name=tracks,proto3" json:"tracks,omitempty"`
 	// Tells this meeting from every other of the same name: the epoch in which it
 	// began. Ids mean something only within one life. 0 if an older worker began it.
-	Life          uint64 `protobuf:"varint,5,opt,name=life,proto3" json:"life,omitempty"`
+	Life          uint64  `protobuf:"varint,5,opt,name=life,proto3" json:"life,omitempty"`
+	Policy        *Policy `protobuf:"bytes,6,opt,name=policy,proto3" json:"policy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -398,14 +458,23 @@ func (x *Roster) GetLife() uint64 {
 	return 0
 }
 
+func (x *Roster) GetPolicy() *Policy {
+	if x != nil {
+		return x.Policy
+	}
+	return nil
+}
+
 type Participant struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Participant and track ids are never 0, and are not reused within a meeting.
 	Id uint32 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Unique in the room: a join under the same identity replaces the earlier one.
-	Identity      string            `protobuf:"bytes,2,opt,name=identity,proto3" json:"identity,omitempty"`
-	Name          string            `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
-	Attributes    map[string]string `protobuf:"bytes,4,rep,name=attributes,proto3" json:"attributes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Identity   string            `protobuf:"bytes,2,opt,name=identity,proto3" json:"identity,omitempty"`
+	Name       string            `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	Attributes map[string]string `protobuf:"bytes,4,rep,name=attributes,proto3" json:"attributes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Unset for somebody whom an older worker let in.
+	Grants        *Grants `protobuf:"bytes,5,opt,name=grants,proto3" json:"grants,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -468,6 +537,13 @@ func (x *Participant) GetAttributes() map[string]string {
 	return nil
 }
 
+func (x *Participant) GetGrants() *Grants {
+	if x != nil {
+		return x.Grants
+	}
+	return nil
+}
+
 type Grants struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Publish   bool                   `protobuf:"varint,1,opt,name=publish,proto3" json:"publish,omitempty"`
@@ -475,7 +551,15 @@ type Grants struct {
 	Moderate  bool                   `protobuf:"varint,3,opt,name=moderate,proto3" json:"moderate,omitempty"`
 	FullFeed  bool                   `protobuf:"varint,4,opt,name=full_feed,json=fullFeed,proto3" json:"full_feed,omitempty"`
 	// May send messages. If unset, any of publish, subscribe and moderate implies it.
-	Message       *bool `protobuf:"varint,5,opt,name=message,proto3,oneof" json:"message,omitempty"`
+	Message *bool `protobuf:"varint,5,opt,name=message,proto3,oneof" json:"message,omitempty"`
+	// False takes one source away from a publisher. Screen covers its sound too.
+	Microphone *bool `protobuf:"varint,6,opt,name=microphone,proto3,oneof" json:"microphone,omitempty"`
+	Camera     *bool `protobuf:"varint,7,opt,name=camera,proto3,oneof" json:"camera,omitempty"`
+	Screen     *bool `protobuf:"varint,8,opt,name=screen,proto3,oneof" json:"screen,omitempty"`
+	// Is in no roster, joins and leaves unannounced, and cannot publish.
+	Hidden bool `protobuf:"varint,9,opt,name=hidden,proto3" json:"hidden,omitempty"`
+	// Goes through the waiting room, whatever the room's policy.
+	Wait          bool `protobuf:"varint,10,opt,name=wait,proto3" json:"wait,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -545,6 +629,551 @@ func (x *Grants) GetMessage() bool {
 	return false
 }
 
+func (x *Grants) GetMicrophone() bool {
+	if x != nil && x.Microphone != nil {
+		return *x.Microphone
+	}
+	return false
+}
+
+func (x *Grants) GetCamera() bool {
+	if x != nil && x.Camera != nil {
+		return *x.Camera
+	}
+	return false
+}
+
+func (x *Grants) GetScreen() bool {
+	if x != nil && x.Screen != nil {
+		return *x.Screen
+	}
+	return false
+}
+
+func (x *Grants) GetHidden() bool {
+	if x != nil {
+		return x.Hidden
+	}
+	return false
+}
+
+func (x *Grants) GetWait() bool {
+	if x != nil {
+		return x.Wait
+	}
+	return false
+}
+
+// GrantsChange sets some of a participant's grants, and leaves the others.
+type GrantsChange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Participant   uint32                 `protobuf:"varint,1,opt,name=participant,proto3" json:"participant,omitempty"`
+	Publish       *bool                  `protobuf:"varint,2,opt,name=publish,proto3,oneof" json:"publish,omitempty"`
+	Subscribe     *bool                  `protobuf:"varint,3,opt,name=subscribe,proto3,oneof" json:"subscribe,omitempty"`
+	Moderate      *bool                  `protobuf:"varint,4,opt,name=moderate,proto3,oneof" json:"moderate,omitempty"`
+	Message       *bool                  `protobuf:"varint,5,opt,name=message,proto3,oneof" json:"message,omitempty"`
+	Microphone    *bool                  `protobuf:"varint,6,opt,name=microphone,proto3,oneof" json:"microphone,omitempty"`
+	Camera        *bool                  `protobuf:"varint,7,opt,name=camera,proto3,oneof" json:"camera,omitempty"`
+	Screen        *bool                  `protobuf:"varint,8,opt,name=screen,proto3,oneof" json:"screen,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GrantsChange) Reset() {
+	*x = GrantsChange{}
+	mi := &file_signalpb_room_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GrantsChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GrantsChange) ProtoMessage() {}
+
+func (x *GrantsChange) ProtoReflect() protoreflect.Message {
+	mi := &file_signalpb_room_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GrantsChange.ProtoReflect.Descriptor instead.
+func (*GrantsChange) Descriptor() ([]byte, []int) {
+	return file_signalpb_room_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *GrantsChange) GetParticipant() uint32 {
+	if x != nil {
+		return x.Participant
+	}
+	return 0
+}
+
+func (x *GrantsChange) GetPublish() bool {
+	if x != nil && x.Publish != nil {
+		return *x.Publish
+	}
+	return false
+}
+
+func (x *GrantsChange) GetSubscribe() bool {
+	if x != nil && x.Subscribe != nil {
+		return *x.Subscribe
+	}
+	return false
+}
+
+func (x *GrantsChange) GetModerate() bool {
+	if x != nil && x.Moderate != nil {
+		return *x.Moderate
+	}
+	return false
+}
+
+func (x *GrantsChange) GetMessage() bool {
+	if x != nil && x.Message != nil {
+		return *x.Message
+	}
+	return false
+}
+
+func (x *GrantsChange) GetMicrophone() bool {
+	if x != nil && x.Microphone != nil {
+		return *x.Microphone
+	}
+	return false
+}
+
+func (x *GrantsChange) GetCamera() bool {
+	if x != nil && x.Camera != nil {
+		return *x.Camera
+	}
+	return false
+}
+
+func (x *GrantsChange) GetScreen() bool {
+	if x != nil && x.Screen != nil {
+		return *x.Screen
+	}
+	return false
+}
+
+// Granted has all of a participant's grants after a change. Without subscribe its
+// slots are cleared. Further events mute or end the tracks that it may no longer send.
+type Granted struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Participant   uint32                 `protobuf:"varint,1,opt,name=participant,proto3" json:"participant,omitempty"`
+	Grants        *Grants                `protobuf:"bytes,2,opt,name=grants,proto3" json:"grants,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Granted) Reset() {
+	*x = Granted{}
+	mi := &file_signalpb_room_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Granted) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Granted) ProtoMessage() {}
+
+func (x *Granted) ProtoReflect() protoreflect.Message {
+	mi := &file_signalpb_room_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Granted.ProtoReflect.Descriptor instead.
+func (*Granted) Descriptor() ([]byte, []int) {
+	return file_signalpb_room_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Granted) GetParticipant() uint32 {
+	if x != nil {
+		return x.Participant
+	}
+	return 0
+}
+
+func (x *Granted) GetGrants() *Grants {
+	if x != nil {
+		return x.Grants
+	}
+	return nil
+}
+
+// Policy says who may join. A change sets the fields that it has, and an event has
+// them all. Moderators and hidden participants are exempt.
+type Policy struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only those who have been in the meeting may join.
+	Locked *bool `protobuf:"varint,1,opt,name=locked,proto3,oneof" json:"locked,omitempty"`
+	// 0 means no limit of the room's own. Hidden participants do not count.
+	MaxParticipants *uint32 `protobuf:"varint,2,opt,name=max_participants,json=maxParticipants,proto3,oneof" json:"max_participants,omitempty"`
+	// Newcomers wait until they are admitted.
+	WaitingRoom   *bool `protobuf:"varint,3,opt,name=waiting_room,json=waitingRoom,proto3,oneof" json:"waiting_room,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Policy) Reset() {
+	*x = Policy{}
+	mi := &file_signalpb_room_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Policy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Policy) ProtoMessage() {}
+
+func (x *Policy) ProtoReflect() protoreflect.Message {
+	mi := &file_signalpb_room_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Policy.ProtoReflect.Descriptor instead.
+func (*Policy) Descriptor() ([]byte, []int) {
+	return file_signalpb_room_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Policy) GetLocked() bool {
+	if x != nil && x.Locked != nil {
+		return *x.Locked
+	}
+	return false
+}
+
+func (x *Policy) GetMaxParticipants() uint32 {
+	if x != nil && x.MaxParticipants != nil {
+		return *x.MaxParticipants
+	}
+	return 0
+}
+
+func (x *Policy) GetWaitingRoom() bool {
+	if x != nil && x.WaitingRoom != nil {
+		return *x.WaitingRoom
+	}
+	return false
+}
+
+// Guest is somebody in the waiting room, who has not joined and sees nothing of the meeting.
+type Guest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Identity      string                 `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	State         Guest_State            `protobuf:"varint,3,opt,name=state,proto3,enum=lantern.signal.Guest_State" json:"state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Guest) Reset() {
+	*x = Guest{}
+	mi := &file_signalpb_room_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Guest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Guest) ProtoMessage() {}
+
+func (x *Guest) ProtoReflect() protoreflect.Message {
+	mi := &file_signalpb_room_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Guest.ProtoReflect.Descriptor instead.
+func (*Guest) Descriptor() ([]byte, []int) {
+	return file_signalpb_room_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Guest) GetIdentity() string {
+	if x != nil {
+		return x.Identity
+	}
+	return ""
+}
+
+func (x *Guest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Guest) GetState() Guest_State {
+	if x != nil {
+		return x.State
+	}
+	return Guest_STATE_UNSPECIFIED
+}
+
+// Admit lets a guest in. With deny it turns the guest away, which holds like a removal.
+type Admit struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Identity      string                 `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
+	Deny          bool                   `protobuf:"varint,2,opt,name=deny,proto3" json:"deny,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Admit) Reset() {
+	*x = Admit{}
+	mi := &file_signalpb_room_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Admit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Admit) ProtoMessage() {}
+
+func (x *Admit) ProtoReflect() protoreflect.Message {
+	mi := &file_signalpb_room_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Admit.ProtoReflect.Descriptor instead.
+func (*Admit) Descriptor() ([]byte, []int) {
+	return file_signalpb_room_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Admit) GetIdentity() string {
+	if x != nil {
+		return x.Identity
+	}
+	return ""
+}
+
+func (x *Admit) GetDeny() bool {
+	if x != nil {
+		return x.Deny
+	}
+	return false
+}
+
+// Connections is what a room's owner has measured of its participants.
+type Connections struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Connections   []*Connection          `protobuf:"bytes,1,rep,name=connections,proto3" json:"connections,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Connections) Reset() {
+	*x = Connections{}
+	mi := &file_signalpb_room_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Connections) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Connections) ProtoMessage() {}
+
+func (x *Connections) ProtoReflect() protoreflect.Message {
+	mi := &file_signalpb_room_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Connections.ProtoReflect.Descriptor instead.
+func (*Connections) Descriptor() ([]byte, []int) {
+	return file_signalpb_room_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Connections) GetConnections() []*Connection {
+	if x != nil {
+		return x.Connections
+	}
+	return nil
+}
+
+type Connection struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Participant uint32                 `protobuf:"varint,1,opt,name=participant,proto3" json:"participant,omitempty"`
+	// good, fair, poor, away, or connecting before any media has arrived.
+	Quality string `protobuf:"bytes,2,opt,name=quality,proto3" json:"quality,omitempty"`
+	// Whether it has a connection to a gateway.
+	Signalling bool `protobuf:"varint,3,opt,name=signalling,proto3" json:"signalling,omitempty"`
+	// Where its media comes from, as "ip:port". Behind a TURN server, that is the server.
+	Address     string `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
+	RoundTripMs uint32 `protobuf:"varint,5,opt,name=round_trip_ms,json=roundTripMs,proto3" json:"round_trip_ms,omitempty"`
+	// Shares of packets lost lately, from 0 to 1, before any repair.
+	UplinkLoss   float32 `protobuf:"fixed32,6,opt,name=uplink_loss,json=uplinkLoss,proto3" json:"uplink_loss,omitempty"`
+	DownlinkLoss float32 `protobuf:"fixed32,7,opt,name=downlink_loss,json=downlinkLoss,proto3" json:"downlink_loss,omitempty"`
+	// Bits a second, lately.
+	UplinkBitrate   uint32 `protobuf:"varint,8,opt,name=uplink_bitrate,json=uplinkBitrate,proto3" json:"uplink_bitrate,omitempty"`
+	DownlinkBitrate uint32 `protobuf:"varint,9,opt,name=downlink_bitrate,json=downlinkBitrate,proto3" json:"downlink_bitrate,omitempty"`
+	// What its downlink is thought to carry, or 0 if that is not known.
+	DownlinkEstimate uint32 `protobuf:"varint,10,opt,name=downlink_estimate,json=downlinkEstimate,proto3" json:"downlink_estimate,omitempty"`
+	// The subscribed tracks that are held back.
+	Paused        []uint32 `protobuf:"varint,11,rep,packed,name=paused,proto3" json:"paused,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Connection) Reset() {
+	*x = Connection{}
+	mi := &file_signalpb_room_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Connection) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Connection) ProtoMessage() {}
+
+func (x *Connection) ProtoReflect() protoreflect.Message {
+	mi := &file_signalpb_room_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Connection.ProtoReflect.Descriptor instead.
+func (*Connection) Descriptor() ([]byte, []int) {
+	return file_signalpb_room_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Connection) GetParticipant() uint32 {
+	if x != nil {
+		return x.Participant
+	}
+	return 0
+}
+
+func (x *Connection) GetQuality() string {
+	if x != nil {
+		return x.Quality
+	}
+	return ""
+}
+
+func (x *Connection) GetSignalling() bool {
+	if x != nil {
+		return x.Signalling
+	}
+	return false
+}
+
+func (x *Connection) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *Connection) GetRoundTripMs() uint32 {
+	if x != nil {
+		return x.RoundTripMs
+	}
+	return 0
+}
+
+func (x *Connection) GetUplinkLoss() float32 {
+	if x != nil {
+		return x.UplinkLoss
+	}
+	return 0
+}
+
+func (x *Connection) GetDownlinkLoss() float32 {
+	if x != nil {
+		return x.DownlinkLoss
+	}
+	return 0
+}
+
+func (x *Connection) GetUplinkBitrate() uint32 {
+	if x != nil {
+		return x.UplinkBitrate
+	}
+	return 0
+}
+
+func (x *Connection) GetDownlinkBitrate() uint32 {
+	if x != nil {
+		return x.DownlinkBitrate
+	}
+	return 0
+}
+
+func (x *Connection) GetDownlinkEstimate() uint32 {
+	if x != nil {
+		return x.DownlinkEstimate
+	}
+	return 0
+}
+
+func (x *Connection) GetPaused() []uint32 {
+	if x != nil {
+		return x.Paused
+	}
+	return nil
+}
+
 type Track struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The worker sets id and participant.
@@ -563,7 +1192,7 @@ type Track struct {
 
 func (x *Track) Reset() {
 	*x = Track{}
-	mi := &file_signalpb_room_proto_msgTypes[3]
+	mi := &file_signalpb_room_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -575,7 +1204,7 @@ func (x *Track) String() string {
 func (*Track) ProtoMessage() {}
 
 func (x *Track) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[3]
+	mi := &file_signalpb_room_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -588,7 +1217,7 @@ func (x *Track) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Track.ProtoReflect.Descriptor instead.
 func (*Track) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{3}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Track) GetId() uint32 {
@@ -657,7 +1286,7 @@ type Layer struct {
 
 func (x *Layer) Reset() {
 	*x = Layer{}
-	mi := &file_signalpb_room_proto_msgTypes[4]
+	mi := &file_signalpb_room_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -669,7 +1298,7 @@ func (x *Layer) String() string {
 func (*Layer) ProtoMessage() {}
 
 func (x *Layer) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[4]
+	mi := &file_signalpb_room_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -682,7 +1311,7 @@ func (x *Layer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Layer.ProtoReflect.Descriptor instead.
 func (*Layer) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{4}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Layer) GetRid() string {
@@ -733,8 +1362,11 @@ func (x *Layer) GetRtxSsrc() uint32 {
 type Transport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// SHA-256 of the client's DTLS certificate.
-	Fingerprint        []byte `protobuf:"bytes,1,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
-	VideoSlots         uint32 `protobuf:"varint,2,opt,name=video_slots,json=videoSlots,proto3" json:"video_slots,omitempty"`
+	Fingerprint []byte `protobuf:"bytes,1,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	VideoSlots  uint32 `protobuf:"varint,2,opt,name=video_slots,json=videoSlots,proto3" json:"video_slots,omitempty"`
+	// Slots for audio by subscription, besides the three that carry the loudest
+	// talkers. They are numbered after the video slots.
+	AudioSlots         uint32 `protobuf:"varint,14,opt,name=audio_slots,json=audioSlots,proto3" json:"audio_slots,omitempty"`
 	OpusPayloadType    uint32 `protobuf:"varint,3,opt,name=opus_payload_type,json=opusPayloadType,proto3" json:"opus_payload_type,omitempty"`
 	Vp8PayloadType     uint32 `protobuf:"varint,4,opt,name=vp8_payload_type,json=vp8PayloadType,proto3" json:"vp8_payload_type,omitempty"`
 	Vp8RtxPayloadType  uint32 `protobuf:"varint,5,opt,name=vp8_rtx_payload_type,json=vp8RtxPayloadType,proto3" json:"vp8_rtx_payload_type,omitempty"`
@@ -748,13 +1380,15 @@ type Transport struct {
 	RepairedRidExtension       uint32 `protobuf:"varint,10,opt,name=repaired_rid_extension,json=repairedRidExtension,proto3" json:"repaired_rid_extension,omitempty"`
 	AudioLevelExtension        uint32 `protobuf:"varint,11,opt,name=audio_level_extension,json=audioLevelExtension,proto3" json:"audio_level_extension,omitempty"`
 	TransportSequenceExtension uint32 `protobuf:"varint,12,opt,name=transport_sequence_extension,json=transportSequenceExtension,proto3" json:"transport_sequence_extension,omitempty"`
-	unknownFields              protoimpl.UnknownFields
-	sizeCache                  protoimpl.SizeCache
+	// urn:3gpp:video-orientation.
+	OrientationExtension uint32 `protobuf:"varint,16,opt,name=orientation_extension,json=orientationExtension,proto3" json:"orientation_extension,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Transport) Reset() {
 	*x = Transport{}
-	mi := &file_signalpb_room_proto_msgTypes[5]
+	mi := &file_signalpb_room_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -766,7 +1400,7 @@ func (x *Transport) String() string {
 func (*Transport) ProtoMessage() {}
 
 func (x *Transport) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[5]
+	mi := &file_signalpb_room_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -779,7 +1413,7 @@ func (x *Transport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transport.ProtoReflect.Descriptor instead.
 func (*Transport) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{5}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Transport) GetFingerprint() []byte {
@@ -792,6 +1426,13 @@ func (x *Transport) GetFingerprint() []byte {
 func (x *Transport) GetVideoSlots() uint32 {
 	if x != nil {
 		return x.VideoSlots
+	}
+	return 0
+}
+
+func (x *Transport) GetAudioSlots() uint32 {
+	if x != nil {
+		return x.AudioSlots
 	}
 	return 0
 }
@@ -873,6 +1514,13 @@ func (x *Transport) GetTransportSequenceExtension() uint32 {
 	return 0
 }
 
+func (x *Transport) GetOrientationExtension() uint32 {
+	if x != nil {
+		return x.OrientationExtension
+	}
+	return 0
+}
+
 type Change struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Kind:
@@ -888,6 +1536,9 @@ type Change struct {
 	//	*Change_Message
 	//	*Change_End
 	//	*Change_Readmit
+	//	*Change_Grants
+	//	*Change_Policy
+	//	*Change_Admit
 	Kind          isChange_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -895,7 +1546,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_signalpb_room_proto_msgTypes[6]
+	mi := &file_signalpb_room_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -907,7 +1558,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[6]
+	mi := &file_signalpb_room_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -920,7 +1571,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{6}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Change) GetKind() isChange_Kind {
@@ -1029,6 +1680,33 @@ func (x *Change) GetReadmit() *Readmit {
 	return nil
 }
 
+func (x *Change) GetGrants() *GrantsChange {
+	if x != nil {
+		if x, ok := x.Kind.(*Change_Grants); ok {
+			return x.Grants
+		}
+	}
+	return nil
+}
+
+func (x *Change) GetPolicy() *Policy {
+	if x != nil {
+		if x, ok := x.Kind.(*Change_Policy); ok {
+			return x.Policy
+		}
+	}
+	return nil
+}
+
+func (x *Change) GetAdmit() *Admit {
+	if x != nil {
+		if x, ok := x.Kind.(*Change_Admit); ok {
+			return x.Admit
+		}
+	}
+	return nil
+}
+
 type isChange_Kind interface {
 	isChange_Kind()
 }
@@ -1079,6 +1757,18 @@ type Change_Readmit struct {
 	Readmit *Readmit `protobuf:"bytes,11,opt,name=readmit,proto3,oneof"`
 }
 
+type Change_Grants struct {
+	Grants *GrantsChange `protobuf:"bytes,12,opt,name=grants,proto3,oneof"`
+}
+
+type Change_Policy struct {
+	Policy *Policy `protobuf:"bytes,13,opt,name=policy,proto3,oneof"`
+}
+
+type Change_Admit struct {
+	Admit *Admit `protobuf:"bytes,14,opt,name=admit,proto3,oneof"`
+}
+
 func (*Change_Publish) isChange_Kind() {}
 
 func (*Change_Unpublish) isChange_Kind() {}
@@ -1101,6 +1791,12 @@ func (*Change_End) isChange_Kind() {}
 
 func (*Change_Readmit) isChange_Kind() {}
 
+func (*Change_Grants) isChange_Kind() {}
+
+func (*Change_Policy) isChange_Kind() {}
+
+func (*Change_Admit) isChange_Kind() {}
+
 // Event is one entry of the room's log, less its secrets.
 type Event struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1121,11 +1817,14 @@ type Event struct {
 	//	*Event_Message
 	//	*Event_Ended
 	//	*Event_Moved
+	//	*Event_Granted
+	//	*Event_Policy
 	//	*Event_Subscribed
 	//	*Event_Reconnected
 	//	*Event_Rejected
 	//	*Event_Readmitted
 	//	*Event_Barred
+	//	*Event_Guest
 	Kind          isEvent_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1133,7 +1832,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_signalpb_room_proto_msgTypes[7]
+	mi := &file_signalpb_room_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1145,7 +1844,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[7]
+	mi := &file_signalpb_room_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1158,7 +1857,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{7}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Event) GetPosition() uint64 {
@@ -1279,6 +1978,24 @@ func (x *Event) GetMoved() *Moved {
 	return nil
 }
 
+func (x *Event) GetGranted() *Granted {
+	if x != nil {
+		if x, ok := x.Kind.(*Event_Granted); ok {
+			return x.Granted
+		}
+	}
+	return nil
+}
+
+func (x *Event) GetPolicy() *Policy {
+	if x != nil {
+		if x, ok := x.Kind.(*Event_Policy); ok {
+			return x.Policy
+		}
+	}
+	return nil
+}
+
 func (x *Event) GetSubscribed() *Subscription {
 	if x != nil {
 		if x, ok := x.Kind.(*Event_Subscribed); ok {
@@ -1319,6 +2036,15 @@ func (x *Event) GetBarred() *Barred {
 	if x != nil {
 		if x, ok := x.Kind.(*Event_Barred); ok {
 			return x.Barred
+		}
+	}
+	return nil
+}
+
+func (x *Event) GetGuest() *Guest {
+	if x != nil {
+		if x, ok := x.Kind.(*Event_Guest); ok {
+			return x.Guest
 		}
 	}
 	return nil
@@ -1370,6 +2096,14 @@ type Event_Moved struct {
 	Moved *Moved `protobuf:"bytes,13,opt,name=moved,proto3,oneof"`
 }
 
+type Event_Granted struct {
+	Granted *Granted `protobuf:"bytes,19,opt,name=granted,proto3,oneof"`
+}
+
+type Event_Policy struct {
+	Policy *Policy `protobuf:"bytes,20,opt,name=policy,proto3,oneof"`
+}
+
 type Event_Subscribed struct {
 	// The rest go only to their actor, and to holders of the full feed.
 	Subscribed *Subscription `protobuf:"bytes,14,opt,name=subscribed,proto3,oneof"`
@@ -1392,6 +2126,10 @@ type Event_Barred struct {
 	Barred *Barred `protobuf:"bytes,18,opt,name=barred,proto3,oneof"`
 }
 
+type Event_Guest struct {
+	Guest *Guest `protobuf:"bytes,21,opt,name=guest,proto3,oneof"`
+}
+
 func (*Event_Joined) isEvent_Kind() {}
 
 func (*Event_Left) isEvent_Kind() {}
@@ -1412,6 +2150,10 @@ func (*Event_Ended) isEvent_Kind() {}
 
 func (*Event_Moved) isEvent_Kind() {}
 
+func (*Event_Granted) isEvent_Kind() {}
+
+func (*Event_Policy) isEvent_Kind() {}
+
 func (*Event_Subscribed) isEvent_Kind() {}
 
 func (*Event_Reconnected) isEvent_Kind() {}
@@ -1422,6 +2164,8 @@ func (*Event_Readmitted) isEvent_Kind() {}
 
 func (*Event_Barred) isEvent_Kind() {}
 
+func (*Event_Guest) isEvent_Kind() {}
+
 type Unpublish struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Track         uint32                 `protobuf:"varint,1,opt,name=track,proto3" json:"track,omitempty"`
@@ -1431,7 +2175,7 @@ type Unpublish struct {
 
 func (x *Unpublish) Reset() {
 	*x = Unpublish{}
-	mi := &file_signalpb_room_proto_msgTypes[8]
+	mi := &file_signalpb_room_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1443,7 +2187,7 @@ func (x *Unpublish) String() string {
 func (*Unpublish) ProtoMessage() {}
 
 func (x *Unpublish) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[8]
+	mi := &file_signalpb_room_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1456,7 +2200,7 @@ func (x *Unpublish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unpublish.ProtoReflect.Descriptor instead.
 func (*Unpublish) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{8}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Unpublish) GetTrack() uint32 {
@@ -1476,7 +2220,7 @@ type Mute struct {
 
 func (x *Mute) Reset() {
 	*x = Mute{}
-	mi := &file_signalpb_room_proto_msgTypes[9]
+	mi := &file_signalpb_room_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1488,7 +2232,7 @@ func (x *Mute) String() string {
 func (*Mute) ProtoMessage() {}
 
 func (x *Mute) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[9]
+	mi := &file_signalpb_room_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1501,7 +2245,7 @@ func (x *Mute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mute.ProtoReflect.Descriptor instead.
 func (*Mute) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{9}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Mute) GetTrack() uint32 {
@@ -1518,10 +2262,11 @@ func (x *Mute) GetMuted() bool {
 	return false
 }
 
-// Subscription points a video slot at a layer of a track.
+// Subscription points a video slot at a layer of a track, or an audio slot at a
+// track that is then heard there, and only there, however quiet it is.
 type Subscription struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Counts video slots only, from 0.
+	// Counts the transport's video slots from 0, and then its audio slots.
 	Slot uint32 `protobuf:"varint,1,opt,name=slot,proto3" json:"slot,omitempty"`
 	// 0 clears the slot.
 	Track uint32 `protobuf:"varint,2,opt,name=track,proto3" json:"track,omitempty"`
@@ -1533,7 +2278,7 @@ type Subscription struct {
 
 func (x *Subscription) Reset() {
 	*x = Subscription{}
-	mi := &file_signalpb_room_proto_msgTypes[10]
+	mi := &file_signalpb_room_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1545,7 +2290,7 @@ func (x *Subscription) String() string {
 func (*Subscription) ProtoMessage() {}
 
 func (x *Subscription) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[10]
+	mi := &file_signalpb_room_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1558,7 +2303,7 @@ func (x *Subscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
 func (*Subscription) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{10}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Subscription) GetSlot() uint32 {
@@ -1586,16 +2331,17 @@ type Leave struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In a request, 0 means oneself.
 	Participant uint32 `protobuf:"varint,1,opt,name=participant,proto3" json:"participant,omitempty"`
-	// The worker sets reason and identity.
+	// The worker sets the rest.
 	Reason        Leave_Reason `protobuf:"varint,2,opt,name=reason,proto3,enum=lantern.signal.Leave_Reason" json:"reason,omitempty"`
 	Identity      string       `protobuf:"bytes,3,opt,name=identity,proto3" json:"identity,omitempty"`
+	Hidden        bool         `protobuf:"varint,4,opt,name=hidden,proto3" json:"hidden,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Leave) Reset() {
 	*x = Leave{}
-	mi := &file_signalpb_room_proto_msgTypes[11]
+	mi := &file_signalpb_room_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1607,7 +2353,7 @@ func (x *Leave) String() string {
 func (*Leave) ProtoMessage() {}
 
 func (x *Leave) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[11]
+	mi := &file_signalpb_room_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1620,7 +2366,7 @@ func (x *Leave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leave.ProtoReflect.Descriptor instead.
 func (*Leave) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{11}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Leave) GetParticipant() uint32 {
@@ -1644,6 +2390,13 @@ func (x *Leave) GetIdentity() string {
 	return ""
 }
 
+func (x *Leave) GetHidden() bool {
+	if x != nil {
+		return x.Hidden
+	}
+	return false
+}
+
 // Attributes are merged into the participant's. An empty value deletes its key.
 type Attributes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1656,7 +2409,7 @@ type Attributes struct {
 
 func (x *Attributes) Reset() {
 	*x = Attributes{}
-	mi := &file_signalpb_room_proto_msgTypes[12]
+	mi := &file_signalpb_room_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1668,7 +2421,7 @@ func (x *Attributes) String() string {
 func (*Attributes) ProtoMessage() {}
 
 func (x *Attributes) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[12]
+	mi := &file_signalpb_room_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1681,7 +2434,7 @@ func (x *Attributes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attributes.ProtoReflect.Descriptor instead.
 func (*Attributes) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{12}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Attributes) GetParticipant() uint32 {
@@ -1707,7 +2460,7 @@ type Metadata struct {
 
 func (x *Metadata) Reset() {
 	*x = Metadata{}
-	mi := &file_signalpb_room_proto_msgTypes[13]
+	mi := &file_signalpb_room_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1719,7 +2472,7 @@ func (x *Metadata) String() string {
 func (*Metadata) ProtoMessage() {}
 
 func (x *Metadata) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[13]
+	mi := &file_signalpb_room_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1732,7 +2485,7 @@ func (x *Metadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Metadata.ProtoReflect.Descriptor instead.
 func (*Metadata) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{13}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Metadata) GetValue() string {
@@ -1755,7 +2508,7 @@ type AppMessage struct {
 
 func (x *AppMessage) Reset() {
 	*x = AppMessage{}
-	mi := &file_signalpb_room_proto_msgTypes[14]
+	mi := &file_signalpb_room_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1767,7 +2520,7 @@ func (x *AppMessage) String() string {
 func (*AppMessage) ProtoMessage() {}
 
 func (x *AppMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[14]
+	mi := &file_signalpb_room_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1780,7 +2533,7 @@ func (x *AppMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppMessage.ProtoReflect.Descriptor instead.
 func (*AppMessage) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{14}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AppMessage) GetTopic() string {
@@ -1814,7 +2567,7 @@ type End struct {
 
 func (x *End) Reset() {
 	*x = End{}
-	mi := &file_signalpb_room_proto_msgTypes[15]
+	mi := &file_signalpb_room_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1826,7 +2579,7 @@ func (x *End) String() string {
 func (*End) ProtoMessage() {}
 
 func (x *End) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[15]
+	mi := &file_signalpb_room_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1839,7 +2592,7 @@ func (x *End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use End.ProtoReflect.Descriptor instead.
 func (*End) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{15}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *End) GetReason() End_Reason {
@@ -1859,7 +2612,7 @@ type Barred struct {
 
 func (x *Barred) Reset() {
 	*x = Barred{}
-	mi := &file_signalpb_room_proto_msgTypes[16]
+	mi := &file_signalpb_room_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1871,7 +2624,7 @@ func (x *Barred) String() string {
 func (*Barred) ProtoMessage() {}
 
 func (x *Barred) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[16]
+	mi := &file_signalpb_room_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1884,7 +2637,7 @@ func (x *Barred) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Barred.ProtoReflect.Descriptor instead.
 func (*Barred) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{16}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Barred) GetIdentity() string {
@@ -1904,7 +2657,7 @@ type Readmit struct {
 
 func (x *Readmit) Reset() {
 	*x = Readmit{}
-	mi := &file_signalpb_room_proto_msgTypes[17]
+	mi := &file_signalpb_room_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1916,7 +2669,7 @@ func (x *Readmit) String() string {
 func (*Readmit) ProtoMessage() {}
 
 func (x *Readmit) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[17]
+	mi := &file_signalpb_room_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1929,7 +2682,7 @@ func (x *Readmit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readmit.ProtoReflect.Descriptor instead.
 func (*Readmit) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{17}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Readmit) GetIdentity() string {
@@ -1947,7 +2700,7 @@ type Reconnected struct {
 
 func (x *Reconnected) Reset() {
 	*x = Reconnected{}
-	mi := &file_signalpb_room_proto_msgTypes[18]
+	mi := &file_signalpb_room_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1959,7 +2712,7 @@ func (x *Reconnected) String() string {
 func (*Reconnected) ProtoMessage() {}
 
 func (x *Reconnected) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[18]
+	mi := &file_signalpb_room_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1972,7 +2725,7 @@ func (x *Reconnected) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reconnected.ProtoReflect.Descriptor instead.
 func (*Reconnected) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{18}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{25}
 }
 
 // Moved records that the room got a new owner.
@@ -1989,7 +2742,7 @@ type Moved struct {
 
 func (x *Moved) Reset() {
 	*x = Moved{}
-	mi := &file_signalpb_room_proto_msgTypes[19]
+	mi := &file_signalpb_room_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2001,7 +2754,7 @@ func (x *Moved) String() string {
 func (*Moved) ProtoMessage() {}
 
 func (x *Moved) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[19]
+	mi := &file_signalpb_room_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2014,7 +2767,7 @@ func (x *Moved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moved.ProtoReflect.Descriptor instead.
 func (*Moved) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{19}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Moved) GetEpoch() uint64 {
@@ -2049,7 +2802,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_signalpb_room_proto_msgTypes[20]
+	mi := &file_signalpb_room_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2061,7 +2814,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[20]
+	mi := &file_signalpb_room_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2074,7 +2827,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{20}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Error) GetCode() Error_Code {
@@ -2102,31 +2855,108 @@ var File_signalpb_room_proto protoreflect.FileDescriptor
 
 const file_signalpb_room_proto_rawDesc = "" +
 	"\n" +
-	"\x13signalpb/room.proto\x12\x0elantern.signal\"\xc4\x01\n" +
+	"\x13signalpb/room.proto\x12\x0elantern.signal\"\xf4\x01\n" +
 	"\x06Roster\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1a\n" +
 	"\bmetadata\x18\x02 \x01(\tR\bmetadata\x12?\n" +
 	"\fparticipants\x18\x03 \x03(\v2\x1b.lantern.signal.ParticipantR\fparticipants\x12-\n" +
 	"\x06tracks\x18\x04 \x03(\v2\x15.lantern.signal.TrackR\x06tracks\x12\x12\n" +
-	"\x04life\x18\x05 \x01(\x04R\x04life\"\xd9\x01\n" +
+	"\x04life\x18\x05 \x01(\x04R\x04life\x12.\n" +
+	"\x06policy\x18\x06 \x01(\v2\x16.lantern.signal.PolicyR\x06policy\"\x89\x02\n" +
 	"\vParticipant\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1a\n" +
 	"\bidentity\x18\x02 \x01(\tR\bidentity\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12K\n" +
 	"\n" +
 	"attributes\x18\x04 \x03(\v2+.lantern.signal.Participant.AttributesEntryR\n" +
-	"attributes\x1a=\n" +
+	"attributes\x12.\n" +
+	"\x06grants\x18\x05 \x01(\v2\x16.lantern.signal.GrantsR\x06grants\x1a=\n" +
 	"\x0fAttributesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa4\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd4\x02\n" +
 	"\x06Grants\x12\x18\n" +
 	"\apublish\x18\x01 \x01(\bR\apublish\x12\x1c\n" +
 	"\tsubscribe\x18\x02 \x01(\bR\tsubscribe\x12\x1a\n" +
 	"\bmoderate\x18\x03 \x01(\bR\bmoderate\x12\x1b\n" +
 	"\tfull_feed\x18\x04 \x01(\bR\bfullFeed\x12\x1d\n" +
-	"\amessage\x18\x05 \x01(\bH\x00R\amessage\x88\x01\x01B\n" +
+	"\amessage\x18\x05 \x01(\bH\x00R\amessage\x88\x01\x01\x12#\n" +
 	"\n" +
-	"\b_message\"\xed\x01\n" +
+	"microphone\x18\x06 \x01(\bH\x01R\n" +
+	"microphone\x88\x01\x01\x12\x1b\n" +
+	"\x06camera\x18\a \x01(\bH\x02R\x06camera\x88\x01\x01\x12\x1b\n" +
+	"\x06screen\x18\b \x01(\bH\x03R\x06screen\x88\x01\x01\x12\x16\n" +
+	"\x06hidden\x18\t \x01(\bR\x06hidden\x12\x12\n" +
+	"\x04wait\x18\n" +
+	" \x01(\bR\x04waitB\n" +
+	"\n" +
+	"\b_messageB\r\n" +
+	"\v_microphoneB\t\n" +
+	"\a_cameraB\t\n" +
+	"\a_screen\"\xe9\x02\n" +
+	"\fGrantsChange\x12 \n" +
+	"\vparticipant\x18\x01 \x01(\rR\vparticipant\x12\x1d\n" +
+	"\apublish\x18\x02 \x01(\bH\x00R\apublish\x88\x01\x01\x12!\n" +
+	"\tsubscribe\x18\x03 \x01(\bH\x01R\tsubscribe\x88\x01\x01\x12\x1f\n" +
+	"\bmoderate\x18\x04 \x01(\bH\x02R\bmoderate\x88\x01\x01\x12\x1d\n" +
+	"\amessage\x18\x05 \x01(\bH\x03R\amessage\x88\x01\x01\x12#\n" +
+	"\n" +
+	"microphone\x18\x06 \x01(\bH\x04R\n" +
+	"microphone\x88\x01\x01\x12\x1b\n" +
+	"\x06camera\x18\a \x01(\bH\x05R\x06camera\x88\x01\x01\x12\x1b\n" +
+	"\x06screen\x18\b \x01(\bH\x06R\x06screen\x88\x01\x01B\n" +
+	"\n" +
+	"\b_publishB\f\n" +
+	"\n" +
+	"_subscribeB\v\n" +
+	"\t_moderateB\n" +
+	"\n" +
+	"\b_messageB\r\n" +
+	"\v_microphoneB\t\n" +
+	"\a_cameraB\t\n" +
+	"\a_screen\"[\n" +
+	"\aGranted\x12 \n" +
+	"\vparticipant\x18\x01 \x01(\rR\vparticipant\x12.\n" +
+	"\x06grants\x18\x02 \x01(\v2\x16.lantern.signal.GrantsR\x06grants\"\xae\x01\n" +
+	"\x06Policy\x12\x1b\n" +
+	"\x06locked\x18\x01 \x01(\bH\x00R\x06locked\x88\x01\x01\x12.\n" +
+	"\x10max_participants\x18\x02 \x01(\rH\x01R\x0fmaxParticipants\x88\x01\x01\x12&\n" +
+	"\fwaiting_room\x18\x03 \x01(\bH\x02R\vwaitingRoom\x88\x01\x01B\t\n" +
+	"\a_lockedB\x13\n" +
+	"\x11_max_participantsB\x0f\n" +
+	"\r_waiting_room\"\xd3\x01\n" +
+	"\x05Guest\x12\x1a\n" +
+	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x121\n" +
+	"\x05state\x18\x03 \x01(\x0e2\x1b.lantern.signal.Guest.StateR\x05state\"g\n" +
+	"\x05State\x12\x15\n" +
+	"\x11STATE_UNSPECIFIED\x10\x00\x12\x11\n" +
+	"\rSTATE_WAITING\x10\x01\x12\x12\n" +
+	"\x0eSTATE_ADMITTED\x10\x02\x12\x10\n" +
+	"\fSTATE_DENIED\x10\x03\x12\x0e\n" +
+	"\n" +
+	"STATE_LEFT\x10\x04\"7\n" +
+	"\x05Admit\x12\x1a\n" +
+	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x12\n" +
+	"\x04deny\x18\x02 \x01(\bR\x04deny\"K\n" +
+	"\vConnections\x12<\n" +
+	"\vconnections\x18\x01 \x03(\v2\x1a.lantern.signal.ConnectionR\vconnections\"\x83\x03\n" +
+	"\n" +
+	"Connection\x12 \n" +
+	"\vparticipant\x18\x01 \x01(\rR\vparticipant\x12\x18\n" +
+	"\aquality\x18\x02 \x01(\tR\aquality\x12\x1e\n" +
+	"\n" +
+	"signalling\x18\x03 \x01(\bR\n" +
+	"signalling\x12\x18\n" +
+	"\aaddress\x18\x04 \x01(\tR\aaddress\x12\"\n" +
+	"\rround_trip_ms\x18\x05 \x01(\rR\vroundTripMs\x12\x1f\n" +
+	"\vuplink_loss\x18\x06 \x01(\x02R\n" +
+	"uplinkLoss\x12#\n" +
+	"\rdownlink_loss\x18\a \x01(\x02R\fdownlinkLoss\x12%\n" +
+	"\x0euplink_bitrate\x18\b \x01(\rR\ruplinkBitrate\x12)\n" +
+	"\x10downlink_bitrate\x18\t \x01(\rR\x0fdownlinkBitrate\x12+\n" +
+	"\x11downlink_estimate\x18\n" +
+	" \x01(\rR\x10downlinkEstimate\x12\x16\n" +
+	"\x06paused\x18\v \x03(\rR\x06paused\"\xed\x01\n" +
 	"\x05Track\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12 \n" +
 	"\vparticipant\x18\x02 \x01(\rR\vparticipant\x12.\n" +
@@ -2141,11 +2971,13 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"\x06height\x18\x03 \x01(\rR\x06height\x12\x18\n" +
 	"\abitrate\x18\x04 \x01(\rR\abitrate\x12\x12\n" +
 	"\x04ssrc\x18\x05 \x01(\rR\x04ssrc\x12\x19\n" +
-	"\brtx_ssrc\x18\x06 \x01(\rR\artxSsrc\"\xd4\x04\n" +
+	"\brtx_ssrc\x18\x06 \x01(\rR\artxSsrc\"\xaa\x05\n" +
 	"\tTransport\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\fR\vfingerprint\x12\x1f\n" +
 	"\vvideo_slots\x18\x02 \x01(\rR\n" +
-	"videoSlots\x12*\n" +
+	"videoSlots\x12\x1f\n" +
+	"\vaudio_slots\x18\x0e \x01(\rR\n" +
+	"audioSlots\x12*\n" +
 	"\x11opus_payload_type\x18\x03 \x01(\rR\x0fopusPayloadType\x12(\n" +
 	"\x10vp8_payload_type\x18\x04 \x01(\rR\x0evp8PayloadType\x12/\n" +
 	"\x14vp8_rtx_payload_type\x18\x05 \x01(\rR\x11vp8RtxPayloadType\x12*\n" +
@@ -2157,7 +2989,8 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"\x16repaired_rid_extension\x18\n" +
 	" \x01(\rR\x14repairedRidExtension\x122\n" +
 	"\x15audio_level_extension\x18\v \x01(\rR\x13audioLevelExtension\x12@\n" +
-	"\x1ctransport_sequence_extension\x18\f \x01(\rR\x1atransportSequenceExtension\"\xde\x04\n" +
+	"\x1ctransport_sequence_extension\x18\f \x01(\rR\x1atransportSequenceExtension\x123\n" +
+	"\x15orientation_extension\x18\x10 \x01(\rR\x14orientationExtension\"\xf7\x05\n" +
 	"\x06Change\x121\n" +
 	"\apublish\x18\x01 \x01(\v2\x15.lantern.signal.TrackH\x00R\apublish\x129\n" +
 	"\tunpublish\x18\x02 \x01(\v2\x19.lantern.signal.UnpublishH\x00R\tunpublish\x12*\n" +
@@ -2172,8 +3005,11 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"\amessage\x18\t \x01(\v2\x1a.lantern.signal.AppMessageH\x00R\amessage\x12'\n" +
 	"\x03end\x18\n" +
 	" \x01(\v2\x13.lantern.signal.EndH\x00R\x03end\x123\n" +
-	"\areadmit\x18\v \x01(\v2\x17.lantern.signal.ReadmitH\x00R\areadmitB\x06\n" +
-	"\x04kind\"\x90\a\n" +
+	"\areadmit\x18\v \x01(\v2\x17.lantern.signal.ReadmitH\x00R\areadmit\x126\n" +
+	"\x06grants\x18\f \x01(\v2\x1c.lantern.signal.GrantsChangeH\x00R\x06grants\x120\n" +
+	"\x06policy\x18\r \x01(\v2\x16.lantern.signal.PolicyH\x00R\x06policy\x12-\n" +
+	"\x05admit\x18\x0e \x01(\v2\x15.lantern.signal.AdmitH\x00R\x05admitB\x06\n" +
+	"\x04kind\"\xa6\b\n" +
 	"\x05Event\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\rR\x05actor\x12\x18\n" +
@@ -2190,7 +3026,9 @@ const file_signalpb_room_proto_rawDesc = "" +
 	" \x01(\v2\x18.lantern.signal.MetadataH\x00R\bmetadata\x126\n" +
 	"\amessage\x18\v \x01(\v2\x1a.lantern.signal.AppMessageH\x00R\amessage\x12+\n" +
 	"\x05ended\x18\f \x01(\v2\x13.lantern.signal.EndH\x00R\x05ended\x12-\n" +
-	"\x05moved\x18\r \x01(\v2\x15.lantern.signal.MovedH\x00R\x05moved\x12>\n" +
+	"\x05moved\x18\r \x01(\v2\x15.lantern.signal.MovedH\x00R\x05moved\x123\n" +
+	"\agranted\x18\x13 \x01(\v2\x17.lantern.signal.GrantedH\x00R\agranted\x120\n" +
+	"\x06policy\x18\x14 \x01(\v2\x16.lantern.signal.PolicyH\x00R\x06policy\x12>\n" +
 	"\n" +
 	"subscribed\x18\x0e \x01(\v2\x1c.lantern.signal.SubscriptionH\x00R\n" +
 	"subscribed\x12?\n" +
@@ -2199,7 +3037,8 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"\n" +
 	"readmitted\x18\x11 \x01(\v2\x17.lantern.signal.ReadmitH\x00R\n" +
 	"readmitted\x120\n" +
-	"\x06barred\x18\x12 \x01(\v2\x16.lantern.signal.BarredH\x00R\x06barredB\x06\n" +
+	"\x06barred\x18\x12 \x01(\v2\x16.lantern.signal.BarredH\x00R\x06barred\x12-\n" +
+	"\x05guest\x18\x15 \x01(\v2\x15.lantern.signal.GuestH\x00R\x05guestB\x06\n" +
 	"\x04kind\"!\n" +
 	"\tUnpublish\x12\x14\n" +
 	"\x05track\x18\x01 \x01(\rR\x05track\"2\n" +
@@ -2209,11 +3048,12 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"\fSubscription\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x14\n" +
 	"\x05track\x18\x02 \x01(\rR\x05track\x12\x14\n" +
-	"\x05layer\x18\x03 \x01(\rR\x05layer\"\xed\x01\n" +
+	"\x05layer\x18\x03 \x01(\rR\x05layer\"\x85\x02\n" +
 	"\x05Leave\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\rR\vparticipant\x124\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x1c.lantern.signal.Leave.ReasonR\x06reason\x12\x1a\n" +
-	"\bidentity\x18\x03 \x01(\tR\bidentity\"p\n" +
+	"\bidentity\x18\x03 \x01(\tR\bidentity\x12\x16\n" +
+	"\x06hidden\x18\x04 \x01(\bR\x06hidden\"p\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vREASON_LEFT\x10\x01\x12\x12\n" +
@@ -2267,12 +3107,13 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"\tCODE_GONE\x10\b\x12\x0f\n" +
 	"\vCODE_RESUME\x10\t\x12\x0f\n" +
 	"\vCODE_REJOIN\x10\n" +
-	"*]\n" +
+	"*v\n" +
 	"\x06Source\x12\x16\n" +
 	"\x12SOURCE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11SOURCE_MICROPHONE\x10\x01\x12\x11\n" +
 	"\rSOURCE_CAMERA\x10\x02\x12\x11\n" +
-	"\rSOURCE_SCREEN\x10\x03*M\n" +
+	"\rSOURCE_SCREEN\x10\x03\x12\x17\n" +
+	"\x13SOURCE_SCREEN_AUDIO\x10\x04*M\n" +
 	"\x05Codec\x12\x15\n" +
 	"\x11CODEC_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -2293,80 +3134,99 @@ func file_signalpb_room_proto_rawDescGZIP() []byte {
 	return file_signalpb_room_proto_rawDescData
 }
 
-var file_signalpb_room_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_signalpb_room_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_signalpb_room_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
+var file_signalpb_room_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_signalpb_room_proto_goTypes = []any{
 	(Source)(0),          // 0: lantern.signal.Source
 	(Codec)(0),           // 1: lantern.signal.Codec
-	(Leave_Reason)(0),    // 2: lantern.signal.Leave.Reason
-	(End_Reason)(0),      // 3: lantern.signal.End.Reason
-	(Error_Code)(0),      // 4: lantern.signal.Error.Code
-	(*Roster)(nil),       // 5: lantern.signal.Roster
-	(*Participant)(nil),  // 6: lantern.signal.Participant
-	(*Grants)(nil),       // 7: lantern.signal.Grants
-	(*Track)(nil),        // 8: lantern.signal.Track
-	(*Layer)(nil),        // 9: lantern.signal.Layer
-	(*Transport)(nil),    // 10: lantern.signal.Transport
-	(*Change)(nil),       // 11: lantern.signal.Change
-	(*Event)(nil),        // 12: lantern.signal.Event
-	(*Unpublish)(nil),    // 13: lantern.signal.Unpublish
-	(*Mute)(nil),         // 14: lantern.signal.Mute
-	(*Subscription)(nil), // 15: lantern.signal.Subscription
-	(*Leave)(nil),        // 16: lantern.signal.Leave
-	(*Attributes)(nil),   // 17: lantern.signal.Attributes
-	(*Metadata)(nil),     // 18: lantern.signal.Metadata
-	(*AppMessage)(nil),   // 19: lantern.signal.AppMessage
-	(*End)(nil),          // 20: lantern.signal.End
-	(*Barred)(nil),       // 21: lantern.signal.Barred
-	(*Readmit)(nil),      // 22: lantern.signal.Readmit
-	(*Reconnected)(nil),  // 23: lantern.signal.Reconnected
-	(*Moved)(nil),        // 24: lantern.signal.Moved
-	(*Error)(nil),        // 25: lantern.signal.Error
-	nil,                  // 26: lantern.signal.Participant.AttributesEntry
-	nil,                  // 27: lantern.signal.Attributes.ValuesEntry
+	(Guest_State)(0),     // 2: lantern.signal.Guest.State
+	(Leave_Reason)(0),    // 3: lantern.signal.Leave.Reason
+	(End_Reason)(0),      // 4: lantern.signal.End.Reason
+	(Error_Code)(0),      // 5: lantern.signal.Error.Code
+	(*Roster)(nil),       // 6: lantern.signal.Roster
+	(*Participant)(nil),  // 7: lantern.signal.Participant
+	(*Grants)(nil),       // 8: lantern.signal.Grants
+	(*GrantsChange)(nil), // 9: lantern.signal.GrantsChange
+	(*Granted)(nil),      // 10: lantern.signal.Granted
+	(*Policy)(nil),       // 11: lantern.signal.Policy
+	(*Guest)(nil),        // 12: lantern.signal.Guest
+	(*Admit)(nil),        // 13: lantern.signal.Admit
+	(*Connections)(nil),  // 14: lantern.signal.Connections
+	(*Connection)(nil),   // 15: lantern.signal.Connection
+	(*Track)(nil),        // 16: lantern.signal.Track
+	(*Layer)(nil),        // 17: lantern.signal.Layer
+	(*Transport)(nil),    // 18: lantern.signal.Transport
+	(*Change)(nil),       // 19: lantern.signal.Change
+	(*Event)(nil),        // 20: lantern.signal.Event
+	(*Unpublish)(nil),    // 21: lantern.signal.Unpublish
+	(*Mute)(nil),         // 22: lantern.signal.Mute
+	(*Subscription)(nil), // 23: lantern.signal.Subscription
+	(*Leave)(nil),        // 24: lantern.signal.Leave
+	(*Attributes)(nil),   // 25: lantern.signal.Attributes
+	(*Metadata)(nil),     // 26: lantern.signal.Metadata
+	(*AppMessage)(nil),   // 27: lantern.signal.AppMessage
+	(*End)(nil),          // 28: lantern.signal.End
+	(*Barred)(nil),       // 29: lantern.signal.Barred
+	(*Readmit)(nil),      // 30: lantern.signal.Readmit
+	(*Reconnected)(nil),  // 31: lantern.signal.Reconnected
+	(*Moved)(nil),        // 32: lantern.signal.Moved
+	(*Error)(nil),        // 33: lantern.signal.Error
+	nil,                  // 34: lantern.signal.Participant.AttributesEntry
+	nil,                  // 35: lantern.signal.Attributes.ValuesEntry
 }
 var file_signalpb_room_proto_depIdxs = []int32{
-	6,  // 0: lantern.signal.Roster.participants:type_name -> lantern.signal.Participant
-	8,  // 1: lantern.signal.Roster.tracks:type_name -> lantern.signal.Track
-	26, // 2: lantern.signal.Participant.attributes:type_name -> lantern.signal.Participant.AttributesEntry
-	0,  // 3: lantern.signal.Track.source:type_name -> lantern.signal.Source
-	1,  // 4: lantern.signal.Track.codec:type_name -> lantern.signal.Codec
-	9,  // 5: lantern.signal.Track.layers:type_name -> lantern.signal.Layer
-	8,  // 6: lantern.signal.Change.publish:type_name -> lantern.signal.Track
-	13, // 7: lantern.signal.Change.unpublish:type_name -> lantern.signal.Unpublish
-	14, // 8: lantern.signal.Change.mute:type_name -> lantern.signal.Mute
-	15, // 9: lantern.signal.Change.subscribe:type_name -> lantern.signal.Subscription
-	16, // 10: lantern.signal.Change.leave:type_name -> lantern.signal.Leave
-	10, // 11: lantern.signal.Change.reconnect:type_name -> lantern.signal.Transport
-	17, // 12: lantern.signal.Change.attributes:type_name -> lantern.signal.Attributes
-	18, // 13: lantern.signal.Change.metadata:type_name -> lantern.signal.Metadata
-	19, // 14: lantern.signal.Change.message:type_name -> lantern.signal.AppMessage
-	20, // 15: lantern.signal.Change.end:type_name -> lantern.signal.End
-	22, // 16: lantern.signal.Change.readmit:type_name -> lantern.signal.Readmit
-	6,  // 17: lantern.signal.Event.joined:type_name -> lantern.signal.Participant
-	16, // 18: lantern.signal.Event.left:type_name -> lantern.signal.Leave
-	8,  // 19: lantern.signal.Event.published:type_name -> lantern.signal.Track
-	13, // 20: lantern.signal.Event.unpublished:type_name -> lantern.signal.Unpublish
-	14, // 21: lantern.signal.Event.muted:type_name -> lantern.signal.Mute
-	17, // 22: lantern.signal.Event.attributes:type_name -> lantern.signal.Attributes
-	18, // 23: lantern.signal.Event.metadata:type_name -> lantern.signal.Metadata
-	19, // 24: lantern.signal.Event.message:type_name -> lantern.signal.AppMessage
-	20, // 25: lantern.signal.Event.ended:type_name -> lantern.signal.End
-	24, // 26: lantern.signal.Event.moved:type_name -> lantern.signal.Moved
-	15, // 27: lantern.signal.Event.subscribed:type_name -> lantern.signal.Subscription
-	23, // 28: lantern.signal.Event.reconnected:type_name -> lantern.signal.Reconnected
-	25, // 29: lantern.signal.Event.rejected:type_name -> lantern.signal.Error
-	22, // 30: lantern.signal.Event.readmitted:type_name -> lantern.signal.Readmit
-	21, // 31: lantern.signal.Event.barred:type_name -> lantern.signal.Barred
-	2,  // 32: lantern.signal.Leave.reason:type_name -> lantern.signal.Leave.Reason
-	27, // 33: lantern.signal.Attributes.values:type_name -> lantern.signal.Attributes.ValuesEntry
-	3,  // 34: lantern.signal.End.reason:type_name -> lantern.signal.End.Reason
-	4,  // 35: lantern.signal.Error.code:type_name -> lantern.signal.Error.Code
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	7,  // 0: lantern.signal.Roster.participants:type_name -> lantern.signal.Participant
+	16, // 1: lantern.signal.Roster.tracks:type_name -> lantern.signal.Track
+	11, // 2: lantern.signal.Roster.policy:type_name -> lantern.signal.Policy
+	34, // 3: lantern.signal.Participant.attributes:type_name -> lantern.signal.Participant.AttributesEntry
+	8,  // 4: lantern.signal.Participant.grants:type_name -> lantern.signal.Grants
+	8,  // 5: lantern.signal.Granted.grants:type_name -> lantern.signal.Grants
+	2,  // 6: lantern.signal.Guest.state:type_name -> lantern.signal.Guest.State
+	15, // 7: lantern.signal.Connections.connections:type_name -> lantern.signal.Connection
+	0,  // 8: lantern.signal.Track.source:type_name -> lantern.signal.Source
+	1,  // 9: lantern.signal.Track.codec:type_name -> lantern.signal.Codec
+	17, // 10: lantern.signal.Track.layers:type_name -> lantern.signal.Layer
+	16, // 11: lantern.signal.Change.publish:type_name -> lantern.signal.Track
+	21, // 12: lantern.signal.Change.unpublish:type_name -> lantern.signal.Unpublish
+	22, // 13: lantern.signal.Change.mute:type_name -> lantern.signal.Mute
+	23, // 14: lantern.signal.Change.subscribe:type_name -> lantern.signal.Subscription
+	24, // 15: lantern.signal.Change.leave:type_name -> lantern.signal.Leave
+	18, // 16: lantern.signal.Change.reconnect:type_name -> lantern.signal.Transport
+	25, // 17: lantern.signal.Change.attributes:type_name -> lantern.signal.Attributes
+	26, // 18: lantern.signal.Change.metadata:type_name -> lantern.signal.Metadata
+	27, // 19: lantern.signal.Change.message:type_name -> lantern.signal.AppMessage
+	28, // 20: lantern.signal.Change.end:type_name -> lantern.signal.End
+	30, // 21: lantern.signal.Change.readmit:type_name -> lantern.signal.Readmit
+	9,  // 22: lantern.signal.Change.grants:type_name -> lantern.signal.GrantsChange
+	11, // 23: lantern.signal.Change.policy:type_name -> lantern.signal.Policy
+	13, // 24: lantern.signal.Change.admit:type_name -> lantern.signal.Admit
+	7,  // 25: lantern.signal.Event.joined:type_name -> lantern.signal.Participant
+	24, // 26: lantern.signal.Event.left:type_name -> lantern.signal.Leave
+	16, // 27: lantern.signal.Event.published:type_name -> lantern.signal.Track
+	21, // 28: lantern.signal.Event.unpublished:type_name -> lantern.signal.Unpublish
+	22, // 29: lantern.signal.Event.muted:type_name -> lantern.signal.Mute
+	25, // 30: lantern.signal.Event.attributes:type_name -> lantern.signal.Attributes
+	26, // 31: lantern.signal.Event.metadata:type_name -> lantern.signal.Metadata
+	27, // 32: lantern.signal.Event.message:type_name -> lantern.signal.AppMessage
+	28, // 33: lantern.signal.Event.ended:type_name -> lantern.signal.End
+	32, // 34: lantern.signal.Event.moved:type_name -> lantern.signal.Moved
+	10, // 35: lantern.signal.Event.granted:type_name -> lantern.signal.Granted
+	11, // 36: lantern.signal.Event.policy:type_name -> lantern.signal.Policy
+	23, // 37: lantern.signal.Event.subscribed:type_name -> lantern.signal.Subscription
+	31, // 38: lantern.signal.Event.reconnected:type_name -> lantern.signal.Reconnected
+	33, // 39: lantern.signal.Event.rejected:type_name -> lantern.signal.Error
+	30, // 40: lantern.signal.Event.readmitted:type_name -> lantern.signal.Readmit
+	29, // 41: lantern.signal.Event.barred:type_name -> lantern.signal.Barred
+	12, // 42: lantern.signal.Event.guest:type_name -> lantern.signal.Guest
+	3,  // 43: lantern.signal.Leave.reason:type_name -> lantern.signal.Leave.Reason
+	35, // 44: lantern.signal.Attributes.values:type_name -> lantern.signal.Attributes.ValuesEntry
+	4,  // 45: lantern.signal.End.reason:type_name -> lantern.signal.End.Reason
+	5,  // 46: lantern.signal.Error.code:type_name -> lantern.signal.Error.Code
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_signalpb_room_proto_init() }
@@ -2375,7 +3235,9 @@ func file_signalpb_room_proto_init() {
 		return
 	}
 	file_signalpb_room_proto_msgTypes[2].OneofWrappers = []any{}
-	file_signalpb_room_proto_msgTypes[6].OneofWrappers = []any{
+	file_signalpb_room_proto_msgTypes[3].OneofWrappers = []any{}
+	file_signalpb_room_proto_msgTypes[5].OneofWrappers = []any{}
+	file_signalpb_room_proto_msgTypes[13].OneofWrappers = []any{
 		(*Change_Publish)(nil),
 		(*Change_Unpublish)(nil),
 		(*Change_Mute)(nil),
@@ -2387,8 +3249,11 @@ func file_signalpb_room_proto_init() {
 		(*Change_Message)(nil),
 		(*Change_End)(nil),
 		(*Change_Readmit)(nil),
+		(*Change_Grants)(nil),
+		(*Change_Policy)(nil),
+		(*Change_Admit)(nil),
 	}
-	file_signalpb_room_proto_msgTypes[7].OneofWrappers = []any{
+	file_signalpb_room_proto_msgTypes[14].OneofWrappers = []any{
 		(*Event_Joined)(nil),
 		(*Event_Left)(nil),
 		(*Event_Published)(nil),
@@ -2399,19 +3264,22 @@ func file_signalpb_room_proto_init() {
 		(*Event_Message)(nil),
 		(*Event_Ended)(nil),
 		(*Event_Moved)(nil),
+		(*Event_Granted)(nil),
+		(*Event_Policy)(nil),
 		(*Event_Subscribed)(nil),
 		(*Event_Reconnected)(nil),
 		(*Event_Rejected)(nil),
 		(*Event_Readmitted)(nil),
 		(*Event_Barred)(nil),
+		(*Event_Guest)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_signalpb_room_proto_rawDesc), len(file_signalpb_room_proto_rawDesc)),
-			NumEnums:      5,
-			NumMessages:   23,
+			NumEnums:      6,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

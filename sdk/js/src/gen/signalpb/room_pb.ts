@@ -13,7 +13,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file signalpb/room.proto.
  */
 export const file_signalpb_room: GenFile = /*@__PURE__*/
-  fileDesc("ChNzaWduYWxwYi9yb29tLnByb3RvEg5sYW50ZXJuLnNpZ25hbCKUAQoGUm9zdGVyEhAKCHBvc2l0aW9uGAEgASgEEhAKCG1ldGFkYXRhGAIgASgJEjEKDHBhcnRpY2lwYW50cxgDIAMoCzIbLmxhbnRlcm4uc2lnbmFsLlBhcnRpY2lwYW50EiUKBnRyYWNrcxgEIAMoCzIVLmxhbnRlcm4uc2lnbmFsLlRyYWNrEgwKBGxpZmUYBSABKAQirQEKC1BhcnRpY2lwYW50EgoKAmlkGAEgASgNEhAKCGlkZW50aXR5GAIgASgJEgwKBG5hbWUYAyABKAkSPwoKYXR0cmlidXRlcxgEIAMoCzIrLmxhbnRlcm4uc2lnbmFsLlBhcnRpY2lwYW50LkF0dHJpYnV0ZXNFbnRyeRoxCg9BdHRyaWJ1dGVzRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgJOgI4ASJzCgZHcmFudHMSDwoHcHVibGlzaBgBIAEoCBIRCglzdWJzY3JpYmUYAiABKAgSEAoIbW9kZXJhdGUYAyABKAgSEQoJZnVsbF9mZWVkGAQgASgIEhQKB21lc3NhZ2UYBSABKAhIAIgBAUIKCghfbWVzc2FnZSK5AQoFVHJhY2sSCgoCaWQYASABKA0SEwoLcGFydGljaXBhbnQYAiABKA0SJgoGc291cmNlGAMgASgOMhYubGFudGVybi5zaWduYWwuU291cmNlEiQKBWNvZGVjGAQgASgOMhUubGFudGVybi5zaWduYWwuQ29kZWMSCwoDbWlkGAUgASgJEiUKBmxheWVycxgGIAMoCzIVLmxhbnRlcm4uc2lnbmFsLkxheWVyEg0KBW11dGVkGAcgASgIImQKBUxheWVyEgsKA3JpZBgBIAEoCRINCgV3aWR0aBgCIAEoDRIOCgZoZWlnaHQYAyABKA0SDwoHYml0cmF0ZRgEIAEoDRIMCgRzc3JjGAUgASgNEhAKCHJ0eF9zc3JjGAYgASgNIu8CCglUcmFuc3BvcnQSEwoLZmluZ2VycHJpbnQYASABKAwSEwoLdmlkZW9fc2xvdHMYAiABKA0SGQoRb3B1c19wYXlsb2FkX3R5cGUYAyABKA0SGAoQdnA4X3BheWxvYWRfdHlwZRgEIAEoDRIcChR2cDhfcnR4X3BheWxvYWRfdHlwZRgFIAEoDRIZChFoMjY0X3BheWxvYWRfdHlwZRgGIAEoDRIdChVoMjY0X3J0eF9wYXlsb2FkX3R5cGUYByABKA0SGAoQcmVkX3BheWxvYWRfdHlwZRgNIAEoDRIVCg1taWRfZXh0ZW5zaW9uGAggASgNEhUKDXJpZF9leHRlbnNpb24YCSABKA0SHgoWcmVwYWlyZWRfcmlkX2V4dGVuc2lvbhgKIAEoDRIdChVhdWRpb19sZXZlbF9leHRlbnNpb24YCyABKA0SJAocdHJhbnNwb3J0X3NlcXVlbmNlX2V4dGVuc2lvbhgMIAEoDSL6AwoGQ2hhbmdlEigKB3B1Ymxpc2gYASABKAsyFS5sYW50ZXJuLnNpZ25hbC5UcmFja0gAEi4KCXVucHVibGlzaBgCIAEoCzIZLmxhbnRlcm4uc2lnbmFsLlVucHVibGlzaEgAEiQKBG11dGUYAyABKAsyFC5sYW50ZXJuLnNpZ25hbC5NdXRlSAASMQoJc3Vic2NyaWJlGAQgASgLMhwubGFudGVybi5zaWduYWwuU3Vic2NyaXB0aW9uSAASJgoFbGVhdmUYBSABKAsyFS5sYW50ZXJuLnNpZ25hbC5MZWF2ZUgAEi4KCXJlY29ubmVjdBgGIAEoCzIZLmxhbnRlcm4uc2lnbmFsLlRyYW5zcG9ydEgAEjAKCmF0dHJpYnV0ZXMYByABKAsyGi5sYW50ZXJuLnNpZ25hbC5BdHRyaWJ1dGVzSAASLAoIbWV0YWRhdGEYCCABKAsyGC5sYW50ZXJuLnNpZ25hbC5NZXRhZGF0YUgAEi0KB21lc3NhZ2UYCSABKAsyGi5sYW50ZXJuLnNpZ25hbC5BcHBNZXNzYWdlSAASIgoDZW5kGAogASgLMhMubGFudGVybi5zaWduYWwuRW5kSAASKgoHcmVhZG1pdBgLIAEoCzIXLmxhbnRlcm4uc2lnbmFsLlJlYWRtaXRIAEIGCgRraW5kIuUFCgVFdmVudBIQCghwb3NpdGlvbhgBIAEoBBINCgVhY3RvchgCIAEoDRIPCgdjb3VudGVyGAMgASgEEi0KBmpvaW5lZBgEIAEoCzIbLmxhbnRlcm4uc2lnbmFsLlBhcnRpY2lwYW50SAASJQoEbGVmdBgFIAEoCzIVLmxhbnRlcm4uc2lnbmFsLkxlYXZlSAASKgoJcHVibGlzaGVkGAYgASgLMhUubGFudGVybi5zaWduYWwuVHJhY2tIABIwCgt1bnB1Ymxpc2hlZBgHIAEoCzIZLmxhbnRlcm4uc2lnbmFsLlVucHVibGlzaEgAEiUKBW11dGVkGAggASgLMhQubGFudGVybi5zaWduYWwuTXV0ZUgAEjAKCmF0dHJpYnV0ZXMYCSABKAsyGi5sYW50ZXJuLnNpZ25hbC5BdHRyaWJ1dGVzSAASLAoIbWV0YWRhdGEYCiABKAsyGC5sYW50ZXJuLnNpZ25hbC5NZXRhZGF0YUgAEi0KB21lc3NhZ2UYCyABKAsyGi5sYW50ZXJuLnNpZ25hbC5BcHBNZXNzYWdlSAASJAoFZW5kZWQYDCABKAsyEy5sYW50ZXJuLnNpZ25hbC5FbmRIABImCgVtb3ZlZBgNIAEoCzIVLmxhbnRlcm4uc2lnbmFsLk1vdmVkSAASMgoKc3Vic2NyaWJlZBgOIAEoCzIcLmxhbnRlcm4uc2lnbmFsLlN1YnNjcmlwdGlvbkgAEjIKC3JlY29ubmVjdGVkGA8gASgLMhsubGFudGVybi5zaWduYWwuUmVjb25uZWN0ZWRIABIpCghyZWplY3RlZBgQIAEoCzIVLmxhbnRlcm4uc2lnbmFsLkVycm9ySAASLQoKcmVhZG1pdHRlZBgRIAEoCzIXLmxhbnRlcm4uc2lnbmFsLlJlYWRtaXRIABIoCgZiYXJyZWQYEiABKAsyFi5sYW50ZXJuLnNpZ25hbC5CYXJyZWRIAEIGCgRraW5kIhoKCVVucHVibGlzaBINCgV0cmFjaxgBIAEoDSIkCgRNdXRlEg0KBXRyYWNrGAEgASgNEg0KBW11dGVkGAIgASgIIjoKDFN1YnNjcmlwdGlvbhIMCgRzbG90GAEgASgNEg0KBXRyYWNrGAIgASgNEg0KBWxheWVyGAMgASgNIs4BCgVMZWF2ZRITCgtwYXJ0aWNpcGFudBgBIAEoDRIsCgZyZWFzb24YAiABKA4yHC5sYW50ZXJuLnNpZ25hbC5MZWF2ZS5SZWFzb24SEAoIaWRlbnRpdHkYAyABKAkicAoGUmVhc29uEhYKElJFQVNPTl9VTlNQRUNJRklFRBAAEg8KC1JFQVNPTl9MRUZUEAESEgoOUkVBU09OX1JFTU9WRUQQAhITCg9SRUFTT05fUkVQTEFDRUQQAxIUChBSRUFTT05fVElNRURfT1VUEAQiiAEKCkF0dHJpYnV0ZXMSEwoLcGFydGljaXBhbnQYASABKA0SNgoGdmFsdWVzGAIgAygLMiYubGFudGVybi5zaWduYWwuQXR0cmlidXRlcy5WYWx1ZXNFbnRyeRotCgtWYWx1ZXNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAk6AjgBIhkKCE1ldGFkYXRhEg0KBXZhbHVlGAEgASgJIjUKCkFwcE1lc3NhZ2USDQoFdG9waWMYASABKAkSDAoEZGF0YRgCIAEoDBIKCgJ0bxgDIAEoDSKTAQoDRW5kEioKBnJlYXNvbhgBIAEoDjIaLmxhbnRlcm4uc2lnbmFsLkVuZC5SZWFzb24iYAoGUmVhc29uEhYKElJFQVNPTl9VTlNQRUNJRklFRBAAEhQKEFJFQVNPTl9SRVFVRVNURUQQARIQCgxSRUFTT05fRU1QVFkQAhIWChJSRUFTT05fU1RPUkVfUkVTRVQQAyIaCgZCYXJyZWQSEAoIaWRlbnRpdHkYASABKAkiGwoHUmVhZG1pdBIQCghpZGVudGl0eRgBIAEoCSINCgtSZWNvbm5lY3RlZCI3CgVNb3ZlZBINCgVlcG9jaBgBIAEoBBIOCgZ3b3JrZXIYAiABKAkSDwoHc3RhcnRlZBgDIAEoCCKzAgoFRXJyb3ISKAoEY29kZRgBIAEoDjIaLmxhbnRlcm4uc2lnbmFsLkVycm9yLkNvZGUSDwoHbWVzc2FnZRgCIAEoCRIWCg5yZXRyeV9hZnRlcl9tcxgDIAEoDSLWAQoEQ29kZRIUChBDT0RFX1VOU1BFQ0lGSUVEEAASEAoMQ09ERV9JTlZBTElEEAESGAoUQ09ERV9VTkFVVEhFTlRJQ0FURUQQAhISCg5DT0RFX0ZPUkJJRERFThADEhIKDkNPREVfTk9UX0ZPVU5EEAQSDgoKQ09ERV9MSU1JVBAFEhQKEENPREVfVU5BVkFJTEFCTEUQBhINCglDT0RFX0ZVTEwQBxINCglDT0RFX0dPTkUQCBIPCgtDT0RFX1JFU1VNRRAJEg8KC0NPREVfUkVKT0lOEAoqXQoGU291cmNlEhYKElNPVVJDRV9VTlNQRUNJRklFRBAAEhUKEVNPVVJDRV9NSUNST1BIT05FEAESEQoNU09VUkNFX0NBTUVSQRACEhEKDVNPVVJDRV9TQ1JFRU4QAypNCgVDb2RlYxIVChFDT0RFQ19VTlNQRUNJRklFRBAAEg4KCkNPREVDX09QVVMQARINCglDT0RFQ19WUDgQAhIOCgpDT0RFQ19IMjY0EANCL1otZ2l0aHViLmNvbS9sYW50ZXJud29yay9sYW50ZXJuL3Byb3RvL3NpZ25hbHBiYgZwcm90bzM");
+  fileDesc("ChNzaWduYWxwYi9yb29tLnByb3RvEg5sYW50ZXJuLnNpZ25hbCK8AQoGUm9zdGVyEhAKCHBvc2l0aW9uGAEgASgEEhAKCG1ldGFkYXRhGAIgASgJEjEKDHBhcnRpY2lwYW50cxgDIAMoCzIbLmxhbnRlcm4uc2lnbmFsLlBhcnRpY2lwYW50EiUKBnRyYWNrcxgEIAMoCzIVLmxhbnRlcm4uc2lnbmFsLlRyYWNrEgwKBGxpZmUYBSABKAQSJgoGcG9saWN5GAYgASgLMhYubGFudGVybi5zaWduYWwuUG9saWN5ItUBCgtQYXJ0aWNpcGFudBIKCgJpZBgBIAEoDRIQCghpZGVudGl0eRgCIAEoCRIMCgRuYW1lGAMgASgJEj8KCmF0dHJpYnV0ZXMYBCADKAsyKy5sYW50ZXJuLnNpZ25hbC5QYXJ0aWNpcGFudC5BdHRyaWJ1dGVzRW50cnkSJgoGZ3JhbnRzGAUgASgLMhYubGFudGVybi5zaWduYWwuR3JhbnRzGjEKD0F0dHJpYnV0ZXNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAk6AjgBIvkBCgZHcmFudHMSDwoHcHVibGlzaBgBIAEoCBIRCglzdWJzY3JpYmUYAiABKAgSEAoIbW9kZXJhdGUYAyABKAgSEQoJZnVsbF9mZWVkGAQgASgIEhQKB21lc3NhZ2UYBSABKAhIAIgBARIXCgptaWNyb3Bob25lGAYgASgISAGIAQESEwoGY2FtZXJhGAcgASgISAKIAQESEwoGc2NyZWVuGAggASgISAOIAQESDgoGaGlkZGVuGAkgASgIEgwKBHdhaXQYCiABKAhCCgoIX21lc3NhZ2VCDQoLX21pY3JvcGhvbmVCCQoHX2NhbWVyYUIJCgdfc2NyZWVuIpkCCgxHcmFudHNDaGFuZ2USEwoLcGFydGljaXBhbnQYASABKA0SFAoHcHVibGlzaBgCIAEoCEgAiAEBEhYKCXN1YnNjcmliZRgDIAEoCEgBiAEBEhUKCG1vZGVyYXRlGAQgASgISAKIAQESFAoHbWVzc2FnZRgFIAEoCEgDiAEBEhcKCm1pY3JvcGhvbmUYBiABKAhIBIgBARITCgZjYW1lcmEYByABKAhIBYgBARITCgZzY3JlZW4YCCABKAhIBogBAUIKCghfcHVibGlzaEIMCgpfc3Vic2NyaWJlQgsKCV9tb2RlcmF0ZUIKCghfbWVzc2FnZUINCgtfbWljcm9waG9uZUIJCgdfY2FtZXJhQgkKB19zY3JlZW4iRgoHR3JhbnRlZBITCgtwYXJ0aWNpcGFudBgBIAEoDRImCgZncmFudHMYAiABKAsyFi5sYW50ZXJuLnNpZ25hbC5HcmFudHMiiAEKBlBvbGljeRITCgZsb2NrZWQYASABKAhIAIgBARIdChBtYXhfcGFydGljaXBhbnRzGAIgASgNSAGIAQESGQoMd2FpdGluZ19yb29tGAMgASgISAKIAQFCCQoHX2xvY2tlZEITChFfbWF4X3BhcnRpY2lwYW50c0IPCg1fd2FpdGluZ19yb29tIrwBCgVHdWVzdBIQCghpZGVudGl0eRgBIAEoCRIMCgRuYW1lGAIgASgJEioKBXN0YXRlGAMgASgOMhsubGFudGVybi5zaWduYWwuR3Vlc3QuU3RhdGUiZwoFU3RhdGUSFQoRU1RBVEVfVU5TUEVDSUZJRUQQABIRCg1TVEFURV9XQUlUSU5HEAESEgoOU1RBVEVfQURNSVRURUQQAhIQCgxTVEFURV9ERU5JRUQQAxIOCgpTVEFURV9MRUZUEAQiJwoFQWRtaXQSEAoIaWRlbnRpdHkYASABKAkSDAoEZGVueRgCIAEoCCI+CgtDb25uZWN0aW9ucxIvCgtjb25uZWN0aW9ucxgBIAMoCzIaLmxhbnRlcm4uc2lnbmFsLkNvbm5lY3Rpb24i9wEKCkNvbm5lY3Rpb24SEwoLcGFydGljaXBhbnQYASABKA0SDwoHcXVhbGl0eRgCIAEoCRISCgpzaWduYWxsaW5nGAMgASgIEg8KB2FkZHJlc3MYBCABKAkSFQoNcm91bmRfdHJpcF9tcxgFIAEoDRITCgt1cGxpbmtfbG9zcxgGIAEoAhIVCg1kb3dubGlua19sb3NzGAcgASgCEhYKDnVwbGlua19iaXRyYXRlGAggASgNEhgKEGRvd25saW5rX2JpdHJhdGUYCSABKA0SGQoRZG93bmxpbmtfZXN0aW1hdGUYCiABKA0SDgoGcGF1c2VkGAsgAygNIrkBCgVUcmFjaxIKCgJpZBgBIAEoDRITCgtwYXJ0aWNpcGFudBgCIAEoDRImCgZzb3VyY2UYAyABKA4yFi5sYW50ZXJuLnNpZ25hbC5Tb3VyY2USJAoFY29kZWMYBCABKA4yFS5sYW50ZXJuLnNpZ25hbC5Db2RlYxILCgNtaWQYBSABKAkSJQoGbGF5ZXJzGAYgAygLMhUubGFudGVybi5zaWduYWwuTGF5ZXISDQoFbXV0ZWQYByABKAgiZAoFTGF5ZXISCwoDcmlkGAEgASgJEg0KBXdpZHRoGAIgASgNEg4KBmhlaWdodBgDIAEoDRIPCgdiaXRyYXRlGAQgASgNEgwKBHNzcmMYBSABKA0SEAoIcnR4X3NzcmMYBiABKA0iowMKCVRyYW5zcG9ydBITCgtmaW5nZXJwcmludBgBIAEoDBITCgt2aWRlb19zbG90cxgCIAEoDRITCgthdWRpb19zbG90cxgOIAEoDRIZChFvcHVzX3BheWxvYWRfdHlwZRgDIAEoDRIYChB2cDhfcGF5bG9hZF90eXBlGAQgASgNEhwKFHZwOF9ydHhfcGF5bG9hZF90eXBlGAUgASgNEhkKEWgyNjRfcGF5bG9hZF90eXBlGAYgASgNEh0KFWgyNjRfcnR4X3BheWxvYWRfdHlwZRgHIAEoDRIYChByZWRfcGF5bG9hZF90eXBlGA0gASgNEhUKDW1pZF9leHRlbnNpb24YCCABKA0SFQoNcmlkX2V4dGVuc2lvbhgJIAEoDRIeChZyZXBhaXJlZF9yaWRfZXh0ZW5zaW9uGAogASgNEh0KFWF1ZGlvX2xldmVsX2V4dGVuc2lvbhgLIAEoDRIkChx0cmFuc3BvcnRfc2VxdWVuY2VfZXh0ZW5zaW9uGAwgASgNEh0KFW9yaWVudGF0aW9uX2V4dGVuc2lvbhgQIAEoDSL8BAoGQ2hhbmdlEigKB3B1Ymxpc2gYASABKAsyFS5sYW50ZXJuLnNpZ25hbC5UcmFja0gAEi4KCXVucHVibGlzaBgCIAEoCzIZLmxhbnRlcm4uc2lnbmFsLlVucHVibGlzaEgAEiQKBG11dGUYAyABKAsyFC5sYW50ZXJuLnNpZ25hbC5NdXRlSAASMQoJc3Vic2NyaWJlGAQgASgLMhwubGFudGVybi5zaWduYWwuU3Vic2NyaXB0aW9uSAASJgoFbGVhdmUYBSABKAsyFS5sYW50ZXJuLnNpZ25hbC5MZWF2ZUgAEi4KCXJlY29ubmVjdBgGIAEoCzIZLmxhbnRlcm4uc2lnbmFsLlRyYW5zcG9ydEgAEjAKCmF0dHJpYnV0ZXMYByABKAsyGi5sYW50ZXJuLnNpZ25hbC5BdHRyaWJ1dGVzSAASLAoIbWV0YWRhdGEYCCABKAsyGC5sYW50ZXJuLnNpZ25hbC5NZXRhZGF0YUgAEi0KB21lc3NhZ2UYCSABKAsyGi5sYW50ZXJuLnNpZ25hbC5BcHBNZXNzYWdlSAASIgoDZW5kGAogASgLMhMubGFudGVybi5zaWduYWwuRW5kSAASKgoHcmVhZG1pdBgLIAEoCzIXLmxhbnRlcm4uc2lnbmFsLlJlYWRtaXRIABIuCgZncmFudHMYDCABKAsyHC5sYW50ZXJuLnNpZ25hbC5HcmFudHNDaGFuZ2VIABIoCgZwb2xpY3kYDSABKAsyFi5sYW50ZXJuLnNpZ25hbC5Qb2xpY3lIABImCgVhZG1pdBgOIAEoCzIVLmxhbnRlcm4uc2lnbmFsLkFkbWl0SABCBgoEa2luZCLjBgoFRXZlbnQSEAoIcG9zaXRpb24YASABKAQSDQoFYWN0b3IYAiABKA0SDwoHY291bnRlchgDIAEoBBItCgZqb2luZWQYBCABKAsyGy5sYW50ZXJuLnNpZ25hbC5QYXJ0aWNpcGFudEgAEiUKBGxlZnQYBSABKAsyFS5sYW50ZXJuLnNpZ25hbC5MZWF2ZUgAEioKCXB1Ymxpc2hlZBgGIAEoCzIVLmxhbnRlcm4uc2lnbmFsLlRyYWNrSAASMAoLdW5wdWJsaXNoZWQYByABKAsyGS5sYW50ZXJuLnNpZ25hbC5VbnB1Ymxpc2hIABIlCgVtdXRlZBgIIAEoCzIULmxhbnRlcm4uc2lnbmFsLk11dGVIABIwCgphdHRyaWJ1dGVzGAkgASgLMhoubGFudGVybi5zaWduYWwuQXR0cmlidXRlc0gAEiwKCG1ldGFkYXRhGAogASgLMhgubGFudGVybi5zaWduYWwuTWV0YWRhdGFIABItCgdtZXNzYWdlGAsgASgLMhoubGFudGVybi5zaWduYWwuQXBwTWVzc2FnZUgAEiQKBWVuZGVkGAwgASgLMhMubGFudGVybi5zaWduYWwuRW5kSAASJgoFbW92ZWQYDSABKAsyFS5sYW50ZXJuLnNpZ25hbC5Nb3ZlZEgAEioKB2dyYW50ZWQYEyABKAsyFy5sYW50ZXJuLnNpZ25hbC5HcmFudGVkSAASKAoGcG9saWN5GBQgASgLMhYubGFudGVybi5zaWduYWwuUG9saWN5SAASMgoKc3Vic2NyaWJlZBgOIAEoCzIcLmxhbnRlcm4uc2lnbmFsLlN1YnNjcmlwdGlvbkgAEjIKC3JlY29ubmVjdGVkGA8gASgLMhsubGFudGVybi5zaWduYWwuUmVjb25uZWN0ZWRIABIpCghyZWplY3RlZBgQIAEoCzIVLmxhbnRlcm4uc2lnbmFsLkVycm9ySAASLQoKcmVhZG1pdHRlZBgRIAEoCzIXLmxhbnRlcm4uc2lnbmFsLlJlYWRtaXRIABIoCgZiYXJyZWQYEiABKAsyFi5sYW50ZXJuLnNpZ25hbC5CYXJyZWRIABImCgVndWVzdBgVIAEoCzIVLmxhbnRlcm4uc2lnbmFsLkd1ZXN0SABCBgoEa2luZCIaCglVbnB1Ymxpc2gSDQoFdHJhY2sYASABKA0iJAoETXV0ZRINCgV0cmFjaxgBIAEoDRINCgVtdXRlZBgCIAEoCCI6CgxTdWJzY3JpcHRpb24SDAoEc2xvdBgBIAEoDRINCgV0cmFjaxgCIAEoDRINCgVsYXllchgDIAEoDSLeAQoFTGVhdmUSEwoLcGFydGljaXBhbnQYASABKA0SLAoGcmVhc29uGAIgASgOMhwubGFudGVybi5zaWduYWwuTGVhdmUuUmVhc29uEhAKCGlkZW50aXR5GAMgASgJEg4KBmhpZGRlbhgEIAEoCCJwCgZSZWFzb24SFgoSUkVBU09OX1VOU1BFQ0lGSUVEEAASDwoLUkVBU09OX0xFRlQQARISCg5SRUFTT05fUkVNT1ZFRBACEhMKD1JFQVNPTl9SRVBMQUNFRBADEhQKEFJFQVNPTl9USU1FRF9PVVQQBCKIAQoKQXR0cmlidXRlcxITCgtwYXJ0aWNpcGFudBgBIAEoDRI2CgZ2YWx1ZXMYAiADKAsyJi5sYW50ZXJuLnNpZ25hbC5BdHRyaWJ1dGVzLlZhbHVlc0VudHJ5Gi0KC1ZhbHVlc0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoCToCOAEiGQoITWV0YWRhdGESDQoFdmFsdWUYASABKAkiNQoKQXBwTWVzc2FnZRINCgV0b3BpYxgBIAEoCRIMCgRkYXRhGAIgASgMEgoKAnRvGAMgASgNIpMBCgNFbmQSKgoGcmVhc29uGAEgASgOMhoubGFudGVybi5zaWduYWwuRW5kLlJlYXNvbiJgCgZSZWFzb24SFgoSUkVBU09OX1VOU1BFQ0lGSUVEEAASFAoQUkVBU09OX1JFUVVFU1RFRBABEhAKDFJFQVNPTl9FTVBUWRACEhYKElJFQVNPTl9TVE9SRV9SRVNFVBADIhoKBkJhcnJlZBIQCghpZGVudGl0eRgBIAEoCSIbCgdSZWFkbWl0EhAKCGlkZW50aXR5GAEgASgJIg0KC1JlY29ubmVjdGVkIjcKBU1vdmVkEg0KBWVwb2NoGAEgASgEEg4KBndvcmtlchgCIAEoCRIPCgdzdGFydGVkGAMgASgIIrMCCgVFcnJvchIoCgRjb2RlGAEgASgOMhoubGFudGVybi5zaWduYWwuRXJyb3IuQ29kZRIPCgdtZXNzYWdlGAIgASgJEhYKDnJldHJ5X2FmdGVyX21zGAMgASgNItYBCgRDb2RlEhQKEENPREVfVU5TUEVDSUZJRUQQABIQCgxDT0RFX0lOVkFMSUQQARIYChRDT0RFX1VOQVVUSEVOVElDQVRFRBACEhIKDkNPREVfRk9SQklEREVOEAMSEgoOQ09ERV9OT1RfRk9VTkQQBBIOCgpDT0RFX0xJTUlUEAUSFAoQQ09ERV9VTkFWQUlMQUJMRRAGEg0KCUNPREVfRlVMTBAHEg0KCUNPREVfR09ORRAIEg8KC0NPREVfUkVTVU1FEAkSDwoLQ09ERV9SRUpPSU4QCip2CgZTb3VyY2USFgoSU09VUkNFX1VOU1BFQ0lGSUVEEAASFQoRU09VUkNFX01JQ1JPUEhPTkUQARIRCg1TT1VSQ0VfQ0FNRVJBEAISEQoNU09VUkNFX1NDUkVFThADEhcKE1NPVVJDRV9TQ1JFRU5fQVVESU8QBCpNCgVDb2RlYxIVChFDT0RFQ19VTlNQRUNJRklFRBAAEg4KCkNPREVDX09QVVMQARINCglDT0RFQ19WUDgQAhIOCgpDT0RFQ19IMjY0EANCL1otZ2l0aHViLmNvbS9sYW50ZXJud29yay9sYW50ZXJuL3Byb3RvL3NpZ25hbHBiYgZwcm90bzM");
 
 /**
  * Roster is a room's public state at one log position.
@@ -48,6 +48,11 @@ export type Roster = Message<"lantern.signal.Roster"> & {
    * @generated from field: uint64 life = 5;
    */
   life: bigint;
+
+  /**
+   * @generated from field: lantern.signal.Policy policy = 6;
+   */
+  policy?: Policy | undefined;
 };
 
 /**
@@ -84,6 +89,13 @@ export type Participant = Message<"lantern.signal.Participant"> & {
    * @generated from field: map<string, string> attributes = 4;
    */
   attributes: { [key: string]: string };
+
+  /**
+   * Unset for somebody whom an older worker let in.
+   *
+   * @generated from field: lantern.signal.Grants grants = 5;
+   */
+  grants?: Grants | undefined;
 };
 
 /**
@@ -123,6 +135,37 @@ export type Grants = Message<"lantern.signal.Grants"> & {
    * @generated from field: optional bool message = 5;
    */
   message?: boolean | undefined;
+
+  /**
+   * False takes one source away from a publisher. Screen covers its sound too.
+   *
+   * @generated from field: optional bool microphone = 6;
+   */
+  microphone?: boolean | undefined;
+
+  /**
+   * @generated from field: optional bool camera = 7;
+   */
+  camera?: boolean | undefined;
+
+  /**
+   * @generated from field: optional bool screen = 8;
+   */
+  screen?: boolean | undefined;
+
+  /**
+   * Is in no roster, joins and leaves unannounced, and cannot publish.
+   *
+   * @generated from field: bool hidden = 9;
+   */
+  hidden: boolean;
+
+  /**
+   * Goes through the waiting room, whatever the room's policy.
+   *
+   * @generated from field: bool wait = 10;
+   */
+  wait: boolean;
 };
 
 /**
@@ -131,6 +174,310 @@ export type Grants = Message<"lantern.signal.Grants"> & {
  */
 export const GrantsSchema: GenMessage<Grants> = /*@__PURE__*/
   messageDesc(file_signalpb_room, 2);
+
+/**
+ * GrantsChange sets some of a participant's grants, and leaves the others.
+ *
+ * @generated from message lantern.signal.GrantsChange
+ */
+export type GrantsChange = Message<"lantern.signal.GrantsChange"> & {
+  /**
+   * @generated from field: uint32 participant = 1;
+   */
+  participant: number;
+
+  /**
+   * @generated from field: optional bool publish = 2;
+   */
+  publish?: boolean | undefined;
+
+  /**
+   * @generated from field: optional bool subscribe = 3;
+   */
+  subscribe?: boolean | undefined;
+
+  /**
+   * @generated from field: optional bool moderate = 4;
+   */
+  moderate?: boolean | undefined;
+
+  /**
+   * @generated from field: optional bool message = 5;
+   */
+  message?: boolean | undefined;
+
+  /**
+   * @generated from field: optional bool microphone = 6;
+   */
+  microphone?: boolean | undefined;
+
+  /**
+   * @generated from field: optional bool camera = 7;
+   */
+  camera?: boolean | undefined;
+
+  /**
+   * @generated from field: optional bool screen = 8;
+   */
+  screen?: boolean | undefined;
+};
+
+/**
+ * Describes the message lantern.signal.GrantsChange.
+ * Use `create(GrantsChangeSchema)` to create a new message.
+ */
+export const GrantsChangeSchema: GenMessage<GrantsChange> = /*@__PURE__*/
+  messageDesc(file_signalpb_room, 3);
+
+/**
+ * Granted has all of a participant's grants after a change. Without subscribe its
+ * slots are cleared. Further events mute or end the tracks that it may no longer send.
+ *
+ * @generated from message lantern.signal.Granted
+ */
+export type Granted = Message<"lantern.signal.Granted"> & {
+  /**
+   * @generated from field: uint32 participant = 1;
+   */
+  participant: number;
+
+  /**
+   * @generated from field: lantern.signal.Grants grants = 2;
+   */
+  grants?: Grants | undefined;
+};
+
+/**
+ * Describes the message lantern.signal.Granted.
+ * Use `create(GrantedSchema)` to create a new message.
+ */
+export const GrantedSchema: GenMessage<Granted> = /*@__PURE__*/
+  messageDesc(file_signalpb_room, 4);
+
+/**
+ * Policy says who may join. A change sets the fields that it has, and an event has
+ * them all. Moderators and hidden participants are exempt.
+ *
+ * @generated from message lantern.signal.Policy
+ */
+export type Policy = Message<"lantern.signal.Policy"> & {
+  /**
+   * Only those who have been in the meeting may join.
+   *
+   * @generated from field: optional bool locked = 1;
+   */
+  locked?: boolean | undefined;
+
+  /**
+   * 0 means no limit of the room's own. Hidden participants do not count.
+   *
+   * @generated from field: optional uint32 max_participants = 2;
+   */
+  maxParticipants?: number | undefined;
+
+  /**
+   * Newcomers wait until they are admitted.
+   *
+   * @generated from field: optional bool waiting_room = 3;
+   */
+  waitingRoom?: boolean | undefined;
+};
+
+/**
+ * Describes the message lantern.signal.Policy.
+ * Use `create(PolicySchema)` to create a new message.
+ */
+export const PolicySchema: GenMessage<Policy> = /*@__PURE__*/
+  messageDesc(file_signalpb_room, 5);
+
+/**
+ * Guest is somebody in the waiting room, who has not joined and sees nothing of the meeting.
+ *
+ * @generated from message lantern.signal.Guest
+ */
+export type Guest = Message<"lantern.signal.Guest"> & {
+  /**
+   * @generated from field: string identity = 1;
+   */
+  identity: string;
+
+  /**
+   * @generated from field: string name = 2;
+   */
+  name: string;
+
+  /**
+   * @generated from field: lantern.signal.Guest.State state = 3;
+   */
+  state: Guest_State;
+};
+
+/**
+ * Describes the message lantern.signal.Guest.
+ * Use `create(GuestSchema)` to create a new message.
+ */
+export const GuestSchema: GenMessage<Guest> = /*@__PURE__*/
+  messageDesc(file_signalpb_room, 6);
+
+/**
+ * @generated from enum lantern.signal.Guest.State
+ */
+export enum Guest_State {
+  /**
+   * @generated from enum value: STATE_UNSPECIFIED = 0;
+   */
+  UNSPECIFIED = 0,
+
+  /**
+   * @generated from enum value: STATE_WAITING = 1;
+   */
+  WAITING = 1,
+
+  /**
+   * @generated from enum value: STATE_ADMITTED = 2;
+   */
+  ADMITTED = 2,
+
+  /**
+   * @generated from enum value: STATE_DENIED = 3;
+   */
+  DENIED = 3,
+
+  /**
+   * @generated from enum value: STATE_LEFT = 4;
+   */
+  LEFT = 4,
+}
+
+/**
+ * Describes the enum lantern.signal.Guest.State.
+ */
+export const Guest_StateSchema: GenEnum<Guest_State> = /*@__PURE__*/
+  enumDesc(file_signalpb_room, 6, 0);
+
+/**
+ * Admit lets a guest in. With deny it turns the guest away, which holds like a removal.
+ *
+ * @generated from message lantern.signal.Admit
+ */
+export type Admit = Message<"lantern.signal.Admit"> & {
+  /**
+   * @generated from field: string identity = 1;
+   */
+  identity: string;
+
+  /**
+   * @generated from field: bool deny = 2;
+   */
+  deny: boolean;
+};
+
+/**
+ * Describes the message lantern.signal.Admit.
+ * Use `create(AdmitSchema)` to create a new message.
+ */
+export const AdmitSchema: GenMessage<Admit> = /*@__PURE__*/
+  messageDesc(file_signalpb_room, 7);
+
+/**
+ * Connections is what a room's owner has measured of its participants.
+ *
+ * @generated from message lantern.signal.Connections
+ */
+export type Connections = Message<"lantern.signal.Connections"> & {
+  /**
+   * @generated from field: repeated lantern.signal.Connection connections = 1;
+   */
+  connections: Connection[];
+};
+
+/**
+ * Describes the message lantern.signal.Connections.
+ * Use `create(ConnectionsSchema)` to create a new message.
+ */
+export const ConnectionsSchema: GenMessage<Connections> = /*@__PURE__*/
+  messageDesc(file_signalpb_room, 8);
+
+/**
+ * @generated from message lantern.signal.Connection
+ */
+export type Connection = Message<"lantern.signal.Connection"> & {
+  /**
+   * @generated from field: uint32 participant = 1;
+   */
+  participant: number;
+
+  /**
+   * good, fair, poor, away, or connecting before any media has arrived.
+   *
+   * @generated from field: string quality = 2;
+   */
+  quality: string;
+
+  /**
+   * Whether it has a connection to a gateway.
+   *
+   * @generated from field: bool signalling = 3;
+   */
+  signalling: boolean;
+
+  /**
+   * Where its media comes from, as "ip:port". Behind a TURN server, that is the server.
+   *
+   * @generated from field: string address = 4;
+   */
+  address: string;
+
+  /**
+   * @generated from field: uint32 round_trip_ms = 5;
+   */
+  roundTripMs: number;
+
+  /**
+   * Shares of packets lost lately, from 0 to 1, before any repair.
+   *
+   * @generated from field: float uplink_loss = 6;
+   */
+  uplinkLoss: number;
+
+  /**
+   * @generated from field: float downlink_loss = 7;
+   */
+  downlinkLoss: number;
+
+  /**
+   * Bits a second, lately.
+   *
+   * @generated from field: uint32 uplink_bitrate = 8;
+   */
+  uplinkBitrate: number;
+
+  /**
+   * @generated from field: uint32 downlink_bitrate = 9;
+   */
+  downlinkBitrate: number;
+
+  /**
+   * What its downlink is thought to carry, or 0 if that is not known.
+   *
+   * @generated from field: uint32 downlink_estimate = 10;
+   */
+  downlinkEstimate: number;
+
+  /**
+   * The subscribed tracks that are held back.
+   *
+   * @generated from field: repeated uint32 paused = 11;
+   */
+  paused: number[];
+};
+
+/**
+ * Describes the message lantern.signal.Connection.
+ * Use `create(ConnectionSchema)` to create a new message.
+ */
+export const ConnectionSchema: GenMessage<Connection> = /*@__PURE__*/
+  messageDesc(file_signalpb_room, 9);
 
 /**
  * @generated from message lantern.signal.Track
@@ -183,7 +530,7 @@ export type Track = Message<"lantern.signal.Track"> & {
  * Use `create(TrackSchema)` to create a new message.
  */
 export const TrackSchema: GenMessage<Track> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 3);
+  messageDesc(file_signalpb_room, 10);
 
 /**
  * @generated from message lantern.signal.Layer
@@ -231,7 +578,7 @@ export type Layer = Message<"lantern.signal.Layer"> & {
  * Use `create(LayerSchema)` to create a new message.
  */
 export const LayerSchema: GenMessage<Layer> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 4);
+  messageDesc(file_signalpb_room, 11);
 
 /**
  * Transport describes a client's end of its one bundled media connection. The
@@ -252,6 +599,14 @@ export type Transport = Message<"lantern.signal.Transport"> & {
    * @generated from field: uint32 video_slots = 2;
    */
   videoSlots: number;
+
+  /**
+   * Slots for audio by subscription, besides the three that carry the loudest
+   * talkers. They are numbered after the video slots.
+   *
+   * @generated from field: uint32 audio_slots = 14;
+   */
+  audioSlots: number;
 
   /**
    * @generated from field: uint32 opus_payload_type = 3;
@@ -311,6 +666,13 @@ export type Transport = Message<"lantern.signal.Transport"> & {
    * @generated from field: uint32 transport_sequence_extension = 12;
    */
   transportSequenceExtension: number;
+
+  /**
+   * urn:3gpp:video-orientation.
+   *
+   * @generated from field: uint32 orientation_extension = 16;
+   */
+  orientationExtension: number;
 };
 
 /**
@@ -318,7 +680,7 @@ export type Transport = Message<"lantern.signal.Transport"> & {
  * Use `create(TransportSchema)` to create a new message.
  */
 export const TransportSchema: GenMessage<Transport> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 5);
+  messageDesc(file_signalpb_room, 12);
 
 /**
  * @generated from message lantern.signal.Change
@@ -397,6 +759,24 @@ export type Change = Message<"lantern.signal.Change"> & {
      */
     value: Readmit;
     case: "readmit";
+  } | {
+    /**
+     * @generated from field: lantern.signal.GrantsChange grants = 12;
+     */
+    value: GrantsChange;
+    case: "grants";
+  } | {
+    /**
+     * @generated from field: lantern.signal.Policy policy = 13;
+     */
+    value: Policy;
+    case: "policy";
+  } | {
+    /**
+     * @generated from field: lantern.signal.Admit admit = 14;
+     */
+    value: Admit;
+    case: "admit";
   } | { case: undefined; value?: undefined };
 };
 
@@ -405,7 +785,7 @@ export type Change = Message<"lantern.signal.Change"> & {
  * Use `create(ChangeSchema)` to create a new message.
  */
 export const ChangeSchema: GenMessage<Change> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 6);
+  messageDesc(file_signalpb_room, 13);
 
 /**
  * Event is one entry of the room's log, less its secrets.
@@ -500,6 +880,18 @@ export type Event = Message<"lantern.signal.Event"> & {
     case: "moved";
   } | {
     /**
+     * @generated from field: lantern.signal.Granted granted = 19;
+     */
+    value: Granted;
+    case: "granted";
+  } | {
+    /**
+     * @generated from field: lantern.signal.Policy policy = 20;
+     */
+    value: Policy;
+    case: "policy";
+  } | {
+    /**
      * The rest go only to their actor, and to holders of the full feed.
      *
      * @generated from field: lantern.signal.Subscription subscribed = 14;
@@ -532,6 +924,12 @@ export type Event = Message<"lantern.signal.Event"> & {
      */
     value: Barred;
     case: "barred";
+  } | {
+    /**
+     * @generated from field: lantern.signal.Guest guest = 21;
+     */
+    value: Guest;
+    case: "guest";
   } | { case: undefined; value?: undefined };
 };
 
@@ -540,7 +938,7 @@ export type Event = Message<"lantern.signal.Event"> & {
  * Use `create(EventSchema)` to create a new message.
  */
 export const EventSchema: GenMessage<Event> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 7);
+  messageDesc(file_signalpb_room, 14);
 
 /**
  * @generated from message lantern.signal.Unpublish
@@ -557,7 +955,7 @@ export type Unpublish = Message<"lantern.signal.Unpublish"> & {
  * Use `create(UnpublishSchema)` to create a new message.
  */
 export const UnpublishSchema: GenMessage<Unpublish> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 8);
+  messageDesc(file_signalpb_room, 15);
 
 /**
  * @generated from message lantern.signal.Mute
@@ -579,16 +977,17 @@ export type Mute = Message<"lantern.signal.Mute"> & {
  * Use `create(MuteSchema)` to create a new message.
  */
 export const MuteSchema: GenMessage<Mute> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 9);
+  messageDesc(file_signalpb_room, 16);
 
 /**
- * Subscription points a video slot at a layer of a track.
+ * Subscription points a video slot at a layer of a track, or an audio slot at a
+ * track that is then heard there, and only there, however quiet it is.
  *
  * @generated from message lantern.signal.Subscription
  */
 export type Subscription = Message<"lantern.signal.Subscription"> & {
   /**
-   * Counts video slots only, from 0.
+   * Counts the transport's video slots from 0, and then its audio slots.
    *
    * @generated from field: uint32 slot = 1;
    */
@@ -614,7 +1013,7 @@ export type Subscription = Message<"lantern.signal.Subscription"> & {
  * Use `create(SubscriptionSchema)` to create a new message.
  */
 export const SubscriptionSchema: GenMessage<Subscription> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 10);
+  messageDesc(file_signalpb_room, 17);
 
 /**
  * @generated from message lantern.signal.Leave
@@ -628,7 +1027,7 @@ export type Leave = Message<"lantern.signal.Leave"> & {
   participant: number;
 
   /**
-   * The worker sets reason and identity.
+   * The worker sets the rest.
    *
    * @generated from field: lantern.signal.Leave.Reason reason = 2;
    */
@@ -638,6 +1037,11 @@ export type Leave = Message<"lantern.signal.Leave"> & {
    * @generated from field: string identity = 3;
    */
   identity: string;
+
+  /**
+   * @generated from field: bool hidden = 4;
+   */
+  hidden: boolean;
 };
 
 /**
@@ -645,7 +1049,7 @@ export type Leave = Message<"lantern.signal.Leave"> & {
  * Use `create(LeaveSchema)` to create a new message.
  */
 export const LeaveSchema: GenMessage<Leave> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 11);
+  messageDesc(file_signalpb_room, 18);
 
 /**
  * @generated from enum lantern.signal.Leave.Reason
@@ -681,7 +1085,7 @@ export enum Leave_Reason {
  * Describes the enum lantern.signal.Leave.Reason.
  */
 export const Leave_ReasonSchema: GenEnum<Leave_Reason> = /*@__PURE__*/
-  enumDesc(file_signalpb_room, 11, 0);
+  enumDesc(file_signalpb_room, 18, 0);
 
 /**
  * Attributes are merged into the participant's. An empty value deletes its key.
@@ -707,7 +1111,7 @@ export type Attributes = Message<"lantern.signal.Attributes"> & {
  * Use `create(AttributesSchema)` to create a new message.
  */
 export const AttributesSchema: GenMessage<Attributes> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 12);
+  messageDesc(file_signalpb_room, 19);
 
 /**
  * @generated from message lantern.signal.Metadata
@@ -724,7 +1128,7 @@ export type Metadata = Message<"lantern.signal.Metadata"> & {
  * Use `create(MetadataSchema)` to create a new message.
  */
 export const MetadataSchema: GenMessage<Metadata> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 13);
+  messageDesc(file_signalpb_room, 20);
 
 /**
  * AppMessage carries an application's own bytes, in order with the changes.
@@ -755,7 +1159,7 @@ export type AppMessage = Message<"lantern.signal.AppMessage"> & {
  * Use `create(AppMessageSchema)` to create a new message.
  */
 export const AppMessageSchema: GenMessage<AppMessage> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 14);
+  messageDesc(file_signalpb_room, 21);
 
 /**
  * @generated from message lantern.signal.End
@@ -774,7 +1178,7 @@ export type End = Message<"lantern.signal.End"> & {
  * Use `create(EndSchema)` to create a new message.
  */
 export const EndSchema: GenMessage<End> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 15);
+  messageDesc(file_signalpb_room, 22);
 
 /**
  * @generated from enum lantern.signal.End.Reason
@@ -809,7 +1213,7 @@ export enum End_Reason {
  * Describes the enum lantern.signal.End.Reason.
  */
 export const End_ReasonSchema: GenEnum<End_Reason> = /*@__PURE__*/
-  enumDesc(file_signalpb_room, 15, 0);
+  enumDesc(file_signalpb_room, 22, 0);
 
 /**
  * Barred is the removal of somebody who had already left.
@@ -828,7 +1232,7 @@ export type Barred = Message<"lantern.signal.Barred"> & {
  * Use `create(BarredSchema)` to create a new message.
  */
 export const BarredSchema: GenMessage<Barred> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 16);
+  messageDesc(file_signalpb_room, 23);
 
 /**
  * Readmit lifts a removal, so that the identity's older tokens work again.
@@ -847,7 +1251,7 @@ export type Readmit = Message<"lantern.signal.Readmit"> & {
  * Use `create(ReadmitSchema)` to create a new message.
  */
 export const ReadmitSchema: GenMessage<Readmit> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 17);
+  messageDesc(file_signalpb_room, 24);
 
 /**
  * @generated from message lantern.signal.Reconnected
@@ -860,7 +1264,7 @@ export type Reconnected = Message<"lantern.signal.Reconnected"> & {
  * Use `create(ReconnectedSchema)` to create a new message.
  */
 export const ReconnectedSchema: GenMessage<Reconnected> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 18);
+  messageDesc(file_signalpb_room, 25);
 
 /**
  * Moved records that the room got a new owner.
@@ -892,7 +1296,7 @@ export type Moved = Message<"lantern.signal.Moved"> & {
  * Use `create(MovedSchema)` to create a new message.
  */
 export const MovedSchema: GenMessage<Moved> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 19);
+  messageDesc(file_signalpb_room, 26);
 
 /**
  * @generated from message lantern.signal.Error
@@ -919,7 +1323,7 @@ export type Error = Message<"lantern.signal.Error"> & {
  * Use `create(ErrorSchema)` to create a new message.
  */
 export const ErrorSchema: GenMessage<Error> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 20);
+  messageDesc(file_signalpb_room, 27);
 
 /**
  * @generated from enum lantern.signal.Error.Code
@@ -1003,7 +1407,7 @@ export enum Error_Code {
  * Describes the enum lantern.signal.Error.Code.
  */
 export const Error_CodeSchema: GenEnum<Error_Code> = /*@__PURE__*/
-  enumDesc(file_signalpb_room, 20, 0);
+  enumDesc(file_signalpb_room, 27, 0);
 
 /**
  * @generated from enum lantern.signal.Source
@@ -1028,6 +1432,13 @@ export enum Source {
    * @generated from enum value: SOURCE_SCREEN = 3;
    */
   SCREEN = 3,
+
+  /**
+   * The sound of a shared screen, which may be stereo.
+   *
+   * @generated from enum value: SOURCE_SCREEN_AUDIO = 4;
+   */
+  SCREEN_AUDIO = 4,
 }
 
 /**
