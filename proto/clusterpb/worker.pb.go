@@ -39,6 +39,9 @@ type ToWorker struct {
 	//	*ToWorker_Report
 	//	*ToWorker_Command
 	//	*ToWorker_Keepalive
+	//	*ToWorker_Resumes
+	//	*ToWorker_Lossy
+	//	*ToWorker_Hearing
 	Kind isToWorker_Kind `protobuf_oneof:"kind"`
 	// With a join, a request or a command: the gateway has no reason to think that the
 	// room's shard is down. A worker that has lately lost the store then holds it.
@@ -154,6 +157,33 @@ func (x *ToWorker) GetKeepalive() *Keepalive {
 	return nil
 }
 
+func (x *ToWorker) GetResumes() *Resumes {
+	if x != nil {
+		if x, ok := x.Kind.(*ToWorker_Resumes); ok {
+			return x.Resumes
+		}
+	}
+	return nil
+}
+
+func (x *ToWorker) GetLossy() *signalpb.LossyMessage {
+	if x != nil {
+		if x, ok := x.Kind.(*ToWorker_Lossy); ok {
+			return x.Lossy
+		}
+	}
+	return nil
+}
+
+func (x *ToWorker) GetHearing() *signalpb.Hearing {
+	if x != nil {
+		if x, ok := x.Kind.(*ToWorker_Hearing); ok {
+			return x.Hearing
+		}
+	}
+	return nil
+}
+
 func (x *ToWorker) GetStoreAvailable() bool {
 	if x != nil {
 		return x.StoreAvailable
@@ -196,6 +226,19 @@ type ToWorker_Keepalive struct {
 	Keepalive *Keepalive `protobuf:"bytes,8,opt,name=keepalive,proto3,oneof"`
 }
 
+type ToWorker_Resumes struct {
+	// Only for a worker that takes batches. It has no session of its own.
+	Resumes *Resumes `protobuf:"bytes,9,opt,name=resumes,proto3,oneof"`
+}
+
+type ToWorker_Lossy struct {
+	Lossy *signalpb.LossyMessage `protobuf:"bytes,10,opt,name=lossy,proto3,oneof"`
+}
+
+type ToWorker_Hearing struct {
+	Hearing *signalpb.Hearing `protobuf:"bytes,11,opt,name=hearing,proto3,oneof"`
+}
+
 func (*ToWorker_Attach) isToWorker_Kind() {}
 
 func (*ToWorker_Detach) isToWorker_Kind() {}
@@ -210,9 +253,16 @@ func (*ToWorker_Command) isToWorker_Kind() {}
 
 func (*ToWorker_Keepalive) isToWorker_Kind() {}
 
+func (*ToWorker_Resumes) isToWorker_Kind() {}
+
+func (*ToWorker_Lossy) isToWorker_Kind() {}
+
+func (*ToWorker_Hearing) isToWorker_Kind() {}
+
 type FromWorker struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Whom this is for. None: a keepalive, sent every 100 ms until the gateway asks for one.
+	// Whom this is for, all in one room. Welcomes and roster updates name nobody here.
+	// A message of no kind is a keepalive, sent every 100 ms until the gateway asks for one.
 	Sessions []uint64 `protobuf:"varint,1,rep,packed,name=sessions,proto3" json:"sessions,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
@@ -220,6 +270,8 @@ type FromWorker struct {
 	//	*FromWorker_Delivery
 	//	*FromWorker_Detach
 	//	*FromWorker_Outcome
+	//	*FromWorker_Welcomes
+	//	*FromWorker_Roster
 	Kind isFromWorker_Kind `protobuf_oneof:"kind"`
 	// In a keepalive: the store shards that the worker finds available. They tell
 	// a gateway that has lost a shard whether the fault is its own.
@@ -227,7 +279,12 @@ type FromWorker struct {
 	// With news for a whole room: its size, over all gateways.
 	Audience uint32 `protobuf:"varint,8,opt,name=audience,proto3" json:"audience,omitempty"`
 	// In a keepalive: the worker's id, which shows a gateway who answered its dial.
-	Worker        uint64 `protobuf:"fixed64,9,opt,name=worker,proto3" json:"worker,omitempty"`
+	Worker uint64 `protobuf:"fixed64,9,opt,name=worker,proto3" json:"worker,omitempty"`
+	// In a keepalive: the worker understands Resumes.
+	TakesBatches bool `protobuf:"varint,12,opt,name=takes_batches,json=takesBatches,proto3" json:"takes_batches,omitempty"`
+	// With a join's Attached: its roster lacks the participants and tracks, which
+	// the gateway adds from this subscription's copy.
+	Subscription  uint64 `protobuf:"varint,13,opt,name=subscription,proto3" json:"subscription,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -312,6 +369,24 @@ func (x *FromWorker) GetOutcome() *signalpb.Event {
 	return nil
 }
 
+func (x *FromWorker) GetWelcomes() *Welcomes {
+	if x != nil {
+		if x, ok := x.Kind.(*FromWorker_Welcomes); ok {
+			return x.Welcomes
+		}
+	}
+	return nil
+}
+
+func (x *FromWorker) GetRoster() *RosterUpdate {
+	if x != nil {
+		if x, ok := x.Kind.(*FromWorker_Roster); ok {
+			return x.Roster
+		}
+	}
+	return nil
+}
+
 func (x *FromWorker) GetShardsAvailable() []uint32 {
 	if x != nil {
 		return x.ShardsAvailable
@@ -329,6 +404,20 @@ func (x *FromWorker) GetAudience() uint32 {
 func (x *FromWorker) GetWorker() uint64 {
 	if x != nil {
 		return x.Worker
+	}
+	return 0
+}
+
+func (x *FromWorker) GetTakesBatches() bool {
+	if x != nil {
+		return x.TakesBatches
+	}
+	return false
+}
+
+func (x *FromWorker) GetSubscription() uint64 {
+	if x != nil {
+		return x.Subscription
 	}
 	return 0
 }
@@ -361,6 +450,16 @@ type FromWorker_Outcome struct {
 	Outcome *signalpb.Event `protobuf:"bytes,5,opt,name=outcome,proto3,oneof"`
 }
 
+type FromWorker_Welcomes struct {
+	// Answers some of the sessions of a Resumes. Refusals come singly.
+	Welcomes *Welcomes `protobuf:"bytes,10,opt,name=welcomes,proto3,oneof"`
+}
+
+type FromWorker_Roster struct {
+	// Comes before an Attached that needs it, and applies even if that session is over.
+	Roster *RosterUpdate `protobuf:"bytes,11,opt,name=roster,proto3,oneof"`
+}
+
 func (*FromWorker_Message) isFromWorker_Kind() {}
 
 func (*FromWorker_Delivery) isFromWorker_Kind() {}
@@ -368,6 +467,10 @@ func (*FromWorker_Delivery) isFromWorker_Kind() {}
 func (*FromWorker_Detach) isFromWorker_Kind() {}
 
 func (*FromWorker_Outcome) isFromWorker_Kind() {}
+
+func (*FromWorker_Welcomes) isFromWorker_Kind() {}
+
+func (*FromWorker_Roster) isFromWorker_Kind() {}
 
 // Attach may outrun the store's Assign, so a worker holds one for an epoch that
 // it does not run yet for up to a second.
@@ -385,8 +488,12 @@ type Attach struct {
 	Ssrcs []uint32 `protobuf:"varint,7,rep,packed,name=ssrcs,proto3" json:"ssrcs,omitempty"`
 	// From the newest Route. After a store outage it is far ahead of the log's.
 	TransportSequence uint32 `protobuf:"varint,8,opt,name=transport_sequence,json=transportSequence,proto3" json:"transport_sequence,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// For a join: names the gateway's copy of this epoch's roster, which is empty when its
+	// number is first used. The gateway drops the copy with the last of its sessions of the
+	// epoch on this link, and never uses the number again. 0 asks for a whole roster.
+	Subscription  uint64 `protobuf:"varint,9,opt,name=subscription,proto3" json:"subscription,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Attach) Reset() {
@@ -475,6 +582,407 @@ func (x *Attach) GetTransportSequence() uint32 {
 	return 0
 }
 
+func (x *Attach) GetSubscription() uint64 {
+	if x != nil {
+		return x.Subscription
+	}
+	return 0
+}
+
+// Resumes is an Attach for each of several participants of one room.
+type Resumes struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Room          string                 `protobuf:"bytes,1,opt,name=room,proto3" json:"room,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Items         []*Resumption          `protobuf:"bytes,3,rep,name=items,proto3" json:"items,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Resumes) Reset() {
+	*x = Resumes{}
+	mi := &file_clusterpb_worker_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Resumes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Resumes) ProtoMessage() {}
+
+func (x *Resumes) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_worker_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Resumes.ProtoReflect.Descriptor instead.
+func (*Resumes) Descriptor() ([]byte, []int) {
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Resumes) GetRoom() string {
+	if x != nil {
+		return x.Room
+	}
+	return ""
+}
+
+func (x *Resumes) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Resumes) GetItems() []*Resumption {
+	if x != nil {
+		return x.Items
+	}
+	return nil
+}
+
+// Resumption has the fields of an Attach that differ between participants.
+type Resumption struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Session           uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
+	Secret            []byte                 `protobuf:"bytes,2,opt,name=secret,proto3" json:"secret,omitempty"`
+	Participant       uint32                 `protobuf:"varint,3,opt,name=participant,proto3" json:"participant,omitempty"`
+	Position          uint64                 `protobuf:"varint,4,opt,name=position,proto3" json:"position,omitempty"`
+	Ssrcs             []uint32               `protobuf:"varint,5,rep,packed,name=ssrcs,proto3" json:"ssrcs,omitempty"`
+	TransportSequence uint32                 `protobuf:"varint,6,opt,name=transport_sequence,json=transportSequence,proto3" json:"transport_sequence,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *Resumption) Reset() {
+	*x = Resumption{}
+	mi := &file_clusterpb_worker_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Resumption) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Resumption) ProtoMessage() {}
+
+func (x *Resumption) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_worker_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Resumption.ProtoReflect.Descriptor instead.
+func (*Resumption) Descriptor() ([]byte, []int) {
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Resumption) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
+}
+
+func (x *Resumption) GetSecret() []byte {
+	if x != nil {
+		return x.Secret
+	}
+	return nil
+}
+
+func (x *Resumption) GetParticipant() uint32 {
+	if x != nil {
+		return x.Participant
+	}
+	return 0
+}
+
+func (x *Resumption) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Resumption) GetSsrcs() []uint32 {
+	if x != nil {
+		return x.Ssrcs
+	}
+	return nil
+}
+
+func (x *Resumption) GetTransportSequence() uint32 {
+	if x != nil {
+		return x.TransportSequence
+	}
+	return 0
+}
+
+// Welcomes is an Attached for each of several sessions of one room.
+type Welcomes struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// What they share. Each item's participant and route are merged into it.
+	Common        *signalpb.Attached `protobuf:"bytes,2,opt,name=common,proto3" json:"common,omitempty"`
+	Items         []*Welcome         `protobuf:"bytes,3,rep,name=items,proto3" json:"items,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Welcomes) Reset() {
+	*x = Welcomes{}
+	mi := &file_clusterpb_worker_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Welcomes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Welcomes) ProtoMessage() {}
+
+func (x *Welcomes) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_worker_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Welcomes.ProtoReflect.Descriptor instead.
+func (*Welcomes) Descriptor() ([]byte, []int) {
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Welcomes) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Welcomes) GetCommon() *signalpb.Attached {
+	if x != nil {
+		return x.Common
+	}
+	return nil
+}
+
+func (x *Welcomes) GetItems() []*Welcome {
+	if x != nil {
+		return x.Items
+	}
+	return nil
+}
+
+type Welcome struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Session       uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
+	Participant   uint32                 `protobuf:"varint,2,opt,name=participant,proto3" json:"participant,omitempty"`
+	Route         *signalpb.Route        `protobuf:"bytes,3,opt,name=route,proto3" json:"route,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Welcome) Reset() {
+	*x = Welcome{}
+	mi := &file_clusterpb_worker_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Welcome) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Welcome) ProtoMessage() {}
+
+func (x *Welcome) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_worker_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Welcome.ProtoReflect.Descriptor instead.
+func (*Welcome) Descriptor() ([]byte, []int) {
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Welcome) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
+}
+
+func (x *Welcome) GetParticipant() uint32 {
+	if x != nil {
+		return x.Participant
+	}
+	return 0
+}
+
+func (x *Welcome) GetRoute() *signalpb.Route {
+	if x != nil {
+		return x.Route
+	}
+	return nil
+}
+
+// RosterUpdate brings a gateway's copy of a roster up to date, so that each
+// participant and track crosses a link once, however many people join.
+type RosterUpdate struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Subscription uint64                 `protobuf:"varint,1,opt,name=subscription,proto3" json:"subscription,omitempty"`
+	// The copy is emptied first.
+	Whole   bool     `protobuf:"varint,2,opt,name=whole,proto3" json:"whole,omitempty"`
+	Removed []uint32 `protobuf:"varint,3,rep,packed,name=removed,proto3" json:"removed,omitempty"`
+	// Each replaces any item with its id. A roster lists them in order of id.
+	Items         []*RosterItem `protobuf:"bytes,4,rep,name=items,proto3" json:"items,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RosterUpdate) Reset() {
+	*x = RosterUpdate{}
+	mi := &file_clusterpb_worker_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RosterUpdate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RosterUpdate) ProtoMessage() {}
+
+func (x *RosterUpdate) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_worker_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RosterUpdate.ProtoReflect.Descriptor instead.
+func (*RosterUpdate) Descriptor() ([]byte, []int) {
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *RosterUpdate) GetSubscription() uint64 {
+	if x != nil {
+		return x.Subscription
+	}
+	return 0
+}
+
+func (x *RosterUpdate) GetWhole() bool {
+	if x != nil {
+		return x.Whole
+	}
+	return false
+}
+
+func (x *RosterUpdate) GetRemoved() []uint32 {
+	if x != nil {
+		return x.Removed
+	}
+	return nil
+}
+
+func (x *RosterUpdate) GetItems() []*RosterItem {
+	if x != nil {
+		return x.Items
+	}
+	return nil
+}
+
+type RosterItem struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A participant's or a track's. No two share one.
+	Id uint32 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// A lantern.signal.Roster that holds only that participant or track.
+	Encoded       []byte `protobuf:"bytes,2,opt,name=encoded,proto3" json:"encoded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RosterItem) Reset() {
+	*x = RosterItem{}
+	mi := &file_clusterpb_worker_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RosterItem) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RosterItem) ProtoMessage() {}
+
+func (x *RosterItem) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_worker_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RosterItem.ProtoReflect.Descriptor instead.
+func (*RosterItem) Descriptor() ([]byte, []int) {
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *RosterItem) GetId() uint32 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *RosterItem) GetEncoded() []byte {
+	if x != nil {
+		return x.Encoded
+	}
+	return nil
+}
+
 // Admission is a Join whose token the gateway has checked.
 type Admission struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -494,7 +1002,7 @@ type Admission struct {
 
 func (x *Admission) Reset() {
 	*x = Admission{}
-	mi := &file_clusterpb_worker_proto_msgTypes[3]
+	mi := &file_clusterpb_worker_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -506,7 +1014,7 @@ func (x *Admission) String() string {
 func (*Admission) ProtoMessage() {}
 
 func (x *Admission) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_worker_proto_msgTypes[3]
+	mi := &file_clusterpb_worker_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -519,7 +1027,7 @@ func (x *Admission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Admission.ProtoReflect.Descriptor instead.
 func (*Admission) Descriptor() ([]byte, []int) {
-	return file_clusterpb_worker_proto_rawDescGZIP(), []int{3}
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Admission) GetParticipant() *signalpb.Participant {
@@ -575,7 +1083,7 @@ type Detach struct {
 
 func (x *Detach) Reset() {
 	*x = Detach{}
-	mi := &file_clusterpb_worker_proto_msgTypes[4]
+	mi := &file_clusterpb_worker_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -587,7 +1095,7 @@ func (x *Detach) String() string {
 func (*Detach) ProtoMessage() {}
 
 func (x *Detach) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_worker_proto_msgTypes[4]
+	mi := &file_clusterpb_worker_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -600,7 +1108,7 @@ func (x *Detach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Detach.ProtoReflect.Descriptor instead.
 func (*Detach) Descriptor() ([]byte, []int) {
-	return file_clusterpb_worker_proto_rawDescGZIP(), []int{4}
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Detach) GetSuccessor() *logpb.Claim {
@@ -621,7 +1129,7 @@ type Keepalive struct {
 
 func (x *Keepalive) Reset() {
 	*x = Keepalive{}
-	mi := &file_clusterpb_worker_proto_msgTypes[5]
+	mi := &file_clusterpb_worker_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -633,7 +1141,7 @@ func (x *Keepalive) String() string {
 func (*Keepalive) ProtoMessage() {}
 
 func (x *Keepalive) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_worker_proto_msgTypes[5]
+	mi := &file_clusterpb_worker_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -646,7 +1154,7 @@ func (x *Keepalive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keepalive.ProtoReflect.Descriptor instead.
 func (*Keepalive) Descriptor() ([]byte, []int) {
-	return file_clusterpb_worker_proto_rawDescGZIP(), []int{5}
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Keepalive) GetAsk() bool {
@@ -668,7 +1176,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_clusterpb_worker_proto_msgTypes[6]
+	mi := &file_clusterpb_worker_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -680,7 +1188,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_worker_proto_msgTypes[6]
+	mi := &file_clusterpb_worker_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -693,7 +1201,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_clusterpb_worker_proto_rawDescGZIP(), []int{6}
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Delivery) GetPosition() uint64 {
@@ -736,7 +1244,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_clusterpb_worker_proto_msgTypes[7]
+	mi := &file_clusterpb_worker_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -748,7 +1256,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_worker_proto_msgTypes[7]
+	mi := &file_clusterpb_worker_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -761,7 +1269,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_clusterpb_worker_proto_rawDescGZIP(), []int{7}
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Command) GetRoom() string {
@@ -831,7 +1339,7 @@ var File_clusterpb_worker_proto protoreflect.FileDescriptor
 
 const file_clusterpb_worker_proto_rawDesc = "" +
 	"\n" +
-	"\x16clusterpb/worker.proto\x12\x0flantern.cluster\x1a\x12logpb/record.proto\x1a\x13signalpb/room.proto\x1a\x15signalpb/signal.proto\"\xc9\x03\n" +
+	"\x16clusterpb/worker.proto\x12\x0flantern.cluster\x1a\x12logpb/record.proto\x1a\x13signalpb/room.proto\x1a\x15signalpb/signal.proto\"\xea\x04\n" +
 	"\bToWorker\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x121\n" +
 	"\x06attach\x18\x02 \x01(\v2\x17.lantern.cluster.AttachH\x00R\x06attach\x121\n" +
@@ -840,20 +1348,29 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\aconfirm\x18\x05 \x01(\v2\x17.lantern.signal.ConfirmH\x00R\aconfirm\x120\n" +
 	"\x06report\x18\x06 \x01(\v2\x16.lantern.signal.ReportH\x00R\x06report\x124\n" +
 	"\acommand\x18\a \x01(\v2\x18.lantern.cluster.CommandH\x00R\acommand\x12:\n" +
-	"\tkeepalive\x18\b \x01(\v2\x1a.lantern.cluster.KeepaliveH\x00R\tkeepalive\x12'\n" +
+	"\tkeepalive\x18\b \x01(\v2\x1a.lantern.cluster.KeepaliveH\x00R\tkeepalive\x124\n" +
+	"\aresumes\x18\t \x01(\v2\x18.lantern.cluster.ResumesH\x00R\aresumes\x124\n" +
+	"\x05lossy\x18\n" +
+	" \x01(\v2\x1c.lantern.signal.LossyMessageH\x00R\x05lossy\x123\n" +
+	"\ahearing\x18\v \x01(\v2\x17.lantern.signal.HearingH\x00R\ahearing\x12'\n" +
 	"\x0fstore_available\x18\x0f \x01(\bR\x0estoreAvailableB\x06\n" +
-	"\x04kind\"\xe9\x02\n" +
+	"\x04kind\"\xa4\x04\n" +
 	"\n" +
 	"FromWorker\x12\x1a\n" +
 	"\bsessions\x18\x01 \x03(\x04R\bsessions\x129\n" +
 	"\amessage\x18\x02 \x01(\v2\x1d.lantern.signal.ServerMessageH\x00R\amessage\x127\n" +
 	"\bdelivery\x18\x03 \x01(\v2\x19.lantern.cluster.DeliveryH\x00R\bdelivery\x121\n" +
 	"\x06detach\x18\x04 \x01(\v2\x17.lantern.cluster.DetachH\x00R\x06detach\x121\n" +
-	"\aoutcome\x18\x05 \x01(\v2\x15.lantern.signal.EventH\x00R\aoutcome\x12)\n" +
+	"\aoutcome\x18\x05 \x01(\v2\x15.lantern.signal.EventH\x00R\aoutcome\x127\n" +
+	"\bwelcomes\x18\n" +
+	" \x01(\v2\x19.lantern.cluster.WelcomesH\x00R\bwelcomes\x127\n" +
+	"\x06roster\x18\v \x01(\v2\x1d.lantern.cluster.RosterUpdateH\x00R\x06roster\x12)\n" +
 	"\x10shards_available\x18\x06 \x03(\rR\x0fshardsAvailable\x12\x1a\n" +
 	"\baudience\x18\b \x01(\rR\baudience\x12\x16\n" +
-	"\x06worker\x18\t \x01(\x06R\x06workerB\x06\n" +
-	"\x04kind\"\x87\x02\n" +
+	"\x06worker\x18\t \x01(\x06R\x06worker\x12#\n" +
+	"\rtakes_batches\x18\f \x01(\bR\ftakesBatches\x12\"\n" +
+	"\fsubscription\x18\r \x01(\x04R\fsubscriptionB\x06\n" +
+	"\x04kind\"\xab\x02\n" +
 	"\x06Attach\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -862,7 +1379,37 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\vparticipant\x18\x05 \x01(\rR\vparticipant\x12\x1a\n" +
 	"\bposition\x18\x06 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05ssrcs\x18\a \x03(\rR\x05ssrcs\x12-\n" +
-	"\x12transport_sequence\x18\b \x01(\rR\x11transportSequence\"\x85\x02\n" +
+	"\x12transport_sequence\x18\b \x01(\rR\x11transportSequence\x12\"\n" +
+	"\fsubscription\x18\t \x01(\x04R\fsubscription\"f\n" +
+	"\aResumes\x12\x12\n" +
+	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x121\n" +
+	"\x05items\x18\x03 \x03(\v2\x1b.lantern.cluster.ResumptionR\x05items\"\xc1\x01\n" +
+	"\n" +
+	"Resumption\x12\x18\n" +
+	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
+	"\x06secret\x18\x02 \x01(\fR\x06secret\x12 \n" +
+	"\vparticipant\x18\x03 \x01(\rR\vparticipant\x12\x1a\n" +
+	"\bposition\x18\x04 \x01(\x04R\bposition\x12\x14\n" +
+	"\x05ssrcs\x18\x05 \x03(\rR\x05ssrcs\x12-\n" +
+	"\x12transport_sequence\x18\x06 \x01(\rR\x11transportSequence\"\x82\x01\n" +
+	"\bWelcomes\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x120\n" +
+	"\x06common\x18\x02 \x01(\v2\x18.lantern.signal.AttachedR\x06common\x12.\n" +
+	"\x05items\x18\x03 \x03(\v2\x18.lantern.cluster.WelcomeR\x05items\"r\n" +
+	"\aWelcome\x12\x18\n" +
+	"\asession\x18\x01 \x01(\x04R\asession\x12 \n" +
+	"\vparticipant\x18\x02 \x01(\rR\vparticipant\x12+\n" +
+	"\x05route\x18\x03 \x01(\v2\x15.lantern.signal.RouteR\x05route\"\x95\x01\n" +
+	"\fRosterUpdate\x12\"\n" +
+	"\fsubscription\x18\x01 \x01(\x04R\fsubscription\x12\x14\n" +
+	"\x05whole\x18\x02 \x01(\bR\x05whole\x12\x18\n" +
+	"\aremoved\x18\x03 \x03(\rR\aremoved\x121\n" +
+	"\x05items\x18\x04 \x03(\v2\x1b.lantern.cluster.RosterItemR\x05items\"6\n" +
+	"\n" +
+	"RosterItem\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
+	"\aencoded\x18\x02 \x01(\fR\aencoded\"\x85\x02\n" +
 	"\tAdmission\x12=\n" +
 	"\vparticipant\x18\x01 \x01(\v2\x1b.lantern.signal.ParticipantR\vparticipant\x12.\n" +
 	"\x06grants\x18\x02 \x01(\v2\x16.lantern.signal.GrantsR\x06grants\x127\n" +
@@ -901,50 +1448,70 @@ func file_clusterpb_worker_proto_rawDescGZIP() []byte {
 	return file_clusterpb_worker_proto_rawDescData
 }
 
-var file_clusterpb_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_clusterpb_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_clusterpb_worker_proto_goTypes = []any{
 	(*ToWorker)(nil),               // 0: lantern.cluster.ToWorker
 	(*FromWorker)(nil),             // 1: lantern.cluster.FromWorker
 	(*Attach)(nil),                 // 2: lantern.cluster.Attach
-	(*Admission)(nil),              // 3: lantern.cluster.Admission
-	(*Detach)(nil),                 // 4: lantern.cluster.Detach
-	(*Keepalive)(nil),              // 5: lantern.cluster.Keepalive
-	(*Delivery)(nil),               // 6: lantern.cluster.Delivery
-	(*Command)(nil),                // 7: lantern.cluster.Command
-	(*signalpb.Request)(nil),       // 8: lantern.signal.Request
-	(*signalpb.Confirm)(nil),       // 9: lantern.signal.Confirm
-	(*signalpb.Report)(nil),        // 10: lantern.signal.Report
-	(*signalpb.ServerMessage)(nil), // 11: lantern.signal.ServerMessage
-	(*signalpb.Event)(nil),         // 12: lantern.signal.Event
-	(*signalpb.Participant)(nil),   // 13: lantern.signal.Participant
-	(*signalpb.Grants)(nil),        // 14: lantern.signal.Grants
-	(*signalpb.Transport)(nil),     // 15: lantern.signal.Transport
-	(*logpb.Claim)(nil),            // 16: lantern.log.Claim
-	(*signalpb.Change)(nil),        // 17: lantern.signal.Change
+	(*Resumes)(nil),                // 3: lantern.cluster.Resumes
+	(*Resumption)(nil),             // 4: lantern.cluster.Resumption
+	(*Welcomes)(nil),               // 5: lantern.cluster.Welcomes
+	(*Welcome)(nil),                // 6: lantern.cluster.Welcome
+	(*RosterUpdate)(nil),           // 7: lantern.cluster.RosterUpdate
+	(*RosterItem)(nil),             // 8: lantern.cluster.RosterItem
+	(*Admission)(nil),              // 9: lantern.cluster.Admission
+	(*Detach)(nil),                 // 10: lantern.cluster.Detach
+	(*Keepalive)(nil),              // 11: lantern.cluster.Keepalive
+	(*Delivery)(nil),               // 12: lantern.cluster.Delivery
+	(*Command)(nil),                // 13: lantern.cluster.Command
+	(*signalpb.Request)(nil),       // 14: lantern.signal.Request
+	(*signalpb.Confirm)(nil),       // 15: lantern.signal.Confirm
+	(*signalpb.Report)(nil),        // 16: lantern.signal.Report
+	(*signalpb.LossyMessage)(nil),  // 17: lantern.signal.LossyMessage
+	(*signalpb.Hearing)(nil),       // 18: lantern.signal.Hearing
+	(*signalpb.ServerMessage)(nil), // 19: lantern.signal.ServerMessage
+	(*signalpb.Event)(nil),         // 20: lantern.signal.Event
+	(*signalpb.Attached)(nil),      // 21: lantern.signal.Attached
+	(*signalpb.Route)(nil),         // 22: lantern.signal.Route
+	(*signalpb.Participant)(nil),   // 23: lantern.signal.Participant
+	(*signalpb.Grants)(nil),        // 24: lantern.signal.Grants
+	(*signalpb.Transport)(nil),     // 25: lantern.signal.Transport
+	(*logpb.Claim)(nil),            // 26: lantern.log.Claim
+	(*signalpb.Change)(nil),        // 27: lantern.signal.Change
 }
 var file_clusterpb_worker_proto_depIdxs = []int32{
 	2,  // 0: lantern.cluster.ToWorker.attach:type_name -> lantern.cluster.Attach
-	4,  // 1: lantern.cluster.ToWorker.detach:type_name -> lantern.cluster.Detach
-	8,  // 2: lantern.cluster.ToWorker.request:type_name -> lantern.signal.Request
-	9,  // 3: lantern.cluster.ToWorker.confirm:type_name -> lantern.signal.Confirm
-	10, // 4: lantern.cluster.ToWorker.report:type_name -> lantern.signal.Report
-	7,  // 5: lantern.cluster.ToWorker.command:type_name -> lantern.cluster.Command
-	5,  // 6: lantern.cluster.ToWorker.keepalive:type_name -> lantern.cluster.Keepalive
-	11, // 7: lantern.cluster.FromWorker.message:type_name -> lantern.signal.ServerMessage
-	6,  // 8: lantern.cluster.FromWorker.delivery:type_name -> lantern.cluster.Delivery
-	4,  // 9: lantern.cluster.FromWorker.detach:type_name -> lantern.cluster.Detach
-	12, // 10: lantern.cluster.FromWorker.outcome:type_name -> lantern.signal.Event
-	3,  // 11: lantern.cluster.Attach.admission:type_name -> lantern.cluster.Admission
-	13, // 12: lantern.cluster.Admission.participant:type_name -> lantern.signal.Participant
-	14, // 13: lantern.cluster.Admission.grants:type_name -> lantern.signal.Grants
-	15, // 14: lantern.cluster.Admission.transport:type_name -> lantern.signal.Transport
-	16, // 15: lantern.cluster.Detach.successor:type_name -> lantern.log.Claim
-	17, // 16: lantern.cluster.Command.change:type_name -> lantern.signal.Change
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	10, // 1: lantern.cluster.ToWorker.detach:type_name -> lantern.cluster.Detach
+	14, // 2: lantern.cluster.ToWorker.request:type_name -> lantern.signal.Request
+	15, // 3: lantern.cluster.ToWorker.confirm:type_name -> lantern.signal.Confirm
+	16, // 4: lantern.cluster.ToWorker.report:type_name -> lantern.signal.Report
+	13, // 5: lantern.cluster.ToWorker.command:type_name -> lantern.cluster.Command
+	11, // 6: lantern.cluster.ToWorker.keepalive:type_name -> lantern.cluster.Keepalive
+	3,  // 7: lantern.cluster.ToWorker.resumes:type_name -> lantern.cluster.Resumes
+	17, // 8: lantern.cluster.ToWorker.lossy:type_name -> lantern.signal.LossyMessage
+	18, // 9: lantern.cluster.ToWorker.hearing:type_name -> lantern.signal.Hearing
+	19, // 10: lantern.cluster.FromWorker.message:type_name -> lantern.signal.ServerMessage
+	12, // 11: lantern.cluster.FromWorker.delivery:type_name -> lantern.cluster.Delivery
+	10, // 12: lantern.cluster.FromWorker.detach:type_name -> lantern.cluster.Detach
+	20, // 13: lantern.cluster.FromWorker.outcome:type_name -> lantern.signal.Event
+	5,  // 14: lantern.cluster.FromWorker.welcomes:type_name -> lantern.cluster.Welcomes
+	7,  // 15: lantern.cluster.FromWorker.roster:type_name -> lantern.cluster.RosterUpdate
+	9,  // 16: lantern.cluster.Attach.admission:type_name -> lantern.cluster.Admission
+	4,  // 17: lantern.cluster.Resumes.items:type_name -> lantern.cluster.Resumption
+	21, // 18: lantern.cluster.Welcomes.common:type_name -> lantern.signal.Attached
+	6,  // 19: lantern.cluster.Welcomes.items:type_name -> lantern.cluster.Welcome
+	22, // 20: lantern.cluster.Welcome.route:type_name -> lantern.signal.Route
+	8,  // 21: lantern.cluster.RosterUpdate.items:type_name -> lantern.cluster.RosterItem
+	23, // 22: lantern.cluster.Admission.participant:type_name -> lantern.signal.Participant
+	24, // 23: lantern.cluster.Admission.grants:type_name -> lantern.signal.Grants
+	25, // 24: lantern.cluster.Admission.transport:type_name -> lantern.signal.Transport
+	26, // 25: lantern.cluster.Detach.successor:type_name -> lantern.log.Claim
+	27, // 26: lantern.cluster.Command.change:type_name -> lantern.signal.Change
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_worker_proto_init() }
@@ -960,12 +1527,17 @@ func file_clusterpb_worker_proto_init() {
 		(*ToWorker_Report)(nil),
 		(*ToWorker_Command)(nil),
 		(*ToWorker_Keepalive)(nil),
+		(*ToWorker_Resumes)(nil),
+		(*ToWorker_Lossy)(nil),
+		(*ToWorker_Hearing)(nil),
 	}
 	file_clusterpb_worker_proto_msgTypes[1].OneofWrappers = []any{
 		(*FromWorker_Message)(nil),
 		(*FromWorker_Delivery)(nil),
 		(*FromWorker_Detach)(nil),
 		(*FromWorker_Outcome)(nil),
+		(*FromWorker_Welcomes)(nil),
+		(*FromWorker_Roster)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -973,7 +1545,7 @@ func file_clusterpb_worker_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_worker_proto_rawDesc), len(file_clusterpb_worker_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
