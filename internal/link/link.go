@@ -1,5 +1,5 @@
-// Package link carries protobuf messages between servers, in order, over
-// mutually authenticated TLS.
+// Package link carries protobuf messages between servers over mutually authenticated
+// TLS. Control messages go first, and rooms share what is left fairly.
 package link
 
 import (
@@ -32,6 +32,9 @@ type Conn struct {
 	reader *bufio.Reader
 	inbuf  []byte
 
+	// backedUp means that rooms are waiting for their turns.
+	backedUp atomic.Bool
+
 	mu     sync.Mutex
 	output output
 	err    error
@@ -46,6 +49,7 @@ func start(conn *tls.Conn) *Conn {
 		wake:  make(chan struct{}, 1),
 		done:  make(chan struct{}),
 	}
+	limitUnsent(conn.NetConn())
 	c.reader = bufio.NewReaderSize(&c.input, 16<<10)
 	go c.write()
 	return c

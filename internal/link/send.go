@@ -1,74 +1,68 @@
 package link
 
 import (
-	"encoding/binary"
 	"errors"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 )
 
-const (
-	// FullBacklog is the backlog at which TrySend refuses.
-	FullBacklog = 4 << 20
-	// maxBacklog is how much a peer may leave unread before it is cut off.
-	maxBacklog = 2 * MaxMessage
-)
+// maxBacklog is how much a peer may leave unread before it is cut off. Producers
+// that heed Full stay far below it.
+const maxBacklog = 2 * MaxMessage
 
 // ErrBacklog ends a link whose peer stopped reading.
 var ErrBacklog = errors.New("link: the peer is not reading")
 
-// output is what a link has yet to send.
+// output is what a link has yet to send, and when.
 type output struct {
-	queued []byte
-	// due is when queued should leave, or zero for at once.
+	queue Queue
+	// due is when the queue should leave, or zero for at once.
 	due time.Time
 	// writing is the size of the write in progress.
 	writing int
-	gap     time.Duration
-	// hurry exempts the next write from the gap.
+	// gap is the least time between writes, and hurry exempts the next from it.
+	gap   time.Duration
 	hurry bool
 }
 
-// Send queues a message and never waits for the network. The caller may reuse
-// m at once. A failure ends the link, which Receive then reports.
-func (c *Conn) Send(m proto.Message) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.queue(m, time.Time{})
-}
+// Send queues a control message, which overtakes rooms' messages that are waiting.
+// It never waits for the network, and the caller may reuse m at once. A failure
+// ends the link, which Receive then reports.
+func (c *Conn) Send(m proto.Message) { c.SendWithin(m, 0) }
 
 // SendWithin is Send for a message that may wait a little, to share a packet with
 // later ones. It keeps its place, and leaves early if a later one is more urgent.
 func (c *Conn) SendWithin(m proto.Message, wait time.Duration) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.queue(m, time.Now().Add(wait))
+	c.enqueue(wait, func(q *Queue) error { return q.Add(m) })
 }
 
-// TrySend is Send for a producer that can slow down. It queues nothing, and
-// returns false, if the link has a FullBacklog or has ended.
-func (c *Conn) TrySend(m proto.Message) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.output.backlog() >= FullBacklog {
+// SendFor is SendWithin for one of a room's messages. They keep their order, and
+// rooms share the link fairly. It drops nothing, so the producer must heed Full.
+func (c *Conn) SendFor(room string, m proto.Message, wait time.Duration) {
+	c.enqueue(wait, func(q *Queue) error { return q.AddFor(room, m) })
+}
+
+// Full reports whether a room has so much waiting that its producer must slow down
+// or refuse. It takes no lock while the link keeps up.
+func (c *Conn) Full(room string) bool {
+	if !c.backedUp.Load() {
 		return false
 	}
-	c.queue(m, time.Time{})
-	return c.err == nil
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.output.queue.Full(room)
 }
 
 // Backlog returns the bytes that the network has yet to take.
 func (c *Conn) Backlog() int {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.output.backlog()
+	return c.output.queue.Len() + c.output.writing
 }
 
-func (o *output) backlog() int { return len(o.queued) + o.writing }
-
-// Pace keeps the link's writes at least gap apart. A write costs both ends far
-// more than the bytes in it. A message after a lull still leaves at once.
+// Pace keeps the link's writes at least gap apart, unless it has a backlog. A write
+// costs both ends far more than the bytes in it. A message after a lull still leaves at once.
 func (c *Conn) Pace(gap time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -79,29 +73,36 @@ func (c *Conn) Pace(gap time.Duration) {
 func (c *Conn) Hurry() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if len(c.output.queued) > 0 {
+	if c.output.queue.Len() > 0 {
 		c.output.hurry = true
 		c.wakeWriter()
 	}
 }
 
-func (c *Conn) queue(m proto.Message, due time.Time) {
+func (c *Conn) enqueue(wait time.Duration, add func(*Queue) error) {
+	var due time.Time
+	if wait > 0 {
+		due = time.Now().Add(wait)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	if c.err != nil {
 		return
 	}
 	out := &c.output
-	header := len(out.queued)
-	queued, err := proto.MarshalOptions{}.MarshalAppend(append(out.queued, 0, 0, 0, 0), m)
-	if err == nil && len(queued) > maxBacklog {
+	first := out.queue.Len() == 0
+	err := add(&out.queue)
+	if err == nil && out.queue.Len() > maxBacklog {
+		overflows.Inc()
 		err = ErrBacklog
 	}
-	if err != nil {
+	switch {
+	case err != nil:
 		c.failLocked(err)
-		return
-	}
-	binary.BigEndian.PutUint32(queued[header:], uint32(len(queued)-header-headerSize))
-	out.queued = queued
-	if header == 0 || due.Before(out.due) {
+	case out.queue.held > 0:
+		c.backedUp.Store(true)
+		c.wakeWriter()
+	case first || due.Before(out.due):
 		out.due = due
 		c.wakeWriter()
 	}
@@ -116,6 +117,8 @@ func (c *Conn) wakeWriter() {
 
 // write sends whatever has queued up in one call, so batches grow with load.
 func (c *Conn) write() {
+	open.Store(c, nil)
+	defer open.Delete(c)
 	var spare []byte
 	var wrote time.Time
 	timer := time.NewTimer(time.Hour)
@@ -146,13 +149,13 @@ func (c *Conn) write() {
 	}
 }
 
-// take swaps the queue for a spare buffer if it is time to write. Otherwise it
+// take swaps the next write for a spare buffer if it is time. Otherwise it
 // returns how long that will take, or 0 if the queue is empty.
 func (c *Conn) take(spare []byte, wrote time.Time) (batch []byte, wait time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	out := &c.output
-	if out.writing = 0; len(out.queued) == 0 {
+	if out.writing = 0; out.queue.Len() == 0 {
 		return nil, 0
 	}
 	if out.gap > 0 && !out.hurry {
@@ -161,9 +164,11 @@ func (c *Conn) take(spare []byte, wrote time.Time) (batch []byte, wait time.Dura
 	if !out.due.IsZero() {
 		wait = max(wait, time.Until(out.due))
 	}
-	if wait > 0 {
+	if wait > 0 && out.queue.held == 0 {
 		return nil, wait
 	}
-	batch, out.queued, out.writing, out.hurry = out.queued, spare, len(out.queued), false
+	batch = out.queue.Take(spare)
+	out.writing, out.hurry = len(batch), false
+	c.backedUp.Store(out.queue.held > 0)
 	return batch, 0
 }

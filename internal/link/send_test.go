@@ -1,6 +1,7 @@
 package link
 
 import (
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -65,19 +66,34 @@ func TestMessagesWaitForTheirTimeAndKeepTheirOrder(t *testing.T) {
 	})
 }
 
-func TestAFullLinkRefusesAndRecovers(t *testing.T) {
+// A room sends far more than the peer takes, and pauses whenever it is told that it is full.
+func TestAFloodedRoomDelaysNoOther(t *testing.T) {
 	inMemory(t, func(t *testing.T, client, server *Conn) {
-		m, sent := wrapperspb.Bytes(make([]byte, 64<<10)), 0
-		for ; client.TrySend(m); sent++ {
+		flood, sent := wrapperspb.String(strings.Repeat("x", 16<<10)), 0
+		for ; !client.Full("loud"); sent++ {
+			client.SendFor("loud", flood, 0)
 			synctest.Wait()
 		}
-		if backlog := client.Backlog(); backlog < FullBacklog || backlog > FullBacklog+(65<<10) {
-			t.Errorf("it refused at %d bytes", backlog)
+		if backlog := client.Backlog(); backlog < RoomBudget || backlog > RoomBudget+2*writeSize+32<<10 || client.Full("quiet") {
+			t.Errorf("the loud room was full at %d bytes, and the quiet one is full: %v", backlog, client.Full("quiet"))
 		}
-		for range sent {
-			must(server.ReceiveEncoded())
+		waiting := client.Backlog() / len(flood.GetValue())
+		client.SendFor("quiet", wrapperspb.String("quiet"), 0)
+		client.Send(wrapperspb.String("control"))
+
+		place := map[string]int{}
+		for i := range sent + 2 {
+			var got wrapperspb.StringValue
+			if err := server.Receive(&got); err != nil {
+				t.Fatal(err)
+			}
+			place[got.GetValue()] = i
 		}
-		if synctest.Wait(); client.Backlog() != 0 || !client.TrySend(m) {
+		// Both wait only for what had left the queue.
+		if left := sent - waiting + 2*writeSize/len(flood.GetValue()); place["control"] > place["quiet"] || place["quiet"] > left {
+			t.Errorf("of %d messages, control was number %d and the quiet room's %d", sent, place["control"], place["quiet"])
+		}
+		if synctest.Wait(); client.Backlog() != 0 || client.Full("loud") {
 			t.Error("it is still full")
 		}
 	})

@@ -186,11 +186,6 @@ func (s *simStore) sendBulk(term *lead.Term) {
 	})
 }
 
-// roomyLink is a link whose network takes everything at once.
-type roomyLink struct{ *simConn }
-
-func (roomyLink) Backlog() int { return 0 }
-
 // simShards stands in for shards.Set.
 type simShards struct {
 	store     *simStore
@@ -221,7 +216,7 @@ func (c *simShards) dial() {
 		return
 	}
 	near, far := s.w.link(c.in, &s.process, ms)
-	term, peer := s.term, &lead.Peer{Link: roomyLink{far}, Hello: c.hello}
+	term, peer := s.term, &lead.Peer{Link: far, Hello: c.hello}
 	c.served, s.nextLeaderHeartbeat = far, 0
 	listen(far, func(m *clusterpb.ToStore) {
 		if m.GetSync() != nil && s.term == term {

@@ -10,13 +10,10 @@ import (
 	"fmt"
 	"hash"
 	"hash/fnv"
-	"math"
 	"math/rand/v2"
 	"net/netip"
 	"strings"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 )
 
 const (
@@ -167,93 +164,3 @@ func (w *world) require(holds bool, promise, format string, args ...any) {
 }
 
 func (w *world) transcript() string { return strings.Join(w.story, "\n") }
-
-// simConn is one end of an ordered link. Closing it loses some of what is in flight.
-type simConn struct {
-	w       *world
-	in      *process
-	other   *simConn
-	latency time.Duration
-	// busy is when the last message arrives, and nothing arrives after cut.
-	busy, cut time.Duration
-	receive   func([]byte)
-	closed    func()
-	done      chan struct{}
-}
-
-func (w *world) link(a, b *process, latency time.Duration) (near, far *simConn) {
-	end := func(in *process) *simConn {
-		c := &simConn{w: w, in: in, latency: latency, cut: math.MaxInt64, closed: func() {}, done: make(chan struct{})}
-		in.conns = append(in.conns, c)
-		return c
-	}
-	near, far = end(a), end(b)
-	near.other, far.other = far, near
-	if b.dead {
-		far.Close()
-	}
-	return near, far
-}
-
-// listen has a link decode each message as a new M.
-func listen[M any, P interface {
-	*M
-	proto.Message
-}](c *simConn, handle func(P)) {
-	c.receive = func(data []byte) {
-		m := P(new(M))
-		mustUnmarshal(data, m)
-		handle(m)
-	}
-}
-
-func mustUnmarshal(data []byte, m proto.Message) {
-	if err := proto.Unmarshal(data, m); err != nil {
-		panic(err)
-	}
-}
-
-func (c *simConn) open() bool { return c != nil && c.cut == math.MaxInt64 }
-
-func (c *simConn) Send(m proto.Message) {
-	if !c.open() {
-		return
-	}
-	w, data := c.w, mustMarshal(m)
-	w.note(uint64(len(data)))
-	at := max(c.busy, w.now+c.latency/2+w.upTo(c.latency))
-	c.busy = at
-	w.after(at-w.now, c.other.in, func() {
-		if at <= c.cut && c.other.open() {
-			c.other.receive(data)
-		}
-	})
-}
-
-func (c *simConn) SendWithin(m proto.Message, _ time.Duration) {
-	c.w.seen["messages that may wait"]++
-	c.Send(m)
-}
-
-func (c *simConn) Done() <-chan struct{} { return c.done }
-
-func (c *simConn) Close() {
-	if !c.open() {
-		return
-	}
-	linger := c.w.upTo(2 * c.latency)
-	c.cut = c.w.now + linger
-	close(c.done)
-	c.w.after(0, c.in, func() { c.closed() })
-	c.w.after(linger+1, c.other.in, c.other.Close)
-}
-
-// stall holds up what is sent for a time, as a lost TCP segment does.
-func (c *simConn) stall(length time.Duration) { c.busy = max(c.busy, c.w.now+length) }
-
-// datagram delivers over UDP: late, out of order or never.
-func (w *world) datagram(deliver func()) {
-	if !w.chance(w.loss) {
-		w.after(5*ms+w.upTo(w.jitter), nil, deliver)
-	}
-}
