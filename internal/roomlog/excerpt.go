@@ -38,3 +38,17 @@ func (e Excerpt) Log() *logpb.Log {
 	e.log.ProtoReflect().SetUnknown(slices.Clip(skipRecords(e.records, e.skip)))
 	return e.log
 }
+
+// Before returns the newest of the excerpt's records that precede a position, and the
+// position of the first. They are encoded as Log.records, and pass limit by one record at most.
+func (e Excerpt) Before(position uint64, limit int) (first uint64, records []byte) {
+	first, records = e.log.GetFirst(), skipRecords(e.records, e.skip)
+	if position <= first {
+		return position, nil
+	}
+	records = records[:len(records)-len(skipRecords(records, min(position-first, e.count-e.skip)))]
+	for rest := skipRecords(records, 1); len(rest) >= limit; rest = skipRecords(rest, 1) {
+		first, records = first+1, rest
+	}
+	return first, slices.Clip(records)
+}

@@ -68,6 +68,12 @@ func (r *Room) Log(from uint64, withSnapshot bool) *logpb.Log {
 // SnapshotPosition returns the last position that the snapshot covers, or 0.
 func (r *Room) SnapshotPosition() uint64 { return r.snapshotPosition }
 
+// First returns the oldest position that the log keeps.
+func (r *Room) First() uint64 { return r.first }
+
+// HistorySize returns the bytes of the records that the snapshot covers.
+func (r *Room) HistorySize() int { return r.sizeThrough(r.snapshotPosition) }
+
 // Keeps reports whether the log has the record at a position.
 func (r *Room) Keeps(position uint64) bool { return r.first <= position && position <= r.End }
 

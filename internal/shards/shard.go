@@ -90,12 +90,22 @@ func (s *shard) reckoning() int64 {
 	return s.clock.At(s.set.uptime()).Microseconds()
 }
 
-// send lets a message skip the link's pace if a handoff or a verdict waits for it. All such are rare.
+// send puts a write in its room's flow, so that a room with a backlog holds up no other
+// and no heartbeat. What a handoff or a verdict waits for skips the link's pace. All such are rare.
 func send(conn *link.Conn, m *clusterpb.ToStore) {
-	conn.Send(m)
-	switch m.GetKind().(type) {
-	case *clusterpb.ToStore_Silence, *clusterpb.ToStore_Sync, *clusterpb.ToStore_Release, *clusterpb.ToStore_Prepared:
+	switch kind := m.GetKind().(type) {
+	case *clusterpb.ToStore_Append:
+		conn.SendFor(kind.Append.GetRoom(), m, 0)
+	case *clusterpb.ToStore_Snapshot:
+		conn.SendFor(kind.Snapshot.GetRoom(), m, 0)
+	case *clusterpb.ToStore_Release:
+		conn.SendFor(kind.Release.GetRoom(), m, 0)
 		conn.Hurry()
+	case *clusterpb.ToStore_Silence, *clusterpb.ToStore_Sync, *clusterpb.ToStore_Prepared, *clusterpb.ToStore_Reload:
+		conn.Send(m)
+		conn.Hurry()
+	default:
+		conn.Send(m)
 	}
 }
 

@@ -78,7 +78,7 @@ func (x Release_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Release_Reason.Descriptor instead.
 func (Release_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{20, 0}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{23, 0}
 }
 
 type Reply_Failure int32
@@ -131,7 +131,7 @@ func (x Reply_Failure) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Reply_Failure.Descriptor instead.
 func (Reply_Failure) EnumDescriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{28, 0}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{31, 0}
 }
 
 type ToStore struct {
@@ -154,6 +154,8 @@ type ToStore struct {
 	//	*ToStore_Release
 	//	*ToStore_LastLeaderHeartbeat
 	//	*ToStore_Prepared
+	//	*ToStore_Reload
+	//	*ToStore_ReadHistory
 	//	*ToStore_Locate
 	//	*ToStore_Read
 	//	*ToStore_Inspect
@@ -314,6 +316,24 @@ func (x *ToStore) GetPrepared() *Prepared {
 	return nil
 }
 
+func (x *ToStore) GetReload() *Reload {
+	if x != nil {
+		if x, ok := x.Kind.(*ToStore_Reload); ok {
+			return x.Reload
+		}
+	}
+	return nil
+}
+
+func (x *ToStore) GetReadHistory() *ReadHistory {
+	if x != nil {
+		if x, ok := x.Kind.(*ToStore_ReadHistory); ok {
+			return x.ReadHistory
+		}
+	}
+	return nil
+}
+
 func (x *ToStore) GetLocate() *Locate {
 	if x != nil {
 		if x, ok := x.Kind.(*ToStore_Locate); ok {
@@ -411,6 +431,14 @@ type ToStore_Prepared struct {
 	Prepared *Prepared `protobuf:"bytes,14,opt,name=prepared,proto3,oneof"`
 }
 
+type ToStore_Reload struct {
+	Reload *Reload `protobuf:"bytes,18,opt,name=reload,proto3,oneof"`
+}
+
+type ToStore_ReadHistory struct {
+	ReadHistory *ReadHistory `protobuf:"bytes,19,opt,name=read_history,json=readHistory,proto3,oneof"`
+}
+
 type ToStore_Locate struct {
 	// Calls, to the leader.
 	Locate *Locate `protobuf:"bytes,9,opt,name=locate,proto3,oneof"`
@@ -455,6 +483,10 @@ func (*ToStore_LastLeaderHeartbeat) isToStore_Kind() {}
 
 func (*ToStore_Prepared) isToStore_Kind() {}
 
+func (*ToStore_Reload) isToStore_Kind() {}
+
+func (*ToStore_ReadHistory) isToStore_Kind() {}
+
 func (*ToStore_Locate) isToStore_Kind() {}
 
 func (*ToStore_Read) isToStore_Kind() {}
@@ -482,6 +514,7 @@ type FromStore struct {
 	//	*FromStore_Refusal
 	//	*FromStore_ReplyPart
 	//	*FromStore_Prepare
+	//	*FromStore_History
 	//	*FromStore_Watch
 	//	*FromStore_Ping
 	Kind isFromStore_Kind `protobuf_oneof:"kind"`
@@ -620,6 +653,15 @@ func (x *FromStore) GetPrepare() *Prepare {
 	return nil
 }
 
+func (x *FromStore) GetHistory() *History {
+	if x != nil {
+		if x, ok := x.Kind.(*FromStore_History); ok {
+			return x.History
+		}
+	}
+	return nil
+}
+
 func (x *FromStore) GetWatch() *Watch {
 	if x != nil {
 		if x, ok := x.Kind.(*FromStore_Watch); ok {
@@ -697,6 +739,10 @@ type FromStore_Prepare struct {
 	Prepare *Prepare `protobuf:"bytes,10,opt,name=prepare,proto3,oneof"`
 }
 
+type FromStore_History struct {
+	History *History `protobuf:"bytes,13,opt,name=history,proto3,oneof"`
+}
+
 type FromStore_Watch struct {
 	Watch *Watch `protobuf:"bytes,20,opt,name=watch,proto3,oneof"`
 }
@@ -724,6 +770,8 @@ func (*FromStore_Refusal) isFromStore_Kind() {}
 func (*FromStore_ReplyPart) isFromStore_Kind() {}
 
 func (*FromStore_Prepare) isFromStore_Kind() {}
+
+func (*FromStore_History) isFromStore_Kind() {}
 
 func (*FromStore_Watch) isFromStore_Kind() {}
 
@@ -881,6 +929,8 @@ type Hello struct {
 	TakesParts bool `protobuf:"varint,12,opt,name=takes_parts,json=takesParts,proto3" json:"takes_parts,omitempty"`
 	// The worker answers a Prepare.
 	Prepares bool `protobuf:"varint,13,opt,name=prepares,proto3" json:"prepares,omitempty"`
+	// The worker takes a room without its history, and sends ReadHistory for that.
+	PullsHistory bool `protobuf:"varint,16,opt,name=pulls_history,json=pullsHistory,proto3" json:"pulls_history,omitempty"`
 	// The worker answers UDP probes at its address.
 	AnswersProbes bool `protobuf:"varint,20,opt,name=answers_probes,json=answersProbes,proto3" json:"answers_probes,omitempty"`
 	// Set by store nodes only: their name. They send nothing but SuspicionReports.
@@ -1008,6 +1058,13 @@ func (x *Hello) GetTakesParts() bool {
 func (x *Hello) GetPrepares() bool {
 	if x != nil {
 		return x.Prepares
+	}
+	return false
+}
+
+func (x *Hello) GetPullsHistory() bool {
+	if x != nil {
+		return x.PullsHistory
 	}
 	return false
 }
@@ -1553,7 +1610,10 @@ type Assign struct {
 	Version uint32 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 	// If set, the log has no snapshot, and only the records after this position,
 	// which is the last of an earlier Prepare.
-	Prepared      uint64 `protobuf:"varint,4,opt,name=prepared,proto3" json:"prepared,omitempty"`
+	Prepared uint64 `protobuf:"varint,4,opt,name=prepared,proto3" json:"prepared,omitempty"`
+	// If set, the log begins after its snapshot, and the store has older records from
+	// this position on. With prepared, the Prepare has said so.
+	HistoryFrom   uint64 `protobuf:"varint,5,opt,name=history_from,json=historyFrom,proto3" json:"history_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1616,6 +1676,13 @@ func (x *Assign) GetPrepared() uint64 {
 	return 0
 }
 
+func (x *Assign) GetHistoryFrom() uint64 {
+	if x != nil {
+		return x.HistoryFrom
+	}
+	return 0
+}
+
 // Prepare asks a worker to load a room that may be about to move to it. It
 // commits nothing, and no Assign need follow.
 type Prepare struct {
@@ -1626,7 +1693,9 @@ type Prepare struct {
 	TimeUs int64 `protobuf:"varint,2,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
 	// The owner is suspected of having failed. No Prepared is needed: the Assign may
 	// come at any moment in the next 3 s, and goes on from this log's last position.
-	Standby       bool `protobuf:"varint,3,opt,name=standby,proto3" json:"standby,omitempty"`
+	Standby bool `protobuf:"varint,3,opt,name=standby,proto3" json:"standby,omitempty"`
+	// As in Assign.
+	HistoryFrom   uint64 `protobuf:"varint,4,opt,name=history_from,json=historyFrom,proto3" json:"history_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1682,6 +1751,209 @@ func (x *Prepare) GetStandby() bool {
 	return false
 }
 
+func (x *Prepare) GetHistoryFrom() uint64 {
+	if x != nil {
+		return x.HistoryFrom
+	}
+	return 0
+}
+
+// Reload asks for an Assign again, because the worker lacks the Prepare that it continued.
+// It has no answer unless the worker owns the room under this epoch.
+type Reload struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Room          string                 `protobuf:"bytes,1,opt,name=room,proto3" json:"room,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reload) Reset() {
+	*x = Reload{}
+	mi := &file_clusterpb_store_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reload) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reload) ProtoMessage() {}
+
+func (x *Reload) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_store_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reload.ProtoReflect.Descriptor instead.
+func (*Reload) Descriptor() ([]byte, []int) {
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Reload) GetRoom() string {
+	if x != nil {
+		return x.Room
+	}
+	return ""
+}
+
+func (x *Reload) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+// ReadHistory asks for the records directly before a position. It has no answer unless the
+// worker owns the room under this epoch, nor if the store is busy, so it is repeated.
+type ReadHistory struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Room          string                 `protobuf:"bytes,1,opt,name=room,proto3" json:"room,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Before        uint64                 `protobuf:"varint,3,opt,name=before,proto3" json:"before,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadHistory) Reset() {
+	*x = ReadHistory{}
+	mi := &file_clusterpb_store_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadHistory) ProtoMessage() {}
+
+func (x *ReadHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_store_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadHistory.ProtoReflect.Descriptor instead.
+func (*ReadHistory) Descriptor() ([]byte, []int) {
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ReadHistory) GetRoom() string {
+	if x != nil {
+		return x.Room
+	}
+	return ""
+}
+
+func (x *ReadHistory) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *ReadHistory) GetBefore() uint64 {
+	if x != nil {
+		return x.Before
+	}
+	return 0
+}
+
+// History answers a ReadHistory with about 256 KiB of records at most.
+type History struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Room  string                 `protobuf:"bytes,1,opt,name=room,proto3" json:"room,omitempty"`
+	Epoch uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The position of records[0]. They end directly before the position that was asked for.
+	First uint64 `protobuf:"varint,3,opt,name=first,proto3" json:"first,omitempty"`
+	// The store has nothing older.
+	Oldest bool `protobuf:"varint,4,opt,name=oldest,proto3" json:"oldest,omitempty"`
+	// Numbered as in lantern.log.Log, which is how the store keeps them encoded.
+	Records       []*logpb.Record `protobuf:"bytes,6,rep,name=records,proto3" json:"records,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *History) Reset() {
+	*x = History{}
+	mi := &file_clusterpb_store_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *History) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*History) ProtoMessage() {}
+
+func (x *History) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_store_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use History.ProtoReflect.Descriptor instead.
+func (*History) Descriptor() ([]byte, []int) {
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *History) GetRoom() string {
+	if x != nil {
+		return x.Room
+	}
+	return ""
+}
+
+func (x *History) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *History) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *History) GetOldest() bool {
+	if x != nil {
+		return x.Oldest
+	}
+	return false
+}
+
+func (x *History) GetRecords() []*logpb.Record {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
 // Prepared says that a worker has loaded a Prepare's log through a position.
 type Prepared struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1695,7 +1967,7 @@ type Prepared struct {
 
 func (x *Prepared) Reset() {
 	*x = Prepared{}
-	mi := &file_clusterpb_store_proto_msgTypes[14]
+	mi := &file_clusterpb_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1707,7 +1979,7 @@ func (x *Prepared) String() string {
 func (*Prepared) ProtoMessage() {}
 
 func (x *Prepared) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[14]
+	mi := &file_clusterpb_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1720,7 +1992,7 @@ func (x *Prepared) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepared.ProtoReflect.Descriptor instead.
 func (*Prepared) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{14}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Prepared) GetRoom() string {
@@ -1760,7 +2032,7 @@ type Revoke struct {
 
 func (x *Revoke) Reset() {
 	*x = Revoke{}
-	mi := &file_clusterpb_store_proto_msgTypes[15]
+	mi := &file_clusterpb_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1772,7 +2044,7 @@ func (x *Revoke) String() string {
 func (*Revoke) ProtoMessage() {}
 
 func (x *Revoke) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[15]
+	mi := &file_clusterpb_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1785,7 +2057,7 @@ func (x *Revoke) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revoke.ProtoReflect.Descriptor instead.
 func (*Revoke) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{15}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Revoke) GetRoom() string {
@@ -1836,7 +2108,7 @@ type Append struct {
 
 func (x *Append) Reset() {
 	*x = Append{}
-	mi := &file_clusterpb_store_proto_msgTypes[16]
+	mi := &file_clusterpb_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1848,7 +2120,7 @@ func (x *Append) String() string {
 func (*Append) ProtoMessage() {}
 
 func (x *Append) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[16]
+	mi := &file_clusterpb_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1861,7 +2133,7 @@ func (x *Append) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Append.ProtoReflect.Descriptor instead.
 func (*Append) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{16}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Append) GetRoom() string {
@@ -1922,7 +2194,7 @@ type Acks struct {
 
 func (x *Acks) Reset() {
 	*x = Acks{}
-	mi := &file_clusterpb_store_proto_msgTypes[17]
+	mi := &file_clusterpb_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1934,7 +2206,7 @@ func (x *Acks) String() string {
 func (*Acks) ProtoMessage() {}
 
 func (x *Acks) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[17]
+	mi := &file_clusterpb_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1947,7 +2219,7 @@ func (x *Acks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acks.ProtoReflect.Descriptor instead.
 func (*Acks) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{17}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Acks) GetAcks() []*Ack {
@@ -1969,7 +2241,7 @@ type Ack struct {
 
 func (x *Ack) Reset() {
 	*x = Ack{}
-	mi := &file_clusterpb_store_proto_msgTypes[18]
+	mi := &file_clusterpb_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1981,7 +2253,7 @@ func (x *Ack) String() string {
 func (*Ack) ProtoMessage() {}
 
 func (x *Ack) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[18]
+	mi := &file_clusterpb_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1994,7 +2266,7 @@ func (x *Ack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ack.ProtoReflect.Descriptor instead.
 func (*Ack) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{18}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Ack) GetRoom() string {
@@ -2033,7 +2305,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_clusterpb_store_proto_msgTypes[19]
+	mi := &file_clusterpb_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2045,7 +2317,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[19]
+	mi := &file_clusterpb_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2058,7 +2330,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{19}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Snapshot) GetRoom() string {
@@ -2108,7 +2380,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_clusterpb_store_proto_msgTypes[20]
+	mi := &file_clusterpb_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2120,7 +2392,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[20]
+	mi := &file_clusterpb_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2133,7 +2405,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{20}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Release) GetRoom() string {
@@ -2186,7 +2458,7 @@ type Directory struct {
 
 func (x *Directory) Reset() {
 	*x = Directory{}
-	mi := &file_clusterpb_store_proto_msgTypes[21]
+	mi := &file_clusterpb_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2198,7 +2470,7 @@ func (x *Directory) String() string {
 func (*Directory) ProtoMessage() {}
 
 func (x *Directory) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[21]
+	mi := &file_clusterpb_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2211,7 +2483,7 @@ func (x *Directory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directory.ProtoReflect.Descriptor instead.
 func (*Directory) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{21}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Directory) GetWhole() bool {
@@ -2304,7 +2576,7 @@ type Ownership struct {
 
 func (x *Ownership) Reset() {
 	*x = Ownership{}
-	mi := &file_clusterpb_store_proto_msgTypes[22]
+	mi := &file_clusterpb_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2316,7 +2588,7 @@ func (x *Ownership) String() string {
 func (*Ownership) ProtoMessage() {}
 
 func (x *Ownership) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[22]
+	mi := &file_clusterpb_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2329,7 +2601,7 @@ func (x *Ownership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ownership.ProtoReflect.Descriptor instead.
 func (*Ownership) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{22}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Ownership) GetRoom() string {
@@ -2366,7 +2638,7 @@ type Locate struct {
 
 func (x *Locate) Reset() {
 	*x = Locate{}
-	mi := &file_clusterpb_store_proto_msgTypes[23]
+	mi := &file_clusterpb_store_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2378,7 +2650,7 @@ func (x *Locate) String() string {
 func (*Locate) ProtoMessage() {}
 
 func (x *Locate) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[23]
+	mi := &file_clusterpb_store_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2391,7 +2663,7 @@ func (x *Locate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locate.ProtoReflect.Descriptor instead.
 func (*Locate) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{23}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Locate) GetRoom() string {
@@ -2430,7 +2702,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_clusterpb_store_proto_msgTypes[24]
+	mi := &file_clusterpb_store_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2442,7 +2714,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[24]
+	mi := &file_clusterpb_store_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2455,7 +2727,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{24}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Read) GetRoom() string {
@@ -2496,7 +2768,7 @@ type Inspect struct {
 
 func (x *Inspect) Reset() {
 	*x = Inspect{}
-	mi := &file_clusterpb_store_proto_msgTypes[25]
+	mi := &file_clusterpb_store_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2508,7 +2780,7 @@ func (x *Inspect) String() string {
 func (*Inspect) ProtoMessage() {}
 
 func (x *Inspect) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[25]
+	mi := &file_clusterpb_store_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2521,7 +2793,7 @@ func (x *Inspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspect.ProtoReflect.Descriptor instead.
 func (*Inspect) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{25}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Inspect) GetWithRooms() bool {
@@ -2542,7 +2814,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_clusterpb_store_proto_msgTypes[26]
+	mi := &file_clusterpb_store_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2554,7 +2826,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[26]
+	mi := &file_clusterpb_store_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2567,7 +2839,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{26}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Drain) GetWorker() uint64 {
@@ -2592,7 +2864,7 @@ type Cancel struct {
 
 func (x *Cancel) Reset() {
 	*x = Cancel{}
-	mi := &file_clusterpb_store_proto_msgTypes[27]
+	mi := &file_clusterpb_store_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2604,7 +2876,7 @@ func (x *Cancel) String() string {
 func (*Cancel) ProtoMessage() {}
 
 func (x *Cancel) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[27]
+	mi := &file_clusterpb_store_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2617,7 +2889,7 @@ func (x *Cancel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cancel.ProtoReflect.Descriptor instead.
 func (*Cancel) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{27}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{30}
 }
 
 // Reply answers a call, after a fenced commit that began after the call came.
@@ -2644,7 +2916,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_clusterpb_store_proto_msgTypes[28]
+	mi := &file_clusterpb_store_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2656,7 +2928,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[28]
+	mi := &file_clusterpb_store_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2669,7 +2941,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{28}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Reply) GetCall() uint64 {
@@ -2742,7 +3014,7 @@ type ReplyPart struct {
 
 func (x *ReplyPart) Reset() {
 	*x = ReplyPart{}
-	mi := &file_clusterpb_store_proto_msgTypes[29]
+	mi := &file_clusterpb_store_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2754,7 +3026,7 @@ func (x *ReplyPart) String() string {
 func (*ReplyPart) ProtoMessage() {}
 
 func (x *ReplyPart) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[29]
+	mi := &file_clusterpb_store_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2767,7 +3039,7 @@ func (x *ReplyPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplyPart.ProtoReflect.Descriptor instead.
 func (*ReplyPart) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{29}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ReplyPart) GetCall() uint64 {
@@ -2812,7 +3084,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_clusterpb_store_proto_msgTypes[30]
+	mi := &file_clusterpb_store_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2824,7 +3096,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[30]
+	mi := &file_clusterpb_store_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2837,7 +3109,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{30}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Shard) GetLeader() string {
@@ -2897,7 +3169,7 @@ type WorkerStatus struct {
 
 func (x *WorkerStatus) Reset() {
 	*x = WorkerStatus{}
-	mi := &file_clusterpb_store_proto_msgTypes[31]
+	mi := &file_clusterpb_store_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2909,7 +3181,7 @@ func (x *WorkerStatus) String() string {
 func (*WorkerStatus) ProtoMessage() {}
 
 func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[31]
+	mi := &file_clusterpb_store_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2922,7 +3194,7 @@ func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerStatus.ProtoReflect.Descriptor instead.
 func (*WorkerStatus) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{31}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *WorkerStatus) GetHello() *Hello {
@@ -2981,7 +3253,7 @@ type RoomStatus struct {
 
 func (x *RoomStatus) Reset() {
 	*x = RoomStatus{}
-	mi := &file_clusterpb_store_proto_msgTypes[32]
+	mi := &file_clusterpb_store_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2993,7 +3265,7 @@ func (x *RoomStatus) String() string {
 func (*RoomStatus) ProtoMessage() {}
 
 func (x *RoomStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[32]
+	mi := &file_clusterpb_store_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3006,7 +3278,7 @@ func (x *RoomStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomStatus.ProtoReflect.Descriptor instead.
 func (*RoomStatus) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{32}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RoomStatus) GetRoom() string {
@@ -3057,7 +3329,7 @@ type SuspicionReport struct {
 
 func (x *SuspicionReport) Reset() {
 	*x = SuspicionReport{}
-	mi := &file_clusterpb_store_proto_msgTypes[33]
+	mi := &file_clusterpb_store_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3069,7 +3341,7 @@ func (x *SuspicionReport) String() string {
 func (*SuspicionReport) ProtoMessage() {}
 
 func (x *SuspicionReport) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[33]
+	mi := &file_clusterpb_store_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3082,7 +3354,7 @@ func (x *SuspicionReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuspicionReport.ProtoReflect.Descriptor instead.
 func (*SuspicionReport) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{33}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SuspicionReport) GetTimeUs() int64 {
@@ -3110,7 +3382,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_clusterpb_store_proto_msgTypes[34]
+	mi := &file_clusterpb_store_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3122,7 +3394,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[34]
+	mi := &file_clusterpb_store_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3135,7 +3407,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{34}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -3163,7 +3435,7 @@ var File_clusterpb_store_proto protoreflect.FileDescriptor
 
 const file_clusterpb_store_proto_rawDesc = "" +
 	"\n" +
-	"\x15clusterpb/store.proto\x12\x0flantern.cluster\x1a\x18clusterpb/liveness.proto\x1a\x12logpb/record.proto\"\xcb\a\n" +
+	"\x15clusterpb/store.proto\x12\x0flantern.cluster\x1a\x18clusterpb/liveness.proto\x1a\x12logpb/record.proto\"\xc1\b\n" +
 	"\aToStore\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x12\x17\n" +
 	"\atime_us\x18\x11 \x01(\x03R\x06timeUs\x12.\n" +
@@ -3178,13 +3450,15 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\arelease\x18\b \x01(\v2\x18.lantern.cluster.ReleaseH\x00R\arelease\x12V\n" +
 	"\x15last_leader_heartbeat\x18\r \x01(\v2 .lantern.cluster.LeaderHeartbeatH\x00R\x13lastLeaderHeartbeat\x127\n" +
 	"\bprepared\x18\x0e \x01(\v2\x19.lantern.cluster.PreparedH\x00R\bprepared\x121\n" +
+	"\x06reload\x18\x12 \x01(\v2\x17.lantern.cluster.ReloadH\x00R\x06reload\x12A\n" +
+	"\fread_history\x18\x13 \x01(\v2\x1c.lantern.cluster.ReadHistoryH\x00R\vreadHistory\x121\n" +
 	"\x06locate\x18\t \x01(\v2\x17.lantern.cluster.LocateH\x00R\x06locate\x12+\n" +
 	"\x04read\x18\n" +
 	" \x01(\v2\x15.lantern.cluster.ReadH\x00R\x04read\x124\n" +
 	"\ainspect\x18\v \x01(\v2\x18.lantern.cluster.InspectH\x00R\ainspect\x12.\n" +
 	"\x05drain\x18\f \x01(\v2\x16.lantern.cluster.DrainH\x00R\x05drain\x121\n" +
 	"\x06cancel\x18\x0f \x01(\v2\x17.lantern.cluster.CancelH\x00R\x06cancelB\x06\n" +
-	"\x04kind\"\xd3\x05\n" +
+	"\x04kind\"\x89\x06\n" +
 	"\tFromStore\x12M\n" +
 	"\x10leader_heartbeat\x18\x01 \x01(\v2 .lantern.cluster.LeaderHeartbeatH\x00R\x0fleaderHeartbeat\x121\n" +
 	"\x06assign\x18\x02 \x01(\v2\x17.lantern.cluster.AssignH\x00R\x06assign\x121\n" +
@@ -3197,7 +3471,8 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\n" +
 	"reply_part\x18\t \x01(\v2\x1a.lantern.cluster.ReplyPartH\x00R\treplyPart\x124\n" +
 	"\aprepare\x18\n" +
-	" \x01(\v2\x18.lantern.cluster.PrepareH\x00R\aprepare\x12.\n" +
+	" \x01(\v2\x18.lantern.cluster.PrepareH\x00R\aprepare\x124\n" +
+	"\ahistory\x18\r \x01(\v2\x18.lantern.cluster.HistoryH\x00R\ahistory\x12.\n" +
 	"\x05watch\x18\x14 \x01(\v2\x16.lantern.cluster.WatchH\x00R\x05watch\x12+\n" +
 	"\x04ping\x18\x15 \x01(\v2\x15.lantern.cluster.PingH\x00R\x04ping\x12.\n" +
 	"\x04node\x18\v \x01(\v2\x1a.lantern.cluster.NodeStateR\x04node\x12!\n" +
@@ -3212,7 +3487,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x06others\x18\x04 \x03(\v2\x1c.lantern.cluster.NodeAddressR\x06others\";\n" +
 	"\vNodeAddress\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xba\x03\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xdf\x03\n" +
 	"\x05Hello\x12+\n" +
 	"\x06worker\x18\x01 \x01(\v2\x13.lantern.log.WorkerR\x06worker\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x14\n" +
@@ -3228,7 +3503,8 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x06tunnel\x18\v \x01(\bR\x06tunnel\x12\x1f\n" +
 	"\vtakes_parts\x18\f \x01(\bR\n" +
 	"takesParts\x12\x1a\n" +
-	"\bprepares\x18\r \x01(\bR\bprepares\x12%\n" +
+	"\bprepares\x18\r \x01(\bR\bprepares\x12#\n" +
+	"\rpulls_history\x18\x10 \x01(\bR\fpullsHistory\x12%\n" +
 	"\x0eanswers_probes\x18\x14 \x01(\bR\ranswersProbes\x12\x12\n" +
 	"\x04node\x18\x0e \x01(\tR\x04node\x12\x12\n" +
 	"\x04port\x18\x0f \x01(\rR\x04port\"\x8a\x02\n" +
@@ -3270,16 +3546,31 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05ended\x18\x03 \x01(\bR\x05ended\"\b\n" +
-	"\x06Synced\"{\n" +
+	"\x06Synced\"\x9e\x01\n" +
 	"\x06Assign\x12\"\n" +
 	"\x03log\x18\x01 \x01(\v2\x10.lantern.log.LogR\x03log\x12\x17\n" +
 	"\atime_us\x18\x02 \x01(\x03R\x06timeUs\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\rR\aversion\x12\x1a\n" +
-	"\bprepared\x18\x04 \x01(\x04R\bprepared\"`\n" +
+	"\bprepared\x18\x04 \x01(\x04R\bprepared\x12!\n" +
+	"\fhistory_from\x18\x05 \x01(\x04R\vhistoryFrom\"\x83\x01\n" +
 	"\aPrepare\x12\"\n" +
 	"\x03log\x18\x01 \x01(\v2\x10.lantern.log.LogR\x03log\x12\x17\n" +
 	"\atime_us\x18\x02 \x01(\x03R\x06timeUs\x12\x18\n" +
-	"\astandby\x18\x03 \x01(\bR\astandby\"P\n" +
+	"\astandby\x18\x03 \x01(\bR\astandby\x12!\n" +
+	"\fhistory_from\x18\x04 \x01(\x04R\vhistoryFrom\"2\n" +
+	"\x06Reload\x12\x12\n" +
+	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"O\n" +
+	"\vReadHistory\x12\x12\n" +
+	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
+	"\x06before\x18\x03 \x01(\x04R\x06before\"\x90\x01\n" +
+	"\aHistory\x12\x12\n" +
+	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
+	"\x05first\x18\x03 \x01(\x04R\x05first\x12\x16\n" +
+	"\x06oldest\x18\x04 \x01(\bR\x06oldest\x12-\n" +
+	"\arecords\x18\x06 \x03(\v2\x13.lantern.log.RecordR\arecords\"P\n" +
 	"\bPrepared\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
@@ -3413,7 +3704,7 @@ func file_clusterpb_store_proto_rawDescGZIP() []byte {
 }
 
 var file_clusterpb_store_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_clusterpb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_clusterpb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_clusterpb_store_proto_goTypes = []any{
 	(Release_Reason)(0),     // 0: lantern.cluster.Release.Reason
 	(Reply_Failure)(0),      // 1: lantern.cluster.Reply.Failure
@@ -3431,89 +3722,97 @@ var file_clusterpb_store_proto_goTypes = []any{
 	(*Synced)(nil),          // 13: lantern.cluster.Synced
 	(*Assign)(nil),          // 14: lantern.cluster.Assign
 	(*Prepare)(nil),         // 15: lantern.cluster.Prepare
-	(*Prepared)(nil),        // 16: lantern.cluster.Prepared
-	(*Revoke)(nil),          // 17: lantern.cluster.Revoke
-	(*Append)(nil),          // 18: lantern.cluster.Append
-	(*Acks)(nil),            // 19: lantern.cluster.Acks
-	(*Ack)(nil),             // 20: lantern.cluster.Ack
-	(*Snapshot)(nil),        // 21: lantern.cluster.Snapshot
-	(*Release)(nil),         // 22: lantern.cluster.Release
-	(*Directory)(nil),       // 23: lantern.cluster.Directory
-	(*Ownership)(nil),       // 24: lantern.cluster.Ownership
-	(*Locate)(nil),          // 25: lantern.cluster.Locate
-	(*Read)(nil),            // 26: lantern.cluster.Read
-	(*Inspect)(nil),         // 27: lantern.cluster.Inspect
-	(*Drain)(nil),           // 28: lantern.cluster.Drain
-	(*Cancel)(nil),          // 29: lantern.cluster.Cancel
-	(*Reply)(nil),           // 30: lantern.cluster.Reply
-	(*ReplyPart)(nil),       // 31: lantern.cluster.ReplyPart
-	(*Shard)(nil),           // 32: lantern.cluster.Shard
-	(*WorkerStatus)(nil),    // 33: lantern.cluster.WorkerStatus
-	(*RoomStatus)(nil),      // 34: lantern.cluster.RoomStatus
-	(*SuspicionReport)(nil), // 35: lantern.cluster.SuspicionReport
-	(*NodeStatus)(nil),      // 36: lantern.cluster.NodeStatus
-	(*Silence)(nil),         // 37: lantern.cluster.Silence
-	(*Watch)(nil),           // 38: lantern.cluster.Watch
-	(*Ping)(nil),            // 39: lantern.cluster.Ping
-	(*logpb.Worker)(nil),    // 40: lantern.log.Worker
-	(*logpb.Log)(nil),       // 41: lantern.log.Log
-	(*logpb.Claim)(nil),     // 42: lantern.log.Claim
+	(*Reload)(nil),          // 16: lantern.cluster.Reload
+	(*ReadHistory)(nil),     // 17: lantern.cluster.ReadHistory
+	(*History)(nil),         // 18: lantern.cluster.History
+	(*Prepared)(nil),        // 19: lantern.cluster.Prepared
+	(*Revoke)(nil),          // 20: lantern.cluster.Revoke
+	(*Append)(nil),          // 21: lantern.cluster.Append
+	(*Acks)(nil),            // 22: lantern.cluster.Acks
+	(*Ack)(nil),             // 23: lantern.cluster.Ack
+	(*Snapshot)(nil),        // 24: lantern.cluster.Snapshot
+	(*Release)(nil),         // 25: lantern.cluster.Release
+	(*Directory)(nil),       // 26: lantern.cluster.Directory
+	(*Ownership)(nil),       // 27: lantern.cluster.Ownership
+	(*Locate)(nil),          // 28: lantern.cluster.Locate
+	(*Read)(nil),            // 29: lantern.cluster.Read
+	(*Inspect)(nil),         // 30: lantern.cluster.Inspect
+	(*Drain)(nil),           // 31: lantern.cluster.Drain
+	(*Cancel)(nil),          // 32: lantern.cluster.Cancel
+	(*Reply)(nil),           // 33: lantern.cluster.Reply
+	(*ReplyPart)(nil),       // 34: lantern.cluster.ReplyPart
+	(*Shard)(nil),           // 35: lantern.cluster.Shard
+	(*WorkerStatus)(nil),    // 36: lantern.cluster.WorkerStatus
+	(*RoomStatus)(nil),      // 37: lantern.cluster.RoomStatus
+	(*SuspicionReport)(nil), // 38: lantern.cluster.SuspicionReport
+	(*NodeStatus)(nil),      // 39: lantern.cluster.NodeStatus
+	(*Silence)(nil),         // 40: lantern.cluster.Silence
+	(*Watch)(nil),           // 41: lantern.cluster.Watch
+	(*Ping)(nil),            // 42: lantern.cluster.Ping
+	(*logpb.Worker)(nil),    // 43: lantern.log.Worker
+	(*logpb.Log)(nil),       // 44: lantern.log.Log
+	(*logpb.Record)(nil),    // 45: lantern.log.Record
+	(*logpb.Claim)(nil),     // 46: lantern.log.Claim
 }
 var file_clusterpb_store_proto_depIdxs = []int32{
 	6,  // 0: lantern.cluster.ToStore.hello:type_name -> lantern.cluster.Hello
 	7,  // 1: lantern.cluster.ToStore.heartbeat:type_name -> lantern.cluster.Heartbeat
 	8,  // 2: lantern.cluster.ToStore.reach_report:type_name -> lantern.cluster.ReachReport
-	35, // 3: lantern.cluster.ToStore.suspicion_report:type_name -> lantern.cluster.SuspicionReport
-	37, // 4: lantern.cluster.ToStore.silence:type_name -> lantern.cluster.Silence
+	38, // 3: lantern.cluster.ToStore.suspicion_report:type_name -> lantern.cluster.SuspicionReport
+	40, // 4: lantern.cluster.ToStore.silence:type_name -> lantern.cluster.Silence
 	10, // 5: lantern.cluster.ToStore.sync:type_name -> lantern.cluster.Sync
-	18, // 6: lantern.cluster.ToStore.append:type_name -> lantern.cluster.Append
-	21, // 7: lantern.cluster.ToStore.snapshot:type_name -> lantern.cluster.Snapshot
-	22, // 8: lantern.cluster.ToStore.release:type_name -> lantern.cluster.Release
+	21, // 6: lantern.cluster.ToStore.append:type_name -> lantern.cluster.Append
+	24, // 7: lantern.cluster.ToStore.snapshot:type_name -> lantern.cluster.Snapshot
+	25, // 8: lantern.cluster.ToStore.release:type_name -> lantern.cluster.Release
 	9,  // 9: lantern.cluster.ToStore.last_leader_heartbeat:type_name -> lantern.cluster.LeaderHeartbeat
-	16, // 10: lantern.cluster.ToStore.prepared:type_name -> lantern.cluster.Prepared
-	25, // 11: lantern.cluster.ToStore.locate:type_name -> lantern.cluster.Locate
-	26, // 12: lantern.cluster.ToStore.read:type_name -> lantern.cluster.Read
-	27, // 13: lantern.cluster.ToStore.inspect:type_name -> lantern.cluster.Inspect
-	28, // 14: lantern.cluster.ToStore.drain:type_name -> lantern.cluster.Drain
-	29, // 15: lantern.cluster.ToStore.cancel:type_name -> lantern.cluster.Cancel
-	9,  // 16: lantern.cluster.FromStore.leader_heartbeat:type_name -> lantern.cluster.LeaderHeartbeat
-	14, // 17: lantern.cluster.FromStore.assign:type_name -> lantern.cluster.Assign
-	17, // 18: lantern.cluster.FromStore.revoke:type_name -> lantern.cluster.Revoke
-	19, // 19: lantern.cluster.FromStore.acks:type_name -> lantern.cluster.Acks
-	23, // 20: lantern.cluster.FromStore.directory:type_name -> lantern.cluster.Directory
-	30, // 21: lantern.cluster.FromStore.reply:type_name -> lantern.cluster.Reply
-	13, // 22: lantern.cluster.FromStore.synced:type_name -> lantern.cluster.Synced
-	31, // 23: lantern.cluster.FromStore.reply_part:type_name -> lantern.cluster.ReplyPart
-	15, // 24: lantern.cluster.FromStore.prepare:type_name -> lantern.cluster.Prepare
-	38, // 25: lantern.cluster.FromStore.watch:type_name -> lantern.cluster.Watch
-	39, // 26: lantern.cluster.FromStore.ping:type_name -> lantern.cluster.Ping
-	4,  // 27: lantern.cluster.FromStore.node:type_name -> lantern.cluster.NodeState
-	5,  // 28: lantern.cluster.NodeState.others:type_name -> lantern.cluster.NodeAddress
-	40, // 29: lantern.cluster.Hello.worker:type_name -> lantern.log.Worker
-	12, // 30: lantern.cluster.Sync.holdings:type_name -> lantern.cluster.Holding
-	11, // 31: lantern.cluster.Sync.directory:type_name -> lantern.cluster.DirectoryCursor
-	41, // 32: lantern.cluster.Assign.log:type_name -> lantern.log.Log
-	41, // 33: lantern.cluster.Prepare.log:type_name -> lantern.log.Log
-	42, // 34: lantern.cluster.Revoke.claim:type_name -> lantern.log.Claim
-	20, // 35: lantern.cluster.Acks.acks:type_name -> lantern.cluster.Ack
-	0,  // 36: lantern.cluster.Release.reason:type_name -> lantern.cluster.Release.Reason
-	40, // 37: lantern.cluster.Directory.workers:type_name -> lantern.log.Worker
-	24, // 38: lantern.cluster.Directory.rooms:type_name -> lantern.cluster.Ownership
-	1,  // 39: lantern.cluster.Reply.failure:type_name -> lantern.cluster.Reply.Failure
-	42, // 40: lantern.cluster.Reply.claim:type_name -> lantern.log.Claim
-	41, // 41: lantern.cluster.Reply.log:type_name -> lantern.log.Log
-	32, // 42: lantern.cluster.Reply.shard:type_name -> lantern.cluster.Shard
-	33, // 43: lantern.cluster.Shard.workers:type_name -> lantern.cluster.WorkerStatus
-	34, // 44: lantern.cluster.Shard.rooms:type_name -> lantern.cluster.RoomStatus
-	36, // 45: lantern.cluster.Shard.nodes:type_name -> lantern.cluster.NodeStatus
-	6,  // 46: lantern.cluster.WorkerStatus.hello:type_name -> lantern.cluster.Hello
-	7,  // 47: lantern.cluster.WorkerStatus.heartbeat:type_name -> lantern.cluster.Heartbeat
-	42, // 48: lantern.cluster.RoomStatus.claim:type_name -> lantern.log.Claim
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	19, // 10: lantern.cluster.ToStore.prepared:type_name -> lantern.cluster.Prepared
+	16, // 11: lantern.cluster.ToStore.reload:type_name -> lantern.cluster.Reload
+	17, // 12: lantern.cluster.ToStore.read_history:type_name -> lantern.cluster.ReadHistory
+	28, // 13: lantern.cluster.ToStore.locate:type_name -> lantern.cluster.Locate
+	29, // 14: lantern.cluster.ToStore.read:type_name -> lantern.cluster.Read
+	30, // 15: lantern.cluster.ToStore.inspect:type_name -> lantern.cluster.Inspect
+	31, // 16: lantern.cluster.ToStore.drain:type_name -> lantern.cluster.Drain
+	32, // 17: lantern.cluster.ToStore.cancel:type_name -> lantern.cluster.Cancel
+	9,  // 18: lantern.cluster.FromStore.leader_heartbeat:type_name -> lantern.cluster.LeaderHeartbeat
+	14, // 19: lantern.cluster.FromStore.assign:type_name -> lantern.cluster.Assign
+	20, // 20: lantern.cluster.FromStore.revoke:type_name -> lantern.cluster.Revoke
+	22, // 21: lantern.cluster.FromStore.acks:type_name -> lantern.cluster.Acks
+	26, // 22: lantern.cluster.FromStore.directory:type_name -> lantern.cluster.Directory
+	33, // 23: lantern.cluster.FromStore.reply:type_name -> lantern.cluster.Reply
+	13, // 24: lantern.cluster.FromStore.synced:type_name -> lantern.cluster.Synced
+	34, // 25: lantern.cluster.FromStore.reply_part:type_name -> lantern.cluster.ReplyPart
+	15, // 26: lantern.cluster.FromStore.prepare:type_name -> lantern.cluster.Prepare
+	18, // 27: lantern.cluster.FromStore.history:type_name -> lantern.cluster.History
+	41, // 28: lantern.cluster.FromStore.watch:type_name -> lantern.cluster.Watch
+	42, // 29: lantern.cluster.FromStore.ping:type_name -> lantern.cluster.Ping
+	4,  // 30: lantern.cluster.FromStore.node:type_name -> lantern.cluster.NodeState
+	5,  // 31: lantern.cluster.NodeState.others:type_name -> lantern.cluster.NodeAddress
+	43, // 32: lantern.cluster.Hello.worker:type_name -> lantern.log.Worker
+	12, // 33: lantern.cluster.Sync.holdings:type_name -> lantern.cluster.Holding
+	11, // 34: lantern.cluster.Sync.directory:type_name -> lantern.cluster.DirectoryCursor
+	44, // 35: lantern.cluster.Assign.log:type_name -> lantern.log.Log
+	44, // 36: lantern.cluster.Prepare.log:type_name -> lantern.log.Log
+	45, // 37: lantern.cluster.History.records:type_name -> lantern.log.Record
+	46, // 38: lantern.cluster.Revoke.claim:type_name -> lantern.log.Claim
+	23, // 39: lantern.cluster.Acks.acks:type_name -> lantern.cluster.Ack
+	0,  // 40: lantern.cluster.Release.reason:type_name -> lantern.cluster.Release.Reason
+	43, // 41: lantern.cluster.Directory.workers:type_name -> lantern.log.Worker
+	27, // 42: lantern.cluster.Directory.rooms:type_name -> lantern.cluster.Ownership
+	1,  // 43: lantern.cluster.Reply.failure:type_name -> lantern.cluster.Reply.Failure
+	46, // 44: lantern.cluster.Reply.claim:type_name -> lantern.log.Claim
+	44, // 45: lantern.cluster.Reply.log:type_name -> lantern.log.Log
+	35, // 46: lantern.cluster.Reply.shard:type_name -> lantern.cluster.Shard
+	36, // 47: lantern.cluster.Shard.workers:type_name -> lantern.cluster.WorkerStatus
+	37, // 48: lantern.cluster.Shard.rooms:type_name -> lantern.cluster.RoomStatus
+	39, // 49: lantern.cluster.Shard.nodes:type_name -> lantern.cluster.NodeStatus
+	6,  // 50: lantern.cluster.WorkerStatus.hello:type_name -> lantern.cluster.Hello
+	7,  // 51: lantern.cluster.WorkerStatus.heartbeat:type_name -> lantern.cluster.Heartbeat
+	46, // 52: lantern.cluster.RoomStatus.claim:type_name -> lantern.log.Claim
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_store_proto_init() }
@@ -3534,6 +3833,8 @@ func file_clusterpb_store_proto_init() {
 		(*ToStore_Release)(nil),
 		(*ToStore_LastLeaderHeartbeat)(nil),
 		(*ToStore_Prepared)(nil),
+		(*ToStore_Reload)(nil),
+		(*ToStore_ReadHistory)(nil),
 		(*ToStore_Locate)(nil),
 		(*ToStore_Read)(nil),
 		(*ToStore_Inspect)(nil),
@@ -3551,6 +3852,7 @@ func file_clusterpb_store_proto_init() {
 		(*FromStore_Refusal)(nil),
 		(*FromStore_ReplyPart)(nil),
 		(*FromStore_Prepare)(nil),
+		(*FromStore_History)(nil),
 		(*FromStore_Watch)(nil),
 		(*FromStore_Ping)(nil),
 	}
@@ -3560,7 +3862,7 @@ func file_clusterpb_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_store_proto_rawDesc), len(file_clusterpb_store_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   35,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -59,6 +59,13 @@ func (t *Term) assignMissing(worker *Peer, sync *clusterpb.Sync, clock int64) {
 	}
 }
 
+// reload repeats only what is committed, so it waits for no commit.
+func (t *Term) reload(worker *Peer, m *clusterpb.Reload) {
+	if room := t.owned(worker, m.GetRoom(), m.GetEpoch()); room != nil {
+		t.assign(worker, worker.Hello, room, 0, t.pendingBatch.Header.Time)
+	}
+}
+
 func (t *Term) revokeStale(worker *Peer, sync *clusterpb.Sync) {
 	for _, h := range sync.GetHoldings() {
 		if !t.owns(worker, h) {
@@ -68,8 +75,16 @@ func (t *Term) revokeStale(worker *Peer, sync *clusterpb.Sync) {
 }
 
 func (t *Term) owns(worker *Peer, h *clusterpb.Holding) bool {
-	room := t.table.Room(h.GetRoom())
-	return room != nil && room.Claim.GetEpoch() == h.GetEpoch() && room.Claim.GetOwner().GetId() == worker.worker()
+	return t.owned(worker, h.GetRoom(), h.GetEpoch()) != nil
+}
+
+// owned returns a room if a worker has a committed claim to it under an epoch, and else nil.
+func (t *Term) owned(worker *Peer, name string, epoch uint64) *roomlog.Room {
+	room := t.table.Room(name)
+	if room == nil || room.Claim.GetEpoch() != epoch || room.Claim.GetOwner().GetId() != worker.worker() {
+		return nil
+	}
+	return room
 }
 
 // assign sends a room to its owner, which has the log through loaded already.
@@ -85,7 +100,7 @@ func (t *Term) assign(to sender, owner *clusterpb.Hello, room *roomlog.Room, loa
 	if loaded > 0 && room.Keeps(loaded+1) {
 		m.Log, m.Prepared = room.Log(loaded+1, false), loaded
 	} else {
-		m.Log = room.Log(0, true)
+		m.Log, m.HistoryFrom = logToLoad(owner, room)
 	}
 	if room.Version == 0 {
 		m.Version = t.Placer.CommonVersion()

@@ -149,6 +149,10 @@ func (t *Term) Handle(from *Peer, m *clusterpb.ToStore) {
 		t.release(from, kind.Release)
 	case *clusterpb.ToStore_Prepared:
 		t.prepared(from, kind.Prepared)
+	case *clusterpb.ToStore_Reload:
+		t.reload(from, kind.Reload)
+	case *clusterpb.ToStore_ReadHistory:
+		t.readHistory(from, kind.ReadHistory)
 	case *clusterpb.ToStore_Cancel:
 		t.Bulk.Cancel(from.Link, m.GetCall())
 	case *clusterpb.ToStore_ReachReport:

@@ -59,10 +59,18 @@ func describe(m *clusterpb.FromStore) (text string) {
 		if prepared := kind.Assign.GetPrepared(); prepared != 0 {
 			text = fmt.Sprint(" after ", prepared)
 		}
+		if from := kind.Assign.GetHistoryFrom(); from != 0 {
+			text = fmt.Sprint(", history from ", from)
+		}
 		return fmt.Sprintf("assign %s %s %v, %d records%s", log.GetRoom(), claim(log.GetClaim()), log.GetClaim().GetCause(), len(log.GetRecords()), text)
 	case *clusterpb.FromStore_Prepare:
 		log := kind.Prepare.GetLog()
 		return fmt.Sprintf("prepare %s %s, %d records", log.GetRoom(), claim(log.GetClaim()), len(log.GetRecords()))
+	case *clusterpb.FromStore_History:
+		for _, r := range kind.History.GetRecords() {
+			text += fmt.Sprintf(" %.1s", r.GetEntry())
+		}
+		return fmt.Sprintf("history from %d:%s, oldest %v", kind.History.GetFirst(), text, kind.History.GetOldest())
 	case *clusterpb.FromStore_Revoke:
 		return fmt.Sprintf("revoke %s/%d for %s", kind.Revoke.GetRoom(), kind.Revoke.GetEpoch(), claim(kind.Revoke.GetClaim()))
 	case *clusterpb.FromStore_Acks:
