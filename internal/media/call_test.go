@@ -1,4 +1,5 @@
-// Package media_test runs the forwarder against simulated clients and networks, in virtual time.
+// These tests run the forwarder against simulated clients and networks, in virtual time.
+
 package media_test
 
 import (

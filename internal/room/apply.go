@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternwork/lantern/internal/media"
 	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/internal/slice"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -229,7 +230,7 @@ func (s *State) advance(p, news *logpb.Progress) {
 			published[s.tracks[track].Mid] = true
 		}
 		worth := func(in *logpb.Inbound) time.Duration {
-			return Worth(published[in.Mid], time.Duration(in.TimeUs)*time.Microsecond)
+			return media.Worth(published[in.Mid], time.Duration(in.TimeUs)*time.Microsecond)
 		}
 		slices.SortStableFunc(p.Inbound, func(a, b *logpb.Inbound) int { return cmp.Compare(worth(a), worth(b)) })
 		p.Inbound = p.Inbound[extra:]

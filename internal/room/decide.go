@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternwork/lantern/internal/media"
 	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -225,7 +226,7 @@ func (d decision) subscribe(sub *signalpb.Subscription) *signalpb.Error {
 	if track.Codec == signalpb.Codec_CODEC_OPUS {
 		return refuse(signalpb.Error_CODE_INVALID, "track %d is audio, which needs no subscription", sub.Track)
 	}
-	if media, _ := PayloadTypes(transport, track.Codec); media == 0 {
+	if payloadType, _ := media.PayloadTypes(transport, track.Codec); payloadType == 0 {
 		return refuse(signalpb.Error_CODE_INVALID, "track %d is %v, which the transport cannot receive", sub.Track, track.Codec)
 	}
 	return nil

@@ -4,12 +4,11 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"math"
 	"strings"
-	"time"
 	"unicode"
 	"unicode/utf8"
 
+	"github.com/lanternwork/lantern/internal/media"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -23,14 +22,12 @@ const (
 	MaxMetadata     = 16 << 10
 	MaxMessage      = 16 << 10 // Topic and data, together.
 	MaxVideoSlots   = 32
-	MaxAudioSlots   = 32 // Besides those of the loudest talkers.
-	MaxTracks       = 8  // For each participant.
-	MaxLayers       = 3
+	MaxAudioSlots   = 32              // Besides those of the loudest talkers.
+	MaxTracks       = media.MaxTracks // For each participant.
+	MaxLayers       = media.MaxLayers
 	MaxRemovals     = 10000
-	// MaxLabel bounds a MID or RID; it is what a one-byte header extension holds.
-	MaxLabel = 16
-	// MaxInbound is how many of a publisher's SSRCs are remembered.
-	MaxInbound = 64
+	MaxLabel        = media.MaxLabel
+	MaxInbound      = media.MaxInbound
 
 	// SecretSize is the length of a resume secret.
 	SecretSize = 32
@@ -39,16 +36,6 @@ const (
 // Slots returns how many slots a transport fills by subscription: video, and then audio.
 func Slots(t *signalpb.Transport) uint32 {
 	return min(t.GetVideoSlots(), MaxVideoSlots) + min(t.GetAudioSlots(), MaxAudioSlots)
-}
-
-// Worth ranks a publisher's SSRCs when there are over MaxInbound: the longest silent is
-// forgotten first, but one of a present track only after all others. A browser does
-// not name a paused stream again when it resumes.
-func Worth(published bool, heard time.Duration) time.Duration {
-	if published {
-		return heard
-	}
-	return heard + math.MinInt64
 }
 
 // CheckName says why a room cannot have this name, if it cannot.
@@ -122,11 +109,11 @@ func distinct(valid func(uint32) bool, numbers ...uint32) bool {
 func checkTrack(track *signalpb.Track, t *signalpb.Transport) error {
 	audio := track.Source == signalpb.Source_SOURCE_MICROPHONE
 	video := track.Source == signalpb.Source_SOURCE_CAMERA || track.Source == signalpb.Source_SOURCE_SCREEN
-	media, _ := PayloadTypes(t, track.Codec)
+	payloadType, _ := media.PayloadTypes(t, track.Codec)
 	switch {
 	case !audio && !video:
 		return errors.New("the track has no source")
-	case media == 0:
+	case payloadType == 0:
 		return fmt.Errorf("the transport has no payload type for %v", track.Codec)
 	case audio != (track.Codec == signalpb.Codec_CODEC_OPUS):
 		return fmt.Errorf("%v cannot carry %v", track.Codec, track.Source)
@@ -143,20 +130,6 @@ func checkTrack(track *signalpb.Track, t *signalpb.Transport) error {
 		rids[layer.Rid] = true
 	}
 	return nil
-}
-
-// PayloadTypes returns a transport's numbers for a codec and its RTX, or zeros.
-func PayloadTypes(t *signalpb.Transport, codec signalpb.Codec) (media, rtx uint8) {
-	switch codec {
-	case signalpb.Codec_CODEC_OPUS:
-		return uint8(t.OpusPayloadType), 0
-	case signalpb.Codec_CODEC_VP8:
-		return uint8(t.Vp8PayloadType), uint8(t.Vp8RtxPayloadType)
-	case signalpb.Codec_CODEC_H264:
-		return uint8(t.H264PayloadType), uint8(t.H264RtxPayloadType)
-	default:
-		return 0, 0
-	}
 }
 
 func tooLong(what string, size, limit int) error {

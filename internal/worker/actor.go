@@ -2,25 +2,28 @@ package worker
 
 import (
 	"context"
-	"fmt"
-	"runtime/debug"
 	"strconv"
 	"sync/atomic"
 	"time"
+
+	"github.com/lanternwork/lantern/internal/actor"
 )
 
 // briefRoom is the largest room whose requests and commits are quick enough for postBrief.
 const briefRoom = 64
 
+// ownerPatience is long, since a stuck owner stops one room's changes, and an exit costs every room a handoff.
+const ownerPatience = 20 * time.Second
+
 func (o *owner) run(ctx context.Context) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	var steps atomic.Int64 // There is one at least every tickInterval.
-	defer watch("the owner of room "+strconv.Quote(o.name), &steps, ownerPatience)()
+	defer actor.Watch("the owner of room "+strconv.Quote(o.name), &steps, ownerPatience)()
 	for steps.Add(1); o.step(); steps.Add(1) {
 		timer.Reset(o.untilDue())
 		select {
-		case <-o.inbox.filled:
+		case <-o.inbox.Filled:
 		case <-timer.C:
 		case <-ctx.Done():
 			return
@@ -38,7 +41,7 @@ func (o *owner) untilDue() time.Duration {
 func (o *owner) step() bool {
 	o.turn.Lock()
 	defer o.turn.Unlock()
-	for _, task := range o.inbox.take() {
+	for _, task := range o.inbox.Take() {
 		o.guard(task)
 	}
 	o.guard(o.serveHeld)
@@ -51,7 +54,7 @@ func (o *owner) step() bool {
 		return true
 	}
 	// Sessions may have been routed here until the worker forgot the owner.
-	for _, task := range o.inbox.take() {
+	for _, task := range o.inbox.Take() {
 		o.guard(task)
 	}
 	return false
@@ -65,14 +68,14 @@ func (o *owner) postBrief(task func()) {
 		return
 	}
 	defer o.turn.Unlock()
-	if o.phase != running || len(o.people) > briefRoom || !o.inbox.empty() {
+	if o.phase != running || len(o.people) > briefRoom || !o.inbox.Empty() {
 		o.post(task)
 		return
 	}
 	due := o.due
 	o.guard(task)
 	if o.due < due || o.history.overgrown(o.journal) {
-		signal(o.inbox.filled)
+		actor.Signal(o.inbox.Filled)
 	}
 	o.guard(o.flush)
 }
@@ -81,10 +84,8 @@ func (o *owner) postBrief(task func()) {
 func (o *owner) guard(task func()) {
 	defer func() {
 		if cause := recover(); cause != nil {
-			o.fail(panicked(cause))
+			o.fail(actor.Panicked(cause))
 		}
 	}()
 	task()
 }
-
-func panicked(cause any) error { return fmt.Errorf("panic: %v\n%s", cause, debug.Stack()) }

@@ -72,7 +72,7 @@ func (o *owner) inUse(now time.Duration) bool {
 		return true
 	}
 	for _, p := range o.people {
-		if heard := p.peer.lastHeard(); heard != 0 && now-heard < 2*tickInterval {
+		if heard := p.peer.LastHeard(); heard != 0 && now-heard < 2*tickInterval {
 			return true
 		}
 	}
@@ -82,11 +82,11 @@ func (o *owner) inUse(now time.Duration) bool {
 func (o *owner) countPerson(h *headcount, p *person, now time.Duration) {
 	switch {
 	case p.reached:
-	case p.peer.reached():
+	case p.peer.Reached():
 		p.reached = true
 		o.worker.census.reached.Add(1)
 	case len(p.sessions) > 0:
-		if now-p.routed > reachPatience && o.handoff.unmoved[p.id] && p.peer.lastHeard() > p.routed+reachPatience/2 {
+		if now-p.routed > reachPatience && o.handoff.unmoved[p.id] && p.peer.LastHeard() > p.routed+reachPatience/2 {
 			h.stranded++
 		}
 		if now-p.routed > unreachedAfter {

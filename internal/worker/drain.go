@@ -31,6 +31,8 @@ const (
 type handoff struct {
 	claim *logpb.Claim
 	cause string
+	// proof is for the clients' Routes, if the room came here by a crash.
+	proof []byte
 	// seamless says that the room began with a handoff state.
 	seamless bool
 
@@ -68,7 +70,7 @@ func (o *owner) tickHandoff(now time.Duration) {
 	case o.phase == relaying && (now-max(h.heardNext, o.since) > successorSilence || o.pastDeadline()):
 		o.stop()
 	case o.phase == replaced && now-o.since > replacedIdle:
-		o.stopIfDeserted(now)
+		o.media.AskHeard()
 	}
 	if o.handoff.previous != nil {
 		o.tendRelay(now)
@@ -91,7 +93,7 @@ func (o *owner) tendRelay(now time.Duration) {
 	h := &o.handoff
 	maps.DeleteFunc(h.unmoved, func(id uint32, _ bool) bool {
 		p := o.people[id]
-		return p == nil || now-max(p.peer.lastHeard(), h.began) > relaySilence
+		return p == nil || now-max(p.peer.LastHeard(), h.began) > relaySilence
 	})
 	if len(h.unmoved) == 0 && now-h.heard > relayIdle {
 		o.previousGone()
@@ -117,7 +119,7 @@ func (o *owner) previousGone() {
 		}
 		h.previous.Close()
 		h.previous, h.unmoved = nil, nil
-		o.eachPartition(func(l *partition) { l.toPrevious.conn = nil })
+		o.media.EndRelay()
 	}
 }
 
@@ -134,13 +136,7 @@ func (o *owner) fromPrevious(previous conn, m *clusterpb.Handoff) {
 	case *clusterpb.Handoff_HandoffState:
 		o.importState(previous, kind.HandoffState)
 	case *clusterpb.Handoff_Relay: // What clients sent to the old owner's address.
-		o.distribute(kind.Relay, func(p *peer, datagram []byte) {
-			if len(datagram) == 0 {
-				p.endPathSwitch()
-			} else if !p.partition.toPrevious.stale {
-				p.receiveMedia(datagram)
-			}
-		})
+		o.media.FromPrevious(kind.Relay)
 	}
 	o.handoff.heard = o.clock()
 }
@@ -154,40 +150,16 @@ func (o *owner) fromNext(next conn, m *clusterpb.Handoff) {
 	switch {
 	case m.GetReady() && h.waiting:
 		h.waiting = false
-		o.precopy()
+		o.media.Precopy()
 	case m.GetRelay() != nil: // What the successor sends to clients that have not moved.
-		o.distribute(m.GetRelay(), func(p *peer, datagram []byte) {
-			if len(datagram) == 0 {
-				p.partition.toNext.add(p.id, nil) // See path switch.
-			} else if !p.partition.toNext.stale {
-				p.sendCopy(datagram)
-			}
-		})
+		o.media.FromNext(m.GetRelay())
 	}
-}
-
-func (o *owner) distribute(m *clusterpb.Relay, handle func(*peer, []byte)) {
-	o.eachPartition(func(l *partition) {
-		for _, d := range m.Datagrams {
-			if p := l.peers[d.Participant]; p != nil {
-				handle(p, d.Data)
-			}
-		}
-	})
 }
 
 // stopIfDeserted ends a replaced owner whose successor must have failed. While
 // clients still send here it goes on, as the store may be down.
-func (o *owner) stopIfDeserted(now time.Duration) {
-	heard := make([]time.Duration, len(o.partitions))
-	o.round(func(i int, l *partition) { heard[i] = l.media.Heard() }, func() {
-		for _, at := range heard {
-			if now-at < replacedIdle {
-				return
-			}
-		}
-		if o.phase == replaced {
-			o.stop()
-		}
-	})
+func (o *owner) stopIfDeserted(heard time.Duration) {
+	if o.phase == replaced && o.clock()-heard >= replacedIdle {
+		o.stop()
+	}
 }

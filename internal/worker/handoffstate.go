@@ -3,7 +3,7 @@ package worker
 import (
 	"google.golang.org/protobuf/proto"
 
-	"github.com/lanternwork/lantern/internal/media/forward"
+	"github.com/lanternwork/lantern/internal/actor"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
@@ -17,54 +17,37 @@ func (o *owner) asked(next conn, claim *logpb.Claim) {
 	o.enter(replaced)
 	o.revoked.Store(true)
 	o.handoff.next, o.handoff.successor = next, claim
-	o.precopy()
+	o.media.Precopy()
 }
 
-// precopy sends recent packets ahead of the handoff state, whose size is part of the gap.
-func (o *owner) precopy() {
-	parts := &clusterpb.Parts{Encoded: make([][]byte, len(o.partitions))}
-	o.roundInSteps(encoding(parts, (*forward.Room).PrecopyParts), func() {
-		if o.phase != replaced {
-			return
-		}
-		h := &o.handoff
-		h.next.Send(&clusterpb.Handoff{Kind: &clusterpb.Handoff_Precopy{Precopy: parts}})
-		if h.precopies++; h.precopies < maxPrecopies && proto.Size(parts) > o.worker.smallPrecopy {
-			h.waiting = true
-		} else {
-			o.exportState()
-		}
-	})
-}
-
-// encoding returns the steps in which each partition fills in its part. Encoded messages merge when they are joined.
-func encoding(parts *clusterpb.Parts, begin func(*forward.Room) forward.Parts) func(int, *partition) func() bool {
-	return func(i int, l *partition) func() bool {
-		next := begin(l.media)
-		return func() bool {
-			piece, more := next(l.now())
-			parts.Encoded[i] = append(parts.Encoded[i], mustMarshal(piece)...)
-			return more
-		}
+// precopied sends recent packets ahead of the handoff state, whose size is part of the gap.
+func (o *owner) precopied(parts *clusterpb.Parts) {
+	if o.phase != replaced {
+		return
+	}
+	h := &o.handoff
+	h.next.Send(&clusterpb.Handoff{Kind: &clusterpb.Handoff_Precopy{Precopy: parts}})
+	if h.precopies++; h.precopies < maxPrecopies && proto.Size(parts) > o.worker.smallPrecopy {
+		h.waiting = true
+	} else {
+		o.enter(relaying)
+		o.media.Export()
 	}
 }
 
-// exportState stops the room for good and sends its handoff state. It takes two rounds, so
-// that each partition has had all that the others forwarded to it.
-func (o *owner) exportState() {
-	o.enter(relaying)
-	next, own := o.handoff.next, &clusterpb.HandoffState{Demands: map[uint32]uint32{}}
+// exported sends the handoff state of a room that has stopped for good.
+func (o *owner) exported(parts *clusterpb.Parts) {
+	if o.phase != relaying {
+		return
+	}
+	own := &clusterpb.HandoffState{Demands: map[uint32]uint32{}}
 	for id, d := range o.demands {
 		own.Demands[id] = d.layers
 	}
-	parts := &clusterpb.Parts{Encoded: append(make([][]byte, len(o.partitions)), mustMarshal(own))}
-	o.round(func(_ int, l *partition) { l.cut = true }, func() {
-		o.roundInSteps(encoding(parts, (*forward.Room).ExportParts), func() {
-			next.Send(&clusterpb.Handoff{Kind: &clusterpb.Handoff_HandoffState{HandoffState: parts}})
-			o.eachPartition(func(l *partition) { l.toNext.conn = next })
-			o.detachAll()
-		})
-	})
+	parts.Encoded = append(parts.Encoded, mustMarshal(own))
+	o.handoff.next.Send(&clusterpb.Handoff{Kind: &clusterpb.Handoff_HandoffState{HandoffState: parts}})
+	o.media.RelayTo(o.handoff.next)
+	o.detachAll()
 }
 
 // unwrap returns nil, and gives up on the old owner, if parts come too late or do not decode.
@@ -74,7 +57,7 @@ func (o *owner) unwrap(previous conn, parts *clusterpb.Parts) *clusterpb.Handoff
 		return nil
 	}
 	decoded, errs := make([]clusterpb.HandoffState, len(parts.Encoded)), make([]error, len(parts.Encoded))
-	together(parts.Encoded, func(i int, part []byte) { errs[i] = proto.Unmarshal(part, &decoded[i]) })
+	actor.Together(parts.Encoded, func(i int, part []byte) { errs[i] = proto.Unmarshal(part, &decoded[i]) })
 	handoffState := &clusterpb.HandoffState{}
 	for i := range decoded {
 		if errs[i] != nil {
@@ -94,8 +77,8 @@ func (o *owner) unwrap(previous conn, parts *clusterpb.Parts) *clusterpb.Handoff
 }
 
 func (o *owner) takePrecopy(previous conn, parts *clusterpb.Parts) {
-	if precopy, now := o.unwrap(previous, parts), o.clock(); precopy != nil {
-		together(o.partitions, func(_ int, l *partition) { l.media.TakePrecopy(precopy, now) })
+	if precopy := o.unwrap(previous, parts); precopy != nil {
+		o.media.TakePrecopy(precopy)
 		previous.Send(&clusterpb.Handoff{Kind: &clusterpb.Handoff_Ready{Ready: true}})
 	}
 }
@@ -113,10 +96,7 @@ func (o *owner) importState(previous conn, parts *clusterpb.Parts) {
 			h.unmoved[p.id] = true
 		}
 	}
-	together(o.partitions, func(_ int, l *partition) {
-		l.toPrevious.conn = previous
-		l.media.Import(handoffState, now)
-	})
+	o.media.Import(handoffState, previous)
 	for id, layers := range handoffState.Demands {
 		if d := o.demands[id]; d != nil {
 			d.importState(layers, now)

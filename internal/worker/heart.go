@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/actor"
 	"github.com/lanternwork/lantern/internal/liveness"
 	"github.com/lanternwork/lantern/internal/ops"
 	"github.com/lanternwork/lantern/internal/placement"
@@ -56,7 +57,7 @@ func (h *heart) run(stores *shards.Set) {
 		beat.Observers = uint32(len(h.agent.Observers()))
 		w.expire()
 		observeLoad(beat)
-		if skipped += heartbeatInterval; w.progressing() {
+		if skipped += heartbeatInterval; w.plane.Progressing() {
 			h.progress.Mark()
 			if skipped >= placement.WatchedHeartbeatEvery || urgent(sent, beat) {
 				sent, skipped = beat, 0
@@ -77,7 +78,7 @@ func urgent(last, beat *clusterpb.Heartbeat) bool {
 func (h *heart) fromStore(shard int, m *clusterpb.FromStore) {
 	switch {
 	case m.GetPing() != nil:
-		signal(h.pinged)
+		actor.Signal(h.pinged)
 	case m.GetWatch() == nil:
 		h.worker.fromStore(shard, m)
 	case shard == 0: // Shards may choose differently, and the observers should not change with each.
@@ -87,7 +88,7 @@ func (h *heart) fromStore(shard int, m *clusterpb.FromStore) {
 
 func (h *heart) next() (beat *clusterpb.Heartbeat, drained bool) {
 	w, now := h.worker, h.worker.now()
-	beat = &clusterpb.Heartbeat{Stopping: w.stopping.Load(), Rooms: uint32(w.rooms()), Capacity: h.capacity, Impaired: w.impaired(now)}
+	beat = &clusterpb.Heartbeat{Stopping: w.stopping.Load(), Rooms: uint32(w.rooms()), Capacity: h.capacity, Impaired: w.plane.Impaired()}
 	if !beat.Stopping || beat.Rooms > 0 {
 		h.hadRooms = now
 	}
@@ -97,21 +98,9 @@ func (h *heart) next() (beat *clusterpb.Heartbeat, drained bool) {
 	if h.hadCalls = max(h.hadCalls, time.Duration(w.census.inUse.Load())); !beat.Stopping {
 		h.hadCalls = now
 	}
-	for _, l := range w.loops {
-		beat.Participants += uint32(l.people.Load())
-		beat.Load += l.pressure() / float32(len(w.loops))
-	}
+	load := w.plane.Load()
+	beat.Participants, beat.Load = uint32(load.People), load.Busy
 	return beat, now-h.hadRooms > stopLinger || now-h.hadMeetings > endedLinger || now-h.hadCalls > unusedLinger
-}
-
-func (w *worker) progressing() bool {
-	now := w.now()
-	for _, l := range w.loops {
-		if !l.progressing(now) {
-			return false
-		}
-	}
-	return true
 }
 
 // ready says why the worker should not be counted on, or returns nil.

@@ -45,7 +45,7 @@ func (o *owner) closeMeeting() {
 	clear(o.people)
 	clear(o.demands)
 	o.handoff.unmoved = nil
-	o.closeMedia()
+	o.media.Close()
 	o.due = o.clock()
 }
 

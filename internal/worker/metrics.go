@@ -6,7 +6,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/lanternwork/lantern/internal/media/forward"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
@@ -18,24 +17,12 @@ var (
 	unreachedGauge    = gauge("participants_unreached", "Participants that have had a route for 10 s, and have not reached this worker over UDP.")
 	loadGauge         = gauge("load", "Share of the forwarding loops' time in use.")
 
-	packetsReceived  = counter("packets_received_total", "Authentic SRTP and SRTCP packets.")
-	packetsRejected  = counter("packets_rejected_total", "Forged or replayed packets from addresses that passed STUN.")
-	packetsThrottled = counter("packets_throttled_total", "Authentic packets dropped because their sender was over its limits.")
-	packetsSent      = counter("packets_sent_total", "SRTP packets, with retransmissions and padding.")
-	packetsResent    = counter("packets_resent_total", "Retransmissions to subscribers.")
-	keyframeRequests = counter("keyframe_requests_total", "Keyframe requests to publishers.")
-	slotsRolled      = counter("slots_rolled_total", "Slots moved to a fresh SSRC.")
-	overloads        = counter("downlink_overloads_total", "Times that a subscriber's link delivered less than it was sent.")
-	sendDrops        = counter("datagrams_dropped_total", "Datagrams that the kernel refused to send.")
-	sheds            = counter("sheds_total", "Times that an overloaded loop shed a step of video.")
-	stalls           = counter("stalls_total", "Times that a loop found it had not run for the failure timeout.")
-	drainsUnreached  = counter("drain_unreached_total", "Participants whose media stopped because a drain's relay ended before they had moved.")
-	overBudget       = counter("over_budget_total", "Changes rejected because their room was over its budget.")
-	roomFailures     = counter("room_failures_total", "Rooms given up after a panic or an unreadable log.")
+	drainsUnreached = counter("drain_unreached_total", "Participants whose media stopped because a drain's relay ended before they had moved.")
+	overBudget      = counter("over_budget_total", "Changes rejected because their room was over its budget.")
+	roomFailures    = counter("room_failures_total", "Rooms given up after a panic or an unreadable log.")
 
 	commitSeconds    = histogram("commit_seconds", "From an entry's proposal to its commit.").WithLabelValues()
 	takeoverSeconds  = histogram("takeover_seconds", "From a room's assignment to its running, by the claim's cause.", "cause")
-	resumeSeconds    = histogram("resume_seconds", "From telling a client of its new owner to its first ICE check.").WithLabelValues()
 	clientGapSeconds = histogram("client_gap_seconds", "Media gaps that clients report across handoffs, by cause.", "cause")
 )
 
@@ -71,15 +58,4 @@ func observeLoad(h *clusterpb.Heartbeat) {
 	roomsGauge.Set(float64(h.Rooms))
 	participantsGauge.Set(float64(h.Participants))
 	loadGauge.Set(float64(h.Load))
-}
-
-func observeMedia(c forward.Counts) {
-	packetsReceived.Add(float64(c.Received))
-	packetsRejected.Add(float64(c.Rejected))
-	packetsThrottled.Add(float64(c.Throttled))
-	packetsSent.Add(float64(c.Sent))
-	packetsResent.Add(float64(c.Retransmitted))
-	keyframeRequests.Add(float64(c.KeyframeRequests))
-	overloads.Add(float64(c.Overloads))
-	slotsRolled.Add(float64(c.Rotations))
 }

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/actor"
+	"github.com/lanternwork/lantern/internal/media/plane"
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -51,7 +53,7 @@ type owner struct {
 	ended atomic.Bool
 	// offset takes the worker's clock to the room's.
 	offset time.Duration
-	inbox  *mailbox[func()]
+	inbox  *actor.Mailbox[func()]
 	// turn is held by whichever goroutine is acting as the owner.
 	turn sync.Mutex
 	log  *slog.Logger
@@ -86,10 +88,10 @@ type owner struct {
 	// talkers is nil until this owner has listened for long enough to know them.
 	talkers *signalpb.Talkers
 
-	partitions []*partition
-	demands    map[uint32]*demand
-	handoff    handoff
-	webhooks   webhooks
+	media    *plane.Room
+	demands  map[uint32]*demand
+	handoff  handoff
+	webhooks webhooks
 
 	// fleetVersion is the version to open the room with, if it is new.
 	fleetVersion uint32
@@ -103,9 +105,12 @@ func newOwner(w *worker, assign *clusterpb.Assign, prepared *preparation) *owner
 	o := &owner{
 		worker: w, name: name, epoch: epoch, shard: w.store.For(name), fleetVersion: assign.Version,
 		offset: now - w.now(),
-		inbox:  newMailbox[func()](), log: slog.With("room", name, "epoch", epoch),
+		inbox:  actor.NewMailbox[func()](), log: slog.With("room", name, "epoch", epoch),
 		people: map[uint32]*person{}, sessions: map[*session]bool{}, demands: map[uint32]*demand{},
 	}
+	o.media = w.plane.NewRoom(plane.RoomConfig{
+		Owner: o, Epoch: epoch, Offset: o.offset, Log: o.log, Settings: func() *logpb.Settings { return o.state.Settings() },
+	})
 	o.since, o.ticked, o.storeSeen = o.clock(), o.clock(), o.clock()
 	o.post(func() {
 		if err := o.load(assign.Log, prepared); errors.Is(err, errEpochUsed) {
@@ -120,7 +125,7 @@ func newOwner(w *worker, assign *clusterpb.Assign, prepared *preparation) *owner
 // clock is the room's time. It comes from the store, so owners agree on it.
 func (o *owner) clock() time.Duration { return o.worker.now() + o.offset }
 
-func (o *owner) post(task func()) { o.inbox.post(task) }
+func (o *owner) post(task func()) { o.inbox.Post(task) }
 
 func (o *owner) storeUp() bool { return o.worker.store.Available(o.shard) }
 
@@ -237,17 +242,10 @@ func (o *owner) stop() {
 // close lets go of the sessions and the media. Clients are sent nothing that
 // would end their transport, as the next owner continues it.
 func (o *owner) close() {
-	o.closeMedia()
+	o.media.Close()
 	o.held = nil
 	o.handoff.close()
 	o.stopWebhooks()
 	o.detachAll()
 	o.count(o.clock())
-}
-
-func (o *owner) closeMedia() {
-	for _, l := range o.partitions {
-		l.close()
-	}
-	o.partitions = nil
 }

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/media/index"
+	"github.com/lanternwork/lantern/internal/media/plane"
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/slice"
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -34,7 +35,7 @@ type person struct {
 	reported bool
 
 	// The transport: its end on a loop, and what the client is told of it.
-	peer      *peer
+	peer      *plane.Peer
 	transport uint64
 	keyed     bool
 	ssrcs     []uint32
@@ -56,35 +57,26 @@ func (p *person) holds(secret []byte) bool {
 
 // connect gives a participant a new transport, which has no keys yet.
 func (o *owner) connect(p *person, transport *signalpb.Transport, counter uint64) {
-	peer := newPeer(o.choosePartition(), p.id, p.identity, transport.Fingerprint)
+	peer := o.media.Connect(p.id, p.identity, transport.Fingerprint)
 	p.peer, p.transport, p.keyed, p.confirm, p.ssrcs, p.sequence = peer, counter, false, false, nil, 0
 	for number := index.FirstAudio; number < index.FirstVideo+int(transport.VideoSlots); number++ {
 		p.ssrcs = append(p.ssrcs, index.InitialSSRC(number))
 	}
 	p.routed, p.reached = 0, false
 	o.setPaused(p, nil)
-	peer.partition.count(1)
-	peer.partition.do(func() { peer.partition.add(peer) })
 }
 
 func (o *owner) disconnect(p *person) {
-	peer := p.peer
 	delete(o.handoff.unmoved, p.id)
-	peer.partition.count(-1)
-	peer.partition.do(func() {
-		peer.partition.logTotals(peer)
-		peer.partition.remove(peer)
-	})
+	p.peer.Disconnect()
 }
 
 func (o *owner) routeOf(p *person) *signalpb.Route {
-	p.peer.told.Store(int64(o.clock()))
 	p.routed = cmp.Or(p.routed, o.clock())
-	return &signalpb.Route{
-		Transport: p.transport, Addresses: p.peer.partition.loop.addresses,
-		IceUfrag: p.peer.ufrag, IcePassword: p.peer.password, Fingerprint: o.worker.fingerprint,
-		Keyed: p.keyed, Ssrcs: p.ssrcs, Confirm: p.confirm, TransportSequence: p.sequence, Succession: p.peer.partition.proof,
-	}
+	route := p.peer.Route()
+	route.Transport, route.Fingerprint, route.Succession = p.transport, o.worker.fingerprint, o.handoff.proof
+	route.Keyed, route.Ssrcs, route.Confirm, route.TransportSequence = p.keyed, p.ssrcs, p.confirm, p.sequence
+	return route
 }
 
 func (o *owner) sendRoute(p *person) {
@@ -92,15 +84,15 @@ func (o *owner) sendRoute(p *person) {
 }
 
 // personOf returns whose transport a peer is, or nil if it has been replaced.
-func (o *owner) personOf(peer *peer) *person {
-	if p := o.people[peer.id]; o.forwarding() && p != nil && p.peer == peer {
+func (o *owner) personOf(peer *plane.Peer) *person {
+	if p := o.people[peer.ID]; o.forwarding() && p != nil && p.peer == peer {
 		return p
 	}
 	return nil
 }
 
 // rotated takes a partition's news of a transport's SSRCs.
-func (o *owner) rotated(peer *peer, ssrcs []uint32, confirm bool) {
+func (o *owner) rotated(peer *plane.Peer, ssrcs []uint32, confirm bool) {
 	if p := o.personOf(peer); p != nil {
 		news := !slices.Equal(p.ssrcs, ssrcs)
 		if p.ssrcs, p.confirm = ssrcs, confirm; news {
@@ -110,7 +102,7 @@ func (o *owner) rotated(peer *peer, ssrcs []uint32, confirm bool) {
 }
 
 // sequenced takes a partition's news of a transport-wide sequence.
-func (o *owner) sequenced(peer *peer, sequence uint32) {
+func (o *owner) sequenced(peer *plane.Peer, sequence uint32) {
 	if p := o.personOf(peer); p != nil {
 		p.sequence = sequence
 		o.sendRoute(p)
@@ -146,17 +138,18 @@ func (o *owner) sealContext(participant uint32) []byte {
 
 // handshaken logs a transport's keys. Only when they have committed does the
 // client get the handshake's last flight, and any media.
-func (o *owner) handshaken(peer *peer, keys *index.Keys, lastFlight [][]byte) {
-	p, member := o.personOf(peer), o.state.Member(peer.id)
+func (o *owner) handshaken(agreed plane.Handshaken) {
+	peer := agreed.Peer
+	p, member := o.personOf(peer), o.state.Member(peer.ID)
 	if p == nil || o.phase != running || member == nil || member.TransportCounter != p.transport {
 		return
 	}
-	sealed := o.worker.keys.Seal(keys[:], o.sealContext(p.id))
+	sealed := o.worker.keys.Seal(agreed.Keys[:], o.sealContext(p.id))
 	o.propose(&logpb.Entry{Detail: &logpb.Entry_Keys{Keys: &logpb.Keys{Participant: p.id, Sealed: sealed, TimeUs: o.clock().Microseconds()}}})
 	logged := proto.CloneOf(member)
 	o.after(func() {
 		p.keyed = true
-		peer.partition.do(func() { peer.start(logged, keys, lastFlight) })
+		peer.Begin(agreed, logged)
 	})
 }
 
@@ -173,20 +166,19 @@ func (o *owner) applyCommitted(entry *logpb.Entry) {
 		delete(o.people, p.id)
 		for _, track := range p.tracks {
 			delete(o.demands, track)
+			o.media.Unpublish(track)
 		}
-		o.eachPartition(func(l *partition) { l.media.UnpublishAll(p.id) })
 	case *signalpb.Event_Published:
 		o.addTrack(kind.Published)
-		o.eachPartition(func(l *partition) { l.media.Publish(kind.Published) })
+		o.media.Publish(kind.Published)
 	case *signalpb.Event_Unpublished:
 		o.removeTrack(kind.Unpublished.Track)
-		o.eachPartition(func(l *partition) { l.media.Unpublish(kind.Unpublished.Track) })
+		o.media.Unpublish(kind.Unpublished.Track)
 	case *signalpb.Event_Muted:
-		o.eachPartition(func(l *partition) { l.media.Mute(kind.Muted.Track, kind.Muted.Muted) })
+		o.media.Mute(kind.Muted.Track, kind.Muted.Muted)
 	case *signalpb.Event_Subscribed:
 		o.raiseDemand(kind.Subscribed)
-		peer := o.people[event.Actor].peer
-		peer.partition.do(func() { peer.subscribe(kind.Subscribed) })
+		o.people[event.Actor].peer.Subscribe(kind.Subscribed)
 	case *signalpb.Event_Reconnected:
 		p := o.people[event.Actor]
 		o.disconnect(p)

@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/actor"
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -31,12 +32,12 @@ type preparation struct {
 	load func() (*replica, error)
 }
 
-func sideBySide(tasks []func()) { together(tasks, func(_ int, task func()) { task() }) }
+func sideBySide(tasks []func()) { actor.Together(tasks, func(_ int, task func()) { task() }) }
 
 func newReplica(log *logpb.Log, keys room.Sealer) (r *replica, err error) {
 	defer func() {
 		if cause := recover(); cause != nil {
-			err = panicked(cause)
+			err = actor.Panicked(cause)
 		}
 	}()
 	r = &replica{log: log, journal: newJournal(log, keys), history: newHistory(log)}
@@ -75,7 +76,7 @@ func (w *worker) prepare(shard int, m *clusterpb.Prepare) {
 	w.mu.Lock()
 	w.preparations[answer.Room] = p
 	w.mu.Unlock()
-	if signal(w.takeovers); !m.Standby {
+	if actor.Signal(w.takeovers); !m.Standby {
 		w.handoffLinks.open(log.GetClaim().GetOwner())
 	}
 	w.background(func() {

@@ -50,7 +50,7 @@ func (o *owner) checkPresence(now time.Duration) {
 		if member == nil {
 			continue
 		}
-		if heard := p.peer.lastHeard(); heard > p.heard {
+		if heard := p.peer.LastHeard(); heard > p.heard {
 			p.heard, p.absentSince = heard, o.awake
 		}
 		only, window := o.mediaOnly(p, member.MediaOnly, now), resumeWindow
@@ -85,7 +85,7 @@ func (o *owner) mediaOnly(p *person, logged bool, now time.Duration) bool {
 		return false
 	case p.heard != 0 && now-p.heard < mediaSilence:
 		return logged || now-max(p.detachedAt, o.since) > briefAbsence
-	case p.peer.reached() || o.handoff.unmoved[p.id]:
+	case p.peer.Reached() || o.handoff.unmoved[p.id]:
 		// Its media has a way here, so silence means that it has gone.
 		return logged && now-o.since < mediaSilence
 	}

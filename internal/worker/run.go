@@ -2,7 +2,6 @@ package worker
 
 import (
 	"context"
-	"crypto/sha256"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -12,10 +11,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/pion/dtls/v3/pkg/crypto/selfsign"
-
 	"github.com/lanternwork/lantern/internal/credentials"
 	"github.com/lanternwork/lantern/internal/link"
+	"github.com/lanternwork/lantern/internal/media/handshake"
+	"github.com/lanternwork/lantern/internal/media/plane"
 	"github.com/lanternwork/lantern/internal/memory"
 	"github.com/lanternwork/lantern/internal/ops"
 	"github.com/lanternwork/lantern/internal/room"
@@ -62,7 +61,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	w.webhooks, w.resends = cfg.Webhooks, make([]resendQueue, len(cfg.Shards))
 	background.Go(func() { heap.Tend(life, w.takeovers) })
-	if err := w.openLoops(life, cfg, &background); err != nil {
+	if err := w.plane.Listen(life, plane.Ports{First: cfg.Media, Loops: cfg.Loops, Advertise: cfg.MediaAdvertise}, &background); err != nil {
 		return err
 	}
 	if err := checkAdvertise(ctx, cfg); err != nil {
@@ -105,7 +104,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := ops.Start(life, ops.Config{Role: "worker", Address: cfg.Ops, Ready: func() error { return heart.ready(stores) }}); err != nil {
 		return err
 	}
-	slog.Info("worker started", "name", cfg.Name, "address", self.Address, "media", w.loops[0].addresses, "loops", cfg.Loops)
+	slog.Info("worker started", "name", cfg.Name, "address", self.Address, "media", w.plane.Addresses(), "loops", cfg.Loops)
 	defer context.AfterFunc(ctx, func() { w.stopping.Store(true) })()
 	heart.run(stores)
 	slog.Info("worker drained", "name", cfg.Name)
@@ -113,14 +112,9 @@ func Run(ctx context.Context, cfg Config) error {
 }
 
 func newWorker(name string, keys room.Sealer) (*worker, error) {
-	// No successor needs this certificate: it takes the SRTP keys from the log.
-	certificate, err := selfsign.GenerateSelfSigned()
-	if err != nil {
-		return nil, err
-	}
-	fingerprint, start := sha256.Sum256(certificate.Certificate[0]), time.Now()
+	start := time.Now()
 	w := &worker{
-		id: rand.Uint64() | 1, name: name, keys: keys, certificate: certificate, fingerprint: fingerprint[:],
+		id: rand.Uint64() | 1, name: name, keys: keys,
 		admissionQueue: newAdmissionQueue(runtime.GOMAXPROCS(0)),
 		now:            func() time.Duration { return time.Since(start) },
 		takeovers:      make(chan struct{}, 1), smallPrecopy: smallPrecopy,
@@ -128,6 +122,11 @@ func newWorker(name string, keys room.Sealer) (*worker, error) {
 		syncs: map[int]bool{}, preparations: map[string]*preparation{}, preparing: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1)),
 	}
 	w.handoffLinks.worker = w
+	dtls, err := handshake.NewServer(w.admissionQueue.turn)
+	if err != nil {
+		return nil, err
+	}
+	w.plane, w.fingerprint = plane.New(w.now, dtls), dtls.Fingerprint
 	return w, nil
 }
 

@@ -239,7 +239,7 @@ func TestAnOutageOutlastsEveryBlockAndTimeout(t *testing.T) {
 func TestAnOwnerDiesWithItsBlocksUsedUp(t *testing.T) {
 	schedule(t, shortBlocks, func(w *world, r *simRoom) {
 		// The raise is proposed, and never commits.
-		w.until(func() bool { return r.running().partitions[0].checkpointing })
+		w.until(func() bool { return r.running().media.Checkpointing() })
 		w.store.depose(21 * second)
 		leave(20*second, r.clients...)
 		w.run(19 * second)
@@ -309,7 +309,7 @@ func TestAPublisherComesBackOnAnotherLoop(t *testing.T) {
 			}
 			w.run(3 * second)
 		}
-		w.require(len(r.running().partitions) == 2, "schedule", "the room is on one loop")
+		w.require(r.running().media.Loops() == 2, "schedule", "the room is on one loop")
 	})
 }
 
@@ -387,7 +387,7 @@ func TestARoomThatPanicsHarmsNoOther(t *testing.T) {
 	bug := func() { panic("planted") }
 	for place, plant := range map[string]func(*owner){
 		"owner": func(o *owner) { o.post(bug) },
-		"loop":  func(o *owner) { o.partitions[0].post(bug) },
+		"loop":  func(o *owner) { o.media.FromNext(nil) },
 	} {
 		t.Run(place, func(t *testing.T) {
 			t.Parallel()

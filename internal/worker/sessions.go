@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/actor"
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/slice"
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -74,7 +75,7 @@ func (o *owner) accept(s *session, start func()) {
 func (o *owner) serveHeld() {
 	for served := 0; o.phase != starting && len(o.held) > 0; served++ {
 		if served == sessionsPerStep {
-			signal(o.inbox.filled)
+			actor.Signal(o.inbox.Filled)
 			return
 		}
 		next := o.held[0]
@@ -117,15 +118,11 @@ func (o *owner) attach(s *session, attach *clusterpb.Attach) {
 		o.hangUp(s, historyGone())
 	case p.lacksSSRC(attach.Ssrcs):
 		// The Route must not take the client back, so the partition rotates first.
-		named, peer := attach.Ssrcs, p.peer
+		named := attach.Ssrcs
 		attach.Ssrcs = nil
-		peer.partition.do(func() {
-			peer.rotatePast(named)
-			o.post(func() { o.accept(s, func() { o.attach(s, attach) }) })
-		})
+		p.peer.RotatePast(named, heldSession{s, func() { o.attach(s, attach) }})
 	default:
-		peer, sequence := p.peer, attach.TransportSequence
-		peer.partition.do(func() { peer.resumeSequence(sequence) })
+		p.peer.ResumeSequence(attach.TransportSequence)
 		p.resumedFrom, p.resumedAt = attach.Position, o.clock()
 		o.welcome(s, p, attach.Position, nil)
 	}
@@ -208,8 +205,7 @@ func (o *owner) fromClient(s *session, m *clusterpb.ToWorker) {
 			o.request(s, kind.Request, m.StoreAvailable)
 		}
 	case *clusterpb.ToWorker_Confirm:
-		peer := p.peer
-		peer.partition.do(func() { peer.confirm(kind.Confirm.Ssrcs) })
+		p.peer.Confirm(kind.Confirm.Ssrcs)
 	case *clusterpb.ToWorker_Report:
 		if kind.Report.Epoch == o.epoch && !p.reported {
 			p.reported = true

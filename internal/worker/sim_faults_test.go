@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/media/plane"
 	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/internal/slice"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -95,7 +96,7 @@ func (sw *simWorker) pause(length time.Duration) {
 	w.after(length, nil, func() {
 		sw.paused, sw.left = false, map[*simTransport]uint64{}
 		sw.excuse()
-		if length > stallTimeout {
+		if length > plane.StallTimeout {
 			sw.mustLeaveAlone(func(*simRoom) bool { return true })
 		} else {
 			w.after(newsTime, nil, sw.mustHaveHeard)

@@ -1,7 +1,9 @@
 package worker
 
 import (
+	"bytes"
 	"encoding/binary"
+	"errors"
 	"net/netip"
 	"slices"
 	"time"
@@ -12,6 +14,7 @@ import (
 	"github.com/pion/stun/v4"
 
 	"github.com/lanternwork/lantern/internal/media/feedback"
+	"github.com/lanternwork/lantern/internal/media/handshake"
 	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/internal/udp"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -24,6 +27,29 @@ const (
 	opusType, vp8Type, rtxType = 111, 96, 97
 	midID, levelID, sequenceID = 1, 2, 3
 )
+
+// simHandshaker stands in for DTLS: a client's one flight has the keys, which begin with its fingerprint.
+type simHandshaker struct {
+	client handshake.Client
+	ended  bool
+}
+
+func (simHandshaker) Start(client handshake.Client) handshake.Session {
+	return &simHandshaker{client: client}
+}
+
+func (h *simHandshaker) Cancel() {}
+
+func (h *simHandshaker) Receive(flight []byte) {
+	switch keys := index.Keys(flight[1:]); {
+	case h.ended:
+	case bytes.HasPrefix(keys[:], h.client.Fingerprint):
+		h.client.Agreed(&keys, [][]byte{{handshakeByte}})
+	default:
+		h.client.Failed(errors.New("another client's certificate"))
+	}
+	h.ended = true
+}
 
 // simTrack is a microphone or a camera. Each payload ends in its track and frame.
 type simTrack struct {
@@ -154,7 +180,7 @@ func (t *simTransport) tick() {
 	case !t.answered || now-t.checked > 2*time.Second:
 		t.check()
 	case !t.keyed:
-		t.send(t.checking, []byte{handshakeByte})
+		t.send(t.checking, append([]byte{handshakeByte}, t.keys[:]...))
 	}
 	if !t.keyed {
 		return

@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternwork/lantern/internal/media/plane"
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/slice"
 	"github.com/lanternwork/lantern/internal/udp"
@@ -25,8 +26,10 @@ type simWorker struct {
 	self   *logpb.Worker
 	shards *simShards
 	actors []*simOwner
-	// awake says which loops are polling.
-	awake []bool
+	// awake says which loops are polling, and ballast how full each is made to look.
+	loops   []*plane.Loop
+	awake   []bool
+	ballast [2]int
 
 	heart    heart
 	lastBeat *clusterpb.Heartbeat
@@ -73,6 +76,7 @@ func (w *world) addWorker() {
 	sw := &simWorker{worker: inner, w: w, self: self, heart: heart{worker: inner, capacity: 1000}, hurt: -time.Hour}
 	born := w.now - w.upTo(time.Hour)
 	sw.now = func() time.Duration { return w.now - born }
+	sw.plane = plane.New(sw.now, simHandshaker{})
 	sw.launch = func(o *owner) { sw.actors = append(sw.actors, &simOwner{owner: o}) }
 	sw.admissionQueue = newAdmissionQueue(1)
 	sw.resends = make([]resendQueue, 1)
@@ -84,9 +88,8 @@ func (w *world) addWorker() {
 	sw.settle = sw.schedule
 	for port := range uint16(2) {
 		socket := &simSocket{of: sw, address: netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, byte(number)}), 1+port)}
-		socket.loop = newLoop(inner, socket, []string{socket.address.String()})
 		w.sockets[socket.address] = socket
-		sw.loops, sw.awake = append(sw.loops, socket.loop), append(sw.awake, false)
+		sw.loops, sw.awake = append(sw.loops, sw.plane.AddLoop(socket, []string{socket.address.String()})), append(sw.awake, false)
 	}
 	hello := &clusterpb.Hello{Worker: self, Version: room.Version, Shards: 1, Prepares: number%3 != 0}
 	sw.shards = w.store.connect(&simShards{in: &sw.process, hello: hello, onLeader: sw.sync, onMessage: sw.fromStore})
@@ -108,7 +111,7 @@ func (sw *simWorker) beatOnce() {
 		sw.exit()
 		return
 	}
-	beat.Participants, beat.Load = 0, 0 // See crowd.
+	beat.Participants, beat.Load = 0, 0
 	sw.lastBeat = beat
 	sw.expire()
 	sw.admissionQueue.beat(0)
@@ -132,8 +135,8 @@ func (sw *simWorker) schedule() {
 	w := sw.w
 	for _, o := range sw.actors {
 		at := w.now + max(o.due-o.clock(), 1)
-		if len(o.inbox.filled) > 0 {
-			<-o.inbox.filled
+		if len(o.inbox.Filled) > 0 {
+			<-o.inbox.Filled
 			at = w.now + 1 + w.upTo(pick(w, ms/10, ms/10, ms, 8*ms))
 		}
 		if o.stepAt == 0 || at < o.stepAt && o.stepAt > w.now {
@@ -142,7 +145,7 @@ func (sw *simWorker) schedule() {
 		}
 	}
 	for i, l := range sw.loops {
-		if !sw.awake[i] && len(l.inbox.filled) > 0 {
+		if !sw.awake[i] && len(l.Woken()) > 0 {
 			sw.awake[i] = true
 			w.after(w.upTo(ms), &sw.process, func() { sw.pass(i) })
 		}
@@ -166,25 +169,24 @@ func (sw *simWorker) step(o *simOwner, at time.Duration) {
 func (sw *simWorker) pass(i int) {
 	l := sw.loops[i]
 	select {
-	case <-l.inbox.filled:
+	case <-l.Woken():
 	default:
 	}
-	rest := l.pass()
-	if sw.awake[i] = len(l.partitions) > 0; sw.awake[i] {
+	rest, idle := l.Pass()
+	if sw.awake[i] = !idle; sw.awake[i] {
 		sw.w.after(rest+sw.w.upTo(6*ms), &sw.process, func() { sw.pass(i) })
-	} else {
-		l.passed.Store(0)
 	}
 }
 
 // crowd makes one loop look full, so that rooms spread over both.
 func (sw *simWorker) crowd(full int) {
 	for i, l := range sw.loops {
-		ballast := int32(0)
+		ballast := 0
 		if i == full {
 			ballast = 1 << 10
 		}
-		l.people.Store(l.people.Load()%(1<<10) + ballast)
+		l.Reserve(ballast - sw.ballast[i])
+		sw.ballast[i] = ballast
 	}
 }
 
@@ -244,7 +246,6 @@ func (sw *simWorker) serve(c *simConn) {
 
 type simSocket struct {
 	of      *simWorker
-	loop    *loop
 	address netip.AddrPort
 	input   []udp.Datagram
 	buffer  [udp.MaxDatagram]byte
@@ -256,22 +257,10 @@ func (s *simSocket) arrive(d udp.Datagram) {
 	}
 }
 
-// Receive also stands in for DTLS: a client's first flight ends its handshake.
 func (s *simSocket) Receive() []udp.Datagram {
 	n := min(len(s.input), udp.Batch)
 	batch := s.input[:n:n]
 	s.input = s.input[n:]
-	for i, d := range batch {
-		p, t := s.loop.byAddress[d.From], s.of.w.transports[d.From]
-		if d.Data[0] != handshakeByte || p != nil && p.member != nil {
-			continue
-		}
-		if batch[i].Data = nil; p != nil && p.handshake == nil && !p.partition.cut && bytes.Equal(p.fingerprint, t.description.Fingerprint) {
-			p.handshake = &handshake{cancel: func() {}}
-			o := p.partition.owner
-			o.post(func() { o.handshaken(p, &t.keys, [][]byte{{handshakeByte}}) })
-		}
-	}
 	return batch
 }
 

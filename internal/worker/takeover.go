@@ -3,10 +3,10 @@ package worker
 import (
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/media/index"
+	"github.com/lanternwork/lantern/internal/media/plane"
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
@@ -37,24 +37,25 @@ func (o *owner) load(log *logpb.Log, prepared *preparation) error {
 		return err
 	}
 	o.handoff.claim = log.Claim
-	o.handoff.cause = causeName(log.Claim.Cause)
+	o.handoff.cause, o.handoff.proof = causeName(log.Claim.Cause), o.successionProof()
 
 	if drained {
 		// The old owner takes about as long to stop and export as the rest of this does.
 		o.handoff.stream = o.worker.handoffLinks.ask(o, log.Claim)
 	}
 
-	members := o.state.Members()
-	for _, member := range members {
-		o.connect(o.addPerson(member.Participant, member.Credentials, member.JoinedAt), member.Credentials.Transport, member.TransportCounter)
+	for _, track := range o.state.Tracks() {
+		o.media.Publish(track)
 	}
-	together(o.partitions, func(_ int, l *partition) {
-		for _, member := range members {
-			if p := o.people[member.Participant.Id]; p.peer.partition == l {
-				o.restore(p, member, drained)
-			}
+	var keyed []plane.Keyed
+	for _, member := range o.state.Members() {
+		p := o.addPerson(member.Participant, member.Credentials, member.JoinedAt)
+		o.connect(p, member.Credentials.Transport, member.TransportCounter)
+		if keys := o.openKeys(member); keys != nil {
+			p.keyed, keyed = true, append(keyed, plane.Keyed{Peer: p.peer, Logged: member, Keys: keys})
 		}
-	})
+	}
+	o.media.Restore(keyed, drained)
 	for _, track := range o.state.Tracks() {
 		o.addTrack(track)
 	}
@@ -70,44 +71,6 @@ func (o *owner) load(log *logpb.Log, prepared *preparation) error {
 		o.begin()
 	}
 	return nil
-}
-
-// restore adds a participant to its partition's forwarder.
-func (o *owner) restore(p *person, member *logpb.Member, drained bool) {
-	keys := o.openKeys(member)
-	if keys == nil {
-		return
-	}
-	p.keyed = true
-	p.peer.key(member, keys)
-	if !drained {
-		p.peer.member.Begin(member, o.clock())
-	}
-}
-
-// together handles items side by side, since a large room's takeover is too much
-// for one core. A panic is passed on to the caller, so that it ends only this room.
-func together[T any](items []T, handle func(int, T)) {
-	if len(items) == 1 {
-		handle(0, items[0])
-		return
-	}
-	var all sync.WaitGroup
-	failures := make([]error, len(items))
-	for i, item := range items {
-		all.Go(func() {
-			defer func() {
-				if cause := recover(); cause != nil {
-					failures[i] = panicked(cause)
-				}
-			}()
-			handle(i, item)
-		})
-	}
-	all.Wait()
-	if err := errors.Join(failures...); err != nil {
-		panic(err)
-	}
 }
 
 // openKeys returns nil for a participant that must make a new handshake.
@@ -126,13 +89,9 @@ func (o *owner) openKeys(member *logpb.Member) *index.Keys {
 // begin hands the partitions, which were the owner's to build until now, to their
 // loops, and then tells the clients.
 func (o *owner) begin() {
-	for _, p := range o.people {
-		if p.keyed {
-			p.ssrcs, p.confirm = p.peer.member.SSRCs()
-		}
-	}
-	for _, l := range o.partitions {
-		l.install()
+	for _, r := range o.media.Start() {
+		p := o.people[r.Peer.ID]
+		p.ssrcs, p.confirm = r.SSRCs, r.Confirm
 	}
 	loading := o.clock() - o.since
 	o.enter(running)

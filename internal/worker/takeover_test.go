@@ -126,7 +126,7 @@ func takeOver(b *testing.B, logs [][]byte, resumes []*clusterpb.Attach, prepared
 		attached += len(o.sessions)
 	}
 	for _, l := range sw.loops {
-		l.pass()
+		l.Pass()
 	}
 	if attached != len(resumes) {
 		b.Fatalf("%d of %d are attached", attached, len(resumes))

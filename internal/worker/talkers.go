@@ -3,8 +3,6 @@ package worker
 import (
 	"time"
 
-	"github.com/lanternwork/lantern/internal/media/speaker"
-	"github.com/lanternwork/lantern/internal/slice"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -14,8 +12,8 @@ const talkersSettle = 500 * time.Millisecond
 
 // talking announces the talkers. They are no part of the log, so they change
 // even while the store is down.
-func (o *owner) talking(talkerSlots [speaker.TalkerSlots]uint32) {
-	o.talkers = &signalpb.Talkers{Tracks: slice.Without(talkerSlots[:], 0)}
+func (o *owner) talking(tracks []uint32) {
+	o.talkers = &signalpb.Talkers{Tracks: tracks}
 	o.broadcast(o.talkersMessage(), false, nil, o.crowdWait())
 }
 

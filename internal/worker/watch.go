@@ -13,7 +13,7 @@ import (
 // newAgent returns the worker's side of UDP failure detection. It reports through broadcast.
 func (w *worker) newAgent(broadcast func(*clusterpb.ToStore)) *liveness.Agent {
 	return &liveness.Agent{
-		Worker: w.id, Keys: w.keys, Healthy: w.progressing,
+		Worker: w.id, Keys: w.keys, Healthy: w.plane.Progressing,
 		Report: func(silence *clusterpb.Silence) {
 			broadcast(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Silence{Silence: silence}})
 		},

@@ -1,14 +1,10 @@
 // Package worker is the role that owns rooms and forwards their media.
 //
-// Two kinds of actor do the work, each on its own goroutine with its own
-// mailbox. An owner runs one room's log and sessions. A loop runs one UDP
-// socket. Where they meet is a partition: the part of a room that lives on one loop.
-// An owner tells its partitions only of what has committed, and a loop never waits
-// for an owner.
+// Each room has an owner, on its own goroutine, which runs the room's log and sessions.
+// Its media is forwarded by package plane, which is told only of what has committed.
 package worker
 
 import (
-	"crypto/tls"
 	"log/slog"
 	"maps"
 	"slices"
@@ -18,6 +14,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternwork/lantern/internal/actor"
+	"github.com/lanternwork/lantern/internal/media/plane"
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/slice"
 	"github.com/lanternwork/lantern/internal/webhook"
@@ -51,9 +49,8 @@ type worker struct {
 	store          store
 	shards         int
 	keys           room.Sealer
-	certificate    tls.Certificate
 	fingerprint    []byte
-	loops          []*loop
+	plane          *plane.Plane
 	admissionQueue *admissionQueue
 	webhooks       *webhook.Sender
 	// takeovers has a value if a room has come from another worker since it was last received from.
@@ -195,7 +192,7 @@ func (w *worker) assign(assign *clusterpb.Assign) bool {
 		older.post(func() { older.revokeInEra(claim, 0) })
 	}
 	if claim.GetPrevious() != nil {
-		signal(w.takeovers)
+		actor.Signal(w.takeovers)
 	}
 	o := newOwner(w, assign, prepared)
 	w.started[name] = o.epoch

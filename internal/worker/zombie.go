@@ -2,19 +2,14 @@ package worker
 
 import (
 	"encoding/binary"
-	"time"
 
-	"github.com/pion/stun/v4"
-
+	"github.com/lanternwork/lantern/internal/media/plane"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
 // An owner that is cut off from the store cannot hear from it that it was replaced. So a
 // successor to a crash gives its clients a proof, which they show to their old owner. It is
 // sealed under the workers' key, so no participant can make one.
-
-// successionAttribute holds the proof, in a STUN Binding indication.
-const successionAttribute stun.AttrType = 0xc0e5
 
 func (o *owner) successionContext() []byte { return append([]byte("succession\x00"), o.name...) }
 
@@ -29,25 +24,17 @@ func (o *owner) successionProof() []byte {
 	return o.worker.keys.Seal(plain, o.successionContext())
 }
 
-// receiveNotice takes an authentic indication of a client's.
-func (p *peer) receiveNotice(notice *stun.Message) {
-	o, now := p.partition.owner, p.partition.now()
-	proof, _ := notice.Get(successionAttribute)
-	if now-p.noticed < time.Second/20 {
-		return
-	}
-	p.noticed = now
-	plain, err := o.worker.keys.Open(proof, o.successionContext())
+// noticed stops the room if a client has shown a true proof.
+func (o *owner) noticed(notice plane.Notice) {
+	plain, err := o.worker.keys.Open(notice.Proof, o.successionContext())
 	if err != nil || len(plain) != 16 {
 		return
 	}
 	epoch, claimed := binary.BigEndian.Uint64(plain), int64(binary.BigEndian.Uint64(plain[8:]))
-	o.post(func() {
-		// Epochs are a shard's own. The time rules out an old proof from another shard.
-		if epoch > o.epoch && claimed >= o.handoff.claim.GetTimeUs() && o.phase != stopped {
-			o.log.Info("room lost", "to_epoch", epoch, "told_by", p.identity)
-			o.revoked.Store(true)
-			o.stop()
-		}
-	})
+	// Epochs are a shard's own. The time rules out an old proof from another shard.
+	if epoch > o.epoch && claimed >= o.handoff.claim.GetTimeUs() && o.phase != stopped {
+		o.log.Info("room lost", "to_epoch", epoch, "told_by", notice.Peer.Identity)
+		o.revoked.Store(true)
+		o.stop()
+	}
 }

@@ -6,11 +6,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/media"
 	"github.com/lanternwork/lantern/internal/media/bwe"
 	"github.com/lanternwork/lantern/internal/media/feedback"
 	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/internal/media/speaker"
-	"github.com/lanternwork/lantern/internal/room"
 )
 
 const (
@@ -62,7 +62,7 @@ type quality struct {
 }
 
 var (
-	fullQuality = quality{room.MaxLayers, allTemporal}
+	fullQuality = quality{media.MaxLayers, allTemporal}
 	noQuality   = quality{-1, allTemporal}
 )
 

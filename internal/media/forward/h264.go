@@ -3,8 +3,8 @@ package forward
 import (
 	"time"
 
+	"github.com/lanternwork/lantern/internal/media"
 	"github.com/lanternwork/lantern/internal/media/codec"
-	"github.com/lanternwork/lantern/internal/room"
 )
 
 // maxPreamble is how many packets before an IDR picture its parameter sets are looked for.
@@ -52,7 +52,7 @@ func (l *layer) noteParameterSets(p *Packet) {
 // sendParameterSets goes just ahead of the keyframe that a slot has begun at, under an index of its own.
 func (s *slot) sendParameterSets(key *Packet, now time.Duration) {
 	m, g := s.member, &s.segments[len(s.segments)-1]
-	payloadType, _ := room.PayloadTypes(m.transport, g.layer.track.info.Codec)
+	payloadType, _ := media.PayloadTypes(m.transport, g.layer.track.info.Codec)
 	packet := append(m.header(payloadType, g.stamp(key.Timestamp), key.Track), *key.parameterSets...)
 	if m.transmit(s.indexes.Media(), g.out, packet, now) {
 		g.out++

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/media"
 	"github.com/lanternwork/lantern/internal/media/feedback"
 	"github.com/lanternwork/lantern/internal/media/index"
-	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/slice"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
@@ -100,9 +100,9 @@ func (m *Member) inboundOf(ssrc uint32) *inbound {
 
 // remember adds a stream, at the cost of another if it must.
 func (m *Member) remember(in *inbound) {
-	if len(m.inbound) == room.MaxInbound {
+	if len(m.inbound) == media.MaxInbound {
 		oldest := slices.MinFunc(m.inbound, func(a, b *inbound) int {
-			return cmp.Compare(room.Worth(a.layer != nil, a.newest.at), room.Worth(b.layer != nil, b.newest.at))
+			return cmp.Compare(media.Worth(a.layer != nil, a.newest.at), media.Worth(b.layer != nil, b.newest.at))
 		})
 		m.inbound = slice.Without(m.inbound, oldest)
 	}

@@ -3,10 +3,10 @@ package forward
 import (
 	"time"
 
+	"github.com/lanternwork/lantern/internal/media"
 	"github.com/lanternwork/lantern/internal/media/codec"
 	"github.com/lanternwork/lantern/internal/media/feedback"
 	"github.com/lanternwork/lantern/internal/media/index"
-	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/slice"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -185,7 +185,7 @@ func (m *Member) Quality() Quality {
 // Subscribe points a video slot at a track.
 func (m *Member) Subscribe(sub *signalpb.Subscription) {
 	if number := index.FirstVideo + int(sub.Slot); number < len(m.slots) {
-		m.slots[number].watch(m.room.tracks[sub.Track], int(min(sub.Layer, room.MaxLayers)))
+		m.slots[number].watch(m.room.tracks[sub.Track], int(min(sub.Layer, media.MaxLayers)))
 		m.reallocate()
 	}
 }

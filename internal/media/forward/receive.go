@@ -8,9 +8,9 @@ import (
 
 	"github.com/pion/rtp"
 
+	"github.com/lanternwork/lantern/internal/media"
 	"github.com/lanternwork/lantern/internal/media/codec"
 	"github.com/lanternwork/lantern/internal/media/index"
-	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -151,7 +151,7 @@ func (m *Member) readLabels(in *inbound, header *rtp.Header) {
 	if repaired := extension(header, t.RepairedRidExtension); rtx && len(repaired) > 0 {
 		rid = repaired
 	}
-	if len(mid) > 0 && len(mid) <= room.MaxLabel && len(rid) <= room.MaxLabel && utf8.Valid(mid) && utf8.Valid(rid) {
+	if len(mid) > 0 && len(mid) <= media.MaxLabel && len(rid) <= media.MaxLabel && utf8.Valid(mid) && utf8.Valid(rid) {
 		m.label(in, string(mid), string(rid), rtx)
 	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternwork/lantern/internal/media"
 	"github.com/lanternwork/lantern/internal/media/feedback"
 	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/internal/media/red"
@@ -233,7 +234,7 @@ func TestAnAncientReplayCannotShutOutLivePackets(t *testing.T) {
 
 func TestEveryStreamOfABusyPublisherIsReportedOn(t *testing.T) {
 	b := newBench(t)
-	for ssrc := range uint32(room.MaxTracks * room.MaxLayers * 2) {
+	for ssrc := range uint32(media.MaxTracks * media.MaxLayers * 2) {
 		b.forwards(b.next(0x100 + ssrc))
 	}
 	b.wait(frame) // Their names commit.
@@ -258,7 +259,7 @@ func TestAPausedStreamIsRememberedWhileOthersComeAndGo(t *testing.T) {
 	}
 	const paused = 0x99
 	b.forwards(next(paused, "1"))
-	for ssrc := range uint32(2 * room.MaxInbound) {
+	for ssrc := range uint32(2 * media.MaxInbound) {
 		b.wait(frame)
 		b.forwards(next(0x100+ssrc, "x"))
 	}

@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/media"
 	"github.com/lanternwork/lantern/internal/media/index"
-	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -33,12 +33,12 @@ type Path interface {
 // could be used.
 func (s *slot) send(g *segment, p *Packet, now time.Duration) bool {
 	m := s.member
-	media, _ := room.PayloadTypes(m.transport, g.layer.track.info.Codec)
+	payloadType, _ := media.PayloadTypes(m.transport, g.layer.track.info.Codec)
 	var packet []byte
 	if s.repeats(g, p, now) && m.transport.RedPayloadType != 0 {
-		packet = g.appendRedundant(m, media, p)
+		packet = g.appendRedundant(m, payloadType, p)
 	} else {
-		packet = g.appendPacket(m, media, p, nil)
+		packet = g.appendPacket(m, payloadType, p, nil)
 	}
 	if !m.transmit(s.indexes.Media(), g.out+p.Index-g.in, packet, now) {
 		return false
@@ -56,7 +56,7 @@ func (s *slot) resend(sequence uint16, now time.Duration) bool {
 		if out < g.out || out >= g.outEnd() || !g.current() {
 			continue
 		}
-		_, rtx := room.PayloadTypes(m.transport, g.layer.track.info.Codec)
+		_, rtx := media.PayloadTypes(m.transport, g.layer.track.info.Codec)
 		p := g.layer.at(g.in + out - g.out)
 		if p == nil || rtx == 0 {
 			// Chromium would wait 3 s for it before it asked for a keyframe.
@@ -104,7 +104,7 @@ func (s *slot) pad(rtx bool, size uint8, now time.Duration) bool {
 	} else if m.transport.Vp8PayloadType == 0 {
 		kind = signalpb.Codec_CODEC_H264
 	}
-	payloadType, rtxType := room.PayloadTypes(m.transport, kind)
+	payloadType, rtxType := media.PayloadTypes(m.transport, kind)
 	stream, next := s.indexes.Media(), s.nextIndex()
 	if rtx {
 		payloadType, stream, next = rtxType, s.indexes.RTX(), s.indexes.RTX().Next()

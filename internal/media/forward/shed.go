@@ -3,17 +3,17 @@ package forward
 import (
 	"time"
 
+	"github.com/lanternwork/lantern/internal/media"
 	"github.com/lanternwork/lantern/internal/media/bwe"
-	"github.com/lanternwork/lantern/internal/room"
 )
 
 // Each step of shedding first takes away the highest spatial layer. A worker's
 // cost is in packets, and the lowest layer still has one for each frame, so
 // further steps take frames and then tiles.
 const (
-	shedFrames = room.MaxLayers + iota // All but the base temporal layer.
-	shedHalf                           // The smaller half of each member's tiles.
-	shedSmall                          // All but its largest tile.
+	shedFrames = media.MaxLayers + iota // All but the base temporal layer.
+	shedHalf                            // The smaller half of each member's tiles.
+	shedSmall                           // All but its largest tile.
 	// MaxShed leaves only audio.
 	MaxShed
 )
@@ -37,7 +37,7 @@ func (r *Room) ceiling() quality {
 	if r.shed >= shedFrames {
 		return quality{0, 0}
 	}
-	return quality{room.MaxLayers - 1 - r.shed, allTemporal}
+	return quality{media.MaxLayers - 1 - r.shed, allTemporal}
 }
 
 // sheds reports whether one of a member's tiles is to be paused.

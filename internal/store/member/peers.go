@@ -24,8 +24,8 @@ const (
 
 	// answerTimeout is how long a peer has to give its status.
 	answerTimeout = time.Second
-	// stallTimeout ends a copy whose source has stopped sending.
-	stallTimeout = 3 * time.Second
+	// StallTimeout ends a copy whose source has stopped sending.
+	StallTimeout = 3 * time.Second
 )
 
 // peers is the client side of what nodes say to each other outside Raft.
@@ -127,7 +127,7 @@ func (p *peers) scrub(ctx context.Context, timeout time.Duration, name string) e
 // image opens a copy of a node's database.
 func (p *peers) image(ctx context.Context, name string, request imageRequest) (*download, error) {
 	ctx, cancel := context.WithCancel(ctx)
-	stall := time.AfterFunc(stallTimeout, cancel)
+	stall := time.AfterFunc(StallTimeout, cancel)
 	body, err := p.post(ctx, name, imagePath, request)
 	if err != nil {
 		cancel()
@@ -144,7 +144,7 @@ type download struct {
 }
 
 func (d *download) Read(p []byte) (int, error) {
-	d.stall.Reset(stallTimeout)
+	d.stall.Reset(StallTimeout)
 	defer d.stall.Stop()
 	n, err := d.ReadCloser.Read(p)
 	d.bytes += int64(n)

@@ -1,4 +1,4 @@
-package worker
+package plane
 
 import (
 	"context"
@@ -11,25 +11,37 @@ import (
 	"github.com/lanternwork/lantern/internal/udp"
 )
 
-// openLoops binds a socket for each loop, and starts the loops.
-func (w *worker) openLoops(ctx context.Context, cfg Config, background *sync.WaitGroup) error {
-	public, err := publicAddresses(cfg.Media.Addr(), cfg.MediaAdvertise)
+// Ports describes the loops' sockets.
+type Ports struct {
+	// Loop i binds First's port plus i, or a free one if that is 0.
+	First netip.AddrPort
+	Loops int
+	// Clients are told Advertise, or else First's own address.
+	Advertise []netip.Addr
+}
+
+// Addresses returns where clients reach the first loop.
+func (p *Plane) Addresses() []string { return p.loops[0].addresses }
+
+// Listen binds a socket for each loop, and runs the loops until ctx ends.
+func (p *Plane) Listen(ctx context.Context, ports Ports, background *sync.WaitGroup) error {
+	public, err := publicAddresses(ports.First.Addr(), ports.Advertise)
 	if err != nil {
 		return err
 	}
-	if cfg.Loops < 1 || int(cfg.Media.Port())+cfg.Loops > 1<<16 {
+	if ports.Loops < 1 || int(ports.First.Port())+ports.Loops > 1<<16 {
 		return errors.New("--loops must be at least 1, and the loops' ports must end below 65536")
 	}
-	reserveProcs(cfg.Loops)
+	reserveProcs(ports.Loops)
 	// Each loop reads the list of all, so none runs until that is complete.
 	built := make(chan struct{})
 	defer close(built)
-	for i := range cfg.Loops {
-		port := cfg.Media.Port()
+	for i := range ports.Loops {
+		port := ports.First.Port()
 		if port != 0 {
 			port += uint16(i)
 		}
-		socket, err := udp.Listen(netip.AddrPortFrom(cfg.Media.Addr(), port))
+		socket, err := udp.Listen(netip.AddrPortFrom(ports.First.Addr(), port))
 		if err != nil {
 			return fmt.Errorf("media port %d: %w", port, err)
 		}
@@ -40,8 +52,7 @@ func (w *worker) openLoops(ctx context.Context, cfg Config, background *sync.Wai
 		for _, ip := range public {
 			addresses = append(addresses, netip.AddrPortFrom(ip, socket.Addr().Port()).String())
 		}
-		l := newLoop(w, socket, addresses)
-		w.loops = append(w.loops, l)
+		l := p.AddLoop(socket, addresses)
 		background.Go(func() {
 			<-built
 			l.run(ctx)

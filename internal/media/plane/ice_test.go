@@ -1,4 +1,4 @@
-package worker
+package plane
 
 import (
 	"net/netip"
@@ -6,12 +6,13 @@ import (
 
 	"github.com/pion/stun/v4"
 
+	"github.com/lanternwork/lantern/internal/actor"
 	"github.com/lanternwork/lantern/internal/udp"
 )
 
 // echoSocket keeps what a loop sends.
 type echoSocket struct {
-	simSocket
+	stubSocket
 	sent []udp.Datagram
 }
 
@@ -35,7 +36,6 @@ func FuzzCheck(f *testing.F) {
 		f.Add(stun.MustBuild(setters...).Raw, false)
 		f.Add(stun.MustBuild(setters...).Raw, true)
 	}
-	w := orPanic(newWorker("w", plainKeys{}))
 	from := netip.MustParseAddrPort("192.0.2.1:1")
 	f.Fuzz(func(t *testing.T, datagram []byte, sign bool) {
 		request := &stun.Message{Raw: append([]byte{}, datagram...)}
@@ -51,8 +51,8 @@ func FuzzCheck(f *testing.F) {
 		want := signed && named && request.Type == stun.BindingRequest && request.Raw[0] < 4
 
 		socket := &echoSocket{}
-		l := newLoop(w, socket, nil)
-		p := &peer{partition: &partition{owner: &owner{worker: w}, loop: l}, ufrag: ufrag, password: password}
+		l := New(nil, nil).AddLoop(socket, nil)
+		p := &peer{partition: &partition{RoomConfig: RoomConfig{Owner: bareOwner{actor.NewMailbox[Event]()}}, loop: l}, handle: &Peer{ufrag: ufrag, password: password}}
 		l.byUfrag[ufrag] = p
 		l.receive(udp.Datagram{Data: request.Raw, From: from})
 		if answered := len(socket.sent) > 0; answered != want || (l.byAddress[from] == p) != want {

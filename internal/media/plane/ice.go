@@ -1,4 +1,4 @@
-package worker
+package plane
 
 import (
 	"bytes"
@@ -17,13 +17,18 @@ const (
 	// A nomination moves a peer only if its present address has been this quiet.
 	// Firefox nominates every pair that it checks.
 	nominationQuiet = 500 * time.Millisecond
+
+	// successionAttribute holds a proof that the room has a successor, in a Binding
+	// indication. A client can have the owner look at one every noticeSpacing.
+	successionAttribute stun.AttrType = 0xc0e5
+	noticeSpacing                     = 50 * time.Millisecond
 )
 
 var bindingIndication = stun.NewType(stun.MethodBinding, stun.ClassIndication)
 
 // receiveCheck is all of an ICE-lite agent (RFC 8445 section 7.3): it answers
 // an authentic Binding request. An indication may bring news of a successor.
-func (l *loop) receiveCheck(d udp.Datagram) {
+func (l *Loop) receiveCheck(d udp.Datagram) {
 	request, response := &l.request, &l.response
 	if request.Raw = d.Data; request.Decode() != nil || request.Type != stun.BindingRequest && request.Type != bindingIndication {
 		return
@@ -34,7 +39,7 @@ func (l *loop) receiveCheck(d udp.Datagram) {
 	if p == nil || !l.enter(p.partition) {
 		return
 	}
-	integrity := stun.NewShortTermIntegrity(p.password)
+	integrity := stun.NewShortTermIntegrity(p.handle.password)
 	if integrity.Check(request) != nil {
 		return
 	}
@@ -46,7 +51,7 @@ func (l *loop) receiveCheck(d udp.Datagram) {
 	if response.Build(request, stun.BindingSuccess, &mapped, integrity, stun.Fingerprint) != nil {
 		return
 	}
-	if !p.path.Remote.IsValid() && p.partition.toPrevious.conn != nil {
+	if !p.path.Remote.IsValid() && p.partition.toPrevious.link != nil {
 		p.startPathSwitch()
 	}
 	p.queue(d.Path(), append(p.Buffer(), response.Raw...))
@@ -55,24 +60,33 @@ func (l *loop) receiveCheck(d udp.Datagram) {
 	}
 }
 
+// receiveNotice takes an authentic indication of a client's.
+func (p *peer) receiveNotice(notice *stun.Message) {
+	if now := p.partition.now(); now-p.noticed >= noticeSpacing {
+		p.noticed = now
+		proof, _ := notice.Get(successionAttribute)
+		p.partition.Owner.Notify(Notice{p.handle, bytes.Clone(proof)})
+	}
+}
+
 // passed takes the path of an authentic check, and reports whether the client's
 // address is new.
 func (p *peer) passed(path udp.Path, nominated bool) bool {
-	l, now, from := p.partition, p.partition.now(), path.Remote
-	fresh := l.loop.byAddress[from] != p
+	part, now, from := p.partition, p.partition.now(), path.Remote
+	fresh := part.loop.byAddress[from] != p
 	if fresh {
 		if p.checked = slice.Without(p.checked, from); len(p.checked) == maxAddresses {
 			oldest := p.checked[slices.IndexFunc(p.checked, func(a netip.AddrPort) bool { return a != p.path.Remote })]
 			p.forget(oldest)
 			p.checked = slice.Without(p.checked, oldest)
 		}
-		p.checked, l.loop.byAddress[from] = append(p.checked, from), p
+		p.checked, part.loop.byAddress[from] = append(p.checked, from), p
 	}
 	switch {
 	case !p.path.Remote.IsValid():
 		// Sending starts here, and not at the nomination, which Chromium sends much later.
-		p.path, p.roundTrip = path, now-time.Duration(p.told.Load())
-		p.answered.Store(true)
+		p.path, p.roundTrip = path, now-time.Duration(p.handle.told.Load())
+		p.handle.answered.Store(true)
 		if p.member != nil {
 			p.member.GuessRoundTrip(p.roundTrip)
 			resumeSeconds.Observe(p.roundTrip.Seconds())
@@ -80,7 +94,7 @@ func (p *peer) passed(path udp.Path, nominated bool) bool {
 	case nominated && now-p.mediaAt > nominationQuiet:
 		p.path = path
 	}
-	if p.member != nil && !l.cut {
+	if p.member != nil && !part.cut {
 		p.member.Checked(nominated, now)
 	}
 	return fresh

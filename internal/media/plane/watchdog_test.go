@@ -1,4 +1,4 @@
-package worker
+package plane
 
 import (
 	"bufio"
@@ -18,11 +18,11 @@ func TestAStuckWorkerExitsAndAPausedOneDoesNot(t *testing.T) {
 	const inside = "WORKER_TEST_STUCK"
 	if os.Getenv(inside) != "" {
 		w := orPanic(startLoops(t, "127.0.0.1:0"))
-		part := barePartition(w, w.loops[0])
-		part.install()
-		part.post(func() { fmt.Println("running") })
+		room, part := bareRoom(w)
+		room.Start()
+		part.post(func(*partition) { fmt.Println("running") })
 		_, _ = fmt.Scanln()
-		part.post(func() {
+		part.post(func(*partition) {
 			fmt.Println("spinning")
 			for part.running {
 				time.Sleep(time.Millisecond)

@@ -1,4 +1,4 @@
-package worker
+package plane
 
 import (
 	"testing"
@@ -19,7 +19,7 @@ func TestAWorkerIsImpairedOnlyIfMostOfSeveralRoomsSuffer(t *testing.T) {
 		for _, room := range c.rooms {
 			all.add(room[0], room[1])
 		}
-		w, now := &worker{loops: []*loop{{}}}, time.Hour
+		w, now := &Plane{loops: []*Loop{{}}}, time.Hour
 		i := &w.loops[0].impairment
 		for end := now + impairmentPatience; now <= end; now += surveyInterval {
 			if w.impaired(now) {

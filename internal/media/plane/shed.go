@@ -1,4 +1,4 @@
-package worker
+package plane
 
 import (
 	"time"
@@ -67,7 +67,7 @@ func (s *shedder) rest(busy float32, now time.Duration) {
 
 // pressure is the load that placement goes by. A loop that sheds is full,
 // however much time that has won back.
-func (l *loop) pressure() float32 {
+func (l *Loop) pressure() float32 {
 	if l.overloaded.Load() {
 		return 1
 	}

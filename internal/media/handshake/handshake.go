@@ -1,4 +1,5 @@
-package worker
+// Package handshake agrees a client's SRTP keys by DTLS (RFC 5764).
+package handshake
 
 import (
 	"bytes"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"github.com/pion/dtls/v3"
+	"github.com/pion/dtls/v3/pkg/crypto/selfsign"
 	"github.com/pion/dtls/v3/pkg/protocol"
 	"github.com/pion/transport/v5/packetio"
 
@@ -19,17 +21,54 @@ import (
 )
 
 const (
-	handshakeTimeout = 10 * time.Second
+	timeout = 10 * time.Second
 	// flightInterval is the first wait before a flight is sent again; it doubles.
 	flightInterval = 200 * time.Millisecond
-	// maxHandshakeBacklog is in datagrams.
-	maxHandshakeBacklog = 32
+	// maxBacklog is in datagrams.
+	maxBacklog = 32
 )
 
-// handshake runs pion's DTLS server beside the loop, for just long enough to
-// export the SRTP keys. It is the net.PacketConn that pion talks through.
+// Client is the other end of a handshake. Its functions are called from any goroutine, and must not block.
+type Client struct {
+	// Fingerprint is the SHA-256 of the certificate that it must show.
+	Fingerprint []byte
+	Send        func(datagram []byte)
+	// One of these is called at the end. The last flight has not been sent.
+	Agreed func(keys *index.Keys, lastFlight [][]byte)
+	Failed func(error)
+}
+
+// Session is a handshake in progress. Its methods do not block.
+type Session interface {
+	// Receive takes a datagram, and does not keep it.
+	Receive(datagram []byte)
+	Cancel()
+}
+
+// Server is the worker's end of handshakes.
+type Server struct {
+	// Fingerprint is the SHA-256 of its certificate.
+	Fingerprint []byte
+	certificate tls.Certificate
+	turn        func() (end func())
+}
+
+// NewServer makes a certificate. No successor needs it, as that takes the SRTP keys
+// from the log. A handshake computes only between a call of turn and its end.
+func NewServer(turn func() (end func())) (*Server, error) {
+	certificate, err := selfsign.GenerateSelfSigned()
+	if err != nil {
+		return nil, err
+	}
+	fingerprint := sha256.Sum256(certificate.Certificate[0])
+	return &Server{Fingerprint: fingerprint[:], certificate: certificate, turn: turn}, nil
+}
+
+// handshake runs pion's DTLS server for just long enough to export the SRTP
+// keys. It is the net.PacketConn that pion talks through.
 type handshake struct {
-	peer   *peer
+	server *Server
+	client Client
 	input  *packetio.Buffer
 	cancel context.CancelFunc
 
@@ -38,66 +77,29 @@ type handshake struct {
 	endTurn    func()
 }
 
-// handshakeAttempts keeps a client whose handshakes fail from taking the turns of others.
-type handshakeAttempts struct {
-	count int
-	last  time.Duration
-}
-
-func (a *handshakeAttempts) allow(now time.Duration) bool {
-	const atOnce, spacing = 3, time.Second
-	if a.count >= atOnce && now-a.last < spacing {
-		return false
-	}
-	a.count, a.last = a.count+1, now
-	return true
-}
-
-func (p *peer) receiveDTLS(datagram []byte) {
-	switch {
-	case p.member != nil:
-		if protocol.ContentType(datagram[0]) == protocol.ContentTypeHandshake {
-			p.sendLastFlight()
-		}
-		return
-	case p.handshake != nil:
-	case protocol.ContentType(datagram[0]) == protocol.ContentTypeHandshake && !p.partition.cut && p.handshakes.allow(p.partition.now()):
-		p.handshake = startHandshake(p)
-	default:
-		return
-	}
-	_, _ = p.handshake.input.Write(datagram, nil) // If it is full, the client will repeat this.
-}
-
-func (p *peer) sendLastFlight() {
-	for _, datagram := range p.lastFlight {
-		p.sendCopy(datagram)
-	}
-}
-
-func startHandshake(p *peer) *handshake {
-	ctx, cancel := context.WithTimeout(context.Background(), handshakeTimeout)
-	h := &handshake{peer: p, input: packetio.NewBuffer(), cancel: cancel}
-	h.input.SetLimitCount(maxHandshakeBacklog)
+// Start runs a handshake on a goroutine of its own.
+func (s *Server) Start(client Client) Session {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	h := &handshake{server: s, client: client, input: packetio.NewBuffer(), cancel: cancel}
+	h.input.SetLimitCount(maxBacklog)
 	go func() {
 		defer cancel()
-		o := p.partition.owner
-		keys, err := h.run(ctx, o.worker.certificate)
-		h.passTurn(nil)
-		if err != nil {
-			if !errors.Is(err, context.Canceled) {
-				o.log.Warn("handshake failed", "participant", p.id, "error", err)
-			}
-			p.partition.post(func() { p.handshake = nil })
+		keys, err := h.run(ctx, s.certificate)
+		if h.passTurn(nil); err != nil {
+			client.Failed(err)
 			return
 		}
 		h.mu.Lock()
 		defer h.mu.Unlock()
-		lastFlight := h.lastFlight
-		o.post(func() { o.handshaken(p, keys, lastFlight) })
+		client.Agreed(keys, h.lastFlight)
 	}()
 	return h
 }
+
+// Receive drops a datagram if too many wait. The client will repeat it.
+func (h *handshake) Receive(datagram []byte) { _, _ = h.input.Write(datagram, nil) }
+
+func (h *handshake) Cancel() { h.cancel() }
 
 func (h *handshake) run(ctx context.Context, certificate tls.Certificate) (*index.Keys, error) {
 	conn, err := dtls.ServerWithOptions(h, h.LocalAddr(),
@@ -130,7 +132,7 @@ func (h *handshake) run(ctx context.Context, certificate tls.Certificate) (*inde
 
 func (h *handshake) verify(certificates [][]byte, _ [][]*x509.Certificate) error {
 	if len(certificates) > 0 {
-		if sum := sha256.Sum256(certificates[0]); bytes.Equal(sum[:], h.peer.fingerprint) {
+		if sum := sha256.Sum256(certificates[0]); bytes.Equal(sum[:], h.client.Fingerprint) {
 			return nil
 		}
 	}
@@ -143,7 +145,7 @@ func (h *handshake) ReadFrom(b []byte) (int, net.Addr, error) {
 	h.passTurn(nil)
 	n, _, err := h.input.Read(b, nil)
 	if err == nil {
-		h.passTurn(h.peer.partition.owner.worker.admissionQueue.turn())
+		h.passTurn(h.server.turn())
 	}
 	return n, h.LocalAddr(), err
 }
@@ -170,7 +172,7 @@ func (h *handshake) WriteTo(b []byte, _ net.Addr) (int, error) {
 	case kind == protocol.ContentTypeChangeCipherSpec || h.lastFlight != nil:
 		h.lastFlight = append(h.lastFlight, datagram)
 	default:
-		h.peer.partition.post(func() { h.peer.sendCopy(datagram) })
+		h.client.Send(datagram)
 	}
 	return len(b), nil
 }

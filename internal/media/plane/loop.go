@@ -1,4 +1,4 @@
-package worker
+package plane
 
 import (
 	"context"
@@ -10,6 +10,7 @@ import (
 
 	"github.com/pion/stun/v4"
 
+	"github.com/lanternwork/lantern/internal/actor"
 	"github.com/lanternwork/lantern/internal/media/forward"
 	"github.com/lanternwork/lantern/internal/prefetch"
 	"github.com/lanternwork/lantern/internal/udp"
@@ -31,22 +32,18 @@ const (
 	longPass = 25 * time.Millisecond
 
 	// A loop that has not come round to its clock for stuckAfter stops the heartbeats.
-	// One that finds that it slept for stallTimeout may have been replaced.
-	stuckAfter   = 150 * time.Millisecond
-	stallTimeout = 300 * time.Millisecond
+	stuckAfter = 150 * time.Millisecond
+	// StallTimeout is how long a loop may find that it slept, before it assumes that it may have been replaced.
+	StallTimeout = 300 * time.Millisecond
 
-	// A loop takes new rooms up to fullLoop people or the share busyLoop of its
-	// time. Its rooms may then grow by spillMargin before they spill over.
-	fullLoop, spillMargin = 256, 64
-	busyLoop              = 0.5
-	loadWindow            = 250 * time.Millisecond
-	// A room is placed when it has one person. Counting it as at least this many
-	// leaves room for the rest, when many meetings start together.
-	usualRoom = 6
+	// A stuck loop has lost its rooms within half a second, and only wastes a core. After this long the process exits.
+	loopPatience = 5 * time.Second
+
+	loadWindow = 250 * time.Millisecond
 )
 
-// socket is the loop's side of udp.Socket.
-type socket interface {
+// Socket is a loop's side of udp.Socket.
+type Socket interface {
 	Receive() []udp.Datagram
 	Buffer() []byte
 	Queue(to udp.Path, datagram []byte)
@@ -55,13 +52,13 @@ type socket interface {
 	TakeDropped() uint64
 }
 
-// loop forwards for the partitions on one socket. Only its inbox, its addresses and
+// Loop forwards for the partitions on one socket. Only its inbox, its addresses and
 // its atomics may be used from other goroutines.
-type loop struct {
-	worker    *worker
-	socket    socket
+type Loop struct {
+	plane     *Plane
+	socket    Socket
 	addresses []string
-	inbox     *mailbox[partitionTask]
+	inbox     *actor.Mailbox[task]
 
 	// reserved is the places that small partitions keep for people yet to come.
 	people, reserved atomic.Int32
@@ -95,74 +92,57 @@ type loop struct {
 	request, response stun.Message
 }
 
-func newLoop(w *worker, s socket, addresses []string) *loop {
-	return &loop{
-		worker: w, socket: s, addresses: addresses, inbox: newMailbox[partitionTask](),
+// AddLoop adds a loop for a socket that clients reach at some addresses. The caller runs its passes.
+func (p *Plane) AddLoop(s Socket, addresses []string) *Loop {
+	l := &Loop{
+		plane: p, socket: s, addresses: addresses, inbox: actor.NewMailbox[task](),
 		byUfrag: map[string]*peer{}, byAddress: map[netip.AddrPort]*peer{},
 	}
+	p.loops = append(p.loops, l)
+	return l
 }
 
-func (l *loop) progressing(now time.Duration) bool {
+// Woken has a value when an idle loop needs a Pass.
+func (l *Loop) Woken() <-chan struct{} { return l.inbox.Filled }
+
+func (l *Loop) progressing(now time.Duration) bool {
 	passed := time.Duration(l.passed.Load())
 	return passed == 0 || now-passed < stuckAfter
 }
 
 // load is the share of its time that the loop has lately been busy.
-func (l *loop) load() float32 { return math.Float32frombits(l.busy.Load()) }
+func (l *Loop) load() float32 { return math.Float32frombits(l.busy.Load()) }
 
-func (l *loop) booked() int32 { return l.people.Load() + l.reserved.Load() }
-
-func (l *loop) hasRoom(margin int32) bool {
-	return !l.overloaded.Load() && l.booked() < fullLoop+margin && l.expectedLoad() < busyLoop*float32(fullLoop+margin)/fullLoop
-}
-
-// expectedLoad allows for those who came too lately to show in the load, which
-// in a rush is hundreds. A handful of people say little of what each one costs.
-func (l *loop) expectedLoad() float32 {
-	return l.load() * max(float32(l.people.Load())/float32(max(l.carried.Load(), spillMargin)), 1)
-}
-
-// chooseLoop returns the first loop with room, or else the least loaded.
-func (w *worker) chooseLoop() *loop {
-	least := w.loops[0]
-	for _, l := range w.loops {
-		if l.hasRoom(0) {
-			return l
-		}
-		if l.weight() < least.weight() {
-			least = l
-		}
-	}
-	return least
-}
-
-// weight is 1 for a loop that has just become full.
-func (l *loop) weight() float32 {
-	return max(float32(l.booked())/fullLoop, l.pressure()/busyLoop, l.expectedLoad()/busyLoop)
-}
-
-func (l *loop) run(ctx context.Context) {
-	defer watch("a forwarding loop", &l.passed, loopPatience)()
+func (l *Loop) run(ctx context.Context) {
+	defer actor.Watch("a forwarding loop", &l.passed, loopPatience)()
 	for ctx.Err() == nil {
-		if spare := l.pass(); len(l.partitions) > 0 {
+		if spare, idle := l.Pass(); !idle {
 			rest(spare)
 			continue
 		}
-		l.passed.Store(0)
-		l.busy.Store(0)
-		l.impairment.tally.Store(nil)
-		l.shedder = shedder{}
-		l.overloaded.Store(false)
 		select {
-		case <-l.inbox.filled:
+		case <-l.Woken():
 		case <-ctx.Done():
 		}
 	}
 }
 
-// pass does all that is waiting, and returns how long to rest before the next.
-func (l *loop) pass() time.Duration {
-	start := l.worker.now()
+// Pass does all that is waiting, and returns how long to rest before the next.
+// A loop without rooms is idle, and needs none until it is Woken.
+func (l *Loop) Pass() (rest time.Duration, idle bool) {
+	if rest = l.pass(); len(l.partitions) > 0 {
+		return rest, false
+	}
+	l.passed.Store(0)
+	l.busy.Store(0)
+	l.impairment.tally.Store(nil)
+	l.shedder = shedder{}
+	l.overloaded.Store(false)
+	return 0, true
+}
+
+func (l *Loop) pass() time.Duration {
+	start := l.plane.now()
 	more := true
 	for batch := 0; more && batch < maxBatches; batch++ {
 		datagrams := l.socket.Receive()
@@ -199,10 +179,10 @@ func (l *loop) pass() time.Duration {
 
 // advance reads the clock, and reports a stall. After one the loop may be a
 // zombie: it drops what it had queued, and waits to hear from each client afresh.
-func (l *loop) advance() (stalled bool) {
-	now := l.worker.now()
+func (l *Loop) advance() (stalled bool) {
+	now := l.plane.now()
 	passed := time.Duration(l.passed.Swap(int64(max(now, 1))))
-	if stalled = passed != 0 && now-passed > stallTimeout; stalled {
+	if stalled = passed != 0 && now-passed > StallTimeout; stalled {
 		stalls.Inc()
 		l.socket.Discard()
 		for _, partition := range l.partitions {
@@ -215,9 +195,7 @@ func (l *loop) advance() (stalled bool) {
 	return stalled
 }
 
-var receiveDrops = counter("datagrams_overflowed_total", "Arriving datagrams that the kernel dropped, as a socket's buffer was full.")
-
-func (l *loop) measure(worked time.Duration, backlog bool) {
+func (l *Loop) measure(worked time.Duration, backlog bool) {
 	l.worked += worked
 	if backlog || worked > longPass {
 		l.behind += worked
@@ -238,7 +216,7 @@ func (l *loop) measure(worked time.Duration, backlog bool) {
 
 // each handles items in order. A panic ends the room that was being served,
 // and costs the other rooms nothing.
-func each[T any](l *loop, items []T, handle func(T)) {
+func each[T any](l *Loop, items []T, handle func(T)) {
 	for len(items) > 0 {
 		func() {
 			defer l.contain()
@@ -251,7 +229,7 @@ func each[T any](l *loop, items []T, handle func(T)) {
 	}
 }
 
-func (l *loop) contain() {
+func (l *Loop) contain() {
 	cause := recover()
 	if cause == nil {
 		return
@@ -259,31 +237,30 @@ func (l *loop) contain() {
 	if l.current == nil {
 		panic(cause)
 	}
-	o, err := l.current.owner, panicked(cause)
 	l.remove(l.current)
-	o.post(func() { o.fail(err) })
+	l.current.Owner.Notify(Failed{actor.Panicked(cause)})
 }
 
 // enter reports whether a partition may run, and notes that it is running.
-func (l *loop) enter(partition *partition) bool {
+func (l *Loop) enter(partition *partition) bool {
 	l.current = partition
 	return !partition.closed
 }
 
-func (l *loop) tick(partition *partition) {
+func (l *Loop) tick(partition *partition) {
 	if l.enter(partition) {
 		partition.tick()
 	}
 }
 
-func (l *loop) flush(partition *partition) {
+func (l *Loop) flush(partition *partition) {
 	if l.enter(partition) {
 		partition.flush()
 	}
 }
 
 // prefetch has the cache misses of a batch overlap, in place of coming one by one.
-func (l *loop) prefetch(datagrams []udp.Datagram) {
+func (l *Loop) prefetch(datagrams []udp.Datagram) {
 	var peers [udp.Batch]*peer
 	for i, d := range datagrams {
 		peers[i] = l.byAddress[d.From]
@@ -301,7 +278,7 @@ func (l *loop) prefetch(datagrams []udp.Datagram) {
 
 // receive sorts a datagram by its first byte (RFC 7983). Only STUN is taken
 // from an address that has not passed STUN.
-func (l *loop) receive(d udp.Datagram) {
+func (l *Loop) receive(d udp.Datagram) {
 	if len(d.Data) == 0 {
 		return
 	}
@@ -324,18 +301,18 @@ func (l *loop) receive(d udp.Datagram) {
 	}
 }
 
-func (l *loop) add(partition *partition) {
+func (l *Loop) add(partition *partition) {
 	partition.running = true
 	partition.media.Use(&l.scratch)
 	partition.media.LimitFlush(l.packetShare())
 	l.partitions, l.heard = append(l.partitions, partition), l.now
 	for _, p := range partition.peers {
-		l.byUfrag[p.ufrag] = p
+		l.byUfrag[p.handle.ufrag] = p
 	}
 }
 
 // remove runs none of the forwarder's code, as that may be what panicked.
-func (l *loop) remove(partition *partition) {
+func (l *Loop) remove(partition *partition) {
 	partition.closed, l.swept = true, false
 	for _, p := range partition.peers {
 		p.close()
@@ -343,7 +320,7 @@ func (l *loop) remove(partition *partition) {
 }
 
 // sweep forgets closed partitions, which could not be done while going through them.
-func (l *loop) sweep() {
+func (l *Loop) sweep() {
 	if !l.swept {
 		l.partitions, l.swept = slices.DeleteFunc(l.partitions, func(partition *partition) bool { return partition.closed }), true
 	}

@@ -1,4 +1,4 @@
-package worker
+package plane
 
 import (
 	"slices"
@@ -15,14 +15,15 @@ const (
 	passPackets, minPackets = 1024, 128
 )
 
-type partitionTask struct {
+// task is a command on its way to a partition.
+type task struct {
 	partition *partition
-	run       func()
+	run       func(*partition)
 }
 
 // turn is a partition's dealings with the others on its loop. It belongs to the loop.
 type turn struct {
-	tasks []func()
+	tasks []func(*partition)
 	// queued says that the partition is in the loop's list of those with tasks.
 	queued bool
 	// spent is the time that its tasks have taken in the pass that began at pass.
@@ -35,17 +36,17 @@ type turn struct {
 }
 
 // enqueue puts a task behind the partition's others.
-func (l *loop) enqueue(task partitionTask) {
-	p := task.partition
-	if p.turn.tasks = append(p.turn.tasks, task.run); !p.turn.queued {
+func (l *Loop) enqueue(t task) {
+	p := t.partition
+	if p.turn.tasks = append(p.turn.tasks, t.run); !p.turn.queued {
 		p.turn.queued, l.tasked = true, append(l.tasked, p)
 	}
 }
 
 // runTasks gives each partition what is left of its share of the pass that began at start.
-func (l *loop) runTasks(start time.Duration) {
-	for _, task := range l.inbox.take() {
-		l.enqueue(task)
+func (l *Loop) runTasks(start time.Duration) {
+	for _, t := range l.inbox.Take() {
+		l.enqueue(t)
 	}
 	share := max(minTaskTime, l.lastPass/2)
 	each(l, l.tasked, func(p *partition) {
@@ -54,9 +55,9 @@ func (l *loop) runTasks(start time.Duration) {
 			t.pass, t.spent = start, 0
 		}
 		done := 0
-		for began := l.worker.now() - t.spent; done < len(t.tasks) && t.spent < share && l.enter(p); done++ {
-			t.tasks[done]()
-			t.spent = l.worker.now() - began
+		for began := l.plane.now() - t.spent; done < len(t.tasks) && t.spent < share && l.enter(p); done++ {
+			t.tasks[done](p)
+			t.spent = l.plane.now() - began
 		}
 		t.tasks = slices.Delete(t.tasks, 0, done)
 	})
@@ -70,10 +71,10 @@ func (l *loop) runTasks(start time.Duration) {
 }
 
 // packetShare is how many packets of video a partition may send at a time.
-func (l *loop) packetShare() int { return max(passPackets/max(l.backlogged, 1), minPackets) }
+func (l *Loop) packetShare() int { return max(passPackets/max(l.backlogged, 1), minPackets) }
 
 // noteBacklogs takes the length of a pass, and reports whether any partition has work left over.
-func (l *loop) noteBacklogs(pass time.Duration) bool {
+func (l *Loop) noteBacklogs(pass time.Duration) bool {
 	l.lastPass, l.backlogged = pass, 0
 	for _, p := range l.partitions {
 		if waited, left := p.media.Backlog(p.now()); left && !p.cut {
@@ -86,7 +87,7 @@ func (l *loop) noteBacklogs(pass time.Duration) bool {
 }
 
 // shedRooms ends a load window, and reports whether any partition sheds by itself.
-func (l *loop) shedRooms(window time.Duration) (shedding bool) {
+func (l *Loop) shedRooms(window time.Duration) (shedding bool) {
 	for _, p := range l.partitions {
 		t := &p.turn
 		t.shedder.rest(l.load(), l.now)
@@ -94,41 +95,4 @@ func (l *loop) shedRooms(window time.Duration) (shedding bool) {
 		t.behind = 0
 	}
 	return shedding
-}
-
-// round runs a task on every partition, and then another on the owner. What a partition
-// shared before its task reaches its siblings before anything that then does.
-func (o *owner) round(task func(int, *partition), then func()) {
-	o.roundInSteps(func(i int, l *partition) func() bool {
-		return func() bool { task(i, l); return false }
-	}, then)
-}
-
-// roundInSteps is round for long work. begin returns a partition's step, which is
-// run until it reports that there is no more. Other rooms get their turns in between.
-func (o *owner) roundInSteps(begin func(int, *partition) (step func() (more bool)), then func()) {
-	if len(o.partitions) == 0 {
-		then()
-	}
-	left := &countdown{}
-	left.Store(int32(len(o.partitions)))
-	for i, l := range o.partitions {
-		l.do(func() {
-			l.loop.heard = l.loop.now // Rounds come in a row, and a drain waits for each.
-			l.sendShared()
-			l.repeat(begin(i, l), func() {
-				if left.done() {
-					o.post(then)
-				}
-			})
-		})
-	}
-}
-
-func (l *partition) repeat(step func() (more bool), then func()) {
-	if step() {
-		l.loop.enqueue(partitionTask{l, func() { l.repeat(step, then) }})
-	} else {
-		then()
-	}
 }

@@ -1,4 +1,4 @@
-package worker
+package plane
 
 import (
 	"log/slog"
@@ -22,26 +22,26 @@ type qualityLine struct {
 }
 
 // review logs the transports that have been lossy, or over their limits, since the last review.
-func (l *partition) review(now time.Duration) {
-	if now < l.reviewDue {
+func (part *partition) review(now time.Duration) {
+	if now < part.reviewDue {
 		return
 	}
-	l.reviewDue = now + reviewInterval
+	part.reviewDue = now + reviewInterval
 	var lines, throttled []qualityLine
-	for _, p := range l.peers {
+	for _, p := range part.peers {
 		if p.member == nil {
 			continue
 		}
 		total := p.member.Quality()
 		if q := since(p.reviewed, total); q.Throttled > 0 {
-			throttled = append(throttled, qualityLine{p.id, p.identity, q})
+			throttled = append(throttled, qualityLine{p.id, p.handle.Identity, q})
 		} else if lossy(q) {
-			lines = append(lines, qualityLine{p.id, p.identity, q})
+			lines = append(lines, qualityLine{p.id, p.handle.Identity, q})
 		}
 		p.reviewed = total
 	}
-	logQuality(l.owner.log, "transport is lossy", lines)
-	logQuality(l.owner.log, "transport sends more packets than it may", throttled)
+	logQuality(part.Log, "transport is lossy", lines)
+	logQuality(part.Log, "transport sends more packets than it may", throttled)
 }
 
 func since(before, q forward.Quality) forward.Quality {
@@ -56,14 +56,14 @@ func lossy(q forward.Quality) bool {
 }
 
 // logTotals accounts for transports that have ended, or go on under another owner.
-func (l *partition) logTotals(peers ...*peer) {
+func (part *partition) logTotals(peers ...*peer) {
 	var lines []qualityLine
 	for _, p := range peers {
 		if p.member != nil {
-			lines = append(lines, qualityLine{p.id, p.identity, p.member.Quality()})
+			lines = append(lines, qualityLine{p.id, p.handle.Identity, p.member.Quality()})
 		}
 	}
-	logQuality(l.owner.log, "transport totals", lines)
+	logQuality(part.Log, "transport totals", lines)
 }
 
 // logQuality writes from a goroutine of its own, since a loop must not wait for the log.

@@ -1,4 +1,4 @@
-package worker
+package plane
 
 import (
 	"net/netip"
@@ -20,9 +20,10 @@ import (
 // sharedLoop is one loop in virtual time, on which each datagram sent takes 3 µs. It has a
 // large room of silent viewers, and a room of two in which one talks and films.
 type sharedLoop struct {
-	simSocket
+	stubSocket
+	loop         *Loop
 	now          time.Duration
-	large, small *partition
+	large, small *Room
 	peers        []*peer
 	seals        map[*peer]*srtp.Context
 	sequences    map[uint32]uint16
@@ -33,41 +34,42 @@ type sharedLoop struct {
 	frameDue, waitingSince, longestWait time.Duration
 }
 
+const vp8Type = 96
+
 const presenter, talker, listener, firstViewer = 0, 1, 2, 3
 
 func newSharedLoop(viewers int) *sharedLoop {
 	s := &sharedLoop{now: time.Hour, frameDue: time.Hour, seals: map[*peer]*srtp.Context{}, sequences: map[uint32]uint16{}}
-	w := orPanic(newWorker("w", plainKeys{}))
-	w.now = func() time.Duration { return s.now }
-	s.loop = newLoop(w, s, nil)
-	s.large, s.small = barePartition(w, s.loop), barePartition(w, s.loop)
-	for track, part := range []*partition{presenter: s.large, talker: s.small} {
-		part.media.Publish(&signalpb.Track{
+	plane := New(func() time.Duration { return s.now }, nil)
+	s.loop = plane.AddLoop(s, nil)
+	s.large, _ = bareRoom(plane)
+	s.small, _ = bareRoom(plane)
+	for track, room := range []*Room{presenter: s.large, talker: s.small} {
+		room.Publish(&signalpb.Track{
 			Id: uint32(1 + track), Participant: uint32(track), Codec: signalpb.Codec_CODEC_VP8, Mid: "v", Layers: []*signalpb.Layer{{Ssrc: uint32(1 + track)}},
 		})
-		s.join(part, 0)
+		s.join(room, 0)
 	}
 	s.join(s.small, 1+talker)
 	for range viewers {
 		s.join(s.large, 1+presenter)
 	}
-	s.large.install()
-	s.small.install()
+	s.large.Start()
+	s.small.Start()
 	return s
 }
 
-func (s *sharedLoop) join(part *partition, watched uint32) {
+func (s *sharedLoop) join(room *Room, watched uint32) {
 	id, settings := uint32(len(s.peers)), index.DefaultSettings()
-	p, keys := newPeer(part, id, "", nil), &index.Keys{}
+	p, keys := room.Connect(id, "", nil).peer, &index.Keys{}
 	logged := &logpb.Member{
 		Participant: &signalpb.Participant{Id: id}, Subscriptions: []*signalpb.Subscription{{Track: watched}},
 		Credentials: &logpb.Credentials{Transport: &signalpb.Transport{VideoSlots: 1, Vp8PayloadType: vp8Type}},
 		Progress:    &logpb.Progress{KeyedAt: 1, Slots: index.Initial(settings, 1, s.now.Microseconds())},
 	}
-	part.add(p)
 	s.loop.now = s.now
 	p.passed(udp.Path{Remote: netip.AddrPortFrom(netip.IPv6Loopback(), uint16(1+id))}, true)
-	p.start(logged, keys, nil)
+	p.begin(logged, Handshaken{Keys: keys})
 	s.seals[p] = orPanic(srtp.CreateContext(keys[:16], keys[32:44], srtp.ProtectionProfileAeadAes128Gcm))
 	s.peers, s.got = append(s.peers, p), append(s.got, 0)
 }
@@ -88,12 +90,6 @@ func (s *sharedLoop) film(who, packets int, key bool) {
 		}}
 		s.input = append(s.input, udp.Datagram{Data: orPanic(s.seals[p].EncryptRTP(nil, orPanic(packet.Marshal()), nil)), From: p.path.Remote})
 	}
-}
-
-func (s *sharedLoop) Receive() []udp.Datagram {
-	batch := s.input[:min(len(s.input), udp.Batch)]
-	s.input = s.input[len(batch):]
-	return batch
 }
 
 func (s *sharedLoop) Queue(to udp.Path, datagram []byte) {
@@ -142,7 +138,7 @@ func TestALargeRoomsTasksHoldUpNoOtherRoom(t *testing.T) {
 	s.run(100*ms, func() {})
 	done := 0
 	for i := range 100 {
-		s.large.post(func() {
+		s.large.each(func(*partition) {
 			if s.now += ms; done == i {
 				done++
 			}
@@ -174,15 +170,15 @@ func TestALargeRoomIsHandedOverInSteps(t *testing.T) {
 	s := newSharedLoop(viewers)
 	s.film(presenter, 100, true)
 	s.run(10*ms, func() {})
-	o, parts, steps := s.large.owner, &clusterpb.Parts{Encoded: make([][]byte, 1)}, 0
-	o.partitions, s.large.cut = []*partition{s.large}, true
-	o.roundInSteps(func(i int, l *partition) func() bool {
-		step := encoding(parts, (*forward.Room).ExportParts)(i, l)
-		return func() bool {
+	s.large.each(func(part *partition) { part.cut = true })
+	parts, steps := &clusterpb.Parts{Encoded: [][]byte{nil}}, 0
+	s.large.partitions().encode(func(r *forward.Room) forward.Parts {
+		next := r.ExportParts()
+		return func(now time.Duration) (*clusterpb.HandoffState, bool) {
 			s.now, steps = s.now+ms, steps+1
-			return step()
+			return next(now)
 		}
-	}, func() {})
+	}, func(encoded *clusterpb.Parts) { parts = encoded })
 	s.run(400*ms, func() {})
 	state := &clusterpb.HandoffState{}
 	if err := proto.Unmarshal(parts.Encoded[0], state); err != nil || len(state.Members) != 1+viewers || len(state.Layers) != 1 || len(state.TalkerSlots) != 3 {

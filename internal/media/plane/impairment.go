@@ -1,4 +1,4 @@
-package worker
+package plane
 
 import (
 	"slices"
@@ -29,7 +29,7 @@ type impairment struct {
 }
 
 // surveySuffering counts for the loop, and judges by all loops' counts.
-func (l *loop) surveySuffering() {
+func (l *Loop) surveySuffering() {
 	i := &l.impairment
 	if l.now < i.due {
 		return
@@ -44,8 +44,8 @@ func (l *loop) surveySuffering() {
 	if old := i.tally.Load(); old == nil || *old != own {
 		i.tally.Store(new(own))
 	}
-	i.judge(l.worker.suffering(), l.now)
-	impaired := l.worker.impaired(l.now)
+	i.judge(l.plane.suffering(), l.now)
+	impaired := l.plane.impaired(l.now)
 	for _, p := range l.partitions {
 		p.media.SetImpaired(impaired)
 	}
@@ -70,8 +70,8 @@ func (i *impairment) judge(all tally, now time.Duration) {
 }
 
 // suffering adds up the loops' counts. Any goroutine may call it.
-func (w *worker) suffering() (all tally) {
-	for _, l := range w.loops {
+func (p *Plane) suffering() (all tally) {
+	for _, l := range p.loops {
 		if t := l.impairment.tally.Load(); t != nil {
 			all = tally{all.people + t.people, all.measured + t.measured, all.rooms + t.rooms}
 		}
@@ -79,8 +79,10 @@ func (w *worker) suffering() (all tally) {
 	return all
 }
 
-// impaired reports that the worker's clients have lately suffered together, so that
+// Impaired reports that the worker's clients have lately suffered together, so that
 // its own link is the likely cause. Any goroutine may call it.
-func (w *worker) impaired(now time.Duration) bool {
-	return slices.ContainsFunc(w.loops, func(l *loop) bool { return now < time.Duration(l.impairment.until.Load()) })
+func (p *Plane) Impaired() bool { return p.impaired(p.now()) }
+
+func (p *Plane) impaired(now time.Duration) bool {
+	return slices.ContainsFunc(p.loops, func(l *Loop) bool { return now < time.Duration(l.impairment.until.Load()) })
 }

@@ -1,4 +1,4 @@
-package worker
+package plane
 
 import (
 	"bytes"
@@ -25,11 +25,11 @@ type heldDatagram struct {
 }
 
 func (p *peer) startPathSwitch() {
-	l, o := p.partition, p.partition.owner
-	p.pathSwitch = &pathSwitch{until: l.now() + pathSwitchLimit}
-	l.pathSwitch = append(l.pathSwitch, p)
-	l.toPrevious.add(p.id, nil)
-	o.post(func() { delete(o.handoff.unmoved, p.id) })
+	part := p.partition
+	p.pathSwitch = &pathSwitch{until: part.now() + pathSwitchLimit}
+	part.pathSwitch = append(part.pathSwitch, p)
+	part.toPrevious.add(p.id, nil)
+	part.Owner.Notify(Moved{p.handle})
 }
 
 // queue is the way to the socket for all that a peer is sent.
@@ -51,19 +51,19 @@ func (p *peer) endPathSwitch() {
 }
 
 // expirePathSwitches ends those that have waited long enough; they are in order of time.
-func (l *partition) expirePathSwitches() {
-	for len(l.pathSwitch) > 0 {
-		p := l.pathSwitch[0]
-		if p.pathSwitch != nil && l.now() < p.pathSwitch.until {
+func (part *partition) expirePathSwitches() {
+	for len(part.pathSwitch) > 0 {
+		p := part.pathSwitch[0]
+		if p.pathSwitch != nil && part.now() < p.pathSwitch.until {
 			return
 		}
 		p.endPathSwitch()
-		l.pathSwitch = l.pathSwitch[1:]
+		part.pathSwitch = part.pathSwitch[1:]
 	}
 }
 
-func (l *partition) dropPathSwitches() {
-	for _, p := range l.pathSwitch {
+func (part *partition) dropPathSwitches() {
+	for _, p := range part.pathSwitch {
 		p.pathSwitch = nil
 	}
 }

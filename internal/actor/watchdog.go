@@ -1,4 +1,4 @@
-package worker
+package actor
 
 import (
 	"fmt"
@@ -8,19 +8,12 @@ import (
 	"time"
 )
 
-const (
-	// A stuck loop has lost its rooms within half a second, and only wastes a core.
-	loopPatience = 5 * time.Second
-	// A stuck owner stops one room's changes, and an exit costs every room a handoff.
-	ownerPatience = 20 * time.Second
+const watchdogLooks = 10
 
-	watchdogLooks = 10
-)
-
-// watch ends the process if progress stays the same for too long, unless it is 0, which
+// Watch ends the process if progress stays the same for too long, unless it is 0, which
 // means idle. Nothing else can stop a goroutine that spins. It counts its own looks and
 // not the clock's time, so a process that was paused is not taken to be stuck.
-func watch(what string, progress *atomic.Int64, patience time.Duration) (stop func()) {
+func Watch(what string, progress *atomic.Int64, patience time.Duration) (stop func()) {
 	stopped := make(chan struct{})
 	go func() {
 		var last int64

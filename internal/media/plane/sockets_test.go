@@ -1,4 +1,4 @@
-package worker
+package plane
 
 import (
 	"context"
@@ -13,16 +13,17 @@ import (
 	"github.com/pion/stun/v4"
 )
 
-func startLoops(t *testing.T, bind string, advertise ...string) (*worker, error) {
-	cfg := Config{Media: netip.MustParseAddrPort(bind), Loops: 1}
+func startLoops(t *testing.T, bind string, advertise ...string) (*Plane, error) {
+	ports := Ports{First: netip.MustParseAddrPort(bind), Loops: 1}
 	for _, ip := range advertise {
-		cfg.MediaAdvertise = append(cfg.MediaAdvertise, netip.MustParseAddr(ip))
+		ports.Advertise = append(ports.Advertise, netip.MustParseAddr(ip))
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	var background sync.WaitGroup
 	t.Cleanup(func() { cancel(); background.Wait() })
-	w := orPanic(newWorker("w", plainKeys{}))
-	return w, w.openLoops(ctx, cfg, &background)
+	start := time.Now()
+	w := New(func() time.Duration { return time.Since(start) }, nil)
+	return w, w.Listen(ctx, ports, &background)
 }
 
 func TestAFamilyThatIsNotBoundIsRefused(t *testing.T) {
@@ -43,10 +44,9 @@ func TestAWorkerAnswersFromTheAddressThatWasChecked(t *testing.T) {
 		t.Fatal(err)
 	}
 	l := w.loops[0]
-	part := barePartition(w, l)
-	p := newPeer(part, 1, "ada", nil)
-	part.add(p)
-	part.install()
+	room, part := bareRoom(w)
+	p := room.Connect(1, "ada", nil)
+	room.Start()
 
 	client := orPanic(net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))
 	defer func() { _ = client.Close() }()
@@ -61,13 +61,13 @@ func TestAWorkerAnswersFromTheAddressThatWasChecked(t *testing.T) {
 	second, third := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.2"), port), netip.AddrPortFrom(netip.MustParseAddr("127.0.0.3"), port)
 	check := stun.MustBuild(stun.BindingRequest, stun.TransactionID, stun.NewUsername(p.ufrag+":x"), stun.NewShortTermIntegrity(p.password))
 	installed := make(chan struct{})
-	part.post(func() { close(installed) })
+	part.post(func(*partition) { close(installed) })
 	<-installed
 	for _, checked := range []netip.AddrPort{second, third} {
 		orPanic(client.WriteToUDPAddrPort(check.Raw, checked))
 		expectFrom(checked)
 	}
 	// Media stays on the first pair, since the other was not nominated.
-	part.post(func() { p.sendCopy([]byte("media")) })
+	part.post(func(*partition) { p.peer.sendCopy([]byte("media")) })
 	expectFrom(second)
 }

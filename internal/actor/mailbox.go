@@ -1,0 +1,49 @@
+// Package actor has what the worker's long-lived goroutines share: a queue to
+// talk through, a watchdog, and ways to keep a panic to the room that caused it.
+package actor
+
+import "sync"
+
+// Mailbox is a goroutine's queue. Posting never blocks, so goroutines that post
+// to each other cannot deadlock; what they post is bounded by what they were sent.
+type Mailbox[T any] struct {
+	mu            sync.Mutex
+	queued, spare []T
+	// Filled has a value if anything was posted since it was last received from.
+	Filled chan struct{}
+}
+
+// NewMailbox returns an empty Mailbox.
+func NewMailbox[T any]() *Mailbox[T] { return &Mailbox[T]{Filled: make(chan struct{}, 1)} }
+
+// Post adds an item. Any goroutine may call it.
+func (m *Mailbox[T]) Post(item T) {
+	m.mu.Lock()
+	m.queued = append(m.queued, item)
+	m.mu.Unlock()
+	Signal(m.Filled)
+}
+
+// Take returns all that is queued. The slice is good until the next call.
+func (m *Mailbox[T]) Take() []T {
+	clear(m.spare)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.queued, m.spare = m.spare[:0], m.queued
+	return m.spare
+}
+
+// Empty reports whether nothing is queued.
+func (m *Mailbox[T]) Empty() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return len(m.queued) == 0
+}
+
+// Signal fills a channel that has room for one value, unless it is full.
+func Signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}

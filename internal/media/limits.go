@@ -1,0 +1,45 @@
+// Package media has the limits and rules that a room's log and its forwarder share.
+// The packages under it are the forwarder and its parts, and none of them imports the room.
+package media
+
+import (
+	"math"
+	"time"
+
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// Limits on what one participant publishes.
+const (
+	MaxTracks = 8
+	// MaxLayers bounds the simulcast layers of a track.
+	MaxLayers = 3
+	// MaxLabel bounds a MID or RID; it is what a one-byte header extension holds.
+	MaxLabel = 16
+	// MaxInbound is how many of a publisher's SSRCs are remembered.
+	MaxInbound = 64
+)
+
+// Worth ranks a publisher's SSRCs when there are over MaxInbound: the longest silent is
+// forgotten first, but one of a present track only after all others. A browser does
+// not name a paused stream again when it resumes.
+func Worth(published bool, heard time.Duration) time.Duration {
+	if published {
+		return heard
+	}
+	return heard + math.MinInt64
+}
+
+// PayloadTypes returns a transport's numbers for a codec and its RTX, or zeros.
+func PayloadTypes(t *signalpb.Transport, codec signalpb.Codec) (media, rtx uint8) {
+	switch codec {
+	case signalpb.Codec_CODEC_OPUS:
+		return uint8(t.OpusPayloadType), 0
+	case signalpb.Codec_CODEC_VP8:
+		return uint8(t.Vp8PayloadType), uint8(t.Vp8RtxPayloadType)
+	case signalpb.Codec_CODEC_H264:
+		return uint8(t.H264PayloadType), uint8(t.H264RtxPayloadType)
+	default:
+		return 0, 0
+	}
+}

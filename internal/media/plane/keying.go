@@ -1,0 +1,69 @@
+package plane
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/pion/dtls/v3/pkg/protocol"
+
+	"github.com/lanternwork/lantern/internal/media/handshake"
+	"github.com/lanternwork/lantern/internal/media/index"
+)
+
+// keying is a peer's DTLS handshake, which runs on a goroutine of its own.
+type keying struct {
+	// session is nil unless a handshake is in progress, or its keys have yet to commit.
+	session handshake.Session
+	// lastFlight is kept to answer a client that did not get it.
+	lastFlight [][]byte
+
+	attempts    int
+	lastAttempt time.Duration
+}
+
+// attempt keeps a client whose handshakes fail from taking the turns of others.
+func (k *keying) attempt(now time.Duration) bool {
+	const atOnce, spacing = 3, time.Second
+	if k.attempts >= atOnce && now-k.lastAttempt < spacing {
+		return false
+	}
+	k.attempts, k.lastAttempt = k.attempts+1, now
+	return true
+}
+
+func (p *peer) receiveDTLS(datagram []byte) {
+	k, flight := &p.keying, protocol.ContentType(datagram[0]) == protocol.ContentTypeHandshake
+	switch {
+	case p.member != nil:
+		if flight {
+			p.sendLastFlight()
+		}
+	case k.session != nil:
+		k.session.Receive(datagram)
+	case flight && !p.partition.cut && k.attempt(p.partition.now()):
+		k.session = p.startHandshake()
+		k.session.Receive(datagram)
+	}
+}
+
+func (p *peer) startHandshake() handshake.Session {
+	part := p.partition
+	return part.loop.plane.handshaker.Start(handshake.Client{
+		Fingerprint: p.handle.fingerprint,
+		Send:        func(datagram []byte) { part.post(func(*partition) { p.sendCopy(datagram) }) },
+		Agreed:      func(keys *index.Keys, lastFlight [][]byte) { part.Owner.Notify(Handshaken{p.handle, keys, lastFlight}) },
+		Failed: func(err error) {
+			if !errors.Is(err, context.Canceled) {
+				part.Log.Warn("handshake failed", "participant", p.id, "error", err)
+			}
+			part.post(func(*partition) { p.keying.session = nil })
+		},
+	})
+}
+
+func (p *peer) sendLastFlight() {
+	for _, datagram := range p.keying.lastFlight {
+		p.sendCopy(datagram)
+	}
+}

@@ -1,0 +1,45 @@
+package plane
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/lanternwork/lantern/internal/media/forward"
+)
+
+const metricPrefix = "lantern_worker_"
+
+var (
+	packetsReceived  = counter("packets_received_total", "Authentic SRTP and SRTCP packets.")
+	packetsRejected  = counter("packets_rejected_total", "Forged or replayed packets from addresses that passed STUN.")
+	packetsThrottled = counter("packets_throttled_total", "Authentic packets dropped because their sender was over its limits.")
+	packetsSent      = counter("packets_sent_total", "SRTP packets, with retransmissions and padding.")
+	packetsResent    = counter("packets_resent_total", "Retransmissions to subscribers.")
+	keyframeRequests = counter("keyframe_requests_total", "Keyframe requests to publishers.")
+	slotsRolled      = counter("slots_rolled_total", "Slots moved to a fresh SSRC.")
+	overloads        = counter("downlink_overloads_total", "Times that a subscriber's link delivered less than it was sent.")
+	sendDrops        = counter("datagrams_dropped_total", "Datagrams that the kernel refused to send.")
+	sheds            = counter("sheds_total", "Times that an overloaded loop shed a step of video.")
+	stalls           = counter("stalls_total", "Times that a loop found it had not run for the failure timeout.")
+	receiveDrops     = counter("datagrams_overflowed_total", "Arriving datagrams that the kernel dropped, as a socket's buffer was full.")
+
+	resumeSeconds = promauto.NewHistogram(prometheus.HistogramOpts{
+		Name: metricPrefix + "resume_seconds", Help: "From telling a client of its new owner to its first ICE check.",
+		Buckets: []float64{.002, .005, .01, .025, .05, .1, .15, .25, .4, .6, .85, 1.25, 2, 5},
+	})
+)
+
+func counter(name, help string) prometheus.Counter {
+	return promauto.NewCounter(prometheus.CounterOpts{Name: metricPrefix + name, Help: help})
+}
+
+func observeMedia(c forward.Counts) {
+	packetsReceived.Add(float64(c.Received))
+	packetsRejected.Add(float64(c.Rejected))
+	packetsThrottled.Add(float64(c.Throttled))
+	packetsSent.Add(float64(c.Sent))
+	packetsResent.Add(float64(c.Retransmitted))
+	keyframeRequests.Add(float64(c.KeyframeRequests))
+	overloads.Add(float64(c.Overloads))
+	slotsRolled.Add(float64(c.Rotations))
+}

@@ -1,0 +1,121 @@
+package plane
+
+import (
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/media/forward"
+	"github.com/lanternwork/lantern/internal/media/speaker"
+	"github.com/lanternwork/lantern/internal/slice"
+	"github.com/lanternwork/lantern/proto/logpb"
+)
+
+const checkpointInterval = 500 * time.Millisecond
+
+// partition is the part of a room that lives on one loop: some of its peers, and a
+// forwarder that knows all of its tracks. Other goroutines may only post to it.
+type partition struct {
+	RoomConfig
+	loop *Loop
+	// handle is the owner's, and is only named in events.
+	handle *placement
+
+	turn  turn
+	media *forward.Room
+	peers map[uint32]*peer
+	// siblings are the room's other partitions, and shared what they have yet to be sent.
+	siblings []*partition
+	shared   *sharedPackets
+	// first marks the partition whose choice of talkers is announced.
+	first bool
+
+	departuresDue, checkpointDue, reviewDue time.Duration
+	checkpointing                           atomic.Bool
+
+	// cut says that a drain has stopped the room: what clients send is relayed.
+	running, cut, closed bool
+	pathSwitch           []*peer
+	toPrevious, toNext   relayQueue
+}
+
+func newPartition(config *RoomConfig, at *placement, now time.Duration) *partition {
+	part := &partition{RoomConfig: *config, loop: at.loop, handle: at, peers: map[uint32]*peer{}}
+	part.media = forward.NewRoom(part, config.Settings(), config.Epoch, now)
+	return part
+}
+
+func (part *partition) now() time.Duration { return part.loop.now + part.Offset }
+
+// post queues a command from any goroutine, once the partition is installed.
+func (part *partition) post(command func(*partition)) { part.loop.inbox.Post(task{part, command}) }
+
+func (part *partition) close() {
+	part.logTotals(slices.Collect(maps.Values(part.peers))...)
+	part.loop.remove(part)
+}
+
+// tick does the partition's timed work.
+func (part *partition) tick() {
+	if part.cut {
+		return
+	}
+	now := part.now()
+	part.media.Shed(max(part.loop.shedder.steps, part.turn.shedder.steps), now)
+	part.media.Service(now)
+	if now >= part.departuresDue {
+		part.departuresDue = max(part.departuresDue, now-forward.DepartureInterval/2) + forward.DepartureInterval
+		part.media.NoticeDepartures(!part.Owner.StoreUp(), now)
+	}
+	if now < part.checkpointDue {
+		return
+	}
+	part.checkpointDue = now + checkpointInterval
+	observeMedia(part.media.TakeCounts())
+	part.review(now)
+	for m := range part.media.Members() {
+		p := part.peers[m.ID()]
+		p.announceSequence()
+		p.announcePaused()
+		if m.NeedsKeys(now) {
+			part.Owner.Notify(NeedsKeys{p.handle})
+		}
+	}
+	if !part.checkpointing.Load() && part.Owner.StoreUp() {
+		if checkpoint := part.media.Checkpoint(now); checkpoint != nil {
+			part.checkpointing.Store(true)
+			part.Owner.Notify(Checkpoint{checkpoint, part.handle})
+		}
+	}
+}
+
+func (part *partition) commit(checkpoint *logpb.Checkpoint) {
+	part.checkpointing.Store(false)
+	for _, progress := range checkpoint.Progress {
+		if p := part.peers[progress.Participant]; p != nil && p.member != nil {
+			p.member.Commit(progress)
+		}
+	}
+}
+
+// flush ends a pass of the loop.
+func (part *partition) flush() {
+	if part.media.LimitFlush(part.loop.packetShare()); !part.cut {
+		part.media.Flush(part.now())
+	}
+	part.expirePathSwitches()
+	part.toPrevious.flush()
+	part.toNext.flush()
+	part.sendShared()
+}
+
+// Rotating implements forward.Host.
+func (part *partition) Rotating(m *forward.Member) { part.Owner.Notify(part.peers[m.ID()].rotated()) }
+
+// Talking implements forward.Host.
+func (part *partition) Talking(talkerSlots [speaker.TalkerSlots]uint32) {
+	if part.first {
+		part.Owner.Notify(Talking{slice.Without(talkerSlots[:], 0)})
+	}
+}

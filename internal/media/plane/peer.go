@@ -1,0 +1,164 @@
+package plane
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/media/forward"
+	"github.com/lanternwork/lantern/internal/media/index"
+	"github.com/lanternwork/lantern/internal/udp"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// peer is the worker's end of one transport, under one epoch. It belongs to its partition.
+type peer struct {
+	partition *partition
+	id        uint32
+	// handle is the owner's, but for its atomics and the fields that never change.
+	handle *Peer
+	// heard is what the handle was last told.
+	heard time.Duration
+
+	// path is where to send. A client takes datagrams only from the address that it
+	// sent to (RFC 8445 section 7.2.5.2.1), so that is part of it.
+	path udp.Path
+	// checked are the client's addresses that have passed STUN, oldest first.
+	checked []netip.AddrPort
+	// mediaAt is when path last brought authentic media.
+	mediaAt time.Duration
+	// roundTrip is the time from the Route to the first check, which bounds it.
+	roundTrip  time.Duration
+	pathSwitch *pathSwitch
+
+	// noticed is when a proof of succession was last looked at.
+	noticed time.Duration
+
+	keying keying
+	// member is nil until the keys have committed.
+	member *forward.Member
+	// reviewed is its quality at the last review.
+	reviewed forward.Quality
+	// paused is what the owner was last told is held back.
+	paused []uint32
+}
+
+func (p *peer) open() {
+	if p.partition.peers[p.id] = p; p.partition.running {
+		p.partition.loop.byUfrag[p.handle.ufrag] = p
+	}
+}
+
+// key adds the peer to the forwarder.
+func (p *peer) key(logged *logpb.Member, keys *index.Keys, now time.Duration) {
+	p.member = p.partition.media.Add(logged, keys, p, now)
+}
+
+func (p *peer) begin(logged *logpb.Member, agreed Handshaken) {
+	now := p.partition.now()
+	p.key(logged, agreed.Keys, now)
+	p.member.Begin(logged, now)
+	p.member.GuessRoundTrip(p.roundTrip)
+	p.keying.session, p.keying.lastFlight = nil, agreed.lastFlight
+	p.sendLastFlight()
+	p.member.Hear(now)
+}
+
+func (p *peer) remove() {
+	p.partition.logTotals(p)
+	delete(p.partition.peers, p.id)
+	if p.close(); p.member != nil {
+		p.member.Remove()
+	}
+}
+
+func (p *peer) close() {
+	loop := p.partition.loop
+	delete(loop.byUfrag, p.handle.ufrag)
+	for _, address := range p.checked {
+		p.forget(address)
+	}
+	if p.keying.session != nil {
+		p.keying.session.Cancel()
+	}
+}
+
+// Buffer implements forward.Path.
+func (p *peer) Buffer() []byte { return p.partition.loop.socket.Buffer() }
+
+// Send implements forward.Path. Until a client has found this worker, the old
+// owner of a drain is the way to it.
+func (p *peer) Send(datagram []byte) {
+	if p.path.Remote.IsValid() {
+		p.queue(p.path, datagram)
+	} else if relay := &p.partition.toPrevious; relay.link != nil {
+		relay.add(p.id, datagram)
+	}
+}
+
+func (p *peer) sendCopy(datagram []byte) { p.Send(append(p.Buffer(), datagram...)) }
+
+// receiveMedia takes SRTP or SRTCP, and reports whether it was authentic and new.
+func (p *peer) receiveMedia(datagram []byte) bool {
+	if p.partition.cut {
+		p.partition.toNext.add(p.id, datagram)
+		return false
+	}
+	now := p.partition.now()
+	if p.member == nil || !p.member.Receive(datagram, now) {
+		return false
+	}
+	if now-p.heard >= heardPrecision {
+		p.heard = now
+		p.handle.heard.Store(int64(now))
+	}
+	return true
+}
+
+// heardPrecision spares most packets an atomic store.
+const heardPrecision = 100 * time.Millisecond
+
+func (p *peer) subscribe(sub *signalpb.Subscription) {
+	if p.member != nil {
+		p.member.Subscribe(sub)
+	}
+}
+
+func (p *peer) rotatePast(ssrcs []uint32, tag any) {
+	p.member.RotatePast(ssrcs)
+	p.partition.Owner.Notify(p.rotated())
+	p.partition.Owner.Notify(RotatedPast{tag})
+}
+
+func (p *peer) confirm(ssrcs []uint32) {
+	if p.member != nil {
+		p.member.Confirm(ssrcs)
+		p.partition.Owner.Notify(p.rotated())
+	}
+}
+
+func (p *peer) rotated() Rotated {
+	ssrcs, confirm := p.member.SSRCs()
+	return Rotated{p.handle, ssrcs, confirm}
+}
+
+func (p *peer) resumeSequence(announced uint32) {
+	if p.member != nil {
+		p.member.ResumeSequence(announced)
+		p.announceSequence()
+	}
+}
+
+func (p *peer) announceSequence() {
+	if sequence, news := p.member.SequenceNews(); news {
+		p.partition.Owner.Notify(Sequenced{p.handle, sequence})
+	}
+}
+
+func (p *peer) announcePaused() {
+	if tracks := p.member.Paused(); !slices.Equal(tracks, p.paused) {
+		p.paused = tracks
+		p.partition.Owner.Notify(Paused{p.handle, tracks})
+	}
+}

@@ -1,0 +1,160 @@
+package plane
+
+import (
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/actor"
+	"github.com/lanternwork/lantern/internal/media/index"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// RoomConfig describes a room under one epoch. Both sides read it, and neither changes it.
+type RoomConfig struct {
+	Owner Owner
+	Epoch uint64
+	// Offset takes the worker's clock to the room's.
+	Offset time.Duration
+	// Settings is called on the owner's goroutine, and only while the room has people.
+	Settings func() *logpb.Settings
+	Log      *slog.Logger
+}
+
+// Room is the owner's handle on a room's media, for one goroutine at a time. It should be told only
+// of what has committed. Until Start it touches no loop, and commands take effect before they return.
+type Room struct {
+	plane  *Plane
+	config RoomConfig
+
+	placements []*placement
+	// tracks is what a further partition has to be told.
+	tracks            map[uint32]published
+	started, exported bool
+}
+
+type published struct {
+	info  *signalpb.Track
+	muted bool
+}
+
+// NewRoom returns an empty Room.
+func (p *Plane) NewRoom(config RoomConfig) *Room {
+	return &Room{plane: p, config: config, tracks: map[uint32]published{}}
+}
+
+func (r *Room) now() time.Duration { return r.plane.now() + r.config.Offset }
+
+// Loops returns how many loops the room is spread over.
+func (r *Room) Loops() int { return len(r.placements) }
+
+// each queues a command for every partition.
+func (r *Room) each(command func(*partition)) {
+	for _, at := range r.placements {
+		at.do(command)
+	}
+}
+
+// build runs a command on all partitions side by side, since a large room's takeover is too much for one core.
+func (r *Room) build(command func(*partition)) {
+	if r.started {
+		panic("the room has started, so its partitions belong to their loops")
+	}
+	actor.Together(r.placements, func(_ int, at *placement) { command(at.partition) })
+}
+
+// Keyed is a peer whose keys are in the log.
+type Keyed struct {
+	Peer   *Peer
+	Logged *logpb.Member
+	Keys   *index.Keys
+}
+
+// Restore gives peers the keys that they had under earlier owners, before Start. They begin
+// at the floors of their blocks, unless the room was drained: then they wait for Import.
+func (r *Room) Restore(keyed []Keyed, drained bool) {
+	r.build(func(part *partition) {
+		for _, k := range keyed {
+			if p := k.Peer.peer; p.partition == part {
+				if p.key(k.Logged, k.Keys, r.now()); !drained {
+					p.member.Begin(k.Logged, r.now())
+				}
+			}
+		}
+	})
+}
+
+// Start hands the partitions to their loops. It returns the SSRCs that the restored peers start with.
+func (r *Room) Start() (restored []Rotated) {
+	r.started = true
+	for _, at := range r.placements {
+		for m := range at.partition.media.Members() {
+			restored = append(restored, at.partition.peers[m.ID()].rotated())
+		}
+		at.install()
+	}
+	return restored
+}
+
+// Close drops all peers and tracks.
+func (r *Room) Close() {
+	for _, at := range r.placements {
+		at.close()
+	}
+	r.placements = nil
+	clear(r.tracks)
+}
+
+// Publish adds a track.
+func (r *Room) Publish(track *signalpb.Track) {
+	r.tracks[track.Id] = published{track, track.Muted}
+	r.each(func(part *partition) { part.media.Publish(track) })
+}
+
+// Unpublish removes a track.
+func (r *Room) Unpublish(track uint32) {
+	delete(r.tracks, track)
+	r.each(func(part *partition) { part.media.Unpublish(track) })
+}
+
+// Mute stops or restarts a track, whatever its publisher goes on sending.
+func (r *Room) Mute(track uint32, muted bool) {
+	if t, ok := r.tracks[track]; ok {
+		r.tracks[track] = published{t.info, muted}
+		r.each(func(part *partition) { part.media.Mute(track, muted) })
+	}
+}
+
+// Commit takes a checkpoint that has committed.
+func (r *Room) Commit(c Checkpoint) {
+	c.from.do(func(part *partition) { part.commit(c.Entry) })
+}
+
+// Checkpointing reports whether any Checkpoint has yet to be committed.
+func (r *Room) Checkpointing() bool {
+	return slices.ContainsFunc(r.placements, func(at *placement) bool { return at.partition.checkpointing.Load() })
+}
+
+// spread gives the room a partition on another loop.
+func (r *Room) spread(on *Loop) *placement {
+	at := &placement{loop: on}
+	part := newPartition(&r.config, at, r.now())
+	at.partition, part.first, part.cut = part, len(r.placements) == 0, r.exported
+	for _, other := range r.placements {
+		part.siblings = append(part.siblings, other.partition)
+	}
+	for _, id := range slices.Sorted(maps.Keys(r.tracks)) {
+		part.media.Publish(r.tracks[id].info)
+		part.media.Mute(id, r.tracks[id].muted)
+	}
+	if r.started {
+		at.install()
+	}
+	r.each(func(sibling *partition) { sibling.addSibling(part) })
+	if r.placements = append(r.placements, at); len(r.placements) > 1 {
+		r.config.Log.Info("room spread to another loop", "loops", len(r.placements))
+	}
+	return at
+}

@@ -1,0 +1,80 @@
+package plane
+
+import (
+	"crypto/rand"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// Peer is the owner's handle on one participant's transport.
+type Peer struct {
+	// These never change. The ICE credentials are new for each epoch, so a check names its owner.
+	ID              uint32
+	Identity        string
+	ufrag, password string
+	fingerprint     []byte
+
+	// Both sides use these. told is when the client was last sent its Route.
+	told, heard atomic.Int64
+	answered    atomic.Bool
+
+	room *Room
+	at   *placement
+	// peer is the loop's, and is only named in commands.
+	peer *peer
+}
+
+// Connect gives a participant a new transport, which has no keys yet.
+func (r *Room) Connect(participant uint32, identity string, fingerprint []byte) *Peer {
+	h := &Peer{ID: participant, Identity: identity, ufrag: NewUfrag(), password: rand.Text(), fingerprint: fingerprint, room: r, at: r.place()}
+	h.peer = &peer{handle: h, id: participant, partition: h.at.partition}
+	h.at.count(1)
+	h.do((*peer).open)
+	return h
+}
+
+// NewUfrag returns a fresh ICE username fragment.
+func NewUfrag() string { return rand.Text()[:16] }
+
+func (h *Peer) do(command func(*peer)) { h.at.do(func(*partition) { command(h.peer) }) }
+
+// Disconnect ends the transport. The participant's tracks stay.
+func (h *Peer) Disconnect() {
+	h.at.count(-1)
+	h.do((*peer).remove)
+}
+
+// Route returns the way to the transport, and notes that the client is being told of it.
+func (h *Peer) Route() *signalpb.Route {
+	h.told.Store(int64(h.room.now()))
+	return &signalpb.Route{Addresses: h.at.loop.addresses, IceUfrag: h.ufrag, IcePassword: h.password}
+}
+
+// Begin starts the media of a transport whose keys have committed. It keeps logged.
+func (h *Peer) Begin(keys Handshaken, logged *logpb.Member) {
+	h.do(func(p *peer) { p.begin(logged, keys) })
+}
+
+// Subscribe points a slot at a track.
+func (h *Peer) Subscribe(sub *signalpb.Subscription) { h.do(func(p *peer) { p.subscribe(sub) }) }
+
+// Confirm takes the client's word that it expects these SSRCs.
+func (h *Peer) Confirm(ssrcs []uint32) { h.do(func(p *peer) { p.confirm(ssrcs) }) }
+
+// RotatePast moves a keyed transport's slots beyond SSRCs that an earlier owner
+// told the client of, and then sends a RotatedPast with the tag.
+func (h *Peer) RotatePast(ssrcs []uint32, tag any) {
+	h.do(func(p *peer) { p.rotatePast(ssrcs, tag) })
+}
+
+// ResumeSequence takes the last Sequenced that the client was told by any owner.
+func (h *Peer) ResumeSequence(announced uint32) { h.do(func(p *peer) { p.resumeSequence(announced) }) }
+
+// LastHeard is when the client last sent fresh, authentic SRTP or SRTCP, directly or through a drain's relay, or 0.
+func (h *Peer) LastHeard() time.Duration { return time.Duration(h.heard.Load()) }
+
+// Reached reports whether the client has passed an ICE check here.
+func (h *Peer) Reached() bool { return h.answered.Load() }
