@@ -39,11 +39,14 @@ func NeedsTime(entry *logpb.Entry) bool {
 }
 
 // Add applies the log's next entry, and never changes it.
-func (s *State) Add(entry *logpb.Entry) {
+func (s *State) Add(entry *logpb.Entry) { s.absorb(unshared(entry)) }
+
+// unshared returns an entry that absorb may keep.
+func unshared(entry *logpb.Entry) *logpb.Entry {
 	if entry.GetCheckpoint() != nil {
-		entry = proto.CloneOf(entry)
+		return proto.CloneOf(entry)
 	}
-	s.absorb(entry)
+	return entry
 }
 
 // absorb keeps a checkpoint's slots, and goes on to change them. Copying them would be most of a replay.

@@ -9,8 +9,14 @@ import (
 // Epoch numbers a room's owners. For one name it only rises, from meeting to meeting too.
 type Epoch uint64
 
+// eraShift puts an era's epochs above those of all earlier eras.
+const eraShift = 32
+
+// FirstEpoch is where an era's epochs start.
+func FirstEpoch(era uint32) Epoch { return Epoch(era) << eraShift }
+
 // Era is the incarnation of the store that issued the epoch.
-func (e Epoch) Era() uint32 { return uint32(e >> 32) }
+func (e Epoch) Era() uint32 { return uint32(e >> eraShift) }
 
 // Before returns the epoch that a claim replaced.
 func Before(claim *logpb.Claim) Epoch {

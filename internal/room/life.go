@@ -105,7 +105,7 @@ func (s *State) startMeeting(nowUs int64) {
 }
 
 func (s *State) dropEverybody() {
-	s.roster = encodedRoster{}
+	s.roster.current = false
 	clear(s.members)
 	clear(s.tracks)
 	clear(s.tracksOf)

@@ -25,8 +25,8 @@ func recipientOf(message *signalpb.AppMessage) *signalpb.Event_Message {
 	return &signalpb.Event_Message{Message: &signalpb.AppMessage{To: message.To}}
 }
 
-// Encode returns the record for the entry that was added last, with a private message sealed.
-func (s *State) Encode(room string, entry *logpb.Entry, keys Sealer) (*logpb.Record, error) {
+// encode returns an entry's record, with a private message sealed.
+func (s *State) encode(room string, position uint64, entry *logpb.Entry, keys Sealer) (*logpb.Record, error) {
 	if message := entry.Event.GetMessage(); message.GetTo() != 0 && s.settings.GetVersion() >= sealingVersion {
 		plain, err := proto.Marshal(message)
 		if err != nil {
@@ -34,7 +34,7 @@ func (s *State) Encode(room string, entry *logpb.Entry, keys Sealer) (*logpb.Rec
 		}
 		entry = proto.CloneOf(entry)
 		entry.Event.Kind = recipientOf(message)
-		entry.Detail = &logpb.Entry_SealedMessage{SealedMessage: keys.Seal(plain, messageContext(room, s.position))}
+		entry.Detail = &logpb.Entry_SealedMessage{SealedMessage: keys.Seal(plain, messageContext(room, position))}
 	}
 	encoded, err := proto.Marshal(entry)
 	return &logpb.Record{Entry: encoded}, err

@@ -1,69 +1,124 @@
 package room
 
 import (
+	"maps"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-// encodedRoster holds a roster's participants and tracks as the fields of an
-// encoded Roster, so that a rush of joins does not encode everybody for each one.
+// RosterVersion names a state of a roster's participants and tracks, within one State. 0 is no state.
+type RosterVersion uint64
+
+// encodedRoster encodes each participant and track once, and remembers the order in which
+// they changed. So a join costs what has changed since the last, and not the whole room.
 type encodedRoster struct {
-	// whole is nil when it must be put together again. It is only ever appended
-	// to, so the rosters that were handed out stay as they were.
-	whole []byte
-	// parts is keyed by the state's participants and tracks, which never change.
-	parts map[proto.Message][]byte
+	items map[uint32]encodedItem
+	// current is unset when the items must be compared with the state again.
+	current bool
+	// changed[i] is the id that made version oldest+i+1.
+	oldest  RosterVersion
+	changed []uint32
 }
+
+type encodedItem struct {
+	// of is replaced whenever it changes, so comparing pointers is enough.
+	of      proto.Message
+	encoded []byte
+}
+
+func (r *encodedRoster) version() RosterVersion { return r.oldest + RosterVersion(len(r.changed)) }
 
 // note takes an event that has just been applied.
 func (r *encodedRoster) note(event *signalpb.Event) {
-	if r.whole == nil {
+	if !r.current {
 		return
 	}
 	switch kind := event.Kind.(type) {
+	case *signalpb.Event_Subscribed, *signalpb.Event_Message, *signalpb.Event_Rejected:
 	case *signalpb.Event_Joined:
-		r.add(kind.Joined, nil)
+		if !Hidden(kind.Joined) {
+			r.put(kind.Joined.Id, kind.Joined, &signalpb.Roster{Participants: []*signalpb.Participant{kind.Joined}})
+		}
 	case *signalpb.Event_Published:
-		r.add(kind.Published, nil)
-	case *signalpb.Event_Left, *signalpb.Event_Unpublished, *signalpb.Event_Muted, *signalpb.Event_Attributes:
-		r.whole = nil
+		r.put(kind.Published.Id, kind.Published, &signalpb.Roster{Tracks: []*signalpb.Track{kind.Published}})
+	default:
+		r.current = false
 	}
 }
 
-// add appends a participant or a track, and encodes it unless that has been done.
-func (r *encodedRoster) add(item proto.Message, encoded []byte) {
-	if encoded == nil {
-		part := &signalpb.Roster{}
-		switch item := item.(type) {
-		case *signalpb.Participant:
-			part.Participants = append(part.Participants, item)
-		case *signalpb.Track:
-			part.Tracks = append(part.Tracks, item)
-		}
-		// Only invalid UTF-8 fails, and these strings came out of parsed messages.
-		encoded, _ = proto.Marshal(part)
+func (r *encodedRoster) put(id uint32, item proto.Message, alone *signalpb.Roster) {
+	// Only invalid UTF-8 fails, and these strings came out of parsed messages.
+	encoded, _ := proto.Marshal(alone)
+	r.items[id], r.changed = encodedItem{item, encoded}, append(r.changed, id)
+}
+
+// refresh brings the items up to date.
+func (r *encodedRoster) refresh(s *State) {
+	if r.current {
+		return
 	}
-	r.parts[item], r.whole = encoded, append(r.whole, encoded...)
+	if r.items == nil {
+		r.items = map[uint32]encodedItem{}
+	}
+	roster, present := s.Roster(), make(map[uint32]bool, len(r.items))
+	for _, p := range roster.Participants {
+		if present[p.Id] = true; r.items[p.Id].of != proto.Message(p) {
+			r.put(p.Id, p, &signalpb.Roster{Participants: []*signalpb.Participant{p}})
+		}
+	}
+	for _, t := range roster.Tracks {
+		if present[t.Id] = true; r.items[t.Id].of != proto.Message(t) {
+			r.put(t.Id, t, &signalpb.Roster{Tracks: []*signalpb.Track{t}})
+		}
+	}
+	for id := range r.items {
+		if !present[id] {
+			delete(r.items, id)
+			r.changed = append(r.changed, id)
+		}
+	}
+	// A copy that is further behind than this is as well served by a whole roster.
+	if excess := len(r.changed) - 2*len(r.items) - 16; excess > 0 {
+		r.oldest, r.changed = r.oldest+RosterVersion(excess), slices.Delete(r.changed, 0, excess)
+	}
+	r.current = true
+}
+
+// RosterUpdate returns what takes a copy of the roster's participants and tracks
+// from some version to the present one.
+func (s *State) RosterUpdate(from RosterVersion) (*clusterpb.RosterUpdate, RosterVersion) {
+	r := &s.roster
+	r.refresh(s)
+	update := &clusterpb.RosterUpdate{Whole: from == 0 || from < r.oldest}
+	var ids []uint32
+	if update.Whole {
+		ids = slices.Sorted(maps.Keys(r.items))
+	} else {
+		ids = slices.Compact(slices.Sorted(slices.Values(r.changed[from-r.oldest:])))
+	}
+	for _, id := range ids {
+		if item, found := r.items[id]; found {
+			update.Items = append(update.Items, &clusterpb.RosterItem{Id: id, Encoded: item.encoded})
+		} else {
+			update.Removed = append(update.Removed, id)
+		}
+	}
+	return update, r.version()
 }
 
 // RosterToSend is Roster for sending: its participants and tracks appear once it
 // has been marshalled and parsed.
 func (s *State) RosterToSend() *signalpb.Roster {
-	r := &s.roster
-	if r.whole == nil {
-		earlier := r.parts
-		r.parts = make(map[proto.Message][]byte, len(s.members)+len(s.tracks))
-		for _, m := range s.Members() {
-			r.add(m.Participant, earlier[m.Participant])
-		}
-		for _, track := range s.Tracks() {
-			r.add(track, earlier[track])
-		}
+	whole, _ := s.RosterUpdate(0)
+	parts := make([][]byte, len(whole.Items))
+	for i, item := range whole.Items {
+		parts[i] = item.Encoded
 	}
-	roster := &signalpb.Roster{Position: s.position, Life: uint64(s.meeting.life), Metadata: s.metadata}
-	roster.ProtoReflect().SetUnknown(slices.Clip(r.whole))
+	roster := s.RosterHead()
+	roster.ProtoReflect().SetUnknown(slices.Concat(parts...))
 	return roster
 }

@@ -88,11 +88,17 @@ func (s *State) Snapshot() *logpb.State {
 
 // Roster returns what participants may know of the state.
 func (s *State) Roster() *signalpb.Roster {
-	roster := &signalpb.Roster{Position: s.position, Life: uint64(s.meeting.life), Metadata: s.metadata, Tracks: s.Tracks()}
+	roster := s.RosterHead()
+	roster.Tracks = s.Tracks()
 	for _, m := range s.Members() {
 		roster.Participants = append(roster.Participants, m.Participant)
 	}
 	return roster
+}
+
+// RosterHead is Roster without the participants and tracks.
+func (s *State) RosterHead() *signalpb.Roster {
+	return &signalpb.Roster{Position: s.position, Life: uint64(s.meeting.life), Metadata: s.metadata}
 }
 
 // Position is that of the last record applied.

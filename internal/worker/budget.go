@@ -78,7 +78,7 @@ func (o *owner) charge(own *meter, entry *logpb.Entry) {
 // refuseGrowth returns an error if the room's state is as large as it may be.
 // The state cannot have grown by more than the log has since the last snapshot.
 func (o *owner) refuseGrowth() *signalpb.Error {
-	if o.history.size+o.journal.sizeAfter(o.history.position) < maxState {
+	if o.history.size+o.journal.SizeAfter(o.history.position) < maxState {
 		return nil
 	}
 	return &signalpb.Error{

@@ -34,10 +34,10 @@ func (c *catchUp) busy() bool {
 
 // startFeed sends a session what its participant has missed since a position, and from then on the news.
 func (o *owner) startFeed(s *session, after uint64) {
-	missed := o.missed(s.person, after, o.journal.committed)
+	missed := o.missed(s.person, after, o.journal.Committed())
 	if missed <= promptHistory {
 		o.audience.add(s)
-		o.replay(s, s.person, after, o.journal.committed)
+		o.replay(s, s.person, after, o.journal.Committed())
 		return
 	}
 	w := &o.catchUp[0]
@@ -55,7 +55,7 @@ func (o *owner) startFeed(s *session, after uint64) {
 // missed returns the size of a participant's events between two positions, or something over shortHistory.
 func (o *owner) missed(p *person, after, through uint64) (size int) {
 	for at := range o.feedOf(p, after, through) {
-		if size += len(o.journal.at(at).Entry); size > shortHistory {
+		if size += len(o.journal.At(at).Entry); size > shortHistory {
 			break
 		}
 	}
@@ -65,7 +65,7 @@ func (o *owner) missed(p *person, after, through uint64) (size int) {
 // advance takes a sweep one step on.
 func (o *owner) advance(w *sweep) {
 	for _, s := range slices.Concat(w.riders, w.waiting) {
-		if s.person != nil && s.position+1 < o.journal.first {
+		if s.person != nil && s.position+1 < o.journal.First() {
 			o.hangUp(s, historyGone())
 		}
 	}
@@ -77,11 +77,11 @@ func (o *owner) advance(w *sweep) {
 	}
 	w.position = slices.MinFunc(w.riders, func(a, b *session) int { return cmp.Compare(a.position, b.position) }).position
 	bytes, checks := min(max(sweepFanOut/len(w.riders), minSweepStep), maxSweepStep), maxSweepChecks
-	for ; bytes > 0 && checks > 0 && w.position < o.journal.committed; checks -= len(w.riders) {
+	for ; bytes > 0 && checks > 0 && w.position < o.journal.Committed(); checks -= len(w.riders) {
 		w.position++
 		bytes -= o.sendToRiders(w)
 	}
-	if w.position == o.journal.committed {
+	if w.position == o.journal.Committed() {
 		for _, s := range slices.DeleteFunc(w.riders, gone) {
 			s.behind = false
 			o.audience.add(s)
@@ -95,14 +95,14 @@ func (o *owner) advance(w *sweep) {
 // sendToRiders sends the event at a sweep's position to those who lack it, and returns its size if any did.
 func (o *owner) sendToRiders(w *sweep) int {
 	var to audience
-	r := o.journal.at(w.position)
+	r := o.journal.At(w.position)
 	for _, s := range w.riders {
 		if s.person == nil || s.position >= w.position {
 			continue
 		}
 		switch s.position = w.position; {
-		case !r.seenBy(s.person):
-		case o.journal.encoded(w.position) == nil:
+		case !r.SeenBy(s.person.id, s.person.grants):
+		case o.journal.Event(w.position) == nil:
 			o.hangUp(s, retiredKey())
 		default:
 			to.add(s)
@@ -111,7 +111,7 @@ func (o *owner) sendToRiders(w *sweep) int {
 	if len(to.groups) == 0 {
 		return 0
 	}
-	m := delivery(w.position, o.journal.encoded(w.position))
+	m := delivery(w.position, o.journal.Event(w.position))
 	for _, group := range to.groups {
 		m.Sessions = group.sessions
 		group.gateway.conn.Send(m)

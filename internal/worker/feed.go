@@ -94,11 +94,11 @@ func delivery(position uint64, event []byte) *clusterpb.FromWorker {
 
 // deliver puts a committed position's event in the feeds that it belongs in.
 func (o *owner) deliver(position uint64) {
-	r := o.journal.at(position)
-	if !r.shown {
+	r := o.journal.At(position)
+	if !r.Shown {
 		return
 	}
-	m := delivery(position, o.journal.encoded(position))
+	m := delivery(position, o.journal.Event(position))
 	if r.Everybody {
 		o.broadcast(m, r.Readers, o.people[r.Actor], o.crowdWait())
 		return
@@ -128,15 +128,7 @@ func (p *person) deliver(m *clusterpb.FromWorker) {
 
 // feedOf yields the positions of a participant's events, after one and through another.
 func (o *owner) feedOf(p *person, after, through uint64) iter.Seq[uint64] {
-	// The index forgets those who have left, from when that is proposed.
-	every := p.grants.GetFullFeed() || o.state.Member(p.id) == nil
-	return func(yield func(uint64) bool) {
-		for at := range o.journal.feeds.candidates(p.id, every, after, through) {
-			if o.journal.at(at).seenBy(p) && !yield(at) {
-				return
-			}
-		}
-	}
+	return o.journal.Feed(p.id, p.grants, after, through)
 }
 
 func historyGone() *signalpb.Error { return rejoin("the log no longer reaches back to that position") }
@@ -149,7 +141,7 @@ func retiredKey() *signalpb.Error {
 func (o *owner) replay(s *session, p *person, after, position uint64) {
 	sent := after
 	for at := range o.feedOf(p, after, position) {
-		event := o.journal.encoded(at)
+		event := o.journal.Event(at)
 		if event == nil {
 			o.hangUp(s, retiredKey())
 			return
@@ -166,13 +158,13 @@ func (o *owner) replay(s *session, p *person, after, position uint64) {
 // finishFeed sends somebody who left while away the rest of its feed, which
 // holds the fate of its last requests and the reason why it is out.
 func (o *owner) finishFeed(s *session, attach *clusterpb.Attach) {
-	if attach.Position+1 < o.journal.first || !o.state.Spent(attach.Secret) {
+	if attach.Position+1 < o.journal.First() || !o.state.Spent(attach.Secret) {
 		return
 	}
 	from := attach.Position
-	for position := from + 1; position <= o.journal.committed; position++ {
+	for position := from + 1; position <= o.journal.Committed(); position++ {
 		var entry logpb.Entry
-		r := o.journal.at(position)
+		r := o.journal.At(position)
 		if !r.Everybody || r.Readers || proto.Unmarshal(r.Entry, &entry) != nil || entry.GetCredentials() == nil {
 			continue
 		}

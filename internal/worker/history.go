@@ -68,10 +68,10 @@ func claimedAt(claim *logpb.Claim) time.Duration {
 
 // overgrown reports that a snapshot cannot wait for its time.
 func (h *history) overgrown(j *journal) bool {
-	kept := j.sizeAfter(0)
+	kept := j.SizeAfter(0)
 	// An earlier owner may have let the history grow further than this one would.
-	overfull := kept > max(maxKept-h.size, 0)+snapshotGrowth+maxUncommittedSize && h.position < j.committed
-	return overfull || j.sizeAfter(h.position) >= snapshotGrowth
+	overfull := kept > max(maxKept-h.size, 0)+snapshotGrowth+maxUncommittedSize && h.position < j.Committed()
+	return overfull || j.SizeAfter(h.position) >= snapshotGrowth
 }
 
 // trim drops the records that nobody needs, and then the oldest of those that do
@@ -79,10 +79,10 @@ func (h *history) overgrown(j *journal) bool {
 func (h *history) trim(j *journal, snapshot mark, n need) {
 	h.marks = append(h.marks, snapshot)
 	for ; len(h.marks) > 0 && h.marks[0].at < n.since && h.marks[0].position <= n.after; h.marks = h.marks[1:] {
-		j.dropThrough(h.marks[0].position)
+		j.DropThrough(h.marks[0].position)
 	}
-	excess := sort.Search(int(snapshot.position+1-j.first), func(i int) bool { return h.size+j.sizeAfter(j.first+uint64(i)-1) <= maxKept })
-	j.dropThrough(j.first + uint64(excess) - 1)
+	excess := sort.Search(int(snapshot.position+1-j.First()), func(i int) bool { return h.size+j.SizeAfter(j.First()+uint64(i)-1) <= maxKept })
+	j.DropThrough(j.First() + uint64(excess) - 1)
 }
 
 // snapshot replaces the store's snapshot when that is due, which bounds both
@@ -93,7 +93,7 @@ func (o *owner) snapshot() {
 	}
 	h, j, position := &o.history, o.journal, o.state.Position()
 	// An ended meeting's log no longer grows, and its history must go all the same.
-	due := o.awake >= h.due && (position != h.position || len(j.records) > 0)
+	due := o.awake >= h.due && (position != h.position || j.First() <= j.Last())
 	if !due && !h.overgrown(j) {
 		return
 	}
@@ -105,7 +105,7 @@ func (o *owner) snapshot() {
 		h.trim(j, mark{position, o.clock()}, o.neededHistory())
 		o.giveUpWebhooks()
 		o.worker.store.Send(o.shard, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Snapshot{Snapshot: &clusterpb.Snapshot{
-			Room: o.name, Epoch: o.epoch, Position: position, State: state, KeepFrom: j.first,
+			Room: o.name, Epoch: o.epoch, Position: position, State: state, KeepFrom: j.First(),
 		}}})
 	})
 }
@@ -113,7 +113,7 @@ func (o *owner) snapshot() {
 // neededHistory covers the webhooks that are owed, and everybody who may yet resume.
 func (o *owner) neededHistory() need {
 	now := o.clock()
-	n := need{since: now - historyWindow, after: o.journal.committed}
+	n := need{since: now - historyWindow, after: o.journal.Committed()}
 	if _, owed := o.webhooks.progress(); owed != 0 {
 		n.after = owed - 1
 	}

@@ -27,7 +27,7 @@ func TestAResumeFromBeforeTheHistoryIsToldToRejoin(t *testing.T) {
 		c := r.clients[0]
 		early := c.position
 		w.run(historyWindow + snapshotInterval)
-		w.until(func() bool { return r.running().journal.first > early+1 })
+		w.until(func() bool { return r.running().journal.First() > early+1 })
 		var link transcript
 		r.running().attach(&session{gateway: &gateway{conn: &link}}, &clusterpb.Attach{Participant: c.id, Secret: c.secret, Position: early})
 		if len(link.said) != 1 || link.said[0].GetClosed().GetCode() != signalpb.Error_CODE_REJOIN {

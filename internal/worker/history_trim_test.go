@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
@@ -25,15 +26,15 @@ func TestMovesDoNotPutSnapshotsOff(t *testing.T) {
 
 func TestHistoryIsKeptFromTheFirstWebhookOwed(t *testing.T) {
 	log := &logpb.Log{First: 1, Records: slices.Repeat([]*logpb.Record{{}}, 100)}
-	j, h := newJournal(log, nil), newHistory(log)
+	j, h := &journal{Writer: &room.Writer{Replica: orPanic(room.NewReplica(log, nil, room.InTurn))}}, newHistory(log)
 	for i := range uint64(9) {
 		now := time.Duration(i) * time.Minute
 		h.trim(j, mark{10 * (i + 1), now}, need{since: now - historyWindow, after: 29})
 	}
-	if j.first != 21 {
-		t.Errorf("with position 30 owed, history starts at %d", j.first)
+	if j.First() != 21 {
+		t.Errorf("with position 30 owed, history starts at %d", j.First())
 	}
-	if h.trim(j, mark{100, time.Hour}, need{since: time.Hour - historyWindow, after: 100}); j.first != 91 {
-		t.Errorf("with nothing owed, history starts at %d", j.first)
+	if h.trim(j, mark{100, time.Hour}, need{since: time.Hour - historyWindow, after: 100}); j.First() != 91 {
+		t.Errorf("with nothing owed, history starts at %d", j.First())
 	}
 }

@@ -23,7 +23,7 @@ func (o *owner) openMeeting() {
 		o.propose(o.state.Start(o.worker.name))
 	}
 	if o.state.Ended() {
-		o.sendAppend(o.journal.committed+1, nil) // The store does not keep that a room has ended.
+		o.sendAppend(o.journal.Committed()+1, nil) // The store does not keep that a room has ended.
 		o.count(o.clock())
 	}
 }
@@ -70,7 +70,7 @@ func (o *owner) ensureMeeting(s *session) bool {
 // retire has an ended meeting's log deleted once nothing depends on it. If its name
 // is wanted before that, the log is claimed again and the next meeting goes on in it.
 func (o *owner) retire() {
-	if !o.state.Ended() || o.journal.committed < o.journal.last() {
+	if !o.state.Ended() || o.journal.Committed() < o.journal.Last() {
 		return
 	}
 	owes := o.webhooks.owes()

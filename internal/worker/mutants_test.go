@@ -30,8 +30,8 @@ var mutants = []mutant{
 	// The log.
 	{"the store refuses an old epoch", "AZombieCommitsNothing", "P1|P2", []string{pendingBatchGo, " && h.epoch == w.Epoch && h.owner == w.Worker", ""}},
 	{"a repeated append is skipped", "LeadersFallWithCommitsInFlight", "P1", []string{pendingBatchGo, "known := h.end + 1 - position", "known := uint64(0)"}},
-	{"nothing is told before it commits", "AnOwnerDiesWithChangesUncommitted", "P1", []string{"worker/journal.go", "o.journal.after(func() {", "func(f func()) { f() }(func() {"}},
-	{"appends are sent again to a new leader", "LeadersFallWithCommitsInFlight", "P1|P6", []string{"worker/owner.go", "o.journal.rewind()", ""}},
+	{"nothing is told before it commits", "AnOwnerDiesWithChangesUncommitted", "P1", []string{"worker/journal.go", "\t\to.sendAppend(position, entries)\n", "o.sendAppend(position, entries)\ndefer o.committed(o.journal.Last())\n"}},
+	{"appends are sent again to a new leader", "LeadersFallWithCommitsInFlight", "P1|P6", []string{"worker/owner.go", "o.journal.Rewind()", ""}},
 	{"a Sync repairs a lost Assign", "AnAssignIsLostWithItsLeader", "P6", []string{"store/lead/ownership.go", "if !held[name] {", "if !held[name] && t.table.Room(name).End < 4 {"}},
 	{"a counter takes effect once", "RepliesAreLost", "P1", []string{"room/decide.go", " || counter <= m.Counter", ""}},
 	{"a join takes effect once", "AJoinCommitsAndItsOwnerDies", "P1", []string{"worker/sessions.go", "if o.state.Holder(secret) == 0 {", "{"}},
@@ -39,7 +39,7 @@ var mutants = []mutant{
 	{"an owner stands by its refusals", "ARetriedChangeOvertakesItsFirstAttempt", "P1", []string{"worker/sessions.go", "request.Counter > p.refused && ", ""}},
 	{"changes are refused in an outage", "AnOutageOutlastsEveryBlockAndTimeout", "P7", []string{"worker/sessions.go", "p.refused && o.expectsStore(storeHint)", "p.refused"}},
 	{"timeouts stop in an outage", "TimeoutsStopInAnOutage", "P1", []string{"worker/owner.go", "if o.storeUp() {\n\t\t// A long", "{\n\t\t// A long"}},
-	{"history outlives a snapshot", "AClientIsAwayAcrossASnapshotAndACrash", "P2", []string{"worker/history.go", "KeepFrom: j.first", "KeepFrom: position + 1"}},
+	{"history outlives a snapshot", "AClientIsAwayAcrossASnapshotAndACrash", "P2", []string{"worker/history.go", "KeepFrom: j.First()", "KeepFrom: position + 1"}},
 	{"a resume brings an idle feed up to date", "AnIdleClientIsBrieflyAwayAtEverySnapshot", "P2", []string{"worker/feed.go", "s.send(delivery(position, nil))", ""}},
 	{"a worker starts an epoch once", "AWorkerIsAssignedAnEpochThatItHasRun", "P4", []string{"worker/worker.go", "if claim.GetEpoch() <= w.started[name] {", "if false {"}},
 	{"keys commit before the handshake ends", "AnOwnerDiesBeforeItsKeysCommit", "P1", []string{"worker/people.go", "o.after(func() {\n\t\tp.keyed", "func(f func()) { f() }(func() {\n\t\tp.keyed"}},
@@ -77,9 +77,10 @@ var mutants = []mutant{
 	{"a late Assign does not set the clock", "AnAssignWaitsOutAStallWhileTheOldOwnerStillSends", "P5", []string{"worker/owner.go", "w.store.Time(w.store.For(name))", "0"}},
 
 	// Handoffs.
-	{"a preparation is continued without a gap", "AStalePreparationIsNotContinued", "P1|P2|P4", []string{"worker/prepare.go", " || assign.Prepared != p.last || rest.First != p.last+1", ""}},
-	{"a prepared successor applies the log's tail", "APreparedSuccessorAppliesWhatWasLoggedMeanwhile", "P1|P2|P4|P6", []string{"worker/prepare.go", "r.state.Continue(rest.Records,", "r.state.Continue(rest.Records[len(rest.Records)-1:],"}},
-	{"a resume finds its own private events", "SomebodyWithoutSignallingKeepsTheirPlaceThroughACrash", "P2", []string{"worker/feedindex.go", "max(x.lastPrivate[id], x.first-1)", "x.first-1"}},
+	{"a preparation is continued without a gap", "AStalePreparationIsNotContinued", "P1|P2|P4", []string{"worker/prepare.go", " || assign.Prepared != p.last || rest.First != p.last+1", "",
+		"room/replica.go", "rest.GetFirst() != r.Last()+1", "false"}},
+	{"a prepared successor applies the log's tail", "APreparedSuccessorAppliesWhatWasLoggedMeanwhile", "P1|P2|P4|P6", []string{"room/replica.go", "range rest.Records {\n", "range rest.Records {\nentries[i].Detail = nil\nentries[i].Event = nil\n"}},
+	{"a resume finds its own private events", "SomebodyWithoutSignallingKeepsTheirPlaceThroughACrash", "P2", []string{"room/feedindex.go", "max(x.lastPrivate[id], x.first-1)", "x.first-1"}},
 	{"the old owner stops before it gives", "AnOutageBeginsBeforeADrainsSuccessorHearsOfIt", "P4|P5", []string{
 		"media/plane/handoff.go", "part.cut = true", "",
 		"media/forward/handoffstate.go", "\tm.lose()\n", "",

@@ -113,7 +113,7 @@ func newOwner(w *worker, assign *clusterpb.Assign, prepared *preparation) *owner
 	})
 	o.since, o.ticked, o.storeSeen = o.clock(), o.clock(), o.clock()
 	o.post(func() {
-		if err := o.load(assign.Log, prepared); errors.Is(err, errEpochUsed) {
+		if err := o.load(assign.Log, prepared); errors.Is(err, room.ErrEpochUsed) {
 			o.release(clusterpb.Release_REASON_RECLAIM)
 		} else if err != nil {
 			o.fail(err)
@@ -185,7 +185,7 @@ func (o *owner) busy(now time.Duration) bool {
 func (o *owner) resend() {
 	switch o.phase {
 	case running:
-		o.journal.rewind()
+		o.journal.Rewind()
 		o.awaitResend()
 	case releasing:
 		o.worker.store.Send(o.shard, release(o.name, o.epoch, o.released))

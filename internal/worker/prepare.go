@@ -15,9 +15,7 @@ const preparationLife = 5 * time.Second
 
 // replica is a room's log, replayed.
 type replica struct {
-	log     *logpb.Log
-	state   *room.State
-	journal *journal
+	*room.Replica
 	history history
 }
 
@@ -40,17 +38,15 @@ func newReplica(log *logpb.Log, keys room.Sealer) (r *replica, err error) {
 			err = actor.Panicked(cause)
 		}
 	}()
-	r = &replica{log: log, journal: newJournal(log, keys), history: newHistory(log)}
-	r.state, err = room.Replay(log, sideBySide, r.journal.note)
+	r = &replica{history: newHistory(log)}
+	r.Replica, err = room.NewReplica(log, keys, sideBySide)
 	return r, err
 }
 
 // extend applies the records that directly follow the replica's.
 func (r *replica) extend(rest *logpb.Log) error {
-	r.log.Claim, r.log.Records = rest.Claim, append(r.log.Records, rest.Records...)
-	r.journal.extend(rest.Records)
 	r.history.extend(rest)
-	return r.state.Continue(rest.Records, sideBySide, r.journal.note)
+	return r.Follow(rest)
 }
 
 // complete returns the replica through an Assign's claim. Without a preparation, rest is the whole log.

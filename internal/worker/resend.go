@@ -58,7 +58,7 @@ func (q *resendQueue) release() {
 // awaitResend holds the uncommitted entries back until it is their turn.
 // Newer ones wait with them, since the store takes a room's entries only in order.
 func (o *owner) awaitResend() {
-	size := o.journal.sizeAfter(o.journal.committed)
+	size := o.journal.SizeAfter(o.journal.Committed())
 	if size == 0 || o.resending {
 		return
 	}

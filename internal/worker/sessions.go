@@ -112,9 +112,9 @@ func (o *owner) attach(s *session, attach *clusterpb.Attach) {
 		o.turnAway(s, attach.Secret)
 	case attach.Position < p.joinedAt:
 		o.hangUp(s, &signalpb.Error{Code: signalpb.Error_CODE_INVALID, Message: "the position is from before the join"})
-	case attach.Position > o.journal.committed:
+	case attach.Position > o.journal.Committed():
 		o.hangUp(s, &signalpb.Error{Code: signalpb.Error_CODE_INVALID, Message: "the position is past the end of the log"})
-	case attach.Position+1 < o.journal.first:
+	case attach.Position+1 < o.journal.First():
 		o.hangUp(s, historyGone())
 	case p.lacksSSRC(attach.Ssrcs):
 		// The Route must not take the client back, so the partition rotates first.
@@ -227,7 +227,7 @@ func (o *owner) request(s *session, request *signalpb.Request, storeHint bool) {
 		return
 	}
 	j := o.journal
-	backlog := j.last()-j.committed >= maxUncommitted || j.sizeAfter(j.committed) >= maxUncommittedSize
+	backlog := j.Last()-j.Committed() >= maxUncommitted || j.SizeAfter(j.Committed()) >= maxUncommittedSize
 	if request.Counter > p.refused && o.expectsStore(storeHint) && !backlog {
 		o.charge(&p.allowance, entry)
 		o.propose(entry)
@@ -278,8 +278,8 @@ func (p *person) tell(m *clusterpb.FromWorker) {
 // the rest of its feed, with the fate of its requests and the reason, if that is within most bytes.
 func (o *owner) hangUpOn(p *person, why string, most int) {
 	for _, s := range slices.Clone(p.sessions) {
-		if s.behind && s.position+1 >= o.journal.first && o.missed(p, s.position, o.journal.committed) <= most {
-			o.replay(s, p, s.position, o.journal.committed)
+		if s.behind && s.position+1 >= o.journal.First() && o.missed(p, s.position, o.journal.Committed()) <= most {
+			o.replay(s, p, s.position, o.journal.Committed())
 		}
 		o.hangUp(s, &signalpb.Error{Code: signalpb.Error_CODE_GONE, Message: why})
 	}

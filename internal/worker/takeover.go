@@ -1,7 +1,6 @@
 package worker
 
 import (
-	"errors"
 	"fmt"
 	"time"
 
@@ -11,16 +10,9 @@ import (
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
-// errEpochUsed means that the log has entries under this epoch, so some owner
-// has begun its blocks.
-var errEpochUsed = errors.New("the epoch has been run before")
-
 // load is the one takeover path. It serves a new room, a crash and a drain;
 // a drain differs only in waiting for a handoff state in place of beginning new blocks.
 func (o *owner) load(log *logpb.Log, prepared *preparation) error {
-	if n := len(log.Records); n == 0 || log.Records[n-1].GetClaim().GetEpoch() != o.epoch {
-		return errEpochUsed
-	}
 	drained := log.Claim.Cause == logpb.Claim_CAUSE_DRAINED
 	if drained {
 		o.worker.handoffLinks.open(log.Claim.Previous) // If it is not open yet, it is dialled meanwhile.
@@ -29,11 +21,15 @@ func (o *owner) load(log *logpb.Log, prepared *preparation) error {
 	if err != nil {
 		return err
 	}
-	log, o.state, o.journal, o.history = loaded.log, loaded.state, loaded.journal, loaded.history
+	writer, err := loaded.Promote(room.Epoch(o.epoch))
+	if err != nil {
+		return err
+	}
+	o.state, o.journal, o.history = writer.State(), &journal{Writer: writer}, loaded.history
 	if version := o.state.Settings().GetVersion(); version > room.Version {
 		return fmt.Errorf("the room needs version %d, and this worker has %d", version, room.Version)
 	}
-	if err := o.startWebhooks(log); err != nil {
+	if err := o.startWebhooks(&logpb.Log{Room: o.name, Claim: log.Claim, First: writer.First(), Records: writer.Records(writer.Last())}); err != nil {
 		return err
 	}
 	o.handoff.claim = log.Claim
@@ -103,7 +99,7 @@ func (o *owner) begin() {
 	takeoverSeconds.WithLabelValues(o.handoff.cause).Observe(loading.Seconds())
 	if claim.Previous != nil {
 		o.log.Info("room taken over", "from", claim.Previous.Name, "cause", o.handoff.cause, "participants", len(o.people),
-			"log_kib", (o.history.size+o.journal.sizeAfter(0))>>10, "assign_to_running", loading.Round(100*time.Microsecond),
+			"log_kib", (o.history.size+o.journal.SizeAfter(0))>>10, "assign_to_running", loading.Round(100*time.Microsecond),
 			"claim_to_running", (o.clock() - time.Duration(claim.TimeUs)*time.Microsecond).Round(100*time.Microsecond))
 	}
 }

@@ -57,8 +57,8 @@ func (h *webhooks) lost() uint64 {
 
 // giveUpWebhooks drops the events that the log has had to trim.
 func (o *owner) giveUpWebhooks() {
-	if _, owed := o.webhooks.progress(); owed != 0 && owed < o.journal.first {
-		o.webhooks.queue.GiveUp(o.journal.first)
+	if _, owed := o.webhooks.progress(); owed != 0 && owed < o.journal.First() {
+		o.webhooks.queue.GiveUp(o.journal.First())
 		o.noteWebhooks()
 	}
 }

@@ -165,7 +165,7 @@ func (w *worker) fromStore(shard int, m *clusterpb.FromStore) {
 		w.resends[shard].advance(true, w.now())
 		for _, ack := range kind.Acks.Acks {
 			if o := w.owner(ack.Room, ack.Epoch); o != nil {
-				o.postBrief(func() { o.journal.commit(ack.Position) })
+				o.postBrief(func() { o.committed(ack.Position) })
 			}
 		}
 	}

@@ -1,4 +1,4 @@
-package worker
+package room
 
 import (
 	"iter"
@@ -17,19 +17,19 @@ type feedIndex struct {
 }
 
 // add takes the next position. If somebody left there, that is who.
-func (x *feedIndex) add(position uint64, r *record, left uint32) {
+func (x *feedIndex) add(position uint64, r *Record, left uint32) {
 	if x.first == 0 {
 		x.first, x.lastPrivate = position, map[uint32]uint64{}
 	}
 	switch {
 	case r.Everybody:
 		x.public = append(x.public, position)
-		delete(x.lastPrivate, left)
-	case r.shown:
+	case r.Shown:
 		if x.lastPrivate[r.Actor] = position; r.Other != 0 {
 			x.lastPrivate[r.Other] = position
 		}
 	}
+	delete(x.lastPrivate, left)
 }
 
 func (x *feedIndex) dropThrough(position uint64) {

@@ -1,0 +1,76 @@
+package room
+
+import (
+	"iter"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/proto/logpb"
+)
+
+// Writer is the replica of a room's owner. It applies an entry when it proposes it, so that the
+// next change is decided against it. Its entries commit in order or it is fenced, so none is ever taken back.
+type Writer struct {
+	*Replica
+	// The log is committed through one position, and sent to the store through another.
+	committed, sent uint64
+	// proposals are those after committed.
+	proposals []Proposal
+}
+
+// Proposal is an entry, with its position and the time at which it was proposed.
+type Proposal struct {
+	*logpb.Entry
+	Position uint64
+	At       time.Duration
+}
+
+// Committed is the last position that the store has confirmed.
+func (w *Writer) Committed() uint64 { return w.committed }
+
+// Propose adds an entry to the log, and fills in its position and time.
+func (w *Writer) Propose(entry *logpb.Entry, now time.Duration) error {
+	position := w.Last() + 1
+	if NeedsTime(entry) {
+		entry.TimeUs = now.Microseconds()
+	}
+	record, err := w.state.encode(w.room, position, entry, w.keys)
+	if err != nil {
+		return err
+	}
+	w.apply(record, unshared(entry))
+	w.proposals = append(w.proposals, Proposal{entry, position, now})
+	if entry.Event != nil {
+		entry.Event.Position = position
+		w.At(position).event, err = proto.Marshal(entry.Event)
+	}
+	return err
+}
+
+// Commit yields the proposals through a position that the store has confirmed.
+// While the caller handles one, the log is committed through just that one.
+func (w *Writer) Commit(through uint64) iter.Seq[Proposal] {
+	return func(yield func(Proposal) bool) {
+		for len(w.proposals) > 0 && w.committed < through {
+			next := w.proposals[0]
+			w.proposals[0], w.proposals = Proposal{}, w.proposals[1:]
+			if w.committed++; !yield(next) {
+				return
+			}
+		}
+	}
+}
+
+// Unsent returns about size bytes of the entries that are yet to be sent, and the position of the first.
+func (w *Writer) Unsent(size int) (position uint64, entries [][]byte) {
+	w.sent = max(w.sent, w.committed)
+	for position = w.sent + 1; w.sent < w.Last() && size > 0; w.sent++ {
+		entry := w.At(w.sent + 1).Entry
+		entries, size = append(entries, entry), size-len(entry)
+	}
+	return position, entries
+}
+
+// Rewind has every uncommitted entry sent again.
+func (w *Writer) Rewind() { w.sent = w.committed }
