@@ -61,7 +61,7 @@ func (t *Term) sendStandbys(plan []placement.Standby) {
 // send reports whether the room was needed, and fitted the budget.
 func (s *standbys) send(to *subscriber, room *roomlog.Room, now time.Time, clock int64) bool {
 	last, epoch := s.sent[room.Name], room.Claim.GetEpoch()
-	if last.to == to && last.epoch == epoch && now.Sub(last.at) < standbyFresh || !s.budget.AllowN(now, room.Size()) {
+	if last.to == to && last.epoch == epoch && now.Sub(last.at) < standbyFresh || !s.budget.AllowN(now, room.Size()-room.HistorySize()) {
 		return false
 	}
 	s.sent[room.Name] = standby{to, epoch, room.End, now}
@@ -81,6 +81,7 @@ func (s *standbys) take(move placement.Move, to *subscriber, from *logpb.Claim, 
 }
 
 func (s *subscriber) prepare(room *roomlog.Room, clock int64, standby bool) {
-	prepare := &clusterpb.Prepare{Log: room.Log(0, true), TimeUs: clock, Standby: standby}
+	prepare := &clusterpb.Prepare{TimeUs: clock, Standby: standby}
+	prepare.Log, prepare.HistoryFrom = logToLoad(s.hello, room)
 	s.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Prepare{Prepare: prepare}})
 }
