@@ -35,7 +35,12 @@ func (s *State) Claim(claim *logpb.Claim) {
 
 // NeedsTime reports whether an entry must carry the room's clock when it is added.
 func NeedsTime(entry *logpb.Entry) bool {
-	return entry.Command != 0 || entry.Event.GetMoved() != nil || entry.Event.GetLeft().GetReason() == signalpb.Leave_REASON_REMOVED
+	switch entry.Event.GetKind().(type) {
+	case *signalpb.Event_Moved, *signalpb.Event_Ended, *signalpb.Event_Joined, *signalpb.Event_Left,
+		*signalpb.Event_Published, *signalpb.Event_Unpublished, *signalpb.Event_Granted, *signalpb.Event_Guest:
+		return true
+	}
+	return entry.Command != 0
 }
 
 // Add applies the log's next entry, and never changes it.
@@ -77,7 +82,7 @@ func (s *State) absorb(entry *logpb.Entry) {
 			m.SealedKeys, m.Claims = detail.Keys.Sealed, 0
 			m.Progress = &logpb.Progress{
 				Participant: detail.Keys.Participant, KeyedAt: s.position,
-				Slots: index.Initial(s.settings, min(m.Credentials.GetTransport().GetVideoSlots(), MaxVideoSlots), detail.Keys.TimeUs),
+				Slots: index.Initial(s.settings, Slots(m.Credentials.GetTransport()), detail.Keys.TimeUs),
 			}
 		}
 	case *logpb.Entry_Checkpoint:
@@ -94,24 +99,17 @@ func (s *State) absorb(entry *logpb.Entry) {
 func (s *State) happen(event *signalpb.Event, entry *logpb.Entry) {
 	switch kind := event.Kind.(type) {
 	case *signalpb.Event_Joined:
-		s.lastID = kind.Joined.Id
-		former := s.formers.take(kind.Joined.Identity)
-		s.add(&logpb.Member{
-			Participant: kind.Joined, Credentials: entry.GetCredentials(), JoinedAt: s.position,
-			AdminKeys: slices.Sorted(maps.Keys(former.GetAdminAttributes())), AdminSetUs: former.GetAdminSetUs(),
-		})
+		s.applyJoin(kind.Joined, entry)
 	case *signalpb.Event_Left:
-		// Older builds logged no time, and their removals kept nobody out.
-		if kind.Left.Reason == signalpb.Leave_REASON_REMOVED && entry.TimeUs != 0 {
-			s.removals.add(kind.Left.Identity, s.members[kind.Left.Participant].GetCredentials(), entry.TimeUs)
-		}
-		leaver := s.members[kind.Left.Participant]
-		s.remove(kind.Left.Participant)
-		if former := s.formers.find(kind.Left.Identity); former != nil && kind.Left.Reason == signalpb.Leave_REASON_TIMED_OUT {
-			former.TimedOut = hashStart(leaver.GetCredentials().GetSecretHash())
-		}
+		s.applyLeave(kind.Left, entry)
+	case *signalpb.Event_Granted:
+		s.applyGrants(kind.Granted, entry)
+	case *signalpb.Event_Policy:
+		s.entrance.policy = kind.Policy
+	case *signalpb.Event_Guest:
+		s.applyGuest(kind.Guest, entry)
 	case *signalpb.Event_Barred:
-		s.removals.add(kind.Barred.Identity, s.formers.find(kind.Barred.Identity), entry.TimeUs)
+		s.bar(kind.Barred.Identity, s.formers.find(kind.Barred.Identity), entry.TimeUs)
 	case *signalpb.Event_Readmitted:
 		delete(s.removals, kind.Readmitted.Identity)
 	case *signalpb.Event_Published:
@@ -153,8 +151,33 @@ func (s *State) happen(event *signalpb.Event, entry *logpb.Entry) {
 			proto.Merge(credentials, m.Credentials)
 			credentials.Transport, m.Credentials = transport, credentials
 			m.TransportCounter, m.SealedKeys, m.Progress = event.Counter, nil, nil
-			dropSubscriptions(m, func(old *signalpb.Subscription) bool { return old.Slot >= transport.GetVideoSlots() })
+			dropSubscriptions(m, func(old *signalpb.Subscription) bool { return !fits(transport, old.Slot, s.tracks[old.Track]) })
 		}
+	}
+}
+
+func (s *State) applyJoin(who *signalpb.Participant, entry *logpb.Entry) {
+	s.lastID = who.Id
+	s.entrance.drop(who.Identity)
+	former, credentials := s.formers.take(who.Identity), entry.GetCredentials()
+	s.add(&logpb.Member{
+		Participant: who, Credentials: credentials, JoinedAt: s.position, Override: credentials.GetOverride(),
+		AdminKeys: slices.Sorted(maps.Keys(former.GetAdminAttributes())), AdminSetUs: former.GetAdminSetUs(),
+	})
+	if entry.TimeUs != 0 {
+		s.issuerAheadUs = max(s.issuerAheadUs, credentials.GetIssuedUs()-entry.TimeUs)
+	}
+}
+
+func (s *State) applyLeave(left *signalpb.Leave, entry *logpb.Entry) {
+	held := s.members[left.Participant].GetCredentials()
+	s.remove(left.Participant)
+	switch former := s.formers.find(left.Identity); {
+	// Older builds logged no time, and their removals kept nobody out.
+	case left.Reason == signalpb.Leave_REASON_REMOVED && entry.TimeUs != 0:
+		s.bar(left.Identity, held, entry.TimeUs)
+	case left.Reason == signalpb.Leave_REASON_TIMED_OUT && former != nil:
+		former.TimedOut = hashStart(held.GetSecretHash())
 	}
 }
 
@@ -173,6 +196,9 @@ func (s *State) remove(id uint32) {
 	}
 	s.formers.add(m)
 	delete(s.members, id)
+	if Hidden(m.Participant) {
+		s.entrance.hidden--
+	}
 	delete(s.byIdentity, m.Participant.GetIdentity())
 	delete(s.bySecret, string(m.Credentials.GetSecretHash()))
 	s.departed = append(s.departed[max(0, len(s.departed)+1-rememberedDepartures):], hashStart(m.Credentials.GetSecretHash()))

@@ -127,6 +127,8 @@ func about(id uint32, change *signalpb.Change) *signalpb.Change {
 		kind.Leave.Participant = id
 	case *signalpb.Change_Attributes:
 		kind.Attributes.Participant = id
+	case *signalpb.Change_Grants:
+		kind.Grants.Participant = id
 	case *signalpb.Change_Message:
 		kind.Message.To = id
 	}

@@ -1,6 +1,7 @@
 package room
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -45,7 +46,8 @@ func hashStart(hash []byte) uint64 {
 func (s *State) Holder(secret []byte) uint32 { return s.bySecret[string(HashSecret(secret))] }
 
 // Admit returns the entries that let somebody in. The first of two removes an
-// earlier participant of the same identity.
+// earlier participant of the same identity. For somebody who must wait they only
+// list a guest, so that the secret still has no Holder: ask again after a change.
 func (s *State) Admit(secret []byte, admission *clusterpb.Admission) ([]*logpb.Entry, *signalpb.Error) {
 	if len(secret) != SecretSize {
 		return nil, refuse(signalpb.Error_CODE_INVALID, "the secret must have %d bytes", SecretSize)
@@ -61,6 +63,16 @@ func (s *State) Admit(secret []byte, admission *clusterpb.Admission) ([]*logpb.E
 	if s.Spent(secret) {
 		return nil, refuse(signalpb.Error_CODE_REJOIN, "the participant that joined with this secret has left")
 	}
+	if usesRoles(admission.Grants) && s.needsRoles() != nil {
+		return nil, s.needsRoles()
+	}
+	former := s.lastStay(who.Identity)
+	grants, override := carriedGrants(former, admission)
+	if wait, refusal := s.screen(who.Identity, grants, former); refusal != nil {
+		return nil, refusal
+	} else if wait {
+		return s.enterWaitingRoom(admission)
+	}
 	var entries []*logpb.Entry
 	if earlier := s.byIdentity[who.Identity]; earlier != 0 {
 		entries = append(entries, s.Dismiss(earlier, signalpb.Leave_REASON_REPLACED))
@@ -68,12 +80,12 @@ func (s *State) Admit(secret []byte, admission *clusterpb.Admission) ([]*logpb.E
 		return nil, refuse(signalpb.Error_CODE_LIMIT, "the room is at its limit of %d participants", MaxParticipants)
 	}
 	credentials := &logpb.Credentials{
-		SecretHash: HashSecret(secret), Grants: admission.Grants, Transport: admission.Transport,
+		SecretHash: HashSecret(secret), Grants: grants, Override: override, Transport: s.usable(admission.Transport),
 		IssuedUs: admission.IssuedUs, ExpiresUs: admission.ExpiresUs, SignedKeys: slices.Sorted(maps.Keys(who.Attributes)),
 	}
-	who.Id = s.lastID + 1
+	who.Id, who.Grants = s.lastID+1, cmp.Or(grants, &signalpb.Grants{})
 	// An empty value only reserves its key, so the merge drops it.
-	who.Attributes = merged(who.Attributes, s.carriedOver(who, admission.IssuedUs))
+	who.Attributes = merged(who.Attributes, carriedAttributes(former, who, admission.IssuedUs))
 	if err := checkAttributes(who.Attributes); err != nil {
 		return nil, refuse(signalpb.Error_CODE_LIMIT, "with those that the admin API set, %v", err)
 	}
@@ -85,8 +97,8 @@ func (s *State) Admit(secret []byte, admission *clusterpb.Admission) ([]*logpb.E
 
 // Dismiss returns the entry that removes a participant.
 func (s *State) Dismiss(id uint32, reason signalpb.Leave_Reason) *logpb.Entry {
-	left := &signalpb.Leave{Participant: id, Reason: reason, Identity: s.members[id].GetParticipant().GetIdentity()}
-	held := s.members[id].GetCredentials()
+	who, held := s.members[id].GetParticipant(), s.members[id].GetCredentials()
+	left := &signalpb.Leave{Participant: id, Reason: reason, Identity: who.GetIdentity(), Hidden: Hidden(who)}
 	return &logpb.Entry{
 		Event:  &signalpb.Event{Kind: &signalpb.Event_Left{Left: left}},
 		Detail: &logpb.Entry_Credentials{Credentials: &logpb.Credentials{SecretHash: held.GetSecretHash(), Grants: held.GetGrants()}},
@@ -171,6 +183,12 @@ func (d decision) validate(change *signalpb.Change) *signalpb.Error {
 		return needs(d.grants.GetModerate(), "moderate")
 	case *signalpb.Change_Readmit:
 		return d.readmit(kind.Readmit)
+	case *signalpb.Change_Grants:
+		return d.setGrants(kind.Grants)
+	case *signalpb.Change_Policy:
+		return d.setPolicy(kind.Policy)
+	case *signalpb.Change_Admit:
+		return d.admit(kind.Admit)
 	}
 	return refuse(signalpb.Error_CODE_INVALID, "the change is empty, or of a kind that this worker does not know")
 }
@@ -181,6 +199,9 @@ func (d decision) publish(track *signalpb.Track) *signalpb.Error {
 	}
 	if err := checkTrack(track, d.actor.Credentials.Transport); err != nil {
 		return refuse(signalpb.Error_CODE_INVALID, "%v", err)
+	}
+	if !mayHave(d.grants, track) {
+		return mayUnmute(d.grants, track.Source)
 	}
 	for _, other := range d.tracksOf[d.self] {
 		if d.tracks[other].Mid == track.Mid {
@@ -200,11 +221,15 @@ func (d decision) mute(mute *signalpb.Mute) *signalpb.Error {
 	if refusal := d.mayTouchTrack(mute.GetTrack()); refusal != nil {
 		return refusal
 	}
-	if !mute.Muted && d.tracks[mute.Track].Participant != d.self {
-		return refuse(signalpb.Error_CODE_FORBIDDEN, "only its publisher may unmute a track")
-	}
 	d.entry.Event.Kind = &signalpb.Event_Muted{Muted: mute}
-	return nil
+	switch track := d.tracks[mute.Track]; {
+	case mute.Muted:
+		return nil
+	case track.Participant != d.self:
+		return refuse(signalpb.Error_CODE_FORBIDDEN, "only its publisher may unmute a track")
+	default:
+		return mayUnmute(d.grants, track.Source)
+	}
 }
 
 func (d decision) subscribe(sub *signalpb.Subscription) *signalpb.Error {
@@ -212,8 +237,8 @@ func (d decision) subscribe(sub *signalpb.Subscription) *signalpb.Error {
 		return refusal
 	}
 	transport := d.actor.Credentials.Transport
-	if sub.GetSlot() >= transport.VideoSlots {
-		return refuse(signalpb.Error_CODE_INVALID, "there is no slot %d: the transport has %d", sub.GetSlot(), transport.VideoSlots)
+	if sub.GetSlot() >= Slots(transport) {
+		return refuse(signalpb.Error_CODE_INVALID, "there is no slot %d: the transport has %d", sub.GetSlot(), Slots(transport))
 	}
 	d.entry.Event.Kind = &signalpb.Event_Subscribed{Subscribed: sub}
 	if sub.Track == 0 {
@@ -223,8 +248,8 @@ func (d decision) subscribe(sub *signalpb.Subscription) *signalpb.Error {
 	if track == nil {
 		return refuse(signalpb.Error_CODE_NOT_FOUND, "there is no track %d", sub.Track)
 	}
-	if track.Codec == signalpb.Codec_CODEC_OPUS {
-		return refuse(signalpb.Error_CODE_INVALID, "track %d is audio, which needs no subscription", sub.Track)
+	if !fits(transport, sub.Slot, track) {
+		return refuse(signalpb.Error_CODE_INVALID, "track %d is %v, and of the transport's slots the first %d are for video and the rest for audio", sub.Track, track.Codec, transport.VideoSlots)
 	}
 	if payloadType, _ := media.PayloadTypes(transport, track.Codec); payloadType == 0 {
 		return refuse(signalpb.Error_CODE_INVALID, "track %d is %v, which the transport cannot receive", sub.Track, track.Codec)
@@ -269,13 +294,13 @@ func (d decision) reconnect(transport *signalpb.Transport) *signalpb.Error {
 		return refuse(signalpb.Error_CODE_INVALID, "%v", err)
 	}
 	d.entry.Event.Kind = &signalpb.Event_Reconnected{Reconnected: &signalpb.Reconnected{}}
-	d.entry.Detail = &logpb.Entry_Transport{Transport: transport}
+	d.entry.Detail = &logpb.Entry_Transport{Transport: d.usable(transport)}
 	return nil
 }
 
 func (d decision) attributes(change *signalpb.Attributes) *signalpb.Error {
 	id, refusal := d.subject(change.GetParticipant())
-	if refusal != nil {
+	if refusal = cmp.Or(refusal, d.notHidden(id)); refusal != nil {
 		return refusal
 	}
 	for _, set := range []map[string]string{change.GetValues(), merged(d.members[id].Participant.Attributes, change.GetValues())} {
@@ -309,7 +334,8 @@ func (d decision) subject(id uint32) (uint32, *signalpb.Error) {
 	if id == 0 {
 		id = d.self
 	}
-	if d.members[id] == nil {
+	// Only the admin API, and a hidden participant itself, can reach one.
+	if m := d.members[id]; m == nil || Hidden(m.Participant) && d.actor != nil && id != d.self {
 		return id, refuse(signalpb.Error_CODE_NOT_FOUND, "there is no participant %d", id)
 	}
 	return id, needs(id == d.self || d.grants.GetModerate(), "moderate")

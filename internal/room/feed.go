@@ -49,8 +49,14 @@ type Audience struct {
 func AudienceOf(event *signalpb.Event) Audience {
 	a := Audience{Everybody: true, Actor: event.GetActor()}
 	switch kind := event.GetKind().(type) {
-	case *signalpb.Event_Subscribed, *signalpb.Event_Reconnected, *signalpb.Event_Rejected, *signalpb.Event_Readmitted, *signalpb.Event_Barred:
+	case *signalpb.Event_Subscribed, *signalpb.Event_Reconnected, *signalpb.Event_Rejected, *signalpb.Event_Readmitted, *signalpb.Event_Barred, *signalpb.Event_Guest:
 		a.Everybody = false
+	case *signalpb.Event_Joined:
+		a.Everybody = !Hidden(kind.Joined)
+	case *signalpb.Event_Left:
+		if kind.Left.Hidden {
+			a.Everybody, a.Other = false, kind.Left.Participant
+		}
 	case *signalpb.Event_Message:
 		a.Everybody, a.Other = kind.Message.To == 0, kind.Message.To
 		a.Readers = a.Everybody

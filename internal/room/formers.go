@@ -15,7 +15,7 @@ type formers []*logpb.Former
 func formerOf(m *logpb.Member) *logpb.Former {
 	f := &logpb.Former{
 		Identity: m.Participant.GetIdentity(), IssuedUs: m.Credentials.GetIssuedUs(), ExpiresUs: m.Credentials.GetExpiresUs(),
-		AdminAttributes: map[string]string{}, AdminSetUs: m.AdminSetUs,
+		AdminAttributes: map[string]string{}, AdminSetUs: m.AdminSetUs, Override: m.Override,
 	}
 	for _, key := range m.AdminKeys {
 		f.AdminAttributes[key] = m.Participant.Attributes[key]
@@ -25,7 +25,7 @@ func formerOf(m *logpb.Member) *logpb.Former {
 
 func (f *formers) add(m *logpb.Member) {
 	// Older builds logged nothing of the token.
-	if m.Credentials.GetExpiresUs() != 0 || len(m.AdminKeys) > 0 {
+	if m.Credentials.GetExpiresUs() != 0 || len(m.AdminKeys) > 0 || m.Override != nil {
 		*f = append((*f)[max(0, len(*f)+1-rememberedDepartures):], formerOf(m))
 	}
 }
@@ -51,13 +51,17 @@ func (f *formers) take(identity string) (former *logpb.Former) {
 	return former
 }
 
-// carriedOver returns the attributes that the admin API gave an identity before this
-// join. A token that was issued since then has the last word on its own keys.
-func (s *State) carriedOver(who *signalpb.Participant, issuedUs int64) map[string]string {
-	former := s.formers.find(who.Identity)
-	if earlier := s.Identified(who.Identity); earlier != nil {
-		former = formerOf(earlier)
+// lastStay returns what holds for an identity that is in the meeting or has been, or else nil.
+func (s *State) lastStay(identity string) *logpb.Former {
+	if m := s.Identified(identity); m != nil {
+		return formerOf(m)
 	}
+	return s.formers.find(identity)
+}
+
+// carriedAttributes returns those that the admin API gave an identity before this
+// join. A token that was issued since then has the last word on its own keys.
+func carriedAttributes(former *logpb.Former, who *signalpb.Participant, issuedUs int64) map[string]string {
 	carried := maps.Clone(former.GetAdminAttributes())
 	maps.DeleteFunc(carried, func(key, _ string) bool {
 		_, signed := who.Attributes[key]

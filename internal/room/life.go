@@ -99,13 +99,14 @@ func (s *State) endMeeting(reason signalpb.End_Reason) {
 func (s *State) startMeeting(nowUs int64) {
 	s.meeting.life, s.meeting.ended = Life(s.epoch), false
 	if !s.Continues() {
-		s.metadata = ""
+		s.metadata, s.entrance.policy = "", nil
 		s.removals.expire(nowUs)
 	}
 }
 
 func (s *State) dropEverybody() {
 	s.roster.current = false
+	s.entrance = entrance{policy: s.entrance.policy}
 	clear(s.members)
 	clear(s.tracks)
 	clear(s.tracksOf)

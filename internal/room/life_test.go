@@ -103,7 +103,7 @@ func TestCommandsWithoutAKeyDoNotPushOutOneWithAKey(t *testing.T) {
 func TestRemovalsAreBounded(t *testing.T) {
 	s := meeting()
 	for i := range MaxRemovals {
-		s.removals.add(fmt.Sprint(i), &logpb.Credentials{}, 1)
+		s.bar(fmt.Sprint(i), &logpb.Credentials{}, 1)
 	}
 	remove := parse(`leave {participant: 3}`)
 	if ask(s, moderator, remove) != limit || ask(s, moderator, parse(`readmit {identity: "0"}`)) != accepted || ask(s, moderator, remove) != accepted {

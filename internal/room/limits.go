@@ -25,6 +25,7 @@ const (
 	MaxAudioSlots   = 32              // Besides those of the loudest talkers.
 	MaxTracks       = media.MaxTracks // For each participant.
 	MaxLayers       = media.MaxLayers
+	MaxGuests       = 500 // In the waiting room.
 	MaxRemovals     = 10000
 	MaxLabel        = media.MaxLabel
 	MaxInbound      = media.MaxInbound
@@ -36,6 +37,11 @@ const (
 // Slots returns how many slots a transport fills by subscription: video, and then audio.
 func Slots(t *signalpb.Transport) uint32 {
 	return min(t.GetVideoSlots(), MaxVideoSlots) + min(t.GetAudioSlots(), MaxAudioSlots)
+}
+
+// fits reports whether a transport has a slot, and that slot is of a track's kind.
+func fits(t *signalpb.Transport, slot uint32, track *signalpb.Track) bool {
+	return slot < Slots(t) && (slot >= t.GetVideoSlots()) == (track.GetCodec() == signalpb.Codec_CODEC_OPUS)
 }
 
 // CheckName says why a room cannot have this name, if it cannot.
@@ -81,6 +87,8 @@ func checkTransport(t *signalpb.Transport) error {
 		return errors.New("the transport needs a SHA-256 fingerprint of 32 bytes")
 	case t.VideoSlots > MaxVideoSlots:
 		return fmt.Errorf("%d video slots are over the limit of %d", t.VideoSlots, MaxVideoSlots)
+	case t.AudioSlots > MaxAudioSlots:
+		return fmt.Errorf("%d audio slots are over the limit of %d", t.AudioSlots, MaxAudioSlots)
 	}
 	// RFC 5761 section 4: payload types from 64 to 95 would read as RTCP.
 	if !distinct(func(n uint32) bool { return n < 64 || n > 95 && n < 128 },
@@ -88,7 +96,7 @@ func checkTransport(t *signalpb.Transport) error {
 		return errors.New("payload types must differ, and lie in 1 to 63 or 96 to 127")
 	}
 	if !distinct(func(n uint32) bool { return n <= 14 },
-		t.MidExtension, t.RidExtension, t.RepairedRidExtension, t.AudioLevelExtension, t.TransportSequenceExtension) {
+		t.MidExtension, t.RidExtension, t.RepairedRidExtension, t.AudioLevelExtension, t.TransportSequenceExtension, t.OrientationExtension) {
 		return errors.New("header extension ids must differ, and lie in 1 to 14")
 	}
 	return nil
@@ -107,7 +115,7 @@ func distinct(valid func(uint32) bool, numbers ...uint32) bool {
 }
 
 func checkTrack(track *signalpb.Track, t *signalpb.Transport) error {
-	audio := track.Source == signalpb.Source_SOURCE_MICROPHONE
+	audio := track.Source == signalpb.Source_SOURCE_MICROPHONE || track.Source == signalpb.Source_SOURCE_SCREEN_AUDIO
 	video := track.Source == signalpb.Source_SOURCE_CAMERA || track.Source == signalpb.Source_SOURCE_SCREEN
 	payloadType, _ := media.PayloadTypes(t, track.Codec)
 	switch {

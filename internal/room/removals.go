@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
@@ -24,12 +26,18 @@ type heldToken interface {
 // Removed returns the identities that a removal holds against, sorted.
 func (s *State) Removed() []string { return slices.Sorted(maps.Keys(s.removals)) }
 
-func (r removals) add(identity string, held heldToken, nowUs int64) {
-	// The issuer's clock may be ahead of the room's, and the token in use must be barred all the same.
+// bar keeps an identity's present tokens out, and forgets the role that it had.
+func (s *State) bar(identity string, held heldToken, nowUs int64) {
+	// Tokens are dated by the app's clock. One that was signed a moment ago may seem to be from the future.
+	r := s.removals
 	r[identity] = &logpb.Removal{
 		Identity:  identity,
-		CutoffUs:  max(nowUs, held.GetIssuedUs(), r[identity].GetCutoffUs()),
+		CutoffUs:  max(nowUs+s.issuerAheadUs, held.GetIssuedUs(), r[identity].GetCutoffUs()),
 		ExpiresUs: max(min(held.GetExpiresUs(), nowUs+maxRemovalAfterEnd.Microseconds()), r[identity].GetExpiresUs()),
+	}
+	if i := s.formers.index(identity); i >= 0 {
+		s.formers[i] = proto.CloneOf(s.formers[i])
+		s.formers[i].Removed, s.formers[i].Override = true, nil
 	}
 }
 

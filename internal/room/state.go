@@ -34,8 +34,11 @@ type State struct {
 	removals     removals
 	departed     []uint64
 	formers      formers
-	members      map[uint32]*logpb.Member
-	tracks       map[uint32]*signalpb.Track
+	entrance     entrance
+	// issuerAheadUs is how far the app's clock is known to run ahead of the room's.
+	issuerAheadUs int64
+	members       map[uint32]*logpb.Member
+	tracks        map[uint32]*signalpb.Track
 
 	byIdentity map[string]uint32
 	bySecret   map[string]uint32
@@ -53,6 +56,7 @@ func restore(from *logpb.State) *State {
 		meeting: succession{
 			life: Life(from.Life), ended: from.Ended, endedIn: Epoch(from.EndedIn), endReason: from.EndReason, interrupted: from.Interrupted,
 		},
+		entrance: entrance{policy: from.Policy, guests: from.Guests}, issuerAheadUs: from.IssuerAheadUs,
 		commands: commandMemory{byID: map[uint64]*logpb.Command{}, repeatableUntilUs: from.RepeatableUntilUs}, removals: removals{},
 		members: map[uint32]*logpb.Member{}, tracks: map[uint32]*signalpb.Track{},
 		byIdentity: map[string]uint32{}, bySecret: map[string]uint32{},
@@ -82,6 +86,7 @@ func (s *State) Snapshot() *logpb.State {
 		Life: uint64(s.meeting.life), Ended: s.meeting.ended, EndedIn: uint64(s.meeting.endedIn),
 		EndReason: s.meeting.endReason, Interrupted: s.meeting.interrupted,
 		Commands: slices.Concat(s.commands.plain, s.commands.keyed), RepeatableUntilUs: s.commands.repeatableUntilUs,
+		Policy: s.entrance.policy, Guests: s.entrance.guests, IssuerAheadUs: s.issuerAheadUs,
 		Members: s.Members(), Tracks: s.Tracks(),
 	}
 }
@@ -91,14 +96,16 @@ func (s *State) Roster() *signalpb.Roster {
 	roster := s.RosterHead()
 	roster.Tracks = s.Tracks()
 	for _, m := range s.Members() {
-		roster.Participants = append(roster.Participants, m.Participant)
+		if !Hidden(m.Participant) {
+			roster.Participants = append(roster.Participants, m.Participant)
+		}
 	}
 	return roster
 }
 
 // RosterHead is Roster without the participants and tracks.
 func (s *State) RosterHead() *signalpb.Roster {
-	return &signalpb.Roster{Position: s.position, Life: uint64(s.meeting.life), Metadata: s.metadata}
+	return &signalpb.Roster{Position: s.position, Life: uint64(s.meeting.life), Metadata: s.metadata, Policy: s.Policy()}
 }
 
 // Position is that of the last record applied.
@@ -137,6 +144,9 @@ func (s *State) Tracks() []*signalpb.Track {
 func (s *State) add(m *logpb.Member) {
 	id := m.GetParticipant().GetId()
 	s.members[id] = m
+	if Hidden(m.Participant) {
+		s.entrance.hidden++
+	}
 	s.byIdentity[m.GetParticipant().GetIdentity()] = id
 	s.bySecret[string(m.GetCredentials().GetSecretHash())] = id
 	for _, sub := range m.Subscriptions {

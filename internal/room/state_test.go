@@ -81,6 +81,9 @@ func (l *life) drawChange(t *rapid.T) *signalpb.Change {
 		fmt.Sprintf(`attributes {values {key: "%d" value: "%.*s"}}`, id%2, small, "ab"),
 		fmt.Sprintf(`metadata {value: "%d"}`, small),
 		fmt.Sprintf(`message {to: %d}`, id),
+		fmt.Sprintf(`grants {participant: %d %s: %v}`, id, []string{"publish", "subscribe", "camera"}[small], id%2 == 0),
+		fmt.Sprintf(`policy {max_participants: %d}`, 7+small),
+		fmt.Sprintf(`admit {identity: "guest %d" deny: %v}`, small, id%2 == 0),
 		fmt.Sprintf(`readmit {identity: "%c"}`, 'a'+small),
 	}).Draw(t, "change"))
 }
@@ -95,6 +98,16 @@ func (l *life) join(t *rapid.T) {
 	}
 	if l.Holder(secretOf(l.secrets)) != l.lastID {
 		t.Fatal("a repeat of the join would not be recognised")
+	}
+}
+
+func (l *life) joinAside(t *rapid.T) {
+	l.secrets++
+	who := &signalpb.Participant{Identity: fmt.Sprint("guest ", rapid.IntRange(0, 2).Draw(t, "guest"))}
+	hidden := rapid.Bool().Draw(t, "hidden")
+	entries, _ := l.Admit(secretOf(l.secrets), &clusterpb.Admission{Participant: who, Grants: &signalpb.Grants{Hidden: hidden, Wait: !hidden}, Transport: transport(), ExpiresUs: 1})
+	for _, entry := range entries {
+		l.add(entry)
 	}
 }
 
@@ -151,7 +164,7 @@ func live(t *rapid.T) *life {
 	for range 3 {
 		t.Repeat(map[string]func(*rapid.T){
 			"join": l.join, "request": l.request, "ask": l.request, "ask again": l.request, "command": l.command,
-			"key": l.key, "checkpoint": l.checkpoint, "claim": l.claim,
+			"join aside": l.joinAside, "key": l.key, "checkpoint": l.checkpoint, "claim": l.claim,
 			"": func(t *rapid.T) {
 				checkSound(t, l.State)
 				if sent := (&signalpb.Roster{}); rapid.Bool().Draw(t, "send a roster") {

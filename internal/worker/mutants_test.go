@@ -48,7 +48,7 @@ var mutants = []mutant{
 	// Meetings and presence.
 	{"a command stays in its meeting", "ACommandNeverReachesTheNextMeeting", "expectation", []string{"room/commands.go", "command.Life != 0 && ", "false && "}},
 	{"the next meeting has its own epoch", "ACommandNeverReachesTheNextMeeting", "expectation", []string{"room/life.go", " && s.epoch > s.meeting.endedIn", ""}},
-	{"a removal bars older tokens", "ARemovalHoldsAgainstOlderTokens", "expectation", []string{"room/removals.go", "nowUs, held.GetIssuedUs(), ", "nowUs, "}},
+	{"a removal bars older tokens", "ARemovalHoldsAgainstOlderTokens", "expectation", []string{"room/removals.go", "nowUs+s.issuerAheadUs, held.GetIssuedUs(), ", "nowUs, "}},
 	{"a feed starts at its join", "TheNextMeetingInheritsNothingOfTheLast", "expectation", []string{"worker/sessions.go", "attach.Position < p.joinedAt", "false"}},
 	{"fresh media is presence", "MediaIsPresence", "P1", []string{"worker/presence.go", "heard > p.heard {", "false {"}},
 	{"the absent hold the history", "MediaIsPresence", "P2", []string{"worker/history.go", "n.since = min(n.since, p.detachedAt-feedLag)", ""}},

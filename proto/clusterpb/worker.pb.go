@@ -41,7 +41,6 @@ type ToWorker struct {
 	//	*ToWorker_Keepalive
 	//	*ToWorker_Resumes
 	//	*ToWorker_Lossy
-	//	*ToWorker_Hearing
 	Kind isToWorker_Kind `protobuf_oneof:"kind"`
 	// With a join, a request or a command: the gateway has no reason to think that the
 	// room's shard is down. A worker that has lately lost the store then holds it.
@@ -175,15 +174,6 @@ func (x *ToWorker) GetLossy() *signalpb.LossyMessage {
 	return nil
 }
 
-func (x *ToWorker) GetHearing() *signalpb.Hearing {
-	if x != nil {
-		if x, ok := x.Kind.(*ToWorker_Hearing); ok {
-			return x.Hearing
-		}
-	}
-	return nil
-}
-
 func (x *ToWorker) GetStoreAvailable() bool {
 	if x != nil {
 		return x.StoreAvailable
@@ -235,10 +225,6 @@ type ToWorker_Lossy struct {
 	Lossy *signalpb.LossyMessage `protobuf:"bytes,10,opt,name=lossy,proto3,oneof"`
 }
 
-type ToWorker_Hearing struct {
-	Hearing *signalpb.Hearing `protobuf:"bytes,11,opt,name=hearing,proto3,oneof"`
-}
-
 func (*ToWorker_Attach) isToWorker_Kind() {}
 
 func (*ToWorker_Detach) isToWorker_Kind() {}
@@ -257,8 +243,6 @@ func (*ToWorker_Resumes) isToWorker_Kind() {}
 
 func (*ToWorker_Lossy) isToWorker_Kind() {}
 
-func (*ToWorker_Hearing) isToWorker_Kind() {}
-
 type FromWorker struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Whom this is for, all in one room. Welcomes and roster updates name nobody here.
@@ -270,6 +254,7 @@ type FromWorker struct {
 	//	*FromWorker_Delivery
 	//	*FromWorker_Detach
 	//	*FromWorker_Outcome
+	//	*FromWorker_Connections
 	//	*FromWorker_Welcomes
 	//	*FromWorker_Roster
 	Kind isFromWorker_Kind `protobuf_oneof:"kind"`
@@ -369,6 +354,15 @@ func (x *FromWorker) GetOutcome() *signalpb.Event {
 	return nil
 }
 
+func (x *FromWorker) GetConnections() *signalpb.Connections {
+	if x != nil {
+		if x, ok := x.Kind.(*FromWorker_Connections); ok {
+			return x.Connections
+		}
+	}
+	return nil
+}
+
 func (x *FromWorker) GetWelcomes() *Welcomes {
 	if x != nil {
 		if x, ok := x.Kind.(*FromWorker_Welcomes); ok {
@@ -450,6 +444,11 @@ type FromWorker_Outcome struct {
 	Outcome *signalpb.Event `protobuf:"bytes,5,opt,name=outcome,proto3,oneof"`
 }
 
+type FromWorker_Connections struct {
+	// Answers a Command that inspects.
+	Connections *signalpb.Connections `protobuf:"bytes,30,opt,name=connections,proto3,oneof"`
+}
+
 type FromWorker_Welcomes struct {
 	// Answers some of the sessions of a Resumes. Refusals come singly.
 	Welcomes *Welcomes `protobuf:"bytes,10,opt,name=welcomes,proto3,oneof"`
@@ -467,6 +466,8 @@ func (*FromWorker_Delivery) isFromWorker_Kind() {}
 func (*FromWorker_Detach) isFromWorker_Kind() {}
 
 func (*FromWorker_Outcome) isFromWorker_Kind() {}
+
+func (*FromWorker_Connections) isFromWorker_Kind() {}
 
 func (*FromWorker_Welcomes) isFromWorker_Kind() {}
 
@@ -1237,7 +1238,9 @@ type Command struct {
 	Digest uint64 `protobuf:"fixed64,8,opt,name=digest,proto3" json:"digest,omitempty"`
 	// Start a meeting if none is running, and restart its wait for a first
 	// participant. The change is then optional.
-	Create        bool `protobuf:"varint,9,opt,name=create,proto3" json:"create,omitempty"`
+	Create bool `protobuf:"varint,9,opt,name=create,proto3" json:"create,omitempty"`
+	// Asks for the participants' connections, or only for that of identity, and changes nothing.
+	Inspect       bool `protobuf:"varint,30,opt,name=inspect,proto3" json:"inspect,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1335,11 +1338,18 @@ func (x *Command) GetCreate() bool {
 	return false
 }
 
+func (x *Command) GetInspect() bool {
+	if x != nil {
+		return x.Inspect
+	}
+	return false
+}
+
 var File_clusterpb_worker_proto protoreflect.FileDescriptor
 
 const file_clusterpb_worker_proto_rawDesc = "" +
 	"\n" +
-	"\x16clusterpb/worker.proto\x12\x0flantern.cluster\x1a\x12logpb/record.proto\x1a\x13signalpb/room.proto\x1a\x15signalpb/signal.proto\"\xea\x04\n" +
+	"\x16clusterpb/worker.proto\x12\x0flantern.cluster\x1a\x12logpb/record.proto\x1a\x13signalpb/room.proto\x1a\x15signalpb/signal.proto\"\xb5\x04\n" +
 	"\bToWorker\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x121\n" +
 	"\x06attach\x18\x02 \x01(\v2\x17.lantern.cluster.AttachH\x00R\x06attach\x121\n" +
@@ -1351,17 +1361,17 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\tkeepalive\x18\b \x01(\v2\x1a.lantern.cluster.KeepaliveH\x00R\tkeepalive\x124\n" +
 	"\aresumes\x18\t \x01(\v2\x18.lantern.cluster.ResumesH\x00R\aresumes\x124\n" +
 	"\x05lossy\x18\n" +
-	" \x01(\v2\x1c.lantern.signal.LossyMessageH\x00R\x05lossy\x123\n" +
-	"\ahearing\x18\v \x01(\v2\x17.lantern.signal.HearingH\x00R\ahearing\x12'\n" +
+	" \x01(\v2\x1c.lantern.signal.LossyMessageH\x00R\x05lossy\x12'\n" +
 	"\x0fstore_available\x18\x0f \x01(\bR\x0estoreAvailableB\x06\n" +
-	"\x04kind\"\xa4\x04\n" +
+	"\x04kind\"\xe5\x04\n" +
 	"\n" +
 	"FromWorker\x12\x1a\n" +
 	"\bsessions\x18\x01 \x03(\x04R\bsessions\x129\n" +
 	"\amessage\x18\x02 \x01(\v2\x1d.lantern.signal.ServerMessageH\x00R\amessage\x127\n" +
 	"\bdelivery\x18\x03 \x01(\v2\x19.lantern.cluster.DeliveryH\x00R\bdelivery\x121\n" +
 	"\x06detach\x18\x04 \x01(\v2\x17.lantern.cluster.DetachH\x00R\x06detach\x121\n" +
-	"\aoutcome\x18\x05 \x01(\v2\x15.lantern.signal.EventH\x00R\aoutcome\x127\n" +
+	"\aoutcome\x18\x05 \x01(\v2\x15.lantern.signal.EventH\x00R\aoutcome\x12?\n" +
+	"\vconnections\x18\x1e \x01(\v2\x1b.lantern.signal.ConnectionsH\x00R\vconnections\x127\n" +
 	"\bwelcomes\x18\n" +
 	" \x01(\v2\x19.lantern.cluster.WelcomesH\x00R\bwelcomes\x127\n" +
 	"\x06roster\x18\v \x01(\v2\x1d.lantern.cluster.RosterUpdateH\x00R\x06roster\x12)\n" +
@@ -1424,7 +1434,7 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\x03ask\x18\x01 \x01(\bR\x03ask\"<\n" +
 	"\bDelivery\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
-	"\x05event\x18\x02 \x01(\fR\x05event\"\xe9\x01\n" +
+	"\x05event\x18\x02 \x01(\fR\x05event\"\x83\x02\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12.\n" +
@@ -1434,7 +1444,8 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\x04life\x18\x06 \x01(\x04R\x04life\x12\x1a\n" +
 	"\bidentity\x18\a \x01(\tR\bidentity\x12\x16\n" +
 	"\x06digest\x18\b \x01(\x06R\x06digest\x12\x16\n" +
-	"\x06create\x18\t \x01(\bR\x06createB0Z.github.com/lanternwork/lantern/proto/clusterpbb\x06proto3"
+	"\x06create\x18\t \x01(\bR\x06create\x12\x18\n" +
+	"\ainspect\x18\x1e \x01(\bR\ainspectB0Z.github.com/lanternwork/lantern/proto/clusterpbb\x06proto3"
 
 var (
 	file_clusterpb_worker_proto_rawDescOnce sync.Once
@@ -1468,9 +1479,9 @@ var file_clusterpb_worker_proto_goTypes = []any{
 	(*signalpb.Confirm)(nil),       // 15: lantern.signal.Confirm
 	(*signalpb.Report)(nil),        // 16: lantern.signal.Report
 	(*signalpb.LossyMessage)(nil),  // 17: lantern.signal.LossyMessage
-	(*signalpb.Hearing)(nil),       // 18: lantern.signal.Hearing
-	(*signalpb.ServerMessage)(nil), // 19: lantern.signal.ServerMessage
-	(*signalpb.Event)(nil),         // 20: lantern.signal.Event
+	(*signalpb.ServerMessage)(nil), // 18: lantern.signal.ServerMessage
+	(*signalpb.Event)(nil),         // 19: lantern.signal.Event
+	(*signalpb.Connections)(nil),   // 20: lantern.signal.Connections
 	(*signalpb.Attached)(nil),      // 21: lantern.signal.Attached
 	(*signalpb.Route)(nil),         // 22: lantern.signal.Route
 	(*signalpb.Participant)(nil),   // 23: lantern.signal.Participant
@@ -1489,11 +1500,11 @@ var file_clusterpb_worker_proto_depIdxs = []int32{
 	11, // 6: lantern.cluster.ToWorker.keepalive:type_name -> lantern.cluster.Keepalive
 	3,  // 7: lantern.cluster.ToWorker.resumes:type_name -> lantern.cluster.Resumes
 	17, // 8: lantern.cluster.ToWorker.lossy:type_name -> lantern.signal.LossyMessage
-	18, // 9: lantern.cluster.ToWorker.hearing:type_name -> lantern.signal.Hearing
-	19, // 10: lantern.cluster.FromWorker.message:type_name -> lantern.signal.ServerMessage
-	12, // 11: lantern.cluster.FromWorker.delivery:type_name -> lantern.cluster.Delivery
-	10, // 12: lantern.cluster.FromWorker.detach:type_name -> lantern.cluster.Detach
-	20, // 13: lantern.cluster.FromWorker.outcome:type_name -> lantern.signal.Event
+	18, // 9: lantern.cluster.FromWorker.message:type_name -> lantern.signal.ServerMessage
+	12, // 10: lantern.cluster.FromWorker.delivery:type_name -> lantern.cluster.Delivery
+	10, // 11: lantern.cluster.FromWorker.detach:type_name -> lantern.cluster.Detach
+	19, // 12: lantern.cluster.FromWorker.outcome:type_name -> lantern.signal.Event
+	20, // 13: lantern.cluster.FromWorker.connections:type_name -> lantern.signal.Connections
 	5,  // 14: lantern.cluster.FromWorker.welcomes:type_name -> lantern.cluster.Welcomes
 	7,  // 15: lantern.cluster.FromWorker.roster:type_name -> lantern.cluster.RosterUpdate
 	9,  // 16: lantern.cluster.Attach.admission:type_name -> lantern.cluster.Admission
@@ -1529,13 +1540,13 @@ func file_clusterpb_worker_proto_init() {
 		(*ToWorker_Keepalive)(nil),
 		(*ToWorker_Resumes)(nil),
 		(*ToWorker_Lossy)(nil),
-		(*ToWorker_Hearing)(nil),
 	}
 	file_clusterpb_worker_proto_msgTypes[1].OneofWrappers = []any{
 		(*FromWorker_Message)(nil),
 		(*FromWorker_Delivery)(nil),
 		(*FromWorker_Detach)(nil),
 		(*FromWorker_Outcome)(nil),
+		(*FromWorker_Connections)(nil),
 		(*FromWorker_Welcomes)(nil),
 		(*FromWorker_Roster)(nil),
 	}

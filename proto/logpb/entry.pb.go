@@ -44,12 +44,14 @@ type Entry struct {
 	//	*Entry_Presence
 	//	*Entry_Created
 	//	*Entry_WebhooksLost
+	//	*Entry_Override
+	//	*Entry_Guest
 	Detail isEntry_Detail `protobuf_oneof:"detail"`
 	// The id of the admin command that this answers.
 	Command uint64 `protobuf:"fixed64,8,opt,name=command,proto3" json:"command,omitempty"`
 	// That command's digest, if it had an idempotency key.
 	Digest uint64 `protobuf:"fixed64,9,opt,name=digest,proto3" json:"digest,omitempty"`
-	// With a command, a removal or the start of a meeting: the room's clock, in
+	// With a command, or an event that has a webhook: the room's clock, in
 	// microseconds since 1970.
 	TimeUs        int64 `protobuf:"varint,10,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -190,6 +192,24 @@ func (x *Entry) GetWebhooksLost() uint64 {
 	return 0
 }
 
+func (x *Entry) GetOverride() *Override {
+	if x != nil {
+		if x, ok := x.Detail.(*Entry_Override); ok {
+			return x.Override
+		}
+	}
+	return nil
+}
+
+func (x *Entry) GetGuest() *Guest {
+	if x != nil {
+		if x, ok := x.Detail.(*Entry_Guest); ok {
+			return x.Guest
+		}
+	}
+	return nil
+}
+
 func (x *Entry) GetCommand() uint64 {
 	if x != nil {
 		return x.Command
@@ -262,6 +282,16 @@ type Entry_WebhooksLost struct {
 	WebhooksLost uint64 `protobuf:"varint,14,opt,name=webhooks_lost,json=webhooksLost,proto3,oneof"`
 }
 
+type Entry_Override struct {
+	// With a granted event, and without its time.
+	Override *Override `protobuf:"bytes,30,opt,name=override,proto3,oneof"`
+}
+
+type Entry_Guest struct {
+	// With the event of a guest who begins to wait: only the token's times.
+	Guest *Guest `protobuf:"bytes,31,opt,name=guest,proto3,oneof"`
+}
+
 func (*Entry_Opened) isEntry_Detail() {}
 
 func (*Entry_Credentials) isEntry_Detail() {}
@@ -281,6 +311,10 @@ func (*Entry_Presence) isEntry_Detail() {}
 func (*Entry_Created) isEntry_Detail() {}
 
 func (*Entry_WebhooksLost) isEntry_Detail() {}
+
+func (*Entry_Override) isEntry_Detail() {}
+
+func (*Entry_Guest) isEntry_Detail() {}
 
 // Presence lists those who have begun, and ceased, to have media without signalling.
 type Presence struct {
@@ -442,7 +476,9 @@ type Credentials struct {
 	IssuedUs  int64 `protobuf:"varint,4,opt,name=issued_us,json=issuedUs,proto3" json:"issued_us,omitempty"`
 	ExpiresUs int64 `protobuf:"varint,5,opt,name=expires_us,json=expiresUs,proto3" json:"expires_us,omitempty"`
 	// The keys of the token's attributes, sorted.
-	SignedKeys    []string `protobuf:"bytes,6,rep,name=signed_keys,json=signedKeys,proto3" json:"signed_keys,omitempty"`
+	SignedKeys []string `protobuf:"bytes,6,rep,name=signed_keys,json=signedKeys,proto3" json:"signed_keys,omitempty"`
+	// In a joined entry: the changes of grants that carry over from an earlier stay.
+	Override      *Override `protobuf:"bytes,30,opt,name=override,proto3" json:"override,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -519,6 +555,136 @@ func (x *Credentials) GetSignedKeys() []string {
 	return nil
 }
 
+func (x *Credentials) GetOverride() *Override {
+	if x != nil {
+		return x.Override
+	}
+	return nil
+}
+
+// Override is how a participant's grants have come to differ from those of its token.
+type Override struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Signed *signalpb.Grants       `protobuf:"bytes,1,opt,name=signed,proto3" json:"signed,omitempty"`
+	// All changes so far, merged, and the time of the last.
+	Change        *signalpb.GrantsChange `protobuf:"bytes,2,opt,name=change,proto3" json:"change,omitempty"`
+	TimeUs        int64                  `protobuf:"varint,3,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Override) Reset() {
+	*x = Override{}
+	mi := &file_logpb_entry_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Override) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Override) ProtoMessage() {}
+
+func (x *Override) ProtoReflect() protoreflect.Message {
+	mi := &file_logpb_entry_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Override.ProtoReflect.Descriptor instead.
+func (*Override) Descriptor() ([]byte, []int) {
+	return file_logpb_entry_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Override) GetSigned() *signalpb.Grants {
+	if x != nil {
+		return x.Signed
+	}
+	return nil
+}
+
+func (x *Override) GetChange() *signalpb.GrantsChange {
+	if x != nil {
+		return x.Change
+	}
+	return nil
+}
+
+func (x *Override) GetTimeUs() int64 {
+	if x != nil {
+		return x.TimeUs
+	}
+	return 0
+}
+
+// Guest is somebody in the waiting room, with the token's times as in Credentials.
+type Guest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Guest         *signalpb.Guest        `protobuf:"bytes,1,opt,name=guest,proto3" json:"guest,omitempty"`
+	IssuedUs      int64                  `protobuf:"varint,2,opt,name=issued_us,json=issuedUs,proto3" json:"issued_us,omitempty"`
+	ExpiresUs     int64                  `protobuf:"varint,3,opt,name=expires_us,json=expiresUs,proto3" json:"expires_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Guest) Reset() {
+	*x = Guest{}
+	mi := &file_logpb_entry_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Guest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Guest) ProtoMessage() {}
+
+func (x *Guest) ProtoReflect() protoreflect.Message {
+	mi := &file_logpb_entry_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Guest.ProtoReflect.Descriptor instead.
+func (*Guest) Descriptor() ([]byte, []int) {
+	return file_logpb_entry_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Guest) GetGuest() *signalpb.Guest {
+	if x != nil {
+		return x.Guest
+	}
+	return nil
+}
+
+func (x *Guest) GetIssuedUs() int64 {
+	if x != nil {
+		return x.IssuedUs
+	}
+	return 0
+}
+
+func (x *Guest) GetExpiresUs() int64 {
+	if x != nil {
+		return x.ExpiresUs
+	}
+	return 0
+}
+
 // Keys are a transport's SRTP master keys. They start its slots afresh.
 type Keys struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -533,7 +699,7 @@ type Keys struct {
 
 func (x *Keys) Reset() {
 	*x = Keys{}
-	mi := &file_logpb_entry_proto_msgTypes[4]
+	mi := &file_logpb_entry_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -545,7 +711,7 @@ func (x *Keys) String() string {
 func (*Keys) ProtoMessage() {}
 
 func (x *Keys) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[4]
+	mi := &file_logpb_entry_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -558,7 +724,7 @@ func (x *Keys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keys.ProtoReflect.Descriptor instead.
 func (*Keys) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{4}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Keys) GetParticipant() uint32 {
@@ -592,7 +758,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_logpb_entry_proto_msgTypes[5]
+	mi := &file_logpb_entry_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -604,7 +770,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[5]
+	mi := &file_logpb_entry_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -617,7 +783,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{5}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Checkpoint) GetProgress() []*Progress {
@@ -645,7 +811,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_logpb_entry_proto_msgTypes[6]
+	mi := &file_logpb_entry_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -657,7 +823,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[6]
+	mi := &file_logpb_entry_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -670,7 +836,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{6}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Progress) GetParticipant() uint32 {
@@ -740,7 +906,7 @@ type Slot struct {
 
 func (x *Slot) Reset() {
 	*x = Slot{}
-	mi := &file_logpb_entry_proto_msgTypes[7]
+	mi := &file_logpb_entry_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -752,7 +918,7 @@ func (x *Slot) String() string {
 func (*Slot) ProtoMessage() {}
 
 func (x *Slot) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[7]
+	mi := &file_logpb_entry_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -765,7 +931,7 @@ func (x *Slot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slot.ProtoReflect.Descriptor instead.
 func (*Slot) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{7}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Slot) GetNumber() uint32 {
@@ -859,7 +1025,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_logpb_entry_proto_msgTypes[8]
+	mi := &file_logpb_entry_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -871,7 +1037,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[8]
+	mi := &file_logpb_entry_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -884,7 +1050,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{8}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Block) GetFloor() uint64 {
@@ -926,7 +1092,7 @@ type Inbound struct {
 
 func (x *Inbound) Reset() {
 	*x = Inbound{}
-	mi := &file_logpb_entry_proto_msgTypes[9]
+	mi := &file_logpb_entry_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -938,7 +1104,7 @@ func (x *Inbound) String() string {
 func (*Inbound) ProtoMessage() {}
 
 func (x *Inbound) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[9]
+	mi := &file_logpb_entry_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -951,7 +1117,7 @@ func (x *Inbound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inbound.ProtoReflect.Descriptor instead.
 func (*Inbound) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{9}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Inbound) GetSsrc() uint32 {
@@ -1033,14 +1199,19 @@ type State struct {
 	RepeatableUntilUs int64  `protobuf:"varint,17,opt,name=repeatable_until_us,json=repeatableUntilUs,proto3" json:"repeatable_until_us,omitempty"`
 	WebhooksLost      uint64 `protobuf:"varint,18,opt,name=webhooks_lost,json=webhooksLost,proto3" json:"webhooks_lost,omitempty"`
 	// Those who left the meeting last, oldest first.
-	Formers       []*Former `protobuf:"bytes,19,rep,name=formers,proto3" json:"formers,omitempty"`
+	Formers []*Former        `protobuf:"bytes,19,rep,name=formers,proto3" json:"formers,omitempty"`
+	Policy  *signalpb.Policy `protobuf:"bytes,30,opt,name=policy,proto3" json:"policy,omitempty"`
+	// Oldest first.
+	Guests []*Guest `protobuf:"bytes,31,rep,name=guests,proto3" json:"guests,omitempty"`
+	// The furthest that a token's iat has been ahead of the room's clock at its join.
+	IssuerAheadUs int64 `protobuf:"varint,32,opt,name=issuer_ahead_us,json=issuerAheadUs,proto3" json:"issuer_ahead_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_logpb_entry_proto_msgTypes[10]
+	mi := &file_logpb_entry_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1052,7 +1223,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[10]
+	mi := &file_logpb_entry_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1065,7 +1236,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{10}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *State) GetPosition() uint64 {
@@ -1201,6 +1372,27 @@ func (x *State) GetFormers() []*Former {
 	return nil
 }
 
+func (x *State) GetPolicy() *signalpb.Policy {
+	if x != nil {
+		return x.Policy
+	}
+	return nil
+}
+
+func (x *State) GetGuests() []*Guest {
+	if x != nil {
+		return x.Guests
+	}
+	return nil
+}
+
+func (x *State) GetIssuerAheadUs() int64 {
+	if x != nil {
+		return x.IssuerAheadUs
+	}
+	return 0
+}
+
 // Former is what still holds for an identity that has left, and may come back.
 type Former struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1212,14 +1404,17 @@ type Former struct {
 	AdminAttributes map[string]string `protobuf:"bytes,4,rep,name=admin_attributes,json=adminAttributes,proto3" json:"admin_attributes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	AdminSetUs      int64             `protobuf:"varint,5,opt,name=admin_set_us,json=adminSetUs,proto3" json:"admin_set_us,omitempty"`
 	// The start of its secret's hash, if it left only by being away for too long.
-	TimedOut      uint64 `protobuf:"fixed64,6,opt,name=timed_out,json=timedOut,proto3" json:"timed_out,omitempty"`
+	TimedOut uint64    `protobuf:"fixed64,6,opt,name=timed_out,json=timedOut,proto3" json:"timed_out,omitempty"`
+	Override *Override `protobuf:"bytes,30,opt,name=override,proto3" json:"override,omitempty"`
+	// It was put out, and so counts as a newcomer to a lock and the waiting room.
+	Removed       bool `protobuf:"varint,31,opt,name=removed,proto3" json:"removed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Former) Reset() {
 	*x = Former{}
-	mi := &file_logpb_entry_proto_msgTypes[11]
+	mi := &file_logpb_entry_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1231,7 +1426,7 @@ func (x *Former) String() string {
 func (*Former) ProtoMessage() {}
 
 func (x *Former) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[11]
+	mi := &file_logpb_entry_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1244,7 +1439,7 @@ func (x *Former) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Former.ProtoReflect.Descriptor instead.
 func (*Former) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{11}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Former) GetIdentity() string {
@@ -1289,6 +1484,20 @@ func (x *Former) GetTimedOut() uint64 {
 	return 0
 }
 
+func (x *Former) GetOverride() *Override {
+	if x != nil {
+		return x.Override
+	}
+	return nil
+}
+
+func (x *Former) GetRemoved() bool {
+	if x != nil {
+		return x.Removed
+	}
+	return false
+}
+
 // Removal keeps an identity's older tokens out. Times are in microseconds since 1970.
 type Removal struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1303,7 +1512,7 @@ type Removal struct {
 
 func (x *Removal) Reset() {
 	*x = Removal{}
-	mi := &file_logpb_entry_proto_msgTypes[12]
+	mi := &file_logpb_entry_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1315,7 +1524,7 @@ func (x *Removal) String() string {
 func (*Removal) ProtoMessage() {}
 
 func (x *Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[12]
+	mi := &file_logpb_entry_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1328,7 +1537,7 @@ func (x *Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removal.ProtoReflect.Descriptor instead.
 func (*Removal) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{12}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Removal) GetIdentity() string {
@@ -1364,7 +1573,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_logpb_entry_proto_msgTypes[13]
+	mi := &file_logpb_entry_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1376,7 +1585,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[13]
+	mi := &file_logpb_entry_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1389,7 +1598,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{13}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Command) GetId() uint64 {
@@ -1436,14 +1645,17 @@ type Member struct {
 	// The participant was last known to have media, and no signalling.
 	MediaOnly bool `protobuf:"varint,11,opt,name=media_only,json=mediaOnly,proto3" json:"media_only,omitempty"`
 	// When the admin API last changed an attribute.
-	AdminSetUs    int64 `protobuf:"varint,12,opt,name=admin_set_us,json=adminSetUs,proto3" json:"admin_set_us,omitempty"`
+	AdminSetUs int64     `protobuf:"varint,12,opt,name=admin_set_us,json=adminSetUs,proto3" json:"admin_set_us,omitempty"`
+	Override   *Override `protobuf:"bytes,30,opt,name=override,proto3" json:"override,omitempty"`
+	// The position at which it was last granted the room's messages, or 0 if it joined with them.
+	ReadsFrom     uint64 `protobuf:"varint,31,opt,name=reads_from,json=readsFrom,proto3" json:"reads_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_logpb_entry_proto_msgTypes[14]
+	mi := &file_logpb_entry_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1455,7 +1667,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[14]
+	mi := &file_logpb_entry_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1468,7 +1680,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{14}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Member) GetParticipant() *signalpb.Participant {
@@ -1555,11 +1767,25 @@ func (x *Member) GetAdminSetUs() int64 {
 	return 0
 }
 
+func (x *Member) GetOverride() *Override {
+	if x != nil {
+		return x.Override
+	}
+	return nil
+}
+
+func (x *Member) GetReadsFrom() uint64 {
+	if x != nil {
+		return x.ReadsFrom
+	}
+	return 0
+}
+
 var File_logpb_entry_proto protoreflect.FileDescriptor
 
 const file_logpb_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x11logpb/entry.proto\x12\vlantern.log\x1a\x13signalpb/room.proto\"\xd6\x04\n" +
+	"\x11logpb/entry.proto\x12\vlantern.log\x1a\x13signalpb/room.proto\"\xb7\x05\n" +
 	"\x05Entry\x12+\n" +
 	"\x05event\x18\x01 \x01(\v2\x15.lantern.signal.EventR\x05event\x12/\n" +
 	"\x06opened\x18\x02 \x01(\v2\x15.lantern.log.SettingsH\x00R\x06opened\x12<\n" +
@@ -1573,7 +1799,9 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x0esealed_message\x18\v \x01(\fH\x00R\rsealedMessage\x123\n" +
 	"\bpresence\x18\f \x01(\v2\x15.lantern.log.PresenceH\x00R\bpresence\x12\x1a\n" +
 	"\acreated\x18\r \x01(\bH\x00R\acreated\x12%\n" +
-	"\rwebhooks_lost\x18\x0e \x01(\x04H\x00R\fwebhooksLost\x12\x18\n" +
+	"\rwebhooks_lost\x18\x0e \x01(\x04H\x00R\fwebhooksLost\x123\n" +
+	"\boverride\x18\x1e \x01(\v2\x15.lantern.log.OverrideH\x00R\boverride\x12*\n" +
+	"\x05guest\x18\x1f \x01(\v2\x12.lantern.log.GuestH\x00R\x05guest\x12\x18\n" +
 	"\acommand\x18\b \x01(\x06R\acommand\x12\x16\n" +
 	"\x06digest\x18\t \x01(\x06R\x06digest\x12\x17\n" +
 	"\atime_us\x18\n" +
@@ -1594,7 +1822,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"rtcp_block\x18\x05 \x01(\rR\trtcpBlock\x12\x14\n" +
 	"\x05guard\x18\x06 \x01(\rR\x05guard\x12\x1f\n" +
 	"\vfirst_index\x18\a \x01(\rR\n" +
-	"firstIndex\"\xf4\x01\n" +
+	"firstIndex\"\xa7\x02\n" +
 	"\vCredentials\x12\x1f\n" +
 	"\vsecret_hash\x18\x01 \x01(\fR\n" +
 	"secretHash\x12.\n" +
@@ -1604,7 +1832,17 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\n" +
 	"expires_us\x18\x05 \x01(\x03R\texpiresUs\x12\x1f\n" +
 	"\vsigned_keys\x18\x06 \x03(\tR\n" +
-	"signedKeys\"Y\n" +
+	"signedKeys\x121\n" +
+	"\boverride\x18\x1e \x01(\v2\x15.lantern.log.OverrideR\boverride\"\x89\x01\n" +
+	"\bOverride\x12.\n" +
+	"\x06signed\x18\x01 \x01(\v2\x16.lantern.signal.GrantsR\x06signed\x124\n" +
+	"\x06change\x18\x02 \x01(\v2\x1c.lantern.signal.GrantsChangeR\x06change\x12\x17\n" +
+	"\atime_us\x18\x03 \x01(\x03R\x06timeUs\"p\n" +
+	"\x05Guest\x12+\n" +
+	"\x05guest\x18\x01 \x01(\v2\x15.lantern.signal.GuestR\x05guest\x12\x1b\n" +
+	"\tissued_us\x18\x02 \x01(\x03R\bissuedUs\x12\x1d\n" +
+	"\n" +
+	"expires_us\x18\x03 \x01(\x03R\texpiresUs\"Y\n" +
 	"\x04Keys\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\rR\vparticipant\x12\x16\n" +
 	"\x06sealed\x18\x02 \x01(\fR\x06sealed\x12\x17\n" +
@@ -1643,7 +1881,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x03rtx\x18\x04 \x01(\bR\x03rtx\x12\x14\n" +
 	"\x05index\x18\x05 \x01(\x04R\x05index\x12\x1c\n" +
 	"\ttimestamp\x18\x06 \x01(\rR\ttimestamp\x12\x17\n" +
-	"\atime_us\x18\a \x01(\x03R\x06timeUs\"\xc1\x05\n" +
+	"\atime_us\x18\a \x01(\x03R\x06timeUs\"\xc5\x06\n" +
 	"\x05State\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x121\n" +
@@ -1665,7 +1903,10 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\bremovals\x18\x10 \x03(\v2\x14.lantern.log.RemovalR\bremovals\x12.\n" +
 	"\x13repeatable_until_us\x18\x11 \x01(\x03R\x11repeatableUntilUs\x12#\n" +
 	"\rwebhooks_lost\x18\x12 \x01(\x04R\fwebhooksLost\x12-\n" +
-	"\aformers\x18\x13 \x03(\v2\x13.lantern.log.FormerR\aformers\"\xb8\x02\n" +
+	"\aformers\x18\x13 \x03(\v2\x13.lantern.log.FormerR\aformers\x12.\n" +
+	"\x06policy\x18\x1e \x01(\v2\x16.lantern.signal.PolicyR\x06policy\x12*\n" +
+	"\x06guests\x18\x1f \x03(\v2\x12.lantern.log.GuestR\x06guests\x12&\n" +
+	"\x0fissuer_ahead_us\x18  \x01(\x03R\rissuerAheadUs\"\x85\x03\n" +
 	"\x06Former\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x1b\n" +
 	"\tissued_us\x18\x02 \x01(\x03R\bissuedUs\x12\x1d\n" +
@@ -1674,7 +1915,9 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x10admin_attributes\x18\x04 \x03(\v2(.lantern.log.Former.AdminAttributesEntryR\x0fadminAttributes\x12 \n" +
 	"\fadmin_set_us\x18\x05 \x01(\x03R\n" +
 	"adminSetUs\x12\x1b\n" +
-	"\ttimed_out\x18\x06 \x01(\x06R\btimedOut\x1aB\n" +
+	"\ttimed_out\x18\x06 \x01(\x06R\btimedOut\x121\n" +
+	"\boverride\x18\x1e \x01(\v2\x15.lantern.log.OverrideR\boverride\x12\x18\n" +
+	"\aremoved\x18\x1f \x01(\bR\aremoved\x1aB\n" +
 	"\x14AdminAttributesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"a\n" +
@@ -1686,7 +1929,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12/\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x15.lantern.signal.EventR\aoutcome\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\x06R\x06digest\"\xf7\x03\n" +
+	"\x06digest\x18\x03 \x01(\x06R\x06digest\"\xc9\x04\n" +
 	"\x06Member\x12=\n" +
 	"\vparticipant\x18\x01 \x01(\v2\x1b.lantern.signal.ParticipantR\vparticipant\x12:\n" +
 	"\vcredentials\x18\x02 \x01(\v2\x18.lantern.log.CredentialsR\vcredentials\x12\x18\n" +
@@ -1704,7 +1947,10 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\n" +
 	"media_only\x18\v \x01(\bR\tmediaOnly\x12 \n" +
 	"\fadmin_set_us\x18\f \x01(\x03R\n" +
-	"adminSetUsB,Z*github.com/lanternwork/lantern/proto/logpbb\x06proto3"
+	"adminSetUs\x121\n" +
+	"\boverride\x18\x1e \x01(\v2\x15.lantern.log.OverrideR\boverride\x12\x1d\n" +
+	"\n" +
+	"reads_from\x18\x1f \x01(\x04R\treadsFromB,Z*github.com/lanternwork/lantern/proto/logpbb\x06proto3"
 
 var (
 	file_logpb_entry_proto_rawDescOnce sync.Once
@@ -1718,66 +1964,81 @@ func file_logpb_entry_proto_rawDescGZIP() []byte {
 	return file_logpb_entry_proto_rawDescData
 }
 
-var file_logpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_logpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_logpb_entry_proto_goTypes = []any{
 	(*Entry)(nil),                 // 0: lantern.log.Entry
 	(*Presence)(nil),              // 1: lantern.log.Presence
 	(*Settings)(nil),              // 2: lantern.log.Settings
 	(*Credentials)(nil),           // 3: lantern.log.Credentials
-	(*Keys)(nil),                  // 4: lantern.log.Keys
-	(*Checkpoint)(nil),            // 5: lantern.log.Checkpoint
-	(*Progress)(nil),              // 6: lantern.log.Progress
-	(*Slot)(nil),                  // 7: lantern.log.Slot
-	(*Block)(nil),                 // 8: lantern.log.Block
-	(*Inbound)(nil),               // 9: lantern.log.Inbound
-	(*State)(nil),                 // 10: lantern.log.State
-	(*Former)(nil),                // 11: lantern.log.Former
-	(*Removal)(nil),               // 12: lantern.log.Removal
-	(*Command)(nil),               // 13: lantern.log.Command
-	(*Member)(nil),                // 14: lantern.log.Member
-	nil,                           // 15: lantern.log.Former.AdminAttributesEntry
-	(*signalpb.Event)(nil),        // 16: lantern.signal.Event
-	(*signalpb.Transport)(nil),    // 17: lantern.signal.Transport
-	(*signalpb.Grants)(nil),       // 18: lantern.signal.Grants
-	(*signalpb.Track)(nil),        // 19: lantern.signal.Track
-	(signalpb.End_Reason)(0),      // 20: lantern.signal.End.Reason
-	(*signalpb.Participant)(nil),  // 21: lantern.signal.Participant
-	(*signalpb.Subscription)(nil), // 22: lantern.signal.Subscription
+	(*Override)(nil),              // 4: lantern.log.Override
+	(*Guest)(nil),                 // 5: lantern.log.Guest
+	(*Keys)(nil),                  // 6: lantern.log.Keys
+	(*Checkpoint)(nil),            // 7: lantern.log.Checkpoint
+	(*Progress)(nil),              // 8: lantern.log.Progress
+	(*Slot)(nil),                  // 9: lantern.log.Slot
+	(*Block)(nil),                 // 10: lantern.log.Block
+	(*Inbound)(nil),               // 11: lantern.log.Inbound
+	(*State)(nil),                 // 12: lantern.log.State
+	(*Former)(nil),                // 13: lantern.log.Former
+	(*Removal)(nil),               // 14: lantern.log.Removal
+	(*Command)(nil),               // 15: lantern.log.Command
+	(*Member)(nil),                // 16: lantern.log.Member
+	nil,                           // 17: lantern.log.Former.AdminAttributesEntry
+	(*signalpb.Event)(nil),        // 18: lantern.signal.Event
+	(*signalpb.Transport)(nil),    // 19: lantern.signal.Transport
+	(*signalpb.Grants)(nil),       // 20: lantern.signal.Grants
+	(*signalpb.GrantsChange)(nil), // 21: lantern.signal.GrantsChange
+	(*signalpb.Guest)(nil),        // 22: lantern.signal.Guest
+	(*signalpb.Track)(nil),        // 23: lantern.signal.Track
+	(signalpb.End_Reason)(0),      // 24: lantern.signal.End.Reason
+	(*signalpb.Policy)(nil),       // 25: lantern.signal.Policy
+	(*signalpb.Participant)(nil),  // 26: lantern.signal.Participant
+	(*signalpb.Subscription)(nil), // 27: lantern.signal.Subscription
 }
 var file_logpb_entry_proto_depIdxs = []int32{
-	16, // 0: lantern.log.Entry.event:type_name -> lantern.signal.Event
+	18, // 0: lantern.log.Entry.event:type_name -> lantern.signal.Event
 	2,  // 1: lantern.log.Entry.opened:type_name -> lantern.log.Settings
 	3,  // 2: lantern.log.Entry.credentials:type_name -> lantern.log.Credentials
-	17, // 3: lantern.log.Entry.transport:type_name -> lantern.signal.Transport
-	4,  // 4: lantern.log.Entry.keys:type_name -> lantern.log.Keys
-	5,  // 5: lantern.log.Entry.checkpoint:type_name -> lantern.log.Checkpoint
+	19, // 3: lantern.log.Entry.transport:type_name -> lantern.signal.Transport
+	6,  // 4: lantern.log.Entry.keys:type_name -> lantern.log.Keys
+	7,  // 5: lantern.log.Entry.checkpoint:type_name -> lantern.log.Checkpoint
 	1,  // 6: lantern.log.Entry.presence:type_name -> lantern.log.Presence
-	18, // 7: lantern.log.Credentials.grants:type_name -> lantern.signal.Grants
-	17, // 8: lantern.log.Credentials.transport:type_name -> lantern.signal.Transport
-	6,  // 9: lantern.log.Checkpoint.progress:type_name -> lantern.log.Progress
-	7,  // 10: lantern.log.Progress.slots:type_name -> lantern.log.Slot
-	9,  // 11: lantern.log.Progress.inbound:type_name -> lantern.log.Inbound
-	8,  // 12: lantern.log.Slot.media:type_name -> lantern.log.Block
-	8,  // 13: lantern.log.Slot.rtx:type_name -> lantern.log.Block
-	8,  // 14: lantern.log.Slot.rtcp:type_name -> lantern.log.Block
-	2,  // 15: lantern.log.State.settings:type_name -> lantern.log.Settings
-	14, // 16: lantern.log.State.members:type_name -> lantern.log.Member
-	19, // 17: lantern.log.State.tracks:type_name -> lantern.signal.Track
-	13, // 18: lantern.log.State.commands:type_name -> lantern.log.Command
-	20, // 19: lantern.log.State.end_reason:type_name -> lantern.signal.End.Reason
-	12, // 20: lantern.log.State.removals:type_name -> lantern.log.Removal
-	11, // 21: lantern.log.State.formers:type_name -> lantern.log.Former
-	15, // 22: lantern.log.Former.admin_attributes:type_name -> lantern.log.Former.AdminAttributesEntry
-	16, // 23: lantern.log.Command.outcome:type_name -> lantern.signal.Event
-	21, // 24: lantern.log.Member.participant:type_name -> lantern.signal.Participant
-	3,  // 25: lantern.log.Member.credentials:type_name -> lantern.log.Credentials
-	22, // 26: lantern.log.Member.subscriptions:type_name -> lantern.signal.Subscription
-	6,  // 27: lantern.log.Member.progress:type_name -> lantern.log.Progress
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	4,  // 7: lantern.log.Entry.override:type_name -> lantern.log.Override
+	5,  // 8: lantern.log.Entry.guest:type_name -> lantern.log.Guest
+	20, // 9: lantern.log.Credentials.grants:type_name -> lantern.signal.Grants
+	19, // 10: lantern.log.Credentials.transport:type_name -> lantern.signal.Transport
+	4,  // 11: lantern.log.Credentials.override:type_name -> lantern.log.Override
+	20, // 12: lantern.log.Override.signed:type_name -> lantern.signal.Grants
+	21, // 13: lantern.log.Override.change:type_name -> lantern.signal.GrantsChange
+	22, // 14: lantern.log.Guest.guest:type_name -> lantern.signal.Guest
+	8,  // 15: lantern.log.Checkpoint.progress:type_name -> lantern.log.Progress
+	9,  // 16: lantern.log.Progress.slots:type_name -> lantern.log.Slot
+	11, // 17: lantern.log.Progress.inbound:type_name -> lantern.log.Inbound
+	10, // 18: lantern.log.Slot.media:type_name -> lantern.log.Block
+	10, // 19: lantern.log.Slot.rtx:type_name -> lantern.log.Block
+	10, // 20: lantern.log.Slot.rtcp:type_name -> lantern.log.Block
+	2,  // 21: lantern.log.State.settings:type_name -> lantern.log.Settings
+	16, // 22: lantern.log.State.members:type_name -> lantern.log.Member
+	23, // 23: lantern.log.State.tracks:type_name -> lantern.signal.Track
+	15, // 24: lantern.log.State.commands:type_name -> lantern.log.Command
+	24, // 25: lantern.log.State.end_reason:type_name -> lantern.signal.End.Reason
+	14, // 26: lantern.log.State.removals:type_name -> lantern.log.Removal
+	13, // 27: lantern.log.State.formers:type_name -> lantern.log.Former
+	25, // 28: lantern.log.State.policy:type_name -> lantern.signal.Policy
+	5,  // 29: lantern.log.State.guests:type_name -> lantern.log.Guest
+	17, // 30: lantern.log.Former.admin_attributes:type_name -> lantern.log.Former.AdminAttributesEntry
+	4,  // 31: lantern.log.Former.override:type_name -> lantern.log.Override
+	18, // 32: lantern.log.Command.outcome:type_name -> lantern.signal.Event
+	26, // 33: lantern.log.Member.participant:type_name -> lantern.signal.Participant
+	3,  // 34: lantern.log.Member.credentials:type_name -> lantern.log.Credentials
+	27, // 35: lantern.log.Member.subscriptions:type_name -> lantern.signal.Subscription
+	8,  // 36: lantern.log.Member.progress:type_name -> lantern.log.Progress
+	4,  // 37: lantern.log.Member.override:type_name -> lantern.log.Override
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_logpb_entry_proto_init() }
@@ -1796,6 +2057,8 @@ func file_logpb_entry_proto_init() {
 		(*Entry_Presence)(nil),
 		(*Entry_Created)(nil),
 		(*Entry_WebhooksLost)(nil),
+		(*Entry_Override)(nil),
+		(*Entry_Guest)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1803,7 +2066,7 @@ func file_logpb_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_logpb_entry_proto_rawDesc), len(file_logpb_entry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -129,7 +129,7 @@ func (x Quality_Level) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Quality_Level.Descriptor instead.
 func (Quality_Level) EnumDescriptor() ([]byte, []int) {
-	return file_signalpb_signal_proto_rawDescGZIP(), []int{22, 0}
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{23, 0}
 }
 
 // The first message on a connection is a Join or a Resume.
@@ -145,7 +145,6 @@ type ClientMessage struct {
 	//	*ClientMessage_Reach
 	//	*ClientMessage_Report
 	//	*ClientMessage_Lossy
-	//	*ClientMessage_Hearing
 	Kind          isClientMessage_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -260,15 +259,6 @@ func (x *ClientMessage) GetLossy() *LossyMessage {
 	return nil
 }
 
-func (x *ClientMessage) GetHearing() *Hearing {
-	if x != nil {
-		if x, ok := x.Kind.(*ClientMessage_Hearing); ok {
-			return x.Hearing
-		}
-	}
-	return nil
-}
-
 type isClientMessage_Kind interface {
 	isClientMessage_Kind()
 }
@@ -305,10 +295,6 @@ type ClientMessage_Lossy struct {
 	Lossy *LossyMessage `protobuf:"bytes,8,opt,name=lossy,proto3,oneof"`
 }
 
-type ClientMessage_Hearing struct {
-	Hearing *Hearing `protobuf:"bytes,9,opt,name=hearing,proto3,oneof"`
-}
-
 func (*ClientMessage_Join) isClientMessage_Kind() {}
 
 func (*ClientMessage_Resume) isClientMessage_Kind() {}
@@ -324,8 +310,6 @@ func (*ClientMessage_Reach) isClientMessage_Kind() {}
 func (*ClientMessage_Report) isClientMessage_Kind() {}
 
 func (*ClientMessage_Lossy) isClientMessage_Kind() {}
-
-func (*ClientMessage_Hearing) isClientMessage_Kind() {}
 
 type ServerMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -345,6 +329,8 @@ type ServerMessage struct {
 	//	*ServerMessage_TryElsewhere
 	//	*ServerMessage_Lossy
 	//	*ServerMessage_Qualities
+	//	*ServerMessage_WaitingRoom
+	//	*ServerMessage_Guests
 	//	*ServerMessage_Closed
 	Kind          isServerMessage_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
@@ -503,6 +489,24 @@ func (x *ServerMessage) GetQualities() *Qualities {
 	return nil
 }
 
+func (x *ServerMessage) GetWaitingRoom() *WaitingRoom {
+	if x != nil {
+		if x, ok := x.Kind.(*ServerMessage_WaitingRoom); ok {
+			return x.WaitingRoom
+		}
+	}
+	return nil
+}
+
+func (x *ServerMessage) GetGuests() *Guests {
+	if x != nil {
+		if x, ok := x.Kind.(*ServerMessage_Guests); ok {
+			return x.Guests
+		}
+	}
+	return nil
+}
+
 func (x *ServerMessage) GetClosed() *Error {
 	if x != nil {
 		if x, ok := x.Kind.(*ServerMessage_Closed); ok {
@@ -564,6 +568,14 @@ type ServerMessage_Qualities struct {
 	Qualities *Qualities `protobuf:"bytes,14,opt,name=qualities,proto3,oneof"`
 }
 
+type ServerMessage_WaitingRoom struct {
+	WaitingRoom *WaitingRoom `protobuf:"bytes,15,opt,name=waiting_room,json=waitingRoom,proto3,oneof"`
+}
+
+type ServerMessage_Guests struct {
+	Guests *Guests `protobuf:"bytes,16,opt,name=guests,proto3,oneof"`
+}
+
 type ServerMessage_Closed struct {
 	// The last message on a connection.
 	Closed *Error `protobuf:"bytes,9,opt,name=closed,proto3,oneof"`
@@ -592,6 +604,10 @@ func (*ServerMessage_TryElsewhere) isServerMessage_Kind() {}
 func (*ServerMessage_Lossy) isServerMessage_Kind() {}
 
 func (*ServerMessage_Qualities) isServerMessage_Kind() {}
+
+func (*ServerMessage_WaitingRoom) isServerMessage_Kind() {}
+
+func (*ServerMessage_Guests) isServerMessage_Kind() {}
 
 func (*ServerMessage_Closed) isServerMessage_Kind() {}
 
@@ -903,8 +919,9 @@ type Route struct {
 	Fingerprint []byte `protobuf:"bytes,5,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	// The transport's SRTP keys are in the log, so no handshake is needed.
 	Keyed bool `protobuf:"varint,6,opt,name=keyed,proto3" json:"keyed,omitempty"`
-	// Each slot's SSRC: the transport's audio slots, then its video slots. A video
-	// slot's RTX stream is its SSRC plus one. A slot's SSRC only ever rises.
+	// Each slot's SSRC: the three talker slots, the video slots, and as many of the
+	// transport's audio slots as the room supports. A video slot's RTX stream is its
+	// SSRC plus one. A slot's SSRC only ever rises.
 	Ssrcs []uint32 `protobuf:"varint,7,rep,packed,name=ssrcs,proto3" json:"ssrcs,omitempty"`
 	// The worker waits for a Confirm before it uses the changed SSRCs.
 	Confirm bool `protobuf:"varint,8,opt,name=confirm,proto3" json:"confirm,omitempty"`
@@ -1801,32 +1818,29 @@ func (x *LossyMessage) GetFrom() uint32 {
 	return 0
 }
 
-// Hearing says what a participant's audio slots carry. It is not logged: each
-// replaces the last, and a client repeats it after every Attached.
-type Hearing struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// How many of the loudest talkers are heard. Unset, as many as there are free slots.
-	Talkers *uint32 `protobuf:"varint,1,opt,name=talkers,proto3,oneof" json:"talkers,omitempty"`
-	// Audio tracks that are heard however quiet they are. Each takes a slot.
-	Pinned        []uint32 `protobuf:"varint,2,rep,packed,name=pinned,proto3" json:"pinned,omitempty"`
+// WaitingRoom says that a Join waits for a moderator, for any length of time. Each
+// owner repeats it. An Attached follows on admission, and a closed on denial. On
+// a new connection the client sends its Join again, as a retry.
+type WaitingRoom struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Hearing) Reset() {
-	*x = Hearing{}
+func (x *WaitingRoom) Reset() {
+	*x = WaitingRoom{}
 	mi := &file_signalpb_signal_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Hearing) String() string {
+func (x *WaitingRoom) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Hearing) ProtoMessage() {}
+func (*WaitingRoom) ProtoMessage() {}
 
-func (x *Hearing) ProtoReflect() protoreflect.Message {
+func (x *WaitingRoom) ProtoReflect() protoreflect.Message {
 	mi := &file_signalpb_signal_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1838,21 +1852,53 @@ func (x *Hearing) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Hearing.ProtoReflect.Descriptor instead.
-func (*Hearing) Descriptor() ([]byte, []int) {
+// Deprecated: Use WaitingRoom.ProtoReflect.Descriptor instead.
+func (*WaitingRoom) Descriptor() ([]byte, []int) {
 	return file_signalpb_signal_proto_rawDescGZIP(), []int{20}
 }
 
-func (x *Hearing) GetTalkers() uint32 {
-	if x != nil && x.Talkers != nil {
-		return *x.Talkers
-	}
-	return 0
+// Guests tells moderators who is in the waiting room, oldest first. Each replaces
+// the last. An Attached empties the list, and so does losing the moderate grant.
+type Guests struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Guests        []*Guest               `protobuf:"bytes,1,rep,name=guests,proto3" json:"guests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Hearing) GetPinned() []uint32 {
+func (x *Guests) Reset() {
+	*x = Guests{}
+	mi := &file_signalpb_signal_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Guests) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Guests) ProtoMessage() {}
+
+func (x *Guests) ProtoReflect() protoreflect.Message {
+	mi := &file_signalpb_signal_proto_msgTypes[21]
 	if x != nil {
-		return x.Pinned
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Guests.ProtoReflect.Descriptor instead.
+func (*Guests) Descriptor() ([]byte, []int) {
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Guests) GetGuests() []*Guest {
+	if x != nil {
+		return x.Guests
 	}
 	return nil
 }
@@ -1868,7 +1914,7 @@ type Qualities struct {
 
 func (x *Qualities) Reset() {
 	*x = Qualities{}
-	mi := &file_signalpb_signal_proto_msgTypes[21]
+	mi := &file_signalpb_signal_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1880,7 +1926,7 @@ func (x *Qualities) String() string {
 func (*Qualities) ProtoMessage() {}
 
 func (x *Qualities) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_signal_proto_msgTypes[21]
+	mi := &file_signalpb_signal_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1893,7 +1939,7 @@ func (x *Qualities) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Qualities.ProtoReflect.Descriptor instead.
 func (*Qualities) Descriptor() ([]byte, []int) {
-	return file_signalpb_signal_proto_rawDescGZIP(), []int{21}
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Qualities) GetParticipants() []*Quality {
@@ -1913,7 +1959,7 @@ type Quality struct {
 
 func (x *Quality) Reset() {
 	*x = Quality{}
-	mi := &file_signalpb_signal_proto_msgTypes[22]
+	mi := &file_signalpb_signal_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1925,7 +1971,7 @@ func (x *Quality) String() string {
 func (*Quality) ProtoMessage() {}
 
 func (x *Quality) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_signal_proto_msgTypes[22]
+	mi := &file_signalpb_signal_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1938,7 +1984,7 @@ func (x *Quality) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quality.ProtoReflect.Descriptor instead.
 func (*Quality) Descriptor() ([]byte, []int) {
-	return file_signalpb_signal_proto_rawDescGZIP(), []int{22}
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Quality) GetParticipant() uint32 {
@@ -1959,7 +2005,7 @@ var File_signalpb_signal_proto protoreflect.FileDescriptor
 
 const file_signalpb_signal_proto_rawDesc = "" +
 	"\n" +
-	"\x15signalpb/signal.proto\x12\x0elantern.signal\x1a\x13signalpb/room.proto\"\xd7\x03\n" +
+	"\x15signalpb/signal.proto\x12\x0elantern.signal\x1a\x13signalpb/room.proto\"\xa2\x03\n" +
 	"\rClientMessage\x12*\n" +
 	"\x04join\x18\x01 \x01(\v2\x14.lantern.signal.JoinH\x00R\x04join\x120\n" +
 	"\x06resume\x18\x02 \x01(\v2\x16.lantern.signal.ResumeH\x00R\x06resume\x123\n" +
@@ -1968,9 +2014,8 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\aconfirm\x18\x05 \x01(\v2\x17.lantern.signal.ConfirmH\x00R\aconfirm\x12-\n" +
 	"\x05reach\x18\x06 \x01(\v2\x15.lantern.signal.ReachH\x00R\x05reach\x120\n" +
 	"\x06report\x18\a \x01(\v2\x16.lantern.signal.ReportH\x00R\x06report\x124\n" +
-	"\x05lossy\x18\b \x01(\v2\x1c.lantern.signal.LossyMessageH\x00R\x05lossy\x123\n" +
-	"\ahearing\x18\t \x01(\v2\x17.lantern.signal.HearingH\x00R\ahearingB\x06\n" +
-	"\x04kind\"\xd6\x05\n" +
+	"\x05lossy\x18\b \x01(\v2\x1c.lantern.signal.LossyMessageH\x00R\x05lossyB\x06\n" +
+	"\x04kind\"\xca\x06\n" +
 	"\rServerMessage\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x126\n" +
 	"\battached\x18\x02 \x01(\v2\x18.lantern.signal.AttachedH\x00R\battached\x12-\n" +
@@ -1985,7 +2030,9 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\awaiting\x18\v \x01(\v2\x17.lantern.signal.WaitingH\x00R\awaiting\x12C\n" +
 	"\rtry_elsewhere\x18\f \x01(\v2\x1c.lantern.signal.TryElsewhereH\x00R\ftryElsewhere\x124\n" +
 	"\x05lossy\x18\r \x01(\v2\x1c.lantern.signal.LossyMessageH\x00R\x05lossy\x129\n" +
-	"\tqualities\x18\x0e \x01(\v2\x19.lantern.signal.QualitiesH\x00R\tqualities\x12/\n" +
+	"\tqualities\x18\x0e \x01(\v2\x19.lantern.signal.QualitiesH\x00R\tqualities\x12@\n" +
+	"\fwaiting_room\x18\x0f \x01(\v2\x1b.lantern.signal.WaitingRoomH\x00R\vwaitingRoom\x120\n" +
+	"\x06guests\x18\x10 \x01(\v2\x16.lantern.signal.GuestsH\x00R\x06guests\x12/\n" +
 	"\x06closed\x18\t \x01(\v2\x15.lantern.signal.ErrorH\x00R\x06closedB\x06\n" +
 	"\x04kind\"\x83\x01\n" +
 	"\x04Join\x12\x14\n" +
@@ -2081,12 +2128,10 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\x05topic\x18\x01 \x01(\tR\x05topic\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\rR\x02to\x12\x12\n" +
-	"\x04from\x18\x04 \x01(\rR\x04from\"L\n" +
-	"\aHearing\x12\x1d\n" +
-	"\atalkers\x18\x01 \x01(\rH\x00R\atalkers\x88\x01\x01\x12\x16\n" +
-	"\x06pinned\x18\x02 \x03(\rR\x06pinnedB\n" +
-	"\n" +
-	"\b_talkers\"H\n" +
+	"\x04from\x18\x04 \x01(\rR\x04from\"\r\n" +
+	"\vWaitingRoom\"7\n" +
+	"\x06Guests\x12-\n" +
+	"\x06guests\x18\x01 \x03(\v2\x15.lantern.signal.GuestR\x06guests\"H\n" +
 	"\tQualities\x12;\n" +
 	"\fparticipants\x18\x01 \x03(\v2\x17.lantern.signal.QualityR\fparticipants\"\xb0\x01\n" +
 	"\aQuality\x12 \n" +
@@ -2114,7 +2159,7 @@ func file_signalpb_signal_proto_rawDescGZIP() []byte {
 }
 
 var file_signalpb_signal_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_signalpb_signal_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_signalpb_signal_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_signalpb_signal_proto_goTypes = []any{
 	(Waiting_Reason)(0),   // 0: lantern.signal.Waiting.Reason
 	(Quality_Level)(0),    // 1: lantern.signal.Quality.Level
@@ -2138,15 +2183,17 @@ var file_signalpb_signal_proto_goTypes = []any{
 	(*Waiting)(nil),       // 19: lantern.signal.Waiting
 	(*TryElsewhere)(nil),  // 20: lantern.signal.TryElsewhere
 	(*LossyMessage)(nil),  // 21: lantern.signal.LossyMessage
-	(*Hearing)(nil),       // 22: lantern.signal.Hearing
-	(*Qualities)(nil),     // 23: lantern.signal.Qualities
-	(*Quality)(nil),       // 24: lantern.signal.Quality
-	(*Error)(nil),         // 25: lantern.signal.Error
-	(*Transport)(nil),     // 26: lantern.signal.Transport
-	(*Roster)(nil),        // 27: lantern.signal.Roster
-	(*Grants)(nil),        // 28: lantern.signal.Grants
-	(*Change)(nil),        // 29: lantern.signal.Change
-	(*Event)(nil),         // 30: lantern.signal.Event
+	(*WaitingRoom)(nil),   // 22: lantern.signal.WaitingRoom
+	(*Guests)(nil),        // 23: lantern.signal.Guests
+	(*Qualities)(nil),     // 24: lantern.signal.Qualities
+	(*Quality)(nil),       // 25: lantern.signal.Quality
+	(*Error)(nil),         // 26: lantern.signal.Error
+	(*Transport)(nil),     // 27: lantern.signal.Transport
+	(*Roster)(nil),        // 28: lantern.signal.Roster
+	(*Grants)(nil),        // 29: lantern.signal.Grants
+	(*Change)(nil),        // 30: lantern.signal.Change
+	(*Event)(nil),         // 31: lantern.signal.Event
+	(*Guest)(nil),         // 32: lantern.signal.Guest
 }
 var file_signalpb_signal_proto_depIdxs = []int32{
 	4,  // 0: lantern.signal.ClientMessage.join:type_name -> lantern.signal.Join
@@ -2157,36 +2204,38 @@ var file_signalpb_signal_proto_depIdxs = []int32{
 	14, // 5: lantern.signal.ClientMessage.reach:type_name -> lantern.signal.Reach
 	15, // 6: lantern.signal.ClientMessage.report:type_name -> lantern.signal.Report
 	21, // 7: lantern.signal.ClientMessage.lossy:type_name -> lantern.signal.LossyMessage
-	22, // 8: lantern.signal.ClientMessage.hearing:type_name -> lantern.signal.Hearing
-	6,  // 9: lantern.signal.ServerMessage.attached:type_name -> lantern.signal.Attached
-	7,  // 10: lantern.signal.ServerMessage.route:type_name -> lantern.signal.Route
-	12, // 11: lantern.signal.ServerMessage.feed:type_name -> lantern.signal.Feed
-	11, // 12: lantern.signal.ServerMessage.refusal:type_name -> lantern.signal.Refusal
-	13, // 13: lantern.signal.ServerMessage.pong:type_name -> lantern.signal.Ping
-	16, // 14: lantern.signal.ServerMessage.talkers:type_name -> lantern.signal.Talkers
-	17, // 15: lantern.signal.ServerMessage.demand:type_name -> lantern.signal.Demand
-	18, // 16: lantern.signal.ServerMessage.paused:type_name -> lantern.signal.Paused
-	19, // 17: lantern.signal.ServerMessage.waiting:type_name -> lantern.signal.Waiting
-	20, // 18: lantern.signal.ServerMessage.try_elsewhere:type_name -> lantern.signal.TryElsewhere
-	21, // 19: lantern.signal.ServerMessage.lossy:type_name -> lantern.signal.LossyMessage
-	23, // 20: lantern.signal.ServerMessage.qualities:type_name -> lantern.signal.Qualities
-	25, // 21: lantern.signal.ServerMessage.closed:type_name -> lantern.signal.Error
-	26, // 22: lantern.signal.Join.transport:type_name -> lantern.signal.Transport
-	27, // 23: lantern.signal.Attached.roster:type_name -> lantern.signal.Roster
-	7,  // 24: lantern.signal.Attached.route:type_name -> lantern.signal.Route
-	28, // 25: lantern.signal.Attached.grants:type_name -> lantern.signal.Grants
-	8,  // 26: lantern.signal.Route.ice_servers:type_name -> lantern.signal.IceServer
-	29, // 27: lantern.signal.Request.change:type_name -> lantern.signal.Change
-	25, // 28: lantern.signal.Refusal.error:type_name -> lantern.signal.Error
-	30, // 29: lantern.signal.Feed.events:type_name -> lantern.signal.Event
-	0,  // 30: lantern.signal.Waiting.reason:type_name -> lantern.signal.Waiting.Reason
-	24, // 31: lantern.signal.Qualities.participants:type_name -> lantern.signal.Quality
-	1,  // 32: lantern.signal.Quality.level:type_name -> lantern.signal.Quality.Level
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	6,  // 8: lantern.signal.ServerMessage.attached:type_name -> lantern.signal.Attached
+	7,  // 9: lantern.signal.ServerMessage.route:type_name -> lantern.signal.Route
+	12, // 10: lantern.signal.ServerMessage.feed:type_name -> lantern.signal.Feed
+	11, // 11: lantern.signal.ServerMessage.refusal:type_name -> lantern.signal.Refusal
+	13, // 12: lantern.signal.ServerMessage.pong:type_name -> lantern.signal.Ping
+	16, // 13: lantern.signal.ServerMessage.talkers:type_name -> lantern.signal.Talkers
+	17, // 14: lantern.signal.ServerMessage.demand:type_name -> lantern.signal.Demand
+	18, // 15: lantern.signal.ServerMessage.paused:type_name -> lantern.signal.Paused
+	19, // 16: lantern.signal.ServerMessage.waiting:type_name -> lantern.signal.Waiting
+	20, // 17: lantern.signal.ServerMessage.try_elsewhere:type_name -> lantern.signal.TryElsewhere
+	21, // 18: lantern.signal.ServerMessage.lossy:type_name -> lantern.signal.LossyMessage
+	24, // 19: lantern.signal.ServerMessage.qualities:type_name -> lantern.signal.Qualities
+	22, // 20: lantern.signal.ServerMessage.waiting_room:type_name -> lantern.signal.WaitingRoom
+	23, // 21: lantern.signal.ServerMessage.guests:type_name -> lantern.signal.Guests
+	26, // 22: lantern.signal.ServerMessage.closed:type_name -> lantern.signal.Error
+	27, // 23: lantern.signal.Join.transport:type_name -> lantern.signal.Transport
+	28, // 24: lantern.signal.Attached.roster:type_name -> lantern.signal.Roster
+	7,  // 25: lantern.signal.Attached.route:type_name -> lantern.signal.Route
+	29, // 26: lantern.signal.Attached.grants:type_name -> lantern.signal.Grants
+	8,  // 27: lantern.signal.Route.ice_servers:type_name -> lantern.signal.IceServer
+	30, // 28: lantern.signal.Request.change:type_name -> lantern.signal.Change
+	26, // 29: lantern.signal.Refusal.error:type_name -> lantern.signal.Error
+	31, // 30: lantern.signal.Feed.events:type_name -> lantern.signal.Event
+	0,  // 31: lantern.signal.Waiting.reason:type_name -> lantern.signal.Waiting.Reason
+	32, // 32: lantern.signal.Guests.guests:type_name -> lantern.signal.Guest
+	25, // 33: lantern.signal.Qualities.participants:type_name -> lantern.signal.Quality
+	1,  // 34: lantern.signal.Quality.level:type_name -> lantern.signal.Quality.Level
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_signalpb_signal_proto_init() }
@@ -2204,7 +2253,6 @@ func file_signalpb_signal_proto_init() {
 		(*ClientMessage_Reach)(nil),
 		(*ClientMessage_Report)(nil),
 		(*ClientMessage_Lossy)(nil),
-		(*ClientMessage_Hearing)(nil),
 	}
 	file_signalpb_signal_proto_msgTypes[1].OneofWrappers = []any{
 		(*ServerMessage_Attached)(nil),
@@ -2219,16 +2267,17 @@ func file_signalpb_signal_proto_init() {
 		(*ServerMessage_TryElsewhere)(nil),
 		(*ServerMessage_Lossy)(nil),
 		(*ServerMessage_Qualities)(nil),
+		(*ServerMessage_WaitingRoom)(nil),
+		(*ServerMessage_Guests)(nil),
 		(*ServerMessage_Closed)(nil),
 	}
-	file_signalpb_signal_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_signalpb_signal_proto_rawDesc), len(file_signalpb_signal_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

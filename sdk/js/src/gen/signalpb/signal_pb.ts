@@ -7,7 +7,7 @@
 
 import type { GenEnum, GenFile, GenMessage } from "@bufbuild/protobuf/codegenv2";
 import { enumDesc, fileDesc, messageDesc } from "@bufbuild/protobuf/codegenv2";
-import type { Change, Error, Event, Grants, Roster, Transport } from "./room_pb.js";
+import type { Change, Error, Event, Grants, Guest, Roster, Transport } from "./room_pb.js";
 import { file_signalpb_room } from "./room_pb.js";
 import type { Message } from "@bufbuild/protobuf";
 
@@ -15,7 +15,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file signalpb/signal.proto.
  */
 export const file_signalpb_signal: GenFile = /*@__PURE__*/
-  fileDesc("ChVzaWduYWxwYi9zaWduYWwucHJvdG8SDmxhbnRlcm4uc2lnbmFsIpIDCg1DbGllbnRNZXNzYWdlEiQKBGpvaW4YASABKAsyFC5sYW50ZXJuLnNpZ25hbC5Kb2luSAASKAoGcmVzdW1lGAIgASgLMhYubGFudGVybi5zaWduYWwuUmVzdW1lSAASKgoHcmVxdWVzdBgDIAEoCzIXLmxhbnRlcm4uc2lnbmFsLlJlcXVlc3RIABIkCgRwaW5nGAQgASgLMhQubGFudGVybi5zaWduYWwuUGluZ0gAEioKB2NvbmZpcm0YBSABKAsyFy5sYW50ZXJuLnNpZ25hbC5Db25maXJtSAASJgoFcmVhY2gYBiABKAsyFS5sYW50ZXJuLnNpZ25hbC5SZWFjaEgAEigKBnJlcG9ydBgHIAEoCzIWLmxhbnRlcm4uc2lnbmFsLlJlcG9ydEgAEi0KBWxvc3N5GAggASgLMhwubGFudGVybi5zaWduYWwuTG9zc3lNZXNzYWdlSAASKgoHaGVhcmluZxgJIAEoCzIXLmxhbnRlcm4uc2lnbmFsLkhlYXJpbmdIAEIGCgRraW5kIt8ECg1TZXJ2ZXJNZXNzYWdlEg0KBWVwb2NoGAEgASgEEiwKCGF0dGFjaGVkGAIgASgLMhgubGFudGVybi5zaWduYWwuQXR0YWNoZWRIABImCgVyb3V0ZRgDIAEoCzIVLmxhbnRlcm4uc2lnbmFsLlJvdXRlSAASJAoEZmVlZBgEIAEoCzIULmxhbnRlcm4uc2lnbmFsLkZlZWRIABIqCgdyZWZ1c2FsGAUgASgLMhcubGFudGVybi5zaWduYWwuUmVmdXNhbEgAEiQKBHBvbmcYBiABKAsyFC5sYW50ZXJuLnNpZ25hbC5QaW5nSAASKgoHdGFsa2VycxgHIAEoCzIXLmxhbnRlcm4uc2lnbmFsLlRhbGtlcnNIABIoCgZkZW1hbmQYCCABKAsyFi5sYW50ZXJuLnNpZ25hbC5EZW1hbmRIABIoCgZwYXVzZWQYCiABKAsyFi5sYW50ZXJuLnNpZ25hbC5QYXVzZWRIABIqCgd3YWl0aW5nGAsgASgLMhcubGFudGVybi5zaWduYWwuV2FpdGluZ0gAEjUKDXRyeV9lbHNld2hlcmUYDCABKAsyHC5sYW50ZXJuLnNpZ25hbC5UcnlFbHNld2hlcmVIABItCgVsb3NzeRgNIAEoCzIcLmxhbnRlcm4uc2lnbmFsLkxvc3N5TWVzc2FnZUgAEi4KCXF1YWxpdGllcxgOIAEoCzIZLmxhbnRlcm4uc2lnbmFsLlF1YWxpdGllc0gAEicKBmNsb3NlZBgJIAEoCzIVLmxhbnRlcm4uc2lnbmFsLkVycm9ySABCBgoEa2luZCJiCgRKb2luEg0KBXRva2VuGAEgASgJEg4KBnNlY3JldBgCIAEoDBIsCgl0cmFuc3BvcnQYAyABKAsyGS5sYW50ZXJuLnNpZ25hbC5UcmFuc3BvcnQSDQoFcmV0cnkYBCABKAgilwEKBlJlc3VtZRIMCgRyb29tGAEgASgJEhMKC3BhcnRpY2lwYW50GAIgASgNEg4KBnNlY3JldBgDIAEoDBIQCghwb3NpdGlvbhgEIAEoBBIOCgZ0aWNrZXQYBSABKAwSDQoFc3NyY3MYBiADKA0SGgoSdHJhbnNwb3J0X3NlcXVlbmNlGAcgASgNEg0KBXByb2JlGAggASgIIukBCghBdHRhY2hlZBISCgphdHRhY2htZW50GAEgASgNEgwKBHJvb20YAiABKAkSEwoLcGFydGljaXBhbnQYAyABKA0SDgoGd29ya2VyGAQgASgJEg4KBnRpY2tldBgFIAEoDBImCgZyb3N0ZXIYBiABKAsyFi5sYW50ZXJuLnNpZ25hbC5Sb3N0ZXISJAoFcm91dGUYByABKAsyFS5sYW50ZXJuLnNpZ25hbC5Sb3V0ZRIQCghzZWFtbGVzcxgIIAEoCBImCgZncmFudHMYCSABKAsyFi5sYW50ZXJuLnNpZ25hbC5HcmFudHMi+gEKBVJvdXRlEhEKCXRyYW5zcG9ydBgBIAEoBBIRCglhZGRyZXNzZXMYAiADKAkSEQoJaWNlX3VmcmFnGAMgASgJEhQKDGljZV9wYXNzd29yZBgEIAEoCRITCgtmaW5nZXJwcmludBgFIAEoDBINCgVrZXllZBgGIAEoCBINCgVzc3JjcxgHIAMoDRIPCgdjb25maXJtGAggASgIEi4KC2ljZV9zZXJ2ZXJzGAkgAygLMhkubGFudGVybi5zaWduYWwuSWNlU2VydmVyEhoKEnRyYW5zcG9ydF9zZXF1ZW5jZRgKIAEoDRISCgpzdWNjZXNzaW9uGAsgASgMIj8KCUljZVNlcnZlchIMCgR1cmxzGAEgAygJEhAKCHVzZXJuYW1lGAIgASgJEhIKCmNyZWRlbnRpYWwYAyABKAkiGAoHQ29uZmlybRINCgVzc3JjcxgBIAMoDSJlCgdSZXF1ZXN0Eg8KB2NvdW50ZXIYASABKAQSEgoKYXR0YWNobWVudBgCIAEoDRINCgVyZXRyeRgDIAEoCBImCgZjaGFuZ2UYBCABKAsyFi5sYW50ZXJuLnNpZ25hbC5DaGFuZ2UiTwoHUmVmdXNhbBIPCgdjb3VudGVyGAEgASgEEiQKBWVycm9yGAIgASgLMhUubGFudGVybi5zaWduYWwuRXJyb3ISDQoFZmluYWwYAyABKAgiSgoERmVlZBINCgVmaXJzdBgBIAEoBBIMCgRsYXN0GAIgASgEEiUKBmV2ZW50cxgDIAMoCzIVLmxhbnRlcm4uc2lnbmFsLkV2ZW50IhUKBFBpbmcSDQoFbm9uY2UYASABKAQiJAoFUmVhY2gSDQoFZXBvY2gYASABKAQSDAoEbG9zdBgCIAEoCCInCgZSZXBvcnQSDQoFZXBvY2gYASABKAQSDgoGZ2FwX21zGAIgASgNIhkKB1RhbGtlcnMSDgoGdHJhY2tzGAEgAygNIicKBkRlbWFuZBINCgV0cmFjaxgBIAEoDRIOCgZsYXllcnMYAiABKA0iGAoGUGF1c2VkEg4KBnRyYWNrcxgBIAMoDSKmAQoHV2FpdGluZxIuCgZyZWFzb24YASABKA4yHi5sYW50ZXJuLnNpZ25hbC5XYWl0aW5nLlJlYXNvbhIPCgdtZXNzYWdlGAIgASgJEg4KBmZvcl9tcxgDIAEoDSJKCgZSZWFzb24SFgoSUkVBU09OX1VOU1BFQ0lGSUVEEAASEQoNUkVBU09OX09VVEFHRRABEhUKEVJFQVNPTl9RVUFSQU5USU5FEAIiDgoMVHJ5RWxzZXdoZXJlIkUKDExvc3N5TWVzc2FnZRINCgV0b3BpYxgBIAEoCRIMCgRkYXRhGAIgASgMEgoKAnRvGAMgASgNEgwKBGZyb20YBCABKA0iOwoHSGVhcmluZxIUCgd0YWxrZXJzGAEgASgNSACIAQESDgoGcGlubmVkGAIgAygNQgoKCF90YWxrZXJzIjoKCVF1YWxpdGllcxItCgxwYXJ0aWNpcGFudHMYASADKAsyFy5sYW50ZXJuLnNpZ25hbC5RdWFsaXR5IpwBCgdRdWFsaXR5EhMKC3BhcnRpY2lwYW50GAEgASgNEiwKBWxldmVsGAIgASgOMh0ubGFudGVybi5zaWduYWwuUXVhbGl0eS5MZXZlbCJOCgVMZXZlbBIVChFMRVZFTF9VTlNQRUNJRklFRBAAEg4KCkxFVkVMX0ZBSVIQARIOCgpMRVZFTF9QT09SEAISDgoKTEVWRUxfQVdBWRADQi9aLWdpdGh1Yi5jb20vbGFudGVybndvcmsvbGFudGVybi9wcm90by9zaWduYWxwYmIGcHJvdG8z", [file_signalpb_room]);
+  fileDesc("ChVzaWduYWxwYi9zaWduYWwucHJvdG8SDmxhbnRlcm4uc2lnbmFsIuYCCg1DbGllbnRNZXNzYWdlEiQKBGpvaW4YASABKAsyFC5sYW50ZXJuLnNpZ25hbC5Kb2luSAASKAoGcmVzdW1lGAIgASgLMhYubGFudGVybi5zaWduYWwuUmVzdW1lSAASKgoHcmVxdWVzdBgDIAEoCzIXLmxhbnRlcm4uc2lnbmFsLlJlcXVlc3RIABIkCgRwaW5nGAQgASgLMhQubGFudGVybi5zaWduYWwuUGluZ0gAEioKB2NvbmZpcm0YBSABKAsyFy5sYW50ZXJuLnNpZ25hbC5Db25maXJtSAASJgoFcmVhY2gYBiABKAsyFS5sYW50ZXJuLnNpZ25hbC5SZWFjaEgAEigKBnJlcG9ydBgHIAEoCzIWLmxhbnRlcm4uc2lnbmFsLlJlcG9ydEgAEi0KBWxvc3N5GAggASgLMhwubGFudGVybi5zaWduYWwuTG9zc3lNZXNzYWdlSABCBgoEa2luZCK+BQoNU2VydmVyTWVzc2FnZRINCgVlcG9jaBgBIAEoBBIsCghhdHRhY2hlZBgCIAEoCzIYLmxhbnRlcm4uc2lnbmFsLkF0dGFjaGVkSAASJgoFcm91dGUYAyABKAsyFS5sYW50ZXJuLnNpZ25hbC5Sb3V0ZUgAEiQKBGZlZWQYBCABKAsyFC5sYW50ZXJuLnNpZ25hbC5GZWVkSAASKgoHcmVmdXNhbBgFIAEoCzIXLmxhbnRlcm4uc2lnbmFsLlJlZnVzYWxIABIkCgRwb25nGAYgASgLMhQubGFudGVybi5zaWduYWwuUGluZ0gAEioKB3RhbGtlcnMYByABKAsyFy5sYW50ZXJuLnNpZ25hbC5UYWxrZXJzSAASKAoGZGVtYW5kGAggASgLMhYubGFudGVybi5zaWduYWwuRGVtYW5kSAASKAoGcGF1c2VkGAogASgLMhYubGFudGVybi5zaWduYWwuUGF1c2VkSAASKgoHd2FpdGluZxgLIAEoCzIXLmxhbnRlcm4uc2lnbmFsLldhaXRpbmdIABI1Cg10cnlfZWxzZXdoZXJlGAwgASgLMhwubGFudGVybi5zaWduYWwuVHJ5RWxzZXdoZXJlSAASLQoFbG9zc3kYDSABKAsyHC5sYW50ZXJuLnNpZ25hbC5Mb3NzeU1lc3NhZ2VIABIuCglxdWFsaXRpZXMYDiABKAsyGS5sYW50ZXJuLnNpZ25hbC5RdWFsaXRpZXNIABIzCgx3YWl0aW5nX3Jvb20YDyABKAsyGy5sYW50ZXJuLnNpZ25hbC5XYWl0aW5nUm9vbUgAEigKBmd1ZXN0cxgQIAEoCzIWLmxhbnRlcm4uc2lnbmFsLkd1ZXN0c0gAEicKBmNsb3NlZBgJIAEoCzIVLmxhbnRlcm4uc2lnbmFsLkVycm9ySABCBgoEa2luZCJiCgRKb2luEg0KBXRva2VuGAEgASgJEg4KBnNlY3JldBgCIAEoDBIsCgl0cmFuc3BvcnQYAyABKAsyGS5sYW50ZXJuLnNpZ25hbC5UcmFuc3BvcnQSDQoFcmV0cnkYBCABKAgilwEKBlJlc3VtZRIMCgRyb29tGAEgASgJEhMKC3BhcnRpY2lwYW50GAIgASgNEg4KBnNlY3JldBgDIAEoDBIQCghwb3NpdGlvbhgEIAEoBBIOCgZ0aWNrZXQYBSABKAwSDQoFc3NyY3MYBiADKA0SGgoSdHJhbnNwb3J0X3NlcXVlbmNlGAcgASgNEg0KBXByb2JlGAggASgIIukBCghBdHRhY2hlZBISCgphdHRhY2htZW50GAEgASgNEgwKBHJvb20YAiABKAkSEwoLcGFydGljaXBhbnQYAyABKA0SDgoGd29ya2VyGAQgASgJEg4KBnRpY2tldBgFIAEoDBImCgZyb3N0ZXIYBiABKAsyFi5sYW50ZXJuLnNpZ25hbC5Sb3N0ZXISJAoFcm91dGUYByABKAsyFS5sYW50ZXJuLnNpZ25hbC5Sb3V0ZRIQCghzZWFtbGVzcxgIIAEoCBImCgZncmFudHMYCSABKAsyFi5sYW50ZXJuLnNpZ25hbC5HcmFudHMi+gEKBVJvdXRlEhEKCXRyYW5zcG9ydBgBIAEoBBIRCglhZGRyZXNzZXMYAiADKAkSEQoJaWNlX3VmcmFnGAMgASgJEhQKDGljZV9wYXNzd29yZBgEIAEoCRITCgtmaW5nZXJwcmludBgFIAEoDBINCgVrZXllZBgGIAEoCBINCgVzc3JjcxgHIAMoDRIPCgdjb25maXJtGAggASgIEi4KC2ljZV9zZXJ2ZXJzGAkgAygLMhkubGFudGVybi5zaWduYWwuSWNlU2VydmVyEhoKEnRyYW5zcG9ydF9zZXF1ZW5jZRgKIAEoDRISCgpzdWNjZXNzaW9uGAsgASgMIj8KCUljZVNlcnZlchIMCgR1cmxzGAEgAygJEhAKCHVzZXJuYW1lGAIgASgJEhIKCmNyZWRlbnRpYWwYAyABKAkiGAoHQ29uZmlybRINCgVzc3JjcxgBIAMoDSJlCgdSZXF1ZXN0Eg8KB2NvdW50ZXIYASABKAQSEgoKYXR0YWNobWVudBgCIAEoDRINCgVyZXRyeRgDIAEoCBImCgZjaGFuZ2UYBCABKAsyFi5sYW50ZXJuLnNpZ25hbC5DaGFuZ2UiTwoHUmVmdXNhbBIPCgdjb3VudGVyGAEgASgEEiQKBWVycm9yGAIgASgLMhUubGFudGVybi5zaWduYWwuRXJyb3ISDQoFZmluYWwYAyABKAgiSgoERmVlZBINCgVmaXJzdBgBIAEoBBIMCgRsYXN0GAIgASgEEiUKBmV2ZW50cxgDIAMoCzIVLmxhbnRlcm4uc2lnbmFsLkV2ZW50IhUKBFBpbmcSDQoFbm9uY2UYASABKAQiJAoFUmVhY2gSDQoFZXBvY2gYASABKAQSDAoEbG9zdBgCIAEoCCInCgZSZXBvcnQSDQoFZXBvY2gYASABKAQSDgoGZ2FwX21zGAIgASgNIhkKB1RhbGtlcnMSDgoGdHJhY2tzGAEgAygNIicKBkRlbWFuZBINCgV0cmFjaxgBIAEoDRIOCgZsYXllcnMYAiABKA0iGAoGUGF1c2VkEg4KBnRyYWNrcxgBIAMoDSKmAQoHV2FpdGluZxIuCgZyZWFzb24YASABKA4yHi5sYW50ZXJuLnNpZ25hbC5XYWl0aW5nLlJlYXNvbhIPCgdtZXNzYWdlGAIgASgJEg4KBmZvcl9tcxgDIAEoDSJKCgZSZWFzb24SFgoSUkVBU09OX1VOU1BFQ0lGSUVEEAASEQoNUkVBU09OX09VVEFHRRABEhUKEVJFQVNPTl9RVUFSQU5USU5FEAIiDgoMVHJ5RWxzZXdoZXJlIkUKDExvc3N5TWVzc2FnZRINCgV0b3BpYxgBIAEoCRIMCgRkYXRhGAIgASgMEgoKAnRvGAMgASgNEgwKBGZyb20YBCABKA0iDQoLV2FpdGluZ1Jvb20iLwoGR3Vlc3RzEiUKBmd1ZXN0cxgBIAMoCzIVLmxhbnRlcm4uc2lnbmFsLkd1ZXN0IjoKCVF1YWxpdGllcxItCgxwYXJ0aWNpcGFudHMYASADKAsyFy5sYW50ZXJuLnNpZ25hbC5RdWFsaXR5IpwBCgdRdWFsaXR5EhMKC3BhcnRpY2lwYW50GAEgASgNEiwKBWxldmVsGAIgASgOMh0ubGFudGVybi5zaWduYWwuUXVhbGl0eS5MZXZlbCJOCgVMZXZlbBIVChFMRVZFTF9VTlNQRUNJRklFRBAAEg4KCkxFVkVMX0ZBSVIQARIOCgpMRVZFTF9QT09SEAISDgoKTEVWRUxfQVdBWRADQi9aLWdpdGh1Yi5jb20vbGFudGVybndvcmsvbGFudGVybi9wcm90by9zaWduYWxwYmIGcHJvdG8z", [file_signalpb_room]);
 
 /**
  * The first message on a connection is a Join or a Resume.
@@ -74,12 +74,6 @@ export type ClientMessage = Message<"lantern.signal.ClientMessage"> & {
      */
     value: LossyMessage;
     case: "lossy";
-  } | {
-    /**
-     * @generated from field: lantern.signal.Hearing hearing = 9;
-     */
-    value: Hearing;
-    case: "hearing";
   } | { case: undefined; value?: undefined };
 };
 
@@ -176,6 +170,18 @@ export type ServerMessage = Message<"lantern.signal.ServerMessage"> & {
      */
     value: Qualities;
     case: "qualities";
+  } | {
+    /**
+     * @generated from field: lantern.signal.WaitingRoom waiting_room = 15;
+     */
+    value: WaitingRoom;
+    case: "waitingRoom";
+  } | {
+    /**
+     * @generated from field: lantern.signal.Guests guests = 16;
+     */
+    value: Guests;
+    case: "guests";
   } | {
     /**
      * The last message on a connection.
@@ -413,8 +419,9 @@ export type Route = Message<"lantern.signal.Route"> & {
   keyed: boolean;
 
   /**
-   * Each slot's SSRC: the transport's audio slots, then its video slots. A video
-   * slot's RTX stream is its SSRC plus one. A slot's SSRC only ever rises.
+   * Each slot's SSRC: the three talker slots, the video slots, and as many of the
+   * transport's audio slots as the room supports. A video slot's RTX stream is its
+   * SSRC plus one. A slot's SSRC only ever rises.
    *
    * @generated from field: repeated uint32 ssrcs = 7;
    */
@@ -860,33 +867,41 @@ export const LossyMessageSchema: GenMessage<LossyMessage> = /*@__PURE__*/
   messageDesc(file_signalpb_signal, 19);
 
 /**
- * Hearing says what a participant's audio slots carry. It is not logged: each
- * replaces the last, and a client repeats it after every Attached.
+ * WaitingRoom says that a Join waits for a moderator, for any length of time. Each
+ * owner repeats it. An Attached follows on admission, and a closed on denial. On
+ * a new connection the client sends its Join again, as a retry.
  *
- * @generated from message lantern.signal.Hearing
+ * @generated from message lantern.signal.WaitingRoom
  */
-export type Hearing = Message<"lantern.signal.Hearing"> & {
-  /**
-   * How many of the loudest talkers are heard. Unset, as many as there are free slots.
-   *
-   * @generated from field: optional uint32 talkers = 1;
-   */
-  talkers?: number | undefined;
-
-  /**
-   * Audio tracks that are heard however quiet they are. Each takes a slot.
-   *
-   * @generated from field: repeated uint32 pinned = 2;
-   */
-  pinned: number[];
+export type WaitingRoom = Message<"lantern.signal.WaitingRoom"> & {
 };
 
 /**
- * Describes the message lantern.signal.Hearing.
- * Use `create(HearingSchema)` to create a new message.
+ * Describes the message lantern.signal.WaitingRoom.
+ * Use `create(WaitingRoomSchema)` to create a new message.
  */
-export const HearingSchema: GenMessage<Hearing> = /*@__PURE__*/
+export const WaitingRoomSchema: GenMessage<WaitingRoom> = /*@__PURE__*/
   messageDesc(file_signalpb_signal, 20);
+
+/**
+ * Guests tells moderators who is in the waiting room, oldest first. Each replaces
+ * the last. An Attached empties the list, and so does losing the moderate grant.
+ *
+ * @generated from message lantern.signal.Guests
+ */
+export type Guests = Message<"lantern.signal.Guests"> & {
+  /**
+   * @generated from field: repeated lantern.signal.Guest guests = 1;
+   */
+  guests: Guest[];
+};
+
+/**
+ * Describes the message lantern.signal.Guests.
+ * Use `create(GuestsSchema)` to create a new message.
+ */
+export const GuestsSchema: GenMessage<Guests> = /*@__PURE__*/
+  messageDesc(file_signalpb_signal, 21);
 
 /**
  * Qualities lists the participants whose connection is not good. Each replaces
@@ -906,7 +921,7 @@ export type Qualities = Message<"lantern.signal.Qualities"> & {
  * Use `create(QualitiesSchema)` to create a new message.
  */
 export const QualitiesSchema: GenMessage<Qualities> = /*@__PURE__*/
-  messageDesc(file_signalpb_signal, 21);
+  messageDesc(file_signalpb_signal, 22);
 
 /**
  * @generated from message lantern.signal.Quality
@@ -928,7 +943,7 @@ export type Quality = Message<"lantern.signal.Quality"> & {
  * Use `create(QualitySchema)` to create a new message.
  */
 export const QualitySchema: GenMessage<Quality> = /*@__PURE__*/
-  messageDesc(file_signalpb_signal, 22);
+  messageDesc(file_signalpb_signal, 23);
 
 /**
  * @generated from enum lantern.signal.Quality.Level
@@ -967,5 +982,5 @@ export enum Quality_Level {
  * Describes the enum lantern.signal.Quality.Level.
  */
 export const Quality_LevelSchema: GenEnum<Quality_Level> = /*@__PURE__*/
-  enumDesc(file_signalpb_signal, 22, 0);
+  enumDesc(file_signalpb_signal, 23, 0);
 

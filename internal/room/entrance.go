@@ -1,0 +1,154 @@
+package room
+
+import (
+	"cmp"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// entrance is the state that decides who may join: the policy, and the waiting room.
+type entrance struct {
+	// policy is nil until it is first set. It and each guest are replaced and never changed.
+	policy *signalpb.Policy
+	// guests are those who wait, or were admitted and have yet to join, oldest first.
+	guests []*logpb.Guest
+	// hidden counts the hidden participants.
+	hidden int
+}
+
+func (e *entrance) index(identity string) int {
+	return slices.IndexFunc(e.guests, func(g *logpb.Guest) bool { return g.Guest.GetIdentity() == identity })
+}
+
+// find returns nil if the identity is not listed.
+func (e *entrance) find(identity string) *logpb.Guest {
+	if i := e.index(identity); i >= 0 {
+		return e.guests[i]
+	}
+	return nil
+}
+
+func (e *entrance) drop(identity string) {
+	if i := e.index(identity); i >= 0 {
+		e.guests = slices.Delete(e.guests, i, i+1)
+	}
+}
+
+// Policy returns nil if none has been set.
+func (s *State) Policy() *signalpb.Policy { return s.entrance.policy }
+
+// Guests returns those who wait, and those who were admitted and have yet to join, oldest first.
+func (s *State) Guests() []*signalpb.Guest {
+	var guests []*signalpb.Guest
+	for _, g := range s.entrance.guests {
+		guests = append(guests, g.Guest)
+	}
+	return guests
+}
+
+// Occupied reports whether anybody is in the meeting or waits for it. Hidden
+// participants do not count, so that a recorder does not keep a meeting going.
+func (s *State) Occupied() bool { return s.visible() > 0 || len(s.entrance.guests) > 0 }
+
+func (s *State) visible() int { return len(s.members) - s.entrance.hidden }
+
+func (s *State) checkCap() *signalpb.Error {
+	if most := s.entrance.policy.GetMaxParticipants(); most > 0 && uint32(s.visible()) >= most {
+		return refuse(signalpb.Error_CODE_LIMIT, "the room is at its limit of %d participants", most)
+	}
+	return nil
+}
+
+// screen applies the policy to a join with some grants, and reports whether it must wait.
+func (s *State) screen(identity string, grants *signalpb.Grants, former *logpb.Former) (wait bool, refusal *signalpb.Error) {
+	policy, guest := s.entrance.policy, s.entrance.find(identity).GetGuest()
+	exempt := grants.GetModerate() || grants.GetHidden()
+	known := former != nil && !former.Removed || guest.GetState() == signalpb.Guest_STATE_ADMITTED
+	switch {
+	case !known && !exempt && policy.GetLocked() && guest == nil:
+		return false, refuse(signalpb.Error_CODE_FORBIDDEN, "the room is locked")
+	case !known && (grants.GetWait() || !exempt && (policy.GetWaitingRoom() || policy.GetLocked())):
+		return true, nil
+	case exempt || s.byIdentity[identity] != 0:
+		return false, nil
+	}
+	return false, s.checkCap()
+}
+
+// enterWaitingRoom returns the entry that lists a guest, or none if the guest is listed.
+func (s *State) enterWaitingRoom(admission *clusterpb.Admission) ([]*logpb.Entry, *signalpb.Error) {
+	who := admission.Participant
+	switch {
+	case s.entrance.find(who.Identity) != nil:
+		return nil, nil
+	case len(s.entrance.guests) >= MaxGuests:
+		return nil, refuse(signalpb.Error_CODE_LIMIT, "the waiting room is at its limit of %d guests", MaxGuests)
+	}
+	entry := guestEntry(&signalpb.Guest{Identity: who.Identity, Name: who.Name}, signalpb.Guest_STATE_WAITING)
+	entry.Detail = &logpb.Entry_Guest{Guest: &logpb.Guest{IssuedUs: admission.IssuedUs, ExpiresUs: admission.ExpiresUs}}
+	return []*logpb.Entry{entry}, nil
+}
+
+// GuestLeft returns the entry for a guest who has stopped waiting.
+func GuestLeft(guest *signalpb.Guest) *logpb.Entry {
+	return guestEntry(guest, signalpb.Guest_STATE_LEFT)
+}
+
+func guestEntry(who *signalpb.Guest, state signalpb.Guest_State) *logpb.Entry {
+	guest := &signalpb.Guest{Identity: who.Identity, Name: who.Name, State: state}
+	return &logpb.Entry{Event: &signalpb.Event{Kind: &signalpb.Event_Guest{Guest: guest}}}
+}
+
+func (d decision) admit(admit *signalpb.Admit) *signalpb.Error {
+	if refusal := needs(d.grants.GetModerate(), "moderate"); refusal != nil {
+		return refusal
+	}
+	guest := d.entrance.find(admit.GetIdentity()).GetGuest()
+	switch {
+	case guest.GetState() != signalpb.Guest_STATE_WAITING:
+		return refuse(signalpb.Error_CODE_NOT_FOUND, "nobody in the waiting room has the identity %.*q", MaxIdentity, admit.GetIdentity())
+	case !admit.Deny:
+		d.entry.Event.Kind = guestEntry(guest, signalpb.Guest_STATE_ADMITTED).Event.Kind
+		return d.checkCap()
+	case !d.removals.hasRoomFor(guest.Identity):
+		return tooManyRemovals()
+	}
+	d.entry.Event.Kind = guestEntry(guest, signalpb.Guest_STATE_DENIED).Event.Kind
+	return nil
+}
+
+func (d decision) setPolicy(change *signalpb.Policy) *signalpb.Error {
+	if refusal := cmp.Or(needs(d.grants.GetModerate(), "moderate"), d.needsRoles()); refusal != nil {
+		return refusal
+	}
+	if most := change.GetMaxParticipants(); most > MaxParticipants {
+		return refuse(signalpb.Error_CODE_LIMIT, "max_participants is %d, over the limit of %d", most, MaxParticipants)
+	}
+	policy := &signalpb.Policy{Locked: new(false), MaxParticipants: new(uint32(0)), WaitingRoom: new(false)}
+	proto.Merge(policy, d.entrance.policy)
+	proto.Merge(policy, change)
+	d.entry.Event.Kind = &signalpb.Event_Policy{Policy: policy}
+	return nil
+}
+
+func (s *State) applyGuest(guest *signalpb.Guest, entry *logpb.Entry) {
+	e := &s.entrance
+	listed := e.find(guest.Identity)
+	switch token := entry.GetGuest(); {
+	case guest.State == signalpb.Guest_STATE_WAITING:
+		e.guests = append(e.guests, &logpb.Guest{Guest: guest, IssuedUs: token.GetIssuedUs(), ExpiresUs: token.GetExpiresUs()})
+	case listed == nil:
+	case guest.State == signalpb.Guest_STATE_ADMITTED:
+		e.guests[e.index(guest.Identity)] = &logpb.Guest{Guest: guest, IssuedUs: listed.IssuedUs, ExpiresUs: listed.ExpiresUs}
+	case guest.State == signalpb.Guest_STATE_DENIED:
+		s.bar(guest.Identity, listed, entry.TimeUs)
+		fallthrough
+	default:
+		e.drop(guest.Identity)
+	}
+}

@@ -1,0 +1,158 @@
+package room
+
+import (
+	"cmp"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// rolesVersion adds grants that change, a room's policy, guests, hidden participants and audio slots.
+const rolesVersion = 2
+
+// needsRoles refuses what an older worker would ignore if it took the room over.
+func (s *State) needsRoles() *signalpb.Error {
+	if s.settings.GetVersion() >= rolesVersion {
+		return nil
+	}
+	return refuse(signalpb.Error_CODE_INVALID, "this meeting began before every worker was upgraded, so it has no roles, policy or waiting room")
+}
+
+// usesRoles reports whether grants have something that a worker from before rolesVersion would ignore.
+func usesRoles(g *signalpb.Grants) bool {
+	return g.GetHidden() || g.GetWait() || g != nil && (forbids(g.Microphone) || forbids(g.Camera) || forbids(g.Screen))
+}
+
+// usable returns a transport without the audio slots, if the room is too old for them.
+// A client learns how many it has from its route.
+func (s *State) usable(t *signalpb.Transport) *signalpb.Transport {
+	if t.GetAudioSlots() > 0 && s.settings.GetVersion() < rolesVersion {
+		t = proto.CloneOf(t)
+		t.AudioSlots = 0
+	}
+	return t
+}
+
+func forbids(narrowing *bool) bool { return narrowing != nil && !*narrowing }
+
+// sourceGrant returns the name of the grant that covers a source, and whether a publisher has it.
+func sourceGrant(g *signalpb.Grants, source signalpb.Source) (name string, granted bool) {
+	switch {
+	case !g.GetPublish():
+		return "publish", false
+	case source == signalpb.Source_SOURCE_MICROPHONE:
+		return "microphone", !forbids(g.Microphone)
+	case source == signalpb.Source_SOURCE_CAMERA:
+		return "camera", !forbids(g.Camera)
+	}
+	return "screen", !forbids(g.Screen)
+}
+
+// mayUnmute returns a refusal unless the holder of some grants may send from a source.
+func mayUnmute(g *signalpb.Grants, source signalpb.Source) *signalpb.Error {
+	name, granted := sourceGrant(g, source)
+	return needs(granted, name)
+}
+
+// mayKeepMuted reports whether a track may exist without its source's grant. A
+// microphone or camera stays, muted, so that its publisher only has to unmute it later.
+func mayKeepMuted(g *signalpb.Grants, source signalpb.Source) bool {
+	return g.GetPublish() && (source == signalpb.Source_SOURCE_MICROPHONE || source == signalpb.Source_SOURCE_CAMERA)
+}
+
+// mayHave reports whether grants allow a track as it is.
+func mayHave(g *signalpb.Grants, track *signalpb.Track) bool {
+	_, granted := sourceGrant(g, track.Source)
+	return granted || track.Muted && mayKeepMuted(g, track.Source)
+}
+
+// changed returns grants with a change applied.
+func changed(g *signalpb.Grants, change *signalpb.GrantsChange) *signalpb.Grants {
+	next := &signalpb.Grants{}
+	proto.Merge(next, g)
+	next.Publish = *cmp.Or(change.Publish, &next.Publish) && !next.Hidden
+	next.Subscribe = *cmp.Or(change.Subscribe, &next.Subscribe)
+	next.Moderate = *cmp.Or(change.Moderate, &next.Moderate)
+	next.Message = cmp.Or(change.Message, next.Message)
+	next.Microphone = cmp.Or(change.Microphone, next.Microphone)
+	next.Camera = cmp.Or(change.Camera, next.Camera)
+	next.Screen = cmp.Or(change.Screen, next.Screen)
+	return next
+}
+
+func (d decision) setGrants(change *signalpb.GrantsChange) *signalpb.Error {
+	id, refusal := d.subject(change.GetParticipant())
+	if refusal = cmp.Or(needs(d.grants.GetModerate(), "moderate"), d.needsRoles(), refusal, d.notHidden(id)); refusal != nil {
+		return refusal
+	}
+	m := d.members[id]
+	override := &logpb.Override{Signed: m.Credentials.GetGrants(), Change: &signalpb.GrantsChange{}}
+	if m.Override != nil {
+		override = proto.CloneOf(m.Override)
+	}
+	proto.Merge(override.Change, change)
+	override.Change.Participant = 0
+	granted := &signalpb.Granted{Participant: id, Grants: changed(override.Signed, override.Change)}
+	d.entry.Event.Kind, d.entry.Detail = &signalpb.Event_Granted{Granted: granted}, &logpb.Entry_Override{Override: override}
+	return nil
+}
+
+// notHidden refuses a change whose event would tell everybody of a hidden participant.
+func (s *State) notHidden(id uint32) *signalpb.Error {
+	if Hidden(s.members[id].GetParticipant()) {
+		return refuse(signalpb.Error_CODE_INVALID, "a hidden participant's grants and attributes cannot change")
+	}
+	return nil
+}
+
+func (s *State) applyGrants(granted *signalpb.Granted, entry *logpb.Entry) {
+	m := s.members[granted.Participant]
+	if m == nil || entry.GetOverride() == nil {
+		return
+	}
+	if !MayRead(m.Credentials.GetGrants()) && MayRead(granted.Grants) {
+		m.ReadsFrom = s.position
+	}
+	m.Participant, m.Credentials, m.Override = proto.CloneOf(m.Participant), proto.CloneOf(m.Credentials), proto.CloneOf(entry.GetOverride())
+	m.Participant.Grants, m.Credentials.Grants, m.Override.TimeUs = granted.Grants, granted.Grants, entry.TimeUs
+	if !granted.Grants.GetSubscribe() {
+		m.Subscriptions = nil
+	}
+}
+
+// Owed returns the entries that mute or end the tracks which their publishers may no
+// longer send. The owner adds them after a change of grants, and after a takeover,
+// since its predecessor may have failed between the two.
+func (s *State) Owed() []*logpb.Entry {
+	var over []*signalpb.Track
+	for _, track := range s.tracks {
+		if !mayHave(s.members[track.Participant].GetCredentials().GetGrants(), track) {
+			over = append(over, track)
+		}
+	}
+	slices.SortFunc(over, func(a, b *signalpb.Track) int { return cmp.Compare(a.Id, b.Id) })
+	entries := make([]*logpb.Entry, len(over))
+	for i, track := range over {
+		event := &signalpb.Event{Kind: &signalpb.Event_Unpublished{Unpublished: &signalpb.Unpublish{Track: track.Id}}}
+		if mayKeepMuted(s.members[track.Participant].GetCredentials().GetGrants(), track.Source) {
+			event.Kind = &signalpb.Event_Muted{Muted: &signalpb.Mute{Track: track.Id, Muted: true}}
+		}
+		entries[i] = &logpb.Entry{Event: event}
+	}
+	return entries
+}
+
+// carriedGrants returns the grants that a join starts with. What was changed in this
+// meeting holds, or a reload would lift a mute: apps sign a new token for each page.
+// Only a newer token with other grants shows that the app has decided anew.
+func carriedGrants(former *logpb.Former, admission *clusterpb.Admission) (*signalpb.Grants, *logpb.Override) {
+	earlier := former.GetOverride()
+	if earlier == nil || admission.IssuedUs > earlier.TimeUs && !proto.Equal(admission.Grants, earlier.Signed) {
+		return admission.Grants, nil
+	}
+	return changed(admission.Grants, earlier.Change), &logpb.Override{Signed: admission.Grants, Change: earlier.Change, TimeUs: earlier.TimeUs}
+}
