@@ -155,3 +155,13 @@ func TestAfterACrashTheOldSocketIsLeftButNotInADrain(t *testing.T) {
 		}
 	})
 }
+
+func TestAResumeWaitsIfItIsToldTo(t *testing.T) {
+	inCall(t, func(r *rig) {
+		first := r.conn()
+		r.closeWith(signalpb.Error_CODE_RESUME, time.Second)
+		if took := r.until(func() bool { return r.conn() != first }); took < time.Second || took > 1510*time.Millisecond {
+			r.t.Errorf("the client resumed after %v", took)
+		}
+	})
+}

@@ -42,7 +42,8 @@ type ice struct {
 	tries       int
 	asking      time.Duration // since when an answer has been wanted, or 0
 	lastMedia   time.Duration
-	lost        bool // the gateway has been told
+	lastHeard   time.Duration // of any authentic datagram
+	lost        bool          // the gateway has been told
 
 	checkAt, stallAt time.Duration
 }
@@ -152,7 +153,7 @@ func (i *ice) receive(d []byte, from netip.AddrPort, now time.Duration) bool {
 	}
 	i.selected, i.sendTo, i.rtt = from, from, smooth(i.rtt, now-answered.at)
 	i.outstanding, i.tries, i.asking, c.media.unanswered = nil, 0, 0, 0
-	i.checkAt = c.alarm.nextBeat(now)
+	i.checkAt, i.lastHeard = c.alarm.nextBeat(now), now
 	if !answered.nominates {
 		i.check(now)
 	}
@@ -168,12 +169,9 @@ func (i *ice) heard(now time.Duration) {
 	if now-i.lastMedia < silence/2 || i.stallAt != 0 {
 		i.t.c.alarm.set(&i.stallAt, now+silence)
 	}
-	i.lastMedia = now
+	i.lastMedia, i.lastHeard = now, now
 	i.setLost(false)
 }
-
-// flowing reports that the worker's silence would be noticed at once.
-func (i *ice) flowing() bool { return i.stallAt != 0 }
 
 // quietSince returns when the worker is first known to have been silent.
 func (i *ice) quietSince(now time.Duration) time.Duration {

@@ -106,6 +106,7 @@ func (t *transport) receiveRTCP(d []byte, now time.Duration) bool {
 	if err != nil {
 		return false
 	}
+	t.ice.lastHeard = now
 	for p := range feedback.Packets(compound) {
 		switch p.Kind() {
 		case feedback.SenderReport, feedback.ReceiverReport:

@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/pion/rtcp"
 	"github.com/pion/stun/v4"
 
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -134,8 +135,29 @@ func TestNewsFromTheGatewaySparesAPing(t *testing.T) {
 			r.feed(1, 11+position, 11+position)
 			time.Sleep(idleInterval / 2)
 		}
-		if synctest.Wait(); r.pings < 3 || r.pings > 5 {
-			r.t.Errorf("%d pings in 20 s", r.pings)
+		if synctest.Wait(); r.pings != 2 {
+			r.t.Errorf("%d pings in 24 s, want one for each keep-alive", r.pings)
+		}
+	})
+}
+
+func TestAQuietWorkerSparesPingsUntilItFailsWithTheGateway(t *testing.T) {
+	inCall(t, func(r *rig) {
+		r.step(func(time.Duration) { r.transport.ice.checkAt = 0 })
+		for second := range uint64(30) {
+			if time.Sleep(time.Second); second%3 == 0 {
+				counter := r.Subscribe(0, 1, 0).Counter
+				r.feed(1, 10+counter, 10+counter, &signalpb.Event{Position: 10 + counter, Actor: self, Counter: counter})
+			}
+			r.sendRTCP(&rtcp.ReceiverReport{SSRC: audioSSRC})
+		}
+		if pings := r.tally().pings; pings != 0 {
+			r.t.Errorf("%d pings beside a request every 3 s", pings)
+		}
+		first := r.conn()
+		r.set(true, 0)
+		if took := r.until(func() bool { return r.conn() != first }); took > idleInterval+silence {
+			r.t.Errorf("the gateway was trusted for %v", took)
 		}
 	})
 }

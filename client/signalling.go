@@ -50,7 +50,7 @@ type connection struct {
 	outbox  [][]byte
 	writing bool
 
-	pingSent, heard                 time.Duration
+	pingSent, heard, spoke          time.Duration
 	pingAt, pongBy, probeAt, openAt time.Duration
 }
 
@@ -70,6 +70,7 @@ func (c *Client) adopt(conn *connection, now time.Duration) {
 		s.rtt = bound
 	}
 	c.setWaiting(conn.waiting)
+	conn.heard = now
 	c.alarm.set(&conn.pingAt, now+idleInterval)
 	if c.session.Participant == 0 {
 		c.alarm.set(&conn.probeAt, now+idleInterval)
@@ -153,6 +154,7 @@ func (c *Client) sendOn(conn *connection, m *signalpb.ClientMessage) {
 		c.end(fmt.Errorf("client: %w", err))
 		return
 	}
+	conn.spoke = clock()
 	if _, polled := conn.Conn.(PolledConn); polled {
 		_ = conn.Write(data) // the reader gets the reason
 		return
@@ -200,6 +202,12 @@ func (c *Client) probeGateway(now time.Duration) {
 	}
 }
 
+// nextPing is when a routine ping is due. Any message shows as much as a pong would.
+// While the worker is heard, no handoff can be missed, so the gateway is asked less often.
+func (conn *connection) nextPing(workerHeard time.Duration) time.Duration {
+	return min(max(conn.heard, workerHeard)+idleInterval, conn.heard+beatInterval, conn.spoke+keepAlive)
+}
+
 func (c *Client) awaitPong(conn *connection, now time.Duration) {
 	c.alarm.set(&conn.pongBy, now+pongPatience(c.signal.unproven)+2*c.signal.rtt)
 }
@@ -207,9 +215,7 @@ func (c *Client) awaitPong(conn *connection, now time.Duration) {
 func (c *Client) receiveMessage(conn *connection, m *signalpb.ServerMessage, now time.Duration) {
 	s := &c.signal
 	notify(c, c.cfg.Trace.Received, m)
-	if m.GetPong() == nil {
-		conn.heard = now
-	}
+	conn.heard = now
 	asked := conn.pongBy != 0 || conn.silent
 	if conn.silent {
 		conn.silent, s.dialAt = false, 0
@@ -263,16 +269,12 @@ func (c *Client) tickConnection(conn *connection, now time.Duration) {
 		}
 	}
 	if c.alarm.due(&conn.pingAt, now) {
-		// News from the gateway shows as much as a pong would.
-		informed := now-conn.heard < idleInterval
-		next := now + idleInterval
-		if informed {
-			next = conn.heard + idleInterval
+		next := conn.nextPing(c.transport.ice.lastHeard)
+		if next <= now {
+			c.probeGateway(now)
+			next = now + idleInterval
 		}
 		c.alarm.set(&conn.pingAt, next)
-		if !informed && !c.transport.ice.flowing() || next-conn.pingSent > beatInterval+idleInterval/2 {
-			c.probeGateway(now)
-		}
 	}
 	if c.alarm.due(&conn.probeAt, now) && (conn.attachment == 0 || len(c.requests.undecided) > 0) {
 		c.alarm.set(&conn.probeAt, now+idleInterval)

@@ -11,11 +11,13 @@ import (
 const (
 	// silence is how long an expected thing may be missing before the client asks why.
 	silence = 300 * time.Millisecond
-	// beatInterval spaces routine pings and ICE checks.
+	// beatInterval spaces routine ICE checks, and is how long a gateway may go unheard.
 	beatInterval = 5 * time.Second
-	// idleInterval spaces the pings of a client with no media to miss. Nothing
-	// else would show it a silent gateway, behind which its room may have moved.
-	idleInterval = time.Second
+	// idleInterval is how long gateway and worker may both go unheard. The worker
+	// sends something every second, so beyond this the room may have moved.
+	idleInterval = 1200 * time.Millisecond
+	// keepAlive is how long the client may say nothing to its gateway.
+	keepAlive = 10 * time.Second
 	// dialTimeout is long because a slow dial does not hold up the next one.
 	dialTimeout = 8 * time.Second
 	// settledAfter is how long a connection must last to end a run of failures.

@@ -252,7 +252,7 @@ export class Call {
         break;
       case "quiet":
         if (observation.first) this.session?.probe();
-        else this.session?.idle();
+        else if (!this.media?.heard) this.session?.idle();
         this.media?.checkReach();
         break;
       case "gap": {

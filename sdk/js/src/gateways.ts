@@ -72,11 +72,11 @@ export class Gateways {
     if (waiting && this.#candidates.includes(waiting)) this.#greet(waiting);
   }
 
-  /** Ends the current connection, and dials another. A refusal says how long to wait at least. */
-  hangUp(refusal?: LanternError): void {
+  /** Ends the current connection, and dials another: at once, unless it was refused or told to wait. */
+  hangUp(refused = false, retryAfterMs = 0): void {
     this.#settle();
-    this.#release(refusal !== undefined);
-    this.#dialAfter(refusal ? backoffMs(++this.#run.refusals, refusal.retryAfterMs) : this.#pause());
+    this.#release(refused);
+    this.#dialAfter(refused || retryAfterMs ? backoffMs(++this.#run.refusals, retryAfterMs) : this.#pause());
     this.listener.waiting(undefined);
     this.listener.served(false);
   }

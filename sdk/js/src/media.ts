@@ -3,6 +3,7 @@ import type { Route } from "./gen/signalpb/signal_pb.js";
 import { type Blueprint, draft, Peer } from "./peer.js";
 import { Reach, readTraffic } from "./reach.js";
 import type { Session } from "./session.js";
+import { idleIntervalMs } from "./timing.js";
 
 export interface MediaListener {
   /** A new connection takes the place of any earlier one. It has not negotiated yet. */
@@ -17,7 +18,7 @@ export interface MediaListener {
 
 // Browsers take 15 to 30 s to call a connection failed, and Firefox cannot revive one after that.
 const patienceMs = { secured: 3000, fresh: 10_000 };
-const reachIntervalMs = 250;
+const reachIntervalMs = 150;
 // How long after a sign of a new network a silence is blamed on that.
 const suspectForMs = 1500;
 
@@ -30,6 +31,7 @@ export class Media {
   #closed = false;
   #orphaned = false;
   #suspectUntil = 0;
+  #heardAt = Number.NEGATIVE_INFINITY;
   #patience: ReturnType<typeof setTimeout> | undefined;
   #reach = { epoch: 0n, judge: new Reach(), lost: false, checkedAt: 0 };
 
@@ -44,6 +46,11 @@ export class Media {
 
   get connected(): boolean {
     return this.peer?.connection.connectionState === "connected" && !this.#reach.lost;
+  }
+
+  /** The worker has been heard lately, so no handoff can have been missed. */
+  get heard(): boolean {
+    return performance.now() - this.#heardAt < idleIntervalMs + reachIntervalMs;
   }
 
   attached(epoch: bigint, seamless: boolean, resumed: boolean): void {
@@ -103,6 +110,7 @@ export class Media {
     if (!stats || reach !== this.#reach) return;
     const down = ["disconnected", "failed"].includes(peer.connection.connectionState);
     this.#setLost(reach.judge.lost(readTraffic(stats, peer.route.addresses, down), performance.now()));
+    this.#heardAt = reach.judge.heardAt;
   }
 
   #setLost(lost: boolean): void {

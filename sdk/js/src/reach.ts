@@ -14,12 +14,14 @@ export interface Traffic {
  * may be quiet: a STUN check must have gone unanswered, and a page cannot choose when one is sent.
  */
 export class Reach {
+  /** When anything was last found to have come from the worker. */
+  heardAt = 0;
   #last: Traffic | undefined;
   #askedAt: number | undefined;
 
   lost(traffic: Traffic, now: number): boolean {
     if (traffic.heard !== this.#last?.heard) {
-      this.#last = traffic;
+      [this.#last, this.heardAt] = [traffic, now];
       this.#askedAt = undefined;
     } else if (traffic.down || traffic.checksSent > this.#last.checksSent) {
       this.#askedAt ??= now;

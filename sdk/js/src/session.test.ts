@@ -120,7 +120,7 @@ test("a gateway that does not answer a probe is left", () => {
   expect(Wire.newest.url).toBe("b");
 });
 
-test("an idle client probes once a second, and so leaves a silent gateway", () => {
+test("an idle client probes after the idle interval, and so leaves a silent gateway", () => {
   const { session } = seat();
   const idleFor = (ms: number) => {
     for (let left = ms; left > 0; left -= 100) {
@@ -128,10 +128,22 @@ test("an idle client probes once a second, and so leaves a silent gateway", () =
       session.idle();
     }
   };
-  idleFor(900);
+  idleFor(1100);
   expect(Wire.newest.heard).not.toContainEqual(expect.objectContaining({ case: "ping" }));
   idleFor(500);
   expect(Wire.newest.url).toBe("b");
+});
+
+test("answered requests spare the routine pings, and a listener still shows that it is there", () => {
+  const { session } = seat();
+  const pings = () => Wire.newest.heard.filter((each) => (each as { case: string }).case === "ping").length;
+  for (let position = 11n; position <= 24n; position++) {
+    if (position <= 20n) session.send({ case: "confirm", value: {} });
+    expect(pings()).toBe(0);
+    vi.advanceTimersByTime(position <= 20n ? 3000 : 1800);
+    Wire.newest.say({ case: "feed", value: { first: position, last: position } });
+  }
+  expect(pings()).toBe(1);
 });
 
 test("a pong may wait behind a backlog", () => {

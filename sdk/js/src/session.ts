@@ -97,7 +97,7 @@ export class Session {
     if (!this.#over) this.#gateways.hurry();
   }
 
-  /** Probes about once a second, for as long as it keeps being called. */
+  /** Probes whenever the gateway has been unheard for the idle interval, as long as it keeps being called. */
   idle(): void {
     this.#gateways.socket?.pingIdle();
   }
@@ -195,7 +195,7 @@ export class Session {
     const error = fromWire(reason);
     if (error.code === "unavailable" || error.code === "full") {
       this.#gateways.obstacle = error;
-      this.#gateways.hangUp(reason.code === Error_Code.RESUME ? undefined : error);
+      this.#gateways.hangUp(reason.code !== Error_Code.RESUME, error.retryAfterMs);
       return;
     }
     this.close(error);

@@ -1,7 +1,7 @@
 import { create, fromBinary, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
 import { LanternError } from "./errors.js";
 import { ClientMessageSchema, type ServerMessage, ServerMessageSchema } from "./gen/signalpb/signal_pb.js";
-import { beatIntervalMs, dialTimeoutMs, idleIntervalMs, silenceMs } from "./timing.js";
+import { beatIntervalMs, dialTimeoutMs, idleIntervalMs, keepAliveMs, silenceMs } from "./timing.js";
 
 export type Outgoing = NonNullable<MessageInitShape<typeof ClientMessageSchema>["kind"]>;
 
@@ -48,9 +48,11 @@ export class Socket {
   patience = 1;
   #socket: WebSocket | undefined;
   #expiry = setTimeout(() => this.#lose("no gateway answers"), dialTimeoutMs);
-  #pinger: ReturnType<typeof setInterval> | undefined;
+  #pinger: ReturnType<typeof setTimeout> | undefined;
   #pongDue: ReturnType<typeof setTimeout> | undefined;
   #askedAt = performance.now();
+  #heardAt = this.#askedAt;
+  #spokeAt = this.#askedAt;
   #roundTrip = 0;
 
   constructor(
@@ -79,13 +81,14 @@ export class Socket {
   /** Lets the connection outlive the time that a dial is given. */
   keep(): void {
     clearTimeout(this.#expiry);
-    // The gateway closes a connection that says nothing, so these go out even while a pong is due.
-    this.#pinger = setInterval(() => this.#ask(), beatIntervalMs);
+    this.#heardAt = this.#spokeAt = performance.now();
+    this.#beat();
   }
 
   /** Drops the message if the connection is not open. */
   send(kind: Outgoing): void {
     if (this.#socket?.readyState !== WebSocket.OPEN) return;
+    this.#spokeAt = performance.now();
     this.#socket.send(toBinary(ClientMessageSchema, create(ClientMessageSchema, { kind })));
   }
 
@@ -93,20 +96,27 @@ export class Socket {
     if (this.#pongDue === undefined) this.#ask();
   }
 
-  /** For while no media flows: nothing else would show that news of a handoff cannot get through. */
+  /** For while the worker is unheard: nothing else would show that news of a handoff cannot get through. */
   pingIdle(): void {
-    if (performance.now() - this.#askedAt >= idleIntervalMs) this.ping();
+    if (performance.now() - this.#heardAt >= idleIntervalMs) this.ping();
   }
 
   /** Ends the connection. The listener hears no more. */
   close(): void {
-    clearInterval(this.#pinger);
+    clearTimeout(this.#pinger);
     clearTimeout(this.#expiry);
     clearTimeout(this.#pongDue);
     if (!this.#socket) return;
     this.#socket.onopen = this.#socket.onmessage = this.#socket.onclose = null;
     this.#socket.close();
     this.#socket = undefined;
+  }
+
+  /** The gateway closes a connection that says nothing, so routine pings go out even while a pong is due. */
+  #beat(): void {
+    const wait = Math.min(this.#heardAt + beatIntervalMs, this.#spokeAt + keepAliveMs) - performance.now();
+    if (wait <= 0) this.#ask();
+    this.#pinger = setTimeout(() => this.#beat(), wait > 0 ? Math.ceil(wait) : beatIntervalMs);
   }
 
   #ask(): void {
@@ -126,6 +136,7 @@ export class Socket {
   }
 
   #receive(message: ServerMessage): void {
+    this.#heardAt = performance.now();
     const pong = message.kind.case === "pong";
     if (this.#pongDue !== undefined && pong) {
       clearTimeout(this.#pongDue);

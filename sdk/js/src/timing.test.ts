@@ -12,6 +12,7 @@ test("the timeouts are those of the protocol", () => {
     Silence: timing.silenceMs,
     "Idle interval": timing.idleIntervalMs,
     Beat: timing.beatIntervalMs,
+    "Keep-alive": timing.keepAliveMs,
     "Dial timeout": timing.dialTimeoutMs,
     "First back-off": timing.firstBackoffMs,
     "Last back-off": timing.lastBackoffMs,

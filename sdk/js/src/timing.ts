@@ -3,10 +3,12 @@
 
 /** How long an expected thing may be missing before the client asks why. */
 export const silenceMs = 300;
-/** Spaces routine pings. */
+/** How long a gateway may go unheard. */
 export const beatIntervalMs = 5000;
-/** Spaces the pings of a client with no media to miss. */
-export const idleIntervalMs = 1000;
+/** How long gateway and worker may both go unheard. The worker sends something every second. */
+export const idleIntervalMs = 1200;
+/** How long the client may say nothing to its gateway. */
+export const keepAliveMs = 10_000;
 export const dialTimeoutMs = 8000;
 /** How long a connection must last to end a run of failures. */
 export const settledAfterMs = 1000;
