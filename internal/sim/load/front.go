@@ -75,7 +75,7 @@ func (f *front) connect(ctx context.Context, address string, sessions tls.Client
 	if err != nil {
 		return nil, webSocket{}, err
 	}
-	tcp, err := new(net.Dialer).DialContext(ctx, "tcp", u.Host)
+	tcp, err := (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", u.Host)
 	if err != nil {
 		return nil, webSocket{}, err
 	}

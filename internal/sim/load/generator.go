@@ -115,10 +115,11 @@ func (g *generator) Start(job Job, _ *struct{}) (err error) {
 	for _, r := range g.rooms {
 		r.timers = &g.loops[r.plan.Seed%uint64(len(g.loops))].timers
 	}
-	// On a crowded host a generator keeps to about its share.
+	// On a crowded host a generator keeps to about its share. A loop holds its P even while it rests.
 	cores := runtime.GOMAXPROCS(0)
-	runtime.GOMAXPROCS(min(max(len(g.loops)+1, 2*cores/job.Generators), cores))
-	for range max(runtime.GOMAXPROCS(0)-len(g.loops), 1) {
+	helpers := max(min(2*cores/job.Generators, cores)-len(g.loops), 1)
+	runtime.GOMAXPROCS(len(g.loops) + helpers)
+	for range helpers {
 		go g.help()
 	}
 	var wait time.Duration

@@ -16,7 +16,7 @@ const (
 	lagEvery = 10 * time.Millisecond
 	// ownWork is how long a loop spends on timers and signalling at each tick. It does that work itself,
 	// since waking another thread costs more than most of it. What is left of a burst goes to the helpers.
-	ownWork = 300 * time.Microsecond
+	ownWork = tick
 	// helpersBacklog is more than all of a generator's people can ask for at once.
 	helpersBacklog = 1 << 16
 )
@@ -101,7 +101,7 @@ func (l *loop) rest(until time.Duration) {
 		case work := <-l.g.burst:
 			work()
 		default:
-			time.Sleep(until - l.g.now())
+			poll.Rest(until - l.g.now())
 		}
 	}
 }

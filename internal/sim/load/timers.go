@@ -17,14 +17,14 @@ type timers struct {
 
 // timer is like a time.Timer from time.AfterFunc, and fires at its loop's next tick.
 type timer struct {
-	timers *timers
-	f      func()
-	at     time.Duration
-	index  int // In the queue, or -1.
+	timers  *timers
+	f       func()
+	at      time.Duration
+	pending bool
 }
 
 func (ts *timers) after(wait time.Duration, f func()) *timer {
-	t := &timer{timers: ts, f: f, index: -1}
+	t := &timer{timers: ts, f: f}
 	t.Reset(wait)
 	return t
 }
@@ -35,10 +35,9 @@ func (t *timer) Reset(wait time.Duration) (pending bool) {
 	at := ts.now() + min(wait, check.Never)
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
-	if t.at, pending = at, t.index >= 0; pending {
-		heap.Fix(&ts.queue, t.index)
-	} else {
-		heap.Push(&ts.queue, t)
+	if pending, t.at, t.pending = t.pending, at, true; wait < check.Never {
+		ts.queue = append(ts.queue, deadline{at, t})
+		heap.Fix(&ts.queue, len(ts.queue)-1) // Push would allocate.
 	}
 	return pending
 }
@@ -47,9 +46,7 @@ func (t *timer) Reset(wait time.Duration) (pending bool) {
 func (t *timer) Stop() (pending bool) {
 	t.timers.mu.Lock()
 	defer t.timers.mu.Unlock()
-	if pending = t.index >= 0; pending {
-		heap.Remove(&t.timers.queue, t.index)
-	}
+	pending, t.pending = t.pending, false
 	return pending
 }
 
@@ -58,30 +55,31 @@ func (ts *timers) appendDue(work []func(), now time.Duration) []func() {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
 	for len(ts.queue) > 0 && ts.queue[0].at <= now {
-		work = append(work, heap.Pop(&ts.queue).(*timer).f)
+		if t := ts.queue[0].timer; t.pending && t.at == ts.queue[0].at {
+			t.pending, work = false, append(work, t.f)
+		}
+		heap.Pop(&ts.queue)
 	}
 	return work
 }
 
+// deadline stays queued when its timer is reset or stopped, and is then skipped.
+// So ordering the queue touches no timer, each of which would be a cache miss.
+type deadline struct {
+	at    time.Duration
+	timer *timer
+}
+
 // timerQueue implements heap.Interface.
-type timerQueue []*timer
+type timerQueue []deadline
 
 func (q timerQueue) Len() int           { return len(q) }
 func (q timerQueue) Less(i, j int) bool { return q[i].at < q[j].at }
-
-func (q timerQueue) Swap(i, j int) {
-	q[i], q[j] = q[j], q[i]
-	q[i].index, q[j].index = i, j
-}
-
-func (q *timerQueue) Push(item any) {
-	t := item.(*timer)
-	t.index, *q = len(*q), append(*q, t)
-}
+func (q timerQueue) Swap(i, j int)      { q[i], q[j] = q[j], q[i] }
+func (q *timerQueue) Push(item any)     { *q = append(*q, item.(deadline)) }
 
 func (q *timerQueue) Pop() any {
 	last := len(*q) - 1
-	t := (*q)[last]
-	t.index, (*q)[last], *q = -1, nil, (*q)[:last]
-	return t
+	(*q)[last], *q = deadline{}, (*q)[:last]
+	return nil
 }
