@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -26,11 +28,20 @@ type requester struct {
 
 // Subscribe points a video slot at a track, or changes its layer. The worker
 // may send a lower layer than the one asked for. Track 0 clears the slot.
-// Audio needs no subscription.
+// The three loudest talkers are heard with no subscription.
 func (q requester) Subscribe(slot int, track uint32, layer int) *Request {
 	return q.Submit(&signalpb.Change{Kind: &signalpb.Change_Subscribe{
 		Subscribe: &signalpb.Subscription{Slot: uint32(slot), Track: track, Layer: uint32(layer)},
 	}})
+}
+
+// SubscribeAudio points one of Config.AudioSlots, counted from 0, at an audio track. That
+// then arrives there however quiet it is, and not among the talkers. Track 0 clears the slot.
+func (q requester) SubscribeAudio(slot int, track uint32) *Request {
+	if slot < 0 {
+		return q.client.turnDown(&signalpb.Change{}, signalpb.Error_CODE_INVALID, "audio slots start at 0")
+	}
+	return q.Subscribe(q.client.cfg.VideoSlots+slot, track, 0)
 }
 
 // SetAttributes merges values into the participant's own. An empty value deletes its key.
@@ -74,6 +85,30 @@ func muteChange(track uint32, muted bool) *signalpb.Change {
 // SetMetadata replaces the room's metadata. It needs the moderate grant.
 func (q requester) SetMetadata(value string) *Request {
 	return q.Submit(&signalpb.Change{Kind: &signalpb.Change_Metadata{Metadata: &signalpb.Metadata{Value: value}}})
+}
+
+// SetGrants changes those of a participant's grants that are set in change. It needs the moderate grant.
+func (q requester) SetGrants(change *signalpb.GrantsChange) *Request {
+	wish := &signalpb.Change{Kind: &signalpb.Change_Grants{Grants: proto.CloneOf(change)}}
+	if change.GetParticipant() == 0 { // which on the wire means oneself
+		return q.client.turnDown(wish, signalpb.Error_CODE_INVALID, "participant ids start at 1")
+	}
+	return q.Submit(wish)
+}
+
+// SetPolicy changes the parts of the room's policy that are set in change. It needs the moderate grant.
+func (q requester) SetPolicy(change *signalpb.Policy) *Request {
+	return q.Submit(&signalpb.Change{Kind: &signalpb.Change_Policy{Policy: proto.CloneOf(change)}})
+}
+
+// Admit lets a guest in from the waiting room. It needs the moderate grant.
+func (q requester) Admit(identity string) *Request {
+	return q.Submit(&signalpb.Change{Kind: &signalpb.Change_Admit{Admit: &signalpb.Admit{Identity: identity}}})
+}
+
+// Deny turns a guest away, and keeps its present tokens out. It needs the moderate grant.
+func (q requester) Deny(identity string) *Request {
+	return q.Submit(&signalpb.Change{Kind: &signalpb.Change_Admit{Admit: &signalpb.Admit{Identity: identity, Deny: true}}})
 }
 
 // EndRoom ends the room for everybody. It needs the moderate grant.

@@ -27,6 +27,10 @@ type Config struct {
 	RefreshToken func(context.Context) (string, error)
 	// VideoSlots is how many videos can be watched at once.
 	VideoSlots int
+	// AudioSlots is how many audio tracks can be heard by SubscribeAudio, besides the three loudest.
+	AudioSlots int
+	// H264 allows sending and receiving that codec as well as VP8. Frame.Codec tells them apart.
+	H264 bool
 	// SkipRoster saves the memory of a roster, for a client that never calls Roster.
 	SkipRoster bool
 
@@ -54,6 +58,12 @@ type Config struct {
 	// OnWaiting says why joins and requests are not being answered, as in an outage
 	// of the store. They stay pending. It is called with nil when the wait is over.
 	OnWaiting func(*signalpb.Waiting)
+	// OnWaitingRoom says that the join waits for a moderator. Join returns once that is decided.
+	OnWaitingRoom func()
+	// OnGuests tells a moderator who is in the waiting room, whenever that may have changed.
+	OnGuests func([]*signalpb.Guest)
+	// OnQualities lists the participants whose connection is not good, whenever that may have changed.
+	OnQualities func([]*signalpb.Quality)
 	// OnClose is the last callback, and brings what Err returns.
 	OnClose func(error)
 
@@ -125,8 +135,8 @@ func (cfg *Config) signalURLs() ([]string, error) {
 		return nil, errors.New("client: Config.Gateways is empty")
 	case cfg.Token == "":
 		return nil, errors.New("client: Config.Token is empty")
-	case cfg.VideoSlots < 0:
-		return nil, errors.New("client: Config.VideoSlots is negative")
+	case cfg.VideoSlots < 0 || cfg.AudioSlots < 0:
+		return nil, errors.New("client: Config.VideoSlots or AudioSlots is negative")
 	}
 	urls := make([]string, len(cfg.Gateways))
 	for i, gateway := range cfg.Gateways {

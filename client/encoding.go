@@ -94,9 +94,12 @@ func (e *encoding) send(s Sample, now time.Duration) {
 	timestamp := e.timestamp + ticks
 
 	b := e.track.c.transport.newBurst()
-	if e.track.video {
+	switch {
+	case e.track.cfg.H264:
+		e.addH264Frame(b, s.Data, timestamp, now)
+	case e.track.video:
 		e.addFrame(b, s, timestamp, now)
-	} else {
+	default:
 		e.addSound(b, red.Frame{Timestamp: timestamp, Data: s.Data}, s.level())
 	}
 	if now >= e.reportAt {
@@ -142,14 +145,27 @@ func (e *encoding) addFrame(b *burst, s Sample, timestamp uint32, now time.Durat
 
 	for data, left := s.Data, (len(s.Data)+maxPayload-1)/maxPayload; left > 0; left-- {
 		size := len(data) / left
-		p := e.remember(now)
-		*p = sent{index: e.media.index, timestamp: timestamp, at: now, payload: append(append(p.payload[:0], descriptor...), data[:size]...)}
-		if left == 1 {
-			p.marker = markerBit
-		}
-		e.addMedia(b, vp8Type|p.marker, timestamp, nil, p.payload)
+		e.addVideo(b, timestamp, left == 1, descriptor, data[:size], now)
 		data, descriptor[0] = data[size:], extended
 	}
+}
+
+// addVideo adds one packet of a frame, and keeps it for retransmission.
+func (e *encoding) addVideo(b *burst, timestamp uint32, last bool, descriptor, data []byte, now time.Duration) {
+	p := e.remember(now)
+	*p = sent{index: e.media.index, timestamp: timestamp, at: now, payload: append(append(p.payload[:0], descriptor...), data...)}
+	if last {
+		p.marker = markerBit
+	}
+	media, _ := e.videoTypes()
+	e.addMedia(b, media|p.marker, timestamp, nil, p.payload)
+}
+
+func (e *encoding) videoTypes() (media, rtx uint8) {
+	if e.track.cfg.H264 {
+		return h264Type, h264RTXType
+	}
+	return vp8Type, vp8RTXType
 }
 
 // remember returns the place in history for the next packet. History grows
@@ -181,6 +197,7 @@ func (e *encoding) retransmit(nack feedback.Packet, now time.Duration) {
 		return
 	}
 	b := t.newBurst()
+	_, rtx := e.videoTypes()
 	for sequence := range nack.Nacked() {
 		p := &e.history[int(sequence)%len(e.history)]
 		if p.at == 0 || uint16(p.index) != sequence || now-p.resent < t.ice.rtt {
@@ -188,7 +205,7 @@ func (e *encoding) retransmit(nack feedback.Packet, now time.Duration) {
 		}
 		p.resent = now
 		t.c.stats.Retransmitted++
-		packet := binary.BigEndian.AppendUint16(e.header(b, &e.repair, vp8RTXType|p.marker, p.timestamp, nil), sequence)
+		packet := binary.BigEndian.AppendUint16(e.header(b, &e.repair, rtx|p.marker, p.timestamp, nil), sequence)
 		b.addRTP(&e.repair, append(packet, p.payload...))
 	}
 	b.send()

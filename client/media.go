@@ -10,9 +10,11 @@ import (
 type Origin struct {
 	Epoch uint64
 	Track uint32
-	// Video is VP8, and audio is Opus.
 	Video bool
-	// Slot counts audio slots and video slots separately, each from 0.
+	// Codec is Opus, VP8, or with Config.H264 also that.
+	Codec signalpb.Codec
+	// Slot counts video slots from 0. For audio, 0 to 2 carry the loudest talkers,
+	// and those of SubscribeAudio follow.
 	Slot int
 	SSRC uint32
 }
@@ -23,9 +25,11 @@ type Packet struct {
 	// Index is the sequence number, extended by the rollover count.
 	Index     uint64
 	Timestamp uint32
-	// First and Last mark the ends of a frame. An audio packet has both.
+	// Captured is as in Frame.
+	Captured time.Time
+	// First and Last mark the ends of a frame. An audio packet has both, and H.264 has no First.
 	First, Last bool
-	// Keyframe is set on the first packet of one.
+	// Keyframe is set on the first packet of one, and on any H.264 packet that has an SPS.
 	Keyframe bool
 	// Retransmitted packets came over RTX, and are shown as the original.
 	Retransmitted bool
@@ -33,7 +37,7 @@ type Packet struct {
 	Recovered bool
 	// PictureID has 15 bits.
 	PictureID uint16
-	// Payload is the frame's bytes, without the VP8 payload descriptor.
+	// Payload is the frame's bytes, without the VP8 payload descriptor. For H.264 it is the RTP payload.
 	Payload []byte
 }
 
@@ -42,14 +46,18 @@ type Frame struct {
 	Origin
 	// Timestamp runs at 90 kHz for video and 48 kHz for audio.
 	Timestamp uint32
+	// Captured is when the publisher captured it, on the room's clock, which all tracks
+	// share and which outlasts handoffs. It may step back by some milliseconds at a correction.
+	Captured  time.Time
 	Keyframe  bool
 	PictureID uint16
-	Data      []byte
+	// Data is in Annex B format for H.264.
+	Data []byte
 }
 
 // Sample is an encoded frame to send.
 type Sample struct {
-	// Data is a VP8 frame or an Opus packet.
+	// Data is a VP8 frame, an H.264 frame in Annex B format, or an Opus packet.
 	Data []byte
 	// Time is when it was captured, counted from any moment that the track's layers share.
 	// If it is left out, or starts again as in a looped clip, the sample follows
@@ -68,9 +76,11 @@ type Sample struct {
 	Level uint8
 }
 
-// TrackConfig describes a track to publish. A microphone is Opus; a camera or screen is VP8.
+// TrackConfig describes a track to publish. Audio is Opus, and video is VP8 or H.264.
 type TrackConfig struct {
 	Source signalpb.Source
+	// H264 is for video, and needs Config.H264.
+	H264 bool
 	// Layers are up to three simulcast encodings, smallest first. None means one.
 	Layers []Layer
 	// TemporalLayers says that samples carry a temporal layer.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/media/feedback"
 	"github.com/lanternwork/lantern/internal/media/red"
+	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 const (
@@ -41,8 +42,9 @@ type receiver struct {
 
 // source is an SSRC that a route has named. Across a roll a slot has several.
 type source struct {
-	ssrc uint32
-	slot int
+	ssrc  uint32
+	slot  int
+	video bool
 	*streams
 }
 
@@ -51,6 +53,8 @@ type streams struct {
 	media, repair inbound
 	seen          window // of media, whichever way it came
 	losses        feedback.Losses
+	clock         captureClock
+	codec         signalpb.Codec // of the last packet that had a payload
 }
 
 type inbound struct {
@@ -76,21 +80,19 @@ func (r *receiver) expect(ssrcs []uint32) {
 			r.t.c.stats.SlotsRolled++
 		}
 		s.r, s.newest = r, ssrc
-		r.sources = append(r.sources, source{ssrc: ssrc, slot: i})
+		r.sources = append(r.sources, source{ssrc: ssrc, slot: i, video: i >= audioSlots && i < audioSlots+r.t.c.cfg.VideoSlots})
 	}
 }
 
 // find returns the source whose media or RTX stream has this SSRC.
 func (r *receiver) find(ssrc uint32) *source {
 	for i := range r.sources {
-		if s := &r.sources[i]; s.ssrc == ssrc || (s.video() && s.ssrc+1 == ssrc) {
+		if s := &r.sources[i]; s.ssrc == ssrc || (s.video && s.ssrc+1 == ssrc) {
 			return s
 		}
 	}
 	return nil
 }
-
-func (s *source) video() bool { return s.slot >= audioSlots }
 
 // receive takes an SRTP packet and reports whether it was sound. If it returns
 // a slot, r.packet is to be delivered there.
@@ -133,22 +135,22 @@ func (r *receiver) receive(d []byte, now time.Duration) (*slot, bool) {
 	}
 	in.replay.add(index)
 	rate := audioRate
-	if s.video() {
+	if s.video {
 		rate = videoRate
 	}
 	in.reception.Observe(index, header.Timestamp, rate, now)
 	sequence := r.arrived(header, epoch, now)
 
 	r.packet = Packet{
-		Origin: Origin{Epoch: epoch, Track: header.CSRC[1], Video: s.video(), Slot: s.slot, SSRC: s.ssrc},
+		Origin: Origin{Epoch: epoch, Track: header.CSRC[1], Video: s.video, Slot: s.slot, SSRC: s.ssrc},
 		Index:  index, Timestamp: header.Timestamp, First: true, Last: true,
 		Retransmitted: in == &s.repair, Payload: payloadOf(plain, header),
 	}
 	var to *slot
 	r.recovered.Recovered = false
-	if s.video() && r.unwrapVideo(s, header.Marker, now) || !s.video() && r.unwrapAudio(s, header.PayloadType) {
+	if s.video && r.unwrapVideo(s, header, now) || !s.video && r.unwrapAudio(s, header.PayloadType) {
 		to = &r.slots[s.slot]
-		r.gap.media(c, r.packet.Origin, now)
+		r.describe(s, rate, now)
 	}
 	if r.recovered.Recovered {
 		r.recovered.Recovered = c.gatePacket(to, &r.recovered, sequence, now)
@@ -157,6 +159,22 @@ func (r *receiver) receive(d []byte, now time.Duration) (*slot, bool) {
 		return nil, true
 	}
 	return to, true
+}
+
+// describe completes the packets that are to be delivered, and notes that their stream flows.
+func (r *receiver) describe(s source, rate int, now time.Duration) {
+	p := &r.packet
+	if len(p.Payload) == 0 {
+		return
+	}
+	if p.Captured = s.clock.captured(p, rate, now); r.recovered.Recovered {
+		r.recovered.Captured = s.clock.captured(&r.recovered, rate, now)
+	}
+	from := p.Origin
+	if !s.video {
+		from.Slot = 0
+	}
+	r.gap.media(r.t.c, from, now)
 }
 
 // arrived notes an authentic packet, and returns its transport-wide sequence number.
@@ -195,6 +213,7 @@ func payloadOf(packet []byte, header *rtp.Header) []byte {
 // has not come. It reports whether the packet is new and holds a frame.
 func (r *receiver) unwrapAudio(s source, payloadType uint8) bool {
 	p := &r.packet
+	p.Codec = signalpb.Codec_CODEC_OPUS
 	var previous red.Frame
 	if payloadType == redType {
 		var primary red.Frame
@@ -214,8 +233,8 @@ func (r *receiver) unwrapAudio(s source, payloadType uint8) bool {
 }
 
 // unwrapVideo takes the RTX and VP8 headers off r.packet, and notes what is
-// missing. It reports whether the packet is new and holds part of a frame.
-func (r *receiver) unwrapVideo(s source, marker bool, now time.Duration) bool {
+// missing. It reports whether the packet is new and holds part of a frame, or is H.264's padding.
+func (r *receiver) unwrapVideo(s source, header *rtp.Header, now time.Duration) bool {
 	p := &r.packet
 	if p.Retransmitted {
 		if len(p.Payload) < 2 || s.seen.next == 0 {
@@ -238,15 +257,22 @@ func (r *receiver) unwrapVideo(s source, marker bool, now time.Duration) bool {
 		r.t.c.alarm.setBy(&r.nackAt, now+nackInterval)
 	}
 
-	var vp8 codecs.VP8Packet
 	if len(p.Payload) == 0 {
-		return false
+		p.Codec = s.codec
+		return s.codec == signalpb.Codec_CODEC_H264
 	}
+	if header.PayloadType == h264Type || header.PayloadType == h264RTXType {
+		p.Codec, s.codec = signalpb.Codec_CODEC_H264, signalpb.Codec_CODEC_H264
+		describeH264(p, header.Marker)
+		return true
+	}
+	p.Codec, s.codec = signalpb.Codec_CODEC_VP8, signalpb.Codec_CODEC_VP8
+	var vp8 codecs.VP8Packet
 	payload, err := vp8.Unmarshal(p.Payload)
 	if err != nil || len(payload) == 0 {
 		return false
 	}
-	p.First, p.Last = vp8.S == 1 && vp8.PID == 0, marker
+	p.First, p.Last = vp8.S == 1 && vp8.PID == 0, header.Marker
 	p.Keyframe, p.PictureID, p.Payload = p.First && isKeyframe(payload), vp8.PictureID, payload
 	return true
 }

@@ -14,6 +14,7 @@ import (
 // that it has been shown, so a change replaces one and never edits it.
 type roster struct {
 	metadata     string
+	policy       *signalpb.Policy
 	participants []*signalpb.Participant // by id, which only rises
 	tracks       []*signalpb.Track
 }
@@ -36,19 +37,22 @@ func remove[T identified](items []T, id uint32) []T {
 func newRoster(from *signalpb.Roster) roster {
 	return roster{
 		metadata:     from.GetMetadata(),
+		policy:       from.GetPolicy(),
 		participants: slices.SortedFunc(slices.Values(from.GetParticipants()), byID),
 		tracks:       slices.SortedFunc(slices.Values(from.GetTracks()), byID),
 	}
 }
 
 func (r *roster) at(life, position uint64) *signalpb.Roster {
-	return &signalpb.Roster{Life: life, Position: position, Metadata: r.metadata, Participants: slices.Clone(r.participants), Tracks: slices.Clone(r.tracks)}
+	return &signalpb.Roster{Life: life, Position: position, Metadata: r.metadata, Policy: r.policy, Participants: slices.Clone(r.participants), Tracks: slices.Clone(r.tracks)}
 }
 
 func (r *roster) apply(e *signalpb.Event) {
 	switch kind := e.Kind.(type) {
 	case *signalpb.Event_Joined:
-		r.participants = append(r.participants, kind.Joined)
+		if !kind.Joined.Grants.GetHidden() {
+			r.participants = append(r.participants, kind.Joined)
+		}
 	case *signalpb.Event_Left:
 		r.participants = remove(r.participants, kind.Left.Participant)
 		r.tracks = slices.DeleteFunc(r.tracks, func(t *signalpb.Track) bool { return t.Participant == kind.Left.Participant })
@@ -70,6 +74,13 @@ func (r *roster) apply(e *signalpb.Event) {
 			r.participants[i] = proto.CloneOf(r.participants[i])
 			r.participants[i].Attributes = merged
 		}
+	case *signalpb.Event_Granted:
+		if i, ok := find(r.participants, kind.Granted.Participant); ok {
+			r.participants[i] = proto.CloneOf(r.participants[i])
+			r.participants[i].Grants = kind.Granted.Grants
+		}
+	case *signalpb.Event_Policy:
+		r.policy = kind.Policy
 	case *signalpb.Event_Metadata:
 		r.metadata = kind.Metadata.Value
 	case *signalpb.Event_Ended:

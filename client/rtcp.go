@@ -129,7 +129,8 @@ func (t *transport) receiveRTCP(d []byte, now time.Duration) bool {
 
 func (t *transport) receiveReport(p feedback.Packet, now time.Duration) {
 	if s := t.receiver.find(p.Sender()); p.Kind() == feedback.SenderReport && s != nil && s.streams != nil && s.ssrc == p.Sender() {
-		ntp, _ := p.SenderInfo()
+		ntp, timestamp := p.SenderInfo()
+		s.clock.timestamp, s.clock.at = timestamp, feedback.FromNTP(ntp)
 		s.media.reception.SenderReport(ntp, now)
 	}
 	for block := range p.Blocks() {

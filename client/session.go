@@ -35,6 +35,8 @@ type session struct {
 	ticket         []byte
 	route          *signalpb.Route // the newest
 	roster         roster
+	// These say what the application was last told: that it waits, and that the lists are not empty.
+	inWaitingRoom, hasGuests, hasQualities bool
 }
 
 func newSession() (s session) {
@@ -59,6 +61,12 @@ func (c *Client) apply(conn *connection, m *signalpb.ServerMessage, now time.Dur
 		notify(c, c.cfg.OnTalkers, kind.Talkers.GetTracks())
 	case *signalpb.ServerMessage_Paused:
 		c.setPaused(kind.Paused.GetTracks())
+	case *signalpb.ServerMessage_WaitingRoom:
+		c.enterWaitingRoom()
+	case *signalpb.ServerMessage_Guests:
+		tellList(c, c.cfg.OnGuests, &c.session.hasGuests, kind.Guests.GetGuests())
+	case *signalpb.ServerMessage_Qualities:
+		tellList(c, c.cfg.OnQualities, &c.session.hasQualities, kind.Qualities.GetParticipants())
 	case *signalpb.ServerMessage_Demand:
 		for _, t := range c.tracks {
 			if t.id == kind.Demand.GetTrack() {
@@ -83,8 +91,25 @@ func (c *Client) attach(conn *connection, a *signalpb.Attached, now time.Duratio
 		c.announceJoin(a)
 	}
 	c.setPaused(nil)
+	tellList(c, c.cfg.OnGuests, &s.hasGuests, nil)
+	tellList(c, c.cfg.OnQualities, &s.hasQualities, nil)
 	for _, r := range c.requests.undecided {
 		c.sendRequest(r, now)
+	}
+}
+
+func (c *Client) enterWaitingRoom() {
+	if !c.session.inWaitingRoom && c.cfg.OnWaitingRoom != nil {
+		c.callbacks = append(c.callbacks, c.cfg.OnWaitingRoom)
+	}
+	c.session.inWaitingRoom = true
+}
+
+// tellList passes on a list that replaces the last, unless both are empty.
+func tellList[T any](c *Client, callback func([]T), filled *bool, list []T) {
+	if *filled || len(list) > 0 {
+		*filled = len(list) > 0
+		notify(c, callback, list)
 	}
 }
 
@@ -110,6 +135,11 @@ func (c *Client) applyFeed(feed *signalpb.Feed, now time.Duration) {
 			s.roster.apply(e)
 		}
 		notify(c, c.cfg.OnEvent, e)
+		if granted := e.GetGranted(); granted.GetParticipant() == s.Participant {
+			if s.Grants = granted.Grants; !s.Grants.GetModerate() {
+				tellList(c, c.cfg.OnGuests, &s.hasGuests, nil)
+			}
+		}
 		c.applyToTracks(e)
 		c.transport.receiver.gap.event(c, e, now)
 		if e.Actor == s.Participant && e.Counter != 0 {

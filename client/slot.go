@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/lanternwork/lantern/internal/media/codec"
+	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 const (
@@ -32,8 +35,10 @@ func (s *slot) deliver(p *Packet, now time.Duration) {
 	}
 	if p.Video {
 		p.Slot -= audioSlots
+	} else if p.Slot >= audioSlots {
+		p.Slot -= c.cfg.VideoSlots
 	}
-	if c.cfg.OnPacket != nil && !slices.Contains(s.frames.refetching, p.Index) {
+	if c.cfg.OnPacket != nil && len(p.Payload) > 0 && !slices.Contains(s.frames.refetching, p.Index) {
 		c.cfg.OnPacket(p)
 	}
 	if !p.Video {
@@ -52,8 +57,8 @@ func (s *slot) deliver(p *Packet, now time.Duration) {
 	}
 }
 
-// assembler puts VP8 frames together, and releases each once a decoder could
-// take it: it is a keyframe, or has the picture id after the last one's. With
+// assembler puts video frames together, and releases each once a decoder could
+// take it: it is a keyframe, or directly follows the last one. With
 // no emit it copies nothing, but still knows when a keyframe is needed.
 type assembler struct {
 	emit     func(*Frame)
@@ -67,6 +72,7 @@ type assembler struct {
 	floor       uint64 // the index after the last frame released
 	decoding    bool   // a frame has been released on this SSRC
 	nextPicture uint16
+	padding     []uint64 // H.264's, above the floor
 
 	waiting time.Duration // since when nothing could be released, or 0
 	broken  bool          // only a keyframe is likely to help
@@ -80,6 +86,7 @@ type partial struct {
 	head    Packet // with the lowest index so far, and no payload
 	last    uint64
 	hasLast bool
+	units   codec.Units // of H.264
 	parts   []part
 	data    []byte // in order of arrival
 }
@@ -90,12 +97,18 @@ type part struct {
 }
 
 func (f *partial) complete() bool {
-	return f.head.First && f.hasLast && uint64(len(f.parts)) == f.last-f.head.Index+1
+	return (f.head.First || f.head.Codec == signalpb.Codec_CODEC_H264) && f.hasLast && uint64(len(f.parts)) == f.last-f.head.Index+1
 }
 
 // push takes a packet that follow has seen, and reports whether to ask for a keyframe.
 func (a *assembler) push(p *Packet, now time.Duration) bool {
 	if p.Index < a.floor {
+		return false
+	}
+	if len(p.Payload) == 0 {
+		a.padding = append(a.padding, p.Index)
+		a.skipPadding()
+		a.releaseReady(now)
 		return false
 	}
 	if a.waiting == 0 || p.Keyframe {
@@ -106,9 +119,7 @@ func (a *assembler) push(p *Packet, now time.Duration) bool {
 		return false
 	}
 	a.add(p)
-	for f := a.ready(); f != nil; f = a.ready() {
-		a.release(&f.head, f.last, a.bytesOf(f), now)
-	}
+	a.releaseReady(now)
 
 	patience := repairPatience
 	if a.broken || !a.decoding {
@@ -121,11 +132,17 @@ func (a *assembler) push(p *Packet, now time.Duration) bool {
 	return false
 }
 
+func (a *assembler) releaseReady(now time.Duration) {
+	for f := a.ready(); f != nil; f = a.ready() {
+		a.release(&f.head, f.last, a.bytesOf(f), now)
+	}
+}
+
 // follow forgets the frames that a new SSRC or epoch has outdated. It reports
 // whether their packets should be asked for again.
 func (a *assembler) follow(p *Packet) (refetch bool) {
 	if p.SSRC != a.origin.SSRC {
-		a.floor, a.highest, a.decoding = 0, p.Index, false
+		a.floor, a.highest, a.decoding, a.padding = 0, p.Index, false, nil
 	}
 	jumped := p.Index > a.highest+maxJump
 	if p.SSRC != a.origin.SSRC || p.Epoch != a.origin.Epoch || jumped {
@@ -151,7 +168,11 @@ func (a *assembler) held() (indexes []uint64) {
 }
 
 func (a *assembler) decodable(head *Packet) bool {
-	return head.Keyframe || (a.decoding && head.PictureID == a.nextPicture && head.Track == a.frame.Track)
+	follows := head.PictureID == a.nextPicture
+	if head.Codec == signalpb.Codec_CODEC_H264 {
+		follows = head.Index == a.floor
+	}
+	return head.Keyframe || (a.decoding && follows && head.Track == a.frame.Track)
 }
 
 func (a *assembler) add(p *Packet) {
@@ -171,6 +192,10 @@ func (a *assembler) add(p *Packet) {
 	if len(f.parts) == 0 || p.Index < f.head.Index {
 		f.head = *p
 		f.head.Payload = nil
+	}
+	if p.Codec == signalpb.Codec_CODEC_H264 {
+		f.units |= h264Units(p.Payload)
+		f.head.Keyframe = f.units.Has(h264Keyframe)
 	}
 	if p.Last {
 		f.last, f.hasLast = p.Index, true
@@ -194,11 +219,15 @@ func (a *assembler) ready() (earliest *partial) {
 
 func (a *assembler) bytesOf(f *partial) []byte {
 	byIndex := func(a, b part) int { return cmp.Compare(a.index, b.index) }
-	if slices.IsSortedFunc(f.parts, byIndex) {
+	h264 := f.head.Codec == signalpb.Codec_CODEC_H264
+	if !h264 && slices.IsSortedFunc(f.parts, byIndex) {
 		return f.data
 	}
 	slices.SortFunc(f.parts, byIndex)
-	a.joined = a.joined[:0]
+	if a.joined = a.joined[:0]; h264 {
+		a.joined = annexB(a.joined, f)
+		return a.joined
+	}
 	for _, p := range f.parts {
 		a.joined = append(a.joined, f.data[p.start:p.end]...)
 	}
@@ -208,6 +237,7 @@ func (a *assembler) bytesOf(f *partial) []byte {
 func (a *assembler) release(head *Packet, last uint64, data []byte, now time.Duration) {
 	a.hand(head, data)
 	a.floor, a.decoding, a.broken, a.nextPicture = last+1, true, false, (head.PictureID+1)&pictureIDMask
+	a.skipPadding()
 	a.discard(func(f *partial) bool { return f.head.Index <= last })
 	if a.waiting = 0; len(a.partials) > 0 {
 		a.waiting = now
@@ -215,7 +245,7 @@ func (a *assembler) release(head *Packet, last uint64, data []byte, now time.Dur
 }
 
 func (a *assembler) hand(head *Packet, data []byte) {
-	a.frame = Frame{Origin: head.Origin, Timestamp: head.Timestamp, Keyframe: head.Keyframe, PictureID: head.PictureID, Data: data}
+	a.frame = Frame{Origin: head.Origin, Timestamp: head.Timestamp, Captured: head.Captured, Keyframe: head.Keyframe, PictureID: head.PictureID, Data: data}
 	if a.emit != nil {
 		a.emit(&a.frame)
 	}

@@ -48,7 +48,7 @@ func (c *Client) Publish(cfg TrackConfig) (*Track, *Request) {
 		cfg.Layers = []Layer{{}}
 	}
 	t := &Track{
-		c: c, cfg: cfg, mid: strconv.Itoa(c.mids), video: cfg.Source != signalpb.Source_SOURCE_MICROPHONE,
+		c: c, cfg: cfg, mid: strconv.Itoa(c.mids), video: cfg.Source != signalpb.Source_SOURCE_MICROPHONE && cfg.Source != signalpb.Source_SOURCE_SCREEN_AUDIO,
 		muted: cfg.Muted, demand: 1<<len(cfg.Layers) - 1,
 	}
 	for i := range cfg.Layers {
@@ -64,7 +64,9 @@ func (t *Track) announce(now time.Duration) *Request {
 	t.id, t.announceAt = 0, 0
 	t.setDemand(1<<len(t.encodings) - 1)
 	track := &signalpb.Track{Source: t.cfg.Source, Codec: signalpb.Codec_CODEC_OPUS, Mid: t.mid, Muted: t.muted}
-	if t.video {
+	if t.cfg.H264 {
+		track.Codec = signalpb.Codec_CODEC_H264
+	} else if t.video {
 		track.Codec = signalpb.Codec_CODEC_VP8
 	}
 	for i, l := range t.cfg.Layers {

@@ -14,10 +14,12 @@ import (
 
 // The client's payload types and header extension ids.
 const (
-	opusType   = 111
-	redType    = 63
-	vp8Type    = 96
-	vp8RTXType = 97
+	opusType    = 111
+	redType     = 63
+	vp8Type     = 96
+	vp8RTXType  = 97
+	h264Type    = 102
+	h264RTXType = 103
 
 	audioLevelExtension  = 1
 	sequenceExtension    = 3
@@ -81,10 +83,13 @@ func (c *Client) openTransport() {
 	}
 	t.certificate = certificate
 	t.description = &signalpb.Transport{
-		Fingerprint: fingerprint, VideoSlots: uint32(c.cfg.VideoSlots),
+		Fingerprint: fingerprint, VideoSlots: uint32(c.cfg.VideoSlots), AudioSlots: uint32(c.cfg.AudioSlots),
 		OpusPayloadType: opusType, RedPayloadType: redType, Vp8PayloadType: vp8Type, Vp8RtxPayloadType: vp8RTXType,
 		MidExtension: midExtension, RidExtension: ridExtension, RepairedRidExtension: repairedRIDExtension,
 		AudioLevelExtension: audioLevelExtension, TransportSequenceExtension: sequenceExtension,
+	}
+	if c.cfg.H264 {
+		t.description.H264PayloadType, t.description.H264RtxPayloadType = h264Type, h264RTXType
 	}
 }
 

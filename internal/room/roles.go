@@ -96,7 +96,7 @@ func (d decision) setGrants(change *signalpb.GrantsChange) *signalpb.Error {
 	}
 	proto.Merge(override.Change, change)
 	override.Change.Participant = 0
-	granted := &signalpb.Granted{Participant: id, Grants: changed(override.Signed, override.Change)}
+	granted := &signalpb.Granted{Participant: id, Grants: Explicit(changed(override.Signed, override.Change))}
 	d.entry.Event.Kind, d.entry.Detail = &signalpb.Event_Granted{Granted: granted}, &logpb.Entry_Override{Override: override}
 	return nil
 }

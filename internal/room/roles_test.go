@@ -91,7 +91,7 @@ func TestOnlyModeratorsChangeGrantsAndTheRosterShowsThem(t *testing.T) {
 	s.asks(moderator, accepted, `grants {participant: %d publish: true}`, guest)
 	s.asks(admin, accepted, `grants {participant: %d moderate: true}`, guest)
 	s.asks(guest, accepted, publishCamera, "v")
-	s.expect(proto.Equal(s.Roster().Participants[2].Grants, &signalpb.Grants{Publish: true, Moderate: true}), "both grants shown")
+	s.expect(proto.Equal(s.Roster().Participants[2].Grants, &signalpb.Grants{Publish: true, Moderate: true, Message: new(true)}), "both grants shown")
 }
 
 func TestLosingAGrantEndsWhatItAllowed(t *testing.T) {
