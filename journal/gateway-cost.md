@@ -66,16 +66,3 @@ What is left is mostly `write`, which on loopback includes the receiver's side. 
 
 Each join to a room of 1,500 made the gateway parse and encode its whole roster, of which it needs one number. It now cuts the roster out of the message and
 passes the bytes on: 0.2 ms and 16 allocations in place of 4.9 ms and 25,534, with 256 bytes of attributes each (`BenchmarkRoster`).
-
-## A kill that took 3.4 s
-
-In 2 of 72 kills of a heavily loaded worker, with two workers and two gateways on one machine, the gap p99 was 3.4 s in place of about 170 ms. No logs of either were kept,
-and about 400 further kills, most of them lighter, did not show it. **The cause is not proven.**
-
-What was seen fits one gateway's link to the successor stalling in the burst of attaches. Half of the people were back after about 1.2 s, which is when a gateway has its clients try
-elsewhere. The rest were back just after 3 s, when it gave up a silent link. Such links do drop segments at their 128 KiB receive buffers there, so TCP's back-off of
-200, 400, 800 and 1,600 ms is the best guess. A lost wake-up in `internal/tick` or in the link's writer would look the same. Both were read again, and none was found.
-
-Whatever stalls it, one link must not break P6, so a silent link is now given up after 1.2 s. `TestALinkThatStallsInATakeoverIsReplacedInTime` took 3,365 ms before.
-That bounds the harm if the guess about the link is right, and is no cure: such a kill would still cost about 1.5 s. The price is that a worker which is paused for over 1.2 s
-has its clients attached afresh.

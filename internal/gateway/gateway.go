@@ -26,6 +26,7 @@ import (
 	"github.com/lanternwork/lantern/internal/link"
 	"github.com/lanternwork/lantern/internal/ops"
 	"github.com/lanternwork/lantern/internal/shards"
+	"github.com/lanternwork/lantern/internal/tcp"
 	"github.com/lanternwork/lantern/internal/tick"
 	"github.com/lanternwork/lantern/internal/web"
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -89,7 +90,10 @@ func Run(ctx context.Context, cfg Config) error {
 	// Clients and links share one poller, so that it can serve the links first.
 	// A network in memory has no sockets to poll.
 	listener, dialing := cfg.Listener, running
-	if _, sockets := listener.(*net.TCPListener); sockets {
+	if sockets, ok := listener.(*net.TCPListener); ok {
+		if err := tcp.LimitSegments(sockets); err != nil {
+			return err
+		}
 		poller, err := tick.Start(running, func(waiting int) { waitingGauge.Set(float64(waiting)) })
 		if err != nil {
 			return err

@@ -12,6 +12,8 @@ import (
 	"context"
 	"net"
 	"time"
+
+	"github.com/lanternwork/lantern/internal/tcp"
 )
 
 // every is the least time between polls. Input after a lull is read at once.
@@ -29,7 +31,7 @@ func (l *listener) Accept() (net.Conn, error) { return l.poller.accept(l.Listene
 
 // DialContext is like that of [net.Dialer].
 func (p *Poller) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
-	conn, err := new(net.Dialer).DialContext(ctx, network, address)
+	conn, err := tcp.Dialer().DialContext(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package tcp
+
+func setMaxSegment(int, int) error { return nil }
