@@ -139,7 +139,7 @@ func (c *call) dial(ctx context.Context, url string) (client.Conn, error) {
 // invite returns a person who has yet to join.
 func (c *call) invite(name string, options ...option) *person {
 	c.t.Helper()
-	p := &person{t: c.t, call: c, name: name, wire: &wire{slots: map[uint32]int{}}, slots: map[[2]int]*playback{}, played: map[view]int{}}
+	p := &person{t: c.t, call: c, name: name, wire: new(wire), slots: map[[2]int]*playback{}, played: map[view]int{}}
 	claims := token.Claims{Room: "standup", Identity: name, Grants: token.Grants{Publish: true, Subscribe: true}}
 	cfg := client.Config{
 		Gateways: c.Gateways(), VideoSlots: 4, Listen: p.wire.listen, Dial: c.dial,
@@ -278,8 +278,8 @@ func (p *person) tally() (skips, repaired int) {
 }
 
 func (p *person) received(m *signalpb.ServerMessage) {
-	p.wire.setSlots(m.GetRoute().GetSsrcs())
-	p.wire.setSlots(m.GetAttached().GetRoute().GetSsrcs())
+	p.wire.addRoute(m.GetRoute().GetSsrcs())
+	p.wire.addRoute(m.GetAttached().GetRoute().GetSsrcs())
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.onMessage != nil {

@@ -1,27 +1,26 @@
 package e2e
 
 import (
-	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
-	"maps"
 	"net/netip"
 	"slices"
 	"sync"
 	"testing"
 
-	"github.com/pion/srtp/v3"
-
 	"github.com/lanternwork/lantern/client"
+	"github.com/lanternwork/lantern/internal/sim/check/tap"
 )
 
 // datagram is one that passed a client's socket.
 type datagram []byte
 
-func (d datagram) isDTLS() bool { return d[0] >= 20 && d[0] < 64 }
-func (d datagram) isRTCP() bool { return d[0]>>6 == 2 && d[1] >= 192 && d[1] < 224 }
-func (d datagram) isRTP() bool  { return d[0]>>6 == 2 && !d.isRTCP() }
-func (d datagram) isVP8() bool  { return d.isRTP() && d[1]&0x7f == 96 }
+func (d datagram) isDTLS() bool  { return d[0] >= 20 && d[0] < 64 }
+func (d datagram) isAlert() bool { return d[0] == 21 }
+func (d datagram) isRTCP() bool  { return d[0]>>6 == 2 && d[1] >= 192 && d[1] < 224 }
+func (d datagram) isRTP() bool   { return d[0]>>6 == 2 && !d.isRTCP() }
+func (d datagram) isVP8() bool   { return d.isRTP() && d[1]&0x7f == 96 }
 
 func (d datagram) sequence() uint16 { return binary.BigEndian.Uint16(d[2:]) }
 func (d datagram) ssrc() uint32     { return binary.BigEndian.Uint32(d[8:]) }
@@ -42,7 +41,7 @@ type wire struct {
 	mu      sync.Mutex
 	in, out filter
 	sockets []*socket
-	slots   map[uint32]int // by SSRC
+	routes  [][]uint32 // The SSRCs of each.
 }
 
 type socket struct {
@@ -120,11 +119,11 @@ func (w *wire) setKeys(keys client.Keys) {
 	keys.Socket.(*socket).keys = keys
 }
 
-func (w *wire) setSlots(ssrcs []uint32) {
+func (w *wire) addRoute(ssrcs []uint32) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	for slot, ssrc := range ssrcs {
-		w.slots[ssrc] = slot
+	if len(ssrcs) > 0 {
+		w.routes = append(w.routes, ssrcs)
 	}
 }
 
@@ -135,116 +134,46 @@ func (w *wire) current() socket {
 	return *w.sockets[len(w.sockets)-1]
 }
 
-// audit checks both directions under each set of keys.
+// audit checks both directions of every socket.
 func (w *wire) audit(t *testing.T, who string) {
 	t.Helper()
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	transports := map[string]*socket{}
+	var in, out tap.Tap
 	for _, s := range w.sockets {
-		for _, d := range slices.Concat(s.received, s.sent) {
-			if d[0] == 21 {
-				t.Errorf("%s: a DTLS alert crossed the wire", who)
-			}
+		if slices.ContainsFunc(slices.Concat(s.received, s.sent), datagram.isAlert) {
+			t.Errorf("%s: a DTLS alert crossed the wire", who)
 		}
-		if all := transports[string(s.keys.WorkerKey)]; all != nil {
-			all.received, all.sent = append(all.received, s.received...), append(all.sent, s.sent...)
-		} else if s.keys.WorkerKey != nil {
-			transports[string(s.keys.WorkerKey)] = &socket{keys: s.keys, received: slices.Clone(s.received), sent: slices.Clone(s.sent)}
+		if s.keys.WorkerKey == nil {
+			continue
 		}
-	}
-	for _, s := range transports {
-		if _, err := indexes(s.sent, s.keys.ClientKey, s.keys.ClientSalt); err != nil {
-			t.Errorf("from %s: %v", who, err)
-		}
-		uses, err := indexes(s.received, s.keys.WorkerKey, s.keys.WorkerSalt)
-		if err = cmp.Or(err, rising(uses, w.slots)); err != nil {
+		if err := errors.Join(in.AddKey(s.keys.WorkerKey, s.keys.WorkerSalt), inspect(&in, s.received)); err != nil {
 			t.Errorf("to %s: %v", who, err)
 		}
+		if err := errors.Join(out.AddKey(s.keys.ClientKey, s.keys.ClientSalt), inspect(&out, s.sent)); err != nil {
+			t.Errorf("from %s: %v", who, err)
+		}
+	}
+	for _, ssrcs := range w.routes {
+		in.AddRoute(ssrcs)
+	}
+	for _, r := range in.Regressions() {
+		t.Errorf("to %s: %s", who, r.What)
 	}
 }
 
-// use is an SRTP or SRTCP index that protected a packet.
-type use struct {
-	ssrc    uint32
-	index   uint64
-	control bool
-}
-
-// indexes finds each datagram's index by trial, and fails if one comes twice.
-// It maps each to the datagram's first CSRC, which from a worker is the epoch.
-func indexes(datagrams []datagram, key, salt []byte) (map[use]uint32, error) {
-	context, err := srtp.CreateContext(key, salt, srtp.ProtectionProfileAeadAes128Gcm)
-	if err != nil {
-		return nil, err
-	}
-	uses := map[use]uint32{}
+// inspect fails at the first packet that fits no key and index, or whose index was used before.
+func inspect(direction *tap.Tap, datagrams []datagram) error {
+	scratch := new(tap.Scratch)
 	for _, d := range datagrams {
-		var u use
-		switch {
-		case d.isRTCP():
-			u = use{binary.BigEndian.Uint32(d[4:]), uint64(binary.BigEndian.Uint32(d[len(d)-4:]) &^ (1 << 31)), true}
-			_, err = context.DecryptRTCP(nil, d, nil)
-		case d.isRTP():
-			for rollovers := range uint32(8) {
-				u = use{ssrc: d.ssrc(), index: uint64(rollovers)<<16 | uint64(d.sequence())}
-				context.SetROC(u.ssrc, rollovers)
-				if _, err = context.DecryptRTP(nil, d, nil); err == nil {
-					break
-				}
-			}
-		default:
+		if !d.isRTP() && !d.isRTCP() {
 			continue
 		}
-		if err != nil {
-			return nil, fmt.Errorf("%+v: %w", u, err)
+		if p, ok := direction.Inspect(d, 0, scratch); !ok {
+			return fmt.Errorf("no key and index fit % x", d[:12])
+		} else if p.Reused != nil {
+			return p.Reused
 		}
-		if _, twice := uses[u]; twice {
-			return nil, fmt.Errorf("%+v protected two packets", u)
-		}
-		uses[u] = binary.BigEndian.Uint32(d[12:])
-	}
-	return uses, nil
-}
-
-// rising checks that in each slot, and each RTX stream, a higher (SSRC, index) never has a lower epoch.
-func rising(uses map[use]uint32, slots map[uint32]int) error {
-	epochs := map[int]uint32{}
-	for _, u := range slices.SortedFunc(maps.Keys(uses), func(a, b use) int {
-		return cmp.Or(cmp.Compare(a.ssrc, b.ssrc), cmp.Compare(a.index, b.index))
-	}) {
-		stream, isSlot := slots[u.ssrc]
-		if !isSlot {
-			stream = -int(u.ssrc)
-		}
-		if u.control {
-			continue
-		}
-		if uses[u] < epochs[stream] {
-			return fmt.Errorf("%+v of epoch %d is above an index of epoch %d", u, uses[u], epochs[stream])
-		}
-		epochs[stream] = uses[u]
 	}
 	return nil
-}
-
-func TestTheAuditCatchesARepeatAndARegression(t *testing.T) {
-	key, salt := make([]byte, 16), make([]byte, 12)
-	sealer, err := srtp.CreateContext(key, salt, srtp.ProtectionProfileAeadAes128Gcm)
-	if err != nil {
-		t.Fatal(err)
-	}
-	packet := func(epoch, ssrc, sequence byte) datagram {
-		sealed, err := sealer.EncryptRTP(nil, []byte{0x81, 96, 0, sequence, 0, 0, 0, 0, 0, 0, 0, ssrc, 0, 0, 0, epoch}, nil)
-		if err != nil {
-			t.Fatal(err)
-		}
-		return sealed
-	}
-	for name, second := range map[string]datagram{"": packet(2, 4, 6), "repeat": packet(2, 4, 5), "lower index": packet(2, 4, 4), "lower SSRC": packet(2, 2, 9)} {
-		uses, err := indexes([]datagram{packet(1, 4, 5), second}, key, salt)
-		if err = cmp.Or(err, rising(uses, map[uint32]int{2: 0, 4: 0})); (err == nil) != (name == "") {
-			t.Errorf("%q: got %v", name, err)
-		}
-	}
 }

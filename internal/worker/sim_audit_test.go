@@ -4,20 +4,23 @@ import (
 	"encoding/binary"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/pion/rtcp"
 	"github.com/pion/rtp"
 
 	"github.com/lanternwork/lantern/internal/media/index"
+	"github.com/lanternwork/lantern/internal/sim/check/tap"
 )
 
 // audit checks every packet that any worker sends under a transport's keys,
 // delivered or not, and then receives as a stock SRTP implementation would.
 type audit struct {
+	tap     tap.Tap
+	scratch tap.Scratch
 	open    *index.Receiver
 	streams map[uint32]*simStream
-	rtcp    map[[2]uint32]bool
+	// newest is the highest epoch that has sent.
+	newest uint32
 	// told holds the SSRCs that any Route has named.
 	told map[uint32]bool
 	// frames counts the packets that were played, by track and frame.
@@ -27,9 +30,8 @@ type audit struct {
 }
 
 type simStream struct {
-	used map[uint64]bool
-	// spans holds the lowest and highest index that each epoch has sent.
-	spans map[uint32][2]uint64
+	// These are of the last packet sent.
+	epoch uint32
 	last  uint64
 
 	// The receiver's state: highest is 0 before the first packet.
@@ -48,36 +50,35 @@ type simPacket struct {
 func newAudit(keys *index.Keys) audit {
 	// A Receiver opens what the client sends, so it is given the server's keys as those.
 	swapped := index.Keys(slices.Concat(keys[16:32], keys[:16], keys[44:], keys[32:44]))
-	return audit{
+	a := audit{
 		open: index.NewReceiver(&swapped), streams: map[uint32]*simStream{},
-		rtcp: map[[2]uint32]bool{}, told: map[uint32]bool{}, frames: map[[2]uint32]int{}, sequences: map[uint32][2]uint16{},
+		told: map[uint32]bool{}, frames: map[[2]uint32]int{}, sequences: map[uint32][2]uint16{},
 	}
+	if err := a.tap.AddKey(keys[16:32], keys[44:]); err != nil {
+		panic(err)
+	}
+	return a
 }
 
-func (t *simTransport) auditRTCP(datagram []byte) {
-	key := [2]uint32{binary.BigEndian.Uint32(datagram[4:]), binary.BigEndian.Uint32(datagram[len(datagram)-4:]) << 1 >> 1}
-	t.c.w.require(!t.rtcp[key], "P4", "SRTCP index %d of SSRC %d to %s is used twice", key[1], key[0], t.c.name)
-	t.rtcp[key] = true
+func (t *simTransport) inspect(datagram []byte) tap.Packet {
+	w := t.c.w
+	p, ok := t.tap.Inspect(datagram, w.now, &t.scratch)
+	w.require(ok, "P4", "a packet to %s is not under its keys", t.c.name)
+	w.require(p.Reused == nil, "P4", "to %s, %v", t.c.name, p.Reused)
+	return p
 }
+
+func (t *simTransport) auditRTCP(datagram []byte) { t.inspect(datagram) }
 
 func (t *simTransport) auditRTP(from *simWorker, datagram []byte) *simPacket {
-	w, name, p := t.c.w, t.c.name, &simPacket{}
+	w, name, opened := t.c.w, t.c.name, t.inspect(datagram)
+	p := &simPacket{index: opened.Index, payload: slices.Clone(opened.Payload)}
 	orPanic(p.Unmarshal(datagram))
 	s := t.streams[p.SSRC]
 	if s == nil {
-		s = &simStream{used: map[uint64]bool{}, spans: map[uint32][2]uint64{}}
+		s = &simStream{}
 		t.streams[p.SSRC] = s
 	}
-	// Only the true index authenticates, and a zombie's may be far behind.
-	var ok bool
-	for _, near := range []uint64{s.last - min(s.last, 1<<15), 0} {
-		if source := index.ResumeSource(near, time.Minute); !ok {
-			p.payload, p.index, ok = t.open.Open(nil, datagram, &source)
-		}
-	}
-	w.require(ok, "P4", "a packet to %s is not under its keys", name)
-	w.require(!s.used[p.index], "P4", "index %d of SSRC %d to %s is used twice", p.index, p.SSRC, name)
-	s.used[p.index], s.last = true, p.index
 	w.seen["packets"]++
 
 	epoch := p.CSRC[0]
@@ -89,16 +90,13 @@ func (t *simTransport) auditRTP(from *simWorker, datagram []byte) *simPacket {
 	} else {
 		t.sequences[epoch] = [2]uint16{sequence, sequence}
 	}
-	inOrder := true
-	for other, span := range s.spans {
-		inOrder = inOrder && (other >= epoch || span[1] < p.index) && (other <= epoch || p.index < span[0])
+	// Only a packet that is not the newest epoch's next can break the order.
+	if epoch != s.epoch || epoch != t.newest || p.index != s.last+1 {
+		for _, r := range t.tap.Regressions() {
+			w.require(false, "P5", "to %s, %s", name, r.What)
+		}
 	}
-	w.require(inOrder, "P5", "index %d of SSRC %d to %s in epoch %d is out of order with %v", p.index, p.SSRC, name, epoch, s.spans)
-	span, begun := s.spans[epoch]
-	if !begun {
-		span[0] = p.index
-	}
-	s.spans[epoch] = [2]uint64{min(span[0], p.index), max(span[1], p.index)}
+	s.epoch, s.last, t.newest = epoch, p.index, max(t.newest, epoch)
 	return p
 }
 
@@ -142,8 +140,6 @@ func (t *simTransport) play(p *simPacket) {
 		}
 	}
 }
-
-// rate is in ticks a millisecond.
 
 // mark returns the track and the frame that the payload ends in.
 func (p *simPacket) mark() []uint32 {

@@ -64,6 +64,7 @@ func (r *Room) Arrive(identity string, now time.Duration) *Participant {
 		early: r.woke != Never && !r.flowing(),
 	}
 	p.tiles = make([]tile, r.group().Tiles)
+	p.wire.NetworkRepeats = true
 	for _, s := range r.sources {
 		p.reconsider(s, now)
 	}
@@ -211,7 +212,7 @@ func (p *Participant) routed(route *signalpb.Route) {
 		}
 	}
 	p.route = &signalpb.Route{Transport: route.GetTransport(), Ssrcs: slices.Clone(route.GetSsrcs())}
-	p.wire.name(route.GetSsrcs())
+	p.wire.AddRoute(route.GetSsrcs())
 }
 
 func (p *Participant) handoff(epoch uint64) *handoff {

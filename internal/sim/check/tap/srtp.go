@@ -1,4 +1,4 @@
-package check
+package tap
 
 import (
 	"crypto/aes"
@@ -49,17 +49,18 @@ func newSeal(masterKey, masterSalt []byte, label byte) (seal, error) {
 	return seal{aead: aead, salt: [saltSize]byte(derive(label + 2))}, err
 }
 
-// opens reports whether an SSRC and index protected the sealed bytes.
-func (s *seal) opens(ssrc uint32, index uint64, sealed, header, scratch []byte) bool {
+// open decrypts into scratch, if an SSRC and index protected the sealed bytes.
+func (s *seal) open(ssrc uint32, index uint64, sealed, header, scratch []byte) (plain []byte, ok bool) {
 	binary.BigEndian.PutUint32(s.nonce[:], ssrc>>16^binary.BigEndian.Uint32(s.salt[:]))
 	binary.BigEndian.PutUint64(s.nonce[4:], (uint64(ssrc)<<48|index)^binary.BigEndian.Uint64(s.salt[4:]))
-	_, err := s.aead.Open(scratch[:0], s.nonce[:], sealed, header)
-	return err == nil
+	plain, err := s.aead.Open(scratch[:0], s.nonce[:], sealed, header)
+	return plain, err == nil
 }
 
-// isSRTP and isSRTCP tell datagrams apart as RFC 7983 and RFC 5761 do.
-func isSRTP(d []byte) bool { return len(d) >= rtpHeaderSize+tagSize && d[0]>>6 == 2 }
+// Protected reports whether a datagram looks like SRTP or SRTCP, by RFC 7983.
+func Protected(d []byte) bool { return len(d) >= rtpHeaderSize+tagSize && d[0]>>6 == 2 }
 
+// isSRTCP tells SRTCP from SRTP, by RFC 5761.
 func isSRTCP(d []byte) bool { return d[1] >= 192 && d[1] <= 223 }
 
 // rtpHeaderLength is how much of an SRTP packet is in the clear, or 0 if it is malformed.

@@ -1,0 +1,80 @@
+package tap
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// stream is one SSRC's SRTP or SRTCP under one key.
+type stream struct {
+	ssrc  uint32
+	rtcp  bool
+	used  []run // In order, and disjoint.
+	spans []span
+	// tags are those of the newest packets. They tell a datagram that the
+	// network repeated from a second packet under the same index.
+	tags [16]uint32
+}
+
+// run is the indexes from first to last.
+type run struct{ first, last uint64 }
+
+// span is what one epoch sent on a stream.
+type span struct {
+	ssrc, epoch     uint32
+	lowest, highest uint64
+	at              time.Duration
+}
+
+// epochOf reads an RTP packet's first CSRC, where a worker puts the epoch's low bits.
+func epochOf(d []byte) (uint32, bool) {
+	if isSRTCP(d) || d[0]&0x0f == 0 {
+		return 0, false
+	}
+	return binary.BigEndian.Uint32(d[rtpHeaderSize:]), true
+}
+
+// use reports whether the index was free, and if not, whether it protected this very packet.
+func (s *stream) use(index uint64, tag uint32) (fresh, repeated bool) {
+	known := &s.tags[index%uint64(len(s.tags))]
+	if last := len(s.used) - 1; last >= 0 && s.used[last].last+1 == index {
+		s.used[last].last, *known = index, tag
+		return true, false
+	}
+	i, _ := slices.BinarySearchFunc(s.used, index, func(r run, index uint64) int { return cmp.Compare(r.last, index) })
+	if i < len(s.used) && s.used[i].first <= index {
+		return false, *known == tag
+	}
+	s.used, *known = slices.Insert(s.used, i, run{index, index}), tag
+	return true, false
+}
+
+func (s *stream) sentUnder(epoch uint32, index uint64, now time.Duration) {
+	for i := len(s.spans) - 1; i >= 0; i-- {
+		if r := &s.spans[i]; r.epoch == epoch {
+			r.lowest, r.highest = min(r.lowest, index), max(r.highest, index)
+			return
+		}
+	}
+	s.spans = append(s.spans, span{s.ssrc, epoch, index, index, now})
+}
+
+func (s *stream) String() string {
+	if s.rtcp {
+		return fmt.Sprintf("SRTCP of SSRC %d", s.ssrc)
+	}
+	return fmt.Sprintf("SSRC %d", s.ssrc)
+}
+
+func (s *stream) history(d []byte) (text string) {
+	if epoch, ok := epochOf(d); ok {
+		text = fmt.Sprintf(", in epoch %d", epoch)
+	}
+	for _, r := range s.spans {
+		text += fmt.Sprintf("; epoch %d sent %d to %d", r.epoch, r.lowest, r.highest)
+	}
+	return text
+}
