@@ -7,7 +7,7 @@
 // processes and hosts merge into one, which gives the [Report].
 //
 // The package reads no clock. Times are offsets on one clock of the caller's.
-// docs/simulator.md has the definitions.
+// docs/simulator.md and ../README.md have the definitions.
 package check
 
 import (
