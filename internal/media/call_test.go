@@ -117,7 +117,7 @@ func (c *call) join(loss float64) *peer {
 	p.seal = must(srtp.CreateContext(p.keys[:16], p.keys[:12], srtp.ProtectionProfileAeadAes128Gcm))
 	p.open = must(srtp.CreateContext(p.keys[:16], p.keys[:12], srtp.ProtectionProfileAeadAes128Gcm))
 	p.logged = newMember(id, c.now)
-	p.member = c.room.Add(p.logged, &p.keys, p, c.now)
+	p.member = c.room.Add(p.logged, p.keys.Derive(), p, c.now)
 	p.member.Begin(p.logged, c.now)
 	p.member.Hear(c.now)
 	c.peers = append(c.peers, p)
@@ -145,7 +145,7 @@ func (c *call) succeed(drain bool) {
 		if p.logged.Claims++; !drain {
 			index.Advance(index.DefaultSettings(), p.logged.Progress)
 		}
-		if p.member = c.room.Add(p.logged, &p.keys, p, c.now); !drain {
+		if p.member = c.room.Add(p.logged, p.keys.Derive(), p, c.now); !drain {
 			p.member.Begin(p.logged, c.now)
 			p.member.Hear(c.now)
 		}

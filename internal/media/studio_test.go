@@ -81,11 +81,11 @@ func (*studio) Talking([speaker.TalkerSlots]uint32) {}
 func (s *studio) join(downlink uint32) *guest {
 	id := uint32(len(s.guests) + 1)
 	g := &guest{studio: s, keys: index.Keys(bytes.Repeat([]byte{byte(id)}, index.KeysSize)), got: map[uint32]*capture{}}
-	g.seal, g.open = must(srtp.CreateContext(g.keys[:16], g.keys[:12], srtp.ProtectionProfileAeadAes128Gcm)), index.NewReceiver(&g.keys)
+	g.seal, g.open = must(srtp.CreateContext(g.keys[:16], g.keys[:12], srtp.ProtectionProfileAeadAes128Gcm)), index.NewReceiver(g.keys.Derive())
 	g.logged = newMember(id, s.now)
 	g.logged.Progress.Downlink = downlink
 	g.logged.Credentials.Transport.H264PayloadType, g.logged.Credentials.Transport.H264RtxPayloadType = h264, h264RTX
-	g.member = s.room.Add(g.logged, &g.keys, g, s.now)
+	g.member = s.room.Add(g.logged, g.keys.Derive(), g, s.now)
 	g.member.Begin(g.logged, s.now)
 	g.member.Hear(s.now)
 	s.guests = append(s.guests, g)
@@ -207,7 +207,7 @@ func (s *studio) crash(gap time.Duration) {
 	s.succeed()
 	for _, g := range s.guests {
 		index.Advance(index.DefaultSettings(), g.logged.Progress)
-		g.member = s.room.Add(g.logged, &g.keys, g, s.now)
+		g.member = s.room.Add(g.logged, g.keys.Derive(), g, s.now)
 		g.member.Begin(g.logged, s.now)
 		g.member.Hear(s.now)
 	}
@@ -220,7 +220,7 @@ func (s *studio) drainWith(alter func(*clusterpb.HandoffState)) {
 	alter(state)
 	s.succeed()
 	for _, g := range s.guests {
-		g.member = s.room.Add(g.logged, &g.keys, g, s.now)
+		g.member = s.room.Add(g.logged, g.keys.Derive(), g, s.now)
 	}
 	s.room.Import(state, s.now)
 }

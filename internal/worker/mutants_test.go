@@ -61,8 +61,8 @@ var mutants = []mutant{
 	{"a raise is not used before it commits", "AnOwnerDiesWithItsBlocksUsedUp", "P4|P5", []string{senderGo, "if s.unlogged {", "{"}},
 	{"the jump stays within reach", "TakeoversThatAClientMissesAddUp", "P5", []string{senderGo, "s.known+reach, ", ""}},
 	{"the log keeps what the receiver has", "TakeoversThatAClientFollowsNeverRotate", "P5", []string{senderGo, ", Known: stream.known}", "}"}},
-	{"a successor sends on silent streams", "TakeoversThatAClientFollowsNeverRotate", "P5", []string{"media/forward/member.go", "m.probes--", "if m.probes--; true {\nreturn\n}"}},
-	{"a slot rotates when its block runs out", "AnOutageOutlastsEveryBlockAndTimeout", "P7", []string{"media/forward/member.go", "m.rotate(now)", ""}},
+	{"a successor sends on silent streams", "TakeoversThatAClientFollowsNeverRotate", "P5", []string{"media/forward/takeover.go", "pr.left--", "if pr.left--; true {\nreturn\n}"}},
+	{"a slot rotates when its block runs out", "AnOutageOutlastsEveryBlockAndTimeout", "P7", []string{"media/forward/member.go", "m.rotator.service(now)", ""}},
 	{"each epoch has its own SSRCs", "OwnerAfterOwnerRotatesUnloggedAndDies", "P4|P5", []string{senderGo, "if claims == 0 {", "{"}},
 	{"a first ceiling binds once proposed", "ARotatedSlotsFirstCeilingCommitsUnheard", "P4|P5", []string{
 		senderGo, "if s.unlogged {", "if false {",
@@ -70,7 +70,7 @@ var mutants = []mutant{
 	}},
 	{"a slot never goes back to an old SSRC", "OwnerAfterOwnerRotatesUnloggedAndDies", "P5", []string{"worker/sessions.go", "case p.lacksSSRC(attach.Ssrcs):", "case false:"}},
 	{"retransmissions use RTX", "TakeoversThatAClientFollowsNeverRotate", "P4", []string{
-		"media/forward/send.go", "m.transmit(stream, stream.Next(), g.app", "stream != nil && m.transmit(s.indexes.Media(), out, g.app",
+		"media/forward/send.go", "m.out.transmit(stream, stream.Next(), g.app", "stream != nil && m.out.transmit(s.indexes.Media(), out, g.app",
 		senderGo, " || !s.free(index)", "",
 	}},
 	{"owners share the store's clock", "ASuccessorThatStallsDiscardsWhatWasRelayed", "P5|P6", []string{"worker/owner.go", "now - w.now()", "time.Hour + 0*now"}},

@@ -51,7 +51,7 @@ func newAudit(keys *index.Keys) audit {
 	// A Receiver opens what the client sends, so it is given the server's keys as those.
 	swapped := index.Keys(slices.Concat(keys[16:32], keys[:16], keys[44:], keys[32:44]))
 	a := audit{
-		open: index.NewReceiver(&swapped), streams: map[uint32]*simStream{},
+		open: index.NewReceiver(swapped.Derive()), streams: map[uint32]*simStream{},
 		told: map[uint32]bool{}, frames: map[[2]uint32]int{}, sequences: map[uint32][2]uint16{},
 	}
 	if err := a.tap.AddKey(keys[16:32], keys[44:]); err != nil {

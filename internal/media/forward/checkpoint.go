@@ -32,24 +32,24 @@ func (r *Room) Checkpoint(now time.Duration) *logpb.Checkpoint {
 
 func (m *Member) progress(now time.Duration) *logpb.Progress {
 	var slots []*logpb.Slot
-	for i := range m.slots {
-		if s := &m.slots[i]; s.indexes.Stale() || s.lead() > s.loggedLead+leadStep || s.subscribed && s.track == nil || s.loggedUnshown && s.unshown == 0 {
+	for i := range m.slots.all {
+		if s := &m.slots.all[i]; s.indexes.Stale() || s.lead() > s.loggedLead+leadStep || s.subscribed && s.track == nil || s.loggedUnshown && s.unshown == 0 {
 			slots = append(slots, s.propose(now))
 		}
 	}
 	var streams []*logpb.Inbound
-	for _, in := range m.inbound {
+	for _, in := range m.sources.inbound {
 		if news := in.progress(now); news != nil {
 			streams = append(streams, news)
 		}
 	}
-	if slots == nil && streams == nil && !m.downlink.stale(m.ownEstimate()) && m.transportSequence-m.loggedTransportSequence < index.TransportStep {
+	if slots == nil && streams == nil && !m.downlink.stale(m.downlink.ownEstimate()) && m.out.sequence-m.out.loggedSequence < index.TransportStep {
 		return nil
 	}
-	m.loggedTransportSequence, m.downlink.logged = m.transportSequence, m.ownEstimate()
+	m.out.loggedSequence, m.downlink.logged = m.out.sequence, m.downlink.ownEstimate()
 	return &logpb.Progress{
 		Participant: m.id, KeyedAt: m.keyedAt, Slots: slots, Inbound: streams,
-		TransportSequence: m.transportSequence, Downlink: uint32(m.downlink.logged),
+		TransportSequence: m.out.sequence, Downlink: uint32(m.downlink.logged),
 	}
 }
 
@@ -74,7 +74,7 @@ func (m *Member) Commit(progress *logpb.Progress) {
 		return
 	}
 	for _, news := range progress.Slots {
-		s := &m.slots[news.Number]
+		s := &m.slots.all[news.Number]
 		s.indexes.Commit(news)
 		s.safeLead = min(s.rate.between(0, news.Lead), s.loggedLead)
 		if s.track != nil {
@@ -82,7 +82,7 @@ func (m *Member) Commit(progress *logpb.Progress) {
 		}
 	}
 	for _, news := range progress.Inbound {
-		if in := m.inboundOf(news.Ssrc); in != nil && in.labelled {
+		if in := m.sources.find(news.Ssrc); in != nil && in.labelled {
 			in.committed = true
 		}
 	}

@@ -53,7 +53,7 @@ func (r *Room) PrecopyParts() Parts { return r.inParts((*Member).precopy) }
 func (r *Room) Precopy(now time.Duration) *clusterpb.HandoffState { return r.PrecopyParts().whole(now) }
 
 func (m *Member) precopy(state *clusterpb.HandoffState, now time.Duration) {
-	for _, t := range m.tracks {
+	for _, t := range m.sources.tracks {
 		for _, l := range t.layers {
 			if l.next != 0 {
 				state.Layers = append(state.Layers, l.give(now))
@@ -125,7 +125,7 @@ func (r *Room) Import(state *clusterpb.HandoffState, now time.Duration) {
 	}
 	for _, m := range r.members {
 		if from := given[m.id]; from.GetKeyedAt() == m.keyedAt {
-			m.importInbound(from)
+			m.sources.importState(from)
 		} else {
 			delete(given, m.id)
 		}
@@ -156,17 +156,17 @@ func (r *Room) layerOf(track, number uint32) *layer {
 
 func (m *Member) exportState(now time.Duration) *clusterpb.MemberState {
 	if m.live {
-		m.sendFeedback()
+		m.acks.send()
 	}
 	state := &clusterpb.MemberState{
 		Participant: m.id, KeyedAt: m.keyedAt, Live: m.live,
-		TransportSequence: m.transportSequence, RoundTrip: int64(m.roundTrip), Downlink: uint32(m.ownEstimate()),
+		TransportSequence: m.out.sequence, RoundTrip: int64(m.roundTrip), Downlink: uint32(m.downlink.ownEstimate()),
 		LossyUntil: int64(m.downlink.lossiness.until),
 	}
-	for i := range m.slots {
-		state.Slots = append(state.Slots, m.slots[i].exportState(now))
+	for i := range m.slots.all {
+		state.Slots = append(state.Slots, m.slots.all[i].exportState(now))
 	}
-	for _, in := range m.inbound {
+	for _, in := range m.sources.inbound {
 		if window := in.indexes.Export(); window != nil {
 			state.Inbound = append(state.Inbound, &clusterpb.InboundState{Ssrc: in.ssrc, Mid: in.mid, Rid: in.rid, Rtx: in.rtx, Window: window})
 		}
@@ -175,36 +175,36 @@ func (m *Member) exportState(now time.Duration) *clusterpb.MemberState {
 	return state
 }
 
-func (m *Member) importInbound(state *clusterpb.MemberState) {
+func (all *sources) importState(state *clusterpb.MemberState) {
 	for _, from := range state.Inbound {
-		in := m.inboundOf(from.Ssrc)
+		in := all.find(from.Ssrc)
 		if in == nil {
 			in = &inbound{ssrc: from.Ssrc}
-			m.remember(in)
+			all.remember(in)
 		}
 		in.indexes, in.unproven = index.ImportSource(from.Window), false
-		m.label(in, from.Mid, from.Rid, from.Rtx)
+		all.label(in, from.Mid, from.Rid, from.Rtx)
 	}
 }
 
 func (m *Member) importState(state *clusterpb.MemberState, now time.Duration) {
-	for i := range m.slots {
+	for i := range m.slots.all {
 		var from *clusterpb.SlotState
 		if i < len(state.GetSlots()) {
 			from = state.Slots[i]
 		}
-		m.slots[i].importState(from)
+		m.slots.all[i].importState(from)
 	}
 	if state == nil {
 		return
 	}
-	m.transportSequence, m.roundTrip = state.TransportSequence, time.Duration(state.RoundTrip)
-	m.importDownlink(state.Downlink, now)
+	m.out.sequence, m.roundTrip = state.TransportSequence, time.Duration(state.RoundTrip)
+	m.downlink.importState(state.Downlink, now)
 	m.downlink.lossiness.until = time.Duration(state.LossyUntil)
 	if state.Live {
 		m.Hear(now)
-	} else if m.slots[index.FirstAudio].indexes.Media().Jumped() {
-		m.probes = maxProbes // It never reached the old owner after a crash.
+	} else if m.slots.all[index.FirstAudio].indexes.Media().Jumped() {
+		m.prober.left = maxProbes // It never reached the old owner after a crash.
 	}
 }
 
@@ -299,7 +299,7 @@ func (l *layer) give(now time.Duration) *clusterpb.LayerState {
 func (l *layer) importState(state *clusterpb.LayerState, now time.Duration) {
 	t := l.track
 	if state != nil && t.publisher != nil {
-		l.in = t.publisher.inboundOf(state.Ssrc)
+		l.in = t.publisher.sources.find(state.Ssrc)
 	}
 	// Under other keys than the old owner knew, the run cannot go on either.
 	if state == nil || t.publisher != nil && (l.in == nil || !l.in.indexes.Locked()) {

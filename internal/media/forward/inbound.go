@@ -1,14 +1,10 @@
 package forward
 
 import (
-	"cmp"
-	"slices"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/media"
 	"github.com/lanternwork/lantern/internal/media/feedback"
 	"github.com/lanternwork/lantern/internal/media/index"
-	"github.com/lanternwork/lantern/internal/slice"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
@@ -86,88 +82,5 @@ func (in *inbound) progress(now time.Duration) *logpb.Inbound {
 	return &logpb.Inbound{
 		Ssrc: in.ssrc, Mid: in.mid, Rid: in.rid, Rtx: in.rtx,
 		Index: logged.index, Timestamp: logged.timestamp, TimeUs: logged.at.Microseconds(),
-	}
-}
-
-func (m *Member) inboundOf(ssrc uint32) *inbound {
-	for _, in := range m.inbound {
-		if in.ssrc == ssrc {
-			return in
-		}
-	}
-	return nil
-}
-
-// remember adds a stream, at the cost of another if it must.
-func (m *Member) remember(in *inbound) {
-	if len(m.inbound) == media.MaxInbound {
-		oldest := slices.MinFunc(m.inbound, func(a, b *inbound) int {
-			return cmp.Compare(media.Worth(a.layer != nil, a.newest.at), media.Worth(b.layer != nil, b.newest.at))
-		})
-		m.inbound = slice.Without(m.inbound, oldest)
-	}
-	m.inbound = append(m.inbound, in)
-}
-
-// label says which layer a stream carries.
-func (m *Member) label(in *inbound, mid, rid string, rtx bool) {
-	if in.mid != mid || in.rid != rid || in.rtx != rtx {
-		in.mid, in.rid, in.rtx, in.labelled, in.committed = mid, rid, rtx, false, false
-	}
-	m.bind(in)
-}
-
-func (m *Member) bind(in *inbound) {
-	in.layer = nil
-	for _, t := range m.tracks {
-		for i, l := range t.layers {
-			if t.info.Mid == in.mid && (len(t.layers) == 1 || t.info.Layers[i].Rid == in.rid) {
-				in.layer = l
-			}
-		}
-	}
-	if l := in.layer; l != nil && !in.rtx && (l.in == nil || l.next == 0 && in.newest.at > l.in.newest.at) {
-		l.in = in
-	}
-}
-
-// own makes the member the publisher of tracks.
-func (m *Member) own(tracks ...*track) {
-	m.tracks = append(m.tracks, tracks...)
-	m.bindAll()
-	for _, t := range tracks {
-		t.publisher = m
-		m.declare(t)
-	}
-}
-
-// declare labels the SSRCs that a track's request named.
-func (m *Member) declare(t *track) {
-	for _, layer := range t.info.Layers {
-		for i, ssrc := range []uint32{layer.Ssrc, layer.RtxSsrc} {
-			if ssrc == 0 {
-				continue
-			}
-			if m.inboundOf(ssrc) == nil {
-				m.remember(&inbound{ssrc: ssrc})
-			}
-			m.label(m.inboundOf(ssrc), t.info.Mid, layer.Rid, i == 1)
-		}
-	}
-}
-
-func (m *Member) disown(t *track) {
-	t.publisher = nil
-	m.tracks = slice.Without(m.tracks, t)
-	for _, l := range t.layers {
-		l.restart(l.run + 1)
-		l.in = nil
-	}
-	m.bindAll()
-}
-
-func (m *Member) bindAll() {
-	for _, in := range m.inbound {
-		m.bind(in)
 	}
 }

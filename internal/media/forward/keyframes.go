@@ -61,7 +61,7 @@ func (l *layer) requestKeyframe(urgent bool, now time.Duration) {
 	l.asks++
 	l.asked = now
 	l.track.room.counts.KeyframeRequests++
-	m.sendControl(feedback.AppendPLI(m.path.Buffer(), 0, l.in.ssrc))
+	m.out.sendControl(feedback.AppendPLI(m.out.path.Buffer(), 0, l.in.ssrc))
 }
 
 // reachBack asks for what came before a successor's first packet, when frames flow
@@ -74,5 +74,5 @@ func (l *layer) reachBack(now time.Duration) {
 	bytes := float64(l.track.info.Layers[l.number].Bitrate) / 8 * reachSpan.Seconds()
 	l.reach, l.reachDue = min(minReach+uint64(bytes/fullPayload), maxReach), 0
 	l.losses.Expect(l.first-l.reach, l.first, now)
-	l.track.publisher.repair(now)
+	l.track.publisher.uplink.repair(now)
 }

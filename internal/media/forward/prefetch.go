@@ -3,7 +3,6 @@ package forward
 import (
 	"encoding/binary"
 
-	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/internal/prefetch"
 )
 
@@ -33,20 +32,20 @@ func Prefetch(batch []Arrival) {
 		m := a.Member
 		prefetch.Value(m.room)
 		prefetch.Value(m.transport)
-		prefetch.Value(m.receiver)
-		prefetch.Slice(m.inbound)
-		m.arrivals.Prefetch()
+		prefetch.Value(m.uplink.receiver)
+		prefetch.Slice(m.sources.inbound)
+		m.acks.arrivals.Prefetch()
 	}
 	media := batch[:0]
 	for _, a := range batch {
 		switch m := a.Member; {
 		case len(a.Datagram) < minDatagram:
 		case isRTCP(a.Datagram):
-			m.receiver.PrefetchRTCP()
+			m.uplink.receiver.PrefetchRTCP()
 			m.downlink.Prefetch()
 		default:
-			m.receiver.Prefetch()
-			for _, in := range m.inbound {
+			m.uplink.receiver.Prefetch()
+			for _, in := range m.sources.inbound {
 				prefetch.Value(in)
 			}
 			media = append(media, a)
@@ -54,7 +53,7 @@ func Prefetch(batch []Arrival) {
 	}
 	bound := media[:0]
 	for _, a := range media {
-		if in := a.Member.inboundOf(binary.BigEndian.Uint32(a.Datagram[8:])); in != nil && in.layer != nil {
+		if in := a.Member.sources.find(binary.BigEndian.Uint32(a.Datagram[8:])); in != nil && in.layer != nil {
 			prefetch.Value(in.layer)
 			bound = append(bound, Arrival{layer: in.layer})
 		}
@@ -101,13 +100,13 @@ func prefetchSlots(slots []*slot) {
 	}
 	for _, s := range slots {
 		m := s.member
-		prefetch.Value(m.sender)
+		prefetch.Value(m.out.sender)
 		prefetch.Value(m.transport)
-		prefetch.Dynamic(m.path)
+		prefetch.Dynamic(m.out.path)
 		m.downlink.Prefetch()
 	}
 	for _, s := range slots {
-		s.member.sender.Prefetch()
+		s.member.out.sender.Prefetch()
 	}
 }
 
@@ -118,7 +117,7 @@ func prefetchTalkerSlot(members []*Member, talkerSlot int) {
 	}
 	slots := make([]*slot, 0, prefetchBatch)
 	for _, m := range members {
-		slots = append(slots, &m.slots[index.FirstAudio+talkerSlot])
+		slots = append(slots, m.slots.talker(talkerSlot))
 	}
 	prefetchSlots(slots)
 }

@@ -4,12 +4,11 @@ import (
 	"cmp"
 	"encoding/binary"
 	"time"
-	"unicode/utf8"
 
 	"github.com/pion/rtp"
 
-	"github.com/lanternwork/lantern/internal/media"
 	"github.com/lanternwork/lantern/internal/media/codec"
+	"github.com/lanternwork/lantern/internal/media/feedback"
 	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -38,6 +37,17 @@ type Scratch struct {
 	ladders ladders
 }
 
+// uplink decrypts a member's RTP, refuses replays, and passes the rest to the layers of its tracks.
+type uplink struct {
+	member    *Member
+	receiver  *index.Receiver
+	sequences sequences
+	// ntpOffset takes the member's wall clock to the room's; 0 until its first report.
+	ntpOffset time.Duration
+	// unknown is the index state of any SSRC that is not among the member's sources.
+	unknown index.Source
+}
+
 // Receive takes an SRTP or SRTCP datagram, and reports whether it was
 // authentic and new.
 func (m *Member) Receive(datagram []byte, now time.Duration) bool {
@@ -45,9 +55,9 @@ func (m *Member) Receive(datagram []byte, now time.Duration) bool {
 	switch {
 	case len(datagram) < minDatagram || len(datagram) > MaxDatagram:
 	case isRTCP(datagram):
-		ok = m.receiveRTCP(datagram, now)
+		ok = m.responder.receiveRTCP(datagram, now)
 	default:
-		ok = m.receiveRTP(datagram, now)
+		ok = m.uplink.receiveRTP(datagram, now)
 	}
 	if ok {
 		m.room.counts.Received++
@@ -61,15 +71,16 @@ func (m *Member) Receive(datagram []byte, now time.Duration) bool {
 // isRTCP follows RFC 5761 section 4.
 func isRTCP(datagram []byte) bool { return datagram[1] >= 192 && datagram[1] <= 223 }
 
-func (m *Member) receiveRTP(datagram []byte, now time.Duration) bool {
+func (u *uplink) receiveRTP(datagram []byte, now time.Duration) bool {
+	m := u.member
 	header := &m.room.scratch.header
 	ssrc := binary.BigEndian.Uint32(datagram[8:])
-	in := m.inboundOf(ssrc)
-	payload, at, ok := m.open(datagram, in, now)
+	in := m.sources.find(ssrc)
+	payload, at, ok := u.open(datagram, in, now)
 	if !ok {
 		return false
 	}
-	if _, err := header.Unmarshal(datagram); err != nil || in != nil && m.replayed(in, header, payload, now) {
+	if _, err := header.Unmarshal(datagram); err != nil || in != nil && u.replayed(in, header, payload, now) {
 		return false
 	}
 	if header.Padding && len(payload) > 0 {
@@ -77,21 +88,21 @@ func (m *Member) receiveRTP(datagram []byte, now time.Duration) bool {
 	}
 	if in == nil {
 		in = &inbound{ssrc: ssrc}
-		m.remember(in)
+		m.sources.remember(in)
 	}
 	// Only a stream's first packet, just after a takeover. What precedes any other start may have been muted.
 	resumed := !in.indexes.Locked() && now-m.room.started < eagerSpan
 	in.indexes.Accept(at)
 	m.Hear(now)
-	if sequence, ok := m.sequenceOf(header); ok {
+	if sequence, ok := u.sequenceOf(header); ok {
 		// An old packet's number may seem to lie ahead, so only a timely one starts the span.
-		if m.sequences.first != 0 || in.layer != nil && !in.rtx && in.lateBy(header.Timestamp, now).Abs() <= 2*farLate {
-			m.sequences.add(sequence)
+		if u.sequences.first != 0 || in.layer != nil && !in.rtx && in.lateBy(header.Timestamp, now).Abs() <= 2*farLate {
+			u.sequences.add(sequence)
 		}
-		m.arrived(sequence, now)
+		m.acks.arrived(sequence, now)
 	}
 	if in.layer == nil {
-		m.readLabels(in, header)
+		m.sources.readLabels(in, header)
 	}
 	in.sight(at, header.Timestamp, len(payload) > 0, now)
 	l := in.layer
@@ -123,37 +134,22 @@ func (m *Member) receiveRTP(datagram []byte, now time.Duration) bool {
 }
 
 // open decrypts a packet of a stream, or of an unknown one if in is nil.
-func (m *Member) open(datagram []byte, in *inbound, now time.Duration) (payload []byte, index uint64, ok bool) {
-	source, last := &m.unknown, m.room.started
+func (u *uplink) open(datagram []byte, in *inbound, now time.Duration) (payload []byte, index uint64, ok bool) {
+	source, last := &u.unknown, u.member.room.started
 	if in != nil {
 		source, last = &in.indexes, cmp.Or(in.newest.at, last)
 	}
-	if payload, index, ok = m.receiver.Open(m.room.scratch.plain[:0], datagram, source); !ok {
+	if payload, index, ok = u.receiver.Open(u.member.room.scratch.plain[:0], datagram, source); !ok {
 		source.Idle(now - last)
 	}
 	return payload, index, ok
 }
 
-func (m *Member) sequenceOf(header *rtp.Header) (uint16, bool) {
-	if sequence := extension(header, m.transport.TransportSequenceExtension); len(sequence) >= 2 {
+func (u *uplink) sequenceOf(header *rtp.Header) (uint16, bool) {
+	if sequence := extension(header, u.member.transport.TransportSequenceExtension); len(sequence) >= 2 {
 		return binary.BigEndian.Uint16(sequence), true
 	}
 	return 0, false
-}
-
-// readLabels learns what a stream is from the header extensions that a sender
-// attaches until its first receiver report (RFC 8843, RFC 8852).
-func (m *Member) readLabels(in *inbound, header *rtp.Header) {
-	t := m.transport
-	payloadType := uint32(header.PayloadType)
-	rtx := payloadType != 0 && (payloadType == t.Vp8RtxPayloadType || payloadType == t.H264RtxPayloadType)
-	mid, rid := extension(header, t.MidExtension), extension(header, t.RidExtension)
-	if repaired := extension(header, t.RepairedRidExtension); rtx && len(repaired) > 0 {
-		rid = repaired
-	}
-	if len(mid) > 0 && len(mid) <= media.MaxLabel && len(rid) <= media.MaxLabel && utf8.Valid(mid) && utf8.Valid(rid) {
-		m.label(in, string(mid), string(rid), rtx)
-	}
 }
 
 func extension(header *rtp.Header, id uint32) []byte {
@@ -216,4 +212,41 @@ func (l *layer) admit(p *Packet, now time.Duration) {
 	}
 	t.room.host.Share(p)
 	t.accept(p, now)
+}
+
+// repair asks the member again for the video packets that are missing.
+func (u *uplink) repair(now time.Duration) {
+	m := u.member
+	scratch := m.room.scratch
+	for _, t := range m.sources.tracks {
+		for _, l := range t.layers {
+			if l.losses.Missing() == 0 {
+				continue
+			}
+			if scratch.nacks = l.losses.Due(now, m.roundTrip, scratch.nacks[:0]); len(scratch.nacks) > 0 {
+				m.out.sendControl(feedback.AppendNack(m.out.path.Buffer(), 0, l.in.ssrc, scratch.nacks))
+			}
+			m.wake(now)
+		}
+	}
+}
+
+func (u *uplink) senderReport(packet feedback.Packet, now time.Duration) {
+	in := u.member.sources.find(packet.Sender())
+	if in == nil {
+		return
+	}
+	ntp, timestamp := packet.SenderInfo()
+	in.reception.SenderReport(ntp, now)
+	// One offset serves all of the member's tracks, which is what aligns them.
+	// The report with the least delay gives the best one.
+	sent := feedback.FromNTP(ntp)
+	if offset := now - sent; u.ntpOffset == 0 || offset > u.ntpOffset+clockJump {
+		u.ntpOffset = offset
+	} else {
+		u.ntpOffset = min(offset, u.ntpOffset+ntpCreep)
+	}
+	if l := in.layer; l != nil && l.in == in {
+		l.clock = clock{timestamp + l.timeline.shift.timestamp, sent + u.ntpOffset}
+	}
 }

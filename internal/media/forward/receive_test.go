@@ -91,7 +91,7 @@ func (b *bench) handOff(cause logpb.Claim_Cause) {
 		b.room.Publish(t)
 	}
 	for _, logged := range b.state.Members() {
-		m := b.room.Add(logged, &b.keys, b, b.now)
+		m := b.room.Add(logged, b.keys.Derive(), b, b.now)
 		if b.members = append(b.members, m); cause != logpb.Claim_CAUSE_DRAINED {
 			m.Begin(logged, b.now)
 			m.Hear(b.now)
@@ -238,7 +238,7 @@ func TestEveryStreamOfABusyPublisherIsReportedOn(t *testing.T) {
 		b.forwards(b.next(0x100 + ssrc))
 	}
 	b.wait(frame) // Their names commit.
-	b.members[0].sendReports(b.now)
+	b.members[0].reporter.send(b.now)
 	if i := slices.IndexFunc(b.members[0].inbound, func(in *inbound) bool { return in.reception.Fresh() }); i >= 0 {
 		t.Errorf("stream %d is left out", i)
 	}

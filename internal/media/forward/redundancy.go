@@ -32,8 +32,7 @@ func (l *lossiness) observe(before, after int64, congested bool, now time.Durati
 	}
 }
 
-func (m *Member) needsRedundancy(now time.Duration) bool {
-	d := &m.downlink
+func (d *downlink) needsRedundancy(now time.Duration) bool {
 	return now < d.lossiness.until && !d.full
 }
 
@@ -83,7 +82,7 @@ func (p *Packet) sound() red.Frame { return red.Frame{Timestamp: p.Timestamp, Da
 // must be of the same segment, or it would overlap another talker's.
 func (s *slot) repeats(g *segment, p *Packet, now time.Duration) bool {
 	l := g.layer
-	return s.rate == audioRate && s.member.needsRedundancy(now) && len(p.Payload) > 0 &&
+	return s.rate == audioRate && s.member.downlink.needsRedundancy(now) && len(p.Payload) > 0 &&
 		l.spokenIndex+1 == p.Index && l.spokenIndex >= g.in && red.Fits(l.spoken, p.sound())
 }
 
@@ -96,8 +95,8 @@ func (s *slot) echo(p *Packet, now time.Duration) {
 		return
 	}
 	spoken := g.layer.spoken
-	packet := append(m.header(uint8(m.transport.OpusPayloadType), g.stamp(spoken.Timestamp), p.Track), spoken.Data...)
-	if m.transmit(s.indexes.Media(), g.outEnd(), packet, now) {
+	packet := append(m.out.header(uint8(m.transport.OpusPayloadType), g.stamp(spoken.Timestamp), p.Track), spoken.Data...)
+	if m.out.transmit(s.indexes.Media(), g.outEnd(), packet, now) {
 		s.split().out++
 	}
 }
@@ -107,5 +106,5 @@ func (g *segment) appendRedundant(m *Member, opus uint8, p *Packet) []byte {
 	if p.Marker {
 		payloadType |= rtpMarker
 	}
-	return red.Append(m.header(payloadType, g.stamp(p.Timestamp), p.Track), opus, g.layer.spoken, p.sound())
+	return red.Append(m.out.header(payloadType, g.stamp(p.Timestamp), p.Track), opus, g.layer.spoken, p.sound())
 }

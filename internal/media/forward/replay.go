@@ -31,20 +31,20 @@ type replayGuard struct {
 }
 
 // replayed judges an authentic packet that no replay window covers.
-func (m *Member) replayed(in *inbound, header *rtp.Header, payload []byte, now time.Duration) bool {
+func (u *uplink) replayed(in *inbound, header *rtp.Header, payload []byte, now time.Duration) bool {
 	// A retransmission can only fill a hole of this owner's.
 	if !in.unproven || in.rtx || in.layer == nil {
 		return false
 	}
 	// Whatever was sent before a packet that this owner has accepted went to an earlier one.
-	if sequence, ok := m.sequenceOf(header); ok && m.sequences.precedes(sequence) {
+	if sequence, ok := u.sequenceOf(header); ok && u.sequences.precedes(sequence) {
 		return true
 	}
-	fence := m.room.started + maxEarly
+	fence := u.member.room.started + maxEarly
 	if info := codec.Inspect(in.layer.track.info.Codec, payload); info.Key || info.Units.Has(codec.SPS) {
 		// A publisher makes a keyframe as soon as it hears of the takeover. To refuse that
 		// over an error in the prediction would freeze every viewer until the next.
-		fence = m.room.started - maxLate
+		fence = u.member.room.started - maxLate
 	}
 	if in.unproven = now-in.lateBy(header.Timestamp, now) <= fence; in.unproven {
 		if now-in.refusedAt > refusalPatience {
@@ -58,7 +58,7 @@ func (m *Member) replayed(in *inbound, header *rtp.Header, payload []byte, now t
 // NeedsKeys reports that a stream keeps coming, but cannot be told from a replay.
 // Under new keys there is nothing to replay, so the member should make a new transport.
 func (m *Member) NeedsKeys(now time.Duration) bool {
-	for _, in := range m.inbound {
+	for _, in := range m.sources.inbound {
 		if in.unproven && in.refusedAt-in.refusedSince >= refusalPatience && now-in.refusedAt <= refusalPatience {
 			return true
 		}

@@ -96,7 +96,7 @@ func (r *Room) Publish(info *signalpb.Track) {
 	r.tracks[info.Id], r.tracksOf[info.Participant] = t, append(r.tracksOf[info.Participant], t)
 	for _, m := range r.members {
 		if m.id == info.Participant {
-			m.own(t)
+			m.sources.own(t)
 		}
 	}
 }
@@ -117,7 +117,7 @@ func (r *Room) Unpublish(id uint32) {
 		t.watchers[len(t.watchers)-1].watch(nil, 0)
 	}
 	if t.publisher != nil {
-		t.publisher.disown(t)
+		t.publisher.sources.disown(t)
 	}
 }
 
@@ -154,7 +154,7 @@ func (r *Room) Mirror(p *Packet, now time.Duration) {
 // make another so soon.
 func (r *Room) ShareKeyframes(now time.Duration) {
 	for _, m := range r.members {
-		for _, t := range m.tracks {
+		for _, t := range m.sources.tracks {
 			for _, l := range t.layers {
 				for i := l.key; i < l.next && l.keyframe(false, now) != nil; i++ {
 					if p := l.at(i); p != nil {

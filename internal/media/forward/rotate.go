@@ -18,11 +18,17 @@ type rotating struct {
 	retired bool
 }
 
+// rotator watches a member's slots for running out of indexes.
+type rotator struct {
+	member *Member
+	due    time.Duration
+}
+
 // SSRCs returns what the client should be told: the SSRC of each audio and
 // video slot, and whether any of them waits for Confirm.
 func (m *Member) SSRCs() (ssrcs []uint32, confirm bool) {
-	for i := index.FirstAudio; i < len(m.slots); i++ {
-		slot := m.slots[i].indexes
+	for s := range m.slots.media() {
+		slot := s.indexes
 		ssrcs = append(ssrcs, slot.Newest())
 		confirm = confirm || slot.Newest() != slot.SSRC()
 	}
@@ -33,17 +39,17 @@ func (m *Member) SSRCs() (ssrcs []uint32, confirm bool) {
 // knows under a newer one was rotated by an earlier owner, which may have used
 // any index of it, so it must rotate again.
 func (m *Member) RotatePast(ssrcs []uint32) {
-	m.eachNamed(ssrcs, func(s *slot, ssrc uint32) {
+	for s, ssrc := range m.slots.named(ssrcs) {
 		if ssrc > s.indexes.Newest() {
 			s.retired = s.indexes.Reserve() != s.indexes.SSRC()
 			s.stop()
 		}
-	})
+	}
 }
 
 // Confirm takes the SSRCs that the client is ready for.
 func (m *Member) Confirm(ssrcs []uint32) {
-	m.eachNamed(ssrcs, func(s *slot, ssrc uint32) {
+	for s, ssrc := range m.slots.named(ssrcs) {
 		if ssrc == s.indexes.Newest() && ssrc != s.indexes.SSRC() {
 			s.stop()
 			s.indexes.Rotate()
@@ -53,35 +59,29 @@ func (m *Member) Confirm(ssrcs []uint32) {
 				s.track.touch()
 			}
 		}
-	})
-}
-
-func (m *Member) eachNamed(ssrcs []uint32, visit func(*slot, uint32)) {
-	for i, ssrc := range ssrcs[:min(len(ssrcs), len(m.slots)-index.FirstAudio)] {
-		visit(&m.slots[index.FirstAudio+i], ssrc)
 	}
 }
 
-// rotate starts a rotation for each slot that is running out of indexes.
-func (m *Member) rotate(now time.Duration) {
-	if now < m.rotationDue {
+// service starts a rotation for each slot that is running out of indexes.
+func (r *rotator) service(now time.Duration) {
+	m := r.member
+	if now < r.due {
 		return
 	}
-	m.rotationDue = now + reportInterval/2
+	r.due = now + reportInterval/2
 	// Nothing is tied to the SSRC of the worker's own RTCP, so nobody is told.
-	if control := m.sender.Slot(index.ControlSlot); control.Low() {
+	if control := m.out.sender.Slot(index.ControlSlot); control.Low() {
 		control.Rotate()
 	}
 	news := false
-	for i := index.FirstAudio; i < len(m.slots); i++ {
-		s := &m.slots[i]
+	for s := range m.slots.media() {
 		switch {
 		case s.indexes.Newest() != s.indexes.SSRC() || !s.indexes.Low():
 			s.lowSince = 0
 		case s.ready(now):
 			news = s.indexes.Reserve() != s.indexes.SSRC() || news
 		default:
-			m.rotationDue = now
+			r.due = now
 			m.wake(now)
 		}
 	}

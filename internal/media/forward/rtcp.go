@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/media/feedback"
-	"github.com/lanternwork/lantern/internal/media/index"
 )
 
 const (
@@ -30,29 +29,36 @@ type refresh struct {
 	refreshed, spacing time.Duration
 }
 
-func (m *Member) receiveRTCP(datagram []byte, now time.Duration) bool {
-	plain := m.receiver.OpenRTCP(m.room.scratch.plain[:0], datagram)
+// responder acts on a member's RTCP, within limits on what that may cost.
+type responder struct {
+	member            *Member
+	messages, resends budget
+}
+
+func (r *responder) receiveRTCP(datagram []byte, now time.Duration) bool {
+	m := r.member
+	plain := m.uplink.receiver.OpenRTCP(m.room.scratch.plain[:0], datagram)
 	if plain == nil {
 		return false
 	}
 	m.Hear(now)
 	for packet := range feedback.Packets(plain) {
-		if !m.reported.take(1, reportLimit, now) {
+		if !r.messages.take(1, reportLimit, now) {
 			m.throttled()
 			break
 		}
 		switch packet.Kind() {
 		case feedback.SenderReport:
-			m.senderReport(packet, now)
-			m.reportBlocks(packet, now)
+			m.uplink.senderReport(packet, now)
+			r.reportBlocks(packet, now)
 		case feedback.ReceiverReport:
-			m.reportBlocks(packet, now)
+			r.reportBlocks(packet, now)
 		case feedback.TransportFeedback:
-			m.transportFeedback(packet, now)
+			m.downlink.transportFeedback(packet, now)
 		case feedback.Nack:
-			m.nack(packet, now)
+			r.nack(packet, now)
 		case feedback.KeyframeRequest:
-			if s := m.slotOf(packet.Media()); s != nil {
+			if s := m.slots.bySSRC(packet.Media()); s != nil {
 				s.requestRefresh(now)
 			}
 		default:
@@ -61,39 +67,10 @@ func (m *Member) receiveRTCP(datagram []byte, now time.Duration) bool {
 	return true
 }
 
-// slotOf finds a slot by the SSRC of its media or its RTX.
-func (m *Member) slotOf(ssrc uint32) *slot {
-	for i := index.FirstAudio; i < len(m.slots); i++ {
-		if s := &m.slots[i]; s.indexes.SSRC() == ssrc&^1 {
-			return s
-		}
-	}
-	return nil
-}
-
-func (m *Member) senderReport(packet feedback.Packet, now time.Duration) {
-	in := m.inboundOf(packet.Sender())
-	if in == nil {
-		return
-	}
-	ntp, timestamp := packet.SenderInfo()
-	in.reception.SenderReport(ntp, now)
-	// One offset serves all of the member's tracks, which is what aligns them.
-	// The report with the least delay gives the best one.
-	sent := feedback.FromNTP(ntp)
-	if offset := now - sent; m.ntpOffset == 0 || offset > m.ntpOffset+clockJump {
-		m.ntpOffset = offset
-	} else {
-		m.ntpOffset = min(offset, m.ntpOffset+ntpCreep)
-	}
-	if l := in.layer; l != nil && l.in == in {
-		l.clock = clock{timestamp + l.timeline.shift.timestamp, sent + m.ntpOffset}
-	}
-}
-
-func (m *Member) reportBlocks(packet feedback.Packet, now time.Duration) {
+func (r *responder) reportBlocks(packet feedback.Packet, now time.Duration) {
+	m := r.member
 	for block := range packet.Blocks() {
-		s := m.slotOf(block.SSRC)
+		s := m.slots.bySSRC(block.SSRC)
 		if s == nil {
 			continue
 		}
@@ -111,14 +88,15 @@ func (m *Member) reportBlocks(packet feedback.Packet, now time.Duration) {
 	}
 }
 
-func (m *Member) nack(packet feedback.Packet, now time.Duration) {
-	s := m.slotOf(packet.Media())
+func (r *responder) nack(packet feedback.Packet, now time.Duration) {
+	m := r.member
+	s := m.slots.bySSRC(packet.Media())
 	if s == nil || s.track == nil || s.retired {
 		return
 	}
 	for sequence := range packet.Nacked() {
 		m.quality.Nacked++
-		if !m.downlink.AdmitRepair(now) || !m.resends.take(1, resendLimit, now) {
+		if !m.downlink.AdmitRepair(now) || !r.resends.take(1, resendLimit, now) {
 			return
 		}
 		if s.resend(sequence, now) {

@@ -29,6 +29,16 @@ type Path interface {
 	Send(datagram []byte)
 }
 
+// outlet numbers, encrypts and sends all that a member gets.
+type outlet struct {
+	member *Member
+	path   Path
+	sender *index.Sender
+	// sequence is the next transport-wide sequence number.
+	sequence, loggedSequence uint32
+	announcement             announcement
+}
+
 // send sends a packet under a segment's numbers, and reports whether its index
 // could be used.
 func (s *slot) send(g *segment, p *Packet, now time.Duration) bool {
@@ -40,7 +50,7 @@ func (s *slot) send(g *segment, p *Packet, now time.Duration) bool {
 	} else {
 		packet = g.appendPacket(m, payloadType, p, nil)
 	}
-	if !m.transmit(s.indexes.Media(), g.out+p.Index-g.in, packet, now) {
+	if !m.out.transmit(s.indexes.Media(), g.out+p.Index-g.in, packet, now) {
 		return false
 	}
 	s.packets++
@@ -70,7 +80,7 @@ func (s *slot) resend(sequence uint16, now time.Duration) bool {
 		}
 		original := [2]byte{byte(sequence >> 8), byte(sequence)}
 		stream := s.indexes.RTX()
-		return m.transmit(stream, stream.Next(), g.appendPacket(m, rtx, p, original[:]), now)
+		return m.out.transmit(stream, stream.Next(), g.appendPacket(m, rtx, p, original[:]), now)
 	}
 	return false
 }
@@ -79,12 +89,12 @@ func (s *slot) resend(sequence uint16, now time.Duration) bool {
 // this member, as p is padding or of a dropped layer, gets padding.
 func (g *segment) appendPacket(m *Member, payloadType uint8, p *Packet, prefix []byte) []byte {
 	if len(p.Payload) == 0 || p.info.Temporal > g.temporal {
-		return appendPadding(append(m.header(payloadType, g.stamp(p.Timestamp), 0), prefix...), probePadding)
+		return appendPadding(append(m.out.header(payloadType, g.stamp(p.Timestamp), 0), prefix...), probePadding)
 	}
 	if p.Marker {
 		payloadType |= rtpMarker
 	}
-	packet := append(m.header(payloadType, g.stamp(p.Timestamp), p.Track), prefix...)
+	packet := append(m.out.header(payloadType, g.stamp(p.Timestamp), p.Track), prefix...)
 	payload := len(packet)
 	packet = append(packet, p.Payload...)
 	p.info.Renumber(packet[payload:], g.picture, g.base)
@@ -112,7 +122,7 @@ func (s *slot) pad(rtx bool, size uint8, now time.Duration) bool {
 	if payloadType == 0 || s.retired {
 		return false
 	}
-	return m.transmit(stream, next, appendPadding(m.header(payloadType, s.timestamp, 0), size), now)
+	return m.out.transmit(stream, next, appendPadding(m.out.header(payloadType, s.timestamp, 0), size), now)
 }
 
 func appendPadding(packet []byte, size uint8) []byte {
@@ -123,40 +133,41 @@ func appendPadding(packet []byte, size uint8) []byte {
 }
 
 // header starts a packet. Sealing it fills in the sequence number and SSRC.
-func (m *Member) header(markerAndType uint8, timestamp, track uint32) []byte {
-	b := m.path.Buffer()[:28]
+func (o *outlet) header(markerAndType uint8, timestamp, track uint32) []byte {
+	b := o.path.Buffer()[:28]
 	b[0], b[1] = rtpVersion|rtpTwoCSRCs, markerAndType
 	binary.BigEndian.PutUint32(b[4:], timestamp)
-	binary.BigEndian.PutUint32(b[12:], m.room.epoch)
+	binary.BigEndian.PutUint32(b[12:], o.member.room.epoch)
 	binary.BigEndian.PutUint32(b[16:], track)
-	id := m.transport.TransportSequenceExtension
+	id := o.member.transport.TransportSequenceExtension
 	if id == 0 {
 		return b[:20]
 	}
 	// One word of one-byte extensions (RFC 8285), holding one of two bytes.
 	b[0] |= rtpExtension
 	binary.BigEndian.PutUint32(b[20:], 0xBEDE0001)
-	binary.BigEndian.PutUint32(b[24:], id<<28|1<<24|uint32(uint16(m.transportSequence))<<8)
+	binary.BigEndian.PutUint32(b[24:], id<<28|1<<24|uint32(uint16(o.sequence))<<8)
 	return b
 }
 
 // transmit is the one way out for RTP.
-func (m *Member) transmit(stream *index.Stream, at uint64, packet []byte, now time.Duration) bool {
+func (o *outlet) transmit(stream *index.Stream, at uint64, packet []byte, now time.Duration) bool {
+	m := o.member
 	sealed := stream.Seal(at, packet)
 	if sealed == nil {
 		return false
 	}
-	m.downlink.Sent(uint16(m.transportSequence), len(sealed), now)
-	m.transportSequence++
+	m.downlink.Sent(uint16(o.sequence), len(sealed), now)
+	o.sequence++
 	m.room.counts.Sent++
 	m.quality.Sent++
-	m.path.Send(sealed)
+	o.path.Send(sealed)
 	return true
 }
 
 // sendControl sends RTCP under the worker's own SSRC.
-func (m *Member) sendControl(packet []byte) {
-	if sealed := m.sender.Slot(index.ControlSlot).SealRTCP(packet); sealed != nil {
-		m.path.Send(sealed)
+func (o *outlet) sendControl(packet []byte) {
+	if sealed := o.sender.Slot(index.ControlSlot).SealRTCP(packet); sealed != nil {
+		o.path.Send(sealed)
 	}
 }

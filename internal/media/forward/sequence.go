@@ -20,17 +20,17 @@ func (r *Room) Members() iter.Seq[*Member] { return slices.Values(r.members) }
 
 // SequenceNews returns the transport-wide sequence, and whether to announce it.
 func (m *Member) SequenceNews() (uint32, bool) {
-	news := m.transportSequence-m.announcement.sequence >= index.TransportStep
+	news := m.out.sequence-m.out.announcement.sequence >= index.TransportStep
 	if news {
-		m.announcement.sequence = m.transportSequence
+		m.out.announcement.sequence = m.out.sequence
 	}
-	return m.transportSequence, news
+	return m.out.sequence, news
 }
 
 // ResumeSequence takes what earlier owners announced, or 0, before the first packet after a crash.
 func (m *Member) ResumeSequence(announced uint32) {
-	if next := announced + index.TransportJump; m.announcement.awaited && announced != 0 && int32(next-m.transportSequence) > 0 {
-		m.transportSequence = next
+	if next := announced + index.TransportJump; m.out.announcement.awaited && announced != 0 && int32(next-m.out.sequence) > 0 {
+		m.out.sequence = next
 	}
-	m.announcement.awaited = false
+	m.out.announcement.awaited = false
 }

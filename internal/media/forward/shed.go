@@ -26,8 +26,8 @@ func (r *Room) Shed(steps int, now time.Duration) {
 	more := steps > r.shed
 	r.shed = steps
 	for _, m := range r.members {
-		if m.allocate(now); more {
-			m.enforceCaps()
+		if m.downlink.allocate(now); more {
+			m.downlink.enforceCaps()
 		}
 		m.wake(now)
 	}

@@ -115,7 +115,7 @@ func (s *slot) pump(now time.Duration) {
 	if want := t.choose(min(s.want, s.cap.spatial), current, now); want != current || s.stuck {
 		if l, key := s.entry(want, current, now); key != nil && m.live && s.mayStart(l, now) {
 			// After a drain's cut or a long pass, frames from before the keyframe may wait.
-			if current != nil && l != current && !m.tight() {
+			if current != nil && l != current && !m.downlink.tight() {
 				s.catchUp(current, key.Captured-shortestFrame, now)
 			}
 			s.begin(l, key, now)
@@ -134,7 +134,7 @@ func (s *slot) pump(now time.Duration) {
 
 // mayStart charges the viewer for all that a layer holds from its keyframe on.
 func (s *slot) mayStart(l *layer, now time.Duration) bool {
-	if s.member.starts.take(l.next-l.key, startLimit, now) {
+	if s.member.downlink.starts.take(l.next-l.key, startLimit, now) {
 		return true
 	}
 	l.track.wait()
@@ -165,7 +165,7 @@ func (s *slot) catchUp(l *layer, before, now time.Duration) {
 	for i := s.seen; s.open && i < l.next; i++ {
 		if p := l.at(i); p != nil {
 			// A slot that is about to switch layers cannot go on later.
-			if p.Captured >= before || *left <= 0 && before == forever || s.hold(p, now) {
+			if p.Captured >= before || *left <= 0 && before == forever || s.member.pacer.hold(s, p, now) {
 				return
 			}
 			*left--
@@ -182,7 +182,7 @@ func (s *slot) catchUp(l *layer, before, now time.Duration) {
 // layer's meanwhile, as that keyframe may be why the publisher will not make one.
 func (s *slot) entry(want, current *layer, now time.Duration) (*layer, *Packet) {
 	blank := current == nil || !current.sending() && want != current
-	liveOnly := !blank || s.member.tight()
+	liveOnly := !blank || s.member.downlink.tight()
 	// After a takeover everybody needs the same keyframe. A short backlog on a thin link is better than the wait for another.
 	justMissed := blank && now-s.member.room.started < eagerSpan && now-want.keyArrived < keyframeLife/2
 	if key := s.keyframe(want, liveOnly && !justMissed, now); key != nil && (want != current || key.Index != s.keyIndex) {

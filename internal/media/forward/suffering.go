@@ -42,9 +42,9 @@ func (r *Room) Suffering(now time.Duration) (people, measured int) {
 func (r *Room) SetImpaired(impaired bool) { r.impaired = impaired }
 
 // ownEstimate is the estimate that a successor should start from, or 0 for none.
-func (m *Member) ownEstimate() int {
-	if m.room.impaired {
+func (d *downlink) ownEstimate() int {
+	if d.member.room.impaired {
 		return 0
 	}
-	return m.downlink.Estimate()
+	return d.Estimate()
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/media/codec"
-	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/internal/media/speaker"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -151,7 +150,7 @@ func (t *track) speak(l *layer, p *Packet, now time.Duration) {
 		prefetchTalkerSlot(batch, talkerSlot)
 		for _, m := range batch {
 			if m.live && m.listens && m.id != t.info.Participant {
-				m.slots[index.FirstAudio+talkerSlot].play(l, p, now)
+				m.slots.talker(talkerSlot).play(l, p, now)
 			}
 		}
 	}

@@ -98,7 +98,7 @@ func newHistory(t *rapid.T, receiver func(*Keys) stock) *history {
 }
 
 func (h *history) claim() *epoch {
-	e := &epoch{Sender: NewSender(h.keys, h.settings, h.log.Slots, uint32(len(h.owners)))}
+	e := &epoch{Sender: NewSender(h.keys.Derive(), h.settings, h.log.Slots, uint32(len(h.owners)))}
 	h.owners = append(h.owners, e)
 	return e
 }

@@ -47,6 +47,18 @@ type session struct {
 	nonce, associated [saltSize]byte
 }
 
+// Ciphers are a transport's session keys, for one Sender and one Receiver. Deriving them is
+// much of a takeover's work, and can be done ahead, since alone they encrypt nothing.
+type Ciphers struct{ send, sendRTCP, receive, receiveRTCP session }
+
+// Derive returns the session keys.
+func (k *Keys) Derive() *Ciphers {
+	c := &Ciphers{}
+	c.send, c.sendRTCP = k.sessions(serverSide)
+	c.receive, c.receiveRTCP = k.sessions(clientSide)
+	return c
+}
+
 // sessions derives one direction's session keys.
 func (k *Keys) sessions(s side) (rtp, rtcp session) {
 	master := must(aes.NewCipher(k[int(s)*keySize:][:keySize]))

@@ -41,11 +41,7 @@ type Source struct {
 }
 
 // NewReceiver returns a Receiver for a transport's keys.
-func NewReceiver(keys *Keys) *Receiver {
-	r := &Receiver{}
-	r.rtp, r.rtcp = keys.sessions(clientSide)
-	return r
-}
+func NewReceiver(c *Ciphers) *Receiver { return &Receiver{rtp: c.receive, rtcp: c.receiveRTCP} }
 
 // Prefetch starts to load the key that Open will use.
 func (r *Receiver) Prefetch() { prefetch.Dynamic(r.rtp.aead) }

@@ -20,7 +20,7 @@ func published(keys *Keys, index uint64, plain []byte) (packet, payload []byte) 
 func TestAStreamOpensOnceAcrossWrapsLossAndDrains(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		keys, source := drawKeys(t), Source{}
-		receiver, opened := NewReceiver(keys), map[uint64]bool{}
+		receiver, opened := NewReceiver(keys.Derive()), map[uint64]bool{}
 		// A first packet past the wrap is one whose predecessors were lost.
 		highest := rapid.SampledFrom([]uint64{0, 1, 1<<15 - 1, 1 << 15, 1<<16 - 2, 1<<16 + 3}).Draw(t, "first")
 		steps := rapid.OneOf(rapid.Int64Range(-3, 3), rapid.SampledFrom([]int64{1 - windowSize, -windowSize, reach, reach + 2, 70_000}))
@@ -51,7 +51,7 @@ func TestASuccessorFindsTheRolloverCount(t *testing.T) {
 		logged := rapid.Uint64Range(1, 1<<20).Draw(t, "logged")
 		age := time.Duration(rapid.IntRange(1, 3600).Draw(t, "seconds")) * time.Second
 		live := logged + rapid.Uint64Range(1, uint64(5000*age.Seconds())).Draw(t, "sent since")
-		receiver, source := NewReceiver(keys), ResumeSource(logged, age)
+		receiver, source := NewReceiver(keys.Derive()), ResumeSource(logged, age)
 		opens := func(index uint64) bool {
 			packet, _ := published(keys, index, emptyRTP())
 			_, at, ok := receiver.Open(nil, packet, &source)
@@ -76,7 +76,7 @@ func TestASuccessorFindsTheRolloverCount(t *testing.T) {
 
 func TestRTCPOpensOnceForEachSender(t *testing.T) {
 	keys := &Keys{3}
-	receiver, client := NewReceiver(keys), pionContext(keys, clientSide)
+	receiver, client := NewReceiver(keys.Derive()), pionContext(keys, clientSide)
 	for ssrc := range uint32(3 * maxReporters) {
 		plain := receiverReport()
 		binary.BigEndian.PutUint32(plain[4:], ssrc)
@@ -99,7 +99,7 @@ func FuzzReceiver(f *testing.F) {
 	f.Add(rtcp)
 	f.Add(append([]byte{0x9f}, rtp[1:]...))
 	f.Fuzz(func(t *testing.T, packet []byte) {
-		receiver, source, original := NewReceiver(keys), ResumeSource(60_000, time.Hour), bytes.Clone(packet)
+		receiver, source, original := NewReceiver(keys.Derive()), ResumeSource(60_000, time.Hour), bytes.Clone(packet)
 		if len(packet) >= 12 {
 			if _, _, ok := receiver.Open(nil, packet, &source); ok != bytes.Equal(packet, rtp) {
 				t.Errorf("opens as RTP: %v", ok)

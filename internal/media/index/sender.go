@@ -45,9 +45,8 @@ type Stream struct {
 
 // NewSender returns a Sender for a participant as the log has it. It cannot
 // encrypt until Begin or Import says where in its blocks to start.
-func NewSender(keys *Keys, settings *logpb.Settings, logged []*logpb.Slot, claims uint32) *Sender {
-	s := &Sender{settings: settings, slots: make([]Slot, len(logged))}
-	s.rtp, s.rtcp = keys.sessions(serverSide)
+func NewSender(c *Ciphers, settings *logpb.Settings, logged []*logpb.Slot, claims uint32) *Sender {
+	s := &Sender{rtp: c.send, rtcp: c.sendRTCP, settings: settings, slots: make([]Slot, len(logged))}
 	s.fresh = firstSSRC + uint64(claims)*ssrcsPerEpoch
 	s.freshEnd = min(s.fresh+ssrcsPerEpoch, math.MaxUint32)
 	if claims == 0 {

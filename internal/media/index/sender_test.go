@@ -16,7 +16,7 @@ import (
 
 func begun(keys *Keys, settings *logpb.Settings) (*Sender, *logpb.Progress) {
 	log := &logpb.Progress{Slots: Initial(settings, 1, 0)}
-	s := NewSender(keys, settings, log.Slots, 0)
+	s := NewSender(keys.Derive(), settings, log.Slots, 0)
 	s.Begin(log.Slots)
 	return s, log
 }
@@ -80,14 +80,14 @@ func TestEveryIndexOfABlockCanBeUsedAndNoOther(t *testing.T) {
 		}
 		Raise(log, []*logpb.Slot{proto.CloneOf(news)})
 		Advance(settings, log)
-		sender = NewSender(keys, settings, log.Slots, claims)
+		sender = NewSender(keys.Derive(), settings, log.Slots, claims)
 		sender.Begin(log.Slots)
 	}
 }
 
 func TestASenderIsMuteUntilItKnowsWhereToStart(t *testing.T) {
 	slots := Initial(DefaultSettings(), 1, 0)
-	sender := NewSender(&Keys{}, DefaultSettings(), slots, 1)
+	sender := NewSender(new(Keys).Derive(), DefaultSettings(), slots, 1)
 	slot, control := sender.Slot(FirstVideo), sender.Slot(ControlSlot)
 	for index := range slots[FirstVideo].Media.Ceiling + 2 {
 		if slot.Media().Seal(index, emptyRTP()) != nil || slot.RTX().Seal(index, emptyRTP()) != nil || control.SealRTCP(receiverReport()) != nil {
@@ -121,7 +121,7 @@ func TestAnEpochRotatesOnlyWithinItsOwnSSRCs(t *testing.T) {
 	log := Initial(DefaultSettings(), 1, 0)
 	owners := map[uint32]uint32{}
 	for _, claims := range []uint32{0, 1, 2, 1<<20 - 257, 1<<20 - 256, 1<<32 - 1} {
-		slot := NewSender(&Keys{}, DefaultSettings(), log, claims).Slot(FirstVideo)
+		slot := NewSender(new(Keys).Derive(), DefaultSettings(), log, claims).Slot(FirstVideo)
 		for range ssrcsPerEpoch {
 			before := slot.SSRC()
 			if slot.Rotate(); slot.SSRC() == before {

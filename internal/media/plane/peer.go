@@ -51,13 +51,13 @@ func (p *peer) open() {
 }
 
 // key adds the peer to the forwarder.
-func (p *peer) key(logged *logpb.Member, keys *index.Keys, now time.Duration) {
-	p.member = p.partition.media.Add(logged, keys, p, now)
+func (p *peer) key(logged *logpb.Member, ciphers *index.Ciphers, now time.Duration) {
+	p.member = p.partition.media.Add(logged, ciphers, p, now)
 }
 
 func (p *peer) begin(logged *logpb.Member, agreed Handshaken) {
 	now := p.partition.now()
-	p.key(logged, agreed.Keys, now)
+	p.key(logged, agreed.Keys.Derive(), now)
 	p.member.Begin(logged, now)
 	p.member.GuessRoundTrip(p.roundTrip)
 	p.keying.session, p.keying.lastFlight = nil, agreed.lastFlight

@@ -70,6 +70,8 @@ type Keyed struct {
 	Peer   *Peer
 	Logged *logpb.Member
 	Keys   *index.Keys
+	// Ciphers may have been derived from the keys ahead of the takeover, or be nil.
+	Ciphers *index.Ciphers
 }
 
 // Restore gives peers the keys that they had under earlier owners, before Start. They begin
@@ -78,7 +80,10 @@ func (r *Room) Restore(keyed []Keyed, drained bool) {
 	r.build(func(part *partition) {
 		for _, k := range keyed {
 			if p := k.Peer.peer; p.partition == part {
-				if p.key(k.Logged, k.Keys, r.now()); !drained {
+				if k.Ciphers == nil {
+					k.Ciphers = k.Keys.Derive()
+				}
+				if p.key(k.Logged, k.Ciphers, r.now()); !drained {
 					p.member.Begin(k.Logged, r.now())
 				}
 			}

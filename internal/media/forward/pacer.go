@@ -1,0 +1,80 @@
+package forward
+
+import (
+	"math"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/media/index"
+)
+
+const (
+	// Video that the pacer has held this long is given up for the next keyframe.
+	maxHold = 600 * time.Millisecond
+	// maxPadding packets a tick is 17 Mbit/s. It bounds what forged feedback can draw.
+	maxPadding = 64
+	// maxReleases packets a tick is 240 Mbit/s. It ends the pacer's turn even if they are all dropped at no cost.
+	maxReleases = 256
+)
+
+// pacer holds video back to the rate of a member's link, and sends the padding that probes for more.
+type pacer struct {
+	member *Member
+	// held says that slots wait, and next is one that may send a packet.
+	held bool
+	next *slot
+	// turn spreads padding over the slots' RTX indexes.
+	turn int
+}
+
+func (pc *pacer) service(now time.Duration) {
+	m, d := pc.member, &pc.member.downlink
+	if !d.limited && !pc.held {
+		return
+	}
+	for released := 0; released < maxReleases && pc.held && d.Ready(now); released++ {
+		pc.release(now)
+	}
+	video := m.slots.all[index.FirstVideo:m.slots.videoEnd]
+	for sent, refused := 0, 0; sent < maxPadding && refused < len(video) && d.Pad(now); pc.turn++ {
+		refused++
+		if s := &video[pc.turn%len(video)]; s.track != nil && !s.indexes.Low() && s.pad(true, math.MaxUint8, now) {
+			sent, refused = sent+1, 0
+		}
+	}
+	if pc.held || d.Probing(now) {
+		m.wake(now)
+	}
+}
+
+// hold reports whether the slot must wait before it sends p.
+func (pc *pacer) hold(s *slot, p *Packet, now time.Duration) bool {
+	if pc.next == s || !pc.held && pc.member.downlink.Ready(now) {
+		pc.next = nil
+		return false
+	}
+	pc.held, s.waiting = true, p.Captured
+	if p.Captured-s.keyCaptured < maxHold {
+		s.keyAt = now // The viewer has yet to catch up, and would ask for a keyframe that it has.
+	}
+	pc.member.wake(now)
+	if l := s.playing().layer; l.at(l.next-1).Captured-p.Captured > maxHold {
+		s.abandon()
+	}
+	return true
+}
+
+// release sends the oldest packet that waits. Taking slots in turn would put
+// all of the delay on the heaviest, which is the large tile.
+func (pc *pacer) release(now time.Duration) {
+	var oldest *slot
+	for s := range pc.member.slots.video() {
+		if s.waiting != 0 && s.track != nil && (oldest == nil || s.waiting < oldest.waiting) {
+			oldest = s
+		}
+	}
+	if pc.held = oldest != nil; pc.held {
+		pc.next, oldest.waiting = oldest, 0
+		oldest.pump(now)
+		pc.next = nil
+	}
+}

@@ -1,0 +1,67 @@
+package forward
+
+import (
+	"time"
+
+	"github.com/lanternwork/lantern/internal/media/codec"
+	"github.com/lanternwork/lantern/internal/media/feedback"
+	"github.com/lanternwork/lantern/proto/logpb"
+)
+
+const (
+	// After a crash each idle stream is probed with every report, this many
+	// times, until the receiver shows that it followed the jump.
+	maxProbes = 8
+	// clockMargin covers the difference between two owners' room clocks.
+	clockMargin = 10 * time.Millisecond
+	// shortestFrame allows for twice the rate of any camera.
+	shortestFrame = time.Second / 120
+	// replayedFrames allows for those that come from the cache each time a slot starts.
+	replayedFrames = 10 * time.Second
+)
+
+// prober takes a member's receiver across the jump in indexes that follows a crash.
+type prober struct {
+	member *Member
+	left   int
+}
+
+// start sends at once on every stream, silent ones too. That moves the
+// receiver's replay windows past the old owner, which may still be sending.
+func (pr *prober) start(now time.Duration) {
+	m := pr.member
+	for i := range m.slots.all {
+		s := &m.slots.all[i]
+		s.timestamp, s.stamped = s.rate.ticks(now+s.loggedLead+leadStep+clockMargin), now
+	}
+	m.out.sendControl(feedback.AppendReceiverReport(m.out.path.Buffer(), 0, nil))
+	pr.probe(now)
+}
+
+func (pr *prober) probe(now time.Duration) {
+	pr.left--
+	for s := range pr.member.slots.media() {
+		if s.indexes.Media().Jumped() && s.playing() == nil {
+			s.pad(false, probePadding, now)
+		}
+		if s.indexes.RTX().Jumped() {
+			s.pad(true, probePadding, now)
+		}
+	}
+}
+
+// skipPictures moves the picture id past any that earlier owners may have used. Skips that no
+// packet shows add up, so the slot rotates before the 15-bit id would seem to go back.
+func (s *slot) skipPictures(from *logpb.Slot, now time.Duration) {
+	// No more frames were sent than indexes, nor than the time since allowed.
+	since := max(now-time.Duration(from.TimeUs)*time.Microsecond, 0) + replayedFrames
+	frames := min(from.Media.GetFloor()-from.PictureIndex, uint64(since/shortestFrame))
+	if from.Idle {
+		frames = 0
+	}
+	unshown := uint64(from.Unshown) + frames
+	if unshown >= codec.PictureMask/2 && s.indexes.SSRC() == from.Ssrc {
+		s.indexes.Rotate()
+	}
+	s.picture, s.unshown, s.loggedUnshown = uint16(from.Picture)+uint16(frames), uint16(unshown), from.Unshown > 0
+}
