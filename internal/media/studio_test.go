@@ -78,13 +78,18 @@ func (*studio) Rotating(*forward.Member)            {}
 func (*studio) Talking([speaker.TalkerSlots]uint32) {}
 
 // join adds a client whose downlink is known to carry some bits a second, or anything if that is 0.
-func (s *studio) join(downlink uint32) *guest {
+func (s *studio) join(downlink uint32, changes ...func(*signalpb.Transport)) *guest {
 	id := uint32(len(s.guests) + 1)
 	g := &guest{studio: s, keys: index.Keys(bytes.Repeat([]byte{byte(id)}, index.KeysSize)), got: map[uint32]*capture{}}
 	g.seal, g.open = must(srtp.CreateContext(g.keys[:16], g.keys[:12], srtp.ProtectionProfileAeadAes128Gcm)), index.NewReceiver(g.keys.Derive())
 	g.logged = newMember(id, s.now)
 	g.logged.Progress.Downlink = downlink
 	g.logged.Credentials.Transport.H264PayloadType, g.logged.Credentials.Transport.H264RtxPayloadType = h264, h264RTX
+	for _, change := range changes {
+		t := g.logged.Credentials.Transport
+		change(t)
+		g.logged.Progress.Slots = index.Initial(index.DefaultSettings(), t.VideoSlots+t.AudioSlots, s.now.Microseconds())
+	}
 	g.member = s.room.Add(g.logged, g.keys.Derive(), g, s.now)
 	g.member.Begin(g.logged, s.now)
 	g.member.Hear(s.now)
@@ -93,19 +98,23 @@ func (s *studio) join(downlink uint32) *guest {
 }
 
 func (g *guest) publish(codec signalpb.Codec) *feed {
+	return g.publishFrom(signalpb.Source_SOURCE_UNSPECIFIED, codec)
+}
+
+func (g *guest) publishFrom(source signalpb.Source, codec signalpb.Codec) *feed {
 	id := uint32(len(g.tracks) + 1)
 	f := &feed{guest: g, id: id, ssrc: 2 * id, payloadType: map[signalpb.Codec]uint8{
 		signalpb.Codec_CODEC_OPUS: opus, signalpb.Codec_CODEC_VP8: vp8, signalpb.Codec_CODEC_H264: h264,
 	}[codec]}
 	track := &signalpb.Track{
-		Id: id, Participant: g.member.ID(), Codec: codec, Mid: string(rune('a' + id)), Layers: []*signalpb.Layer{{Ssrc: f.ssrc, RtxSsrc: f.ssrc + 1}},
+		Id: id, Participant: g.member.ID(), Source: source, Codec: codec, Mid: string(rune('a' + id)), Layers: []*signalpb.Layer{{Ssrc: f.ssrc, RtxSsrc: f.ssrc + 1}},
 	}
 	g.tracks = append(g.tracks, track)
 	g.room.Publish(track)
 	return f
 }
 
-// watch shows a feed in a video slot, or nothing.
+// watch shows a feed in a slot, or nothing.
 func (g *guest) watch(slot uint32, f *feed) {
 	sub := &signalpb.Subscription{Slot: slot}
 	if f != nil {

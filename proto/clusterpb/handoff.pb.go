@@ -1399,6 +1399,8 @@ type CachedPacket struct {
 	Payload   []byte                 `protobuf:"bytes,5,opt,name=payload,proto3" json:"payload,omitempty"`
 	// What must go ahead of this H.264 keyframe, which came without.
 	ParameterSets []byte `protobuf:"bytes,6,opt,name=parameter_sets,json=parameterSets,proto3" json:"parameter_sets,omitempty"`
+	// The video orientation extension's byte.
+	Orientation   uint32 `protobuf:"varint,7,opt,name=orientation,proto3" json:"orientation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1473,6 +1475,13 @@ func (x *CachedPacket) GetParameterSets() []byte {
 		return x.ParameterSets
 	}
 	return nil
+}
+
+func (x *CachedPacket) GetOrientation() uint32 {
+	if x != nil {
+		return x.Orientation
+	}
+	return 0
 }
 
 var File_clusterpb_handoff_proto protoreflect.FileDescriptor
@@ -1598,14 +1607,15 @@ const file_clusterpb_handoff_proto_rawDesc = "" +
 	"\x0ftimestamp_shift\x18\x06 \x01(\rR\x0etimestampShift\x12#\n" +
 	"\rpicture_shift\x18\a \x01(\rR\fpictureShift\x12\x1a\n" +
 	"\btemporal\x18\b \x01(\rR\btemporal\x12\x14\n" +
-	"\x05index\x18\t \x01(\x04R\x05index\"\xb7\x01\n" +
+	"\x05index\x18\t \x01(\x04R\x05index\"\xd9\x01\n" +
 	"\fCachedPacket\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\rR\ttimestamp\x12\x1a\n" +
 	"\bcaptured\x18\x03 \x01(\x03R\bcaptured\x12\x16\n" +
 	"\x06marker\x18\x04 \x01(\bR\x06marker\x12\x18\n" +
 	"\apayload\x18\x05 \x01(\fR\apayload\x12%\n" +
-	"\x0eparameter_sets\x18\x06 \x01(\fR\rparameterSetsB0Z.github.com/lanternwork/lantern/proto/clusterpbb\x06proto3"
+	"\x0eparameter_sets\x18\x06 \x01(\fR\rparameterSets\x12 \n" +
+	"\vorientation\x18\a \x01(\rR\vorientationB0Z.github.com/lanternwork/lantern/proto/clusterpbb\x06proto3"
 
 var (
 	file_clusterpb_handoff_proto_rawDescOnce sync.Once

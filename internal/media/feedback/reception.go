@@ -17,21 +17,23 @@ type Reception struct {
 	report   uint32 // the middle of the last sender report's NTP time
 }
 
-// Observe notes an arrival. A jump of over 1,000 is a restart, and not loss.
-func (r *Reception) Observe(index uint64, timestamp uint32, clockRate int, now time.Duration) {
+// Observe notes an arrival, and returns by how many that changes the packets lost.
+// A jump of over 1,000 is a restart, and not loss.
+func (r *Reception) Observe(index uint64, timestamp uint32, clockRate int, now time.Duration) (lost int) {
 	r.received++
 	switch {
 	case index < r.next:
-		return
+		return -1
 	case r.next == 0 || index-r.next > maxGap:
 		r.expected++
 		r.arrival, r.timestamp = now, timestamp
 	default:
-		r.expected += uint32(index + 1 - r.next)
+		lost = int(index - r.next)
+		r.expected += uint32(lost + 1)
 	}
 	r.next = index + 1
 	if timestamp == r.timestamp {
-		return // the packets of one frame are not sent at its timestamp
+		return lost // the packets of one frame are not sent at its timestamp
 	}
 	elapsed := (now - r.arrival).Microseconds() * int64(clockRate) / 1e6
 	deviation := elapsed - int64(int32(timestamp-r.timestamp))
@@ -40,6 +42,7 @@ func (r *Reception) Observe(index uint64, timestamp uint32, clockRate int, now t
 		r.jitter += uint32(deviation) - (r.jitter+8)>>4
 	}
 	r.arrival, r.timestamp = now, timestamp
+	return lost
 }
 
 // SenderReport notes a sender report, from whose echo the sender learns the round trip.

@@ -31,9 +31,9 @@ func (r *Room) Backlog(now time.Duration) (waited time.Duration, left bool) {
 	return 0, false
 }
 
-// touch has a Flush look at the track's slots.
+// touch has a Flush look at the track's slots. Audio needs none, as it is sent on arrival.
 func (t *track) touch() {
-	if b := &t.room.backlog; !t.dirty && len(t.watchers) > 0 {
+	if b := &t.room.backlog; !t.dirty && len(t.watchers) > 0 && t.rate == videoRate {
 		t.dirty, t.touched = true, 0
 		b.tracks = append(b.tracks, t)
 	}

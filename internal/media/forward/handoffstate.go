@@ -75,7 +75,7 @@ func (r *Room) TakePrecopy(state *clusterpb.HandoffState, now time.Duration) {
 		for _, p := range from.Packets {
 			kept := Packet{
 				Track: from.Track, Layer: l.number, Run: l.run, Index: p.Index,
-				Timestamp: p.Timestamp, Captured: time.Duration(p.Captured), Marker: p.Marker, Payload: p.Payload,
+				Timestamp: p.Timestamp, Captured: time.Duration(p.Captured), Marker: p.Marker, Payload: p.Payload, Orientation: uint8(p.Orientation),
 				info: codec.Inspect(l.track.info.Codec, p.Payload),
 			}
 			if p.ParameterSets != nil {
@@ -244,7 +244,7 @@ func (s *slot) importState(state *clusterpb.SlotState) {
 	for _, g := range state.Segments {
 		l := s.member.room.layerOf(g.Track, g.Layer)
 		// The log may also hold a subscription that the old owner never heard of.
-		if l == nil || l.next == 0 || s.rate == videoRate && l.track != s.track {
+		if l == nil || l.next == 0 || (s.rate == videoRate || s.track != nil) && l.track != s.track {
 			s.stop()
 			return
 		}
@@ -284,7 +284,7 @@ func (l *layer) give(now time.Duration) *clusterpb.LayerState {
 	for i := first; i < l.next; i++ {
 		if p := l.at(i); p != nil && !p.given {
 			p.given = true
-			cached := &clusterpb.CachedPacket{Index: i, Timestamp: p.Timestamp, Captured: int64(p.Captured), Marker: p.Marker, Payload: p.Payload}
+			cached := &clusterpb.CachedPacket{Index: i, Timestamp: p.Timestamp, Captured: int64(p.Captured), Marker: p.Marker, Payload: p.Payload, Orientation: uint32(p.Orientation)}
 			if p.parameterSets != nil {
 				cached.ParameterSets = *p.parameterSets
 			}

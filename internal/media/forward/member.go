@@ -51,7 +51,7 @@ type Member struct {
 	suffering suffering
 }
 
-// Quality is how a member's transport has fared under this owner, in packets.
+// Quality is how a member's transport has fared under this owner. Counts are of packets, unless named otherwise.
 type Quality struct {
 	RoundTrip time.Duration
 	// Nacked of those Sent were asked for again, and Repaired of those Received
@@ -59,6 +59,12 @@ type Quality struct {
 	Sent, Nacked, Received, Repaired int
 	// Throttled is how many of its packets were dropped for being over a limit.
 	Throttled int
+	// Lost is how many of its packets never came in their own stream, whether or not they were repaired.
+	Lost int
+	// SentBytes counts SRTP, and ReceivedBytes SRTCP too.
+	SentBytes, ReceivedBytes int
+	// Estimate is what its downlink carries in bits a second, or 0 if that has shown no limit.
+	Estimate int
 }
 
 // Add adds a member as the log has it, and keeps nothing of logged that the log
@@ -67,7 +73,6 @@ func (r *Room) Add(logged *logpb.Member, ciphers *index.Ciphers, path Path, now 
 	progress, transport := logged.Progress, logged.Credentials.Transport
 	m := &Member{
 		room: r, id: logged.Participant.Id, keyedAt: progress.KeyedAt, transport: transport, roundTrip: maxGuessedRoundTrip,
-		listens: logged.Credentials.Grants.GetSubscribe() && transport.OpusPayloadType != 0,
 	}
 	sequence := progress.TransportSequence
 	m.out = outlet{
@@ -78,6 +83,7 @@ func (r *Room) Add(logged *logpb.Member, ciphers *index.Ciphers, path Path, now 
 	m.downlink.member, m.pacer.member, m.reporter.member, m.rotator.member = m, m, m, m
 	m.prober.member, m.sources.member, m.acks.member, m.responder.member = m, m, m, m
 	m.slots = newSlots(m, progress.Slots)
+	m.Listen(logged.Credentials.Grants.GetSubscribe())
 	for _, in := range progress.Inbound {
 		m.sources.inbound = append(m.sources.inbound, resumeInbound(in, now))
 	}
@@ -132,7 +138,7 @@ func (m *Member) ID() uint32 { return m.id }
 
 // Quality returns how the member's transport has fared.
 func (m *Member) Quality() Quality {
-	m.quality.RoundTrip = m.roundTrip
+	m.quality.RoundTrip, m.quality.Estimate = m.roundTrip, m.downlink.Estimate()
 	return m.quality
 }
 
@@ -147,6 +153,13 @@ func (m *Member) Subscribe(sub *signalpb.Subscription) {
 	}
 	s.watch(t, int(min(sub.Layer, media.MaxLayers)))
 	m.downlink.reallocate()
+}
+
+// Listen says whether the member may receive media. One that may not loses its subscriptions.
+func (m *Member) Listen(may bool) {
+	if m.listens = may && m.transport.OpusPayloadType != 0; !may {
+		m.slots.clear()
+	}
 }
 
 // GuessRoundTrip takes a time that the round trip is known not to exceed.

@@ -62,6 +62,7 @@ func (m *Member) Receive(datagram []byte, now time.Duration) bool {
 	if ok {
 		m.room.counts.Received++
 		m.quality.Received++
+		m.quality.ReceivedBytes += len(datagram)
 	} else {
 		m.room.counts.Rejected++
 	}
@@ -109,11 +110,16 @@ func (u *uplink) receiveRTP(datagram []byte, now time.Duration) bool {
 	if l == nil {
 		return true
 	}
-	in.reception.Observe(at, header.Timestamp, int(l.track.rate)*1000, now)
+	if lost := in.reception.Observe(at, header.Timestamp, int(l.track.rate)*1000, now); !in.rtx {
+		m.quality.Lost += lost
+	}
 	p := &m.room.scratch.packet
 	*p = Packet{Index: indexBase + at, Timestamp: header.Timestamp, Marker: header.Marker, Payload: payload, Level: silentLevel}
 	if l.track.muted || !l.afford(in, p, now) {
 		return true
+	}
+	if orientation := extension(header, m.transport.OrientationExtension); len(orientation) > 0 {
+		p.Orientation = orientation[0]
 	}
 	if in.rtx {
 		l.retransmitted(p, now)

@@ -239,7 +239,7 @@ func TestEveryStreamOfABusyPublisherIsReportedOn(t *testing.T) {
 	}
 	b.wait(frame) // Their names commit.
 	b.members[0].reporter.send(b.now)
-	if i := slices.IndexFunc(b.members[0].inbound, func(in *inbound) bool { return in.reception.Fresh() }); i >= 0 {
+	if i := slices.IndexFunc(b.members[0].sources.inbound, func(in *inbound) bool { return in.reception.Fresh() }); i >= 0 {
 		t.Errorf("stream %d is left out", i)
 	}
 }

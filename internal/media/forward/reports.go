@@ -8,7 +8,9 @@ import (
 
 const (
 	reportInterval = time.Second
-	unnoticedSkew  = 20 * time.Millisecond
+	// Reports fall on multiples of reportGrid, so that a quiet room is seldom woken.
+	reportGrid    = reportInterval / 4
+	unnoticedSkew = 20 * time.Millisecond
 	// A greater change is reported at once, and again in case that is lost.
 	promptReports, promptSpacing = 3, 50 * time.Millisecond
 	// fullCompound leaves room for one more sender report and the SRTCP trailer in 1,200 bytes.
@@ -35,7 +37,7 @@ func (r *reporter) service(now time.Duration) {
 		r.send(now)
 		if r.prompt = max(r.prompt-1, 0); r.prompt > 0 {
 			r.due = now + promptSpacing
-		} else if r.due = now + reportInterval; m.prober.left > 0 {
+		} else if r.due = now + reportInterval - (now-m.room.started)%reportGrid; m.prober.left > 0 {
 			m.prober.probe(now)
 		}
 	}
@@ -43,7 +45,8 @@ func (r *reporter) service(now time.Duration) {
 }
 
 // send sends receiver and sender reports as one compound packet, or as
-// few as will hold them, since the kernel's cost is by the datagram.
+// few as will hold them, since the kernel's cost is by the datagram. It goes out even
+// with nothing in it, since it also tells a client without media that its worker is alive.
 func (r *reporter) send(now time.Duration) {
 	m := r.member
 	blocks := r.receptionBlocks(now)
@@ -52,7 +55,7 @@ func (r *reporter) send(now time.Duration) {
 		blocks = blocks[len(some):]
 		return feedback.AppendReceiverReport(m.out.path.Buffer(), 0, some)
 	}
-	news, packet := len(blocks) > 0, start()
+	packet := start()
 	for len(blocks) > 0 {
 		m.out.sendControl(packet)
 		packet = start()
@@ -68,11 +71,9 @@ func (r *reporter) send(now time.Duration) {
 			packet = start()
 		}
 		s.reportedSkew = s.skew
-		news, packet = true, feedback.AppendSenderReport(packet, s.indexes.SSRC(), feedback.NTP(now), s.rate.ticks(now+s.skew), s.packets, s.octets)
+		packet = feedback.AppendSenderReport(packet, s.indexes.SSRC(), feedback.NTP(now), s.rate.ticks(now+s.skew), s.packets, s.octets)
 	}
-	if news {
-		m.out.sendControl(packet)
-	}
+	m.out.sendControl(packet)
 }
 
 // realign brings the next report forward, once video's skew has changed by as much as lips would show.

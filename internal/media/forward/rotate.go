@@ -96,7 +96,7 @@ func (s *slot) ready(now time.Duration) bool {
 		s.lowSince = now
 	}
 	g := s.playing()
-	if g == nil || s.track == nil || g.layer.keyframe(true, now) != nil || now-s.lowSince > keyframePatience {
+	if g == nil || !s.watching() || g.layer.keyframe(true, now) != nil || now-s.lowSince > keyframePatience {
 		return true
 	}
 	g.layer.wantKeyframe(false, now)

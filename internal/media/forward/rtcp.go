@@ -91,7 +91,7 @@ func (r *responder) reportBlocks(packet feedback.Packet, now time.Duration) {
 func (r *responder) nack(packet feedback.Packet, now time.Duration) {
 	m := r.member
 	s := m.slots.bySSRC(packet.Media())
-	if s == nil || s.track == nil || s.retired {
+	if s == nil || !s.watching() || s.retired {
 		return
 	}
 	for sequence := range packet.Nacked() {
@@ -107,7 +107,7 @@ func (r *responder) nack(packet feedback.Packet, now time.Duration) {
 
 func (s *slot) requestRefresh(now time.Duration) {
 	since := now - s.refreshed
-	if s.playing() == nil || s.track == nil || since < s.spacing || now-s.keyAt < s.member.roundTrip+refreshCrossing {
+	if s.playing() == nil || !s.watching() || since < s.spacing || now-s.keyAt < s.member.roundTrip+refreshCrossing {
 		return
 	}
 	if since < 2*s.spacing+calmSpacing {

@@ -18,6 +18,13 @@ const (
 	rtpMarker    = 0x80
 )
 
+const (
+	// fixedHeader is the size of a header with the two CSRCs that hold the epoch and the track.
+	fixedHeader = 20
+	// oneByteExtensions begins the extensions, and ends in their length in words.
+	oneByteExtensions = 0xBEDE0000
+)
+
 // probePadding is the least padding that a packet without payload can have.
 const probePadding = 1
 
@@ -94,7 +101,12 @@ func (g *segment) appendPacket(m *Member, payloadType uint8, p *Packet, prefix [
 	if p.Marker {
 		payloadType |= rtpMarker
 	}
-	packet := append(m.out.header(payloadType, g.stamp(p.Timestamp), p.Track), prefix...)
+	packet := m.out.header(payloadType, g.stamp(p.Timestamp), p.Track)
+	// A receiver takes a frame without the extension to be upright.
+	if id := m.transport.OrientationExtension; p.Orientation != 0 && id != 0 {
+		packet = appendExtension(packet, id, p.Orientation)
+	}
+	packet = append(packet, prefix...)
 	payload := len(packet)
 	packet = append(packet, p.Payload...)
 	p.info.Renumber(packet[payload:], g.picture, g.base)
@@ -132,21 +144,31 @@ func appendPadding(packet []byte, size uint8) []byte {
 	return packet
 }
 
+// appendExtension adds an extension of one byte to a header, in a word of its own.
+func appendExtension(header []byte, id uint32, value uint8) []byte {
+	if header[0]&rtpExtension == 0 {
+		header[0] |= rtpExtension
+		header = binary.BigEndian.AppendUint32(header, oneByteExtensions)
+	}
+	header[fixedHeader+3]++
+	return append(header, byte(id<<4), value, 0, 0)
+}
+
 // header starts a packet. Sealing it fills in the sequence number and SSRC.
 func (o *outlet) header(markerAndType uint8, timestamp, track uint32) []byte {
-	b := o.path.Buffer()[:28]
+	b := o.path.Buffer()[:fixedHeader+8]
 	b[0], b[1] = rtpVersion|rtpTwoCSRCs, markerAndType
 	binary.BigEndian.PutUint32(b[4:], timestamp)
 	binary.BigEndian.PutUint32(b[12:], o.member.room.epoch)
 	binary.BigEndian.PutUint32(b[16:], track)
 	id := o.member.transport.TransportSequenceExtension
 	if id == 0 {
-		return b[:20]
+		return b[:fixedHeader]
 	}
 	// One word of one-byte extensions (RFC 8285), holding one of two bytes.
 	b[0] |= rtpExtension
-	binary.BigEndian.PutUint32(b[20:], 0xBEDE0001)
-	binary.BigEndian.PutUint32(b[24:], id<<28|1<<24|uint32(uint16(o.sequence))<<8)
+	binary.BigEndian.PutUint32(b[fixedHeader:], oneByteExtensions|1)
+	binary.BigEndian.PutUint32(b[fixedHeader+4:], id<<28|1<<24|uint32(uint16(o.sequence))<<8)
 	return b
 }
 
@@ -161,6 +183,7 @@ func (o *outlet) transmit(stream *index.Stream, at uint64, packet []byte, now ti
 	o.sequence++
 	m.room.counts.Sent++
 	m.quality.Sent++
+	m.quality.SentBytes += len(sealed)
 	o.path.Send(sealed)
 	return true
 }

@@ -62,7 +62,7 @@ type slot struct {
 	rotating
 }
 
-// watch points a video slot at a track, or at nothing.
+// watch points a slot at a track, or at nothing.
 func (s *slot) watch(t *track, want int) {
 	s.want = want
 	if t != s.track {
@@ -80,6 +80,9 @@ func (s *slot) watch(t *track, want int) {
 		t.touch()
 	}
 }
+
+// watching reports whether the slot has a video track.
+func (s *slot) watching() bool { return s.track != nil && s.rate == videoRate }
 
 // stop forgets what was being sent. Video starts again on a keyframe.
 func (s *slot) stop() {
@@ -328,7 +331,7 @@ func (s *slot) fill(l *layer, p *Packet, now time.Duration) {
 	for i := len(s.segments) - 1; i >= 0; i-- {
 		if g := &s.segments[i]; g.layer == l && g.current() && g.in <= p.Index && p.Index < g.end {
 			// A hole that an earlier owner left can be filled only over RTX.
-			if s.mayFill(g, p, now) && !s.send(g, p, now) && s.track != nil {
+			if s.mayFill(g, p, now) && !s.send(g, p, now) && s.rate == videoRate {
 				s.resend(uint16(g.out+p.Index-g.in), now)
 			}
 			return

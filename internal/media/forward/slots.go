@@ -38,7 +38,10 @@ func (ss *slots) video() iter.Seq[*slot] { return each(ss.all[index.FirstVideo:s
 
 func each(some []slot) iter.Seq[*slot] {
 	return func(yield func(*slot) bool) {
-		for i := 0; i < len(some) && yield(&some[i]); i++ {
+		for i := range some {
+			if !yield(&some[i]) {
+				return
+			}
 		}
 	}
 }
@@ -75,7 +78,10 @@ func (ss *slots) bySSRC(ssrc uint32) *slot {
 func (ss *slots) named(ssrcs []uint32) iter.Seq2[*slot, uint32] {
 	return func(yield func(*slot, uint32) bool) {
 		media := ss.all[index.FirstAudio:]
-		for i := 0; i < min(len(ssrcs), len(media)) && yield(&media[i], ssrcs[i]); i++ {
+		for i := range min(len(ssrcs), len(media)) {
+			if !yield(&media[i], ssrcs[i]) {
+				return
+			}
 		}
 	}
 }

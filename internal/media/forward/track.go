@@ -32,6 +32,8 @@ type Packet struct {
 	Marker    bool
 	// Level is an audio packet's loudness in -dBov.
 	Level uint8
+	// Orientation is how a picture must be turned to be upright (3GPP TS 26.114 section 7.4.5), or 0.
+	Orientation uint8
 	// Payload is empty for padding.
 	Payload []byte
 
@@ -140,24 +142,36 @@ func (t *track) accept(p *Packet, now time.Duration) {
 	t.touch()
 }
 
-// speak sends a talker's packet to everybody else, in the audio slot that the talker holds.
+// speak sends an audio packet to those who have subscribed to it and, if it is among the loudest, to everybody else.
 func (t *track) speak(l *layer, p *Packet, now time.Duration) {
+	for _, s := range t.watchers {
+		if s.member.live {
+			s.play(l, p, now)
+		}
+	}
+	// A screen's sound is not somebody talking, however loud it is.
+	talks := t.info.Source != signalpb.Source_SOURCE_SCREEN_AUDIO && t.talk(l, p, now)
+	if (talks || len(t.watchers) > 0) && p.Index+1 == l.next {
+		l.spoken.Keep(p.sound())
+		l.spokenIndex = p.Index
+	}
+}
+
+// talk reports whether the track holds one of the talkers' slots, and plays the packet there if so.
+func (t *track) talk(l *layer, p *Packet, now time.Duration) bool {
 	talkerSlot, selected := t.room.speakers.Observe(t.info.Id, speaker.Sound{Level: p.Level, Captured: p.Captured, Duration: audioLength(p.duration)}, now)
 	if !selected {
-		return
+		return false
 	}
 	for batch := range slices.Chunk(t.room.members, prefetchBatch) {
 		prefetchTalkerSlot(batch, talkerSlot)
 		for _, m := range batch {
-			if m.live && m.listens && m.id != t.info.Participant {
+			if m.live && m.listens && m.id != t.info.Participant && (len(t.watchers) == 0 || !m.slots.pins(t)) {
 				m.slots.talker(talkerSlot).play(l, p, now)
 			}
 		}
 	}
-	if p.Index+1 == l.next {
-		l.spoken.Keep(p.sound())
-		l.spokenIndex = p.Index
-	}
+	return true
 }
 
 // choose returns the highest layer up to want that is being sent, or else the

@@ -1,8 +1,10 @@
 package plane
 
 import (
+	"net/netip"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/media/forward"
 	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -51,6 +53,20 @@ type Sequenced struct {
 type Paused struct {
 	Peer   *Peer
 	Tracks []uint32
+}
+
+// Stats comes every StatsInterval, for the peers that have sent or been sent media since the last.
+type Stats struct {
+	Peers []PeerStats
+	// Final says that these transports have ended, or go on under another owner. It lists quiet ones too.
+	Final bool
+}
+
+// PeerStats is a transport's totals under this owner, and where the client sends from.
+type PeerStats struct {
+	Peer *Peer
+	forward.Quality
+	Address netip.AddrPort
 }
 
 // Talking lists the audio tracks that are heard now.

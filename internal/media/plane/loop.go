@@ -11,6 +11,7 @@ import (
 	"github.com/pion/stun/v4"
 
 	"github.com/lanternwork/lantern/internal/actor"
+	"github.com/lanternwork/lantern/internal/media/bwe"
 	"github.com/lanternwork/lantern/internal/media/forward"
 	"github.com/lanternwork/lantern/internal/prefetch"
 	"github.com/lanternwork/lantern/internal/udp"
@@ -76,6 +77,7 @@ type Loop struct {
 	// behind is the part of worked that was spent in passes that fell behind.
 	behind     time.Duration
 	shedder    shedder
+	traffic    traffic
 	impairment impairment
 
 	partitions []*partition
@@ -203,6 +205,7 @@ func (l *Loop) measure(worked time.Duration, backlog bool) {
 	if window := l.now - l.measured; window >= loadWindow {
 		l.busy.Store(math.Float32bits((l.load() + min(float32(l.worked)/float32(window), 1)) / 2))
 		l.carried.Store((l.carried.Load() + l.people.Load()) / 2)
+		l.traffic.publish()
 		sendDrops.Add(float64(l.socket.TakeDropped()))
 		if socket, ok := l.socket.(*udp.Socket); ok {
 			receiveDrops.Add(float64(socket.TakeOverflows()))
@@ -282,6 +285,7 @@ func (l *Loop) receive(d udp.Datagram) {
 	if len(d.Data) == 0 {
 		return
 	}
+	l.traffic.received += len(d.Data) + bwe.Headers
 	if d.Data[0] < 4 {
 		l.receiveCheck(d)
 		return

@@ -23,6 +23,9 @@ var (
 	stalls           = counter("stalls_total", "Times that a loop found it had not run for the failure timeout.")
 	receiveDrops     = counter("datagrams_overflowed_total", "Arriving datagrams that the kernel dropped, as a socket's buffer was full.")
 
+	mediaBytes = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: metricPrefix + "media_bytes_total", Help: "Bytes on the media ports, with IP and UDP headers, by direction: in or out.",
+	}, []string{"direction"})
 	resumeSeconds = promauto.NewHistogram(prometheus.HistogramOpts{
 		Name: metricPrefix + "resume_seconds", Help: "From telling a client of its new owner to its first ICE check.",
 		Buckets: []float64{.002, .005, .01, .025, .05, .1, .15, .25, .4, .6, .85, 1.25, 2, 5},

@@ -31,8 +31,8 @@ type partition struct {
 	// first marks the partition whose choice of talkers is announced.
 	first bool
 
-	departuresDue, checkpointDue, reviewDue time.Duration
-	checkpointing                           atomic.Bool
+	departuresDue, checkpointDue, reviewDue, statsDue time.Duration
+	checkpointing                                     atomic.Bool
 
 	// cut says that a drain has stopped the room: what clients send is relayed.
 	running, cut, closed bool
@@ -53,6 +53,7 @@ func (part *partition) post(command func(*partition)) { part.loop.inbox.Post(tas
 
 func (part *partition) close() {
 	part.logTotals(slices.Collect(maps.Values(part.peers))...)
+	part.reportStats(true, maps.Values(part.peers))
 	part.loop.remove(part)
 }
 
@@ -74,6 +75,10 @@ func (part *partition) tick() {
 	part.checkpointDue = now + checkpointInterval
 	observeMedia(part.media.TakeCounts())
 	part.review(now)
+	if now >= part.statsDue {
+		part.statsDue = now + StatsInterval - checkpointInterval/2
+		part.reportStats(false, maps.Values(part.peers))
+	}
 	for m := range part.media.Members() {
 		p := part.peers[m.ID()]
 		p.announceSequence()

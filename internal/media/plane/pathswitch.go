@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/media/bwe"
 	"github.com/lanternwork/lantern/internal/udp"
 )
 
@@ -38,7 +39,9 @@ func (p *peer) queue(to udp.Path, datagram []byte) {
 		c.held = append(c.held, heldDatagram{to, bytes.Clone(datagram)})
 		return
 	}
-	p.partition.loop.socket.Queue(to, datagram)
+	l := p.partition.loop
+	l.traffic.sent += len(datagram) + bwe.Headers
+	l.socket.Queue(to, datagram)
 }
 
 func (p *peer) endPathSwitch() {

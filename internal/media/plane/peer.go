@@ -40,6 +40,8 @@ type peer struct {
 	member *forward.Member
 	// reviewed is its quality at the last review.
 	reviewed forward.Quality
+	// counted is how many packets it had sent and received at the last Stats.
+	counted int
 	// paused is what the owner was last told is held back.
 	paused []uint32
 }
@@ -67,6 +69,7 @@ func (p *peer) begin(logged *logpb.Member, agreed Handshaken) {
 
 func (p *peer) remove() {
 	p.partition.logTotals(p)
+	p.partition.reportStats(true, slices.Values([]*peer{p}))
 	delete(p.partition.peers, p.id)
 	if p.close(); p.member != nil {
 		p.member.Remove()
@@ -122,6 +125,12 @@ const heardPrecision = 100 * time.Millisecond
 func (p *peer) subscribe(sub *signalpb.Subscription) {
 	if p.member != nil {
 		p.member.Subscribe(sub)
+	}
+}
+
+func (p *peer) listen(may bool) {
+	if p.member != nil {
+		p.member.Listen(may)
 	}
 }
 

@@ -43,12 +43,16 @@ type Load struct {
 	People int
 	// Busy is the share of the loops' time that is in use. A loop that sheds counts as full.
 	Busy float32
+	// These are running totals, with IP and UDP headers.
+	SentBytes, ReceivedBytes uint64
 }
 
 // Load returns the present load.
 func (p *Plane) Load() (load Load) {
 	for _, l := range p.loops {
 		load.People += int(l.people.Load())
+		load.SentBytes += l.traffic.totalSent.Load()
+		load.ReceivedBytes += l.traffic.totalReceived.Load()
 		load.Busy += l.pressure() / float32(len(p.loops))
 	}
 	return load

@@ -59,7 +59,7 @@ func lossy(q forward.Quality) bool {
 func (part *partition) logTotals(peers ...*peer) {
 	var lines []qualityLine
 	for _, p := range peers {
-		if p.member != nil {
+		if p.member != nil && p.member.Quality().Received > 0 {
 			lines = append(lines, qualityLine{p.id, p.handle.Identity, p.member.Quality()})
 		}
 	}

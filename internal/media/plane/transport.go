@@ -61,6 +61,9 @@ func (h *Peer) Begin(keys Handshaken, logged *logpb.Member) {
 // Subscribe points a slot at a track.
 func (h *Peer) Subscribe(sub *signalpb.Subscription) { h.do(func(p *peer) { p.subscribe(sub) }) }
 
+// Listen says whether the participant may receive media. Without that, its slots are cleared.
+func (h *Peer) Listen(may bool) { h.do(func(p *peer) { p.listen(may) }) }
+
 // Confirm takes the client's word that it expects these SSRCs.
 func (h *Peer) Confirm(ssrcs []uint32) { h.do(func(p *peer) { p.confirm(ssrcs) }) }
 

@@ -1,0 +1,91 @@
+package media_test
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/pion/rtp"
+
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+func audioSlots(n uint32) func(*signalpb.Transport) {
+	return func(t *signalpb.Transport) { t.AudioSlots = n }
+}
+
+// Three people shout, one whispers, and a screen plays loud music.
+func TestSubscribedAudioIsHeardOnceAndTakesNoTalkersSlot(t *testing.T) {
+	s := newStudio(t)
+	recorder, plain := s.join(0, audioSlots(5)), s.join(0)
+	feeds := []*feed{s.join(0).publishFrom(signalpb.Source_SOURCE_SCREEN_AUDIO, signalpb.Codec_CODEC_OPUS)}
+	for range 4 {
+		feeds = append(feeds, s.join(0).publish(signalpb.Codec_CODEC_OPUS))
+	}
+	for i, f := range feeds {
+		recorder.watch(videoSlots+uint32(i), f)
+	}
+	const frames = 100
+	play := func() {
+		for range frames {
+			s.wait(20 * ms)
+			for i, f := range feeds {
+				f.send(f.sound(s.ticks(48), []uint8{0, 20, 20, 20, 90}[i]))
+			}
+		}
+	}
+	play()
+	s.drain()
+	play()
+	s.crash(100 * ms)
+	play()
+	recorder.member.Listen(false)
+	play()
+	for i, f := range feeds {
+		if got := len(recorder.from(f)); got != 3*frames {
+			t.Errorf("the recorder got %d frames of track %d, want %d", got, i, 3*frames)
+		}
+		if got, talker := len(plain.from(f)), i >= 1 && i <= 3; talker && got < 4*frames-10 || !talker && got > 0 {
+			t.Errorf("a plain listener got %d frames of track %d", got, i)
+		}
+	}
+	recorder.checkOrder()
+	if q := recorder.member.Quality(); q.SentBytes < 50*q.Sent || q.ReceivedBytes == 0 {
+		t.Errorf("bytes are not counted: %+v", q)
+	}
+}
+
+func TestASlotTakesOnlyItsOwnKindOfTrack(t *testing.T) {
+	s := newStudio(t)
+	publisher, viewer := s.join(0), s.join(0, audioSlots(1))
+	camera := publisher.publish(signalpb.Codec_CODEC_VP8)
+	screen := publisher.publishFrom(signalpb.Source_SOURCE_SCREEN_AUDIO, signalpb.Codec_CODEC_OPUS)
+	viewer.watch(0, screen)
+	viewer.watch(videoSlots, camera)
+	publisher.send(camera.frame(s.ticks(90), 1, true), screen.sound(s.ticks(48), 0))
+	if s.wait(50 * ms); len(viewer.got) > 0 {
+		t.Errorf("%d streams were sent", len(viewer.got))
+	}
+}
+
+func TestOrientationIsForwardedUnderEachViewersID(t *testing.T) {
+	const quarterTurn = 1
+	s := newStudio(t)
+	camera := s.join(0, func(t *signalpb.Transport) { t.OrientationExtension = 5 }).publish(signalpb.Codec_CODEC_VP8)
+	header := rtp.Header{Timestamp: s.ticks(90), Marker: true}
+	_ = header.SetExtension(5, []byte{quarterTurn})
+	payload := vp8Packet(true, true, 1, 0, 100)
+	camera.send(camera.next(header, payload))
+	viewers := map[uint8]*guest{
+		7: s.join(0, func(t *signalpb.Transport) { t.OrientationExtension = 7 }),
+		8: s.join(0, func(t *signalpb.Transport) { t.OrientationExtension, t.TransportSequenceExtension = 8, 0 }),
+	}
+	s.drain() // The viewers start from the successor's cache.
+	for id, viewer := range viewers {
+		viewer.watch(0, camera)
+		s.wait(10 * ms)
+		got := viewer.from(camera)
+		if len(got) != 1 || !bytes.Equal(got[0].GetExtension(id), []byte{quarterTurn}) || len(got[0].Payload) != len(payload) {
+			t.Errorf("the viewer with id %d got %v", id, got)
+		}
+	}
+}
