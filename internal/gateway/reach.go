@@ -1,12 +1,10 @@
 package gateway
 
 import (
+	"cmp"
 	"maps"
 	"slices"
-	"strconv"
 	"time"
-
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
@@ -20,11 +18,12 @@ const (
 )
 
 // person names a participant across connections and gateways, so that each has one vote.
-type person uint64
-
-func personOf(room string, participant uint32) person {
-	return person(xxhash.Sum64String(strconv.FormatUint(uint64(participant), 10) + " " + room))
+type person struct {
+	room        string
+	participant uint32
 }
+
+func personOf(room string, participant uint32) person { return person{room, participant} }
 
 // reachReporter gathers whether one worker's clients can reach it, and decides when to tell the store.
 type reachReporter struct {
@@ -80,7 +79,7 @@ func (r *reachReporter) due(now time.Time, worker uint64, linkLost bool) *cluste
 	}
 	lost := distinct(r.lost)
 	report := &clusterpb.ReachReport{
-		Worker: worker, LinkLost: linkLost, Clients: uint32(len(distinct(r.attached))), ClientsLost: uint32(len(lost)), PeopleLost: lost,
+		Worker: worker, LinkLost: linkLost, Clients: uint32(len(distinct(r.attached))), ClientsLost: uint32(len(lost)), Rooms: byRoom(lost),
 	}
 	if !linkLost {
 		report.ValidMs = uint32(3 * r.gap().Milliseconds())
@@ -96,9 +95,20 @@ func (r *reachReporter) gap() time.Duration {
 	return min(max(r.sent.Sub(r.sameSince)/4, firstReportGap), lastReportGap)
 }
 
-func distinct(sessions map[uint64]person) (people []uint64) {
-	for _, who := range slices.Compact(slices.Sorted(maps.Values(sessions))) {
-		people = append(people, uint64(who))
+// distinct returns the people of some sessions, sorted by room.
+func distinct(sessions map[uint64]person) []person {
+	return slices.Compact(slices.SortedFunc(maps.Values(sessions), func(a, b person) int {
+		return cmp.Or(cmp.Compare(a.room, b.room), cmp.Compare(a.participant, b.participant))
+	}))
+}
+
+func byRoom(lost []person) (rooms []*clusterpb.RoomReach) {
+	for i, who := range lost {
+		if i == 0 || who.room != lost[i-1].room {
+			rooms = append(rooms, &clusterpb.RoomReach{Room: who.room})
+		}
+		last := rooms[len(rooms)-1]
+		last.Lost = append(last.Lost, who.participant)
 	}
-	return people
+	return rooms
 }

@@ -34,9 +34,9 @@ func TestAPersonHasOneVoteOnAnyNumberOfConnectionsAndGateways(t *testing.T) {
 			}
 			r.startGateway()
 		}
-		var voters []uint64
+		var voters []uint32
 		for _, report := range r.store.reportsWithin(time.Second) {
-			if voters = append(voters, report.GetPeopleLost()...); report.GetClients() != 1 || report.GetClientsLost() != 1 {
+			if voters = append(voters, report.GetRooms()[0].GetLost()...); report.GetRooms()[0].GetRoom() != "r" || report.GetClients() != 1 || report.GetClientsLost() != 1 {
 				t.Fatalf("got %v", report)
 			}
 		}

@@ -38,10 +38,11 @@ type Agent struct {
 	// Report sends a Silence to every store node. It must not block.
 	Report func(*clusterpb.Silence)
 
-	watch    atomic.Pointer[watch]
-	sequence uint64
-	subjects subjects
-	machine  machine
+	watch      atomic.Pointer[watch]
+	sequence   uint64
+	subjects   subjects
+	steadiness steadiness
+	latest     atomic.Pointer[Steadiness]
 }
 
 type watch struct {
@@ -68,6 +69,14 @@ func (a *Agent) Observers() []netip.AddrPort {
 	return nil
 }
 
+// Steadiness returns what the agent has lately seen of its machine. Any goroutine may call it.
+func (a *Agent) Steadiness() Steadiness {
+	if s := a.latest.Load(); s != nil {
+		return *s
+	}
+	return Steadiness{}
+}
+
 // Run serves on a socket until ctx ends.
 func (a *Agent) Run(ctx context.Context, socket Socket) {
 	a.subjects = subjects{all: map[uint64]*subject{}, ticked: time.Now()}
@@ -85,9 +94,14 @@ func (a *Agent) Run(ctx context.Context, socket Socket) {
 
 func (a *Agent) tick(socket Socket) {
 	now, healthy := time.Now(), a.Healthy()
+	if healthy {
+		if s := a.steadiness.tick(now, machineTimes); s != a.Steadiness() {
+			a.latest.Store(new(s))
+		}
+	}
 	if observers := a.Observers(); healthy && len(observers) > 0 {
 		a.sequence++
-		sealed := heartbeat{a.Worker, a.sequence, a.machine.jitter(now)}.seal(a.Keys)
+		sealed := heartbeat{a.Worker, a.sequence}.seal(a.Keys)
 		for _, observer := range observers {
 			socket.Queue(udp.Path{Remote: observer}, append(socket.Buffer(), sealed...))
 		}

@@ -11,8 +11,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/shirou/gopsutil/v4/cpu"
-
 	"github.com/lanternwork/lantern/internal/credentials"
 	"github.com/lanternwork/lantern/internal/placement"
 	"github.com/lanternwork/lantern/internal/udp"
@@ -85,7 +83,6 @@ func play(t *testing.T, test func(*testing.T, *pair)) {
 		p := &pair{network: &network{waiting: map[uint16][]udp.Datagram{}, seen: map[uint16][]udp.Datagram{}}, reports: make(chan *clusterpb.Silence, 100)}
 		p.subject = &Agent{Worker: 1, Keys: keys, Healthy: func() bool { return !p.stuck.Load() }}
 		observer := &Agent{Worker: 2, Keys: keys, Healthy: func() bool { return true }, Report: func(s *clusterpb.Silence) { p.reports <- s }}
-		p.subject.machine.due = time.Now().Add(time.Hour) // The test's own machine plays no part.
 		p.subject.Watch(&clusterpb.Watch{Observers: []string{address(2).String()}})
 		p.prober = NewProber(socket{p.network, 3})
 		go p.subject.Run(t.Context(), socket{p.network, 1})
@@ -170,20 +167,5 @@ func TestAnObserverThatStalledDoesNotCountThatTime(t *testing.T) {
 	s.hear(start, heartbeat{worker: 1, sequence: 1})
 	if reports := s.tick(start.Add(200 * time.Millisecond)); len(reports) > 0 {
 		t.Errorf("it reports %v", reports)
-	}
-}
-
-func TestAMachineThatIsFullOrHasItsTimeStolenExpectsStalls(t *testing.T) {
-	now := time.Now()
-	s := machine{due: now.Add(time.Hour)}
-	if s.sample(now, cpu.TimesStat{Idle: 100, Steal: 1}); s.jitter(now) != 0 {
-		t.Error("1% counts")
-	}
-	if s.sample(now, cpu.TimesStat{Idle: 109, Steal: 2}); s.jitter(now) == 0 || s.jitter(now.Add(time.Minute)) != 0 {
-		t.Errorf("after a second at 10%%, the jitter is %v, and a minute later %v", s.jitter(now), s.jitter(now.Add(time.Minute)))
-	}
-	now = now.Add(time.Minute)
-	if s.sample(now, cpu.TimesStat{User: 19, Idle: 110, Steal: 2}); s.jitter(now) == 0 {
-		t.Error("95% busy does not count")
 	}
 }

@@ -39,13 +39,10 @@ type Sealer interface {
 
 type heartbeat struct {
 	worker, sequence uint64
-	// jitter is how late the worker itself expects its heartbeats to be.
-	jitter time.Duration
 }
 
 func (h heartbeat) seal(keys Sealer) []byte {
-	plain := binary.BigEndian.AppendUint64(appendPair(nil, h.worker, h.sequence), uint64(h.jitter))
-	return append([]byte{kindHeartbeat}, keys.Seal(plain, heartbeatContext)...)
+	return append([]byte{kindHeartbeat}, keys.Seal(appendPair(nil, h.worker, h.sequence), heartbeatContext)...)
 }
 
 // openHeartbeat ignores fields that a later version may add.
@@ -54,11 +51,10 @@ func openHeartbeat(keys Sealer, datagram []byte) (h heartbeat, ok bool) {
 		return h, false
 	}
 	plain, err := keys.Open(datagram[1:], heartbeatContext)
-	if err != nil || len(plain) < 24 {
+	if err != nil || len(plain) < 16 {
 		return h, false
 	}
 	h.worker, h.sequence = readPair(plain)
-	h.jitter = time.Duration(binary.BigEndian.Uint64(plain[16:]))
 	return h, true
 }
 

@@ -53,8 +53,7 @@ func (s *subjects) tick(now time.Time) (reports []*clusterpb.Silence) {
 			delete(s.all, worker)
 		case silent >= placement.SuspectAfter-beatEvery/2 && now.Sub(x.reported) >= placement.SilenceEvery-beatEvery/2:
 			x.reported = now
-			jitter := max(x.jitter.At(now), x.last.jitter)
-			reports = append(reports, &clusterpb.Silence{Worker: worker, SilentMs: uint32(silent.Milliseconds()), JitterMs: uint32(jitter.Milliseconds())})
+			reports = append(reports, &clusterpb.Silence{Worker: worker, SilentMs: uint32(silent.Milliseconds()), JitterMs: uint32(x.jitter.At(now).Milliseconds())})
 		}
 	}
 	return reports

@@ -19,8 +19,11 @@ const (
 	// waveQuiet is how long after a drain only hot workers shed rooms. Evening
 	// out a rolling upgrade would send rooms back to workers that are next to go.
 	waveQuiet = 30 * time.Second
-	// restTime keeps a room from being moved for balance again and again.
+	// restTime is how long a room runs on a worker before it may be moved for balance.
 	restTime = 5 * time.Second
+	// For reversalTime, a room that was moved for balance stays, and the worker that gave it takes
+	// none. So rooms cannot go back and forth, however the measured load jumps.
+	reversalTime = 30 * time.Second
 	// balanceSlowdown is how much longer a move for balance keeps its destination
 	// busy than a drain's does. Every other worker has rooms for one that is empty.
 	balanceSlowdown = 4
@@ -37,25 +40,26 @@ func (p *Placer) balance() {
 	p.nextBalance = p.now.Add(balanceEvery)
 	lightest := math.Inf(1)
 	for _, w := range p.workers {
-		if p.welcoming(w) && w.quarantined == 0 {
+		if p.mayReceive(w) {
 			lightest = min(lightest, p.fill(w, 0))
 		}
 	}
 	for _, w := range p.workers {
-		if w.large > 0 && w.largeRooms() > 1 && p.welcoming(w) && !w.busyUntil.After(p.now) {
-			p.separate(w)
-		}
-		if !p.welcoming(w) || !p.heavy(p.fill(w, 0), lightest) {
-			w.heavySince = time.Time{}
+		w.heavy.track(p.now, p.welcoming(w) && p.heavy(p.fill(w, 0), lightest))
+		if !p.welcoming(w) || !p.pace.idle(p.now) {
 			continue
 		}
-		if w.heavySince.IsZero() {
-			w.heavySince = p.now
+		if w.large > 0 && w.largeRooms() > 1 && w.pace.idle(p.now) {
+			p.separate(w)
 		}
-		if p.now.Sub(w.heavySince) >= balancePatience && !w.busyUntil.After(p.now) {
+		if w.heavy.lasted(p.now, balancePatience) && w.pace.idle(p.now) {
 			p.shed(w, lightest)
 		}
 	}
+}
+
+func (p *Placer) mayReceive(w *worker) bool {
+	return p.welcoming(w) && w.quarantined == 0 && p.now.Sub(w.shedAt) >= reversalTime
 }
 
 func (p *Placer) heavy(fill, lightest float64) bool {
@@ -68,7 +72,7 @@ func (p *Placer) shed(from *worker, lightest float64) {
 	anchor := p.largest(from, 0, func(*room) bool { return true })
 	narrows := func(r *room) bool {
 		after := p.fill(from, -r.weight())
-		return r != anchor && !r.quarantined && after-lightest >= p.fill(from, 0)-after
+		return r != anchor && !r.quarantined && p.now.Sub(r.balancedAt) >= reversalTime && after-lightest >= p.fill(from, 0)-after
 	}
 	r := p.largest(from, restTime, func(r *room) bool { return r.seats() <= smallRoom && narrows(r) })
 	if r == nil {
@@ -77,9 +81,15 @@ func (p *Placer) shed(from *worker, lightest float64) {
 	if r == nil {
 		return
 	}
-	to := p.destination(r, func(*worker) float64 { return 0 })
-	if to != nil && to.quarantined == 0 && !to.busyUntil.After(p.now) && p.fill(to, r.weight()) <= p.fill(from, -r.weight()) {
-		p.handOver(r, to, "balance", balanceSlowdown)
+	to := p.destination(r, func(w *worker) float64 {
+		if !p.mayReceive(w) {
+			return math.Inf(1)
+		}
+		return 0
+	})
+	if to != nil && to.pace.idle(p.now) && p.fill(to, r.weight()) <= min(p.fill(from, -r.weight()), fullLoad) {
+		from.shedAt, r.balancedAt = p.now, p.now
+		p.handOver(r, to, WhyBalance, balanceSlowdown)
 	}
 }
 
@@ -95,7 +105,7 @@ func (p *Placer) separate(from *worker) {
 		return
 	}
 	to := p.destination(r, func(*worker) float64 { return 0 })
-	if to != nil && to.largeRooms()+to.quarantined == 0 && !to.busyUntil.After(p.now) && p.fill(to, r.weight()) < maxLoad {
-		p.handOver(r, to, "balance", balanceSlowdown)
+	if to != nil && to.largeRooms() == 0 && to.pace.idle(p.now) && p.fill(to, r.weight()) < maxLoad {
+		p.handOver(r, to, WhyBalance, balanceSlowdown)
 	}
 }

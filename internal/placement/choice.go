@@ -1,21 +1,14 @@
 package placement
 
 import (
-	"cmp"
 	"maps"
 	"math"
 	"slices"
-	"strconv"
 
-	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
 const (
-	// maxLoad is the measured load from which a worker gets no new rooms. The
-	// rest is for its rooms to grow into, and for takeovers.
-	maxLoad = 0.85
-
 	// awayFactor makes a worker seem fuller to every shard but its home. Shards that
 	// place rooms at the same moment then choose different workers, and most of a
 	// worker's writes go to one leader, in fewer packets.
@@ -24,6 +17,7 @@ const (
 	largeNeighbour = 0.2
 
 	// Penalties rank the last resorts. Each outweighs any difference in fill.
+	penaltyNear      = 2
 	penaltyVictim    = 10
 	penaltyCrowded   = 1e4
 	penaltyUntrusted = 1e5
@@ -64,7 +58,7 @@ func (p *Placer) cost(w *worker, r *room) float64 {
 	} else if w.quarantined > 0 {
 		cost += penaltyCrowded
 	}
-	if !p.trusted(w) {
+	if !p.trusted(w) || p.avoided(w, r) {
 		cost += penaltyUntrusted
 	}
 	if w.draining() {
@@ -73,71 +67,13 @@ func (p *Placer) cost(w *worker, r *room) float64 {
 	return cost
 }
 
-func (p *Placer) trusted(w *worker) bool {
-	return !w.suspected() && !w.Heartbeat.GetUnreached() && w.unlinkedSince.IsZero() && !p.now.Before(w.trustedAt)
+// sound reports whether a worker is in reach and has served its probation.
+func (p *Placer) sound(w *worker) bool {
+	return !w.suspected() && !w.Heartbeat.GetUnreached() && !w.unlinked.holds() && !p.now.Before(w.trustedAt)
 }
 
-// admit returns the owner for a new room, or nil if the fleet is full.
-func (p *Placer) admit(r *room) *worker {
-	if !p.hasSpare(r) {
-		return nil
-	}
-	return p.cheapest(r, func(w *worker) float64 {
-		if w.draining() || w.load >= maxLoad || !w.fits(r) {
-			return math.Inf(1)
-		}
-		return p.cost(w, r)
-	})
-}
-
-// hasSpare reports whether, with this room, the fleet could still seat everyone
-// after losing its largest zone. A fleet in one zone can only plan for the loss of
-// a host, one host for a worker, a lone worker for nothing, and none holds back
-// more than a third.
-func (p *Placer) hasSpare(r *room) bool {
-	var capacity, taken, largestWorker int
-	for _, w := range p.workers {
-		taken += w.taken()
-		if w.alive() && !w.draining() {
-			capacity += w.capacity()
-			largestWorker = max(largestWorker, w.capacity())
-		}
-	}
-	// However many people are announced, a room takes one worker at most.
-	wanted := taken + min(r.seats(), largestWorker)
-	if taken == 0 || 3*wanted <= 2*capacity {
-		return true
-	}
-	spare := p.largestShare(func(h *clusterpb.Hello) string { return cmp.Or(h.GetZone(), h.GetHost()) })
-	if spare == capacity {
-		spare = p.largestShare((*clusterpb.Hello).GetHost)
-	}
-	if spare == capacity {
-		spare = largestWorker
-	}
-	if spare == capacity {
-		spare = 0
-	}
-	return wanted <= capacity-spare
-}
-
-// largestShare returns the most seats that workers with one label provide. A
-// worker with no label counts by itself.
-func (p *Placer) largestShare(label func(*clusterpb.Hello) string) (largest int) {
-	shares := map[string]int{}
-	for _, w := range p.workers {
-		if !w.alive() || w.draining() {
-			continue
-		}
-		share := label(w.Hello)
-		if share == "" {
-			share = strconv.FormatUint(w.ID, 16)
-		}
-		shares[share] += w.capacity()
-		largest = max(largest, shares[share])
-	}
-	return largest
-}
+// trusted reports whether a worker is sound, and not sick either.
+func (p *Placer) trusted(w *worker) bool { return p.sound(w) && !w.ailing.holds() && !p.sidelined(w) }
 
 // maxClaims keeps a commit to about half a megabyte. It is the rooms of 30 full workers.
 const maxClaims = 4096
@@ -152,9 +88,9 @@ func (p *Placer) rehome() {
 		if len(p.plan.Moves) == maxClaims {
 			return
 		}
-		cause, why := logpb.Claim_CAUSE_FAILED, "failed"
+		cause, why := logpb.Claim_CAUSE_FAILED, WhyFailed
 		if r.owner.failed == "" {
-			cause, why = logpb.Claim_CAUSE_RELEASED, "released"
+			cause, why = logpb.Claim_CAUSE_RELEASED, WhyReleased
 		}
 		if p.now.Before(r.notBefore) {
 			if to := p.placeDuringBackOff(r); to != nil {

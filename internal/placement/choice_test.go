@@ -77,46 +77,6 @@ func TestAbsurdAnnouncementTakesOneWorker(t *testing.T) {
 	f.populate(200, 10)
 }
 
-func TestAdmissionKeepsSpareSeats(t *testing.T) {
-	for _, c := range []struct{ workers, perHost, perZone, seats int }{
-		{1, 1, 0, testCapacity},
-		{2, 1, 0, 2 * testCapacity * 2 / 3},
-		{5, 1, 0, 4 * testCapacity},
-		{5, 5, 0, 4 * testCapacity},
-		{12, 3, 0, 9 * testCapacity},
-		{12, 1, 3, 9 * testCapacity},
-		{12, 2, 12, 10 * testCapacity},
-	} {
-		f := newFleet(t, 0)
-		for i := range c.workers {
-			f.add(func(h *clusterpb.Hello) {
-				if h.Host = fmt.Sprint(i / c.perHost); c.perZone > 0 {
-					h.Zone = fmt.Sprint("zone-", i/c.perZone)
-				}
-			})
-		}
-		f.tick()
-		for f.create(fmt.Sprint(len(f.owners)), 100, 100) {
-		}
-		if seats := 100 * len(f.owners); seats != c.seats {
-			t.Errorf("%+v: admitted %d", c, seats)
-		}
-		if c.workers > 1 {
-			f.kill(f.members[0])
-			f.expectWithin(f.emptied(f.members[0]), 0, TickEvery)
-		}
-	}
-}
-
-func TestOverloadedWorkerGetsNoNewRooms(t *testing.T) {
-	f := newFleet(t, 1)
-	f.members[0].cost = 0.009
-	f.populate(10, 10)
-	if f.create("more", 1, 0) {
-		t.Error("admitted at 90% load")
-	}
-}
-
 func TestRoomGoesOnlyToAWorkerThatCanRunIt(t *testing.T) {
 	f := newFleet(t, 2)
 	f.populate(2, 5)
@@ -216,6 +176,28 @@ func TestAddedWorkersTakeLoad(t *testing.T) {
 	f.moves = nil
 	f.run(time.Minute)
 	f.expectCalm()
+}
+
+// Under a CPU quota a load once read 0.2 and then 1, and rooms chased it.
+func TestRoomsDoNotChaseALoadThatJumps(t *testing.T) {
+	f := newFleet(t, 3)
+	f.populate(48, 10)
+	for turn := range 10 {
+		for i, m := range f.members {
+			if m.cost = 0.001; i == turn%3 {
+				m.cost = 0.01
+			}
+		}
+		f.run(3 * time.Second)
+	}
+	moved := map[string]bool{}
+	for _, move := range f.moves {
+		if moved[move.Room] {
+			t.Fatalf("%s moved twice, in %d moves", move.Room, len(f.moves))
+		}
+		moved[move.Room] = true
+	}
+	t.Log(len(f.moves), "moves")
 }
 
 func TestLightFleetIsLeftAlone(t *testing.T) {

@@ -50,7 +50,11 @@ type member struct {
 	unheard                  [3]bool
 	dead, stopping, unlinked bool
 	unreached, impaired      bool
-	lostClients              int
+	stutters                 bool
+	stolen                   float32
+	patienceMs               uint32
+	// lost is how many people of each room cannot reach the worker.
+	lost func(room string) int
 	// A worker that has observers sends a heartbeat only now and then.
 	observers int
 	lastBeat  time.Time
@@ -203,7 +207,7 @@ func (f *fleet) report() {
 	people, large := f.whole()
 	for i, m := range f.members {
 		heartbeat := &clusterpb.Heartbeat{
-			Stopping: m.stopping, Unreached: m.unreached, Impaired: m.impaired, Capacity: testCapacity,
+			Stopping: m.stopping, Unreached: m.unreached, Impaired: m.impaired, Stutters: m.stutters, Stolen: m.stolen, PatienceMs: m.patienceMs, Capacity: testCapacity,
 			Observers: uint32(m.observers), Participants: uint32(people[i]), LargeRooms: uint32(large[i]), Load: m.cost * float32(people[i]),
 		}
 		due := m.observers == 0 || f.time.Sub(m.lastBeat) >= WatchedHeartbeatEvery
@@ -215,13 +219,29 @@ func (f *fleet) report() {
 				w.Heard(f.time, m.id(), heartbeat)
 			}
 		}
-		if m.unlinked || m.lostClients > 0 {
-			for _, gateway := range []string{"a", "b"} {
-				f.Sight(f.time, gateway, &clusterpb.ReachReport{Worker: m.id(), LinkLost: m.unlinked, Clients: uint32(people[i] / 2), ClientsLost: uint32(m.lostClients / 2)})
-			}
+		if m.unlinked || m.lost != nil {
+			// Everybody complains through both gateways.
+			report := &clusterpb.ReachReport{Worker: m.id(), LinkLost: m.unlinked, Rooms: f.lostOn(m)}
+			f.Sight(f.time, "a", report)
+			f.Sight(f.time, "b", report)
 		}
 	}
 }
+
+func (f *fleet) lostOn(m *member) (rooms []*clusterpb.RoomReach) {
+	for name, owner := range f.owners {
+		if owner == m && m.lost != nil {
+			room := &clusterpb.RoomReach{Room: name}
+			for person := range m.lost(name) {
+				room.Lost = append(room.Lost, uint32(person))
+			}
+			rooms = append(rooms, room)
+		}
+	}
+	return rooms
+}
+
+func inEveryRoom(people int) func(string) int { return func(string) int { return people } }
 
 func (f *fleet) expectFindings(want ...Finding) {
 	f.Helper()

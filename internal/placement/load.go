@@ -34,7 +34,10 @@ type room struct {
 	released bool
 	// unplaceableSince is since when the room has had no owner, and only older workers to go to.
 	unplaceableSince time.Time
+	// balancedAt is when it was last moved for balance.
+	balancedAt time.Time
 	crashHistory
+	rescue
 }
 
 // seats is what the room is owed, for admission.
@@ -68,6 +71,8 @@ type worker struct {
 	// prepared means that its rooms have standbys for its present silence.
 	prepared bool
 	standing
+	reach
+	sickness
 
 	rooms map[string]*room
 	// These are sums over rooms.
@@ -79,10 +84,12 @@ type worker struct {
 
 	// arriving is the weight of the rooms moved here in this step.
 	arriving int
-	// busyUntil paces planned moves, both from and to the worker.
-	busyUntil time.Time
-	// heavySince is when the worker became heavy enough to shed rooms, or zero.
-	heavySince time.Time
+	// pace bounds planned moves, both from and to the worker.
+	pace pace
+	// heavy holds while the worker should shed rooms, and full while it is at fullLoad.
+	heavy, full spell
+	// shedAt is when it last gave up a room for balance.
+	shedAt time.Time
 }
 
 func (w *worker) adopt(r *room) {
@@ -170,4 +177,14 @@ func (p *Placer) observe(now time.Time, view []Observation) {
 		}
 	}
 	p.intensity, p.homeHeadroom = max(load/seats, 1), headroom/max(homes, 1)
+	var fill, serving float64
+	for _, w := range p.workers {
+		if w.alive() {
+			fill += p.fill(w, 0)
+		}
+		if w.serving() {
+			serving++
+		}
+	}
+	p.meanFill = fill / max(serving, 1)
 }

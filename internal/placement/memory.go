@@ -10,13 +10,12 @@ import (
 // that it asks for, and the next leader reads it back from each room's newest claim.
 
 // crashes returns what the room's next claim must record, or nil if there is nothing.
-func (r *room) crashes() *logpb.Crashes {
+func (p *Placer) crashes(r *room) *logpb.Crashes {
 	var probation time.Duration
-	switch r.owner.failed {
-	case "":
-	case Unreachable:
+	switch {
+	case r.owner.failed == Unreachable || r.owner.ailing.holds() || p.sidelined(r.owner):
 		probation = maxProbation
-	default:
+	case r.owner.failed != "":
 		probation = r.owner.probation
 	}
 	if r.streak == 0 && probation == 0 {

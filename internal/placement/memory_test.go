@@ -56,9 +56,9 @@ func TestProbationOutlivesItsLeader(t *testing.T) {
 	f := newFleet(t, 3)
 	f.populate(300, 10)
 	sick := f.members[0]
-	sick.lostClients = 600
+	sick.lost = inEveryRoom(6)
 	f.emptied(sick)
-	sick.lostClients = 0
+	sick.lost = nil
 	f.elect()
 	if f.run(maxProbation / 2); f.roomsOn(sick) > 0 {
 		t.Errorf("it got %d rooms during its probation", f.roomsOn(sick))

@@ -45,6 +45,8 @@ type Observation struct {
 	// Suspected means that other workers no longer hear it, and Overdue that it has
 	// also left this node's probes unanswered for longer than it has lately stalled.
 	Suspected, Overdue bool
+	// Patience is how long that is, while it is Suspected.
+	Patience time.Duration
 }
 
 // Lost reports whether the observer votes that the worker has failed.
@@ -58,6 +60,17 @@ func Lost(view []Observation) (lost []uint64) {
 		}
 	}
 	return lost
+}
+
+// Doubted returns the workers that other nodes should ask for a heartbeat. They
+// would otherwise have no vote until their next one is due.
+func Doubted(view []Observation) (doubted []uint64) {
+	for _, o := range view {
+		if o.Silence >= doubtAfter && !o.Closed && !o.Suspected && o.Heartbeat.GetObservers() > 0 {
+			doubted = append(doubted, o.ID)
+		}
+	}
+	return doubted
 }
 
 // Rest returns how long an observer with this view may wait for its next tick.
@@ -84,9 +97,13 @@ type Observer struct {
 type watched struct {
 	Observation
 	suspicion
-	heard time.Time
-	links int
-	owner bool
+	// heard is the time of its last heartbeat. Its link's silence counts from due,
+	// which is later if its heartbeats are rarer than HeartbeatEvery.
+	heard, due time.Time
+	// wanted means that it should be asked for a heartbeat.
+	wanted bool
+	links  int
+	owner  bool
 }
 
 // NewObserver returns an observer that starts listening now.
@@ -103,20 +120,38 @@ func (w *Observer) Opened(now time.Time, hello *clusterpb.Hello) {
 	// A link is no sign that the forwarding loops run, except that a
 	// newcomer needs time for its first heartbeat.
 	if x.Heartbeat == nil {
-		x.heard = now
+		x.hear(now)
 	}
 }
 
 // Heard records a heartbeat.
 func (w *Observer) Heard(now time.Time, id uint64, heartbeat *clusterpb.Heartbeat) {
 	x := w.watch(now, id)
-	x.heard, x.Heartbeat = now, heartbeat
+	x.Heartbeat = heartbeat
+	x.hear(now)
 	x.alive()
+}
+
+func (x *watched) hear(now time.Time) {
+	next := HeartbeatEvery
+	if x.Heartbeat.GetObservers() > 0 {
+		next = max(WatchedHeartbeatEvery, min(milliseconds(x.Heartbeat.GetNextMs()), forgetAfter))
+	}
+	x.heard, x.due = now, now.Add(next-HeartbeatEvery)
+}
+
+// Doubt takes another node's word that a worker's heartbeat is late. If this node
+// is sent them rarely, it asks for one, and then waits no longer than the other.
+func (w *Observer) Doubt(now time.Time, id uint64) {
+	// A heartbeat that has just come answers the question, and must not be followed by a verdict.
+	if x := w.find(id); x != nil && now.Sub(x.heard) > doubtAfter && x.due.After(now.Add(-doubtAfter)) {
+		x.due, x.wanted = now.Add(-doubtAfter), true
+	}
 }
 
 // Unread records that a worker's link is left unread. Its heartbeats then wait
 // behind its writes, through no fault of its own.
-func (w *Observer) Unread(now time.Time, id uint64) { w.watch(now, id).heard = now }
+func (w *Observer) Unread(now time.Time, id uint64) { w.watch(now, id).hear(now) }
 
 // Closed records the end of a link that was opened.
 func (w *Observer) Closed(now time.Time, id uint64) {
@@ -145,7 +180,8 @@ func (w *Observer) Tick(now time.Time) []Observation {
 	view := make([]Observation, 0, len(w.watched))
 	w.watched = slices.DeleteFunc(w.watched, func(x *watched) bool {
 		// Heartbeats from during a stall may still be in the socket, unread.
-		x.heard = x.heard.Add(max(min(stall, now.Sub(x.heard)), 0))
+		excused := max(min(stall, now.Sub(x.heard)), 0)
+		x.heard, x.due = x.heard.Add(excused), x.due.Add(excused)
 		x.Silence = x.silence(now)
 		if x.links == 0 && !x.owner && x.Silence > forgetAfter {
 			return true
@@ -161,7 +197,7 @@ func (w *Observer) watch(now time.Time, id uint64) *watched {
 	i, found := w.search(id)
 	if !found {
 		heard := later(now, w.started.Add(dialGrace))
-		w.watched = slices.Insert(w.watched, i, &watched{Observation: Observation{ID: id}, heard: heard})
+		w.watched = slices.Insert(w.watched, i, &watched{Observation: Observation{ID: id}, heard: heard, due: heard})
 	}
 	return w.watched[i]
 }

@@ -20,11 +20,28 @@ type Move struct {
 	Room  string
 	To    *logpb.Worker
 	Cause logpb.Claim_Cause
-	// Why is a word for logs and metrics.
+	// Why is one of Whys.
 	Why string
 	// Crashes goes into the claim. It is nil for a move that no crash has to do with.
 	Crashes *logpb.Crashes
 }
+
+// The reasons for a Move, as logs and metrics give them.
+const (
+	WhyCreated     = "created"
+	WhyFailed      = "failed"
+	WhyReleased    = "released"
+	WhyDrain       = "drain"
+	WhyQuarantine  = "quarantine"
+	WhyBalance     = "balance"
+	WhyUnreachable = "unreachable"
+	WhyImpaired    = "impaired"
+	WhyStutters    = "stutters"
+	WhyStolen      = "stolen"
+)
+
+// Whys lists them all.
+var Whys = []string{WhyCreated, WhyFailed, WhyReleased, WhyDrain, WhyQuarantine, WhyBalance, WhyUnreachable, WhyImpaired, WhyStutters, WhyStolen}
 
 // Standby asks a worker to load a room whose owner may be about to fail.
 type Standby struct {
@@ -46,6 +63,8 @@ type Plan struct {
 	// Listed and Unlisted are the changes to the workers that gateways should dial.
 	Listed   []*logpb.Worker
 	Unlisted []uint64
+	// Full lists the workers that must refuse joins for FullLife.
+	Full []uint64
 	// Rest is how long the next Step can wait, if no news comes.
 	Rest time.Duration
 }
@@ -70,6 +89,9 @@ type Placer struct {
 
 	evidence evidence
 	ration   ration
+	reserve  reserve
+	// pace bounds the planned moves of the whole shard.
+	pace pace
 	// probations holds those that an earlier leader imposed, by worker.
 	probations map[uint64]standing
 	// deaths counts the workers that closed or went silent in this term.
@@ -78,8 +100,10 @@ type Placer struct {
 	intensity float64
 	// homeHeadroom is how many people a home worker expects beyond those it has, on average.
 	homeHeadroom int
-	// lastDrain is when a worker was last seen draining.
-	lastDrain time.Time
+	// lastDrain is when a worker was last seen draining, and lastEvacuation when rooms last had to leave one for any reason.
+	lastDrain, lastEvacuation time.Time
+	// meanFill is that of the workers that take rooms, if they had every room.
+	meanFill float64
 	// nextBalance and nextDecay time the chores that need not run at every step.
 	nextBalance, nextDecay time.Time
 }
@@ -125,13 +149,15 @@ func New(now time.Time, table *roomlog.Table, outage time.Duration) *Placer {
 func (p *Placer) Step(now time.Time, view []Observation, quorum int) Plan {
 	p.observe(now, view)
 	p.judge(quorum)
+	p.diagnose()
+	p.keepReserve()
 	p.rehome()
 	p.prepare()
 	p.drain()
 	p.balance()
 	p.tidy()
 	plan := p.plan
-	if plan.Rest = Rest(view); len(p.unassigned) > 0 || p.lastDrain.Equal(now) {
+	if plan.Rest = Rest(view); len(p.unassigned) > 0 || p.lastEvacuation.Equal(now) {
 		plan.Rest = min(plan.Rest, TickEvery)
 	}
 	p.plan = Plan{}
@@ -244,14 +270,18 @@ func (p *Placer) Status() (status []*clusterpb.WorkerStatus) {
 // Census counts what an operator would alert on.
 type Census struct {
 	Serving, Draining, Failed int
-	Unassigned, Quarantined   int
+	// Sidelined counts the serving workers that are kept empty for being sick.
+	Sidelined int
+	// Load is that of the fleet less its reserve. Rooms are refused from 0.8, and joins from 0.9.
+	Load                    float64
+	Unassigned, Quarantined int
 	// Guarded means that no worker fails unless the gateways have lost it too.
 	Guarded bool
 }
 
 // Census returns the current counts.
 func (p *Placer) Census() Census {
-	c := Census{Unassigned: len(p.unassigned), Quarantined: len(p.quarantine), Guarded: p.evidence.guarded(p.now)}
+	c := Census{Unassigned: len(p.unassigned), Quarantined: len(p.quarantine), Guarded: p.evidence.guarded(p.now), Load: p.fleetLoad()}
 	for _, w := range p.workers {
 		switch {
 		case w.failed != "":
@@ -259,14 +289,16 @@ func (p *Placer) Census() Census {
 		case w.draining():
 			c.Draining++
 		default:
-			c.Serving++
+			if c.Serving++; p.sidelined(w) {
+				c.Sidelined++
+			}
 		}
 	}
 	return c
 }
 
 func (p *Placer) move(r *room, to *worker, cause logpb.Claim_Cause, why string) {
-	p.plan.Moves = append(p.plan.Moves, Move{r.name, to.identity, cause, why, r.crashes()})
+	p.plan.Moves = append(p.plan.Moves, Move{r.name, to.identity, cause, why, p.crashes(r)})
 	r.previous = r.owner
 	r.owner.disown(r)
 	to.adopt(r)

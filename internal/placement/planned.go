@@ -11,45 +11,40 @@ import (
 const (
 	// settleTime lets a handoff finish before the same room has another.
 	settleTime = time.Second
-	// A planned move keeps both of its workers busy for this long, so that 150
-	// rooms with 2,000 people leave in about 1.3 s.
-	moveTime          = 5 * time.Millisecond
-	moveTimePerPerson = 250 * time.Microsecond
 	// stuckRetry is how soon a drain that found no space looks again.
 	stuckRetry = 250 * time.Millisecond
 	// youthBonus is how much fuller than its elders a worker that has just
 	// started may get during a drain. It is probably upgraded already.
 	youthBonus = 0.3
+	// A drain that finds its best destination busy takes another, if that stays under
+	// hotFill or within evenMargin of the mean. A wave would otherwise queue for one fresh worker.
+	evenMargin = 0.05
+	// A large room waits for no destination that is idle within largeLead. Small rooms would keep it busy until it is full.
+	largeLead = 100 * time.Millisecond
+	// A planned move takes a large room to a worker that has none, and any but a small room
+	// to a home worker. Other shards cannot know of the move until it is over.
+	penaltyLargeNeighbour, penaltyAway = 1, 0.5
 )
 
-// drain empties the workers that are leaving or impaired, and clears the neighbours
+// drain empties the workers that are leaving or sick, and clears the neighbours
 // away from quarantined rooms. While clients cannot reach some worker, no other is emptied:
 // it may be the first of a rollout, and the workers that remain are the only good ones.
 func (p *Placer) drain() {
 	halted := slices.ContainsFunc(p.workers, p.disqualified)
-	// If the clients of many workers suffer, the cause is not a worker's own link.
-	var impaired, fleet int
+	every := func(*room) bool { return true }
 	for _, w := range p.workers {
-		if w.alive() {
-			fleet++
+		if !w.alive() || w.suspected() {
+			continue
 		}
-		if w.alive() && w.Heartbeat.GetImpaired() {
-			impaired++
-		}
-	}
-	for _, w := range p.workers {
-		switch {
-		case !w.alive() || w.suspected():
+		switch p.rescueRooms(w); {
 		case w.draining() && halted:
 		case w.draining():
 			p.lastDrain = p.now
-			p.evacuate(w, "drain", func(*room) bool { return true })
-		case w.Heartbeat.GetImpaired() && !mass(impaired, fleet) && impaired < fleet:
-			// With its rooms gone it will look well, and must not be given them back.
-			w.trustedAt = p.now.Add(maxProbation)
-			p.evacuate(w, "impaired", func(*room) bool { return true })
+			p.evacuate(w, WhyDrain, every)
+		case p.sidelined(w):
+			p.evacuate(w, w.sidelinedFor, every)
 		case w.quarantined > 0:
-			p.evacuate(w, "quarantine", func(r *room) bool { return !r.quarantined })
+			p.evacuate(w, WhyQuarantine, func(r *room) bool { return !r.quarantined })
 		}
 	}
 }
@@ -57,28 +52,54 @@ func (p *Placer) drain() {
 // evacuate moves as many of the chosen rooms off a worker as the pace allows.
 // The largest go first, while there is most space for them.
 func (p *Placer) evacuate(from *worker, why string, chosen func(*room) bool) {
+	if len(from.rooms) > from.quarantined || from.draining() {
+		p.lastEvacuation = p.now
+	}
 	// Each room that nobody can take is tried once, and the smaller ones still go.
 	var stuck *room
-	for !from.busyUntil.After(p.now) {
+	for from.pace.idle(p.now) && p.pace.idle(p.now) {
 		r := p.largest(from, settleTime, func(r *room) bool {
 			return chosen(r) && (stuck == nil || largestFirst(stuck, r) < 0)
 		})
 		if r == nil {
 			if stuck != nil {
-				from.busyUntil = p.now.Add(stuckRetry)
+				from.pace.spend(p.now, stuckRetry)
 			}
 			return
 		}
-		to := p.destination(r, func(w *worker) float64 { return youthBonus * p.youth(w, from) })
-		switch {
+		switch to, wait := p.refuge(r); {
+		case wait:
+			return
 		case to == nil:
 			stuck = r
-		case to.busyUntil.After(p.now):
-			return
 		default:
 			p.handOver(r, to, why, 1)
 		}
 	}
+}
+
+// refuge returns where an evacuation can take a room now, or whether it should wait for a busy worker.
+func (p *Placer) refuge(r *room) (to *worker, wait bool) {
+	youngFirst := func(w *worker) float64 {
+		if p.fill(w, r.weight()) >= hotFill {
+			return 0
+		}
+		return -youthBonus * p.youth(w, r.owner)
+	}
+	best := p.destination(r, youngFirst)
+	switch {
+	case best == nil || best.pace.idle(p.now):
+		return best, false
+	case r.large():
+		return best, !best.pace.idle(p.now.Add(largeLead))
+	}
+	to = p.destination(r, func(w *worker) float64 {
+		if !w.pace.idle(p.now) || w.quarantined > 0 || !p.trusted(w) || p.fill(w, r.weight()) >= max(hotFill, p.meanFill+evenMargin) {
+			return math.Inf(1)
+		}
+		return youngFirst(w)
+	})
+	return to, to == nil
 }
 
 // youth is 1 for a worker that has just started, and 0 for one as old as elder.
@@ -98,34 +119,35 @@ func (p *Placer) largest(w *worker, settled time.Duration, chosen func(*room) bo
 }
 
 // welcoming reports whether a worker is fit for a move that could wait.
-func (p *Placer) welcoming(w *worker) bool { return w.alive() && p.trusted(w) && !w.draining() }
+func (p *Placer) welcoming(w *worker) bool { return w.serving() && p.trusted(w) }
 
-// destination returns where a planned move should take a room, or nil if it had better wait.
-func (p *Placer) destination(r *room, bonus func(*worker) float64) *worker {
+// destination returns where a planned move should take a room, or nil if it had
+// better wait. Penalty is added to each worker's cost.
+func (p *Placer) destination(r *room, penalty func(*worker) float64) *worker {
+	leaving := r.owner.draining()
 	return p.cheapest(r, func(w *worker) float64 {
-		switch {
-		case w == r.owner || !p.welcoming(w) || !w.fits(r):
+		// An operator's drain must end, so it may use what is merely undesirable.
+		undesirable := w.quarantined > 0 || p.avoided(w, r) || p.sidelined(w) || w.ailing.holds()
+		if w == r.owner || !w.serving() || !p.sound(w) || !w.fits(r) || undesirable && !leaving {
 			return math.Inf(1)
-		case w.quarantined > 0 && !r.owner.draining():
-			return math.Inf(1)
-		case p.fill(w, r.weight()) >= hotFill:
-			return p.cost(w, r)
 		}
-		return p.cost(w, r) - bonus(w)
+		cost := p.cost(w, r) + penalty(w)
+		if r.large() && w.largeRooms() > 0 {
+			cost += penaltyLargeNeighbour
+		}
+		if r.seats() > smallRoom && !w.home() {
+			cost += penaltyAway
+		}
+		return cost
 	})
 }
 
 // handOver starts a planned move. Slowdown multiplies the time for which it keeps its destination busy.
 func (p *Placer) handOver(r *room, to *worker, why string, slowdown int) {
-	took := moveTime + time.Duration(r.Participants)*moveTimePerPerson
-	p.occupy(r.owner, took)
-	p.occupy(to, took*time.Duration(slowdown))
+	// Every shard may be moving a worker's rooms, so each takes only its share of the worker's pace.
+	took := handoffTime(r)
+	r.owner.pace.spend(p.now, took*time.Duration(r.owner.shards()))
+	to.pace.spend(p.now, took*time.Duration(slowdown*to.shards()))
+	p.pace.spend(p.now, took/shardParallelism)
 	p.move(r, to, logpb.Claim_CAUSE_DRAINED, why)
-}
-
-// occupy keeps a worker from further planned moves for a time. Every shard may
-// be moving rooms there, so each takes only its share of the worker's pace.
-func (p *Placer) occupy(w *worker, d time.Duration) {
-	// Time left over from the last tick is kept, or the tick would set the pace.
-	w.busyUntil = later(w.busyUntil, p.now.Add(-TickEvery)).Add(d * time.Duration(w.shards()))
 }

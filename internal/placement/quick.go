@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -23,19 +24,35 @@ type ration struct {
 	failedAt, preparedAt time.Time
 }
 
-// mayHurry reports whether a suspect may be failed as soon as it is overdue. If
-// workers on several hosts are silent, the cause may lie with the observers or the
+// objection says why a suspect may not be failed as soon as it is overdue, or is empty.
+// If workers on several hosts are silent, the cause may lie with the observers or the
 // network. If the others are short of room, a wrong verdict would overload them.
-func (p *Placer) mayHurry(suspect *worker) bool {
-	since := p.now.Sub(p.ration.failedAt)
-	if since < quickSpacing && (since > sameHostWindow || !sameHost(&suspect.Observation, &p.ration.lastFailed)) {
-		return false
-	}
+func (p *Placer) objection(suspect *worker) string {
 	elsewhere := func(w *worker) bool {
 		return w.failed == "" && w.observed && !w.exited() && w.suspected() && !sameHost(&w.Observation, &suspect.Observation)
 	}
-	return !p.evidence.guarded(p.now) && !slices.ContainsFunc(p.workers, elsewhere) &&
-		p.canCarry(func(w *worker) bool { return !w.suspected() })
+	switch since := p.now.Sub(p.ration.failedAt); {
+	case since < quickSpacing && (since > sameHostWindow || !sameHost(&suspect.Observation, &p.ration.lastFailed)):
+		return "another worker has just failed"
+	case p.evidence.guarded(p.now) || slices.ContainsFunc(p.workers, elsewhere):
+		return "several hosts are silent"
+	case !p.canCarry(1, func(w *worker) bool { return !w.suspected() }):
+		return "the other workers are short of room"
+	}
+	return ""
+}
+
+// whySlow explains a verdict that took longer than it can.
+func (p *Placer) whySlow(w *worker, finding Finding) string {
+	switch {
+	case finding != Silent:
+		return ""
+	case !w.Suspected:
+		return "no observer reported it"
+	case w.Patience > QuickAfter:
+		return cmp.Or(p.objection(w), "recent stalls or a recent start earned it "+w.Patience.String())
+	}
+	return p.objection(w)
 }
 
 func (w *worker) suspected() bool { return w.Suspected || w.doubted() }
@@ -48,7 +65,7 @@ func (p *Placer) prepare() {
 		if !w.Suspected {
 			w.prepared = false
 		}
-		if !w.Suspected || w.prepared || w.failed != "" || since < prepareSpacing && since > SuspectAfter || !p.mayHurry(w) {
+		if !w.Suspected || w.prepared || w.failed != "" || since < prepareSpacing && since > SuspectAfter || p.objection(w) != "" {
 			continue
 		}
 		if w.prepared = true; since >= prepareSpacing {

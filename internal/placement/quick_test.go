@@ -193,13 +193,19 @@ func TestALeaderThatStalledGivesNoQuickVerdictAtOnce(t *testing.T) {
 func TestTheWaitFollowsWhatAWorkerHasLatelyShown(t *testing.T) {
 	f := newWatchedFleet(t, 5, 1)
 	jittery := f.members[0]
-	for _, ms := range []int{50, 100, 200, 280} {
-		f.stall(jittery, time.Duration(ms)*time.Millisecond)
+	for _, ms := range []uint32{100, 200, 450} {
+		jittery.patienceMs = ms
+		f.run(WatchedHeartbeatEvery)
+		f.stall(jittery, milliseconds(ms)-2*TickEvery)
 	}
 	f.expectCalm()
-	f.run(stallMemory)
+	jittery.patienceMs = 60_000
+	f.run(WatchedHeartbeatEvery)
 	f.stop(jittery)
-	f.expectWithin(f.emptied(jittery), QuickAfter, QuickAfter+TickEvery)
+	f.expectWithin(f.emptied(jittery), MaxPatience, MaxPatience+TickEvery)
+	if f.verdicts[0].Slow == "" {
+		t.Error("the verdict does not say why it was slow")
+	}
 }
 
 func TestHeartbeatsThatHaveBeenUnevenLengthenTheWait(t *testing.T) {
@@ -218,21 +224,36 @@ func TestAWorkerThatHasShownNothingYetGetsTheWholeWait(t *testing.T) {
 	f.expectCalm()
 }
 
-func TestAStallThatEndedInAVerdictExcusesNoOther(t *testing.T) {
-	f := newWatchedFleet(t, 5, 1)
-	for range 3 {
-		f.stall(f.members[0], 90*time.Millisecond)
-		f.run(quickSpacing)
+func TestANodeThatIsSentFewHeartbeatsVotesSoonAfterAnotherDoubts(t *testing.T) {
+	start, beat := time.Unix(1e9, 0), &clusterpb.Heartbeat{Observers: 3, NextMs: 1000}
+	w := NewObserver(start)
+	w.Heard(start, 1, beat)
+	w.Heard(start, 2, beat)
+	for elapsed := time.Duration(0); elapsed < 900*time.Millisecond; elapsed += TickEvery {
+		now := start.Add(elapsed)
+		if elapsed >= 300*time.Millisecond {
+			w.Doubt(now, 1)
+			w.Doubt(now, 2)
+		}
+		if slices.Contains(w.Probe(now).Ping, 2) {
+			w.Heard(now, 2, beat)
+		}
+		var want []uint64
+		if elapsed >= 450*time.Millisecond {
+			want = []uint64{1}
+		}
+		if lost := Lost(w.Tick(now)); !slices.Equal(lost, want) {
+			t.Fatalf("after %v it has lost %v", elapsed, lost)
+		}
 	}
-	f.expectFindings(Silent, Recovered, Silent, Recovered, Silent, Recovered)
 }
 
 func TestStallsOnSeveralHostsLengthenEverybodysWait(t *testing.T) {
 	f := newWatchedFleet(t, 10, 1)
-	f.stall(f.members[0], 50*time.Millisecond)
-	f.stall(f.members[1], 50*time.Millisecond)
-	f.stall(f.members[2], 100*time.Millisecond)
-	f.expectCalm()
+	f.members[0].patienceMs, f.members[1].patienceMs = 200, 120
+	f.run(WatchedHeartbeatEvery)
+	f.stop(f.members[2])
+	f.expectWithin(f.emptied(f.members[2]), 120*time.Millisecond, 120*time.Millisecond+TickEvery)
 }
 
 func TestObserversAreInOtherZonesOrOnOtherHosts(t *testing.T) {

@@ -5,18 +5,45 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
 )
 
 const (
 	// reachReportLife is how long a gateway's report counts if it names no longer time.
 	reachReportLife = 400 * time.Millisecond
-	// fewestLostPeople keeps one household's bad network from failing a quiet worker.
-	fewestLostPeople = 3
+	// A room moves if most of its people cannot reach its worker, but never for one person's firewall.
+	fewestLostInRoom = 2
+	// If that does not help, the fault is likely to be on their side. The room waits
+	// firstRescueWait for its next try, and rescueBackoff times as long for each later one.
+	firstRescueWait, maxRescueWait = 2 * time.Second, 10 * time.Minute
+	rescueBackoff                  = 4
+	// Such rooms have no media to lose, so they may run rescueBurst ahead of the shard's pace.
+	rescueBurst = time.Second
 )
 
 type reachReport struct {
 	*clusterpb.ReachReport
 	expires time.Time
+}
+
+// reach is what gateways say of a worker.
+type reach struct {
+	reports map[string]reachReport
+	// changed means that the counts below are out of date.
+	changed bool
+	// lostIn counts, for each room of any shard, the people who cannot reach the worker. LostPeople is the sum.
+	lostIn     map[string]int
+	lostPeople int
+	// unlinked holds while half of the gateways have lost their links to it.
+	unlinked spell
+}
+
+// rescue is a room's history of moves for being out of reach.
+type rescue struct {
+	// avoids is the worker that it last left for that, at rescuedAt.
+	avoids     *worker
+	rescuedAt  time.Time
+	rescueWait time.Duration
 }
 
 // Sight records a gateway's view of a worker.
@@ -25,61 +52,87 @@ func (p *Placer) Sight(now time.Time, gateway string, report *clusterpb.ReachRep
 	if !found {
 		return
 	}
-	w := p.workers[i]
-	if w.reachReports == nil {
-		w.reachReports = map[string]reachReport{}
+	r := &p.workers[i].reach
+	if r.reports == nil {
+		r.reports = map[string]reachReport{}
 	}
-	life := max(time.Duration(report.GetValidMs())*time.Millisecond, reachReportLife)
-	w.reachReports[gateway] = reachReport{report, now.Add(life)}
+	r.reports[gateway], r.changed = reachReport{report, now.Add(max(milliseconds(report.GetValidMs()), reachReportLife))}, true
 }
 
 // SetGateways says how many gateways are connected.
 func (p *Placer) SetGateways(count int) { p.evidence.gateways = count }
 
-// assessReachability updates unlinkedSince, and reports whether the worker is within
-// reach of its clients and gateways.
-func (p *Placer) assessReachability(w *worker) bool {
-	var unlinked, clients, lost int
-	for gateway, report := range w.reachReports {
-		if p.now.After(report.expires) {
-			delete(w.reachReports, gateway)
-			continue
-		}
-		clients += int(report.GetClients())
-		lost += int(report.GetClientsLost())
-		if report.GetLinkLost() {
+// assess brings the counts up to date, and reports whether most gateways have long lost the worker.
+func (r *reach) assess(now time.Time, gateways int) (cutOff bool) {
+	unlinked := 0
+	for gateway, report := range r.reports {
+		if now.After(report.expires) {
+			delete(r.reports, gateway)
+			r.changed = true
+		} else if report.GetLinkLost() {
 			unlinked++
 		}
 	}
+	if r.changed {
+		r.countLost()
+	}
 	// Half is enough to confirm a silence, since the other half may have failed too.
-	if unlinked == 0 || 2*unlinked < p.evidence.gateways {
-		w.unlinkedSince = time.Time{}
-	} else if w.unlinkedSince.IsZero() {
-		w.unlinkedSince = p.now
-	}
-	if 2*unlinked > p.evidence.gateways && p.now.Sub(w.unlinkedSince) > cutOffAfter {
-		return false
-	}
-	// Gateways with nothing to report send no count, so the heartbeat gives the total.
-	majority := func(lost, clients int) bool {
-		return lost >= fewestLostPeople && 2*lost > max(clients, int(w.Heartbeat.GetParticipants()))
-	}
-	if !majority(lost, clients) {
-		return true
-	}
-	repeats := w.repeatedVotes()
-	return !majority(lost-repeats, clients-repeats)
+	r.unlinked.track(now, unlinked > 0 && 2*unlinked >= gateways)
+	return 2*unlinked > gateways && r.unlinked.lasted(now, cutOffAfter)
 }
 
-// repeatedVotes counts the votes against a worker that come from somebody who
-// has voted through another gateway too.
-func (w *worker) repeatedVotes() int {
-	var people []uint64
-	for _, report := range w.reachReports {
-		people = append(people, report.GetPeopleLost()...)
+// countLost gives each person one vote, through however many gateways.
+func (r *reach) countLost() {
+	people := map[string][]uint32{}
+	for _, report := range r.reports {
+		for _, room := range report.GetRooms() {
+			people[room.GetRoom()] = append(people[room.GetRoom()], room.GetLost()...)
+		}
 	}
-	slices.Sort(people)
-	return len(people) - len(slices.Compact(people))
+	r.changed, r.lostIn, r.lostPeople = false, make(map[string]int, len(people)), 0
+	for room, lost := range people {
+		slices.Sort(lost)
+		r.lostIn[room] = len(slices.Compact(lost))
+		r.lostPeople += r.lostIn[room]
+	}
+}
+
+// rescueRooms moves the rooms whose people cannot reach their worker, if possible to another zone or host.
+func (p *Placer) rescueRooms(from *worker) {
+	var stranded []*room
+	for name, lost := range from.lostIn {
+		r := from.rooms[name]
+		if r != nil && lost >= fewestLostInRoom && 2*lost > int(r.Participants) && !r.released && p.now.Sub(r.rescuedAt) >= r.rescueWait {
+			stranded = append(stranded, r)
+		}
+	}
+	slices.SortFunc(stranded, largestFirst)
+	for _, r := range stranded {
+		if !p.pace.idle(p.now.Add(rescueBurst)) {
+			return
+		}
+		to := p.destination(r, func(w *worker) float64 {
+			if w.near(from) {
+				return penaltyNear
+			}
+			return 0
+		})
+		if to == nil {
+			r.rescuedAt, r.rescueWait = p.now, max(r.rescueWait, stuckRetry)
+			continue
+		}
+		if p.now.Sub(r.rescuedAt) > 2*maxRescueWait {
+			r.rescueWait = 0
+		}
+		r.rescue = rescue{from, p.now, min(max(rescueBackoff*r.rescueWait, firstRescueWait), maxRescueWait)}
+		p.pace.spend(p.now, handoffTime(r)/shardParallelism)
+		p.move(r, to, logpb.Claim_CAUSE_DRAINED, WhyUnreachable)
+	}
+}
+
+// avoided reports whether a room's people lately could not reach a worker.
+func (p *Placer) avoided(w *worker, r *room) bool {
+	return w == r.avoids && p.now.Sub(r.rescuedAt) < maxRescueWait
 }
 
 // disqualified reports whether a worker says that clients cannot reach its media

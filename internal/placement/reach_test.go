@@ -9,52 +9,74 @@ import (
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
-func TestClientsCanFailAWorker(t *testing.T) {
+func TestAWorkerThatMostClientsCannotReachIsEmptiedAtOnceButNotFailed(t *testing.T) {
 	f := newFleet(t, 3)
 	f.populate(300, 10)
-	f.members[0].lostClients = 500
+	f.members[0].lost = inEveryRoom(5)
 	f.run(time.Second)
 	f.expectCalm()
-	f.members[0].lostClients = 600
-	f.emptied(f.members[0])
-	f.expectFindings(Unreachable)
+	f.members[0].lost = inEveryRoom(6)
+	f.run(sickPatience + TickEvery)
+	f.expectWithin(f.emptied(f.members[0]), 0, TickEvery)
 	// With no clients left to complain it looks well, and idle. That must not draw rooms back.
-	f.members[0].lostClients = 0
 	f.run(maxProbation)
-	if f.expectFindings(Unreachable, Recovered); f.roomsOn(f.members[0]) > 0 {
-		t.Error("it got rooms during its probation")
+	if f.expectFindings(); f.roomsOn(f.members[0]) > 0 || f.moves[0].Cause != logpb.Claim_CAUSE_DRAINED {
+		t.Errorf("it has %d rooms again, and the first move was %+v", f.roomsOn(f.members[0]), f.moves[0])
 	}
 }
 
-func TestClientsCannotFailTheFleet(t *testing.T) {
+func TestClientsThatReachNoWorkerMoveNothing(t *testing.T) {
 	for _, size := range []int{1, 2, 10} {
 		f := newFleet(t, size)
 		f.populate(size, 10)
 		for _, m := range f.members {
-			m.lostClients = 10
+			m.lost = inEveryRoom(10)
 		}
 		f.run(5 * time.Second)
 		f.expectCalm()
 	}
 }
 
-func TestAPersonHasOneVoteOverAllGateways(t *testing.T) {
-	f := newFleet(t, 3)
-	f.populate(3, 4)
-	report := func(gateway int, person uint64) {
-		f.Sight(f.time, fmt.Sprint(gateway), &clusterpb.ReachReport{Worker: 1, Clients: 1, ClientsLost: 1, PeopleLost: []uint64{person}, ValidMs: 5000})
+func TestAZoneThatClientsCannotReachIsEmptiedWithinASecond(t *testing.T) {
+	f := newFleet(t, 0)
+	for i := range 12 {
+		f.add(func(h *clusterpb.Hello) { h.Zone = fmt.Sprint(i / 4) })
 	}
-	for gateway := range 4 {
-		report(gateway, 7)
-	}
-	f.run(time.Second)
-	f.expectCalm()
-	report(4, 8)
-	f.run(time.Second)
-	f.expectCalm()
-	report(5, 9)
 	f.tick()
-	f.expectFindings(Unreachable)
+	f.populate(1800, 13)
+	for _, m := range f.members[:4] {
+		m.lost = inEveryRoom(13)
+	}
+	f.expectWithin(f.emptied(f.members[:4]...), 0, time.Second)
+}
+
+func TestOnePersonsFirewallMovesNothing(t *testing.T) {
+	f := newFleet(t, 3)
+	f.populate(3, 1)
+	f.members[0].lost = inEveryRoom(1)
+	f.run(5 * time.Second)
+	f.expectCalm()
+}
+
+func TestARoomThatCannotReachItsWorkerMovesAloneAndEverMoreRarely(t *testing.T) {
+	f := newFleet(t, 5)
+	f.populate(50, 10)
+	office := func(room string) int {
+		if room == "room-7" {
+			return 6
+		}
+		return 0
+	}
+	f.owners["room-7"].lost = office
+	if f.tick(); len(f.moves) != 1 || f.moves[0].Room != "room-7" {
+		t.Fatalf("moves: %+v", f.moves)
+	}
+	for _, m := range f.members {
+		m.lost = office
+	}
+	if f.run(2 * time.Minute); len(f.moves) != 4 {
+		t.Errorf("%d moves in two minutes", len(f.moves))
+	}
 }
 
 func TestARolloutHaltsAtTheFirstUnreachedWorker(t *testing.T) {
@@ -89,20 +111,4 @@ func TestARolloutOfUnreachedWorkersGivesItsRoomsBack(t *testing.T) {
 	// With nobody else left they are better than nothing, since some client may reach them.
 	f.kill(old)
 	f.expectWithin(f.emptied(old), 0, 2*TickEvery)
-}
-
-func TestAnImpairedWorkerIsDrainedUnlessManyAre(t *testing.T) {
-	f := newFleet(t, 5)
-	f.populate(500, 10)
-	for _, m := range f.members[:3] {
-		m.impaired = true
-	}
-	f.run(5 * time.Second)
-	f.expectCalm()
-	f.members[1].impaired, f.members[2].impaired = false, false
-	f.expectWithin(f.emptied(f.members[0]), 0, time.Second)
-	f.members[0].impaired = false
-	if f.run(maxProbation / 2); f.roomsOn(f.members[0]) > 0 || f.moves[0].Cause != logpb.Claim_CAUSE_DRAINED {
-		t.Errorf("it has %d rooms again, and the first move was %+v", f.roomsOn(f.members[0]), f.moves[0])
-	}
 }

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"slices"
+	"strconv"
 	"time"
 )
 
@@ -11,13 +12,13 @@ const observersEach = 3
 // Watches returns the observers of each worker that answers probes. They are the
 // workers that follow it in the order of ids, so one that comes or goes changes few
 // others'. Those in other zones go first, and then those on other hosts, since they
-// are the least likely to fail with it.
+// are the least likely to fail with it. Only the first shard chooses.
 func (w *Observer) Watches(now time.Time) map[uint64][]Target {
-	ring := slices.DeleteFunc(slices.Clone(w.watched), func(x *watched) bool { return x.Closed || !x.answers(now) })
+	ring := slices.DeleteFunc(slices.Clone(w.watched), func(x *watched) bool { return x.Closed || !x.answers(now) || x.Hello.GetShard() != 0 })
 	watches := make(map[uint64][]Target, len(ring))
 	for i, x := range ring {
 		var byCloseness [3][]Target
-		for step := 1; step < len(ring); step++ {
+		for step := 1; step < len(ring) && len(byCloseness[0]) < observersEach; step++ {
 			other := ring[(i+step)%len(ring)]
 			if c := x.closeness(other); len(byCloseness[c]) < observersEach {
 				byCloseness[c] = append(byCloseness[c], Target{other.ID, other.address})
@@ -40,7 +41,16 @@ func (x *watched) closeness(other *watched) int {
 	return 0
 }
 
-// sameHost takes a worker that names no host to have one of its own.
+// host takes a worker that names no host to have one of its own.
+func (o *Observation) host() string {
+	if host := o.Hello.GetHost(); host != "" {
+		return host
+	}
+	return o.process()
+}
+
+func (o *Observation) process() string { return strconv.FormatUint(o.ID, 16) }
+
 func sameHost(a, b *Observation) bool {
 	return a.ID == b.ID || a.Hello.GetHost() != "" && a.Hello.GetHost() == b.Hello.GetHost()
 }

@@ -127,3 +127,37 @@ func TestRoomsThatAllOpenAtOnceStayAtHome(t *testing.T) {
 		t.Errorf("%d of 1,200 rooms are away from home", away)
 	}
 }
+
+// Each worker is replaced half a second after it has drained, and a wave ends with its last replacement.
+func TestWavesOfAnUpgradeDoNotQueueForOneFreshWorker(t *testing.T) {
+	const workers, wave = 75, 25
+	t.Parallel()
+	s := newSharded(t, workers, 33, 60)
+	for i := range 9 {
+		s[i%len(s)].create(fmt.Sprint("all-hands-", i), 600, 600)
+	}
+	s.run(2 * restTime)
+	for first := 0; first < workers; first += wave {
+		began, returns := s[0].time, map[int]time.Time{}
+		for back := 0; back < wave; s.run(TickEvery) {
+			people, large := s[0].whole()
+			if slices.Max(large) > 1 || s[0].time.Sub(began) > 8*time.Second {
+				t.Fatalf("%v into a wave, %d workers are back, and one has %d large rooms", s[0].time.Sub(began), back, slices.Max(large))
+			}
+			for i := first; i < first+wave; i++ {
+				for _, f := range s {
+					if f.members[i].stopping = true; people[i] == 0 {
+						f.kill(f.members[i])
+					}
+				}
+				if people[i] == 0 && returns[i].IsZero() {
+					returns[i] = s[0].time.Add(500 * time.Millisecond)
+				} else if returns[i].Equal(s[0].time) {
+					s.add()
+					back++
+				}
+			}
+		}
+		t.Logf("a wave took %v; %d moves so far", s[0].time.Sub(began), len(s[0].moves)+len(s[1].moves)+len(s[2].moves))
+	}
+}

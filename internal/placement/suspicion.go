@@ -3,6 +3,7 @@ package placement
 import (
 	"net/netip"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -22,9 +23,6 @@ const (
 	// that probes get through, so that their going unanswered means something.
 	ProbeEvery = 2 * time.Second
 
-	// QuickAfter is the least silence for which a worker is failed.
-	QuickAfter = 70 * time.Millisecond
-
 	// A suspect is probed every urgentProbeEvery. It must leave urgentProbes in a row
 	// unanswered, which takes longer than its polling and a round trip within a region.
 	urgentProbeEvery = 5 * time.Millisecond
@@ -34,12 +32,6 @@ const (
 	// probeGrace is how long answers to probes excuse a silent link. The worker is
 	// alive, but its rooms cannot change.
 	probeGrace = time.Second
-
-	// A worker is given stallFactor times the longest stall that it has lately survived,
-	// and jitterFactor times the most by which its heartbeats have lately been late.
-	stallFactor, jitterFactor = 2, 3
-	// A worker that has run for less than newFor has yet to show either.
-	newFor = 5 * time.Second
 )
 
 // suspicion is what a node knows of a worker beyond its TCP heartbeats.
@@ -51,11 +43,8 @@ type suspicion struct {
 	probed, answered time.Time
 	// unanswered counts the urgent probes since the worker was last heard.
 	unanswered int
-	// suspectedSince is when the present silence began, or zero.
+	// suspectedSince is when the present silence began.
 	suspectedSince time.Time
-	// survived is the longest recent stall that ended before the worker was overdue,
-	// and shown the longest of any.
-	survived, shown RecentMax
 }
 
 type silence struct {
@@ -94,8 +83,8 @@ func (w *Observer) Reported(now time.Time, observer uint64, report *clusterpb.Si
 			x.silences = map[uint64]silence{}
 		}
 		x.silences[observer] = silence{
-			since: now.Add(-time.Duration(report.GetSilentMs()) * time.Millisecond), expires: now.Add(silenceLife),
-			jitter: time.Duration(report.GetJitterMs()) * time.Millisecond,
+			since: now.Add(-milliseconds(report.GetSilentMs())), expires: now.Add(silenceLife),
+			jitter: milliseconds(report.GetJitterMs()),
 		}
 	}
 }
@@ -112,22 +101,25 @@ func (w *Observer) Answered(id uint64, sent time.Time) {
 // a read of all the answers that are waiting.
 func (w *Observer) Probe(now time.Time) Probes {
 	// A node that is late itself gives no evidence: what it sent may not have left either.
-	late := now.Sub(w.probedAll) > 3*urgentProbeEvery
+	stalled := now.Sub(w.probedAll) > 3*urgentProbeEvery
 	w.probedAll = now
-	probes := Probes{Rest: RestEvery}
+	probes, habit := Probes{Rest: RestEvery}, sync.OnceValue(w.habit)
 	for _, x := range w.watched {
+		if x.wanted {
+			x.wanted, probes.Ping = false, append(probes.Ping, x.ID)
+		}
 		if !x.address.IsValid() || x.Closed {
 			continue
 		}
-		if late {
+		if stalled {
 			x.unanswered = 0
 		}
-		began := w.assess(now, x, &probes)
+		began := x.assess(now, habit, &probes)
 		every := ProbeEvery
-		switch linkSilence := now.Sub(x.heard); {
-		case x.Suspected && now.Sub(x.suspectedSince) < FailAfter:
+		switch late := now.Sub(x.due); {
+		case x.Suspected && now.Sub(x.suspectedSince) < MaxPatience:
 			every = urgentProbeEvery
-		case x.answers(now) && linkSilence > x.slack()+2*lateBy && linkSilence < probeGrace:
+		case x.answers(now) && late > 2*lateBy && late < probeGrace:
 			every = lateBy
 		}
 		if probes.Rest = min(probes.Rest, every); len(x.silences) > 0 {
@@ -144,30 +136,17 @@ func (w *Observer) Probe(now time.Time) Probes {
 }
 
 // assess follows one worker's silence from its start to its end, and reports whether it has just begun.
-func (w *Observer) assess(now time.Time, x *watched, probes *Probes) (began bool) {
+func (x *watched) assess(now time.Time, habit func() time.Duration, probes *Probes) (began bool) {
 	since := x.silentSince(now)
-	if !x.suspectedSince.IsZero() && x.lastSign().After(x.suspectedSince) {
-		length := now.Sub(x.suspectedSince)
-		if length < FailAfter {
-			x.shown.Note(now, length)
-		}
-		// A stall that was long enough for a verdict must not excuse the next one.
-		if length < w.patience(now, x) {
-			x.survived.Note(now, length)
-		}
-		x.suspectedSince = time.Time{}
-	}
 	if since.IsZero() || now.Sub(since) < SuspectAfter {
 		x.alive()
 		return false
 	}
 	if began = !x.Suspected; began {
-		x.Suspected, probes.Ping, probes.Alarm = true, append(probes.Ping, x.ID), true
-		if x.suspectedSince.IsZero() {
-			x.suspectedSince = since
-		}
+		x.Suspected, x.suspectedSince, x.Patience = true, since, x.patience(now, habit())
+		probes.Ping, probes.Alarm = append(probes.Ping, x.ID), true
 	}
-	if !x.Overdue && x.unanswered >= urgentProbes && now.Sub(since) >= w.patience(now, x) {
+	if !x.Overdue && x.unanswered >= urgentProbes && now.Sub(since) >= x.Patience {
 		x.Overdue, probes.Alarm = true, true
 	}
 	return began
@@ -192,27 +171,6 @@ func (x *watched) silentSince(now time.Time) time.Time {
 	return later(starts[needed-1], x.lastSign())
 }
 
-// patience is the silence after which a worker is overdue. Stalls on two hosts are
-// taken for the habit of the whole fleet's machines, and lengthen it for every worker.
-func (w *Observer) patience(now time.Time, x *watched) time.Duration {
-	if now.Sub(x.Started) < newFor {
-		return FailAfter
-	}
-	// Jitter that only one observer has seen is that observer's own.
-	jitter := FailAfter * time.Duration(min(len(x.silences), 1))
-	for _, s := range x.silences {
-		jitter = min(jitter, s.jitter)
-	}
-	worst := slices.MaxFunc(w.watched, func(a, b *watched) int { return int(a.shown.At(now) - b.shown.At(now)) })
-	longest := x.survived.At(now)
-	for _, other := range w.watched {
-		if !sameHost(&other.Observation, &worst.Observation) {
-			longest = max(longest, other.shown.At(now))
-		}
-	}
-	return min(max(stallFactor*longest, jitterFactor*jitter, QuickAfter), FailAfter)
-}
-
 // answers reports whether this node's probes lately got through to the worker.
 func (x *watched) answers(now time.Time) bool { return now.Sub(x.answered) < 3*ProbeEvery }
 
@@ -220,22 +178,15 @@ func (x *watched) lastSign() time.Time { return later(x.heard, x.answered) }
 
 func (x *watched) alive() { x.Suspected, x.Overdue, x.unanswered = false, false, 0 }
 
-// slack is how much rarer than usual a worker's TCP heartbeats are, because others watch it.
-func (x *watched) slack() time.Duration {
-	if x.Heartbeat.GetObservers() > 0 {
-		return WatchedHeartbeatEvery - HeartbeatEvery
-	}
-	return 0
-}
-
-// silence is how long a worker has been silent by all the evidence.
+// silence is how long a worker has been silent by all the evidence. What its
+// machine's stalls excuse beyond FailAfter is left out.
 func (x *watched) silence(now time.Time) time.Duration {
-	silence := now.Sub(x.heard) - x.slack()
-	if now.Sub(x.heard) < probeGrace {
+	silence := now.Sub(x.due)
+	if silence < probeGrace {
 		silence = min(silence, now.Sub(x.answered))
 	}
 	if x.Suspected {
 		silence = max(silence, now.Sub(x.suspectedSince))
 	}
-	return max(silence, 0)
+	return max(silence-max(x.ownPatience()-FailAfter, 0), 0)
 }

@@ -45,7 +45,7 @@ const (
 	Silent Finding = "silent"
 	// CutOff: it is still running, but has long been out of the leader's reach.
 	CutOff Finding = "cut_off"
-	// Unreachable: the store hears it, but most of its clients or gateways cannot.
+	// Unreachable: the store hears it, but most gateways cannot, or it says itself that clients cannot.
 	Unreachable Finding = "unreachable"
 	// Recovered: a failed worker is back, on probation.
 	Recovered Finding = "recovered"
@@ -56,7 +56,9 @@ type Verdict struct {
 	Worker  *logpb.Worker
 	Finding Finding
 	// Silence is how long ago the leader heard its last heartbeat.
-	Silence             time.Duration
+	Silence time.Duration
+	// Slow says why a silent worker got no quick verdict. It is empty if it did.
+	Slow                string
 	Observers           int
 	Rooms, Participants int
 }
@@ -69,10 +71,6 @@ type standing struct {
 	probation      time.Duration
 	trustedAt      time.Time
 	countedCrashes []countedCrash
-
-	reachReports map[string]reachReport
-	// unlinkedSince is when most gateways lost their links to it, or zero.
-	unlinkedSince time.Time
 }
 
 type suspicionReport struct {
@@ -133,9 +131,9 @@ func (p *Placer) judge(quorum int) {
 			continue
 		}
 		fleet++
-		if reachable := p.assessReachability(w); w.doubted() {
+		if cutOff := w.assess(p.now, p.evidence.gateways); w.doubted() {
 			doubted++
-		} else if !reachable {
+		} else if cutOff {
 			unreachable = append(unreachable, w)
 		}
 	}
@@ -143,7 +141,7 @@ func (p *Placer) judge(quorum int) {
 		p.evidence.guardUntil = p.now.Add(guardLinger)
 	}
 
-	spare := p.evidence.guarded(p.now) && p.evidence.gateways > 0 && p.canCarry(p.trusted)
+	spare := p.evidence.guarded(p.now) && p.evidence.gateways > 0 && p.canCarry(fullLoad, p.trusted)
 	for _, w := range p.workers {
 		if w.failed != "" {
 			p.reconsider(w)
@@ -157,7 +155,7 @@ func (p *Placer) judge(quorum int) {
 			p.fail(w, Unreachable)
 		}
 	}
-	// When clients lose many workers, or the only one, the fault is likelier
+	// When gateways lose many workers, or the only one, the fault is likelier
 	// to be on their side, and moving rooms would spread it.
 	if suspect := len(unreachable) + foundUnreachable; !mass(suspect, fleet+foundUnreachable) && len(unreachable) < fleet-doubted {
 		for _, w := range unreachable {
@@ -192,14 +190,14 @@ func (p *Placer) silence(w *worker, quorum int, spare bool) Finding {
 	switch {
 	case w.exited() || w.identity == nil:
 		return ""
-	case w.Overdue && !w.Closed && p.mayHurry(w):
+	case w.Overdue && !w.Closed && p.objection(w) == "":
 		return Silent
 	case !w.Lost():
 		return ""
 	}
 	silence := min(w.Silence, p.now.Sub(p.evidence.began))
 	switch agreed := p.votes(w) >= quorum; {
-	case p.evidence.guarded(p.now) && w.unlinkedSince.IsZero() && !p.replaced(w):
+	case p.evidence.guarded(p.now) && !w.unlinked.holds() && !p.replaced(w):
 		// Its calls go on but cannot change, which beats only overloading the rest.
 		if agreed && spare && silence > partitionAfter {
 			return CutOff
@@ -223,22 +221,6 @@ func (p *Placer) replaced(lost *worker) bool {
 	})
 }
 
-// canCarry reports whether the live workers that pass a test have the seats
-// and the forwarding capacity for the whole fleet's rooms.
-func (p *Placer) canCarry(sound func(*worker) bool) bool {
-	var taken, seats int
-	var load, limit float64
-	for _, w := range p.workers {
-		if w.failed == "" {
-			taken, load = taken+w.taken(), load+w.load
-		}
-		if w.alive() && !w.draining() && sound(w) {
-			seats, limit = seats+w.capacity(), limit+maxLoad
-		}
-	}
-	return seats > 0 && taken <= seats && load <= limit
-}
-
 func (p *Placer) votes(w *worker) (votes int) {
 	if w.Lost() {
 		votes++
@@ -258,7 +240,7 @@ func (p *Placer) fail(w *worker, finding Finding) {
 		w.probation = 0
 	}
 	w.probation = min(max(2*w.probation, firstProbation), maxProbation)
-	w.failed, w.failedAt, w.reachReports, w.unlinkedSince = finding, p.now, nil, time.Time{}
+	w.failed, w.failedAt, w.reach = finding, p.now, reach{}
 	for _, r := range w.rooms {
 		p.unassigned[r] = struct{}{}
 	}
@@ -287,5 +269,5 @@ func (p *Placer) reconsider(w *worker) {
 }
 
 func (p *Placer) record(w *worker, finding Finding) {
-	p.plan.Verdicts = append(p.plan.Verdicts, Verdict{w.identity, finding, w.Silence, p.votes(w), len(w.rooms), w.participants})
+	p.plan.Verdicts = append(p.plan.Verdicts, Verdict{w.identity, finding, w.Silence, p.whySlow(w, finding), p.votes(w), len(w.rooms), w.participants})
 }

@@ -80,7 +80,7 @@ func signal(c chan<- struct{}) {
 // reportSuspicions keeps the observer ticking, whatever the replica waits for, and tells
 // the other nodes which workers it has lost. Whichever leads next then knows already.
 func (n *node) reportSuspicions(ctx context.Context) {
-	var told []uint64
+	told := &clusterpb.SuspicionReport{}
 	var toldAt time.Time
 	for rest := time.NewTimer(0); ; {
 		select {
@@ -91,12 +91,13 @@ func (n *node) reportSuspicions(ctx context.Context) {
 		}
 		view := n.observer.view()
 		rest.Reset(placement.Rest(view))
-		now, lost := time.Now(), placement.Lost(view)
-		if slices.Equal(lost, told) && (len(lost) == 0 || now.Sub(toldAt) < placement.TestifyEvery) {
+		now, lost, doubted := time.Now(), placement.Lost(view), placement.Doubted(view)
+		same := slices.Equal(lost, told.GetLost()) && slices.Equal(doubted, told.GetDoubted())
+		if same && (len(lost)+len(doubted) == 0 || now.Sub(toldAt) < placement.TestifyEvery) {
 			continue
 		}
-		told, toldAt = lost, now
-		n.siblings.send(&clusterpb.SuspicionReport{TimeUs: n.clock.at(now), Lost: lost})
+		told, toldAt = &clusterpb.SuspicionReport{TimeUs: n.clock.at(now), Lost: lost, Doubted: doubted}, now
+		n.siblings.send(told)
 	}
 }
 
@@ -105,6 +106,10 @@ func (w *observer) reported(node string, report *clusterpb.SuspicionReport) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.reports[node] = report
+	for _, id := range report.GetDoubted() {
+		w.w.Doubt(time.Now(), id)
+		signal(w.silenceReported)
+	}
 	signal(w.alarm)
 }
 

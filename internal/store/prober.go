@@ -13,8 +13,8 @@ import (
 
 var ping = &clusterpb.FromStore{Kind: &clusterpb.FromStore_Ping{Ping: &clusterpb.Ping{}}}
 
-// probe asks workers over UDP whether they are running, until ctx ends. While this
-// node leads, it also asks suspects on their links, and tells workers whom to be watched by.
+// probe asks workers over UDP whether they are running, and suspects on their links too,
+// until ctx ends. The first shard's leader also tells workers whom to be watched by.
 func (n *node) probe(ctx context.Context, prober *liveness.Prober) {
 	var nextWatches time.Time
 	for rest := time.NewTimer(0); ; {
@@ -27,11 +27,8 @@ func (n *node) probe(ctx context.Context, prober *liveness.Prober) {
 		now := time.Now()
 		probes := n.observer.probe(now, prober)
 		rest.Reset(probes.Rest)
-		if n.links.standing.leader() != n.cfg.Member.Name {
-			continue
-		}
 		messages := map[uint64]*clusterpb.FromStore{}
-		if now.After(nextWatches) {
+		if now.After(nextWatches) && n.links.standing.leader() == n.cfg.Member.Name {
 			nextWatches, messages = now.Add(placement.ProbeEvery/2), n.observer.watches(now)
 		}
 		for _, id := range probes.Ping {

@@ -28,6 +28,8 @@ type census struct {
 	reached atomic.Int64
 	// inUse is when a room last had a session, media or a relay, on the worker's clock.
 	inUse atomic.Int64
+	// fullUntil is until when the worker refuses joins, on its clock.
+	fullUntil atomic.Int64
 	// unreachableAt is one more than what reached was when the worker was found unreachable, or 0.
 	unreachableAt atomic.Int64
 }

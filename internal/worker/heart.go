@@ -11,6 +11,7 @@ import (
 	"github.com/lanternwork/lantern/internal/ops"
 	"github.com/lanternwork/lantern/internal/placement"
 	"github.com/lanternwork/lantern/internal/shards"
+	"github.com/lanternwork/lantern/internal/usage"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
@@ -31,6 +32,7 @@ type heart struct {
 	worker   *worker
 	capacity uint32
 	agent    *liveness.Agent
+	load     loadMeter
 	// pinged has a value if the store wants a heartbeat at once.
 	pinged chan struct{}
 	// These are when the worker last had any, or was not stopping.
@@ -43,6 +45,7 @@ func (h *heart) run(stores *shards.Set) {
 	ticker := time.NewTicker(heartbeatInterval)
 	defer ticker.Stop()
 	w := h.worker
+	h.load.cpu.Limit = usage.Cores()
 	var sent *clusterpb.Heartbeat
 	for skipped := time.Duration(0); ; {
 		select {
@@ -54,7 +57,7 @@ func (h *heart) run(stores *shards.Set) {
 		if drained {
 			return
 		}
-		beat.Observers = uint32(len(h.agent.Observers()))
+		h.measure(beat)
 		w.expire()
 		observeLoad(beat)
 		if skipped += heartbeatInterval; w.plane.Progressing() {
@@ -68,10 +71,19 @@ func (h *heart) run(stores *shards.Set) {
 	}
 }
 
+// measure adds what comes from the machine and the network.
+func (h *heart) measure(beat *clusterpb.Heartbeat) {
+	load, steadiness := h.worker.plane.Load(), h.agent.Steadiness()
+	beat.Participants, beat.Load = uint32(load.People), h.load.read(time.Now(), load)
+	beat.PatienceMs, beat.Stutters, beat.Stolen = uint32(steadiness.Patience.Milliseconds()), steadiness.Stutters, steadiness.Stolen
+	beat.Observers = uint32(len(h.agent.Observers()))
+}
+
 // urgent reports whether a heartbeat must go now. While other workers watch this one, most can be skipped.
 func urgent(last, beat *clusterpb.Heartbeat) bool {
 	return beat.Observers == 0 || beat.Observers != last.GetObservers() ||
-		beat.Stopping != last.GetStopping() || beat.Impaired != last.GetImpaired()
+		beat.Stopping != last.GetStopping() || beat.Impaired != last.GetImpaired() ||
+		beat.Stutters != last.GetStutters() || beat.PatienceMs > last.GetPatienceMs()
 }
 
 // fromStore takes the store's messages about liveness, and passes the others on.
@@ -79,10 +91,13 @@ func (h *heart) fromStore(shard int, m *clusterpb.FromStore) {
 	switch {
 	case m.GetPing() != nil:
 		actor.Signal(h.pinged)
-	case m.GetWatch() == nil:
+	case m.GetWatch() == nil && m.GetFull() == nil:
 		h.worker.fromStore(shard, m)
-	case shard == 0: // Shards may choose differently, and the observers should not change with each.
+	case shard != 0: // Every shard sees the same fleet, and one opinion is steadier than several.
+	case m.GetWatch() != nil:
 		h.agent.Watch(m.GetWatch())
+	default:
+		h.worker.census.fullUntil.Store(int64(h.worker.now() + time.Duration(m.GetFull().GetValidMs())*time.Millisecond))
 	}
 }
 
@@ -98,8 +113,6 @@ func (h *heart) next() (beat *clusterpb.Heartbeat, drained bool) {
 	if h.hadCalls = max(h.hadCalls, time.Duration(w.census.inUse.Load())); !beat.Stopping {
 		h.hadCalls = now
 	}
-	load := w.plane.Load()
-	beat.Participants, beat.Load = uint32(load.People), load.Busy
 	return beat, now-h.hadRooms > stopLinger || now-h.hadMeetings > endedLinger || now-h.hadCalls > unusedLinger
 }
 

@@ -78,7 +78,7 @@ func (x Release_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Release_Reason.Descriptor instead.
 func (Release_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{23, 0}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{21, 0}
 }
 
 type Reply_Failure int32
@@ -131,7 +131,7 @@ func (x Reply_Failure) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Reply_Failure.Descriptor instead.
 func (Reply_Failure) EnumDescriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{31, 0}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{29, 0}
 }
 
 type ToStore struct {
@@ -517,6 +517,8 @@ type FromStore struct {
 	//	*FromStore_History
 	//	*FromStore_Watch
 	//	*FromStore_Ping
+	//	*FromStore_Failed
+	//	*FromStore_Full
 	Kind isFromStore_Kind `protobuf_oneof:"kind"`
 	// With a keepalive.
 	Node *NodeState `protobuf:"bytes,11,opt,name=node,proto3" json:"node,omitempty"`
@@ -680,6 +682,24 @@ func (x *FromStore) GetPing() *Ping {
 	return nil
 }
 
+func (x *FromStore) GetFailed() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*FromStore_Failed); ok {
+			return x.Failed
+		}
+	}
+	return 0
+}
+
+func (x *FromStore) GetFull() *Full {
+	if x != nil {
+		if x, ok := x.Kind.(*FromStore_Full); ok {
+			return x.Full
+		}
+	}
+	return nil
+}
+
 func (x *FromStore) GetNode() *NodeState {
 	if x != nil {
 		return x.Node
@@ -751,6 +771,15 @@ type FromStore_Ping struct {
 	Ping *Ping `protobuf:"bytes,21,opt,name=ping,proto3,oneof"`
 }
 
+type FromStore_Failed struct {
+	// To workers: this worker has been failed, so no handoff state will come from it.
+	Failed uint64 `protobuf:"fixed64,30,opt,name=failed,proto3,oneof"`
+}
+
+type FromStore_Full struct {
+	Full *Full `protobuf:"bytes,31,opt,name=full,proto3,oneof"`
+}
+
 func (*FromStore_LeaderHeartbeat) isFromStore_Kind() {}
 
 func (*FromStore_Assign) isFromStore_Kind() {}
@@ -776,6 +805,10 @@ func (*FromStore_History) isFromStore_Kind() {}
 func (*FromStore_Watch) isFromStore_Kind() {}
 
 func (*FromStore_Ping) isFromStore_Kind() {}
+
+func (*FromStore_Failed) isFromStore_Kind() {}
+
+func (*FromStore_Full) isFromStore_Kind() {}
 
 // NodeState is what any node, leader or not, knows of its shard. It does not wait
 // for commits, so it tells a slow shard from one that has no quorum.
@@ -1090,215 +1123,6 @@ func (x *Hello) GetPort() uint32 {
 	return 0
 }
 
-// Heartbeat is sent while the forwarding loops make progress: every 25 ms, or every
-// 150 ms by a worker that has observers.
-type Heartbeat struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The worker was told to stop, and exits once it has no rooms.
-	Stopping bool `protobuf:"varint,1,opt,name=stopping,proto3" json:"stopping,omitempty"`
-	// Over all shards.
-	Participants uint32 `protobuf:"varint,2,opt,name=participants,proto3" json:"participants,omitempty"`
-	Rooms        uint32 `protobuf:"varint,3,opt,name=rooms,proto3" json:"rooms,omitempty"`
-	// The share of its forwarding capacity in use, from 0 to 1.
-	Load float32 `protobuf:"fixed32,4,opt,name=load,proto3" json:"load,omitempty"`
-	// The most participants that it takes.
-	Capacity uint32 `protobuf:"varint,5,opt,name=capacity,proto3" json:"capacity,omitempty"`
-	// Most of the people who were moved here cannot reach this worker's media address.
-	Unreached bool `protobuf:"varint,6,opt,name=unreached,proto3" json:"unreached,omitempty"`
-	// How many of its rooms, over all shards, have at least placement.LargeRoom people.
-	LargeRooms uint32 `protobuf:"varint,7,opt,name=large_rooms,json=largeRooms,proto3" json:"large_rooms,omitempty"`
-	// How many workers get its UDP heartbeats.
-	Observers uint32 `protobuf:"varint,10,opt,name=observers,proto3" json:"observers,omitempty"`
-	// Most of its clients have lately suffered loss or queues together, so its own link is the likely cause.
-	Impaired      bool `protobuf:"varint,11,opt,name=impaired,proto3" json:"impaired,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Heartbeat) Reset() {
-	*x = Heartbeat{}
-	mi := &file_clusterpb_store_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Heartbeat) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Heartbeat) ProtoMessage() {}
-
-func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
-func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *Heartbeat) GetStopping() bool {
-	if x != nil {
-		return x.Stopping
-	}
-	return false
-}
-
-func (x *Heartbeat) GetParticipants() uint32 {
-	if x != nil {
-		return x.Participants
-	}
-	return 0
-}
-
-func (x *Heartbeat) GetRooms() uint32 {
-	if x != nil {
-		return x.Rooms
-	}
-	return 0
-}
-
-func (x *Heartbeat) GetLoad() float32 {
-	if x != nil {
-		return x.Load
-	}
-	return 0
-}
-
-func (x *Heartbeat) GetCapacity() uint32 {
-	if x != nil {
-		return x.Capacity
-	}
-	return 0
-}
-
-func (x *Heartbeat) GetUnreached() bool {
-	if x != nil {
-		return x.Unreached
-	}
-	return false
-}
-
-func (x *Heartbeat) GetLargeRooms() uint32 {
-	if x != nil {
-		return x.LargeRooms
-	}
-	return 0
-}
-
-func (x *Heartbeat) GetObservers() uint32 {
-	if x != nil {
-		return x.Observers
-	}
-	return 0
-}
-
-func (x *Heartbeat) GetImpaired() bool {
-	if x != nil {
-		return x.Impaired
-	}
-	return false
-}
-
-// ReachReport is a gateway's view of one worker. It is repeated while anything
-// is wrong, and lapses when it is not.
-type ReachReport struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Worker uint64                 `protobuf:"fixed64,1,opt,name=worker,proto3" json:"worker,omitempty"`
-	// The gateway's own link to the worker is closed or silent.
-	LinkLost bool   `protobuf:"varint,2,opt,name=link_lost,json=linkLost,proto3" json:"link_lost,omitempty"`
-	Clients  uint32 `protobuf:"varint,3,opt,name=clients,proto3" json:"clients,omitempty"`
-	// How many of those cannot reach the worker over UDP.
-	ClientsLost uint32 `protobuf:"varint,4,opt,name=clients_lost,json=clientsLost,proto3" json:"clients_lost,omitempty"`
-	// A hash of the room and participant for each of those, so that a person counts
-	// once, on however many connections and gateways.
-	PeopleLost []uint64 `protobuf:"fixed64,5,rep,packed,name=people_lost,json=peopleLost,proto3" json:"people_lost,omitempty"`
-	// How long the report counts if it is not repeated; 400 ms if 0.
-	ValidMs       uint32 `protobuf:"varint,6,opt,name=valid_ms,json=validMs,proto3" json:"valid_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ReachReport) Reset() {
-	*x = ReachReport{}
-	mi := &file_clusterpb_store_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ReachReport) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ReachReport) ProtoMessage() {}
-
-func (x *ReachReport) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ReachReport.ProtoReflect.Descriptor instead.
-func (*ReachReport) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *ReachReport) GetWorker() uint64 {
-	if x != nil {
-		return x.Worker
-	}
-	return 0
-}
-
-func (x *ReachReport) GetLinkLost() bool {
-	if x != nil {
-		return x.LinkLost
-	}
-	return false
-}
-
-func (x *ReachReport) GetClients() uint32 {
-	if x != nil {
-		return x.Clients
-	}
-	return 0
-}
-
-func (x *ReachReport) GetClientsLost() uint32 {
-	if x != nil {
-		return x.ClientsLost
-	}
-	return 0
-}
-
-func (x *ReachReport) GetPeopleLost() []uint64 {
-	if x != nil {
-		return x.PeopleLost
-	}
-	return nil
-}
-
-func (x *ReachReport) GetValidMs() uint32 {
-	if x != nil {
-		return x.ValidMs
-	}
-	return 0
-}
-
 // LeaderHeartbeat comes from the leader about every 100 ms, each after a fenced commit,
 // and at once on a new term or link.
 type LeaderHeartbeat struct {
@@ -1320,7 +1144,7 @@ type LeaderHeartbeat struct {
 
 func (x *LeaderHeartbeat) Reset() {
 	*x = LeaderHeartbeat{}
-	mi := &file_clusterpb_store_proto_msgTypes[7]
+	mi := &file_clusterpb_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1332,7 +1156,7 @@ func (x *LeaderHeartbeat) String() string {
 func (*LeaderHeartbeat) ProtoMessage() {}
 
 func (x *LeaderHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[7]
+	mi := &file_clusterpb_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1345,7 +1169,7 @@ func (x *LeaderHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderHeartbeat.ProtoReflect.Descriptor instead.
 func (*LeaderHeartbeat) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{7}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LeaderHeartbeat) GetTerm() uint64 {
@@ -1397,7 +1221,7 @@ type Sync struct {
 
 func (x *Sync) Reset() {
 	*x = Sync{}
-	mi := &file_clusterpb_store_proto_msgTypes[8]
+	mi := &file_clusterpb_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1409,7 +1233,7 @@ func (x *Sync) String() string {
 func (*Sync) ProtoMessage() {}
 
 func (x *Sync) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[8]
+	mi := &file_clusterpb_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1422,7 +1246,7 @@ func (x *Sync) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sync.ProtoReflect.Descriptor instead.
 func (*Sync) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{8}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Sync) GetHoldings() []*Holding {
@@ -1452,7 +1276,7 @@ type DirectoryCursor struct {
 
 func (x *DirectoryCursor) Reset() {
 	*x = DirectoryCursor{}
-	mi := &file_clusterpb_store_proto_msgTypes[9]
+	mi := &file_clusterpb_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1464,7 +1288,7 @@ func (x *DirectoryCursor) String() string {
 func (*DirectoryCursor) ProtoMessage() {}
 
 func (x *DirectoryCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[9]
+	mi := &file_clusterpb_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1477,7 +1301,7 @@ func (x *DirectoryCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryCursor.ProtoReflect.Descriptor instead.
 func (*DirectoryCursor) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{9}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DirectoryCursor) GetEra() uint32 {
@@ -1513,7 +1337,7 @@ type Holding struct {
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_clusterpb_store_proto_msgTypes[10]
+	mi := &file_clusterpb_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1525,7 +1349,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[10]
+	mi := &file_clusterpb_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1538,7 +1362,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{10}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Holding) GetRoom() string {
@@ -1570,7 +1394,7 @@ type Synced struct {
 
 func (x *Synced) Reset() {
 	*x = Synced{}
-	mi := &file_clusterpb_store_proto_msgTypes[11]
+	mi := &file_clusterpb_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1582,7 +1406,7 @@ func (x *Synced) String() string {
 func (*Synced) ProtoMessage() {}
 
 func (x *Synced) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[11]
+	mi := &file_clusterpb_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1595,7 +1419,7 @@ func (x *Synced) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Synced.ProtoReflect.Descriptor instead.
 func (*Synced) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{11}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{9}
 }
 
 // Assign tells a worker to run a room, under log.claim.
@@ -1620,7 +1444,7 @@ type Assign struct {
 
 func (x *Assign) Reset() {
 	*x = Assign{}
-	mi := &file_clusterpb_store_proto_msgTypes[12]
+	mi := &file_clusterpb_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1632,7 +1456,7 @@ func (x *Assign) String() string {
 func (*Assign) ProtoMessage() {}
 
 func (x *Assign) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[12]
+	mi := &file_clusterpb_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1645,7 +1469,7 @@ func (x *Assign) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assign.ProtoReflect.Descriptor instead.
 func (*Assign) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{12}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Assign) GetLog() *logpb.Log {
@@ -1702,7 +1526,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_clusterpb_store_proto_msgTypes[13]
+	mi := &file_clusterpb_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1714,7 +1538,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[13]
+	mi := &file_clusterpb_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1727,7 +1551,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{13}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Prepare) GetLog() *logpb.Log {
@@ -1770,7 +1594,7 @@ type Reload struct {
 
 func (x *Reload) Reset() {
 	*x = Reload{}
-	mi := &file_clusterpb_store_proto_msgTypes[14]
+	mi := &file_clusterpb_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1782,7 +1606,7 @@ func (x *Reload) String() string {
 func (*Reload) ProtoMessage() {}
 
 func (x *Reload) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[14]
+	mi := &file_clusterpb_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1795,7 +1619,7 @@ func (x *Reload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reload.ProtoReflect.Descriptor instead.
 func (*Reload) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{14}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Reload) GetRoom() string {
@@ -1825,7 +1649,7 @@ type ReadHistory struct {
 
 func (x *ReadHistory) Reset() {
 	*x = ReadHistory{}
-	mi := &file_clusterpb_store_proto_msgTypes[15]
+	mi := &file_clusterpb_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1837,7 +1661,7 @@ func (x *ReadHistory) String() string {
 func (*ReadHistory) ProtoMessage() {}
 
 func (x *ReadHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[15]
+	mi := &file_clusterpb_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1850,7 +1674,7 @@ func (x *ReadHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadHistory.ProtoReflect.Descriptor instead.
 func (*ReadHistory) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{15}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadHistory) GetRoom() string {
@@ -1891,7 +1715,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_clusterpb_store_proto_msgTypes[16]
+	mi := &file_clusterpb_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1903,7 +1727,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[16]
+	mi := &file_clusterpb_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1916,7 +1740,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{16}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *History) GetRoom() string {
@@ -1967,7 +1791,7 @@ type Prepared struct {
 
 func (x *Prepared) Reset() {
 	*x = Prepared{}
-	mi := &file_clusterpb_store_proto_msgTypes[17]
+	mi := &file_clusterpb_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1979,7 +1803,7 @@ func (x *Prepared) String() string {
 func (*Prepared) ProtoMessage() {}
 
 func (x *Prepared) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[17]
+	mi := &file_clusterpb_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1992,7 +1816,7 @@ func (x *Prepared) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepared.ProtoReflect.Descriptor instead.
 func (*Prepared) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{17}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Prepared) GetRoom() string {
@@ -2032,7 +1856,7 @@ type Revoke struct {
 
 func (x *Revoke) Reset() {
 	*x = Revoke{}
-	mi := &file_clusterpb_store_proto_msgTypes[18]
+	mi := &file_clusterpb_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2044,7 +1868,7 @@ func (x *Revoke) String() string {
 func (*Revoke) ProtoMessage() {}
 
 func (x *Revoke) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[18]
+	mi := &file_clusterpb_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2057,7 +1881,7 @@ func (x *Revoke) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revoke.ProtoReflect.Descriptor instead.
 func (*Revoke) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{18}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Revoke) GetRoom() string {
@@ -2108,7 +1932,7 @@ type Append struct {
 
 func (x *Append) Reset() {
 	*x = Append{}
-	mi := &file_clusterpb_store_proto_msgTypes[19]
+	mi := &file_clusterpb_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2120,7 +1944,7 @@ func (x *Append) String() string {
 func (*Append) ProtoMessage() {}
 
 func (x *Append) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[19]
+	mi := &file_clusterpb_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2133,7 +1957,7 @@ func (x *Append) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Append.ProtoReflect.Descriptor instead.
 func (*Append) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{19}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Append) GetRoom() string {
@@ -2194,7 +2018,7 @@ type Acks struct {
 
 func (x *Acks) Reset() {
 	*x = Acks{}
-	mi := &file_clusterpb_store_proto_msgTypes[20]
+	mi := &file_clusterpb_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2206,7 +2030,7 @@ func (x *Acks) String() string {
 func (*Acks) ProtoMessage() {}
 
 func (x *Acks) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[20]
+	mi := &file_clusterpb_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2219,7 +2043,7 @@ func (x *Acks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acks.ProtoReflect.Descriptor instead.
 func (*Acks) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{20}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Acks) GetAcks() []*Ack {
@@ -2241,7 +2065,7 @@ type Ack struct {
 
 func (x *Ack) Reset() {
 	*x = Ack{}
-	mi := &file_clusterpb_store_proto_msgTypes[21]
+	mi := &file_clusterpb_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2253,7 +2077,7 @@ func (x *Ack) String() string {
 func (*Ack) ProtoMessage() {}
 
 func (x *Ack) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[21]
+	mi := &file_clusterpb_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2266,7 +2090,7 @@ func (x *Ack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ack.ProtoReflect.Descriptor instead.
 func (*Ack) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{21}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Ack) GetRoom() string {
@@ -2305,7 +2129,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_clusterpb_store_proto_msgTypes[22]
+	mi := &file_clusterpb_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2317,7 +2141,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[22]
+	mi := &file_clusterpb_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2330,7 +2154,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{22}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Snapshot) GetRoom() string {
@@ -2380,7 +2204,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_clusterpb_store_proto_msgTypes[23]
+	mi := &file_clusterpb_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2392,7 +2216,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[23]
+	mi := &file_clusterpb_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2405,7 +2229,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{23}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Release) GetRoom() string {
@@ -2458,7 +2282,7 @@ type Directory struct {
 
 func (x *Directory) Reset() {
 	*x = Directory{}
-	mi := &file_clusterpb_store_proto_msgTypes[24]
+	mi := &file_clusterpb_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2470,7 +2294,7 @@ func (x *Directory) String() string {
 func (*Directory) ProtoMessage() {}
 
 func (x *Directory) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[24]
+	mi := &file_clusterpb_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2483,7 +2307,7 @@ func (x *Directory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directory.ProtoReflect.Descriptor instead.
 func (*Directory) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{24}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Directory) GetWhole() bool {
@@ -2576,7 +2400,7 @@ type Ownership struct {
 
 func (x *Ownership) Reset() {
 	*x = Ownership{}
-	mi := &file_clusterpb_store_proto_msgTypes[25]
+	mi := &file_clusterpb_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2588,7 +2412,7 @@ func (x *Ownership) String() string {
 func (*Ownership) ProtoMessage() {}
 
 func (x *Ownership) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[25]
+	mi := &file_clusterpb_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2601,7 +2425,7 @@ func (x *Ownership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ownership.ProtoReflect.Descriptor instead.
 func (*Ownership) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{25}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Ownership) GetRoom() string {
@@ -2638,7 +2462,7 @@ type Locate struct {
 
 func (x *Locate) Reset() {
 	*x = Locate{}
-	mi := &file_clusterpb_store_proto_msgTypes[26]
+	mi := &file_clusterpb_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2650,7 +2474,7 @@ func (x *Locate) String() string {
 func (*Locate) ProtoMessage() {}
 
 func (x *Locate) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[26]
+	mi := &file_clusterpb_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2663,7 +2487,7 @@ func (x *Locate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locate.ProtoReflect.Descriptor instead.
 func (*Locate) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{26}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Locate) GetRoom() string {
@@ -2702,7 +2526,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_clusterpb_store_proto_msgTypes[27]
+	mi := &file_clusterpb_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2714,7 +2538,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[27]
+	mi := &file_clusterpb_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2727,7 +2551,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{27}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Read) GetRoom() string {
@@ -2768,7 +2592,7 @@ type Inspect struct {
 
 func (x *Inspect) Reset() {
 	*x = Inspect{}
-	mi := &file_clusterpb_store_proto_msgTypes[28]
+	mi := &file_clusterpb_store_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2780,7 +2604,7 @@ func (x *Inspect) String() string {
 func (*Inspect) ProtoMessage() {}
 
 func (x *Inspect) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[28]
+	mi := &file_clusterpb_store_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2793,7 +2617,7 @@ func (x *Inspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspect.ProtoReflect.Descriptor instead.
 func (*Inspect) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{28}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Inspect) GetWithRooms() bool {
@@ -2814,7 +2638,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_clusterpb_store_proto_msgTypes[29]
+	mi := &file_clusterpb_store_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2826,7 +2650,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[29]
+	mi := &file_clusterpb_store_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2839,7 +2663,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{29}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Drain) GetWorker() uint64 {
@@ -2864,7 +2688,7 @@ type Cancel struct {
 
 func (x *Cancel) Reset() {
 	*x = Cancel{}
-	mi := &file_clusterpb_store_proto_msgTypes[30]
+	mi := &file_clusterpb_store_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2876,7 +2700,7 @@ func (x *Cancel) String() string {
 func (*Cancel) ProtoMessage() {}
 
 func (x *Cancel) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[30]
+	mi := &file_clusterpb_store_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2889,7 +2713,7 @@ func (x *Cancel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cancel.ProtoReflect.Descriptor instead.
 func (*Cancel) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{30}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{28}
 }
 
 // Reply answers a call, after a fenced commit that began after the call came.
@@ -2916,7 +2740,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_clusterpb_store_proto_msgTypes[31]
+	mi := &file_clusterpb_store_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2928,7 +2752,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[31]
+	mi := &file_clusterpb_store_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2941,7 +2765,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{31}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Reply) GetCall() uint64 {
@@ -3014,7 +2838,7 @@ type ReplyPart struct {
 
 func (x *ReplyPart) Reset() {
 	*x = ReplyPart{}
-	mi := &file_clusterpb_store_proto_msgTypes[32]
+	mi := &file_clusterpb_store_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3026,7 +2850,7 @@ func (x *ReplyPart) String() string {
 func (*ReplyPart) ProtoMessage() {}
 
 func (x *ReplyPart) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[32]
+	mi := &file_clusterpb_store_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3039,7 +2863,7 @@ func (x *ReplyPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplyPart.ProtoReflect.Descriptor instead.
 func (*ReplyPart) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{32}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ReplyPart) GetCall() uint64 {
@@ -3084,7 +2908,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_clusterpb_store_proto_msgTypes[33]
+	mi := &file_clusterpb_store_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3096,7 +2920,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[33]
+	mi := &file_clusterpb_store_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3109,7 +2933,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{33}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Shard) GetLeader() string {
@@ -3169,7 +2993,7 @@ type WorkerStatus struct {
 
 func (x *WorkerStatus) Reset() {
 	*x = WorkerStatus{}
-	mi := &file_clusterpb_store_proto_msgTypes[34]
+	mi := &file_clusterpb_store_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3181,7 +3005,7 @@ func (x *WorkerStatus) String() string {
 func (*WorkerStatus) ProtoMessage() {}
 
 func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[34]
+	mi := &file_clusterpb_store_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3194,7 +3018,7 @@ func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerStatus.ProtoReflect.Descriptor instead.
 func (*WorkerStatus) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{34}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *WorkerStatus) GetHello() *Hello {
@@ -3253,7 +3077,7 @@ type RoomStatus struct {
 
 func (x *RoomStatus) Reset() {
 	*x = RoomStatus{}
-	mi := &file_clusterpb_store_proto_msgTypes[35]
+	mi := &file_clusterpb_store_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3265,7 +3089,7 @@ func (x *RoomStatus) String() string {
 func (*RoomStatus) ProtoMessage() {}
 
 func (x *RoomStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[35]
+	mi := &file_clusterpb_store_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3278,7 +3102,7 @@ func (x *RoomStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomStatus.ProtoReflect.Descriptor instead.
 func (*RoomStatus) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{35}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RoomStatus) GetRoom() string {
@@ -3316,61 +3140,6 @@ func (x *RoomStatus) GetQuarantined() bool {
 	return false
 }
 
-// SuspicionReport is what a store node tells the others of its shard.
-type SuspicionReport struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The shard's clock.
-	TimeUs int64 `protobuf:"varint,1,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
-	// The workers whose link is closed or silent.
-	Lost          []uint64 `protobuf:"fixed64,2,rep,packed,name=lost,proto3" json:"lost,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SuspicionReport) Reset() {
-	*x = SuspicionReport{}
-	mi := &file_clusterpb_store_proto_msgTypes[36]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SuspicionReport) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SuspicionReport) ProtoMessage() {}
-
-func (x *SuspicionReport) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[36]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SuspicionReport.ProtoReflect.Descriptor instead.
-func (*SuspicionReport) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{36}
-}
-
-func (x *SuspicionReport) GetTimeUs() int64 {
-	if x != nil {
-		return x.TimeUs
-	}
-	return 0
-}
-
-func (x *SuspicionReport) GetLost() []uint64 {
-	if x != nil {
-		return x.Lost
-	}
-	return nil
-}
-
 type NodeStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -3382,7 +3151,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_clusterpb_store_proto_msgTypes[37]
+	mi := &file_clusterpb_store_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3394,7 +3163,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[37]
+	mi := &file_clusterpb_store_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3407,7 +3176,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{37}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -3458,7 +3227,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\ainspect\x18\v \x01(\v2\x18.lantern.cluster.InspectH\x00R\ainspect\x12.\n" +
 	"\x05drain\x18\f \x01(\v2\x16.lantern.cluster.DrainH\x00R\x05drain\x121\n" +
 	"\x06cancel\x18\x0f \x01(\v2\x17.lantern.cluster.CancelH\x00R\x06cancelB\x06\n" +
-	"\x04kind\"\x89\x06\n" +
+	"\x04kind\"\xd0\x06\n" +
 	"\tFromStore\x12M\n" +
 	"\x10leader_heartbeat\x18\x01 \x01(\v2 .lantern.cluster.LeaderHeartbeatH\x00R\x0fleaderHeartbeat\x121\n" +
 	"\x06assign\x18\x02 \x01(\v2\x17.lantern.cluster.AssignH\x00R\x06assign\x121\n" +
@@ -3474,7 +3243,9 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	" \x01(\v2\x18.lantern.cluster.PrepareH\x00R\aprepare\x124\n" +
 	"\ahistory\x18\r \x01(\v2\x18.lantern.cluster.HistoryH\x00R\ahistory\x12.\n" +
 	"\x05watch\x18\x14 \x01(\v2\x16.lantern.cluster.WatchH\x00R\x05watch\x12+\n" +
-	"\x04ping\x18\x15 \x01(\v2\x15.lantern.cluster.PingH\x00R\x04ping\x12.\n" +
+	"\x04ping\x18\x15 \x01(\v2\x15.lantern.cluster.PingH\x00R\x04ping\x12\x18\n" +
+	"\x06failed\x18\x1e \x01(\x06H\x00R\x06failed\x12+\n" +
+	"\x04full\x18\x1f \x01(\v2\x15.lantern.cluster.FullH\x00R\x04full\x12.\n" +
 	"\x04node\x18\v \x01(\v2\x1a.lantern.cluster.NodeStateR\x04node\x12!\n" +
 	"\fwrong_layout\x18\f \x01(\bR\vwrongLayoutB\x06\n" +
 	"\x04kind\"\x95\x01\n" +
@@ -3507,27 +3278,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\rpulls_history\x18\x10 \x01(\bR\fpullsHistory\x12%\n" +
 	"\x0eanswers_probes\x18\x14 \x01(\bR\ranswersProbes\x12\x12\n" +
 	"\x04node\x18\x0e \x01(\tR\x04node\x12\x12\n" +
-	"\x04port\x18\x0f \x01(\rR\x04port\"\x8a\x02\n" +
-	"\tHeartbeat\x12\x1a\n" +
-	"\bstopping\x18\x01 \x01(\bR\bstopping\x12\"\n" +
-	"\fparticipants\x18\x02 \x01(\rR\fparticipants\x12\x14\n" +
-	"\x05rooms\x18\x03 \x01(\rR\x05rooms\x12\x12\n" +
-	"\x04load\x18\x04 \x01(\x02R\x04load\x12\x1a\n" +
-	"\bcapacity\x18\x05 \x01(\rR\bcapacity\x12\x1c\n" +
-	"\tunreached\x18\x06 \x01(\bR\tunreached\x12\x1f\n" +
-	"\vlarge_rooms\x18\a \x01(\rR\n" +
-	"largeRooms\x12\x1c\n" +
-	"\tobservers\x18\n" +
-	" \x01(\rR\tobservers\x12\x1a\n" +
-	"\bimpaired\x18\v \x01(\bR\bimpaired\"\xbb\x01\n" +
-	"\vReachReport\x12\x16\n" +
-	"\x06worker\x18\x01 \x01(\x06R\x06worker\x12\x1b\n" +
-	"\tlink_lost\x18\x02 \x01(\bR\blinkLost\x12\x18\n" +
-	"\aclients\x18\x03 \x01(\rR\aclients\x12!\n" +
-	"\fclients_lost\x18\x04 \x01(\rR\vclientsLost\x12\x1f\n" +
-	"\vpeople_lost\x18\x05 \x03(\x06R\n" +
-	"peopleLost\x12\x19\n" +
-	"\bvalid_ms\x18\x06 \x01(\rR\avalidMs\"\x94\x01\n" +
+	"\x04port\x18\x0f \x01(\rR\x04port\"\x94\x01\n" +
 	"\x0fLeaderHeartbeat\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bprogress\x18\x02 \x01(\x04R\bprogress\x12\x17\n" +
@@ -3681,10 +3432,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x05claim\x18\x02 \x01(\v2\x12.lantern.log.ClaimR\x05claim\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\"\n" +
 	"\fparticipants\x18\x04 \x01(\rR\fparticipants\x12 \n" +
-	"\vquarantined\x18\x05 \x01(\bR\vquarantined\">\n" +
-	"\x0fSuspicionReport\x12\x17\n" +
-	"\atime_us\x18\x01 \x01(\x03R\x06timeUs\x12\x12\n" +
-	"\x04lost\x18\x02 \x03(\x06R\x04lost\"V\n" +
+	"\vquarantined\x18\x05 \x01(\bR\vquarantined\"V\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -3704,7 +3452,7 @@ func file_clusterpb_store_proto_rawDescGZIP() []byte {
 }
 
 var file_clusterpb_store_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_clusterpb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_clusterpb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_clusterpb_store_proto_goTypes = []any{
 	(Release_Reason)(0),     // 0: lantern.cluster.Release.Reason
 	(Reply_Failure)(0),      // 1: lantern.cluster.Reply.Failure
@@ -3713,106 +3461,108 @@ var file_clusterpb_store_proto_goTypes = []any{
 	(*NodeState)(nil),       // 4: lantern.cluster.NodeState
 	(*NodeAddress)(nil),     // 5: lantern.cluster.NodeAddress
 	(*Hello)(nil),           // 6: lantern.cluster.Hello
-	(*Heartbeat)(nil),       // 7: lantern.cluster.Heartbeat
-	(*ReachReport)(nil),     // 8: lantern.cluster.ReachReport
-	(*LeaderHeartbeat)(nil), // 9: lantern.cluster.LeaderHeartbeat
-	(*Sync)(nil),            // 10: lantern.cluster.Sync
-	(*DirectoryCursor)(nil), // 11: lantern.cluster.DirectoryCursor
-	(*Holding)(nil),         // 12: lantern.cluster.Holding
-	(*Synced)(nil),          // 13: lantern.cluster.Synced
-	(*Assign)(nil),          // 14: lantern.cluster.Assign
-	(*Prepare)(nil),         // 15: lantern.cluster.Prepare
-	(*Reload)(nil),          // 16: lantern.cluster.Reload
-	(*ReadHistory)(nil),     // 17: lantern.cluster.ReadHistory
-	(*History)(nil),         // 18: lantern.cluster.History
-	(*Prepared)(nil),        // 19: lantern.cluster.Prepared
-	(*Revoke)(nil),          // 20: lantern.cluster.Revoke
-	(*Append)(nil),          // 21: lantern.cluster.Append
-	(*Acks)(nil),            // 22: lantern.cluster.Acks
-	(*Ack)(nil),             // 23: lantern.cluster.Ack
-	(*Snapshot)(nil),        // 24: lantern.cluster.Snapshot
-	(*Release)(nil),         // 25: lantern.cluster.Release
-	(*Directory)(nil),       // 26: lantern.cluster.Directory
-	(*Ownership)(nil),       // 27: lantern.cluster.Ownership
-	(*Locate)(nil),          // 28: lantern.cluster.Locate
-	(*Read)(nil),            // 29: lantern.cluster.Read
-	(*Inspect)(nil),         // 30: lantern.cluster.Inspect
-	(*Drain)(nil),           // 31: lantern.cluster.Drain
-	(*Cancel)(nil),          // 32: lantern.cluster.Cancel
-	(*Reply)(nil),           // 33: lantern.cluster.Reply
-	(*ReplyPart)(nil),       // 34: lantern.cluster.ReplyPart
-	(*Shard)(nil),           // 35: lantern.cluster.Shard
-	(*WorkerStatus)(nil),    // 36: lantern.cluster.WorkerStatus
-	(*RoomStatus)(nil),      // 37: lantern.cluster.RoomStatus
-	(*SuspicionReport)(nil), // 38: lantern.cluster.SuspicionReport
-	(*NodeStatus)(nil),      // 39: lantern.cluster.NodeStatus
+	(*LeaderHeartbeat)(nil), // 7: lantern.cluster.LeaderHeartbeat
+	(*Sync)(nil),            // 8: lantern.cluster.Sync
+	(*DirectoryCursor)(nil), // 9: lantern.cluster.DirectoryCursor
+	(*Holding)(nil),         // 10: lantern.cluster.Holding
+	(*Synced)(nil),          // 11: lantern.cluster.Synced
+	(*Assign)(nil),          // 12: lantern.cluster.Assign
+	(*Prepare)(nil),         // 13: lantern.cluster.Prepare
+	(*Reload)(nil),          // 14: lantern.cluster.Reload
+	(*ReadHistory)(nil),     // 15: lantern.cluster.ReadHistory
+	(*History)(nil),         // 16: lantern.cluster.History
+	(*Prepared)(nil),        // 17: lantern.cluster.Prepared
+	(*Revoke)(nil),          // 18: lantern.cluster.Revoke
+	(*Append)(nil),          // 19: lantern.cluster.Append
+	(*Acks)(nil),            // 20: lantern.cluster.Acks
+	(*Ack)(nil),             // 21: lantern.cluster.Ack
+	(*Snapshot)(nil),        // 22: lantern.cluster.Snapshot
+	(*Release)(nil),         // 23: lantern.cluster.Release
+	(*Directory)(nil),       // 24: lantern.cluster.Directory
+	(*Ownership)(nil),       // 25: lantern.cluster.Ownership
+	(*Locate)(nil),          // 26: lantern.cluster.Locate
+	(*Read)(nil),            // 27: lantern.cluster.Read
+	(*Inspect)(nil),         // 28: lantern.cluster.Inspect
+	(*Drain)(nil),           // 29: lantern.cluster.Drain
+	(*Cancel)(nil),          // 30: lantern.cluster.Cancel
+	(*Reply)(nil),           // 31: lantern.cluster.Reply
+	(*ReplyPart)(nil),       // 32: lantern.cluster.ReplyPart
+	(*Shard)(nil),           // 33: lantern.cluster.Shard
+	(*WorkerStatus)(nil),    // 34: lantern.cluster.WorkerStatus
+	(*RoomStatus)(nil),      // 35: lantern.cluster.RoomStatus
+	(*NodeStatus)(nil),      // 36: lantern.cluster.NodeStatus
+	(*Heartbeat)(nil),       // 37: lantern.cluster.Heartbeat
+	(*ReachReport)(nil),     // 38: lantern.cluster.ReachReport
+	(*SuspicionReport)(nil), // 39: lantern.cluster.SuspicionReport
 	(*Silence)(nil),         // 40: lantern.cluster.Silence
 	(*Watch)(nil),           // 41: lantern.cluster.Watch
 	(*Ping)(nil),            // 42: lantern.cluster.Ping
-	(*logpb.Worker)(nil),    // 43: lantern.log.Worker
-	(*logpb.Log)(nil),       // 44: lantern.log.Log
-	(*logpb.Record)(nil),    // 45: lantern.log.Record
-	(*logpb.Claim)(nil),     // 46: lantern.log.Claim
+	(*Full)(nil),            // 43: lantern.cluster.Full
+	(*logpb.Worker)(nil),    // 44: lantern.log.Worker
+	(*logpb.Log)(nil),       // 45: lantern.log.Log
+	(*logpb.Record)(nil),    // 46: lantern.log.Record
+	(*logpb.Claim)(nil),     // 47: lantern.log.Claim
 }
 var file_clusterpb_store_proto_depIdxs = []int32{
 	6,  // 0: lantern.cluster.ToStore.hello:type_name -> lantern.cluster.Hello
-	7,  // 1: lantern.cluster.ToStore.heartbeat:type_name -> lantern.cluster.Heartbeat
-	8,  // 2: lantern.cluster.ToStore.reach_report:type_name -> lantern.cluster.ReachReport
-	38, // 3: lantern.cluster.ToStore.suspicion_report:type_name -> lantern.cluster.SuspicionReport
+	37, // 1: lantern.cluster.ToStore.heartbeat:type_name -> lantern.cluster.Heartbeat
+	38, // 2: lantern.cluster.ToStore.reach_report:type_name -> lantern.cluster.ReachReport
+	39, // 3: lantern.cluster.ToStore.suspicion_report:type_name -> lantern.cluster.SuspicionReport
 	40, // 4: lantern.cluster.ToStore.silence:type_name -> lantern.cluster.Silence
-	10, // 5: lantern.cluster.ToStore.sync:type_name -> lantern.cluster.Sync
-	21, // 6: lantern.cluster.ToStore.append:type_name -> lantern.cluster.Append
-	24, // 7: lantern.cluster.ToStore.snapshot:type_name -> lantern.cluster.Snapshot
-	25, // 8: lantern.cluster.ToStore.release:type_name -> lantern.cluster.Release
-	9,  // 9: lantern.cluster.ToStore.last_leader_heartbeat:type_name -> lantern.cluster.LeaderHeartbeat
-	19, // 10: lantern.cluster.ToStore.prepared:type_name -> lantern.cluster.Prepared
-	16, // 11: lantern.cluster.ToStore.reload:type_name -> lantern.cluster.Reload
-	17, // 12: lantern.cluster.ToStore.read_history:type_name -> lantern.cluster.ReadHistory
-	28, // 13: lantern.cluster.ToStore.locate:type_name -> lantern.cluster.Locate
-	29, // 14: lantern.cluster.ToStore.read:type_name -> lantern.cluster.Read
-	30, // 15: lantern.cluster.ToStore.inspect:type_name -> lantern.cluster.Inspect
-	31, // 16: lantern.cluster.ToStore.drain:type_name -> lantern.cluster.Drain
-	32, // 17: lantern.cluster.ToStore.cancel:type_name -> lantern.cluster.Cancel
-	9,  // 18: lantern.cluster.FromStore.leader_heartbeat:type_name -> lantern.cluster.LeaderHeartbeat
-	14, // 19: lantern.cluster.FromStore.assign:type_name -> lantern.cluster.Assign
-	20, // 20: lantern.cluster.FromStore.revoke:type_name -> lantern.cluster.Revoke
-	22, // 21: lantern.cluster.FromStore.acks:type_name -> lantern.cluster.Acks
-	26, // 22: lantern.cluster.FromStore.directory:type_name -> lantern.cluster.Directory
-	33, // 23: lantern.cluster.FromStore.reply:type_name -> lantern.cluster.Reply
-	13, // 24: lantern.cluster.FromStore.synced:type_name -> lantern.cluster.Synced
-	34, // 25: lantern.cluster.FromStore.reply_part:type_name -> lantern.cluster.ReplyPart
-	15, // 26: lantern.cluster.FromStore.prepare:type_name -> lantern.cluster.Prepare
-	18, // 27: lantern.cluster.FromStore.history:type_name -> lantern.cluster.History
+	8,  // 5: lantern.cluster.ToStore.sync:type_name -> lantern.cluster.Sync
+	19, // 6: lantern.cluster.ToStore.append:type_name -> lantern.cluster.Append
+	22, // 7: lantern.cluster.ToStore.snapshot:type_name -> lantern.cluster.Snapshot
+	23, // 8: lantern.cluster.ToStore.release:type_name -> lantern.cluster.Release
+	7,  // 9: lantern.cluster.ToStore.last_leader_heartbeat:type_name -> lantern.cluster.LeaderHeartbeat
+	17, // 10: lantern.cluster.ToStore.prepared:type_name -> lantern.cluster.Prepared
+	14, // 11: lantern.cluster.ToStore.reload:type_name -> lantern.cluster.Reload
+	15, // 12: lantern.cluster.ToStore.read_history:type_name -> lantern.cluster.ReadHistory
+	26, // 13: lantern.cluster.ToStore.locate:type_name -> lantern.cluster.Locate
+	27, // 14: lantern.cluster.ToStore.read:type_name -> lantern.cluster.Read
+	28, // 15: lantern.cluster.ToStore.inspect:type_name -> lantern.cluster.Inspect
+	29, // 16: lantern.cluster.ToStore.drain:type_name -> lantern.cluster.Drain
+	30, // 17: lantern.cluster.ToStore.cancel:type_name -> lantern.cluster.Cancel
+	7,  // 18: lantern.cluster.FromStore.leader_heartbeat:type_name -> lantern.cluster.LeaderHeartbeat
+	12, // 19: lantern.cluster.FromStore.assign:type_name -> lantern.cluster.Assign
+	18, // 20: lantern.cluster.FromStore.revoke:type_name -> lantern.cluster.Revoke
+	20, // 21: lantern.cluster.FromStore.acks:type_name -> lantern.cluster.Acks
+	24, // 22: lantern.cluster.FromStore.directory:type_name -> lantern.cluster.Directory
+	31, // 23: lantern.cluster.FromStore.reply:type_name -> lantern.cluster.Reply
+	11, // 24: lantern.cluster.FromStore.synced:type_name -> lantern.cluster.Synced
+	32, // 25: lantern.cluster.FromStore.reply_part:type_name -> lantern.cluster.ReplyPart
+	13, // 26: lantern.cluster.FromStore.prepare:type_name -> lantern.cluster.Prepare
+	16, // 27: lantern.cluster.FromStore.history:type_name -> lantern.cluster.History
 	41, // 28: lantern.cluster.FromStore.watch:type_name -> lantern.cluster.Watch
 	42, // 29: lantern.cluster.FromStore.ping:type_name -> lantern.cluster.Ping
-	4,  // 30: lantern.cluster.FromStore.node:type_name -> lantern.cluster.NodeState
-	5,  // 31: lantern.cluster.NodeState.others:type_name -> lantern.cluster.NodeAddress
-	43, // 32: lantern.cluster.Hello.worker:type_name -> lantern.log.Worker
-	12, // 33: lantern.cluster.Sync.holdings:type_name -> lantern.cluster.Holding
-	11, // 34: lantern.cluster.Sync.directory:type_name -> lantern.cluster.DirectoryCursor
-	44, // 35: lantern.cluster.Assign.log:type_name -> lantern.log.Log
-	44, // 36: lantern.cluster.Prepare.log:type_name -> lantern.log.Log
-	45, // 37: lantern.cluster.History.records:type_name -> lantern.log.Record
-	46, // 38: lantern.cluster.Revoke.claim:type_name -> lantern.log.Claim
-	23, // 39: lantern.cluster.Acks.acks:type_name -> lantern.cluster.Ack
-	0,  // 40: lantern.cluster.Release.reason:type_name -> lantern.cluster.Release.Reason
-	43, // 41: lantern.cluster.Directory.workers:type_name -> lantern.log.Worker
-	27, // 42: lantern.cluster.Directory.rooms:type_name -> lantern.cluster.Ownership
-	1,  // 43: lantern.cluster.Reply.failure:type_name -> lantern.cluster.Reply.Failure
-	46, // 44: lantern.cluster.Reply.claim:type_name -> lantern.log.Claim
-	44, // 45: lantern.cluster.Reply.log:type_name -> lantern.log.Log
-	35, // 46: lantern.cluster.Reply.shard:type_name -> lantern.cluster.Shard
-	36, // 47: lantern.cluster.Shard.workers:type_name -> lantern.cluster.WorkerStatus
-	37, // 48: lantern.cluster.Shard.rooms:type_name -> lantern.cluster.RoomStatus
-	39, // 49: lantern.cluster.Shard.nodes:type_name -> lantern.cluster.NodeStatus
-	6,  // 50: lantern.cluster.WorkerStatus.hello:type_name -> lantern.cluster.Hello
-	7,  // 51: lantern.cluster.WorkerStatus.heartbeat:type_name -> lantern.cluster.Heartbeat
-	46, // 52: lantern.cluster.RoomStatus.claim:type_name -> lantern.log.Claim
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	43, // 30: lantern.cluster.FromStore.full:type_name -> lantern.cluster.Full
+	4,  // 31: lantern.cluster.FromStore.node:type_name -> lantern.cluster.NodeState
+	5,  // 32: lantern.cluster.NodeState.others:type_name -> lantern.cluster.NodeAddress
+	44, // 33: lantern.cluster.Hello.worker:type_name -> lantern.log.Worker
+	10, // 34: lantern.cluster.Sync.holdings:type_name -> lantern.cluster.Holding
+	9,  // 35: lantern.cluster.Sync.directory:type_name -> lantern.cluster.DirectoryCursor
+	45, // 36: lantern.cluster.Assign.log:type_name -> lantern.log.Log
+	45, // 37: lantern.cluster.Prepare.log:type_name -> lantern.log.Log
+	46, // 38: lantern.cluster.History.records:type_name -> lantern.log.Record
+	47, // 39: lantern.cluster.Revoke.claim:type_name -> lantern.log.Claim
+	21, // 40: lantern.cluster.Acks.acks:type_name -> lantern.cluster.Ack
+	0,  // 41: lantern.cluster.Release.reason:type_name -> lantern.cluster.Release.Reason
+	44, // 42: lantern.cluster.Directory.workers:type_name -> lantern.log.Worker
+	25, // 43: lantern.cluster.Directory.rooms:type_name -> lantern.cluster.Ownership
+	1,  // 44: lantern.cluster.Reply.failure:type_name -> lantern.cluster.Reply.Failure
+	47, // 45: lantern.cluster.Reply.claim:type_name -> lantern.log.Claim
+	45, // 46: lantern.cluster.Reply.log:type_name -> lantern.log.Log
+	33, // 47: lantern.cluster.Reply.shard:type_name -> lantern.cluster.Shard
+	34, // 48: lantern.cluster.Shard.workers:type_name -> lantern.cluster.WorkerStatus
+	35, // 49: lantern.cluster.Shard.rooms:type_name -> lantern.cluster.RoomStatus
+	36, // 50: lantern.cluster.Shard.nodes:type_name -> lantern.cluster.NodeStatus
+	6,  // 51: lantern.cluster.WorkerStatus.hello:type_name -> lantern.cluster.Hello
+	37, // 52: lantern.cluster.WorkerStatus.heartbeat:type_name -> lantern.cluster.Heartbeat
+	47, // 53: lantern.cluster.RoomStatus.claim:type_name -> lantern.log.Claim
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_store_proto_init() }
@@ -3855,6 +3605,8 @@ func file_clusterpb_store_proto_init() {
 		(*FromStore_History)(nil),
 		(*FromStore_Watch)(nil),
 		(*FromStore_Ping)(nil),
+		(*FromStore_Failed)(nil),
+		(*FromStore_Full)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3862,7 +3614,7 @@ func file_clusterpb_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_store_proto_rawDesc), len(file_clusterpb_store_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   38,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

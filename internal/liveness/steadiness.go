@@ -1,0 +1,128 @@
+package liveness
+
+import (
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/shirou/gopsutil/v4/cpu"
+
+	"github.com/lanternwork/lantern/internal/placement"
+)
+
+const (
+	// A worker asks for stallFactor times the longest stall that it has lately had. One of
+	// placement.MaxPatience or more was a failure, and excuses no other.
+	stallFactor = 2
+
+	sampleEvery = 500 * time.Millisecond
+	// A hypervisor stops a machine for 100 ms or more with no shorter stalls as a warning, but its
+	// stolen time is one. A worker asks for stealFactor times what a core has lately lost in one sample.
+	stealFactor = 4
+	// stolenInertia averages the stolen share over a few seconds.
+	stolenInertia = 6
+	// While a machine has under minIdle to spare, and for crowdedFor afterwards, the slow rules apply.
+	minIdle    = 0.1
+	crowdedFor = 2 * time.Second
+
+	// A worker stutters if its stalls of felt or more, in stutterWindow, add up to
+	// stutterLimit. The longest is left out, so that one stall is never enough.
+	felt          = 60 * time.Millisecond
+	stutterWindow = 2 * time.Second
+	stutterLimit  = 180 * time.Millisecond
+)
+
+var (
+	stallSeconds = promauto.NewHistogram(prometheus.HistogramOpts{
+		Name: "lantern_worker_standstill_seconds", Help: "Times for which the worker sent no UDP heartbeat, from 30 ms up.",
+		Buckets: []float64{0.05, 0.07, 0.1, 0.15, 0.2, 0.3, 0.45, 1},
+	})
+	patienceSeconds = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "lantern_worker_patience_seconds", Help: "How long a silence the worker asks to be excused. At 0.07 its failure is noticed soonest.",
+	})
+)
+
+// Steadiness is how far a worker's machine can be counted on to run it.
+type Steadiness struct {
+	// Patience is how long the worker may stand still without having failed.
+	Patience time.Duration
+	Stutters bool
+	// Stolen is the share of the machine's time that a hypervisor takes.
+	Stolen float32
+}
+
+// steadiness works that out from the gaps between the agent's ticks, and from the kernel's counters.
+type steadiness struct {
+	ticked time.Time
+	// expected is the longest silence that recent events make likely.
+	expected placement.RecentMax
+	stalls   []stall
+
+	sampled, crowded time.Time
+	last             cpu.TimesStat
+	stolen           float64
+}
+
+type stall struct {
+	ended  time.Time
+	length time.Duration
+}
+
+func machineTimes() cpu.TimesStat {
+	if times, err := cpu.Times(false); err == nil && len(times) > 0 {
+		return times[0]
+	}
+	return cpu.TimesStat{}
+}
+
+// tick notes that the worker is running.
+func (s *steadiness) tick(now time.Time, machine func() cpu.TimesStat) Steadiness {
+	if gap := now.Sub(s.ticked); !s.ticked.IsZero() && gap >= placement.SuspectAfter {
+		s.stalled(now, gap)
+	}
+	if s.ticked = now; now.Sub(s.sampled) >= sampleEvery {
+		s.sample(now, machine())
+	}
+	patience := min(max(s.expected.At(now), placement.QuickAfter), placement.MaxPatience)
+	if now.Sub(s.crowded) < crowdedFor {
+		patience = max(patience, placement.FailAfter)
+	}
+	patienceSeconds.Set(patience.Seconds())
+	return Steadiness{patience, s.stutters(now), float32(s.stolen)}
+}
+
+func (s *steadiness) stalled(now time.Time, length time.Duration) {
+	stallSeconds.Observe(length.Seconds())
+	if length < placement.MaxPatience {
+		s.expected.Note(now, stallFactor*length)
+	}
+	if length >= felt {
+		s.stalls = append(s.stalls, stall{now, length})
+	}
+}
+
+func (s *steadiness) stutters(now time.Time) bool {
+	s.stalls = slices.DeleteFunc(s.stalls, func(x stall) bool { return now.Sub(x.ended) > stutterWindow })
+	var sum, longest time.Duration
+	for _, x := range s.stalls {
+		sum, longest = sum+x.length, max(longest, x.length)
+	}
+	return sum-longest >= stutterLimit
+}
+
+// sample takes the machine's counters. The first covers all the time since it started.
+func (s *steadiness) sample(now time.Time, t cpu.TimesStat) {
+	total := func(t cpu.TimesStat) float64 {
+		return t.User + t.Nice + t.System + t.Idle + t.Iowait + t.Irq + t.Softirq + t.Steal
+	}
+	if elapsed := total(t) - total(s.last); elapsed > 0 {
+		stolen := (t.Steal - s.last.Steal) / elapsed
+		s.stolen += (stolen - s.stolen) / stolenInertia
+		s.expected.Note(now, time.Duration(stealFactor*stolen*float64(sampleEvery)))
+		if t.Idle+t.Iowait-s.last.Idle-s.last.Iowait < minIdle*elapsed {
+			s.crowded = now
+		}
+	}
+	s.sampled, s.last = now, t
+}

@@ -1,0 +1,84 @@
+package liveness
+
+import (
+	"testing"
+	"time"
+
+	"github.com/shirou/gopsutil/v4/cpu"
+
+	"github.com/lanternwork/lantern/internal/placement"
+)
+
+const ms = time.Millisecond
+
+// machine runs a steadiness in virtual time.
+type machine struct {
+	steadiness
+	now          time.Time
+	times        cpu.TimesStat
+	busy, stolen float64
+}
+
+func (m *machine) stand(d time.Duration) Steadiness {
+	m.now = m.now.Add(d)
+	m.times.User += m.busy * d.Seconds()
+	m.times.Steal += m.stolen * d.Seconds()
+	m.times.Idle += (1 - m.busy - m.stolen) * d.Seconds()
+	return m.tick(m.now, func() cpu.TimesStat { return m.times })
+}
+
+func (m *machine) run(d time.Duration) (last Steadiness) {
+	for range d / beatEvery {
+		last = m.stand(beatEvery)
+	}
+	return last
+}
+
+func TestPatienceFollowsWhatTheMachineHasLatelyShown(t *testing.T) {
+	for name, c := range map[string]struct {
+		busy, stolen float64
+		stall        time.Duration
+		// These are the patience at once, and 10 s later.
+		first, later time.Duration
+	}{
+		"ordinary use":        {0.7, 0.02, 25 * ms, placement.QuickAfter, placement.QuickAfter},
+		"a stall":             {0.5, 0, 60 * ms, 120 * ms, 120 * ms},
+		"a failure":           {0.5, 0, time.Second, placement.QuickAfter, placement.QuickAfter},
+		"a tenth stolen":      {0.5, 0.1, beatEvery, 200 * ms, 200 * ms},
+		"half stolen":         {0.2, 0.5, beatEvery, placement.MaxPatience, placement.MaxPatience},
+		"a moment of no rest": {0.95, 0, beatEvery, placement.FailAfter, placement.QuickAfter},
+	} {
+		m := machine{now: time.Unix(1e9, 0), busy: c.busy, stolen: c.stolen}
+		m.run(time.Second)
+		first := m.stand(c.stall).Patience.Round(ms)
+		m.busy, m.stolen = 0.5, 0
+		later, last := m.run(10*time.Second).Patience.Round(ms), m.run(40*time.Second).Patience
+		if first != c.first || later != c.later || last != placement.QuickAfter {
+			t.Errorf("after %s, the patience is %v, then %v and then %v", name, first, later, last)
+		}
+	}
+}
+
+func TestAStutterIsFoundWithinAFewStops(t *testing.T) {
+	for _, c := range []struct {
+		stop, period time.Duration
+		found        int
+	}{{250 * ms, time.Second, 2}, {90 * ms, 300 * ms, 3}, {100 * ms, 1500 * ms, 0}, {time.Second, 6 * time.Second, 0}, {40 * ms, 100 * ms, 0}} {
+		m, found := machine{now: time.Unix(1e9, 0)}, 0
+		for stops := 1; stops <= 20 && found == 0; stops++ {
+			if m.run(c.period - c.stop); m.stand(c.stop).Stutters {
+				found = stops
+			}
+		}
+		if found != c.found || m.run(stutterWindow+beatEvery).Stutters {
+			t.Errorf("%v in every %v was found at stop %d, want %d, and then forgotten", c.stop, c.period, found, c.found)
+		}
+	}
+}
+
+func TestStolenTimeIsAveragedOverSeconds(t *testing.T) {
+	m := machine{now: time.Unix(1e9, 0), stolen: 0.4}
+	if first, later := m.run(time.Second).Stolen, m.run(10*time.Second).Stolen; first > 0.2 || later < 0.38 {
+		t.Errorf("the share is %v, and later %v", first, later)
+	}
+}

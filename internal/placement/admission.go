@@ -1,0 +1,139 @@
+package placement
+
+import (
+	"cmp"
+	"math"
+	"time"
+)
+
+const (
+	// maxLoad is the load from which a worker gets no new rooms, and fullLoad the one
+	// from which nobody more may join those that it has. A loop falls behind at 1.
+	maxLoad, fullLoad = 0.8, 0.9
+	// fullPatience is how long balancing has to relieve a worker at fullLoad, while others have room.
+	fullPatience = 2 * time.Second
+	// Full workers are told so every fullEvery.
+	fullEvery = 100 * time.Millisecond
+	// FullLife is how long that holds.
+	FullLife = 5 * fullEvery
+	// maxGrowth bounds how far a worker's load is projected from the people that it has yet to
+	// report. A handful of people say little of what each one costs.
+	maxGrowth = 1.5
+	// reserveMemory is how long the reserve stands in for workers that have gone. After
+	// that they are not coming back, and the rest must keep a reserve of their own.
+	reserveMemory = 5 * time.Minute
+)
+
+// reserve works out how much of the fleet may be used. All its figures are seats.
+type reserve struct {
+	// serving is what the workers that take rooms have, and afterLoss what would be left after the loss that is planned for.
+	serving, afterLoss int
+	// allowed is the greatest afterLoss since allowedAt.
+	allowed   int
+	allowedAt time.Time
+	nextFull  time.Time
+}
+
+func (r *reserve) usable() int { return min(r.allowed, r.serving) }
+
+func (w *worker) serving() bool { return w.alive() && !w.draining() }
+
+// keepReserve brings the reserve up to date, and says which workers must refuse joins.
+func (p *Placer) keepReserve() {
+	r, serving := &p.reserve, 0
+	for _, w := range p.workers {
+		if w.serving() {
+			serving += w.capacity()
+		}
+		w.full.track(p.now, w.load >= fullLoad)
+	}
+	if serving != r.serving {
+		r.serving, r.afterLoss = serving, serving-p.plannedLoss(serving)
+	}
+	if r.afterLoss >= r.allowed || p.now.Sub(r.allowedAt) > reserveMemory {
+		r.allowed, r.allowedAt = r.afterLoss, p.now
+	}
+	if p.now.Before(r.nextFull) {
+		return
+	}
+	r.nextFull = p.now.Add(fullEvery)
+	fleetFull := serving > 0 && p.fleetLoad() >= fullLoad
+	for _, w := range p.workers {
+		if w.alive() && (fleetFull || w.full.lasted(p.now, fullPatience)) {
+			p.plan.Full = append(p.plan.Full, w.ID)
+		}
+	}
+}
+
+// plannedLoss is the largest zone. A fleet in one zone can only plan for the loss of a host,
+// one host for a worker, a lone worker for nothing, and none holds back more than a third.
+func (p *Placer) plannedLoss(serving int) int {
+	zone := func(o *Observation) string { return cmp.Or(o.Hello.GetZone(), o.host()) }
+	for _, label := range []func(*Observation) string{zone, (*Observation).host, (*Observation).process} {
+		shares, largest := map[string]int{}, 0
+		for _, w := range p.workers {
+			if w.serving() {
+				share := label(&w.Observation)
+				shares[share] += w.capacity()
+				largest = max(largest, shares[share])
+			}
+		}
+		if largest < serving {
+			return min(largest, serving/3)
+		}
+	}
+	return 0
+}
+
+// fleetLoad is the load that the workers would have if only the usable part of the fleet were left.
+func (p *Placer) fleetLoad() float64 {
+	var used float64
+	for _, w := range p.workers {
+		if w.alive() {
+			growth := float64(w.participants+w.elsewhere) / max(w.reported, 1)
+			used += w.load * min(growth, maxGrowth) * float64(w.capacity())
+		}
+	}
+	return used / float64(max(p.reserve.usable(), 1))
+}
+
+// admit returns the owner for a new room, or nil if the fleet is full.
+func (p *Placer) admit(r *room) *worker {
+	if !p.hasSeats(r) || p.fleetLoad() >= maxLoad {
+		return nil
+	}
+	return p.cheapest(r, func(w *worker) float64 {
+		if w.draining() || w.load >= maxLoad || !w.fits(r) {
+			return math.Inf(1)
+		}
+		return p.cost(w, r)
+	})
+}
+
+// hasSeats reports whether the usable part of the fleet could seat everyone, with this room.
+func (p *Placer) hasSeats(r *room) bool {
+	var taken, largestWorker int
+	for _, w := range p.workers {
+		if taken += w.taken(); w.serving() {
+			largestWorker = max(largestWorker, w.capacity())
+		}
+	}
+	// However many people are announced, a room takes one worker at most.
+	return taken == 0 || taken+min(r.seats(), largestWorker) <= p.reserve.usable()
+}
+
+// canCarry reports whether the serving workers that pass a test have the seats
+// for the whole fleet's rooms, and would stay within a load.
+func (p *Placer) canCarry(limit float64, sound func(*worker) bool) bool {
+	var taken, seats int
+	var used float64
+	for _, w := range p.workers {
+		if w.failed == "" {
+			taken, used = taken+w.taken(), used+w.load*float64(w.capacity())
+		}
+		if w.serving() && sound(w) {
+			seats += w.capacity()
+		}
+	}
+	return seats > 0 && taken <= seats && used <= limit*float64(seats)
+}

@@ -1,0 +1,105 @@
+package placement
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/lanternwork/lantern/proto/clusterpb"
+)
+
+func TestAdmissionKeepsSpareSeats(t *testing.T) {
+	for _, c := range []struct{ workers, perHost, perZone, seats int }{
+		{1, 1, 0, testCapacity},
+		{2, 1, 0, 2 * testCapacity * 2 / 3},
+		{5, 1, 0, 4 * testCapacity},
+		{5, 5, 0, 4 * testCapacity},
+		{12, 3, 0, 9 * testCapacity},
+		{12, 1, 3, 9 * testCapacity},
+		{12, 2, 12, 10 * testCapacity},
+	} {
+		f := newFleet(t, 0)
+		for i := range c.workers {
+			f.add(func(h *clusterpb.Hello) {
+				if h.Host = fmt.Sprint(i / c.perHost); c.perZone > 0 {
+					h.Zone = fmt.Sprint("zone-", i/c.perZone)
+				}
+			})
+		}
+		f.tick()
+		for f.create(fmt.Sprint(len(f.owners)), 100, 100) {
+		}
+		if seats := 100 * len(f.owners); seats != c.seats {
+			t.Errorf("%+v: admitted %d", c, seats)
+		}
+		if c.workers > 1 {
+			f.kill(f.members[0])
+			f.expectWithin(f.emptied(f.members[0]), 0, TickEvery)
+		}
+	}
+}
+
+func TestOverloadedWorkerGetsNoNewRooms(t *testing.T) {
+	f := newFleet(t, 1)
+	f.members[0].cost = 0.009
+	f.populate(10, 10)
+	if f.create("more", 1, 0) {
+		t.Error("admitted at 90% load")
+	}
+}
+
+// refusing returns the workers that are told, within a moment, to refuse joins.
+func (f *fleet) refusing() (ids []uint64) {
+	for range fullEvery / TickEvery {
+		f.tick()
+		ids = append(ids, f.lastPlan.Full...)
+	}
+	return ids
+}
+
+func TestAdmissionKeepsTheLoadOfALostHostSpare(t *testing.T) {
+	const cost = 0.001
+	f := newFleet(t, 0)
+	for i := range 8 {
+		f.add(func(h *clusterpb.Hello) { h.Host = fmt.Sprint(i / 2) }).cost = cost
+	}
+	f.tick()
+	for f.create(fmt.Sprint(len(f.owners)), 10, 0) {
+		f.run(20 * time.Millisecond)
+	}
+	rooms := len(f.owners)
+	if load := float64(rooms) * 10 * cost / 6; load < maxLoad-0.02 || load > maxLoad+0.02 {
+		t.Fatalf("with %d rooms, six workers would have a load of %.2f", rooms, load)
+	}
+	joined := 0
+	for ; len(f.refusing()) == 0; joined += 10 {
+		f.resize(fmt.Sprint(joined/10), 20)
+	}
+	if load := float64(rooms*10+joined) * cost / 6; load < fullLoad-0.02 || load > fullLoad+0.02 {
+		t.Errorf("with %d more people, six workers would have a load of %.2f", joined, load)
+	}
+}
+
+func TestTheReserveIsSpentOnALostWorkerBeforeAnybodyIsRefused(t *testing.T) {
+	f := newFleet(t, 3)
+	for _, m := range f.members {
+		m.cost = 0.001
+	}
+	f.populate(140, 10)
+	f.kill(f.members[0])
+	if f.run(time.Minute); len(f.refusing()) > 0 || !f.create("more", 1, 0) {
+		t.Errorf("refused at a load of %.2f", f.Census().Load)
+	}
+	if f.run(reserveMemory); len(f.refusing()) != 2 {
+		t.Error("the two that are left for good keep no reserve")
+	}
+}
+
+func TestAWorkerThatOneRoomHasFilledRefusesJoinsAlone(t *testing.T) {
+	f := newFleet(t, 3)
+	f.members[0].cost = 0.01
+	f.populate(1, 100)
+	if got := f.refusing(); len(got) != 1 || got[0] != 1 {
+		t.Errorf("%v refuse joins", got)
+	}
+}

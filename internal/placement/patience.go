@@ -1,0 +1,61 @@
+package placement
+
+import (
+	"maps"
+	"slices"
+	"time"
+)
+
+// A worker that stands still for 100 ms costs its people 100 ms, and failing it
+// costs them a handoff. So the wait for a verdict follows what the worker, its
+// network and the fleet's other machines have lately shown.
+
+const (
+	// QuickAfter is the least silence for which a worker is failed.
+	QuickAfter = 70 * time.Millisecond
+	// MaxPatience is the most that is excused.
+	MaxPatience = 450 * time.Millisecond
+
+	// A worker is given jitterFactor times the most by which its UDP heartbeats have lately been late.
+	jitterFactor = 3
+	// A worker that has run for less than newFor has shown nothing yet.
+	newFor = 5 * time.Second
+	// What two hosts show, and at least one in habitShare, is expected of every host.
+	// A hypervisor gives no warning before a machine's first stall.
+	habitShare = 50
+)
+
+// ownPatience is what the worker asks for.
+func (o *Observation) ownPatience() time.Duration {
+	return min(milliseconds(o.Heartbeat.GetPatienceMs()), MaxPatience)
+}
+
+// patience is the silence after which a suspect is overdue. Habit is the fleet's.
+func (x *watched) patience(now time.Time, habit time.Duration) time.Duration {
+	if now.Sub(x.Started) < newFor {
+		habit = FailAfter
+	}
+	// Jitter that only one observer has seen is that observer's own.
+	jitter := FailAfter
+	for _, s := range x.silences {
+		jitter = min(jitter, s.jitter)
+	}
+	return max(QuickAfter, min(max(habit, jitterFactor*jitter), FailAfter), x.ownPatience())
+}
+
+// habit is the patience that the fleet's machines commonly ask for.
+func (w *Observer) habit() time.Duration {
+	hosts := map[string]time.Duration{}
+	for _, x := range w.watched {
+		if !x.Closed {
+			hosts[x.host()] = max(hosts[x.host()], x.ownPatience())
+		}
+	}
+	rank := max(len(hosts)/habitShare, 2)
+	if len(hosts) < rank {
+		return 0
+	}
+	return slices.Sorted(maps.Values(hosts))[len(hosts)-rank]
+}
+
+func milliseconds(ms uint32) time.Duration { return time.Duration(ms) * time.Millisecond }

@@ -1,0 +1,68 @@
+package placement
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternwork/lantern/proto/logpb"
+)
+
+func TestASickWorkerIsDrainedUnlessManyAre(t *testing.T) {
+	for why, afflict := range map[string]func(*member, bool){
+		WhyImpaired: func(m *member, on bool) { m.impaired = on },
+		WhyStutters: func(m *member, on bool) { m.stutters = on },
+		WhyStolen: func(m *member, on bool) {
+			if m.stolen = 0.1; on {
+				m.stolen = 0.4
+			}
+		},
+	} {
+		f := newFleet(t, 5)
+		f.populate(500, 10)
+		for _, m := range f.members[:3] {
+			afflict(m, true)
+			f.tick()
+		}
+		f.run(5 * time.Second)
+		f.expectCalm()
+		afflict(f.members[1], false)
+		afflict(f.members[2], false)
+		f.expectWithin(f.emptied(f.members[0]), 0, time.Second)
+		afflict(f.members[0], false)
+		if f.run(maxProbation / 2); f.roomsOn(f.members[0]) > 0 || f.moves[0].Cause != logpb.Claim_CAUSE_DRAINED || f.moves[0].Why != why {
+			t.Errorf("it has %d rooms again, and the first move was %+v", f.roomsOn(f.members[0]), f.moves[0])
+		}
+	}
+}
+
+func TestSicknessThatGoesRoundSidelinesAFifthOfTheFleet(t *testing.T) {
+	f := newFleet(t, 20)
+	f.populate(400, 10)
+	for _, m := range f.members {
+		m.stutters = true
+		f.run(time.Second)
+		m.stutters = false
+	}
+	if got := f.Census().Sidelined; got != 4 {
+		t.Errorf("%d workers of 20 are sidelined", got)
+	}
+}
+
+func TestASickWorkerKeepsRoomsThatWouldOverloadTheRest(t *testing.T) {
+	f := newFleet(t, 2)
+	f.populate(100, 10)
+	f.members[0].cost, f.members[1].cost = 0.001, 0.001
+	f.run(5 * loadMemory)
+	f.members[0].stutters = true
+	f.run(5 * time.Second)
+	f.expectCalm()
+}
+
+func TestADrainEndsThoughTheOnlyOtherWorkerIsSidelined(t *testing.T) {
+	f := newFleet(t, 2)
+	f.populate(20, 10)
+	f.members[0].stutters = true
+	f.emptied(f.members[0])
+	f.members[0].stutters, f.members[1].stopping = false, true
+	f.expectWithin(f.emptied(f.members[1]), 0, 2*time.Second)
+}
