@@ -2,8 +2,6 @@ package worker
 
 import (
 	"context"
-	"strconv"
-	"sync/atomic"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/actor"
@@ -12,15 +10,10 @@ import (
 // briefRoom is the largest room whose requests and commits are quick enough for postBrief.
 const briefRoom = 64
 
-// ownerPatience is long, since a stuck owner stops one room's changes, and an exit costs every room a handoff.
-const ownerPatience = 20 * time.Second
-
 func (o *owner) run(ctx context.Context) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	var steps atomic.Int64 // There is one at least every tickInterval.
-	defer actor.Watch("the owner of room "+strconv.Quote(o.name), &steps, ownerPatience)()
-	for steps.Add(1); o.step(); steps.Add(1) {
+	for o.step() {
 		timer.Reset(o.untilDue())
 		select {
 		case <-o.inbox.Filled:
@@ -37,19 +30,28 @@ func (o *owner) untilDue() time.Duration {
 	return o.due - o.clock()
 }
 
+// timeTurn shows the watchdog that a turn has begun.
+func (o *owner) timeTurn() { o.turnBegan.Store(int64(max(o.worker.now(), 1))) }
+
+func (o *owner) endTurn() {
+	o.turnBegan.Store(0)
+	o.turn.Unlock()
+}
+
 // step does all that is waiting or due, and reports whether the owner lives on.
 func (o *owner) step() bool {
 	o.turn.Lock()
-	defer o.turn.Unlock()
+	defer o.endTurn()
+	o.timeTurn()
 	for _, task := range o.inbox.Take() {
 		o.guard(task)
 	}
-	o.guard(o.serveHeld)
+	o.guard(o.reception.serve)
 	if o.clock() >= o.due {
 		o.guard(o.tick)
 	}
 	o.guard(o.snapshot)
-	o.guard(o.flush)
+	o.guard(o.journal.flush)
 	if o.phase != stopped {
 		return true
 	}
@@ -57,6 +59,7 @@ func (o *owner) step() bool {
 	for _, task := range o.inbox.Take() {
 		o.guard(task)
 	}
+	o.guard(o.reception.detachAll)
 	return false
 }
 
@@ -67,17 +70,18 @@ func (o *owner) postBrief(task func()) {
 		o.post(task)
 		return
 	}
-	defer o.turn.Unlock()
+	defer o.endTurn()
 	if o.phase != running || len(o.people) > briefRoom || !o.inbox.Empty() {
 		o.post(task)
 		return
 	}
+	o.timeTurn()
 	due := o.due
 	o.guard(task)
-	if o.due < due || o.history.overgrown(o.journal) {
+	if o.due < due || o.history.overgrown() {
 		actor.Signal(o.inbox.Filled)
 	}
-	o.guard(o.flush)
+	o.guard(o.journal.flush)
 }
 
 // guard keeps a bug in one room from ending the others on this worker.

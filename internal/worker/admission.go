@@ -6,14 +6,14 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/lanternwork/lantern/proto/signalpb"
+	"github.com/lanternwork/lantern/internal/room"
 )
 
 const (
 	// joinsPerTurn is how many joins one heartbeat lets in for each turn: about
 	// as many as a core can shake hands with until the next.
 	joinsPerTurn = 16
-	// maxQueuedJoins is some seconds' worth, and well over the largest room.
+	// maxQueuedJoins is some seconds' worth, and more than any one room may take of it.
 	maxQueuedJoins = 4096
 	// turnLimit ends the turn of a handshake whose client has made it wait.
 	turnLimit = 20 * time.Millisecond
@@ -22,15 +22,18 @@ const (
 // admissionQueue keeps a rush of joins from starving the loops and the heartbeats. Go
 // runs its goroutines in order of arrival, so a thousand handshakes that are ready
 // together would put a second's work ahead of both. Joins therefore come in with
-// the heartbeats, and handshakes compute in turns. Resumes never wait here.
+// the heartbeats, and handshakes compute in turns. Rooms take turns too, and resumes never wait here.
 type admissionQueue struct {
 	// turns holds a value for each handshake that is computing, and queued counts those that would like to.
 	turns  chan struct{}
 	queued atomic.Int32
 
-	mu      sync.Mutex
-	tokens  int
-	waiting []queuedJoin
+	mu     sync.Mutex
+	tokens int
+	// rooms holds the joins that wait, and order the rooms' turns. waiting counts them all.
+	rooms   map[string][]queuedJoin
+	order   []string
+	waiting int
 }
 
 type queuedJoin struct {
@@ -40,23 +43,26 @@ type queuedJoin struct {
 
 func (j queuedJoin) abandoned() bool { return j.session.ended.Load() }
 
+// ready is false while its gateway's link has no space for a roster.
+func (j queuedJoin) ready() bool { return !j.session.gateway.conn.Full(j.session.room) }
+
 // newAdmissionQueue leaves half of the cores to the calls in progress.
 func newAdmissionQueue(cores int) *admissionQueue {
-	return &admissionQueue{turns: make(chan struct{}, max(cores/2, 1)), tokens: joinsPerTurn}
-}
-
-func crowded() *signalpb.Error {
-	return &signalpb.Error{Code: signalpb.Error_CODE_UNAVAILABLE, Message: "too many people are joining at once", RetryAfterMs: 2000}
+	return &admissionQueue{turns: make(chan struct{}, max(cores/2, 1)), tokens: joinsPerTurn, rooms: map[string][]queuedJoin{}}
 }
 
 // enqueue calls enter now or at a later beat, unless too many are waiting.
 func (d *admissionQueue) enqueue(s *session, enter func()) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if len(d.waiting) >= maxQueuedJoins {
+	queue := d.rooms[s.room]
+	if d.waiting >= maxQueuedJoins || len(queue) >= room.MaxParticipants {
 		return false
 	}
-	d.waiting = append(d.waiting, queuedJoin{s, enter})
+	if len(queue) == 0 {
+		d.order = append(d.order, s.room)
+	}
+	d.rooms[s.room], d.waiting = append(queue, queuedJoin{s, enter}), d.waiting+1
 	d.admit()
 	return true
 }
@@ -65,17 +71,38 @@ func (d *admissionQueue) enqueue(s *session, enter func()) bool {
 func (d *admissionQueue) beat(load float32) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.waiting = slices.DeleteFunc(d.waiting, queuedJoin.abandoned)
+	d.order = slices.DeleteFunc(d.order, func(name string) bool {
+		return !d.keep(name, slices.DeleteFunc(d.rooms[name], queuedJoin.abandoned))
+	})
 	most := joinsPerTurn * cap(d.turns)
 	d.tokens = max(int(float32(most)*(1-load)), most/4) - int(d.queued.Load())
 	d.admit()
-	joinsWaiting.Set(float64(len(d.waiting)))
+	joinsWaiting.Set(float64(d.waiting))
 }
 
+// keep replaces a room's queue with what is left of it, and reports whether that is anything.
+func (d *admissionQueue) keep(name string, left []queuedJoin) bool {
+	d.waiting += len(left) - len(d.rooms[name])
+	if d.rooms[name] = left; len(left) == 0 {
+		delete(d.rooms, name)
+	}
+	return len(left) > 0
+}
+
+// admit takes one join from each room in turn.
 func (d *admissionQueue) admit() {
-	for ; d.tokens > 0 && len(d.waiting) > 0; d.tokens-- {
-		d.waiting[0].enter()
-		d.waiting[0], d.waiting = queuedJoin{}, d.waiting[1:]
+	for blocked := 0; d.tokens > 0 && blocked < len(d.order); {
+		name := d.order[0]
+		queue := d.rooms[name]
+		if i := slices.IndexFunc(queue, queuedJoin.ready); i < 0 {
+			blocked++
+		} else {
+			queue[i].enter()
+			queue, d.tokens, blocked = slices.Delete(queue, i, i+1), d.tokens-1, 0
+		}
+		if d.order = d.order[1:]; d.keep(name, queue) {
+			d.order = append(d.order, name)
+		}
 	}
 }
 

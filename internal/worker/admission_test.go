@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -8,15 +9,47 @@ import (
 	"time"
 )
 
+// narrowLink is full for one room.
+type narrowLink struct {
+	gatewayConn
+	fullFor string
+}
+
+func (l *narrowLink) Full(room string) bool { return room == l.fullFor }
+
+func joining(room string) *session {
+	return &session{room: room, gateway: &gateway{conn: &narrowLink{}}}
+}
+
+func TestARushInOneRoomHoldsUpNoOther(t *testing.T) {
+	d := newAdmissionQueue(1)
+	var entered []string
+	join := func(s *session) bool { return d.enqueue(s, func() { entered = append(entered, s.room) }) }
+	for join(joining("rush")) {
+	}
+	blocked, link := joining("blocked"), &narrowLink{fullFor: "blocked"}
+	blocked.gateway.conn, entered = link, nil
+	if !join(blocked) || !join(joining("quiet")) {
+		t.Fatal("one room has filled the queue")
+	}
+	if d.beat(0); !slices.Contains(entered[:2], "quiet") || slices.Contains(entered, "blocked") {
+		t.Errorf("the joins that come in are for %v", entered)
+	}
+	link.fullFor = ""
+	if d.beat(0); !slices.Contains(entered, "blocked") {
+		t.Error("a join still waits once its link has space")
+	}
+}
+
 func TestARushComesInWithTheHeartbeatsAndInOrder(t *testing.T) {
 	d := newAdmissionQueue(1)
 	var entered []int
 	for i := range joinsPerTurn + maxQueuedJoins {
-		if !d.enqueue(&session{}, func() { entered = append(entered, i) }) {
+		if !d.enqueue(joining(fmt.Sprint(i%2)), func() { entered = append(entered, i) }) {
 			t.Fatalf("join %d was turned away", i)
 		}
 	}
-	if d.enqueue(&session{}, func() {}) {
+	if d.enqueue(joining("another"), func() {}) {
 		t.Error("a full queue takes another join")
 	}
 	for _, step := range []struct {

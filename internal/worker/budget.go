@@ -33,7 +33,9 @@ func (m meter) with(size, rate, burst int, now time.Duration) (next meter, over 
 
 // budget bounds how fast a room's log grows, so that a few senders cannot fill it or shut the others out.
 type budget struct {
-	room meter
+	*ownership
+	history *history
+	room    meter
 	// admin is the admin API's own allowance, as each participant has one.
 	admin meter
 }
@@ -55,14 +57,15 @@ func (b *budget) spend(own *meter, size int, now time.Duration) (wait time.Durat
 
 // charge turns an entry that the room has no space for into a rejection. That is
 // logged like any other, so every copy of the request has the same fate.
-func (o *owner) charge(own *meter, entry *logpb.Entry) {
+func (b *budget) charge(own *meter, entry *logpb.Entry) {
 	var refusal *signalpb.Error
 	event := entry.Event
 	if event.GetAttributes() != nil || event.GetPublished() != nil {
-		refusal = o.refuseGrowth()
+		refusal = b.refuseGrowth()
 	}
 	if refusal == nil && (event.GetMessage() != nil || event.GetAttributes() != nil || event.GetMetadata() != nil) {
-		if wait := o.budget.spend(own, proto.Size(entry), o.clock()); wait > 0 {
+		if wait := b.spend(own, proto.Size(entry), b.clock()); wait > 0 {
+			refusedRoomRate.Inc()
 			refusal = &signalpb.Error{
 				Code: signalpb.Error_CODE_LIMIT, RetryAfterMs: uint32(wait.Milliseconds() + 1),
 				Message: fmt.Sprintf("the room is over its limit of %d KiB a second for messages, attributes and metadata", roomRate>>10),
@@ -76,11 +79,11 @@ func (o *owner) charge(own *meter, entry *logpb.Entry) {
 }
 
 // refuseGrowth returns an error if the room's state is as large as it may be.
-// The state cannot have grown by more than the log has since the last snapshot.
-func (o *owner) refuseGrowth() *signalpb.Error {
-	if o.history.size+o.journal.SizeAfter(o.history.position) < maxState {
+func (b *budget) refuseGrowth() *signalpb.Error {
+	if b.history.stateBound() < maxState {
 		return nil
 	}
+	refusedRoomSize.Inc()
 	return &signalpb.Error{
 		Code: signalpb.Error_CODE_LIMIT, Message: fmt.Sprintf("the room's participants, attributes and tracks are at their limit of %d MiB", maxState>>20),
 	}

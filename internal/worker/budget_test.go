@@ -113,8 +113,8 @@ func TestTheAdmissionQueueIsBoundedAndDropsJoinsThatWereGivenUp(t *testing.T) {
 			retries = append(retries, d.send(d.claim(), &clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Attach{Attach: attach}}))
 		}
 		d.w.run(10 * ms)
-		if len(queue.waiting) > maxQueuedJoins {
-			t.Errorf("%d joins wait", len(queue.waiting))
+		if queue.waiting > maxQueuedJoins {
+			t.Errorf("%d joins wait", queue.waiting)
 		}
 		if last := retries[len(retries)-1]; last.closed != nil || !last.detached {
 			t.Errorf("a retry that does not fit must be left to the gateway, and not refused: %v", last.closed)

@@ -2,8 +2,17 @@ package worker
 
 import (
 	"cmp"
+	"maps"
 	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
 )
+
+// The log is the only queue of a room's events. A session that has just resumed, or whose
+// gateway's link is full, has a position in it, and is fed from there as the link allows.
 
 const (
 	// Somebody who has missed up to promptHistory bytes is sent them at once. Those who have
@@ -12,109 +21,214 @@ const (
 	// A sweep's step sends about sweepFanOut bytes to its clients together. To each it sends
 	// at least minSweepStep, which at a step every busyTickInterval outruns the room's budget.
 	sweepFanOut, minSweepStep, maxSweepStep = 20 << 20, 32 << 10, 128 << 10
-	// maxSweepChecks bounds a step over records that are for few of its clients.
+	// maxSweepChecks bounds a room's step over records that are for few of its clients.
 	maxSweepChecks = 1 << 18
 )
 
-// sweep sends history to the sessions that are far behind. It moves through the log at a
-// steady pace, and takes each along from its own position. So an event crosses a gateway's
-// link once for all of them, where a copy for each could fill the link and the worker's memory.
+// sweep sends history to one gateway's sessions that are behind. It moves through the log at a
+// steady pace, and takes each along from its own position. So an event crosses the link once
+// for all of them, where a copy for each could fill the link and the worker's memory.
 type sweep struct {
 	// riders are at or ahead of position. waiting holds those who came behind it, for the next pass.
 	riders, waiting []*session
 	position        uint64
 }
 
-// catchUp holds a room's sweeps, of a short way and of a long one.
-type catchUp [2]sweep
+func (w *sweep) busy() bool { return len(w.riders)+len(w.waiting) > 0 }
 
-func (c *catchUp) busy() bool {
-	return slices.ContainsFunc(c[:], func(w sweep) bool { return len(w.riders)+len(w.waiting) > 0 })
-}
-
-// startFeed sends a session what its participant has missed since a position, and from then on the news.
-func (o *owner) startFeed(s *session, after uint64) {
-	missed := o.missed(s.person, after, o.journal.Committed())
-	if missed <= promptHistory {
-		o.audience.add(s)
-		o.replay(s, s.person, after, o.journal.Committed())
+// startFeeds sends one gateway's sessions what they have missed since their positions, and from then on the news.
+func (a *audience) startFeeds(sessions []*session) {
+	if len(sessions) == 0 {
 		return
 	}
-	w := &o.catchUp[0]
-	if missed > shortHistory {
-		w = &o.catchUp[1]
+	sub, through := sessions[0].subscription, a.journal.Committed()
+	full := sub.gateway.conn.Full(a.name)
+	// Most have missed the same events, so those are sent once, with a list of sessions.
+	recipients := map[uint64][]*session{}
+	var missed []uint64
+	var idle []*session
+	for _, s := range sessions {
+		size := shortHistory + 1
+		if a.history.holds(s.position) {
+			missed, size = a.missed(missed[:0], s.person, s.position, through)
+		}
+		if size > promptHistory || full && size > 0 {
+			a.leaveBehind(s, size > shortHistory)
+			continue
+		}
+		sub.live = append(sub.live, s)
+		for _, at := range missed {
+			recipients[at], s.position = append(recipients[at], s), at
+		}
+		if s.position < through {
+			idle = append(idle, s)
+		}
 	}
-	if s.behind, s.position = true, after; len(w.riders) > 0 && after >= w.position {
+	for _, at := range slices.Sorted(maps.Keys(recipients)) {
+		a.sendEvent(at, recipients[at])
+	}
+	// They may have been away when a snapshot brought the other feeds up to date.
+	sendToAll(slices.DeleteFunc(idle, (*session).unbound), delivery(through, nil), 0)
+}
+
+// missed appends the positions of a participant's events between two others, and
+// returns their size. It stops short once that is over shortHistory.
+func (a *audience) missed(positions []uint64, p *person, after, through uint64) (_ []uint64, size int) {
+	for at := range a.journal.Feed(p.id, p.grants, after, through) {
+		if positions, size = append(positions, at), size+1+len(a.journal.At(at).Entry); size > shortHistory {
+			break
+		}
+	}
+	return positions, size
+}
+
+// sendEvent sends a past event to some of one gateway's sessions, and returns its size.
+func (a *audience) sendEvent(position uint64, to []*session) int {
+	if to = slices.DeleteFunc(to, (*session).unbound); len(to) == 0 {
+		return 0
+	}
+	event := a.journal.Event(position)
+	if event == nil {
+		for _, s := range to {
+			a.hangUp(s, retiredKey())
+		}
+		return 0
+	}
+	sendToAll(to, delivery(position, event), 0)
+	return len(event)
+}
+
+// heedLink stops the news for a gateway whose link is full. Its sessions have had their feeds through a position.
+func (a *audience) heedLink(sub *subscription, position uint64) {
+	if len(sub.live) == 0 || !sub.gateway.conn.Full(a.name) {
+		return
+	}
+	for _, s := range sub.live {
+		s.position = position
+		a.leaveBehind(s, false)
+	}
+	sub.live = nil
+}
+
+func (a *audience) leaveBehind(s *session, far bool) {
+	w := &s.subscription.sweeps[0]
+	if far {
+		w = &s.subscription.sweeps[1]
+	}
+	if s.setBehind(true); len(w.riders) > 0 && s.position >= w.position {
 		w.riders = append(w.riders, s)
 	} else {
 		w.waiting = append(w.waiting, s)
 	}
-	o.due = min(o.due, o.clock()+busyTickInterval)
+	a.tickWithin(busyTickInterval)
 }
 
-// missed returns the size of a participant's events between two positions, or something over shortHistory.
-func (o *owner) missed(p *person, after, through uint64) (size int) {
-	for at := range o.feedOf(p, after, through) {
-		if size += len(o.journal.At(at).Entry); size > shortHistory {
-			break
+// catchUp takes each sweep one step on, and reports the sessions that are live again.
+func (a *audience) catchUp(caughtUp func(...*session)) {
+	for _, sub := range a.subscriptions {
+		for i := range sub.sweeps {
+			w := &sub.sweeps[i]
+			if w.busy() {
+				caughtUp(a.advance(sub, w)...)
+			}
+			if w.busy() {
+				a.tickWithin(busyTickInterval)
+			}
 		}
 	}
-	return size
+	a.subscriptions = slices.DeleteFunc(a.subscriptions, func(sub *subscription) bool {
+		return len(sub.live) == 0 && !sub.sweeps[0].busy() && !sub.sweeps[1].busy()
+	})
 }
 
-// advance takes a sweep one step on.
-func (o *owner) advance(w *sweep) {
+// board starts a sweep's next pass if the last is over, and drops those whom it can no longer serve.
+func (a *audience) board(w *sweep) {
 	for _, s := range slices.Concat(w.riders, w.waiting) {
-		if s.person != nil && s.position+1 < o.journal.First() {
-			o.hangUp(s, historyGone())
+		if !s.unbound() && !a.history.holds(s.position) && !a.history.awaits(s.position) {
+			a.hangUp(s, historyGone())
 		}
 	}
-	gone := func(s *session) bool { return s.person == nil }
-	if w.riders, w.waiting = slices.DeleteFunc(w.riders, gone), slices.DeleteFunc(w.waiting, gone); len(w.riders) == 0 {
-		if w.riders, w.waiting = w.waiting, nil; len(w.riders) == 0 {
+	w.riders, w.waiting = slices.DeleteFunc(w.riders, (*session).unbound), slices.DeleteFunc(w.waiting, (*session).unbound)
+	if len(w.riders) == 0 {
+		w.waiting = slices.DeleteFunc(w.waiting, func(s *session) bool {
+			ready := a.history.holds(s.position)
+			if ready {
+				w.riders = append(w.riders, s)
+			}
+			return ready
+		})
+	}
+}
+
+func (a *audience) advance(sub *subscription, w *sweep) (caughtUp []*session) {
+	if a.board(w); len(w.riders) == 0 || sub.gateway.conn.Full(a.name) {
+		return nil
+	}
+	w.position = slices.MinFunc(w.riders, func(a, b *session) int { return cmp.Compare(a.position, b.position) }).position
+	bytes, checks := min(max(sweepFanOut/len(w.riders), minSweepStep), maxSweepStep), maxSweepChecks/len(a.subscriptions)
+	var to []*session
+	for ; bytes > 0 && checks > 0 && w.position < a.journal.Committed(); checks -= len(w.riders) {
+		w.position, to = w.position+1, to[:0]
+		r := a.journal.At(w.position)
+		for _, s := range w.riders {
+			if !s.unbound() && s.position < w.position {
+				if s.position = w.position; r.SeenBy(s.person.id, s.person.grants) {
+					to = append(to, s)
+				}
+			}
+		}
+		bytes -= a.sendEvent(w.position, to)
+	}
+	if w.position < a.journal.Committed() {
+		return nil
+	}
+	caughtUp, w.riders = slices.DeleteFunc(w.riders, (*session).unbound), nil
+	for _, s := range caughtUp {
+		s.setBehind(false)
+	}
+	sub.live = append(sub.live, caughtUp...)
+	sendToAll(caughtUp, delivery(w.position, nil), 0)
+	return caughtUp
+}
+
+// sendLast sends somebody who is out the end of its feed, unless that is over most
+// bytes. More would be too much to send at once, to a client that has left the call anyway.
+func (a *audience) sendLast(s *session, p *person, after, through uint64, most int) {
+	missed, size := a.missed(nil, p, after, through)
+	if size > most {
+		return
+	}
+	for _, at := range missed {
+		event := a.journal.Event(at)
+		if event == nil {
+			a.hangUp(s, retiredKey())
+			return
+		}
+		s.send(delivery(at, event))
+	}
+}
+
+// finishFeed sends somebody who left while away the rest of its feed, which
+// holds the fate of its last requests and the reason why it is out.
+func (a *audience) finishFeed(s *session, resume *clusterpb.Resumption) {
+	if !a.history.holds(resume.Position) {
+		return
+	}
+	from := resume.Position
+	for position := from + 1; position <= a.journal.Committed(); position++ {
+		var entry logpb.Entry
+		r := a.journal.At(position)
+		if !r.Everybody || r.Readers || proto.Unmarshal(r.Entry, &entry) != nil || entry.GetCredentials() == nil {
+			continue
+		}
+		former := &person{id: entry.Event.GetLeft().GetParticipant(), secretHash: entry.GetCredentials().SecretHash, grants: entry.GetCredentials().Grants}
+		switch {
+		case !former.holds(resume.Secret):
+		case entry.Event.GetJoined() != nil:
+			from = position // Nothing from before the join is this participant's to see.
+		default:
+			a.sendLast(s, former, from, position, shortHistory)
 			return
 		}
 	}
-	w.position = slices.MinFunc(w.riders, func(a, b *session) int { return cmp.Compare(a.position, b.position) }).position
-	bytes, checks := min(max(sweepFanOut/len(w.riders), minSweepStep), maxSweepStep), maxSweepChecks
-	for ; bytes > 0 && checks > 0 && w.position < o.journal.Committed(); checks -= len(w.riders) {
-		w.position++
-		bytes -= o.sendToRiders(w)
-	}
-	if w.position == o.journal.Committed() {
-		for _, s := range slices.DeleteFunc(w.riders, gone) {
-			s.behind = false
-			o.audience.add(s)
-			s.send(delivery(w.position, nil))
-			o.sendTalkers(s, true)
-		}
-		w.riders = nil
-	}
-}
-
-// sendToRiders sends the event at a sweep's position to those who lack it, and returns its size if any did.
-func (o *owner) sendToRiders(w *sweep) int {
-	var to audience
-	r := o.journal.At(w.position)
-	for _, s := range w.riders {
-		if s.person == nil || s.position >= w.position {
-			continue
-		}
-		switch s.position = w.position; {
-		case !r.SeenBy(s.person.id, s.person.grants):
-		case o.journal.Event(w.position) == nil:
-			o.hangUp(s, retiredKey())
-		default:
-			to.add(s)
-		}
-	}
-	if len(to.groups) == 0 {
-		return 0
-	}
-	m := delivery(w.position, o.journal.Event(w.position))
-	for _, group := range to.groups {
-		m.Sessions = group.sessions
-		group.gateway.conn.Send(m)
-	}
-	return len(r.Entry)
 }

@@ -70,7 +70,7 @@ func (o *owner) count(now time.Duration) {
 }
 
 func (o *owner) inUse(now time.Duration) bool {
-	if len(o.sessions) > 0 || o.phase == relaying {
+	if len(o.audience.sessions) > 0 || o.phase == relaying {
 		return true
 	}
 	for _, p := range o.people {
@@ -88,7 +88,7 @@ func (o *owner) countPerson(h *headcount, p *person, now time.Duration) {
 		p.reached = true
 		o.worker.census.reached.Add(1)
 	case len(p.sessions) > 0:
-		if now-p.routed > reachPatience && o.handoff.unmoved[p.id] && p.peer.LastHeard() > p.routed+reachPatience/2 {
+		if now-p.routed > reachPatience && p.relayed && p.peer.LastHeard() > p.routed+reachPatience/2 {
 			h.stranded++
 		}
 		if now-p.routed > unreachedAfter {

@@ -32,12 +32,6 @@ func (d *demand) layersFor(sub *signalpb.Subscription) uint32 {
 	return min(sub.Layer, uint32(len(d.track.Layers))-1) + 1
 }
 
-func (d *demand) message(epoch uint64) *clusterpb.FromWorker {
-	return forClient(epoch, &signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Demand{
-		Demand: &signalpb.Demand{Track: d.track.Id, Layers: 1<<d.layers - 1},
-	}})
-}
-
 // need notes that some of the lowest layers are watched.
 func (d *demand) need(layers uint32, now time.Duration) {
 	for i := range layers {
@@ -52,26 +46,61 @@ func (d *demand) importState(layers uint32, now time.Duration) {
 	d.need(d.layers, now)
 }
 
-func (o *owner) setDemand(d *demand, layers uint32) {
+// demands tells the publishers of simulcast tracks which layers are watched.
+type demands struct {
+	*ownership
+	people  people
+	byTrack map[uint32]*demand
+}
+
+func (all *demands) add(track *signalpb.Track) {
+	if len(track.Layers) > 1 {
+		all.byTrack[track.Id] = newDemand(track, all.clock())
+	}
+}
+
+// restore starts from what the log says is watched. A layer that is not must not
+// linger: its publisher has stopped it, and starting it again costs a keyframe.
+func (all *demands) restore() {
+	watched := all.watched()
+	for id, d := range all.byTrack {
+		*d = demand{track: d.track, layers: max(watched[id], 1)}
+		d.need(d.layers, all.clock())
+	}
+}
+
+func (all *demands) message(d *demand) *clusterpb.FromWorker {
+	return all.forClient(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Demand{
+		Demand: &signalpb.Demand{Track: d.track.Id, Layers: 1<<d.layers - 1},
+	}})
+}
+
+// tell sends a new session the demand for its participant's tracks.
+func (all *demands) tell(s *session) {
+	for _, track := range s.person.tracks {
+		if d := all.byTrack[track]; d != nil {
+			s.send(all.message(d))
+		}
+	}
+}
+
+func (all *demands) set(d *demand, layers uint32) {
 	if d.layers != layers {
 		d.layers = layers
-		o.people[d.track.Participant].tell(d.message(o.epoch))
+		all.people[d.track.Participant].tell(all.message(d))
 	}
 }
 
-func (o *owner) raiseDemand(sub *signalpb.Subscription) {
-	if d := o.demands[sub.Track]; d != nil {
-		d.need(d.layersFor(sub), o.clock())
-		o.setDemand(d, max(d.layers, d.layersFor(sub)))
+func (all *demands) raise(sub *signalpb.Subscription) {
+	if d := all.byTrack[sub.Track]; d != nil {
+		d.need(d.layersFor(sub), all.clock())
+		all.set(d, max(d.layers, d.layersFor(sub)))
 	}
 }
 
-func (o *owner) lowerDemands(now time.Duration) {
-	if len(o.demands) == 0 {
-		return
-	}
-	watched, up := o.watchedLayers(), o.storeUp()
-	for id, d := range o.demands {
+func (all *demands) lower(now time.Duration) {
+	watched, up := all.watched(), all.storeUp()
+	for id, d := range all.byTrack {
 		if d.need(max(watched[id], 1), now); !up {
 			// The state runs ahead of the log, and slots follow only what is committed.
 			d.need(d.layers, now)
@@ -80,15 +109,19 @@ func (o *owner) lowerDemands(now time.Duration) {
 		for now-d.needed[layers-1] > demandLinger {
 			layers--
 		}
-		o.setDemand(d, layers)
+		all.set(d, layers)
 	}
 }
 
-func (o *owner) watchedLayers() map[uint32]uint32 {
-	watched := map[uint32]uint32{}
-	for id := range o.people {
-		for _, sub := range o.state.Member(id).GetSubscriptions() {
-			if d := o.demands[sub.Track]; d != nil {
+// watched returns how many of each track's layers its viewers need.
+func (all *demands) watched() map[uint32]uint32 {
+	if len(all.byTrack) == 0 {
+		return nil
+	}
+	watched := make(map[uint32]uint32, len(all.byTrack))
+	for id := range all.people {
+		for _, sub := range all.state.Member(id).GetSubscriptions() {
+			if d := all.byTrack[sub.Track]; d != nil {
 				watched[sub.Track] = max(watched[sub.Track], d.layersFor(sub))
 			}
 		}

@@ -12,7 +12,7 @@ import (
 
 // watcher is an owner whose one participant publishes three layers, and watches them.
 type watcher struct {
-	*owner
+	*demands
 	store
 	t       *testing.T
 	now     time.Duration
@@ -36,11 +36,11 @@ func newWatcher(t *testing.T) *watcher {
 		Transport: &signalpb.Transport{Fingerprint: secret, VideoSlots: 1, Vp8PayloadType: 96},
 	})
 	state.Add(entries[0])
-	w.owner = &owner{worker: &worker{store: w, now: func() time.Duration { return w.now }}, state: state, people: map[uint32]*person{1: {}}}
+	w.demands = &demands{ownership: &ownership{worker: &worker{store: w, now: func() time.Duration { return w.now }}, state: state}, people: people{1: {}}}
 	w.track = w.propose(&signalpb.Change{Kind: &signalpb.Change_Publish{Publish: &signalpb.Track{
 		Source: signalpb.Source_SOURCE_CAMERA, Codec: signalpb.Codec_CODEC_VP8, Mid: "0", Layers: []*signalpb.Layer{{Rid: "q"}, {Rid: "h"}, {Rid: "f"}},
 	}}}).Event.GetPublished()
-	w.demands = map[uint32]*demand{w.track.Id: newDemand(w.track, w.now)}
+	w.byTrack = map[uint32]*demand{w.track.Id: newDemand(w.track, w.now)}
 	return w
 }
 
@@ -55,7 +55,7 @@ func (w *watcher) propose(change *signalpb.Change) *logpb.Entry {
 func (w *watcher) watch(layer uint32) {
 	sub := &signalpb.Subscription{Track: w.track.Id, Layer: layer}
 	if w.propose(&signalpb.Change{Kind: &signalpb.Change_Subscribe{Subscribe: sub}}); !w.down {
-		w.raiseDemand(sub)
+		w.raise(sub)
 	}
 }
 
@@ -64,8 +64,8 @@ func (w *watcher) keeps(layers uint32, length time.Duration) {
 	w.t.Helper()
 	for end := w.now + length; w.now < end; {
 		w.now += 100 * time.Millisecond
-		if w.lowerDemands(w.now); w.demands[w.track.Id].layers != layers {
-			w.t.Fatalf("%d layers are in demand, %v before the time for %d is up", w.demands[w.track.Id].layers, end-w.now, layers)
+		if w.lower(w.now); w.byTrack[w.track.Id].layers != layers {
+			w.t.Fatalf("%d layers are in demand, %v before the time for %d is up", w.byTrack[w.track.Id].layers, end-w.now, layers)
 		}
 	}
 }
@@ -98,7 +98,7 @@ func TestALayerLingersAcrossADrain(t *testing.T) {
 	w.watch(0)
 	w.keeps(3, demandLinger)
 	w.keeps(1, time.Second)
-	w.demands[w.track.Id].importState(3, w.now)
+	w.byTrack[w.track.Id].importState(3, w.now)
 	w.keeps(3, demandLinger)
 	w.keeps(1, time.Second)
 }

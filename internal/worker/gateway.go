@@ -4,21 +4,19 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/link"
 	"github.com/lanternwork/lantern/proto/clusterpb"
-	"github.com/lanternwork/lantern/proto/logpb"
-	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-// gatewayConn is the sending side of a gateway's link.
+// gatewayConn is the sending side of a gateway's link, which rooms share fairly.
 type gatewayConn interface {
-	Send(m proto.Message)
-	SendWithin(m proto.Message, wait time.Duration)
+	SendFor(room string, m proto.Message, wait time.Duration)
+	Full(room string) bool
+	Backlog() int
 }
 
 // gateway is one gateway's link, and the sessions on it.
@@ -26,23 +24,6 @@ type gateway struct {
 	conn     gatewayConn
 	mu       sync.Mutex
 	sessions map[uint64]*session
-}
-
-// session is one client connection's attachment to one epoch of a room.
-type session struct {
-	gateway *gateway
-	id      uint64
-	owner   atomic.Pointer[owner]
-	ended   atomic.Bool
-	// resumes says that it is a participant's, and so needs no entry in the log.
-	resumes bool
-	// storeHint says that the gateway found the store available when it opened the session.
-	storeHint bool
-	// person is the owner's alone. It is nil until the client has been attached.
-	person *person
-	// So are these. A session that is behind gets its feed from a sweep, and has had it through position.
-	behind   bool
-	position uint64
 }
 
 func (w *worker) serveGateway(c *link.Conn) {
@@ -62,21 +43,25 @@ func (w *worker) serveGateway(c *link.Conn) {
 func (w *worker) fromGateway(g *gateway, m *clusterpb.ToWorker) {
 	switch kind := m.Kind.(type) {
 	case *clusterpb.ToWorker_Attach:
-		s := g.open(m)
-		s.resumes = kind.Attach.Admission == nil
-		enter := func() { w.route(s, kind.Attach.Room, kind.Attach.Epoch, func(o *owner) { o.attach(s, kind.Attach) }) }
-		switch {
-		case s.resumes:
-			enter()
-		case w.admissionQueue.enqueue(s, enter):
-		case kind.Attach.Admission.Retry:
-			s.detach(nil) // It may have committed, so it is not refused: the gateway asks again later.
-		default:
-			s.finish(forClient(kind.Attach.Epoch, &signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Closed{Closed: crowded()}}))
+		a := kind.Attach
+		s := &session{id: m.Session, room: a.Room, epoch: a.Epoch, storeHint: m.StoreAvailable}
+		if a.Admission != nil {
+			s.join = a
+			w.queueJoin(g.open(s)[0])
+			return
+		}
+		s.resume = &clusterpb.Resumption{Secret: a.Secret, Participant: a.Participant, Position: a.Position, Ssrcs: a.Ssrcs, TransportSequence: a.TransportSequence}
+		w.route(g.open(s))
+	case *clusterpb.ToWorker_Resumes:
+		sessions := make([]*session, len(kind.Resumes.Items))
+		for i, item := range kind.Resumes.Items {
+			sessions[i] = &session{id: item.Session, room: kind.Resumes.Room, epoch: kind.Resumes.Epoch, resume: item, batched: true}
+		}
+		if len(sessions) > 0 {
+			w.route(g.open(sessions...))
 		}
 	case *clusterpb.ToWorker_Command:
-		s := g.open(m)
-		w.route(s, kind.Command.Room, kind.Command.Epoch, func(o *owner) { o.command(s, kind.Command) })
+		w.route(g.open(&session{id: m.Session, room: kind.Command.Room, epoch: kind.Command.Epoch, storeHint: m.StoreAvailable, command: kind.Command}))
 	case *clusterpb.ToWorker_Detach:
 		if s := g.session(m.Session); s != nil {
 			s.abandon()
@@ -90,12 +75,34 @@ func (w *worker) fromGateway(g *gateway, m *clusterpb.ToWorker) {
 	}
 }
 
-func (g *gateway) open(first *clusterpb.ToWorker) *session {
+// queueJoin routes a join when it is its turn, or turns it away at once.
+func (w *worker) queueJoin(s *session) {
+	switch retry := s.join.Admission.Retry; {
+	case !retry && w.now() < time.Duration(w.census.fullUntil.Load()):
+		s.finish(closed(s.epoch, full()))
+	case w.admissionQueue.enqueue(s, func() { w.route([]*session{s}) }):
+	case retry:
+		refusedJoinQueue.Inc()
+		detach([]*session{s}, nil) // It may have committed, so it is not refused: the gateway asks again later.
+	default:
+		refusedJoinQueue.Inc()
+		s.finish(closed(s.epoch, crowded()))
+	}
+}
+
+func (g *gateway) open(sessions ...*session) []*session {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	s := &session{gateway: g, id: first.Session, storeHint: first.StoreAvailable}
-	g.sessions[s.id] = s
-	return s
+	for _, s := range sessions {
+		s.gateway, g.sessions[s.id] = g, s
+	}
+	return sessions
+}
+
+func (g *gateway) forget(s *session) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	delete(g.sessions, s.id)
 }
 
 func (g *gateway) session(id uint64) *session {
@@ -112,51 +119,4 @@ func (g *gateway) drop() {
 	for _, s := range sessions {
 		s.abandon()
 	}
-}
-
-// route gives the session to an owner. The caller holds the worker's lock, so
-// the owner has not been forgotten, and will look at its mailbox once more.
-func (s *session) route(o *owner, start func(*owner)) {
-	s.owner.Store(o)
-	o.post(func() { o.accept(s, func() { start(o) }) })
-}
-
-// end reports whether the session had not ended before.
-func (s *session) end() bool {
-	s.gateway.mu.Lock()
-	defer s.gateway.mu.Unlock()
-	delete(s.gateway.sessions, s.id)
-	return !s.ended.Swap(true)
-}
-
-// abandon ends a session that the gateway has left.
-func (s *session) abandon() {
-	s.end()
-	if o := s.owner.Load(); o != nil {
-		o.post(func() { o.unbind(s) })
-	}
-}
-
-// detach ends the session, and has the gateway look for the room's owner again.
-// successor is nil unless the room was handed over.
-func (s *session) detach(successor *logpb.Claim) {
-	s.finish(&clusterpb.FromWorker{Kind: &clusterpb.FromWorker_Detach{Detach: &clusterpb.Detach{Successor: successor}}})
-}
-
-// finish sends a session's last message.
-func (s *session) finish(m *clusterpb.FromWorker) {
-	if s.end() {
-		s.send(m)
-	}
-}
-
-func (s *session) send(m *clusterpb.FromWorker) {
-	m.Sessions = []uint64{s.id}
-	s.gateway.conn.Send(m)
-}
-
-// forClient wraps a message for the gateway to pass on.
-func forClient(epoch uint64, m *signalpb.ServerMessage) *clusterpb.FromWorker {
-	m.Epoch = epoch
-	return &clusterpb.FromWorker{Kind: &clusterpb.FromWorker_Message{Message: m}}
 }

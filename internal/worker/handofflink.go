@@ -81,7 +81,7 @@ func (h *handoffLinks) ask(o *owner, claim *logpb.Claim) conn {
 	l := h.to(claim.Previous)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	s := &handoffStream{link: l, id: l.opened, owner: o, handle: o.fromPrevious, gone: func(conn) { o.previousGone() }}
+	s := &handoffStream{link: l, id: l.opened, owner: o, handle: o.predecessor.receive, gone: func(conn) { o.predecessor.gone() }}
 	l.streams[s.id] = s
 	l.opened++
 	switch request := (&clusterpb.HandoffRequest{Room: o.name, Claim: claim, Shared: true}); {
@@ -183,15 +183,15 @@ func (l *handoffLink) first(request *clusterpb.HandoffRequest) {
 // claim has committed, and it often comes before the store's Revoke.
 func (l *handoffLink) serve(id uint32, request *clusterpb.HandoffRequest) {
 	o := l.worker.owner(request.Room, uint64(room.Before(request.Claim)))
-	s := &handoffStream{link: l, id: id, owner: o, handle: o.fromNext, gone: o.nextGone, heard: true}
+	s := &handoffStream{link: l, id: id, owner: o, heard: true}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if o == nil {
 		l.release(s)
 		return
 	}
-	l.streams[id] = s
-	o.post(func() { o.asked(s, request.Claim) })
+	l.streams[id], s.handle, s.gone = s, o.successor.receive, o.successor.gone
+	o.post(func() { o.successor.asked(s, request.Claim) })
 }
 
 func (l *handoffLink) receive(m *clusterpb.Handoff) {

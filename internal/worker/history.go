@@ -2,6 +2,7 @@ package worker
 
 import (
 	"hash/crc32"
+	"slices"
 	"sort"
 	"time"
 
@@ -19,17 +20,34 @@ const (
 	// maxKept bounds a snapshot and the history that is kept with it. The log then grows until
 	// the next one has committed, and must stay under the size at which the store drops all history.
 	maxKept = roomlog.MaxRoomSize*3/4 - snapshotGrowth - maxUncommittedSize - 2<<20
+
+	// History that nobody has asked for is fetched once the takeover is over.
+	fetchDelay = 500 * time.Millisecond
+	// A request for history is repeated after fetchPatience.
+	fetchPatience = 500 * time.Millisecond
 )
 
 // history decides when a room's log gets a snapshot, and how much of its past is kept.
+// A room starts from its snapshot and the records after it, and history fetches the older ones.
 type history struct {
+	*ownership
+	journal *journal
+
 	// marks are the snapshots and claims that are still in the log, oldest first.
 	// At each, every feed that had a connection was brought up to date.
 	marks []mark
-	// position and size are the last snapshot's. due is on the awake clock.
-	position uint64
-	size     int
-	due      time.Duration
+	// position and size are the last snapshot's. snapshotDue is on the awake clock.
+	position    uint64
+	size        int
+	snapshotDue time.Duration
+
+	// missingFrom is the store's oldest position, or 0 once the journal reaches as far back.
+	missingFrom uint64
+	// pages holds what has been fetched, newest first. The next ends before fetchBefore.
+	pages       [][]*logpb.Record
+	fetchBefore uint64
+	fetchDue    time.Duration
+	asked       bool
 }
 
 type mark struct {
@@ -43,93 +61,125 @@ type need struct {
 	after uint64
 }
 
-func newHistory(log *logpb.Log) history {
-	h := history{position: log.SnapshotPosition, size: len(log.Snapshot)}
-	h.extend(log)
-	return h
+// start takes the log that the room was loaded from.
+func (h *history) start(loaded *replica) {
+	h.position, h.size, h.snapshotDue = loaded.snapshotPosition, loaded.snapshotSize, firstSnapshotDue(h.name, h.claim)
+	h.missingFrom, h.fetchBefore = loaded.historyFrom, h.journal.First()
+	h.markClaims(h.journal.First(), h.journal.Records(h.journal.Last()))
+	if h.fetchDue = h.clock() + fetchDelay; !h.whole() {
+		h.tickWithin(fetchDelay)
+	}
 }
 
-// extend takes records that earlier owners wrote, and the newest claim.
-func (h *history) extend(log *logpb.Log) {
-	// A room's snapshots keep their own phase of the shard's clock. So rooms that
-	// moved together do not write together, and moving often does not put them off.
-	phase := snapshotInterval * time.Duration(crc32.ChecksumIEEE([]byte(log.Room))%64) / 64
-	h.due = snapshotInterval - (claimedAt(log.Claim)+phase)%snapshotInterval
-	for i, r := range log.Records {
-		if r.Claim != nil {
-			h.marks = append(h.marks, mark{log.First + uint64(i), claimedAt(r.Claim)})
+// firstSnapshotDue keeps a room's snapshots to their own phase of the shard's clock. So rooms
+// that moved together do not write together, and moving often does not put them off.
+func firstSnapshotDue(room string, claim *logpb.Claim) time.Duration {
+	phase := snapshotInterval * time.Duration(crc32.ChecksumIEEE([]byte(room))%64) / 64
+	return snapshotInterval - (claimedAt(claim)+phase)%snapshotInterval
+}
+
+// markClaims takes records that are older than every mark.
+func (h *history) markClaims(first uint64, records []*logpb.Record) {
+	var older []mark
+	for i, r := range records {
+		if r.GetClaim() != nil {
+			older = append(older, mark{first + uint64(i), claimedAt(r.Claim)})
 		}
 	}
+	h.marks = append(older, h.marks...)
 }
 
 func claimedAt(claim *logpb.Claim) time.Duration {
 	return time.Duration(claim.GetTimeUs()) * time.Microsecond
 }
 
+// whole reports that the journal has all that the store does.
+func (h *history) whole() bool { return h.missingFrom == 0 }
+
+// holds reports whether the journal has every record after a position.
+func (h *history) holds(after uint64) bool { return after+1 >= h.journal.First() }
+
+// awaits reports whether some of the records after a position are still at the store, and hurries them if so.
+func (h *history) awaits(after uint64) bool {
+	if h.holds(after) || h.whole() || after+1 < h.missingFrom {
+		return false
+	}
+	if !h.asked {
+		h.ask()
+	}
+	return true
+}
+
+func (h *history) fetch(now time.Duration) {
+	if h.whole() {
+		return
+	}
+	if now >= h.fetchDue {
+		h.ask()
+	}
+	h.tickWithin(h.fetchDue - now)
+}
+
+func (h *history) ask() {
+	h.asked, h.fetchDue = true, h.clock()+fetchPatience
+	h.toStore(&clusterpb.ToStore{Kind: &clusterpb.ToStore_ReadHistory{ReadHistory: &clusterpb.ReadHistory{
+		Room: h.name, Epoch: h.epoch, Before: h.fetchBefore,
+	}}})
+}
+
+func (h *history) takePage(page *clusterpb.History) error {
+	// With no records, the store has dropped all that was asked for. Any other misfit answers a repeated request.
+	if h.whole() || len(page.Records) > 0 && page.First+uint64(len(page.Records)) != h.fetchBefore {
+		return nil
+	}
+	h.pages, h.fetchBefore = append(h.pages, page.Records), h.fetchBefore-uint64(len(page.Records))
+	if !page.Oldest {
+		h.ask()
+		return nil
+	}
+	slices.Reverse(h.pages)
+	records := slices.Concat(h.pages...)
+	h.pages, h.missingFrom = nil, 0
+	h.markClaims(h.fetchBefore, records)
+	return h.journal.Backfill(h.fetchBefore, records)
+}
+
+func (h *history) wantsSnapshot() bool {
+	j := h.journal
+	// An ended meeting's log no longer grows, and its history must go all the same.
+	due := h.awake >= h.snapshotDue && h.whole() && (j.Last() != h.position || j.SizeAfter(0) > 0)
+	return due || h.overgrown()
+}
+
 // overgrown reports that a snapshot cannot wait for its time.
-func (h *history) overgrown(j *journal) bool {
-	kept := j.SizeAfter(0)
+func (h *history) overgrown() bool {
+	j := h.journal
 	// An earlier owner may have let the history grow further than this one would.
-	overfull := kept > max(maxKept-h.size, 0)+snapshotGrowth+maxUncommittedSize && h.position < j.Committed()
+	overfull := j.SizeAfter(0) > max(maxKept-h.size, 0)+snapshotGrowth+maxUncommittedSize && h.position < j.Committed()
 	return overfull || j.SizeAfter(h.position) >= snapshotGrowth
 }
 
-// trim drops the records that nobody needs, and then the oldest of those that do
-// not fit. Only records that a committed snapshot covers can go.
-func (h *history) trim(j *journal, snapshot mark, n need) {
-	h.marks = append(h.marks, snapshot)
+// takeSnapshot returns a snapshot of all that has been proposed, to be sent once that has committed.
+func (h *history) takeSnapshot() *clusterpb.Snapshot {
+	state := mustMarshal(h.state.Snapshot())
+	h.position, h.size, h.snapshotDue = h.state.Position(), len(state), h.awake+snapshotInterval
+	return &clusterpb.Snapshot{Room: h.name, Epoch: h.epoch, Position: h.position, State: state}
+}
+
+// stateBound is at least the size of a snapshot now: the state cannot have grown by more than the log has.
+func (h *history) stateBound() int { return h.size + h.journal.SizeAfter(h.position) }
+
+// trim drops the records that nobody needs, and then the oldest of those that do not fit. Only
+// those that a committed snapshot covers can go. It returns the oldest position that the store must keep.
+func (h *history) trim(snapshot uint64, n need) (keepFrom uint64) {
+	j := h.journal
+	if h.marks = append(h.marks, mark{snapshot, h.clock()}); !h.whole() {
+		return h.missingFrom
+	}
 	for ; len(h.marks) > 0 && h.marks[0].at < n.since && h.marks[0].position <= n.after; h.marks = h.marks[1:] {
 		j.DropThrough(h.marks[0].position)
 	}
-	excess := sort.Search(int(snapshot.position+1-j.First()), func(i int) bool { return h.size+j.SizeAfter(j.First()+uint64(i)-1) <= maxKept })
+	excess := sort.Search(int(snapshot+1-j.First()), func(i int) bool { return h.size+j.SizeAfter(j.First()+uint64(i)-1) <= maxKept })
 	j.DropThrough(j.First() + uint64(excess) - 1)
-}
-
-// snapshot replaces the store's snapshot when that is due, which bounds both
-// the log and a successor's replay.
-func (o *owner) snapshot() {
-	if o.phase != running {
-		return
-	}
-	h, j, position := &o.history, o.journal, o.state.Position()
-	// An ended meeting's log no longer grows, and its history must go all the same.
-	due := o.awake >= h.due && (position != h.position || j.First() <= j.Last())
-	if !due && !h.overgrown(j) {
-		return
-	}
-	state := mustMarshal(o.state.Snapshot())
-	h.position, h.size, h.due = position, len(state), o.awake+snapshotInterval
-	o.after(func() {
-		// Bring every feed up to here, so that none needs older history later.
-		o.broadcast(delivery(position, nil), false, nil, tickInterval)
-		h.trim(j, mark{position, o.clock()}, o.neededHistory())
-		o.giveUpWebhooks()
-		o.worker.store.Send(o.shard, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Snapshot{Snapshot: &clusterpb.Snapshot{
-			Room: o.name, Epoch: o.epoch, Position: position, State: state, KeepFrom: j.First(),
-		}}})
-	})
-}
-
-// neededHistory covers the webhooks that are owed, and everybody who may yet resume.
-func (o *owner) neededHistory() need {
-	now := o.clock()
-	n := need{since: now - historyWindow, after: o.journal.Committed()}
-	if _, owed := o.webhooks.progress(); owed != 0 {
-		n.after = owed - 1
-	}
-	for _, p := range o.people {
-		if len(p.sessions) == 0 {
-			n.since = min(n.since, p.detachedAt-feedLag)
-		}
-		for _, s := range p.sessions {
-			if s.behind {
-				n.after = min(n.after, s.position)
-			}
-		}
-		// What it was sent when it resumed may not have arrived.
-		if p.resumedAt != 0 && p.attachedUntil(now)-p.resumedAt < feedLag {
-			n.after = min(n.after, p.resumedFrom)
-		}
-	}
-	return n
+	return j.First()
 }

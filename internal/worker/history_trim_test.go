@@ -14,7 +14,7 @@ func TestMovesDoNotPutSnapshotsOff(t *testing.T) {
 	for _, name := range []string{"a", "b", "c", "d", "e", "f"} {
 		snapshots := 0
 		for claimed := time.Hour; claimed < time.Hour+2*snapshotInterval; claimed += epochSpan {
-			if newHistory(&logpb.Log{Room: name, Claim: &logpb.Claim{TimeUs: claimed.Microseconds()}}).due <= epochSpan {
+			if firstSnapshotDue(name, &logpb.Claim{TimeUs: claimed.Microseconds()}) <= epochSpan {
 				snapshots++
 			}
 		}
@@ -26,15 +26,18 @@ func TestMovesDoNotPutSnapshotsOff(t *testing.T) {
 
 func TestHistoryIsKeptFromTheFirstWebhookOwed(t *testing.T) {
 	log := &logpb.Log{First: 1, Records: slices.Repeat([]*logpb.Record{{}}, 100)}
-	j, h := &journal{Writer: &room.Writer{Replica: orPanic(room.NewReplica(log, nil, room.InTurn))}}, newHistory(log)
+	var now time.Duration
+	j := &journal{Writer: &room.Writer{Replica: orPanic(room.NewReplica(log, nil, room.InTurn))}}
+	h := &history{ownership: &ownership{worker: &worker{now: func() time.Duration { return now }}}, journal: j}
 	for i := range uint64(9) {
-		now := time.Duration(i) * time.Minute
-		h.trim(j, mark{10 * (i + 1), now}, need{since: now - historyWindow, after: 29})
+		now = time.Duration(i) * time.Minute
+		h.trim(10*(i+1), need{since: now - historyWindow, after: 29})
 	}
 	if j.First() != 21 {
 		t.Errorf("with position 30 owed, history starts at %d", j.First())
 	}
-	if h.trim(j, mark{100, time.Hour}, need{since: time.Hour - historyWindow, after: 100}); j.First() != 91 {
+	now = time.Hour
+	if h.trim(100, need{since: time.Hour - historyWindow, after: 100}); j.First() != 91 {
 		t.Errorf("with nothing owed, history starts at %d", j.First())
 	}
 }

@@ -8,14 +8,21 @@ import (
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
-// maxAppend keeps one Append well inside a store commit.
-const maxAppend = 256 << 10
+const (
+	// maxAppend keeps one Append well inside a store commit.
+	maxAppend = 256 << 10
+	// These bound what can pile up behind a slow store.
+	maxUncommitted, maxUncommittedSize = 1 << 16, 4 << 20
+)
 
-// journal is an owner's log, and what waits for its commits.
+// journal joins a room's writer to the store: it sends what is proposed, and runs what waits for a commit.
 type journal struct {
+	*ownership
 	*room.Writer
 	// waiting is in order of position.
 	waiting []waiter
+	// resending is set while the uncommitted entries wait for their turn to be sent again.
+	resending bool
 }
 
 type waiter struct {
@@ -23,25 +30,73 @@ type waiter struct {
 	run      func()
 }
 
-// after runs f once all that has been proposed is committed.
-func (j *journal) after(f func()) {
-	if j.Committed() == j.Last() && len(j.waiting) == 0 {
-		f()
-		return
+// propose adds an entry to the log. Nothing outside the owner hears of it before it commits.
+func (j *journal) propose(entry *logpb.Entry) {
+	if err := j.Propose(entry, j.clock()); err != nil {
+		panic(err) // As in mustMarshal.
 	}
-	j.waiting = append(j.waiting, waiter{j.Last(), f})
 }
 
-// commit handles each entry through a position, and then its waiters, so that they see the room as it was there.
-func (j *journal) commit(position uint64, handle func(room.Proposal)) {
-	for proposal := range j.Commit(position) {
-		handle(proposal)
+func (j *journal) settled() bool { return j.Committed() == j.Last() }
+
+// backlogged reports that no more should be proposed until the store has caught up.
+func (j *journal) backlogged() bool {
+	return j.Last()-j.Committed() >= maxUncommitted || j.SizeAfter(j.Committed()) >= maxUncommittedSize
+}
+
+// after runs f once all that has been proposed is committed, if the room still runs.
+func (j *journal) after(f func()) {
+	if !j.settled() || len(j.waiting) > 0 {
+		j.waiting = append(j.waiting, waiter{j.Last(), f})
+	} else if j.phase == running {
+		f()
+	}
+}
+
+// commit applies each entry through a position and then runs its waiters, which so see the room as it was there.
+func (j *journal) commit(through uint64, apply func(room.Proposal)) {
+	// What commits after the room has stopped running is for its successor to announce.
+	if j.phase != running {
+		return
+	}
+	for proposal := range j.Commit(through) {
+		commitSeconds.Observe((j.clock() - proposal.At).Seconds())
+		apply(proposal)
 		for len(j.waiting) > 0 && j.waiting[0].position <= proposal.Position {
 			next := j.waiting[0]
 			j.waiting[0], j.waiting = waiter{}, j.waiting[1:]
 			next.run()
 		}
 	}
+}
+
+// flush sends the store what was proposed since the last call.
+func (j *journal) flush() {
+	if j.phase != running || j.resending {
+		return
+	}
+	for position, entries := j.Unsent(maxAppend); entries != nil; position, entries = j.Unsent(maxAppend) {
+		j.sendAppend(position, entries)
+	}
+}
+
+func (j *journal) sendAppend(position uint64, entries [][]byte) {
+	j.toStore(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Append{Append: &clusterpb.Append{
+		Room: j.name, Epoch: j.epoch, Position: position, Entries: entries,
+		Participants: uint32(j.state.Size()), Version: j.state.Settings().GetVersion(), Ended: j.state.Ended(),
+	}}})
+}
+
+// rewind has the uncommitted entries sent to a new leader, when it is their turn.
+// Newer ones wait with them, since the store takes a room's entries only in order.
+func (j *journal) rewind() {
+	j.Rewind()
+	if j.settled() || j.resending {
+		return
+	}
+	j.resending = true
+	resend := func() { j.post(func() { j.resending = false }) }
+	j.worker.resends[j.shard].add(backlog{j.SizeAfter(j.Committed()), resend}, j.worker.now())
 }
 
 // mustMarshal is for messages whose strings came out of other messages, and so
@@ -52,50 +107,4 @@ func mustMarshal(m proto.Message) []byte {
 		panic(err)
 	}
 	return encoded
-}
-
-// propose adds an entry to the log. Nothing outside the owner hears of it
-// before it commits.
-func (o *owner) propose(entry *logpb.Entry) {
-	if err := o.journal.Propose(entry, o.clock()); err != nil {
-		panic(err) // As in mustMarshal.
-	}
-}
-
-// committed takes the store's word that the log has committed through a position.
-func (o *owner) committed(position uint64) {
-	o.journal.commit(position, func(p room.Proposal) {
-		if o.phase == running {
-			commitSeconds.Observe((o.clock() - p.At).Seconds())
-			o.deliver(p.Position)
-			o.webhooks.add(o.epoch, p.Event)
-			o.applyCommitted(p.Entry)
-		}
-	})
-}
-
-// after runs f once all that was proposed has committed, if the room still runs.
-func (o *owner) after(f func()) {
-	o.journal.after(func() {
-		if o.phase == running {
-			f()
-		}
-	})
-}
-
-// flush sends the store what was proposed since the last call.
-func (o *owner) flush() {
-	if o.phase != running || o.resending {
-		return
-	}
-	for position, entries := o.journal.Unsent(maxAppend); entries != nil; position, entries = o.journal.Unsent(maxAppend) {
-		o.sendAppend(position, entries)
-	}
-}
-
-func (o *owner) sendAppend(position uint64, entries [][]byte) {
-	o.worker.store.Send(o.shard, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Append{Append: &clusterpb.Append{
-		Room: o.name, Epoch: o.epoch, Position: position, Entries: entries,
-		Participants: uint32(o.state.Size()), Version: o.state.Settings().GetVersion(), Ended: o.state.Ended(),
-	}}})
 }

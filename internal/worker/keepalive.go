@@ -67,7 +67,7 @@ func (k *keepalives) send(answer bool) {
 		}
 	}
 	if answer || !k.asked || !slices.Equal(available, k.told) {
-		k.conn.Send(&clusterpb.FromWorker{Worker: k.worker.id, ShardsAvailable: available})
+		k.conn.Send(&clusterpb.FromWorker{Worker: k.worker.id, ShardsAvailable: available, TakesBatches: true})
 	}
 	k.asked, k.told = k.asked || answer, available
 }

@@ -13,74 +13,73 @@ import (
 // Any that are left then go out ahead of its own, and a few may be repeated.
 const endedPatience = time.Second
 
-// openMeeting logs what a log that has just been loaded still lacks.
-func (o *owner) openMeeting() {
-	if o.state.Settings() == nil {
-		o.propose(room.Open(o.fleetVersion))
+// meeting starts and ends the meetings in a room's log, and decides when the log itself can go.
+type meeting struct {
+	*ownership
+	journal  *journal
+	webhooks *webhooks
+	// fleetVersion is the version to open the room with, if it is new.
+	fleetVersion uint32
+	// occupied is when the room last had anybody in it, on the awake clock.
+	occupied time.Duration
+	// wanted is when somebody first asked for the name of a meeting that has ended, or 0.
+	wanted time.Duration
+}
+
+// open logs what a log that has just been loaded still lacks.
+func (m *meeting) open() {
+	j := m.journal
+	if m.state.Settings() == nil {
+		j.propose(room.Open(m.fleetVersion))
 	}
-	if o.state.Interrupted() {
-		o.propose(room.End(signalpb.End_REASON_STORE_RESET))
-		o.propose(o.state.Start(o.worker.name))
+	if m.state.Interrupted() {
+		j.propose(room.End(signalpb.End_REASON_STORE_RESET))
+		j.propose(m.state.Start(m.worker.name))
 	}
-	if o.state.Ended() {
-		o.sendAppend(o.journal.Committed()+1, nil) // The store does not keep that a room has ended.
-		o.count(o.clock())
+	if m.state.Ended() {
+		j.sendAppend(j.Committed()+1, nil) // The store does not keep that a room has ended.
+		m.tickWithin(0)
 	}
 }
 
-// endIfEmpty ends a meeting that has had nobody in it for resumeWindow.
-func (o *owner) endIfEmpty() {
-	if o.state.Size() > 0 {
-		o.occupied = o.awake
-	} else if o.awake-o.occupied > resumeWindow+tickInterval && !o.state.Ended() {
-		o.propose(room.End(signalpb.End_REASON_EMPTY))
-	}
-}
-
-// closeMeeting sends everybody away once the meeting's end has committed.
-func (o *owner) closeMeeting() {
-	for _, p := range o.people {
-		o.hangUpOn(p, "the room has ended", min(shortHistory, sweepFanOut/len(o.people)))
-	}
-	clear(o.people)
-	clear(o.demands)
-	o.handoff.unmoved = nil
-	o.media.Close()
-	o.due = o.clock()
-}
-
-// ensureMeeting reports whether a meeting is running for a session that wants one.
-// If none can start under this epoch, the gateway is sent to look for the next.
-func (o *owner) ensureMeeting(s *session) bool {
+// ensure reports whether a meeting is running, and starts one if it can under this epoch.
+// It also restarts the wait for a first participant.
+func (m *meeting) ensure() bool {
 	switch {
-	case !o.state.Ended():
-	case o.state.CanStart():
-		o.propose(o.state.Start(o.worker.name))
-		o.occupied = o.awake
-		o.count(o.clock())
+	case !m.state.Ended():
+	case m.state.CanStart():
+		m.journal.propose(m.state.Start(m.worker.name))
+		m.tickWithin(0)
 	default:
-		o.wanted, o.due = cmp.Or(o.wanted, o.clock()), o.clock()
-		o.unbind(s)
-		s.detach(nil)
+		m.wanted = cmp.Or(m.wanted, m.clock())
+		m.tickWithin(0)
 		return false
 	}
+	m.occupied = m.awake
 	return true
 }
 
-// retire has an ended meeting's log deleted once nothing depends on it. If its name
-// is wanted before that, the log is claimed again and the next meeting goes on in it.
-func (o *owner) retire() {
-	if !o.state.Ended() || o.journal.Committed() < o.journal.Last() {
-		return
+// tick ends a meeting that has been empty for resumeWindow, and reports when the epoch should be given back.
+func (m *meeting) tick() (_ clusterpb.Release_Reason, release bool) {
+	if m.state.Size() > 0 {
+		m.occupied = m.awake
+	} else if m.awake-m.occupied > resumeWindow+tickInterval && !m.state.Ended() {
+		m.journal.propose(room.End(signalpb.End_REASON_EMPTY))
 	}
-	owes := o.webhooks.owes()
-	switch {
-	case !owes && o.clock() >= o.state.NeededUntil():
-		o.release(clusterpb.Release_REASON_ENDED)
-	case o.wanted == 0, owes && o.clock()-o.wanted < endedPatience:
-	case o.state.HasSuccessors():
-		o.release(clusterpb.Release_REASON_RECLAIM)
-	default:
-		o.release(clusterpb.Release_REASON_ENDED)
+	if m.wanted != 0 {
+		m.tickWithin(busyTickInterval)
 	}
+	if !m.state.Ended() || !m.journal.settled() {
+		return 0, false
+	}
+	// An ended meeting's log is deleted once nothing depends on it. If its name is wanted
+	// before that, the log is claimed again and the next meeting goes on in it.
+	switch owes := m.webhooks.owes(); {
+	case !owes && m.clock() >= m.state.NeededUntil():
+	case m.wanted == 0, owes && m.clock()-m.wanted < endedPatience:
+		return 0, false
+	case m.state.HasSuccessors():
+		return clusterpb.Release_REASON_RECLAIM, true
+	}
+	return clusterpb.Release_REASON_ENDED, true
 }

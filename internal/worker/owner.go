@@ -2,12 +2,9 @@ package worker
 
 import (
 	"errors"
-	"log/slog"
 	"sync"
 	"sync/atomic"
-	"time"
 
-	"github.com/lanternwork/lantern/internal/actor"
 	"github.com/lanternwork/lantern/internal/media/plane"
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -15,105 +12,63 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-const (
-	tickInterval = time.Second
-	// Ticks fall on multiples of tickGrid, so that many rooms share one wake-up.
-	tickGrid = tickInterval / 8
-	// busyTickInterval serves an owner that is busy.
-	busyTickInterval = 50 * time.Millisecond
-	// settleTime is how long a handoff keeps it so.
-	settleTime = 5 * time.Second
-)
-
-// phase is where an owner is in its life. It only moves forward.
-type phase int
-
-const (
-	// starting: loading the log, or waiting for a handoff state. Sessions wait.
-	starting phase = iota
-	running
-	// replaced: a drain has claimed the room. Media flows until the handoff state is asked for.
-	replaced
-	// relaying: the handoff state is given, and only datagrams pass through.
-	relaying
-	// releasing: the room has stopped, and the store has yet to confirm that.
-	releasing
-	stopped
-)
-
-// owner runs one room under one epoch. Only name, epoch, shard, revoked, ended,
-// clock, post and postBrief may be used from other goroutines.
+// owner runs one room under one epoch. It moves the room through its phases, and hands each
+// commit, tick and message to the part whose job that is. A part uses only those above it.
 type owner struct {
-	worker  *worker
-	name    string
-	epoch   uint64
-	shard   int
-	revoked atomic.Bool
-	// ended says that the log has no meeting in progress.
+	*ownership
+	// ended says that the log has no meeting in progress. Any goroutine may read it.
 	ended atomic.Bool
-	// offset takes the worker's clock to the room's.
-	offset time.Duration
-	inbox  *actor.Mailbox[func()]
-	// turn is held by whichever goroutine is acting as the owner.
-	turn sync.Mutex
-	log  *slog.Logger
+	// turn is held by whichever goroutine is acting as the owner, which it has been since turnBegan.
+	turn      sync.Mutex
+	turnBegan atomic.Int64
 
-	phase    phase
-	since    time.Duration // When the phase began.
-	due      time.Duration
-	ticked   time.Duration
+	journal    *journal
+	history    *history
+	webhooks   *webhooks
+	people     people
+	media      *plane.Room
+	audience   *audience
+	talkers    *talkers
+	demands    *demands
+	transports *transports
+	attendance *attendance
+	meeting    *meeting
+	lossy      *lossy
+	requests   *requests
+	reception  *reception
+	// These are the two ends of a drain. They also change the owner's phase.
+	predecessor *predecessor
+	successor   *successor
+
 	released clusterpb.Release_Reason
-	// awake is how long the owner has run with a store quorum, and occupied what
-	// that was when the room last had anybody in it.
-	awake, occupied time.Duration
-	// storeSeen is the last tick with a store quorum.
-	storeSeen time.Duration
-
-	// state runs ahead, through every entry proposed. people follows the commits.
-	state   *room.State
-	journal *journal
-	history history
-	// resending is set while the uncommitted entries wait for their turn to be sent again.
-	resending bool
-	budget    budget
-	people    map[uint32]*person
-	counted   headcount
-	// wanted is when somebody first asked for the name of a meeting that has ended, or 0.
-	wanted time.Duration
-
-	sessions map[*session]bool
-	held     []heldSession
-	audience audience
-	catchUp  catchUp
-	// talkers is nil until this owner has listened for long enough to know them.
-	talkers *signalpb.Talkers
-
-	media    *plane.Room
-	demands  map[uint32]*demand
-	handoff  handoff
-	webhooks webhooks
-
-	// fleetVersion is the version to open the room with, if it is new.
-	fleetVersion uint32
+	counted  headcount
 }
 
 // newOwner takes a nil preparation unless the Assign continues one.
 func newOwner(w *worker, assign *clusterpb.Assign, prepared *preparation) *owner {
-	name, epoch := assign.Log.Room, assign.Log.Claim.Epoch
-	// The Assign may have waited out a stall. A clock that late would take timestamps back.
-	now := max(time.Duration(assign.TimeUs)*time.Microsecond, w.store.Time(w.store.For(name)))
-	o := &owner{
-		worker: w, name: name, epoch: epoch, shard: w.store.For(name), fleetVersion: assign.Version,
-		offset: now - w.now(),
-		inbox:  actor.NewMailbox[func()](), log: slog.With("room", name, "epoch", epoch),
-		people: map[uint32]*person{}, sessions: map[*session]bool{}, demands: map[uint32]*demand{},
-	}
+	shared := newOwnership(w, assign)
+	o := &owner{ownership: shared, people: people{}}
+	o.journal = &journal{ownership: shared}
+	o.history = &history{ownership: shared, journal: o.journal}
+	o.webhooks = &webhooks{ownership: shared, journal: o.journal}
 	o.media = w.plane.NewRoom(plane.RoomConfig{
-		Owner: o, Epoch: epoch, Offset: o.offset, Log: o.log, Settings: func() *logpb.Settings { return o.state.Settings() },
+		Owner: o, Epoch: o.epoch, Offset: o.offset, Log: o.log, Settings: func() *logpb.Settings { return o.state.Settings() },
 	})
-	o.since, o.ticked, o.storeSeen = o.clock(), o.clock(), o.clock()
+	o.audience = &audience{ownership: shared, journal: o.journal, history: o.history, people: o.people, sessions: map[*session]bool{}}
+	o.talkers = &talkers{ownership: shared, audience: o.audience}
+	o.demands = &demands{ownership: shared, people: o.people, byTrack: map[uint32]*demand{}}
+	o.transports = &transports{ownership: shared, journal: o.journal, people: o.people, media: o.media}
+	o.attendance = &attendance{ownership: shared, journal: o.journal, people: o.people}
+	o.meeting = &meeting{ownership: shared, journal: o.journal, webhooks: o.webhooks, fleetVersion: assign.Version}
+	o.lossy = &lossy{ownership: shared, audience: o.audience, people: o.people}
+	o.requests = &requests{ownership: shared, journal: o.journal, budget: &budget{ownership: shared, history: o.history}, meeting: o.meeting}
+	o.reception = &reception{
+		ownership: shared, journal: o.journal, history: o.history, people: o.people, audience: o.audience,
+		talkers: o.talkers, demands: o.demands, transports: o.transports, requests: o.requests,
+	}
+	o.predecessor, o.successor = &predecessor{owner: o}, &successor{owner: o}
 	o.post(func() {
-		if err := o.load(assign.Log, prepared); errors.Is(err, room.ErrEpochUsed) {
+		if err := o.load(assign, prepared); errors.Is(err, room.ErrEpochUsed) {
 			o.release(clusterpb.Release_REASON_RECLAIM)
 		} else if err != nil {
 			o.fail(err)
@@ -122,18 +77,159 @@ func newOwner(w *worker, assign *clusterpb.Assign, prepared *preparation) *owner
 	return o
 }
 
-// clock is the room's time. It comes from the store, so owners agree on it.
-func (o *owner) clock() time.Duration { return o.worker.now() + o.offset }
+func (o *owner) tick() {
+	now := o.startTick()
+	o.predecessor.tick(now)
+	o.successor.tick(now)
+	if o.forwarding() {
+		o.audience.catchUp(o.talkers.tell)
+		o.reception.tick()
+	}
+	switch o.phase {
+	case running:
+		if o.storeUp() {
+			o.history.fetch(now)
+			o.attendance.check(now)
+			o.webhooks.note()
+			if reason, over := o.meeting.tick(); over {
+				o.release(reason)
+			}
+		}
+		o.talkers.settle(now)
+		o.demands.lower(now)
+	case releasing:
+		o.tickWithin(tickInterval / 4)
+		o.resend()
+	default:
+	}
+	o.count(now)
+}
 
-func (o *owner) post(task func()) { o.inbox.Post(task) }
+// committed takes the store's word that the log has committed through a position.
+func (o *owner) committed(through uint64) {
+	o.journal.commit(through, func(p room.Proposal) {
+		o.audience.deliver(p.Position)
+		o.webhooks.add(p.Event)
+		o.apply(p.Entry)
+	})
+}
 
-func (o *owner) storeUp() bool { return o.worker.store.Available(o.shard) }
+// apply makes a committed entry take effect on people and media.
+func (o *owner) apply(entry *logpb.Entry) {
+	event := entry.Event
+	switch kind := event.GetKind().(type) {
+	case *signalpb.Event_Joined:
+		o.addPerson(&logpb.Member{Participant: kind.Joined, Credentials: entry.GetCredentials(), JoinedAt: event.Position})
+	case *signalpb.Event_Left:
+		p := o.people[kind.Left.Participant]
+		o.audience.dismiss(p, "the participant has left the room", shortHistory)
+		p.peer.Disconnect()
+		delete(o.people, p.id)
+		for _, track := range p.tracks {
+			o.removeTrack(track)
+		}
+	case *signalpb.Event_Published:
+		o.addTrack(kind.Published)
+	case *signalpb.Event_Unpublished:
+		o.people.dropTrack(kind.Unpublished.Track)
+		o.removeTrack(kind.Unpublished.Track)
+	case *signalpb.Event_Muted:
+		o.media.Mute(kind.Muted.Track, kind.Muted.Muted)
+	case *signalpb.Event_Subscribed:
+		o.demands.raise(kind.Subscribed)
+		o.people[event.Actor].peer.Subscribe(kind.Subscribed)
+	case *signalpb.Event_Reconnected:
+		o.transports.replace(o.people[event.Actor], entry.GetTransport(), event.Counter)
+	case *signalpb.Event_Ended:
+		for _, p := range o.people {
+			o.audience.dismiss(p, "the room has ended", min(shortHistory, sweepFanOut/len(o.people)))
+		}
+		clear(o.people)
+		clear(o.demands.byTrack)
+		o.media.Close()
+		o.tickWithin(0)
+	}
+}
 
-func (o *owner) forwarding() bool { return o.phase == running || o.phase == replaced }
+func (o *owner) addPerson(member *logpb.Member) *person {
+	p := newPerson(member, o.awake)
+	o.people[p.id] = p
+	o.transports.connect(p, member.Credentials.Transport, member.TransportCounter)
+	return p
+}
 
-func (o *owner) enter(p phase) {
-	o.phase, o.since = p, o.clock()
-	o.due = min(o.due, o.since+busyTickInterval)
+func (o *owner) addTrack(track *signalpb.Track) {
+	p := o.people[track.Participant]
+	p.tracks = append(p.tracks, track.Id)
+	o.demands.add(track)
+	o.media.Publish(track)
+}
+
+func (o *owner) removeTrack(track uint32) {
+	delete(o.demands.byTrack, track)
+	o.media.Unpublish(track)
+}
+
+// fromClient takes a message on an attached session.
+func (o *owner) fromClient(s *session, m *clusterpb.ToWorker) {
+	p := s.person
+	if p == nil || !o.forwarding() {
+		return
+	}
+	switch kind := m.Kind.(type) {
+	case *clusterpb.ToWorker_Request:
+		if o.phase == running {
+			o.requests.request(s, kind.Request, m.StoreAvailable)
+		}
+	case *clusterpb.ToWorker_Lossy:
+		o.lossy.relay(p, kind.Lossy)
+	case *clusterpb.ToWorker_Confirm:
+		p.peer.Confirm(kind.Confirm.Ssrcs)
+	case *clusterpb.ToWorker_Report:
+		o.transports.noteGap(p, kind.Report)
+	}
+}
+
+// snapshot replaces the store's snapshot when that is due, which bounds both
+// the log and a successor's replay.
+func (o *owner) snapshot() {
+	if o.phase != running || !o.history.wantsSnapshot() {
+		return
+	}
+	snapshot := o.history.takeSnapshot()
+	o.journal.after(func() {
+		// Bring every feed up to here, so that none needs older history later.
+		o.audience.broadcast(delivery(snapshot.Position, nil), tickInterval)
+		snapshot.KeepFrom = o.history.trim(snapshot.Position, o.webhooks.need(o.attendance.need()))
+		o.webhooks.giveUpBefore(snapshot.KeepFrom)
+		o.toStore(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Snapshot{Snapshot: snapshot}})
+	})
+}
+
+// takeHistory takes a page of the records from before the snapshot.
+func (o *owner) takeHistory(page *clusterpb.History) {
+	if !o.forwarding() {
+		return
+	}
+	err := o.history.takePage(page)
+	if err == nil && o.history.whole() && o.phase == running {
+		err = o.webhooks.start(true)
+		o.tickWithin(0)
+	}
+	if err != nil {
+		o.fail(err)
+	}
+}
+
+// resend repeats what a new leader may not have heard.
+func (o *owner) resend() {
+	switch o.phase {
+	case running:
+		o.journal.rewind()
+	case releasing:
+		o.toStore(release(o.name, o.epoch, o.released))
+	default:
+	}
 }
 
 func (o *owner) fail(err error) {
@@ -142,70 +238,15 @@ func (o *owner) fail(err error) {
 	o.release(clusterpb.Release_REASON_PANICKED)
 }
 
-func (o *owner) tick() {
-	now := o.clock()
-	if o.storeUp() {
-		// A long step is a stall, in which nobody could have come back.
-		o.awake += min(now-o.ticked, 2*tickInterval)
-		o.storeSeen = now
-	}
-	o.ticked, o.due = now, now+tickInterval-o.worker.now()%tickGrid
-	for i := range o.catchUp {
-		o.advance(&o.catchUp[i])
-	}
-	if o.busy(now) {
-		o.due = now + busyTickInterval
-	}
-	o.tickHandoff(now)
-	switch o.phase {
-	case running:
-		if o.storeUp() {
-			o.checkPresence(now)
-			o.noteWebhooks()
-			o.endIfEmpty()
-			o.retire()
-		}
-		o.settleTalkers(now)
-		o.lowerDemands(now)
-	case releasing:
-		o.due = now + tickInterval/4
-		o.resend()
-	default:
-	}
-	o.count(now)
-}
-
-// busy reports that the owner needs frequent ticks: for a handoff, a sweep, or the next meeting's sake.
-func (o *owner) busy(now time.Duration) bool {
-	handingOff := o.phase != running || o.handoff.previous != nil
-	return o.phase == starting || handingOff && now-o.since < settleTime || o.catchUp.busy() || o.wanted != 0
-}
-
-// resend repeats what a new leader may not have heard.
-func (o *owner) resend() {
-	switch o.phase {
-	case running:
-		o.journal.Rewind()
-		o.awaitResend()
-	case releasing:
-		o.worker.store.Send(o.shard, release(o.name, o.epoch, o.released))
-	default:
-	}
-}
-
-// revokeInEra is revoke for news from the store, which may have begun a new era since this epoch.
-func (o *owner) revokeInEra(claim *logpb.Claim, era uint32) {
+// revoke takes the news that the room has a newer claim, or none, and the store's era if that is known.
+func (o *owner) revoke(claim *logpb.Claim, era uint32) {
+	epoch := room.Epoch(o.epoch)
 	// If the store kept the log, the successor logs the end.
-	newEra := max(era, room.Epoch(claim.GetEpoch()).Era()) > room.Epoch(o.epoch).Era()
+	newEra := max(era, room.Epoch(claim.GetEpoch()).Era()) > epoch.Era()
 	if newEra && (claim == nil || claim.Cause == logpb.Claim_CAUSE_CREATED) && o.phase < relaying {
 		o.webhooks.announceReset()
 	}
-	o.revoke(claim)
-}
-
-// revoke takes the news that the room has a newer claim, or none.
-func (o *owner) revoke(claim *logpb.Claim) {
-	drained := claim.GetCause() == logpb.Claim_CAUSE_DRAINED && room.Before(claim) == room.Epoch(o.epoch)
+	drained := claim.GetCause() == logpb.Claim_CAUSE_DRAINED && room.Before(claim) == epoch
 	switch {
 	case o.phase == relaying || o.phase == stopped || drained && o.phase == replaced:
 	case drained && o.phase == running:
@@ -243,9 +284,11 @@ func (o *owner) stop() {
 // would end their transport, as the next owner continues it.
 func (o *owner) close() {
 	o.media.Close()
-	o.held = nil
-	o.handoff.close()
-	o.stopWebhooks()
-	o.detachAll()
+	o.predecessor.close()
+	o.successor.close()
+	if o.released != clusterpb.Release_REASON_ENDED {
+		o.webhooks.leaveToSuccessor()
+	}
+	o.reception.detachAll()
 	o.count(o.clock())
 }

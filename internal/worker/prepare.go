@@ -13,14 +13,18 @@ import (
 // preparationLife is well over the store's wait between a Prepare and its claim.
 const preparationLife = 5 * time.Second
 
-// replica is a room's log, replayed.
+// replica is a room's replica, and what the store has of the room besides.
 type replica struct {
 	*room.Replica
-	history history
+	keyring          keyring
+	snapshotPosition uint64
+	snapshotSize     int
+	// historyFrom is the oldest position that the store holds, or 0 if the replica has that too.
+	historyFrom uint64
 }
 
 // preparation is a replica that a likely successor makes ahead of its claim, for a drain or
-// while the owner is suspected. It holds no key and no index, and has no effect outside the worker's memory.
+// while the owner is suspected. It holds no index, and has no effect outside the worker's memory.
 type preparation struct {
 	// These describe the log that it is made from.
 	epoch room.Epoch
@@ -32,33 +36,27 @@ type preparation struct {
 
 func sideBySide(tasks []func()) { actor.Together(tasks, func(_ int, task func()) { task() }) }
 
-func newReplica(log *logpb.Log, keys room.Sealer) (r *replica, err error) {
+func newReplica(log *logpb.Log, historyFrom uint64, keys room.Sealer) (r *replica, err error) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			err = actor.Panicked(cause)
 		}
 	}()
-	r = &replica{history: newHistory(log)}
+	r = &replica{keyring: keyring{room: log.Room, sealer: keys}, snapshotPosition: log.SnapshotPosition, snapshotSize: len(log.Snapshot), historyFrom: historyFrom}
 	r.Replica, err = room.NewReplica(log, keys, sideBySide)
 	return r, err
 }
 
-// extend applies the records that directly follow the replica's.
-func (r *replica) extend(rest *logpb.Log) error {
-	r.history.extend(rest)
-	return r.Follow(rest)
-}
-
-// complete returns the replica through an Assign's claim. Without a preparation, rest is the whole log.
-func (w *worker) complete(p *preparation, rest *logpb.Log) (*replica, error) {
+// complete returns the replica through an Assign's claim. The preparation is nil unless the Assign continues it.
+func (w *worker) complete(p *preparation, assign *clusterpb.Assign) (*replica, error) {
 	if p == nil {
-		return newReplica(rest, w.keys)
+		return newReplica(assign.Log, assign.HistoryFrom, w.keys)
 	}
 	r, err := p.load()
 	if err != nil {
 		return nil, err
 	}
-	return r, r.extend(rest)
+	return r, r.Follow(assign.Log)
 }
 
 // prepare starts to load a room that may be about to come here.
@@ -67,7 +65,13 @@ func (w *worker) prepare(shard int, m *clusterpb.Prepare) {
 	answer := &clusterpb.Prepared{Room: log.GetRoom(), Epoch: log.GetClaim().GetEpoch(), Position: log.GetFirst() + uint64(len(log.GetRecords())) - 1}
 	p := &preparation{
 		epoch: room.Epoch(answer.Epoch), last: answer.Position, at: w.now(),
-		load: sync.OnceValues(func() (*replica, error) { return newReplica(log, w.keys) }),
+		load: sync.OnceValues(func() (*replica, error) {
+			r, err := newReplica(log, m.HistoryFrom, w.keys)
+			if err == nil {
+				r.keyring.derive(r.State().Members())
+			}
+			return r, err
+		}),
 	}
 	w.mu.Lock()
 	w.preparations[answer.Room] = p

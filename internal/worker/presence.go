@@ -30,9 +30,6 @@ type presence struct {
 	// resumedFrom is the position that its feed went on from at resumedAt.
 	resumedAt   time.Duration
 	resumedFrom uint64
-	// routed is when it was first told its transport's route, and reached that it has used that.
-	routed  time.Duration
-	reached bool
 }
 
 func (p *person) attachedUntil(now time.Duration) time.Duration {
@@ -42,52 +39,80 @@ func (p *person) attachedUntil(now time.Duration) time.Duration {
 	return p.detachedAt
 }
 
-// checkPresence removes those who have been away for too long, and logs who has only media.
-func (o *owner) checkPresence(now time.Duration) {
-	var mediaOnly, notMediaOnly, gone []uint32
-	for id, p := range o.people {
-		member := o.state.Member(id)
+// attendance follows who is still there, and how much history those who are away may need.
+type attendance struct {
+	*ownership
+	journal *journal
+	people  people
+}
+
+// check removes those who have been away for too long, and logs who has only media.
+func (a *attendance) check(now time.Duration) {
+	var mediaOnly, notMediaOnly, away []uint32
+	for id, p := range a.people {
+		member := a.state.Member(id)
 		if member == nil {
 			continue
 		}
 		if heard := p.peer.LastHeard(); heard > p.heard {
-			p.heard, p.absentSince = heard, o.awake
+			p.heard, p.absentSince = heard, a.awake
 		}
-		only, window := o.mediaOnly(p, member.MediaOnly, now), resumeWindow
+		only, window := a.mediaOnly(p, member.MediaOnly, now), resumeWindow
 		if only {
 			window = cutOffWindow
 		}
 		switch {
 		// The awake clock moves in ticks, so an absence may have begun a tick later than it says.
-		case len(p.sessions) == 0 && o.awake-p.absentSince > window+tickInterval:
-			gone = append(gone, id)
+		case len(p.sessions) == 0 && a.awake-p.absentSince > window+tickInterval:
+			away = append(away, id)
 		case only && !member.MediaOnly:
 			mediaOnly = append(mediaOnly, id)
 		case !only && member.MediaOnly:
 			notMediaOnly = append(notMediaOnly, id)
 		}
 	}
-	for _, ids := range [][]uint32{mediaOnly, notMediaOnly, gone} {
+	for _, ids := range [][]uint32{mediaOnly, notMediaOnly, away} {
 		slices.Sort(ids)
 	}
 	if len(mediaOnly)+len(notMediaOnly) > 0 {
-		o.propose(&logpb.Entry{Detail: &logpb.Entry_Presence{Presence: &logpb.Presence{MediaOnly: mediaOnly, NotMediaOnly: notMediaOnly}}})
+		a.journal.propose(&logpb.Entry{Detail: &logpb.Entry_Presence{Presence: &logpb.Presence{MediaOnly: mediaOnly, NotMediaOnly: notMediaOnly}}})
 	}
-	for _, id := range gone {
-		o.propose(o.state.Dismiss(id, signalpb.Leave_REASON_TIMED_OUT))
+	for _, id := range away {
+		a.journal.propose(a.state.Dismiss(id, signalpb.Leave_REASON_TIMED_OUT))
 	}
 }
 
 // mediaOnly reports whether somebody has media and no signalling, as far as anybody can tell.
-func (o *owner) mediaOnly(p *person, logged bool, now time.Duration) bool {
+func (a *attendance) mediaOnly(p *person, logged bool, now time.Duration) bool {
 	switch {
 	case len(p.sessions) > 0:
 		return false
 	case p.heard != 0 && now-p.heard < mediaSilence:
-		return logged || now-max(p.detachedAt, o.since) > briefAbsence
-	case p.peer.Reached() || o.handoff.unmoved[p.id]:
+		return logged || now-max(p.detachedAt, a.since) > briefAbsence
+	case p.peer.Reached() || p.relayed:
 		// Its media has a way here, so silence means that it has gone.
-		return logged && now-o.since < mediaSilence
+		return logged && now-a.since < mediaSilence
 	}
 	return logged
+}
+
+// need covers everybody who may yet resume, or is catching up.
+func (a *attendance) need() need {
+	now := a.clock()
+	n := need{since: now - historyWindow, after: a.journal.Committed()}
+	for _, p := range a.people {
+		if len(p.sessions) == 0 {
+			n.since = min(n.since, p.detachedAt-feedLag)
+		}
+		for _, s := range p.sessions {
+			if s.behind {
+				n.after = min(n.after, s.position)
+			}
+		}
+		// What it was sent when it resumed may not have arrived.
+		if p.resumedAt != 0 && p.attachedUntil(now)-p.resumedAt < feedLag {
+			n.after = min(n.after, p.resumedFrom)
+		}
+	}
+	return n
 }

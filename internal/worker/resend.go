@@ -54,14 +54,3 @@ func (q *resendQueue) release() {
 		next.send()
 	}
 }
-
-// awaitResend holds the uncommitted entries back until it is their turn.
-// Newer ones wait with them, since the store takes a room's entries only in order.
-func (o *owner) awaitResend() {
-	size := o.journal.SizeAfter(o.journal.Committed())
-	if size == 0 || o.resending {
-		return
-	}
-	o.resending = true
-	o.worker.resends[o.shard].add(backlog{size, func() { o.post(func() { o.resending = false }) }}, o.worker.now())
-}

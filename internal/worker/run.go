@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/actor"
 	"github.com/lanternwork/lantern/internal/credentials"
 	"github.com/lanternwork/lantern/internal/link"
 	"github.com/lanternwork/lantern/internal/media/handshake"
@@ -39,7 +40,9 @@ type Config struct {
 	Loops          int
 	// Capacity is the most participants that the worker takes.
 	Capacity int
-	Ops      string
+	// Bandwidth is the bits a second that the worker may use each way, or 0 for no limit.
+	Bandwidth float64
+	Ops       string
 	// Webhooks may be nil.
 	Webhooks *webhook.Sender
 }
@@ -83,6 +86,7 @@ func Run(ctx context.Context, cfg Config) error {
 
 	w.launch = func(o *owner) { background.Go(func() { o.run(life) }) }
 	w.background = background.Go
+	defer actor.Watch("a room's owner", &w.oldestTurn, ownerPatience)()
 	w.dialWorker = func(l *handoffLink) {
 		background.Go(func() { l.dial(life, cfg.Credentials.ClientTLS(credentials.Worker)) })
 	}
@@ -90,10 +94,11 @@ func Run(ctx context.Context, cfg Config) error {
 	var stores *shards.Set
 	agent := w.newAgent(func(m *clusterpb.ToStore) { stores.Broadcast(m) })
 	heart := &heart{worker: w, agent: agent, capacity: uint32(cfg.Capacity), pinged: make(chan struct{}, 1)}
+	heart.load.bandwidth.Limit = cfg.Bandwidth
 	w.mu.Lock()
 	stores = shards.Dial(life, shards.Config{
 		Shards: cfg.Shards, TLS: cfg.Credentials.ClientTLS(credentials.Store),
-		Hello:    &clusterpb.Hello{Worker: self, Version: room.Version, Build: cfg.Build, Host: cfg.Host, Zone: cfg.Zone, Prepares: true, AnswersProbes: true},
+		Hello:    &clusterpb.Hello{Worker: self, Version: room.Version, Build: cfg.Build, Host: cfg.Host, Zone: cfg.Zone, Prepares: true, PullsHistory: true, AnswersProbes: true},
 		OnLeader: w.sync, OnMessage: heart.fromStore,
 	})
 	w.store, w.shards = stores, stores.Count()
@@ -118,8 +123,8 @@ func newWorker(name string, keys room.Sealer) (*worker, error) {
 		admissionQueue: newAdmissionQueue(runtime.GOMAXPROCS(0)),
 		now:            func() time.Duration { return time.Since(start) },
 		takeovers:      make(chan struct{}, 1), smallPrecopy: smallPrecopy,
-		owners: map[string][]*owner{}, started: map[string]uint64{}, early: map[string][]earlyAttach{},
-		syncs: map[int]bool{}, preparations: map[string]*preparation{}, preparing: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1)),
+		owners: map[string][]*owner{}, started: map[string]uint64{}, early: map[string][]earlySessions{},
+		preparations: map[string]*preparation{}, preparing: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1)),
 	}
 	w.handoffLinks.worker = w
 	dtls, err := handshake.NewServer(w.admissionQueue.turn)

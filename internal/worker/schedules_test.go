@@ -162,7 +162,7 @@ func TestARetriedChangeOvertakesItsFirstAttempt(t *testing.T) {
 }
 
 func (w *world) untilJustBeforeASnapshot(r *simRoom) {
-	w.until(func() bool { return r.running().history.due-r.running().awake < 1500*ms })
+	w.until(func() bool { return r.running().history.snapshotDue-r.running().awake < 1500*ms })
 }
 
 func TestAClientIsAwayAcrossASnapshotAndACrash(t *testing.T) {

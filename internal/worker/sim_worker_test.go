@@ -91,7 +91,7 @@ func (w *world) addWorker() {
 		w.sockets[socket.address] = socket
 		sw.loops, sw.awake = append(sw.loops, sw.plane.AddLoop(socket, []string{socket.address.String()})), append(sw.awake, false)
 	}
-	hello := &clusterpb.Hello{Worker: self, Version: room.Version, Shards: 1, Prepares: number%3 != 0}
+	hello := &clusterpb.Hello{Worker: self, Version: room.Version, Shards: 1, Prepares: number%3 != 0, PullsHistory: number%4 != 3}
 	sw.shards = w.store.connect(&simShards{in: &sw.process, hello: hello, onLeader: sw.sync, onMessage: sw.fromStore})
 	sw.store = sw.shards
 	w.store.observer.Opened(w.clock(), hello)

@@ -21,7 +21,7 @@ import (
 func usualLog(name string, people int) (*logpb.Log, []*clusterpb.Attach) {
 	log := &logpb.Log{Room: name, First: 1, Claim: &logpb.Claim{Epoch: 1, Owner: &logpb.Worker{Id: 2}}}
 	log.Records = []*logpb.Record{{Claim: log.Claim}}
-	state, sealing := orPanic(room.Load(log)), &owner{name: name}
+	state := orPanic(room.Load(log))
 	add := func(entry *logpb.Entry) *signalpb.Event {
 		state.Add(entry)
 		log.Records = append(log.Records, &logpb.Record{Entry: mustMarshal(entry)})
@@ -40,7 +40,7 @@ func usualLog(name string, people int) (*logpb.Log, []*clusterpb.Attach) {
 			Transport: &signalpb.Transport{Fingerprint: secret, VideoSlots: 3, OpusPayloadType: opusType, Vp8PayloadType: vp8Type, Vp8RtxPayloadType: rtxType},
 		})
 		id := add(entries[0]).Actor
-		add(&logpb.Entry{Detail: &logpb.Entry_Keys{Keys: &logpb.Keys{Participant: id, Sealed: plainKeys{}.Seal(make([]byte, index.KeysSize), sealing.sealContext(id))}}})
+		add(&logpb.Entry{Detail: &logpb.Entry_Keys{Keys: &logpb.Keys{Participant: id, Sealed: plainKeys{}.Seal(make([]byte, index.KeysSize), sealContext(name, id))}}})
 		if i < 32 {
 			ask(id, `publish {source: SOURCE_MICROPHONE codec: CODEC_OPUS mid: "a" layers {}}`)
 		}
@@ -64,11 +64,12 @@ func usualLog(name string, people int) (*logpb.Log, []*clusterpb.Attach) {
 // discarded is a link that encodes what it is sent, as a real one does.
 type discarded struct{ buffer []byte }
 
-func (d *discarded) Send(m proto.Message) {
+func (d *discarded) SendFor(_ string, m proto.Message, _ time.Duration) {
 	d.buffer = orPanic(proto.MarshalOptions{}.MarshalAppend(d.buffer[:0], m))
 }
 
-func (d *discarded) SendWithin(m proto.Message, _ time.Duration) { d.Send(m) }
+func (d *discarded) Full(string) bool { return false }
+func (d *discarded) Backlog() int     { return 0 }
 
 // BenchmarkTakeover is a successor's work from a crash's Assigns until it has
 // attached everybody, and its loops have taken them. Run it with -cpu 1.
@@ -120,10 +121,10 @@ func takeOver(b *testing.B, logs [][]byte, resumes []*clusterpb.Attach, prepared
 	}
 	attached := 0
 	for _, o := range sw.actors {
-		for o.step(); len(o.held) > 0; {
+		for o.step(); len(o.reception.queue) > 0; {
 			o.step()
 		}
-		attached += len(o.sessions)
+		attached += len(o.audience.sessions)
 	}
 	for _, l := range sw.loops {
 		l.Pass()

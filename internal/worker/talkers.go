@@ -10,29 +10,32 @@ import (
 // talkersSettle is time enough for those who talk through a handoff to be heard again.
 const talkersSettle = 500 * time.Millisecond
 
-// talking announces the talkers. They are no part of the log, so they change
-// even while the store is down.
-func (o *owner) talking(tracks []uint32) {
-	o.talkers = &signalpb.Talkers{Tracks: tracks}
-	o.broadcast(o.talkersMessage(), false, nil, o.crowdWait())
+// talkers announces who is heard. That is no part of the log, so it changes even while the store is down.
+type talkers struct {
+	*ownership
+	audience *audience
+	// message is nil until this owner has listened for long enough to know.
+	message *clusterpb.FromWorker
 }
 
-// settleTalkers says that nobody is talking, if nobody has since the takeover.
+func (t *talkers) set(tracks []uint32) {
+	t.message = t.forClient(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Talkers{Talkers: &signalpb.Talkers{Tracks: tracks}}})
+	t.audience.broadcast(t.message, t.audience.crowdWait())
+}
+
+// settle says that nobody is talking, if nobody has since the takeover.
 // Clients still show whoever was talking under the last owner.
-func (o *owner) settleTalkers(now time.Duration) {
-	if o.talkers == nil && o.handoff.claim.Previous != nil && now-o.since >= talkersSettle {
-		o.talkers = &signalpb.Talkers{}
-		o.broadcast(o.talkersMessage(), false, nil, o.crowdWait())
+func (t *talkers) settle(now time.Duration) {
+	if t.message == nil && t.claim.Previous != nil && now-t.since >= talkersSettle {
+		t.set(nil)
 	}
 }
 
-// sendTalkers tells a session who is talking. One that resumes may still show somebody who has stopped.
-func (o *owner) sendTalkers(s *session, resumes bool) {
-	if len(o.talkers.GetTracks()) > 0 || o.talkers != nil && resumes {
-		s.send(o.talkersMessage())
+// tell brings some sessions of one gateway up to date. They may still show somebody who has stopped.
+func (t *talkers) tell(sessions ...*session) {
+	if t.message != nil {
+		sendToAll(sessions, t.message, 0)
 	}
 }
 
-func (o *owner) talkersMessage() *clusterpb.FromWorker {
-	return forClient(o.epoch, &signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Talkers{Talkers: o.talkers}})
-}
+func (t *talkers) anybody() bool { return len(t.message.GetMessage().GetTalkers().GetTracks()) > 0 }

@@ -4,85 +4,92 @@ import (
 	"context"
 
 	"github.com/lanternwork/lantern/internal/webhook"
-	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-// webhooks is an owner's share in telling the app. The log is the queue: a
-// successor starts again after the last notified entry, so the records from the
-// first one owed must stay in the store. The zero value sends nothing.
+// webhooks is an owner's share in telling the app. The log is the queue: a successor starts
+// again after the last notified entry, so the records from the first one owed must stay in the store.
 type webhooks struct {
+	*ownership
+	journal *journal
+	// queue is nil if the worker sends no webhooks, or while the history that it starts from is fetched.
 	queue  *webhook.Queue
 	cancel context.CancelFunc
 }
 
-func (o *owner) startWebhooks(log *logpb.Log) (err error) {
-	if sender := o.worker.webhooks; sender != nil {
-		var ctx context.Context
-		ctx, o.webhooks.cancel = context.WithCancel(context.Background())
-		o.webhooks.queue, err = sender.Resume(ctx, log, webhook.From{Shard: o.shard, Notified: o.state.Notified(), Lost: o.state.WebhooksLost()})
+func (h *webhooks) waiting() bool { return h.worker.webhooks != nil && h.queue == nil }
+
+// start begins the deliveries, unless older records that they may need are yet to come.
+func (h *webhooks) start(wholeHistory bool) (err error) {
+	j, from := h.journal, webhook.From{Shard: h.shard, Notified: h.state.Notified(), Lost: h.state.WebhooksLost()}
+	if !h.waiting() || !wholeHistory && from.Notified < j.First() {
+		return nil
 	}
+	var ctx context.Context
+	ctx, h.cancel = context.WithCancel(context.Background())
+	h.queue, err = h.worker.webhooks.Resume(ctx, &logpb.Log{Room: h.name, Claim: h.claim, First: j.First(), Records: j.Records(j.Committed())}, from)
 	return err
 }
 
-// stopWebhooks leaves the rest to the next owner, if there will be one.
-func (o *owner) stopWebhooks() {
-	if o.webhooks.cancel != nil && o.released != clusterpb.Release_REASON_ENDED {
-		o.webhooks.cancel()
+func (h *webhooks) leaveToSuccessor() {
+	if h.cancel != nil {
+		h.cancel()
 	}
 }
 
-func (h *webhooks) add(epoch uint64, committed *signalpb.Event) {
+func (h *webhooks) add(committed *signalpb.Event) {
 	if h.queue != nil {
-		h.queue.Add(epoch, committed)
+		h.queue.Add(h.epoch, committed)
 	}
 }
 
-// progress returns the last position done with, and the first still owed or 0.
-func (h *webhooks) progress() (done, owed uint64) {
-	if h.queue == nil {
-		return 0, 0
+// owed returns the first position that the app has yet to hear of, or 0.
+func (h *webhooks) owed() (position uint64) {
+	if h.queue != nil {
+		_, position = h.queue.Progress()
 	}
-	return h.queue.Progress()
+	return position
 }
 
-// lost returns the position through which events were given up, until the app has been told.
-func (h *webhooks) lost() uint64 {
-	if h.queue == nil {
-		return 0
-	}
-	return h.queue.Lost()
+// owes reports whether the app may have yet to hear of something in the log.
+func (h *webhooks) owes() bool {
+	return h.waiting() || h.owed() != 0 || h.queue != nil && h.queue.Lost() != 0
 }
 
-// giveUpWebhooks drops the events that the log has had to trim.
-func (o *owner) giveUpWebhooks() {
-	if _, owed := o.webhooks.progress(); owed != 0 && owed < o.journal.First() {
-		o.webhooks.queue.GiveUp(o.journal.First())
-		o.noteWebhooks()
+// need widens a need for history to cover the webhooks that are owed.
+func (h *webhooks) need(n need) need {
+	if owed := h.owed(); owed != 0 {
+		n.after = min(n.after, owed-1)
+	}
+	return n
+}
+
+// giveUpBefore drops the events that the log has had to trim.
+func (h *webhooks) giveUpBefore(first uint64) {
+	if owed := h.owed(); owed != 0 && owed < first {
+		h.queue.GiveUp(first)
+		h.note()
 	}
 }
 
 // announceReset tells the app of a meeting whose log the store has lost, since no successor can.
 func (h *webhooks) announceReset() {
-	if h.queue != nil {
+	if h.state != nil && h.start(true) == nil && h.queue != nil {
 		h.queue.StoreReset()
 		h.cancel = nil
 	}
 }
 
-// noteWebhooks logs how far deliveries have come.
-func (o *owner) noteWebhooks() {
-	if lost := o.webhooks.lost(); lost > o.state.WebhooksLost() {
-		o.propose(&logpb.Entry{Detail: &logpb.Entry_WebhooksLost{WebhooksLost: lost}})
+// note logs how far deliveries have come.
+func (h *webhooks) note() {
+	if h.queue == nil {
+		return
 	}
-	if done, _ := o.webhooks.progress(); done > o.state.Notified() {
-		o.propose(&logpb.Entry{Detail: &logpb.Entry_Notified{Notified: done}})
+	if lost := h.queue.Lost(); lost > h.state.WebhooksLost() {
+		h.journal.propose(&logpb.Entry{Detail: &logpb.Entry_WebhooksLost{WebhooksLost: lost}})
 	}
-}
-
-// owes reports whether the app has yet to hear of something in the log.
-func (h *webhooks) owes() bool {
-	_, owed := h.progress()
-	return owed != 0 || h.lost() != 0
+	if done, _ := h.queue.Progress(); done > h.state.Notified() {
+		h.journal.propose(&logpb.Entry{Detail: &logpb.Entry_Notified{Notified: done}})
+	}
 }

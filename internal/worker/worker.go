@@ -20,12 +20,15 @@ import (
 	"github.com/lanternwork/lantern/internal/slice"
 	"github.com/lanternwork/lantern/internal/webhook"
 	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
 )
 
 const (
 	// attachPatience is how long an Attach waits for the Assign that it outran.
 	attachPatience = time.Second
 	epochMemory    = time.Hour
+	// ownerPatience is long, since a stuck owner stops one room's changes, and an exit costs every room a handoff.
+	ownerPatience = 20 * time.Second
 )
 
 // store is the worker's side of shards.Set.
@@ -84,10 +87,11 @@ type worker struct {
 	// ended lists the owners that have stopped, oldest first. The store has
 	// revoked each and will not assign it again, so started need not keep it for ever.
 	ended        []endedEpoch
-	early        map[string][]earlyAttach
+	early        map[string][]earlySessions
 	preparations map[string]*preparation
-	// syncs has the shards that have yet to answer a Sync, and whether another must follow.
-	syncs map[int]bool
+	// turnsDue is when oldestTurn is next brought up to date.
+	turnsDue   time.Duration
+	oldestTurn atomic.Int64
 }
 
 type endedEpoch struct {
@@ -96,19 +100,16 @@ type endedEpoch struct {
 	at    time.Duration
 }
 
-// earlyAttach is a session that waits for its epoch.
-type earlyAttach struct {
-	session *session
-	epoch   uint64
-	since   time.Duration
-	start   func(*owner)
+// earlySessions came together, and wait for their epoch.
+type earlySessions struct {
+	sessions []*session
+	since    time.Duration
 }
 
 // sync tells a shard's new leader what runs here.
 func (w *worker) sync(shard int) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.syncs[shard] = false
 	sync := &clusterpb.Sync{}
 	var held []*owner
 	for _, name := range slices.Sorted(maps.Keys(w.owners)) {
@@ -124,42 +125,25 @@ func (w *worker) sync(shard int) {
 	}
 }
 
-// askForLogs has the store send the whole logs of the rooms that do not run here yet. Each
-// Sync brings all of them, so there is only one at a time.
-func (w *worker) askForLogs(shard int) {
-	w.mu.Lock()
-	_, waiting := w.syncs[shard]
-	w.syncs[shard] = true
-	w.mu.Unlock()
-	if !waiting {
-		w.sync(shard)
-	}
-}
-
-func (w *worker) synced(shard int) {
-	w.mu.Lock()
-	again := w.syncs[shard]
-	delete(w.syncs, shard)
-	w.mu.Unlock()
-	if again {
-		w.sync(shard)
-	}
-}
-
 func (w *worker) fromStore(shard int, m *clusterpb.FromStore) {
 	switch kind := m.Kind.(type) {
 	case *clusterpb.FromStore_Assign:
 		if !w.assign(kind.Assign) {
-			w.askForLogs(shard)
+			reload := &clusterpb.Reload{Room: kind.Assign.Log.Room, Epoch: kind.Assign.Log.Claim.Epoch}
+			w.store.Send(shard, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Reload{Reload: reload}})
 		}
-	case *clusterpb.FromStore_Synced:
-		w.synced(shard)
+	case *clusterpb.FromStore_Failed:
+		w.predecessorFailed(kind.Failed)
+	case *clusterpb.FromStore_History:
+		if o := w.owner(kind.History.Room, kind.History.Epoch); o != nil {
+			o.post(func() { o.takeHistory(kind.History) })
+		}
 	case *clusterpb.FromStore_Prepare:
 		w.prepare(shard, kind.Prepare)
 	case *clusterpb.FromStore_Revoke:
 		if o := w.owner(kind.Revoke.Room, kind.Revoke.Epoch); o != nil {
 			o.revoked.Store(true)
-			o.post(func() { o.revokeInEra(kind.Revoke.Claim, kind.Revoke.Era) })
+			o.post(func() { o.revoke(kind.Revoke.Claim, kind.Revoke.Era) })
 		}
 	case *clusterpb.FromStore_Acks:
 		w.resends[shard].advance(true, w.now())
@@ -189,7 +173,7 @@ func (w *worker) assign(assign *clusterpb.Assign) bool {
 		return false
 	}
 	for _, older := range w.owners[name] {
-		older.post(func() { older.revokeInEra(claim, 0) })
+		older.post(func() { older.revoke(claim, 0) })
 	}
 	if claim.GetPrevious() != nil {
 		actor.Signal(w.takeovers)
@@ -197,11 +181,12 @@ func (w *worker) assign(assign *clusterpb.Assign) bool {
 	o := newOwner(w, assign, prepared)
 	w.started[name] = o.epoch
 	w.owners[name] = append(w.owners[name], o)
-	w.dropEarly(name, func(a earlyAttach) bool {
-		if a.epoch == o.epoch {
-			a.session.route(o, a.start)
+	w.dropEarly(name, func(early earlySessions) bool {
+		theirs := early.sessions[0].epoch == o.epoch
+		if theirs {
+			o.take(early.sessions)
 		}
-		return a.epoch == o.epoch
+		return theirs
 	})
 	w.launch(o)
 	return true
@@ -241,18 +226,54 @@ func (w *worker) rooms() int {
 	return len(w.owners)
 }
 
-// route hands a new session to the owner of an epoch, now or when it starts.
-func (w *worker) route(s *session, room string, epoch uint64, start func(*owner)) {
+// route hands new sessions of one room and epoch to its owner, now or when it starts.
+func (w *worker) route(sessions []*session) {
+	room, epoch := sessions[0].room, sessions[0].epoch
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	switch o := w.ownerLocked(room, epoch); {
 	case o != nil:
-		s.route(o, start)
+		o.take(sessions)
 	case epoch <= w.started[room]:
-		s.detach(nil)
+		detach(sessions, nil)
 	default:
-		w.early[room] = append(w.early[room], earlyAttach{s, epoch, w.now(), start})
+		w.early[room] = append(w.early[room], earlySessions{sessions, w.now()})
 	}
+}
+
+// take gives an owner new sessions. The caller holds the worker's lock, so the owner
+// has not been forgotten, and will look at its mailbox once more.
+func (o *owner) take(sessions []*session) {
+	for _, s := range sessions {
+		s.owner.Store(o)
+	}
+	o.post(func() { o.reception.accept(sessions) })
+}
+
+// predecessorFailed keeps the rooms that are being drained from a failed worker from waiting for it.
+func (w *worker) predecessorFailed(id uint64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, owners := range w.owners {
+		for _, o := range owners {
+			if o.claim.Cause == logpb.Claim_CAUSE_DRAINED && o.claim.Previous.GetId() == id {
+				o.post(o.predecessor.gone)
+			}
+		}
+	}
+}
+
+// checkTurns shows the watchdog when the oldest of the owners' turns began.
+func (w *worker) checkTurns() {
+	var oldest int64
+	for _, owners := range w.owners {
+		for _, o := range owners {
+			if began := o.turnBegan.Load(); began != 0 && (oldest == 0 || began < oldest) {
+				oldest = began
+			}
+		}
+	}
+	w.oldestTurn.Store(oldest)
 }
 
 // expire turns away the sessions whose epoch did not come, and forgets what else has waited too long.
@@ -264,6 +285,10 @@ func (w *worker) expire() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	now := w.now()
+	if now >= w.turnsDue {
+		w.turnsDue = now + tickInterval
+		w.checkTurns()
+	}
 	maps.DeleteFunc(w.preparations, func(_ string, p *preparation) bool { return now-p.at > preparationLife })
 	for ; len(w.ended) > 0 && now-w.ended[0].at > epochMemory; w.ended = w.ended[1:] {
 		if old := w.ended[0]; w.started[old.room] == old.epoch {
@@ -271,17 +296,17 @@ func (w *worker) expire() {
 		}
 	}
 	for _, room := range slices.Sorted(maps.Keys(w.early)) {
-		w.dropEarly(room, func(a earlyAttach) bool {
-			late := now-a.since > attachPatience
+		w.dropEarly(room, func(early earlySessions) bool {
+			late := now-early.since > attachPatience
 			if late {
-				a.session.detach(nil)
+				detach(early.sessions, nil)
 			}
 			return late
 		})
 	}
 }
 
-func (w *worker) dropEarly(room string, drop func(earlyAttach) bool) {
+func (w *worker) dropEarly(room string, drop func(earlySessions) bool) {
 	if w.early[room] = slices.DeleteFunc(w.early[room], drop); len(w.early[room]) == 0 {
 		delete(w.early, room)
 	}

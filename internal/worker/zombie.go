@@ -11,12 +11,12 @@ import (
 // successor to a crash gives its clients a proof, which they show to their old owner. It is
 // sealed under the workers' key, so no participant can make one.
 
-func (o *owner) successionContext() []byte { return append([]byte("succession\x00"), o.name...) }
+func (o *ownership) successionContext() []byte { return append([]byte("succession\x00"), o.name...) }
 
 // successionProof returns nil unless the room came here by a crash. After a drain the old
 // owner has to go on, as a relay, or in case an outage keeps the successor from starting.
-func (o *owner) successionProof() []byte {
-	claim := o.handoff.claim
+func (o *ownership) successionProof() []byte {
+	claim := o.claim
 	if cause := claim.GetCause(); cause != logpb.Claim_CAUSE_FAILED && cause != logpb.Claim_CAUSE_RELEASED {
 		return nil
 	}
@@ -24,17 +24,17 @@ func (o *owner) successionProof() []byte {
 	return o.worker.keys.Seal(plain, o.successionContext())
 }
 
-// noticed stops the room if a client has shown a true proof.
-func (o *owner) noticed(notice plane.Notice) {
+// provesSuccession reports whether a client has shown a true proof.
+func (o *ownership) provesSuccession(notice plane.Notice) bool {
 	plain, err := o.worker.keys.Open(notice.Proof, o.successionContext())
 	if err != nil || len(plain) != 16 {
-		return
+		return false
 	}
 	epoch, claimed := binary.BigEndian.Uint64(plain), int64(binary.BigEndian.Uint64(plain[8:]))
 	// Epochs are a shard's own. The time rules out an old proof from another shard.
-	if epoch > o.epoch && claimed >= o.handoff.claim.GetTimeUs() && o.phase != stopped {
-		o.log.Info("room lost", "to_epoch", epoch, "told_by", notice.Peer.Identity)
-		o.revoked.Store(true)
-		o.stop()
+	if epoch <= o.epoch || claimed < o.claim.GetTimeUs() {
+		return false
 	}
+	o.log.Info("room lost", "to_epoch", epoch, "told_by", notice.Peer.Identity)
+	return true
 }

@@ -1,0 +1,188 @@
+package worker
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/slice"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+const (
+	// A participant has several sessions while a gateway has yet to notice that
+	// it lost the client. Ending the older one could end the wrong one.
+	maxSessions = 4
+	// News for a crowd waits for waitEach for everybody in it. Each event of a large
+	// room would otherwise be a packet to every gateway.
+	crowd, waitEach, maxCrowdWait = 32, 200 * time.Microsecond, 100 * time.Millisecond
+)
+
+// audience holds a room's sessions, and sends them their feeds. What is for many crosses each gateway's link once.
+type audience struct {
+	*ownership
+	journal *journal
+	history *history
+	people  people
+
+	// sessions has all that are open, bound to a participant or not.
+	sessions      map[*session]bool
+	subscriptions []*subscription
+	// fullFeed has the bound sessions that see every event.
+	fullFeed []*session
+}
+
+// subscription is a room's share of one gateway's link.
+type subscription struct {
+	gateway *gateway
+	// live sessions get each event as it commits. The others are behind, and in a sweep.
+	live   []*session
+	sweeps [2]sweep
+	// rosterCopy names the gateway's copy of the roster, which has been sent all changes through rosterVersion.
+	rosterCopy    uint64
+	rosterVersion room.RosterVersion
+}
+
+func (a *audience) subscriptionOf(g *gateway) *subscription {
+	i := slices.IndexFunc(a.subscriptions, func(sub *subscription) bool { return sub.gateway == g })
+	if i < 0 {
+		i, a.subscriptions = len(a.subscriptions), append(a.subscriptions, &subscription{gateway: g})
+	}
+	return a.subscriptions[i]
+}
+
+// rosterFor returns the roster for a join. If its gateway keeps a copy, then the
+// participants and tracks are left out, and the update that must go first has their changes.
+func (a *audience) rosterFor(g *gateway, rosterCopy uint64) (_ *signalpb.Roster, update *clusterpb.FromWorker) {
+	if rosterCopy == 0 {
+		return a.state.RosterToSend(), nil
+	}
+	sub := a.subscriptionOf(g)
+	if sub.rosterCopy != rosterCopy {
+		sub.rosterCopy, sub.rosterVersion = rosterCopy, 0
+	}
+	changes, version := a.state.RosterUpdate(sub.rosterVersion)
+	changes.Subscription, sub.rosterVersion = rosterCopy, version
+	return a.state.RosterHead(), &clusterpb.FromWorker{Kind: &clusterpb.FromWorker_Roster{Roster: changes}}
+}
+
+func (a *audience) open(s *session) { a.sessions[s] = true }
+
+// bind makes a session a participant's. It gets no events until startFeeds.
+func (a *audience) bind(s *session, p *person) {
+	if len(p.sessions) == maxSessions {
+		a.hangUp(p.sessions[0], &signalpb.Error{Code: signalpb.Error_CODE_RESUME, Message: "the participant has newer connections"})
+	}
+	s.person, s.subscription, p.sessions = p, a.subscriptionOf(s.gateway), append(p.sessions, s)
+	if p.grants.GetFullFeed() {
+		a.fullFeed = append(a.fullFeed, s)
+	}
+}
+
+// close forgets a session.
+func (a *audience) close(s *session) {
+	delete(a.sessions, s)
+	if p := s.person; p != nil {
+		s.setBehind(false)
+		s.subscription.live, a.fullFeed = slice.Without(s.subscription.live, s), slice.Without(a.fullFeed, s)
+		s.person, p.sessions = nil, slice.Without(p.sessions, s)
+		p.absentSince, p.detachedAt = a.awake, a.clock()
+	}
+}
+
+func (a *audience) closeAll() {
+	for s := range a.sessions {
+		if s.setBehind(false); s.person != nil {
+			s.person.sessions, s.person = nil, nil
+		}
+	}
+	clear(a.sessions)
+	a.subscriptions, a.fullFeed = nil, nil
+}
+
+// hangUp ends a client's connection, with a reason.
+func (a *audience) hangUp(s *session, reason *signalpb.Error) {
+	a.close(s)
+	s.finish(closed(a.epoch, reason))
+}
+
+// dismiss ends the sessions of somebody who is out. One that is behind is first sent the rest
+// of its feed, with the fate of its requests and the reason, if that is within most bytes.
+func (a *audience) dismiss(p *person, why string, most int) {
+	for _, s := range slices.Clone(p.sessions) {
+		if s.behind && a.history.holds(s.position) {
+			a.sendLast(s, p, s.position, a.journal.Committed(), most)
+		}
+		a.hangUp(s, gone(why))
+	}
+}
+
+// crowdWait is how long the room's news may wait for more.
+func (a *audience) crowdWait() time.Duration {
+	if len(a.people) < crowd {
+		return 0
+	}
+	return min(time.Duration(len(a.people))*waitEach, maxCrowdWait)
+}
+
+// broadcast sends every live session a message that follows all that has committed.
+func (a *audience) broadcast(m *clusterpb.FromWorker, wait time.Duration) {
+	m.Audience = uint32(len(a.people))
+	for _, sub := range a.subscriptions {
+		a.heedLink(sub, a.journal.Committed())
+		sendToAll(sub.live, m, wait)
+	}
+}
+
+func delivery(position uint64, event []byte) *clusterpb.FromWorker {
+	return &clusterpb.FromWorker{Kind: &clusterpb.FromWorker_Delivery{Delivery: &clusterpb.Delivery{Position: position, Event: event}}}
+}
+
+// deliver puts the event of a position that has just committed in the feeds that it belongs in.
+func (a *audience) deliver(position uint64) {
+	r := a.journal.At(position)
+	if !r.Shown {
+		return
+	}
+	m := delivery(position, a.journal.Event(position))
+	if r.Everybody {
+		a.deliverToAll(position, r, m)
+		return
+	}
+	send := func(s *session) {
+		if a.heedLink(s.subscription, position-1); !s.behind {
+			s.send(m)
+		}
+	}
+	for _, id := range slices.Compact([]uint32{r.Actor, r.Other}) {
+		if p := a.people[id]; p != nil && !p.grants.GetFullFeed() {
+			for _, s := range p.sessions {
+				send(s)
+			}
+		}
+	}
+	for _, s := range a.fullFeed {
+		send(s)
+	}
+}
+
+// deliverToAll lets an event wait to share a packet, which costs far more than the bytes in it, except on its way to the actor.
+func (a *audience) deliverToAll(position uint64, r *room.Record, m *clusterpb.FromWorker) {
+	m.Audience = uint32(len(a.people))
+	for _, sub := range a.subscriptions {
+		a.heedLink(sub, position-1)
+		wait := a.crowdWait()
+		m.Sessions = m.Sessions[:0]
+		for _, s := range sub.live {
+			if r.SeenBy(s.person.id, s.person.grants) {
+				if m.Sessions = append(m.Sessions, s.id); s.person.id == r.Actor {
+					wait = 0
+				}
+			}
+		}
+		if len(m.Sessions) > 0 {
+			sub.gateway.conn.SendFor(a.name, m, wait)
+		}
+	}
+}

@@ -1,0 +1,131 @@
+package worker
+
+import (
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/actor"
+	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+const (
+	tickInterval = time.Second
+	// Ticks fall on multiples of tickGrid, so that many rooms share one wake-up.
+	tickGrid = tickInterval / 8
+	// busyTickInterval serves a handoff, or a feed that is catching up.
+	busyTickInterval = 50 * time.Millisecond
+
+	// cutOffPatience outlasts the store's wait before it moves the rooms of
+	// workers that it alone has lost.
+	cutOffPatience = 6 * time.Second
+)
+
+// phase is where an owner is in its life. It only moves forward.
+type phase int
+
+const (
+	// starting: loading the log, or waiting for a handoff state. Sessions wait.
+	starting phase = iota
+	running
+	// replaced: a drain has claimed the room. Media flows until the handoff state is asked for.
+	replaced
+	// relaying: the handoff state is given, and only datagrams pass through.
+	relaying
+	// releasing: the room has stopped, and the store has yet to confirm that.
+	releasing
+	stopped
+)
+
+// ownership is what all parts of an owner share: which room and epoch this is, its phase, and its clocks.
+type ownership struct {
+	// Any goroutine may use these, and the methods that need no others.
+	worker *worker
+	name   string
+	shard  int
+	epoch  uint64
+	claim  *logpb.Claim
+	log    *slog.Logger
+	inbox  *actor.Mailbox[func()]
+	// offset takes the worker's clock to the room's.
+	offset  time.Duration
+	revoked atomic.Bool
+
+	// state runs ahead of the commits, through every entry proposed. It is nil until the log has loaded.
+	state *room.State
+	phase phase
+	// since is when the phase began, ticked the last tick and due the next.
+	since, ticked, due time.Duration
+	// awake is how long the owner has run with a store quorum. Timeouts for people are on this clock.
+	awake time.Duration
+	// storeSeen is the last tick with a store quorum.
+	storeSeen time.Duration
+}
+
+func newOwnership(w *worker, assign *clusterpb.Assign) *ownership {
+	name, claim, shard := assign.Log.Room, assign.Log.Claim, w.store.For(assign.Log.Room)
+	// The Assign may have waited out a stall. A clock that late would take timestamps back.
+	now := max(time.Duration(assign.TimeUs)*time.Microsecond, w.store.Time(shard))
+	return &ownership{
+		worker: w, name: name, shard: shard, epoch: claim.Epoch, claim: claim,
+		log: slog.With("room", name, "epoch", claim.Epoch), inbox: actor.NewMailbox[func()](),
+		offset: now - w.now(), since: now, ticked: now, storeSeen: now,
+	}
+}
+
+// clock is the room's time. It comes from the store, so owners agree on it.
+func (o *ownership) clock() time.Duration { return o.worker.now() + o.offset }
+
+func (o *ownership) post(task func()) { o.inbox.Post(task) }
+
+func (o *ownership) storeUp() bool { return o.worker.store.Available(o.shard) }
+
+func (o *ownership) toStore(m *clusterpb.ToStore) { o.worker.store.Send(o.shard, m) }
+
+func (o *ownership) forwarding() bool { return o.phase == running || o.phase == replaced }
+
+func (o *ownership) enter(p phase) {
+	o.phase, o.since = p, o.clock()
+	o.tickWithin(busyTickInterval)
+}
+
+func (o *ownership) tickWithin(wait time.Duration) { o.due = min(o.due, o.clock()+wait) }
+
+// startTick moves the clocks on, and returns the time.
+func (o *ownership) startTick() time.Duration {
+	now := o.clock()
+	if o.storeUp() {
+		// A long step is a stall, in which nobody could have come back.
+		o.awake += min(now-o.ticked, 2*tickInterval)
+		o.storeSeen = now
+	}
+	o.ticked, o.due = now, now+tickInterval-o.worker.now()%tickGrid
+	return now
+}
+
+// expectsStore reports whether a change is likely to commit soon. If a gateway
+// vouches for a store that this worker has lost, then either the link comes
+// back, or the room moves and the change is repeated to its next owner.
+func (o *ownership) expectsStore(storeHint bool) bool {
+	return o.storeUp() || storeHint && o.clock()-o.storeSeen < cutOffPatience
+}
+
+// outage counts a change that could not commit soon, and says why.
+func (o *ownership) outage(storeHint bool) *signalpb.Error {
+	switch {
+	case o.storeUp():
+		return unavailable(refusedBacklog, "the room has too many changes waiting for the store")
+	case storeHint:
+		return unavailable(refusedCutOff, "the room's worker cannot reach the store")
+	}
+	return unavailable(refusedNoQuorum, "the store has no quorum")
+}
+
+// forClient wraps a message for a gateway to pass on.
+func (o *ownership) forClient(m *signalpb.ServerMessage) *clusterpb.FromWorker {
+	m.Epoch = o.epoch
+	return &clusterpb.FromWorker{Kind: &clusterpb.FromWorker_Message{Message: m}}
+}

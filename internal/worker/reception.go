@@ -1,0 +1,229 @@
+package worker
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/lanternwork/lantern/internal/actor"
+	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// sessionsPerStep take under a millisecond to serve. Commits and a drain's relay get their turn in between.
+const sessionsPerStep = 256
+
+// reception answers the message that opens a session: a join, a resume or an admin command.
+type reception struct {
+	*ownership
+	journal    *journal
+	history    *history
+	people     people
+	audience   *audience
+	talkers    *talkers
+	demands    *demands
+	transports *transports
+	requests   *requests
+
+	// queue holds the sessions that wait for their turn, and parked those that wait for history or a link.
+	queue, parked []*session
+	// seamless says that the room began with a handoff state, and next is the claim that it was handed over to.
+	seamless bool
+	next     *logpb.Claim
+}
+
+// accept takes new sessions, which are served once the room is running.
+func (r *reception) accept(sessions []*session) {
+	for _, s := range sessions {
+		r.audience.open(s)
+	}
+	r.queue = append(r.queue, sessions...)
+}
+
+// retry gives a session that had to wait another turn.
+func (r *reception) retry(s *session) { r.queue = append(r.queue, s) }
+
+func (r *reception) park(s *session) {
+	r.parked = append(r.parked, s)
+	r.tickWithin(busyTickInterval)
+}
+
+func (r *reception) tick() {
+	if len(r.parked) > 0 {
+		r.queue, r.parked = append(r.queue, r.parked...), nil
+		actor.Signal(r.inbox.Filled)
+	}
+}
+
+// serve answers some of the sessions that wait, and leaves the rest for the next step.
+func (r *reception) serve() {
+	if r.phase == starting || len(r.queue) == 0 {
+		return
+	}
+	turn := r.queue[:min(len(r.queue), sessionsPerStep)]
+	if r.queue = r.queue[len(turn):]; len(r.queue) > 0 {
+		actor.Signal(r.inbox.Filled)
+	} else {
+		r.queue = nil
+	}
+	var resumed []*session
+	for _, s := range turn {
+		// An outage may have kept a drain's successor from hearing of its claim. Slots
+		// must then go on rotating here, which takes a way to the clients.
+		fallback := r.phase == replaced && s.resume != nil && !r.storeUp()
+		switch {
+		case s.ended.Load():
+			r.audience.close(s)
+		case r.phase != running && !fallback:
+			r.detach(s)
+		case s.command != nil:
+			r.command(s)
+		case s.join != nil:
+			r.join(s)
+		case r.resume(s):
+			resumed = append(resumed, s)
+		}
+	}
+	for _, sessions := range byGateway(resumed) {
+		r.welcomeBack(sessions)
+	}
+}
+
+func (r *reception) command(s *session) {
+	answer := func(outcome *signalpb.Event) {
+		r.audience.close(s)
+		s.finish(&clusterpb.FromWorker{Kind: &clusterpb.FromWorker_Outcome{Outcome: outcome}})
+	}
+	if !r.requests.command(s.command, s.storeHint, answer) {
+		r.detach(s)
+	}
+}
+
+func (r *reception) join(s *session) {
+	join := s.join
+	if logged, refusal := r.requests.join(join.Secret, join.Admission, s.storeHint); refusal != nil {
+		r.audience.hangUp(s, refusal)
+		return
+	} else if !logged {
+		r.detach(s)
+		return
+	}
+	id := r.state.Holder(join.Secret)
+	roster, update := r.audience.rosterFor(s.gateway, join.Subscription)
+	r.journal.after(func() {
+		if update != nil {
+			s.gateway.conn.SendFor(r.name, update, 0)
+		}
+		if s.ended.Load() {
+			return
+		}
+		p := r.people[id]
+		s.join, s.position = nil, roster.Position
+		r.audience.bind(s, p)
+		attached := r.attached(p)
+		attached.Roster, attached.Grants = roster, room.Explicit(p.grants)
+		m := r.forClient(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Attached{Attached: attached}})
+		m.Subscription = join.Subscription
+		s.send(m)
+		r.greet([]*session{s}, r.talkers.anybody())
+	})
+}
+
+// resume binds a session to its participant, or else reports false and has dealt with it.
+func (r *reception) resume(s *session) bool {
+	resume := s.resume
+	p := r.people[resume.Participant]
+	switch {
+	case p == nil && r.state.TimedOut(resume.Secret):
+		r.audience.hangUp(s, rejoin("the participant was away for too long"))
+	case p == nil || !p.holds(resume.Secret):
+		r.turnAway(s)
+	case resume.Position < p.joinedAt:
+		r.audience.hangUp(s, invalid("the position is from before the join"))
+	case resume.Position > r.journal.Committed():
+		r.audience.hangUp(s, invalid("the position is past the end of the log"))
+	case !r.history.holds(resume.Position) && !r.history.awaits(resume.Position):
+		r.audience.hangUp(s, historyGone())
+	case p.lacksSSRC(resume.Ssrcs):
+		// The Route must not take the client back, so the transport rotates first.
+		p.peer.RotatePast(resume.Ssrcs, s)
+		resume.Ssrcs = nil
+	default:
+		p.peer.ResumeSequence(resume.TransportSequence)
+		p.resumedFrom, p.resumedAt = resume.Position, r.clock()
+		s.resume, s.position = nil, resume.Position
+		r.audience.bind(s, p)
+		return true
+	}
+	return false
+}
+
+// turnAway ends the resume of somebody who is not in the room.
+func (r *reception) turnAway(s *session) {
+	switch resume := s.resume; {
+	case r.state.Spent(resume.Secret) && (r.history.awaits(resume.Position) || s.gateway.conn.Full(r.name)):
+		r.park(s)
+	case r.state.Spent(resume.Secret):
+		r.audience.finishFeed(s, resume)
+		fallthrough
+	case !r.state.Continues():
+		r.audience.hangUp(s, gone("the participant is not in the room"))
+	default:
+		// Without an epoch, this tells the client that the store may have forgotten a removal.
+		r.audience.close(s)
+		s.finish(closed(0, rejoin("the store began a new era")))
+	}
+}
+
+func (r *reception) attached(p *person) *signalpb.Attached {
+	return &signalpb.Attached{Room: r.name, Worker: r.worker.name, Seamless: r.seamless, Participant: p.id, Route: r.transports.route(p)}
+}
+
+// welcomeBack answers the resumes that came through one gateway.
+func (r *reception) welcomeBack(sessions []*session) {
+	// A participant's later sessions may have pushed an earlier one out.
+	sessions = slices.DeleteFunc(sessions, (*session).unbound)
+	welcomes := &clusterpb.Welcomes{Epoch: r.epoch}
+	for _, s := range sessions {
+		if p := s.person; s.batched {
+			welcomes.Items = append(welcomes.Items, &clusterpb.Welcome{Session: s.id, Participant: p.id, Route: r.transports.ownRoute(p)})
+		} else {
+			s.send(r.forClient(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Attached{Attached: r.attached(p)}}))
+		}
+	}
+	if len(welcomes.Items) > 0 {
+		welcomes.Common = &signalpb.Attached{Room: r.name, Worker: r.worker.name, Seamless: r.seamless, Route: r.transports.sharedRoute()}
+		sessions[0].gateway.conn.SendFor(r.name, &clusterpb.FromWorker{Kind: &clusterpb.FromWorker_Welcomes{Welcomes: welcomes}}, 0)
+	}
+	r.greet(sessions, true)
+}
+
+// greet starts the feeds of one gateway's sessions that have just been attached, and tells them what no feed holds.
+func (r *reception) greet(sessions []*session, tellTalkers bool) {
+	r.audience.startFeeds(sessions)
+	sessions = slices.DeleteFunc(sessions, (*session).unbound)
+	if tellTalkers {
+		r.talkers.tell(sessions...)
+	}
+	for _, s := range sessions {
+		if len(s.person.paused) > 0 {
+			s.send(r.transports.pausedMessage(s.person))
+		}
+		r.demands.tell(s)
+	}
+}
+
+// detach has a session's gateway look for the room's owner again.
+func (r *reception) detach(s *session) {
+	r.audience.close(s)
+	detach([]*session{s}, r.next)
+}
+
+func (r *reception) detachAll() {
+	all := slices.SortedFunc(maps.Keys(r.audience.sessions), func(a, b *session) int { return cmp.Compare(a.id, b.id) })
+	r.queue, r.parked = nil, nil
+	r.audience.closeAll()
+	detach(all, r.next)
+}

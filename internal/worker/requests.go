@@ -1,0 +1,78 @@
+package worker
+
+import (
+	"cmp"
+
+	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// requests turns the changes that participants and the admin API ask for into entries,
+// or refuses those that could not commit soon.
+type requests struct {
+	*ownership
+	journal *journal
+	budget  *budget
+	meeting *meeting
+}
+
+// request decides a participant's change. Even a retry can be refused here: copies sent to
+// earlier owners are in the log or fenced, those sent to this one meet the same refusal,
+// and a client that has sent one to a later owner drops this epoch's messages.
+func (r *requests) request(s *session, request *signalpb.Request, storeHint bool) {
+	p := s.person
+	// A counter that the log has decided is answered by the feed.
+	entry := r.state.Request(p.id, request.Counter, request.Change)
+	if entry == nil {
+		return
+	}
+	if request.Counter > p.refused && r.expectsStore(storeHint) && !r.journal.backlogged() {
+		r.budget.charge(&p.allowance, entry)
+		r.journal.propose(entry)
+		return
+	}
+	p.refused = max(p.refused, request.Counter)
+	refusal := &signalpb.Refusal{Counter: request.Counter, Error: r.outage(storeHint), Final: true}
+	s.send(r.forClient(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Refusal{Refusal: refusal}}))
+}
+
+// join logs a join, unless the log has it already. It reports false, with no
+// refusal, if the meeting that it is for must start under the next epoch.
+func (r *requests) join(secret []byte, admission *clusterpb.Admission, storeHint bool) (logged bool, refusal *signalpb.Error) {
+	if r.state.Holder(secret) != 0 {
+		return true, nil
+	}
+	if !admission.Retry && !r.expectsStore(storeHint) {
+		return false, r.outage(storeHint)
+	}
+	entries, refusal := r.state.Admit(secret, admission)
+	if refusal = cmp.Or(refusal, r.budget.refuseGrowth()); refusal != nil || !r.meeting.ensure() {
+		return false, refusal
+	}
+	for _, entry := range entries {
+		r.journal.propose(entry)
+	}
+	return true, nil
+}
+
+// command decides a change from the admin API, and answers once that has committed. It
+// reports false, and never answers, if the meeting that it asks for must start under the next epoch.
+func (r *requests) command(command *clusterpb.Command, storeHint bool, answer func(outcome *signalpb.Event)) bool {
+	outcome := r.state.Answer(command)
+	if outcome == nil {
+		if !command.Retry && !r.expectsStore(storeHint) {
+			answer(room.Rejection(r.outage(storeHint)))
+			return true
+		}
+		if room.Creates(command) && !r.meeting.ensure() {
+			return false
+		}
+		entry := r.state.Command(command)
+		r.budget.charge(&r.budget.admin, entry)
+		r.journal.propose(entry)
+		outcome = cmp.Or(entry.Event, &signalpb.Event{Position: r.state.Position()})
+	}
+	r.journal.after(func() { answer(outcome) })
+	return true
+}

@@ -1,0 +1,138 @@
+package worker
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
+)
+
+const (
+	// Each pre-copy holds what came while the last one crossed, so they shrink. The
+	// cut waits for none that is smaller than smallPrecopy bytes.
+	maxPrecopies, smallPrecopy = 4, 128 << 10
+	// drainDeadline is how long a stopping worker goes on relaying, while the store has a quorum.
+	drainDeadline = time.Minute
+	// A successor says every second that it still needs the relay.
+	successorSilence = 6 * time.Second
+	// A replaced owner that is never asked for its handoff state stops once its clients
+	// have been gone for this long.
+	replacedIdle = 2 * time.Second
+)
+
+// successor is an old owner's end of a drain. It hands the room over, to one worker only, and then relays for it.
+type successor struct {
+	owner *owner
+	// stream is nil until the successor has asked. heard is when it last brought anything.
+	stream conn
+	heard  time.Duration
+	// deadline is on the awake clock, or 0.
+	deadline time.Duration
+	// precopies counts those sent, and waiting says that the last needs an answer.
+	precopies int
+	waiting   bool
+}
+
+func (s *successor) close() {
+	if s.stream != nil {
+		s.stream.Close()
+	}
+	s.stream = nil
+}
+
+func (s *successor) tick(now time.Duration) {
+	o := s.owner
+	switch {
+	case o.phase == relaying && (now-max(s.heard, o.since) > successorSilence || s.pastDeadline()):
+		o.stop()
+	case o.phase == replaced && now-o.since > replacedIdle:
+		o.media.AskHeard()
+	}
+	if (o.phase == replaced || o.phase == relaying) && now-o.since < settleTime {
+		o.tickWithin(busyTickInterval)
+	}
+}
+
+// pastDeadline reports that a stopping worker has relayed for as long as it may.
+// A relay costs little, so any other goes on until nobody needs it.
+func (s *successor) pastDeadline() bool {
+	o := s.owner
+	if s.deadline == 0 && o.worker.stopping.Load() {
+		s.deadline = o.awake + drainDeadline
+	}
+	return s.deadline != 0 && o.awake > s.deadline
+}
+
+// stopIfDeserted ends a replaced owner whose successor must have failed. While
+// clients still send here it goes on, as the store may be down.
+func (s *successor) stopIfDeserted(heard time.Duration) {
+	if o := s.owner; o.phase == replaced && o.clock()-heard >= replacedIdle {
+		o.stop()
+	}
+}
+
+// asked begins to hand the room over.
+func (s *successor) asked(stream conn, claim *logpb.Claim) {
+	o := s.owner
+	if !o.forwarding() || s.stream != nil {
+		stream.Close()
+		return
+	}
+	o.enter(replaced)
+	o.revoked.Store(true)
+	s.stream, o.reception.next = stream, claim
+	o.media.Precopy()
+}
+
+// precopied sends recent packets ahead of the handoff state, whose size is part of the gap.
+func (s *successor) precopied(parts *clusterpb.Parts) {
+	o := s.owner
+	if o.phase != replaced {
+		return
+	}
+	s.stream.Send(&clusterpb.Handoff{Kind: &clusterpb.Handoff_Precopy{Precopy: parts}})
+	if s.precopies++; s.precopies < maxPrecopies && proto.Size(parts) > o.worker.smallPrecopy {
+		s.waiting = true
+	} else {
+		o.enter(relaying)
+		o.media.Export()
+	}
+}
+
+// exported sends the handoff state of a room that has stopped for good.
+func (s *successor) exported(parts *clusterpb.Parts) {
+	o := s.owner
+	if o.phase != relaying {
+		return
+	}
+	own := &clusterpb.HandoffState{Demands: map[uint32]uint32{}}
+	for id, d := range o.demands.byTrack {
+		own.Demands[id] = d.layers
+	}
+	parts.Encoded = append(parts.Encoded, mustMarshal(own))
+	s.stream.Send(&clusterpb.Handoff{Kind: &clusterpb.Handoff_HandoffState{HandoffState: parts}})
+	o.media.RelayTo(s.stream)
+	o.reception.detachAll()
+}
+
+func (s *successor) receive(stream conn, m *clusterpb.Handoff) {
+	if stream != s.stream {
+		return
+	}
+	s.heard = s.owner.clock()
+	switch {
+	case m.GetReady() && s.waiting:
+		s.waiting = false
+		s.owner.media.Precopy()
+	case m.GetRelay() != nil: // What the successor sends to clients that have not moved.
+		s.owner.media.FromNext(m.GetRelay())
+	}
+}
+
+func (s *successor) gone(stream conn) {
+	if s.owner.phase == relaying && s.stream == stream {
+		s.owner.stop()
+	}
+}
