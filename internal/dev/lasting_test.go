@@ -20,7 +20,7 @@ import (
 	"github.com/shirou/gopsutil/v4/process"
 
 	"github.com/lanternwork/lantern/client"
-	"github.com/lanternwork/lantern/internal/sim/cluster/clustertest"
+	"github.com/lanternwork/lantern/internal/cluster/clustertest"
 )
 
 func must(t *testing.T, err error) {

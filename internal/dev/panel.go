@@ -11,9 +11,8 @@ import (
 	"net/url"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/cluster"
 	"github.com/lanternwork/lantern/internal/room"
-	"github.com/lanternwork/lantern/internal/sim/cluster"
-	"github.com/lanternwork/lantern/internal/sim/scenario"
 	"github.com/lanternwork/lantern/internal/web"
 	"github.com/lanternwork/lantern/token"
 )
@@ -122,8 +121,8 @@ func (p *panel) token(r tokenRequest) (any, error) {
 }
 
 type faultRequest struct {
-	Do     scenario.Action `json:"do"`
-	Target string          `json:"target"`
+	Do     action `json:"do"`
+	Target string `json:"target"`
 	// ForMs is the length of a pause, or the time from an exit to the replacement.
 	ForMs int64 `json:"for_ms"`
 	// Run, if set, is that of the state in which the page saw the target.

@@ -11,8 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/sim/cluster"
-	"github.com/lanternwork/lantern/internal/sim/scenario"
+	"github.com/lanternwork/lantern/internal/cluster"
 )
 
 const (
@@ -20,8 +19,15 @@ const (
 	defaultAbsence = time.Second
 	// faultMemory is how long after a process is back a page may still ask what happened to it.
 	faultMemory = time.Second
+)
+
+// action is a kind of fault.
+type action string
+
+const (
+	kill, pause, drain action = "kill", "pause", "drain"
 	// exited is the fault of a process that somebody ended from outside.
-	exited scenario.Action = "exit"
+	exited action = "exit"
 )
 
 var errDown = errors.New("has not yet recovered from the last fault")
@@ -37,7 +43,7 @@ type supervisor struct {
 
 // fault is the last thing that happened to a process.
 type fault struct {
-	action scenario.Action
+	action action
 	// absence is the time from an exit to the replacement, or 0 for the default.
 	absence time.Duration
 	// over is zero until the process is back.
@@ -83,7 +89,7 @@ func ended(p *cluster.Process) bool {
 func (s *supervisor) noteExit(p *cluster.Process) *fault {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if f := s.faults[p.Name]; f == nil || !f.over.IsZero() || f.action == scenario.Pause {
+	if f := s.faults[p.Name]; f == nil || !f.over.IsZero() || f.action == pause {
 		s.faults[p.Name] = &fault{action: exited}
 		s.tell("%s was ended from outside", p.Name)
 	}
@@ -91,10 +97,10 @@ func (s *supervisor) noteExit(p *cluster.Process) *fault {
 }
 
 // inflict starts a fault that lasts for length, or 0 for the default.
-func (s *supervisor) inflict(p *cluster.Process, action scenario.Action, length time.Duration) error {
-	signal := map[scenario.Action]func() error{scenario.Kill: p.Kill, scenario.Pause: p.Pause, scenario.Drain: p.Drain}[action]
+func (s *supervisor) inflict(p *cluster.Process, do action, length time.Duration) error {
+	signal := map[action]func() error{kill: p.Kill, pause: p.Pause, drain: p.Drain}[do]
 	if signal == nil {
-		return fmt.Errorf("do: want kill, pause or drain, not %q", action)
+		return fmt.Errorf("do: want kill, pause or drain, not %q", do)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -104,10 +110,10 @@ func (s *supervisor) inflict(p *cluster.Process, action scenario.Action, length 
 	if err := signal(); err != nil {
 		return err
 	}
-	f := &fault{action: action, absence: length}
+	f := &fault{action: do, absence: length}
 	s.faults[p.Name] = f
-	s.tell("%s %s", action, p.Name)
-	if action == scenario.Pause {
+	s.tell("%s %s", do, p.Name)
+	if do == pause {
 		time.AfterFunc(cmp.Or(length, defaultPause), func() { s.end(p, f, p.Resume()) })
 	}
 	return nil
@@ -127,10 +133,10 @@ func (s *supervisor) end(p *cluster.Process, f *fault, err error) {
 }
 
 // state returns the processes that have yet to recover, and the faults that are recent.
-func (s *supervisor) state() (down []string, recent map[string]scenario.Action) {
+func (s *supervisor) state() (down []string, recent map[string]action) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	down, recent = []string{}, map[string]scenario.Action{}
+	down, recent = []string{}, map[string]action{}
 	for _, name := range slices.Sorted(maps.Keys(s.faults)) {
 		f := s.faults[name]
 		if f.over.IsZero() {

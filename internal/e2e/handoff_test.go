@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/sim/cluster"
+	"github.com/lanternwork/lantern/internal/cluster"
 	"github.com/lanternwork/lantern/internal/sim/standstill"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/client"
-	"github.com/lanternwork/lantern/internal/sim/cluster"
+	"github.com/lanternwork/lantern/internal/cluster"
 	"github.com/lanternwork/lantern/proto/signalpb"
 	"github.com/lanternwork/lantern/token"
 )

@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"github.com/lanternwork/lantern/client"
-	"github.com/lanternwork/lantern/internal/sim/cluster"
+	"github.com/lanternwork/lantern/internal/cluster"
 	"github.com/lanternwork/lantern/token"
 )
 

@@ -18,7 +18,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/client"
-	"github.com/lanternwork/lantern/internal/sim/cluster"
+	"github.com/lanternwork/lantern/internal/cluster"
 	"github.com/lanternwork/lantern/token"
 )
 

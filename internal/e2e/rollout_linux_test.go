@@ -5,7 +5,7 @@ import (
 	"net/http"
 	"testing"
 
-	"github.com/lanternwork/lantern/internal/sim/cluster"
+	"github.com/lanternwork/lantern/internal/cluster"
 )
 
 func TestARolloutOfWorkersThatClientsCannotReachHalts(t *testing.T) {

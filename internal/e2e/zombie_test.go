@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/client"
-	"github.com/lanternwork/lantern/internal/sim/cluster"
+	"github.com/lanternwork/lantern/internal/cluster"
 	"github.com/lanternwork/lantern/internal/sim/scenario"
 	"github.com/lanternwork/lantern/internal/sim/standstill"
 	"github.com/lanternwork/lantern/token"

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/sim/cluster"
+	"github.com/lanternwork/lantern/internal/cluster"
 	"github.com/lanternwork/lantern/internal/sim/share"
 )
 

@@ -16,10 +16,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/cluster/clustertest"
 	"github.com/lanternwork/lantern/internal/credentials"
 	"github.com/lanternwork/lantern/internal/sim"
 	"github.com/lanternwork/lantern/internal/sim/check"
-	"github.com/lanternwork/lantern/internal/sim/cluster/clustertest"
 	"github.com/lanternwork/lantern/internal/sim/scenario"
 	"github.com/lanternwork/lantern/internal/sim/standstill"
 )

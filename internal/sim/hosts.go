@@ -9,7 +9,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/lanternwork/lantern/internal/sim/cluster"
+	"github.com/lanternwork/lantern/internal/cluster"
 	"github.com/lanternwork/lantern/internal/sim/scenario"
 	"github.com/lanternwork/lantern/internal/sim/share"
 )
@@ -77,7 +77,7 @@ func (cfg Config) checkHosts() error {
 }
 
 func (cfg Config) checkFaultOnHosts(fault scenario.Fault) error {
-	role := fault.Target.Role.Process()
+	role := fault.Target.ProcessRole()
 	switch {
 	case fault.Do == scenario.Lose:
 		if fault.Host >= len(cfg.Hosts) || cfg.Hosts[fault.Host].Clients || !slices.Equal(cfg.Hosts[fault.Host].Roles, []cluster.Role{role}) {

@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/cluster"
 	"github.com/lanternwork/lantern/internal/sim/check"
-	"github.com/lanternwork/lantern/internal/sim/cluster"
 	"github.com/lanternwork/lantern/internal/sim/scenario"
 	"github.com/lanternwork/lantern/internal/sim/share"
 )
@@ -151,7 +151,7 @@ func (d *injector) watchHost(index int) {
 	host.lost.Store(true)
 	var names []string
 	var injections []*injection
-	for _, p := range d.cluster.Processes(d.Scenario.Faults[index].Target.Role.Process()) {
+	for _, p := range d.cluster.Processes(d.Scenario.Faults[index].Target.ProcessRole()) {
 		if p.Host == host.index {
 			names, injections = append(names, p.Name), append(injections, d.enter(index, p.Name, heard))
 		}

@@ -19,8 +19,8 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/cluster"
 	"github.com/lanternwork/lantern/internal/sim/check"
-	"github.com/lanternwork/lantern/internal/sim/cluster"
 	"github.com/lanternwork/lantern/internal/sim/scenario"
 	"github.com/lanternwork/lantern/internal/sim/share"
 )
@@ -114,7 +114,7 @@ func (cfg Config) share() share.Config {
 			servers.Added[fault.Target.Role] += fault.Count
 		} else if fault.CutsLinks() {
 			for _, target := range fault.Targets() {
-				servers.Isolate = append(servers.Isolate, target.Role.Process())
+				servers.Isolate = append(servers.Isolate, target.ProcessRole())
 			}
 		}
 	}

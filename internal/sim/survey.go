@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/sim/cluster"
+	"github.com/lanternwork/lantern/internal/cluster"
 	"github.com/lanternwork/lantern/internal/sim/load"
 	"github.com/lanternwork/lantern/internal/sim/scenario"
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -60,7 +60,7 @@ func (d *injector) pick(index int, s survey) (names []string, settled bool) {
 	fault, random := d.Scenario.Faults[index], d.random(index)
 	settled = true
 	for _, target := range fault.Targets() {
-		role := target.Role.Process()
+		role := target.ProcessRole()
 		live := slices.DeleteFunc(d.candidates(role, fault.Do, s), func(c candidate) bool { return slices.Contains(names, c.name) })
 		size := len(live)
 		if role == cluster.Store {

@@ -39,7 +39,7 @@ func choose(target scenario.Target, live []candidate, size int, random *rand.Ran
 	leads := func(c candidate) bool { return c.leads }
 
 	settled = true
-	if target.Role.IsStore() && (quorate || which == scenario.Leader) {
+	if target.IsStore() && (quorate || which == scenario.Leader) {
 		keep(func(c candidate) bool { return c.shard == 0 })
 	}
 	if needsLeader(target) {

@@ -17,8 +17,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/cluster"
 	"github.com/lanternwork/lantern/internal/credentials"
-	"github.com/lanternwork/lantern/internal/sim/cluster"
 )
 
 var (

@@ -11,8 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/cluster"
 	"github.com/lanternwork/lantern/internal/disk/disktest"
-	"github.com/lanternwork/lantern/internal/sim/cluster"
 )
 
 // meeting is a store of real processes, with workers whose rooms have some history.

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/cluster"
 	"github.com/lanternwork/lantern/internal/roomlog"
-	"github.com/lanternwork/lantern/internal/sim/cluster"
 	"github.com/lanternwork/lantern/internal/store/batchlog"
 	"github.com/lanternwork/lantern/proto/logpb"
 )

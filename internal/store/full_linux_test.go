@@ -5,8 +5,8 @@ import (
 	"os"
 	"testing"
 
+	"github.com/lanternwork/lantern/internal/cluster"
 	"github.com/lanternwork/lantern/internal/disk/disktest"
-	"github.com/lanternwork/lantern/internal/sim/cluster"
 )
 
 // Once the disks are mounted nothing here restarts a node, and one that exits fails the test.

@@ -11,10 +11,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/cluster"
+	"github.com/lanternwork/lantern/internal/cluster/clustertest"
 	"github.com/lanternwork/lantern/internal/credentials"
 	"github.com/lanternwork/lantern/internal/shards"
-	"github.com/lanternwork/lantern/internal/sim/cluster"
-	"github.com/lanternwork/lantern/internal/sim/cluster/clustertest"
 	"github.com/lanternwork/lantern/internal/store/member"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"

@@ -4,8 +4,8 @@ import (
 	"flag"
 	"testing"
 
-	"github.com/lanternwork/lantern/internal/sim/cluster"
-	"github.com/lanternwork/lantern/internal/sim/cluster/clustertest"
+	"github.com/lanternwork/lantern/internal/cluster"
+	"github.com/lanternwork/lantern/internal/cluster/clustertest"
 )
 
 // The disks agree with each other, and only the workers know that there was a later era.

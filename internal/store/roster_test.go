@@ -3,8 +3,8 @@ package store
 import (
 	"testing"
 
-	"github.com/lanternwork/lantern/internal/sim/cluster"
-	"github.com/lanternwork/lantern/internal/sim/cluster/clustertest"
+	"github.com/lanternwork/lantern/internal/cluster"
+	"github.com/lanternwork/lantern/internal/cluster/clustertest"
 )
 
 // Their flags name two nodes of five, and both fail.

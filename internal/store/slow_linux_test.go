@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/cluster"
 	"github.com/lanternwork/lantern/internal/disk/disktest"
-	"github.com/lanternwork/lantern/internal/sim/cluster"
 )
 
 // startWithSlowDisk returns a store whose disks have no delay yet, and one of its nodes with its disk.

@@ -82,7 +82,7 @@ type Fault struct {
 }
 
 func (f Fault) hits(role scenario.Role) bool {
-	is := func(t scenario.Target) bool { return t.Role.Process() == role }
+	is := func(t scenario.Target) bool { return t.ProcessRole() == role }
 	return is(f.Target) || slices.ContainsFunc(f.With, is)
 }
 

@@ -13,8 +13,8 @@ import (
 
 	"github.com/gobwas/ws"
 
+	"github.com/lanternwork/lantern/internal/cluster"
 	"github.com/lanternwork/lantern/internal/credentials"
-	"github.com/lanternwork/lantern/internal/sim/cluster"
 	"github.com/lanternwork/lantern/internal/sim/load/poll"
 )
 

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strconv"
 	"time"
+
+	"github.com/lanternwork/lantern/internal/cluster"
 )
 
 // Fault is something done to the cluster during the measured time.
@@ -86,14 +88,14 @@ const (
 )
 
 // Side is what an isolated process cannot reach.
-type Side string
+type Side = cluster.Side
 
 // The sides of an isolation.
 const (
-	FromServers  Side = "servers"
-	FromStore    Side = "store"
-	FromGateways Side = "gateways"
-	FromClients  Side = "clients"
+	FromServers  = cluster.FromServers
+	FromStore    = cluster.FromStore
+	FromGateways = cluster.FromGateways
+	FromClients  = cluster.FromClients
 )
 
 // Target says which processes a fault hits.
@@ -107,26 +109,26 @@ type Target struct {
 }
 
 // Role is a kind of process.
-type Role string
+type Role = cluster.Role
 
 // The roles. A Placer is a store node that leads its shard.
 const (
-	Worker  Role = "worker"
-	Gateway Role = "gateway"
-	Store   Role = "store"
+	Worker       = cluster.Worker
+	Gateway      = cluster.Gateway
+	Store        = cluster.Store
 	Placer  Role = "placer"
 	Clients Role = "clients"
 )
 
-// IsStore reports whether the role's processes are store nodes.
-func (r Role) IsStore() bool { return r == Store || r == Placer }
+// IsStore reports whether the target's processes are store nodes.
+func (t Target) IsStore() bool { return t.ProcessRole() == Store }
 
-// Process returns the role that its processes are started in.
-func (r Role) Process() Role {
-	if r == Placer {
+// ProcessRole returns the role that the target's processes are started in.
+func (t Target) ProcessRole() Role {
+	if t.Role == Placer {
 		return Store
 	}
-	return r
+	return t.Role
 }
 
 // Which chooses among a role's live processes.

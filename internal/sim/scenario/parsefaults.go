@@ -99,7 +99,7 @@ func (f *Fault) check(found given, node *yaml.Node) error {
 			return &Error{Line: node.Line, Key: option.key, Reason: fmt.Sprintf("%s needs this key", f.Do)}
 		}
 	}
-	store, alone := f.Target.Role.IsStore(), f.Do == Add || f.Do == Lose
+	store, alone := f.Target.IsStore(), f.Do == Add || f.Do == Lose
 	switch {
 	case (f.Do == Away) != (f.Target.Role == Clients):
 		return found.wrong("target", `away goes with "clients:GROUP", and only away does`)
@@ -154,7 +154,7 @@ func (t *Target) read(node *yaml.Node) error {
 	choices := []Which{Any, All, Busiest, LargestRoom, Minority, Majority, Host}
 	if t.Role == Worker {
 		choices = append(choices, Successor)
-	} else if t.Role.IsStore() {
+	} else if t.IsStore() {
 		choices = append(choices, Leader)
 	}
 	if err := oneOf(&t.Which, choices...)(part(which)); err != nil {

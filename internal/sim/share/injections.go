@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/cluster"
 	"github.com/lanternwork/lantern/internal/sim/check"
-	"github.com/lanternwork/lantern/internal/sim/cluster"
 	"github.com/lanternwork/lantern/internal/sim/load"
 	"github.com/lanternwork/lantern/internal/sim/scenario"
 )
@@ -105,7 +105,7 @@ func (s *Share) inject(fault scenario.Fault, order Order, c *course) (p *cluster
 	var hit []*cluster.Process
 	for _, name := range slices.Concat([]string{order.Target}, order.Together) {
 		p := s.cluster.Process(name)
-		if p == nil || !slices.ContainsFunc(fault.Targets(), func(t scenario.Target) bool { return t.Role.Process() == p.Role }) {
+		if p == nil || !slices.ContainsFunc(fault.Targets(), func(t scenario.Target) bool { return t.ProcessRole() == p.Role }) {
 			return nil, fmt.Errorf("%q is no %s", name, fault.Target.Role)
 		}
 		hit = append(hit, p)

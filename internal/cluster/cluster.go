@@ -18,19 +18,18 @@ import (
 
 	"github.com/lanternwork/lantern/internal/credentials"
 	"github.com/lanternwork/lantern/internal/shards"
-	"github.com/lanternwork/lantern/internal/sim/scenario"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/token"
 )
 
 // Role is a kind of process.
-type Role = scenario.Role
+type Role string
 
 // The roles. Their processes are named s1, g1, w1 and so on.
 const (
-	Store   = scenario.Store
-	Gateway = scenario.Gateway
-	Worker  = scenario.Worker
+	Store   Role = "store"
+	Gateway Role = "gateway"
+	Worker  Role = "worker"
 )
 
 // Config describes a cluster.

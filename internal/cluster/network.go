@@ -11,8 +11,17 @@ import (
 	"time"
 
 	sockets "github.com/shirou/gopsutil/v4/net"
+)
 
-	"github.com/lanternwork/lantern/internal/sim/scenario"
+// Side is what an isolated process cannot reach.
+type Side string
+
+// The sides of an isolation.
+const (
+	FromServers  Side = "servers"
+	FromStore    Side = "store"
+	FromGateways Side = "gateways"
+	FromClients  Side = "clients"
 )
 
 // network relays the links between servers, so that it can cut them without
@@ -42,7 +51,7 @@ type ends struct{ local, remote uint16 }
 
 // isolation is what a process cannot reach. It still reaches those that it was cut off with.
 type isolation struct {
-	from scenario.Side
+	from Side
 	with []*Process
 }
 
@@ -61,16 +70,16 @@ func newNetwork() *network {
 
 // Isolate silently drops the process's traffic with all other servers, with the store
 // or with the gateways. Its role must be in Config.Isolate. On several hosts, call it on each.
-func (p *Process) Isolate(from scenario.Side) error { return p.cluster.isolate(from, []*Process{p}) }
+func (p *Process) Isolate(from Side) error { return p.cluster.isolate(from, []*Process{p}) }
 
 // IsolateTogether cuts processes off from all other servers, but not from each other. Each has its own Heal.
 func (c *Cluster) IsolateTogether(processes ...*Process) error {
-	return c.isolate(scenario.FromServers, processes)
+	return c.isolate(FromServers, processes)
 }
 
-func (c *Cluster) isolate(from scenario.Side, processes []*Process) error {
+func (c *Cluster) isolate(from Side, processes []*Process) error {
 	for _, p := range processes {
-		if !slices.Contains(c.cfg.Isolate, p.Role) || from == scenario.FromClients || from == scenario.FromGateways && p.Role == Gateway {
+		if !slices.Contains(c.cfg.Isolate, p.Role) || from == FromClients || from == FromGateways && p.Role == Gateway {
 			return fmt.Errorf("this cluster cannot isolate a %s from %s", p.Role, from)
 		}
 	}
@@ -92,8 +101,8 @@ func (c *Cluster) isolate(from scenario.Side, processes []*Process) error {
 }
 
 // diallers returns the processes whose own links an isolation must tell from others'.
-func (c *Cluster) diallers(from scenario.Side, isolated []*Process) []*Process {
-	if from == scenario.FromGateways {
+func (c *Cluster) diallers(from Side, isolated []*Process) []*Process {
+	if from == FromGateways {
 		return c.Processes(Gateway)
 	}
 	return isolated
@@ -192,7 +201,7 @@ func (n *network) serve(near net.Conn, link *relay, behind netip.AddrPort) {
 // mayCut reports whether it matters who dialled a link. Finding out can hold the link up for a second.
 func (n *network) mayCut(link *relay) bool {
 	for p, isolation := range n.isolated {
-		if isolation.from != scenario.FromGateways || p == link.to && !link.peers {
+		if isolation.from != FromGateways || p == link.to && !link.peers {
 			return true
 		}
 	}
@@ -214,19 +223,19 @@ func (n *network) cut(link *relay) bool {
 		return false
 	}
 	switch callee.from {
-	case scenario.FromServers:
+	case FromServers:
 		return true
-	case scenario.FromStore:
+	case FromStore:
 		if link.peers || link.from != nil && link.from.Role == Store && link.to.Role == Worker {
 			return true
 		}
-	case scenario.FromGateways:
+	case FromGateways:
 		if link.from != nil && link.from.Role == Gateway {
 			return true
 		}
 	default:
 	}
-	return caller.from == scenario.FromServers || caller.from == scenario.FromStore && link.to.Role == Store
+	return caller.from == FromServers || caller.from == FromStore && link.to.Role == Store
 }
 
 // close stops listening. The links end with the processes.

@@ -13,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/sim/cluster"
+	"github.com/lanternwork/lantern/internal/cluster"
 )
 
 // otherServers names the variable that makes tests start another build, such as one of an

@@ -5,8 +5,6 @@ import (
 	"net/netip"
 	"testing"
 	"time"
-
-	"github.com/lanternwork/lantern/internal/sim/scenario"
 )
 
 func TestAnIsolationCutsDatagramsToo(t *testing.T) {
@@ -48,11 +46,11 @@ func TestAnIsolationCutsDatagramsToo(t *testing.T) {
 		worker, store bool
 	}{
 		"nobody":                       {nil, true, true},
-		"the callee":                   {map[*Process]isolation{callee: {from: scenario.FromServers}}, false, false},
-		"the caller":                   {map[*Process]isolation{caller: {from: scenario.FromServers}}, false, true},
-		"the callee from the store":    {map[*Process]isolation{callee: {from: scenario.FromStore}}, true, false},
-		"the callee from the gateways": {map[*Process]isolation{callee: {from: scenario.FromGateways}}, true, true},
-		"both together":                {map[*Process]isolation{callee: {scenario.FromServers, both}, caller: {scenario.FromServers, both}}, true, false},
+		"the callee":                   {map[*Process]isolation{callee: {from: FromServers}}, false, false},
+		"the caller":                   {map[*Process]isolation{caller: {from: FromServers}}, false, true},
+		"the callee from the store":    {map[*Process]isolation{callee: {from: FromStore}}, true, false},
+		"the callee from the gateways": {map[*Process]isolation{callee: {from: FromGateways}}, true, true},
+		"both together":                {map[*Process]isolation{callee: {FromServers, both}, caller: {FromServers, both}}, true, false},
 	} {
 		c.network.set(func() { c.network.isolated = want.isolated })
 		if answered(worker, want.worker) != want.worker || answered(store, want.store) != want.store {

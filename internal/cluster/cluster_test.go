@@ -13,9 +13,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/sim/cluster"
-	"github.com/lanternwork/lantern/internal/sim/cluster/clustertest"
-	"github.com/lanternwork/lantern/internal/sim/scenario"
+	"github.com/lanternwork/lantern/internal/cluster"
+	"github.com/lanternwork/lantern/internal/cluster/clustertest"
 	"github.com/lanternwork/lantern/token"
 )
 
@@ -52,7 +51,7 @@ func reachesStore(t *testing.T, c *cluster.Cluster, gateway string) bool {
 func TestIsolationCutsOffOneProcess(t *testing.T) {
 	c := clustertest.Start(t, cluster.Config{StoreNodes: 3, Gateways: 2, Isolate: []cluster.Role{cluster.Gateway, cluster.Store}})
 	g1 := c.Process("g1")
-	must(t, g1.Isolate(scenario.FromStore))
+	must(t, g1.Isolate(cluster.FromStore))
 	eventually(t, "g1 has lost the store", func() bool { return !reachesStore(t, c, "g1") })
 	eventually(t, "g2 has the store", func() bool { return reachesStore(t, c, "g2") })
 	g1.Heal()
@@ -64,14 +63,14 @@ func TestIsolationCutsOffOneProcess(t *testing.T) {
 	}
 	var first string
 	eventually(t, "there is a leader", func() bool { first = leader(); return first != "" })
-	must(t, c.Process(first).Isolate(scenario.FromServers))
+	must(t, c.Process(first).Isolate(cluster.FromServers))
 	eventually(t, "another node leads", func() bool { now := leader(); return now != "" && now != first })
 	eventually(t, "g1 has the new leader", func() bool { return reachesStore(t, c, "g1") })
 }
 
 func TestANodeCanLoseTheGatewaysAlone(t *testing.T) {
 	c := clustertest.Start(t, cluster.Config{StoreNodes: 1, Gateways: 1, Workers: 1, Isolate: []cluster.Role{cluster.Store}})
-	must(t, c.Process("s1").Isolate(scenario.FromGateways))
+	must(t, c.Process("s1").Isolate(cluster.FromGateways))
 	eventually(t, "g1 has lost the store", func() bool { return !reachesStore(t, c, "g1") })
 	added, err := c.Add(cluster.Worker)
 	must(t, err)
