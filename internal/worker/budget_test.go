@@ -120,7 +120,7 @@ func TestTheAdmissionQueueIsBoundedAndDropsJoinsThatWereGivenUp(t *testing.T) {
 			t.Errorf("a retry that does not fit must be left to the gateway, and not refused: %v", last.closed)
 		}
 		for _, s := range retries {
-			s.link.Send(&clusterpb.ToWorker{Session: s.id, Kind: &clusterpb.ToWorker_Detach{Detach: &clusterpb.Detach{}}})
+			s.hangUp()
 		}
 		asked := d.w.now
 		if d.join(d.pass("bob")); d.w.now-asked > 200*ms {

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/link"
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -23,7 +24,7 @@ func TestThoseFarBehindShareOnePacedCopyOfTheHistory(t *testing.T) {
 		// They lose their connections one after another, while 4 MiB go by.
 		for i := range 256 {
 			if i < len(away) {
-				away[i].link.Send(&clusterpb.ToWorker{Session: away[i].id, Kind: &clusterpb.ToWorker_Detach{Detach: &clusterpb.Detach{}}})
+				away[i].hangUp()
 			}
 			sender.submit(messageOf(room.MaxMessage))
 			d.w.run(20 * ms)
@@ -90,4 +91,39 @@ func TestSomebodyWhoIsPutOutWhileCatchingUpGetsTheRestOfTheFeed(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAFullLinkHoldsBackOneRoomAndLosesNothing(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		for _, sw := range d.w.workers[1:] {
+			sw.kill()
+		}
+		d.w.run(time.Second)
+		d.room = "quiet"
+		quiet := d.join(d.pass("ada"))
+		d.room = "loud"
+		sender, reader := d.join(d.pass("sender")), d.join(d.pass("reader"))
+		fromWorker := reader.link.other
+		fromWorker.rate = 2 << 20
+
+		const messages = 600
+		var most int
+		d.w.every(ms, nil, func() { most = max(most, fromWorker.Backlog()) })
+		for range messages {
+			sender.submit(messageOf(room.MaxMessage))
+			d.w.run(ms)
+		}
+		asked := d.w.now
+		if quiet.ask(`message {}`); d.w.now-asked > 150*ms {
+			t.Errorf("a change in another room takes %v", d.w.now-asked)
+		}
+		sender.sendLossy(&signalpb.LossyMessage{})
+		d.w.run(8 * time.Second)
+		if most > link.RoomBudget*3/2 {
+			t.Errorf("%d KiB wait for the link", most>>10)
+		}
+		expect(t, "messages", len(reader.heard()), messages)
+		expect(t, "lossy messages", len(reader.lossy), 0)
+		expect(t, "the link is open", reader.link.open(), true)
+	})
 }

@@ -3,9 +3,12 @@
 package worker
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/lanternwork/lantern/internal/media/index"
+	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -21,4 +24,55 @@ func TestAResumeFromBeforeTheHistoryIsToldToRejoin(t *testing.T) {
 			t.Errorf("it was told %v and %v", s.attached, s.closed)
 		}
 	})
+}
+
+func TestASuccessorRunsBeforeItsHistoryHasCome(t *testing.T) {
+	for name, fault := range map[string]func(*simWorker){"a kill": (*simWorker).kill, "a drain": (*simWorker).drain} {
+		t.Run(name, func(t *testing.T) {
+			atDesk(t, func(d *desk) {
+				storeIsBusy := true
+				for _, sw := range d.w.workers {
+					sw.shards.hello.Prepares, sw.shards.hello.PullsHistory = true, true
+					sw.shards.onMessage = func(shard int, m *clusterpb.FromStore) {
+						if m.GetHistory() != nil {
+							if storeIsBusy {
+								return
+							}
+							sw.fromStore(shard, m) // As if a request had been repeated.
+						}
+						sw.fromStore(shard, m)
+					}
+				}
+				ada, bob, sender := d.join(d.pass("ada")), d.join(d.pass("bob")), d.join(d.pass("sender"))
+				const burst = snapshotGrowth/room.MaxMessage + 10
+				chat := func() {
+					for range burst {
+						sender.submit(messageOf(room.MaxMessage))
+						d.w.run(5 * ms)
+					}
+					d.w.run(100 * ms)
+				}
+				ada.hangUp()
+				bob.hangUp()
+				sender.ask(`message {topic: "before Bob is out"}`)
+				d.admin(fmt.Sprintf(`leave {participant: %d}`, bob.attached.Participant))
+				chat()
+				d.move(fault)
+
+				back := d.resumeAll([]*deskSession{ada, bob, sender})
+				d.w.run(20 * ms)
+				ada, bob, sender = back[0], back[1], back[2]
+				expect(t, "Ada has her route", ada.attached != nil, true)
+				chat() // This brings a snapshot.
+				expect(t, "the store's oldest position", d.log().First, 1)
+				expect(t, "somebody is turned away", ada.closed != nil || bob.closed != nil, false)
+
+				storeIsBusy = false
+				d.w.run(8 * time.Second)
+				expect(t, "Ada's messages", len(ada.heard()), 1+2*burst)
+				expect(t, "Bob's messages", len(bob.heard()), 1)
+				expect(t, "Bob's end", bob.closed.GetCode(), signalpb.Error_CODE_GONE)
+			})
+		})
+	}
 }

@@ -43,7 +43,10 @@ func (l *lossy) relay(from *person, message *signalpb.LossyMessage) {
 		recipients = 1
 	}
 	senderRate, senderOver := from.lossyRate.with(1, room.LossyRate, room.LossyBurst, l.clock())
-	deliveries, roomOver := l.deliveries.with(recipients, room.LossyDeliveries, room.LossyDeliveries/4, l.clock())
+	// Half of the room's burst is kept for those who have waited longest, so that all senders get a turn.
+	burst := room.LossyDeliveries / 8
+	burst += int(int64(burst) * int64(min(l.clock()-from.lossyPassed, time.Second)) / int64(time.Second))
+	deliveries, roomOver := l.deliveries.with(recipients, room.LossyDeliveries, burst, l.clock())
 	switch {
 	case !room.MaySend(from.grants) || len(message.Topic)+len(message.Data) > room.MaxLossy || message.To != 0 && to == nil:
 		lossyInvalid.Inc()
@@ -52,7 +55,7 @@ func (l *lossy) relay(from *person, message *signalpb.LossyMessage) {
 	case roomOver > 0:
 		lossyRoomRate.Inc()
 	default:
-		from.lossyRate, l.deliveries, message.From = senderRate, deliveries, from.id
+		from.lossyRate, from.lossyPassed, l.deliveries, message.From = senderRate, l.clock(), deliveries, from.id
 		l.send(message, to)
 	}
 }

@@ -80,6 +80,12 @@ var mutants = []mutant{
 	{"a preparation is continued without a gap", "AStalePreparationIsNotContinued", "P1|P2|P4", []string{"worker/prepare.go", " || assign.Prepared != p.last || rest.First != p.last+1", "",
 		"room/replica.go", "rest.GetFirst() != r.Last()+1", "false"}},
 	{"a prepared successor applies the log's tail", "APreparedSuccessorAppliesWhatWasLoggedMeanwhile", "P1|P2|P4|P6", []string{"room/replica.go", "range rest.Records {\n", "range rest.Records {\nentries[i].Detail = nil\nentries[i].Event = nil\n"}},
+	{"prepared keys give way to newer ones", "AStandbyUsesNoKeysThatWereReplacedSince", "P4|P6", []string{"worker/keys.go", "bytes.Equal(d.sealed, m.SealedKeys)", "bytes.Equal(d.sealed, d.sealed) && d.ciphers != nil"}},
+	{"a standby knows what history it lacks", "ASuccessorRunsBeforeItsHistoryHasCome", "expectation", []string{"worker/prepare.go", "log, m.HistoryFrom, ", "log, 0, "}},
+	{"nobody must rejoin while history is on its way", "ASuccessorRunsBeforeItsHistoryHasCome", "expectation", []string{"worker/reception.go", " && !r.history.awaits(resume.Position):", ":"}},
+	{"nothing is trimmed while history is on its way", "ASuccessorRunsBeforeItsHistoryHasCome", "expectation", []string{"worker/history.go", "return h.missingFrom\n", "return j.First()\n"}},
+	{"a page of history is taken once", "ASuccessorRunsBeforeItsHistoryHasCome", "expectation|P2", []string{"worker/history.go", " || len(page.Records) > 0 && page.First+uint64(len(page.Records)) != h.fetchBefore", ""}},
+	{"a full link misses no event", "AFullLinkHoldsBackOneRoomAndLosesNothing", "expectation", []string{"worker/audience.go", "\t\ta.heedLink(sub, position-1)", "a.heedLink(sub, position)"}},
 	{"a resume finds its own private events", "SomebodyWithoutSignallingKeepsTheirPlaceThroughACrash", "P2", []string{"room/feedindex.go", "max(x.lastPrivate[id], x.first-1)", "x.first-1"}},
 	{"the old owner stops before it gives", "AnOutageBeginsBeforeADrainsSuccessorHearsOfIt", "P4|P5", []string{
 		"media/plane/handoff.go", "part.cut = true", "",

@@ -26,8 +26,11 @@ type person struct {
 	sessions []*session
 	presence
 	transport
-	// allowance is the participant's own part of the room's budget, and lossyRate counts its lossy messages.
-	allowance, lossyRate meter
+	// allowance is the participant's own part of the room's budget.
+	allowance meter
+	// lossyRate counts its lossy messages, the last of which was passed on at lossyPassed.
+	lossyRate   meter
+	lossyPassed time.Duration
 	// refused is the highest request counter that this owner has turned away.
 	refused uint64
 	// reported is set once the client has said how long the handoff took.

@@ -24,6 +24,8 @@ type desk struct {
 	sessions []*deskSession
 	// carried is the size of all that workers have sent.
 	carried int
+	// rosters has the updates of the gateway's copies.
+	rosters []*clusterpb.RosterUpdate
 }
 
 // deskSession keeps what a worker has said on one session.
@@ -39,6 +41,7 @@ type deskSession struct {
 	// events are without the data of large messages.
 	events   []*signalpb.Event
 	position uint64
+	lossy    []*signalpb.LossyMessage
 
 	secret  []byte
 	counter uint64
@@ -89,6 +92,14 @@ func (d *desk) send(claim *logpb.Claim, m *clusterpb.ToWorker) *deskSession {
 			for _, id := range m.Sessions {
 				d.sessions[id-1].handle(m)
 			}
+			for _, item := range m.GetWelcomes().GetItems() {
+				attached := &signalpb.Attached{Participant: item.Participant, Route: item.Route}
+				proto.Merge(attached, m.GetWelcomes().Common)
+				d.sessions[item.Session-1].attached = attached
+			}
+			if update := m.GetRoster(); update != nil {
+				d.rosters = append(d.rosters, update)
+			}
 		})
 	}
 	s := &deskSession{d: d, id: uint64(len(d.sessions) + 1), link: d.links[sw]}
@@ -106,6 +117,8 @@ func (s *deskSession) handle(m *clusterpb.FromWorker) {
 	case message.GetAttached() != nil:
 		s.attached = message.GetAttached()
 		s.position = max(s.position, s.attached.GetRoster().GetPosition())
+	case message.GetLossy() != nil:
+		s.lossy = append(s.lossy, message.GetLossy())
 	case message.GetClosed() != nil:
 		s.closed = message.GetClosed()
 	case m.GetDelivery() != nil:
@@ -190,6 +203,24 @@ func (s *deskSession) resume() *deskSession {
 	next := s.d.attach(&clusterpb.Attach{Secret: s.secret, Participant: s.attached.GetParticipant(), Position: s.position})
 	next.counter, next.position = s.counter, max(next.position, s.position)
 	return next
+}
+
+// resumeAll returns the next sessions of some participants, which resume in one batch.
+func (d *desk) resumeAll(earlier []*deskSession) (next []*deskSession) {
+	resumes := &clusterpb.Resumes{Room: d.room, Epoch: d.claim().Epoch}
+	link := d.send(d.claim(), &clusterpb.ToWorker{}).link
+	for _, s := range earlier {
+		n := &deskSession{d: d, id: uint64(len(d.sessions) + 1), link: link, position: s.position, secret: s.secret, counter: s.counter}
+		d.sessions, next = append(d.sessions, n), append(next, n)
+		resumes.Items = append(resumes.Items, &clusterpb.Resumption{Session: n.id, Secret: s.secret, Participant: s.attached.Participant, Position: s.position})
+	}
+	link.Send(&clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Resumes{Resumes: resumes}})
+	return next
+}
+
+// hangUp ends the session as a gateway does that has lost the client.
+func (s *deskSession) hangUp() {
+	s.link.Send(&clusterpb.ToWorker{Session: s.id, Kind: &clusterpb.ToWorker_Detach{Detach: &clusterpb.Detach{}}})
 }
 
 func (s *deskSession) submit(change *signalpb.Change) {

@@ -34,3 +34,21 @@ func TestAStandbyTakesOverWithWhatItsSuspectWroteSince(t *testing.T) {
 		}
 	}, "standbys used")
 }
+
+func TestAStandbyUsesNoKeysThatWereReplacedSince(t *testing.T) {
+	schedule(t, shortBlocks, func(w *world, r *simRoom) {
+		prepared := false
+		for _, sw := range w.workers {
+			sw.shards.hello.Prepares = true
+			sw.shards.onMessage = func(shard int, m *clusterpb.FromStore) {
+				prepared = prepared || m.GetPrepare().GetLog().GetRoom() == r.name
+				sw.fromStore(shard, m)
+			}
+		}
+		w.until(func() bool { return prepared })
+		r.clients[0].reconnect()
+		w.run(second)
+		r.owner().pause(2 * second)
+		w.run(4 * second)
+	}, "standbys used")
+}

@@ -4,6 +4,9 @@ package worker
 
 import (
 	"fmt"
+	"runtime"
+	"runtime/debug"
+	"slices"
 	"testing"
 	"time"
 
@@ -16,9 +19,9 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-// usualLog is a room's log halfway between two snapshots, with the resumes of its people.
-// Everybody has a microphone and switches a layer every 3 s, and four have cameras.
-func usualLog(name string, people int) (*logpb.Log, []*clusterpb.Attach) {
+// usualLog is a room's log halfway between two snapshots, with the resumes of its people. Everybody switches
+// a layer every 3 s, and has had all ceilings raised once. Four have cameras, and up to 32 microphones.
+func usualLog(name string, people int) (*logpb.Log, []*clusterpb.Resumption) {
 	log := &logpb.Log{Room: name, First: 1, Claim: &logpb.Claim{Epoch: 1, Owner: &logpb.Worker{Id: 2}}}
 	log.Records = []*logpb.Record{{Claim: log.Claim}}
 	state := orPanic(room.Load(log))
@@ -31,7 +34,7 @@ func usualLog(name string, people int) (*logpb.Log, []*clusterpb.Attach) {
 		return add(state.Request(id, state.Member(id).Counter+1, changeOf(change)))
 	}
 	add(room.Open(room.Version))
-	var resumes []*clusterpb.Attach
+	var resumes []*clusterpb.Resumption
 	var cameras []uint32
 	for i := range people {
 		secret := fmt.Appendf(nil, "%32d", i)
@@ -47,11 +50,19 @@ func usualLog(name string, people int) (*logpb.Log, []*clusterpb.Attach) {
 		if i < 4 {
 			cameras = append(cameras, ask(id, `publish {source: SOURCE_CAMERA codec: CODEC_VP8 mid: "v" layers [{rid: "q"}, {rid: "h"}, {rid: "f"}]}`).GetPublished().Id)
 		}
-		resumes = append(resumes, &clusterpb.Attach{Room: name, Epoch: 2, Secret: secret, Participant: id})
+		resumes = append(resumes, &clusterpb.Resumption{Secret: secret, Participant: id})
 	}
-	for round := range 25 {
-		if round == 20 {
+	for round := range 8 {
+		if round == 3 {
 			log.Snapshot, log.SnapshotPosition = mustMarshal(state.Snapshot()), state.Position()
+			log.First, log.Records = state.Position()+1, nil
+			for members := range slices.Chunk(state.Members(), 256) {
+				checkpoint := &logpb.Checkpoint{}
+				for _, m := range members {
+					checkpoint.Progress = append(checkpoint.Progress, m.Progress)
+				}
+				add(&logpb.Entry{Detail: &logpb.Entry_Checkpoint{Checkpoint: checkpoint}})
+			}
 		}
 		for _, r := range resumes {
 			ask(r.Participant, fmt.Sprintf(`subscribe {slot: %d track: %d layer: %d}`, round%3, cameras[round%3%len(cameras)], round%2))
@@ -75,23 +86,29 @@ func (d *discarded) Backlog() int     { return 0 }
 // attached everybody, and its loops have taken them. Run it with -cpu 1.
 func BenchmarkTakeover(b *testing.B) {
 	for _, shape := range []struct{ rooms, people int }{{150, 14}, {1, 1500}, {1000, 2}} {
-		logs, resumes := make([][]byte, shape.rooms), []*clusterpb.Attach{}
+		logs, resumes := make([][]byte, shape.rooms), [][]byte{}
 		for i := range logs {
 			log, r := usualLog(fmt.Sprint(i), shape.people)
-			logs[i], resumes = mustMarshal(log), append(resumes, r...)
+			for n, item := range r {
+				item.Session = uint64(i*shape.people + n + 1)
+			}
+			batch := &clusterpb.ToWorker_Resumes{Resumes: &clusterpb.Resumes{Room: log.Room, Epoch: 2, Items: r}}
+			logs[i], resumes = mustMarshal(log), append(resumes, mustMarshal(&clusterpb.ToWorker{Kind: batch}))
 		}
 		for _, prepared := range []bool{false, true} {
 			b.Run(fmt.Sprintf("%dx%d/prepared=%v", shape.rooms, shape.people, prepared), func(b *testing.B) {
 				b.ReportAllocs()
 				for b.Loop() {
-					takeOver(b, logs, resumes, prepared)
+					if attached := takeOver(b, logs, resumes, prepared); attached != shape.rooms*shape.people {
+						b.Fatalf("%d are attached", attached)
+					}
 				}
 			})
 		}
 	}
 }
 
-func takeOver(b *testing.B, logs [][]byte, resumes []*clusterpb.Attach, prepared bool) {
+func takeOver(b *testing.B, logs, resumes [][]byte, prepared bool) (attached int) {
 	b.StopTimer()
 	sw := newWorld(1).workers[0]
 	sw.background = func(task func()) { task() }
@@ -108,6 +125,9 @@ func takeOver(b *testing.B, logs [][]byte, resumes []*clusterpb.Attach, prepared
 		assign.Log.Claim, assign.Log.Records = claim, append(assign.Log.Records, &logpb.Record{Claim: claim})
 		assigns = append(assigns, mustMarshal(assign))
 	}
+	// As in a worker, no collection runs during a takeover.
+	runtime.GC()
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
 	b.StartTimer()
 
 	for _, encoded := range assigns {
@@ -116,10 +136,11 @@ func takeOver(b *testing.B, logs [][]byte, resumes []*clusterpb.Attach, prepared
 		sw.assign(assign)
 	}
 	g := &gateway{conn: &discarded{}, sessions: map[uint64]*session{}}
-	for i, r := range resumes {
-		sw.fromGateway(g, &clusterpb.ToWorker{Session: uint64(i + 1), Kind: &clusterpb.ToWorker_Attach{Attach: r}})
+	for _, encoded := range resumes {
+		m := &clusterpb.ToWorker{}
+		mustUnmarshal(encoded, m)
+		sw.fromGateway(g, m)
 	}
-	attached := 0
 	for _, o := range sw.actors {
 		for o.step(); len(o.reception.queue) > 0; {
 			o.step()
@@ -129,7 +150,5 @@ func takeOver(b *testing.B, logs [][]byte, resumes []*clusterpb.Attach, prepared
 	for _, l := range sw.loops {
 		l.Pass()
 	}
-	if attached != len(resumes) {
-		b.Fatalf("%d of %d are attached", attached, len(resumes))
-	}
+	return attached
 }
