@@ -3,6 +3,7 @@ package liveness
 import (
 	"context"
 	"net/netip"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -93,13 +94,14 @@ func (a *Agent) Run(ctx context.Context, socket Socket) {
 }
 
 func (a *Agent) tick(socket Socket) {
-	now, healthy := time.Now(), a.Healthy()
+	now, healthy, observers := time.Now(), a.Healthy(), a.Observers()
 	if healthy {
-		if s := a.steadiness.tick(now, machineTimes); s != a.Steadiness() {
+		afar := slices.ContainsFunc(observers, func(o netip.AddrPort) bool { return !o.Addr().IsLoopback() })
+		if s := a.steadiness.tick(now, afar, machineTimes); s != a.Steadiness() {
 			a.latest.Store(new(s))
 		}
 	}
-	if observers := a.Observers(); healthy && len(observers) > 0 {
+	if healthy && len(observers) > 0 {
 		a.sequence++
 		sealed := heartbeat{a.Worker, a.sequence}.seal(a.Keys)
 		for _, observer := range observers {

@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"log/slog"
 	"slices"
 	"time"
 
@@ -18,7 +19,9 @@ const (
 
 	sampleEvery = 500 * time.Millisecond
 	// A hypervisor stops a machine for 100 ms or more with no shorter stalls as a warning, but its
-	// stolen time is one. A worker asks for stealFactor times what a core has lately lost in one sample.
+	// stolen time is one. A worker asks for stealFactor times what a core has lately lost in one
+	// sample, up to the slow rules' wait. Observers on its own machine would stop with it, and
+	// report nothing. Then only a single core's stall matters, and the factor is 1.
 	stealFactor = 4
 	// stolenInertia averages the stolen share over a few seconds.
 	stolenInertia = 6
@@ -55,9 +58,9 @@ type Steadiness struct {
 // steadiness works that out from the gaps between the agent's ticks, and from the kernel's counters.
 type steadiness struct {
 	ticked time.Time
-	// expected is the longest silence that recent events make likely.
-	expected placement.RecentMax
-	stalls   []stall
+	// longest is the worker's longest stall, and steal the most that a core has lost in a sample.
+	longest, steal placement.RecentMax
+	stalls         []stall
 
 	sampled, crowded time.Time
 	last             cpu.TimesStat
@@ -77,14 +80,18 @@ func machineTimes() cpu.TimesStat {
 }
 
 // tick notes that the worker is running.
-func (s *steadiness) tick(now time.Time, machine func() cpu.TimesStat) Steadiness {
+func (s *steadiness) tick(now time.Time, watchedFromAfar bool, machine func() cpu.TimesStat) Steadiness {
 	if gap := now.Sub(s.ticked); !s.ticked.IsZero() && gap >= placement.SuspectAfter {
 		s.stalled(now, gap)
 	}
 	if s.ticked = now; now.Sub(s.sampled) >= sampleEvery {
 		s.sample(now, machine())
 	}
-	patience := min(max(s.expected.At(now), placement.QuickAfter), placement.MaxPatience)
+	steal := s.steal.At(now)
+	if watchedFromAfar {
+		steal *= stealFactor
+	}
+	patience := max(placement.QuickAfter, min(steal, placement.FailAfter), min(stallFactor*s.longest.At(now), placement.MaxPatience))
 	if now.Sub(s.crowded) < crowdedFor {
 		patience = max(patience, placement.FailAfter)
 	}
@@ -95,9 +102,10 @@ func (s *steadiness) tick(now time.Time, machine func() cpu.TimesStat) Steadines
 func (s *steadiness) stalled(now time.Time, length time.Duration) {
 	stallSeconds.Observe(length.Seconds())
 	if length < placement.MaxPatience {
-		s.expected.Note(now, stallFactor*length)
+		s.longest.Note(now, length)
 	}
 	if length >= felt {
+		slog.Info("the worker stood still", "for", length)
 		s.stalls = append(s.stalls, stall{now, length})
 	}
 }
@@ -119,7 +127,7 @@ func (s *steadiness) sample(now time.Time, t cpu.TimesStat) {
 	if elapsed := total(t) - total(s.last); elapsed > 0 {
 		stolen := (t.Steal - s.last.Steal) / elapsed
 		s.stolen += (stolen - s.stolen) / stolenInertia
-		s.expected.Note(now, time.Duration(stealFactor*stolen*float64(sampleEvery)))
+		s.steal.Note(now, time.Duration(stolen*float64(sampleEvery)))
 		if t.Idle+t.Iowait-s.last.Idle-s.last.Iowait < minIdle*elapsed {
 			s.crowded = now
 		}

@@ -24,7 +24,7 @@ func (m *machine) stand(d time.Duration) Steadiness {
 	m.times.User += m.busy * d.Seconds()
 	m.times.Steal += m.stolen * d.Seconds()
 	m.times.Idle += (1 - m.busy - m.stolen) * d.Seconds()
-	return m.tick(m.now, func() cpu.TimesStat { return m.times })
+	return m.tick(m.now, true, func() cpu.TimesStat { return m.times })
 }
 
 func (m *machine) run(d time.Duration) (last Steadiness) {
@@ -45,7 +45,8 @@ func TestPatienceFollowsWhatTheMachineHasLatelyShown(t *testing.T) {
 		"a stall":             {0.5, 0, 60 * ms, 120 * ms, 120 * ms},
 		"a failure":           {0.5, 0, time.Second, placement.QuickAfter, placement.QuickAfter},
 		"a tenth stolen":      {0.5, 0.1, beatEvery, 200 * ms, 200 * ms},
-		"half stolen":         {0.2, 0.5, beatEvery, placement.MaxPatience, placement.MaxPatience},
+		"half stolen":         {0.2, 0.5, beatEvery, placement.FailAfter, placement.FailAfter},
+		"a long stall":        {0.5, 0, 280 * ms, placement.MaxPatience, placement.MaxPatience},
 		"a moment of no rest": {0.95, 0, beatEvery, placement.FailAfter, placement.QuickAfter},
 	} {
 		m := machine{now: time.Unix(1e9, 0), busy: c.busy, stolen: c.stolen}

@@ -50,7 +50,9 @@ type Observation struct {
 }
 
 // Lost reports whether the observer votes that the worker has failed.
-func (o *Observation) Lost() bool { return o.Closed || o.Silence >= FailAfter }
+func (o *Observation) Lost() bool { return o.Closed || o.Silence >= o.timeout() }
+
+func (o *Observation) timeout() time.Duration { return max(FailAfter, o.ownPatience()) }
 
 // Lost returns a follower's suspicion report: the workers in its view that it votes have failed.
 func Lost(view []Observation) (lost []uint64) {
@@ -78,7 +80,7 @@ func Rest(view []Observation) time.Duration {
 	rest := RestEvery
 	for _, o := range view {
 		if !o.Lost() {
-			rest = min(rest, FailAfter-o.Silence)
+			rest = min(rest, o.timeout()-o.Silence)
 		}
 	}
 	return rest

@@ -178,8 +178,7 @@ func (x *watched) lastSign() time.Time { return later(x.heard, x.answered) }
 
 func (x *watched) alive() { x.Suspected, x.Overdue, x.unanswered = false, false, 0 }
 
-// silence is how long a worker has been silent by all the evidence. What its
-// machine's stalls excuse beyond FailAfter is left out.
+// silence is how long a worker has been silent by all the evidence.
 func (x *watched) silence(now time.Time) time.Duration {
 	silence := now.Sub(x.due)
 	if silence < probeGrace {
@@ -188,5 +187,5 @@ func (x *watched) silence(now time.Time) time.Duration {
 	if x.Suspected {
 		silence = max(silence, now.Sub(x.suspectedSince))
 	}
-	return max(silence-max(x.ownPatience()-FailAfter, 0), 0)
+	return max(silence, 0)
 }
