@@ -215,7 +215,7 @@ func TestSheddingTakesLayersFromTheTopAndGivesThemBack(t *testing.T) {
 		shed, frames int // in two seconds
 		layers       []int
 	}{
-		{1, 180, []int{1, 1, 1}}, {2, 180, lowest}, {3, 45, lowest}, {4, 30, lowest}, {5, 15, lowest},
+		{1, 180, []int{1, 1, 1}}, {2, 180, lowest}, {3, 90, lowest}, {4, 75, lowest}, {5, 60, lowest}, {6, 15, lowest},
 		{forward.MaxShed, 0, lowest}, {0, 180, chosen},
 	} {
 		c.room.Shed(step.shed, c.now)

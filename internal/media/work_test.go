@@ -48,8 +48,8 @@ func TestAKeyframeInAnUpperTemporalLayerHangsNothing(t *testing.T) {
 func TestWhatOneParticipantCanCostIsBounded(t *testing.T) {
 	type stage struct {
 		*studio
-		viewer        *guest
-		voice, camera *feed
+		viewer                *guest
+		voice, camera, screen *feed
 	}
 	film := func(s stage, packets int, key bool) {
 		for i := range packets {
@@ -61,6 +61,11 @@ func TestWhatOneParticipantCanCostIsBounded(t *testing.T) {
 		most int // indexes of the viewer's, for packets or holes
 	}{
 		"a flood of video": {func(s stage, step int) { film(s, 5, step%100 == 0) }, 19_000},
+		"a flood of video on each of two tracks": {func(s stage, step int) {
+			film(s, 2, step%100 == 0)
+			s.camera = s.screen
+			film(s, 2, step%100 == 0)
+		}, 24_500},
 		"a flood of audio": {func(s stage, step int) { s.voice.send(s.voice.sound(uint32(step), loud)) }, 2_000},
 		"holes": {func(s stage, step int) {
 			s.camera.index += 400
@@ -79,7 +84,9 @@ func TestWhatOneParticipantCanCostIsBounded(t *testing.T) {
 			s := stage{studio: newStudio(t)}
 			publisher := s.join(0)
 			s.viewer, s.voice, s.camera = s.join(0), publisher.publish(microphone), publisher.publish(vp8Camera)
+			s.screen = publisher.publish(vp8Camera)
 			s.viewer.watch(0, s.camera)
+			s.viewer.watch(1, s.screen)
 			for step := range 10_000 {
 				c.act(s, step)
 				s.wait(ms)

@@ -268,7 +268,8 @@ func (s *simSocket) Queue(to udp.Path, datagram []byte) {
 	s.of.w.transports[to.Remote].wire(s, bytes.Clone(datagram))
 }
 
-func (s *simSocket) Buffer() []byte      { return s.buffer[:0] }
-func (s *simSocket) Discard()            { s.input = nil }
-func (s *simSocket) Flush()              {}
-func (s *simSocket) TakeDropped() uint64 { return 0 }
+func (s *simSocket) Buffer() []byte        { return s.buffer[:0] }
+func (s *simSocket) Discard()              { s.input = nil }
+func (s *simSocket) Flush()                {}
+func (s *simSocket) TakeOverflows() uint32 { return 0 }
+func (s *simSocket) TakeDropped() uint64   { return 0 }

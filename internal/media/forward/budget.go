@@ -9,6 +9,8 @@ var (
 	// A video track's packets, in all its layers: some 14 Mbit/s. The numbers that
 	// it skips count too, as each takes an index of every viewer's.
 	videoLimit = newLimit(1500, 3000)
+	// The same for all of a publisher's video tracks together: a camera and a screen, each in HD.
+	publisherLimit = newLimit(2000, 4000)
 	// An audio track's, likewise. That leaves room for padding between frames of 10 ms.
 	audioLimit = newLimit(150, 300)
 	// The RTCP messages that a member sends.
@@ -54,7 +56,7 @@ func (l *layer) afford(in *inbound, p *Packet, now time.Duration) bool {
 	case p.Index > l.next:
 		cost += p.Index - l.next
 	}
-	if t.budget.take(cost, limit, now) {
+	if t.budget.take(cost, limit, now) && (t.audio() || t.publisher.sources.budget.take(cost, publisherLimit, now)) {
 		return true
 	}
 	t.publisher.throttled()

@@ -12,14 +12,25 @@ const (
 	leadStep = 25 * time.Millisecond
 	// maxLead lets a talker whose clock is 1% fast go on for four days. Then the excess is dropped.
 	maxLead = time.Hour
+	// A quiet member is looked at in one of this many checkpoints.
+	quietCheckpoints = 16
 )
 
 // Checkpoint returns what the log should now be told, or nil. The caller must
 // propose it, and should not ask while the store is down: a proposal binds a
 // rotated slot to ceilings that then cannot be raised.
 func (r *Room) Checkpoint(now time.Duration) *logpb.Checkpoint {
+	// A quiet member may still have changed its subscriptions or SSRCs, but the log can wait for that.
+	r.checkpoints++
+	everybody := r.checkpoints%quietCheckpoints == 0
+	if r.Quiet(now) && !everybody {
+		return nil
+	}
 	var all []*logpb.Progress
 	for _, m := range r.members {
+		if m.quiet(now) && !everybody {
+			continue
+		}
 		if progress := m.progress(now); progress != nil {
 			all = append(all, progress)
 		}

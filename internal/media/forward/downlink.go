@@ -125,16 +125,16 @@ func (d *downlink) allocate(now time.Duration) {
 	d.due, d.changed = now+allocateInterval, cmp.Or(d.changed, now)
 	d.limited = d.Estimate() > 0 || m.room.shed > 0
 
-	all := &m.room.scratch.ladders
+	all, main := &m.room.scratch.ladders, m.slots.main()
 	all.tiles, all.slots, all.rates, all.qualities = all.tiles[:0], all.slots[:0], all.rates[:0], all.qualities[:0]
 	for s := range m.slots.video() {
 		switch {
 		case !d.limited:
 			s.limit(fullQuality)
 		case s.track == nil || s.track.muted:
-			s.limit(m.room.ceiling())
+			s.limit(m.room.ceiling(true))
 		default:
-			all.add(s, now)
+			all.add(s, m.room.ceiling(s == main), now)
 		}
 	}
 	d.Want(bwe.Allocate(cmp.Or(d.Budget(), math.MaxInt32), d.audioRate, all.tiles), now)

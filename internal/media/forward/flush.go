@@ -31,6 +31,9 @@ func (r *Room) Backlog(now time.Duration) (waited time.Duration, left bool) {
 	return 0, false
 }
 
+// Pending reports whether a Flush has anything to do.
+func (r *Room) Pending() bool { return r.backlog.current != nil || len(r.backlog.tracks) > 0 }
+
 // touch has a Flush look at the track's slots. Audio needs none, as it is sent on arrival.
 func (t *track) touch() {
 	if b := &t.room.backlog; !t.dirty && len(t.watchers) > 0 && t.rate == videoRate {

@@ -33,11 +33,10 @@ type ladders struct {
 }
 
 // add lists the qualities at which a slot's track can be had, cheapest first.
-func (all *ladders) add(s *slot, now time.Duration) {
-	t, ceiling := s.track, s.member.room.ceiling()
+func (all *ladders) add(s *slot, ceiling quality, now time.Duration) {
+	t := s.track
 	top := t.choose(min(s.want, ceiling.spatial), nil, now)
-	chosen := t.info.Layers[min(s.want, len(t.layers)-1)]
-	tile := bwe.Tile{Size: int(chosen.Width*chosen.Height) + s.want, Step: bwe.Paused, Settled: now-s.member.downlink.changed > settleTime}
+	tile := bwe.Tile{Size: s.size(), Step: bwe.Paused, Settled: now-s.member.downlink.changed > settleTime}
 	first, cheaper := len(all.rates), 0
 	for _, l := range t.layers[:top.number+1] {
 		if l != top && !l.sending() && now-t.since >= layerGrace {
@@ -69,6 +68,13 @@ func (all *ladders) add(s *slot, now time.Duration) {
 	}
 	tile.Steps = slices.Clip(all.rates[first:])
 	all.tiles, all.slots = append(all.tiles, tile), append(all.slots, s)
+}
+
+// size ranks a tile by the layer that its viewer chose.
+func (s *slot) size() int {
+	layers := s.track.info.Layers
+	chosen := layers[min(s.want, len(layers)-1)]
+	return int(chosen.Width*chosen.Height) + s.want
 }
 
 func (s *slot) shows(l *layer) bool {

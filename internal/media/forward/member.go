@@ -14,6 +14,9 @@ const (
 	// consentTimeout is how long a silent member is still sent to (RFC 7675).
 	consentTimeout = 10 * time.Second
 
+	// Nothing about a member changes once it has been quiet for this long, so its slots need not be gone through.
+	quietAfter = 2*inboundSilence + sufferingMemory
+
 	// The round trip is a guess between these until a receiver report gives it.
 	minRoundTrip, maxGuessedRoundTrip = 2 * time.Millisecond, 100 * time.Millisecond
 )
@@ -30,8 +33,10 @@ type Member struct {
 	keyedAt       uint64
 
 	heard, connected time.Duration
-	roundTrip        time.Duration
-	quality          Quality
+	// active is when it was added, or last sent SRTP or SRTCP, or was sent SRTP.
+	active    time.Duration
+	roundTrip time.Duration
+	quality   Quality
 
 	// Toward the member.
 	slots    slots
@@ -82,6 +87,7 @@ func (r *Room) Add(logged *logpb.Member, ciphers *index.Ciphers, path Path, now 
 	m.uplink = uplink{member: m, receiver: index.NewReceiver(ciphers)}
 	m.downlink.member, m.pacer.member, m.reporter.member, m.rotator.member = m, m, m, m
 	m.prober.member, m.sources.member, m.acks.member, m.responder.member = m, m, m, m
+	m.stir(now)
 	m.slots = newSlots(m, progress.Slots)
 	m.Listen(logged.Credentials.Grants.GetSubscribe())
 	for _, in := range progress.Inbound {
@@ -177,6 +183,7 @@ func (m *Member) Hear(now time.Duration) {
 	m.wake(now)
 	if m.connected == 0 {
 		m.connected = now
+		m.stir(now)
 		m.reporter.start(now)
 		if m.prober.left > 0 {
 			m.prober.start(now)
@@ -215,6 +222,10 @@ func (m *Member) service(now time.Duration) {
 	m.reporter.service(now)
 	m.rotator.service(now)
 }
+
+func (m *Member) stir(now time.Duration) { m.active, m.room.active = now, now }
+
+func (m *Member) quiet(now time.Duration) bool { return now-m.active > quietAfter }
 
 // wake has the member serviced by a certain time.
 func (m *Member) wake(at time.Duration) {

@@ -61,6 +61,7 @@ func (m *Member) Receive(datagram []byte, now time.Duration) bool {
 	}
 	if ok {
 		m.room.counts.Received++
+		m.stir(now)
 		m.quality.Received++
 		m.quality.ReceivedBytes += len(datagram)
 	} else {

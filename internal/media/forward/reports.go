@@ -49,6 +49,10 @@ func (r *reporter) service(now time.Duration) {
 // with nothing in it, since it also tells a client without media that its worker is alive.
 func (r *reporter) send(now time.Duration) {
 	m := r.member
+	if m.quiet(now) {
+		m.out.sendControl(feedback.AppendReceiverReport(m.out.path.Buffer(), 0, nil))
+		return
+	}
 	blocks := r.receptionBlocks(now)
 	start := func() []byte {
 		some := blocks[:min(len(blocks), feedback.MaxBlockBytes)]

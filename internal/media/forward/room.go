@@ -39,6 +39,11 @@ type Room struct {
 	backlog  backlog
 	// waiting are the video tracks with a slot that needs a keyframe.
 	waiting []*track
+	lookDue time.Duration
+	// active is when any member last was.
+	active time.Duration
+	// checkpoints counts the calls of Checkpoint.
+	checkpoints int
 
 	speakers  speaker.Selector
 	announced [speaker.TalkerSlots]uint32
@@ -134,7 +139,7 @@ func (r *Room) Mute(id uint32, muted bool) {
 	if t == nil || t.muted == muted {
 		return
 	}
-	t.muted, t.wasMuted = muted, true
+	t.muted, t.wasMuted, t.lookAfter, t.looked = muted, true, 0, 0
 	r.speakers.Remove(id)
 	for _, l := range t.layers {
 		l.restart(l.run + 1)
@@ -190,7 +195,10 @@ func (r *Room) Service(now time.Duration) {
 			r.due = min(r.due, m.due)
 		}
 	}
-	r.waiting = slices.DeleteFunc(r.waiting, func(t *track) bool { return t.look(now) })
+	if now >= r.lookDue {
+		r.lookDue = forever
+		r.waiting = slices.DeleteFunc(r.waiting, func(t *track) bool { return t.look(now) })
+	}
 
 	r.speakers.Expire(now)
 	if speaking := r.speakers.Speaking(now); speaking != r.announced {
@@ -198,6 +206,17 @@ func (r *Room) Service(now time.Duration) {
 		r.host.Talking(speaking)
 	}
 }
+
+// Due returns when Service next has work to do. Any other call may bring that forward.
+func (r *Room) Due() time.Duration {
+	if none := [speaker.TalkerSlots]uint32{}; r.announced != none || r.speakers.Selected() != none {
+		return 0
+	}
+	return min(r.due, r.lookDue)
+}
+
+// Quiet reports that no member has lately sent or been sent any media or feedback.
+func (r *Room) Quiet(now time.Duration) bool { return now-r.active > quietAfter }
 
 // Silence stops all sending to each member until it is heard from again. A
 // worker that was stalled may have been replaced without knowing it.

@@ -73,6 +73,9 @@ func (r *rotator) service(now time.Duration) {
 	if control := m.out.sender.Slot(index.ControlSlot); control.Low() {
 		control.Rotate()
 	}
+	if m.quiet(now) {
+		return
+	}
 	news := false
 	for s := range m.slots.media() {
 		switch {

@@ -182,6 +182,7 @@ func (o *outlet) transmit(stream *index.Stream, at uint64, packet []byte, now ti
 	m.downlink.Sent(uint16(o.sequence), len(sealed), now)
 	o.sequence++
 	m.room.counts.Sent++
+	m.stir(now)
 	m.quality.Sent++
 	m.quality.SentBytes += len(sealed)
 	o.path.Send(sealed)

@@ -9,14 +9,19 @@ import (
 
 // Each step of shedding first takes away the highest spatial layer. A worker's
 // cost is in packets, and the lowest layer still has one for each frame, so
-// further steps take frames and then tiles.
+// further steps take frames and then tiles. A member's main tile is its largest.
 const (
-	shedFrames = media.MaxLayers + iota // All but the base temporal layer.
+	shedFrames = media.MaxLayers + iota // All but the base temporal layer, except in the main tile.
 	shedHalf                            // The smaller half of each member's tiles.
-	shedSmall                           // All but its largest tile.
+	// ShedSmall leaves audio and the main tile, with all its frames.
+	ShedSmall
+	shedMainFrames
 	// MaxShed leaves only audio.
 	MaxShed
 )
+
+// ShedLayers returns how many of a track's lowest layers are still of use after some steps.
+func ShedLayers(steps int) int { return max(media.MaxLayers-steps, 1) }
 
 // Shed lightens an overloaded worker by some steps, at once.
 func (r *Room) Shed(steps int, now time.Duration) {
@@ -33,11 +38,40 @@ func (r *Room) Shed(steps int, now time.Duration) {
 	}
 }
 
-func (r *Room) ceiling() quality {
-	if r.shed >= shedFrames {
+// NextShed returns the first step after some that would take away any video.
+func (r *Room) NextShed(steps int) int {
+	next := MaxShed
+	consider := func(step int, bites bool) {
+		if bites && step > steps {
+			next = min(next, step)
+		}
+	}
+	for _, m := range r.members {
+		main := m.slots.main()
+		for s := range m.slots.video() {
+			if s.track == nil || s.track.muted || s.track.heard == 0 {
+				continue
+			}
+			for step := 1; step < shedFrames; step++ {
+				consider(step, min(s.want, len(s.track.layers)-1) >= ShedLayers(step))
+			}
+			rates := s.track.layers[0].rates()
+			temporal := rates[0] < rates[allTemporal-1]
+			consider(shedFrames, temporal && s != main)
+			consider(shedHalf, s != main)
+			consider(ShedSmall, s != main)
+			consider(shedMainFrames, temporal)
+		}
+	}
+	return next
+}
+
+// ceiling is the best that a tile may have.
+func (r *Room) ceiling(main bool) quality {
+	if r.shed >= shedMainFrames || r.shed >= shedFrames && !main {
 		return quality{0, 0}
 	}
-	return quality{media.MaxLayers - 1 - r.shed, allTemporal}
+	return quality{ShedLayers(r.shed) - 1, allTemporal}
 }
 
 // sheds reports whether one of a member's tiles is to be paused.
@@ -51,5 +85,5 @@ func (r *Room) sheds(tiles []bwe.Tile, which int) bool {
 			ahead++
 		}
 	}
-	return r.shed == MaxShed || r.shed == shedSmall && ahead > 0 || 2*ahead >= len(tiles)
+	return r.shed == MaxShed || r.shed >= ShedSmall && ahead > 0 || 2*ahead >= len(tiles)
 }

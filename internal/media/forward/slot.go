@@ -76,7 +76,7 @@ func (s *slot) watch(t *track, want int) {
 		s.track = t
 		s.stop()
 	}
-	if t != nil {
+	if t != nil && !t.dormant() {
 		t.touch()
 	}
 }

@@ -54,6 +54,16 @@ func (ss *slots) subscribed(number uint32) *slot {
 	return nil
 }
 
+// main returns the first of the largest tiles, or nil.
+func (ss *slots) main() (main *slot) {
+	for s := range ss.video() {
+		if s.track != nil && !s.track.muted && (main == nil || s.size() > main.size()) {
+			main = s
+		}
+	}
+	return main
+}
+
 // pins reports whether an audio track has a slot of its own.
 func (ss *slots) pins(t *track) bool {
 	for s := range each(ss.all[ss.videoEnd:]) {

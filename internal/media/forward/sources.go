@@ -16,6 +16,7 @@ type sources struct {
 	member  *Member
 	inbound []*inbound
 	tracks  []*track
+	budget  budget
 }
 
 func (all *sources) find(ssrc uint32) *inbound {

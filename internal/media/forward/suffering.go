@@ -27,6 +27,9 @@ func (s *suffering) observe(d *downlink) {
 
 // Suffering counts the members who have given feedback lately, and those of them who get less than they are sent.
 func (r *Room) Suffering(now time.Duration) (people, measured int) {
+	if r.Quiet(now) {
+		return 0, 0
+	}
 	for _, m := range r.members {
 		if s := &m.suffering; now-m.departure.fedBack < sufferingMemory {
 			if measured++; s.lossy || s.queued || now-s.overloaded < sufferingMemory {

@@ -15,8 +15,8 @@ const (
 	// After a silence a track's layers come back one by one, so none is taken
 	// for stopped this soon.
 	layerGrace = 100 * time.Millisecond
-	// silentLook is often enough for keyframe requests that go out at calmSpacing.
-	silentLook = calmSpacing / 4
+	// A track whose slots have waited in silence is looked at after a quarter of that time again, or this at most.
+	maxLookInterval = 8 * time.Second
 )
 
 // Packet is a publisher's packet, decrypted and taken out of any RTX wrapping.
@@ -74,8 +74,8 @@ type track struct {
 	dirty, waiting bool
 	// touched is the first Flush that left it in the backlog, or 0.
 	touched time.Duration
-	// awaited is since when slots have waited without a break, and looked when a Tick last saw to them.
-	awaited, looked time.Duration
+	// awaited is since when slots have waited without a break, looked when a Tick last saw to them, and lookAfter how soon another need.
+	awaited, looked, lookAfter time.Duration
 }
 
 func newTrack(r *Room, info *signalpb.Track) *track {
@@ -97,21 +97,30 @@ func (t *track) wait() {
 		t.waiting = true
 		t.room.waiting = append(t.room.waiting, t)
 	}
+	t.room.lookDue = min(t.room.lookDue, t.looked+t.lookAfter)
 }
 
 // look sees to the waiting slots, and reports whether it did. A camera can be
 // published and send nothing for hours, so a long silence is looked at seldom.
 func (t *track) look(now time.Duration) bool {
-	if now-t.looked > 2*silentLook {
-		t.awaited = now
-	}
-	if now-max(t.heard, t.awaited) > eagerSpan && now-t.looked < silentLook {
+	due := t.looked + t.lookAfter
+	if now < due {
+		t.room.lookDue = min(t.room.lookDue, due)
 		return false
 	}
-	t.looked, t.waiting = now, false
+	if now-due > eagerSpan {
+		t.awaited = now
+	}
+	t.looked, t.lookAfter, t.waiting = now, 0, false
+	if silence := now - max(t.heard, t.awaited); silence > eagerSpan {
+		t.lookAfter = min(silence/4, maxLookInterval)
+	}
 	t.touch()
 	return true
 }
+
+// dormant reports that the publisher has long been asked for a keyframe, and sends nothing.
+func (t *track) dormant() bool { return t.waiting && t.lookAfter > 0 }
 
 // accept takes a packet, from a local publisher or another Room.
 func (t *track) accept(p *Packet, now time.Duration) {
@@ -137,7 +146,7 @@ func (t *track) accept(p *Packet, now time.Duration) {
 		if now-t.heard > layerTimeout {
 			t.since = now
 		}
-		t.heard, l.heard = now, now
+		t.heard, l.heard, t.lookAfter = now, now, 0
 	}
 	t.touch()
 }

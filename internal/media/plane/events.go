@@ -69,6 +69,9 @@ type PeerStats struct {
 	Address netip.AddrPort
 }
 
+// Shedding says that Room.Layers may have changed.
+type Shedding struct{}
+
 // Talking lists the audio tracks that are heard now.
 type Talking struct{ Tracks []uint32 }
 

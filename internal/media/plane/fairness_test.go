@@ -152,16 +152,18 @@ func TestALargeRoomsTasksHoldUpNoOtherRoom(t *testing.T) {
 // The presenter stays within its limits, but its viewers need 1.3 times what the loop can send.
 func TestARoomThatOverloadsItsLoopIsTheOneToShed(t *testing.T) {
 	s := newSharedLoop(320)
-	frames := 0
+	frames, paused := 0, 0
 	s.run(9*time.Second, func() {
 		s.film(presenter, 28, frames%25 == 0)
-		frames++
+		if frames++; s.loop.triage.shedding.Load() && len(s.peers[firstViewer].member.Paused()) > 0 {
+			paused++
+		}
 	})
 	if s.longestWait > 10*ms || s.got[listener] < frames-1 {
 		t.Errorf("the other room got %d frames of %d, and one waited %v", s.got[listener], frames, s.longestWait)
 	}
-	if !s.loop.overloaded.Load() || len(s.peers[firstViewer].member.Paused()) == 0 {
-		t.Error("the large room's tile is not paused, or the loop does not say that it is full")
+	if paused < frames/2 {
+		t.Errorf("the large room's tile was paused, and the loop said that it is full, for %d frames of %d", paused, frames)
 	}
 }
 

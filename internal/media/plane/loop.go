@@ -2,7 +2,6 @@ package plane
 
 import (
 	"context"
-	"math"
 	"net/netip"
 	"slices"
 	"sync/atomic"
@@ -28,9 +27,6 @@ const (
 	idlePollInterval, idleAfter = 8 * time.Millisecond, 200 * time.Millisecond
 	// maxBatches bounds a pass, so that a flood cannot keep a loop from its timers.
 	maxBatches = 8
-	// A loop that never rests may still keep up, as longer passes cost less for
-	// each packet. It is behind if a pass leaves input waiting, or lasts this long.
-	longPass = 25 * time.Millisecond
 
 	// A loop that has not come round to its clock for stuckAfter stops the heartbeats.
 	stuckAfter = 150 * time.Millisecond
@@ -39,8 +35,6 @@ const (
 
 	// A stuck loop has lost its rooms within half a second, and only wastes a core. After this long the process exits.
 	loopPatience = 5 * time.Second
-
-	loadWindow = 250 * time.Millisecond
 )
 
 // Socket is a loop's side of udp.Socket.
@@ -51,6 +45,7 @@ type Socket interface {
 	Flush()
 	Discard()
 	TakeDropped() uint64
+	TakeOverflows() uint32
 }
 
 // Loop forwards for the partitions on one socket. Only its inbox, its addresses and
@@ -65,25 +60,15 @@ type Loop struct {
 	people, reserved atomic.Int32
 	// passed is when the loop last read the clock, or 0 while the loop has nothing to do.
 	passed atomic.Int64
-	busy   atomic.Uint32
-	// carried is how many people that load was measured with.
-	carried atomic.Int32
-	// overloaded says that a shedder has taken layers away.
-	overloaded atomic.Bool
 
 	now, tickDue, heard time.Duration
-	worked, measured    time.Duration
-	usualPass, lastPass time.Duration
-	// behind is the part of worked that was spent in passes that fell behind.
-	behind     time.Duration
-	shedder    shedder
-	traffic    traffic
-	impairment impairment
+	usualPass           time.Duration
+	turns               turns
+	meter               meter
+	triage              triage
+	impairment          impairment
 
 	partitions []*partition
-	// tasked are those with tasks to run, and backlogged counts those with video left over.
-	tasked     []*partition
-	backlogged int
 	swept      bool
 	byUfrag    map[string]*peer
 	byAddress  map[netip.AddrPort]*peer
@@ -112,9 +97,6 @@ func (l *Loop) progressing(now time.Duration) bool {
 	return passed == 0 || now-passed < stuckAfter
 }
 
-// load is the share of its time that the loop has lately been busy.
-func (l *Loop) load() float32 { return math.Float32frombits(l.busy.Load()) }
-
 func (l *Loop) run(ctx context.Context) {
 	defer actor.Watch("a forwarding loop", &l.passed, loopPatience)()
 	for ctx.Err() == nil {
@@ -136,10 +118,9 @@ func (l *Loop) Pass() (rest time.Duration, idle bool) {
 		return rest, false
 	}
 	l.passed.Store(0)
-	l.busy.Store(0)
+	l.meter.idle()
+	l.triage.idle()
 	l.impairment.tally.Store(nil)
-	l.shedder = shedder{}
-	l.overloaded.Store(false)
 	return 0, true
 }
 
@@ -162,15 +143,17 @@ func (l *Loop) pass() time.Duration {
 		each(l, l.partitions, l.tick)
 		l.surveySuffering()
 	}
-	each(l, l.partitions, l.flush)
+	lag := l.flush(more)
 	l.socket.Flush()
 	l.sweep()
 
 	l.advance()
-	leftOver := l.noteBacklogs(l.now - start)
-	l.measure(l.now-start, more)
+	l.turns.lastPass = l.now - start
+	if w, ended := l.meter.observe(l, l.now-start, lag, more); ended {
+		l.triage.observe(l.partitions, w)
+	}
 	switch {
-	case more || leftOver:
+	case more || len(l.turns.tasked)+l.turns.backlogged > 0:
 		return 0
 	case l.now-l.heard > idleAfter:
 		return idlePollInterval
@@ -195,26 +178,6 @@ func (l *Loop) advance() (stalled bool) {
 	}
 	l.now = now
 	return stalled
-}
-
-func (l *Loop) measure(worked time.Duration, backlog bool) {
-	l.worked += worked
-	if backlog || worked > longPass {
-		l.behind += worked
-	}
-	if window := l.now - l.measured; window >= loadWindow {
-		l.busy.Store(math.Float32bits((l.load() + min(float32(l.worked)/float32(window), 1)) / 2))
-		l.carried.Store((l.carried.Load() + l.people.Load()) / 2)
-		l.traffic.publish()
-		sendDrops.Add(float64(l.socket.TakeDropped()))
-		if socket, ok := l.socket.(*udp.Socket); ok {
-			receiveDrops.Add(float64(socket.TakeOverflows()))
-		}
-		l.shedder.rest(l.load(), l.now)
-		steps := l.shedder.observe(float32(l.behind)/float32(window), l.now)
-		l.overloaded.Store(l.shedRooms(window) || steps > 0)
-		l.worked, l.behind, l.measured = 0, 0, l.now
-	}
 }
 
 // each handles items in order. A panic ends the room that was being served,
@@ -244,21 +207,16 @@ func (l *Loop) contain() {
 	l.current.Owner.Notify(Failed{actor.Panicked(cause)})
 }
 
-// enter reports whether a partition may run, and notes that it is running.
-func (l *Loop) enter(partition *partition) bool {
-	l.current = partition
-	return !partition.closed
+// enter reports whether a partition may run, and notes that it is running, and so needs a flush.
+func (l *Loop) enter(part *partition) bool {
+	l.current = part
+	l.turns.activate(part, l.now)
+	return !part.closed
 }
 
-func (l *Loop) tick(partition *partition) {
-	if l.enter(partition) {
-		partition.tick()
-	}
-}
-
-func (l *Loop) flush(partition *partition) {
-	if l.enter(partition) {
-		partition.flush()
+func (l *Loop) tick(part *partition) {
+	if (part.turn.active || l.now >= part.turn.due) && l.enter(part) {
+		part.tick()
 	}
 }
 
@@ -285,7 +243,7 @@ func (l *Loop) receive(d udp.Datagram) {
 	if len(d.Data) == 0 {
 		return
 	}
-	l.traffic.received += len(d.Data) + bwe.Headers
+	l.meter.received += len(d.Data) + bwe.Headers
 	if d.Data[0] < 4 {
 		l.receiveCheck(d)
 		return
@@ -295,6 +253,7 @@ func (l *Loop) receive(d udp.Datagram) {
 		return
 	}
 	l.heard = l.now
+	p.partition.burden.packets++
 	switch first := d.Data[0]; {
 	case first >= 128 && first < 192:
 		if p.receiveMedia(d.Data) {
@@ -308,7 +267,8 @@ func (l *Loop) receive(d udp.Datagram) {
 func (l *Loop) add(partition *partition) {
 	partition.running = true
 	partition.media.Use(&l.scratch)
-	partition.media.LimitFlush(l.packetShare())
+	partition.media.LimitFlush(minPackets)
+	partition.burden.arrived = l.now
 	l.partitions, l.heard = append(l.partitions, partition), l.now
 	for _, p := range partition.peers {
 		l.byUfrag[p.handle.ufrag] = p

@@ -46,4 +46,5 @@ func (s *stubSocket) Queue(udp.Path, []byte) {}
 func (s *stubSocket) Buffer() []byte         { return s.buffer[:0] }
 func (s *stubSocket) Discard()               { s.input = nil }
 func (s *stubSocket) Flush()                 {}
+func (s *stubSocket) TakeOverflows() uint32  { return 0 }
 func (s *stubSocket) TakeDropped() uint64    { return 0 }

@@ -19,10 +19,12 @@ var (
 	slotsRolled      = counter("slots_rolled_total", "Slots moved to a fresh SSRC.")
 	overloads        = counter("downlink_overloads_total", "Times that a subscriber's link delivered less than it was sent.")
 	sendDrops        = counter("datagrams_dropped_total", "Datagrams that the kernel refused to send.")
-	sheds            = counter("sheds_total", "Times that an overloaded loop shed a step of video.")
 	stalls           = counter("stalls_total", "Times that a loop found it had not run for the failure timeout.")
 	receiveDrops     = counter("datagrams_overflowed_total", "Arriving datagrams that the kernel dropped, as a socket's buffer was full.")
 
+	sheds = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: metricPrefix + "sheds_total", Help: "Steps of video that were shed, by reason: a room's cap, its own backlog, an offender, a newcomer, or a whole loop.",
+	}, []string{"reason"})
 	mediaBytes = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: metricPrefix + "media_bytes_total", Help: "Bytes on the media ports, with IP and UDP headers, by direction: in or out.",
 	}, []string{"direction"})

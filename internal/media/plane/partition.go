@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/media"
 	"github.com/lanternwork/lantern/internal/media/forward"
 	"github.com/lanternwork/lantern/internal/media/speaker"
 	"github.com/lanternwork/lantern/internal/slice"
@@ -22,9 +23,10 @@ type partition struct {
 	// handle is the owner's, and is only named in events.
 	handle *placement
 
-	turn  turn
-	media *forward.Room
-	peers map[uint32]*peer
+	turn   turn
+	burden burden
+	media  *forward.Room
+	peers  map[uint32]*peer
 	// siblings are the room's other partitions, and shared what they have yet to be sent.
 	siblings []*partition
 	shared   *sharedPackets
@@ -33,6 +35,8 @@ type partition struct {
 
 	departuresDue, checkpointDue, reviewDue, statsDue time.Duration
 	checkpointing                                     atomic.Bool
+	// layers is how many of each track's it has a use for.
+	layers atomic.Int32
 
 	// cut says that a drain has stopped the room: what clients send is relayed.
 	running, cut, closed bool
@@ -43,6 +47,7 @@ type partition struct {
 func newPartition(config *RoomConfig, at *placement, now time.Duration) *partition {
 	part := &partition{RoomConfig: *config, loop: at.loop, handle: at, peers: map[uint32]*peer{}}
 	part.media = forward.NewRoom(part, config.Settings(), config.Epoch, now)
+	part.layers.Store(media.MaxLayers)
 	return part
 }
 
@@ -63,9 +68,9 @@ func (part *partition) tick() {
 		return
 	}
 	now := part.now()
-	part.media.Shed(max(part.loop.shedder.steps, part.turn.shedder.steps), now)
+	part.shed(max(part.loop.triage.shedder.steps, part.burden.shedder.steps))
 	part.media.Service(now)
-	if now >= part.departuresDue {
+	if now >= part.departuresDue && !part.media.Quiet(now) {
 		part.departuresDue = max(part.departuresDue, now-forward.DepartureInterval/2) + forward.DepartureInterval
 		part.media.NoticeDepartures(!part.Owner.StoreUp(), now)
 	}
@@ -104,9 +109,28 @@ func (part *partition) commit(checkpoint *logpb.Checkpoint) {
 	}
 }
 
-// flush ends a pass of the loop.
-func (part *partition) flush() {
-	if part.media.LimitFlush(part.loop.packetShare()); !part.cut {
+// due returns when the partition next needs a tick, unless something comes for it first.
+func (part *partition) due() time.Duration {
+	if part.media.Quiet(part.now()) {
+		return min(part.media.Due(), part.checkpointDue)
+	}
+	return min(part.media.Due(), part.checkpointDue, part.departuresDue)
+}
+
+func (part *partition) shed(steps int) {
+	part.media.Shed(steps, part.now())
+	if layers := int32(forward.ShedLayers(steps)); part.layers.Load() != layers {
+		part.layers.Store(layers)
+		part.Owner.Notify(Shedding{})
+	}
+}
+
+func (part *partition) hasVideo() bool { return !part.cut && part.media.Pending() }
+
+// flush ends a pass of the loop, with up to some packets of video.
+func (part *partition) flush(packets int) {
+	if packets > 0 && !part.cut {
+		part.media.LimitFlush(packets)
 		part.media.Flush(part.now())
 	}
 	part.expirePathSwitches()

@@ -40,7 +40,9 @@ func (p *peer) queue(to udp.Path, datagram []byte) {
 		return
 	}
 	l := p.partition.loop
-	l.traffic.sent += len(datagram) + bwe.Headers
+	l.meter.sent += len(datagram) + bwe.Headers
+	l.turns.sent++
+	p.partition.burden.packets++
 	l.socket.Queue(to, datagram)
 }
 

@@ -85,13 +85,13 @@ func (l *Loop) Reserve(places int) { l.reserved.Add(int32(places)) }
 func (l *Loop) booked() int32 { return l.people.Load() + l.reserved.Load() }
 
 func (l *Loop) hasRoom(margin int32) bool {
-	return !l.overloaded.Load() && l.booked() < fullLoop+margin && l.expectedLoad() < busyLoop*float32(fullLoop+margin)/fullLoop
+	return !l.triage.shedding.Load() && l.booked() < fullLoop+margin && l.expectedLoad() < busyLoop*float32(fullLoop+margin)/fullLoop
 }
 
 // expectedLoad allows for those who came too lately to show in the load, which
 // in a rush is hundreds. A handful of people say little of what each one costs.
 func (l *Loop) expectedLoad() float32 {
-	return l.load() * max(float32(l.people.Load())/float32(max(l.carried.Load(), spillMargin)), 1)
+	return l.meter.load() * max(float32(l.people.Load())/float32(max(l.meter.carried.Load(), spillMargin)), 1)
 }
 
 // chooseLoop returns the first loop with room, or else the least loaded.
@@ -111,4 +111,13 @@ func (p *Plane) chooseLoop() *Loop {
 // weight is 1 for a loop that has just become full.
 func (l *Loop) weight() float32 {
 	return max(float32(l.booked())/fullLoop, l.pressure()/busyLoop, l.expectedLoad()/busyLoop)
+}
+
+// pressure is the load that placement goes by. A loop that sheds is full,
+// however much time that has won back.
+func (l *Loop) pressure() float32 {
+	if l.triage.shedding.Load() {
+		return 1
+	}
+	return l.meter.load()
 }

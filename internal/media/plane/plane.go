@@ -51,8 +51,8 @@ type Load struct {
 func (p *Plane) Load() (load Load) {
 	for _, l := range p.loops {
 		load.People += int(l.people.Load())
-		load.SentBytes += l.traffic.totalSent.Load()
-		load.ReceivedBytes += l.traffic.totalReceived.Load()
+		load.SentBytes += l.meter.totalSent.Load()
+		load.ReceivedBytes += l.meter.totalReceived.Load()
 		load.Busy += l.pressure() / float32(len(p.loops))
 	}
 	return load

@@ -1,12 +1,14 @@
 package plane
 
 import (
+	"cmp"
 	"log/slog"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/actor"
+	"github.com/lanternwork/lantern/internal/media"
 	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -50,6 +52,15 @@ func (r *Room) now() time.Duration { return r.plane.now() + r.config.Offset }
 // Loops returns how many loops the room is spread over.
 func (r *Room) Loops() int { return len(r.placements) }
 
+// Layers returns how many of each track's lowest layers are worth sending. Shedding lowers it.
+func (r *Room) Layers() uint32 {
+	layers := int32(0)
+	for _, at := range r.placements {
+		layers = max(layers, at.partition.layers.Load())
+	}
+	return uint32(cmp.Or(layers, media.MaxLayers))
+}
+
 // each queues a command for every partition.
 func (r *Room) each(command func(*partition)) {
 	for _, at := range r.placements {
@@ -78,6 +89,7 @@ type Keyed struct {
 // at the floors of their blocks, unless the room was drained: then they wait for Import.
 func (r *Room) Restore(keyed []Keyed, drained bool) {
 	r.build(func(part *partition) {
+		part.burden.inherited = len(keyed) > 0
 		for _, k := range keyed {
 			if p := k.Peer.peer; p.partition == part {
 				if k.Ciphers == nil {

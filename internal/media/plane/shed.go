@@ -9,6 +9,7 @@ import (
 const (
 	// A loop sheds a step once it has been behind for shedShare of shedAfter,
 	// which outlasts a takeover, and another every shedAgain while that goes on.
+	// Once it does harm, it sheds one in every loadWindow.
 	shedShare = 0.93
 	shedAfter = 1500 * time.Millisecond
 	shedAgain = 750 * time.Millisecond
@@ -16,9 +17,9 @@ const (
 	// waits twice as long whenever that turns out to be too much.
 	restoreShare                   = 0.8
 	minRestoreWait, maxRestoreWait = 5 * time.Second, 80 * time.Second
-	// A loop that works for under idleShare of its time has room for any step, and takes one back every idleWait.
-	idleShare = 0.2
-	idleWait  = time.Second
+	// A loop that works for under idleShare of its time should have room for any step, so it waits less.
+	idleShare                = 0.2
+	minIdleWait, maxIdleWait = time.Second, 8 * time.Second
 )
 
 // shedder gives up video before a loop falls behind and the kernel drops
@@ -26,14 +27,15 @@ const (
 type shedder struct {
 	steps int
 	// When the share was last under shedShare, and last over restoreShare.
-	coping, strained time.Duration
-	restored, wait   time.Duration
+	coping, strained     time.Duration
+	shed, restored, wait time.Duration
 	// occupied is when it last worked for over idleShare.
-	occupied time.Duration
+	occupied, idleWait time.Duration
 }
 
-// observe takes the share of its time that the loop was behind, and returns how many steps to shed.
-func (s *shedder) observe(behind float32, now time.Duration) int {
+// observe takes the share of its time that the loop was behind, and whether that has done harm. It reports
+// having shed more. next returns the next step that would take anything away.
+func (s *shedder) observe(behind float32, harmed bool, now time.Duration, next func(steps int) int) (shed bool) {
 	if behind < shedShare || s.coping == 0 {
 		s.coping = now
 	}
@@ -41,18 +43,20 @@ func (s *shedder) observe(behind float32, now time.Duration) int {
 		s.strained = now
 	}
 	switch {
-	case now-s.coping >= shedAfter && s.steps < forward.MaxShed:
+	case (now-s.coping >= shedAfter || harmed && now > s.coping) && s.steps < forward.MaxShed:
 		if s.restored == 0 || now-s.restored > maxRestoreWait {
-			s.wait = minRestoreWait
+			s.wait, s.idleWait = minRestoreWait, 0
 		} else if s.restored > s.coping-minRestoreWait {
 			s.wait = min(2*s.wait, maxRestoreWait)
+			s.idleWait = min(max(2*s.idleWait, 4*minIdleWait), maxIdleWait)
 		}
-		s.steps, s.coping = s.steps+1, now-shedAfter+shedAgain
-		sheds.Inc()
+		s.steps, s.coping = next(s.steps), now-shedAfter+shedAgain
+		s.shed = now
+		return true
 	case now-s.strained >= s.wait && s.steps > 0:
 		s.steps, s.strained, s.restored = s.steps-1, now, now
 	}
-	return s.steps
+	return false
 }
 
 // rest takes the share of its time that the loop worked. Once a storm has passed, video must not
@@ -60,16 +64,10 @@ func (s *shedder) observe(behind float32, now time.Duration) int {
 func (s *shedder) rest(busy float32, now time.Duration) {
 	if busy > idleShare || s.steps == 0 {
 		s.occupied = now
-	} else if now-s.occupied >= idleWait {
+	} else if now-s.occupied >= max(s.idleWait, minIdleWait) {
+		if s.restored > s.shed {
+			s.idleWait = 0 // The last step back did no harm.
+		}
 		s.steps, s.occupied, s.strained, s.restored = s.steps-1, now, now, now
 	}
-}
-
-// pressure is the load that placement goes by. A loop that sheds is full,
-// however much time that has won back.
-func (l *Loop) pressure() float32 {
-	if l.overloaded.Load() {
-		return 1
-	}
-	return l.load()
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"iter"
 	"slices"
-	"sync/atomic"
 	"time"
 )
 
@@ -25,19 +24,4 @@ func (part *partition) reportStats(final bool, peers iter.Seq[*peer]) {
 		slices.SortFunc(stats.Peers, func(a, b PeerStats) int { return cmp.Compare(a.Peer.ID, b.Peer.ID) })
 		part.Owner.Notify(stats)
 	}
-}
-
-// traffic counts a loop's bytes, with their IP and UDP headers.
-type traffic struct {
-	sent, received int
-	// Any goroutine may read the totals, which follow every loadWindow.
-	totalSent, totalReceived atomic.Uint64
-}
-
-func (t *traffic) publish() {
-	t.totalSent.Add(uint64(t.sent))
-	t.totalReceived.Add(uint64(t.received))
-	mediaBytes.WithLabelValues("out").Add(float64(t.sent))
-	mediaBytes.WithLabelValues("in").Add(float64(t.received))
-	t.sent, t.received = 0, 0
 }

@@ -13,7 +13,18 @@ const (
 	minTaskTime = 2 * time.Millisecond
 	// The partitions that have video left over share passPackets, which take some 3 ms to send.
 	passPackets, minPackets = 1024, 128
+	// No further partition sends video in a pass that has sent loopPackets.
+	loopPackets = 2 * passPackets
 )
+
+// turns is a loop's lines of partitions that wait for it.
+type turns struct {
+	// tasked have tasks to run, and active need a flush.
+	tasked, active, spare []*partition
+	// backlogged counts those that the last flush left with video, and sent the datagrams since it began.
+	backlogged, sent int
+	lastPass         time.Duration
+}
 
 // task is a command on its way to a partition.
 type task struct {
@@ -29,17 +40,16 @@ type turn struct {
 	// spent is the time that its tasks have taken in the pass that began at pass.
 	spent, pass time.Duration
 
-	// behind is how long it has had a backlog in this load window. A room that
-	// cannot keep up with its own video sheds by itself.
-	behind  time.Duration
-	shedder shedder
+	// active says that it is in line for a flush, and since when. Otherwise it needs no tick until due.
+	active     bool
+	since, due time.Duration
 }
 
 // enqueue puts a task behind the partition's others.
 func (l *Loop) enqueue(t task) {
 	p := t.partition
 	if p.turn.tasks = append(p.turn.tasks, t.run); !p.turn.queued {
-		p.turn.queued, l.tasked = true, append(l.tasked, p)
+		p.turn.queued, l.turns.tasked = true, append(l.turns.tasked, p)
 	}
 }
 
@@ -48,8 +58,8 @@ func (l *Loop) runTasks(start time.Duration) {
 	for _, t := range l.inbox.Take() {
 		l.enqueue(t)
 	}
-	share := max(minTaskTime, l.lastPass/2)
-	each(l, l.tasked, func(p *partition) {
+	share := max(minTaskTime, l.turns.lastPass/2)
+	each(l, l.turns.tasked, func(p *partition) {
 		t := &p.turn
 		if t.pass != start {
 			t.pass, t.spent = start, 0
@@ -61,7 +71,7 @@ func (l *Loop) runTasks(start time.Duration) {
 		}
 		t.tasks = slices.Delete(t.tasks, 0, done)
 	})
-	l.tasked = slices.DeleteFunc(l.tasked, func(p *partition) bool {
+	l.turns.tasked = slices.DeleteFunc(l.turns.tasked, func(p *partition) bool {
 		if p.closed {
 			p.turn.tasks = nil
 		}
@@ -70,29 +80,50 @@ func (l *Loop) runTasks(start time.Duration) {
 	})
 }
 
-// packetShare is how many packets of video a partition may send at a time.
-func (l *Loop) packetShare() int { return max(passPackets/max(l.backlogged, 1), minPackets) }
-
-// noteBacklogs takes the length of a pass, and reports whether any partition has work left over.
-func (l *Loop) noteBacklogs(pass time.Duration) bool {
-	l.lastPass, l.backlogged = pass, 0
-	for _, p := range l.partitions {
-		if waited, left := p.media.Backlog(p.now()); left && !p.cut {
-			if l.backlogged++; waited > longPass {
-				p.turn.behind += pass
-			}
-		}
+// activate puts a partition in line for a flush.
+func (t *turns) activate(part *partition, now time.Duration) {
+	if !part.turn.active {
+		part.turn.active, part.turn.since, t.active = true, now, append(t.active, part)
 	}
-	return l.backlogged > 0 || len(l.tasked) > 0
 }
 
-// shedRooms ends a load window, and reports whether any partition sheds by itself.
-func (l *Loop) shedRooms(window time.Duration) (shedding bool) {
-	for _, p := range l.partitions {
-		t := &p.turn
-		t.shedder.rest(l.load(), l.now)
-		shedding = t.shedder.observe(float32(t.behind)/float32(window), l.now) > 0 || shedding
-		t.behind = 0
+// flush ends the pass for the partitions that have run, oldest first. Once the pass has sent
+// enough, the others keep their video and their place in line. It returns the longest wait for a turn.
+func (l *Loop) flush(inputLeft bool) (lag time.Duration) {
+	t, budget := &l.turns, loopPackets
+	if inputLeft {
+		budget = minPackets // The input has audio in it, and the kernel would drop that like any packet.
 	}
-	return shedding
+	share, served := max(passPackets/max(t.backlogged, 1), minPackets), t.spare[:0]
+	t.sent, t.backlogged = 0, 0
+	line := t.active
+	t.active = t.active[:0]
+	each(l, line, func(part *partition) {
+		if l.current = part; part.closed {
+			return
+		}
+		if part.hasVideo() && t.sent >= budget {
+			lag = max(lag, l.now-part.turn.since)
+			t.active, t.backlogged = append(t.active, part), t.backlogged+1
+			part.flush(0)
+			return
+		}
+		part.flush(share)
+		if waited, left := part.media.Backlog(part.now()); left && !part.cut {
+			if t.backlogged++; waited > longPass {
+				part.burden.behind += t.lastPass
+			}
+		}
+		part.turn.active, part.turn.due = false, part.due()-part.Offset
+		if part.hasVideo() || len(part.pathSwitch) > 0 {
+			served = append(served, part)
+		}
+	})
+	clear(line[len(t.active):])
+	for _, part := range served {
+		t.activate(part, l.now)
+	}
+	clear(served)
+	t.spare = served
+	return lag
 }

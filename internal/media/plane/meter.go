@@ -1,0 +1,78 @@
+package plane
+
+import (
+	"math"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	loadWindow = 250 * time.Millisecond
+	// A loop that never rests may still keep up, as longer passes cost less for each packet.
+	// It is behind if a pass leaves input waiting, or if video waits for longPass.
+	longPass = 25 * time.Millisecond
+	// Video that has waited for lateVideo will soon be of no use.
+	lateVideo = 150 * time.Millisecond
+)
+
+// meter measures a loop's load. Any goroutine may read its atomics, which follow every loadWindow.
+type meter struct {
+	busy atomic.Uint32
+	// carried is how many people that load was measured with.
+	carried                  atomic.Int32
+	totalSent, totalReceived atomic.Uint64
+
+	// The window so far. behind is the part of worked that was spent in passes that fell behind.
+	began, worked, behind time.Duration
+	// lag is how long video had waited when it began.
+	lag time.Duration
+	// These count bytes, with IP and UDP headers.
+	sent, received int
+}
+
+// window is how a loop fared for a loadWindow.
+type window struct {
+	end, length time.Duration
+	// These are shares of the time.
+	busy, behind float32
+	// harmed says that input was dropped, or that video is late.
+	harmed bool
+	// recovering says that no input was dropped, and that video waits less than it did.
+	recovering bool
+}
+
+// load is the share of its time that the loop has lately been busy.
+func (m *meter) load() float32 { return math.Float32frombits(m.busy.Load()) }
+
+// observe takes a pass, and how long video had waited by its end. It reports whether that ended a window.
+func (m *meter) observe(l *Loop, worked, lag time.Duration, inputLeft bool) (w window, ended bool) {
+	if m.worked += worked; inputLeft || max(worked, lag) > longPass {
+		m.behind += worked
+	}
+	length := l.now - m.began
+	if length < loadWindow {
+		return window{}, false
+	}
+	m.busy.Store(math.Float32bits((m.load() + min(float32(m.worked)/float32(length), 1)) / 2))
+	m.carried.Store((m.carried.Load() + l.people.Load()) / 2)
+	m.countBytes()
+	overflows := l.socket.TakeOverflows()
+	receiveDrops.Add(float64(overflows))
+	sendDrops.Add(float64(l.socket.TakeDropped()))
+	w = window{l.now, length, m.load(), float32(m.behind) / float32(length), overflows > 0 || lag > lateVideo, overflows == 0 && lag < m.lag}
+	m.began, m.worked, m.behind, m.lag = l.now, 0, 0, lag
+	return w, true
+}
+
+func (m *meter) countBytes() {
+	m.totalSent.Add(uint64(m.sent))
+	m.totalReceived.Add(uint64(m.received))
+	mediaBytes.WithLabelValues("out").Add(float64(m.sent))
+	mediaBytes.WithLabelValues("in").Add(float64(m.received))
+	m.sent, m.received = 0, 0
+}
+
+func (m *meter) idle() {
+	m.busy.Store(0)
+	m.countBytes()
+}

@@ -1,0 +1,234 @@
+package plane
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/pion/rtp"
+	"github.com/pion/srtp/v3"
+
+	"github.com/lanternwork/lantern/internal/media/index"
+	"github.com/lanternwork/lantern/internal/udp"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+const (
+	opusType, levelID = 111, 1
+	// A meeting's tracks. Each of its viewers has a large tile and a small one.
+	voice, largeTile, smallTile = 1, 2, 3
+	frameTime                   = 40 * ms
+	// The loop is slow, so that few people fill it: it can send 25,000 datagrams a second.
+	sendTime, receiveTime = 40 * time.Microsecond, 10 * time.Microsecond
+	kernelQueue           = 512
+)
+
+// slowLoop is one loop in virtual time, with meetings in which one person talks and films.
+type slowLoop struct {
+	stubSocket
+	plane     *Plane
+	loop      *Loop
+	now       time.Duration
+	overflows uint32
+	meetings  []*meeting
+	byPort    []*meeting
+}
+
+type meeting struct {
+	*Room
+	host    *peer
+	seal    *srtp.Context
+	viewers int
+	// packets is how many each frame of the large tile has.
+	packets   int
+	due       time.Duration
+	sequences [smallTile + 1]uint16
+	// Since the run began: the frames of each track, and those that reached viewers within 400 ms.
+	frames int
+	usable [smallTile + 1]int
+}
+
+func newSlowLoop() *slowLoop {
+	s := &slowLoop{now: time.Hour, byPort: []*meeting{nil}}
+	s.plane = New(func() time.Duration { return s.now }, nil)
+	s.loop = s.plane.AddLoop(s, nil)
+	return s
+}
+
+// open adds meetings that each cost 25 x viewers x (packets + 2) datagrams a second.
+func (s *slowLoop) open(count, viewers, packets int, inherited bool) (opened []*meeting) {
+	for range count {
+		room, part := bareRoom(s.plane)
+		m := &meeting{Room: room, viewers: viewers, packets: packets, due: s.now + time.Duration(len(s.meetings))*ms}
+		room.Publish(&signalpb.Track{Id: voice, Codec: signalpb.Codec_CODEC_OPUS, Mid: "a", Layers: []*signalpb.Layer{{Ssrc: voice}}})
+		for _, id := range []uint32{largeTile, smallTile} {
+			room.Publish(&signalpb.Track{Id: id, Codec: signalpb.Codec_CODEC_VP8, Mid: string(rune('a' + id)), Layers: []*signalpb.Layer{{Ssrc: id, Width: 10 - id, Height: 1}}})
+		}
+		for id := range 1 + viewers {
+			s.join(m, uint32(id))
+		}
+		part.burden.inherited = inherited
+		room.Start()
+		opened = append(opened, m)
+		s.meetings = append(s.meetings, m)
+	}
+	return opened
+}
+
+func (s *slowLoop) join(m *meeting, id uint32) {
+	p, keys := m.Connect(id, "", nil).peer, &index.Keys{}
+	logged := &logpb.Member{
+		Participant: &signalpb.Participant{Id: id}, Progress: &logpb.Progress{KeyedAt: 1, Slots: index.Initial(m.config.Settings(), 2, 0)},
+		Credentials: &logpb.Credentials{Grants: &signalpb.Grants{Subscribe: true}, Transport: &signalpb.Transport{
+			VideoSlots: 2, Vp8PayloadType: vp8Type, OpusPayloadType: opusType, AudioLevelExtension: levelID,
+		}},
+	}
+	if id == 0 {
+		m.host, m.seal = p, orPanic(srtp.CreateContext(keys[:16], keys[32:44], srtp.ProtectionProfileAeadAes128Gcm))
+	} else {
+		logged.Subscriptions = []*signalpb.Subscription{{Slot: 0, Track: largeTile}, {Slot: 1, Track: smallTile}}
+	}
+	s.loop.now = s.now
+	p.passed(udp.Path{Remote: netip.AddrPortFrom(netip.IPv6Loopback(), uint16(len(s.byPort)))}, true)
+	s.byPort = append(s.byPort, m)
+	p.begin(logged, Handshaken{Keys: keys})
+}
+
+// capture sends a frame of each track. Every picture is a keyframe, so any whole one is usable.
+func (s *slowLoop) capture(m *meeting) {
+	for track, packets := range []int{voice: 1, largeTile: m.packets, smallTile: 1} {
+		for i := range packets {
+			m.sequences[track]++
+			packet := rtp.Packet{Payload: []byte{0, 0}, Header: rtp.Header{
+				Version: 2, PayloadType: vp8Type, SSRC: uint32(track), SequenceNumber: m.sequences[track], Timestamp: uint32(m.due / ms * 90), Marker: i == packets-1,
+			}}
+			if i == 0 {
+				packet.Payload[0] = 0x10
+			}
+			if track == voice {
+				packet.PayloadType, packet.Timestamp = opusType, uint32(m.due/ms*48)
+				_ = packet.SetExtension(levelID, []byte{20})
+			}
+			if len(s.input) == kernelQueue {
+				s.overflows++
+				continue
+			}
+			s.input = append(s.input, udp.Datagram{Data: orPanic(m.seal.EncryptRTP(nil, orPanic(packet.Marshal()), nil)), From: m.host.path.Remote})
+		}
+	}
+	m.frames++
+}
+
+func (s *slowLoop) Receive() []udp.Datagram {
+	batch := s.stubSocket.Receive()
+	s.now += time.Duration(len(batch)) * receiveTime
+	return batch
+}
+
+func (s *slowLoop) TakeOverflows() (n uint32) {
+	n, s.overflows = s.overflows, 0
+	return n
+}
+
+func (s *slowLoop) Queue(to udp.Path, datagram []byte) {
+	s.now += sendTime
+	perMs := map[byte]time.Duration{0x80 | vp8Type: 90, 0x80 | opusType: 48}[datagram[1]]
+	if age := int32(uint32(s.now/ms*perMs) - binary.BigEndian.Uint32(datagram[4:])); perMs != 0 && time.Duration(age) < 400*perMs {
+		s.byPort[to.Remote.Port()].usable[binary.BigEndian.Uint32(datagram[16:])]++
+	}
+}
+
+func (s *slowLoop) run(length time.Duration) {
+	for _, m := range s.meetings {
+		m.frames, m.usable = 0, [len(m.usable)]int{}
+	}
+	for end := s.now + length; s.now < end; {
+		for _, m := range s.meetings {
+			for ; m.due <= s.now; m.due += frameTime {
+				s.capture(m)
+				m.each(func(part *partition) {
+					for member := range part.media.Members() {
+						member.Hear(s.now)
+					}
+				})
+			}
+			for _, e := range m.config.Owner.(bareOwner).events.Take() {
+				if c, ok := e.(Checkpoint); ok {
+					m.Commit(c)
+				}
+			}
+		}
+		rest, _ := s.loop.Pass()
+		s.now += max(rest, time.Microsecond)
+	}
+}
+
+// expect checks the usable share of some meetings' audio, large tiles and small tiles.
+func expect(t *testing.T, who string, meetings []*meeting, least ...float64) {
+	t.Helper()
+	for i, name := range []string{"audio", "large tiles", "small tiles"} {
+		usable, due := 0, 0
+		for _, m := range meetings {
+			usable, due = usable+m.usable[voice+i], due+m.frames*m.viewers
+		}
+		share := float64(usable) / float64(due)
+		if t.Logf("%s: %.1f%% of %s", who, 100*share, name); share < least[i] {
+			t.Errorf("want %.0f%%", 100*least[i])
+		}
+	}
+}
+
+// A lost worker's rooms arrive, and together they need 1.3 times what the loop can send.
+func TestAfterATakeoverAudioAndMainTilesGoLast(t *testing.T) {
+	t.Parallel()
+	s := newSlowLoop()
+	all := s.open(30, 7, 1, true)
+	s.run(time.Second)
+	all = append(all, s.open(28, 7, 1, true)...)
+	s.run(20 * time.Second)
+	expect(t, "everybody", all, 0.995, 0.95, 0)
+	if layers := all[0].Layers(); layers != 1 {
+		t.Errorf("publishers are asked for %d layers", layers)
+	}
+}
+
+func TestNewMeetingsShedBeforeThoseInProgress(t *testing.T) {
+	t.Parallel()
+	s := newSlowLoop()
+	early := s.open(20, 7, 1, true)
+	s.run(time.Second)
+	late := s.open(32, 7, 1, false)
+	s.run(30 * time.Second)
+	expect(t, "early", early, 0.995, 0.98, 0.98)
+	expect(t, "late", late, 0.995, 0.95, 0)
+}
+
+// Each offender is within its caps, and so small that its own video never waits.
+func TestOffendersShedBeforeOrdinaryRooms(t *testing.T) {
+	t.Parallel()
+	s := newSlowLoop()
+	ordinary, offenders := s.open(20, 7, 1, true), s.open(4, 4, 50, true)
+	s.run(20 * time.Second)
+	expect(t, "ordinary", ordinary, 0.995, 0.98, 0.98)
+	expect(t, "offenders", offenders, 0.99, 0, 0)
+}
+
+func TestARoomOverItsCapShedsOnAnIdleLoop(t *testing.T) {
+	b, w := &burden{}, window{end: time.Hour, length: loadWindow}
+	run := func(rate int) (full bool) {
+		for range 8 {
+			w.end += loadWindow
+			b.packets = 10 * rate / 4
+			full = b.observe(10, 0, everyone, w, oneStep)
+		}
+		return full
+	}
+	if run(maxRoomRate); b.shedder.steps != 0 {
+		t.Error("a room at its cap sheds")
+	}
+	if full := run(maxRoomRate + 10); b.shedder.steps != 1 || full {
+		t.Errorf("over its cap it has %d steps, and the loop is full: %v", b.shedder.steps, full)
+	}
+}
