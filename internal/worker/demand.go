@@ -1,6 +1,9 @@
 package worker
 
 import (
+	"cmp"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/room"
@@ -51,6 +54,8 @@ type demands struct {
 	*ownership
 	people  people
 	byTrack map[uint32]*demand
+	// ceiling is how many layers an overloaded worker still forwards, or 0 before it has shed any.
+	ceiling uint32
 }
 
 func (all *demands) add(track *signalpb.Track) {
@@ -71,8 +76,21 @@ func (all *demands) restore() {
 
 func (all *demands) message(d *demand) *clusterpb.FromWorker {
 	return all.forClient(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Demand{
-		Demand: &signalpb.Demand{Track: d.track.Id, Layers: 1<<d.layers - 1},
+		Demand: &signalpb.Demand{Track: d.track.Id, Layers: 1<<all.allowed(d) - 1},
 	}})
+}
+
+func (all *demands) allowed(d *demand) uint32 { return min(d.layers, cmp.Or(all.ceiling, d.layers)) }
+
+// limit stops the layers that are being shed at their publishers, since each costs the worker a read and a decryption.
+func (all *demands) limit(layers uint32) {
+	before := cmp.Or(all.ceiling, room.MaxLayers)
+	all.ceiling = layers
+	for _, id := range slices.Sorted(maps.Keys(all.byTrack)) {
+		if d := all.byTrack[id]; all.allowed(d) != min(d.layers, before) {
+			all.people[d.track.Participant].tell(all.message(d))
+		}
+	}
 }
 
 // tell sends a new session the demand for its participant's tracks.

@@ -102,3 +102,17 @@ func TestALayerLingersAcrossADrain(t *testing.T) {
 	w.keeps(3, demandLinger)
 	w.keeps(1, time.Second)
 }
+
+func TestPublishersAreNotAskedForLayersThatAreShed(t *testing.T) {
+	w := newWatcher(t)
+	w.watch(1)
+	w.keeps(3, demandLinger)
+	w.keeps(2, time.Second)
+	for _, c := range []struct{ ceiling, mask uint32 }{{2, 0b11}, {1, 0b1}, {3, 0b11}} {
+		w.limit(c.ceiling)
+		w.keeps(2, time.Second)
+		if mask := w.message(w.byTrack[w.track.Id]).GetMessage().GetDemand().GetLayers(); mask != c.mask {
+			t.Errorf("under a ceiling of %d, layers %b are asked for", c.ceiling, mask)
+		}
+	}
+}

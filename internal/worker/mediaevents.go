@@ -27,6 +27,8 @@ func (o *owner) fromMedia(event plane.Event) {
 		t.with(e.Peer, func(p *person) { p.relayed = false })
 	case plane.Checkpoint:
 		t.checkpoint(e)
+	case plane.Shedding:
+		o.demands.limit(o.media.Layers())
 	case plane.Talking:
 		o.talkers.set(e.Tracks)
 	case plane.Notice:

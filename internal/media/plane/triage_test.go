@@ -134,8 +134,8 @@ func (s *slowLoop) TakeOverflows() (n uint32) {
 
 func (s *slowLoop) Queue(to udp.Path, datagram []byte) {
 	s.now += sendTime
-	perMs := map[byte]time.Duration{0x80 | vp8Type: 90, 0x80 | opusType: 48}[datagram[1]]
-	if age := int32(uint32(s.now/ms*perMs) - binary.BigEndian.Uint32(datagram[4:])); perMs != 0 && time.Duration(age) < 400*perMs {
+	rate := map[byte]int64{0x80 | vp8Type: 90, 0x80 | opusType: 48}[datagram[1]]
+	if age := int32(uint32(s.now.Milliseconds()*rate) - binary.BigEndian.Uint32(datagram[4:])); rate != 0 && int64(age) < 400*rate {
 		s.byPort[to.Remote.Port()].usable[binary.BigEndian.Uint32(datagram[16:])]++
 	}
 }
