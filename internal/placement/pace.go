@@ -7,12 +7,18 @@ const (
 	// rooms with 2,000 people leave in about 1.3 s.
 	moveTime          = 5 * time.Millisecond
 	moveTimePerPerson = 250 * time.Microsecond
-	// shardParallelism is how many workers a shard empties at that pace. Its leader sends every room's log.
-	shardParallelism = 5
+	// All the shards together move rooms at the pace of one worker in fleetShare, and of at least
+	// leastParallel. Every move is work for the gateways and a leader too, and those grow with the fleet.
+	fleetShare, leastParallel = 20, 3
 )
 
 func handoffTime(r *room) time.Duration {
 	return moveTime + time.Duration(r.Participants)*moveTimePerPerson
+}
+
+// parallelism is how many workers this shard may empty at a worker's full pace.
+func (p *Placer) parallelism(shards int) float64 {
+	return max(float64(len(p.workers))/fleetShare, leastParallel) / float64(shards)
 }
 
 // pace spaces out planned moves.

@@ -90,8 +90,8 @@ type Placer struct {
 	evidence evidence
 	ration   ration
 	reserve  reserve
-	// pace bounds the planned moves of the whole shard.
-	pace pace
+	// pace bounds the planned moves of the whole shard, and rescues those of rooms that are out of reach.
+	pace, rescues pace
 	// probations holds those that an earlier leader imposed, by worker.
 	probations map[uint64]standing
 	// deaths counts the workers that closed or went silent in this term.

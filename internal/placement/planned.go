@@ -148,6 +148,6 @@ func (p *Placer) handOver(r *room, to *worker, why string, slowdown int) {
 	took := handoffTime(r)
 	r.owner.pace.spend(p.now, took*time.Duration(r.owner.shards()))
 	to.pace.spend(p.now, took*time.Duration(slowdown*to.shards()))
-	p.pace.spend(p.now, took/shardParallelism)
+	p.pace.spend(p.now, time.Duration(float64(took)/p.parallelism(to.shards())))
 	p.move(r, to, logpb.Claim_CAUSE_DRAINED, why)
 }

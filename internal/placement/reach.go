@@ -17,8 +17,8 @@ const (
 	// firstRescueWait for its next try, and rescueBackoff times as long for each later one.
 	firstRescueWait, maxRescueWait = 2 * time.Second, 10 * time.Minute
 	rescueBackoff                  = 4
-	// Such rooms have no media to lose, so they may run rescueBurst ahead of the shard's pace.
-	rescueBurst = time.Second
+	// Such rooms have no media to lose, so they go at rescuePace times a drain's pace, and a rescueBurst of that at once.
+	rescuePace, rescueBurst = 5, time.Second
 )
 
 type reachReport struct {
@@ -108,7 +108,7 @@ func (p *Placer) rescueRooms(from *worker) {
 	}
 	slices.SortFunc(stranded, largestFirst)
 	for _, r := range stranded {
-		if !p.pace.idle(p.now.Add(rescueBurst)) {
+		if !p.rescues.idle(p.now.Add(rescueBurst)) {
 			return
 		}
 		to := p.destination(r, func(w *worker) float64 {
@@ -125,7 +125,7 @@ func (p *Placer) rescueRooms(from *worker) {
 			r.rescueWait = 0
 		}
 		r.rescue = rescue{from, p.now, min(max(rescueBackoff*r.rescueWait, firstRescueWait), maxRescueWait)}
-		p.pace.spend(p.now, handoffTime(r)/shardParallelism)
+		p.rescues.spend(p.now, handoffTime(r)/rescuePace)
 		p.move(r, to, logpb.Claim_CAUSE_DRAINED, WhyUnreachable)
 	}
 }

@@ -57,6 +57,8 @@ type Probes struct {
 	UDP []Target
 	// Ping lists the workers to ask for a heartbeat on their links.
 	Ping []uint64
+	// Suspects lists the workers that have just become Suspected.
+	Suspects []uint64
 	// Alarm means that a worker has just become Suspected or Overdue.
 	Alarm bool
 	// Rest is how long the next call can wait, if no report comes.
@@ -144,7 +146,7 @@ func (x *watched) assess(now time.Time, habit func() time.Duration, probes *Prob
 	}
 	if began = !x.Suspected; began {
 		x.Suspected, x.suspectedSince, x.Patience = true, since, x.patience(now, habit())
-		probes.Ping, probes.Alarm = append(probes.Ping, x.ID), true
+		probes.Ping, probes.Suspects, probes.Alarm = append(probes.Ping, x.ID), append(probes.Suspects, x.ID), true
 	}
 	if !x.Overdue && x.unanswered >= urgentProbes && now.Sub(since) >= x.Patience {
 		x.Overdue, probes.Alarm = true, true

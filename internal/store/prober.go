@@ -49,6 +49,7 @@ func (w *observer) probe(now time.Time, prober *liveness.Prober) placement.Probe
 		prober.Probe(now, target.Worker, target.Address)
 	}
 	prober.Flush()
+	suspicions.Add(float64(len(probes.Suspects)))
 	if probes.Alarm {
 		signal(w.alarm)
 	}
