@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/gateway/admin"
+	"github.com/lanternwork/lantern/internal/gateway/session"
 	"github.com/lanternwork/lantern/internal/shards"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -33,7 +34,7 @@ func (g *gateway) command(ctx context.Context, m *clusterpb.Command) (*signalpb.
 			return nil, &pending
 		case err != nil:
 		case reply.GetFailure() == clusterpb.Reply_FAILURE_FULL:
-			return &signalpb.Event{Kind: &signalpb.Event_Rejected{Rejected: fleetFull()}}, nil
+			return &signalpb.Event{Kind: &signalpb.Event_Rejected{Rejected: session.FleetFull()}}, nil
 		case reply.GetClaim() == nil:
 			return nil, admin.ErrNoRoom
 		default:
@@ -57,11 +58,11 @@ func (g *gateway) attempt(ctx context.Context, claim *logpb.Claim, m *clusterpb.
 	m.Epoch = claim.GetEpoch()
 	w, outcome := g.fleet.worker(claim.GetOwner()), make(answer, 1)
 	// The store has just answered a call.
-	session := w.open(outcome, &clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Command{Command: m}, StoreAvailable: true})
-	if session == 0 {
+	number := w.open(outcome, m.GetRoom(), &clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Command{Command: m}, StoreAvailable: true})
+	if number == 0 {
 		return nil
 	}
-	defer w.forget(session)
+	defer w.forget(number)
 	m.Retry = true
 	for g.rooms.epoch(m.GetRoom()) <= m.GetEpoch() && g.store.Available(g.store.For(m.GetRoom())) {
 		select {
@@ -78,8 +79,8 @@ func (g *gateway) attempt(ctx context.Context, claim *logpb.Claim, m *clusterpb.
 // answer takes a session's first message: an outcome, or nil for anything else.
 type answer chan *signalpb.Event
 
-func (a answer) hear(_ uint64, n *workerMessage) { a.put(n.GetOutcome()) }
-func (a answer) linkLost(uint64)                 { a.put(nil) }
+func (a answer) hear(m *clusterpb.FromWorker) { a.put(m.GetOutcome()) }
+func (a answer) linkLost(uint64)              { a.put(nil) }
 
 func (a answer) put(event *signalpb.Event) {
 	select {

@@ -15,8 +15,8 @@ const unlistedFor = 2 * time.Second
 // fleet keeps a link to every worker, so that a handoff needs no dial.
 type fleet struct {
 	g *gateway
-	// sessions numbers sessions across all links, so a number alone names one.
-	sessions atomic.Uint64
+	// numbers names sessions and subscriptions across all links, so that a number alone is enough.
+	numbers atomic.Uint64
 
 	mu      sync.Mutex
 	members map[uint64]*fleetWorker

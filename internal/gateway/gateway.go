@@ -12,10 +12,8 @@ import (
 	"errors"
 	"io"
 	"log/slog"
-	"maps"
 	"net"
 	"net/http"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -73,9 +71,9 @@ type gateway struct {
 	fleet       *fleet
 	health      health
 	stopping    atomic.Bool
-
-	mu      sync.Mutex
-	clients map[*client]struct{}
+	clients     *clients
+	// backlog returns how many connections wait to be served, and for how long the first has.
+	backlog func() (int, time.Duration)
 }
 
 // Run serves until ctx ends, and then sends its clients to other gateways.
@@ -89,18 +87,19 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	// Clients and links share one poller, so that it can serve the links first.
 	// A network in memory has no sockets to poll.
-	listener, dialing := cfg.Listener, running
-	if sockets, ok := listener.(*net.TCPListener); ok {
+	listener, dialing := tick.Unpolled(cfg.Listener), running
+	backlog := func() (int, time.Duration) { return 0, 0 }
+	if sockets, ok := cfg.Listener.(*net.TCPListener); ok {
 		if err := tcp.LimitSegments(sockets); err != nil {
 			return err
 		}
-		poller, err := tick.Start(running, func(waiting int) { waitingGauge.Set(float64(waiting)) })
+		poller, err := tick.Start(running)
 		if err != nil {
 			return err
 		}
-		listener, dialing = poller.Listener(listener), link.WithDialer(running, poller)
+		listener, dialing, backlog = poller.Listener(sockets), link.WithDialer(running, poller), poller.Backlog
 	}
-	g := start(dialing, cfg, newConnections(limit))
+	g := start(dialing, cfg, newConnections(limit), backlog)
 	if err := ops.Start(running, ops.Config{Role: "gateway", Address: cfg.Ops, Ready: g.ready}); err != nil {
 		return err
 	}
@@ -159,8 +158,9 @@ func (g *gateway) serveReadiness(w http.ResponseWriter, _ *http.Request) {
 	_, _ = io.WriteString(w, "ok\n")
 }
 
-func start(ctx context.Context, cfg Config, conns *connections) *gateway {
-	g := &gateway{ctx: ctx, connections: conns, credentials: cfg.Credentials, relay: cfg.Relay, clients: map[*client]struct{}{}}
+func start(ctx context.Context, cfg Config, conns *connections, backlog func() (int, time.Duration)) *gateway {
+	g := &gateway{ctx: ctx, connections: conns, credentials: cfg.Credentials, relay: cfg.Relay, backlog: backlog}
+	g.clients = &clients{open: map[*client]struct{}{}}
 	g.rooms = newRooms(g, len(cfg.Shards))
 	g.fleet = newFleet(g)
 	g.health.verdicts = make([]atomic.Int32, len(cfg.Shards))
@@ -183,12 +183,13 @@ func start(ctx context.Context, cfg Config, conns *connections) *gateway {
 	})
 	close(dialled)
 	go newWatch(g).run()
+	go g.clients.sweep(ctx)
 	return g
 }
 
 func (g *gateway) stop(server *http.Server) {
 	g.stopping.Store(true)
-	clients := g.connected()
+	clients := g.clients.all()
 	slog.Info("gateway stopping", "clients", len(clients))
 	spread := min(time.Duration(len(clients))*evictionGap, evictionSpread)
 	ctx, cancel := context.WithTimeout(g.ctx, spread+stopGrace)
@@ -205,13 +206,7 @@ func (g *gateway) stop(server *http.Server) {
 		time.Sleep(time.Until(began.Add(spread * time.Duration(i) / time.Duration(len(clients)))))
 		c.evict(stoppingMessage)
 	}
-	for len(g.connected()) > 0 && ctx.Err() == nil {
+	for len(g.clients.all()) > 0 && ctx.Err() == nil {
 		time.Sleep(10 * time.Millisecond)
 	}
-}
-
-func (g *gateway) connected() []*client {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	return slices.Collect(maps.Keys(g.clients))
 }

@@ -28,8 +28,13 @@ type health struct {
 	judging atomic.Bool
 	// isolated means that neither a shard nor a worker can be heard.
 	isolated atomic.Bool
+	// delay is how long clients' input has been waiting, by the last two inspections.
+	delay    atomic.Int64
 	progress ops.Progress
 }
+
+// behindBy reports that the gateway has kept its clients waiting for longer than a limit.
+func (h *health) behindBy(limit time.Duration) bool { return time.Duration(h.delay.Load()) > limit }
 
 func (h *health) verdict(shard int) verdict { return verdict(h.verdicts[shard].Load()) }
 
@@ -72,6 +77,7 @@ type watch struct {
 	workers  []*worker
 	survey   survey
 	sampler  sampler
+	delay    time.Duration
 }
 
 func newWatch(g *gateway) *watch {
@@ -100,11 +106,22 @@ func (w *watch) run() {
 		}
 		judging := now.Sub(awake) >= abstainFor
 		w.inspect(now, min(elapsed, 2*watchEvery))
+		w.measureBacklog()
 		if w.judge(now, judging); judging {
 			w.notifier.sweep(now, &w.survey)
 		}
 		w.g.health.progress.Mark()
 	}
+}
+
+// measureBacklog takes the lesser of two readings, since after a pause of the whole
+// process the first is long whatever the load.
+func (w *watch) measureBacklog() {
+	waiting, delay := w.g.backlog()
+	w.g.health.delay.Store(int64(min(delay, w.delay)))
+	w.delay = delay
+	waitingGauge.Set(float64(waiting))
+	delayGauge.Set(delay.Seconds())
 }
 
 // inspect does the timed work of each worker's link, and takes the survey.

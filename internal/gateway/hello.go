@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternwork/lantern/internal/gateway/session"
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -23,40 +24,43 @@ func (c *client) hello(m *signalpb.ClientMessage) *signalpb.Error {
 	case *signalpb.ClientMessage_Resume:
 		return c.resume(kind.Resume)
 	}
-	return failure(signalpb.Error_CODE_INVALID, "the first message must be a Join or a Resume")
+	return session.Failure(signalpb.Error_CODE_INVALID, "the first message must be a Join or a Resume")
 }
 
 func (c *client) join(m *signalpb.Join) *signalpb.Error {
 	claims, err := c.g.verify(m.GetToken())
 	if err != nil {
-		return failure(signalpb.Error_CODE_UNAUTHENTICATED, "%v", err)
+		return session.Failure(signalpb.Error_CODE_UNAUTHENTICATED, "%v", err)
 	}
 	if claims.Room == "" || claims.Identity == "" {
-		return failure(signalpb.Error_CODE_FORBIDDEN, "a token that joins must name a room and an identity")
+		return session.Failure(signalpb.Error_CODE_FORBIDDEN, "a token that joins must name a room and an identity")
 	}
 	if problem := checkHello(claims.Room, m.GetSecret()); problem != nil {
 		return problem
 	}
 	participant := &signalpb.Participant{Identity: claims.Identity, Name: claims.Name, Attributes: claims.Attributes}
 	if err := room.CheckJoin(participant, m.GetTransport()); err != nil {
-		return failure(signalpb.Error_CODE_INVALID, "%v", err)
+		return session.Failure(signalpb.Error_CODE_INVALID, "%v", err)
 	}
 	if refusal := c.g.store.Refusal(); refusal != nil && !m.GetRetry() {
-		return failure(signalpb.Error_CODE_UNAVAILABLE, "%v", refusal)
+		return session.Failure(signalpb.Error_CODE_UNAVAILABLE, "%v", refusal)
 	}
-	grants := claims.Grants
+	if c.g.health.behindBy(joinPatience) && !m.GetRetry() {
+		joinsBehind.Inc()
+		return session.Failure(signalpb.Error_CODE_UNAVAILABLE, "the gateway is overloaded")
+	}
 	var issuedUs int64
 	if !claims.Issued.IsZero() {
 		issuedUs = claims.Issued.UnixMicro()
 	}
 	hellos.WithLabelValues("join").Inc()
 	c.g.connections.prove(c.conn)
-	c.sit(claims.Room, nil, &clientSession{
-		secret:       m.GetSecret(),
-		expectedSize: claims.ExpectedSize,
-		admission: &clusterpb.Admission{
+	c.enter(claims.Room, session.Hello{
+		Secret:       m.GetSecret(),
+		ExpectedSize: claims.ExpectedSize,
+		Admission: &clusterpb.Admission{
 			Participant: participant,
-			Grants:      &signalpb.Grants{Publish: grants.Publish, Subscribe: grants.Subscribe, Moderate: grants.Moderate, FullFeed: grants.FullFeed, Message: grants.Message},
+			Grants:      claims.Grants.Proto(),
 			Transport:   m.GetTransport(),
 			Retry:       m.GetRetry(),
 			IssuedUs:    issuedUs,
@@ -72,47 +76,43 @@ func (c *client) resume(m *signalpb.Resume) *signalpb.Error {
 		return problem
 	}
 	if m.GetParticipant() == 0 || len(m.GetSsrcs()) > maxSSRCs {
-		return failure(signalpb.Error_CODE_INVALID, "a Resume needs a participant id, and no more SSRCs than slots")
+		return session.Failure(signalpb.Error_CODE_INVALID, "a Resume needs a participant id, and no more SSRCs than slots")
 	}
 	if refusal := c.g.store.Refusal(); refusal != nil {
-		return failure(signalpb.Error_CODE_RESUME, "%v", refusal)
+		return session.Failure(signalpb.Error_CODE_RESUME, "%v", refusal)
 	}
 	if m.GetProbe() && !c.g.store.Available(c.g.store.For(m.GetRoom())) {
-		return failure(signalpb.Error_CODE_RESUME, cutOffMessage)
+		return session.Failure(signalpb.Error_CODE_RESUME, cutOffMessage)
 	}
 	ticket := c.g.openTicket(m.GetRoom(), m.GetTicket())
 	if ticket != nil {
 		c.g.connections.prove(c.conn)
 	}
-	s := &clientSession{secret: m.GetSecret(), position: m.GetPosition(), ssrcs: m.GetSsrcs(), transportSequence: m.GetTransportSequence(), epoch: ticket.GetEpoch(), served: ticket}
-	s.participant.Store(m.GetParticipant())
 	hellos.WithLabelValues("resume").Inc()
-	c.sit(m.GetRoom(), ticket, s)
+	c.enter(m.GetRoom(), session.Hello{
+		Secret: m.GetSecret(), Participant: m.GetParticipant(), Position: m.GetPosition(),
+		SSRCs: m.GetSsrcs(), Sequence: m.GetTransportSequence(), Ticket: ticket,
+	})
 	return nil
 }
 
 func checkHello(name string, secret []byte) *signalpb.Error {
 	if err := room.CheckName(name); err != nil {
-		return failure(signalpb.Error_CODE_INVALID, "%v", err)
+		return session.Failure(signalpb.Error_CODE_INVALID, "%v", err)
 	}
 	if len(secret) != room.SecretSize {
-		return failure(signalpb.Error_CODE_INVALID, "the secret must be %d random bytes", room.SecretSize)
+		return session.Failure(signalpb.Error_CODE_INVALID, "the secret must be %d random bytes", room.SecretSize)
 	}
 	return nil
 }
 
-func (c *client) sit(name string, ticket *logpb.Claim, s *clientSession) {
+func (c *client) enter(name string, hello session.Hello) {
 	r, listed := c.g.rooms.acquire(name)
-	s.client, s.room = c, r
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	c.clientSession.Store(s)
-	r.follow(listed)
-	if r.follow(ticket) {
-		r.locate() // The directory lags, or the room has been deleted since.
-	}
-	r.clientSessions[s] = struct{}{}
-	r.connect(s)
+	r.do(func(now time.Time, sessions *session.Room) {
+		c.room.Store(r)
+		sessions.Follow(now, listed)
+		c.session = sessions.Enter(now, c, hello)
+	})
 }
 
 func (g *gateway) verify(signed string) (token.Claims, error) {
@@ -127,7 +127,7 @@ func (g *gateway) verify(signed string) (token.Claims, error) {
 // the owner, not a credential, and is sealed so that no client can point a
 // gateway at an address of its choice.
 func (g *gateway) sealTicket(name string, claim *logpb.Claim) []byte {
-	return g.credentials.Seal(encode(&logpb.Claim{Epoch: claim.GetEpoch(), Owner: claim.GetOwner()}), []byte(name))
+	return g.credentials.Seal(session.Encode(&logpb.Claim{Epoch: claim.GetEpoch(), Owner: claim.GetOwner()}), []byte(name))
 }
 
 // openTicket returns nil for a ticket that it cannot open. A call can outlive

@@ -14,6 +14,7 @@ var (
 	clientsGauge     = gauge("clients", "Open client connections.")
 	roomsGauge       = gauge("rooms", "Rooms with a client on this gateway.")
 	waitingGauge     = gauge("clients_waiting", "Connections whose input waits for the gateway to catch up.")
+	delayGauge       = gauge("input_delay_seconds", "How long the first of those connections has waited.")
 	unprovenGauge    = gauge("connections_unproven", "Connections to the public port that belong to no participant, admin calls included.")
 	workersGauge     = gauge("workers", "Workers that the gateway keeps a link to.")
 	workersLostGauge = gauge("workers_lost", "Workers whose link is closed or silent.")
@@ -29,6 +30,14 @@ var (
 	directoryEntries = counters("directory_entries_total", "Claims and deletions received from the store, copies included.").WithLabelValues()
 	connectionsShed  = counters("connections_shed_total", "Unproven connections that were closed to make room.").WithLabelValues()
 	handoffs         = counters("handoffs_total", "Rooms followed to a new epoch.").WithLabelValues()
+
+	sheddings        = counters("shed_total", "Joins and requests refused, and lossy messages dropped, to keep calls going.", "what", "reason")
+	joinsBehind      = sheddings.WithLabelValues("join", "gateway_behind")
+	requestsLinkFull = sheddings.WithLabelValues("request", "link_full")
+	lossyBehind      = sheddings.WithLabelValues("lossy", "gateway_behind")
+	lossyLinkFull    = sheddings.WithLabelValues("lossy", "link_full")
+	lossyOverLimit   = sheddings.WithLabelValues("lossy", "over_limit")
+	lossySlowClient  = sheddings.WithLabelValues("lossy", "slow_client")
 
 	reattachSeconds = promauto.NewHistogram(prometheus.HistogramOpts{
 		Name:    metricPrefix + "reattach_seconds",

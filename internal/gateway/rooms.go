@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/gateway/directory"
+	"github.com/lanternwork/lantern/internal/gateway/session"
+	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
@@ -45,7 +47,7 @@ func (rs *rooms) acquire(name string) (*localRoom, *logpb.Claim) {
 	rs.mu.Lock()
 	r := rs.local[name]
 	if r == nil {
-		r = &localRoom{g: rs.g, name: name, shard: rs.g.store.For(name), clientSessions: map[*clientSession]struct{}{}}
+		r = newLocalRoom(rs.g, name)
 		rs.local[name] = r
 		roomsGauge.Inc()
 	}
@@ -99,7 +101,7 @@ func (rs *rooms) claim(o directory.Owner) *logpb.Claim {
 
 func (rs *rooms) noteEra(shard int, era uint32) {
 	if era != 0 {
-		rs.eraStart[shard].Store(uint64(era) << 32)
+		rs.eraStart[shard].Store(uint64(room.FirstEpoch(era)))
 	}
 }
 
@@ -117,18 +119,18 @@ func (rs *rooms) update(shard int, m *clusterpb.Directory) {
 		rs.sync(shard)
 	}
 	for _, move := range moves {
-		r, claim := move.room, rs.claim(move.to)
-		r.mu.Lock()
-		switch {
-		case claim.GetOwner() != nil:
-			r.follow(claim)
-		case move.to.Epoch != 0 && move.to.Worker == 0:
-			r.deleted(move.to.Epoch)
-		default:
-			// A room that is not listed may be newer than the list, or of an earlier era.
-			r.locate()
-		}
-		r.mu.Unlock()
+		claim := rs.claim(move.to)
+		move.room.do(func(now time.Time, sessions *session.Room) {
+			switch {
+			case claim.GetOwner() != nil:
+				sessions.Follow(now, claim)
+			case move.to.Epoch != 0 && move.to.Worker == 0:
+				sessions.Deleted(now, move.to.Epoch)
+			default:
+				// A room that is not listed may be newer than the list, or of an earlier era.
+				sessions.Locate(now)
+			}
+		})
 	}
 }
 

@@ -3,6 +3,7 @@ package gateway
 import (
 	"time"
 
+	"github.com/lanternwork/lantern/internal/gateway/session"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -46,7 +47,7 @@ func (v verdict) reason() string {
 }
 
 func (v verdict) refusal() *signalpb.Error {
-	return failure(signalpb.Error_CODE_UNAVAILABLE, "%s", v.reason())
+	return session.Failure(signalpb.Error_CODE_UNAVAILABLE, "%s", v.reason())
 }
 
 // evidence is what the gateway knows of a shard at one moment.

@@ -32,24 +32,25 @@ const (
 // restart, or when a cloned machine advertises its original's address.
 var errWrongWorker = errors.New("another worker answers at its address")
 
-// listener is the gateway's end of a session: a client session or an admin command.
-// Neither method is called under the worker's lock.
+// listener takes what a worker sends under one of the gateway's numbers: a room's channel,
+// or an admin command. Neither method is called under the worker's lock.
 type listener interface {
-	hear(session uint64, n *workerMessage)
-	linkLost(session uint64)
+	hear(*clusterpb.FromWorker)
+	linkLost(number uint64)
 }
 
-// worker is the link to one worker, and the sessions on it.
+// worker is the link to one worker, and who listens on it.
 type worker struct {
 	g   *gateway
 	who *logpb.Worker
 	// heard is set by each message, and cleared by each inspection.
 	heard atomic.Bool
 
-	mu       sync.Mutex
-	conn     *link.Conn // nil while the link is down.
-	sessions map[uint64]listener
-	reach    reachReporter
+	mu           sync.Mutex
+	conn         *link.Conn // nil while the link is down.
+	takesBatches bool
+	listeners    map[uint64]listener
+	reach        reachReporter
 	// broken is why the last link or dial failed, and nil while there is a link.
 	broken  error
 	silence silence
@@ -73,7 +74,7 @@ func (s linkState) lost() bool { return s.lostFor > 0 }
 func (s linkState) vouches(shard int) bool { return slices.Contains(s.shardHints, uint32(shard)) }
 
 func dialWorker(ctx context.Context, g *gateway, who *logpb.Worker) *worker {
-	w := &worker{g: g, who: who, sessions: map[uint64]listener{}, reach: newReachReporter()}
+	w := &worker{g: g, who: who, listeners: map[uint64]listener{}, reach: newReachReporter()}
 	go func() {
 		for pause := firstRedial; ctx.Err() == nil; pause = min(2*pause, lastRedial) {
 			began := time.Now()
@@ -114,98 +115,83 @@ func (w *worker) serve(ctx context.Context) error {
 	conn.SetReadDeadline(time.Time{})
 	w.mu.Lock()
 	w.conn, w.broken, w.silence, w.shardHints = conn, nil, silence{}, m.GetShardsAvailable()
+	w.takesBatches = m.GetTakesBatches()
 	w.askLocked() // This stops the keepalives that nobody asked for.
 	w.mu.Unlock()
 
-	var listeners []listener
 	for {
-		encoded, err := conn.ReceiveEncoded()
-		if err != nil {
-			return err
-		}
-		if err := decode(encoded, &m); err != nil {
+		m := new(clusterpb.FromWorker)
+		if err := conn.Receive(m); err != nil {
 			return err
 		}
 		w.heard.Store(true)
-		w.mu.Lock()
-		if len(m.GetSessions()) == 0 {
-			w.shardHints = m.GetShardsAvailable()
+		if l := w.route(m); l != nil {
+			l.hear(m)
 		}
-		for _, session := range m.GetSessions() {
-			listeners = append(listeners, w.sessions[session])
-		}
-		w.mu.Unlock()
-		n := prepare(&m)
-		for i, l := range listeners {
-			if l != nil {
-				l.hear(m.GetSessions()[i], n)
-			}
-		}
-		clear(listeners)
-		listeners = listeners[:0]
 	}
+}
+
+// route returns whom a message is for. All of it is for one room, so any number that is known will do.
+func (w *worker) route(m *clusterpb.FromWorker) listener {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if m.GetKind() == nil && len(m.GetSessions()) == 0 {
+		w.shardHints = m.GetShardsAvailable()
+	}
+	for _, number := range m.GetSessions() {
+		if l := w.listeners[number]; l != nil {
+			return l
+		}
+	}
+	for _, item := range m.GetWelcomes().GetItems() {
+		if l := w.listeners[item.GetSession()]; l != nil {
+			return l
+		}
+	}
+	return w.listeners[m.GetRoster().GetSubscription()]
 }
 
 // fail tells the store of a lost link before anybody else, since that starts the failover.
 func (w *worker) fail(cause error) {
 	w.mu.Lock()
-	sessions, known := w.sessions, w.broken != nil
-	w.conn, w.broken, w.sessions = nil, cause, map[uint64]listener{}
+	listeners, sessions, known := w.listeners, len(w.reach.attached), w.broken != nil
+	w.conn, w.broken, w.listeners = nil, cause, map[uint64]listener{}
 	w.report(time.Now())
-	for session := range sessions {
-		w.reach.forget(session)
+	for number := range listeners {
+		w.reach.forget(number)
 	}
 	w.mu.Unlock()
-	for session, l := range sessions {
-		l.linkLost(session)
+	for number, l := range listeners {
+		l.linkLost(number)
 	}
 	if !known {
-		slog.Info("no link to a worker", "worker", w.who.GetName(), "address", w.who.GetAddress(), "sessions", len(sessions), "error", cause)
+		slog.Info("no link to a worker", "worker", w.who.GetName(), "address", w.who.GetAddress(), "sessions", sessions, "error", cause)
 	}
 }
 
-// open sends a session's first message, and returns its number, or 0 if the link is down.
-func (w *worker) open(l listener, first *clusterpb.ToWorker) uint64 {
+func (w *worker) listenLocked(l listener) (number uint64) {
+	number = w.g.fleet.numbers.Add(1)
+	w.listeners[number] = l
+	return number
+}
+
+// open sends a room a message that has one answer, and returns its number, or 0 if the link is down.
+func (w *worker) open(l listener, room string, m *clusterpb.ToWorker) uint64 {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.conn == nil {
 		return 0
 	}
-	first.Session = w.g.fleet.sessions.Add(1)
-	w.sessions[first.GetSession()] = l
-	w.conn.Send(first)
-	return first.GetSession()
+	m.Session = w.listenLocked(l)
+	w.conn.SendFor(room, m, 0)
+	return m.GetSession()
 }
 
-// send drops a message whose session ended with an earlier link.
-func (w *worker) send(m *clusterpb.ToWorker) {
+func (w *worker) forget(number uint64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.sessions[m.GetSession()] != nil {
-		w.conn.Send(m)
-	}
-}
-
-func (w *worker) forget(session uint64) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	delete(w.sessions, session)
-	w.reach.forget(session)
-}
-
-// noteAttached gives a session's person a vote on whether the worker can be reached.
-func (w *worker) noteAttached(session uint64, who person) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if w.sessions[session] != nil {
-		w.reach.attached[session] = who
-	}
-}
-
-func (w *worker) noteReach(session uint64, lost bool) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.reach.note(session, lost)
+	delete(w.listeners, number)
+	w.reach.forget(number)
 }
 
 // repeatReport has any trouble reported afresh, for a leader that has not heard of it.
@@ -218,7 +204,7 @@ func (w *worker) repeatReport() {
 func (w *worker) idle() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return len(w.sessions) == 0
+	return len(w.listeners) == 0
 }
 
 // lost reports that the link is closed or silent.

@@ -1,6 +1,7 @@
 package tick
 
 import (
+	"errors"
 	"io"
 	"net"
 	"os"
@@ -16,7 +17,7 @@ import (
 // maxCall bounds one system call, during which its thread can run nothing else.
 const maxCall = 256 << 10
 
-// conn is a non-blocking socket whose goroutines wait for a Poller.
+// conn is a non-blocking socket that a Poller watches.
 type conn struct {
 	poller        *Poller
 	local, remote net.Addr
@@ -24,24 +25,18 @@ type conn struct {
 	// ended says that the peer has closed or reset, which no later event will repeat.
 	ended atomic.Bool
 
-	// accepted says that its input waits in the poller's queue, where it is while queued is set.
-	accepted, queued bool
-	// reader is the state of the goroutine that reads.
-	reader atomic.Int32
+	// accepted says that it waits for its turn in the poller's queue.
+	accepted bool
+	job      job
+	// driver is set by Drive. output is then what has been gathered, or nil.
+	driver atomic.Pointer[func()]
+	output *[]byte
 
 	// open is shared by system calls, and taken by Close, so that none uses fd after it.
 	open   sync.RWMutex
 	fd     int
 	closed atomic.Bool
 }
-
-// A reader counts toward the queue's limit only from being woken until it runs, so
-// one that is busy elsewhere holds up no other.
-const (
-	readerAway int32 = iota
-	readerParked
-	readerWoken
-)
 
 // direction is the reading or the writing half of a conn.
 type direction struct {
@@ -55,6 +50,7 @@ type direction struct {
 
 func newConn(p *Poller, fd int, local, remote net.Addr, accepted bool) *conn {
 	c := &conn{poller: p, fd: fd, local: local, remote: remote, accepted: accepted}
+	c.job.server = c
 	for _, d := range []*direction{&c.in, &c.out} {
 		d.wake = make(chan struct{}, 1)
 		d.ready.Store(true)
@@ -76,26 +72,23 @@ func (c *conn) notify(events uint32) {
 	if events&(unix.EPOLLRDHUP|broken) != 0 {
 		c.ended.Store(true)
 	}
-	if events&(unix.EPOLLOUT|broken) != 0 && !c.out.ready.Swap(true) {
+	readable := events&(unix.EPOLLIN|unix.EPOLLRDHUP|broken) != 0
+	writable := events&(unix.EPOLLOUT|broken) != 0 && !c.out.ready.Swap(true)
+	if readable {
+		c.in.ready.Store(true)
+	}
+	if writable {
 		signal(c.out.wake)
 	}
-	switch {
-	case events&(unix.EPOLLIN|unix.EPOLLRDHUP|broken) == 0:
-	case c.accepted:
-		c.poller.queue.add(c)
-	default:
-		c.wakeReader(false)
+	switch driven := c.driver.Load() != nil; {
+	case readable && driven:
+		c.Wake(Prompt)
+	// A connection that is not driven has yet to become a client, or is an HTTP call.
+	case readable && c.accepted, writable && driven:
+		c.Wake(Bulk)
+	case readable:
+		signal(c.in.wake)
 	}
-}
-
-func (c *conn) wakeReader(counted bool) {
-	c.in.ready.Store(true)
-	if q := c.poller.queue; counted {
-		if q.woken.Add(1); !c.reader.CompareAndSwap(readerParked, readerWoken) {
-			q.woken.Add(-1)
-		}
-	}
-	signal(c.in.wake)
 }
 
 // await returns when a call is worth making.
@@ -109,25 +102,21 @@ func (c *conn) await(d *direction) error {
 			return os.ErrDeadlineExceeded
 		case d.ready.Swap(false):
 			return nil
+		case c.driver.Load() != nil:
+			return ErrWouldBlock
 		}
-		c.park(d, deadline)
+		d.park(deadline)
 	}
 }
 
-func (c *conn) park(d *direction, deadline *time.Time) {
+func (d *direction) park(deadline *time.Time) {
 	var expired <-chan time.Time
 	if deadline != nil {
 		expired = time.After(time.Until(*deadline))
 	}
-	if d == &c.in {
-		c.reader.Store(readerParked)
-	}
 	select {
 	case <-d.wake:
 	case <-expired:
-	}
-	if d == &c.in && c.reader.Swap(readerAway) == readerWoken {
-		c.poller.queue.ran()
 	}
 }
 
@@ -172,7 +161,17 @@ func (c *conn) Read(b []byte) (int, error) {
 	return n, c.explain("read", err)
 }
 
-func (c *conn) Write(b []byte) (written int, err error) {
+func (c *conn) Write(b []byte) (int, error) {
+	if c.driver.Load() == nil {
+		return c.send(b)
+	}
+	if c.output == nil {
+		c.output = outputs.Get().(*[]byte)
+	}
+	return gather(c.output, b)
+}
+
+func (c *conn) send(b []byte) (written int, err error) {
 	c.out.turn.Lock()
 	defer c.out.turn.Unlock()
 	for written < len(b) && err == nil {
@@ -184,8 +183,8 @@ func (c *conn) Write(b []byte) (written int, err error) {
 }
 
 func (c *conn) explain(op string, err error) error {
-	if err == nil {
-		return nil
+	if err == nil || errors.Is(err, ErrWouldBlock) {
+		return err
 	}
 	return &net.OpError{Op: op, Net: "tcp", Source: c.local, Addr: c.remote, Err: err}
 }
@@ -207,6 +206,9 @@ func (c *conn) Close() error {
 	signal(c.in.wake)
 	signal(c.out.wake)
 	c.poller.remove(c)
+	if c.driver.Load() != nil {
+		c.Wake(Bulk)
+	}
 	c.open.Lock()
 	defer c.open.Unlock()
 	return c.explain("close", unix.Close(c.fd))

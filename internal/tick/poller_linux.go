@@ -15,7 +15,13 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const batch = 1024
+const (
+	batch = 1024
+	// acceptsPerCore bounds the handshakes that one round starts.
+	acceptsPerCore = 4
+	// acceptAtLeastEvery keeps a process that is always behind from shutting everybody out.
+	acceptAtLeastEvery = 100 * time.Millisecond
+)
 
 // Poller watches connections with an epoll instance of its own. It is safe for concurrent use.
 type Poller struct {
@@ -23,6 +29,9 @@ type Poller struct {
 	alarm   *alarm
 	queue   *queue
 	stopped <-chan struct{}
+	// accepts holds a token for each connection that may be accepted now.
+	accepts chan struct{}
+	granted time.Time
 
 	mu sync.Mutex
 	// conns is nil once the poller has stopped.
@@ -30,8 +39,7 @@ type Poller struct {
 }
 
 // Start returns a poller that runs until ctx ends, and then closes its connections.
-// After each poll it tells observe how many connections are left waiting.
-func Start(ctx context.Context, observe func(waiting int)) (*Poller, error) {
+func Start(ctx context.Context) (*Poller, error) {
 	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
 		return nil, os.NewSyscallError("epoll_create1", err)
@@ -42,15 +50,23 @@ func Start(ctx context.Context, observe func(waiting int)) (*Poller, error) {
 		return nil, err
 	}
 	context.AfterFunc(ctx, alarm.close)
-	p := &Poller{epoll: epoll, alarm: alarm, queue: newQueue(), stopped: ctx.Done(), conns: map[int32]*conn{}}
-	go p.run(ctx, observe)
+	cores := runtime.GOMAXPROCS(0)
+	p := &Poller{
+		epoll: epoll, alarm: alarm, queue: newQueue(cores), stopped: ctx.Done(),
+		accepts: make(chan struct{}, acceptsPerCore*cores), conns: map[int32]*conn{},
+	}
+	go p.run(ctx)
 	return p, nil
 }
 
-func (p *Poller) run(ctx context.Context, observe func(waiting int)) {
+// Backlog returns how many connections wait to be served, and for how long the first prompt one has.
+func (p *Poller) Backlog() (waiting int, delay time.Duration) { return p.queue.backlog() }
+
+func (p *Poller) run(ctx context.Context) {
 	defer p.stop()
 	events, ready := make([]unix.EpollEvent, batch), make([]*conn, batch)
 	for ctx.Err() == nil {
+		p.allowAccepts(time.Now())
 		count := poll(p.epoll, events)
 		p.mu.Lock()
 		for i, event := range events[:count] {
@@ -63,19 +79,9 @@ func (p *Poller) run(ctx context.Context, observe func(waiting int)) {
 			}
 		}
 		clear(ready[:count])
-		behind := p.queue.serve(time.Now())
-		observe(len(p.queue.waiting))
 		switch {
 		case count == batch:
-		case behind:
-			select {
-			case <-p.queue.short:
-			case <-time.After(every):
-			}
-			// The scheduler prefers goroutines that were just woken to those that it has
-			// preempted or set aside. This lets all of those run before more are woken.
-			runtime.Gosched()
-		case count > 0 || !p.queue.open():
+		case count > 0 || len(p.accepts) < cap(p.accepts):
 			time.Sleep(every)
 		default:
 			p.alarm.wait()
@@ -83,24 +89,39 @@ func (p *Poller) run(ctx context.Context, observe func(waiting int)) {
 	}
 }
 
+// allowAccepts lets new connections in at full pace only if the last round's work is done.
+func (p *Poller) allowAccepts(now time.Time) {
+	allowed := cap(p.accepts)
+	if waiting, _ := p.Backlog(); waiting > 0 {
+		if now.Sub(p.granted) < acceptAtLeastEvery {
+			return
+		}
+		allowed = 1
+	}
+	for p.granted = now; len(p.accepts) < allowed; {
+		signal(p.accepts)
+	}
+}
+
 // accept takes the next connection once there is time for it. Until then dials wait in
 // the kernel, which costs this process nothing, and those that were given up are skipped.
 func (p *Poller) accept(from net.Listener) (net.Conn, error) {
-	waited := len(p.queue.accepts) == 0
+	waited := len(p.accepts) == 0
 	select {
-	case <-p.queue.accepts:
+	case <-p.accepts:
 	case <-p.stopped:
 	}
 	for {
-		accepted, err := from.Accept()
+		accepted, err := from.(*net.TCPListener).AcceptTCP()
 		if err != nil {
-			signal(p.queue.accepts)
+			signal(p.accepts)
 			return nil, err
 		}
 		if waited && hungUp(accepted) {
 			_ = accepted.Close()
 			continue
 		}
+		_ = accepted.SetKeepAlive(false) // Clients and HTTP have timeouts of their own.
 		conn, err := p.adopt(accepted, true)
 		if err == nil {
 			return conn, nil
@@ -110,14 +131,12 @@ func (p *Poller) accept(from net.Listener) (net.Conn, error) {
 }
 
 // hungUp reports that the peer has closed its end, and so waits for no answer.
-func hungUp(conn net.Conn) (closed bool) {
-	if tcp, ok := conn.(*net.TCPConn); ok {
-		if raw, err := tcp.SyscallConn(); err == nil {
-			_ = raw.Control(func(fd uintptr) {
-				ready, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}, 0)
-				closed = ready > 0
-			})
-		}
+func hungUp(conn *net.TCPConn) (closed bool) {
+	if raw, err := conn.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) {
+			ready, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}, 0)
+			closed = ready > 0
+		})
 	}
 	return closed
 }
@@ -142,13 +161,8 @@ func (p *Poller) stop() {
 	_ = unix.Close(p.epoll)
 }
 
-// adopt takes a TCP connection from the runtime, which would otherwise go on waking for
-// it. It leaves any other kind as it is.
-func (p *Poller) adopt(original net.Conn, accepted bool) (net.Conn, error) {
-	tcp, ok := original.(*net.TCPConn)
-	if !ok {
-		return original, nil
-	}
+// adopt takes a connection from the runtime, which would otherwise go on waking for it.
+func (p *Poller) adopt(tcp *net.TCPConn, accepted bool) (net.Conn, error) {
 	defer func() { _ = tcp.Close() }()
 	raw, err := tcp.SyscallConn()
 	if err != nil {

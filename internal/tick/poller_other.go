@@ -5,14 +5,18 @@ package tick
 import (
 	"context"
 	"net"
+	"time"
 )
 
 // Poller leaves connections to the runtime on this system.
 type Poller struct{}
 
 // Start returns a Poller.
-func Start(context.Context, func(waiting int)) (*Poller, error) { return new(Poller), nil }
+func Start(context.Context) (*Poller, error) { return new(Poller), nil }
 
-func (*Poller) accept(from net.Listener) (net.Conn, error) { return from.Accept() }
+// Backlog reports nothing, as the runtime's queue cannot be seen.
+func (*Poller) Backlog() (waiting int, delay time.Duration) { return 0, 0 }
 
-func (*Poller) adopt(conn net.Conn, _ bool) (net.Conn, error) { return conn, nil }
+func (*Poller) accept(from net.Listener) (net.Conn, error) { return acceptUnpolled(from) }
+
+func (*Poller) adopt(conn *net.TCPConn, _ bool) (net.Conn, error) { return conn, nil }

@@ -2,91 +2,136 @@ package tick
 
 import (
 	"runtime"
-	"sync/atomic"
+	"sync"
 	"time"
 )
 
 const (
-	// wokenPerCore bounds the readers that wait for the scheduler, and so the wait of
-	// whatever else has to run.
-	wokenPerCore = 64
-	// acceptsPerCore bounds the handshakes that one round starts.
-	acceptsPerCore = 4
-	// acceptAtLeastEvery keeps a process that is always behind from shutting everybody out.
-	acceptAtLeastEvery = 100 * time.Millisecond
+	// Another runner starts when this many jobs are waiting for each that runs. Fewer would
+	// be done before a thread had woken.
+	jobsPerRunner = 32
+	// A runner yields after this many jobs, so that links and the poller wait a millisecond at most.
+	jobsPerYield = 32
+	// While both kinds are waiting, one job in bulkShare is bulk.
+	bulkShare = 4
 )
 
-// queue holds the accepted connections that have input, and wakes their readers
-// as fast as those get to run. New connections are taken only with time left over.
-// Its methods are the poller's, except where they say otherwise.
+// queue has jobs served in turn, by as few goroutines as keep up with them.
 type queue struct {
-	waiting   []*conn
-	wasBehind bool
-	// woken counts the readers that have been woken and have yet to run.
-	woken    atomic.Int32
-	maxWoken int32
-	// short is signalled when woken has fallen to half of its limit.
-	short chan struct{}
+	maxRunners int
 
-	// accepts holds a token for each connection that may be accepted now.
-	accepts chan struct{}
-	granted time.Time
+	mu      sync.Mutex
+	lines   [2]line
+	waiting int
+	runners int
+	served  int
 }
 
-func newQueue() *queue {
-	cores := runtime.GOMAXPROCS(0)
-	return &queue{maxWoken: int32(wokenPerCore * cores), short: make(chan struct{}, 1), accepts: make(chan struct{}, acceptsPerCore*cores)}
+// job is something that can ask for turns. The queue's lock guards it.
+type job struct {
+	server interface{ serve() }
+	// wanted says that it needs a turn, with priority. If it is running, it joins a line afterwards.
+	wanted, running bool
+	priority        Priority
+	// These are its neighbours in its line, and when it joined.
+	previous, next *job
+	since          time.Time
 }
 
-func (q *queue) add(c *conn) {
-	if !c.queued {
-		c.queued = true
-		q.waiting = append(q.waiting, c)
+// line is a list of jobs, oldest first.
+type line struct{ first, last *job }
+
+func (l *line) push(j *job) {
+	if j.previous, j.next = l.last, nil; l.last == nil {
+		l.first = j
+	} else {
+		l.last.next = j
+	}
+	l.last = j
+}
+
+func (l *line) remove(j *job) {
+	if j.previous == nil {
+		l.first = j.next
+	} else {
+		j.previous.next = j.next
+	}
+	if j.next == nil {
+		l.last = j.previous
+	} else {
+		j.next.previous = j.previous
+	}
+	j.previous, j.next = nil, nil
+}
+
+func newQueue(cores int) *queue { return &queue{maxRunners: cores} }
+
+// add asks for a turn. A job that is waiting keeps its place, unless it has become more urgent.
+func (q *queue) add(j *job, priority Priority) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if j.wanted && j.priority <= priority {
+		return
+	}
+	if j.wanted && !j.running {
+		q.dequeue(j)
+	}
+	if j.wanted, j.priority = true, priority; j.running {
+		return
+	}
+	q.enqueue(j)
+	if q.runners < q.maxRunners && q.waiting > q.runners*jobsPerRunner {
+		q.runners++
+		go q.run()
 	}
 }
 
-// serve wakes as many readers as it may, and reports whether any are left.
-func (q *queue) serve(now time.Time) (behind bool) {
-	keptUp := q.woken.Load() == 0
-	served := 0
-	for ; served < len(q.waiting) && q.woken.Load() < q.maxWoken; served++ {
-		c := q.waiting[served]
-		c.queued = false
-		c.wakeReader(true)
-	}
-	clear(q.waiting[:served])
-	q.waiting = q.waiting[served:]
-
-	switch {
-	case keptUp && len(q.waiting) == 0 && !q.wasBehind:
-		q.grant(cap(q.accepts), now)
-	case now.Sub(q.granted) >= acceptAtLeastEvery:
-		q.grant(1, now)
-	}
-	q.wasBehind = len(q.waiting) > 0
-	return q.wasBehind
+func (q *queue) enqueue(j *job) {
+	j.since = time.Now()
+	q.lines[j.priority].push(j)
+	q.waiting++
 }
 
-// open reports that connections may be accepted at full pace.
-func (q *queue) open() bool { return len(q.accepts) == cap(q.accepts) }
+func (q *queue) dequeue(j *job) {
+	q.lines[j.priority].remove(j)
+	q.waiting--
+}
 
-// grant tops the tokens up to a number.
-func (q *queue) grant(count int, now time.Time) {
-	for q.granted = now; len(q.accepts) < count; {
-		signal(q.accepts)
+func (q *queue) run() {
+	for j, count := q.next(nil), 1; j != nil; j, count = q.next(j), count+1 {
+		if j.server.serve(); count%jobsPerYield == 0 {
+			runtime.Gosched()
+		}
 	}
 }
 
-// ran is for a woken reader to call.
-func (q *queue) ran() {
-	if q.woken.Add(-1) == q.maxWoken/2 {
-		signal(q.short)
+// next ends a runner's job, and returns its next. If there is none, the runner must end.
+func (q *queue) next(done *job) *job {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if done != nil {
+		if done.running = false; done.wanted {
+			q.enqueue(done)
+		}
 	}
+	j, bulk := q.lines[Prompt].first, q.lines[Bulk].first
+	if q.served++; j == nil || bulk != nil && q.served%bulkShare == 0 {
+		j = bulk
+	}
+	if j == nil {
+		q.runners--
+		return nil
+	}
+	q.dequeue(j)
+	j.wanted, j.running = false, true
+	return j
 }
 
-func signal(c chan<- struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
+func (q *queue) backlog() (waiting int, delay time.Duration) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if first := q.lines[Prompt].first; first != nil {
+		delay = time.Since(first.since)
 	}
+	return q.waiting, delay
 }

@@ -3,68 +3,88 @@ package tick
 import (
 	"io"
 	"net"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-func TestBehindDialledConnectionsComeFirstAndNewOnesLast(t *testing.T) {
-	q, now := newQueue(), time.Now()
-	p, limit := &Poller{queue: q}, int(q.maxWoken)
-	arrive := func(accepted bool) *conn {
-		c := newConn(p, -1, nil, nil, accepted)
-		c.reader.Store(readerParked)
-		c.notify(unix.EPOLLIN)
-		c.notify(unix.EPOLLIN)
-		return c
-	}
-	// run plays the readers that have been woken, which must be the next in line.
-	run := func(line []*conn, want int) []*conn {
-		t.Helper()
-		for i, c := range line {
-			if woken := len(c.in.wake) > 0; woken != (i < want) {
-				t.Fatalf("reader %d is woken: %v, with %d due", i, woken, want)
-			}
-		}
-		for _, c := range line[:want] {
-			if c.reader.Swap(readerAway) == readerWoken {
-				q.ran()
-			}
-		}
-		return line[want:]
-	}
-	var line []*conn
-	for range 3 * limit {
-		line = append(line, arrive(true))
-	}
-	q.granted = now
+type serveFunc func()
 
-	q.serve(now)
-	if !q.serve(now) || len(q.accepts) > 0 {
-		t.Fatalf("with readers waiting, %d new connections may come", len(q.accepts))
-	}
-	run([]*conn{arrive(false)}, 1)
-	line = run(line, limit)
+func (f serveFunc) serve() { f() }
 
-	if q.serve(now.Add(acceptAtLeastEvery)); len(q.accepts) != 1 {
-		t.Errorf("after a while behind, %d new connections may come", len(q.accepts))
+// stopped returns a queue whose jobs wait until the test runs them.
+func stopped() *queue { return newQueue(0) }
+
+func TestJobsAreServedOnceInTurnAndBulkGetsItsShare(t *testing.T) {
+	q, order := stopped(), ""
+	jobs := map[rune]*job{}
+	for _, name := range "abcdefXYZ" {
+		jobs[name] = &job{server: serveFunc(func() { order += string(name) })}
 	}
-	line = run(line, limit)
-	q.serve(now)
-	run(line, limit)
-	if q.serve(now) || !q.open() {
-		t.Errorf("with nobody waiting, %d new connections may come", len(q.accepts))
+	for _, name := range "XYZf" {
+		q.add(jobs[name], Bulk)
+	}
+	for _, name := range "abcadef" {
+		q.add(jobs[name], Prompt)
+	}
+	q.add(jobs['a'], Bulk)
+	if q.run(); order != "abcXdefYZ" {
+		t.Errorf("they ran in the order %s", order)
 	}
 }
 
-func TestAReaderThatIsBusyElsewhereHoldsUpNoOther(t *testing.T) {
-	q := newQueue()
-	for range 2 * q.maxWoken {
-		newConn(&Poller{queue: q}, -1, nil, nil, true).notify(unix.EPOLLIN)
+func TestAJobThatIsWokenAsItRunsRunsAgainButNeverTwiceAtOnce(t *testing.T) {
+	const jobs, wakes = 200, 2000
+	q := newQueue(4)
+	var all sync.WaitGroup
+	for range jobs {
+		var asked, running atomic.Int32
+		var j job
+		all.Add(1)
+		finish := sync.OnceFunc(all.Done)
+		j.server = serveFunc(func() {
+			if running.Add(1) != 1 {
+				t.Error("two turns overlap")
+			}
+			if asked.Load() == wakes {
+				finish()
+			}
+			running.Add(-1)
+		})
+		go func() {
+			for i := range wakes {
+				asked.Add(1)
+				q.add(&j, Priority(i%2))
+			}
+		}()
 	}
-	if q.serve(time.Now()) {
-		t.Error("some are left waiting")
+	all.Wait() // A lost wake-up would hang here.
+}
+
+func TestBehindDialledConnectionsComeFirstAndNewOnesLast(t *testing.T) {
+	now := time.Now()
+	p := &Poller{queue: stopped(), accepts: make(chan struct{}, 8), granted: now}
+	arrive := func(accepted bool) *conn {
+		c := newConn(p, -1, nil, nil, accepted)
+		c.notify(unix.EPOLLIN)
+		return c
+	}
+	accepted, dialled := arrive(true), arrive(false)
+	if len(accepted.in.wake) > 0 || len(dialled.in.wake) == 0 {
+		t.Error("a link's reader should be woken at once, and a client's wait for its turn")
+	}
+	if p.allowAccepts(now); len(p.accepts) > 0 {
+		t.Errorf("with readers waiting, %d new connections may come", len(p.accepts))
+	}
+	if p.allowAccepts(now.Add(acceptAtLeastEvery)); len(p.accepts) != 1 {
+		t.Errorf("after a while behind, %d new connections may come", len(p.accepts))
+	}
+	p.queue.run()
+	if p.allowAccepts(now); len(accepted.in.wake) == 0 || len(p.accepts) != cap(p.accepts) {
+		t.Errorf("with nobody waiting, %d new connections may come", len(p.accepts))
 	}
 }
 
@@ -90,9 +110,9 @@ func TestDialsThatWereGivenUpWhileTheyWaitedAreSkipped(t *testing.T) {
 	// A poller that is not running grants no turn until the test does.
 	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	must(err)
-	p := &Poller{epoll: epoll, queue: newQueue(), conns: map[int32]*conn{}}
+	p := &Poller{epoll: epoll, queue: newQueue(1), accepts: make(chan struct{}, 1), conns: map[int32]*conn{}}
 	defer p.stop()
-	time.AfterFunc(200*time.Millisecond, func() { signal(p.queue.accepts) })
+	time.AfterFunc(200*time.Millisecond, func() { signal(p.accepts) })
 	conn, err := p.accept(listener)
 	must(err)
 	got := make([]byte, 4)

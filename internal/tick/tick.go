@@ -1,39 +1,94 @@
-// Package tick serves many quiet TCP connections on a tick. The runtime wakes a
-// thread for each packet, which costs more than handling a small message. A Poller
-// wakes all the readers that have something at once, and then rests.
+// Package tick serves many quiet TCP connections on a tick. The runtime wakes a thread for
+// each packet, which costs more than handling a small message, and a goroutine for each
+// connection costs more memory than all the rest. A Poller looks at all its sockets at once,
+// has a few goroutines serve those that are ready, and then rests.
 //
 // When the process falls behind, the connections that it dialled are served first, then
 // those that it has accepted, in turn, and new ones last.
-//
-// Its connections are ordinary ones, so TLS, HTTP and WebSockets run over them as they are.
 package tick
 
 import (
 	"context"
+	"errors"
 	"net"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/tcp"
 )
 
-// every is the least time between polls. Input after a lull is read at once.
-const every = 2 * time.Millisecond
+const (
+	// every is the least time between polls. Input after a lull is read at once.
+	every = 2 * time.Millisecond
+	// maxGathered is far more than a driver writes in a turn. TLS answers some records
+	// by itself, so a peer that never reads could otherwise make the output grow for ever.
+	maxGathered = 1 << 20
+)
 
-// Listener wraps a TCP listener, so that its connections are served by the poller.
-func (p *Poller) Listener(inner net.Listener) net.Listener { return &listener{inner, p} }
+// Stream is an accepted connection. It starts as an ordinary one, so that TLS and HTTP can run
+// over it as they are. After Drive it needs no goroutine, and never blocks.
+type Stream interface {
+	net.Conn
+	// Drive has serve called soon, and again whenever there is input, or room for output that
+	// was waiting, and after Close. The calls never overlap. From now on only serve may read, write or flush.
+	// Read returns ErrWouldBlock in place of waiting, and Write only gathers.
+	Drive(serve func())
+	// Flush sends what was gathered, and reports whether all of it has left.
+	Flush() (done bool, err error)
+	// Wake has serve called. Any goroutine may call it.
+	Wake(Priority)
+}
+
+// Priority orders the streams that wait to be served.
+type Priority uint8
+
+const (
+	// Prompt is for anything that somebody is waiting for.
+	Prompt Priority = iota
+	// Bulk gets a fixed small share while prompt work is waiting.
+	Bulk
+)
+
+// ErrWouldBlock is temporary, which makes crypto/tls keep its place in a record.
+var ErrWouldBlock net.Error = wouldBlock{}
+
+type wouldBlock struct{}
+
+func (wouldBlock) Error() string   { return "the socket is not ready" }
+func (wouldBlock) Timeout() bool   { return false }
+func (wouldBlock) Temporary() bool { return true }
+
+// Listener wraps a TCP listener, so that its connections are Streams served by the poller.
+func (p *Poller) Listener(inner net.Listener) net.Listener { return &listener{inner, p.accept} }
 
 type listener struct {
 	net.Listener
-	poller *Poller
+	accept func(from net.Listener) (net.Conn, error)
 }
 
-func (l *listener) Accept() (net.Conn, error) { return l.poller.accept(l.Listener) }
+func (l *listener) Accept() (net.Conn, error) { return l.accept(l.Listener) }
 
-// DialContext is like that of [net.Dialer].
+// DialContext is like that of [net.Dialer]. Its connections are ordinary ones.
 func (p *Poller) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
 	conn, err := tcp.Dialer().DialContext(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}
-	return p.adopt(conn, false)
+	return p.adopt(conn.(*net.TCPConn), false)
+}
+
+var errUnread = errors.New("the peer is not reading")
+
+func gather(output *[]byte, b []byte) (int, error) {
+	if len(*output) > maxGathered {
+		return 0, errUnread
+	}
+	*output = append(*output, b...)
+	return len(b), nil
+}
+
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
 }

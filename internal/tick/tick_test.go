@@ -18,7 +18,7 @@ import (
 
 // pair returns both ends of a connection on a poller of its own.
 func pair(ctx context.Context) (near, far net.Conn, err error) {
-	poller, err := tick.Start(ctx, func(int) {})
+	poller, err := tick.Start(ctx)
 	if err != nil {
 		return nil, nil, err
 	}

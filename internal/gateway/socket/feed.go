@@ -33,14 +33,24 @@ func (f *feed) add(last uint64, event []byte) {
 	}
 }
 
-// appendTo encodes the ServerMessage that holds the feed. Every tag takes one byte.
-func (f *feed) appendTo(b []byte) []byte {
+// feedSize is that of the encoded Feed. Every tag takes one byte.
+func (f *feed) feedSize() int {
 	size := 2 + protowire.SizeVarint(f.first) + protowire.SizeVarint(f.last)
 	for _, event := range f.events {
 		size += 1 + protowire.SizeBytes(len(event))
 	}
+	return size
+}
+
+// encodedSize is that of the ServerMessage that holds the feed.
+func (f *feed) encodedSize() int {
+	return 2 + protowire.SizeVarint(f.epoch) + protowire.SizeBytes(f.feedSize())
+}
+
+// appendTo encodes that ServerMessage.
+func (f *feed) appendTo(b []byte) []byte {
 	b = appendNumber(b, serverMessageEpoch, f.epoch)
-	b = protowire.AppendVarint(protowire.AppendTag(b, serverMessageFeed, protowire.BytesType), uint64(size))
+	b = protowire.AppendVarint(protowire.AppendTag(b, serverMessageFeed, protowire.BytesType), uint64(f.feedSize()))
 	b = appendNumber(appendNumber(b, feedFirst, f.first), feedLast, f.last)
 	for _, event := range f.events {
 		b = protowire.AppendBytes(protowire.AppendTag(b, feedEvents, protowire.BytesType), event)

@@ -1,91 +1,80 @@
 package socket
 
 import (
-	"context"
-	"errors"
-	"os"
-	"sync"
+	"slices"
 	"time"
 
-	"github.com/coder/websocket"
+	"github.com/gobwas/ws"
+
+	"github.com/lanternwork/lantern/internal/tick"
 )
 
 const (
-	// maxBacklog is how far a client may fall behind before it is cut off. The
-	// next message does not count, so that a roster of any size gets through.
-	maxBacklog = 4 << 20
-	// writeTimeout is how long a client may take over one message, on top of a
-	// second for each slowestRate bytes.
-	writeTimeout = 10 * time.Second
-	slowestRate  = 32 << 10
-	// itemCost stands for a queue entry's memory in the backlog.
-	itemCost = 64
+	// SweepEvery is how often Sweep must be called.
+	SweepEvery = time.Second
+	// maxLossyBacklog is the backlog over which Offer drops.
+	maxLossyBacklog = 64 << 10
 )
 
-// item is one message in the queue: encoded already, or a feed that can still grow.
-type item struct {
-	encoded []byte
-	feed    feed
-}
+// Queue adds an encoded ServerMessage, in two parts of which the second may be empty. It
+// shares them and never changes them. Like all that is queued, the message waits for a flush.
+func (s *Socket) Queue(head, tail []byte) { s.queue(item{op: ws.OpBinary, head: head, tail: tail}) }
 
-func (i *item) size() int { return itemCost + len(i.encoded) + i.feed.size }
-
-var buffers = sync.Pool{New: func() any { return new([]byte) }}
-
-// Send queues an encoded ServerMessage, which it shares and never changes. The
-// message leaves within the given time, or with the next one that is due sooner.
-func (s *Socket) Send(encoded []byte, within time.Duration) {
+func (s *Socket) queue(i item) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.admit() {
-		s.push(item{encoded: encoded})
-		s.schedule(within)
+	if s.output.admit() {
+		s.output.push(i)
 	}
 }
 
-// Reply is Send for the goroutine that receives. It does the writing itself if
-// nobody else is, which saves waking another.
-func (s *Socket) Reply(encoded []byte) {
+// Offer is Queue for a message that is worthless if it is late. It reports whether it took it.
+func (s *Socket) Offer(encoded []byte) bool {
 	s.mu.Lock()
-	if s.admit() {
-		s.push(item{encoded: encoded})
+	defer s.mu.Unlock()
+	o := &s.output
+	taken := !o.blocked && o.backlog < maxLossyBacklog && o.admit()
+	if taken {
+		o.push(item{op: ws.OpBinary, head: encoded})
 	}
-	s.writeIfIdle()
-}
-
-// writeIfIdle releases the lock, which the caller holds.
-func (s *Socket) writeIfIdle() {
-	idle := !s.writing
-	s.writing = true
-	s.mu.Unlock()
-	if idle {
-		s.write()
-	}
+	return taken
 }
 
 // Account queues the log positions from first to last, where event is the
 // encoded Event at last, or empty. It extends a Feed that has not left yet,
 // so a client that is behind gets fewer and larger messages.
-func (s *Socket) Account(epoch, first, last uint64, event []byte, within time.Duration) {
+func (s *Socket) Account(epoch, first, last uint64, event []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !s.admit() {
+	o := &s.output
+	if !o.admit() {
 		return
 	}
-	if n := len(s.queue); n == 0 || !s.queue[n-1].feed.continues(epoch, first) {
-		s.push(item{feed: feed{epoch: epoch, first: first}})
+	if n := len(o.queue); n == 0 || !o.queue[n-1].feed.continues(epoch, first) {
+		o.push(item{op: ws.OpBinary, feed: feed{epoch: epoch, first: first}})
 	}
-	s.queue[len(s.queue)-1].feed.add(last, event)
-	s.backlog += len(event)
-	s.schedule(within)
+	o.queue[len(o.queue)-1].feed.add(last, event)
+	o.backlog += len(event)
 }
 
-// Flush has all that is queued leave now.
-func (s *Socket) Flush() {
+// Flush has all that is queued leave.
+func (s *Socket) Flush() { s.flush(tick.Prompt) }
+
+// FlushBulk is Flush for what may wait behind other sockets' output.
+func (s *Socket) FlushBulk() { s.flush(tick.Bulk) }
+
+func (s *Socket) flush(priority tick.Priority) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if len(s.queue) > 0 {
-		s.schedule(0)
+	s.flushLocked(priority)
+}
+
+func (s *Socket) flushLocked(priority tick.Priority) {
+	o := &s.output
+	o.due = !o.empty()
+	// A socket that is blocked gets its next turn when there is room.
+	if !o.serving && (o.due && !o.blocked || o.phase != open) {
+		s.stream.Wake(priority)
 	}
 }
 
@@ -94,85 +83,91 @@ func (s *Socket) Flush() {
 func (s *Socket) End(last []byte) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.ending {
+	o := &s.output
+	if o.phase != open {
 		return false
 	}
 	if last != nil {
-		s.push(item{encoded: last})
+		o.push(item{op: ws.OpBinary, head: last})
 	}
-	s.ending = true
-	s.schedule(0)
+	// Without the closing handshake, a reset could overtake the last message.
+	o.push(item{op: ws.OpClose, head: ws.NewCloseFrameBody(ws.StatusNormalClosure, "")})
+	o.phase = ending
+	s.flushLocked(tick.Prompt)
 	return true
 }
 
-func (s *Socket) push(i item) {
-	s.queue = append(s.queue, i)
-	s.backlog += i.size()
-}
-
-// admit reports whether more may be queued, and cuts off a client that is too far behind.
-func (s *Socket) admit() bool {
-	if !s.ending && len(s.queue) > 0 && s.backlog-s.queue[0].size() > maxBacklog {
-		s.lagged = true
-		s.abort()
-		s.schedule(0)
-	}
-	return !s.ending
-}
-
-// abort drops the queue and makes the reader and writer fail.
-func (s *Socket) abort() {
-	s.queue, s.ending = nil, true
-	_ = s.raw.SetDeadline(time.Now())
-}
-
-func (s *Socket) schedule(within time.Duration) {
-	switch {
-	case s.writing:
-	case within == 0:
-		s.writing = true
-		go s.write()
-	case s.linger == nil:
-		s.linger = time.AfterFunc(within, func() {
-			s.mu.Lock()
-			s.linger = nil
-			s.writeIfIdle()
-		})
-	}
-}
-
-// write empties the queue. Once the socket is ending, writing stays set for good.
-func (s *Socket) write() {
-	buffer := buffers.Get().(*[]byte)
-	defer buffers.Put(buffer)
+// Abandon closes the socket without a word.
+func (s *Socket) Abandon() {
 	s.mu.Lock()
-	for len(s.queue) > 0 {
-		next := s.queue[0]
-		s.queue[0], s.queue = item{}, s.queue[1:]
-		s.backlog -= next.size()
-		// Under the lock, so that it cannot undo an abort.
-		_ = s.raw.SetWriteDeadline(time.Now().Add(writeTimeout + time.Duration(next.size()/slowestRate)*time.Second))
-		s.mu.Unlock()
-		if next.encoded == nil {
-			*buffer = next.feed.appendTo((*buffer)[:0])
-			next.encoded = *buffer
-		}
-		err := s.ws.Write(context.Background(), websocket.MessageBinary, next.encoded)
-		s.mu.Lock()
-		if err != nil {
-			s.lagged = s.lagged || errors.Is(err, os.ErrDeadlineExceeded)
-			s.abort()
-		}
+	defer s.mu.Unlock()
+	s.output.abandon()
+	s.flushLocked(tick.Prompt)
+}
+
+// hangUp answers the client's Close frame, or its breach of the protocol.
+func (s *Socket) hangUp(status []byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	o := &s.output
+	if o.phase == open {
+		o.queue, o.backlog = nil, 0
+		o.push(item{op: ws.OpClose, head: slices.Clone(status)})
 	}
-	s.queue, s.writing = nil, s.ending
-	ending := s.ending
-	if !ending {
-		_ = s.raw.SetWriteDeadline(time.Time{}) // The library answers pings by itself.
+	o.phase, o.due = max(o.phase, leaving), true
+}
+
+// Sweep closes a socket whose client has stopped reading, or has not answered a Close frame.
+// It counts calls and not time, so that a gateway that was stopped blames no client for it.
+func (s *Socket) Sweep() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	o, limit := &s.output, closeTimeout
+	if o.blocked {
+		limit = writeTimeout
+	} else if o.phase == open {
+		return
 	}
-	s.mu.Unlock()
-	if ending {
-		// Without the closing handshake, a reset could overtake the last message.
-		_ = s.ws.Close(websocket.StatusNormalClosure, "")
-		close(s.done)
+	if o.sweeps++; time.Duration(o.sweeps)*SweepEvery > limit {
+		o.lagged = o.blocked
+		o.abandon()
+		s.flushLocked(tick.Prompt)
 	}
+}
+
+func (s *Socket) ending() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.output.phase != open
+}
+
+func (s *Socket) setServing() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.output.serving = true
+}
+
+// take returns a turn's output, which is none unless the last turn's has left.
+func (s *Socket) take(buffer []byte, drained bool) []byte {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	o := &s.output
+	if o.serving = false; drained && o.blocked {
+		o.blocked, o.sweeps = false, 0
+	}
+	if !drained || !o.due {
+		return nil
+	}
+	return o.take(buffer)
+}
+
+// wrote ends a turn, and reports whether the connection goes on.
+func (s *Socket) wrote(drained bool) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	o := &s.output
+	if o.blocked = !drained; drained && o.due {
+		s.stream.Wake(tick.Bulk)
+	}
+	return o.phase < leaving || o.phase == leaving && !(drained && o.empty())
 }

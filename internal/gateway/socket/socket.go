@@ -1,116 +1,196 @@
-// Package socket is a gateway's end of a client's WebSocket. Sending never
-// waits for the client, and an idle socket costs no writer goroutine.
+// Package socket is a gateway's end of a client's WebSocket. It has no goroutine and,
+// while it is idle, no buffer: it reads and writes in the turns that its stream gives it.
 package socket
 
 import (
-	"bufio"
-	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
-	"github.com/coder/websocket"
-	"google.golang.org/protobuf/proto"
+	"github.com/gobwas/ws"
 
-	"github.com/lanternwork/lantern/proto/signalpb"
+	"github.com/lanternwork/lantern/internal/tick"
 )
 
-// MaxMessage is the size of the largest message that a client may send.
-const MaxMessage = 64 << 10
-
-// The buffers that stay with a connection hold a usual message. net/http's own
-// take 8 KiB.
 const (
-	readBuffer  = 256
-	writeBuffer = 1024
+	// MaxMessage is the size of the largest message that a client may send.
+	MaxMessage = 64 << 10
+	// A turn reads and writes about this much at most, so that no client holds up the others.
+	turnInput, turnOutput = 16 << 10, 64 << 10
+
+	// writeTimeout is how long a client may leave a turn's output unread, and closeTimeout
+	// how long it has to answer a Close frame.
+	writeTimeout = 10 * time.Second
+	closeTimeout = 5 * time.Second
 )
 
-// ErrJunk marks a message that is not a ClientMessage, and ErrTooLarge one
-// that is over MaxMessage. The socket can still send after either.
+// ErrText and ErrTooLarge describe a message that was not delivered. The socket can still send.
 var (
-	ErrJunk     = errors.New("each frame must be binary and hold one ClientMessage")
+	ErrText     = errors.New("each message must be binary")
 	ErrTooLarge = fmt.Errorf("a message may be %d bytes at most", MaxMessage)
 )
 
-// decoder drops unknown fields, which would otherwise reach the log outside every limit.
-var decoder = proto.UnmarshalOptions{DiscardUnknown: true}
-
-// Socket is one client's connection. Any goroutine may send; one may receive.
-type Socket struct {
-	ws  *websocket.Conn
-	raw net.Conn
-
-	mu      sync.Mutex
-	queue   []item
-	backlog int  // Bytes in the queue.
-	writing bool // A goroutine is emptying the queue.
-	linger  *time.Timer
-	ending  bool
-	lagged  bool
-
-	done chan struct{}
+// Handler takes what comes from a socket. Its calls never overlap, and none may block.
+type Handler interface {
+	// Receive takes a message, which is valid only during the call. If it returns a pause,
+	// the socket reads nothing for that long, and then offers the same message again.
+	Receive(message []byte) (pause time.Duration)
+	// Reject takes the place of Receive for a message that breaks a rule.
+	Reject(error)
+	// Closed is the last call. lagged says that the client was cut off for not reading.
+	Closed(lagged bool)
 }
 
-// Accept upgrades a request, or answers it with an HTTP error. Any origin may
-// connect: a client proves itself in its first message, never by a cookie.
+// Socket is one client's connection. Any goroutine may call its methods, and none waits for the client.
+type Socket struct {
+	// conn is stream, or TLS over it.
+	conn   io.ReadWriter
+	stream tick.Stream
+
+	// These belong to the turns.
+	handler Handler
+	input   input
+	// held is a message that the handler has put off until resume.
+	held   []byte
+	resume time.Time
+	closed bool
+
+	mu     sync.Mutex
+	output output
+}
+
+// scratch has the buffers for a turn.
+var scratch = sync.Pool{New: func() any { return new([turnOutput + MaxMessage]byte) }}
+
+// Accept upgrades a request on a connection from a tick listener, or answers it with an HTTP error.
+// Any origin may connect: a client proves itself in its first message, never by a cookie.
 func Accept(w http.ResponseWriter, r *http.Request) (*Socket, error) {
-	h := &hijacker{ResponseWriter: w}
-	ws, err := websocket.Accept(h, r, &websocket.AcceptOptions{InsecureSkipVerify: true})
+	conn, buffers, _, err := ws.HTTPUpgrader{Timeout: writeTimeout}.Upgrade(r, w)
 	if err != nil {
+		if conn != nil {
+			_ = conn.Close()
+		}
 		return nil, err
 	}
-	ws.SetReadLimit(-1) // Receive has its own, which leaves room for an explanation.
-	return &Socket{ws: ws, raw: h.conn, done: make(chan struct{})}, nil
+	early, _ := buffers.Peek(buffers.Reader.Buffered())
+	return newSocket(conn, slices.Clone(early)), nil
 }
 
-// hijacker keeps hold of the connection and gives it smaller buffers.
-type hijacker struct {
-	http.ResponseWriter
-	conn net.Conn
+func newSocket(conn net.Conn, early []byte) *Socket {
+	s := &Socket{conn: conn, input: input{unparsed: early}}
+	if secure, ok := conn.(*tls.Conn); ok {
+		conn = secure.NetConn()
+	}
+	s.stream = conn.(tick.Stream)
+	return s
 }
 
-func (h *hijacker) Hijack() (net.Conn, *bufio.ReadWriter, error) {
-	conn, buffers, err := http.NewResponseController(h.ResponseWriter).Hijack()
-	if err != nil {
-		return nil, nil, err
-	}
-	h.conn = conn
-	reader := buffers.Reader
-	if reader.Buffered() == 0 {
-		reader = bufio.NewReaderSize(conn, readBuffer)
-	}
-	return conn, bufio.NewReadWriter(reader, bufio.NewWriterSize(conn, writeBuffer)), nil
+// Start begins the calls to a handler.
+func (s *Socket) Start(handler Handler) {
+	s.handler = handler
+	s.stream.Drive(s.serve)
 }
 
-// Receive waits for the next message, and returns it with its size.
-func (s *Socket) Receive() (*signalpb.ClientMessage, int, error) {
-	kind, reader, err := s.ws.Reader(context.Background())
-	if err != nil {
-		return nil, 0, err
+// serve is one turn.
+func (s *Socket) serve() {
+	if s.closed {
+		return
 	}
-	data, err := io.ReadAll(io.LimitReader(reader, MaxMessage+1))
-	if err != nil {
-		return nil, 0, err
+	buffer := scratch.Get().(*[turnOutput + MaxMessage]byte)
+	defer scratch.Put(buffer)
+	s.setServing()
+	err := s.read(buffer[:turnInput])
+	if open := s.write(buffer[:0]); open && err == nil {
+		return
 	}
-	if len(data) > MaxMessage {
-		return nil, 0, ErrTooLarge
-	}
-	m := new(signalpb.ClientMessage)
-	if kind != websocket.MessageBinary || decoder.Unmarshal(data, m) != nil {
-		return nil, 0, ErrJunk
-	}
-	return m, len(data), nil
-}
-
-// Wait returns once the socket is closed, which needs a call to End, and
-// reports whether that was because the client did not keep up.
-func (s *Socket) Wait() (lagged bool) {
-	<-s.done
+	s.closed = true
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.lagged
+	s.output.abandon()
+	lagged := s.output.lagged
+	s.mu.Unlock()
+	if secure, ok := s.conn.(*tls.Conn); ok {
+		_ = secure.CloseWrite()
+		_ = s.stream.SetDeadline(time.Time{}) // CloseWrite leaves one in the past.
+		_, _ = s.stream.Flush()
+	}
+	_ = s.stream.Close()
+	s.handler.Closed(lagged)
+}
+
+// read handles a turn's input. An error means that the connection is lost.
+func (s *Socket) read(buffer []byte) error {
+	if s.held != nil && (time.Now().Before(s.resume) && !s.ending() || !s.deliver(s.held)) {
+		return nil
+	}
+	s.parse(nil)
+	for budget := turnInput; s.held == nil; {
+		if budget <= 0 {
+			s.stream.Wake(tick.Prompt)
+			break
+		}
+		n, err := s.conn.Read(buffer)
+		budget -= n
+		if s.parse(buffer[:n]); errors.Is(err, tick.ErrWouldBlock) {
+			break
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// parse handles the frames that more input completes, until one is held.
+func (s *Socket) parse(more []byte) {
+	s.input.add(more)
+	defer s.input.keepRest()
+	for s.held == nil {
+		op, payload, err := s.input.next()
+		switch {
+		case errors.Is(err, errIncomplete):
+			return
+		case errors.Is(err, ErrTooLarge), errors.Is(err, ErrText):
+			if !s.ending() {
+				s.handler.Reject(err)
+			}
+		case err != nil:
+			s.hangUp(ws.NewCloseFrameBody(ws.StatusProtocolError, ""))
+		case op == ws.OpClose:
+			s.hangUp(payload[:min(len(payload), 2)]) // The answer repeats the status.
+		case op == ws.OpPing:
+			s.queue(item{op: ws.OpPong, head: slices.Clone(payload)})
+			s.Flush()
+		case op == ws.OpBinary:
+			s.deliver(payload)
+		}
+	}
+}
+
+// deliver reports whether the message is done with.
+func (s *Socket) deliver(message []byte) bool {
+	if s.held = nil; s.ending() {
+		return true
+	}
+	pause := s.handler.Receive(message)
+	if pause > 0 {
+		s.held, s.resume = append([]byte{}, message...), time.Now().Add(pause)
+		time.AfterFunc(pause, func() { s.stream.Wake(tick.Prompt) })
+	}
+	return pause <= 0
+}
+
+// write sends a turn's output, and reports whether the connection goes on.
+func (s *Socket) write(buffer []byte) (open bool) {
+	done, err := s.stream.Flush()
+	if chunk := s.take(buffer, done); len(chunk) > 0 {
+		if _, err = s.conn.Write(chunk); err == nil {
+			done, err = s.stream.Flush()
+		}
+	}
+	return s.wrote(done) && err == nil
 }

@@ -1,0 +1,54 @@
+package gateway
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/gateway/socket"
+)
+
+// clients is the set of open WebSockets. One sweep over it takes the place of a timer for each.
+type clients struct {
+	mu   sync.Mutex
+	open map[*client]struct{}
+}
+
+func (cs *clients) add(c *client) {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	cs.open[c] = struct{}{}
+	clientsGauge.Inc()
+}
+
+func (cs *clients) remove(c *client) {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	delete(cs.open, c)
+	clientsGauge.Dec()
+}
+
+func (cs *clients) all() []*client {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	return slices.AppendSeq(make([]*client, 0, len(cs.open)), maps.Keys(cs.open))
+}
+
+// sweep applies the timeouts until ctx ends, and then closes what is still open.
+func (cs *clients) sweep(ctx context.Context) {
+	for {
+		select {
+		case <-time.After(socket.SweepEvery):
+			for _, c := range cs.all() {
+				c.sweep()
+			}
+		case <-ctx.Done():
+			for _, c := range cs.all() {
+				c.Abandon()
+			}
+			return
+		}
+	}
+}

@@ -1,0 +1,192 @@
+package session
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// A write to a client costs far more than the bytes in it. So news for a crowd
+// waits for more news, except on its way to whoever asked for it. The wait grows
+// with the crowd, which holds a room to about 10,000 writes a second, however
+// many gateways it is spread over.
+const (
+	crowd      = 32
+	lingerEach = 100 * time.Microsecond
+	maxLinger  = 150 * time.Millisecond
+)
+
+// Hear takes a worker's message. It ignores the sessions in it that are over.
+func (r *Room) Hear(now time.Time, m *clusterpb.FromWorker) {
+	switch kind := m.GetKind().(type) {
+	case *clusterpb.FromWorker_Delivery:
+		r.deliver(now, m, kind.Delivery)
+	case *clusterpb.FromWorker_Message:
+		r.tell(now, m, kind.Message)
+	case *clusterpb.FromWorker_Welcomes:
+		r.welcome(now, kind.Welcomes)
+	case *clusterpb.FromWorker_Roster:
+		for _, sub := range r.subscriptions {
+			if sub.ID() == kind.Roster.GetSubscription() {
+				sub.roster.apply(kind.Roster)
+			}
+		}
+	case *clusterpb.FromWorker_Detach:
+		for s := range r.recipients(m) {
+			if s.state == closing || !r.Follow(now, kind.Detach.GetSuccessor()) {
+				s.lose(now)
+			}
+		}
+	}
+}
+
+func (r *Room) recipients(m *clusterpb.FromWorker) func(yield func(*Session) bool) {
+	return func(yield func(*Session) bool) {
+		for _, number := range m.GetSessions() {
+			if s := r.numbered[number]; s != nil && !yield(s) {
+				return
+			}
+		}
+	}
+}
+
+// deliver adds an event to feeds, and counts the positions since each one's last.
+func (r *Room) deliver(now time.Time, m *clusterpb.FromWorker, d *clusterpb.Delivery) {
+	var event signalpb.Event
+	lingers := len(d.GetEvent()) > 0 && r.linger(now, m)
+	if lingers {
+		_ = proto.Unmarshal(d.GetEvent(), &event) // If it has no actor, everybody waits.
+	}
+	for s := range r.recipients(m) {
+		if d.GetPosition() <= s.position {
+			continue
+		}
+		s.client.Account(s.epoch, s.position+1, d.GetPosition(), d.GetEvent())
+		s.position = d.GetPosition()
+		switch {
+		case len(d.GetEvent()) == 0: // A mere count is not worth a packet, and leaves with the next.
+		case lingers && event.GetActor() != s.participant:
+			s.lingering = true
+		default:
+			s.flush()
+		}
+	}
+}
+
+// linger reports whether a message is for a crowd, and if so sees that a flush will follow.
+func (r *Room) linger(now time.Time, m *clusterpb.FromWorker) bool {
+	size := max(int(m.GetAudience()), len(m.GetSessions()))
+	if size >= crowd && r.flushAt.IsZero() {
+		r.flushAt = now.Add(min(time.Duration(size)*lingerEach, maxLinger))
+	}
+	return size >= crowd
+}
+
+func (r *Room) flushCrowd() {
+	for _, s := range r.sessions {
+		if s.lingering {
+			s.lingering = false
+			s.client.FlushBulk()
+		}
+	}
+}
+
+// tell passes a message on. Only an Attached and a Route need anything from the gateway.
+func (r *Room) tell(now time.Time, m *clusterpb.FromWorker, message *signalpb.ServerMessage) {
+	var encoded []byte
+	lingers := (message.GetTalkers() != nil || message.GetQualities() != nil || message.GetLossy() != nil) && r.linger(now, m)
+	for s := range r.recipients(m) {
+		switch kind := message.GetKind().(type) {
+		case *signalpb.ServerMessage_Attached:
+			s.attached(now, message.GetEpoch(), kind.Attached, m.GetSubscription() != 0)
+		case *signalpb.ServerMessage_Route:
+			s.completeRoute(kind.Route)
+			s.send(message)
+		case *signalpb.ServerMessage_Closed:
+			s.finish(message)
+		default:
+			if encoded == nil {
+				encoded = Encode(message)
+			}
+			if message.GetLossy() != nil {
+				s.client.Offer(encoded)
+			} else {
+				s.client.Queue(encoded, nil)
+			}
+			if s.lingering = true; !lingers {
+				s.flush()
+			}
+		}
+	}
+}
+
+func (r *Room) welcome(now time.Time, m *clusterpb.Welcomes) {
+	for _, item := range m.GetItems() {
+		if s := r.numbered[item.GetSession()]; s != nil {
+			attached := &signalpb.Attached{Participant: item.GetParticipant(), Route: item.GetRoute()}
+			proto.Merge(attached, m.GetCommon())
+			s.attached(now, m.GetEpoch(), attached, false)
+		}
+	}
+}
+
+// attached completes an Attached and sends it, which makes the session live.
+func (s *Session) attached(now time.Time, epoch uint64, m *signalpb.Attached, sharedRoster bool) {
+	r := s.room
+	var handoff time.Duration
+	if s.joining() {
+		s.admission, s.participant, s.position = nil, m.GetParticipant(), m.GetRoster().GetPosition()
+	} else if s.handedOff {
+		handoff = now.Sub(r.followed)
+	}
+	if s.state == attaching {
+		s.state = live
+	}
+	for _, dropped := range s.dropped {
+		s.expectRepeat(dropped.GetCounter())
+	}
+	s.attachment++
+	s.handedOff, s.dropped, s.served = false, nil, s.tried
+	if m.Attachment, m.Ticket = s.attachment, r.ticket; s.outdated() {
+		m.Ticket = r.host.Ticket(s.served)
+	}
+	if m.GetRoute() != nil {
+		s.completeRoute(m.GetRoute())
+	}
+	if sharedRoster {
+		s.client.Queue(s.subscription.roster.complete(epoch, m))
+		s.flush()
+	} else {
+		s.send(&signalpb.ServerMessage{Epoch: epoch, Kind: &signalpb.ServerMessage_Attached{Attached: m}})
+	}
+	s.subscription.Reach(s.number, s.participant, false)
+	s.client.Attached(s.participant, handoff)
+}
+
+func (s *Session) completeRoute(m *signalpb.Route) {
+	m.IceServers = s.room.host.Relays(s.participant)
+	s.route.note(m)
+}
+
+// routeMemory is what the next owner must know of the Routes that a client has had.
+type routeMemory struct {
+	// transport is that of the last Route plus one, or 0 before the first.
+	transport uint64
+	sequence  uint32
+	// ssrcs has the highest that each slot has been given.
+	ssrcs []uint32
+}
+
+func (r *routeMemory) note(m *signalpb.Route) {
+	sameTransport := r.transport == 0 || r.transport == m.GetTransport()+1
+	r.transport, r.sequence = m.GetTransport()+1, m.GetTransportSequence()
+	if !sameTransport || len(r.ssrcs) != len(m.GetSsrcs()) {
+		r.ssrcs = make([]uint32, len(m.GetSsrcs()))
+	}
+	for slot, ssrc := range m.GetSsrcs() {
+		r.ssrcs[slot] = max(r.ssrcs[slot], ssrc)
+	}
+}

@@ -1,0 +1,81 @@
+// Package session keeps a gateway's clients attached to their room's owner. It decides where
+// each attaches, what is passed on, and what may be refused.
+//
+// It is pure: it has no goroutine, lock or clock. A [Room] takes the time with each input, and
+// acts through the interfaces in this file, none of which may block or call it back. The gateway
+// puts sockets behind them, and the seeded simulation its own network.
+package session
+
+import (
+	"time"
+
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// Host is the rest of the gateway, as one room sees it.
+type Host interface {
+	// Store describes the room's shard.
+	Store() Store
+	// Locate asks the store a question, whose answer goes to [Room.Located].
+	Locate(*clusterpb.Locate)
+	// Subscribe opens a channel to a worker. It returns nil if the link is down.
+	Subscribe(*logpb.Worker) Channel
+	// Lost reports that the link to a worker is closed or silent.
+	Lost(*logpb.Worker) bool
+	// Ticket seals a claim, for a client to show to its next gateway.
+	Ticket(*logpb.Claim) []byte
+	// Relays returns the TURN servers to offer to a participant.
+	Relays(participant uint32) []*signalpb.IceServer
+	// Jitter returns a random duration below a limit.
+	Jitter(limit time.Duration) time.Duration
+}
+
+// Store is what a gateway makes of a shard at one moment.
+type Store struct {
+	// Outage is the reason to refuse changes, and nil unless the shard is judged to be down.
+	Outage *signalpb.Error
+	// Expected asks a worker to hold a change although it has lost the shard itself.
+	Expected bool
+	// EraStart is the first epoch of the shard's present era, or 0 if that is not known.
+	EraStart uint64
+}
+
+// Channel is a room's share of one link to a worker. What the worker sends on it goes
+// to [Room.Hear], and the end of the link to [Room.LinkLost].
+type Channel interface {
+	// ID is the subscription's number in worker.proto.
+	ID() uint64
+	// TakesBatches reports that the worker understands Resumes.
+	TakesBatches() bool
+	// Full reports that the room has used up its budget on the link.
+	Full() bool
+	Send(*clusterpb.ToWorker)
+	// Open numbers a new session, and Forget ends it.
+	Open() uint64
+	Forget(session uint64)
+	// Reach records whether a session's participant has lost the worker over UDP.
+	Reach(session uint64, participant uint32, lost bool)
+	Close()
+}
+
+// Client is a client's connection. What is queued on it waits for a flush. It keeps the
+// bytes that it is given, which are shared and never change.
+type Client interface {
+	// Queue adds a ServerMessage that is encoded in two parts, of which the second may be empty.
+	Queue(head, tail []byte)
+	// Offer adds an encoded ServerMessage, unless the client or the gateway is behind.
+	Offer(encoded []byte)
+	// Account adds the log positions from first to last. event is the encoded Event at last, or empty.
+	Account(epoch, first, last uint64, event []byte)
+	// Flush sends what is queued, and FlushBulk does so after other clients' flushes.
+	Flush()
+	FlushBulk()
+	// Refuse sends a refusal of the gateway's own.
+	Refuse(*signalpb.Refusal)
+	// End sends what is queued and then last, unless that is nil, and closes the connection.
+	End(last *signalpb.ServerMessage)
+	// Attached reports each Attached. If it ends a handoff, it comes with the time since that began.
+	Attached(participant uint32, handoff time.Duration)
+}

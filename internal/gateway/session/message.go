@@ -1,0 +1,45 @@
+package session
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// retryAfter is the hint that goes with a refusal that may pass.
+const retryAfter = time.Second
+
+// Failure returns an error for a client, with a time to retry if trying again can help.
+func Failure(code signalpb.Error_Code, format string, args ...any) *signalpb.Error {
+	e := &signalpb.Error{Code: code, Message: strings.ToValidUTF8(fmt.Sprintf(format, args...), "?")}
+	if code == signalpb.Error_CODE_UNAVAILABLE || code == signalpb.Error_CODE_FULL || code == signalpb.Error_CODE_LIMIT {
+		e.RetryAfterMs = uint32(retryAfter.Milliseconds())
+	}
+	return e
+}
+
+// FleetFull is the answer to whoever would start a meeting that the store cannot place.
+func FleetFull() *signalpb.Error {
+	return Failure(signalpb.Error_CODE_FULL, "no worker has room for another meeting")
+}
+
+func gone() *signalpb.Error { return Failure(signalpb.Error_CODE_GONE, "the room has ended") }
+
+// Goodbye returns the last message of a connection, or nil if there is no reason to give.
+func Goodbye(reason *signalpb.Error) *signalpb.ServerMessage {
+	if reason == nil {
+		return nil
+	}
+	return &signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Closed{Closed: reason}}
+}
+
+// Encode marshals a message. That fails only for text that is not UTF-8, and all text in
+// a gateway has been through a decoder that rules that out.
+func Encode(m proto.Message) []byte {
+	encoded, _ := proto.Marshal(m)
+	return encoded
+}

@@ -1,0 +1,76 @@
+package session
+
+import (
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+const (
+	// stayFor keeps clients from racing between gateways that are all cut off.
+	stayFor = 250 * time.Millisecond
+	// A client is advised again soon at first, as a balancer may have sent it back here.
+	firstAdviceGap = 100 * time.Millisecond
+	lastAdviceGap  = 5 * time.Second
+)
+
+// Wait is the content of a Waiting. Its zero value says that nothing waits.
+type Wait struct {
+	Reason  signalpb.Waiting_Reason
+	Message string
+	Until   time.Time
+}
+
+// Notice is what a room's clients should be told, and whether they should move.
+type Notice struct {
+	Wait Wait
+	// Advise paces TryElsewhere, and is nil if no other gateway could do better.
+	Advise *rate.Limiter
+	// Evict is the reason to send away those whom no worker serves, or empty.
+	Evict string
+}
+
+// notices is what one client has been told.
+type notices struct {
+	wait                     Wait
+	advisedSince, nextAdvice time.Time
+}
+
+// Notify tells each client whatever is new to it, and returns how many it advised to try elsewhere.
+func (r *Room) Notify(now time.Time, n Notice) (advised int) {
+	for _, s := range r.all() {
+		if n.Evict != "" && (s.state != live || r.host.Lost(s.served.GetOwner())) && now.Sub(s.entered) >= stayFor {
+			s.Evict(n.Evict)
+			continue
+		}
+		if n.Wait != s.notices.wait {
+			s.notices.wait = n.Wait
+			m := &signalpb.Waiting{Reason: n.Wait.Reason, Message: n.Wait.Message, ForMs: uint32(max(n.Wait.Until.Sub(now), 0).Milliseconds())}
+			s.send(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Waiting{Waiting: m}})
+		}
+		if s.advise(now, n.Advise) {
+			advised++
+		}
+	}
+	return advised
+}
+
+func (s *Session) advise(now time.Time, pace *rate.Limiter) bool {
+	told := &s.notices
+	if pace == nil {
+		told.advisedSince, told.nextAdvice = time.Time{}, time.Time{}
+		return false
+	}
+	if s.joining() || now.Before(told.nextAdvice) || !pace.AllowN(now, 1) {
+		return false
+	}
+	if told.advisedSince.IsZero() {
+		told.advisedSince = now
+	}
+	gap := min(max(now.Sub(told.advisedSince)/3, firstAdviceGap), lastAdviceGap)
+	told.nextAdvice = now.Add(gap - s.room.host.Jitter(gap/2))
+	s.send(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_TryElsewhere{TryElsewhere: &signalpb.TryElsewhere{}}})
+	return true
+}

@@ -1,0 +1,278 @@
+package session
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+const (
+	// Sessions that are not live are tried again at doubling intervals.
+	firstRetry = 5 * time.Millisecond
+	lastRetry  = 250 * time.Millisecond
+	// locateEvery spaces out the questions about a room whose owner is known
+	// but does not serve it. The first waits until the retries have slowed to
+	// lastRetry: a failover is normally over by then, and has cost the store no reads.
+	locateEvery = time.Second
+	// lastEventsGrace is how long the directory may outrun a deleted room's last events.
+	lastEventsGrace = 2 * time.Second
+)
+
+// Room holds one gateway's sessions in one room. After any call, on it or on one of
+// its sessions, [Room.Due] says when it next needs a [Room.Tick].
+type Room struct {
+	host Host
+	name string
+
+	sessions []*Session
+	// numbered has the sessions that a worker has, by their numbers on the link.
+	numbered map[uint64]*Session
+	// There is one subscription, or in an outage two.
+	subscriptions []*subscription
+
+	// claim is the newest one heard of, from anybody. It has no owner if the
+	// room was deleted since.
+	claim    *logpb.Claim
+	ticket   []byte
+	followed time.Time
+
+	backoff time.Duration
+	// Each of these is zero unless its work is waiting.
+	retryAt, flushAt, closeAt time.Time
+
+	// locating is set while the store has a question, which was asked at located, under the claim known.
+	locating bool
+	located  time.Time
+	known    *logpb.Claim
+	// quarantinedUntil is when the store will next give the room an owner, if it is holding it back.
+	quarantinedUntil time.Time
+}
+
+// NewRoom returns a room with no sessions and no known owner.
+func NewRoom(name string, host Host) *Room {
+	return &Room{host: host, name: name, numbered: map[uint64]*Session{}}
+}
+
+// Claim returns the newest claim that the room has heard of, or nil.
+func (r *Room) Claim() *logpb.Claim { return r.claim }
+
+// QuarantinedUntil returns when the store will next give the room an owner, if it is holding it back.
+func (r *Room) QuarantinedUntil() time.Time { return r.quarantinedUntil }
+
+// Enter starts a client's session.
+func (r *Room) Enter(now time.Time, client Client, hello Hello) *Session {
+	if r.Follow(now, hello.Ticket) {
+		r.Locate(now) // The directory lags, or the room has been deleted since.
+	}
+	s := &Session{
+		room: r, client: client, index: len(r.sessions), entered: now,
+		secret: hello.Secret, admission: hello.Admission, expectedSize: hello.ExpectedSize,
+		participant: hello.Participant, position: hello.Position,
+		route: routeMemory{ssrcs: hello.SSRCs, sequence: hello.Sequence},
+		epoch: hello.Ticket.GetEpoch(), served: hello.Ticket,
+	}
+	r.sessions = append(r.sessions, s)
+	r.connect(now, s)
+	r.sendResumes()
+	return s
+}
+
+func (r *Room) remove(s *Session) {
+	last := len(r.sessions) - 1
+	r.sessions[s.index], r.sessions[last].index = r.sessions[last], s.index
+	r.sessions[last], r.sessions = nil, r.sessions[:last]
+}
+
+// all returns the sessions, for a loop that may end some.
+func (r *Room) all() []*Session { return slices.Clone(r.sessions) }
+
+// Follow moves every session to the owner under a claim, and reports whether that was news.
+func (r *Room) Follow(now time.Time, claim *logpb.Claim) bool {
+	if claim.GetEpoch() <= r.claim.GetEpoch() || claim.GetOwner() == nil {
+		return false
+	}
+	moving := r.claim.GetOwner() != nil
+	r.claim, r.ticket = claim, r.host.Ticket(claim)
+	r.followed, r.backoff, r.quarantinedUntil = now, 0, time.Time{}
+	for _, s := range r.all() {
+		if s.state != closing {
+			s.handedOff = moving
+			s.detach()
+			r.connect(now, s)
+		}
+	}
+	r.sendResumes()
+	return true
+}
+
+// connect does what can be done now for a session that is not live with the room's owner.
+func (r *Room) connect(now time.Time, s *Session) {
+	store := r.host.Store()
+	if store.Outage == nil && s.outdated() {
+		s.detach()
+	}
+	switch {
+	case s.endIfForgotten(store):
+		return
+	case s.state != detached:
+	case r.claim.GetOwner() == nil:
+		if store.Outage == nil {
+			r.Locate(now)
+		}
+	case store.Outage == nil:
+		r.attach(s, r.claim, store)
+	// In an outage, a join that went to a worker could not be refused if that went silent.
+	case !s.freshJoin():
+		r.attach(s, r.fallback(s), store)
+	}
+	if store.Outage != nil {
+		s.refuseUnsent(store.Outage)
+	}
+	r.retryLater(now)
+}
+
+// endIfForgotten ends a session that dates from an earlier era of the store.
+func (s *Session) endIfForgotten(store Store) bool {
+	forgotten := !s.joining() && s.epoch != 0 && s.epoch < store.EraStart
+	if forgotten {
+		s.End(Failure(signalpb.Error_CODE_REJOIN, "the store began a new era"))
+	}
+	return forgotten
+}
+
+// fallback returns the claim to try in an outage. The store may have fallen before
+// it told the room's new owner, while the last one forwards on and needs its clients
+// to roll slots. So attempts alternate between the two.
+func (r *Room) fallback(s *Session) *logpb.Claim {
+	if last := s.served; s.tried == r.claim && last != nil && last.GetEpoch() < r.claim.GetEpoch() && !r.host.Lost(last.GetOwner()) {
+		return last
+	}
+	return r.claim
+}
+
+func (r *Room) retryLater(now time.Time) {
+	if r.retryAt.IsZero() {
+		r.backoff = min(max(2*r.backoff, firstRetry), lastRetry)
+		r.retryAt = now.Add(r.backoff)
+	}
+}
+
+func (r *Room) retry(now time.Time) {
+	for _, s := range r.all() {
+		if s.state == live && !s.outdated() || s.state == closing {
+			continue
+		}
+		if r.backoff == lastRetry && s.state == detached {
+			r.LocateIfDue(now)
+		}
+		r.connect(now, s)
+	}
+	if r.sendResumes(); r.retryAt.IsZero() {
+		r.backoff = 0
+	}
+}
+
+// Due returns when the room next needs a Tick, or the zero time if it needs none.
+func (r *Room) Due() (due time.Time) {
+	for _, at := range [...]time.Time{r.retryAt, r.flushAt, r.closeAt} {
+		if !at.IsZero() && (due.IsZero() || at.Before(due)) {
+			due = at
+		}
+	}
+	return due
+}
+
+// Tick does the work that is due.
+func (r *Room) Tick(now time.Time) {
+	expired := func(at *time.Time) bool {
+		if at.IsZero() || now.Before(*at) {
+			return false
+		}
+		*at = time.Time{}
+		return true
+	}
+	if expired(&r.flushAt) {
+		r.flushCrowd()
+	}
+	if expired(&r.closeAt) {
+		r.endEach(gone(), func(s *Session) bool { return s.state == closing })
+	}
+	if expired(&r.retryAt) {
+		r.retry(now)
+	}
+}
+
+func (r *Room) endEach(reason *signalpb.Error, chosen func(*Session) bool) {
+	for _, s := range r.all() {
+		if chosen(s) {
+			s.End(reason)
+		}
+	}
+}
+
+// LocateIfDue is Locate at a pace that suits a room which is in trouble for long.
+func (r *Room) LocateIfDue(now time.Time) {
+	if now.Sub(r.located) > locateEvery {
+		r.Locate(now)
+	}
+}
+
+// Locate asks the store for the room's owner, and has it make the room if somebody is joining.
+func (r *Room) Locate(now time.Time) {
+	if r.locating {
+		return
+	}
+	r.locating, r.located, r.known = true, now, r.claim
+	question := &clusterpb.Locate{Room: r.name}
+	for _, s := range r.sessions {
+		if s.joining() {
+			question.Create, question.ExpectedSize = true, max(question.GetExpectedSize(), s.expectedSize)
+		}
+	}
+	r.host.Locate(question)
+}
+
+// Located takes the store's answer, or nil if it gave none.
+func (r *Room) Located(now time.Time, reply *clusterpb.Reply) {
+	r.locating = false
+	switch {
+	case reply == nil: // The next retry asks again, or refuses.
+	case reply.GetClaim() != nil:
+		r.Follow(now, reply.GetClaim())
+		// The first answer about each wait is kept, so that clients are told once.
+		wait := time.Duration(reply.GetQuarantineMs()) * time.Millisecond
+		if wait > 0 && reply.GetClaim().GetEpoch() == r.claim.GetEpoch() && !now.Before(r.quarantinedUntil) {
+			r.quarantinedUntil = now.Add(wait)
+		}
+	case r.claim == r.known: // Otherwise later news has overtaken the answer.
+		if r.Deleted(now, r.claim.GetEpoch()); reply.GetFailure() == clusterpb.Reply_FAILURE_FULL {
+			r.endEach(FleetFull(), (*Session).freshJoin)
+		}
+	}
+}
+
+// Deleted takes word that the room ended under an epoch, or is not in the
+// store's present era. Those who were joining it will make a new one.
+func (r *Room) Deleted(now time.Time, epoch uint64) {
+	if epoch < r.claim.GetEpoch() {
+		return
+	}
+	store := r.host.Store()
+	for _, s := range r.all() {
+		switch {
+		case s.state == closing:
+		case s.joining():
+			s.detach()
+			r.retryLater(now)
+		case s.endIfForgotten(store):
+		case s.state == detached:
+			s.End(gone())
+		default:
+			s.state, r.closeAt = closing, now.Add(lastEventsGrace)
+		}
+	}
+	r.claim = &logpb.Claim{Epoch: epoch}
+}

@@ -1,0 +1,226 @@
+package session
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/slice"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// maxRemembered bounds each of a session's lists of requests that no worker has had.
+const maxRemembered = 1000
+
+// state is where a session stands with its room's owner.
+//
+//	detached -> attaching -> live
+//	    ^___________|_________|      a handoff, a lost link, or the worker's Detach
+//
+// The room's deletion turns attaching and live into closing. Every state can lead to ended.
+type state uint8
+
+const (
+	// detached: no worker has the session. The room keeps trying to attach it.
+	detached state = iota
+	// attaching: a worker has been sent an Attach, and has yet to answer.
+	attaching
+	// live: the client has had that worker's Attached.
+	live
+	// closing: the room has been deleted, and its owner's last events may be on their way.
+	closing
+	ended
+)
+
+// Hello is a client's first message, after the gateway has checked it.
+type Hello struct {
+	Secret []byte
+	// Admission and ExpectedSize are for a join, and the rest for a resume.
+	Admission    *clusterpb.Admission
+	ExpectedSize uint32
+
+	Participant uint32
+	Position    uint64
+	SSRCs       []uint32
+	Sequence    uint32
+	// Ticket is the claim of the client's last Attached, or nil if it cannot be read.
+	Ticket *logpb.Claim
+}
+
+// Session is a client's place in a room, and all that it takes to attach the client to the next owner.
+type Session struct {
+	room   *Room
+	client Client
+	// index is its place in the room's list.
+	index   int
+	entered time.Time
+	state   state
+
+	secret []byte
+	// admission is set until a join has had its Attached. Its Retry says that some
+	// worker may have the join, which the gateway then can never refuse.
+	admission    *clusterpb.Admission
+	expectedSize uint32
+	participant  uint32
+	// position is the last one that the feed has accounted for.
+	position uint64
+	route    routeMemory
+
+	// subscription and number are set while a worker has the session. epoch stays afterwards.
+	subscription *subscription
+	number       uint64
+	epoch        uint64
+	// served is the claim of the last Attached, and tried that of the last attempt to attach.
+	served, tried *logpb.Claim
+	// handedOff is set from a change of epoch until the next Attached.
+	handedOff bool
+	// lingering is set while news for a crowd waits in the client's queue.
+	lingering bool
+
+	// attachment counts the client's Attached messages. It sends its open requests again after each.
+	attachment uint32
+	// dropped has the refusals that an outage would bring, for the requests that came
+	// while the session was not live.
+	dropped []*signalpb.Refusal
+	// repeating lists the requests that no worker has had, although their next copy is a retry.
+	repeating []uint64
+	notices   notices
+}
+
+// Receive takes any message from the client but its first, and its pings.
+func (s *Session) Receive(m *signalpb.ClientMessage) {
+	switch kind := m.GetKind().(type) {
+	case *signalpb.ClientMessage_Request:
+		s.request(kind.Request)
+	case *signalpb.ClientMessage_Confirm:
+		s.pass(&clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Confirm{Confirm: kind.Confirm}})
+	case *signalpb.ClientMessage_Report:
+		s.pass(&clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Report{Report: kind.Report}})
+	case *signalpb.ClientMessage_Lossy:
+		s.pass(&clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Lossy{Lossy: kind.Lossy}})
+	case *signalpb.ClientMessage_Reach:
+		if s.state == live && kind.Reach.GetEpoch() == s.epoch {
+			s.subscription.Reach(s.number, s.participant, kind.Reach.GetLost())
+		}
+	case *signalpb.ClientMessage_Join, *signalpb.ClientMessage_Resume:
+		s.End(Failure(signalpb.Error_CODE_INVALID, "only the first message may be a Join or a Resume"))
+	}
+	// Any other kind is from a newer client.
+}
+
+// Congested reports that the link to the owner has no room for the session's messages.
+func (s *Session) Congested() bool { return s.state == live && s.subscription.Full() }
+
+// request passes a request on, refuses it or drops it. A dropped one is not lost: an
+// Attached is still to come, after which the client sends it again.
+func (s *Session) request(m *signalpb.Request) {
+	counter := m.GetCounter()
+	switch {
+	case counter == 0:
+		s.End(Failure(signalpb.Error_CODE_INVALID, "request counters start at 1"))
+		return
+	case m.GetAttachment() != s.attachment: // It crossed an Attached.
+		if !m.GetRetry() {
+			s.expectRepeat(counter)
+		}
+		return
+	}
+	repeated := slices.Contains(s.repeating, counter)
+	s.repeating = slice.Without(s.repeating, counter)
+	onlyCopy := !m.GetRetry() || repeated
+	// A client ignores the refusal of a retry unless it is final. This one can be, since the
+	// client sends no further copy before its next Attached, which comes after the refusal.
+	switch store := s.room.host.Store(); {
+	// The worker would refuse it too, but may have just gone silent, and then nobody could.
+	case onlyCopy && store.Outage != nil:
+		s.client.Refuse(&signalpb.Refusal{Counter: counter, Final: repeated, Error: store.Outage})
+	case s.state == live:
+		s.pass(&clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Request{Request: m}, StoreAvailable: store.Expected})
+	case onlyCopy && len(s.dropped) < maxRemembered:
+		s.dropped = append(s.dropped, &signalpb.Refusal{Counter: counter, Final: repeated})
+	}
+}
+
+func (s *Session) expectRepeat(counter uint64) {
+	if len(s.repeating) < maxRemembered {
+		s.repeating = append(s.repeating, counter)
+	}
+}
+
+// refuseUnsent answers all that no worker can have.
+func (s *Session) refuseUnsent(outage *signalpb.Error) {
+	for _, refusal := range s.dropped {
+		refusal.Error = outage
+		s.client.Refuse(refusal)
+	}
+	if s.dropped = nil; s.freshJoin() {
+		s.End(outage)
+	}
+}
+
+func (s *Session) pass(m *clusterpb.ToWorker) {
+	if s.state == live {
+		m.Session = s.number
+		s.subscription.Send(m)
+	}
+}
+
+func (s *Session) send(m *signalpb.ServerMessage) {
+	s.client.Queue(Encode(m), nil)
+	s.flush()
+}
+
+func (s *Session) flush() {
+	s.lingering = false
+	s.client.Flush()
+}
+
+func (s *Session) joining() bool { return s.admission != nil }
+
+// freshJoin reports a join that no worker can have.
+func (s *Session) freshJoin() bool { return s.joining() && !s.admission.GetRetry() }
+
+// outdated reports a session with an earlier owner than the room's.
+func (s *Session) outdated() bool { return s.subscription != nil && s.epoch < s.room.claim.GetEpoch() }
+
+// detach forgets the worker's session, so that whatever else comes for it is ignored.
+func (s *Session) detach() {
+	if s.subscription == nil {
+		return
+	}
+	// Once the next epoch's media has come, the client drops this epoch's messages.
+	if s.lingering {
+		s.flush()
+	}
+	s.room.unsubscribe(s)
+	s.state = detached
+}
+
+// Evict sends the client to another gateway. A join has nothing to resume, and
+// may yet commit, so its connection ends without an answer.
+func (s *Session) Evict(why string) {
+	if s.joining() {
+		s.End(nil)
+		return
+	}
+	s.End(Failure(signalpb.Error_CODE_RESUME, "%s", why))
+}
+
+// End closes the connection, with a reason unless that is nil, and tells the worker.
+// It must be called when a connection is lost, too. A second call does nothing.
+func (s *Session) End(reason *signalpb.Error) {
+	if s.subscription != nil {
+		s.subscription.Send(&clusterpb.ToWorker{Session: s.number, Kind: &clusterpb.ToWorker_Detach{Detach: &clusterpb.Detach{}}})
+	}
+	s.finish(Goodbye(reason))
+}
+
+func (s *Session) finish(last *signalpb.ServerMessage) {
+	if s.state != ended {
+		s.client.End(last)
+		s.detach()
+		s.state = ended
+		s.room.remove(s)
+	}
+}

@@ -1,0 +1,105 @@
+package socket
+
+import (
+	"bytes"
+
+	"github.com/gobwas/ws"
+)
+
+const (
+	// maxBacklog is how far a client may fall behind before it is cut off. The
+	// next message does not count, so that a roster of any size gets through.
+	maxBacklog = 4 << 20
+	// itemCost stands for a queue entry's memory in the backlog.
+	itemCost = 128
+)
+
+// phase is how far a socket is on its way to being closed.
+type phase uint8
+
+const (
+	open phase = iota
+	// ending: a Close frame is queued or sent, and the client's is awaited.
+	ending
+	// leaving: no more is expected from the client. The socket closes once its queue is empty.
+	leaving
+	// abandoned: it closes in its next turn.
+	abandoned
+)
+
+// item is one frame in the queue: encoded already, in two parts, or a feed that can still grow.
+type item struct {
+	op         ws.OpCode
+	head, tail []byte
+	feed       feed
+}
+
+func (i *item) size() int { return itemCost + len(i.head) + len(i.tail) + i.feed.size }
+
+// output is what a socket has yet to send.
+type output struct {
+	queue   []item
+	backlog int
+	// rest is what remains of a frame that has begun to leave.
+	rest [2][]byte
+
+	phase  phase
+	lagged bool
+	// due says that the queue should leave, and serving that a turn is about to look at it.
+	due, serving bool
+	// blocked says that the last turn's output has not all left.
+	blocked bool
+	// sweeps counts the calls to Sweep since output last left.
+	sweeps int
+}
+
+// admit reports whether more may be queued, and cuts off a client that is too far behind.
+func (o *output) admit() bool {
+	if o.phase == open && len(o.queue) > 0 && o.backlog-o.queue[0].size() > maxBacklog {
+		o.lagged = true
+		o.abandon()
+	}
+	return o.phase == open
+}
+
+func (o *output) push(i item) {
+	o.queue = append(o.queue, i)
+	o.backlog += i.size()
+}
+
+func (o *output) abandon() { o.queue, o.backlog, o.rest, o.phase = nil, 0, [2][]byte{}, abandoned }
+
+func (o *output) empty() bool { return len(o.queue) == 0 && len(o.rest[0])+len(o.rest[1]) == 0 }
+
+// take moves about a turn's worth of frames into a buffer.
+func (o *output) take(buffer []byte) []byte {
+	for {
+		for i, part := range o.rest {
+			n := min(len(part), max(turnOutput-len(buffer), 0))
+			if buffer, o.rest[i] = append(buffer, part[:n]...), part[n:]; n < len(part) {
+				return buffer
+			}
+		}
+		if o.rest = [2][]byte{}; len(o.queue) == 0 {
+			o.queue, o.due = nil, false
+			return buffer
+		}
+		if len(buffer) >= turnOutput {
+			return buffer
+		}
+		next := &o.queue[0]
+		if next.feed.last != 0 {
+			buffer = next.feed.appendTo(appendHeader(buffer, next.op, next.feed.encodedSize()))
+		} else {
+			buffer, o.rest = appendHeader(buffer, next.op, len(next.head)+len(next.tail)), [2][]byte{next.head, next.tail}
+		}
+		o.backlog -= next.size()
+		*next, o.queue = item{}, o.queue[1:]
+	}
+}
+
+func appendHeader(buffer []byte, op ws.OpCode, length int) []byte {
+	w := bytes.NewBuffer(buffer)
+	_ = ws.WriteHeader(w, ws.Header{Fin: true, OpCode: op, Length: int64(length)})
+	return w.Bytes()
+}
