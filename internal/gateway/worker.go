@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/credentials"
+	"github.com/lanternwork/lantern/internal/gateway/session"
 	"github.com/lanternwork/lantern/internal/link"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -131,24 +132,19 @@ func (w *worker) serve(ctx context.Context) error {
 	}
 }
 
-// route returns whom a message is for. All of it is for one room, so any number that is known will do.
+// route returns whom a message is for, or nil.
 func (w *worker) route(m *clusterpb.FromWorker) listener {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if m.GetKind() == nil && len(m.GetSessions()) == 0 {
 		w.shardHints = m.GetShardsAvailable()
 	}
-	for _, number := range m.GetSessions() {
+	for number := range session.Numbers(m) {
 		if l := w.listeners[number]; l != nil {
 			return l
 		}
 	}
-	for _, item := range m.GetWelcomes().GetItems() {
-		if l := w.listeners[item.GetSession()]; l != nil {
-			return l
-		}
-	}
-	return w.listeners[m.GetRoster().GetSubscription()]
+	return nil
 }
 
 // fail tells the store of a lost link before anybody else, since that starts the failover.

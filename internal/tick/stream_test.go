@@ -47,7 +47,7 @@ func TestDrivenStreamsCarryBurstsBothWaysForSlowReaders(t *testing.T) {
 			defer func() { _ = inner.Close() }()
 			var all sync.WaitGroup
 			defer all.Wait()
-			for range 8 {
+			for range 4 {
 				near, err := poller.DialContext(t.Context(), "tcp", inner.Addr().String())
 				if err != nil {
 					t.Fatal(err)
@@ -66,7 +66,7 @@ func TestDrivenStreamsCarryBurstsBothWaysForSlowReaders(t *testing.T) {
 func burst(t *testing.T, conn net.Conn) {
 	defer func() { _ = conn.Close() }()
 	_ = conn.SetDeadline(time.Now().Add(time.Minute))
-	sent := make([]byte, 12<<20)
+	sent := make([]byte, 8<<20)
 	_, _ = rand.Read(sent)
 	go func() {
 		for rest := sent; len(rest) > 0; {

@@ -137,13 +137,14 @@ func overtake(w *world, r *simRoom, attempt func() *simClient) {
 	w.run(second)
 	w.upset(1650 * ms)
 	for _, g := range w.gateways {
+		g.patience = time.Minute // Only the worker refuses.
 		g.linkTo(r.owner()).stall(1500 * ms)
 	}
 	c := attempt()
 	w.run(50 * ms)
 	for _, g := range w.gateways {
 		g.linkTo(r.owner()).stall(1600 * ms) // The Detach comes later still.
-		clear(g.links)
+		g.standAside()
 	}
 	c.conn.Close()
 }

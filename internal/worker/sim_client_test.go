@@ -103,7 +103,7 @@ func (c *simClient) dial() {
 
 func (c *simClient) receive(m *signalpb.ServerMessage) {
 	w := c.w
-	if m.Epoch < c.mark {
+	if m.Epoch != 0 && m.Epoch < c.mark {
 		w.seen["stale messages"]++
 		if feed := m.GetFeed(); feed != nil && len(feed.Events) == 0 {
 			c.feed(feed)
@@ -112,7 +112,7 @@ func (c *simClient) receive(m *signalpb.ServerMessage) {
 		}
 		return
 	}
-	c.mark = m.Epoch
+	c.mark = max(c.mark, m.Epoch)
 	switch kind := m.Kind.(type) {
 	case *signalpb.ServerMessage_Attached:
 		c.attached(kind.Attached)
@@ -131,8 +131,9 @@ func (c *simClient) receive(m *signalpb.ServerMessage) {
 		if c.left {
 			return
 		}
-		w.require(code == signalpb.Error_CODE_UNAVAILABLE || code == signalpb.Error_CODE_RESUME, "P2", "%s cannot resume: %s", c.name, kind.Closed.Message)
-		if code == signalpb.Error_CODE_UNAVAILABLE {
+		refused := code == signalpb.Error_CODE_UNAVAILABLE || code == signalpb.Error_CODE_FULL && c.id == 0
+		w.require(refused || code == signalpb.Error_CODE_RESUME, "P2", "%s cannot resume: %s", c.name, kind.Closed.Message)
+		if refused {
 			w.seen["joins refused"]++
 			c.room.refuse(joinKey(room.HashSecret(c.secret)))
 			c.newSecret()

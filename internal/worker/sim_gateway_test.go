@@ -4,9 +4,10 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/lanternwork/lantern/internal/gateway/directory"
-	"github.com/lanternwork/lantern/internal/slice"
+	gatewaysession "github.com/lanternwork/lantern/internal/gateway/session"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -14,47 +15,53 @@ import (
 
 const entriesSent = "directory entries sent"
 
-// simGateway runs the production directory, and a model of the sessions. It refuses nothing
-// itself, so that every refusal is a worker's.
+// simGateway runs the production directory and session machine. Its links, its sockets and
+// its verdict on the store are models.
 type simGateway struct {
 	process
-	w           *world
-	shards      *simShards
-	directory   *directory.Shard
-	claims      map[string]*logpb.Claim
-	links       map[*simWorker]*simConn
-	talkerSlots []*simSession
-	session     uint64
-}
-
-type simSession struct {
-	g      *simGateway
-	client *simConn
-	attach *clusterpb.Attach
-
-	link       *simConn
-	session    uint64
-	live       bool
-	attachment uint32
-	transport  uint64
-	// served is the claim of the last Attached, and tried that of the last session.
-	served, tried *logpb.Claim
+	w         *world
+	shards    *simShards
+	directory *directory.Shard
+	links     map[*simWorker]*simConn
+	rooms     []*simLocalRoom
+	// channels is by the numbers of their subscriptions and sessions.
+	channels map[uint64]*simChannel
+	calls    map[uint64]func(*clusterpb.Reply)
+	number   uint64
+	// patience is how long it takes to judge a store to be down, once it has lost it.
+	patience time.Duration
 }
 
 func (w *world) addGateway() {
-	g := &simGateway{w: w, directory: directory.New(), claims: map[string]*logpb.Claim{}, links: map[*simWorker]*simConn{}}
-	g.session = uint64(len(w.gateways)) << 32
+	g := &simGateway{
+		w: w, directory: directory.New(), links: map[*simWorker]*simConn{},
+		channels: map[uint64]*simChannel{}, calls: map[uint64]func(*clusterpb.Reply){},
+		// Every other gateway is slow to judge, so that workers have to refuse as well.
+		number: uint64(len(w.gateways)) << 32, patience: time.Duration(len(w.gateways)%2) * 1500 * ms,
+	}
 	g.shards = w.store.connect(&simShards{
 		in: &g.process, hello: &clusterpb.Hello{Gateway: fmt.Sprint("g", len(w.gateways)+1), Shards: 1},
-		onLeader:  func(int) { g.sync() },
-		onMessage: func(_ int, m *clusterpb.FromStore) { g.receive(m.GetDirectory()) },
+		onLeader: func(int) { g.shards.Send(0, g.directory.Sync()) },
+		onMessage: func(_ int, m *clusterpb.FromStore) {
+			g.answer(m.GetReply().GetCall(), m.GetReply())
+			g.receive(m.GetDirectory())
+		},
 	})
-	w.every(25*ms, &g.process, g.retry)
 	w.every(100*ms, &g.process, g.report)
 	w.gateways = append(w.gateways, g)
 }
 
-func (g *simGateway) sync() { g.shards.Send(0, g.directory.Sync()) }
+func (g *simGateway) next() uint64 {
+	g.number++
+	return g.number
+}
+
+func (g *simGateway) answer(call uint64, reply *clusterpb.Reply) {
+	if waiting := g.calls[call]; waiting != nil {
+		delete(g.calls, call)
+		waiting(reply)
+	}
+}
 
 func (g *simGateway) receive(m *clusterpb.Directory) {
 	if m == nil {
@@ -66,41 +73,24 @@ func (g *simGateway) receive(m *clusterpb.Directory) {
 	// A copy lists rooms in no fixed order, and a seed must replay exactly.
 	slices.SortStableFunc(update.Rooms, func(a, b *clusterpb.Ownership) int { return cmp.Compare(a.Room, b.Room) })
 	for _, o := range update.Rooms {
-		if o.Worker != 0 {
-			g.follow(o.Room, &logpb.Claim{Epoch: o.Epoch, Owner: &logpb.Worker{Id: o.Worker}})
+		for _, r := range g.rooms {
+			switch {
+			case r.name != o.Room:
+			case o.Worker == 0:
+				r.do(func(now time.Time) { r.Deleted(now, o.Epoch) })
+			default:
+				r.do(func(now time.Time) { r.Follow(now, claimOf(directory.Owner{Epoch: o.Epoch, Worker: o.Worker})) })
+			}
 		}
 	}
 }
 
-func (g *simGateway) follow(room string, claim *logpb.Claim) {
-	if claim.GetEpoch() <= g.claims[room].GetEpoch() {
-		return
-	}
-	g.claims[room] = claim
-	for _, s := range g.talkerSlots {
-		if s.attach.Room == room {
-			s.connect()
-		}
-	}
+func claimOf(o directory.Owner) *logpb.Claim {
+	return &logpb.Claim{Epoch: o.Epoch, Owner: &logpb.Worker{Id: o.Worker}}
 }
-
-func (g *simGateway) retry() {
-	for _, s := range g.talkerSlots {
-		if !s.link.open() || !g.storeDown() && s.tried != g.claims[s.attach.Room] {
-			s.connect()
-		}
-	}
-}
-
-func (g *simGateway) storeDown() bool { return g.w.store.term == nil && !g.shards.Available(0) }
 
 func (g *simGateway) report() {
 	g.shards.Send(0, &clusterpb.ToStore{})
-	for _, r := range g.w.rooms {
-		if g.claims[r.name] == nil {
-			g.shards.Send(0, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Locate{Locate: &clusterpb.Locate{Room: r.name, Create: true}}})
-		}
-	}
 	for _, sw := range g.w.workers {
 		if (sw.dead || sw.paused) && slices.ContainsFunc(g.w.rooms, func(r *simRoom) bool { return r.claim.GetOwner().GetId() == sw.self.Id }) {
 			g.shards.Send(0, &clusterpb.ToStore{Kind: &clusterpb.ToStore_ReachReport{ReachReport: &clusterpb.ReachReport{Worker: sw.self.Id, LinkLost: true}}})
@@ -113,121 +103,223 @@ func (g *simGateway) linkTo(sw *simWorker) *simConn {
 		near, far := g.w.link(&g.process, &sw.process, ms)
 		g.links[sw] = near
 		sw.serve(far)
-		listen(near, func(m *clusterpb.FromWorker) {
-			for _, s := range slices.Clone(g.talkerSlots) {
-				if slices.Contains(m.Sessions, s.session) {
-					s.hear(m)
+		listen(near, g.hear)
+		near.closed = func() {
+			for _, r := range g.rooms {
+				for _, c := range slices.Clone(r.channels) {
+					if c.conn == near {
+						r.do(func(now time.Time) { r.LinkLost(now, c) })
+					}
 				}
 			}
-		})
+		}
 	}
 	return g.links[sw]
 }
 
-// accept serves a client's connection.
-func (g *simGateway) accept(c *simConn, room, identity string) {
-	s := &simSession{g: g, client: c, attach: &clusterpb.Attach{Room: room}}
-	c.closed = func() {
-		s.link.Send(&clusterpb.ToWorker{Session: s.session, Kind: &clusterpb.ToWorker_Detach{Detach: &clusterpb.Detach{}}})
-		g.talkerSlots = slice.Without(g.talkerSlots, s)
-	}
-	listen(c, func(m *signalpb.ClientMessage) {
-		a := s.attach
-		switch kind := m.Kind.(type) {
-		case *signalpb.ClientMessage_Join:
-			a.Secret, a.Admission = kind.Join.Secret, &clusterpb.Admission{
-				Participant: &signalpb.Participant{Identity: identity}, Grants: &signalpb.Grants{Publish: true, Subscribe: true},
-				Transport: kind.Join.Transport, Retry: kind.Join.Retry,
-			}
-		case *signalpb.ClientMessage_Resume:
-			a.Secret, a.Participant, a.Position, a.Ssrcs = kind.Resume.Secret, kind.Resume.Participant, kind.Resume.Position, kind.Resume.Ssrcs
-			a.TransportSequence = kind.Resume.TransportSequence
-			ticket := &logpb.Claim{}
-			mustUnmarshal(kind.Resume.Ticket, ticket)
-			g.follow(room, ticket)
-			s.served = ticket
-		case *signalpb.ClientMessage_Request:
-			if s.live && kind.Request.Attachment == s.attachment {
-				s.link.Send(&clusterpb.ToWorker{Session: s.session, Kind: &clusterpb.ToWorker_Request{Request: kind.Request}, StoreAvailable: g.shards.Available(0)})
-			}
-			return
-		default:
-			if s.live {
-				s.link.Send(&clusterpb.ToWorker{Session: s.session, Kind: &clusterpb.ToWorker_Confirm{Confirm: m.GetConfirm()}})
-			}
+func (g *simGateway) hear(m *clusterpb.FromWorker) {
+	for number := range gatewaysession.Numbers(m) {
+		if c := g.channels[number]; c != nil {
+			epoch := cmp.Or(m.GetMessage().GetEpoch(), m.GetWelcomes().GetEpoch(), c.epoch)
+			g.w.require(epoch == c.epoch, "P3", "a message of epoch %d is labelled %d", uint32(c.epoch), uint32(epoch))
+			c.room.do(func(now time.Time) { c.room.Hear(now, m) })
 			return
 		}
-		g.talkerSlots = append(g.talkerSlots, s)
-		s.connect()
+	}
+}
+
+// standAside makes the gateway treat new clients as another would, with links of their own.
+func (g *simGateway) standAside() {
+	clear(g.links)
+	for _, r := range g.rooms {
+		r.closed = true
+	}
+}
+
+func (g *simGateway) room(name string) *simLocalRoom {
+	i := slices.IndexFunc(g.rooms, func(r *simLocalRoom) bool { return r.name == name && !r.closed })
+	if i < 0 {
+		r := &simLocalRoom{g: g, name: name}
+		r.Room = gatewaysession.NewRoom(name, simHost{r})
+		i, g.rooms = len(g.rooms), append(g.rooms, r)
+	}
+	return g.rooms[i]
+}
+
+// accept serves a client's connection.
+func (g *simGateway) accept(c *simConn, name, identity string) {
+	var s *gatewaysession.Session
+	r, client := g.room(name), &simClientConn{conn: c}
+	c.closed = func() {
+		if s != nil {
+			r.do(func(time.Time) { s.End(nil) })
+		}
+	}
+	listen(c, func(m *signalpb.ClientMessage) {
+		r.do(func(now time.Time) {
+			if s != nil {
+				s.Receive(m)
+				return
+			}
+			r.Follow(now, claimOf(g.directory.Owner(name)))
+			s = r.Enter(now, client, helloOf(m, identity))
+			client.ping()
+		})
 	})
 }
 
-// connect starts a new session with the newest owner that the gateway knows. In an
-// outage it alternates between that one and the last that served the seat.
-func (s *simSession) connect() {
-	s.link, s.session, s.live = nil, 0, false
-	claim := s.g.claims[s.attach.Room]
-	if claim == nil {
-		return
+func helloOf(m *signalpb.ClientMessage, identity string) gatewaysession.Hello {
+	if join := m.GetJoin(); join != nil {
+		return gatewaysession.Hello{Secret: join.Secret, Admission: &clusterpb.Admission{
+			Participant: &signalpb.Participant{Identity: identity}, Grants: &signalpb.Grants{Publish: true, Subscribe: true},
+			Transport: join.Transport, Retry: join.Retry,
+		}}
 	}
-	if s.g.storeDown() && s.tried == claim && s.served != nil && s.served.Epoch < claim.Epoch {
-		claim = s.served
-	}
-	s.tried = claim
-	if s.link = s.g.linkTo(s.g.w.workerOf(claim.Owner)); !s.link.open() {
-		return
-	}
-	s.g.session++
-	s.session, s.attach.Epoch = s.g.session, claim.Epoch
-	s.link.Send(&clusterpb.ToWorker{Session: s.session, Kind: &clusterpb.ToWorker_Attach{Attach: s.attach}, StoreAvailable: s.g.shards.Available(0)})
-	if s.attach.Admission != nil {
-		s.attach.Admission.Retry = true
+	resume, ticket := m.GetResume(), &logpb.Claim{}
+	mustUnmarshal(resume.Ticket, ticket)
+	return gatewaysession.Hello{
+		Secret: resume.Secret, Participant: resume.Participant, Position: resume.Position,
+		SSRCs: resume.Ssrcs, Sequence: resume.TransportSequence, Ticket: ticket,
 	}
 }
 
-func (s *simSession) hear(m *clusterpb.FromWorker) {
-	a := s.attach
-	switch kind := m.Kind.(type) {
-	case *clusterpb.FromWorker_Detach:
-		s.link, s.session, s.live = nil, 0, false
-		s.g.follow(a.Room, kind.Detach.Successor)
-	case *clusterpb.FromWorker_Delivery:
-		if kind.Delivery.Position <= a.Position {
-			return
-		}
-		feed := &signalpb.Feed{First: a.Position + 1, Last: kind.Delivery.Position}
-		if a.Position = feed.Last; len(kind.Delivery.Event) > 0 {
-			feed.Events = []*signalpb.Event{{}}
-			mustUnmarshal(kind.Delivery.Event, feed.Events[0])
-		}
-		s.client.Send(&signalpb.ServerMessage{Epoch: a.Epoch, Kind: &signalpb.ServerMessage_Feed{Feed: feed}})
-	case *clusterpb.FromWorker_Message:
-		s.g.w.require(kind.Message.Epoch == a.Epoch, "P3", "a message of epoch %d is labelled %d", uint32(a.Epoch), uint32(kind.Message.Epoch))
-		s.pass(kind.Message)
+// simLocalRoom gives a room's sessions their time.
+type simLocalRoom struct {
+	*gatewaysession.Room
+	g        *simGateway
+	name     string
+	channels []*simChannel
+	// closed keeps new clients out, and due is when the last tick was scheduled for.
+	closed bool
+	due    time.Time
+}
+
+func (r *simLocalRoom) do(action func(now time.Time)) {
+	w := r.g.w
+	action(w.clock())
+	if due := r.Due(); !due.IsZero() && due != r.due {
+		r.due = due
+		w.after(max(due.Sub(w.clock()), 0), &r.g.process, func() { r.do(r.Tick) })
 	}
 }
 
-func (s *simSession) pass(m *signalpb.ServerMessage) {
-	a, route := s.attach, m.GetRoute()
-	if attached := m.GetAttached(); attached != nil {
-		if a.Admission != nil {
-			a.Admission, a.Participant, a.Position = nil, attached.Participant, attached.Roster.Position
-		}
-		s.attachment++
-		s.live, s.served, route = true, s.tried, attached.Route
-		attached.Attachment, attached.Ticket = s.attachment, mustMarshal(s.served)
+type simHost struct{ r *simLocalRoom }
+
+func (h simHost) Store() gatewaysession.Store {
+	g := h.r.g
+	store := gatewaysession.Store{Expected: g.shards.Available(0)}
+	if g.w.store.term == nil && !store.Expected && g.w.now-g.shards.heardLeader >= 750*ms+g.patience {
+		store.Outage = gatewaysession.Failure(signalpb.Error_CODE_UNAVAILABLE, "the store has no quorum")
 	}
-	if route != nil {
-		if s.transport != 0 && s.transport != route.Transport+1 || len(a.Ssrcs) != len(route.Ssrcs) {
-			a.Ssrcs = make([]uint32, len(route.Ssrcs))
-		}
-		s.transport, a.TransportSequence = route.Transport+1, route.TransportSequence
-		for i, ssrc := range route.Ssrcs {
-			a.Ssrcs[i] = max(a.Ssrcs[i], ssrc)
-		}
-	}
-	if m.GetClosed() != nil {
-		s.g.talkerSlots = slice.Without(s.g.talkerSlots, s)
-	}
-	s.client.Send(m)
+	return store
 }
+
+func (h simHost) Locate(question *clusterpb.Locate) {
+	g, call := h.r.g, h.r.g.next()
+	g.calls[call] = func(reply *clusterpb.Reply) { h.r.do(func(now time.Time) { h.r.Located(now, reply) }) }
+	g.shards.Send(0, &clusterpb.ToStore{Call: call, Kind: &clusterpb.ToStore_Locate{Locate: question}})
+	g.w.after(100*ms, &g.process, func() { g.answer(call, nil) })
+}
+
+func (h simHost) Subscribe(owner *logpb.Worker) gatewaysession.Channel {
+	g := h.r.g
+	conn := g.linkTo(g.w.workerOf(owner))
+	if !conn.open() {
+		return nil
+	}
+	c := &simChannel{room: h.r, conn: conn}
+	c.id, h.r.channels = c.Open(), append(h.r.channels, c)
+	return c
+}
+
+func (h simHost) Lost(owner *logpb.Worker) bool {
+	sw := h.r.g.w.workerOf(owner)
+	return sw.dead || sw.paused
+}
+
+func (simHost) Ticket(claim *logpb.Claim) []byte           { return mustMarshal(claim) }
+func (simHost) Relays(uint32) []*signalpb.IceServer        { return nil }
+func (h simHost) Jitter(limit time.Duration) time.Duration { return h.r.g.w.upTo(limit) }
+
+type simChannel struct {
+	room      *simLocalRoom
+	conn      *simConn
+	id, epoch uint64
+}
+
+func (c *simChannel) ID() uint64               { return c.id }
+func (*simChannel) TakesBatches() bool         { return true }
+func (c *simChannel) Full() bool               { return c.conn.Full(c.room.name) }
+func (c *simChannel) Forget(number uint64)     { delete(c.room.g.channels, number) }
+func (*simChannel) Reach(uint64, uint32, bool) {}
+
+func (c *simChannel) Send(m *clusterpb.ToWorker) {
+	if m.GetResumes() != nil {
+		c.conn.w.seen["batches of resumes"]++
+	}
+	c.epoch = cmp.Or(m.GetAttach().GetEpoch(), m.GetResumes().GetEpoch(), c.epoch)
+	c.conn.SendFor(c.room.name, m, 0)
+}
+
+func (c *simChannel) Open() uint64 {
+	number := c.room.g.next()
+	c.room.g.channels[number] = c
+	return number
+}
+
+func (c *simChannel) Close() {
+	c.Forget(c.id)
+	c.room.channels = slices.DeleteFunc(c.room.channels, func(other *simChannel) bool { return other == c })
+}
+
+// simClientConn is the gateway's end of a client's connection.
+type simClientConn struct {
+	conn   *simConn
+	queued []*signalpb.ServerMessage
+}
+
+// ping stands for the client's pings, whose answers take along whatever is queued.
+func (c *simClientConn) ping() {
+	if c.Flush(); c.conn.open() {
+		c.conn.w.after(time.Second, c.conn.in, c.ping)
+	}
+}
+
+func (c *simClientConn) Queue(head, tail []byte) {
+	m := &signalpb.ServerMessage{}
+	mustUnmarshal(slices.Concat(head, tail), m)
+	c.queued = append(c.queued, m)
+}
+
+func (c *simClientConn) Account(epoch, first, last uint64, event []byte) {
+	feed := &signalpb.Feed{First: first, Last: last}
+	if len(event) > 0 {
+		feed.Events = []*signalpb.Event{{}}
+		mustUnmarshal(event, feed.Events[0])
+	}
+	c.queued = append(c.queued, &signalpb.ServerMessage{Epoch: epoch, Kind: &signalpb.ServerMessage_Feed{Feed: feed}})
+}
+
+func (c *simClientConn) Flush() {
+	for _, m := range c.queued {
+		c.conn.Send(m)
+	}
+	c.queued = nil
+}
+
+func (c *simClientConn) Refuse(refusal *signalpb.Refusal) {
+	c.conn.w.seen["refusals by gateways"]++
+	c.Flush()
+	c.conn.Send(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Refusal{Refusal: refusal}})
+}
+
+// End leaves the closing to the client, as a simulated close loses what is in flight.
+func (c *simClientConn) End(last *signalpb.ServerMessage) {
+	if c.Flush(); last != nil {
+		c.conn.Send(last)
+	}
+}
+
+func (c *simClientConn) Offer(encoded []byte)         { c.Queue(encoded, nil) }
+func (c *simClientConn) FlushBulk()                   { c.Flush() }
+func (*simClientConn) Attached(uint32, time.Duration) {}

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"iter"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -18,6 +19,26 @@ const (
 	lingerEach = 100 * time.Microsecond
 	maxLinger  = 150 * time.Millisecond
 )
+
+// Numbers yields the sessions and subscriptions that a worker's message names. All are
+// of one room, so any that is still in use leads to it.
+func Numbers(m *clusterpb.FromWorker) iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		for _, number := range m.GetSessions() {
+			if !yield(number) {
+				return
+			}
+		}
+		for _, item := range m.GetWelcomes().GetItems() {
+			if !yield(item.GetSession()) {
+				return
+			}
+		}
+		if update := m.GetRoster(); update != nil {
+			yield(update.GetSubscription())
+		}
+	}
+}
 
 // Hear takes a worker's message. It ignores the sessions in it that are over.
 func (r *Room) Hear(now time.Time, m *clusterpb.FromWorker) {
@@ -43,7 +64,7 @@ func (r *Room) Hear(now time.Time, m *clusterpb.FromWorker) {
 	}
 }
 
-func (r *Room) recipients(m *clusterpb.FromWorker) func(yield func(*Session) bool) {
+func (r *Room) recipients(m *clusterpb.FromWorker) iter.Seq[*Session] {
 	return func(yield func(*Session) bool) {
 		for _, number := range m.GetSessions() {
 			if s := r.numbered[number]; s != nil && !yield(s) {

@@ -169,5 +169,5 @@ func (s *Socket) wrote(drained bool) bool {
 	if o.blocked = !drained; drained && o.due {
 		s.stream.Wake(tick.Bulk)
 	}
-	return o.phase < leaving || o.phase == leaving && !(drained && o.empty())
+	return o.phase < leaving || o.phase == leaving && (!drained || !o.empty())
 }
