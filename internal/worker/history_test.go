@@ -31,18 +31,6 @@ func TestASuccessorRunsBeforeItsHistoryHasCome(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			atDesk(t, func(d *desk) {
 				storeIsBusy := true
-				for _, sw := range d.w.workers {
-					sw.shards.hello.Prepares, sw.shards.hello.PullsHistory = true, true
-					sw.shards.onMessage = func(shard int, m *clusterpb.FromStore) {
-						if m.GetHistory() != nil {
-							if storeIsBusy {
-								return
-							}
-							sw.fromStore(shard, m) // As if a request had been repeated.
-						}
-						sw.fromStore(shard, m)
-					}
-				}
 				ada, bob, sender := d.join(d.pass("ada")), d.join(d.pass("bob")), d.join(d.pass("sender"))
 				const burst = snapshotGrowth/room.MaxMessage + 10
 				chat := func() {
@@ -57,7 +45,21 @@ func TestASuccessorRunsBeforeItsHistoryHasCome(t *testing.T) {
 				sender.ask(`message {topic: "before Bob is out"}`)
 				d.admin(fmt.Sprintf(`leave {participant: %d}`, bob.attached.Participant))
 				chat()
-				d.move(fault)
+				d.move(func(owner *simWorker) {
+					fault(owner) // This may start a replacement, which may be the successor.
+					for _, sw := range d.w.workers {
+						sw.shards.hello.Prepares, sw.shards.hello.PullsHistory = true, true
+						sw.shards.onMessage = func(shard int, m *clusterpb.FromStore) {
+							if m.GetHistory() != nil {
+								if storeIsBusy {
+									return
+								}
+								sw.fromStore(shard, m) // As if a request had been repeated.
+							}
+							sw.fromStore(shard, m)
+						}
+					}
+				})
 
 				back := d.resumeAll([]*deskSession{ada, bob, sender})
 				d.w.run(20 * ms)
