@@ -46,7 +46,7 @@ func (p *Placer) balance() {
 	}
 	for _, w := range p.workers {
 		w.heavy.track(p.now, p.welcoming(w) && p.heavy(p.fill(w, 0), lightest))
-		if !p.welcoming(w) || !p.pace.idle(p.now) {
+		if !p.welcoming(w) || !p.pace.idle(p.nextBalance) {
 			continue
 		}
 		if w.large > 0 && w.largeRooms() > 1 && w.pace.idle(p.now) {
