@@ -17,6 +17,8 @@ type gap struct {
 	epoch    uint64 // of the handoff being measured, or 0
 	longest  time.Duration
 	reportAt time.Duration
+	// soundUntil is set for a drain, which loses nothing: sound that comes later was paused by its talker.
+	soundUntil time.Duration
 }
 
 type gapStream struct {
@@ -28,7 +30,10 @@ type gapStream struct {
 }
 
 // begin is called at a new route. It awaits the streams that were flowing until the worker fell quiet.
-func (g *gap) begin(c *Client, epoch uint64, quietSince, now time.Duration) {
+func (g *gap) begin(c *Client, epoch uint64, seamless bool, quietSince, now time.Duration) {
+	if g.soundUntil = 0; seamless {
+		g.soundUntil = now + flowingWithin
+	}
 	for i := range g.streams {
 		s := &g.streams[i]
 		flowing := quietSince-s.last < flowingWithin && s.last-s.stopped > flowingWithin
@@ -47,7 +52,9 @@ func (g *gap) media(c *Client, from Origin, now time.Duration) {
 	}
 	s := &g.streams[i]
 	if s.awaited && from.Epoch >= g.epoch {
-		s.awaited, g.longest = false, max(g.longest, now-s.last)
+		if s.awaited = false; i > 0 || g.soundUntil == 0 || now < g.soundUntil {
+			g.longest = max(g.longest, now-s.last)
+		}
 		g.finish(c)
 	}
 	s.track, s.epoch, s.last = from.Track, from.Epoch, now

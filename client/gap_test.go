@@ -42,3 +42,19 @@ func TestTheGapIsThatOfTheSlowestStream(t *testing.T) {
 		})
 	}
 }
+
+func TestATalkersPauseIsNotChargedToADrain(t *testing.T) {
+	for pause, want := range map[time.Duration]int{100 * time.Millisecond: 1, 4 * time.Second: 0} {
+		inCall(t, func(r *rig) {
+			r.arrive(r.audio(1, 1))
+			r.attach(2, true)
+			r.answerCheck(2)
+			r.step(func(time.Duration) { r.transport.ice.checkAt = 0 })
+			time.Sleep(pause)
+			r.arrive(r.audio(2, 2))
+			if sent := r.conn().take(); len(sent) != want {
+				r.t.Errorf("after a pause of %v the client sent %v", pause, sent)
+			}
+		})
+	}
+}

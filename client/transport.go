@@ -177,7 +177,7 @@ func (t *transport) follow(epoch uint64, route *signalpb.Route, seamless bool, n
 			c.reconnect(now)
 			return
 		}
-		t.receiver.gap.begin(c, epoch, t.ice.quietSince(now), now)
+		t.receiver.gap.begin(c, epoch, seamless, t.ice.quietSince(now), now)
 		if t.cipher != nil && !seamless {
 			t.orphaned, t.notice = true, newNotice(&t.ice, route.Succession, now)
 			// The old owner may still be running, so stop listening where it sends. With
