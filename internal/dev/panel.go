@@ -109,14 +109,18 @@ func (p *panel) state(w http.ResponseWriter, _ *http.Request) {
 type tokenRequest struct {
 	Room string `json:"room"`
 	Name string `json:"name"`
+	// Moderate is for whoever opens the page without an invitation.
+	Moderate bool `json:"moderate"`
 }
 
 func (p *panel) token(r tokenRequest) (any, error) {
 	if err := room.CheckName(r.Room); err != nil {
 		return nil, err
 	}
+	grants := guestGrants
+	grants.Moderate = r.Moderate
 	// Two tabs with one name are two people: under one identity, the second would replace the first.
-	signed, err := p.cluster.Token(token.Claims{Room: r.Room, Identity: rand.Text(), Name: r.Name, Grants: guestGrants})
+	signed, err := p.cluster.Token(token.Claims{Room: r.Room, Identity: rand.Text(), Name: r.Name, Grants: grants})
 	return map[string]string{"token": signed}, err
 }
 

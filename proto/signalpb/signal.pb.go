@@ -1444,11 +1444,14 @@ func (x *Reach) GetLost() bool {
 	return false
 }
 
-// Report is the interruption that a client measured across a handoff.
+// Report is the interruption that a client measured across a handoff, or with
+// epoch 0 the path that its media takes.
 type Report struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	GapMs         uint32                 `protobuf:"varint,2,opt,name=gap_ms,json=gapMs,proto3" json:"gap_ms,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	GapMs uint32                 `protobuf:"varint,2,opt,name=gap_ms,json=gapMs,proto3" json:"gap_ms,omitempty"`
+	// The local candidate's type and protocol, such as "relay/tls". At most 40 bytes.
+	Path          string `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1495,6 +1498,13 @@ func (x *Report) GetGapMs() uint32 {
 		return x.GapMs
 	}
 	return 0
+}
+
+func (x *Report) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
 }
 
 // Talkers lists the audio tracks that are being heard, and carry speech.
@@ -2104,10 +2114,11 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\"1\n" +
 	"\x05Reach\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04lost\x18\x02 \x01(\bR\x04lost\"5\n" +
+	"\x04lost\x18\x02 \x01(\bR\x04lost\"I\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x15\n" +
-	"\x06gap_ms\x18\x02 \x01(\rR\x05gapMs\"!\n" +
+	"\x06gap_ms\x18\x02 \x01(\rR\x05gapMs\x12\x12\n" +
+	"\x04path\x18\x03 \x01(\tR\x04path\"!\n" +
 	"\aTalkers\x12\x16\n" +
 	"\x06tracks\x18\x01 \x03(\rR\x06tracks\"6\n" +
 	"\x06Demand\x12\x14\n" +

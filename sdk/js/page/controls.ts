@@ -1,14 +1,18 @@
-import type { Room, Source } from "../src/index.js";
+import type { Room } from "../src/index.js";
 import { find, toast } from "./dom.js";
 import { choose, chosen } from "./lobby.js";
 import { Switch } from "./switch.js";
 import { testPicture, testTone } from "./testcard.js";
 
-const sources: Source[] = ["microphone", "camera", "screen"];
+const sources = ["microphone", "camera", "screen"] as const;
+export type Device = (typeof sources)[number];
+
+// What cleans up a voice would spoil music, and make it mono.
+const untouched = { echoCancellation: false, noiseSuppression: false, autoGainControl: false };
 
 /** Controls runs the buttons that turn one's own microphone, camera and screen on and off. */
 export class Controls {
-  readonly #switches = new Map<Source, Switch>();
+  readonly #switches = new Map<Device, Switch>();
 
   constructor(
     private readonly room: Room,
@@ -31,25 +35,31 @@ export class Controls {
     });
   }
 
-  track(source: Source): MediaStreamTrack | undefined {
+  track(source: Device): MediaStreamTrack | undefined {
     return this.#switches.get(source)?.track;
   }
 
   /** Turns on the microphone and the camera, as they were last chosen. */
   start(): void {
     for (const source of ["microphone", "camera"] as const) {
-      if (chosen(source)) this.#switches.get(source)?.set(true).catch(toast);
+      if (chosen(source) && this.#allowed(source)) this.#switches.get(source)?.set(true).catch(toast);
     }
   }
 
-  async #capture(source: Source): Promise<MediaStreamTrack> {
-    const first = (stream: MediaStream) => stream.getTracks()[0] as MediaStreamTrack;
-    if (source === "screen") return first(await navigator.mediaDevices.getDisplayMedia());
+  async #capture(source: Device): Promise<MediaStreamTrack[]> {
+    if (source === "screen") {
+      const stream = await navigator.mediaDevices.getDisplayMedia({ video: true, audio: untouched });
+      return [...stream.getVideoTracks(), ...stream.getAudioTracks()];
+    }
     const name = this.room.self?.name ?? "";
-    if (this.synthetic) return source === "camera" ? testPicture(name) : testTone(name);
+    if (this.synthetic) return [source === "camera" ? testPicture(name) : testTone(name)];
     if (!navigator.mediaDevices) throw new Error("the page is not served over HTTPS");
     const wanted = source === "camera" ? { video: { width: 1280, height: 720 } } : { audio: true };
-    return first(await navigator.mediaDevices.getUserMedia(wanted));
+    return (await navigator.mediaDevices.getUserMedia(wanted)).getTracks();
+  }
+
+  #allowed(source: Device): boolean {
+    return !!this.room.grants?.publish && this.room.grants[source];
   }
 
   readonly #draw = (): void => {
@@ -58,8 +68,10 @@ export class Controls {
       const button = find<HTMLButtonElement>(`#${source}`);
       button.ariaPressed = String(control.on);
       Object.assign(find(`#${source}-trouble`), { hidden: !control.trouble, textContent: control.trouble });
-      button.disabled = !this.room.grants?.publish;
+      button.disabled = !this.#allowed(source);
+      button.title = button.disabled ? "A host has to allow this" : "";
     }
+    find<HTMLButtonElement>("#wave").disabled = !this.room.grants?.message;
     this.changed();
   };
 }

@@ -36,8 +36,8 @@ export class Dev {
     return (await fetch(`${this.origin}/dev/state`)).json();
   }
 
-  async token(room: string, name: string): Promise<string> {
-    return (await this.#post<{ token: string }>("token", { room, name })).token;
+  async token(room: string, name: string, moderate = false): Promise<string> {
+    return (await this.#post<{ token: string }>("token", { room, name, moderate })).token;
   }
 
   /** Resolves with the time of the fault, in Unix milliseconds. Another start than `run` refuses it. */

@@ -8,6 +8,38 @@ export function find<Kind extends Element = HTMLElement>(
   return element;
 }
 
+/** Copies the one element of a template. */
+export function instantiate(template: string): HTMLElement {
+  return find<HTMLTemplateElement>(template).content.firstElementChild?.cloneNode(true) as HTMLElement;
+}
+
+export interface Part {
+  readonly element: HTMLElement;
+  remove(): void;
+}
+
+/** Gives each item a part, and removes the rest. A part that stays is not moved, so it keeps focus and playback. */
+export function reconcile<Item, Made extends Part>(
+  parent: Element,
+  parts: Map<string, Made>,
+  items: readonly Item[],
+  keyOf: (item: Item) => string,
+  make: (item: Item) => Made,
+): [Item, Made][] {
+  const keys = new Set(items.map(keyOf));
+  for (const [key, part] of parts) {
+    if (keys.has(key)) continue;
+    part.remove();
+    parts.delete(key);
+  }
+  return items.map((item) => {
+    const part = parts.get(keyOf(item)) ?? make(item);
+    if (!part.element.parentNode) parent.append(part.element);
+    parts.set(keyOf(item), part);
+    return [item, part];
+  });
+}
+
 export function describe(error: unknown): string {
   const text = error instanceof Error ? error.message : String(error);
   return text.charAt(0).toUpperCase() + text.slice(1);

@@ -5,6 +5,7 @@ import { showTrouble } from "./banner.js";
 import { Controls } from "./controls.js";
 import { Dev } from "./dev.js";
 import { describe, find, toast } from "./dom.js";
+import { keepDoor } from "./door.js";
 import { Lobby } from "./lobby.js";
 import { Panel } from "./panel.js";
 import { listPeople } from "./people.js";
@@ -12,6 +13,8 @@ import { mostTiles, Stage } from "./stage.js";
 
 const field = (id: string) => find<HTMLInputElement>(`#${id}`);
 const here = new URL(".", location.href).href;
+// Under `lantern dev`, whoever comes without an invitation is a host.
+const invited = new URLSearchParams(location.search).has("invited");
 
 // What the fragment brings outlasts a reload, but stays out of the history and of shared screens.
 for (const [key, value] of new URLSearchParams(location.hash.slice(1))) {
@@ -55,7 +58,7 @@ function access(): ConnectOptions {
   }
   const [room, name] = [field("room").value.trim() || "demo", field("name").value.trim()];
   sessionStorage.setItem("name", name);
-  history.replaceState(null, "", `?${new URLSearchParams({ room })}`);
+  history.replaceState(null, "", `?${new URLSearchParams({ room })}${invited ? "&invited" : ""}`);
   return { url: gateways, token: devToken(room, name || "Guest") };
 }
 
@@ -68,7 +71,7 @@ function devToken(room: string, name: string): () => Promise<string> {
   let kept = sessionStorage.getItem(key);
   sessionStorage.removeItem(key);
   return async () => {
-    const token = kept ?? (await dev.token(room, name));
+    const token = kept ?? (await dev.token(room, name, !invited));
     kept = null;
     window.onpagehide = () => sessionStorage.setItem(key, token);
     return token;
@@ -76,7 +79,7 @@ function devToken(room: string, name: string): () => Promise<string> {
 }
 
 async function meet(): Promise<void> {
-  const room = new Room({ ...access(), videoSlots: mostTiles });
+  const room = new Room({ ...access(), videoSlots: mostTiles, talkers: field("talkers").valueAsNumber });
   const stage = new Stage(room, (source) => controls.track(source));
   const controls = new Controls(room, field("synthetic").checked, stage.redraw);
   if (gateways) new Panel(room, dev, gateways);
@@ -86,6 +89,10 @@ async function meet(): Promise<void> {
   room.on("state", drawState);
   showTrouble(room);
   listPeople(room);
+  keepDoor(room);
+  room.on("waitingRoom", () => {
+    find("#enter").textContent = "Waiting for a host to let you in…";
+  });
   room.on("error", toast);
   room.on("audioBlocked", () => {
     toast("Tap anywhere to hear the meeting.");
@@ -102,12 +109,12 @@ async function meet(): Promise<void> {
   document.title = `${room.name} · Lantern`;
   find("#lobby").hidden = true;
   find("#meeting").hidden = false;
-  if (room.grants?.publish) controls.start();
+  controls.start();
 }
 
 /** Never copies one's own token: a guest who used it would take one's place. */
 async function invite(): Promise<void> {
-  const given = gateways ? location.href : sessionStorage.getItem("invite");
+  const given = gateways ? location.href + (invited ? "" : "&invited") : sessionStorage.getItem("invite");
   const link = given ?? here;
   const caveat = given ? "" : " Each guest needs a token of their own.";
   try {

@@ -1,29 +1,89 @@
-import type { Participant, Room } from "../src/index.js";
-import { find } from "./dom.js";
+import type { Grants, Participant, Room } from "../src/index.js";
+import { find, instantiate, reconcile, toast } from "./dom.js";
 
-export function nameOf({ name, identity }: Participant): string {
+export function nameOf({ name, identity }: Pick<Participant, "name" | "identity">): string {
   return name || identity;
+}
+
+/** The grants that a moderator can switch from the list. */
+const switchable = ["microphone", "publish", "moderate"] as const satisfies (keyof Grants)[];
+
+/** Row is one person in the list: how they are heard here, and for moderators what they may do. */
+class Row {
+  readonly element = instantiate("#person");
+  #unpin: (() => void) | undefined;
+
+  constructor(
+    private readonly room: Room,
+    private participant: Participant,
+  ) {
+    const [volume, pin] = [this.#input("volume"), this.#input("pin")];
+    volume.oninput = () => room.setVolume(this.participant, volume.valueAsNumber);
+    pin.onchange = () => {
+      this.#unpin?.();
+      this.#unpin = pin.checked ? room.pin(this.participant) : undefined;
+    };
+    for (const grant of switchable) {
+      // The box follows the room, which may refuse.
+      this.#input(grant).onclick = (event) => {
+        event.preventDefault();
+        room.setGrants(this.participant, { [grant]: !this.participant.grants?.[grant] }).catch(toast);
+      };
+    }
+    find(".remove", this.element).onclick = () => room.remove(this.participant).catch(toast);
+  }
+
+  draw(participant: Participant, audible: boolean): void {
+    const { room, element } = this;
+    this.participant = participant;
+    const quality = room.quality(participant);
+    const notes = [
+      participant.grants?.moderate && "host",
+      !audible && "muted",
+      quality !== "good" && quality,
+    ];
+    const shown = notes.filter(Boolean).join(", ");
+    find("bdi", element).textContent = `${nameOf(participant)} ${shown && `(${shown})`}`;
+    const own = participant.id === room.self?.id;
+    find(".hearing", element).hidden = own;
+    find(".roles", element).hidden = own || !room.grants?.moderate;
+    for (const grant of switchable) this.#input(grant).checked = participant.grants?.[grant] ?? false;
+  }
+
+  remove(): void {
+    this.#unpin?.();
+    this.element.remove();
+  }
+
+  #input(name: string): HTMLInputElement {
+    return find(`[data-control="${name}"]`, this.element);
+  }
 }
 
 /** Lists everybody's full name, while the list is open. */
 export function listPeople(room: Room): void {
-  const list = find("#people");
+  const [panel, rows] = [find("#people"), new Map<string, Row>()];
   const draw = () => {
-    if (list.hidden) return;
+    if (panel.hidden) return;
     const microphones = [...room.tracks.values()].filter(
       ({ source, muted }) => source === "microphone" && !muted,
     );
     const audible = new Set(microphones.map(({ participant }) => participant));
-    const items = [...room.participants.values()].map((each) => {
-      const textContent = nameOf(each) + (audible.has(each.id) ? "" : " (muted)");
-      return Object.assign(document.createElement("li"), { textContent, dir: "auto" });
-    });
-    list.replaceChildren(...items);
+    const people = [...room.participants.values()];
+    const list = reconcile(
+      find("ul", panel),
+      rows,
+      people,
+      ({ identity }) => identity,
+      (each) => new Row(room, each),
+    );
+    for (const [participant, row] of list) row.draw(participant, audible.has(participant.id));
   };
   room.on("roster", draw);
+  room.on("quality", draw);
   find("#count").onclick = () => {
-    list.hidden = !list.hidden;
-    find("#count").ariaExpanded = String(!list.hidden);
+    panel.hidden = !panel.hidden;
+    find("#count").ariaExpanded = String(!panel.hidden);
     draw();
   };
 }

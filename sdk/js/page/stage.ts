@@ -1,11 +1,13 @@
-import type { Room, Source } from "../src/index.js";
-import { find } from "./dom.js";
+import type { Room } from "../src/index.js";
+import type { Device } from "./controls.js";
+import { find, reconcile } from "./dom.js";
 import { spacing, tileSize } from "./layout.js";
 import { nameOf } from "./people.js";
 import { type Subject, Tile } from "./tile.js";
 
 /** A page holds at most this many tiles, so the page needs this many video slots. */
 export const mostTiles = 9;
+const levelIntervalMs = 100;
 
 /** Stage draws one page of tiles. Only those exist, so a room of thousands costs no more than nine. */
 export class Stage {
@@ -19,10 +21,19 @@ export class Stage {
 
   constructor(
     private readonly room: Room,
-    private readonly preview: (source: Source) => MediaStreamTrack | undefined,
+    private readonly preview: (source: Device) => MediaStreamTrack | undefined,
   ) {
     room.on("roster", this.redraw);
     room.on("paused", this.redraw);
+    room.on("quality", this.redraw);
+    room.on("lossy", ({ from, topic }) => topic === "wave" && this.#tiles.get(String(from))?.wave());
+    find("#wave").onclick = () => {
+      room.sendLossy("wave", "");
+      this.#tiles.get(String(room.self?.id))?.wave();
+    };
+    setInterval(() => {
+      for (const tile of this.#tiles.values()) tile.drawLevel();
+    }, levelIntervalMs);
     room.on("talkers", (talkers) => {
       this.#talkers = talkers;
       const unseen = this.#page === 0 ? talkers.filter((id) => !this.#tiles.has(String(id))) : [];
@@ -67,11 +78,12 @@ export class Stage {
       const video = tracks.get(`${id} screen`);
       // One's own screen would show a hall of mirrors.
       if (video && id !== this.room.self?.id) {
-        screens.unshift({ key: `${id} screen`, participant, screen: true, video, preview: undefined, muted });
+        screens.push({ key: `${id} screen`, participant, screen: true, video, preview: undefined, muted });
       }
     }
     const rank = ({ participant: { id }, video }: Subject) =>
       id === this.room.self?.id ? 0 : this.#promoted.includes(id) ? 1 : video ? 2 : 3;
+    screens.sort((a, b) => (b.video?.id ?? 0) - (a.video?.id ?? 0));
     return { screens, people: people.sort((a, b) => rank(a) - rank(b)) };
   }
 
@@ -106,16 +118,14 @@ export class Stage {
   }
 
   #place(subjects: Subject[]): void {
-    for (const [key, tile] of this.#tiles) {
-      if (subjects.some((subject) => subject.key === key)) continue;
-      tile.remove();
-      this.#tiles.delete(key);
-    }
-    for (const [order, subject] of subjects.entries()) {
-      const tile = this.#tiles.get(subject.key) ?? new Tile(this.room);
-      // Moving a video in the document would interrupt it, so CSS does the ordering.
-      if (!this.#tiles.has(subject.key)) this.#element.append(tile.element);
-      this.#tiles.set(subject.key, tile);
+    const tiles = reconcile(
+      this.#element,
+      this.#tiles,
+      subjects,
+      ({ key }) => key,
+      () => new Tile(this.room),
+    );
+    for (const [order, [subject, tile]] of tiles.entries()) {
       tile.element.style.order = String(order);
       tile.draw(subject, this.#talkers.includes(subject.participant.id));
     }

@@ -1,9 +1,15 @@
 import type { Publication, Room, Source } from "../src/index.js";
-import { describe } from "./dom.js";
+import { describe, toast } from "./dom.js";
 
 interface Run {
   track?: MediaStreamTrack;
+  /** A screen's sound. */
+  sound?: MediaStreamTrack;
   publication?: Publication;
+}
+
+function tracksOf(run: Run | undefined): MediaStreamTrack[] {
+  return [run?.track, run?.sound].filter((track) => track !== undefined);
 }
 
 /** Switch sends one source for exactly as long as it is on, however slow the device or the room is. */
@@ -16,7 +22,7 @@ export class Switch {
   constructor(
     private readonly room: Room,
     private readonly source: Source,
-    private readonly capture: () => Promise<MediaStreamTrack>,
+    private readonly capture: () => Promise<MediaStreamTrack[]>,
     private readonly changed: () => void,
   ) {}
 
@@ -40,11 +46,11 @@ export class Switch {
   }
 
   async stop(): Promise<void> {
-    const track = this.#run?.track;
+    const tracks = tracksOf(this.#run);
     this.#run = undefined;
     // Only stopping the track puts the camera's light out.
-    track?.stop();
-    if (track) await this.room.unpublish(track);
+    for (const track of tracks) track.stop();
+    await Promise.all(tracks.map((track) => this.room.unpublish(track)));
   }
 
   /** Notices a publication that the browser's own "stop sharing" or a moderator has ended. */
@@ -62,11 +68,13 @@ export class Switch {
     const run: Run = {};
     this.#run = run;
     try {
-      run.track = await this.capture();
-      if (this.#run !== run) return;
+      [run.track, run.sound] = await this.capture();
+      if (this.#run !== run || !run.track) return;
       run.track.addEventListener("ended", () => this.#run === run && this.#ended());
       this.changed();
       run.publication = await this.room.publish(run.track, { source: this.source });
+      if (run.sound && this.#run === run)
+        this.room.publish(run.sound, { source: "screen_audio" }).catch(toast);
     } catch (error) {
       if (this.#run !== run) return;
       this.#run = undefined;
@@ -74,7 +82,7 @@ export class Switch {
       const declined = this.source === "screen" && error instanceof Error && error.name === "NotAllowedError";
       if (!declined) this.trouble = `No ${this.source}: ${describe(error)}.`;
     } finally {
-      if (this.#run !== run) run.track?.stop();
+      if (this.#run !== run) for (const track of tracksOf(run)) track.stop();
     }
   }
 }

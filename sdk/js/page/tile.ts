@@ -1,5 +1,5 @@
-import type { Participant, Room, Track } from "../src/index.js";
-import { find, toast } from "./dom.js";
+import type { Participant, Quality, Room, Track } from "../src/index.js";
+import { find, instantiate, toast } from "./dom.js";
 import { nameOf } from "./people.js";
 import { hueOf } from "./testcard.js";
 
@@ -16,13 +16,18 @@ export interface Subject {
   readonly muted: boolean;
 }
 
+const qualities: Record<Quality, string> = {
+  good: "",
+  fair: "Weak connection",
+  poor: "Poor connection",
+  away: "Away",
+};
+
 export class Tile {
-  readonly element = find(
-    "figure",
-    find<HTMLTemplateElement>("#tile").content.cloneNode(true) as DocumentFragment,
-  );
+  readonly element = instantiate("#tile");
   readonly #video = find<HTMLVideoElement>("video", this.element);
   #showing: number | MediaStreamTrack | undefined;
+  #speaker: Participant | undefined;
   #detach: (() => void) | undefined;
 
   constructor(private readonly room: Room) {
@@ -45,6 +50,9 @@ export class Tile {
     const classes = { screen, pinned, dark, mirrored, muted: muted && !screen, talking: talking && !screen };
     for (const [name, on] of Object.entries(classes)) this.element.classList.toggle(name, on);
     find(".paused", this.element).hidden = dark || !this.room.paused.has(video.id);
+    const quality = qualities[this.room.quality(participant)];
+    Object.assign(find(".quality", this.element), { textContent: quality, hidden: !quality || screen });
+    this.#speaker = muted || screen ? undefined : participant;
 
     const showing = own ? preview : video?.id;
     if (showing === this.#showing) return;
@@ -56,6 +64,19 @@ export class Tile {
     } catch (error) {
       toast(error);
     }
+  }
+
+  drawLevel(): void {
+    const level = this.#speaker ? this.room.level(this.#speaker) : 0;
+    // Speech is seldom near full scale.
+    find(".level", this.element).style.scale = `${Math.sqrt(level)} 1`;
+  }
+
+  wave(): void {
+    find(".wave", this.element).animate(
+      { opacity: [0, 1, 1, 0], rotate: ["0deg", "25deg", "-15deg", "0deg"] },
+      1500,
+    );
   }
 
   remove(): void {

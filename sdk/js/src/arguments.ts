@@ -27,12 +27,31 @@ export function checkChoice(name: string, value: unknown, choices: readonly unkn
   check(value === undefined || choices.includes(value), name, `one of ${JSON.stringify(choices)}`, value);
 }
 
+export function checkRange(name: string, value: number, least: number, most: number): void {
+  check(Number.isInteger(value) && value >= least && value <= most, name, `from ${least} to ${most}`, value);
+}
+
+/** Checks a change to some of an object's fields, which the wire would drop if misspelt. */
+export function checkFields(name: string, values: object, example: object): void {
+  check(typeOf(values) === "Object", name, "an object", values);
+  const types = new Map(Object.entries(example).map(([key, value]) => [key, typeof value]));
+  for (const [key, value] of Object.entries(values)) {
+    check(types.has(key), `each key of ${name}`, `one of ${[...types.keys()].join(", ")}`, key);
+    check(typeof value === types.get(key), `${name}.${key}`, `a ${types.get(key)}`, value);
+  }
+}
+
 export function checkOptions(options: unknown): void {
   check(typeOf(options) === "Object", "options", "an object", options);
 }
 
+/** Takes any subtype, such as a canvas's track or a `MediaStreamTrackGenerator`. */
+export function checkTrack(track: MediaStreamTrack): void {
+  check(typeOf(track).includes("MediaStreamTrack"), "track", "a MediaStreamTrack", track);
+}
+
 export function checkLiveTrack(track: MediaStreamTrack): void {
-  check(typeOf(track).endsWith("Track"), "track", "a MediaStreamTrack", track);
+  checkTrack(track);
   if (track.readyState === "ended") throw new LanternError("invalid", "track has ended");
 }
 

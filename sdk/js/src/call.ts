@@ -1,24 +1,28 @@
-import { check, checkChoice, checkOptions } from "./arguments.js";
+import { check, checkChoice, checkOptions, checkRange } from "./arguments.js";
 import { backOff, gone, LanternError } from "./errors.js";
 import { GateThread, type Observation } from "./gate/thread.js";
-import type { Event } from "./gen/signalpb/room_pb.js";
-import type { Attached } from "./gen/signalpb/signal_pb.js";
+import type { Event, Grants as WireGrants } from "./gen/signalpb/room_pb.js";
+import type { Attached, ServerMessage } from "./gen/signalpb/signal_pb.js";
+import { Hearing, slotsForTalkers, spareAudioSlots } from "./hearing.js";
 import { LipSync } from "./lipsync.js";
 import { Media } from "./media.js";
 import { draft, type Peer } from "./peer.js";
+import { Presence } from "./presence.js";
 import { Publisher } from "./publisher.js";
-import { type Notice, Roster } from "./roster.js";
-import { audioSlots } from "./sdp.js";
+import { grantsOf, type Notice, Roster, reasonOf } from "./roster.js";
+import { type SlotCounts, talkerSlots } from "./sdp.js";
 import { type Rejoin, Session } from "./session.js";
 import { signalUrl } from "./socket.js";
 import { Speakers } from "./speakers.js";
+import { Subscriptions } from "./subscriptions.js";
 import { sleep } from "./timing.js";
-import type { ConnectOptions, Grants, Owner, RoomEvents, State, Waiting } from "./types.js";
+import type { ConnectOptions, Grants, Message, Owner, RoomEvents, State, Waiting } from "./types.js";
 import { Viewer } from "./viewer.js";
 
 export type Emit = <Name extends keyof RoomEvents>(name: Name, ...args: RoomEvents[Name]) => void;
 
 const maxVideoSlots = 32;
+const maxTalkers = 16;
 const leaveTimeoutMs = 1000;
 
 /** Call wires the parts together: it passes what the session hears to whichever part it concerns. */
@@ -26,20 +30,22 @@ export class Call {
   readonly roster = new Roster();
   readonly publisher: Publisher;
   readonly viewer: Viewer;
+  readonly hearing: Hearing;
+  readonly presence: Presence;
   readonly speakers: Speakers | undefined;
   session: Session | undefined;
   media: Media | undefined;
   state: State = "connecting";
   membership: { room: string; participant: number; grants: Grants } | undefined;
   owner: Owner | undefined;
-  paused: ReadonlySet<number> = new Set();
   waiting: Waiting | undefined;
   /** Set from the end of one session until the application has been told the next one's roster. */
   rejoining = false;
   /** Set once the participant has asked to leave, so that its departure is no error. */
   #leaving: Promise<void> | undefined;
   readonly #urls: string[];
-  readonly #videoSlots: number;
+  readonly #slots: SlotCounts;
+  readonly #audioSubscriptions: Subscriptions;
   readonly #gate: GateThread;
   readonly #lipSync = new LipSync(this.roster.tracks);
   #attached = false;
@@ -51,21 +57,28 @@ export class Call {
     checkOptions(options);
     this.#urls = [options.url].flat().map(signalUrl);
     if (!this.#urls.length) throw new LanternError("invalid", "no gateway's address was given");
-    const { token, videoSlots = 9 } = options;
+    const { token, videoSlots = 9, talkers = talkerSlots, playAudio = true } = options;
     check(["string", "function"].includes(typeof token), "token", "a string or a function", token);
-    const slotsFit = Number.isInteger(videoSlots) && videoSlots >= 0 && videoSlots <= maxVideoSlots;
-    check(slotsFit, "videoSlots", `from 0 to ${maxVideoSlots}`, videoSlots);
-    checkChoice("playAudio", options.playAudio, [true, false]);
+    checkRange("videoSlots", videoSlots, 0, maxVideoSlots);
+    checkRange("talkers", talkers, talkerSlots, maxTalkers);
+    checkChoice("playAudio", playAudio, [true, false]);
     checkChoice("iceTransportPolicy", options.iceTransportPolicy, ["all", "relay"]);
-    this.#videoSlots = videoSlots;
+    const audioSlots = playAudio ? slotsForTalkers(talkers) + spareAudioSlots : 0;
+    this.#slots = { videoSlots, audioSlots };
     this.#gate = new GateThread(
       (observation) => this.#observe(observation),
       (error) => this.close(error),
     );
-    this.publisher = new Publisher(audioSlots + this.#videoSlots, this.#warn);
-    this.viewer = new Viewer(this.#videoSlots, this.roster.tracks, this.#gate, this.#warn);
-    this.speakers =
-      options.playAudio === false ? undefined : new Speakers(this.roster, () => emit("audioBlocked"));
+    this.publisher = new Publisher(talkerSlots + videoSlots + audioSlots, this.#warn);
+    this.viewer = new Viewer(videoSlots, this.roster.tracks, this.#gate, this.#warn);
+    this.#audioSubscriptions = new Subscriptions(videoSlots, this.roster.tracks, this.#warn);
+    this.hearing = new Hearing(this.roster, talkers, this.#audioSubscriptions);
+    this.presence = new Presence(emit);
+    const sounding = Array.from(
+      { length: talkerSlots + audioSlots },
+      (_, n) => n + (n < talkerSlots ? 0 : videoSlots),
+    );
+    this.speakers = playAudio ? new Speakers(this.roster, sounding, () => emit("audioBlocked")) : undefined;
     addEventListener("online", this.#online);
   }
 
@@ -80,15 +93,13 @@ export class Call {
         waiting: (waiting) => this.#setWaiting(waiting),
         route: (route) => media.route(route),
         event: (event) => this.#event(event),
-        talkers: (tracks) => this.emit("talkers", this.#speakersOf(tracks)),
-        paused: (tracks) => this.#setPaused(tracks),
-        demand: (demand) => this.publisher.demand(demand),
+        news: (news) => this.#news(news),
         ended: (error, rejoin) => this.#ended(error, rejoin),
       },
     );
     this.session = session;
     const [blueprint, token] = await Promise.all([
-      draft(this.#videoSlots),
+      draft(this.#slots),
       typeof source === "function" ? source() : source,
     ]);
     if (this.state === "closed") return;
@@ -120,6 +131,7 @@ export class Call {
     this.media?.close();
     this.publisher.close();
     this.viewer.close();
+    this.#audioSubscriptions.close();
     this.speakers?.close();
     this.#lipSync.close();
     this.#gate.close();
@@ -169,11 +181,17 @@ export class Call {
     this.owner = { worker: attached.worker, epoch };
     this.media?.attached(epoch, attached.seamless, attached.attachment === 1);
     if (attached.roster) {
-      const { publish = false, subscribe = false, moderate = false, message = true } = attached.grants ?? {};
-      const { room, participant } = attached;
-      this.membership = { room, participant, grants: { publish, subscribe, moderate, message } };
+      const { room, participant, route } = attached;
+      this.membership = { room, participant, grants: grantsOf() };
+      this.hearing.self = participant;
       this.viewer.joined(session);
+      // An older room gives no audio slots beyond the talkers'.
+      this.#audioSubscriptions.joined(
+        session,
+        Math.max((route?.ssrcs.length ?? 0) - talkerSlots - this.#slots.videoSlots, 0),
+      );
       const notices = this.roster.load(attached.roster);
+      this.#setGrants(attached.grants);
       // The last stay's departures come first, and a request made from one of them has the old ids.
       const departures = notices.filter(([name]) => name === "left" || name === "unpublished");
       this.#announce(departures);
@@ -181,20 +199,35 @@ export class Call {
       this.#announce(notices.slice(departures.length));
     }
     if (before && before.epoch !== epoch) this.emit("handoff", this.owner, attached.seamless);
-    this.#setPaused([]);
+    this.presence.clear();
     this.#setAttached(true);
   }
 
-  #setPaused(tracks: number[]): void {
-    if (!tracks.length && !this.paused.size) return;
-    this.paused = new Set(tracks);
-    this.emit("paused", this.paused);
+  #setGrants(from: WireGrants | undefined): void {
+    const grants = grantsOf(from);
+    if (this.membership) this.membership.grants = grants;
+    for (const each of [this.viewer.subscriptions, this.#audioSubscriptions]) each.allow(grants.subscribe);
+    this.viewer.update();
+    this.hearing.update();
+    if (!grants.moderate) this.presence.setGuests([]);
+  }
+
+  #news({ case: kind, value }: ServerMessage["kind"]): void {
+    if (kind === "talkers") {
+      this.hearing.talking(value.tracks);
+      this.emit("talkers", this.#speakersOf(value.tracks));
+    } else if (kind === "paused") this.presence.setPaused(value.tracks);
+    else if (kind === "guests") this.presence.setGuests(value.guests);
+    else if (kind === "qualities") this.presence.setQualities(value.participants);
+    else if (kind === "demand") this.publisher.demand(value);
+    else if (kind === "lossy") this.emit("lossy", messageOf(value.from, value));
+    else if (kind === "waitingRoom") this.emit("waitingRoom");
   }
 
   #connect(peer: Peer): void {
     for (const [slot, receiver] of peer.receivers.entries()) this.#gate.guard(receiver, slot);
     this.speakers?.connect(peer.receivers);
-    this.viewer.connect(peer.receivers.slice(audioSlots));
+    this.viewer.connect(peer.receivers.slice(talkerSlots, talkerSlots + this.#slots.videoSlots));
     this.#lipSync.connect(peer.receivers);
     this.publisher.connect(peer);
   }
@@ -217,18 +250,14 @@ export class Call {
     for (const [name, track] of notices) {
       if (name === "unpublished" || (name === "muted" && track.muted)) this.#gate.stopped(track.id);
     }
-    if (notices.some(([name]) => name === "unpublished")) this.viewer.update();
-    this.#announce(notices);
-    for (const notice of notices) {
-      if (notice[0] === "left" && notice[1].id === self && notice[2] !== "rejoined")
-        this.close(gone(notice[2]));
-    }
     const { kind } = event;
+    if (kind.case === "granted" && kind.value.participant === self) this.#setGrants(kind.value.grants);
+    if (notices.some(([name]) => name === "unpublished")) this.viewer.update();
+    if (notices.some(([name]) => ["published", "unpublished", "muted"].includes(name))) this.hearing.update();
+    this.#announce(notices);
+    if (kind.case === "left" && kind.value.participant === self) this.close(gone(reasonOf(kind.value)));
     if (kind.case === "ended") this.close(gone("ended"));
-    if (kind.case === "message") {
-      const { topic, data, to } = kind.value;
-      this.emit("message", { from: event.actor, topic, data, private: to !== 0, ...(to !== 0 && { to }) });
-    }
+    if (kind.case === "message") this.emit("message", messageOf(event.actor, kind.value));
   }
 
   #announce(notices: Notice[]): void {
@@ -244,7 +273,7 @@ export class Call {
       case "carrying":
         this.#lipSync.carrying(observation.slot, observation.track);
         this.speakers?.carrying(observation.slot, observation.track);
-        if (observation.slot >= audioSlots) this.viewer.carrying(observation.slot - audioSlots, observation);
+        this.viewer.carrying(observation.slot - talkerSlots, observation);
         break;
       case "flowing":
         this.media?.flowing();
@@ -262,6 +291,13 @@ export class Call {
       }
     }
   }
+}
+
+function messageOf(
+  from: number,
+  { topic, data, to }: { topic: string; data: Uint8Array; to: number },
+): Message {
+  return { from, topic, data, private: to !== 0, ...(to !== 0 && { to }) };
 }
 
 /** Asks to leave until the room agrees, or the session is over. */

@@ -1,12 +1,12 @@
 import { LanternError } from "./errors.js";
-import type { Verdict } from "./gate/gate.js";
+import type { Handoff, Verdict } from "./gate/gate.js";
 import { Error_Code } from "./gen/signalpb/room_pb.js";
 import type { ServerMessage, Waiting } from "./gen/signalpb/signal_pb.js";
 import { type Outgoing, Socket } from "./socket.js";
 import { backoffMs, dialPatienceMs, pongPatience, settledAfterMs } from "./timing.js";
 
 export interface ControlGate {
-  admit(epoch: bigint, abrupt: boolean, verdict: Verdict): void;
+  admit(epoch: bigint, handoff: Handoff | undefined, verdict: Verdict): void;
 }
 
 export interface GatewaysListener {
@@ -145,7 +145,7 @@ export class Gateways {
       },
       silent: (silent) => connection === this.#current && this.#silent(connection, silent),
       // The gate may still hold this connection's last messages.
-      lost: (why) => this.gate.admit(0n, false, () => this.#lost(connection, `${why} at ${url}`)),
+      lost: (why) => this.gate.admit(0n, undefined, () => this.#lost(connection, `${why} at ${url}`)),
     });
     const connection: Connection = { index, began: performance.now(), socket, probe, attached: false };
     this.#candidates.push(connection);
@@ -215,7 +215,8 @@ export class Gateways {
     const { epoch, kind } = message;
     // A feed with no events tells the application nothing, so a stale one may still count.
     const harmless = kind.case === "feed" && !kind.value.events.length;
-    this.gate.admit(epoch, kind.case === "attached" && !kind.value.seamless, (passed) => {
+    const handoff = kind.case !== "attached" ? undefined : kind.value.seamless ? "drain" : "crash";
+    this.gate.admit(epoch, handoff, (passed) => {
       if (kind.case === "waiting") connection.waiting = kind.value;
       else if (kind.case !== "tryElsewhere" && this.#candidates.includes(connection)) {
         if (passed && !(kind.case === "closed" && turnedDown.includes(kind.value.code)))

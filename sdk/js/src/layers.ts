@@ -14,6 +14,7 @@ export interface Encoding extends Layer {
 /** Plans what to send for a source of the given size, smallest layer first. */
 export function planLayers(source: Source, { width, height }: Size): Encoding[] {
   if (source === "microphone") return [{ rid: "", scale: 1, width: 0, height: 0, bitrate: 48_000 }];
+  if (source === "screen_audio") return [{ rid: "", scale: 1, width: 0, height: 0, bitrate: 128_000 }];
   if (source === "screen") return [{ rid: "", scale: 1, width, height, bitrate: 2_000_000 }];
   // Browsers refuse to make more layers than these from a small picture.
   const area = width * height;

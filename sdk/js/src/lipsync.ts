@@ -1,5 +1,4 @@
-import { audioSlots } from "./sdp.js";
-import type { Track } from "./types.js";
+import type { Source, Track } from "./types.js";
 
 const intervalMs = 1000;
 // A smaller difference goes unnoticed, and is not worth any delay.
@@ -12,6 +11,8 @@ export interface Targets {
   readonly audio: number;
   readonly video: number;
 }
+
+const pictureOf: Partial<Record<Source, Source>> = { microphone: "camera", screen_audio: "screen" };
 
 const free: Targets = { audio: 0, video: 0 };
 
@@ -40,7 +41,7 @@ interface Slot {
 }
 
 /**
- * LipSync evens out the jitter buffers of each talker's voice and camera. The browser's own lip
+ * LipSync evens out the jitter buffers of each voice and its camera, and each screen and its sound. The browser's own lip
  * sync pairs streams once and for all, which cannot work for slots that change hands.
  */
 export class LipSync {
@@ -67,11 +68,12 @@ export class LipSync {
   async #adjust(): Promise<void> {
     const slots = this.#slots;
     const wanted = new Map<Slot, number>();
-    for (const voice of slots.slice(0, audioSlots)) {
-      const talker = this.tracks.get(voice.track)?.participant;
+    for (const voice of slots) {
+      const sound = this.tracks.get(voice.track);
+      if (!sound || !pictureOf[sound.source]) continue;
       const face = slots.find(({ track }) => {
         const shown = this.tracks.get(track);
-        return shown?.source === "camera" && shown.participant === talker;
+        return shown?.participant === sound.participant && shown.source === pictureOf[sound.source];
       });
       if (!face) continue;
       const [audioMs, videoMs] = await Promise.all([recentDelay(voice), recentDelay(face)]);

@@ -1,7 +1,7 @@
 import { backOff, LanternError } from "./errors.js";
 import type { Route } from "./gen/signalpb/signal_pb.js";
 import { type Blueprint, draft, Peer } from "./peer.js";
-import { Reach, readTraffic } from "./reach.js";
+import { Reach, readPath, readTraffic } from "./reach.js";
 import type { Session } from "./session.js";
 import { idleIntervalMs } from "./timing.js";
 
@@ -21,6 +21,8 @@ const patienceMs = { secured: 3000, fresh: 10_000 };
 const reachIntervalMs = 150;
 // How long after a sign of a new network a silence is blamed on that.
 const suspectForMs = 1500;
+// By this long after a change, ICE has settled on a path.
+const pathSettlesMs = 2000;
 
 /** Media keeps a session's peer connection pointed at the room's owner, and replaces it if it dies. */
 export class Media {
@@ -33,6 +35,7 @@ export class Media {
   #suspectUntil = 0;
   #heardAt = Number.NEGATIVE_INFINITY;
   #patience: ReturnType<typeof setTimeout> | undefined;
+  #pathCheck: ReturnType<typeof setTimeout> | undefined;
   #reach = { epoch: 0n, judge: new Reach(), lost: false, checkedAt: 0 };
 
   constructor(
@@ -60,6 +63,7 @@ export class Media {
     if (moved) this.#suspectUntil = 0;
     else if (resumed) this.suspectNetwork();
     this.#reach = { epoch, judge: new Reach(), lost: false, checkedAt: 0 };
+    this.#reportPathSoon();
   }
 
   /** This machine's address may have changed, which a browser would take many seconds to act on. */
@@ -123,7 +127,16 @@ export class Media {
   close(): void {
     this.#closed = true;
     clearTimeout(this.#patience);
+    clearTimeout(this.#pathCheck);
     this.peer?.connection.close();
+  }
+
+  #reportPathSoon(): void {
+    clearTimeout(this.#pathCheck);
+    this.#pathCheck = setTimeout(async () => {
+      const path = readPath((await this.peer?.connection.getStats().catch(() => undefined)) ?? new Map());
+      if (path) this.session.send({ case: "report", value: { path } });
+    }, pathSettlesMs);
   }
 
   async #awaitRescue(peer: Peer): Promise<void> {
@@ -152,8 +165,10 @@ export class Media {
 
   #watch(peer: Peer): void {
     const state = peer.connection.connectionState;
-    if (state === "connected") clearTimeout(this.#patience);
-    else if (state === "failed" && peer.secured) this.#rebuild();
+    if (state === "connected") {
+      clearTimeout(this.#patience);
+      this.#reportPathSoon();
+    } else if (state === "failed" && peer.secured) this.#rebuild();
     else this.#giveUpLater(peer);
     this.listener.stateChanged();
   }
@@ -176,7 +191,7 @@ export class Media {
     if (this.#rebuilding) return;
     this.#rebuilding = true;
     try {
-      const blueprint = await draft(this.first.transport.videoSlots);
+      const blueprint = await draft(this.first.transport);
       for (const wait = backOff(); ; ) {
         const { counter, decided } = this.session.request({ case: "reconnect", value: blueprint.transport });
         this.#next = { blueprint, transport: counter };

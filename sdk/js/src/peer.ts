@@ -2,7 +2,15 @@ import { LanternError } from "./errors.js";
 import type { Transport } from "./gen/signalpb/room_pb.js";
 import type { Route } from "./gen/signalpb/signal_pb.js";
 import type { Encoding } from "./layers.js";
-import { audioSlots, isCommonH264, readTransport, splitAddress, writeAnswer } from "./sdp.js";
+import {
+  askForStereo,
+  isCommonH264,
+  readTransport,
+  type SlotCounts,
+  splitAddress,
+  talkerSlots,
+  writeAnswer,
+} from "./sdp.js";
 import type { Codec } from "./types.js";
 
 const arrivalPollMs = 10;
@@ -21,7 +29,7 @@ export interface PeerListener {
 }
 
 /** Makes a certificate, and learns from a throwaway offer how this browser numbers things. */
-export async function draft(videoSlots: number): Promise<Blueprint> {
+export async function draft(slots: SlotCounts): Promise<Blueprint> {
   if (typeof RTCPeerConnection === "undefined" || typeof RTCRtpScriptTransform === "undefined") {
     throw new LanternError("unsupported", "this browser lacks WebRTC with encoded transforms; update it");
   }
@@ -29,11 +37,11 @@ export async function draft(videoSlots: number): Promise<Blueprint> {
   const certificate = await RTCPeerConnection.generateCertificate(algorithm);
   const connection = new RTCPeerConnection({ certificates: [certificate], bundlePolicy: "max-bundle" });
   try {
-    addSlots(connection, 1);
+    addSlots(connection, { videoSlots: 1, audioSlots: 0 });
     // Firefox offers the RID extensions only where it sends simulcast.
     add(connection, ["vp8"], { direction: "sendonly", sendEncodings: [{ rid: "0" }, { rid: "1" }] });
     const { sdp = "" } = await connection.createOffer();
-    return { certificate, transport: readTransport(sdp, videoSlots) };
+    return { certificate, transport: readTransport(sdp, slots) };
   } finally {
     connection.close();
   }
@@ -58,23 +66,27 @@ function add(connection: RTCPeerConnection, codecs: Codec[], init: RTCRtpTransce
   return transceiver;
 }
 
-function addSlots(connection: RTCPeerConnection, videoSlots: number): RTCRtpReceiver[] {
-  return Array.from({ length: audioSlots + videoSlots }, (_, slot) => {
-    return add(connection, slot < audioSlots ? ["opus"] : ["vp8", "h264"], { direction: "recvonly" })
-      .receiver;
-  });
+function addSlots(connection: RTCPeerConnection, { videoSlots, audioSlots }: SlotCounts): RTCRtpReceiver[] {
+  const slots = (length: number, codecs: Codec[]) =>
+    Array.from({ length }, () => add(connection, codecs, { direction: "recvonly" }).receiver);
+  return [
+    ...slots(talkerSlots, ["opus"]),
+    ...slots(videoSlots, ["vp8", "h264"]),
+    ...slots(audioSlots, ["opus"]),
+  ];
 }
 
 /** Peer is one RTCPeerConnection. It negotiates with itself, and outlives any number of workers. */
 export class Peer {
   readonly connection: RTCPeerConnection;
-  /** One for each slot: audio, then video. */
+  /** One for each slot, in the order of a Route's SSRCs. */
   readonly receivers: RTCRtpReceiver[];
   /** The handshake has finished, so the SRTP keys exist on this side. */
   secured = false;
   route: Route;
   readonly #transport: Transport;
   #negotiations: Promise<void> = Promise.resolve();
+  readonly #stereo = new Set<number>();
   #version = 0;
   #answeredUfrag: string;
   #sections: number;
@@ -96,7 +108,7 @@ export class Peer {
       iceTransportPolicy,
     });
     this.#useRelays(route);
-    this.receivers = addSlots(this.connection, transport.videoSlots);
+    this.receivers = addSlots(this.connection, transport);
     this.#sections = this.receivers.length;
     this.connection.onconnectionstatechange = () => {
       if (this.connection.connectionState === "connected") {
@@ -148,7 +160,8 @@ export class Peer {
    * Adds a sender under the given MID, which must be above all earlier ones. Browsers number their
    * sections in order, so idle ones stand in for the MIDs that an earlier connection used up.
    */
-  addSender(mid: number, codec: Codec, layers: readonly Encoding[]): RTCRtpTransceiver {
+  addSender(mid: number, codec: Codec, layers: readonly Encoding[], stereo: boolean): RTCRtpTransceiver {
+    if (stereo) this.#stereo.add(mid);
     for (; this.#sections < mid; this.#sections++) add(this.connection, ["opus"], { direction: "inactive" });
     this.#sections++;
     const sendEncodings = layers.map(({ rid, scale, bitrate }) => ({
@@ -207,9 +220,9 @@ export class Peer {
       const iceRestart = this.#regather || route.iceUfrag !== this.#answeredUfrag;
       this.#regather = false;
       if (iceRestart) this.#useRelays(route);
-      const offer = await connection.createOffer({ iceRestart });
-      await connection.setLocalDescription(offer);
-      const sdp = writeAnswer(offer.sdp ?? "", this.#transport, route, ++this.#version);
+      const offer = askForStereo((await connection.createOffer({ iceRestart })).sdp ?? "", this.#transport);
+      await connection.setLocalDescription({ type: "offer", sdp: offer });
+      const sdp = writeAnswer(offer, this.#transport, route, ++this.#version, this.#stereo);
       await connection.setRemoteDescription({ type: "answer", sdp });
       this.#answeredUfrag = route.iceUfrag;
     });

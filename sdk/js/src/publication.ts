@@ -7,6 +7,7 @@ import type { Change } from "./requests.js";
 import { wireCodecs, wireSources } from "./roster.js";
 import type { Session } from "./session.js";
 import type { Codec, Source } from "./types.js";
+import { Upright } from "./upright.js";
 
 /** A track that this participant sends. */
 export interface Publication {
@@ -74,6 +75,7 @@ export class Outlet implements Publication {
   #outgrownId = 0;
   readonly #sizeCheck: ReturnType<typeof setInterval> | undefined;
   #link: { peer: Peer; transceiver: RTCRtpTransceiver } | undefined;
+  #upright: Upright | undefined;
   #demand = allLayers;
   #mutedInRoom = false;
   #telling: Promise<void> = Promise.resolve();
@@ -95,7 +97,7 @@ export class Outlet implements Publication {
     this.#sending = this.#layers;
     this.muted = !track.enabled;
     if (source === "camera") this.#sizeCheck = setInterval(() => this.#followSize(), sizeCheckMs);
-    track.addEventListener("ended", this.#ended);
+    this.#hold();
   }
 
   /** Asks a session's room to accept the track. Nothing is sent before it has. */
@@ -115,7 +117,10 @@ export class Outlet implements Publication {
   }
 
   connect(peer: Peer): void {
-    this.#link = { peer, transceiver: peer.addSender(this.mid, this.codec, this.#layers) };
+    this.#link = {
+      peer,
+      transceiver: peer.addSender(this.mid, this.codec, this.#layers, this.source === "screen_audio"),
+    };
     // A call that was under way when the last connection closed never settles.
     this.#tuning = Promise.resolve();
     this.#tune();
@@ -126,10 +131,14 @@ export class Outlet implements Publication {
     if (!muted) this.#checkRunning();
     // The track may belong to a later publication by now.
     if (this.stopped) return;
+    this.#applyMuted(muted);
+    await this.#tell();
+  }
+
+  #applyMuted(muted: boolean): void {
     this.muted = muted;
     this.track.enabled = !muted;
     this.#tune();
-    await this.#tell();
   }
 
   /** A moderator can mute a track, but never opens one. */
@@ -146,10 +155,10 @@ export class Outlet implements Publication {
     if (track.kind !== this.track.kind) {
       throw new LanternError("invalid", `a ${this.source} cannot send a track of kind ${track.kind}`);
     }
-    this.track.removeEventListener("ended", this.#ended);
-    track.addEventListener("ended", this.#ended);
+    this.#letGo();
     track.enabled = !this.muted;
     this.track = track;
+    this.#hold();
     this.#followSize();
     await this.#tune();
   }
@@ -164,7 +173,7 @@ export class Outlet implements Publication {
     if (this.stopped) return;
     this.stopped = true;
     clearInterval(this.#sizeCheck);
-    this.track.removeEventListener("ended", this.#ended);
+    this.#letGo();
     this.owner.forget();
     this.#tune();
     this.#link?.peer.removeSender(this.#link.transceiver);
@@ -179,6 +188,16 @@ export class Outlet implements Publication {
     if (!this.#link || this.codec === "opus") return;
     const { peer, transceiver } = this.#link;
     if (!this.stopped) peer.whenStable(() => forceKeyframe(transceiver.sender)).catch(this.#report);
+  }
+
+  #hold(): void {
+    this.track.addEventListener("ended", this.#ended);
+    if (this.source === "camera") this.#upright = new Upright(this.track, () => this.#tune());
+  }
+
+  #letGo(): void {
+    this.track.removeEventListener("ended", this.#ended);
+    this.#upright?.close();
   }
 
   /** Chromium would drop the largest layers of a smaller picture, and a larger one needs more of them. */
@@ -211,7 +230,7 @@ export class Outlet implements Publication {
       const { sender } = transceiver;
       // A disabled microphone would still send silence, 50 times a second.
       const silent = this.muted && this.codec === "opus";
-      const track = this.id && !this.stopped && !silent ? this.track : null;
+      const track = this.id && !this.stopped && !silent ? (this.#upright?.track ?? this.track) : null;
       if (sender.track !== track) await sender.replaceTrack(track);
       // Chromium sets each layer's state from an answer, which repeats the state at its offer.
       if (track && this.codec !== "opus")
@@ -266,6 +285,9 @@ export class Outlet implements Publication {
     } catch (error) {
       const code = error instanceof LanternError && error.code;
       const ended = code === "not_found" || (code === "gone" && change.case === "unpublish");
+      // A moderator's lasting mute holds here too.
+      if (code === "forbidden" && change.case === "mute" && this.#mutedInRoom && !this.stopped)
+        this.#applyMuted(true);
       // A moderator has ended the track that this one was about to replace.
       if (ended && this.#outgrownId && change.case === "unpublish") this.stop();
       if (ended && this.stopped) this.detach();

@@ -4,11 +4,12 @@ import type { Event } from "./gen/signalpb/room_pb.js";
 import type { Demand } from "./gen/signalpb/signal_pb.js";
 import { type Peer, supports } from "./peer.js";
 import { Outlet, type Publication } from "./publication.js";
+import { isAudio, wireSources } from "./roster.js";
 import type { Session } from "./session.js";
 import type { Codec, Source, VideoCodec } from "./types.js";
 
 export interface PublishOptions {
-  /** The default is `microphone` for an audio track and `camera` for a video track. */
+  /** The default is `microphone` for an audio track and `camera` for a video track. `screen_audio` is sent in stereo. */
   source?: Source;
   /** The default is `vp8`, which every browser can play. */
   codec?: VideoCodec;
@@ -31,18 +32,19 @@ export class Publisher {
   async publish(session: Session, track: MediaStreamTrack, options: PublishOptions): Promise<Publication> {
     checkLiveTrack(track);
     checkOptions(options);
-    checkChoice("options.source", options.source, ["microphone", "camera", "screen"]);
+    checkChoice("options.source", options.source, Object.keys(wireSources));
     checkChoice("options.codec", options.codec, ["vp8", "h264"]);
     const earlier = this.carrying(track);
     const source = options.source ?? earlier?.source ?? (track.kind === "audio" ? "microphone" : "camera");
-    if ((source === "microphone") !== (track.kind === "audio")) {
+    if (isAudio(source) !== (track.kind === "audio")) {
       throw new LanternError("invalid", `a ${source} cannot send a track of kind ${track.kind}`);
     }
     if (track.readyState === "ended") throw new LanternError("invalid", "the track has ended");
-    const codec = source === "microphone" ? "opus" : (options.codec ?? earlier?.codec ?? "vp8");
+    const codec = isAudio(source) ? "opus" : (options.codec ?? earlier?.codec ?? "vp8");
     if (!supports(RTCRtpSender, codec))
       throw new LanternError("unsupported", `this browser cannot send ${codec}`);
     if (source === "screen") track.contentHint ||= "detail";
+    if (source === "screen_audio") track.contentHint ||= "music";
     if (earlier && (earlier.source !== source || earlier.codec !== codec))
       throw new LanternError(
         "invalid",

@@ -1,5 +1,5 @@
 import { expect, test } from "vitest";
-import { Reach, readTraffic } from "./reach.js";
+import { Reach, readPath, readTraffic } from "./reach.js";
 
 test("only an unanswered check counts as losing the worker", () => {
   const reach = new Reach();
@@ -31,4 +31,17 @@ test("checks of an earlier owner, or over another interface, are not counted", (
     return readTraffic(new Map(stats.map((each) => [each.id, each])), ["192.0.2.2:4000"], false).checksSent;
   };
   expect([checks("wifi"), checks("to old")]).toEqual([1, 11]);
+});
+
+test("a path through a relay is named so, even if its candidate is peer-reflexive", () => {
+  const stats = (local: object) =>
+    new Map<string, unknown>([
+      ["transport", { selectedCandidatePairId: "pair" }],
+      ["pair", { id: "pair", localCandidateId: "local" }],
+      ["local", { id: "local", candidateType: "prflx", protocol: "udp", ...local }],
+    ]);
+  expect([readPath(stats({})), readPath(stats({ relayProtocol: "tls" }))]).toEqual([
+    "prflx/udp",
+    "relay/tls",
+  ]);
 });

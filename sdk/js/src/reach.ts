@@ -56,3 +56,15 @@ export function readTraffic(
   }
   return { heard, checksSent, down };
 }
+
+/** Names the way that media takes, such as "relay/tls", which the worker cannot see for itself. */
+export function readPath(stats: ReadonlyMap<string, unknown>): string | undefined {
+  const all = [...stats.values()] as (RTCIceCandidatePairStats &
+    RTCTransportStats & { selected?: boolean })[];
+  const pair = all.find(
+    ({ id, selected }) => selected || (id && all.some((each) => each.selectedCandidatePairId === id)),
+  );
+  const local = stats.get(pair?.localCandidateId ?? "") as Record<string, string> | undefined;
+  if (!local) return undefined;
+  return local.relayProtocol ? `relay/${local.relayProtocol}` : `${local.candidateType}/${local.protocol}`;
+}

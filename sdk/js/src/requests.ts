@@ -41,6 +41,11 @@ export class Requests {
 
   constructor(private readonly send: (request: MessageInitShape<typeof RequestSchema>) => void) {}
 
+  /** The connection is attached to the room. */
+  get open(): boolean {
+    return this.#attachment !== undefined;
+  }
+
   add(change: Change): Pending {
     const error = objection(change);
     if (error) return { counter: 0n, decided: Promise.reject(error) };

@@ -1,16 +1,30 @@
-import { attributesOf, bytesOf, check, checkType, isId, typeOf } from "./arguments.js";
+import {
+  attributesOf,
+  bytesOf,
+  check,
+  checkFields,
+  checkRange,
+  checkTrack,
+  checkType,
+  isId,
+  typeOf,
+} from "./arguments.js";
 import { Call } from "./call.js";
 import { Emitter } from "./emitter.js";
 import { LanternError } from "./errors.js";
 import type { Publication } from "./publication.js";
 import type { PublishOptions } from "./publisher.js";
 import type { Change } from "./requests.js";
+import { grantsOf } from "./roster.js";
 import type { Session } from "./session.js";
 import type {
   ConnectOptions,
   Grants,
+  Guest,
   Owner,
   Participant,
+  Policy,
+  Quality,
   RoomEvents,
   State,
   Track,
@@ -19,6 +33,7 @@ import type {
 import type { AttachOptions } from "./viewer.js";
 
 const joinTimeoutMs = 15_000;
+const maxLossyBytes = 1024;
 
 /**
  * Room is one participant's place in a meeting. Add listeners, then `connect`. From there on it
@@ -46,6 +61,7 @@ export class Room extends Emitter<RoomEvents> {
     return this.#call.membership?.room;
   }
 
+  /** Undefined for a hidden participant, who is in no roster. */
   get self(): Participant | undefined {
     return this.participants.get(this.#call.membership?.participant ?? 0);
   }
@@ -70,7 +86,7 @@ export class Room extends Emitter<RoomEvents> {
 
   /** The ids of the attached tracks that get no video for now, for lack of bandwidth. */
   get paused(): ReadonlySet<number> {
-    return this.#call.paused;
+    return this.#call.presence.paused;
   }
 
   /** Set while joins and changes are pending on an outage. */
@@ -80,6 +96,21 @@ export class Room extends Emitter<RoomEvents> {
 
   get metadata(): string {
     return this.#call.roster.metadata;
+  }
+
+  get policy(): Policy {
+    return this.#call.roster.policy;
+  }
+
+  /** For moderators: everybody in the waiting room, oldest first. */
+  get guests(): readonly Guest[] {
+    return this.#call.presence.guests;
+  }
+
+  /** How somebody's connection is doing, as the server measures it. */
+  quality(participant: Participant): Quality {
+    checkParticipant(participant);
+    return this.#call.presence.qualities.get(participant.id) ?? "good";
   }
 
   /** Joins the room. `joined` and `published` fire for what is already there before this resolves. */
@@ -92,6 +123,7 @@ export class Room extends Emitter<RoomEvents> {
     try {
       await new Promise<void>((resolve, reject) => {
         this.on("roster", resolve);
+        this.on("waitingRoom", () => clearTimeout(timer));
         this.on("closed", (error) =>
           reject(error ?? new LanternError("gone", "left before the join was done")),
         );
@@ -108,7 +140,7 @@ export class Room extends Emitter<RoomEvents> {
   }
 
   /**
-   * Sends a microphone, a camera (in up to three sizes) or a screen. A disabled track starts muted.
+   * Sends a microphone, a camera (in up to three sizes), a screen or its sound. A disabled track starts muted.
    * For a track that is being sent already, it returns the same publication.
    */
   async publish(track: MediaStreamTrack, options: PublishOptions = {}): Promise<Publication> {
@@ -117,14 +149,14 @@ export class Room extends Emitter<RoomEvents> {
 
   /** Stops sending a track, even if its `publish` is still pending. The track is left running. */
   async unpublish(track: MediaStreamTrack): Promise<void> {
-    check(typeOf(track).endsWith("Track"), "track", "a MediaStreamTrack", track);
+    checkTrack(track);
     await this.#call.publisher.carrying(track)?.unpublish();
   }
 
   /**
    * Shows a video track in an element, and returns the function that undoes that. The track is
    * received only while the element is on screen, at a layer that suits its size. Audio needs no
-   * attaching: the three loudest talkers are played.
+   * attaching: talkers and screens are played.
    */
   attach(track: Track, element: HTMLVideoElement, options: AttachOptions = {}): () => void {
     check(isId(track?.id) && "source" in track, "track", "a Track from room.tracks", track);
@@ -141,9 +173,21 @@ export class Room extends Emitter<RoomEvents> {
 
   /** Sets how loud somebody is played here, from 0 to 1. It holds if they leave and come back. */
   setVolume(participant: Participant, volume: number): void {
-    check(isParticipant(participant), "participant", "a Participant from room.participants", participant);
+    checkParticipant(participant);
     check(typeof volume === "number" && volume >= 0 && volume <= 1, "volume", "from 0 to 1", volume);
     this.#call.speakers?.setVolume(participant, volume);
+  }
+
+  /** How loud somebody else is now, from 0 to 1, before `setVolume`. It is 0 for one who is not being heard. */
+  level(participant: Participant): number {
+    checkParticipant(participant);
+    return this.#call.speakers?.level(participant.id) ?? 0;
+  }
+
+  /** Has somebody heard here however loud the others are, and returns the function that undoes that. */
+  pin(participant: Participant): () => void {
+    checkParticipant(participant);
+    return this.#call.hearing.pin(participant);
   }
 
   /** Plays the room through another of `enumerateDevices`' audio outputs. */
@@ -164,6 +208,24 @@ export class Room extends Emitter<RoomEvents> {
     checkType("topic", topic, "string");
     const value = { topic, data: bytesOf(data), to: this.#optionalId("to", to) };
     await this.#change({ case: "message", value });
+  }
+
+  /**
+   * Sends what is soon out of date, such as a cursor, to everybody else or to one participant. It is not
+   * logged or ordered, and may be dropped. Topic and data may have 1,024 bytes together, 30 times a second.
+   */
+  sendLossy(topic: string, data: Uint8Array | string, ...to: [] | [to: Participant | number]): void {
+    checkType("topic", topic, "string");
+    const value = { topic, data: bytesOf(data), to: this.#optionalId("to", to) };
+    const size = bytesOf(topic).length + value.data.length;
+    if (size > maxLossyBytes)
+      throw new LanternError(
+        "limit",
+        `a lossy message of ${size} bytes is over the limit of ${maxLossyBytes}`,
+      );
+    if (this.grants?.message === false)
+      throw new LanternError("forbidden", "sending needs the message grant");
+    if (!this.#call.rejoining) this.#session.offer({ case: "lossy", value });
   }
 
   /** Merges attributes into one's own, or as a moderator into another's. `null` or "" deletes. */
@@ -187,9 +249,35 @@ export class Room extends Emitter<RoomEvents> {
     await this.#change({ case: "mute", value: { track: this.#idOf(track), muted: true } });
   }
 
+  /** For moderators: changes some of somebody's grants. `{ microphone: false }` is a mute that lasts. */
+  async setGrants(participant: Participant, grants: Partial<Grants>): Promise<void> {
+    checkParticipant(participant);
+    checkFields("grants", grants, grantsOf());
+    await this.#change({ case: "grants", value: { ...grants, participant: this.#idOf(participant) } });
+  }
+
+  /** For moderators: changes some of the rules on who may join. */
+  async setPolicy(policy: Partial<Policy>): Promise<void> {
+    checkFields("policy", policy, this.policy);
+    checkRange("policy.maxParticipants", policy.maxParticipants ?? 0, 0, 2 ** 32 - 1);
+    await this.#change({ case: "policy", value: { ...policy } });
+  }
+
+  /** For moderators: lets a guest in from the waiting room. */
+  async admit(identity: string): Promise<void> {
+    checkType("identity", identity, "string");
+    await this.#change({ case: "admit", value: { identity } });
+  }
+
+  /** For moderators: turns a guest away, which holds like a removal. */
+  async deny(identity: string): Promise<void> {
+    checkType("identity", identity, "string");
+    await this.#change({ case: "admit", value: { identity, deny: true } });
+  }
+
   /** For moderators: puts somebody out of the room. */
   async remove(participant: Participant): Promise<void> {
-    check(isParticipant(participant), "participant", "a Participant from room.participants", participant);
+    checkParticipant(participant);
     await this.#change({ case: "leave", value: { participant: this.#idOf(participant) } });
   }
 
@@ -237,4 +325,8 @@ export class Room extends Emitter<RoomEvents> {
 /** A track has an id too, which would name some other participant. */
 function isParticipant(value: Participant | number): boolean {
   return typeof value === "object" && isId(value?.id) && !("source" in value);
+}
+
+function checkParticipant(participant: Participant): void {
+  check(isParticipant(participant), "participant", "a Participant from room.participants", participant);
 }

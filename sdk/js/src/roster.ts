@@ -1,10 +1,11 @@
 import * as wire from "./gen/signalpb/room_pb.js";
-import type { Codec, LeaveReason, Participant, RoomEvents, Source, Track } from "./types.js";
+import type { Codec, Grants, LeaveReason, Participant, Policy, RoomEvents, Source, Track } from "./types.js";
 
 export const wireSources: Record<Source, wire.Source> = {
   microphone: wire.Source.MICROPHONE,
   camera: wire.Source.CAMERA,
   screen: wire.Source.SCREEN,
+  screen_audio: wire.Source.SCREEN_AUDIO,
 };
 
 export const wireCodecs: Record<Codec, wire.Codec> = {
@@ -24,7 +25,37 @@ function nameOf<Name extends string>(table: Record<Name, number>, value: number)
   return (Object.keys(table) as Name[]).find((name) => table[name] === value);
 }
 
-type Name = "joined" | "left" | "published" | "unpublished" | "muted" | "roster";
+export function isAudio(source: Source): boolean {
+  return source === "microphone" || source === "screen_audio";
+}
+
+export function reasonOf({ reason }: wire.Leave): Exclude<LeaveReason, "rejoined"> {
+  return nameOf(wireReasons, reason) ?? "left";
+}
+
+/** Spells out the grants that the wire leaves implied. */
+export function grantsOf(from: Partial<Grants> = {}): Grants {
+  const { publish = false, subscribe = false, moderate = false } = from;
+  const {
+    message = publish || subscribe || moderate,
+    microphone = true,
+    camera = true,
+    screen = true,
+  } = from;
+  return { publish, subscribe, moderate, message, microphone, camera, screen };
+}
+
+function policyOf({
+  locked = false,
+  maxParticipants = 0,
+  waitingRoom = false,
+}: Partial<Policy> = {}): Policy {
+  return { locked, maxParticipants, waitingRoom };
+}
+
+const byId = (a: { id: number }, b: { id: number }) => a.id - b.id;
+
+type Name = "joined" | "left" | "published" | "unpublished" | "muted" | "granted" | "roster";
 
 /** An event for the application, with its arguments. */
 export type Notice = { [N in Name]: [N, ...RoomEvents[N]] }[Name];
@@ -37,6 +68,7 @@ export class Roster {
   readonly participants = new Map<number, Participant>();
   readonly tracks = new Map<number, Track>();
   metadata = "";
+  policy = policyOf();
   #origin = Symbol();
 
   /** Whether an entry dates from an earlier stay. A copy can be told only by what it holds. */
@@ -50,11 +82,11 @@ export class Roster {
   load(roster: wire.Roster): Notice[] {
     const gone = [...this.participants.keys()].flatMap((id) => this.#leave(id, "rejoined"));
     this.#origin = Symbol();
-    this.metadata = roster.metadata;
+    [this.metadata, this.policy] = [roster.metadata, policyOf(roster.policy)];
     return [
       ...gone,
-      ...roster.participants.flatMap((participant) => this.#join(participant)),
-      ...roster.tracks.flatMap((track) => this.#publish(track)),
+      ...roster.participants.sort(byId).flatMap((participant) => this.#join(participant)),
+      ...roster.tracks.sort(byId).flatMap((track) => this.#publish(track)),
       ["roster"],
     ];
   }
@@ -69,7 +101,7 @@ export class Roster {
       case "joined":
         return this.#join(kind.value);
       case "left":
-        return this.#leave(kind.value.participant, nameOf(wireReasons, kind.value.reason) ?? "left");
+        return this.#leave(kind.value.participant, reasonOf(kind.value));
       case "published":
         return this.#publish(kind.value);
       case "unpublished":
@@ -89,6 +121,16 @@ export class Roster {
         this.#put(this.participants, { ...before, attributes });
         return [];
       }
+      case "granted": {
+        const before = this.participants.get(kind.value.participant);
+        if (!before) return undefined;
+        const participant = { ...before, grants: grantsOf(kind.value.grants) };
+        this.#put(this.participants, participant);
+        return [["granted", participant]];
+      }
+      case "policy":
+        this.policy = policyOf(kind.value);
+        return [];
       case "metadata":
         this.metadata = kind.value.value;
         return [];
@@ -102,8 +144,9 @@ export class Roster {
     origins.set(entry, this.#origin);
   }
 
-  #join({ id, identity, name, attributes }: wire.Participant): Notice[] {
-    const participant = { id, identity, name, attributes };
+  #join({ id, identity, name, attributes, grants }: wire.Participant): Notice[] {
+    if (grants?.hidden) return [];
+    const participant = { id, identity, name, attributes, ...(grants && { grants: grantsOf(grants) }) };
     this.#put(this.participants, participant);
     return [["joined", participant]];
   }

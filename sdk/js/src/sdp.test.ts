@@ -38,7 +38,8 @@ a=rid:1 send
 a=simulcast:send 0;~1
 `.replaceAll("\n", "\r\n");
 
-const transport = readTransport(offer, 1);
+const slots = { videoSlots: 1, audioSlots: 0 };
+const transport = readTransport(offer, slots);
 
 test("reads the browser's numbering, and 0 for what it lacks", () => {
   expect(transport).toMatchObject({
@@ -57,7 +58,7 @@ test("reads the browser's numbering, and 0 for what it lacks", () => {
 
 test("answers with redundant audio first if the browser offers it so", () => {
   const withRed = offer.replace("a=rtpmap:109", "a=rtpmap:63 red/48000/2\r\na=fmtp:63 109/109\r\n$&");
-  const answer = writeAnswer(withRed, readTransport(withRed, 1), create(RouteSchema), 1);
+  const answer = writeAnswer(withRed, readTransport(withRed, slots), create(RouteSchema), 1);
   expect(answer).toContain("m=audio 9 UDP/TLS/RTP/SAVPF 63 109");
   expect(answer).toContain("a=fmtp:63 109/109");
 });

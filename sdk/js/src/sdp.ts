@@ -4,7 +4,10 @@ import { create } from "@bufbuild/protobuf";
 import { type Transport, TransportSchema } from "./gen/signalpb/room_pb.js";
 import type { Route } from "./gen/signalpb/signal_pb.js";
 
-export const audioSlots = 3;
+/** The slots that the worker fills with the loudest talkers. Video slots follow, and then any more audio slots. */
+export const talkerSlots = 3;
+
+export type SlotCounts = Pick<Transport, "videoSlots" | "audioSlots">;
 
 /** Constrained Baseline with fragmentation: the one form of H.264 that every endpoint has. */
 export function isCommonH264(fmtp: string): boolean {
@@ -17,6 +20,7 @@ const extensions = {
   repairedRidExtension: "urn:ietf:params:rtp-hdrext:sdes:repaired-rtp-stream-id",
   audioLevelExtension: "urn:ietf:params:rtp-hdrext:ssrc-audio-level",
   transportSequenceExtension: "http://www.ietf.org/id/draft-holmer-rmcat-transport-wide-cc-extensions-01",
+  orientationExtension: "urn:3gpp:video-orientation",
 } as const;
 
 function extensionId(sdp: string, uri: string): number {
@@ -34,7 +38,7 @@ function formats(sdp: string) {
 }
 
 /** Reads the browser's certificate and numbering from an offer that has every kind of section. */
-export function readTransport(offer: string, videoSlots: number): Transport {
+export function readTransport(offer: string, { videoSlots, audioSlots }: SlotCounts): Transport {
   const all = formats(offer);
   const find = (name: string, accept: (fmtp: string) => boolean = () => true) =>
     all.find((format) => format.name === name && accept(format.fmtp))?.type ?? 0;
@@ -45,6 +49,7 @@ export function readTransport(offer: string, videoSlots: number): Transport {
   return create(TransportSchema, {
     fingerprint: Uint8Array.from(digest.split(":"), (byte) => Number.parseInt(byte, 16)),
     videoSlots,
+    audioSlots,
     opusPayloadType: find("opus"),
     // Video has a format of the same name, at another clock rate.
     redPayloadType: all.find(({ encoding }) => /^red\/48000/i.test(encoding))?.type ?? 0,
@@ -56,13 +61,27 @@ export function readTransport(offer: string, videoSlots: number): Transport {
   });
 }
 
+/** Chromium mixes stereo down unless its own offer asks for it, and has no API that makes it ask. */
+export function askForStereo(offer: string, { opusPayloadType }: Transport): string {
+  return offer.replace(new RegExp(`^a=fmtp:${opusPayloadType} (?!.*\\bstereo=).*`, "gm"), "$&;stereo=1");
+}
+
 export function splitAddress(address: string): { host: string; port: string } {
   const colon = address.lastIndexOf(":");
   return { host: address.slice(0, colon).replace(/^\[|\]$/g, ""), port: address.slice(colon + 1) };
 }
 
-/** Writes the worker's answer. The offer's first sections are the receive slots, in the Route's order. */
-export function writeAnswer(offer: string, transport: Transport, route: Route, version: number): string {
+/**
+ * Writes the worker's answer. The offer's first sections are the receive slots, in the Route's order.
+ * `stereo` has the MIDs that are to be sent in stereo.
+ */
+export function writeAnswer(
+  offer: string,
+  transport: Transport,
+  route: Route,
+  version: number,
+  stereo: ReadonlySet<number> = new Set(),
+): string {
   const sections = offer.split(/^(?=m=)/m).slice(1);
   const digest = Array.from(route.fingerprint, (byte) => byte.toString(16).padStart(2, "0")).join(":");
   return [
@@ -75,7 +94,9 @@ export function writeAnswer(offer: string, transport: Transport, route: Route, v
     "a=extmap-allow-mixed",
     `a=group:BUNDLE ${sections.filter(isOpen).map(midOf).join(" ")}`,
     `a=fingerprint:sha-256 ${digest.toUpperCase()}`,
-    ...sections.flatMap((section, index) => answerSection(section, index, transport, route)),
+    ...sections.flatMap((section, index) =>
+      answerSection(section, index, transport, route, stereo.has(Number(midOf(section)))),
+    ),
     "",
   ].join("\r\n");
 }
@@ -88,7 +109,13 @@ function isOpen(section: string): boolean {
   return !/^m=\w+ 0 /.test(section) || /^a=bundle-only/m.test(section);
 }
 
-function answerSection(section: string, index: number, transport: Transport, route: Route): string[] {
+function answerSection(
+  section: string,
+  index: number,
+  transport: Transport,
+  route: Route,
+  stereo: boolean,
+): string[] {
   const kind = section.startsWith("m=audio") ? "audio" : "video";
   const head = ["c=IN IP4 0.0.0.0", `a=mid:${midOf(section)}`];
   if (!isOpen(section)) return [section.slice(0, section.indexOf("\r\n")), ...head, "a=inactive"];
@@ -114,11 +141,13 @@ function answerSection(section: string, index: number, transport: Transport, rou
     "a=rtcp-rsize",
     ...Object.entries(extensions)
       .filter(([, uri]) => extensionId(section, uri))
+      // Not every viewer can turn a picture, so a sender is made to do that itself.
+      .filter(([field]) => ssrc !== undefined || field !== "orientationExtension")
       .map(([field, uri]) => `a=extmap:${transport[field as keyof typeof extensions]} ${uri}`),
     ...kept.flatMap(({ type, encoding, name, fmtp }) => [
       `a=rtpmap:${type} ${encoding}`,
       ...(name === "opus"
-        ? [`a=fmtp:${type} minptime=10;useinbandfec=1`]
+        ? [`a=fmtp:${type} minptime=10;useinbandfec=1${stereo ? ";stereo=1" : ""}`]
         : fmtp
           ? [`a=fmtp:${type} ${fmtp}`]
           : []),
@@ -151,7 +180,8 @@ function slot(kind: string, index: number, ssrc: number): string[] {
 }
 
 function publishing(section: string): string[] {
-  if (/^a=inactive/m.test(section)) return ["a=inactive"];
+  // An older room has no SSRCs for the last audio slots.
+  if (/^a=(inactive|recvonly)/m.test(section)) return ["a=inactive"];
   const rids = [...section.matchAll(/^a=rid:(\S+) send/gm)].map((match) => match[1]);
   // Chromium marks a stopped layer with a tilde, and restarts it if the answer does not.
   const layers = /^a=simulcast:send (\S+)/m.exec(section)?.[1];

@@ -45,12 +45,10 @@ function setUp(urls = ["a", "b"], ready = true) {
     waiting: vi.fn(),
     route: vi.fn(),
     event: vi.fn(),
-    talkers: vi.fn(),
-    paused: vi.fn(),
-    demand: vi.fn(),
+    news: vi.fn(),
     ended: vi.fn(),
   };
-  const gate = { admit: (_: bigint, __: boolean, verdict: (passed: boolean) => void) => verdict(true) };
+  const gate = { admit: (_: bigint, __: unknown, verdict: (passed: boolean) => void) => verdict(true) };
   const session = new Session({ urls, gate }, listener);
   if (ready) session.join("t", create(TransportSchema));
   vi.advanceTimersByTime(1);

@@ -1,7 +1,7 @@
 import { fromWire, LanternError } from "./errors.js";
 import { type Connection, type ControlGate, Gateways } from "./gateways.js";
 import { Error_Code, type Event, type Transport, type Error as WireError } from "./gen/signalpb/room_pb.js";
-import type { Attached, Demand, Feed, Route, ServerMessage } from "./gen/signalpb/signal_pb.js";
+import type { Attached, Feed, Route, ServerMessage } from "./gen/signalpb/signal_pb.js";
 import * as wire from "./gen/signalpb/signal_pb.js";
 import { type Change, type Pending, Requests } from "./requests.js";
 import type { Outgoing } from "./socket.js";
@@ -21,9 +21,8 @@ export interface SessionListener {
   waiting(waiting: Waiting | undefined): void;
   route(route: Route): void;
   event(event: Event): void;
-  talkers(tracks: number[]): void;
-  paused(tracks: number[]): void;
-  demand(demand: Demand): void;
+  /** Any other message from the room's owner. */
+  news(news: ServerMessage["kind"]): void;
   ended(error: LanternError, rejoin: Rejoin): void;
 }
 
@@ -88,6 +87,11 @@ export class Session {
     this.#gateways.socket?.send(message);
   }
 
+  /** Sends a message that is not worth a wait, or drops it. */
+  offer(message: Outgoing): void {
+    if (this.#requests.open && !this.#gateways.socket?.backlogged) this.send(message);
+  }
+
   /** Checks at once that the gateway still answers, and looks for another if it does not. */
   probe(): void {
     this.#gateways.socket?.ping();
@@ -145,19 +149,12 @@ export class Session {
       case "refusal":
         this.#requests.refused(kind.value);
         break;
-      case "talkers":
-        this.listener.talkers(kind.value.tracks);
-        break;
-      case "paused":
-        this.listener.paused(kind.value.tracks);
-        break;
-      case "demand":
-        this.listener.demand(kind.value);
-        break;
       case "closed":
         // An owner knows who was removed, and a client that stayed attached would have been told.
         this.#closed(kind.value, epoch !== 0n || from.attached || from.probe);
         break;
+      default:
+        this.listener.news(kind);
     }
   }
 

@@ -17,6 +17,8 @@ export interface SocketListener {
 
 // A busy page may have a pong queued behind the timer that waits for it, so a second timer decides.
 const queuedPongMs = 20;
+// A page counts even what it sent a moment ago as buffered.
+const backlogBytes = 8192;
 
 // Safari has had `URL.canParse` only since version 17.
 function parse(address: string): URL | undefined {
@@ -90,6 +92,11 @@ export class Socket {
     if (this.#socket?.readyState !== WebSocket.OPEN) return;
     this.#spokeAt = performance.now();
     this.#socket.send(toBinary(ClientMessageSchema, create(ClientMessageSchema, { kind })));
+  }
+
+  /** Earlier messages have yet to leave. */
+  get backlogged(): boolean {
+    return (this.#socket?.bufferedAmount ?? 0) > backlogBytes;
   }
 
   ping(): void {

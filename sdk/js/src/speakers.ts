@@ -1,36 +1,49 @@
-import { audioSlots } from "./sdp.js";
 import type { Participant, Track } from "./types.js";
 
 interface Slot {
   readonly element: HTMLAudioElement;
+  meter?: AnalyserNode;
   track: number;
 }
 
 /** Speakers plays the audio slots, each at the volume of whoever it carries. */
 export class Speakers {
-  readonly #slots: Slot[] = Array.from({ length: audioSlots }, () => ({ element: new Audio(), track: 0 }));
+  /** By the number of the slot. */
+  readonly #slots: Map<number, Slot>;
   /** By identity, so that a volume outlasts its owner's reload. */
   readonly #volumes = new Map<string, number>();
+  /** Made only for an application that asks for levels. */
+  #context: AudioContext | undefined;
 
   constructor(
     private readonly roster: {
       participants: ReadonlyMap<number, Participant>;
       tracks: ReadonlyMap<number, Track>;
     },
+    slots: number[],
     private readonly blocked: () => void,
-  ) {}
+  ) {
+    this.#slots = new Map(slots.map((slot) => [slot, { element: new Audio(), track: 0 }]));
+  }
 
   connect(receivers: readonly RTCRtpReceiver[]): void {
-    for (const [index, { element }] of this.#slots.entries()) {
-      element.srcObject = new MediaStream(receivers.slice(index, index + 1).map(({ track }) => track));
+    for (const [index, slot] of this.#slots) {
+      slot.meter = undefined;
+      slot.element.srcObject = new MediaStream(receivers.slice(index, index + 1).map(({ track }) => track));
     }
     this.play();
   }
 
   carrying(index: number, track: number): void {
-    const slot = this.#slots[index];
+    const slot = this.#slots.get(index);
     if (slot) slot.track = track;
     this.#applyVolumes();
+  }
+
+  /** The peak of somebody's sound over the last 40 ms, from 0 to 1. */
+  level(participant: number): number {
+    const slots = [...this.#slots.values()].filter((slot) => this.#speakerOf(slot)?.id === participant);
+    return Math.min(Math.max(0, ...slots.map((slot) => this.#peak(slot))), 1);
   }
 
   setVolume({ identity }: Participant, volume: number): void {
@@ -39,18 +52,36 @@ export class Speakers {
   }
 
   play(): void {
-    Promise.all(this.#slots.map(({ element }) => element.play())).catch((error: DOMException) => {
-      // Any other error means that the stream was replaced before it began.
-      if (error.name === "NotAllowedError") this.blocked();
-    });
+    this.#context?.resume();
+    Promise.all([...this.#slots.values()].map(({ element }) => element.play())).catch(
+      (error: DOMException) => {
+        // Any other error means that the stream was replaced before it began.
+        if (error.name === "NotAllowedError") this.blocked();
+      },
+    );
   }
 
   async setDevice(deviceId: string): Promise<void> {
-    await Promise.all(this.#slots.map(({ element }) => element.setSinkId(deviceId)));
+    await Promise.all([...this.#slots.values()].map(({ element }) => element.setSinkId(deviceId)));
   }
 
   close(): void {
-    for (const { element } of this.#slots) element.srcObject = null;
+    for (const { element } of this.#slots.values()) element.srcObject = null;
+    this.#context?.close();
+    this.#context = undefined;
+  }
+
+  #peak(slot: Slot): number {
+    const { srcObject } = slot.element;
+    if (!(srcObject instanceof MediaStream)) return 0;
+    this.#context ??= new AudioContext();
+    if (!slot.meter) {
+      slot.meter = new AnalyserNode(this.#context);
+      this.#context.createMediaStreamSource(srcObject).connect(slot.meter);
+    }
+    const samples = new Float32Array(slot.meter.fftSize);
+    slot.meter.getFloatTimeDomainData(samples);
+    return Math.max(...samples);
   }
 
   #speakerOf({ track }: Slot): Participant | undefined {
@@ -58,7 +89,7 @@ export class Speakers {
   }
 
   #applyVolumes(): void {
-    for (const slot of this.#slots) {
+    for (const slot of this.#slots.values()) {
       const speaker = this.#speakerOf(slot);
       if (!speaker) continue;
       const volume = this.#volumes.get(speaker.identity) ?? 1;

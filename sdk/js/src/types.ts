@@ -10,13 +10,18 @@ export interface ConnectOptions {
   token: string | (() => Promise<string>);
   /** The most video tracks that can be shown at once, up to 32. The default is 9. */
   videoSlots?: number;
+  /**
+   * How many people can be heard at once, from 3 to 16. The default is 3, the loudest. Above that, so many
+   * open microphones are received all the time, beginning with those that spoke last.
+   */
+  talkers?: number;
   /** Whether the room's sound is played. The default is true. */
   playAudio?: boolean;
   /** `relay` sends all media through the TURN servers that the gateway names. */
   iceTransportPolicy?: RTCIceTransportPolicy;
 }
 
-export type Source = "microphone" | "camera" | "screen";
+export type Source = "microphone" | "camera" | "screen" | "screen_audio";
 export type VideoCodec = "vp8" | "h264";
 export type Codec = "opus" | VideoCodec;
 
@@ -25,6 +30,8 @@ export interface Participant {
   readonly identity: string;
   readonly name: string;
   readonly attributes: Readonly<Record<string, string>>;
+  /** Missing for somebody who joined through an older server. */
+  readonly grants?: Grants;
 }
 
 export interface Layer {
@@ -50,7 +57,31 @@ export interface Grants {
   readonly moderate: boolean;
   /** May send messages. */
   readonly message: boolean;
+  /** Each of these narrows `publish`. Without `microphone` or `camera`, that track stays muted. */
+  readonly microphone: boolean;
+  readonly camera: boolean;
+  /** Covers a screen's sound too. */
+  readonly screen: boolean;
 }
+
+/** Who may join. Moderators always may. */
+export interface Policy {
+  /** Only those who have been in the meeting may join. */
+  readonly locked: boolean;
+  /** 0 means no limit of the room's own. */
+  readonly maxParticipants: number;
+  /** Newcomers wait until a moderator admits them. */
+  readonly waitingRoom: boolean;
+}
+
+/** Somebody in the waiting room. */
+export interface Guest {
+  readonly identity: string;
+  readonly name: string;
+}
+
+/** How somebody's connection is doing. Nothing arrives from one who is `away`, who may yet come back. */
+export type Quality = "good" | "fair" | "poor" | "away";
 
 export interface Message {
   /** The sender, or 0 for the admin API. */
@@ -93,14 +124,24 @@ export interface Waiting {
 /** What `Room.on` listens to, with each listener's arguments. */
 export interface RoomEvents {
   state: [state: State];
-  /** Follows every change to the participants, tracks or metadata: enough to redraw by. */
+  /** Follows every change to the participants, tracks, metadata or policy: enough to redraw by. */
   roster: [];
   joined: [participant: Participant];
   left: [participant: Participant, reason: LeaveReason];
   published: [track: Track];
   unpublished: [track: Track];
   muted: [track: Track];
+  /** Somebody's grants have changed. */
+  granted: [participant: Participant];
   message: [message: Message];
+  /** A message from `sendLossy`. Its sender may not be in the roster. */
+  lossy: [message: Message];
+  /** The join waits for a moderator, and `connect` stays pending for as long as that takes. */
+  waitingRoom: [];
+  /** For moderators: everybody in the waiting room, oldest first. */
+  guests: [guests: readonly Guest[]];
+  /** What `Room.quality` returns has changed for somebody. */
+  quality: [];
   /** The ids of the participants who are speaking. */
   talkers: [participants: number[]];
   /** The ids of the attached tracks that get no video for now. They start again by themselves. */

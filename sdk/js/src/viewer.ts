@@ -1,12 +1,13 @@
 import { check, checkChoice, checkOptions } from "./arguments.js";
-import { backOff, LanternError } from "./errors.js";
+import { LanternError } from "./errors.js";
 import { pickLayer } from "./layers.js";
 import { supports } from "./peer.js";
 import { type Carrying, Picture } from "./picture.js";
-import { audioSlots } from "./sdp.js";
+import { isAudio } from "./roster.js";
+import { talkerSlots } from "./sdp.js";
 import type { Session } from "./session.js";
 import { resizeSettleMs, Sight } from "./sight.js";
-import { assignSlots, type Choice, empty } from "./slots.js";
+import { Subscriptions } from "./subscriptions.js";
 import type { Track } from "./types.js";
 
 export interface AttachOptions {
@@ -21,13 +22,7 @@ interface View extends AttachOptions {
   readonly sight: Sight;
 }
 
-interface Slot {
-  /** What the room's log has. */
-  granted: Choice;
-  asking: boolean;
-}
-
-/** The gate's side of the video slots, which it counts after the audio slots. */
+/** The gate's side of the video slots, which it counts after the talker slots. */
 export interface SlotGate {
   expect(slot: number, track: number): void;
   requestKeyframe(slot: number): void;
@@ -40,9 +35,7 @@ const firstFrameMs = 500;
 export class Viewer {
   readonly #views = new Map<HTMLVideoElement, View>();
   readonly #pictures: Picture[];
-  #session: Session | undefined;
-  #slots: Slot[] = [];
-  #choices: Choice[] = [];
+  readonly subscriptions: Subscriptions;
   #batching: ReturnType<typeof setTimeout> | undefined;
   #settling: ReturnType<typeof setTimeout> | undefined;
 
@@ -50,20 +43,19 @@ export class Viewer {
     private readonly slotCount: number,
     private readonly tracks: ReadonlyMap<number, Track>,
     private readonly gate: SlotGate,
-    private readonly error: (error: unknown) => void,
+    error: (error: unknown) => void,
   ) {
+    this.subscriptions = new Subscriptions(0, tracks, error);
     this.#pictures = Array.from(
       { length: slotCount },
-      (_, index) => new Picture((track) => gate.expect(audioSlots + index, track), this.#show),
+      (_, index) => new Picture((track) => gate.expect(talkerSlots + index, track), this.#show),
     );
   }
 
   /** Starts afresh for a new participant. Track ids do not carry over, so no element stays attached. */
   joined(session: Session): void {
     for (const element of this.#views.keys()) this.#detach(element);
-    this.#session = session;
-    this.#choices = Array(this.slotCount).fill(empty);
-    this.#slots = this.#choices.map((granted) => ({ granted, asking: false }));
+    this.subscriptions.joined(session, this.slotCount);
     for (const picture of this.#pictures) {
       picture.clear();
       picture.expect(0);
@@ -79,7 +71,7 @@ export class Viewer {
     const { layer, always } = options;
     checkChoice("options.always", always, [true, false]);
     check(layer === undefined || Number.isInteger(layer), "options.layer", "a whole number", layer);
-    if (track.source === "microphone")
+    if (isAudio(track.source))
       throw new LanternError("invalid", "only video is attached: audio plays by itself");
     if (!supports(RTCRtpReceiver, track.codec)) {
       throw new LanternError("unsupported", `this browser cannot play ${track.codec}`);
@@ -113,21 +105,18 @@ export class Viewer {
         wanted.set(track.id, Math.max(wanted.get(track.id) ?? 0, layerFor(track, view)));
       }
     }
-    this.#choices = assignSlots(this.#choices, wanted);
-    for (const [index, { track }] of this.#choices.entries()) this.#pictures[index]?.expect(track);
+    this.subscriptions.choose(wanted);
+    for (const [index, { track }] of this.subscriptions.choices.entries())
+      this.#pictures[index]?.expect(track);
     this.#show();
-    for (const [index, slot] of this.#slots.entries()) {
-      // The room clears the slots of a track that has ended.
-      if (!this.tracks.has(slot.granted.track)) slot.granted = empty;
-      if (!slot.asking) this.#ask(index, slot).catch(this.error);
-    }
+    this.subscriptions.ask();
   };
 
   close(): void {
     clearTimeout(this.#settling);
     for (const element of this.#views.keys()) this.#detach(element);
     for (const picture of this.#pictures) picture.clear();
-    this.#slots = [];
+    this.subscriptions.close();
   }
 
   /** Elements that appear together report one by one, in any order, and must get slots in the order of attaching. */
@@ -141,35 +130,19 @@ export class Viewer {
     this.#settling = setTimeout(this.update, resizeSettleMs);
   }
 
-  async #ask(index: number, slot: Slot): Promise<void> {
-    slot.asking = true;
-    const wait = backOff();
-    try {
-      while (this.#session && this.#slots[index] === slot) {
-        const choice = this.#choices[index] ?? empty;
-        if (choice.track === slot.granted.track && choice.layer === slot.granted.layer) return;
-        const { decided } = this.#session.request({ case: "subscribe", value: { slot: index, ...choice } });
-        // A refusal is moot once the choice has changed, as it does when the track ends first.
-        const moot = () => this.#choices[index]?.track !== choice.track;
-        if (await decided.catch((error) => (moot() ? undefined : wait(error)))) slot.granted = choice;
-      }
-    } finally {
-      slot.asking = false;
-    }
-  }
-
   /** Goes by the frames, since a slot plays its old track for a while after the room has granted a new one. */
   readonly #show = (): void => {
     for (const [element, view] of this.#views) {
       const showing = [...this.#pictures.keys()].filter((slot) => this.#pictures[slot]?.track === view.track);
-      const slot = showing.find((each) => this.#choices[each]?.track === view.track) ?? showing[0] ?? -1;
+      const slot =
+        showing.find((each) => this.subscriptions.choices[each]?.track === view.track) ?? showing[0] ?? -1;
       const stream = this.#pictures[slot]?.stream ?? null;
       if (element.srcObject === stream) continue;
       element.srcObject = stream;
       // Browsers hold autoplay back for an element that is not on the page.
       if (stream) element.play().catch(() => {});
       const blank = () => element.srcObject === stream && element.readyState < element.HAVE_CURRENT_DATA;
-      if (stream) setTimeout(() => blank() && this.gate.requestKeyframe(audioSlots + slot), firstFrameMs);
+      if (stream) setTimeout(() => blank() && this.gate.requestKeyframe(talkerSlots + slot), firstFrameMs);
     }
   };
 

@@ -34,8 +34,13 @@ function start(engine: Engine): Promise<Browser> {
   }
   return launch({
     executablePath: process.env.CHROMIUM ?? onPath("chromium"),
+    // A muted browser would share a silent tab.
+    ignoreDefaultArgs: ["--mute-audio"],
     args: [
+      "--disable-audio-output",
       "--autoplay-policy=no-user-gesture-required",
+      // A test that shares a tab gives it this title.
+      "--auto-select-tab-capture-source-by-title=Shared document",
       "--disable-component-update",
       "--disable-features=WebRtcHideLocalIpsWithMdns",
       "--disable-gpu",
@@ -72,7 +77,7 @@ export class Browsers {
     const pages = await Promise.all(
       [...this.#running.values()].map(async (browser) => (await browser).pages()),
     );
-    const reports = pages.flat().map((page) => page.evaluate(() => globalThis.probe?.report()));
+    const reports = pages.flat().map((page) => page.evaluate(() => globalThis.probe?.room && probe.report()));
     return (await Promise.all(reports)).filter(Boolean).join("\n");
   }
 

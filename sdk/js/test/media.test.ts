@@ -101,6 +101,28 @@ test("layers follow a camera that grows and shrinks", async () => {
   await expect.poll(width).toBe(640);
 });
 
+test("a camera whose frames are marked as rotated is seen upright", async () => {
+  const [ada, bob] = await Promise.all([join("chromium", "ada"), join("firefox", "bob")]);
+  // The left half is white, which a quarter turn brings to the top.
+  await ada.page.evaluate(`{
+    const [camera, canvas] = [new MediaStreamTrackGenerator({ kind: "video" }), new OffscreenCanvas(320, 180)];
+    const [writer, pen] = [camera.writable.getWriter(), canvas.getContext("2d", { alpha: false })];
+    pen.fillStyle = "white";
+    pen.fillRect(0, 0, 160, 180);
+    setInterval(() => writer.write(new VideoFrame(canvas, { timestamp: 1000 * performance.now(), rotation: 90 })), 66);
+    probe.room.publish(camera).then(() => {});
+  }`);
+  const corners = () =>
+    bob.page.evaluate(() => {
+      const [video, pen] = [probe.videos["ada camera"], new OffscreenCanvas(2, 2).getContext("2d")];
+      if (!video?.videoWidth || !pen) return undefined;
+      pen.drawImage(video, 0, 0, 2, 2);
+      const { data } = pen.getImageData(0, 0, 2, 2);
+      return [video.videoWidth, video.videoHeight, ...[0, 4, 8, 12].map((at) => (data[at] ?? 0) > 127)];
+    });
+  await expect.poll(corners).toEqual([180, 320, true, true, false, false]);
+});
+
 test("each person has a volume of their own", async () => {
   const [ada, bob] = await Promise.all([join("chromium", "ada"), join("chromium", "bob")]);
   await bob.page.evaluate(() => {
@@ -110,5 +132,7 @@ test("each person has a volume of their own", async () => {
   });
   await ada.page.evaluate(() => probe.speak());
   await bob.hears(1);
-  expect(await bob.page.evaluate(() => probe.speakers.map(({ volume }) => volume))).toEqual([0.25, 1, 1]);
+  expect(await bob.page.evaluate(() => probe.speakers.map(({ volume }) => volume))).toEqual([
+    0.25, 1, 1, 1, 1, 1,
+  ]);
 });

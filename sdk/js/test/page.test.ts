@@ -79,7 +79,7 @@ function fakeDevices(): void {
   const enumerateDevices = async () => [{ kind: "videoinput" }];
   Object.assign(navigator.mediaDevices, {
     getUserMedia: capture,
-    getDisplayMedia: capture,
+    getDisplayMedia: () => capture(),
     enumerateDevices,
   });
   const live = () => captured.filter(({ readyState }) => readyState === "live");
@@ -174,7 +174,7 @@ test("on a phone, both of two screens can be read, and a talker without a tile i
   await expect.poll(() => texts(page, "#talking:not([hidden])")).toEqual(["Talking: C"]);
   await page.click("#count");
   await expect
-    .poll(async () => (await texts(page, "#people li")).map((text) => text?.split(" ")[0]).sort())
+    .poll(async () => (await texts(page, "#people bdi")).map((text) => text?.split(" ")[0]).sort())
     .toEqual(["B", "C", "Guest"]);
   await Promise.all(others.map((other) => other.leave()));
 });

@@ -11,7 +11,7 @@ export type Inbound = Required<RTCInboundRtpStreamStats>;
 
 interface Entrance {
   gateways: string[];
-  dev: { token(room: string, name: string): Promise<string> };
+  dev: { token(room: string, name: string, moderate?: boolean): Promise<string> };
 }
 
 export const sleep = (ms: number) => new Promise((resolve) => setTimeout(resolve, ms));
@@ -32,17 +32,28 @@ export class Participant {
     engine: Engine,
     room: string,
     name: string = engine,
-    { link, ...options }: Partial<ConnectOptions> & { link?: Link } = {},
+    { link, host, ...options }: Partial<ConnectOptions> & { link?: Link; host?: boolean } = {},
   ): Promise<Participant> {
     const page = await browsers.open(engine);
     if (link) await page.exposeFunction("detour", (port: number) => link.to(port));
-    const access = { url: cluster.gateways, token: await cluster.dev.token(room, name), videoSlots: 3 };
+    const access = { url: cluster.gateways, token: await cluster.dev.token(room, name, host), videoSlots: 3 };
     await page.evaluate((all) => probe.join(all), { ...access, ...options });
     return new Participant(name, page);
   }
 
   async publish(camera = smallCamera): Promise<void> {
     await this.page.evaluate((c) => Promise.all([probe.speak(), probe.film(c)]), camera);
+  }
+
+  /** Opens a 1080p tab and shares it, with its sound. Only Chromium can. */
+  async shareTab(): Promise<Page> {
+    const tab = await this.page.browserContext().newPage();
+    await tab.setViewport({ width: 1920, height: 1080 });
+    await tab.goto(this.page.url());
+    await tab.evaluate('document.title = "Shared document"');
+    await this.page.bringToFront();
+    await this.page.evaluate(() => probe.shareTab());
+    return tab;
   }
 
   async leave(): Promise<void> {

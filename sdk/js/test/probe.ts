@@ -5,6 +5,7 @@ import { testTone } from "../page/testcard.js";
 import { ServerMessageSchema } from "../src/gen/signalpb/signal_pb.js";
 import {
   type ConnectOptions,
+  type Participant,
   type Publication,
   type PublishOptions,
   Room,
@@ -127,6 +128,7 @@ export class Probe {
     room.on("talkers", (ids) => note(`talkers ${ids.map((id) => room.participants.get(id)?.name).sort()}`));
     room.on("paused", (tracks) => note(`paused ${tracks.size}`));
     room.on("message", ({ topic, data }) => note(`message ${topic} ${new TextDecoder().decode(data)}`));
+    room.on("lossy", ({ topic, data }) => note(`lossy ${topic} ${new TextDecoder().decode(data)}`));
     room.on("error", ({ code, message }) => note(`error ${code}: ${message}`));
     room.on("closed", (error) => note(`closed ${error?.code}`));
     room.on("published", (track) => this.#show(track));
@@ -140,6 +142,48 @@ export class Probe {
       ? (await navigator.mediaDevices.getUserMedia({ audio })).getTracks()
       : [];
     this.publications.set("microphone", await this.room.publish(track));
+  }
+
+  person(name: string): Participant {
+    return [...this.room.participants.values()].find((each) => each.name === name) as Participant;
+  }
+
+  /** Shares the tab whose title is "Shared document", with its sound. */
+  async shareTab(): Promise<void> {
+    const audio = { echoCancellation: false, noiseSuppression: false, autoGainControl: false };
+    const stream = await navigator.mediaDevices.getDisplayMedia({
+      video: { width: 1920, height: 1080 },
+      audio,
+    });
+    for (const track of stream.getTracks())
+      await this.room.publish(track, { source: track.kind === "audio" ? "screen_audio" : "screen" });
+  }
+
+  /** Joins somebody else from this page, who only hums. */
+  async addTalker(access: ConnectOptions, gain: number): Promise<void> {
+    const [room, context] = [new Room({ ...access, videoSlots: 0, playAudio: false }), new AudioContext()];
+    const [tone, output] = [new OscillatorNode(context), context.createMediaStreamDestination()];
+    tone.connect(new GainNode(context, { gain })).connect(output);
+    tone.start();
+    await room.connect();
+    for (const track of output.stream.getTracks()) await room.publish(track);
+  }
+
+  /** The peak of the left and of the right channel, in all that the SDK plays. */
+  async peaks(): Promise<number[]> {
+    const context = new AudioContext();
+    const splitter = new ChannelSplitterNode(context, { numberOfOutputs: 2 });
+    for (const { srcObject } of this.speakers)
+      context.createMediaStreamSource(srcObject as MediaStream).connect(splitter);
+    const meters = [0, 1].map(
+      (channel) => splitter.connect(new AnalyserNode(context), channel) as AnalyserNode,
+    );
+    await new Promise((resolve) => setTimeout(resolve, 500));
+    return meters.map((meter) => {
+      const samples = new Float32Array(meter.fftSize);
+      meter.getFloatTimeDomainData(samples);
+      return Math.max(...samples);
+    });
   }
 
   tone(): MediaStreamTrack {
@@ -202,7 +246,7 @@ export class Probe {
   }
 
   #show(track: Track): void {
-    if (track.source === "microphone" || track.participant === this.room.self?.id) return;
+    if (track.codec === "opus" || track.participant === this.room.self?.id) return;
     const stream = `${this.room.participants.get(track.participant)?.name} ${track.source}`;
     const video = Object.assign(document.createElement("video"), { width: 320, height: 180 });
     try {

@@ -1,6 +1,9 @@
 /** Told once whether a frame or a control message may go on to the application. */
 export type Verdict = (passed: boolean) => void;
 
+/** What an `Attached` says became of the last owner. */
+export type Handoff = "crash" | "drain";
+
 // A drain's old packets may be overtaken by its new control messages, which take another path.
 const controlHoldMs = 60;
 // New frames share the old ones' path until the ICE restart, which waits for this gate. They only

@@ -64,3 +64,14 @@ test("two handoffs with no frame between are one gap", () => {
   meter.frame("audio", 1500);
   expect(gaps).toEqual([{ epoch: 3n, audioMs: 500 }]);
 });
+
+test("a talker's pause is not charged to a drain", () => {
+  const gaps: unknown[] = [];
+  const meter = new Meter((gap) => gaps.push(gap));
+  meter.epoch(1n, 0);
+  meter.frame("audio", 1000);
+  meter.drained = 2n;
+  meter.epoch(2n, 1010);
+  meter.frame("audio", 5000);
+  expect(gaps).toEqual([]);
+});

@@ -9,7 +9,10 @@ const flowingMs = 500;
 
 /** Meter measures how long each flowing stream waits for its first frame from a new owner. */
 export class Meter {
+  /** The newest epoch that began with a drain. That loses nothing, so late sound was paused by its talker. */
+  drained = 0n;
   #epoch = 0n;
+  #epochAt = 0;
   readonly #last = new Map<Stream, number>();
   /** When the room last gave each stream a reason to stop. Its last frames may come after that. */
   readonly #stopped = new Map<Stream, number>();
@@ -23,7 +26,7 @@ export class Meter {
       if (this.#open && now > this.#open.until) this.#giveUp(now);
       return;
     }
-    this.#epoch = epoch;
+    [this.#epoch, this.#epochAt] = [epoch, now];
     const latest = Math.max(...this.#last.values());
     const flowing = [...this.#last]
       .filter(
@@ -41,7 +44,9 @@ export class Meter {
     const open = this.#open;
     if (open?.waiting.delete(stream)) {
       const field = stream === "audio" ? "audioMs" : "videoMs";
-      open[field] = Math.max(open[field] ?? 0, Math.round(now - (this.#last.get(stream) ?? now)));
+      const paused = stream === "audio" && this.drained === this.#epoch && now - this.#epochAt > flowingMs;
+      if (!paused)
+        open[field] = Math.max(open[field] ?? 0, Math.round(now - (this.#last.get(stream) ?? now)));
       if (!open.waiting.size) this.#finish();
     }
     this.#last.set(stream, now);

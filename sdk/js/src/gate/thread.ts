@@ -1,5 +1,5 @@
 import { LanternError } from "../errors.js";
-import type { Verdict } from "./gate.js";
+import type { Handoff, Verdict } from "./gate.js";
 import type { Finding, Order } from "./worker.js";
 
 /** The text of worker.ts, put here by build.js. */
@@ -27,15 +27,18 @@ export class GateThread {
   }
 
   /** Puts a control message to the gate. Verdicts come in the order of asking. */
-  admit(epoch: bigint, abrupt: boolean, verdict: Verdict): void {
+  admit(epoch: bigint, handoff: Handoff | undefined, verdict: Verdict): void {
     const id = ++this.#id;
     this.#asked.set(id, verdict);
-    this.#post({ kind: "admit", id, epoch, abrupt });
+    this.#post({ kind: "admit", id, epoch, handoff });
   }
 
   /** Sends a slot's frames through the gate. */
   guard(receiver: RTCRtpReceiver, slot: number): void {
-    receiver.transform = new RTCRtpScriptTransform(this.#worker, { slot });
+    receiver.transform = new RTCRtpScriptTransform(this.#worker, {
+      slot,
+      video: receiver.track.kind === "video",
+    });
   }
 
   /** Names the track that a video slot is about to be asked for. It may change to no other. */

@@ -1,17 +1,16 @@
 // The web worker that every received frame passes through. It owns the epoch mark, so the page asks
 // it about control messages too, and acts on them in the order of its answers.
 import type { Carrying } from "../picture.js";
-import { audioSlots } from "../sdp.js";
 import { silenceMs } from "../timing.js";
 import type { Gap } from "../types.js";
 import { TrackFilter } from "./filter.js";
-import { Gate } from "./gate.js";
+import { Gate, type Handoff } from "./gate.js";
 import { Mender } from "./mender.js";
 import { Meter } from "./meter.js";
 
 /** What the page sends: see the methods of GateThread. */
 export type Order =
-  | { kind: "admit"; id: number; epoch: bigint; abrupt: boolean }
+  | { kind: "admit"; id: number; epoch: bigint; handoff?: Handoff }
   | { kind: "expect"; slot: number; track: number }
   | { kind: "keyframe"; slot: number }
   | { kind: "stopped"; track: number };
@@ -29,7 +28,7 @@ export type Finding =
 type Frame = RTCEncodedAudioFrame | RTCEncodedVideoFrame;
 
 interface Transformer extends ReadableWritablePair<Frame, Frame> {
-  options: { slot: number };
+  options: { slot: number; video: boolean };
   sendKeyFrameRequest?(): Promise<void>;
 }
 
@@ -79,7 +78,8 @@ scope.onmessage = ({ data: order }) => {
   const now = performance.now();
   switch (order.kind) {
     case "admit":
-      gate.control(order.epoch, order.abrupt, now, (passed) => {
+      if (order.handoff === "drain") meter.drained = order.epoch;
+      gate.control(order.epoch, order.handoff === "crash", now, (passed) => {
         meter.epoch(gate.mark, performance.now());
         scope.postMessage({ kind: "verdict", id: order.id, passed });
       });
@@ -104,8 +104,7 @@ scope.onmessage = ({ data: order }) => {
 };
 
 scope.onrtctransform = ({ transformer }) => {
-  const index = transformer.options.slot;
-  const video = index >= audioSlots;
+  const { slot: index, video } = transformer.options;
   const writer = transformer.writable.getWriter();
   const [mender, filter] = [new Mender(), new TrackFilter()];
   const slot = Object.assign(slotAt(index), { filter, transformer });

@@ -1,0 +1,35 @@
+import type { Guest, Room } from "../src/index.js";
+import { find, instantiate, type Part, reconcile, toast } from "./dom.js";
+import { nameOf } from "./people.js";
+
+/** Lets a moderator say who may join, and answer those in the waiting room. */
+export function keepDoor(room: Room): void {
+  const cap = find<HTMLInputElement>("#cap");
+  const switches = ["locked", "waitingRoom"] as const;
+  const box = (rule: string) => find<HTMLInputElement>(`[data-rule="${rule}"]`);
+  const drawPolicy = () => {
+    find("#policy").hidden = !room.grants?.moderate;
+    for (const rule of switches) box(rule).checked = room.policy[rule];
+    if (document.activeElement !== cap) cap.value = String(room.policy.maxParticipants || "");
+  };
+  for (const rule of switches)
+    box(rule).onchange = () =>
+      room
+        .setPolicy({ [rule]: box(rule).checked })
+        .catch(toast)
+        .then(drawPolicy);
+  cap.onchange = () => room.setPolicy({ maxParticipants: cap.valueAsNumber || 0 }).catch(toast);
+  room.on("roster", drawPolicy);
+
+  const knock = (guest: Guest): Part => {
+    const element = instantiate("#knock");
+    find("bdi", element).textContent = nameOf(guest);
+    find(".admit", element).onclick = () => room.admit(guest.identity).catch(toast);
+    find(".deny", element).onclick = () => room.deny(guest.identity).catch(toast);
+    return { element, remove: () => element.remove() };
+  };
+  const knocks = new Map<string, Part>();
+  room.on("guests", (guests) =>
+    reconcile(find("#guests"), knocks, guests, ({ identity }) => identity, knock),
+  );
+}
