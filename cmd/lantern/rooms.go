@@ -25,13 +25,17 @@ type roomsCommand struct {
 	adminFlags `embed:""`
 
 	List       roomsListCommand       `cmd:"" default:"1" help:"List the rooms. This is the default."`
-	Show       roomsShowCommand       `cmd:"" help:"Show a room's participants and tracks."`
+	Show       roomsShowCommand       `cmd:"" help:"Show a room's participants, their connections and their tracks."`
 	Log        roomsLogCommand        `cmd:"" help:"Print a room's recent history, with its epochs."`
 	Create     roomsCreateCommand     `cmd:"" help:"Make a room ahead of its first join."`
 	End        roomsEndCommand        `cmd:"" help:"End a room for everybody."`
 	Mute       roomsMuteCommand       `cmd:"" help:"Mute a track."`
 	Remove     roomsRemoveCommand     `cmd:"" help:"Remove a participant, and keep its present tokens out."`
 	Readmit    roomsReadmitCommand    `cmd:"" help:"Let a removed participant's tokens in again."`
+	Grants     roomsGrantsCommand     `cmd:"" help:"Change some of a participant's grants."`
+	Policy     roomsPolicyCommand     `cmd:"" help:"Lock a room, cap it, or give it a waiting room."`
+	Admit      roomsAdmitCommand      `cmd:"" help:"Let a guest in from the waiting room."`
+	Deny       roomsDenyCommand       `cmd:"" help:"Turn a guest away, and keep its present tokens out."`
 	Metadata   roomsMetadataCommand   `cmd:"" help:"Set a room's metadata."`
 	Attributes roomsAttributesCommand `cmd:"" help:"Set some of a participant's attributes."`
 	Send       roomsSendCommand       `cmd:"" help:"Send an app message."`
@@ -79,45 +83,6 @@ func (roomsListCommand) Run(ctx context.Context, parent *roomsCommand) error {
 		row("ROOM", "PARTICIPANTS", "WORKER", "EPOCH", "POSITION")
 		for _, r := range list.GetRooms() {
 			row(r.GetName(), r.GetParticipants(), r.GetWorker()+when(r.GetQuarantined(), " (quarantined)"), r.GetEpoch(), r.GetPosition())
-		}
-	})
-}
-
-type roomsShowCommand struct {
-	roomArgument `embed:""`
-}
-
-func (c *roomsShowCommand) Run(ctx context.Context, parent *roomsCommand) error {
-	return parent.describe(ctx, http.MethodGet, c.path(), nil)
-}
-
-// describe makes a call that returns a room, and prints that.
-func (c *roomsCommand) describe(ctx context.Context, method, path string, in proto.Message) error {
-	var r adminpb.Room
-	if err := c.call(ctx, method, path, in, &r); err != nil {
-		return err
-	}
-	return c.show(&r, func(row func(...any)) {
-		row("Room", r.GetName())
-		row("Worker", r.GetWorker())
-		row("Epoch", r.GetEpoch())
-		row("Position", r.GetPosition())
-		row("Metadata", r.GetRoster().GetMetadata())
-		for _, identity := range r.GetRemoved() {
-			row("Removed", identity)
-		}
-		row()
-		row("PARTICIPANT", "IDENTITY", "NAME", "ATTRIBUTES")
-		identities := map[uint32]string{}
-		for _, p := range r.GetRoster().GetParticipants() {
-			identities[p.GetId()] = p.GetIdentity()
-			attributes, _ := json.Marshal(p.GetAttributes())
-			row(p.GetId(), p.GetIdentity(), p.GetName(), when(len(p.GetAttributes()) > 0, string(attributes)))
-		}
-		row()
-		row("TRACK", "PUBLISHER", "SOURCE", "CODEC", "LAYERS", "MUTED")
-		for _, t := range r.GetRoster().GetTracks() {
-			row(t.GetId(), identities[t.GetParticipant()], admin.Word(t.GetSource()), admin.Word(t.GetCodec()), len(t.GetLayers()), t.GetMuted())
 		}
 	})
 }
@@ -191,6 +156,57 @@ func (c *roomsReadmitCommand) Run(ctx context.Context, parent *roomsCommand) err
 	return parent.change(ctx, http.MethodDelete, c.path("removals", c.Identity), nil)
 }
 
+type roomsAdmitCommand struct{ roomsRemoveCommand }
+
+func (c *roomsAdmitCommand) Run(ctx context.Context, parent *roomsCommand) error {
+	return parent.change(ctx, http.MethodPost, c.path("guests", c.Identity, "admit"), nil)
+}
+
+type roomsDenyCommand struct{ roomsRemoveCommand }
+
+func (c *roomsDenyCommand) Run(ctx context.Context, parent *roomsCommand) error {
+	return parent.change(ctx, http.MethodPost, c.path("guests", c.Identity, "deny"), nil)
+}
+
+type roomsGrantsCommand struct {
+	roomsRemoveCommand `embed:""`
+	Values             []string `arg:"" name:"grant=true|false" help:"From publish, subscribe, message, moderate, microphone, camera and screen."`
+}
+
+func (c *roomsGrantsCommand) Run(ctx context.Context, parent *roomsCommand) error {
+	return parent.patch(ctx, c.path("participants", c.Identity, "grants"), c.Values, literal)
+}
+
+type roomsPolicyCommand struct {
+	roomArgument `embed:""`
+	Values       []string `arg:"" name:"key=value" help:"From locked and waiting_room, which are true or false, and max_participants."`
+}
+
+func (c *roomsPolicyCommand) Run(ctx context.Context, parent *roomsCommand) error {
+	return parent.patch(ctx, c.path("policy"), c.Values, literal)
+}
+
+// patch sends KEY=VALUE arguments as a JSON object.
+func (c *roomsCommand) patch(ctx context.Context, path string, pairs []string, valueOf func(string) *structpb.Value) error {
+	patch := &structpb.Struct{Fields: map[string]*structpb.Value{}}
+	for _, pair := range pairs {
+		key, value, ok := strings.Cut(pair, "=")
+		if !ok {
+			return fmt.Errorf("%q is not KEY=VALUE", pair)
+		}
+		patch.Fields[key] = valueOf(value)
+	}
+	return c.change(ctx, http.MethodPatch, path, patch)
+}
+
+// literal leaves a number as text, which the API takes too.
+func literal(text string) *structpb.Value {
+	if text == "true" || text == "false" {
+		return structpb.NewBoolValue(text == "true")
+	}
+	return structpb.NewStringValue(text)
+}
+
 type roomsMetadataCommand struct {
 	roomArgument `embed:""`
 	Value        string `arg:"" help:"Text that every participant sees."`
@@ -207,15 +223,7 @@ type roomsAttributesCommand struct {
 }
 
 func (c *roomsAttributesCommand) Run(ctx context.Context, parent *roomsCommand) error {
-	patch := &structpb.Struct{Fields: map[string]*structpb.Value{}}
-	for _, pair := range c.Values {
-		key, value, ok := strings.Cut(pair, "=")
-		if !ok {
-			return fmt.Errorf("%q is not KEY=VALUE", pair)
-		}
-		patch.Fields[key] = structpb.NewStringValue(value)
-	}
-	return parent.change(ctx, http.MethodPatch, c.path("participants", c.Identity, "attributes"), patch)
+	return parent.patch(ctx, c.path("participants", c.Identity, "attributes"), c.Values, structpb.NewStringValue)
 }
 
 type roomsSendCommand struct {

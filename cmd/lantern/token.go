@@ -17,7 +17,7 @@ type tokenCommand struct {
 	Identity     string            `help:"Who joins. A later join under the same identity replaces the earlier one."`
 	DisplayName  string            `placeholder:"NAME" help:"The name that others see."`
 	Attribute    map[string]string `placeholder:"KEY=VALUE" mapsep:"none" help:"An attribute that others see, and the holder cannot change. Repeat it for more."`
-	Grant        []string          `nonempty:"" enum:"publish,subscribe,message,no-message,moderate,full-feed,full_feed,admin" default:"publish,subscribe" help:"What the holder may do, from: publish, subscribe, message, moderate, full-feed and admin. Publish, subscribe and moderate bring message along, unless no-message is given."`
+	Grant        []string          `nonempty:"" enum:"publish,subscribe,message,no-message,no-microphone,no-camera,no-screen,moderate,hidden,wait,full-feed,full_feed,admin" default:"publish,subscribe" help:"What the holder may do, from: ${enum}. Publish, subscribe and moderate bring message along, unless no-message is given."`
 	ExpectedSize uint32            `placeholder:"N" help:"How many people the room should get."`
 	ValidFor     time.Duration     `default:"1h" help:"How long the token admits its holder. A call outlives its token."`
 }
@@ -38,9 +38,12 @@ func (c *tokenCommand) Validate() error {
 
 func (c *tokenCommand) Run() error {
 	granted := func(name string) bool { return slices.Contains(c.Grant, name) }
-	var message *bool
-	if granted("message") || granted("no-message") {
-		message = new(granted("message"))
+	// stated is for a grant that others imply, unless it or its opposite is given.
+	stated := func(name string) *bool {
+		if granted(name) || granted("no-"+name) {
+			return new(granted(name))
+		}
+		return nil
 	}
 	key, err := signingKey(c.Credentials)
 	if err != nil {
@@ -49,7 +52,8 @@ func (c *tokenCommand) Run() error {
 	signed, err := token.Sign(key, token.Claims{
 		Room: c.Room, Identity: c.Identity, Name: c.DisplayName, Attributes: c.Attribute,
 		Grants: token.Grants{
-			Publish: granted("publish"), Subscribe: granted("subscribe"), Message: message, Moderate: granted("moderate"),
+			Publish: granted("publish"), Subscribe: granted("subscribe"), Message: stated("message"), Moderate: granted("moderate"),
+			Microphone: stated("microphone"), Camera: stated("camera"), Screen: stated("screen"), Hidden: granted("hidden"), Wait: granted("wait"),
 			FullFeed: granted("full-feed") || granted("full_feed"), Admin: granted("admin"),
 		},
 		ExpectedSize: c.ExpectedSize, Expires: time.Now().Add(c.ValidFor),

@@ -21,7 +21,7 @@ const commandRecheck = 50 * time.Millisecond
 //
 // The command is for the meeting that is running when the room is first found.
 // The owner of a later meeting of that name refuses it.
-func (g *gateway) command(ctx context.Context, m *clusterpb.Command) (*signalpb.Event, error) {
+func (g *gateway) command(ctx context.Context, m *clusterpb.Command) (*clusterpb.FromWorker, error) {
 	question := &clusterpb.ToStore{Kind: &clusterpb.ToStore_Locate{Locate: &clusterpb.Locate{Room: m.GetRoom(), Create: m.GetCreate()}}}
 	for {
 		reply, err := g.store.Call(ctx, g.store.For(m.GetRoom()), question)
@@ -34,7 +34,8 @@ func (g *gateway) command(ctx context.Context, m *clusterpb.Command) (*signalpb.
 			return nil, &pending
 		case err != nil:
 		case reply.GetFailure() == clusterpb.Reply_FAILURE_FULL:
-			return &signalpb.Event{Kind: &signalpb.Event_Rejected{Rejected: session.FleetFull()}}, nil
+			full := &signalpb.Event{Kind: &signalpb.Event_Rejected{Rejected: session.FleetFull()}}
+			return &clusterpb.FromWorker{Kind: &clusterpb.FromWorker_Outcome{Outcome: full}}, nil
 		case reply.GetClaim() == nil:
 			return nil, admin.ErrNoRoom
 		default:
@@ -54,7 +55,7 @@ func (g *gateway) command(ctx context.Context, m *clusterpb.Command) (*signalpb.
 }
 
 // attempt returns nil if the owner is lost or replaced, or the store is, before it answers.
-func (g *gateway) attempt(ctx context.Context, claim *logpb.Claim, m *clusterpb.Command) *signalpb.Event {
+func (g *gateway) attempt(ctx context.Context, claim *logpb.Claim, m *clusterpb.Command) *clusterpb.FromWorker {
 	m.Epoch = claim.GetEpoch()
 	w, outcome := g.fleet.worker(claim.GetOwner()), make(answer, 1)
 	// The store has just answered a call.
@@ -66,8 +67,8 @@ func (g *gateway) attempt(ctx context.Context, claim *logpb.Claim, m *clusterpb.
 	m.Retry = true
 	for g.rooms.epoch(m.GetRoom()) <= m.GetEpoch() && g.store.Available(g.store.For(m.GetRoom())) {
 		select {
-		case event := <-outcome:
-			return event
+		case reply := <-outcome:
+			return reply
 		case <-ctx.Done():
 			return nil
 		case <-time.After(commandRecheck):
@@ -76,15 +77,22 @@ func (g *gateway) attempt(ctx context.Context, claim *logpb.Claim, m *clusterpb.
 	return nil
 }
 
-// answer takes a session's first message: an outcome, or nil for anything else.
-type answer chan *signalpb.Event
+// answer takes a session's first message: an outcome or connections, or nil for anything else.
+type answer chan *clusterpb.FromWorker
 
-func (a answer) hear(m *clusterpb.FromWorker) { a.put(m.GetOutcome()) }
-func (a answer) linkLost(uint64)              { a.put(nil) }
+func (a answer) hear(m *clusterpb.FromWorker) {
+	if m.GetOutcome() == nil && m.GetConnections() == nil {
+		a.put(nil)
+	} else {
+		a.put(&clusterpb.FromWorker{Kind: m.GetKind()})
+	}
+}
 
-func (a answer) put(event *signalpb.Event) {
+func (a answer) linkLost(uint64) { a.put(nil) }
+
+func (a answer) put(reply *clusterpb.FromWorker) {
 	select {
-	case a <- event:
+	case a <- reply:
 	default:
 	}
 }

@@ -30,6 +30,7 @@ type CreateRoom struct {
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	ExpectedSize  uint32                 `protobuf:"varint,2,opt,name=expected_size,json=expectedSize,proto3" json:"expected_size,omitempty"`
 	Metadata      string                 `protobuf:"bytes,3,opt,name=metadata,proto3" json:"metadata,omitempty"`
+	Policy        *signalpb.Policy       `protobuf:"bytes,4,opt,name=policy,proto3" json:"policy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -85,6 +86,13 @@ func (x *CreateRoom) GetMetadata() string {
 	return ""
 }
 
+func (x *CreateRoom) GetPolicy() *signalpb.Policy {
+	if x != nil {
+		return x.Policy
+	}
+	return nil
+}
+
 type Rooms struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Rooms         []*Room                `protobuf:"bytes,1,rep,name=rooms,proto3" json:"rooms,omitempty"`
@@ -138,10 +146,16 @@ type Room struct {
 	Participants uint32                 `protobuf:"varint,5,opt,name=participants,proto3" json:"participants,omitempty"`
 	// The room keeps killing its owners, and runs alone. Only in a list.
 	Quarantined *bool `protobuf:"varint,6,opt,name=quarantined,proto3,oneof" json:"quarantined,omitempty"`
-	// Not in a list.
+	// The rest is not in a list.
 	Roster *signalpb.Roster `protobuf:"bytes,7,opt,name=roster,proto3" json:"roster,omitempty"`
-	// The identities whose removal holds. Not in a list.
-	Removed       []string `protobuf:"bytes,8,rep,name=removed,proto3" json:"removed,omitempty"`
+	// The identities whose removal holds.
+	Removed []string `protobuf:"bytes,8,rep,name=removed,proto3" json:"removed,omitempty"`
+	// The participants that the roster leaves out.
+	Hidden []*signalpb.Participant `protobuf:"bytes,9,rep,name=hidden,proto3" json:"hidden,omitempty"`
+	// Those in the waiting room, oldest first.
+	Guests []*signalpb.Guest `protobuf:"bytes,10,rep,name=guests,proto3" json:"guests,omitempty"`
+	// Only with ?include=connections, and if the room's worker answers within a second.
+	Connections   []*signalpb.Connection `protobuf:"bytes,11,rep,name=connections,proto3" json:"connections,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -232,11 +246,34 @@ func (x *Room) GetRemoved() []string {
 	return nil
 }
 
+func (x *Room) GetHidden() []*signalpb.Participant {
+	if x != nil {
+		return x.Hidden
+	}
+	return nil
+}
+
+func (x *Room) GetGuests() []*signalpb.Guest {
+	if x != nil {
+		return x.Guests
+	}
+	return nil
+}
+
+func (x *Room) GetConnections() []*signalpb.Connection {
+	if x != nil {
+		return x.Connections
+	}
+	return nil
+}
+
 // Person is one participant, with the tracks that it publishes.
 type Person struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Participant   *signalpb.Participant  `protobuf:"bytes,1,opt,name=participant,proto3" json:"participant,omitempty"`
-	Tracks        []*signalpb.Track      `protobuf:"bytes,2,rep,name=tracks,proto3" json:"tracks,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Participant *signalpb.Participant  `protobuf:"bytes,1,opt,name=participant,proto3" json:"participant,omitempty"`
+	Tracks      []*signalpb.Track      `protobuf:"bytes,2,rep,name=tracks,proto3" json:"tracks,omitempty"`
+	// Unset if the room's worker does not answer within a second.
+	Connection    *signalpb.Connection `protobuf:"bytes,3,opt,name=connection,proto3" json:"connection,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -281,6 +318,13 @@ func (x *Person) GetParticipant() *signalpb.Participant {
 func (x *Person) GetTracks() []*signalpb.Track {
 	if x != nil {
 		return x.Tracks
+	}
+	return nil
+}
+
+func (x *Person) GetConnection() *signalpb.Connection {
+	if x != nil {
+		return x.Connection
 	}
 	return nil
 }
@@ -1136,7 +1180,9 @@ type Notice struct {
 	Type  string          `protobuf:"bytes,2,opt,name=type,proto3" json:"type,omitempty"`
 	Event *signalpb.Event `protobuf:"bytes,3,opt,name=event,proto3" json:"event,omitempty"`
 	// The shard's era. A new one ends every meeting of the shard's earlier eras.
-	Era           uint32 `protobuf:"varint,4,opt,name=era,proto3" json:"era,omitempty"`
+	Era uint32 `protobuf:"varint,4,opt,name=era,proto3" json:"era,omitempty"`
+	// When it happened, on the room's clock. Unset for what an older worker logged.
+	Time          *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=time,proto3" json:"time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1199,18 +1245,26 @@ func (x *Notice) GetEra() uint32 {
 	return 0
 }
 
+func (x *Notice) GetTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
 var File_adminpb_admin_proto protoreflect.FileDescriptor
 
 const file_adminpb_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x13adminpb/admin.proto\x12\rlantern.admin\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x13signalpb/room.proto\"a\n" +
+	"\x13adminpb/admin.proto\x12\rlantern.admin\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x13signalpb/room.proto\"\x91\x01\n" +
 	"\n" +
 	"CreateRoom\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\rexpected_size\x18\x02 \x01(\rR\fexpectedSize\x12\x1a\n" +
-	"\bmetadata\x18\x03 \x01(\tR\bmetadata\"2\n" +
+	"\bmetadata\x18\x03 \x01(\tR\bmetadata\x12.\n" +
+	"\x06policy\x18\x04 \x01(\v2\x16.lantern.signal.PolicyR\x06policy\"2\n" +
 	"\x05Rooms\x12)\n" +
-	"\x05rooms\x18\x01 \x03(\v2\x13.lantern.admin.RoomR\x05rooms\"\x89\x02\n" +
+	"\x05rooms\x18\x01 \x03(\v2\x13.lantern.admin.RoomR\x05rooms\"\xab\x03\n" +
 	"\x04Room\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -1219,11 +1273,18 @@ const file_adminpb_admin_proto_rawDesc = "" +
 	"\fparticipants\x18\x05 \x01(\rR\fparticipants\x12%\n" +
 	"\vquarantined\x18\x06 \x01(\bH\x00R\vquarantined\x88\x01\x01\x12.\n" +
 	"\x06roster\x18\a \x01(\v2\x16.lantern.signal.RosterR\x06roster\x12\x18\n" +
-	"\aremoved\x18\b \x03(\tR\aremovedB\x0e\n" +
-	"\f_quarantined\"v\n" +
+	"\aremoved\x18\b \x03(\tR\aremoved\x123\n" +
+	"\x06hidden\x18\t \x03(\v2\x1b.lantern.signal.ParticipantR\x06hidden\x12-\n" +
+	"\x06guests\x18\n" +
+	" \x03(\v2\x15.lantern.signal.GuestR\x06guests\x12<\n" +
+	"\vconnections\x18\v \x03(\v2\x1a.lantern.signal.ConnectionR\vconnectionsB\x0e\n" +
+	"\f_quarantined\"\xb2\x01\n" +
 	"\x06Person\x12=\n" +
 	"\vparticipant\x18\x01 \x01(\v2\x1b.lantern.signal.ParticipantR\vparticipant\x12-\n" +
-	"\x06tracks\x18\x02 \x03(\v2\x15.lantern.signal.TrackR\x06tracks\"8\n" +
+	"\x06tracks\x18\x02 \x03(\v2\x15.lantern.signal.TrackR\x06tracks\x12:\n" +
+	"\n" +
+	"connection\x18\x03 \x01(\v2\x1a.lantern.signal.ConnectionR\n" +
+	"connection\"8\n" +
 	"\x03Log\x121\n" +
 	"\aentries\x18\x01 \x03(\v2\x17.lantern.admin.LogEntryR\aentries\"\xc5\x01\n" +
 	"\bLogEntry\x12\x1a\n" +
@@ -1286,12 +1347,13 @@ const file_adminpb_admin_proto_rawDesc = "" +
 	"\aWebhook\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12-\n" +
 	"\x06events\x18\x02 \x03(\v2\x15.lantern.admin.NoticeR\x06events\x12\x14\n" +
-	"\x05shard\x18\x03 \x01(\rR\x05shard\"k\n" +
+	"\x05shard\x18\x03 \x01(\rR\x05shard\"\x9b\x01\n" +
 	"\x06Notice\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12+\n" +
 	"\x05event\x18\x03 \x01(\v2\x15.lantern.signal.EventR\x05event\x12\x10\n" +
-	"\x03era\x18\x04 \x01(\rR\x03eraB.Z,github.com/lanternwork/lantern/proto/adminpbb\x06proto3"
+	"\x03era\x18\x04 \x01(\rR\x03era\x12.\n" +
+	"\x04time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x04timeB.Z,github.com/lanternwork/lantern/proto/adminpbb\x06proto3"
 
 var (
 	file_adminpb_admin_proto_rawDescOnce sync.Once
@@ -1324,32 +1386,41 @@ var file_adminpb_admin_proto_goTypes = []any{
 	(*Webhook)(nil),               // 14: lantern.admin.Webhook
 	(*Notice)(nil),                // 15: lantern.admin.Notice
 	nil,                           // 16: lantern.admin.Status.WorkersEntry
-	(*signalpb.Roster)(nil),       // 17: lantern.signal.Roster
-	(*signalpb.Participant)(nil),  // 18: lantern.signal.Participant
-	(*signalpb.Track)(nil),        // 19: lantern.signal.Track
-	(*signalpb.Event)(nil),        // 20: lantern.signal.Event
-	(*timestamppb.Timestamp)(nil), // 21: google.protobuf.Timestamp
+	(*signalpb.Policy)(nil),       // 17: lantern.signal.Policy
+	(*signalpb.Roster)(nil),       // 18: lantern.signal.Roster
+	(*signalpb.Participant)(nil),  // 19: lantern.signal.Participant
+	(*signalpb.Guest)(nil),        // 20: lantern.signal.Guest
+	(*signalpb.Connection)(nil),   // 21: lantern.signal.Connection
+	(*signalpb.Track)(nil),        // 22: lantern.signal.Track
+	(*signalpb.Event)(nil),        // 23: lantern.signal.Event
+	(*timestamppb.Timestamp)(nil), // 24: google.protobuf.Timestamp
 }
 var file_adminpb_admin_proto_depIdxs = []int32{
-	2,  // 0: lantern.admin.Rooms.rooms:type_name -> lantern.admin.Room
-	17, // 1: lantern.admin.Room.roster:type_name -> lantern.signal.Roster
-	18, // 2: lantern.admin.Person.participant:type_name -> lantern.signal.Participant
-	19, // 3: lantern.admin.Person.tracks:type_name -> lantern.signal.Track
-	5,  // 4: lantern.admin.Log.entries:type_name -> lantern.admin.LogEntry
-	20, // 5: lantern.admin.LogEntry.event:type_name -> lantern.signal.Event
-	6,  // 6: lantern.admin.LogEntry.claim:type_name -> lantern.admin.Claim
-	21, // 7: lantern.admin.Claim.time:type_name -> google.protobuf.Timestamp
-	9,  // 8: lantern.admin.Workers.workers:type_name -> lantern.admin.Worker
-	11, // 9: lantern.admin.Status.shards:type_name -> lantern.admin.Shard
-	16, // 10: lantern.admin.Status.workers:type_name -> lantern.admin.Status.WorkersEntry
-	12, // 11: lantern.admin.Shard.nodes:type_name -> lantern.admin.Node
-	15, // 12: lantern.admin.Webhook.events:type_name -> lantern.admin.Notice
-	20, // 13: lantern.admin.Notice.event:type_name -> lantern.signal.Event
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	17, // 0: lantern.admin.CreateRoom.policy:type_name -> lantern.signal.Policy
+	2,  // 1: lantern.admin.Rooms.rooms:type_name -> lantern.admin.Room
+	18, // 2: lantern.admin.Room.roster:type_name -> lantern.signal.Roster
+	19, // 3: lantern.admin.Room.hidden:type_name -> lantern.signal.Participant
+	20, // 4: lantern.admin.Room.guests:type_name -> lantern.signal.Guest
+	21, // 5: lantern.admin.Room.connections:type_name -> lantern.signal.Connection
+	19, // 6: lantern.admin.Person.participant:type_name -> lantern.signal.Participant
+	22, // 7: lantern.admin.Person.tracks:type_name -> lantern.signal.Track
+	21, // 8: lantern.admin.Person.connection:type_name -> lantern.signal.Connection
+	5,  // 9: lantern.admin.Log.entries:type_name -> lantern.admin.LogEntry
+	23, // 10: lantern.admin.LogEntry.event:type_name -> lantern.signal.Event
+	6,  // 11: lantern.admin.LogEntry.claim:type_name -> lantern.admin.Claim
+	24, // 12: lantern.admin.Claim.time:type_name -> google.protobuf.Timestamp
+	9,  // 13: lantern.admin.Workers.workers:type_name -> lantern.admin.Worker
+	11, // 14: lantern.admin.Status.shards:type_name -> lantern.admin.Shard
+	16, // 15: lantern.admin.Status.workers:type_name -> lantern.admin.Status.WorkersEntry
+	12, // 16: lantern.admin.Shard.nodes:type_name -> lantern.admin.Node
+	15, // 17: lantern.admin.Webhook.events:type_name -> lantern.admin.Notice
+	23, // 18: lantern.admin.Notice.event:type_name -> lantern.signal.Event
+	24, // 19: lantern.admin.Notice.time:type_name -> google.protobuf.Timestamp
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_adminpb_admin_proto_init() }

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/types/known/structpb"
 
 	"github.com/lanternwork/lantern/proto/adminpb"
+	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -75,4 +76,30 @@ func (c *call) setAttributes() (proto.Message, error) {
 	return c.changePerson(c.PathValue("identity"), func(id uint32) *signalpb.Change {
 		return &signalpb.Change{Kind: &signalpb.Change_Attributes{Attributes: &signalpb.Attributes{Participant: id, Values: values}}}
 	})
+}
+
+func (c *call) setGrants() (proto.Message, error) {
+	var m signalpb.GrantsChange
+	if err := c.decodePatch(&m); err != nil {
+		return nil, err
+	}
+	if c.bodyHas("participant") {
+		return nil, refusal(signalpb.Error_CODE_INVALID, "the path names the participant, and the body only grants")
+	}
+	return c.submit(&clusterpb.Command{Identity: c.PathValue("identity"), Change: &signalpb.Change{Kind: &signalpb.Change_Grants{Grants: &m}}})
+}
+
+func (c *call) setPolicy() (proto.Message, error) {
+	var m signalpb.Policy
+	if err := c.decodePatch(&m); err != nil {
+		return nil, err
+	}
+	return c.change(&signalpb.Change{Kind: &signalpb.Change_Policy{Policy: &m}})
+}
+
+func (c *call) admit() (proto.Message, error) { return c.decideGuest(false) }
+func (c *call) deny() (proto.Message, error)  { return c.decideGuest(true) }
+
+func (c *call) decideGuest(deny bool) (proto.Message, error) {
+	return c.change(&signalpb.Change{Kind: &signalpb.Change_Admit{Admit: &signalpb.Admit{Identity: c.PathValue("identity"), Deny: deny}}})
 }

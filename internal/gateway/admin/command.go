@@ -2,6 +2,7 @@ package admin
 
 import (
 	"cmp"
+	"context"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
@@ -17,7 +18,10 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-const keyHeader = "Idempotency-Key"
+const (
+	keyHeader      = "Idempotency-Key"
+	inspectTimeout = time.Second
+)
 
 // change returns the event of a committed change.
 func (c *call) change(change *signalpb.Change) (*signalpb.Event, error) {
@@ -33,7 +37,7 @@ func (c *call) changePerson(identity string, change func(participant uint32) *si
 	if err == nil || err.Error() != fmt.Sprint("there is no participant ", uint32(nobody)) {
 		return event, err
 	}
-	person, err := c.person(identity)
+	person, err := c.lookUp(identity)
 	if err != nil {
 		return nil, err
 	}
@@ -64,11 +68,20 @@ func (c *call) submit(command *clusterpb.Command, parts ...any) (_ *signalpb.Eve
 	command.Room = c.room
 	command.Id = hash(fmt.Sprintf("%q %q %q", c.Method, c.target(), cmp.Or(key, rand.Text())) + fmt.Sprint(parts...))
 
-	event, err := c.Command(c.Context(), command)
-	if rejected := event.GetRejected(); rejected != nil {
+	reply, err := c.Command(c.Context(), command)
+	if rejected := reply.GetOutcome().GetRejected(); rejected != nil {
 		return nil, rejection(rejected)
 	}
-	return event, err
+	return reply.GetOutcome(), err
+}
+
+// connections asks the room's owner what it has measured: of one identity, or of everybody for "".
+// It returns none if no owner answers soon, since the rest of a read is most needed just then.
+func (c *call) connections(identity string) []*signalpb.Connection {
+	ctx, cancel := context.WithTimeout(c.Context(), inspectTimeout)
+	defer cancel()
+	reply, _ := c.Command(ctx, &clusterpb.Command{Room: c.room, Identity: identity, Inspect: true})
+	return reply.GetConnections().GetConnections()
 }
 
 // hash is never 0, which stands for none.

@@ -132,10 +132,16 @@ func (c *roomCopy) refresh(read readFunc) (*adminpb.Room, error) {
 		return nil, ErrNoRoom
 	}
 	roster := c.state.Roster()
-	return &adminpb.Room{
+	described := &adminpb.Room{
 		Name: c.name, Epoch: c.claim.GetEpoch(), Worker: c.claim.GetOwner().GetName(), Position: roster.GetPosition(),
-		Participants: uint32(len(roster.GetParticipants())), Roster: roster, Removed: c.state.Removed(),
-	}, nil
+		Participants: uint32(c.state.Size()), Roster: roster, Removed: c.state.Removed(), Guests: c.state.Guests(),
+	}
+	for _, m := range c.state.Members() {
+		if room.Hidden(m.Participant) {
+			described.Hidden = append(described.Hidden, m.Participant)
+		}
+	}
+	return described, nil
 }
 
 func (c *roomCopy) load(ctx context.Context, read readFunc) error {

@@ -63,6 +63,13 @@ func (c *call) create(m *adminpb.CreateRoom) (*adminpb.Room, error) {
 			return nil, err
 		}
 	}
+	if m.GetPolicy() != nil {
+		// It is the meeting's first change, so that nobody gets in ahead of it.
+		policy := &signalpb.Change{Kind: &signalpb.Change_Policy{Policy: m.GetPolicy()}}
+		if _, err := c.submit(&clusterpb.Command{Create: true, Change: policy}, "policy"); err != nil {
+			return nil, err
+		}
+	}
 	command := &clusterpb.Command{Create: true}
 	if m.GetMetadata() != "" {
 		command.Change = &signalpb.Change{Kind: &signalpb.Change_Metadata{Metadata: &signalpb.Metadata{Value: m.GetMetadata()}}}
@@ -80,16 +87,38 @@ func (c *call) create(m *adminpb.CreateRoom) (*adminpb.Room, error) {
 	return created, err
 }
 
-func (c *call) showRoom() (proto.Message, error) { return c.rooms.describe(c.Context(), c.room) }
+func (c *call) showRoom() (proto.Message, error) {
+	include := c.query.Get("include")
+	if include != "" && include != "connections" {
+		return nil, refusal(signalpb.Error_CODE_INVALID, "include may only be connections")
+	}
+	r, err := c.rooms.describe(c.Context(), c.room)
+	if err == nil && include != "" {
+		r = proto.CloneOf(r)
+		r.Connections = c.connections("")
+	}
+	return r, err
+}
 
-func (c *call) showPerson() (proto.Message, error) { return c.person(c.PathValue("identity")) }
+func (c *call) showPerson() (proto.Message, error) {
+	person, err := c.lookUp(c.PathValue("identity"))
+	if err != nil {
+		return nil, err
+	}
+	for _, connection := range c.connections(c.PathValue("identity")) {
+		if connection.GetParticipant() == person.GetParticipant().GetId() {
+			person.Connection = connection
+		}
+	}
+	return person, nil
+}
 
-func (c *call) person(identity string) (*adminpb.Person, error) {
+func (c *call) lookUp(identity string) (*adminpb.Person, error) {
 	r, err := c.rooms.describe(c.Context(), c.room)
 	if err != nil {
 		return nil, err
 	}
-	people := r.GetRoster().GetParticipants()
+	people := slices.Concat(r.GetRoster().GetParticipants(), r.GetHidden())
 	i := slices.IndexFunc(people, func(p *signalpb.Participant) bool { return p.GetIdentity() == identity })
 	if i < 0 {
 		return nil, refusal(signalpb.Error_CODE_NOT_FOUND, "nobody in the room has the identity %q", identity)

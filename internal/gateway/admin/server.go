@@ -44,8 +44,8 @@ type Config struct {
 	Gateway string
 	Store   *shards.Set
 	Verify  func(signed string) (token.Claims, error)
-	// Command has a room's owner decide a change, and returns the event.
-	Command func(context.Context, *clusterpb.Command) (*signalpb.Event, error)
+	// Command has a room's owner decide a change or inspect the room, and returns its answer.
+	Command func(context.Context, *clusterpb.Command) (*clusterpb.FromWorker, error)
 }
 
 // call is one authenticated request.
@@ -77,7 +77,7 @@ var routes = map[string]route{
 
 	"GET /v1/rooms":            {(*call).listRooms, ""},
 	"POST /v1/rooms":           {(*call).createRoom, ""},
-	"GET /v1/rooms/{room}":     {(*call).showRoom, ""},
+	"GET /v1/rooms/{room}":     {(*call).showRoom, "include"},
 	"GET /v1/rooms/{room}/log": {(*call).readLog, "from"},
 
 	"GET /v1/rooms/{room}/participants/{identity}": {(*call).showPerson, ""},
@@ -89,6 +89,10 @@ var routes = map[string]route{
 	"DELETE /v1/rooms/{room}/participants/{identity}":           {(*call).remove, "life"},
 	"PATCH /v1/rooms/{room}/participants/{identity}/attributes": {(*call).setAttributes, "life"},
 	"DELETE /v1/rooms/{room}/removals/{identity}":               {(*call).readmit, "life"},
+	"PATCH /v1/rooms/{room}/participants/{identity}/grants":     {(*call).setGrants, "life"},
+	"PATCH /v1/rooms/{room}/policy":                             {(*call).setPolicy, "life"},
+	"POST /v1/rooms/{room}/guests/{identity}/admit":             {(*call).admit, "life"},
+	"POST /v1/rooms/{room}/guests/{identity}/deny":              {(*call).deny, "life"},
 }
 
 // Handler serves the API under /v1/.
@@ -196,6 +200,24 @@ func (c *call) decode(m proto.Message) error {
 	}
 	if err != nil {
 		return refusal(signalpb.Error_CODE_INVALID, "the body is not the JSON that this call takes: %v", err)
+	}
+	return nil
+}
+
+// decodePatch is decode for a body that sets some fields. One that sets nothing, or has
+// a null, is refused: an unset variable must not pass for a lock or a mute that was applied.
+func (c *call) decodePatch(m proto.Message) error {
+	if err := c.decode(m); err != nil {
+		return err
+	}
+	var fields map[string]any
+	if _ = json.Unmarshal(c.rawBody, &fields); len(fields) == 0 {
+		return refusal(signalpb.Error_CODE_INVALID, "the body changes nothing")
+	}
+	for key, value := range fields {
+		if value == nil {
+			return refusal(signalpb.Error_CODE_INVALID, "%q is null: give it a value, or leave it out", key)
+		}
 	}
 	return nil
 }
