@@ -75,3 +75,37 @@ list, where an older leader sees only a worker that it does not know.
 Links died with each restart, as the gateways' ports and the keys were new. Fixed ports counted from the page's would collide with
 an app's own (3000 is followed by 3001), and could land on ports that browsers bar. So the page's port proxies the gateways, and the
 keys are kept for each port in the user's cache folder. Without `--port` nothing is kept, and clients dial the gateways directly.
+
+## A gateway with a mistyped `--store`
+
+It is ready, though it can admit nobody. From the inside, a wrong address looks like a store whose every node is down, and a gateway that starts
+then must be ready, or Kubernetes would send it none of the resumes that keep calls going. Making it unready until it has heard some node would trade
+a promise for a typo, so we left it. The first client that resumes on it shows it a worker, which vouches for the store, and the gateway then turns
+unready. So a rollout stops after its first step, and `LanternGatewayCannotReachStore` pages after two minutes.
+
+## A store node's restart, on embedded etcd
+
+A restarted node verifies its database, and fetches what that lacks, before it votes. From start until every node votes again:
+
+| Database | 1 of 3 restarted | Longest wait for a write meanwhile | 2 of 3 | All 3 |
+| --- | --- | --- | --- | --- |
+| Empty | 0.12 s | 10 ms | 0.6 s | 0.23 s |
+| 700 MB | 1.6 s | 39 ms | 3.1 s | 3.1 s |
+
+These are means of three runs of `go test -run '^$' -bench Restart -benchtime 3x ./internal/store/member`, on a shared
+32-core AMD EPYC virtual machine, with the three nodes on loopback and one disk. A node with an empty disk also needs the time to fetch the whole database, at the rate that a follower's link can spare.
+
+## What has been checked
+
+| Files | Checked with | Not run |
+| --- | --- | --- |
+| Both `lantern.yaml` files | Lantern's own parser, in `make test` | |
+| systemd units | `systemd-analyze verify` (systemd 252) | Under systemd |
+| Kubernetes manifests | `kubectl apply --validate=strict` on a real API server (1.34) | On nodes: no pod was started |
+| Helm chart | `helm lint`, and `helm install` and strict validation on that API server. Its configurations, with Lantern's parser | On nodes. The Prometheus operator's objects were not validated |
+| Scrape settings | `promtool check config`, for machines | Those for Kubernetes |
+| `roll-store.sh` | That API server, with the real StatefulSet and disruption controllers | |
+| coturn's files | coturn 4.6 and nftables in a network namespace, in `make test` | With TLS or IPv6 |
+| Dockerfile | Its `go build` line | `docker build` |
+| Alerts | `promtool test rules` (Prometheus 2.42). Their metrics exist and start at zero, in `make test` | |
+| Dashboard | Its queries, on Prometheus scraping a live cluster | In Grafana |
