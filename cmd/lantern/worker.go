@@ -26,6 +26,7 @@ type workerCommand struct {
 	Media          mediaAddress `required:"" placeholder:"[IP]:PORT" help:"The first UDP port for media. With no IP, every address of the families in --media-advertise. Each further loop takes the next."`
 	MediaAdvertise []netip.Addr `placeholder:"IP" help:"The addresses that clients send media to, if they are not that of --media."`
 	Loops          int          `placeholder:"N" help:"Forwarding loops. The default is one for each core."`
+	Bandwidth      float64      `placeholder:"MBIT/S" help:"The media that this worker may send, and receive. Admission keeps some spare. By default there is no limit."`
 	Capacity       uint16       `default:"5000" help:"The most participants to take."`
 
 	Host string `help:"The machine, so that spare capacity is kept for its loss."`
@@ -66,6 +67,8 @@ func (c *workerCommand) Validate() error {
 	switch {
 	case c.Capacity == 0:
 		return errors.New("--capacity must be at least 1")
+	case !(c.Bandwidth >= 0):
+		return errors.New("--bandwidth must be a number of Mbit/s")
 	case c.Loops < 0:
 		return errors.New("--loops must be at least 1")
 	case c.Media.ip.IsValid() && !c.Media.ip.IsUnspecified() && len(c.MediaAdvertise) == 0 && unreachable(c.Media.ip):
@@ -83,7 +86,7 @@ func (c *workerCommand) Validate() error {
 func (c *workerCommand) Run(ctx context.Context) (err error) {
 	cfg := worker.Config{
 		Name: c.Name, Host: c.Host, Zone: c.Zone, Build: ops.Version(), Listen: c.Listen, Advertise: c.Advertise, Ops: c.Ops,
-		Media: c.Media.bind(c.MediaAdvertise), MediaAdvertise: c.MediaAdvertise, Loops: c.Loops, Capacity: int(c.Capacity),
+		Media: c.Media.bind(c.MediaAdvertise), MediaAdvertise: c.MediaAdvertise, Loops: c.Loops, Capacity: int(c.Capacity), Bandwidth: c.Bandwidth * 1e6,
 	}
 	if cfg.Loops == 0 {
 		cfg.Loops = runtime.GOMAXPROCS(0)

@@ -12,14 +12,14 @@ import (
 // EventOf returns what feeds show of a record, or nil for bookkeeping. A sealed
 // message has only its recipient.
 func EventOf(position uint64, record *logpb.Record) (*signalpb.Event, error) {
-	entry, err := entryOf(position, record)
+	entry, err := EntryOf(position, record)
 	return entry.GetEvent(), err
 }
 
-// entryOf decodes a record. A claim counts as an entry with its event.
-func entryOf(position uint64, record *logpb.Record) (*logpb.Entry, error) {
+// EntryOf decodes a record. A claim counts as an entry with its event and time.
+func EntryOf(position uint64, record *logpb.Record) (*logpb.Entry, error) {
 	if claim := record.GetClaim(); claim != nil {
-		return &logpb.Entry{Event: moved(position, claim)}, nil
+		return &logpb.Entry{Event: moved(position, claim), TimeUs: claim.TimeUs}, nil
 	}
 	entry := &logpb.Entry{}
 	if err := proto.Unmarshal(record.GetEntry(), entry); err != nil {

@@ -42,7 +42,7 @@ func (s *State) encode(room string, position uint64, entry *logpb.Entry, keys Se
 
 // OpenEvent is EventOf for a worker, which also opens a sealed message.
 func OpenEvent(room string, position uint64, record *logpb.Record, keys Sealer) (*signalpb.Event, error) {
-	entry, err := entryOf(position, record)
+	entry, err := EntryOf(position, record)
 	if entry.GetSealedMessage() == nil || entry.Event.GetMessage() == nil {
 		return entry.GetEvent(), err
 	}
@@ -60,7 +60,7 @@ func Public(log *logpb.Log) *logpb.Log {
 	public := &logpb.Log{Room: log.GetRoom(), Claim: log.GetClaim(), First: log.GetFirst(), Records: slices.Clone(log.GetRecords())}
 	start := 0
 	for i, record := range public.Records {
-		entry, _ := entryOf(public.First+uint64(i), record)
+		entry, _ := EntryOf(public.First+uint64(i), record)
 		switch event := entry.GetEvent(); {
 		case event.GetMoved().GetStarted():
 			start = i

@@ -126,6 +126,9 @@ func (s *State) Size() int { return len(s.members) }
 // Member returns a participant's state, or nil.
 func (s *State) Member(id uint32) *logpb.Member { return s.members[id] }
 
+// Live reports whether a track exists and is not muted.
+func (s *State) Live(track uint32) bool { return s.tracks[track] != nil && !s.tracks[track].Muted }
+
 // Identified returns the participant that has an identity, or nil.
 func (s *State) Identified(identity string) *logpb.Member { return s.members[s.byIdentity[identity]] }
 

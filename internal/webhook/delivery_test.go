@@ -28,7 +28,7 @@ func TestLargeEventsReachAnEndpointWithASmallLimit(t *testing.T) {
 			for position := range uint64(150) {
 				event := joined(position + 2)
 				event.GetJoined().Attributes = map[string]string{"about": strings.Repeat("x", 1024)}
-				q.Add(7, event)
+				q.Add(7, event, 0)
 			}
 			time.Sleep(5 * time.Second)
 			if got := len(e.handled()); got != 150 || limit == 100_000 && e.tooLarge > 0 {
@@ -43,9 +43,9 @@ func TestLargeEventsReachAnEndpointWithASmallLimit(t *testing.T) {
 func TestALossIsAnnouncedBeforeLaterEvents(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q, e := start(t, http.StatusBadGateway, &logpb.Log{}, 0)
-		q.Add(7, joined(2))
+		q.Add(7, joined(2), 0)
 		time.Sleep(6 * time.Minute)
-		q.Add(7, joined(3))
+		q.Add(7, joined(3), 0)
 		e.answer(http.StatusOK)
 		time.Sleep(time.Minute)
 		e.want("events.lost", "participant.joined")
@@ -101,7 +101,7 @@ func TestASilentlyDroppedConnectionIsReplaced(t *testing.T) {
 	listener.muted.Store(true)
 	// Several rooms' requests overlap, so that the connection is never idle.
 	for range 3 {
-		resume(t, sender, &logpb.Log{}, 0).Add(7, joined(2))
+		resume(t, sender, &logpb.Log{}, 0).Add(7, joined(2), 0)
 		time.Sleep(time.Second)
 	}
 	for range 3 {

@@ -2,7 +2,12 @@ package webhook
 
 import (
 	"fmt"
+	"strings"
+	"time"
 
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/adminpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -26,6 +31,10 @@ func typeOf(event *signalpb.Event) string {
 		return "participant.joined"
 	case *signalpb.Event_Left:
 		return "participant.left"
+	case *signalpb.Event_Granted:
+		return "participant.granted"
+	case *signalpb.Event_Guest:
+		return "guest." + strings.ToLower(strings.TrimPrefix(kind.Guest.GetState().String(), "STATE_"))
 	case *signalpb.Event_Published:
 		return "track.published"
 	case *signalpb.Event_Unpublished:
@@ -34,10 +43,16 @@ func typeOf(event *signalpb.Event) string {
 	return ""
 }
 
-func newNotice(kind string, epoch uint64, event *signalpb.Event) *adminpb.Notice {
-	return &adminpb.Notice{Id: fmt.Sprintf("%016x-%016x", epoch, event.GetPosition()), Type: kind, Era: uint32(epoch >> 32), Event: event}
+// newNotice takes 0 for a time that is not known.
+func newNotice(kind string, epoch uint64, event *signalpb.Event, timeUs int64) *adminpb.Notice {
+	notice := &adminpb.Notice{Id: fmt.Sprintf("%016x-%016x", epoch, event.GetPosition()), Type: kind, Era: room.Epoch(epoch).Era(), Event: event}
+	if timeUs != 0 {
+		notice.Time = timestamppb.New(time.UnixMicro(timeUs))
+	}
+	return notice
 }
 
 func lossThrough(last *adminpb.Notice) *adminpb.Notice {
-	return &adminpb.Notice{Id: last.GetId(), Type: typeLost, Era: last.GetEra(), Event: &signalpb.Event{Position: last.GetEvent().GetPosition()}}
+	position := &signalpb.Event{Position: last.GetEvent().GetPosition()}
+	return &adminpb.Notice{Id: last.GetId(), Type: typeLost, Era: last.GetEra(), Time: last.GetTime(), Event: position}
 }

@@ -78,38 +78,38 @@ func (s *Sender) Resume(ctx context.Context, log *logpb.Log, from From) (*Queue,
 		}
 		// The last event that was dealt with is read only to see whether it was the end.
 		if settled := max(from.Notified, from.Lost); position >= settled {
-			event, err := room.EventOf(position, log.GetRecords()[i])
+			entry, err := room.EntryOf(position, log.GetRecords()[i])
 			if err != nil {
 				return nil, err
 			}
-			if q.ended = q.ended || typeOf(event) == typeEnded; position > settled {
-				q.add(epoch, event)
+			if q.ended = q.ended || typeOf(entry.Event) == typeEnded; position > settled {
+				q.add(epoch, entry.Event, entry.TimeUs)
 			}
 		}
 	}
 	if from.Lost > from.Notified {
-		q.backlog.loss = &pending{newNotice(typeLost, lossEpoch, &signalpb.Event{Position: from.Lost}), time.Now()}
+		q.backlog.loss = &pending{newNotice(typeLost, lossEpoch, &signalpb.Event{Position: from.Lost}, 0), time.Now()}
 	}
 	q.wake()
 	return q, nil
 }
 
-// Add takes the room's next committed event, and the epoch that wrote it. It
+// Add takes the room's next committed event, with the epoch that wrote it and its time. It
 // keeps those that have a webhook, and never changes them.
-func (q *Queue) Add(epoch uint64, event *signalpb.Event) {
+func (q *Queue) Add(epoch uint64, event *signalpb.Event, timeUs int64) {
 	if typeOf(event) == "" {
 		return
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.add(epoch, event)
+	q.add(epoch, event, timeUs)
 	q.wake()
 }
 
-func (q *Queue) add(epoch uint64, event *signalpb.Event) {
+func (q *Queue) add(epoch uint64, event *signalpb.Event, timeUs int64) {
 	if kind := typeOf(event); kind != "" {
 		q.epoch, q.ended = max(q.epoch, epoch), kind == typeEnded
-		q.backlog.waiting = append(q.backlog.waiting, pending{newNotice(kind, epoch, event), time.Now()})
+		q.backlog.waiting = append(q.backlog.waiting, pending{newNotice(kind, epoch, event, timeUs), time.Now()})
 	}
 }
 
@@ -120,7 +120,7 @@ func (q *Queue) StoreReset() {
 	defer q.mu.Unlock()
 	if !q.ended {
 		end := &signalpb.End{Reason: signalpb.End_REASON_STORE_RESET}
-		q.add(q.epoch|math.MaxUint32, &signalpb.Event{Position: math.MaxInt64, Kind: &signalpb.Event_Ended{Ended: end}})
+		q.add(q.epoch|math.MaxUint32, &signalpb.Event{Position: math.MaxInt64, Kind: &signalpb.Event_Ended{Ended: end}}, time.Now().UnixMicro())
 		q.wake()
 	}
 }
@@ -165,7 +165,7 @@ func (q *Queue) drop(n int) {
 func (q *Queue) adoptLoss(now time.Time) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.backlog.loss = &pending{newNotice(typeLost, 0, &signalpb.Event{Position: uint64(now.UnixMicro())}), now}
+	q.backlog.loss = &pending{newNotice(typeLost, 0, &signalpb.Event{Position: uint64(now.UnixMicro())}, now.UnixMicro()), now}
 	q.wake()
 }
 

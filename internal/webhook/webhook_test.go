@@ -136,9 +136,9 @@ func TestABurstIsDeliveredInOrderOnceTheEndpointRecovers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q, e := start(t, http.StatusFound, &logpb.Log{}, 0)
 		for position := range uint64(1500) {
-			q.Add(7, joined(position+2))
+			q.Add(7, joined(position+2), 0)
 		}
-		q.Add(7, &signalpb.Event{Position: 1502, Kind: &signalpb.Event_Subscribed{}})
+		q.Add(7, &signalpb.Event{Position: 1502, Kind: &signalpb.Event_Subscribed{}}, 0)
 		time.Sleep(time.Minute)
 		wantProgress(t, q, 0, 2)
 		e.answer(http.StatusOK)
@@ -156,7 +156,7 @@ func TestASuccessorRepeatsEventsUnderTheSameIDs(t *testing.T) {
 		entry, _ := proto.Marshal(&logpb.Entry{Event: joined(0)})
 		records := []*logpb.Record{{Claim: &logpb.Claim{Epoch: 15}}, {Entry: entry}, {Entry: entry}, {Claim: &logpb.Claim{Epoch: 16}}}
 		first, before := start(t, http.StatusOK, &logpb.Log{Claim: records[0].GetClaim(), First: 1, Records: records[:2]}, 0)
-		first.Add(15, joined(3))
+		first.Add(15, joined(3), 0)
 		second, after := start(t, http.StatusOK, &logpb.Log{Claim: records[3].GetClaim(), First: 2, Records: records[1:]}, 2)
 		time.Sleep(time.Second)
 		wantProgress(t, first, 3, 0)
@@ -171,7 +171,7 @@ func TestADeadEndpointHoldsHistoryOnlyWithinTheBounds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q, _ := start(t, http.StatusInternalServerError, &logpb.Log{}, 0)
 		for position := range uint64(maxQueued + 5) {
-			q.Add(7, joined(position+1))
+			q.Add(7, joined(position+1), 0)
 		}
 		time.Sleep(maxAge - time.Second)
 		if wantProgress(t, q, 0, 6); q.Lost() != 5 {
@@ -187,7 +187,7 @@ func TestADeadEndpointHoldsHistoryOnlyWithinTheBounds(t *testing.T) {
 func TestASuccessorAnnouncesALoss(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		first, e := start(t, http.StatusOK, &logpb.Log{}, 0)
-		first.Add(15, joined(2))
+		first.Add(15, joined(2), 0)
 		time.Sleep(time.Second)
 		entry, _ := proto.Marshal(&logpb.Entry{Event: joined(0)})
 		claim := &logpb.Claim{Epoch: 16}
@@ -207,8 +207,8 @@ func TestASuccessorAnnouncesALoss(t *testing.T) {
 func TestTheLossOfAnEndedRoomOutlivesItsLog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q, e := start(t, http.StatusBadGateway, &logpb.Log{}, 0)
-		q.Add(7, joined(2))
-		q.Add(7, ended(3))
+		q.Add(7, joined(2), 0)
+		q.Add(7, ended(3), 0)
 		if q.GiveUp(3); q.Lost() != 2 {
 			t.Errorf("lost through %d, want 2", q.Lost())
 		}
@@ -227,13 +227,13 @@ func TestAStoreResetEndsARoomOnce(t *testing.T) {
 		const era = 9 << 32
 		zombie, e := start(t, http.StatusOK, &logpb.Log{Claim: &logpb.Claim{Epoch: era + 1}}, 0)
 		owner := resume(t, zombie.sender, &logpb.Log{Claim: &logpb.Claim{Epoch: era + 2}}, 0)
-		owner.Add(era+2, joined(5))
+		owner.Add(era+2, joined(5), 0)
 		owner.StoreReset()
 		time.Sleep(time.Second)
 		zombie.StoreReset()
 		time.Sleep(time.Second)
 		next := resume(t, zombie.sender, &logpb.Log{}, 0)
-		next.Add(10<<32+1, ended(2))
+		next.Add(10<<32+1, ended(2), 0)
 		next.StoreReset()
 		time.Sleep(time.Second)
 		e.want("participant.joined", "room.ended", "room.ended")

@@ -75,7 +75,11 @@ func (a *audience) startFeeds(sessions []*session) {
 // returns their size. It stops short once that is over shortHistory.
 func (a *audience) missed(positions []uint64, p *person, after, through uint64) (_ []uint64, size int) {
 	for at := range a.journal.Feed(p.id, p.grants, after, through) {
-		if positions, size = append(positions, at), size+1+len(a.journal.At(at).Entry); size > shortHistory {
+		r := a.journal.At(at)
+		if !p.saw(r, at) {
+			continue
+		}
+		if positions, size = append(positions, at), size+1+len(r.Entry); size > shortHistory {
 			break
 		}
 	}
@@ -172,7 +176,7 @@ func (a *audience) advance(sub *subscription, w *sweep) (caughtUp []*session) {
 		r := a.journal.At(w.position)
 		for _, s := range w.riders {
 			if !s.unbound() && s.position < w.position {
-				if s.position = w.position; r.SeenBy(s.person.id, s.person.grants) {
+				if s.position = w.position; s.person.saw(r, w.position) {
 					to = append(to, s)
 				}
 			}
@@ -218,7 +222,7 @@ func (a *audience) finishFeed(s *session, resume *clusterpb.Resumption) {
 	for position := from + 1; position <= a.journal.Committed(); position++ {
 		var entry logpb.Entry
 		r := a.journal.At(position)
-		if !r.Everybody || r.Readers || proto.Unmarshal(r.Entry, &entry) != nil || entry.GetCredentials() == nil {
+		if !r.SeenBy(resume.Participant, nil) || proto.Unmarshal(r.Entry, &entry) != nil || entry.GetCredentials() == nil {
 			continue
 		}
 		former := &person{id: entry.Event.GetLeft().GetParticipant(), secretHash: entry.GetCredentials().SecretHash, grants: entry.GetCredentials().Grants}

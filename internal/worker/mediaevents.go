@@ -23,6 +23,10 @@ func (o *owner) fromMedia(event plane.Event) {
 		t.with(e.Peer, func(p *person) { t.sequenced(p, e.Sequence) })
 	case plane.Paused:
 		t.with(e.Peer, func(p *person) { t.setPaused(p, e.Tracks) })
+	case plane.Stats:
+		for _, stats := range e.Peers {
+			t.with(stats.Peer, func(p *person) { o.qualities.measure(p, stats) })
+		}
 	case plane.Moved:
 		t.with(e.Peer, func(p *person) { p.relayed = false })
 	case plane.Checkpoint:

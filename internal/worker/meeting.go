@@ -36,9 +36,16 @@ func (m *meeting) open() {
 		j.propose(room.End(signalpb.End_REASON_STORE_RESET))
 		j.propose(m.state.Start(m.worker.name))
 	}
+	m.enforceGrants()
 	if m.state.Ended() {
 		j.sendAppend(j.Committed()+1, nil) // The store does not keep that a room has ended.
 		m.tickWithin(0)
+	}
+}
+
+func (m *meeting) enforceGrants() {
+	for _, entry := range m.state.Owed() {
+		m.journal.propose(entry)
 	}
 }
 
@@ -61,7 +68,7 @@ func (m *meeting) ensure() bool {
 
 // tick ends a meeting that has been empty for resumeWindow, and reports when the epoch should be given back.
 func (m *meeting) tick() (_ clusterpb.Release_Reason, release bool) {
-	if m.state.Size() > 0 {
+	if m.state.Occupied() {
 		m.occupied = m.awake
 	} else if m.awake-m.occupied > resumeWindow+tickInterval && !m.state.Ended() {
 		m.journal.propose(room.End(signalpb.End_REASON_EMPTY))

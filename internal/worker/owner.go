@@ -22,20 +22,22 @@ type owner struct {
 	turn      sync.Mutex
 	turnBegan atomic.Int64
 
-	journal    *journal
-	history    *history
-	webhooks   *webhooks
-	people     people
-	media      *plane.Room
-	audience   *audience
-	talkers    *talkers
-	demands    *demands
-	transports *transports
-	attendance *attendance
-	meeting    *meeting
-	lossy      *lossy
-	requests   *requests
-	reception  *reception
+	journal     *journal
+	history     *history
+	webhooks    *webhooks
+	people      people
+	media       *plane.Room
+	audience    *audience
+	talkers     *talkers
+	qualities   *qualities
+	waitingRoom *waitingRoom
+	demands     *demands
+	transports  *transports
+	attendance  *attendance
+	meeting     *meeting
+	lossy       *lossy
+	requests    *requests
+	reception   *reception
 	// These are the two ends of a drain. They also change the owner's phase.
 	predecessor *predecessor
 	successor   *successor
@@ -56,6 +58,8 @@ func newOwner(w *worker, assign *clusterpb.Assign, prepared *preparation) *owner
 	})
 	o.audience = &audience{ownership: shared, journal: o.journal, history: o.history, people: o.people, sessions: map[*session]bool{}}
 	o.talkers = &talkers{ownership: shared, audience: o.audience}
+	o.qualities = &qualities{ownership: shared, people: o.people, audience: o.audience}
+	o.waitingRoom = &waitingRoom{ownership: shared, journal: o.journal, people: o.people, audience: o.audience}
 	o.demands = &demands{ownership: shared, people: o.people, byTrack: map[uint32]*demand{}}
 	o.transports = &transports{ownership: shared, journal: o.journal, people: o.people, media: o.media}
 	o.attendance = &attendance{ownership: shared, journal: o.journal, people: o.people}
@@ -64,7 +68,7 @@ func newOwner(w *worker, assign *clusterpb.Assign, prepared *preparation) *owner
 	o.requests = &requests{ownership: shared, journal: o.journal, budget: &budget{ownership: shared, history: o.history}, meeting: o.meeting}
 	o.reception = &reception{
 		ownership: shared, journal: o.journal, history: o.history, people: o.people, audience: o.audience,
-		talkers: o.talkers, demands: o.demands, transports: o.transports, requests: o.requests,
+		talkers: o.talkers, qualities: o.qualities, waitingRoom: o.waitingRoom, demands: o.demands, transports: o.transports, requests: o.requests,
 	}
 	o.predecessor, o.successor = &predecessor{owner: o}, &successor{owner: o}
 	o.post(func() {
@@ -82,7 +86,10 @@ func (o *owner) tick() {
 	o.predecessor.tick(now)
 	o.successor.tick(now)
 	if o.forwarding() {
-		o.audience.catchUp(o.talkers.tell)
+		o.audience.catchUp(func(sessions ...*session) {
+			o.talkers.tell(sessions...)
+			o.qualities.tell(sessions...)
+		})
 		o.reception.tick()
 	}
 	switch o.phase {
@@ -90,12 +97,14 @@ func (o *owner) tick() {
 		if o.storeUp() {
 			o.history.fetch(now)
 			o.attendance.check(now)
+			o.waitingRoom.tick()
 			o.webhooks.note()
 			if reason, over := o.meeting.tick(); over {
 				o.release(reason)
 			}
 		}
 		o.talkers.settle(now)
+		o.qualities.tick(now)
 		o.demands.lower(now)
 	case releasing:
 		o.tickWithin(tickInterval / 4)
@@ -109,7 +118,11 @@ func (o *owner) tick() {
 func (o *owner) committed(through uint64) {
 	o.journal.commit(through, func(p room.Proposal) {
 		o.audience.deliver(p.Position)
-		o.webhooks.add(p.Event)
+		o.webhooks.add(p.Entry)
+		logEvent(o.log, o.people, p.Event)
+		for _, s := range o.waitingRoom.apply(p.Event) {
+			o.reception.park(s)
+		}
 		o.apply(p.Entry)
 	})
 }
@@ -128,6 +141,11 @@ func (o *owner) apply(entry *logpb.Entry) {
 		for _, track := range p.tracks {
 			o.removeTrack(track)
 		}
+	case *signalpb.Event_Granted:
+		p := o.people[kind.Granted.Participant]
+		p.grant(kind.Granted.Grants, event.Position)
+		p.peer.Listen(p.grants.Subscribe)
+		o.waitingRoom.tell(p)
 	case *signalpb.Event_Published:
 		o.addTrack(kind.Published)
 	case *signalpb.Event_Unpublished:

@@ -21,7 +21,9 @@ type person struct {
 	secretHash []byte
 	grants     *signalpb.Grants
 	joinedAt   uint64
-	tracks     []uint32
+	// readsFrom is the position at which it was last granted the room's messages, or 0.
+	readsFrom uint64
+	tracks    []uint32
 
 	sessions []*session
 	presence
@@ -40,12 +42,25 @@ type person struct {
 func newPerson(m *logpb.Member, awake time.Duration) *person {
 	return &person{
 		id: m.Participant.Id, identity: m.Participant.Identity, secretHash: m.Credentials.SecretHash, grants: m.Credentials.Grants,
-		joinedAt: m.JoinedAt, presence: presence{absentSince: awake},
+		joinedAt: m.JoinedAt, readsFrom: m.ReadsFrom, presence: presence{absentSince: awake},
 	}
 }
 
 func (p *person) holds(secret []byte) bool {
 	return subtle.ConstantTimeCompare(p.secretHash, room.HashSecret(secret)) == 1
+}
+
+func (p *person) grant(grants *signalpb.Grants, position uint64) {
+	if !room.MayRead(p.grants) && room.MayRead(grants) {
+		p.readsFrom = position
+	}
+	p.grants = grants
+}
+
+// saw reports whether a past record belongs in the participant's feed. A grant that
+// came later must not show the messages that were sent before it.
+func (p *person) saw(r *room.Record, position uint64) bool {
+	return r.SeenBy(p.id, p.grants) && (!r.Readers || position > p.readsFrom || r.Actor == p.id)
 }
 
 // tell sends a message on each of a participant's sessions.

@@ -18,16 +18,18 @@ const sessionsPerStep = 256
 // reception answers the message that opens a session: a join, a resume or an admin command.
 type reception struct {
 	*ownership
-	journal    *journal
-	history    *history
-	people     people
-	audience   *audience
-	talkers    *talkers
-	demands    *demands
-	transports *transports
-	requests   *requests
+	journal     *journal
+	history     *history
+	people      people
+	audience    *audience
+	talkers     *talkers
+	qualities   *qualities
+	waitingRoom *waitingRoom
+	demands     *demands
+	transports  *transports
+	requests    *requests
 
-	// queue holds the sessions that wait for their turn, and parked those that wait for history or a link.
+	// queue holds the sessions that wait for their turn, and parked those that wait for history or a link, or for the next tick.
 	queue, parked []*session
 	// seamless says that the room began with a handoff state, and next is the claim that it was handed over to.
 	seamless bool
@@ -78,6 +80,9 @@ func (r *reception) serve() {
 			r.audience.close(s)
 		case r.phase != running && !fallback:
 			r.detach(s)
+		case s.command.GetInspect():
+			r.audience.close(s)
+			s.finish(r.qualities.inspect(s.command.Identity))
 		case s.command != nil:
 			r.command(s)
 		case s.join != nil:
@@ -104,6 +109,9 @@ func (r *reception) command(s *session) {
 func (r *reception) join(s *session) {
 	join := s.join
 	if logged, refusal := r.requests.join(join.Secret, join.Admission, s.storeHint); refusal != nil {
+		if refusal.RetryAfterMs == 0 { // The others are only counted, since they come in floods.
+			r.log.Info("join refused", "identity", identityOf(s), "why", refusal.Message)
+		}
 		r.audience.hangUp(s, refusal)
 		return
 	} else if !logged {
@@ -111,6 +119,10 @@ func (r *reception) join(s *session) {
 		return
 	}
 	id := r.state.Holder(join.Secret)
+	if id == 0 {
+		r.waitingRoom.hold(s)
+		return
+	}
 	roster, update := r.audience.rosterFor(s.gateway, join.Subscription)
 	r.journal.after(func() {
 		if update != nil {
@@ -207,7 +219,11 @@ func (r *reception) greet(sessions []*session, tellTalkers bool) {
 	if tellTalkers {
 		r.talkers.tell(sessions...)
 	}
+	if len(r.qualities.listed()) > 0 {
+		r.qualities.tell(sessions...)
+	}
 	for _, s := range sessions {
+		r.waitingRoom.tell(s.person)
 		if len(s.person.paused) > 0 {
 			s.send(r.transports.pausedMessage(s.person))
 		}

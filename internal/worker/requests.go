@@ -5,6 +5,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -28,8 +29,7 @@ func (r *requests) request(s *session, request *signalpb.Request, storeHint bool
 		return
 	}
 	if request.Counter > p.refused && r.expectsStore(storeHint) && !r.journal.backlogged() {
-		r.budget.charge(&p.allowance, entry)
-		r.journal.propose(entry)
+		r.propose(&p.allowance, entry)
 		return
 	}
 	p.refused = max(p.refused, request.Counter)
@@ -37,7 +37,15 @@ func (r *requests) request(s *session, request *signalpb.Request, storeHint bool
 	s.send(r.forClient(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Refusal{Refusal: refusal}}))
 }
 
-// join logs a join, unless the log has it already. It reports false, with no
+// propose logs a decided change, and what follows from it.
+func (r *requests) propose(allowance *meter, entry *logpb.Entry) {
+	r.budget.charge(allowance, entry)
+	if r.journal.propose(entry); entry.Event.GetGranted() != nil {
+		r.meeting.enforceGrants()
+	}
+}
+
+// join logs a join, or a guest who must wait, unless the log has that already. It reports false, with no
 // refusal, if the meeting that it is for must start under the next epoch.
 func (r *requests) join(secret []byte, admission *clusterpb.Admission, storeHint bool) (logged bool, refusal *signalpb.Error) {
 	if r.state.Holder(secret) != 0 {
@@ -69,8 +77,7 @@ func (r *requests) command(command *clusterpb.Command, storeHint bool, answer fu
 			return false
 		}
 		entry := r.state.Command(command)
-		r.budget.charge(&r.budget.admin, entry)
-		r.journal.propose(entry)
+		r.propose(&r.budget.admin, entry)
 		outcome = cmp.Or(entry.Event, &signalpb.Event{Position: r.state.Position()})
 	}
 	r.journal.after(func() { answer(outcome) })

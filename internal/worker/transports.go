@@ -29,6 +29,8 @@ type transport struct {
 	reached bool
 	// relayed says that its media still goes through the old owner of a drain.
 	relayed bool
+
+	connection connection
 }
 
 // lacksSSRC reports whether a client names an SSRC that this owner does not know.
@@ -162,6 +164,6 @@ func (t *transports) noteGap(p *person, report *signalpb.Report) {
 		p.reported = true
 		cause := causeName(t.claim.Cause)
 		clientGapSeconds.WithLabelValues(cause).Observe(float64(report.GapMs) / 1000)
-		t.log.Info("client resumed", "participant", p.id, "identity", p.identity, "cause", cause, "gap_ms", report.GapMs)
+		p.log(t.log, "client resumed", "cause", cause, "gap_ms", report.GapMs)
 	}
 }

@@ -5,7 +5,6 @@ import (
 
 	"github.com/lanternwork/lantern/internal/webhook"
 	"github.com/lanternwork/lantern/proto/logpb"
-	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 // webhooks is an owner's share in telling the app. The log is the queue: a successor starts
@@ -38,9 +37,9 @@ func (h *webhooks) leaveToSuccessor() {
 	}
 }
 
-func (h *webhooks) add(committed *signalpb.Event) {
+func (h *webhooks) add(committed *logpb.Entry) {
 	if h.queue != nil {
-		h.queue.Add(h.epoch, committed)
+		h.queue.Add(h.epoch, committed.Event, committed.TimeUs)
 	}
 }
 

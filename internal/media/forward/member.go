@@ -66,6 +66,8 @@ type Quality struct {
 	Throttled int
 	// Lost is how many of its packets never came in their own stream, whether or not they were repaired.
 	Lost int
+	// Missed of the packets that its transport-wide feedback Reported on did not arrive.
+	Reported, Missed int
 	// SentBytes counts SRTP, and ReceivedBytes SRTCP too.
 	SentBytes, ReceivedBytes int
 	// Estimate is what its downlink carries in bits a second, or 0 if that has shown no limit.
@@ -145,6 +147,7 @@ func (m *Member) ID() uint32 { return m.id }
 // Quality returns how the member's transport has fared.
 func (m *Member) Quality() Quality {
 	m.quality.RoundTrip, m.quality.Estimate = m.roundTrip, m.downlink.Estimate()
+	m.quality.Reported, m.quality.Missed = int(m.downlink.Reported()), int(m.downlink.Lost())
 	return m.quality
 }
 

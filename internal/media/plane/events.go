@@ -56,11 +56,7 @@ type Paused struct {
 }
 
 // Stats comes every StatsInterval, for the peers that have sent or been sent media since the last.
-type Stats struct {
-	Peers []PeerStats
-	// Final says that these transports have ended, or go on under another owner. It lists quiet ones too.
-	Final bool
-}
+type Stats struct{ Peers []PeerStats }
 
 // PeerStats is a transport's totals under this owner, and where the client sends from.
 type PeerStats struct {

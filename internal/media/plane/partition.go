@@ -1,8 +1,6 @@
 package plane
 
 import (
-	"maps"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -33,8 +31,8 @@ type partition struct {
 	// first marks the partition whose choice of talkers is announced.
 	first bool
 
-	departuresDue, checkpointDue, reviewDue, statsDue time.Duration
-	checkpointing                                     atomic.Bool
+	departuresDue, checkpointDue, statsDue time.Duration
+	checkpointing                          atomic.Bool
 	// layers is how many of each track's it has a use for.
 	layers atomic.Int32
 
@@ -57,8 +55,6 @@ func (part *partition) now() time.Duration { return part.loop.now + part.Offset 
 func (part *partition) post(command func(*partition)) { part.loop.inbox.Post(task{part, command}) }
 
 func (part *partition) close() {
-	part.logTotals(slices.Collect(maps.Values(part.peers))...)
-	part.reportStats(true, maps.Values(part.peers))
 	part.loop.remove(part)
 }
 
@@ -79,10 +75,9 @@ func (part *partition) tick() {
 	}
 	part.checkpointDue = now + checkpointInterval
 	observeMedia(part.media.TakeCounts())
-	part.review(now)
 	if now >= part.statsDue {
 		part.statsDue = now + StatsInterval - checkpointInterval/2
-		part.reportStats(false, maps.Values(part.peers))
+		part.reportStats()
 	}
 	for m := range part.media.Members() {
 		p := part.peers[m.ID()]

@@ -38,8 +38,6 @@ type peer struct {
 	keying keying
 	// member is nil until the keys have committed.
 	member *forward.Member
-	// reviewed is its quality at the last review.
-	reviewed forward.Quality
 	// counted is how many packets it had sent and received at the last Stats.
 	counted int
 	// paused is what the owner was last told is held back.
@@ -68,8 +66,6 @@ func (p *peer) begin(logged *logpb.Member, agreed Handshaken) {
 }
 
 func (p *peer) remove() {
-	p.partition.logTotals(p)
-	p.partition.reportStats(true, slices.Values([]*peer{p}))
 	delete(p.partition.peers, p.id)
 	if p.close(); p.member != nil {
 		p.member.Remove()

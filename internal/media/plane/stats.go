@@ -2,7 +2,6 @@ package plane
 
 import (
 	"cmp"
-	"iter"
 	"slices"
 	"time"
 )
@@ -10,13 +9,13 @@ import (
 // StatsInterval is how often a room's owner is sent Stats.
 const StatsInterval = 2 * time.Second
 
-func (part *partition) reportStats(final bool, peers iter.Seq[*peer]) {
-	stats := Stats{Final: final}
-	for p := range peers {
+func (part *partition) reportStats() {
+	var stats Stats
+	for _, p := range part.peers {
 		if p.member == nil {
 			continue
 		}
-		if q := p.member.Quality(); final || q.Sent+q.Received != p.counted {
+		if q := p.member.Quality(); q.Sent+q.Received != p.counted {
 			p.counted, stats.Peers = q.Sent+q.Received, append(stats.Peers, PeerStats{p.handle, q, p.path.Remote})
 		}
 	}

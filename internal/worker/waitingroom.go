@@ -1,0 +1,146 @@
+package worker
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+const (
+	// guestWindow is how long a guest who waits may be without a connection. It covers a
+	// change of gateway or owner. One who was admitted has resumeWindow to come back.
+	guestWindow = 5 * time.Second
+	// guestListInterval bounds how often moderators are sent the list during a rush.
+	guestListInterval = 200 * time.Millisecond
+)
+
+// waitingRoom holds the joins of guests until the log decides them, and shows moderators who waits.
+// The log has the list of guests, so a successor only needs their gateways to repeat the joins.
+type waitingRoom struct {
+	*ownership
+	journal  *journal
+	people   people
+	audience *audience
+
+	held []*session
+	// seen is when each guest last had a session, on the awake clock.
+	seen map[string]time.Duration
+	// list is what moderators were last sent, or nil. stale says that it has changed since.
+	list  *clusterpb.FromWorker
+	stale bool
+}
+
+func identityOf(join *session) string { return join.join.Admission.GetParticipant().GetIdentity() }
+
+// hold keeps a guest's join, once the entry that lists the guest has committed.
+func (w *waitingRoom) hold(s *session) {
+	w.journal.after(func() {
+		w.held = append(w.held, s)
+		s.send(w.forClient(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_WaitingRoom{WaitingRoom: &signalpb.WaitingRoom{}}}))
+	})
+}
+
+// apply takes a committed event, and returns the joins that may now get in.
+func (w *waitingRoom) apply(event *signalpb.Event) (again []*session) {
+	switch kind := event.GetKind().(type) {
+	case *signalpb.Event_Policy:
+		again, w.held = w.held, nil
+	case *signalpb.Event_Guest:
+		w.changed()
+		switch kind.Guest.State {
+		case signalpb.Guest_STATE_ADMITTED:
+			again = w.take(kind.Guest.Identity)
+		case signalpb.Guest_STATE_DENIED:
+			w.hangUp(w.take(kind.Guest.Identity), &signalpb.Error{Code: signalpb.Error_CODE_FORBIDDEN, Message: "the request to join was denied"})
+		default:
+		}
+	case *signalpb.Event_Joined:
+		if w.list != nil || len(w.held) > 0 {
+			w.changed()
+			w.hangUp(w.take(kind.Joined.Identity), gone("the identity has joined on another connection"))
+		}
+	case *signalpb.Event_Ended:
+		w.hangUp(w.held, gone("the room has ended"))
+		w.held, w.seen, w.list = nil, nil, nil
+	}
+	return again
+}
+
+func (w *waitingRoom) take(identity string) (taken []*session) {
+	w.held = slices.DeleteFunc(w.held, func(s *session) bool {
+		match := identityOf(s) == identity
+		if match {
+			taken = append(taken, s)
+		}
+		return match
+	})
+	return taken
+}
+
+func (w *waitingRoom) hangUp(sessions []*session, why *signalpb.Error) {
+	for _, s := range sessions {
+		w.audience.hangUp(s, why)
+	}
+}
+
+func (w *waitingRoom) changed() {
+	w.stale = true
+	w.tickWithin(guestListInterval)
+}
+
+// tick drops the guests who have gone, and brings moderators up to date.
+func (w *waitingRoom) tick() {
+	guests := w.state.Guests()
+	if len(guests)+len(w.held)+len(w.seen) > 0 {
+		w.dropAbsent(guests)
+	}
+	if !w.stale && (w.list != nil || len(guests) == 0) {
+		return
+	}
+	w.stale = false
+	waiting := slices.DeleteFunc(w.state.Guests(), func(g *signalpb.Guest) bool { return g.State != signalpb.Guest_STATE_WAITING })
+	w.journal.after(func() {
+		w.list = w.forClient(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Guests{Guests: &signalpb.Guests{Guests: waiting}}})
+		for _, p := range w.people {
+			w.tell(p)
+		}
+		if len(waiting) == 0 {
+			w.list = nil
+		}
+	})
+}
+
+func (w *waitingRoom) dropAbsent(guests []*signalpb.Guest) {
+	w.held = slices.DeleteFunc(w.held, func(s *session) bool { return s.ended.Load() })
+	present := map[string]bool{}
+	for _, s := range w.held {
+		present[identityOf(s)] = true
+	}
+	before := w.seen
+	w.seen = map[string]time.Duration{}
+	for _, guest := range guests {
+		seen, known := before[guest.Identity]
+		if !known || present[guest.Identity] {
+			seen = w.awake
+		}
+		window := guestWindow
+		if guest.State == signalpb.Guest_STATE_ADMITTED {
+			window = resumeWindow
+		}
+		if w.awake-seen > window {
+			w.journal.propose(room.GuestLeft(guest))
+		} else {
+			w.seen[guest.Identity] = seen
+		}
+	}
+}
+
+// tell sends a participant the list, if it is a moderator.
+func (w *waitingRoom) tell(p *person) {
+	if w.list != nil && p.grants.GetModerate() {
+		p.tell(w.list)
+	}
+}
