@@ -16,7 +16,7 @@ TEST_SEEDS ?= $(shell echo $$(( 50 * $(JOBS) )))
 # The packages whose tests start clusters of real processes.
 CLUSTER_TESTS = $(shell go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | awk '/ .*clustertest/ {print $$1}')
 
-.PHONY: audit build programs check-mutants test test-libsrtp test-seeds test-mutants fuzz lint lint-sdk check-generated cross compile-tests test-unit test-portable test-cluster test-faults test-sdk test-browser bench bench-recovery bench-soak bench-browsers bench-cost bench-features generate release clean
+.PHONY: audit build programs check-mutants test test-libsrtp test-seeds test-mutants fuzz lint lint-sdk check-generated cross compile-tests test-unit test-portable test-cluster test-faults test-sdk test-browser test-example bench bench-recovery bench-soak bench-browsers bench-cost bench-features generate release clean
 
 build:
 	CGO_ENABLED=0 go build -trimpath -buildvcs=auto -o bin/lantern ./cmd/lantern
@@ -29,11 +29,11 @@ test:
 	$(MAKE) -j 1 test-libsrtp test-unit test-portable test-sdk test-cluster test-faults test-browser
 
 # The programs that tests run beside lantern, and their Debian packages.
-PROGRAMS := nginx haproxy turnserver nft ip promtool
+PROGRAMS := nginx haproxy turnserver nft ip promtool ffmpeg
 programs:
 	@for program in $(PROGRAMS); do PATH=$$PATH:/usr/sbin command -v $$program >/dev/null || missing=1; done; \
 	  [ -z "$$missing" ] || { apt-get update && \
-	  apt-get install --yes --no-install-recommends nginx-light haproxy coturn nftables iproute2 prometheus; }
+	  apt-get install --yes --no-install-recommends nginx-light haproxy coturn nftables iproute2 prometheus ffmpeg; }
 
 lint: $(GOLANGCI_LINT)
 	go vet -tags faults,libsrtp,mutants ./...
@@ -102,6 +102,10 @@ test-sdk:
 
 test-browser:
 	$(MAKE) -C sdk/js test-browser
+
+# The example app, in two browsers. It takes two minutes, and is not part of `make test`.
+test-example:
+	$(MAKE) -C examples/meeting test
 
 # The benchmarks want 24 cores that do nothing else. The reports go to dist/bench/.
 play = mkdir -p dist/bench; status=0; for scenario in $(1); do \

@@ -95,6 +95,24 @@ func TestWebhooksSurviveTheirOwners(t *testing.T) {
 	eventually(t, func() bool { return strings.Contains(l.cli("rooms", "--json"), `"rooms": []`) })
 }
 
+func TestAWebhookHasTheTimeOfItsEventAndNotOfItsDelivery(t *testing.T) {
+	l, a := startWithApp(t, 2)
+	ada := l.enter("r", "ada")
+	a.await(t, "room.started", "participant.joined")
+	a.down.Store(true)
+	before := time.Now()
+	l.cli("rooms", "grants", "r", "ada", "publish=false")
+	after := time.Now()
+	time.Sleep(time.Second)
+	must(t, l.Process(ada.last.GetWorker()).Kill())
+	a.down.Store(false)
+	a.await(t, "participant.granted")
+	const clocksApart = 500 * time.Millisecond
+	if at := a.last().GetTime().AsTime(); at.Before(before.Add(-clocksApart)) || at.After(after.Add(clocksApart)) {
+		t.Errorf("a change between %v and %v has the time %v", before, after, at)
+	}
+}
+
 func TestADeadEndpointDoesNotKeepANameFromItsNextMeeting(t *testing.T) {
 	l, a := startWithApp(t, 1)
 	a.down.Store(true)

@@ -16,7 +16,7 @@ const (
 	// minLost keeps a few packets of a thin stream from counting as a share.
 	minLost = 4
 	// awayAfter is how long nothing may come from somebody who was sending media. With a tick, the others know within 3 s.
-	awayAfter = 1800 * time.Millisecond
+	awayAfter = 1500 * time.Millisecond
 	// betterAfter keeps a level from flickering: it falls at once, and rises only after this long.
 	betterAfter = 5 * time.Second
 )
