@@ -41,6 +41,8 @@ type Config struct {
 	OnJoined func(self uint32, roster *signalpb.Roster)
 	// OnEvent brings the room's changes, each once and in the log's order.
 	OnEvent func(*signalpb.Event)
+	// OnLossy brings what others pass to SendLossy. The sender may not be in the roster yet, or any more.
+	OnLossy func(*signalpb.LossyMessage)
 	// OnTalkers lists the audio tracks that are being heard, and carry speech.
 	OnTalkers func(tracks []uint32)
 	// OnPaused lists the subscribed tracks whose video the worker is holding back

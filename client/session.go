@@ -59,6 +59,8 @@ func (c *Client) apply(conn *connection, m *signalpb.ServerMessage, now time.Dur
 		c.applyRefusal(kind.Refusal)
 	case *signalpb.ServerMessage_Talkers:
 		notify(c, c.cfg.OnTalkers, kind.Talkers.GetTracks())
+	case *signalpb.ServerMessage_Lossy:
+		notify(c, c.cfg.OnLossy, kind.Lossy)
 	case *signalpb.ServerMessage_Paused:
 		c.setPaused(kind.Paused.GetTracks())
 	case *signalpb.ServerMessage_WaitingRoom:
