@@ -52,10 +52,10 @@ func (a *audience) subscriptionOf(g *gateway) *subscription {
 	return a.subscriptions[i]
 }
 
-// rosterFor returns the roster for a join. If its gateway keeps a copy, then the
-// participants and tracks are left out, and the update that must go first has their changes.
+// rosterFor returns the roster for a join. If the room is a crowd and the gateway keeps a copy, then
+// the participants and tracks are left out, and the update that must go first has their changes.
 func (a *audience) rosterFor(g *gateway, rosterCopy uint64) (_ *signalpb.Roster, update *clusterpb.FromWorker) {
-	if rosterCopy == 0 {
+	if rosterCopy == 0 || a.state.Size() < crowd {
 		return a.state.RosterToSend(), nil
 	}
 	sub := a.subscriptionOf(g)

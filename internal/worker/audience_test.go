@@ -72,13 +72,13 @@ func TestARosterCrossesALinkOnceForARushOfJoins(t *testing.T) {
 			pass.Participant.Attributes = map[string]string{"profile": strings.Repeat("x", 1000)}
 			return d.attach(&clusterpb.Attach{Secret: fmt.Appendf(nil, "%32d", i), Admission: pass, Subscription: rosterCopy})
 		}
-		const people = 100
+		const people = 200
 		first := join(0, 1)
 		for i := 1; i < people; i++ {
-			expect(t, "participants sent with an Attached", len(join(i, 1).attached.GetRoster().GetParticipants()), 0)
+			expect(t, "an Attached has the whole roster", len(join(i, 1).attached.GetRoster().GetParticipants()) > 0, i+1 < crowd)
 		}
-		// Each is in one update and one event.
-		if d.carried > people*2500 {
+		// Each is in one update and one event, besides the rosters of the room while it was small.
+		if d.carried > people*2500+crowd*crowd/2*1100 {
 			t.Errorf("%d KiB cross the link for a roster of %d", d.carried>>10, people)
 		}
 		first.ask(`leave {}`)

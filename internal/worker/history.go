@@ -14,6 +14,9 @@ import (
 const (
 	// A snapshot is written every snapshotInterval, or sooner once the log has grown by snapshotGrowth.
 	snapshotInterval, snapshotGrowth = 30 * time.Second, 4 << 20
+	// A successor must replay the records after the snapshot while everybody waits. So one is
+	// also written once they are over longTail and half its size, if the last is minSnapshotInterval old.
+	longTail, minSnapshotInterval = 256 << 10, 2 * time.Second
 	// feedLag is how far a client may be behind its gateway, which takes a while to notice that it has gone.
 	feedLag       = 20 * time.Second
 	historyWindow = resumeWindow + feedLag
@@ -21,8 +24,6 @@ const (
 	// the next one has committed, and must stay under the size at which the store drops all history.
 	maxKept = roomlog.MaxRoomSize*3/4 - snapshotGrowth - maxUncommittedSize - 2<<20
 
-	// History that nobody has asked for is fetched once the takeover is over.
-	fetchDelay = 500 * time.Millisecond
 	// A request for history is repeated after fetchPatience.
 	fetchPatience = 500 * time.Millisecond
 )
@@ -36,10 +37,10 @@ type history struct {
 	// marks are the snapshots and claims that are still in the log, oldest first.
 	// At each, every feed that had a connection was brought up to date.
 	marks []mark
-	// position and size are the last snapshot's. snapshotDue is on the awake clock.
-	position    uint64
-	size        int
-	snapshotDue time.Duration
+	// position and size are the last snapshot's. The times are on the awake clock.
+	position                  uint64
+	size                      int
+	lastSnapshot, snapshotDue time.Duration
 
 	// missingFrom is the store's oldest position, or 0 once the journal reaches as far back.
 	missingFrom uint64
@@ -47,7 +48,6 @@ type history struct {
 	pages       [][]*logpb.Record
 	fetchBefore uint64
 	fetchDue    time.Duration
-	asked       bool
 }
 
 type mark struct {
@@ -66,9 +66,6 @@ func (h *history) start(loaded *replica) {
 	h.position, h.size, h.snapshotDue = loaded.snapshotPosition, loaded.snapshotSize, firstSnapshotDue(h.name, h.claim)
 	h.missingFrom, h.fetchBefore = loaded.historyFrom, h.journal.First()
 	h.markClaims(h.journal.First(), h.journal.Records(h.journal.Last()))
-	if h.fetchDue = h.clock() + fetchDelay; !h.whole() {
-		h.tickWithin(fetchDelay)
-	}
 }
 
 // firstSnapshotDue keeps a room's snapshots to their own phase of the shard's clock. So rooms
@@ -104,24 +101,19 @@ func (h *history) awaits(after uint64) bool {
 	if h.holds(after) || h.whole() || after+1 < h.missingFrom {
 		return false
 	}
-	if !h.asked {
-		h.ask()
-	}
+	h.fetch(h.clock())
 	return true
 }
 
+// fetch is called at each tick, so history that nobody is waiting for comes once the takeover is over.
 func (h *history) fetch(now time.Duration) {
-	if h.whole() {
-		return
-	}
-	if now >= h.fetchDue {
+	if !h.whole() && now >= h.fetchDue {
 		h.ask()
 	}
-	h.tickWithin(h.fetchDue - now)
 }
 
 func (h *history) ask() {
-	h.asked, h.fetchDue = true, h.clock()+fetchPatience
+	h.fetchDue = h.clock() + fetchPatience
 	h.toStore(&clusterpb.ToStore{Kind: &clusterpb.ToStore_ReadHistory{ReadHistory: &clusterpb.ReadHistory{
 		Room: h.name, Epoch: h.epoch, Before: h.fetchBefore,
 	}}})
@@ -147,8 +139,9 @@ func (h *history) takePage(page *clusterpb.History) error {
 func (h *history) wantsSnapshot() bool {
 	j := h.journal
 	// An ended meeting's log no longer grows, and its history must go all the same.
-	due := h.awake >= h.snapshotDue && h.whole() && (j.Last() != h.position || j.SizeAfter(0) > 0)
-	return due || h.overgrown()
+	due := h.awake >= h.snapshotDue && (j.Last() != h.position || j.SizeAfter(0) > 0)
+	long := j.SizeAfter(h.position) > max(longTail, h.size/2) && h.awake >= h.lastSnapshot+minSnapshotInterval
+	return (due || long) && h.whole() || h.overgrown()
 }
 
 // overgrown reports that a snapshot cannot wait for its time.
@@ -162,7 +155,7 @@ func (h *history) overgrown() bool {
 // takeSnapshot returns a snapshot of all that has been proposed, to be sent once that has committed.
 func (h *history) takeSnapshot() *clusterpb.Snapshot {
 	state := mustMarshal(h.state.Snapshot())
-	h.position, h.size, h.snapshotDue = h.state.Position(), len(state), h.awake+snapshotInterval
+	h.position, h.size, h.lastSnapshot, h.snapshotDue = h.state.Position(), len(state), h.awake, h.awake+snapshotInterval
 	return &clusterpb.Snapshot{Room: h.name, Epoch: h.epoch, Position: h.position, State: state}
 }
 

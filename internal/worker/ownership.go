@@ -16,6 +16,8 @@ const (
 	tickInterval = time.Second
 	// Ticks fall on multiples of tickGrid, so that many rooms share one wake-up.
 	tickGrid = tickInterval / 8
+	// firstTick is late enough to stay out of a takeover's way.
+	firstTick = 500*time.Millisecond + tickGrid
 	// busyTickInterval serves a handoff, or a feed that is catching up.
 	busyTickInterval = 50 * time.Millisecond
 
@@ -72,7 +74,7 @@ func newOwnership(w *worker, assign *clusterpb.Assign) *ownership {
 	return &ownership{
 		worker: w, name: name, shard: shard, epoch: claim.Epoch, claim: claim,
 		log: slog.With("room", name, "epoch", claim.Epoch), inbox: actor.NewMailbox[func()](),
-		offset: now - w.now(), since: now, ticked: now, storeSeen: now,
+		offset: now - w.now(), since: now, ticked: now, storeSeen: now, due: now + firstTick - w.now()%tickGrid,
 	}
 }
 
@@ -88,8 +90,9 @@ func (o *ownership) toStore(m *clusterpb.ToStore) { o.worker.store.Send(o.shard,
 func (o *ownership) forwarding() bool { return o.phase == running || o.phase == replaced }
 
 func (o *ownership) enter(p phase) {
-	o.phase, o.since = p, o.clock()
-	o.tickWithin(busyTickInterval)
+	if o.phase, o.since = p, o.clock(); p != running {
+		o.tickWithin(busyTickInterval)
+	}
 }
 
 func (o *ownership) tickWithin(wait time.Duration) { o.due = min(o.due, o.clock()+wait) }

@@ -137,7 +137,7 @@ func (r *reception) join(s *session) {
 		attached := r.attached(p)
 		attached.Roster, attached.Grants = roster, room.Explicit(p.grants)
 		m := r.forClient(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Attached{Attached: attached}})
-		m.Subscription = join.Subscription
+		m.Subscription = update.GetRoster().GetSubscription()
 		s.send(m)
 		r.greet([]*session{s}, r.talkers.anybody())
 	})

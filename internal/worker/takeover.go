@@ -39,6 +39,7 @@ func (o *owner) load(assign *clusterpb.Assign, prepared *preparation) error {
 	o.restore(&loaded.keyring, drained)
 	if drained {
 		o.predecessor.heard = o.clock()
+		o.tickWithin(busyTickInterval)
 	} else {
 		o.begin()
 	}
@@ -74,6 +75,7 @@ func (o *owner) begin() {
 	o.enter(running)
 	o.snapshot() // A log that is full must be trimmed before anything is added to it.
 	o.meeting.open()
+	o.count(o.clock())
 
 	cause := causeName(o.claim.Cause)
 	takeoverSeconds.WithLabelValues(cause).Observe(loading.Seconds())
