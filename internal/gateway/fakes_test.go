@@ -189,6 +189,9 @@ type fakeWorker struct {
 	keepalives atomic.Int64
 	// stuck is a link on which no more keepalives get through.
 	stuck atomic.Pointer[link.Conn]
+	// takesBatches is told to new links. While deaf is full, the worker reads nothing.
+	takesBatches atomic.Bool
+	deaf         chan struct{}
 }
 
 // session is a gateway's message, and the means to answer it.
@@ -198,7 +201,7 @@ type session struct {
 }
 
 func startWorker(t testing.TB, listener net.Listener, set *credentials.Set, id uint64) *fakeWorker {
-	w := &fakeWorker{t: t, inbox: make(chan session, 10000)}
+	w := &fakeWorker{t: t, inbox: make(chan session, 10000), deaf: make(chan struct{}, 1)}
 	w.shardHints.Store(true)
 	// It sends keepalives as worker.proto says: once asked, only in answer or with news.
 	var told sync.Map
@@ -206,7 +209,7 @@ func startWorker(t testing.TB, listener net.Listener, set *credentials.Set, id u
 		if conn == w.stuck.Load() {
 			return
 		}
-		m, hint := &clusterpb.FromWorker{Worker: id}, w.shardHints.Load()
+		m, hint := &clusterpb.FromWorker{Worker: id, TakesBatches: w.takesBatches.Load()}, w.shardHints.Load()
 		if hint {
 			m.ShardsAvailable = []uint32{0}
 		}
@@ -221,6 +224,8 @@ func startWorker(t testing.TB, listener net.Listener, set *credentials.Set, id u
 	}
 	w.serve(t, listener, set.ServerTLS(), func(conn *link.Conn) { keepalive(conn, w.owesAnswer.Swap(false)) }, func(conn *link.Conn) {
 		for m := new(clusterpb.ToWorker); conn.Receive(m) == nil; m = new(clusterpb.ToWorker) {
+			w.deaf <- struct{}{}
+			<-w.deaf
 			switch {
 			case m.GetKeepalive() == nil:
 				w.inbox <- session{m, conn}

@@ -50,17 +50,6 @@ func TestHandoffCarriesThePositionAndTheHighestSSRCs(t *testing.T) {
 	})
 }
 
-func TestADeliveryWithoutAnEventIsOnlyCounted(t *testing.T) {
-	inRig(t, 1, func(t *testing.T, r *rig) {
-		c, s := r.enter("r", 1)
-		s.deliver(20, "news")
-		s.send(&clusterpb.FromWorker{Kind: &clusterpb.FromWorker_Delivery{Delivery: &clusterpb.Delivery{Position: 50}}})
-		if c.feedTo(50); !slices.Equal(c.positions(), []uint64{20}) {
-			t.Errorf("the feed held %v", c.events)
-		}
-	})
-}
-
 func TestAJoinThatWasPassedOnBecomesARetry(t *testing.T) {
 	inRig(t, 2, func(t *testing.T, r *rig) {
 		c := r.join("r", false)

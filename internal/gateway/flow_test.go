@@ -1,0 +1,190 @@
+package gateway_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+func TestARoomsResumesReachItsNextOwnerTogether(t *testing.T) {
+	inRig(t, 2, func(t *testing.T, r *rig) {
+		r.workers[1].takesBatches.Store(true)
+		r.startGateway()
+		callers := make([]*caller, 300)
+		for i := range callers {
+			callers[i], _ = r.enter("r", uint32(i+1), uint32(1000+i))
+		}
+		r.store.move([]string{"r"}, r.workers[1])
+		for _, size := range []int{256, 44} {
+			s := r.workers[1].next()
+			batch := s.GetResumes()
+			if len(batch.GetItems()) != size || batch.GetRoom() != "r" {
+				t.Fatalf("got a batch of %d for %q, want %d", len(batch.GetItems()), batch.GetRoom(), size)
+			}
+			answer := &clusterpb.Welcomes{Epoch: batch.GetEpoch(), Common: &signalpb.Attached{Worker: "w2", Route: &signalpb.Route{Addresses: []string{"a:1"}}}}
+			for _, item := range batch.GetItems() {
+				route := &signalpb.Route{IceUfrag: fmt.Sprint(item.GetPosition()), Ssrcs: item.GetSsrcs()}
+				answer.Items = append(answer.Items, &clusterpb.Welcome{Session: item.GetSession(), Participant: item.GetParticipant(), Route: route})
+			}
+			s.conn.Send(&clusterpb.FromWorker{Kind: &clusterpb.FromWorker_Welcomes{Welcomes: answer}})
+		}
+		for i, c := range callers {
+			got := c.attached()
+			want := &signalpb.Attached{
+				Attachment: 2, Participant: uint32(i + 1), Worker: "w2", Ticket: got.GetTicket(),
+				Route: &signalpb.Route{Addresses: []string{"a:1"}, IceUfrag: "10", Ssrcs: []uint32{uint32(1000 + i)}},
+			}
+			if !proto.Equal(got, want) {
+				t.Fatalf("got %v, want %v", got, want)
+			}
+		}
+	})
+}
+
+func TestJoinersGetTheirRostersFromTheGatewaysCopy(t *testing.T) {
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		person := func(id uint32, name string) *clusterpb.RosterItem {
+			return &clusterpb.RosterItem{Id: id, Encoded: marshal(&signalpb.Roster{Participants: []*signalpb.Participant{{Id: id, Name: name}}})}
+		}
+		var subscription uint64
+		// Nobody reads until the end, so a copy that changed under an earlier joiner would show.
+		join := func(update *clusterpb.RosterUpdate) *caller {
+			c, s := r.join("r", false), r.workers[0].next()
+			if subscription != 0 && subscription != s.GetAttach().GetSubscription() {
+				t.Fatal("the gateway has dropped a copy that is in use")
+			}
+			subscription = s.GetAttach().GetSubscription()
+			update.Subscription = subscription
+			s.conn.Send(&clusterpb.FromWorker{Kind: &clusterpb.FromWorker_Roster{Roster: update}})
+			attached := &signalpb.Attached{Participant: 1, Roster: &signalpb.Roster{Position: 10, Metadata: "agenda"}}
+			message := &signalpb.ServerMessage{Epoch: firstEpoch, Kind: &signalpb.ServerMessage_Attached{Attached: attached}}
+			s.send(&clusterpb.FromWorker{Subscription: subscription, Kind: &clusterpb.FromWorker_Message{Message: message}})
+			return c
+		}
+		padding := strings.Repeat(" ", 1<<20)
+		joiners := map[string]*caller{
+			"ada":         join(&clusterpb.RosterUpdate{Items: []*clusterpb.RosterItem{person(2, "ada"+padding)}}),
+			"ada bob cy":  join(&clusterpb.RosterUpdate{Items: []*clusterpb.RosterItem{person(4, "bob"), person(5, "cy")}}),
+			"al Bob dora": join(&clusterpb.RosterUpdate{Removed: []uint32{2, 5}, Items: []*clusterpb.RosterItem{person(6, "dora"), person(4, "Bob"), person(1, "al")}}),
+			"eve":         join(&clusterpb.RosterUpdate{Whole: true, Items: []*clusterpb.RosterItem{person(3, "eve")}}),
+		}
+		for want, c := range joiners {
+			var names []string
+			roster := c.attached().GetRoster()
+			for _, p := range roster.GetParticipants() {
+				names = append(names, strings.TrimSpace(p.GetName()))
+			}
+			if !slices.Equal(names, strings.Fields(want)) || roster.GetPosition() != 10 || roster.GetMetadata() != "agenda" {
+				t.Errorf("got %q at %d, want %q", names, roster.GetPosition(), want)
+			}
+			_ = c.ws.CloseNow()
+			r.workers[0].next()
+		}
+		r.join("r", false)
+		if r.workers[0].next().GetAttach().GetSubscription() == subscription {
+			t.Error("the number of a copy that was dropped is used again")
+		}
+	})
+}
+
+func lossy(size int) *signalpb.LossyMessage {
+	return &signalpb.LossyMessage{Topic: "c", Data: make([]byte, size-1)}
+}
+
+func (c *caller) sendLossy(size int) {
+	c.send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Lossy{Lossy: lossy(size)}})
+}
+
+func TestLossyMessagesOverALimitAreDroppedAndCostNoCall(t *testing.T) {
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		c, s := r.enter("r", 1)
+		c.sendLossy(room.MaxLossy + 1)
+		for range 2000 {
+			c.sendLossy(room.MaxLossy)
+		}
+		c.request(&signalpb.Request{Counter: 1, Attachment: 1})
+		passed := 0
+		for m := r.workers[0].next(); m.GetRequest() == nil; m = r.workers[0].next() {
+			if passed++; !proto.Equal(m.GetLossy(), lossy(room.MaxLossy)) {
+				t.Fatalf("the worker got %v", m)
+			}
+		}
+		if passed != room.LossyBurst {
+			t.Errorf("%d were passed on", passed)
+		}
+
+		// A client that stops reading would be cut off by this much of anything else.
+		const flood = 10000
+		for range flood {
+			s.tell(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Lossy{Lossy: lossy(room.MaxLossy)}})
+		}
+		s.deliver(11, "news")
+		time.Sleep(time.Second)
+		received := 0
+		c.until(func(m *signalpb.ServerMessage) bool { received++; return m.GetFeed() != nil })
+		if received < 10 || received > flood/2 {
+			t.Errorf("the client got %d", received)
+		}
+	})
+}
+
+func TestAFullLinkRefusesOnlyTheFirstAttemptsOfTheRoomThatFilledIt(t *testing.T) {
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		calm, _ := r.enter("calm", 1)
+		senders := make([]*caller, 8)
+		for i := range senders {
+			senders[i], _ = r.enter("busy", uint32(i+1))
+		}
+		victim, _ := r.enter("busy", 9)
+		r.workers[0].deaf <- struct{}{}
+		bulky := &signalpb.Change{Kind: &signalpb.Change_Metadata{Metadata: &signalpb.Metadata{Value: strings.Repeat("x", 50<<10)}}}
+		for _, c := range senders {
+			for counter := range uint64(10) {
+				c.request(&signalpb.Request{Counter: counter + 1, Attachment: 1, Change: bulky})
+			}
+		}
+		time.Sleep(10 * time.Millisecond)
+		victim.request(&signalpb.Request{Counter: 101, Attachment: 1})
+		if got := victim.next().GetRefusal(); got.GetCounter() != 101 || got.GetError().GetRetryAfterMs() == 0 {
+			t.Fatalf("got %v, want a refusal with a time to retry", got)
+		}
+		victim.sendLossy(10)
+		victim.request(&signalpb.Request{Counter: 102, Attachment: 1, Retry: true})
+		calm.request(&signalpb.Request{Counter: 103, Attachment: 1})
+		calm.quiet()
+		<-r.workers[0].deaf
+		var order []uint64
+		for !slices.Contains(order, 102) {
+			m := r.workers[0].next()
+			if m.GetRequest() == nil {
+				t.Fatalf("the worker got %v", m)
+			}
+			order = append(order, m.GetRequest().GetCounter())
+		}
+		if at := slices.Index(order, 103); at < 0 || at > len(order)-10 || slices.Contains(order, 101) {
+			t.Errorf("the worker got requests in the order %v", order)
+		}
+		victim.quiet()
+	})
+}
+
+func TestADeliveryWithoutAnEventIsOnlyCountedAndWaitsForTheNextMessage(t *testing.T) {
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		c, s := r.enter("r", 1)
+		for position := range uint64(3) {
+			s.send(&clusterpb.FromWorker{Kind: &clusterpb.FromWorker_Delivery{Delivery: &clusterpb.Delivery{Position: 20 + position}}})
+			time.Sleep(time.Second)
+		}
+		if c.quiet(); c.position != 22 || c.feeds != 1 || len(c.events) > 0 {
+			t.Errorf("the pong came with %d feeds, up to position %d, holding %v", c.feeds, c.position, c.events)
+		}
+	})
+}
