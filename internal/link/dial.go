@@ -7,6 +7,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"github.com/lanternwork/lantern/internal/tcp"
 )
 
 const handshakeTimeout = 5 * time.Second
@@ -29,7 +31,7 @@ func Dial(ctx context.Context, address string, config *tls.Config) (*Conn, error
 	defer cancel()
 	dialer, ok := ctx.Value(dialerKey{}).(Dialer)
 	if !ok {
-		dialer = new(net.Dialer)
+		dialer = tcp.Dialer()
 	}
 	raw, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {

@@ -1,13 +1,20 @@
 package shards
 
 import (
+	"context"
 	"errors"
 	"time"
 )
 
-// freshFor is how long word from the store counts. It outlasts an election, and
-// is short enough to refuse within a second when the quorum is lost.
-const freshFor = 750 * time.Millisecond
+const (
+	// freshFor is how long word from the store counts. It outlasts an election, and
+	// is short enough to refuse within a second when the quorum is lost.
+	freshFor = 750 * time.Millisecond
+	// doubtAfter is when the leader's next heartbeat is overdue. From then on every
+	// node is asked how the shard stands, at intervals of askEvery.
+	doubtAfter = 300 * time.Millisecond
+	askEvery   = 150 * time.Millisecond
+)
 
 // Health is what a process knows of a shard, from worst to best.
 type Health int
@@ -49,6 +56,32 @@ func (s *shard) promptFor() time.Duration {
 		return 0
 	}
 	return max(heard+freshFor-s.set.uptime(), 0)
+}
+
+// untilDoubt returns how long it is until the leader's heartbeat is overdue, or at most 0 if it is.
+func (s *shard) untilDoubt() time.Duration { return s.promptFor() - (freshFor - doubtAfter) }
+
+// askWhileInDoubt has the nodes' word fresh by the time that the leader's lapses.
+// While the leader is heard, the others need say nothing.
+func (s *shard) askWhileInDoubt(ctx context.Context) {
+	for wait, turn := doubtAfter, 0; ; {
+		select {
+		case <-time.After(wait):
+		case <-ctx.Done():
+			return
+		}
+		if wait = s.untilDoubt(); wait > 0 {
+			turn = 0
+			continue
+		}
+		wait, turn = askEvery, turn+1
+		for _, n := range s.roster.nodes() {
+			// The leader may be late because it is busy, so it is asked only every other time.
+			if conn := n.conn.Load(); conn != nil && (conn != s.leader.Load() || turn%2 == 0) {
+				conn.Send(ask)
+			}
+		}
+	}
 }
 
 func (s *shard) health() Health {

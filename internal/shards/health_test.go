@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -57,6 +58,31 @@ func TestOnlyTheNodesWordEndsAQuorum(t *testing.T) {
 		if s.expectHealth(Unreachable); !errors.Is(<-s.call(t.Context()), ErrUnreachable) {
 			t.Fatal("silence was not told from a lost quorum")
 		}
+	})
+}
+
+func TestAFollowerIsAskedOftenOnlyWhileTheLeaderIsOverdue(t *testing.T) {
+	play(t, func(t *testing.T, s *script) {
+		leader, follower := s.accept(0), s.accept(1)
+		var asks atomic.Int32
+		go func() {
+			for m := new(clusterpb.ToStore); follower.Receive(m) == nil && m.GetAsk(); asks.Add(1) {
+				follower.Send(&clusterpb.FromStore{Node: &clusterpb.NodeState{HasQuorum: true}})
+			}
+		}()
+		for range 50 {
+			leaderHeartbeat(leader, 1)
+			time.Sleep(200 * time.Millisecond)
+		}
+		if asked := asks.Load(); asked > 10 || len(s.links[1]) > 0 {
+			t.Errorf("in 10 s the follower was asked %d times, and dialled %d times", asked, len(s.links[1]))
+		}
+		for range 300 {
+			if time.Sleep(10 * time.Millisecond); !s.Available(0) {
+				t.Fatal("the follower's word lapsed")
+			}
+		}
+		s.expectHealth(Slow)
 	})
 }
 

@@ -13,21 +13,22 @@ import (
 )
 
 const (
-	// quietLimit is how long a link may carry nothing before a fresh one is
-	// tried. After a partition, TCP's own back-off would take far longer.
-	quietLimit = 1500 * time.Millisecond
+	// A link that has been quiet for askAfter is asked for a keepalive at each look.
+	// After maxUnanswered of those a fresh link is tried, since after a partition
+	// TCP's own back-off would take far longer.
+	askAfter      = 750 * time.Millisecond
+	lookEvery     = 500 * time.Millisecond
+	maxUnanswered = 2
 	// dialLimit is below TCP's second SYN retry, for the same reason.
 	dialLimit = 2 * time.Second
-	// answerGap spaces the answers to keepalives, so that about two go each second.
-	answerGap = 400 * time.Millisecond
-
-	// minWriteGap gathers the appends of a worker's rooms. The leader's CPU follows
-	// the number of writes that it is sent, and not the number of changes.
-	minWriteGap = 5 * time.Millisecond
+	// answerGap spaces the answers to the leader's heartbeats, by which it counts the gateways.
+	answerGap = 350 * time.Millisecond
 
 	minRedial = 10 * time.Millisecond
 	maxRedial = 200 * time.Millisecond
 )
+
+var ask = &clusterpb.ToStore{Ask: true}
 
 // node keeps one store node connected.
 type node struct {
@@ -102,7 +103,7 @@ func (n *node) greet(ctx context.Context, conn *link.Conn, hello *clusterpb.Hell
 		n.refused(conn, &answer)
 		return nil, errors.New(answer.GetRefusal())
 	}
-	conn.Pace(minWriteGap)
+	conn.Pace(MinWriteGap)
 	return answer.GetNode(), nil
 }
 
@@ -128,31 +129,38 @@ func (n *node) read(conn *link.Conn, tunnelled bool) {
 				n.hear(m.GetNode())
 				n.shard.tunnel.consider(n, m.GetNode().GetFollowedUs())
 			}
-			if time.Since(answered) >= answerGap {
-				answered = time.Now()
-				conn.Send(&clusterpb.ToStore{})
-			}
 		case *clusterpb.FromStore_Refusal:
 			n.refused(conn, m)
 		default:
 			n.shard.receive(conn, m, tunnelled)
 		}
+		// A worker has heartbeats of its own.
+		if m.GetLeaderHeartbeat() != nil && n.shard.set.cfg.Hello.GetWorker() == nil && time.Since(answered) >= answerGap {
+			answered = time.Now()
+			conn.Send(&clusterpb.ToStore{})
+		}
 	}
 }
 
-// awaitQuiet returns when a link has ended or gone quiet. It looks twice, since a
-// process that was itself stopped has yet to read what came meanwhile.
+// awaitQuiet returns when a link has ended or stopped answering. It counts looks and
+// not time, since a process that was itself stopped has yet to read what came meanwhile.
 func awaitQuiet(ctx context.Context, conn *link.Conn) {
-	for looks := 0; looks < 2; {
+	for unanswered := 0; ; {
 		select {
 		case <-conn.Done():
 			return
 		case <-ctx.Done():
 			return
-		case <-time.After(quietLimit / 2):
+		case <-time.After(lookEvery):
 		}
-		if looks++; conn.Quiet() < quietLimit/2 {
-			looks = 0
+		switch {
+		case conn.Quiet() < askAfter:
+			unanswered = 0
+		case unanswered == maxUnanswered:
+			return
+		default:
+			unanswered++
+			conn.Send(ask)
 		}
 	}
 }

@@ -14,11 +14,12 @@ import (
 
 // In a large fleet a follower's work is mostly heartbeats, so it is sent one in
 // followerShare. It may then give a worker up sooner, but never later, and a verdict
-// needs the leader's vote. A leader that has been quiet for leaderQuiet may be about to be replaced.
-const (
-	followerShare = 3
-	leaderQuiet   = 150 * time.Millisecond
-)
+// needs the leader's vote.
+const followerShare = 3
+
+// MinWriteGap gathers the appends of a worker's rooms. The leader's CPU follows the
+// number of writes that it is sent, and not the number of changes.
+const MinWriteGap = 5 * time.Millisecond
 
 // shard follows one shard's leader.
 type shard struct {
@@ -60,6 +61,7 @@ func newShard(set *Set, index int, addresses []string) *shard {
 func (s *shard) connect(ctx context.Context) {
 	var links sync.WaitGroup
 	links.Go(func() { s.roster.connect(ctx) })
+	links.Go(func() { s.askWhileInDoubt(ctx) })
 	s.tunnel.keep(ctx)
 	links.Wait()
 
@@ -77,6 +79,7 @@ func (s *shard) hello() *clusterpb.Hello {
 		UptimeMs:     uint64(s.set.uptime().Milliseconds()),
 		LayoutAgreed: s.set.layout.agreed.Load(),
 		TakesParts:   true,
+		Asks:         true,
 	}
 	proto.Merge(hello, s.set.cfg.Hello)
 	return hello
@@ -115,7 +118,7 @@ func (s *shard) broadcast(m *clusterpb.ToStore) {
 		defer leader.Hurry()
 	}
 	frequent := m.GetHeartbeat() != nil && m.GetHeartbeat().GetObservers() == 0
-	if frequent && s.heartbeats.Add(1)%followerShare != 0 && s.crowded.Load() && leader != nil && leader.Quiet() < leaderQuiet {
+	if frequent && s.heartbeats.Add(1)%followerShare != 0 && s.crowded.Load() && leader != nil && s.untilDoubt() > 0 {
 		leader.Send(m)
 		return
 	}
@@ -186,8 +189,8 @@ func (s *shard) heartbeat(from *link.Conn, beat *clusterpb.LeaderHeartbeat) bool
 	s.heardLeader.Store(int64(max(now, 1)))
 	if s.set.cfg.Hello.GetWorker() != nil {
 		gap := time.Duration(beat.GetWriteGapUs()) * time.Microsecond
-		from.Pace(max(minWriteGap, gap))
-		s.crowded.Store(gap > minWriteGap)
+		from.Pace(max(MinWriteGap, gap))
+		s.crowded.Store(gap > MinWriteGap)
 	}
 	if beat.GetTerm() == s.term && s.leader.Load() == from {
 		return true

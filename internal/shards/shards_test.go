@@ -92,11 +92,15 @@ func (s *script) expect(events ...string) {
 
 func (s *script) receive(conn *link.Conn) *clusterpb.ToStore {
 	s.Helper()
-	m := &clusterpb.ToStore{}
-	if err := conn.Receive(m); err != nil {
-		s.Fatal(err)
+	for {
+		m := &clusterpb.ToStore{}
+		if err := conn.Receive(m); err != nil {
+			s.Fatal(err)
+		}
+		if !m.GetAsk() {
+			return m
+		}
 	}
-	return m
 }
 
 func TestCallFollowsTheLeaderAndStragglersAreIgnored(t *testing.T) {
@@ -195,7 +199,7 @@ func TestAWorkerInALargeFleetWritesLessOften(t *testing.T) {
 		}
 		expect(1000, 120, 24)
 		expect(20_000, 30, 8)
-		time.Sleep(leaderQuiet)
+		time.Sleep(doubtAfter)
 		expect(0, 30, 24)
 	})
 }

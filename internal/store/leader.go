@@ -27,6 +27,7 @@ type leader struct {
 	term     *lead.Term
 	number   uint64
 	pipeline pipeline
+	writeGap writeGap
 	// lastRound is when the last round began, whether or not it needed a commit.
 	lastRound, nextHeartbeat time.Time
 	// asked means that requests have come since then, and alarmed that a worker may have failed.
@@ -119,7 +120,7 @@ func (l *leader) nextRound() (at time.Time, ok bool) {
 		return at, true
 	}
 	at = l.lastRound.Add(min(l.term.Rest(), l.nextHeartbeat.Sub(l.lastRound)))
-	if next := l.pipeline.next(l.table.OwnerCount()); l.asked && next.Before(at) {
+	if next := l.pipeline.next(); l.asked && next.Before(at) {
 		at = next
 	}
 	return at, true
@@ -168,7 +169,7 @@ func (l *leader) fence(ctx context.Context) error {
 			cfg.Outage = now.Sub(l.clock.when(previous))
 		}
 		l.term = lead.New(now, l.table, cfg)
-		l.number = l.progress()
+		l.number, l.writeGap = l.progress(), newWriteGap(now, l.table.OwnerCount())
 		terms.Inc()
 		slog.Info("leading", "term", l.number, "era", l.table.Header().Era, "rooms", l.table.Len(), "since_last_commit", cfg.Outage, "took", time.Since(began))
 		return nil
@@ -256,7 +257,7 @@ func (l *leader) finish(result batchlog.Result) error {
 	}
 	committed := time.Now()
 	report := l.term.Conclude(l.clock.at(committed))
-	if flight.heartbeat {
+	if l.writeGap.note(report.Writers, committed.Sub(flight.began)); flight.heartbeat {
 		l.sendHeartbeat()
 		recordCensus(l.term.Placer.Census())
 	}
@@ -268,7 +269,7 @@ func (l *leader) sendHeartbeat() {
 	l.links.pin(l.table) // A heartbeat accepts its receiver's layout.
 	l.links.peers.heartbeat(&clusterpb.LeaderHeartbeat{
 		Term: l.number, Progress: l.progress(), TimeUs: l.clock.at(time.Now()), Shards: l.table.Header().Shards,
-		WriteGapUs: uint32(l.pipeline.writeGap(l.table.OwnerCount()).Microseconds()),
+		WriteGapUs: uint32(l.writeGap.adjust(time.Now()).Microseconds()),
 	})
 }
 

@@ -53,6 +53,7 @@ func (l *links) setLeading(leading bool) {
 	l.writes.setOpen(leading)
 	l.calls.setOpen(leading)
 	l.greetings.setOpen(leading)
+	l.peers.heartbeat(nil)
 }
 
 // pin shows the links the table. The replica's loop calls it for as long as it makes progress.
@@ -131,6 +132,7 @@ func (l *links) servePeer(p *peer) {
 func (l *links) read(p *peer) error {
 	role := p.role
 	var parser lead.AppendParser
+	var replyWait time.Duration
 	for {
 		encoded, err := p.conn.ReceiveEncoded()
 		if err != nil {
@@ -139,6 +141,7 @@ func (l *links) read(p *peer) error {
 		p.unanswered.Store(0)
 		if role == credentials.Worker && parser.Parse(encoded) != nil {
 			l.enqueue(&l.writes, request{from: &p.Peer, encoded: encoded})
+			replyWait = replyWithin
 			continue
 		}
 		m := &clusterpb.ToStore{}
@@ -152,6 +155,8 @@ func (l *links) read(p *peer) error {
 		case *clusterpb.ToStore_Heartbeat:
 			if allowed = role == credentials.Worker; allowed {
 				l.observer.heard(p.Hello.GetWorker().GetId(), kind.Heartbeat)
+				l.peers.reply(p, l.clock.at(time.Now()), replyWait)
+				replyWait = 0
 				continue
 			}
 		case *clusterpb.ToStore_Silence:
@@ -167,8 +172,11 @@ func (l *links) read(p *peer) error {
 				continue
 			}
 		case nil:
+			if m.GetAsk() {
+				p.Send(&clusterpb.FromStore{Node: l.standing.state.Load()})
+			}
 			if role != credentials.Gateway {
-				continue // Only gateways are counted by their answers to keepalives.
+				continue // Only gateways are counted by their signs of life.
 			}
 		case *clusterpb.ToStore_Sync, *clusterpb.ToStore_LastLeaderHeartbeat:
 			queue = &l.greetings

@@ -19,6 +19,7 @@ var (
 	roomBytes      = gauge("room_bytes", "Bytes of those rooms' snapshots and records.")
 	leadingNow     = gauge("leading", "1 while this node runs the log service.")
 	tunnelsCarried = gauge("tunnels", "Links that this node carries to the leader, for processes that cannot reach it.")
+	writeGapNow    = gauge("write_gap_seconds", "How far apart the leader asks each worker to space its writes.")
 	readsRefused   = counter("reads_refused_total", "Reads refused because too many large answers were waiting.")
 	standbysSent   = counter("standbys_total", "Rooms sent to a likely successor because their owner was suspected.")
 	standbysUsed   = counter("standbys_used_total", "Takeovers whose successor had been sent the room already.")

@@ -5,6 +5,9 @@ import (
 	"maps"
 	"sync"
 	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/credentials"
 	"github.com/lanternwork/lantern/internal/link"
@@ -12,9 +15,15 @@ import (
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
-// deadAfter is how many keepalives in a row may go unanswered. They are counted
-// and not timed, so that a node that was paused hangs up on nobody.
-const deadAfter = 120
+const (
+	// deadAfter is for how many of keepaliveEvery a link may bring nothing. They are
+	// counted and not timed, so that a node that was paused hangs up on nobody.
+	deadAfter = 120
+	// A link gets one in heartbeatShare of the leader's heartbeats, unless it is sent one sooner in reply.
+	heartbeatShare = 2
+	// replyWithin lets the reply to a worker that is writing share a packet with its Acks.
+	replyWithin = 25 * time.Millisecond
+)
 
 // peer is a link from a worker, gateway or tool.
 type peer struct {
@@ -24,6 +33,9 @@ type peer struct {
 	// serial orders the links by age.
 	serial     uint64
 	unanswered atomic.Int32
+	// The set's lock guards these. beat is the last heartbeat sent, and skipped counts those since.
+	beat    *clusterpb.LeaderHeartbeat
+	skipped int
 }
 
 // serves reports whether the peer is a worker or a gateway, and not a tool or another node.
@@ -37,6 +49,8 @@ type peers struct {
 	mu     sync.Mutex
 	all    map[*peer]struct{}
 	serial uint64
+	// beat is the leader's newest heartbeat, or nil if this node does not lead.
+	beat *clusterpb.LeaderHeartbeat
 	// refused have been told why, and are closed with the next keepalive. Closing
 	// at once would drop the reason.
 	refused []*peer
@@ -55,9 +69,9 @@ func (ps *peers) remove(p *peer) {
 	delete(ps.all, p)
 }
 
-// keepAlive tells every link how the node stands. It ends those that are dead, or
-// that the shard's first room has put in the wrong.
-func (ps *peers) keepAlive(state *clusterpb.NodeState) {
+// keepAlive tells the links how the node stands: all of them if that has changed, and else those
+// that do not ask. It ends those that are dead, or that the shard's first room has put in the wrong.
+func (ps *peers) keepAlive(state *clusterpb.NodeState, changed bool) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	for _, p := range ps.refused {
@@ -69,35 +83,64 @@ func (ps *peers) keepAlive(state *clusterpb.NodeState) {
 		if p.unanswered.Add(1) > deadAfter {
 			p.conn.Close()
 		}
-		ps.sendOrRefuse(p, m, checkRooms(rooms, p.Hello))
+		if ps.accept(p, checkRooms(rooms, p.Hello)) && (changed || !p.Hello.GetAsks()) {
+			p.Send(m)
+		}
 	}
 }
 
 // heartbeat sends the leader's heartbeat, which also tells a peer that its layout is accepted.
+// A link that is new to the term gets it at once.
 func (ps *peers) heartbeat(beat *clusterpb.LeaderHeartbeat) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
-	m, rooms := &clusterpb.FromStore{Kind: &clusterpb.FromStore_LeaderHeartbeat{LeaderHeartbeat: beat}}, ps.rooms.Load()
+	if ps.beat = beat; beat == nil {
+		return
+	}
+	rooms := ps.rooms.Load()
 	check := func(p *peer) error { return checkRooms(rooms, p.Hello) }
 	if rooms == nil {
 		first := eldest(maps.Keys(ps.all))
 		check = func(p *peer) error { return checkEldest(first, p) }
 	}
 	for p := range ps.all {
-		if p.role != credentials.Store {
-			ps.sendOrRefuse(p, m, check(p))
+		if p.role == credentials.Store || !ps.accept(p, check(p)) {
+			continue
+		}
+		// Older builds count on every heartbeat.
+		if p.skipped++; p.beat.GetTerm() != beat.GetTerm() || p.skipped >= heartbeatShare || !p.Hello.GetAsks() {
+			p.beat, p.skipped = beat, 0
+			p.Send(heartbeatMessage(beat))
 		}
 	}
 }
 
-func (ps *peers) sendOrRefuse(p *peer, m *clusterpb.FromStore, objection error) {
-	if objection == nil {
-		p.Send(m)
+// reply answers a worker's heartbeat with the leader's, if there is a fresh one that it has not
+// had. That takes the place of TCP's acknowledgement, and of the next heartbeat that it was due.
+func (ps *peers) reply(p *peer, clock int64, wait time.Duration) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	if p.beat == ps.beat || p.beat.GetTerm() != ps.beat.GetTerm() || clock-ps.beat.GetTimeUs() > leaderHeartbeatEvery.Microseconds() {
 		return
 	}
-	refuse(p.conn, objection)
-	delete(ps.all, p)
-	ps.refused = append(ps.refused, p)
+	p.beat, p.skipped = ps.beat, -1
+	beat := proto.CloneOf(ps.beat)
+	beat.TimeUs = clock
+	p.conn.SendWithin(heartbeatMessage(beat), wait)
+}
+
+func heartbeatMessage(beat *clusterpb.LeaderHeartbeat) *clusterpb.FromStore {
+	return &clusterpb.FromStore{Kind: &clusterpb.FromStore_LeaderHeartbeat{LeaderHeartbeat: beat}}
+}
+
+// accept reports whether there is no objection to a link, and refuses it if there is.
+func (ps *peers) accept(p *peer, objection error) bool {
+	if objection != nil {
+		refuse(p.conn, objection)
+		delete(ps.all, p)
+		ps.refused = append(ps.refused, p)
+	}
+	return objection == nil
 }
 
 func refuse(conn *link.Conn, why error) {

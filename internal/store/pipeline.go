@@ -16,13 +16,6 @@ const (
 	// commitEvery spaces commits, since etcd's cost follows their number. A
 	// takeover does not wait for it.
 	commitEvery = 5 * time.Millisecond
-	// Hundreds of workers space their own writes by far more, so their commits wait up to twice as long.
-	restPerWorker = 40 * time.Microsecond
-
-	// Workers are asked to space their writes so that the leader gets one in every
-	// gapPerWorker from all of them together, and down to half as many while commits are slow.
-	gapPerWorker = 60 * time.Microsecond
-	maxWriteGap  = 36 * time.Millisecond
 )
 
 // pipeline is a term's commits that are in flight, and the pace of further ones.
@@ -33,8 +26,6 @@ type pipeline struct {
 	// submitted is when the newest began, and latency how long the last to end took.
 	submitted time.Time
 	latency   time.Duration
-	// typical is a moving average of that.
-	typical time.Duration
 }
 
 type flight struct {
@@ -60,7 +51,6 @@ func (p *pipeline) oldest() <-chan batchlog.Result {
 func (p *pipeline) pop(now time.Time) flight {
 	f := p.flights[0]
 	p.flights, p.bytes, p.latency = p.flights[1:], p.bytes-f.size, now.Sub(f.began)
-	p.typical += (p.latency - p.typical) / 16
 	return f
 }
 
@@ -76,17 +66,10 @@ func (p *pipeline) full(urgent bool) bool {
 
 // next returns when the next commit of writes should begin. Slow commits are spread
 // out, or the first few milliseconds' writes would take every place.
-func (p *pipeline) next(workers int) time.Time {
-	spacing := min(max(commitEvery, restPerWorker*time.Duration(workers)), 2*commitEvery)
+func (p *pipeline) next() time.Time {
+	spacing := commitEvery
 	if !p.empty() {
 		spacing = max(spacing, min(p.latency/maxInFlight, placement.RestEvery))
 	}
 	return p.submitted.Add(spacing)
-}
-
-// writeGap returns how far apart each of so many workers should write. A leader's CPU
-// follows its packets, and writes that come much more often than commits end gain nothing.
-func (p *pipeline) writeGap(workers int) time.Duration {
-	gap := gapPerWorker * time.Duration(workers)
-	return min(max(gap, p.typical/2), 2*gap, maxWriteGap)
 }

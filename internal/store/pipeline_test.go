@@ -105,19 +105,3 @@ func TestAClaimFindsAPlaceInAPipelineThatWritesHaveFilled(t *testing.T) {
 		}
 	}
 }
-
-func TestWorkersWriteLessOftenWhenManyOrWhileCommitsAreSlow(t *testing.T) {
-	const ms = time.Millisecond
-	for _, c := range []struct {
-		workers      int
-		commit, want time.Duration
-	}{{300, 10 * ms, 18 * ms}, {300, 60 * ms, 30 * ms}, {300, time.Second, maxWriteGap}, {25, time.Second, 3 * ms}} {
-		var p pipeline
-		for now := time.Now(); p.typical < c.commit-ms/10; p.pop(now.Add(c.commit)) {
-			p.push(flight{began: now})
-		}
-		if got := p.writeGap(c.workers).Round(ms); got != c.want {
-			t.Errorf("%d workers and commits of %v: a gap of %v", c.workers, c.commit, got)
-		}
-	}
-}

@@ -65,9 +65,9 @@ func (s *standing) others() (others []*clusterpb.NodeAddress) {
 	return others
 }
 
-// publish keeps the state up to date until ctx ends. It announces it with every
-// keepalive, and at once when the quorum comes or goes.
-func (s *standing) publish(ctx context.Context, announce func(*clusterpb.NodeState)) {
+// publish keeps the state up to date until ctx ends. It announces it every
+// keepaliveEvery, and at once when the quorum or the list of nodes changes.
+func (s *standing) publish(ctx context.Context, announce func(state *clusterpb.NodeState, changed bool)) {
 	ticker := time.NewTicker(placement.RestEvery)
 	defer ticker.Stop()
 	var quorum quorumWatch
@@ -84,12 +84,15 @@ func (s *standing) publish(ctx context.Context, announce func(*clusterpb.NodeSta
 			state.FollowedUs = committedUs
 		}
 		was := s.state.Swap(state)
-		if state.GetHasQuorum() != was.GetHasQuorum() || now.Sub(announced) > keepaliveEvery-placement.RestEvery/2 {
+		changed := state.GetHasQuorum() != was.GetHasQuorum() || !slices.EqualFunc(state.GetOthers(), was.GetOthers(), sameAddress)
+		if changed || now.Sub(announced) > keepaliveEvery-placement.RestEvery/2 {
 			announced = now
-			announce(state)
+			announce(state, changed)
 		}
 	}
 }
+
+func sameAddress(a, b *clusterpb.NodeAddress) bool { return a.GetAddress() == b.GetAddress() }
 
 // quorumWatch judges whether a shard has a quorum, from what one node sees.
 type quorumWatch struct {

@@ -141,6 +141,8 @@ type ToStore struct {
 	// With a Hello or a last_leader_heartbeat: the shard's clock now, as the sender has
 	// kept it since that heartbeat; 0 if it has heard none. The shard's clock goes on from there.
 	TimeUs int64 `protobuf:"varint,17,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
+	// With no kind: asks for a keepalive at once.
+	Ask bool `protobuf:"varint,21,opt,name=ask,proto3" json:"ask,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*ToStore_Hello
@@ -208,6 +210,13 @@ func (x *ToStore) GetTimeUs() int64 {
 		return x.TimeUs
 	}
 	return 0
+}
+
+func (x *ToStore) GetAsk() bool {
+	if x != nil {
+		return x.Ask
+	}
+	return false
 }
 
 func (x *ToStore) GetKind() isToStore_Kind {
@@ -497,9 +506,8 @@ func (*ToStore_Drain) isToStore_Kind() {}
 
 func (*ToStore_Cancel) isToStore_Kind() {}
 
-// A FromStore of no kind is a keepalive. Every node sends one in answer to a Hello,
-// four times a second after that, and when it gains or loses its leader. Some of
-// them are answered with an empty ToStore.
+// A FromStore of no kind is a keepalive. A node sends one in answer to a Hello or an
+// ask, and when its state changes. A link whose Hello lacks asks also gets four a second.
 type FromStore struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Kind:
@@ -964,6 +972,8 @@ type Hello struct {
 	Prepares bool `protobuf:"varint,13,opt,name=prepares,proto3" json:"prepares,omitempty"`
 	// The worker takes a room without its history, and sends ReadHistory for that.
 	PullsHistory bool `protobuf:"varint,16,opt,name=pulls_history,json=pullsHistory,proto3" json:"pulls_history,omitempty"`
+	// The sender asks for the keepalives that it needs.
+	Asks bool `protobuf:"varint,17,opt,name=asks,proto3" json:"asks,omitempty"`
 	// The worker answers UDP probes at its address.
 	AnswersProbes bool `protobuf:"varint,20,opt,name=answers_probes,json=answersProbes,proto3" json:"answers_probes,omitempty"`
 	// Set by store nodes only: their name. They send nothing but SuspicionReports.
@@ -1102,6 +1112,13 @@ func (x *Hello) GetPullsHistory() bool {
 	return false
 }
 
+func (x *Hello) GetAsks() bool {
+	if x != nil {
+		return x.Asks
+	}
+	return false
+}
+
 func (x *Hello) GetAnswersProbes() bool {
 	if x != nil {
 		return x.AnswersProbes
@@ -1123,8 +1140,8 @@ func (x *Hello) GetPort() uint32 {
 	return 0
 }
 
-// LeaderHeartbeat comes from the leader about every 100 ms, each after a fenced commit,
-// and at once on a new term or link.
+// LeaderHeartbeat comes from the leader about every 200 ms, each after a fenced commit,
+// and at once on a new term or link. All but workers answer some with an empty ToStore.
 type LeaderHeartbeat struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Rises with each fence.
@@ -1135,8 +1152,8 @@ type LeaderHeartbeat struct {
 	TimeUs int64 `protobuf:"varint,3,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
 	// How many shards there were when this one last made a room; 0 if it never has.
 	Shards uint32 `protobuf:"varint,4,opt,name=shards,proto3" json:"shards,omitempty"`
-	// How far apart a worker should space its writes to the link. It rises with the
-	// number of workers that write, so the leader's packets do not.
+	// How far apart a worker should space its writes to the link. The leader widens it
+	// as more workers write, so that its packets stay within a budget.
 	WriteGapUs    uint32 `protobuf:"varint,5,opt,name=write_gap_us,json=writeGapUs,proto3" json:"write_gap_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3204,10 +3221,11 @@ var File_clusterpb_store_proto protoreflect.FileDescriptor
 
 const file_clusterpb_store_proto_rawDesc = "" +
 	"\n" +
-	"\x15clusterpb/store.proto\x12\x0flantern.cluster\x1a\x18clusterpb/liveness.proto\x1a\x12logpb/record.proto\"\xc1\b\n" +
+	"\x15clusterpb/store.proto\x12\x0flantern.cluster\x1a\x18clusterpb/liveness.proto\x1a\x12logpb/record.proto\"\xd3\b\n" +
 	"\aToStore\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x12\x17\n" +
-	"\atime_us\x18\x11 \x01(\x03R\x06timeUs\x12.\n" +
+	"\atime_us\x18\x11 \x01(\x03R\x06timeUs\x12\x10\n" +
+	"\x03ask\x18\x15 \x01(\bR\x03ask\x12.\n" +
 	"\x05hello\x18\x02 \x01(\v2\x16.lantern.cluster.HelloH\x00R\x05hello\x12:\n" +
 	"\theartbeat\x18\x03 \x01(\v2\x1a.lantern.cluster.HeartbeatH\x00R\theartbeat\x12A\n" +
 	"\freach_report\x18\x04 \x01(\v2\x1c.lantern.cluster.ReachReportH\x00R\vreachReport\x12M\n" +
@@ -3258,7 +3276,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x06others\x18\x04 \x03(\v2\x1c.lantern.cluster.NodeAddressR\x06others\";\n" +
 	"\vNodeAddress\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xdf\x03\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xf3\x03\n" +
 	"\x05Hello\x12+\n" +
 	"\x06worker\x18\x01 \x01(\v2\x13.lantern.log.WorkerR\x06worker\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x14\n" +
@@ -3275,7 +3293,8 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\vtakes_parts\x18\f \x01(\bR\n" +
 	"takesParts\x12\x1a\n" +
 	"\bprepares\x18\r \x01(\bR\bprepares\x12#\n" +
-	"\rpulls_history\x18\x10 \x01(\bR\fpullsHistory\x12%\n" +
+	"\rpulls_history\x18\x10 \x01(\bR\fpullsHistory\x12\x12\n" +
+	"\x04asks\x18\x11 \x01(\bR\x04asks\x12%\n" +
 	"\x0eanswers_probes\x18\x14 \x01(\bR\ranswersProbes\x12\x12\n" +
 	"\x04node\x18\x0e \x01(\tR\x04node\x12\x12\n" +
 	"\x04port\x18\x0f \x01(\rR\x04port\"\x94\x01\n" +

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// gatewayQuiet is two answers to keepalives and a margin.
+	// gatewayQuiet is two answers to heartbeats and a margin.
 	gatewayQuiet = 1200 * time.Millisecond
 
 	directoryTopic = "directory"

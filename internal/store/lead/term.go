@@ -87,6 +87,8 @@ type Report struct {
 	// Oversized names the rooms whose logs are full.
 	Oversized                                []string
 	Entries, Fenced, RoomsFull, ReadsRefused int
+	// Writers counts the links that were sent Acks.
+	Writers int
 	// StandbysSent counts the rooms sent ahead of a verdict, and StandbysUsed the claims that built on one.
 	StandbysSent, StandbysUsed int
 }
@@ -213,6 +215,7 @@ func (t *Term) Conclude(clock int64) Report {
 	}
 	t.announce(&r, clock)
 	t.answer(&r)
+	r.Writers = len(r.acks)
 	r.StandbysSent, t.standbys.unreported = t.standbys.unreported, 0
 	return r.Report
 }
