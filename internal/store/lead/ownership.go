@@ -23,6 +23,7 @@ func (t *Term) announce(r *round, clock int64) {
 	for _, p := range r.prepares {
 		t.sendPrepare(p, clock)
 	}
+	t.notify(&r.Plan)
 }
 
 // Subscribe takes a Sync, at any time. It tells the sender at once of
