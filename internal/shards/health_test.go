@@ -126,7 +126,7 @@ func TestAFollowerCarriesTheLinkOnlyWhileTheLeaderCommitsUnheard(t *testing.T) {
 func TestARefusedSetHoldsNoLinkUntilItIsAccepted(t *testing.T) {
 	play(t, func(t *testing.T, s *script) {
 		willing := s.accept(0)
-		go func() { _ = willing.Receive(&clusterpb.ToStore{}) }()
+		go discard(willing)
 		(<-s.links[1]).Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Refusal{Refusal: "shard 1 of 2"}, WrongLayout: true})
 		<-willing.Done()
 		if err := <-s.call(t.Context()); !errors.Is(err, ErrRefused) || !errors.Is(err, ErrUnavailable) || !strings.Contains(err.Error(), "shard 1 of 2") {

@@ -41,7 +41,8 @@ type node struct {
 	// hasQuorum is the node's last word, and counts while its link is not quiet.
 	hasQuorum atomic.Bool
 	// objects means that the node has refused this process's list of shards.
-	objects atomic.Bool
+	objects    atomic.Bool
+	heartbeats heartbeats
 }
 
 // keep holds a link open until ctx ends. A store node takes a closed link for
@@ -118,6 +119,10 @@ func (n *node) refused(conn *link.Conn, m *clusterpb.FromStore) {
 // read takes a link's messages until it ends. A tunnelled one is from the leader, not from this node.
 func (n *node) read(conn *link.Conn, tunnelled bool) {
 	var answered time.Time
+	heartbeats := &n.heartbeats
+	if tunnelled {
+		heartbeats = &n.shard.tunnel.heartbeats
+	}
 	for {
 		m := &clusterpb.FromStore{}
 		if conn.Receive(m) != nil {
@@ -131,6 +136,9 @@ func (n *node) read(conn *link.Conn, tunnelled bool) {
 			}
 		case *clusterpb.FromStore_Refusal:
 			n.refused(conn, m)
+		case *clusterpb.FromStore_Ping:
+			heartbeats.ping()
+			n.shard.receive(conn, m, tunnelled)
 		default:
 			n.shard.receive(conn, m, tunnelled)
 		}

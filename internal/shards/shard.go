@@ -12,11 +12,6 @@ import (
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
-// In a large fleet a follower's work is mostly heartbeats, so it is sent one in
-// followerShare. It may then give a worker up sooner, but never later, and a verdict
-// needs the leader's vote.
-const followerShare = 3
-
 // MinWriteGap gathers the appends of a worker's rooms. The leader's CPU follows the
 // number of writes that it is sent, and not the number of changes.
 const MinWriteGap = 5 * time.Millisecond
@@ -34,12 +29,6 @@ type shard struct {
 	// the first. heardUs is the shard's clock in the last one, used or not.
 	heardLeader, heardUs atomic.Int64
 	clock                Clock
-	// crowded means that the leader has asked for writes to be spaced, as it has many workers.
-	crowded atomic.Bool
-	// pinged means that the leader waits for the next heartbeat.
-	pinged atomic.Bool
-	// heartbeats counts those that this process has sent.
-	heartbeats atomic.Uint64
 
 	// delivery orders the callbacks, and guards term and furthest.
 	delivery sync.Mutex
@@ -113,22 +102,14 @@ func send(conn *link.Conn, m *clusterpb.ToStore) {
 }
 
 func (s *shard) broadcast(m *clusterpb.ToStore) {
-	leader := s.leader.Load()
-	if m.GetHeartbeat() != nil && leader != nil && s.pinged.Swap(false) {
-		defer leader.Hurry()
-	}
-	frequent := m.GetHeartbeat() != nil && m.GetHeartbeat().GetObservers() == 0
-	if frequent && s.heartbeats.Add(1)%followerShare != 0 && s.crowded.Load() && leader != nil && s.untilDoubt() > 0 {
-		leader.Send(m)
-		return
-	}
+	leader, settled := s.leader.Load(), s.untilDoubt() > 0
 	for _, n := range s.roster.nodes() {
 		if conn := n.conn.Load(); conn != nil {
-			send(conn, m)
+			n.heartbeats.send(conn, m, settled && conn != leader)
 		}
 	}
 	if conn := s.tunnel.conn.Load(); conn != nil {
-		send(conn, m)
+		s.tunnel.heartbeats.send(conn, m, false)
 	}
 }
 
@@ -158,12 +139,9 @@ func (s *shard) receive(from *link.Conn, m *clusterpb.FromStore, tunnelled bool)
 			s.tunnel.close()
 		}
 	default:
-		if m.GetPing() != nil {
-			s.pinged.Store(true)
-		}
 		s.delivery.Lock()
 		defer s.delivery.Unlock()
-		if s.leader.Load() == from && s.set.cfg.OnMessage != nil {
+		if (s.leader.Load() == from || m.GetPing() != nil) && s.set.cfg.OnMessage != nil {
 			s.set.cfg.OnMessage(s.index, m)
 		}
 	}
@@ -188,9 +166,7 @@ func (s *shard) heartbeat(from *link.Conn, beat *clusterpb.LeaderHeartbeat) bool
 	s.clock.Observe(beat.GetTimeUs(), now)
 	s.heardLeader.Store(int64(max(now, 1)))
 	if s.set.cfg.Hello.GetWorker() != nil {
-		gap := time.Duration(beat.GetWriteGapUs()) * time.Microsecond
-		from.Pace(max(MinWriteGap, gap))
-		s.crowded.Store(gap > MinWriteGap)
+		from.Pace(max(MinWriteGap, time.Duration(beat.GetWriteGapUs())*time.Microsecond))
 	}
 	if beat.GetTerm() == s.term && s.leader.Load() == from {
 		return true

@@ -32,7 +32,7 @@ type Config struct {
 	// OnLeader reports a new term or a new link to the leader: send a Sync now.
 	OnLeader func(shard int)
 	// OnMessage gets the current leader's messages in order, except for LeaderHeartbeat
-	// and Reply, and may keep them.
+	// and Reply, and any node's Ping. It may keep them.
 	OnMessage func(shard int, m *clusterpb.FromStore)
 }
 
@@ -76,8 +76,8 @@ func (s *Set) Send(shard int, m *clusterpb.ToStore) {
 	}
 }
 
-// Broadcast queues m for every node that is connected. In a large fleet, followers
-// get only some of a worker's heartbeats.
+// Broadcast queues m for every node that is connected. Followers get only some
+// heartbeats of a worker that other workers watch.
 func (s *Set) Broadcast(m *clusterpb.ToStore) {
 	if s.Refusal() != nil {
 		return // A worker's heartbeats would get it rooms.

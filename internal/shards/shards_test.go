@@ -103,6 +103,13 @@ func (s *script) receive(conn *link.Conn) *clusterpb.ToStore {
 	}
 }
 
+// discard reads a link to its end, and answers nothing.
+func discard(conn *link.Conn) {
+	for conn.Receive(&clusterpb.ToStore{}) == nil {
+		continue
+	}
+}
+
 func TestCallFollowsTheLeaderAndStragglersAreIgnored(t *testing.T) {
 	play(t, func(t *testing.T, s *script) {
 		old, next := s.accept(0), s.accept(1)
@@ -149,7 +156,7 @@ func TestCallFailsWhenLeaderHeartbeatsStop(t *testing.T) {
 func TestQuietLinkIsClosedOnlyOnceReplaced(t *testing.T) {
 	play(t, func(t *testing.T, s *script) {
 		quiet := s.accept(0)
-		go func() { _ = quiet.Receive(&clusterpb.ToStore{}) }()
+		go discard(quiet)
 		replacement := <-s.links[0]
 		select {
 		case <-quiet.Done():
@@ -161,16 +168,22 @@ func TestQuietLinkIsClosedOnlyOnceReplaced(t *testing.T) {
 	})
 }
 
-func TestAWorkerInALargeFleetWritesLessOften(t *testing.T) {
+func TestAWorkerWritesAsTheLeaderAsksAndSparesFollowers(t *testing.T) {
 	play(t, func(t *testing.T, s *script) {
 		conns := []*link.Conn{s.accept(0), s.accept(1)}
 		var heartbeats, writes [2]atomic.Int32
 		for i, conn := range conns {
 			go func() {
-				var last time.Time
+				var last, due time.Time
 				for m := new(clusterpb.ToStore); conn.Receive(m) == nil; last = time.Now() {
-					if m.GetHeartbeat() != nil {
-						heartbeats[i].Add(1)
+					if m.GetAsk() {
+						conn.Send(&clusterpb.FromStore{})
+					}
+					if beat := m.GetHeartbeat(); beat != nil {
+						if heartbeats[i].Add(1); !due.IsZero() && time.Now().After(due) {
+							t.Errorf("a heartbeat came %v later than the one before it said", time.Since(due))
+						}
+						due = time.Now().Add(time.Duration(max(beat.GetNextMs(), 200)) * time.Millisecond)
 					}
 					if time.Now().After(last) {
 						writes[i].Add(1)
@@ -178,29 +191,30 @@ func TestAWorkerInALargeFleetWritesLessOften(t *testing.T) {
 				}
 			}()
 		}
-		// For 600 ms the worker appends every millisecond, and the leader asks for a gap, or says nothing.
-		expect := func(gapUs uint32, wantWrites, wantAtFollower int32) {
+		// For 3 s the worker appends every millisecond, and the leader asks for a gap, or says nothing.
+		expect := func(gapUs, observers uint32, wantWrites, wantAtFollower int32) {
 			t.Helper()
-			for tick := range 600 {
-				if tick%100 == 0 && gapUs > 0 {
+			for tick := range 3000 {
+				if tick%200 == 0 && gapUs > 0 {
 					conns[0].Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_LeaderHeartbeat{LeaderHeartbeat: &clusterpb.LeaderHeartbeat{Term: 1, WriteGapUs: gapUs}}})
 				}
-				if time.Sleep(time.Millisecond); tick%25 == 0 {
-					s.Broadcast(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Heartbeat{Heartbeat: &clusterpb.Heartbeat{}}})
+				if time.Sleep(time.Millisecond); tick%150 == 0 {
+					s.Broadcast(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Heartbeat{Heartbeat: &clusterpb.Heartbeat{Observers: observers}}})
 				}
 				s.Send(0, &clusterpb.ToStore{})
 			}
 			time.Sleep(20 * time.Millisecond)
 			synctest.Wait()
 			wrote, atLeader, atFollower := writes[0].Swap(0), heartbeats[0].Swap(0), heartbeats[1].Swap(0)
-			if wrote < wantWrites || wrote > wantWrites+2 || atLeader != 24 || atFollower != wantAtFollower {
+			if wrote < wantWrites || wrote > wantWrites+2 || atLeader != 20 || atFollower != wantAtFollower {
 				t.Errorf("with a gap of %d µs: %d writes, %d heartbeats at the leader and %d at the follower", gapUs, wrote, atLeader, atFollower)
 			}
 		}
-		expect(1000, 120, 24)
-		expect(20_000, 30, 8)
-		time.Sleep(doubtAfter)
-		expect(0, 30, 24)
+		expect(1000, 0, 600, 20)
+		expect(20_000, 3, 150, 3)
+		conns[1].Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Ping{Ping: &clusterpb.Ping{}}})
+		expect(20_000, 3, 150, 3)
+		expect(0, 3, 150, 19)
 	})
 }
 

@@ -24,8 +24,9 @@ const (
 type tunnel struct {
 	shard *shard
 	// offers has a follower whose log is well ahead of the last heartbeat heard here.
-	offers chan *node
-	conn   atomic.Pointer[link.Conn]
+	offers     chan *node
+	conn       atomic.Pointer[link.Conn]
+	heartbeats heartbeats
 }
 
 // consider takes the time of a follower's newest commit.
