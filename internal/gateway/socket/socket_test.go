@@ -107,11 +107,13 @@ func (w *wire) open(room int) {
 func (w *wire) frames(t *testing.T) (frames []ws.Frame) {
 	t.Helper()
 	for sent := bytes.NewReader(w.sent); sent.Len() > 0; {
-		frame, err := ws.ReadFrame(sent)
-		if err != nil || ws.CheckHeader(frame.Header, ws.StateClientSide) != nil {
+		header, err := ws.ReadHeader(sent)
+		if err != nil || ws.CheckHeader(header, ws.StateClientSide) != nil || header.Length > int64(sent.Len()) {
 			t.Fatalf("frame %d is broken: %v", len(frames), err)
 		}
-		frames = append(frames, frame)
+		payload := make([]byte, header.Length)
+		_, _ = sent.Read(payload)
+		frames = append(frames, ws.Frame{Header: header, Payload: payload})
 	}
 	return frames
 }
