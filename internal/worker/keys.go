@@ -3,7 +3,6 @@ package worker
 import (
 	"bytes"
 	"encoding/binary"
-	"fmt"
 
 	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/internal/room"
@@ -38,7 +37,7 @@ func (k *keyring) derive(members []*logpb.Member) {
 }
 
 // open returns a participant's ciphers if they have been derived, or else its keys. With neither, it must make a new handshake.
-func (k *keyring) open(m *logpb.Member) (*index.Keys, *index.Ciphers, error) {
+func (k *keyring) open(m *logpb.Member) (index.Material, *index.Ciphers, error) {
 	if m.SealedKeys == nil {
 		return nil, nil, nil
 	}
@@ -50,8 +49,6 @@ func (k *keyring) open(m *logpb.Member) (*index.Keys, *index.Ciphers, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	if len(plain) != index.KeysSize {
-		return nil, nil, fmt.Errorf("the keys have %d bytes", len(plain))
-	}
-	return (*index.Keys)(plain), nil, nil
+	keys, err := index.Parse(plain)
+	return keys, nil, err
 }

@@ -141,7 +141,7 @@ func (t *transports) handshaken(p *person, agreed plane.Handshaken) {
 	if t.phase != running || member == nil || member.TransportCounter != p.counter {
 		return
 	}
-	sealed := t.worker.keys.Seal(agreed.Keys[:], sealContext(t.name, p.id))
+	sealed := t.worker.keys.Seal(agreed.Keys.Bytes(), sealContext(t.name, p.id))
 	t.journal.propose(&logpb.Entry{Detail: &logpb.Entry_Keys{Keys: &logpb.Keys{Participant: p.id, Sealed: sealed, TimeUs: t.clock().Microseconds()}}})
 	logged := proto.CloneOf(member)
 	t.journal.after(func() {

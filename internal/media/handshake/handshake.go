@@ -34,7 +34,7 @@ type Client struct {
 	Fingerprint []byte
 	Send        func(datagram []byte)
 	// One of these is called at the end. The last flight has not been sent.
-	Agreed func(keys *index.Keys, lastFlight [][]byte)
+	Agreed func(keys index.Material, lastFlight [][]byte)
 	Failed func(error)
 }
 
@@ -101,10 +101,10 @@ func (h *handshake) Receive(datagram []byte) { _, _ = h.input.Write(datagram, ni
 
 func (h *handshake) Cancel() { h.cancel() }
 
-func (h *handshake) run(ctx context.Context, certificate tls.Certificate) (*index.Keys, error) {
+func (h *handshake) run(ctx context.Context, certificate tls.Certificate) (index.Material, error) {
 	conn, err := dtls.ServerWithOptions(h, h.LocalAddr(),
 		dtls.WithCertificates(certificate),
-		dtls.WithSRTPProtectionProfiles(dtls.SRTP_AEAD_AES_128_GCM),
+		dtls.WithSRTPProtectionProfiles(dtls.SRTP_AEAD_AES_128_GCM, dtls.SRTP_AES128_CM_HMAC_SHA1_80),
 		dtls.WithExtendedMasterSecret(dtls.RequireExtendedMasterSecret),
 		dtls.WithClientAuth(dtls.RequireAnyClientCert),
 		dtls.WithVerifyPeerCertificate(h.verify),
@@ -120,14 +120,18 @@ func (h *handshake) run(ctx context.Context, certificate tls.Certificate) (*inde
 		return nil, err
 	}
 	state, _ := conn.ConnectionState()
-	if _, agreed := conn.SelectedSRTPProtectionProfile(); !agreed {
-		return nil, errors.New("the client does not offer SRTP_AEAD_AES_128_GCM")
+	size := index.KeysSize
+	switch profile, agreed := conn.SelectedSRTPProtectionProfile(); {
+	case !agreed:
+		return nil, errors.New("the client offers neither SRTP_AEAD_AES_128_GCM nor SRTP_AES128_CM_HMAC_SHA1_80")
+	case profile == dtls.SRTP_AES128_CM_HMAC_SHA1_80:
+		size = index.CounterKeysSize
 	}
-	material, err := state.ExportKeyingMaterial("EXTRACTOR-dtls_srtp", nil, index.KeysSize)
+	material, err := state.ExportKeyingMaterial("EXTRACTOR-dtls_srtp", nil, size)
 	if err != nil {
 		return nil, err
 	}
-	return (*index.Keys)(material), nil
+	return index.Parse(material)
 }
 
 func (h *handshake) verify(certificates [][]byte, _ [][]*x509.Certificate) error {

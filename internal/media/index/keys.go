@@ -4,6 +4,7 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"encoding/binary"
+	"fmt"
 )
 
 const (
@@ -31,18 +32,20 @@ const (
 	serverSide
 )
 
-// The labels of the session keys; each one's salt has the label two above
+// The labels of the session keys; the next two are of each one's MAC and salt
 // (RFC 3711 section 4.3.1).
 const (
 	rtpLabel  = 0
 	rtcpLabel = 3
 )
 
-// session is AES-GCM under one session key, as SRTP uses it (RFC 7714). It
+// session is a cipher under one session key, as SRTP uses AES-GCM (RFC 7714). It
 // keeps no record of streams: the caller gives the exact index of each packet.
 type session struct {
 	aead cipher.AEAD
 	salt [saltSize]byte
+	// tagLast says that the cipher itself puts an SRTCP packet's last word ahead of the tag.
+	tagLast bool
 	// Scratch, which would escape to the heap if it were on the stack.
 	nonce, associated [saltSize]byte
 }
@@ -51,28 +54,57 @@ type session struct {
 // much of a takeover's work, and can be done ahead, since alone they encrypt nothing.
 type Ciphers struct{ send, sendRTCP, receive, receiveRTCP session }
 
-// Derive returns the session keys.
-func (k *Keys) Derive() *Ciphers {
-	c := &Ciphers{}
-	c.send, c.sendRTCP = k.sessions(serverSide)
-	c.receive, c.receiveRTCP = k.sessions(clientSide)
-	return c
+// Material is a transport's keys, under either profile.
+type Material interface {
+	Derive() *Ciphers
+	// Bytes returns what Parse takes.
+	Bytes() []byte
 }
 
-// sessions derives one direction's session keys.
-func (k *Keys) sessions(s side) (rtp, rtcp session) {
-	master := must(aes.NewCipher(k[int(s)*keySize:][:keySize]))
-	derive := func(label byte) []byte {
-		block := make([]byte, aes.BlockSize)
-		copy(block, k[2*keySize+int(s)*saltSize:][:saltSize])
-		block[7] ^= label
-		master.Encrypt(block, block)
-		return block
+// Parse tells the profile of keying material by its length.
+func Parse(material []byte) (Material, error) {
+	switch len(material) {
+	case KeysSize:
+		return (*Keys)(material), nil
+	case CounterKeysSize:
+		return (*CounterKeys)(material), nil
 	}
-	open := func(label byte) session {
-		return session{aead: must(cipher.NewGCM(must(aes.NewCipher(derive(label))))), salt: [saltSize]byte(derive(label + 2))}
+	return nil, fmt.Errorf("no SRTP profile has keys of %d bytes", len(material))
+}
+
+// Bytes implements Material.
+func (k *Keys) Bytes() []byte { return k[:] }
+
+// Derive implements Material.
+func (k *Keys) Derive() *Ciphers {
+	return deriveCiphers(k[:], func(derive deriver, label byte) session {
+		return session{aead: must(cipher.NewGCM(must(aes.NewCipher(derive(label, keySize))))), salt: [saltSize]byte(derive(label+2, saltSize))}
+	})
+}
+
+// deriver returns the key of a label (RFC 3711 section 4.3).
+type deriver func(label byte, size int) []byte
+
+func deriveCiphers(material []byte, open func(derive deriver, label byte) session) *Ciphers {
+	saltSize := len(material)/2 - keySize
+	sessions := func(s side) (rtp, rtcp session) {
+		master := must(aes.NewCipher(material[int(s)*keySize:][:keySize]))
+		derive := func(label byte, size int) []byte {
+			key := make([]byte, 2*aes.BlockSize)
+			for at := 0; at < size; at += aes.BlockSize {
+				block := key[at:][:aes.BlockSize]
+				copy(block, material[2*keySize+int(s)*saltSize:][:saltSize])
+				block[7], block[15] = block[7]^label, byte(at/aes.BlockSize)
+				master.Encrypt(block, block)
+			}
+			return key[:size]
+		}
+		return open(derive, rtpLabel), open(derive, rtcpLabel)
 	}
-	return open(rtpLabel), open(rtcpLabel)
+	c := &Ciphers{}
+	c.send, c.sendRTCP = sessions(serverSide)
+	c.receive, c.receiveRTCP = sessions(clientSide)
+	return c
 }
 
 // must is for calls that fail only on a wrong length, which the types rule out.

@@ -93,7 +93,7 @@ func (s *Source) Accept(index uint64) {
 // not overlap packet, because a wrong guess at the index would destroy it.
 func (r *Receiver) Open(dst, packet []byte, source *Source) (payload []byte, index uint64, ok bool) {
 	header := headerSize(packet)
-	if header+tagSize > len(packet) {
+	if header+r.rtp.aead.Overhead() > len(packet) {
 		return nil, 0, false
 	}
 	sequence, ssrc := binary.BigEndian.Uint16(packet[2:]), binary.BigEndian.Uint32(packet[8:])
@@ -126,11 +126,14 @@ func (r *Receiver) Open(dst, packet []byte, source *Source) (payload []byte, ind
 // OpenRTCP authenticates an RTCP packet, and appends it to dst, decrypted. It
 // returns nil for a forgery or a replay.
 func (r *Receiver) OpenRTCP(dst, packet []byte) []byte {
-	end := len(packet) - rtcpTrailer
-	if end < rtcpHeader+tagSize {
+	end, last := len(packet)-rtcpTrailer, len(packet)-rtcpTrailer
+	if r.rtcp.tagLast {
+		end, last = len(packet), last-counterTagSize
+	}
+	if end < rtcpHeader+r.rtcp.aead.Overhead() {
 		return nil
 	}
-	ssrc, trailer := binary.BigEndian.Uint32(packet[4:]), binary.BigEndian.Uint32(packet[end:])
+	ssrc, trailer := binary.BigEndian.Uint32(packet[4:]), binary.BigEndian.Uint32(packet[last:])
 	index := uint64(trailer &^ rtcpEncrypted)
 	known := slices.IndexFunc(r.reporters, func(other reporter) bool { return other.ssrc == ssrc })
 	if known >= 0 && !r.reporters[known].free(index) {

@@ -228,6 +228,9 @@ func (s *Slot) SealRTCP(packet []byte) []byte {
 	binary.BigEndian.PutUint32(packet[4:], s.ssrc)
 	session, trailer := &s.sender.rtcp, rtcpEncrypted|uint32(index)
 	sealed := session.seal(s.ssrc, index, packet, rtcpHeader, session.rtcpAssociated(packet, trailer))
+	if session.tagLast {
+		return sealed
+	}
 	return binary.BigEndian.AppendUint32(sealed, trailer)
 }
 

@@ -24,7 +24,7 @@ type Event any
 // Handshaken brings a peer's keys. Once they have committed, the owner passes it to Peer.Begin.
 type Handshaken struct {
 	Peer *Peer
-	Keys *index.Keys
+	Keys index.Material
 	// lastFlight is held back until then, so that a client whose handshake has
 	// finished can count on its keys being in the log.
 	lastFlight [][]byte

@@ -52,7 +52,9 @@ func (p *peer) startHandshake() handshake.Session {
 	return part.loop.plane.handshaker.Start(handshake.Client{
 		Fingerprint: p.handle.fingerprint,
 		Send:        func(datagram []byte) { part.post(func(*partition) { p.sendCopy(datagram) }) },
-		Agreed:      func(keys *index.Keys, lastFlight [][]byte) { part.Owner.Notify(Handshaken{p.handle, keys, lastFlight}) },
+		Agreed: func(keys index.Material, lastFlight [][]byte) {
+			part.Owner.Notify(Handshaken{p.handle, keys, lastFlight})
+		},
 		Failed: func(err error) {
 			if !errors.Is(err, context.Canceled) {
 				part.Log.Warn("handshake failed", "participant", p.id, "error", err)

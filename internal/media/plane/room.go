@@ -80,7 +80,7 @@ func (r *Room) build(command func(*partition)) {
 type Keyed struct {
 	Peer   *Peer
 	Logged *logpb.Member
-	Keys   *index.Keys
+	Keys   index.Material
 	// Ciphers may have been derived from the keys ahead of the takeover, or be nil.
 	Ciphers *index.Ciphers
 }

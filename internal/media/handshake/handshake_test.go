@@ -1,0 +1,76 @@
+package handshake
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"net"
+	"testing"
+
+	"github.com/pion/dtls/v3"
+	"github.com/pion/dtls/v3/pkg/crypto/selfsign"
+	"github.com/pion/transport/v5/packetio"
+
+	"github.com/lanternwork/lantern/internal/media/index"
+)
+
+// clientConn is a client's socket. It uses the server's adapter for the methods that do nothing.
+type clientConn struct {
+	*handshake
+	server Session
+}
+
+func (c clientConn) ReadFrom(b []byte) (int, net.Addr, error) {
+	n, _, err := c.input.Read(b, nil)
+	return n, c.LocalAddr(), err
+}
+
+func (c clientConn) WriteTo(b []byte, _ net.Addr) (int, error) {
+	c.server.Receive(b)
+	return len(b), nil
+}
+
+func TestAClientGetsTheBestProfileThatItOffers(t *testing.T) {
+	const gcm, counter, short = dtls.SRTP_AEAD_AES_128_GCM, dtls.SRTP_AES128_CM_HMAC_SHA1_80, dtls.SRTP_AES128_CM_HMAC_SHA1_32
+	for name, c := range map[string]struct {
+		offered []dtls.SRTPProtectionProfile
+		size    int
+	}{
+		"a browser":       {[]dtls.SRTPProtectionProfile{counter, gcm}, index.KeysSize},
+		"a stock stack":   {[]dtls.SRTPProtectionProfile{counter}, index.CounterKeysSize},
+		"only short tags": {[]dtls.SRTPProtectionProfile{short}, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			server, err := NewServer(func() func() { return func() {} })
+			certificate, failure := selfsign.GenerateSelfSigned()
+			if err != nil || failure != nil {
+				t.Fatal(err, failure)
+			}
+			socket, agreed := clientConn{handshake: &handshake{input: packetio.NewBuffer()}}, make(chan []byte, 1)
+			fingerprint := sha256.Sum256(certificate.Certificate[0])
+			socket.server = server.Start(Client{
+				Fingerprint: fingerprint[:], Send: socket.Receive,
+				Agreed: func(keys index.Material, lastFlight [][]byte) {
+					for _, datagram := range lastFlight {
+						socket.Receive(datagram)
+					}
+					agreed <- keys.Bytes()
+				},
+				Failed: func(error) { agreed <- nil; _ = socket.Close() },
+			})
+			client, err := dtls.ClientWithOptions(socket, socket.LocalAddr(),
+				dtls.WithCertificates(certificate), dtls.WithInsecureSkipVerify(true), dtls.WithSRTPProtectionProfiles(c.offered...))
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer func() { _ = client.Close() }()
+			var want []byte
+			if client.HandshakeContext(t.Context()) == nil {
+				state, _ := client.ConnectionState()
+				want, _ = state.ExportKeyingMaterial("EXTRACTOR-dtls_srtp", nil, c.size)
+			}
+			if got := <-agreed; len(got) != c.size || !bytes.Equal(got, want) {
+				t.Errorf("the server has the keys %x, and the client %x", got, want)
+			}
+		})
+	}
+}
