@@ -24,6 +24,8 @@ type sender struct {
 	pads     bool // follows each audio frame with an empty packet
 	// encoding is how long a frame takes from the camera to the wire. A sender that sets it also sends sender reports.
 	encoding time.Duration
+	// screen makes its video a screen's, and gives the bytes of a frame at some moment, or 0 for none.
+	screen func(now time.Duration, key bool) int
 
 	streams   [4]outbound // the layers, then audio
 	frame     int         // since the keyframe
@@ -48,6 +50,9 @@ func ssrcOf(stream int) uint32 { return uint32(10 + 2*stream) }
 func (p *peer) publish(talks, temporal bool) *peer {
 	add := func(codec signalpb.Codec, layers ...*signalpb.Layer) uint32 {
 		t := &signalpb.Track{Id: uint32(len(p.tracks) + 1), Participant: p.member.ID(), Codec: codec, Mid: codec.String(), Layers: layers}
+		if p.screen != nil && codec == signalpb.Codec_CODEC_VP8 {
+			t.Source = signalpb.Source_SOURCE_SCREEN
+		}
 		p.tracks = append(p.tracks, t)
 		p.room.Publish(t)
 		return t.Id
@@ -73,7 +78,7 @@ func (p *peer) capture() {
 	if p.talks && tick%20 == 0 {
 		p.speak(uint32(48 * tick))
 	}
-	if p.camera == 0 || tick*30%1000 >= 30 {
+	if p.camera == 0 || p.screen == nil && tick*30%1000 >= 30 || p.screen != nil && p.screen(p.now, false) == 0 {
 		return
 	}
 	p.frame, p.picture = p.frame+1, p.picture+1
@@ -88,6 +93,9 @@ func (p *peer) capture() {
 	}
 	for layer, rate := range p.rates {
 		size := int(scale * float64(rate) / 8 / 30)
+		if p.screen != nil {
+			size = p.screen(p.now, interframe == 0)
+		}
 		packets := size/1200 + 1
 		for i := range packets {
 			payload := make([]byte, size/packets)

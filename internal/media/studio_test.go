@@ -50,6 +50,8 @@ type guest struct {
 	// got has the packets of each SSRC.
 	got              map[uint32]*capture
 	keyframeRequests int
+	// mute has it send no reports, and confirm nothing.
+	mute bool
 }
 
 type capture struct {
@@ -189,6 +191,9 @@ func (s *studio) wait(length time.Duration) {
 func (s *studio) checkpoint() {
 	s.checkpointed = s.now
 	for _, g := range s.guests {
+		if g.mute {
+			continue
+		}
 		report := &rtcp.ReceiverReport{}
 		for _, ssrc := range slices.Backward(slices.Sorted(maps.Keys(g.got))) {
 			report.Reports = append(report.Reports, rtcp.ReceptionReport{SSRC: ssrc, LastSequenceNumber: uint32(g.got[ssrc].highest)})

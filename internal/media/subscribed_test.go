@@ -89,3 +89,43 @@ func TestOrientationIsForwardedUnderEachViewersID(t *testing.T) {
 		}
 	}
 }
+
+func TestAPacedFrameLeavesWithItsLastPacket(t *testing.T) {
+	s := newStudio(t)
+	camera, viewer := s.join(0).publish(signalpb.Codec_CODEC_VP8), s.join(0)
+	viewer.watch(0, camera)
+	camera.send(camera.frame(s.ticks(90), 1, true))
+	// pace sends packets of a frame 1 ms apart, and returns how many of them have left.
+	pace := func(picture uint16, packets int, ends bool) int {
+		s.wait(50 * ms)
+		before, timestamp := len(viewer.from(camera)), s.ticks(90)
+		for i := range packets {
+			camera.send(camera.next(rtp.Header{Timestamp: timestamp, Marker: ends && i == packets-1}, vp8Packet(i == 0, false, picture, 0, 100)))
+			s.wait(ms)
+		}
+		return len(viewer.from(camera)) - before
+	}
+	if whole, long, unfinished := pace(2, 6, true), pace(3, 15, false), pace(4, 5, false); whole != 6 || long != 12 || unfinished != 0 {
+		t.Errorf("%d packets of a whole frame have left, %d of a long one, and %d of an unfinished one", whole, long, unfinished)
+	}
+	if s.wait(30 * ms); len(viewer.from(camera)) != 1+6+15+5 {
+		t.Errorf("only %d packets left in the end", len(viewer.from(camera)))
+	}
+}
+
+// Some stacks send receiver reports only for a transceiver that also sends, and confirm no new SSRC.
+func TestAViewerThatSendsNoReceiverReportsKeepsItsVideo(t *testing.T) {
+	s := newStudio(t)
+	camera, viewer := s.join(0).publish(signalpb.Codec_CODEC_VP8), s.join(0)
+	viewer.watch(0, camera)
+	viewer.mute = true
+	const frames = 40_000
+	for i := range frames {
+		viewer.member.Checked(false, s.now)
+		camera.send(camera.frame(s.ticks(90), uint16(i), i == 0))
+		s.wait(2 * ms)
+	}
+	if got := len(viewer.from(camera)); got != frames {
+		t.Errorf("%d frames of %d came", got, frames)
+	}
+}

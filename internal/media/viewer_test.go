@@ -35,6 +35,7 @@ type inbound struct {
 	waiting   map[uint64]*rtp.Packet
 	next      uint64 // what the decoder needs next
 	shown     time.Duration
+	newest    time.Duration // the capture of the last frame decoded, however late
 	asked     time.Duration
 	// The last sender report's time and timestamp.
 	reported  time.Duration
@@ -133,6 +134,7 @@ func (p *peer) decode(s *inbound, at uint64) {
 			continue
 		}
 		captured := time.Duration(binary.BigEndian.Uint64(packet.Payload[capturedAt:]))
+		s.newest = captured
 		if s.place(packet.Timestamp, 90, captured); p.now-captured > deadline {
 			continue
 		}

@@ -36,6 +36,7 @@ func (r *Room) Pending() bool { return r.backlog.current != nil || len(r.backlog
 
 // touch has a Flush look at the track's slots. Audio needs none, as it is sent on arrival.
 func (t *track) touch() {
+	t.gathering.packets = 0
 	if b := &t.room.backlog; !t.dirty && len(t.watchers) > 0 && t.rate == videoRate {
 		t.dirty, t.touched = true, 0
 		b.tracks = append(b.tracks, t)
@@ -45,6 +46,7 @@ func (t *track) touch() {
 // Flush sends the video that has arrived since the last call. Going through it
 // viewer by viewer, and not packet by packet, lets a frame leave as one GSO batch.
 func (r *Room) Flush(now time.Duration) {
+	r.expireGathering(now)
 	b, taken := &r.backlog, 0
 	for b.left = cmp.Or(b.limit, math.MaxInt); b.current != nil || taken < len(b.tracks); b.current = nil {
 		if b.current == nil {

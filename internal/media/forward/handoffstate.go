@@ -263,6 +263,10 @@ func (l *layer) stale(index uint64, now time.Duration) bool {
 		return false
 	}
 	p := &l.cache[index&uint64(len(l.cache)-1)]
+	if l.track.screen() {
+		// A viewer on a thin link may have yet to be sent it.
+		return p.Index != index || now-p.Captured >= 2*maxScreenLag && index < l.key
+	}
 	return p.Index > index || p.Index == index && now-p.Captured >= handoffStateHistory
 }
 

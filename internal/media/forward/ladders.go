@@ -38,6 +38,15 @@ func (all *ladders) add(s *slot, ceiling quality, now time.Duration) {
 	top := t.choose(min(s.want, ceiling.spatial), nil, now)
 	tile := bwe.Tile{Size: s.size(), Step: bwe.Paused, Settled: now-s.member.downlink.changed > settleTime}
 	first, cheaper := len(all.rates), 0
+	if d := &s.member.downlink; t.screen() && d.Estimate() > 0 {
+		// A screen's lowest step is a steady share of the link, since its own rate swings with every page.
+		lowest := t.choose(0, nil, now)
+		cheaper = min(max(lowest.declaredRate(), lowest.rates()[allTemporal-1]), max(d.Budget()-d.audioRate, 0)/100*screenPercent/d.member.slots.screens())
+		all.rates, all.qualities = append(all.rates, cheaper), append(all.qualities, quality{lowest.number, allTemporal})
+		if s.cap != noQuality {
+			tile.Step = 0
+		}
+	}
 	for _, l := range t.layers[:top.number+1] {
 		if l != top && !l.sending() && now-t.since >= layerGrace {
 			continue

@@ -24,11 +24,12 @@ type pacer struct {
 	next *slot
 	// turn spreads padding over the slots' RTX indexes.
 	turn int
+	owed []repair
 }
 
 func (pc *pacer) service(now time.Duration) {
 	m, d := pc.member, &pc.member.downlink
-	if !d.limited && !pc.held {
+	if pc.repay(now); !d.limited && !pc.held {
 		return
 	}
 	for released := 0; released < maxReleases && pc.held && d.Ready(now); released++ {
@@ -53,11 +54,11 @@ func (pc *pacer) hold(s *slot, p *Packet, now time.Duration) bool {
 		return false
 	}
 	pc.held, s.waiting = true, p.Captured
-	if p.Captured-s.keyCaptured < maxHold {
+	if p.Captured-s.keyCaptured < maxHold || s.track.screen() {
 		s.keyAt = now // The viewer has yet to catch up, and would ask for a keyframe that it has.
 	}
 	pc.member.wake(now)
-	if l := s.playing().layer; l.at(l.next-1).Captured-p.Captured > maxHold {
+	if s.playing().layer.tooLate(p) {
 		s.abandon()
 	}
 	return true
@@ -68,7 +69,7 @@ func (pc *pacer) hold(s *slot, p *Packet, now time.Duration) bool {
 func (pc *pacer) release(now time.Duration) {
 	var oldest *slot
 	for s := range pc.member.slots.video() {
-		if s.waiting != 0 && s.track != nil && (oldest == nil || s.waiting < oldest.waiting) {
+		if s.waiting != 0 && s.track != nil && (oldest == nil || s.before(oldest)) {
 			oldest = s
 		}
 	}
@@ -77,4 +78,12 @@ func (pc *pacer) release(now time.Duration) {
 		oldest.pump(now)
 		pc.next = nil
 	}
+}
+
+// before reports whether the slot's waiting packet goes ahead of another's. A screen can wait, and a camera cannot.
+func (s *slot) before(other *slot) bool {
+	if s.track.screen() != other.track.screen() {
+		return other.track.screen()
+	}
+	return s.waiting < other.waiting
 }

@@ -35,6 +35,11 @@ func (r *reporter) service(now time.Duration) {
 	m := r.member
 	if now >= r.due {
 		r.send(now)
+		if !m.quiet(now) {
+			for s := range m.slots.video() {
+				s.repeatTail(now)
+			}
+		}
 		if r.prompt = max(r.prompt-1, 0); r.prompt > 0 {
 			r.due = now + promptSpacing
 		} else if r.due = now + reportInterval - (now-m.room.started)%reportGrid; m.prober.left > 0 {

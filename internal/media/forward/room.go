@@ -35,8 +35,9 @@ type Room struct {
 	due    time.Duration
 	tracks map[uint32]*track
 	// tracksOf has each participant's tracks, in the order that they were published.
-	tracksOf map[uint32][]*track
-	backlog  backlog
+	tracksOf  map[uint32][]*track
+	backlog   backlog
+	gathering []*track
 	// waiting are the video tracks with a slot that needs a keyframe.
 	waiting []*track
 	lookDue time.Duration
@@ -207,9 +208,9 @@ func (r *Room) Service(now time.Duration) {
 	}
 }
 
-// Due returns when Service next has work to do. Any other call may bring that forward.
+// Due returns when Tick next has work to do. Any other call may bring that forward.
 func (r *Room) Due() time.Duration {
-	if none := [speaker.TalkerSlots]uint32{}; r.announced != none || r.speakers.Selected() != none {
+	if none := [speaker.TalkerSlots]uint32{}; r.announced != none || r.speakers.Selected() != none || len(r.gathering) > 0 {
 		return 0
 	}
 	return min(r.due, r.lookDue)

@@ -77,7 +77,12 @@ func (r *rotator) service(now time.Duration) {
 		return
 	}
 	news := false
+	// Some stacks send no receiver reports. One that goes on checking consent has our answers, and so our media.
+	presumed := !m.responder.reports && m.departure.fedBack == 0 && now-m.connected > consentTimeout
 	for s := range m.slots.media() {
+		if presumed {
+			s.indexes.Presume()
+		}
 		switch {
 		case s.indexes.Newest() != s.indexes.SSRC() || !s.indexes.Low():
 			s.lowSince = 0

@@ -33,6 +33,8 @@ type refresh struct {
 type responder struct {
 	member            *Member
 	messages, resends budget
+	// reports says that the member has reported on some slot.
+	reports bool
 }
 
 func (r *responder) receiveRTCP(datagram []byte, now time.Duration) bool {
@@ -74,7 +76,7 @@ func (r *responder) reportBlocks(packet feedback.Packet, now time.Duration) {
 		if s == nil {
 			continue
 		}
-		if block.SSRC != s.indexes.SSRC() {
+		if r.reports = true; block.SSRC != s.indexes.SSRC() {
 			s.indexes.RTX().Acknowledge(uint16(block.Highest))
 			continue
 		}
@@ -96,13 +98,22 @@ func (r *responder) nack(packet feedback.Packet, now time.Duration) {
 	}
 	for sequence := range packet.Nacked() {
 		m.quality.Nacked++
-		if !m.downlink.AdmitRepair(now) || !r.resends.take(1, resendLimit, now) {
+		if (s.track.screen() && m.pacer.owes() || !r.repair(s, sequence, now)) && !m.pacer.owe(s, sequence, now) {
 			return
 		}
-		if s.resend(sequence, now) {
-			m.room.counts.Retransmitted++
-		}
 	}
+}
+
+// repair answers a NACK, and reports false if that has to wait.
+func (r *responder) repair(s *slot, sequence uint16, now time.Duration) bool {
+	m := r.member
+	if !m.downlink.AdmitRepair(now) || !r.resends.take(1, resendLimit, now) {
+		return false
+	}
+	if s.resend(sequence, now) {
+		m.room.counts.Retransmitted++
+	}
+	return true
 }
 
 func (s *slot) requestRefresh(now time.Duration) {

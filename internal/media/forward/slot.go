@@ -185,7 +185,7 @@ func (s *slot) catchUp(l *layer, before, now time.Duration) {
 // layer's meanwhile, as that keyframe may be why the publisher will not make one.
 func (s *slot) entry(want, current *layer, now time.Duration) (*layer, *Packet) {
 	blank := current == nil || !current.sending() && want != current
-	liveOnly := !blank || s.member.downlink.tight()
+	liveOnly := !blank || s.member.downlink.tight() && !s.track.still()
 	// After a takeover everybody needs the same keyframe. A short backlog on a thin link is better than the wait for another.
 	justMissed := blank && now-s.member.room.started < eagerSpan && now-want.keyArrived < keyframeLife/2
 	if key := s.keyframe(want, liveOnly && !justMissed, now); key != nil && (want != current || key.Index != s.keyIndex) {

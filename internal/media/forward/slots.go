@@ -64,6 +64,16 @@ func (ss *slots) main() (main *slot) {
 	return main
 }
 
+// screens counts the tiles that show a screen.
+func (ss *slots) screens() (count int) {
+	for s := range ss.video() {
+		if s.track != nil && s.track.screen() {
+			count++
+		}
+	}
+	return count
+}
+
 // pins reports whether an audio track has a slot of its own.
 func (ss *slots) pins(t *track) bool {
 	for s := range each(ss.all[ss.videoEnd:]) {

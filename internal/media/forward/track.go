@@ -67,6 +67,7 @@ type track struct {
 	watchers  []*slot
 	loss      listenerLoss
 	budget    budget
+	gathering gathering
 
 	// heard is the newest packet's arrival, and since the first after a silence.
 	heard, since time.Duration
@@ -148,7 +149,9 @@ func (t *track) accept(p *Packet, now time.Duration) {
 		}
 		t.heard, l.heard, t.lookAfter = now, now, 0
 	}
-	t.touch()
+	if late || !t.gather(l, p, now) {
+		t.touch()
+	}
 }
 
 // speak sends an audio packet to those who have subscribed to it and, if it is among the loudest, to everybody else.

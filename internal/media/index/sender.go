@@ -265,6 +265,12 @@ func (s *Stream) Acknowledge(sequence uint16) {
 	}
 }
 
+// Presume takes the receiver to have had all that the slot has sent. If it has not, only its own streams can break.
+func (s *Slot) Presume() {
+	s.Media().Acknowledge(uint16(s.Media().next - 1))
+	s.RTX().Acknowledge(uint16(s.RTX().next - 1))
+}
+
 // Jumped reports that the stream has jumped, and the receiver has not yet
 // reported a packet from after the jump.
 func (s *Stream) Jumped() bool {

@@ -1,0 +1,75 @@
+package forward
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// A screen is still for long, and then sends a frame that a thin link needs seconds for. Late
+// text is better than none, so a screen is not treated like a camera. Its layers keep all that
+// their caches can hold. Its tile is not paused, and gets whatever the link has left.
+const (
+	// A viewer this far behind finishes its frame, and skips to a new keyframe.
+	maxScreenLag = 4 * time.Second
+	// screenPercent of a link's video is kept for a screen that could use it.
+	screenPercent = 75
+	// maxOwed bounds the repairs that wait for a viewer.
+	maxOwed = 256
+	// Once a screen has been still for tailWait, its last packet goes again with each report, until tailSpan.
+	tailWait, tailSpan = 300 * time.Millisecond, 3 * time.Second
+)
+
+func (t *track) screen() bool { return t.info.Source == signalpb.Source_SOURCE_SCREEN }
+
+// still reports that a screen has been asked for a keyframe, and sends nothing.
+// Its last one will then do, however old it is.
+func (t *track) still() bool { return t.lookAfter > 0 && t.screen() }
+
+// tooLate reports whether a slot that has yet to send p should give up, and wait for a keyframe.
+func (l *layer) tooLate(p *Packet) bool {
+	lag := l.at(l.next-1).Captured - p.Captured
+	if !l.track.screen() {
+		return lag > maxHold
+	}
+	before := l.at(p.Index - 1)
+	return lag > maxScreenLag && before != nil && before.endsFrame()
+}
+
+// repeatTail shows the viewer of a still screen where its stream ends. It could not know to ask for the last packets.
+func (s *slot) repeatTail(now time.Duration) {
+	if idle := now - s.stamped; s.watching() && s.track.screen() && s.playing() != nil && idle > tailWait && idle < tailSpan {
+		s.resend(uint16(s.indexes.Media().Next()-1), now)
+	}
+}
+
+// repair is a packet that a viewer has asked for again.
+type repair struct {
+	slot     *slot
+	sequence uint16
+}
+
+// owe keeps a screen's NACK that cannot be answered yet, and reports whether it did. The viewer
+// stops asking after a second or so, and one packet that it lacks would cost it a whole frame.
+func (pc *pacer) owe(s *slot, sequence uint16, now time.Duration) bool {
+	if !s.track.screen() || len(pc.owed) == maxOwed {
+		return false
+	}
+	if r := (repair{s, sequence}); !slices.Contains(pc.owed, r) {
+		pc.owed = append(pc.owed, r)
+	}
+	pc.member.wake(now)
+	return true
+}
+
+func (pc *pacer) owes() bool { return len(pc.owed) > 0 }
+
+func (pc *pacer) repay(now time.Duration) {
+	for ; pc.owes(); pc.owed = pc.owed[1:] {
+		if r := pc.owed[0]; r.slot.watching() && !r.slot.retired && !pc.member.responder.repair(r.slot, r.sequence, now) {
+			pc.member.wake(now)
+			return
+		}
+	}
+}

@@ -1,0 +1,107 @@
+package media_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/media/index"
+	"github.com/lanternwork/lantern/internal/media/linktest"
+)
+
+const pageTime = 8 * time.Second
+
+// pages is a screen of dense text at 5 frames a second, and 600 kbit/s on average. A new page takes
+// 250 KB, and so does a keyframe. The next frames sharpen it, and then little changes.
+func pages(now time.Duration, key bool) (bytes int) {
+	switch since := (now - start) % pageTime; {
+	case now%(200*ms) != 0:
+		return 0
+	case key || since == 0:
+		return 250_000
+	case since < 3*time.Second:
+		return 24_000
+	}
+	return 500
+}
+
+func shareScreen(c *call, frames func(time.Duration, bool) int) *peer {
+	p := c.join(0)
+	p.screen, p.rates, p.up.Rate, p.up.Queue = frames, []uint32{2_500_000}, 5*mbit, time.Minute
+	return p.publish(true, false)
+}
+
+// readingTimes plays some pages, and returns how long after it was shown each reached the viewer's first slot.
+func readingTimes(c *call, v *peer, count int) (times []time.Duration) {
+	for range count {
+		shown, took := c.now, pageTime
+		for c.now < shown+pageTime {
+			if c.run(100 * ms); v.slots[index.FirstVideo].newest >= shown {
+				took = min(took, c.now-shown)
+			}
+		}
+		times = append(times, took)
+	}
+	return times
+}
+
+func TestAViewerOnAThinLinkReadsEachPageWithinFiveSeconds(t *testing.T) {
+	linktest.EachSeed(t, seeds, func(t *testing.T, seed uint64) {
+		// Two cameras take a quarter of the link.
+		for cameras, limit := range map[int]time.Duration{0: 5 * time.Second, 2: 6 * time.Second} {
+			t.Run(fmt.Sprint("cameras=", cameras), func(t *testing.T) {
+				t.Parallel()
+				c := newCall(seed)
+				v := c.join(0)
+				v.down.Rate = mbit
+				v.watch(0, shareScreen(c, pages), 0)
+				for slot := range cameras {
+					v.watch(1+slot, c.join(0).publish(false, true), 0)
+				}
+				times := readingTimes(c, v, 3)
+				c.handOff(true)
+				times = append(times, readingTimes(c, v, 2)...)
+				c.handOff(false)
+				times = append(times, readingTimes(c, v, 2)...)
+				t.Log(times)
+				for page, took := range times {
+					if took > limit {
+						t.Errorf("page %d took %v", page, took)
+					}
+				}
+			})
+		}
+	})
+}
+
+func TestAScreenThatIsTooHeavyForALinkIsSlowButNeverBlank(t *testing.T) {
+	c := newCall(1)
+	v := c.join(0)
+	v.down.Rate = 500_000
+	v.watch(0, shareScreen(c, pages), 0)
+	c.run(2 * pageTime)
+	for range 6 {
+		if c.run(pageTime); c.now-v.slots[index.FirstVideo].newest > 2*pageTime || len(v.member.Paused()) > 0 {
+			t.Fatalf("the picture is %v old, and tiles %v are paused", c.now-v.slots[index.FirstVideo].newest, v.member.Paused())
+		}
+	}
+}
+
+func TestALateViewerSeesAStillScreen(t *testing.T) {
+	for _, rate := range []int{0, mbit} {
+		c := newCall(1)
+		screen := shareScreen(c, func(now time.Duration, key bool) int {
+			if now < start+time.Second {
+				return pages(now, key) / 4
+			}
+			return 0
+		})
+		c.run(30 * time.Second)
+		v := c.join(0)
+		v.down.Rate = rate
+		v.watch(0, screen, 0)
+		if c.run(4 * time.Second); v.slots[index.FirstVideo].newest != start+800*ms {
+			t.Errorf("at %d bit/s the viewer has the frame of %v", rate, v.slots[index.FirstVideo].newest-start)
+		}
+	}
+}
