@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"net/netip"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -20,7 +21,7 @@ const maxCall = 256 << 10
 // conn is a non-blocking socket that a Poller watches.
 type conn struct {
 	poller        *Poller
-	local, remote net.Addr
+	local, remote netip.AddrPort
 	in, out       direction
 	// ended says that the peer has closed or reset, which no later event will repeat.
 	ended atomic.Bool
@@ -48,7 +49,7 @@ type direction struct {
 	deadline atomic.Pointer[time.Time]
 }
 
-func newConn(p *Poller, fd int, local, remote net.Addr, accepted bool) *conn {
+func newConn(p *Poller, fd int, local, remote netip.AddrPort, accepted bool) *conn {
 	c := &conn{poller: p, fd: fd, local: local, remote: remote, accepted: accepted}
 	c.job.server = c
 	for _, d := range []*direction{&c.in, &c.out} {
@@ -186,7 +187,7 @@ func (c *conn) explain(op string, err error) error {
 	if err == nil || errors.Is(err, ErrWouldBlock) {
 		return err
 	}
-	return &net.OpError{Op: op, Net: "tcp", Source: c.local, Addr: c.remote, Err: err}
+	return &net.OpError{Op: op, Net: "tcp", Source: c.LocalAddr(), Addr: c.RemoteAddr(), Err: err}
 }
 
 // CloseWrite lets an HTTP server end a response before it closes on unread input.
@@ -214,8 +215,8 @@ func (c *conn) Close() error {
 	return c.explain("close", unix.Close(c.fd))
 }
 
-func (c *conn) LocalAddr() net.Addr  { return c.local }
-func (c *conn) RemoteAddr() net.Addr { return c.remote }
+func (c *conn) LocalAddr() net.Addr  { return net.TCPAddrFromAddrPort(c.local) }
+func (c *conn) RemoteAddr() net.Addr { return net.TCPAddrFromAddrPort(c.remote) }
 
 func (c *conn) SetDeadline(t time.Time) error {
 	c.in.setDeadline(t)

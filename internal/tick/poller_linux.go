@@ -176,7 +176,7 @@ func (p *Poller) adopt(tcp *net.TCPConn, accepted bool) (net.Conn, error) {
 	if failure != nil {
 		return nil, os.NewSyscallError("dup", failure)
 	}
-	c := newConn(p, fd, tcp.LocalAddr(), tcp.RemoteAddr(), accepted)
+	c := newConn(p, fd, tcp.LocalAddr().(*net.TCPAddr).AddrPort(), tcp.RemoteAddr().(*net.TCPAddr).AddrPort(), accepted)
 	if err := p.add(c); err != nil {
 		_ = unix.Close(fd)
 		return nil, err

@@ -3,6 +3,7 @@ package tick
 import (
 	"io"
 	"net"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -68,7 +69,7 @@ func TestBehindDialledConnectionsComeFirstAndNewOnesLast(t *testing.T) {
 	now := time.Now()
 	p := &Poller{queue: stopped(), accepts: make(chan struct{}, 8), granted: now}
 	arrive := func(accepted bool) *conn {
-		c := newConn(p, -1, nil, nil, accepted)
+		c := newConn(p, -1, netip.AddrPort{}, netip.AddrPort{}, accepted)
 		c.notify(unix.EPOLLIN)
 		return c
 	}
