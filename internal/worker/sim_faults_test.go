@@ -366,14 +366,14 @@ func (w *world) finish() {
 	}
 }
 
-// randomRun plays the schedule of a seed.
-func randomRun(seed uint64) *world {
+// randomRun plays the schedule of a seed, with the faults that inject draws.
+func randomRun(seed uint64, inject func(*world)) *world {
 	kinds := []*logpb.Settings{shortBlocks, longJumps, shortBlocks, nil}
 	w := newWorld(seed, kinds[seed%4], kinds[seed/4%4])
 	w.loss, w.jitter = pick(w, 0, 0.005), pick(w, 0, 4*ms)
 	w.run(w.upTo(pick(w, 300*ms, 4*time.Second)))
 	for faults := 4 + w.random.IntN(10); faults > 0 && w.broken == ""; faults-- {
-		w.inject()
+		inject(w)
 		w.run(w.upTo(pick(w, 20*ms, 500*ms, 3*time.Second, 8*time.Second)))
 	}
 	w.finish()

@@ -119,7 +119,7 @@ func (c *simConn) write() {
 func (c *simConn) carry(data []byte) {
 	w := c.w
 	w.note(uint64(len(data)))
-	at := max(c.busy, w.now+c.latency/2+w.upTo(c.latency))
+	at := max(c.busy, w.now+c.held()+c.latency/2+w.upTo(c.latency))
 	c.busy = at
 	w.after(at-w.now, c.other.in, func() {
 		if at <= c.cut && c.other.open() {
@@ -138,7 +138,16 @@ func (c *simConn) Close() {
 	c.cut = c.w.now + linger
 	close(c.done)
 	c.w.after(0, c.in, func() { c.closed() })
-	c.w.after(linger+1, c.other.in, c.other.Close)
+	c.w.after(c.held()+linger+1, c.other.in, c.other.Close)
+}
+
+// held returns for how long a partition holds back what is sent now. Only links among workers and gateways are held.
+func (c *simConn) held() time.Duration {
+	if c.in.far == c.other.in.far || c.w.now >= c.w.heals || c.w.exempt(c.in) || c.w.exempt(c.other.in) {
+		return 0
+	}
+	c.w.seen["messages held by a partition"]++
+	return c.w.heals - c.w.now
 }
 
 // stall holds up what is sent for a time, as a lost TCP segment does.

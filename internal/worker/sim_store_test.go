@@ -25,6 +25,9 @@ type simStore struct {
 	// overdue is one that has left its probes unanswered for long enough to be failed early, or 0.
 	overdue uint64
 
+	// slowness is the most that a commit takes beyond the usual.
+	slowness time.Duration
+
 	// term is nil while there is no leader, as there has been none since fell.
 	term   *lead.Term
 	number uint64
@@ -148,7 +151,7 @@ func (s *simStore) round(term *lead.Term) {
 	if s.pipeline, s.inFlight = append(s.pipeline, batch), batch; len(s.pipeline) > 1 {
 		w.seen["commits behind another in flight"]++
 	}
-	s.lastDue = max(s.lastDue+1, w.now+ms+w.upTo(6*ms))
+	s.lastDue = max(s.lastDue+1, w.now+ms+w.upTo(6*ms+s.slowness))
 	w.after(s.lastDue-w.now, nil, func() {
 		if s.term != term {
 			return

@@ -38,7 +38,11 @@ func (w *world) verdict(t *testing.T, reached ...string) {
 }
 
 // To repeat a failure: go test ./internal/worker -run TestRandomSchedules -seed N -seeds 1.
-func TestRandomSchedules(t *testing.T) {
+func TestRandomSchedules(t *testing.T) { playSeeds(t, (*world).inject) }
+
+func TestRandomSchedulesUnderStrain(t *testing.T) { playSeeds(t, (*world).strain) }
+
+func playSeeds(t *testing.T, inject func(*world)) {
 	var mu sync.Mutex
 	total := map[string]int{}
 	t.Cleanup(func() {
@@ -49,7 +53,7 @@ func TestRandomSchedules(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			w := randomRun(seed)
+			w := randomRun(seed, inject)
 			w.verdict(t, "checks of P6", "changes acknowledged")
 			mu.Lock()
 			defer mu.Unlock()
@@ -65,7 +69,7 @@ func TestASeedReplaysExactly(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds/4; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			if a, b := randomRun(seed), randomRun(seed); a.digest.Sum64() != b.digest.Sum64() {
+			if a, b := randomRun(seed, (*world).strain), randomRun(seed, (*world).strain); a.digest.Sum64() != b.digest.Sum64() {
 				t.Errorf("two runs differ:\n%s\n\n%s", a.transcript(), b.transcript())
 			}
 		})

@@ -43,6 +43,8 @@ type world struct {
 	plant func(*owner)
 	// unsettled is when the last fault in a link ended, or will.
 	unsettled time.Duration
+	// heals is when the last partition ended, or will.
+	heals time.Duration
 	// seen counts what happened, so that a test can tell that it reached its case.
 	seen map[string]int
 
@@ -60,6 +62,11 @@ type process struct {
 	dead, paused bool
 	backlog      []func()
 	conns        []*simConn
+	// A slow process takes up to cost for each event, and the others wait in behind.
+	cost   time.Duration
+	behind []func()
+	// far means that it is on the far side of a partition, if there is one.
+	far bool
 	// settle runs after each of the process's events.
 	settle func()
 }
@@ -118,18 +125,40 @@ func (w *world) run(length time.Duration) {
 		switch p := h.in; {
 		case p == nil:
 			h.run()
-		case p.dead:
-		case p.paused:
-			p.backlog = append(p.backlog, h.run)
-		default:
-			if h.run(); p.settle != nil {
-				p.settle()
+		case p.cost > 0 || len(p.behind) > 0:
+			if p.behind = append(p.behind, h.run); len(p.behind) == 1 {
+				w.workOff(p)
 			}
+		default:
+			p.do(h.run)
 		}
 	}
 	if w.broken == "" {
 		w.now = end
 	}
+}
+
+func (p *process) do(run func()) {
+	switch {
+	case p.dead:
+	case p.paused:
+		p.backlog = append(p.backlog, run)
+	default:
+		if run(); p.settle != nil {
+			p.settle()
+		}
+	}
+}
+
+// workOff runs a slow process's events in their order.
+func (w *world) workOff(p *process) {
+	w.after(w.upTo(p.cost), nil, func() {
+		w.seen["events in slow processes"]++
+		p.do(p.behind[0])
+		if p.behind = p.behind[1:]; len(p.behind) > 0 {
+			w.workOff(p)
+		}
+	})
 }
 
 // until runs to the moment at which something holds.
