@@ -63,8 +63,7 @@ func (c *rotateAddCommand) Run() error {
 	if err := credentials.Add(c.Dir, c.Only); err != nil {
 		return err
 	}
-	fmt.Println("Added. Copy each role's folder to its machines. Once all have it, and lantern_store_stale_trust")
-	fmt.Println("is 0 on every store node, run `lantern credentials rotate use`.")
+	fmt.Println("Added. Copy each role's folder to its machines. Once all have it, run `lantern credentials rotate use`.")
 	return nil
 }
 

@@ -25,6 +25,8 @@ var (
 	benchFor     = flag.Duration("store.for", 80*time.Second, "how long BenchmarkPeak runs")
 	benchWorkers = flag.Int("store.workers", peakWorkers, "workers in BenchmarkPeak; rooms and changes go in proportion")
 
+	benchRate = flag.Int("store.rate", peakRate, "changes a second in BenchmarkPeak, at 300 workers")
+
 	benchNodes       = flag.String("store.nodes", "", "--listen addresses of an empty shard for BenchmarkPeak to use, separated by commas")
 	benchOps         = flag.String("store.ops", "", "those nodes' --ops addresses")
 	benchCredentials = flag.String("store.credentials", "", "the folder that holds each role's credentials for them")
@@ -88,8 +90,8 @@ type usage struct {
 	// The CPU time of the leader and the followers' mean, in seconds.
 	leading, following float64
 	// committing is the time that the leader's commits took.
-	commits, committing             float64
-	rooms, heap, resident, database float64
+	commits, committing         float64
+	rooms, heap, resident, disk float64
 }
 
 func measure(b *testing.B, ops []string) usage {
@@ -104,7 +106,7 @@ func measure(b *testing.B, ops []string) usage {
 		u.rooms = max(u.rooms, metric("lantern_store_room_bytes")/1e6)
 		u.heap = max(u.heap, metric("go_memstats_next_gc_bytes")/1e6)
 		u.resident = max(u.resident, metric("process_resident_memory_bytes")/1e6)
-		u.database = max(u.database, metric("etcd_mvcc_db_total_size_in_bytes")/1e6)
+		u.disk = max(u.disk, metric("lantern_store_log_bytes")/1e6)
 	}
 	return u
 }
@@ -117,16 +119,24 @@ func (u usage) report(b *testing.B, before usage) {
 	b.ReportMetric((u.leading-before.leading)/elapsed, "leader-cores")
 	b.ReportMetric((u.following-before.following)/elapsed, "follower-cores")
 	b.ReportMetric(u.resident, "resident-MB")
+	b.ReportMetric(u.disk, "disk-MB")
+}
+
+func metricsOf(ctx context.Context, address string) ([]byte, error) {
+	request, _ := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+"/metrics", nil)
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = response.Body.Close() }()
+	return io.ReadAll(response.Body)
 }
 
 func scrape(b testing.TB, address string) (metric func(name string) float64) {
-	request, _ := http.NewRequestWithContext(b.Context(), http.MethodGet, "http://"+address+"/metrics", nil)
-	response, err := http.DefaultClient.Do(request)
+	text, err := metricsOf(b.Context(), address)
 	if err != nil {
 		b.Fatal(err)
 	}
-	defer func() { _ = response.Body.Close() }()
-	text, _ := io.ReadAll(response.Body)
 	return func(name string) float64 {
 		found := regexp.MustCompile(`(?m)^` + name + ` (.*)$`).FindSubmatch(text)
 		if found == nil {
@@ -171,17 +181,18 @@ func BenchmarkPeak(b *testing.B) {
 	s, ops := startBench(b)
 	workers := s.populate(*benchWorkers, peakRooms**benchWorkers/peakWorkers)
 	term := s.inspect().GetTerm()
-	stop := offer(b.Context(), workers, peakRate*len(workers)/peakWorkers)
+	stop := offer(b.Context(), workers, *benchRate*len(workers)/peakWorkers)
 	before := measure(b, ops)
 	u, all := before, &tally{}
 	for time.Since(before.at) < *benchFor {
-		time.Sleep(min(*benchFor/8, 10*time.Second))
+		time.Sleep(min(*benchFor/8, time.Minute))
 		waits := takeWaits(workers...)
 		all.add(waits...)
 		recent := new(tally).add(waits...)
 		u = measure(b, ops)
-		b.Logf("%4.0f s: p50 %.1f, p99 %.1f, max %.0f ms; rooms %.0f, heap %.0f, resident %.0f, database %.0f MB", u.at.Sub(before.at).Seconds(),
-			recent.quantile(0.5), recent.quantile(0.99), recent.quantile(1), u.rooms, u.heap, u.resident, u.database)
+		// The log of a benchmark is cut after ten lines.
+		fmt.Printf("%4.0f s: p50 %.1f, p99 %.1f, max %.0f ms; rooms %.0f, heap %.0f, resident %.0f, disk %.0f MB\n", u.at.Sub(before.at).Seconds(),
+			recent.quantile(0.5), recent.quantile(0.99), recent.quantile(1), u.rooms, u.heap, u.resident, u.disk)
 	}
 	stop()
 	elapsed := time.Since(before.at).Seconds()
@@ -215,7 +226,7 @@ func BenchmarkQuiet(b *testing.B) {
 }
 
 // BenchmarkTakeover times a fault until the last of the victim's rooms has
-// reached its successor, under the busiest hour's load. Last, it times a killed node's return.
+// reached its successor, under the busiest hour's load.
 func BenchmarkTakeover(b *testing.B) {
 	debug.SetGCPercent(generatorGC)
 	s, c := startProcesses(b)
@@ -255,12 +266,4 @@ func BenchmarkTakeover(b *testing.B) {
 			b.Fatal(err)
 		}
 	})
-
-	takeWaits(workers...)
-	began := time.Now()
-	check(leader.Restart(b.Context()))
-	check(leader.Ready(b.Context()))
-	b.ReportMetric(time.Since(began).Seconds(), "rejoin-s")
-	b.ReportMetric(metric(b, leader, "etcd_mvcc_db_total_size_in_bytes")/1e6, "rejoin-MB")
-	b.ReportMetric(new(tally).add(takeWaits(workers...)...).quantile(0.99), "rejoin-ack-p99-ms")
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/lanternwork/lantern/internal/credentials"
 )
 
-// A node that joins needs new connections from the running ones, and starts a new etcd.
+// A node that joins needs new connections from the running ones.
 func TestEmptiedCredentialFilesChangeNothing(t *testing.T) {
 	t.Parallel()
 	s, nodes := startLocal(t, 3, 0)

@@ -105,17 +105,18 @@ func (m *meeting) checkWhole() {
 	}
 }
 
-func databaseOf(p *cluster.Process) string {
-	return must(filepath.Glob(filepath.Join(p.Disk(), "replica-*", "member", "snap", "db")))[0]
+// logOf returns a node's first segment, which is its only one in these tests.
+func logOf(p *cluster.Process) string {
+	return must(filepath.Glob(filepath.Join(p.Disk(), "replica-*", "*.wal")))[0]
 }
 
 // changeEntry flips one bit in each copy of an acknowledged entry, so that its position reads 3 and not 2.
 func (m *meeting) changeEntry(p *cluster.Process) {
 	m.Helper()
 	m.await("the entry to reach the disk", func() bool {
-		before := must(os.ReadFile(databaseOf(p)))
+		before := must(os.ReadFile(logOf(p)))
 		after := bytes.ReplaceAll(before, entryAt("room-0", 2), entryAt("room-0", 3))
-		check(disktest.Rewrite(databaseOf(p), before, after))
+		check(disktest.Rewrite(logOf(p), before, after))
 		return !bytes.Equal(before, after)
 	})
 }
@@ -145,7 +146,7 @@ func TestDamagedSourceIsPassedOverAndHealsItself(t *testing.T) {
 	t.Parallel()
 	m := startMeeting(t)
 	nodes := m.nodes()
-	damaged, before := nodes[1], databaseOf(nodes[1])
+	damaged, before := nodes[1], logOf(nodes[1])
 	m.changeEntry(damaged)
 	m.kill(nodes[2])
 	check(nodes[2].EmptyDisk())
@@ -171,10 +172,11 @@ func TestDamagedDiskWithTheLongestLogCountsAsLost(t *testing.T) {
 	m.kill(nodes[1:]...)
 	m.await("the outage", func() bool { return !m.gateway.Available(0) }) // The leader has logged more than they did.
 	m.kill(nodes[0])
-	before := must(os.ReadFile(databaseOf(nodes[0])))
+	before := must(os.ReadFile(logOf(nodes[0])))
 	after := bytes.Clone(before)
-	clear(after[2*os.Getpagesize():])
-	check(disktest.Rewrite(databaseOf(nodes[0]), before, after))
+	used := len(bytes.TrimRight(before, "\x00"))
+	clear(after[used/4 : used/2])
+	check(disktest.Rewrite(logOf(nodes[0]), before, after))
 	m.start(nodes...)
 	m.checkWhole()
 }
@@ -195,7 +197,7 @@ func TestAnyDamageToOneNodeLosesNothing(t *testing.T) {
 					}
 				}
 			}
-			for turn, suffix := range []string{"/db", ".wal", ".json", ""} {
+			for turn, suffix := range []string{".wal", ".tmp", ".json", ""} {
 				t.Logf("files ending in %q", suffix)
 				// One node is struck as it runs, and goes on for as long as it can.
 				nodes := m.nodes()

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/lanternwork/lantern/internal/cluster"
 	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/internal/store/batchlog"
+	"github.com/lanternwork/lantern/internal/store/replication"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
@@ -32,43 +34,33 @@ func (n *localNode) restart(t *testing.T) (r *replica, load func()) {
 
 func (s *shard) elect(r *replica) {
 	s.Helper()
+	members := r.member.Raft().Status().Members
+	own := members[slices.IndexFunc(members, func(m replication.Member) bool { return m.Name == r.cfg.Member.Name })].ID
 	s.await("the election", func() bool {
 		ctx, cancel := context.WithTimeout(s.Context(), time.Second)
 		defer cancel()
-		return r.server.MoveLeader(ctx, r.server.Lead(), uint64(r.server.MemberID())) == nil
+		return r.member.Raft().Transfer(ctx, own) == nil
 	})
 }
-
-// endsLate has ended, but too late for etcd to notice.
-type endsLate struct{ context.Context }
-
-func (endsLate) Err() error { return context.Canceled }
 
 // A leader that is deposed while it catches up goes on as a follower, and may lead again.
 func TestBatchReadAsATermEndsIsKept(t *testing.T) {
 	s, nodes := startLocal(t, 1, 0)
 	s.inspect()
 	r, _ := nodes["s1"].restart(t)
-	table, writer := roomlog.NewTable(), batchlog.Open(r.server)
+	table, writer := roomlog.NewTable(), batchlog.Open(r.member.Raft())
+	check(r.member.Raft().AwaitTip(t.Context()))
 	for more := true; more; {
-		batch, err := writer.Next(t.Context())
-		if err != nil {
-			t.Fatal(err)
-		}
-		more = batch != nil
+		more = must(writer.Next()) != nil
 	}
-	if _, err := r.catchUp(t.Context()); err != nil {
-		t.Fatal(err)
-	}
+	must(r.catchUp(t.Context()))
 	pendingBatch := roomlog.NewPendingBatch(table)
 	pendingBatch.Claim("r", &logpb.Worker{Id: 1}, logpb.Claim_CAUSE_CREATED)
-	if err := writer.Append(t.Context(), pendingBatch.Batch()); err != nil {
-		t.Fatal(err)
-	}
-	for _, ctx := range []context.Context{endsLate{t.Context()}, t.Context()} {
-		if _, err := r.catchUp(ctx); err != nil {
-			t.Fatal(err)
-		}
+	check(writer.Append(t.Context(), pendingBatch.Batch()))
+	ended, end := context.WithCancel(t.Context())
+	end()
+	for _, ctx := range []context.Context{ended, t.Context()} {
+		must(r.catchUp(ctx))
 	}
 	if r.table.Room("r") == nil {
 		t.Error("the table lacks a committed batch")
@@ -83,34 +75,6 @@ func TestNodeElectedWhileLoadingHandsOver(t *testing.T) {
 	s.elect(r)
 	s.await("another leader", func() bool { return !r.leading() })
 	s.awaitProgress(workers...)
-	s.checkAcknowledged(workers...)
-	s.checkNoRoomMoved()
-}
-
-// etcd holds this lock while it syncs its database.
-func TestLeaderWithAStuckDiskHandsOver(t *testing.T) {
-	s, nodes := startLocal(t, 3, 0)
-	workers := s.populate(3, 12)
-	stop := keepChanging(t.Context(), workers...)
-	r, load := nodes["s1"].restart(t)
-	load()
-	s.elect(r)
-	s.await("its term", func() bool { return s.inspect().GetLeader() == "s1" })
-
-	disk := r.server.Backend().BatchTx()
-	disk.LockOutsideApply()
-	free := sync.OnceFunc(disk.Unlock)
-	defer free()
-	began := time.Now()
-	s.await("another leader", func() bool { return s.inspect().GetLeader() != "s1" })
-	t.Log("another node served after", time.Since(began))
-	s.awaitProgress(workers...)
-
-	free()
-	s.elect(r)
-	s.await("its next term", func() bool { return s.inspect().GetLeader() == "s1" })
-	stop()
-	s.await("every change", func() bool { return pending(workers...) == 0 })
 	s.checkAcknowledged(workers...)
 	s.checkNoRoomMoved()
 }
@@ -167,8 +131,8 @@ func TestAllDisksOldStartsANewEra(t *testing.T) {
 	}
 }
 
-// etcd replaces the database of a node that is too far behind, under the batch log's feet.
-func TestFollowerThatIsSentTheDatabaseCanLead(t *testing.T) {
+// A node that is too far behind for Raft copies the log, under the batch log's feet.
+func TestFollowerThatHasCopiedTheLogCanLead(t *testing.T) {
 	s, c := startProcesses(t)
 	workers := s.populate(3, 12)
 	stop := keepChanging(t.Context(), workers...)
@@ -178,14 +142,15 @@ func TestFollowerThatIsSentTheDatabaseCanLead(t *testing.T) {
 		}
 	}
 	laggard := c.Process("s1")
+	copied := metric(t, laggard, "lantern_store_copied_bytes_total")
 	must(laggard.Pause())
 	s.await("another leader", func() bool { return s.inspect().GetLeader() != laggard.Name })
 	leader := c.Process(s.inspect().GetLeader())
-	for i := 0; metric(t, leader, "etcd_server_proposals_applied_total") < 3000; i++ {
+	for i := 0; metric(t, leader, "lantern_store_log_index") < 3000; i++ {
 		s.call(locate(fmt.Sprint("room-", i%12), false))
 	}
 	must(laggard.Resume())
-	s.await("the database", func() bool { return metric(t, laggard, "etcd_snap_db_fsync_duration_seconds_count") > 0 })
+	s.await("the copy", func() bool { return metric(t, laggard, "lantern_store_copied_bytes_total") > copied })
 	// Leaders leave in turn until it is chosen.
 	for name := leader.Name; name != laggard.Name; name = s.inspect().GetLeader() {
 		s.awaitProgress(workers...)

@@ -20,6 +20,7 @@ import (
 	"github.com/lanternwork/lantern/client"
 	"github.com/lanternwork/lantern/internal/cluster"
 	"github.com/lanternwork/lantern/internal/cluster/clustertest"
+	"github.com/lanternwork/lantern/internal/disk/disktest"
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -61,19 +62,7 @@ func TestOpensTheDataOfEarlierVersions(t *testing.T) {
 			check(os.CopyFS(node.cfg.Member.Data, must(fs.Sub(archive, "data"))))
 			node.start(t)
 
-			rooms := must(fs.ReadDir(archive, "logs"))
-			if got := s.inspect().GetRooms(); len(got) != len(rooms) {
-				t.Fatalf("want %d rooms, got %v", len(rooms), got)
-			}
-			for _, file := range rooms {
-				log := s.read(strings.TrimSuffix(file.Name(), ".json"))
-				for folder, got := range contents(log) {
-					want := got.ProtoReflect().New().Interface()
-					if err := protojson.Unmarshal(must(fs.ReadFile(archive, folder+file.Name())), want); err != nil || !proto.Equal(got, want) {
-						t.Errorf("%s%s: %v\n got %v\nwant %v", folder, file.Name(), err, got, want)
-					}
-				}
-			}
+			s.checkFixture(archive)
 			if got := fmt.Sprintf("format-%d", newestFormat(t, node)); !strings.HasPrefix(filepath.Base(path), got) {
 				t.Errorf("its newest batch is of %s", got)
 			}
@@ -81,9 +70,48 @@ func TestOpensTheDataOfEarlierVersions(t *testing.T) {
 	}
 }
 
+func (s *shard) checkFixture(archive fs.FS) {
+	s.Helper()
+	rooms := must(fs.ReadDir(archive, "logs"))
+	if got := s.inspect().GetRooms(); len(got) != len(rooms) {
+		s.Fatalf("want %d rooms, got %v", len(rooms), got)
+	}
+	for _, file := range rooms {
+		log := s.read(strings.TrimSuffix(file.Name(), ".json"))
+		for folder, got := range contents(log) {
+			want := got.ProtoReflect().New().Interface()
+			if err := protojson.Unmarshal(must(fs.ReadFile(archive, folder+file.Name())), want); err != nil || !proto.Equal(got, want) {
+				s.Errorf("%s%s: %v\n got %v\nwant %v", folder, file.Name(), err, got, want)
+			}
+		}
+	}
+}
+
+// The first release wrote no checksums, so only the other nodes can show that a batch has changed.
+func TestUpgradeOutvotesADamagedCopy(t *testing.T) {
+	t.Parallel()
+	archive := must(zip.OpenReader("testdata/format-2.zip"))
+	defer func() { _ = archive.Close() }()
+	s, nodes := planLocal(t, 3, time.Minute)
+	for _, n := range nodes {
+		check(os.CopyFS(n.cfg.Member.Data, must(fs.Sub(archive, "data"))))
+		stamp := filepath.Join(n.cfg.Member.Data, "current.json")
+		check(os.WriteFile(stamp, bytes.Replace(must(os.ReadFile(stamp)), []byte(`["s1"]`), []byte(`["s1","s2","s3"]`), 1), 0o600))
+	}
+	// The logs are equally long, so the first node's would win.
+	database := must(filepath.Glob(filepath.Join(nodes["s1"].cfg.Member.Data, "*", "member", "snap", "db")))[0]
+	good := must(os.ReadFile(database))
+	check(disktest.Rewrite(database, good, bytes.ReplaceAll(good, []byte("agenda"), []byte("agendc"))))
+	for _, n := range nodes {
+		n.start(t)
+	}
+	s.awaitVoters(3)
+	s.checkFixture(archive)
+}
+
 func newestFormat(t *testing.T, node *localNode) (format byte) {
 	r, _ := node.restart(t)
-	for batch := must(r.batchlog.Next(t.Context())); batch != nil; batch = must(r.batchlog.Next(t.Context())) {
+	for batch := must(r.batchlog.Next()); batch != nil; batch = must(r.batchlog.Next()) {
 		format = max(format, batch[0])
 	}
 	return format

@@ -40,7 +40,11 @@ func TestDisksFillUnderRunningNodes(t *testing.T) {
 		for _, p := range full {
 			frees = append(frees, disktest.Fill(t, p.Disk()))
 		}
-		s.await("a write to fail", func() bool { return failures() > before })
+		// The log has space in hand for two segments, which snapshots use up.
+		s.await("a write to fail", func() bool {
+			workers[0].snapshot(0, make([]byte, 100<<10))
+			return failures() > before
+		})
 		meanwhile()
 		for _, free := range frees {
 			free()

@@ -31,7 +31,7 @@ func (s *shard) enlarge(w *fakeWorker, size int) (room string) {
 	return room
 }
 
-// A leader sends no heartbeats while it writes one commit to its log.
+// Every room waits while one commit is sent and synced.
 func TestLargeRoomIsStoredAndCopiedForwardInSmallCommits(t *testing.T) {
 	s, nodes := startLocal(t, 1, 200*time.Millisecond)
 	workers := s.populate(2, 2)
@@ -45,8 +45,8 @@ func TestLargeRoomIsStoredAndCopiedForwardInSmallCommits(t *testing.T) {
 	stop()
 
 	r, load := nodes["s1"].restart(t)
-	for chain := batchlog.Open(r.server); ; {
-		batch := must(chain.Next(t.Context()))
+	for chain := batchlog.Open(r.member.Raft()); ; {
+		batch := must(chain.Next())
 		if batch == nil {
 			break
 		} else if len(batch) > 1<<20 {

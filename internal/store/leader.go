@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/placement"
 	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/internal/store/batchlog"
 	"github.com/lanternwork/lantern/internal/store/lead"
@@ -38,9 +37,9 @@ type leader struct {
 	// forgot means that a peer has heard of a commit that this log lacks.
 	forgot bool
 
-	// backgroundTasks are the etcd calls that must not hold up commits. One runs at a time.
+	// backgroundTasks are the work that must not hold up commits.
 	backgroundTasks sync.WaitGroup
-	taskRunning     atomic.Bool
+	handingOver     atomic.Bool
 }
 
 // lead serves one term, which ends when the member stops leading or a commit
@@ -73,7 +72,7 @@ func (r *replica) lead(ctx context.Context) error {
 
 // serve starts rounds and concludes them, until the term is over or a new era must begin.
 func (l *leader) serve(ctx context.Context) error {
-	writer, timer := l.batchlog.NewWriter(ctx), time.NewTimer(0)
+	writer, timer := l.batchlog.NewWriter(), time.NewTimer(0)
 	defer timer.Stop()
 	for !l.forgot || !l.pipeline.empty() {
 		var due <-chan time.Time
@@ -126,17 +125,12 @@ func (l *leader) nextRound() (at time.Time, ok bool) {
 	return at, true
 }
 
-// awaitDeposition returns when the member has stopped leading. etcd would let
-// a commit wait for seconds after that.
+// awaitDeposition returns when the member has stopped leading.
 func (r *replica) awaitDeposition(ctx context.Context) {
-	changed := r.member.LeaderChanged()
-	for r.leading() {
+	if changed := r.member.LeaderChanged(); r.leading() {
 		select {
-		case <-time.After(placement.RestEvery): // A leader that steps down has no successor to announce.
 		case <-changed:
-			return
 		case <-ctx.Done():
-			return
 		}
 	}
 }
@@ -274,30 +268,15 @@ func (l *leader) sendHeartbeat() {
 }
 
 func (l *leader) runBackgroundTasks(ctx context.Context) {
-	var backgroundTask func()
-	switch {
-	case l.taskRunning.Load():
-		return
-	case len(l.milestones) > 0 && l.milestones[0].time < l.term.Horizon():
-		revision := l.milestones[0].revision
-		l.milestones = l.milestones[1:]
-		backgroundTask = func() { l.trim(ctx, revision) }
-	case l.term.Placer.Isolated():
-		backgroundTask = func() { l.handOver(ctx) }
-	default:
-		return
+	for ; len(l.milestones) > 0 && l.milestones[0].time < l.term.Horizon(); l.milestones = l.milestones[1:] {
+		trims.Inc()
+		l.batchlog.Trim(l.milestones[0].revision)
 	}
-	l.taskRunning.Store(true)
-	l.backgroundTasks.Go(func() {
-		defer l.taskRunning.Store(false)
-		backgroundTask()
-	})
-}
-
-func (l *leader) trim(ctx context.Context, revision int64) {
-	trims.Inc()
-	if err := l.batchlog.Trim(ctx, revision); err != nil && ctx.Err() == nil {
-		slog.Warn("cannot trim the batch log", "error", err)
+	if l.term.Placer.Isolated() && l.handingOver.CompareAndSwap(false, true) {
+		l.backgroundTasks.Go(func() {
+			defer l.handingOver.Store(false)
+			l.handOver(ctx)
+		})
 	}
 }
 

@@ -24,7 +24,7 @@ var (
 	standbysSent   = counter("standbys_total", "Rooms sent to a likely successor because their owner was suspected.")
 	standbysUsed   = counter("standbys_used_total", "Takeovers whose successor had been sent the room already.")
 	terms          = counter("terms_total", "Fences that this node has committed.")
-	trims          = counter("trims_total", "Compactions that this node has asked for.")
+	trims          = counter("trims_total", "Trims of the log that this node has asked for.")
 	entries        = counter("entries_total", "Log entries acknowledged.")
 	commitBytes    = counter("commit_bytes_total", "Bytes of batches committed.")
 	fenced         = counter("writes_fenced_total", "Writes refused for a stale epoch.")

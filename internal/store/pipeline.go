@@ -13,7 +13,7 @@ const (
 	// maxInFlightBytes bounds what a claim can find ahead of it on the way to the followers.
 	maxInFlightBytes = 1 << 20
 
-	// commitEvery spaces commits, since etcd's cost follows their number. A
+	// commitEvery spaces commits, since their cost follows their number. A
 	// takeover does not wait for it.
 	commitEvery = 5 * time.Millisecond
 )

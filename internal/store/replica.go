@@ -8,8 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"go.etcd.io/etcd/server/v3/etcdserver"
-
 	"github.com/lanternwork/lantern/internal/placement"
 	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/internal/store/batchlog"
@@ -19,8 +17,7 @@ import (
 const (
 	// choresEvery is how often the table is shown to the observer, the links and the metrics.
 	choresEvery = 100 * time.Millisecond
-	// trimStep is how many revisions one compaction drops. Each also reads the
-	// last batch under every key of the batch log, which a smaller step would repeat more often.
+	// trimStep is how many revisions one trim drops.
 	trimStep = 256
 )
 
@@ -29,7 +26,6 @@ const (
 type replica struct {
 	*node
 	member   *member.Member
-	server   *etcdserver.EtcdServer
 	batchlog *batchlog.Log
 	table    *roomlog.Table
 	// milestones are the batches that the batch log may later be trimmed to, oldest first.
@@ -44,7 +40,7 @@ type replica struct {
 type milestone struct{ revision, time int64 }
 
 func newReplica(n *node, m *member.Member) *replica {
-	return &replica{node: n, member: m, server: m.Server(), batchlog: batchlog.Open(m.Server()), table: roomlog.NewTable()}
+	return &replica{node: n, member: m, batchlog: batchlog.Open(m.Raft()), table: roomlog.NewTable()}
 }
 
 // run returns nil when ctx ends, and an error if this build cannot use the stored log.
@@ -53,6 +49,7 @@ func (r *replica) run(ctx context.Context) error {
 	var background sync.WaitGroup
 	defer background.Wait()
 	defer cancel()
+	defer r.batchlog.Close()
 	r.member.SetLoading(true)
 	background.Go(func() { r.watch(ctx) })
 	err := r.serve(ctx, &background)
@@ -116,7 +113,7 @@ func (r *replica) watch(ctx context.Context) {
 		}
 		seen := progress{
 			batches: r.commits.Load(), leading: r.leading(), loading: !r.ready.Load(),
-			awaitsQuorum: r.batchlog.AwaitsQuorum(), needed: r.member.Needed(),
+			awaitsQuorum: r.member.Raft().AwaitsQuorum(), needed: r.member.Needed(),
 		}
 		if dog.tick(seen) && len(r.cfg.Member.Peers) > 1 {
 			slog.Warn("this node leads but is not committing, so it hands over")
@@ -133,26 +130,23 @@ func (r *replica) commit(ctx context.Context, batch []byte) error {
 func (r *replica) leading() bool { return r.member.Leading() }
 
 // catchUp applies the batches that this node has, and reports whether there were any.
-// The table outlives a term's ctx, so it takes whatever the batch log has moved
-// past, even if ctx ended during the read.
 func (r *replica) catchUp(ctx context.Context) (applied bool, err error) {
-	for {
-		batch, err := r.batchlog.Next(ctx)
+	for ctx.Err() == nil {
+		batch, err := r.batchlog.Next()
 		switch {
 		case errors.Is(err, batchlog.ErrTrimmed):
 			slog.Warn("this node fell behind the oldest batch kept, and loads the room logs again")
 			r.table, r.milestones = roomlog.NewTable(), nil
-		case batch != nil:
-			if err := r.apply(batch); err != nil {
-				return applied, err
-			}
-			applied = true
-		case ctx.Err() != nil:
-			return applied, nil
-		default:
+			continue
+		case batch == nil:
 			return applied, err
 		}
+		if err := r.apply(batch); err != nil {
+			return applied, err
+		}
+		applied = true
 	}
+	return applied, nil
 }
 
 // apply takes the batch that the batch log has just read or appended.

@@ -34,7 +34,7 @@ func TestSlowQuorumElectsALeader(t *testing.T) {
 	leader := m.nodes()[0]
 	check(slow.Pause())
 	// Raft sends 512 messages ahead, which wait in the socket.
-	const applied = "etcd_server_proposals_applied_total"
+	const applied = "lantern_store_log_index"
 	for until := metric(t, leader, applied) + 700; metric(t, leader, applied) < until; {
 		m.inspect()
 	}
@@ -94,6 +94,35 @@ func TestSlowQuorumKeepsItsLeader(t *testing.T) {
 			stop()
 			disk.SetDelay(0)
 			m.checkAcknowledged(m.workers...)
+		})
+	}
+}
+
+// The other two are a quorum, so no change waits for the leader's disk, however slow or stuck.
+func TestLeaderWithASlowDiskDelaysNobody(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		delay     time.Duration
+		handsOver bool
+	}{"slow": {500 * time.Millisecond, false}, "stuck": {4 * time.Second, true}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m, slow, disk := startWithSlowDisk(t, true)
+			stop := keepChanging(t.Context(), m.workers...)
+			disk.SetDelay(c.delay)
+			takeWaits(m.workers...)
+			if time.Sleep(2 * time.Second); c.handsOver {
+				m.await("another leader", func() bool { return m.inspect().GetLeader() != slow.Name })
+			}
+			waits := new(tally).add(takeWaits(m.workers...)...)
+			if waits.total == 0 || waits.quantile(0.5) >= 500 {
+				t.Errorf("%d changes waited %v ms at the median", waits.total, waits.quantile(0.5))
+			}
+			disk.SetDelay(0)
+			m.awaitProgress(m.workers...)
+			stop()
+			m.await("every change", func() bool { return pending(m.workers...) == 0 })
+			m.checkWhole()
 		})
 	}
 }

@@ -32,7 +32,7 @@ type standing struct {
 	// peers has every node's peer address, and ports the uint32 on which each that has been heard serves others.
 	peers map[string]string
 	ports sync.Map
-	// member is nil between runs of the etcd member.
+	// member is nil between runs of the Raft member.
 	member atomic.Pointer[member.Member]
 	// progress is marked by the replica's loop.
 	progress ops.Progress

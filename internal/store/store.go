@@ -1,4 +1,4 @@
-// Package store runs one store node: an etcd member, a copy of the shard's
+// Package store runs one store node: a Raft member, a copy of the shard's
 // rooms, an observer of the workers and, while the member leads, the log service.
 package store
 
@@ -63,7 +63,7 @@ func Tune(ctx context.Context) {
 	}
 }
 
-// node is what outlives one run of the etcd member.
+// node is what outlives one run of the Raft member.
 type node struct {
 	cfg      Config
 	clock    *clock
@@ -116,7 +116,7 @@ func Run(ctx context.Context, cfg Config) error {
 		if err != nil {
 			return err
 		}
-		slog.Warn("the etcd member has stopped, and starts again")
+		slog.Warn("the Raft member has stopped, and starts again")
 	}
 }
 
@@ -132,7 +132,7 @@ func (n *node) readiness() error {
 	return n.links.standing.progress.Check("the loop that applies commits")
 }
 
-// runMember serves for one run of the etcd member.
+// runMember serves for one run of the Raft member.
 func (n *node) runMember(ctx context.Context) error {
 	m, err := member.Start(ctx, n.cfg.Member)
 	if err != nil {
@@ -144,23 +144,11 @@ func (n *node) runMember(ctx context.Context) error {
 	defer n.links.standing.member.Store(nil)
 	defer n.links.standing.progress.Stop()
 
-	server := m.Server()
 	running, stop := context.WithCancel(ctx)
 	defer stop()
-	// etcd keeps its database open until an attached function has returned.
-	ended := make(chan error, 1)
-	server.GoAttach(func() { ended <- newReplica(n, m).run(running) })
-	select {
-	case err := <-ended:
-		return err
-	case <-m.Done():
-	case <-server.StoppingNotify():
-	}
-	stop()
-	select {
-	case err := <-ended:
-		return err
-	case <-server.StopNotify(): // It was too late to attach.
-		return nil
-	}
+	go func() {
+		<-m.Done()
+		stop()
+	}()
+	return newReplica(n, m).run(running)
 }

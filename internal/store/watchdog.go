@@ -28,7 +28,7 @@ type progress struct {
 }
 
 // watchdog finds a leader that commits nothing, because it is still loading the
-// rooms or its database is stuck on the disk. Raft would leave it there: its
+// rooms or its disk is stuck. Raft would leave it there: its
 // heartbeats depend on neither.
 //
 // A leader that is only slow stays, since a new term makes more work. So patience

@@ -14,7 +14,7 @@ import (
 const (
 	sector = 512
 	page   = 4096
-	// strikeWithin spares reading the 64 MB of zeros that etcd reserves for its log.
+	// strikeWithin spares reading the zeros that a log reserves ahead of need.
 	strikeWithin = 2 << 20
 )
 

@@ -14,7 +14,7 @@ import (
 // left, it also reports the longest that a writer waited meanwhile.
 func BenchmarkRestart(b *testing.B) {
 	defer func(size int64) { wal.SegmentSizeBytes = size }(wal.SegmentSizeBytes)
-	wal.SegmentSizeBytes = 64_000_000
+	wal.SegmentSizeBytes = 16 << 20
 	for _, megabytes := range []int{0, 700} {
 		s := startStore(b, 3)
 		for range megabytes / 100 {

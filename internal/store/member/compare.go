@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/lanternwork/lantern/internal/store/replication"
 )
 
 // eraZero is the time from which eras count.
@@ -33,8 +35,8 @@ type verdict struct {
 	lineage lineage
 	// term is above any that had a leader, so that new entries outrank all old ones.
 	term uint64
-	// raftMembers has an ID of zero for a vote that is kept for an absent node.
-	raftMembers raftMembers
+	// members has an ID of zero for a vote that is kept for an absent node.
+	members replication.Members
 }
 
 // compare decides how a store with no quorum goes on, or says why it cannot yet.
@@ -54,7 +56,7 @@ func compare(v view, names []string, rule ruling, now time.Time) (verdict, error
 		if !present {
 			continue
 		}
-		result.raftMembers = append(result.raftMembers, raftMember{ID: s.ID, Name: name, Voter: true})
+		result.members = append(result.members, replication.Member{ID: s.ID, Name: name, Voter: true})
 		result.term = max(result.term, s.Disk.Vote+1)
 		result.lineage.Era = max(result.lineage.Era, s.Disk.Era)
 		if s.Disk.Index > 0 && s.Disk.compare(best.Disk) > 0 {
@@ -91,7 +93,7 @@ func compare(v view, names []string, rule ruling, now time.Time) (verdict, error
 	if len(v) >= majority(len(names)) {
 		for _, name := range names {
 			if _, present := v[name]; !present {
-				result.raftMembers = append(result.raftMembers, raftMember{Name: name, Voter: true})
+				result.members = append(result.members, replication.Member{Name: name, Voter: true})
 			}
 		}
 	}

@@ -2,10 +2,11 @@ package member
 
 import (
 	"maps"
-	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/lanternwork/lantern/internal/store/replication"
 )
 
 func TestCompare(t *testing.T) {
@@ -21,47 +22,47 @@ func TestCompare(t *testing.T) {
 	type disks map[string]evidence
 
 	for name, c := range map[string]struct {
-		names       []string
-		disks       disks
-		rule        ruling
-		leader      string
-		era         uint32
-		term        uint64
-		raftMembers int
-		refusal     string
+		names   []string
+		disks   disks
+		rule    ruling
+		leader  string
+		era     uint32
+		term    uint64
+		members int
+		refusal string
 	}{
 		"a later term beats a longer log": {
-			disks: disks{"a": log(2, 90), "b": log(3, 50), "c": log(3, 49)}, leader: "b", era: era, term: 4, raftMembers: 3,
+			disks: disks{"a": log(2, 90), "b": log(3, 50), "c": log(3, 49)}, leader: "b", era: era, term: 4, members: 3,
 		},
 		"the new term is above every vote": {
 			disks:  disks{"a": log(2, 9), "b": log(2, 9), "c": with(log(2, 5), func(e *evidence) { e.Vote = 7 })},
-			leader: "a", era: era, term: 8, raftMembers: 3,
+			leader: "a", era: era, term: 8, members: 3,
 		},
 		"one empty disk": {
-			disks: disks{"a": {}, "b": log(2, 5), "c": log(2, 9)}, leader: "c", era: era, term: 3, raftMembers: 3,
+			disks: disks{"a": {}, "b": log(2, 5), "c": log(2, 9)}, leader: "c", era: era, term: 3, members: 3,
 		},
 		"one empty disk and one damaged": {
-			disks: disks{"a": {}, "b": {Damaged: true}, "c": log(2, 9)}, leader: "c", era: clock, term: 3, raftMembers: 3,
+			disks: disks{"a": {}, "b": {Damaged: true}, "c": log(2, 9)}, leader: "c", era: clock, term: 3, members: 3,
 		},
 		"a majority is not enough": {disks: disks{"a": log(2, 9), "b": log(2, 9)}, refusal: "no answer from c"},
 		"a node that is gone keeps its vote": {
-			disks: disks{"a": log(2, 8), "b": log(2, 9)}, rule: ruling{Gone: []string{"c"}}, leader: "b", era: era, term: 3, raftMembers: 3,
+			disks: disks{"a": log(2, 8), "b": log(2, 9)}, rule: ruling{Gone: []string{"c"}}, leader: "b", era: era, term: 3, members: 3,
 		},
 		"one gone and one empty": {
-			disks: disks{"a": log(2, 8), "b": {}}, rule: ruling{Gone: []string{"c"}}, leader: "a", era: clock, term: 3, raftMembers: 3,
+			disks: disks{"a": log(2, 8), "b": {}}, rule: ruling{Gone: []string{"c"}}, leader: "a", era: clock, term: 3, members: 3,
 		},
 		"the operator doubts a disk": {
-			disks: disks{"a": log(2, 8), "b": log(2, 9)}, rule: ruling{Gone: []string{"c"}, NewEra: true}, leader: "b", era: clock, term: 3, raftMembers: 3,
+			disks: disks{"a": log(2, 8), "b": log(2, 9)}, rule: ruling{Gone: []string{"c"}, NewEra: true}, leader: "b", era: clock, term: 3, members: 3,
 		},
 		"an era outranks any log, and a slow clock": {
 			disks:  disks{"a": log(9, 900), "b": log(9, 900), "c": with(log(2, 9), func(e *evidence) { e.Era = 2 * clock })},
-			leader: "c", era: 2*clock + 1, term: 10, raftMembers: 3,
+			leader: "c", era: 2*clock + 1, term: 10, members: 3,
 		},
 		"growing to five": {
-			names: five, disks: disks{"a": log(2, 8), "b": log(2, 9), "c": log(2, 9), "d": {}, "e": {}}, leader: "b", era: era, term: 3, raftMembers: 5,
+			names: five, disks: disks{"a": log(2, 8), "b": log(2, 9), "c": log(2, 9), "d": {}, "e": {}}, leader: "b", era: era, term: 3, members: 5,
 		},
 		"shrinking to three": {
-			disks: disks{"a": log(2, 8, five...), "b": log(2, 9, five...), "c": log(2, 7, five...)}, leader: "b", era: era, term: 3, raftMembers: 3,
+			disks: disks{"a": log(2, 8, five...), "b": log(2, 9, five...), "c": log(2, 7, five...)}, leader: "b", era: era, term: 3, members: 3,
 		},
 		"shrinking to one":  {names: []string{"a"}, disks: disks{"a": log(2, 9)}, refusal: "leaves out most"},
 		"only damaged logs": {names: []string{"a"}, disks: disks{"a": {Damaged: true}}, refusal: "damaged"},
@@ -83,7 +84,7 @@ func TestCompare(t *testing.T) {
 				if err == nil || !strings.Contains(err.Error(), c.refusal) {
 					t.Fatalf("got %+v, %v", got, err)
 				}
-			} else if err != nil || got.leader != c.leader || got.lineage.Era != c.era || got.term != c.term || len(got.raftMembers) != c.raftMembers {
+			} else if err != nil || got.leader != c.leader || got.lineage.Era != c.era || got.term != c.term || len(got.members) != c.members {
 				t.Fatalf("got %+v, %v", got, err)
 			}
 		})
@@ -93,49 +94,40 @@ func TestCompare(t *testing.T) {
 // However two rejoining nodes' steps interleave, and wherever either dies and
 // starts over, the three others remain a quorum and a write needs three disks.
 func TestSeatingNeverChangesTheQuorum(t *testing.T) {
-	var explore func(current raftMembers, requests [2]membershipRequest, deaths int)
-	explore = func(current raftMembers, requests [2]membershipRequest, deaths int) {
-		if quorum := majority(current.voters()); quorum != 3 {
+	var explore func(current replication.Members, requests [2]membershipRequest, deaths int)
+	explore = func(current replication.Members, requests [2]membershipRequest, deaths int) {
+		if quorum := majority(current.Voters()); quorum != 3 {
 			t.Fatalf("the quorum is %d with %+v", quorum, current)
 		}
 		finished := true
 		for i, request := range requests {
-			if deaths > 0 && current.has(request.ID) {
+			if deaths > 0 && current.Has(request.ID) {
 				again := requests
 				again[i].ID += 100
 				explore(current, again, deaths-1)
 			}
-			request.CaughtUp = current.has(request.ID)
+			request.CaughtUp = current.Has(request.ID)
 			next, changed := nextChange(current, request)
-			after := slices.DeleteFunc(slices.Clone(current), func(s raftMember) bool { return s.ID == changed.ID })
-			switch next {
-			case noChange:
-				continue
-			case addLearner, promote:
-				changed.Voter = next == promote
-				if i := slices.IndexFunc(current, func(s raftMember) bool { return s.ID == changed.ID }); i >= 0 {
-					changed.Turn = current[i].Turn
-				}
-				after = append(after, raftMemberOf(newEtcdMember(changed, "host:1")))
+			if next != replication.NoChange {
+				finished = false
+				explore(current.With(next, changed), requests, deaths)
 			}
-			finished = false
-			explore(after, requests, deaths)
 		}
-		if finished && (len(current) != 5 || !current.votes(requests[0].ID) || !current.votes(requests[1].ID)) {
+		if finished && (len(current) != 5 || !current.Votes(requests[0].ID) || !current.Votes(requests[1].ID)) {
 			t.Fatalf("it ends with %+v", current)
 		}
 	}
-	var start raftMembers
+	var start replication.Members
 	for i, name := range []string{"a", "b", "c", "d", "e"} {
-		start = append(start, raftMember{ID: uint64(i + 1), Name: name, Voter: true})
+		start = append(start, replication.Member{ID: uint64(i + 1), Name: name, Voter: true})
 	}
 	explore(start, [2]membershipRequest{{ID: 11, Name: "a"}, {ID: 12, Name: "b"}}, 2)
 }
 
 func TestWhenALeaderlessNodeStops(t *testing.T) {
-	voters := raftMembers{{ID: 1, Name: "a", Voter: true}, {ID: 2, Name: "b", Voter: true}, {ID: 3, Name: "c", Voter: true}}
+	voters := replication.Members{{ID: 1, Name: "a", Voter: true}, {ID: 2, Name: "b", Voter: true}, {ID: 3, Name: "c", Voter: true}}
 	voter := func(i int) status {
-		return status{Name: voters[i].Name, ID: voters[i].ID, Phase: running, Cluster: 7, Seats: voters, Peers: []string{"a", "b", "c"}}
+		return status{Name: voters[i].Name, ID: voters[i].ID, Phase: running, Cluster: 7, Members: voters, Peers: []string{"a", "b", "c"}}
 	}
 	self, elected := voter(0), voter(0)
 	elected.Leading = true

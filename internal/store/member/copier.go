@@ -1,202 +1,197 @@
 package member
 
 import (
+	"bufio"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
-	"syscall"
 	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/encoding/protodelim"
+
+	"github.com/lanternwork/lantern/internal/store/logfile"
+	"github.com/lanternwork/lantern/internal/store/replication"
 )
 
 const (
 	// closeEnough is how far behind a copy may end, for Raft to send the rest.
 	closeEnough = 300 * time.Millisecond
-	// sourceWait is how long a node looks for a follower to copy from, before it troubles the leader.
-	sourceWait = 100 * time.Millisecond
+	// syncEvery is how many bytes of a copy share a sync. More would hold up another node's on the same disk.
+	syncEvery = 2 << 20
 )
 
-// copier builds a replica from a peer's database, and from this node's own where
-// that is an earlier state of the same one. Nothing that it receives takes effect
-// until it has been verified.
+// copier brings a log up to a peer's committed entries, while Raft is not running on it.
+//
+// It extends the log where it can, and replaces only entries that conflict with committed
+// ones, as Raft would. Otherwise it makes a new one, and the old stays until that is verified
+// and safe on disk: it may hold the only other record of an acknowledged write.
 type copier struct {
-	data   *dataDir
-	peers  *peers
+	*Member
+	id     uint64
 	source string
-	// pacedFor is as in imageRequest.
+	// pacedFor is as in copyRequest.
 	pacedFor string
 
-	replica replica
-	// db describes the replica's database, or is nil while it has none.
-	db     *database
+	// log is nil while the node has none that is of use. at is zero until it is known how much of it is committed.
+	log    *logfile.File
+	at     replication.Checkpoint
+	vote   logfile.Vote
 	origin origin
+
+	fetched int64
 }
 
-// takeMembership copies the database of a node that has this one as a member. The old
-// log stays until the copy is verified and safe on disk: it may hold the only other
-// record of an acknowledged write.
-func (m *Member) takeMembership(ctx context.Context, self, source status, own *stored) error {
-	m.setPhase(busy)
-	c := &copier{data: m.data, peers: m.peers}
-	// A quorum without this node committed it as a learner, and so has everything that its old log could prove.
-	learner := !source.Seats.votes(self.ID)
-	if learner {
-		c.pacedFor = self.Name
-	}
-	source = m.chooseSource(ctx, self, source, learner)
-	if source.Disk.lineage != self.Disk.lineage || m.badSources[source.ID] {
-		own = nil
-	}
-	c.source = source.Name
-
+// copy goes in rounds, each fetching what was written during the last. They end once that is little, or has stopped shrinking.
+func (c *copier) copy(ctx context.Context) error {
 	began := time.Now()
-	err := c.build(ctx, self.ID, m.names, own)
-	switch {
-	case err == nil:
-		m.log.Info("copied the database", "from", source.Name, "bytes", c.replica.fetched, "took", time.Since(began).Round(time.Millisecond))
-		m.reportCopy(ctx, self, c, learner)
-		return m.startEtcd(ctx, c.replica, c.origin)
-	case !errors.Is(err, syscall.ENOSPC):
-		m.badSources[source.ID] = true
-		if isDamage(err) {
-			_ = m.peers.scrub(ctx, answerTimeout, source.Name) // It goes on, and mends itself.
-		}
-	case learner && (self.Disk.Store != 0 || self.Disk.Damaged):
-		if unfit := m.peers.scrub(ctx, scrubTimeout, source.Name); unfit != nil {
-			m.badSources[source.ID], err = true, errors.Join(err, unfit)
-			break
-		}
-		m.log.Warn("no room for two copies of the store; deleting the old one")
-		err = errors.Join(err, m.data.discard())
-	}
-	return fmt.Errorf("copying from %s: %w", source.Name, err)
-}
-
-// reportCopy tells the leader how far the copy goes. If that fails, the leader may only send more than it needs to.
-func (m *Member) reportCopy(ctx context.Context, self status, c *copier, learner bool) {
-	patience := sourceWait // There may be no leader until this node votes.
-	if learner {
-		patience = 2 * reconfigureTimeout
-	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	request := membershipRequest{ID: self.ID, Name: self.Name, Address: m.cfg.Peers[self.Name], Has: c.replica.base}
-	leads := func(s status) bool { return s.Leading && s.Cluster == c.origin.Cluster && s.Seats.has(self.ID) }
-	for again := true; again; again = learner && pause(ctx, pollEvery) {
-		if leader, ok := m.survey(ctx, leads).find(leads); ok {
-			if _, err := m.peers.ask(ctx, patience, leader.Name, membershipPath, request); err == nil {
-				return
-			}
-		}
-	}
-}
-
-// chooseSource prefers a node whose copy has not failed before. It also prefers a
-// follower, whose link carries far less than the leader's.
-func (m *Member) chooseSource(ctx context.Context, self, first status, learner bool) status {
-	good := func(s status) bool {
-		return s.Seats.has(self.ID) && s.ID != self.ID && !s.Damaged && !m.badSources[s.ID]
-	}
-	best := func(s status) bool { return good(s) && (!learner || !s.Leading) }
-	ctx, cancel := context.WithTimeout(ctx, sourceWait)
-	defer cancel()
-	for !best(first) {
-		v := m.survey(ctx, best)
-		if s, ok := v.find(best); ok {
-			return s
-		}
-		if s, ok := v.find(good); ok {
-			first = s
-		}
-		if !pause(ctx, pollEvery/4) {
-			break
-		}
-	}
-	return first
-}
-
-func (c *copier) build(ctx context.Context, id uint64, holders []string, own *stored) (err error) {
-	if c.replica, err = c.data.newReplica(id); err != nil {
-		return err
-	}
-	if err := c.fill(ctx, id, own); err != nil {
-		_ = os.RemoveAll(c.replica.dir)
-		return err
-	}
-	return c.data.commit(c.replica, c.origin.lineage, holders)
-}
-
-func (c *copier) fill(ctx context.Context, id uint64, own *stored) error {
-	if own != nil {
-		// The two replicas share the file. It gains only what is committed, so the old one loses nothing.
-		if err := os.Link(own.log.dbPath, c.replica.dbPath()); err != nil {
-			return err
-		}
-		c.db = own.db
-	}
-	// Each round fetches what was written during the last. They end once that is
-	// little, or has stopped shrinking.
 	for last := time.Duration(0); ; {
-		began := time.Now()
-		header, err := c.fetch(ctx)
-		if err != nil {
-			return err
+		roundBegan := time.Now()
+		if err := c.fetch(ctx); err != nil {
+			return fmt.Errorf("copying from %s: %w", c.source, err)
 		}
-		took := time.Since(began)
-		sendsDeltas := header.Revision != 0 && c.db.chain.LastBatch() != 0
-		if took < closeEnough || !sendsDeltas || c.pacedFor == "" {
+		took := time.Since(roundBegan)
+		if stalled := last != 0 && took > last*9/10; took < closeEnough || stalled && (c.pacedFor == "" || took < 5*closeEnough) {
 			break
-		}
-		if last != 0 && took > last*9/10 {
-			if took < 10*closeEnough {
-				break
-			}
+		} else if stalled {
 			c.pacedFor = "" // At this pace it would never catch up.
 		}
 		last = took
 	}
-	return c.replica.prepare(c.data.logger, id, c.origin, nil, nil)
+	c.Member.log.Info("copied the log", "from", c.source, "bytes", c.fetched, "took", time.Since(began).Round(time.Millisecond))
+	return nil
 }
 
-func (c *copier) fetch(ctx context.Context) (imageHeader, error) {
-	path := c.replica.dbPath()
-	body, err := c.peers.image(ctx, c.source, imageRequest{PacedFor: c.pacedFor, Have: c.db.tailOf(path)})
+func (c *copier) fetch(ctx context.Context) error {
+	request := copyRequest{PacedFor: c.pacedFor}
+	if c.log != nil {
+		if request.Have = c.log.Terms(); c.at.Applied != 0 {
+			request.Have = request.Have.Through(c.at.Applied)
+		}
+	}
+	body, err := c.peers.download(ctx, c.source, request)
 	if err != nil {
-		return imageHeader{}, err
+		return err
 	}
 	defer body.Close()
-	defer func() { c.replica.fetched += body.bytes }()
-	image, err := openImage(body)
-	if err != nil {
-		return imageHeader{}, err
+	defer func() { c.fetched += body.bytes; fetchedBytes.Add(float64(body.bytes)) }()
+	stream := bufio.NewReaderSize(body, burst)
+	var header copyHeader
+	line, err := stream.ReadBytes('\n')
+	if err = errors.Join(err, json.Unmarshal(line, &header)); err != nil {
+		return err
 	}
-	if c.origin.Cluster != 0 && c.origin != image.origin {
-		return imageHeader{}, errors.New("it has moved to another cluster")
+	switch {
+	case c.origin.Cluster != 0 && c.origin.Cluster != header.Cluster:
+		return errors.New("it has moved to another cluster")
+	case header.Applied < c.at.Applied, header.Whole && c.at.Applied != 0 && header.Applied < c.log.Terms().Last:
+		return errors.New("it is further behind than this node")
+	case c.vote.Term < header.Term:
+		c.vote = logfile.Vote{Term: header.Term}
 	}
-	c.origin = image.origin
-	if image.Delta && c.db != nil {
-		return image.imageHeader, errors.Join(c.data.checkSpace(0), c.db.merge(path, image, c.data.checkSpace))
+	c.origin = header.origin
+	if header.Whole || c.log == nil {
+		return c.replace(header, stream)
 	}
-	return image.imageHeader, c.replace(path, image)
+	return c.extend(header, stream)
 }
 
-func (c *copier) replace(path string, whole *image) error {
-	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+func (c *copier) extend(header copyHeader, stream *bufio.Reader) error {
+	if err := c.data.checkSpace(0); err != nil {
 		return err
 	}
-	if err := c.data.checkSpace(whole.Size); err != nil {
+	have, w, at := c.log.Terms(), appender{log: c.log, vote: c.vote}, c.at
+	err := readEntries(header, stream, func(entry *raftpb.Entry) error {
+		if have.At(entry.GetIndex()) != entry.GetTerm() {
+			if err := w.add(entry); err != nil {
+				return err
+			}
+		}
+		if entry.GetIndex() != at.Applied+1 {
+			return nil // A node that is joining has no checkpoint to carry forward.
+		}
+		_, err := at.Apply(entry)
 		return err
+	})
+	if failed := w.flush(); failed != nil {
+		return failed
 	}
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if c.at = at; err == nil {
+		c.at = header.Checkpoint
+	}
+	return err
+}
+
+func (c *copier) replace(header copyHeader, stream *bufio.Reader) error {
+	log, err := c.data.newLog(header.Size)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(whole.copyFile(file), file.Sync(), file.Close()); err != nil {
+	w := appender{log: log, vote: c.vote}
+	if err = readEntries(header, stream, w.add); err == nil {
+		err = w.flush()
+	}
+	if err != nil {
+		abandon(log)
 		return err
 	}
-	if c.db, err = verifyPath(path); err != nil {
-		return err
+	if c.log != nil {
+		c.log.Close()
 	}
-	return whole.checkRevision(c.db)
+	c.log, c.at = log, header.Checkpoint
+	if err := c.data.commit(log, c.id, c.origin.lineage, c.names); err != nil {
+		return errors.Join(errCannotWrite, err)
+	}
+	return nil
+}
+
+// readEntries checks each against the seal that its writer made.
+func readEntries(header copyHeader, stream *bufio.Reader, visit func(*raftpb.Entry) error) error {
+	for index := header.From; index <= header.Applied; index++ {
+		entry := &raftpb.Entry{}
+		if err := (protodelim.UnmarshalOptions{MaxSize: replication.MaxMessageSize}).UnmarshalFrom(stream, entry); err != nil {
+			return fmt.Errorf("entry %d: %w", index, err)
+		}
+		if entry.GetIndex() != index {
+			return fmt.Errorf("%w: entry %d came in place of %d", logfile.ErrDamaged, entry.GetIndex(), index)
+		}
+		if _, err := logfile.Unseal(entry); err != nil {
+			return err
+		}
+		if err := visit(entry); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// errCannotWrite marks a failure of this node's own disk, after which Raft must not run on the log.
+var errCannotWrite = errors.New("cannot write the log")
+
+// appender writes entries in large pieces.
+type appender struct {
+	log     *logfile.File
+	vote    logfile.Vote
+	entries []*raftpb.Entry
+	bytes   int
+	err     error
+}
+
+func (a *appender) add(entry *raftpb.Entry) error {
+	a.entries = append(a.entries, entry)
+	if a.bytes += len(entry.GetData()); a.bytes < syncEvery {
+		return nil
+	}
+	return a.flush()
+}
+
+func (a *appender) flush() error {
+	if a.err == nil {
+		if err := a.log.Append(a.vote, a.entries); err != nil {
+			a.err = fmt.Errorf("%w: %w", errCannotWrite, err)
+		}
+	}
+	a.entries, a.bytes = nil, 0
+	return a.err
 }

@@ -1,19 +1,18 @@
 package member
 
 import (
+	"bufio"
 	"bytes"
-	"context"
-	"encoding/binary"
+	"errors"
 	"io"
-	"net/http"
 	"os"
-	"strconv"
-	"strings"
 	"testing"
 
-	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/encoding/protodelim"
+
+	"github.com/lanternwork/lantern/internal/store/logfile"
+	"github.com/lanternwork/lantern/internal/store/replication"
 )
 
 func (n *testNode) fetched() (bytes int64) {
@@ -53,7 +52,7 @@ func TestRestartedNodeFetchesOnlyWhatItLacks(t *testing.T) {
 	start(s.nodes...)
 	s.checkSameBatches(want)
 
-	// Batches that were trimmed meanwhile cannot be fetched, so it takes the whole database.
+	// Batches that were trimmed meanwhile cannot be fetched, so it takes the whole log.
 	n = s.followers()[0]
 	kill(n)
 	s.trim(s.appendBatches(5, size))
@@ -91,42 +90,79 @@ func TestDiskWithAnotherHistoryIsNotExtended(t *testing.T) {
 	s.checkSameBatches(want)
 }
 
-// This plays the leader's part when Raft sends its database to a follower that is far behind.
-func TestDamagedSnapshotIsRefused(t *testing.T) {
-	t.Parallel()
-	s := startStore(t, 3)
-	s.appendBatches(50, 5000)
-	leader, n := s.leader(), s.followers()[0]
-	want := n.batches()
-	leader.damageBatch(want[3])
-
-	var from, to status
-	var body bytes.Buffer
-	n.use(func(m *Member) bool { to = m.status(); return true })
-	leader.use(func(m *Member) bool {
-		from = m.status()
-		message, err := proto.Marshal(&raftpb.Message{
-			Type: raftpb.MsgSnap.Enum(), From: &from.ID, To: &to.ID, Term: new(m.Server().Term()),
-			Snapshot: &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &from.Applied, Term: new(m.Server().Term())}},
-		})
-		must(t, err)
-		body.Write(append(binary.BigEndian.AppendUint64(nil, uint64(len(message))), message...))
-		must(t, m.running().withDatabase(func(db frozen) error { _, err := db.WriteTo(&body); return err }))
+// fallBehind stops a node's Raft, as a long pause would, while the others write more than they keep in memory.
+func (n *testNode) fallBehind(meanwhile func()) {
+	n.use(func(m *Member) bool {
+		log, at := m.Raft().Suspend()
+		n.store.outrunMemory()
+		meanwhile()
+		must(n.store.t, m.Raft().Resume(log, at))
 		return true
 	})
-	request, err := http.NewRequestWithContext(context.Background(), http.MethodPost, "https://"+s.addresses[n.cfg.Name]+rafthttp.RaftSnapshotPrefix, &body)
-	must(t, err)
-	request.Header.Set("X-Etcd-Cluster-ID", strconv.FormatUint(from.Cluster, 16))
-	client := newPeers(s.addresses, s.set).client
-	defer client.CloseIdleConnections()
-	response, err := client.Do(request)
-	must(t, err)
-	defer response.Body.Close()
-	if text, _ := io.ReadAll(response.Body); !strings.Contains(string(text), "checksum is wrong") {
-		t.Fatalf("the follower answered %s: %s", response.Status, text)
+}
+
+func TestLaggardFetchesOnlyWhatItLacksAndKeepsItsVote(t *testing.T) {
+	t.Parallel()
+	for name, trimmed := range map[string]bool{"within the log": false, "past the trim": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := startStore(t, 3)
+			s.appendBatches(100, 20_000)
+			n, other := s.followers()[0], s.followers()[1]
+			n.batches()
+			var want []string
+			n.fallBehind(func() {
+				if trimmed {
+					s.trim(s.appendBatches(5, 100))
+					s.outrunMemory()
+				}
+				want = other.batches()
+				kill(other) // So there is no quorum to admit a new ID.
+			})
+			s.write(1)
+			start(other)
+			s.checkSameBatches(want)
+			if cost := n.fetched(); cost > 200_000 || n.runs.Load() != 1 {
+				t.Errorf("it was sent %d bytes, in %d runs", cost, n.runs.Load())
+			}
+		})
 	}
-	s.eventually("the sender heals", func() bool { return leader.runs.Load() > 1 })
+}
+
+func TestLaggardIsNotSentDamage(t *testing.T) {
+	t.Parallel()
+	s := startStore(t, 3)
+	n, source := s.followers()[0], s.followers()[1]
+	var want []string
+	n.fallBehind(func() {
+		s.appendBatches(50, 5000)
+		s.outrunMemory()
+		want = source.batches()
+		source.damageBatch(want[3])
+	})
+	s.eventually("the sender heals", func() bool { return source.runs.Load() > 1 })
 	s.checkSameBatches(want)
+}
+
+func TestABadCopyIsRefused(t *testing.T) {
+	var stream bytes.Buffer
+	for index := range uint64(3) {
+		_, err := protodelim.MarshalTo(&stream, &raftpb.Entry{Index: new(index + 1), Data: logfile.Seal(make([]byte, 1000), 0)})
+		must(t, err)
+	}
+	read := func(text []byte) error {
+		header := copyHeader{From: 1, Checkpoint: replication.Checkpoint{Applied: 3}}
+		return readEntries(header, bufio.NewReader(bytes.NewReader(text)), func(*raftpb.Entry) error { return nil })
+	}
+	good := stream.Bytes()
+	must(t, read(good))
+	damaged := bytes.Clone(good)
+	damaged[len(damaged)/2]++
+	for _, bad := range [][]byte{nil, []byte("hello\n"), good[:len(good)/2], good[len(good)/3:], damaged} {
+		if err := read(bad); !errors.Is(err, logfile.ErrDamaged) && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
+			t.Errorf("a bad copy of %d bytes gave %v", len(bad), err)
+		}
+	}
 }
 
 func TestScrubFindsADamagedStamp(t *testing.T) {
@@ -154,9 +190,9 @@ func TestLongCopyIsNotFollowedByAnother(t *testing.T) {
 	before := s.carried.Load()
 	start(n)
 	s.eventually("the copy to begin", func() bool { return s.carried.Load() > before+size/100 })
-	s.writeAtOnce(entriesKept + snapshotEvery + 100)
+	s.outrunMemory()
 	s.slowBulk.Store(false)
 	if carried := n.fetched(); carried > size*3/2 {
-		t.Errorf("a database of %d bytes took %d to copy", size, carried)
+		t.Errorf("a log of %d bytes took %d to copy", size, carried)
 	}
 }

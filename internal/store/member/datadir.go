@@ -4,15 +4,18 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
-	"go.uber.org/zap"
 
 	"github.com/lanternwork/lantern/internal/disk"
+	"github.com/lanternwork/lantern/internal/store/etcddata"
+	"github.com/lanternwork/lantern/internal/store/logfile"
 )
 
 const (
@@ -21,36 +24,40 @@ const (
 	replicaPrefix = "replica-"
 )
 
-// dataDir is a node's --data. Each run of etcd gets a replica in a new folder,
-// which counts only once the stamp names it. So a crash at any step leaves the
-// old log or the new one, whole.
+// dataDir is a node's --data. A new copy of the log gets a new folder, which counts only
+// once the stamp names it. So a crash at any step leaves the old log or the new one, whole.
 type dataDir struct {
 	path string
 	lock *fileutil.LockedFile
-	// logger is for etcd, and its packages that write here.
-	logger *zap.Logger
 }
 
 type stamp struct {
 	lineage
 	Holders []string
 	Replica string
-	// Checksum covers the rest. Builds before it wrote none.
-	Checksum string `json:",omitempty"`
+	// Member is the ID that last ran on the log. Builds that embedded etcd wrote none.
+	Member uint64
+	// Checksum covers the rest. The first release wrote none.
+	Checksum string
 }
 
 func (s stamp) sum() string {
-	return fmt.Sprintf("%08x", checksumOf(fmt.Appendf(nil, "%d %d %q %q", s.Store, s.Era, s.Holders, s.Replica)))
+	text := fmt.Appendf(nil, "%d %d %q %q", s.Store, s.Era, s.Holders, s.Replica)
+	if s.Member != 0 {
+		text = fmt.Appendf(text, " %d", s.Member)
+	}
+	return fmt.Sprintf("%08x", crc32.Checksum(text, crc32.MakeTable(crc32.Castagnoli)))
 }
 
-// stored is a stopped replica that has been verified.
+// stored is what a disk was found to hold. It has a log or an earlier build's replica only if all of that is whole.
 type stored struct {
-	dir string
-	log raftLog
-	db  *database
+	evidence
+	member  uint64
+	log     *logfile.File
+	earlier *etcddata.Replica
 }
 
-func openDataDir(path string, logger *zap.Logger) (*dataDir, error) {
+func openDataDir(path string) (*dataDir, error) {
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return nil, fmt.Errorf("--data: %w", err)
 	}
@@ -61,7 +68,7 @@ func openDataDir(path string, logger *zap.Logger) (*dataDir, error) {
 	if err != nil {
 		return nil, fmt.Errorf("--data: %w", err)
 	}
-	return &dataDir{path: path, lock: lock, logger: logger}, nil
+	return &dataDir{path: path, lock: lock}, nil
 }
 
 func (d *dataDir) close() { _ = d.lock.Close() }
@@ -76,94 +83,72 @@ func (d *dataDir) readStamp() (stamp, error) {
 	if err != nil {
 		return s, err
 	}
-	if json.Unmarshal(text, &s) != nil || s.Store == 0 || s.Checksum != "" && s.Checksum != s.sum() {
-		return stamp{}, fmt.Errorf("%w: %s is not valid", errDamaged, stampFile)
+	if json.Unmarshal(text, &s) != nil || s.Store == 0 ||
+		s.Checksum != s.sum() && (s.Checksum != "" || !etcddata.Holds(filepath.Join(d.path, s.Replica))) {
+		return stamp{}, fmt.Errorf("%w: %s is not valid", logfile.ErrDamaged, stampFile)
 	}
 	return s, nil
 }
 
 // examine returns as much as it could learn, even with an error. A disk with any
-// damage counts as lost, so it has no position and no stored replica.
-func (d *dataDir) examine() (evidence, *stored, error) {
+// damage counts as lost, so it has no position.
+func (d *dataDir) examine() (stored, error) {
 	s, err := d.readStamp()
+	own := stored{evidence: evidence{lineage: s.lineage, Holders: s.Holders}, member: s.Member}
+	var end logfile.Position
+	switch dir := filepath.Join(d.path, s.Replica); {
+	case s.Store == 0:
+	case etcddata.Holds(dir):
+		if own.earlier, err = etcddata.Open(dir); err == nil {
+			end, own.Vote = own.earlier.End, own.earlier.Vote
+		}
+	default:
+		if own.log, err = logfile.Open(dir); err == nil {
+			end, own.Vote = own.log.Terms().End(), own.log.Vote().Term
+		}
+	}
 	if err != nil {
-		return evidence{Damaged: true}, nil, err
+		return own.lost(), err
 	}
-	found := evidence{lineage: s.lineage, Holders: s.Holders}
-	if s.Store == 0 {
-		d.sweep("")
-		return found, nil, nil
-	}
-	own, err := readStored(filepath.Join(d.path, s.Replica))
-	if err != nil {
-		found.Damaged = true
-		return found, nil, err
-	}
+	own.Term, own.Index = end.Term, end.Index
 	d.sweep(s.Replica)
-	found.Term, found.Index = own.log.end()
-	found.Vote = max(own.log.vote, found.Term, own.db.term)
-	return found, own, nil
+	return own, nil
 }
 
-// receipt returns what would let this replica run again, or else one that no peer keeps.
-func (s *stored) receipt() receipt {
-	if s == nil {
-		return receipt{}
-	}
-	// An attempt to join may have extended the database past the log.
-	if r := s.log.receipt(); s.db.index <= r.Index {
-		return r
-	}
-	return receipt{}
+// lost is what a damaged disk counts as.
+func (s stored) lost() stored {
+	return stored{evidence: evidence{lineage: s.lineage, Holders: s.Holders, Damaged: true}}
 }
 
-func readStored(dir string) (own *stored, err error) {
-	own = &stored{dir: dir}
-	if own.log, err = readLog(dir); err != nil {
+// checkSpace fails unless the disk has space for a log to run, and to gain some bytes first.
+func (d *dataDir) checkSpace(bytes int64) error {
+	var disk syscall.Statfs_t
+	if err := syscall.Statfs(d.path, &disk); err != nil {
+		return err
+	}
+	free, needed := disk.Bavail*uint64(disk.Bsize), uint64(bytes+logfile.SpareSpace())
+	if free < needed {
+		return fmt.Errorf("%w: %s has %d MB free, and needs %d", syscall.ENOSPC, d.path, free/1e6, needed/1e6)
+	}
+	return nil
+}
+
+// newLog makes an empty one that is to gain some bytes. Either commit or abandon must follow.
+func (d *dataDir) newLog(bytes int64) (*logfile.File, error) {
+	if err := d.checkSpace(bytes); err != nil {
 		return nil, err
 	}
-	if own.db, err = verifyPath(own.log.dbPath); err != nil {
-		return nil, err
-	}
-	return own, own.db.agreesWith(own.log)
+	return logfile.Create(filepath.Join(d.path, fmt.Sprintf("%s%016x", replicaPrefix, newID())))
 }
 
-// reseat makes a replica with this disk's whole log, if it has one, and new members.
-func (d *dataDir) reseat(id uint64, from origin, holders []string, members []*etcdMember, own *stored) (replica, error) {
-	if err := d.checkSpace(0); err != nil {
-		return replica{}, err
-	}
-	r, err := d.newReplica(id)
-	if err != nil {
-		return r, err
-	}
-	var log raftLog
-	if own != nil {
-		log = own.log
-		// The two replicas share the file. Only its members change, and those of a
-		// replica that has stopped are never used again.
-		if err := os.Link(log.dbPath, r.dbPath()); err != nil {
-			return r, err
-		}
-	}
-	if err := r.prepare(d.logger, id, from, members, log.entries); err != nil {
-		return r, err
-	}
-	return r, d.commit(r, from.lineage, holders)
+func abandon(log *logfile.File) {
+	log.Close()
+	_ = os.RemoveAll(log.Dir()) // The next start sweeps up.
 }
 
-func (d *dataDir) newReplica(id uint64) (replica, error) {
-	r := replica{dir: filepath.Join(d.path, fmt.Sprintf("%s%016x", replicaPrefix, id))}
-	return r, os.MkdirAll(filepath.Dir(r.dbPath()), 0o700)
-}
-
-func (d *dataDir) commit(r replica, l lineage, holders []string) error {
-	for dir := filepath.Dir(r.dbPath()); dir != filepath.Dir(r.dir); dir = filepath.Dir(dir) {
-		if err := disk.SyncDir(dir); err != nil {
-			return err
-		}
-	}
-	s := stamp{lineage: l, Holders: holders, Replica: filepath.Base(r.dir)}
+// commit makes a log the one that counts, and deletes any other.
+func (d *dataDir) commit(log *logfile.File, id uint64, l lineage, holders []string) error {
+	s := stamp{lineage: l, Holders: holders, Replica: filepath.Base(log.Dir()), Member: id}
 	s.Checksum = s.sum()
 	text, err := json.Marshal(s)
 	if err != nil {
@@ -193,4 +178,9 @@ func (d *dataDir) sweep(keep string) {
 			_ = os.RemoveAll(filepath.Join(d.path, name))
 		}
 	}
+}
+
+// isDiskFull goes by the text too, since the write-ahead log does not wrap every error.
+func isDiskFull(err error) bool {
+	return err != nil && (strings.Contains(err.Error(), syscall.ENOSPC.Error()) || strings.Contains(err.Error(), syscall.EDQUOT.Error()))
 }

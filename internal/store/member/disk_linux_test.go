@@ -1,12 +1,14 @@
 package member
 
 import (
-	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/disk/disktest"
+	"github.com/lanternwork/lantern/internal/store/logfile"
 )
 
 func TestFullDisks(t *testing.T) {
@@ -20,20 +22,25 @@ func TestFullDisks(t *testing.T) {
 	}
 	start(s.nodes...)
 	s.await(s.nodes...)
-	// 8 MiB, in pieces: on a slow machine, one write of it would outlast its leader.
-	for i := range 256 {
-		s.eventually("ballast", func() bool { return s.put(fmt.Sprint("ballast/", i), make([]byte, 32<<10)) })
-	}
+	s.appendBatches(256, 32<<10)
 	s.write(20)
 	era := s.era()
 
-	// With a quorum, a node that has no room for two copies gives up its old one.
-	n := s.followers()[0]
-	kill(n)
-	free := disktest.Fill(t, n.cfg.Data)
-	start(n)
-	s.checkWhole(era, s.nodes...)
-	free()
+	// With a quorum, a node that has no room for two copies extends its old one, or else gives that up.
+	for _, damaged := range []bool{false, true} {
+		n := s.followers()[0]
+		if damaged {
+			n.damageBatch(n.batches()[0])
+		}
+		kill(n)
+		spare := filepath.Join(n.cfg.Data, "spare")
+		must(t, os.WriteFile(spare, make([]byte, 5<<20), 0o600))
+		free := disktest.Fill(t, n.cfg.Data)
+		must(t, os.Remove(spare))
+		start(n)
+		s.checkWhole(era, s.nodes...)
+		free()
+	}
 
 	// With none, every disk is evidence, so they wait for space.
 	kill(s.nodes...)
@@ -61,7 +68,7 @@ func TestFullDiskKeepsItsCopyWhileTheOthersAreDamaged(t *testing.T) {
 	start(s.nodes...)
 	s.await(s.nodes...)
 	s.appendBatches(20, 5000)
-	want, own := n.batches(), n.databasePath()
+	want, own := n.batches(), n.logDir()
 	kill(n)
 	defer disktest.Fill(t, n.cfg.Data)()
 	for _, other := range s.nodes[1:] {
@@ -74,7 +81,7 @@ func TestFullDiskKeepsItsCopyWhileTheOthersAreDamaged(t *testing.T) {
 		})
 	})
 	time.Sleep(2 * retryPause)
-	if _, err := verifyPath(own); err != nil {
+	if _, err := logfile.Open(own); err != nil {
 		t.Errorf("the only good copy is gone: %v", err)
 	}
 }

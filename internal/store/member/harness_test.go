@@ -2,6 +2,7 @@ package member
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -9,15 +10,16 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 
 	"github.com/lanternwork/lantern/internal/credentials"
+	"github.com/lanternwork/lantern/internal/store/batchlog"
 )
 
 // patience bounds a wait for something that must happen. No test here is about how soon.
@@ -28,7 +30,7 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-// testStore is real etcd nodes in this process, each behind a TCP proxy.
+// testStore is real nodes in this process, each behind a TCP proxy.
 type testStore struct {
 	t           testing.TB
 	credentials string
@@ -42,7 +44,7 @@ type testStore struct {
 
 	mu    sync.Mutex
 	acked []string
-	next  int
+	next  atomic.Int64
 }
 
 type testNode struct {
@@ -53,6 +55,9 @@ type testNode struct {
 	mu     sync.RWMutex
 	member *Member // Nil unless it serves.
 	runs   atomic.Int32
+	// writer is its place in the log, for one goroutine at a time.
+	writing sync.Mutex
+	writer  *batchlog.Log
 	// clean makes its next stop an orderly one.
 	clean  atomic.Bool
 	failed atomic.Pointer[error]
@@ -209,7 +214,9 @@ func stopCleanly(n *testNode) {
 func (n *testNode) serve(m *Member) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.member = m
+	if n.member = m; m != nil {
+		n.writer = batchlog.Open(m.Raft())
+	}
 }
 
 // use reports whether the node serves and f succeeded.
@@ -279,25 +286,89 @@ func (s *testStore) era() (era uint32) {
 	return era
 }
 
-// put writes through whichever node leads, and reports whether that was acknowledged.
-func (s *testStore) put(key string, value []byte) bool {
-	return slices.ContainsFunc(s.nodes, func(n *testNode) bool {
-		return n.leads() && n.use(func(m *Member) bool {
+// put commits a batch through whichever node leads, and returns its revision if that was acknowledged.
+func (s *testStore) put(batch []byte, trim int64) (revision int64) {
+	for _, n := range s.nodes {
+		if n.leads() && n.use(func(*Member) bool {
+			n.writing.Lock()
+			defer n.writing.Unlock()
 			ctx, cancel := context.WithTimeout(context.Background(), 500*time.Millisecond)
 			defer cancel()
-			_, err := m.Server().Put(ctx, &etcdserverpb.PutRequest{Key: []byte(key), Value: value})
-			return err == nil
+			_, _ = readBatches(n.writer) // If that fails, so does the next step.
+			n.writer.Trim(trim)
+			if n.writer.Append(ctx, batch) == nil {
+				revision = n.writer.Revision()
+			}
+			return revision != 0
+		}) {
+			break
+		}
+	}
+	return revision
+}
+
+func readBatches(log *batchlog.Log) (batches []string, err error) {
+	for {
+		switch batch, err := log.Next(); {
+		case errors.Is(err, batchlog.ErrTrimmed):
+			batches = nil
+		case batch == nil:
+			return batches, err
+		default:
+			batches = append(batches, string(batch))
+		}
+	}
+}
+
+// appendBatches writes distinct batches of digits, and returns the revision of the last.
+func (s *testStore) appendBatches(count, size int) (revision int64) {
+	s.t.Helper()
+	for range count {
+		s.eventually("a batch", func() bool { revision = s.put(fmt.Appendf(nil, "%0*d", size, s.next.Add(1)), 0); return revision != 0 })
+	}
+	return revision
+}
+
+func (s *testStore) trim(revision int64) {
+	s.t.Helper()
+	s.eventually("a trim", func() bool { return s.put([]byte("trim"), revision) != 0 })
+}
+
+// batches returns all that a node has, less the keys, once it has every acknowledged one.
+func (n *testNode) batches() []string {
+	n.store.t.Helper()
+	return slices.DeleteFunc(n.read(), func(batch string) bool { return strings.HasPrefix(batch, "key/") })
+}
+
+// read first writes a key, and waits until the node has that.
+func (n *testNode) read() (batches []string) {
+	s := n.store
+	s.t.Helper()
+	key := fmt.Sprintf("key/%08d", s.next.Add(1))
+	s.eventually("a write", func() bool { return s.put([]byte(key), 0) != 0 })
+	s.eventually("a read", func() bool {
+		return n.use(func(m *Member) bool {
+			batches, _ = readBatches(batchlog.Open(m.Raft()))
+			return slices.Contains(batches, key)
 		})
 	})
+	return batches
+}
+
+func (s *testStore) checkSameBatches(want []string) {
+	s.t.Helper()
+	s.await(s.nodes...)
+	for _, n := range s.nodes {
+		if got := n.batches(); !slices.Equal(got, want) {
+			s.t.Fatalf("%s has %d batches, which are not the %d written", n.cfg.Name, len(got), len(want))
+		}
+	}
 }
 
 // tryWrite writes a new key, and notes an acknowledgement.
 func (s *testStore) tryWrite() bool {
-	s.mu.Lock()
-	s.next++
-	key := fmt.Sprintf("key/%08d", s.next)
-	s.mu.Unlock()
-	if !s.put(key, []byte(key)) {
+	key := fmt.Sprintf("key/%08d", s.next.Add(1))
+	if s.put([]byte(key), 0) == 0 {
 		return false
 	}
 	s.mu.Lock()
@@ -313,13 +384,20 @@ func (s *testStore) write(count int) {
 	}
 }
 
-func (s *testStore) writeAtOnce(count int) {
-	const writers = 50
-	var all sync.WaitGroup
-	for range writers {
-		all.Go(func() { s.write(count / writers) })
-	}
-	all.Wait()
+// outrunMemory writes more entries than a leader keeps for Raft to send.
+func (s *testStore) outrunMemory() {
+	s.t.Helper()
+	s.eventually("the entries", func() bool {
+		return s.leader().use(func(m *Member) bool {
+			log := batchlog.Open(m.Raft())
+			_, _ = readBatches(log) // If that fails, so does the next step.
+			w := log.NewWriter()
+			for range 2100 {
+				w.Submit([]byte("key/filler"))
+			}
+			return (<-w.Submit([]byte("key/filler"))).Err == nil
+		})
+	})
 }
 
 // keepWriting writes until the function that it returns is called.
@@ -336,24 +414,16 @@ func (s *testStore) keepWriting() (stop func()) {
 	return stop
 }
 
-// lost counts the acknowledged writes that a linearizable read on a node misses.
+// lost counts the acknowledged writes that a node lacks.
 func (s *testStore) lost(n *testNode) int {
 	s.t.Helper()
 	s.mu.Lock()
 	acked := s.acked
 	s.mu.Unlock()
 	have := map[string]bool{}
-	s.eventually("a read", func() bool {
-		return n.use(func(m *Member) bool {
-			ctx, cancel := context.WithTimeout(context.Background(), time.Second)
-			defer cancel()
-			all, err := m.Server().Range(ctx, &etcdserverpb.RangeRequest{Key: []byte("key/"), RangeEnd: []byte("key0")})
-			for _, kv := range all.GetKvs() {
-				have[string(kv.GetKey())] = true
-			}
-			return err == nil
-		})
-	})
+	for _, key := range n.read() {
+		have[key] = true
+	}
 	lost := 0
 	for _, key := range acked {
 		if !have[key] {

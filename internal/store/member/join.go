@@ -1,13 +1,18 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
-	"slices"
 	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/lanternwork/lantern/internal/store/logfile"
+	"github.com/lanternwork/lantern/internal/store/replication"
 )
 
 const (
@@ -21,23 +26,27 @@ var errForeign = errors.New("--data holds another store's data")
 
 func newID() uint64 { return rand.Uint64() | 1 }
 
-// join waits for a seat, and starts etcd in it.
+// join waits until it is a member of a cluster, and starts Raft.
 func (m *Member) join(ctx context.Context) error {
-	disk, own, err := m.data.examine()
+	own, err := m.data.examine()
+	if m.distrusted && own.earlier != nil {
+		own, err = own.lost(), logfile.ErrDamaged
+	}
 	if err != nil {
 		damageFound.Inc()
 		m.log.Error("cannot read the log on this disk; counting it as lost", "err", err)
 	}
+	disk := own.evidence
 	self := status{Name: m.cfg.Name, Phase: waiting, ID: newID(), Peers: m.names, Found: m.cfg.Found, Disk: disk}
 	m.mu.Lock()
-	m.self = self
+	m.self, m.earlier = self, own.earlier
 	m.mu.Unlock()
 
 	// An earlier era may still be running, on nodes that were only cut off.
-	offersMembership := func(s status) bool { return s.Seats.has(self.ID) }
+	offersMembership := func(s status) bool { return s.Members.Has(self.ID) }
 	leads := func(s status) bool { return s.Leading && (s.Disk.Era >= disk.Era || s.Disk.Store != disk.Store) }
 
-	keepsReceipt := func(s status) bool { return slices.Contains(s.Receipts, own.receipt()) }
+	keepsReceipt := func(s status) bool { _, keeps := s.depositFor(receiptFor(own.member, own.log)); return keeps }
 
 	explainAt := time.Now().Add(time.Second)
 	for {
@@ -65,7 +74,7 @@ func (m *Member) join(ctx context.Context) error {
 		}
 
 		if obstacle != nil && ctx.Err() == nil && time.Now().After(explainAt) {
-			m.log.Warn("store node is waiting", "because", obstacle)
+			m.log.Warn("store node is waiting", "because", cmp.Or(m.findEarlierBuild(ctx, v), obstacle))
 			explainAt = time.Now().Add(explainEvery)
 		}
 		if !pause(ctx, pollEvery) {
@@ -76,14 +85,14 @@ func (m *Member) join(ctx context.Context) error {
 
 // stillHolds asks again. A survey's answers come from different moments, but if
 // two agree then there was one moment between them when all were true, and no
-// etcd ran anywhere. Any cluster decided on earlier can then still gather only
+// Raft ran anywhere. Any cluster decided on earlier can then still gather only
 // IDs that this one seats too, and an ID starts once: at most one gets a quorum.
 func (m *Member) stillHolds(ctx context.Context, v view) bool {
 	return maps.EqualFunc(v, m.survey(ctx, nil), func(a, b status) bool { return a.ID == b.ID && b.Phase == waiting })
 }
 
 // lead starts a new cluster from this node's log. The others find their seats in it.
-func (m *Member) lead(ctx context.Context, self status, result verdict, own *stored) error {
+func (m *Member) lead(ctx context.Context, self status, result verdict, own stored) error {
 	m.setPhase(busy)
 	switch {
 	case result.lineage.Store == 0:
@@ -94,19 +103,47 @@ func (m *Member) lead(ctx context.Context, self status, result verdict, own *sto
 	default:
 		m.log.Info("this node has the most complete log", "term", self.Disk.Term, "index", self.Disk.Index)
 	}
-	origin := origin{lineage: result.lineage, Cluster: newID(), Term: result.term}
-	var members []*etcdMember
-	for _, s := range result.raftMembers {
-		if s.ID == 0 {
-			s.ID = newID()
-		}
-		members = append(members, newEtcdMember(s, m.cfg.Peers[s.Name]))
-	}
-	copied, err := m.data.reseat(self.ID, origin, m.names, members, own)
+	log, err := m.logToLead(ctx, own)
 	if err != nil {
 		return err
 	}
-	return m.startEtcd(ctx, copied, origin)
+	// Terms go on from a random point. Two clusters that start from the same log, as after old disks
+	// on every node, then share none, and a position still names one entry.
+	from := origin{lineage: result.lineage, Cluster: newID(), Term: max(result.term, logfile.FirstTerm) + uint64(rand.Uint32())}
+	// The whole log counts as committed: its last entries may have been acknowledged, and no node can say that they were not.
+	at := replication.Checkpoint{Applied: log.Terms().Last, Trimmed: log.Trimmed()}
+	for _, s := range result.members {
+		s.ID, s.Address = cmp.Or(s.ID, newID()), m.cfg.Peers[s.Name]
+		at.Members = append(at.Members, s)
+	}
+	if err = log.Append(logfile.Vote{Term: from.Term}, nil); err == nil {
+		err = m.data.commit(log, self.ID, from.lineage, m.names)
+	}
+	if err != nil {
+		log.Close()
+		return err
+	}
+	_, err = m.startRun(self.ID, from, log, at)
+	return err
+}
+
+// logToLead returns this node's log, or else makes one.
+func (m *Member) logToLead(ctx context.Context, own stored) (*logfile.File, error) {
+	switch {
+	case own.log != nil:
+		return own.log, m.data.checkSpace(0)
+	case own.earlier != nil:
+		return m.importLog(ctx, own.earlier)
+	}
+	log, err := m.data.newLog(0)
+	if err != nil {
+		return nil, err
+	}
+	if err := log.Append(logfile.Vote{}, []*raftpb.Entry{{Term: new(uint64(logfile.FirstTerm)), Index: new(uint64(1))}}); err != nil {
+		abandon(log)
+		return nil, err
+	}
+	return log, nil
 }
 
 func (m *Member) currentRuling() ruling {

@@ -1,19 +1,18 @@
-// Package member runs one node of an embedded etcd cluster, and makes it safe to
-// restart on any disk.
+// Package member runs one node of a Raft cluster, and makes it safe to restart on any disk.
 //
 // Raft assumes that a voter remembers what it has acknowledged, and a node cannot
-// tell an intact disk from an old one. So a voter here lives for one run of etcd,
+// tell an intact disk from an old one. So a voter here lives for one run,
 // under a random ID. A node that starts either
 //
-//   - finds a leader, copies what its database lacks as a learner, and then takes
-//     over its predecessor's vote (join.go, copier.go, membership.go); or
+//   - finds a leader, copies what its log lacks as a learner, and then takes
+//     over its predecessor's vote (join.go, catchup.go, membership.go); or
 //   - finds every node waiting as it is, and the one with the most complete log
-//     seats them all in a new cluster (compare.go).
+//     makes them all members of a new cluster (compare.go).
 //
 // The one exception is a node that stopped cleanly, and left a receipt (receipt.go).
 //
 // Its disk is evidence in the second case and saves copying in the first, but only
-// if all of it has been verified (verify.go).
+// if all of it has been verified.
 package member
 
 import (
@@ -31,9 +30,9 @@ import (
 	"time"
 	"unicode"
 
-	"go.etcd.io/etcd/server/v3/etcdserver"
-
 	"github.com/lanternwork/lantern/internal/credentials"
+	"github.com/lanternwork/lantern/internal/store/etcddata"
+	"github.com/lanternwork/lantern/internal/store/replication"
 )
 
 // retryPause follows an attempt that failed, most likely on a full disk.
@@ -49,8 +48,6 @@ type Config struct {
 	// Found allows a new store, if every node is up and none has data.
 	Found       bool
 	Credentials *credentials.Set
-	// OnDiskFull may replace the process. etcd is about to end it, over a write that found no space.
-	OnDiskFull func()
 	// Tunnel, if set, serves other nodes' requests for TunnelPath.
 	Tunnel http.Handler
 }
@@ -91,25 +88,28 @@ type Member struct {
 	server *http.Server
 
 	mu     sync.Mutex
-	self   status // What peers are told, less what only etcd knows.
+	self   status // What peers are told, less what only Raft knows.
 	run    *run   // Nil unless self.Phase is running.
 	ruling ruling
-	probed time.Time // When self.DiskDelay was set.
+	// earlier is the disk of a node that is joining, if an earlier build wrote it.
+	earlier *etcddata.Replica
 
-	reconfiguring sync.Mutex // One change of seats at a time.
-	seen          atomic.Pointer[view]
-	scrubbing     sync.Mutex
-	unreached     atomic.Pointer[error]
+	seen      atomic.Pointer[view]
+	scrubbing sync.Mutex
+	unreached atomic.Pointer[error]
 
 	// These belong to the goroutine that joins, and then to the one that watches.
-	reluctance reluctance
-	tlsFiles   tlsFiles
+
+	// distrusted means that the other nodes have shown this one's earlier data to be damaged.
+	distrusted bool
 	// badSources are the runs of other nodes from which a copy has failed.
 	badSources map[uint64]bool
 
 	stopWatching context.CancelFunc
 	done         chan struct{}
-	closing      sync.Once
+	// ended is why done was closed.
+	ended   error
+	closing sync.Once
 }
 
 // Start blocks until the node may serve, which takes a quorum. ctx bounds only
@@ -119,7 +119,7 @@ func Start(ctx context.Context, cfg Config) (*Member, error) {
 		return nil, err
 	}
 	log := slog.With("node", cfg.Name)
-	data, err := openDataDir(cfg.Data, etcdLogger(log, cfg.OnDiskFull))
+	data, err := openDataDir(cfg.Data)
 	if err != nil {
 		return nil, err
 	}
@@ -132,7 +132,6 @@ func Start(ctx context.Context, cfg Config) (*Member, error) {
 		self:  status{Name: cfg.Name, Phase: busy},
 		done:  make(chan struct{}),
 
-		tlsFiles:   tlsFiles{set: cfg.Credentials},
 		badSources: map[uint64]bool{},
 	}
 	if err := m.listen(); err != nil {
@@ -149,10 +148,14 @@ func Start(ctx context.Context, cfg Config) (*Member, error) {
 	ctx, m.stopWatching = context.WithCancel(context.WithoutCancel(ctx))
 	m.unreached.Store(new(errors.New("this node has yet to ask whether its peers reach it")))
 	go m.awaitReach(ctx)
+	go m.tendDisk(ctx, m.running())
 	go func() {
 		defer close(m.done)
-		if err := m.watch(ctx, func() bool { return false }); ctx.Err() == nil {
-			m.log.Warn("store node must join again", "cause", err)
+		m.ended = m.watch(ctx, func() bool { return false })
+		if isDiskFull(m.ended) {
+			m.log.Error("the disk is full, so this node starts over", "cause", m.ended)
+		} else if ctx.Err() == nil {
+			m.log.Warn("store node must join again", "cause", m.ended)
 		}
 	}()
 	return m, nil
@@ -168,7 +171,7 @@ func (m *Member) becomeVoter(ctx context.Context) error {
 				return nil
 			}
 		}
-		m.stopEtcd()
+		m.stopRun()
 		if ctx.Err() != nil || errors.Is(err, errForeign) || isSuperseded(err) {
 			return err
 		}
@@ -179,8 +182,8 @@ func (m *Member) becomeVoter(ctx context.Context) error {
 	}
 }
 
-// Server returns the running etcd. It is good until Close.
-func (m *Member) Server() *etcdserver.EtcdServer { return m.running().etcd }
+// Raft returns the running node. It is good until Close.
+func (m *Member) Raft() *replication.Node { return m.running().Node }
 
 // Leader names the node that leads, as far as this one knows, or is empty. It never waits for the disk.
 func (m *Member) Leader() string {
@@ -188,13 +191,14 @@ func (m *Member) Leader() string {
 	if r == nil {
 		return ""
 	}
-	return r.nameOf(r.etcd.Lead())
+	at := r.Status()
+	return at.Members.Find(at.Leader).Name
 }
 
 // Leading reports whether this node leads.
 func (m *Member) Leading() bool {
 	r := m.running()
-	return r != nil && r.etcd.Leader() == r.etcd.MemberID()
+	return r != nil && r.Status().Leader == r.id
 }
 
 // SetLoading says whether the node is unable to serve, were it to lead. No leader hands over to one that is.
@@ -204,8 +208,8 @@ func (m *Member) SetLoading(loading bool) {
 	m.self.Loading = loading
 }
 
-// LeaderChanged is closed when the next leader is elected.
-func (m *Member) LeaderChanged() <-chan struct{} { return m.Server().LeaderChangedNotify() }
+// LeaderChanged is closed when this node next gains or loses a leader.
+func (m *Member) LeaderChanged() <-chan struct{} { return m.Raft().LeaderChanged() }
 
 // Era is when the store last lost its past, in seconds since 2026. It rises when
 // a majority is lost for good and when the store is founded again; nothing written in
@@ -233,7 +237,7 @@ func (m *Member) Nodes() []Node {
 	nodes := make([]Node, len(m.names))
 	for i, name := range m.names {
 		peer, reachable := seen[name]
-		nodes[i] = Node{Name: name, Reachable: reachable, Voting: reachable && self.Seats.votes(peer.ID)}
+		nodes[i] = Node{Name: name, Reachable: reachable, Voting: reachable && self.Members.Votes(peer.ID)}
 	}
 	return nodes
 }
@@ -252,17 +256,18 @@ func (m *Member) Close() {
 		m.HandOver(context.Background())
 		last, r := m.status(), m.running()
 		_ = m.server.Close()
-		m.stopEtcd()
-		m.leaveReceipt(last, r)
+		m.stopRun()
+		if !last.Damaged && !errors.Is(m.ended, errCannotWrite) {
+			m.leaveReceipt(r)
+		}
 		m.release()
 	})
 }
 
 func (m *Member) release() {
 	_ = m.server.Close()
-	m.stopEtcd()
+	m.stopRun()
 	m.peers.client.CloseIdleConnections()
-	m.tlsFiles.close()
 	m.data.close()
 }
 

@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"io"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -53,7 +52,7 @@ func TestRejoinWithAQuorum(t *testing.T) {
 				kill(n)
 				n.setDisk(saved)
 			case "damaged":
-				logs, err := filepath.Glob(filepath.Join(n.cfg.Data, "*", "member", "wal", "*.wal"))
+				logs, err := filepath.Glob(filepath.Join(n.cfg.Data, "*", "*.wal"))
 				must(t, err)
 				must(t, os.WriteFile(logs[0], bytes.Repeat([]byte("junk"), 1000), 0o600))
 			}
@@ -248,33 +247,6 @@ func TestFoundingAgainOutranksErasThatNoDiskRemembers(t *testing.T) {
 	}
 }
 
-func TestABadImageIsRefused(t *testing.T) {
-	s := startStore(t, 1)
-	p := newPeers(s.addresses, s.set)
-	defer p.client.CloseIdleConnections()
-	body, err := p.image(t.Context(), s.nodes[0].cfg.Name, imageRequest{})
-	must(t, err)
-	defer body.Close()
-	good, err := io.ReadAll(body)
-	must(t, err)
-	read := func(text []byte) error {
-		image, err := openImage(bytes.NewReader(text))
-		if err != nil {
-			return err
-		}
-		return image.copyFile(io.Discard)
-	}
-	must(t, read(good))
-
-	damaged := bytes.Clone(good)
-	damaged[len(damaged)/2]++
-	for _, image := range [][]byte{nil, []byte("hello\n"), good[:len(good)/2], damaged} {
-		if read(image) == nil {
-			t.Errorf("took a bad image of %d bytes", len(image))
-		}
-	}
-}
-
 func TestAnotherStoresDiskIsRefused(t *testing.T) {
 	s, other := startStore(t, 3), startStore(t, 1)
 	era, n := s.era(), s.nodes[0]
@@ -334,10 +306,13 @@ func TestCertificatesRotateUnderARunningStore(t *testing.T) {
 		old := s.set.Trusted()
 		must(t, step())
 		s.eventually("every node takes up the new authorities", func() bool {
-			return !s.set.Trusted().Equal(old) && !slices.ContainsFunc(s.nodes, func(n *testNode) bool {
-				return !n.use(func(m *Member) bool { return !m.status().StaleTrust })
-			})
+			return !s.set.Trusted().Equal(old)
 		})
+		// A node that restarts needs new connections to and from the others.
+		n := s.followers()[0]
+		kill(n)
+		start(n)
+		s.checkWhole(era, s.nodes...)
 	}
 	takenUp(func() error { return credentials.Add(s.credentials, certificates) })
 	must(t, credentials.Use(s.credentials))
@@ -355,14 +330,6 @@ func TestAcknowledgedTailSurvivesItsLeader(t *testing.T) {
 	kill(followers[0])
 	s.write(50)
 	kill(followers[1])
-	// As after a power loss, the database is behind the log.
-	behind, err := filepath.Glob(filepath.Join(followers[0].cfg.Data, "*", "member", "snap", "db"))
-	must(t, err)
-	db, err := os.ReadFile(behind[0])
-	must(t, err)
-	current, err := filepath.Glob(filepath.Join(followers[1].cfg.Data, "*", "member", "snap", "db"))
-	must(t, err)
-	must(t, os.WriteFile(current[0], db, 0o600))
 	kill(leader)
 	leader.setDisk("")
 	start(s.nodes...)
@@ -389,17 +356,4 @@ func TestMoveANodeAndGrowToFive(t *testing.T) {
 	s.checkWhole(era, s.nodes...)
 	kill(first[:2]...)
 	s.checkWhole(era, s.nodes[2:]...)
-}
-
-// The audit's split-store play shows what retiring the streams is for. This shows that it does no harm.
-func TestRaftGoesOnWithoutItsStreams(t *testing.T) {
-	s := startStore(t, 3)
-	era := s.era()
-	for range 3 {
-		for _, n := range s.nodes {
-			n.use(func(m *Member) bool { return m.running().silences.Add(1) > 0 })
-		}
-		s.write(20)
-	}
-	s.checkWhole(era, s.nodes...)
 }

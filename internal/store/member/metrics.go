@@ -6,22 +6,17 @@ import (
 )
 
 var (
-	votingMetric     = gauge("voting", "1 while this node has a vote and a leader.")
-	staleTrustMetric = gauge("stale_trust", "1 while this node has yet to take up a change of certificate authorities.")
+	metrics = promauto.With(prometheus.WrapRegistererWithPrefix("lantern_store_", prometheus.DefaultRegisterer))
 
-	damageFound = promauto.NewCounter(prometheus.CounterOpts{
-		Name: "lantern_store_damage_found_total", Help: "Times that this node found its own copy of the store damaged.",
-	})
+	votingMetric = gauge("voting", "1 while this node has a vote and a leader.")
+	sizeMetric   = gauge("log_bytes", "Bytes of this node's log on its disk.")
+
+	damageFound  = metrics.NewCounter(prometheus.CounterOpts{Name: "damage_found_total", Help: "Times that this node found a copy of the store damaged."})
+	fetchedBytes = metrics.NewCounter(prometheus.CounterOpts{Name: "copied_bytes_total", Help: "Bytes of log that this node has copied from a peer, to join or catch up."})
 )
 
 // gauge has no series until it is set, so the other roles do not export it.
 func gauge(name, help string) func(float64) {
-	g := promauto.NewGaugeVec(prometheus.GaugeOpts{Name: "lantern_store_" + name, Help: help}, nil)
+	g := metrics.NewGaugeVec(prometheus.GaugeOpts{Name: name, Help: help}, nil)
 	return func(value float64) { g.WithLabelValues().Set(value) }
-}
-
-func report(self status, voting bool) {
-	oneIf := map[bool]float64{true: 1}
-	votingMetric(oneIf[voting])
-	staleTrustMetric(oneIf[self.StaleTrust && len(self.Peers) > 1])
 }

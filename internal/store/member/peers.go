@@ -10,35 +10,42 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/credentials"
+	"github.com/lanternwork/lantern/internal/tcp"
 )
 
 const (
-	statusPath     = "/lantern/status"
-	membershipPath = "/lantern/seat"
-	imagePath      = "/lantern/image"
-	reachPath      = "/lantern/reach"
-	keepPath       = "/lantern/keep"
-	redeemPath     = "/lantern/redeem"
-	scrubPath      = "/lantern/scrub"
-	rulingPath     = "/lantern/ruling"
+	statusPath     = "/lantern/member/status"
+	membershipPath = "/lantern/member/membership"
+	copyPath       = "/lantern/member/copy"
+	sumsPath       = "/lantern/member/sums"
+	reachPath      = "/lantern/member/reach"
+	keepPath       = "/lantern/member/keep"
+	redeemPath     = "/lantern/member/redeem"
+	scrubPath      = "/lantern/member/scrub"
+	rulingPath     = "/lantern/member/ruling"
 
 	// answerTimeout is how long a peer has to give its status.
 	answerTimeout = time.Second
-	// StallTimeout ends a copy whose source has stopped sending.
-	StallTimeout = 3 * time.Second
+	// idleTimeout is how long the peer port keeps a connection that brings no request.
+	idleTimeout = 4 * time.Second
+	// stallTimeout ends a copy whose source has stopped sending.
+	stallTimeout = 3 * time.Second
 )
 
-// peers is the client side of what nodes say to each other outside Raft.
+// peers is the client side of what nodes say to each other.
 type peers struct {
 	addresses map[string]string
 	client    *http.Client
 }
 
 func newPeers(addresses map[string]string, set *credentials.Set) *peers {
+	dialer := tcp.Dialer()
+	dialer.Timeout = 2 * answerTimeout
 	return &peers{addresses: addresses, client: &http.Client{Transport: &http.Transport{
+		DialContext:         dialer.DialContext,
 		TLSClientConfig:     set.ClientTLS(credentials.Store),
 		TLSHandshakeTimeout: 2 * answerTimeout,
-		IdleConnTimeout:     2 * time.Second, // The server's limit is longer.
+		IdleConnTimeout:     idleTimeout / 2,
 	}}}
 }
 
@@ -124,11 +131,11 @@ func (p *peers) scrub(ctx context.Context, timeout time.Duration, name string) e
 	return err
 }
 
-// image opens a copy of a node's database.
-func (p *peers) image(ctx context.Context, name string, request imageRequest) (*download, error) {
+// download opens a copy of a node's log.
+func (p *peers) download(ctx context.Context, name string, request copyRequest) (*download, error) {
 	ctx, cancel := context.WithCancel(ctx)
-	stall := time.AfterFunc(StallTimeout, cancel)
-	body, err := p.post(ctx, name, imagePath, request)
+	stall := time.AfterFunc(stallTimeout, cancel)
+	body, err := p.post(ctx, name, copyPath, request)
 	if err != nil {
 		cancel()
 		return nil, err
@@ -144,7 +151,7 @@ type download struct {
 }
 
 func (d *download) Read(p []byte) (int, error) {
-	d.stall.Reset(StallTimeout)
+	d.stall.Reset(stallTimeout)
 	defer d.stall.Stop()
 	n, err := d.ReadCloser.Read(p)
 	d.bytes += int64(n)

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/lanternwork/lantern/internal/store/replication"
 )
 
 // reachEvery paces a node that is waiting for its peers to reach it.
@@ -18,7 +20,7 @@ var errSuperseded = errors.New("another machine has taken this node's place; sto
 
 // checkApplicant runs on the leader, before it adds a node. Two machines under one
 // name would otherwise unseat each other for ever.
-func (m *Member) checkApplicant(ctx context.Context, current raftMembers, request membershipRequest) error {
+func (m *Member) checkApplicant(ctx context.Context, current replication.Members, request membershipRequest) error {
 	addresses := []string{m.cfg.Peers[request.Name]}
 	for _, s := range current {
 		if s.Name == request.Name && !slices.Contains(addresses, s.Address) {
@@ -27,7 +29,7 @@ func (m *Member) checkApplicant(ctx context.Context, current raftMembers, reques
 	}
 	for _, address := range addresses {
 		rival, err := m.peers.at(map[string]string{request.Name: address}).ask(ctx, quickSurvey, request.Name, statusPath, nil)
-		if err == nil && rival.ID != request.ID && rival.Phase == running && current.has(rival.ID) {
+		if err == nil && rival.ID != request.ID && rival.Phase == running && current.Has(rival.ID) {
 			return fmt.Errorf("%s is running at %s: %w", request.Name, address, errSuperseded)
 		}
 	}
@@ -39,11 +41,11 @@ func isSuperseded(refusal error) bool {
 }
 
 // reach returns the voters that answer at the addresses that Raft dials.
-func (m *Member) reach(ctx context.Context, members raftMembers) view {
+func (m *Member) reach(ctx context.Context, members replication.Members) view {
 	ctx, cancel := context.WithTimeout(ctx, quickSurvey)
 	defer cancel()
-	v := m.peers.at(members.addresses()).survey(ctx, m.cfg.Name, nil)
-	maps.DeleteFunc(v, func(_ string, s status) bool { return !members.votes(s.ID) })
+	v := m.peers.at(members.Addresses()).survey(ctx, m.cfg.Name, nil)
+	maps.DeleteFunc(v, func(_ string, s status) bool { return !members.Votes(s.ID) })
 	return v
 }
 
@@ -62,19 +64,16 @@ func (m *Member) awaitReach(ctx context.Context) {
 	}
 }
 
-// checkReach ignores a node that nobody reaches, which is down, and one whose build cannot say.
+// checkReach ignores a node that nobody reaches, which is down.
 func (m *Member) checkReach(ctx context.Context) error {
 	self := m.status()
-	reached := m.reach(ctx, self.Seats)
+	reached := m.reach(ctx, self.Members)
 	if leader := m.Leader(); leader != self.Name && reached[leader].Name == "" {
 		return errors.New("this node does not reach a leader yet")
 	}
-	for name, peer := range reached {
-		if !peer.TellsReach {
-			continue
-		}
+	for name := range reached {
 		var theirs []string
-		if err := m.peers.at(self.Seats.addresses()).call(ctx, answerTimeout, name, reachPath, nil, &theirs); err != nil {
+		if err := m.peers.at(self.Members.Addresses()).call(ctx, answerTimeout, name, reachPath, nil, &theirs); err != nil {
 			return err
 		}
 		if !slices.Contains(theirs, self.Name) {

@@ -10,7 +10,7 @@ func TestCleanRestartWithANodeDown(t *testing.T) {
 	s := startStore(t, 3)
 	era, down, up := s.era(), s.nodes[0], s.nodes[1:]
 	s.appendBatches(20, 100)
-	s.writeAtOnce(snapshotEvery) // etcd then restarts from a snapshot of its own.
+	s.outrunMemory()
 	defer s.keepWriting()()
 	kill(down)
 	for _, n := range slices.Concat(up, up) {

@@ -5,6 +5,11 @@ import (
 	"errors"
 	"math/rand/v2"
 	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/lanternwork/lantern/internal/store/logfile"
+	"github.com/lanternwork/lantern/internal/store/replication"
 )
 
 const (
@@ -38,37 +43,44 @@ func (m *Member) scrub(r *run) error {
 		return errMustHeal
 	}
 	_, err := m.data.readStamp()
-	err = errors.Join(err, r.withDatabase(func(db frozen) error {
-		_, err := verify(db.file)
-		return err
-	}))
-	if isDamage(err) {
+	if err = errors.Join(err, verify(r.Status())); errors.Is(err, logfile.ErrDamaged) {
 		m.ReportDamage(err)
 	}
 	return err
 }
 
-func (m *Member) scrubNowAndThen(r *run) {
-	for {
-		select {
-		case <-time.After(scrubEvery/2 + rand.N(scrubEvery)):
+func verify(at replication.Status) error {
+	entries, err := at.File.Read(at.Trimmed+1, at.Applied)
+	if err != nil {
+		return err
+	}
+	return entries.Each(func(entry *raftpb.Entry) error {
+		_, err := logfile.Unseal(entry)
+		return err
+	})
+}
+
+// tendDisk scrubs now and then, and measures the log, until ctx ends.
+func (m *Member) tendDisk(ctx context.Context, r *run) {
+	for due := time.Now().Add(scrubEvery/2 + rand.N(scrubEvery)); ctx.Err() == nil; pause(ctx, time.Second) {
+		sizeMetric(float64(r.Status().File.Size()))
+		if time.Now().After(due) {
 			_ = m.scrub(r) // It has reported any damage.
-		case <-r.etcd.StoppingNotify():
-			return
+			due = time.Now().Add(scrubEvery)
 		}
 	}
 }
 
 // mayHeal reports whether a damaged node can leave now, without costing the store its quorum.
 func (m *Member) mayHeal(ctx context.Context) bool {
-	m.HandOver(ctx) // A leader is the source for any follower that falls far behind.
+	m.HandOver(ctx) // A leader that cannot load the rooms serves nobody.
 	v := m.survey(ctx, nil)
 	self, staying := v[m.cfg.Name], 0
 	for _, s := range v {
 		// Damaged nodes leave in the order of their names.
-		if s.Cluster == self.Cluster && self.Seats.votes(s.ID) && (!s.Damaged || s.Name > self.Name) {
+		if s.Cluster == self.Cluster && self.Members.Votes(s.ID) && (!s.Damaged || s.Name > self.Name) {
 			staying++
 		}
 	}
-	return staying >= majority(self.Seats.voters())
+	return staying >= majority(self.Members.Voters())
 }

@@ -1,26 +1,20 @@
 package member
 
 import (
-	"context"
 	"crypto/tls"
 	"encoding/json"
-	"errors"
-	"io"
 	"log/slog"
 	"maps"
+	"net"
 	"net/http"
 	"slices"
-	"sync/atomic"
 	"time"
 
-	"go.etcd.io/etcd/client/pkg/v3/transport"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
-
 	"github.com/lanternwork/lantern/internal/credentials"
+	"github.com/lanternwork/lantern/internal/store/replication"
 )
 
-// TunnelPath is where Config.Tunnel is served, to POST. A connection on the peer port
-// fails if one read or write takes 5 s.
+// TunnelPath is where Config.Tunnel is served, to POST.
 const TunnelPath = "/lantern/tunnel"
 
 // rulingLasts is how long an operator's ruling holds after it was last repeated.
@@ -28,8 +22,7 @@ const rulingLasts = 2 * time.Second
 
 // listen serves Raft and this package's own requests on one port, to store nodes only.
 func (m *Member) listen() error {
-	listener, err := transport.NewListenerWithOpts(m.cfg.PeerListen, "http",
-		transport.WithTimeout(rafthttp.ConnReadTimeout, rafthttp.ConnWriteTimeout))
+	listener, err := net.Listen("tcp", m.cfg.PeerListen)
 	if err != nil {
 		return err
 	}
@@ -49,22 +42,18 @@ func (m *Member) listen() error {
 	mux.HandleFunc("POST "+keepPath, answerRunning(m, (*run).keep))
 	mux.HandleFunc("POST "+redeemPath, answerRunning(m, (*run).redeem))
 	mux.HandleFunc("POST "+reachPath, func(w http.ResponseWriter, request *http.Request) {
-		_ = json.NewEncoder(w).Encode(slices.Collect(maps.Keys(m.reach(request.Context(), m.status().Seats))))
+		reply(w, slices.Collect(maps.Keys(m.reach(request.Context(), m.status().Members))))
 	})
-	mux.HandleFunc("POST "+imagePath, m.withEtcd(m.serveImage))
-	mux.HandleFunc(rafthttp.RaftSnapshotPrefix, m.withEtcd(m.receiveSnapshot))
+	mux.HandleFunc("POST "+sumsPath, m.serveSums)
+	mux.HandleFunc("POST "+copyPath, m.withRun(m.serveCopy))
+	mux.HandleFunc("POST "+replication.Path, m.withRun((*run).ServeHTTP))
 	if m.cfg.Tunnel != nil {
 		mux.Handle("POST "+TunnelPath, m.cfg.Tunnel)
 	}
-	mux.HandleFunc("/", m.withEtcd(func(r *run, w http.ResponseWriter, request *http.Request) {
-		r.handler.ServeHTTP(neverRemoved{w}, request)
-	}))
-	mux.HandleFunc(rafthttp.RaftStreamPrefix+"/", m.withEtcd(func(r *run, w http.ResponseWriter, request *http.Request) {
-		r.handler.ServeHTTP(stream{neverRemoved{w}, &r.silences, r.silences.Load()}, request)
-	}))
 	m.server = &http.Server{
 		Handler:           mux,
-		ReadHeaderTimeout: rafthttp.ConnReadTimeout,
+		ReadHeaderTimeout: idleTimeout,
+		IdleTimeout:       idleTimeout,
 		ErrorLog:          slog.NewLogLogger(m.log.Handler(), slog.LevelDebug),
 	}
 	go func() { _ = m.server.Serve(tls.NewListener(listener, m.cfg.Credentials.ServerTLS(credentials.Store))) }()
@@ -83,37 +72,18 @@ func answer[T any](m *Member, act func(*http.Request, T) error) http.HandlerFunc
 			http.Error(w, err.Error(), http.StatusConflict)
 			return
 		}
-		_ = json.NewEncoder(w).Encode(m.status())
+		reply(w, m.status())
 	}
 }
 
-// answerRunning is answer for a request that needs etcd.
+// answerRunning is answer for a request that needs Raft to be running.
 func answerRunning[T any](m *Member, act func(*run, T) error) http.HandlerFunc {
-	return m.withEtcd(func(r *run, w http.ResponseWriter, request *http.Request) {
+	return m.withRun(func(r *run, w http.ResponseWriter, request *http.Request) {
 		answer(m, func(_ *http.Request, body T) error { return act(r, body) })(w, request)
 	})
 }
 
-func (m *Member) serveImage(r *run, w http.ResponseWriter, request *http.Request) {
-	var asked imageRequest
-	if err := json.NewDecoder(request.Body).Decode(&asked); err != nil {
-		http.Error(w, err.Error(), http.StatusBadRequest)
-		return
-	}
-	// The request's own context ends after 5 s, when the connection has had nothing to read.
-	ctx, cancel := context.WithCancel(context.Background())
-	defer cancel()
-	var to io.Writer = w
-	if asked.PacedFor != "" {
-		to = m.throttleTo(ctx, asked.PacedFor, w)
-	}
-	// After any error the reader finds that the end is missing.
-	if err := r.writeImage(to, asked.Have); isDamage(err) {
-		m.ReportDamage(err)
-	}
-}
-
-func (m *Member) withEtcd(handle func(*run, http.ResponseWriter, *http.Request)) http.HandlerFunc {
+func (m *Member) withRun(handle func(*run, http.ResponseWriter, *http.Request)) http.HandlerFunc {
 	return func(w http.ResponseWriter, request *http.Request) {
 		if r := m.running(); r != nil {
 			handle(r, w, request)
@@ -123,36 +93,6 @@ func (m *Member) withEtcd(handle func(*run, http.ResponseWriter, *http.Request))
 	}
 }
 
-// neverRemoved hides the two statuses that make the receiving etcd shut itself
-// down as a removed member, under whoever is using it. etcd also means to send
-// one of them for a message to this node's predecessor, which would stop a
-// healthy leader. A node that really was removed finds out in watch.
-type neverRemoved struct{ http.ResponseWriter }
-
-func (w neverRemoved) WriteHeader(code int) {
-	if code == http.StatusForbidden || code == http.StatusGone {
-		code = http.StatusNotFound
-	}
-	w.ResponseWriter.WriteHeader(code)
-}
-
-// Flush is needed by Raft's streams.
-func (w neverRemoved) Flush() { _ = http.NewResponseController(w.ResponseWriter).Flush() }
-
-var errStreamStale = errors.New("the stream dates from before a partition")
-
-// stream fails once the node has been leaderless with a peer silent. After a
-// partition TCP would hold the stream's messages back for as long again as the
-// partition lasted. Without the stream, Raft sends them on new connections.
-type stream struct {
-	neverRemoved
-	silences *atomic.Uint64
-	atStart  uint64
-}
-
-func (s stream) Write(b []byte) (int, error) {
-	if s.silences.Load() != s.atStart {
-		return 0, errStreamStale
-	}
-	return s.neverRemoved.Write(b)
+func reply(w http.ResponseWriter, body any) {
+	_ = json.NewEncoder(w).Encode(body) // The asker sees any failure.
 }

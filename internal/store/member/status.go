@@ -2,16 +2,16 @@ package member
 
 import (
 	"cmp"
-	"slices"
-	"time"
+
+	"github.com/lanternwork/lantern/internal/store/replication"
 )
 
 type phase string
 
 const (
-	// A waiting node runs no etcd, and its log cannot change while it keeps its ID.
+	// A waiting node runs no Raft, and its log cannot change while it keeps its ID.
 	waiting phase = "waiting"
-	// A busy node is reading its disk, copying a database or starting etcd.
+	// A busy node is reading its disk or copying a log.
 	busy    phase = "busy"
 	running phase = "running"
 )
@@ -20,7 +20,7 @@ const (
 type status struct {
 	Name  string
 	Phase phase
-	// ID is drawn for each attempt to join, and at most one etcd ever runs under it, unless a receipt lets that one go on.
+	// ID is drawn for each attempt to join, and Raft runs at most once under it, unless a receipt lets that run go on.
 	ID    uint64
 	Peers []string
 	Found bool
@@ -36,16 +36,11 @@ type status struct {
 	Loading bool
 	// Damaged means that it has found its copy to be so, and will replace it.
 	Damaged bool
-	// Receipts are those that it keeps for peers.
-	Receipts []receipt
-	// TellsReach means that its build can say which nodes it reaches.
-	TellsReach bool
-	Applied    uint64
-	Seats      raftMembers
-	// StaleTrust means that the authorities changed since etcd, which reads them once, started.
-	StaleTrust bool
-	// DiskDelay is how long the disk has typically kept a write waiting lately, or 0 if that is not known.
-	DiskDelay time.Duration
+	// Deposits are the receipts that it keeps for peers.
+	Deposits []deposit
+	// Applied is how far its disk has the committed log, and Committed how far it knows that to go.
+	Applied, Committed uint64
+	Members            replication.Members
 }
 
 // heirLag is how many entries an heir may be behind. Nothing commits while it catches up.
@@ -53,8 +48,8 @@ const heirLag = 200
 
 // mayLeaveTo reports whether a leader could hand over to a node.
 func (s status) mayLeaveTo(heir status) bool {
-	return heir.ID != s.ID && heir.Phase == running && s.Seats.votes(heir.ID) &&
-		!heir.Loading && !heir.Damaged && heir.Applied+heirLag >= s.Applied
+	return heir.ID != s.ID && heir.Phase == running && s.Members.Votes(heir.ID) &&
+		!heir.Loading && !heir.Damaged && heir.Applied+heirLag >= s.Committed
 }
 
 // view holds the nodes that answered a survey, by name.
@@ -70,7 +65,7 @@ func (v view) find(match func(status) bool) (status, bool) {
 	return status{}, false
 }
 
-// lineage says which store a database belongs to.
+// lineage says which store a log belongs to.
 type lineage struct {
 	// Store is drawn when a store is founded, and never changes. Zero means no data.
 	Store uint64
@@ -96,67 +91,19 @@ func (e evidence) compare(other evidence) int {
 	return cmp.Or(cmp.Compare(e.Era, other.Era), cmp.Compare(e.Term, other.Term), cmp.Compare(e.Index, other.Index))
 }
 
-// raftMember is one member as etcd sees it. A name has two while one run replaces another.
-type raftMember struct {
-	ID      uint64
-	Name    string
-	Address string
-	Voter   bool
-	// Turn is higher than that of any earlier seat that the name still has.
-	Turn int
-}
-
-type raftMembers []raftMember
-
-func (s raftMembers) has(id uint64) bool {
-	return slices.ContainsFunc(s, func(x raftMember) bool { return x.ID == id })
-}
-
-func (s raftMembers) votes(id uint64) bool {
-	return slices.ContainsFunc(s, func(x raftMember) bool { return x.ID == id && x.Voter })
-}
-
-// addresses returns where Raft dials each voter.
-func (s raftMembers) addresses() map[string]string {
-	named := map[string]string{}
-	for _, x := range s {
-		if x.Voter {
-			named[x.Name] = x.Address
-		}
-	}
-	return named
-}
-
-func (s raftMembers) voters() int {
-	n := 0
-	for _, x := range s {
-		if x.Voter {
-			n++
-		}
-	}
-	return n
-}
-
 func majority(n int) int { return n/2 + 1 }
 
+// status never waits for the disk.
 func (m *Member) status() status {
 	m.mu.Lock()
 	s, r := m.self, m.run
-	if time.Since(m.probed) > probeLasts {
-		s.DiskDelay = 0
-	}
 	m.mu.Unlock()
 	if r == nil {
 		return s
 	}
-	s.Cluster = uint64(r.etcd.Cluster().ID())
-	s.Follows = r.etcd.Lead()
-	s.Leading = s.Follows == s.ID
-	// Read before the seats, so that they are at least this recent.
-	s.Applied = max(r.etcd.AppliedIndex(), r.base)
-	s.Seats = r.readMembers()
-	s.Receipts, s.TellsReach = r.listReceipts(s.Seats), true
-	s.StaleTrust = !r.trusted.Equal(m.cfg.Credentials.Trusted())
+	at := r.Status()
+	s.Cluster, s.Follows, s.Leading = r.origin.Cluster, at.Leader, at.Leader == s.ID
+	s.Applied, s.Committed, s.Members, s.Deposits = at.Applied, at.Committed, at.Members, r.listDeposits(at.Members)
 	return s
 }
 

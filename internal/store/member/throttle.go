@@ -11,10 +11,10 @@ const (
 	// Rates are in bytes a second.
 	startRate = 8 << 20
 	maxRate   = 1 << 30
-	// The least rate grows by a step in each period. So however slow the answers, the
-	// largest database is copied in the two minutes for which batches are kept.
-	floorStep   = 4 << 20
-	floorPeriod = 20 * time.Second
+	// The least rate is this, and growthFactor times that at which the log grows. So however slow the
+	// answers, a copy gains on the log. A link that could not carry that would not do for a leader either.
+	floorRate    = 4 << 20
+	growthFactor = 2
 	// burst takes under 3 ms on the slowest link that a node may have.
 	burst = 64 << 10
 
@@ -36,17 +36,18 @@ type throttle struct {
 	shortest, previous time.Duration
 }
 
-// startThrottle times ping, which crosses the same link, until ctx ends.
-func startThrottle(ctx context.Context, ping func() error) *throttle {
+// startThrottle times ping, which crosses the same link, until ctx ends. appended counts the log's bytes.
+func startThrottle(ctx context.Context, ping func() error, appended func() int64) *throttle {
 	t := &throttle{}
 	t.rate.Store(startRate)
 	go func() {
-		for started := time.Now(); ctx.Err() == nil; pause(ctx, probeLinkEvery) {
+		for started, before := time.Now(), appended(); ctx.Err() == nil; pause(ctx, probeLinkEvery) {
 			began := time.Now()
 			if ping() == nil {
 				t.observe(time.Since(began))
 			}
-			t.rate.Store(max(t.rate.Load(), floorStep*int64(1+began.Sub(started)/floorPeriod)))
+			growth := float64(appended()-before) / max(time.Since(started), probeLinkEvery).Seconds()
+			t.rate.Store(max(t.rate.Load(), floorRate+int64(growthFactor*growth)))
 		}
 	}()
 	return t
@@ -93,10 +94,10 @@ type throttled struct {
 
 func (t throttled) Write(b []byte) (int, error) { return t.write(t.to, b) }
 
-// throttleTo paces w, which writes to a peer or copies from it, until ctx ends.
-func (m *Member) throttleTo(ctx context.Context, name string, w io.Writer) io.Writer {
+// throttleTo paces w, which writes to a peer, until ctx ends.
+func (m *Member) throttleTo(ctx context.Context, name string, w io.Writer, appended func() int64) io.Writer {
 	return throttled{w, startThrottle(ctx, func() error {
 		_, err := m.peers.ask(ctx, answerTimeout, name, statusPath, nil)
 		return err
-	})}
+	}, appended)}
 }

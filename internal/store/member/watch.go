@@ -7,14 +7,19 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/lanternwork/lantern/internal/store/replication"
 )
 
 const (
 	// leaderSurveyEvery paces the leader's look at its peers. Followers need none.
 	leaderSurveyEvery = 250 * time.Millisecond
+	// maxDiskLag is how many committed entries a leader's own disk may lack, before it hands over.
+	// That is well before it would have to wait for the disk, and shows that a quorum of the others is faster.
+	maxDiskLag = 128
 	// stuckAfter is how many surveys in a row find no leader, though every peer
 	// answers, before a node starts over. It covers what hopeless cannot see, such as
-	// a change of seats that only some voters know to be committed. It is a count so
+	// a change of members that only some voters know to be committed. It is a count so
 	// that time spent paused is no part of it.
 	stuckAfter = int(5 * time.Second / pollEvery)
 )
@@ -25,34 +30,30 @@ var (
 )
 
 // settled reports whether this node has its predecessor's vote, and a leader.
-func (m *Member) settled() bool {
-	self := m.status()
-	next, _ := nextChange(self.Seats, membershipRequest{ID: self.ID, Name: self.Name, CaughtUp: true})
-	return self.Seats.votes(self.ID) && next == noChange && m.Server().Lead() != 0
+func (m *Member) settled() bool { return m.status().settled() }
+
+func (s status) settled() bool {
+	next, _ := nextChange(s.Members, membershipRequest{ID: s.ID, Name: s.Name, CaughtUp: true})
+	return s.Members.Votes(s.ID) && next == replication.NoChange && s.Follows != 0
 }
 
 // watch looks after a running node. It returns nil once until does, or the
 // reason why this run must end.
 func (m *Member) watch(ctx context.Context, until func() bool) error {
-	var surveyed, triedToHeal time.Time
+	var triedToHeal time.Time
 	var goal uint64 // How far the leader had got, one survey ago.
 	stuck, explainAt := 0, time.Now().Add(time.Second)
+	r, rest := m.running(), pollEvery
 	for !until() {
-		if !pause(ctx, pollEvery) {
-			return ctx.Err()
+		if err := m.rest(ctx, r, rest); err != nil {
+			return err
 		}
-		select {
-		case <-m.Server().StoppingNotify():
-			return errors.New("etcd stopped")
-		default:
-		}
-		self, settled := m.status(), m.settled()
-		report(self, settled)
-		if !self.Seats.has(self.ID) {
+		self := m.status()
+		settled := self.settled()
+		votingMetric(map[bool]float64{true: 1}[settled])
+		rest = pollEvery
+		if !self.Members.Has(self.ID) {
 			return errUnseated
-		}
-		if err := m.tlsFiles.refresh(); err != nil {
-			return fmt.Errorf("passing the credentials to etcd: %w", err)
 		}
 		if self.Damaged && time.Since(triedToHeal) >= leaderSurveyEvery {
 			if m.mayHeal(ctx) {
@@ -60,23 +61,16 @@ func (m *Member) watch(ctx context.Context, until func() bool) error {
 			}
 			triedToHeal = time.Now()
 		}
-		if !self.Leading {
-			m.reluctance.slowSince = time.Time{}
-		}
 		if settled {
-			stuck, explainAt = 0, time.Now().Add(time.Second)
-			if !self.Leading || time.Since(surveyed) < leaderSurveyEvery {
+			stuck, explainAt, rest = 0, time.Now().Add(time.Second), leaderSurveyEvery
+			if !self.Leading {
 				continue
 			}
 		}
 
 		leads := func(s status) bool { return s.Leading && s.Cluster == self.Cluster && s.ID != self.ID }
-		began := time.Now()
 		v := m.survey(ctx, leads)
-		if time.Since(began) >= answerTimeout && m.Server().Lead() == 0 {
-			m.running().silences.Add(1)
-		}
-		self, surveyed = v[self.Name], time.Now() // It may have won an election meanwhile.
+		self = v[self.Name] // It may have won an election meanwhile.
 		m.seen.Store(&v)
 		if later, ok := v.find(func(s status) bool { return s.Disk.Store == self.Disk.Store && s.Disk.Era > self.Disk.Era }); ok {
 			return fmt.Errorf("%s is in a later era", later.Name)
@@ -86,11 +80,11 @@ func (m *Member) watch(ctx context.Context, until func() bool) error {
 		switch {
 		case self.Leading:
 			stuck = 0
-			m.giveWay(ctx, self, v)
-			if err := m.refreshTrust(ctx, self, v); err != nil {
-				m.log.Warn("cannot unseat a node", "err", err)
+			if lag := self.Committed - self.Applied; lag > maxDiskLag {
+				m.log.Warn("this leader's disk is slow, so it hands over", "entries_behind", lag)
+				m.HandOver(ctx)
 			}
-		case led && leader.Applied >= self.Applied && !leader.Seats.has(self.ID):
+		case led && leader.Applied >= self.Applied && !leader.Members.Has(self.ID):
 			return errUnseated
 		case led:
 			stuck = 0
@@ -117,6 +111,20 @@ func (m *Member) watch(ctx context.Context, until func() bool) error {
 	return nil
 }
 
+// rest waits for a while, or until Raft has news.
+func (m *Member) rest(ctx context.Context, r *run, longest time.Duration) error {
+	select {
+	case <-time.After(longest):
+	case <-r.LeaderChanged():
+	case <-r.Behind():
+		return m.catchUp(ctx, r)
+	case err := <-r.Failed():
+		return fmt.Errorf("%w: %w", errCannotWrite, err)
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}
+
 // mayGiveUp reports whether a leaderless node would have somewhere to go if it
 // stopped: another cluster, or a comparison of logs. Until then it stays, since
 // silent peers may only be paused or cut off, and come back with their votes.
@@ -124,7 +132,7 @@ func mayGiveUp(self status, v view, rule ruling) bool {
 	if leader, ok := v.find(func(s status) bool { return s.Leading && s.Disk.Store == self.Disk.Store }); ok {
 		return leader.Cluster != self.Cluster
 	}
-	_, arriving := v.find(func(s status) bool { return s.Phase != running && self.Seats.votes(s.ID) })
+	_, arriving := v.find(func(s status) bool { return s.Phase != running && self.Members.Votes(s.ID) })
 	return !arriving && len(v.missing(self.Peers, rule)) == 0
 }
 
@@ -133,9 +141,9 @@ func mayGiveUp(self status, v view, rule ruling) bool {
 func hopeless(self status, v view) bool {
 	left := 0
 	for _, s := range v {
-		if s.Cluster == self.Cluster && slices.ContainsFunc([]raftMembers{self.Seats, s.Seats}, func(x raftMembers) bool { return x.votes(s.ID) }) {
+		if s.Cluster == self.Cluster && slices.ContainsFunc([]replication.Members{self.Members, s.Members}, func(x replication.Members) bool { return x.Votes(s.ID) }) {
 			left++
 		}
 	}
-	return left < majority(self.Seats.voters())
+	return left < majority(self.Members.Voters())
 }

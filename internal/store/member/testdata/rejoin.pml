@@ -2,9 +2,10 @@
  * A model of how store nodes rejoin, for Spin. TestModel runs it.
  *
  * Raft is taken as correct among voters that remember, so an election or an append
- * is one step here. Messages may be lost or late: no step has to happen, and a leader
- * keeps the acknowledgements of voters that have died. Any node may crash or stop at
- * any moment. Node BAD may also come back on an old, empty or damaged disk, or never.
+ * is one step here. A copy changes the log in place, one entry at a time. Messages may be lost
+ * or late: no step has to happen, and a leader keeps the acknowledgements of voters that have
+ * died. It may commit on its followers' disks alone. Any node may crash or stop at any moment.
+ * Node BAD may also come back on an old, empty or damaged disk, or never.
  *
  * The claim: whatever a leader acknowledges includes all that was acknowledged before.
  * Each FLAW_ takes one rule out, and must break the claim.
@@ -17,18 +18,29 @@
 #ifndef TERMS
 #define TERMS 4
 #endif
-#ifndef WRITES
-#define WRITES 1
-#endif
+#define LONGEST (TERMS + 1)
 
 mtype = { down, gone, waiting, learner, voter };
 
-/* A log is known by its last term, its length, and a bit for each write in it. */
-typedef Log { byte term; byte length; byte writes }
-#define ahead(a, b) (a.term > b.term || a.term == b.term && a.length > b.length)
-#define same(a, b) (a.term == b.term && a.length == b.length)
-inline copy(to, from) { to.term = from.term; to.length = from.length; to.writes = from.writes }
-inline erase(l) { l.term = 0; l.length = 0; l.writes = 0 }
+/* An entry is twice its term, and one more if it is the write. Those past the end are 0. */
+typedef Log { byte length; byte entry[LONGEST] }
+hidden byte i, k, best, highest;
+#define termOf(l) (l.length == 0 -> 0 : l.entry[l.length - 1] / 2)
+#define ahead(a, b) (termOf(a) > termOf(b) || termOf(a) == termOf(b) && a.length > b.length)
+#define same(a, b) (termOf(a) == termOf(b) && a.length == b.length)
+/* Whether log a has all that b has, going by positions as the code does. */
+#define covers(a, b) (b.length == 0 || a.entry[b.length - 1] / 2 == termOf(b))
+inline copy(to, from) { to.length = from.length; for (k : 0 .. LONGEST - 1) { to.entry[k] = from.entry[k] }; skip }
+inline cut(it, size) { do :: it.length > size -> it.length--; it.entry[it.length] = 0 :: else -> break od; skip }
+inline push(it, value) { it.entry[it.length] = value; it.length++ }
+#define erase(l) cut(l, 0)
+
+/* copier.go: skip what matches, and write the first entry that does not. */
+inline fetch(to, from) {
+	i = 0;
+	do :: to.entry[i] / 2 == from.entry[i] / 2 -> i++ :: else -> break od;
+	cut(to, i); push(to, from.entry[i])
+}
 
 /* What is on a disk. */
 Log log[N];
@@ -39,9 +51,9 @@ byte id[N];
 /* What is in memory. */
 mtype phase[N];
 bool leads[N];
-byte matched[N]; /* A leader's: the voters that have acknowledged its last entry. */
+byte matched[N]; /* A leader's: the voters that have its last entry on their disks. */
 
-/* The seat that a cluster has for a waiting node's new ID, and the database that comes with it. */
+/* The seat that a cluster has for a waiting node's new ID, and the log that it must copy. */
 mtype seat[N];
 byte seatCluster[N], seatTerm[N];
 Log seatLog[N];
@@ -54,13 +66,13 @@ Log receiptLog[N];
 Log oldLog;
 byte oldVote, oldCluster, oldID;
 
-byte acknowledged, written, stops, clusters;
-hidden byte i, best, highest;
+/* The last log that a leader has acknowledged, and that leader's cluster. */
+Log committed;
+byte committedIn, written, stops, clusters;
 
 #define votes(n, c) (phase[n] == voter && cluster[n] == c)
 #define runs(n, c) ((phase[n] == voter || phase[n] == learner) && cluster[n] == c)
 #define quorum(bits) (bits == 3 || bits >= 5)
-#define settled(n) (leads[n] && quorum(matched[n]))
 #define third(a, b) (3 - a - b)
 
 inline dropSeat(n) { seat[n] = 0; seatCluster[n] = 0; seatTerm[n] = 0; erase(seatLog[n]) }
@@ -68,15 +80,17 @@ inline dropReceipt(n) { keeper[n] = N; receiptVote[n] = 0; receiptID[n] = 0; era
 inline follow(n, term) { vote[n] = term; leads[n] = false; matched[n] = 0 }
 
 inline halt(n) {
+	/* The write may not have reached the leader's own disk. */
+	if :: leads[n] && !(matched[n] & 1 << n) -> i = log[n].length - 1; cut(log[n], i) :: else fi;
 	stops++; phase[n] = down; leads[n] = false; matched[n] = 0; dropSeat(n);
 	for (i : 0 .. N - 1) { if :: keeper[i] == n -> dropReceipt(i) :: else fi };
 	skip
 }
 
-/* The copy replaces the whole disk, the vote too. */
+/* This ends a copy, or is all of one that goes to a new folder. It replaces the vote too. */
 inline takeSeat(n) {
 	copy(log[n], seatLog[n]); cluster[n] = seatCluster[n]; id[n]++;
-	vote[n] = (seatTerm[n] > log[n].term -> seatTerm[n] : log[n].term);
+	vote[n] = (seatTerm[n] > termOf(log[n]) -> seatTerm[n] : termOf(log[n]));
 	phase[n] = seat[n]; dropSeat(n)
 }
 
@@ -87,6 +101,7 @@ inline compare() {
 		if
 		:: phase[i] == waiting ->
 			highest = (vote[i] > highest -> vote[i] : highest);
+			highest = (termOf(log[i]) > highest -> termOf(log[i]) : highest);
 			if :: best == N || ahead(log[i], log[best]) -> best = i :: else fi
 		:: else
 		fi
@@ -98,6 +113,15 @@ inline compare() {
 		fi
 	}
 	takeSeat(best)
+}
+
+inline acknowledge(n) {
+	if
+	:: quorum(matched[n]) && !covers(committed, log[n]) ->
+		for (k : 0 .. LONGEST - 1) { assert(committed.entry[k] % 2 == 0 || log[n].entry[k] == committed.entry[k]) };
+		copy(committed, log[n]); committedIn = cluster[n]
+	:: else
+	fi
 }
 
 #ifdef FLAW_MAJORITY_COMPARES
@@ -112,23 +136,29 @@ proctype pair(byte n, p) {
 end:	do
 	/* Raft. A new leader's first entry is empty. */
 	:: d_step { votes(n, cluster[n]) && votes(p, cluster[n]) && !ahead(log[p], log[n]) && vote[p] <= vote[n] && vote[n] < TERMS ->
-		follow(p, vote[n] + 1); vote[n]++; leads[n] = true; log[n].term = vote[n]; log[n].length++; matched[n] = 1 << n }
+		follow(p, vote[n] + 1); vote[n]++; leads[n] = true; push(log[n], 2 * vote[n]); matched[n] = 1 << n }
 	:: d_step { runs(n, cluster[p]) && runs(p, cluster[p]) && vote[p] > vote[n] -> follow(n, vote[p]) }
 	:: d_step { leads[n] && runs(p, cluster[n]) && vote[p] <= vote[n] ->
 		follow(p, vote[n]); copy(log[p], log[n]);
 		if :: phase[p] == voter -> matched[n] = matched[n] | 1 << p :: else fi;
-		if
-		:: quorum(matched[n]) -> assert((acknowledged & ~log[n].writes) == 0); acknowledged = log[n].writes
-		:: else
-		fi }
+		acknowledge(n) }
 
 	/* membership.go: the other two commit each change of p's seat, and all that came before it. */
 #define commits(n, p) (leads[n] && votes(third(n, p), cluster[n]) && vote[third(n, p)] == vote[n] && (matched[n] & 1 << third(n, p)))
 	:: d_step { commits(n, p) && phase[p] == waiting && seat[p] == 0 ->
 		seat[p] = learner; seatCluster[p] = cluster[n]; copy(seatLog[p], log[n]) }
 	:: d_step { commits(n, p) && phase[p] == learner && cluster[p] == cluster[n] && same(log[p], log[n]) -> phase[p] = voter; dropReceipt(p) }
-	/* copier.go */
-	:: d_step { phase[n] == waiting && seat[n] != 0 && runs(p, seatCluster[n]) -> takeSeat(n) }
+	/* catchup.go: a node that joins copies in steps, and may give up after any. */
+#define copying(n, p) (phase[n] == waiting && seat[n] != 0 && runs(p, seatCluster[n]))
+	:: d_step { copying(n, p) && !covers(log[n], seatLog[n]) -> fetch(log[n], seatLog[n]) }
+	:: d_step { copying(n, p) -> takeSeat(n) }
+	/* A member that has fallen behind copies committed entries under its own ID, and keeps its vote. */
+	:: d_step { runs(n, committedIn) && runs(p, committedIn) && !leads[n] && covers(log[p], committed) && !covers(log[n], committed) ->
+		fetch(log[n], committed);
+#ifdef FLAW_CATCHING_UP_FORGETS_THE_VOTE
+		vote[n] = 0;
+#endif
+		vote[n] = (termOf(log[n]) > vote[n] -> termOf(log[n]) : vote[n]) }
 
 	/* receipt.go */
 	:: d_step { phase[n] == voter && votes(p, cluster[n]) && stops < STOPS ->
@@ -154,7 +184,8 @@ end:	do
 
 proctype node(byte n) {
 end:	do
-	:: d_step { leads[n] && written < WRITES -> log[n].writes = log[n].writes | 1 << written; written++; log[n].length++; matched[n] = 1 << n }
+	:: d_step { leads[n] && !written -> push(log[n], 2 * vote[n] + 1); written++; matched[n] = 0 }
+	:: d_step { leads[n] && !(matched[n] & 1 << n) -> matched[n] = matched[n] | 1 << n; acknowledge(n) }
 	:: d_step { phase[n] != down && phase[n] != gone && stops < STOPS -> halt(n) }
 	:: d_step { phase[n] == down -> phase[n] = waiting }
 	od
@@ -166,10 +197,10 @@ end:	do
 	:: d_step { phase[BAD] != gone -> copy(oldLog, log[BAD]); oldVote = vote[BAD]; oldCluster = cluster[BAD]; oldID = id[BAD] }
 	:: d_step { phase[BAD] == down -> copy(log[BAD], oldLog); vote[BAD] = oldVote; cluster[BAD] = oldCluster; id[BAD] = oldID }
 	:: d_step { phase[BAD] == down -> phase[BAD] = gone }
-	/* verify.go: a damaged disk is the same as an empty one. */
+	/* datadir.go: a damaged disk is the same as an empty one. */
 	:: d_step { phase[BAD] == down ->
 #ifdef FLAW_DAMAGE_IS_EVIDENCE
-		log[BAD].writes = 0
+		for (k : 0 .. LONGEST - 1) { log[BAD].entry[k] = log[BAD].entry[k] / 2 * 2 }; skip
 #else
 		erase(log[BAD]); vote[BAD] = 0; cluster[BAD] = 0
 #endif
@@ -182,7 +213,7 @@ init {
 	atomic {
 		clusters = 1;
 		for (n : 0 .. N - 1) {
-			phase[n] = voter; cluster[n] = 1; vote[n] = 1; log[n].term = 1; log[n].length = 1; keeper[n] = N;
+			phase[n] = voter; cluster[n] = 1; vote[n] = 1; push(log[n], 2); keeper[n] = N;
 			run node(n); run pair(n, (n + 1) % N); run pair(n, (n + 2) % N)
 		}
 		run store()

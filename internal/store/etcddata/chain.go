@@ -1,18 +1,21 @@
-package batchlog
+package etcddata
 
 import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
 	"strings"
+
+	"github.com/lanternwork/lantern/internal/store/logfile"
 )
 
-// slots is more than one only because etcd searches a key's revisions one by one.
+// The batch that follows the one at revision R is the next write to key R mod 256. Each also
+// sets a head key. After the first release, each had a seal beside it, with its checksum and its place.
+
 const slots = 256
 
 const (
-	// headKey holds the ID of the last batch. It is apart from the batch because
-	// etcd loads the value of any key that it compares.
+	// headKey holds the ID of the last batch.
 	headKey    = "lantern/head"
 	slotPrefix = "lantern/log/"
 	sealSuffix = "/seal"
@@ -37,9 +40,9 @@ func (i id) bytes() []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, i.Term), i.Sequence)
 }
 
-// Seal is written with each attempt to commit a batch, whether or not etcd takes
+// seal is written with each attempt to commit a batch, whether or not etcd takes
 // the batch. No two attempts have equal seals.
-type Seal struct {
+type seal struct {
 	ID      id
 	Attempt uint32
 	// Previous and After are the id and revision of the one batch that this may follow.
@@ -50,13 +53,7 @@ type Seal struct {
 	Checksum  uint32
 }
 
-func (s Seal) bytes() []byte {
-	b, _ := binary.Append(nil, binary.BigEndian, s) // Its size is fixed.
-	return binary.BigEndian.AppendUint32(b, checksum(b))
-}
-
-// parseSeal allows for fields that a later version adds before the seal's own checksum.
-func parseSeal(b []byte) (s Seal, ok bool) {
+func parseSeal(b []byte) (s seal, ok bool) {
 	end := len(b) - crc32.Size
 	if end < 0 || checksum(b[:end]) != binary.BigEndian.Uint32(b[end:]) {
 		return s, false
@@ -75,12 +72,12 @@ type position struct {
 }
 
 // precedes reports whether a seal names the batch at this position.
-func (p position) precedes(s Seal) bool {
+func (p position) precedes(s seal) bool {
 	return s.After == p.revision && (!p.known || s.Previous == p.id)
 }
 
 // at returns the position of a sealed batch.
-func (s Seal) at(revision int64) position {
+func (s seal) at(revision int64) position {
 	return position{revision: revision, id: s.ID, known: true, trimmable: s.Trimmable}
 }
 
@@ -88,7 +85,7 @@ func (s Seal) at(revision int64) position {
 type slot struct {
 	hasBatch, hasSeal bool
 	checksum          uint32
-	seal              Seal
+	seal              seal
 	// intact means that the seal's own checksum is right.
 	intact bool
 }
@@ -128,5 +125,5 @@ func (p position) step(revision int64, written slot) (position, error) {
 }
 
 func damaged(revision int64, what string) error {
-	return fmt.Errorf("%w at revision %d: %s", ErrDamaged, revision, what)
+	return fmt.Errorf("%w at revision %d: %s", logfile.ErrDamaged, revision, what)
 }

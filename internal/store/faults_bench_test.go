@@ -1,0 +1,105 @@
+package store
+
+import (
+	"context"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/cluster"
+)
+
+// BenchmarkNodeFaults strikes store nodes under the busiest hour's load, once every room has a
+// snapshot and a tail. It fails if a change of leader takes a second term, or anything is refused.
+func BenchmarkNodeFaults(b *testing.B) {
+	debug.SetGCPercent(generatorGC)
+	s, c := startProcesses(b)
+	m := &meeting{shard: s, cluster: c, workers: s.populate(*benchWorkers, peakRooms**benchWorkers/peakWorkers)}
+	defer offer(b.Context(), m.workers, *benchRate**benchWorkers/peakWorkers)()
+	time.Sleep(*benchFor / 2)
+	b.ReportMetric(0, "ns/op")
+
+	m.timeRestart(b, "kept", 2*time.Second, func(*cluster.Process) error { return nil })
+	m.timeRestart(b, "empty", 0, (*cluster.Process).EmptyDisk)
+	m.timeNewLeader(b, "silent", (*cluster.Process).Pause, (*cluster.Process).Resume)
+	m.timeNewLeader(b, "killed", (*cluster.Process).Kill, func(p *cluster.Process) error { return p.Restart(b.Context()) })
+	m.checkNoRoomMoved()
+}
+
+// timeRestart reports when a killed follower votes and is ready again, and what the others' acknowledgements took meanwhile.
+func (m *meeting) timeRestart(b *testing.B, name string, away time.Duration, withDisk func(*cluster.Process) error) {
+	p := m.followerOf(m.leader())
+	m.kill(p)
+	check(withDisk(p))
+	time.Sleep(away)
+	takeWaits(m.workers...)
+	began := time.Now()
+	check(p.Restart(b.Context()))
+	ctx, cancel := context.WithTimeout(b.Context(), 2*time.Minute)
+	defer cancel()
+	for ctx.Err() == nil && !hasMetric(ctx, p, "lantern_store_voting 1") {
+		time.Sleep(50 * time.Millisecond)
+	}
+	b.ReportMetric(time.Since(began).Seconds(), name+"-votes-s")
+	check(p.Ready(ctx))
+	b.ReportMetric(time.Since(began).Seconds(), name+"-ready-s")
+	b.ReportMetric(new(tally).add(takeWaits(m.workers...)...).quantile(0.99), name+"-p99-ms")
+}
+
+// timeNewLeader reports the longest wait, and the end of the last 50 ms in which the p99 was over 50 ms.
+func (m *meeting) timeNewLeader(b *testing.B, name string, fault, mend func(*cluster.Process) error) {
+	leader := m.leader()
+	others := slices.DeleteFunc(slices.Clone(m.cluster.Processes(cluster.Store)), func(p *cluster.Process) bool { return p == leader })
+	terms := func() (sum float64) {
+		for _, p := range others {
+			sum += metric(b, p, "lantern_store_terms_total")
+		}
+		return sum
+	}
+	before, began := terms(), time.Now()
+	takeWaits(m.workers...)
+	check(fault(leader))
+	var longest float64
+	var calm time.Duration
+	for time.Since(began) < 2*time.Second {
+		time.Sleep(50 * time.Millisecond)
+		waits := new(tally).add(takeWaits(m.workers...)...)
+		if longest = max(longest, waits.quantile(1)); waits.total == 0 || waits.quantile(0.99) > 50 {
+			calm = time.Since(began)
+		}
+		if !m.gateway.Available(0) {
+			b.Errorf("%s: the gateway would refuse changes", name)
+		}
+	}
+	b.ReportMetric(longest, name+"-max-ms")
+	b.ReportMetric(float64(calm.Milliseconds()), name+"-calm-ms")
+	if now := terms(); now != before+1 {
+		b.Errorf("%s: it took %v terms", name, now-before)
+	}
+	check(mend(leader))
+	time.Sleep(3 * time.Second)
+	check(leader.Ready(b.Context()))
+}
+
+// leader goes by the metrics, since listing the rooms would add to the load.
+func (m *meeting) leader() (leader *cluster.Process) {
+	m.await("a leader", func() bool {
+		return slices.ContainsFunc(m.cluster.Processes(cluster.Store), func(p *cluster.Process) bool {
+			leader = p
+			return hasMetric(m.Context(), p, "lantern_store_leading 1")
+		})
+	})
+	return leader
+}
+
+func (m *meeting) followerOf(leader *cluster.Process) *cluster.Process {
+	nodes := m.cluster.Processes(cluster.Store)
+	return nodes[(slices.Index(nodes, leader)+1)%len(nodes)]
+}
+
+func hasMetric(ctx context.Context, p *cluster.Process, line string) bool {
+	text, _ := metricsOf(ctx, p.Ops.String()) // It may not be listening yet.
+	return strings.Contains(string(text), "\n"+line+"\n")
+}

@@ -1,0 +1,189 @@
+// Package logfile keeps a node's Raft log in etcd's write-ahead log, which is all that
+// the store has on disk. It adds what that library lacks for the purpose: reading
+// from the middle, trimming, and a check of every record.
+package logfile
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.uber.org/zap"
+)
+
+var (
+	// ErrDamaged means that a copy of the log is not what was written.
+	ErrDamaged = errors.New("the log is damaged")
+	// ErrTrimmed means that an entry is gone, as nobody should need it.
+	ErrTrimmed = errors.New("the log has been trimmed past that entry")
+)
+
+// A segment is the unit of trimming, and a reader starts at the head of one.
+// This is about a second's batches at the peak.
+func init() { wal.SegmentSizeBytes = 16 << 20 }
+
+// SpareSpace is what a log needs besides its entries: the segment in use, the one
+// that is made ahead of need, and one to grow into.
+func SpareSpace() int64 { return 3 * wal.SegmentSizeBytes }
+
+// Vote is the highest term that a node has heard of, and the member that it voted for in that.
+type Vote struct{ Term, For uint64 }
+
+// File is a folder of segments. One goroutine may append while one trims, and any number read.
+type File struct {
+	dir      string
+	appended atomic.Int64
+
+	mu    sync.Mutex
+	terms Terms
+	vote  Vote
+	// trimmed is what the last batch allows.
+	trimmed uint64
+	// wal is nil until the first write.
+	wal *wal.WAL
+	// torn is the last segment, if a crash left half a record at its end.
+	torn   *outline
+	closed bool
+}
+
+// Create makes an empty log, whose first entry may have any index.
+func Create(dir string) (*File, error) {
+	w, err := wal.Create(zap.NewNop(), dir, nil)
+	if err != nil {
+		return nil, err
+	}
+	return &File{dir: dir, wal: w}, nil
+}
+
+// Dir returns the folder.
+func (f *File) Dir() string { return f.dir }
+
+// Terms describes the entries that are safe on the disk.
+func (f *File) Terms() Terms {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.terms
+}
+
+// Vote returns the vote that is safe on the disk.
+func (f *File) Vote() Vote {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if term := f.terms.End().Term; term > f.vote.Term {
+		return Vote{Term: term}
+	}
+	return f.vote
+}
+
+// Trimmed returns the index through which the last batch lets the log be trimmed.
+func (f *File) Trimmed() uint64 {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.trimmed
+}
+
+// Appended counts the bytes of entries that this File has taken.
+func (f *File) Appended() int64 { return f.appended.Load() }
+
+// Size returns the bytes in the segments.
+func (f *File) Size() (size int64) {
+	segments, _ := listSegments(f.dir) // A reader reports what is missing.
+	for _, s := range segments {
+		if info, err := os.Stat(s.path); err == nil {
+			size += info.Size()
+		}
+	}
+	return size
+}
+
+// Append returns once a vote and some entries are on the disk. Each entry replaces any
+// from its index on. After an error the File can only be closed.
+func (f *File) Append(vote Vote, entries []*raftpb.Entry) (err error) {
+	f.mu.Lock()
+	w, terms, trimmed, known := f.wal, f.terms, f.trimmed, f.vote
+	f.mu.Unlock()
+	for _, entry := range entries {
+		if terms, err = terms.with(Position{Term: entry.GetTerm(), Index: entry.GetIndex()}); err != nil {
+			return err
+		}
+		trimmed = max(trimmed, TrimmedBy(entry))
+		f.appended.Add(int64(len(entry.GetData())))
+	}
+	var state *raftpb.HardState
+	if w == nil || vote != known { // The library repeats it in each segment, once it has been told.
+		state = &raftpb.HardState{Term: &vote.Term, Vote: &vote.For}
+	}
+	if w == nil {
+		if w, err = f.reopen(); err != nil {
+			return err
+		}
+	}
+	err = w.Save(state, entries)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.wal = w; err == nil {
+		f.terms, f.trimmed, f.vote = terms.from(f.terms.First()), trimmed, vote
+	}
+	return err
+}
+
+// reopen prepares a verified log for writing.
+func (f *File) reopen() (*wal.WAL, error) {
+	if f.torn != nil {
+		if err := os.Truncate(f.torn.path, f.torn.size); err != nil {
+			return nil, err
+		}
+	}
+	// The library would take what a crash left in these for empty space.
+	unused, _ := filepath.Glob(filepath.Join(f.dir, "*.tmp"))
+	for _, path := range unused {
+		if err := os.Remove(path); err != nil {
+			return nil, err
+		}
+	}
+	w, err := wal.Open(zap.NewNop(), f.dir, &walpb.Snapshot{Index: new(f.Terms().Last), Term: new(uint64(0))})
+	if err != nil {
+		return nil, err
+	}
+	if _, _, _, err := w.ReadAll(); err != nil && !errors.Is(err, wal.ErrSnapshotNotFound) {
+		return nil, errors.Join(err, w.Close())
+	}
+	return w, nil
+}
+
+// Trim deletes the segments that hold nothing after an index.
+func (f *File) Trim(through uint64) error {
+	f.mu.Lock()
+	f.terms = f.terms.from(through + 1)
+	w := f.wal
+	f.mu.Unlock()
+	segments, err := listSegments(f.dir)
+	if w != nil {
+		err = errors.Join(err, w.ReleaseLockTo(through+1))
+	}
+	// The library reopens a log at the segment of its last entry, so that one stays.
+	for _, s := range segments[:max(segmentOf(segments, through), 0)] {
+		err = errors.Join(err, os.Remove(s.path))
+	}
+	if err != nil {
+		return fmt.Errorf("trimming the log: %w", err)
+	}
+	return nil
+}
+
+// Close follows the last Append and Trim. Cursors that are open go on working.
+func (f *File) Close() {
+	f.mu.Lock()
+	w := f.wal
+	f.wal, f.closed = nil, true
+	f.mu.Unlock()
+	if w != nil {
+		_ = w.Close() // All that counts has been synced.
+	}
+}

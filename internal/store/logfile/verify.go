@@ -1,0 +1,98 @@
+package logfile
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"runtime"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// outline is what a segment holds, less its data.
+type outline struct {
+	path    string
+	entries []Position
+	vote    *Vote
+	// trimmed is what its last batch allows, or nil.
+	trimmed *uint64
+	// follows and ends are the running checksum before its first record, and after its last.
+	follows, ends uint32
+	// size is where its last whole record ends. If it is torn, part of another follows.
+	size int64
+	torn bool
+}
+
+// Open checks every record of a log that nothing is writing, and changes nothing.
+// A log that has lost its end passes for an older one, as it must after a crash.
+func Open(dir string) (*File, error) {
+	segments, err := listSegments(dir)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	outlines := make([]outline, len(segments))
+	var readers errgroup.Group
+	readers.SetLimit(runtime.GOMAXPROCS(0))
+	for i, s := range segments {
+		readers.Go(func() error { return outlines[i].read(s, i == len(segments)-1) })
+	}
+	if err := readers.Wait(); err != nil {
+		return nil, err
+	}
+
+	f := &File{dir: dir}
+	for i, o := range outlines {
+		if i > 0 && o.follows != outlines[i-1].ends {
+			return nil, fmt.Errorf("%w: %s has lost its end", ErrDamaged, outlines[i-1].path)
+		}
+		if err := f.extend(&o); err != nil {
+			return nil, err
+		}
+	}
+	if first := f.terms.First(); first == 0 || first > f.trimmed+1 || segmentOf(segments, f.trimmed+1) < 0 {
+		return nil, fmt.Errorf("%w: %s lacks entry %d, which rooms may need", ErrDamaged, dir, f.trimmed+1)
+	}
+	return f, nil
+}
+
+func (f *File) extend(o *outline) (err error) {
+	for _, p := range o.entries {
+		if f.terms, err = f.terms.with(p); err != nil {
+			return err
+		}
+	}
+	if o.vote != nil {
+		f.vote = *o.vote
+	}
+	if o.trimmed != nil {
+		f.trimmed = *o.trimmed
+	}
+	if o.torn {
+		f.torn = o
+	}
+	return nil
+}
+
+func (o *outline) read(s segment, last bool) error {
+	r, err := openSegment(s)
+	if err != nil {
+		return err
+	}
+	defer r.file.Close()
+	for {
+		entry, err := r.next()
+		if entry == nil {
+			o.path, o.vote, o.follows, o.ends, o.size = s.path, r.vote, r.follows, r.decoder.LastCRC(), r.decoder.LastOffset()
+			if o.torn = last && errors.Is(err, io.ErrUnexpectedEOF); o.torn {
+				return nil
+			}
+			return err
+		}
+		if batch, err := Unseal(entry); err != nil {
+			return err
+		} else if batch != nil {
+			o.trimmed = new(TrimmedBy(entry))
+		}
+		o.entries = append(o.entries, Position{Term: entry.GetTerm(), Index: entry.GetIndex()})
+	}
+}

@@ -1,0 +1,54 @@
+package member
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/lanternwork/lantern/internal/store/logfile"
+	"github.com/lanternwork/lantern/internal/store/replication"
+)
+
+// origin is what a node needs, besides a log and a checkpoint, to run in a cluster.
+type origin struct {
+	lineage
+	Cluster uint64
+	// Term is the least that the node may start at. Lower ones may have had a leader.
+	Term uint64
+}
+
+// run is the life of one Raft member, under one ID.
+type run struct {
+	*replication.Node
+	id     uint64
+	origin origin
+	// fetched counts the bytes of log that peers have sent for this run, other than through Raft.
+	fetched atomic.Int64
+	// receipts maps each that peers have left here to its deposit.
+	receipts sync.Map
+}
+
+// startRun takes over the log.
+func (m *Member) startRun(id uint64, from origin, log *logfile.File, at replication.Checkpoint) (*run, error) {
+	r := &run{Node: replication.New(replication.Config{ID: id, Cluster: from.Cluster, Client: m.peers.client}), id: id, origin: from}
+	if err := r.Resume(log, at); err != nil {
+		r.Close()
+		log.Close()
+		return nil, err
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.run, m.earlier = r, nil
+	m.self.ID, m.self.Phase, m.self.Disk = id, running, evidence{lineage: from.lineage}
+	return r, nil
+}
+
+func (m *Member) stopRun() {
+	m.mu.Lock()
+	r := m.run
+	m.run, m.self.Phase = nil, busy
+	m.mu.Unlock()
+	if r != nil {
+		r.Close()
+		r.Status().File.Close()
+	}
+}

@@ -1,0 +1,95 @@
+package member
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/store/etcddata"
+	"github.com/lanternwork/lantern/internal/store/logfile"
+)
+
+// Builds that embedded etcd cannot share a cluster with this one, so a shard's nodes are restarted together.
+// They compare their logs as after any outage. The winner imports its own, and the others copy that.
+
+const (
+	// earlierStatusPath is where those builds answer. They see no answer from this one, and so wait.
+	earlierStatusPath = "/lantern/status"
+	sumsTimeout       = 10 * time.Second
+)
+
+// findEarlierBuild says why a node is missing from a view, if that is its build.
+func (m *Member) findEarlierBuild(ctx context.Context, v view) error {
+	for _, name := range v.missing(m.names, ruling{}) {
+		if _, err := m.peers.ask(ctx, quickSurvey, name, earlierStatusPath, nil); err == nil {
+			return fmt.Errorf("%s runs an earlier build; restart every node of the shard with this one", name)
+		}
+	}
+	return nil
+}
+
+// importLog returns a log that ranks as the replica does. It fails if the other nodes show the replica to be damaged.
+func (m *Member) importLog(ctx context.Context, earlier *etcddata.Replica) (*logfile.File, error) {
+	var others []map[int64]uint32
+	for _, name := range m.names {
+		var sums map[int64]uint32
+		if name != m.cfg.Name && m.peers.call(ctx, sumsTimeout, name, sumsPath, nil, &sums) == nil {
+			others = append(others, sums)
+		}
+	}
+	switch outvoted, tied := crossCheck(earlier.Sums, others); {
+	case outvoted != 0:
+		m.distrusted = true
+		return nil, fmt.Errorf("%w: the other nodes have another batch at revision %d", logfile.ErrDamaged, outvoted)
+	case tied != 0:
+		damageFound.Inc()
+		m.log.Error("the nodes' copies of a batch differ, and none has a majority; keeping this one's", "revision", tied)
+	}
+
+	m.log.Info("importing the data of an earlier build", "batches", len(earlier.Sums), "bytes", earlier.Size)
+	log, err := m.data.newLog(earlier.Size)
+	if err != nil {
+		return nil, err
+	}
+	w := appender{log: log, vote: logfile.Vote{Term: earlier.Vote}}
+	if err = earlier.Entries(w.add); err == nil {
+		err = w.flush()
+	}
+	if err != nil {
+		abandon(log)
+		return nil, err
+	}
+	return log, nil
+}
+
+// crossCheck returns a revision at which more copies differ from one's own than match it, and one at which as many do.
+func crossCheck(own map[int64]uint32, others []map[int64]uint32) (outvoted, tied int64) {
+	for revision, sum := range own {
+		copies := map[uint32]int{sum: 1}
+		for _, sums := range others {
+			if theirs, has := sums[revision]; has {
+				copies[theirs]++
+			}
+		}
+		for theirs, count := range copies {
+			if count > copies[sum] {
+				outvoted = revision
+			} else if count == copies[sum] && theirs != sum {
+				tied = revision
+			}
+		}
+	}
+	return outvoted, tied
+}
+
+func (m *Member) serveSums(w http.ResponseWriter, _ *http.Request) {
+	m.mu.Lock()
+	earlier := m.earlier
+	m.mu.Unlock()
+	var sums map[int64]uint32
+	if earlier != nil {
+		sums = earlier.Sums
+	}
+	reply(w, sums)
+}

@@ -1,0 +1,67 @@
+package replication
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+)
+
+const (
+	// A follower stands for election after 10 to 19 ticks without a word from its leader.
+	tickEvery     = 20 * time.Millisecond
+	electionTicks = 10
+	// maxDoublings bounds how far failed elections slow the clock.
+	maxDoublings = 4
+
+	// Followers whose leader has hung up stand in turn, so that they do not split the vote.
+	// The first waits for the others to notice.
+	firstStandsAfter = 5 * time.Millisecond
+	nextStandsAfter  = 25 * time.Millisecond
+)
+
+// tick drives Raft's clock. A process that stalls loses ticks, and so holds no stall of its own against a peer.
+func (n *Node) tick(ctx context.Context) {
+	ticker := time.NewTicker(tickEvery)
+	defer ticker.Stop()
+	for ticks := 0; ; ticks++ {
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+		n.step(func(r *raft.RawNode) {
+			if ticks%n.stretch() == 0 {
+				r.Tick()
+			}
+			n.sparing.tick()
+		})
+	}
+}
+
+// stretch is how many times slower the clock runs. A term begins only if a quorum is in touch,
+// so several without a leader mean that votes come too late, as each waits for a sync.
+func (n *Node) stretch() int {
+	return 1 << min(max(n.term-n.ledTerm, 1)-1, maxDoublings)
+}
+
+// hungUp saves the election timeout when a leader's process has ended. If only this
+// node's link broke, the others still have their leader, and refuse the pre-vote.
+func (n *Node) hungUp(peer uint64) {
+	n.step(func(r *raft.RawNode) {
+		if peer != n.leader {
+			return
+		}
+		_ = r.ForgetLeader()
+		ahead := slices.DeleteFunc(n.at.Members.confState().GetVoters(), func(id uint64) bool { return id == peer || id >= n.id })
+		term := n.term
+		time.AfterFunc(firstStandsAfter+time.Duration(len(ahead))*nextStandsAfter, func() {
+			n.step(func(r *raft.RawNode) {
+				if n.term == term && n.leader == raft.None {
+					_ = r.Campaign()
+				}
+			})
+		})
+	})
+}
