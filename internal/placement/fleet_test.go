@@ -229,8 +229,11 @@ func (f *fleet) report() {
 }
 
 func (f *fleet) lostOn(m *member) (rooms []*clusterpb.RoomReach) {
+	if m.lost == nil {
+		return nil
+	}
 	for name, owner := range f.owners {
-		if owner == m && m.lost != nil {
+		if owner == m {
 			room := &clusterpb.RoomReach{Room: name}
 			for person := range m.lost(name) {
 				room.Lost = append(room.Lost, uint32(person))
