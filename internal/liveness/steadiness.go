@@ -50,6 +50,8 @@ var (
 type Steadiness struct {
 	// Patience is how long the worker may stand still without having failed.
 	Patience time.Duration
+	// Longest is the longest that it lately has.
+	Longest  time.Duration
 	Stutters bool
 	// Stolen is the share of the machine's time that a hypervisor takes.
 	Stolen float32
@@ -96,7 +98,7 @@ func (s *steadiness) tick(now time.Time, watchedFromAfar bool, machine func() cp
 		patience = max(patience, placement.FailAfter)
 	}
 	patienceSeconds.Set(patience.Seconds())
-	return Steadiness{patience, s.stutters(now), float32(s.stolen)}
+	return Steadiness{patience, s.longest.At(now), s.stutters(now), float32(s.stolen)}
 }
 
 func (s *steadiness) stalled(now time.Time, length time.Duration) {

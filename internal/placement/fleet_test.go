@@ -52,7 +52,7 @@ type member struct {
 	unreached, impaired      bool
 	stutters                 bool
 	stolen                   float32
-	patienceMs               uint32
+	patienceMs, stallMs      uint32
 	// lost is how many people of each room cannot reach the worker.
 	lost func(room string) int
 	// A worker that has observers sends a heartbeat only now and then.
@@ -207,7 +207,7 @@ func (f *fleet) report() {
 	people, large := f.whole()
 	for i, m := range f.members {
 		heartbeat := &clusterpb.Heartbeat{
-			Stopping: m.stopping, Unreached: m.unreached, Impaired: m.impaired, Stutters: m.stutters, Stolen: m.stolen, PatienceMs: m.patienceMs, Capacity: testCapacity,
+			Stopping: m.stopping, Unreached: m.unreached, Impaired: m.impaired, Stutters: m.stutters, Stolen: m.stolen, PatienceMs: m.patienceMs, StallMs: m.stallMs, Capacity: testCapacity,
 			Observers: uint32(m.observers), Participants: uint32(people[i]), LargeRooms: uint32(large[i]), Load: m.cost * float32(people[i]),
 		}
 		due := m.observers == 0 || f.time.Sub(m.lastBeat) >= WatchedHeartbeatEvery

@@ -1,8 +1,12 @@
 package placement
 
 import (
+	"cmp"
 	"slices"
+	"sync"
 	"time"
+
+	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
 // A sick worker runs, but serves its people badly. It is drained and not failed, so a
@@ -11,8 +15,10 @@ import (
 const (
 	// sickPatience lets workers that share a cause all report it before the first is drained.
 	sickPatience = 50 * time.Millisecond
-	// A worker is sick from maxStolen, if that is also twice what the median worker loses.
-	maxStolen = 0.25
+	// A worker is sick if it stutters, or from maxStolen. But there must be somewhere better
+	// to go, so its stalls or its stolen time must also be worseFactor times the median worker's.
+	maxStolen   = 0.25
+	worseFactor = 2
 	// fewestLostPeople keeps one household's bad network from emptying a quiet worker.
 	fewestLostPeople = 3
 )
@@ -32,11 +38,13 @@ func (p *Placer) sidelined(w *worker) bool { return p.now.Before(w.sidelinedUnti
 // diagnose finds the sick workers, and sidelines them unless they are many.
 func (p *Placer) diagnose() {
 	var sick []*worker
-	fleet, stolenLimit := 0, p.stolenLimit()
+	fleet := 0
+	usualStall := sync.OnceValue(func() uint32 { return median(p.workers, (*clusterpb.Heartbeat).GetStallMs) })
+	usualStolen := sync.OnceValue(func() float32 { return median(p.workers, (*clusterpb.Heartbeat).GetStolen) })
 	for _, w := range p.workers {
 		if w.ailment = ""; w.alive() {
 			fleet++
-			w.ailment = w.symptom(stolenLimit)
+			w.ailment = w.symptom(usualStall, usualStolen)
 		}
 		if w.ailing.track(p.now, w.ailment != ""); w.alive() && (w.ailing.holds() || p.sidelined(w)) {
 			sick = append(sick, w)
@@ -54,34 +62,30 @@ func (p *Placer) diagnose() {
 	}
 }
 
-func (w *worker) symptom(stolenLimit float32) string {
+func (w *worker) symptom(usualStall func() uint32, usualStolen func() float32) string {
 	switch {
 	case w.lostPeople >= fewestLostPeople && 2*w.lostPeople > int(w.Heartbeat.GetParticipants()):
 		return WhyUnreachable
 	case w.Heartbeat.GetImpaired():
 		return WhyImpaired
-	case w.Heartbeat.GetStutters():
+	case w.Heartbeat.GetStutters() && w.Heartbeat.GetStallMs() >= worseFactor*usualStall():
 		return WhyStutters
-	case w.Heartbeat.GetStolen() >= stolenLimit:
+	case w.Heartbeat.GetStolen() >= maxStolen && w.Heartbeat.GetStolen() >= worseFactor*usualStolen():
 		return WhyStolen
 	}
 	return ""
 }
 
-func (p *Placer) stolenLimit() float32 {
-	if !slices.ContainsFunc(p.workers, func(w *worker) bool { return w.Heartbeat.GetStolen() >= maxStolen }) {
-		return maxStolen
-	}
-	var shares []float32
-	for _, w := range p.workers {
-		if !w.Closed {
-			shares = append(shares, w.Heartbeat.GetStolen())
+// median returns the lower median of a figure over the live workers, of which there must be one.
+func median[T cmp.Ordered](workers []*worker, figure func(*clusterpb.Heartbeat) T) T {
+	var figures []T
+	for _, w := range workers {
+		if w.alive() {
+			figures = append(figures, figure(w.Heartbeat))
 		}
 	}
-	if slices.Sort(shares); len(shares) == 0 {
-		return maxStolen
-	}
-	return max(maxStolen, 2*shares[(len(shares)-1)/2])
+	slices.Sort(figures)
+	return figures[(len(figures)-1)/2]
 }
 
 // oneDomain reports whether workers are all in one named zone, or on one host.

@@ -66,3 +66,13 @@ func TestADrainEndsThoughTheOnlyOtherWorkerIsSidelined(t *testing.T) {
 	f.members[0].stutters, f.members[1].stopping = false, true
 	f.expectWithin(f.emptied(f.members[1]), 0, 2*time.Second)
 }
+
+func TestAStutteringWorkerStaysIfTheOthersStallAsLong(t *testing.T) {
+	f := newFleet(t, 2)
+	f.populate(20, 10)
+	f.members[0].stutters, f.members[0].stallMs, f.members[1].stallMs = true, 140, 80
+	f.run(5 * time.Second)
+	f.expectCalm()
+	f.members[1].stallMs = 40
+	f.expectWithin(f.emptied(f.members[0]), 0, time.Second)
+}

@@ -76,7 +76,7 @@ func (h *heart) measure(beat *clusterpb.Heartbeat) {
 	load, steadiness := h.worker.plane.Load(), h.agent.Steadiness()
 	beat.Participants, beat.Load = uint32(load.People), h.load.read(time.Now(), load)
 	beat.PatienceMs, beat.Stutters, beat.Stolen = uint32(steadiness.Patience.Milliseconds()), steadiness.Stutters, steadiness.Stolen
-	beat.Observers = uint32(len(h.agent.Observers()))
+	beat.StallMs, beat.Observers = uint32(steadiness.Longest.Milliseconds()), uint32(len(h.agent.Observers()))
 }
 
 // urgent reports whether a heartbeat must go now. While other workers watch this one, most can be skipped.

@@ -52,7 +52,9 @@ type Heartbeat struct {
 	// It has just stood still several times.
 	Stutters bool `protobuf:"varint,14,opt,name=stutters,proto3" json:"stutters,omitempty"`
 	// The share of its machine's time that a hypervisor has taken in the last few seconds.
-	Stolen        float32 `protobuf:"fixed32,15,opt,name=stolen,proto3" json:"stolen,omitempty"`
+	Stolen float32 `protobuf:"fixed32,15,opt,name=stolen,proto3" json:"stolen,omitempty"`
+	// The longest that it has lately stood still, short of a failure.
+	StallMs       uint32 `protobuf:"varint,16,opt,name=stall_ms,json=stallMs,proto3" json:"stall_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -174,6 +176,13 @@ func (x *Heartbeat) GetStutters() bool {
 func (x *Heartbeat) GetStolen() float32 {
 	if x != nil {
 		return x.Stolen
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetStallMs() uint32 {
+	if x != nil {
+		return x.StallMs
 	}
 	return 0
 }
@@ -583,7 +592,7 @@ var File_clusterpb_liveness_proto protoreflect.FileDescriptor
 
 const file_clusterpb_liveness_proto_rawDesc = "" +
 	"\n" +
-	"\x18clusterpb/liveness.proto\x12\x0flantern.cluster\"\xf8\x02\n" +
+	"\x18clusterpb/liveness.proto\x12\x0flantern.cluster\"\x93\x03\n" +
 	"\tHeartbeat\x12\x1a\n" +
 	"\bstopping\x18\x01 \x01(\bR\bstopping\x12\"\n" +
 	"\fparticipants\x18\x02 \x01(\rR\fparticipants\x12\x14\n" +
@@ -600,7 +609,8 @@ const file_clusterpb_liveness_proto_rawDesc = "" +
 	"\vpatience_ms\x18\r \x01(\rR\n" +
 	"patienceMs\x12\x1a\n" +
 	"\bstutters\x18\x0e \x01(\bR\bstutters\x12\x16\n" +
-	"\x06stolen\x18\x0f \x01(\x02R\x06stolen\"%\n" +
+	"\x06stolen\x18\x0f \x01(\x02R\x06stolen\x12\x19\n" +
+	"\bstall_ms\x18\x10 \x01(\rR\astallMs\"%\n" +
 	"\x05Watch\x12\x1c\n" +
 	"\tobservers\x18\x01 \x03(\tR\tobservers\"\x06\n" +
 	"\x04Ping\"[\n" +
