@@ -118,6 +118,7 @@ func (r *Report) writeFigures(w io.Writer) {
 		r.PacketsPerS, 100*r.DeliveryRatio, 100*r.UsableRatio, r.KeyframesPerS, r.PacketsPerCPU)
 	say(w, "  changes\t%.0f/s of %.0f/s offered; %d changes and %d joins refused",
 		r.ChangesPerS, r.ChangesOfferedPerS, r.ChangesRefused, r.JoinsRefused)
+	say(w, "  frozen\t%.1f person-seconds in gaps of over 100 ms", r.FrozenS)
 	if r.PausedTileS > 0 {
 		say(w, "  paused\t%.1f tile-seconds, which no gap below includes", r.PausedTileS)
 	}

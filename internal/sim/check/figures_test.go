@@ -46,6 +46,7 @@ func TestCrashFigures(t *testing.T) {
 	f := r.Faults[0]
 	about(t, "gap", f.Gap.Max, 9*period)
 	about(t, "frozen", f.Frozen.Max, 9*period-1)
+	about(t, "frozen in all", r.FrozenS*1000, 9*period) // Only Bob watches.
 	about(t, "claim", f.Phases.Claim.Max, 280)
 	about(t, "notice", f.Phases.Notice.Max, 285)
 	about(t, "answer", f.Phases.Answer.Max, 290)

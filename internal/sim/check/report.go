@@ -57,6 +57,8 @@ type Figures struct {
 	UsableRatio          float64 `json:"usable_ratio"`
 	AudioUsableRatio     float64 `json:"audio_usable_ratio"`
 	FirstTileUsableRatio float64 `json:"first_tile_usable_ratio"`
+	// FrozenS sums, over everybody, the seconds spent in gaps of over 100 ms.
+	FrozenS float64 `json:"frozen_s"`
 	// PausedTileS sums the seconds for which workers declared tiles paused. Those are in no gap.
 	PausedTileS   float64 `json:"paused_tile_s"`
 	KeyframesPerS float64 `json:"keyframes_per_s"`
@@ -224,6 +226,7 @@ func (g *GroupSummary) figures(duration time.Duration, timeline Timeline) Figure
 		UsableRatio:           share(n[framesUsable], n[framesDue]),
 		AudioUsableRatio:      share(n[audioUsable], n[audioDue]),
 		FirstTileUsableRatio:  share(n[firstTileUsable], n[firstTileDue]),
+		FrozenS:               float64(n[frozenMicros]) / 1e6,
 		PausedTileS:           float64(n[pausedMicros]) / 1e6,
 		KeyframesPerS:         perSecond(n[keyframesSent], duration),
 		Unauthenticated:       n[unauthenticated],

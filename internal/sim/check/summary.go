@@ -57,6 +57,7 @@ const (
 	firstTileDue
 	firstTileUsable
 	pausedMicros
+	frozenMicros
 	keyframesSent
 	bytesReceived
 	staleDropped

@@ -155,6 +155,7 @@ func (t *trial) judgeMedia(p *Participant) {
 	}
 	gaps := append(t.silentGaps(p), p.gaps.all...)
 	longest(&t.group.Gap, within(gaps, Span{t.measured.From, t.stop}), gapLength)
+	t.group.Counts[frozenMicros] += uint64(frozenTime(gaps, Span{t.measured.From, t.stop}).Microseconds())
 	for i, f := range t.timeline.Faults {
 		if t.affects(i, p) {
 			t.measureAffected(i, p, gaps)
@@ -227,13 +228,7 @@ func (t *trial) measureAffected(fault int, p *Participant, all []gap) {
 	longest(&h[audioGap], only(gaps, func(g gap) bool { return g.audio() }), gapLength)
 	longest(&h[videoGap], only(gaps, func(g gap) bool { return g.slot >= 0 }), gapLength)
 	longest(&h[owedGap], gaps, func(g gap) time.Duration { return g.length - g.overlap(t.helpless...) })
-	var frozenSpans []Span
-	for _, g := range all {
-		if g.length > frozenGap {
-			frozenSpans = append(frozenSpans, g.Span)
-		}
-	}
-	h[frozen].Add(f.soon().overlap(union(frozenSpans)...))
+	h[frozen].Add(frozenTime(all, f.soon()))
 
 	for _, l := range p.losses {
 		if t.nearMove(fault, l.captured) {
@@ -263,6 +258,17 @@ func (t *trial) measureBystander(f Fault, s *FaultSummary, p *Participant, gaps 
 	if took, ok := p.joinTime(); ok && f.soon().Contains(p.arrived) && spared(Span{p.arrived, p.served}) {
 		s.Histograms[bystanderJoin].Add(took)
 	}
+}
+
+// frozenTime is how much of a window the gaps of over frozenGap cover.
+func frozenTime(gaps []gap, window Span) time.Duration {
+	var spans []Span
+	for _, g := range gaps {
+		if g.length > frozenGap {
+			spans = append(spans, g.Span)
+		}
+	}
+	return window.overlap(union(spans)...)
 }
 
 func gapLength(g gap) time.Duration { return g.length }
