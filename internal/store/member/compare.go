@@ -39,6 +39,12 @@ type verdict struct {
 	members replication.Members
 }
 
+// mayRepeatAnEra reports whether a founding must wait for the next second. An earlier
+// store, of which no disk is left, may have been founded just before this node began to wait.
+func (v verdict) mayRepeatAnEra(began time.Time) bool {
+	return v.lineage.Store == 0 && v.lineage.Era <= EraAfter(0, began) && time.Since(began) < time.Second
+}
+
 // compare decides how a store with no quorum goes on, or says why it cannot yet.
 //
 // An acknowledged write is on a majority of disks. If only a minority is empty,

@@ -48,7 +48,8 @@ func (m *Member) join(ctx context.Context) error {
 
 	keepsReceipt := func(s status) bool { _, keeps := s.depositFor(receiptFor(own.member, own.log)); return keeps }
 
-	explainAt := time.Now().Add(time.Second)
+	began := time.Now()
+	explainAt := began.Add(time.Second)
 	for {
 		v := m.survey(ctx, func(s status) bool { return offersMembership(s) || leads(s) || keepsReceipt(s) && s.Follows == 0 })
 		var obstacle error
@@ -69,7 +70,7 @@ func (m *Member) join(ctx context.Context) error {
 			obstacle = err
 		} else if result.leader != self.Name {
 			obstacle = fmt.Errorf("%s has the most complete log, and has yet to start", result.leader)
-		} else if m.stillHolds(ctx, v) {
+		} else if !result.mayRepeatAnEra(began) && m.stillHolds(ctx, v) {
 			return m.lead(ctx, self, result, own)
 		}
 
@@ -123,7 +124,10 @@ func (m *Member) lead(ctx context.Context, self status, result verdict, own stor
 		log.Close()
 		return err
 	}
-	_, err = m.startRun(self.ID, from, log, at)
+	r, err := m.startRun(self.ID, from, log, at)
+	if err == nil {
+		r.first = true
+	}
 	return err
 }
 

@@ -236,8 +236,6 @@ func TestFoundingAgainOutranksErasThatNoDiskRemembers(t *testing.T) {
 			n.setDisk("")
 			n.cfg.Found = true
 		}
-		// Eras count seconds, and no operator is as quick as this test.
-		time.Sleep(time.Until(eraZero.Add(time.Duration(last+1) * time.Second)))
 		start(s.nodes...)
 		s.await(s.nodes...)
 		if s.era() <= last {

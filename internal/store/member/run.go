@@ -21,6 +21,8 @@ type run struct {
 	*replication.Node
 	id     uint64
 	origin origin
+	// first means that this node began the cluster, which has yet to have a leader.
+	first bool
 	// fetched counts the bytes of log that peers have sent for this run, other than through Raft.
 	fetched atomic.Int64
 	// receipts maps each that peers have left here to its deposit.

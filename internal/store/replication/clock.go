@@ -46,6 +46,15 @@ func (n *Node) stretch() int {
 	return 1 << min(max(n.term-n.ledTerm, 1)-1, maxDoublings)
 }
 
+// Stand asks for pre-votes now, unless the node has a leader or an election is under way.
+func (n *Node) Stand() {
+	n.step(func(r *raft.RawNode) {
+		if n.leader == raft.None && n.term == n.ledTerm {
+			_ = r.Campaign() // A learner's is ignored.
+		}
+	})
+}
+
 // hungUp saves the election timeout when a leader's process has ended. If only this
 // node's link broke, the others still have their leader, and refuse the pre-vote.
 func (n *Node) hungUp(peer uint64) {
@@ -55,13 +64,6 @@ func (n *Node) hungUp(peer uint64) {
 		}
 		_ = r.ForgetLeader()
 		ahead := slices.DeleteFunc(n.at.Members.confState().GetVoters(), func(id uint64) bool { return id == peer || id >= n.id })
-		term := n.term
-		time.AfterFunc(firstStandsAfter+time.Duration(len(ahead))*nextStandsAfter, func() {
-			n.step(func(r *raft.RawNode) {
-				if n.term == term && n.leader == raft.None {
-					_ = r.Campaign()
-				}
-			})
-		})
+		time.AfterFunc(firstStandsAfter+time.Duration(len(ahead))*nextStandsAfter, n.Stand)
 	})
 }

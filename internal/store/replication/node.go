@@ -92,9 +92,6 @@ func (n *Node) Resume(file *logfile.File, at Checkpoint) error {
 	n.raft, n.draining, n.file, n.recent, n.disk, n.at = node, false, file, recent, disk, at
 	n.last, n.ledTerm = file.Terms().Last, file.Vote().Term
 	n.links.setMembers(at.Members)
-	if at.Members.Voters() == 1 && at.Members.Votes(n.id) {
-		_ = node.Campaign() // It cannot fail, and nobody else could win.
-	}
 	n.advance()
 	n.mu.Unlock()
 

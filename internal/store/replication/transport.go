@@ -191,7 +191,7 @@ func (t *transport) dial(l *link, address string) {
 	l.dialled.Store(&connection{conn, cancel})
 	t.read(watched{conn, quiet})
 	l.dialled.Store(nil)
-	if !l.entries && ctx.Err() == nil {
+	if ctx.Err() == nil {
 		t.hungUp(l.peer)
 	}
 }
