@@ -30,13 +30,14 @@ func (c *statusCommand) Run(ctx context.Context) error {
 		row()
 		row("SHARD", "LEADER", "TERM", "ERA", "NODES")
 		for i, shard := range status.GetShards() {
-			if !shard.GetAvailable() {
-				row(i, "unavailable", "", "", "")
-				continue
-			}
 			var nodes []string
 			for _, node := range shard.GetNodes() {
-				nodes = append(nodes, node.GetName()+when(!node.GetVoting(), " (not voting)")+when(!node.GetReachable(), " (unreachable)"))
+				idle := shard.GetAvailable() && !node.GetVoting()
+				nodes = append(nodes, node.GetName()+when(idle, " (not voting)")+when(!node.GetReachable(), " (unreachable)"))
+			}
+			if !shard.GetAvailable() {
+				row(i, "unavailable", "", "", strings.Join(nodes, ", "))
+				continue
 			}
 			row(i, shard.GetLeader(), shard.GetTerm(), shard.GetEra(), strings.Join(nodes, ", "))
 		}

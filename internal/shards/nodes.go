@@ -1,0 +1,20 @@
+package shards
+
+import (
+	"cmp"
+
+	"github.com/lanternwork/lantern/proto/clusterpb"
+)
+
+// Nodes lists a shard's nodes as this process finds them, for when there is no leader to ask.
+// One that it has never heard goes by its address. None is said to vote.
+func (s *Set) Nodes(shard int) (nodes []*clusterpb.NodeStatus) {
+	r := &s.shards[shard].roster
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, n := range r.nodes() {
+		conn := n.conn.Load()
+		nodes = append(nodes, &clusterpb.NodeStatus{Name: cmp.Or(n.name, n.address), Reachable: conn != nil && conn.Quiet() < freshFor})
+	}
+	return nodes
+}
