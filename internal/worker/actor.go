@@ -10,17 +10,21 @@ import (
 // briefRoom is the largest room whose requests and commits are quick enough for postBrief.
 const briefRoom = 64
 
+// run takes the owner's steps after the first.
 func (o *owner) run(ctx context.Context) {
-	timer := time.NewTimer(0)
+	timer := time.NewTimer(o.untilDue())
 	defer timer.Stop()
-	for o.step() {
-		timer.Reset(o.untilDue())
+	for {
 		select {
 		case <-o.inbox.Filled:
 		case <-timer.C:
 		case <-ctx.Done():
 			return
 		}
+		if !o.step() {
+			return
+		}
+		timer.Reset(o.untilDue())
 	}
 }
 

@@ -14,6 +14,7 @@ var (
 	roomsGauge        = gauge("rooms", "Meetings that the worker runs.")
 	participantsGauge = gauge("participants", "Participants in those rooms.")
 	joinsWaiting      = gauge("joins_waiting", "Joins that wait for their turn in a rush.")
+	roomsWaiting      = gauge("rooms_waiting", "Rooms that wait for their turn to be loaded.")
 	sessionsBehind    = gauge("sessions_behind", "Sessions whose feed is catching up from the log.")
 	unreachedGauge    = gauge("participants_unreached", "Participants that have had a route for 10 s, and have not reached this worker over UDP.")
 	loadGauge         = gauge("load", "Share of the forwarding loops' time in use.")

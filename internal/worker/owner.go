@@ -42,6 +42,7 @@ type owner struct {
 	predecessor *predecessor
 	successor   *successor
 
+	takeover takeover
 	released clusterpb.Release_Reason
 	counted  headcount
 }
@@ -83,6 +84,7 @@ func newOwner(w *worker, assign *clusterpb.Assign, prepared *preparation) *owner
 
 func (o *owner) tick() {
 	now := o.startTick()
+	o.logTakeover()
 	o.predecessor.tick(now)
 	o.successor.tick(now)
 	if o.forwarding() {
@@ -301,6 +303,7 @@ func (o *owner) stop() {
 // close lets go of the sessions and the media. Clients are sent nothing that
 // would end their transport, as the next owner continues it.
 func (o *owner) close() {
+	o.logTakeover()
 	o.media.Close()
 	o.predecessor.close()
 	o.successor.close()

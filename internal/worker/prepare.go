@@ -80,11 +80,8 @@ func (w *worker) prepare(shard int, m *clusterpb.Prepare) {
 		w.handoffLinks.open(log.GetClaim().GetOwner())
 	}
 	w.background(func() {
-		// A suspicion may be wrong, so the calls that are here already keep half of the cores.
-		w.preparing <- struct{}{}
-		_, err := p.load()
 		// What is wrong with a log is for its owner to report.
-		if <-w.preparing; err == nil && !m.Standby {
+		if _, err := p.load(); err == nil && !m.Standby {
 			w.store.Send(shard, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Prepared{Prepared: answer}})
 		}
 	})

@@ -5,6 +5,7 @@ package worker
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -133,4 +134,21 @@ func TestManyLostPreparationsCostOneWholeLogEach(t *testing.T) {
 	expect(t, "whole logs sent", wholeLogs, len(rooms))
 	expect(t, "a room is not running", slices.ContainsFunc(w.rooms, (*simRoom).failing), false)
 	w.verdict(t)
+}
+
+func TestADrainDoesNotWaitForAnOldOwnerThatHasBeenFailed(t *testing.T) {
+	schedule(t, shortBlocks, func(w *world, r *simRoom) {
+		var stalled time.Duration
+		r.at(claimCommitted, func() {
+			previous := r.previous()
+			previous.pause(10 * second)
+			stalled = w.now
+			w.after(70*ms, nil, func() { w.store.overdue = previous.self.Id })
+		})
+		r.owner().drain()
+		w.until(func() bool { return stalled != 0 && r.claim.Cause == logpb.Claim_CAUSE_RELEASED && !r.failing() })
+		if waited := w.now - stalled; waited > handoffStateTimeout/2 {
+			t.Errorf("the room runs again after %v", waited)
+		}
+	})
 }

@@ -62,6 +62,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
+	loaders := newLoaders(runtime.GOMAXPROCS(0), background.Go)
 	w.webhooks, w.resends = cfg.Webhooks, make([]resendQueue, len(cfg.Shards))
 	background.Go(func() { heap.Tend(life, w.takeovers) })
 	if err := w.plane.Listen(life, plane.Ports{First: cfg.Media, Loops: cfg.Loops, Advertise: cfg.MediaAdvertise}, &background); err != nil {
@@ -84,8 +85,14 @@ func Run(ctx context.Context, cfg Config) error {
 		self.Address = bound.String()
 	}
 
-	w.launch = func(o *owner) { background.Go(func() { o.run(life) }) }
-	w.background = background.Go
+	w.background = loaders.add
+	w.launch = func(o *owner) {
+		loaders.add(func() {
+			if o.step() {
+				background.Go(func() { o.run(life) })
+			}
+		})
+	}
 	defer actor.Watch("a room's owner", &w.oldestTurn, ownerPatience)()
 	w.dialWorker = func(l *handoffLink) {
 		background.Go(func() { l.dial(life, cfg.Credentials.ClientTLS(credentials.Worker)) })
@@ -124,7 +131,7 @@ func newWorker(name string, keys room.Sealer) (*worker, error) {
 		now:            func() time.Duration { return time.Since(start) },
 		takeovers:      make(chan struct{}, 1), smallPrecopy: smallPrecopy,
 		owners: map[string][]*owner{}, started: map[string]uint64{}, early: map[string][]earlySessions{},
-		preparations: map[string]*preparation{}, preparing: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1)),
+		preparations: map[string]*preparation{},
 	}
 	w.handoffLinks.worker = w
 	dtls, err := handshake.NewServer(w.admissionQueue.turn)

@@ -71,17 +71,27 @@ func (o *owner) begin() {
 		p := o.people[r.Peer.ID]
 		p.ssrcs, p.confirm = r.SSRCs, r.Confirm
 	}
-	loading := o.clock() - o.since
+	o.takeover.loading = o.clock() - o.since
 	o.enter(running)
+	o.takeover.ran, o.takeover.logSize = o.since, o.history.size+o.journal.SizeAfter(0)
 	o.snapshot() // A log that is full must be trimmed before anything is added to it.
 	o.meeting.open()
 	o.count(o.clock())
+	takeoverSeconds.WithLabelValues(causeName(o.claim.Cause)).Observe(o.takeover.loading.Seconds())
+}
 
-	cause := causeName(o.claim.Cause)
-	takeoverSeconds.WithLabelValues(cause).Observe(loading.Seconds())
-	if previous := o.claim.Previous; previous != nil {
-		o.log.Info("room taken over", "from", previous.Name, "cause", cause, "participants", len(o.people),
-			"log_kib", (o.history.size+o.journal.SizeAfter(0))>>10, "assign_to_running", loading.Round(100*time.Microsecond),
-			"claim_to_running", (o.clock() - claimedAt(o.claim)).Round(100*time.Microsecond))
+// takeover is how a room came to run here, until that has been logged.
+type takeover struct {
+	// loading is the time from the Assign until ran.
+	loading, ran time.Duration
+	logSize      int
+}
+
+// logTakeover is called once the rush is over, since a line costs a tenth of a small room's takeover.
+func (o *owner) logTakeover() {
+	if t, previous := o.takeover, o.claim.Previous; t.ran != 0 && previous != nil {
+		o.log.Info("room taken over", "from", previous.Name, "cause", causeName(o.claim.Cause), "participants", len(o.people), "log_kib", t.logSize>>10,
+			"assign_to_running", t.loading.Round(100*time.Microsecond), "claim_to_running", (t.ran - claimedAt(o.claim)).Round(100*time.Microsecond))
 	}
+	o.takeover = takeover{}
 }

@@ -68,13 +68,11 @@ type worker struct {
 	now func() time.Duration
 	// launch starts calling the owner's step.
 	launch func(*owner)
-	// background runs a task on a goroutine of its own.
+	// background runs a task that loads a room, when it is its turn.
 	background func(task func())
 	// dialWorker connects a link to another worker, in the background.
 	dialWorker func(l *handoffLink)
 
-	// preparing has a value for each preparation that is being loaded.
-	preparing    chan struct{}
 	handoffLinks handoffLinks
 	// resends has a queue for each shard.
 	resends []resendQueue
