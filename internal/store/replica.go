@@ -102,12 +102,17 @@ func (r *replica) serve(ctx context.Context, background *sync.WaitGroup) error {
 	return nil
 }
 
-// watch runs the watchdog.
+// watch runs the watchdog. A node that is elected while it loads the rooms does not wait for that.
 func (r *replica) watch(ctx context.Context) {
 	var dog watchdog
 	for {
 		select {
 		case <-time.After(watchEvery):
+		case <-r.member.LeaderChanged():
+			if !r.ready.Load() {
+				r.member.HandOver(ctx)
+			}
+			continue
 		case <-ctx.Done():
 			return
 		}
