@@ -68,6 +68,7 @@ func (m *Member) catchUp(ctx context.Context, r *run) error {
 	}
 	source = m.chooseSource(ctx, self, source)
 	c := &copier{Member: m, id: r.id, origin: r.origin, source: source.Name, pacedFor: self.Name}
+	votingMetric(0)
 	c.log, c.at = r.Suspend()
 	c.vote = c.log.Vote()
 	err := c.copy(ctx)

@@ -165,14 +165,13 @@ func TestABadCopyIsRefused(t *testing.T) {
 	}
 }
 
-func TestScrubFindsADamagedStamp(t *testing.T) {
+func TestRunningNodeFindsADamagedStamp(t *testing.T) {
 	t.Parallel()
 	s := startStore(t, 3)
 	s.appendBatches(5, 100)
 	n := s.leader()
 	want := n.batches()
 	must(t, os.Truncate(n.cfg.Data+"/"+stampFile, 10))
-	n.use(func(m *Member) bool { return m.scrub(m.running()) == nil })
 	s.eventually("its next run", func() bool { return n.runs.Load() > 1 })
 	s.checkSameBatches(want)
 }

@@ -3,7 +3,6 @@ package member
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -12,12 +11,7 @@ import (
 	"github.com/lanternwork/lantern/internal/store/replication"
 )
 
-const (
-	// scrubEvery can be long: whatever reads a copy verifies it, so this only keeps
-	// damage from lying unnoticed until a second disk fails too.
-	scrubEvery   = 10 * time.Minute
-	scrubTimeout = 2 * time.Minute
-)
+const scrubTimeout = 2 * time.Minute
 
 var errMustHeal = errors.New("this node's copy is damaged")
 
@@ -35,7 +29,7 @@ func (m *Member) ReportDamage(err error) {
 	}
 }
 
-// scrub verifies a running node's files.
+// scrub verifies a running node's files, for a peer that has reason to ask.
 func (m *Member) scrub(r *run) error {
 	m.scrubbing.Lock()
 	defer m.scrubbing.Unlock()
@@ -60,13 +54,13 @@ func verify(at replication.Status) error {
 	})
 }
 
-// tendDisk scrubs now and then, and measures the log, until ctx ends.
+// tendDisk measures the log and checks the stamp until ctx ends. The log needs no
+// such check: it turns over in two minutes, and whatever reads it verifies it.
 func (m *Member) tendDisk(ctx context.Context, r *run) {
-	for due := time.Now().Add(scrubEvery/2 + rand.N(scrubEvery)); ctx.Err() == nil; pause(ctx, time.Second) {
+	for ; ctx.Err() == nil; pause(ctx, time.Second) {
 		sizeMetric(float64(r.Status().File.Size()))
-		if time.Now().After(due) {
-			_ = m.scrub(r) // It has reported any damage.
-			due = time.Now().Add(scrubEvery)
+		if _, err := m.data.readStamp(); errors.Is(err, logfile.ErrDamaged) {
+			m.ReportDamage(err)
 		}
 	}
 }
