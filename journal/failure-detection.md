@@ -35,7 +35,7 @@ because the witnesses are three or five machines that hear every worker 40 times
 | --- | --- |
 | An etcd lease for each worker | With a 200 ms election the shortest lease is 1 s, and the key went after 1.1 to 1.4 s; 2.0 s if the leader died too |
 | The leader alone, on a timeout | Not built. Its own pause fails everybody, and a new leader must start every timeout again, so a worker that dies with the leader costs an election *plus* 300 ms |
-| Clients alone | They need 600 ms to be sure, and cannot tell the worker's fault from their own network's. Kept as second evidence |
+| Clients alone | They need 600 ms to be sure, and cannot tell the worker's fault from their own network's. Kept as grounds for [a drain](sick-workers.md) |
 | **Every store node is a witness** | Chosen |
 
 Witnesses run whether or not they lead, so the election and the timeout overlap. With three nodes,

@@ -36,14 +36,14 @@ In a takeover, rooms that arrive together count twice. The cost of 2,000 people 
 not their steady load, and an empty worker would otherwise get all of it.
 
 Trying every worker for every room is cheap enough at 300 workers, so there is no sampling of two at
-random, and the same inputs always give the same plan. A step with nothing to move takes 31 µs with
+random, and the same inputs always give the same plan. A step with nothing to move takes under 0.1 ms with
 300 workers and 40,000 rooms (`BenchmarkStep`).
 
 ## Spare capacity
 
 Seats for the largest host are kept back from new rooms. Taken literally, that admits nothing on one
 worker or on one host, and half on two. So the reserve is at most a third, a single host plans for the
-loss of a worker, and a single worker for nothing. Takeovers ignore capacity altogether.
+loss of a worker, and a single worker for nothing. Takeovers ignore capacity altogether. [admission.md](admission.md) extends the reserve to load.
 
 ## Drains and upgrades
 
@@ -60,7 +60,16 @@ wave, since it would send rooms back to workers that are about to go.
 **A wave is really a queue.** In the whole fleet each wave of 25 took 26 s, with one worker finishing every second. Every
 drain wants the newest empty worker, and waits for it. We tried letting a room take a destination 20 points worse if the best was
 busy. In virtual time that gave 2.6 s against 2.8, since an empty young worker is better by far more than that, and it was removed.
-All 300 would take over 5 minutes. Starting replacements before their predecessors stop would give a wave 25 destinations.
+All 300 would take over 5 minutes.
+
+The queue feeds itself: workers finish one by one, so there is only ever one empty replacement. A drain whose best destination is busy now takes any
+idle one that would stay under 70%, or within five points of the mean. The drains of a wave then end together, and the next wave finds 25 empty workers.
+In virtual time, with three shards, waves of 25 out of 100 took 2.5 to 3.3 s, and 1.28 moves for each room.
+
+That was too eager for real machines. In a sixth of the fleet the worst gaps came 280 to 380 ms into a wave, when every drain began with its largest room, and one worker
+took 650 people in 30 ms from different shards. So the fleet as a whole now moves at the pace of a twentieth of its workers, and rooms of
+over 100 go to their shard's home workers, which no other shard is filling. Waves of 25 out of 75 take about 6 s. A floor of one worker's pace slowed the
+filling of added workers, so it is three.
 
 ## A rollout that clients cannot reach
 
@@ -76,6 +85,10 @@ A move is lossless but not free, so there are two triggers, both with a second o
 beside a worker with under half of it, and a nearly full worker beside a lighter one. A room moves only
 if that cannot reverse the gap. When 12 workers joined 6 that were 65% full, the last of them had 400
 people after 4.1 s. It settled between 494 and 962 people a worker, and nothing moved in the next minute.
+
+Under a CPU quota that was not enough: the load jumped, and 48 rooms made 139 moves in 30 s. No projection can be right if the signal is wrong, so the
+cure does not depend on it. For 30 s a room that was moved for balance stays, and the worker that gave it takes none. With a load that jumps
+tenfold from worker to worker every 3 s, 48 rooms now make 30 moves, and none makes two.
 
 The largest room never moves for balance. That one rule is all that "make space for the all-hands" needs.
 

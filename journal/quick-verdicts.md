@@ -75,9 +75,37 @@ stutterer would be moved once and never again. But it does say something about t
 **We guessed that suspects should count toward a mass silence.** A suspicion lasts 30 ms, and the guard that it would raise lasts 3 s and
 delays real verdicts. Suspects on several hosts only switch the quick rule off.
 
-## Not done
+## From a switch to a time
 
-- The half hour with 1% loss and a noisy neighbour, and a hundred forced suspicions on real processes. The seeded simulation does force them.
-- A worker whose time is stolen is not drained for that. In the sixth of the fleet, one with 31 to 47% stolen caused nearly all of the bystanders' gaps.
-- Reachability is still judged for a whole worker, and not for each room.
-- A store node's liveness traffic was worked out, at a quarter, and not counted.
+The rules above were a switch: 4% stolen or under 10% idle in any half second, and the slow rules applied for 30 s. That was
+off more often than on. Three pauses of a worker with a room of 1,500 were claimed after 300, 125 and 301 ms, and nothing said why.
+A takeover itself can fill a machine for half a second, so one failure switched the feature off for the next. And a stuttering
+worker earned the longest wait by stuttering, so it was never moved.
+
+Now the worker measures the gaps between its own heartbeats, and reports how long it may stand still. The store no longer tracks
+stalls at all, every node has the same figure, and a slow verdict names its cause in the log. A full machine counts for 2 s and not 30, since
+contention for a core shows while it lasts. A stall that ended in a verdict does count now, because a stutterer is drained for what it is.
+
+**We guessed that stolen time alone could justify more than 300 ms** (commit e5bc46b). It gave four times the worst half second's loss, up to 450 ms.
+The next benchmark happened to land on a host that stole 6 to 21%:
+
+| Pause of a worker with 2,000 to 3,700 people, four a run | Claim, p50 | Gap, p99 |
+| --- | --- | --- |
+| Stolen time may give 450 ms, on that host | 444 to 456 | 666 to 1,233 |
+| As it is now, on a quiet host | 63 to 82 | 209 to 321 |
+
+The first row is slower than having no observers. Stolen time now gives 300 ms at most, and only a stall that was really seen gives more.
+It also counts for a quarter where the observers are on the worker's own machine: when the whole machine stops they stop too, and report nothing.
+So **a benchmark on one machine flatters a noisy host.** Separate machines that lose 15% in any half second still get the slow rules.
+
+## Followers are asked, not told
+
+A watched worker's heartbeats go to followers once a second. A follower's vote then needs something to start its clock. Observers' reports do that, but a worker
+can be lost together with its observers. We weighed having followers probe every 150 ms, which costs two packets each time for ever. The leader
+instead names the workers whose heartbeat is 150 ms late, and a follower asks those for one. That costs nothing while all is well.
+
+## A drain from a worker that then fails
+
+Over 0.1% of people were told of their new owner only after 410 ms. Their rooms had been claimed for balance just as the victim stopped, and
+the successor waited 400 ms for its handoff state. The leader could claim again every room that had left the victim since its silence began, with no new message.
+But it does not know whether the state arrived, and would give a crash's gap to a room that was running. So it tells the successors of the failure, and each decides.

@@ -1,0 +1,36 @@
+# Workers that run, but badly
+
+## The problem
+
+Only silence counted. A worker that was stopped for 250 ms in every second kept its rooms, and its people froze for a quarter of the time. In a sixth of the
+fleet, one worker with 31 to 47% of its time stolen caused nearly all of the bystanders' gaps. In `grey.yaml`, 26 people whose rooms alone could not reach
+their worker waited out the whole 12 s. And three guests on a quiet worker could have it failed, by saying that they could not reach it.
+
+## One rule: drain, and do not fail
+
+A sick worker can still hand its rooms over, so nothing is gained by fencing it, and a drain loses no packet. That makes a wrong finding cheap, which in turn
+lets weak evidence count: a worker's own word, or its clients'. Clients can therefore no longer fail a worker at all.
+
+| Symptom | What we weighed |
+| --- | --- |
+| Stutter | Total stalled time would take one long pause for a stutter. So the longest stall is left out. 180 ms in 2 s finds 250 ms stops at the second, and 90 ms stops at the third |
+| Stolen time | A fixed share would drain a whole fleet of noisy machines in turn. It must also be twice the median worker's |
+| Clients out of reach | Judged for each room, by two people and a majority. One person would let a firewall move a meeting |
+
+Rooms that are out of reach have no media to lose, so they ignore a drain's pace. In virtual time a zone of four full workers is emptied in one step.
+If the room's own network is at fault, moving does not help, and the wait grows fourfold each time: four moves in the first two minutes.
+
+| One run each | Before | After |
+| --- | --- | --- |
+| `stutter.yaml`, gap for each fault | 311 and 156 ms, again at every stop | 137 and 140 ms, once |
+| `grey.yaml`, 30% of a worker's rooms cut off from it | 12 s | 938 ms, most of it the clients' own wait |
+
+On a steady machine the first stop of a stutter is simply a quick verdict, and that is what the first row shows. The stutter rule
+keeps rooms from coming back, and covers the machine that had earned a longer wait.
+
+## What failed
+
+- **A stutter by itself.** At a load average of 110, two end-to-end tests failed because rooms went from one stuttering worker to another on the same host.
+  The two took turns, so the rule against many sick workers never saw both. A stutterer's longest stall must now be twice the median worker's too.
+- **Counting only those that are sick now.** An emptied worker looks well, so on noisy machines they would all have been emptied one after another.
+  Those that are being kept empty count toward the fifth. We found that by reasoning, and it has a test.
