@@ -25,7 +25,8 @@ var (
 	benchFor     = flag.Duration("store.for", 80*time.Second, "how long BenchmarkPeak runs")
 	benchWorkers = flag.Int("store.workers", peakWorkers, "workers in BenchmarkPeak; rooms and changes go in proportion")
 
-	benchRate = flag.Int("store.rate", peakRate, "changes a second in BenchmarkPeak, at 300 workers")
+	benchRate   = flag.Int("store.rate", peakRate, "changes a second in BenchmarkPeak, at 300 workers")
+	benchShards = flag.Int("store.shards", 1, "BenchmarkPeak plays one shard of this many")
 
 	benchNodes       = flag.String("store.nodes", "", "--listen addresses of an empty shard for BenchmarkPeak to use, separated by commas")
 	benchOps         = flag.String("store.ops", "", "those nodes' --ops addresses")
@@ -67,6 +68,19 @@ func offer(ctx context.Context, workers []*fakeWorker, rate int) (stop func()) {
 	return func() {
 		cancel()
 		offering.Wait()
+	}
+}
+
+// offerShare plays one shard's share of a rate. Most of it comes from the workers whose home that shard is.
+func offerShare(ctx context.Context, workers []*fakeWorker, rate, shards int) (stop func()) {
+	if shards == 1 {
+		return offer(ctx, workers, rate)
+	}
+	homes, away := len(workers)/shards, rate/shards/10
+	stopHomes, stopOthers := offer(ctx, workers[:homes], rate/shards-away), offer(ctx, workers[homes:], away)
+	return func() {
+		stopHomes()
+		stopOthers()
 	}
 }
 
@@ -179,9 +193,10 @@ func (t *tally) quantile(q float64) float64 {
 // BenchmarkPeak runs one shard at the busiest hour's load.
 func BenchmarkPeak(b *testing.B) {
 	s, ops := startBench(b)
-	workers := s.populate(*benchWorkers, peakRooms**benchWorkers/peakWorkers)
+	s.observers = 3
+	workers := s.populate(*benchWorkers, peakRooms**benchWorkers/peakWorkers / *benchShards)
 	term := s.inspect().GetTerm()
-	stop := offer(b.Context(), workers, *benchRate*len(workers)/peakWorkers)
+	stop := offerShare(b.Context(), workers, *benchRate*len(workers)/peakWorkers, *benchShards)
 	before := measure(b, ops)
 	u, all := before, &tally{}
 	for time.Since(before.at) < *benchFor {
@@ -215,6 +230,7 @@ func BenchmarkQuiet(b *testing.B) {
 	for _, load := range []struct{ workers, rate int }{{3, 0}, {3, 2000}, {peakWorkers, 0}, {2 * peakWorkers, 0}} {
 		b.Run(fmt.Sprintf("workers=%d,changes=%d", load.workers, load.rate), func(b *testing.B) {
 			s, ops := startBench(b)
+			s.observers = 3
 			if workers := s.populate(load.workers, max(load.workers, 450)); load.rate > 0 {
 				defer offer(b.Context(), workers, load.rate)()
 			}

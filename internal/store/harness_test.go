@@ -26,6 +26,8 @@ type shard struct {
 	addresses   []string
 	credentials map[credentials.Role]*credentials.Set
 	gateway     *shards.Set
+	// observers is how many other workers each fake one says that it is watched by.
+	observers uint32
 }
 
 func newShard(t testing.TB, addresses []string, folder func(credentials.Role) string) *shard {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/credentials"
+	"github.com/lanternwork/lantern/internal/placement"
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/shards"
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -51,10 +52,14 @@ func (s *shard) startWorker(name string) *fakeWorker {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.store = shards.Dial(ctx, cfg)
+	every := placement.HeartbeatEvery
+	if s.observers > 0 {
+		every = placement.WatchedHeartbeatEvery
+	}
 	go func() {
-		for ticks := time.Tick(25 * time.Millisecond); ctx.Err() == nil; <-ticks {
+		for ticks := time.Tick(every); ctx.Err() == nil; <-ticks {
 			if !w.silent.Load() {
-				heartbeat := &clusterpb.Heartbeat{Capacity: 5000, Stopping: w.stopping.Load()}
+				heartbeat := &clusterpb.Heartbeat{Capacity: 5000, Stopping: w.stopping.Load(), Observers: s.observers}
 				w.store.Broadcast(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Heartbeat{Heartbeat: heartbeat}})
 			}
 		}
