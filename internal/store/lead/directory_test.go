@@ -58,7 +58,7 @@ func (f *follower) expectWhole(rooms int) {
 }
 
 // withFleet returns a service whose workers have 50 rooms each.
-func withFleet(t *testing.T, rooms int) *service {
+func withFleet(t testing.TB, rooms int) *service {
 	s := newService(t)
 	batch := roomlog.NewPendingBatch(s.table)
 	batch.Begin(s.now.UnixMicro())
@@ -136,4 +136,33 @@ func TestClaimsOvertakeACopyAndAreNotUndoneByIt(t *testing.T) {
 	}
 	s.sendBulk()
 	g.expectWhole(rooms)
+}
+
+// BenchmarkNewLeader is what the commit goroutine does from its fence until every
+// gateway is up to date, with all of the busiest hour's rooms in one shard.
+func BenchmarkNewLeader(b *testing.B) {
+	const rooms, gateways = 40_000, 80
+	s := withFleet(b, rooms)
+	var followers []*follower
+	for range gateways {
+		followers = append(followers, s.follower())
+	}
+	sync := func() (bytes int) {
+		for _, f := range followers {
+			f.ask()
+		}
+		s.commit()
+		s.sendBulk()
+		for _, f := range followers {
+			bytes += f.bytes
+		}
+		return bytes
+	}
+	sync()
+	b.ReportAllocs()
+	for b.Loop() {
+		s.elect()
+		b.ReportMetric(float64(sync()), "sent-B/op")
+	}
+	followers[0].expectWhole(rooms)
 }

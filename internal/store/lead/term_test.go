@@ -17,7 +17,7 @@ import (
 
 // service runs terms in virtual time, and writes down what each peer is sent.
 type service struct {
-	*testing.T
+	testing.TB
 	now        time.Time
 	step       time.Duration
 	table      *roomlog.Table
@@ -98,8 +98,8 @@ func describe(m *clusterpb.FromStore) (text string) {
 	return "synced"
 }
 
-func newService(t *testing.T) *service {
-	s := &service{T: t, now: time.Unix(1e9, 0), step: time.Second, table: roomlog.NewTable()}
+func newService(t testing.TB) *service {
+	s := &service{TB: t, now: time.Unix(1e9, 0), step: time.Second, table: roomlog.NewTable()}
 	s.elect()
 	return s
 }
