@@ -15,7 +15,7 @@ const (
 
 	// commitEvery spaces commits, since their cost follows their number. A
 	// takeover does not wait for it.
-	commitEvery = 5 * time.Millisecond
+	commitEvery = 3 * time.Millisecond
 )
 
 // pipeline is a term's commits that are in flight, and the pace of further ones.

@@ -7,7 +7,7 @@ import (
 	"github.com/lanternwork/lantern/internal/shards"
 )
 
-func TestWriteGapKeepsALeaderWithinItsBudget(t *testing.T) {
+func TestWriteGapFollowsTheWritesAndTheCommits(t *testing.T) {
 	const ms = time.Millisecond
 	for _, fleet := range []struct {
 		name        string
@@ -15,19 +15,22 @@ func TestWriteGapKeepsALeaderWithinItsBudget(t *testing.T) {
 		commit      time.Duration
 		least, most time.Duration
 	}{
-		{"a small fleet", 20, 0, 5 * ms, shards.MinWriteGap, shards.MinWriteGap},
-		{"slow commits", 20, 0, 100 * ms, 2 * shards.MinWriteGap, 2 * shards.MinWriteGap},
-		{"one shard of three", 100, 200, 5 * ms, 9 * ms, 11 * ms},
-		{"the only shard", 300, 0, 5 * ms, 24 * ms, 26 * ms},
-		{"too many workers", 1000, 0, 5 * ms, maxWriteGap, maxWriteGap},
+		{"a small fleet, however slow", 20, 0, 100 * ms, shards.MinWriteGap, shards.MinWriteGap},
+		{"the only shard", 300, 0, 3 * ms, 8 * ms, 9 * ms},
+		{"the only shard, short of CPU", 300, 0, 40 * ms, 29 * ms, maxWriteGap},
+		{"one shard of three", 100, 200, 6 * ms, 8 * ms, 10 * ms},
+		{"one shard of three, short of CPU", 100, 200, 40 * ms, 11 * ms, 13 * ms},
 	} {
 		now := time.Now()
 		g := newWriteGap(now, fleet.busy+fleet.quiet)
 		// A busy worker writes as often as it may, by the gap of two heartbeats ago, and a quiet one ten times a second.
-		heard := []time.Duration{g.gap, g.gap}
+		heard := []time.Duration{g.adjust(now), g.adjust(now)}
 		for range 100 {
 			now = now.Add(leaderHeartbeatEvery)
 			g.note(int(time.Duration(fleet.busy)*leaderHeartbeatEvery/heard[len(heard)-2])+fleet.quiet, fleet.commit)
+			for range 20 {
+				g.note(0, fleet.commit)
+			}
 			heard = append(heard, g.adjust(now))
 		}
 		for _, gap := range heard[50:] {
