@@ -12,8 +12,8 @@ const (
 	freshFor = 750 * time.Millisecond
 	// doubtAfter is when the leader's next heartbeat is overdue. From then on every
 	// node is asked how the shard stands, at intervals of askEvery.
-	doubtAfter = 300 * time.Millisecond
-	askEvery   = 150 * time.Millisecond
+	doubtAfter = 450 * time.Millisecond
+	askEvery   = 125 * time.Millisecond
 )
 
 // Health is what a process knows of a shard, from worst to best.

@@ -19,8 +19,9 @@ const (
 	// deadAfter is for how many of keepaliveEvery a link may bring nothing. They are
 	// counted and not timed, so that a node that was paused hangs up on nobody.
 	deadAfter = 120
-	// A link gets one in heartbeatShare of the leader's heartbeats, unless it is sent one sooner in reply.
-	heartbeatShare = 2
+	// A link gets about one in three of the leader's heartbeats: the first after sendAfter.
+	// A worker gets it in reply to its own from replyAfter on, and unasked only after replyMissed.
+	replyAfter, sendAfter, replyMissed = 225 * time.Millisecond, 250 * time.Millisecond, 325 * time.Millisecond
 	// replyWithin lets the reply to a worker that is writing share a packet with its Acks.
 	replyWithin = 25 * time.Millisecond
 )
@@ -33,9 +34,8 @@ type peer struct {
 	// serial orders the links by age.
 	serial     uint64
 	unanswered atomic.Int32
-	// The set's lock guards these. beat is the last heartbeat sent, and skipped counts those since.
-	beat    *clusterpb.LeaderHeartbeat
-	skipped int
+	// The set's lock guards beat, which is the last heartbeat sent.
+	beat *clusterpb.LeaderHeartbeat
 }
 
 // serves reports whether the peer is a worker or a gateway, and not a tool or another node.
@@ -104,29 +104,38 @@ func (ps *peers) heartbeat(beat *clusterpb.LeaderHeartbeat) {
 		check = func(p *peer) error { return checkEldest(first, p) }
 	}
 	for p := range ps.all {
-		if p.role == credentials.Store || !ps.accept(p, check(p)) {
-			continue
-		}
-		// Older builds count on every heartbeat.
-		if p.skipped++; p.beat.GetTerm() != beat.GetTerm() || p.skipped >= heartbeatShare || !p.Hello.GetAsks() {
-			p.beat, p.skipped = beat, 0
+		if p.role != credentials.Store && ps.accept(p, check(p)) && p.due(beat) {
+			p.beat = beat
 			p.Send(heartbeatMessage(beat))
 		}
 	}
 }
 
-// reply answers a worker's heartbeat with the leader's, if there is a fresh one that it has not
-// had. That takes the place of TCP's acknowledgement, and of the next heartbeat that it was due.
+func (p *peer) due(beat *clusterpb.LeaderHeartbeat) bool {
+	switch {
+	case p.beat.GetTerm() != beat.GetTerm(), !p.Hello.GetAsks(): // Older builds count on every one.
+		return true
+	case p.role == credentials.Worker:
+		return age(p.beat, beat.GetTimeUs()) >= replyMissed
+	}
+	return age(p.beat, beat.GetTimeUs()) >= sendAfter
+}
+
+// reply answers a worker's heartbeat with the leader's, if that is fresh and it is time for one.
+// The same packet then carries TCP's acknowledgement.
 func (ps *peers) reply(p *peer, clock int64, wait time.Duration) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
-	if p.beat == ps.beat || p.beat.GetTerm() != ps.beat.GetTerm() || clock-ps.beat.GetTimeUs() > leaderHeartbeatEvery.Microseconds() {
+	if ps.beat == nil || p.beat.GetTerm() != ps.beat.GetTerm() || age(p.beat, clock) < replyAfter || age(ps.beat, clock) > leaderHeartbeatEvery {
 		return
 	}
-	p.beat, p.skipped = ps.beat, -1
-	beat := proto.CloneOf(ps.beat)
-	beat.TimeUs = clock
-	p.conn.SendWithin(heartbeatMessage(beat), wait)
+	p.beat = proto.CloneOf(ps.beat)
+	p.beat.TimeUs = clock
+	p.conn.SendWithin(heartbeatMessage(p.beat), wait)
+}
+
+func age(beat *clusterpb.LeaderHeartbeat, clock int64) time.Duration {
+	return time.Duration(clock-beat.GetTimeUs()) * time.Microsecond
 }
 
 func heartbeatMessage(beat *clusterpb.LeaderHeartbeat) *clusterpb.FromStore {

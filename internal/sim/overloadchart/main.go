@@ -75,7 +75,9 @@ func read(path string) (point, error) {
 	}
 	throttle, result := played.Faults[0], report.Faults[0]
 	// The report's ratios cover the whole run, so every frame that it lost is charged to the throttle.
-	during := func(ratio float64) float64 { return max(1-(1-ratio)*played.Duration.Seconds()/throttle.For.Seconds(), 0) }
+	during := func(ratio float64) float64 {
+		return max(1-(1-ratio)*played.Duration.Seconds()/throttle.For.Seconds(), 0)
+	}
 	return point{
 		role: throttle.Target.Role, load: 1 / throttle.To,
 		changes: min(*result.Goodput, 1), frames: during(report.UsableRatio), audio: during(report.AudioUsableRatio),
