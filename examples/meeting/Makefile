@@ -4,7 +4,7 @@
 build: node_modules
 	mkdir -p build
 	$(MAKE) -C ../../sdk/js pack TO=$(CURDIR)/build
-	npm install --no-save build/lanternwork-lantern-*.tgz
+	npm install --no-save ./build/lanternwork-lantern-*.tgz
 	npx esbuild page.js --bundle --format=esm --outfile=build/page.js
 	go build -o build ../../cmd/lantern ../recorder
 

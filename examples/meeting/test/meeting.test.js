@@ -48,6 +48,10 @@ test("a recorded meeting with a waiting room, a promotion and a shared tab outla
   const panel = await dev(/Meeting page +(http:\/\/[^/]+)/);
   const gateway = (await dev(/Gateways +ws(\S+)\/v1\/signal/)).replace(/^/, "http");
   const credentials = await dev(/Credentials +(.+)/);
+  const logs = await dev(/Logs +(.+)/);
+  onTestFinished(({ task }) => {
+    if (task.result.state === "fail") console.log(execFileSync("sh", ["-c", "sort w*.log | tail -n 60"], { cwd: logs, encoding: "utf8" }));
+  });
   const recordings = mkdtempSync(join(tmpdir(), "lantern-recordings-"));
   onTestFinished(() => rmSync(recordings, { recursive: true }));
   const app = start("node", "server.js", "--gateway", gateway, "--credentials", credentials, "--port", "0", "--recordings", recordings);
@@ -104,10 +108,12 @@ test("a recorded meeting with a waiting room, a promotion and a shared tab outla
 
   const flows = () =>
     Promise.all([
-      everyGuest((guest) => Promise.all([guest.sees("Hana's screen"), guest.hears("Hana")])),
-      everyGuest((guest) => Promise.all([host.sees(`${guest.name}'s camera`), host.hears(guest.name)])),
-      fay.sees("Cy's camera"),
-      cy.sees("Fay's camera"),
+      host.sees("Fay's camera", "Cy's camera"),
+      host.hears("Fay", "Cy"),
+      fay.sees("Hana's screen", "Cy's camera"),
+      fay.hears("Hana", "Cy"),
+      cy.sees("Hana's screen", "Fay's camera"),
+      cy.hears("Hana", "Fay"),
     ]);
   await step("everybody sees and hears", flows);
   await sleep(5000);
@@ -146,9 +152,14 @@ test("a recorded meeting with a waiting room, a promotion and a shared tab outla
   expect(left - right, "the left channel over the right, in dB").toBeGreaterThan(20);
   const flashes = detect(screen, "-vf", "blackdetect=d=0.3:pic_th=0.8", /black_end:([\d.]+)/g);
   const tones = detect(sound, "-af", "silencedetect=d=0.5:n=0.05", /silence_end: ([\d.]+)/g);
-  const offsets = flashes.map((flash) => Math.min(...tones.map((tone) => Math.abs(tone - flash)))).sort((a, b) => a - b);
+  // Chromium captures a tab at uneven intervals, so a flash happened somewhere between two frames.
+  const frames = detect(screen, "-vf", "showinfo", /pts_time:([\d.]+)/g);
+  const offset = (flash) => {
+    const before = frames.findLast((frame) => frame < flash - 0.001);
+    return Math.min(...tones.map((tone) => Math.max(before - tone, tone - flash, 0)));
+  };
+  const offsets = flashes.map(offset).sort((a, b) => a - b);
   console.log(`picture against sound in ${offsets.length} flashes, ms:`, offsets.map((offset) => Math.round(offset * 1000)).join(" "));
   expect(flashes.length).toBeGreaterThan(30);
-  // A shared tab is sent at a few frames a second, so a flash is seen up to a frame late.
-  expect(offsets[Math.floor(offsets.length * 0.9)]).toBeLessThan(0.25);
+  expect(offsets[Math.floor(offsets.length * 0.9)]).toBeLessThan(0.125);
 });

@@ -35,10 +35,13 @@ const engines = {
   }),
 };
 
-/** Runs in the page before the app, and sends its signalling and media by way of a Link. */
+/** Runs in the page before the app, reports its errors, and sends its signalling and media by way of a Link. */
 function useLink(gateway) {
+  addEventListener("error", ({ message }) => uncaught(message));
+  addEventListener("unhandledrejection", ({ reason }) => uncaught(String(reason)));
   const { setRemoteDescription } = RTCPeerConnection.prototype;
   RTCPeerConnection.prototype.setRemoteDescription = async function ({ type, sdp }) {
+    globalThis.connection = this;
     const port = / (\d+) typ host/.exec(sdp)?.[1];
     const moved = port ? sdp.replace(` ${port} typ host`, ` ${await detour(Number(port))} typ host`) : sdp;
     return setRemoteDescription.call(this, { type, sdp: moved });
@@ -50,19 +53,19 @@ function useLink(gateway) {
   };
 }
 
-/** Visitor uses the app in a browser of its own, and knows only what the page shows. */
+/** Visitor uses the app in a browser of its own. */
 export class Visitor {
   link = new Link();
 
   static async open(engine, name, url, gateway) {
-    const visitor = Object.assign(new Visitor(), { name, browser: await launch(engines[engine]()) });
+    const visitor = Object.assign(new Visitor(), { name, engine, browser: await launch(engines[engine]()) });
     onTestFinished(async () => {
       visitor.signal("SIGCONT");
       await visitor.browser.close();
       visitor.link.close();
     });
     const page = (visitor.page = await visitor.browser.newPage());
-    page.on("pageerror", (error) => expect.soft(error, `${name}'s page`).toBeUndefined());
+    await page.exposeFunction("uncaught", (error) => void expect.soft(error, `${name}'s page`).toBeUndefined());
     await page.setViewport({ width: 1400, height: 900 });
     await page.exposeFunction("detour", (port) => visitor.link.to(port));
     await page.evaluateOnNewDocument(useLink, await visitor.link.toGateway(gateway));
@@ -77,8 +80,10 @@ export class Visitor {
     process.kill(-this.browser.process().pid, name);
   }
 
+  /** Finds and clicks in one step, since the page draws its buttons anew at each change. */
   press(label) {
-    return this.page.locator(`::-p-xpath(//button[.="${label}"])`).click();
+    const click = (label) => [...document.querySelectorAll("button")].some((b) => b.innerText === label && !b.click());
+    return expect.poll(() => this.page.evaluate(click, label), { message: `${this.name} presses ${label}` }).toBe(true);
   }
 
   text() {
@@ -98,13 +103,28 @@ export class Visitor {
     }
   }
 
-  /** Waits until somebody's meter has been up five times. */
-  async hears(name) {
-    let times = 0;
-    const level = (name) => document.querySelector(`meter[title="${name}"]`)?.value;
-    const count = async () => (times += (await this.page.evaluate(level, name)) > 0.02);
-    await expect.poll(count, { message: `${this.name} hears ${name}` }).toBeGreaterThan(5);
+  /** Waits until each person's meter has been up five times. */
+  async hears(...names) {
+    if (this.engine === "firefox") return this.#decodes(names.length);
+    for (const name of names) {
+      let times = 0;
+      const level = (name) => document.querySelector(`meter[title="${name}"]`)?.value;
+      const count = async () => (times += (await this.page.evaluate(level, name)) > 0.02);
+      await expect.poll(count, { message: `${this.name} hears ${name}` }).toBeGreaterThan(5);
+    }
   }
+
+  /** Firefox measures no levels on a machine without a sound card, so this counts the streams that it decodes to sound. */
+  async #decodes(streams) {
+    const before = await this.page.evaluate(energies);
+    const sounding = async () => Object.entries(await this.page.evaluate(energies)).filter(([id, now]) => now > (before[id] ?? 0) + 0.01).length;
+    await expect.poll(sounding, { message: `streams that ${this.name} hears` }).toBeGreaterThanOrEqual(streams);
+  }
+}
+
+async function energies() {
+  const all = [...(await connection.getStats()).values()].filter(({ type }) => type === "inbound-rtp");
+  return Object.fromEntries(all.map(({ ssrc, totalAudioEnergy = 0 }) => [ssrc, totalAudioEnergy]));
 }
 
 function snapshot(title) {
