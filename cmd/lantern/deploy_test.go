@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"regexp"
@@ -65,6 +66,19 @@ func TestAlertsCountFromZero(t *testing.T) {
 			if !exported[strings.TrimSuffix(match[1], "_bucket")] {
 				t.Errorf("%s: a new process has no series for %s", file, match[1])
 			}
+		}
+	}
+}
+
+func TestTheRunbookHasEveryAlert(t *testing.T) {
+	alerts, err := os.ReadFile("../../deploy/monitoring/alerts.yaml")
+	runbook, runbookErr := os.ReadFile("../../docs/runbook.md")
+	if err = errors.Join(err, runbookErr); err != nil {
+		t.Fatal(err)
+	}
+	for _, match := range regexp.MustCompile(`alert: Lantern(\w+)`).FindAllSubmatch(alerts, -1) {
+		if !strings.Contains(string(runbook), "`"+string(match[1])+"`") {
+			t.Errorf("the runbook does not say what to do about %s", match[1])
 		}
 	}
 }

@@ -85,7 +85,7 @@ func showConnections(row func(...any), connections []*signalpb.Connection, ident
 	row()
 	row("CONNECTION", "QUALITY", "ADDRESS", "ROUND TRIP", "UP", "DOWN", "PAUSED TILES")
 	for _, c := range connections {
-		row(identities[c.GetParticipant()], c.GetQuality()+when(!c.GetSignalling(), ", no signalling"), c.GetAddress(),
+		row(identities[c.GetParticipant()], c.GetQuality()+when(!c.GetSignalling(), ", no signalling"), strings.TrimSpace(c.GetAddress()+" "+c.GetPath()),
 			fmt.Sprint(c.GetRoundTripMs(), " ms"), flow(c.GetUplinkBitrate(), c.GetUplinkLoss()), flow(c.GetDownlinkBitrate(), c.GetDownlinkLoss()), len(c.GetPaused()))
 	}
 }

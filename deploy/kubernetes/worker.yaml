@@ -7,7 +7,7 @@ spec:
   replicas: 3
   strategy:
     # The replacement starts first, so an update needs one spare node.
-    rollingUpdate: {maxSurge: 1, maxUnavailable: 0}
+    rollingUpdate: {maxSurge: 8%, maxUnavailable: 0}
   selector:
     matchLabels: {app: lantern, role: worker}
   template:

@@ -41,7 +41,7 @@ groups:
           summary: Many joins are refused for the store, for capacity or for their tokens.
 
       - alert: LanternWorkerIsShedding
-        expr: increase(lantern_worker_sheds_total[2m]) > 0
+        expr: sum without (reason) (increase(lantern_worker_sheds_total{reason!~"cap|offender"}[2m])) > 0
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} has an overloaded loop, and is lowering people's video."
@@ -159,3 +159,101 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: The {{ $labels.role }} certificate expires within 60 days.
+
+  # Each kind of overload. Calls in progress go on through all of them.
+  - name: lantern-overload
+    rules:
+      - alert: LanternGatewayIsBehind
+        expr: max_over_time(lantern_gateway_input_delay_seconds[30s]) > 0.25
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} lacks CPU. Calls go on, and joins come last or are refused."
+
+      - alert: LanternGatewayIsRefusing
+        expr: sum by (instance, reason) (rate(lantern_gateway_shed_total{what!="lossy"}[1m])) > 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} refuses joins or changes for {{ $labels.reason }}."
+
+      - alert: LanternGatewayIsFlooded
+        expr: rate(lantern_gateway_connections_shed_total[1m]) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} closes connections that never joined, to make room."
+
+      - alert: LanternJoinsAreQueued
+        expr: lantern_worker_joins_waiting > 1000
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A rush of joins is waiting on {{ $labels.instance }}."
+
+      - alert: LanternWorkerIsRefusing
+        expr: rate(lantern_worker_refusals_total{reason=~"full|join_queue|store_backlog"}[1m]) > 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} refuses joins or changes for {{ $labels.reason }}."
+
+      - alert: LanternRoomIsOverItsBudget
+        expr: |
+          rate(lantern_worker_refusals_total{reason=~"room_rate|room_size"}[1m]) > 0
+          or rate(lantern_worker_sheds_total{reason=~"cap|offender"}[5m]) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A room on {{ $labels.instance }} is held back for {{ $labels.reason }}. The others are unaffected."
+
+      - alert: LanternFeedsAreBehind
+        expr: lantern_worker_sessions_behind > 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Clients of {{ $labels.instance }} get their rooms' events late."
+
+      - alert: LanternLinkIsBackedUp
+        expr: |
+          lantern_link_backlog_bytes > 8 * 1024 * 1024
+          or increase(lantern_link_overflows_total[5m]) > 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Another server does not read what {{ $labels.instance }} sends."
+
+      - alert: LanternFleetIsNearlyFull
+        expr: max(lantern_store_fleet_load) > 0.7
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "After the loss that is planned for, the workers would be over 70% busy. New rooms are refused from 80%."
+
+      - alert: LanternWorkerIsSick
+        expr: max(lantern_store_workers_sidelined) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A worker is kept empty, because it stutters or its clients suffer."
+
+      - alert: LanternStoreIsPushingBack
+        expr: rate(lantern_store_push_backs_total[1m]) > 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "The store on {{ $labels.instance }} takes changes more slowly than they come."
+
+      - alert: LanternStoreDiskIsSlow
+        expr: lantern_store_log_writes_waiting > 100
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Writes are waiting for the disk of {{ $labels.instance }}."
+
+      - alert: LanternAdminReadsAreRefused
+        expr: rate(lantern_store_reads_refused_total[5m]) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Somebody reads more logs or lists from {{ $labels.instance }} than its budget allows."

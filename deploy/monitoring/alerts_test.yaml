@@ -93,6 +93,7 @@ tests:
     input_series:
       - {series: 'lantern_worker_load{instance="w1"}', values: 0.07x20}
       - {series: 'lantern_worker_sheds_total{instance="w1"}', values: 0x4 2x16}
+      - {series: 'lantern_worker_sheds_total{instance="w2",reason="cap"}', values: 0x4 2x16}
     alert_rule_test:
       - eval_time: 2m
         alertname: LanternWorkerIsShedding
@@ -120,3 +121,173 @@ tests:
           - *store
           - exp_labels: {severity: page, role: site}
             exp_annotations: {summary: "The site certificate is about to expire, or has. No new connection can be made without it."}
+
+  # Each overload fires when it lasts. The second series is a brief or harmless one, and must not.
+  - name: LanternGatewayIsBehind
+    interval: 15s
+    input_series:
+      - {series: 'lantern_gateway_input_delay_seconds{instance="g1"}', values: 0.5x30}
+      - {series: 'lantern_gateway_input_delay_seconds{instance="g2"}', values: 0x3 2 0x26}
+    alert_rule_test:
+      - {eval_time: 45s, alertname: LanternGatewayIsBehind, exp_alerts: []}
+      - eval_time: 7m
+        alertname: LanternGatewayIsBehind
+        exp_alerts:
+          - exp_labels: {severity: page, instance: g1}
+            exp_annotations: {summary: "g1 lacks CPU. Calls go on, and joins come last or are refused."}
+
+  - name: LanternGatewayIsRefusing
+    interval: 15s
+    input_series:
+      - {series: 'lantern_gateway_shed_total{instance="g1",what="request",reason="link_full"}', values: 0+5x30}
+      - {series: 'lantern_gateway_shed_total{instance="g2",what="lossy",reason="slow_client"}', values: 0+900x30}
+    alert_rule_test:
+      - {eval_time: 45s, alertname: LanternGatewayIsRefusing, exp_alerts: []}
+      - eval_time: 7m
+        alertname: LanternGatewayIsRefusing
+        exp_alerts:
+          - exp_labels: {severity: page, instance: g1, reason: link_full}
+            exp_annotations: {summary: "g1 refuses joins or changes for link_full."}
+
+  - name: LanternGatewayIsFlooded
+    interval: 15s
+    input_series:
+      - {series: 'lantern_gateway_connections_shed_total{instance="g1"}', values: 0+50x30}
+      - {series: 'lantern_gateway_connections_shed_total{instance="g2"}', values: 0 500x29}
+    alert_rule_test:
+      - {eval_time: 45s, alertname: LanternGatewayIsFlooded, exp_alerts: []}
+      - eval_time: 7m
+        alertname: LanternGatewayIsFlooded
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: g1}
+            exp_annotations: {summary: "g1 closes connections that never joined, to make room."}
+
+  - name: LanternJoinsAreQueued
+    interval: 15s
+    input_series:
+      - {series: 'lantern_worker_joins_waiting{instance="w1"}', values: 3000x30}
+      - {series: 'lantern_worker_joins_waiting{instance="w2"}', values: 0x26 1500 1500 0}
+    alert_rule_test:
+      - {eval_time: 45s, alertname: LanternJoinsAreQueued, exp_alerts: []}
+      - eval_time: 7m
+        alertname: LanternJoinsAreQueued
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: w1}
+            exp_annotations: {summary: "A rush of joins is waiting on w1."}
+
+  - name: LanternWorkerIsRefusing
+    interval: 15s
+    input_series:
+      - {series: 'lantern_worker_refusals_total{instance="w1",reason="full"}', values: 0+5x30}
+      - {series: 'lantern_worker_refusals_total{instance="w2",reason="no_quorum"}', values: 0+5x30}
+    alert_rule_test:
+      - {eval_time: 45s, alertname: LanternWorkerIsRefusing, exp_alerts: []}
+      - eval_time: 7m
+        alertname: LanternWorkerIsRefusing
+        exp_alerts:
+          - exp_labels: {severity: page, instance: w1, reason: full}
+            exp_annotations: {summary: "w1 refuses joins or changes for full."}
+
+  - name: LanternRoomIsOverItsBudget
+    interval: 15s
+    input_series:
+      - {series: 'lantern_worker_refusals_total{instance="w1",reason="room_rate"}', values: 0+5x30}
+      - {series: 'lantern_worker_refusals_total{instance="w2",reason="room_size"}', values: 0 9x29}
+    alert_rule_test:
+      - {eval_time: 45s, alertname: LanternRoomIsOverItsBudget, exp_alerts: []}
+      - eval_time: 7m
+        alertname: LanternRoomIsOverItsBudget
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: w1, reason: room_rate}
+            exp_annotations: {summary: "A room on w1 is held back for room_rate. The others are unaffected."}
+
+  - name: LanternFeedsAreBehind
+    interval: 15s
+    input_series:
+      - {series: 'lantern_worker_sessions_behind{instance="w1"}', values: 40x30}
+      - {series: 'lantern_worker_sessions_behind{instance="w2"}', values: 0x27 900 0}
+    alert_rule_test:
+      - {eval_time: 45s, alertname: LanternFeedsAreBehind, exp_alerts: []}
+      - eval_time: 7m
+        alertname: LanternFeedsAreBehind
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: w1}
+            exp_annotations: {summary: "Clients of w1 get their rooms' events late."}
+
+  - name: LanternLinkIsBackedUp
+    interval: 15s
+    input_series:
+      - {series: 'lantern_link_backlog_bytes{instance="w1"}', values: 20000000x30}
+      - {series: 'lantern_link_backlog_bytes{instance="w2"}', values: 50000x30}
+    alert_rule_test:
+      - {eval_time: 45s, alertname: LanternLinkIsBackedUp, exp_alerts: []}
+      - eval_time: 7m
+        alertname: LanternLinkIsBackedUp
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: w1}
+            exp_annotations: {summary: "Another server does not read what w1 sends."}
+
+  - name: LanternFleetIsNearlyFull
+    interval: 15s
+    input_series:
+      - {series: 'lantern_store_fleet_load{instance="s1"}', values: 0.75x30}
+      - {series: 'lantern_store_fleet_load{instance="s2"}', values: 0x30}
+    alert_rule_test:
+      - {eval_time: 45s, alertname: LanternFleetIsNearlyFull, exp_alerts: []}
+      - eval_time: 7m
+        alertname: LanternFleetIsNearlyFull
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: "After the loss that is planned for, the workers would be over 70% busy. New rooms are refused from 80%."}
+
+  - name: LanternWorkerIsSick
+    interval: 15s
+    input_series:
+      - {series: 'lantern_store_workers_sidelined{instance="s1"}', values: 1x30}
+      - {series: 'lantern_store_workers_sidelined{instance="s2"}', values: 0x30}
+    alert_rule_test:
+      - {eval_time: 45s, alertname: LanternWorkerIsSick, exp_alerts: []}
+      - eval_time: 7m
+        alertname: LanternWorkerIsSick
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: "A worker is kept empty, because it stutters or its clients suffer."}
+
+  - name: LanternStoreIsPushingBack
+    interval: 15s
+    input_series:
+      - {series: 'lantern_store_push_backs_total{instance="s1"}', values: 0+20x30}
+      - {series: 'lantern_store_push_backs_total{instance="s2"}', values: 0x25 300x4}
+    alert_rule_test:
+      - {eval_time: 45s, alertname: LanternStoreIsPushingBack, exp_alerts: []}
+      - eval_time: 7m
+        alertname: LanternStoreIsPushingBack
+        exp_alerts:
+          - exp_labels: {severity: page, instance: s1}
+            exp_annotations: {summary: "The store on s1 takes changes more slowly than they come."}
+
+  - name: LanternStoreDiskIsSlow
+    interval: 15s
+    input_series:
+      - {series: 'lantern_store_log_writes_waiting{instance="s1"}', values: 400x30}
+      - {series: 'lantern_store_log_writes_waiting{instance="s2"}', values: 2x30}
+    alert_rule_test:
+      - {eval_time: 45s, alertname: LanternStoreDiskIsSlow, exp_alerts: []}
+      - eval_time: 7m
+        alertname: LanternStoreDiskIsSlow
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: s1}
+            exp_annotations: {summary: "Writes are waiting for the disk of s1."}
+
+  - name: LanternAdminReadsAreRefused
+    interval: 15s
+    input_series:
+      - {series: 'lantern_store_reads_refused_total{instance="s1"}', values: 0+2x30}
+      - {series: 'lantern_store_reads_refused_total{instance="s2"}', values: 7x30}
+    alert_rule_test:
+      - {eval_time: 45s, alertname: LanternAdminReadsAreRefused, exp_alerts: []}
+      - eval_time: 7m
+        alertname: LanternAdminReadsAreRefused
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: s1}
+            exp_annotations: {summary: "Somebody reads more logs or lists from s1 than its budget allows."}

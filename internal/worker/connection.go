@@ -27,6 +27,7 @@ type connection struct {
 	totals   forward.Quality
 	measured time.Duration
 	address  netip.AddrPort
+	path     string
 	up, down flow
 
 	level signalpb.Quality_Level
@@ -105,7 +106,7 @@ var levelNames = [...]string{"good", "fair", "poor", "away"}
 
 // describe is what the admin API shows.
 func (c *connection) describe(p *person, now time.Duration) *signalpb.Connection {
-	d := &signalpb.Connection{Participant: p.id, Quality: levelNames[c.level], Signalling: len(p.sessions) > 0, Paused: p.paused}
+	d := &signalpb.Connection{Participant: p.id, Quality: levelNames[c.level], Signalling: len(p.sessions) > 0, Paused: p.paused, Path: c.path}
 	if c.level != signalpb.Quality_LEVEL_AWAY && !p.relayed && (!p.keyed || !p.peer.Reached()) {
 		d.Quality = "connecting"
 	}

@@ -207,6 +207,7 @@ func (o *owner) fromClient(s *session, m *clusterpb.ToWorker) {
 		p.peer.Confirm(kind.Confirm.Ssrcs)
 	case *clusterpb.ToWorker_Report:
 		o.transports.noteGap(p, kind.Report)
+		o.qualities.notePath(p, kind.Report.Path)
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 const (
 	// maxQualities bounds a list that goes to everybody, just when a network is in trouble.
 	maxQualities = 100
+	maxPath      = 40
 	// noMediaAfter is how long a client may take to use its route before the log says so.
 	noMediaAfter = 10 * time.Second
 )
@@ -37,6 +38,14 @@ func (q *qualities) measure(p *person, stats plane.PeerStats) {
 		p.log(q.log, "participant sends more packets than it may", "dropped", dropped)
 	}
 	c.measure(stats.Quality, q.clock())
+}
+
+// notePath takes a client's word on its path, which alone can tell a relay from a NAT.
+func (q *qualities) notePath(p *person, path string) {
+	if path != "" && len(path) <= maxPath && path != p.connection.path {
+		p.connection.path = path
+		p.log(q.log, "media path", "path", path)
+	}
 }
 
 // tick settles everybody's level, and tells the room if the list has changed.

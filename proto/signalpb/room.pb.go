@@ -1062,7 +1062,9 @@ type Connection struct {
 	// What its downlink is thought to carry, or 0 if that is not known.
 	DownlinkEstimate uint32 `protobuf:"varint,10,opt,name=downlink_estimate,json=downlinkEstimate,proto3" json:"downlink_estimate,omitempty"`
 	// The subscribed tracks that are held back.
-	Paused        []uint32 `protobuf:"varint,11,rep,packed,name=paused,proto3" json:"paused,omitempty"`
+	Paused []uint32 `protobuf:"varint,11,rep,packed,name=paused,proto3" json:"paused,omitempty"`
+	// The client's own word on its path, such as "relay/tls", if it has given one.
+	Path          string `protobuf:"bytes,12,opt,name=path,proto3" json:"path,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1172,6 +1174,13 @@ func (x *Connection) GetPaused() []uint32 {
 		return x.Paused
 	}
 	return nil
+}
+
+func (x *Connection) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
 }
 
 type Track struct {
@@ -2939,7 +2948,7 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x12\n" +
 	"\x04deny\x18\x02 \x01(\bR\x04deny\"K\n" +
 	"\vConnections\x12<\n" +
-	"\vconnections\x18\x01 \x03(\v2\x1a.lantern.signal.ConnectionR\vconnections\"\x83\x03\n" +
+	"\vconnections\x18\x01 \x03(\v2\x1a.lantern.signal.ConnectionR\vconnections\"\x97\x03\n" +
 	"\n" +
 	"Connection\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\rR\vparticipant\x12\x18\n" +
@@ -2956,7 +2965,8 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"\x10downlink_bitrate\x18\t \x01(\rR\x0fdownlinkBitrate\x12+\n" +
 	"\x11downlink_estimate\x18\n" +
 	" \x01(\rR\x10downlinkEstimate\x12\x16\n" +
-	"\x06paused\x18\v \x03(\rR\x06paused\"\xed\x01\n" +
+	"\x06paused\x18\v \x03(\rR\x06paused\x12\x12\n" +
+	"\x04path\x18\f \x01(\tR\x04path\"\xed\x01\n" +
 	"\x05Track\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12 \n" +
 	"\vparticipant\x18\x02 \x01(\rR\vparticipant\x12.\n" +

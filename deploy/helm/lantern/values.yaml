@@ -44,7 +44,7 @@ gateway:
 
 worker:
   tag: v0.1.0
-  # An update needs one more node than this.
+  # An update needs a spare node, and goes faster with up to 8% of them.
   replicas: 3
   flags: {}
   # Clients must reach a node at its own address, on this UDP port and one more for each further core.

@@ -56,9 +56,10 @@ test("a recorded meeting with a waiting room, a promotion and a shared tab outla
   onTestFinished(() => rmSync(recordings, { recursive: true }));
   const app = start("node", "server.js", "--gateway", gateway, "--credentials", credentials, "--port", "0", "--recordings", recordings);
   const [guestLink, hostLink] = [await app(/Guests: (\S+)/), await app(/Host: (\S+)/)];
+  const show = (...flags) =>
+    execFileSync("build/lantern", ["rooms", "show", "town-hall", "--gateway", gateway, "--credentials", credentials, ...flags], { encoding: "utf8" });
   const killWorker = async () => {
-    const show = ["rooms", "show", "town-hall", "--json", "--gateway", gateway, "--credentials", credentials];
-    const owner = () => JSON.parse(execFileSync("build/lantern", show)).worker;
+    const owner = () => JSON.parse(show("--json")).worker;
     const target = owner();
     await fetch(`${panel}/dev/fault`, { method: "POST", body: JSON.stringify({ do: "kill", target }) });
     await expect.poll(owner).not.toBe(target);
@@ -117,6 +118,8 @@ test("a recorded meeting with a waiting room, a promotion and a shared tab outla
     ]);
   await step("everybody sees and hears", flows);
   await sleep(5000);
+  console.log(show());
+  expect(show().match(/ (host|prflx|srflx)\/udp /g), "the browsers' paths").toHaveLength(3);
 
   await step("a worker's kill", () => killWorker().then(flows));
 

@@ -10,7 +10,7 @@ metadata:
 spec:
   replicas: {{ .Values.worker.replicas }}
   strategy:
-    rollingUpdate: {maxSurge: 1, maxUnavailable: 0}
+    rollingUpdate: {maxSurge: 8%, maxUnavailable: 0}
   selector:
     matchLabels: {{ include "lantern.labels" $this }}
   template:
