@@ -921,7 +921,7 @@ func (x *Status) GetBuild() string {
 
 type Shard struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The rest is unknown unless this is set.
+	// Unless this is set, all that is known is which nodes the gateway reaches.
 	Available     bool    `protobuf:"varint,1,opt,name=available,proto3" json:"available,omitempty"`
 	Leader        string  `protobuf:"bytes,2,opt,name=leader,proto3" json:"leader,omitempty"`
 	Term          uint64  `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`

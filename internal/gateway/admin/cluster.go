@@ -28,9 +28,13 @@ const (
 func (c *call) status() (proto.Message, error) {
 	shards, _ := c.inspect(false)
 	status := &adminpb.Status{Gateway: c.Gateway, Build: ops.Version(), Workers: map[string]uint32{Ready: 0, Draining: 0, Failed: 0}}
-	for _, shard := range shards {
+	for i, shard := range shards {
 		s := &adminpb.Shard{Available: shard != nil, Leader: shard.GetLeader(), Term: shard.GetTerm(), Era: shard.GetEra()}
-		for _, node := range shard.GetNodes() {
+		nodes := shard.GetNodes()
+		if shard == nil {
+			nodes = c.Store.Nodes(i)
+		}
+		for _, node := range nodes {
 			s.Nodes = append(s.Nodes, &adminpb.Node{Name: node.GetName(), Voting: node.GetVoting(), Reachable: node.GetReachable()})
 		}
 		for _, w := range shard.GetWorkers() {
