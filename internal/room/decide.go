@@ -200,6 +200,9 @@ func (d decision) publish(track *signalpb.Track) *signalpb.Error {
 	if err := checkTrack(track, d.actor.Credentials.Transport); err != nil {
 		return refuse(signalpb.Error_CODE_INVALID, "%v", err)
 	}
+	if track.Source == signalpb.Source_SOURCE_SCREEN_AUDIO && d.needsRoles() != nil {
+		return d.needsRoles() // It is heard only in audio slots.
+	}
 	if !mayHave(d.grants, track) {
 		return mayUnmute(d.grants, track.Source)
 	}

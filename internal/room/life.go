@@ -91,7 +91,8 @@ func (s *State) enterEpoch(epoch Epoch) {
 func (s *State) endMeeting(reason signalpb.End_Reason) {
 	s.meeting = succession{life: s.meeting.life, ended: true, endedIn: s.epoch, endReason: reason}
 	if reason != signalpb.End_REASON_STORE_RESET {
-		s.formers = nil
+		// The next meeting's first join is decided before that meeting starts.
+		s.formers, s.entrance.policy = nil, nil
 	}
 	s.dropEverybody()
 }
@@ -99,7 +100,7 @@ func (s *State) endMeeting(reason signalpb.End_Reason) {
 func (s *State) startMeeting(nowUs int64) {
 	s.meeting.life, s.meeting.ended = Life(s.epoch), false
 	if !s.Continues() {
-		s.metadata, s.entrance.policy = "", nil
+		s.metadata, s.issuerAheadUs = "", 0
 		s.removals.expire(nowUs)
 	}
 }

@@ -182,9 +182,9 @@ func TestALockAndACapKeepOnlyNewcomersOut(t *testing.T) {
 	s.joins("bob", speaks, limit)
 	s.joins("host", "moderate: true", accepted)
 
+	s.asks(moderator, accepted, `policy {locked: true}`)
 	s.add(End(signalpb.End_REASON_REQUESTED))
-	s.add(s.Start("worker"))
-	s.expect(s.Policy() == nil && !s.Occupied(), "a fresh meeting")
+	s.expect(s.Policy() == nil && !s.Occupied(), "nothing that would hold for the next meeting")
 }
 
 func TestNothingTellsOthersOfAHiddenParticipant(t *testing.T) {
@@ -226,6 +226,7 @@ func TestARoomThatOlderWorkersMayRunHasNoRoles(t *testing.T) {
 	s.expect(Slots(s.Member(ada).Credentials.Transport) == 2, "only the video slots")
 	s.asks(admin, invalid, `grants {participant: %d publish: false}`, ada)
 	s.asks(admin, invalid, `policy {locked: true}`)
+	s.asks(ada, invalid, `publish {source: SOURCE_SCREEN_AUDIO codec: CODEC_OPUS mid: "s" layers {}}`)
 }
 
 func TestARemovalAllowsForAnAppClockThatRunsAhead(t *testing.T) {

@@ -48,6 +48,8 @@ var mutants = []mutant{
 	// Meetings and presence.
 	{"a command stays in its meeting", "ACommandNeverReachesTheNextMeeting", "expectation", []string{"room/commands.go", "command.Life != 0 && ", "false && "}},
 	{"the next meeting has its own epoch", "ACommandNeverReachesTheNextMeeting", "expectation", []string{"room/life.go", " && s.epoch > s.meeting.endedIn", ""}},
+	{"a successor enforces grants", "ASuccessorFinishesALastingMute", "expectation", []string{"worker/meeting.go", "\tm.enforceGrants()\n", ""}},
+	{"a grant reaches no earlier message", "ALaterGrantShowsNoEarlierMessage", "expectation", []string{"room/roles.go", "m.ReadsFrom = s.position", "_ = m"}},
 	{"a removal bars older tokens", "ARemovalHoldsAgainstOlderTokens", "expectation", []string{"room/removals.go", "nowUs+s.issuerAheadUs, held.GetIssuedUs(), ", "nowUs, "}},
 	{"a feed starts at its join", "TheNextMeetingInheritsNothingOfTheLast", "expectation", []string{"worker/reception.go", "resume.Position < p.joinedAt", "false"}},
 	{"fresh media is presence", "MediaIsPresence", "P1", []string{"worker/presence.go", "heard > p.heard {", "false {"}},

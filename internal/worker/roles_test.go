@@ -5,7 +5,6 @@ package worker
 import (
 	"bytes"
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 
@@ -83,6 +82,16 @@ func TestOpeningTheWaitingRoomLetsEverybodyIn(t *testing.T) {
 	})
 }
 
+func TestALockEndsWithItsMeeting(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.join(d.pass("ada"))
+		d.admin(`policy {locked: true}`)
+		expect(t, "during the meeting", d.join(d.pass("bob")).closed.GetCode(), forbidden)
+		d.admin(`end {}`)
+		expect(t, "Bob starts the next", d.join(d.pass("bob")).attached != nil, true)
+	})
+}
+
 func TestALaterGrantShowsNoEarlierMessage(t *testing.T) {
 	for name, meanwhile := range map[string]func(*desk){"one owner": func(*desk) {}, "a crash": func(d *desk) { d.move((*simWorker).kill) }} {
 		t.Run(name, func(t *testing.T) {
@@ -95,9 +104,7 @@ func TestALaterGrantShowsNoEarlierMessage(t *testing.T) {
 				d.admin(fmt.Sprintf(`grants {participant: %d subscribe: true}`, eve.attached.GetParticipant()))
 				d.admin(`message {topic: "welcome"}`)
 				meanwhile(d)
-				if heard := eve.resume().heard(); !slices.Equal(heard, []string{"welcome"}) {
-					t.Errorf("Eve hears %q", heard)
-				}
+				expect(t, "what Eve hears", strings.Join(eve.resume().heard(), ", "), "welcome")
 			})
 		})
 	}
