@@ -14,9 +14,9 @@ import (
 const (
 	// A snapshot is written every snapshotInterval, or sooner once the log has grown by snapshotGrowth.
 	snapshotInterval, snapshotGrowth = 30 * time.Second, 4 << 20
-	// A successor must replay the records after the snapshot while everybody waits. So one is
-	// also written once they are over longTail and half its size, if the last is minSnapshotInterval old.
-	longTail, minSnapshotInterval = 256 << 10, 2 * time.Second
+	// A successor loads the snapshot and the records after it while everybody waits. So one is also
+	// written when that would spare it over worthSparing bytes, if the last is minSnapshotInterval old.
+	worthSparing, minSnapshotInterval = 256 << 10, 2 * time.Second
 	// feedLag is how far a client may be behind its gateway, which takes a while to notice that it has gone.
 	feedLag       = 20 * time.Second
 	historyWindow = resumeWindow + feedLag
@@ -37,9 +37,9 @@ type history struct {
 	// marks are the snapshots and claims that are still in the log, oldest first.
 	// At each, every feed that had a connection was brought up to date.
 	marks []mark
-	// position and size are the last snapshot's. The times are on the awake clock.
+	// position, size and people are the last snapshot's. The times are on the awake clock.
 	position                  uint64
-	size                      int
+	size, people              int
 	lastSnapshot, snapshotDue time.Duration
 
 	// missingFrom is the store's oldest position, or 0 once the journal reaches as far back.
@@ -64,6 +64,7 @@ type need struct {
 // start takes the log that the room was loaded from.
 func (h *history) start(loaded *replica) {
 	h.position, h.size, h.snapshotDue = loaded.snapshotPosition, loaded.snapshotSize, firstSnapshotDue(h.name, h.claim)
+	h.people = h.state.Size()
 	h.missingFrom, h.fetchBefore = loaded.historyFrom, h.journal.First()
 	h.markClaims(h.journal.First(), h.journal.Records(h.journal.Last()))
 }
@@ -140,8 +141,15 @@ func (h *history) wantsSnapshot() bool {
 	j := h.journal
 	// An ended meeting's log no longer grows, and its history must go all the same.
 	due := h.awake >= h.snapshotDue && (j.Last() != h.position || j.SizeAfter(0) > 0)
-	long := j.SizeAfter(h.position) > max(longTail, h.size/2) && h.awake >= h.lastSnapshot+minSnapshotInterval
-	return (due || long) && h.whole() || h.overgrown()
+	return (due || h.slowToLoad()) && h.whole() || h.overgrown()
+}
+
+// slowToLoad reports that a new snapshot would spare a successor at least half as much as it costs
+// to write. It would spare the records since the last, and the share of that one's people who have left.
+func (h *history) slowToLoad() bool {
+	left := h.size * max(h.people-h.state.Size(), 0) / max(h.people, 1)
+	spared := h.journal.SizeAfter(h.position) + left
+	return spared > max(worthSparing, (h.size-left)/2) && h.awake >= h.lastSnapshot+minSnapshotInterval
 }
 
 // overgrown reports that a snapshot cannot wait for its time.
@@ -156,6 +164,7 @@ func (h *history) overgrown() bool {
 func (h *history) takeSnapshot() *clusterpb.Snapshot {
 	state := mustMarshal(h.state.Snapshot())
 	h.position, h.size, h.lastSnapshot, h.snapshotDue = h.state.Position(), len(state), h.awake, h.awake+snapshotInterval
+	h.people = h.state.Size()
 	return &clusterpb.Snapshot{Room: h.name, Epoch: h.epoch, Position: h.position, State: state}
 }
 

@@ -4,6 +4,7 @@ package worker
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -77,4 +78,31 @@ func TestASuccessorRunsBeforeItsHistoryHasCome(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestARoomThatHasEmptiedIsSoonAsQuickToLoadAsASmallOne(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		var all []*deskSession
+		for i := range 200 {
+			pass := d.pass(fmt.Sprint(i))
+			pass.Participant.Attributes = map[string]string{"profile": strings.Repeat("x", 4000)}
+			all = append(all, d.join(pass))
+		}
+		toLoad := func() int {
+			log := d.log()
+			log.Records = log.Records[log.SnapshotPosition+1-log.First:]
+			return len(mustMarshal(log))
+		}
+		// The room empties just after its regular snapshot.
+		d.w.until(func() bool {
+			return d.w.store.table.Room(d.room).SnapshotPosition() == d.w.store.table.Room(d.room).End
+		})
+		full := toLoad()
+		for _, s := range all[10:] {
+			s.submit(changeOf(`leave {}`))
+		}
+		if d.w.run(minSnapshotInterval + 2*tickInterval); toLoad() > full/10 {
+			t.Errorf("a successor would load %d KiB, of %d when the room was full", toLoad()>>10, full>>10)
+		}
+	})
 }
