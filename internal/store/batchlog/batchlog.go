@@ -49,7 +49,7 @@ func (l *Log) Revision() int64 { return int64(l.revision) }
 // Trimmed returns the revision of the last batch that was dropped, or 0.
 func (l *Log) Trimmed() int64 { return int64(l.node.Status().Trimmed) }
 
-// Next returns the next batch that this node has, or nil. The caller must not change it.
+// Next returns the next batch that this node has, or nil. It is good until the next call, and must not be changed.
 func (l *Log) Next() ([]byte, error) {
 	for {
 		entry, err := l.nextEntry()

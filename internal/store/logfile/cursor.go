@@ -48,7 +48,8 @@ func (c *Cursor) open(dir string) error {
 	return nil
 }
 
-// Next returns nil after the last entry. It has checked the record, and leaves the seal to whoever uses the batch.
+// Next returns nil after the last entry. The data is good until the next call.
+// It has checked the record, and leaves the seal to whoever uses the batch.
 func (c *Cursor) Next() (*raftpb.Entry, error) {
 	for c.next <= c.through {
 		if len(c.segments) == 0 {

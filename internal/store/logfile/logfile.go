@@ -26,7 +26,12 @@ var (
 
 // A segment is the unit of trimming, and a reader starts at the head of one.
 // This is about a second's batches at the peak.
-func init() { wal.SegmentSizeBytes = 16 << 20 }
+const segmentSize = 16 << 20
+
+func init() { wal.SegmentSizeBytes = segmentSize }
+
+// MaxEntrySize is far above any batch that workers cause.
+const MaxEntrySize = 64 << 20
 
 // SpareSpace is what a log needs besides its entries: the segment in use, the one
 // that is made ahead of need, and one to grow into.

@@ -32,11 +32,11 @@ func check(err error) {
 }
 
 func batchAt(term, index, trimmed uint64, size int) *raftpb.Entry {
-	return &raftpb.Entry{Term: &term, Index: &index, Data: Seal(fmt.Appendf(nil, "%*d", size, term<<32+index), trimmed)}
+	return &raftpb.Entry{Type: raftpb.EntryNormal.Enum(), Term: &term, Index: &index, Data: Seal(fmt.Appendf(nil, "%*d", size, term<<32+index), trimmed)}
 }
 
 func readAll(f *File, from uint64) (entries []*raftpb.Entry) {
-	check(must(f.Read(from, f.Terms().Last)).Each(func(e *raftpb.Entry) error { entries = append(entries, e); return nil }))
+	check(must(f.Read(from, f.Terms().Last)).Each(func(e *raftpb.Entry) error { entries = append(entries, proto.CloneOf(e)); return nil }))
 	return entries
 }
 

@@ -3,7 +3,6 @@ package logfile
 import (
 	"errors"
 	"fmt"
-	"io"
 	"runtime"
 
 	"golang.org/x/sync/errgroup"
@@ -82,8 +81,8 @@ func (o *outline) read(s segment, last bool) error {
 	for {
 		entry, err := r.next()
 		if entry == nil {
-			o.path, o.vote, o.follows, o.ends, o.size = s.path, r.vote, r.follows, r.decoder.LastCRC(), r.decoder.LastOffset()
-			if o.torn = last && errors.Is(err, io.ErrUnexpectedEOF); o.torn {
+			o.path, o.vote, o.follows, o.ends, o.size = s.path, r.vote, r.follows, r.sum, r.offset
+			if o.torn = last && errors.Is(err, errTorn); o.torn {
 				return nil
 			}
 			return err

@@ -10,12 +10,9 @@ import (
 // takeMembership copies what this node lacks from one that has it as a member, and starts Raft.
 func (m *Member) takeMembership(ctx context.Context, self, source status, own stored) error {
 	m.setPhase(busy)
-	c := &copier{Member: m, id: self.ID}
 	// A quorum without this node committed it as a learner, and so has everything that its old log could prove.
 	learner := !source.Members.Votes(self.ID)
-	if learner {
-		c.pacedFor = self.Name
-	}
+	c := &copier{Member: m, id: self.ID, paced: learner}
 	source = m.chooseSource(ctx, self, source)
 	if c.source = source.Name; source.Disk.lineage == own.lineage && !m.badSources[source.ID] {
 		c.log = own.log
@@ -67,7 +64,7 @@ func (m *Member) catchUp(ctx context.Context, r *run) error {
 		return nil
 	}
 	source = m.chooseSource(ctx, self, source)
-	c := &copier{Member: m, id: r.id, origin: r.origin, source: source.Name, pacedFor: self.Name}
+	c := &copier{Member: m, id: r.id, origin: r.origin, source: source.Name, paced: true}
 	votingMetric(0)
 	c.log, c.at = r.Suspend()
 	c.vote = c.log.Vote()

@@ -31,8 +31,7 @@ type copier struct {
 	*Member
 	id     uint64
 	source string
-	// pacedFor is as in copyRequest.
-	pacedFor string
+	paced  bool
 
 	// log is nil while the node has none that is of use. at is zero until it is known how much of it is committed.
 	log    *logfile.File
@@ -52,10 +51,8 @@ func (c *copier) copy(ctx context.Context) error {
 			return fmt.Errorf("copying from %s: %w", c.source, err)
 		}
 		took := time.Since(roundBegan)
-		if stalled := last != 0 && took > last*9/10; took < closeEnough || stalled && (c.pacedFor == "" || took < 5*closeEnough) {
+		if took < closeEnough || last != 0 && took > last*9/10 {
 			break
-		} else if stalled {
-			c.pacedFor = "" // At this pace it would never catch up.
 		}
 		last = took
 	}
@@ -64,7 +61,7 @@ func (c *copier) copy(ctx context.Context) error {
 }
 
 func (c *copier) fetch(ctx context.Context) error {
-	request := copyRequest{PacedFor: c.pacedFor}
+	request := copyRequest{Paced: c.paced}
 	if c.log != nil {
 		if request.Have = c.log.Terms(); c.at.Applied != 0 {
 			request.Have = request.Have.Through(c.at.Applied)
@@ -150,7 +147,7 @@ func (c *copier) replace(header copyHeader, stream *bufio.Reader) error {
 func readEntries(header copyHeader, stream *bufio.Reader, visit func(*raftpb.Entry) error) error {
 	for index := header.From; index <= header.Applied; index++ {
 		entry := &raftpb.Entry{}
-		if err := (protodelim.UnmarshalOptions{MaxSize: replication.MaxMessageSize}).UnmarshalFrom(stream, entry); err != nil {
+		if err := (protodelim.UnmarshalOptions{MaxSize: logfile.MaxEntrySize}).UnmarshalFrom(stream, entry); err != nil {
 			return fmt.Errorf("entry %d: %w", index, err)
 		}
 		if entry.GetIndex() != index {

@@ -3,10 +3,13 @@ package member
 import (
 	"bufio"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"io"
+	"net"
 	"net/http"
+	"syscall"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -14,13 +17,14 @@ import (
 
 	"github.com/lanternwork/lantern/internal/store/logfile"
 	"github.com/lanternwork/lantern/internal/store/replication"
+	"github.com/lanternwork/lantern/internal/tcp"
 )
 
 // copyRequest asks a node for the committed entries that the asker lacks.
 type copyRequest struct {
 	Have logfile.Terms
-	// PacedFor names the asker, if the store has a quorum without it and must not be disturbed.
-	PacedFor string
+	// Paced means that the store is serving meanwhile, and must not be disturbed.
+	Paced bool
 }
 
 // copyHeader is a line of JSON. The entries from From through Applied follow, each with its length.
@@ -57,11 +61,9 @@ func (m *Member) serveCopy(r *run, w http.ResponseWriter, request *http.Request)
 		return
 	}
 
-	ctx, cancel := context.WithCancel(request.Context())
-	defer cancel()
 	var to io.Writer = impatient{w}
-	if asked.PacedFor != "" {
-		to = m.throttleTo(ctx, asked.PacedFor, to, at.File.Appended)
+	if socket, ok := request.Context().Value(socketKey{}).(syscall.RawConn); ok && asked.Paced {
+		to = newThrottle(to, func() time.Duration { return tcp.QueueDelay(socket) }, at.File.Appended)
 	}
 	// After any error the reader finds that the end is missing.
 	buffered := bufio.NewWriterSize(to, burst)
@@ -74,6 +76,14 @@ func (m *Member) serveCopy(r *run, w http.ResponseWriter, request *http.Request)
 		m.ReportDamage(err)
 	}
 	_ = buffered.Flush()
+}
+
+type socketKey struct{}
+
+// withSocket lets a handler time its connection.
+func withSocket(ctx context.Context, conn net.Conn) context.Context {
+	socket, _ := conn.(*tls.Conn).NetConn().(*net.TCPConn).SyscallConn() // It fails only for a nil connection.
+	return context.WithValue(ctx, socketKey{}, socket)
 }
 
 // impatient gives up on a reader that has stopped, which would keep trimmed segments on the disk.

@@ -54,6 +54,7 @@ func (m *Member) listen() error {
 		Handler:           mux,
 		ReadHeaderTimeout: idleTimeout,
 		IdleTimeout:       idleTimeout,
+		ConnContext:       withSocket,
 		ErrorLog:          slog.NewLogLogger(m.log.Handler(), slog.LevelDebug),
 	}
 	go func() { _ = m.server.Serve(tls.NewListener(listener, m.cfg.Credentials.ServerTLS(credentials.Store))) }()

@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/store/logfile"
 )
@@ -38,7 +39,7 @@ func loadRecent(file *logfile.File, at Checkpoint) (*recent, error) {
 	if err != nil {
 		return nil, err
 	}
-	return r, tail.Each(func(entry *raftpb.Entry) error { return r.Append([]*raftpb.Entry{entry}) })
+	return r, tail.Each(func(entry *raftpb.Entry) error { return r.Append([]*raftpb.Entry{proto.CloneOf(entry)}) })
 }
 
 func (r *recent) applied(entry *raftpb.Entry) {

@@ -13,6 +13,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/encoding/protodelim"
+
+	"github.com/lanternwork/lantern/internal/store/logfile"
 )
 
 // Path is where a Node must be served, to POST.
@@ -29,9 +31,6 @@ const (
 
 	bufferSize = 256 << 10
 )
-
-// MaxMessageSize is far above any batch that workers cause.
-const MaxMessageSize = 64 << 20
 
 // route names a link. Each peer has two, so that no vote, heartbeat or acknowledgement waits behind entries.
 type route struct {
@@ -240,7 +239,7 @@ func (t *transport) read(conn io.Reader) {
 	buffered := bufio.NewReaderSize(conn, bufferSize)
 	for {
 		m := &raftpb.Message{}
-		if (protodelim.UnmarshalOptions{MaxSize: MaxMessageSize}).UnmarshalFrom(buffered, m) != nil {
+		if (protodelim.UnmarshalOptions{MaxSize: logfile.MaxEntrySize}).UnmarshalFrom(buffered, m) != nil {
 			return
 		}
 		if m.GetTo() == t.cfg.ID {
