@@ -14,7 +14,7 @@ a roster for each join, an answer and a copy of the missed events for each resum
 | The roster as bytes that are only appended to | One departure or mute resends all of it |
 | **Encoded items by id, and the changes since the gateway's last version** | Chosen. The gateway joins bytes and parses nothing |
 
-Which items changed is found by comparing pointers with the state's own roster, after any event but the few that are known to add or change nothing. So a new kind of event cannot make a copy stale.
+Which items changed is found by comparing pointers with the state's, after any event but the few that are known to add or change nothing. So a new kind of event cannot make a copy stale.
 Filling a room of 1,500 with 256 bytes of attributes each, the worker's encoding takes 830 ms afresh, 380 from encoded items, and 13 as updates (`BenchmarkRush`).
 The middle figure, for older gateways, was 15 when one buffer was kept for all joins. We gave that up to have one mechanism.
 

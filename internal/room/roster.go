@@ -64,23 +64,24 @@ func (r *encodedRoster) refresh(s *State) {
 	if r.items == nil {
 		r.items = map[uint32]encodedItem{}
 	}
-	roster, present := s.Roster(), make(map[uint32]bool, len(r.items))
-	for _, p := range roster.Participants {
-		if present[p.Id] = true; r.items[p.Id].of != proto.Message(p) {
-			r.put(p.Id, p, &signalpb.Roster{Participants: []*signalpb.Participant{p}})
+	before := len(r.changed)
+	for id, m := range s.members {
+		if p := m.Participant; r.items[id].of != proto.Message(p) && !Hidden(p) {
+			r.put(id, p, &signalpb.Roster{Participants: []*signalpb.Participant{p}})
 		}
 	}
-	for _, t := range roster.Tracks {
-		if present[t.Id] = true; r.items[t.Id].of != proto.Message(t) {
-			r.put(t.Id, t, &signalpb.Roster{Tracks: []*signalpb.Track{t}})
+	for id, t := range s.tracks {
+		if r.items[id].of != proto.Message(t) {
+			r.put(id, t, &signalpb.Roster{Tracks: []*signalpb.Track{t}})
 		}
 	}
 	for id := range r.items {
-		if !present[id] {
+		if s.members[id] == nil && s.tracks[id] == nil {
 			delete(r.items, id)
 			r.changed = append(r.changed, id)
 		}
 	}
+	slices.Sort(r.changed[before:]) // So that nothing depends on the order of a map.
 	// A copy that is further behind than this is as well served by a whole roster.
 	if excess := len(r.changed) - 2*len(r.items) - 16; excess > 0 {
 		r.oldest, r.changed = r.oldest+RosterVersion(excess), slices.Delete(r.changed, 0, excess)
