@@ -1,5 +1,5 @@
 // Package actor has what the worker's long-lived goroutines share: a queue to
-// talk through, a watchdog, and ways to keep a panic to the room that caused it.
+// talk through, a watchdog, a cheap sleep, and ways to keep a panic to the room that caused it.
 package actor
 
 import "sync"

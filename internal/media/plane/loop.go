@@ -25,6 +25,9 @@ const (
 	passInertia = 16
 	// It polls less often once nothing has come for a while.
 	idlePollInterval, idleAfter = 8 * time.Millisecond, 200 * time.Millisecond
+	// It polls more often while a room that has been taken over comes back, since each
+	// client's check, and then each keyframe, waits for a pass.
+	eagerPollInterval, eagerSpan = 500 * time.Microsecond, 250 * time.Millisecond
 	// maxBatches bounds a pass, so that a flood cannot keep a loop from its timers.
 	maxBatches = 8
 
@@ -61,12 +64,12 @@ type Loop struct {
 	// passed is when the loop last read the clock, or 0 while the loop has nothing to do.
 	passed atomic.Int64
 
-	now, tickDue, heard time.Duration
-	usualPass           time.Duration
-	turns               turns
-	meter               meter
-	triage              triage
-	impairment          impairment
+	now, tickDue, heard   time.Duration
+	usualPass, eagerUntil time.Duration
+	turns                 turns
+	meter                 meter
+	triage                triage
+	impairment            impairment
 
 	partitions []*partition
 	swept      bool
@@ -101,7 +104,7 @@ func (l *Loop) run(ctx context.Context) {
 	defer actor.Watch("a forwarding loop", &l.passed, loopPatience)()
 	for ctx.Err() == nil {
 		if spare, idle := l.Pass(); !idle {
-			rest(spare)
+			actor.Rest(spare)
 			continue
 		}
 		select {
@@ -155,6 +158,8 @@ func (l *Loop) pass() time.Duration {
 	switch {
 	case more || len(l.turns.tasked)+l.turns.backlogged > 0:
 		return 0
+	case l.now < l.eagerUntil:
+		return eagerPollInterval
 	case l.now-l.heard > idleAfter:
 		return idlePollInterval
 	}
@@ -268,7 +273,9 @@ func (l *Loop) add(partition *partition) {
 	partition.running = true
 	partition.media.Use(&l.scratch)
 	partition.media.LimitFlush(minPackets)
-	partition.burden.arrived = l.now
+	if partition.burden.arrived = l.now; partition.burden.inherited {
+		l.eagerUntil = l.now + eagerSpan
+	}
 	l.partitions, l.heard = append(l.partitions, partition), l.now
 	for _, p := range partition.peers {
 		l.byUfrag[p.handle.ufrag] = p

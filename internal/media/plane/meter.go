@@ -67,8 +67,8 @@ func (m *meter) observe(l *Loop, worked, lag time.Duration, inputLeft bool) (w w
 func (m *meter) countBytes() {
 	m.totalSent.Add(uint64(m.sent))
 	m.totalReceived.Add(uint64(m.received))
-	mediaBytes.WithLabelValues("out").Add(float64(m.sent))
-	mediaBytes.WithLabelValues("in").Add(float64(m.received))
+	bytesOut.Add(float64(m.sent))
+	bytesIn.Add(float64(m.received))
 	m.sent, m.received = 0, 0
 }
 

@@ -28,7 +28,8 @@ var (
 	mediaBytes = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: metricPrefix + "media_bytes_total", Help: "Bytes on the media ports, with IP and UDP headers, by direction: in or out.",
 	}, []string{"direction"})
-	resumeSeconds = promauto.NewHistogram(prometheus.HistogramOpts{
+	bytesIn, bytesOut = mediaBytes.WithLabelValues("in"), mediaBytes.WithLabelValues("out")
+	resumeSeconds     = promauto.NewHistogram(prometheus.HistogramOpts{
 		Name: metricPrefix + "resume_seconds", Help: "From telling a client of its new owner to its first ICE check.",
 		Buckets: []float64{.002, .005, .01, .025, .05, .1, .15, .25, .4, .6, .85, 1.25, 2, 5},
 	})

@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"sync"
 
+	"github.com/lanternwork/lantern/internal/actor"
 	"github.com/lanternwork/lantern/internal/udp"
 )
 
@@ -32,7 +33,7 @@ func (p *Plane) Listen(ctx context.Context, ports Ports, background *sync.WaitGr
 	if ports.Loops < 1 || int(ports.First.Port())+ports.Loops > 1<<16 {
 		return errors.New("--loops must be at least 1, and the loops' ports must end below 65536")
 	}
-	reserveProcs(ports.Loops)
+	actor.ReserveProcs(ports.Loops)
 	// Each loop reads the list of all, so none runs until that is complete.
 	built := make(chan struct{})
 	defer close(built)
