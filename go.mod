@@ -11,6 +11,7 @@ require (
 	github.com/gobwas/ws v1.6.1
 	github.com/golang-jwt/jwt/v5 v5.3.1
 	github.com/google/go-cmp v0.7.0
+	github.com/klauspost/compress v1.20.1
 	github.com/pion/dtls/v3 v3.1.16
 	github.com/pion/rtcp v1.2.20
 	github.com/pion/rtp v1.10.6

@@ -16,6 +16,8 @@ const (
 	chunkedFormat = 2
 	// newEraFormat marks a batch that takes rooms into a new era. In the other formats a new era drops them.
 	newEraFormat = 3
+	// compressedFormat is followed by an S2 block, which holds a batch in one of the others.
+	compressedFormat = 4
 )
 
 // Every operation starts with its kind, the room, the room's last position
@@ -56,7 +58,7 @@ func (h *Header) appendTo(b []byte, format uint64) []byte {
 
 func readHeader(r *reader) (_ Header, format uint64, _ error) {
 	if format = r.number(); format < plainFormat || format > newEraFormat {
-		return Header{}, 0, fmt.Errorf("the stored log has format %d, and this build reads only up to format %d", format, newEraFormat)
+		return Header{}, 0, fmt.Errorf("the stored log has format %d, and this build reads only up to format %d", format, compressedFormat)
 	}
 	h := Header{Era: uint32(r.number()), Time: int64(r.number()), Floor: r.number(), Shard: uint32(r.number()), Shards: uint32(r.number())}
 	for n := r.number(); n > 0 && r.err == nil; n-- {

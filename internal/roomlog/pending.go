@@ -111,7 +111,7 @@ func (d *PendingBatch) Batch() []byte {
 		d.heads = map[string]head{}
 	}
 	d.ops, d.format = d.ops[:0], plainFormat
-	return batch
+	return compress(batch)
 }
 
 // Blocked reports whether a copy in this batch had to wait for batches in flight.

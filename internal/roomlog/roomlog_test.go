@@ -480,8 +480,32 @@ func TestReadsAStoredChunkedWrite(t *testing.T) {
 }
 
 func TestUnknownFormatIsNamed(t *testing.T) {
-	if err := NewTable().Apply([]byte{newEraFormat + 1}); err == nil || !strings.Contains(err.Error(), "format 4") {
+	if err := NewTable().Apply([]byte{compressedFormat + 1}); err == nil || !strings.Contains(err.Error(), "format 5") {
 		t.Error(err)
+	}
+}
+
+func TestALargeBatchIsCompressedAndReadsBack(t *testing.T) {
+	table := NewTable()
+	d := NewPendingBatch(table)
+	d.Begin(1)
+	w := Writer{"r", d.Claim("r", &logpb.Worker{Id: 7}, logpb.Claim_CAUSE_CREATED).GetEpoch(), 7}
+	for position, letter := range []byte("ab") {
+		if _, err := d.Append(w, uint64(2+position), [][]byte{bytes.Repeat([]byte{letter}, 4*minCompressed)}, 1, 1); err != nil {
+			t.Fatal(err)
+		}
+		batch := d.Batch()
+		if len(batch) > minCompressed || NewTable().Apply(batch[:len(batch)-1]) == nil {
+			t.Errorf("the batch has %d bytes, or applies without its last", len(batch))
+		}
+		if err := table.Apply(batch); err != nil {
+			t.Fatal(err)
+		}
+		d.Begin(2)
+	}
+	// The second batch used the first one's space.
+	if records := table.Room("r").records; bytes.Count(records, []byte("aaaa")) != minCompressed || bytes.Count(records, []byte("bbbb")) != minCompressed {
+		t.Errorf("the records are %q", records)
 	}
 }
 
@@ -492,6 +516,8 @@ func FuzzApply(f *testing.F) {
 	w := Writer{"r", d.Claim("r", &logpb.Worker{Id: 7}, logpb.Claim_CAUSE_CREATED).GetEpoch(), 7}
 	_, _ = d.Append(w, 2, [][]byte{[]byte("a"), []byte("b")}, 1, 1)
 	_ = d.Snapshot(w, 2, []byte("state"), 2)
+	f.Add(d.Batch())
+	_, _ = d.Append(w, 4, [][]byte{make([]byte, minCompressed)}, 1, 1)
 	f.Add(d.Batch())
 	d.pieceSize = 1
 	_ = d.Snapshot(w, 3, []byte("state"), 2)

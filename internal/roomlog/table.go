@@ -26,6 +26,8 @@ type Table struct {
 	changes      changeLog
 	size         int
 	chunkedWrite chunkedWrite
+	// expanded is space for a batch that came compressed.
+	expanded []byte
 }
 
 // NewTable returns an empty table.
@@ -93,6 +95,10 @@ func (t *Table) survey(cutoff int64) (horizon int64, stale []string) {
 // A new table may start at any batch that is not past the horizon. Its rooms
 // are then incomplete until it has caught up with the batch that was surveyed.
 func (t *Table) Apply(batch []byte) error {
+	batch, err := t.expand(batch)
+	if err != nil {
+		return err
+	}
 	r := &reader{rest: batch}
 	header, format, err := readHeader(r)
 	if err != nil {

@@ -48,10 +48,10 @@ const (
 func offer(ctx context.Context, workers []*fakeWorker, rate int) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	changeEvery := time.Second * time.Duration(len(workers)) / time.Duration(rate)
-	state := make([]byte, 6<<10)
 	var offering sync.WaitGroup
 	for _, w := range workers {
 		snapshotEvery := 30 * time.Second / time.Duration(max(held(w), 1))
+		state := noise(6 << 10)
 		offering.Go(func() {
 			time.Sleep(rand.N(snapshotEvery))
 			change, snapshot, turn := time.Now(), time.Now(), 0

@@ -110,12 +110,14 @@ func logOf(p *cluster.Process) string {
 	return must(filepath.Glob(filepath.Join(p.Disk(), "replica-*", "*.wal")))[0]
 }
 
-// changeEntry flips one bit in each copy of an acknowledged entry, so that its position reads 3 and not 2.
+// changeEntry flips one bit in each copy of an acknowledged entry.
 func (m *meeting) changeEntry(p *cluster.Process) {
 	m.Helper()
+	digest := entryAt("room-0", 2)[36:44]
+	flipped := append([]byte{digest[0] ^ 1}, digest[1:]...)
 	m.await("the entry to reach the disk", func() bool {
 		before := must(os.ReadFile(logOf(p)))
-		after := bytes.ReplaceAll(before, entryAt("room-0", 2), entryAt("room-0", 3))
+		after := bytes.ReplaceAll(before, digest, flipped)
 		check(disktest.Rewrite(logOf(p), before, after))
 		return !bytes.Equal(before, after)
 	})

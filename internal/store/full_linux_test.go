@@ -42,7 +42,7 @@ func TestDisksFillUnderRunningNodes(t *testing.T) {
 		}
 		// The log has space in hand for two segments, which snapshots use up.
 		s.await("a write to fail", func() bool {
-			workers[0].snapshot(0, make([]byte, 100<<10))
+			workers[0].snapshot(0, noise(100<<10))
 			return failures() > before
 		})
 		meanwhile()
@@ -63,7 +63,13 @@ func TestDisksFillUnderRunningNodes(t *testing.T) {
 		follower = nodes[1]
 	}
 	fill(progress, follower)
-	fill(func() { s.await("the outage", func() bool { return !s.gateway.Available(0) }) }, nodes...)
+	fill(func() {
+		// Only the first node has run out so far.
+		s.await("the outage", func() bool {
+			workers[0].snapshot(0, noise(100<<10))
+			return !s.gateway.Available(0)
+		})
+	}, nodes...)
 
 	stop()
 	s.await("every change", func() bool { return pending(workers...) == 0 })

@@ -3,6 +3,8 @@ package store
 import (
 	"bytes"
 	"context"
+	cryptorand "crypto/rand"
+	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -197,6 +199,16 @@ func (s *shard) checkAcknowledged(workers ...*fakeWorker) {
 	}
 }
 
+// entryAt ends in a digest, which compression leaves as it is.
 func entryAt(room string, position uint64) []byte {
-	return fmt.Appendf(nil, "%-32s%16d", room, position)
+	entry := fmt.Appendf(nil, "%-16s%16d", room, position)
+	digest := sha256.Sum256(entry)
+	return append(entry, digest[:16]...)
+}
+
+// noise returns bytes that do not compress.
+func noise(size int) []byte {
+	b := make([]byte, size)
+	_, _ = cryptorand.Read(b)
+	return b
 }

@@ -15,7 +15,7 @@ import (
 
 // enlarge gives a worker's first room a snapshot, and waits until it is committed.
 func (s *shard) enlarge(w *fakeWorker, size int) (room string) {
-	state := bytes.Repeat([]byte("0123456789"), size/10)
+	state := noise(size)
 	w.mu.Lock()
 	room = w.list[0].name
 	w.mu.Unlock()
@@ -88,7 +88,7 @@ func BenchmarkLargeRoom(b *testing.B) {
 	workers := s.populate(2, 2)
 	defer keepChanging(b.Context(), workers[1])()
 	termsBefore, trimsBefore := testutil.ToFloat64(terms), testutil.ToFloat64(trims)
-	workers[0].snapshot(0, make([]byte, 24<<20))
+	workers[0].snapshot(0, noise(24<<20))
 	refused := 0
 	for turn := range 300 {
 		time.Sleep(100 * time.Millisecond)

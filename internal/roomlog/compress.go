@@ -1,0 +1,34 @@
+package roomlog
+
+import "github.com/klauspost/compress/s2"
+
+// A leader sends each batch to every follower, which is most of its bytes and, at the peak, a
+// quarter of its packets. S2 halves a real batch, for a tenth of the CPU that those packets cost.
+
+// A small batch fits in one packet as it is, and a huge one would hold up the commits behind it.
+const minCompressed, maxCompressed = 1 << 10, 4 << 20
+
+func compress(batch []byte) []byte {
+	if len(batch) < minCompressed || len(batch) > maxCompressed {
+		return batch
+	}
+	packed := make([]byte, 1+s2.MaxEncodedLen(len(batch)))
+	packed[0] = compressedFormat
+	return packed[:1+len(s2.Encode(packed[1:], batch))]
+}
+
+// expand returns a batch as it was before compress. The result is good until the next call.
+func (t *Table) expand(batch []byte) ([]byte, error) {
+	if len(batch) == 0 || batch[0] != compressedFormat {
+		return batch, nil
+	}
+	if size, err := s2.DecodedLen(batch[1:]); err != nil || size > maxCompressed {
+		return nil, errDamaged
+	}
+	expanded, err := s2.Decode(t.expanded, batch[1:])
+	if err != nil {
+		return nil, errDamaged
+	}
+	t.expanded = expanded
+	return expanded, nil
+}
