@@ -172,6 +172,10 @@ func (r *simRoom) watch() {
 		if (down || !r.calm()) && w.now <= c.troubled+recovery {
 			c.troubled = max(c.troubled, w.now, r.troubled)
 		}
+		// Newcomers wait for as long as anything is strained.
+		if w.now <= w.strained && slices.Contains(c.played[:], 0) {
+			c.trouble(0)
+		}
 	}
 	if !r.calm() {
 		return

@@ -27,7 +27,12 @@ func (w *world) strain() {
 		func() { r.fillLinks(length) },
 		func() { w.partition(length) },
 	}
-	switch fault := pick(w, faults...); w.random.IntN(4) {
+	chosen := pick(w, faults...)
+	fault := func() {
+		w.strained = max(w.strained, w.now+length)
+		chosen()
+	}
+	switch w.random.IntN(4) {
 	case 0:
 		w.inject()
 	case 1:

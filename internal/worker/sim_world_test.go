@@ -43,8 +43,8 @@ type world struct {
 	plant func(*owner)
 	// unsettled is when the last fault in a link ended, or will.
 	unsettled time.Duration
-	// heals is when the last partition ended, or will.
-	heals time.Duration
+	// heals is when the last partition ended, or will, and strained the same for any strain.
+	heals, strained time.Duration
 	// seen counts what happened, so that a test can tell that it reached its case.
 	seen map[string]int
 
