@@ -7,8 +7,9 @@ import (
 	"github.com/lanternwork/lantern/internal/actor"
 )
 
-// briefRoom is the largest room whose requests and commits are quick enough for postBrief.
-const briefRoom = 64
+// A task may send each of a room's uncommitted entries to each of its people. postBrief takes up
+// to briefWork of those, which is a few tenths of a millisecond.
+const briefWork = 8192
 
 // run takes the owner's steps after the first.
 func (o *owner) run(ctx context.Context) {
@@ -67,7 +68,7 @@ func (o *owner) step() bool {
 	return false
 }
 
-// postBrief is post for a task that takes microseconds in a small room. If the owner is
+// postBrief is post for a task that usually takes microseconds. If the owner is
 // idle the caller runs it, since waking a thread would cost more than the task.
 func (o *owner) postBrief(task func()) {
 	if !o.turn.TryLock() {
@@ -75,7 +76,7 @@ func (o *owner) postBrief(task func()) {
 		return
 	}
 	defer o.endTurn()
-	if o.phase != running || len(o.people) > briefRoom || !o.inbox.Empty() {
+	if o.phase != running || len(o.people)*int(o.journal.Last()-o.journal.Committed()+1) > briefWork || !o.inbox.Empty() {
 		o.post(task)
 		return
 	}

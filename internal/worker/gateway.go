@@ -29,13 +29,20 @@ type gateway struct {
 func (w *worker) serveGateway(c *link.Conn) {
 	g := &gateway{conn: c, sessions: map[uint64]*session{}}
 	defer g.drop()
-	keepalives := startKeepalives(w, c)
+	defer w.keepalives.forget(c)
+	w.keepalives.answer(w, c, false)
+	c.SetReadDeadline(time.Now().Add(gatewayTimeout))
 	for {
 		m := &clusterpb.ToWorker{}
 		if c.Receive(m) != nil {
 			return
 		}
-		keepalives.received(m)
+		if m.GetKeepalive() != nil {
+			c.SetReadDeadline(time.Now().Add(gatewayTimeout))
+		}
+		if m.GetKeepalive().GetAsk() {
+			w.keepalives.answer(w, c, true)
+		}
 		w.fromGateway(g, m)
 	}
 }

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"time"
@@ -14,60 +15,66 @@ const (
 	gatewayTimeout    = 10 * time.Second
 )
 
-// keepalives shows a gateway that the worker is alive and which shards it has,
-// and ends the link if the gateway falls silent.
+// keepalives shows gateways that the worker is alive and which shards it has. One goroutine
+// serves all links, so a worker's timers do not grow with the number of gateways.
 type keepalives struct {
-	worker *worker
-	conn   *link.Conn
-
-	// mu keeps an older list of shards from overtaking a newer one.
+	// mu also keeps an older list of shards from overtaking a newer one.
 	mu sync.Mutex
-	// asked is set once the gateway has shown that it asks for the keepalives that it needs.
-	asked bool
-	told  []uint32
+	// asks says for each link whether its gateway has shown that it asks for the keepalives that it needs.
+	asks map[*link.Conn]bool
+	// told is what all have been told.
+	told []uint32
 }
 
-func startKeepalives(w *worker, c *link.Conn) *keepalives {
-	k := &keepalives{worker: w, conn: c}
-	c.SetReadDeadline(time.Now().Add(gatewayTimeout))
-	go k.run()
-	return k
+func (w *worker) keepalive() *clusterpb.FromWorker {
+	m := &clusterpb.FromWorker{Worker: w.id, TakesBatches: true}
+	for shard := range w.shards {
+		if w.store.Available(shard) {
+			m.ShardsAvailable = append(m.ShardsAvailable, uint32(shard))
+		}
+	}
+	return m
 }
 
-func (k *keepalives) run() {
+func (k *keepalives) run(ctx context.Context, w *worker) {
+	ticker := time.NewTicker(keepaliveInterval)
+	defer ticker.Stop()
 	for {
-		k.send(false)
 		select {
-		// All links keep one phase, and so share a wake-up.
-		case <-time.After(keepaliveInterval - k.worker.now()%keepaliveInterval):
-		case <-k.conn.Done():
+		case <-ticker.C:
+			k.mu.Lock()
+			k.send(w.keepalive(), func(_ *link.Conn, asks bool) bool { return !asks })
+			k.mu.Unlock()
+		case <-ctx.Done():
 			return
 		}
 	}
 }
 
-// received takes each message from the gateway.
-func (k *keepalives) received(m *clusterpb.ToWorker) {
-	if m.GetKeepalive() != nil {
-		k.conn.SetReadDeadline(time.Now().Add(gatewayTimeout))
+// answer sends a keepalive on a link that is new, or has asked for one.
+func (k *keepalives) answer(w *worker, c *link.Conn, asked bool) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.asks == nil {
+		k.asks = map[*link.Conn]bool{}
 	}
-	if m.GetKeepalive().GetAsk() {
-		k.send(true)
+	k.asks[c] = asked
+	k.send(w.keepalive(), func(to *link.Conn, _ bool) bool { return to == c })
+}
+
+// send gives a keepalive to the links that it is due on, or to all if it has news.
+func (k *keepalives) send(m *clusterpb.FromWorker, due func(c *link.Conn, asks bool) bool) {
+	news := !slices.Equal(m.ShardsAvailable, k.told)
+	k.told = m.ShardsAvailable
+	for c, asks := range k.asks {
+		if news || due(c, asks) {
+			c.Send(m)
+		}
 	}
 }
 
-// send leaves out a keepalive that was not asked for, if the gateway has no need of it.
-func (k *keepalives) send(answer bool) {
+func (k *keepalives) forget(c *link.Conn) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	var available []uint32
-	for shard := range k.worker.shards {
-		if k.worker.store.Available(shard) {
-			available = append(available, uint32(shard))
-		}
-	}
-	if answer || !k.asked || !slices.Equal(available, k.told) {
-		k.conn.Send(&clusterpb.FromWorker{Worker: k.worker.id, ShardsAvailable: available, TakesBatches: true})
-	}
-	k.asked, k.told = k.asked || answer, available
+	delete(k.asks, c)
 }

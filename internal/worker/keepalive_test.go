@@ -38,6 +38,7 @@ func TestKeepalivesComeUnaskedOnlyUntilTheFirstAskOrWithNews(t *testing.T) {
 		ctx, stop := context.WithCancel(link.WithDialer(t.Context(), network))
 		defer stop()
 		listener := network.Listen()
+		go w.keepalives.run(ctx, w)
 		go link.Serve(ctx, listener, load(credentials.Worker).ServerTLS(), w.serveGateway)
 		conn, err := link.Dial(ctx, listener.Addr().String(), load(credentials.Gateway).ClientTLS(credentials.Worker))
 		if err != nil {

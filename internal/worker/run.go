@@ -110,6 +110,7 @@ func Run(ctx context.Context, cfg Config) error {
 	})
 	w.store, w.shards = stores, stores.Count()
 	w.mu.Unlock()
+	background.Go(func() { w.keepalives.run(life, w) })
 	background.Go(func() { link.Serve(life, listener, cfg.Credentials.ServerTLS(), w.serve) })
 
 	background.Go(func() { runAgent(life, agent, listener.Addr().(*net.TCPAddr).AddrPort()) })

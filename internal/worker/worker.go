@@ -74,6 +74,7 @@ type worker struct {
 	dialWorker func(l *handoffLink)
 
 	handoffLinks handoffLinks
+	keepalives   keepalives
 	// resends has a queue for each shard.
 	resends []resendQueue
 
