@@ -12,6 +12,7 @@ import (
 	"github.com/coder/websocket"
 
 	"github.com/lanternwork/lantern/internal/cluster"
+	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -27,12 +28,20 @@ func (l *loopback) Listen() net.Listener {
 }
 
 // BenchmarkHandoff times a failover's share in the gateway: from the store's
-// word that 150 rooms have moved to five workers until all their 2,000 clients
+// word that some rooms have moved to one worker until all their 2,000 clients
 // have an Attached. The fakes and the clients run in the same process, and are
 // in the figure.
 func BenchmarkHandoff(b *testing.B) {
-	const rooms, clients = 150, 2000
-	r := newRig(b, 5)
+	for _, rooms := range []int{150, 1} {
+		b.Run(fmt.Sprint(rooms, " rooms"), func(b *testing.B) { benchmarkHandoff(b, rooms) })
+	}
+}
+
+func benchmarkHandoff(b *testing.B, rooms int) {
+	const clients = 2000
+	r := newRig(b, 1)
+	r.workers[0].takesBatches.Store(true)
+	r.startGateway()
 	names := make([]string, rooms)
 	var told sync.WaitGroup
 	for i := range clients {
@@ -51,16 +60,17 @@ func BenchmarkHandoff(b *testing.B) {
 			}
 		}()
 	}
-	route := &signalpb.Route{Addresses: []string{"192.0.2.1:40000"}, IceUfrag: "ufragufrag", Fingerprint: make([]byte, 32), Ssrcs: make([]uint32, 12)}
-	for _, w := range r.workers {
-		go func() {
-			for s := range w.inbox {
-				if s.GetAttach() != nil {
-					s.tell(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Attached{Attached: &signalpb.Attached{Route: route}}})
-				}
+	common := &signalpb.Attached{Worker: "w1", Route: &signalpb.Route{Addresses: []string{"192.0.2.1:40000"}, Fingerprint: make([]byte, 32), Succession: make([]byte, 48)}}
+	route := &signalpb.Route{IceUfrag: "ufragufrag", IcePassword: "a password of 24 letters", Ssrcs: make([]uint32, 12)}
+	go func() {
+		for s := range r.workers[0].inbox {
+			answer := &clusterpb.Welcomes{Epoch: s.GetResumes().GetEpoch(), Common: common}
+			for _, item := range s.GetResumes().GetItems() {
+				answer.Items = append(answer.Items, &clusterpb.Welcome{Session: item.GetSession(), Participant: item.GetParticipant(), Route: route})
 			}
-		}()
-	}
+			s.conn.Send(&clusterpb.FromWorker{Kind: &clusterpb.FromWorker_Welcomes{Welcomes: answer}})
+		}
+	}()
 	for b.Loop() {
 		told.Add(clients)
 		r.store.move(names, r.workers...)

@@ -1,11 +1,19 @@
 package gateway
 
 import (
+	"sync"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/gateway/session"
 	"github.com/lanternwork/lantern/internal/link"
 	"github.com/lanternwork/lantern/proto/clusterpb"
+)
+
+const (
+	// longFanOut is the number of recipients that take longer than waking a thread.
+	longFanOut = 128
+	// With maxInbox messages waiting, the link's reader waits for the room, and so the worker for the link.
+	maxInbox = 256
 )
 
 // channel is a [session.Channel]. It belongs to one connection of a worker's link, so
@@ -16,6 +24,11 @@ type channel struct {
 	conn         *link.Conn
 	id           uint64
 	takesBatches bool
+
+	mu sync.Mutex
+	// inbox has the worker's messages that the room has yet to hear. While helped is set, a goroutine sees to them.
+	inbox  []*clusterpb.FromWorker
+	helped bool
 }
 
 // subscribe returns nil if the link is down.
@@ -64,11 +77,45 @@ func (c *channel) Reach(number uint64, participant uint32, lost bool) {
 	}
 }
 
+// hear runs on the link's reader. It leaves long work to a goroutine, so that a takeover's
+// rooms are served side by side, and a large room's news holds up no other room.
 func (c *channel) hear(m *clusterpb.FromWorker) {
 	if m.GetDelivery() != nil {
 		deliveries.Add(float64(len(m.GetSessions())))
 	}
-	c.room.do(func(now time.Time, sessions *session.Room) { sessions.Hear(now, m) })
+	c.mu.Lock()
+	c.inbox = append(c.inbox, m)
+	helped, full := c.helped, len(c.inbox) >= maxInbox
+	long := m.GetWelcomes() != nil || len(m.GetSessions()) >= longFanOut
+	c.helped = helped || long
+	c.mu.Unlock()
+	switch {
+	case !helped && long:
+		go c.help()
+	case !helped || full:
+		c.emptyInbox()
+	}
+}
+
+func (c *channel) help() {
+	for more := true; more; {
+		c.emptyInbox()
+		c.mu.Lock()
+		more = len(c.inbox) > 0
+		c.helped = more
+		c.mu.Unlock()
+	}
+}
+
+// emptyInbox takes the messages under the room's lock, which keeps them in order.
+func (c *channel) emptyInbox() {
+	c.room.do(func(now time.Time, sessions *session.Room) {
+		c.mu.Lock()
+		messages := c.inbox
+		c.inbox = nil
+		c.mu.Unlock()
+		sessions.Hear(now, messages...)
+	})
 }
 
 func (c *channel) linkLost(number uint64) {

@@ -14,6 +14,8 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
+	"runtime/debug"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -41,6 +43,9 @@ const (
 	// httpIdleTimeout outlasts load balancers' own, which are up to 10 minutes. Otherwise
 	// a request could be sent on a connection just as the gateway closes it.
 	httpIdleTimeout = 620 * time.Second
+	// gcPercent is half the usual. A gateway's heap is mostly TLS state, which lives long and is
+	// cheap to mark, so this saves a quarter of its memory for no CPU that can be measured.
+	gcPercent = 50
 )
 
 // Config describes a gateway.
@@ -81,6 +86,9 @@ func Run(ctx context.Context, cfg Config) error {
 	defer func() { _ = cfg.Listener.Close() }()
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(gcPercent)
+	}
 	limit, err := connectionLimit()
 	if err != nil {
 		return err

@@ -2,6 +2,7 @@ package session
 
 import (
 	"iter"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -40,8 +41,16 @@ func Numbers(m *clusterpb.FromWorker) iter.Seq[uint64] {
 	}
 }
 
-// Hear takes a worker's message. It ignores the sessions in it that are over.
-func (r *Room) Hear(now time.Time, m *clusterpb.FromWorker) {
+// Hear takes a worker's messages, and ignores the sessions in them that are over. In
+// a small room, all that they hold for one client leaves in one write.
+func (r *Room) Hear(now time.Time, messages ...*clusterpb.FromWorker) {
+	for _, m := range messages {
+		r.hear(now, m)
+	}
+	r.flush()
+}
+
+func (r *Room) hear(now time.Time, m *clusterpb.FromWorker) {
 	switch kind := m.GetKind().(type) {
 	case *clusterpb.FromWorker_Delivery:
 		r.deliver(now, m, kind.Delivery)
@@ -92,7 +101,7 @@ func (r *Room) deliver(now time.Time, m *clusterpb.FromWorker, d *clusterpb.Deli
 		case lingers && event.GetActor() != s.participant:
 			s.lingering = true
 		default:
-			s.flush()
+			s.flushSoon()
 		}
 	}
 }
@@ -104,6 +113,25 @@ func (r *Room) linger(now time.Time, m *clusterpb.FromWorker) bool {
 		r.flushAt = now.Add(min(time.Duration(size)*lingerEach, maxLinger))
 	}
 	return size >= crowd
+}
+
+// flushSoon has a session flushed by the end of the present call. A crowd's first clients do not wait for its last.
+func (s *Session) flushSoon() {
+	r := s.room
+	if s.lingering = false; !slices.Contains(r.unflushed, s) {
+		r.unflushed = append(r.unflushed, s)
+	}
+	if len(r.unflushed) >= crowd {
+		r.flush()
+	}
+}
+
+func (r *Room) flush() {
+	for _, s := range r.unflushed {
+		s.client.Flush()
+	}
+	clear(r.unflushed)
+	r.unflushed = r.unflushed[:0]
 }
 
 func (r *Room) flushCrowd() {
@@ -138,7 +166,7 @@ func (r *Room) tell(now time.Time, m *clusterpb.FromWorker, message *signalpb.Se
 				s.client.Queue(encoded, nil)
 			}
 			if s.lingering = true; !lingers {
-				s.flush()
+				s.flushSoon()
 			}
 		}
 	}
@@ -179,7 +207,7 @@ func (s *Session) attached(now time.Time, epoch uint64, m *signalpb.Attached, sh
 	}
 	if sharedRoster {
 		s.client.Queue(s.subscription.roster.complete(epoch, m))
-		s.flush()
+		s.flushSoon()
 	} else {
 		s.send(&signalpb.ServerMessage{Epoch: epoch, Kind: &signalpb.ServerMessage_Attached{Attached: m}})
 	}

@@ -54,6 +54,7 @@ func (r *Room) Notify(now time.Time, n Notice) (advised int) {
 			advised++
 		}
 	}
+	r.flush()
 	return advised
 }
 

@@ -32,6 +32,8 @@ type Room struct {
 	numbered map[uint64]*Session
 	// There is one subscription, or in an outage two.
 	subscriptions []*subscription
+	// unflushed has the sessions that the present call must flush before it returns.
+	unflushed []*Session
 
 	// claim is the newest one heard of, from anybody. It has no owner if the
 	// room was deleted since.

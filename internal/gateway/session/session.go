@@ -168,12 +168,7 @@ func (s *Session) pass(m *clusterpb.ToWorker) {
 
 func (s *Session) send(m *signalpb.ServerMessage) {
 	s.client.Queue(Encode(m), nil)
-	s.flush()
-}
-
-func (s *Session) flush() {
-	s.lingering = false
-	s.client.Flush()
+	s.flushSoon()
 }
 
 func (s *Session) joining() bool { return s.admission != nil }
@@ -191,7 +186,8 @@ func (s *Session) detach() {
 	}
 	// Once the next epoch's media has come, the client drops this epoch's messages.
 	if s.lingering {
-		s.flush()
+		s.lingering = false
+		s.client.Flush()
 	}
 	s.room.unsubscribe(s)
 	s.state = detached
