@@ -71,6 +71,10 @@ took 650 people in 30 ms from different shards. So the fleet as a whole now move
 over 100 go to their shard's home workers, which no other shard is filling. Waves of 25 out of 75 take about 6 s. A floor of one worker's pace slowed the
 filling of added workers, so it is three.
 
+The next sixth still had 54 people at 222 to 254 ms. Four workers of one four-core host had restarted together, were the emptiest, and took 6,900 people
+in 1.3 s, while they also shook hands with every gateway. We had paced workers, and what they share is a host. A host now takes rooms at one worker's pace, and a
+worker takes none in its first second. A drain that has only just begun waits for that second, or a rollout that goes one by one would miss each replacement.
+
 ## A rollout that clients cannot reach
 
 A worker says when most of the people who were moved to it never arrive. Failing it is not enough, for two reasons that we found in turn.

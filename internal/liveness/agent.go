@@ -38,6 +38,8 @@ type Agent struct {
 	Healthy func() bool
 	// Report sends a Silence to every store node. It must not block.
 	Report func(*clusterpb.Silence)
+	// Rest sleeps between ticks. It may return early.
+	Rest func(time.Duration)
 
 	watch      atomic.Pointer[watch]
 	sequence   uint64
@@ -81,15 +83,14 @@ func (a *Agent) Steadiness() Steadiness {
 // Run serves on a socket until ctx ends.
 func (a *Agent) Run(ctx context.Context, socket Socket) {
 	a.subjects = subjects{all: map[uint64]*subject{}, ticked: time.Now()}
-	ticker := time.NewTicker(beatEvery)
-	defer ticker.Stop()
-	for {
-		a.tick(socket)
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
-			return
+	for next := time.Now(); ctx.Err() == nil; {
+		if wait := time.Until(next); wait > 0 {
+			a.Rest(wait)
+			continue
 		}
+		// A late tick is not made up for.
+		next = next.Add(time.Since(next).Truncate(beatEvery) + beatEvery)
+		a.tick(socket)
 	}
 }
 

@@ -23,8 +23,8 @@ const (
 	// sample, up to the slow rules' wait. Observers on its own machine would stop with it, and
 	// report nothing. Then only a single core's stall matters, and the factor is 1.
 	stealFactor = 4
-	// stolenInertia averages the stolen share over a few seconds.
-	stolenInertia = 6
+	// stolenInertia averages the stolen share over about 6 s. Most bursts are over before a drain would be.
+	stolenInertia = 12
 	// While a machine has under minIdle to spare, and for crowdedFor afterwards, the slow rules apply.
 	minIdle    = 0.1
 	crowdedFor = 2 * time.Second

@@ -79,7 +79,7 @@ func TestAStutterIsFoundWithinAFewStops(t *testing.T) {
 
 func TestStolenTimeIsAveragedOverSeconds(t *testing.T) {
 	m := machine{now: time.Unix(1e9, 0), stolen: 0.4}
-	if first, later := m.run(time.Second).Stolen, m.run(10*time.Second).Stolen; first > 0.2 || later < 0.38 {
+	if first, later := m.run(time.Second).Stolen, m.run(20*time.Second).Stolen; first > 0.2 || later < 0.38 {
 		t.Errorf("the share is %v, and later %v", first, later)
 	}
 }

@@ -87,7 +87,7 @@ func (p *Placer) shed(from *worker, lightest float64) {
 		}
 		return 0
 	})
-	if to != nil && to.pace.idle(p.now) && p.fill(to, r.weight()) <= min(p.fill(from, -r.weight()), fullLoad) {
+	if to != nil && to.idle(p.now) && p.fill(to, r.weight()) <= min(p.fill(from, -r.weight()), fullLoad) {
 		from.shedAt, r.balancedAt = p.now, p.now
 		p.handOver(r, to, WhyBalance, balanceSlowdown)
 	}
@@ -105,7 +105,7 @@ func (p *Placer) separate(from *worker) {
 		return
 	}
 	to := p.destination(r, func(*worker) float64 { return 0 })
-	if to != nil && to.largeRooms() == 0 && to.pace.idle(p.now) && p.fill(to, r.weight()) < maxLoad {
+	if to != nil && to.largeRooms() == 0 && to.idle(p.now) && p.fill(to, r.weight()) < maxLoad {
 		p.handOver(r, to, WhyBalance, balanceSlowdown)
 	}
 }

@@ -84,10 +84,10 @@ type worker struct {
 
 	// arriving is the weight of the rooms moved here in this step.
 	arriving int
-	// pace bounds planned moves, both from and to the worker.
-	pace pace
-	// heavy holds while the worker should shed rooms, and full while it is at fullLoad.
-	heavy, full spell
+	// pace bounds planned moves, both from and to the worker, and hostPace those to its host.
+	pace, hostPace pace
+	// heavy holds while the worker should shed rooms, full while it is at fullLoad, and leaving while it is draining.
+	heavy, full, leaving spell
 	// shedAt is when it last gave up a room for balance.
 	shedAt time.Time
 }

@@ -10,6 +10,10 @@ const (
 	// All the shards together move rooms at the pace of one worker in fleetShare, and of at least
 	// leastParallel. Every move is work for the gateways and a leader too, and those grow with the fleet.
 	fleetShare, leastParallel = 20, 3
+	// A worker that has just started is busy for warmUp with every gateway's handshake.
+	warmUp = time.Second
+	// Workers on one host share its cores, so it takes rooms at the pace of one in hostShare of them.
+	hostShare = 4
 )
 
 func handoffTime(r *room) time.Duration {
@@ -19,6 +23,24 @@ func handoffTime(r *room) time.Duration {
 // parallelism is how many workers this shard may empty at a worker's full pace.
 func (p *Placer) parallelism(shards int) float64 {
 	return max(float64(len(p.workers))/fleetShare, leastParallel) / float64(shards)
+}
+
+func (w *worker) warm(at time.Time) bool { return at.Sub(w.Started) >= warmUp }
+
+// idle reports whether a worker can take a planned move at a time.
+func (w *worker) idle(at time.Time) bool { return w.pace.idle(at) && w.hostPace.idle(at) && w.warm(at) }
+
+// occupyHost keeps every worker on a destination's host from taking further rooms for a time.
+func (p *Placer) occupyHost(to *worker, d time.Duration) {
+	var neighbours []*worker
+	for _, w := range p.workers {
+		if w.alive() && sameHost(&w.Observation, &to.Observation) {
+			neighbours = append(neighbours, w)
+		}
+	}
+	for _, w := range neighbours {
+		w.hostPace.spend(p.now, d*hostShare/time.Duration(max(len(neighbours), hostShare)))
+	}
 }
 
 // pace spaces out planned moves.

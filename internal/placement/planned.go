@@ -33,7 +33,7 @@ func (p *Placer) drain() {
 	halted := slices.ContainsFunc(p.workers, p.disqualified)
 	every := func(*room) bool { return true }
 	for _, w := range p.workers {
-		if !w.alive() || w.suspected() {
+		if w.leaving.track(p.now, w.draining()); !w.alive() || w.suspected() {
 			continue
 		}
 		switch p.rescueRooms(w); {
@@ -88,13 +88,15 @@ func (p *Placer) refuge(r *room) (to *worker, wait bool) {
 	}
 	best := p.destination(r, youngFirst)
 	switch {
-	case best == nil || best.pace.idle(p.now):
+	case best == nil || best.idle(p.now):
 		return best, false
+	case !best.warm(p.now) && r.owner.leaving.holds() && !r.owner.leaving.lasted(p.now, warmUp):
+		return nil, true // It is probably this worker's replacement.
 	case r.large():
-		return best, !best.pace.idle(p.now.Add(largeLead))
+		return best, !best.idle(p.now.Add(largeLead))
 	}
 	to = p.destination(r, func(w *worker) float64 {
-		if !w.pace.idle(p.now) || w.quarantined > 0 || !p.trusted(w) || p.fill(w, r.weight()) >= max(hotFill, p.meanFill+evenMargin) {
+		if !w.idle(p.now) || w.quarantined > 0 || !p.trusted(w) || p.fill(w, r.weight()) >= max(hotFill, p.meanFill+evenMargin) {
 			return math.Inf(1)
 		}
 		return youngFirst(w)
@@ -148,6 +150,7 @@ func (p *Placer) handOver(r *room, to *worker, why string, slowdown int) {
 	took := handoffTime(r)
 	r.owner.pace.spend(p.now, took*time.Duration(r.owner.shards()))
 	to.pace.spend(p.now, took*time.Duration(slowdown*to.shards()))
+	p.occupyHost(to, took*time.Duration(to.shards()))
 	p.pace.spend(p.now, time.Duration(float64(took)/p.parallelism(to.shards())))
 	p.move(r, to, logpb.Claim_CAUSE_DRAINED, why)
 }

@@ -30,9 +30,11 @@ func newSharded(t testing.TB, workers, roomsEach, size int) sharded {
 	return s
 }
 
-func (s sharded) add() {
+func (s sharded) add() { s.addOn("") }
+
+func (s sharded) addOn(host string) {
 	for shard, f := range s {
-		f.add(func(h *clusterpb.Hello) { h.Shard, h.Shards = uint32(shard), uint32(len(s)) })
+		f.add(func(h *clusterpb.Hello) { h.Host, h.Shard, h.Shards = host, uint32(shard), uint32(len(s)) })
 	}
 }
 
@@ -128,7 +130,7 @@ func TestRoomsThatAllOpenAtOnceStayAtHome(t *testing.T) {
 	}
 }
 
-// Each worker is replaced half a second after it has drained, and a wave ends with its last replacement.
+// Twelve waves must fit in three minutes. Each worker is replaced half a second after it has drained, and a wave ends with its last replacement.
 func TestWavesOfAnUpgradeDoNotQueueForOneFreshWorker(t *testing.T) {
 	const workers, wave = 75, 25
 	t.Parallel()
@@ -141,7 +143,7 @@ func TestWavesOfAnUpgradeDoNotQueueForOneFreshWorker(t *testing.T) {
 		began, returns := s[0].time, map[int]time.Time{}
 		for back := 0; back < wave; s.run(TickEvery) {
 			people, large := s[0].whole()
-			if slices.Max(large) > 1 || s[0].time.Sub(began) > 8*time.Second {
+			if slices.Max(large) > 1 || s[0].time.Sub(began) > 12*time.Second {
 				t.Fatalf("%v into a wave, %d workers are back, and one has %d large rooms", s[0].time.Sub(began), back, slices.Max(large))
 			}
 			for i := first; i < first+wave; i++ {
@@ -159,5 +161,28 @@ func TestWavesOfAnUpgradeDoNotQueueForOneFreshWorker(t *testing.T) {
 			}
 		}
 		t.Logf("a wave took %v; %d moves so far", s[0].time.Sub(began), len(s[0].moves)+len(s[1].moves)+len(s[2].moves))
+	}
+}
+
+func TestFreshWorkersOnOneHostAreFilledAtThePaceOfOne(t *testing.T) {
+	s := newSharded(t, 40, 30, 50)
+	for range 4 {
+		s.addOn("fresh")
+	}
+	for _, f := range s {
+		for _, m := range f.members[:8] {
+			m.stopping = true
+		}
+	}
+	var taken []int
+	for range 16 {
+		s.run(250 * time.Millisecond)
+		people, _ := s[0].whole()
+		taken = append(taken, people[40]+people[41]+people[42]+people[43])
+	}
+	for i := 1; i < len(taken); i++ {
+		if taken[2] > 0 || taken[i]-taken[i-1] > 900 || taken[15] < 2000 {
+			t.Fatalf("every 250 ms, the host had %v people", taken)
+		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net/netip"
 
+	"github.com/lanternwork/lantern/internal/actor"
 	"github.com/lanternwork/lantern/internal/liveness"
 	"github.com/lanternwork/lantern/internal/udp"
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -12,8 +13,9 @@ import (
 
 // newAgent returns the worker's side of UDP failure detection. It reports through broadcast.
 func (w *worker) newAgent(broadcast func(*clusterpb.ToStore)) *liveness.Agent {
+	actor.ReserveProcs(1) // With a P of its own, the agent waits behind no burst of goroutines.
 	return &liveness.Agent{
-		Worker: w.id, Keys: w.keys, Healthy: w.plane.Progressing,
+		Worker: w.id, Keys: w.keys, Rest: actor.Rest, Healthy: w.plane.Progressing,
 		Report: func(silence *clusterpb.Silence) {
 			broadcast(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Silence{Silence: silence}})
 		},
