@@ -24,8 +24,6 @@ type meter struct {
 
 	// The window so far. behind is the part of worked that was spent in passes that fell behind.
 	began, worked, behind time.Duration
-	// lag is how long video had waited when it began.
-	lag time.Duration
 	// These count bytes, with IP and UDP headers.
 	sent, received int
 }
@@ -35,11 +33,12 @@ type window struct {
 	end, length time.Duration
 	// These are shares of the time.
 	busy, behind float32
-	// harmed says that input was dropped, or that video is late.
-	harmed bool
-	// recovering says that no input was dropped, and that video waits less than it did.
-	recovering bool
+	// lag is how long video had waited at its end, and dropped says that the kernel dropped input.
+	lag     time.Duration
+	dropped bool
 }
+
+func (w window) harmed() bool { return w.dropped || w.lag > lateVideo }
 
 // load is the share of its time that the loop has lately been busy.
 func (m *meter) load() float32 { return math.Float32frombits(m.busy.Load()) }
@@ -59,8 +58,8 @@ func (m *meter) observe(l *Loop, worked, lag time.Duration, inputLeft bool) (w w
 	overflows := l.socket.TakeOverflows()
 	receiveDrops.Add(float64(overflows))
 	sendDrops.Add(float64(l.socket.TakeDropped()))
-	w = window{l.now, length, m.load(), float32(m.behind) / float32(length), overflows > 0 || lag > lateVideo, overflows == 0 && lag < m.lag}
-	m.began, m.worked, m.behind, m.lag = l.now, 0, 0, lag
+	w = window{l.now, length, m.load(), float32(m.behind) / float32(length), lag, overflows > 0}
+	m.began, m.worked, m.behind = l.now, 0, 0
 	return w, true
 }
 

@@ -59,6 +59,8 @@ type triage struct {
 	shedder shedder
 	// shedding says that some room does. Any goroutine may read it.
 	shedding atomic.Bool
+	// lag is the last window's, and singled when a culprit last shed.
+	lag, singled time.Duration
 }
 
 func (t *triage) idle() {
@@ -69,13 +71,16 @@ func (t *triage) idle() {
 func (t *triage) observe(partitions []*partition, w window) {
 	// The others' steps stay as they are meanwhile, and so do everybody's while the loop catches up.
 	spared := min(w.behind, (restoreShare+shedShare)/2)
-	if w.recovering {
+	if !w.dropped && w.lag < t.lag {
 		w.behind = spared
 	}
 	var culprits []*partition
 	why := everyone
 	if w.behind > spared {
-		culprits, why = t.choose(partitions, w.end)
+		// What the culprits have shed gets time to work before anybody else pays.
+		if culprits, why = t.choose(partitions, w.end); why == everyone && w.end-t.singled < shedAfter {
+			w.behind = spared
+		}
 	}
 	shedding := false
 	for _, part := range partitions {
@@ -85,14 +90,18 @@ func (t *triage) observe(partitions []*partition, w window) {
 		}
 		next := func(steps int) int { return part.media.NextShed(max(steps, t.shedder.steps)) }
 		shedding = part.burden.observe(len(part.peers), behind, why, w, next) || shedding
+		if part.burden.shedder.shed == w.end && why != everyone {
+			t.singled = w.end
+		}
 	}
 	if len(culprits) > 0 {
 		w.behind = spared
 	}
 	t.shedder.rest(w.busy, w.end)
-	if t.shedder.observe(w.behind, w.harmed, w.end, func(steps int) int { return nextShed(partitions, steps) }) {
+	if t.shedder.observe(w.behind, w.harmed(), w.end, func(steps int) int { return nextShed(partitions, steps) }) {
 		sheds.WithLabelValues(string(everyone)).Inc()
 	}
+	t.lag = w.lag
 	t.shedding.Store(shedding || t.shedder.steps > 0)
 }
 
@@ -137,7 +146,7 @@ func nextShed(partitions []*partition, steps int) int {
 // observe ends a partition's window, with the share of it that it must answer for the loop's
 // being behind, and why. It reports whether the partition sheds for want of time.
 func (b *burden) observe(people int, behind float32, why reason, w window, next func(int) int) bool {
-	harmed := w.harmed
+	harmed := w.harmed()
 	if own := float32(b.behind) / float32(w.length); float64(b.packets) > maxRoomRate*float64(people)*w.length.Seconds() {
 		behind, why, harmed = 1, overCap, false
 	} else if own > behind {
