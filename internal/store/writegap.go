@@ -7,9 +7,10 @@ import (
 )
 
 const (
-	// Each write costs a leader a packet either way, whatever it holds. It takes
-	// mostWrites a second while its commits are quick, and fewestWrites once they are slow.
-	mostWrites, fewestWrites = 36_000, 10_000
+	// Each write costs a leader a packet either way, whatever it holds. It always takes freeWrites a second.
+	freeWrites = 10_000
+	// Beyond those, less than usualWriteGap would spend most of a core to gain a millisecond or two.
+	usualWriteGap = 8 * time.Millisecond
 	// maxWriteGap stays under TCP's 40 ms, past which each packet gets an acknowledgement of its own.
 	maxWriteGap = 30 * time.Millisecond
 )
@@ -29,9 +30,7 @@ type writeGap struct {
 
 // newWriteGap begins as if every worker were busy, as they are after an election.
 func newWriteGap(now time.Time, workers int) writeGap {
-	g := writeGap{busy: float64(workers), since: now}
-	g.commit = g.forRate(fewestWrites) / 2
-	return g
+	return writeGap{busy: float64(workers), commit: usualWriteGap, since: now}
 }
 
 // note takes a round, by the workers that it answered and the time that its commit took.
@@ -46,13 +45,8 @@ func (g *writeGap) adjust(now time.Time) time.Duration {
 		g.busy += (float64(g.writes)*g.gap.Seconds()/elapsed.Seconds() - g.busy) / 8
 		g.writes, g.since = 0, now
 	}
-	gap := min(max(g.commit*3/2, g.forRate(mostWrites)), g.forRate(fewestWrites))
+	gap := min(max(g.commit*3/2, usualWriteGap), time.Duration(g.busy/freeWrites*float64(time.Second)))
 	g.gap = min(max(gap, shards.MinWriteGap), maxWriteGap)
 	writeGapNow.Set(g.gap.Seconds())
 	return g.gap
-}
-
-// forRate returns the gap that brings so many writes a second.
-func (g *writeGap) forRate(writes float64) time.Duration {
-	return time.Duration(g.busy / writes * float64(time.Second))
 }

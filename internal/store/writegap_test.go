@@ -18,6 +18,7 @@ func TestWriteGapFollowsTheWritesAndTheCommits(t *testing.T) {
 		{"a small fleet, however slow", 20, 0, 100 * ms, shards.MinWriteGap, shards.MinWriteGap},
 		{"the only shard", 300, 0, 3 * ms, 8 * ms, 9 * ms},
 		{"the only shard, short of CPU", 300, 0, 40 * ms, 29 * ms, maxWriteGap},
+		{"one shard of three, with quick commits", 100, 200, 2 * ms, usualWriteGap, usualWriteGap},
 		{"one shard of three", 100, 200, 6 * ms, 8 * ms, 10 * ms},
 		{"one shard of three, short of CPU", 100, 200, 40 * ms, 11 * ms, 13 * ms},
 	} {
