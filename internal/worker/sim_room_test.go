@@ -172,8 +172,8 @@ func (r *simRoom) watch() {
 		if (down || !r.calm()) && w.now <= c.troubled+recovery {
 			c.troubled = max(c.troubled, w.now, r.troubled)
 		}
-		// Newcomers wait for as long as anything is strained.
-		if w.now <= w.strained && slices.Contains(c.played[:], 0) {
+		// Joins and new transports need signalling, so they wait for as long as anything is strained.
+		if w.now <= w.strained && w.now <= c.troubled+recovery {
 			c.trouble(0)
 		}
 	}
@@ -193,7 +193,8 @@ func (r *simRoom) watch() {
 			w.require(w.now-played < longestGap, promise, "%s has had nothing of track %q since %.3f", c.name, c.watches.tracks[i].mid(), played.Seconds())
 		}
 		for _, request := range c.undecided {
-			asked := request.sends > 0 && (!down || request.asked > w.store.fell+800*ms)
+			// A gateway that is behind reads the last heartbeats late, and what it passes on meanwhile stays pending.
+			asked := request.sends > 0 && (!down || request.asked > max(w.store.fell, w.strained)+800*ms)
 			w.require(!asked || w.now < max(request.sent, w.unsettled)+recovery || r.cutOff(), promise, "request %d of %s has no answer", request.counter, c.name)
 		}
 	}
