@@ -2,7 +2,6 @@ package main
 
 import (
 	"flag"
-	"os"
 	"strings"
 	"testing"
 	"time"
@@ -25,14 +24,19 @@ func TestUpgradeFromTheFirstRelease(t *testing.T) {
 	d.check(rooms...)
 
 	t.Log("a store node that is upgraded alone waits, says why, and harms nothing")
-	stores[0].SetBinary(this)
-	d.must(stores[0].Drain())
-	d.must(stores[0].Restart(t.Context()))
-	d.eventually("it names an earlier build", func() bool {
-		text, _ := os.ReadFile(stores[0].Log())
-		return strings.Contains(string(text), "runs an earlier build")
-	})
-	d.check(rooms...)
+	upgradeAlone := func() {
+		stores[0].SetBinary(this)
+		d.must(stores[0].Drain())
+		d.must(stores[0].Restart(t.Context()))
+		d.eventually("its /readyz names an earlier build", func() bool {
+			return strings.Contains(get("http://"+stores[0].Ops.String()+"/readyz"), "runs an earlier build")
+		})
+		d.check(rooms...)
+	}
+	upgradeAlone()
+	t.Log("it can still go back")
+	d.install(*firstRelease, stores[0])
+	upgradeAlone()
 
 	t.Log("the store's nodes restart together")
 	began, heard := time.Now(), d.frames.Load()

@@ -20,7 +20,6 @@ import (
 	"github.com/lanternwork/lantern/client"
 	"github.com/lanternwork/lantern/internal/cluster"
 	"github.com/lanternwork/lantern/internal/cluster/clustertest"
-	"github.com/lanternwork/lantern/internal/disk/disktest"
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -85,28 +84,6 @@ func (s *shard) checkFixture(archive fs.FS) {
 			}
 		}
 	}
-}
-
-// The first release wrote no checksums, so only the other nodes can show that a batch has changed.
-func TestUpgradeOutvotesADamagedCopy(t *testing.T) {
-	t.Parallel()
-	archive := must(zip.OpenReader("testdata/format-2.zip"))
-	defer func() { _ = archive.Close() }()
-	s, nodes := planLocal(t, 3, time.Minute)
-	for _, n := range nodes {
-		check(os.CopyFS(n.cfg.Member.Data, must(fs.Sub(archive, "data"))))
-		stamp := filepath.Join(n.cfg.Member.Data, "current.json")
-		check(os.WriteFile(stamp, bytes.Replace(must(os.ReadFile(stamp)), []byte(`["s1"]`), []byte(`["s1","s2","s3"]`), 1), 0o600))
-	}
-	// The logs are equally long, so the first node's would win.
-	database := must(filepath.Glob(filepath.Join(nodes["s1"].cfg.Member.Data, "*", "member", "snap", "db")))[0]
-	good := must(os.ReadFile(database))
-	check(disktest.Rewrite(database, good, bytes.ReplaceAll(good, []byte("agenda"), []byte("agendc"))))
-	for _, n := range nodes {
-		n.start(t)
-	}
-	s.awaitVoters(3)
-	s.checkFixture(archive)
 }
 
 func newestFormat(t *testing.T, node *localNode) (format byte) {

@@ -71,6 +71,8 @@ type node struct {
 	siblings siblings
 	links    *links
 	ready    atomic.Bool
+	// obstacle is what keeps the member from joining, once that has taken a while.
+	obstacle atomic.Pointer[error]
 }
 
 // Run serves until ctx ends. A leader hands over before it returns.
@@ -88,6 +90,7 @@ func Run(ctx context.Context, cfg Config) error {
 	n.links.standing.name, n.links.standing.peers = cfg.Member.Name, cfg.Member.Peers
 	n.links.tunnels = &tunnels{ctx: linked, cfg: cfg.Member, links: n.links}
 	n.cfg.Member.Tunnel = n.links.tunnels
+	n.cfg.Member.OnWaiting = func(obstacle error) { n.obstacle.Store(&obstacle) }
 	if err := ops.Start(linked, ops.Config{Role: "store", Address: cfg.Ops, Ready: n.readiness}); err != nil {
 		return err
 	}
@@ -121,6 +124,9 @@ func Run(ctx context.Context, cfg Config) error {
 }
 
 func (n *node) readiness() error {
+	if obstacle := n.obstacle.Load(); obstacle != nil {
+		return fmt.Errorf("this node is waiting to join: %w", *obstacle)
+	}
 	if !n.ready.Load() {
 		return errors.New("this node does not vote yet, or is still loading the rooms")
 	}
@@ -139,6 +145,7 @@ func (n *node) runMember(ctx context.Context) error {
 		return err
 	}
 	defer m.Close()
+	n.obstacle.Store(nil)
 	defer n.ready.Store(false)
 	n.links.standing.member.Store(m)
 	defer n.links.standing.member.Store(nil)

@@ -13,6 +13,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/lanternwork/lantern/internal/disk"
 	"github.com/lanternwork/lantern/internal/disk/boltfile"
 	"github.com/lanternwork/lantern/internal/store/logfile"
 )
@@ -28,8 +29,12 @@ type Replica struct {
 	// Size is the bytes in the batches.
 	Size int64
 
+	dir string
 	log raftLog
 }
+
+// condemnedFile marks a replica that other nodes have shown to be damaged.
+const condemnedFile = "damaged"
 
 // Holds reports whether a folder is etcd's.
 func Holds(dir string) bool {
@@ -39,11 +44,14 @@ func Holds(dir string) bool {
 
 // Open changes nothing.
 func Open(dir string) (*Replica, error) {
+	if _, err := os.Stat(filepath.Join(dir, condemnedFile)); err == nil {
+		return nil, fmt.Errorf("%w: the other nodes' copies differ from %s", logfile.ErrDamaged, dir)
+	}
 	log, err := readLog(dir)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", logfile.ErrDamaged, err)
 	}
-	r := &Replica{End: log.end(), Sums: map[int64]uint32{}, log: log}
+	r := &Replica{End: log.end(), Sums: map[int64]uint32{}, dir: dir, log: log}
 	err = r.walk(func(revision int64, batch []byte) error {
 		r.Sums[revision] = checksum(batch)
 		r.Size += int64(len(batch))
@@ -55,6 +63,9 @@ func Open(dir string) (*Replica, error) {
 	r.Vote = max(log.vote, r.End.Term)
 	return r, err
 }
+
+// Condemn makes every later Open fail.
+func (r *Replica) Condemn() error { return disk.Replace(filepath.Join(r.dir, condemnedFile), nil) }
 
 // Entries yields the batches as a log that ends at End, so that it ranks among other
 // nodes' logs just as this one does. Every revision took an entry, so later ones will be higher.

@@ -127,7 +127,7 @@ func (c *copier) replace(header copyHeader, stream *bufio.Reader) error {
 	}
 	w := appender{log: log, vote: c.vote}
 	if err = readEntries(header, stream, w.add); err == nil {
-		err = w.flush()
+		err = w.finish()
 	}
 	if err != nil {
 		abandon(log)
@@ -191,4 +191,13 @@ func (a *appender) flush() error {
 	}
 	a.entries, a.bytes = nil, 0
 	return a.err
+}
+
+// finish ends a new log, and reads it back before it may replace the old.
+func (a *appender) finish() error {
+	if err := a.flush(); err != nil {
+		return err
+	}
+	_, err := logfile.Open(a.log.Dir())
+	return err
 }

@@ -108,16 +108,11 @@ func (d *dataDir) examine() (stored, error) {
 		}
 	}
 	if err != nil {
-		return own.lost(), err
+		return stored{evidence: evidence{lineage: s.lineage, Holders: s.Holders, Damaged: true}}, err
 	}
 	own.Term, own.Index = end.Term, end.Index
 	d.sweep(s.Replica)
 	return own, nil
-}
-
-// lost is what a damaged disk counts as.
-func (s stored) lost() stored {
-	return stored{evidence: evidence{lineage: s.lineage, Holders: s.Holders, Damaged: true}}
 }
 
 // checkSpace fails unless the disk has space for a log to run, and to gain some bytes first.

@@ -29,9 +29,6 @@ func newID() uint64 { return rand.Uint64() | 1 }
 // join waits until it is a member of a cluster, and starts Raft.
 func (m *Member) join(ctx context.Context) error {
 	own, err := m.data.examine()
-	if m.distrusted && own.earlier != nil {
-		own, err = own.lost(), logfile.ErrDamaged
-	}
 	if err != nil {
 		damageFound.Inc()
 		m.log.Error("cannot read the log on this disk; counting it as lost", "err", err)
@@ -75,7 +72,7 @@ func (m *Member) join(ctx context.Context) error {
 		}
 
 		if obstacle != nil && ctx.Err() == nil && time.Now().After(explainAt) {
-			m.log.Warn("store node is waiting", "because", cmp.Or(m.findEarlierBuild(ctx, v), obstacle))
+			m.explain(cmp.Or(m.findEarlierBuild(ctx, v), obstacle))
 			explainAt = time.Now().Add(explainEvery)
 		}
 		if !pause(ctx, pollEvery) {
@@ -95,6 +92,13 @@ func (m *Member) stillHolds(ctx context.Context, v view) bool {
 // lead starts a new cluster from this node's log. The others find their seats in it.
 func (m *Member) lead(ctx context.Context, self status, result verdict, own stored) error {
 	m.setPhase(busy)
+	if own.earlier != nil {
+		if sound, err := m.checkEarlier(ctx, own.earlier); err != nil {
+			return err
+		} else if !sound {
+			result.lineage.Era = EraAfter(result.lineage.Era, time.Now())
+		}
+	}
 	switch {
 	case result.lineage.Store == 0:
 		result.lineage.Store = newID()
@@ -104,7 +108,7 @@ func (m *Member) lead(ctx context.Context, self status, result verdict, own stor
 	default:
 		m.log.Info("this node has the most complete log", "term", self.Disk.Term, "index", self.Disk.Index)
 	}
-	log, err := m.logToLead(ctx, own)
+	log, err := m.logToLead(own)
 	if err != nil {
 		return err
 	}
@@ -132,12 +136,12 @@ func (m *Member) lead(ctx context.Context, self status, result verdict, own stor
 }
 
 // logToLead returns this node's log, or else makes one.
-func (m *Member) logToLead(ctx context.Context, own stored) (*logfile.File, error) {
+func (m *Member) logToLead(own stored) (*logfile.File, error) {
 	switch {
 	case own.log != nil:
 		return own.log, m.data.checkSpace(0)
 	case own.earlier != nil:
-		return m.importLog(ctx, own.earlier)
+		return m.importLog(own.earlier)
 	}
 	log, err := m.data.newLog(0)
 	if err != nil {
@@ -148,6 +152,13 @@ func (m *Member) logToLead(ctx context.Context, own stored) (*logfile.File, erro
 		return nil, err
 	}
 	return log, nil
+}
+
+func (m *Member) explain(obstacle error) {
+	m.log.Warn("store node is waiting", "because", obstacle)
+	if m.cfg.OnWaiting != nil {
+		m.cfg.OnWaiting(obstacle)
+	}
 }
 
 func (m *Member) currentRuling() ruling {

@@ -48,6 +48,8 @@ type Config struct {
 	// Found allows a new store, if every node is up and none has data.
 	Found       bool
 	Credentials *credentials.Set
+	// OnWaiting, if set, is told every few seconds what keeps the node from joining.
+	OnWaiting func(obstacle error)
 	// Tunnel, if set, serves other nodes' requests for TunnelPath.
 	Tunnel http.Handler
 }
@@ -98,11 +100,8 @@ type Member struct {
 	scrubbing sync.Mutex
 	unreached atomic.Pointer[error]
 
-	// These belong to the goroutine that joins, and then to the one that watches.
-
-	// distrusted means that the other nodes have shown this one's earlier data to be damaged.
-	distrusted bool
-	// badSources are the runs of other nodes from which a copy has failed.
+	// badSources are the runs of other nodes from which a copy has failed. It belongs to
+	// the goroutine that joins, and then to the one that watches.
 	badSources map[uint64]bool
 
 	stopWatching context.CancelFunc

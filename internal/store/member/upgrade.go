@@ -2,6 +2,7 @@ package member
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"time"
@@ -29,8 +30,9 @@ func (m *Member) findEarlierBuild(ctx context.Context, v view) error {
 	return nil
 }
 
-// importLog returns a log that ranks as the replica does. It fails if the other nodes show the replica to be damaged.
-func (m *Member) importLog(ctx context.Context, earlier *etcddata.Replica) (*logfile.File, error) {
+// checkEarlier compares the winner's replica with the other nodes', since its batches may have no checksums.
+// It fails if they outvote it, and reports whether it is beyond doubt.
+func (m *Member) checkEarlier(ctx context.Context, earlier *etcddata.Replica) (sound bool, err error) {
 	var others []map[int64]uint32
 	for _, name := range m.names {
 		var sums map[int64]uint32
@@ -38,15 +40,19 @@ func (m *Member) importLog(ctx context.Context, earlier *etcddata.Replica) (*log
 			others = append(others, sums)
 		}
 	}
-	switch outvoted, tied := crossCheck(earlier.Sums, others); {
-	case outvoted != 0:
-		m.distrusted = true
-		return nil, fmt.Errorf("%w: the other nodes have another batch at revision %d", logfile.ErrDamaged, outvoted)
-	case tied != 0:
-		damageFound.Inc()
-		m.log.Error("the nodes' copies of a batch differ, and none has a majority; keeping this one's", "revision", tied)
+	outvoted, tied := crossCheck(earlier.Sums, others)
+	if outvoted != 0 {
+		return false, errors.Join(fmt.Errorf("%w: the other nodes have another batch at revision %d", logfile.ErrDamaged, outvoted), earlier.Condemn())
 	}
+	if tied != 0 {
+		damageFound.Inc()
+		m.log.Error("the nodes' copies of a batch differ, and none has a majority", "revision", tied)
+	}
+	return tied == 0, nil
+}
 
+// importLog returns a log that ranks as the replica does.
+func (m *Member) importLog(earlier *etcddata.Replica) (*logfile.File, error) {
 	m.log.Info("importing the data of an earlier build", "batches", len(earlier.Sums), "bytes", earlier.Size)
 	log, err := m.data.newLog(earlier.Size)
 	if err != nil {
@@ -54,7 +60,7 @@ func (m *Member) importLog(ctx context.Context, earlier *etcddata.Replica) (*log
 	}
 	w := appender{log: log, vote: logfile.Vote{Term: earlier.Vote}}
 	if err = earlier.Entries(w.add); err == nil {
-		err = w.flush()
+		err = w.finish()
 	}
 	if err != nil {
 		abandon(log)
