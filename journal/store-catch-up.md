@@ -1,5 +1,7 @@
 # Catching up, and commits in flight
 
+This was written while the store embedded etcd. [store-engine.md](store-engine.md) says what has changed since.
+
 ## A restart under load
 
 Every restart copied the leader's whole database, as fast as TCP would go. In the whole fleet that took 44 to 48 s.

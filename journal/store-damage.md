@@ -1,5 +1,7 @@
 # Damaged disks
 
+This was written while the store embedded etcd. [store-engine.md](store-engine.md) says what has changed since.
+
 ## The problem
 
 One flipped bit in the leader's database changed an acknowledged value on all three nodes, with no error. Every restart copied the

@@ -1,5 +1,7 @@
 # Large commits, and disks that are slow or full
 
+This was written while the store embedded etcd. [store-engine.md](store-engine.md) says what has changed since.
+
 ## A large commit
 
 **The problem.** A test's 8 MiB write never committed on a starved machine. That was the test's fault, but the product

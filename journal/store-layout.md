@@ -1,5 +1,7 @@
 # Room logs in etcd
 
+This was written while the store embedded etcd. [store-engine.md](store-engine.md) says what has changed since.
+
 ## The problem
 
 40,000 ordered logs take 200,000 changes a second, each acknowledged within 50 ms at p99, after a

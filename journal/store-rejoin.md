@@ -1,5 +1,7 @@
 # Restarting a store node on any disk
 
+This was written while the store embedded etcd. [store-engine.md](store-engine.md) says what has changed since.
+
 ## The problem
 
 An acknowledged change must survive the loss of a store minority, and loss includes a disk that comes back empty or old.

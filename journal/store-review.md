@@ -1,5 +1,7 @@
 # Reading the store against etcd's source
 
+This was written while the store embedded etcd. [store-engine.md](store-engine.md) says what has changed since.
+
 ## The problem
 
 The store embeds etcd 3.7.4 and calls it below its client API, where little is documented. It passed its

@@ -1,5 +1,7 @@
 # A quorum that is slow
 
+This was written while the store embedded etcd. [store-engine.md](store-engine.md) says what has changed since.
+
 ## The problem
 
 With one node of three down and another's syncs taking 200 ms, the lead changed every second and changes were refused. The store should

@@ -1,0 +1,91 @@
+# Raft directly, in place of embedded etcd
+
+## The problem
+
+The store used etcd only as a log, and paid for the rest. Each batch was written twice, to the write-ahead log and to a database, whose flushes
+and compactions stopped commits. In the whole fleet a leader's commits took 40 to 150 ms, and a restarted node voted after 8.5 s.
+
+Much of our own code was there to work around it. We checked every page of a database that has no checksums, predicted revisions to keep
+several batches in flight, slowed Raft's clock by reflection, forged heartbeat answers for a follower that was syncing, gave it credentials
+through `/proc`, and replaced the process when its disk filled. A probe of the Raft library alone had been twice as quick, but had no restart, catch-up or membership.
+
+## Both, measured
+
+Embedded etcd is `3f26e2c`, and Raft directly is `fa02377`. The runs compare `ae4c887` with the former plus the same pacing of writes, on an otherwise
+idle 32-core AMD EPYC virtual machine: three nodes on one disk, 300 workers, 40,000 rooms. One run each. Batches were not yet compressed.
+
+| | Embedded etcd | Raft directly |
+| --- | --- | --- |
+| 200,000 changes/s for 80 s: ack p50 / p99 / max, ms | 14.8 / 34.1 / 181 | 13.3 / 26.9 / 91 |
+| The same: commit and apply, mean ms | 5.3 | 3.9 |
+| The same: cores of the leader, and of a follower | 2.73, 0.86 | 2.54, 0.51 |
+| The same: resident memory, and disk, GB | 3.1, 1.6 and its write-ahead log | 1.8, 1.5 |
+| 400,000 changes/s for 64 s: p50 / p99 / max, ms | 23.6 / 75.0 / 324 | 17.8 / 49.6 / 254 |
+| Leader killed: longest wait, and calm after, ms | 427, 408 | 210, 266 |
+| Leader paused: the same | 531, 1,118 | 559, 578 |
+| Restart after 2 s, with the disk: votes, ready, s; others' p99, ms | 4.9, 16.9; 30 | 1.1, 9.1; 34 |
+| Restart with an empty disk: the same | 9.4, 29.3; 300 | 7.2, 17.3; 25 |
+| Three workers and no changes: cores of the leader, and of a follower | 0.13, 0.12 | 0.08, 0.07 |
+| Our lines, without tests | 4,400 | 4,400, and 800 that read the earlier data |
+| The binary, MB | 43 | 37 |
+
+"Calm" is the end of the last 50 ms in which the p99 was over 50 ms. Raft directly is better or level in every row, so etcd went.
+
+**The gain in steady latency is smaller than the probe promised.** Of the 13 ms median, the engine is under 2. The rest is the workers' and the leader's
+own batching, and applying a batch. The large gains are in memory, in faults, and at twice the load. It did not save code either: what went on workarounds now goes on a transport and a reader.
+
+## Choices
+
+**The write-ahead log.** None of these but the last was built.
+
+| Option | Why not |
+| --- | --- |
+| A key-value store, such as Pebble | It would write each batch twice again, and compact |
+| `hashicorp/raft-wal`, `tidwall/wal` | They read at random, which we turned out not to need, and etcd's would stay anyway, to read the earlier data |
+| Our own | Preallocation, cutting segments and syncing them are solved |
+| **etcd's `wal` package, with no snapshots** | Chosen |
+
+Raft reads only memory, which holds a few seconds of entries. Everything else reads the disk in order: a start, a copy, loading the rooms. A segment may hold
+entries that a later leader replaced, so a reader takes only those whose term matches an outline of the log. The batches that rooms still need are the
+whole state, so a "snapshot" is only an index that a follower must reach by copying.
+
+**A voter still lives for one run.** Now that the transport is ours, a node could keep its ID and hold back its vote. But the leader would remember the old disk's progress,
+which Raft never lowers, and the rule that we had was already model-checked. It costs three small entries. Members are no longer on disk at all: they come with the copy, or with the receipt.
+
+**Terms go on from a random point** after each comparison of logs. Two histories can fork if all disks are old, and Raft's rule that a term and an index name one entry then fails.
+With random terms it holds again, so two nodes find their common prefix from their lists of terms alone.
+
+**A leader answers before its own sync.** Two followers' disks are a quorum. That replaced a probe of every node's disk, a comparison of medians and a back-off, 120 lines, with one rule:
+hand over when 128 entries behind. Raft's asynchronous writes also keep heartbeats flowing during a sync, which removed two of the four fixes in [store-slow-quorum.md](store-slow-quorum.md).
+
+**A closed link starts an election.** Followers forget a leader that hangs up, and stand 25 ms apart. With a small store a killed leader's rooms had new owners after 36 ms, against 306 for a paused one.
+At the peak the longest wait is still 210 ms. We take that to be the kernel freeing 1.8 GB before it closes the sockets, but did not trace it.
+
+**Fewer messages.** Raft follows each commit with an empty append, and sends heartbeats while entries flow. Both are dropped. That was not measured by itself.
+
+## The upgrade
+
+| Option | Why not |
+| --- | --- |
+| Speak etcd's protocol until all nodes are upgraded | Both engines, for good |
+| Report ready while waiting, so that a rolling restart runs through | The store has no quorum from the second restart to the third, and an operator who pauses there is told that all is well |
+| **The nodes restart together** | Chosen. A small store was away for 0.4 to 0.7 s, and media went on |
+
+The two builds ask for each other's status at different paths, so neither acts on the other. A node that is upgraded alone changes nothing on its disk, and says on `/readyz` what to do.
+
+Only the winner of the comparison imports. Its new log ends at the very term and index of the old one, or a crash at that moment would let a shorter log outrank it.
+The first release wrote no checksums, so the nodes compare each batch first. That closes the two minutes in which damage was served after an upgrade.
+
+## Wrong guesses
+
+- **That the library's decoder would do.** A restart verified 0.9 GB in 3.5 s. The decoder copies each entry twice and we copied it once more, and on a new process's small heap
+  the collector then ran all the time. `BenchmarkRead` on four cores: 0.3 GB/s, 1.6 with the collector held off, and 12 with a reader that copies nothing.
+- **That a status request times the link.** It times both CPUs too. On a busy machine the copy stayed at its floor, and took 43 s. The kernel's own round trip for the connection does not have that fault.
+- **That an outvoted node could remember that in memory.** After a crash it ties with the one earlier copy that is left. It now marks its disk.
+- **That the leader's hang-up on the link for heartbeats is enough.** Entries still in the other socket bring the leader back to life, so either link's end counts.
+
+## The model
+
+The Spin model now has whole logs, copies that change a log in place and may stop after any entry, a member that catches up under its own ID, and a leader that commits without its own disk.
+With 2 stops and 3 terms it holds, and Spin finds a lost write for each of six rules taken out. The new one is forgetting the vote while catching up.
+A seventh, a copy that erases the log first, needs four stops. We gave up on that after 12 million states.
