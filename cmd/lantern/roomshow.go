@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"github.com/lanternwork/lantern/internal/enum"
 	"github.com/lanternwork/lantern/internal/gateway/admin"
 	"github.com/lanternwork/lantern/proto/adminpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -41,7 +42,7 @@ func (c *roomsCommand) describe(ctx context.Context, method, path string, in pro
 			row("Policy", fmt.Sprintf("locked=%v waiting_room=%v max_participants=%d", policy.GetLocked(), policy.GetWaitingRoom(), policy.GetMaxParticipants()))
 		}
 		for _, guest := range r.GetGuests() {
-			row("Guest", guest.GetIdentity(), admin.Word(guest.GetState()))
+			row("Guest", guest.GetIdentity(), enum.Word(guest.GetState()))
 		}
 		for _, identity := range r.GetRemoved() {
 			row("Removed", identity)
@@ -58,7 +59,7 @@ func (c *roomsCommand) describe(ctx context.Context, method, path string, in pro
 		row()
 		row("TRACK", "PUBLISHER", "SOURCE", "CODEC", "LAYERS", "MUTED")
 		for _, t := range r.GetRoster().GetTracks() {
-			row(t.GetId(), identities[t.GetParticipant()], admin.Word(t.GetSource()), admin.Word(t.GetCodec()), len(t.GetLayers()), t.GetMuted())
+			row(t.GetId(), identities[t.GetParticipant()], enum.Word(t.GetSource()), enum.Word(t.GetCodec()), len(t.GetLayers()), t.GetMuted())
 		}
 	})
 }

@@ -62,8 +62,6 @@ type contents struct {
 	trusted  *x509.CertPool
 	sealing  ring
 	tokens   ring
-
-	identityPEM, trustPEM []byte
 }
 
 // Load reads one role's folder.
@@ -141,7 +139,6 @@ func readAnyAge(dir string) (*contents, error) {
 	if !c.trusted.AppendCertsFromPEM(text) {
 		return nil, fmt.Errorf("%s holds no certificate", path)
 	}
-	c.trustPEM = text
 
 	path = filepath.Join(dir, identityFile)
 	if text, err = readText(path); err != nil {
@@ -150,7 +147,6 @@ func readAnyAge(dir string) (*contents, error) {
 	if c.identity, err = tls.X509KeyPair(text, text); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	c.identityPEM = text
 	if c.role = roleOf(c.identity.Leaf); c.role == "" {
 		return nil, fmt.Errorf("%s names no role", path)
 	}

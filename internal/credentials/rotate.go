@@ -126,7 +126,7 @@ func useCertificates(dir, next string) error {
 }
 
 // Retire stops accepting all but the credentials in use, and the workers' sealing
-// keys that held names: a call's keys stay sealed under the key of its day, and
+// keys that held names: a call's keys stay sealed under the key that was in use then, and
 // without that the call would not survive its worker. It returns the names of
 // the keys that it kept for that reason.
 func Retire(dir string, kinds []Kind, held func(id string) bool) (kept []string, err error) {

@@ -62,13 +62,6 @@ func (s *Set) accept(state tls.ConnectionState, want ...Role) error {
 // Trusted returns the authorities whose certificates are accepted now.
 func (s *Set) Trusted() *x509.CertPool { return s.current().trusted }
 
-// PEM returns the certificate with its key, and the authorities, as they were when
-// last found valid. It is for a library that parses them itself.
-func (s *Set) PEM() (identity, trust []byte) {
-	c := s.current()
-	return c.identityPEM, c.trustPEM
-}
-
 // PeerRole returns the role of the other end of a connection that was made with
 // ServerTLS or ClientTLS.
 func PeerRole(state tls.ConnectionState) Role {

@@ -2,11 +2,11 @@ package webhook
 
 import (
 	"fmt"
-	"strings"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	"github.com/lanternwork/lantern/internal/enum"
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/adminpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -34,7 +34,7 @@ func typeOf(event *signalpb.Event) string {
 	case *signalpb.Event_Granted:
 		return "participant.granted"
 	case *signalpb.Event_Guest:
-		return "guest." + strings.ToLower(strings.TrimPrefix(kind.Guest.GetState().String(), "STATE_"))
+		return "guest." + enum.Word(kind.Guest.GetState())
 	case *signalpb.Event_Published:
 		return "track.published"
 	case *signalpb.Event_Unpublished:

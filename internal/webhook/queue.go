@@ -55,7 +55,7 @@ type Queue struct {
 // From is where a room's earlier owners got to, as its log records.
 type From struct {
 	Shard int
-	// Notified and Lost are what their queues last reported, as done and from Lost.
+	// Notified is the position through which events were delivered, and Lost that through which they were given up.
 	Notified, Lost uint64
 }
 
@@ -69,7 +69,7 @@ func (s *Sender) Resume(ctx context.Context, log *logpb.Log, from From) (*Queue,
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.backlog.done, q.epoch = from.Notified, log.GetClaim().GetEpoch()
-	// The id of a loss needs an epoch that is neither before its own nor after the next event's.
+	// Ids must rise, so a loss takes the epoch of the last event that was lost, or else of the oldest one kept.
 	lossEpoch := q.epoch
 	for i, epoch := range room.Epochs(log) {
 		position := log.GetFirst() + uint64(i)
@@ -161,7 +161,7 @@ func (q *Queue) drop(n int) {
 	}
 }
 
-// adoptLoss is for the sender's queue of no room. Its ids rise with the time.
+// adoptLoss announces a loss that may be about any room. It has no log position, so the time orders its id.
 func (q *Queue) adoptLoss(now time.Time) {
 	q.mu.Lock()
 	defer q.mu.Unlock()

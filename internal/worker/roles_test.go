@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/lanternwork/lantern/internal/enum"
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -32,7 +33,7 @@ func (d *desk) knock(identity string) *deskSession {
 func (d *desk) guests() string {
 	var all []string
 	for _, guest := range d.state().Guests() {
-		all = append(all, guest.Identity+" "+word(guest.State.String()))
+		all = append(all, guest.Identity+" "+enum.Word(guest.State))
 	}
 	return strings.Join(all, ", ")
 }

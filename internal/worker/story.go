@@ -2,10 +2,10 @@ package worker
 
 import (
 	"log/slog"
-	"strings"
 
 	"google.golang.org/protobuf/encoding/prototext"
 
+	"github.com/lanternwork/lantern/internal/enum"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -23,19 +23,13 @@ func logEvent(to *slog.Logger, all people, event *signalpb.Event) {
 	case *signalpb.Event_Left:
 		p := all[kind.Left.Participant]
 		t := p.connection.totals
-		p.log(to, "participant left", "reason", word(kind.Left.Reason.String()), "by", event.Actor,
+		p.log(to, "participant left", "reason", enum.Word(kind.Left.Reason), "by", event.Actor,
 			"bytes_up", t.ReceivedBytes, "bytes_down", t.SentBytes, "lost_up", t.Lost, "lost_down", t.Missed)
 	case *signalpb.Event_Granted:
 		all[kind.Granted.Participant].log(to, "grants changed", "by", event.Actor, "grants", prototext.MarshalOptions{}.Format(kind.Granted.Grants))
 	case *signalpb.Event_Guest:
-		to.Info("guest "+word(kind.Guest.State.String()), "identity", kind.Guest.Identity, "by", event.Actor)
+		to.Info("guest "+enum.Word(kind.Guest.State), "identity", kind.Guest.Identity, "by", event.Actor)
 	case *signalpb.Event_Ended:
-		to.Info("meeting ended", "reason", word(kind.Ended.Reason.String()), "by", event.Actor, "participants", len(all))
+		to.Info("meeting ended", "reason", enum.Word(kind.Ended.Reason), "by", event.Actor, "participants", len(all))
 	}
-}
-
-// word turns REASON_TIMED_OUT into timed_out.
-func word(constant string) string {
-	_, rest, _ := strings.Cut(constant, "_")
-	return strings.ToLower(rest)
 }

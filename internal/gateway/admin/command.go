@@ -45,7 +45,7 @@ func (c *call) changePerson(identity string, change func(participant uint32) *si
 	return c.submit(&clusterpb.Command{Change: change(id)}, id)
 }
 
-// submit has the room's owner decide a command. Any parts tell it from the call's other commands.
+// submit has the room's owner decide a command. A call that submits several gives each other parts, and so another id.
 func (c *call) submit(command *clusterpb.Command, parts ...any) (_ *signalpb.Event, err error) {
 	if c.query.Has("life") {
 		if command.Life, err = strconv.ParseUint(c.query.Get("life"), 10, 64); err != nil || command.Life == 0 || command.Create {

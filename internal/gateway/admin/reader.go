@@ -33,7 +33,7 @@ type roomReader struct {
 }
 
 type readQueue struct {
-	// next is also in the channel, or else has just been taken from it.
+	// next is the read that new calls share, or nil. The room's goroutine gets it through waiting.
 	next    *sharedRead
 	waiting chan *sharedRead
 }

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	"github.com/lanternwork/lantern/internal/enum"
 	"github.com/lanternwork/lantern/internal/names"
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/adminpb"
@@ -80,7 +81,7 @@ func (c *call) create(m *adminpb.CreateRoom) (*adminpb.Room, error) {
 	}
 	created, err := c.rooms.describe(c.Context(), c.room)
 	if errors.Is(err, ErrNoRoom) {
-		// It was made, and has ended since: long since, if this call is a repeat.
+		// The room was made and has already ended, as is likely if this call repeats an old one.
 		roster := &signalpb.Roster{Position: event.GetPosition(), Metadata: m.GetMetadata()}
 		return &adminpb.Room{Name: c.room, Position: event.GetPosition(), Roster: roster}, nil
 	}
@@ -159,7 +160,7 @@ func (c *call) readLog() (proto.Message, error) {
 func logEntry(position, epoch uint64, record *logpb.Record) (*adminpb.LogEntry, error) {
 	if claim := record.GetClaim(); claim != nil {
 		return &adminpb.LogEntry{Position: position, Epoch: epoch, Kind: &adminpb.LogEntry_Claim{Claim: &adminpb.Claim{
-			Cause: Word(claim.GetCause()), Worker: claim.GetOwner().GetName(), Previous: claim.GetPrevious().GetName(),
+			Cause: enum.Word(claim.GetCause()), Worker: claim.GetOwner().GetName(), Previous: claim.GetPrevious().GetName(),
 			Time: timestamppb.New(time.UnixMicro(claim.GetTimeUs())),
 		}}}, nil
 	}
