@@ -29,3 +29,21 @@ received. It is off by default, because existing programs take every video frame
 In browsers we first compared each flash of a shared tab with its tone, and found a tenth of them 270 ms late, exactly 10 s apart. We suspected the
 sender reports. The file had no frames for 350 ms there, with no loss: Chromium had captured none, each time that the tab's counter lost a digit.
 The test now takes a flash to lie between two frames.
+
+## Dense text on a thin link
+
+`sdk/js/test/screen.measure.ts` shares a real 1080p tab full of 15 px text, with a new page every 8 s, to a viewer at 1 Mbit/s. The aim is 5 s a page.
+It took 6 to 7 s, and we suspected that the worker sent pages twice. It did not: the link was full of one frame. While a page is still, Chromium lowers its quantiser
+step by step, and then encodes the next page at that quality, in 600 to 860 KB. At the worst quantiser the same page has 270 KB.
+
+| The publisher's encoder | A new page's first frame | Each page at the viewer |
+| --- | --- | --- |
+| 2 Mbit/s | 270 to 860 KB | 6.1 to 6.9 s |
+| 1 Mbit/s (chosen) | 270 to 360 KB | 3.0 to 5.2 s; 13 of 15 under 5 s |
+| 750 kbit/s | Not measured | 5.1 and 6.2 s for the first two, then 2.8 to 4.1 s |
+| Two temporal layers | 680 to 960 KB | Not run |
+| Two thirds of the size | 430 KB | Not run |
+| At least 5 frames a second | About 270 KB, and up to 2 MB of sharpening | Not run |
+
+All ran on a machine with a load of 30 to 95 on 32 cores, where encoding a page alone took up to 2 s. So the aim is not yet met for every page, and this is a measurement and no test.
+The price is that everybody's text takes longer to sharpen. A track whose `contentHint` is `motion` keeps 2 Mbit/s. A second layer for thin links would avoid the price, and is untried.

@@ -12,10 +12,13 @@ export interface Encoding extends Layer {
 }
 
 /** Plans what to send for a source of the given size, smallest layer first. */
-export function planLayers(source: Source, { width, height }: Size): Encoding[] {
+export function planLayers(source: Source, { width, height }: Size, contentHint = ""): Encoding[] {
   if (source === "microphone") return [{ rid: "", scale: 1, width: 0, height: 0, bitrate: 48_000 }];
   if (source === "screen_audio") return [{ rid: "", scale: 1, width: 0, height: 0, bitrate: 128_000 }];
-  if (source === "screen") return [{ rid: "", scale: 1, width, height, bitrate: 2_000_000 }];
+  // With more than 1 Mbit/s, Chromium sends a new page of text at full sharpness in one frame, which takes a
+  // thin link 7 s. With less it sends a rough frame first, and then sharpens it. See journal/support.md.
+  if (source === "screen")
+    return [{ rid: "", scale: 1, width, height, bitrate: contentHint === "motion" ? 2_000_000 : 1_000_000 }];
   // Browsers refuse to make more layers than these from a small picture.
   const area = width * height;
   const scales = area >= 960 * 540 ? [4, 2, 1] : area >= 480 * 270 ? [2, 1] : [1];

@@ -93,7 +93,8 @@ export class Outlet implements Publication {
   ) {
     // A track reports no size until its first frame, and the layers are only a guide to viewers.
     const { width, height } = track.getSettings();
-    this.#layers = planLayers(source, width && height ? { width, height } : { width: 640, height: 360 });
+    const size = width && height ? { width, height } : { width: 640, height: 360 };
+    this.#layers = planLayers(source, size, track.contentHint);
     this.#sending = this.#layers;
     this.muted = !track.enabled;
     if (source === "camera") this.#sizeCheck = setInterval(() => this.#followSize(), sizeCheckMs);
@@ -204,7 +205,7 @@ export class Outlet implements Publication {
   #followSize(): void {
     const { width, height } = this.track.getSettings();
     if (!width || !height || !this.id || !this.#session) return;
-    const plan = planLayers(this.source, { width, height });
+    const plan = planLayers(this.source, { width, height }, this.track.contentHint);
     if (JSON.stringify(plan) === JSON.stringify(this.#sending)) return;
     this.#sending = plan;
     if (plan.length <= this.#layers.length) {
