@@ -18,10 +18,15 @@ func NewMailbox[T any]() *Mailbox[T] { return &Mailbox[T]{Filled: make(chan stru
 
 // Post adds an item. Any goroutine may call it.
 func (m *Mailbox[T]) Post(item T) {
-	m.mu.Lock()
-	m.queued = append(m.queued, item)
-	m.mu.Unlock()
+	m.PostQuietly(item)
 	Signal(m.Filled)
+}
+
+// PostQuietly is Post for an item that can wait until the receiver wakes for another reason.
+func (m *Mailbox[T]) PostQuietly(item T) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.queued = append(m.queued, item)
 }
 
 // Take returns all that is queued. The slice is good until the next call.

@@ -70,6 +70,9 @@ func (m *Member) Receive(datagram []byte, now time.Duration) bool {
 	return ok
 }
 
+// IsRTP tells SRTP from SRTCP.
+func IsRTP(datagram []byte) bool { return len(datagram) >= minDatagram && !isRTCP(datagram) }
+
 // isRTCP follows RFC 5761 section 4.
 func isRTCP(datagram []byte) bool { return datagram[1] >= 192 && datagram[1] <= 223 }
 

@@ -110,7 +110,7 @@ func (all partitions) roundInSteps(begin func(int, *partition) (step func() (mor
 
 func (part *partition) repeat(step func() (more bool), then func()) {
 	if step() {
-		part.loop.enqueue(task{part, func(part *partition) { part.repeat(step, then) }})
+		part.loop.enqueue(task{partition: part, run: func(part *partition) { part.repeat(step, then) }})
 	} else {
 		then()
 	}

@@ -57,6 +57,7 @@ func (l *Loop) receiveCheck(d udp.Datagram) {
 	p.queue(d.Path(), append(p.Buffer(), response.Raw...))
 	if p.passed(d.Path(), request.Contains(stun.AttrUseCandidate)) {
 		l.heard = l.now
+		l.stayAwake(awakeAfterTasks)
 	}
 }
 

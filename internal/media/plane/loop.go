@@ -1,7 +1,6 @@
 package plane
 
 import (
-	"context"
 	"net/netip"
 	"slices"
 	"sync/atomic"
@@ -35,9 +34,6 @@ const (
 	stuckAfter = 150 * time.Millisecond
 	// StallTimeout is how long a loop may find that it slept, before it assumes that it may have been replaced.
 	StallTimeout = 300 * time.Millisecond
-
-	// A stuck loop has lost its rooms within half a second, and only wastes a core. After this long the process exits.
-	loopPatience = 5 * time.Second
 )
 
 // Socket is a loop's side of udp.Socket.
@@ -57,6 +53,7 @@ type Loop struct {
 	plane     *Plane
 	socket    Socket
 	addresses []string
+	rest      func(time.Duration)
 	inbox     *actor.Mailbox[task]
 
 	// reserved is the places that small partitions keep for people yet to come.
@@ -64,12 +61,12 @@ type Loop struct {
 	// passed is when the loop last read the clock, or 0 while the loop has nothing to do.
 	passed atomic.Int64
 
-	now, tickDue, heard   time.Duration
-	usualPass, eagerUntil time.Duration
-	turns                 turns
-	meter                 meter
-	triage                triage
-	impairment            impairment
+	now, tickDue, heard               time.Duration
+	usualPass, eagerUntil, awakeUntil time.Duration
+	turns                             turns
+	meter                             meter
+	triage                            triage
+	impairment                        impairment
 
 	partitions []*partition
 	swept      bool
@@ -85,7 +82,7 @@ type Loop struct {
 // AddLoop adds a loop for a socket that clients reach at some addresses. The caller runs its passes.
 func (p *Plane) AddLoop(s Socket, addresses []string) *Loop {
 	l := &Loop{
-		plane: p, socket: s, addresses: addresses, inbox: actor.NewMailbox[task](),
+		plane: p, rest: actor.Rest, socket: s, addresses: addresses, inbox: actor.NewMailbox[task](),
 		byUfrag: map[string]*peer{}, byAddress: map[netip.AddrPort]*peer{},
 	}
 	p.loops = append(p.loops, l)
@@ -98,20 +95,6 @@ func (l *Loop) Woken() <-chan struct{} { return l.inbox.Filled }
 func (l *Loop) progressing(now time.Duration) bool {
 	passed := time.Duration(l.passed.Load())
 	return passed == 0 || now-passed < stuckAfter
-}
-
-func (l *Loop) run(ctx context.Context) {
-	defer actor.Watch("a forwarding loop", &l.passed, loopPatience)()
-	for ctx.Err() == nil {
-		if spare, idle := l.Pass(); !idle {
-			actor.Rest(spare)
-			continue
-		}
-		select {
-		case <-l.Woken():
-		case <-ctx.Done():
-		}
-	}
 }
 
 // Pass does all that is waiting, and returns how long to rest before the next.
@@ -261,10 +244,14 @@ func (l *Loop) receive(d udp.Datagram) {
 	p.partition.burden.packets++
 	switch first := d.Data[0]; {
 	case first >= 128 && first < 192:
+		if forward.IsRTP(d.Data) {
+			l.stayAwake(awakeAfterMedia)
+		}
 		if p.receiveMedia(d.Data) {
 			p.heardMedia(d.Path())
 		}
 	case first >= 20 && first < 64:
+		l.stayAwake(awakeAfterTasks)
 		p.receiveDTLS(d.Data)
 	}
 }

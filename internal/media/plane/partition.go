@@ -52,7 +52,9 @@ func newPartition(config *RoomConfig, at *placement, now time.Duration) *partiti
 func (part *partition) now() time.Duration { return part.loop.now + part.Offset }
 
 // post queues a command from any goroutine, once the partition is installed.
-func (part *partition) post(command func(*partition)) { part.loop.inbox.Post(task{part, command}) }
+func (part *partition) post(command func(*partition)) {
+	part.loop.inbox.Post(task{partition: part, run: command})
+}
 
 func (part *partition) close() {
 	part.loop.remove(part)

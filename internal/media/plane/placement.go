@@ -28,6 +28,15 @@ func (at *placement) do(command func(*partition)) {
 	}
 }
 
+// doRoutine is do for a command that matters only while media flows, and so need not wake a loop that dozes.
+func (at *placement) doRoutine(command func(*partition)) {
+	if at.installed {
+		at.loop.inbox.PostQuietly(task{at.partition, command, true})
+	} else {
+		command(at.partition)
+	}
+}
+
 func (at *placement) install() {
 	at.installed = true
 	// An idle loop has work from now on, so a stall before it wakes counts.

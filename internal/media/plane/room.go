@@ -146,7 +146,7 @@ func (r *Room) Mute(track uint32, muted bool) {
 
 // Commit takes a checkpoint that has committed.
 func (r *Room) Commit(c Checkpoint) {
-	c.from.do(func(part *partition) { part.commit(c.Entry) })
+	c.from.doRoutine(func(part *partition) { part.commit(c.Entry) })
 }
 
 // Checkpointing reports whether any Checkpoint has yet to be committed.

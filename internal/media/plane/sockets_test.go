@@ -7,10 +7,14 @@ import (
 	"runtime"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/pion/stun/v4"
+
+	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 func startLoops(t *testing.T, bind string, advertise ...string) (*Plane, error) {
@@ -70,4 +74,42 @@ func TestAWorkerAnswersFromTheAddressThatWasChecked(t *testing.T) {
 	// Media stays on the first pair, since the other was not nominated.
 	part.post(func(*partition) { p.peer.sendCopy([]byte("media")) })
 	expectFrom(second)
+}
+
+// countingSocket counts a loop's passes.
+type countingSocket struct {
+	stubSocket
+	passes atomic.Int32
+}
+
+func (s *countingSocket) Flush() { s.passes.Add(1) }
+
+func TestALoopWithoutMediaDozesUntilACommandCannotWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		start, socket := time.Now(), &countingSocket{}
+		p := New(func() time.Duration { return time.Since(start) }, nil)
+		l := p.AddLoop(socket, nil)
+		l.rest = time.Sleep
+		go l.run(t.Context())
+		room, part := bareRoom(p)
+		peer := room.Connect(1, "ada", nil)
+		room.Start()
+		time.Sleep(time.Second)
+		socket.passes.Store(0)
+		for range 100 {
+			time.Sleep(33 * ms)
+			if peer.Subscribe(&signalpb.Subscription{}); !p.Progressing() {
+				t.Fatal("a doze stops the heartbeats")
+			}
+		}
+		if passes := socket.passes.Load(); passes > 34 {
+			t.Errorf("%d passes in 3.3 s", passes)
+		}
+		posted, ran := time.Now(), make(chan time.Time)
+		part.post(func(*partition) { ran <- time.Now() })
+		if waited := (<-ran).Sub(posted); waited > 0 {
+			t.Errorf("a command waited %v", waited)
+		}
+		time.Sleep(time.Second) // The loop can end only while it dozes, as time stops with the test.
+	})
 }

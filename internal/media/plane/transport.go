@@ -59,7 +59,9 @@ func (h *Peer) Begin(keys Handshaken, logged *logpb.Member) {
 }
 
 // Subscribe points a slot at a track.
-func (h *Peer) Subscribe(sub *signalpb.Subscription) { h.do(func(p *peer) { p.subscribe(sub) }) }
+func (h *Peer) Subscribe(sub *signalpb.Subscription) {
+	h.at.doRoutine(func(*partition) { h.peer.subscribe(sub) })
+}
 
 // Listen says whether the participant may receive media. Without that, its slots are cleared.
 func (h *Peer) Listen(may bool) { h.do(func(p *peer) { p.listen(may) }) }

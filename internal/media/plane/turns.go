@@ -30,6 +30,8 @@ type turns struct {
 type task struct {
 	partition *partition
 	run       func(*partition)
+	// routine says that it need not wake a loop that dozes.
+	routine bool
 }
 
 // turn is a partition's dealings with the others on its loop. It belongs to the loop.
@@ -56,7 +58,9 @@ func (l *Loop) enqueue(t task) {
 // runTasks gives each partition what is left of its share of the pass that began at start.
 func (l *Loop) runTasks(start time.Duration) {
 	for _, t := range l.inbox.Take() {
-		l.enqueue(t)
+		if l.enqueue(t); !t.routine {
+			l.stayAwake(awakeAfterTasks)
+		}
 	}
 	share := max(minTaskTime, l.turns.lastPass/2)
 	each(l, l.turns.tasked, func(p *partition) {
