@@ -17,6 +17,10 @@ const (
 	// gatewayQuiet is two answers to heartbeats and a margin.
 	gatewayQuiet = 1200 * time.Millisecond
 
+	// News that nobody waits for may wait waitPerGateway for each gateway, to share a packet.
+	// In a rush of new rooms, every commit would otherwise be a packet to every gateway.
+	waitPerGateway, maxNewsWait = 500 * time.Microsecond, 100 * time.Millisecond
+
 	directoryTopic = "directory"
 	// copyCall names a copy in the bulk queue. Real calls count from 1.
 	copyCall = 0
@@ -70,7 +74,7 @@ func (d *directory) relist(listed []*logpb.Worker, unlisted []uint64) (added []*
 }
 
 // publish sends the changes of the batch that the table has just applied.
-func (d *directory) publish(listed []*logpb.Worker, unlisted []uint64) {
+func (d *directory) publish(listed []*logpb.Worker, unlisted []uint64, moved bool) {
 	changes, _ := d.table.ChangesAfter(d.revision)
 	if listed, unlisted = d.relist(listed, unlisted); len(changes)+len(listed)+len(unlisted) == 0 {
 		return
@@ -80,8 +84,12 @@ func (d *directory) publish(listed []*logpb.Worker, unlisted []uint64) {
 		update.Rooms, d.revision, d.listing = d.stillTrue(changes), update.GetRevision(), nil
 	}
 	m := encodedMessage(mustMarshal(directoryMessage(update)))
+	var wait time.Duration
+	if !moved && len(listed)+len(unlisted) == 0 { // Whoever wants a new room asks for it, and has a Reply.
+		wait = min(waitPerGateway*time.Duration(len(d.gateways)), maxNewsWait)
+	}
 	for _, gateway := range d.gateways {
-		gateway.Send(m)
+		gateway.SendWithin(m, wait)
 	}
 }
 

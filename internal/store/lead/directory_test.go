@@ -19,6 +19,13 @@ type follower struct {
 	*gatewayside.Shard
 	peer  *Peer
 	bytes int
+	// wait is how long the last update may take.
+	wait time.Duration
+}
+
+func (f *follower) SendWithin(m proto.Message, wait time.Duration) {
+	f.wait = wait
+	f.Send(m)
 }
 
 func (f *follower) Send(sent proto.Message) {
@@ -114,6 +121,23 @@ func TestANewLeaderSendsAGatewayOnlyWhatItMissed(t *testing.T) {
 		if listed := g.Sync().GetSync().GetDirectory().GetWorkers(); len(listed) != len(s.view)-1 {
 			t.Errorf("%d workers are listed", len(listed))
 		}
+	}
+}
+
+func TestOnlyMovesReachEveryGatewayAtOnce(t *testing.T) {
+	s := withFleet(t, 150)
+	asker, g := s.follower(), s.follower()
+	g.ask()
+	s.commit()
+	s.sendBulk()
+
+	s.locate(asker.peer, true)
+	if s.commit(); g.Owner("r").Worker == 0 || g.wait == 0 {
+		t.Errorf("a new room is with %v, and was sent within %v", g.Owner("r"), g.wait)
+	}
+	s.view[0].Closed = true
+	if s.commit(); g.Owner("room-0").Worker == 1 || g.wait != 0 {
+		t.Errorf("a failed worker's room is with %v, and was sent within %v", g.Owner("room-0"), g.wait)
 	}
 }
 

@@ -1,16 +1,19 @@
 package lead
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
 )
 
 // announce tells everyone of the round's claims. Peers that have not sent their
 // Sync yet learn of them from its answer.
 func (t *Term) announce(r *round, clock int64) {
-	t.directory.publish(r.Listed, r.Unlisted)
+	moved := slices.ContainsFunc(r.Claims, func(c *logpb.Claim) bool { return c.GetPrevious() != nil })
+	t.directory.publish(r.Listed, r.Unlisted, moved)
 	for i, move := range r.Moves {
 		claim := r.Claims[i]
 		if previous := t.workers[claim.GetPrevious().GetId()]; previous != nil {

@@ -11,9 +11,15 @@ import (
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
+// Link is the sending side of a link.Conn.
+type Link interface {
+	bulk.Link
+	SendWithin(m proto.Message, wait time.Duration)
+}
+
 // Peer is a link whose sender may send what it does: the caller checks roles.
 type Peer struct {
-	bulk.Link
+	Link
 	Hello *clusterpb.Hello
 	heard time.Time
 	// acksAt is where in a round's acks this peer last had some.

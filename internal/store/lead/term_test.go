@@ -37,6 +37,8 @@ func (r recorder) Done() <-chan struct{} { return nil }
 
 func (r recorder) Backlog() int { return 0 }
 
+func (r recorder) SendWithin(m proto.Message, _ time.Duration) { r.Send(m) }
+
 func (r recorder) Send(sent proto.Message) {
 	encoded, err := proto.Marshal(sent)
 	m := &clusterpb.FromStore{}
