@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"testing"
 	"time"
 )
@@ -10,8 +11,8 @@ func isDTLS(d []byte) bool { return d[0] >= 20 && d[0] < 64 }
 func TestTheHelloFollowsTheFirstCheckWithoutWaiting(t *testing.T) {
 	inRig(t, func(r *rig) {
 		r.attach(1, false)
-		if sent := r.takeDatagrams(func([]byte) bool { return true }); len(sent) < 2 || isDTLS(sent[0].data) || !isDTLS(sent[1].data) {
-			r.t.Errorf("the client sent %v, want a check and then a hello", sent)
+		if sent := r.takeDatagrams(func([]byte) bool { return true }); len(sent) < 3 || isDTLS(sent[0].data) || !bytes.Equal(sent[0].data, sent[1].data) || !isDTLS(sent[2].data) {
+			r.t.Errorf("the client sent %v, want a check twice and then a hello", sent)
 		}
 	})
 }

@@ -122,7 +122,7 @@ func (i *ice) sendCheck(to netip.AddrPort, nominate bool, now time.Duration) {
 	if nominate {
 		setters = append(setters, stun.RawAttribute{Type: stun.AttrUseCandidate})
 	}
-	m, err := stun.Build(append(setters, i.password, stun.Fingerprint)...)
+	m, err := buildSTUN(append(setters, i.password, stun.Fingerprint)...)
 	if err != nil {
 		return // a ufrag too long for STUN, which ends as ErrUnreachable
 	}
@@ -130,7 +130,18 @@ func (i *ice) sendCheck(to netip.AddrPort, nominate bool, now time.Duration) {
 		i.outstanding = slices.Delete(i.outstanding, 0, 1)
 	}
 	i.outstanding = append(i.outstanding, check{m.TransactionID, to, now, nominate})
-	i.t.socket.Send([][]byte{m.Raw}, to)
+	copies := 1
+	// What follows a route's first check is dropped if that is lost, which would cost a round trip.
+	if i.tries == 0 && !i.selected.IsValid() && i.t.sendsAhead() {
+		copies = 2
+	}
+	i.t.socket.Send(slices.Repeat([][]byte{m.Raw}, copies), to)
+}
+
+// buildSTUN is stun.Build with room for the whole message, which would otherwise grow by each attribute.
+func buildSTUN(setters ...stun.Setter) (*stun.Message, error) {
+	m := &stun.Message{Raw: make([]byte, 0, 160), Attributes: make(stun.Attributes, 0, len(setters))}
+	return m, m.Build(setters...)
 }
 
 // receive reports whether d was well formed.

@@ -237,7 +237,7 @@ func TestARouteWithoutKeysCallsForANewTransport(t *testing.T) {
 		route.Transport = r.one().GetRequest().GetCounter()
 		r.takeDatagrams(stun.IsMessage)
 		r.say(&signalpb.ServerMessage{Epoch: 2, Kind: &signalpb.ServerMessage_Route{Route: route}})
-		if len(r.takeDatagrams(stun.IsMessage)) != 1 {
+		if len(r.takeDatagrams(stun.IsMessage)) != 2 {
 			r.t.Error("the new route was not checked")
 		}
 	})

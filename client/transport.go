@@ -179,7 +179,8 @@ func (t *transport) follow(epoch uint64, route *signalpb.Route, seamless bool, n
 		}
 		t.receiver.gap.begin(c, epoch, seamless, t.ice.quietSince(now), now)
 		if t.cipher != nil && !seamless {
-			t.orphaned, t.notice = true, newNotice(&t.ice, route.Succession, now)
+			t.orphaned = true
+			t.notice.plan(&t.ice, route.Succession, now)
 			// The old owner may still be running, so stop listening where it sends. With
 			// no socket to be had the call goes on here, and the gate drops what it sends.
 			_ = t.rebind()
@@ -187,7 +188,6 @@ func (t *transport) follow(epoch uint64, route *signalpb.Route, seamless bool, n
 		if t.ahead = t.ice.restart(epoch, route, seamless, now); t.ahead {
 			t.begin()
 		}
-		t.notice.tick(t, now)
 	}
 	t.ice.epoch = epoch
 	t.receiver.expect(route.Ssrcs)
@@ -210,6 +210,11 @@ func (t *transport) reached(firstCheck bool) {
 		t.handshake.reached(lost)
 	}
 	t.orphaned, t.ahead = false, false
+}
+
+// sendsAhead reports whether begin has anything to send.
+func (t *transport) sendsAhead() bool {
+	return t.cipher == nil && t.certificate != nil || t.orphaned && slices.ContainsFunc(t.c.tracks, func(track *Track) bool { return track.live && track.video })
 }
 
 // begin sends what a new route needs first: a handshake, or after a crash keyframes.
