@@ -23,7 +23,7 @@ import (
 
 const (
 	// packetsPerLoop keeps a loop about half busy.
-	packetsPerLoop = 50_000
+	packetsPerLoop = 35_000
 	// heapPerPerson is a generous guess.
 	heapPerPerson = 512 << 10
 	// gcPercent spends memory on fewer collections, each of which holds the loops up.

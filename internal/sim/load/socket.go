@@ -13,28 +13,75 @@ import (
 	"github.com/lanternwork/lantern/internal/slice"
 )
 
-// mostTaps bounds the sockets that stay open after the client has left them.
-const mostTaps = 3
+const (
+	// mostTaps bounds the sockets that stay open after the client has left them.
+	mostTaps = 3
+	// restockAfter is well after the rush of a takeover. As much again spreads the work.
+	restockAfter = time.Second
+
+	// The first byte of a datagram tells its kind (RFC 7983).
+	stunAnswer, rtpVersion = 1, 2
+	bindingRequest         = "\x00\x01"
+)
 
 // sockets are a person's, oldest first. The client moves to a new one after a crash.
 // The old ones stay open as taps, or a zombie could reuse an index unseen.
 type sockets struct {
 	mu   sync.Mutex
 	open []*socket
+	// spare is the next. Real clients open theirs on as many machines, so the
+	// time that thousands take on one is no part of a gap.
+	spare  *socket
+	closed bool
 	// overflowed counts the drops of those that are closed.
 	overflowed uint64
 }
 
-func (ss *sockets) add(s *socket) {
+// next puts a socket to use.
+func (ss *sockets) next(p *person) (s *socket, err error) {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
+	if s, ss.spare = ss.spare, nil; s == nil {
+		if s, err = p.openSocket(); err != nil {
+			return nil, err
+		}
+	}
 	ss.open = append(ss.open, s)
-	ss.keep(1 + mostTaps)
+	p.loop.timers.after(restockAfter+rand.N(restockAfter), func() { ss.restock(p) })
+	return s, nil
+}
+
+func (ss *sockets) restock(p *person) {
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	if ss.keep(1 + mostTaps); ss.spare == nil && !ss.closed {
+		ss.spare, _ = p.openSocket() // If it fails again when it is needed, that is reported.
+	}
+}
+
+// drain delivers what has reached the newest socket. It belongs to the loop.
+func (ss *sockets) drain() {
+	if s := ss.newest(); s != nil {
+		s.udp.Drain()
+	}
+}
+
+func (ss *sockets) newest() *socket {
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	if len(ss.open) == 0 {
+		return nil
+	}
+	return ss.open[len(ss.open)-1]
 }
 
 func (ss *sockets) closeAll() {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
+	if ss.spare != nil {
+		ss.open = append(ss.open, ss.spare)
+	}
+	ss.spare, ss.closed = nil, true
 	ss.keep(0)
 }
 
@@ -60,12 +107,10 @@ func (ss *sockets) dropped() uint64 {
 
 // pace has the video packets that are sent until done is called wait for a layer's pacer.
 func (ss *sockets) pace(layer int) (done func()) {
-	ss.mu.Lock()
-	defer ss.mu.Unlock()
-	if len(ss.open) == 0 {
+	s := ss.newest()
+	if s == nil {
 		return func() {}
 	}
-	s := ss.open[len(ss.open)-1]
 	set := func(l *pacedLayer) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -81,8 +126,10 @@ type socket struct {
 	p       *person
 	udp     *poll.Socket
 	receive client.Receiver
-	// left is set once the client has closed it. Only the checker then sees what arrives.
-	left atomic.Bool
+	// used is set while the client has it. At other times only the checker sees what arrives.
+	used atomic.Bool
+	// asking is set while an ICE check awaits its answer.
+	asking atomic.Bool
 
 	// Each of these is nil where it has nothing to do. down belongs to the loop.
 	down  *path
@@ -93,7 +140,20 @@ type socket struct {
 
 // listen is the client's Listen.
 func (p *person) listen(receive client.Receiver) (client.Socket, error) {
-	r, s := p.room, &socket{p: p, receive: receive}
+	s, err := p.sockets.next(p)
+	if err != nil {
+		p.room.g.fail(err)
+		return nil, err
+	}
+	s.receive = receive
+	if s.used.Store(true); s.emulates() {
+		p.loop.do(func() { p.loop.emulated = append(p.loop.emulated, s) })
+	}
+	return s, nil
+}
+
+func (p *person) openSocket() (s *socket, err error) {
+	r, s := p.room, &socket{p: p}
 	network := r.group.Network
 	if network.Lossy() || network.Delay > 0 || network.Jitter > 0 {
 		s.up = &path{network: network, random: rand.New(rand.NewPCG(p.seed, upStream))}
@@ -104,30 +164,26 @@ func (p *person) listen(receive client.Receiver) (client.Socket, error) {
 	if r.group.Paced && p.seat < r.plan.Cameras {
 		s.pacer = newPacer(r.sizes)
 	}
-	var err error
-	if s.udp, err = p.loop.poller.Open(r.g.address, s.arrive); err != nil {
-		r.g.fail(err)
-		return nil, err
-	}
-	p.sockets.add(s)
-	if s.emulates() {
-		p.loop.do(func() { p.loop.emulated = append(p.loop.emulated, s) })
-	}
-	return s, nil
+	s.udp, err = p.loop.poller.Open(r.g.address, s.arrive)
+	return s, err
 }
 
 func (s *socket) emulates() bool { return s.down != nil || s.pacer != nil }
 
 func (s *socket) arrive(datagram []byte, from netip.AddrPort, at time.Duration) {
 	r, l := s.p.room, s.p.loop
-	l.waited = max(l.waited, l.polled-at)
+	if len(datagram) > 0 && datagram[0] == stunAnswer {
+		s.asking.Store(false)
+	}
+	// Media is dated by the kernel, so reading it late changes no gap. It would slow handshakes and repairs.
+	s.udp.SetLinger(len(datagram) > 0 && datagram[0]>>6 == rtpVersion && s.down == nil && !s.asking.Load())
 	s.p.record.Reaches(datagram, at, &l.scratch)
 	passes, passed := at, true
 	if r.g.uplinks != nil {
 		passes, passed = r.g.uplinks.pass(len(datagram), from, at)
 	}
 	switch {
-	case !passed || s.left.Load() || r.blocks(from, at):
+	case !passed || !s.used.Load() || r.blocks(from, at):
 	case s.up != nil || s.down != nil && (passes > at || len(s.down.inFlight) > 0):
 		s.down.enter(datagram, from, passes, s.down.network.DownlinkAt(at-r.g.record.Measured().From))
 	default:
@@ -136,7 +192,7 @@ func (s *socket) arrive(datagram []byte, from netip.AddrPort, at time.Duration) 
 }
 
 func (s *socket) deliver(datagram []byte, from netip.AddrPort, at time.Duration) {
-	if s.left.Load() {
+	if !s.used.Load() {
 		return
 	}
 	s.p.arrival.Store(int64(at))
@@ -153,6 +209,10 @@ func (s *socket) Send(datagrams [][]byte, to netip.AddrPort) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, datagram := range datagrams {
+		if string(datagram[:2]) == bindingRequest {
+			s.asking.Store(true)
+			s.udp.SetLinger(false)
+		}
 		if s.pacer == nil || !s.pacer.hold(datagram, to, now) {
 			s.launch(datagram, to, now)
 		}
@@ -185,7 +245,7 @@ func (s *socket) advance(now time.Duration) {
 
 // Close implements client.Socket.
 func (s *socket) Close() error {
-	if s.left.Store(true); s.emulates() {
+	if s.used.Store(false); s.emulates() {
 		l := s.p.loop
 		l.do(func() { l.emulated = slice.Without(l.emulated, s) })
 	}

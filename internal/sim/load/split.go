@@ -8,8 +8,8 @@ import (
 	"github.com/lanternwork/lantern/internal/sim/scenario"
 )
 
-// sessionsPerProcess is what a generator aims for. A session takes two files,
-// and a room is never split, so this leaves a wide margin under a limit of
+// sessionsPerProcess is what a generator aims for. A session takes three files, and up
+// to six after crashes. A room is never split, so this leaves a margin under a limit of
 // 20,000 open files.
 const sessionsPerProcess = 3000
 

@@ -38,6 +38,7 @@ func TestDatagramsComeInOrderWithTheirArrival(t *testing.T) {
 		})
 		must(err)
 		defer socket.Close()
+		socket.SetLinger(i%2 == 0)
 		socket.Send([]byte{0}, address)
 		_, client, err := server.ReadFromUDPAddrPort(make([]byte, 1))
 		must(err)
