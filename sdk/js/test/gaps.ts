@@ -15,9 +15,10 @@ function judge(frames: Shown[], from: number, to: number) {
   return { gap: Math.max(gap, to - last), rewinds };
 }
 
+/** The median, the 95th percentile and the longest. */
 function spread(values: number[]): string {
   const sorted = values.toSorted((a, b) => a - b);
-  return `${sorted[sorted.length >> 1]} (${sorted[0]}-${sorted.at(-1)})`;
+  return [0.5, 0.95, 1].map((share) => sorted[Math.ceil(share * sorted.length) - 1]).join(" / ");
 }
 
 /** Gaps collects one viewer's trials. */
