@@ -30,6 +30,12 @@ test("on the meeting page a host admits, silences and promotes a guest, and lock
   await expect.poll(() => texts(host, "#people bdi")).toEqual(["Ada (host)", "Bob"]);
   expect(await texts(host, "#guests bdi")).toEqual([]);
 
+  const waved = host.waitForFunction(() =>
+    [...document.querySelectorAll(".wave")].some((hand) => getComputedStyle(hand).opacity === "1"),
+  );
+  await guest.locator("#wave").click();
+  await waved;
+
   await host.locator('li + li [data-control="microphone"]').click();
   await guest.waitForSelector('#microphone[disabled][aria-pressed="false"]');
   await host.locator('li + li [data-control="moderate"]').click();
