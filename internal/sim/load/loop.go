@@ -34,6 +34,8 @@ type loop struct {
 	work     []func() // What is due at this tick, and may run on any goroutine.
 	captures []*capture
 	emulated []*socket
+	polled   time.Duration // When the current poll began.
+	waited   time.Duration // The longest that a datagram did, since the last sample.
 	frame    []byte
 	scratch  check.Scratch
 }
@@ -58,7 +60,8 @@ func (l *loop) run(ctx context.Context) {
 
 		began := l.g.now()
 		for ; sample <= began; sample += lagEvery {
-			l.g.record.Lagged(min(sample, began-l.poller.Lateness()), began)
+			l.g.record.Lagged(min(sample, began-l.waited), began)
+			l.waited = 0
 		}
 		for _, c := range l.captures {
 			for c.owes(began) {
@@ -68,6 +71,7 @@ func (l *loop) run(ctx context.Context) {
 		for _, s := range l.emulated {
 			s.advance(began)
 		}
+		l.polled = l.g.now()
 		more := l.poller.Poll()
 		if l.dispatch(); !more {
 			l.rest(began + tick)

@@ -48,11 +48,7 @@ func (p *person) dial(ctx context.Context, url string) (client.Conn, error) {
 	}
 	serve := c.serve
 	c.alarm = l.timers.after(0, serve)
-	ready := func() {
-		p.sockets.drain() // A message must not overtake the media that came before it.
-		l.work = append(l.work, serve)
-	}
-	if err := l.poller.Watch(c.stream, ready); err != nil {
+	if err := l.poller.Watch(c.stream, func() { l.work = append(l.work, serve) }); err != nil {
 		g.fail(err)
 		return nil, err
 	}

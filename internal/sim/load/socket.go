@@ -18,10 +18,6 @@ const (
 	mostTaps = 3
 	// restockAfter is well after the rush of a takeover. As much again spreads the work.
 	restockAfter = time.Second
-
-	// The first byte of a datagram tells its kind (RFC 7983).
-	stunAnswer, rtpVersion = 1, 2
-	bindingRequest         = "\x00\x01"
 )
 
 // sockets are a person's, oldest first. The client moves to a new one after a crash.
@@ -56,13 +52,6 @@ func (ss *sockets) restock(p *person) {
 	defer ss.mu.Unlock()
 	if ss.keep(1 + mostTaps); ss.spare == nil && !ss.closed {
 		ss.spare, _ = p.openSocket() // If it fails again when it is needed, that is reported.
-	}
-}
-
-// drain delivers what has reached the newest socket. It belongs to the loop.
-func (ss *sockets) drain() {
-	if s := ss.newest(); s != nil {
-		s.udp.Drain()
 	}
 }
 
@@ -128,8 +117,6 @@ type socket struct {
 	receive client.Receiver
 	// used is set while the client has it. At other times only the checker sees what arrives.
 	used atomic.Bool
-	// asking is set while an ICE check awaits its answer.
-	asking atomic.Bool
 
 	// Each of these is nil where it has nothing to do. down belongs to the loop.
 	down  *path
@@ -172,11 +159,7 @@ func (s *socket) emulates() bool { return s.down != nil || s.pacer != nil }
 
 func (s *socket) arrive(datagram []byte, from netip.AddrPort, at time.Duration) {
 	r, l := s.p.room, s.p.loop
-	if len(datagram) > 0 && datagram[0] == stunAnswer {
-		s.asking.Store(false)
-	}
-	// Media is dated by the kernel, so reading it late changes no gap. It would slow handshakes and repairs.
-	s.udp.SetLinger(len(datagram) > 0 && datagram[0]>>6 == rtpVersion && s.down == nil && !s.asking.Load())
+	l.waited = max(l.waited, l.polled-at)
 	s.p.record.Reaches(datagram, at, &l.scratch)
 	passes, passed := at, true
 	if r.g.uplinks != nil {
@@ -209,10 +192,6 @@ func (s *socket) Send(datagrams [][]byte, to netip.AddrPort) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, datagram := range datagrams {
-		if string(datagram[:2]) == bindingRequest {
-			s.asking.Store(true)
-			s.udp.SetLinger(false)
-		}
 		if s.pacer == nil || !s.pacer.hold(datagram, to, now) {
 			s.launch(datagram, to, now)
 		}

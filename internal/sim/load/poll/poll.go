@@ -9,10 +9,6 @@ import (
 	"time"
 )
 
-// Linger is how long a socket may be left unread. Most of a datagram's cost is fetching
-// its receiver's state from memory, which those that are read together share.
-const Linger = 16 * time.Millisecond
-
 const (
 	maxDatagram = 1500
 	// readBuffer has room for several slots that start on HD keyframes at once.

@@ -18,12 +18,10 @@ import (
 const (
 	socketsPerPoll   = 128
 	datagramsPerRead = 16
-	// lingeringPerPoll is about a millisecond of work.
-	lingeringPerPoll = 32
 	filesAhead       = 1 << 14
 )
 
-// Poller is a set of sockets. Poll, Socket.Drain and Socket.Close belong to one goroutine;
+// Poller is a set of sockets. Poll and Socket.Close belong to one goroutine;
 // the other methods may be called from any.
 type Poller struct {
 	origin time.Time
@@ -34,11 +32,6 @@ type Poller struct {
 	// Streams are numbered downward from -1, so an event for one that is closed fits no other.
 	streams    map[int32]*Stream
 	lastStream int32
-
-	polled, lateness time.Duration
-	wallOrigin       int64
-	// lingering has the sockets with unread datagrams, in the order in which they fall due.
-	lingering []*Socket
 
 	events       [socketsPerPoll]unix.EpollEvent
 	ready        [socketsPerPoll]*Socket
@@ -73,9 +66,6 @@ type Socket struct {
 	ipv4    bool
 	handle  Handler
 	dropped atomic.Uint32
-	lingers atomic.Bool
-	closed  bool
-	due     time.Duration // When its unread datagrams are to be read, or 0.
 }
 
 // New returns a poller whose times count from origin.
@@ -145,8 +135,8 @@ func (p *Poller) Open(address netip.Addr, handle Handler) (*Socket, error) {
 // more may be waiting.
 func (p *Poller) Poll() (more bool) {
 	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.epoll), uintptr(unsafe.Pointer(&p.events)), socketsPerPoll, 0, 0, 0)
-	if errno != 0 {
-		count = 0
+	if errno != 0 || count == 0 {
+		return false
 	}
 	p.mu.Lock()
 	for i, event := range p.events[:count] {
@@ -154,62 +144,23 @@ func (p *Poller) Poll() (more bool) {
 	}
 	p.mu.Unlock()
 	// The kernel stamps datagrams by the wall clock, which may be stepped.
-	wall := time.Now()
-	now := wall.Sub(p.origin)
-	p.polled, p.wallOrigin = now, wall.UnixNano()-int64(now)
+	now := time.Now()
+	wallOrigin := now.UnixNano() - int64(now.Sub(p.origin))
 	for i, s := range p.ready[:count] {
-		switch {
-		case p.readyStreams[i] != nil:
-			p.readyStreams[i].notify(p.events[i].Events)
-		case s == nil:
-		case !s.lingers.Load():
-			s.readAll()
-		case s.due == 0:
-			s.due, p.lingering = now+Linger, append(p.lingering, s)
+		if stream := p.readyStreams[i]; stream != nil {
+			stream.notify(p.events[i].Events)
+		}
+		for full := s != nil; full; {
+			full = p.read(s, wallOrigin) == datagramsPerRead
 		}
 	}
-	for range lingeringPerPoll {
-		if len(p.lingering) == 0 || p.lingering[0].due > now {
-			return count == socketsPerPoll
-		}
-		s := p.lingering[0]
-		p.lingering = p.lingering[1:]
-		s.Drain()
-		s.due = 0
-	}
-	return true
+	return count == socketsPerPoll
 }
 
-// Lateness returns the longest that a datagram has waited since the last call, apart from lingering.
-func (p *Poller) Lateness() (longest time.Duration) {
-	longest, p.lateness = p.lateness, 0
-	return longest
-}
-
-// SetLinger lets the socket's datagrams wait for up to Linger, or has them read at once.
-func (s *Socket) SetLinger(lingers bool) { s.lingers.Store(lingers) }
-
-// Drain hands on the datagrams that are lingering. It must not be called from a Handler.
-func (s *Socket) Drain() {
-	if s.due != 0 && !s.closed {
-		s.readAll()
-	}
-}
-
-func (s *Socket) readAll() {
-	for full := true; full; {
-		full = s.poller.read(s) == datagramsPerRead
-	}
-}
-
-func (p *Poller) read(s *Socket) int {
+func (p *Poller) read(s *Socket, wallOrigin int64) int {
 	count, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(s.fd), uintptr(unsafe.Pointer(&p.messages)), datagramsPerRead, 0, 0, 0)
 	if errno != 0 {
 		return 0
-	}
-	var allowed time.Duration
-	if s.due != 0 {
-		allowed = Linger
 	}
 	for i := range int(count) {
 		place := &p.places[i]
@@ -221,9 +172,7 @@ func (p *Poller) read(s *Socket) int {
 			address = netip.AddrFrom16([16]byte(place.from[8:])).Unmap()
 		}
 		from := netip.AddrPortFrom(address, binary.BigEndian.Uint16(place.from[2:]))
-		at := time.Duration(place.control.stamp.Nano() - p.wallOrigin)
-		p.lateness = max(p.lateness, p.polled-at-allowed)
-		s.handle(place.data[:p.messages[i].size], from, at)
+		s.handle(place.data[:p.messages[i].size], from, time.Duration(place.control.stamp.Nano()-wallOrigin))
 		p.arm(i)
 	}
 	return int(count)
@@ -255,7 +204,6 @@ func (s *Socket) Close() {
 	// A child between fork and exec shares the socket, and would keep it in the set.
 	_ = unix.EpollCtl(s.poller.epoll, unix.EPOLL_CTL_DEL, s.fd, nil)
 	_ = unix.Close(s.fd)
-	s.closed = true
 }
 
 // Rest sleeps without Go's scheduler, which would wake other threads each time. The caller keeps its P.

@@ -22,7 +22,6 @@ type Poller struct {
 	origin   time.Time
 	arrivals chan arrival
 	readable chan func()
-	lateness time.Duration
 }
 
 type arrival struct {
@@ -41,7 +40,7 @@ type Socket struct {
 
 // New returns a poller whose times count from origin.
 func New(origin time.Time) (*Poller, error) {
-	return &Poller{origin, make(chan arrival, backlog), make(chan func(), backlog), 0}, nil
+	return &Poller{origin, make(chan arrival, backlog), make(chan func(), backlog)}, nil
 }
 
 // Close releases the poller, but not its sockets.
@@ -81,7 +80,6 @@ func (p *Poller) read(s *Socket) {
 func (p *Poller) Poll() (more bool) {
 	for range min(len(p.arrivals), datagramsPerPoll) {
 		a := <-p.arrivals
-		p.lateness = max(p.lateness, time.Since(p.origin)-a.at)
 		a.socket.handle(a.datagram, a.from, a.at)
 	}
 	for range len(p.readable) {
@@ -94,18 +92,6 @@ func (p *Poller) Poll() (more bool) {
 func (s *Socket) Send(datagram []byte, to netip.AddrPort) {
 	_, _ = s.conn.WriteToUDPAddrPort(datagram, to)
 }
-
-// Lateness returns the longest that a datagram has waited since the last call, apart from lingering.
-func (p *Poller) Lateness() (longest time.Duration) {
-	longest, p.lateness = p.lateness, 0
-	return longest
-}
-
-// SetLinger does nothing, as datagrams are read as they come.
-func (s *Socket) SetLinger(bool) {}
-
-// Drain does nothing.
-func (s *Socket) Drain() {}
 
 // Dropped is how many datagrams the socket had no room for.
 func (s *Socket) Dropped() uint64 { return s.dropped.Load() }

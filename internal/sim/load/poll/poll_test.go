@@ -38,7 +38,6 @@ func TestDatagramsComeInOrderWithTheirArrival(t *testing.T) {
 		})
 		must(err)
 		defer socket.Close()
-		socket.SetLinger(i%2 == 0)
 		socket.Send([]byte{0}, address)
 		_, client, err := server.ReadFromUDPAddrPort(make([]byte, 1))
 		must(err)
