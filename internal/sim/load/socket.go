@@ -26,7 +26,7 @@ type sockets struct {
 	mu   sync.Mutex
 	open []*socket
 	// spare is the next. Real clients open theirs on as many machines, so the
-	// time that thousands take on one is no part of a gap.
+	// time that thousands take on one is no part of a gap. It has no port yet, as a host has few.
 	spare  *socket
 	closed bool
 	// overflowed counts the drops of those that are closed.
@@ -44,7 +44,7 @@ func (ss *sockets) next(p *person) (s *socket, err error) {
 	}
 	ss.open = append(ss.open, s)
 	p.loop.timers.after(restockAfter+rand.N(restockAfter), func() { ss.restock(p) })
-	return s, nil
+	return s, s.udp.Bind()
 }
 
 func (ss *sockets) restock(p *person) {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -63,6 +64,7 @@ type place struct {
 type Socket struct {
 	poller  *Poller
 	fd      int
+	local   unix.Sockaddr
 	ipv4    bool
 	handle  Handler
 	dropped atomic.Uint32
@@ -102,7 +104,7 @@ func (p *Poller) arm(i int) {
 	place.control.drops = 0
 }
 
-// Open binds a socket to a free port of an address.
+// Open makes a socket for an address. It takes no port until Bind.
 func (p *Poller) Open(address netip.Addr, handle Handler) (*Socket, error) {
 	family, local := unix.AF_INET6, unix.Sockaddr(&unix.SockaddrInet6{Addr: address.As16()})
 	if address.Is4() {
@@ -112,12 +114,11 @@ func (p *Poller) Open(address netip.Addr, handle Handler) (*Socket, error) {
 	if err != nil {
 		return nil, fmt.Errorf("opening a UDP socket: %w", err)
 	}
-	s := &Socket{poller: p, fd: fd, ipv4: address.Is4(), handle: handle}
+	s := &Socket{poller: p, fd: fd, local: local, ipv4: address.Is4(), handle: handle}
 	err = errors.Join(
 		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, readBuffer),
 		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1),
 		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RXQ_OVFL, 1),
-		unix.Bind(fd, local),
 		unix.EpollCtl(p.epoll, unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: int32(fd)}),
 	)
 	if err != nil {
@@ -129,6 +130,11 @@ func (p *Poller) Open(address netip.Addr, handle Handler) (*Socket, error) {
 	defer p.mu.Unlock()
 	p.sockets[int32(fd)] = s
 	return s, nil
+}
+
+// Bind gives the socket a free port.
+func (s *Socket) Bind() error {
+	return os.NewSyscallError("binding a UDP socket", unix.Bind(s.fd, s.local))
 }
 
 // Poll hands on what has arrived at some of the sockets, and reports whether

@@ -58,6 +58,9 @@ func (p *Poller) Open(address netip.Addr, handle Handler) (*Socket, error) {
 	return s, nil
 }
 
+// Bind does nothing, as Open has done it.
+func (s *Socket) Bind() error { return nil }
+
 func (p *Poller) read(s *Socket) {
 	buffer := make([]byte, maxDatagram)
 	for {

@@ -38,6 +38,7 @@ func TestDatagramsComeInOrderWithTheirArrival(t *testing.T) {
 		})
 		must(err)
 		defer socket.Close()
+		must(socket.Bind())
 		socket.Send([]byte{0}, address)
 		_, client, err := server.ReadFromUDPAddrPort(make([]byte, 1))
 		must(err)
