@@ -46,9 +46,10 @@ func (j queuedJoin) abandoned() bool { return j.session.ended.Load() }
 // ready is false while its gateway's link has no space for a roster.
 func (j queuedJoin) ready() bool { return !j.session.gateway.conn.Full(j.session.room) }
 
-// newAdmissionQueue leaves half of the cores to the calls in progress.
+// newAdmissionQueue leaves half of the cores to the calls in progress, but has at least two turns on two cores.
+// On so few, a handshake spends most of its turn waiting behind a loop, and one turn could not keep up with a rush.
 func newAdmissionQueue(cores int) *admissionQueue {
-	return &admissionQueue{turns: make(chan struct{}, max(cores/2, 1)), tokens: joinsPerTurn, rooms: map[string][]queuedJoin{}}
+	return &admissionQueue{turns: make(chan struct{}, max(cores/2, min(cores, 2))), tokens: joinsPerTurn, rooms: map[string][]queuedJoin{}}
 }
 
 // enqueue calls enter now or at a later beat, unless too many are waiting.
