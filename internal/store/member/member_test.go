@@ -355,3 +355,22 @@ func TestMoveANodeAndGrowToFive(t *testing.T) {
 	kill(first[:2]...)
 	s.checkWhole(era, s.nodes[2:]...)
 }
+
+// No election timeout ends within 180 ms. A busy machine may delay some of the trials, so the best counts.
+func TestKilledLeaderIsReplacedWithoutATimeout(t *testing.T) {
+	s := startStore(t, 3)
+	era, best := s.era(), time.Hour
+	defer s.keepWriting()()
+	for trial := 0; trial < 10 && best >= 150*time.Millisecond; trial++ {
+		old := s.leader()
+		began := time.Now()
+		kill(old)
+		s.leader()
+		best = min(best, time.Since(began))
+		start(old)
+		s.checkWhole(era, s.nodes...)
+	}
+	if best >= 150*time.Millisecond {
+		t.Errorf("another node led after %v at best", best)
+	}
+}
