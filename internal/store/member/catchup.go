@@ -70,15 +70,17 @@ func (m *Member) catchUp(ctx context.Context, r *run) error {
 	c.vote = c.log.Vote()
 	err := c.copy(ctx)
 	r.fetched.Add(c.fetched)
-	if errors.Is(err, errCannotWrite) || isDiskFull(err) {
-		c.log.Close()
-		return err
+	if !errors.Is(err, errCannotWrite) && !isDiskFull(err) {
+		if err != nil && ctx.Err() == nil {
+			m.log.Warn("store node could not catch up; trying again", "cause", err)
+			m.blame(ctx, source, err)
+		}
+		if err = r.Resume(c.log, c.at); err == nil {
+			return nil
+		}
 	}
-	if err != nil && ctx.Err() == nil {
-		m.log.Warn("store node could not catch up; trying again", "cause", err)
-		m.blame(ctx, source, err)
-	}
-	return r.Resume(c.log, c.at)
+	c.log.Close()
+	return errors.Join(errCannotWrite, err)
 }
 
 // blame remembers a source whose copy failed.
