@@ -81,8 +81,11 @@ The first release wrote no checksums, so the nodes compare each batch first. Tha
 - **That the library's decoder would do.** A restart verified 0.9 GB in 3.5 s. The decoder copies each entry twice and we copied it once more, and on a new process's small heap
   the collector then ran all the time. `BenchmarkRead` on four cores: 0.3 GB/s, 1.6 with the collector held off, and 12 with a reader that copies nothing.
 - **That a status request times the link.** It times both CPUs too. On a busy machine the copy stayed at its floor, and took 43 s. The kernel's own round trip for the connection does not have that fault.
-- **That an outvoted node could remember that in memory.** After a crash it ties with the one earlier copy that is left. It now marks its disk.
+- **That an outvoted node could remember that in memory.** After a crash it ties with the one earlier copy that is left. It now marks its disk. Rereading showed this and the next.
 - **That the leader's hang-up on the link for heartbeats is enough.** Entries still in the other socket bring the leader back to life, so either link's end counts.
+
+Rereading also showed an older fault. A term's number is the era times 2^32 plus a revision, and a new leader took the era back out of what workers had heard.
+At 300 commits a second the revision carries into it after 165 days, and every term would then have started a new era. The numbers are now compared whole.
 
 ## The model
 

@@ -21,18 +21,19 @@ func (r *replica) progress() uint64 {
 	return uint64(r.table.Header().Era)<<eraShift + uint64(r.batchlog.Revision())
 }
 
-// lacks reports whether a heartbeat came from a batch that this log does not have,
-// and notes its era. Every earlier term of this era ended before this one's fence.
+// lacks reports whether a heartbeat came from a batch that this log does not have, and notes its era.
 func (l *leader) lacks(heard *clusterpb.LeaderHeartbeat) bool {
-	era := uint32(heard.GetTerm() >> eraShift)
-	l.latestEra = max(l.latestEra, era)
-	if own := l.table.Header().Era; era != own {
-		return era > own
+	l.latestEra = max(l.latestEra, uint32(heard.GetTerm()>>eraShift))
+	return isAhead(heard, l.number, l.progress())
+}
+
+// isAhead compares a heartbeat with a leader's own term and progress. Every earlier term ended before this one's fence.
+// It does not take the numbers apart, since after some months a revision carries into the era's bits.
+func isAhead(heard *clusterpb.LeaderHeartbeat, term, progress uint64) bool {
+	if heard.GetTerm() == term {
+		return heard.GetProgress() > progress
 	}
-	if heard.GetTerm() == l.number {
-		return heard.GetProgress() > l.progress()
-	}
-	return heard.GetProgress() >= l.number
+	return heard.GetProgress() >= term
 }
 
 // startEra gives every room a new life, and ends the term. A leader that has only been

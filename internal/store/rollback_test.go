@@ -2,6 +2,8 @@ package store
 
 import (
 	"testing"
+
+	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
 // The disks agree with each other, and only the workers know that there was a later era.
@@ -28,5 +30,26 @@ func TestDisksFromAnEarlierEraStartANewOne(t *testing.T) {
 	m.start(nodes...)
 	if now := m.inspect().GetEra(); now <= later {
 		t.Errorf("era %d follows %d", now, later)
+	}
+}
+
+func TestOnlyACommitThatTheLogLacksStartsAnEra(t *testing.T) {
+	const era, months = 1000 << eraShift, 3 << eraShift
+	for _, term := range []uint64{era + 50, era + months + 50} {
+		for name, c := range map[string]struct {
+			term, progress uint64
+			ahead          bool
+		}{
+			"this term":                {term, term + 9, false},
+			"more of this term":        {term, term + 11, true},
+			"the last term":            {term - 40, term - 1, false},
+			"more of the last term":    {term - 40, term, true},
+			"a long-lived earlier era": {1 << eraShift, 1<<eraShift + months, false},
+			"the start of a later era": {2 * era, 2 * era, true},
+		} {
+			if got := isAhead(&clusterpb.LeaderHeartbeat{Term: c.term, Progress: c.progress}, term, term+10); got != c.ahead {
+				t.Errorf("%s, at term %d: %t", name, term, got)
+			}
+		}
 	}
 }
