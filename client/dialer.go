@@ -42,7 +42,7 @@ func (d *dialer) pause(err error) time.Duration {
 
 // settle forgets past failures if conn has worked for long enough.
 func (d *dialer) settle(conn *connection, now time.Duration) {
-	if conn.attachment > 0 && now-conn.began > settledAfter {
+	if conn.settled(now) {
 		d.failures, d.refusals, d.unanswered = 0, 0, 0
 	}
 }

@@ -121,7 +121,11 @@ func TestOneSilentGatewayDoesNotSlowTheLeavingOfTheNext(t *testing.T) {
 			}
 			r.set(false, 0)
 			r.attach(1, false)
-			time.Sleep(2500 * time.Millisecond)
+			r.step(func(time.Duration) { r.transport.ice.checkAt = 0 })
+			for range 5 { // too often for any ping
+				time.Sleep(500 * time.Millisecond)
+				r.feed(1, 11, 11)
+			}
 		}
 	})
 }

@@ -45,7 +45,9 @@ type ice struct {
 	lastHeard   time.Duration // of any authentic datagram
 	lost        bool          // the gateway has been told
 
-	checkAt, stallAt time.Duration
+	steadySince time.Duration
+
+	checkAt, stallAt, silenceAt time.Duration
 }
 
 type check struct {
@@ -177,8 +179,13 @@ func (i *ice) receive(d []byte, from netip.AddrPort, now time.Duration) bool {
 // heard notes authentic media, or feedback on the client's own. Two of them
 // close together are a flow, whose end is worth looking into.
 func (i *ice) heard(now time.Duration) {
-	if now-i.lastMedia < silence/2 || i.stallAt != 0 {
-		i.t.c.alarm.set(&i.stallAt, now+silence)
+	if now-i.lastMedia < silence/2 || i.silenceAt != 0 {
+		i.t.c.alarm.set(&i.silenceAt, now+silence)
+	}
+	if now-i.lastMedia > stall/2 {
+		i.steadySince, i.stallAt = now, 0
+	} else if now-i.steadySince >= steadyAfter {
+		i.t.c.alarm.set(&i.stallAt, now+stall)
 	}
 	i.lastMedia, i.lastHeard = now, now
 	i.setLost(false)
@@ -205,7 +212,10 @@ func (i *ice) tick(now time.Duration) {
 	if i.asking != 0 && !i.lost && now-i.checkAt > silence {
 		i.asking, i.tries, c.media.unanswered = now, 0, now
 	}
-	if c.alarm.due(&i.stallAt, now) {
+	if conn := c.signal.conn; c.alarm.due(&i.stallAt, now) && conn != nil && conn.heard <= i.lastMedia {
+		c.probeGateway(now) // it may have been lost together with the worker
+	}
+	if c.alarm.due(&i.silenceAt, now) {
 		c.probeGateway(now)
 		// A routine check may have gone out since the media stopped.
 		if (i.asking == 0 || i.asking > now-silence) && i.selected.IsValid() {

@@ -112,6 +112,23 @@ func TestASilentGatewayIsLeftWhenMediaStops(t *testing.T) {
 	})
 }
 
+func TestOnlySteadyMediaIsMissedAfterAStall(t *testing.T) {
+	for interval, want := range map[time.Duration]time.Duration{20 * time.Millisecond: stall + silence, 140 * time.Millisecond: 2 * silence} {
+		inCall(t, func(r *rig) {
+			r.step(func(time.Duration) { r.transport.ice.checkAt = 0 })
+			for index := range uint64(30) {
+				time.Sleep(interval)
+				r.arrive(r.audio(1, index))
+			}
+			first := r.conn()
+			r.set(true, 0)
+			if took := r.until(func() bool { return r.conn() != first }); took != want || r.tally().pings != 1 {
+				r.t.Errorf("with a packet every %v, the gateway was left after %v and %d pings", interval, took, r.tally().pings)
+			}
+		})
+	}
+}
+
 func TestASilentGatewayIsLeftByAClientWithoutMedia(t *testing.T) {
 	for wait := time.Duration(0); wait < beatInterval; wait += 700 * time.Millisecond {
 		inCall(t, func(r *rig) {

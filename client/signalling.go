@@ -23,7 +23,7 @@ type signalling struct {
 	conn *connection // carries the session; nil between connections
 	rtt  time.Duration
 	// unproven counts the connections that were left for silence since one last
-	// answered a ping after attaching.
+	// answered a ping after attaching, or was heard after it had settled.
 	unproven int
 	waiting  *signalpb.Waiting // what the application was told last
 	lastErr  error
@@ -202,6 +202,11 @@ func (c *Client) probeGateway(now time.Duration) {
 	}
 }
 
+// settled reports whether the connection has worked for long enough to end a run of failures.
+func (conn *connection) settled(now time.Duration) bool {
+	return conn.attachment > 0 && now-conn.began > settledAfter
+}
+
 // nextPing is when a routine ping is due. Any message shows as much as a pong would.
 // While the worker is heard, no handoff can be missed, so the gateway is asked less often.
 func (conn *connection) nextPing(workerHeard time.Duration) time.Duration {
@@ -215,7 +220,9 @@ func (c *Client) awaitPong(conn *connection, now time.Duration) {
 func (c *Client) receiveMessage(conn *connection, m *signalpb.ServerMessage, now time.Duration) {
 	s := &c.signal
 	notify(c, c.cfg.Trace.Received, m)
-	conn.heard = now
+	if conn.heard = now; conn.settled(now) {
+		s.unproven = 0
+	}
 	asked := conn.pongBy != 0 || conn.silent
 	if conn.silent {
 		conn.silent, s.dialAt = false, 0

@@ -11,6 +11,10 @@ import (
 const (
 	// silence is how long an expected thing may be missing before the client asks why.
 	silence = 300 * time.Millisecond
+	// stall takes the place of silence for media that has been steady. A handoff is announced sooner than this.
+	stall = 150 * time.Millisecond
+	// steadyAfter is how long media must come, with no pause of half a stall, to be steady.
+	steadyAfter = 500 * time.Millisecond
 	// beatInterval spaces routine ICE checks, and is how long a gateway may go unheard.
 	beatInterval = 5 * time.Second
 	// idleInterval is how long gateway and worker may both go unheard. The worker

@@ -15,7 +15,7 @@ import { type Rejoin, Session } from "./session.js";
 import { signalUrl } from "./socket.js";
 import { Speakers } from "./speakers.js";
 import { Subscriptions } from "./subscriptions.js";
-import { sleep } from "./timing.js";
+import { sleep, stallMs } from "./timing.js";
 import type { ConnectOptions, Grants, Message, Owner, RoomEvents, State, Waiting } from "./types.js";
 import { Viewer } from "./viewer.js";
 
@@ -278,6 +278,9 @@ export class Call {
       case "flowing":
         this.media?.flowing();
         this.session?.hurry();
+        break;
+      case "stalled":
+        this.session?.idle(stallMs);
         break;
       case "quiet":
         if (observation.first) this.session?.probe();

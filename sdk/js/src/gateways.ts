@@ -35,6 +35,10 @@ export interface Connection {
 const assumedDialMs = 1500;
 const turnedDown = [Error_Code.RESUME, Error_Code.UNAVAILABLE, Error_Code.FULL];
 
+function settled({ attached, began }: Connection): boolean {
+  return attached && performance.now() - began > settledAfterMs;
+}
+
 /** Gateways keeps one connection that works, and gives up a slow one only when another has answered. */
 export class Gateways {
   /** Why the newest attempt to attach failed. */
@@ -48,7 +52,8 @@ export class Gateways {
   #redial: ReturnType<typeof setTimeout> | undefined;
   #run = { failures: 0, refusals: 0, unanswered: 0 };
   /**
-   * Counts the connections that were left for silence since one last answered a ping after attaching.
+   * Counts the connections that were left for silence since one last answered a ping after attaching,
+   * or was heard after it had settled.
    */
   #unproven = 0;
   #lastDialMs: number | undefined;
@@ -105,8 +110,7 @@ export class Gateways {
   }
 
   #settle(): void {
-    if (this.#current?.attached && performance.now() - this.#current.began > settledAfterMs)
-      this.#run = { failures: 0, refusals: 0, unanswered: 0 };
+    if (this.#current && settled(this.#current)) this.#run = { failures: 0, refusals: 0, unanswered: 0 };
   }
 
   #dialAfter(ms: number): void {
@@ -232,6 +236,7 @@ export class Gateways {
 
   #receive(connection: Connection, message: ServerMessage): void {
     const { kind } = message;
+    if (settled(connection)) [this.#unproven, connection.socket.patience] = [0, 1];
     if (kind.case === "waiting") this.listener.waiting(kind.value);
     else if (kind.case === "tryElsewhere") this.#tryElsewhere();
     else {

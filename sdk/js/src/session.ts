@@ -5,7 +5,7 @@ import type { Attached, Feed, Route, ServerMessage } from "./gen/signalpb/signal
 import * as wire from "./gen/signalpb/signal_pb.js";
 import { type Change, type Pending, Requests } from "./requests.js";
 import type { Outgoing } from "./socket.js";
-import { silenceMs } from "./timing.js";
+import { idleIntervalMs, silenceMs } from "./timing.js";
 import type { Waiting } from "./types.js";
 
 /**
@@ -101,9 +101,9 @@ export class Session {
     if (!this.#over) this.#gateways.hurry();
   }
 
-  /** Probes whenever the gateway has been unheard for the idle interval, as long as it keeps being called. */
-  idle(): void {
-    this.#gateways.socket?.pingIdle();
+  /** Probes if the gateway has been unheard for a time. */
+  idle(ms = idleIntervalMs): void {
+    this.#gateways.socket?.pingIdle(ms);
   }
 
   /** Ends the session without a word to the room or the listener. */

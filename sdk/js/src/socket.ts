@@ -1,7 +1,7 @@
 import { create, fromBinary, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
 import { LanternError } from "./errors.js";
 import { ClientMessageSchema, type ServerMessage, ServerMessageSchema } from "./gen/signalpb/signal_pb.js";
-import { beatIntervalMs, dialTimeoutMs, idleIntervalMs, keepAliveMs, silenceMs } from "./timing.js";
+import { beatIntervalMs, dialTimeoutMs, keepAliveMs, silenceMs } from "./timing.js";
 
 export type Outgoing = NonNullable<MessageInitShape<typeof ClientMessageSchema>["kind"]>;
 
@@ -104,8 +104,8 @@ export class Socket {
   }
 
   /** For while the worker is unheard: nothing else would show that news of a handoff cannot get through. */
-  pingIdle(): void {
-    if (performance.now() - this.#heardAt >= idleIntervalMs) this.ping();
+  pingIdle(unheardMs: number): void {
+    if (performance.now() - this.#heardAt >= unheardMs) this.ping();
   }
 
   /** Ends the connection. The listener hears no more. */

@@ -10,6 +10,8 @@ test("the timeouts are those of the protocol", () => {
   ]);
   expect(Object.fromEntries(rows)).toEqual({
     Silence: timing.silenceMs,
+    Stall: timing.stallMs,
+    Steady: timing.steadyAfterMs,
     "Idle interval": timing.idleIntervalMs,
     Beat: timing.beatIntervalMs,
     "Keep-alive": timing.keepAliveMs,

@@ -3,6 +3,10 @@
 
 /** How long an expected thing may be missing before the client asks why. */
 export const silenceMs = 300;
+/** Takes the place of the silence for media that has been steady. A handoff is announced sooner than this. */
+export const stallMs = 150;
+/** How long media must come, with no pause of half a stall, to be steady. */
+export const steadyAfterMs = 500;
 /** How long a gateway may go unheard. */
 export const beatIntervalMs = 5000;
 /** How long gateway and worker may both go unheard. The worker sends something every second. */

@@ -1,7 +1,7 @@
 // The web worker that every received frame passes through. It owns the epoch mark, so the page asks
 // it about control messages too, and acts on them in the order of its answers.
 import type { Carrying } from "../picture.js";
-import { silenceMs } from "../timing.js";
+import { silenceMs, stallMs, steadyAfterMs } from "../timing.js";
 import type { Gap } from "../types.js";
 import { TrackFilter } from "./filter.js";
 import { Gate, type Handoff } from "./gate.js";
@@ -22,6 +22,8 @@ export type Finding =
   | { kind: "gap"; gap: Gap }
   /** Frames have begun to come, after none did. */
   | { kind: "flowing" }
+  /** Frames that were coming steadily have stopped. */
+  | { kind: "stalled" }
   /** Repeated while no frame comes. `first` is set when frames were flowing until now. */
   | { kind: "quiet"; first: boolean };
 
@@ -51,6 +53,8 @@ let lastAudioTrack = 0;
 const gate = new Gate();
 const meter = new Meter((gap) => scope.postMessage({ kind: "gap", gap }));
 let lastFrame = Number.NEGATIVE_INFINITY;
+let steadySince = 0;
+let stallTimer: ReturnType<typeof setTimeout> | undefined;
 let flowing = false;
 let timer: ReturnType<typeof setTimeout> | undefined;
 
@@ -58,6 +62,15 @@ function schedule(): void {
   clearTimeout(timer);
   if (gate.deadline === Number.POSITIVE_INFINITY) return;
   timer = setTimeout(() => gate.tick(gate.deadline), gate.deadline - performance.now());
+}
+
+function noteFrame(now: number): void {
+  if (!flowing) scope.postMessage({ kind: "flowing" });
+  if (now - lastFrame > stallMs / 2) steadySince = now;
+  [lastFrame, flowing] = [now, true];
+  clearTimeout(stallTimer);
+  if (now - steadySince >= steadyAfterMs)
+    stallTimer = setTimeout(() => scope.postMessage({ kind: "stalled" }), stallMs);
 }
 
 function slotAt(index: number): Slot {
@@ -111,9 +124,7 @@ scope.onrtctransform = ({ transformer }) => {
 
   /** Returns false if the decoder lacks frames that went before this one. */
   function pass(frame: Frame, track: number, timestamp: number): boolean {
-    lastFrame = performance.now();
-    if (!flowing) scope.postMessage({ kind: "flowing" });
-    flowing = true;
+    noteFrame(performance.now());
     const before = filter.carrying;
     const verdict = filter.judge(track, timestamp, video ? slot.expected : track);
     if (verdict === "drop") return true;
