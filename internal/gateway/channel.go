@@ -12,7 +12,7 @@ import (
 const (
 	// longFanOut is the number of recipients that take longer than waking a thread.
 	longFanOut = 128
-	// With maxInbox messages waiting, the link's reader waits for the room, and so the worker for the link.
+	// With maxInbox messages waiting, the link waits for the room, and so the worker for the link.
 	maxInbox = 256
 )
 
@@ -48,10 +48,12 @@ func (c *channel) TakesBatches() bool { return c.takesBatches }
 func (c *channel) Full() bool         { return c.conn.Full(c.room.name) }
 
 func (c *channel) Send(m *clusterpb.ToWorker) {
-	if m.GetRequest() != nil {
+	switch c.conn.SendFor(c.room.name, m, 0); m.GetKind().(type) {
+	case *clusterpb.ToWorker_Request:
 		requests.Inc()
+	case *clusterpb.ToWorker_Attach, *clusterpb.ToWorker_Resumes, *clusterpb.ToWorker_Confirm:
+		c.conn.Hurry() // Media waits for these.
 	}
-	c.conn.SendFor(c.room.name, m, 0)
 }
 
 func (c *channel) Open() uint64 {
@@ -77,7 +79,7 @@ func (c *channel) Reach(number uint64, participant uint32, lost bool) {
 	}
 }
 
-// hear runs on the link's reader. It leaves long work to a goroutine, so that a takeover's
+// hear runs in the link's turn. It leaves long work to a goroutine, so that a takeover's
 // rooms are served side by side, and a large room's news holds up no other room.
 func (c *channel) hear(m *clusterpb.FromWorker) {
 	if m.GetDelivery() != nil {

@@ -188,3 +188,28 @@ func TestADeliveryWithoutAnEventIsOnlyCountedAndWaitsForTheNextMessage(t *testin
 		}
 	})
 }
+
+func TestAGatewayThatIsBehindRefusesNewcomersAndServesThoseWhoAreIn(t *testing.T) {
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		c, _ := r.enter("r", 1)
+		r.behind.Store(int64(time.Second))
+		time.Sleep(100 * time.Millisecond)
+		if got := r.join("r", false).closed(signalpb.Error_CODE_UNAVAILABLE); got.GetRetryAfterMs() == 0 {
+			t.Errorf("a newcomer got %v, with no time to retry", got)
+		}
+		c.sendLossy(10)
+		c.request(&signalpb.Request{Counter: 1, Attachment: 1})
+		if got := r.workers[0].next(); got.GetRequest() == nil {
+			t.Errorf("the worker got %v, want the request", got)
+		}
+		// A resume is a call in progress, and a repeated join may have committed.
+		for _, arrive := range []func() *caller{func() *caller { return c.resume(r.url) }, func() *caller { return r.join("r", true) }} {
+			next := arrive()
+			r.workers[0].next().accept(1)
+			next.attached()
+		}
+		r.behind.Store(0)
+		time.Sleep(100 * time.Millisecond)
+		r.enter("r", 2)
+	})
+}

@@ -26,8 +26,6 @@ import (
 	"github.com/lanternwork/lantern/internal/link"
 	"github.com/lanternwork/lantern/internal/ops"
 	"github.com/lanternwork/lantern/internal/shards"
-	"github.com/lanternwork/lantern/internal/tcp"
-	"github.com/lanternwork/lantern/internal/tick"
 	"github.com/lanternwork/lantern/internal/web"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
@@ -77,12 +75,13 @@ type gateway struct {
 	health      health
 	stopping    atomic.Bool
 	clients     *clients
-	// backlog returns how many connections wait to be served, and for how long the first has.
-	backlog func() (int, time.Duration)
+	backlog     backlog
 }
 
 // Run serves until ctx ends, and then sends its clients to other gateways.
-func Run(ctx context.Context, cfg Config) error {
+func Run(ctx context.Context, cfg Config) error { return run(ctx, cfg, openNetwork) }
+
+func run(ctx context.Context, cfg Config, open func(context.Context, net.Listener) (network, error)) error {
 	defer func() { _ = cfg.Listener.Close() }()
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
@@ -93,21 +92,11 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	// Clients and links share one poller, so that it can serve the links first.
-	// A network in memory has no sockets to poll.
-	listener, dialing := tick.Unpolled(cfg.Listener), running
-	backlog := func() (int, time.Duration) { return 0, 0 }
-	if sockets, ok := cfg.Listener.(*net.TCPListener); ok {
-		if err := tcp.LimitSegments(sockets); err != nil {
-			return err
-		}
-		poller, err := tick.Start(running)
-		if err != nil {
-			return err
-		}
-		listener, dialing, backlog = poller.Listener(sockets), link.WithDialer(running, poller), poller.Backlog
+	network, err := open(running, cfg.Listener)
+	if err != nil {
+		return err
 	}
-	g := start(dialing, cfg, newConnections(limit), backlog)
+	g := start(link.WithDialer(running, network.dialer), cfg, newConnections(limit), network.backlog)
 	if err := ops.Start(running, ops.Config{Role: "gateway", Address: cfg.Ops, Ready: g.ready}); err != nil {
 		return err
 	}
@@ -128,6 +117,7 @@ func Run(ctx context.Context, cfg Config) error {
 		ErrorLog:       slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 	}
 	defer func() { _ = server.Close() }()
+	listener := network.listener
 	if cfg.TLS != nil {
 		listener = tls.NewListener(listener, cfg.TLS)
 	}
@@ -166,7 +156,7 @@ func (g *gateway) serveReadiness(w http.ResponseWriter, _ *http.Request) {
 	_, _ = io.WriteString(w, "ok\n")
 }
 
-func start(ctx context.Context, cfg Config, conns *connections, backlog func() (int, time.Duration)) *gateway {
+func start(ctx context.Context, cfg Config, conns *connections, backlog backlog) *gateway {
 	g := &gateway{ctx: ctx, connections: conns, credentials: cfg.Credentials, relay: cfg.Relay, backlog: backlog}
 	g.clients = &clients{open: map[*client]struct{}{}}
 	g.rooms = newRooms(g, len(cfg.Shards))

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -45,6 +46,8 @@ type rig struct {
 	network    network
 	http       *http.Client
 	noticesDue bool
+	// behind is added to how long the gateway finds its clients waiting.
+	behind atomic.Int64
 	// url and stop are those of the newest gateway.
 	url  string
 	stop func()
@@ -96,7 +99,7 @@ func (r *rig) startGateway(options ...func(*gateway.Config)) {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		if err := gateway.Run(ctx, cfg); err != nil {
+		if err := gateway.RunBehind(ctx, cfg, &r.behind); err != nil {
 			r.t.Error(err)
 		}
 	}()

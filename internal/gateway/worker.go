@@ -11,6 +11,8 @@ import (
 	"syscall"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/lanternwork/lantern/internal/credentials"
 	"github.com/lanternwork/lantern/internal/gateway/session"
 	"github.com/lanternwork/lantern/internal/link"
@@ -114,22 +116,27 @@ func (w *worker) serve(ctx context.Context) error {
 		return errWrongWorker
 	}
 	conn.SetReadDeadline(time.Time{})
-	w.mu.Lock()
-	w.conn, w.broken, w.silence, w.shardHints = conn, nil, silence{}, m.GetShardsAvailable()
-	w.takesBatches = m.GetTakesBatches()
-	w.askLocked() // This stops the keepalives that nobody asked for.
-	w.mu.Unlock()
+	return conn.Drive(func() { w.connected(conn, &m) }, w.receive)
+}
 
-	for {
-		m := new(clusterpb.FromWorker)
-		if err := conn.Receive(m); err != nil {
-			return err
-		}
-		w.heard.Store(true)
-		if l := w.route(m); l != nil {
-			l.hear(m)
-		}
+func (w *worker) connected(conn *link.Conn, greeting *clusterpb.FromWorker) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.conn, w.broken, w.silence = conn, nil, silence{}
+	w.shardHints, w.takesBatches = greeting.GetShardsAvailable(), greeting.GetTakesBatches()
+	w.askLocked() // This stops the keepalives that nobody asked for.
+}
+
+func (w *worker) receive(encoded []byte) error {
+	m := new(clusterpb.FromWorker)
+	if err := proto.Unmarshal(encoded, m); err != nil {
+		return err
 	}
+	w.heard.Store(true)
+	if l := w.route(m); l != nil {
+		l.hear(m)
+	}
+	return nil
 }
 
 // route returns whom a message is for, or nil.
@@ -245,6 +252,7 @@ func (w *worker) ask() {
 func (w *worker) askLocked() {
 	w.silence.ask()
 	w.conn.Send(&clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Keepalive{Keepalive: &clusterpb.Keepalive{Ask: true}}})
+	w.conn.Hurry()
 }
 
 // turnedAway tells a failure that the far machine reported from one that is only silence.

@@ -30,7 +30,9 @@ type Conn struct {
 	conn   *tls.Conn
 	input  input
 	reader *bufio.Reader
-	inbuf  []byte
+	// inbuf is the frame that is being read, which lacks its last missing bytes.
+	inbuf   []byte
+	missing int
 
 	// backedUp means that rooms are waiting for their turns.
 	backedUp atomic.Bool
@@ -40,6 +42,8 @@ type Conn struct {
 	err    error
 	wake   chan struct{}
 	done   chan struct{}
+	// driver takes the place of the writing goroutine, if it is set.
+	driver *driver
 }
 
 func start(conn *tls.Conn) *Conn {
@@ -91,20 +95,33 @@ func (c *Conn) Receive(m proto.Message) error {
 // ReceiveEncoded is Receive for a caller that parses for itself. The result is
 // good until the next call.
 func (c *Conn) ReceiveEncoded() ([]byte, error) {
-	header, err := c.reader.Peek(headerSize)
+	encoded, err := c.read()
 	if err != nil {
 		return nil, c.fail(err)
 	}
-	size := headerSize + int(binary.BigEndian.Uint32(header))
-	if size > headerSize+MaxMessage {
-		return nil, c.fail(fmt.Errorf("link: a message of %d bytes is over the limit of %d", size, MaxMessage))
+	return encoded, nil
+}
+
+// read can go on where a temporary error stopped it.
+func (c *Conn) read() ([]byte, error) {
+	if c.missing == 0 {
+		header, err := c.reader.Peek(headerSize)
+		if err != nil {
+			return nil, err
+		}
+		size := headerSize + int(binary.BigEndian.Uint32(header))
+		if size > headerSize+MaxMessage {
+			return nil, fmt.Errorf("link: a message of %d bytes is over the limit of %d", size, MaxMessage)
+		}
+		c.inbuf, c.missing = slices.Grow(c.inbuf[:0], size)[:size], size
 	}
-	frame := slices.Grow(c.inbuf[:0], size)[:size]
-	if cap(frame) <= keptBuffer {
-		c.inbuf = frame
+	frame := c.inbuf
+	n, err := io.ReadFull(c.reader, frame[len(frame)-c.missing:])
+	if c.missing -= n; err != nil {
+		return nil, err
 	}
-	if _, err := io.ReadFull(c.reader, frame); err != nil {
-		return nil, c.fail(err)
+	if cap(frame) > keptBuffer {
+		c.inbuf = nil
 	}
 	return frame[headerSize:], nil
 }

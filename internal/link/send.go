@@ -109,6 +109,10 @@ func (c *Conn) enqueue(wait time.Duration, add func(*Queue) error) {
 }
 
 func (c *Conn) wakeWriter() {
+	if c.driver != nil {
+		c.driver.wake()
+		return
+	}
 	select {
 	case c.wake <- struct{}{}:
 	default:
@@ -154,6 +158,13 @@ func (c *Conn) write() {
 func (c *Conn) take(spare []byte, wrote time.Time) (batch []byte, wait time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.driver != nil {
+		return nil, 0
+	}
+	return c.takeLocked(spare, wrote)
+}
+
+func (c *Conn) takeLocked(spare []byte, wrote time.Time) (batch []byte, wait time.Duration) {
 	out := &c.output
 	if out.writing = 0; out.queue.Len() == 0 {
 		return nil, 0

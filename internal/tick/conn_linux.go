@@ -26,7 +26,7 @@ type conn struct {
 	// ended says that the peer has closed or reset, which no later event will repeat.
 	ended atomic.Bool
 
-	// accepted says that it waits for its turn in the poller's queue.
+	// accepted says that it came from a listener, and so waits behind those that were dialled.
 	accepted bool
 	job      job
 	// driver is set by Drive. output is then what has been gathered, or nil.
@@ -82,6 +82,8 @@ func (c *conn) notify(events uint32) {
 		signal(c.out.wake)
 	}
 	switch driven := c.driver.Load() != nil; {
+	case driven && !c.accepted && (readable || writable):
+		c.Wake(Urgent)
 	case readable && driven:
 		c.Wake(Prompt)
 	// A connection that is not driven has yet to become a client, or is an HTTP call.
@@ -192,13 +194,28 @@ func (c *conn) explain(op string, err error) error {
 
 // CloseWrite lets an HTTP server end a response before it closes on unread input.
 func (c *conn) CloseWrite() error {
-	c.open.RLock()
-	defer c.open.RUnlock()
-	if c.closed.Load() {
-		return c.explain("close", net.ErrClosed)
-	}
-	return c.explain("close", unix.Shutdown(c.fd, unix.SHUT_WR))
+	var failure error
+	err := control{c}.Control(func(fd uintptr) { failure = unix.Shutdown(int(fd), unix.SHUT_WR) })
+	return c.explain("close", errors.Join(err, failure))
 }
+
+// SyscallConn is for setting options. The poller alone waits on the socket.
+func (c *conn) SyscallConn() (syscall.RawConn, error) { return control{c}, nil }
+
+type control struct{ conn *conn }
+
+func (c control) Control(use func(fd uintptr)) error {
+	c.conn.open.RLock()
+	defer c.conn.open.RUnlock()
+	if c.conn.closed.Load() {
+		return net.ErrClosed
+	}
+	use(uintptr(c.conn.fd))
+	return nil
+}
+
+func (control) Read(func(uintptr) bool) error  { return errors.ErrUnsupported }
+func (control) Write(func(uintptr) bool) error { return errors.ErrUnsupported }
 
 func (c *conn) Close() error {
 	if c.closed.Swap(true) {

@@ -66,23 +66,26 @@ func (p *Poller) run(ctx context.Context) {
 	defer p.stop()
 	events, ready := make([]unix.EpollEvent, batch), make([]*conn, batch)
 	for ctx.Err() == nil {
-		p.allowAccepts(time.Now())
+		began := time.Now()
+		p.allowAccepts(began)
 		count := poll(p.epoll, events)
 		p.mu.Lock()
 		for i, event := range events[:count] {
 			ready[i] = p.conns[event.Fd]
 		}
 		p.mu.Unlock()
-		for i, c := range ready[:count] {
-			if c != nil {
-				c.notify(events[i].Events)
+		p.queue.runInline(func() {
+			for i, c := range ready[:count] {
+				if c != nil {
+					c.notify(events[i].Events)
+				}
 			}
-		}
+		})
 		clear(ready[:count])
 		switch {
 		case count == batch:
 		case count > 0 || len(p.accepts) < cap(p.accepts):
-			time.Sleep(every)
+			time.Sleep(every - time.Since(began))
 		default:
 			p.alarm.wait()
 		}

@@ -19,4 +19,4 @@ func (*Poller) Backlog() (waiting int, delay time.Duration) { return 0, 0 }
 
 func (*Poller) accept(from net.Listener) (net.Conn, error) { return acceptUnpolled(from) }
 
-func (*Poller) adopt(conn *net.TCPConn, _ bool) (net.Conn, error) { return conn, nil }
+func (*Poller) adopt(conn *net.TCPConn, _ bool) (net.Conn, error) { return newUnpolled(conn), nil }

@@ -1,27 +1,29 @@
 package tick
 
 import (
+	"cmp"
 	"runtime"
 	"sync"
 	"time"
 )
 
 const (
-	// Another runner starts when this many jobs are waiting for each that runs. Fewer would
-	// be done before a thread had woken.
-	jobsPerRunner = 32
-	// A runner yields after this many jobs, so that links and the poller wait a millisecond at most.
-	jobsPerYield = 32
-	// While both kinds are waiting, one job in bulkShare is bulk.
-	bulkShare = 4
+	// Another runner starts when this many jobs are waiting for each that runs. That is about
+	// a millisecond's work, and waking a thread for less costs a third more CPU.
+	jobsPerRunner = 64
+	// A runner yields after this many jobs, so that the poller and the rest of the process go on.
+	jobsPerYield = 128
 )
+
+// rota says which line is served at each turn. If it is empty, the most urgent job is.
+var rota = [...]Priority{Urgent, Prompt, Urgent, Bulk}
 
 // queue has jobs served in turn, by as few goroutines as keep up with them.
 type queue struct {
 	maxRunners int
 
 	mu      sync.Mutex
-	lines   [2]line
+	lines   [Bulk + 1]line
 	waiting int
 	runners int
 	served  int
@@ -98,33 +100,59 @@ func (q *queue) dequeue(j *job) {
 }
 
 func (q *queue) run() {
-	for j, count := q.next(nil), 1; j != nil; j, count = q.next(j), count+1 {
-		if j.server.serve(); count%jobsPerYield == 0 {
-			runtime.Gosched()
-		}
+	for q.runSome() {
+		runtime.Gosched()
 	}
 }
 
-// next ends a runner's job, and returns its next. If there is none, the runner must end.
-func (q *queue) next(done *job) *job {
+// runInline has its caller serve the jobs that add asks for, unless a runner is at work already.
+// That wakes no thread. If the jobs are many, a goroutine takes over.
+func (q *queue) runInline(add func()) {
+	q.mu.Lock()
+	idle := q.runners == 0
+	if idle {
+		q.runners++
+	}
+	q.mu.Unlock()
+	if add(); idle && q.runSome() {
+		go q.run()
+	}
+}
+
+// runSome serves jobs for a runner, and reports whether it is still one.
+func (q *queue) runSome() bool {
+	for range jobsPerYield {
+		j := q.next()
+		if j == nil {
+			return false
+		}
+		j.server.serve()
+		q.finish(j)
+	}
+	return true
+}
+
+// next returns a runner's next job. If there is none, the runner has ended.
+func (q *queue) next() *job {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if done != nil {
-		if done.running = false; done.wanted {
-			q.enqueue(done)
-		}
-	}
-	j, bulk := q.lines[Prompt].first, q.lines[Bulk].first
-	if q.served++; j == nil || bulk != nil && q.served%bulkShare == 0 {
-		j = bulk
-	}
+	j := cmp.Or(q.lines[rota[q.served%len(rota)]].first, q.lines[Urgent].first, q.lines[Prompt].first, q.lines[Bulk].first)
 	if j == nil {
 		q.runners--
 		return nil
 	}
 	q.dequeue(j)
+	q.served++
 	j.wanted, j.running = false, true
 	return j
+}
+
+func (q *queue) finish(j *job) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if j.running = false; j.wanted {
+		q.enqueue(j)
+	}
 }
 
 func (q *queue) backlog() (waiting int, delay time.Duration) {

@@ -19,10 +19,10 @@ func (f serveFunc) serve() { f() }
 // stopped returns a queue whose jobs wait until the test runs them.
 func stopped() *queue { return newQueue(0) }
 
-func TestJobsAreServedOnceInTurnAndBulkGetsItsShare(t *testing.T) {
+func TestJobsAreServedOnceInTurnAndEachLineGetsItsShare(t *testing.T) {
 	q, order := stopped(), ""
 	jobs := map[rune]*job{}
-	for _, name := range "abcdefXYZ" {
+	for _, name := range "12345abcdefXYZ" {
 		jobs[name] = &job{server: serveFunc(func() { order += string(name) })}
 	}
 	for _, name := range "XYZf" {
@@ -31,8 +31,11 @@ func TestJobsAreServedOnceInTurnAndBulkGetsItsShare(t *testing.T) {
 	for _, name := range "abcadef" {
 		q.add(jobs[name], Prompt)
 	}
+	for _, name := range "12345" {
+		q.add(jobs[name], Urgent)
+	}
 	q.add(jobs['a'], Bulk)
-	if q.run(); order != "abcXdefYZ" {
+	if q.run(); order != "1a2X3b4Y5cdZef" {
 		t.Errorf("they ran in the order %s", order)
 	}
 }

@@ -1,7 +1,7 @@
 // Package tick serves many quiet TCP connections on a tick. The runtime wakes a thread for
 // each packet, which costs more than handling a small message, and a goroutine for each
 // connection costs more memory than all the rest. A Poller looks at all its sockets at once,
-// has a few goroutines serve those that are ready, and then rests.
+// serves those that are ready, on more threads only if they are many, and then rests.
 //
 // When the process falls behind, the connections that it dialled are served first, then
 // those that it has accepted, in turn, and new ones last.
@@ -24,7 +24,7 @@ const (
 	maxGathered = 1 << 20
 )
 
-// Stream is an accepted connection. It starts as an ordinary one, so that TLS and HTTP can run
+// Stream is a connection of a poller. It starts as an ordinary one, so that TLS and HTTP can run
 // over it as they are. After Drive it needs no goroutine, and never blocks.
 type Stream interface {
 	net.Conn
@@ -42,9 +42,11 @@ type Stream interface {
 type Priority uint8
 
 const (
+	// Urgent is for links between servers. It gets half of the turns while others are waiting.
+	Urgent Priority = iota
 	// Prompt is for anything that somebody is waiting for.
-	Prompt Priority = iota
-	// Bulk gets a fixed small share while prompt work is waiting.
+	Prompt
+	// Bulk gets a quarter of the turns while others are waiting.
 	Bulk
 )
 
@@ -67,7 +69,7 @@ type listener struct {
 
 func (l *listener) Accept() (net.Conn, error) { return l.accept(l.Listener) }
 
-// DialContext is like that of [net.Dialer]. Its connections are ordinary ones.
+// DialContext is like that of [net.Dialer]. Its connections are Streams.
 func (p *Poller) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
 	conn, err := tcp.Dialer().DialContext(ctx, network, address)
 	if err != nil {

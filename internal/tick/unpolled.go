@@ -1,6 +1,7 @@
 package tick
 
 import (
+	"context"
 	"net"
 	"sync"
 )
@@ -14,7 +15,27 @@ func acceptUnpolled(from net.Listener) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &unpolled{Conn: conn, wake: make(chan struct{}, 1), taken: make(chan struct{}, 1), closed: make(chan struct{})}, nil
+	return newUnpolled(conn), nil
+}
+
+// UnpolledDialer does the same for a dialer.
+type UnpolledDialer struct {
+	Inner interface {
+		DialContext(ctx context.Context, network, address string) (net.Conn, error)
+	}
+}
+
+// DialContext is like that of [net.Dialer].
+func (d UnpolledDialer) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
+	conn, err := d.Inner.DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	return newUnpolled(conn), nil
+}
+
+func newUnpolled(conn net.Conn) *unpolled {
+	return &unpolled{Conn: conn, wake: make(chan struct{}, 1), taken: make(chan struct{}, 1), closed: make(chan struct{})}
 }
 
 type unpolled struct {

@@ -1,0 +1,38 @@
+package gateway
+
+import (
+	"context"
+	"net"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/link"
+	"github.com/lanternwork/lantern/internal/tcp"
+	"github.com/lanternwork/lantern/internal/tick"
+)
+
+// network makes the gateway's connections, which are all of them a [tick.Stream].
+// Clients and links share one poller, so that it can serve the links first.
+type network struct {
+	listener net.Listener
+	dialer   link.Dialer
+	backlog  backlog
+}
+
+// backlog returns how many connections wait to be served, and for how long the first has.
+type backlog func() (waiting int, delay time.Duration)
+
+func openNetwork(ctx context.Context, listener net.Listener) (network, error) {
+	sockets, ok := listener.(*net.TCPListener)
+	if !ok { // A network in memory has no sockets to poll.
+		idle := func() (int, time.Duration) { return 0, 0 }
+		return network{tick.Unpolled(listener), tick.UnpolledDialer{Inner: link.DialerOf(ctx)}, idle}, nil
+	}
+	if err := tcp.LimitSegments(sockets); err != nil {
+		return network{}, err
+	}
+	poller, err := tick.Start(ctx)
+	if err != nil {
+		return network{}, err
+	}
+	return network{poller.Listener(sockets), poller, poller.Backlog}, nil
+}

@@ -1,0 +1,122 @@
+package link
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/tick"
+)
+
+// turnSize is about how much a driven link reads, and how much it writes, before others have their turns.
+const turnSize = 64 << 10
+
+// driver reads and writes a link in the turns that a poller gives it.
+type driver struct {
+	link    *Conn
+	stream  tick.Stream
+	receive func(encoded []byte) error
+	// batch is the write in progress, which has been given to the stream up to written.
+	batch   []byte
+	written int
+}
+
+// DialerOf returns what Dial uses under a context in place of TCP, or nil.
+func DialerOf(ctx context.Context) Dialer {
+	dialer, _ := ctx.Value(dialerKey{}).(Dialer)
+	return dialer
+}
+
+// Drive serves a link that was dialled through package tick in its poller's turns. That spares
+// a process with many links the waking of two goroutines for each message. Nothing may have
+// been sent yet. What is sent from now on ignores waits and pacing, and leaves in turn with the
+// poller's other work, or ahead of it after a Hurry.
+//
+// Drive calls started once the link may be sent on. receive takes each message, which is good
+// only for the call, and must not block. Drive returns when the link has ended, after the last receive.
+func (c *Conn) Drive(started func(), receive func(encoded []byte) error) error {
+	d := &driver{link: c, stream: c.conn.NetConn().(tick.Stream), receive: receive}
+	c.mu.Lock()
+	c.driver = d
+	c.mu.Unlock()
+	started()
+	ended := make(chan error, 1)
+	d.stream.Drive(func() {
+		if d.receive == nil {
+			return
+		}
+		if err := d.turn(); err != nil {
+			d.receive = nil
+			ended <- c.fail(err)
+		}
+	})
+	return <-ended
+}
+
+// wake needs the link's lock.
+func (d *driver) wake() {
+	if d.link.output.hurry {
+		d.stream.Wake(tick.Urgent)
+	} else {
+		d.stream.Wake(tick.Prompt)
+	}
+}
+
+func (d *driver) turn() error {
+	if err := d.read(); !errors.Is(err, tick.ErrWouldBlock) && err != nil {
+		return err
+	}
+	return d.write()
+}
+
+func (d *driver) read() error {
+	for budget := turnSize; budget > 0; {
+		encoded, err := d.link.read()
+		if err == nil {
+			err = d.receive(encoded)
+		}
+		if err != nil {
+			return err
+		}
+		budget -= headerSize + len(encoded)
+	}
+	d.stream.Wake(tick.Urgent)
+	return nil
+}
+
+// write leaves the queue alone while the network is full, so that rooms keep their fair shares.
+func (d *driver) write() error {
+	for budget := turnSize; ; {
+		if done, err := d.stream.Flush(); !done {
+			return err
+		}
+		if d.written == len(d.batch) && !d.take() {
+			return nil
+		}
+		if budget <= 0 {
+			d.stream.Wake(tick.Urgent)
+			return nil
+		}
+		n, err := d.link.conn.Write(d.batch[d.written:min(len(d.batch), d.written+turnSize)])
+		if err != nil {
+			return err
+		}
+		d.written, budget = d.written+n, budget-n
+	}
+}
+
+// take starts the next batch, and reports whether there is one.
+func (d *driver) take() bool {
+	c, spare := d.link, d.batch[:0]
+	if cap(spare) > keptBuffer {
+		spare = nil
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.output.due = time.Time{}
+	if d.batch, _ = c.takeLocked(spare, time.Time{}); d.batch == nil {
+		d.batch = spare
+	}
+	d.written = 0
+	return len(d.batch) > 0
+}
