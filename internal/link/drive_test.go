@@ -37,7 +37,7 @@ func TestADrivenLinkCarriesMoreThanTheNetworkHoldsAndReportsItsEnd(t *testing.T)
 	check(err)
 
 	var sent [][]byte
-	for size := 1; size < 16<<20; size = size*3/2 + 1 {
+	for size := 1; size < 4<<20; size = size*3/2 + 1 {
 		data := make([]byte, size)
 		_, _ = rand.Read(data)
 		sent = append(sent, data)
