@@ -158,7 +158,7 @@ func (c *client) Refuse(refusal *signalpb.Refusal) {
 }
 
 func (c *client) Offer(encoded []byte) {
-	if c.g.health.behindBy(lossyPatience) {
+	if c.g.health.behind.Load() {
 		lossyBehind.Inc()
 	} else if !c.Socket.Offer(encoded) {
 		lossySlowClient.Inc()

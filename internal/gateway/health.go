@@ -19,6 +19,9 @@ const (
 	// the store for abstainFor.
 	stalledAfter = 300 * time.Millisecond
 	abstainFor   = 500 * time.Millisecond
+	// A gateway that has never had a shard waits startPatience for it, unready, before it
+	// judges it. They may be starting together, and news of a first quorum takes a while.
+	startPatience = 5 * time.Second
 )
 
 // health is what the watch has concluded, for every goroutine to read.
@@ -28,13 +31,10 @@ type health struct {
 	judging atomic.Bool
 	// isolated means that neither a shard nor a worker can be heard.
 	isolated atomic.Bool
-	// delay is how long clients' input has been waiting, by the last two inspections.
-	delay    atomic.Int64
-	progress ops.Progress
+	// behind and overloaded say what the gateway sheds. See limits.go.
+	behind, overloaded atomic.Bool
+	progress           ops.Progress
 }
-
-// behindBy reports that the gateway has kept its clients waiting for longer than a limit.
-func (h *health) behindBy(limit time.Duration) bool { return time.Duration(h.delay.Load()) > limit }
 
 func (h *health) verdict(shard int) verdict { return verdict(h.verdicts[shard].Load()) }
 
@@ -77,13 +77,15 @@ type watch struct {
 	workers  []*worker
 	survey   survey
 	sampler  sampler
-	delay    time.Duration
+	started  time.Time
+	// keptUp is when clients' input was last found to be on time.
+	keptUp time.Time
 }
 
 func newWatch(g *gateway) *watch {
 	count := g.store.Count()
 	return &watch{
-		g: g, judges: make([]judge, count), notifier: newNotifier(g),
+		g: g, judges: make([]judge, count), notifier: newNotifier(g), started: time.Now(), keptUp: time.Now(),
 		survey: survey{links: map[uint64]linkState{}, vouched: make([]bool, count)},
 	}
 }
@@ -106,7 +108,7 @@ func (w *watch) run() {
 		}
 		judging := now.Sub(awake) >= abstainFor
 		w.inspect(now, min(elapsed, 2*watchEvery))
-		w.measureBacklog()
+		w.measureBacklog(now, judging)
 		if w.judge(now, judging); judging {
 			w.notifier.sweep(now, &w.survey)
 		}
@@ -114,12 +116,15 @@ func (w *watch) run() {
 	}
 }
 
-// measureBacklog takes the lesser of two readings, since after a pause of the whole
-// process the first is long whatever the load.
-func (w *watch) measureBacklog() {
+// measureBacklog finds whether the gateway is behind. Just after a pause of the whole process
+// the delay is long whatever the load, so that counts for nothing.
+func (w *watch) measureBacklog(now time.Time, judging bool) {
 	waiting, delay := w.g.backlog()
-	w.g.health.delay.Store(int64(min(delay, w.delay)))
-	w.delay = delay
+	if delay <= behindAt || !judging {
+		w.keptUp = now
+	}
+	w.g.health.behind.Store(w.keptUp != now)
+	w.g.health.overloaded.Store(now.Sub(w.keptUp) >= overloadedAfter && delay >= overloadedAt)
 	waitingGauge.Set(float64(waiting))
 	delayGauge.Set(delay.Seconds())
 }
@@ -160,7 +165,7 @@ func (w *watch) judge(now time.Time, judging bool) {
 			available: g.store.Available(shard), nodesHeard: state != shards.Unreachable,
 			synced: g.rooms.synced(shard), vouched: w.survey.vouched[shard], workerCounts: w.survey.workerCounts,
 		}
-		if judging || e.available {
+		if judging && (e.synced || now.Sub(w.started) >= startPatience) || e.available {
 			j.weigh(now, e)
 		} else {
 			j.abstain()

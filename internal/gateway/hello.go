@@ -45,7 +45,7 @@ func (c *client) join(m *signalpb.Join) *signalpb.Error {
 	if refusal := c.g.store.Refusal(); refusal != nil && !m.GetRetry() {
 		return session.Failure(signalpb.Error_CODE_UNAVAILABLE, "%v", refusal)
 	}
-	if c.g.health.behindBy(joinPatience) && !m.GetRetry() {
+	if c.g.health.overloaded.Load() && !m.GetRetry() {
 		joinsBehind.Inc()
 		return session.Failure(signalpb.Error_CODE_UNAVAILABLE, "the gateway is overloaded")
 	}

@@ -18,10 +18,11 @@ const (
 
 	// congestionPause is how often a message that cannot be refused looks for room on a full link.
 	congestionPause = 50 * time.Millisecond
-	// When clients' input has waited for lossyPatience the gateway drops lossy messages,
-	// and at joinPatience it refuses newcomers.
-	lossyPatience = 50 * time.Millisecond
-	joinPatience  = 500 * time.Millisecond
+	// A gateway whose clients' input waits for over behindAt drops lossy messages. If that has
+	// lasted for overloadedAfter, and the wait has reached overloadedAt, it refuses newcomers too.
+	behindAt        = 50 * time.Millisecond
+	overloadedAt    = 500 * time.Millisecond
+	overloadedAfter = 3 * time.Second
 )
 
 // limits is what one client may still send. Its zero value is that of a new client.
@@ -80,7 +81,7 @@ func (c *client) admitLossy(now time.Time, m *signalpb.ClientMessage) {
 	switch lossy := m.GetLossy(); {
 	case len(lossy.GetTopic())+len(lossy.GetData()) > room.MaxLossy, !c.limits.allowLossy(now):
 		lossyOverLimit.Inc()
-	case c.g.health.behindBy(lossyPatience):
+	case c.g.health.behind.Load():
 		lossyBehind.Inc()
 	case c.session.Congested():
 		lossyLinkFull.Inc()

@@ -219,3 +219,16 @@ func TestAChangeThatCrossesAnAttachedIsRefusedWithNoWorkerAtHand(t *testing.T) {
 		}
 	})
 }
+
+func TestAGatewayThatStartsJustBeforeTheStoreRefusesNoJoin(t *testing.T) {
+	inRig(t, 1, func(_ *testing.T, r *rig) {
+		r.setStore(false)
+		r.startGateway()
+		time.Sleep(2 * time.Second)
+		c := r.join("r", false)
+		time.Sleep(time.Second)
+		r.setStore(true)
+		r.workers[0].next().accept(1)
+		c.attached()
+	})
+}

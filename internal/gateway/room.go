@@ -70,10 +70,10 @@ func (r *localRoom) countHandoff() {
 
 func (r *localRoom) Store() session.Store {
 	h := &r.g.health
-	v := h.verdict(r.shard)
+	v, available := h.verdict(r.shard), r.g.store.Available(r.shard)
 	// Until the gateway finds the store down, it may be cut off together with the worker, and the client will move.
-	store := session.Store{Expected: h.judging.Load() && !v.refuses() || r.g.store.Available(r.shard), EraStart: r.g.rooms.eraStart[r.shard].Load()}
-	if v.refuses() {
+	store := session.Store{Expected: available || h.judging.Load() && !v.refuses(), EraStart: r.g.rooms.eraStart[r.shard].Load()}
+	if v.refuses() && !available { // The verdict lags the store's return.
 		store.Outage = v.refusal()
 	}
 	return store

@@ -17,6 +17,8 @@ import (
 
 const (
 	batch = 1024
+	// onTime is the longest wait for a turn at which new connections are not held back.
+	onTime = 10 * time.Millisecond
 	// acceptsPerCore bounds the handshakes that one round starts.
 	acceptsPerCore = 4
 	// acceptAtLeastEvery keeps a process that is always behind from shutting everybody out.
@@ -60,7 +62,7 @@ func Start(ctx context.Context) (*Poller, error) {
 }
 
 // Backlog returns how many connections wait to be served, and for how long the first prompt one has.
-func (p *Poller) Backlog() (waiting int, delay time.Duration) { return p.queue.backlog() }
+func (p *Poller) Backlog() (waiting int, delay time.Duration) { return p.queue.backlog(time.Now()) }
 
 func (p *Poller) run(ctx context.Context) {
 	defer p.stop()
@@ -92,10 +94,10 @@ func (p *Poller) run(ctx context.Context) {
 	}
 }
 
-// allowAccepts lets new connections in at full pace only if the last round's work is done.
+// allowAccepts lets new connections in at full pace only while those that are open are served on time.
 func (p *Poller) allowAccepts(now time.Time) {
 	allowed := cap(p.accepts)
-	if waiting, _ := p.Backlog(); waiting > 0 {
+	if _, delay := p.queue.backlog(now); delay > onTime {
 		if now.Sub(p.granted) < acceptAtLeastEvery {
 			return
 		}

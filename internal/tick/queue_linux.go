@@ -155,11 +155,11 @@ func (q *queue) finish(j *job) {
 	}
 }
 
-func (q *queue) backlog() (waiting int, delay time.Duration) {
+func (q *queue) backlog(now time.Time) (waiting int, delay time.Duration) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if first := q.lines[Prompt].first; first != nil {
-		delay = time.Since(first.since)
+		delay = now.Sub(first.since)
 	}
 	return q.waiting, delay
 }

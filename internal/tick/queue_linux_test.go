@@ -80,6 +80,9 @@ func TestBehindDialledConnectionsComeFirstAndNewOnesLast(t *testing.T) {
 	if len(accepted.in.wake) > 0 || len(dialled.in.wake) == 0 {
 		t.Error("a link's reader should be woken at once, and a client's wait for its turn")
 	}
+	late := &job{server: serveFunc(func() {})}
+	p.queue.add(late, Prompt)
+	late.since = now.Add(-2 * onTime)
 	if p.allowAccepts(now); len(p.accepts) > 0 {
 		t.Errorf("with readers waiting, %d new connections may come", len(p.accepts))
 	}
