@@ -12,7 +12,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/lanternwork/lantern/internal/gateway/admin"
+	"github.com/lanternwork/lantern/internal/enum"
 	"github.com/lanternwork/lantern/internal/gateway/session"
 	"github.com/lanternwork/lantern/internal/gateway/socket"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -145,14 +145,14 @@ func (c *client) End(last *signalpb.ServerMessage) {
 	if last == nil {
 		c.Socket.End(nil)
 	} else if c.Socket.End(session.Encode(last)) {
-		code := admin.Word(last.GetClosed().GetCode())
+		code := enum.Word(last.GetClosed().GetCode())
 		closures.WithLabelValues(code).Inc()
 		slog.Debug("closed a connection", append(c.describe(), "code", code, "why", last.GetClosed().GetMessage())...)
 	}
 }
 
 func (c *client) Refuse(refusal *signalpb.Refusal) {
-	refusals.WithLabelValues(admin.Word(refusal.GetError().GetCode())).Inc()
+	refusals.WithLabelValues(enum.Word(refusal.GetError().GetCode())).Inc()
 	c.Queue(session.Encode(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Refusal{Refusal: refusal}}), nil)
 	c.Flush()
 }

@@ -4,7 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/lanternwork/lantern/internal/gateway/admin"
+	"github.com/lanternwork/lantern/internal/enum"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -51,7 +51,7 @@ func init() {
 	hellos.WithLabelValues("join")
 	hellos.WithLabelValues("resume")
 	for number := range signalpb.Error_Code_name {
-		code := admin.Word(signalpb.Error_Code(number))
+		code := enum.Word(signalpb.Error_Code(number))
 		closures.WithLabelValues(code)
 		refusals.WithLabelValues(code)
 	}

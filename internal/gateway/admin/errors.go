@@ -6,9 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"strings"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/enum"
 	"github.com/lanternwork/lantern/internal/shards"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -40,7 +40,7 @@ var statuses = map[signalpb.Error_Code]int{
 }
 
 func refusal(code signalpb.Error_Code, format string, args ...any) *Error {
-	failed := &Error{Status: cmp.Or(statuses[code], http.StatusBadRequest), Code: Word(code), Message: fmt.Sprintf(format, args...)}
+	failed := &Error{Status: cmp.Or(statuses[code], http.StatusBadRequest), Code: enum.Word(code), Message: fmt.Sprintf(format, args...)}
 	if failed.Status == http.StatusServiceUnavailable {
 		failed.RetryAfter = time.Second
 	}
@@ -49,12 +49,6 @@ func refusal(code signalpb.Error_Code, format string, args ...any) *Error {
 
 func busy(message string, wait time.Duration) *Error {
 	return &Error{Status: http.StatusTooManyRequests, Code: "busy", Message: message, RetryAfter: wait}
-}
-
-// Word turns an enum value such as CODE_NOT_FOUND into not_found.
-func Word(value fmt.Stringer) string {
-	_, word, _ := strings.Cut(value.String(), "_")
-	return strings.ToLower(word)
 }
 
 func explain(err error) *Error {
