@@ -122,6 +122,7 @@ func (c *channel) emptyInbox() {
 
 func (c *channel) linkLost(number uint64) {
 	if number == c.id {
+		c.emptyInbox() // A room's last events may be waiting there.
 		c.room.do(func(now time.Time, sessions *session.Room) { sessions.LinkLost(now, c) })
 	}
 }
