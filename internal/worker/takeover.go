@@ -1,7 +1,9 @@
 package worker
 
 import (
+	"context"
 	"fmt"
+	"log/slog"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/media/plane"
@@ -87,11 +89,15 @@ type takeover struct {
 	logSize      int
 }
 
-// logTakeover is called once the rush is over, since a line costs a tenth of a small room's takeover.
+// logTakeover is called once the rush is over, since a line costs a tenth of a small room's
+// takeover. The line bears the time at which the room began to run.
 func (o *owner) logTakeover() {
-	if t, previous := o.takeover, o.claim.Previous; t.ran != 0 && previous != nil {
-		o.log.Info("room taken over", "from", previous.Name, "cause", causeName(o.claim.Cause), "participants", len(o.people), "log_kib", t.logSize>>10,
-			"assign_to_running", t.loading.Round(100*time.Microsecond), "claim_to_running", (t.ran - claimedAt(o.claim)).Round(100*time.Microsecond))
+	t, ctx := o.takeover, context.Background()
+	if o.takeover = (takeover{}); t.ran == 0 || o.claim.Previous == nil || !o.log.Enabled(ctx, slog.LevelInfo) {
+		return
 	}
-	o.takeover = takeover{}
+	line := slog.NewRecord(time.Now().Add(t.ran-o.clock()), slog.LevelInfo, "room taken over", 0)
+	line.Add("from", o.claim.Previous.Name, "cause", causeName(o.claim.Cause), "participants", len(o.people), "log_kib", t.logSize>>10,
+		"assign_to_running", t.loading.Round(100*time.Microsecond), "claim_to_running", (t.ran - claimedAt(o.claim)).Round(100*time.Microsecond))
+	_ = o.log.Handler().Handle(ctx, line) // As with any other line, there is nowhere to report a failure.
 }
