@@ -32,5 +32,8 @@ keeps rooms from coming back, and covers the machine that had earned a longer wa
 
 - **A stutter by itself.** At a load average of 110, two end-to-end tests failed because rooms went from one stuttering worker to another on the same host.
   The two took turns, so the rule against many sick workers never saw both. A stutterer's longest stall must now be twice the median worker's too.
+- **Rescuing each room at its first report.** With four workers of twelve cut off from their clients, rooms were claimed after 0.8 s and had media only after 2.8 to 3.8.
+  The first worker to be emptied looked well and idle, and got the rooms of the other three, which then waited for their second try. Such a worker now gets no rooms
+  for a minute, however many there are, and a rescue waits 150 ms for the other gateways' reports.
 - **Counting only those that are sick now.** An emptied worker looks well, so on noisy machines they would all have been emptied one after another.
   Those that are being kept empty count toward the fifth. We found that by reasoning, and it has a test.

@@ -17,6 +17,7 @@ const (
 	largeNeighbour = 0.2
 
 	// Penalties rank the last resorts. Each outweighs any difference in fill.
+	penaltyLost      = 100
 	penaltyNear      = 2
 	penaltyVictim    = 10
 	penaltyCrowded   = 1e4
@@ -73,7 +74,7 @@ func (p *Placer) sound(w *worker) bool {
 }
 
 // trusted reports whether a worker is sound, and not sick either.
-func (p *Placer) trusted(w *worker) bool { return p.sound(w) && !w.ailing.holds() && !p.sidelined(w) }
+func (p *Placer) trusted(w *worker) bool { return p.sound(w) && !p.unwell(w) }
 
 // maxClaims keeps a commit to about half a megabyte. It is the rooms of 30 full workers.
 const maxClaims = 4096

@@ -13,7 +13,7 @@ import (
 func (p *Placer) crashes(r *room) *logpb.Crashes {
 	var probation time.Duration
 	switch {
-	case r.owner.failed == Unreachable || r.owner.ailing.holds() || p.sidelined(r.owner):
+	case r.owner.failed == Unreachable || p.unwell(r.owner):
 		probation = maxProbation
 	case r.owner.failed != "":
 		probation = r.owner.probation

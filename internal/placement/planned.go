@@ -129,7 +129,7 @@ func (p *Placer) destination(r *room, penalty func(*worker) float64) *worker {
 	leaving := r.owner.draining()
 	return p.cheapest(r, func(w *worker) float64 {
 		// An operator's drain must end, so it may use what is merely undesirable.
-		undesirable := w.quarantined > 0 || p.avoided(w, r) || p.sidelined(w) || w.ailing.holds()
+		undesirable := w.quarantined > 0 || p.avoided(w, r) || p.unwell(w)
 		if w == r.owner || !w.serving() || !p.sound(w) || !w.fits(r) || undesirable && !leaving {
 			return math.Inf(1)
 		}

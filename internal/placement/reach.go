@@ -17,6 +17,8 @@ const (
 	// firstRescueWait for its next try, and rescueBackoff times as long for each later one.
 	firstRescueWait, maxRescueWait = 2 * time.Second, 10 * time.Minute
 	rescueBackoff                  = 4
+	// Gateways report within rescuePatience of each other, and the first must not decide where rooms go.
+	rescuePatience = 150 * time.Millisecond
 	// Such rooms have no media to lose, so they go at rescuePace times a drain's pace, and a rescueBurst of that at once.
 	rescuePace, rescueBurst = 5, time.Second
 )
@@ -34,8 +36,8 @@ type reach struct {
 	// lostIn counts, for each room of any shard, the people who cannot reach the worker. LostPeople is the sum.
 	lostIn     map[string]int
 	lostPeople int
-	// unlinked holds while half of the gateways have lost their links to it.
-	unlinked spell
+	// losing holds while anybody cannot reach it, and unlinked while half of the gateways have lost their links to it.
+	losing, unlinked spell
 }
 
 // rescue is a room's history of moves for being out of reach.
@@ -76,6 +78,7 @@ func (r *reach) assess(now time.Time, gateways int) (cutOff bool) {
 	if r.changed {
 		r.countLost()
 	}
+	r.losing.track(now, r.lostPeople > 0)
 	// Half is enough to confirm a silence, since the other half may have failed too.
 	r.unlinked.track(now, unlinked > 0 && 2*unlinked >= gateways)
 	return 2*unlinked > gateways && r.unlinked.lasted(now, cutOffAfter)
@@ -99,6 +102,9 @@ func (r *reach) countLost() {
 
 // rescueRooms moves the rooms whose people cannot reach their worker, if possible to another zone or host.
 func (p *Placer) rescueRooms(from *worker) {
+	if !from.losing.lasted(p.now, rescuePatience) {
+		return
+	}
 	var stranded []*room
 	for name, lost := range from.lostIn {
 		r := from.rooms[name]
@@ -112,10 +118,12 @@ func (p *Placer) rescueRooms(from *worker) {
 			return
 		}
 		to := p.destination(r, func(w *worker) float64 {
+			// Reports of a shared fault come in one by one, so even a few count against a worker.
+			penalty := penaltyLost * float64(w.lostPeople) / float64(max(w.Heartbeat.GetParticipants(), 1))
 			if w.near(from) {
-				return penaltyNear
+				penalty += penaltyNear
 			}
-			return 0
+			return penalty
 		})
 		if to == nil {
 			r.rescuedAt, r.rescueWait = p.now, max(r.rescueWait, stuckRetry)

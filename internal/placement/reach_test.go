@@ -16,7 +16,6 @@ func TestAWorkerThatMostClientsCannotReachIsEmptiedAtOnceButNotFailed(t *testing
 	f.run(time.Second)
 	f.expectCalm()
 	f.members[0].lost = inEveryRoom(6)
-	f.run(sickPatience + TickEvery)
 	f.expectWithin(f.emptied(f.members[0]), 0, TickEvery)
 	// With no clients left to complain it looks well, and idle. That must not draw rooms back.
 	f.run(maxProbation)
@@ -50,6 +49,23 @@ func TestAZoneThatClientsCannotReachIsEmptiedWithinASecond(t *testing.T) {
 	f.expectWithin(f.emptied(f.members[:4]...), 0, time.Second)
 }
 
+// They are too many to be sidelined, and each looks well again as soon as its rooms have left.
+func TestRoomsDoNotGoFromOneUnreachableWorkerToAnother(t *testing.T) {
+	f := newFleet(t, 12)
+	f.populate(170, 7)
+	for _, m := range f.members[:4] {
+		m.lost = inEveryRoom(7)
+		f.run(40 * time.Millisecond)
+	}
+	f.expectWithin(f.emptied(f.members[:4]...), 0, rescuePatience)
+	f.create("new", 1, 0)
+	for name, owner := range f.owners {
+		if owner.lost != nil {
+			t.Errorf("%s is on worker %d", name, owner.id())
+		}
+	}
+}
+
 func TestOnePersonsFirewallMovesNothing(t *testing.T) {
 	f := newFleet(t, 3)
 	f.populate(3, 1)
@@ -68,7 +84,7 @@ func TestARoomThatCannotReachItsWorkerMovesAloneAndEverMoreRarely(t *testing.T) 
 		return 0
 	}
 	f.owners["room-7"].lost = office
-	if f.tick(); len(f.moves) != 1 || f.moves[0].Room != "room-7" {
+	if f.run(rescuePatience + TickEvery); len(f.moves) != 1 || f.moves[0].Room != "room-7" {
 		t.Fatalf("moves: %+v", f.moves)
 	}
 	for _, m := range f.members {

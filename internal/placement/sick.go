@@ -28,12 +28,19 @@ type sickness struct {
 	// ailment is a word for logs and metrics, or empty.
 	ailment string
 	ailing  spell
-	// sidelinedUntil keeps rooms away. With its rooms gone a sick worker looks well, and idle.
+	// With its rooms gone a sick worker looks well, and idle. So it is kept empty until sidelinedUntil.
 	sidelinedUntil time.Time
 	sidelinedFor   string
+	// One that clients cannot reach loses its rooms one by one even if it is not sidelined, and gets none until shunnedUntil.
+	shunnedUntil time.Time
 }
 
 func (p *Placer) sidelined(w *worker) bool { return p.now.Before(w.sidelinedUntil) }
+
+// unwell reports whether a worker should be given no rooms for being sick.
+func (p *Placer) unwell(w *worker) bool {
+	return w.ailing.holds() || p.sidelined(w) || p.now.Before(w.shunnedUntil)
+}
 
 // diagnose finds the sick workers, and sidelines them unless they are many.
 func (p *Placer) diagnose() {
@@ -46,13 +53,16 @@ func (p *Placer) diagnose() {
 			fleet++
 			w.ailment = w.symptom(usualStall, usualStolen)
 		}
+		if w.ailment == WhyUnreachable {
+			w.shunnedUntil = p.now.Add(maxProbation)
+		}
 		if w.ailing.track(p.now, w.ailment != ""); w.alive() && (w.ailing.holds() || p.sidelined(w)) {
 			sick = append(sick, w)
 		}
 	}
 	// A cause that many workers share would follow their rooms, unless it is their zone's or host's.
 	if len(sick) == 0 || mass(len(sick), fleet) && !oneDomain(sick) ||
-		!p.canCarry(fullLoad, func(w *worker) bool { return !w.ailing.holds() && !p.sidelined(w) }) {
+		!p.canCarry(fullLoad, func(w *worker) bool { return !p.unwell(w) }) {
 		return
 	}
 	for _, w := range sick {
