@@ -16,7 +16,7 @@ TEST_SEEDS ?= $(shell echo $$(( 50 * $(JOBS) )))
 # The packages whose tests start clusters of real processes.
 CLUSTER_TESTS = $(shell go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | awk '/ .*clustertest/ {print $$1}')
 
-.PHONY: audit build programs check-mutants test test-libsrtp test-seeds test-mutants fuzz lint lint-sdk check-generated cross compile-tests test-unit test-portable test-cluster test-faults test-sdk test-browser test-example bench bench-recovery bench-soak bench-browsers bench-cost bench-features generate release clean
+.PHONY: audit build programs check-mutants test test-libsrtp test-seeds test-mutants fuzz lint lint-sdk check-generated cross compile-tests test-unit test-portable test-cluster test-faults test-sdk test-browser test-example bench bench-recovery bench-overload bench-soak bench-browsers bench-cost bench-features generate release clean
 
 build:
 	CGO_ENABLED=0 go build -trimpath -buildvcs=auto -o bin/lantern ./cmd/lantern
@@ -117,6 +117,14 @@ bench: bench-recovery bench-cost bench-features
 # About 26 minutes.
 bench-recovery: build
 	@$(call play,scenarios/bench/recovery-*.yaml)
+
+# Redraws the chart in docs/overload.md, and prints its table. About 8 minutes.
+bench-overload: build
+	@mkdir -p dist/bench; for role in gateway worker store; do for share in 100 75 50 33 25; do \
+		run=dist/bench/overload-$$role-$$share; \
+		sed "s/to: 50%/to: $$share%/" scenarios/bench/overload-$$role.yaml > $$run.yaml; \
+		bin/lantern sim $$run.yaml --report $$run.json; \
+	done; done; go run ./internal/sim/overloadchart docs/overload.svg dist/bench/overload-*.yaml
 
 # Half an hour without a fault, and so without a verdict.
 bench-soak: build

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/sim/check"
 	"github.com/lanternwork/lantern/internal/sim/load"
 )
 
@@ -30,10 +31,19 @@ func (c *coordinator) showProgress(ctx context.Context) {
 		}
 		now := c.now()
 		if seconds := (now - then).Seconds(); moment > 0 {
-			c.note(now, "%6d people %5d waiting %8.0f packets/s %6.0f changes/s %3d violations",
+			c.note(now, "%6d people %5d waiting %8.0f packets/s %6.0f changes/s%s",
 				census.Participants, census.Unsettled, float64(census.Packets-before.Packets)/seconds,
-				float64(census.Changes-before.Changes)/seconds, census.Violations)
+				float64(census.Changes-before.Changes)/seconds, tally(census.Violations))
 		}
 		before, then = census, now
 	}
+}
+
+func tally(violations map[check.Kind]int) (text string) {
+	for _, kind := range check.Kinds {
+		if n := violations[kind]; n > 0 {
+			text += fmt.Sprintf(", %d %s", n, kind)
+		}
+	}
+	return text
 }

@@ -52,8 +52,8 @@ func (r *Room) auditState(state *room.State, now time.Duration) {
 		return // An empty room ends, and its log goes with it.
 	}
 	for position, line := range r.ledger.lines {
-		if line.acks && uint64(position) > state.Position() {
-			r.members[line.actor].found(LostAckedChange, now, "its change was acknowledged at position %d, but the log ends at %d", position, state.Position())
+		if line.acked != nil && uint64(position) > state.Position() {
+			line.acked.found(LostAckedChange, now, "its change was acknowledged at position %d, but the log ends at %d", position, state.Position())
 		}
 	}
 	tracks := map[uint32]bool{}

@@ -24,14 +24,15 @@ type ledger struct {
 }
 
 type line struct {
-	known, public bool
-	// acks is set if a feed showed the event to its actor, as an acknowledgement.
-	acks, disputed bool
-	actor          uint32
-	digest         uint64 // 0 for bookkeeping.
+	known, public, disputed bool
+	actor                   uint32
+	digest                  uint64 // 0 for bookkeeping.
 	// witness is the first whose feed showed it; nil if the log did. Until it
 	// is known, witness is the first of those whose feeds passed over it.
 	witness *Participant
+	// acked is whoever's feed showed it as the acknowledgement of their own change.
+	// After a fork that need not be the actor.
+	acked *Participant
 }
 
 type effect struct {
@@ -166,7 +167,7 @@ func (p *Participant) apply(e *signalpb.Event, now time.Duration) {
 	}
 	p.feed.counter = max(p.feed.counter, e.GetCounter())
 	if e.GetRejected() == nil {
-		p.room.ledger.line(e.GetPosition()).acks = true
+		p.room.ledger.line(e.GetPosition()).acked = p
 	}
 	if s := e.GetSubscribed(); s != nil {
 		p.subscribed(s.GetSlot(), s.GetTrack(), s.GetLayer(), now)
@@ -201,9 +202,9 @@ func (r *Room) show(position uint64, e *signalpb.Event, digest uint64, witness *
 
 func (r *Room) dispute(position uint64, e *signalpb.Event, witness *Participant, now time.Duration) {
 	at := r.ledger.line(position)
-	if witness == nil && at.acks {
-		at.acks = false
-		r.members[at.actor].found(LostAckedChange, now, "its change was acknowledged at position %d, where the log has {%v}", position, e)
+	if witness == nil && at.acked != nil {
+		at.acked.found(LostAckedChange, now, "its change was acknowledged at position %d, where the log has {%v}", position, e)
+		at.acked = nil
 	}
 	if !at.disputed {
 		at.disputed = true

@@ -2,6 +2,7 @@ package check
 
 import (
 	"hash/crc32"
+	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -88,14 +89,11 @@ func (r *Run) Signalled(group int, segments uint64) {
 	r.segments[group] += segments
 }
 
-// Violations is how many have been found so far.
-func (r *Run) Violations() (n uint64) {
+// Violations counts those of each kind that have been found so far.
+func (r *Run) Violations() map[Kind]int {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for _, count := range r.findings.Counts {
-		n += uint64(count)
-	}
-	return n
+	return maps.Clone(r.findings.Counts)
 }
 
 // Stop closes the record: what clients report later is ignored.

@@ -97,6 +97,12 @@ var logPlots = []plot{
 		s.feed(ann, e.Position, e)
 		s.feed(bob, e.Position, other)
 	}},
+	{"a feed acknowledges a change where another feed and the log each have something else", kinds(check.OrderFork, check.LostAckedChange), func(s *stage) {
+		position, apps, bobs := s.commit(metadata("x")).Position, metadata("y"), metadata("z")
+		apps.Position, bobs.Position, bobs.Actor = position, position, bob
+		s.feed(ann, position, apps)
+		s.feed(bob, position, bobs)
+	}},
 }
 
 func repeatOnResume(s *stage, onceAttached func()) {

@@ -61,7 +61,8 @@ type Census struct {
 	// Example says what one of them waits for.
 	Example string
 	// Packets and Changes were received and acknowledged so far, and Violations found.
-	Packets, Changes, Violations uint64
+	Packets, Changes uint64
+	Violations       map[check.Kind]int
 	// Gateways counts participants by base URL.
 	Gateways map[string]int
 	// Rooms has those with anybody in them, by name.
@@ -85,7 +86,12 @@ func (c *Census) Merge(other Census) {
 	}
 	c.Packets += other.Packets
 	c.Changes += other.Changes
-	c.Violations += other.Violations
+	for kind, n := range other.Violations {
+		if c.Violations == nil {
+			c.Violations = map[check.Kind]int{}
+		}
+		c.Violations[kind] += n
+	}
 	if c.Gateways == nil {
 		c.Gateways = map[string]int{}
 	}
