@@ -37,16 +37,16 @@ type Config struct {
 	Client *http.Client
 }
 
-// Node is safe for concurrent use, but one goroutine must Resume, Suspend and Close it.
+// Node is safe for concurrent use, but calls to Resume and Suspend must take turns.
 type Node struct {
 	id     uint64
 	links  *transport
 	behind chan struct{}
 	failed chan error
-	// stop ends what Resume began, and waits for that.
-	stop func()
 
 	mu sync.Mutex
+	// stop ends what Resume began, and waits for that.
+	stop func()
 	// raft is nil while the node is suspended. While it is draining, Raft hears only from the disk.
 	raft     *raft.RawNode
 	draining bool
@@ -89,11 +89,11 @@ func (n *Node) Resume(file *logfile.File, at Checkpoint) error {
 	}
 	disk := newDiskQueue(file)
 	n.mu.Lock()
+	defer n.mu.Unlock()
 	n.raft, n.draining, n.file, n.recent, n.disk, n.at = node, false, file, recent, disk, at
 	n.last, n.ledTerm = file.Terms().Last, file.Vote().Term
 	n.links.setMembers(at.Members)
 	n.advance()
-	n.mu.Unlock()
 
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
@@ -108,8 +108,9 @@ func (n *Node) Resume(file *logfile.File, at Checkpoint) error {
 func (n *Node) Suspend() (*logfile.File, Checkpoint) {
 	n.mu.Lock()
 	n.draining = true
+	stop := n.stop
 	n.mu.Unlock()
-	n.stop()
+	stop()
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.raft = nil
