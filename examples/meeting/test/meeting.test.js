@@ -155,10 +155,10 @@ test("a recorded meeting with a waiting room, a promotion and a shared tab outla
   expect(left - right, "the left channel over the right, in dB").toBeGreaterThan(20);
   const flashes = detect(screen, "-vf", "blackdetect=d=0.3:pic_th=0.8", /black_end:([\d.]+)/g);
   const tones = detect(sound, "-af", "silencedetect=d=0.5:n=0.05", /silence_end: ([\d.]+)/g);
-  // Chromium captures a tab at uneven intervals, so a flash happened somewhere between two frames.
+  // Chromium captures a tab at intervals of up to 400 ms, so a flash happened somewhere between two frames.
   const frames = detect(screen, "-vf", "showinfo", /pts_time:([\d.]+)/g);
   const offset = (flash) => {
-    const before = frames.findLast((frame) => frame < flash - 0.001);
+    const before = Math.max(flash - 0.4, frames.findLast((frame) => frame < flash - 0.001));
     return Math.min(...tones.map((tone) => Math.max(before - tone, tone - flash, 0)));
   };
   const offsets = flashes.map(offset).sort((a, b) => a - b);
