@@ -27,7 +27,8 @@ type point struct {
 	load                   float64
 	changes, frames, audio float64
 	dropped                int
-	settleMs               float64
+	// calm says how long after the throttle all was well again, and is empty if the run ended with it.
+	calm string
 }
 
 // useful is in multiples of capacity too. A worker's work is frames, and the others' is changes.
@@ -78,17 +79,21 @@ func read(path string) (point, error) {
 	during := func(ratio float64) float64 {
 		return max(1-(1-ratio)*played.Duration.Seconds()/throttle.For.Seconds(), 0)
 	}
+	var calm string
+	if throttle.At+throttle.For < played.Duration {
+		calm = fmt.Sprintf("%.1f s", *result.SettleMs/1000)
+	}
 	return point{
 		role: throttle.Target.Role, load: 1 / throttle.To,
 		changes: min(*result.Goodput, 1), frames: during(report.UsableRatio), audio: during(report.AudioUsableRatio),
-		dropped: report.Violations[check.CallDropped], settleMs: *result.SettleMs,
+		dropped: report.Violations[check.CallDropped], calm: calm,
 	}, nil
 }
 
 func tabulate(w io.Writer, points []point) {
 	_, _ = fmt.Fprintln(w, "| Role | Load | Changes acknowledged | Frames usable | Audio usable | Calls ended | Calm after |\n|"+strings.Repeat(" --- |", 7))
 	for _, p := range points {
-		_, _ = fmt.Fprintf(w, "| %s | %.1f | %.0f%% | %.0f%% | %.0f%% | %d | %.1f s |\n",
-			p.role, p.load, 100*p.changes, 100*p.frames, 100*p.audio, p.dropped, p.settleMs/1000)
+		_, _ = fmt.Fprintf(w, "| %s | %.1f | %.0f%% | %.0f%% | %.0f%% | %d | %s |\n",
+			p.role, p.load, 100*p.changes, 100*p.frames, 100*p.audio, p.dropped, p.calm)
 	}
 }
