@@ -60,6 +60,18 @@ One limit was confirmed and left. The store's leader was felled for 30 s at each
 drain, six seeds each. In 1 of the 42 runs a client's media stopped when the relay ended after 5 s.
 The cure would be for the old owner to tell the gateway where the room went.
 
+## Strain
+
+Faults that stop things do not test flow control. `TestRandomSchedulesUnderStrain` adds those that slow them: a worker or gateway that takes up to 50 ms
+for each event, commits of up to 600 ms, a room whose flow fills its links, and a partition of any set of workers and gateways. Simulated links run the
+production queue. It is a test of its own, so that the earlier seeds, and what they show of the mutants, stay as they were.
+
+Its first 3,000 seeds broke no safety promise. Six failed on time, and all were limits that the checker did not know:
+
+- Five had somebody join, or replace a transport, while their signalling was strained. Those wait, by the order of priority.
+- In one, a slow gateway read the store's last heartbeats late, and passed a request on after the quorum was lost. Its owner proposed it, so it
+  could not be refused, and stayed pending until the store returned.
+
 ## Does it have teeth?
 
 `make test-mutants` builds the product 41 times, each with one rule left out by a compiler overlay. It

@@ -80,6 +80,8 @@ a full pipeline now takes no requests, and commits only if it has a verdict.
 
 ## Fewer packets
 
+This was the first attempt, on etcd. [store-acks.md](store-acks.md) has what replaced its rules.
+
 A leader's packets followed its links: 300 workers each wrote every 5 ms, and each write was answered. The leader now names
 the gap, 60 µs for each worker, so it gets about 17,000 writes a second however many there are. One write in flight for each
 worker was the other option. It paces by the commit's latency, so a quick store would get the most packets.
@@ -120,3 +122,14 @@ A suspect's rooms go to their likely successors in the same way, with two differ
 repeats only what is committed. And the claim waits for no answer: the leader knows how far the log went that it sent, and the link keeps
 the order. The tail is then right whatever the suspect wrote meanwhile, and a successor that has lost the rest asks again.
 Most suspicions are wrong, so standbys get 16 MB at once and then 2 MB/s, and a room is not sent again within 2 s.
+
+## History last
+
+A room of 1,500 waited 140 to 450 ms for its log to cross and be replayed, and most of that was history that only returning clients need.
+An `Assign` or `Prepare` now leaves out a history of over 32 KB. The owner asks for it backwards, a page at a time, so the store keeps no
+state for it and a new leader can go on from any page.
+
+## A new leader with 40,000 rooms
+
+It copied 155 MB for 80 gateways, in 170 to 230 ms. In `BenchmarkNewLeader` it now sends them 2 KB in all, and takes 90 ms on a machine that was
+three times overcommitted. Four fifths of that is building the placer, which follows the shard's rooms and not the gateways.

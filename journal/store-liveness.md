@@ -97,3 +97,34 @@ leapt, and 2 s of video were lost. Going on from the last batch would be as wron
 ones whose timestamps must be matched are the workers, and they have kept the time, so each `Hello` brings its sender's reckoning.
 A new leader gets it too, which replaces a rule that let its wall clock add up to 100 ms at every change.
 `TestShardClockRunsOnThroughARestartWithWallClocksAhead` printed "the shard's clock leapt 2s" with the reckoning left out.
+
+## Idle links
+
+Every node sent every link four keepalives a second, the leader ten heartbeats more, and TCP answered each. Packets a second between
+one node and 60 idle workers, both ways, with TCP's own and the UDP probes (`ss -ti`, at an MTU of 1,500, one run each):
+
+| | Leader | Follower |
+| --- | --- | --- |
+| The first release | 4,430 | 3,760 |
+| Workers watch each other, and send a heartbeat every 150 ms | 2,060 | 1,480 |
+| Keepalives only on demand; the leader's heartbeat as the reply to a worker's | 1,310 | 1,100 |
+| A follower gets one heartbeat a second | 1,400 | 405 |
+| A link gets one in three of the leader's heartbeats | 1,350 | 390 |
+
+A follower's word matters only when the leader's is missing. So a client asks for it: once a second to keep the link, and every 125 ms
+once the leader's heartbeat is overdue, which has it fresh before the leader's lapses. A node still announces a lost quorum at once.
+A follower learns of a silent worker from its observers or the leader, and then asks the worker itself, so no verdict waits for the rare heartbeat.
+
+The aim was a quarter of the first release's. A follower is at 10%, a shard at 18%, and **the leader at 30%**. The last row was a wrong guess. Without a
+reply to each heartbeat Linux takes the connection for one-way, and acknowledges at once, so three packets for each heartbeat stayed three.
+It stays because it saves a fifth of the packets to gateways. Only rarer heartbeats would bring the leader lower, and those would delay the verdict on
+a worker that is lost together with its observers.
+
+An idle node's CPU fell less, from 0.47 cores to 0.28 on the leader and from 0.40 to 0.15 on a follower. It is nearly all waking up, which was
+dear on that machine, whose host took 15% of its time.
+
+`scenarios/store-standstill.yaml` stops the leader for 200 ms eight times, all nodes twice, and then leaves the leader 30% of its CPU.
+In one run no worker was blamed, no room moved and nothing was refused. Two of the ten stops cost an election.
+
+Rarer heartbeats had a price that I missed at first. They are also how a worker knows how far the log had got, which shows up a store whose disks have
+all gone back. That blind spot had grown from 100 ms to 300. Every answer is now preceded, in the same packet, by the number of the commit that it follows, so there is none.

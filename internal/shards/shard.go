@@ -134,6 +134,13 @@ func (s *shard) receive(from *link.Conn, m *clusterpb.FromStore, tunnelled bool)
 		s.calls.answer(kind.Reply)
 	case *clusterpb.FromStore_ReplyPart:
 		s.calls.answerInPart(from, kind.ReplyPart)
+	case *clusterpb.FromStore_Committed:
+		s.delivery.Lock()
+		defer s.delivery.Unlock()
+		// A new term's must not replace what its leader has yet to be told.
+		if kind.Committed.GetTerm() == s.term && kind.Committed.GetProgress() > s.furthest.GetProgress() {
+			s.furthest = kind.Committed
+		}
 	case *clusterpb.FromStore_LeaderHeartbeat:
 		if s.heartbeat(from, kind.LeaderHeartbeat) && !tunnelled {
 			s.tunnel.close()

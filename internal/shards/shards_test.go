@@ -140,6 +140,22 @@ func TestCallFollowsTheLeaderAndStragglersAreIgnored(t *testing.T) {
 	})
 }
 
+func TestANewLeaderIsToldOfTheLastCommitThatWasHeardOf(t *testing.T) {
+	play(t, func(t *testing.T, s *script) {
+		conn := s.accept(0)
+		committed := func(term, progress uint64) {
+			conn.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Committed{Committed: &clusterpb.LeaderHeartbeat{Term: term, Progress: progress}}})
+		}
+		leaderHeartbeat(conn, 1)
+		committed(1, 7)
+		committed(5, 9)
+		leaderHeartbeat(conn, 5)
+		if heard := s.receive(conn).GetLastLeaderHeartbeat(); heard.GetTerm() != 1 || heard.GetProgress() != 7 {
+			t.Errorf("it was told %v", heard)
+		}
+	})
+}
+
 func TestCallFailsWhenLeaderHeartbeatsStop(t *testing.T) {
 	play(t, func(t *testing.T, s *script) {
 		if s.Available(0) {

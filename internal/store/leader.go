@@ -242,6 +242,7 @@ func (l *leader) finish(result batchlog.Result) error {
 	if l.forgot {
 		return l.apply(result.Batch)
 	}
+	l.stamp()
 	var acknowledging sync.WaitGroup
 	acknowledging.Go(l.term.Acknowledge)
 	err := l.apply(result.Batch)

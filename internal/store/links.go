@@ -34,6 +34,8 @@ type links struct {
 	work, greeted chan struct{}
 	// newcomer means that a link is waiting for its first LeaderHeartbeat.
 	newcomer atomic.Bool
+	// stamp names the leader's newest commit.
+	stamp atomic.Pointer[clusterpb.FromStore]
 
 	peers    peers
 	standing standing
@@ -54,6 +56,7 @@ func (l *links) setLeading(leading bool) {
 	l.calls.setOpen(leading)
 	l.greetings.setOpen(leading)
 	l.peers.heartbeat(nil)
+	l.stamp.Store(nil)
 }
 
 // pin shows the links the table. The replica's loop calls it for as long as it makes progress.
@@ -84,7 +87,11 @@ func (l *links) serve(conn *link.Conn) {
 		err = l.tunnels.carry(conn)
 	default:
 		l.clock.remember(time.Now(), first.GetTimeUs())
-		l.servePeer(&peer{Peer: lead.Peer{Link: conn, Hello: hello}, conn: conn, role: role})
+		p := &peer{Peer: lead.Peer{Link: conn, Hello: hello}, conn: conn, role: role}
+		if hello.GetAsks() { // The others get every heartbeat instead.
+			p.Link = &stampedLink{Conn: conn, newest: &l.stamp}
+		}
+		l.servePeer(p)
 	}
 	if err != nil {
 		refuse(conn, err)
@@ -117,7 +124,7 @@ func (l *links) servePeer(p *peer) {
 	if node := p.Hello.GetNode(); node != "" {
 		l.standing.ports.Store(node, p.Hello.GetPort())
 	}
-	p.Send(&clusterpb.FromStore{Node: l.standing.state.Load()})
+	p.conn.Send(&clusterpb.FromStore{Node: l.standing.state.Load()})
 	l.peers.add(p)
 	defer l.peers.remove(p)
 	l.newcomer.Store(true)
@@ -155,7 +162,7 @@ func (l *links) read(p *peer) error {
 		case *clusterpb.ToStore_Heartbeat:
 			if allowed = role == credentials.Worker; allowed {
 				l.observer.heard(p.Hello.GetWorker().GetId(), kind.Heartbeat)
-				l.peers.reply(p, l.clock.at(time.Now()), replyWait)
+				l.peers.reply(p, l.clock.at(time.Now()), l.stamp.Load().GetCommitted().GetProgress(), replyWait)
 				replyWait = 0
 				continue
 			}
@@ -173,7 +180,7 @@ func (l *links) read(p *peer) error {
 			}
 		case nil:
 			if m.GetAsk() {
-				p.Send(&clusterpb.FromStore{Node: l.standing.state.Load()})
+				p.conn.Send(&clusterpb.FromStore{Node: l.standing.state.Load()})
 			}
 			if role != credentials.Gateway {
 				continue // Only gateways are counted by their signs of life.

@@ -3,15 +3,19 @@ package store
 import (
 	"context"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/internal/link"
 	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/internal/store/member"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
 // No disk can show that most disks are old, but workers and gateways can: each
-// tells a new leader the last LeaderHeartbeat that it heard, before it asks for anything.
+// tells a new leader the last commit that it has heard of, before it asks for anything.
 // A log that has gone back would hand out epochs and packet indexes again.
 
 const eraShift = 32
@@ -19,6 +23,29 @@ const eraShift = 32
 // progress numbers the last batch. It rises with every batch and every era.
 func (r *replica) progress() uint64 {
 	return uint64(r.table.Header().Era)<<eraShift + uint64(r.batchlog.Revision())
+}
+
+// stampedLink says how far the log is committed before it says anything that follows from that.
+type stampedLink struct {
+	*link.Conn
+	// newest is the leader's, and nil between terms. sent is the last that this link has had.
+	newest *atomic.Pointer[clusterpb.FromStore]
+	sent   atomic.Pointer[clusterpb.FromStore]
+}
+
+func (s *stampedLink) Send(m proto.Message) { s.SendWithin(m, 0) }
+
+func (s *stampedLink) SendWithin(m proto.Message, wait time.Duration) {
+	if stamp := s.newest.Load(); stamp != nil && s.sent.Swap(stamp) != stamp {
+		s.Conn.SendWithin(stamp, wait+time.Second) // It leaves with m.
+	}
+	s.Conn.SendWithin(m, wait)
+}
+
+// stamp follows each commit, before anybody is told of it.
+func (l *leader) stamp() {
+	committed := &clusterpb.LeaderHeartbeat{Term: l.number, Progress: l.progress()}
+	l.links.stamp.Store(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Committed{Committed: committed}})
 }
 
 // lacks reports whether a heartbeat came from a batch that this log does not have, and notes its era.

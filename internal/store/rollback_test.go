@@ -2,7 +2,10 @@ package store
 
 import (
 	"testing"
+	"time"
 
+	"github.com/lanternwork/lantern/internal/credentials"
+	"github.com/lanternwork/lantern/internal/link"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
@@ -50,6 +53,33 @@ func TestOnlyACommitThatTheLogLacksStartsAnEra(t *testing.T) {
 			if got := isAhead(&clusterpb.LeaderHeartbeat{Term: c.term, Progress: c.progress}, term, term+10); got != c.ahead {
 				t.Errorf("%s, at term %d: %t", name, term, got)
 			}
+		}
+	}
+}
+
+// So a store that lost even that one commit would be found out.
+func TestAnAnswerNamesTheCommitThatItFollows(t *testing.T) {
+	t.Parallel()
+	s, _ := startLocal(t, 1, time.Minute)
+	s.inspect()
+	conn := must(link.Dial(t.Context(), s.addresses[0], s.config(credentials.Gateway, nil).TLS))
+	defer conn.Close()
+	conn.Send(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Hello{Hello: &clusterpb.Hello{Gateway: "g2", Shards: 1, Asks: true}}})
+	var m clusterpb.FromStore
+	for m.GetLeaderHeartbeat() == nil {
+		check(conn.Receive(&m))
+	}
+	heard := m.GetLeaderHeartbeat().GetProgress()
+	for range 10 {
+		before := heard
+		for conn.Send(locate("r", false)); ; {
+			check(conn.Receive(&m))
+			if heard = max(heard, m.GetCommitted().GetProgress()); m.GetReply() != nil {
+				break
+			}
+		}
+		if heard <= before {
+			t.Fatalf("the answer came with no commit after %d", before)
 		}
 	}
 }

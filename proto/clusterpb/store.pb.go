@@ -523,6 +523,7 @@ type FromStore struct {
 	//	*FromStore_ReplyPart
 	//	*FromStore_Prepare
 	//	*FromStore_History
+	//	*FromStore_Committed
 	//	*FromStore_Watch
 	//	*FromStore_Ping
 	//	*FromStore_Failed
@@ -672,6 +673,15 @@ func (x *FromStore) GetHistory() *History {
 	return nil
 }
 
+func (x *FromStore) GetCommitted() *LeaderHeartbeat {
+	if x != nil {
+		if x, ok := x.Kind.(*FromStore_Committed); ok {
+			return x.Committed
+		}
+	}
+	return nil
+}
+
 func (x *FromStore) GetWatch() *Watch {
 	if x != nil {
 		if x, ok := x.Kind.(*FromStore_Watch); ok {
@@ -771,6 +781,12 @@ type FromStore_History struct {
 	History *History `protobuf:"bytes,13,opt,name=history,proto3,oneof"`
 }
 
+type FromStore_Committed struct {
+	// Only its term and progress. It precedes any message that may tell of a newer
+	// commit, so that a last_leader_heartbeat covers all that its sender has heard.
+	Committed *LeaderHeartbeat `protobuf:"bytes,14,opt,name=committed,proto3,oneof"`
+}
+
 type FromStore_Watch struct {
 	Watch *Watch `protobuf:"bytes,20,opt,name=watch,proto3,oneof"`
 }
@@ -809,6 +825,8 @@ func (*FromStore_ReplyPart) isFromStore_Kind() {}
 func (*FromStore_Prepare) isFromStore_Kind() {}
 
 func (*FromStore_History) isFromStore_Kind() {}
+
+func (*FromStore_Committed) isFromStore_Kind() {}
 
 func (*FromStore_Watch) isFromStore_Kind() {}
 
@@ -3245,7 +3263,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\ainspect\x18\v \x01(\v2\x18.lantern.cluster.InspectH\x00R\ainspect\x12.\n" +
 	"\x05drain\x18\f \x01(\v2\x16.lantern.cluster.DrainH\x00R\x05drain\x121\n" +
 	"\x06cancel\x18\x0f \x01(\v2\x17.lantern.cluster.CancelH\x00R\x06cancelB\x06\n" +
-	"\x04kind\"\xd0\x06\n" +
+	"\x04kind\"\x92\a\n" +
 	"\tFromStore\x12M\n" +
 	"\x10leader_heartbeat\x18\x01 \x01(\v2 .lantern.cluster.LeaderHeartbeatH\x00R\x0fleaderHeartbeat\x121\n" +
 	"\x06assign\x18\x02 \x01(\v2\x17.lantern.cluster.AssignH\x00R\x06assign\x121\n" +
@@ -3259,7 +3277,8 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"reply_part\x18\t \x01(\v2\x1a.lantern.cluster.ReplyPartH\x00R\treplyPart\x124\n" +
 	"\aprepare\x18\n" +
 	" \x01(\v2\x18.lantern.cluster.PrepareH\x00R\aprepare\x124\n" +
-	"\ahistory\x18\r \x01(\v2\x18.lantern.cluster.HistoryH\x00R\ahistory\x12.\n" +
+	"\ahistory\x18\r \x01(\v2\x18.lantern.cluster.HistoryH\x00R\ahistory\x12@\n" +
+	"\tcommitted\x18\x0e \x01(\v2 .lantern.cluster.LeaderHeartbeatH\x00R\tcommitted\x12.\n" +
 	"\x05watch\x18\x14 \x01(\v2\x16.lantern.cluster.WatchH\x00R\x05watch\x12+\n" +
 	"\x04ping\x18\x15 \x01(\v2\x15.lantern.cluster.PingH\x00R\x04ping\x12\x18\n" +
 	"\x06failed\x18\x1e \x01(\x06H\x00R\x06failed\x12+\n" +
@@ -3551,37 +3570,38 @@ var file_clusterpb_store_proto_depIdxs = []int32{
 	32, // 25: lantern.cluster.FromStore.reply_part:type_name -> lantern.cluster.ReplyPart
 	13, // 26: lantern.cluster.FromStore.prepare:type_name -> lantern.cluster.Prepare
 	16, // 27: lantern.cluster.FromStore.history:type_name -> lantern.cluster.History
-	41, // 28: lantern.cluster.FromStore.watch:type_name -> lantern.cluster.Watch
-	42, // 29: lantern.cluster.FromStore.ping:type_name -> lantern.cluster.Ping
-	43, // 30: lantern.cluster.FromStore.full:type_name -> lantern.cluster.Full
-	4,  // 31: lantern.cluster.FromStore.node:type_name -> lantern.cluster.NodeState
-	5,  // 32: lantern.cluster.NodeState.others:type_name -> lantern.cluster.NodeAddress
-	44, // 33: lantern.cluster.Hello.worker:type_name -> lantern.log.Worker
-	10, // 34: lantern.cluster.Sync.holdings:type_name -> lantern.cluster.Holding
-	9,  // 35: lantern.cluster.Sync.directory:type_name -> lantern.cluster.DirectoryCursor
-	45, // 36: lantern.cluster.Assign.log:type_name -> lantern.log.Log
-	45, // 37: lantern.cluster.Prepare.log:type_name -> lantern.log.Log
-	46, // 38: lantern.cluster.History.records:type_name -> lantern.log.Record
-	47, // 39: lantern.cluster.Revoke.claim:type_name -> lantern.log.Claim
-	21, // 40: lantern.cluster.Acks.acks:type_name -> lantern.cluster.Ack
-	0,  // 41: lantern.cluster.Release.reason:type_name -> lantern.cluster.Release.Reason
-	44, // 42: lantern.cluster.Directory.workers:type_name -> lantern.log.Worker
-	25, // 43: lantern.cluster.Directory.rooms:type_name -> lantern.cluster.Ownership
-	1,  // 44: lantern.cluster.Reply.failure:type_name -> lantern.cluster.Reply.Failure
-	47, // 45: lantern.cluster.Reply.claim:type_name -> lantern.log.Claim
-	45, // 46: lantern.cluster.Reply.log:type_name -> lantern.log.Log
-	33, // 47: lantern.cluster.Reply.shard:type_name -> lantern.cluster.Shard
-	34, // 48: lantern.cluster.Shard.workers:type_name -> lantern.cluster.WorkerStatus
-	35, // 49: lantern.cluster.Shard.rooms:type_name -> lantern.cluster.RoomStatus
-	36, // 50: lantern.cluster.Shard.nodes:type_name -> lantern.cluster.NodeStatus
-	6,  // 51: lantern.cluster.WorkerStatus.hello:type_name -> lantern.cluster.Hello
-	37, // 52: lantern.cluster.WorkerStatus.heartbeat:type_name -> lantern.cluster.Heartbeat
-	47, // 53: lantern.cluster.RoomStatus.claim:type_name -> lantern.log.Claim
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	7,  // 28: lantern.cluster.FromStore.committed:type_name -> lantern.cluster.LeaderHeartbeat
+	41, // 29: lantern.cluster.FromStore.watch:type_name -> lantern.cluster.Watch
+	42, // 30: lantern.cluster.FromStore.ping:type_name -> lantern.cluster.Ping
+	43, // 31: lantern.cluster.FromStore.full:type_name -> lantern.cluster.Full
+	4,  // 32: lantern.cluster.FromStore.node:type_name -> lantern.cluster.NodeState
+	5,  // 33: lantern.cluster.NodeState.others:type_name -> lantern.cluster.NodeAddress
+	44, // 34: lantern.cluster.Hello.worker:type_name -> lantern.log.Worker
+	10, // 35: lantern.cluster.Sync.holdings:type_name -> lantern.cluster.Holding
+	9,  // 36: lantern.cluster.Sync.directory:type_name -> lantern.cluster.DirectoryCursor
+	45, // 37: lantern.cluster.Assign.log:type_name -> lantern.log.Log
+	45, // 38: lantern.cluster.Prepare.log:type_name -> lantern.log.Log
+	46, // 39: lantern.cluster.History.records:type_name -> lantern.log.Record
+	47, // 40: lantern.cluster.Revoke.claim:type_name -> lantern.log.Claim
+	21, // 41: lantern.cluster.Acks.acks:type_name -> lantern.cluster.Ack
+	0,  // 42: lantern.cluster.Release.reason:type_name -> lantern.cluster.Release.Reason
+	44, // 43: lantern.cluster.Directory.workers:type_name -> lantern.log.Worker
+	25, // 44: lantern.cluster.Directory.rooms:type_name -> lantern.cluster.Ownership
+	1,  // 45: lantern.cluster.Reply.failure:type_name -> lantern.cluster.Reply.Failure
+	47, // 46: lantern.cluster.Reply.claim:type_name -> lantern.log.Claim
+	45, // 47: lantern.cluster.Reply.log:type_name -> lantern.log.Log
+	33, // 48: lantern.cluster.Reply.shard:type_name -> lantern.cluster.Shard
+	34, // 49: lantern.cluster.Shard.workers:type_name -> lantern.cluster.WorkerStatus
+	35, // 50: lantern.cluster.Shard.rooms:type_name -> lantern.cluster.RoomStatus
+	36, // 51: lantern.cluster.Shard.nodes:type_name -> lantern.cluster.NodeStatus
+	6,  // 52: lantern.cluster.WorkerStatus.hello:type_name -> lantern.cluster.Hello
+	37, // 53: lantern.cluster.WorkerStatus.heartbeat:type_name -> lantern.cluster.Heartbeat
+	47, // 54: lantern.cluster.RoomStatus.claim:type_name -> lantern.log.Claim
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_store_proto_init() }
@@ -3622,6 +3642,7 @@ func file_clusterpb_store_proto_init() {
 		(*FromStore_ReplyPart)(nil),
 		(*FromStore_Prepare)(nil),
 		(*FromStore_History)(nil),
+		(*FromStore_Committed)(nil),
 		(*FromStore_Watch)(nil),
 		(*FromStore_Ping)(nil),
 		(*FromStore_Failed)(nil),
