@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/placement"
 	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/internal/store/batchlog"
 	"github.com/lanternwork/lantern/internal/store/lead"
@@ -27,9 +28,9 @@ type leader struct {
 	number   uint64
 	pipeline pipeline
 	writeGap writeGap
-	// lastRound is when the last round began, whether or not it needed a commit.
-	lastRound, nextHeartbeat time.Time
-	// asked means that requests have come since then, and alarmed that a worker may have failed.
+	// placed is when the last round began that ran the placer, whether or not it needed a commit.
+	placed, nextHeartbeat time.Time
+	// asked means that requests have come since the last round, and alarmed that a worker may have failed.
 	asked, alarmed bool
 	// writes are taken from the queue, and wait for a batch with space.
 	writes []request
@@ -118,7 +119,7 @@ func (l *leader) nextRound() (at time.Time, ok bool) {
 	case len(l.writes) > 0: // A leader that is behind does not wait.
 		return at, true
 	}
-	at = l.lastRound.Add(min(l.term.Rest(), l.nextHeartbeat.Sub(l.lastRound)))
+	at = l.placed.Add(min(l.term.Rest(), l.nextHeartbeat.Sub(l.placed)))
 	if next := l.pipeline.next(); l.asked && next.Before(at) {
 		at = next
 	}
@@ -174,7 +175,8 @@ func (l *leader) fence(ctx context.Context) error {
 // full pipeline only judges workers, so that the last place stays free until there is a verdict.
 func (l *leader) startRound(writer *batchlog.Writer) {
 	now, hasPlace := time.Now(), !l.pipeline.full(false)
-	l.lastRound, l.alarmed = now, false
+	mustPlace := l.alarmed || now.Sub(l.placed) >= min(l.term.Rest(), placement.TickEvery)
+	l.alarmed = false
 	l.chores(now)
 	l.term.Begin(now, l.clock.at(now))
 	for node, report := range l.observer.lastReports() {
@@ -190,7 +192,13 @@ func (l *leader) startRound(writer *batchlog.Writer) {
 	if heartbeat {
 		l.nextHeartbeat = now.Add(leaderHeartbeatEvery)
 	}
-	if batch := l.term.Seal(l.observer.view(), heartbeat); batch != nil {
+	var batch []byte
+	if mustPlace || !l.term.OnlyWrites() {
+		l.placed, batch = now, l.term.Seal(l.observer.view(), heartbeat)
+	} else {
+		batch = l.term.SealWrites(heartbeat)
+	}
+	if batch != nil {
 		l.pipeline.push(flight{result: writer.Submit(batch), size: len(batch), began: now, heartbeat: heartbeat})
 	}
 }

@@ -77,6 +77,8 @@ type round struct {
 	prepares []*preparation
 	// loaded says, for each move, how far its new owner has the log already.
 	loaded []uint64
+	// news means that it has brought something for the placer to act on.
+	news bool
 }
 
 // Report is what a round did, for logs and metrics.
@@ -115,7 +117,7 @@ func New(now time.Time, table *roomlog.Table, cfg Config) *Term {
 // Horizon returns the time, on the shard's clock, before which no batch is needed.
 func (t *Term) Horizon() int64 { return t.upkeep.horizon }
 
-// Rest returns how long after this round's Begin the next can wait, if no news comes.
+// Rest returns how long after the last Seal the next can wait, if no news comes.
 func (t *Term) Rest() time.Duration {
 	if t.pendingBatch.Chunking() || len(t.upkeep.stale) > 0 {
 		return min(t.rest, rewriteEvery)
@@ -149,8 +151,10 @@ func (t *Term) Handle(from *Peer, m *clusterpb.ToStore) {
 		t.snapshot(from, kind.Snapshot)
 	case *clusterpb.ToStore_Release:
 		t.release(from, kind.Release)
+		t.round.news = true
 	case *clusterpb.ToStore_Prepared:
 		t.prepared(from, kind.Prepared)
+		t.round.news = true
 	case *clusterpb.ToStore_Reload:
 		t.reload(from, kind.Reload)
 	case *clusterpb.ToStore_ReadHistory:
@@ -159,6 +163,7 @@ func (t *Term) Handle(from *Peer, m *clusterpb.ToStore) {
 		t.Bulk.Cancel(from.Link, m.GetCall())
 	case *clusterpb.ToStore_ReachReport:
 		t.Placer.Sight(t.now, from.Hello.GetGateway(), kind.ReachReport)
+		t.round.news = true
 	default:
 		t.round.calls = append(t.round.calls, call{from: from, request: m})
 	}
@@ -179,10 +184,17 @@ func (t *Term) Seal(view []placement.Observation, force bool) []byte {
 	for i := range r.calls {
 		t.decide(&r.calls[i])
 	}
-	t.pendingBatch.Header.Draining = t.Placer.Drained()
+	t.pendingBatch.Header.Draining, t.rest = t.Placer.Drained(), r.Rest
+	return t.SealWrites(force)
+}
 
+// OnlyWrites reports whether the round can end with SealWrites.
+func (t *Term) OnlyWrites() bool { return !t.round.news && len(t.round.calls) == 0 }
+
+// SealWrites is Seal without the placer, whose work follows the number of workers.
+func (t *Term) SealWrites(force bool) []byte {
 	sealed := t.round
-	t.round, t.rest = round{}, sealed.Rest
+	t.round = round{}
 	if !force && t.pendingBatch.Size() == 0 && sealed.idle() {
 		return nil
 	}
