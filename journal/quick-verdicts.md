@@ -109,3 +109,12 @@ instead names the workers whose heartbeat is 150 ms late, and a follower asks th
 Over 0.1% of people were told of their new owner only after 410 ms. Their rooms had been claimed for balance just as the victim stopped, and
 the successor waited 400 ms for its handoff state. The leader could claim again every room that had left the victim since its silence began, with no new message.
 But it does not know whether the state arrived, and would give a crash's gap to a room that was running. So it tells the successors of the failure, and each decides.
+
+## What separate machines showed
+
+On lent virtual machines the wait is nearly always 300 ms, so a pause there is claimed after 313. We looked for room to shorten it. Two sixths of the fleet had only two stalls
+of over 60 ms in four worker-hours, 69 and 86. But three runs with five workers on each small machine had 241, of up to 236 ms, though on average only 3% of the time was stolen.
+Many came at the same instant on different machines. No healthy worker was failed as silent, and we left the rule alone.
+
+One was failed as cut off: its machine's network was full, its link to one leader was silent for 1.5 s, and it was back 0.2 s later. That is about when TCP
+retransmits for the third time. Answers to probes excused a link for only 1 s, and now do for 3.5.

@@ -10,7 +10,7 @@ const (
 	// maxLoad is the load from which a worker gets no new rooms, and fullLoad the one
 	// from which nobody more may join those that it has. A loop falls behind at 1.
 	maxLoad, fullLoad = 0.8, 0.9
-	// fullPatience is how long balancing has to relieve a worker at fullLoad, while others have room.
+	// While others have room, a worker at fullLoad refuses joins once no room has left it for fullPatience.
 	fullPatience = 2 * time.Second
 	// Full workers are told so every fullEvery.
 	fullEvery = 100 * time.Millisecond
@@ -45,7 +45,9 @@ func (p *Placer) keepReserve() {
 		if w.serving() {
 			serving += w.capacity()
 		}
-		w.full.track(p.now, w.load >= fullLoad)
+		rooms := w.Heartbeat.GetRooms()
+		w.full.track(p.now, w.load >= fullLoad && rooms >= w.roomsBefore)
+		w.roomsBefore = rooms
 	}
 	if serving != r.serving {
 		r.serving, r.afterLoss = serving, serving-p.plannedLoss(serving)

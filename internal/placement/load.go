@@ -34,8 +34,8 @@ type room struct {
 	released bool
 	// unplaceableSince is since when the room has had no owner, and only older workers to go to.
 	unplaceableSince time.Time
-	// balancedAt is when it was last moved for balance.
-	balancedAt time.Time
+	// These are when it was last moved for balance, and for what its clients suffered.
+	balancedAt, fledAt time.Time
 	crashHistory
 	rescue
 }
@@ -88,6 +88,8 @@ type worker struct {
 	pace, hostPace pace
 	// heavy holds while the worker should shed rooms, full while it is at fullLoad, and leaving while it is draining.
 	heavy, full, leaving spell
+	// roomsBefore is how many rooms it reported at the last step.
+	roomsBefore uint32
 	// shedAt is when it last gave up a room for balance.
 	shedAt time.Time
 }

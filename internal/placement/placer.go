@@ -299,6 +299,9 @@ func (p *Placer) Census() Census {
 
 func (p *Placer) move(r *room, to *worker, cause logpb.Claim_Cause, why string) {
 	p.plan.Moves = append(p.plan.Moves, Move{r.name, to.identity, cause, why, p.crashes(r)})
+	if fromClients(why) {
+		r.fledAt = p.now
+	}
 	r.previous = r.owner
 	r.owner.disown(r)
 	to.adopt(r)

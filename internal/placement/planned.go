@@ -31,7 +31,6 @@ const (
 // it may be the first of a rollout, and the workers that remain are the only good ones.
 func (p *Placer) drain() {
 	halted := slices.ContainsFunc(p.workers, p.disqualified)
-	every := func(*room) bool { return true }
 	for _, w := range p.workers {
 		if w.leaving.track(p.now, w.draining()); !w.alive() || w.suspected() {
 			continue
@@ -40,9 +39,9 @@ func (p *Placer) drain() {
 		case w.draining() && halted:
 		case w.draining():
 			p.lastDrain = p.now
-			p.evacuate(w, WhyDrain, every)
+			p.evacuate(w, WhyDrain, func(*room) bool { return true })
 		case p.sidelined(w):
-			p.evacuate(w, w.sidelinedFor, every)
+			p.evacuate(w, w.sidelinedFor, func(r *room) bool { return !fromClients(w.sidelinedFor) || !p.fled(r) })
 		case w.quarantined > 0:
 			p.evacuate(w, WhyQuarantine, func(r *room) bool { return !r.quarantined })
 		}

@@ -18,9 +18,11 @@ type watchedFleet struct {
 	stopped map[*member]time.Time
 	// noUDP is a worker whose UDP is blocked since blockedAt, and liar one that reports every other as silent.
 	noUDP, liar *member
-	blockedAt   time.Time
-	jitterMs    uint32
-	standbys    map[string]uint64
+	// stuckLink is a worker that no ping reaches.
+	stuckLink *member
+	blockedAt time.Time
+	jitterMs  uint32
+	standbys  map[string]uint64
 }
 
 // newWatchedFleet puts perHost workers on each host, and 300 people on each worker.
@@ -88,7 +90,9 @@ func (f *watchedFleet) watch() {
 			}
 		}
 		for _, id := range probes.Ping {
-			f.members[id-1].lastBeat = time.Time{}
+			if m := f.members[id-1]; m != f.stuckLink {
+				m.lastBeat = time.Time{}
+			}
 		}
 	}
 }
@@ -177,6 +181,13 @@ func TestAWorkerWhoseUDPIsBlockedGoesBackToTheSlowRules(t *testing.T) {
 	}
 	f.stop(f.members[0])
 	f.expectWithin(f.emptied(f.members[0]), FailAfter, FailAfter+TickEvery)
+}
+
+func TestAWorkerThatAnswersProbesOutlastsAStallOfItsLinks(t *testing.T) {
+	f := newWatchedFleet(t, 5, 1)
+	stalled := f.members[0]
+	stalled.lastBeat, f.stuckLink = f.time.Add(time.Hour), stalled
+	f.expectWithin(f.emptied(stalled), probeGrace-WatchedHeartbeatEvery, probeGrace+WatchedHeartbeatEvery)
 }
 
 func TestALeaderThatStalledGivesNoQuickVerdictAtOnce(t *testing.T) {

@@ -21,6 +21,8 @@ const (
 	worseFactor = 2
 	// fewestLostPeople keeps one household's bad network from emptying a quiet worker.
 	fewestLostPeople = 3
+	// Clients may bring their trouble with them. For fledMemory after a room has moved for theirs, it is not evacuated for that again.
+	fledMemory = 5 * time.Minute
 )
 
 // sickness is a worker's state in this respect.
@@ -51,7 +53,7 @@ func (p *Placer) diagnose() {
 	for _, w := range p.workers {
 		if w.ailment = ""; w.alive() {
 			fleet++
-			w.ailment = w.symptom(usualStall, usualStolen)
+			w.ailment = p.symptom(w, usualStall, usualStolen)
 		}
 		if w.ailment == WhyUnreachable {
 			w.shunnedUntil = p.now.Add(maxProbation)
@@ -72,11 +74,11 @@ func (p *Placer) diagnose() {
 	}
 }
 
-func (w *worker) symptom(usualStall func() uint32, usualStolen func() float32) string {
+func (p *Placer) symptom(w *worker, usualStall func() uint32, usualStolen func() float32) string {
 	switch {
-	case w.lostPeople >= fewestLostPeople && 2*w.lostPeople > int(w.Heartbeat.GetParticipants()):
+	case w.lostPeople >= fewestLostPeople && 2*w.lostPeople > int(w.Heartbeat.GetParticipants()) && !p.broughtIn(w):
 		return WhyUnreachable
-	case w.Heartbeat.GetImpaired():
+	case w.Heartbeat.GetImpaired() && !p.broughtIn(w):
 		return WhyImpaired
 	case w.Heartbeat.GetStutters() && w.Heartbeat.GetStallMs() >= worseFactor*usualStall():
 		return WhyStutters
@@ -84,6 +86,22 @@ func (w *worker) symptom(usualStall func() uint32, usualStolen func() float32) s
 		return WhyStolen
 	}
 	return ""
+}
+
+// fromClients reports whether a reason for a move rests on how clients fare.
+func fromClients(why string) bool { return why == WhyImpaired || why == WhyUnreachable }
+
+func (p *Placer) fled(r *room) bool { return p.now.Sub(r.fledAt) < fledMemory }
+
+// broughtIn reports whether a third of a worker's people fared badly on their last worker too. Then they say little of this one.
+func (p *Placer) broughtIn(w *worker) bool {
+	people := 0
+	for _, r := range w.rooms {
+		if p.fled(r) {
+			people += int(r.Participants)
+		}
+	}
+	return 3*people > w.participants+w.elsewhere
 }
 
 // median returns the lower median of a figure over the live workers, of which there must be one.

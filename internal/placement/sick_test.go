@@ -76,3 +76,25 @@ func TestAStutteringWorkerStaysIfTheOthersStallAsLong(t *testing.T) {
 	f.members[1].stallMs = 40
 	f.expectWithin(f.emptied(f.members[0]), 0, time.Second)
 }
+
+func TestTroubleThatFollowsARoomMovesItOnce(t *testing.T) {
+	f := newFleet(t, 20)
+	f.populate(400, 10)
+	f.create("all-hands", 400, 400)
+	f.run(restTime)
+	for range 30 {
+		for _, m := range f.members {
+			m.impaired = m == f.owners["all-hands"]
+		}
+		f.run(time.Second)
+	}
+	moves := 0
+	for _, move := range f.moves {
+		if move.Room == "all-hands" {
+			moves++
+		}
+	}
+	if sidelined := f.Census().Sidelined; moves != 1 || sidelined != 1 {
+		t.Errorf("it moved %d times, and %d workers are sidelined", moves, sidelined)
+	}
+}

@@ -29,9 +29,9 @@ const (
 	urgentProbes     = 6
 	// A worker whose TCP heartbeat is lateBy overdue is probed at that interval, too.
 	lateBy = 25 * time.Millisecond
-	// probeGrace is how long answers to probes excuse a silent link. The worker is
-	// alive, but its rooms cannot change.
-	probeGrace = time.Second
+	// probeGrace is how long answers to probes excuse a silent link. The worker is alive, but its
+	// rooms cannot change. It outlasts TCP's fourth retransmission, and the worker's dialling again.
+	probeGrace = 3500 * time.Millisecond
 )
 
 // suspicion is what a node knows of a worker beyond its TCP heartbeats.
