@@ -150,20 +150,20 @@ func (a *audience) deliver(position uint64) {
 		a.deliverToAll(position, r, m)
 		return
 	}
-	send := func(s *session) {
-		if a.heedLink(s.subscription, position-1); !s.behind {
-			s.send(m)
-		}
-	}
+	to := slices.Clip(a.fullFeed)
 	for _, id := range slices.Compact([]uint32{r.Actor, r.Other}) {
 		if p := a.people[id]; p != nil && !p.grants.GetFullFeed() {
-			for _, s := range p.sessions {
-				send(s)
-			}
+			to = append(to, p.sessions...)
 		}
 	}
-	for _, s := range a.fullFeed {
-		send(s)
+	// This event may itself fill a link, and must not then be sent a second time from the log.
+	for _, s := range to {
+		a.heedLink(s.subscription, position-1)
+	}
+	for _, s := range to {
+		if !s.behind {
+			s.send(m)
+		}
 	}
 }
 

@@ -94,6 +94,14 @@ func TestSomebodyWhoIsPutOutWhileCatchingUpGetsTheRestOfTheFeed(t *testing.T) {
 }
 
 func TestAFullLinkHoldsBackOneRoomAndLosesNothing(t *testing.T) {
+	t.Run("messages to everybody", func(t *testing.T) { fillALink(t, room.MaxMessage, false) })
+	// Either of a private message's two copies may be the one that fills the link.
+	for size := room.MaxMessage; size > room.MaxMessage-800; size -= 200 {
+		t.Run(fmt.Sprint("private messages of ", size), func(t *testing.T) { fillALink(t, size, true) })
+	}
+}
+
+func fillALink(t *testing.T, size int, private bool) {
 	atDesk(t, func(d *desk) {
 		for _, sw := range d.w.workers[1:] {
 			sw.kill()
@@ -110,7 +118,11 @@ func TestAFullLinkHoldsBackOneRoomAndLosesNothing(t *testing.T) {
 		var most int
 		d.w.every(ms, nil, func() { most = max(most, fromWorker.Backlog()) })
 		for range messages {
-			sender.submit(messageOf(room.MaxMessage))
+			message := messageOf(size)
+			if private {
+				message.GetMessage().To = reader.attached.Participant
+			}
+			sender.submit(message)
 			d.w.run(ms)
 		}
 		asked := d.w.now
@@ -118,11 +130,12 @@ func TestAFullLinkHoldsBackOneRoomAndLosesNothing(t *testing.T) {
 			t.Errorf("a change in another room takes %v", d.w.now-asked)
 		}
 		sender.sendLossy(&signalpb.LossyMessage{})
-		d.w.run(8 * time.Second)
+		d.w.run(15 * time.Second)
 		if most > link.RoomBudget*3/2 {
 			t.Errorf("%d KiB wait for the link", most>>10)
 		}
 		expect(t, "messages", len(reader.heard()), messages)
+		expect(t, "acknowledgements", len(sender.heard()), messages)
 		expect(t, "lossy messages", len(reader.lossy), 0)
 		expect(t, "the link is open", reader.link.open(), true)
 	})
