@@ -31,8 +31,8 @@ idle 32-core AMD EPYC virtual machine: three nodes on one disk, 300 workers, 40,
 
 "Calm" is the end of the last 50 ms in which the p99 was over 50 ms. Raft directly is better or level in every row, so etcd went.
 
-**The gain in steady latency is smaller than the probe promised.** Of the 13 ms median, the engine is under 2. The rest is the workers' and the leader's
-own batching, and applying a batch. The large gains are in memory, in faults, and at twice the load. It did not save code either: what went on workarounds now goes on a transport and a reader.
+**The gain in steady latency is smaller than the probe promised.** Of the 13 ms median, a commit and its apply are 3.9, with a sync of about 1.2. The rest is the workers' and the leader's
+own batching. The tail is the leader's one goroutine, 82% busy in a profile, of which the engine has a twentieth. The large gains are in memory, in faults, and at twice the load. It did not save code either: what went on workarounds now goes on a transport and a reader.
 
 ## Choices
 
@@ -70,6 +70,8 @@ At the peak the longest wait is still 210 ms. We take that to be the kernel free
 | Speak etcd's protocol until all nodes are upgraded | Both engines, for good |
 | Report ready while waiting, so that a rolling restart runs through | The store has no quorum from the second restart to the third, and an operator who pauses there is told that all is well |
 | **The nodes restart together** | Chosen. A small store was away for 0.4 to 0.7 s, and media went on |
+
+With the peak's 1.4 GB the store was away for 27 s, on a busy machine: 2 to verify, 5 to import, 7 to copy and 12 to load the rooms.
 
 The two builds ask for each other's status at different paths, so neither acts on the other. A node that is upgraded alone changes nothing on its disk, and says on `/readyz` what to do.
 

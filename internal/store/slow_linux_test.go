@@ -115,14 +115,22 @@ func TestLeaderWithASlowDiskDelaysNobody(t *testing.T) {
 				m.await("another leader", func() bool { return m.inspect().GetLeader() != slow.Name })
 			}
 			waits := new(tally).add(takeWaits(m.workers...)...)
-			if waits.total == 0 || waits.quantile(0.5) >= 500 {
-				t.Errorf("%d changes waited %v ms at the median", waits.total, waits.quantile(0.5))
+			if waits.total == 0 || waits.quantile(0.99) >= 500 || waits.quantile(1) >= 2000 {
+				t.Errorf("%d changes waited %v ms at p99, and %v at most", waits.total, waits.quantile(0.99), waits.quantile(1))
 			}
 			disk.SetDelay(0)
+			behind := metric(t, m.nodes()[0], "lantern_store_log_index")
+			m.await("its disk to catch up", func() bool { return metric(t, slow, "lantern_store_log_index") >= behind })
+			// The mended node can lead again. The others stop in turn until it is chosen.
+			for leader := m.nodes()[0]; leader != slow; leader = m.nodes()[0] {
+				check(leader.Drain())
+				m.start(leader)
+			}
 			m.awaitProgress(m.workers...)
 			stop()
 			m.await("every change", func() bool { return pending(m.workers...) == 0 })
 			m.checkWhole()
+			m.checkNoRoomMoved()
 		})
 	}
 }
