@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/actor"
 	"github.com/lanternwork/lantern/internal/sim/check"
 	"github.com/lanternwork/lantern/internal/sim/load/poll"
 )
@@ -101,7 +102,7 @@ func (l *loop) rest(until time.Duration) {
 		case work := <-l.g.burst:
 			work()
 		default:
-			poll.Rest(until - l.g.now())
+			actor.Rest(until - l.g.now())
 		}
 	}
 }

@@ -211,9 +211,3 @@ func (s *Socket) Close() {
 	_ = unix.EpollCtl(s.poller.epoll, unix.EPOLL_CTL_DEL, s.fd, nil)
 	_ = unix.Close(s.fd)
 }
-
-// Rest sleeps without Go's scheduler, which would wake other threads each time. The caller keeps its P.
-func Rest(d time.Duration) {
-	span := unix.NsecToTimespec(int64(d))
-	_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&span)), 0, 0)
-}

@@ -101,6 +101,3 @@ func (s *Socket) Dropped() uint64 { return s.dropped.Load() }
 
 // Close must not be called during a Send, or from a Handler.
 func (s *Socket) Close() { _ = s.conn.Close() }
-
-// Rest sleeps.
-func Rest(d time.Duration) { time.Sleep(d) }
