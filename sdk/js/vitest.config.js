@@ -1,9 +1,10 @@
+import { availableParallelism } from "node:os";
 import { defineConfig } from "vitest/config";
 
 export default defineConfig({
   test: {
-    // Browsers and a cluster fill a small machine, so the limits only tell "slow" from "never".
-    fileParallelism: false,
+    // Each file's browsers and cluster fill about six cores. The limits only tell "slow" from "never".
+    maxWorkers: Math.min(Math.ceil(availableParallelism() / 8), 3),
     testTimeout: 120_000,
     hookTimeout: 600_000,
     expect: { poll: { timeout: 20_000, interval: 100 } },
