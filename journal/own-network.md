@@ -42,6 +42,4 @@ With an observer for each element, two that appeared together reported in either
 - A return within 2 s of a long outage. Signalling was back after 2.4 s in Chromium (30 s of refused connections), and after 0.2 and 3.8 s in Firefox
   (40 and 55 s). Our own back-off is up to 2 s, and browsers delay WebSockets after failures. Asking `/readyz` first would spare those failures, but a
   content security policy that allows only `wss:` blocks it, and behind a proxy the answer is opaque.
-- Telling the others within 3 s that somebody is away.
-- A level for each person. `getSynchronizationSources` has none, since the worker does not forward the extension.
 - Finding out before the join that a browser gives no contributing sources. Only a received frame shows it.
