@@ -118,3 +118,9 @@ Many came at the same instant on different machines. No healthy worker was faile
 
 One was failed as cut off: its machine's network was full, its link to one leader was silent for 1.5 s, and it was back 0.2 s later. That is about when TCP
 retransmits for the third time. Answers to probes excused a link for only 1 s, and now do for 3.5.
+
+## A store node's liveness traffic
+
+Packets a second between one node and 60 idle workers, both ways and with TCP's own acknowledgements: a follower went from 3,760 to 390, and the leader from 4,430
+to 1,350. That missed a quarter, since each heartbeat to the leader costs three packets. So a watched worker's are now 200 ms apart and not 150. The price is 50 ms
+on the verdict for a worker that is lost together with its observers.

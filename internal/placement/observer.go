@@ -13,7 +13,7 @@ const (
 	// HeartbeatEvery is how often a worker sends a heartbeat on its links to the store.
 	HeartbeatEvery = 25 * time.Millisecond
 	// WatchedHeartbeatEvery is how often it does while other workers watch it.
-	WatchedHeartbeatEvery = 6 * HeartbeatEvery
+	WatchedHeartbeatEvery = 8 * HeartbeatEvery
 	// FailAfter is the silence after which a store node gives a worker up, with no other evidence.
 	FailAfter = 300 * time.Millisecond
 	// TickEvery is how often Placer.Step should run while rooms are on the move.

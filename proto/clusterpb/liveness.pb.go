@@ -45,7 +45,7 @@ type Heartbeat struct {
 	Observers uint32 `protobuf:"varint,10,opt,name=observers,proto3" json:"observers,omitempty"`
 	// Most of its clients have lately suffered loss or queues together, so its own link is the likely cause.
 	Impaired bool `protobuf:"varint,11,opt,name=impaired,proto3" json:"impaired,omitempty"`
-	// The next heartbeat on this link comes within this time. If it is 0, that is 150 ms with observers.
+	// The next heartbeat on this link comes within this time. If it is 0, that is 200 ms with observers.
 	NextMs uint32 `protobuf:"varint,12,opt,name=next_ms,json=nextMs,proto3" json:"next_ms,omitempty"`
 	// How long the worker may stand still without having failed, by what it has lately seen of its machine.
 	PatienceMs uint32 `protobuf:"varint,13,opt,name=patience_ms,json=patienceMs,proto3" json:"patience_ms,omitempty"`
