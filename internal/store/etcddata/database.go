@@ -11,7 +11,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/lanternwork/lantern/internal/disk/boltfile"
+	"github.com/lanternwork/lantern/internal/store/etcddata/boltfile"
 	"github.com/lanternwork/lantern/internal/store/logfile"
 )
 
@@ -27,11 +27,11 @@ type database struct {
 // read visits the file's batches, and then those that the log adds. The last of them
 // may have been acknowledged, whether or not the log knows them to be committed.
 func (db *database) read(file boltfile.File, log raftLog, visit visitor) error {
-	if err := walkBucket(file, "meta", db.addMeta); err != nil {
+	if err := file.Walk("meta", db.addMeta); err != nil {
 		return err
 	}
 	db.chain = newAudit(db.trimmed, visit)
-	if err := walkBucket(file, "key", db.addWrite); err != nil {
+	if err := file.Walk("key", db.addWrite); err != nil {
 		return err
 	}
 	if !db.agreesWith(log) {
@@ -45,21 +45,6 @@ func (db *database) read(file boltfile.File, log raftLog, visit visitor) error {
 		}
 	}
 	return db.chain.end()
-}
-
-func walkBucket(file boltfile.File, name string, visit boltfile.Visitor) error {
-	found := false
-	err := file.Walk(func(bucket string) ([]byte, boltfile.Visitor, error) {
-		if bucket != name {
-			return nil, nil, nil
-		}
-		found = true
-		return nil, visit, nil
-	})
-	if err == nil && !found {
-		err = fmt.Errorf("%w: the database has no bucket %q", logfile.ErrDamaged, name)
-	}
-	return err
 }
 
 func invalid(key []byte) error {

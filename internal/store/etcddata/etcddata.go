@@ -14,7 +14,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/lanternwork/lantern/internal/disk"
-	"github.com/lanternwork/lantern/internal/disk/boltfile"
+	"github.com/lanternwork/lantern/internal/store/etcddata/boltfile"
 	"github.com/lanternwork/lantern/internal/store/logfile"
 )
 

@@ -12,8 +12,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/lanternwork/lantern/internal/disk/boltfile"
 	"github.com/lanternwork/lantern/internal/disk/disktest"
+	"github.com/lanternwork/lantern/internal/store/etcddata/boltfile"
 	"github.com/lanternwork/lantern/internal/store/logfile"
 )
 
@@ -58,7 +58,7 @@ func TestBatchesThatTheDatabaseLacksComeFromTheLog(t *testing.T) {
 			older := bytes.Clone(contents)
 			clear(older[page*4096:][:4096])
 			db := &database{}
-			if err := walkBucket(must(boltfile.Open(bytes.NewReader(older))), "meta", db.addMeta); err != nil {
+			if err := must(boltfile.Open(bytes.NewReader(older))).Walk("meta", db.addMeta); err != nil {
 				t.Fatal(err)
 			}
 			positions[db.applied.Index] = true

@@ -84,25 +84,26 @@ func readMeta(data io.ReaderAt, offset int64) (f File, tx uint64, ok bool) {
 // Visitor takes one record. The slices are good only until it returns.
 type Visitor = func(key, value []byte) error
 
-// Walk reads the buckets in the order of their names. For each, open returns the
-// least key that it wants, and a Visitor for the records from there on, or nil.
-func (f File) Walk(open func(bucket string) (from []byte, visit Visitor, err error)) error {
-	seen := map[uint64]bool{}
+// Walk reads one bucket's records, in the order of their keys.
+func (f File) Walk(bucket string, visit Visitor) error {
+	seen, found := map[uint64]bool{}, false
 	root := tree{File: f, seen: seen, flags: bucketLeaf, visit: func(name, value []byte) error {
-		from, visit, err := open(string(name))
-		if err != nil || visit == nil {
-			return err
+		if string(name) != bucket {
+			return nil
 		}
-		if len(value) < bucketHeaderSize {
+		if found = true; len(value) < bucketHeaderSize {
 			return damaged(f.Root, "a bucket has no header")
 		}
-		bucket := tree{File: f, seen: seen, from: from, visit: visit}
+		records := tree{File: f, seen: seen, visit: visit}
 		if id := order.Uint64(value); id != 0 {
-			return bucket.page(id, nil, nil, 0)
+			return records.page(id, nil, nil, 0)
 		}
-		return bucket.node(0, value[bucketHeaderSize:], nil, nil, 0) // A small bucket lies in its parent.
+		return records.node(0, value[bucketHeaderSize:], nil, nil, 0) // A small bucket lies in its parent.
 	}}
-	return root.page(f.Root, nil, nil, 0)
+	if err := root.page(f.Root, nil, nil, 0); err != nil || found {
+		return err
+	}
+	return damaged(f.Root, "there is no bucket "+bucket)
 }
 
 // tree is a walk of one bucket.
@@ -111,7 +112,6 @@ type tree struct {
 	seen map[uint64]bool
 	// flags are those that every record must have.
 	flags uint32
-	from  []byte
 	visit Visitor
 	// buffers has one for each depth.
 	buffers [maxDepth][]byte
@@ -170,12 +170,11 @@ func (t *tree) node(id uint64, node, low, high []byte, depth int) error {
 		switch {
 		case bytes.Compare(e.key, low) < 0 || next != nil && bytes.Compare(e.key, next) >= 0:
 			err = damaged(id, "the keys are out of order")
-		case branch && (next == nil || bytes.Compare(next, t.from) > 0):
-			err = t.page(e.child, e.key, next, depth+1)
 		case branch:
+			err = t.page(e.child, e.key, next, depth+1)
 		case e.flags != t.flags:
 			err = damaged(id, "a record has the wrong flags")
-		case bytes.Compare(e.key, t.from) >= 0:
+		default:
 			err = t.visit(e.key, e.value)
 		}
 		if err != nil {
