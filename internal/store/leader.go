@@ -263,6 +263,7 @@ func (l *leader) finish(result batchlog.Result) error {
 	if l.writeGap.note(report.Writers, committed.Sub(flight.began)); flight.heartbeat {
 		l.sendHeartbeat()
 		recordCensus(l.term.Placer.Census())
+		recordQueues(len(l.writes)+l.links.writes.len(), l.links.calls.len(), l.term.Bulk.Size())
 	}
 	recordRound(&report, flight.size, committed.Sub(flight.began), time.Since(committed))
 	return nil

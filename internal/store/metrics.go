@@ -20,6 +20,9 @@ var (
 	leadingNow     = gauge("leading", "1 while this node runs the log service.")
 	tunnelsCarried = gauge("tunnels", "Links that this node carries to the leader, for processes that cannot reach it.")
 	writeGapNow    = gauge("write_gap_seconds", "How far apart the leader asks each worker to space its writes.")
+	writesWaiting  = gauge("writes_waiting", "Writes that wait for a place in a batch.")
+	callsWaiting   = gauge("calls_waiting", "Calls that wait for the leader's next round.")
+	bulkWaiting    = gauge("bulk_waiting_bytes", "Bytes of logs, lists and directories that wait to be sent.")
 	readsRefused   = counter("reads_refused_total", "Reads refused because too many large answers were waiting.")
 	standbysSent   = counter("standbys_total", "Rooms sent to a likely successor because their owner was suspected.")
 	standbysUsed   = counter("standbys_used_total", "Takeovers whose successor had been sent the room already.")
@@ -67,8 +70,16 @@ func recordRound(r *lead.Report, size int, commit, send time.Duration) {
 	}
 }
 
+func recordQueues(writes, calls, bulkBytes int) {
+	writesWaiting.Set(float64(writes))
+	callsWaiting.Set(float64(calls))
+	bulkWaiting.Set(float64(bulkBytes))
+}
+
 // recordAbdication clears the figures that only a leader can keep true.
 func recordAbdication() {
 	leadingNow.Set(0)
+	writeGapNow.Set(0)
+	recordQueues(0, 0, 0)
 	recordCensus(placement.Census{})
 }

@@ -90,6 +90,12 @@ func (q *queue) take() []request {
 	return q.handed.requests
 }
 
+func (q *queue) len() int {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return len(q.filling.requests)
+}
+
 // setOpen starts queueing, or stops and drops what is there.
 func (q *queue) setOpen(open bool) {
 	q.mu.Lock()

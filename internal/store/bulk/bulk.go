@@ -82,6 +82,13 @@ func (q *Queue) Busy(name string) bool {
 	return q.size >= queueLimit || t != nil && t.size >= topicLimit
 }
 
+// Size returns about how many bytes are waiting.
+func (q *Queue) Size() int {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.size
+}
+
 // Add queues a transfer behind the others of its topic.
 func (q *Queue) Add(transfer Transfer) {
 	transfer.Size = max(transfer.Size, minCost)
