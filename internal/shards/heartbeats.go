@@ -7,15 +7,16 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/link"
+	"github.com/lanternwork/lantern/internal/placement"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
 const (
 	// rareEvery spaces a watched worker's heartbeats to a follower. The follower learns of
 	// a failure from the worker's observers or the leader, and then asks for itself.
-	rareEvery = time.Second
+	rareEvery = 900 * time.Millisecond
 	// rareWithin adds the wait for the worker's next heartbeat after that.
-	rareWithin = rareEvery + 200*time.Millisecond
+	rareWithin = rareEvery + placement.WatchedHeartbeatEvery + placement.HeartbeatEvery
 )
 
 // heartbeats decides which of a worker's heartbeats a node is sent.

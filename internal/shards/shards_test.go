@@ -199,7 +199,7 @@ func TestAWorkerWritesAsTheLeaderAsksAndSparesFollowers(t *testing.T) {
 						if heartbeats[i].Add(1); !due.IsZero() && time.Now().After(due) {
 							t.Errorf("a heartbeat came %v later than the one before it said", time.Since(due))
 						}
-						due = time.Now().Add(time.Duration(max(beat.GetNextMs(), 200)) * time.Millisecond)
+						due = time.Now().Add(time.Duration(max(beat.GetNextMs(), 225)) * time.Millisecond)
 					}
 					if time.Now().After(last) {
 						writes[i].Add(1)
@@ -214,7 +214,7 @@ func TestAWorkerWritesAsTheLeaderAsksAndSparesFollowers(t *testing.T) {
 				if tick%200 == 0 && gapUs > 0 {
 					conns[0].Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_LeaderHeartbeat{LeaderHeartbeat: &clusterpb.LeaderHeartbeat{Term: 1, WriteGapUs: gapUs}}})
 				}
-				if time.Sleep(time.Millisecond); tick%150 == 0 {
+				if time.Sleep(time.Millisecond); tick%200 == 0 {
 					s.Broadcast(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Heartbeat{Heartbeat: &clusterpb.Heartbeat{Observers: observers}}})
 				}
 				s.Send(0, &clusterpb.ToStore{})
@@ -222,15 +222,15 @@ func TestAWorkerWritesAsTheLeaderAsksAndSparesFollowers(t *testing.T) {
 			time.Sleep(20 * time.Millisecond)
 			synctest.Wait()
 			wrote, atLeader, atFollower := writes[0].Swap(0), heartbeats[0].Swap(0), heartbeats[1].Swap(0)
-			if wrote < wantWrites || wrote > wantWrites+2 || atLeader != 20 || atFollower != wantAtFollower {
+			if wrote < wantWrites || wrote > wantWrites+2 || atLeader != 15 || atFollower != wantAtFollower {
 				t.Errorf("with a gap of %d µs: %d writes, %d heartbeats at the leader and %d at the follower", gapUs, wrote, atLeader, atFollower)
 			}
 		}
-		expect(1000, 0, 600, 20)
+		expect(1000, 0, 600, 15)
 		expect(20_000, 3, 150, 3)
 		conns[1].Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Ping{Ping: &clusterpb.Ping{}}})
 		expect(20_000, 3, 150, 3)
-		expect(0, 3, 150, 19)
+		expect(0, 3, 150, 14)
 	})
 }
 

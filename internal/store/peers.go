@@ -19,9 +19,8 @@ const (
 	// deadAfter is for how many of keepaliveEvery a link may bring nothing. They are
 	// counted and not timed, so that a node that was paused hangs up on nobody.
 	deadAfter = 120
-	// A link gets about one in three of the leader's heartbeats: the first after sendAfter.
-	// A worker gets it in reply to its own from replyAfter on, and unasked only after replyMissed.
-	replyAfter, sendAfter, replyMissed = 225 * time.Millisecond, 250 * time.Millisecond, 325 * time.Millisecond
+	// A link is sent the leader's heartbeat once its last is sendAfter old, or replyAfter in reply to a worker's own.
+	sendAfter, replyAfter = 250 * time.Millisecond, 150 * time.Millisecond
 	// replyWithin lets the reply to a worker that is writing share a packet with its Acks.
 	replyWithin = 25 * time.Millisecond
 )
@@ -112,13 +111,8 @@ func (ps *peers) heartbeat(beat *clusterpb.LeaderHeartbeat) {
 }
 
 func (p *peer) due(beat *clusterpb.LeaderHeartbeat) bool {
-	switch {
-	case p.beat.GetTerm() != beat.GetTerm(), !p.Hello.GetAsks(): // Older builds count on every one.
-		return true
-	case p.role == credentials.Worker:
-		return age(p.beat, beat.GetTimeUs()) >= replyMissed
-	}
-	return age(p.beat, beat.GetTimeUs()) >= sendAfter
+	// Older builds count on every one.
+	return p.beat.GetTerm() != beat.GetTerm() || !p.Hello.GetAsks() || age(p.beat, beat.GetTimeUs()) >= sendAfter
 }
 
 // reply answers a worker's heartbeat with the leader's, if that is fresh and it is time for one.

@@ -1158,7 +1158,7 @@ func (x *Hello) GetPort() uint32 {
 	return 0
 }
 
-// LeaderHeartbeat comes from the leader about every 300 ms, each after a fenced commit,
+// LeaderHeartbeat comes from the leader every 200 to 300 ms, each after a fenced commit,
 // and at once on a new term or link. All but workers answer some with an empty ToStore.
 type LeaderHeartbeat struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
