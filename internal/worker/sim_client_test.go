@@ -131,7 +131,8 @@ func (c *simClient) receive(m *signalpb.ServerMessage) {
 		if c.left {
 			return
 		}
-		refused := code == signalpb.Error_CODE_UNAVAILABLE || code == signalpb.Error_CODE_FULL && c.id == 0
+		// The store finds no worker only at its start, or while links to it are cut.
+		refused := code == signalpb.Error_CODE_UNAVAILABLE || code == signalpb.Error_CODE_FULL && c.id == 0 && w.now < w.unsettled+100*ms
 		w.require(refused || code == signalpb.Error_CODE_RESUME, "P2", "%s cannot resume: %s", c.name, kind.Closed.Message)
 		if refused {
 			w.seen["joins refused"]++
