@@ -45,7 +45,7 @@ We expected a wait of 5 ms on each link to save packets. A link carries 7 to 10 
 
 With 5,700 clients and 1,900 changes a second, a gateway switched threads 9,000 times a second, and a quarter of its profile was the scheduler.
 `internal/tick` takes sockets away from the runtime's poller and looks at them at most every 2 ms. It hands out ordinary connections, so TLS, HTTP,
-the WebSocket library and the links are untouched. A loop with no goroutine for each client should save more, and needs the sessions rewritten first.
+the WebSocket library and the links are untouched. A loop with no goroutine for each client should save more, and was built later: see [gateway-sockets.md](gateway-sockets.md).
 
 | | The runtime's poller | On a tick |
 | --- | --- | --- |
@@ -65,4 +65,5 @@ What is left is mostly `write`, which on loopback includes the receiver's side. 
 ## Rosters
 
 Each join to a room of 1,500 made the gateway parse and encode its whole roster, of which it needs one number. It now cuts the roster out of the message and
-passes the bytes on: 0.2 ms and 16 allocations in place of 4.9 ms and 25,534, with 256 bytes of attributes each (`BenchmarkRoster`).
+passes the bytes on: 0.2 ms and 16 allocations in place of 4.9 ms and 25,534, with 256 bytes of attributes each. That code went when rosters began to cross a link
+only once ([gateway-sessions.md](gateway-sessions.md)).

@@ -59,8 +59,8 @@ Under a limit of 128 open files, 256 sockets that never spoke held up a join for
 Refusing newcomers at a bound would give the gateway to whoever filled it first. So the socket that has been idle for longest, among those that have shown no
 token or ticket, makes room. Up to 1,024 files are kept for links and the ops port, and a gateway whose participants take all the rest is not ready.
 
-## Batched attaches, not built
+## Batched attaches, at first not built
 
 For a handoff of 2,000 clients (`BenchmarkHandoff`, profiled) the gateway spends 4.8 ms of CPU on sending attaches, 16 on reading the answers, and 37 on writing to
 the clients. The attaches already share packets, and leave while the successors load their rooms. A message for each room could save at most a twelfth of the
-CPU, and none of it on the critical path.
+CPU, and none of it on the critical path. They were built later, for the worker's sake ([gateway-sessions.md](gateway-sessions.md)).

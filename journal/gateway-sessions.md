@@ -41,6 +41,10 @@ there is slow to judge the store, and the schedules in which a retry overtakes i
 | --- | --- | --- | --- | --- |
 | The client's rate | Dropped | Refused | Not read until it can be paid for | |
 | The room's share of the link | Dropped | Refused, with a time to retry | Not read until there is room | Waits at the gateway |
-| The gateway's CPU | Dropped from 50 ms behind | Waits its turn | Waits its turn | Refused from 500 ms behind, unless it is a retry |
+| The gateway's CPU | Dropped from 50 ms behind | Waits its turn | Waits its turn | Refused when 500 ms behind, after 3 s of being behind. Never a retry |
 
 Not reading is the only brake that is both safe and bounded for a retry: it may have committed, so it cannot be refused, and no further `Attached` is due, so it cannot be dropped.
+
+The first rule for joins looked only at the present delay. Nine gateways that shared three cores then refused 20 joins in a passing stall, at the start of a run that was well within capacity.
+Another such run refused 9 for "no quorum": gateways had started a second before the store, had rightly judged it down, and so were ready; some heard of its first leader 0.6 s after the others.
+A gateway that has never had a shard now waits 5 s for it, unready, and holds joins meanwhile.

@@ -57,7 +57,8 @@ HTTP handler returns after the upgrade, and net/http's 8 KiB of buffers are swap
 10,000 idle clients cost 18 KiB each of resident memory and 0.25 of a core (`BenchmarkIdle`). That is
 over 100 µs for each ping, far more than we guessed: the profile is thread wake-ups and system calls.
 Writing the pong from the reading goroutine brought it down from 0.28 and 0.33. Our own epoll loop would
-save more, at the price of our own WebSocket and TLS handling. [gateway-cost.md](gateway-cost.md) found a way without that price.
+save more, at the price of our own WebSocket and TLS handling. [gateway-cost.md](gateway-cost.md) found a way without that price,
+and [gateway-sockets.md](gateway-sockets.md) replaced the goroutines.
 
 ## Saying no
 
