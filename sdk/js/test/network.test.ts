@@ -43,3 +43,25 @@ describe.each(["chromium", "firefox"] as const)("%s", (engine) => {
     expect(await ada.connections()).toEqual([1, 1]);
   });
 });
+
+test("a quiet browser that hears its worker pings only at the beat", async () => {
+  const quiet = await Promise.all(
+    (["chromium", "firefox"] as const).map((engine) => Participant.join(rig, engine, "quiet")),
+  );
+  onTestFinished(async () => void (await Promise.all(quiet.map((each) => each.leave()))));
+  // The report of the path goes out within this time.
+  await sleep(3000);
+  const sentIn4s = async () => {
+    let sent = 0;
+    const { send } = WebSocket.prototype;
+    WebSocket.prototype.send = function (data) {
+      sent++;
+      send.call(this, data);
+    };
+    await new Promise((resolve) => setTimeout(resolve, 4000));
+    return sent;
+  };
+  for (const each of quiet) await expect.poll(() => each.events(/^state/)).toEqual(["state connected"]);
+  const counts = await Promise.all(quiet.map(({ page }) => page.evaluate(sentIn4s)));
+  expect(Math.max(...counts)).toBeLessThanOrEqual(1);
+});
