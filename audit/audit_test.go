@@ -154,6 +154,19 @@ var doctorings = []struct {
 	{"a webhook is lost", judge.Webhooks, func(d doctor) {
 		d.Webhooks = slices.DeleteFunc(d.Webhooks, func(w record.Webhook) bool { return bytes.Contains(w.Body, []byte(`"person-1"`)) })
 	}},
+	{"a meeting's webhook is lost", judge.Webhooks, func(d doctor) {
+		d.Webhooks = slices.DeleteFunc(d.Webhooks, func(w record.Webhook) bool { return bytes.Contains(w.Body, []byte("guest.admitted")) })
+	}},
+	{"a meeting leaves its script", judge.Roles, func(d doctor) { d.Breaches = append(d.Breaches, record.Incident{Text: "eve got in"}) }},
+	{"a healthy room stops in a storm", judge.Bystander, func(d doctor) {
+		d.Storms = []record.Span{{From: d.calm() - time.Second, To: d.calm() + time.Second}}
+		d.silence(d.calm(), 250*ms)
+	}},
+	{"a room is silent long after a storm", judge.Recovery, func(d doctor) {
+		kill := d.fault(record.Worker, record.Kill).From
+		d.Storms = []record.Span{{From: kill, To: kill}}
+		d.silence(kill, 4100*ms)
+	}},
 	{"a server exits", judge.ServersUp, func(d doctor) { d.Incidents = append(d.Incidents, record.Incident{Text: "w1 exited"}) }},
 }
 
@@ -165,7 +178,7 @@ var timed = []judge.Check{
 
 func TestTheJudgeCatchesDoctoredRecords(t *testing.T) {
 	dir := t.TempDir()
-	o := options{Lantern: filepath.Join(dir, "lantern"), Seed: 1, People: 8, Plays: []string{"kill-worker", "drain-worker", "lose-quorum"}}
+	o := options{Lantern: filepath.Join(dir, "lantern"), Seed: 1, People: 8, Meetings: 1, Plays: []string{"kill-worker", "drain-worker", "lose-quorum"}}
 	if output, err := exec.Command("go", "build", "-o", o.Lantern, "../cmd/lantern").CombinedOutput(); err != nil {
 		t.Fatal(err, string(output))
 	}

@@ -23,14 +23,15 @@ import (
 )
 
 type options struct {
-	Lantern string   `default:"bin/lantern" type:"path" help:"The binary to audit."`
-	Seed    uint64   `help:"Draws the rooms and the faults. The default is new each run."`
-	Hosts   bool     `help:"Give each node a network namespace, and add partitions. Needs root, iproute2 and nftables."`
-	People  int      `default:"120" help:"How many are in calls at a time."`
-	Plays   []string `help:"The faults to play, in order. The default is all of them, shuffled."`
-	Keep    bool     `help:"Keep the record and the servers' logs of a run that passes too."`
-	Judge   string   `type:"existingfile" placeholder:"FILE" help:"Judge a kept record again, and run nothing."`
-	Inside  string   `hidden:"" help:"The prefix of the hosts, on one of which this process runs."`
+	Lantern  string   `default:"bin/lantern" type:"path" help:"The binary to audit."`
+	Seed     uint64   `help:"Draws the rooms and the faults. The default is new each run."`
+	Hosts    bool     `help:"Give each node a network namespace, and add partitions. Needs root, iproute2, nftables and strace."`
+	People   int      `default:"120" help:"How many are in calls at a time."`
+	Meetings int      `default:"4" help:"How many scripted meetings, with roles and guests, run at a time."`
+	Plays    []string `help:"The faults to play, in order. The default is all of them, shuffled."`
+	Keep     bool     `help:"Keep the record and the servers' logs of a run that passes too."`
+	Judge    string   `type:"existingfile" placeholder:"FILE" help:"Judge a kept record again, and run nothing."`
+	Inside   string   `hidden:"" help:"The prefix of the hosts, on one of which this process runs."`
 }
 
 // The exit statuses.

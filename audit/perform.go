@@ -67,6 +67,7 @@ func (o options) perform(ctx context.Context, dir string) (*record.Record, error
 	people.Start(calls, busy, random, sizes)
 	time.Sleep(calm)
 	people.StartApp(busy, len(sizes))
+	people.StartMeetings(busy, o.Meetings)
 	err = injector.Run(ctx, o.Plays)
 	quieten()
 	time.Sleep(calm)
@@ -81,6 +82,14 @@ func (o options) perform(ctx context.Context, dir string) (*record.Record, error
 	for room := range sizes {
 		cluster.Await(deadline, 5*time.Second, func() bool { return people.ReadBack(ctx, crowd.RoomName(room)) })
 	}
+	// After a storm, webhooks may be tried as much as 10 s apart.
+	var stormed record.Time
+	recorder.Update(func(r *record.Record) {
+		for _, storm := range r.Storms {
+			stormed = storm.To + 14*time.Second
+		}
+	})
+	time.Sleep(stormed - recorder.Now())
 	servers.Stop()
 	return recorder.Finish(), errors.Join(err, webhooks.Shutdown(ctx))
 }

@@ -31,6 +31,7 @@ func hostIP(subnet, host string) string {
 type Hosts struct {
 	// Prefix starts the name of each namespace.
 	Prefix string
+	tables int
 }
 
 // Create makes the hosts. Remove cleans up after a failure too.
@@ -70,12 +71,8 @@ func (h *Hosts) Command(host string, args ...string) *exec.Cmd {
 
 // Cut has the bridge silently drop all that passes between one host and some others.
 func (h *Hosts) Cut(host string, from []string) error {
-	var others []string
-	for _, name := range from {
-		others = append(others, hostIP(hostSubnet, name))
-	}
 	return h.filter(fmt.Sprintf("add rule bridge cuts pass ip saddr %[1]s ip daddr { %[2]s } drop\nadd rule bridge cuts pass ip daddr %[1]s ip saddr { %[2]s } drop\n",
-		hostIP(hostSubnet, host), strings.Join(others, ", ")))
+		hostIP(hostSubnet, host), addresses(from)))
 }
 
 // Heal ends every cut.

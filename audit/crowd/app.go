@@ -88,11 +88,17 @@ func (c *Crowd) StartApp(ctx context.Context, rooms int) {
 	})
 }
 
-// ServeHTTP records a webhook.
+const meetingPrefix = "meeting-"
+
+// ServeHTTP records a webhook. For the scripted meetings it fails in every seventh second, until the calm at the end.
 func (c *Crowd) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	body, err := io.ReadAll(request.Body)
 	if err != nil {
 		w.WriteHeader(http.StatusBadRequest)
+		return
+	}
+	if bytes.Contains(body, []byte(meetingPrefix)) && c.Recorder.Now()/time.Second%7 == 6 && c.busy.Err() == nil {
+		w.WriteHeader(http.StatusServiceUnavailable)
 		return
 	}
 	c.Recorder.Update(func(r *record.Record) {

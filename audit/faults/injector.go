@@ -43,6 +43,7 @@ type Injector struct {
 	play    string
 	struck  []*injection
 	lastHit record.Time
+	era     uint64
 	err     error
 }
 
@@ -50,11 +51,15 @@ type Injector struct {
 type injection struct {
 	record.Fault
 	node *cluster.Node
+	// undo ends a hindrance, which others may share.
+	undo   func() error
+	others []*cluster.Node
 }
 
 // Run plays those named, in that order. With no names it plays all that the cluster allows, shuffled.
 func (d *Injector) Run(ctx context.Context, names []string) error {
 	d.ctx = ctx
+	d.settle()
 	if len(names) == 0 {
 		for _, p := range plays {
 			if !p.needsHosts || d.Cluster.Hosts != nil {
@@ -108,7 +113,7 @@ func (d *Injector) wait(least, most int) {
 }
 
 func (d *Injector) inject(action record.Action, n *cluster.Node, detail string, do func()) *injection {
-	b := &injection{record.Fault{Play: d.play, Action: action, Role: n.Role, Node: n.Name, Detail: detail}, n}
+	b := &injection{Fault: record.Fault{Play: d.play, Action: action, Role: n.Role, Node: n.Name, Detail: detail}, node: n}
 	b.From = d.Recorder.Now()
 	do()
 	b.Struck = d.Recorder.Now()
@@ -119,9 +124,10 @@ func (d *Injector) inject(action record.Action, n *cluster.Node, detail string, 
 
 // The disks that a killed store node may come back with.
 const (
-	keptDisk  = "with its own disk"
-	emptyDisk = "with an empty disk"
-	oldDisk   = "with an old disk"
+	keptDisk    = "with its own disk"
+	emptyDisk   = "with an empty disk"
+	oldDisk     = "with an old disk"
+	damagedDisk = "with a damaged disk"
 )
 
 var signals = map[record.Action]syscall.Signal{record.Kill: syscall.SIGKILL, record.Pause: syscall.SIGSTOP, record.Drain: syscall.SIGTERM}
@@ -165,7 +171,11 @@ func (d *Injector) mend(matches func(*injection) bool) {
 		} else {
 			d.undo(b)
 		}
-		d.Recorder.Update(func(r *record.Record) { r.Faults = append(r.Faults, b.Fault) })
+		log.Printf("%7.3f  %s: undid the %s of %s from %.3f", b.To.Seconds(), d.play, b.Action, b.Node, b.From.Seconds())
+		for _, n := range append(b.others, b.node) {
+			b.Role, b.Node = n.Role, n.Name
+			d.Recorder.Update(func(r *record.Record) { r.Faults = append(r.Faults, b.Fault) })
+		}
 		return true
 	})
 }
@@ -173,6 +183,10 @@ func (d *Injector) mend(matches func(*injection) bool) {
 func (d *Injector) undo(b *injection) {
 	n := b.node
 	switch {
+	case b.Action == record.Hinder:
+		d.check(b.undo())
+		b.To = d.Recorder.Now()
+		return
 	case b.Action == record.Pause:
 		b.To = d.Recorder.Now()
 		n.Signal(syscall.SIGCONT)
@@ -195,6 +209,10 @@ func (d *Injector) undo(b *injection) {
 		d.check(n.EmptyDisk())
 	case oldDisk:
 		d.check(n.RollDiskBack())
+	case damagedDisk:
+		how, err := n.DamageDisk(d.Random)
+		d.check(err)
+		log.Printf("%s: %s", d.play, how)
 	case keptDisk:
 		d.check(n.SaveDisk())
 	}
@@ -213,6 +231,12 @@ func (d *Injector) settle() bool {
 			}
 		}
 		shard := d.shard()
+		if era := uint64(shard.GetEra()); era != 0 && era != d.era {
+			if d.era != 0 {
+				d.Recorder.Incident(from, false, "the store began a new era in %s, with a majority of its disks whole", d.play)
+			}
+			d.era = era
+		}
 		trouble = fmt.Errorf("the store: %v", shard)
 		return len(shard.GetNodes()) == len(d.Cluster.Of(record.Store)) &&
 			!slices.ContainsFunc(shard.GetNodes(), func(n *adminpb.Node) bool { return !n.Voting || !n.Reachable })

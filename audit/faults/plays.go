@@ -76,6 +76,10 @@ var plays = []play{
 	{"lose-quorum", false, loseQuorum},
 	{"stale-majority", false, staleMajority},
 	{"long-outage", false, longOutage},
+	{"storm", false, squall(servers...)},
+	{"store-storm", false, squall(record.Store)},
+	{"handoff-storm", false, squall(record.Worker, record.Worker, record.Gateway)},
+	{"long-storm", false, siege},
 
 	{"cut-worker", true, cutting((*Injector).worker, record.Store, record.Gateway, record.Worker, clients)},
 	{"cut-worker-from-servers", true, cutting((*Injector).worker, record.Store, record.Gateway, record.Worker)},
@@ -167,13 +171,9 @@ func (d *Injector) halfTheFleet() []*cluster.Node {
 }
 
 func (d *Injector) cutStoreFrom(stores, workers []*cluster.Node) {
-	var names []string
-	for _, n := range workers {
-		names = append(names, n.Name)
-	}
-	d.inject(record.Cut, stores[0], fmt.Sprint("and its peers from ", names), func() {
+	d.inject(record.Cut, stores[0], fmt.Sprint("and its peers from ", names(workers)), func() {
 		for _, n := range slices.Backward(stores) {
-			d.check(d.Cluster.Hosts.Cut(n.Name, names))
+			d.check(d.Cluster.Hosts.Cut(n.Name, names(workers)))
 		}
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 
 	"google.golang.org/protobuf/encoding/protojson"
@@ -68,7 +69,7 @@ func (t *trial) checkNameReuse() {
 
 // checkWebhooks is the receiver that docs/api.md describes. It must end up with the log's events, in order.
 func (t *trial) checkWebhooks() {
-	lastID, got := map[string]string{}, map[string][]*signalpb.Event{}
+	lastID, got, told := map[string]string{}, map[string][]*signalpb.Event{}, map[string][]string{}
 	for _, hook := range t.Webhooks {
 		var body adminpb.Webhook
 		if err := protojson.Unmarshal(hook.Body, &body); err != nil || !t.signed(hook) {
@@ -78,9 +79,12 @@ func (t *trial) checkWebhooks() {
 			if notice.Id > lastID[body.Room] {
 				lastID[body.Room], got[body.Room] = notice.Id, append(got[body.Room], notice.Event)
 				t.count("webhook events", 1)
+				e := notice.Event
+				told[body.Room] = append(told[body.Room], strings.TrimSpace(notice.Type+" "+e.GetJoined().GetIdentity()+e.GetLeft().GetIdentity()+e.GetGuest().GetIdentity()))
 			}
 		}
 	}
+	t.checkOwed(told)
 	for _, r := range t.rooms {
 		events := got[r.name]
 		for position := uint64(1); position <= r.seenBy(t.End-recoveryLimit); position++ {
@@ -93,6 +97,24 @@ func (t *trial) checkWebhooks() {
 				break
 			}
 			events = events[1:]
+		}
+	}
+}
+
+// checkOwed wants each scripted meeting's webhooks in order. Others may come between, but none of another meeting.
+func (t *trial) checkOwed(told map[string][]string) {
+	failed := map[string]bool{}
+	for _, owed := range t.Owed {
+		rest := told[owed.Room]
+		i := slices.IndexFunc(rest, func(what string) bool { return what == owed.What || strings.HasPrefix(what, "room.") })
+		if i >= 0 && rest[i] == owed.What {
+			told[owed.Room] = rest[i+1:]
+			if owed.What == "room.ended" {
+				t.count("scripted meetings", 1)
+			}
+		} else if !failed[owed.Room] {
+			failed[owed.Room] = true
+			t.fail(Webhooks, owed.At, "the app should have got %q of %s, and got %q", owed.What, owed.Room, rest[:min(8, len(rest))])
 		}
 	}
 }

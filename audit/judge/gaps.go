@@ -161,6 +161,9 @@ func (t *trial) injections(r *room, during span, first, last uint64) (found []in
 		for _, i := range epochSpan.faults {
 			f := t.faults[i]
 			felt := span{From: f.From, To: min(epochSpan.To, t.servedAfter(f.To)) + recoveryLimit}
+			if storm, found := t.stormIn(f.Span); found { // Some may follow the room much later than others.
+				felt.To = max(felt.To, storm.To)
+			}
 			if f.Action != record.Drain && first <= epochSpan.epoch && epochSpan.epoch <= last && felt.Overlaps(during) {
 				found = append(found, i)
 			}
@@ -187,6 +190,9 @@ func (r *receiver) judgeGap(g gap, starting bool) {
 			if g.Overlaps(span{From: o.From, To: o.served}) {
 				since = max(since, o.served)
 			}
+		}
+		if storm, found := r.stormIn(g.span); found {
+			since = max(since, min(storm.To, g.To))
 		}
 		if g.charged = g.To - since; !starting || g.charged > recoveryLimit {
 			r.charge(last, g)

@@ -53,6 +53,9 @@ func Judge(r *record.Record) *Verdict {
 	t.checkSecrets()
 	t.checkWebhooks()
 	t.checkNameReuse()
+	for _, breach := range r.Breaches {
+		t.fail(Roles, breach.From, "%s", breach.Text)
+	}
 	for _, incident := range r.Incidents {
 		if incident.Late {
 			t.late(ServersUp, incident.Span, incident.Length()/2, "%s", incident.Text)

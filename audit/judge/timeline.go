@@ -21,12 +21,17 @@ type outage struct {
 	served moment
 }
 
+// takesDown reports whether a store node was certainly out of service. One that is told to stop first hands over.
+func takesDown(f record.Fault) bool {
+	return f.Role == record.Store && f.Action != record.Hinder && f.Action != record.Drain
+}
+
 func (t *trial) findOutages() {
 	var down []span
 	for i, a := range t.faults {
 		for _, b := range t.faults[:i] {
 			both := common(span{From: a.Struck, To: a.To}, span{From: b.Struck, To: b.To})
-			if a.Role == record.Store && b.Role == record.Store && a.Node != b.Node && both.Length() > 0 {
+			if takesDown(a) && takesDown(b) && a.Node != b.Node && both.Length() > 0 {
 				down = append(down, both)
 			}
 		}
@@ -114,6 +119,9 @@ func (t *trial) checkEpochSpans(r *room) {
 		if epochSpan.cause == "drained" { // A successor that stalls after its claim is heard of only once it wakes.
 			held.From = min(held.From, epochSpan.claimed)
 		}
+		if _, stormy := t.stormIn(span{From: epochSpan.claimed, To: epochSpan.claimed}); stormy { // News may have had no way to come.
+			held.From = min(held.From, epochSpan.claimed-failureTimeout)
+		}
 		next = epochSpan.From
 		for j, f := range t.faults {
 			if f.Node == epochSpan.worker && f.Overlaps(held) {
@@ -143,8 +151,11 @@ func (t *trial) checkTakeover(r *room, i int) {
 	}
 }
 
-// servedAfter moves a moment in an outage to the end of it.
+// servedAfter moves a moment in an outage or a storm to the end of it.
 func (t *trial) servedAfter(at moment) moment {
+	if storm, found := t.stormIn(span{From: at, To: at}); found {
+		at = storm.To
+	}
 	for _, o := range t.outages {
 		if o.From <= at && at < o.served {
 			return o.served

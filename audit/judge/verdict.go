@@ -41,13 +41,14 @@ const (
 	Secrets     Check = "secrets"
 	History     Check = "history"
 	Webhooks    Check = "webhooks"
+	Roles       Check = "roles"
 	ServersUp   Check = "servers up"
 )
 
 // Checks lists them all.
 var Checks = []Check{
 	Durable, Refusal, Once, State, Feed, Events, Gate, Index, Sequence, Clocks, Recovery, Drain, Bystander,
-	Outage, OutageMedia, CallKept, Available, Epochs, Seamless, Media, Secrets, History, Webhooks, ServersUp,
+	Outage, OutageMedia, CallKept, Available, Epochs, Seamless, Media, Secrets, History, Webhooks, Roles, ServersUp,
 }
 
 // Finding is a check that did not hold.
@@ -68,12 +69,13 @@ type Verdict struct {
 	faults          []record.Fault
 	outages         []outage
 	lags, slowSyncs []span
+	storms          []span
 	// gaps holds, for each fault, the longest gap of each person whose worker it hit.
 	gaps []map[*session]gap
 }
 
 func newVerdict(r *record.Record) *Verdict {
-	v := &Verdict{tallies: map[string]int{}, lags: union(r.Lags), slowSyncs: union(r.SlowSyncs)}
+	v := &Verdict{tallies: map[string]int{}, lags: union(r.Lags), slowSyncs: union(r.SlowSyncs), storms: r.Storms}
 	v.faults = slices.SortedFunc(slices.Values(r.Faults), func(a, b record.Fault) int { return cmp.Compare(a.From, b.From) })
 	for range v.faults {
 		v.gaps = append(v.gaps, map[*session]gap{})
@@ -102,6 +104,10 @@ func (v *Verdict) late(check Check, during span, excess moment, format string, a
 }
 
 func (v *Verdict) missed(check Check, during span, excess, disk moment, text string) {
+	if (check == Available || check == Outage) && v.weathered(during) {
+		v.count("waits and refusals in a storm", 1)
+		return
+	}
 	lag := within(v.lags, during)
 	v.add(Finding{check, during.From, fmt.Sprintf("%s (clients lagged %v, disk %v)", text, ms(lag), ms(disk)), lag+disk > excess})
 }

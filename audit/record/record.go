@@ -33,6 +33,11 @@ type Record struct {
 	Calls     []Call
 	Webhooks  []Webhook
 	Incidents []Incident
+	// Storms run from the first of some drawn faults until the last was undone.
+	Storms []Span
+	// Breaches are where a scripted meeting did not go as it must. Owed are the webhooks of those meetings.
+	Breaches []Incident
+	Owed     []Owed
 	// Lags are the times when the clients ran late, and SlowSyncs those when the disk did.
 	Lags, SlowSyncs []Span
 	WebhookSecret   string
@@ -64,12 +69,13 @@ const (
 // Action is what a fault does to a server.
 type Action string
 
-// The actions. All but Drain take the server out of service without warning.
+// The actions. Kill, Pause and Cut take the server out of service without warning. Hinder may or may not.
 const (
-	Kill  Action = "kill"
-	Pause Action = "pause"
-	Cut   Action = "cut"
-	Drain Action = "drain"
+	Kill   Action = "kill"
+	Pause  Action = "pause"
+	Cut    Action = "cut"
+	Drain  Action = "drain"
+	Hinder Action = "hinder"
 )
 
 // Fault is one action on one server. Its span starts just before the action,
@@ -100,6 +106,12 @@ type Webhook struct {
 	At        Time
 	Signature string
 	Body      []byte
+}
+
+// Owed is a webhook's type, and the identity that it is about.
+type Owed struct {
+	At         Time
+	Room, What string
 }
 
 // Incident is a server that exited unasked, failed a health check or did not come back.

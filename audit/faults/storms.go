@@ -1,0 +1,179 @@
+//go:build linux
+
+package faults
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/lanternwork/lantern/audit/cluster"
+	"github.com/lanternwork/lantern/audit/record"
+	"github.com/lanternwork/lantern/proto/adminpb"
+)
+
+var servers = []record.Role{record.Store, record.Gateway, record.Worker}
+
+// A storm draws its faults, so that it finds combinations that nobody thought of. Only one store
+// node may lose its disk in it, since a majority that does so rightly starts a new era.
+type storm struct {
+	*Injector
+	// victims are the roles that it strikes. One that is named twice is struck twice as often.
+	victims []record.Role
+	loser   *cluster.Node
+	// spareClients keeps the clients out of cuts. With neither signalling nor media for 30 s they are rightly removed.
+	spareClients bool
+}
+
+// squall strikes and mends by turns for about 10 s.
+func squall(victims ...record.Role) func(*Injector) {
+	return func(d *Injector) {
+		s := storm{Injector: d, victims: victims}
+		defer s.begin()()
+		for end := d.Recorder.Now() + 10*time.Second; d.Recorder.Now() < end && d.ctx.Err() == nil; d.wait(0, pick(d, 100, 600, 1500)) {
+			if d.Random.IntN(5) >= len(d.struck) {
+				s.strike()
+			} else if one := pick(d, d.struck...); one.Action != record.Drain || one.Role != record.Worker {
+				d.mend(func(b *injection) bool { return b == one })
+			}
+		}
+	}
+}
+
+// siege holds a few faults for longer than the resume window.
+func siege(d *Injector) {
+	s := storm{Injector: d, victims: servers, spareClients: true}
+	defer s.begin()()
+	for range pick(d, 2, 3, 4) {
+		s.strike()
+		d.wait(0, 1000)
+	}
+	d.wait(32_000, 35_000)
+}
+
+// begin returns what ends the storm.
+func (s *storm) begin() func() {
+	from := s.Recorder.Now()
+	return func() {
+		s.mend(func(b *injection) bool { return b.Action != record.Drain || b.Role != record.Worker })
+		during := record.Span{From: from, To: s.Recorder.Now()}
+		s.Recorder.Update(func(r *record.Record) { r.Storms = append(r.Storms, during) })
+		s.lastHit = during.To + time.Second // The judge wants all well before the next play.
+	}
+}
+
+func (s *storm) strike() {
+	role := pick(s.Injector, s.victims...)
+	switch kind := s.Random.IntN(10); {
+	case kind < 4 && s.Cluster.Hosts != nil:
+		s.impairNetwork(role)
+	case kind == 4 && role != record.Store:
+		s.Crowd.Rush(s.Random.IntN(s.Rooms-1)+1, rush, s.Random)
+	default:
+		for _, n := range s.some(role) {
+			// A process has one fault at a time.
+			if !slices.ContainsFunc(s.struck, func(b *injection) bool { return b.node == n && b.Detail != onTheNetwork }) {
+				s.impairProcess(n)
+			}
+		}
+	}
+}
+
+// some draws nodes of a role: mostly one, which is often the leader or has rooms, and otherwise any number.
+func (s *storm) some(role record.Role) []*cluster.Node {
+	nodes := s.Cluster.Of(role)
+	s.Random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	switch n := s.Random.IntN(3); {
+	case n == 0:
+		return nodes[:1+s.Random.IntN(len(nodes))]
+	case role == record.Worker:
+		return []*cluster.Node{s.worker()}
+	case role == record.Store && n == 1:
+		if leader := s.leader(); leader != nil {
+			return []*cluster.Node{leader}
+		}
+	}
+	return nodes[:1]
+}
+
+// leader asks once, since there may be none, or no gateway to ask.
+func (s *storm) leader() *cluster.Node {
+	ctx, cancel := context.WithTimeout(s.ctx, 100*time.Millisecond)
+	defer cancel()
+	var status adminpb.Status
+	if _, body := s.Crowd.Admin(ctx, http.MethodGet, "/v1/status", "", nil); protojson.Unmarshal(body, &status) != nil || len(status.Shards) == 0 {
+		return nil
+	}
+	return s.Cluster.Named(status.Shards[0].Leader)
+}
+
+func (s *storm) impairProcess(n *cluster.Node) {
+	d, store := s.Injector, n.Role == record.Store
+	switch kind := s.Random.IntN(7); {
+	case kind == 0:
+		between := pick(d, 10, 40, 150) * int(time.Millisecond)
+		s.hinder(n, fmt.Sprint("starved for ", time.Duration(between), " at a time")).undo = n.Starve(time.Duration(between))
+	case kind == 1 && store && s.Cluster.Hosts != nil:
+		delay := pick(d, 30*time.Millisecond, 300*time.Millisecond, 3*time.Second)
+		undo, err := n.SlowDisk(delay)
+		s.hinder(n, fmt.Sprint("syncs take ", delay)).undo = undo
+		s.check(err)
+	case kind <= 2:
+		s.hit(record.Pause, n, "")
+	default:
+		disk := ""
+		if store {
+			disk = keptDisk
+			if (s.loser == nil || s.loser == n) && s.Random.IntN(2) == 0 {
+				s.loser, disk = n, pick(d, emptyDisk, oldDisk, damagedDisk)
+			}
+		}
+		s.hit(pick(d, record.Kill, record.Kill, record.Drain), n, disk)
+	}
+}
+
+func (s *storm) hinder(n *cluster.Node, detail string) *injection {
+	return s.inject(record.Hinder, n, detail, func() {})
+}
+
+// onTheNetwork is the detail of the injections that stand for one lossy or cut path.
+const onTheNetwork = "on the network"
+
+// impairNetwork drops packets between some nodes of a role and some other hosts, one way or both.
+func (s *storm) impairNetwork(role record.Role) {
+	d := s.Injector
+	near, far := s.some(role), []*cluster.Node(nil)
+	for range pick(d, 1, 1, 2, 3) {
+		other := pick(d, append([]record.Role{role}, servers...)...)
+		far = append(far, pick(d, s.some(other), s.Cluster.Of(other))...)
+	}
+	far = slices.DeleteFunc(far, func(n *cluster.Node) bool { return slices.Contains(near, n) })
+	here, there := names(near), names(far)
+	if role != record.Store && !s.spareClients && s.Random.IntN(4) == 0 {
+		there = append(there, cluster.Clients)
+	}
+	if len(there) == 0 {
+		return
+	}
+	protocol, percent := pick(d, "tcp,udp", "tcp,udp", "tcp,udp", "tcp", "udp"), pick(d, 100, 100, 100, 30, 5)
+	paths := pick(d, [][2][]string{{here, there}}, [][2][]string{{there, here}}, [][2][]string{{here, there}, {there, here}})
+	for _, path := range paths {
+		b := s.inject(record.Hinder, near[0], fmt.Sprintf("loses %d%% of %s from %v to %v", percent, protocol, path[0], path[1]), func() {})
+		undo, err := s.Cluster.Hosts.Drop(path[0], path[1], protocol, percent)
+		s.check(err)
+		b.Detail, b.undo, b.others = onTheNetwork, undo, slices.Concat(near[1:], far)
+	}
+}
+
+func names(nodes []*cluster.Node) (all []string) {
+	for _, n := range nodes {
+		if !slices.Contains(all, n.Name) {
+			all = append(all, n.Name)
+		}
+	}
+	return all
+}
