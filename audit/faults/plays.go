@@ -81,6 +81,7 @@ var plays = []play{
 	{"handoff-storm", false, squall(record.Worker, record.Worker, record.Gateway)},
 	{"long-storm", false, siege},
 
+	{"cut-any-node", true, cutAnyNode},
 	{"cut-worker", true, cutting((*Injector).worker, record.Store, record.Gateway, record.Worker, clients)},
 	{"cut-worker-from-servers", true, cutting((*Injector).worker, record.Store, record.Gateway, record.Worker)},
 	{"cut-worker-from-store", true, func(d *Injector) {

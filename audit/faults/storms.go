@@ -143,30 +143,48 @@ func (s *storm) hinder(n *cluster.Node, detail string) *injection {
 // onTheNetwork is the detail of the injections that stand for one lossy or cut path.
 const onTheNetwork = "on the network"
 
-// impairNetwork drops packets between some nodes of a role and some other hosts, one way or both.
+// impairNetwork loses packets between some nodes of a role and some other hosts.
 func (s *storm) impairNetwork(role record.Role) {
-	d := s.Injector
-	near, far := s.some(role), []*cluster.Node(nil)
-	for range pick(d, 1, 1, 2, 3) {
-		other := pick(d, append([]record.Role{role}, servers...)...)
-		far = append(far, pick(d, s.some(other), s.Cluster.Of(other))...)
+	near := s.some(role)
+	far := s.across(near)
+	for _, b := range s.drop(near, far, !s.spareClients && s.Random.IntN(4) == 0, pick(s.Injector, 100, 100, 100, 30, 5)) {
+		b.others = slices.Concat(near[1:], far)
 	}
-	far = slices.DeleteFunc(far, func(n *cluster.Node) bool { return slices.Contains(near, n) })
-	here, there := names(near), names(far)
-	if role != record.Store && !s.spareClients && s.Random.IntN(4) == 0 {
+}
+
+// cutAnyNode parts one node from drawn hosts. It is no storm: the others are enough for every promise.
+func cutAnyNode(d *Injector) {
+	s := storm{Injector: d}
+	near := s.some(pick(d, servers...))[:1]
+	s.drop(near, s.across(near), false, 100)
+	d.wait(6000, 7000)
+}
+
+// across draws the nodes at the other end of a cut.
+func (s *storm) across(near []*cluster.Node) (far []*cluster.Node) {
+	d := s.Injector
+	for roles := pick(d, 1, 1, 2, 3); roles > 0 || len(far) == 0; roles-- {
+		role := pick(d, append([]record.Role{near[0].Role}, servers...)...)
+		far = append(far, pick(d, s.some(role), s.Cluster.Of(role))...)
+		far = slices.DeleteFunc(far, func(n *cluster.Node) bool { return slices.Contains(near, n) })
+	}
+	return far
+}
+
+// drop loses a share of the TCP, the UDP or both, one way or both.
+func (s *storm) drop(near, far []*cluster.Node, clientsToo bool, percent int) (struck []*injection) {
+	d, here, there := s.Injector, names(near), names(far)
+	if clientsToo {
 		there = append(there, cluster.Clients)
 	}
-	if len(there) == 0 {
-		return
-	}
-	protocol, percent := pick(d, "tcp,udp", "tcp,udp", "tcp,udp", "tcp", "udp"), pick(d, 100, 100, 100, 30, 5)
-	paths := pick(d, [][2][]string{{here, there}}, [][2][]string{{there, here}}, [][2][]string{{here, there}, {there, here}})
-	for _, path := range paths {
-		b := s.inject(record.Hinder, near[0], fmt.Sprintf("loses %d%% of %s from %v to %v", percent, protocol, path[0], path[1]), func() {})
+	protocol := pick(d, "tcp,udp", "tcp,udp", "tcp,udp", "tcp", "udp")
+	for _, path := range pick(d, [][2][]string{{here, there}}, [][2][]string{{there, here}}, [][2][]string{{here, there}, {there, here}}) {
+		b := s.hinder(near[0], fmt.Sprintf("loses %d%% of %s from %v to %v", percent, protocol, path[0], path[1]))
 		undo, err := s.Cluster.Hosts.Drop(path[0], path[1], protocol, percent)
 		s.check(err)
-		b.Detail, b.undo, b.others = onTheNetwork, undo, slices.Concat(near[1:], far)
+		b.Detail, b.undo, struck = onTheNetwork, undo, append(struck, b)
 	}
+	return struck
 }
 
 func names(nodes []*cluster.Node) (all []string) {

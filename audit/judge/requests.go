@@ -13,6 +13,8 @@ import (
 const (
 	// noticeTime is how long the servers may take to notice an outage, and refusalLimit to refuse after that.
 	noticeTime, refusalLimit = time.Second, time.Second
+	// answerLimit allows for a worker that has lost only the store, and keeps its rooms for 3 s.
+	answerLimit = 3*time.Second + recoveryLimit
 	// resumeWindow is how long a participant without a connection is kept.
 	resumeWindow = 30 * time.Second
 )
@@ -144,6 +146,10 @@ func (t *trial) checkAnswer(s *session, during span, committed, mustPend bool, r
 	if refusal != nil && (refusal.Code != signalpb.Error_CODE_UNAVAILABLE || !t.mayRefuse(during)) {
 		before := span{From: during.From - time.Second, To: during.To}
 		t.late(Available, before, failureTimeout, "%v was refused at %v, with the store well: {%v}", s, ms(during.To), refusal)
+	}
+	inOutage := slices.ContainsFunc(t.outages, func(o outage) bool { return o.Overlaps(during) })
+	if during.Length() > answerLimit && !inOutage {
+		t.late(Available, during, during.Length()-answerLimit, "%v waited %v for an answer", s, ms(during.Length()))
 	}
 	for _, o := range t.outages {
 		if during.From < o.From || during.From > o.To {
