@@ -158,7 +158,9 @@ func (r *simRoom) stuck() bool {
 	if term == nil || !slices.ContainsFunc(r.w.workers, (*simWorker).healthy) {
 		return true
 	}
-	return r.claim != nil && r.failing() && (term.Placer.Quarantined(r.name) || term.Placer.Census().Guarded && r.owner().shards.isolated)
+	// In a mass silence a verdict waits for the gateways' word.
+	unwitnessed := !slices.ContainsFunc(r.w.gateways, func(g *simGateway) bool { return !g.shards.isolated })
+	return r.claim != nil && r.failing() && (term.Placer.Quarantined(r.name) || term.Placer.Census().Guarded && (r.owner().shards.isolated || unwitnessed))
 }
 
 // watch holds P6 and P7.
