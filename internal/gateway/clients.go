@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/gateway/socket"
@@ -36,11 +37,15 @@ func (cs *clients) all() []*client {
 	return slices.AppendSeq(make([]*client, 0, len(cs.open)), maps.Keys(cs.open))
 }
 
-// sweep applies the timeouts until ctx ends, and then closes what is still open.
-func (cs *clients) sweep(ctx context.Context) {
+// sweep applies the timeouts until ctx ends, and then closes what is still open. While the gateway
+// is behind, a client's silence may be input that is waiting for its turn, so it does not count.
+func (cs *clients) sweep(ctx context.Context, behind *atomic.Bool) {
 	for {
 		select {
 		case <-time.After(socket.SweepEvery):
+			if behind.Load() {
+				continue
+			}
 			for _, c := range cs.all() {
 				c.sweep()
 			}

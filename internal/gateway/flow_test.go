@@ -194,8 +194,8 @@ func TestAGatewayThatIsBehindRefusesNewcomersAndServesThoseWhoAreIn(t *testing.T
 		c, _ := r.enter("r", 1)
 		r.behind.Store(int64(time.Second))
 		time.Sleep(2 * time.Second)
-		r.enter("r", 3) // A delay that may pass keeps nobody out.
-		time.Sleep(2 * time.Second)
+		r.enter("r", 3)         // A delay that may pass keeps nobody out.
+		time.Sleep(time.Minute) // Nor is anybody taken for silent meanwhile.
 		if got := r.join("r", false).closed(signalpb.Error_CODE_UNAVAILABLE); got.GetRetryAfterMs() == 0 {
 			t.Errorf("a newcomer got %v, with no time to retry", got)
 		}

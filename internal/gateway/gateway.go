@@ -181,7 +181,7 @@ func start(ctx context.Context, cfg Config, conns *connections, backlog backlog)
 	})
 	close(dialled)
 	go newWatch(g).run()
-	go g.clients.sweep(ctx)
+	go g.clients.sweep(ctx, &g.health.behind)
 	return g
 }
 
