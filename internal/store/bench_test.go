@@ -202,7 +202,9 @@ func BenchmarkPeak(b *testing.B) {
 	for time.Since(before.at) < *benchFor {
 		time.Sleep(min(*benchFor/8, time.Minute))
 		waits := takeWaits(workers...)
-		all.add(waits...)
+		if all.add(waits...); len(waits) == 0 {
+			b.Fatal("nothing is acknowledged any more; the disk needs space for three logs")
+		}
 		recent := new(tally).add(waits...)
 		u = measure(b, ops)
 		// The log of a benchmark is cut after ten lines.

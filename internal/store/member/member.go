@@ -35,7 +35,7 @@ import (
 	"github.com/lanternwork/lantern/internal/store/replication"
 )
 
-// retryPause follows an attempt that failed, most likely on a full disk.
+// retryPause follows an attempt that failed.
 const retryPause = 500 * time.Millisecond
 
 // Config describes one node.
@@ -177,6 +177,12 @@ func (m *Member) becomeVoter(ctx context.Context) error {
 		m.log.Warn("store node could not join; trying again", "cause", err)
 		if !errors.Is(err, errNoQuorum) {
 			pause(ctx, retryPause)
+		}
+		// Each attempt reads the whole log, so few are made while there is no space.
+		for until := time.Now().Add(explainEvery); m.data.checkSpace(0) != nil && time.Now().Before(until); {
+			if !pause(ctx, pollEvery) {
+				return ctx.Err()
+			}
 		}
 	}
 }
