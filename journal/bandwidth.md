@@ -221,3 +221,31 @@ Each estimator takes a worker's own congested link for its viewer's, and cuts vi
 
 So a worker counts who suffers: a tenth of 50 packets lost, a queue, or an overload in the last 2 s. A sample of 30 would mark one viewer in five at 5% loss, by arithmetic. The brake does not count, as every keyframe can set it off.
 When half of the people suffer for 500 ms, in two rooms at least, the worker is impaired, and for 10 s gives no estimate to the log or a successor. A viewer whose own link is thin then overloads it once more, as a newcomer does.
+
+## Figures that the manual once had
+
+[performance.md](../docs/performance.md#lossy-and-narrow-links) has the figures for 2% loss, a falling downlink and handoffs over a long path.
+Those below are from the same machine.
+
+In `scenarios/overload.yaml`, one loop sent 162,000 packets a second before shedding and 135,000 after. All frames were usable, and the
+longest gap was 56 ms.
+
+Audio concealed in 10 s with 5% loss on one leg, from `make -C sdk/js measure ONLY='audio from'`. A range is over four runs, and
+the rest are one each. On clean links none was concealed.
+
+| Talker, listener | Lossy downlink | Lossy uplink |
+| --- | --- | --- |
+| Chromium, Chromium | 24 ms | 21 ms |
+| The same, with no redundancy of either kind | 588 ms | 537 ms |
+| Chromium, Firefox | 54 to 108 ms | 13 to 97 ms |
+| Firefox, Chromium | 26 ms | 451 ms |
+
+After a random storm of loss, thin links, delay, stalls and handoffs, in virtual time, every tile was back on its chosen layer within
+10 s in all of 6,000 runs, and within 6.5 s in 99%: `go test -v -run Storm ./internal/media -storms 6000`.
+
+## Constants that the manual leaves out
+
+Proof of overload takes some 300 ms, which is why a brake acts at 25 ms of growth and then paces at a rising rate for a second. Delay without loss takes
+the estimate below 600 kbit/s only if it comes again within 3 s. A step up must fit with 10% to spare, or 25% once link and choice have settled. A probe is 140% of the estimate for
+150 ms, or 100 ms from 700 kbit/s up. An estimate never expires. A successor takes an unmeasured layer to need half its declared rate. A drain passes on that a link
+is lossy, and after a crash the next loss shows it. Audio is never retransmitted: browsers have no RTX for it, and a repair would use an index twice.

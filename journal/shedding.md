@@ -1,0 +1,42 @@
+# Who loses what when a loop falls behind
+
+## The problem
+
+Shedding treated all rooms alike, a step every 750 ms after 1.5 s. Meanwhile the kernel dropped audio and video alike. One of three full workers killed left everybody
+1 to 13% of their frames. One publisher at 100 Mbit/s left ten other rooms 20 to 33% of theirs. Publishers went on sending the layers that nobody was given.
+
+`plane/triage_test.go` plays one loop in virtual time, with a kernel queue that overflows. Each viewer has a talker, a large tile and a small one. Usable within 400 ms, in percent:
+
+| Load | Who | Audio | Large tile | Small tile |
+| --- | --- | --- | --- | --- |
+| A takeover brings it to 1.3 times the loop | Everybody | 99.6 | 99.5 | 8 |
+| New meetings bring it to 1.2 times | Those in progress | 100 | 100 | 100 |
+| | The new ones | 99.8 | 99.4 | 12 |
+| Four rooms within their caps bring it to 1.3 times | The others | 100 | 100 | 100 |
+| | Those four | 99.4 | 29 | 2 |
+
+## What each change was for
+
+- **Input first.** A pass that leaves input waiting sends 128 packets of video, and any other 2,048. Rooms that miss their turn keep their place. So overload shows as late video, which
+  can be measured and dropped, and not as lost audio. The price is video that waits 50 to 120 ms on a loop that is only just full, as passes alternate between reading and sending.
+- **No waiting once there is harm.** The 1.5 s is there to outlast a takeover's keyframes. Dropped input, or video 150 ms late, needs no more proof.
+- **Steps that take nothing are skipped.** A room with one layer and one tile went through five of them, which took 5 s.
+- **The main tile keeps its frames** until all others are gone. It used to lose three in four at the third step.
+- **Culprits first.** A room's own shedder is told that it is behind, and the loop's is told that it is not, so both keep their timers and back-off.
+
+## What went wrong on the way
+
+| Attempt | What happened | Cure |
+| --- | --- | --- |
+| A step in every window that shows harm | Large tiles 72%. A backlog takes seconds to drain at 87% load, so it went on to pause them | No step while the wait for a turn is falling |
+| Judging a step by the slots that are playing | Still 74%. Slots that had just been stopped, or awaited a keyframe, made the next useful step seem to be the last | Judge by subscriptions |
+| Going on to everybody as soon as newcomers had nothing left | Meetings in progress lost 18% of their small tiles, to input that had overflowed before the cure | Culprits' steps get 1.5 s |
+| The same, unless the wait was below that at the last step | No better: the overflow came in a window of its own | Dropped |
+| The last step for all rooms at once | Not run. 5% too much load would blank every screen | An eighth of the rooms at a time |
+
+A room that leaves its loop idle by shedding got a step back each second, and overloaded it again, for ever. That wait now doubles too, to 8 s.
+
+## What is left
+
+A room that is too heavy by itself, with one layer and one tile, is paused for all its viewers on that loop, though most would fit.
+The main tile is the largest, so a viewer that keeps changing sizes pays a keyframe for each change at steps 4 and 5.
