@@ -23,17 +23,14 @@ const (
 // ShedLayers returns how many of a track's lowest layers are still of use after some steps.
 func ShedLayers(steps int) int { return max(media.MaxLayers-steps, 1) }
 
-// Shed lightens an overloaded worker by some steps, at once.
+// Shed lightens an overloaded worker by some steps. A slot plays on until its lower layer has a keyframe.
 func (r *Room) Shed(steps int, now time.Duration) {
 	if steps == r.shed {
 		return
 	}
-	more := steps > r.shed
 	r.shed = steps
 	for _, m := range r.members {
-		if m.downlink.allocate(now); more {
-			m.downlink.enforceCaps()
-		}
+		m.downlink.allocate(now)
 		m.wake(now)
 	}
 }

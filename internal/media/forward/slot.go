@@ -162,7 +162,8 @@ func (s *slot) keyframe(l *layer, liveOnly bool, now time.Duration) *Packet {
 // catchUp sends what the open segment's layer captured before a time.
 func (s *slot) catchUp(l *layer, before, now time.Duration) {
 	left := &l.track.room.backlog.left
-	if l.next > s.seen+maxCache {
+	// An overloaded worker would only fall further behind with video that is too late to be of use.
+	if p := l.at(s.seen); l.next > s.seen+maxCache || l.track.room.shed > 0 && p != nil && l.tooLate(p) {
 		s.abandon()
 	}
 	for i := s.seen; s.open && i < l.next; i++ {

@@ -13,6 +13,8 @@ const (
 	longPass = 25 * time.Millisecond
 	// Video that has waited for lateVideo will soon be of no use.
 	lateVideo = 150 * time.Millisecond
+	// settleSpan is how long a takeover's backlog may last, after its rooms are back.
+	settleSpan = 500 * time.Millisecond
 )
 
 // meter measures a loop's load. Any goroutine may read its atomics, which follow every loadWindow.
@@ -36,9 +38,11 @@ type window struct {
 	// lag is how long video had waited at its end, and dropped says that the kernel dropped input.
 	lag     time.Duration
 	dropped bool
+	// settling says that rooms have just been taken over, whose keyframes make a backlog that passes.
+	settling bool
 }
 
-func (w window) harmed() bool { return w.dropped || w.lag > lateVideo }
+func (w window) harmed() bool { return (w.dropped || w.lag > lateVideo) && !w.settling }
 
 // load is the share of its time that the loop has lately been busy.
 func (m *meter) load() float32 { return math.Float32frombits(m.busy.Load()) }
@@ -58,7 +62,7 @@ func (m *meter) observe(l *Loop, worked, lag time.Duration, inputLeft bool) (w w
 	overflows := l.socket.TakeOverflows()
 	receiveDrops.Add(float64(overflows))
 	sendDrops.Add(float64(l.socket.TakeDropped()))
-	w = window{l.now, length, m.load(), float32(m.behind) / float32(length), lag, overflows > 0}
+	w = window{l.now, length, m.load(), float32(m.behind) / float32(length), lag, overflows > 0, l.now < l.eagerUntil+settleSpan}
 	m.began, m.worked, m.behind = l.now, 0, 0
 	return w, true
 }

@@ -11,7 +11,11 @@ import (
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
-const checkpointInterval = 500 * time.Millisecond
+const (
+	checkpointInterval = 500 * time.Millisecond
+	// switchTime lets slots get to a lower layer's keyframe before their own layer is stopped.
+	switchTime = 1250 * time.Millisecond
+)
 
 // partition is the part of a room that lives on one loop: some of its peers, and a
 // forwarder that knows all of its tracks. Other goroutines may only post to it.
@@ -33,8 +37,9 @@ type partition struct {
 
 	departuresDue, checkpointDue, statsDue time.Duration
 	checkpointing                          atomic.Bool
-	// layers is how many of each track's it has a use for.
-	layers atomic.Int32
+	// layers is how many of each track's it has a use for, and layersNeeded when it last had for all of those.
+	layers       atomic.Int32
+	layersNeeded time.Duration
 
 	// cut says that a drain has stopped the room: what clients send is relayed.
 	running, cut, closed bool
@@ -115,9 +120,15 @@ func (part *partition) due() time.Duration {
 }
 
 func (part *partition) shed(steps int) {
-	part.media.Shed(steps, part.now())
-	if layers := int32(forward.ShedLayers(steps)); part.layers.Load() != layers {
+	now, layers := part.now(), int32(forward.ShedLayers(steps))
+	part.media.Shed(steps, now)
+	before := part.layers.Load()
+	if layers >= before {
+		part.layersNeeded = now
+	}
+	if layers > before || now-part.layersNeeded >= switchTime {
 		part.layers.Store(layers)
+		part.layersNeeded = now
 		part.Owner.Notify(Shedding{})
 	}
 }

@@ -9,7 +9,7 @@ import (
 const (
 	// A loop sheds a step once it has been behind for shedShare of shedAfter,
 	// which outlasts a takeover, and another every shedAgain while that goes on.
-	// Once it does harm, it sheds one in every loadWindow.
+	// If that does harm, the first comes after two loadWindows, and then one in each.
 	shedShare = 0.93
 	shedAfter = 1500 * time.Millisecond
 	shedAgain = 750 * time.Millisecond
@@ -43,7 +43,7 @@ func (s *shedder) observe(behind float32, harmed bool, now time.Duration, next f
 		s.strained = now
 	}
 	switch {
-	case (now-s.coping >= shedAfter || harmed && now > s.coping) && s.steps < forward.MaxShed:
+	case (now-s.coping >= shedAfter || harmed && now > s.coping && (s.steps > 0 || now-s.coping >= 2*loadWindow)) && s.steps < forward.MaxShed:
 		if s.restored == 0 || now-s.restored > maxRestoreWait {
 			s.wait, s.idleWait = minRestoreWait, 0
 		} else if s.restored > s.coping-minRestoreWait {

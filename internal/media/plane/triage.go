@@ -17,6 +17,8 @@ const (
 	newcomerAge = 15 * time.Second
 	// One room in lastResortShare loses its main tiles at a time.
 	lastResortShare = 8
+	// Harm in a window that was behind for less than harmfulShare is put down to a stall.
+	harmfulShare = 0.6
 )
 
 // reason is why a room sheds. Those before it in this list go first.
@@ -69,6 +71,9 @@ func (t *triage) idle() {
 }
 
 func (t *triage) observe(partitions []*partition, w window) {
+	if w.harmed() && w.behind > harmfulShare {
+		w.behind = 1
+	}
 	// The others' steps stay as they are meanwhile, and so do everybody's while the loop catches up.
 	spared := min(w.behind, (restoreShare+shedShare)/2)
 	if !w.dropped && w.lag < t.lag {

@@ -232,3 +232,14 @@ func TestARoomOverItsCapShedsOnAnIdleLoop(t *testing.T) {
 		t.Errorf("over its cap it has %d steps, and the loop is full: %v", b.shedder.steps, full)
 	}
 }
+
+// Each room has more video than its share of a pass, so none of them is to blame.
+func TestHeavyRoomsThatOverloadALoopTogetherShedTogether(t *testing.T) {
+	t.Parallel()
+	s := newSlowLoop()
+	all := s.open(8, 7, 7, true)
+	s.run(time.Second)
+	all = append(all, s.open(9, 7, 7, true)...)
+	s.run(20 * time.Second)
+	expect(t, "everybody", all, 0.99, 0.75, 0)
+}

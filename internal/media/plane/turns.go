@@ -15,6 +15,8 @@ const (
 	passPackets, minPackets = 1024, 128
 	// No further partition sends video in a pass that has sent loopPackets.
 	loopPackets = 2 * passPackets
+	// If more than fewRooms have video left over, it is the loop that is behind and not they.
+	fewRooms = 2
 )
 
 // turns is a loop's lines of partitions that wait for it.
@@ -92,19 +94,25 @@ func (t *turns) activate(part *partition, now time.Duration) {
 }
 
 // flush ends the pass for the partitions that have run, oldest first. Once the pass has sent
-// enough, the others keep their video and their place in line. It returns the longest wait for a turn.
+// enough, the others keep their video and their place in line. It returns how long video has waited for the loop.
 func (l *Loop) flush(inputLeft bool) (lag time.Duration) {
 	t, budget := &l.turns, loopPackets
 	if inputLeft {
 		budget = minPackets // The input has audio in it, and the kernel would drop that like any packet.
 	}
 	share, served := max(passPackets/max(t.backlogged, 1), minPackets), t.spare[:0]
+	crowded := t.backlogged > fewRooms
 	t.sent, t.backlogged = 0, 0
 	line := t.active
 	t.active = t.active[:0]
 	each(l, line, func(part *partition) {
 		if l.current = part; part.closed {
 			return
+		}
+		if waited, left := part.media.Backlog(part.now()); left && !part.cut && crowded {
+			lag = max(lag, waited)
+		} else if left && !part.cut && waited > longPass {
+			part.burden.behind += t.lastPass
 		}
 		if part.hasVideo() && t.sent >= budget {
 			lag = max(lag, l.now-part.turn.since)
@@ -113,10 +121,8 @@ func (l *Loop) flush(inputLeft bool) (lag time.Duration) {
 			return
 		}
 		part.flush(share)
-		if waited, left := part.media.Backlog(part.now()); left && !part.cut {
-			if t.backlogged++; waited > longPass {
-				part.burden.behind += t.lastPass
-			}
+		if part.hasVideo() {
+			t.backlogged++
 		}
 		part.turn.active, part.turn.due = false, part.due()-part.Offset
 		if part.hasVideo() || len(part.pathSwitch) > 0 {
