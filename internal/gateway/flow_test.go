@@ -215,3 +215,25 @@ func TestAGatewayThatIsBehindRefusesNewcomersAndServesThoseWhoAreIn(t *testing.T
 		r.enter("r", 2)
 	})
 }
+
+func TestAPublisherIsNotToldOfAPauseThatHasBeenCalledOff(t *testing.T) {
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		c, s := r.enter("r", 1)
+		s.deliver(11, strings.Repeat("x", 1<<20)) // What follows has to wait.
+		for _, demand := range []*signalpb.Demand{{Track: 5, Layers: 1}, {Track: 6, Layers: 3}, {Track: 5, Layers: 7}} {
+			s.tell(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Demand{Demand: demand}})
+		}
+		s.deliver(12, "news")
+		time.Sleep(time.Second)
+		var got []uint32
+		c.until(func(m *signalpb.ServerMessage) bool {
+			if demand := m.GetDemand(); demand != nil {
+				got = append(got, demand.GetTrack(), demand.GetLayers())
+			}
+			return c.position == 12
+		})
+		if !slices.Equal(got, []uint32{6, 3, 5, 7}) {
+			t.Errorf("got the tracks and layers %v", got)
+		}
+	})
+}

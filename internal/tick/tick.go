@@ -42,7 +42,7 @@ type Stream interface {
 type Priority uint8
 
 const (
-	// Urgent is for links between servers. It gets half of the turns while others are waiting.
+	// Urgent is for links between servers, and for what media waits for. It gets half of the turns while others are waiting.
 	Urgent Priority = iota
 	// Prompt is for anything that somebody is waiting for.
 	Prompt

@@ -320,6 +320,8 @@ func (c *simClientConn) End(last *signalpb.ServerMessage) {
 	}
 }
 
-func (c *simClientConn) Offer(encoded []byte)         { c.Queue(encoded, nil) }
-func (c *simClientConn) FlushBulk()                   { c.Flush() }
-func (*simClientConn) Attached(uint32, time.Duration) {}
+func (c *simClientConn) Offer(encoded []byte)             { c.Queue(encoded, nil) }
+func (c *simClientConn) Replace(_ uint32, encoded []byte) { c.Queue(encoded, nil) }
+func (c *simClientConn) FlushUrgent()                     { c.Flush() }
+func (c *simClientConn) FlushBulk()                       { c.Flush() }
+func (*simClientConn) Attached(uint32, time.Duration)     {}

@@ -128,7 +128,12 @@ func (s *Session) flushSoon() {
 
 func (r *Room) flush() {
 	for _, s := range r.unflushed {
-		s.client.Flush()
+		if s.urgent {
+			s.client.FlushUrgent()
+		} else {
+			s.client.Flush()
+		}
+		s.urgent = false
 	}
 	clear(r.unflushed)
 	r.unflushed = r.unflushed[:0]
@@ -153,7 +158,13 @@ func (r *Room) tell(now time.Time, m *clusterpb.FromWorker, message *signalpb.Se
 			s.attached(now, message.GetEpoch(), kind.Attached, m.GetSubscription() != 0)
 		case *signalpb.ServerMessage_Route:
 			s.completeRoute(kind.Route)
+			s.urgent = true
 			s.send(message)
+		// A publisher that heard of a pause which has been called off would stop a layer that is being watched.
+		case *signalpb.ServerMessage_Demand:
+			s.urgent = true
+			s.client.Replace(kind.Demand.GetTrack(), Encode(message))
+			s.flushSoon()
 		case *signalpb.ServerMessage_Closed:
 			s.finish(message)
 		default:
@@ -189,7 +200,7 @@ func (s *Session) attached(now time.Time, epoch uint64, m *signalpb.Attached, sh
 	if s.joining() {
 		s.admission, s.participant, s.position = nil, m.GetParticipant(), m.GetRoster().GetPosition()
 	} else if s.handedOff {
-		handoff = now.Sub(r.followed)
+		handoff, s.urgent = now.Sub(r.followed), true
 	}
 	if s.state == attaching {
 		s.state = live

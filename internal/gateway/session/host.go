@@ -67,10 +67,13 @@ type Client interface {
 	Queue(head, tail []byte)
 	// Offer adds an encoded ServerMessage, unless the client or the gateway is behind.
 	Offer(encoded []byte)
+	// Replace adds an encoded ServerMessage, and drops any with the same key that has yet to leave.
+	Replace(key uint32, encoded []byte)
 	// Account adds the log positions from first to last. event is the encoded Event at last, or empty.
 	Account(epoch, first, last uint64, event []byte)
-	// Flush sends what is queued, and FlushBulk does so after other clients' flushes.
+	// Flush sends what is queued. FlushUrgent does so ahead of other clients' flushes, and FlushBulk after them.
 	Flush()
+	FlushUrgent()
 	FlushBulk()
 	// Refuse sends a refusal of the gateway's own.
 	Refuse(*signalpb.Refusal)

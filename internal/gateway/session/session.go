@@ -77,6 +77,8 @@ type Session struct {
 	handedOff bool
 	// lingering is set while news for a crowd waits in the client's queue.
 	lingering bool
+	// urgent is set until the flush of a message that media is waiting for.
+	urgent bool
 
 	// attachment counts the client's Attached messages. It sends its open requests again after each.
 	attachment uint32

@@ -29,7 +29,9 @@ const (
 
 // item is one frame in the queue: encoded already, in two parts, or a feed that can still grow.
 type item struct {
-	op         ws.OpCode
+	op ws.OpCode
+	// key is set for a message that a later one may replace.
+	key        uint32
 	head, tail []byte
 	feed       feed
 }

@@ -28,6 +28,21 @@ func (s *Socket) queue(i item) {
 	}
 }
 
+// Replace is Queue for a message that supersedes any with the same key, unless that is 0.
+func (s *Socket) Replace(key uint32, encoded []byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	o := &s.output
+	if !o.admit() {
+		return
+	}
+	if i := slices.IndexFunc(o.queue, func(i item) bool { return i.key == key && key != 0 }); i >= 0 {
+		o.backlog -= o.queue[i].size()
+		o.queue = slices.Delete(o.queue, i, i+1)
+	}
+	o.push(item{op: ws.OpBinary, key: key, head: encoded})
+}
+
 // Offer is Queue for a message that is worthless if it is late. It reports whether it took it.
 func (s *Socket) Offer(encoded []byte) bool {
 	s.mu.Lock()
@@ -59,6 +74,9 @@ func (s *Socket) Account(epoch, first, last uint64, event []byte) {
 
 // Flush has all that is queued leave.
 func (s *Socket) Flush() { s.flush(tick.Prompt) }
+
+// FlushUrgent is Flush ahead of other sockets.
+func (s *Socket) FlushUrgent() { s.flush(tick.Urgent) }
 
 // FlushBulk is Flush for what may wait behind other sockets' output.
 func (s *Socket) FlushBulk() { s.flush(tick.Bulk) }
