@@ -46,3 +46,17 @@ A room's cap counts deliveries, since a message to 1,500 costs 1,500 writes at t
 
 First come, first served under that cap would starve those whose messages always arrive last in a frame. A queue for each sender would hold stale cursors.
 So half of the room's burst is open to a sender only in proportion to how long it has waited, up to a second.
+
+## A rush into the largest room
+
+With rosters sent once, `roster-rush.yaml` still had a join p99 of 3.4 to 4.2 s. We suspected that the worker was out of CPU. But a join cost it about 1 ms, half of that in DTLS, and its two cores were a third idle.
+The admission queue slows as the loops get busy, to a floor that follows its number of turns, and two cores had one. One run each on a quiet machine, without the kill:
+
+| Turns | Floor, joins a second | Join p99, ms | Forwarding p99, ms |
+| --- | --- | --- | --- |
+| 1 | 160 | 3,449 | 36 |
+| 2 | 160 | 2,744 | 33 |
+| 1 | 320 | 204 | 46 |
+| **2** | **320** | **136** | **23** |
+
+`chatty-room.yaml` passes there with the ordinary rooms' acknowledgements at a p99 of 15 ms. On a shared machine with 19% of its time stolen that was 76.

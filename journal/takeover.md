@@ -88,3 +88,48 @@ So its floor with several loops is the 10 ms on one core. Keys could be derived 
 
 - **Resumes** looked at every record since the client's position, mostly other people's subscriptions. An index of the public events, and of each participant's last private one, skips them.
 - **Departures** scanned every track, and then every subscription. Replaying a room of 3,000 that 2,675 had just left went from 197 ms to 30 (`BenchmarkReplayAnExodus`).
+
+## From the claim until everybody is answered
+
+A throwaway build stamped each phase of a room of 1,500 with media, on 8 loops. Milliseconds after the claim, on 14 busy cores, four kills and two pauses in each run:
+
+| | Assign read | Replica ready | Members built | All answered |
+| --- | --- | --- | --- | --- |
+| Kill, with the history left out | 6-14 | 17-45 | 29-57 | 42-71 |
+| Kill, also with short tails and batches | 3-8 | 10-23 | 21-32 | 30-41 |
+| Pause, keys derived while preparing | 3-4 | 6-9 | 14-18 | 25-30 |
+| Pause, also with batches | 3 | 5 | 9-11 | 16-17 |
+
+Before any of this the same room ran 139 to 446 ms after its claim on separate machines, and now 33 and 60 in two faults there.
+The floor with this layout is about 10 ms: 3 for the Assign, 2 to apply the claim to every block, and 5 to make routes on one core.
+What remains after that is not the worker's. The last client read its answer some 60 ms after it was sent, in gateways and the load generator.
+
+| Change | Why, and what it gains by itself |
+| --- | --- |
+| The snapshot and tail first | The transfer no longer grows with the history, which reached 26 MiB. The worker pulls the rest, so the store keeps no state for it and a lost page is only asked for again |
+| A snapshot when it would spare a successor 256 KiB, and half of its own size | Each takeover logs 375 KB of new ceilings, which the next one had to replay. The slowest replica went from 32 ms to 16. It also covers a room that has just emptied |
+| Ciphers derived while preparing | About 2 ms on 8 loops, and 7 on one. We had left it out so that a preparation could not send. Ciphers cannot either: sending takes blocks, which only a claim brings |
+| Resumes in batches | 9 to 12 ms became 4 to 5 |
+| The store says when a drain's old owner has failed | The room is claimed again at the verdict and not after 400 ms. Only the successor knows whether it has the handoff state, so it decides |
+
+**Not built.** Telling clients before the members are built would gain 5 to 8 ms, but a first STUN check that finds no peer costs a retransmission. A standby that follows
+each large room would make a kill as quick as a pause here, 15 to 25 ms less, for a second copy of every such room.
+
+## Many small rooms
+
+`scenarios/bench/many-rooms.yaml` kills a worker with 1,510 rooms of two, whose successor has as many. On a quiet machine of 32 cores, with the same clients, at p99 in ms:
+
+| | Worker has answered | Told | Gap | Bystanders' gap |
+| --- | --- | --- | --- | --- |
+| 1,510 rooms, commit f93521e (one run) | | 180 | 264 | 98 |
+| 1,510 rooms, after | 102, 106 | 167, 153 | 228, 220 | 81, 80 |
+| The same people in 151 rooms, commit f93521e | | 133 | 205 | 116 |
+| 151 rooms, after | 37, 30 | 85, 78 | 158, 167 | 103, 111 |
+
+So many rooms are still 60 ms slower than few, and bystanders are well over the 45 ms or so of a run with no fault. A room cost about 190 µs whatever its size, of which 15 went on growing
+its goroutine's stack and 13 on its log line. Rooms now load on a few goroutines, and the line and the first tick come after the rush.
+
+What is left is serial: the store link's one reader takes 50 µs for each Assign, and a third or more of that is parsing records. They should reach the loaders as bytes.
+We guessed that the heap's reserve was running out, since a takeover of 3,000 people allocates 70 to 90 MB in its first 120 ms. With 320 MiB in place of 64 nothing improved on 14 saturated cores (two runs each).
+
+Bystanders wait in the loops. In the first 250 ms passes took 12 to 57 ms there, as the new rooms' checks, probes and keyframes doubled each loop's work. A second burst of slow passes comes at 800 ms, with the postponed collection and the first checkpoints.

@@ -47,7 +47,7 @@ func (j queuedJoin) abandoned() bool { return j.session.ended.Load() }
 func (j queuedJoin) ready() bool { return !j.session.gateway.conn.Full(j.session.room) }
 
 // newAdmissionQueue leaves half of the cores to the calls in progress, but has at least two turns on two cores.
-// On so few, a handshake spends most of its turn waiting behind a loop, and one turn could not keep up with a rush.
+// With one, busy loops would slow a rush to 160 joins a second while a third of the CPU stood idle.
 func newAdmissionQueue(cores int) *admissionQueue {
 	return &admissionQueue{turns: make(chan struct{}, max(cores/2, min(cores, 2))), tokens: joinsPerTurn, rooms: map[string][]queuedJoin{}}
 }
