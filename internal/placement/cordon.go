@@ -9,13 +9,16 @@ import (
 // maxCordons bounds the list that every batch's header repeats.
 const maxCordons = 256
 
-// Cordon returns the id under which Drain acts on every worker of a name, those yet to
-// start included. It is even, and so no worker's own.
-func Cordon(name string) uint64 { return xxhash.Sum64String(name)&^1 | 1<<63 }
+// cordonID is how a cordon is stored: among the ids of drained workers, where a build that
+// knows no cordons ignores it, and so can still be rolled back to. It is even, and so no worker's own.
+func cordonID(name string) uint64 { return xxhash.Sum64String(name)&^1 | 1<<63 }
 
 func isCordon(id uint64) bool { return id&1 == 0 && id>>63 == 1 }
 
-// cordon reports false for a cordon too many, and for lifting one that is not there.
+// Cordon starts or stops the drain of every worker of a name, those yet to start included.
+// It reports false for a cordon too many, and for lifting one that is not there.
+func (p *Placer) Cordon(name string, on bool) bool { return p.cordon(cordonID(name), on) }
+
 func (p *Placer) cordon(id uint64, on bool) bool {
 	switch i, found := slices.BinarySearch(p.cordons, id); {
 	case found && !on:
@@ -32,5 +35,5 @@ func (p *Placer) cordon(id uint64, on bool) bool {
 }
 
 func (p *Placer) applyCordon(w *worker) {
-	w.cordoned = len(p.cordons) > 0 && slices.Contains(p.cordons, Cordon(w.identity.GetName()))
+	w.cordoned = len(p.cordons) > 0 && slices.Contains(p.cordons, cordonID(w.identity.GetName()))
 }

@@ -80,13 +80,13 @@ func TestANewLeaderDoesNotRepeatAVerdict(t *testing.T) {
 
 func TestACordonHoldsForEveryWorkerOfItsName(t *testing.T) {
 	f := newFleet(t, 1)
-	f.Drain(Cordon("bad"), true)
+	f.Cordon("bad", true)
 	bad := f.add(func(h *clusterpb.Hello) { h.Worker.Name = "bad" })
 	f.tick()
 	if f.populate(10, 5); f.roomsOn(bad) > 0 {
 		t.Fatalf("it got %d rooms", f.roomsOn(bad))
 	}
-	f.Drain(Cordon("bad"), false)
+	f.Cordon("bad", false)
 	if f.populate(1, 5); f.roomsOn(bad) != 1 || len(f.Drained()) > 0 {
 		t.Errorf("afterwards it has %d rooms, and %v are drained", f.roomsOn(bad), f.Drained())
 	}

@@ -213,11 +213,7 @@ func (p *Placer) Release(now time.Time, name string, panicked bool) {
 }
 
 // Drain starts or stops an operator's drain, and reports whether the worker is known.
-// The id may be a Cordon.
 func (p *Placer) Drain(id uint64, on bool) bool {
-	if isCordon(id) {
-		return p.cordon(id, on)
-	}
 	i, found := p.find(id)
 	if found {
 		p.workers[i].drained = on

@@ -2664,9 +2664,11 @@ func (x *Inspect) GetWithRooms() bool {
 
 // Drain moves every room off a worker and keeps new ones away, or undoes that.
 type Drain struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Worker        uint64                 `protobuf:"fixed64,1,opt,name=worker,proto3" json:"worker,omitempty"`
-	Undo          bool                   `protobuf:"varint,2,opt,name=undo,proto3" json:"undo,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Worker uint64                 `protobuf:"fixed64,1,opt,name=worker,proto3" json:"worker,omitempty"`
+	Undo   bool                   `protobuf:"varint,2,opt,name=undo,proto3" json:"undo,omitempty"`
+	// In place of worker: every worker of this name, those yet to start included.
+	Cordon        string `protobuf:"bytes,30,opt,name=cordon,proto3" json:"cordon,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2713,6 +2715,13 @@ func (x *Drain) GetUndo() bool {
 		return x.Undo
 	}
 	return false
+}
+
+func (x *Drain) GetCordon() string {
+	if x != nil {
+		return x.Cordon
+	}
+	return ""
 }
 
 type Cancel struct {
@@ -3426,10 +3435,11 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x0fwithout_history\x18\x04 \x01(\bR\x0ewithoutHistory\"(\n" +
 	"\aInspect\x12\x1d\n" +
 	"\n" +
-	"with_rooms\x18\x01 \x01(\bR\twithRooms\"3\n" +
+	"with_rooms\x18\x01 \x01(\bR\twithRooms\"K\n" +
 	"\x05Drain\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\x06R\x06worker\x12\x12\n" +
-	"\x04undo\x18\x02 \x01(\bR\x04undo\"\b\n" +
+	"\x04undo\x18\x02 \x01(\bR\x04undo\x12\x16\n" +
+	"\x06cordon\x18\x1e \x01(\tR\x06cordon\"\b\n" +
 	"\x06Cancel\"\xf9\x02\n" +
 	"\x05Reply\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x128\n" +

@@ -11,7 +11,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/ops"
-	"github.com/lanternwork/lantern/internal/placement"
 	"github.com/lanternwork/lantern/proto/adminpb"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -59,7 +58,7 @@ func (c *call) drain() (proto.Message, error) { return c.setDrain(false) }
 
 // cordon drains every process of a name, and those that start later too.
 func (c *call) cordon() (proto.Message, error) {
-	replies, err := c.askAll(drainMessage(placement.Cordon(c.PathValue("worker")), false))
+	replies, err := c.askAll(drainMessage(&clusterpb.Drain{Cordon: c.PathValue("worker")}))
 	if err != nil {
 		return nil, err
 	}
@@ -72,7 +71,7 @@ func (c *call) cordon() (proto.Message, error) {
 
 // undrain undoes a drain and a cordon.
 func (c *call) undrain() (proto.Message, error) {
-	replies, err := c.askAll(drainMessage(placement.Cordon(c.PathValue("worker")), true))
+	replies, err := c.askAll(drainMessage(&clusterpb.Drain{Cordon: c.PathValue("worker"), Undo: true}))
 	if err != nil {
 		return nil, err
 	}
@@ -87,8 +86,8 @@ func refused(reply *clusterpb.Reply) bool {
 	return reply.GetFailure() != clusterpb.Reply_FAILURE_UNSPECIFIED
 }
 
-func drainMessage(id uint64, undo bool) *clusterpb.ToStore {
-	return &clusterpb.ToStore{Kind: &clusterpb.ToStore_Drain{Drain: &clusterpb.Drain{Worker: id, Undo: undo}}}
+func drainMessage(drain *clusterpb.Drain) *clusterpb.ToStore {
+	return &clusterpb.ToStore{Kind: &clusterpb.ToStore_Drain{Drain: drain}}
 }
 
 func (c *call) setDrain(undo bool) (*adminpb.Workers, error) {
@@ -100,7 +99,7 @@ func (c *call) setDrain(undo bool) (*adminpb.Workers, error) {
 		return nil, refusal(signalpb.Error_CODE_NOT_FOUND, "no live worker is named %q", c.PathValue("worker"))
 	}
 	for _, w := range named {
-		if _, err := c.askAll(drainMessage(w.GetId(), undo)); err != nil {
+		if _, err := c.askAll(drainMessage(&clusterpb.Drain{Worker: w.GetId(), Undo: undo})); err != nil {
 			return nil, err
 		}
 	}

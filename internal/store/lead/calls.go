@@ -27,10 +27,17 @@ func (t *Term) decide(c *call) {
 			t.round.RoomsFull++
 		}
 	case *clusterpb.ToStore_Drain:
-		if !t.Placer.Drain(kind.Drain.GetWorker(), !kind.Drain.GetUndo()) {
+		if !t.drain(kind.Drain) {
 			c.failure = clusterpb.Reply_FAILURE_NOT_FOUND
 		}
 	}
+}
+
+func (t *Term) drain(m *clusterpb.Drain) (found bool) {
+	if m.GetCordon() != "" {
+		return t.Placer.Cordon(m.GetCordon(), !m.GetUndo())
+	}
+	return t.Placer.Drain(m.GetWorker(), !m.GetUndo())
 }
 
 // create makes sure that a room exists, and reports whether it does.
