@@ -24,4 +24,8 @@ cost less together than apart, as passes get longer.
 | Load is projected by at most half | The cost for each person is wild while there are few. An idle loop's polling alone made it nearly three times too high |
 | The reserve is remembered for five minutes | Otherwise two survivors at 70% would at once want a reserve of their own, and refuse joins just when a worker has failed or is being upgraded |
 
-The price: a fleet of two or three refuses joins at 60% load, and a starved machine reads as a loaded one.
+Those limits were too high. At 0.9 the survivors of the kill ran at 0.93 to 0.99, and bystanders had gaps of 290 ms or more, in both runs. At 0.7 and 0.8 two runs of three passed.
+The third overshot, and did so at lower limits too: 2,800 people who retry every 2 s flood in at each dip. So the fleet now stops a tenth earlier, unless a
+worker has just been lost, and once it refuses joins it goes on until new rooms would be admitted again.
+
+The price: a fleet of two or three refuses joins at 53% load, and a starved machine reads as a loaded one.

@@ -224,7 +224,7 @@ groups:
           summary: "Another server does not read what {{ $labels.instance }} sends."
 
       - alert: LanternFleetIsNearlyFull
-        expr: max(lantern_store_fleet_load) > 0.7
+        expr: max(lantern_store_fleet_load) > 0.6
         for: 5m
         labels: {severity: ticket}
         annotations:

@@ -10,6 +10,10 @@ const (
 	// maxLoad is the load from which a worker gets no new rooms, and fullLoad the one
 	// from which nobody more may join those that it has. A loop falls behind at 1.
 	maxLoad, fullLoad = 0.8, 0.9
+	// The fleet as a whole stops stormMargin short of both, since the takeover that it plans for
+	// costs more than the calls do afterwards. The margin is there to be used: it is waived while
+	// a worker is missing, and for stormTime after a failure.
+	stormMargin, stormTime = 0.1, 5 * time.Second
 	// While others have room, a worker at fullLoad refuses joins once no room has left it for fullPatience.
 	fullPatience = 2 * time.Second
 	// Full workers are told so every fullEvery.
@@ -31,6 +35,8 @@ type reserve struct {
 	// allowed is the greatest afterLoss since allowedAt.
 	allowed   int
 	allowedAt time.Time
+	// exhausted means that joins are refused everywhere.
+	exhausted bool
 	nextFull  time.Time
 }
 
@@ -59,9 +65,11 @@ func (p *Placer) keepReserve() {
 		return
 	}
 	r.nextFull = p.now.Add(fullEvery)
-	fleetFull := serving > 0 && p.fleetLoad() >= fullLoad
+	// Those who were refused all try again, and would flood in at every dip of the load.
+	load := p.fleetLoad() + p.margin()
+	r.exhausted = serving > 0 && (load >= fullLoad || r.exhausted && load >= maxLoad)
 	for _, w := range p.workers {
-		if w.alive() && (fleetFull || w.full.lasted(p.now, fullPatience)) {
+		if w.alive() && (r.exhausted || w.full.lasted(p.now, fullPatience)) {
 			p.plan.Full = append(p.plan.Full, w.ID)
 		}
 	}
@@ -99,9 +107,16 @@ func (p *Placer) fleetLoad() float64 {
 	return used / float64(max(p.reserve.usable(), 1))
 }
 
+func (p *Placer) margin() float64 {
+	if p.reserve.afterLoss < p.reserve.allowed || p.now.Sub(p.ration.failedAt) < stormTime {
+		return 0
+	}
+	return stormMargin
+}
+
 // admit returns the owner for a new room, or nil if the fleet is full.
 func (p *Placer) admit(r *room) *worker {
-	if !p.hasSeats(r) || p.fleetLoad() >= maxLoad {
+	if !p.hasSeats(r) || p.fleetLoad()+p.margin() >= maxLoad {
 		return nil
 	}
 	return p.cheapest(r, func(w *worker) float64 {

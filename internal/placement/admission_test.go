@@ -68,15 +68,27 @@ func TestAdmissionKeepsTheLoadOfALostHostSpare(t *testing.T) {
 		f.run(20 * time.Millisecond)
 	}
 	rooms := len(f.owners)
-	if load := float64(rooms) * 10 * cost / 6; load < maxLoad-0.02 || load > maxLoad+0.02 {
-		t.Fatalf("with %d rooms, six workers would have a load of %.2f", rooms, load)
+	if load := float64(rooms)*10*cost/6 + stormMargin; load < maxLoad-0.02 || load > maxLoad+0.02 {
+		t.Fatalf("with %d rooms, six workers would have, with the margin, a load of %.2f", rooms, load)
 	}
 	joined := 0
 	for ; len(f.refusing()) == 0; joined += 10 {
 		f.resize(fmt.Sprint(joined/10), 20)
 	}
-	if load := float64(rooms*10+joined) * cost / 6; load < fullLoad-0.02 || load > fullLoad+0.02 {
-		t.Errorf("with %d more people, six workers would have a load of %.2f", joined, load)
+	if load := float64(rooms*10+joined)*cost/6 + stormMargin; load < fullLoad-0.02 || load > fullLoad+0.02 {
+		t.Errorf("with %d more people, six workers would have, with the margin, a load of %.2f", joined, load)
+	}
+	for room := range joined / 20 {
+		f.resize(fmt.Sprint(room), 10)
+	}
+	if f.run(5 * loadMemory); len(f.refusing()) == 0 {
+		t.Error("joins are let in again at the first dip")
+	}
+	for room := range joined / 10 {
+		f.resize(fmt.Sprint(room), 5)
+	}
+	if f.run(5 * loadMemory); len(f.refusing()) > 0 {
+		t.Error("joins are still refused")
 	}
 }
 

@@ -268,7 +268,7 @@ type Census struct {
 	Serving, Draining, Failed int
 	// Sidelined counts the serving workers that are kept empty for being sick.
 	Sidelined int
-	// Load is that of the fleet less its reserve. Rooms are refused from 0.8, and joins from 0.9.
+	// Load is that of the fleet less its reserve. Rooms are refused from 0.7, and joins from 0.8.
 	Load                    float64
 	Unassigned, Quarantined int
 	// Guarded means that no worker fails unless the gateways have lost it too.

@@ -16,7 +16,7 @@ var (
 	quarantined = gauge("rooms_quarantined", "Rooms that keep killing their owners.")
 	guarded     = gauge("guarded", "1 while a mass silence or an outage makes verdicts wait for the gateways.")
 	sidelined   = gauge("workers_sidelined", "Serving workers that are kept empty because they are sick.")
-	fleetLoad   = gauge("fleet_load", "The workers' load after the loss that is planned for. Rooms are refused from 0.8, and joins from 0.9.")
+	fleetLoad   = gauge("fleet_load", "The workers' load after the loss that is planned for. Rooms are refused from 0.7, and joins from 0.8.")
 	suspicions  = counter("suspicions_total", "Times that a worker's observers lost its heartbeats. Most end with an answer to a probe.")
 
 	workers  = metrics.NewGaugeVec(prometheus.GaugeOpts{Name: "workers", Help: "Workers that the leader knows."}, []string{"state"})
