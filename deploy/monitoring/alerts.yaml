@@ -228,7 +228,7 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: "After the loss that is planned for, the workers would be over 70% busy. New rooms are refused from 80%."
+          summary: "After the loss that is planned for, the workers would be over 60% busy. New rooms are refused from 70%."
 
       - alert: LanternWorkerIsSick
         expr: max(lantern_store_workers_sidelined) > 0

@@ -238,7 +238,7 @@ tests:
         alertname: LanternFleetIsNearlyFull
         exp_alerts:
           - exp_labels: {severity: ticket}
-            exp_annotations: {summary: "After the loss that is planned for, the workers would be over 70% busy. New rooms are refused from 80%."}
+            exp_annotations: {summary: "After the loss that is planned for, the workers would be over 60% busy. New rooms are refused from 70%."}
 
   - name: LanternWorkerIsSick
     interval: 15s
