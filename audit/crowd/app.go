@@ -3,6 +3,8 @@ package crowd
 import (
 	"bytes"
 	"context"
+	cryptorand "crypto/rand"
+	"encoding/base64"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -82,6 +84,17 @@ func (c *Crowd) StartApp(ctx context.Context, rooms int) {
 		c.call(ctx, call, text)
 		c.call(ctx, call, text)
 	})
+	// This is not recorded. It fills the store's log files, so that they are cut, trimmed and copied amid the faults.
+	for i := range 4 {
+		room, noise := fmt.Sprint("ballast-", i), make([]byte, 15_000)
+		every(70*time.Millisecond, func(int) {
+			_, _ = cryptorand.Read(noise) // It never fails.
+			body := fmt.Appendf(nil, `{"data": %q}`, base64.StdEncoding.EncodeToString(noise))
+			if status, _ := c.Admin(ctx, http.MethodPost, "/v1/rooms/"+room+"/messages", "", body); status == http.StatusNotFound {
+				c.Admin(ctx, http.MethodPost, "/v1/rooms", "", fmt.Appendf(nil, `{"name": %q}`, room))
+			}
+		})
+	}
 	every(300*time.Millisecond, func(int) {
 		c.call(ctx, record.Call{Method: http.MethodPost, Room: "revolving", Body: []byte(`{"name": "revolving"}`)}, "")
 		c.call(ctx, record.Call{Method: http.MethodDelete, Room: "revolving"}, "")

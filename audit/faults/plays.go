@@ -72,6 +72,7 @@ var plays = []play{
 	{"pause-leader", false, func(d *Injector) { d.hit(record.Pause, d.stores()[0], ""); d.wait(300, 2500) }},
 	{"empty-disk", false, func(d *Injector) { d.hit(record.Kill, pick(d, d.stores()[:2]...), emptyDisk); d.wait(0, 1500) }},
 	{"old-disk", false, func(d *Injector) { d.hit(record.Kill, pick(d, d.stores()[:2]...), oldDisk); d.wait(0, 1500) }},
+	{"ail-any-store", false, ailAnyStore},
 	{"leader-and-worker", false, leaderAndWorker},
 	{"lose-quorum", false, loseQuorum},
 	{"stale-majority", false, staleMajority},
@@ -82,6 +83,7 @@ var plays = []play{
 	{"long-storm", false, siege},
 
 	{"cut-any-node", true, cutAnyNode},
+	{"cut-any-from-clients", true, cutFromClients},
 	{"cut-worker", true, cutting((*Injector).worker, record.Store, record.Gateway, record.Worker, clients)},
 	{"cut-worker-from-servers", true, cutting((*Injector).worker, record.Store, record.Gateway, record.Worker)},
 	{"cut-worker-from-store", true, func(d *Injector) {

@@ -160,6 +160,20 @@ func cutAnyNode(d *Injector) {
 	d.wait(6000, 7000)
 }
 
+// cutFromClients is as strict. A webhook that it holds up is tried again within seconds.
+func cutFromClients(d *Injector) {
+	s := storm{Injector: d}
+	s.drop(s.some(pick(d, record.Gateway, record.Worker))[:1], nil, true, 100)
+	d.wait(4000, 5000)
+}
+
+// ailAnyStore gives one store node any fault of a process.
+func ailAnyStore(d *Injector) {
+	s := storm{Injector: d}
+	s.impairProcess(pick(d, d.stores()[:2]...))
+	d.wait(4000, 7000)
+}
+
 // across draws the nodes at the other end of a cut.
 func (s *storm) across(near []*cluster.Node) (far []*cluster.Node) {
 	d := s.Injector
