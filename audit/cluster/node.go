@@ -26,8 +26,11 @@ type Node struct {
 }
 
 type process struct {
-	cmd    *exec.Cmd
-	exited chan struct{}
+	cmd     *exec.Cmd
+	exited  chan struct{}
+	started time.Time
+	// young says that it was told to stop before it may have had a handler for that.
+	young bool
 	// doomed is set before the audit ends the process.
 	doomed atomic.Bool
 }
@@ -50,7 +53,7 @@ func (n *Node) Start() error {
 	if err := cmd.Start(); err != nil {
 		return err
 	}
-	p := &process{cmd: cmd, exited: make(chan struct{})}
+	p := &process{cmd: cmd, exited: make(chan struct{}), started: time.Now()}
 	n.process = p
 	go func() {
 		defer close(p.exited)
@@ -68,6 +71,7 @@ func (n *Node) Signal(signal syscall.Signal) {
 	}
 	if signal == syscall.SIGKILL || signal == syscall.SIGTERM {
 		n.process.doomed.Store(true)
+		n.process.young = time.Since(n.process.started) < 500*time.Millisecond
 	}
 	_ = n.process.cmd.Process.Signal(signal) // It fails only if the process is gone.
 }
@@ -84,7 +88,7 @@ func (n *Node) Kill() {
 func (n *Node) Stopped(limit time.Duration) error {
 	select {
 	case <-n.process.exited:
-		if state := n.process.cmd.ProcessState; !state.Success() {
+		if state := n.process.cmd.ProcessState; !state.Success() && (state.Exited() || !n.process.young) {
 			return errors.New(state.String())
 		}
 		return nil

@@ -57,7 +57,7 @@ func (d *device) run(ctx context.Context) {
 			return
 		}
 		if unpublish {
-			d.person.follow(d.track.Unpublish())
+			d.person.insist(ctx, d.track.Unpublish) // One that is refused leaves the track in the room.
 			start = d.publish
 		} else {
 			d.person.follow(d.track.SetMuted(true))
