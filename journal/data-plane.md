@@ -181,3 +181,43 @@ with paused tiles to the end; the baseline, which cannot shed, left at most one.
 from 60% to 80% had not helped, as it was the same wrong signal. A loop now sheds by the share of its
 time in passes that leave input waiting or last over 25 ms. `overload.yaml` then settles at 135,000
 packets a second, where it had shed down to 80,000.
+
+## The third round: paced senders, and a worker that is nearly idle
+
+The earlier figures were for hundreds of people, whose frames came in bursts. With 100 people, or senders that pace as browsers do, other costs lead.
+Builds ran side by side on a virtual machine with a busy host. Figures are thousands of packets a CPU-second, of worker and gateway.
+
+| 100 people, one run | Commit 9036f28 | f93521e | Galene, in its own turn |
+| --- | --- | --- | --- |
+| Meetings; paced | 91; 77 | 86; 76 | 29; 23 |
+| Small packets; paced | 56; 56 | 55; 53 | 14; 14 |
+| Webinar; paced | 133; 88 | 130; 84 | 50; 39 |
+
+So the work between those commits had cost 1 to 6%, mostly for the timer of the UDP heartbeats, and the webinar was the shape that missed three times the peer.
+
+| Change, by itself | Webinar | Meetings | |
+| --- | --- | --- | --- |
+| A paced frame waits for its last packet | 68 to 93 | 65 to 71 | Kept. The frame's p99 went from 17.9 to 21.4 ms, and 15.6 to 16.8 |
+| `goyield` before each rest | 121 to 126, 149 to 160 | 92 to 95, 116 to 113 | Kept |
+| The heartbeat's goroutine rests as loops do | 126 to 132, 160 to 170 | 95 to 97, 113 to 118 | Kept |
+
+**Gathering.** We had ruled out longer trains as needing a longer hold. But a decoder can use no part of a frame, so holding its first packets until the last costs the viewer only
+the time that its own link and our fan-out take over the batch. That is bounded at 12 packets. A keyframe's first packet does not wait, since slots switch only while it is fresh.
+
+**Preemption.** In the webinar a third of the worker was outside its loop, mostly in Go's scheduler. Part was ours: a loop that rests in a raw call never reschedules, so
+the runtime preempted it every 10 ms, with a signal, and woke another thread. `runtime.Gosched` wakes one too. `goyield` does not, and the runtime promises to keep it for those who link to it.
+
+**What is left** in meetings of 100 people is 47% `sendmmsg` with loopback's delivery, 4% `recvmmsg`, 7% AES-GCM, about 13% the loop's own work, 4% its sleep, and 20% other goroutines' timers.
+
+### People without media
+
+With 15,000 people and no media, loops were a quarter of the workers' CPU.
+
+- **A partition is ticked only when due, and flushed only if it ran.** Members that have been quiet for 4 s are left out of checkpoints, but for one in 16, and of the other scans.
+- **A silent camera** was looked at four times a second, for each viewer, and again at every subscription. The interval is now a quarter of the silence, up to 8 s.
+- **Reports fall on a grid** of 250 ms in each room. They go out even when empty, which lets clients stop pinging.
+- After those, ticks were 2% and STUN 1%, but polling every 8 ms was still 0.74 cores on 60 workers. Waiting on the socket was not built: 250 people bring 50 checks, 80 subscriptions and
+  some 100 deadlines a second, which is more than the polls. So **a loop without RTP dozes** for 100 ms at a time, and only commands that cannot wait wake it.
+  The price is up to 100 ms on a STUN answer, and on the first packet after 2 s in which nobody on the loop sent any.
+
+A loop also polls every 0.5 ms for 250 ms after a takeover, where each check and each keyframe waited up to 3 ms for a pass ([keyframes.md](keyframes.md)). Its gain was not measured apart.

@@ -128,7 +128,7 @@ from 472, 470 and 393 ms (commit 50811c5) to 171, 180 and 233 (35c7e53) for kill
 | The keyframe is read and sent | Up to 3, and 3 more on another loop | The loop's polling |
 | Its turn among the room's viewers | About 3 µs for each packet ahead of it | The kernel's |
 
-These are from the code's constants, and were not measured apart. They leave the worker some 6 ms to gain, by polling faster after a takeover, which was not built.
+These are from the code's constants, and were not measured apart. They leave the worker some 6 ms to gain, so a loop now polls every 0.5 ms just after a takeover.
 One real wait was found by reading: a viewer with an estimate took only a live keyframe, so one who came back 50 ms after the publisher waited out the 300 ms
 throttle. For a second after a takeover it now takes one of up to 200 ms (`TestAViewerOnAThinLinkStartsAtTheKeyframeThatItJustMissed`: 0 frames of 4 before).
 

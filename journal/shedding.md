@@ -9,11 +9,11 @@ Shedding treated all rooms alike, a step every 750 ms after 1.5 s. Meanwhile the
 
 | Load | Who | Audio | Large tile | Small tile |
 | --- | --- | --- | --- | --- |
-| A takeover brings it to 1.3 times the loop | Everybody | 99.6 | 99.5 | 8 |
+| A takeover brings it to 1.3 times the loop | Everybody | 99.7 | 99.7 | 7 |
 | New meetings bring it to 1.2 times | Those in progress | 100 | 100 | 100 |
-| | The new ones | 99.8 | 99.4 | 12 |
+| | The new ones | 99.8 | 99.6 | 11 |
 | Four rooms within their caps bring it to 1.3 times | The others | 100 | 100 | 100 |
-| | Those four | 99.4 | 29 | 2 |
+| | Those four | 100 | 7 | 2 |
 
 ## What each change was for
 
@@ -32,6 +32,8 @@ Shedding treated all rooms alike, a step every 750 ms after 1.5 s. Meanwhile the
 | Judging a step by the slots that are playing | Still 74%. Slots that had just been stopped, or awaited a keyframe, made the next useful step seem to be the last | Judge by subscriptions |
 | Going on to everybody as soon as newcomers had nothing left | Meetings in progress lost 18% of their small tiles, to input that had overflowed before the cure | Culprits' steps get 1.5 s |
 | The same, unless the wait was below that at the last step | No better: the overflow came in a window of its own | Dropped |
+| Counting a room's backlog only in passes that served it | A throttled worker with 16 HD rooms ran 2.6 s late and never shed: each room was behind half of the time, and the loop never | With more than two behind, the wait is the loop's. Then 92% of frames were usable, from 33% |
+| Stopping slots at once, and acting on one late window | In `full-fleet-kill`, 2 runs of 6 had gaps of 470 to 770 ms for a whole worker. Those whose forwarding stayed near 150 ms had none, so we take it that a hiccup set off a step, whose keyframes were the gap | Slots play on until their keyframe, publishers are told 1.25 s later, and harm needs two windows |
 | The last step for all rooms at once | Not run. 5% too much load would blank every screen | An eighth of the rooms at a time |
 
 A room that leaves its loop idle by shedding got a step back each second, and overloaded it again, for ever. That wait now doubles too, to 8 s.
