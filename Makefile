@@ -91,7 +91,7 @@ test-faults:
 	go test -tags faults -count 1 ./audit
 	go test -tags faults -count 1 -timeout 20m -run TestFaults ./internal/sim
 
-# An outside check of the promises, in about 3 minutes: see audit/README.md.
+# An outside check of the promises, in about 4 minutes: see audit/README.md.
 # SEED=N draws the same rooms and faults again. HOSTS=1 adds network namespaces and partitions.
 audit: build
 	go build -o bin/audit ./audit

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"slices"
 	"strings"
@@ -106,13 +107,19 @@ func (cfg Config) clientHosts() []int {
 	return hosts
 }
 
+// crowd is the size of a room whose clients fill their host's network for a moment when it
+// moves. Other rooms on that host would then have gaps that no server caused.
+const crowd = 1000
+
 // deal returns this host's rooms. Each goes, largest first, to the host with
 // the fewest people. Those with media cost far more, so they are counted apart.
+// They avoid the hosts of crowds, as long as that leaves them most hosts.
 func (cfg Config) deal(rooms []scenario.Room) []scenario.Room {
 	slices.SortStableFunc(rooms, func(a, b scenario.Room) int { return cmp.Compare(b.Size, a.Size) })
 	hosts := cfg.clientHosts()
 	withMedia, without := make([]int, len(hosts)), make([]int, len(hosts))
 	var own []scenario.Room
+	avoided := 0
 	for _, room := range rooms {
 		people := withMedia
 		if room.Media.Kind == scenario.None {
@@ -120,6 +127,10 @@ func (cfg Config) deal(rooms []scenario.Room) []scenario.Room {
 		}
 		emptiest := slices.Index(people, slices.Min(people))
 		people[emptiest] += room.Size
+		if room.Size >= crowd && withMedia[emptiest] < math.MaxInt && avoided < len(hosts)/3 {
+			withMedia[emptiest] = math.MaxInt
+			avoided++
+		}
 		if hosts[emptiest] == cfg.Host {
 			own = append(own, room)
 		}

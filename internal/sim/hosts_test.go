@@ -2,6 +2,7 @@ package sim
 
 import (
 	"strings"
+	"slices"
 	"testing"
 
 	"github.com/lanternwork/lantern/internal/sim/scenario"
@@ -67,5 +68,28 @@ func TestCheck(t *testing.T) {
 		if err == nil || !strings.Contains(err.Error(), c.want) {
 			t.Errorf("%s %s: got %v, want %q", c.hosts, c.fault, err, c.want)
 		}
+	}
+}
+
+func TestACrowdSharesItsHostWithNoMedia(t *testing.T) {
+	s, err := scenario.Load("../../scenarios/bench/fleet-sixth.yaml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	cfg := Config{Scenario: s, Hosts: slices.Repeat([]Host{{Clients: true}}, 27)}
+	dealt, crowds := 0, 0
+	for cfg.Host = range cfg.Hosts {
+		rooms := cfg.deal(s.Rooms())
+		dealt += len(rooms)
+		if rooms[0].Size < crowd {
+			continue
+		}
+		crowds++
+		if i := slices.IndexFunc(rooms, func(r scenario.Room) bool { return r.Media.Kind != scenario.None }); i >= 0 {
+			t.Errorf("host %d has both %s and %s", cfg.Host, rooms[0].Name, rooms[i].Name)
+		}
+	}
+	if dealt != len(s.Rooms()) || crowds < 5 {
+		t.Errorf("%d of %d rooms were dealt, and %d hosts have a crowd", dealt, len(s.Rooms()), crowds)
 	}
 }
