@@ -103,7 +103,7 @@ var mutants = []mutant{
 	{"the old owner serves resumes in an outage", "AnOutageBeginsBeforeADrainsSuccessorHearsOfIt", "P7", []string{"worker/reception.go", "s.resume != nil && ", "false && "}},
 	{"the old owner relays to clients", "ADrainLosesNoFrameAndNeedsNoKeyframe", "P6", []string{"media/plane/peer.go", "relay.add(p.id, datagram)", ""}},
 	{"the old owner relays from clients", "ADrainLosesNoFrameAndNeedsNoKeyframe", "P6", []string{"media/plane/peer.go", "p.partition.toNext.add(p.id, datagram)", ""}},
-	{"a successor gives up on a handoff state", "AHandoffStateNeverComes", "P6", []string{"worker/predecessor.go", "now-p.heard > handoffStateTimeout:", "false:"}},
+	{"a successor gives up on a handoff state", "ASuccessorCannotReachAHealthyOldOwner", "P6", []string{"worker/predecessor.go", "now-p.heard > handoffStateTimeout:", "false:"}},
 	{"packets carry their epoch", "EveryWorkerDies", "P3", []string{"media/forward/room.go", "epoch: uint32(epoch)", "epoch: 2"}},
 	{"a stalled worker falls silent", "AZombieThatWakesSendsNothing", "P3", []string{"media/plane/loop.go", "passed != 0 && now-passed > StallTimeout", "passed < 0"}},
 	{"a stalled old owner drops what was relayed", "AnOldOwnerThatStallsDiscardsWhatWasRelayed", "P3", []string{"media/plane/loop.go", "= true, partition.cut", "= true, false"}},

@@ -152,3 +152,17 @@ func TestADrainDoesNotWaitForAnOldOwnerThatHasBeenFailed(t *testing.T) {
 		}
 	})
 }
+
+// The store has no cause to fail the old owner, so only the successor's own patience ends the wait.
+func TestASuccessorCannotReachAHealthyOldOwner(t *testing.T) {
+	schedule(t, shortBlocks, func(w *world, r *simRoom) {
+		for _, sw := range w.workers {
+			sw.dialWorker = func(*handoffLink) {}
+			sw.handoffLinks.links = nil
+		}
+		r.trouble(w.now)
+		r.owner().drain()
+		w.run(2*handoffStateTimeout + 200*ms)
+		w.require(r.claim.Cause == logpb.Claim_CAUSE_RELEASED && !r.failing(), "P6", "the room still waits under %v", r.claim)
+	})
+}
