@@ -101,3 +101,45 @@ set the pace, and keep the other at 400 ms.
 - With the store paused for 150 s, an audio slot rolled in both browsers, and no stream had a gap over
   130 ms. With the worker lost too for 38 s, both had built new connections and were playing within 2 s
   of the store's return. Each was one run.
+
+## Gaps with a 300 ms verdict
+
+Medians and ranges in ms, on a worker with 1,974 simulated people, at commit 4b8efb3. Three pauses in one run were late for Firefox's video,
+probably because a successor paused the tile of a viewer whose link seemed thin, which commit 7d74841 cured.
+
+| Fault | Trials | Chromium video | Chromium audio | Firefox video | Firefox audio | Target |
+| --- | --- | --- | --- | --- | --- | --- |
+| Kill | 29 | 154 (84–228) | 179 (55–250) | 150 (115–219) | 124 (65–159) | 500 |
+| Pause | 30 | 449 (385–503) | 469 (310–520) | 466 (382–**1,517**) | 383 (341–415) | 850 |
+| Pause, from commit 7d74841 on | 29 | 434 (384–501) | 450 (341–500) | 433 (382–516) | 367 (340–419) | 850 |
+| Drain | 29 | 84 (50–84) | 23 (21–50) | 51 (35–68) | 44 (30–53) | 100 |
+| Kill, with up to 3,687 people | 14 | 217 (118–267) | 209 (68–261) | 200 (115–383) | 155 (89–189) | |
+
+With the worker to themselves (`make -C sdk/js measure`; in the last two rows Chromium publishes to both):
+
+| Fault | Trials | Chromium video | Chromium audio | Firefox video | Firefox audio |
+| --- | --- | --- | --- | --- | --- |
+| None | 20 | 52 (51–70) | 25 (21–30) | 51 (37–52) | 53 (34–60) |
+| Kill | 17 | 100 (78–167) | 120 (50–160) | 100 (83–146) | 84 (53–156) |
+| Kill, just after a keyframe | 13 | 102 (69–149) | 110 (30–165) | 101 (82–184) | 92 (72–138) |
+| Kill, 80 ms away | 17 | 236 (201–317) | 240 (191–267) | 250 (214–301) | 158 (136–206) |
+| Pause | 30 | 386 (350–438) | 410 (290–450) | 383 (350–433) | 323 (302–336) |
+| Pause, on a downlink of 220 kbit/s | 14 | 456 (350–604) | 420 (90–530) | 467 (418–599) | 377 (334–474) |
+| Drain | 25 | 51 (51–67) | 24 (22–35) | 51 (36–68) | 52 (42–56) |
+| Drain just after a lost video packet, 80 ms away | 10 | 135 (73–301) | 33 (22–47) | 134 (94–265) | 42 (33–51) |
+| The same, with the viewer's next 150 ms of uplink lost | 10 | 117 (84–139) | 30 (25–39) | 454 (101–470) | 51 (33–105) |
+
+Twenty ICE restarts each:
+
+| | Offer and answer | From then until the first check |
+| --- | --- | --- |
+| Chromium, without that candidate | 24 (15–34) | 106 (11–233) |
+| Chromium | 22 (16–32) | 41 (0–68) |
+| Firefox | 35 (23–93) | 3 (0–10) |
+
+Lip sync:
+
+| Downlink, sampled each second for 20 s | Chromium | Firefox |
+| --- | --- | --- |
+| Clean | Within 43 ms | Within 41 ms |
+| From clean to 150 ms and 3% loss | Sound up to 136 ms late; within 25 ms from the sixth second | Sound up to 137 ms late; within 39 ms from the eighth second |

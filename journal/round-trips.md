@@ -37,12 +37,12 @@ Failure detection still took 285 ms here.
 | Kill, gap p99 | 455, 469, 432 | 382, 313 |
 | Pause, gap p99 | 731, 702, 825 | 688, 656 |
 
-The slowest join got worse, and we did not find out why. The scenario's losses are seeded, so it may be one person who now loses several
+The slowest join got worse, and at first we did not find out why. The scenario's losses are seeded, so it may be one person who now loses several
 flights. Dropping each datagram of a handshake in turn cost at most 115 ms, with the retry then shortened from 100 ms and two round trips to 100 ms and one.
 
 ## What is left
 
-A join's floor is now five round trips, 400 ms, and the aim of 450 at p50 is missed by about 20.
+A join's floor is now five round trips, 400 ms.
 
 | Option | Why not yet |
 | --- | --- |
@@ -50,3 +50,34 @@ A join's floor is now five round trips, 400 ms, and the aim of 450 at p50 is mis
 | Carry the first DTLS flights in `Join` and `Attached` | It saves one more in Go, and a browser cannot do it. The simulator would flatter us further |
 
 Browsers get neither of the two gains: a page cannot send ahead of ICE. The simulator's `browser` groups still wait, as they should.
+
+## The slowest join was bad luck
+
+A trace of its datagrams shows three lost out of seven: the worker's first flight, its last, and the client's repeat, after which the wait had doubled.
+Losses are seeded, so the same person draws them in every run. With quicker commits the join's p50 is 454 to 457 ms, of which 410 is round trips and their jitter.
+
+## A lost first check
+
+Whatever goes right behind a lost check is dropped, which cost a join 115 ms, and a publisher's viewers a round trip. That check now goes out twice.
+We did not measure it by itself: it touches one join or publisher in a hundred.
+
+With a verdict at 77 ms, five kills and five pauses of `last-mile.yaml`'s rooms gave a p99 of 430 ms for both. An HD keyframe is 50 packets, so at 1% loss
+most need a repair on one leg, which is the median of 230 ms, and the p99 needs three. Sending each repair twice would thin that tail. We left it, since in the Go client alone it would only flatter the simulator.
+
+## Chromium's offer
+
+From the route to the new pair being selected, in ms, for three Chromiums in one call through 14 kills, on a busy machine:
+
+| | Offer made | Offer set | Answer set | Selected: median, and second longest |
+| --- | --- | --- | --- | --- |
+| An ICE restart | 8 | 26 | 41 | 87, 111 |
+| A plain offer, and new credentials in the answer alone | 7 | 20 | 37 | 76, 113 |
+| The last offer again | 0 | 17 | 33 | 66, 82 |
+
+The last is wrong as it stands, since an old offer would switch simulcast layers back. So the SDK makes and sets an offer a second after each change, and a handoff
+only answers it, which should save the 17 ms too. A relayed client also keeps its allocation. Firefox refuses new credentials without a restart, and does not need this: it checks at once.
+
+## A worker lost with its gateway
+
+The client waited 300 ms for media, and 300 more for a pong. A handoff is now announced within about 100 ms, so steady media is missed after 150.
+With both paused four times, the gap's p50 went from 637 to 501 ms, and its p99 is 503. Uneven media keeps 300, or a screen at five frames a second would cause a ping for each.
