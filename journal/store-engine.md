@@ -34,6 +34,30 @@ idle 32-core AMD EPYC virtual machine: three nodes on one disk, 300 workers, 40,
 **The gain in steady latency is smaller than the probe promised.** Of the 13 ms median, a commit and its apply are 3.9, with a sync of about 1.2. The rest is the workers' and the leader's
 own batching. The tail is the leader's one goroutine, 82% busy in a profile, of which the engine has a twentieth. The large gains are in memory, in faults, and at twice the load. It did not save code either: what went on workarounds now goes on a transport and a reader.
 
+## The targets
+
+| Target | Result |
+| --- | --- |
+| Ack p99 of 25 ms in every minute of 30, at 200,000 changes a second | **Missed.** On the idle machine, at `746d372`, eight windows of 35 s gave 24.2 to 28.2, and 26.1 in all. It was not run for longer there |
+| Flat memory and disk | Met, in the half hour below |
+| 50 ms at 400,000 | **Missed.** The 64 s above just met it. A run of 120 s had windows of 55 to 119 ms, and then three of about 1 s. Its CPUs waited 37 s for the host's, against 1 |
+| A new leader and calm within 1 s, in one term, with nothing refused | Met in both runs: 209 and 266 ms after a kill, 576 and 578 after a pause |
+| A restarted node votes within 5 s, and the others' p99 stays under 50 ms | Met in both: 0.9 and 1.1 s, at 31 and 34 ms. On a crowded machine, before the reader and the pacing below were mended, it took 2.5 s at 267 ms, and once 7.6 s |
+| An empty one catches up under load | Met in both: 5.4 and 7.2 s, at 26 and 25 ms |
+
+Both misses lie in the leader's one goroutine. It spends a third of its time checking changes and a third applying them, mostly on cache misses in finding each room. At 400,000 it has no
+slack, so a stall is never worked off. Applying on a second goroutine, or splitting the table by room, is what we would try next. It would also shorten the 9 s in which a node loads the rooms.
+
+Half an hour, at `ae4c887`, with all three nodes and the load on one machine of 8 cores that was about 70% busy:
+
+| | Ack p50, ms | A minute's p99: best, median, worst after the first, first | Memory, GB | Disk, GB |
+| --- | --- | --- | --- | --- |
+| Embedded etcd, 200,000 | 34 | 55, 79, 254, 4,468 | 3.9 to 4.4 | 1.8 to 1.9 |
+| Raft directly, 200,000 | 26 | 42, 61, 368, 1,369 | 1.9 throughout | 1.5 throughout |
+
+At 400,000 that machine was saturated, with a p99 of 0.5 to 7 s. After five minutes the store stopped. We did not see the nodes' logs, but three of 2.8 GB had come to the size of the 8 GiB disk,
+and all three processes had dropped their rooms, as nodes do that wait for space. They also read their whole log twice a second meanwhile, which is mended.
+
 ## Choices
 
 **The write-ahead log.** None of these but the last was built.
@@ -77,6 +101,7 @@ The two builds ask for each other's status at different paths, so neither acts o
 
 Only the winner of the comparison imports. Its new log ends at the very term and index of the old one, or a crash at that moment would let a shorter log outrank it.
 The first release wrote no checksums, so the nodes compare each batch first. That closes the two minutes in which damage was served after an upgrade.
+In a database with seals, one run tried 334,193 damages: 284,221 were found, and the rest left the batches as they were.
 
 ## Wrong guesses
 
