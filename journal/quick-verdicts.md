@@ -123,4 +123,49 @@ retransmits for the third time. Answers to probes excused a link for only 1 s, a
 
 Packets a second between one node and 60 idle workers, both ways and with TCP's own acknowledgements: a follower went from 3,760 to 390, and the leader from 4,430
 to 1,350. That missed a quarter, since each heartbeat to the leader costs three packets. So a watched worker's are now 200 ms apart and not 150. The price is 50 ms
-on the verdict for a worker that is lost together with its observers.
+on the verdict for a worker that is lost together with its observers. The leader then had 1,050 (24%), and a follower 400.
+
+## Where a takeover's time goes
+
+Commit 7053dd1 was a trial with a timestamp at each step: 3,200 to 3,700 people onto one successor, through two gateways, on a quiet machine of 32 cores. Times are ms after the
+claim's commit, and the range is over ten of twelve takeovers; the other two had a busy host.
+
+| Phase | p50 | p98 | Floor | What the rest is |
+| --- | --- | --- | --- | --- |
+| Rooms loaded | Before the claim | | | It takes under 10 ms of the 35 between suspicion and claim |
+| Rooms running | 6 to 15 | 12 to 21 | About 2 | Setting up each person's transport |
+| The worker has answered the resumes | 9 to 21 | 20 to 28 | A round trip more | |
+| Gateways have written to the clients | 20 to 31 | 31 to 56 | One more, and a write each | One reader handled a link's answers in turn. They are now handled side by side |
+| Clients have read that | 28 to 48 | 52 to 106 | The same | The load generator |
+| ICE is done | 38 to 87 | 82 to 153 | A round trip more | The same |
+
+Before that come 70 ms for the verdict and 3 for the commit, or 6 to 8 in all for a kill. After it come the last frame before the fault and the wait for a keyframe,
+which are up to 33 ms each. With 200 to 300 people on the victim, a pause's gap is 135 to 140 ms and a kill's 68 to 70. Those are the floors, so **all of the miss is queueing**.
+
+We had expected the successor to be the bottleneck, and it is the smallest part. The largest is the generator, in which thousands of clients do at once what
+each would do on a machine of its own. Its lag was 25 to 80 ms in those moments. A profile on a busy machine blamed two locks that a whole room shares. That was not cured.
+
+A wait of 60 ms in place of 70 would gain 10. We did not try it: an overloaded machine's control process was once silent for 59.
+
+## A hundred wrong suspicions
+
+`wrong-suspicion.yaml` cuts a worker with 685 people off from the other servers for 45 ms, a hundred times. No packet was lost, no keyframe was sent, nobody was failed, and the
+longest gap was 79 ms, or 89 for a bystander. A smaller run showed that it bites: 20 cuts raised 23 suspicions at the leader, and 166 rooms were loaded for nothing.
+An earlier run was void, as its machine stalled for over 200 ms. That failed nobody either.
+
+## The half hour
+
+Twelve workers with 24,000 people ran `bench/half-hour.yaml` on separate machines, with 1% loss between servers. On four of them, six busy loops took the CPU for 50 to 250 ms
+every 3 to 9 s. The first release ran beside it on machines of its own. One run each:
+
+| | Commit 1e9c997 | First release |
+| --- | --- | --- |
+| Healthy workers failed | 0 | 0 |
+| Stalls of 60 ms or more | 36, the longest 167 | Not measured |
+| Frozen, person-seconds | 35,164 | 116,689 |
+| People with a gap of 300 ms or more | 1,502 | 2,000 |
+
+The last two rows are confounded: one of the first release's client machines had 38% of its time stolen, against at most 8%. Both runs exit 1 for those gaps.
+Ours were on the four workers with the neighbour, and **those were not drained.** Some 1,200 bursts showed as only 36 stalls, probably because the kernel runs a thread
+that mostly sleeps, like the heartbeats', well before a forwarding loop. One burst in 6 s would not be a stutter anyway, and four of twelve are too many to empty.
+Counting the loops' own delays over a longer window is the next step. 918 rooms moved for stolen time in that run, which is why that is now averaged over 6 s and not 3.

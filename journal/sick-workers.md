@@ -39,3 +39,8 @@ keeps rooms from coming back, and covers the machine that had earned a longer wa
   impaired and was emptied: five moves of that room, and 1,029 of others. A room that has fled once now stays, and does not count against its next worker.
 - **Counting only those that are sick now.** An emptied worker looks well, so on noisy machines they would all have been emptied one after another.
   Those that are being kept empty count toward the fifth. We found that by reasoning, and it has a test.
+
+## A third of the fleet at once
+
+`zone-loss.yaml` takes four workers of twelve and a gateway. Cut off from their clients, their people had media again within 950 ms at p99, where it had been 2.9 s. Paused,
+within 708, which misses the aim of 600: the claim came at 310, but those behind the paused gateway were told only at 590 to 660. Clients have since been changed to ask a quiet gateway sooner.
