@@ -28,4 +28,7 @@ Those limits were too high. At 0.9 the survivors of the kill ran at 0.93 to 0.99
 The third overshot, and did so at lower limits too: 2,800 people who retry every 2 s flood in at each dip. So the fleet now stops a tenth earlier, unless a
 worker has just been lost, and once it refuses joins it goes on until new rooms would be admitted again.
 
+The waiver first applied to a full fleet too (commit a1cac78). At the kill, the dead worker's load left the sum before its successors reported theirs, the fleet reopened,
+and the waiting crowd took it from 1,025 people to 1,881, with gaps of 10 s. A fleet that was refusing joins now goes on refusing through a failure.
+
 The price: a fleet of two or three refuses joins at 53% load, and a starved machine reads as a loaded one.

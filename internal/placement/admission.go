@@ -14,6 +14,8 @@ const (
 	// costs more than the calls do afterwards. The margin is there to be used: it is waived while
 	// a worker is missing, and for stormTime after a failure.
 	stormMargin, stormTime = 0.1, 5 * time.Second
+	// It is not waived within crowdMemory of refusing joins, or the crowd that waits would take it.
+	crowdMemory = time.Minute
 	// While others have room, a worker at fullLoad refuses joins once no room has left it for fullPatience.
 	fullPatience = 2 * time.Second
 	// Full workers are told so every fullEvery.
@@ -36,8 +38,9 @@ type reserve struct {
 	allowed   int
 	allowedAt time.Time
 	// exhausted means that joins are refused everywhere.
-	exhausted bool
-	nextFull  time.Time
+	exhausted   bool
+	exhaustedAt time.Time
+	nextFull    time.Time
 }
 
 func (r *reserve) usable() int { return min(r.allowed, r.serving) }
@@ -67,7 +70,10 @@ func (p *Placer) keepReserve() {
 	r.nextFull = p.now.Add(fullEvery)
 	// Those who were refused all try again, and would flood in at every dip of the load.
 	load := p.fleetLoad() + p.margin()
-	r.exhausted = serving > 0 && (load >= fullLoad || r.exhausted && load >= maxLoad)
+	// A failure is such a dip, since successors are slow to report the load that they have taken over.
+	if r.exhausted = serving > 0 && (load >= fullLoad || r.exhausted && (load >= maxLoad || p.storming())); r.exhausted {
+		r.exhaustedAt = p.now
+	}
 	for _, w := range p.workers {
 		if w.alive() && (r.exhausted || w.full.lasted(p.now, fullPatience)) {
 			p.plan.Full = append(p.plan.Full, w.ID)
@@ -107,8 +113,10 @@ func (p *Placer) fleetLoad() float64 {
 	return used / float64(max(p.reserve.usable(), 1))
 }
 
+func (p *Placer) storming() bool { return p.now.Sub(p.ration.failedAt) < stormTime }
+
 func (p *Placer) margin() float64 {
-	if p.reserve.afterLoss < p.reserve.allowed || p.now.Sub(p.ration.failedAt) < stormTime {
+	if r := &p.reserve; (r.afterLoss < r.allowed || p.storming()) && p.now.Sub(r.exhaustedAt) > crowdMemory {
 		return 0
 	}
 	return stormMargin
@@ -116,7 +124,7 @@ func (p *Placer) margin() float64 {
 
 // admit returns the owner for a new room, or nil if the fleet is full.
 func (p *Placer) admit(r *room) *worker {
-	if !p.hasSeats(r) || p.fleetLoad()+p.margin() >= maxLoad {
+	if !p.hasSeats(r) || p.reserve.exhausted || p.fleetLoad()+p.margin() >= maxLoad {
 		return nil
 	}
 	return p.cheapest(r, func(w *worker) float64 {

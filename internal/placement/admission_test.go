@@ -107,6 +107,21 @@ func TestTheReserveIsSpentOnALostWorkerBeforeAnybodyIsRefused(t *testing.T) {
 	}
 }
 
+func TestAFailureLetsInNobodyWhoWasBeingRefused(t *testing.T) {
+	f := newFleet(t, 3)
+	f.populate(162, 10)
+	for _, m := range f.members {
+		m.cost = 0.001
+	}
+	f.run(5 * loadMemory)
+	f.kill(f.members[0])
+	for range 20 {
+		if f.run(time.Second / 2); len(f.refusing()) == 0 || f.create("more", 1, 0) {
+			t.Fatalf("people are let in at a load of %.2f", f.Census().Load)
+		}
+	}
+}
+
 func TestAWorkerThatOneRoomHasFilledRefusesJoinsAlone(t *testing.T) {
 	f := newFleet(t, 3)
 	f.members[0].cost = 0.01
