@@ -1,5 +1,6 @@
-# Useful work against offered load: gateways get 1.33, 2 and 4 times what they can take, for 15 s each. Then all stop for 2 s. Needs about 12 cores.
-name: gateway-overload
+# Gateways with 12,000 people get 1.33, 2 and 4 times what they can take, for 15 s each, and then stop for 2 s.
+# The third has everybody dial again, which is more than a generator on 14 cores keeps up with.
+name: gateway-surges
 seed: 41
 duration: 85s
 cluster: {workers: 3, gateways: 2, store_nodes: 3, tls: true, cores: {gateway: 1}}
