@@ -53,6 +53,35 @@ The price is that joins wait: up to 35 s, the length of the fault, and nothing t
 Putting new connections last could have slowed the recovery from a lost gateway, and did not. With 2,500 clients on TLS and one of two 2-core gateways killed, the slowest
 change took 2.3 and 2.2 s, against 4.8 and 3.3 s in a build from before the tick, run in turns. The median change of the run fell from 340 ms to 17.
 
+## With sockets that are driven
+
+[gateway-sockets.md](gateway-sockets.md) kept this order, in a queue of its own making, so the runtime's scheduler no longer holds the backlog. These are all the runs of the same scenario since, on 14 cores of the shared machine.
+
+| | Clients driven | Links too | And media's messages first |
+| --- | --- | --- | --- |
+| Exit | 0 | **1** | 0 |
+| Goodput | 0.99 | 0.92 | 0.92 |
+| Calm again after the throttle and the pause, s | 0, 0.2 | 0.7, 0.2 | 0, 0.3 |
+| Acknowledgement p99, s | 1.4 | 4.6 | 4.7 |
+| Gaps over 200 ms | 0 | 2 | 0 |
+
+**A cheaper gateway is harder to brown out gently.** The throttle is a share of what the gateway used just before. The first build wasted much on waking threads, which stops when it is behind, so half of its CPU was nearly enough.
+The later ones really are short: in the last run 278 joins were refused with a time to retry, and the slowest took 32 s.
+
+The two gaps, of 268 and 533 ms, waited for a keyframe, like those above. Our account: a pause of a layer waits seconds for its publisher's turn, a viewer moves to that layer meanwhile, the pause leaves, and the `Demand` that
+calls it off waits for the next turn. We did not trace it, and one clean run does not prove it. A newer `Demand` now replaces one that has not left. While a gateway is behind, a `Demand`, a `Route` and
+a handoff's `Attached` share the links' line.
+
+`scenarios/bench/gateway-surges.yaml` has 12,000 people on two gateways, and was run once, before that change:
+
+| Offered, in times the capacity | 1.33 | 2 | 4 | A stop of 2 s |
+| --- | --- | --- | --- | --- |
+| Goodput | 0.97 | 0.63 | 0.17 | |
+| Calm again after, s | 0.1 | 0.4 | 2.5 | 0.4 |
+
+No call ended and no worker was declared failed. The run is void: at four times the load the generator stalled for up to 0.9 s, and 922 gaps were counted. Changes then waited for up to 16 s, which showed
+a hole: a client whose messages wait 15 s for their turn would have been closed as silent. Silence is no longer counted while the gateway is behind.
+
 ## Idle sockets
 
 Under a limit of 128 open files, 256 sockets that never spoke held up a join for 21 s, until they had timed out in turn (`TestIdleSocketsKeepNobodyOutAndEndNoCall`).
