@@ -110,18 +110,18 @@ one node and 60 idle workers, both ways, with TCP's own and the UDP probes (`ss 
 | Keepalives only on demand; the leader's heartbeat as the reply to a worker's | 1,310 | 1,100 |
 | A follower gets one heartbeat a second | 1,400 | 405 |
 | A link gets one in three of the leader's heartbeats | 1,350 | 390 |
+| Workers' heartbeats are 200 ms apart, and each has a reply again | **1,050** | **400** |
 
 A follower's word matters only when the leader's is missing. So a client asks for it: once a second to keep the link, and every 125 ms
 once the leader's heartbeat is overdue, which has it fresh before the leader's lapses. A node still announces a lost quorum at once.
 A follower learns of a silent worker from its observers or the leader, and then asks the worker itself, so no verdict waits for the rare heartbeat.
 
-The aim was a quarter of the first release's. A follower is at 10%, a shard at 18%, and **the leader at 30%**. The last row was a wrong guess. Without a
-reply to each heartbeat Linux takes the connection for one-way, and acknowledges at once, so three packets for each heartbeat stayed three.
-It stays because it saves a fifth of the packets to gateways. Only rarer heartbeats would bring the leader lower, and those would delay the verdict on
-a worker that is lost together with its observers.
+The aim was a quarter of the first release's, and the leader is at 24%. One in three was a wrong guess for workers. Without a reply to each heartbeat
+Linux takes the connection for one-way, and acknowledges at once, so three packets for each heartbeat stayed three. Only rarer heartbeats could bring the
+leader lower. They cost 50 ms in the verdict on a worker that is lost together with its observers.
 
-An idle node's CPU fell less, from 0.47 cores to 0.28 on the leader and from 0.40 to 0.15 on a follower. It is nearly all waking up, which was
-dear on that machine, whose host took 15% of its time.
+An idle node's CPU fell less, from 0.47 cores to 0.18 on the leader and from 0.40 to 0.11 on a follower, with the change of engine included.
+It is nearly all waking up, which is dear on that virtual machine.
 
 `scenarios/store-standstill.yaml` stops the leader for 200 ms eight times, all nodes twice, and then leaves the leader 30% of its CPU.
 In one run no worker was blamed, no room moved and nothing was refused. Two of the ten stops cost an election.

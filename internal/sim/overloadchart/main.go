@@ -24,9 +24,9 @@ import (
 type point struct {
 	role scenario.Role
 	// load is in multiples of the role's capacity.
-	load                   float64
-	changes, frames, audio float64
-	dropped                int
+	load                               float64
+	changes, frames, firstTiles, audio float64
+	dropped                            int
 	// calm says how long after the throttle all was well again, and is empty if the run ended with it.
 	calm string
 }
@@ -86,14 +86,15 @@ func read(path string) (point, error) {
 	return point{
 		role: throttle.Target.Role, load: 1 / throttle.To,
 		changes: min(*result.Goodput, 1), frames: during(report.UsableRatio), audio: during(report.AudioUsableRatio),
-		dropped: report.Violations[check.CallDropped], calm: calm,
+		firstTiles: during(report.FirstTileUsableRatio),
+		dropped:    report.Violations[check.CallDropped], calm: calm,
 	}, nil
 }
 
 func tabulate(w io.Writer, points []point) {
-	_, _ = fmt.Fprintln(w, "| Role | Load | Changes acknowledged | Frames usable | Audio usable | Calls ended | Calm after |\n|"+strings.Repeat(" --- |", 7))
+	_, _ = fmt.Fprintln(w, "| Role | Load | Changes acknowledged | Frames usable | Of first tiles | Of audio | Calls ended | Calm after |\n|"+strings.Repeat(" --- |", 8))
 	for _, p := range points {
-		_, _ = fmt.Fprintf(w, "| %s | %.1f | %.0f%% | %.0f%% | %.0f%% | %d | %s |\n",
-			p.role, p.load, 100*p.changes, 100*p.frames, 100*p.audio, p.dropped, p.calm)
+		_, _ = fmt.Fprintf(w, "| %s | %.1f | %.0f%% | %.0f%% | %.0f%% | %.0f%% | %d | %s |\n",
+			p.role, p.load, 100*p.changes, 100*p.frames, 100*p.firstTiles, 100*p.audio, p.dropped, p.calm)
 	}
 }
