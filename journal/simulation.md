@@ -72,6 +72,9 @@ Its first 3,000 seeds broke no safety promise. Six failed on time, and all were 
 - In one, a slow gateway read the store's last heartbeats late, and passed a request on after the quorum was lost. Its owner proposed it, so it
   could not be refused, and stayed pending until the store returned.
 
+Later 4,000 seeds under strain passed, and then 2,500 more of each kind. One other seed found a third limit: in a mass silence a verdict waits for
+the gateways' word, so a worker that is killed while every gateway is cut off from the store keeps its rooms until one is back.
+
 ## Does it have teeth?
 
 `make test-mutants` builds the product 41 times, each with one rule left out by a compiler overlay. It

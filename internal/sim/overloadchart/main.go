@@ -27,6 +27,7 @@ type point struct {
 	load                               float64
 	changes, frames, firstTiles, audio float64
 	dropped                            int
+	ackMs                              float64
 	// calm says how long after the throttle all was well again, and is empty if the run ended with it.
 	calm string
 }
@@ -87,14 +88,15 @@ func read(path string) (point, error) {
 		role: throttle.Target.Role, load: 1 / throttle.To,
 		changes: min(*result.Goodput, 1), frames: during(report.UsableRatio), audio: during(report.AudioUsableRatio),
 		firstTiles: during(report.FirstTileUsableRatio),
+		ackMs:      report.ChangeAck.P99,
 		dropped:    report.Violations[check.CallDropped], calm: calm,
 	}, nil
 }
 
 func tabulate(w io.Writer, points []point) {
-	_, _ = fmt.Fprintln(w, "| Role | Load | Changes acknowledged | Frames usable | Of first tiles | Of audio | Calls ended | Calm after |\n|"+strings.Repeat(" --- |", 8))
+	_, _ = fmt.Fprintln(w, "| Role | Load | Changes acknowledged | Ack p99, ms | Frames usable | Of first tiles | Of audio | Calls ended | Calm after |\n|"+strings.Repeat(" --- |", 9))
 	for _, p := range points {
-		_, _ = fmt.Fprintf(w, "| %s | %.1f | %.0f%% | %.0f%% | %.0f%% | %.0f%% | %d | %s |\n",
-			p.role, p.load, 100*p.changes, 100*p.frames, 100*p.firstTiles, 100*p.audio, p.dropped, p.calm)
+		_, _ = fmt.Fprintf(w, "| %s | %.1f | %.0f%% | %.0f | %.0f%% | %.0f%% | %.0f%% | %d | %s |\n",
+			p.role, p.load, 100*p.changes, p.ackMs, 100*p.frames, 100*p.firstTiles, 100*p.audio, p.dropped, p.calm)
 	}
 }
