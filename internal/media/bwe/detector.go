@@ -121,11 +121,13 @@ func (d *detector) lossPersists(last, m mark) bool {
 		d.lossy = m.progress
 	}
 	tolerated := idleLoss
-	if m.suspect > busyQueue {
+	// A keyframe leaves a queue that drains, and that spills nothing.
+	draining := m.queue < last.queue-2*noise
+	if m.suspect > busyQueue && !draining {
 		tolerated = busyLoss
 	}
 	excess := float64(m.lost-last.lost) - tolerated*float64(m.packets-last.packets)
-	if excess > 0 && m.suspect > longQueue {
+	if excess > 0 && m.suspect > longQueue && !draining {
 		excess = lossCap
 	}
 	d.excessLoss = max(0, d.excessLoss+min(excess, lossCap))

@@ -264,5 +264,10 @@ func (p progress) spilledSince(earlier progress) bool { return p.lost > earlier.
 // rateSince returns the rate at which the link delivered between two arrivals.
 func (p progress) rateSince(earlier progress) int {
 	span := max(p.arrived-earlier.arrived, time.Millisecond)
-	return int(min(float64(p.bytes-earlier.bytes)*8/span.Seconds(), maxEstimate))
+	bytes := p.bytes - earlier.bytes
+	// Packets whose feedback was lost are taken to have fared like the others.
+	if lost := p.lost - earlier.lost; lost > 0 && p.packets > earlier.packets {
+		bytes -= (p.presumed - earlier.presumed) * lost / (p.packets - earlier.packets)
+	}
+	return int(min(float64(bytes)*8/span.Seconds(), maxEstimate))
 }

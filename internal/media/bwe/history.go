@@ -42,6 +42,7 @@ type history struct {
 type totals struct {
 	bytes         int64 // delivered
 	packets, lost int64 // of known fate
+	presumed      int64 // the part of bytes whose feedback was lost
 }
 
 func (h *history) at(sequence int64) *record { return &h.ring[sequence&int64(len(h.ring)-1)] }
@@ -99,7 +100,8 @@ func (h *history) acknowledge(status feedback.Status, now time.Duration) (sent t
 			*skipped |= lostFlag
 			h.packets, h.lost = h.packets+1, h.lost+1
 		} else {
-			h.bytes += skipped.size() // the feedback was lost, which says nothing against the packet
+			// The feedback was lost, which says nothing against the packet.
+			h.bytes, h.presumed = h.bytes+skipped.size(), h.presumed+skipped.size()
 		}
 	}
 	h.unreported++
