@@ -249,3 +249,9 @@ Proof of overload takes some 300 ms, which is why a brake acts at 25 ms of growt
 the estimate below 600 kbit/s only if it comes again within 3 s. A step up must fit with 10% to spare, or 25% once link and choice have settled. A probe is 140% of the estimate for
 150 ms, or 100 ms from 700 kbit/s up. An estimate never expires. A successor takes an unmeasured layer to need half its declared rate. A drain passes on that a link
 is lossy, and after a crash the next loss shows it. Audio is never retransmitted: browsers have no RTX for it, and a repair would use an index twice.
+
+## The two seeds of 600 that failed
+
+Seed 455 took a link of 1 Mbit/s for 1.7. A feedback packet was lost while the link spilled two packets in three, and those that it covered counted as delivered. They now count as having fared
+like the rest. Our first guess, that the measurement began before the fall, changed nothing. Seed 437 had ten random losses behind its first keyframes, which counted in full as the queue was long.
+That queue was draining, and such a one no longer counts. All 600 pass.

@@ -38,7 +38,14 @@ Shedding treated all rooms alike, a step every 750 ms after 1.5 s. Meanwhile the
 
 A room that leaves its loop idle by shedding got a step back each second, and overloaded it again, for ever. That wait now doubles too, to 8 s.
 
+## When the input alone is too much
+
+`scenarios/bench/overload-worker.yaml` at half of its CPU never recovered: over a second of input stood in the socket, and audio was read behind it. Every packet that the kernel dropped was
+also asked for again at each round trip. A loop with unread input now asks for nothing twice, stops upper layers at once, and drops the whole queue after 400 ms.
+The audio gap's median went from 3,670 ms to 455 and 197, in single runs on a busy machine; the three changes were not measured apart there. At 30%, without the last, nothing helped.
+
 ## What is left
 
+With HD, audio and input are much of a worker's CPU, and shedding reaches neither. So at half of its CPU a worker keeps audio and some main tiles, a sixth of its packets, and at a third it loses audio too.
 A room that is too heavy by itself, with one layer and one tile, is paused for all its viewers on that loop, though most would fit.
 The main tile is the largest, so a viewer that keeps changing sizes pays a keyframe for each change at steps 4 and 5.

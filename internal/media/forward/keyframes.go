@@ -39,7 +39,7 @@ func (l *layer) wantKeyframe(urgent bool, now time.Duration) {
 // requestKeyframe merges all wishes into few requests to a local publisher.
 func (l *layer) requestKeyframe(urgent bool, now time.Duration) {
 	m := l.track.publisher
-	if l.in == nil || !m.live || l.track.muted {
+	if l.in == nil || !m.live || l.track.muted || l.asks > 0 && m.room.swamped {
 		return
 	}
 	spacing, retry := calmSpacing, m.roundTrip+answerTime

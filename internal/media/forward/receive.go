@@ -233,10 +233,12 @@ func (u *uplink) repair(now time.Duration) {
 			if l.losses.Missing() == 0 {
 				continue
 			}
+			if m.wake(now); m.room.swamped {
+				return
+			}
 			if scratch.nacks = l.losses.Due(now, m.roundTrip, scratch.nacks[:0]); len(scratch.nacks) > 0 {
 				m.out.sendControl(feedback.AppendNack(m.out.path.Buffer(), 0, l.in.ssrc, scratch.nacks))
 			}
-			m.wake(now)
 		}
 	}
 }

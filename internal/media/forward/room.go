@@ -49,10 +49,10 @@ type Room struct {
 	speakers  speaker.Selector
 	announced [speaker.TalkerSlots]uint32
 
-	shed     int
-	impaired bool
-	counts   Counts
-	scratch  *Scratch
+	shed              int
+	impaired, swamped bool
+	counts            Counts
+	scratch           *Scratch
 }
 
 // Host connects a Room to the room's other Rooms and to its owner. Its methods

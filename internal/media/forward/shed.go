@@ -35,6 +35,10 @@ func (r *Room) Shed(steps int, now time.Duration) {
 	}
 }
 
+// SetSwamped says whether input is waiting to be read. Publishers are then not asked again
+// for packets or keyframes: the answers may be in that queue, and more would only lengthen it.
+func (r *Room) SetSwamped(swamped bool) { r.swamped = swamped }
+
 // NextShed returns the first step after some that would take away any video.
 func (r *Room) NextShed(steps int) int {
 	next := MaxShed

@@ -29,6 +29,7 @@ const (
 	eagerPollInterval, eagerSpan = 500 * time.Microsecond, 250 * time.Millisecond
 	// maxBatches bounds a pass, so that a flood cannot keep a loop from its timers.
 	maxBatches = 8
+	staleInput = 400 * time.Millisecond
 
 	// A loop that has not come round to its clock for stuckAfter stops the heartbeats.
 	stuckAfter = 150 * time.Millisecond
@@ -70,8 +71,12 @@ type Loop struct {
 
 	partitions []*partition
 	swept      bool
-	byUfrag    map[string]*peer
-	byAddress  map[netip.AddrPort]*peer
+	// inputLeft says that the last reading did not empty the socket.
+	inputLeft bool
+	// emptied is when one last did.
+	emptied   time.Duration
+	byUfrag   map[string]*peer
+	byAddress map[netip.AddrPort]*peer
 	// current is the partition to blame for a panic.
 	current *partition
 
@@ -124,6 +129,7 @@ func (l *Loop) pass() time.Duration {
 		l.prefetch(datagrams)
 		each(l, datagrams, l.receive)
 	}
+	l.noteInput(more)
 	if l.advance(); l.now >= l.tickDue {
 		l.tickDue = l.now + forward.TickInterval
 		each(l, l.partitions, l.tick)
@@ -148,6 +154,20 @@ func (l *Loop) pass() time.Duration {
 	}
 	l.usualPass += (min(l.now-start, holdLimit) - l.usualPass) / passInertia
 	return holdLimit - (l.now - start) - l.usualPass
+}
+
+// noteInput takes whether the socket still has input. If it has had for staleInput, all of that is
+// dropped, or a loop that cannot keep up would forward only what is too late to be played.
+func (l *Loop) noteInput(left bool) {
+	if left && l.inputLeft && l.now-l.emptied > staleInput {
+		l.socket.Flush()
+		l.socket.Discard()
+		discards.Inc()
+		l.emptied = l.now
+	} else if !left || !l.inputLeft {
+		l.emptied = l.now
+	}
+	l.inputLeft = left
 }
 
 // advance reads the clock, and reports a stall. After one the loop may be a

@@ -20,6 +20,7 @@ var (
 	overloads        = counter("downlink_overloads_total", "Times that a subscriber's link delivered less than it was sent.")
 	sendDrops        = counter("datagrams_dropped_total", "Datagrams that the kernel refused to send.")
 	stalls           = counter("stalls_total", "Times that a loop found it had not run for the failure timeout.")
+	discards         = counter("input_discards_total", "Times that a loop dropped all of its unread input, as it was too far behind.")
 	receiveDrops     = counter("datagrams_overflowed_total", "Arriving datagrams that the kernel dropped, as a socket's buffer was full.")
 
 	sheds = promauto.NewCounterVec(prometheus.CounterOpts{

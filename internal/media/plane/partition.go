@@ -72,6 +72,7 @@ func (part *partition) tick() {
 	}
 	now := part.now()
 	part.shed(max(part.loop.triage.shedder.steps, part.burden.shedder.steps))
+	part.media.SetSwamped(part.loop.inputLeft)
 	part.media.Service(now)
 	if now >= part.departuresDue && !part.media.Quiet(now) {
 		part.departuresDue = max(part.departuresDue, now-forward.DepartureInterval/2) + forward.DepartureInterval
@@ -126,7 +127,8 @@ func (part *partition) shed(steps int) {
 	if layers >= before {
 		part.layersNeeded = now
 	}
-	if layers > before || now-part.layersNeeded >= switchTime {
+	// The loop cannot even read what it is sent, so the publishers must stop at once.
+	if layers > before || layers < before && part.loop.inputLeft && steps >= media.MaxLayers || now-part.layersNeeded >= switchTime {
 		part.layers.Store(layers)
 		part.layersNeeded = now
 		part.Owner.Notify(Shedding{})

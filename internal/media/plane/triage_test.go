@@ -243,3 +243,19 @@ func TestHeavyRoomsThatOverloadALoopTogetherShedTogether(t *testing.T) {
 	s.run(20 * time.Second)
 	expect(t, "everybody", all, 0.99, 0.75, 0)
 }
+
+func TestInputThatALoopCannotCatchUpWithIsDropped(t *testing.T) {
+	for _, c := range []struct{ waiting, read int }{{20_000, 20_000}, {200_000, 42_000}} {
+		s := newSlowLoop()
+		s.open(1, 1, 1, true)
+		s.input = make([]udp.Datagram, c.waiting)
+		for began := s.now; len(s.input) > 0; s.loop.Pass() {
+			if s.now-began > time.Duration(c.read)*receiveTime {
+				t.Fatalf("%d of %d datagrams still wait after %v", len(s.input), c.waiting, s.now-began)
+			}
+		}
+		if read := int((s.now - time.Hour) / receiveTime); read < c.read*9/10 {
+			t.Errorf("only %d of %d datagrams were read", read, c.waiting)
+		}
+	}
+}
