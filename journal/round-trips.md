@@ -77,6 +77,10 @@ From the route to the new pair being selected, in ms, for three Chromiums in one
 The last is wrong as it stands, since an old offer would switch simulcast layers back. So the SDK makes and sets an offer a second after each change, and a handoff
 only answers it, which should save the 17 ms too. A relayed client also keeps its allocation. Firefox refuses new credentials without a restart, and does not need this: it checks at once.
 
+With the offer kept ready and quicker servers, video's median after a kill on a loaded worker went from 154 to 120 ms in Chromium and from 150 to 133 in Firefox.
+On 14 crowded hyperthreads the same test gave 151 and 167, with a longest of 223 in 14 kills, and 273 in 13 pauses.
+Chromium's sound hardly moved, from 179 to 168, though its packets return before the pictures do. We suspect that its audio buffer holds them after a hole, and have not looked.
+
 ## A worker lost with its gateway
 
 The client waited 300 ms for media, and 300 more for a pong. A handoff is now announced within about 100 ms, so steady media is missed after 150.

@@ -47,3 +47,4 @@ step by step, and then encodes the next page at that quality, in 600 to 860 KB. 
 
 All ran on a machine with a load of 30 to 95 on 32 cores, where encoding a page alone took up to 2 s. So the aim is not yet met for every page, and this is a measurement and no test.
 The price is that everybody's text takes longer to sharpen. A track whose `contentHint` is `motion` keeps 2 Mbit/s. A second layer for thin links would avoid the price, and is untried.
+On 14 hyperthreads that did nothing else, seven pages in a row took 3.7 to 4.8 s.
