@@ -1,8 +1,8 @@
 package sim
 
 import (
-	"strings"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/lanternwork/lantern/internal/sim/scenario"
