@@ -70,3 +70,19 @@ A retransmission timeout holds up every room on a shared link, which is a price 
 
 Crash takeovers of rooms of 1,500 took 139 to 446 ms from the claim, against about 50 of CPU here. We suspect the transfer of the whole history with the Assign.
 Sending the snapshot and tail first is not built. The takeover's log line now gives the log's size and the worker's own time, so that a run can tell.
+
+## In the whole fleet, with history left out and resumes in batches
+
+One run at commit 9cddfb3, with 600,000 people behind 105 gateways. Three drains of rooms of 1,500 without media took 335 to 432 ms from the claim to the new owner's STUN answer, against a promise of 200.
+
+| Worker | Claim to Assign | Assign to running | Running to the last STUN answer |
+| --- | --- | --- | --- |
+| w122 | 58 | 54 | 283 |
+| w299 | 32 | 89 | 214 |
+| w99 | 56 | 129 | 247 |
+
+So the load, which we had worked on, is now the smaller part. The logs do not split the last column. A paused worker's room showed the same shape, with its median client told 170 ms after the claim and connected 240 ms after that,
+which points at the first UDP exchange more than at signalling. Two causes would fit, and we tested neither: 1,500 checks and their probes reach one loop together, and that network delays the first packet between two machines that have been silent for 30 s.
+Running the same drain with `lantern_worker_resume_seconds` recorded, on a network without that delay, would tell them apart.
+
+A drain cannot have much margin while clients are told only after the cut. Telling them the successor's route, and letting them check it, while the old owner still runs the room would take all three columns out of the wait. That needs a second route in the client protocol, and is not built.

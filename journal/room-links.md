@@ -59,4 +59,8 @@ The admission queue slows as the loops get busy, to a floor that follows its num
 | 1 | 320 | 204 | 46 |
 | **2** | **320** | **136** | **23** |
 
-`chatty-room.yaml` passes there with the ordinary rooms' acknowledgements at a p99 of 15 ms. On a shared machine with 19% of its time stolen that was 76.
+That figure needs a machine with cores to spare. On 14 shared hyperthreads the whole scenario passed three times, but with a join p99 of 1.5, 2.3 and 3.8 s. In the run that was sampled no join waited
+in the admission queue, and the load generator, which decodes every roster, took over 100 CPU-seconds. We did not find where they waited.
+
+`chatty-room.yaml` passes on the quiet machine with the ordinary rooms' acknowledgements at a p99 of 15 ms. On the shared one that was 18, and 76 with 19% of its time stolen.
+Of the messages accepted in the run with 18, 2,878 were the chatty room's and 662 the audience's.
