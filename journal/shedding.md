@@ -49,3 +49,6 @@ The audio gap's median went from 3,670 ms to 455 and 197, in single runs on a bu
 With HD, audio and input are much of a worker's CPU, and shedding reaches neither. So at half of its CPU a worker keeps audio and some main tiles, a sixth of its packets, and at a third it loses audio too.
 A room that is too heavy by itself, with one layer and one tile, is paused for all its viewers on that loop, though most would fit.
 The main tile is the largest, so a viewer that keeps changing sizes pays a keyframe for each change at steps 4 and 5.
+
+In the whole fleet at commit 9cddfb3, 60,899 tile-seconds were paused. Of 101 log lines that show a paused tile, 76 have no downlink estimate, and so are shedding, most of them on three workers. One of those
+had a core that lost 160 ms in 250 again and again. Shedding left no line of its own, so the reasons are not known. A room now logs when its layers change.

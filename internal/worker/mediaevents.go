@@ -32,7 +32,9 @@ func (o *owner) fromMedia(event plane.Event) {
 	case plane.Checkpoint:
 		t.checkpoint(e)
 	case plane.Shedding:
-		o.demands.limit(o.media.Layers())
+		layers := o.media.Layers()
+		o.log.Info("shedding has changed how many layers are forwarded", "layers", layers)
+		o.demands.limit(layers)
 	case plane.Talking:
 		o.talkers.set(e.Tracks)
 	case plane.Notice:
