@@ -69,3 +69,7 @@ With 300 workers an exchange on a link is three packets: the request, the answer
 | Delay the ACK for longer | A third of them | Linux has no option that lengthens it |
 | Let keepalive questions ride on requests | 13% of the links' packets | Then busy links are asked, not the quietest, which are the likeliest to be dead. Not built |
 | A third as many gateways | 30%, and two thirds of a large room's copies | A matter of sizing, which the lower cost now allows |
+
+In one run of the whole fleet, a gateway with 5,771 clients, 4,011 rooms and 312 links took 0.32 cores without TLS, and the median gateway's machine was half busy, mostly in the kernel.
+Acknowledgements took seconds for the first 18 s, while 30 rooms of 1,500 filled. We suspected the 105 copies of each of their events. But gateways' machines were then only 57 to 59% busy, and none refused a join as overloaded.
+The machine of one shard's leader had 40 to 44% of its time stolen until the backlog peaked, and 14% by the time that it had cleared. That is a correlation, and was not traced.
