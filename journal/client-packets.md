@@ -37,8 +37,11 @@ Cores for 10,000 sessions with TLS, on 14 shared hyperthreads:
 | The worker's reports not yet sent, and pings after 1.2 s | | 1.50 |
 | And loops that sleep without Go's scheduler, with a heap that holds its own keys | | 1.23 |
 | And the worker's reports | 0.90, 1.04 | |
+| And loops that are not preempted | 0.93 | |
 
-The runtime preempted each resting loop every 10 ms, which with its monitor was a fifth of the rest. The loops now rest as a worker's do, which avoids that. A longer tick would save more, and add to every latency that we measure.
+The runtime preempted each resting loop every 10 ms, which with its monitor was a fifth of the rest. The loops now rest as a worker's do, which avoids that, though the gain is within the noise. A longer tick would save more, and add to every latency that we measure.
+
+In the whole fleet on separate machines, with its faults, its rush of joins and media for 2%, the generators took 107 cores, from 157, and a client exchanged 2.06 segments a second.
 
 **Media** costs 20 µs a packet, spread thinly over cache misses: each datagram is the first in milliseconds for its person, and is opened twice, by the client and by the checker.
 Commit 357e169 left steady sockets unread for 16 ms, so that three datagrams shared the misses. We expected 30%. With 1,500 people and five kills:

@@ -61,7 +61,8 @@ Losses are seeded, so the same person draws them in every run. With quicker comm
 Whatever goes right behind a lost check is dropped, which cost a join 115 ms, and a publisher's viewers a round trip. That check now goes out twice.
 We did not measure it by itself: it touches one join or publisher in a hundred.
 
-With a verdict at 77 ms, five kills and five pauses of `last-mile.yaml`'s rooms gave a p99 of 430 ms for both. An HD keyframe is 50 packets, so at 1% loss
+With a verdict at 77 ms, five kills and five pauses of `last-mile.yaml`'s rooms gave a p99 of 430 ms for both. The scenario itself, with one fault of each kind, then gave 333 and 364 for the kill and 404 and 423 for the pause, and joins of 454 and 472 at p50.
+An HD keyframe is 50 packets, so at 1% loss
 most need a repair on one leg, which is the median of 230 ms, and the p99 needs three. Sending each repair twice would thin that tail. We left it, since in the Go client alone it would only flatter the simulator.
 
 ## Chromium's offer
