@@ -7,6 +7,7 @@ These are records of their day. [docs/](../docs) describes the product as it is.
 
 - [Packet indexes across owners](index-scheme.md)
 - [What goes in a room's log, and when it is checked](room-log.md)
+- [A room is a replica, and its owner is parts](replica.md)
 - [One name, many meetings](meetings.md)
 - [A room that cannot fill its log](room-budget.md)
 - [Room versions: when a new build may write new entries](versions.md)
@@ -19,6 +20,8 @@ These are records of their day. [docs/](../docs) describes the product as it is.
 
 - [Deciding that a worker has failed](failure-detection.md)
 - [Failing a silent worker in 70 ms](quick-verdicts.md)
+- [Workers that run, but badly](sick-workers.md)
+- [A kill that took 3.4 s](link-stall.md)
 - [Where rooms go](placement.md)
 - [What a takeover waits for](takeover.md)
 - [Keyframes, and the publisher's throttle](keyframes.md)
@@ -31,10 +34,12 @@ These are records of their day. [docs/](../docs) describes the product as it is.
 
 ## The store
 
+- [Raft directly, in place of embedded etcd](store-engine.md)
 - [Catching up, and commits in flight](store-catch-up.md)
 - [Damaged disks](store-damage.md)
 - [Large commits, and disks that are slow or full](store-disks.md)
 - [What a leader sends, and when](store-flow.md)
+- [Where an acknowledgement's time goes](store-acks.md)
 - [Room logs in etcd](store-layout.md)
 - [Slow, unreachable, or without a quorum](store-liveness.md)
 - [Restarting a store node on any disk](store-rejoin.md)
@@ -44,18 +49,33 @@ These are records of their day. [docs/](../docs) describes the product as it is.
 ## Gateways and the admin API
 
 - [The gateway](gateway.md)
+- [The gateway's session machine](gateway-sessions.md)
+- [Sockets without goroutines](gateway-sockets.md)
 - [What a gateway spends beside 300 workers](gateway-cost.md)
 - [A gateway that is behind](gateway-overload.md)
 - [The admin API under real use](admin-api.md)
+- [Roles, the waiting room and hidden participants](roles.md)
+- [Quality, one person's story, and recording](support.md)
 - [Webhooks that arrive, or say that they did not](webhooks.md)
 - [Failures that looked healthy](operating.md)
+
+## Overload and cost
+
+- [Keeping a lost host's load spare](admission.md)
+- [Who loses what when a loop falls behind](shedding.md)
+- [Sharing a link among rooms](links.md)
+- [What a room may put on a gateway's link](room-links.md)
+- [What a session costs a worker](worker-cost.md)
+- [What a session costs in packets, and in the generator](client-packets.md)
 
 ## Media
 
 - [The cost of a forwarded packet](data-plane.md)
+- [The media plane as a package](media-plane.md)
 - [The socket](sockets.md)
 - [A bound on each pass of a loop](turns.md)
 - [Fitting video to a downlink](bandwidth.md)
+- [A screen on a thin link](screens.md)
 
 ## Clients
 
@@ -65,6 +85,7 @@ These are records of their day. [docs/](../docs) describes the product as it is.
 - [Samples without a time or a level, and a true gap](client-samples.md)
 - [The user's own network, devices and windows](own-network.md)
 - [Never the wrong person in a tile](tiles.md)
+- [Sound and pictures in the SDK: more talkers, stereo, levels, rotation](hearing.md)
 
 ## Testing and measuring
 

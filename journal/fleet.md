@@ -553,3 +553,126 @@ Two of 72 kills [in the benchmark](../docs/performance.md#this-version) took 3.4
 - Sixteen machines of 8 cores each played 20 kills with 4,200 people, 15% of them with media. No gap came near 1 s, and the pooled p99 was 241 to 466 ms.
   Five runs passed and seven were void. Four failed on bystanders' gaps of 200 to 290 ms, with the machine full.
 - Two runs of 37 kills on a shared machine passed, with a p99 of 246 and 244 ms.
+
+## The runs of commit f93521e
+
+Times are in milliseconds. `leader-at-peak` has its last three runs, and their median for cores and memory; the others have one.
+The last column is **the first release's**, which is the only one with figures for the whole load.
+
+| | `leader-at-peak` | `bench/fleet-sixth` | `fleet-short`, first release |
+| --- | --- | --- | --- |
+| **Result** | **Passed, failed, failed** | **Failed** | **Failed** |
+| People, rooms | 22,000, 11,000 | 99,831, 6,666 | 599,895, 40,000 |
+| Workers, gateways, shards | 60, 105, 1 | 52, 18, 3 | 312, 105, 3 |
+| Machines × cores: store | 3 × 4, capped at 200 Mbit/s | 9 × 2 | 9 × 4 |
+| Gateways; workers; clients | 12 × 3; 12 × 4; 12 × 3 | 18 × 3; 17 × 4; 27 × 4 | 105 × 3; 104 × 4; 160 × 4 |
+| Measured time | 70 s | 135 s | 135 s |
+| Packets a second | 6,900 | 284,000 | 1,700,000 |
+| Changes a second | 66,600 | 34,600 | 208,000 offered |
+| Refused as "no quorum", with a quorum | 0, 0, 0 | 0 | **1,906,853** |
+| Ack p50 / p99 outside faults (target: p99 of 50) | 54 to 59 / **144, 288, 227** | 44 / **129** | 339 / **4,325** |
+| Join p50 / p99, warm-up included (target: 80 / 400) | **353 to 406 / 1,049 to 1,114** | **107** / 310 | **420 / 9,339** |
+| **Gap p99 (people affected)** | | | |
+| The busiest worker killed | | 331 (2,826) | 1,696 |
+| The largest room's worker paused | | 694 (1,935) | **4,391** |
+| Two workers killed; twelve in the whole fleet | | 774 (4,912) | **2,957** |
+| A worker and a store leader killed | 511, 774, 700 (about 370) | 511 (1,651) | **6,046** |
+| A gateway killed; only media has a gap | | **229** (146) | |
+| A sixth of the workers upgraded, in two waves | | **586** (15,055) | **5,325** |
+| **Violations** | | | |
+| Drained with a gap over 200 | | **984** | **31,668** |
+| Bystanders with a gap over 200 | 0, **25, 7** | **104** | **981** |
+| Gaps of 300 or more, near no fault | 0, **6, 2** | **94** | Not checked |
+| Healthy workers declared failed | 0, **4**, 0 | **2** | **1** |
+| **Cores, and MiB, over all processes** | | | |
+| Workers | 14.2, 9,515 | 17.8, 10,570 | 86 |
+| Gateways | 10.2, 4,574 | 7.6, 3,158 | 58 |
+| Store | 2.1, 1,826 | 3.7, 3,564 | 7 |
+| Simulated clients | 6.5, 5,116 | 20.1, 12,466 | 157 |
+
+- Bold gaps break a promise. **Most others miss their targets** for a fleet: 250 ms for a kill, 300 for a pause, 400 for twelve workers, and 600 with a store leader.
+- The first release fails `leader-at-peak`: in four runs its gap p99 is 2,507 to 6,390 ms, and it refuses 15,000 to 436,000 changes.
+- From the middle of its second run, one worker machine lost 45 to 60% of its time to its host, and three others 16 to 27%. The violations that the reports list are on those.
+- In the sixth, nearly all gaps near no fault are on one worker, whose host withheld 31 to 47% of its machine's time.
+  The two healthy workers were declared failed when their machine stood still for about 100 ms. That run predates the rule that gives quick verdicts only on steady machines.
+- A killed store node is ready 4 to 6 s after its restart.
+
+### Draining a room of 1,500
+
+`bench/large-drain-audio` and `bench/large-drain-video` drain it three times, with media for everyone. The three gateways' machines have 4 cores, as the store's do,
+and the three workers' and the clients' have 8. Each ran once, and passed. With audio the gap p99 is 177 ms. With one `light` tile each it is 121 ms, and no packet is lost.
+
+## Power loss
+
+This was measured **before the first release,** and not since. Three store nodes on three machines lost their processes and their unsynced
+writes, while ten rooms took numbered messages. Each node was started again 2 s later. The longest wait for an acknowledgement was 246 ms
+when the leader lost power, and 2,807 ms when all three did. All 12,914 acknowledged messages were in the logs afterwards, once and in order.
+
+## Raft directly, room subscriptions and fewer packets
+
+### Finding out what a thousand violations were
+
+A report kept the first ten examples of each kind, and those said nothing about the rest. It now groups gaps by second and worker, and gives each host's
+busy and stolen time. The first run with it showed 161 gaps in 23 incidents, of which most coincided with a stall of a generator. Every machine was half busy,
+and two thirds of that was the kernel and the tunnel. So the work went into packets and wake-ups, and not into the processes' own code.
+
+**Stolen time can be predicted.** Two clients' machines lost 53 and 61% of their time in one run. An 8 s probe at half load, in bursts of 0.3 ms, found the same two
+at 38 and 39%, and most others at 0. Since then an eighth more machines are started than are needed, and the worst are left out before the run. It is not a cure:
+a machine that probed at under 9% lost 44% in the next run.
+
+### A sixth
+
+Each is one run of `bench/fleet-sixth` on 71 machines, and **each exited 1.**
+
+| Commit | 2048055 | 8631023 | ff932da | f4863a7 |
+| --- | --- | --- | --- | --- |
+| Machines chosen | No | No | Yes | Yes |
+| Most time stolen from one, % | 36 | 61 | 44 | 24 |
+| Ack p50 / p99 outside faults | 41 / 140 | 30 / 138 | 31 / 96 | 27 / 64 |
+| Join p50 / p99 | 100 / 307 | 79 / 496 | 77 / 188 | 72 / 184 |
+| Gap p99: kill; pause; two kills; with the leader | 353; 537; 396; 598 | 582; 655; 809; 278 | 258; 503; 316; 183 | 353; 598; 316; 233 |
+| Upgrade's gap p99 | 188 | 524 | 151 | 110 |
+| Slow drains; bystanders; unexplained | 61; 91; 9 | 1,608; 993; 164 | 54; 0; 0 | 0; 93; 0 |
+| Cores: workers, gateways, store, generators | 17.6, 7.5, 3.8, 21.1 | 15.4, 5.9, 2.8, 19.0 | 15.6, 5.9, 2.9, 18.4 | 14.3, 4.6, 2.9, 19.2 |
+| TCP segments a second for each client | 4.0 | 1.8 | | 1.8 |
+
+- The second also had a gateway's kill at 3,154 ms and 57 late audio packets, with the two bad machines.
+- The third's slow drains were four restarted workers on one machine, which took 6,900 people in 1.3 s. We first guessed at cold links. Drains are now paced by host.
+- In the fourth, 67 bystanders were one room whose clients shared a machine with the room of 1,500 that had just moved. That is the likely cause, but four other rooms
+  there stayed under 200 ms, and 26 more bystanders are unexplained. Such a machine now plays no media.
+
+### `leader-at-peak`, with the store's network capped
+
+| Commit | Result | Gap p99 | Ack p99 | Join p99 | Why it failed |
+| --- | --- | --- | --- | --- | --- |
+| 66eced5 | Failed | No people on the victim | 182 | 1,544 | 9 joins refused as "no quorum" by gateways that had just started; 6 bystanders on a machine that stood still for 236 ms |
+| | Passed | 288 | 135 | 1,450 | |
+| | Failed | 295 | 135 | 2,007 | 20 joins refused by gateways that were behind for a moment |
+| f4863a7 | Passed | 237 | 87 | 629 | |
+| | Failed | 389 | 96 | 703 | One bystander, at 206 ms |
+| | Passed | 402 | 114 | 528 | |
+
+Both refusals were mended in between: a new gateway holds joins for 5 s, and "overloaded" needs 3 s of backlog.
+
+### The busiest hour's media does not fit these machines
+
+A sixth of `fleet.yaml` with TLS, media for 5% and `media_ahead` gave a room of 1,500 its media, which is about 165,000 packets a second through one tunnel.
+Its worker's and its clients' machines were saturated from then on. By 125 s there were 76,000 violations of kinds that were not recorded, 3,700 moves and one healthy worker failed.
+[sick-workers.md](sick-workers.md) has what changed for that.
+
+Then the checker crashed, on a position for which two feeds and the log all differed. **That is an `order_fork`, and its cause is not proven.** The likely one is
+harmless: joins had been refused for a minute, so a small room could stand empty for 30 s, lose its log and begin again at position 1, and the checker knows
+only one meeting for each name. The position was 17. No other run has shown a fork. The checker now reports it, and progress lines name each kind.
+
+### The whole fleet
+
+[docs/scale.md](../docs/scale.md) has the one run, of commit 9cddfb3. Beside the first release, ack p99 fell from 4,325 to 776 ms, the worst crash from 6,046 to 1,188,
+refusals for "no quorum" from 1.9 million to none, gateways from 58 cores to 35, and generators from 157 to 107. Workers stayed at 89.
+
+The sixth predicted neither of its two main failures:
+
+- **The first 18 s.** One leader's machine had 40 to 44% of its time stolen, and the backlog fell as that did. It is a correlation. A leader that is slow keeps the lead
+  on purpose, but one whose *machine* is starved should hand over. Also, at least five all-hands began on one worker, and four were moved in mid-rush.
+- **Rooms of 1,500 behind 105 gateways.** From the claim, 32 to 58 ms passed until the Assign, 54 to 129 more until the room ran, and 214 to 283 until the last STUN answer.
+  The logs cannot tell one loop's 1,500 checks from this network's delay on a pair of machines that has been idle. Real margin needs clients to check the successor's
+  route before the old owner is cut, which is a change to the protocol.
