@@ -676,3 +676,9 @@ The sixth predicted neither of its two main failures:
 - **Rooms of 1,500 behind 105 gateways.** From the claim, 32 to 58 ms passed until the Assign, 54 to 129 more until the room ran, and 214 to 283 until the last STUN answer.
   The logs cannot tell one loop's 1,500 checks from this network's delay on a pair of machines that has been idle. Real margin needs clients to check the successor's
   route before the old owner is cut, which is a change to the protocol.
+
+### Power loss, on the new engine
+
+Three store nodes on three machines lost their processes and their unsynced writes, while one client in each of ten rooms sent numbered messages, one at a time.
+One node lost power once, and all three together three times in 42 s. Each was started again 2 s later. All 30,400 acknowledged messages were in the logs afterwards,
+once and in order, in the same era, and nobody joined again. The longest wait for an acknowledgement was 2,649 ms.
