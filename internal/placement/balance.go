@@ -22,7 +22,8 @@ const (
 	// restTime is how long a room runs on a worker before it may be moved for balance.
 	restTime = 5 * time.Second
 	// For reversalTime, a room that was moved for balance stays, and the worker that gave it takes
-	// none. So rooms cannot go back and forth, however the measured load jumps.
+	// none. So rooms cannot go back and forth, however the measured load jumps. A worker that
+	// has started since is no way back, and may have the room at once.
 	reversalTime = 30 * time.Second
 	// balanceSlowdown is how much longer a move for balance keeps its destination
 	// busy than a drain's does. Every other worker has rooms for one that is empty.
@@ -38,10 +39,10 @@ func (p *Placer) balance() {
 		return
 	}
 	p.nextBalance = p.now.Add(balanceEvery)
-	lightest := math.Inf(1)
+	lightest, mayMove := math.Inf(1), time.Time{}
 	for _, w := range p.workers {
-		if p.mayReceive(w) {
-			lightest = min(lightest, p.fill(w, 0))
+		if fill := p.fill(w, 0); fill < lightest && p.mayReceive(w) {
+			lightest, mayMove = fill, later(w.Started, p.now.Add(-reversalTime))
 		}
 	}
 	for _, w := range p.workers {
@@ -53,7 +54,7 @@ func (p *Placer) balance() {
 			p.separate(w)
 		}
 		if w.heavy.lasted(p.now, balancePatience) && w.pace.idle(p.now) {
-			p.shed(w, lightest)
+			p.shed(w, lightest, mayMove)
 		}
 	}
 }
@@ -67,12 +68,12 @@ func (p *Placer) heavy(fill, lightest float64) bool {
 		fill >= warmFill && lightest < fill/2 && p.now.Sub(p.lastDrain) > waveQuiet
 }
 
-// shed moves one room that narrows the gap and cannot reverse it.
-func (p *Placer) shed(from *worker, lightest float64) {
+// shed moves one room that narrows the gap and cannot reverse it. It was last moved for balance before mayMove.
+func (p *Placer) shed(from *worker, lightest float64, mayMove time.Time) {
 	anchor := p.largest(from, 0, func(*room) bool { return true })
 	narrows := func(r *room) bool {
 		after := p.fill(from, -r.weight())
-		return r != anchor && !r.quarantined && p.now.Sub(r.balancedAt) >= reversalTime && after-lightest >= p.fill(from, 0)-after
+		return r != anchor && !r.quarantined && r.balancedAt.Before(mayMove) && after-lightest >= p.fill(from, 0)-after
 	}
 	r := p.largest(from, restTime, func(r *room) bool { return r.seats() <= smallRoom && narrows(r) })
 	if r == nil {

@@ -3,6 +3,7 @@ package placement
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -251,5 +252,23 @@ func TestMassLossIsClaimedInBoundedCommits(t *testing.T) {
 	}
 	if held := f.roomsOn(f.members[3]); held != 2*maxClaims {
 		t.Errorf("the survivor has %d rooms", held)
+	}
+}
+
+func TestEachReplacementIsFilledAsQuicklyAsTheFirst(t *testing.T) {
+	f := newFleet(t, 1)
+	f.populate(50, 36)
+	f.populate(200, 4)
+	var filled []int
+	for victim := f.members[0]; len(filled) < 4; {
+		fresh := f.add()
+		f.run(6 * time.Second)
+		filled = append(filled, f.people()[fresh])
+		f.kill(victim)
+		f.run(restTime)
+		victim = fresh
+	}
+	if 10*slices.Min(filled) < 9*filled[0] {
+		t.Errorf("after 6 s they had %v people", filled)
 	}
 }
