@@ -31,3 +31,9 @@ messages, so a producer needs to know before it starts. Sends now always succeed
 
 A receiver that is short of CPU still has its socket's buffer to read in order, which is up to 6 MB by Linux's default.
 And one message is never split, so a roster of 1 MB holds a link of 1 Gbit/s for 8 ms.
+
+## The chart of overload
+
+`make bench-overload` found two faults in the worker that no test had. With exactly the CPU that it had been using, it forwarded video up to 2.6 s late and shed
+nothing. With half, it delivered 7% of the audio, as a second of stale input stood in its socket. After the two cures that is 89%. The second fault showed only
+on quiet cores: on busy ones the baseline is inflated, so half of it is more.

@@ -57,7 +57,6 @@ The first row is one run, and the others two or three. A follower takes 0.55 cor
 
 Two runs each, as above. One shard costs less than half the cores in all, and with six threads on a quiet machine of 32 cores its p99 is 27 ms. But its one goroutine
 is then over 80% busy, it needs 300 Mbit/s, and its election stops every room. **Three are better at this size,** and a must on nodes of four cores.
-Homes are what lets that scale: a leader's packets follow its own hundred workers.
 
 ## After the leader's death
 
@@ -69,6 +68,22 @@ Half of `leader-at-peak` in the same namespaces, with the store's links at 100 M
 | Followers stand as soon as the leader hangs up | 83 | 180 / 251 | 254 |
 
 The election was nearly all of it, and the backlog that it builds was most of the rest. On separate machines the whole scenario then had 288 to 295 ms in three runs.
+
+## In the whole fleet
+
+One run, with three shards on machines of four cores. **It missed both targets:** outside faults p50 was 56 ms and p99 776. After the first 18 s the p99 was 130 to 200.
+
+| Leader | Cores | Mean commit, ms | Commits over 128 ms | Times that it left a link unread | Write gap, ms |
+| --- | --- | --- | --- | --- | --- |
+| The first | 0.8 | 14.5 | 176 | 27,411 | 19 |
+| The others | 1.0, 1.2 | 14.8, 13.7 | 28, 8 | 37, 0 | 27, 25 |
+
+- **The first 18 s were one leader's.** Its host took 40% of its machine's time while 45,000 people joined, and acknowledgements took up to 5.9 s. The fleet's rate never fell
+  below 79%, and there was no election and no verdict. "A slow leader is not deposed" held, and here it was the wrong rule: a leader that stays behind while a
+  follower's machine is well should hand over, which now costs tens of milliseconds. That is not built.
+- **The gap was twice what I expected.** Commits take 14 ms there, and its ceiling hardly binds: the wider the gap, the more of a quiet worker's turns have a write,
+  so nearly every worker counted as busy. The leaders' machines were at most half busy, so slow commits did not mean a lack of CPU, and a shorter gap would probably have saved 5 to 10 ms.
+- A change took 51 bytes in a batch, against 106 before compression.
 
 ## A link that stalls
 
