@@ -112,6 +112,9 @@ What remains after that is not the worker's. The last client read its answer som
 | Resumes in batches | 9 to 12 ms became 4 to 5 |
 | The store says when a drain's old owner has failed | The room is claimed again at the verdict and not after 400 ms. Only the successor knows whether it has the handoff state, so it decides |
 
+Fetching history late had one bug, which the outside audit found. Somebody who resumed and then left before their history had come was sent away with no feed, and so never
+learnt the fate of their requests. Their session now stays open until it has (`TestSomebodyWhoIsPutOutBeforeTheHistoryHasComeStillGetsTheirFeed`), and so does an ended room's log.
+
 **Not built.** Telling clients before the members are built would gain 5 to 8 ms, but a first STUN check that finds no peer costs a retransmission. A standby that follows
 each large room would make a kill as quick as a pause here, 15 to 25 ms less, for a second copy of every such room.
 

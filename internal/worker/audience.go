@@ -31,6 +31,8 @@ type audience struct {
 	subscriptions []*subscription
 	// fullFeed has the bound sessions that see every event.
 	fullFeed []*session
+	// farewells end the sessions of people who are out, once the history that their feeds lack has been fetched.
+	farewells []func()
 }
 
 // subscription is a room's share of one gateway's link.
@@ -98,7 +100,7 @@ func (a *audience) closeAll() {
 		}
 	}
 	clear(a.sessions)
-	a.subscriptions, a.fullFeed = nil, nil
+	a.subscriptions, a.fullFeed, a.farewells = nil, nil, nil
 }
 
 // hangUp ends a client's connection, with a reason.
@@ -110,12 +112,31 @@ func (a *audience) hangUp(s *session, reason *signalpb.Error) {
 // dismiss ends the sessions of somebody who is out. One that is behind is first sent the rest
 // of its feed, with the fate of its requests and the reason, if that is within most bytes.
 func (a *audience) dismiss(p *person, why string, most int) {
+	through := a.journal.Committed()
 	for _, s := range slices.Clone(p.sessions) {
-		if s.behind && a.history.holds(s.position) {
-			a.sendLast(s, p, s.position, a.journal.Committed(), most)
+		behind := s.behind
+		farewell := func() {
+			if behind && a.history.holds(s.position) && !s.ended.Load() {
+				a.sendLast(s, p, s.position, through, most)
+			}
+			a.hangUp(s, gone(why))
 		}
-		a.hangUp(s, gone(why))
+		if behind && a.history.awaits(s.position) {
+			a.close(s)
+			a.open(s) // It stays open, as nobody's.
+			a.farewells = append(a.farewells, farewell)
+		} else {
+			farewell()
+		}
 	}
+}
+
+// historyCame ends the sessions that dismiss had to keep.
+func (a *audience) historyCame() {
+	for _, farewell := range a.farewells {
+		farewell()
+	}
+	a.farewells = nil
 }
 
 // crowdWait is how long the room's news may wait for more.

@@ -4,6 +4,7 @@ package worker
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -105,4 +106,42 @@ func TestARoomThatHasEmptiedIsSoonAsQuickToLoadAsASmallOne(t *testing.T) {
 			t.Errorf("a successor would load %d KiB, of %d when the room was full", toLoad()>>10, full>>10)
 		}
 	})
+}
+
+func TestSomebodyWhoIsPutOutBeforeTheHistoryHasComeStillGetsTheirFeed(t *testing.T) {
+	for _, change := range []string{`leave {}`, `end {}`} {
+		t.Run(change, func(t *testing.T) {
+			atDesk(t, func(d *desk) {
+				storeIsBusy := true
+				for _, sw := range d.w.workers {
+					sw.shards.hello.PullsHistory = true
+					sw.shards.onMessage = func(shard int, m *clusterpb.FromStore) {
+						if m.GetHistory() == nil || !storeIsBusy {
+							sw.fromStore(shard, m)
+						}
+					}
+				}
+				host := d.pass("ada")
+				host.Grants.Moderate = true
+				ada, sender := d.join(host), d.join(d.pass("sender"))
+				ada.hangUp()
+				for range 30 {
+					sender.submit(messageOf(room.MaxMessage))
+				}
+				d.w.run(minSnapshotInterval + 2*tickInterval)
+				d.move((*simWorker).kill)
+
+				ada = ada.resume()
+				ada.submit(changeOf(change))
+				d.w.run(2 * tickInterval)
+				expect(t, "her feed has begun", len(ada.events) > 0, false)
+				storeIsBusy = false
+				d.w.run(3 * tickInterval)
+				expect(t, "messages", len(ada.heard()), 30)
+				expect(t, "her request is answered", slices.ContainsFunc(ada.events, func(e *signalpb.Event) bool { return e.Counter == ada.counter && e.Actor == ada.attached.Participant }), true)
+				expect(t, "her end", ada.closed.GetCode(), signalpb.Error_CODE_GONE)
+				expect(t, "the log is kept", d.claim() != nil, change != `end {}`)
+			})
+		})
+	}
 }

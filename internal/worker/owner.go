@@ -101,7 +101,7 @@ func (o *owner) tick() {
 			o.attendance.check(now)
 			o.waitingRoom.tick()
 			o.webhooks.note()
-			if reason, over := o.meeting.tick(); over {
+			if reason, over := o.meeting.tick(); over && len(o.audience.farewells) == 0 {
 				o.release(reason)
 			}
 		}
@@ -233,6 +233,9 @@ func (o *owner) takeHistory(page *clusterpb.History) {
 		return
 	}
 	err := o.history.takePage(page)
+	if err == nil && o.history.whole() {
+		o.audience.historyCame()
+	}
 	if err == nil && o.history.whole() && o.phase == running {
 		err = o.webhooks.start(true)
 		o.tickWithin(0)
