@@ -85,7 +85,7 @@ func (w *worker) fromGateway(g *gateway, m *clusterpb.ToWorker) {
 // queueJoin routes a join when it is its turn, or turns it away at once.
 func (w *worker) queueJoin(s *session) {
 	switch retry := s.join.Admission.Retry; {
-	case !retry && w.now() < time.Duration(w.census.fullUntil.Load()):
+	case !retry && w.reopening.refuses(time.Duration(w.census.fullUntil.Load()), func() int { return w.plane.Load().People }, w.now()):
 		s.finish(closed(s.epoch, full()))
 	case w.admissionQueue.enqueue(s, func() { w.route([]*session{s}) }):
 	case retry:

@@ -60,6 +60,7 @@ type worker struct {
 	takeovers    chan struct{}
 	smallPrecopy int
 	census       census
+	reopening    reopening
 	// stopping is set once the worker has been told to stop.
 	stopping atomic.Bool
 
