@@ -209,6 +209,18 @@ the runtime preempted it every 10 ms, with a signal, and woke another thread. `r
 
 **What is left** in meetings of 100 people is 47% `sendmmsg` with loopback's delivery, 4% `recvmmsg`, 7% AES-GCM, about 13% the loop's own work, 4% its sleep, and 20% other goroutines' timers.
 
+| Afterwards, one run each | Lantern | Galene | Times | Paced: lantern | Galene | Times |
+| --- | --- | --- | --- | --- | --- | --- |
+| Meetings, 100 people | 85 | 26 | 3.3 | 87 | 22 | 3.9 |
+| Small packets, 100 | 53 | 13 | 4.0 | 59 | 14 | 4.2 |
+| Webinar, 100 | 116 | 39 | **2.96** | 113 | 33 | 3.4 |
+| Meetings, 300 | 138 | 46 | 3.0 | 92 | 43 | **2.1** |
+| Small packets, 400 | 75 | 29 | **2.6** | 76 | 27 | **2.8** |
+| Webinar, 300 | 234 | 56 | 4.2 | 207 | 55 | 3.8 |
+
+The first three rows are of commit f29c814, beside which 9036f28 made 81, 51 and 108, and 72, 56 and 74 paced. The others are of 89e6380, whose last three runs fell in the start of other heavy work on the machine.
+Galene, at commit 9e03b36, had two cores, and Pion clients that sent the same frames. At 300 and 400 people it nearly filled them, and ran 92 to 339 ms late at p99, where it is cheapest. It was changed only to use loopback, and no TURN server.
+
 ### People without media
 
 With 15,000 people and no media, loops were a quarter of the workers' CPU.

@@ -52,3 +52,19 @@ The main tile is the largest, so a viewer that keeps changing sizes pays a keyfr
 
 In the whole fleet at commit 9cddfb3, 60,899 tile-seconds were paused. Of 101 log lines that show a paused tile, 76 have no downlink estimate, and so are shedding, most of them on three workers. One of those
 had a core that lost 160 ms in 250 again and again. Shedding left no line of its own, so the reasons are not known. A room now logs when its layers change.
+
+## A full fleet loses a worker
+
+`scenarios/full-fleet-kill.yaml` has three workers of one core, and a crowd that keeps trying to join. It was mostly a matter of admission. Runs are on 14 quiet cores, but for the six on an idle machine of 32.
+
+| Build | People let in | Early rooms' audio, first tile, % | Outcome |
+| --- | --- | --- | --- |
+| Seats only | 4,192 | Not read; 16% of all frames | Collapse at 10 s |
+| Rooms refused by load, and joins not | 2,680 | Not read; 58% of all frames | Collapse at 17 s |
+| Joins refused at 0.9 | 1,205; 998 | 99.9, 99.9; not read | Bystanders' gaps of 290 ms; 950 with 18% stolen |
+| At 0.8, or 0.72, on the idle machine | 1,045 to 1,555 | At least 99.9, 99.2 | 4 of 6 passed |
+| At 0.8, with the margin waived after a failure | 1,881; 2,279 | 95, 76; 83, 65 | The kill reopened the fleet |
+| Kept full through a failure | 1,432; 1,504 | 99.8, 98.3; 99.9, 99.9 | Some 400 came in at one dip, and made gaps |
+| **And joins paced after it was full** | 886; 986 | 99.97, 99.96; 99.97, 99.97 | No gap over its limit |
+
+The last two runs still failed the check of logs, for rooms that had ended empty and were opened again under the same name, and one had an unanswered request that was not traced.
