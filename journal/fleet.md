@@ -662,7 +662,7 @@ Its worker's and its clients' machines were saturated from then on. By 125 s the
 
 Then the checker crashed, on a position for which two feeds and the log all differed. **That is an `order_fork`, and its cause is not proven.** The likely one is
 harmless: joins had been refused for a minute, so a small room could stand empty for 30 s, lose its log and begin again at position 1, and the checker knows
-only one meeting for each name. The position was 17. No other run has shown a fork. The checker now reports it, and progress lines name each kind.
+only one meeting for each name. The position was 17. `full-fleet-kill` then showed such a second start for rooms that nobody had entered, which the checker now allows for. It reports any other fork without crashing, and progress lines name each kind.
 
 ### The whole fleet
 

@@ -16,6 +16,13 @@ import (
 func (r *Room) Audit(log *logpb.Log, now time.Duration) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if epoch := log.GetClaim().GetEpoch(); epoch != 0 && epoch < r.ledger.began && !r.run.stopped() {
+		return nil
+	}
+	if log.GetFirst() == 1 && len(log.GetRecords()) > 0 {
+		r.begins(log.GetRecords()[0].GetClaim().GetEpoch())
+	}
+	r.ledger.claimed = max(r.ledger.claimed, log.GetClaim().GetEpoch())
 	for i, record := range log.GetRecords() {
 		position := log.GetFirst() + uint64(i)
 		event, err := room.EventOf(position, record)

@@ -188,6 +188,7 @@ func (p *Participant) attached(epoch uint64, a *signalpb.Attached, now time.Dura
 	p.pauses(nil, now)
 	switch {
 	case p.id == 0:
+		p.room.begins(a.GetRoster().GetLife())
 		p.id, p.session.From = a.GetParticipant(), now
 		p.room.members[p.id] = p
 		if p.pending > 0 {

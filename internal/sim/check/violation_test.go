@@ -416,3 +416,37 @@ func TestPlantedBugs(t *testing.T) {
 		}
 	}
 }
+
+func TestALogMayStartAgainOnlyIfNobodyWasLetIn(t *testing.T) {
+	for _, c := range []struct {
+		name                     string
+		entered, readAgain, fork bool
+	}{
+		{name: "a join finds the new log"},
+		{name: "a read finds the new log", readAgain: true},
+		{name: "somebody was in the old one", entered: true, readAgain: true, fork: true},
+	} {
+		s := newStage(t)
+		if !c.entered {
+			s.room, s.people, s.source = s.run.NewRoom(scenario.Room{Name: "empty", Size: 1}), map[uint32]*check.Participant{}, nil
+			s.log = &logpb.Log{Room: "r", First: 1}
+			s.claim("w1", logpb.Claim_CAUSE_CREATED)
+			s.commit(metadata("x"))
+		}
+		s.must(s.room.Audit(s.log, s.now))
+		old := s.log
+		s.log = &logpb.Log{Room: "r", First: 1}
+		s.claim("w2", logpb.Claim_CAUSE_CREATED)
+		if c.readAgain {
+			s.must(s.room.Audit(s.log, s.now))
+		}
+		if !c.entered {
+			s.join(ann, func(r *signalpb.Roster) { r.Life = s.epoch })
+			s.must(s.room.Audit(old, s.now)) // A read that was slow.
+			s.must(s.room.Audit(s.log, s.now))
+		}
+		if forks := s.run.Violations()[check.OrderFork]; (forks > 0) != c.fork {
+			t.Errorf("%s: %d forks", c.name, forks)
+		}
+	}
+}
