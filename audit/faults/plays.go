@@ -84,6 +84,7 @@ var plays = []play{
 
 	{"cut-any-node", true, cutAnyNode},
 	{"cut-any-from-clients", true, cutFromClients},
+	{"long-silence", true, longSilence},
 	{"cut-worker", true, cutting((*Injector).worker, record.Store, record.Gateway, record.Worker, clients)},
 	{"cut-worker-from-servers", true, cutting((*Injector).worker, record.Store, record.Gateway, record.Worker)},
 	{"cut-worker-from-store", true, func(d *Injector) {

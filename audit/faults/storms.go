@@ -55,6 +55,22 @@ func siege(d *Injector) {
 	d.wait(32_000, 35_000)
 }
 
+// longSilence leaves everybody without signalling past the resume window. It ends as rooms move, so
+// that requests which have queued meanwhile reach owners who have yet to fetch their history.
+func longSilence(d *Injector) {
+	s := storm{Injector: d}
+	defer s.begin()()
+	gateways, workers := d.Cluster.Of(record.Gateway), d.Cluster.Of(record.Worker)
+	undo, err := d.Cluster.Hosts.Drop(names(gateways), names(workers), "tcp", 100)
+	d.check(err)
+	cut := s.hinder(gateways[0], "and the others lose every worker")
+	cut.undo, cut.others = undo, workers
+	d.wait(33_000, 35_000)
+	for _, n := range d.halfTheFleet() {
+		d.hit(record.Kill, n, "")
+	}
+}
+
 // begin returns what ends the storm.
 func (s *storm) begin() func() {
 	from := s.Recorder.Now()
