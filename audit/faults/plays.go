@@ -27,6 +27,9 @@ const (
 	// rush is how many join in one instant.
 	rush = 60
 
+	// knownBreak is played only by name, as README.md explains.
+	knownBreak = "long-silence"
+
 	// Details of injections that are not undone by a restart.
 	waiting     = "until the third node is back"
 	byAPI       = "by the admin API"
@@ -84,7 +87,7 @@ var plays = []play{
 
 	{"cut-any-node", true, cutAnyNode},
 	{"cut-any-from-clients", true, cutFromClients},
-	{"long-silence", true, longSilence},
+	{knownBreak, true, longSilence},
 	{"cut-worker", true, cutting((*Injector).worker, record.Store, record.Gateway, record.Worker, clients)},
 	{"cut-worker-from-servers", true, cutting((*Injector).worker, record.Store, record.Gateway, record.Worker)},
 	{"cut-worker-from-store", true, func(d *Injector) {

@@ -106,6 +106,10 @@ func (t *trial) checkOwed(told map[string][]string) {
 	failed := map[string]bool{}
 	for _, owed := range t.Owed {
 		rest := told[owed.Room]
+		// A join that reaches no worker for 30 s leaves a meeting that nobody was in.
+		for len(rest) > 1 && rest[0] == "room.started" && rest[1] == "room.ended" {
+			rest = rest[2:]
+		}
 		i := slices.IndexFunc(rest, func(what string) bool { return what == owed.What || strings.HasPrefix(what, "room.") })
 		if i >= 0 && rest[i] == owed.What {
 			told[owed.Room] = rest[i+1:]
