@@ -548,7 +548,7 @@ One run each, on a machine of 8 cores that did nothing else:
 
 ### Looking for the kill that takes 3.4 s
 
-Two of 72 kills [in the benchmark](../docs/performance.md#this-version) took 3.4 s, both to the same bucket of the histogram, which suggests a timer. It did not recur in these:
+Two of 72 kills [in the benchmark](quick-verdicts.md#earlier-runs-against-the-first-release) took 3.4 s, both to the same bucket of the histogram, which suggests a timer. It did not recur in these:
 
 - Sixteen machines of 8 cores each played 20 kills with 4,200 people, 15% of them with media. No gap came near 1 s, and the pooled p99 was 241 to 466 ms.
   Five runs passed and seven were void. Four failed on bystanders' gaps of 200 to 290 ms, with the machine full.

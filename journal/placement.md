@@ -94,6 +94,9 @@ Under a CPU quota that was not enough: the load jumped, and 48 rooms made 139 mo
 cure does not depend on it. For 30 s a room that was moved for balance stays, and the worker that gave it takes none. With a load that jumps
 tenfold from worker to worker every 3 s, 48 rooms now make 30 moves, and none makes two.
 
+That rule first applied to every destination. After a kill, the replacement could then get only the rooms that had not just moved, which were the smallest. A
+worker that has started since a room's last move is now exempt.
+
 The largest room never moves for balance. That one rule is all that "make space for the all-hands" needs.
 
 ## Shards that cannot see each other
@@ -131,6 +134,15 @@ Pace is shared too. An empty worker beside 30 with 1,500 people each took in thi
 | 75 | 150 | 150 |
 
 In each case it had 750 after 10 s. Twelve added workers took load as quickly as before, in 4.06 s.
+
+## Still open, from the whole fleet
+
+In one run of 600,000 people no healthy worker was failed, and 50 were upgraded in 12 s. Two things were wrong, and neither is mended:
+
+- **At least five unannounced all-hands began on one worker,** and four were moved off it during their rush. A new room counts as six people, so a worker that is emptier by hundreds gets every new room.
+  Choosing at random among the emptier workers should part them. Announcing a room's size avoids it.
+- **A worker whose host lost 160 ms in 250 again and again was given 1,500 people after its restart.** Its heartbeats showed one stall of 71 ms. Sickness goes by the machine's average and
+  by the heartbeats' thread, so it misses what a single core suffers, and a new process starts with a clean record.
 
 ## What outlives a leader
 

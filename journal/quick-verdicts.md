@@ -127,7 +127,7 @@ on the verdict for a worker that is lost together with its observers. The leader
 
 ## Where a takeover's time goes
 
-Commit 7053dd1 was a trial with a timestamp at each step: 3,200 to 3,700 people onto one successor, through two gateways, on a quiet machine of 32 cores. Times are ms after the
+A throwaway build had a timestamp at each step: 3,200 to 3,700 people onto one successor, through two gateways, on a quiet machine of 32 cores. Times are ms after the
 claim's commit, and the range is over ten of twelve takeovers; the other two had a busy host.
 
 | Phase | p50 | p98 | Floor | What the rest is |
@@ -169,3 +169,39 @@ The last two rows are confounded: one of the first release's client machines had
 Ours were on the four workers with the neighbour, and **those were not drained.** Some 1,200 bursts showed as only 36 stalls, probably because the kernel runs a thread
 that mostly sleeps, like the heartbeats', well before a forwarding loop. One burst in 6 s would not be a stutter anyway, and four of twelve are too many to empty.
 Counting the loops' own delays over a longer window is the next step. 918 rooms moved for stolen time in that run, which is why that is now averaged over 6 s and not 3.
+
+## Earlier runs against the first release
+
+These are of commit e10a0e4, before the changes above.
+
+It and the first release took three turns each on an otherwise idle machine, each with its own simulator and client. The scenarios are
+`recovery-light-pause` and `recovery-light-kill`, cut to eight faults, which hit about 3,200 and 2,400 people each. Every run is listed.
+
+| | This version | First release | Ratio of medians | Target |
+| --- | --- | --- | --- | --- |
+| Pause: gap p99 | **238, 225, 247** | 590, 535, 526 | **0.44** | 180, or 0.36 |
+| Its audio | 219, 206, 217 | 561, 505, 475 | | |
+| Gap p99.9 | 468, 471, 471 | 632, 577, 536 | | |
+| Bystanders' gap p99 | 63, 64, 63 | 90, 63, 93 | | |
+| Kill: gap p99 | **149, 147, 3,400** | 244, 182, 175 | **0.82** | 120, or 0.7 |
+| Its audio | 123, 123, 2,171 | 170, 133, 124 | | |
+| Bystanders' gap p99 | 68, 61, 64 | 132, 71, 72 | | |
+
+- Six more kill runs had a gap p99 of **205, 161, 185, 3,400, 156 and 159**, the first three on a busy host.
+- **So two kills of 72 took 3.4 s, which breaks P6 and failed their runs.** The machine was quiet both times. In the one whose phases were kept, the claim took 10 ms and
+  clients were told late. That fits a stalled link from a gateway to the new owner, but the cause is not proven.
+  Gateways replace a silent link after 1.2 s. These runs were made without that, and have not been repeated.
+- After a pause, over 0.1% of people are told of the new owner only after 410 ms or more. That is not traced either.
+- The first release's first kill run had a busy host.
+
+With a room of 1,500 (`recovery-all-hands`, cut to three faults of each kind, on a busy host), three runs passed. Their gap p99 was **486, 488 and 477** for a pause,
+and **203, 179 and 179** for a kill. The pause is about what waiting for heartbeats would give, and is not traced. The first release's figures in those turns were not kept.
+
+## The last runs
+
+[docs/performance.md](../docs/performance.md#recovery) has commits aab1fd3 (the room of 1,500) and 89e6380 (`light`). The `light` kills were slower than the first release's, and hit
+2,950 people against 2,290. Our rule against oscillation had kept the larger rooms from moving to each replacement, and commit 0a59792 mends that. How much of the difference it explains is not known.
+
+The runs meant to show it, and `hd`, fell on a host that stole up to 53%. Only the first release's first kill run passed (p99 151, at 2% stolen). Ours had 1,208, 5,816 and 4,088 ms at 5, 36 and 53%,
+and its others 6,062 and 9,634 at 34 and 51%. No `hd` run of either build passed. Our first did hit 2,370 people, as intended. From 34% stolen **both builds failed healthy workers,**
+and ours refused joins as full. The first release dropped calls in two runs, and ours in none.

@@ -43,4 +43,4 @@ keeps rooms from coming back, and covers the machine that had earned a longer wa
 ## A third of the fleet at once
 
 `zone-loss.yaml` takes four workers of twelve and a gateway. Cut off from their clients, their people had media again within 950 ms at p99, where it had been 2.9 s. Paused,
-within 708, which misses the aim of 600: the claim came at 310, but those behind the paused gateway were told only at 590 to 660. Clients have since been changed to ask a quiet gateway sooner.
+within 708, which misses the aim of 600: the claim came at 310, but those behind the paused gateway were told only at 590 to 660. Clients have since been changed to ask a quiet gateway sooner, and the next run had 533.
