@@ -37,4 +37,7 @@ a client's connection through a proxy on the same machine.
 
 `TestABurstPassesANarrowedWindowWhileTheReceiverKeepsTalking` narrows the window by hand. Without the limit it stalled for its whole 5 s in 4 of 4 runs.
 
+With the limit, the worst of 30 kills on the same kind of machine had a gap p99 of 189 ms. At the old rate those would have shown a stall only about two times in three,
+so the test is the stronger evidence.
+
 The lesson: ask the kernel what it is waiting for. Two rounds of reading code found nothing, and one line of `ss` was the answer.
