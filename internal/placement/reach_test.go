@@ -128,3 +128,14 @@ func TestARolloutOfUnreachedWorkersGivesItsRoomsBack(t *testing.T) {
 	f.kill(old)
 	f.expectWithin(f.emptied(old), 0, 2*TickEvery)
 }
+
+func TestGatewaysThatLoseEveryWorkerFailNone(t *testing.T) {
+	f := newFleet(t, 5)
+	f.populate(30, 5)
+	for _, m := range f.members {
+		m.unlinked = true
+		f.run(100 * time.Millisecond)
+	}
+	f.run(5 * time.Second)
+	f.expectCalm()
+}

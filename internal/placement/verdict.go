@@ -120,7 +120,7 @@ func (p *Placer) Isolated() bool {
 }
 
 func (p *Placer) judge(quorum int) {
-	var fleet, doubted int
+	var fleet, doubted, unlinked int
 	var unreachable []*worker
 	foundUnreachable := 0
 	for _, w := range p.workers {
@@ -133,8 +133,11 @@ func (p *Placer) judge(quorum int) {
 		fleet++
 		if cutOff := w.assess(p.now, p.evidence.gateways); w.doubted() {
 			doubted++
-		} else if cutOff {
-			unreachable = append(unreachable, w)
+		} else if w.unlinked.holds() {
+			// Workers that are lost together are reported one by one, and the first must not be judged alone.
+			if unlinked++; cutOff {
+				unreachable = append(unreachable, w)
+			}
 		}
 	}
 	if mass(doubted, fleet) {
@@ -157,7 +160,7 @@ func (p *Placer) judge(quorum int) {
 	}
 	// When gateways lose many workers, or the only one, the fault is likelier
 	// to be on their side, and moving rooms would spread it.
-	if suspect := len(unreachable) + foundUnreachable; !mass(suspect, fleet+foundUnreachable) && len(unreachable) < fleet-doubted {
+	if suspect := unlinked + foundUnreachable; !mass(suspect, fleet+foundUnreachable) && unlinked < fleet-doubted {
 		for _, w := range unreachable {
 			if w.failed == "" {
 				p.fail(w, Unreachable)
