@@ -67,4 +67,7 @@ had a core that lost 160 ms in 250 again and again. Shedding left no line of its
 | Kept full through a failure | 1,432; 1,504 | 99.8, 98.3; 99.9, 99.9 | Some 400 came in at one dip, and made gaps |
 | **And joins paced after it was full** | 886; 986 | 99.97, 99.96; 99.97, 99.97 | No gap over its limit |
 
-The last two runs still failed the check of logs, for rooms that had ended empty and were opened again under the same name, and one had an unanswered request that was not traced.
+The last two runs still failed the check of logs, for rooms that had ended empty and were opened again under the same name, which the checker now allows, and one had an unanswered request that was not traced.
+
+One more run, at commit bc2d7af, while the test suite loaded the machine's other cores, **failed**: 892 people, and 98.0% and 92.4%. The kill itself passed, with bystanders at 93 ms. Nine seconds later,
+with nobody joining, one survivor fell behind, with gaps of up to 2.7 s, and three joins went unanswered. The cause was not found, so the scenario has yet to exit 0 on this build.
