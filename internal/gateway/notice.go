@@ -111,7 +111,7 @@ func (n *notifier) assess(now time.Time, r *localRoom, s *survey) session.Notice
 		const why = "the room's last servers failed one after another, so it waits before it gets the next"
 		return session.Notice{Wait: session.Wait{Reason: signalpb.Waiting_REASON_QUARANTINE, Message: why, Until: quarantinedUntil}}
 	case owner.lostFor > strandedAfter && n.g.fleet.listed(id, r.shard):
-		return session.Notice{Advise: n.unsure}
+		return session.Notice{Advise: n.unsure, Stranded: true}
 	case linked && !owner.lost() && !owner.vouches(r.shard):
 		return session.Notice{Wait: outage("the room's worker cannot reach the store")}
 	}

@@ -166,6 +166,18 @@ func TestAClientWhoseOwnerOnlyThisGatewayHasLostLooksElsewhere(t *testing.T) {
 	})
 }
 
+func TestAJoinWhoseOwnerOnlyThisGatewayHasLostIsSentElsewhere(t *testing.T) {
+	inRig(t, 2, func(t *testing.T, r *rig) {
+		r.enter("r", 1)
+		r.workers[0].silent.Store(true)
+		began := time.Now()
+		within(t, 2200*time.Millisecond, "the end of its connection", r.join("r", false).hungUp)
+		if waited := time.Since(began); waited < 900*time.Millisecond {
+			t.Errorf("the join was sent away after %v, during what may be a failover", waited)
+		}
+	})
+}
+
 func TestAChangeThatAnOutageHoldsIsExplainedWithinASecond(t *testing.T) {
 	for name, begin := range map[string]func(*rig){
 		"no quorum":         func(r *rig) { r.setStore(false) },

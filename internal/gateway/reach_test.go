@@ -82,7 +82,8 @@ func TestAWorkerWhoseAddressLeadsToAnotherIsLost(t *testing.T) {
 		r.store.mu.Unlock()
 		c, _ := r.enter("r", 1)
 		r.store.move([]string{"r"}, clone)
-		if got := r.store.reportsWithin(time.Second); len(got) == 0 || got[len(got)-1].GetWorker() != 7 || !got[len(got)-1].GetLinkLost() {
+		// At a full second the client may already be advised to try elsewhere.
+		if got := r.store.reportsWithin(700 * time.Millisecond); len(got) == 0 || got[len(got)-1].GetWorker() != 7 || !got[len(got)-1].GetLinkLost() {
 			t.Errorf("the store was told %v", got)
 		}
 		if c.quiet(); len(r.workers[0].inbox) > 0 {

@@ -11,6 +11,8 @@ import (
 const (
 	// stayFor keeps clients from racing between gateways that are all cut off.
 	stayFor = 250 * time.Millisecond
+	// joinPatience outlasts a failover and the news of an outage, in which a join must still be refused.
+	joinPatience = 2 * time.Second
 	// A client is advised again soon at first, as a balancer may have sent it back here.
 	firstAdviceGap = 100 * time.Millisecond
 	lastAdviceGap  = 5 * time.Second
@@ -28,6 +30,9 @@ type Notice struct {
 	Wait Wait
 	// Advise paces TryElsewhere, and is nil if no other gateway could do better.
 	Advise *rate.Limiter
+	// Stranded says that other gateways can reach the room's owner, and this one cannot.
+	// A join has no call to keep meanwhile, so it is sent away at the pace of Advise.
+	Stranded bool
 	// Evict is the reason to send away those whom no worker serves, or empty.
 	Evict string
 }
@@ -43,6 +48,10 @@ func (r *Room) Notify(now time.Time, n Notice) (advised int) {
 	for _, s := range r.all() {
 		if n.Evict != "" && (s.state != live || r.host.Lost(s.served.GetOwner())) && now.Sub(s.entered) >= stayFor {
 			s.Evict(n.Evict)
+			continue
+		}
+		if n.Stranded && s.joining() && now.Sub(s.entered) >= joinPatience && n.Advise.AllowN(now, 1) {
+			s.End(nil) // With no answer, as it may yet commit.
 			continue
 		}
 		if n.Wait != s.notices.wait {
