@@ -197,7 +197,10 @@ func (c *Client) ended(conn *connection, err error, now time.Duration) {
 		c.hangUp(err, now)
 	case s.take(conn) && !conn.probe:
 		s.lastErr = err
-		s.unanswered = max(s.unanswered-1, 0)
+		// A refusal is an answer. A dial that timed out still makes the next ones rarer.
+		if now-conn.began < dialTimeout {
+			s.unanswered = max(s.unanswered-1, 0)
+		}
 		c.alarm.set(&s.dialAt, now+s.pause(err))
 	}
 }

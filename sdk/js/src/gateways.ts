@@ -3,7 +3,7 @@ import type { Handoff, Verdict } from "./gate/gate.js";
 import { Error_Code } from "./gen/signalpb/room_pb.js";
 import type { ServerMessage, Waiting } from "./gen/signalpb/signal_pb.js";
 import { type Outgoing, Socket } from "./socket.js";
-import { backoffMs, dialPatienceMs, pongPatience, settledAfterMs } from "./timing.js";
+import { backoffMs, dialPatienceMs, dialTimeoutMs, pongPatience, settledAfterMs } from "./timing.js";
 
 export interface ControlGate {
   admit(epoch: bigint, handoff: Handoff | undefined, verdict: Verdict): void;
@@ -208,7 +208,9 @@ export class Gateways {
     if (dialled ? connection.probe : connection !== this.#current) return;
     this.obstacle = new LanternError("unavailable", why);
     if (dialled) {
-      this.#run.unanswered = Math.max(this.#run.unanswered - 1, 0);
+      // A refusal is an answer. A dial that timed out still makes the next ones rarer.
+      const timedOut = performance.now() - connection.began >= dialTimeoutMs;
+      if (!timedOut) this.#run.unanswered = Math.max(this.#run.unanswered - 1, 0);
       this.#dialAfter(this.#pause());
     } else {
       this.hangUp();
