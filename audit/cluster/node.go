@@ -126,7 +126,9 @@ func (n *Node) SaveDisk() error { return replace(n.disk()+".old", n.disk()) }
 func (n *Node) RollDiskBack() error { return replace(n.disk(), n.disk()+".old") }
 
 // EmptyDisk erases the data directory.
-func (n *Node) EmptyDisk() error { return errors.Join(os.RemoveAll(n.disk()), os.Mkdir(n.disk(), 0o700)) }
+func (n *Node) EmptyDisk() error {
+	return errors.Join(os.RemoveAll(n.disk()), os.Mkdir(n.disk(), 0o700))
+}
 
 func replace(dir, with string) error {
 	if err := os.RemoveAll(dir); err != nil {

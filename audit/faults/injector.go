@@ -62,7 +62,7 @@ func (d *Injector) Run(ctx context.Context, names []string) error {
 	d.settle()
 	if len(names) == 0 {
 		for _, p := range plays {
-			if p.name != knownBreak && (!p.needsHosts || d.Cluster.Hosts != nil) {
+			if !p.needsHosts || d.Cluster.Hosts != nil {
 				names = append(names, p.name)
 			}
 		}

@@ -27,9 +27,6 @@ const (
 	// rush is how many join in one instant.
 	rush = 60
 
-	// knownBreak is played only by name, as README.md explains.
-	knownBreak = "long-silence"
-
 	// Details of injections that are not undone by a restart.
 	waiting     = "until the third node is back"
 	byAPI       = "by the admin API"
@@ -87,7 +84,13 @@ var plays = []play{
 
 	{"cut-any-node", true, cutAnyNode},
 	{"cut-any-from-clients", true, cutFromClients},
-	{knownBreak, true, longSilence},
+	{"long-silence", true, longSilence},
+	{"rush-through-a-cut", true, func(d *Injector) {
+		gateway, owner := d.gateway(), d.owner(1).Name
+		d.inject(record.Cut, gateway, "from "+owner, func() { d.check(d.Cluster.Hosts.Cut(gateway.Name, []string{owner})) })
+		d.Crowd.Rush(1, rush, d.Random)
+		d.wait(6000, 6500)
+	}},
 	{"cut-worker", true, cutting((*Injector).worker, record.Store, record.Gateway, record.Worker, clients)},
 	{"cut-worker-from-servers", true, cutting((*Injector).worker, record.Store, record.Gateway, record.Worker)},
 	{"cut-worker-from-store", true, func(d *Injector) {
