@@ -199,9 +199,22 @@ and **203, 179 and 179** for a kill. The pause is about what waiting for heartbe
 
 ## The last runs
 
-[docs/performance.md](../docs/performance.md#recovery) has commits aab1fd3 (the room of 1,500) and 89e6380 (`light`). The `light` kills were slower than the first release's, and hit
+[docs/performance.md](../docs/performance.md#recovery) has commits aab1fd3 (the room of 1,500) and 89e6380 (`light` pauses). The `light` kills of 89e6380 were slower than the first release's, with a gap p99 of 166, 176 and 168 ms against 155, 134 and 137 (a ratio of 1.23), and hit
 2,950 people against 2,290. Our rule against oscillation had kept the larger rooms from moving to each replacement, and commit 0a59792 mends that. How much of the difference it explains is not known.
 
 The runs meant to show it, and `hd`, fell on a host that stole up to 53%. Only the first release's first kill run passed (p99 151, at 2% stolen). Ours had 1,208, 5,816 and 4,088 ms at 5, 36 and 53%,
 and its others 6,062 and 9,634 at 34 and 51%. No `hd` run of either build passed. Our first did hit 2,370 people, as intended. From 34% stolen **both builds failed healthy workers,**
 and ours refused joins as full. The first release dropped calls in two runs, and ours in none.
+
+The `light` kills were then repeated on a host that stole under 1%. Commit 4fa1ae9 and the first release took three turns each, of five kills, under the former's simulator. These are all the runs, and each exited 0.
+
+| | Commit 4fa1ae9 | First release |
+| --- | --- | --- |
+| Gap p99, ms | 165, 145, 146 | 171, 143, 151 |
+| The worst kill's | 173, 155, 150 | 175, 148, 160 |
+| Audio's | 116, 105, 108 | 144, 115, 129 |
+| Bystanders' | 77, 70, 88 | 83, 67, 65 |
+| People hit by a kill, on average | 2,355, 2,333, 2,332 | 2,319, 2,329, 2,332 |
+| Seconds that the 32 cores waited for the host, in a run of 40 | 9.6, 2.0, 0.3 | 6.9, 1.1, 2.1 |
+
+Both builds now hit as many people. The ratio of the medians is 0.97, which is within the spread of the runs, so a kill is no faster than in the first release and still misses its target.
