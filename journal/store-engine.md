@@ -58,6 +58,10 @@ Half an hour, at `ae4c887`, with all three nodes and the load on one machine of 
 At 400,000 that machine was saturated, with a p99 of 0.5 to 7 s. After five minutes the store stopped. We did not see the nodes' logs, but three of 2.8 GB had come to the size of the 8 GiB disk,
 and all three processes had dropped their rooms, as nodes do that wait for space. They also read their whole log twice a second meanwhile, which is mended.
 
+Another half hour, at `6073d90`, had a virtual machine of 8 cores for each node and one for the load, with a round trip of about 3 ms. At 200,000 the ack p50 was 23 ms and the p99 57.
+A minute's p99 was 33 at best, 48 at the median and 604 at worst, so **no minute met 25.** Memory crept from 1.8 to 2.0 GB, and the disk stayed at 1.1. At 400,000 those machines
+could not keep up: the p50 was 1 to 11 s, the load's workers were failed six times, and we stopped it after five minutes.
+
 In the whole fleet, on separate machines with three shards (`9cddfb3`, one run), a leader and a worker were killed together. The worker's rooms were claimed after 78 ms at p99,
 and its people's gap p99 was 344 ms, against 6,046 in the first release. The restarted node fetched 19 MB and voted after 1.0 s, against 8.5, and had loaded its rooms 3 s later.
 
