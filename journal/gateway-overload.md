@@ -93,3 +93,17 @@ token or ticket, makes room. Up to 1,024 files are kept for links and the ops po
 For a handoff of 2,000 clients (`BenchmarkHandoff`, profiled) the gateway spends 4.8 ms of CPU on sending attaches, 16 on reading the answers, and 37 on writing to
 the clients. The attaches already share packets, and leave while the successors load their rooms. A message for each room could save at most a twelfth of the
 CPU, and none of it on the critical path. They were built later, for the worker's sake ([gateway-sessions.md](gateway-sessions.md)).
+
+## The four overload scenarios, at 3bd92b7
+
+Three runs each on an idle machine of 32 cores, and one of bc2d7af on 18 cores that were shared.
+
+| Scenario | Idle | Shared |
+| --- | --- | --- |
+| `gateway-brownout` | All passed. Goodput 0.89 to 0.93, and settled within 0.2 s of both faults | **Failed:** 287 bystanders at up to 323 ms, with a stall of the generator of 165 |
+| `roster-rush` | All passed. Ordinary rooms' ack p99 16 to 18 ms; the town hall's join p99 163, 299 and 159 | Passed, with 25 and **1,036** |
+| `chatty-room` | Not run | Passed, with an ack p99 of **84** and 2,716 and 661 messages accepted |
+| `full-fleet-kill` | **One passed,** with 1,178 people. One had 3 forks at position 1. One let in 1,424, and 645 had gaps after the kill, though first tiles kept 98.1% | Passed, with 1,029 people |
+
+The forks fit a room that nobody had entered starting its log again. The checker missed that if a read that went on from the old log's end saw the new claim first.
+A test shows that, and it is mended, but the run's logs were not kept. The other failure is real: admission let in more than two workers carry.

@@ -22,7 +22,6 @@ func (r *Room) Audit(log *logpb.Log, now time.Duration) error {
 	if log.GetFirst() == 1 && len(log.GetRecords()) > 0 {
 		r.begins(log.GetRecords()[0].GetClaim().GetEpoch())
 	}
-	r.ledger.claimed = max(r.ledger.claimed, log.GetClaim().GetEpoch())
 	for i, record := range log.GetRecords() {
 		position := log.GetFirst() + uint64(i)
 		event, err := room.EventOf(position, record)

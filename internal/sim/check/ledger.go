@@ -21,15 +21,15 @@ type ledger struct {
 	publishers map[uint32]uint32 // By track.
 	gone       map[uint32]time.Duration
 	audited    bool // The final state was compared.
-	// claimed is the newest epoch that a log has shown. Logs that end before began are of an earlier meeting.
-	claimed, began uint64
+	// began is the meeting's first epoch. A log that ends before it is an earlier meeting's.
+	began uint64
 }
 
 // begins takes the first epoch of a meeting. A room that nobody has entered ends
 // after a while and loses its log, so the next one of its name starts at position 1 again.
 // Once anybody has been let in, a second start is a fork.
 func (r *Room) begins(epoch uint64) {
-	if len(r.members) == 0 && epoch > r.ledger.claimed {
+	if len(r.members) == 0 && epoch > r.ledger.began {
 		r.ledger = ledger{began: epoch, rejoining: r.ledger.rejoining}
 	}
 }

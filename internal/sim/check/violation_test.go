@@ -419,10 +419,11 @@ func TestPlantedBugs(t *testing.T) {
 
 func TestALogMayStartAgainOnlyIfNobodyWasLetIn(t *testing.T) {
 	for _, c := range []struct {
-		name                     string
-		entered, readAgain, fork bool
+		name                             string
+		entered, readOn, readAgain, fork bool
 	}{
 		{name: "a join finds the new log"},
+		{name: "a read goes on from where the old log ended", readOn: true},
 		{name: "a read finds the new log", readAgain: true},
 		{name: "somebody was in the old one", entered: true, readAgain: true, fork: true},
 	} {
@@ -437,6 +438,9 @@ func TestALogMayStartAgainOnlyIfNobodyWasLetIn(t *testing.T) {
 		old := s.log
 		s.log = &logpb.Log{Room: "r", First: 1}
 		s.claim("w2", logpb.Claim_CAUSE_CREATED)
+		if c.readOn {
+			s.must(s.room.Audit(&logpb.Log{Room: "r", First: 3, Claim: s.log.Claim}, s.now))
+		}
 		if c.readAgain {
 			s.must(s.room.Audit(s.log, s.now))
 		}
