@@ -30,6 +30,7 @@ func (r *Room) Audit(log *logpb.Log, now time.Duration) error {
 		}
 		r.show(position, event, digestOf(event), nil, now)
 		r.claimed(record.GetClaim())
+		r.ledger.claimed = max(r.ledger.claimed, record.GetClaim().GetEpoch())
 	}
 	r.claimed(log.GetClaim())
 	whole := log.GetFirst() <= 1 || len(log.GetSnapshot()) > 0

@@ -22,14 +22,15 @@ type ledger struct {
 	gone       map[uint32]time.Duration
 	audited    bool // The final state was compared.
 	// began is the meeting's first epoch. A log that ends before it is an earlier meeting's.
-	began uint64
+	// claimed is the newest epoch among the records that have been read.
+	began, claimed uint64
 }
 
 // begins takes the first epoch of a meeting. A room that nobody has entered ends
 // after a while and loses its log, so the next one of its name starts at position 1 again.
 // Once anybody has been let in, a second start is a fork.
 func (r *Room) begins(epoch uint64) {
-	if len(r.members) == 0 && epoch > r.ledger.began {
+	if len(r.members) == 0 && epoch > max(r.ledger.began, r.ledger.claimed) {
 		r.ledger = ledger{began: epoch, rejoining: r.ledger.rejoining}
 	}
 }
