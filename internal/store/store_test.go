@@ -33,7 +33,10 @@ func (s *shard) awaitProgress(workers ...*fakeWorker) {
 func (s *shard) checkNoRoomMoved() {
 	s.Helper()
 	for _, room := range s.inspect().GetRooms() {
-		if room.GetClaim().GetCause() != logpb.Claim_CAUSE_CREATED {
+		claim := room.GetClaim()
+		if _, stalled := stalledWorkers.Load(claim.GetPrevious().GetId()); stalled && claim.GetCause() == logpb.Claim_CAUSE_FAILED {
+			s.Logf("its worker stood still, so a room moved: %v", room)
+		} else if claim.GetCause() != logpb.Claim_CAUSE_CREATED {
 			s.Fatalf("a room moved: %v", room)
 		}
 	}

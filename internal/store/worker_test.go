@@ -44,6 +44,10 @@ type fakeRoom struct {
 	covered uint64
 }
 
+// stalledWorkers has the ids of those that really sent no heartbeat for as long as a
+// verdict takes. They live in the test's process, which can stand still as it starts another.
+var stalledWorkers sync.Map
+
 func (s *shard) startWorker(name string) *fakeWorker {
 	ctx, kill := context.WithCancel(s.Context())
 	w := &fakeWorker{id: rand.Uint64(), kill: kill, rooms: map[string]*fakeRoom{}, acked: map[string]uint64{}}
@@ -57,7 +61,11 @@ func (s *shard) startWorker(name string) *fakeWorker {
 		every = placement.WatchedHeartbeatEvery
 	}
 	go func() {
-		for ticks := time.Tick(every); ctx.Err() == nil; <-ticks {
+		for ticks, last := time.Tick(every), time.Now(); ctx.Err() == nil; <-ticks {
+			if time.Since(last) >= placement.FailAfter {
+				stalledWorkers.Store(w.id, true)
+			}
+			last = time.Now()
 			if !w.silent.Load() {
 				heartbeat := &clusterpb.Heartbeat{Capacity: 5000, Stopping: w.stopping.Load(), Observers: s.observers}
 				w.store.Broadcast(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Heartbeat{Heartbeat: heartbeat}})
