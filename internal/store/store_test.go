@@ -34,7 +34,7 @@ func (s *shard) checkNoRoomMoved() {
 	s.Helper()
 	for _, room := range s.inspect().GetRooms() {
 		claim := room.GetClaim()
-		if _, stalled := stalledWorkers.Load(claim.GetPrevious().GetId()); stalled && claim.GetCause() == logpb.Claim_CAUSE_FAILED {
+		if deserved(claim) {
 			s.Logf("its worker stood still, so a room moved: %v", room)
 		} else if claim.GetCause() != logpb.Claim_CAUSE_CREATED {
 			s.Fatalf("a room moved: %v", room)
