@@ -86,3 +86,9 @@ Chromium's sound hardly moved, from 179 to 168, though its packets return before
 
 The client waited 300 ms for media, and 300 more for a pong. A handoff is now announced within about 100 ms, so steady media is missed after 150.
 With both paused four times, the gap's p50 went from 637 to 501 ms, and its p99 is 503. Uneven media keeps 300, or a screen at five frames a second would cause a ping for each.
+
+## The standing offer is withdrawn
+
+Commit 1a59a70 kept an offer ready in Chromium, and took a new worker's ICE credentials without restarting its own side. After three takeovers in a row whose answers were held back,
+Chromium then sometimes made a second transport, and once heard nobody afterwards. With four copies of that test at once, 8 of 12 runs failed with the commit and 0 of 8 without it.
+Which half is at fault was not traced, so both are gone. Chromium's gaps have not been measured since.

@@ -14,8 +14,6 @@ import {
 import type { Codec } from "./types.js";
 
 const arrivalPollMs = 10;
-// Changes come in bursts, and a handoff needs the browser for other things.
-const offerAheadMs = 1000;
 
 /** What the worker is told of a connection before it exists. */
 export interface Blueprint {
@@ -94,11 +92,6 @@ export class Peer {
   #sections: number;
   #hurried = false;
   #regather = false;
-  /** The browser takes a new worker's ICE credentials without restarting its own side, as libwebrtc does. */
-  #lenient = false;
-  /** An offer that is in place and current, so that a handoff needs only its answer. */
-  #standingOffer: string | undefined;
-  #offerAhead: ReturnType<typeof setTimeout> | undefined;
 
   constructor(
     { certificate, transport }: Blueprint,
@@ -133,7 +126,7 @@ export class Peer {
     // The browser would start a new handshake if the fingerprint changed.
     this.route = { ...route, fingerprint: before.fingerprint };
     const same = route.iceUfrag === before.iceUfrag && route.ssrcs.join() === before.ssrcs.join();
-    return same ? this.#negotiations : this.#enqueue(() => this.#answer());
+    return same ? this.#negotiations : this.#negotiate();
   }
 
   /** Looks for a new way to the same worker, from whatever addresses this machine has now. The old way stays in use meanwhile. */
@@ -187,15 +180,8 @@ export class Peer {
     this.#negotiate();
   }
 
-  /** Runs a step that changes a sender, between negotiations, unless the connection has closed by then. */
-  change(step: () => Promise<void>): Promise<void> {
-    return this.#inTurn(() => {
-      this.#outdateOffer();
-      return step();
-    });
-  }
-
-  #inTurn(step: () => Promise<void>): Promise<void> {
+  /** Runs a step when no negotiation is under way, unless the connection has closed by then. */
+  whenStable(step: () => Promise<void>): Promise<void> {
     const done = this.#negotiations.then(() =>
       this.connection.signalingState === "closed" ? undefined : step(),
     );
@@ -205,7 +191,7 @@ export class Peer {
 
   /** Never rejects: a failure goes to the listener. */
   #enqueue(step: () => Promise<void>): Promise<void> {
-    return this.#inTurn(step).catch((cause) => {
+    return this.whenStable(step).catch((cause) => {
       if (this.connection.signalingState !== "closed") this.listener.broken(cause);
     });
   }
@@ -229,44 +215,24 @@ export class Peer {
   }
 
   #negotiate(): Promise<void> {
-    return this.#enqueue(() => {
-      this.#outdateOffer();
-      return this.#answer();
+    return this.#enqueue(async () => {
+      const { connection, route } = this;
+      const iceRestart = this.#regather || route.iceUfrag !== this.#answeredUfrag;
+      this.#regather = false;
+      if (iceRestart) this.#useRelays(route);
+      const offer = askForStereo((await connection.createOffer({ iceRestart })).sdp ?? "", this.#transport);
+      await connection.setLocalDescription({ type: "offer", sdp: offer });
+      const sdp = writeAnswer(offer, this.#transport, route, ++this.#version, this.#stereo);
+      await connection.setRemoteDescription({ type: "answer", sdp });
+      this.#answeredUfrag = route.iceUfrag;
     });
-  }
-
-  async #answer(): Promise<void> {
-    const { route } = this;
-    const iceRestart = this.#regather || (route.iceUfrag !== this.#answeredUfrag && !this.#lenient);
-    this.#regather = false;
-    if (iceRestart) this.#useRelays(route);
-    const offer = (!iceRestart && this.#standingOffer) || (await this.#offer(iceRestart));
-    const sdp = writeAnswer(offer, this.#transport, route, ++this.#version, this.#stereo);
-    await this.connection.setRemoteDescription({ type: "answer", sdp });
-    this.#answeredUfrag = route.iceUfrag;
-    this.#outdateOffer();
-  }
-
-  async #offer(iceRestart: boolean): Promise<string> {
-    const sdp = askForStereo((await this.connection.createOffer({ iceRestart })).sdp ?? "", this.#transport);
-    await this.connection.setLocalDescription({ type: "offer", sdp });
-    return sdp;
-  }
-
-  #outdateOffer(): void {
-    this.#standingOffer = undefined;
-    clearTimeout(this.#offerAhead);
-    const offerAhead = async () => {
-      this.#standingOffer = await this.#offer(false);
-    };
-    if (this.#lenient) this.#offerAhead = setTimeout(() => this.#enqueue(offerAhead), offerAheadMs);
   }
 
   /**
    * Once connected, Chromium looks for ICE checks to send only every 250 ms, and a restart waits for
    * that timer. It looks every 48 ms while any candidate is still unchecked. So give it one that it
    * can never check, having no password for it, and that ranks too high to be pruned. Nothing is
-   * ever sent there. A browser that follows the standard refuses the unknown ufrag, and is not lenient.
+   * ever sent there. A browser that follows the standard refuses the unknown ufrag, which is fine.
    */
   #hurryChecks(): void {
     if (this.#hurried) return;
@@ -274,12 +240,6 @@ export class Peer {
     const { host } = splitAddress(this.route.addresses[0] ?? "");
     // The lowest port that Chromium accepts, and one that IANA keeps unassigned.
     const candidate = `candidate:9 1 udp 2130706431 ${host} 1024 typ host ufrag never`;
-    const taken = () => {
-      this.#lenient = true;
-      this.#outdateOffer();
-    };
-    this.connection
-      .addIceCandidate({ candidate, sdpMid: "0", usernameFragment: "never" })
-      .then(taken, () => {});
+    this.connection.addIceCandidate({ candidate, sdpMid: "0", usernameFragment: "never" }).catch(() => {});
   }
 }

@@ -188,7 +188,7 @@ export class Outlet implements Publication {
   forceKeyframe(): void {
     if (!this.#link || this.codec === "opus") return;
     const { peer, transceiver } = this.#link;
-    if (!this.stopped) peer.change(() => forceKeyframe(transceiver.sender)).catch(this.#report);
+    if (!this.stopped) peer.whenStable(() => forceKeyframe(transceiver.sender)).catch(this.#report);
   }
 
   #hold(): void {
@@ -234,7 +234,8 @@ export class Outlet implements Publication {
       const track = this.id && !this.stopped && !silent ? (this.#upright?.track ?? this.track) : null;
       if (sender.track !== track) await sender.replaceTrack(track);
       // Chromium sets each layer's state from an answer, which repeats the state at its offer.
-      if (track && this.codec !== "opus") peer.change(() => this.#switchLayers(sender)).catch(this.#report);
+      if (track && this.codec !== "opus")
+        peer.whenStable(() => this.#switchLayers(sender)).catch(this.#report);
     };
     const tuned = this.#tuning.then(step);
     this.#tuning = tuned.catch(this.#report);
