@@ -651,6 +651,7 @@ Each is one run of `bench/fleet-sixth` on 71 machines, and **each exited 1.**
 | f4863a7 | Passed | 237 | 87 | 629 | |
 | | Failed | 389 | 96 | 703 | One bystander, at 206 ms |
 | | Passed | 402 | 114 | 528 | |
+| 9ad0a36, on machines that were not chosen | Passed | 342 | 128 | Not kept | |
 
 Both refusals were mended in between: a new gateway holds joins for 5 s, and "overloaded" needs 3 s of backlog.
 
