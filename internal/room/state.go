@@ -14,10 +14,17 @@ import (
 // Version is the newest kind of room that this build can run. It rises when
 // an entry is added that an older build would apply wrongly, and that entry is
 // then written only in rooms whose Settings have the new version.
-const Version = 2
+const Version = 3
 
 // Version 2 seals private messages, and lets a log hold one meeting after another.
 const sealingVersion, successionVersion = 2, 2
+
+// memoryVersion adds what a room remembers of those who have left, of its past meetings and of admin calls.
+const memoryVersion = 3
+
+// Remembers reports whether the log is of memoryVersion or later. A log's version can
+// rise part-way, so this is of the present position: ask each time, and keep no copy.
+func (s *State) Remembers() bool { return s.settings.GetVersion() >= memoryVersion }
 
 // State is what a log adds up to. Participants, tracks, subscriptions and
 // credentials are replaced and never changed, so that callers may keep them.
