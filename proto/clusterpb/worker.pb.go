@@ -41,6 +41,7 @@ type ToWorker struct {
 	//	*ToWorker_Keepalive
 	//	*ToWorker_Resumes
 	//	*ToWorker_Lossy
+	//	*ToWorker_ReadThrough
 	Kind isToWorker_Kind `protobuf_oneof:"kind"`
 	// With a join, a request or a command: the gateway has no reason to think that the
 	// room's shard is down. A worker that has lately lost the store then holds it.
@@ -174,6 +175,15 @@ func (x *ToWorker) GetLossy() *signalpb.LossyMessage {
 	return nil
 }
 
+func (x *ToWorker) GetReadThrough() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*ToWorker_ReadThrough); ok {
+			return x.ReadThrough
+		}
+	}
+	return 0
+}
+
 func (x *ToWorker) GetStoreAvailable() bool {
 	if x != nil {
 		return x.StoreAvailable
@@ -225,6 +235,11 @@ type ToWorker_Lossy struct {
 	Lossy *signalpb.LossyMessage `protobuf:"bytes,10,opt,name=lossy,proto3,oneof"`
 }
 
+type ToWorker_ReadThrough struct {
+	// The session's client is slow, and has read its feed only through this position. 0 says that it has caught up.
+	ReadThrough uint64 `protobuf:"varint,40,opt,name=read_through,json=readThrough,proto3,oneof"`
+}
+
 func (*ToWorker_Attach) isToWorker_Kind() {}
 
 func (*ToWorker_Detach) isToWorker_Kind() {}
@@ -242,6 +257,8 @@ func (*ToWorker_Keepalive) isToWorker_Kind() {}
 func (*ToWorker_Resumes) isToWorker_Kind() {}
 
 func (*ToWorker_Lossy) isToWorker_Kind() {}
+
+func (*ToWorker_ReadThrough) isToWorker_Kind() {}
 
 type FromWorker struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -492,7 +509,12 @@ type Attach struct {
 	// For a join: names the gateway's copy of this epoch's roster, which is empty when its
 	// number is first used. The gateway drops the copy with the last of its sessions of the
 	// epoch on this link, and never uses the number again. 0 asks for a whole roster.
-	Subscription  uint64 `protobuf:"varint,9,opt,name=subscription,proto3" json:"subscription,omitempty"`
+	Subscription uint64 `protobuf:"varint,9,opt,name=subscription,proto3" json:"subscription,omitempty"`
+	// Any epoch of the meeting that a resume or a guest's join is for, or 0.
+	Life uint64 `protobuf:"varint,40,opt,name=life,proto3" json:"life,omitempty"`
+	// In place of admission, for a repeated join whose token has expired since. It
+	// holds only for somebody whom the meeting has already, as a participant or a guest.
+	Expired       *Admission `protobuf:"bytes,41,opt,name=expired,proto3" json:"expired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -590,6 +612,20 @@ func (x *Attach) GetSubscription() uint64 {
 	return 0
 }
 
+func (x *Attach) GetLife() uint64 {
+	if x != nil {
+		return x.Life
+	}
+	return 0
+}
+
+func (x *Attach) GetExpired() *Admission {
+	if x != nil {
+		return x.Expired
+	}
+	return nil
+}
+
 // Resumes is an Attach for each of several participants of one room.
 type Resumes struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -660,6 +696,7 @@ type Resumption struct {
 	Position          uint64                 `protobuf:"varint,4,opt,name=position,proto3" json:"position,omitempty"`
 	Ssrcs             []uint32               `protobuf:"varint,5,rep,packed,name=ssrcs,proto3" json:"ssrcs,omitempty"`
 	TransportSequence uint32                 `protobuf:"varint,6,opt,name=transport_sequence,json=transportSequence,proto3" json:"transport_sequence,omitempty"`
+	Life              uint64                 `protobuf:"varint,40,opt,name=life,proto3" json:"life,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -732,6 +769,13 @@ func (x *Resumption) GetSsrcs() []uint32 {
 func (x *Resumption) GetTransportSequence() uint32 {
 	if x != nil {
 		return x.TransportSequence
+	}
+	return 0
+}
+
+func (x *Resumption) GetLife() uint64 {
+	if x != nil {
+		return x.Life
 	}
 	return 0
 }
@@ -995,8 +1039,13 @@ type Admission struct {
 	Retry bool `protobuf:"varint,4,opt,name=retry,proto3" json:"retry,omitempty"`
 	// The token's iat, or 0 if it has none, and its exp, in microseconds since 1970.
 	// A removal holds against the tokens from before it.
-	IssuedUs      int64 `protobuf:"varint,5,opt,name=issued_us,json=issuedUs,proto3" json:"issued_us,omitempty"`
-	ExpiresUs     int64 `protobuf:"varint,6,opt,name=expires_us,json=expiresUs,proto3" json:"expires_us,omitempty"`
+	IssuedUs  int64 `protobuf:"varint,5,opt,name=issued_us,json=issuedUs,proto3" json:"issued_us,omitempty"`
+	ExpiresUs int64 `protobuf:"varint,6,opt,name=expires_us,json=expiresUs,proto3" json:"expires_us,omitempty"`
+	// When the client first asked to join with this secret, on the shard's clock, or 0
+	// if that is not known. No delay on the way makes it later.
+	AskedUs int64 `protobuf:"varint,40,opt,name=asked_us,json=askedUs,proto3" json:"asked_us,omitempty"`
+	// The client plays Attached.missed.
+	TakesMissed   bool `protobuf:"varint,41,opt,name=takes_missed,json=takesMissed,proto3" json:"takes_missed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1071,6 +1120,20 @@ func (x *Admission) GetExpiresUs() int64 {
 		return x.ExpiresUs
 	}
 	return 0
+}
+
+func (x *Admission) GetAskedUs() int64 {
+	if x != nil {
+		return x.AskedUs
+	}
+	return 0
+}
+
+func (x *Admission) GetTakesMissed() bool {
+	if x != nil {
+		return x.TakesMissed
+	}
+	return false
 }
 
 type Detach struct {
@@ -1349,7 +1412,7 @@ var File_clusterpb_worker_proto protoreflect.FileDescriptor
 
 const file_clusterpb_worker_proto_rawDesc = "" +
 	"\n" +
-	"\x16clusterpb/worker.proto\x12\x0flantern.cluster\x1a\x12logpb/record.proto\x1a\x13signalpb/room.proto\x1a\x15signalpb/signal.proto\"\xb5\x04\n" +
+	"\x16clusterpb/worker.proto\x12\x0flantern.cluster\x1a\x12logpb/record.proto\x1a\x13signalpb/room.proto\x1a\x15signalpb/signal.proto\"\xda\x04\n" +
 	"\bToWorker\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x121\n" +
 	"\x06attach\x18\x02 \x01(\v2\x17.lantern.cluster.AttachH\x00R\x06attach\x121\n" +
@@ -1361,7 +1424,8 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\tkeepalive\x18\b \x01(\v2\x1a.lantern.cluster.KeepaliveH\x00R\tkeepalive\x124\n" +
 	"\aresumes\x18\t \x01(\v2\x18.lantern.cluster.ResumesH\x00R\aresumes\x124\n" +
 	"\x05lossy\x18\n" +
-	" \x01(\v2\x1c.lantern.signal.LossyMessageH\x00R\x05lossy\x12'\n" +
+	" \x01(\v2\x1c.lantern.signal.LossyMessageH\x00R\x05lossy\x12#\n" +
+	"\fread_through\x18( \x01(\x04H\x00R\vreadThrough\x12'\n" +
 	"\x0fstore_available\x18\x0f \x01(\bR\x0estoreAvailableB\x06\n" +
 	"\x04kind\"\xe5\x04\n" +
 	"\n" +
@@ -1380,7 +1444,7 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\x06worker\x18\t \x01(\x06R\x06worker\x12#\n" +
 	"\rtakes_batches\x18\f \x01(\bR\ftakesBatches\x12\"\n" +
 	"\fsubscription\x18\r \x01(\x04R\fsubscriptionB\x06\n" +
-	"\x04kind\"\xab\x02\n" +
+	"\x04kind\"\xf5\x02\n" +
 	"\x06Attach\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -1390,11 +1454,13 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\bposition\x18\x06 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05ssrcs\x18\a \x03(\rR\x05ssrcs\x12-\n" +
 	"\x12transport_sequence\x18\b \x01(\rR\x11transportSequence\x12\"\n" +
-	"\fsubscription\x18\t \x01(\x04R\fsubscription\"f\n" +
+	"\fsubscription\x18\t \x01(\x04R\fsubscription\x12\x12\n" +
+	"\x04life\x18( \x01(\x04R\x04life\x124\n" +
+	"\aexpired\x18) \x01(\v2\x1a.lantern.cluster.AdmissionR\aexpired\"f\n" +
 	"\aResumes\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x121\n" +
-	"\x05items\x18\x03 \x03(\v2\x1b.lantern.cluster.ResumptionR\x05items\"\xc1\x01\n" +
+	"\x05items\x18\x03 \x03(\v2\x1b.lantern.cluster.ResumptionR\x05items\"\xd5\x01\n" +
 	"\n" +
 	"Resumption\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
@@ -1402,7 +1468,8 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\vparticipant\x18\x03 \x01(\rR\vparticipant\x12\x1a\n" +
 	"\bposition\x18\x04 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05ssrcs\x18\x05 \x03(\rR\x05ssrcs\x12-\n" +
-	"\x12transport_sequence\x18\x06 \x01(\rR\x11transportSequence\"\x82\x01\n" +
+	"\x12transport_sequence\x18\x06 \x01(\rR\x11transportSequence\x12\x12\n" +
+	"\x04life\x18( \x01(\x04R\x04life\"\x82\x01\n" +
 	"\bWelcomes\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x120\n" +
 	"\x06common\x18\x02 \x01(\v2\x18.lantern.signal.AttachedR\x06common\x12.\n" +
@@ -1419,7 +1486,7 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\n" +
 	"RosterItem\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
-	"\aencoded\x18\x02 \x01(\fR\aencoded\"\x85\x02\n" +
+	"\aencoded\x18\x02 \x01(\fR\aencoded\"\xc3\x02\n" +
 	"\tAdmission\x12=\n" +
 	"\vparticipant\x18\x01 \x01(\v2\x1b.lantern.signal.ParticipantR\vparticipant\x12.\n" +
 	"\x06grants\x18\x02 \x01(\v2\x16.lantern.signal.GrantsR\x06grants\x127\n" +
@@ -1427,7 +1494,9 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\x05retry\x18\x04 \x01(\bR\x05retry\x12\x1b\n" +
 	"\tissued_us\x18\x05 \x01(\x03R\bissuedUs\x12\x1d\n" +
 	"\n" +
-	"expires_us\x18\x06 \x01(\x03R\texpiresUs\":\n" +
+	"expires_us\x18\x06 \x01(\x03R\texpiresUs\x12\x19\n" +
+	"\basked_us\x18( \x01(\x03R\aaskedUs\x12!\n" +
+	"\ftakes_missed\x18) \x01(\bR\vtakesMissed\":\n" +
 	"\x06Detach\x120\n" +
 	"\tsuccessor\x18\x01 \x01(\v2\x12.lantern.log.ClaimR\tsuccessor\"\x1d\n" +
 	"\tKeepalive\x12\x10\n" +
@@ -1508,21 +1577,22 @@ var file_clusterpb_worker_proto_depIdxs = []int32{
 	5,  // 14: lantern.cluster.FromWorker.welcomes:type_name -> lantern.cluster.Welcomes
 	7,  // 15: lantern.cluster.FromWorker.roster:type_name -> lantern.cluster.RosterUpdate
 	9,  // 16: lantern.cluster.Attach.admission:type_name -> lantern.cluster.Admission
-	4,  // 17: lantern.cluster.Resumes.items:type_name -> lantern.cluster.Resumption
-	21, // 18: lantern.cluster.Welcomes.common:type_name -> lantern.signal.Attached
-	6,  // 19: lantern.cluster.Welcomes.items:type_name -> lantern.cluster.Welcome
-	22, // 20: lantern.cluster.Welcome.route:type_name -> lantern.signal.Route
-	8,  // 21: lantern.cluster.RosterUpdate.items:type_name -> lantern.cluster.RosterItem
-	23, // 22: lantern.cluster.Admission.participant:type_name -> lantern.signal.Participant
-	24, // 23: lantern.cluster.Admission.grants:type_name -> lantern.signal.Grants
-	25, // 24: lantern.cluster.Admission.transport:type_name -> lantern.signal.Transport
-	26, // 25: lantern.cluster.Detach.successor:type_name -> lantern.log.Claim
-	27, // 26: lantern.cluster.Command.change:type_name -> lantern.signal.Change
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	9,  // 17: lantern.cluster.Attach.expired:type_name -> lantern.cluster.Admission
+	4,  // 18: lantern.cluster.Resumes.items:type_name -> lantern.cluster.Resumption
+	21, // 19: lantern.cluster.Welcomes.common:type_name -> lantern.signal.Attached
+	6,  // 20: lantern.cluster.Welcomes.items:type_name -> lantern.cluster.Welcome
+	22, // 21: lantern.cluster.Welcome.route:type_name -> lantern.signal.Route
+	8,  // 22: lantern.cluster.RosterUpdate.items:type_name -> lantern.cluster.RosterItem
+	23, // 23: lantern.cluster.Admission.participant:type_name -> lantern.signal.Participant
+	24, // 24: lantern.cluster.Admission.grants:type_name -> lantern.signal.Grants
+	25, // 25: lantern.cluster.Admission.transport:type_name -> lantern.signal.Transport
+	26, // 26: lantern.cluster.Detach.successor:type_name -> lantern.log.Claim
+	27, // 27: lantern.cluster.Command.change:type_name -> lantern.signal.Change
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_worker_proto_init() }
@@ -1540,6 +1610,7 @@ func file_clusterpb_worker_proto_init() {
 		(*ToWorker_Keepalive)(nil),
 		(*ToWorker_Resumes)(nil),
 		(*ToWorker_Lossy)(nil),
+		(*ToWorker_ReadThrough)(nil),
 	}
 	file_clusterpb_worker_proto_msgTypes[1].OneofWrappers = []any{
 		(*FromWorker_Message)(nil),

@@ -47,6 +47,10 @@ type Entry struct {
 	//	*Entry_Override
 	//	*Entry_Guest
 	Detail isEntry_Detail `protobuf_oneof:"detail"`
+	// With a left or an ended event: the stays that it ends.
+	Stays []*Stay `protobuf:"bytes,50,rep,name=stays,proto3" json:"stays,omitempty"`
+	// The start of the hash of a secret that a guest waits with. From version 3.
+	GuestSecret uint64 `protobuf:"fixed64,51,opt,name=guest_secret,json=guestSecret,proto3" json:"guest_secret,omitempty"`
 	// The id of the admin command that this answers.
 	Command uint64 `protobuf:"fixed64,8,opt,name=command,proto3" json:"command,omitempty"`
 	// That command's digest, if it had an idempotency key.
@@ -210,6 +214,20 @@ func (x *Entry) GetGuest() *Guest {
 	return nil
 }
 
+func (x *Entry) GetStays() []*Stay {
+	if x != nil {
+		return x.Stays
+	}
+	return nil
+}
+
+func (x *Entry) GetGuestSecret() uint64 {
+	if x != nil {
+		return x.GuestSecret
+	}
+	return 0
+}
+
 func (x *Entry) GetCommand() uint64 {
 	if x != nil {
 		return x.Command
@@ -316,6 +334,182 @@ func (*Entry_Override) isEntry_Detail() {}
 
 func (*Entry_Guest) isEntry_Detail() {}
 
+// Stay is what it takes to send a participant who is out the rest of its feed. The fields are as in Member.
+type Stay struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Participant   uint32                 `protobuf:"varint,1,opt,name=participant,proto3" json:"participant,omitempty"`
+	SecretHash    []byte                 `protobuf:"bytes,2,opt,name=secret_hash,json=secretHash,proto3" json:"secret_hash,omitempty"`
+	Grants        *signalpb.Grants       `protobuf:"bytes,3,opt,name=grants,proto3" json:"grants,omitempty"`
+	JoinedAt      uint64                 `protobuf:"varint,4,opt,name=joined_at,json=joinedAt,proto3" json:"joined_at,omitempty"`
+	ReadsFrom     uint64                 `protobuf:"varint,5,opt,name=reads_from,json=readsFrom,proto3" json:"reads_from,omitempty"`
+	ReadChanges   []uint64               `protobuf:"varint,6,rep,packed,name=read_changes,json=readChanges,proto3" json:"read_changes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stay) Reset() {
+	*x = Stay{}
+	mi := &file_logpb_entry_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stay) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stay) ProtoMessage() {}
+
+func (x *Stay) ProtoReflect() protoreflect.Message {
+	mi := &file_logpb_entry_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stay.ProtoReflect.Descriptor instead.
+func (*Stay) Descriptor() ([]byte, []int) {
+	return file_logpb_entry_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Stay) GetParticipant() uint32 {
+	if x != nil {
+		return x.Participant
+	}
+	return 0
+}
+
+func (x *Stay) GetSecretHash() []byte {
+	if x != nil {
+		return x.SecretHash
+	}
+	return nil
+}
+
+func (x *Stay) GetGrants() *signalpb.Grants {
+	if x != nil {
+		return x.Grants
+	}
+	return nil
+}
+
+func (x *Stay) GetJoinedAt() uint64 {
+	if x != nil {
+		return x.JoinedAt
+	}
+	return 0
+}
+
+func (x *Stay) GetReadsFrom() uint64 {
+	if x != nil {
+		return x.ReadsFrom
+	}
+	return 0
+}
+
+func (x *Stay) GetReadChanges() []uint64 {
+	if x != nil {
+		return x.ReadChanges
+	}
+	return nil
+}
+
+// Arrivals is what tells a late copy of a join from a new one, besides State.departed.
+// Times are in microseconds since 1970, and secrets as in departed. From version 3.
+type Arrivals struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A join that was asked for before this may have had its turn, and been forgotten.
+	HorizonUs int64 `protobuf:"varint,1,opt,name=horizon_us,json=horizonUs,proto3" json:"horizon_us,omitempty"`
+	// The horizon moves here before departed drops anybody who has left since.
+	NextHorizonUs   int64  `protobuf:"varint,2,opt,name=next_horizon_us,json=nextHorizonUs,proto3" json:"next_horizon_us,omitempty"`
+	DeparturesSince uint32 `protobuf:"varint,3,opt,name=departures_since,json=departuresSince,proto3" json:"departures_since,omitempty"`
+	// The secrets that the meeting's guests have waited with.
+	Guests []uint64 `protobuf:"fixed64,4,rep,packed,name=guests,proto3" json:"guests,omitempty"`
+	// Those of the participants and guests of meetings that have ended.
+	Ended []uint64 `protobuf:"fixed64,5,rep,packed,name=ended,proto3" json:"ended,omitempty"`
+	// Until when such a guest may come back.
+	GuestsUntilUs int64 `protobuf:"varint,6,opt,name=guests_until_us,json=guestsUntilUs,proto3" json:"guests_until_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Arrivals) Reset() {
+	*x = Arrivals{}
+	mi := &file_logpb_entry_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Arrivals) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Arrivals) ProtoMessage() {}
+
+func (x *Arrivals) ProtoReflect() protoreflect.Message {
+	mi := &file_logpb_entry_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Arrivals.ProtoReflect.Descriptor instead.
+func (*Arrivals) Descriptor() ([]byte, []int) {
+	return file_logpb_entry_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Arrivals) GetHorizonUs() int64 {
+	if x != nil {
+		return x.HorizonUs
+	}
+	return 0
+}
+
+func (x *Arrivals) GetNextHorizonUs() int64 {
+	if x != nil {
+		return x.NextHorizonUs
+	}
+	return 0
+}
+
+func (x *Arrivals) GetDeparturesSince() uint32 {
+	if x != nil {
+		return x.DeparturesSince
+	}
+	return 0
+}
+
+func (x *Arrivals) GetGuests() []uint64 {
+	if x != nil {
+		return x.Guests
+	}
+	return nil
+}
+
+func (x *Arrivals) GetEnded() []uint64 {
+	if x != nil {
+		return x.Ended
+	}
+	return nil
+}
+
+func (x *Arrivals) GetGuestsUntilUs() int64 {
+	if x != nil {
+		return x.GuestsUntilUs
+	}
+	return 0
+}
+
 // Presence lists those who have begun, and ceased, to have media without signalling.
 type Presence struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -327,7 +521,7 @@ type Presence struct {
 
 func (x *Presence) Reset() {
 	*x = Presence{}
-	mi := &file_logpb_entry_proto_msgTypes[1]
+	mi := &file_logpb_entry_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -339,7 +533,7 @@ func (x *Presence) String() string {
 func (*Presence) ProtoMessage() {}
 
 func (x *Presence) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[1]
+	mi := &file_logpb_entry_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -352,7 +546,7 @@ func (x *Presence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Presence.ProtoReflect.Descriptor instead.
 func (*Presence) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{1}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Presence) GetMediaOnly() []uint32 {
@@ -389,7 +583,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_logpb_entry_proto_msgTypes[2]
+	mi := &file_logpb_entry_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -401,7 +595,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[2]
+	mi := &file_logpb_entry_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -414,7 +608,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{2}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Settings) GetVersion() uint32 {
@@ -477,6 +671,8 @@ type Credentials struct {
 	ExpiresUs int64 `protobuf:"varint,5,opt,name=expires_us,json=expiresUs,proto3" json:"expires_us,omitempty"`
 	// The keys of the token's attributes, sorted.
 	SignedKeys []string `protobuf:"bytes,6,rep,name=signed_keys,json=signedKeys,proto3" json:"signed_keys,omitempty"`
+	// When the join was first asked for, on the shard's clock, or 0.
+	AskedUs int64 `protobuf:"varint,50,opt,name=asked_us,json=askedUs,proto3" json:"asked_us,omitempty"`
 	// In a joined entry: the changes of grants that carry over from an earlier stay.
 	Override      *Override `protobuf:"bytes,30,opt,name=override,proto3" json:"override,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -485,7 +681,7 @@ type Credentials struct {
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_logpb_entry_proto_msgTypes[3]
+	mi := &file_logpb_entry_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -497,7 +693,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[3]
+	mi := &file_logpb_entry_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -510,7 +706,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{3}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Credentials) GetSecretHash() []byte {
@@ -555,6 +751,13 @@ func (x *Credentials) GetSignedKeys() []string {
 	return nil
 }
 
+func (x *Credentials) GetAskedUs() int64 {
+	if x != nil {
+		return x.AskedUs
+	}
+	return 0
+}
+
 func (x *Credentials) GetOverride() *Override {
 	if x != nil {
 		return x.Override
@@ -575,7 +778,7 @@ type Override struct {
 
 func (x *Override) Reset() {
 	*x = Override{}
-	mi := &file_logpb_entry_proto_msgTypes[4]
+	mi := &file_logpb_entry_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -587,7 +790,7 @@ func (x *Override) String() string {
 func (*Override) ProtoMessage() {}
 
 func (x *Override) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[4]
+	mi := &file_logpb_entry_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -600,7 +803,7 @@ func (x *Override) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Override.ProtoReflect.Descriptor instead.
 func (*Override) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{4}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Override) GetSigned() *signalpb.Grants {
@@ -636,7 +839,7 @@ type Guest struct {
 
 func (x *Guest) Reset() {
 	*x = Guest{}
-	mi := &file_logpb_entry_proto_msgTypes[5]
+	mi := &file_logpb_entry_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -648,7 +851,7 @@ func (x *Guest) String() string {
 func (*Guest) ProtoMessage() {}
 
 func (x *Guest) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[5]
+	mi := &file_logpb_entry_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -661,7 +864,7 @@ func (x *Guest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Guest.ProtoReflect.Descriptor instead.
 func (*Guest) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{5}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Guest) GetGuest() *signalpb.Guest {
@@ -699,7 +902,7 @@ type Keys struct {
 
 func (x *Keys) Reset() {
 	*x = Keys{}
-	mi := &file_logpb_entry_proto_msgTypes[6]
+	mi := &file_logpb_entry_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -711,7 +914,7 @@ func (x *Keys) String() string {
 func (*Keys) ProtoMessage() {}
 
 func (x *Keys) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[6]
+	mi := &file_logpb_entry_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -724,7 +927,7 @@ func (x *Keys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keys.ProtoReflect.Descriptor instead.
 func (*Keys) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{6}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Keys) GetParticipant() uint32 {
@@ -758,7 +961,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_logpb_entry_proto_msgTypes[7]
+	mi := &file_logpb_entry_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -770,7 +973,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[7]
+	mi := &file_logpb_entry_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -783,7 +986,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{7}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Checkpoint) GetProgress() []*Progress {
@@ -811,7 +1014,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_logpb_entry_proto_msgTypes[8]
+	mi := &file_logpb_entry_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -823,7 +1026,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[8]
+	mi := &file_logpb_entry_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -836,7 +1039,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{8}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Progress) GetParticipant() uint32 {
@@ -906,7 +1109,7 @@ type Slot struct {
 
 func (x *Slot) Reset() {
 	*x = Slot{}
-	mi := &file_logpb_entry_proto_msgTypes[9]
+	mi := &file_logpb_entry_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -918,7 +1121,7 @@ func (x *Slot) String() string {
 func (*Slot) ProtoMessage() {}
 
 func (x *Slot) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[9]
+	mi := &file_logpb_entry_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -931,7 +1134,7 @@ func (x *Slot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slot.ProtoReflect.Descriptor instead.
 func (*Slot) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{9}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Slot) GetNumber() uint32 {
@@ -1025,7 +1228,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_logpb_entry_proto_msgTypes[10]
+	mi := &file_logpb_entry_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1037,7 +1240,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[10]
+	mi := &file_logpb_entry_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1050,7 +1253,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{10}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Block) GetFloor() uint64 {
@@ -1092,7 +1295,7 @@ type Inbound struct {
 
 func (x *Inbound) Reset() {
 	*x = Inbound{}
-	mi := &file_logpb_entry_proto_msgTypes[11]
+	mi := &file_logpb_entry_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1104,7 +1307,7 @@ func (x *Inbound) String() string {
 func (*Inbound) ProtoMessage() {}
 
 func (x *Inbound) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[11]
+	mi := &file_logpb_entry_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1117,7 +1320,7 @@ func (x *Inbound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inbound.ProtoReflect.Descriptor instead.
 func (*Inbound) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{11}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Inbound) GetSsrc() uint32 {
@@ -1204,14 +1407,15 @@ type State struct {
 	// Oldest first.
 	Guests []*Guest `protobuf:"bytes,31,rep,name=guests,proto3" json:"guests,omitempty"`
 	// The furthest that a token's iat has been ahead of the room's clock at its join.
-	IssuerAheadUs int64 `protobuf:"varint,32,opt,name=issuer_ahead_us,json=issuerAheadUs,proto3" json:"issuer_ahead_us,omitempty"`
+	IssuerAheadUs int64     `protobuf:"varint,32,opt,name=issuer_ahead_us,json=issuerAheadUs,proto3" json:"issuer_ahead_us,omitempty"`
+	Arrivals      *Arrivals `protobuf:"bytes,50,opt,name=arrivals,proto3" json:"arrivals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_logpb_entry_proto_msgTypes[12]
+	mi := &file_logpb_entry_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1223,7 +1427,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[12]
+	mi := &file_logpb_entry_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1236,7 +1440,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{12}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *State) GetPosition() uint64 {
@@ -1393,6 +1597,13 @@ func (x *State) GetIssuerAheadUs() int64 {
 	return 0
 }
 
+func (x *State) GetArrivals() *Arrivals {
+	if x != nil {
+		return x.Arrivals
+	}
+	return nil
+}
+
 // Former is what still holds for an identity that has left, and may come back.
 type Former struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1407,14 +1618,16 @@ type Former struct {
 	TimedOut uint64    `protobuf:"fixed64,6,opt,name=timed_out,json=timedOut,proto3" json:"timed_out,omitempty"`
 	Override *Override `protobuf:"bytes,30,opt,name=override,proto3" json:"override,omitempty"`
 	// It was put out, and so counts as a newcomer to a lock and the waiting room.
-	Removed       bool `protobuf:"varint,31,opt,name=removed,proto3" json:"removed,omitempty"`
+	Removed bool `protobuf:"varint,31,opt,name=removed,proto3" json:"removed,omitempty"`
+	// As in Member, if it left by being away for too long.
+	Silenced      []signalpb.Source `protobuf:"varint,50,rep,packed,name=silenced,proto3,enum=lantern.signal.Source" json:"silenced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Former) Reset() {
 	*x = Former{}
-	mi := &file_logpb_entry_proto_msgTypes[13]
+	mi := &file_logpb_entry_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1426,7 +1639,7 @@ func (x *Former) String() string {
 func (*Former) ProtoMessage() {}
 
 func (x *Former) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[13]
+	mi := &file_logpb_entry_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1439,7 +1652,7 @@ func (x *Former) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Former.ProtoReflect.Descriptor instead.
 func (*Former) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{13}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Former) GetIdentity() string {
@@ -1498,6 +1711,13 @@ func (x *Former) GetRemoved() bool {
 	return false
 }
 
+func (x *Former) GetSilenced() []signalpb.Source {
+	if x != nil {
+		return x.Silenced
+	}
+	return nil
+}
+
 // Removal keeps an identity's older tokens out. Times are in microseconds since 1970.
 type Removal struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1512,7 +1732,7 @@ type Removal struct {
 
 func (x *Removal) Reset() {
 	*x = Removal{}
-	mi := &file_logpb_entry_proto_msgTypes[14]
+	mi := &file_logpb_entry_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1524,7 +1744,7 @@ func (x *Removal) String() string {
 func (*Removal) ProtoMessage() {}
 
 func (x *Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[14]
+	mi := &file_logpb_entry_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1537,7 +1757,7 @@ func (x *Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removal.ProtoReflect.Descriptor instead.
 func (*Removal) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{14}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Removal) GetIdentity() string {
@@ -1573,7 +1793,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_logpb_entry_proto_msgTypes[15]
+	mi := &file_logpb_entry_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1585,7 +1805,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[15]
+	mi := &file_logpb_entry_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1598,7 +1818,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{15}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Command) GetId() uint64 {
@@ -1647,15 +1867,21 @@ type Member struct {
 	// When the admin API last changed an attribute.
 	AdminSetUs int64     `protobuf:"varint,12,opt,name=admin_set_us,json=adminSetUs,proto3" json:"admin_set_us,omitempty"`
 	Override   *Override `protobuf:"bytes,30,opt,name=override,proto3" json:"override,omitempty"`
-	// The position at which it was last granted the room's messages, or 0 if it joined with them.
-	ReadsFrom     uint64 `protobuf:"varint,31,opt,name=reads_from,json=readsFrom,proto3" json:"reads_from,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// It may read none of the room's messages from before this position.
+	ReadsFrom uint64 `protobuf:"varint,31,opt,name=reads_from,json=readsFrom,proto3" json:"reads_from,omitempty"`
+	// The positions since then at which it gained or lost the right to. From version 3.
+	ReadChanges []uint64 `protobuf:"varint,50,rep,packed,name=read_changes,json=readChanges,proto3" json:"read_changes,omitempty"`
+	// The sources that somebody else has muted or stopped, and that it has not opened since. From version 3.
+	Silenced []signalpb.Source `protobuf:"varint,51,rep,packed,name=silenced,proto3,enum=lantern.signal.Source" json:"silenced,omitempty"`
+	// Those of an earlier stay, which it may not know of, and has yet to publish again.
+	SilencedBefore []signalpb.Source `protobuf:"varint,52,rep,packed,name=silenced_before,json=silencedBefore,proto3,enum=lantern.signal.Source" json:"silenced_before,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_logpb_entry_proto_msgTypes[16]
+	mi := &file_logpb_entry_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1667,7 +1893,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[16]
+	mi := &file_logpb_entry_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1680,7 +1906,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{16}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Member) GetParticipant() *signalpb.Participant {
@@ -1781,11 +2007,32 @@ func (x *Member) GetReadsFrom() uint64 {
 	return 0
 }
 
+func (x *Member) GetReadChanges() []uint64 {
+	if x != nil {
+		return x.ReadChanges
+	}
+	return nil
+}
+
+func (x *Member) GetSilenced() []signalpb.Source {
+	if x != nil {
+		return x.Silenced
+	}
+	return nil
+}
+
+func (x *Member) GetSilencedBefore() []signalpb.Source {
+	if x != nil {
+		return x.SilencedBefore
+	}
+	return nil
+}
+
 var File_logpb_entry_proto protoreflect.FileDescriptor
 
 const file_logpb_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x11logpb/entry.proto\x12\vlantern.log\x1a\x13signalpb/room.proto\"\xb7\x05\n" +
+	"\x11logpb/entry.proto\x12\vlantern.log\x1a\x13signalpb/room.proto\"\x83\x06\n" +
 	"\x05Entry\x12+\n" +
 	"\x05event\x18\x01 \x01(\v2\x15.lantern.signal.EventR\x05event\x12/\n" +
 	"\x06opened\x18\x02 \x01(\v2\x15.lantern.log.SettingsH\x00R\x06opened\x12<\n" +
@@ -1801,12 +2048,31 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\acreated\x18\r \x01(\bH\x00R\acreated\x12%\n" +
 	"\rwebhooks_lost\x18\x0e \x01(\x04H\x00R\fwebhooksLost\x123\n" +
 	"\boverride\x18\x1e \x01(\v2\x15.lantern.log.OverrideH\x00R\boverride\x12*\n" +
-	"\x05guest\x18\x1f \x01(\v2\x12.lantern.log.GuestH\x00R\x05guest\x12\x18\n" +
+	"\x05guest\x18\x1f \x01(\v2\x12.lantern.log.GuestH\x00R\x05guest\x12'\n" +
+	"\x05stays\x182 \x03(\v2\x11.lantern.log.StayR\x05stays\x12!\n" +
+	"\fguest_secret\x183 \x01(\x06R\vguestSecret\x12\x18\n" +
 	"\acommand\x18\b \x01(\x06R\acommand\x12\x16\n" +
 	"\x06digest\x18\t \x01(\x06R\x06digest\x12\x17\n" +
 	"\atime_us\x18\n" +
 	" \x01(\x03R\x06timeUsB\b\n" +
-	"\x06detail\"O\n" +
+	"\x06detail\"\xd8\x01\n" +
+	"\x04Stay\x12 \n" +
+	"\vparticipant\x18\x01 \x01(\rR\vparticipant\x12\x1f\n" +
+	"\vsecret_hash\x18\x02 \x01(\fR\n" +
+	"secretHash\x12.\n" +
+	"\x06grants\x18\x03 \x01(\v2\x16.lantern.signal.GrantsR\x06grants\x12\x1b\n" +
+	"\tjoined_at\x18\x04 \x01(\x04R\bjoinedAt\x12\x1d\n" +
+	"\n" +
+	"reads_from\x18\x05 \x01(\x04R\treadsFrom\x12!\n" +
+	"\fread_changes\x18\x06 \x03(\x04R\vreadChanges\"\xd2\x01\n" +
+	"\bArrivals\x12\x1d\n" +
+	"\n" +
+	"horizon_us\x18\x01 \x01(\x03R\thorizonUs\x12&\n" +
+	"\x0fnext_horizon_us\x18\x02 \x01(\x03R\rnextHorizonUs\x12)\n" +
+	"\x10departures_since\x18\x03 \x01(\rR\x0fdeparturesSince\x12\x16\n" +
+	"\x06guests\x18\x04 \x03(\x06R\x06guests\x12\x14\n" +
+	"\x05ended\x18\x05 \x03(\x06R\x05ended\x12&\n" +
+	"\x0fguests_until_us\x18\x06 \x01(\x03R\rguestsUntilUs\"O\n" +
 	"\bPresence\x12\x1d\n" +
 	"\n" +
 	"media_only\x18\x01 \x03(\rR\tmediaOnly\x12$\n" +
@@ -1822,7 +2088,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"rtcp_block\x18\x05 \x01(\rR\trtcpBlock\x12\x14\n" +
 	"\x05guard\x18\x06 \x01(\rR\x05guard\x12\x1f\n" +
 	"\vfirst_index\x18\a \x01(\rR\n" +
-	"firstIndex\"\xa7\x02\n" +
+	"firstIndex\"\xc2\x02\n" +
 	"\vCredentials\x12\x1f\n" +
 	"\vsecret_hash\x18\x01 \x01(\fR\n" +
 	"secretHash\x12.\n" +
@@ -1832,7 +2098,8 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\n" +
 	"expires_us\x18\x05 \x01(\x03R\texpiresUs\x12\x1f\n" +
 	"\vsigned_keys\x18\x06 \x03(\tR\n" +
-	"signedKeys\x121\n" +
+	"signedKeys\x12\x19\n" +
+	"\basked_us\x182 \x01(\x03R\aaskedUs\x121\n" +
 	"\boverride\x18\x1e \x01(\v2\x15.lantern.log.OverrideR\boverride\"\x89\x01\n" +
 	"\bOverride\x12.\n" +
 	"\x06signed\x18\x01 \x01(\v2\x16.lantern.signal.GrantsR\x06signed\x124\n" +
@@ -1881,7 +2148,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x03rtx\x18\x04 \x01(\bR\x03rtx\x12\x14\n" +
 	"\x05index\x18\x05 \x01(\x04R\x05index\x12\x1c\n" +
 	"\ttimestamp\x18\x06 \x01(\rR\ttimestamp\x12\x17\n" +
-	"\atime_us\x18\a \x01(\x03R\x06timeUs\"\xc5\x06\n" +
+	"\atime_us\x18\a \x01(\x03R\x06timeUs\"\xf8\x06\n" +
 	"\x05State\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x121\n" +
@@ -1906,7 +2173,8 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\aformers\x18\x13 \x03(\v2\x13.lantern.log.FormerR\aformers\x12.\n" +
 	"\x06policy\x18\x1e \x01(\v2\x16.lantern.signal.PolicyR\x06policy\x12*\n" +
 	"\x06guests\x18\x1f \x03(\v2\x12.lantern.log.GuestR\x06guests\x12&\n" +
-	"\x0fissuer_ahead_us\x18  \x01(\x03R\rissuerAheadUs\"\x85\x03\n" +
+	"\x0fissuer_ahead_us\x18  \x01(\x03R\rissuerAheadUs\x121\n" +
+	"\barrivals\x182 \x01(\v2\x15.lantern.log.ArrivalsR\barrivals\"\xb9\x03\n" +
 	"\x06Former\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x1b\n" +
 	"\tissued_us\x18\x02 \x01(\x03R\bissuedUs\x12\x1d\n" +
@@ -1917,7 +2185,8 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"adminSetUs\x12\x1b\n" +
 	"\ttimed_out\x18\x06 \x01(\x06R\btimedOut\x121\n" +
 	"\boverride\x18\x1e \x01(\v2\x15.lantern.log.OverrideR\boverride\x12\x18\n" +
-	"\aremoved\x18\x1f \x01(\bR\aremoved\x1aB\n" +
+	"\aremoved\x18\x1f \x01(\bR\aremoved\x122\n" +
+	"\bsilenced\x182 \x03(\x0e2\x16.lantern.signal.SourceR\bsilenced\x1aB\n" +
 	"\x14AdminAttributesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"a\n" +
@@ -1929,7 +2198,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12/\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x15.lantern.signal.EventR\aoutcome\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\x06R\x06digest\"\xc9\x04\n" +
+	"\x06digest\x18\x03 \x01(\x06R\x06digest\"\xe1\x05\n" +
 	"\x06Member\x12=\n" +
 	"\vparticipant\x18\x01 \x01(\v2\x1b.lantern.signal.ParticipantR\vparticipant\x12:\n" +
 	"\vcredentials\x18\x02 \x01(\v2\x18.lantern.log.CredentialsR\vcredentials\x12\x18\n" +
@@ -1950,7 +2219,10 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"adminSetUs\x121\n" +
 	"\boverride\x18\x1e \x01(\v2\x15.lantern.log.OverrideR\boverride\x12\x1d\n" +
 	"\n" +
-	"reads_from\x18\x1f \x01(\x04R\treadsFromB,Z*github.com/lanternwork/lantern/proto/logpbb\x06proto3"
+	"reads_from\x18\x1f \x01(\x04R\treadsFrom\x12!\n" +
+	"\fread_changes\x182 \x03(\x04R\vreadChanges\x122\n" +
+	"\bsilenced\x183 \x03(\x0e2\x16.lantern.signal.SourceR\bsilenced\x12?\n" +
+	"\x0fsilenced_before\x184 \x03(\x0e2\x16.lantern.signal.SourceR\x0esilencedBeforeB,Z*github.com/lanternwork/lantern/proto/logpbb\x06proto3"
 
 var (
 	file_logpb_entry_proto_rawDescOnce sync.Once
@@ -1964,81 +2236,90 @@ func file_logpb_entry_proto_rawDescGZIP() []byte {
 	return file_logpb_entry_proto_rawDescData
 }
 
-var file_logpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_logpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_logpb_entry_proto_goTypes = []any{
 	(*Entry)(nil),                 // 0: lantern.log.Entry
-	(*Presence)(nil),              // 1: lantern.log.Presence
-	(*Settings)(nil),              // 2: lantern.log.Settings
-	(*Credentials)(nil),           // 3: lantern.log.Credentials
-	(*Override)(nil),              // 4: lantern.log.Override
-	(*Guest)(nil),                 // 5: lantern.log.Guest
-	(*Keys)(nil),                  // 6: lantern.log.Keys
-	(*Checkpoint)(nil),            // 7: lantern.log.Checkpoint
-	(*Progress)(nil),              // 8: lantern.log.Progress
-	(*Slot)(nil),                  // 9: lantern.log.Slot
-	(*Block)(nil),                 // 10: lantern.log.Block
-	(*Inbound)(nil),               // 11: lantern.log.Inbound
-	(*State)(nil),                 // 12: lantern.log.State
-	(*Former)(nil),                // 13: lantern.log.Former
-	(*Removal)(nil),               // 14: lantern.log.Removal
-	(*Command)(nil),               // 15: lantern.log.Command
-	(*Member)(nil),                // 16: lantern.log.Member
-	nil,                           // 17: lantern.log.Former.AdminAttributesEntry
-	(*signalpb.Event)(nil),        // 18: lantern.signal.Event
-	(*signalpb.Transport)(nil),    // 19: lantern.signal.Transport
-	(*signalpb.Grants)(nil),       // 20: lantern.signal.Grants
-	(*signalpb.GrantsChange)(nil), // 21: lantern.signal.GrantsChange
-	(*signalpb.Guest)(nil),        // 22: lantern.signal.Guest
-	(*signalpb.Track)(nil),        // 23: lantern.signal.Track
-	(signalpb.End_Reason)(0),      // 24: lantern.signal.End.Reason
-	(*signalpb.Policy)(nil),       // 25: lantern.signal.Policy
-	(*signalpb.Participant)(nil),  // 26: lantern.signal.Participant
-	(*signalpb.Subscription)(nil), // 27: lantern.signal.Subscription
+	(*Stay)(nil),                  // 1: lantern.log.Stay
+	(*Arrivals)(nil),              // 2: lantern.log.Arrivals
+	(*Presence)(nil),              // 3: lantern.log.Presence
+	(*Settings)(nil),              // 4: lantern.log.Settings
+	(*Credentials)(nil),           // 5: lantern.log.Credentials
+	(*Override)(nil),              // 6: lantern.log.Override
+	(*Guest)(nil),                 // 7: lantern.log.Guest
+	(*Keys)(nil),                  // 8: lantern.log.Keys
+	(*Checkpoint)(nil),            // 9: lantern.log.Checkpoint
+	(*Progress)(nil),              // 10: lantern.log.Progress
+	(*Slot)(nil),                  // 11: lantern.log.Slot
+	(*Block)(nil),                 // 12: lantern.log.Block
+	(*Inbound)(nil),               // 13: lantern.log.Inbound
+	(*State)(nil),                 // 14: lantern.log.State
+	(*Former)(nil),                // 15: lantern.log.Former
+	(*Removal)(nil),               // 16: lantern.log.Removal
+	(*Command)(nil),               // 17: lantern.log.Command
+	(*Member)(nil),                // 18: lantern.log.Member
+	nil,                           // 19: lantern.log.Former.AdminAttributesEntry
+	(*signalpb.Event)(nil),        // 20: lantern.signal.Event
+	(*signalpb.Transport)(nil),    // 21: lantern.signal.Transport
+	(*signalpb.Grants)(nil),       // 22: lantern.signal.Grants
+	(*signalpb.GrantsChange)(nil), // 23: lantern.signal.GrantsChange
+	(*signalpb.Guest)(nil),        // 24: lantern.signal.Guest
+	(*signalpb.Track)(nil),        // 25: lantern.signal.Track
+	(signalpb.End_Reason)(0),      // 26: lantern.signal.End.Reason
+	(*signalpb.Policy)(nil),       // 27: lantern.signal.Policy
+	(signalpb.Source)(0),          // 28: lantern.signal.Source
+	(*signalpb.Participant)(nil),  // 29: lantern.signal.Participant
+	(*signalpb.Subscription)(nil), // 30: lantern.signal.Subscription
 }
 var file_logpb_entry_proto_depIdxs = []int32{
-	18, // 0: lantern.log.Entry.event:type_name -> lantern.signal.Event
-	2,  // 1: lantern.log.Entry.opened:type_name -> lantern.log.Settings
-	3,  // 2: lantern.log.Entry.credentials:type_name -> lantern.log.Credentials
-	19, // 3: lantern.log.Entry.transport:type_name -> lantern.signal.Transport
-	6,  // 4: lantern.log.Entry.keys:type_name -> lantern.log.Keys
-	7,  // 5: lantern.log.Entry.checkpoint:type_name -> lantern.log.Checkpoint
-	1,  // 6: lantern.log.Entry.presence:type_name -> lantern.log.Presence
-	4,  // 7: lantern.log.Entry.override:type_name -> lantern.log.Override
-	5,  // 8: lantern.log.Entry.guest:type_name -> lantern.log.Guest
-	20, // 9: lantern.log.Credentials.grants:type_name -> lantern.signal.Grants
-	19, // 10: lantern.log.Credentials.transport:type_name -> lantern.signal.Transport
-	4,  // 11: lantern.log.Credentials.override:type_name -> lantern.log.Override
-	20, // 12: lantern.log.Override.signed:type_name -> lantern.signal.Grants
-	21, // 13: lantern.log.Override.change:type_name -> lantern.signal.GrantsChange
-	22, // 14: lantern.log.Guest.guest:type_name -> lantern.signal.Guest
-	8,  // 15: lantern.log.Checkpoint.progress:type_name -> lantern.log.Progress
-	9,  // 16: lantern.log.Progress.slots:type_name -> lantern.log.Slot
-	11, // 17: lantern.log.Progress.inbound:type_name -> lantern.log.Inbound
-	10, // 18: lantern.log.Slot.media:type_name -> lantern.log.Block
-	10, // 19: lantern.log.Slot.rtx:type_name -> lantern.log.Block
-	10, // 20: lantern.log.Slot.rtcp:type_name -> lantern.log.Block
-	2,  // 21: lantern.log.State.settings:type_name -> lantern.log.Settings
-	16, // 22: lantern.log.State.members:type_name -> lantern.log.Member
-	23, // 23: lantern.log.State.tracks:type_name -> lantern.signal.Track
-	15, // 24: lantern.log.State.commands:type_name -> lantern.log.Command
-	24, // 25: lantern.log.State.end_reason:type_name -> lantern.signal.End.Reason
-	14, // 26: lantern.log.State.removals:type_name -> lantern.log.Removal
-	13, // 27: lantern.log.State.formers:type_name -> lantern.log.Former
-	25, // 28: lantern.log.State.policy:type_name -> lantern.signal.Policy
-	5,  // 29: lantern.log.State.guests:type_name -> lantern.log.Guest
-	17, // 30: lantern.log.Former.admin_attributes:type_name -> lantern.log.Former.AdminAttributesEntry
-	4,  // 31: lantern.log.Former.override:type_name -> lantern.log.Override
-	18, // 32: lantern.log.Command.outcome:type_name -> lantern.signal.Event
-	26, // 33: lantern.log.Member.participant:type_name -> lantern.signal.Participant
-	3,  // 34: lantern.log.Member.credentials:type_name -> lantern.log.Credentials
-	27, // 35: lantern.log.Member.subscriptions:type_name -> lantern.signal.Subscription
-	8,  // 36: lantern.log.Member.progress:type_name -> lantern.log.Progress
-	4,  // 37: lantern.log.Member.override:type_name -> lantern.log.Override
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	20, // 0: lantern.log.Entry.event:type_name -> lantern.signal.Event
+	4,  // 1: lantern.log.Entry.opened:type_name -> lantern.log.Settings
+	5,  // 2: lantern.log.Entry.credentials:type_name -> lantern.log.Credentials
+	21, // 3: lantern.log.Entry.transport:type_name -> lantern.signal.Transport
+	8,  // 4: lantern.log.Entry.keys:type_name -> lantern.log.Keys
+	9,  // 5: lantern.log.Entry.checkpoint:type_name -> lantern.log.Checkpoint
+	3,  // 6: lantern.log.Entry.presence:type_name -> lantern.log.Presence
+	6,  // 7: lantern.log.Entry.override:type_name -> lantern.log.Override
+	7,  // 8: lantern.log.Entry.guest:type_name -> lantern.log.Guest
+	1,  // 9: lantern.log.Entry.stays:type_name -> lantern.log.Stay
+	22, // 10: lantern.log.Stay.grants:type_name -> lantern.signal.Grants
+	22, // 11: lantern.log.Credentials.grants:type_name -> lantern.signal.Grants
+	21, // 12: lantern.log.Credentials.transport:type_name -> lantern.signal.Transport
+	6,  // 13: lantern.log.Credentials.override:type_name -> lantern.log.Override
+	22, // 14: lantern.log.Override.signed:type_name -> lantern.signal.Grants
+	23, // 15: lantern.log.Override.change:type_name -> lantern.signal.GrantsChange
+	24, // 16: lantern.log.Guest.guest:type_name -> lantern.signal.Guest
+	10, // 17: lantern.log.Checkpoint.progress:type_name -> lantern.log.Progress
+	11, // 18: lantern.log.Progress.slots:type_name -> lantern.log.Slot
+	13, // 19: lantern.log.Progress.inbound:type_name -> lantern.log.Inbound
+	12, // 20: lantern.log.Slot.media:type_name -> lantern.log.Block
+	12, // 21: lantern.log.Slot.rtx:type_name -> lantern.log.Block
+	12, // 22: lantern.log.Slot.rtcp:type_name -> lantern.log.Block
+	4,  // 23: lantern.log.State.settings:type_name -> lantern.log.Settings
+	18, // 24: lantern.log.State.members:type_name -> lantern.log.Member
+	25, // 25: lantern.log.State.tracks:type_name -> lantern.signal.Track
+	17, // 26: lantern.log.State.commands:type_name -> lantern.log.Command
+	26, // 27: lantern.log.State.end_reason:type_name -> lantern.signal.End.Reason
+	16, // 28: lantern.log.State.removals:type_name -> lantern.log.Removal
+	15, // 29: lantern.log.State.formers:type_name -> lantern.log.Former
+	27, // 30: lantern.log.State.policy:type_name -> lantern.signal.Policy
+	7,  // 31: lantern.log.State.guests:type_name -> lantern.log.Guest
+	2,  // 32: lantern.log.State.arrivals:type_name -> lantern.log.Arrivals
+	19, // 33: lantern.log.Former.admin_attributes:type_name -> lantern.log.Former.AdminAttributesEntry
+	6,  // 34: lantern.log.Former.override:type_name -> lantern.log.Override
+	28, // 35: lantern.log.Former.silenced:type_name -> lantern.signal.Source
+	20, // 36: lantern.log.Command.outcome:type_name -> lantern.signal.Event
+	29, // 37: lantern.log.Member.participant:type_name -> lantern.signal.Participant
+	5,  // 38: lantern.log.Member.credentials:type_name -> lantern.log.Credentials
+	30, // 39: lantern.log.Member.subscriptions:type_name -> lantern.signal.Subscription
+	10, // 40: lantern.log.Member.progress:type_name -> lantern.log.Progress
+	6,  // 41: lantern.log.Member.override:type_name -> lantern.log.Override
+	28, // 42: lantern.log.Member.silenced:type_name -> lantern.signal.Source
+	28, // 43: lantern.log.Member.silenced_before:type_name -> lantern.signal.Source
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_logpb_entry_proto_init() }
@@ -2066,7 +2347,7 @@ func file_logpb_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_logpb_entry_proto_rawDesc), len(file_logpb_entry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

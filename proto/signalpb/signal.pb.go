@@ -145,7 +145,10 @@ type ClientMessage struct {
 	//	*ClientMessage_Reach
 	//	*ClientMessage_Report
 	//	*ClientMessage_Lossy
-	Kind          isClientMessage_Kind `protobuf_oneof:"kind"`
+	Kind isClientMessage_Kind `protobuf_oneof:"kind"`
+	// The last log position that the client's feed has accounted for. The room keeps
+	// its history from there, however slowly the client reads.
+	Position      uint64 `protobuf:"varint,15,opt,name=position,proto3" json:"position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -257,6 +260,13 @@ func (x *ClientMessage) GetLossy() *LossyMessage {
 		}
 	}
 	return nil
+}
+
+func (x *ClientMessage) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
 }
 
 type isClientMessage_Kind interface {
@@ -619,7 +629,12 @@ type Join struct {
 	Secret    []byte     `protobuf:"bytes,2,opt,name=secret,proto3" json:"secret,omitempty"`
 	Transport *Transport `protobuf:"bytes,3,opt,name=transport,proto3" json:"transport,omitempty"`
 	// An earlier Join with this secret went unanswered, so it may yet commit.
-	Retry         bool `protobuf:"varint,4,opt,name=retry,proto3" json:"retry,omitempty"`
+	Retry bool `protobuf:"varint,4,opt,name=retry,proto3" json:"retry,omitempty"`
+	// How long ago the first unanswered Join with this secret was sent, or 0 for that
+	// one. A client that sets it also plays Attached.missed.
+	AgeMs *uint32 `protobuf:"varint,5,opt,name=age_ms,json=ageMs,proto3,oneof" json:"age_ms,omitempty"`
+	// The epoch of the last WaitingRoom, if there was one. The join is then for that meeting alone.
+	Life          uint64 `protobuf:"varint,6,opt,name=life,proto3" json:"life,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -682,6 +697,20 @@ func (x *Join) GetRetry() bool {
 	return false
 }
 
+func (x *Join) GetAgeMs() uint32 {
+	if x != nil && x.AgeMs != nil {
+		return *x.AgeMs
+	}
+	return 0
+}
+
+func (x *Join) GetLife() uint64 {
+	if x != nil {
+		return x.Life
+	}
+	return 0
+}
+
 type Resume struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Room        string                 `protobuf:"bytes,1,opt,name=room,proto3" json:"room,omitempty"`
@@ -696,7 +725,9 @@ type Resume struct {
 	TransportSequence uint32   `protobuf:"varint,7,opt,name=transport_sequence,json=transportSequence,proto3" json:"transport_sequence,omitempty"`
 	// In answer to TryElsewhere: the client still has another connection, so a
 	// gateway that cannot reach the room's store should close this one with RESUME.
-	Probe         bool `protobuf:"varint,8,opt,name=probe,proto3" json:"probe,omitempty"`
+	Probe bool `protobuf:"varint,8,opt,name=probe,proto3" json:"probe,omitempty"`
+	// From the join's roster.
+	Life          uint64 `protobuf:"varint,9,opt,name=life,proto3" json:"life,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -787,6 +818,13 @@ func (x *Resume) GetProbe() bool {
 	return false
 }
 
+func (x *Resume) GetLife() uint64 {
+	if x != nil {
+		return x.Life
+	}
+	return 0
+}
+
 // Attached says that the room's owner now serves this connection. It follows
 // every Join, Resume and handoff.
 type Attached struct {
@@ -806,7 +844,12 @@ type Attached struct {
 	// may still be in flight.
 	Seamless bool `protobuf:"varint,8,opt,name=seamless,proto3" json:"seamless,omitempty"`
 	// Only in answer to a Join.
-	Grants        *Grants `protobuf:"bytes,9,opt,name=grants,proto3" json:"grants,omitempty"`
+	Grants *Grants `protobuf:"bytes,9,opt,name=grants,proto3" json:"grants,omitempty"`
+	// The meeting, as in a roster, or 0 if that is not known. A stay in another one is over.
+	Life uint64 `protobuf:"varint,10,opt,name=life,proto3" json:"life,omitempty"`
+	// Only in answer to a repeated Join: the participant's messages from between its
+	// join and the roster's position, oldest first. They come ahead of the feed.
+	Missed        []*Event `protobuf:"bytes,11,rep,name=missed,proto3" json:"missed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -900,6 +943,20 @@ func (x *Attached) GetSeamless() bool {
 func (x *Attached) GetGrants() *Grants {
 	if x != nil {
 		return x.Grants
+	}
+	return nil
+}
+
+func (x *Attached) GetLife() uint64 {
+	if x != nil {
+		return x.Life
+	}
+	return 0
+}
+
+func (x *Attached) GetMissed() []*Event {
+	if x != nil {
+		return x.Missed
 	}
 	return nil
 }
@@ -2015,7 +2072,7 @@ var File_signalpb_signal_proto protoreflect.FileDescriptor
 
 const file_signalpb_signal_proto_rawDesc = "" +
 	"\n" +
-	"\x15signalpb/signal.proto\x12\x0elantern.signal\x1a\x13signalpb/room.proto\"\xa2\x03\n" +
+	"\x15signalpb/signal.proto\x12\x0elantern.signal\x1a\x13signalpb/room.proto\"\xbe\x03\n" +
 	"\rClientMessage\x12*\n" +
 	"\x04join\x18\x01 \x01(\v2\x14.lantern.signal.JoinH\x00R\x04join\x120\n" +
 	"\x06resume\x18\x02 \x01(\v2\x16.lantern.signal.ResumeH\x00R\x06resume\x123\n" +
@@ -2024,7 +2081,8 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\aconfirm\x18\x05 \x01(\v2\x17.lantern.signal.ConfirmH\x00R\aconfirm\x12-\n" +
 	"\x05reach\x18\x06 \x01(\v2\x15.lantern.signal.ReachH\x00R\x05reach\x120\n" +
 	"\x06report\x18\a \x01(\v2\x16.lantern.signal.ReportH\x00R\x06report\x124\n" +
-	"\x05lossy\x18\b \x01(\v2\x1c.lantern.signal.LossyMessageH\x00R\x05lossyB\x06\n" +
+	"\x05lossy\x18\b \x01(\v2\x1c.lantern.signal.LossyMessageH\x00R\x05lossy\x12\x1a\n" +
+	"\bposition\x18\x0f \x01(\x04R\bpositionB\x06\n" +
 	"\x04kind\"\xca\x06\n" +
 	"\rServerMessage\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x126\n" +
@@ -2044,12 +2102,15 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\fwaiting_room\x18\x0f \x01(\v2\x1b.lantern.signal.WaitingRoomH\x00R\vwaitingRoom\x120\n" +
 	"\x06guests\x18\x10 \x01(\v2\x16.lantern.signal.GuestsH\x00R\x06guests\x12/\n" +
 	"\x06closed\x18\t \x01(\v2\x15.lantern.signal.ErrorH\x00R\x06closedB\x06\n" +
-	"\x04kind\"\x83\x01\n" +
+	"\x04kind\"\xbe\x01\n" +
 	"\x04Join\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x16\n" +
 	"\x06secret\x18\x02 \x01(\fR\x06secret\x127\n" +
 	"\ttransport\x18\x03 \x01(\v2\x19.lantern.signal.TransportR\ttransport\x12\x14\n" +
-	"\x05retry\x18\x04 \x01(\bR\x05retry\"\xe5\x01\n" +
+	"\x05retry\x18\x04 \x01(\bR\x05retry\x12\x1a\n" +
+	"\x06age_ms\x18\x05 \x01(\rH\x00R\x05ageMs\x88\x01\x01\x12\x12\n" +
+	"\x04life\x18\x06 \x01(\x04R\x04lifeB\t\n" +
+	"\a_age_ms\"\xf9\x01\n" +
 	"\x06Resume\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12 \n" +
 	"\vparticipant\x18\x02 \x01(\rR\vparticipant\x12\x16\n" +
@@ -2058,7 +2119,8 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\x06ticket\x18\x05 \x01(\fR\x06ticket\x12\x14\n" +
 	"\x05ssrcs\x18\x06 \x03(\rR\x05ssrcs\x12-\n" +
 	"\x12transport_sequence\x18\a \x01(\rR\x11transportSequence\x12\x14\n" +
-	"\x05probe\x18\b \x01(\bR\x05probe\"\xb9\x02\n" +
+	"\x05probe\x18\b \x01(\bR\x05probe\x12\x12\n" +
+	"\x04life\x18\t \x01(\x04R\x04life\"\xfc\x02\n" +
 	"\bAttached\x12\x1e\n" +
 	"\n" +
 	"attachment\x18\x01 \x01(\rR\n" +
@@ -2070,7 +2132,10 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\x06roster\x18\x06 \x01(\v2\x16.lantern.signal.RosterR\x06roster\x12+\n" +
 	"\x05route\x18\a \x01(\v2\x15.lantern.signal.RouteR\x05route\x12\x1a\n" +
 	"\bseamless\x18\b \x01(\bR\bseamless\x12.\n" +
-	"\x06grants\x18\t \x01(\v2\x16.lantern.signal.GrantsR\x06grants\"\xf6\x02\n" +
+	"\x06grants\x18\t \x01(\v2\x16.lantern.signal.GrantsR\x06grants\x12\x12\n" +
+	"\x04life\x18\n" +
+	" \x01(\x04R\x04life\x12-\n" +
+	"\x06missed\x18\v \x03(\v2\x15.lantern.signal.EventR\x06missed\"\xf6\x02\n" +
 	"\x05Route\x12\x1c\n" +
 	"\ttransport\x18\x01 \x01(\x04R\ttransport\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12\x1b\n" +
@@ -2202,8 +2267,8 @@ var file_signalpb_signal_proto_goTypes = []any{
 	(*Transport)(nil),     // 27: lantern.signal.Transport
 	(*Roster)(nil),        // 28: lantern.signal.Roster
 	(*Grants)(nil),        // 29: lantern.signal.Grants
-	(*Change)(nil),        // 30: lantern.signal.Change
-	(*Event)(nil),         // 31: lantern.signal.Event
+	(*Event)(nil),         // 30: lantern.signal.Event
+	(*Change)(nil),        // 31: lantern.signal.Change
 	(*Guest)(nil),         // 32: lantern.signal.Guest
 }
 var file_signalpb_signal_proto_depIdxs = []int32{
@@ -2234,19 +2299,20 @@ var file_signalpb_signal_proto_depIdxs = []int32{
 	28, // 24: lantern.signal.Attached.roster:type_name -> lantern.signal.Roster
 	7,  // 25: lantern.signal.Attached.route:type_name -> lantern.signal.Route
 	29, // 26: lantern.signal.Attached.grants:type_name -> lantern.signal.Grants
-	8,  // 27: lantern.signal.Route.ice_servers:type_name -> lantern.signal.IceServer
-	30, // 28: lantern.signal.Request.change:type_name -> lantern.signal.Change
-	26, // 29: lantern.signal.Refusal.error:type_name -> lantern.signal.Error
-	31, // 30: lantern.signal.Feed.events:type_name -> lantern.signal.Event
-	0,  // 31: lantern.signal.Waiting.reason:type_name -> lantern.signal.Waiting.Reason
-	32, // 32: lantern.signal.Guests.guests:type_name -> lantern.signal.Guest
-	25, // 33: lantern.signal.Qualities.participants:type_name -> lantern.signal.Quality
-	1,  // 34: lantern.signal.Quality.level:type_name -> lantern.signal.Quality.Level
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	30, // 27: lantern.signal.Attached.missed:type_name -> lantern.signal.Event
+	8,  // 28: lantern.signal.Route.ice_servers:type_name -> lantern.signal.IceServer
+	31, // 29: lantern.signal.Request.change:type_name -> lantern.signal.Change
+	26, // 30: lantern.signal.Refusal.error:type_name -> lantern.signal.Error
+	30, // 31: lantern.signal.Feed.events:type_name -> lantern.signal.Event
+	0,  // 32: lantern.signal.Waiting.reason:type_name -> lantern.signal.Waiting.Reason
+	32, // 33: lantern.signal.Guests.guests:type_name -> lantern.signal.Guest
+	25, // 34: lantern.signal.Qualities.participants:type_name -> lantern.signal.Quality
+	1,  // 35: lantern.signal.Quality.level:type_name -> lantern.signal.Quality.Level
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_signalpb_signal_proto_init() }
@@ -2282,6 +2348,7 @@ func file_signalpb_signal_proto_init() {
 		(*ServerMessage_Guests)(nil),
 		(*ServerMessage_Closed)(nil),
 	}
+	file_signalpb_signal_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
