@@ -1,0 +1,34 @@
+// Package knownbug marks the tests of bugs that are still open.
+package knownbug
+
+import (
+	"os"
+	"os/exec"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+// unmarked names the variable that makes marked tests run as any other.
+const unmarked = "TEST_KNOWN_BUGS"
+
+// Expect says that a test fails, with symptom in its output. It must be the test's first
+// statement, after any t.Parallel. The test then runs in a process of its own. If it passes
+// there, or fails in another way, it fails here; otherwise it is skipped.
+// Set TEST_KNOWN_BUGS=1 to see the failure itself.
+func Expect(t *testing.T, symptom string) {
+	t.Helper()
+	if os.Getenv(unmarked) != "" {
+		return
+	}
+	only := "^" + strings.ReplaceAll(regexp.QuoteMeta(t.Name()), "/", "$/^") + "$"
+	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run", only, "-test.timeout", "10m")
+	child.Env = append(os.Environ(), unmarked+"=1")
+	switch output, err := child.CombinedOutput(); {
+	case err == nil:
+		t.Fatal("the test of a known bug has passed: remove its mark, and its line under the README's known issues")
+	case !strings.Contains(string(output), symptom):
+		t.Fatalf("the test of a known bug failed without %q: %v\n%s", symptom, err, output)
+	}
+	t.Skipf("expected failure: %s", symptom)
+}
