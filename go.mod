@@ -2,6 +2,9 @@ module github.com/lanternwork/lantern
 
 go 1.26.0
 
+// Before Linux 6.17 a multipath listener refuses TCP_MAXSEG, which internal/tcp needs.
+godebug multipathtcp=0
+
 require (
 	github.com/KimMachineGun/automemlimit v1.0.2
 	github.com/alecthomas/kong v1.17.0

@@ -81,7 +81,7 @@ func (n *network) identify(c *Cluster, from netip.AddrPort) {
 	}
 	go func() {
 		for _, node := range c.Processes(Store) {
-			if pid, running := node.pid(); running {
+			if pid, running := node.PID(); running {
 				open, _ := sockets.ConnectionsPidWithoutUids("udp", int32(pid)) // It fails for a node that has just exited.
 				for _, socket := range open {
 					if socket.Laddr.Port == uint32(from.Port()) {

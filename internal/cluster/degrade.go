@@ -16,7 +16,7 @@ const (
 // Throttle holds the process to a number of cores, which may be a fraction, until ctx
 // ends. It stops the process whenever that has used up its share of the slices so far.
 func (p *Process) Throttle(ctx context.Context, cores float64) error {
-	pid, running := p.pid()
+	pid, running := p.PID()
 	if !running {
 		return os.ErrProcessDone
 	}

@@ -135,7 +135,7 @@ func (n *network) trace(processes ...*Process) error {
 	running := map[int32]*Process{}
 	var only int32
 	for _, p := range processes {
-		if pid, ok := p.pid(); ok {
+		if pid, ok := p.PID(); ok {
 			running[int32(pid)], only = p, int32(pid)
 		}
 	}

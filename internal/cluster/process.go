@@ -194,8 +194,8 @@ func (p *Process) signal(signal syscall.Signal) error {
 	return p.run.os.Signal(signal)
 }
 
-// pid returns the id of a process that is running.
-func (p *Process) pid() (int, bool) {
+// PID returns the id of a process that is running.
+func (p *Process) PID() (int, bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.run == nil || p.run.ended {
