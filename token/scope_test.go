@@ -2,8 +2,10 @@ package token_test
 
 import (
 	"maps"
+	"reflect"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/golang-jwt/jwt/v5"
 
@@ -66,5 +68,24 @@ func TestNamesThatAProxyWouldTurnIntoOthersCannotJoin(t *testing.T) {
 		if _, err := verifyForeign(t, nil, jwt.MapClaims{"room": c.room, "sub": c.identity}); (err == nil) != c.joins {
 			t.Errorf("%q in %q: got %v", c.identity, c.room, err)
 		}
+	}
+}
+
+func TestSignMakesAClusterWideTokenOnlyWhenAskedByName(t *testing.T) {
+	claims := token.Claims{Identity: "app", Grants: token.Grants{Admin: true}, Issued: now, Expires: now.Add(time.Hour)}
+	if _, err := token.Sign(current, claims); err == nil || !strings.Contains(err.Error(), "AllRooms") {
+		t.Errorf("with an unset room: got %v", err)
+	}
+	claims.AllRooms = true
+	signed, err := token.Sign(current, claims)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got, err := token.Verify(keys, signed, now); err != nil || !reflect.DeepEqual(got, claims) {
+		t.Errorf("with AllRooms: got %+v, %v", got, err)
+	}
+	claims.Room = "mine"
+	if _, err := token.Sign(current, claims); err == nil {
+		t.Error("signed a token for one room and for all")
 	}
 }

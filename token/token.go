@@ -58,7 +58,7 @@ type Grants struct {
 	Moderate bool `json:"moderate,omitempty"`
 	// FullFeed adds other people's private events to the feed.
 	FullFeed bool `json:"full_feed,omitempty"`
-	// Admin allows the admin API: for the token's room, or all of it if the token names none.
+	// Admin allows the admin API: for the token's room, or all of it with Claims.AllRooms.
 	Admin bool `json:"admin,omitempty"`
 }
 
@@ -72,10 +72,12 @@ func (g Grants) Proto() *signalpb.Grants {
 
 // Claims are a token's contents.
 type Claims struct {
-	// Room and Identity are required, except in an admin token. A join under
+	// Room is required, and so is Identity except in an admin token. A join under
 	// an identity that is in the room replaces the earlier participant.
 	Room     string `json:"room,omitempty"`
 	Identity string `json:"-"`
+	// AllRooms takes the place of Room in an admin token for the whole cluster.
+	AllRooms bool `json:"-"`
 	// Name and Attributes are shown to the rest of the room. The holder cannot change them.
 	Name       string            `json:"name,omitempty"`
 	Attributes map[string]string `json:"attributes,omitempty"`
@@ -110,7 +112,7 @@ func newPayload(claims Claims) payload {
 
 func (p payload) claims() (Claims, error) {
 	c := p.Claims
-	c.Identity = p.Subject
+	c.Identity, c.AllRooms = p.Subject, p.RawRoom == nil
 	// An admin token with no room manages every room, so an unset variable must not read as none.
 	if p.RawRoom != nil && (json.Unmarshal(p.RawRoom, &c.Room) != nil || c.Room == "") {
 		return Claims{}, fmt.Errorf("the token names no room: its room is %.40s", p.RawRoom)
@@ -151,6 +153,9 @@ func Sign(key Key, claims Claims) (string, error) {
 	}
 	if err := claims.check(); err != nil {
 		return "", err
+	}
+	if claims.AllRooms != (claims.Room == "") {
+		return "", errors.New("an admin token needs either Room, or AllRooms to manage the whole cluster")
 	}
 	if claims.Issued.IsZero() {
 		claims.Issued = time.Now()

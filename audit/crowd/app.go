@@ -24,7 +24,7 @@ func (c *Crowd) Admin(ctx context.Context, method, path, key string, body []byte
 	if err != nil {
 		panic(err) // The paths are fixed.
 	}
-	request.Header.Set("Authorization", "Bearer "+c.sign(token.Claims{Grants: token.Grants{Admin: true}}))
+	request.Header.Set("Authorization", "Bearer "+c.sign(token.Claims{AllRooms: true, Grants: token.Grants{Admin: true}}))
 	if key != "" {
 		request.Header.Set("Idempotency-Key", key)
 	}

@@ -40,7 +40,7 @@ func (f *adminFlags) call(ctx context.Context, method, path string, in, out prot
 			return err
 		}
 		// The identity is for the gateway's log of who did what.
-		claims := token.Claims{Identity: os.Getenv("USER"), Grants: token.Grants{Admin: true}, Expires: time.Now().Add(5 * time.Minute)}
+		claims := token.Claims{AllRooms: true, Identity: os.Getenv("USER"), Grants: token.Grants{Admin: true}, Expires: time.Now().Add(5 * time.Minute)}
 		if client.Token, err = token.Sign(key, claims); err != nil {
 			return err
 		}

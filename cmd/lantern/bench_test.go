@@ -44,7 +44,7 @@ func newBench(b *testing.B) *bench {
 		cluster.Worker: {"--capacity", "65535", "--webhook-url", endpoint.URL, "--webhook-secret-file", secret},
 	}})
 	var err error
-	h.bearer, err = h.Token(token.Claims{Grants: token.Grants{Admin: true}})
+	h.bearer, err = h.Token(token.Claims{AllRooms: true, Grants: token.Grants{Admin: true}})
 	succeed(b, err)
 	return h
 }

@@ -50,7 +50,7 @@ func (c *tokenCommand) Run() error {
 		return err
 	}
 	signed, err := token.Sign(key, token.Claims{
-		Room: c.Room, Identity: c.Identity, Name: c.DisplayName, Attributes: c.Attribute,
+		Room: c.Room, AllRooms: c.Room == "", Identity: c.Identity, Name: c.DisplayName, Attributes: c.Attribute,
 		Grants: token.Grants{
 			Publish: granted("publish"), Subscribe: granted("subscribe"), Message: stated("message"), Moderate: granted("moderate"),
 			Microphone: stated("microphone"), Camera: stated("camera"), Screen: stated("screen"), Hidden: granted("hidden"), Wait: granted("wait"),

@@ -37,7 +37,7 @@ func must(t *testing.T, err error) {
 // reachesStore reports whether a gateway can answer a question that needs the store.
 func reachesStore(t *testing.T, c *cluster.Cluster, gateway string) bool {
 	t.Helper()
-	admin, err := c.Token(token.Claims{Grants: token.Grants{Admin: true}})
+	admin, err := c.Token(token.Claims{AllRooms: true, Grants: token.Grants{Admin: true}})
 	must(t, err)
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, c.Process(gateway).URL()+"/v1/workers", nil)
 	must(t, err)

@@ -89,7 +89,7 @@ func welcome(out io.Writer, c *cluster.Cluster, page net.Addr, gateways []string
 	if err != nil {
 		return err
 	}
-	admin, err := c.Token(token.Claims{Grants: token.Grants{Admin: true}})
+	admin, err := c.Token(token.Claims{AllRooms: true, Grants: token.Grants{Admin: true}})
 	if err != nil {
 		return err
 	}

@@ -18,7 +18,7 @@ import (
 
 // manage calls the admin API about the call's room, from any goroutine.
 func (c *call) manage(method, path, body string) (status int, answer string) {
-	signed, err := c.Token(token.Claims{Grants: token.Grants{Admin: true}})
+	signed, err := c.Token(token.Claims{AllRooms: true, Grants: token.Grants{Admin: true}})
 	request, requestErr := http.NewRequestWithContext(c.t.Context(), method, c.Processes(cluster.Gateway)[0].URL()+"/v1/rooms/standup"+path, strings.NewReader(body))
 	if err = errors.Join(err, requestErr); err != nil {
 		return 0, err.Error()

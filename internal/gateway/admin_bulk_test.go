@@ -17,7 +17,7 @@ import (
 // atOnce makes n admin calls together, and fails the test unless all succeed.
 func (l *live) atOnce(n int, call func(i int) (line, body string)) {
 	l.t.Helper()
-	admin, statuses, began := l.sign(token.Claims{Grants: token.Grants{Admin: true}}), map[int]int{}, time.Now()
+	admin, statuses, began := l.sign(token.Claims{AllRooms: true, Grants: token.Grants{Admin: true}}), map[int]int{}, time.Now()
 	var mu sync.Mutex
 	var calls sync.WaitGroup
 	for i := range n {

@@ -46,7 +46,7 @@ func TestAdminCalls(t *testing.T) {
 // want makes a call with an admin token, checks its status and returns its answer.
 func (l *live) want(status int, call, body string, headers ...string) string {
 	l.t.Helper()
-	got, answer := l.curl(l.sign(token.Claims{Grants: token.Grants{Admin: true}}), call, body, headers...)
+	got, answer := l.curl(l.sign(token.Claims{AllRooms: true, Grants: token.Grants{Admin: true}}), call, body, headers...)
 	if got != status {
 		l.t.Errorf("%s %s: got %d %s, want %d", call, body, got, answer, status)
 	}
@@ -84,7 +84,7 @@ func testNamesBehindAProxy(t *testing.T, l *live) {
 			if who.Identity == name {
 				verb = []string{"remove", "--", who.Room, name}
 			}
-			out, err := l.Command(append([]string{"rooms", "--gateway", proxied.url, "--token", l.sign(token.Claims{Grants: token.Grants{Admin: true}})}, verb...)...).CombinedOutput()
+			out, err := l.Command(append([]string{"rooms", "--gateway", proxied.url, "--token", l.sign(token.Claims{AllRooms: true, Grants: token.Grants{Admin: true}})}, verb...)...).CombinedOutput()
 			switch {
 			case err != nil:
 				t.Errorf("%q: %s", verb, out)

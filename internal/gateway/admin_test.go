@@ -118,7 +118,7 @@ func TestTheAdminAPIGuardsItself(t *testing.T) {
 	l := startLive(t, 1)
 	l.enter("r", "ada")
 	grants := token.Grants{Admin: true}
-	admin, scoped := l.sign(token.Claims{Grants: grants}), l.sign(token.Claims{Room: "mine", Grants: grants})
+	admin, scoped := l.sign(token.Claims{AllRooms: true, Grants: grants}), l.sign(token.Claims{Room: "mine", Grants: grants})
 	for _, c := range []struct {
 		token, call, body string
 		status            int
@@ -171,7 +171,7 @@ func TestTheAdminAPIGuardsItself(t *testing.T) {
 
 func TestACommandTakesEffectOnceAcrossOwners(t *testing.T) {
 	l := startLive(t, 2)
-	ada, admin := l.enter("r", "ada"), l.sign(token.Claims{Grants: token.Grants{Admin: true}})
+	ada, admin := l.enter("r", "ada"), l.sign(token.Claims{AllRooms: true, Grants: token.Grants{Admin: true}})
 	must(t, l.Process(ada.last.GetWorker()).Pause())
 	send := func(text string, headers ...string) *signalpb.Event {
 		status, answer := l.curl(admin, "POST /v1/rooms/r/messages", `{"text": "`+text+`"}`, headers...)

@@ -14,7 +14,7 @@ import (
 func (r *rig) endRoom(name string) <-chan int {
 	request, err := http.NewRequestWithContext(r.t.Context(), http.MethodDelete, r.url+"/v1/rooms/"+name, nil)
 	must(r.t, err)
-	request.Header.Set("Authorization", "Bearer "+r.sign(token.Claims{Grants: token.Grants{Admin: true}}))
+	request.Header.Set("Authorization", "Bearer "+r.sign(token.Claims{AllRooms: true, Grants: token.Grants{Admin: true}}))
 	request.Close = true
 	status := make(chan int, 1)
 	go func() {

@@ -39,7 +39,7 @@ func TestBadHellosAreToldWhyAndReachNoWorker(t *testing.T) {
 			{join(""), signalpb.Error_CODE_UNAUTHENTICATED, "malformed"},
 			{join(forged), signalpb.Error_CODE_UNAUTHENTICATED, "signature"},
 			{join(r.sign(token.Claims{Room: "r", Identity: "ada", Expires: time.Now().Add(-time.Second)})), signalpb.Error_CODE_UNAUTHENTICATED, "expired"},
-			{join(r.sign(token.Claims{Grants: token.Grants{Admin: true}})), signalpb.Error_CODE_FORBIDDEN, "name a room"},
+			{join(r.sign(token.Claims{AllRooms: true, Grants: token.Grants{Admin: true}})), signalpb.Error_CODE_FORBIDDEN, "name a room"},
 			{join(r.sign(token.Claims{Room: "r\n", Identity: "ada"})), signalpb.Error_CODE_INVALID, "control characters"},
 			{join(r.sign(token.Claims{Room: "r", Identity: strings.Repeat("a", 300)})), signalpb.Error_CODE_INVALID, "identity"},
 			{func(c *caller) { c.secret = nil; c.join(r.sign(good), false) }, signalpb.Error_CODE_INVALID, "secret"},
