@@ -715,11 +715,13 @@ type Worker struct {
 	Participants uint32 `protobuf:"varint,5,opt,name=participants,proto3" json:"participants,omitempty"`
 	Capacity     uint32 `protobuf:"varint,6,opt,name=capacity,proto3" json:"capacity,omitempty"`
 	// The share of its forwarding capacity in use, from 0 to 1.
-	Load          float32 `protobuf:"fixed32,7,opt,name=load,proto3" json:"load,omitempty"`
-	Address       string  `protobuf:"bytes,8,opt,name=address,proto3" json:"address,omitempty"`
-	Host          string  `protobuf:"bytes,9,opt,name=host,proto3" json:"host,omitempty"`
-	Zone          string  `protobuf:"bytes,10,opt,name=zone,proto3" json:"zone,omitempty"`
-	Build         string  `protobuf:"bytes,11,opt,name=build,proto3" json:"build,omitempty"`
+	Load    float32 `protobuf:"fixed32,7,opt,name=load,proto3" json:"load,omitempty"`
+	Address string  `protobuf:"bytes,8,opt,name=address,proto3" json:"address,omitempty"`
+	Host    string  `protobuf:"bytes,9,opt,name=host,proto3" json:"host,omitempty"`
+	Zone    string  `protobuf:"bytes,10,opt,name=zone,proto3" json:"zone,omitempty"`
+	Build   string  `protobuf:"bytes,11,opt,name=build,proto3" json:"build,omitempty"`
+	// Why its drain is waiting, if it is.
+	Waiting       string `protobuf:"bytes,12,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -827,6 +829,13 @@ func (x *Worker) GetZone() string {
 func (x *Worker) GetBuild() string {
 	if x != nil {
 		return x.Build
+	}
+	return ""
+}
+
+func (x *Worker) GetWaiting() string {
+	if x != nil {
+		return x.Waiting
 	}
 	return ""
 }
@@ -1307,7 +1316,7 @@ const file_adminpb_admin_proto_rawDesc = "" +
 	"\apayloadB\x05\n" +
 	"\x03_to\":\n" +
 	"\aWorkers\x12/\n" +
-	"\aworkers\x18\x01 \x03(\v2\x15.lantern.admin.WorkerR\aworkers\"\x84\x02\n" +
+	"\aworkers\x18\x01 \x03(\v2\x15.lantern.admin.WorkerR\aworkers\"\x9e\x02\n" +
 	"\x06Worker\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x14\n" +
@@ -1320,7 +1329,8 @@ const file_adminpb_admin_proto_rawDesc = "" +
 	"\x04host\x18\t \x01(\tR\x04host\x12\x12\n" +
 	"\x04zone\x18\n" +
 	" \x01(\tR\x04zone\x12\x14\n" +
-	"\x05build\x18\v \x01(\tR\x05build\"\x9a\x02\n" +
+	"\x05build\x18\v \x01(\tR\x05build\x12\x18\n" +
+	"\awaiting\x18\f \x01(\tR\awaiting\"\x9a\x02\n" +
 	"\x06Status\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12,\n" +
 	"\x06shards\x18\x02 \x03(\v2\x14.lantern.admin.ShardR\x06shards\x12\x14\n" +

@@ -54,7 +54,11 @@ type Heartbeat struct {
 	// The share of its machine's time that a hypervisor has taken in the last few seconds.
 	Stolen float32 `protobuf:"fixed32,15,opt,name=stolen,proto3" json:"stolen,omitempty"`
 	// The longest that it has lately stood still, short of a failure.
-	StallMs       uint32 `protobuf:"varint,16,opt,name=stall_ms,json=stallMs,proto3" json:"stall_ms,omitempty"`
+	StallMs uint32 `protobuf:"varint,16,opt,name=stall_ms,json=stallMs,proto3" json:"stall_ms,omitempty"`
+	// No gateway has linked to it yet.
+	NeverLinked bool `protobuf:"varint,17,opt,name=never_linked,json=neverLinked,proto3" json:"never_linked,omitempty"`
+	// The shards whose last Standing said that it is drained. One that has been founded again would not know.
+	DrainedIn     []uint32 `protobuf:"varint,18,rep,packed,name=drained_in,json=drainedIn,proto3" json:"drained_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -185,6 +189,20 @@ func (x *Heartbeat) GetStallMs() uint32 {
 		return x.StallMs
 	}
 	return 0
+}
+
+func (x *Heartbeat) GetNeverLinked() bool {
+	if x != nil {
+		return x.NeverLinked
+	}
+	return false
+}
+
+func (x *Heartbeat) GetDrainedIn() []uint32 {
+	if x != nil {
+		return x.DrainedIn
+	}
+	return nil
 }
 
 // Watch tells a worker where to send its UDP heartbeats. The first shard's leader
@@ -592,7 +610,7 @@ var File_clusterpb_liveness_proto protoreflect.FileDescriptor
 
 const file_clusterpb_liveness_proto_rawDesc = "" +
 	"\n" +
-	"\x18clusterpb/liveness.proto\x12\x0flantern.cluster\"\x93\x03\n" +
+	"\x18clusterpb/liveness.proto\x12\x0flantern.cluster\"\xd5\x03\n" +
 	"\tHeartbeat\x12\x1a\n" +
 	"\bstopping\x18\x01 \x01(\bR\bstopping\x12\"\n" +
 	"\fparticipants\x18\x02 \x01(\rR\fparticipants\x12\x14\n" +
@@ -610,7 +628,10 @@ const file_clusterpb_liveness_proto_rawDesc = "" +
 	"patienceMs\x12\x1a\n" +
 	"\bstutters\x18\x0e \x01(\bR\bstutters\x12\x16\n" +
 	"\x06stolen\x18\x0f \x01(\x02R\x06stolen\x12\x19\n" +
-	"\bstall_ms\x18\x10 \x01(\rR\astallMs\"%\n" +
+	"\bstall_ms\x18\x10 \x01(\rR\astallMs\x12!\n" +
+	"\fnever_linked\x18\x11 \x01(\bR\vneverLinked\x12\x1d\n" +
+	"\n" +
+	"drained_in\x18\x12 \x03(\rR\tdrainedIn\"%\n" +
 	"\x05Watch\x12\x1c\n" +
 	"\tobservers\x18\x01 \x03(\tR\tobservers\"\x06\n" +
 	"\x04Ping\"[\n" +

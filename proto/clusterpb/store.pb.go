@@ -78,7 +78,7 @@ func (x Release_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Release_Reason.Descriptor instead.
 func (Release_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{21, 0}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{22, 0}
 }
 
 type Reply_Failure int32
@@ -131,7 +131,7 @@ func (x Reply_Failure) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Reply_Failure.Descriptor instead.
 func (Reply_Failure) EnumDescriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{29, 0}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{30, 0}
 }
 
 type ToStore struct {
@@ -528,6 +528,7 @@ type FromStore struct {
 	//	*FromStore_Ping
 	//	*FromStore_Failed
 	//	*FromStore_Full
+	//	*FromStore_Standing
 	Kind isFromStore_Kind `protobuf_oneof:"kind"`
 	// With a keepalive.
 	Node *NodeState `protobuf:"bytes,11,opt,name=node,proto3" json:"node,omitempty"`
@@ -718,6 +719,15 @@ func (x *FromStore) GetFull() *Full {
 	return nil
 }
 
+func (x *FromStore) GetStanding() *Standing {
+	if x != nil {
+		if x, ok := x.Kind.(*FromStore_Standing); ok {
+			return x.Standing
+		}
+	}
+	return nil
+}
+
 func (x *FromStore) GetNode() *NodeState {
 	if x != nil {
 		return x.Node
@@ -804,6 +814,10 @@ type FromStore_Full struct {
 	Full *Full `protobuf:"bytes,31,opt,name=full,proto3,oneof"`
 }
 
+type FromStore_Standing struct {
+	Standing *Standing `protobuf:"bytes,32,opt,name=standing,proto3,oneof"`
+}
+
 func (*FromStore_LeaderHeartbeat) isFromStore_Kind() {}
 
 func (*FromStore_Assign) isFromStore_Kind() {}
@@ -836,6 +850,72 @@ func (*FromStore_Failed) isFromStore_Kind() {}
 
 func (*FromStore_Full) isFromStore_Kind() {}
 
+func (*FromStore_Standing) isFromStore_Kind() {}
+
+// Standing is what a shard's leader makes of a worker or a gateway. It follows a Sync and each change, and holds until the next.
+type Standing struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An operator has drained or cordoned the worker in this shard.
+	Drained bool `protobuf:"varint,1,opt,name=drained,proto3" json:"drained,omitempty"`
+	// Gateways cannot reach the worker; or the gateway reaches no worker, though others do.
+	Unlinked bool `protobuf:"varint,2,opt,name=unlinked,proto3" json:"unlinked,omitempty"`
+	// There is no gateway that could link to the worker.
+	NoGateways    bool `protobuf:"varint,3,opt,name=no_gateways,json=noGateways,proto3" json:"no_gateways,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Standing) Reset() {
+	*x = Standing{}
+	mi := &file_clusterpb_store_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Standing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Standing) ProtoMessage() {}
+
+func (x *Standing) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_store_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Standing.ProtoReflect.Descriptor instead.
+func (*Standing) Descriptor() ([]byte, []int) {
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Standing) GetDrained() bool {
+	if x != nil {
+		return x.Drained
+	}
+	return false
+}
+
+func (x *Standing) GetUnlinked() bool {
+	if x != nil {
+		return x.Unlinked
+	}
+	return false
+}
+
+func (x *Standing) GetNoGateways() bool {
+	if x != nil {
+		return x.NoGateways
+	}
+	return false
+}
+
 // NodeState is what any node, leader or not, knows of its shard. It does not wait
 // for commits, so it tells a slow shard from one that has no quorum.
 type NodeState struct {
@@ -853,7 +933,7 @@ type NodeState struct {
 
 func (x *NodeState) Reset() {
 	*x = NodeState{}
-	mi := &file_clusterpb_store_proto_msgTypes[2]
+	mi := &file_clusterpb_store_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -865,7 +945,7 @@ func (x *NodeState) String() string {
 func (*NodeState) ProtoMessage() {}
 
 func (x *NodeState) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[2]
+	mi := &file_clusterpb_store_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -878,7 +958,7 @@ func (x *NodeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeState.ProtoReflect.Descriptor instead.
 func (*NodeState) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{2}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *NodeState) GetHasQuorum() bool {
@@ -921,7 +1001,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_clusterpb_store_proto_msgTypes[3]
+	mi := &file_clusterpb_store_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -933,7 +1013,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[3]
+	mi := &file_clusterpb_store_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -946,7 +1026,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{3}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *NodeAddress) GetName() string {
@@ -1004,7 +1084,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_clusterpb_store_proto_msgTypes[4]
+	mi := &file_clusterpb_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1016,7 +1096,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[4]
+	mi := &file_clusterpb_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1029,7 +1109,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{4}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Hello) GetWorker() *logpb.Worker {
@@ -1179,7 +1259,7 @@ type LeaderHeartbeat struct {
 
 func (x *LeaderHeartbeat) Reset() {
 	*x = LeaderHeartbeat{}
-	mi := &file_clusterpb_store_proto_msgTypes[5]
+	mi := &file_clusterpb_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1191,7 +1271,7 @@ func (x *LeaderHeartbeat) String() string {
 func (*LeaderHeartbeat) ProtoMessage() {}
 
 func (x *LeaderHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[5]
+	mi := &file_clusterpb_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1204,7 +1284,7 @@ func (x *LeaderHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderHeartbeat.ProtoReflect.Descriptor instead.
 func (*LeaderHeartbeat) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{5}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LeaderHeartbeat) GetTerm() uint64 {
@@ -1256,7 +1336,7 @@ type Sync struct {
 
 func (x *Sync) Reset() {
 	*x = Sync{}
-	mi := &file_clusterpb_store_proto_msgTypes[6]
+	mi := &file_clusterpb_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1268,7 +1348,7 @@ func (x *Sync) String() string {
 func (*Sync) ProtoMessage() {}
 
 func (x *Sync) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[6]
+	mi := &file_clusterpb_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1281,7 +1361,7 @@ func (x *Sync) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sync.ProtoReflect.Descriptor instead.
 func (*Sync) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{6}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Sync) GetHoldings() []*Holding {
@@ -1311,7 +1391,7 @@ type DirectoryCursor struct {
 
 func (x *DirectoryCursor) Reset() {
 	*x = DirectoryCursor{}
-	mi := &file_clusterpb_store_proto_msgTypes[7]
+	mi := &file_clusterpb_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1323,7 +1403,7 @@ func (x *DirectoryCursor) String() string {
 func (*DirectoryCursor) ProtoMessage() {}
 
 func (x *DirectoryCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[7]
+	mi := &file_clusterpb_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1336,7 +1416,7 @@ func (x *DirectoryCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryCursor.ProtoReflect.Descriptor instead.
 func (*DirectoryCursor) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{7}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DirectoryCursor) GetEra() uint32 {
@@ -1372,7 +1452,7 @@ type Holding struct {
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_clusterpb_store_proto_msgTypes[8]
+	mi := &file_clusterpb_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1384,7 +1464,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[8]
+	mi := &file_clusterpb_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1397,7 +1477,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{8}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Holding) GetRoom() string {
@@ -1429,7 +1509,7 @@ type Synced struct {
 
 func (x *Synced) Reset() {
 	*x = Synced{}
-	mi := &file_clusterpb_store_proto_msgTypes[9]
+	mi := &file_clusterpb_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1441,7 +1521,7 @@ func (x *Synced) String() string {
 func (*Synced) ProtoMessage() {}
 
 func (x *Synced) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[9]
+	mi := &file_clusterpb_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1454,7 +1534,7 @@ func (x *Synced) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Synced.ProtoReflect.Descriptor instead.
 func (*Synced) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{9}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{10}
 }
 
 // Assign tells a worker to run a room, under log.claim.
@@ -1479,7 +1559,7 @@ type Assign struct {
 
 func (x *Assign) Reset() {
 	*x = Assign{}
-	mi := &file_clusterpb_store_proto_msgTypes[10]
+	mi := &file_clusterpb_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1491,7 +1571,7 @@ func (x *Assign) String() string {
 func (*Assign) ProtoMessage() {}
 
 func (x *Assign) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[10]
+	mi := &file_clusterpb_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1504,7 +1584,7 @@ func (x *Assign) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assign.ProtoReflect.Descriptor instead.
 func (*Assign) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{10}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Assign) GetLog() *logpb.Log {
@@ -1561,7 +1641,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_clusterpb_store_proto_msgTypes[11]
+	mi := &file_clusterpb_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1573,7 +1653,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[11]
+	mi := &file_clusterpb_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1586,7 +1666,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{11}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Prepare) GetLog() *logpb.Log {
@@ -1629,7 +1709,7 @@ type Reload struct {
 
 func (x *Reload) Reset() {
 	*x = Reload{}
-	mi := &file_clusterpb_store_proto_msgTypes[12]
+	mi := &file_clusterpb_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1641,7 +1721,7 @@ func (x *Reload) String() string {
 func (*Reload) ProtoMessage() {}
 
 func (x *Reload) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[12]
+	mi := &file_clusterpb_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1654,7 +1734,7 @@ func (x *Reload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reload.ProtoReflect.Descriptor instead.
 func (*Reload) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{12}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Reload) GetRoom() string {
@@ -1684,7 +1764,7 @@ type ReadHistory struct {
 
 func (x *ReadHistory) Reset() {
 	*x = ReadHistory{}
-	mi := &file_clusterpb_store_proto_msgTypes[13]
+	mi := &file_clusterpb_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1696,7 +1776,7 @@ func (x *ReadHistory) String() string {
 func (*ReadHistory) ProtoMessage() {}
 
 func (x *ReadHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[13]
+	mi := &file_clusterpb_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1709,7 +1789,7 @@ func (x *ReadHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadHistory.ProtoReflect.Descriptor instead.
 func (*ReadHistory) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{13}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReadHistory) GetRoom() string {
@@ -1750,7 +1830,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_clusterpb_store_proto_msgTypes[14]
+	mi := &file_clusterpb_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1762,7 +1842,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[14]
+	mi := &file_clusterpb_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1775,7 +1855,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{14}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *History) GetRoom() string {
@@ -1826,7 +1906,7 @@ type Prepared struct {
 
 func (x *Prepared) Reset() {
 	*x = Prepared{}
-	mi := &file_clusterpb_store_proto_msgTypes[15]
+	mi := &file_clusterpb_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1838,7 +1918,7 @@ func (x *Prepared) String() string {
 func (*Prepared) ProtoMessage() {}
 
 func (x *Prepared) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[15]
+	mi := &file_clusterpb_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1851,7 +1931,7 @@ func (x *Prepared) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepared.ProtoReflect.Descriptor instead.
 func (*Prepared) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{15}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Prepared) GetRoom() string {
@@ -1891,7 +1971,7 @@ type Revoke struct {
 
 func (x *Revoke) Reset() {
 	*x = Revoke{}
-	mi := &file_clusterpb_store_proto_msgTypes[16]
+	mi := &file_clusterpb_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1903,7 +1983,7 @@ func (x *Revoke) String() string {
 func (*Revoke) ProtoMessage() {}
 
 func (x *Revoke) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[16]
+	mi := &file_clusterpb_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1916,7 +1996,7 @@ func (x *Revoke) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revoke.ProtoReflect.Descriptor instead.
 func (*Revoke) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{16}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Revoke) GetRoom() string {
@@ -1967,7 +2047,7 @@ type Append struct {
 
 func (x *Append) Reset() {
 	*x = Append{}
-	mi := &file_clusterpb_store_proto_msgTypes[17]
+	mi := &file_clusterpb_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1979,7 +2059,7 @@ func (x *Append) String() string {
 func (*Append) ProtoMessage() {}
 
 func (x *Append) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[17]
+	mi := &file_clusterpb_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1992,7 +2072,7 @@ func (x *Append) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Append.ProtoReflect.Descriptor instead.
 func (*Append) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{17}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Append) GetRoom() string {
@@ -2053,7 +2133,7 @@ type Acks struct {
 
 func (x *Acks) Reset() {
 	*x = Acks{}
-	mi := &file_clusterpb_store_proto_msgTypes[18]
+	mi := &file_clusterpb_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2065,7 +2145,7 @@ func (x *Acks) String() string {
 func (*Acks) ProtoMessage() {}
 
 func (x *Acks) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[18]
+	mi := &file_clusterpb_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2078,7 +2158,7 @@ func (x *Acks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acks.ProtoReflect.Descriptor instead.
 func (*Acks) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{18}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Acks) GetAcks() []*Ack {
@@ -2100,7 +2180,7 @@ type Ack struct {
 
 func (x *Ack) Reset() {
 	*x = Ack{}
-	mi := &file_clusterpb_store_proto_msgTypes[19]
+	mi := &file_clusterpb_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2112,7 +2192,7 @@ func (x *Ack) String() string {
 func (*Ack) ProtoMessage() {}
 
 func (x *Ack) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[19]
+	mi := &file_clusterpb_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2125,7 +2205,7 @@ func (x *Ack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ack.ProtoReflect.Descriptor instead.
 func (*Ack) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{19}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Ack) GetRoom() string {
@@ -2164,7 +2244,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_clusterpb_store_proto_msgTypes[20]
+	mi := &file_clusterpb_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2176,7 +2256,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[20]
+	mi := &file_clusterpb_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2189,7 +2269,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{20}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Snapshot) GetRoom() string {
@@ -2239,7 +2319,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_clusterpb_store_proto_msgTypes[21]
+	mi := &file_clusterpb_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2251,7 +2331,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[21]
+	mi := &file_clusterpb_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2264,7 +2344,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{21}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Release) GetRoom() string {
@@ -2317,7 +2397,7 @@ type Directory struct {
 
 func (x *Directory) Reset() {
 	*x = Directory{}
-	mi := &file_clusterpb_store_proto_msgTypes[22]
+	mi := &file_clusterpb_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2329,7 +2409,7 @@ func (x *Directory) String() string {
 func (*Directory) ProtoMessage() {}
 
 func (x *Directory) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[22]
+	mi := &file_clusterpb_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2342,7 +2422,7 @@ func (x *Directory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directory.ProtoReflect.Descriptor instead.
 func (*Directory) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{22}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Directory) GetWhole() bool {
@@ -2435,7 +2515,7 @@ type Ownership struct {
 
 func (x *Ownership) Reset() {
 	*x = Ownership{}
-	mi := &file_clusterpb_store_proto_msgTypes[23]
+	mi := &file_clusterpb_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2447,7 +2527,7 @@ func (x *Ownership) String() string {
 func (*Ownership) ProtoMessage() {}
 
 func (x *Ownership) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[23]
+	mi := &file_clusterpb_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2460,7 +2540,7 @@ func (x *Ownership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ownership.ProtoReflect.Descriptor instead.
 func (*Ownership) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{23}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Ownership) GetRoom() string {
@@ -2497,7 +2577,7 @@ type Locate struct {
 
 func (x *Locate) Reset() {
 	*x = Locate{}
-	mi := &file_clusterpb_store_proto_msgTypes[24]
+	mi := &file_clusterpb_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2509,7 +2589,7 @@ func (x *Locate) String() string {
 func (*Locate) ProtoMessage() {}
 
 func (x *Locate) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[24]
+	mi := &file_clusterpb_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2522,7 +2602,7 @@ func (x *Locate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locate.ProtoReflect.Descriptor instead.
 func (*Locate) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{24}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Locate) GetRoom() string {
@@ -2561,7 +2641,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_clusterpb_store_proto_msgTypes[25]
+	mi := &file_clusterpb_store_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2573,7 +2653,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[25]
+	mi := &file_clusterpb_store_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2586,7 +2666,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{25}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Read) GetRoom() string {
@@ -2627,7 +2707,7 @@ type Inspect struct {
 
 func (x *Inspect) Reset() {
 	*x = Inspect{}
-	mi := &file_clusterpb_store_proto_msgTypes[26]
+	mi := &file_clusterpb_store_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2639,7 +2719,7 @@ func (x *Inspect) String() string {
 func (*Inspect) ProtoMessage() {}
 
 func (x *Inspect) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[26]
+	mi := &file_clusterpb_store_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2652,7 +2732,7 @@ func (x *Inspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspect.ProtoReflect.Descriptor instead.
 func (*Inspect) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{26}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Inspect) GetWithRooms() bool {
@@ -2675,7 +2755,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_clusterpb_store_proto_msgTypes[27]
+	mi := &file_clusterpb_store_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2687,7 +2767,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[27]
+	mi := &file_clusterpb_store_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2700,7 +2780,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{27}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Drain) GetWorker() uint64 {
@@ -2732,7 +2812,7 @@ type Cancel struct {
 
 func (x *Cancel) Reset() {
 	*x = Cancel{}
-	mi := &file_clusterpb_store_proto_msgTypes[28]
+	mi := &file_clusterpb_store_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2744,7 +2824,7 @@ func (x *Cancel) String() string {
 func (*Cancel) ProtoMessage() {}
 
 func (x *Cancel) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[28]
+	mi := &file_clusterpb_store_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2757,7 +2837,7 @@ func (x *Cancel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cancel.ProtoReflect.Descriptor instead.
 func (*Cancel) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{28}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{29}
 }
 
 // Reply answers a call, after a fenced commit that began after the call came.
@@ -2784,7 +2864,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_clusterpb_store_proto_msgTypes[29]
+	mi := &file_clusterpb_store_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2796,7 +2876,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[29]
+	mi := &file_clusterpb_store_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2809,7 +2889,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{29}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Reply) GetCall() uint64 {
@@ -2882,7 +2962,7 @@ type ReplyPart struct {
 
 func (x *ReplyPart) Reset() {
 	*x = ReplyPart{}
-	mi := &file_clusterpb_store_proto_msgTypes[30]
+	mi := &file_clusterpb_store_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2894,7 +2974,7 @@ func (x *ReplyPart) String() string {
 func (*ReplyPart) ProtoMessage() {}
 
 func (x *ReplyPart) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[30]
+	mi := &file_clusterpb_store_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2907,7 +2987,7 @@ func (x *ReplyPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplyPart.ProtoReflect.Descriptor instead.
 func (*ReplyPart) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{30}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ReplyPart) GetCall() uint64 {
@@ -2952,7 +3032,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_clusterpb_store_proto_msgTypes[31]
+	mi := &file_clusterpb_store_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2964,7 +3044,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[31]
+	mi := &file_clusterpb_store_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2977,7 +3057,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{31}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Shard) GetLeader() string {
@@ -3029,15 +3109,17 @@ type WorkerStatus struct {
 	Failed    bool                   `protobuf:"varint,3,opt,name=failed,proto3" json:"failed,omitempty"`
 	Draining  bool                   `protobuf:"varint,4,opt,name=draining,proto3" json:"draining,omitempty"`
 	// In this shard.
-	Rooms         uint32 `protobuf:"varint,5,opt,name=rooms,proto3" json:"rooms,omitempty"`
-	Participants  uint32 `protobuf:"varint,6,opt,name=participants,proto3" json:"participants,omitempty"`
+	Rooms        uint32 `protobuf:"varint,5,opt,name=rooms,proto3" json:"rooms,omitempty"`
+	Participants uint32 `protobuf:"varint,6,opt,name=participants,proto3" json:"participants,omitempty"`
+	// Why its drain is waiting, if it is.
+	Waiting       string `protobuf:"bytes,7,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WorkerStatus) Reset() {
 	*x = WorkerStatus{}
-	mi := &file_clusterpb_store_proto_msgTypes[32]
+	mi := &file_clusterpb_store_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3049,7 +3131,7 @@ func (x *WorkerStatus) String() string {
 func (*WorkerStatus) ProtoMessage() {}
 
 func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[32]
+	mi := &file_clusterpb_store_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3062,7 +3144,7 @@ func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerStatus.ProtoReflect.Descriptor instead.
 func (*WorkerStatus) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{32}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *WorkerStatus) GetHello() *Hello {
@@ -3107,6 +3189,13 @@ func (x *WorkerStatus) GetParticipants() uint32 {
 	return 0
 }
 
+func (x *WorkerStatus) GetWaiting() string {
+	if x != nil {
+		return x.Waiting
+	}
+	return ""
+}
+
 type RoomStatus struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Room         string                 `protobuf:"bytes,1,opt,name=room,proto3" json:"room,omitempty"`
@@ -3121,7 +3210,7 @@ type RoomStatus struct {
 
 func (x *RoomStatus) Reset() {
 	*x = RoomStatus{}
-	mi := &file_clusterpb_store_proto_msgTypes[33]
+	mi := &file_clusterpb_store_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3133,7 +3222,7 @@ func (x *RoomStatus) String() string {
 func (*RoomStatus) ProtoMessage() {}
 
 func (x *RoomStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[33]
+	mi := &file_clusterpb_store_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3146,7 +3235,7 @@ func (x *RoomStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomStatus.ProtoReflect.Descriptor instead.
 func (*RoomStatus) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{33}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RoomStatus) GetRoom() string {
@@ -3195,7 +3284,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_clusterpb_store_proto_msgTypes[34]
+	mi := &file_clusterpb_store_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3207,7 +3296,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[34]
+	mi := &file_clusterpb_store_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3220,7 +3309,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{34}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -3272,7 +3361,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\ainspect\x18\v \x01(\v2\x18.lantern.cluster.InspectH\x00R\ainspect\x12.\n" +
 	"\x05drain\x18\f \x01(\v2\x16.lantern.cluster.DrainH\x00R\x05drain\x121\n" +
 	"\x06cancel\x18\x0f \x01(\v2\x17.lantern.cluster.CancelH\x00R\x06cancelB\x06\n" +
-	"\x04kind\"\x92\a\n" +
+	"\x04kind\"\xcb\a\n" +
 	"\tFromStore\x12M\n" +
 	"\x10leader_heartbeat\x18\x01 \x01(\v2 .lantern.cluster.LeaderHeartbeatH\x00R\x0fleaderHeartbeat\x121\n" +
 	"\x06assign\x18\x02 \x01(\v2\x17.lantern.cluster.AssignH\x00R\x06assign\x121\n" +
@@ -3291,10 +3380,16 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x05watch\x18\x14 \x01(\v2\x16.lantern.cluster.WatchH\x00R\x05watch\x12+\n" +
 	"\x04ping\x18\x15 \x01(\v2\x15.lantern.cluster.PingH\x00R\x04ping\x12\x18\n" +
 	"\x06failed\x18\x1e \x01(\x06H\x00R\x06failed\x12+\n" +
-	"\x04full\x18\x1f \x01(\v2\x15.lantern.cluster.FullH\x00R\x04full\x12.\n" +
+	"\x04full\x18\x1f \x01(\v2\x15.lantern.cluster.FullH\x00R\x04full\x127\n" +
+	"\bstanding\x18  \x01(\v2\x19.lantern.cluster.StandingH\x00R\bstanding\x12.\n" +
 	"\x04node\x18\v \x01(\v2\x1a.lantern.cluster.NodeStateR\x04node\x12!\n" +
 	"\fwrong_layout\x18\f \x01(\bR\vwrongLayoutB\x06\n" +
-	"\x04kind\"\x95\x01\n" +
+	"\x04kind\"a\n" +
+	"\bStanding\x12\x18\n" +
+	"\adrained\x18\x01 \x01(\bR\adrained\x12\x1a\n" +
+	"\bunlinked\x18\x02 \x01(\bR\bunlinked\x12\x1f\n" +
+	"\vno_gateways\x18\x03 \x01(\bR\n" +
+	"noGateways\"\x95\x01\n" +
 	"\tNodeState\x12\x1d\n" +
 	"\n" +
 	"has_quorum\x18\x01 \x01(\bR\thasQuorum\x12\x1f\n" +
@@ -3466,14 +3561,15 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x03era\x18\x03 \x01(\rR\x03era\x127\n" +
 	"\aworkers\x18\x04 \x03(\v2\x1d.lantern.cluster.WorkerStatusR\aworkers\x121\n" +
 	"\x05rooms\x18\x05 \x03(\v2\x1b.lantern.cluster.RoomStatusR\x05rooms\x121\n" +
-	"\x05nodes\x18\x06 \x03(\v2\x1b.lantern.cluster.NodeStatusR\x05nodes\"\xe4\x01\n" +
+	"\x05nodes\x18\x06 \x03(\v2\x1b.lantern.cluster.NodeStatusR\x05nodes\"\xfe\x01\n" +
 	"\fWorkerStatus\x12,\n" +
 	"\x05hello\x18\x01 \x01(\v2\x16.lantern.cluster.HelloR\x05hello\x128\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x1a.lantern.cluster.HeartbeatR\theartbeat\x12\x16\n" +
 	"\x06failed\x18\x03 \x01(\bR\x06failed\x12\x1a\n" +
 	"\bdraining\x18\x04 \x01(\bR\bdraining\x12\x14\n" +
 	"\x05rooms\x18\x05 \x01(\rR\x05rooms\x12\"\n" +
-	"\fparticipants\x18\x06 \x01(\rR\fparticipants\"\xac\x01\n" +
+	"\fparticipants\x18\x06 \x01(\rR\fparticipants\x12\x18\n" +
+	"\awaiting\x18\a \x01(\tR\awaiting\"\xac\x01\n" +
 	"\n" +
 	"RoomStatus\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12(\n" +
@@ -3500,118 +3596,120 @@ func file_clusterpb_store_proto_rawDescGZIP() []byte {
 }
 
 var file_clusterpb_store_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_clusterpb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_clusterpb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_clusterpb_store_proto_goTypes = []any{
 	(Release_Reason)(0),     // 0: lantern.cluster.Release.Reason
 	(Reply_Failure)(0),      // 1: lantern.cluster.Reply.Failure
 	(*ToStore)(nil),         // 2: lantern.cluster.ToStore
 	(*FromStore)(nil),       // 3: lantern.cluster.FromStore
-	(*NodeState)(nil),       // 4: lantern.cluster.NodeState
-	(*NodeAddress)(nil),     // 5: lantern.cluster.NodeAddress
-	(*Hello)(nil),           // 6: lantern.cluster.Hello
-	(*LeaderHeartbeat)(nil), // 7: lantern.cluster.LeaderHeartbeat
-	(*Sync)(nil),            // 8: lantern.cluster.Sync
-	(*DirectoryCursor)(nil), // 9: lantern.cluster.DirectoryCursor
-	(*Holding)(nil),         // 10: lantern.cluster.Holding
-	(*Synced)(nil),          // 11: lantern.cluster.Synced
-	(*Assign)(nil),          // 12: lantern.cluster.Assign
-	(*Prepare)(nil),         // 13: lantern.cluster.Prepare
-	(*Reload)(nil),          // 14: lantern.cluster.Reload
-	(*ReadHistory)(nil),     // 15: lantern.cluster.ReadHistory
-	(*History)(nil),         // 16: lantern.cluster.History
-	(*Prepared)(nil),        // 17: lantern.cluster.Prepared
-	(*Revoke)(nil),          // 18: lantern.cluster.Revoke
-	(*Append)(nil),          // 19: lantern.cluster.Append
-	(*Acks)(nil),            // 20: lantern.cluster.Acks
-	(*Ack)(nil),             // 21: lantern.cluster.Ack
-	(*Snapshot)(nil),        // 22: lantern.cluster.Snapshot
-	(*Release)(nil),         // 23: lantern.cluster.Release
-	(*Directory)(nil),       // 24: lantern.cluster.Directory
-	(*Ownership)(nil),       // 25: lantern.cluster.Ownership
-	(*Locate)(nil),          // 26: lantern.cluster.Locate
-	(*Read)(nil),            // 27: lantern.cluster.Read
-	(*Inspect)(nil),         // 28: lantern.cluster.Inspect
-	(*Drain)(nil),           // 29: lantern.cluster.Drain
-	(*Cancel)(nil),          // 30: lantern.cluster.Cancel
-	(*Reply)(nil),           // 31: lantern.cluster.Reply
-	(*ReplyPart)(nil),       // 32: lantern.cluster.ReplyPart
-	(*Shard)(nil),           // 33: lantern.cluster.Shard
-	(*WorkerStatus)(nil),    // 34: lantern.cluster.WorkerStatus
-	(*RoomStatus)(nil),      // 35: lantern.cluster.RoomStatus
-	(*NodeStatus)(nil),      // 36: lantern.cluster.NodeStatus
-	(*Heartbeat)(nil),       // 37: lantern.cluster.Heartbeat
-	(*ReachReport)(nil),     // 38: lantern.cluster.ReachReport
-	(*SuspicionReport)(nil), // 39: lantern.cluster.SuspicionReport
-	(*Silence)(nil),         // 40: lantern.cluster.Silence
-	(*Watch)(nil),           // 41: lantern.cluster.Watch
-	(*Ping)(nil),            // 42: lantern.cluster.Ping
-	(*Full)(nil),            // 43: lantern.cluster.Full
-	(*logpb.Worker)(nil),    // 44: lantern.log.Worker
-	(*logpb.Log)(nil),       // 45: lantern.log.Log
-	(*logpb.Record)(nil),    // 46: lantern.log.Record
-	(*logpb.Claim)(nil),     // 47: lantern.log.Claim
+	(*Standing)(nil),        // 4: lantern.cluster.Standing
+	(*NodeState)(nil),       // 5: lantern.cluster.NodeState
+	(*NodeAddress)(nil),     // 6: lantern.cluster.NodeAddress
+	(*Hello)(nil),           // 7: lantern.cluster.Hello
+	(*LeaderHeartbeat)(nil), // 8: lantern.cluster.LeaderHeartbeat
+	(*Sync)(nil),            // 9: lantern.cluster.Sync
+	(*DirectoryCursor)(nil), // 10: lantern.cluster.DirectoryCursor
+	(*Holding)(nil),         // 11: lantern.cluster.Holding
+	(*Synced)(nil),          // 12: lantern.cluster.Synced
+	(*Assign)(nil),          // 13: lantern.cluster.Assign
+	(*Prepare)(nil),         // 14: lantern.cluster.Prepare
+	(*Reload)(nil),          // 15: lantern.cluster.Reload
+	(*ReadHistory)(nil),     // 16: lantern.cluster.ReadHistory
+	(*History)(nil),         // 17: lantern.cluster.History
+	(*Prepared)(nil),        // 18: lantern.cluster.Prepared
+	(*Revoke)(nil),          // 19: lantern.cluster.Revoke
+	(*Append)(nil),          // 20: lantern.cluster.Append
+	(*Acks)(nil),            // 21: lantern.cluster.Acks
+	(*Ack)(nil),             // 22: lantern.cluster.Ack
+	(*Snapshot)(nil),        // 23: lantern.cluster.Snapshot
+	(*Release)(nil),         // 24: lantern.cluster.Release
+	(*Directory)(nil),       // 25: lantern.cluster.Directory
+	(*Ownership)(nil),       // 26: lantern.cluster.Ownership
+	(*Locate)(nil),          // 27: lantern.cluster.Locate
+	(*Read)(nil),            // 28: lantern.cluster.Read
+	(*Inspect)(nil),         // 29: lantern.cluster.Inspect
+	(*Drain)(nil),           // 30: lantern.cluster.Drain
+	(*Cancel)(nil),          // 31: lantern.cluster.Cancel
+	(*Reply)(nil),           // 32: lantern.cluster.Reply
+	(*ReplyPart)(nil),       // 33: lantern.cluster.ReplyPart
+	(*Shard)(nil),           // 34: lantern.cluster.Shard
+	(*WorkerStatus)(nil),    // 35: lantern.cluster.WorkerStatus
+	(*RoomStatus)(nil),      // 36: lantern.cluster.RoomStatus
+	(*NodeStatus)(nil),      // 37: lantern.cluster.NodeStatus
+	(*Heartbeat)(nil),       // 38: lantern.cluster.Heartbeat
+	(*ReachReport)(nil),     // 39: lantern.cluster.ReachReport
+	(*SuspicionReport)(nil), // 40: lantern.cluster.SuspicionReport
+	(*Silence)(nil),         // 41: lantern.cluster.Silence
+	(*Watch)(nil),           // 42: lantern.cluster.Watch
+	(*Ping)(nil),            // 43: lantern.cluster.Ping
+	(*Full)(nil),            // 44: lantern.cluster.Full
+	(*logpb.Worker)(nil),    // 45: lantern.log.Worker
+	(*logpb.Log)(nil),       // 46: lantern.log.Log
+	(*logpb.Record)(nil),    // 47: lantern.log.Record
+	(*logpb.Claim)(nil),     // 48: lantern.log.Claim
 }
 var file_clusterpb_store_proto_depIdxs = []int32{
-	6,  // 0: lantern.cluster.ToStore.hello:type_name -> lantern.cluster.Hello
-	37, // 1: lantern.cluster.ToStore.heartbeat:type_name -> lantern.cluster.Heartbeat
-	38, // 2: lantern.cluster.ToStore.reach_report:type_name -> lantern.cluster.ReachReport
-	39, // 3: lantern.cluster.ToStore.suspicion_report:type_name -> lantern.cluster.SuspicionReport
-	40, // 4: lantern.cluster.ToStore.silence:type_name -> lantern.cluster.Silence
-	8,  // 5: lantern.cluster.ToStore.sync:type_name -> lantern.cluster.Sync
-	19, // 6: lantern.cluster.ToStore.append:type_name -> lantern.cluster.Append
-	22, // 7: lantern.cluster.ToStore.snapshot:type_name -> lantern.cluster.Snapshot
-	23, // 8: lantern.cluster.ToStore.release:type_name -> lantern.cluster.Release
-	7,  // 9: lantern.cluster.ToStore.last_leader_heartbeat:type_name -> lantern.cluster.LeaderHeartbeat
-	17, // 10: lantern.cluster.ToStore.prepared:type_name -> lantern.cluster.Prepared
-	14, // 11: lantern.cluster.ToStore.reload:type_name -> lantern.cluster.Reload
-	15, // 12: lantern.cluster.ToStore.read_history:type_name -> lantern.cluster.ReadHistory
-	26, // 13: lantern.cluster.ToStore.locate:type_name -> lantern.cluster.Locate
-	27, // 14: lantern.cluster.ToStore.read:type_name -> lantern.cluster.Read
-	28, // 15: lantern.cluster.ToStore.inspect:type_name -> lantern.cluster.Inspect
-	29, // 16: lantern.cluster.ToStore.drain:type_name -> lantern.cluster.Drain
-	30, // 17: lantern.cluster.ToStore.cancel:type_name -> lantern.cluster.Cancel
-	7,  // 18: lantern.cluster.FromStore.leader_heartbeat:type_name -> lantern.cluster.LeaderHeartbeat
-	12, // 19: lantern.cluster.FromStore.assign:type_name -> lantern.cluster.Assign
-	18, // 20: lantern.cluster.FromStore.revoke:type_name -> lantern.cluster.Revoke
-	20, // 21: lantern.cluster.FromStore.acks:type_name -> lantern.cluster.Acks
-	24, // 22: lantern.cluster.FromStore.directory:type_name -> lantern.cluster.Directory
-	31, // 23: lantern.cluster.FromStore.reply:type_name -> lantern.cluster.Reply
-	11, // 24: lantern.cluster.FromStore.synced:type_name -> lantern.cluster.Synced
-	32, // 25: lantern.cluster.FromStore.reply_part:type_name -> lantern.cluster.ReplyPart
-	13, // 26: lantern.cluster.FromStore.prepare:type_name -> lantern.cluster.Prepare
-	16, // 27: lantern.cluster.FromStore.history:type_name -> lantern.cluster.History
-	7,  // 28: lantern.cluster.FromStore.committed:type_name -> lantern.cluster.LeaderHeartbeat
-	41, // 29: lantern.cluster.FromStore.watch:type_name -> lantern.cluster.Watch
-	42, // 30: lantern.cluster.FromStore.ping:type_name -> lantern.cluster.Ping
-	43, // 31: lantern.cluster.FromStore.full:type_name -> lantern.cluster.Full
-	4,  // 32: lantern.cluster.FromStore.node:type_name -> lantern.cluster.NodeState
-	5,  // 33: lantern.cluster.NodeState.others:type_name -> lantern.cluster.NodeAddress
-	44, // 34: lantern.cluster.Hello.worker:type_name -> lantern.log.Worker
-	10, // 35: lantern.cluster.Sync.holdings:type_name -> lantern.cluster.Holding
-	9,  // 36: lantern.cluster.Sync.directory:type_name -> lantern.cluster.DirectoryCursor
-	45, // 37: lantern.cluster.Assign.log:type_name -> lantern.log.Log
-	45, // 38: lantern.cluster.Prepare.log:type_name -> lantern.log.Log
-	46, // 39: lantern.cluster.History.records:type_name -> lantern.log.Record
-	47, // 40: lantern.cluster.Revoke.claim:type_name -> lantern.log.Claim
-	21, // 41: lantern.cluster.Acks.acks:type_name -> lantern.cluster.Ack
-	0,  // 42: lantern.cluster.Release.reason:type_name -> lantern.cluster.Release.Reason
-	44, // 43: lantern.cluster.Directory.workers:type_name -> lantern.log.Worker
-	25, // 44: lantern.cluster.Directory.rooms:type_name -> lantern.cluster.Ownership
-	1,  // 45: lantern.cluster.Reply.failure:type_name -> lantern.cluster.Reply.Failure
-	47, // 46: lantern.cluster.Reply.claim:type_name -> lantern.log.Claim
-	45, // 47: lantern.cluster.Reply.log:type_name -> lantern.log.Log
-	33, // 48: lantern.cluster.Reply.shard:type_name -> lantern.cluster.Shard
-	34, // 49: lantern.cluster.Shard.workers:type_name -> lantern.cluster.WorkerStatus
-	35, // 50: lantern.cluster.Shard.rooms:type_name -> lantern.cluster.RoomStatus
-	36, // 51: lantern.cluster.Shard.nodes:type_name -> lantern.cluster.NodeStatus
-	6,  // 52: lantern.cluster.WorkerStatus.hello:type_name -> lantern.cluster.Hello
-	37, // 53: lantern.cluster.WorkerStatus.heartbeat:type_name -> lantern.cluster.Heartbeat
-	47, // 54: lantern.cluster.RoomStatus.claim:type_name -> lantern.log.Claim
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	7,  // 0: lantern.cluster.ToStore.hello:type_name -> lantern.cluster.Hello
+	38, // 1: lantern.cluster.ToStore.heartbeat:type_name -> lantern.cluster.Heartbeat
+	39, // 2: lantern.cluster.ToStore.reach_report:type_name -> lantern.cluster.ReachReport
+	40, // 3: lantern.cluster.ToStore.suspicion_report:type_name -> lantern.cluster.SuspicionReport
+	41, // 4: lantern.cluster.ToStore.silence:type_name -> lantern.cluster.Silence
+	9,  // 5: lantern.cluster.ToStore.sync:type_name -> lantern.cluster.Sync
+	20, // 6: lantern.cluster.ToStore.append:type_name -> lantern.cluster.Append
+	23, // 7: lantern.cluster.ToStore.snapshot:type_name -> lantern.cluster.Snapshot
+	24, // 8: lantern.cluster.ToStore.release:type_name -> lantern.cluster.Release
+	8,  // 9: lantern.cluster.ToStore.last_leader_heartbeat:type_name -> lantern.cluster.LeaderHeartbeat
+	18, // 10: lantern.cluster.ToStore.prepared:type_name -> lantern.cluster.Prepared
+	15, // 11: lantern.cluster.ToStore.reload:type_name -> lantern.cluster.Reload
+	16, // 12: lantern.cluster.ToStore.read_history:type_name -> lantern.cluster.ReadHistory
+	27, // 13: lantern.cluster.ToStore.locate:type_name -> lantern.cluster.Locate
+	28, // 14: lantern.cluster.ToStore.read:type_name -> lantern.cluster.Read
+	29, // 15: lantern.cluster.ToStore.inspect:type_name -> lantern.cluster.Inspect
+	30, // 16: lantern.cluster.ToStore.drain:type_name -> lantern.cluster.Drain
+	31, // 17: lantern.cluster.ToStore.cancel:type_name -> lantern.cluster.Cancel
+	8,  // 18: lantern.cluster.FromStore.leader_heartbeat:type_name -> lantern.cluster.LeaderHeartbeat
+	13, // 19: lantern.cluster.FromStore.assign:type_name -> lantern.cluster.Assign
+	19, // 20: lantern.cluster.FromStore.revoke:type_name -> lantern.cluster.Revoke
+	21, // 21: lantern.cluster.FromStore.acks:type_name -> lantern.cluster.Acks
+	25, // 22: lantern.cluster.FromStore.directory:type_name -> lantern.cluster.Directory
+	32, // 23: lantern.cluster.FromStore.reply:type_name -> lantern.cluster.Reply
+	12, // 24: lantern.cluster.FromStore.synced:type_name -> lantern.cluster.Synced
+	33, // 25: lantern.cluster.FromStore.reply_part:type_name -> lantern.cluster.ReplyPart
+	14, // 26: lantern.cluster.FromStore.prepare:type_name -> lantern.cluster.Prepare
+	17, // 27: lantern.cluster.FromStore.history:type_name -> lantern.cluster.History
+	8,  // 28: lantern.cluster.FromStore.committed:type_name -> lantern.cluster.LeaderHeartbeat
+	42, // 29: lantern.cluster.FromStore.watch:type_name -> lantern.cluster.Watch
+	43, // 30: lantern.cluster.FromStore.ping:type_name -> lantern.cluster.Ping
+	44, // 31: lantern.cluster.FromStore.full:type_name -> lantern.cluster.Full
+	4,  // 32: lantern.cluster.FromStore.standing:type_name -> lantern.cluster.Standing
+	5,  // 33: lantern.cluster.FromStore.node:type_name -> lantern.cluster.NodeState
+	6,  // 34: lantern.cluster.NodeState.others:type_name -> lantern.cluster.NodeAddress
+	45, // 35: lantern.cluster.Hello.worker:type_name -> lantern.log.Worker
+	11, // 36: lantern.cluster.Sync.holdings:type_name -> lantern.cluster.Holding
+	10, // 37: lantern.cluster.Sync.directory:type_name -> lantern.cluster.DirectoryCursor
+	46, // 38: lantern.cluster.Assign.log:type_name -> lantern.log.Log
+	46, // 39: lantern.cluster.Prepare.log:type_name -> lantern.log.Log
+	47, // 40: lantern.cluster.History.records:type_name -> lantern.log.Record
+	48, // 41: lantern.cluster.Revoke.claim:type_name -> lantern.log.Claim
+	22, // 42: lantern.cluster.Acks.acks:type_name -> lantern.cluster.Ack
+	0,  // 43: lantern.cluster.Release.reason:type_name -> lantern.cluster.Release.Reason
+	45, // 44: lantern.cluster.Directory.workers:type_name -> lantern.log.Worker
+	26, // 45: lantern.cluster.Directory.rooms:type_name -> lantern.cluster.Ownership
+	1,  // 46: lantern.cluster.Reply.failure:type_name -> lantern.cluster.Reply.Failure
+	48, // 47: lantern.cluster.Reply.claim:type_name -> lantern.log.Claim
+	46, // 48: lantern.cluster.Reply.log:type_name -> lantern.log.Log
+	34, // 49: lantern.cluster.Reply.shard:type_name -> lantern.cluster.Shard
+	35, // 50: lantern.cluster.Shard.workers:type_name -> lantern.cluster.WorkerStatus
+	36, // 51: lantern.cluster.Shard.rooms:type_name -> lantern.cluster.RoomStatus
+	37, // 52: lantern.cluster.Shard.nodes:type_name -> lantern.cluster.NodeStatus
+	7,  // 53: lantern.cluster.WorkerStatus.hello:type_name -> lantern.cluster.Hello
+	38, // 54: lantern.cluster.WorkerStatus.heartbeat:type_name -> lantern.cluster.Heartbeat
+	48, // 55: lantern.cluster.RoomStatus.claim:type_name -> lantern.log.Claim
+	56, // [56:56] is the sub-list for method output_type
+	56, // [56:56] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_store_proto_init() }
@@ -3657,6 +3755,7 @@ func file_clusterpb_store_proto_init() {
 		(*FromStore_Ping)(nil),
 		(*FromStore_Failed)(nil),
 		(*FromStore_Full)(nil),
+		(*FromStore_Standing)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3664,7 +3763,7 @@ func file_clusterpb_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_store_proto_rawDesc), len(file_clusterpb_store_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
