@@ -9,6 +9,8 @@ import "sync"
 type Mailbox[T any] struct {
 	mu            sync.Mutex
 	queued, spare []T
+	// taken is what Next has yet to return of the last Take. It is the receiver's alone.
+	taken []T
 	// Filled has a value if anything was posted since it was last received from.
 	Filled chan struct{}
 }
@@ -38,11 +40,22 @@ func (m *Mailbox[T]) Take() []T {
 	return m.spare
 }
 
-// Empty reports whether nothing is queued.
+// Next returns the oldest item, for a receiver that may not have time for all. Such a receiver never calls Take.
+func (m *Mailbox[T]) Next() (item T, found bool) {
+	if len(m.taken) == 0 {
+		m.taken = m.Take()
+	}
+	if found = len(m.taken) > 0; found {
+		item, m.taken = m.taken[0], m.taken[1:]
+	}
+	return item, found
+}
+
+// Empty reports whether nothing is queued. Only the receiver may call it.
 func (m *Mailbox[T]) Empty() bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return len(m.queued) == 0
+	return len(m.queued)+len(m.taken) == 0
 }
 
 // Signal fills a channel that has room for one value, unless it is full.

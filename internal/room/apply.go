@@ -124,7 +124,7 @@ func (s *State) happen(event *signalpb.Event, entry *logpb.Entry) {
 		}
 	case *signalpb.Event_Attributes:
 		if m := s.members[kind.Attributes.Participant]; m != nil {
-			m.Participant = proto.CloneOf(m.Participant)
+			m.Participant = shallowCopy(m.Participant)
 			m.Participant.Attributes = merged(m.Participant.Attributes, kind.Attributes.Values)
 			m.AdminKeys = adminKeys(m, kind.Attributes.Values, event.Actor == 0)
 			m.AdminSetUs = max(m.AdminSetUs, entry.TimeUs)
@@ -238,9 +238,18 @@ func dropSubscriptions(m *logpb.Member, drop func(*signalpb.Subscription) bool) 
 	m.Subscriptions = slices.DeleteFunc(m.Subscriptions, drop)
 }
 
+// shallowCopy shares a participant's attributes, which are replaced and never changed. There may be over a thousand.
+func shallowCopy(p *signalpb.Participant) *signalpb.Participant {
+	copied := &signalpb.Participant{Id: p.Id, Identity: p.Identity, Name: p.Name, Attributes: p.Attributes, Grants: p.Grants}
+	copied.ProtoReflect().SetUnknown(p.ProtoReflect().GetUnknown())
+	return copied
+}
+
 func merged(old, changes map[string]string) map[string]string {
-	all := map[string]string{}
-	maps.Copy(all, old)
+	all := maps.Clone(old) // That hashes no key, unlike a copy into a new map.
+	if all == nil {
+		all = map[string]string{}
+	}
 	maps.Copy(all, changes)
 	maps.DeleteFunc(all, func(_, value string) bool { return value == "" })
 	return all

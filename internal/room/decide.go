@@ -110,14 +110,20 @@ func (s *State) Spent(secret []byte) bool {
 	return slices.Contains(s.departed, hashStart(HashSecret(secret)))
 }
 
+// Undecided reports whether a participant is in the room, and the log has yet to decide one of its counters.
+func (s *State) Undecided(actor uint32, counter uint64) bool {
+	m := s.members[actor]
+	return m != nil && counter > m.Counter
+}
+
 // Request returns the entry that decides a participant's request, which may be
 // a rejection. It returns nil if the log has decided that counter already, or
 // the participant is gone.
 func (s *State) Request(actor uint32, counter uint64, change *signalpb.Change) *logpb.Entry {
-	m := s.members[actor]
-	if m == nil || counter <= m.Counter {
+	if !s.Undecided(actor, counter) {
 		return nil
 	}
+	m := s.members[actor]
 	entry := s.decide(m, m.Credentials.GetGrants(), change)
 	entry.Event.Actor, entry.Event.Counter = actor, counter
 	return entry

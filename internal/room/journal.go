@@ -33,6 +33,8 @@ type Record struct {
 	decoded bool
 	// offset rises by each record's size.
 	offset int
+	// secret is the start of the secret's hash, if somebody joined or left here.
+	secret uint64
 	// event is encoded when it is first needed.
 	event []byte
 }
@@ -42,7 +44,9 @@ func (r *Record) SeenBy(participant uint32, grants *signalpb.Grants) bool {
 	return r.Shown && r.Reaches(participant, grants)
 }
 
-func (r *Record) note(event *signalpb.Event) {
+func (r *Record) note(entry *logpb.Entry) {
+	event := entry.GetEvent()
+	r.secret = hashStart(entry.GetCredentials().GetSecretHash())
 	if r.decoded, r.Shown = true, event != nil; r.Shown {
 		r.Audience = AudienceOf(event)
 	}
@@ -67,11 +71,11 @@ func (j *Journal) add(r *logpb.Record) {
 	j.end += storedSize(r)
 }
 
-// index takes the last record's event, or nil if it has none.
-func (j *Journal) index(event *signalpb.Event) {
+// index takes the last record's entry.
+func (j *Journal) index(entry *logpb.Entry) {
 	r := &j.records[len(j.records)-1]
-	r.note(event)
-	j.feeds.add(j.Last(), r, event.GetLeft().GetParticipant())
+	r.note(entry)
+	j.feeds.add(j.Last(), r, entry.Event.GetLeft().GetParticipant())
 }
 
 // First is the oldest position held. It is past Last if none is.
@@ -126,8 +130,8 @@ func (j *Journal) At(position uint64) *Record {
 	r := &j.records[position-j.first]
 	if !r.decoded {
 		// History that does not decode was never applied, so there is nothing to show.
-		event, _ := EventOf(position, r.Record)
-		r.note(event)
+		entry, _ := EntryOf(position, r.Record)
+		r.note(entry)
 	}
 	return r
 }

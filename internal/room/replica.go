@@ -93,7 +93,7 @@ func (r *Replica) apply(record *logpb.Record, entry *logpb.Entry) {
 		r.state.absorb(entry)
 	}
 	r.add(record)
-	r.index(entry.Event)
+	r.index(entry)
 }
 
 // Promote makes the replica the log's writer under an epoch, whose claim must be the last record.

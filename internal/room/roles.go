@@ -117,7 +117,7 @@ func (s *State) applyGrants(granted *signalpb.Granted, entry *logpb.Entry) {
 	if !MayRead(m.Credentials.GetGrants()) && MayRead(granted.Grants) {
 		m.ReadsFrom = s.position
 	}
-	m.Participant, m.Credentials, m.Override = proto.CloneOf(m.Participant), proto.CloneOf(m.Credentials), proto.CloneOf(entry.GetOverride())
+	m.Participant, m.Credentials, m.Override = shallowCopy(m.Participant), proto.CloneOf(m.Credentials), proto.CloneOf(entry.GetOverride())
 	m.Participant.Grants, m.Credentials.Grants, m.Override.TimeUs = granted.Grants, granted.Grants, entry.TimeUs
 	if !granted.Grants.GetSubscribe() {
 		m.Subscriptions = nil

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/actor"
+	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
 // A task may send each of a room's uncommitted entries to each of its people. postBrief takes up
@@ -35,58 +36,113 @@ func (o *owner) untilDue() time.Duration {
 	return o.due - o.clock()
 }
 
-// timeTurn shows the watchdog that a turn has begun.
-func (o *owner) timeTurn() { o.turnBegan.Store(int64(max(o.worker.now(), 1))) }
+// timeTurn shows the watchdog that a turn has begun. Since each of its stages ends by the clock,
+// an owner that is only busy keeps beginning new ones.
+func (o *owner) timeTurn() {
+	o.turnBegan.Store(int64(max(o.worker.now(), 1)))
+	o.beginStage()
+}
 
 func (o *owner) endTurn() {
 	o.turnBegan.Store(0)
 	o.turn.Unlock()
 }
 
-// step does all that is waiting or due, and reports whether the owner lives on.
+// step does some of each kind of work that is waiting or due, and reports whether the owner lives on.
 func (o *owner) step() bool {
 	o.turn.Lock()
 	defer o.endTurn()
 	o.timeTurn()
-	for _, task := range o.inbox.Take() {
-		o.guard(task)
-	}
+	o.serveInbox()
+	o.beginStage()
 	o.guard(o.reception.serve)
+	o.beginStage()
+	o.serveIntake()
 	if o.clock() >= o.due {
 		o.guard(o.tick)
 	}
 	o.guard(o.snapshot)
 	o.guard(o.journal.flush)
 	if o.phase != stopped {
+		if o.turns.Add(1); !o.idle() {
+			actor.Signal(o.inbox.Filled)
+		}
 		return true
 	}
 	// Sessions may have been routed here until the worker forgot the owner.
-	for _, task := range o.inbox.Take() {
+	for task, found := o.inbox.Next(); found; task, found = o.inbox.Next() {
 		o.guard(task)
 	}
 	o.guard(o.reception.detachAll)
 	return false
 }
 
-// postBrief is post for a task that usually takes microseconds. If the owner is
-// idle the caller runs it, since waking a thread would cost more than the task.
+func (o *owner) idle() bool {
+	return !o.journal.unapplied() && o.inbox.Empty() && o.intake.queue.Empty()
+}
+
+// serveInbox finishes a long commit before the tasks that came after it.
+func (o *owner) serveInbox() {
+	for !o.stageOver() {
+		if o.journal.unapplied() {
+			o.guard(func() { o.committed(o.journal.acked) })
+		} else if task, found := o.inbox.Next(); found {
+			o.guard(task)
+		} else {
+			o.inboxEmptied = o.turns.Load()
+			return
+		}
+	}
+}
+
+func (o *owner) serveIntake() {
+	for a, found := o.intake.next(); found; a, found = o.intake.next() {
+		o.guard(func() {
+			if a.message == nil {
+				o.audience.close(a.session)
+			} else {
+				o.fromClient(a.session, a.message, o.turns.Load()-min(a.turn, o.inboxEmptied))
+			}
+		})
+		if o.stageOver() {
+			return
+		}
+	}
+}
+
+// postBrief is post for a task that usually takes microseconds.
 func (o *owner) postBrief(task func()) {
-	if !o.turn.TryLock() {
+	if !o.runIfIdle(nil, task) {
 		o.post(task)
-		return
+	}
+}
+
+// hear takes a message on one of the owner's sessions.
+func (o *owner) hear(s *session, m *clusterpb.ToWorker) {
+	if !o.runIfIdle(s, func() { o.fromClient(s, m, 0) }) {
+		o.intake.add(s, m)
+	}
+}
+
+// runIfIdle has the caller run a task, since waking a thread would cost more than most. The
+// caller serves other rooms too, so it runs none for a session whose participant is over her share.
+func (o *owner) runIfIdle(from *session, task func()) (ran bool) {
+	if !o.turn.TryLock() {
+		return false
 	}
 	defer o.endTurn()
-	if o.phase != running || len(o.people)*int(o.journal.Last()-o.journal.Committed()+1) > briefWork || !o.inbox.Empty() {
-		o.post(task)
-		return
+	if o.phase != running || len(o.people)*int(o.journal.Last()-o.journal.Committed()+1) > briefWork || !o.idle() ||
+		from != nil && !from.unbound() && o.intake.overShare(from.person) {
+		return false
 	}
 	o.timeTurn()
 	due := o.due
 	o.guard(task)
-	if o.due < due || o.history.overgrown() {
+	if o.due < due || o.history.overgrown() || o.journal.unapplied() {
 		actor.Signal(o.inbox.Filled)
 	}
 	o.guard(o.journal.flush)
+	return true
 }
 
 // guard keeps a bug in one room from ending the others on this worker.

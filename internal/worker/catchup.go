@@ -5,10 +5,7 @@ import (
 	"maps"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/lanternwork/lantern/proto/clusterpb"
-	"github.com/lanternwork/lantern/proto/logpb"
 )
 
 // The log is the only queue of a room's events. A session that has just resumed, or whose
@@ -218,21 +215,9 @@ func (a *audience) finishFeed(s *session, resume *clusterpb.Resumption) {
 	if !a.history.holds(resume.Position) {
 		return
 	}
-	from := resume.Position
-	for position := from + 1; position <= a.journal.Committed(); position++ {
-		var entry logpb.Entry
-		r := a.journal.At(position)
-		if !r.SeenBy(resume.Participant, nil) || proto.Unmarshal(r.Entry, &entry) != nil || entry.GetCredentials() == nil {
-			continue
-		}
-		former := &person{id: entry.Event.GetLeft().GetParticipant(), secretHash: entry.GetCredentials().SecretHash, grants: entry.GetCredentials().Grants}
-		switch {
-		case !former.holds(resume.Secret):
-		case entry.Event.GetJoined() != nil:
-			from = position // Nothing from before the join is this participant's to see.
-		default:
-			a.sendLast(s, former, from, position, shortHistory)
-			return
-		}
+	joined, left, held := a.journal.Stay(resume.Secret, resume.Position, a.journal.Committed())
+	if left != 0 {
+		// Nothing from before the join is this participant's to see.
+		a.sendLast(s, &person{id: held.Participant, grants: held.Grants}, max(resume.Position, joined), left, shortHistory)
 	}
 }

@@ -76,7 +76,7 @@ func (w *worker) fromGateway(g *gateway, m *clusterpb.ToWorker) {
 	default:
 		if s := g.session(m.Session); s != nil {
 			if o := s.owner.Load(); o != nil {
-				o.postBrief(func() { o.fromClient(s, m) })
+				o.hear(s, m)
 			}
 		}
 	}

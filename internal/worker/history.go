@@ -17,6 +17,8 @@ const (
 	// A successor loads the snapshot and the records after it while everybody waits. So one is also
 	// written when that would spare it over worthSparing bytes, if the last is minSnapshotInterval old.
 	worthSparing, minSnapshotInterval = 256 << 10, 2 * time.Second
+	// Few bytes can take long to apply, so one is written too when it would spare slowReplay.
+	slowReplay = 100 * time.Millisecond
 	// feedLag is how far a client may be behind its gateway, which takes a while to notice that it has gone.
 	feedLag       = 20 * time.Second
 	historyWindow = resumeWindow + feedLag
@@ -41,6 +43,8 @@ type history struct {
 	position                  uint64
 	size, people              int
 	lastSnapshot, snapshotDue time.Duration
+	// proposed is the journal's proposing at the last snapshot, and writing how long that snapshot took.
+	proposed, writing time.Duration
 
 	// missingFrom is the store's oldest position, or 0 once the journal reaches as far back.
 	missingFrom uint64
@@ -149,7 +153,8 @@ func (h *history) wantsSnapshot() bool {
 func (h *history) slowToLoad() bool {
 	left := h.size * max(h.people-h.state.Size(), 0) / max(h.people, 1)
 	spared := h.journal.SizeAfter(h.position) + left
-	return spared > max(worthSparing, (h.size-left)/2) && h.awake >= h.lastSnapshot+minSnapshotInterval
+	slow := spared > max(worthSparing, (h.size-left)/2) || h.journal.proposing-h.proposed > max(slowReplay, h.writing)
+	return slow && h.awake >= h.lastSnapshot+minSnapshotInterval
 }
 
 // overgrown reports that a snapshot cannot wait for its time.
@@ -162,7 +167,9 @@ func (h *history) overgrown() bool {
 
 // takeSnapshot returns a snapshot of all that has been proposed, to be sent once that has committed.
 func (h *history) takeSnapshot() *clusterpb.Snapshot {
+	began := h.clock()
 	state := mustMarshal(h.state.Snapshot())
+	h.proposed, h.writing = h.journal.proposing, h.clock()-began
 	h.position, h.size, h.lastSnapshot, h.snapshotDue = h.state.Position(), len(state), h.awake, h.awake+snapshotInterval
 	h.people = h.state.Size()
 	return &clusterpb.Snapshot{Room: h.name, Epoch: h.epoch, Position: h.position, State: state}

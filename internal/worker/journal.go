@@ -1,6 +1,8 @@
 package worker
 
 import (
+	"time"
+
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/room"
@@ -23,6 +25,10 @@ type journal struct {
 	waiting []waiter
 	// resending is set while the uncommitted entries wait for their turn to be sent again.
 	resending bool
+	// acked is how far the store has committed. A long run of entries takes several turns to apply.
+	acked uint64
+	// proposing is the time that has gone into adding entries, which is about what a replay of them takes.
+	proposing time.Duration
 }
 
 type waiter struct {
@@ -32,9 +38,11 @@ type waiter struct {
 
 // propose adds an entry to the log. Nothing outside the owner hears of it before it commits.
 func (j *journal) propose(entry *logpb.Entry) {
-	if err := j.Propose(entry, j.clock()); err != nil {
+	now := j.clock()
+	if err := j.Propose(entry, now); err != nil {
 		panic(err) // As in mustMarshal.
 	}
+	j.proposing += min(j.clock()-now, stageLength) // Anything longer was a pause.
 }
 
 func (j *journal) settled() bool { return j.Committed() == j.Last() }
@@ -53,19 +61,27 @@ func (j *journal) after(f func()) {
 	}
 }
 
+// unapplied reports that entries have committed for which the last call of commit had no time.
+func (j *journal) unapplied() bool { return j.phase == running && j.Committed() < j.acked }
+
 // commit applies each entry through a position and then runs its waiters, which so see the room as it was there.
+// It stops early if the stage is over.
 func (j *journal) commit(through uint64, apply func(room.Proposal)) {
 	// What commits after the room has stopped running is for its successor to announce.
 	if j.phase != running {
 		return
 	}
-	for proposal := range j.Commit(through) {
+	j.acked = max(j.acked, min(through, j.Last()))
+	for proposal := range j.Commit(j.acked) {
 		commitSeconds.Observe((j.clock() - proposal.At).Seconds())
 		apply(proposal)
 		for len(j.waiting) > 0 && j.waiting[0].position <= proposal.Position {
 			next := j.waiting[0]
 			j.waiting[0], j.waiting = waiter{}, j.waiting[1:]
 			next.run()
+		}
+		if j.stageOver() {
+			return
 		}
 	}
 }

@@ -22,10 +22,11 @@ var (
 		Name: metricPrefix + "lossy_dropped_total", Help: "Lossy messages that were not passed on, to a room or to one of its gateways, by reason.",
 	}, []string{"reason"})
 
-	lossyInvalid    = lossyDrops.WithLabelValues("invalid")
-	lossySenderRate = lossyDrops.WithLabelValues("sender_rate")
-	lossyRoomRate   = lossyDrops.WithLabelValues("room_rate")
-	lossyLinkBehind = lossyDrops.WithLabelValues("link_behind")
+	lossyInvalid     = lossyDrops.WithLabelValues("invalid")
+	lossySenderRate  = lossyDrops.WithLabelValues("sender_rate")
+	lossyRoomRate    = lossyDrops.WithLabelValues("room_rate")
+	lossyOwnerBehind = lossyDrops.WithLabelValues("owner_behind")
+	lossyLinkBehind  = lossyDrops.WithLabelValues("link_behind")
 )
 
 // lossy passes on messages that skip the log, such as cursors. They are the first thing to be shed.

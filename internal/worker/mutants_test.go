@@ -33,7 +33,7 @@ var mutants = []mutant{
 	{"nothing is told before it commits", "AnOwnerDiesWithChangesUncommitted", "P1", []string{"worker/actor.go", "o.guard(o.journal.flush)\n\tif", "o.journal.flush()\nif o.phase == running {\no.committed(o.journal.Last())\n}\nif"}},
 	{"appends are sent again to a new leader", "LeadersFallWithCommitsInFlight", "P1|P6", []string{"worker/owner.go", "o.journal.rewind()", ""}},
 	{"a Sync repairs a lost Assign", "AnAssignIsLostWithItsLeader", "P6", []string{"store/lead/ownership.go", "if !held[name] {", "if !held[name] && t.table.Room(name).End < 4 {"}},
-	{"a counter takes effect once", "RepliesAreLost", "P1", []string{"room/decide.go", " || counter <= m.Counter", ""}},
+	{"a counter takes effect once", "RepliesAreLost", "P1", []string{"room/decide.go", " && counter > m.Counter", ""}},
 	{"a join takes effect once", "AJoinCommitsAndItsOwnerDies", "P1", []string{"worker/requests.go", "r.state.Holder(secret) != 0", "false"}},
 	{"a join that was passed on is never refused", "ARetriedJoinOvertakesItsFirstAttempt", "P1", []string{"worker/requests.go", "!admission.Retry && ", ""}},
 	{"an owner stands by its refusals", "ARetriedChangeOvertakesItsFirstAttempt", "P1", []string{"worker/requests.go", "request.Counter > p.refused && ", ""}},

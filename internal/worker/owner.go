@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/lanternwork/lantern/internal/actor"
 	"github.com/lanternwork/lantern/internal/media/plane"
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -21,11 +22,14 @@ type owner struct {
 	// turn is held by whichever goroutine is acting as the owner, which it has been since turnBegan.
 	turn      sync.Mutex
 	turnBegan atomic.Int64
+	// inboxEmptied is the last turn that left nothing in the inbox.
+	inboxEmptied uint64
 
 	journal     *journal
 	history     *history
 	webhooks    *webhooks
 	people      people
+	intake      *intake
 	media       *plane.Room
 	audience    *audience
 	talkers     *talkers
@@ -51,6 +55,7 @@ type owner struct {
 func newOwner(w *worker, assign *clusterpb.Assign, prepared *preparation) *owner {
 	shared := newOwnership(w, assign)
 	o := &owner{ownership: shared, people: people{}}
+	o.intake = &intake{ownership: shared, people: o.people, queue: actor.NewMailbox[arrival]()}
 	o.journal = &journal{ownership: shared}
 	o.history = &history{ownership: shared, journal: o.journal}
 	o.webhooks = &webhooks{ownership: shared, journal: o.journal}
@@ -78,6 +83,7 @@ func newOwner(w *worker, assign *clusterpb.Assign, prepared *preparation) *owner
 		} else if err != nil {
 			o.fail(err)
 		}
+		o.beginStage() // The resumes that came meanwhile are answered in the same turn.
 	})
 	return o
 }
@@ -119,6 +125,7 @@ func (o *owner) tick() {
 // committed takes the store's word that the log has committed through a position.
 func (o *owner) committed(through uint64) {
 	o.journal.commit(through, func(p room.Proposal) {
+		began := o.clock()
 		o.audience.deliver(p.Position)
 		o.webhooks.add(p.Entry)
 		logEvent(o.log, o.people, p.Event)
@@ -126,6 +133,7 @@ func (o *owner) committed(through uint64) {
 			o.reception.park(s)
 		}
 		o.apply(p.Entry)
+		o.intake.charge(o.people[p.Event.GetActor()], began)
 	})
 }
 
@@ -190,19 +198,24 @@ func (o *owner) removeTrack(track uint32) {
 	o.media.Unpublish(track)
 }
 
-// fromClient takes a message on an attached session.
-func (o *owner) fromClient(s *session, m *clusterpb.ToWorker) {
+// fromClient takes a message on an attached session, when work has waited for some turns.
+func (o *owner) fromClient(s *session, m *clusterpb.ToWorker, waited uint64) {
 	p := s.person
 	if p == nil || !o.forwarding() {
 		return
 	}
+	defer o.intake.charge(p, o.clock())
 	switch kind := m.Kind.(type) {
 	case *clusterpb.ToWorker_Request:
 		if o.phase == running {
-			o.requests.request(s, kind.Request, m.StoreAvailable)
+			o.requests.request(s, kind.Request, m.StoreAvailable, o.intake.sheds(p, waited))
 		}
 	case *clusterpb.ToWorker_Lossy:
-		o.lossy.relay(p, kind.Lossy)
+		if waited > behindTurns {
+			lossyOwnerBehind.Inc()
+		} else {
+			o.lossy.relay(p, kind.Lossy)
+		}
 	case *clusterpb.ToWorker_Confirm:
 		p.peer.Confirm(kind.Confirm.Ssrcs)
 	case *clusterpb.ToWorker_Report:

@@ -21,6 +21,9 @@ const (
 	// busyTickInterval serves a handoff, or a feed that is catching up.
 	busyTickInterval = 50 * time.Millisecond
 
+	// stageLength is how long an owner stays with one kind of work before it turns to the next.
+	stageLength = 5 * time.Millisecond
+
 	// cutOffPatience outlasts the store's wait before it moves the rooms of
 	// workers that it alone has lost.
 	cutOffPatience = 6 * time.Second
@@ -55,6 +58,8 @@ type ownership struct {
 	// offset takes the worker's clock to the room's.
 	offset  time.Duration
 	revoked atomic.Bool
+	// turns counts the owner's steps.
+	turns atomic.Uint64
 
 	// state runs ahead of the commits, through every entry proposed. It is nil until the log has loaded.
 	state *room.State
@@ -65,6 +70,8 @@ type ownership struct {
 	awake time.Duration
 	// storeSeen is the last tick with a store quorum.
 	storeSeen time.Duration
+	// stageEnds is when the work in hand must give way.
+	stageEnds time.Duration
 }
 
 func newOwnership(w *worker, assign *clusterpb.Assign) *ownership {
@@ -82,6 +89,10 @@ func newOwnership(w *worker, assign *clusterpb.Assign) *ownership {
 func (o *ownership) clock() time.Duration { return o.worker.now() + o.offset }
 
 func (o *ownership) post(task func()) { o.inbox.Post(task) }
+
+func (o *ownership) beginStage() { o.stageEnds = o.clock() + stageLength }
+
+func (o *ownership) stageOver() bool { return o.clock() >= o.stageEnds }
 
 func (o *ownership) storeUp() bool { return o.worker.store.Available(o.shard) }
 

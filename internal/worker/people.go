@@ -30,6 +30,8 @@ type person struct {
 	transport
 	// allowance is the participant's own part of the room's budget.
 	allowance meter
+	// ownerTime counts the microseconds that the owner has spent on what it sent.
+	ownerTime meter
 	// lossyRate counts its lossy messages, the last of which was passed on at lossyPassed.
 	lossyRate   meter
 	lossyPassed time.Duration

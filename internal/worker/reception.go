@@ -12,8 +12,12 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-// sessionsPerStep take under a millisecond to serve. Commits and a drain's relay get their turn in between.
-const sessionsPerStep = 256
+const (
+	// sessionsPerStep usually take under a millisecond to serve. Commits and a drain's relay get their turn in between.
+	sessionsPerStep = 256
+	// maxQueuedSessions is some times the connections that a full room may have.
+	maxQueuedSessions = 1 << 16
+)
 
 // reception answers the message that opens a session: a join, a resume or an admin command.
 type reception struct {
@@ -38,6 +42,11 @@ type reception struct {
 
 // accept takes new sessions, which are served once the room is running.
 func (r *reception) accept(sessions []*session) {
+	if len(r.queue)+len(r.parked) >= maxQueuedSessions {
+		intakeOverflows.Inc()
+		detach(sessions, nil) // Their gateways ask again later.
+		return
+	}
 	for _, s := range sessions {
 		r.audience.open(s)
 	}
@@ -64,14 +73,14 @@ func (r *reception) serve() {
 	if r.phase == starting || len(r.queue) == 0 {
 		return
 	}
-	turn := r.queue[:min(len(r.queue), sessionsPerStep)]
-	if r.queue = r.queue[len(turn):]; len(r.queue) > 0 {
-		actor.Signal(r.inbox.Filled)
-	} else {
-		r.queue = nil
-	}
 	var resumed []*session
-	for _, s := range turn {
+	for served := 0; len(r.queue) > 0; served++ {
+		if served == sessionsPerStep || served > 0 && r.stageOver() {
+			actor.Signal(r.inbox.Filled)
+			break
+		}
+		s := r.queue[0]
+		r.queue[0], r.queue = nil, r.queue[1:]
 		// An outage may have kept a drain's successor from hearing of its claim. Slots
 		// must then go on rotating here, which takes a way to the clients.
 		fallback := r.phase == replaced && s.resume != nil && !r.storeUp()

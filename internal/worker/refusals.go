@@ -19,10 +19,12 @@ var (
 	refusedNoQuorum  = refusals.WithLabelValues("no_quorum")
 	refusedCutOff    = refusals.WithLabelValues("store_unreachable")
 	refusedBacklog   = refusals.WithLabelValues("store_backlog")
+	refusedOwnerBusy = refusals.WithLabelValues("owner_busy")
 	refusedJoinQueue = refusals.WithLabelValues("join_queue")
 	refusedFull      = refusals.WithLabelValues("full")
 	refusedRoomRate  = refusals.WithLabelValues("room_rate")
 	refusedRoomSize  = refusals.WithLabelValues("room_size")
+	intakeOverflows  = refusals.WithLabelValues("owner_queue")
 )
 
 func unavailable(reason prometheus.Counter, why string) *signalpb.Error {

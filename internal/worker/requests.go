@@ -21,19 +21,23 @@ type requests struct {
 // request decides a participant's change. Even a retry can be refused here: copies sent to
 // earlier owners are in the log or fenced, those sent to this one meet the same refusal,
 // and a client that has sent one to a later owner drops this epoch's messages.
-func (r *requests) request(s *session, request *signalpb.Request, storeHint bool) {
+func (r *requests) request(s *session, request *signalpb.Request, storeHint, shed bool) {
 	p := s.person
 	// A counter that the log has decided is answered by the feed.
-	entry := r.state.Request(p.id, request.Counter, request.Change)
-	if entry == nil {
+	if !r.state.Undecided(p.id, request.Counter) {
 		return
 	}
-	if request.Counter > p.refused && r.expectsStore(storeHint) && !r.journal.backlogged() {
-		r.propose(&p.allowance, entry)
+	if request.Counter > p.refused && r.expectsStore(storeHint) && !r.journal.backlogged() && !shed {
+		r.propose(&p.allowance, r.state.Request(p.id, request.Counter, request.Change))
 		return
 	}
 	p.refused = max(p.refused, request.Counter)
-	refusal := &signalpb.Refusal{Counter: request.Counter, Error: r.outage(storeHint), Final: true}
+	refusal := &signalpb.Refusal{Counter: request.Counter, Final: true}
+	if shed {
+		refusal.Error = unavailable(refusedOwnerBusy, "the room is asking for more changes than its worker can make")
+	} else {
+		refusal.Error = r.outage(storeHint)
+	}
 	s.send(r.forClient(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Refusal{Refusal: refusal}}))
 }
 

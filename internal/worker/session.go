@@ -56,7 +56,7 @@ func (s *session) end() bool {
 func (s *session) abandon() {
 	s.end()
 	if o := s.owner.Load(); o != nil {
-		o.post(func() { o.audience.close(s) })
+		o.intake.addEnd(s)
 	}
 }
 

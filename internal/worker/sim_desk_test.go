@@ -42,6 +42,7 @@ type deskSession struct {
 	events   []*signalpb.Event
 	position uint64
 	lossy    []*signalpb.LossyMessage
+	refusals []*signalpb.Refusal
 
 	secret  []byte
 	counter uint64
@@ -117,6 +118,8 @@ func (s *deskSession) handle(m *clusterpb.FromWorker) {
 	case message.GetAttached() != nil:
 		s.attached = message.GetAttached()
 		s.position = max(s.position, s.attached.GetRoster().GetPosition())
+	case message.GetRefusal() != nil:
+		s.refusals = append(s.refusals, message.GetRefusal())
 	case message.GetLossy() != nil:
 		s.lossy = append(s.lossy, message.GetLossy())
 	case message.GetClosed() != nil:
