@@ -148,3 +148,20 @@ func TestSessionsThatAreSlowToServeTakeManyTurns(t *testing.T) {
 		}
 	})
 }
+
+func TestAGuestHasNoMoreConnectionsThanAParticipant(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.join(d.pass("host"))
+		guest := d.pass("guest")
+		guest.Grants.Wait = true
+		var all []*deskSession
+		for range 10 {
+			attach := &clusterpb.Attach{Room: d.room, Epoch: d.claim().Epoch, Secret: make([]byte, 32), Admission: guest}
+			all = append(all, d.send(d.claim(), &clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Attach{Attach: attach}}))
+			d.w.run(100 * ms)
+		}
+		for i, s := range all {
+			expect(t, fmt.Sprint("connection ", i, " is open"), s.closed == nil, i >= len(all)-maxSessions)
+		}
+	})
+}

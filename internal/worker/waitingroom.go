@@ -38,7 +38,13 @@ func identityOf(join *session) string { return join.join.Admission.GetParticipan
 // hold keeps a guest's join, once the entry that lists the guest has committed.
 func (w *waitingRoom) hold(s *session) {
 	w.journal.after(func() {
-		w.held = append(w.held, s)
+		if s.ended.Load() {
+			return
+		}
+		hers := append(slices.DeleteFunc(w.take(identityOf(s)), func(s *session) bool { return s.ended.Load() }), s)
+		excess := max(len(hers)-maxSessions, 0)
+		w.hangUp(hers[:excess], gone("the identity is waiting on newer connections"))
+		w.held = append(w.held, hers[excess:]...)
 		s.send(w.forClient(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_WaitingRoom{WaitingRoom: &signalpb.WaitingRoom{}}}))
 	})
 }
