@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 )
 
 // barredPorts are those above 1023 on Firefox's list of unsafe ports.
@@ -33,7 +34,7 @@ func checkAddress(flag, address string) error {
 	if number, bad := strconv.ParseUint(port, 10, 16); err != nil || bad != nil || number == 0 {
 		return fmt.Errorf("%s: %q is not HOST:PORT", flag, address)
 	}
-	if host == "" || net.ParseIP(host).IsUnspecified() || strings.ContainsAny(host, " \t/@#") {
+	if host == "" || net.ParseIP(host).IsUnspecified() || strings.ContainsAny(host, " \t/@#\uFFFD") {
 		return fmt.Errorf("%s: %q names no machine", flag, address)
 	}
 	return nil
@@ -48,6 +49,9 @@ func unreachable(ip netip.Addr) bool {
 func checkPeers(peers map[string]string) error {
 	named := map[string]string{}
 	for _, name := range slices.Sorted(maps.Keys(peers)) {
+		if err := checkText("--peers", name); err != nil {
+			return err
+		}
 		address := peers[name]
 		if err := checkAddress("--peers", address); err != nil {
 			return err
@@ -84,6 +88,14 @@ func checkTurnURL(url string) error {
 func checkName(name string) error {
 	if name == "" {
 		return errors.New("--name is empty")
+	}
+	return checkText("--name", name)
+}
+
+// checkText refuses a value that is not UTF-8. The flags' parser turns such bytes into U+FFFD, so two names could become one.
+func checkText(flag, value string) error {
+	if strings.ContainsRune(value, utf8.RuneError) {
+		return fmt.Errorf("%s: %q is not UTF-8 text", flag, value)
 	}
 	return nil
 }

@@ -19,6 +19,9 @@ func TestAWorkerThatNobodyCouldReachDoesNotStart(t *testing.T) {
 		"--capacity 0":                       "--capacity",
 		"--store 127.0.0.1:99999":            "--store",
 		"--name=":                            "--name",
+		"--name=Jos\xe9":                     "--name",
+		"--host=Jos\xe9":                     "--host",
+		"--zone=Jos\xe9":                     "--zone",
 	} {
 		var line commandLine
 		_, err := kong.Must(&line).Parse(strings.Fields(good + flags))

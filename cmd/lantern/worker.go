@@ -91,7 +91,7 @@ func (c *workerCommand) Run(ctx context.Context) (err error) {
 	if cfg.Loops == 0 {
 		cfg.Loops = runtime.GOMAXPROCS(0)
 	}
-	if err := errors.Join(checkName(c.Name), checkMediaPorts(c.Media.port, cfg.Loops)); err != nil {
+	if err := errors.Join(checkName(c.Name), checkText("--host", c.Host), checkText("--zone", c.Zone), checkMediaPorts(c.Media.port, cfg.Loops)); err != nil {
 		return err
 	}
 	if cfg.Shards, err = c.shards(); err != nil {

@@ -27,6 +27,7 @@ func TestAdminCalls(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, *live){
 		"a name survives a proxy or cannot join":    testNamesBehindAProxy,
 		"an empty recipient is not everybody":       testEmptyRecipient,
+		"a name that is not UTF-8 is refused":       testLatin1Names,
 		"a repeat gets the first answer":            testRepeats,
 		"a named life is not the next":              testNamedLife,
 		"a redirect is an error":                    testRedirect,
@@ -217,6 +218,18 @@ func testOwnMetrics(t *testing.T, l *live) {
 			if exports := strings.Contains(string(text), "\nlantern_"+string(role)+"_"); exports != (role == p.Role) {
 				t.Errorf("%s exports a %s's metrics: %v", p.Name, role, exports)
 			}
+		}
+	}
+}
+
+func testLatin1Names(_ *testing.T, l *live) {
+	l.enter("latin1", "ada")
+	for _, call := range []string{
+		"DELETE /v1/rooms/latin1/participants/Jos%E9", "DELETE /v1/rooms/latin1/participants/-?identity=Jos%E9",
+		"DELETE /v1/rooms/latin1/removals/Jos%E9", "PUT /v1/workers/Jos%E9/cordon",
+	} {
+		if answer := l.want(http.StatusBadRequest, call, ""); !strings.Contains(answer, "UTF-8") {
+			l.t.Errorf("%s is answered with %s", call, answer)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package link
 
 import (
 	"errors"
+	"log/slog"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -27,8 +28,9 @@ type output struct {
 }
 
 // Send queues a control message, which overtakes rooms' messages that are waiting.
-// It never waits for the network, and the caller may reuse m at once. A failure
-// ends the link, which Receive then reports.
+// It never waits for the network, and the caller may reuse m at once. A failure of the
+// network ends the link, which Receive then reports. A message that cannot be encoded is
+// dropped and logged, since the link is shared and its end is evidence against the peer.
 func (c *Conn) Send(m proto.Message) { c.SendWithin(m, 0) }
 
 // SendWithin is Send for a message that may wait a little, to share a packet with
@@ -91,14 +93,12 @@ func (c *Conn) enqueue(wait time.Duration, add func(*Queue) error) {
 	}
 	out := &c.output
 	first := out.queue.Len() == 0
-	err := add(&out.queue)
-	if err == nil && out.queue.Len() > maxBacklog {
-		overflows.Inc()
-		err = ErrBacklog
-	}
-	switch {
+	switch err := add(&out.queue); {
 	case err != nil:
-		c.failLocked(err)
+		slog.Error("dropped a message that cannot be encoded", "peer", c.conn.RemoteAddr(), "error", err)
+	case out.queue.Len() > maxBacklog:
+		overflows.Inc()
+		c.failLocked(ErrBacklog)
 	case out.queue.held > 0:
 		c.backedUp.Store(true)
 		c.wakeWriter()

@@ -98,3 +98,15 @@ func TestAFloodedRoomDelaysNoOther(t *testing.T) {
 		}
 	})
 }
+
+func TestAMessageThatCannotBeEncodedCostsNoOtherItsLink(t *testing.T) {
+	inMemory(t, func(t *testing.T, client, server *Conn) {
+		client.Send(wrapperspb.String("Jos\xe9"))
+		client.SendFor("r", wrapperspb.String("Jos\xe9"), 0)
+		client.SendFor("other", wrapperspb.String("sound"), 0)
+		var got wrapperspb.StringValue
+		if err := server.Receive(&got); err != nil || got.GetValue() != "sound" {
+			t.Errorf("got %q (%v)", got.GetValue(), err)
+		}
+	})
+}

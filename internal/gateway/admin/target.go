@@ -4,6 +4,7 @@ import (
 	"net/url"
 	"strings"
 	"unicode"
+	"unicode/utf8"
 
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -46,8 +47,13 @@ func (c *call) resolveNames() (err error) {
 	if c.query, err = url.ParseQuery(c.URL.RawQuery); err != nil {
 		return refusal(signalpb.Error_CODE_INVALID, "the query is malformed: %v", err)
 	}
+	if !utf8.ValidString(c.URL.Path) {
+		return refusal(signalpb.Error_CODE_INVALID, "the path %q is not UTF-8 text", c.URL.Path)
+	}
 	for key, values := range c.query {
 		switch {
+		case !utf8.ValidString(values[0]):
+			return refusal(signalpb.Error_CODE_INVALID, "the parameter %q is not UTF-8 text", key)
 		case len(values) > 1 || values[0] == "":
 			return refusal(signalpb.Error_CODE_INVALID, "the parameter %q needs one value that is not empty", key)
 		case key == c.route.option && key != "":
