@@ -8,6 +8,7 @@ package etcddata
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -36,10 +37,10 @@ type Replica struct {
 // condemnedFile marks a replica that other nodes have shown to be damaged.
 const condemnedFile = "damaged"
 
-// Holds reports whether a folder is etcd's.
+// Holds reports whether a folder is etcd's. One that may not be searched could be, and Open says why it cannot tell.
 func Holds(dir string) bool {
 	_, err := os.Stat(filepath.Join(dir, "member"))
-	return err == nil
+	return err == nil || errors.Is(err, fs.ErrPermission)
 }
 
 // Open changes nothing.

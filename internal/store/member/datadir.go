@@ -71,7 +71,10 @@ func openDataDir(path string) (*dataDir, error) {
 	return &dataDir{path: path, lock: lock}, nil
 }
 
-func (d *dataDir) close() { _ = d.lock.Close() }
+func (d *dataDir) close() {
+	d.restoreOwner()
+	_ = d.lock.Close()
+}
 
 // readStamp returns a zero stamp for a directory with no data.
 func (d *dataDir) readStamp() (stamp, error) {
@@ -91,7 +94,7 @@ func (d *dataDir) readStamp() (stamp, error) {
 }
 
 // examine returns as much as it could learn, even with an error. A disk with any
-// damage counts as lost, so it has no position.
+// damage counts as lost, so it has no position. After any other error nothing is known of it.
 func (d *dataDir) examine() (stored, error) {
 	s, err := d.readStamp()
 	own := stored{evidence: evidence{lineage: s.lineage, Holders: s.Holders}, member: s.Member}
@@ -153,6 +156,7 @@ func (d *dataDir) commit(log *logfile.File, id uint64, l lineage, holders []stri
 		return err
 	}
 	d.sweep(s.Replica)
+	d.restoreOwner()
 	return nil
 }
 

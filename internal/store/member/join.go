@@ -28,10 +28,9 @@ func newID() uint64 { return rand.Uint64() | 1 }
 
 // join waits until it is a member of a cluster, and starts Raft.
 func (m *Member) join(ctx context.Context) error {
-	own, err := m.data.examine()
+	own, err := m.readDisk(ctx)
 	if err != nil {
-		damageFound.Inc()
-		m.log.Error("cannot read the log on this disk; counting it as lost", "err", err)
+		return err
 	}
 	disk := own.evidence
 	self := status{Name: m.cfg.Name, Phase: waiting, ID: newID(), Peers: m.names, Found: m.cfg.Found, Disk: disk}

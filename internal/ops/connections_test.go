@@ -1,0 +1,46 @@
+package ops
+
+import (
+	"io"
+	"net"
+	"net/http"
+	"testing"
+	"time"
+)
+
+func TestIdleConnectionsAreBoundedAndKeepNoCheckOut(t *testing.T) {
+	free, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	address := free.Addr().String()
+	_ = free.Close()
+	if err := Start(t.Context(), Config{Role: "store", Address: address}); err != nil {
+		t.Fatal(err)
+	}
+	closed := make(chan struct{}, 3*maxConnections)
+	for range cap(closed) {
+		conn, err := net.Dial("tcp", address)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer conn.Close()
+		_, _ = io.WriteString(conn, "GET /livez HTTP/1.1\r\nHost: x\r\n\r\n")
+		go func() {
+			_, _ = io.Copy(io.Discard, conn)
+			closed <- struct{}{}
+		}()
+	}
+	for left := cap(closed); left > maxConnections; left-- {
+		select {
+		case <-closed:
+		case <-time.After(10 * time.Second):
+			t.Fatalf("%d connections stay open", left)
+		}
+	}
+	response, err := http.Get("http://" + address + "/livez")
+	if err != nil || response.StatusCode != http.StatusOK {
+		t.Fatal(response, err)
+	}
+	_ = response.Body.Close()
+}
