@@ -61,7 +61,9 @@ func (c *Client) Leave() *Request {
 	for len(c.tracks) > 0 {
 		c.tracks[0].stop()
 	}
-	return c.submit(&signalpb.Change{Kind: &signalpb.Change_Leave{Leave: &signalpb.Leave{}}}, nil, clock())
+	leave := c.submit(&signalpb.Change{Kind: &signalpb.Change_Leave{Leave: &signalpb.Leave{}}}, nil, clock())
+	c.leaveWaitingRoom()
+	return leave
 }
 
 // Remove puts another participant out of the room. It needs the moderate grant.

@@ -87,6 +87,10 @@ func (c *Client) gateMessage(conn *connection, m *signalpb.ServerMessage, now ti
 	if c.signal.conn != conn {
 		return
 	}
+	if life := attached.GetLife(); life != 0 && c.session.Life != 0 && life != c.session.Life {
+		c.end(gone(ErrRoomEnded)) // Its ids name other people.
+		return
+	}
 
 	// A route shows the application nothing, so it does not wait.
 	if attached != nil {

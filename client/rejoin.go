@@ -9,13 +9,16 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
+// leaves reports whether the request is the participant's own Leave.
+func (r *Request) leaves() bool {
+	return r.Change.GetLeave() != nil && r.Change.GetLeave().Participant == 0
+}
+
 // rejoin starts over as a new participant with the same tracks. Unless trusted,
 // it needs the application's word that the participant is still welcome.
 func (c *Client) rejoin(why *Error, trusted bool, now time.Duration) {
 	joined := c.session.Participant != 0
-	leaving := slices.ContainsFunc(c.requests.undecided, func(r *Request) bool {
-		return r.Change.GetLeave() != nil && r.Change.GetLeave().Participant == 0
-	})
+	leaving := slices.ContainsFunc(c.requests.undecided, (*Request).leaves)
 	switch {
 	case joined && leaving:
 		c.end(ErrLeft)

@@ -31,10 +31,14 @@ type session struct {
 	Session
 	secret         [32]byte
 	joinUnanswered bool
-	awaitsToken    bool
-	ticket         []byte
-	route          *signalpb.Route // the newest
-	roster         roster
+	// asked is when the first Join that may yet commit was sent.
+	asked time.Duration
+	// waitedIn is the epoch of the last WaitingRoom, which ties the join to that meeting.
+	waitedIn    uint64
+	awaitsToken bool
+	ticket      []byte
+	route       *signalpb.Route // the newest
+	roster      roster
 	// These say what the application was last told: that it waits, and that the lists are not empty.
 	inWaitingRoom, hasGuests, hasQualities bool
 }
@@ -64,6 +68,7 @@ func (c *Client) apply(conn *connection, m *signalpb.ServerMessage, now time.Dur
 	case *signalpb.ServerMessage_Paused:
 		c.setPaused(kind.Paused.GetTracks())
 	case *signalpb.ServerMessage_WaitingRoom:
+		c.session.waitedIn = m.Epoch
 		c.enterWaitingRoom()
 	case *signalpb.ServerMessage_Guests:
 		tellList(c, c.cfg.OnGuests, &c.session.hasGuests, kind.Guests.GetGuests())
@@ -91,6 +96,9 @@ func (c *Client) attach(conn *connection, a *signalpb.Attached, now time.Duratio
 			s.roster = newRoster(a.Roster)
 		}
 		c.announceJoin(a)
+		for _, e := range a.Missed {
+			notify(c, c.cfg.OnEvent, e)
+		}
 	}
 	c.setPaused(nil)
 	tellList(c, c.cfg.OnGuests, &s.hasGuests, nil)
@@ -105,6 +113,16 @@ func (c *Client) enterWaitingRoom() {
 		c.callbacks = append(c.callbacks, c.cfg.OnWaitingRoom)
 	}
 	c.session.inWaitingRoom = true
+	c.leaveWaitingRoom()
+}
+
+// leaveWaitingRoom ends a guest who has asked to leave. A guest can make no request, and leaves by hanging up.
+func (c *Client) leaveWaitingRoom() {
+	i := slices.IndexFunc(c.requests.undecided, (*Request).leaves)
+	if i >= 0 && c.session.inWaitingRoom && c.session.Participant == 0 {
+		c.takeRequest(i).settle(nil, nil)
+		c.end(ErrLeft)
+	}
 }
 
 // tellList passes on a list that replaces the last, unless both are empty.

@@ -88,13 +88,17 @@ func (c *Client) greet(conn *connection, now time.Duration) {
 	s := &c.session
 	conn.pingSent = now
 	if s.Participant == 0 {
+		if !s.joinUnanswered {
+			s.asked = now
+		}
 		c.sendOn(conn, &signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Join{Join: &signalpb.Join{
 			Token: strings.TrimSpace(c.cfg.Token), Secret: s.secret[:], Transport: c.transport.description, Retry: s.joinUnanswered,
+			AgeMs: new(uint32((now - s.asked).Milliseconds())), Life: s.waitedIn,
 		}}})
 		return
 	}
 	c.sendOn(conn, &signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Resume{Resume: &signalpb.Resume{
-		Room: s.Room, Participant: s.Participant, Secret: s.secret[:], Position: s.Position, Ticket: s.ticket,
+		Room: s.Room, Life: s.Life, Participant: s.Participant, Secret: s.secret[:], Position: s.Position, Ticket: s.ticket,
 		Ssrcs: s.route.GetSsrcs(), TransportSequence: s.route.GetTransportSequence(), Probe: conn.probe,
 	}}})
 }
@@ -149,6 +153,7 @@ func (c *Client) send(m *signalpb.ClientMessage) {
 }
 
 func (c *Client) sendOn(conn *connection, m *signalpb.ClientMessage) {
+	m.Position = c.session.Position
 	data, err := proto.Marshal(m)
 	if err != nil { // only a token that is not UTF-8: Submit checks changes
 		c.end(fmt.Errorf("client: %w", err))

@@ -167,6 +167,13 @@ func Sign(key Key, claims Claims) (string, error) {
 	return t.SignedString(key.Secret)
 }
 
+// ExpiredError is Verify's error for a genuine token whose time is over.
+type ExpiredError struct{ At time.Time }
+
+func (e *ExpiredError) Error() string {
+	return "the token expired at " + e.At.UTC().Format(time.RFC3339)
+}
+
 // Verify returns the claims of a token that one of keys signed and that is
 // valid at now. A token without a key id is tried against every key.
 func Verify(keys []Key, token string, now time.Time) (Claims, error) {
@@ -189,7 +196,7 @@ func Verify(keys []Key, token string, now time.Time) (Claims, error) {
 	case err != nil:
 		return Claims{}, err
 	case !now.Before(claims.Expires):
-		return Claims{}, fmt.Errorf("the token expired at %s", claims.Expires.UTC().Format(time.RFC3339))
+		return Claims{}, &ExpiredError{At: claims.Expires}
 	case p.NotBefore != nil && latest.Before(p.NotBefore.Time):
 		return Claims{}, fmt.Errorf("the token is not valid before %s", p.NotBefore.UTC().Format(time.RFC3339))
 	case latest.Before(claims.Issued):

@@ -22,6 +22,9 @@ const (
 	helloTimeout = 10 * time.Second
 	idleTimeout  = 15 * time.Second
 
+	// positionEvery and idleTimeout together stay within the lag that an owner allows every client.
+	positionEvery = 3 * time.Second
+
 	maxForwardedFor = 256
 
 	stoppingMessage = "the gateway is stopping"
@@ -38,6 +41,10 @@ type client struct {
 	conn net.Conn
 	// forwardedFor is what the client or its proxies claim, and is only for the log.
 	forwardedFor string
+	// accepted is from before the client could send anything, however late that then arrives.
+	accepted time.Time
+	// positionDue is when the session next hears how far the client has read.
+	positionDue time.Time
 	// silence counts the sweeps since the last message.
 	silence atomic.Int32
 	limits  limits
@@ -54,13 +61,14 @@ func (g *gateway) accept(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, cutOffMessage, http.StatusServiceUnavailable)
 		return
 	}
+	accepted := time.Now()
 	s, err := socket.Accept(w, r)
 	if err != nil {
 		g.connections.forget(connOf(r))
 		return
 	}
 	forwardedFor := fmt.Sprintf("%.*s", maxForwardedFor, strings.Join(r.Header.Values("X-Forwarded-For"), ", "))
-	c := &client{Socket: s, g: g, conn: connOf(r), forwardedFor: forwardedFor}
+	c := &client{Socket: s, g: g, conn: connOf(r), forwardedFor: forwardedFor, accepted: accepted}
 	g.clients.add(c)
 	if s.Start(c); g.stopping.Load() {
 		c.evict(stoppingMessage)
@@ -86,7 +94,17 @@ func (c *client) Receive(message []byte) (pause time.Duration) {
 	default:
 		r.do(func(now time.Time, _ *session.Room) { pause = c.admit(now, m, len(message)) })
 	}
+	if r != nil && m.GetPosition() != 0 {
+		c.notePosition(r, m.GetPosition())
+	}
 	return pause
+}
+
+func (c *client) notePosition(r *localRoom, position uint64) {
+	if now := time.Now(); now.After(c.positionDue) {
+		c.positionDue = now.Add(positionEvery)
+		r.do(func(time.Time, *session.Room) { c.session.HasRead(position) })
+	}
 }
 
 func (c *client) Reject(err error) {

@@ -87,7 +87,7 @@ type fakeStore struct {
 func startStore(t testing.TB, listener net.Listener, set *credentials.Set, workers []*logpb.Worker) *fakeStore {
 	s := &fakeStore{reachReports: make(chan *clusterpb.ReachReport, 10000), era: 1, next: firstEpoch, workers: workers, rooms: map[string]*logpb.Claim{}}
 	leaderHeartbeat := func(conn *link.Conn) {
-		conn.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_LeaderHeartbeat{LeaderHeartbeat: &clusterpb.LeaderHeartbeat{Term: 1}}})
+		conn.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_LeaderHeartbeat{LeaderHeartbeat: &clusterpb.LeaderHeartbeat{Term: 1, TimeUs: time.Now().UnixMicro()}}})
 	}
 	s.serve(t, listener, set.ServerTLS(), leaderHeartbeat, func(conn *link.Conn) {
 		for m := new(clusterpb.ToStore); conn.Receive(m) == nil; m = new(clusterpb.ToStore) {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -29,6 +30,11 @@ func (c *client) hello(m *signalpb.ClientMessage) *signalpb.Error {
 
 func (c *client) join(m *signalpb.Join) *signalpb.Error {
 	claims, err := c.g.verify(m.GetToken())
+	// A guest may wait for longer than a token lasts. Only the owner knows who is one.
+	expiry, expired := errors.AsType[*token.ExpiredError](err)
+	if expired && m.GetRetry() {
+		claims, err = c.g.verifyAt(m.GetToken(), expiry.At.Add(-time.Microsecond))
+	}
 	if err != nil {
 		return session.Failure(signalpb.Error_CODE_UNAUTHENTICATED, "%v", err)
 	}
@@ -54,9 +60,14 @@ func (c *client) join(m *signalpb.Join) *signalpb.Error {
 		issuedUs = claims.Issued.UnixMicro()
 	}
 	hellos.WithLabelValues("join").Inc()
-	c.g.connections.prove(c.conn)
+	if !expired {
+		c.g.connections.prove(c.conn)
+	}
 	c.enter(claims.Room, session.Hello{
 		Secret:       m.GetSecret(),
+		Life:         m.GetLife(),
+		Asked:        c.accepted.Add(-time.Duration(m.GetAgeMs()) * time.Millisecond),
+		Expired:      expired,
 		ExpectedSize: claims.ExpectedSize,
 		Admission: &clusterpb.Admission{
 			Participant: participant,
@@ -65,6 +76,7 @@ func (c *client) join(m *signalpb.Join) *signalpb.Error {
 			Retry:       m.GetRetry(),
 			IssuedUs:    issuedUs,
 			ExpiresUs:   claims.Expires.UnixMicro(),
+			TakesMissed: m.AgeMs != nil,
 		},
 	})
 	return nil
@@ -90,7 +102,7 @@ func (c *client) resume(m *signalpb.Resume) *signalpb.Error {
 	}
 	hellos.WithLabelValues("resume").Inc()
 	c.enter(m.GetRoom(), session.Hello{
-		Secret: m.GetSecret(), Participant: m.GetParticipant(), Position: m.GetPosition(),
+		Secret: m.GetSecret(), Life: m.GetLife(), Participant: m.GetParticipant(), Position: m.GetPosition(),
 		SSRCs: m.GetSsrcs(), Sequence: m.GetTransportSequence(), Ticket: ticket,
 	})
 	return nil
@@ -115,12 +127,14 @@ func (c *client) enter(name string, hello session.Hello) {
 	})
 }
 
-func (g *gateway) verify(signed string) (token.Claims, error) {
+func (g *gateway) verify(signed string) (token.Claims, error) { return g.verifyAt(signed, time.Now()) }
+
+func (g *gateway) verifyAt(signed string, at time.Time) (token.Claims, error) {
 	var keys []token.Key
 	for _, key := range g.credentials.TokenKeys() {
 		keys = append(keys, token.Key(key))
 	}
-	return token.Verify(keys, signed, time.Now())
+	return token.Verify(keys, signed, at)
 }
 
 // A ticket is a room's claim, sealed with the room's name. It is a pointer to

@@ -171,11 +171,10 @@ func TestAGatewayThatHearsNobodyTakesNoClients(t *testing.T) {
 	})
 }
 
-func TestAFullFleetRefusesOnlyFirstAttempts(t *testing.T) {
+func TestAFullFleetAnswersRepeatedJoinsToo(t *testing.T) {
 	inRig(t, 0, func(_ *testing.T, r *rig) {
-		retried := r.join("r", true)
+		r.join("r", true).closed(signalpb.Error_CODE_FULL)
 		r.join("r", false).closed(signalpb.Error_CODE_FULL)
-		retried.quiet()
 	})
 }
 

@@ -40,7 +40,7 @@ func NeedsTime(entry *logpb.Entry) bool {
 		*signalpb.Event_Published, *signalpb.Event_Unpublished, *signalpb.Event_Granted, *signalpb.Event_Guest:
 		return true
 	}
-	return entry.Command != 0
+	return entry.Command != 0 || entry.GetOpened().GetVersion() >= memoryVersion
 }
 
 // Add applies the log's next entry, and never changes it.
@@ -57,6 +57,8 @@ func unshared(entry *logpb.Entry) *logpb.Entry {
 // absorb keeps a checkpoint's slots, and goes on to change them. Copying them would be most of a replay.
 func (s *State) absorb(entry *logpb.Entry) {
 	s.position++
+	s.trackArrivals(entry)
+	s.trackSilences(entry)
 	if event := entry.Event; event != nil {
 		if actor := s.members[event.Actor]; actor != nil {
 			actor.Counter = max(actor.Counter, event.Counter)
@@ -162,7 +164,7 @@ func (s *State) applyJoin(who *signalpb.Participant, entry *logpb.Entry) {
 	former, credentials := s.formers.take(who.Identity), entry.GetCredentials()
 	s.add(&logpb.Member{
 		Participant: who, Credentials: credentials, JoinedAt: s.position, Override: credentials.GetOverride(),
-		AdminKeys: slices.Sorted(maps.Keys(former.GetAdminAttributes())), AdminSetUs: former.GetAdminSetUs(),
+		AdminKeys: slices.Sorted(maps.Keys(former.GetAdminAttributes())), AdminSetUs: former.GetAdminSetUs(), SilencedBefore: former.GetSilenced(),
 	})
 	if entry.TimeUs != 0 {
 		s.issuerAheadUs = max(s.issuerAheadUs, credentials.GetIssuedUs()-entry.TimeUs)
@@ -170,14 +172,14 @@ func (s *State) applyJoin(who *signalpb.Participant, entry *logpb.Entry) {
 }
 
 func (s *State) applyLeave(left *signalpb.Leave, entry *logpb.Entry) {
-	held := s.members[left.Participant].GetCredentials()
+	held, silenced := s.members[left.Participant].GetCredentials(), silencedSources(s.members[left.Participant])
 	s.remove(left.Participant)
 	switch former := s.formers.find(left.Identity); {
 	// Older builds logged no time, and their removals kept nobody out.
 	case left.Reason == signalpb.Leave_REASON_REMOVED && entry.TimeUs != 0:
 		s.bar(left.Identity, held, entry.TimeUs)
 	case left.Reason == signalpb.Leave_REASON_TIMED_OUT && former != nil:
-		former.TimedOut = hashStart(held.GetSecretHash())
+		former.TimedOut, former.Silenced = hashStart(held.GetSecretHash()), silenced
 	}
 }
 

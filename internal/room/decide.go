@@ -71,7 +71,7 @@ func (s *State) Admit(secret []byte, admission *clusterpb.Admission) ([]*logpb.E
 	if wait, refusal := s.screen(who.Identity, grants, former); refusal != nil {
 		return nil, refusal
 	} else if wait {
-		return s.enterWaitingRoom(admission)
+		return s.enterWaitingRoom(secret, admission)
 	}
 	var entries []*logpb.Entry
 	if earlier := s.byIdentity[who.Identity]; earlier != 0 {
@@ -81,7 +81,7 @@ func (s *State) Admit(secret []byte, admission *clusterpb.Admission) ([]*logpb.E
 	}
 	credentials := &logpb.Credentials{
 		SecretHash: HashSecret(secret), Grants: grants, Override: override, Transport: s.usable(admission.Transport),
-		IssuedUs: admission.IssuedUs, ExpiresUs: admission.ExpiresUs, SignedKeys: slices.Sorted(maps.Keys(who.Attributes)),
+		IssuedUs: admission.IssuedUs, ExpiresUs: admission.ExpiresUs, AskedUs: admission.AskedUs, SignedKeys: slices.Sorted(maps.Keys(who.Attributes)),
 	}
 	who.Id, who.Grants = s.lastID+1, cmp.Or(grants, &signalpb.Grants{})
 	// An empty value only reserves its key, so the merge drops it.
@@ -89,10 +89,10 @@ func (s *State) Admit(secret []byte, admission *clusterpb.Admission) ([]*logpb.E
 	if err := checkAttributes(who.Attributes); err != nil {
 		return nil, refuse(signalpb.Error_CODE_LIMIT, "with those that the admin API set, %v", err)
 	}
-	return append(entries, &logpb.Entry{
+	return append(entries, s.noteEntered(secret, admission, &logpb.Entry{
 		Event:  &signalpb.Event{Actor: who.Id, Kind: &signalpb.Event_Joined{Joined: who}},
 		Detail: &logpb.Entry_Credentials{Credentials: credentials},
-	}), nil
+	})), nil
 }
 
 // Dismiss returns the entry that removes a participant.
@@ -209,7 +209,8 @@ func (d decision) publish(track *signalpb.Track) *signalpb.Error {
 	if track.Source == signalpb.Source_SOURCE_SCREEN_AUDIO && d.needsRoles() != nil {
 		return d.needsRoles() // It is heard only in audio slots.
 	}
-	if !mayHave(d.grants, track) {
+	silenced := slices.Contains(d.actor.SilencedBefore, track.Source) && mayKeepMuted(d.grants, track.Source)
+	if !mayHave(d.grants, track) && !silenced {
 		return mayUnmute(d.grants, track.Source)
 	}
 	for _, other := range d.tracksOf[d.self] {

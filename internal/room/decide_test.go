@@ -183,7 +183,10 @@ func TestWhoSeesAnEvent(t *testing.T) {
 		`subscribe {track: 4}`: {true, false, false},
 		`end {}`:               {true, false, false}, // It is rejected.
 	} {
-		sees := AudienceOf(meeting().Request(publisher, 9, parse(change)).Event).Includes
+		record := shown(meeting().Request(publisher, 9, parse(change)).Event)
+		sees := func(id uint32, fullFeed bool) bool {
+			return (&Reader{ID: id, Grants: &signalpb.Grants{Subscribe: true, FullFeed: fullFeed}}).Sees(record, 1)
+		}
 		if got := [3]bool{sees(publisher, false), sees(moderator, false), sees(guest, false)}; got != want || !sees(moderator, true) {
 			t.Errorf("%s is seen by %v", change, got)
 		}

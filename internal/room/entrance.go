@@ -80,18 +80,18 @@ func (s *State) screen(identity string, grants *signalpb.Grants, former *logpb.F
 	return false, s.checkCap()
 }
 
-// enterWaitingRoom returns the entry that lists a guest, or none if the guest is listed.
-func (s *State) enterWaitingRoom(admission *clusterpb.Admission) ([]*logpb.Entry, *signalpb.Error) {
+// enterWaitingRoom returns the entry that lists a guest, or none if the log has all that it would say.
+func (s *State) enterWaitingRoom(secret []byte, admission *clusterpb.Admission) ([]*logpb.Entry, *signalpb.Error) {
 	who := admission.Participant
 	switch {
 	case s.entrance.find(who.Identity) != nil:
-		return nil, nil
+		return s.noteGuest(secret, admission, nil), nil
 	case len(s.entrance.guests) >= MaxGuests:
 		return nil, refuse(signalpb.Error_CODE_LIMIT, "the waiting room is at its limit of %d guests", MaxGuests)
 	}
 	entry := guestEntry(&signalpb.Guest{Identity: who.Identity, Name: who.Name}, signalpb.Guest_STATE_WAITING)
 	entry.Detail = &logpb.Entry_Guest{Guest: &logpb.Guest{IssuedUs: admission.IssuedUs, ExpiresUs: admission.ExpiresUs}}
-	return []*logpb.Entry{entry}, nil
+	return s.noteGuest(secret, admission, []*logpb.Entry{entry}), nil
 }
 
 // GuestLeft returns the entry for a guest who has stopped waiting.

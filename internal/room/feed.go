@@ -37,11 +37,11 @@ func moved(position uint64, claim *logpb.Claim) *signalpb.Event {
 }
 
 // Audience is whom an event is for: everybody, or else its actor and at most one
-// more participant. Holders of the full feed see every event.
+// more participant. A [Reader] says what follows from that.
 type Audience struct {
 	Everybody bool
-	// Readers narrows everybody to those who may read the room's messages.
-	Readers      bool
+	// Message narrows everybody to those who may read the room's messages.
+	Message      bool
 	Actor, Other uint32
 }
 
@@ -59,17 +59,7 @@ func AudienceOf(event *signalpb.Event) Audience {
 		}
 	case *signalpb.Event_Message:
 		a.Everybody, a.Other = kind.Message.To == 0, kind.Message.To
-		a.Readers = a.Everybody
+		a.Message = true
 	}
 	return a
-}
-
-// Reaches reports whether the event belongs in the feed of a participant with some grants.
-func (a Audience) Reaches(participant uint32, grants *signalpb.Grants) bool {
-	return a.Includes(participant, grants.GetFullFeed()) && (!a.Readers || MayRead(grants))
-}
-
-// Includes is Reaches for a participant who may read the room's messages.
-func (a Audience) Includes(participant uint32, fullFeed bool) bool {
-	return a.Everybody || fullFeed || participant == a.Actor || participant == a.Other
 }

@@ -8,7 +8,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/proto/logpb"
-	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 // Journal is the recent part of a room's log, from which returning clients get what they missed.
@@ -33,20 +32,23 @@ type Record struct {
 	decoded bool
 	// offset rises by each record's size.
 	offset int
-	// secret is the start of the secret's hash, if somebody joined or left here.
-	secret uint64
+	// stays is nil unless some stay began, changed its grants or ended here.
+	stays *stayNews
 	// event is encoded when it is first needed.
 	event []byte
 }
 
-// SeenBy reports whether the record is in the feed of a participant with some grants.
-func (r *Record) SeenBy(participant uint32, grants *signalpb.Grants) bool {
-	return r.Shown && r.Reaches(participant, grants)
+// EventSize is about the size of the record's event in a feed.
+func (r *Record) EventSize() int {
+	if r.stays != nil && len(r.stays.ended) > 1 {
+		return 1 // The stays of a whole meeting are for no feed.
+	}
+	return 1 + len(r.Entry)
 }
 
 func (r *Record) note(entry *logpb.Entry) {
 	event := entry.GetEvent()
-	r.secret = hashStart(entry.GetCredentials().GetSecretHash())
+	r.stays = stayNewsOf(entry)
 	if r.decoded, r.Shown = true, event != nil; r.Shown {
 		r.Audience = AudienceOf(event)
 	}
@@ -149,12 +151,12 @@ func (j *Journal) Event(position uint64) []byte {
 }
 
 // Feed yields the positions of a participant's events, after one position and through another.
-func (r *Replica) Feed(participant uint32, grants *signalpb.Grants, after, through uint64) iter.Seq[uint64] {
+func (r *Replica) Feed(reader *Reader, after, through uint64) iter.Seq[uint64] {
 	// The index forgets those who have left.
-	every := grants.GetFullFeed() || r.state.Member(participant) == nil
+	every := reader.Grants.GetFullFeed() || r.state.Member(reader.ID) == nil
 	return func(yield func(uint64) bool) {
-		for at := range r.feeds.candidates(participant, every, after, through) {
-			if r.At(at).SeenBy(participant, grants) && !yield(at) {
+		for at := range r.feeds.candidates(reader.ID, every, after, through) {
+			if reader.Sees(r.At(at), at) && !yield(at) {
 				return
 			}
 		}

@@ -51,10 +51,10 @@ func (s *State) HasSuccessors() bool { return s.settings.GetVersion() >= success
 // own, since requests name their meeting by an epoch.
 func (s *State) CanStart() bool { return s.HasSuccessors() && s.epoch > s.meeting.endedIn }
 
-// NeededUntil is when, on the room's clock, the last repeat of a command or
-// the last removed participant's token stops depending on the log.
+// NeededUntil is when, on the room's clock, the last repeat of a command or of a guest's
+// join, or the last removed participant's token stops depending on the log.
 func (s *State) NeededUntil() time.Duration {
-	return time.Duration(max(s.commands.repeatableUntilUs, s.removals.untilUs())) * time.Microsecond
+	return time.Duration(max(s.commands.repeatableUntilUs, s.arrivals.GetGuestsUntilUs(), s.removals.untilUs())) * time.Microsecond
 }
 
 // End returns the entry that ends the meeting.

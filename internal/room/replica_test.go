@@ -80,19 +80,23 @@ func TestLoadingFollowingAndLeadingAgree(t *testing.T) {
 				t.Fatalf("%s, the state is %v and not %v", name, r.State().Snapshot(), l.Snapshot())
 			}
 			for _, m := range l.Members() {
-				id, grants := m.Participant.Id, m.Credentials.Grants
+				id, reader := m.Participant.Id, ReaderOf(m)
 				var want []uint64
 				for position := m.JoinedAt + 1; position <= last; position++ {
-					if event := must(EventOf(position, l.log[position-1])); event != nil && AudienceOf(event).Reaches(id, grants) {
+					if event := must(EventOf(position, l.log[position-1])); reader.Sees(shown(event), position) {
 						want = append(want, position)
 					}
 				}
-				if got := slices.Collect(r.Feed(id, grants, m.JoinedAt, last)); !slices.Equal(got, want) {
+				if got := slices.Collect(r.Feed(&reader, m.JoinedAt, last)); !slices.Equal(got, want) {
 					t.Fatalf("%s, the feed of %d is %v and not %v", name, id, got, want)
 				}
 			}
 		}
 	})
+}
+
+func shown(event *signalpb.Event) *Record {
+	return &Record{Shown: event != nil, Audience: AudienceOf(event)}
 }
 
 type plainSealer struct{}

@@ -114,9 +114,7 @@ func (s *State) applyGrants(granted *signalpb.Granted, entry *logpb.Entry) {
 	if m == nil || entry.GetOverride() == nil {
 		return
 	}
-	if !MayRead(m.Credentials.GetGrants()) && MayRead(granted.Grants) {
-		m.ReadsFrom = s.position
-	}
+	s.trackReading(m, granted.Grants)
 	m.Participant, m.Credentials, m.Override = shallowCopy(m.Participant), proto.CloneOf(m.Credentials), proto.CloneOf(entry.GetOverride())
 	m.Participant.Grants, m.Credentials.Grants, m.Override.TimeUs = granted.Grants, granted.Grants, entry.TimeUs
 	if !granted.Grants.GetSubscribe() {
@@ -125,12 +123,12 @@ func (s *State) applyGrants(granted *signalpb.Granted, entry *logpb.Entry) {
 }
 
 // Owed returns the entries that mute or end the tracks which their publishers may no
-// longer send. The owner adds them after a change of grants, and after a takeover,
+// longer send. The owner adds them after a change of grants or a track that OwesMute, and after a takeover,
 // since its predecessor may have failed between the two.
 func (s *State) Owed() []*logpb.Entry {
 	var over []*signalpb.Track
 	for _, track := range s.tracks {
-		if !mayHave(s.members[track.Participant].GetCredentials().GetGrants(), track) {
+		if !mayHave(s.members[track.Participant].GetCredentials().GetGrants(), track) || s.OwesMute(track) {
 			over = append(over, track)
 		}
 	}
@@ -138,7 +136,7 @@ func (s *State) Owed() []*logpb.Entry {
 	entries := make([]*logpb.Entry, len(over))
 	for i, track := range over {
 		event := &signalpb.Event{Kind: &signalpb.Event_Unpublished{Unpublished: &signalpb.Unpublish{Track: track.Id}}}
-		if mayKeepMuted(s.members[track.Participant].GetCredentials().GetGrants(), track.Source) {
+		if grants := s.members[track.Participant].GetCredentials().GetGrants(); mayKeepMuted(grants, track.Source) || mayHave(grants, track) {
 			event.Kind = &signalpb.Event_Muted{Muted: &signalpb.Mute{Track: track.Id, Muted: true}}
 		}
 		entries[i] = &logpb.Entry{Event: event}

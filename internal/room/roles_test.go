@@ -196,8 +196,8 @@ func TestNothingTellsOthersOfAHiddenParticipant(t *testing.T) {
 	s.asks(moderator, notFound, `leave {participant: %d}`, recorder)
 	joined := &signalpb.Event{Actor: recorder, Kind: &signalpb.Event_Joined{Joined: s.Member(recorder).Participant}}
 	for _, event := range []*signalpb.Event{joined, s.Dismiss(recorder, signalpb.Leave_REASON_REMOVED).Event} {
-		if a := AudienceOf(event); a.Reaches(moderator, &signalpb.Grants{Moderate: true}) || !a.Reaches(recorder, nil) {
-			t.Errorf("%v goes to %+v", event, a)
+		if r := shown(event); (&Reader{ID: moderator, Grants: &signalpb.Grants{Moderate: true}}).Sees(r, 1) || !(&Reader{ID: recorder}).Sees(r, 1) {
+			t.Errorf("%v goes to %+v", event, r.Audience)
 		}
 	}
 	for _, id := range []uint32{publisher, moderator, guest} {

@@ -40,8 +40,10 @@ type State struct {
 	commands     commandMemory
 	removals     removals
 	departed     []uint64
-	formers      formers
-	entrance     entrance
+	// arrivals is nil unless the log Remembers.
+	arrivals *logpb.Arrivals
+	formers  formers
+	entrance entrance
 	// issuerAheadUs is how far the app's clock is known to run ahead of the room's.
 	issuerAheadUs int64
 	members       map[uint32]*logpb.Member
@@ -59,7 +61,7 @@ type State struct {
 func restore(from *logpb.State) *State {
 	s := &State{
 		position: from.Position, epoch: Epoch(from.Epoch), settings: from.Settings, lastID: from.LastId,
-		metadata: from.Metadata, notified: from.Notified, webhooksLost: from.WebhooksLost, departed: from.Departed, formers: from.Formers,
+		metadata: from.Metadata, notified: from.Notified, webhooksLost: from.WebhooksLost, departed: from.Departed, arrivals: from.Arrivals, formers: from.Formers,
 		meeting: succession{
 			life: Life(from.Life), ended: from.Ended, endedIn: Epoch(from.EndedIn), endReason: from.EndReason, interrupted: from.Interrupted,
 		},
@@ -89,7 +91,7 @@ func restore(from *logpb.State) *State {
 func (s *State) Snapshot() *logpb.State {
 	return &logpb.State{
 		Position: s.position, Epoch: uint64(s.epoch), Settings: s.settings, LastId: s.lastID,
-		Metadata: s.metadata, Notified: s.notified, WebhooksLost: s.webhooksLost, Departed: s.departed, Formers: s.formers, Removals: s.removals.sorted(),
+		Metadata: s.metadata, Notified: s.notified, WebhooksLost: s.webhooksLost, Departed: s.departed, Arrivals: s.arrivals, Formers: s.formers, Removals: s.removals.sorted(),
 		Life: uint64(s.meeting.life), Ended: s.meeting.ended, EndedIn: uint64(s.meeting.endedIn),
 		EndReason: s.meeting.endReason, Interrupted: s.meeting.interrupted,
 		Commands: slices.Concat(s.commands.plain, s.commands.keyed), RepeatableUntilUs: s.commands.repeatableUntilUs,

@@ -3,34 +3,75 @@ package room
 import (
 	"crypto/subtle"
 
-	"github.com/lanternwork/lantern/proto/signalpb"
+	"github.com/lanternwork/lantern/proto/logpb"
 )
 
-// Leaver is who held a secret, and with which grants at the end.
-type Leaver struct {
-	Participant uint32
-	Grants      *signalpb.Grants
+// describeStays has an entry that is yet to be added list the stays that it ends,
+// so that any later owner can finish their feeds from the log alone.
+func (s *State) describeStays(entry *logpb.Entry) {
+	var members []*logpb.Member
+	if left := s.members[entry.Event.GetLeft().GetParticipant()]; left != nil {
+		members = append(members, left)
+	} else if entry.Event.GetEnded() != nil {
+		members = s.Members()
+	}
+	for _, m := range members {
+		stay := stayOf(m)
+		stay.Life, entry.Stays = uint64(s.Life()), append(entry.Stays, stay)
+	}
 }
 
-// Stay looks among the records after one position and through another for the join and the departure
-// of a secret's holder. A position is 0 if it is not among them. Whoever once had a secret can
-// have this called at will, so it decodes no record that the journal has seen before, except those two.
-func (j *Journal) Stay(secret []byte, after, through uint64) (joined, left uint64, who Leaver) {
+// stayNews is what a record says of stays.
+type stayNews struct {
+	ended           []*logpb.Stay
+	joined, granted uint32
+}
+
+func stayNewsOf(entry *logpb.Entry) *stayNews {
+	switch event, held := entry.GetEvent(), entry.GetCredentials(); {
+	case len(entry.GetStays()) > 0:
+		return &stayNews{ended: entry.Stays}
+	case event.GetLeft() != nil:
+		// Older builds logged no more than this.
+		return &stayNews{ended: []*logpb.Stay{{Participant: event.GetLeft().Participant, SecretHash: held.GetSecretHash(), Grants: held.GetGrants()}}}
+	case event.GetJoined() != nil, event.GetGranted() != nil:
+		return &stayNews{joined: event.GetJoined().GetId(), granted: event.GetGranted().GetParticipant()}
+	}
+	return nil
+}
+
+// Stay looks among the records after one position and through another for the end of a secret's
+// stay in a meeting. The position is 0 if it is not among them. Whoever once had a secret can
+// have this called at will, so it decodes no record that the journal has seen before.
+func (j *Journal) Stay(secret []byte, life Epoch, after, through uint64) (_ Reader, end uint64) {
 	hash := HashSecret(secret)
-	start := hashStart(hash)
 	for position := after + 1; position <= through; position++ {
-		r := j.At(position)
-		if r.secret != start {
+		news := j.At(position).stays
+		if news == nil {
 			continue
 		}
-		entry, _ := EntryOf(position, r.Record)
-		switch held := entry.GetCredentials(); {
-		case subtle.ConstantTimeCompare(held.GetSecretHash(), hash) != 1:
-		case entry.Event.GetJoined() != nil:
-			joined = position
-		case entry.Event.GetLeft() != nil:
-			return joined, position, Leaver{entry.Event.GetLeft().Participant, held.Grants}
+		for _, stay := range news.ended {
+			if hashStart(stay.SecretHash) != hashStart(hash) || life != 0 && Life(stay.Life).Follows(life) {
+				continue
+			}
+			if subtle.ConstantTimeCompare(stay.SecretHash, hash) == 1 {
+				return j.completed(readerOf(stay), after, position), position
+			}
 		}
 	}
-	return joined, 0, Leaver{}
+	return Reader{}, 0
+}
+
+// completed gives a reader whose end an older build logged the narrowest feed that the records between two positions allow.
+func (j *Journal) completed(r Reader, after, end uint64) Reader {
+	for position := end; r.JoinedAt == 0 && position > after; position-- {
+		switch news := j.At(position).stays; {
+		case news == nil:
+		case news.joined == r.ID:
+			r.JoinedAt = position
+		case news.granted == r.ID:
+			r.readsFrom = max(r.readsFrom, position)
+		}
+	}
+	return r
 }

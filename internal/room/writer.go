@@ -29,12 +29,13 @@ type Proposal struct {
 // Committed is the last position that the store has confirmed.
 func (w *Writer) Committed() uint64 { return w.committed }
 
-// Propose adds an entry to the log, and fills in its position and time.
+// Propose adds an entry to the log, and fills in its position, its time and the stays that it ends.
 func (w *Writer) Propose(entry *logpb.Entry, now time.Duration) error {
 	position := w.Last() + 1
 	if NeedsTime(entry) {
 		entry.TimeUs = now.Microseconds()
 	}
+	w.state.describeStays(entry)
 	record, err := w.state.encode(w.room, position, entry, w.keys)
 	if err != nil {
 		return err

@@ -77,7 +77,7 @@ func (a *audience) bind(s *session, p *person) {
 		a.hangUp(p.sessions[0], &signalpb.Error{Code: signalpb.Error_CODE_RESUME, Message: "the participant has newer connections"})
 	}
 	s.person, s.subscription, p.sessions = p, a.subscriptionOf(s.gateway), append(p.sessions, s)
-	if p.grants.GetFullFeed() {
+	if p.grants().GetFullFeed() {
 		a.fullFeed = append(a.fullFeed, s)
 	}
 }
@@ -117,7 +117,7 @@ func (a *audience) dismiss(p *person, why string, most int) {
 		behind := s.behind
 		farewell := func() {
 			if behind && a.history.holds(s.position) && !s.ended.Load() {
-				a.sendLast(s, p, s.position, through, most)
+				a.sendLast(s, &p.reader, s.position, through, most)
 			}
 			a.hangUp(s, gone(why))
 		}
@@ -173,7 +173,7 @@ func (a *audience) deliver(position uint64) {
 	}
 	to := slices.Clip(a.fullFeed)
 	for _, id := range slices.Compact([]uint32{r.Actor, r.Other}) {
-		if p := a.people[id]; p != nil && !p.grants.GetFullFeed() {
+		if p := a.people[id]; p != nil && !p.grants().GetFullFeed() {
 			to = append(to, p.sessions...)
 		}
 	}
@@ -182,7 +182,7 @@ func (a *audience) deliver(position uint64) {
 		a.heedLink(s.subscription, position-1)
 	}
 	for _, s := range to {
-		if !s.behind {
+		if !s.behind && s.person.reader.Sees(r, position) {
 			s.send(m)
 		}
 	}
@@ -196,7 +196,7 @@ func (a *audience) deliverToAll(position uint64, r *room.Record, m *clusterpb.Fr
 		wait := a.crowdWait()
 		m.Sessions = m.Sessions[:0]
 		for _, s := range sub.live {
-			if r.SeenBy(s.person.id, s.person.grants) {
+			if s.person.reader.Sees(r, position) {
 				if m.Sessions = append(m.Sessions, s.id); s.person.id == r.Actor {
 					wait = 0
 				}

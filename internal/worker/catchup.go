@@ -5,7 +5,11 @@ import (
 	"maps"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 // The log is the only queue of a room's events. A session that has just resumed, or whose
@@ -47,7 +51,7 @@ func (a *audience) startFeeds(sessions []*session) {
 	for _, s := range sessions {
 		size := shortHistory + 1
 		if a.history.holds(s.position) {
-			missed, size = a.missed(missed[:0], s.person, s.position, through)
+			missed, size = a.missed(missed[:0], &s.person.reader, s.position, through)
 		}
 		if size > promptHistory || full && size > 0 {
 			a.leaveBehind(s, size > shortHistory)
@@ -70,13 +74,9 @@ func (a *audience) startFeeds(sessions []*session) {
 
 // missed appends the positions of a participant's events between two others, and
 // returns their size. It stops short once that is over shortHistory.
-func (a *audience) missed(positions []uint64, p *person, after, through uint64) (_ []uint64, size int) {
-	for at := range a.journal.Feed(p.id, p.grants, after, through) {
-		r := a.journal.At(at)
-		if !p.saw(r, at) {
-			continue
-		}
-		if positions, size = append(positions, at), size+1+len(r.Entry); size > shortHistory {
+func (a *audience) missed(positions []uint64, reader *room.Reader, after, through uint64) (_ []uint64, size int) {
+	for at := range a.journal.Feed(reader, after, through) {
+		if positions, size = append(positions, at), size+a.journal.At(at).EventSize(); size > shortHistory {
 			break
 		}
 	}
@@ -173,7 +173,7 @@ func (a *audience) advance(sub *subscription, w *sweep) (caughtUp []*session) {
 		r := a.journal.At(w.position)
 		for _, s := range w.riders {
 			if !s.unbound() && s.position < w.position {
-				if s.position = w.position; s.person.saw(r, w.position) {
+				if s.position = w.position; s.person.reader.Sees(r, w.position) {
 					to = append(to, s)
 				}
 			}
@@ -194,8 +194,8 @@ func (a *audience) advance(sub *subscription, w *sweep) (caughtUp []*session) {
 
 // sendLast sends somebody who is out the end of its feed, unless that is over most
 // bytes. More would be too much to send at once, to a client that has left the call anyway.
-func (a *audience) sendLast(s *session, p *person, after, through uint64, most int) {
-	missed, size := a.missed(nil, p, after, through)
+func (a *audience) sendLast(s *session, reader *room.Reader, after, through uint64, most int) {
+	missed, size := a.missed(nil, reader, after, through)
 	if size > most {
 		return
 	}
@@ -209,15 +209,37 @@ func (a *audience) sendLast(s *session, p *person, after, through uint64, most i
 	}
 }
 
-// finishFeed sends somebody who left while away the rest of its feed, which
-// holds the fate of its last requests and the reason why it is out.
-func (a *audience) finishFeed(s *session, resume *clusterpb.Resumption) {
+// finishFeed sends somebody who went out while away the rest of its feed, which holds the fate of its last requests and what
+// was done to its tracks. The last event says why it is out, and is left off for one that is to join again.
+func (a *audience) finishFeed(s *session, resume *clusterpb.Resumption, rejoins bool) {
 	if !a.history.holds(resume.Position) {
 		return
 	}
-	joined, left, held := a.journal.Stay(resume.Secret, resume.Position, a.journal.Committed())
-	if left != 0 {
-		// Nothing from before the join is this participant's to see.
-		a.sendLast(s, &person{id: held.Participant, grants: held.Grants}, max(resume.Position, joined), left, shortHistory)
+	reader, end := a.journal.Stay(resume.Secret, room.Epoch(resume.Life), resume.Position, a.journal.Committed())
+	if end == 0 {
+		return
 	}
+	if rejoins {
+		end--
+	}
+	a.sendLast(s, &reader, resume.Position, end, shortHistory)
+}
+
+// messagesSinceJoin returns what a participant's feed has had so far that no roster shows, and whether that is all of it.
+func (a *audience) messagesSinceJoin(reader *room.Reader) (messages []*signalpb.Event, whole bool) {
+	if !a.history.holds(reader.JoinedAt) {
+		return nil, false
+	}
+	size := 0
+	for at := range a.journal.Feed(reader, reader.JoinedAt, a.journal.Last()) {
+		if !a.journal.At(at).Message {
+			continue
+		}
+		encoded, event := a.journal.Event(at), &signalpb.Event{}
+		if size += len(encoded); encoded == nil || size > shortHistory || proto.Unmarshal(encoded, event) != nil {
+			return nil, false
+		}
+		messages = append(messages, event)
+	}
+	return messages, true
 }

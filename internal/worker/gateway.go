@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -52,12 +53,12 @@ func (w *worker) fromGateway(g *gateway, m *clusterpb.ToWorker) {
 	case *clusterpb.ToWorker_Attach:
 		a := kind.Attach
 		s := &session{id: m.Session, room: a.Room, epoch: a.Epoch, storeHint: m.StoreAvailable}
-		if a.Admission != nil {
+		if a.Admission = cmp.Or(a.Admission, a.Expired); a.Admission != nil {
 			s.join = a
 			w.queueJoin(g.open(s)[0])
 			return
 		}
-		s.resume = &clusterpb.Resumption{Secret: a.Secret, Participant: a.Participant, Position: a.Position, Ssrcs: a.Ssrcs, TransportSequence: a.TransportSequence}
+		s.resume = &clusterpb.Resumption{Secret: a.Secret, Life: a.Life, Participant: a.Participant, Position: a.Position, Ssrcs: a.Ssrcs, TransportSequence: a.TransportSequence}
 		w.route(g.open(s))
 	case *clusterpb.ToWorker_Resumes:
 		sessions := make([]*session, len(kind.Resumes.Items))
@@ -84,8 +85,9 @@ func (w *worker) fromGateway(g *gateway, m *clusterpb.ToWorker) {
 
 // queueJoin routes a join when it is its turn, or turns it away at once.
 func (w *worker) queueJoin(s *session) {
+	s.full = w.reopening.refuses(time.Duration(w.census.fullUntil.Load()), func() int { return w.plane.Load().People }, w.now())
 	switch retry := s.join.Admission.Retry; {
-	case !retry && w.reopening.refuses(time.Duration(w.census.fullUntil.Load()), func() int { return w.plane.Load().People }, w.now()):
+	case !retry && s.full: // Only its room's owner can tell whether a retry is a newcomer's.
 		s.finish(closed(s.epoch, full()))
 	case w.admissionQueue.enqueue(s, func() { w.route([]*session{s}) }):
 	case retry:

@@ -140,6 +140,7 @@ func TestSomebodyWhoIsPutOutBeforeTheHistoryHasComeStillGetsTheirFeed(t *testing
 				expect(t, "messages", len(ada.heard()), 30)
 				expect(t, "her request is answered", slices.ContainsFunc(ada.events, func(e *signalpb.Event) bool { return e.Counter == ada.counter && e.Actor == ada.attached.Participant }), true)
 				expect(t, "her end", ada.closed.GetCode(), signalpb.Error_CODE_GONE)
+				d.w.run(resumeWindow)
 				expect(t, "the log is kept", d.claim() != nil, change != `end {}`)
 			})
 		})

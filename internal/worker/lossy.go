@@ -49,7 +49,7 @@ func (l *lossy) relay(from *person, message *signalpb.LossyMessage) {
 	burst += int(int64(burst) * int64(min(l.clock()-from.lossyPassed, time.Second)) / int64(time.Second))
 	deliveries, roomOver := l.deliveries.with(recipients, room.LossyDeliveries, burst, l.clock())
 	switch {
-	case !room.MaySend(from.grants) || len(message.Topic)+len(message.Data) > room.MaxLossy || message.To != 0 && to == nil:
+	case !room.MaySend(from.grants()) || len(message.Topic)+len(message.Data) > room.MaxLossy || message.To != 0 && to == nil:
 		lossyInvalid.Inc()
 	case senderOver > 0:
 		lossySenderRate.Inc()
@@ -67,7 +67,7 @@ func (l *lossy) send(message *signalpb.LossyMessage, to *person) {
 	pass := func(g *gateway, candidates []*session) {
 		m.Sessions = m.Sessions[:0]
 		for _, s := range candidates {
-			if s.person.id != message.From && !s.behind && (to != nil || room.MayRead(s.person.grants)) {
+			if s.person.id != message.From && !s.behind && (to != nil || room.MayRead(s.person.grants())) {
 				m.Sessions = append(m.Sessions, s.id)
 			}
 		}

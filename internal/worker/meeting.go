@@ -66,11 +66,21 @@ func (m *meeting) ensure() bool {
 	return true
 }
 
+// emptied takes a meeting's end, and how many were in it. Hidden participants count here.
+func (m *meeting) emptied(people int) {
+	if people > 0 {
+		m.occupied = m.awake
+	}
+}
+
 // tick ends a meeting that has been empty for resumeWindow, and reports when the epoch should be given back.
 func (m *meeting) tick() (_ clusterpb.Release_Reason, release bool) {
 	if m.state.Occupied() {
 		m.occupied = m.awake
-	} else if m.awake-m.occupied > resumeWindow+tickInterval && !m.state.Ended() {
+	}
+	// Until then, its people may repeat a join or resume. A successor counts afresh.
+	deserted := m.awake-m.occupied > max(resumeWindow, room.JoinMemory)+tickInterval
+	if deserted && !m.state.Ended() {
 		m.journal.propose(room.End(signalpb.End_REASON_EMPTY))
 	}
 	if m.wanted != 0 {
@@ -82,7 +92,7 @@ func (m *meeting) tick() (_ clusterpb.Release_Reason, release bool) {
 	// An ended meeting's log is deleted once nothing depends on it. If its name is wanted
 	// before that, the log is claimed again and the next meeting goes on in it.
 	switch owes := m.webhooks.owes(); {
-	case !owes && m.clock() >= m.state.NeededUntil():
+	case !owes && deserted && m.clock() >= m.state.NeededUntil():
 	case m.wanted == 0, owes && m.clock()-m.wanted < endedPatience:
 		return 0, false
 	case m.state.HasSuccessors():

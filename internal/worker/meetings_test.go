@@ -74,7 +74,7 @@ func TestAMeetingEndsOnceAndThenTakesNoChange(t *testing.T) {
 				t.Errorf("after the end, a command is answered with %v", late.outcome)
 			}
 		}
-		d.w.run(20 * time.Second)
+		d.w.run(resumeWindow + 2*tickInterval)
 		expect(t, "the log is deleted", d.claim() == nil, true)
 	})
 }

@@ -153,8 +153,8 @@ func (o *owner) apply(entry *logpb.Entry) {
 		}
 	case *signalpb.Event_Granted:
 		p := o.people[kind.Granted.Participant]
-		p.grant(kind.Granted.Grants, event.Position)
-		p.peer.Listen(p.grants.Subscribe)
+		p.reader.Grant(kind.Granted.Grants, event.Position)
+		p.peer.Listen(p.grants().Subscribe)
 		o.waitingRoom.tell(p)
 	case *signalpb.Event_Published:
 		o.addTrack(kind.Published)
@@ -172,6 +172,7 @@ func (o *owner) apply(entry *logpb.Entry) {
 		for _, p := range o.people {
 			o.audience.dismiss(p, "the room has ended", min(shortHistory, sweepFanOut/len(o.people)))
 		}
+		o.meeting.emptied(len(o.people))
 		clear(o.people)
 		clear(o.demands.byTrack)
 		o.media.Close()
@@ -216,6 +217,8 @@ func (o *owner) fromClient(s *session, m *clusterpb.ToWorker, waited uint64) {
 		} else {
 			o.lossy.relay(p, kind.Lossy)
 		}
+	case *clusterpb.ToWorker_ReadThrough:
+		p.readThrough = kind.ReadThrough
 	case *clusterpb.ToWorker_Confirm:
 		p.peer.Confirm(kind.Confirm.Ssrcs)
 	case *clusterpb.ToWorker_Report:

@@ -19,11 +19,9 @@ type person struct {
 	id         uint32
 	identity   string
 	secretHash []byte
-	grants     *signalpb.Grants
-	joinedAt   uint64
-	// readsFrom is the position at which it was last granted the room's messages, or 0.
-	readsFrom uint64
-	tracks    []uint32
+	// reader has its grants, and says what is in its feed.
+	reader room.Reader
+	tracks []uint32
 
 	sessions []*session
 	presence
@@ -43,8 +41,8 @@ type person struct {
 
 func newPerson(m *logpb.Member, awake time.Duration) *person {
 	return &person{
-		id: m.Participant.Id, identity: m.Participant.Identity, secretHash: m.Credentials.SecretHash, grants: m.Credentials.Grants,
-		joinedAt: m.JoinedAt, readsFrom: m.ReadsFrom, presence: presence{absentSince: awake},
+		id: m.Participant.Id, identity: m.Participant.Identity, secretHash: m.Credentials.SecretHash,
+		reader: room.ReaderOf(m), presence: presence{absentSince: awake},
 	}
 }
 
@@ -52,18 +50,7 @@ func (p *person) holds(secret []byte) bool {
 	return subtle.ConstantTimeCompare(p.secretHash, room.HashSecret(secret)) == 1
 }
 
-func (p *person) grant(grants *signalpb.Grants, position uint64) {
-	if !room.MayRead(p.grants) && room.MayRead(grants) {
-		p.readsFrom = position
-	}
-	p.grants = grants
-}
-
-// saw reports whether a past record belongs in the participant's feed. A grant that
-// came later must not show the messages that were sent before it.
-func (p *person) saw(r *room.Record, position uint64) bool {
-	return r.SeenBy(p.id, p.grants) && (!r.Readers || position > p.readsFrom || r.Actor == p.id)
-}
+func (p *person) grants() *signalpb.Grants { return p.reader.Grants }
 
 // tell sends a message on each of a participant's sessions.
 func (p *person) tell(m *clusterpb.FromWorker) {

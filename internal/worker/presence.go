@@ -30,6 +30,8 @@ type presence struct {
 	// resumedFrom is the position that its feed went on from at resumedAt.
 	resumedAt   time.Duration
 	resumedFrom uint64
+	// readThrough is how far its client has read, if that was short of what it had been sent. Otherwise it is 0.
+	readThrough uint64
 }
 
 func (p *person) attachedUntil(now time.Duration) time.Duration {
@@ -108,6 +110,9 @@ func (a *attendance) need() need {
 			if s.behind {
 				n.after = min(n.after, s.position)
 			}
+		}
+		if p.readThrough != 0 {
+			n.after = min(n.after, p.readThrough)
 		}
 		// What it was sent when it resumed may not have arrived.
 		if p.resumedAt != 0 && p.attachedUntil(now)-p.resumedAt < feedLag {

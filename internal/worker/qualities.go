@@ -66,7 +66,7 @@ func (q *qualities) tick(now time.Duration) {
 			p.log(q.log, "no media arrives: UDP may be blocked", "signalling", len(p.sessions) > 0)
 		}
 		// In a crowd, only those who are seen or heard matter to the others.
-		if c.level != signalpb.Quality_LEVEL_UNSPECIFIED && !p.grants.GetHidden() && (sends || len(q.people) < crowd) {
+		if c.level != signalpb.Quality_LEVEL_UNSPECIFIED && !p.grants().GetHidden() && (sends || len(q.people) < crowd) {
 			list = append(list, &signalpb.Quality{Participant: p.id, Level: c.level})
 		}
 	}

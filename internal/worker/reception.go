@@ -117,11 +117,8 @@ func (r *reception) command(s *session) {
 
 func (r *reception) join(s *session) {
 	join := s.join
-	if logged, refusal := r.requests.join(join.Secret, join.Admission, s.storeHint); refusal != nil {
-		if refusal.RetryAfterMs == 0 { // The others are only counted, since they come in floods.
-			r.log.Info("join refused", "identity", identityOf(s), "why", refusal.Message)
-		}
-		r.audience.hangUp(s, refusal)
+	if logged, refusal := r.requests.join(s); refusal != nil {
+		r.refuse(s, refusal)
 		return
 	} else if !logged {
 		r.detach(s)
@@ -130,6 +127,18 @@ func (r *reception) join(s *session) {
 	id := r.state.Holder(join.Secret)
 	if id == 0 {
 		r.waitingRoom.hold(s)
+		return
+	}
+	// A join that was repeated gets the roster of now, which has no messages.
+	reader := room.ReaderOf(r.state.Member(id))
+	if r.history.awaits(reader.JoinedAt) {
+		r.park(s)
+		return
+	}
+	missed, whole := r.audience.messagesSinceJoin(&reader)
+	if !whole || len(missed) > 0 && !join.Admission.TakesMissed {
+		// A client that is still waiting then replaces this stay, so that their senders can tell too.
+		r.refuse(s, rejoin("the messages since the join cannot be sent"))
 		return
 	}
 	roster, update := r.audience.rosterFor(s.gateway, join.Subscription)
@@ -144,11 +153,23 @@ func (r *reception) join(s *session) {
 		s.join, s.position = nil, roster.Position
 		r.audience.bind(s, p)
 		attached := r.attached(p)
-		attached.Roster, attached.Grants = roster, room.Explicit(p.grants)
+		attached.Roster, attached.Grants, attached.Missed = roster, room.Explicit(p.grants()), missed
 		m := r.forClient(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Attached{Attached: attached}})
 		m.Subscription = update.GetRoster().GetSubscription()
 		s.send(m)
 		r.greet([]*session{s}, r.talkers.anybody())
+	})
+}
+
+// refuse turns a join away. A reason that will not pass may rest on entries that are yet to commit, so it waits for them.
+func (r *reception) refuse(s *session, why *signalpb.Error) {
+	if why.RetryAfterMs != 0 { // These are only counted, since they come in floods.
+		r.audience.hangUp(s, why)
+		return
+	}
+	r.journal.after(func() {
+		r.log.Info("join refused", "identity", identityOf(s), "why", why.Message)
+		r.audience.hangUp(s, why)
 	})
 }
 
@@ -157,11 +178,11 @@ func (r *reception) resume(s *session) bool {
 	resume := s.resume
 	p := r.people[resume.Participant]
 	switch {
-	case p == nil && r.state.TimedOut(resume.Secret):
-		r.audience.hangUp(s, rejoin("the participant was away for too long"))
-	case p == nil || !p.holds(resume.Secret):
+	case p == nil || !p.holds(resume.Secret) || r.state.Member(p.id) != nil && r.state.Over(room.Epoch(resume.Life)):
 		r.turnAway(s)
-	case resume.Position < p.joinedAt:
+	case r.state.Member(p.id) == nil && r.state.TimedOut(resume.Secret):
+		r.park(s) // Its own departure in the feed would end the client, which is to join again.
+	case resume.Position < p.reader.JoinedAt:
 		r.audience.hangUp(s, invalid("the position is from before the join"))
 	case resume.Position > r.journal.Committed():
 		r.audience.hangUp(s, invalid("the position is past the end of the log"))
@@ -173,7 +194,7 @@ func (r *reception) resume(s *session) bool {
 		resume.Ssrcs = nil
 	default:
 		p.peer.ResumeSequence(resume.TransportSequence)
-		p.resumedFrom, p.resumedAt = resume.Position, r.clock()
+		p.resumedFrom, p.resumedAt, p.readThrough = resume.Position, r.clock(), 0
 		s.resume, s.position = nil, resume.Position
 		r.audience.bind(s, p)
 		return true
@@ -183,11 +204,19 @@ func (r *reception) resume(s *session) bool {
 
 // turnAway ends the resume of somebody who is not in the room.
 func (r *reception) turnAway(s *session) {
-	switch resume := s.resume; {
-	case r.state.Spent(resume.Secret) && (r.history.awaits(resume.Position) || s.gateway.conn.Full(r.name)):
+	resume := s.resume
+	over := r.state.Over(room.Epoch(resume.Life))
+	timedOut := !over && r.state.TimedOut(resume.Secret)
+	// An older log does not remember who was in a meeting at its end.
+	stayed := timedOut || r.state.Spent(resume.Secret) || r.state.Outlived(resume.Secret) || over && !r.state.Remembers() && !r.state.Continues()
+	switch {
+	case stayed && (r.history.awaits(resume.Position) || s.gateway.conn.Full(r.name)):
 		r.park(s)
-	case r.state.Spent(resume.Secret):
-		r.audience.finishFeed(s, resume)
+	case timedOut:
+		r.audience.finishFeed(s, resume, true)
+		r.audience.hangUp(s, rejoin("the participant was away for too long"))
+	case stayed:
+		r.audience.finishFeed(s, resume, false)
 		fallthrough
 	case !r.state.Continues():
 		r.audience.hangUp(s, gone("the participant is not in the room"))
@@ -199,7 +228,13 @@ func (r *reception) turnAway(s *session) {
 }
 
 func (r *reception) attached(p *person) *signalpb.Attached {
-	return &signalpb.Attached{Room: r.name, Worker: r.worker.name, Seamless: r.seamless, Participant: p.id, Route: r.transports.route(p)}
+	attached := r.attachedWith(r.transports.route(p))
+	attached.Participant = p.id
+	return attached
+}
+
+func (r *reception) attachedWith(route *signalpb.Route) *signalpb.Attached {
+	return &signalpb.Attached{Room: r.name, Life: uint64(r.state.Life()), Worker: r.worker.name, Seamless: r.seamless, Route: route}
 }
 
 // welcomeBack answers the resumes that came through one gateway.
@@ -215,7 +250,7 @@ func (r *reception) welcomeBack(sessions []*session) {
 		}
 	}
 	if len(welcomes.Items) > 0 {
-		welcomes.Common = &signalpb.Attached{Room: r.name, Worker: r.worker.name, Seamless: r.seamless, Route: r.transports.sharedRoute()}
+		welcomes.Common = r.attachedWith(r.transports.sharedRoute())
 		sessions[0].gateway.conn.SendFor(r.name, &clusterpb.FromWorker{Kind: &clusterpb.FromWorker_Welcomes{Welcomes: welcomes}}, 0)
 	}
 	r.greet(sessions, true)

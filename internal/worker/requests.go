@@ -44,21 +44,35 @@ func (r *requests) request(s *session, request *signalpb.Request, storeHint, she
 // propose logs a decided change, and what follows from it.
 func (r *requests) propose(allowance *meter, entry *logpb.Entry) {
 	r.budget.charge(allowance, entry)
-	if r.journal.propose(entry); entry.Event.GetGranted() != nil {
+	if r.journal.propose(entry); entry.Event.GetGranted() != nil || r.state.OwesMute(entry.Event.GetPublished()) {
 		r.meeting.enforceGrants()
 	}
 }
 
 // join logs a join, or a guest who must wait, unless the log has that already. It reports false, with no
 // refusal, if the meeting that it is for must start under the next epoch.
-func (r *requests) join(secret []byte, admission *clusterpb.Admission, storeHint bool) (logged bool, refusal *signalpb.Error) {
+func (r *requests) join(s *session) (logged bool, refusal *signalpb.Error) {
+	secret, admission := s.join.Secret, s.join.Admission
 	if r.state.Holder(secret) != 0 {
 		return true, nil
 	}
-	if !admission.Retry && !r.expectsStore(storeHint) {
-		return false, r.outage(storeHint)
+	if !admission.Retry && !r.expectsStore(s.storeHint) {
+		return false, r.outage(s.storeHint)
 	}
+	admission.AskedUs = min(admission.AskedUs, r.clock().Microseconds())
 	entries, refusal := r.state.Admit(secret, admission)
+	switch late := r.state.Late(secret, room.Epoch(s.join.Life), admission); {
+	// A client that is told to join again may fetch a fresh token, which would lift a removal.
+	case late.GetCode() == signalpb.Error_CODE_REJOIN && refusal.GetCode() == signalpb.Error_CODE_FORBIDDEN:
+		return false, refusal
+	case late != nil:
+		return false, late
+	case r.state.Waited(secret, admission):
+	case s.join.Expired != nil:
+		return false, room.TokenExpired()
+	case s.full:
+		return false, full()
+	}
 	if refusal = cmp.Or(refusal, r.budget.refuseGrowth()); refusal != nil || !r.meeting.ensure() {
 		return false, refusal
 	}

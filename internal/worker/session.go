@@ -21,6 +21,8 @@ type session struct {
 	storeHint bool
 	// batched says that it came in a Resumes, and is answered in a Welcomes.
 	batched bool
+	// full says that the worker had no room for a newcomer when this repeated join came.
+	full bool
 
 	// The rest is the owner's alone. One of these three opened the session, and is kept until it is attached.
 	join    *clusterpb.Attach

@@ -178,7 +178,8 @@ func (c *simClient) feed(feed *signalpb.Feed) {
 }
 
 func (c *simClient) sees(e *signalpb.Event) bool {
-	return e != nil && room.AudienceOf(e).Includes(c.id, false)
+	a := room.AudienceOf(e)
+	return e != nil && (a.Everybody || a.Actor == c.id || a.Other == c.id)
 }
 
 func (c *simClient) decide(e *signalpb.Event) {

@@ -149,6 +149,7 @@ func (g *simGateway) room(name string) *simLocalRoom {
 // accept serves a client's connection.
 func (g *simGateway) accept(c *simConn, name, identity string) {
 	var s *gatewaysession.Session
+	accepted := g.w.clock()
 	r, client := g.room(name), &simClientConn{conn: c}
 	c.closed = func() {
 		if s != nil {
@@ -162,17 +163,17 @@ func (g *simGateway) accept(c *simConn, name, identity string) {
 				return
 			}
 			r.Follow(now, claimOf(g.directory.Owner(name)))
-			s = r.Enter(now, client, helloOf(m, identity))
+			s = r.Enter(now, client, helloOf(m, identity, accepted))
 			client.ping()
 		})
 	})
 }
 
-func helloOf(m *signalpb.ClientMessage, identity string) gatewaysession.Hello {
+func helloOf(m *signalpb.ClientMessage, identity string, accepted time.Time) gatewaysession.Hello {
 	if join := m.GetJoin(); join != nil {
-		return gatewaysession.Hello{Secret: join.Secret, Admission: &clusterpb.Admission{
+		return gatewaysession.Hello{Secret: join.Secret, Asked: accepted, Admission: &clusterpb.Admission{
 			Participant: &signalpb.Participant{Identity: identity}, Grants: &signalpb.Grants{Publish: true, Subscribe: true},
-			Transport: join.Transport, Retry: join.Retry,
+			Transport: join.Transport, Retry: join.Retry, TakesMissed: true,
 		}}
 	}
 	resume, ticket := m.GetResume(), &logpb.Claim{}
@@ -207,7 +208,7 @@ type simHost struct{ r *simLocalRoom }
 
 func (h simHost) Store() gatewaysession.Store {
 	g := h.r.g
-	store := gatewaysession.Store{Expected: g.shards.Available(0)}
+	store := gatewaysession.Store{Expected: g.shards.Available(0), Clock: g.shards.Time(0)}
 	if g.w.store.term == nil && !store.Expected && g.w.now-g.shards.heardLeader >= 750*ms+g.patience {
 		store.Outage = gatewaysession.Failure(signalpb.Error_CODE_UNAVAILABLE, "the store has no quorum")
 	}

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -37,6 +38,9 @@ func identityOf(join *session) string { return join.join.Admission.GetParticipan
 
 // hold keeps a guest's join, once the entry that lists the guest has committed.
 func (w *waitingRoom) hold(s *session) {
+	// From here on the join is for this meeting alone, and needs neither a fresh token nor a second seat.
+	s.join.Life, s.join.Expired, s.full = w.epoch, nil, false
+	delete(w.seen, identityOf(s))
 	w.journal.after(func() {
 		if s.ended.Load() {
 			return
@@ -57,7 +61,8 @@ func (w *waitingRoom) apply(event *signalpb.Event) (again []*session) {
 	case *signalpb.Event_Guest:
 		w.changed()
 		switch kind.Guest.State {
-		case signalpb.Guest_STATE_ADMITTED:
+		// A join that came just as its guest was dropped is listed anew.
+		case signalpb.Guest_STATE_ADMITTED, signalpb.Guest_STATE_LEFT:
 			again = w.take(kind.Guest.Identity)
 		case signalpb.Guest_STATE_DENIED:
 			w.hangUp(w.take(kind.Guest.Identity), &signalpb.Error{Code: signalpb.Error_CODE_FORBIDDEN, Message: "the request to join was denied"})
@@ -72,7 +77,23 @@ func (w *waitingRoom) apply(event *signalpb.Event) (again []*session) {
 		w.hangUp(w.held, gone("the room has ended"))
 		w.held, w.seen, w.list = nil, nil, nil
 	}
-	return again
+	return newestFirst(again)
+}
+
+// newestFirst keeps the order of identities, and puts the joins of each in order of age. So a
+// guest's last page is the one to get in, in whatever order the gateways repeated them.
+func newestFirst(joins []*session) []*session {
+	if len(joins) < 2 {
+		return joins
+	}
+	turn := map[string]int{}
+	for i, s := range slices.Backward(joins) {
+		turn[identityOf(s)] = i
+	}
+	slices.SortStableFunc(joins, func(a, b *session) int {
+		return cmp.Or(cmp.Compare(turn[identityOf(a)], turn[identityOf(b)]), cmp.Compare(b.join.Admission.AskedUs, a.join.Admission.AskedUs))
+	})
+	return joins
 }
 
 func (w *waitingRoom) take(identity string) (taken []*session) {
@@ -146,7 +167,7 @@ func (w *waitingRoom) dropAbsent(guests []*signalpb.Guest) {
 
 // tell sends a participant the list, if it is a moderator.
 func (w *waitingRoom) tell(p *person) {
-	if w.list != nil && p.grants.GetModerate() {
+	if w.list != nil && p.grants().GetModerate() {
 		p.tell(w.list)
 	}
 }

@@ -49,7 +49,8 @@ type Entry struct {
 	Detail isEntry_Detail `protobuf_oneof:"detail"`
 	// With a left or an ended event: the stays that it ends.
 	Stays []*Stay `protobuf:"bytes,50,rep,name=stays,proto3" json:"stays,omitempty"`
-	// The start of the hash of a secret that a guest waits with. From version 3.
+	// The start of the hash of the secret and the token that a guest waits with, or with a
+	// joined event has waited with. From version 3.
 	GuestSecret uint64 `protobuf:"fixed64,51,opt,name=guest_secret,json=guestSecret,proto3" json:"guest_secret,omitempty"`
 	// The id of the admin command that this answers.
 	Command uint64 `protobuf:"fixed64,8,opt,name=command,proto3" json:"command,omitempty"`
@@ -336,13 +337,15 @@ func (*Entry_Guest) isEntry_Detail() {}
 
 // Stay is what it takes to send a participant who is out the rest of its feed. The fields are as in Member.
 type Stay struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Participant   uint32                 `protobuf:"varint,1,opt,name=participant,proto3" json:"participant,omitempty"`
-	SecretHash    []byte                 `protobuf:"bytes,2,opt,name=secret_hash,json=secretHash,proto3" json:"secret_hash,omitempty"`
-	Grants        *signalpb.Grants       `protobuf:"bytes,3,opt,name=grants,proto3" json:"grants,omitempty"`
-	JoinedAt      uint64                 `protobuf:"varint,4,opt,name=joined_at,json=joinedAt,proto3" json:"joined_at,omitempty"`
-	ReadsFrom     uint64                 `protobuf:"varint,5,opt,name=reads_from,json=readsFrom,proto3" json:"reads_from,omitempty"`
-	ReadChanges   []uint64               `protobuf:"varint,6,rep,packed,name=read_changes,json=readChanges,proto3" json:"read_changes,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Participant uint32                 `protobuf:"varint,1,opt,name=participant,proto3" json:"participant,omitempty"`
+	SecretHash  []byte                 `protobuf:"bytes,2,opt,name=secret_hash,json=secretHash,proto3" json:"secret_hash,omitempty"`
+	Grants      *signalpb.Grants       `protobuf:"bytes,3,opt,name=grants,proto3" json:"grants,omitempty"`
+	JoinedAt    uint64                 `protobuf:"varint,4,opt,name=joined_at,json=joinedAt,proto3" json:"joined_at,omitempty"`
+	ReadsFrom   uint64                 `protobuf:"varint,5,opt,name=reads_from,json=readsFrom,proto3" json:"reads_from,omitempty"`
+	ReadChanges []uint64               `protobuf:"varint,6,rep,packed,name=read_changes,json=readChanges,proto3" json:"read_changes,omitempty"`
+	// As in State.
+	Life          uint64 `protobuf:"varint,7,opt,name=life,proto3" json:"life,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -419,6 +422,13 @@ func (x *Stay) GetReadChanges() []uint64 {
 	return nil
 }
 
+func (x *Stay) GetLife() uint64 {
+	if x != nil {
+		return x.Life
+	}
+	return 0
+}
+
 // Arrivals is what tells a late copy of a join from a new one, besides State.departed.
 // Times are in microseconds since 1970, and secrets as in departed. From version 3.
 type Arrivals struct {
@@ -428,7 +438,7 @@ type Arrivals struct {
 	// The horizon moves here before departed drops anybody who has left since.
 	NextHorizonUs   int64  `protobuf:"varint,2,opt,name=next_horizon_us,json=nextHorizonUs,proto3" json:"next_horizon_us,omitempty"`
 	DeparturesSince uint32 `protobuf:"varint,3,opt,name=departures_since,json=departuresSince,proto3" json:"departures_since,omitempty"`
-	// The secrets that the meeting's guests have waited with.
+	// The guest_secret of each of the meeting's guests who has yet to get in.
 	Guests []uint64 `protobuf:"fixed64,4,rep,packed,name=guests,proto3" json:"guests,omitempty"`
 	// Those of the participants and guests of meetings that have ended.
 	Ended []uint64 `protobuf:"fixed64,5,rep,packed,name=ended,proto3" json:"ended,omitempty"`
@@ -2055,7 +2065,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x06digest\x18\t \x01(\x06R\x06digest\x12\x17\n" +
 	"\atime_us\x18\n" +
 	" \x01(\x03R\x06timeUsB\b\n" +
-	"\x06detail\"\xd8\x01\n" +
+	"\x06detail\"\xec\x01\n" +
 	"\x04Stay\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\rR\vparticipant\x12\x1f\n" +
 	"\vsecret_hash\x18\x02 \x01(\fR\n" +
@@ -2064,7 +2074,8 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\tjoined_at\x18\x04 \x01(\x04R\bjoinedAt\x12\x1d\n" +
 	"\n" +
 	"reads_from\x18\x05 \x01(\x04R\treadsFrom\x12!\n" +
-	"\fread_changes\x18\x06 \x03(\x04R\vreadChanges\"\xd2\x01\n" +
+	"\fread_changes\x18\x06 \x03(\x04R\vreadChanges\x12\x12\n" +
+	"\x04life\x18\a \x01(\x04R\x04life\"\xd2\x01\n" +
 	"\bArrivals\x12\x1d\n" +
 	"\n" +
 	"horizon_us\x18\x01 \x01(\x03R\thorizonUs\x12&\n" +

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"time"
@@ -95,7 +96,9 @@ func (r *Room) deliver(now time.Time, m *clusterpb.FromWorker, d *clusterpb.Deli
 			continue
 		}
 		s.client.Account(s.epoch, s.position+1, d.GetPosition(), d.GetEvent())
-		s.position = d.GetPosition()
+		if s.position = d.GetPosition(); len(d.GetEvent()) > 0 {
+			s.lastEvent = s.position
+		}
 		switch {
 		case len(d.GetEvent()) == 0: // A mere count is not worth a packet, and leaves with the next.
 		case lingers && event.GetActor() != s.participant:
@@ -167,6 +170,9 @@ func (r *Room) tell(now time.Time, m *clusterpb.FromWorker, message *signalpb.Se
 			s.flushSoon()
 		case *signalpb.ServerMessage_Closed:
 			s.finish(message)
+		case *signalpb.ServerMessage_WaitingRoom:
+			s.life = cmp.Or(s.life, s.epoch)
+			s.send(message)
 		default:
 			if encoded == nil {
 				encoded = Encode(message)
@@ -209,6 +215,7 @@ func (s *Session) attached(now time.Time, epoch uint64, m *signalpb.Attached, sh
 		s.expectRepeat(dropped.GetCounter())
 	}
 	s.attachment++
+	s.life = cmp.Or(s.life, epoch)
 	s.handedOff, s.dropped, s.served = false, nil, s.tried
 	if m.Attachment, m.Ticket = s.attachment, r.ticket; s.outdated() {
 		m.Ticket = r.host.Ticket(s.served)
@@ -224,6 +231,9 @@ func (s *Session) attached(now time.Time, epoch uint64, m *signalpb.Attached, sh
 	}
 	s.subscription.Reach(s.number, s.participant, false)
 	s.client.Attached(s.participant, handoff)
+	if s.readThrough != 0 {
+		s.tellReadThrough()
+	}
 }
 
 func (s *Session) completeRoute(m *signalpb.Route) {

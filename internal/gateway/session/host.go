@@ -40,6 +40,8 @@ type Store struct {
 	Expected bool
 	// EraStart is the first epoch of the shard's present era, or 0 if that is not known.
 	EraStart uint64
+	// Clock is the shard's time since 1970, or 0 if that is not known.
+	Clock time.Duration
 }
 
 // Channel is a room's share of one link to a worker. What the worker sends on it goes

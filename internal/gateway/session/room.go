@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -72,6 +73,7 @@ func (r *Room) Enter(now time.Time, client Client, hello Hello) *Session {
 	s := &Session{
 		room: r, client: client, index: len(r.sessions), entered: now,
 		secret: hello.Secret, admission: hello.Admission, expectedSize: hello.ExpectedSize,
+		asked: hello.Asked, expired: hello.Expired, life: cmp.Or(hello.Life, hello.Ticket.GetEpoch()),
 		participant: hello.Participant, position: hello.Position,
 		route: routeMemory{ssrcs: hello.SSRCs, sequence: hello.Sequence},
 		epoch: hello.Ticket.GetEpoch(), served: hello.Ticket,
@@ -125,10 +127,10 @@ func (r *Room) connect(now time.Time, s *Session) {
 			r.Locate(now)
 		}
 	case store.Outage == nil:
-		r.attach(s, r.claim, store)
+		r.attach(now, s, r.claim, store)
 	// In an outage, a join that went to a worker could not be refused if that went silent.
 	case !s.freshJoin():
-		r.attach(s, r.fallback(s), store)
+		r.attach(now, s, r.fallback(s), store)
 	}
 	if store.Outage != nil {
 		s.refuseUnsent(store.Outage)
@@ -138,7 +140,11 @@ func (r *Room) connect(now time.Time, s *Session) {
 
 // endIfForgotten ends a session that dates from an earlier era of the store.
 func (s *Session) endIfForgotten(store Store) bool {
-	forgotten := !s.joining() && s.epoch != 0 && s.epoch < store.EraStart
+	epoch := s.epoch
+	if s.joining() {
+		epoch = s.life
+	}
+	forgotten := epoch != 0 && epoch < store.EraStart
 	if forgotten {
 		s.End(Failure(signalpb.Error_CODE_REJOIN, "the store began a new era"))
 	}
@@ -222,7 +228,7 @@ func (r *Room) LocateIfDue(now time.Time) {
 	}
 }
 
-// Locate asks the store for the room's owner, and has it make the room if somebody is joining.
+// Locate asks the store for the room's owner, and has it make the room if somebody may start a meeting.
 func (r *Room) Locate(now time.Time) {
 	if r.locating {
 		return
@@ -230,7 +236,7 @@ func (r *Room) Locate(now time.Time) {
 	r.locating, r.located, r.known = true, now, r.claim
 	question := &clusterpb.Locate{Room: r.name}
 	for _, s := range r.sessions {
-		if s.joining() {
+		if s.joining() && s.whyNotStart(now) == nil {
 			question.Create, question.ExpectedSize = true, max(question.GetExpectedSize(), s.expectedSize)
 		}
 	}
@@ -250,14 +256,13 @@ func (r *Room) Located(now time.Time, reply *clusterpb.Reply) {
 			r.quarantinedUntil = now.Add(wait)
 		}
 	case r.claim == r.known: // Otherwise later news has overtaken the answer.
-		if r.Deleted(now, r.claim.GetEpoch()); reply.GetFailure() == clusterpb.Reply_FAILURE_FULL {
-			r.endEach(FleetFull(), (*Session).freshJoin)
-		}
+		r.Deleted(now, r.claim.GetEpoch())
+		r.refuseJoins(now, reply.GetFailure() == clusterpb.Reply_FAILURE_FULL)
 	}
 }
 
 // Deleted takes word that the room ended under an epoch, or is not in the
-// store's present era. Those who were joining it will make a new one.
+// store's present era. Those who were joining it ask the store again.
 func (r *Room) Deleted(now time.Time, epoch uint64) {
 	if epoch < r.claim.GetEpoch() {
 		return

@@ -36,9 +36,16 @@ const (
 // Hello is a client's first message, after the gateway has checked it.
 type Hello struct {
 	Secret []byte
-	// Admission and ExpectedSize are for a join, and the rest for a resume.
+	// Life is any epoch of the meeting that the client means, or 0 if it named none.
+	Life uint64
+
+	// These are for a join, and the rest for a resume.
 	Admission    *clusterpb.Admission
 	ExpectedSize uint32
+	// Asked is no later than the client's first attempt with this secret.
+	Asked time.Time
+	// Expired says that the token no longer lets anybody in who is new to the meeting.
+	Expired bool
 
 	Participant uint32
 	Position    uint64
@@ -62,10 +69,16 @@ type Session struct {
 	// worker may have the join, which the gateway then can never refuse.
 	admission    *clusterpb.Admission
 	expectedSize uint32
-	participant  uint32
+	asked        time.Time
+	expired      bool
+	// life is any epoch of the meeting that the session is for, or 0 while any will do.
+	life        uint64
+	participant uint32
 	// position is the last one that the feed has accounted for.
 	position uint64
-	route    routeMemory
+	// lastEvent is the position of the feed's last event. readThrough is the client's own, if it was short of that.
+	lastEvent, readThrough uint64
+	route                  routeMemory
 
 	// subscription and number are set while a worker has the session. epoch stays afterwards.
 	subscription *subscription
@@ -109,6 +122,22 @@ func (s *Session) Receive(m *signalpb.ClientMessage) {
 		s.End(Failure(signalpb.Error_CODE_INVALID, "only the first message may be a Join or a Resume"))
 	}
 	// Any other kind is from a newer client.
+}
+
+// HasRead takes the position that the client has come to. Buffers on the way can hold
+// minutes of a feed, so the owner must hear of a client that is behind, and keep what it lacks.
+func (s *Session) HasRead(position uint64) {
+	if position >= s.lastEvent {
+		position = 0
+	}
+	if position != s.readThrough {
+		s.readThrough = position
+		s.tellReadThrough()
+	}
+}
+
+func (s *Session) tellReadThrough() {
+	s.pass(&clusterpb.ToWorker{Kind: &clusterpb.ToWorker_ReadThrough{ReadThrough: s.readThrough}})
 }
 
 // Congested reports that the link to the owner has no room for the session's messages.

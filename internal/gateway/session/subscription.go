@@ -56,7 +56,7 @@ func (r *Room) dropIfUnused(sub *subscription) {
 
 // attach offers a session to a claim's owner. If the link is down, or too full for a join,
 // the session stays detached.
-func (r *Room) attach(s *Session, claim *logpb.Claim, store Store) {
+func (r *Room) attach(now time.Time, s *Session, claim *logpb.Claim, store Store) {
 	s.tried = claim
 	sub := r.subscribe(claim)
 	if sub == nil {
@@ -71,12 +71,13 @@ func (r *Room) attach(s *Session, claim *logpb.Claim, store Store) {
 	sub.sessions++
 	if !s.joining() {
 		sub.resumes = append(sub.resumes, &clusterpb.Resumption{
-			Session: s.number, Secret: s.secret, Participant: s.participant,
+			Session: s.number, Secret: s.secret, Life: s.life, Participant: s.participant,
 			Position: s.position, Ssrcs: s.route.ssrcs, TransportSequence: s.route.sequence,
 		})
 		return
 	}
-	join := &clusterpb.Attach{Room: r.name, Epoch: sub.epoch, Secret: s.secret, Admission: s.admission, Subscription: sub.ID()}
+	join := s.join(now, store)
+	join.Room, join.Epoch, join.Subscription = r.name, sub.epoch, sub.ID()
 	sub.Send(&clusterpb.ToWorker{Session: s.number, Kind: &clusterpb.ToWorker_Attach{Attach: join}, StoreAvailable: store.Expected})
 	s.admission.Retry = true
 }
@@ -103,7 +104,7 @@ func resumeMessage(room string, epoch uint64, batch []*clusterpb.Resumption) *cl
 	}
 	one := batch[0]
 	return &clusterpb.ToWorker{Session: one.GetSession(), Kind: &clusterpb.ToWorker_Attach{Attach: &clusterpb.Attach{
-		Room: room, Epoch: epoch, Secret: one.GetSecret(), Participant: one.GetParticipant(),
+		Room: room, Epoch: epoch, Secret: one.GetSecret(), Life: one.GetLife(), Participant: one.GetParticipant(),
 		Position: one.GetPosition(), Ssrcs: one.GetSsrcs(), TransportSequence: one.GetTransportSequence(),
 	}}}
 }

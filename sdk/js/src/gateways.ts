@@ -12,6 +12,7 @@ export interface ControlGate {
 export interface GatewaysListener {
   /** The first message for a new connection. */
   greeting(probe: boolean): Outgoing;
+  position(): bigint;
   /** Takes a message of the current connection that the epoch gate has let through. */
   message(message: ServerMessage, from: Connection): void;
   /** The current connection is over. `refused` says that the gateway turned it down. */
@@ -143,6 +144,7 @@ export class Gateways {
     const url = this.urls[index] ?? "";
     const socket = new Socket(url, {
       opened: () => this.#opened(connection),
+      position: () => this.listener.position(),
       message: (message) => this.#admit(connection, message),
       pong: () => {
         if (connection.attached) [this.#unproven, socket.patience] = [0, 1];

@@ -12,6 +12,7 @@ class Wire {
   /** How long each coming dial takes. Those beyond the list take no time. */
   static dialsMs: number[] = [];
   closed = false;
+  position = 0n;
   readonly readyState = Wire.OPEN;
   readonly heard: unknown[] = [];
   onopen?: () => void;
@@ -24,7 +25,9 @@ class Wire {
   }
 
   send(data: Uint8Array): void {
-    this.heard.push(fromBinary(ClientMessageSchema, data).kind);
+    const { kind, position } = fromBinary(ClientMessageSchema, data);
+    this.heard.push(kind);
+    this.position = position;
   }
 
   close(): void {
@@ -82,7 +85,7 @@ test("an unanswered join is repeated elsewhere with its secret, as a retry", () 
   expect(first.value).toMatchObject({ retry: false });
   expect(Wire.newest).toMatchObject({
     url: "b",
-    heard: [{ case: "join", value: { ...first.value, retry: true } }],
+    heard: [{ case: "join", value: { ...first.value, retry: true, ageMs: 2 } }],
   });
 });
 
@@ -266,4 +269,35 @@ test("a gateway's address may be given in any usual form", () => {
     expect(signalUrl(address)).toBe("wss://a.example/v1/signal");
   }
   expect(() => signalUrl("a.example:443")).toThrow("not a gateway's address");
+});
+
+test("a repeated join says its age, and the meeting that it waited for", () => {
+  setUp();
+  expect(Wire.newest.heard).toMatchObject([{ value: { ageMs: 0, life: 0n } }]);
+  Wire.newest.say({ case: "waitingRoom", value: {} }, 5n);
+  vi.advanceTimersByTime(2000);
+  Wire.newest.onclose?.();
+  vi.advanceTimersByTime(10);
+  expect(Wire.newest.heard).toMatchObject([{ value: { ageMs: expect.closeTo(2000, -2), life: 5n } }]);
+});
+
+test("a stay ends if its meeting has changed", () => {
+  const { listener } = setUp();
+  Wire.newest.say({ case: "attached", value: { participant: 4, life: 1n, roster: { life: 1n } } });
+  Wire.newest.onclose?.();
+  vi.advanceTimersByTime(10);
+  expect(Wire.newest.heard).toMatchObject([{ case: "resume", value: { life: 1n } }]);
+  Wire.newest.say({ case: "attached", value: { participant: 4, life: 2n } }, 2n);
+  expect(listener.attached).toHaveBeenCalledOnce();
+  expect(listener.ended).toHaveBeenCalledWith(expect.objectContaining({ reason: "ended" }), "no");
+});
+
+test("messages from before the roster come ahead of the feed, and each message says how far that is read", () => {
+  const { session, listener } = setUp();
+  const value = { participant: 4, roster: { position: 10n }, missed: [{ position: 7n }] };
+  Wire.newest.say({ case: "attached", value });
+  Wire.newest.say({ case: "feed", value: { first: 11n, last: 12n, events: [{ position: 11n }] } });
+  expect(listener.event.mock.calls).toMatchObject([[{ position: 7n }], [{ position: 11n }]]);
+  session.probe();
+  expect(Wire.newest.position).toBe(12n);
 });

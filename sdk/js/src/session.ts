@@ -1,4 +1,4 @@
-import { fromWire, LanternError } from "./errors.js";
+import { fromWire, gone, LanternError } from "./errors.js";
 import { type Connection, type ControlGate, Gateways } from "./gateways.js";
 import { Error_Code, type Event, type Transport, type Error as WireError } from "./gen/signalpb/room_pb.js";
 import type { Attached, Feed, Route, ServerMessage } from "./gen/signalpb/signal_pb.js";
@@ -40,6 +40,10 @@ export class Session {
   readonly #gateways: Gateways;
   #admission: { token: string; transport: Transport } | undefined;
   #joinUnanswered = false;
+  /** When the first join that may yet commit was sent. */
+  #askedAt: number | undefined;
+  /** Any epoch of the meeting, once the session is a guest's or a participant's. */
+  #life = 0n;
   #attachment: Attached | undefined;
   #position = 0n;
   #newestRoute: Route | undefined;
@@ -52,9 +56,11 @@ export class Session {
   ) {
     this.#gateways = new Gateways(config.urls, config.gate, {
       greeting: (probe) => this.#greeting(probe),
+      position: () => this.#position,
       message: (message, from) => this.#receive(message, from),
       released: (refused) => {
         this.#joinUnanswered ||= !refused;
+        if (!this.#joinUnanswered) this.#askedAt = undefined;
         this.#requests.detached();
       },
       served: (served) => listener.served(served),
@@ -114,17 +120,22 @@ export class Session {
   }
 
   #greeting(probe: boolean): Outgoing {
-    const secret = this.#secret;
+    const [secret, life] = [this.#secret, this.#life];
     this.greeted = true;
     if (!this.#attachment) {
-      return { case: "join", value: { ...this.#admission, secret, retry: this.#joinUnanswered } };
+      this.#askedAt ??= performance.now();
+      const ageMs = Math.floor(performance.now() - this.#askedAt);
+      return {
+        case: "join",
+        value: { ...this.#admission, secret, life, ageMs, retry: this.#joinUnanswered },
+      };
     }
     const { room, participant, ticket } = this.#attachment;
     const { ssrcs, transportSequence } = this.#newestRoute ?? {};
     const position = this.#position;
     return {
       case: "resume",
-      value: { room, participant, secret, position, ticket, ssrcs, transportSequence, probe },
+      value: { room, life, participant, secret, position, ticket, ssrcs, transportSequence, probe },
     };
   }
 
@@ -154,16 +165,23 @@ export class Session {
         this.#closed(kind.value, epoch !== 0n || from.attached || from.probe);
         break;
       default:
+        if (kind.case === "waitingRoom") this.#life = epoch;
         this.listener.news(kind);
     }
   }
 
   #attached(attached: Attached, epoch: bigint): void {
+    if (this.#attachment && this.#life && attached.life && attached.life !== this.#life) {
+      // Its ids name other people.
+      this.#end(gone("ended"), "no");
+      return;
+    }
     this.#attachment = attached;
-    if (attached.roster) this.#position = attached.roster.position;
+    if (attached.roster) [this.#position, this.#life] = [attached.roster.position, attached.roster.life];
     this.#requests.attached(attached.attachment);
     this.listener.attached(attached, epoch);
     if (attached.route && !this.#over) this.#route(attached.route);
+    for (const event of attached.missed) if (!this.#over) this.listener.event(event);
   }
 
   #route(route: Route): void {
@@ -195,7 +213,11 @@ export class Session {
       this.#gateways.hangUp(reason.code !== Error_Code.RESUME, error.retryAfterMs);
       return;
     }
+    this.#end(error, reason.code !== Error_Code.REJOIN ? "no" : vouched ? "yes" : "unvouched");
+  }
+
+  #end(error: LanternError, rejoin: Rejoin): void {
     this.close(error);
-    this.listener.ended(error, reason.code !== Error_Code.REJOIN ? "no" : vouched ? "yes" : "unvouched");
+    this.listener.ended(error, rejoin);
   }
 }

@@ -7,6 +7,8 @@ export type Outgoing = NonNullable<MessageInitShape<typeof ClientMessageSchema>[
 
 export interface SocketListener {
   opened(): void;
+  /** How far the feed has been read, which each message says. */
+  position(): bigint;
   message(message: ServerMessage): void;
   pong(): void;
   /** A pong is overdue, or the gateway has been heard again. */
@@ -91,7 +93,8 @@ export class Socket {
   send(kind: Outgoing): void {
     if (this.#socket?.readyState !== WebSocket.OPEN) return;
     this.#spokeAt = performance.now();
-    this.#socket.send(toBinary(ClientMessageSchema, create(ClientMessageSchema, { kind })));
+    const message = create(ClientMessageSchema, { kind, position: this.listener.position() });
+    this.#socket.send(toBinary(ClientMessageSchema, message));
   }
 
   /** Earlier messages have yet to leave. */

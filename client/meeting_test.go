@@ -1,0 +1,69 @@
+package client
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+func (r *rig) attachAs(epoch uint64, a *signalpb.Attached) {
+	a.Attachment, a.Room, a.Participant, a.Route = 1, "room", self, routeOf(epoch)
+	r.say(&signalpb.ServerMessage{Epoch: epoch, Kind: &signalpb.ServerMessage_Attached{Attached: a}})
+}
+
+func (r *rig) hold(epoch uint64) {
+	r.say(&signalpb.ServerMessage{Epoch: epoch, Kind: &signalpb.ServerMessage_WaitingRoom{WaitingRoom: &signalpb.WaitingRoom{}}})
+	time.Sleep(drainHold)
+}
+
+func TestARepeatedJoinSaysItsAgeAndTheMeetingThatItWaitedFor(t *testing.T) {
+	inRig(t, func(r *rig) {
+		first := r.one().GetJoin()
+		r.hold(5)
+		time.Sleep(7*time.Second - drainHold)
+		_ = r.conn().Close()
+		if second := r.one().GetJoin(); first.AgeMs == nil || first.GetAgeMs() != 0 || second.GetAgeMs() != 7000 || second.GetLife() != 5 {
+			r.t.Errorf("the joins were %v and %v", first, second)
+		}
+	})
+}
+
+func TestAStayEndsIfItsMeetingHasChanged(t *testing.T) {
+	inRig(t, func(r *rig) {
+		r.attachAs(1, &signalpb.Attached{Life: 1, Roster: &signalpb.Roster{Life: 1, Position: 10}})
+		_ = r.conn().Close()
+		if m := r.one(); m.GetResume().GetLife() != 1 || m.GetPosition() != 10 {
+			r.t.Errorf("the resume is %v", m)
+		}
+		if r.attachAs(2, &signalpb.Attached{Life: 2}); !errors.Is(r.Err(), ErrRoomEnded) {
+			r.t.Errorf("the client's error is %v", r.Err())
+		}
+	})
+}
+
+func TestMessagesFromBeforeTheRosterComeAheadOfTheFeed(t *testing.T) {
+	inRig(t, func(r *rig) {
+		r.attachAs(1, &signalpb.Attached{Roster: &signalpb.Roster{Position: 10}, Missed: []*signalpb.Event{{Position: 7}, {Position: 9}}})
+		r.feed(1, 11, 11, &signalpb.Event{Position: 11})
+		r.wantGiven("event 7", "event 9", "event 11")
+	})
+}
+
+func TestAGuestCanLeave(t *testing.T) {
+	for _, early := range []bool{false, true} {
+		inRig(t, func(r *rig) {
+			var leave *Request
+			if early {
+				leave = r.Leave()
+			}
+			if r.hold(1); !early {
+				leave = r.Leave()
+			}
+			if !r.conn().isClosed() || !errors.Is(r.Err(), ErrLeft) || leave.Wait(r.t.Context()) != nil {
+				r.t.Errorf("the client's error is %v", r.Err())
+			}
+		})
+	}
+}

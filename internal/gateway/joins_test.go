@@ -1,0 +1,134 @@
+package gateway_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternwork/lantern/proto/signalpb"
+	"github.com/lanternwork/lantern/token"
+)
+
+// retry repeats a join to room r, of which m has all but the secret and the transport.
+func (r *rig) retry(c *caller, m *signalpb.Join) *caller {
+	if m.Token == "" {
+		m.Token = r.sign(token.Claims{Room: "r", Identity: "ada"})
+	}
+	m.Secret, m.Transport, m.Retry = c.secret, &signalpb.Transport{Fingerprint: make([]byte, 32)}, true
+	c.send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Join{Join: m}})
+	return c
+}
+
+func (s session) hold() {
+	s.tell(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_WaitingRoom{WaitingRoom: &signalpb.WaitingRoom{}}})
+}
+
+func (r *rig) wantNoRoom() {
+	r.t.Helper()
+	time.Sleep(5 * time.Second)
+	r.store.mu.Lock()
+	defer r.store.mu.Unlock()
+	if len(r.store.rooms) > 0 {
+		r.t.Errorf("the store has made %v", r.store.rooms)
+	}
+}
+
+func TestNoDelayMakesAJoinLookYounger(t *testing.T) {
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		r.enter("r", 1)
+		for name, age := range map[string]*uint32{"a released client": nil, "a client that says its age": new(uint32(4000))} {
+			c, m := r.dial(), &signalpb.Join{AgeMs: age}
+			want := time.Now().Add(-time.Duration(m.GetAgeMs()) * time.Millisecond)
+			time.Sleep(3 * time.Second)
+			r.retry(c, m)
+			first := r.workers[0].next()
+			time.Sleep(3 * time.Second)
+			first.detach()
+			for _, s := range []session{first, r.workers[0].next()} {
+				got := s.GetAttach().GetAdmission()
+				if off := time.UnixMicro(got.GetAskedUs()).Sub(want); off.Abs() > 10*time.Millisecond || got.GetTakesMissed() != (age != nil) {
+					t.Errorf("for %s, the time is off by %v in %v", name, off, got)
+				}
+			}
+		}
+	})
+}
+
+func TestAResumeNamesItsMeeting(t *testing.T) {
+	inRig(t, 2, func(t *testing.T, r *rig) {
+		c, _ := r.enter("r", 1)
+		r.store.move([]string{"r"}, r.workers[1])
+		want := func(from string) {
+			if got := r.workers[1].next().GetAttach(); got.GetLife() != firstEpoch {
+				t.Errorf("from %s, the owner gets %v", from, got)
+			}
+		}
+		want("the gateway's own memory")
+		c.resume(r.url)
+		want("a ticket")
+		c.resume(r.url, func(m *signalpb.Resume) { m.Ticket, m.Life = nil, firstEpoch })
+		want("the client")
+	})
+}
+
+func TestAGuestOrAnOldJoinStartsNoMeeting(t *testing.T) {
+	inRig(t, 1, func(_ *testing.T, r *rig) {
+		guest := r.join("lobby", false)
+		r.workers[0].next().hold()
+		guest.next()
+		r.store.delete("lobby")
+		guest.closed(signalpb.Error_CODE_GONE)
+		r.retry(r.dial(), &signalpb.Join{Life: firstEpoch}).closed(signalpb.Error_CODE_GONE)
+		r.retry(r.dial(), &signalpb.Join{AgeMs: new(uint32(25_000))}).closed(signalpb.Error_CODE_REJOIN)
+		r.wantNoRoom()
+	})
+}
+
+func TestANewEraSendsAGuestToJoinAgain(t *testing.T) {
+	inRig(t, 1, func(_ *testing.T, r *rig) {
+		guest := r.join("r", false)
+		r.workers[0].next().hold()
+		guest.next()
+		r.store.newEra()
+		guest.closed(signalpb.Error_CODE_REJOIN)
+	})
+}
+
+func TestARepeatedJoinWithAnExpiredTokenIsLeftToTheOwnerAndMakesNoRoom(t *testing.T) {
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		brief := r.sign(token.Claims{Room: "r", Identity: "ada", Expires: time.Now().Add(2 * time.Second)})
+		time.Sleep(3 * time.Second)
+		r.retry(r.dial(), &signalpb.Join{Token: brief}).closed(signalpb.Error_CODE_UNAUTHENTICATED)
+		r.wantNoRoom()
+		r.enter("r", 1)
+		r.retry(r.dial(), &signalpb.Join{Token: brief + "x"}).closed(signalpb.Error_CODE_UNAUTHENTICATED)
+		r.retry(r.dial(), &signalpb.Join{Token: brief})
+		if got := r.workers[0].next().GetAttach(); got.GetAdmission() != nil || got.GetExpired().GetParticipant().GetIdentity() != "ada" {
+			t.Errorf("the owner gets %v", got)
+		}
+	})
+}
+
+func TestEachOwnerHearsOfAClientThatIsBehind(t *testing.T) {
+	inRig(t, 2, func(t *testing.T, r *rig) {
+		c, s := r.enter("r", 1)
+		read := func(position uint64) {
+			time.Sleep(5 * time.Second)
+			c.send(&signalpb.ClientMessage{Position: position, Kind: &signalpb.ClientMessage_Ping{Ping: &signalpb.Ping{}}})
+		}
+		want := func(w *fakeWorker, position uint64) {
+			if got := w.next(); got.GetKind() == nil || got.GetDetach() != nil || got.GetReadThrough() != position {
+				t.Errorf("the owner gets %v, want that the client has read through %d", got, position)
+			}
+		}
+		read(10)
+		s.deliver(11, "first")
+		s.deliver(12, "second")
+		read(11)
+		want(r.workers[0], 11)
+		r.store.move([]string{"r"}, r.workers[1])
+		r.workers[1].next().accept(1)
+		want(r.workers[1], 11)
+		read(12)
+		want(r.workers[1], 0)
+	})
+}

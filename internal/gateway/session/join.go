@@ -1,0 +1,54 @@
+package session
+
+import (
+	"time"
+
+	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// maxFounderAge is how old a join may be and still have a room made. An older one may have had its
+// turn in a log that has been deleted since. The rest of room.JoinMemory is for the way to the store.
+const maxFounderAge = room.JoinMemory * 2 / 3
+
+// join returns the session's join, with its meeting and its age.
+func (s *Session) join(now time.Time, store Store) *clusterpb.Attach {
+	if store.Clock != 0 {
+		s.admission.AskedUs = (store.Clock - now.Sub(s.asked)).Microseconds()
+	}
+	// An owner that does not know the field turns the session away, as a stranger's resume.
+	if s.expired {
+		return &clusterpb.Attach{Secret: s.secret, Life: s.life, Expired: s.admission}
+	}
+	return &clusterpb.Attach{Secret: s.secret, Life: s.life, Admission: s.admission}
+}
+
+// whyNotStart returns the answer to a join that finds no room, or nil if it may have one made.
+func (s *Session) whyNotStart(now time.Time) *signalpb.Error {
+	switch {
+	case s.life != 0:
+		return gone()
+	case s.expired:
+		return room.TokenExpired()
+	case now.Sub(s.asked) > maxFounderAge:
+		return room.JoinTooOld()
+	}
+	return nil
+}
+
+// refuseJoins takes the store's word that there is no room, and whether that is for want of a worker.
+// No copy of a join is in a log then, so a retry can be told that the fleet is full, too.
+func (r *Room) refuseJoins(now time.Time, full bool) {
+	store := r.host.Store()
+	for _, s := range r.all() {
+		switch why := s.whyNotStart(now); {
+		// The answer may be older than what another gateway did with a join that came after the question.
+		case !s.joining(), !s.freshJoin() && s.entered.After(r.located), s.endIfForgotten(store):
+		case why != nil:
+			s.End(why)
+		case full:
+			s.End(FleetFull())
+		}
+	}
+}

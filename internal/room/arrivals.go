@@ -1,0 +1,133 @@
+package room
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/slice"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// A join can arrive late: after its copy, after its sender gave up, and after its meeting.
+// A log knows the secrets that have had their turn, and a horizon before which it does not.
+
+const (
+	// JoinMemory is the least time for which a log stays after anybody was in it. So a
+	// new log can be sure that no earlier one took a join that was asked for less than this before it.
+	JoinMemory = 30 * time.Second
+	// guestMemory is how long an ended meeting's log stays for guests whose joins name no meeting.
+	guestMemory = 10 * time.Minute
+	// clockSpread is well above what two gateways' copies of the shard's clock differ by.
+	clockSpread = 250 * time.Millisecond
+
+	rememberedGuests = 2 * MaxGuests
+	rememberedEnded  = MaxParticipants + rememberedGuests
+)
+
+// JoinTooOld has a client that still wants to join do so afresh. One that has gone changes nothing.
+func JoinTooOld() *signalpb.Error {
+	return refuse(signalpb.Error_CODE_REJOIN, "the join is too old to tell whether it has had its turn")
+}
+
+// TokenExpired turns away a newcomer whose repeated join has outlasted its token.
+func TokenExpired() *signalpb.Error {
+	return refuse(signalpb.Error_CODE_UNAUTHENTICATED, "the token expired")
+}
+
+// Over reports whether the meeting that had some epoch has ended. 0 names no meeting.
+func (s *State) Over(life Epoch) bool { return life != 0 && (s.Ended() || s.Life().Follows(life)) }
+
+// Outlived reports whether a secret is that of a participant of a meeting that has ended.
+func (s *State) Outlived(secret []byte) bool {
+	return slices.Contains(s.arrivals.GetEnded(), hashStart(HashSecret(secret)))
+}
+
+// Waited reports whether one of the meeting's guests has made this join before, with this token.
+func (s *State) Waited(secret []byte, admission *clusterpb.Admission) bool {
+	listed := s.entrance.find(admission.GetParticipant().GetIdentity())
+	return listed != nil && listed.IssuedUs == admission.IssuedUs && listed.ExpiresUs == admission.ExpiresUs ||
+		slices.Contains(s.arrivals.GetGuests(), guestHash(secret, admission))
+}
+
+// guestHash covers the token too, so that a guest's secret revives no other token that has expired.
+func guestHash(secret []byte, admission *clusterpb.Admission) uint64 {
+	return hashStart(HashSecret(fmt.Appendf(nil, "%x %d %d %s", secret, admission.GetIssuedUs(), admission.GetExpiresUs(), admission.GetParticipant().GetIdentity())))
+}
+
+// Late returns the refusal for a join whose time is past, or else nil. Its secret has no Holder.
+func (s *State) Late(secret []byte, life Epoch, admission *clusterpb.Admission) *signalpb.Error {
+	identity, asked := admission.GetParticipant().GetIdentity(), admission.GetAskedUs()
+	overtaken := time.Duration(s.Identified(identity).GetCredentials().GetAskedUs()-asked) * time.Microsecond
+	switch {
+	case s.Over(life) && s.Continues():
+		return refuse(signalpb.Error_CODE_REJOIN, "the store began a new era")
+	case s.Over(life), s.Outlived(secret), slices.Contains(s.arrivals.GetEnded(), guestHash(secret, admission)):
+		return refuse(signalpb.Error_CODE_GONE, "the room has ended")
+	case asked == 0:
+	case overtaken > clockSpread:
+		return refuse(signalpb.Error_CODE_GONE, "the identity has joined on another connection")
+	// Clocks cannot tell which of the two is the later, but only a client that is still there joins again.
+	case overtaken > 0:
+		return refuse(signalpb.Error_CODE_REJOIN, "the identity has just joined on another connection")
+	case asked < s.arrivals.GetHorizonUs() && (life == 0 || s.entrance.find(identity) == nil):
+		return JoinTooOld()
+	}
+	return nil
+}
+
+// noteGuest adds a guest's secret to the entries that list the guest, unless the log has it.
+func (s *State) noteGuest(secret []byte, admission *clusterpb.Admission, entries []*logpb.Entry) []*logpb.Entry {
+	hash := guestHash(secret, admission)
+	if !s.Remembers() || slices.Contains(s.arrivals.GetGuests(), hash) {
+		return entries
+	}
+	if len(entries) == 0 {
+		entries = []*logpb.Entry{{}}
+	}
+	entries[0].GuestSecret = hash
+	return entries
+}
+
+// noteEntered has a join's entry name the guest that it was, if any, so that the log forgets that one.
+func (s *State) noteEntered(secret []byte, admission *clusterpb.Admission, joined *logpb.Entry) *logpb.Entry {
+	if hash := guestHash(secret, admission); slices.Contains(s.arrivals.GetGuests(), hash) {
+		joined.GuestSecret = hash
+	}
+	return joined
+}
+
+// trackArrivals takes each entry before it is applied.
+func (s *State) trackArrivals(entry *logpb.Entry) {
+	if !s.Remembers() && entry.GetOpened().GetVersion() < memoryVersion {
+		return
+	}
+	if s.arrivals == nil {
+		s.arrivals = &logpb.Arrivals{HorizonUs: max(entry.TimeUs-JoinMemory.Microseconds(), 0)}
+	}
+	switch a, event := s.arrivals, entry.Event; {
+	case event.GetJoined() != nil:
+		a.Guests = slice.Without(a.Guests, entry.GuestSecret)
+	case entry.GuestSecret != 0:
+		a.Guests = newest(append(a.Guests, entry.GuestSecret), rememberedGuests)
+	case event.GetLeft() != nil:
+		if a.DeparturesSince++; a.DeparturesSince == rememberedDepartures/2 {
+			a.HorizonUs, a.NextHorizonUs, a.DeparturesSince = max(a.HorizonUs, a.NextHorizonUs), entry.TimeUs, 0
+		}
+	case event.GetEnded().GetReason() == signalpb.End_REASON_STORE_RESET:
+		// The meeting goes on in another, which its people are to join afresh.
+		a.HorizonUs, a.NextHorizonUs, a.Guests = entry.TimeUs, 0, nil
+	case event.GetEnded() != nil:
+		if len(a.Guests) > 0 {
+			a.GuestsUntilUs = entry.TimeUs + guestMemory.Microseconds()
+		}
+		for _, m := range s.Members() {
+			a.Ended = append(a.Ended, hashStart(m.Credentials.GetSecretHash()))
+		}
+		a.HorizonUs, a.Guests, a.Ended = entry.TimeUs, nil, newest(append(a.Ended, a.Guests...), rememberedEnded)
+	}
+}
+
+func newest(all []uint64, most int) []uint64 { return all[max(len(all)-most, 0):] }

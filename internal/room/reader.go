@@ -1,0 +1,77 @@
+package room
+
+import (
+	"slices"
+
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// rememberedReadChanges is far more than somebody's grants change within a log's history.
+const rememberedReadChanges = 32
+
+// Reader decides which of a log's events are in the feed of one stay in the room. Every
+// feed goes through it: live or caught up, of somebody who is in the room or has left.
+type Reader struct {
+	ID     uint32
+	Grants *signalpb.Grants
+	// JoinedAt is the position of the join.
+	JoinedAt uint64
+	// It reads no message to the room from before readsFrom. At each of readChanges it gained or lost the right to.
+	readsFrom   uint64
+	readChanges []uint64
+}
+
+// ReaderOf returns a participant's Reader.
+func ReaderOf(m *logpb.Member) Reader { return readerOf(stayOf(m)) }
+
+func readerOf(stay *logpb.Stay) Reader {
+	return Reader{ID: stay.Participant, Grants: stay.Grants, JoinedAt: stay.JoinedAt, readsFrom: stay.ReadsFrom, readChanges: stay.ReadChanges}
+}
+
+func stayOf(m *logpb.Member) *logpb.Stay {
+	return &logpb.Stay{
+		Participant: m.GetParticipant().GetId(), SecretHash: m.GetCredentials().GetSecretHash(), Grants: m.GetCredentials().GetGrants(),
+		JoinedAt: m.GetJoinedAt(), ReadsFrom: m.GetReadsFrom(), ReadChanges: m.GetReadChanges(),
+	}
+}
+
+// Sees reports whether the record at a position is in the feed. One's own
+// events always are, since they are the answers to one's requests.
+func (r *Reader) Sees(record *Record, position uint64) bool {
+	switch {
+	case !record.Shown || position <= r.JoinedAt:
+		return false
+	case r.ID == record.Actor, r.ID == record.Other, r.Grants.GetFullFeed():
+		return true
+	}
+	return record.Everybody && (!record.Message || r.mayReadAt(position))
+}
+
+// mayReadAt goes by the grants that were held at a position, whatever has changed since.
+func (r *Reader) mayReadAt(position uint64) bool {
+	before, _ := slices.BinarySearch(r.readChanges, position)
+	changedSince := (len(r.readChanges)-before)%2 == 1
+	return position > r.readsFrom && MayRead(r.Grants) != changedSince
+}
+
+// Grant takes a change of the participant's grants.
+func (r *Reader) Grant(grants *signalpb.Grants, position uint64) {
+	if MayRead(grants) != MayRead(r.Grants) {
+		r.readChanges = append(slices.Clip(r.readChanges), position)
+	}
+	if len(r.readChanges) > rememberedReadChanges {
+		r.readsFrom, r.readChanges = r.readChanges[0], r.readChanges[1:]
+	}
+	r.Grants = grants
+}
+
+// trackReading takes a change of a member's grants before it is applied.
+func (s *State) trackReading(m *logpb.Member, grants *signalpb.Grants) {
+	if r := ReaderOf(m); s.Remembers() {
+		r.Grant(grants, s.position)
+		m.ReadsFrom, m.ReadChanges = r.readsFrom, r.readChanges
+	} else if !MayRead(r.Grants) && MayRead(grants) {
+		m.ReadsFrom = s.position
+	}
+}

@@ -1,0 +1,52 @@
+package room
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// Somebody who times out joins again, and publishes its tracks as it last knew them. The log may
+// no longer have the events that would tell it of a moderator's mute, so the state keeps that.
+
+// republishWindow is how long after asking to join a client is taken to be publishing its old tracks, and not new ones.
+const republishWindow = 2 * time.Minute
+
+// trackSilences takes each entry before it is applied.
+func (s *State) trackSilences(entry *logpb.Entry) {
+	event := entry.Event
+	track := event.GetPublished()
+	if track == nil {
+		track = s.tracks[max(event.GetMuted().GetTrack(), event.GetUnpublished().GetTrack())]
+	}
+	m := s.members[track.GetParticipant()]
+	if m == nil || !s.Remembers() {
+		return
+	}
+	late := entry.TimeUs-m.Credentials.GetAskedUs() > republishWindow.Microseconds()
+	if event.GetPublished() == nil || track.Muted || late {
+		m.SilencedBefore = withoutSource(m.SilencedBefore, track.Source)
+	}
+	switch {
+	case event.Actor != track.Participant:
+		m.Silenced = append(withoutSource(m.Silenced, track.Source), track.Source)
+	case !event.GetMuted().GetMuted():
+		m.Silenced = withoutSource(m.Silenced, track.Source)
+	}
+}
+
+func withoutSource(all []signalpb.Source, source signalpb.Source) []signalpb.Source {
+	return slices.DeleteFunc(slices.Clone(all), func(other signalpb.Source) bool { return other == source })
+}
+
+// silencedSources returns what a participant that times out must not open unawares.
+func silencedSources(m *logpb.Member) []signalpb.Source {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(m.GetSilenced(), m.GetSilencedBefore()))))
+}
+
+// OwesMute reports whether a track is open only because its publisher may have missed that it was muted. See Owed.
+func (s *State) OwesMute(track *signalpb.Track) bool {
+	return !track.GetMuted() && slices.Contains(s.members[track.GetParticipant()].GetSilencedBefore(), track.GetSource())
+}

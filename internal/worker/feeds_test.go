@@ -1,0 +1,125 @@
+//go:build !race
+
+package worker
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+const publishMicrophone = `publish {source: SOURCE_MICROPHONE codec: CODEC_OPUS mid: "a" layers {}}`
+
+func TestARepeatedJoinBringsTheMessagesSinceTheFirst(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		bot, join := d.join(d.pass("bot")), d.asking("ada")
+		bot.ask(`message {topic: "before"}`)
+		first := d.arrive(join)
+		first.hangUp()
+		bot.ask(fmt.Sprintf(`message {topic: "welcome" to: %d}`, first.attached.GetParticipant()))
+		bot.ask(`message {topic: "to all"}`)
+		d.admin(fmt.Sprintf(`message {topic: "not hers" to: %d}`, bot.attached.GetParticipant()))
+		d.w.run(20 * time.Second)
+		d.move((*simWorker).kill)
+		missed := deskSession{events: d.arrive(join).attached.GetMissed()}
+		expect(t, "what she has missed", fmt.Sprint(missed.heard()), "[welcome to all]")
+		join.Admission.TakesMissed = false
+		expect(t, "a client that cannot take that", d.arrive(join).closed.GetCode(), codeRejoin)
+	})
+}
+
+func TestAFeedGoesByTheGrantsThatWereHeldAtEachEvent(t *testing.T) {
+	for name, then := range map[string]func(*desk, uint32){
+		"she stays":        func(*desk, uint32) {},
+		"the owner dies":   func(d *desk, _ uint32) { d.move((*simWorker).kill) },
+		"she is removed":   func(d *desk, id uint32) { d.admin(fmt.Sprintf(`leave {participant: %d}`, id)) },
+		"the meeting ends": func(d *desk, _ uint32) { d.admin(`end {}`) },
+		"she joins again":  func(d *desk, _ uint32) { d.join(d.pass("eve")) },
+		"she times out":    func(d *desk, _ uint32) { d.w.run(resumeWindow + 3*tickInterval) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			atDesk(t, func(d *desk) {
+				d.join(d.pass("host"))
+				pass := d.pass("eve")
+				pass.Grants = nil
+				eve := d.join(pass)
+				id, from := eve.attached.GetParticipant(), eve.position
+				may := func(read bool) { d.admin(fmt.Sprintf(`grants {participant: %d message: %v}`, id, read)) }
+				d.admin(`message {topic: "before"}`)
+				may(true)
+				eve.ask(`message {topic: "her own"}`)
+				eve.hangUp()
+				d.admin(`message {topic: "during"}`)
+				may(false)
+				d.admin(`message {topic: "between"}`)
+				may(true)
+				d.admin(`message {topic: "again"}`)
+				may(false)
+				d.admin(`message {topic: "after"}`)
+				then(d, id)
+				eve.position = from
+				expect(t, "what Eve hears", strings.Join(eve.resume().heard(), ", "), "her own, during, again")
+			})
+		})
+	}
+}
+
+func TestAMuteHoldsForSomebodyWhoTimesOut(t *testing.T) {
+	for _, change := range []string{`mute {track: 3 muted: true}`, `grants {participant: 2 microphone: false}`} {
+		for _, absence := range []time.Duration{40 * time.Second, 4 * time.Minute} {
+			t.Run(fmt.Sprint(change, absence), func(t *testing.T) {
+				atDesk(t, func(d *desk) {
+					d.join(d.pass("host"))
+					ada := d.arrive(d.asking("ada"))
+					ada.ask(publishMicrophone)
+					ada.hangUp()
+					d.admin(change)
+					d.w.run(absence)
+					back := ada.resume()
+					expect(t, "her resume", back.closed.GetCode(), codeRejoin)
+					told := slices.ContainsFunc(back.events, func(e *signalpb.Event) bool { return e.GetMuted().GetMuted() })
+					expect(t, "her feed has the mute", told, absence < historyWindow)
+					expect(t, "it has the end that would stop her", slices.ContainsFunc(back.events, func(e *signalpb.Event) bool { return e.GetLeft() != nil }), false)
+
+					ada = d.arrive(d.asking("ada"))
+					expect(t, "publishing again", ada.ask(publishMicrophone), 0)
+					tracks := d.state().Tracks()
+					expect(t, "the track is muted, and she is told", len(tracks) == 1 && tracks[0].Muted && ada.events[len(ada.events)-1].GetMuted().GetMuted(), true)
+					d.admin(fmt.Sprintf(`grants {participant: %d microphone: true}`, ada.attached.GetParticipant()))
+					expect(t, "her own unmute", ada.ask(`mute {track: 5}`), 0)
+					d.move((*simWorker).kill)
+					expect(t, "that holds", d.state().Live(5), true)
+				})
+			})
+		}
+	}
+}
+
+func TestHistoryIsKeptForASlowReader(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		bot := d.join(d.pass("bot"))
+		read := bot.position
+		tell := func(s *deskSession, position uint64) {
+			s.link.Send(&clusterpb.ToWorker{Session: s.id, Kind: &clusterpb.ToWorker_ReadThrough{ReadThrough: position}})
+		}
+		chat := func() {
+			for range 20 {
+				d.admin(`message {topic: "t"}`)
+				d.w.run(10 * time.Second)
+			}
+		}
+		tell(bot, read)
+		chat()
+		bot.hangUp()
+		bot.position = read
+		bot = bot.resume()
+		expect(t, "the messages that a resume brings", len(bot.heard()), 20)
+		chat()
+		expect(t, "the history goes once it has been read", d.log().First > read+1, true)
+	})
+}
