@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,10 +25,10 @@ type workersCommand struct {
 
 func (c *workersCommand) showWorkers(list *adminpb.Workers) error {
 	return c.show(list, func(row func(...any)) {
-		row("WORKER", "STATE", "ROOMS", "PARTICIPANTS", "CAPACITY", "LOAD", "ADDRESS", "HOST", "ZONE", "BUILD")
+		row("WORKER", "STATE", "ROOMS", "PARTICIPANTS", "CAPACITY", "LOAD", "ADDRESS", "HOST", "ZONE", "BUILD", "WAITING")
 		for _, w := range list.GetWorkers() {
 			row(w.GetName(), w.GetState(), w.GetRooms(), w.GetParticipants(), w.GetCapacity(), fmt.Sprintf("%.0f%%", 100*w.GetLoad()),
-				w.GetAddress(), w.GetHost(), w.GetZone(), w.GetBuild())
+				w.GetAddress(), w.GetHost(), w.GetZone(), w.GetBuild(), w.GetWaiting())
 		}
 	})
 }
@@ -62,6 +63,9 @@ func (c *workersDrainCommand) Run(ctx context.Context, parent *workersCommand) e
 		if err := parent.call(ctx, method, admin.Path("workers", name, verb), nil, &named); err != nil {
 			return err
 		}
+		if c.Cordon && len(named.GetWorkers()) == 0 {
+			return fmt.Errorf("no live worker is named %q; any that starts under that name is cordoned until --undo", name)
+		}
 		chosen.Workers = append(chosen.Workers, named.GetWorkers()...)
 	}
 	if c.Undo {
@@ -81,13 +85,18 @@ func (c *workersDrainCommand) await(ctx context.Context, parent *workersCommand,
 			return !slices.ContainsFunc(chosen.GetWorkers(), func(one *adminpb.Worker) bool { return one.GetId() == w.GetId() })
 		})
 		var rooms, participants uint32
+		var waiting string
 		for _, w := range list.GetWorkers() {
 			if w.GetState() == admin.Ready {
 				return fmt.Errorf("the drain of %s was undone", w.GetName())
 			}
 			rooms, participants = rooms+w.GetRooms(), participants+w.GetParticipants()
+			waiting = cmp.Or(waiting, w.GetWaiting())
 		}
 		progress := fmt.Sprintf("%d rooms with %d participants left", rooms, participants)
+		if waiting != "" {
+			progress += ", waiting because " + waiting
+		}
 		switch {
 		case ctx.Err() != nil:
 			return errors.New("stopped waiting; the drain goes on until --undo")

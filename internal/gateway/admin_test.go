@@ -2,7 +2,9 @@ package gateway_test
 
 import (
 	"io"
+	"net"
 	"net/http"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -222,8 +224,8 @@ func TestACordonOutlastsRestartsUntilItIsUndone(t *testing.T) {
 	for _, p := range []*cluster.Process{bad, l.Process("s1")} {
 		must(t, p.Drain())
 		must(t, p.Restart(t.Context()))
-		must(t, p.Ready(t.Context()))
 	}
+	eventually(t, func() bool { return strings.Contains(readiness(bad), "cordoned") })
 	states := func(want string) func() bool {
 		return func() bool { out, _ := l.try("status"); return strings.Contains(out, want) }
 	}
@@ -235,6 +237,45 @@ func TestACordonOutlastsRestartsUntilItIsUndone(t *testing.T) {
 	}
 	l.cli("workers", "drain", "--undo", bad.Name)
 	eventually(t, states("2 ready, 0 draining"))
-	l.cli("workers", "drain", "--cordon", "not running")
+	must(t, bad.Ready(t.Context()))
+	if out, err := l.try("workers", "drain", "--cordon", "not running"); err == nil || !strings.Contains(out, "no live worker") {
+		t.Errorf("a cordon of a name that nobody has: %v, %s", err, out)
+	}
 	l.cli("workers", "drain", "--undo", "not running")
+}
+
+// readiness returns what a process's /readyz says.
+func readiness(p *cluster.Process) string {
+	response, err := http.Get("http://" + p.Ops.String() + "/readyz")
+	if err != nil {
+		return err.Error()
+	}
+	defer response.Body.Close()
+	body, _ := io.ReadAll(response.Body)
+	return string(body)
+}
+
+func TestAWorkerThatNoGatewayReachesIsNotReadyAndGetsNoDrain(t *testing.T) {
+	l := startLive(t, 1)
+	l.enter("r", "ada")
+	good := l.Processes(cluster.Worker)[0]
+	closed, err := net.Listen("tcp", "127.0.0.1:0") // It accepts nothing.
+	must(t, err)
+	defer closed.Close()
+	ops, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	must(t, ops.Close())
+	worker := l.Command("worker", "--name", "walled", "--credentials", l.Credentials(credentials.Worker), "--store", l.Process("s1").Listen.String(),
+		"--listen", "127.0.0.1:0", "--advertise", closed.Addr().String(), "--media", "127.0.0.1:0", "--loops", "1", "--ops", ops.Addr().String())
+	must(t, worker.Start())
+	defer func() { _, _ = worker.Process.Kill(), worker.Wait() }()
+	walled := &cluster.Process{Ops: netip.MustParseAddrPort(ops.Addr().String())}
+
+	out, err := l.try("workers", "drain", good.Name, "--deadline", "4s")
+	if err == nil || !strings.Contains(out, "1 rooms with 1 participants left, waiting because no other worker is ready") {
+		t.Errorf("the drain: %v, %s", err, out)
+	}
+	if says := readiness(walled); !strings.Contains(says, "gateways cannot reach") {
+		t.Errorf("its /readyz says %q", says)
+	}
 }

@@ -176,6 +176,8 @@ func start(ctx context.Context, cfg Config, conns *connections, backlog backlog)
 			<-dialled
 			if news := m.GetDirectory(); news != nil {
 				g.rooms.update(shard, news)
+			} else if standing := m.GetStanding(); standing != nil && shard == 0 {
+				g.health.unlinked.Store(standing.GetUnlinked())
 			}
 		},
 	})

@@ -31,6 +31,8 @@ type health struct {
 	judging atomic.Bool
 	// isolated means that neither a shard nor a worker can be heard.
 	isolated atomic.Bool
+	// unlinked is the store's word that other gateways reach workers, and this one none.
+	unlinked atomic.Bool
 	// behind and overloaded say what the gateway sheds. See limits.go.
 	behind, overloaded atomic.Bool
 	progress           ops.Progress
@@ -49,6 +51,9 @@ func (g *gateway) ready() error {
 	}
 	if g.connections.full() {
 		return errNoFiles
+	}
+	if g.health.unlinked.Load() && g.store.Available(0) {
+		return errors.New("this gateway reaches no worker, and others do: check the firewall before the workers' --listen ports")
 	}
 	for shard := range g.health.verdicts {
 		switch v, synced := g.health.verdict(shard), g.rooms.synced(shard); {

@@ -28,6 +28,9 @@ const (
 	// reserveMemory is how long the reserve stands in for workers that have gone. After
 	// that they are not coming back, and the rest must keep a reserve of their own.
 	reserveMemory = 5 * time.Minute
+	// In a fleet of more than rushRooms workers, one that got rushShare of the last rushRooms
+	// within rushTime gets the next only if the others are hot.
+	rushShare, rushRooms, rushTime = 2, 4, 2 * time.Second
 )
 
 // reserve works out how much of the fleet may be used. All its figures are seats.
@@ -41,6 +44,9 @@ type reserve struct {
 	exhausted   bool
 	exhaustedAt time.Time
 	nextFull    time.Time
+	// stormAt is when a worker last failed with people on it, and calm holds while the load would let joins in.
+	stormAt time.Time
+	calm    spell
 }
 
 func (r *reserve) usable() int { return min(r.allowed, r.serving) }
@@ -71,7 +77,9 @@ func (p *Placer) keepReserve() {
 	// Those who were refused all try again, and would flood in at every dip of the load.
 	load := p.fleetLoad() + p.margin()
 	// A failure is such a dip, since successors are slow to report the load that they have taken over.
-	if r.exhausted = serving > 0 && (load >= fullLoad || r.exhausted && (load >= maxLoad || p.storming())); r.exhausted {
+	r.calm.track(p.now, load < maxLoad)
+	dip := p.storming() && !r.calm.lasted(p.now, stormTime)
+	if r.exhausted = serving > 0 && (load >= fullLoad || r.exhausted && (load >= maxLoad || dip)); r.exhausted {
 		r.exhaustedAt = p.now
 	}
 	for _, w := range p.workers {
@@ -113,7 +121,7 @@ func (p *Placer) fleetLoad() float64 {
 	return used / float64(max(p.reserve.usable(), 1))
 }
 
-func (p *Placer) storming() bool { return p.now.Sub(p.ration.failedAt) < stormTime }
+func (p *Placer) storming() bool { return p.now.Sub(p.reserve.stormAt) < stormTime }
 
 func (p *Placer) margin() float64 {
 	if r := &p.reserve; (r.afterLoss < r.allowed || p.storming()) && p.now.Sub(r.exhaustedAt) > crowdMemory {
@@ -127,12 +135,37 @@ func (p *Placer) admit(r *room) *worker {
 	if !p.hasSeats(r) || p.reserve.exhausted || p.fleetLoad()+p.margin() >= maxLoad {
 		return nil
 	}
-	return p.cheapest(r, func(w *worker) float64 {
-		if w.draining() || w.load >= maxLoad || !w.fits(r) {
+	owner := p.cheapest(r, func(w *worker) float64 {
+		if w.draining() || w.load >= maxLoad {
 			return math.Inf(1)
 		}
-		return p.cost(w, r)
+		cost := p.cost(w, r) + w.crowding(r)
+		if r.Expected == 0 && p.rushed(w) {
+			return max(cost, hotFill)
+		}
+		return cost
 	})
+	if owner != nil && r.Expected == 0 {
+		p.newest = append(p.newest[max(len(p.newest)+1-rushRooms, 0):], opening{owner, p.now})
+	}
+	return owner
+}
+
+// opening is a room that began with no announcement.
+type opening struct {
+	owner *worker
+	at    time.Time
+}
+
+// rushed reports whether a worker has had its share of the rooms that have just begun. Any of those may be an all-hands.
+func (p *Placer) rushed(w *worker) bool {
+	count := 0
+	for _, o := range p.newest {
+		if o.owner == w && p.now.Sub(o.at) < rushTime {
+			count++
+		}
+	}
+	return count >= rushShare && len(p.workers) > rushRooms
 }
 
 // hasSeats reports whether the usable part of the fleet could seat everyone, with this room.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
 )
 
 func TestAdmissionKeepsSpareSeats(t *testing.T) {
@@ -128,5 +129,59 @@ func TestAWorkerThatOneRoomHasFilledRefusesJoinsAlone(t *testing.T) {
 	f.populate(1, 100)
 	if got := f.refusing(); len(got) != 1 || got[0] != 1 {
 		t.Errorf("%v refuse joins", got)
+	}
+}
+
+func TestAWorkerThatKeepsFailingDoesNotKeepAnIdleFleetFull(t *testing.T) {
+	for _, withRooms := range []bool{false, true} {
+		f := newFleet(t, 3)
+		f.populate(30, 100)
+		for _, m := range f.members {
+			m.cost = 0.001
+		}
+		f.until(func() bool { return f.reserve.exhausted })
+		for cycle := range 4 {
+			flapper := f.add()
+			f.run(2 * time.Second)
+			if withRooms {
+				f.move(f.rooms[fmt.Sprint("room-", cycle)], f.worker(flapper.id()), logpb.Claim_CAUSE_DRAINED, WhyDrain)
+			}
+			f.kill(flapper)
+			for _, m := range f.members {
+				m.cost = 0
+			}
+		}
+		if f.tick(); !f.create("new", 2, 0) {
+			t.Errorf("with rooms %v: a fleet at load %.2f is full", withRooms, f.fleetLoad())
+		}
+	}
+}
+
+func TestAnAnnouncementThatFitsNoWorkerIsOnlyAPreference(t *testing.T) {
+	f := newFleet(t, 6)
+	f.populate(6, 2)
+	if !f.create("webinar", 2, 5000) {
+		t.Fatal("refused in an idle fleet")
+	}
+	owner := f.owners["webinar"]
+	owner.stopping = true
+	f.expectWithin(f.emptied(owner), 0, 2*settleTime)
+}
+
+func TestAFailedWorkersPeopleCountOnce(t *testing.T) {
+	f := newFleet(t, 0)
+	twoShards := func(h *clusterpb.Hello) { h.Shards = 2 }
+	hung := f.add(twoShards)
+	f.run(time.Second)
+	f.populate(9, 300)
+	f.add(twoShards)
+	hung.cutOff(true)
+	hung.unlinked = true
+	f.emptied(hung)
+	for i := range 6 {
+		f.resize(fmt.Sprint("room-", i), 1)
+	}
+	if f.run(time.Second); !f.create("new", 2, 0) {
+		t.Error("refused with a third of the seats taken")
 	}
 }

@@ -60,7 +60,7 @@ func (p *Placer) balance() {
 }
 
 func (p *Placer) mayReceive(w *worker) bool {
-	return p.welcoming(w) && w.quarantined == 0 && p.now.Sub(w.shedAt) >= reversalTime
+	return p.welcoming(w) && !p.unproven(w) && w.quarantined == 0 && p.now.Sub(w.shedAt) >= reversalTime
 }
 
 func (p *Placer) heavy(fill, lightest float64) bool {
@@ -73,7 +73,9 @@ func (p *Placer) shed(from *worker, lightest float64, mayMove time.Time) {
 	anchor := p.largest(from, 0, func(*room) bool { return true })
 	narrows := func(r *room) bool {
 		after := p.fill(from, -r.weight())
-		return r != anchor && !r.quarantined && r.balancedAt.Before(mayMove) && after-lightest >= p.fill(from, 0)-after
+		// If this worker is as full as the one that the room left, the room is the load.
+		isLoad := r.leftFill > 0 && math.Abs(p.fill(from, 0)-r.leftFill) < evenMargin
+		return r != anchor && !isLoad && !r.Ended && !r.quarantined && r.balancedAt.Before(mayMove) && after-lightest >= p.fill(from, 0)-after
 	}
 	r := p.largest(from, restTime, func(r *room) bool { return r.seats() <= smallRoom && narrows(r) })
 	if r == nil {
@@ -83,13 +85,13 @@ func (p *Placer) shed(from *worker, lightest float64, mayMove time.Time) {
 		return
 	}
 	to := p.destination(r, func(w *worker) float64 {
-		if !p.mayReceive(w) {
+		if !p.mayReceive(w) || !w.fits(r.seats()) {
 			return math.Inf(1)
 		}
 		return 0
 	})
 	if to != nil && to.idle(p.now) && p.fill(to, r.weight()) <= min(p.fill(from, -r.weight()), fullLoad) {
-		from.shedAt, r.balancedAt = p.now, p.now
+		from.shedAt, r.balancedAt, r.leftFill = p.now, p.now, p.fill(from, 0)
 		p.handOver(r, to, WhyBalance, balanceSlowdown)
 	}
 }
@@ -106,7 +108,7 @@ func (p *Placer) separate(from *worker) {
 		return
 	}
 	to := p.destination(r, func(*worker) float64 { return 0 })
-	if to != nil && to.largeRooms() == 0 && to.idle(p.now) && p.fill(to, r.weight()) < maxLoad {
+	if to != nil && to.fits(r.seats()) && !p.unproven(to) && to.largeRooms() == 0 && to.idle(p.now) && p.fill(to, r.weight()) < maxLoad {
 		p.handOver(r, to, WhyBalance, balanceSlowdown)
 	}
 }

@@ -16,9 +16,13 @@ const (
 	// largeNeighbour is how much fuller each large room makes a worker seem to another.
 	largeNeighbour = 0.2
 
+	// penaltyUnproven keeps rooms off a worker that may crash again, unless the others are all but full.
+	penaltyUnproven = maxLoad
+
 	// Penalties rank the last resorts. Each outweighs any difference in fill.
 	penaltyLost      = 100
 	penaltyNear      = 2
+	penaltyTight     = 5
 	penaltyVictim    = 10
 	penaltyCrowded   = 1e4
 	penaltyUntrusted = 1e5
@@ -62,6 +66,9 @@ func (p *Placer) cost(w *worker, r *room) float64 {
 	if !p.trusted(w) || p.avoided(w, r) {
 		cost += penaltyUntrusted
 	}
+	if p.unproven(w) {
+		cost += penaltyUnproven
+	}
 	if w.draining() {
 		cost += penaltyDraining
 	}
@@ -70,7 +77,7 @@ func (p *Placer) cost(w *worker, r *room) float64 {
 
 // sound reports whether a worker is in reach and has served its probation.
 func (p *Placer) sound(w *worker) bool {
-	return !w.suspected() && !w.Heartbeat.GetUnreached() && !w.unlinked.holds() && !p.now.Before(w.trustedAt)
+	return !w.suspected() && !w.Heartbeat.GetUnreached() && !w.Heartbeat.GetNeverLinked() && !w.outOfReach && !p.now.Before(w.trustedAt)
 }
 
 // trusted reports whether a worker is sound, and not sick either.
@@ -85,7 +92,7 @@ func (p *Placer) rehome() {
 	if len(p.unassigned) == 0 || !slices.ContainsFunc(p.workers, (*worker).alive) {
 		return
 	}
-	for _, r := range slices.SortedFunc(maps.Keys(p.unassigned), largestFirst) {
+	for _, r := range slices.SortedFunc(maps.Keys(p.unassigned), suspectsFirst) {
 		if len(p.plan.Moves) == maxClaims {
 			return
 		}
@@ -106,7 +113,7 @@ func (p *Placer) rehome() {
 			if w == r.previous && r.owner.Heartbeat.GetUnreached() && !w.suspected() {
 				return -1 // It still carries the room's media, and while it has rooms the rollout cannot go on.
 			}
-			if w == r.owner && !r.quarantined && !w.draining() {
+			if announced := r.Ended && r.Expected > 0; w == r.owner && !announced && !r.quarantined && !w.draining() {
 				return 0 // Its clients are on their way to it already.
 			}
 			return p.cost(w, r)

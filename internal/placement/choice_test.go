@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -270,5 +271,57 @@ func TestEachReplacementIsFilledAsQuicklyAsTheFirst(t *testing.T) {
 	}
 	if 10*slices.Min(filled) < 9*filled[0] {
 		t.Errorf("after 6 s they had %v people", filled)
+	}
+}
+
+func TestADrainWithNowhereToGoCostsLittleAndSaysWhy(t *testing.T) {
+	f := newFleet(t, 1)
+	f.populate(2500, 1)
+	f.members[0].stopping = true
+	// The harness is not timed, and each pass stands alone, so that a busy machine spoils only some.
+	quickest := time.Hour
+	for range 10 {
+		f.run(stuckRetry)
+		f.workers[0].pace = pace{}
+		began := time.Now()
+		f.drain()
+		quickest = min(quickest, time.Since(began))
+	}
+	if quickest > 2*TickEvery {
+		t.Errorf("a pass over the rooms took %v", quickest)
+	}
+	if why := f.Status()[0].GetWaiting(); !strings.Contains(why, "no other worker") {
+		t.Errorf("it waits because %q", why)
+	}
+}
+
+func TestARoomThatIsItsWorkersWholeLoadStopsMoving(t *testing.T) {
+	f := newFleet(t, 3)
+	f.populate(12, 3)
+	f.create("video", 2, 0)
+	f.eachTick = func() {
+		for _, m := range f.members {
+			m.cost = 0
+		}
+		owner := f.owners["video"]
+		owner.cost = 0.4 / float32(f.people()[owner])
+	}
+	f.run(40 * time.Second)
+	f.moves = nil
+	f.run(3 * time.Minute)
+	f.expectCalm()
+}
+
+func TestRoomsThatStartTogetherDoNotAllGoToAFreshWorker(t *testing.T) {
+	f := newFleet(t, 4)
+	f.populate(40, 20)
+	fresh := f.add()
+	f.run(3 * time.Second)
+	for i := range 5 {
+		f.create(fmt.Sprint("all-hands-", i), 0, 0)
+		f.run(100 * time.Millisecond)
+	}
+	if got := f.roomsOn(fresh); got == 0 || got > 2 {
+		t.Errorf("%d of 5 began on it", got)
 	}
 }

@@ -6,7 +6,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 )
 
-// maxCordons bounds the list that every batch's header repeats.
+// maxCordons bounds the cordons, and the drains of absent workers, since every batch's header repeats them.
 const maxCordons = 256
 
 // cordonID is how a cordon is stored: among the ids of drained workers, where a build that
@@ -36,4 +36,36 @@ func (p *Placer) cordon(id uint64, on bool) bool {
 
 func (p *Placer) applyCordon(w *worker) {
 	w.cordoned = len(p.cordons) > 0 && slices.Contains(p.cordons, cordonID(w.identity.GetName()))
+}
+
+// Drain starts or stops an operator's drain, and reports whether the worker is known.
+func (p *Placer) Drain(id uint64, on bool) bool {
+	i, found := p.find(id)
+	if found {
+		p.workers[i].drained = on
+	}
+	return found || !on && p.recallDrain(id)
+}
+
+// Drained lists the workers that an operator is draining, and the cordons.
+func (p *Placer) Drained() []uint64 {
+	ids := slices.Concat(p.cordons, p.absent)
+	for _, w := range p.workers {
+		if w.drained {
+			ids = append(ids, w.ID)
+		}
+	}
+	return ids
+}
+
+// rememberDrain keeps the drain of a worker that is out of touch, as in the maintenance that it was drained for.
+func (p *Placer) rememberDrain(id uint64) {
+	p.absent = append(p.absent[max(len(p.absent)+1-maxCordons, 0):], id)
+}
+
+// recallDrain takes back what rememberDrain has kept, and reports whether it had the worker.
+func (p *Placer) recallDrain(id uint64) bool {
+	before := len(p.absent)
+	p.absent = slices.DeleteFunc(p.absent, func(other uint64) bool { return other == id })
+	return len(p.absent) < before
 }

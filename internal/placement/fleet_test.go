@@ -50,7 +50,8 @@ type member struct {
 	unheard                  [3]bool
 	dead, stopping, unlinked bool
 	unreached, impaired      bool
-	stutters                 bool
+	stutters, neverLinked    bool
+	drainedIn                []uint32
 	stolen                   float32
 	patienceMs, stallMs      uint32
 	// lost is how many people of each room cannot reach the worker.
@@ -91,6 +92,17 @@ func (f *fleet) add(edits ...func(*clusterpb.Hello)) *member {
 	}
 	f.members = append(f.members, m)
 	return m
+}
+
+// restart kills a worker, and starts another under its name.
+func (f *fleet) restart(m *member, downtime time.Duration) *member {
+	f.kill(m)
+	f.run(downtime)
+	return f.add(named(m.hello.GetWorker().GetName()))
+}
+
+func named(name string) func(*clusterpb.Hello) {
+	return func(h *clusterpb.Hello) { h.Worker.Name = name }
 }
 
 func (f *fleet) kill(m *member) {
@@ -208,6 +220,7 @@ func (f *fleet) report() {
 	for i, m := range f.members {
 		heartbeat := &clusterpb.Heartbeat{
 			Stopping: m.stopping, Unreached: m.unreached, Impaired: m.impaired, Stutters: m.stutters, Stolen: m.stolen, PatienceMs: m.patienceMs, StallMs: m.stallMs, Capacity: testCapacity,
+			NeverLinked: m.neverLinked, DrainedIn: m.drainedIn,
 			Observers: uint32(m.observers), Participants: uint32(people[i]), LargeRooms: uint32(large[i]), Load: m.cost * float32(people[i]),
 		}
 		due := m.observers == 0 || f.time.Sub(m.lastBeat) >= WatchedHeartbeatEvery

@@ -2,8 +2,11 @@ package placement
 
 import (
 	"cmp"
+	"math"
+	"slices"
 	"time"
 
+	rules "github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
@@ -36,12 +39,24 @@ type room struct {
 	unplaceableSince time.Time
 	// These are when it was last moved for balance, and for what its clients suffered.
 	balancedAt, fledAt time.Time
+	// leftFill is the fill of the worker that it last left for balance.
+	leftFill float64
 	crashHistory
 	rescue
 }
 
 // seats is what the room is owed, for admission.
-func (r *room) seats() int { return int(max(r.Participants, r.Expected, 1)) }
+func (r *room) seats() int {
+	if r.Ended {
+		return 0
+	}
+	return max(r.present(), r.announced())
+}
+
+// present is what the room needs now.
+func (r *room) present() int { return int(max(r.Participants, 1)) }
+
+func (r *room) announced() int { return int(min(r.Expected, rules.MaxParticipants)) }
 
 // weight is what the room is likely to need soon, for spreading.
 func (r *room) weight() int { return max(r.seats(), int(r.Participants)+r.headroom) }
@@ -90,6 +105,10 @@ type worker struct {
 	heavy, full, leaving spell
 	// roomsBefore is how many rooms it reported at the last step.
 	roomsBefore uint32
+	trial
+	// waiting says why its drain cannot go on, and stuck for how long. A Plan has told of stallTold.
+	waiting, stallTold string
+	stuck              spell
 	// shedAt is when it last gave up a room for balance.
 	shedAt time.Time
 }
@@ -127,7 +146,12 @@ func (w *worker) home() bool { return w.ID%uint64(w.shards()) == uint64(w.Hello.
 
 func (w *worker) largeRooms() int { return w.large + w.largeElsewhere }
 
-func (w *worker) draining() bool { return w.drained || w.cordoned || w.Heartbeat.GetStopping() }
+// draining includes a drain that only other shards remember.
+func (w *worker) draining() bool {
+	return w.drainsHere() || slices.ContainsFunc(w.Heartbeat.GetDrainedIn(), func(shard uint32) bool { return shard != w.Hello.GetShard() })
+}
+
+func (w *worker) drainsHere() bool { return w.drained || w.cordoned || w.Heartbeat.GetStopping() }
 
 func (w *worker) capacity() int { return max(int(w.Heartbeat.GetCapacity()), 1) }
 
@@ -135,7 +159,18 @@ func (w *worker) capacity() int { return max(int(w.Heartbeat.GetCapacity()), 1) 
 func (w *worker) taken() int { return min(w.seats+w.elsewhere, w.capacity()) }
 
 // fits reports whether the worker has seats for a room. An empty one takes any.
-func (w *worker) fits(r *room) bool { return w.taken() == 0 || w.taken()+r.seats() <= w.capacity() }
+func (w *worker) fits(seats int) bool { return w.taken() == 0 || w.taken()+seats <= w.capacity() }
+
+// crowding is what a worker costs for lacking a room's seats. Those that are only announced are a preference.
+func (w *worker) crowding(r *room) float64 {
+	switch {
+	case w.fits(r.seats()):
+		return 0
+	case w.fits(r.present()):
+		return penaltyTight
+	}
+	return math.Inf(1)
+}
 
 // fill is the share of a worker that would be in use with extra more people: by
 // seats or by load, whichever is more. The load is projected from the last
@@ -166,6 +201,9 @@ func (p *Placer) observe(now time.Time, view []Observation) {
 		if w.shards() > 1 {
 			w.largeElsewhere = max(int(o.Heartbeat.GetLargeRooms())-w.large, 0)
 			w.elsewhere = max(int(o.Heartbeat.GetParticipants())-w.participants, 0)
+			if w.failed != "" { // Every shard has moved its rooms, whatever its last heartbeat says.
+				w.elsewhere, w.largeElsewhere = 0, 0
+			}
 		}
 		if reported := float64(o.Heartbeat.GetLoad()); reported >= 0 { // Not NaN.
 			w.load += weight * (min(reported, 1) - w.load)

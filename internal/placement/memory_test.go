@@ -28,7 +28,7 @@ func (f *fleet) elect() {
 	for _, move := range f.moves {
 		commit(move.at, func() { batch.ClaimAfter(move.Crashes, move.Room, move.To, move.Cause) })
 	}
-	commit(f.time, func() {})
+	commit(f.time, func() { batch.Header.Draining = f.Drained() })
 	f.Placer = New(f.time, table, 0)
 	for name, size := range f.sizes {
 		f.resize(name, size)
@@ -89,5 +89,45 @@ func TestACordonHoldsForEveryWorkerOfItsName(t *testing.T) {
 	f.Cordon("bad", false)
 	if f.populate(1, 5); f.roomsOn(bad) != 1 || len(f.Drained()) > 0 {
 		t.Errorf("afterwards it has %d rooms, and %v are drained", f.roomsOn(bad), f.Drained())
+	}
+}
+
+func TestADrainOutlastsALongSilence(t *testing.T) {
+	f := newFleet(t, 3)
+	f.populate(9, 5)
+	away := f.members[0]
+	f.Drain(away.id(), true)
+	f.emptied(away)
+	f.kill(away)
+	f.run(time.Minute)
+	f.elect()
+	f.run(time.Minute)
+	away.dead, away.unlinked = false, false
+	for _, w := range f.observers {
+		w.Opened(f.time, away.hello)
+	}
+	f.run(time.Second)
+	if f.populate(9, 5); f.roomsOn(away) > 0 || !f.Status()[0].GetDraining() {
+		t.Errorf("it has %d rooms, and its status is %v", f.roomsOn(away), f.Status()[0])
+	}
+}
+
+func TestADrainIsForgottenOnceItsWorkerHasStopped(t *testing.T) {
+	f := newFleet(t, 2)
+	f.Drain(1, true)
+	f.members[0].stopping = true
+	f.run(time.Second)
+	f.kill(f.members[0])
+	if f.run(time.Minute); len(f.Drained()) > 0 {
+		t.Errorf("every batch still lists %v", f.Drained())
+	}
+}
+
+func TestAShardHeedsADrainThatOnlyOthersRemember(t *testing.T) {
+	f := newFleet(t, 2)
+	f.members[0].drainedIn, f.members[1].drainedIn = []uint32{1}, []uint32{0} // The second has yet to hear of an undo.
+	f.tick()
+	if f.populate(10, 5); f.roomsOn(f.members[0]) > 0 {
+		t.Errorf("it has %d rooms", f.roomsOn(f.members[0]))
 	}
 }

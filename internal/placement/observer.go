@@ -47,6 +47,9 @@ type Observation struct {
 	Suspected, Overdue bool
 	// Patience is how long that is, while it is Suspected.
 	Patience time.Duration
+	// Missed is Suspected on the word of a single observer. Workers that are
+	// cut off together take most of each other's observers along.
+	Missed bool
 }
 
 // Lost reports whether the observer votes that the worker has failed.

@@ -58,6 +58,8 @@ type Plan struct {
 	Quarantined []string
 	// Held lists the rooms that have just begun to wait out a back-off.
 	Held []Hold
+	// Stalled lists the drains that have just been found to wait.
+	Stalled []Stall
 	// Abandoned names the rooms to delete, because only a build that is gone could run them.
 	Abandoned []string
 	// Listed and Unlisted are the changes to the workers that gateways should dial.
@@ -86,14 +88,20 @@ type Placer struct {
 
 	// cordons is sorted.
 	cordons []uint64
+	// absent has the drained workers that have been forgotten and may come back, oldest first.
+	absent []uint64
 
 	evidence evidence
 	ration   ration
 	reserve  reserve
+	// newest has the last rushRooms rooms that began.
+	newest []opening
 	// pace bounds the planned moves of the whole shard, and rescues those of rooms that are out of reach.
 	pace, rescues pace
 	// probations holds those that an earlier leader imposed, by worker.
 	probations map[uint64]standing
+	// lastDeaths is by the workers' names.
+	lastDeaths map[string]lastDeath
 	// deaths counts the workers that closed or went silent in this term.
 	deaths int
 	// intensity is the fleet's load for each share of its seats in use.
@@ -118,6 +126,7 @@ func New(now time.Time, table *roomlog.Table, outage time.Duration) *Placer {
 		growing:    map[*room]struct{}{},
 		quarantine: map[*room]struct{}{},
 		probations: map[uint64]standing{},
+		lastDeaths: map[string]lastDeath{},
 		evidence:   newEvidence(now, outage),
 		intensity:  1,
 	}
@@ -137,8 +146,8 @@ func New(now time.Time, table *roomlog.Table, outage time.Duration) *Placer {
 	for _, id := range header.Draining {
 		if isCordon(id) {
 			p.cordon(id, true)
-		} else {
-			p.worker(id).drained = true
+		} else if !p.Drain(id, true) {
+			p.rememberDrain(id)
 		}
 	}
 	return p
@@ -184,6 +193,9 @@ func (p *Placer) Update(name string, traits roomlog.Traits) {
 	r.change(func() {
 		r.Traits = traits
 		r.headroom = min(max(r.headroom+2*growth, 0), max(int(traits.Participants), newRoomHeadroom))
+		if r.Ended {
+			r.headroom = 0
+		}
 	})
 	p.growing[r] = struct{}{}
 }
@@ -205,31 +217,15 @@ func (p *Placer) Release(now time.Time, name string, panicked bool) {
 		return
 	}
 	r.released = true
+	if r.Ended { // Its next meeting is about to start.
+		r.change(func() { r.headroom = max(r.announced(), newRoomHeadroom) })
+		p.growing[r] = struct{}{}
+	}
 	p.unassigned[r] = struct{}{}
 	if panicked {
 		p.now = now // The back-off counts from here, not from the last Step.
 		p.blamePanic(r)
 	}
-}
-
-// Drain starts or stops an operator's drain, and reports whether the worker is known.
-func (p *Placer) Drain(id uint64, on bool) bool {
-	i, found := p.find(id)
-	if found {
-		p.workers[i].drained = on
-	}
-	return found
-}
-
-// Drained lists the workers that an operator is draining, and the cordons.
-func (p *Placer) Drained() []uint64 {
-	ids := slices.Clone(p.cordons)
-	for _, w := range p.workers {
-		if w.drained {
-			ids = append(ids, w.ID)
-		}
-	}
-	return ids
 }
 
 // Quarantined reports whether a room keeps killing its owners.
@@ -255,7 +251,8 @@ func (p *Placer) Status() (status []*clusterpb.WorkerStatus) {
 			Hello:        cmp.Or(w.Hello, &clusterpb.Hello{Worker: w.identity}),
 			Heartbeat:    w.Heartbeat,
 			Failed:       w.failed != "",
-			Draining:     w.draining(),
+			Draining:     w.drainsHere(),
+			Waiting:      p.whyWaiting(w),
 			Rooms:        uint32(len(w.rooms)),
 			Participants: uint32(w.participants),
 		})
@@ -294,6 +291,9 @@ func (p *Placer) Census() Census {
 }
 
 func (p *Placer) move(r *room, to *worker, cause logpb.Claim_Cause, why string) {
+	if cause == logpb.Claim_CAUSE_DRAINED && !r.quarantined {
+		r.crashHistory = crashHistory{} // This owner has survived it, so the deaths are not in a row.
+	}
 	p.plan.Moves = append(p.plan.Moves, Move{r.name, to.identity, cause, why, p.crashes(r)})
 	if fromClients(why) {
 		r.fledAt = p.now
@@ -327,7 +327,11 @@ func (p *Placer) tidy() {
 			p.plan.Unlisted = append(p.plan.Unlisted, w.ID)
 		}
 		w.listed = listed
-		return forgotten && p.now.Sub(p.evidence.began) > forgetAfter
+		gone := forgotten && p.now.Sub(p.evidence.began) > forgetAfter
+		if gone && w.drained && !w.Heartbeat.GetStopping() {
+			p.rememberDrain(w.ID)
+		}
+		return gone
 	})
 }
 
@@ -339,7 +343,8 @@ func (p *Placer) find(id uint64) (int, bool) {
 func (p *Placer) worker(id uint64) *worker {
 	i, found := p.find(id)
 	if !found {
-		p.workers = slices.Insert(p.workers, i, &worker{Observation: Observation{ID: id}, standing: p.probations[id], rooms: map[string]*room{}})
+		w := &worker{Observation: Observation{ID: id}, standing: p.probations[id], drained: p.recallDrain(id), rooms: map[string]*room{}}
+		p.workers = slices.Insert(p.workers, i, w)
 	}
 	return p.workers[i]
 }

@@ -32,11 +32,15 @@ const (
 func (p *Placer) drain() {
 	halted := slices.ContainsFunc(p.workers, p.disqualified)
 	for _, w := range p.workers {
+		p.endTrial(w)
+		p.reportStall(w)
 		if w.leaving.track(p.now, w.draining()); !w.alive() || w.suspected() {
 			continue
 		}
 		switch p.rescueRooms(w); {
 		case w.draining() && halted:
+			w.waiting = waitsForReach
+			p.beginTrial(w)
 		case w.draining():
 			p.lastDrain = p.now
 			p.evacuate(w, WhyDrain, func(*room) bool { return true })
@@ -54,14 +58,12 @@ func (p *Placer) evacuate(from *worker, why string, chosen func(*room) bool) {
 	if len(from.rooms) > from.quarantined || from.draining() {
 		p.lastEvacuation = p.now
 	}
-	// Each room that nobody can take is tried once, and the smaller ones still go.
-	var stuck *room
+	// One room that nobody can take stands for all with its needs, and the others still go.
+	stuck := map[needs]bool{}
 	for from.pace.idle(p.now) && p.pace.idle(p.now) {
-		r := p.largest(from, settleTime, func(r *room) bool {
-			return chosen(r) && (stuck == nil || largestFirst(stuck, r) < 0)
-		})
+		r := p.largest(from, settleTime, func(r *room) bool { return chosen(r) && !stuck[r.needs()] })
 		if r == nil {
-			if stuck != nil {
+			if len(stuck) > 0 {
 				from.pace.spend(p.now, stuckRetry)
 			}
 			return
@@ -70,12 +72,22 @@ func (p *Placer) evacuate(from *worker, why string, chosen func(*room) bool) {
 		case wait:
 			return
 		case to == nil:
-			stuck = r
+			stuck[r.needs()], from.waiting = true, p.obstacle(r)
 		default:
+			from.waiting = ""
 			p.handOver(r, to, why, 1)
 		}
 	}
 }
+
+// needs is all that decides whether a room has somewhere to go.
+type needs struct {
+	seats   int
+	version uint32
+	avoids  *worker
+}
+
+func (r *room) needs() needs { return needs{min(r.seats(), r.present()), r.Version, r.avoids} }
 
 // refuge returns where an evacuation can take a room now, or whether it should wait for a busy worker.
 func (p *Placer) refuge(r *room) (to *worker, wait bool) {
@@ -125,14 +137,17 @@ func (p *Placer) welcoming(w *worker) bool { return w.serving() && p.trusted(w) 
 // destination returns where a planned move should take a room, or nil if it had
 // better wait. Penalty is added to each worker's cost.
 func (p *Placer) destination(r *room, penalty func(*worker) float64) *worker {
+	if p.now.Sub(p.evidence.began) < reachReportLife {
+		return nil // Gateways have yet to tell this leader which workers they have lost.
+	}
 	leaving := r.owner.draining()
 	return p.cheapest(r, func(w *worker) float64 {
 		// An operator's drain must end, so it may use what is merely undesirable.
 		undesirable := w.quarantined > 0 || p.avoided(w, r) || p.unwell(w)
-		if w == r.owner || !w.serving() || !p.sound(w) || !w.fits(r) || undesirable && !leaving {
+		if w == r.owner || !w.serving() || !p.sound(w) || undesirable && !leaving {
 			return math.Inf(1)
 		}
-		cost := p.cost(w, r) + penalty(w)
+		cost := p.cost(w, r) + w.crowding(r) + penalty(w)
 		if r.large() && w.largeRooms() > 0 {
 			cost += penaltyLargeNeighbour
 		}

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -19,9 +20,9 @@ const (
 	// A room whose owners last longer is quarantined once fewer innocent rooms
 	// than this would be expected to share its history.
 	quarantineChance = 0.001
-	// That needs a fleet of this size. In a smaller one the same rooms meet
-	// every failure too easily, and a worker is too much to set aside on a guess.
-	fleetForChance = 8
+	// In a fleet under fleetForChance the same rooms meet every failure too easily,
+	// and a worker is much to set aside on a guess. So that also takes smallFleetStreak deaths.
+	fleetForChance, smallFleetStreak = 8, 8
 
 	firstBackoff = 50 * time.Millisecond
 	maxBackoff   = time.Minute
@@ -49,6 +50,18 @@ type crashHistory struct {
 	useful bool
 	// held means that the back-off is keeping the room waiting, and that a Plan has said so.
 	held bool
+}
+
+// suspectsFirst orders a dead worker's rooms. Those that have met more deaths than luck explains get the
+// emptiest workers, so that none keeps meeting deaths only because it is always placed on the fullest.
+func suspectsFirst(a, b *room) int {
+	luck := func(r *room) float64 {
+		if r.streak < 2 {
+			return 1
+		}
+		return min(r.chance, 1)
+	}
+	return cmp.Or(cmp.Compare(luck(a), luck(b)), largestFirst(a, b))
 }
 
 // Hold is a room that is left without an owner because it keeps crashing them.
@@ -128,7 +141,7 @@ func (p *Placer) blameDeath(w *worker, fleet int) {
 	}
 	for _, r := range slices.SortedFunc(maps.Values(w.rooms), largestFirst) {
 		alone := r.streak == longest && ties == 1
-		if r.quarantined || r.quickCrashes >= maxQuickCrashes || alone && (r.quickCrashes >= quarantineCrashes || r.chance < quarantineChance && fleet >= fleetForChance) {
+		if r.quarantined || r.quickCrashes >= maxQuickCrashes || alone && (r.quickCrashes >= quarantineCrashes || r.chance < quarantineChance && (fleet >= fleetForChance || r.streak >= smallFleetStreak)) {
 			p.startQuarantine(r)
 		}
 	}

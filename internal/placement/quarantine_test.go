@@ -157,3 +157,55 @@ func TestAHeldRoomIsAnnouncedOnceWithItsWait(t *testing.T) {
 		t.Errorf("afterwards the holds are %+v, and HeldFor is %v", f.holds, f.HeldFor("room-0"))
 	}
 }
+
+func TestAWorkerThatKeepsCrashingIsNotFedHealthyCalls(t *testing.T) {
+	for _, life := range []time.Duration{3 * time.Second, 20 * time.Second} {
+		f := newFleet(t, 2)
+		f.populate(16, 150)
+		bad := f.add(named("bad"))
+		f.run(life)
+		bad = f.restart(bad, time.Second)
+		f.moves = nil
+		for range 30 {
+			f.run(life)
+			f.create(fmt.Sprint("new-", len(f.owners)), 2, 0)
+			bad = f.restart(bad, time.Second)
+		}
+		if len(f.moves) > 0 || len(f.alerts) > 0 {
+			t.Fatalf("with a life of %v: %d moves, and %v quarantined", life, len(f.moves), f.alerts)
+		}
+		f.expectWithin(f.until(func() bool { return f.roomsOn(bad) > 0 }), life, 3*life)
+	}
+}
+
+func TestCrashesWithAGoodRunBetweenThemAreNotInARow(t *testing.T) {
+	f := newFleet(t, 1)
+	f.populate(1, 5)
+	for range 2 * maxQuickCrashes {
+		good, bad := f.owners["room-0"], f.add()
+		f.Drain(good.id(), true)
+		f.emptied(good)
+		f.Drain(good.id(), false)
+		f.run(time.Second)
+		f.kill(bad)
+		f.emptied(bad)
+		f.run(restTime)
+	}
+	if len(f.alerts) > 0 {
+		t.Errorf("quarantined %v", f.alerts)
+	}
+}
+
+func TestARoomThatKillsSlowlyIsQuarantinedInASmallFleet(t *testing.T) {
+	f := newFleet(t, 4)
+	f.populate(13, 2)
+	for range 10 {
+		f.run(4 * time.Second)
+		victim := f.owners["room-12"]
+		f.restart(victim, TickEvery)
+		f.expectWithin(f.emptied(victim), 0, TickEvery)
+	}
+	if !slices.Equal(f.alerts, []string{"room-12"}) {
+		t.Errorf("quarantined %v", f.alerts)
+	}
+}

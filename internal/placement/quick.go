@@ -29,7 +29,7 @@ type ration struct {
 // network. If the others are short of room, a wrong verdict would overload them.
 func (p *Placer) objection(suspect *worker) string {
 	elsewhere := func(w *worker) bool {
-		return w.failed == "" && w.observed && !w.exited() && w.suspected() && !sameHost(&w.Observation, &suspect.Observation)
+		return w.failed == "" && w.observed && !w.exited() && (w.suspected() || w.Missed) && !sameHost(&w.Observation, &suspect.Observation)
 	}
 	switch since := p.now.Sub(p.ration.failedAt); {
 	case since < quickSpacing && (since > sameHostWindow || !sameHost(&suspect.Observation, &p.ration.lastFailed)):
@@ -71,7 +71,7 @@ func (p *Placer) prepare() {
 		if w.prepared = true; since >= prepareSpacing {
 			p.ration.preparedAt = p.now
 		}
-		for _, r := range slices.SortedFunc(maps.Values(w.rooms), largestFirst) {
+		for _, r := range slices.SortedFunc(maps.Values(w.rooms), suspectsFirst) {
 			r.standby = p.cheapest(r, func(to *worker) float64 {
 				if to.suspected() {
 					return math.Inf(1)

@@ -211,7 +211,7 @@ func TestTheWaitFollowsWhatAWorkerHasLatelyShown(t *testing.T) {
 	}
 	f.expectCalm()
 	jittery.patienceMs = 60_000
-	f.run(WatchedHeartbeatEvery)
+	f.until(func() bool { return jittery.lastBeat.Equal(f.time) }) // One that stops just before a heartbeat is due has been silent for longer.
 	f.stop(jittery)
 	f.expectWithin(f.emptied(jittery), MaxPatience, MaxPatience+TickEvery)
 	if f.verdicts[0].Slow == "" {
@@ -283,5 +283,14 @@ func TestObserversAreInOtherZonesOrOnOtherHosts(t *testing.T) {
 				t.Errorf("in %d zones, worker %d has the observers %v", zones, m.id(), observers)
 			}
 		}
+	}
+}
+
+func TestWorkersThatGoSilentWithMostOfTheirObserversCountAgainstAQuickVerdict(t *testing.T) {
+	for first := range 5 {
+		f := newWatchedFleet(t, 5, 1)
+		f.stop(f.members[first], f.members[(first+1)%5], f.members[(first+3)%5])
+		f.run(1500 * time.Millisecond)
+		f.expectCalm()
 	}
 }

@@ -38,6 +38,8 @@ type reach struct {
 	lostPeople int
 	// losing holds while anybody cannot reach it, and unlinked while half of the gateways have lost their links to it.
 	losing, unlinked spell
+	// outOfReach is unlinked without the word of gateways that reach no worker at all.
+	outOfReach bool
 }
 
 // rescue is a room's history of moves for being out of reach.
@@ -46,6 +48,8 @@ type rescue struct {
 	avoids     *worker
 	rescuedAt  time.Time
 	rescueWait time.Duration
+	// strandedAt is when it was last on a worker that was found unreachable.
+	strandedAt time.Time
 }
 
 // Sight records a gateway's view of a worker.
@@ -82,6 +86,51 @@ func (r *reach) assess(now time.Time, gateways int) (cutOff bool) {
 	// Half is enough to confirm a silence, since the other half may have failed too.
 	r.unlinked.track(now, unlinked > 0 && 2*unlinked >= gateways)
 	return 2*unlinked > gateways && r.unlinked.lasted(now, cutOffAfter)
+}
+
+// weighGateways finds the gateways that have lost every worker. The fault is then on their
+// side, so they rule no worker out, unless there is no other gateway to go by.
+func (p *Placer) weighGateways() {
+	e, heard, lost := &p.evidence, 0, map[string]int{}
+	if e.gateways == 0 && (len(p.rooms) == 0 || p.now.Sub(e.began) > cutOffAfter) {
+		e.noGatewaysAt = p.now
+	}
+	for _, w := range p.workers {
+		if w.alive() && !w.doubted() {
+			heard++
+			for gateway := range w.lostBy {
+				lost[gateway]++
+			}
+		}
+	}
+	blind := map[string]spell{}
+	for gateway, count := range lost {
+		if s := e.blind[gateway]; count == heard {
+			s.track(p.now, true)
+			blind[gateway] = s
+		}
+	}
+	e.blind = blind
+	for _, w := range p.workers {
+		if w.outOfReach = w.unlinked.holds(); w.outOfReach && !e.allBlind() {
+			credible := 0
+			for gateway := range w.lostBy {
+				if _, isBlind := blind[gateway]; !isBlind {
+					credible++
+				}
+			}
+			w.outOfReach = 2*credible >= e.gateways-len(blind)
+		}
+	}
+}
+
+// lostBy yields the gateways that have no link to the worker.
+func (r *reach) lostBy(yield func(gateway string) bool) {
+	for gateway, report := range r.reports {
+		if report.GetLinkLost() && !yield(gateway) {
+			return
+		}
+	}
 }
 
 // countLost gives each person one vote, through however many gateways.
@@ -132,7 +181,7 @@ func (p *Placer) rescueRooms(from *worker) {
 		if p.now.Sub(r.rescuedAt) > 2*maxRescueWait {
 			r.rescueWait = 0
 		}
-		r.rescue = rescue{from, p.now, min(max(rescueBackoff*r.rescueWait, firstRescueWait), maxRescueWait)}
+		r.avoids, r.rescuedAt, r.rescueWait = from, p.now, min(max(rescueBackoff*r.rescueWait, firstRescueWait), maxRescueWait)
 		p.rescues.spend(p.now, handoffTime(r)/rescuePace)
 		p.move(r, to, logpb.Claim_CAUSE_DRAINED, WhyUnreachable)
 	}

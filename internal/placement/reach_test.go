@@ -139,3 +139,63 @@ func TestGatewaysThatLoseEveryWorkerFailNone(t *testing.T) {
 	f.run(5 * time.Second)
 	f.expectCalm()
 }
+
+func TestNoDrainGoesToAWorkerThatGatewaysCannotReach(t *testing.T) {
+	for _, saysSo := range []bool{true, false} { // A worker of an older build does not.
+		f := newFleet(t, 1)
+		f.populate(20, 5)
+		closed := []*member{f.add(), f.add(), f.add()}
+		for _, m := range closed {
+			m.unlinked, m.neverLinked = true, saysSo
+		}
+		f.run(5 * time.Second)
+		f.members[0].stopping = true
+		f.run(5 * time.Second)
+		// Gateways are slow to find the next leader.
+		for _, m := range closed {
+			m.unlinked = false
+		}
+		f.elect()
+		f.run(map[bool]time.Duration{true: 5 * time.Second, false: reachReportLife / 2}[saysSo])
+		f.expectCalm()
+	}
+}
+
+func TestAGatewayThatReachesNoWorkerStopsNoDrain(t *testing.T) {
+	f := newFleet(t, 3)
+	f.populate(9, 2)
+	f.eachTick = func() {
+		for _, m := range f.members {
+			f.Sight(f.time, "b", &clusterpb.ReachReport{Worker: m.id(), LinkLost: true})
+		}
+	}
+	f.run(4 * time.Second)
+	if f.GatewayStanding("a").Unlinked || !f.GatewayStanding("b").Unlinked || f.WorkerStanding(1).Unlinked {
+		t.Error("only that gateway should be told that it is unlinked")
+	}
+	f.members[0].stopping = true
+	f.expectWithin(f.emptied(f.members[0]), 0, time.Second)
+}
+
+func TestAHaltedDrainTriesTheUnreachedWorkerAgain(t *testing.T) {
+	f := newFleet(t, 1)
+	f.populate(5, 2)
+	old, fresh := f.members[0], f.add()
+	old.stopping = true
+	f.emptied(old)
+	fresh.unreached = true
+	f.emptied(fresh)
+
+	f.moves = nil
+	f.eachTick = func() {
+		if f.roomsOn(fresh) > 1 {
+			t.Fatal("a trial took several rooms")
+		}
+	}
+	if f.run(2 * time.Minute); len(f.moves) != 4 || f.moves[0].Room == f.moves[2].Room {
+		t.Fatalf("want two rooms to go and to come back: %+v", f.moves)
+	}
+	// The network is mended, which the worker can tell only from a client.
+	f.eachTick = func() { fresh.unreached = fresh.unreached && f.roomsOn(fresh) == 0 }
+	f.emptied(old)
+}

@@ -121,7 +121,7 @@ func (w *Observer) Probe(now time.Time) Probes {
 		switch late := now.Sub(x.due); {
 		case x.Suspected && now.Sub(x.suspectedSince) < MaxPatience:
 			every = urgentProbeEvery
-		case x.answers(now) && late > 2*lateBy && late < probeGrace:
+		case x.answers(now) && (len(x.silences) > 0 || late > 2*lateBy && late < probeGrace):
 			every = lateBy
 		}
 		if probes.Rest = min(probes.Rest, every); len(x.silences) > 0 {
@@ -142,6 +142,7 @@ func (x *watched) assess(now time.Time, habit func() time.Duration, probes *Prob
 	since := x.silentSince(now)
 	if since.IsZero() || now.Sub(since) < SuspectAfter {
 		x.alive()
+		x.Missed = x.missed(now)
 		return false
 	}
 	if began = !x.Suspected; began {
@@ -173,12 +174,22 @@ func (x *watched) silentSince(now time.Time) time.Time {
 	return later(starts[needed-1], x.lastSign())
 }
 
+// missed reports whether an observer's word has stood for as long as two probes take.
+func (x *watched) missed(now time.Time) bool {
+	for _, s := range x.silences {
+		if x.answers(now) && now.Sub(later(s.since, x.lastSign())) >= 2*lateBy {
+			return true
+		}
+	}
+	return false
+}
+
 // answers reports whether this node's probes lately got through to the worker.
 func (x *watched) answers(now time.Time) bool { return now.Sub(x.answered) < 3*ProbeEvery }
 
 func (x *watched) lastSign() time.Time { return later(x.heard, x.answered) }
 
-func (x *watched) alive() { x.Suspected, x.Overdue, x.unanswered = false, false, 0 }
+func (x *watched) alive() { x.Suspected, x.Overdue, x.Missed, x.unanswered = false, false, false, 0 }
 
 // silence is how long a worker has been silent by all the evidence.
 func (x *watched) silence(now time.Time) time.Duration {

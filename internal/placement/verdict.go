@@ -80,9 +80,13 @@ type suspicionReport struct {
 
 // evidence is what others have told the leader.
 type evidence struct {
-	began      time.Time
-	observers  map[string]suspicionReport
-	gateways   int
+	began     time.Time
+	observers map[string]suspicionReport
+	gateways  int
+	// noGatewaysAt is when the leader was last sure that there is none.
+	noGatewaysAt time.Time
+	// blind has the gateways that have lost every worker that the store hears.
+	blind      map[string]spell
 	guardUntil time.Time
 }
 
@@ -96,6 +100,8 @@ func newEvidence(now time.Time, outage time.Duration) evidence {
 }
 
 func (e *evidence) guarded(now time.Time) bool { return now.Before(e.guardUntil) }
+
+func (e *evidence) allBlind() bool { return len(e.blind) >= e.gateways }
 
 // Testify records which workers another store node had lost at a time.
 func (p *Placer) Testify(at time.Time, observer string, lost []uint64) {
@@ -122,10 +128,12 @@ func (p *Placer) Isolated() bool {
 func (p *Placer) judge(quorum int) {
 	var fleet, doubted, unlinked int
 	var unreachable []*worker
-	foundUnreachable := 0
+	var foundUnreachable, justFailed int
 	for _, w := range p.workers {
 		if w.failed == Unreachable {
 			foundUnreachable++
+		} else if w.failed == Silent && p.now.Sub(w.failedAt) < FailAfter {
+			justFailed++ // It may have been only the first of many.
 		}
 		if w.failed != "" || !w.observed || w.exited() || p.judgedBefore(w) {
 			continue
@@ -140,7 +148,8 @@ func (p *Placer) judge(quorum int) {
 			}
 		}
 	}
-	if mass(doubted, fleet) {
+	p.weighGateways()
+	if doubted > 0 && mass(doubted+justFailed, fleet+justFailed) {
 		p.evidence.guardUntil = p.now.Add(guardLinger)
 	}
 
@@ -153,6 +162,7 @@ func (p *Placer) judge(quorum int) {
 				w.failed, w.failedAt = finding, p.now
 			} else if p.fail(w, finding); finding != CutOff {
 				p.blameDeath(w, fleet)
+				p.rememberDeath(w)
 			}
 		} else if p.disqualified(w) {
 			p.fail(w, Unreachable)
@@ -239,6 +249,9 @@ func (p *Placer) votes(w *worker) (votes int) {
 func (p *Placer) fail(w *worker, finding Finding) {
 	p.record(w, finding)
 	p.ration.lastFailed, p.ration.failedAt = w.Observation, p.now
+	if w.participants+w.elsewhere > 0 {
+		p.reserve.stormAt = p.now
+	}
 	if p.now.Sub(w.failedAt) > cleanSlate {
 		w.probation = 0
 	}
@@ -246,6 +259,9 @@ func (p *Placer) fail(w *worker, finding Finding) {
 	w.failed, w.failedAt, w.reach = finding, p.now, reach{}
 	for _, r := range w.rooms {
 		p.unassigned[r] = struct{}{}
+		if finding == Unreachable {
+			r.strandedAt = p.now
+		}
 	}
 }
 

@@ -208,3 +208,14 @@ func TestOnlyWorkerKeepsItsRoomsThroughAPause(t *testing.T) {
 		t.Errorf("%d moves, census %+v", len(f.moves), f.Census())
 	}
 }
+
+func TestTheGuardCountsAWorkerThatHasJustBeenFailed(t *testing.T) {
+	f := newFleet(t, 5)
+	f.populate(25, 2)
+	f.members[0].cutOff(true)
+	f.until(func() bool { return len(f.verdicts) > 0 })
+	f.members[1].cutOff(true)
+	f.members[2].cutOff(true)
+	f.run(1500 * time.Millisecond)
+	f.expectFindings(Silent)
+}

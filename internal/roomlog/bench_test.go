@@ -31,7 +31,7 @@ func BenchmarkChange(b *testing.B) {
 	for n := 0; b.Loop(); n++ {
 		i := rand.N(rooms)
 		ends[i]++
-		_, err := d.Append(writers[i], ends[i], entries, 15, 1)
+		_, err := d.Append(writers[i], ends[i], entries, Traits{Participants: 15, Version: 1})
 		if err == nil && (ends[i]+uint64(i))%(kept/2) == 0 {
 			err = d.Snapshot(writers[i], ends[i], state, ends[i]-min(ends[i], kept/2))
 		}

@@ -35,6 +35,22 @@ const (
 // opPiece belongs to no room. It has an offset in the chunked write, and the bytes that go there.
 const opPiece = 5
 
+// endedBit is Traits.Ended. It lies above the 32 bits of Participants, where older builds drop it.
+const endedBit = 1 << 32
+
+func (t Traits) appendTo(b []byte) []byte {
+	participants := uint64(t.Participants)
+	if t.Ended {
+		participants |= endedBit
+	}
+	return appendNumbers(b, participants, uint64(t.Version), uint64(t.Expected))
+}
+
+func readTraits(r *reader) Traits {
+	participants := r.number()
+	return Traits{Participants: uint32(participants), Ended: participants&endedBit != 0, Version: uint32(r.number()), Expected: uint32(r.number())}
+}
+
 var errDamaged = errors.New("the stored log is damaged")
 
 // Header is the state of a shard as a whole. Every batch repeats it, so that

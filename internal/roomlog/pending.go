@@ -162,9 +162,20 @@ func (d *PendingBatch) Expect(room string, people uint32) {
 	d.putRecords(room, h, 0, content{})
 }
 
+// End records an owner's word that its room's meeting is over, and reports whether that is news.
+func (d *PendingBatch) End(w Writer) bool {
+	h := d.head(w.Room)
+	if !h.heldBy(w) || h.traits.Ended {
+		return false
+	}
+	h.traits.setEnded(true)
+	d.putRecords(w.Room, h, 0, content{})
+	return true
+}
+
 // Append adds entries at a position, skipping those that the log has already.
-// It reports whether the room's traits have changed.
-func (d *PendingBatch) Append(w Writer, position uint64, entries [][]byte, participants, version uint32) (bool, error) {
+// It takes the owner's word for all traits but Expected, and reports whether they have changed.
+func (d *PendingBatch) Append(w Writer, position uint64, entries [][]byte, told Traits) (bool, error) {
 	h := d.head(w.Room)
 	if !h.heldBy(w) {
 		return false, ErrFenced
@@ -174,7 +185,7 @@ func (d *PendingBatch) Append(w Writer, position uint64, entries [][]byte, parti
 	}
 	known := h.end + 1 - position
 	if known >= uint64(len(entries)) {
-		return false, nil
+		return told.Ended && d.End(w), nil
 	}
 	d.records = d.records[:0]
 	for _, entry := range entries[known:] {
@@ -184,7 +195,8 @@ func (d *PendingBatch) Append(w Writer, position uint64, entries [][]byte, parti
 		return false, ErrTooLarge
 	}
 	before := h.traits
-	h.traits.Participants, h.traits.Version = participants, max(version, before.Version)
+	h.traits.Participants, h.traits.Version = told.Participants, max(told.Version, before.Version)
+	h.traits.setEnded(told.Ended)
 	d.putRecords(w.Room, h, uint64(len(entries))-known, content{bytes: d.records})
 	return h.traits != before, nil
 }
@@ -280,7 +292,7 @@ func (d *PendingBatch) putSnapshot(room string, h head, position, keepFrom uint6
 
 func (d *PendingBatch) op(kind uint64, room string, h head) {
 	d.ops = appendString(appendNumbers(d.ops, kind), room)
-	d.ops = appendNumbers(d.ops, h.end, uint64(h.traits.Participants), uint64(h.traits.Version), uint64(h.traits.Expected))
+	d.ops = h.traits.appendTo(appendNumbers(d.ops, h.end))
 }
 
 func (d *PendingBatch) head(name string) (h head) {

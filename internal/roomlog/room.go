@@ -25,6 +25,16 @@ type Traits struct {
 	Version uint32
 	// Expected is how many people the app announced, or 0.
 	Expected uint32
+	// Ended means that the meeting is over, and only its log is kept.
+	Ended bool
+}
+
+// setEnded drops the announcement of a meeting that ends. One that comes later is for the next.
+func (t *Traits) setEnded(ended bool) {
+	if ended && !t.Ended {
+		t.Expected = 0
+	}
+	t.Ended = ended
 }
 
 // Room is one room's committed log. Only its Table changes it.

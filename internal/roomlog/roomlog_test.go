@@ -73,7 +73,7 @@ func (s *shard) add(w Writer, position uint64, entries ...string) error {
 	for _, entry := range entries {
 		encoded = append(encoded, []byte(entry))
 	}
-	_, err := s.Append(w, position, encoded, 2, 1)
+	_, err := s.Append(w, position, encoded, Traits{Participants: 2, Version: 1})
 	return err
 }
 
@@ -491,7 +491,7 @@ func TestALargeBatchIsCompressedAndReadsBack(t *testing.T) {
 	d.Begin(1)
 	w := Writer{"r", d.Claim("r", &logpb.Worker{Id: 7}, logpb.Claim_CAUSE_CREATED).GetEpoch(), 7}
 	for position, letter := range []byte("ab") {
-		if _, err := d.Append(w, uint64(2+position), [][]byte{bytes.Repeat([]byte{letter}, 4*minCompressed)}, 1, 1); err != nil {
+		if _, err := d.Append(w, uint64(2+position), [][]byte{bytes.Repeat([]byte{letter}, 4*minCompressed)}, Traits{Participants: 1, Version: 1}); err != nil {
 			t.Fatal(err)
 		}
 		batch := d.Batch()
@@ -514,10 +514,10 @@ func FuzzApply(f *testing.F) {
 	d := NewPendingBatch(table)
 	d.Begin(1)
 	w := Writer{"r", d.Claim("r", &logpb.Worker{Id: 7}, logpb.Claim_CAUSE_CREATED).GetEpoch(), 7}
-	_, _ = d.Append(w, 2, [][]byte{[]byte("a"), []byte("b")}, 1, 1)
+	_, _ = d.Append(w, 2, [][]byte{[]byte("a"), []byte("b")}, Traits{Participants: 1, Version: 1})
 	_ = d.Snapshot(w, 2, []byte("state"), 2)
 	f.Add(d.Batch())
-	_, _ = d.Append(w, 4, [][]byte{make([]byte, minCompressed)}, 1, 1)
+	_, _ = d.Append(w, 4, [][]byte{make([]byte, minCompressed)}, Traits{Participants: 1, Version: 1})
 	f.Add(d.Batch())
 	d.pieceSize = 1
 	_ = d.Snapshot(w, 3, []byte("state"), 2)

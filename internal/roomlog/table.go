@@ -138,7 +138,7 @@ func (t *Table) applyOp(r *reader) error {
 	if room.End != end {
 		return fmt.Errorf("%w: room %q ends at %d, not %d", errDamaged, name, room.End, end)
 	}
-	room.Traits = Traits{uint32(r.number()), uint32(r.number()), uint32(r.number())}
+	room.Traits = readTraits(r)
 
 	t.size -= room.Size()
 	switch kind {

@@ -262,6 +262,7 @@ func (l *leader) finish(result batchlog.Result) error {
 	report := l.term.Conclude(l.clock.at(committed))
 	if l.writeGap.note(report.Writers, committed.Sub(flight.began)); flight.heartbeat {
 		l.sendHeartbeat()
+		l.term.TellStandings()
 		recordCensus(l.term.Placer.Census())
 		recordQueues(len(l.writes)+l.links.writes.len(), l.links.calls.len(), l.term.Bulk.Size())
 	}

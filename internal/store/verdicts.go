@@ -54,6 +54,9 @@ func recordPlan(r *lead.Report, commit, send time.Duration) {
 	for _, room := range r.Quarantined {
 		slog.Error("a room keeps killing its owners, and now runs alone", "room", room)
 	}
+	for _, stall := range r.Stalled {
+		slog.Warn("a drain is waiting", "worker", stall.Worker.GetName(), "because", stall.Why)
+	}
 	for _, room := range r.Abandoned {
 		slog.Error("deleted a room, because every worker is too old to run it", "room", room)
 	}

@@ -66,11 +66,11 @@ func TestARoomWhoseLogIsFullHeals(t *testing.T) {
 		batch := roomlog.NewPendingBatch(s.table)
 		batch.Begin(s.micros())
 		writer := roomlog.Writer{Room: d.room, Epoch: batch.Claim(d.room, owner, logpb.Claim_CAUSE_CREATED).Epoch, Worker: owner.Id}
-		orPanic(batch.Append(writer, 2, [][]byte{mustMarshal(room.Open(1))}, 0, 1))
+		orPanic(batch.Append(writer, 2, [][]byte{mustMarshal(room.Open(1))}, roomlog.Traits{Version: 1}))
 		// It is filled until the store takes no more, of ever smaller entries.
 		for position, size := uint64(3), room.MaxMessage; size > 0; {
 			entry := mustMarshal(&logpb.Entry{Event: &signalpb.Event{Kind: &signalpb.Event_Message{Message: messageOf(size).GetMessage()}}})
-			if _, err := batch.Append(writer, position, [][]byte{entry}, 0, 1); err != nil {
+			if _, err := batch.Append(writer, position, [][]byte{entry}, roomlog.Traits{Version: 1}); err != nil {
 				size /= 2
 			} else {
 				position++

@@ -29,10 +29,11 @@ const (
 
 // heart sends a worker's heartbeats, and decides when it is ready and when it has drained.
 type heart struct {
-	worker   *worker
-	capacity uint32
-	agent    *liveness.Agent
-	load     loadMeter
+	worker    *worker
+	capacity  uint32
+	agent     *liveness.Agent
+	load      loadMeter
+	standings standings
 	// pinged has a value if the store wants a heartbeat at once.
 	pinged chan struct{}
 	// These are when the worker last had any, or was not stopping.
@@ -77,13 +78,14 @@ func (h *heart) measure(beat *clusterpb.Heartbeat) {
 	beat.Participants, beat.Load = uint32(load.People), h.load.read(time.Now(), load)
 	beat.PatienceMs, beat.Stutters, beat.Stolen = uint32(steadiness.Patience.Milliseconds()), steadiness.Stutters, steadiness.Stolen
 	beat.StallMs, beat.Observers = uint32(steadiness.Longest.Milliseconds()), uint32(len(h.agent.Observers()))
+	beat.NeverLinked, beat.DrainedIn = !h.worker.keepalives.linked.Load(), h.standings.drainedIn()
 }
 
 // urgent reports whether a heartbeat must go now. While other workers watch this one, most can be skipped.
 func urgent(last, beat *clusterpb.Heartbeat) bool {
 	return beat.Observers == 0 || beat.Observers != last.GetObservers() ||
 		beat.Stopping != last.GetStopping() || beat.Impaired != last.GetImpaired() ||
-		beat.Stutters != last.GetStutters() || beat.PatienceMs > last.GetPatienceMs()
+		beat.Stutters != last.GetStutters() || beat.NeverLinked != last.GetNeverLinked() || beat.PatienceMs > last.GetPatienceMs()
 }
 
 // fromStore takes the store's messages about liveness, and passes the others on.
@@ -91,6 +93,8 @@ func (h *heart) fromStore(shard int, m *clusterpb.FromStore) {
 	switch {
 	case m.GetPing() != nil:
 		actor.Signal(h.pinged)
+	case m.GetStanding() != nil:
+		h.standings.note(shard, m.GetStanding())
 	case m.GetWatch() == nil && m.GetFull() == nil:
 		h.worker.fromStore(shard, m)
 	case shard != 0: // Every shard sees the same fleet, and one opinion is steadier than several.
@@ -129,5 +133,5 @@ func (h *heart) ready(stores *shards.Set) error {
 			return fmt.Errorf("store shard %d is unavailable: %v", shard, stores.Health(shard))
 		}
 	}
-	return cmp.Or(h.progress.Check("a forwarding loop"), h.worker.census.reachable())
+	return cmp.Or(h.progress.Check("a forwarding loop"), h.worker.census.reachable(), h.standings.check(h.worker.keepalives.linked.Load()))
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/link"
@@ -24,6 +25,8 @@ type keepalives struct {
 	asks map[*link.Conn]bool
 	// told is what all have been told.
 	told []uint32
+	// linked means that some gateway has had a link.
+	linked atomic.Bool
 }
 
 func (w *worker) keepalive() *clusterpb.FromWorker {
@@ -59,6 +62,7 @@ func (k *keepalives) answer(w *worker, c *link.Conn, asked bool) {
 		k.asks = map[*link.Conn]bool{}
 	}
 	k.asks[c] = asked
+	k.linked.Store(true)
 	k.send(w.keepalive(), func(to *link.Conn, _ bool) bool { return to == c })
 }
 

@@ -33,7 +33,7 @@ func newWorld(seed uint64, settings ...*logpb.Settings) *world {
 		w.rooms = append(w.rooms, r)
 		if owner := w.workers[i%4].self; s != nil {
 			writer := roomlog.Writer{Room: r.name, Epoch: pendingBatch.Claim(r.name, owner, logpb.Claim_CAUSE_CREATED).Epoch, Worker: owner.Id}
-			orPanic(pendingBatch.Append(writer, 2, [][]byte{mustMarshal(&logpb.Entry{Detail: &logpb.Entry_Opened{Opened: s}})}, 0, 1))
+			orPanic(pendingBatch.Append(writer, 2, [][]byte{mustMarshal(&logpb.Entry{Detail: &logpb.Entry_Opened{Opened: s}})}, roomlog.Traits{Version: 1}))
 			pendingBatch.Claim(r.name, owner, logpb.Claim_CAUSE_RELEASED)
 		}
 	}

@@ -130,6 +130,7 @@ func workers(shards []*clusterpb.Shard) []*adminpb.Worker {
 				byID[who.GetId()] = w
 			}
 			running[who.GetId()] = beat.GetRooms()
+			w.Waiting = cmp.Or(w.GetWaiting(), seen.GetWaiting())
 			w.Rooms += seen.GetRooms()
 			w.Participants += seen.GetParticipants()
 			if seen.GetFailed() {

@@ -40,3 +40,23 @@ func (t *Term) tellSuccessors(failed uint64) {
 		}
 	}
 }
+
+// TellStandings sends each worker and gateway its standing, if that is news to it.
+func (t *Term) TellStandings() {
+	for _, id := range slices.Sorted(maps.Keys(t.workers)) {
+		for _, link := range t.workers[id].links {
+			link.tell(t.Placer.WorkerStanding(id))
+		}
+	}
+	for _, gateway := range t.directory.gateways {
+		gateway.tell(t.Placer.GatewayStanding(gateway.Hello.GetGateway()))
+	}
+}
+
+func (p *Peer) tell(s placement.Standing) {
+	if p.told == nil || *p.told != s {
+		p.told = new(s)
+		m := &clusterpb.Standing{Drained: s.Drained, Unlinked: s.Unlinked, NoGateways: s.NoGateways}
+		p.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Standing{Standing: m}})
+	}
+}

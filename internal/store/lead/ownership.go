@@ -36,7 +36,7 @@ func (t *Term) announce(r *round, clock int64) {
 // waits for the next round's commit. The caller must first have held the log to the
 // sender's last heartbeat.
 func (t *Term) Subscribe(from *Peer, m *clusterpb.ToStore, now time.Time, clock int64) {
-	from.heard = now
+	from.heard, from.told = now, nil
 	c, cursor := call{from: from, request: m}, m.GetSync().GetDirectory()
 	switch {
 	case from.Hello.GetWorker() != nil:
@@ -52,8 +52,8 @@ func (t *Term) assignMissing(worker *Peer, sync *clusterpb.Sync, clock int64) {
 	t.workers.add(worker)
 	held := map[string]bool{}
 	for _, h := range sync.GetHoldings() {
-		if held[h.GetRoom()] = t.owns(worker, h); held[h.GetRoom()] {
-			t.noteEnded(h.GetRoom(), h.GetEnded() && t.placed(h.GetRoom()))
+		if held[h.GetRoom()] = t.owns(worker, h); held[h.GetRoom()] && h.GetEnded() {
+			t.heldEnded[h.GetRoom()] = roomlog.Writer{Room: h.GetRoom(), Epoch: h.GetEpoch(), Worker: worker.worker()}
 		}
 	}
 	for _, name := range t.table.RoomsOf(worker.worker()) {

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternwork/lantern/internal/placement"
 	"github.com/lanternwork/lantern/internal/store/bulk"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
@@ -24,6 +25,8 @@ type Peer struct {
 	heard time.Time
 	// acksAt is where in a round's acks this peer last had some.
 	acksAt int
+	// told is the standing that it was last sent since its Sync, or nil.
+	told *placement.Standing
 }
 
 func (p *Peer) worker() uint64 { return p.Hello.GetWorker().GetId() }

@@ -65,8 +65,8 @@ func (t *Term) inspect(r *round, c call, reply *clusterpb.Reply, rooms func() []
 // placer has planned, and leaves out those whose meetings have ended.
 func (t *Term) workerStatus() []*clusterpb.WorkerStatus {
 	ended := map[uint64]int{}
-	for name := range t.ended {
-		if room := t.table.Room(name); room != nil {
+	for room := range t.table.Rooms() {
+		if room.Ended {
 			ended[room.Claim.GetOwner().GetId()]++
 		}
 	}
@@ -81,7 +81,7 @@ func (t *Term) workerStatus() []*clusterpb.WorkerStatus {
 func (t *Term) roomStatus() []*clusterpb.RoomStatus {
 	status := make([]*clusterpb.RoomStatus, 0, t.table.Len())
 	for room := range t.table.Rooms() {
-		if !t.ended[room.Name] {
+		if !room.Ended {
 			status = append(status, &clusterpb.RoomStatus{
 				Room: room.Name, Claim: room.Claim, Position: room.End,
 				Participants: room.Participants, Quarantined: t.placed(room.Name) && t.Placer.Quarantined(room.Name),

@@ -51,8 +51,8 @@ type Term struct {
 
 	directory directory
 	workers   subscribers
-	// ended holds the rooms whose owners say that the meeting is over.
-	ended map[string]bool
+	// heldEnded has the rooms whose meetings are over by a Sync, with no Append since.
+	heldEnded map[string]roomlog.Writer
 	// full holds the epochs whose logs have refused an append, oldest first.
 	full []fullLog
 
@@ -105,7 +105,7 @@ func New(now time.Time, table *roomlog.Table, cfg Config) *Term {
 		table:        table,
 		pendingBatch: roomlog.NewPendingBatch(table),
 		workers:      subscribers{},
-		ended:        map[string]bool{},
+		heldEnded:    map[string]roomlog.Writer{},
 		preparing:    map[string]*preparation{},
 		standbys:     newStandbys(),
 		Bulk:         queue,
@@ -173,6 +173,7 @@ func (t *Term) Handle(from *Peer, m *clusterpb.ToStore) {
 // batch. If nobody waits for that and it is not forced, the round is dropped, with nil.
 func (t *Term) Seal(view []placement.Observation, force bool) []byte {
 	r := &t.round
+	t.recordEnds()
 	t.Placer.SetGateways(t.directory.countGateways(t.now))
 	r.Plan = t.Placer.Step(t.now, view, t.cfg.Quorum)
 	t.claimMoves()
@@ -205,7 +206,7 @@ func (t *Term) SealWrites(force bool) []byte {
 // idle reports whether the round has nothing to send or to report.
 func (r *round) idle() bool {
 	return len(r.acks)+len(r.revokes)+len(r.calls)+len(r.prepares)+len(r.Verdicts)+
-		len(r.Full)+len(r.Listed)+len(r.Unlisted)+len(r.Quarantined)+len(r.Oversized) == 0
+		len(r.Full)+len(r.Listed)+len(r.Unlisted)+len(r.Quarantined)+len(r.Stalled)+len(r.Oversized) == 0
 }
 
 // Acknowledge tells writers that the oldest round's batch is committed. It does not

@@ -235,8 +235,9 @@ func TestSyncRepairsWhatAnOldLeaderNeverSaid(t *testing.T) {
 	s.term.Handle(g, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Drain{Drain: &clusterpb.Drain{Worker: 1}}})
 	s.commit("g: reply nobody")
 
-	// The next leader knows of the drain, and acts before anybody has found it.
+	// The next leader knows of the drain, and acts before anybody has found it, once gateways have had time to report.
 	s.elect()
+	s.commit()
 	s.commit()
 	s.sync(w1, &clusterpb.Holding{Room: "r", Epoch: 1}, &clusterpb.Holding{Room: "gone", Epoch: 1})
 	s.sync(w2)

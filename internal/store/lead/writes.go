@@ -2,6 +2,7 @@ package lead
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -31,15 +32,14 @@ type revoke struct {
 
 func (t *Term) append(from *Peer, a *clusterpb.Append) {
 	w := roomlog.Writer{Room: a.GetRoom(), Epoch: a.GetEpoch(), Worker: from.worker()}
-	changed, err := t.pendingBatch.Append(w, a.GetPosition(), a.GetEntries(), a.GetParticipants(), a.GetVersion())
+	told := roomlog.Traits{Participants: a.GetParticipants(), Version: a.GetVersion(), Ended: a.GetEnded()}
+	changed, err := t.pendingBatch.Append(w, a.GetPosition(), a.GetEntries(), told)
 	if err != nil {
 		t.refuse(from, w, err)
 		return
 	}
-	t.noteEnded(w.Room, a.GetEnded())
-	if changed {
-		traits, _ := t.pendingBatch.Traits(w.Room)
-		t.Placer.Update(w.Room, traits)
+	if delete(t.heldEnded, w.Room); changed {
+		t.updatePlacer(w.Room)
 	}
 
 	r := &t.round
@@ -76,7 +76,6 @@ func (t *Term) release(from *Peer, r *clusterpb.Release) {
 func (t *Term) delete(w roomlog.Writer) {
 	if t.pendingBatch.Delete(w) == nil {
 		t.Placer.Delete(w.Room)
-		delete(t.ended, w.Room)
 		delete(t.preparing, w.Room)
 	}
 }
@@ -104,12 +103,19 @@ func (t *Term) releaseFull() {
 	}
 }
 
-func (t *Term) noteEnded(room string, ended bool) {
-	if ended {
-		t.ended[room] = true
-	} else {
-		delete(t.ended, room)
+func (t *Term) updatePlacer(room string) {
+	traits, _ := t.pendingBatch.Traits(room)
+	t.Placer.Update(room, traits)
+}
+
+// recordEnds logs the ends that Syncs have told of. Only a leader of an older build leaves one unlogged.
+func (t *Term) recordEnds() {
+	for _, room := range slices.Sorted(maps.Keys(t.heldEnded)) {
+		if t.pendingBatch.End(t.heldEnded[room]) {
+			t.updatePlacer(room)
+		}
 	}
+	clear(t.heldEnded)
 }
 
 func (t *Term) sendRevoke(r revoke) {

@@ -1,0 +1,57 @@
+package placement
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternwork/lantern/proto/logpb"
+)
+
+// stallAfterWait is how long a drain waits before that is worth telling.
+const stallAfterWait = 2 * time.Second
+
+// Why a drain waits, in words for an operator.
+const (
+	waitsForReach   = "drains are paused while clients cannot reach some worker"
+	waitsForWorker  = "no other worker is ready"
+	waitsForVersion = "every other ready worker is too old to run its rooms"
+	waitsForSeats   = "no other worker has the seats for its rooms"
+)
+
+// Stall is a drain that cannot go on.
+type Stall struct {
+	Worker *logpb.Worker
+	Why    string
+}
+
+// obstacle says why a room has nowhere to go.
+func (p *Placer) obstacle(r *room) string {
+	ready := func(w *worker) bool { return w != r.owner && w.serving() && p.sound(w) }
+	switch {
+	case !slices.ContainsFunc(p.workers, ready):
+		return waitsForWorker
+	case !slices.ContainsFunc(p.workers, func(w *worker) bool { return ready(w) && w.Hello.GetVersion() >= r.Version }):
+		return waitsForVersion
+	}
+	return waitsForSeats
+}
+
+// reportStall tells of each wait once.
+func (p *Placer) reportStall(w *worker) {
+	if !w.draining() || !w.alive() || len(w.rooms) == 0 {
+		w.waiting = ""
+	}
+	w.stuck.track(p.now, w.waiting != "")
+	why := p.whyWaiting(w)
+	if why != "" && why != w.stallTold {
+		p.plan.Stalled = append(p.plan.Stalled, Stall{w.identity, why})
+	}
+	w.stallTold = why
+}
+
+func (p *Placer) whyWaiting(w *worker) string {
+	if w.stuck.lasted(p.now, stallAfterWait) {
+		return w.waiting
+	}
+	return ""
+}

@@ -1,0 +1,22 @@
+package placement
+
+// Standing is what a server must know to say whether it is ready. The fields are those of clusterpb.Standing.
+type Standing struct{ Drained, Unlinked, NoGateways bool }
+
+// WorkerStanding returns a worker's standing.
+func (p *Placer) WorkerStanding(id uint64) Standing {
+	// The first gateways need a moment to link.
+	s := Standing{NoGateways: p.now.Sub(p.evidence.noGatewaysAt) < cutOffAfter}
+	if i, found := p.find(id); found {
+		w := p.workers[i]
+		s.Drained = w.drained || w.cordoned
+		s.Unlinked = w.outOfReach && !p.evidence.allBlind() && w.unlinked.lasted(p.now, cutOffAfter)
+	}
+	return s
+}
+
+// GatewayStanding returns a gateway's standing.
+func (p *Placer) GatewayStanding(name string) Standing {
+	blind := p.evidence.blind[name]
+	return Standing{Unlinked: blind.lasted(p.now, cutOffAfter) && !p.evidence.allBlind()}
+}

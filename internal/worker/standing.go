@@ -1,0 +1,54 @@
+package worker
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/lanternwork/lantern/proto/clusterpb"
+)
+
+var (
+	errDrained  = errors.New("the worker is drained or cordoned: undo that with 'lantern workers drain --undo'")
+	errUnlinked = errors.New("gateways cannot reach this worker: check --advertise and the firewall before its --listen port")
+)
+
+// standings holds what each shard's leader last made of the worker.
+type standings struct {
+	mu      sync.Mutex
+	byShard map[int]*clusterpb.Standing
+}
+
+func (s *standings) note(shard int, standing *clusterpb.Standing) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.byShard == nil {
+		s.byShard = map[int]*clusterpb.Standing{}
+	}
+	s.byShard[shard] = standing
+}
+
+func (s *standings) drainedIn() (shards []uint32) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, shard := range slices.Sorted(maps.Keys(s.byShard)) {
+		if s.byShard[shard].GetDrained() {
+			shards = append(shards, uint32(shard))
+		}
+	}
+	return shards
+}
+
+// check says why the worker would get no rooms, or returns nil. Linked means that some gateway has reached it.
+func (s *standings) check(linked bool) error {
+	if len(s.drainedIn()) > 0 {
+		return errDrained
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if first := s.byShard[0]; first.GetUnlinked() || !linked && !first.GetNoGateways() {
+		return errUnlinked
+	}
+	return nil
+}
