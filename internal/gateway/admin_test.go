@@ -128,7 +128,7 @@ func TestTheAdminAPIGuardsItself(t *testing.T) {
 	}{
 		{"", "GET /v1/rooms", "", 401, "Bearer"},
 		{admin[:len(admin)-8] + "AAAAAAAA", "GET /v1/rooms", "", 401, "signature"},
-		{l.sign(token.Claims{Grants: grants, Expires: time.Now().Add(-time.Second)}), "GET /v1/status", "", 401, "expired"},
+		{l.sign(token.Claims{AllRooms: true, Grants: grants, Expires: time.Now().Add(-time.Second)}), "GET /v1/status", "", 401, "expired"},
 		{l.sign(token.Claims{Room: "r", Identity: "mod", Grants: token.Grants{Moderate: true}}), "DELETE /v1/rooms/r", "", 403, "admin grant"},
 		{scoped, "DELETE /v1/rooms/r", "", 403, "only for the room"},
 		{scoped, "POST /v1/rooms", `{"name": "r", "metadata": "x"}`, 403, "only for the room"},
