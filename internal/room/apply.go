@@ -76,6 +76,8 @@ func (s *State) absorb(entry *logpb.Entry) {
 		s.notified = detail.Notified
 	case *logpb.Entry_WebhooksLost:
 		s.webhooksLost = detail.WebhooksLost
+	case *logpb.Entry_KeepsLosses:
+		s.keepsLosses = detail.KeepsLosses
 	case *logpb.Entry_Presence:
 		s.markMediaOnly(detail.Presence.MediaOnly, true)
 		s.markMediaOnly(detail.Presence.NotMediaOnly, false)

@@ -37,6 +37,7 @@ type State struct {
 	meeting      succession
 	notified     uint64
 	webhooksLost uint64
+	keepsLosses  bool
 	commands     commandMemory
 	removals     removals
 	departed     []uint64
@@ -61,7 +62,8 @@ type State struct {
 func restore(from *logpb.State) *State {
 	s := &State{
 		position: from.Position, epoch: Epoch(from.Epoch), settings: from.Settings, lastID: from.LastId,
-		metadata: from.Metadata, notified: from.Notified, webhooksLost: from.WebhooksLost, departed: from.Departed, arrivals: from.Arrivals, formers: from.Formers,
+		metadata: from.Metadata, notified: from.Notified, webhooksLost: from.WebhooksLost, keepsLosses: from.KeepsLosses,
+		departed: from.Departed, arrivals: from.Arrivals, formers: from.Formers,
 		meeting: succession{
 			life: Life(from.Life), ended: from.Ended, endedIn: Epoch(from.EndedIn), endReason: from.EndReason, interrupted: from.Interrupted,
 		},
@@ -91,7 +93,8 @@ func restore(from *logpb.State) *State {
 func (s *State) Snapshot() *logpb.State {
 	return &logpb.State{
 		Position: s.position, Epoch: uint64(s.epoch), Settings: s.settings, LastId: s.lastID,
-		Metadata: s.metadata, Notified: s.notified, WebhooksLost: s.webhooksLost, Departed: s.departed, Arrivals: s.arrivals, Formers: s.formers, Removals: s.removals.sorted(),
+		Metadata: s.metadata, Notified: s.notified, WebhooksLost: s.webhooksLost, KeepsLosses: s.keepsLosses,
+		Departed: s.departed, Arrivals: s.arrivals, Formers: s.formers, Removals: s.removals.sorted(),
 		Life: uint64(s.meeting.life), Ended: s.meeting.ended, EndedIn: uint64(s.meeting.endedIn),
 		EndReason: s.meeting.endReason, Interrupted: s.meeting.interrupted,
 		Commands: slices.Concat(s.commands.plain, s.commands.keyed), RepeatableUntilUs: s.commands.repeatableUntilUs,
@@ -128,6 +131,9 @@ func (s *State) Notified() uint64 { return s.notified }
 
 // WebhooksLost is the last position through which webhooks were given up.
 func (s *State) WebhooksLost() uint64 { return s.webhooksLost }
+
+// KeepsLosses reports that the log stands for others, now deleted, whose loss of webhooks the app is yet to be told of.
+func (s *State) KeepsLosses() bool { return s.keepsLosses }
 
 // Size is the number of participants.
 func (s *State) Size() int { return len(s.members) }

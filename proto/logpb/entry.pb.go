@@ -46,6 +46,7 @@ type Entry struct {
 	//	*Entry_WebhooksLost
 	//	*Entry_Override
 	//	*Entry_Guest
+	//	*Entry_KeepsLosses
 	Detail isEntry_Detail `protobuf_oneof:"detail"`
 	// With a left or an ended event: the stays that it ends.
 	Stays []*Stay `protobuf:"bytes,50,rep,name=stays,proto3" json:"stays,omitempty"`
@@ -215,6 +216,15 @@ func (x *Entry) GetGuest() *Guest {
 	return nil
 }
 
+func (x *Entry) GetKeepsLosses() bool {
+	if x != nil {
+		if x, ok := x.Detail.(*Entry_KeepsLosses); ok {
+			return x.KeepsLosses
+		}
+	}
+	return false
+}
+
 func (x *Entry) GetStays() []*Stay {
 	if x != nil {
 		return x.Stays
@@ -277,7 +287,8 @@ type Entry_Checkpoint struct {
 }
 
 type Entry_Notified struct {
-	// Webhooks were delivered through this position.
+	// Webhooks were delivered through this position. From version 3 it also passes records that have
+	// none, before they are trimmed. So a log that starts after it has lost something.
 	Notified uint64 `protobuf:"varint,7,opt,name=notified,proto3,oneof"`
 }
 
@@ -311,6 +322,11 @@ type Entry_Guest struct {
 	Guest *Guest `protobuf:"bytes,31,opt,name=guest,proto3,oneof"`
 }
 
+type Entry_KeepsLosses struct {
+	// Whether the log stands for others, now deleted, whose loss of webhooks the app is yet to be told of. From version 3.
+	KeepsLosses bool `protobuf:"varint,60,opt,name=keeps_losses,json=keepsLosses,proto3,oneof"`
+}
+
 func (*Entry_Opened) isEntry_Detail() {}
 
 func (*Entry_Credentials) isEntry_Detail() {}
@@ -334,6 +350,8 @@ func (*Entry_WebhooksLost) isEntry_Detail() {}
 func (*Entry_Override) isEntry_Detail() {}
 
 func (*Entry_Guest) isEntry_Detail() {}
+
+func (*Entry_KeepsLosses) isEntry_Detail() {}
 
 // Stay is what it takes to send a participant who is out the rest of its feed. The fields are as in Member.
 type Stay struct {
@@ -1419,6 +1437,7 @@ type State struct {
 	// The furthest that a token's iat has been ahead of the room's clock at its join.
 	IssuerAheadUs int64     `protobuf:"varint,32,opt,name=issuer_ahead_us,json=issuerAheadUs,proto3" json:"issuer_ahead_us,omitempty"`
 	Arrivals      *Arrivals `protobuf:"bytes,50,opt,name=arrivals,proto3" json:"arrivals,omitempty"`
+	KeepsLosses   bool      `protobuf:"varint,60,opt,name=keeps_losses,json=keepsLosses,proto3" json:"keeps_losses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1612,6 +1631,13 @@ func (x *State) GetArrivals() *Arrivals {
 		return x.Arrivals
 	}
 	return nil
+}
+
+func (x *State) GetKeepsLosses() bool {
+	if x != nil {
+		return x.KeepsLosses
+	}
+	return false
 }
 
 // Former is what still holds for an identity that has left, and may come back.
@@ -2042,7 +2068,7 @@ var File_logpb_entry_proto protoreflect.FileDescriptor
 
 const file_logpb_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x11logpb/entry.proto\x12\vlantern.log\x1a\x13signalpb/room.proto\"\x83\x06\n" +
+	"\x11logpb/entry.proto\x12\vlantern.log\x1a\x13signalpb/room.proto\"\xa8\x06\n" +
 	"\x05Entry\x12+\n" +
 	"\x05event\x18\x01 \x01(\v2\x15.lantern.signal.EventR\x05event\x12/\n" +
 	"\x06opened\x18\x02 \x01(\v2\x15.lantern.log.SettingsH\x00R\x06opened\x12<\n" +
@@ -2058,7 +2084,8 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\acreated\x18\r \x01(\bH\x00R\acreated\x12%\n" +
 	"\rwebhooks_lost\x18\x0e \x01(\x04H\x00R\fwebhooksLost\x123\n" +
 	"\boverride\x18\x1e \x01(\v2\x15.lantern.log.OverrideH\x00R\boverride\x12*\n" +
-	"\x05guest\x18\x1f \x01(\v2\x12.lantern.log.GuestH\x00R\x05guest\x12'\n" +
+	"\x05guest\x18\x1f \x01(\v2\x12.lantern.log.GuestH\x00R\x05guest\x12#\n" +
+	"\fkeeps_losses\x18< \x01(\bH\x00R\vkeepsLosses\x12'\n" +
 	"\x05stays\x182 \x03(\v2\x11.lantern.log.StayR\x05stays\x12!\n" +
 	"\fguest_secret\x183 \x01(\x06R\vguestSecret\x12\x18\n" +
 	"\acommand\x18\b \x01(\x06R\acommand\x12\x16\n" +
@@ -2159,7 +2186,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x03rtx\x18\x04 \x01(\bR\x03rtx\x12\x14\n" +
 	"\x05index\x18\x05 \x01(\x04R\x05index\x12\x1c\n" +
 	"\ttimestamp\x18\x06 \x01(\rR\ttimestamp\x12\x17\n" +
-	"\atime_us\x18\a \x01(\x03R\x06timeUs\"\xf8\x06\n" +
+	"\atime_us\x18\a \x01(\x03R\x06timeUs\"\x9b\a\n" +
 	"\x05State\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x121\n" +
@@ -2185,7 +2212,8 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x06policy\x18\x1e \x01(\v2\x16.lantern.signal.PolicyR\x06policy\x12*\n" +
 	"\x06guests\x18\x1f \x03(\v2\x12.lantern.log.GuestR\x06guests\x12&\n" +
 	"\x0fissuer_ahead_us\x18  \x01(\x03R\rissuerAheadUs\x121\n" +
-	"\barrivals\x182 \x01(\v2\x15.lantern.log.ArrivalsR\barrivals\"\xb9\x03\n" +
+	"\barrivals\x182 \x01(\v2\x15.lantern.log.ArrivalsR\barrivals\x12!\n" +
+	"\fkeeps_losses\x18< \x01(\bR\vkeepsLosses\"\xb9\x03\n" +
 	"\x06Former\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x1b\n" +
 	"\tissued_us\x18\x02 \x01(\x03R\bissuedUs\x12\x1d\n" +
@@ -2351,6 +2379,7 @@ func file_logpb_entry_proto_init() {
 		(*Entry_WebhooksLost)(nil),
 		(*Entry_Override)(nil),
 		(*Entry_Guest)(nil),
+		(*Entry_KeepsLosses)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
