@@ -29,7 +29,9 @@ type ruling struct {
 // verdict is the outcome of comparing logs. Every node that has the same view
 // reaches the same one.
 type verdict struct {
-	// leader has the most complete log, and starts the new cluster from it.
+	// source has the most complete log, and leader starts the new cluster from that.
+	// They differ only if the source cannot write.
+	source status
 	leader string
 	// lineage has no Store if the store is to be founded.
 	lineage lineage
@@ -55,7 +57,7 @@ func compare(v view, names []string, rule ruling, now time.Time) (verdict, error
 	if err := checkComparable(v, names, rule); err != nil {
 		return verdict{}, err
 	}
-	var best status
+	var best, bestWriter status
 	var result verdict
 	for _, name := range names {
 		s, present := v[name]
@@ -68,8 +70,17 @@ func compare(v view, names []string, rule ruling, now time.Time) (verdict, error
 		if s.Disk.Index > 0 && s.Disk.compare(best.Disk) > 0 {
 			best = s
 		}
+		if !s.Unwritable && (bestWriter.Name == "" || s.Disk.compare(bestWriter.Disk) > 0) {
+			bestWriter = s
+		}
 	}
-	result.leader, result.lineage.Store = best.Name, best.Disk.Store
+	if bestWriter.Name == "" {
+		return verdict{}, errors.New("no node can write to its disk")
+	}
+	result.source, result.leader, result.lineage.Store = best, best.Name, best.Disk.Store
+	if best.Unwritable {
+		result.leader = bestWriter.Name
+	}
 	nextEra := EraAfter(result.lineage.Era, now)
 
 	if best.Name == "" {
@@ -92,7 +103,7 @@ func compare(v view, names []string, rule ruling, now time.Time) (verdict, error
 	if unaccounted >= quorum {
 		return verdict{}, fmt.Errorf("the data is from a store of %s, and --peers leaves out most of it", strings.Join(best.Disk.Holders, ", "))
 	}
-	if kept < quorum || rule.NewEra || best.Disk.Era < result.lineage.Era {
+	if len(best.Disk.Holders)-kept >= quorum || rule.NewEra || best.Disk.Era < result.lineage.Era {
 		result.lineage.Era = nextEra
 	}
 	// Absent nodes keep their votes, so that a write still needs a majority of all.

@@ -32,6 +32,9 @@ type copier struct {
 	id     uint64
 	source string
 	paced  bool
+	// lender is the source's ID if that is waiting, and era is then that of the verdict.
+	lender uint64
+	era    uint32
 
 	// log is nil while the node has none that is of use. at is zero until it is known how much of it is committed.
 	log    *logfile.File
@@ -61,7 +64,7 @@ func (c *copier) copy(ctx context.Context) error {
 }
 
 func (c *copier) fetch(ctx context.Context) error {
-	request := copyRequest{Paced: c.paced}
+	request := copyRequest{Paced: c.paced, Lender: c.lender}
 	if c.log != nil {
 		if request.Have = c.log.Terms(); c.at.Applied != 0 {
 			request.Have = request.Have.Through(c.at.Applied)
@@ -88,6 +91,7 @@ func (c *copier) fetch(ctx context.Context) error {
 		c.vote = logfile.Vote{Term: header.Term}
 	}
 	c.origin = header.origin
+	c.origin.Era = max(c.origin.Era, c.era)
 	if header.Whole || c.log == nil {
 		return c.replace(header, stream)
 	}
@@ -137,7 +141,7 @@ func (c *copier) replace(header copyHeader, stream *bufio.Reader) error {
 		c.log.Close()
 	}
 	c.log, c.at = log, header.Checkpoint
-	if err := c.data.commit(log, c.id, c.origin.lineage, c.names); err != nil {
+	if err := c.data.commit(log, c.id, c.origin, c.names); err != nil {
 		return errors.Join(errCannotWrite, err)
 	}
 	return nil

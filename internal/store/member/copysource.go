@@ -25,6 +25,8 @@ type copyRequest struct {
 	Have logfile.Terms
 	// Paced means that the store is serving meanwhile, and must not be disturbed.
 	Paced bool
+	// Lender, if set, asks for the whole log of the node that waits under this ID.
+	Lender uint64
 }
 
 // copyHeader is a line of JSON. The entries from From through Applied follow, each with its length.
@@ -46,15 +48,19 @@ func planCopy(at replication.Status, have logfile.Terms) copyHeader {
 	return copyHeader{Checkpoint: at.Checkpoint, From: common + 1}
 }
 
-func (m *Member) serveCopy(r *run, w http.ResponseWriter, request *http.Request) {
+func (m *Member) serveCopy(w http.ResponseWriter, request *http.Request) {
 	var asked copyRequest
 	if err := json.NewDecoder(request.Body).Decode(&asked); err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
-	at := r.Status()
+	at, from, ok := m.offer(asked.Lender)
+	if !ok {
+		http.Error(w, "it has no such log to copy", http.StatusServiceUnavailable)
+		return
+	}
 	header := planCopy(at, asked.Have)
-	header.origin = r.origin
+	header.origin = from
 	entries, err := at.File.Read(header.From, header.Applied)
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusConflict)
@@ -76,6 +82,21 @@ func (m *Member) serveCopy(r *run, w http.ResponseWriter, request *http.Request)
 		m.ReportDamage(err)
 	}
 	_ = buffered.Flush()
+}
+
+// offer returns the log that this node runs on, or the one that it waits with under an ID.
+func (m *Member) offer(lender uint64) (replication.Status, origin, bool) {
+	m.mu.Lock()
+	r, self, own := m.run, m.self, m.own
+	m.mu.Unlock()
+	switch {
+	case lender == 0 && r != nil:
+		return r.Status(), r.origin, true
+	case lender == self.ID && self.Phase == waiting && own.log != nil:
+		whole := replication.Checkpoint{Applied: own.Index, Trimmed: own.log.Trimmed()}
+		return replication.Status{Checkpoint: whole, File: own.log}, origin{lineage: own.lineage, Past: own.past}, true
+	}
+	return replication.Status{}, origin{}, false
 }
 
 type socketKey struct{}

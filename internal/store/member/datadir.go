@@ -39,6 +39,9 @@ type stamp struct {
 	Member uint64
 	// Checksum covers the rest. The first release wrote none.
 	Checksum string
+	// Past has a checksum of its own, so that builds which do not know it can read the stamp.
+	Past         ancestry `json:",omitempty"`
+	PastChecksum string   `json:",omitempty"`
 }
 
 func (s stamp) sum() string {
@@ -46,6 +49,10 @@ func (s stamp) sum() string {
 	if s.Member != 0 {
 		text = fmt.Appendf(text, " %d", s.Member)
 	}
+	return checksum(text)
+}
+
+func checksum(text []byte) string {
 	return fmt.Sprintf("%08x", crc32.Checksum(text, crc32.MakeTable(crc32.Castagnoli)))
 }
 
@@ -53,6 +60,7 @@ func (s stamp) sum() string {
 type stored struct {
 	evidence
 	member  uint64
+	past    ancestry
 	log     *logfile.File
 	earlier *etcddata.Replica
 }
@@ -86,7 +94,7 @@ func (d *dataDir) readStamp() (stamp, error) {
 	if err != nil {
 		return s, err
 	}
-	if json.Unmarshal(text, &s) != nil || s.Store == 0 ||
+	if json.Unmarshal(text, &s) != nil || s.Store == 0 || s.PastChecksum != s.Past.sum() ||
 		s.Checksum != s.sum() && (s.Checksum != "" || !etcddata.Holds(filepath.Join(d.path, s.Replica))) {
 		return stamp{}, fmt.Errorf("%w: %s is not valid", logfile.ErrDamaged, stampFile)
 	}
@@ -97,7 +105,7 @@ func (d *dataDir) readStamp() (stamp, error) {
 // damage counts as lost, so it has no position. After any other error nothing is known of it.
 func (d *dataDir) examine() (stored, error) {
 	s, err := d.readStamp()
-	own := stored{evidence: evidence{lineage: s.lineage, Holders: s.Holders}, member: s.Member}
+	own := stored{evidence: evidence{lineage: s.lineage, Holders: s.Holders}, member: s.Member, past: s.Past}
 	var end logfile.Position
 	switch dir := filepath.Join(d.path, s.Replica); {
 	case s.Store == 0:
@@ -145,8 +153,8 @@ func abandon(log *logfile.File) {
 }
 
 // commit makes a log the one that counts, and deletes any other.
-func (d *dataDir) commit(log *logfile.File, id uint64, l lineage, holders []string) error {
-	s := stamp{lineage: l, Holders: holders, Replica: filepath.Base(log.Dir()), Member: id}
+func (d *dataDir) commit(log *logfile.File, id uint64, from origin, holders []string) error {
+	s := stamp{lineage: from.lineage, Holders: holders, Replica: filepath.Base(log.Dir()), Member: id, Past: from.Past, PastChecksum: from.Past.sum()}
 	s.Checksum = s.sum()
 	text, err := json.Marshal(s)
 	if err != nil {

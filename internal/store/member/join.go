@@ -34,8 +34,10 @@ func (m *Member) join(ctx context.Context) error {
 	}
 	disk := own.evidence
 	self := status{Name: m.cfg.Name, Phase: waiting, ID: newID(), Peers: m.names, Found: m.cfg.Found, Disk: disk}
+	mayWrite := m.judgeDisk()
+	self.Unwritable = !mayWrite()
 	m.mu.Lock()
-	m.self, m.earlier = self, own.earlier
+	m.self, m.own = self, own
 	m.mu.Unlock()
 
 	// An earlier era may still be running, on nodes that were only cut off.
@@ -47,6 +49,9 @@ func (m *Member) join(ctx context.Context) error {
 	began := time.Now()
 	explainAt := began.Add(time.Second)
 	for {
+		if self.Unwritable && mayWrite() {
+			return errWritable
+		}
 		v := m.survey(ctx, func(s status) bool { return offersMembership(s) || leads(s) || keepsReceipt(s) && s.Follows == 0 })
 		var obstacle error
 		if source, ok := v.find(offersMembership); ok {
@@ -65,9 +70,11 @@ func (m *Member) join(ctx context.Context) error {
 		} else if result, err := compare(v, m.names, m.currentRuling(), time.Now()); err != nil {
 			obstacle = err
 		} else if result.leader != self.Name {
-			obstacle = fmt.Errorf("%s has the most complete log, and has yet to start", result.leader)
+			obstacle = fmt.Errorf("%s is to go on from the most complete log, and has yet to start", result.leader)
 		} else if !result.mayRepeatAnEra(began) && m.stillHolds(ctx, v) {
-			return m.lead(ctx, self, result, own)
+			err := m.lead(ctx, self, result, own)
+			m.failedToLead = errors.Is(err, errCannotWrite) || isDiskFull(err)
+			return err
 		}
 
 		if obstacle != nil && ctx.Err() == nil && time.Now().After(explainAt) {
@@ -91,6 +98,12 @@ func (m *Member) stillHolds(ctx context.Context, v view) bool {
 // lead starts a new cluster from this node's log. The others find their seats in it.
 func (m *Member) lead(ctx context.Context, self status, result verdict, own stored) error {
 	m.setPhase(busy)
+	if result.source.Disk.compare(self.Disk) > 0 && result.source.Name != "" {
+		var err error
+		if own, err = m.borrow(ctx, self, result, own); err != nil {
+			return err
+		}
+	}
 	if own.earlier != nil {
 		if sound, err := m.checkEarlier(ctx, own.earlier); err != nil {
 			return err
@@ -102,10 +115,10 @@ func (m *Member) lead(ctx context.Context, self status, result verdict, own stor
 	case result.lineage.Store == 0:
 		result.lineage.Store = newID()
 		m.log.Info("founding a new store")
-	case result.lineage.Era != self.Disk.Era:
-		m.log.Warn("the store may have lost acknowledged changes; starting a new era", "era", result.lineage.Era, "previous", self.Disk.Era)
+	case result.lineage.Era != result.source.Disk.Era:
+		m.log.Warn("the store may have lost acknowledged changes; starting a new era", "era", result.lineage.Era, "previous", result.source.Disk.Era)
 	default:
-		m.log.Info("this node has the most complete log", "term", self.Disk.Term, "index", self.Disk.Index)
+		m.log.Info("going on from the most complete log", "of", result.source.Name, "term", result.source.Disk.Term, "index", result.source.Disk.Index)
 	}
 	log, err := m.logToLead(own)
 	if err != nil {
@@ -114,6 +127,7 @@ func (m *Member) lead(ctx context.Context, self status, result verdict, own stor
 	// Terms go on from a random point. Two clusters that start from the same log, as after old disks
 	// on every node, then share none, and a position still names one entry.
 	from := origin{lineage: result.lineage, Cluster: newID(), Term: max(result.term, logfile.FirstTerm) + uint64(rand.Uint32())}
+	from.Past = own.past.with(branch{After: log.Terms().End(), Term: from.Term})
 	// The whole log counts as committed: its last entries may have been acknowledged, and no node can say that they were not.
 	at := replication.Checkpoint{Applied: log.Terms().Last, Trimmed: log.Trimmed()}
 	for _, s := range result.members {
@@ -121,11 +135,11 @@ func (m *Member) lead(ctx context.Context, self status, result verdict, own stor
 		at.Members = append(at.Members, s)
 	}
 	if err = log.Append(logfile.Vote{Term: from.Term}, nil); err == nil {
-		err = m.data.commit(log, self.ID, from.lineage, m.names)
+		err = m.data.commit(log, self.ID, from, m.names)
 	}
 	if err != nil {
 		log.Close()
-		return err
+		return errors.Join(errCannotWrite, err)
 	}
 	r, err := m.startRun(self.ID, from, log, at)
 	if err == nil {

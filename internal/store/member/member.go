@@ -31,7 +31,6 @@ import (
 	"unicode"
 
 	"github.com/lanternwork/lantern/internal/credentials"
-	"github.com/lanternwork/lantern/internal/store/etcddata"
 	"github.com/lanternwork/lantern/internal/store/replication"
 )
 
@@ -93,8 +92,8 @@ type Member struct {
 	self   status // What peers are told, less what only Raft knows.
 	run    *run   // Nil unless self.Phase is running.
 	ruling ruling
-	// earlier is the disk of a node that is joining, if an earlier build wrote it.
-	earlier *etcddata.Replica
+	// own is the disk of a node that is joining.
+	own stored
 
 	seen      atomic.Pointer[view]
 	scrubbing sync.Mutex
@@ -103,6 +102,8 @@ type Member struct {
 	// badSources are the runs of other nodes from which a copy has failed. It belongs to
 	// the goroutine that joins, and then to the one that watches.
 	badSources map[uint64]bool
+	// failedToLead means that the last attempt won the comparison, and failed on this node's disk.
+	failedToLead bool
 
 	stopWatching context.CancelFunc
 	done         chan struct{}
@@ -175,7 +176,7 @@ func (m *Member) becomeVoter(ctx context.Context) error {
 			return err
 		}
 		m.log.Warn("store node could not join; trying again", "cause", err)
-		if !errors.Is(err, errNoQuorum) {
+		if !errors.Is(err, errNoQuorum) && !errors.Is(err, errWritable) {
 			pause(ctx, retryPause)
 		}
 		// Each attempt reads the whole log, so few are made while there is no space.

@@ -14,6 +14,8 @@ type origin struct {
 	Cluster uint64
 	// Term is the least that the node may start at. Lower ones may have had a leader.
 	Term uint64
+	// Past ends with the comparison that began the cluster, unless an older build has dropped it.
+	Past ancestry
 }
 
 // run is the life of one Raft member, under one ID.
@@ -39,7 +41,7 @@ func (m *Member) startRun(id uint64, from origin, log *logfile.File, at replicat
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.run, m.earlier = r, nil
+	m.run, m.own = r, stored{}
 	m.self.ID, m.self.Phase, m.self.Disk = id, running, evidence{lineage: from.lineage}
 	return r, nil
 }

@@ -45,7 +45,7 @@ func (m *Member) listen() error {
 		reply(w, slices.Collect(maps.Keys(m.reach(request.Context(), m.status().Members))))
 	})
 	mux.HandleFunc("POST "+sumsPath, m.serveSums)
-	mux.HandleFunc("POST "+copyPath, m.withRun(m.serveCopy))
+	mux.HandleFunc("POST "+copyPath, m.serveCopy)
 	mux.HandleFunc("POST "+replication.Path, m.withRun((*run).ServeHTTP))
 	if m.cfg.Tunnel != nil {
 		mux.Handle("POST "+TunnelPath, m.cfg.Tunnel)

@@ -26,6 +26,8 @@ type status struct {
 	Found bool
 	// Disk is what the node has. Its position is read only for a node that waits.
 	Disk evidence
+	// Unwritable means that it can only lend its log to a node that will lead. It is fixed for an ID that waits.
+	Unwritable bool
 
 	// The rest is set while the node is running.
 	Cluster uint64

@@ -91,7 +91,7 @@ func crossCheck(own map[int64]uint32, others []map[int64]uint32) (outvoted, tied
 
 func (m *Member) serveSums(w http.ResponseWriter, _ *http.Request) {
 	m.mu.Lock()
-	earlier := m.earlier
+	earlier := m.own.earlier
 	m.mu.Unlock()
 	var sums map[int64]uint32
 	if earlier != nil {

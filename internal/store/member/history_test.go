@@ -1,0 +1,52 @@
+package member
+
+import "testing"
+
+type commit struct{ term, index uint64 }
+
+func (s *testStore) commit() (c commit) {
+	s.t.Helper()
+	s.await(s.nodes...)
+	c.index = uint64(s.appendBatches(1, 10))
+	s.eventually("the entry is on a disk", func() bool {
+		return s.nodes[0].use(func(m *Member) bool { c.term = m.Raft().Status().File.Terms().At(c.index); return c.term != 0 })
+	})
+	return c
+}
+
+func TestALogKnowsWhichCommitsItHasLost(t *testing.T) {
+	t.Parallel()
+	s := startStore(t, 3)
+	first := s.commit()
+	kill(s.nodes...)
+	start(s.nodes...)
+	second := s.commit()
+	kill(s.nodes...)
+	var saved []string
+	for _, n := range s.nodes {
+		saved = append(saved, n.saveDisk())
+	}
+	start(s.nodes...)
+	lost := s.commit()
+	kill(s.nodes...)
+	for i, n := range s.nodes {
+		n.setDisk(saved[i])
+	}
+	start(s.nodes...)
+	s.write(20)
+	s.trim(int64(s.commit().index))
+	kill(s.nodes...)
+	s.nodes[1].setDisk("")
+	start(s.nodes...)
+	s.await(s.nodes...)
+
+	// A later leader of the second history may have committed another entry at the same index.
+	overwritten := commit{second.term + 100, second.index}
+	for _, n := range s.nodes {
+		for c, want := range map[commit]bool{first: true, second: true, overwritten: false, lost: false, {second.term, lost.index}: false} {
+			if n.use(func(m *Member) bool { return m.Includes(c.term, c.index) }) != want {
+				t.Errorf("%s: includes %+v is not %t", n.cfg.Name, c, want)
+			}
+		}
+	}
+}
