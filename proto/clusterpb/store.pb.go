@@ -78,7 +78,7 @@ func (x Release_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Release_Reason.Descriptor instead.
 func (Release_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{22, 0}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{23, 0}
 }
 
 type Reply_Failure int32
@@ -89,21 +89,25 @@ const (
 	Reply_FAILURE_FULL        Reply_Failure = 2
 	// Too many large answers are waiting to be sent. Ask again in a second.
 	Reply_FAILURE_BUSY Reply_Failure = 3
+	// This copy of the call came too late, and did nothing. It follows no commit.
+	Reply_FAILURE_EXPIRED Reply_Failure = 70
 )
 
 // Enum value maps for Reply_Failure.
 var (
 	Reply_Failure_name = map[int32]string{
-		0: "FAILURE_UNSPECIFIED",
-		1: "FAILURE_NOT_FOUND",
-		2: "FAILURE_FULL",
-		3: "FAILURE_BUSY",
+		0:  "FAILURE_UNSPECIFIED",
+		1:  "FAILURE_NOT_FOUND",
+		2:  "FAILURE_FULL",
+		3:  "FAILURE_BUSY",
+		70: "FAILURE_EXPIRED",
 	}
 	Reply_Failure_value = map[string]int32{
 		"FAILURE_UNSPECIFIED": 0,
 		"FAILURE_NOT_FOUND":   1,
 		"FAILURE_FULL":        2,
 		"FAILURE_BUSY":        3,
+		"FAILURE_EXPIRED":     70,
 	}
 )
 
@@ -131,7 +135,7 @@ func (x Reply_Failure) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Reply_Failure.Descriptor instead.
 func (Reply_Failure) EnumDescriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{30, 0}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{31, 0}
 }
 
 type ToStore struct {
@@ -143,6 +147,8 @@ type ToStore struct {
 	TimeUs int64 `protobuf:"varint,17,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
 	// With no kind: asks for a keepalive at once.
 	Ask bool `protobuf:"varint,21,opt,name=ask,proto3" json:"ask,omitempty"`
+	// With a call that changes something: a Drain, or a Locate that creates.
+	Attempt *Attempt `protobuf:"bytes,70,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*ToStore_Hello
@@ -217,6 +223,13 @@ func (x *ToStore) GetAsk() bool {
 		return x.Ask
 	}
 	return false
+}
+
+func (x *ToStore) GetAttempt() *Attempt {
+	if x != nil {
+		return x.Attempt
+	}
+	return nil
 }
 
 func (x *ToStore) GetKind() isToStore_Kind {
@@ -506,6 +519,79 @@ func (*ToStore_Drain) isToStore_Kind() {}
 
 func (*ToStore_Cancel) isToStore_Kind() {}
 
+// Attempt marks one copy of a call, so that a copy that comes late undoes nothing.
+type Attempt struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Drawn at random by each process.
+	Sender uint64 `protobuf:"fixed64,1,opt,name=sender,proto3" json:"sender,omitempty"`
+	// Rises each time that the sender repeats its calls on another link or in another term.
+	// A leader drops a copy from an earlier route than it has heard, or for another term.
+	Route uint64 `protobuf:"varint,2,opt,name=route,proto3" json:"route,omitempty"`
+	Term  uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	// On the shard's clock. A copy that is read later gets FAILURE_EXPIRED.
+	ExpiresUs     int64 `protobuf:"varint,4,opt,name=expires_us,json=expiresUs,proto3" json:"expires_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Attempt) Reset() {
+	*x = Attempt{}
+	mi := &file_clusterpb_store_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Attempt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Attempt) ProtoMessage() {}
+
+func (x *Attempt) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_store_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
+func (*Attempt) Descriptor() ([]byte, []int) {
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Attempt) GetSender() uint64 {
+	if x != nil {
+		return x.Sender
+	}
+	return 0
+}
+
+func (x *Attempt) GetRoute() uint64 {
+	if x != nil {
+		return x.Route
+	}
+	return 0
+}
+
+func (x *Attempt) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Attempt) GetExpiresUs() int64 {
+	if x != nil {
+		return x.ExpiresUs
+	}
+	return 0
+}
+
 // A FromStore of no kind is a keepalive. A node sends one in answer to a Hello or an
 // ask, and when its state changes. A link whose Hello lacks asks also gets four a second.
 type FromStore struct {
@@ -540,7 +626,7 @@ type FromStore struct {
 
 func (x *FromStore) Reset() {
 	*x = FromStore{}
-	mi := &file_clusterpb_store_proto_msgTypes[1]
+	mi := &file_clusterpb_store_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -552,7 +638,7 @@ func (x *FromStore) String() string {
 func (*FromStore) ProtoMessage() {}
 
 func (x *FromStore) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[1]
+	mi := &file_clusterpb_store_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -565,7 +651,7 @@ func (x *FromStore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FromStore.ProtoReflect.Descriptor instead.
 func (*FromStore) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{1}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *FromStore) GetKind() isFromStore_Kind {
@@ -867,7 +953,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_clusterpb_store_proto_msgTypes[2]
+	mi := &file_clusterpb_store_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -879,7 +965,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[2]
+	mi := &file_clusterpb_store_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -892,7 +978,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{2}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Standing) GetDrained() bool {
@@ -933,7 +1019,7 @@ type NodeState struct {
 
 func (x *NodeState) Reset() {
 	*x = NodeState{}
-	mi := &file_clusterpb_store_proto_msgTypes[3]
+	mi := &file_clusterpb_store_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -945,7 +1031,7 @@ func (x *NodeState) String() string {
 func (*NodeState) ProtoMessage() {}
 
 func (x *NodeState) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[3]
+	mi := &file_clusterpb_store_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -958,7 +1044,7 @@ func (x *NodeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeState.ProtoReflect.Descriptor instead.
 func (*NodeState) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{3}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *NodeState) GetHasQuorum() bool {
@@ -1001,7 +1087,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_clusterpb_store_proto_msgTypes[4]
+	mi := &file_clusterpb_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1099,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[4]
+	mi := &file_clusterpb_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1112,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{4}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NodeAddress) GetName() string {
@@ -1084,7 +1170,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_clusterpb_store_proto_msgTypes[5]
+	mi := &file_clusterpb_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1096,7 +1182,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[5]
+	mi := &file_clusterpb_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1109,7 +1195,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{5}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Hello) GetWorker() *logpb.Worker {
@@ -1259,7 +1345,7 @@ type LeaderHeartbeat struct {
 
 func (x *LeaderHeartbeat) Reset() {
 	*x = LeaderHeartbeat{}
-	mi := &file_clusterpb_store_proto_msgTypes[6]
+	mi := &file_clusterpb_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1271,7 +1357,7 @@ func (x *LeaderHeartbeat) String() string {
 func (*LeaderHeartbeat) ProtoMessage() {}
 
 func (x *LeaderHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[6]
+	mi := &file_clusterpb_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1284,7 +1370,7 @@ func (x *LeaderHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderHeartbeat.ProtoReflect.Descriptor instead.
 func (*LeaderHeartbeat) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{6}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LeaderHeartbeat) GetTerm() uint64 {
@@ -1336,7 +1422,7 @@ type Sync struct {
 
 func (x *Sync) Reset() {
 	*x = Sync{}
-	mi := &file_clusterpb_store_proto_msgTypes[7]
+	mi := &file_clusterpb_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1348,7 +1434,7 @@ func (x *Sync) String() string {
 func (*Sync) ProtoMessage() {}
 
 func (x *Sync) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[7]
+	mi := &file_clusterpb_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1361,7 +1447,7 @@ func (x *Sync) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sync.ProtoReflect.Descriptor instead.
 func (*Sync) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{7}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Sync) GetHoldings() []*Holding {
@@ -1391,7 +1477,7 @@ type DirectoryCursor struct {
 
 func (x *DirectoryCursor) Reset() {
 	*x = DirectoryCursor{}
-	mi := &file_clusterpb_store_proto_msgTypes[8]
+	mi := &file_clusterpb_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1403,7 +1489,7 @@ func (x *DirectoryCursor) String() string {
 func (*DirectoryCursor) ProtoMessage() {}
 
 func (x *DirectoryCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[8]
+	mi := &file_clusterpb_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1416,7 +1502,7 @@ func (x *DirectoryCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryCursor.ProtoReflect.Descriptor instead.
 func (*DirectoryCursor) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{8}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DirectoryCursor) GetEra() uint32 {
@@ -1452,7 +1538,7 @@ type Holding struct {
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_clusterpb_store_proto_msgTypes[9]
+	mi := &file_clusterpb_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1464,7 +1550,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[9]
+	mi := &file_clusterpb_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1477,7 +1563,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{9}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Holding) GetRoom() string {
@@ -1509,7 +1595,7 @@ type Synced struct {
 
 func (x *Synced) Reset() {
 	*x = Synced{}
-	mi := &file_clusterpb_store_proto_msgTypes[10]
+	mi := &file_clusterpb_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +1607,7 @@ func (x *Synced) String() string {
 func (*Synced) ProtoMessage() {}
 
 func (x *Synced) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[10]
+	mi := &file_clusterpb_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +1620,7 @@ func (x *Synced) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Synced.ProtoReflect.Descriptor instead.
 func (*Synced) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{10}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{11}
 }
 
 // Assign tells a worker to run a room, under log.claim.
@@ -1559,7 +1645,7 @@ type Assign struct {
 
 func (x *Assign) Reset() {
 	*x = Assign{}
-	mi := &file_clusterpb_store_proto_msgTypes[11]
+	mi := &file_clusterpb_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1571,7 +1657,7 @@ func (x *Assign) String() string {
 func (*Assign) ProtoMessage() {}
 
 func (x *Assign) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[11]
+	mi := &file_clusterpb_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1584,7 +1670,7 @@ func (x *Assign) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assign.ProtoReflect.Descriptor instead.
 func (*Assign) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{11}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Assign) GetLog() *logpb.Log {
@@ -1641,7 +1727,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_clusterpb_store_proto_msgTypes[12]
+	mi := &file_clusterpb_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1653,7 +1739,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[12]
+	mi := &file_clusterpb_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1666,7 +1752,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{12}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Prepare) GetLog() *logpb.Log {
@@ -1709,7 +1795,7 @@ type Reload struct {
 
 func (x *Reload) Reset() {
 	*x = Reload{}
-	mi := &file_clusterpb_store_proto_msgTypes[13]
+	mi := &file_clusterpb_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1721,7 +1807,7 @@ func (x *Reload) String() string {
 func (*Reload) ProtoMessage() {}
 
 func (x *Reload) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[13]
+	mi := &file_clusterpb_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1734,7 +1820,7 @@ func (x *Reload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reload.ProtoReflect.Descriptor instead.
 func (*Reload) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{13}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Reload) GetRoom() string {
@@ -1764,7 +1850,7 @@ type ReadHistory struct {
 
 func (x *ReadHistory) Reset() {
 	*x = ReadHistory{}
-	mi := &file_clusterpb_store_proto_msgTypes[14]
+	mi := &file_clusterpb_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1776,7 +1862,7 @@ func (x *ReadHistory) String() string {
 func (*ReadHistory) ProtoMessage() {}
 
 func (x *ReadHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[14]
+	mi := &file_clusterpb_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1789,7 +1875,7 @@ func (x *ReadHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadHistory.ProtoReflect.Descriptor instead.
 func (*ReadHistory) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{14}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReadHistory) GetRoom() string {
@@ -1830,7 +1916,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_clusterpb_store_proto_msgTypes[15]
+	mi := &file_clusterpb_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1842,7 +1928,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[15]
+	mi := &file_clusterpb_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1855,7 +1941,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{15}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *History) GetRoom() string {
@@ -1906,7 +1992,7 @@ type Prepared struct {
 
 func (x *Prepared) Reset() {
 	*x = Prepared{}
-	mi := &file_clusterpb_store_proto_msgTypes[16]
+	mi := &file_clusterpb_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1918,7 +2004,7 @@ func (x *Prepared) String() string {
 func (*Prepared) ProtoMessage() {}
 
 func (x *Prepared) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[16]
+	mi := &file_clusterpb_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1931,7 +2017,7 @@ func (x *Prepared) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepared.ProtoReflect.Descriptor instead.
 func (*Prepared) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{16}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Prepared) GetRoom() string {
@@ -1971,7 +2057,7 @@ type Revoke struct {
 
 func (x *Revoke) Reset() {
 	*x = Revoke{}
-	mi := &file_clusterpb_store_proto_msgTypes[17]
+	mi := &file_clusterpb_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1983,7 +2069,7 @@ func (x *Revoke) String() string {
 func (*Revoke) ProtoMessage() {}
 
 func (x *Revoke) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[17]
+	mi := &file_clusterpb_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1996,7 +2082,7 @@ func (x *Revoke) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revoke.ProtoReflect.Descriptor instead.
 func (*Revoke) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{17}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Revoke) GetRoom() string {
@@ -2047,7 +2133,7 @@ type Append struct {
 
 func (x *Append) Reset() {
 	*x = Append{}
-	mi := &file_clusterpb_store_proto_msgTypes[18]
+	mi := &file_clusterpb_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2059,7 +2145,7 @@ func (x *Append) String() string {
 func (*Append) ProtoMessage() {}
 
 func (x *Append) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[18]
+	mi := &file_clusterpb_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2072,7 +2158,7 @@ func (x *Append) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Append.ProtoReflect.Descriptor instead.
 func (*Append) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{18}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Append) GetRoom() string {
@@ -2133,7 +2219,7 @@ type Acks struct {
 
 func (x *Acks) Reset() {
 	*x = Acks{}
-	mi := &file_clusterpb_store_proto_msgTypes[19]
+	mi := &file_clusterpb_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2145,7 +2231,7 @@ func (x *Acks) String() string {
 func (*Acks) ProtoMessage() {}
 
 func (x *Acks) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[19]
+	mi := &file_clusterpb_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2158,7 +2244,7 @@ func (x *Acks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acks.ProtoReflect.Descriptor instead.
 func (*Acks) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{19}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Acks) GetAcks() []*Ack {
@@ -2180,7 +2266,7 @@ type Ack struct {
 
 func (x *Ack) Reset() {
 	*x = Ack{}
-	mi := &file_clusterpb_store_proto_msgTypes[20]
+	mi := &file_clusterpb_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2192,7 +2278,7 @@ func (x *Ack) String() string {
 func (*Ack) ProtoMessage() {}
 
 func (x *Ack) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[20]
+	mi := &file_clusterpb_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2205,7 +2291,7 @@ func (x *Ack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ack.ProtoReflect.Descriptor instead.
 func (*Ack) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{20}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Ack) GetRoom() string {
@@ -2244,7 +2330,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_clusterpb_store_proto_msgTypes[21]
+	mi := &file_clusterpb_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2256,7 +2342,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[21]
+	mi := &file_clusterpb_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2269,7 +2355,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{21}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Snapshot) GetRoom() string {
@@ -2319,7 +2405,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_clusterpb_store_proto_msgTypes[22]
+	mi := &file_clusterpb_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2331,7 +2417,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[22]
+	mi := &file_clusterpb_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2344,7 +2430,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{22}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Release) GetRoom() string {
@@ -2397,7 +2483,7 @@ type Directory struct {
 
 func (x *Directory) Reset() {
 	*x = Directory{}
-	mi := &file_clusterpb_store_proto_msgTypes[23]
+	mi := &file_clusterpb_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2409,7 +2495,7 @@ func (x *Directory) String() string {
 func (*Directory) ProtoMessage() {}
 
 func (x *Directory) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[23]
+	mi := &file_clusterpb_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2422,7 +2508,7 @@ func (x *Directory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directory.ProtoReflect.Descriptor instead.
 func (*Directory) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{23}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Directory) GetWhole() bool {
@@ -2515,7 +2601,7 @@ type Ownership struct {
 
 func (x *Ownership) Reset() {
 	*x = Ownership{}
-	mi := &file_clusterpb_store_proto_msgTypes[24]
+	mi := &file_clusterpb_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2527,7 +2613,7 @@ func (x *Ownership) String() string {
 func (*Ownership) ProtoMessage() {}
 
 func (x *Ownership) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[24]
+	mi := &file_clusterpb_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2540,7 +2626,7 @@ func (x *Ownership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ownership.ProtoReflect.Descriptor instead.
 func (*Ownership) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{24}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Ownership) GetRoom() string {
@@ -2577,7 +2663,7 @@ type Locate struct {
 
 func (x *Locate) Reset() {
 	*x = Locate{}
-	mi := &file_clusterpb_store_proto_msgTypes[25]
+	mi := &file_clusterpb_store_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2589,7 +2675,7 @@ func (x *Locate) String() string {
 func (*Locate) ProtoMessage() {}
 
 func (x *Locate) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[25]
+	mi := &file_clusterpb_store_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2602,7 +2688,7 @@ func (x *Locate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locate.ProtoReflect.Descriptor instead.
 func (*Locate) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{25}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Locate) GetRoom() string {
@@ -2641,7 +2727,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_clusterpb_store_proto_msgTypes[26]
+	mi := &file_clusterpb_store_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2653,7 +2739,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[26]
+	mi := &file_clusterpb_store_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2666,7 +2752,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{26}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Read) GetRoom() string {
@@ -2707,7 +2793,7 @@ type Inspect struct {
 
 func (x *Inspect) Reset() {
 	*x = Inspect{}
-	mi := &file_clusterpb_store_proto_msgTypes[27]
+	mi := &file_clusterpb_store_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2719,7 +2805,7 @@ func (x *Inspect) String() string {
 func (*Inspect) ProtoMessage() {}
 
 func (x *Inspect) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[27]
+	mi := &file_clusterpb_store_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2732,7 +2818,7 @@ func (x *Inspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspect.ProtoReflect.Descriptor instead.
 func (*Inspect) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{27}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Inspect) GetWithRooms() bool {
@@ -2755,7 +2841,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_clusterpb_store_proto_msgTypes[28]
+	mi := &file_clusterpb_store_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2767,7 +2853,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[28]
+	mi := &file_clusterpb_store_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2780,7 +2866,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{28}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Drain) GetWorker() uint64 {
@@ -2812,7 +2898,7 @@ type Cancel struct {
 
 func (x *Cancel) Reset() {
 	*x = Cancel{}
-	mi := &file_clusterpb_store_proto_msgTypes[29]
+	mi := &file_clusterpb_store_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2824,7 +2910,7 @@ func (x *Cancel) String() string {
 func (*Cancel) ProtoMessage() {}
 
 func (x *Cancel) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[29]
+	mi := &file_clusterpb_store_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2837,7 +2923,7 @@ func (x *Cancel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cancel.ProtoReflect.Descriptor instead.
 func (*Cancel) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{29}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{30}
 }
 
 // Reply answers a call, after a fenced commit that began after the call came.
@@ -2864,7 +2950,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_clusterpb_store_proto_msgTypes[30]
+	mi := &file_clusterpb_store_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2876,7 +2962,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[30]
+	mi := &file_clusterpb_store_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2889,7 +2975,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{30}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Reply) GetCall() uint64 {
@@ -2962,7 +3048,7 @@ type ReplyPart struct {
 
 func (x *ReplyPart) Reset() {
 	*x = ReplyPart{}
-	mi := &file_clusterpb_store_proto_msgTypes[31]
+	mi := &file_clusterpb_store_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2974,7 +3060,7 @@ func (x *ReplyPart) String() string {
 func (*ReplyPart) ProtoMessage() {}
 
 func (x *ReplyPart) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[31]
+	mi := &file_clusterpb_store_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2987,7 +3073,7 @@ func (x *ReplyPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplyPart.ProtoReflect.Descriptor instead.
 func (*ReplyPart) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{31}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ReplyPart) GetCall() uint64 {
@@ -3032,7 +3118,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_clusterpb_store_proto_msgTypes[32]
+	mi := &file_clusterpb_store_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3044,7 +3130,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[32]
+	mi := &file_clusterpb_store_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3057,7 +3143,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{32}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Shard) GetLeader() string {
@@ -3119,7 +3205,7 @@ type WorkerStatus struct {
 
 func (x *WorkerStatus) Reset() {
 	*x = WorkerStatus{}
-	mi := &file_clusterpb_store_proto_msgTypes[33]
+	mi := &file_clusterpb_store_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3131,7 +3217,7 @@ func (x *WorkerStatus) String() string {
 func (*WorkerStatus) ProtoMessage() {}
 
 func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[33]
+	mi := &file_clusterpb_store_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3144,7 +3230,7 @@ func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerStatus.ProtoReflect.Descriptor instead.
 func (*WorkerStatus) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{33}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *WorkerStatus) GetHello() *Hello {
@@ -3210,7 +3296,7 @@ type RoomStatus struct {
 
 func (x *RoomStatus) Reset() {
 	*x = RoomStatus{}
-	mi := &file_clusterpb_store_proto_msgTypes[34]
+	mi := &file_clusterpb_store_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3222,7 +3308,7 @@ func (x *RoomStatus) String() string {
 func (*RoomStatus) ProtoMessage() {}
 
 func (x *RoomStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[34]
+	mi := &file_clusterpb_store_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3235,7 +3321,7 @@ func (x *RoomStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomStatus.ProtoReflect.Descriptor instead.
 func (*RoomStatus) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{34}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RoomStatus) GetRoom() string {
@@ -3284,7 +3370,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_clusterpb_store_proto_msgTypes[35]
+	mi := &file_clusterpb_store_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3296,7 +3382,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[35]
+	mi := &file_clusterpb_store_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3309,7 +3395,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{35}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -3337,11 +3423,12 @@ var File_clusterpb_store_proto protoreflect.FileDescriptor
 
 const file_clusterpb_store_proto_rawDesc = "" +
 	"\n" +
-	"\x15clusterpb/store.proto\x12\x0flantern.cluster\x1a\x18clusterpb/liveness.proto\x1a\x12logpb/record.proto\"\xd3\b\n" +
+	"\x15clusterpb/store.proto\x12\x0flantern.cluster\x1a\x18clusterpb/liveness.proto\x1a\x12logpb/record.proto\"\x87\t\n" +
 	"\aToStore\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x12\x17\n" +
 	"\atime_us\x18\x11 \x01(\x03R\x06timeUs\x12\x10\n" +
-	"\x03ask\x18\x15 \x01(\bR\x03ask\x12.\n" +
+	"\x03ask\x18\x15 \x01(\bR\x03ask\x122\n" +
+	"\aattempt\x18F \x01(\v2\x18.lantern.cluster.AttemptR\aattempt\x12.\n" +
 	"\x05hello\x18\x02 \x01(\v2\x16.lantern.cluster.HelloH\x00R\x05hello\x12:\n" +
 	"\theartbeat\x18\x03 \x01(\v2\x1a.lantern.cluster.HeartbeatH\x00R\theartbeat\x12A\n" +
 	"\freach_report\x18\x04 \x01(\v2\x1c.lantern.cluster.ReachReportH\x00R\vreachReport\x12M\n" +
@@ -3361,7 +3448,13 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\ainspect\x18\v \x01(\v2\x18.lantern.cluster.InspectH\x00R\ainspect\x12.\n" +
 	"\x05drain\x18\f \x01(\v2\x16.lantern.cluster.DrainH\x00R\x05drain\x121\n" +
 	"\x06cancel\x18\x0f \x01(\v2\x17.lantern.cluster.CancelH\x00R\x06cancelB\x06\n" +
-	"\x04kind\"\xcb\a\n" +
+	"\x04kind\"j\n" +
+	"\aAttempt\x12\x16\n" +
+	"\x06sender\x18\x01 \x01(\x06R\x06sender\x12\x14\n" +
+	"\x05route\x18\x02 \x01(\x04R\x05route\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1d\n" +
+	"\n" +
+	"expires_us\x18\x04 \x01(\x03R\texpiresUs\"\xcb\a\n" +
 	"\tFromStore\x12M\n" +
 	"\x10leader_heartbeat\x18\x01 \x01(\v2 .lantern.cluster.LeaderHeartbeatH\x00R\x0fleaderHeartbeat\x121\n" +
 	"\x06assign\x18\x02 \x01(\v2\x17.lantern.cluster.AssignH\x00R\x06assign\x121\n" +
@@ -3535,7 +3628,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x06worker\x18\x01 \x01(\x06R\x06worker\x12\x12\n" +
 	"\x04undo\x18\x02 \x01(\bR\x04undo\x12\x16\n" +
 	"\x06cordon\x18\x1e \x01(\tR\x06cordon\"\b\n" +
-	"\x06Cancel\"\xf9\x02\n" +
+	"\x06Cancel\"\x8e\x03\n" +
 	"\x05Reply\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x128\n" +
 	"\afailure\x18\x02 \x01(\x0e2\x1e.lantern.cluster.Reply.FailureR\afailure\x12(\n" +
@@ -3544,12 +3637,13 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x05shard\x18\x05 \x01(\v2\x16.lantern.cluster.ShardR\x05shard\x12\x10\n" +
 	"\x03era\x18\x06 \x01(\rR\x03era\x12\x10\n" +
 	"\x03end\x18\a \x01(\x04R\x03end\x12#\n" +
-	"\rquarantine_ms\x18\b \x01(\rR\fquarantineMs\"]\n" +
+	"\rquarantine_ms\x18\b \x01(\rR\fquarantineMs\"r\n" +
 	"\aFailure\x12\x17\n" +
 	"\x13FAILURE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11FAILURE_NOT_FOUND\x10\x01\x12\x10\n" +
 	"\fFAILURE_FULL\x10\x02\x12\x10\n" +
-	"\fFAILURE_BUSY\x10\x03\"_\n" +
+	"\fFAILURE_BUSY\x10\x03\x12\x13\n" +
+	"\x0fFAILURE_EXPIRED\x10F\"_\n" +
 	"\tReplyPart\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x12\n" +
@@ -3596,120 +3690,122 @@ func file_clusterpb_store_proto_rawDescGZIP() []byte {
 }
 
 var file_clusterpb_store_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_clusterpb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_clusterpb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_clusterpb_store_proto_goTypes = []any{
 	(Release_Reason)(0),     // 0: lantern.cluster.Release.Reason
 	(Reply_Failure)(0),      // 1: lantern.cluster.Reply.Failure
 	(*ToStore)(nil),         // 2: lantern.cluster.ToStore
-	(*FromStore)(nil),       // 3: lantern.cluster.FromStore
-	(*Standing)(nil),        // 4: lantern.cluster.Standing
-	(*NodeState)(nil),       // 5: lantern.cluster.NodeState
-	(*NodeAddress)(nil),     // 6: lantern.cluster.NodeAddress
-	(*Hello)(nil),           // 7: lantern.cluster.Hello
-	(*LeaderHeartbeat)(nil), // 8: lantern.cluster.LeaderHeartbeat
-	(*Sync)(nil),            // 9: lantern.cluster.Sync
-	(*DirectoryCursor)(nil), // 10: lantern.cluster.DirectoryCursor
-	(*Holding)(nil),         // 11: lantern.cluster.Holding
-	(*Synced)(nil),          // 12: lantern.cluster.Synced
-	(*Assign)(nil),          // 13: lantern.cluster.Assign
-	(*Prepare)(nil),         // 14: lantern.cluster.Prepare
-	(*Reload)(nil),          // 15: lantern.cluster.Reload
-	(*ReadHistory)(nil),     // 16: lantern.cluster.ReadHistory
-	(*History)(nil),         // 17: lantern.cluster.History
-	(*Prepared)(nil),        // 18: lantern.cluster.Prepared
-	(*Revoke)(nil),          // 19: lantern.cluster.Revoke
-	(*Append)(nil),          // 20: lantern.cluster.Append
-	(*Acks)(nil),            // 21: lantern.cluster.Acks
-	(*Ack)(nil),             // 22: lantern.cluster.Ack
-	(*Snapshot)(nil),        // 23: lantern.cluster.Snapshot
-	(*Release)(nil),         // 24: lantern.cluster.Release
-	(*Directory)(nil),       // 25: lantern.cluster.Directory
-	(*Ownership)(nil),       // 26: lantern.cluster.Ownership
-	(*Locate)(nil),          // 27: lantern.cluster.Locate
-	(*Read)(nil),            // 28: lantern.cluster.Read
-	(*Inspect)(nil),         // 29: lantern.cluster.Inspect
-	(*Drain)(nil),           // 30: lantern.cluster.Drain
-	(*Cancel)(nil),          // 31: lantern.cluster.Cancel
-	(*Reply)(nil),           // 32: lantern.cluster.Reply
-	(*ReplyPart)(nil),       // 33: lantern.cluster.ReplyPart
-	(*Shard)(nil),           // 34: lantern.cluster.Shard
-	(*WorkerStatus)(nil),    // 35: lantern.cluster.WorkerStatus
-	(*RoomStatus)(nil),      // 36: lantern.cluster.RoomStatus
-	(*NodeStatus)(nil),      // 37: lantern.cluster.NodeStatus
-	(*Heartbeat)(nil),       // 38: lantern.cluster.Heartbeat
-	(*ReachReport)(nil),     // 39: lantern.cluster.ReachReport
-	(*SuspicionReport)(nil), // 40: lantern.cluster.SuspicionReport
-	(*Silence)(nil),         // 41: lantern.cluster.Silence
-	(*Watch)(nil),           // 42: lantern.cluster.Watch
-	(*Ping)(nil),            // 43: lantern.cluster.Ping
-	(*Full)(nil),            // 44: lantern.cluster.Full
-	(*logpb.Worker)(nil),    // 45: lantern.log.Worker
-	(*logpb.Log)(nil),       // 46: lantern.log.Log
-	(*logpb.Record)(nil),    // 47: lantern.log.Record
-	(*logpb.Claim)(nil),     // 48: lantern.log.Claim
+	(*Attempt)(nil),         // 3: lantern.cluster.Attempt
+	(*FromStore)(nil),       // 4: lantern.cluster.FromStore
+	(*Standing)(nil),        // 5: lantern.cluster.Standing
+	(*NodeState)(nil),       // 6: lantern.cluster.NodeState
+	(*NodeAddress)(nil),     // 7: lantern.cluster.NodeAddress
+	(*Hello)(nil),           // 8: lantern.cluster.Hello
+	(*LeaderHeartbeat)(nil), // 9: lantern.cluster.LeaderHeartbeat
+	(*Sync)(nil),            // 10: lantern.cluster.Sync
+	(*DirectoryCursor)(nil), // 11: lantern.cluster.DirectoryCursor
+	(*Holding)(nil),         // 12: lantern.cluster.Holding
+	(*Synced)(nil),          // 13: lantern.cluster.Synced
+	(*Assign)(nil),          // 14: lantern.cluster.Assign
+	(*Prepare)(nil),         // 15: lantern.cluster.Prepare
+	(*Reload)(nil),          // 16: lantern.cluster.Reload
+	(*ReadHistory)(nil),     // 17: lantern.cluster.ReadHistory
+	(*History)(nil),         // 18: lantern.cluster.History
+	(*Prepared)(nil),        // 19: lantern.cluster.Prepared
+	(*Revoke)(nil),          // 20: lantern.cluster.Revoke
+	(*Append)(nil),          // 21: lantern.cluster.Append
+	(*Acks)(nil),            // 22: lantern.cluster.Acks
+	(*Ack)(nil),             // 23: lantern.cluster.Ack
+	(*Snapshot)(nil),        // 24: lantern.cluster.Snapshot
+	(*Release)(nil),         // 25: lantern.cluster.Release
+	(*Directory)(nil),       // 26: lantern.cluster.Directory
+	(*Ownership)(nil),       // 27: lantern.cluster.Ownership
+	(*Locate)(nil),          // 28: lantern.cluster.Locate
+	(*Read)(nil),            // 29: lantern.cluster.Read
+	(*Inspect)(nil),         // 30: lantern.cluster.Inspect
+	(*Drain)(nil),           // 31: lantern.cluster.Drain
+	(*Cancel)(nil),          // 32: lantern.cluster.Cancel
+	(*Reply)(nil),           // 33: lantern.cluster.Reply
+	(*ReplyPart)(nil),       // 34: lantern.cluster.ReplyPart
+	(*Shard)(nil),           // 35: lantern.cluster.Shard
+	(*WorkerStatus)(nil),    // 36: lantern.cluster.WorkerStatus
+	(*RoomStatus)(nil),      // 37: lantern.cluster.RoomStatus
+	(*NodeStatus)(nil),      // 38: lantern.cluster.NodeStatus
+	(*Heartbeat)(nil),       // 39: lantern.cluster.Heartbeat
+	(*ReachReport)(nil),     // 40: lantern.cluster.ReachReport
+	(*SuspicionReport)(nil), // 41: lantern.cluster.SuspicionReport
+	(*Silence)(nil),         // 42: lantern.cluster.Silence
+	(*Watch)(nil),           // 43: lantern.cluster.Watch
+	(*Ping)(nil),            // 44: lantern.cluster.Ping
+	(*Full)(nil),            // 45: lantern.cluster.Full
+	(*logpb.Worker)(nil),    // 46: lantern.log.Worker
+	(*logpb.Log)(nil),       // 47: lantern.log.Log
+	(*logpb.Record)(nil),    // 48: lantern.log.Record
+	(*logpb.Claim)(nil),     // 49: lantern.log.Claim
 }
 var file_clusterpb_store_proto_depIdxs = []int32{
-	7,  // 0: lantern.cluster.ToStore.hello:type_name -> lantern.cluster.Hello
-	38, // 1: lantern.cluster.ToStore.heartbeat:type_name -> lantern.cluster.Heartbeat
-	39, // 2: lantern.cluster.ToStore.reach_report:type_name -> lantern.cluster.ReachReport
-	40, // 3: lantern.cluster.ToStore.suspicion_report:type_name -> lantern.cluster.SuspicionReport
-	41, // 4: lantern.cluster.ToStore.silence:type_name -> lantern.cluster.Silence
-	9,  // 5: lantern.cluster.ToStore.sync:type_name -> lantern.cluster.Sync
-	20, // 6: lantern.cluster.ToStore.append:type_name -> lantern.cluster.Append
-	23, // 7: lantern.cluster.ToStore.snapshot:type_name -> lantern.cluster.Snapshot
-	24, // 8: lantern.cluster.ToStore.release:type_name -> lantern.cluster.Release
-	8,  // 9: lantern.cluster.ToStore.last_leader_heartbeat:type_name -> lantern.cluster.LeaderHeartbeat
-	18, // 10: lantern.cluster.ToStore.prepared:type_name -> lantern.cluster.Prepared
-	15, // 11: lantern.cluster.ToStore.reload:type_name -> lantern.cluster.Reload
-	16, // 12: lantern.cluster.ToStore.read_history:type_name -> lantern.cluster.ReadHistory
-	27, // 13: lantern.cluster.ToStore.locate:type_name -> lantern.cluster.Locate
-	28, // 14: lantern.cluster.ToStore.read:type_name -> lantern.cluster.Read
-	29, // 15: lantern.cluster.ToStore.inspect:type_name -> lantern.cluster.Inspect
-	30, // 16: lantern.cluster.ToStore.drain:type_name -> lantern.cluster.Drain
-	31, // 17: lantern.cluster.ToStore.cancel:type_name -> lantern.cluster.Cancel
-	8,  // 18: lantern.cluster.FromStore.leader_heartbeat:type_name -> lantern.cluster.LeaderHeartbeat
-	13, // 19: lantern.cluster.FromStore.assign:type_name -> lantern.cluster.Assign
-	19, // 20: lantern.cluster.FromStore.revoke:type_name -> lantern.cluster.Revoke
-	21, // 21: lantern.cluster.FromStore.acks:type_name -> lantern.cluster.Acks
-	25, // 22: lantern.cluster.FromStore.directory:type_name -> lantern.cluster.Directory
-	32, // 23: lantern.cluster.FromStore.reply:type_name -> lantern.cluster.Reply
-	12, // 24: lantern.cluster.FromStore.synced:type_name -> lantern.cluster.Synced
-	33, // 25: lantern.cluster.FromStore.reply_part:type_name -> lantern.cluster.ReplyPart
-	14, // 26: lantern.cluster.FromStore.prepare:type_name -> lantern.cluster.Prepare
-	17, // 27: lantern.cluster.FromStore.history:type_name -> lantern.cluster.History
-	8,  // 28: lantern.cluster.FromStore.committed:type_name -> lantern.cluster.LeaderHeartbeat
-	42, // 29: lantern.cluster.FromStore.watch:type_name -> lantern.cluster.Watch
-	43, // 30: lantern.cluster.FromStore.ping:type_name -> lantern.cluster.Ping
-	44, // 31: lantern.cluster.FromStore.full:type_name -> lantern.cluster.Full
-	4,  // 32: lantern.cluster.FromStore.standing:type_name -> lantern.cluster.Standing
-	5,  // 33: lantern.cluster.FromStore.node:type_name -> lantern.cluster.NodeState
-	6,  // 34: lantern.cluster.NodeState.others:type_name -> lantern.cluster.NodeAddress
-	45, // 35: lantern.cluster.Hello.worker:type_name -> lantern.log.Worker
-	11, // 36: lantern.cluster.Sync.holdings:type_name -> lantern.cluster.Holding
-	10, // 37: lantern.cluster.Sync.directory:type_name -> lantern.cluster.DirectoryCursor
-	46, // 38: lantern.cluster.Assign.log:type_name -> lantern.log.Log
-	46, // 39: lantern.cluster.Prepare.log:type_name -> lantern.log.Log
-	47, // 40: lantern.cluster.History.records:type_name -> lantern.log.Record
-	48, // 41: lantern.cluster.Revoke.claim:type_name -> lantern.log.Claim
-	22, // 42: lantern.cluster.Acks.acks:type_name -> lantern.cluster.Ack
-	0,  // 43: lantern.cluster.Release.reason:type_name -> lantern.cluster.Release.Reason
-	45, // 44: lantern.cluster.Directory.workers:type_name -> lantern.log.Worker
-	26, // 45: lantern.cluster.Directory.rooms:type_name -> lantern.cluster.Ownership
-	1,  // 46: lantern.cluster.Reply.failure:type_name -> lantern.cluster.Reply.Failure
-	48, // 47: lantern.cluster.Reply.claim:type_name -> lantern.log.Claim
-	46, // 48: lantern.cluster.Reply.log:type_name -> lantern.log.Log
-	34, // 49: lantern.cluster.Reply.shard:type_name -> lantern.cluster.Shard
-	35, // 50: lantern.cluster.Shard.workers:type_name -> lantern.cluster.WorkerStatus
-	36, // 51: lantern.cluster.Shard.rooms:type_name -> lantern.cluster.RoomStatus
-	37, // 52: lantern.cluster.Shard.nodes:type_name -> lantern.cluster.NodeStatus
-	7,  // 53: lantern.cluster.WorkerStatus.hello:type_name -> lantern.cluster.Hello
-	38, // 54: lantern.cluster.WorkerStatus.heartbeat:type_name -> lantern.cluster.Heartbeat
-	48, // 55: lantern.cluster.RoomStatus.claim:type_name -> lantern.log.Claim
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	3,  // 0: lantern.cluster.ToStore.attempt:type_name -> lantern.cluster.Attempt
+	8,  // 1: lantern.cluster.ToStore.hello:type_name -> lantern.cluster.Hello
+	39, // 2: lantern.cluster.ToStore.heartbeat:type_name -> lantern.cluster.Heartbeat
+	40, // 3: lantern.cluster.ToStore.reach_report:type_name -> lantern.cluster.ReachReport
+	41, // 4: lantern.cluster.ToStore.suspicion_report:type_name -> lantern.cluster.SuspicionReport
+	42, // 5: lantern.cluster.ToStore.silence:type_name -> lantern.cluster.Silence
+	10, // 6: lantern.cluster.ToStore.sync:type_name -> lantern.cluster.Sync
+	21, // 7: lantern.cluster.ToStore.append:type_name -> lantern.cluster.Append
+	24, // 8: lantern.cluster.ToStore.snapshot:type_name -> lantern.cluster.Snapshot
+	25, // 9: lantern.cluster.ToStore.release:type_name -> lantern.cluster.Release
+	9,  // 10: lantern.cluster.ToStore.last_leader_heartbeat:type_name -> lantern.cluster.LeaderHeartbeat
+	19, // 11: lantern.cluster.ToStore.prepared:type_name -> lantern.cluster.Prepared
+	16, // 12: lantern.cluster.ToStore.reload:type_name -> lantern.cluster.Reload
+	17, // 13: lantern.cluster.ToStore.read_history:type_name -> lantern.cluster.ReadHistory
+	28, // 14: lantern.cluster.ToStore.locate:type_name -> lantern.cluster.Locate
+	29, // 15: lantern.cluster.ToStore.read:type_name -> lantern.cluster.Read
+	30, // 16: lantern.cluster.ToStore.inspect:type_name -> lantern.cluster.Inspect
+	31, // 17: lantern.cluster.ToStore.drain:type_name -> lantern.cluster.Drain
+	32, // 18: lantern.cluster.ToStore.cancel:type_name -> lantern.cluster.Cancel
+	9,  // 19: lantern.cluster.FromStore.leader_heartbeat:type_name -> lantern.cluster.LeaderHeartbeat
+	14, // 20: lantern.cluster.FromStore.assign:type_name -> lantern.cluster.Assign
+	20, // 21: lantern.cluster.FromStore.revoke:type_name -> lantern.cluster.Revoke
+	22, // 22: lantern.cluster.FromStore.acks:type_name -> lantern.cluster.Acks
+	26, // 23: lantern.cluster.FromStore.directory:type_name -> lantern.cluster.Directory
+	33, // 24: lantern.cluster.FromStore.reply:type_name -> lantern.cluster.Reply
+	13, // 25: lantern.cluster.FromStore.synced:type_name -> lantern.cluster.Synced
+	34, // 26: lantern.cluster.FromStore.reply_part:type_name -> lantern.cluster.ReplyPart
+	15, // 27: lantern.cluster.FromStore.prepare:type_name -> lantern.cluster.Prepare
+	18, // 28: lantern.cluster.FromStore.history:type_name -> lantern.cluster.History
+	9,  // 29: lantern.cluster.FromStore.committed:type_name -> lantern.cluster.LeaderHeartbeat
+	43, // 30: lantern.cluster.FromStore.watch:type_name -> lantern.cluster.Watch
+	44, // 31: lantern.cluster.FromStore.ping:type_name -> lantern.cluster.Ping
+	45, // 32: lantern.cluster.FromStore.full:type_name -> lantern.cluster.Full
+	5,  // 33: lantern.cluster.FromStore.standing:type_name -> lantern.cluster.Standing
+	6,  // 34: lantern.cluster.FromStore.node:type_name -> lantern.cluster.NodeState
+	7,  // 35: lantern.cluster.NodeState.others:type_name -> lantern.cluster.NodeAddress
+	46, // 36: lantern.cluster.Hello.worker:type_name -> lantern.log.Worker
+	12, // 37: lantern.cluster.Sync.holdings:type_name -> lantern.cluster.Holding
+	11, // 38: lantern.cluster.Sync.directory:type_name -> lantern.cluster.DirectoryCursor
+	47, // 39: lantern.cluster.Assign.log:type_name -> lantern.log.Log
+	47, // 40: lantern.cluster.Prepare.log:type_name -> lantern.log.Log
+	48, // 41: lantern.cluster.History.records:type_name -> lantern.log.Record
+	49, // 42: lantern.cluster.Revoke.claim:type_name -> lantern.log.Claim
+	23, // 43: lantern.cluster.Acks.acks:type_name -> lantern.cluster.Ack
+	0,  // 44: lantern.cluster.Release.reason:type_name -> lantern.cluster.Release.Reason
+	46, // 45: lantern.cluster.Directory.workers:type_name -> lantern.log.Worker
+	27, // 46: lantern.cluster.Directory.rooms:type_name -> lantern.cluster.Ownership
+	1,  // 47: lantern.cluster.Reply.failure:type_name -> lantern.cluster.Reply.Failure
+	49, // 48: lantern.cluster.Reply.claim:type_name -> lantern.log.Claim
+	47, // 49: lantern.cluster.Reply.log:type_name -> lantern.log.Log
+	35, // 50: lantern.cluster.Reply.shard:type_name -> lantern.cluster.Shard
+	36, // 51: lantern.cluster.Shard.workers:type_name -> lantern.cluster.WorkerStatus
+	37, // 52: lantern.cluster.Shard.rooms:type_name -> lantern.cluster.RoomStatus
+	38, // 53: lantern.cluster.Shard.nodes:type_name -> lantern.cluster.NodeStatus
+	8,  // 54: lantern.cluster.WorkerStatus.hello:type_name -> lantern.cluster.Hello
+	39, // 55: lantern.cluster.WorkerStatus.heartbeat:type_name -> lantern.cluster.Heartbeat
+	49, // 56: lantern.cluster.RoomStatus.claim:type_name -> lantern.log.Claim
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_store_proto_init() }
@@ -3738,7 +3834,7 @@ func file_clusterpb_store_proto_init() {
 		(*ToStore_Drain)(nil),
 		(*ToStore_Cancel)(nil),
 	}
-	file_clusterpb_store_proto_msgTypes[1].OneofWrappers = []any{
+	file_clusterpb_store_proto_msgTypes[2].OneofWrappers = []any{
 		(*FromStore_LeaderHeartbeat)(nil),
 		(*FromStore_Assign)(nil),
 		(*FromStore_Revoke)(nil),
@@ -3763,7 +3859,7 @@ func file_clusterpb_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_store_proto_rawDesc), len(file_clusterpb_store_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
