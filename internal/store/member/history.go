@@ -25,7 +25,7 @@ type ancestry []branch
 
 // with leaves out any history that has no entry in the log.
 func (a ancestry) with(b branch) ancestry {
-	a = slices.DeleteFunc(slices.Clone(a), func(old branch) bool { return old.After.Index >= b.After.Index })
+	a = slices.DeleteFunc(slices.Clone(a), func(old branch) bool { return old.After.Index >= b.After.Index || old.Term > b.After.Term })
 	return append(a[max(0, len(a)+1-rememberedBranches):], b)
 }
 
