@@ -78,7 +78,7 @@ func (x Release_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Release_Reason.Descriptor instead.
 func (Release_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{23, 0}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{24, 0}
 }
 
 type Reply_Failure int32
@@ -135,7 +135,7 @@ func (x Reply_Failure) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Reply_Failure.Descriptor instead.
 func (Reply_Failure) EnumDescriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{31, 0}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{32, 0}
 }
 
 type ToStore struct {
@@ -444,8 +444,8 @@ type ToStore_Release struct {
 }
 
 type ToStore_LastLeaderHeartbeat struct {
-	// The furthest LeaderHeartbeat that the sender had heard before this term or link. It
-	// precedes the Sync, and shows up a store whose disks have gone back in time.
+	// The furthest LeaderHeartbeat of a history that the sender has heard of. One for each
+	// precedes the Sync, and they show up a store whose disks have gone back in time.
 	LastLeaderHeartbeat *LeaderHeartbeat `protobuf:"bytes,13,opt,name=last_leader_heartbeat,json=lastLeaderHeartbeat,proto3,oneof"`
 }
 
@@ -1338,7 +1338,14 @@ type LeaderHeartbeat struct {
 	Shards uint32 `protobuf:"varint,4,opt,name=shards,proto3" json:"shards,omitempty"`
 	// How far apart a worker should space its writes to the link. The leader widens it
 	// as more workers write, so that its packets stay within a budget.
-	WriteGapUs    uint32 `protobuf:"varint,5,opt,name=write_gap_us,json=writeGapUs,proto3" json:"write_gap_us,omitempty"`
+	WriteGapUs uint32 `protobuf:"varint,5,opt,name=write_gap_us,json=writeGapUs,proto3" json:"write_gap_us,omitempty"`
+	// With progress, these name the commit whatever disks are restored. A history begins at each
+	// comparison of logs, which is the only way for a log to go back. Older builds set none of them.
+	Store   uint64 `protobuf:"fixed64,6,opt,name=store,proto3" json:"store,omitempty"`
+	Era     uint32 `protobuf:"varint,7,opt,name=era,proto3" json:"era,omitempty"`
+	History uint64 `protobuf:"varint,8,opt,name=history,proto3" json:"history,omitempty"`
+	// A deposed leader of the same history may have other entries at the same indexes.
+	RaftTerm      uint64 `protobuf:"varint,9,opt,name=raft_term,json=raftTerm,proto3" json:"raft_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1408,6 +1415,96 @@ func (x *LeaderHeartbeat) GetWriteGapUs() uint32 {
 	return 0
 }
 
+func (x *LeaderHeartbeat) GetStore() uint64 {
+	if x != nil {
+		return x.Store
+	}
+	return 0
+}
+
+func (x *LeaderHeartbeat) GetEra() uint32 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
+func (x *LeaderHeartbeat) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
+}
+
+func (x *LeaderHeartbeat) GetRaftTerm() uint64 {
+	if x != nil {
+		return x.RaftTerm
+	}
+	return 0
+}
+
+// Ticket is what a gateway seals for a client. It begins as a lantern.log.Claim does.
+type Ticket struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Owner *logpb.Worker          `protobuf:"bytes,3,opt,name=owner,proto3" json:"owner,omitempty"`
+	// The furthest commit that the gateway had heard of.
+	Commit        *LeaderHeartbeat `protobuf:"bytes,60,opt,name=commit,proto3" json:"commit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ticket) Reset() {
+	*x = Ticket{}
+	mi := &file_clusterpb_store_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ticket) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ticket) ProtoMessage() {}
+
+func (x *Ticket) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_store_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
+func (*Ticket) Descriptor() ([]byte, []int) {
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Ticket) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Ticket) GetOwner() *logpb.Worker {
+	if x != nil {
+		return x.Owner
+	}
+	return nil
+}
+
+func (x *Ticket) GetCommit() *LeaderHeartbeat {
+	if x != nil {
+		return x.Commit
+	}
+	return nil
+}
+
 // Sync lists the rooms that a worker runs. The leader answers with an Assign
 // or Revoke for each difference, and then Synced. A gateway's Sync is answered
 // with a Directory and Synced.
@@ -1422,7 +1519,7 @@ type Sync struct {
 
 func (x *Sync) Reset() {
 	*x = Sync{}
-	mi := &file_clusterpb_store_proto_msgTypes[8]
+	mi := &file_clusterpb_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1434,7 +1531,7 @@ func (x *Sync) String() string {
 func (*Sync) ProtoMessage() {}
 
 func (x *Sync) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[8]
+	mi := &file_clusterpb_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1447,7 +1544,7 @@ func (x *Sync) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sync.ProtoReflect.Descriptor instead.
 func (*Sync) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{8}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Sync) GetHoldings() []*Holding {
@@ -1477,7 +1574,7 @@ type DirectoryCursor struct {
 
 func (x *DirectoryCursor) Reset() {
 	*x = DirectoryCursor{}
-	mi := &file_clusterpb_store_proto_msgTypes[9]
+	mi := &file_clusterpb_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1489,7 +1586,7 @@ func (x *DirectoryCursor) String() string {
 func (*DirectoryCursor) ProtoMessage() {}
 
 func (x *DirectoryCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[9]
+	mi := &file_clusterpb_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1502,7 +1599,7 @@ func (x *DirectoryCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryCursor.ProtoReflect.Descriptor instead.
 func (*DirectoryCursor) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{9}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DirectoryCursor) GetEra() uint32 {
@@ -1538,7 +1635,7 @@ type Holding struct {
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_clusterpb_store_proto_msgTypes[10]
+	mi := &file_clusterpb_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1550,7 +1647,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[10]
+	mi := &file_clusterpb_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1563,7 +1660,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{10}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Holding) GetRoom() string {
@@ -1595,7 +1692,7 @@ type Synced struct {
 
 func (x *Synced) Reset() {
 	*x = Synced{}
-	mi := &file_clusterpb_store_proto_msgTypes[11]
+	mi := &file_clusterpb_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1607,7 +1704,7 @@ func (x *Synced) String() string {
 func (*Synced) ProtoMessage() {}
 
 func (x *Synced) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[11]
+	mi := &file_clusterpb_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1620,7 +1717,7 @@ func (x *Synced) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Synced.ProtoReflect.Descriptor instead.
 func (*Synced) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{11}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{12}
 }
 
 // Assign tells a worker to run a room, under log.claim.
@@ -1645,7 +1742,7 @@ type Assign struct {
 
 func (x *Assign) Reset() {
 	*x = Assign{}
-	mi := &file_clusterpb_store_proto_msgTypes[12]
+	mi := &file_clusterpb_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1657,7 +1754,7 @@ func (x *Assign) String() string {
 func (*Assign) ProtoMessage() {}
 
 func (x *Assign) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[12]
+	mi := &file_clusterpb_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1670,7 +1767,7 @@ func (x *Assign) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assign.ProtoReflect.Descriptor instead.
 func (*Assign) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{12}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Assign) GetLog() *logpb.Log {
@@ -1727,7 +1824,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_clusterpb_store_proto_msgTypes[13]
+	mi := &file_clusterpb_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1739,7 +1836,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[13]
+	mi := &file_clusterpb_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1752,7 +1849,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{13}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Prepare) GetLog() *logpb.Log {
@@ -1795,7 +1892,7 @@ type Reload struct {
 
 func (x *Reload) Reset() {
 	*x = Reload{}
-	mi := &file_clusterpb_store_proto_msgTypes[14]
+	mi := &file_clusterpb_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1807,7 +1904,7 @@ func (x *Reload) String() string {
 func (*Reload) ProtoMessage() {}
 
 func (x *Reload) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[14]
+	mi := &file_clusterpb_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1820,7 +1917,7 @@ func (x *Reload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reload.ProtoReflect.Descriptor instead.
 func (*Reload) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{14}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Reload) GetRoom() string {
@@ -1850,7 +1947,7 @@ type ReadHistory struct {
 
 func (x *ReadHistory) Reset() {
 	*x = ReadHistory{}
-	mi := &file_clusterpb_store_proto_msgTypes[15]
+	mi := &file_clusterpb_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1862,7 +1959,7 @@ func (x *ReadHistory) String() string {
 func (*ReadHistory) ProtoMessage() {}
 
 func (x *ReadHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[15]
+	mi := &file_clusterpb_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1875,7 +1972,7 @@ func (x *ReadHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadHistory.ProtoReflect.Descriptor instead.
 func (*ReadHistory) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{15}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReadHistory) GetRoom() string {
@@ -1916,7 +2013,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_clusterpb_store_proto_msgTypes[16]
+	mi := &file_clusterpb_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1928,7 +2025,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[16]
+	mi := &file_clusterpb_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1941,7 +2038,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{16}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *History) GetRoom() string {
@@ -1992,7 +2089,7 @@ type Prepared struct {
 
 func (x *Prepared) Reset() {
 	*x = Prepared{}
-	mi := &file_clusterpb_store_proto_msgTypes[17]
+	mi := &file_clusterpb_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2004,7 +2101,7 @@ func (x *Prepared) String() string {
 func (*Prepared) ProtoMessage() {}
 
 func (x *Prepared) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[17]
+	mi := &file_clusterpb_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2017,7 +2114,7 @@ func (x *Prepared) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepared.ProtoReflect.Descriptor instead.
 func (*Prepared) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{17}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Prepared) GetRoom() string {
@@ -2057,7 +2154,7 @@ type Revoke struct {
 
 func (x *Revoke) Reset() {
 	*x = Revoke{}
-	mi := &file_clusterpb_store_proto_msgTypes[18]
+	mi := &file_clusterpb_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2069,7 +2166,7 @@ func (x *Revoke) String() string {
 func (*Revoke) ProtoMessage() {}
 
 func (x *Revoke) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[18]
+	mi := &file_clusterpb_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2082,7 +2179,7 @@ func (x *Revoke) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revoke.ProtoReflect.Descriptor instead.
 func (*Revoke) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{18}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Revoke) GetRoom() string {
@@ -2133,7 +2230,7 @@ type Append struct {
 
 func (x *Append) Reset() {
 	*x = Append{}
-	mi := &file_clusterpb_store_proto_msgTypes[19]
+	mi := &file_clusterpb_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2145,7 +2242,7 @@ func (x *Append) String() string {
 func (*Append) ProtoMessage() {}
 
 func (x *Append) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[19]
+	mi := &file_clusterpb_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2158,7 +2255,7 @@ func (x *Append) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Append.ProtoReflect.Descriptor instead.
 func (*Append) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{19}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Append) GetRoom() string {
@@ -2219,7 +2316,7 @@ type Acks struct {
 
 func (x *Acks) Reset() {
 	*x = Acks{}
-	mi := &file_clusterpb_store_proto_msgTypes[20]
+	mi := &file_clusterpb_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2231,7 +2328,7 @@ func (x *Acks) String() string {
 func (*Acks) ProtoMessage() {}
 
 func (x *Acks) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[20]
+	mi := &file_clusterpb_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2244,7 +2341,7 @@ func (x *Acks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acks.ProtoReflect.Descriptor instead.
 func (*Acks) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{20}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Acks) GetAcks() []*Ack {
@@ -2266,7 +2363,7 @@ type Ack struct {
 
 func (x *Ack) Reset() {
 	*x = Ack{}
-	mi := &file_clusterpb_store_proto_msgTypes[21]
+	mi := &file_clusterpb_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2278,7 +2375,7 @@ func (x *Ack) String() string {
 func (*Ack) ProtoMessage() {}
 
 func (x *Ack) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[21]
+	mi := &file_clusterpb_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2291,7 +2388,7 @@ func (x *Ack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ack.ProtoReflect.Descriptor instead.
 func (*Ack) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{21}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Ack) GetRoom() string {
@@ -2330,7 +2427,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_clusterpb_store_proto_msgTypes[22]
+	mi := &file_clusterpb_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2342,7 +2439,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[22]
+	mi := &file_clusterpb_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2355,7 +2452,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{22}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Snapshot) GetRoom() string {
@@ -2405,7 +2502,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_clusterpb_store_proto_msgTypes[23]
+	mi := &file_clusterpb_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2417,7 +2514,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[23]
+	mi := &file_clusterpb_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2430,7 +2527,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{23}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Release) GetRoom() string {
@@ -2483,7 +2580,7 @@ type Directory struct {
 
 func (x *Directory) Reset() {
 	*x = Directory{}
-	mi := &file_clusterpb_store_proto_msgTypes[24]
+	mi := &file_clusterpb_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2495,7 +2592,7 @@ func (x *Directory) String() string {
 func (*Directory) ProtoMessage() {}
 
 func (x *Directory) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[24]
+	mi := &file_clusterpb_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2508,7 +2605,7 @@ func (x *Directory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directory.ProtoReflect.Descriptor instead.
 func (*Directory) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{24}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Directory) GetWhole() bool {
@@ -2601,7 +2698,7 @@ type Ownership struct {
 
 func (x *Ownership) Reset() {
 	*x = Ownership{}
-	mi := &file_clusterpb_store_proto_msgTypes[25]
+	mi := &file_clusterpb_store_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2613,7 +2710,7 @@ func (x *Ownership) String() string {
 func (*Ownership) ProtoMessage() {}
 
 func (x *Ownership) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[25]
+	mi := &file_clusterpb_store_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2626,7 +2723,7 @@ func (x *Ownership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ownership.ProtoReflect.Descriptor instead.
 func (*Ownership) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{25}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Ownership) GetRoom() string {
@@ -2663,7 +2760,7 @@ type Locate struct {
 
 func (x *Locate) Reset() {
 	*x = Locate{}
-	mi := &file_clusterpb_store_proto_msgTypes[26]
+	mi := &file_clusterpb_store_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2675,7 +2772,7 @@ func (x *Locate) String() string {
 func (*Locate) ProtoMessage() {}
 
 func (x *Locate) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[26]
+	mi := &file_clusterpb_store_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2688,7 +2785,7 @@ func (x *Locate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locate.ProtoReflect.Descriptor instead.
 func (*Locate) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{26}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Locate) GetRoom() string {
@@ -2727,7 +2824,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_clusterpb_store_proto_msgTypes[27]
+	mi := &file_clusterpb_store_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2739,7 +2836,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[27]
+	mi := &file_clusterpb_store_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2752,7 +2849,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{27}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Read) GetRoom() string {
@@ -2793,7 +2890,7 @@ type Inspect struct {
 
 func (x *Inspect) Reset() {
 	*x = Inspect{}
-	mi := &file_clusterpb_store_proto_msgTypes[28]
+	mi := &file_clusterpb_store_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2805,7 +2902,7 @@ func (x *Inspect) String() string {
 func (*Inspect) ProtoMessage() {}
 
 func (x *Inspect) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[28]
+	mi := &file_clusterpb_store_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2818,7 +2915,7 @@ func (x *Inspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspect.ProtoReflect.Descriptor instead.
 func (*Inspect) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{28}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Inspect) GetWithRooms() bool {
@@ -2841,7 +2938,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_clusterpb_store_proto_msgTypes[29]
+	mi := &file_clusterpb_store_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2853,7 +2950,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[29]
+	mi := &file_clusterpb_store_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2866,7 +2963,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{29}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Drain) GetWorker() uint64 {
@@ -2898,7 +2995,7 @@ type Cancel struct {
 
 func (x *Cancel) Reset() {
 	*x = Cancel{}
-	mi := &file_clusterpb_store_proto_msgTypes[30]
+	mi := &file_clusterpb_store_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2910,7 +3007,7 @@ func (x *Cancel) String() string {
 func (*Cancel) ProtoMessage() {}
 
 func (x *Cancel) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[30]
+	mi := &file_clusterpb_store_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2923,7 +3020,7 @@ func (x *Cancel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cancel.ProtoReflect.Descriptor instead.
 func (*Cancel) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{30}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{31}
 }
 
 // Reply answers a call, after a fenced commit that began after the call came.
@@ -2950,7 +3047,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_clusterpb_store_proto_msgTypes[31]
+	mi := &file_clusterpb_store_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2962,7 +3059,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[31]
+	mi := &file_clusterpb_store_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2975,7 +3072,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{31}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Reply) GetCall() uint64 {
@@ -3048,7 +3145,7 @@ type ReplyPart struct {
 
 func (x *ReplyPart) Reset() {
 	*x = ReplyPart{}
-	mi := &file_clusterpb_store_proto_msgTypes[32]
+	mi := &file_clusterpb_store_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3060,7 +3157,7 @@ func (x *ReplyPart) String() string {
 func (*ReplyPart) ProtoMessage() {}
 
 func (x *ReplyPart) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[32]
+	mi := &file_clusterpb_store_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3073,7 +3170,7 @@ func (x *ReplyPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplyPart.ProtoReflect.Descriptor instead.
 func (*ReplyPart) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{32}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ReplyPart) GetCall() uint64 {
@@ -3118,7 +3215,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_clusterpb_store_proto_msgTypes[33]
+	mi := &file_clusterpb_store_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3130,7 +3227,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[33]
+	mi := &file_clusterpb_store_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3143,7 +3240,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{33}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Shard) GetLeader() string {
@@ -3205,7 +3302,7 @@ type WorkerStatus struct {
 
 func (x *WorkerStatus) Reset() {
 	*x = WorkerStatus{}
-	mi := &file_clusterpb_store_proto_msgTypes[34]
+	mi := &file_clusterpb_store_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3217,7 +3314,7 @@ func (x *WorkerStatus) String() string {
 func (*WorkerStatus) ProtoMessage() {}
 
 func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[34]
+	mi := &file_clusterpb_store_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3230,7 +3327,7 @@ func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerStatus.ProtoReflect.Descriptor instead.
 func (*WorkerStatus) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{34}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *WorkerStatus) GetHello() *Hello {
@@ -3296,7 +3393,7 @@ type RoomStatus struct {
 
 func (x *RoomStatus) Reset() {
 	*x = RoomStatus{}
-	mi := &file_clusterpb_store_proto_msgTypes[35]
+	mi := &file_clusterpb_store_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3308,7 +3405,7 @@ func (x *RoomStatus) String() string {
 func (*RoomStatus) ProtoMessage() {}
 
 func (x *RoomStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[35]
+	mi := &file_clusterpb_store_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3321,7 +3418,7 @@ func (x *RoomStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomStatus.ProtoReflect.Descriptor instead.
 func (*RoomStatus) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{35}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RoomStatus) GetRoom() string {
@@ -3370,7 +3467,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_clusterpb_store_proto_msgTypes[36]
+	mi := &file_clusterpb_store_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3382,7 +3479,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[36]
+	mi := &file_clusterpb_store_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3395,7 +3492,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{36}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -3513,14 +3610,22 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x04asks\x18\x11 \x01(\bR\x04asks\x12%\n" +
 	"\x0eanswers_probes\x18\x14 \x01(\bR\ranswersProbes\x12\x12\n" +
 	"\x04node\x18\x0e \x01(\tR\x04node\x12\x12\n" +
-	"\x04port\x18\x0f \x01(\rR\x04port\"\x94\x01\n" +
+	"\x04port\x18\x0f \x01(\rR\x04port\"\xf3\x01\n" +
 	"\x0fLeaderHeartbeat\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bprogress\x18\x02 \x01(\x04R\bprogress\x12\x17\n" +
 	"\atime_us\x18\x03 \x01(\x03R\x06timeUs\x12\x16\n" +
 	"\x06shards\x18\x04 \x01(\rR\x06shards\x12 \n" +
 	"\fwrite_gap_us\x18\x05 \x01(\rR\n" +
-	"writeGapUs\"|\n" +
+	"writeGapUs\x12\x14\n" +
+	"\x05store\x18\x06 \x01(\x06R\x05store\x12\x10\n" +
+	"\x03era\x18\a \x01(\rR\x03era\x12\x18\n" +
+	"\ahistory\x18\b \x01(\x04R\ahistory\x12\x1b\n" +
+	"\traft_term\x18\t \x01(\x04R\braftTerm\"\x83\x01\n" +
+	"\x06Ticket\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12)\n" +
+	"\x05owner\x18\x03 \x01(\v2\x13.lantern.log.WorkerR\x05owner\x128\n" +
+	"\x06commit\x18< \x01(\v2 .lantern.cluster.LeaderHeartbeatR\x06commit\"|\n" +
 	"\x04Sync\x124\n" +
 	"\bholdings\x18\x01 \x03(\v2\x18.lantern.cluster.HoldingR\bholdings\x12>\n" +
 	"\tdirectory\x18\x02 \x01(\v2 .lantern.cluster.DirectoryCursorR\tdirectory\"Y\n" +
@@ -3690,7 +3795,7 @@ func file_clusterpb_store_proto_rawDescGZIP() []byte {
 }
 
 var file_clusterpb_store_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_clusterpb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_clusterpb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_clusterpb_store_proto_goTypes = []any{
 	(Release_Reason)(0),     // 0: lantern.cluster.Release.Reason
 	(Reply_Failure)(0),      // 1: lantern.cluster.Reply.Failure
@@ -3702,110 +3807,113 @@ var file_clusterpb_store_proto_goTypes = []any{
 	(*NodeAddress)(nil),     // 7: lantern.cluster.NodeAddress
 	(*Hello)(nil),           // 8: lantern.cluster.Hello
 	(*LeaderHeartbeat)(nil), // 9: lantern.cluster.LeaderHeartbeat
-	(*Sync)(nil),            // 10: lantern.cluster.Sync
-	(*DirectoryCursor)(nil), // 11: lantern.cluster.DirectoryCursor
-	(*Holding)(nil),         // 12: lantern.cluster.Holding
-	(*Synced)(nil),          // 13: lantern.cluster.Synced
-	(*Assign)(nil),          // 14: lantern.cluster.Assign
-	(*Prepare)(nil),         // 15: lantern.cluster.Prepare
-	(*Reload)(nil),          // 16: lantern.cluster.Reload
-	(*ReadHistory)(nil),     // 17: lantern.cluster.ReadHistory
-	(*History)(nil),         // 18: lantern.cluster.History
-	(*Prepared)(nil),        // 19: lantern.cluster.Prepared
-	(*Revoke)(nil),          // 20: lantern.cluster.Revoke
-	(*Append)(nil),          // 21: lantern.cluster.Append
-	(*Acks)(nil),            // 22: lantern.cluster.Acks
-	(*Ack)(nil),             // 23: lantern.cluster.Ack
-	(*Snapshot)(nil),        // 24: lantern.cluster.Snapshot
-	(*Release)(nil),         // 25: lantern.cluster.Release
-	(*Directory)(nil),       // 26: lantern.cluster.Directory
-	(*Ownership)(nil),       // 27: lantern.cluster.Ownership
-	(*Locate)(nil),          // 28: lantern.cluster.Locate
-	(*Read)(nil),            // 29: lantern.cluster.Read
-	(*Inspect)(nil),         // 30: lantern.cluster.Inspect
-	(*Drain)(nil),           // 31: lantern.cluster.Drain
-	(*Cancel)(nil),          // 32: lantern.cluster.Cancel
-	(*Reply)(nil),           // 33: lantern.cluster.Reply
-	(*ReplyPart)(nil),       // 34: lantern.cluster.ReplyPart
-	(*Shard)(nil),           // 35: lantern.cluster.Shard
-	(*WorkerStatus)(nil),    // 36: lantern.cluster.WorkerStatus
-	(*RoomStatus)(nil),      // 37: lantern.cluster.RoomStatus
-	(*NodeStatus)(nil),      // 38: lantern.cluster.NodeStatus
-	(*Heartbeat)(nil),       // 39: lantern.cluster.Heartbeat
-	(*ReachReport)(nil),     // 40: lantern.cluster.ReachReport
-	(*SuspicionReport)(nil), // 41: lantern.cluster.SuspicionReport
-	(*Silence)(nil),         // 42: lantern.cluster.Silence
-	(*Watch)(nil),           // 43: lantern.cluster.Watch
-	(*Ping)(nil),            // 44: lantern.cluster.Ping
-	(*Full)(nil),            // 45: lantern.cluster.Full
-	(*logpb.Worker)(nil),    // 46: lantern.log.Worker
-	(*logpb.Log)(nil),       // 47: lantern.log.Log
-	(*logpb.Record)(nil),    // 48: lantern.log.Record
-	(*logpb.Claim)(nil),     // 49: lantern.log.Claim
+	(*Ticket)(nil),          // 10: lantern.cluster.Ticket
+	(*Sync)(nil),            // 11: lantern.cluster.Sync
+	(*DirectoryCursor)(nil), // 12: lantern.cluster.DirectoryCursor
+	(*Holding)(nil),         // 13: lantern.cluster.Holding
+	(*Synced)(nil),          // 14: lantern.cluster.Synced
+	(*Assign)(nil),          // 15: lantern.cluster.Assign
+	(*Prepare)(nil),         // 16: lantern.cluster.Prepare
+	(*Reload)(nil),          // 17: lantern.cluster.Reload
+	(*ReadHistory)(nil),     // 18: lantern.cluster.ReadHistory
+	(*History)(nil),         // 19: lantern.cluster.History
+	(*Prepared)(nil),        // 20: lantern.cluster.Prepared
+	(*Revoke)(nil),          // 21: lantern.cluster.Revoke
+	(*Append)(nil),          // 22: lantern.cluster.Append
+	(*Acks)(nil),            // 23: lantern.cluster.Acks
+	(*Ack)(nil),             // 24: lantern.cluster.Ack
+	(*Snapshot)(nil),        // 25: lantern.cluster.Snapshot
+	(*Release)(nil),         // 26: lantern.cluster.Release
+	(*Directory)(nil),       // 27: lantern.cluster.Directory
+	(*Ownership)(nil),       // 28: lantern.cluster.Ownership
+	(*Locate)(nil),          // 29: lantern.cluster.Locate
+	(*Read)(nil),            // 30: lantern.cluster.Read
+	(*Inspect)(nil),         // 31: lantern.cluster.Inspect
+	(*Drain)(nil),           // 32: lantern.cluster.Drain
+	(*Cancel)(nil),          // 33: lantern.cluster.Cancel
+	(*Reply)(nil),           // 34: lantern.cluster.Reply
+	(*ReplyPart)(nil),       // 35: lantern.cluster.ReplyPart
+	(*Shard)(nil),           // 36: lantern.cluster.Shard
+	(*WorkerStatus)(nil),    // 37: lantern.cluster.WorkerStatus
+	(*RoomStatus)(nil),      // 38: lantern.cluster.RoomStatus
+	(*NodeStatus)(nil),      // 39: lantern.cluster.NodeStatus
+	(*Heartbeat)(nil),       // 40: lantern.cluster.Heartbeat
+	(*ReachReport)(nil),     // 41: lantern.cluster.ReachReport
+	(*SuspicionReport)(nil), // 42: lantern.cluster.SuspicionReport
+	(*Silence)(nil),         // 43: lantern.cluster.Silence
+	(*Watch)(nil),           // 44: lantern.cluster.Watch
+	(*Ping)(nil),            // 45: lantern.cluster.Ping
+	(*Full)(nil),            // 46: lantern.cluster.Full
+	(*logpb.Worker)(nil),    // 47: lantern.log.Worker
+	(*logpb.Log)(nil),       // 48: lantern.log.Log
+	(*logpb.Record)(nil),    // 49: lantern.log.Record
+	(*logpb.Claim)(nil),     // 50: lantern.log.Claim
 }
 var file_clusterpb_store_proto_depIdxs = []int32{
 	3,  // 0: lantern.cluster.ToStore.attempt:type_name -> lantern.cluster.Attempt
 	8,  // 1: lantern.cluster.ToStore.hello:type_name -> lantern.cluster.Hello
-	39, // 2: lantern.cluster.ToStore.heartbeat:type_name -> lantern.cluster.Heartbeat
-	40, // 3: lantern.cluster.ToStore.reach_report:type_name -> lantern.cluster.ReachReport
-	41, // 4: lantern.cluster.ToStore.suspicion_report:type_name -> lantern.cluster.SuspicionReport
-	42, // 5: lantern.cluster.ToStore.silence:type_name -> lantern.cluster.Silence
-	10, // 6: lantern.cluster.ToStore.sync:type_name -> lantern.cluster.Sync
-	21, // 7: lantern.cluster.ToStore.append:type_name -> lantern.cluster.Append
-	24, // 8: lantern.cluster.ToStore.snapshot:type_name -> lantern.cluster.Snapshot
-	25, // 9: lantern.cluster.ToStore.release:type_name -> lantern.cluster.Release
+	40, // 2: lantern.cluster.ToStore.heartbeat:type_name -> lantern.cluster.Heartbeat
+	41, // 3: lantern.cluster.ToStore.reach_report:type_name -> lantern.cluster.ReachReport
+	42, // 4: lantern.cluster.ToStore.suspicion_report:type_name -> lantern.cluster.SuspicionReport
+	43, // 5: lantern.cluster.ToStore.silence:type_name -> lantern.cluster.Silence
+	11, // 6: lantern.cluster.ToStore.sync:type_name -> lantern.cluster.Sync
+	22, // 7: lantern.cluster.ToStore.append:type_name -> lantern.cluster.Append
+	25, // 8: lantern.cluster.ToStore.snapshot:type_name -> lantern.cluster.Snapshot
+	26, // 9: lantern.cluster.ToStore.release:type_name -> lantern.cluster.Release
 	9,  // 10: lantern.cluster.ToStore.last_leader_heartbeat:type_name -> lantern.cluster.LeaderHeartbeat
-	19, // 11: lantern.cluster.ToStore.prepared:type_name -> lantern.cluster.Prepared
-	16, // 12: lantern.cluster.ToStore.reload:type_name -> lantern.cluster.Reload
-	17, // 13: lantern.cluster.ToStore.read_history:type_name -> lantern.cluster.ReadHistory
-	28, // 14: lantern.cluster.ToStore.locate:type_name -> lantern.cluster.Locate
-	29, // 15: lantern.cluster.ToStore.read:type_name -> lantern.cluster.Read
-	30, // 16: lantern.cluster.ToStore.inspect:type_name -> lantern.cluster.Inspect
-	31, // 17: lantern.cluster.ToStore.drain:type_name -> lantern.cluster.Drain
-	32, // 18: lantern.cluster.ToStore.cancel:type_name -> lantern.cluster.Cancel
+	20, // 11: lantern.cluster.ToStore.prepared:type_name -> lantern.cluster.Prepared
+	17, // 12: lantern.cluster.ToStore.reload:type_name -> lantern.cluster.Reload
+	18, // 13: lantern.cluster.ToStore.read_history:type_name -> lantern.cluster.ReadHistory
+	29, // 14: lantern.cluster.ToStore.locate:type_name -> lantern.cluster.Locate
+	30, // 15: lantern.cluster.ToStore.read:type_name -> lantern.cluster.Read
+	31, // 16: lantern.cluster.ToStore.inspect:type_name -> lantern.cluster.Inspect
+	32, // 17: lantern.cluster.ToStore.drain:type_name -> lantern.cluster.Drain
+	33, // 18: lantern.cluster.ToStore.cancel:type_name -> lantern.cluster.Cancel
 	9,  // 19: lantern.cluster.FromStore.leader_heartbeat:type_name -> lantern.cluster.LeaderHeartbeat
-	14, // 20: lantern.cluster.FromStore.assign:type_name -> lantern.cluster.Assign
-	20, // 21: lantern.cluster.FromStore.revoke:type_name -> lantern.cluster.Revoke
-	22, // 22: lantern.cluster.FromStore.acks:type_name -> lantern.cluster.Acks
-	26, // 23: lantern.cluster.FromStore.directory:type_name -> lantern.cluster.Directory
-	33, // 24: lantern.cluster.FromStore.reply:type_name -> lantern.cluster.Reply
-	13, // 25: lantern.cluster.FromStore.synced:type_name -> lantern.cluster.Synced
-	34, // 26: lantern.cluster.FromStore.reply_part:type_name -> lantern.cluster.ReplyPart
-	15, // 27: lantern.cluster.FromStore.prepare:type_name -> lantern.cluster.Prepare
-	18, // 28: lantern.cluster.FromStore.history:type_name -> lantern.cluster.History
+	15, // 20: lantern.cluster.FromStore.assign:type_name -> lantern.cluster.Assign
+	21, // 21: lantern.cluster.FromStore.revoke:type_name -> lantern.cluster.Revoke
+	23, // 22: lantern.cluster.FromStore.acks:type_name -> lantern.cluster.Acks
+	27, // 23: lantern.cluster.FromStore.directory:type_name -> lantern.cluster.Directory
+	34, // 24: lantern.cluster.FromStore.reply:type_name -> lantern.cluster.Reply
+	14, // 25: lantern.cluster.FromStore.synced:type_name -> lantern.cluster.Synced
+	35, // 26: lantern.cluster.FromStore.reply_part:type_name -> lantern.cluster.ReplyPart
+	16, // 27: lantern.cluster.FromStore.prepare:type_name -> lantern.cluster.Prepare
+	19, // 28: lantern.cluster.FromStore.history:type_name -> lantern.cluster.History
 	9,  // 29: lantern.cluster.FromStore.committed:type_name -> lantern.cluster.LeaderHeartbeat
-	43, // 30: lantern.cluster.FromStore.watch:type_name -> lantern.cluster.Watch
-	44, // 31: lantern.cluster.FromStore.ping:type_name -> lantern.cluster.Ping
-	45, // 32: lantern.cluster.FromStore.full:type_name -> lantern.cluster.Full
+	44, // 30: lantern.cluster.FromStore.watch:type_name -> lantern.cluster.Watch
+	45, // 31: lantern.cluster.FromStore.ping:type_name -> lantern.cluster.Ping
+	46, // 32: lantern.cluster.FromStore.full:type_name -> lantern.cluster.Full
 	5,  // 33: lantern.cluster.FromStore.standing:type_name -> lantern.cluster.Standing
 	6,  // 34: lantern.cluster.FromStore.node:type_name -> lantern.cluster.NodeState
 	7,  // 35: lantern.cluster.NodeState.others:type_name -> lantern.cluster.NodeAddress
-	46, // 36: lantern.cluster.Hello.worker:type_name -> lantern.log.Worker
-	12, // 37: lantern.cluster.Sync.holdings:type_name -> lantern.cluster.Holding
-	11, // 38: lantern.cluster.Sync.directory:type_name -> lantern.cluster.DirectoryCursor
-	47, // 39: lantern.cluster.Assign.log:type_name -> lantern.log.Log
-	47, // 40: lantern.cluster.Prepare.log:type_name -> lantern.log.Log
-	48, // 41: lantern.cluster.History.records:type_name -> lantern.log.Record
-	49, // 42: lantern.cluster.Revoke.claim:type_name -> lantern.log.Claim
-	23, // 43: lantern.cluster.Acks.acks:type_name -> lantern.cluster.Ack
-	0,  // 44: lantern.cluster.Release.reason:type_name -> lantern.cluster.Release.Reason
-	46, // 45: lantern.cluster.Directory.workers:type_name -> lantern.log.Worker
-	27, // 46: lantern.cluster.Directory.rooms:type_name -> lantern.cluster.Ownership
-	1,  // 47: lantern.cluster.Reply.failure:type_name -> lantern.cluster.Reply.Failure
-	49, // 48: lantern.cluster.Reply.claim:type_name -> lantern.log.Claim
-	47, // 49: lantern.cluster.Reply.log:type_name -> lantern.log.Log
-	35, // 50: lantern.cluster.Reply.shard:type_name -> lantern.cluster.Shard
-	36, // 51: lantern.cluster.Shard.workers:type_name -> lantern.cluster.WorkerStatus
-	37, // 52: lantern.cluster.Shard.rooms:type_name -> lantern.cluster.RoomStatus
-	38, // 53: lantern.cluster.Shard.nodes:type_name -> lantern.cluster.NodeStatus
-	8,  // 54: lantern.cluster.WorkerStatus.hello:type_name -> lantern.cluster.Hello
-	39, // 55: lantern.cluster.WorkerStatus.heartbeat:type_name -> lantern.cluster.Heartbeat
-	49, // 56: lantern.cluster.RoomStatus.claim:type_name -> lantern.log.Claim
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	47, // 36: lantern.cluster.Hello.worker:type_name -> lantern.log.Worker
+	47, // 37: lantern.cluster.Ticket.owner:type_name -> lantern.log.Worker
+	9,  // 38: lantern.cluster.Ticket.commit:type_name -> lantern.cluster.LeaderHeartbeat
+	13, // 39: lantern.cluster.Sync.holdings:type_name -> lantern.cluster.Holding
+	12, // 40: lantern.cluster.Sync.directory:type_name -> lantern.cluster.DirectoryCursor
+	48, // 41: lantern.cluster.Assign.log:type_name -> lantern.log.Log
+	48, // 42: lantern.cluster.Prepare.log:type_name -> lantern.log.Log
+	49, // 43: lantern.cluster.History.records:type_name -> lantern.log.Record
+	50, // 44: lantern.cluster.Revoke.claim:type_name -> lantern.log.Claim
+	24, // 45: lantern.cluster.Acks.acks:type_name -> lantern.cluster.Ack
+	0,  // 46: lantern.cluster.Release.reason:type_name -> lantern.cluster.Release.Reason
+	47, // 47: lantern.cluster.Directory.workers:type_name -> lantern.log.Worker
+	28, // 48: lantern.cluster.Directory.rooms:type_name -> lantern.cluster.Ownership
+	1,  // 49: lantern.cluster.Reply.failure:type_name -> lantern.cluster.Reply.Failure
+	50, // 50: lantern.cluster.Reply.claim:type_name -> lantern.log.Claim
+	48, // 51: lantern.cluster.Reply.log:type_name -> lantern.log.Log
+	36, // 52: lantern.cluster.Reply.shard:type_name -> lantern.cluster.Shard
+	37, // 53: lantern.cluster.Shard.workers:type_name -> lantern.cluster.WorkerStatus
+	38, // 54: lantern.cluster.Shard.rooms:type_name -> lantern.cluster.RoomStatus
+	39, // 55: lantern.cluster.Shard.nodes:type_name -> lantern.cluster.NodeStatus
+	8,  // 56: lantern.cluster.WorkerStatus.hello:type_name -> lantern.cluster.Hello
+	40, // 57: lantern.cluster.WorkerStatus.heartbeat:type_name -> lantern.cluster.Heartbeat
+	50, // 58: lantern.cluster.RoomStatus.claim:type_name -> lantern.log.Claim
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_store_proto_init() }
@@ -3859,7 +3967,7 @@ func file_clusterpb_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_store_proto_rawDesc), len(file_clusterpb_store_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   37,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -514,7 +514,9 @@ type Attach struct {
 	Life uint64 `protobuf:"varint,40,opt,name=life,proto3" json:"life,omitempty"`
 	// In place of admission, for a repeated join whose token has expired since. It
 	// holds only for somebody whom the meeting has already, as a participant or a guest.
-	Expired       *Admission `protobuf:"bytes,41,opt,name=expired,proto3" json:"expired,omitempty"`
+	Expired *Admission `protobuf:"bytes,41,opt,name=expired,proto3" json:"expired,omitempty"`
+	// For a resume: the epoch of the client's last Attached, or 0 if that is not known.
+	Served        uint64 `protobuf:"varint,60,opt,name=served,proto3" json:"served,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -626,6 +628,13 @@ func (x *Attach) GetExpired() *Admission {
 	return nil
 }
 
+func (x *Attach) GetServed() uint64 {
+	if x != nil {
+		return x.Served
+	}
+	return 0
+}
+
 // Resumes is an Attach for each of several participants of one room.
 type Resumes struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -697,6 +706,7 @@ type Resumption struct {
 	Ssrcs             []uint32               `protobuf:"varint,5,rep,packed,name=ssrcs,proto3" json:"ssrcs,omitempty"`
 	TransportSequence uint32                 `protobuf:"varint,6,opt,name=transport_sequence,json=transportSequence,proto3" json:"transport_sequence,omitempty"`
 	Life              uint64                 `protobuf:"varint,40,opt,name=life,proto3" json:"life,omitempty"`
+	Served            uint64                 `protobuf:"varint,60,opt,name=served,proto3" json:"served,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -776,6 +786,13 @@ func (x *Resumption) GetTransportSequence() uint32 {
 func (x *Resumption) GetLife() uint64 {
 	if x != nil {
 		return x.Life
+	}
+	return 0
+}
+
+func (x *Resumption) GetServed() uint64 {
+	if x != nil {
+		return x.Served
 	}
 	return 0
 }
@@ -1444,7 +1461,7 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\x06worker\x18\t \x01(\x06R\x06worker\x12#\n" +
 	"\rtakes_batches\x18\f \x01(\bR\ftakesBatches\x12\"\n" +
 	"\fsubscription\x18\r \x01(\x04R\fsubscriptionB\x06\n" +
-	"\x04kind\"\xf5\x02\n" +
+	"\x04kind\"\x8d\x03\n" +
 	"\x06Attach\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -1456,11 +1473,12 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\x12transport_sequence\x18\b \x01(\rR\x11transportSequence\x12\"\n" +
 	"\fsubscription\x18\t \x01(\x04R\fsubscription\x12\x12\n" +
 	"\x04life\x18( \x01(\x04R\x04life\x124\n" +
-	"\aexpired\x18) \x01(\v2\x1a.lantern.cluster.AdmissionR\aexpired\"f\n" +
+	"\aexpired\x18) \x01(\v2\x1a.lantern.cluster.AdmissionR\aexpired\x12\x16\n" +
+	"\x06served\x18< \x01(\x04R\x06served\"f\n" +
 	"\aResumes\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x121\n" +
-	"\x05items\x18\x03 \x03(\v2\x1b.lantern.cluster.ResumptionR\x05items\"\xd5\x01\n" +
+	"\x05items\x18\x03 \x03(\v2\x1b.lantern.cluster.ResumptionR\x05items\"\xed\x01\n" +
 	"\n" +
 	"Resumption\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
@@ -1469,7 +1487,8 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\bposition\x18\x04 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05ssrcs\x18\x05 \x03(\rR\x05ssrcs\x12-\n" +
 	"\x12transport_sequence\x18\x06 \x01(\rR\x11transportSequence\x12\x12\n" +
-	"\x04life\x18( \x01(\x04R\x04life\"\x82\x01\n" +
+	"\x04life\x18( \x01(\x04R\x04life\x12\x16\n" +
+	"\x06served\x18< \x01(\x04R\x06served\"\x82\x01\n" +
 	"\bWelcomes\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x120\n" +
 	"\x06common\x18\x02 \x01(\v2\x18.lantern.signal.AttachedR\x06common\x12.\n" +

@@ -44,6 +44,7 @@ type Entry struct {
 	//	*Entry_Presence
 	//	*Entry_Created
 	//	*Entry_WebhooksLost
+	//	*Entry_Vouched
 	//	*Entry_Override
 	//	*Entry_Guest
 	//	*Entry_KeepsLosses
@@ -198,6 +199,15 @@ func (x *Entry) GetWebhooksLost() uint64 {
 	return 0
 }
 
+func (x *Entry) GetVouched() uint64 {
+	if x != nil {
+		if x, ok := x.Detail.(*Entry_Vouched); ok {
+			return x.Vouched
+		}
+	}
+	return 0
+}
+
 func (x *Entry) GetOverride() *Override {
 	if x != nil {
 		if x, ok := x.Detail.(*Entry_Override); ok {
@@ -312,6 +322,11 @@ type Entry_WebhooksLost struct {
 	WebhooksLost uint64 `protobuf:"varint,14,opt,name=webhooks_lost,json=webhooksLost,proto3,oneof"`
 }
 
+type Entry_Vouched struct {
+	// The owner ran on into this history of the store, and its log has lost nothing.
+	Vouched uint64 `protobuf:"varint,65,opt,name=vouched,proto3,oneof"`
+}
+
 type Entry_Override struct {
 	// With a granted event, and without its time.
 	Override *Override `protobuf:"bytes,30,opt,name=override,proto3,oneof"`
@@ -346,6 +361,8 @@ func (*Entry_Presence) isEntry_Detail() {}
 func (*Entry_Created) isEntry_Detail() {}
 
 func (*Entry_WebhooksLost) isEntry_Detail() {}
+
+func (*Entry_Vouched) isEntry_Detail() {}
 
 func (*Entry_Override) isEntry_Detail() {}
 
@@ -1438,6 +1455,12 @@ type State struct {
 	IssuerAheadUs int64     `protobuf:"varint,32,opt,name=issuer_ahead_us,json=issuerAheadUs,proto3" json:"issuer_ahead_us,omitempty"`
 	Arrivals      *Arrivals `protobuf:"bytes,50,opt,name=arrivals,proto3" json:"arrivals,omitempty"`
 	KeepsLosses   bool      `protobuf:"varint,60,opt,name=keeps_losses,json=keepsLosses,proto3" json:"keeps_losses,omitempty"`
+	// The store's history in which the log is known to have every index ceiling, or 0 if that is not known.
+	History uint64 `protobuf:"varint,65,opt,name=history,proto3" json:"history,omitempty"`
+	// The room was drained before its owner had vouched for the log.
+	Unvouched bool `protobuf:"varint,66,opt,name=unvouched,proto3" json:"unvouched,omitempty"`
+	// The last few, oldest first.
+	Breaks        []*Break `protobuf:"bytes,67,rep,name=breaks,proto3" json:"breaks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1640,6 +1663,80 @@ func (x *State) GetKeepsLosses() bool {
 	return false
 }
 
+func (x *State) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
+}
+
+func (x *State) GetUnvouched() bool {
+	if x != nil {
+		return x.Unvouched
+	}
+	return false
+}
+
+func (x *State) GetBreaks() []*Break {
+	if x != nil {
+		return x.Breaks
+	}
+	return nil
+}
+
+// Break is a claim before which the log may have lost records.
+type Break struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Position      uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Break) Reset() {
+	*x = Break{}
+	mi := &file_logpb_entry_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Break) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Break) ProtoMessage() {}
+
+func (x *Break) ProtoReflect() protoreflect.Message {
+	mi := &file_logpb_entry_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Break.ProtoReflect.Descriptor instead.
+func (*Break) Descriptor() ([]byte, []int) {
+	return file_logpb_entry_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Break) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Break) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
 // Former is what still holds for an identity that has left, and may come back.
 type Former struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1663,7 +1760,7 @@ type Former struct {
 
 func (x *Former) Reset() {
 	*x = Former{}
-	mi := &file_logpb_entry_proto_msgTypes[15]
+	mi := &file_logpb_entry_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1675,7 +1772,7 @@ func (x *Former) String() string {
 func (*Former) ProtoMessage() {}
 
 func (x *Former) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[15]
+	mi := &file_logpb_entry_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1688,7 +1785,7 @@ func (x *Former) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Former.ProtoReflect.Descriptor instead.
 func (*Former) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{15}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Former) GetIdentity() string {
@@ -1768,7 +1865,7 @@ type Removal struct {
 
 func (x *Removal) Reset() {
 	*x = Removal{}
-	mi := &file_logpb_entry_proto_msgTypes[16]
+	mi := &file_logpb_entry_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1780,7 +1877,7 @@ func (x *Removal) String() string {
 func (*Removal) ProtoMessage() {}
 
 func (x *Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[16]
+	mi := &file_logpb_entry_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1793,7 +1890,7 @@ func (x *Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removal.ProtoReflect.Descriptor instead.
 func (*Removal) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{16}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Removal) GetIdentity() string {
@@ -1829,7 +1926,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_logpb_entry_proto_msgTypes[17]
+	mi := &file_logpb_entry_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1841,7 +1938,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[17]
+	mi := &file_logpb_entry_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1854,7 +1951,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{17}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Command) GetId() uint64 {
@@ -1917,7 +2014,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_logpb_entry_proto_msgTypes[18]
+	mi := &file_logpb_entry_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1929,7 +2026,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[18]
+	mi := &file_logpb_entry_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1942,7 +2039,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{18}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Member) GetParticipant() *signalpb.Participant {
@@ -2068,7 +2165,7 @@ var File_logpb_entry_proto protoreflect.FileDescriptor
 
 const file_logpb_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x11logpb/entry.proto\x12\vlantern.log\x1a\x13signalpb/room.proto\"\xa8\x06\n" +
+	"\x11logpb/entry.proto\x12\vlantern.log\x1a\x13signalpb/room.proto\"\xc4\x06\n" +
 	"\x05Entry\x12+\n" +
 	"\x05event\x18\x01 \x01(\v2\x15.lantern.signal.EventR\x05event\x12/\n" +
 	"\x06opened\x18\x02 \x01(\v2\x15.lantern.log.SettingsH\x00R\x06opened\x12<\n" +
@@ -2082,7 +2179,8 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x0esealed_message\x18\v \x01(\fH\x00R\rsealedMessage\x123\n" +
 	"\bpresence\x18\f \x01(\v2\x15.lantern.log.PresenceH\x00R\bpresence\x12\x1a\n" +
 	"\acreated\x18\r \x01(\bH\x00R\acreated\x12%\n" +
-	"\rwebhooks_lost\x18\x0e \x01(\x04H\x00R\fwebhooksLost\x123\n" +
+	"\rwebhooks_lost\x18\x0e \x01(\x04H\x00R\fwebhooksLost\x12\x1a\n" +
+	"\avouched\x18A \x01(\x04H\x00R\avouched\x123\n" +
 	"\boverride\x18\x1e \x01(\v2\x15.lantern.log.OverrideH\x00R\boverride\x12*\n" +
 	"\x05guest\x18\x1f \x01(\v2\x12.lantern.log.GuestH\x00R\x05guest\x12#\n" +
 	"\fkeeps_losses\x18< \x01(\bH\x00R\vkeepsLosses\x12'\n" +
@@ -2186,7 +2284,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x03rtx\x18\x04 \x01(\bR\x03rtx\x12\x14\n" +
 	"\x05index\x18\x05 \x01(\x04R\x05index\x12\x1c\n" +
 	"\ttimestamp\x18\x06 \x01(\rR\ttimestamp\x12\x17\n" +
-	"\atime_us\x18\a \x01(\x03R\x06timeUs\"\x9b\a\n" +
+	"\atime_us\x18\a \x01(\x03R\x06timeUs\"\xff\a\n" +
 	"\x05State\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x121\n" +
@@ -2213,7 +2311,13 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x06guests\x18\x1f \x03(\v2\x12.lantern.log.GuestR\x06guests\x12&\n" +
 	"\x0fissuer_ahead_us\x18  \x01(\x03R\rissuerAheadUs\x121\n" +
 	"\barrivals\x182 \x01(\v2\x15.lantern.log.ArrivalsR\barrivals\x12!\n" +
-	"\fkeeps_losses\x18< \x01(\bR\vkeepsLosses\"\xb9\x03\n" +
+	"\fkeeps_losses\x18< \x01(\bR\vkeepsLosses\x12\x18\n" +
+	"\ahistory\x18A \x01(\x04R\ahistory\x12\x1c\n" +
+	"\tunvouched\x18B \x01(\bR\tunvouched\x12*\n" +
+	"\x06breaks\x18C \x03(\v2\x12.lantern.log.BreakR\x06breaks\"9\n" +
+	"\x05Break\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\"\xb9\x03\n" +
 	"\x06Former\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x1b\n" +
 	"\tissued_us\x18\x02 \x01(\x03R\bissuedUs\x12\x1d\n" +
@@ -2275,7 +2379,7 @@ func file_logpb_entry_proto_rawDescGZIP() []byte {
 	return file_logpb_entry_proto_rawDescData
 }
 
-var file_logpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_logpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_logpb_entry_proto_goTypes = []any{
 	(*Entry)(nil),                 // 0: lantern.log.Entry
 	(*Stay)(nil),                  // 1: lantern.log.Stay
@@ -2292,41 +2396,42 @@ var file_logpb_entry_proto_goTypes = []any{
 	(*Block)(nil),                 // 12: lantern.log.Block
 	(*Inbound)(nil),               // 13: lantern.log.Inbound
 	(*State)(nil),                 // 14: lantern.log.State
-	(*Former)(nil),                // 15: lantern.log.Former
-	(*Removal)(nil),               // 16: lantern.log.Removal
-	(*Command)(nil),               // 17: lantern.log.Command
-	(*Member)(nil),                // 18: lantern.log.Member
-	nil,                           // 19: lantern.log.Former.AdminAttributesEntry
-	(*signalpb.Event)(nil),        // 20: lantern.signal.Event
-	(*signalpb.Transport)(nil),    // 21: lantern.signal.Transport
-	(*signalpb.Grants)(nil),       // 22: lantern.signal.Grants
-	(*signalpb.GrantsChange)(nil), // 23: lantern.signal.GrantsChange
-	(*signalpb.Guest)(nil),        // 24: lantern.signal.Guest
-	(*signalpb.Track)(nil),        // 25: lantern.signal.Track
-	(signalpb.End_Reason)(0),      // 26: lantern.signal.End.Reason
-	(*signalpb.Policy)(nil),       // 27: lantern.signal.Policy
-	(signalpb.Source)(0),          // 28: lantern.signal.Source
-	(*signalpb.Participant)(nil),  // 29: lantern.signal.Participant
-	(*signalpb.Subscription)(nil), // 30: lantern.signal.Subscription
+	(*Break)(nil),                 // 15: lantern.log.Break
+	(*Former)(nil),                // 16: lantern.log.Former
+	(*Removal)(nil),               // 17: lantern.log.Removal
+	(*Command)(nil),               // 18: lantern.log.Command
+	(*Member)(nil),                // 19: lantern.log.Member
+	nil,                           // 20: lantern.log.Former.AdminAttributesEntry
+	(*signalpb.Event)(nil),        // 21: lantern.signal.Event
+	(*signalpb.Transport)(nil),    // 22: lantern.signal.Transport
+	(*signalpb.Grants)(nil),       // 23: lantern.signal.Grants
+	(*signalpb.GrantsChange)(nil), // 24: lantern.signal.GrantsChange
+	(*signalpb.Guest)(nil),        // 25: lantern.signal.Guest
+	(*signalpb.Track)(nil),        // 26: lantern.signal.Track
+	(signalpb.End_Reason)(0),      // 27: lantern.signal.End.Reason
+	(*signalpb.Policy)(nil),       // 28: lantern.signal.Policy
+	(signalpb.Source)(0),          // 29: lantern.signal.Source
+	(*signalpb.Participant)(nil),  // 30: lantern.signal.Participant
+	(*signalpb.Subscription)(nil), // 31: lantern.signal.Subscription
 }
 var file_logpb_entry_proto_depIdxs = []int32{
-	20, // 0: lantern.log.Entry.event:type_name -> lantern.signal.Event
+	21, // 0: lantern.log.Entry.event:type_name -> lantern.signal.Event
 	4,  // 1: lantern.log.Entry.opened:type_name -> lantern.log.Settings
 	5,  // 2: lantern.log.Entry.credentials:type_name -> lantern.log.Credentials
-	21, // 3: lantern.log.Entry.transport:type_name -> lantern.signal.Transport
+	22, // 3: lantern.log.Entry.transport:type_name -> lantern.signal.Transport
 	8,  // 4: lantern.log.Entry.keys:type_name -> lantern.log.Keys
 	9,  // 5: lantern.log.Entry.checkpoint:type_name -> lantern.log.Checkpoint
 	3,  // 6: lantern.log.Entry.presence:type_name -> lantern.log.Presence
 	6,  // 7: lantern.log.Entry.override:type_name -> lantern.log.Override
 	7,  // 8: lantern.log.Entry.guest:type_name -> lantern.log.Guest
 	1,  // 9: lantern.log.Entry.stays:type_name -> lantern.log.Stay
-	22, // 10: lantern.log.Stay.grants:type_name -> lantern.signal.Grants
-	22, // 11: lantern.log.Credentials.grants:type_name -> lantern.signal.Grants
-	21, // 12: lantern.log.Credentials.transport:type_name -> lantern.signal.Transport
+	23, // 10: lantern.log.Stay.grants:type_name -> lantern.signal.Grants
+	23, // 11: lantern.log.Credentials.grants:type_name -> lantern.signal.Grants
+	22, // 12: lantern.log.Credentials.transport:type_name -> lantern.signal.Transport
 	6,  // 13: lantern.log.Credentials.override:type_name -> lantern.log.Override
-	22, // 14: lantern.log.Override.signed:type_name -> lantern.signal.Grants
-	23, // 15: lantern.log.Override.change:type_name -> lantern.signal.GrantsChange
-	24, // 16: lantern.log.Guest.guest:type_name -> lantern.signal.Guest
+	23, // 14: lantern.log.Override.signed:type_name -> lantern.signal.Grants
+	24, // 15: lantern.log.Override.change:type_name -> lantern.signal.GrantsChange
+	25, // 16: lantern.log.Guest.guest:type_name -> lantern.signal.Guest
 	10, // 17: lantern.log.Checkpoint.progress:type_name -> lantern.log.Progress
 	11, // 18: lantern.log.Progress.slots:type_name -> lantern.log.Slot
 	13, // 19: lantern.log.Progress.inbound:type_name -> lantern.log.Inbound
@@ -2334,31 +2439,32 @@ var file_logpb_entry_proto_depIdxs = []int32{
 	12, // 21: lantern.log.Slot.rtx:type_name -> lantern.log.Block
 	12, // 22: lantern.log.Slot.rtcp:type_name -> lantern.log.Block
 	4,  // 23: lantern.log.State.settings:type_name -> lantern.log.Settings
-	18, // 24: lantern.log.State.members:type_name -> lantern.log.Member
-	25, // 25: lantern.log.State.tracks:type_name -> lantern.signal.Track
-	17, // 26: lantern.log.State.commands:type_name -> lantern.log.Command
-	26, // 27: lantern.log.State.end_reason:type_name -> lantern.signal.End.Reason
-	16, // 28: lantern.log.State.removals:type_name -> lantern.log.Removal
-	15, // 29: lantern.log.State.formers:type_name -> lantern.log.Former
-	27, // 30: lantern.log.State.policy:type_name -> lantern.signal.Policy
+	19, // 24: lantern.log.State.members:type_name -> lantern.log.Member
+	26, // 25: lantern.log.State.tracks:type_name -> lantern.signal.Track
+	18, // 26: lantern.log.State.commands:type_name -> lantern.log.Command
+	27, // 27: lantern.log.State.end_reason:type_name -> lantern.signal.End.Reason
+	17, // 28: lantern.log.State.removals:type_name -> lantern.log.Removal
+	16, // 29: lantern.log.State.formers:type_name -> lantern.log.Former
+	28, // 30: lantern.log.State.policy:type_name -> lantern.signal.Policy
 	7,  // 31: lantern.log.State.guests:type_name -> lantern.log.Guest
 	2,  // 32: lantern.log.State.arrivals:type_name -> lantern.log.Arrivals
-	19, // 33: lantern.log.Former.admin_attributes:type_name -> lantern.log.Former.AdminAttributesEntry
-	6,  // 34: lantern.log.Former.override:type_name -> lantern.log.Override
-	28, // 35: lantern.log.Former.silenced:type_name -> lantern.signal.Source
-	20, // 36: lantern.log.Command.outcome:type_name -> lantern.signal.Event
-	29, // 37: lantern.log.Member.participant:type_name -> lantern.signal.Participant
-	5,  // 38: lantern.log.Member.credentials:type_name -> lantern.log.Credentials
-	30, // 39: lantern.log.Member.subscriptions:type_name -> lantern.signal.Subscription
-	10, // 40: lantern.log.Member.progress:type_name -> lantern.log.Progress
-	6,  // 41: lantern.log.Member.override:type_name -> lantern.log.Override
-	28, // 42: lantern.log.Member.silenced:type_name -> lantern.signal.Source
-	28, // 43: lantern.log.Member.silenced_before:type_name -> lantern.signal.Source
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	15, // 33: lantern.log.State.breaks:type_name -> lantern.log.Break
+	20, // 34: lantern.log.Former.admin_attributes:type_name -> lantern.log.Former.AdminAttributesEntry
+	6,  // 35: lantern.log.Former.override:type_name -> lantern.log.Override
+	29, // 36: lantern.log.Former.silenced:type_name -> lantern.signal.Source
+	21, // 37: lantern.log.Command.outcome:type_name -> lantern.signal.Event
+	30, // 38: lantern.log.Member.participant:type_name -> lantern.signal.Participant
+	5,  // 39: lantern.log.Member.credentials:type_name -> lantern.log.Credentials
+	31, // 40: lantern.log.Member.subscriptions:type_name -> lantern.signal.Subscription
+	10, // 41: lantern.log.Member.progress:type_name -> lantern.log.Progress
+	6,  // 42: lantern.log.Member.override:type_name -> lantern.log.Override
+	29, // 43: lantern.log.Member.silenced:type_name -> lantern.signal.Source
+	29, // 44: lantern.log.Member.silenced_before:type_name -> lantern.signal.Source
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_logpb_entry_proto_init() }
@@ -2377,6 +2483,7 @@ func file_logpb_entry_proto_init() {
 		(*Entry_Presence)(nil),
 		(*Entry_Created)(nil),
 		(*Entry_WebhooksLost)(nil),
+		(*Entry_Vouched)(nil),
 		(*Entry_Override)(nil),
 		(*Entry_Guest)(nil),
 		(*Entry_KeepsLosses)(nil),
@@ -2387,7 +2494,7 @@ func file_logpb_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_logpb_entry_proto_rawDesc), len(file_logpb_entry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

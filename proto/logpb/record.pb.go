@@ -151,7 +151,9 @@ type Claim struct {
 	// Set on a room's first claim in a new era, whose epoch does not follow from the last.
 	PreviousEpoch uint64 `protobuf:"varint,6,opt,name=previous_epoch,json=previousEpoch,proto3" json:"previous_epoch,omitempty"`
 	// Unset for most claims.
-	Crashes       *Crashes `protobuf:"bytes,7,opt,name=crashes,proto3" json:"crashes,omitempty"`
+	Crashes *Crashes `protobuf:"bytes,7,opt,name=crashes,proto3" json:"crashes,omitempty"`
+	// The store's history in which the claim was made, or 0 if an older build made it.
+	History       uint64 `protobuf:"varint,60,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -233,6 +235,13 @@ func (x *Claim) GetCrashes() *Crashes {
 		return x.Crashes
 	}
 	return nil
+}
+
+func (x *Claim) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
 }
 
 // Crashes is what placement knew when it made a claim, so that a later leader knows it too.
@@ -483,7 +492,7 @@ const file_logpb_record_proto_rawDesc = "" +
 	"\x12logpb/record.proto\x12\vlantern.log\"H\n" +
 	"\x06Record\x12\x14\n" +
 	"\x05entry\x18\x01 \x01(\fR\x05entry\x12(\n" +
-	"\x05claim\x18\x02 \x01(\v2\x12.lantern.log.ClaimR\x05claim\"\x85\x03\n" +
+	"\x05claim\x18\x02 \x01(\v2\x12.lantern.log.ClaimR\x05claim\"\x9f\x03\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12.\n" +
 	"\x05cause\x18\x02 \x01(\x0e2\x18.lantern.log.Claim.CauseR\x05cause\x12)\n" +
@@ -491,7 +500,8 @@ const file_logpb_record_proto_rawDesc = "" +
 	"\bprevious\x18\x04 \x01(\v2\x13.lantern.log.WorkerR\bprevious\x12\x17\n" +
 	"\atime_us\x18\x05 \x01(\x03R\x06timeUs\x12%\n" +
 	"\x0eprevious_epoch\x18\x06 \x01(\x04R\rpreviousEpoch\x12.\n" +
-	"\acrashes\x18\a \x01(\v2\x14.lantern.log.CrashesR\acrashes\"j\n" +
+	"\acrashes\x18\a \x01(\v2\x14.lantern.log.CrashesR\acrashes\x12\x18\n" +
+	"\ahistory\x18< \x01(\x04R\ahistory\"j\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rCAUSE_CREATED\x10\x01\x12\x10\n" +
