@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/enum"
@@ -47,7 +48,9 @@ type client struct {
 	positionDue time.Time
 	// silence counts the sweeps since the last message.
 	silence atomic.Int32
-	limits  limits
+	// sender is set by the first message. Until the client is attached, it is read at the rate of unattached.
+	sender     *sender
+	unattached *rate.Limiter
 
 	// The first message sets room. Its lock guards session.
 	room        atomic.Pointer[localRoom]
@@ -69,6 +72,7 @@ func (g *gateway) accept(w http.ResponseWriter, r *http.Request) {
 	}
 	forwardedFor := fmt.Sprintf("%.*s", maxForwardedFor, strings.Join(r.Header.Values("X-Forwarded-For"), ", "))
 	c := &client{Socket: s, g: g, conn: connOf(r), forwardedFor: forwardedFor, accepted: accepted}
+	c.unattached = rate.NewLimiter(unattachedRate, unattachedBurst)
 	g.clients.add(c)
 	if s.Start(c); g.stopping.Load() {
 		c.evict(stoppingMessage)
@@ -82,12 +86,14 @@ func (c *client) Receive(message []byte) (pause time.Duration) {
 	case decoder.Unmarshal(message, m) != nil:
 		c.end(session.Failure(signalpb.Error_CODE_INVALID, "each message must be one ClientMessage"))
 	case r == nil:
-		if problem := c.hello(m); problem != nil {
+		if name, hello, problem := c.hello(m); problem != nil {
 			c.end(problem)
+		} else if pause = c.g.clients.senders.admit(c, name, hello); pause == 0 {
+			c.enter(name, hello)
 		}
 	// Clients judge a gateway by its pongs, so those do not wait for the room's lock.
 	case m.GetPing() != nil:
-		if pause = c.limits.delay(time.Now(), len(message)); pause == 0 {
+		if pause = c.sender.delay(time.Now(), len(message)); pause == 0 {
 			c.Queue(session.Encode(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Pong{Pong: m.GetPing()}}), nil)
 			c.Flush()
 		}

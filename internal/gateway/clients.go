@@ -15,6 +15,8 @@ import (
 type clients struct {
 	mu   sync.Mutex
 	open map[*client]struct{}
+
+	senders senders
 }
 
 func (cs *clients) add(c *client) {
@@ -25,6 +27,7 @@ func (cs *clients) add(c *client) {
 }
 
 func (cs *clients) remove(c *client) {
+	cs.senders.remove(c)
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
 	delete(cs.open, c)
@@ -43,7 +46,7 @@ func (cs *clients) sweep(ctx context.Context, behind *atomic.Bool) {
 	for {
 		select {
 		case <-time.After(socket.SweepEvery):
-			if behind.Load() {
+			if cs.senders.forget(time.Now()); behind.Load() {
 				continue
 			}
 			for _, c := range cs.all() {

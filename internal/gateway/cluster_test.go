@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -168,7 +169,7 @@ func TestAClientThatWasCutOffMissesNothing(t *testing.T) {
 		// It is not to be sent away for its silence. Once it is cut off, this may fail.
 		_ = stuck.ws.Write(t.Context(), websocket.MessageBinary, ping)
 		// Others come and go, and each stays within its own rate.
-		visitor := l.enter("r", "visitor")
+		visitor := l.enter("r", fmt.Sprint("visitor", sent))
 		for range 25 {
 			visitor.change(message)
 			sent++

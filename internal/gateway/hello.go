@@ -17,18 +17,18 @@ import (
 // maxSSRCs is well above any transport's number of slots.
 const maxSSRCs = 4 * room.MaxVideoSlots
 
-// hello handles a connection's first message.
-func (c *client) hello(m *signalpb.ClientMessage) *signalpb.Error {
+// hello checks a connection's first message, and returns the room that it is for.
+func (c *client) hello(m *signalpb.ClientMessage) (name string, hello session.Hello, problem *signalpb.Error) {
 	switch kind := m.GetKind().(type) {
 	case *signalpb.ClientMessage_Join:
 		return c.join(kind.Join)
 	case *signalpb.ClientMessage_Resume:
 		return c.resume(kind.Resume)
 	}
-	return session.Failure(signalpb.Error_CODE_INVALID, "the first message must be a Join or a Resume")
+	return "", hello, session.Failure(signalpb.Error_CODE_INVALID, "the first message must be a Join or a Resume")
 }
 
-func (c *client) join(m *signalpb.Join) *signalpb.Error {
+func (c *client) join(m *signalpb.Join) (name string, hello session.Hello, problem *signalpb.Error) {
 	claims, err := c.g.verify(m.GetToken())
 	// A guest may wait for longer than a token lasts. Only the owner knows who is one.
 	expiry, expired := errors.AsType[*token.ExpiredError](err)
@@ -36,34 +36,33 @@ func (c *client) join(m *signalpb.Join) *signalpb.Error {
 		claims, err = c.g.verifyAt(m.GetToken(), expiry.At.Add(-time.Microsecond))
 	}
 	if err != nil {
-		return session.Failure(signalpb.Error_CODE_UNAUTHENTICATED, "%v", err)
+		return "", hello, session.Failure(signalpb.Error_CODE_UNAUTHENTICATED, "%v", err)
 	}
 	if claims.Room == "" || claims.Identity == "" {
-		return session.Failure(signalpb.Error_CODE_FORBIDDEN, "a token that joins must name a room and an identity")
+		return "", hello, session.Failure(signalpb.Error_CODE_FORBIDDEN, "a token that joins must name a room and an identity")
 	}
 	if problem := checkHello(claims.Room, m.GetSecret()); problem != nil {
-		return problem
+		return "", hello, problem
 	}
 	participant := &signalpb.Participant{Identity: claims.Identity, Name: claims.Name, Attributes: claims.Attributes}
 	if err := room.CheckJoin(participant, m.GetTransport()); err != nil {
-		return session.Failure(signalpb.Error_CODE_INVALID, "%v", err)
+		return "", hello, session.Failure(signalpb.Error_CODE_INVALID, "%v", err)
 	}
 	if refusal := c.g.store.Refusal(); refusal != nil && !m.GetRetry() {
-		return session.Failure(signalpb.Error_CODE_UNAVAILABLE, "%v", refusal)
+		return "", hello, session.Failure(signalpb.Error_CODE_UNAVAILABLE, "%v", refusal)
 	}
 	if c.g.health.overloaded.Load() && !m.GetRetry() {
 		joinsBehind.Inc()
-		return session.Failure(signalpb.Error_CODE_UNAVAILABLE, "the gateway is overloaded")
+		return "", hello, session.Failure(signalpb.Error_CODE_UNAVAILABLE, "the gateway is overloaded")
 	}
 	var issuedUs int64
 	if !claims.Issued.IsZero() {
 		issuedUs = claims.Issued.UnixMicro()
 	}
-	hellos.WithLabelValues("join").Inc()
 	if !expired {
 		c.g.connections.prove(c.conn)
 	}
-	c.enter(claims.Room, session.Hello{
+	return claims.Room, session.Hello{
 		Secret:       m.GetSecret(),
 		Life:         m.GetLife(),
 		Asked:        c.accepted.Add(-time.Duration(m.GetAgeMs()) * time.Millisecond),
@@ -78,34 +77,31 @@ func (c *client) join(m *signalpb.Join) *signalpb.Error {
 			ExpiresUs:   claims.Expires.UnixMicro(),
 			TakesMissed: m.AgeMs != nil,
 		},
-	})
-	return nil
+	}, nil
 }
 
 // resume leaves the secret to the room's owner, which alone can check it.
-func (c *client) resume(m *signalpb.Resume) *signalpb.Error {
+func (c *client) resume(m *signalpb.Resume) (name string, hello session.Hello, problem *signalpb.Error) {
 	if problem := checkHello(m.GetRoom(), m.GetSecret()); problem != nil {
-		return problem
+		return "", hello, problem
 	}
 	if m.GetParticipant() == 0 || len(m.GetSsrcs()) > maxSSRCs {
-		return session.Failure(signalpb.Error_CODE_INVALID, "a Resume needs a participant id, and no more SSRCs than slots")
+		return "", hello, session.Failure(signalpb.Error_CODE_INVALID, "a Resume needs a participant id, and no more SSRCs than slots")
 	}
 	if refusal := c.g.store.Refusal(); refusal != nil {
-		return session.Failure(signalpb.Error_CODE_RESUME, "%v", refusal)
+		return "", hello, session.Failure(signalpb.Error_CODE_RESUME, "%v", refusal)
 	}
 	if m.GetProbe() && !c.g.store.Available(c.g.store.For(m.GetRoom())) {
-		return session.Failure(signalpb.Error_CODE_RESUME, cutOffMessage)
+		return "", hello, session.Failure(signalpb.Error_CODE_RESUME, cutOffMessage)
 	}
 	ticket := c.g.openTicket(m.GetRoom(), m.GetTicket())
 	if ticket != nil {
 		c.g.connections.prove(c.conn)
 	}
-	hellos.WithLabelValues("resume").Inc()
-	c.enter(m.GetRoom(), session.Hello{
+	return m.GetRoom(), session.Hello{
 		Secret: m.GetSecret(), Life: m.GetLife(), Participant: m.GetParticipant(), Position: m.GetPosition(),
 		SSRCs: m.GetSsrcs(), Sequence: m.GetTransportSequence(), Ticket: ticket,
-	})
-	return nil
+	}, nil
 }
 
 func checkHello(name string, secret []byte) *signalpb.Error {
@@ -119,6 +115,11 @@ func checkHello(name string, secret []byte) *signalpb.Error {
 }
 
 func (c *client) enter(name string, hello session.Hello) {
+	if hello.Admission != nil {
+		hellos.WithLabelValues("join").Inc()
+	} else {
+		hellos.WithLabelValues("resume").Inc()
+	}
 	r, listed := c.g.rooms.acquire(name)
 	r.do(func(now time.Time, sessions *session.Room) {
 		c.room.Store(r)

@@ -16,6 +16,11 @@ const (
 	messageBurst = 1000
 	costBytes    = 1 << 10
 
+	// A sender is read at inputRate bytes a second, which is over twice what the limit on messages lets
+	// through. A connection that is not attached needs little more than its first message.
+	inputRate, inputBurst           = 512 << 10, 4 << 20
+	unattachedRate, unattachedBurst = 16 << 10, 256 << 10
+
 	// congestionPause is how often a message that cannot be refused looks for room on a full link.
 	congestionPause = 50 * time.Millisecond
 	// A gateway whose clients' input waits for over behindAt drops lossy messages. If that has
@@ -25,14 +30,15 @@ const (
 	overloadedAfter = 3 * time.Second
 )
 
-// limits is what one client may still send. Its zero value is that of a new client.
-type limits struct{ messages, lossy *rate.Limiter }
+// limits is what one sender may still send.
+type limits struct{ input, messages, lossy *rate.Limiter }
+
+func newLimits() limits {
+	return limits{rate.NewLimiter(inputRate, inputBurst), rate.NewLimiter(messageRate, messageBurst), rate.NewLimiter(room.LossyRate, room.LossyBurst)}
+}
 
 // delay charges for a message, or returns how long it must wait until it can be paid for.
-func (l *limits) delay(now time.Time, size int) time.Duration {
-	if l.messages == nil {
-		l.messages = rate.NewLimiter(messageRate, messageBurst)
-	}
+func (l limits) delay(now time.Time, size int) time.Duration {
 	cost := 1 + size/costBytes
 	if l.messages.AllowN(now, cost) {
 		return 0
@@ -40,11 +46,15 @@ func (l *limits) delay(now time.Time, size int) time.Duration {
 	return time.Duration(cost) * time.Second / messageRate
 }
 
-func (l *limits) allowLossy(now time.Time) bool {
-	if l.lossy == nil {
-		l.lossy = rate.NewLimiter(room.LossyRate, room.LossyBurst)
+// Charge slows the reading of a client that sends too much, of whatever kind. The other
+// limits apply to messages that have been decoded, which may be most of what they cost.
+func (c *client) Charge(cost int) (pause time.Duration) {
+	allowance := c.unattached
+	if c.participant.Load() != 0 && !c.Ending() {
+		allowance = c.sender.input
 	}
-	return l.lossy.AllowN(now, 1)
+	now := time.Now()
+	return allowance.ReserveN(now, min(cost, allowance.Burst())).DelayFrom(now)
 }
 
 // admit gives a message to the client's session, unless the client or its room is over a limit.
@@ -59,7 +69,7 @@ func (c *client) admit(now time.Time, m *signalpb.ClientMessage, size int) (paus
 	refusable := request != nil && !request.GetRetry()
 	congested := c.session.Congested()
 	if pause = congestionPause; !congested {
-		pause = c.limits.delay(now, size)
+		pause = c.sender.delay(now, size)
 	}
 	switch {
 	case pause == 0:
@@ -79,7 +89,7 @@ func (c *client) admit(now time.Time, m *signalpb.ClientMessage, size int) (paus
 
 func (c *client) admitLossy(now time.Time, m *signalpb.ClientMessage) {
 	switch lossy := m.GetLossy(); {
-	case len(lossy.GetTopic())+len(lossy.GetData()) > room.MaxLossy, !c.limits.allowLossy(now):
+	case len(lossy.GetTopic())+len(lossy.GetData()) > room.MaxLossy, !c.sender.lossy.AllowN(now, 1):
 		lossyOverLimit.Inc()
 	case c.g.health.behind.Load():
 		lossyBehind.Inc()

@@ -28,7 +28,7 @@ var (
 	laggards         = counters("slow_clients_total", "Clients cut off for not reading.").WithLabelValues()
 	advice           = counters("try_elsewhere_total", "Times that a client was asked to try another gateway.").WithLabelValues()
 	directoryEntries = counters("directory_entries_total", "Claims and deletions received from the store, copies included.").WithLabelValues()
-	connectionsShed  = counters("connections_shed_total", "Unproven connections that were closed to make room.").WithLabelValues()
+	connectionsShed  = counters("connections_shed_total", "Connections that were closed to make room: unproven ones, and those of a sender who has too many.").WithLabelValues()
 	handoffs         = counters("handoffs_total", "Rooms followed to a new epoch.").WithLabelValues()
 
 	sheddings        = counters("shed_total", "Joins and requests refused, and lossy messages dropped, to keep calls going.", "what", "reason")

@@ -32,6 +32,7 @@ type conn struct {
 	// driver is set by Drive. output is then what has been gathered, or nil.
 	driver atomic.Pointer[func()]
 	output *[]byte
+	ration
 
 	// open is shared by system calls, and taken by Close, so that none uses fd after it.
 	open   sync.RWMutex
@@ -151,7 +152,9 @@ func (c *conn) transfer(d *direction, trap uintptr, b []byte) (int, error) {
 	}
 }
 
-func (c *conn) Read(b []byte) (int, error) {
+func (c *conn) Read(b []byte) (int, error) { return c.spend(b, c.read) }
+
+func (c *conn) read(b []byte) (int, error) {
 	if len(b) == 0 {
 		return 0, nil
 	}

@@ -11,8 +11,8 @@ const (
 	// Another runner starts when this many jobs are waiting for each that runs. That is about
 	// a millisecond's work, and waking a thread for less costs a third more CPU.
 	jobsPerRunner = 64
-	// A runner yields after this many jobs, so that the poller and the rest of the process go on.
-	jobsPerYield = 128
+	// A runner yields after this many jobs or this long, so that the poller and the rest of the process go on.
+	jobsPerYield, timePerYield = 128, 2 * time.Millisecond
 )
 
 // rota says which line is served at each turn. If it is empty, the most urgent job is.
@@ -121,7 +121,7 @@ func (q *queue) runInline(add func()) {
 
 // runSome serves jobs for a runner, and reports whether it is still one.
 func (q *queue) runSome() bool {
-	for range jobsPerYield {
+	for served, began := 0, time.Now(); served < jobsPerYield && time.Since(began) < timePerYield; served++ {
 		j := q.next()
 		if j == nil {
 			return false

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -126,4 +127,16 @@ func TestDialsThatWereGivenUpWhileTheyWaitedAreSkipped(t *testing.T) {
 	if _, err := io.ReadFull(conn, got); err != nil || string(got) != "here" {
 		t.Errorf("got %q and %v", got, err)
 	}
+}
+
+func TestSlowJobsDoNotKeepThePollerFromPolling(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q, served := stopped(), 0
+		for range 10 {
+			q.add(&job{server: serveFunc(func() { served++; time.Sleep(10 * time.Millisecond) })}, Prompt)
+		}
+		if more := q.runSome(); !more || served > 1 {
+			t.Errorf("it served %d before it yielded", served)
+		}
+	})
 }

@@ -87,3 +87,52 @@ func burst(t *testing.T, conn net.Conn) {
 		t.Error("the bytes came back changed")
 	}
 }
+
+func TestARationEndsATurnAndLosesNoInput(t *testing.T) {
+	poller, err := tick.Start(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name, wrap := range map[string]func(net.Listener) net.Listener{"polled": poller.Listener, "unpolled": tick.Unpolled} {
+		t.Run(name, func(t *testing.T) {
+			inner, err := net.Listen("tcp", "127.0.0.1:0")
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer func() { _ = inner.Close() }()
+			client, err := net.Dial("tcp", inner.Addr().String())
+			if err != nil {
+				t.Fatal(err)
+			}
+			const size, ration = 10_000, 100
+			_, _ = client.Write(make([]byte, size))
+			_ = client.Close()
+			conn, err := wrap(inner).Accept()
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer func() { _ = conn.Close() }()
+			s, turns, over := conn.(tick.Stream), make(chan int, 2*size), false
+			s.Drive(func() {
+				if over {
+					return
+				}
+				s.Ration(ration)
+				got, err := io.ReadAll(s)
+				turns <- len(got)
+				if over = !errors.Is(err, tick.ErrWouldBlock); over {
+					close(turns)
+				} else if s.Unspent() == 0 {
+					s.Wake(tick.Prompt)
+				}
+			})
+			total, most := 0, 0
+			for n := range turns {
+				total, most = total+n, max(most, n)
+			}
+			if total != size || most > ration {
+				t.Errorf("it read %d bytes, and up to %d in a turn", total, most)
+			}
+		})
+	}
+}

@@ -36,6 +36,33 @@ type Stream interface {
 	Flush() (done bool, err error)
 	// Wake has serve called. Any goroutine may call it.
 	Wake(Priority)
+	// Ration has Read return ErrWouldBlock after some more bytes, of which Unspent says how many are left.
+	// No turn follows for the input that this leaves unread. It bounds the work of TLS over the
+	// stream, which may take in any number of records before it has a byte to return.
+	Ration(bytes int)
+	Unspent() int
+}
+
+// ration is what a driven stream may still read. Its zero value has no limit.
+type ration struct {
+	limited bool
+	left    int
+}
+
+func (r *ration) Ration(bytes int) { *r = ration{true, bytes} }
+
+func (r *ration) Unspent() int { return r.left }
+
+func (r *ration) spend(b []byte, read func([]byte) (int, error)) (int, error) {
+	if !r.limited {
+		return read(b)
+	}
+	if r.left == 0 {
+		return 0, ErrWouldBlock
+	}
+	n, err := read(b[:min(len(b), r.left)])
+	r.left -= n
+	return n, err
 }
 
 // Priority orders the streams that wait to be served.

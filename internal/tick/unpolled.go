@@ -40,6 +40,7 @@ func newUnpolled(conn net.Conn) *unpolled {
 
 type unpolled struct {
 	net.Conn
+	ration
 	driven bool
 	// taken is signalled when the input has been used up.
 	wake, taken chan struct{}
@@ -89,7 +90,9 @@ func (u *unpolled) readAhead() {
 	}
 }
 
-func (u *unpolled) Read(b []byte) (int, error) {
+func (u *unpolled) Read(b []byte) (int, error) { return u.spend(b, u.read) }
+
+func (u *unpolled) read(b []byte) (int, error) {
 	if !u.driven {
 		return u.Conn.Read(b)
 	}

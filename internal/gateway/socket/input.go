@@ -28,6 +28,8 @@ type input struct {
 	skip     int64
 	// over is set after a Close frame or a breach of the protocol. Nothing counts from then on.
 	over bool
+	// frames counts those that have been taken or skipped.
+	frames int
 }
 
 // add takes more bytes, which next may change. They are in use until keepRest.
@@ -61,6 +63,7 @@ func (in *input) next() (op ws.OpCode, payload []byte, err error) {
 		}
 		if objection := in.objection(header); objection != nil {
 			reported := in.rejected
+			in.frames++
 			in.unparsed, in.skip = rest, header.Length
 			in.fragmented, in.rejected, in.fragments = !header.Fin, !header.Fin, nil
 			if reported {
@@ -71,6 +74,7 @@ func (in *input) next() (op ws.OpCode, payload []byte, err error) {
 		if int64(len(rest)) < header.Length {
 			break
 		}
+		in.frames++
 		payload, in.unparsed = rest[:header.Length], rest[header.Length:]
 		ws.Cipher(payload, header.Mask, 0)
 		switch {

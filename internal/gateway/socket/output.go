@@ -12,6 +12,8 @@ const (
 	maxBacklog = 4 << 20
 	// itemCost stands for a queue entry's memory in the backlog.
 	itemCost = 128
+	// maxPongs may wait. The oldest then gives way, as RFC 6455 allows in section 5.5.3.
+	maxPongs = 16
 )
 
 // phase is how far a socket is on its way to being closed.
@@ -42,6 +44,8 @@ func (i *item) size() int { return itemCost + len(i.head) + len(i.tail) + i.feed
 type output struct {
 	queue   []item
 	backlog int
+	// pongs answer Ping frames, and leave ahead of the queue.
+	pongs [][]byte
 	// rest is what remains of a frame that has begun to leave.
 	rest [2][]byte
 
@@ -69,9 +73,13 @@ func (o *output) push(i item) {
 	o.backlog += i.size()
 }
 
-func (o *output) abandon() { o.queue, o.backlog, o.rest, o.phase = nil, 0, [2][]byte{}, abandoned }
+func (o *output) abandon() {
+	o.queue, o.pongs, o.backlog, o.rest, o.phase = nil, nil, 0, [2][]byte{}, abandoned
+}
 
-func (o *output) empty() bool { return len(o.queue) == 0 && len(o.rest[0])+len(o.rest[1]) == 0 }
+func (o *output) empty() bool {
+	return len(o.queue)+len(o.pongs) == 0 && len(o.rest[0])+len(o.rest[1]) == 0
+}
 
 // take moves about a turn's worth of frames into a buffer.
 func (o *output) take(buffer []byte) []byte {
@@ -82,7 +90,10 @@ func (o *output) take(buffer []byte) []byte {
 				return buffer
 			}
 		}
-		if o.rest = [2][]byte{}; len(o.queue) == 0 {
+		for _, payload := range o.pongs {
+			buffer = append(appendHeader(buffer, ws.OpPong, len(payload)), payload...)
+		}
+		if o.rest, o.pongs = [2][]byte{}, nil; len(o.queue) == 0 {
 			o.queue, o.due = nil, false
 			return buffer
 		}

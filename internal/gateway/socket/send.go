@@ -18,13 +18,21 @@ const (
 
 // Queue adds an encoded ServerMessage, in two parts of which the second may be empty. It
 // shares them and never changes them. Like all that is queued, the message waits for a flush.
-func (s *Socket) Queue(head, tail []byte) { s.queue(item{op: ws.OpBinary, head: head, tail: tail}) }
-
-func (s *Socket) queue(i item) {
+func (s *Socket) Queue(head, tail []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.output.admit() {
-		s.output.push(i)
+		s.output.push(item{op: ws.OpBinary, head: head, tail: tail})
+	}
+}
+
+// pong answers a Ping frame.
+func (s *Socket) pong(payload []byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if o := &s.output; o.phase == open {
+		o.pongs = append(o.pongs[max(len(o.pongs)+1-maxPongs, 0):], payload)
+		s.flushLocked(tick.Prompt)
 	}
 }
 
@@ -129,7 +137,7 @@ func (s *Socket) hangUp(status []byte) {
 	defer s.mu.Unlock()
 	o := &s.output
 	if o.phase == open {
-		o.queue, o.backlog = nil, 0
+		o.queue, o.pongs, o.backlog = nil, nil, 0
 		o.push(item{op: ws.OpClose, head: slices.Clone(status)})
 	}
 	o.phase, o.due = max(o.phase, leaving), true
@@ -153,7 +161,8 @@ func (s *Socket) Sweep() {
 	}
 }
 
-func (s *Socket) ending() bool {
+// Ending reports that the socket is on its way to being closed.
+func (s *Socket) Ending() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.output.phase != open

@@ -23,6 +23,8 @@ const (
 	MaxMessage = 64 << 10
 	// A turn reads and writes about this much at most, so that no client holds up the others.
 	turnInput, turnOutput = 16 << 10, 64 << 10
+	// frameCost is what a frame costs to handle besides its bytes, as a number of bytes.
+	frameCost = 64
 
 	// writeTimeout is how long a client may leave a turn's output unread, and closeTimeout
 	// how long it has to answer a Close frame.
@@ -41,6 +43,9 @@ type Handler interface {
 	// Receive takes a message, which is valid only during the call. If it returns a pause,
 	// the socket reads nothing for that long, and then offers the same message again.
 	Receive(message []byte) (pause time.Duration)
+	// Charge takes the cost of a turn's input: its bytes on the wire, whatever they hold, and more for
+	// each frame. The socket reads nothing for the pause that it returns.
+	Charge(cost int) (pause time.Duration)
 	// Reject takes the place of Receive for a message that breaks a rule.
 	Reject(error)
 	// Closed is the last call. lagged says that the client was cut off for not reading.
@@ -59,6 +64,8 @@ type Socket struct {
 	// held is a message that the handler has put off until resume.
 	held   []byte
 	resume time.Time
+	// paid is when the last turn's input has been paid for.
+	paid   time.Time
 	closed bool
 
 	mu     sync.Mutex
@@ -123,19 +130,33 @@ func (s *Socket) serve() {
 	s.handler.Closed(lagged)
 }
 
-// read handles a turn's input. An error means that the connection is lost.
+// read handles a turn's input, and charges for it. An error means that the connection is lost.
 func (s *Socket) read(buffer []byte) error {
-	if s.held != nil && (time.Now().Before(s.resume) && !s.ending() || !s.deliver(s.held)) {
+	if now := time.Now(); now.Before(s.paid) || s.held != nil && now.Before(s.resume) && !s.Ending() {
 		return nil
 	}
-	s.parse(nil)
-	for budget := turnInput; s.held == nil; {
-		if budget <= 0 {
-			s.stream.Wake(tick.Prompt)
-			break
-		}
+	offeredAgain := len(s.held)
+	s.stream.Ration(turnInput)
+	err := s.readRation(buffer)
+	cost := offeredAgain + turnInput - s.stream.Unspent() + frameCost*s.input.frames
+	if s.input.frames = 0; cost == 0 || err != nil {
+		return err
+	}
+	if pause := s.handler.Charge(cost); pause > 0 {
+		s.paid = time.Now().Add(pause)
+		s.wakeAfter(pause)
+	} else if s.stream.Unspent() == 0 {
+		s.stream.Wake(tick.Prompt)
+	}
+	return nil
+}
+
+func (s *Socket) readRation(buffer []byte) error {
+	if s.held != nil && !s.deliver(s.held) {
+		return nil
+	}
+	for s.parse(nil); s.held == nil; {
 		n, err := s.conn.Read(buffer)
-		budget -= n
 		if s.parse(buffer[:n]); errors.Is(err, tick.ErrWouldBlock) {
 			break
 		} else if err != nil {
@@ -143,6 +164,10 @@ func (s *Socket) read(buffer []byte) error {
 		}
 	}
 	return nil
+}
+
+func (s *Socket) wakeAfter(pause time.Duration) {
+	time.AfterFunc(pause, func() { s.stream.Wake(tick.Prompt) })
 }
 
 // parse handles the frames that more input completes, until one is held.
@@ -155,7 +180,7 @@ func (s *Socket) parse(more []byte) {
 		case errors.Is(err, errIncomplete):
 			return
 		case errors.Is(err, ErrTooLarge), errors.Is(err, ErrText):
-			if !s.ending() {
+			if !s.Ending() {
 				s.handler.Reject(err)
 			}
 		case err != nil:
@@ -163,8 +188,7 @@ func (s *Socket) parse(more []byte) {
 		case op == ws.OpClose:
 			s.hangUp(payload[:min(len(payload), 2)]) // The answer repeats the status.
 		case op == ws.OpPing:
-			s.queue(item{op: ws.OpPong, head: slices.Clone(payload)})
-			s.Flush()
+			s.pong(slices.Clone(payload))
 		case op == ws.OpBinary:
 			s.deliver(payload)
 		}
@@ -173,13 +197,13 @@ func (s *Socket) parse(more []byte) {
 
 // deliver reports whether the message is done with.
 func (s *Socket) deliver(message []byte) bool {
-	if s.held = nil; s.ending() {
+	if s.held = nil; s.Ending() {
 		return true
 	}
 	pause := s.handler.Receive(message)
 	if pause > 0 {
 		s.held, s.resume = append([]byte{}, message...), time.Now().Add(pause)
-		time.AfterFunc(pause, func() { s.stream.Wake(tick.Prompt) })
+		s.wakeAfter(pause)
 	}
 	return pause <= 0
 }

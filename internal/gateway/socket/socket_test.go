@@ -26,8 +26,9 @@ type wire struct {
 	serve  func()
 	woken  atomic.Bool
 
-	input []byte
-	eof   bool
+	input   []byte
+	eof     bool
+	unspent int
 	// room is how many more bytes the network takes.
 	room           int
 	gathered, sent []byte
@@ -36,6 +37,9 @@ type wire struct {
 	heard  []string
 	pause  time.Duration
 	closed bool
+	// charged is the cost of all input, and each unit of it brings a pause of price.
+	charged int
+	price   time.Duration
 }
 
 func newWire(early ...byte) *wire {
@@ -47,14 +51,16 @@ func newWire(early ...byte) *wire {
 
 func (w *wire) Drive(serve func()) { w.serve = serve; w.woken.Store(true) }
 func (w *wire) Wake(tick.Priority) { w.woken.Store(true) }
+func (w *wire) Ration(bytes int)   { w.unspent = bytes }
+func (w *wire) Unspent() int       { return w.unspent }
 func (w *wire) Close() error       { w.closed = true; return nil }
 
 func (w *wire) Read(b []byte) (int, error) {
-	n := copy(b, w.input)
-	switch w.input = w.input[n:]; {
+	n := copy(b[:min(len(b), w.unspent)], w.input)
+	switch w.input, w.unspent = w.input[n:], w.unspent-n; {
 	case n > 0:
 		return n, nil
-	case w.eof:
+	case w.eof && w.unspent > 0:
 		return 0, io.EOF
 	}
 	return 0, tick.ErrWouldBlock
@@ -76,6 +82,11 @@ func (w *wire) Receive(message []byte) time.Duration {
 		w.heard = append(w.heard, string(message))
 	}
 	return w.pause
+}
+
+func (w *wire) Charge(cost int) time.Duration {
+	w.charged += cost
+	return time.Duration(cost) * w.price
 }
 
 func (w *wire) Reject(err error)   { w.heard = append(w.heard, "rejected: "+err.Error()) }
@@ -232,7 +243,8 @@ func FuzzInput(f *testing.F) {
 		if whole.closed { // A close drops the pongs that have yet to leave.
 			sent, all = sent[len(sent)-1:], all[len(all)-1:]
 		}
-		expect(t, "in pieces it sent", all, sent...)
+		// Of the pings that come in one turn, only the last are answered.
+		expect(t, "in pieces it sent", all[max(len(all)-maxPongs, 0):], sent[max(len(sent)-maxPongs, 0):]...)
 		if held := len(cut.socket.input.unparsed) + len(cut.socket.input.fragments); held > MaxMessage+2*ws.MaxHeaderSize+125 {
 			t.Errorf("it holds %d bytes", held)
 		}
@@ -363,11 +375,44 @@ func TestPeersThatStallAreClosedAndSlowOnesAreNot(t *testing.T) {
 	expect(t, "a stalled reader's heard", slow.heard, cutOff)
 }
 
-func TestAClientThatPingsAndNeverReadsIsCutOff(t *testing.T) {
+func TestAClientThatPingsAndNeverReadsHoldsLittleAndIsCutOff(t *testing.T) {
 	w := newWire()
 	w.open(0)
-	w.feed(bytes.Repeat(frame(ws.OpPing, true, largest[:125]), maxBacklog/125), turnInput)
+	w.feed(append(bytes.Repeat(frame(ws.OpPing, true, ""), 20000), frame(ws.OpPing, true, "last")...), turnInput)
+	w.open(1 << 30)
+	if sent := w.summary(t); len(sent) > 100 || sent[len(sent)-1] != "10 last" {
+		t.Errorf("it held %d pongs, and the last is %q", len(sent), sent[len(sent)-1])
+	}
+	w.open(0)
+	w.feed(frame(ws.OpPing, true, ""), turnInput)
+	w.sweepFor(writeTimeout + SweepEvery)
 	expect(t, "it heard", w.heard, cutOff)
+}
+
+func TestInputThatIsNoMessageIsPaidForToo(t *testing.T) {
+	for name, input := range map[string][]byte{
+		"pongs":           bytes.Repeat(frame(ws.OpPong, true, ""), 20000),
+		"empty fragments": append(frame(ws.OpBinary, false, ""), bytes.Repeat(frame(ws.OpContinuation, false, ""), 20000)...),
+		"what is skipped": message(largest + largest),
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				w := newWire()
+				w.price = time.Microsecond
+				if w.feed(input, len(input)); len(input)-len(w.input) > turnInput {
+					t.Errorf("it read %d bytes before it had paid", len(input)-len(w.input))
+				}
+				for range 20 {
+					time.Sleep(time.Second)
+					synctest.Wait()
+					w.settle()
+				}
+				if len(w.input) > 0 || w.charged <= len(input) {
+					t.Errorf("of %d bytes %d are unread, and %d were charged", len(input), len(w.input), w.charged)
+				}
+			})
+		})
+	}
 }
 
 func TestALostConnectionDeliversWhatCameBeforeIt(t *testing.T) {
