@@ -58,7 +58,9 @@ func (p *predecessor) tick(now time.Duration) {
 func (p *predecessor) tendRelay(now time.Duration) {
 	needed := false
 	for _, person := range p.owner.people {
-		person.relayed = person.relayed && now-max(person.peer.LastHeard(), p.began) <= relaySilence
+		if person.relayed && now-max(person.peer.LastHeard(), p.began) > relaySilence {
+			person.relayed, person.relayLapsed = false, true
+		}
 		needed = needed || person.relayed
 	}
 	if !needed && now-p.heard > relayIdle {

@@ -12,13 +12,13 @@ const (
 	// resumeWindow is how long a participant may have neither signalling nor media, and a room
 	// no participant. Time without a store quorum does not count, here or below.
 	resumeWindow = 30 * time.Second
-	// cutOffWindow is the same for somebody who had only media, and lost that to a handoff.
+	// cutOffWindow is the same for somebody who may have lost media to a handoff, and has no signalling.
 	// Without signalling the client cannot learn its new route, however healthy it is.
 	cutOffWindow = 5 * time.Minute
 	// mediaSilence outlasts the interval of RTCP reports, which is all that a listener sends.
 	mediaSilence = 8 * time.Second
-	// briefAbsence is how long signalling may be away before the log is told.
-	briefAbsence = 2 * time.Second
+	// Media is steady if it is heard at tick after tick, and has stopped after steadySilence.
+	steadySilence = tickInterval * 3 / 2
 )
 
 // presence is what an owner knows of whether a participant is still there.
@@ -26,12 +26,27 @@ type presence struct {
 	// absentSince is when it last had a session or fresh media, on the awake clock.
 	absentSince time.Duration
 	// The rest are on the room's clock, and 0 if they have not happened under this owner.
-	heard, detachedAt time.Duration
+	heard, steadySince, detachedAt time.Duration
 	// resumedFrom is the position that its feed went on from at resumedAt.
 	resumedAt   time.Duration
 	resumedFrom uint64
 	// readThrough is how far its client has read, if that was short of what it had been sent. Otherwise it is 0.
 	readThrough uint64
+}
+
+// hear takes the time of its last fresh media.
+func (p *presence) hear(heard, awake time.Duration) {
+	if heard > p.heard {
+		if heard-p.heard > steadySilence {
+			p.steadySince = heard
+		}
+		p.heard, p.absentSince = heard, awake
+	}
+}
+
+// stoppedWithSignalling reports that steady media ended no later than the last connection did, as when a client dies.
+func (p *presence) stoppedWithSignalling(now time.Duration) bool {
+	return p.heard-p.steadySince >= tickInterval && p.heard < p.detachedAt+tickInterval/4 && now-p.heard > steadySilence
 }
 
 func (p *person) attachedUntil(now time.Duration) time.Duration {
@@ -48,52 +63,53 @@ type attendance struct {
 	people  people
 }
 
-// check removes those who have been away for too long, and logs who has only media.
+// check removes those who have been away for too long, and logs who has gone silent or come back.
+// A crash can come at any moment, so the log must say all along who would be cut off by it.
 func (a *attendance) check(now time.Duration) {
-	var mediaOnly, notMediaOnly, away []uint32
+	var back, silent, away []uint32
 	for id, p := range a.people {
 		member := a.state.Member(id)
 		if member == nil {
 			continue
 		}
-		if heard := p.peer.LastHeard(); heard > p.heard {
-			p.heard, p.absentSince = heard, a.awake
-		}
-		only, window := a.mediaOnly(p, member.MediaOnly, now), resumeWindow
-		if only {
+		p.hear(p.peer.LastHeard(), a.awake)
+		there, window := member.SealedKeys != nil && a.mayBeThere(p, member.MediaOnly, now), resumeWindow
+		if there {
 			window = cutOffWindow
 		}
 		switch {
 		// The awake clock moves in ticks, so an absence may have begun a tick later than it says.
 		case len(p.sessions) == 0 && a.awake-p.absentSince > window+tickInterval:
 			away = append(away, id)
-		case only && !member.MediaOnly:
-			mediaOnly = append(mediaOnly, id)
-		case !only && member.MediaOnly:
-			notMediaOnly = append(notMediaOnly, id)
+		case there && !member.MediaOnly:
+			back = append(back, id)
+		case !there && member.MediaOnly:
+			silent = append(silent, id)
 		}
 	}
-	for _, ids := range [][]uint32{mediaOnly, notMediaOnly, away} {
+	for _, ids := range [][]uint32{back, silent, away} {
 		slices.Sort(ids)
 	}
-	if len(mediaOnly)+len(notMediaOnly) > 0 {
-		a.journal.propose(&logpb.Entry{Detail: &logpb.Entry_Presence{Presence: &logpb.Presence{MediaOnly: mediaOnly, NotMediaOnly: notMediaOnly}}})
+	if len(back)+len(silent) > 0 {
+		a.journal.propose(&logpb.Entry{Detail: &logpb.Entry_Presence{Presence: &logpb.Presence{MediaOnly: back, NotMediaOnly: silent}}})
 	}
 	for _, id := range away {
 		a.journal.propose(a.state.Dismiss(id, signalpb.Leave_REASON_TIMED_OUT))
 	}
 }
 
-// mediaOnly reports whether somebody has media and no signalling, as far as anybody can tell.
-func (a *attendance) mediaOnly(p *person, logged bool, now time.Duration) bool {
+// mayBeThere reports that nothing shows somebody with keys to have gone. Logged is the last such verdict.
+func (a *attendance) mayBeThere(p *person, logged bool, now time.Duration) bool {
 	switch {
 	case len(p.sessions) > 0:
+		return true
+	case p.stoppedWithSignalling(now):
 		return false
 	case p.heard != 0 && now-p.heard < mediaSilence:
-		return logged || now-max(p.detachedAt, a.since) > briefAbsence
-	case p.peer.Reached() || p.relayed:
+		return true
+	case p.peer.Reached() || p.relayed || p.relayLapsed:
 		// Its media has a way here, so silence means that it has gone.
-		return logged && now-a.since < mediaSilence
+		return logged && now-max(a.since, p.detachedAt) < mediaSilence
 	}
 	return logged
 }

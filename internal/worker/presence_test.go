@@ -116,3 +116,26 @@ func TestTimeoutsStopInAnOutage(t *testing.T) {
 		w.require(r.running().state.Member(c.id) != nil, "P1", "%s is removed for the time of an outage", c.name)
 	})
 }
+
+func TestSomebodyWhoLosesSignallingJustBeforeACrashKeepsTheirPlace(t *testing.T) {
+	alone(t, func(w *world, r *simRoom) {
+		r.clients[0].disconnect(away)
+		w.run(200 * ms)
+		r.owner().kill()
+		w.run(away + second)
+		r.flows(second)
+	})
+}
+
+func TestAClientThatDiesBeforeACrashKeepsNoPlace(t *testing.T) {
+	alone(t, func(w *world, r *simRoom) {
+		c := r.dismissed()
+		c.watches = r.clients[0]
+		w.run(3 * second)
+		c.vanish()
+		w.run(4 * second)
+		r.owner().kill()
+		w.run(resumeWindow + 5*second)
+		w.require(r.running().state.Member(c.id) == nil, "P1", "%s is still in the room", c.name)
+	})
+}

@@ -27,8 +27,8 @@ type transport struct {
 	// routed is when the client was first told its route, and reached that it has used that.
 	routed  time.Duration
 	reached bool
-	// relayed says that its media still goes through the old owner of a drain.
-	relayed bool
+	// relayed says that its media still goes through the old owner of a drain, and relayLapsed that it fell silent there.
+	relayed, relayLapsed bool
 
 	connection connection
 }
