@@ -71,6 +71,8 @@ type fakeStore struct {
 	peer
 	reachReports chan *clusterpb.ReachReport
 	locates      atomic.Int32
+	// expected is the size in the last question.
+	expected atomic.Uint32
 
 	mu      sync.Mutex
 	era     uint32
@@ -114,6 +116,7 @@ func (s *fakeStore) handle(conn *link.Conn, m *clusterpb.ToStore) {
 		s.publish(s.whole())
 	case m.GetLocate() != nil:
 		s.locates.Add(1)
+		s.expected.Store(m.GetLocate().GetExpectedSize())
 		name, reply := m.GetLocate().GetRoom(), &clusterpb.Reply{Call: m.GetCall()}
 		switch {
 		case s.rooms[name] != nil:

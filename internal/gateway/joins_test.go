@@ -132,3 +132,18 @@ func TestEachOwnerHearsOfAClientThatIsBehind(t *testing.T) {
 		want(r.workers[1], 0)
 	})
 }
+
+func TestAJoinAnnouncesItsSizeToARoomThatExistsOnce(t *testing.T) {
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		r.enter("r", 1)
+		before := r.store.locates.Load()
+		for range 3 {
+			r.dial().join(r.sign(token.Claims{Room: "r", Identity: "ada", ExpectedSize: 500}), false)
+			r.workers[0].next().accept(2)
+			time.Sleep(time.Second)
+		}
+		if asked, size := r.store.locates.Load()-before, r.store.expected.Load(); asked != 1 || size != 500 {
+			t.Errorf("the store was asked %d times, last with a size of %d", asked, size)
+		}
+	})
+}

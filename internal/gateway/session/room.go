@@ -50,6 +50,8 @@ type Room struct {
 	locating bool
 	located  time.Time
 	known    *logpb.Claim
+	// announced is the largest expected size that the store has been told under this claim.
+	announced uint32
 	// quarantinedUntil is when the store will next give the room an owner, if it is holding it back.
 	quarantinedUntil time.Time
 }
@@ -99,6 +101,9 @@ func (r *Room) Follow(now time.Time, claim *logpb.Claim) bool {
 		return false
 	}
 	moving := r.claim.GetOwner() != nil
+	if moving {
+		r.announced = 0
+	}
 	r.claim, r.ticket = claim, r.host.Ticket(claim)
 	r.followed, r.backoff, r.quarantinedUntil = now, 0, time.Time{}
 	for _, s := range r.all() {
@@ -127,6 +132,10 @@ func (r *Room) connect(now time.Time, s *Session) {
 			r.Locate(now)
 		}
 	case store.Outage == nil:
+		// A meeting that starts in the last one's log has had no say in the room's size.
+		if s.joining() && s.expectedSize > r.announced && s.whyNotStart(now) == nil {
+			r.Locate(now)
+		}
 		r.attach(now, s, r.claim, store)
 	// In an outage, a join that went to a worker could not be refused if that went silent.
 	case !s.freshJoin():
@@ -240,6 +249,7 @@ func (r *Room) Locate(now time.Time) {
 			question.Create, question.ExpectedSize = true, max(question.GetExpectedSize(), s.expectedSize)
 		}
 	}
+	r.announced = max(r.announced, question.GetExpectedSize())
 	r.host.Locate(question)
 }
 
@@ -281,5 +291,5 @@ func (r *Room) Deleted(now time.Time, epoch uint64) {
 			s.state, r.closeAt = closing, now.Add(lastEventsGrace)
 		}
 	}
-	r.claim = &logpb.Claim{Epoch: epoch}
+	r.claim, r.announced = &logpb.Claim{Epoch: epoch}, 0
 }
