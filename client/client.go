@@ -37,6 +37,7 @@ type Client struct {
 	signal    signalling
 	session   session
 	requests  requests
+	joinsSent int  // with the present token
 	rejoining bool // from the end of one stay until the application is told of the next
 	gate      gate
 	transport *transport // nil before Join

@@ -21,7 +21,7 @@ type Config struct {
 	// Token is the access token that names the room and the identity.
 	Token string
 	// RefreshToken is asked for a token whenever the client has to join again, as
-	// when the store has lost the room. An error ends the client. Without it, a
+	// when the store has lost the room, or a join has outlasted its token. An error ends the client. Without it, a
 	// client that was disconnected at the time ends with CODE_REJOIN, since it
 	// may have been removed meanwhile. It runs on a goroutine of its own.
 	RefreshToken func(context.Context) (string, error)

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"testing"
 	"time"
@@ -66,4 +67,18 @@ func TestAGuestCanLeave(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAJoinThatOutlastsItsTokenAsksForAnotherOnce(t *testing.T) {
+	inRig(t, func(r *rig) {
+		_ = r.conn().Close()
+		r.closeWith(signalpb.Error_CODE_UNAUTHENTICATED, 0)
+		if join := r.one().GetJoin(); join.GetToken() != "fresh" {
+			r.t.Errorf("the join is %v", join)
+		}
+		r.closeWith(signalpb.Error_CODE_UNAUTHENTICATED, 0)
+		wantCode(r.t, r.Err(), signalpb.Error_CODE_UNAUTHENTICATED)
+	}, func(cfg *Config) {
+		cfg.RefreshToken = func(context.Context) (string, error) { return "fresh", nil }
+	})
 }

@@ -42,9 +42,14 @@ func (c *Client) rejoin(why *Error, trusted bool, now time.Duration) {
 		t.announce(now)
 	}
 	if c.cfg.RefreshToken != nil {
-		c.session.awaitsToken = true
-		go c.refreshToken(why)
+		c.awaitToken(why)
 	}
+}
+
+func (c *Client) awaitToken(why *Error) {
+	c.signal.abandon(func(*connection) bool { return true })
+	c.session.awaitsToken = true
+	go c.refreshToken(why)
 }
 
 func (c *Client) refreshToken(why *Error) {
@@ -54,7 +59,7 @@ func (c *Client) refreshToken(why *Error) {
 			c.end(errors.Join(why, err))
 			return
 		}
-		c.cfg.Token, c.session.awaitsToken = token, false
+		c.cfg.Token, c.session.awaitsToken, c.joinsSent = token, false, 0
 		c.dial(false, now)
 	})
 }

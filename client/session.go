@@ -206,6 +206,13 @@ func (c *Client) applyClosed(conn *connection, m *signalpb.ServerMessage, now ti
 		// An owner knows who was removed, and a client that stayed attached would have
 		// been told. A store that has lost the room cannot vouch for one that was away.
 		c.rejoin(why, m.Epoch != 0 || conn.attachment > 0 || conn.probe, now)
+	case signalpb.Error_CODE_UNAUTHENTICATED:
+		// A join that had to be repeated may have outlasted its token.
+		if c.joinsSent > 1 && c.cfg.RefreshToken != nil {
+			c.awaitToken(why)
+		} else {
+			c.end(why)
+		}
 	default:
 		c.end(why)
 	}

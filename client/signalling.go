@@ -88,7 +88,7 @@ func (c *Client) greet(conn *connection, now time.Duration) {
 	s := &c.session
 	conn.pingSent = now
 	if s.Participant == 0 {
-		if !s.joinUnanswered {
+		if c.joinsSent++; !s.joinUnanswered {
 			s.asked = now
 		}
 		c.sendOn(conn, &signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Join{Join: &signalpb.Join{

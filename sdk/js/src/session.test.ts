@@ -301,3 +301,14 @@ test("messages from before the roster come ahead of the feed, and each message s
   session.probe();
   expect(Wire.newest.position).toBe(12n);
 });
+
+test.each([
+  [0, "no"],
+  [1, "yes"],
+])("after %i repeats, a join whose token is refused is begun again: %s", (repeats, rejoin) => {
+  const { listener } = setUp();
+  if (repeats) Wire.newest.onclose?.();
+  vi.advanceTimersByTime(10);
+  Wire.newest.say({ case: "closed", value: { code: Error_Code.UNAUTHENTICATED } }, 0n);
+  expect(listener.ended).toHaveBeenCalledWith(expect.objectContaining({ code: "unauthenticated" }), rejoin);
+});

@@ -40,6 +40,7 @@ export class Session {
   readonly #gateways: Gateways;
   #admission: { token: string; transport: Transport } | undefined;
   #joinUnanswered = false;
+  #joinRepeated = false;
   /** When the first join that may yet commit was sent. */
   #askedAt: number | undefined;
   /** Any epoch of the meeting, once the session is a guest's or a participant's. */
@@ -59,6 +60,7 @@ export class Session {
       position: () => this.#position,
       message: (message, from) => this.#receive(message, from),
       released: (refused) => {
+        this.#joinRepeated = true;
         this.#joinUnanswered ||= !refused;
         if (!this.#joinUnanswered) this.#askedAt = undefined;
         this.#requests.detached();
@@ -213,7 +215,9 @@ export class Session {
       this.#gateways.hangUp(reason.code !== Error_Code.RESUME, error.retryAfterMs);
       return;
     }
-    this.#end(error, reason.code !== Error_Code.REJOIN ? "no" : vouched ? "yes" : "unvouched");
+    // A join that had to be repeated may have outlasted its token, and the next session asks for another.
+    if (reason.code === Error_Code.UNAUTHENTICATED && this.#joinRepeated) this.#end(error, "yes");
+    else this.#end(error, reason.code !== Error_Code.REJOIN ? "no" : vouched ? "yes" : "unvouched");
   }
 
   #end(error: LanternError, rejoin: Rejoin): void {
