@@ -1,0 +1,14 @@
+# 13. Guests reopened a meeting that had ended
+
+**Found by** a model that tested the room's rules.
+
+**Showed as** `room.started` right after `room.ended`, with two guests inside who had never been admitted. It took a lock just before the end, or a guest who was offline at that moment.
+
+**Cause.** A guest has only her join to repeat, and that named no meeting. A change of policy also took joins out of the list that the end hangs up.
+
+**Fix.** [A join that has waited is for that meeting alone.](../late-joins.md) The owner, the gateway and the client each keep the epoch, so no list has to be complete. A released client on a new connection
+is known by her secret, which the log now has, and keeps for 10 minutes past the end.
+
+**Tests.** `TestGuestsReopenNoMeeting`, `TestAGuestOrAnOldJoinStartsNoMeeting` and `TestANewEraSendsAGuestToJoinAgain` fail without it. The probes `api/guests-reopen` and `api/guests-reopen-offline` were wrong and are right.
+
+**Cost.** One small entry when a guest reloads, and a log that stays longer. In a new era a guest joins afresh.
