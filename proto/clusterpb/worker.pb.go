@@ -1320,7 +1320,14 @@ type Command struct {
 	// participant. The change is then optional.
 	Create bool `protobuf:"varint,9,opt,name=create,proto3" json:"create,omitempty"`
 	// Asks for the participants' connections, or only for that of identity, and changes nothing.
-	Inspect       bool `protobuf:"varint,30,opt,name=inspect,proto3" json:"inspect,omitempty"`
+	Inspect bool `protobuf:"varint,30,opt,name=inspect,proto3" json:"inspect,omitempty"`
+	// With create and a change of policy: metadata to set in the same decision, whose event
+	// is then the outcome. An owner that does not know this field answers with the policy's.
+	Metadata string `protobuf:"bytes,70,opt,name=metadata,proto3" json:"metadata,omitempty"`
+	// With create: as in Locate.
+	ExpectedSize uint32 `protobuf:"varint,71,opt,name=expected_size,json=expectedSize,proto3" json:"expected_size,omitempty"`
+	// With a digest: random for each call. A refusal that asks for another try is remembered under this.
+	Attempt       uint64 `protobuf:"fixed64,72,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1425,6 +1432,27 @@ func (x *Command) GetInspect() bool {
 	return false
 }
 
+func (x *Command) GetMetadata() string {
+	if x != nil {
+		return x.Metadata
+	}
+	return ""
+}
+
+func (x *Command) GetExpectedSize() uint32 {
+	if x != nil {
+		return x.ExpectedSize
+	}
+	return 0
+}
+
+func (x *Command) GetAttempt() uint64 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
 var File_clusterpb_worker_proto protoreflect.FileDescriptor
 
 const file_clusterpb_worker_proto_rawDesc = "" +
@@ -1522,7 +1550,7 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\x03ask\x18\x01 \x01(\bR\x03ask\"<\n" +
 	"\bDelivery\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
-	"\x05event\x18\x02 \x01(\fR\x05event\"\x83\x02\n" +
+	"\x05event\x18\x02 \x01(\fR\x05event\"\xde\x02\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12.\n" +
@@ -1533,7 +1561,10 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\bidentity\x18\a \x01(\tR\bidentity\x12\x16\n" +
 	"\x06digest\x18\b \x01(\x06R\x06digest\x12\x16\n" +
 	"\x06create\x18\t \x01(\bR\x06create\x12\x18\n" +
-	"\ainspect\x18\x1e \x01(\bR\ainspectB0Z.github.com/lanternwork/lantern/proto/clusterpbb\x06proto3"
+	"\ainspect\x18\x1e \x01(\bR\ainspect\x12\x1a\n" +
+	"\bmetadata\x18F \x01(\tR\bmetadata\x12#\n" +
+	"\rexpected_size\x18G \x01(\rR\fexpectedSize\x12\x18\n" +
+	"\aattempt\x18H \x01(\x06R\aattemptB0Z.github.com/lanternwork/lantern/proto/clusterpbb\x06proto3"
 
 var (
 	file_clusterpb_worker_proto_rawDescOnce sync.Once

@@ -608,8 +608,8 @@ func (x *Presence) GetNotMediaOnly() []uint32 {
 	return nil
 }
 
-// Settings are written once, by the first owner, so that all later ones
-// compute the same index blocks whatever their version.
+// Settings are written by the first owner, so that all later ones compute the same
+// index blocks whatever their version. They are written again only to raise the version.
 type Settings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The oldest worker version that can run the room.
@@ -815,8 +815,11 @@ type Override struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Signed *signalpb.Grants       `protobuf:"bytes,1,opt,name=signed,proto3" json:"signed,omitempty"`
 	// All changes so far, merged, and the time of the last.
-	Change        *signalpb.GrantsChange `protobuf:"bytes,2,opt,name=change,proto3" json:"change,omitempty"`
-	TimeUs        int64                  `protobuf:"varint,3,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
+	Change *signalpb.GrantsChange `protobuf:"bytes,2,opt,name=change,proto3" json:"change,omitempty"`
+	TimeUs int64                  `protobuf:"varint,3,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
+	// The grants of the token that was held at the last change, if that is not signed. From version 3.
+	DecidedFor    *signalpb.Grants `protobuf:"bytes,70,opt,name=decided_for,json=decidedFor,proto3" json:"decided_for,omitempty"`
+	Superseded    *Superseded      `protobuf:"bytes,71,opt,name=superseded,proto3" json:"superseded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -872,6 +875,146 @@ func (x *Override) GetTimeUs() int64 {
 	return 0
 }
 
+func (x *Override) GetDecidedFor() *signalpb.Grants {
+	if x != nil {
+		return x.DecidedFor
+	}
+	return nil
+}
+
+func (x *Override) GetSuperseded() *Superseded {
+	if x != nil {
+		return x.Superseded
+	}
+	return nil
+}
+
+// Superseded is what is left of changes of grants once a newer token has ended them. From version 3.
+type Superseded struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What they took away. It holds against the tokens from before the newer one.
+	Denials  *signalpb.GrantsChange `protobuf:"bytes,1,opt,name=denials,proto3" json:"denials,omitempty"`
+	IssuedUs int64                  `protobuf:"varint,2,opt,name=issued_us,json=issuedUs,proto3" json:"issued_us,omitempty"`
+	// Tells the tokens that share that iat apart: those with these grants are the older.
+	DecidedFor    *signalpb.Grants `protobuf:"bytes,3,opt,name=decided_for,json=decidedFor,proto3" json:"decided_for,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Superseded) Reset() {
+	*x = Superseded{}
+	mi := &file_logpb_entry_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Superseded) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Superseded) ProtoMessage() {}
+
+func (x *Superseded) ProtoReflect() protoreflect.Message {
+	mi := &file_logpb_entry_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Superseded.ProtoReflect.Descriptor instead.
+func (*Superseded) Descriptor() ([]byte, []int) {
+	return file_logpb_entry_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Superseded) GetDenials() *signalpb.GrantsChange {
+	if x != nil {
+		return x.Denials
+	}
+	return nil
+}
+
+func (x *Superseded) GetIssuedUs() int64 {
+	if x != nil {
+		return x.IssuedUs
+	}
+	return 0
+}
+
+func (x *Superseded) GetDecidedFor() *signalpb.Grants {
+	if x != nil {
+		return x.DecidedFor
+	}
+	return nil
+}
+
+// Ruling is the last word on an attribute that the admin API has set or deleted. From version 3.
+type Ruling struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Value string                 `protobuf:"bytes,1,opt,name=value,proto3" json:"value,omitempty"`
+	// Only a token that was issued after this overrules it.
+	CutoffUs int64 `protobuf:"varint,2,opt,name=cutoff_us,json=cutoffUs,proto3" json:"cutoff_us,omitempty"`
+	// One has, and value is that of the newest token, which holds against older ones.
+	Superseded    bool `protobuf:"varint,3,opt,name=superseded,proto3" json:"superseded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ruling) Reset() {
+	*x = Ruling{}
+	mi := &file_logpb_entry_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ruling) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ruling) ProtoMessage() {}
+
+func (x *Ruling) ProtoReflect() protoreflect.Message {
+	mi := &file_logpb_entry_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ruling.ProtoReflect.Descriptor instead.
+func (*Ruling) Descriptor() ([]byte, []int) {
+	return file_logpb_entry_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Ruling) GetValue() string {
+	if x != nil {
+		return x.Value
+	}
+	return ""
+}
+
+func (x *Ruling) GetCutoffUs() int64 {
+	if x != nil {
+		return x.CutoffUs
+	}
+	return 0
+}
+
+func (x *Ruling) GetSuperseded() bool {
+	if x != nil {
+		return x.Superseded
+	}
+	return false
+}
+
 // Guest is somebody in the waiting room, with the token's times as in Credentials.
 type Guest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -884,7 +1027,7 @@ type Guest struct {
 
 func (x *Guest) Reset() {
 	*x = Guest{}
-	mi := &file_logpb_entry_proto_msgTypes[7]
+	mi := &file_logpb_entry_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -896,7 +1039,7 @@ func (x *Guest) String() string {
 func (*Guest) ProtoMessage() {}
 
 func (x *Guest) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[7]
+	mi := &file_logpb_entry_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -909,7 +1052,7 @@ func (x *Guest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Guest.ProtoReflect.Descriptor instead.
 func (*Guest) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{7}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Guest) GetGuest() *signalpb.Guest {
@@ -947,7 +1090,7 @@ type Keys struct {
 
 func (x *Keys) Reset() {
 	*x = Keys{}
-	mi := &file_logpb_entry_proto_msgTypes[8]
+	mi := &file_logpb_entry_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -959,7 +1102,7 @@ func (x *Keys) String() string {
 func (*Keys) ProtoMessage() {}
 
 func (x *Keys) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[8]
+	mi := &file_logpb_entry_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -972,7 +1115,7 @@ func (x *Keys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keys.ProtoReflect.Descriptor instead.
 func (*Keys) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{8}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Keys) GetParticipant() uint32 {
@@ -1006,7 +1149,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_logpb_entry_proto_msgTypes[9]
+	mi := &file_logpb_entry_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1018,7 +1161,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[9]
+	mi := &file_logpb_entry_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1031,7 +1174,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{9}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Checkpoint) GetProgress() []*Progress {
@@ -1059,7 +1202,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_logpb_entry_proto_msgTypes[10]
+	mi := &file_logpb_entry_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1071,7 +1214,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[10]
+	mi := &file_logpb_entry_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1084,7 +1227,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{10}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Progress) GetParticipant() uint32 {
@@ -1154,7 +1297,7 @@ type Slot struct {
 
 func (x *Slot) Reset() {
 	*x = Slot{}
-	mi := &file_logpb_entry_proto_msgTypes[11]
+	mi := &file_logpb_entry_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1166,7 +1309,7 @@ func (x *Slot) String() string {
 func (*Slot) ProtoMessage() {}
 
 func (x *Slot) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[11]
+	mi := &file_logpb_entry_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1179,7 +1322,7 @@ func (x *Slot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slot.ProtoReflect.Descriptor instead.
 func (*Slot) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{11}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Slot) GetNumber() uint32 {
@@ -1273,7 +1416,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_logpb_entry_proto_msgTypes[12]
+	mi := &file_logpb_entry_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1285,7 +1428,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[12]
+	mi := &file_logpb_entry_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1298,7 +1441,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{12}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Block) GetFloor() uint64 {
@@ -1340,7 +1483,7 @@ type Inbound struct {
 
 func (x *Inbound) Reset() {
 	*x = Inbound{}
-	mi := &file_logpb_entry_proto_msgTypes[13]
+	mi := &file_logpb_entry_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1352,7 +1495,7 @@ func (x *Inbound) String() string {
 func (*Inbound) ProtoMessage() {}
 
 func (x *Inbound) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[13]
+	mi := &file_logpb_entry_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1365,7 +1508,7 @@ func (x *Inbound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inbound.ProtoReflect.Descriptor instead.
 func (*Inbound) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{13}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Inbound) GetSsrc() uint32 {
@@ -1460,14 +1603,18 @@ type State struct {
 	// The room was drained before its owner had vouched for the log.
 	Unvouched bool `protobuf:"varint,66,opt,name=unvouched,proto3" json:"unvouched,omitempty"`
 	// The last few, oldest first.
-	Breaks        []*Break `protobuf:"bytes,67,rep,name=breaks,proto3" json:"breaks,omitempty"`
+	Breaks []*Break `protobuf:"bytes,67,rep,name=breaks,proto3" json:"breaks,omitempty"`
+	// Those who left before the formers, and about whom something was decided, by identity. From version 3.
+	Decided []*Former `protobuf:"bytes,70,rep,name=decided,proto3" json:"decided,omitempty"`
+	// The start of the identity's hash for the others, oldest first. From version 3.
+	Attended      []uint64 `protobuf:"fixed64,71,rep,packed,name=attended,proto3" json:"attended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_logpb_entry_proto_msgTypes[14]
+	mi := &file_logpb_entry_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1479,7 +1626,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[14]
+	mi := &file_logpb_entry_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1492,7 +1639,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{14}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *State) GetPosition() uint64 {
@@ -1684,6 +1831,20 @@ func (x *State) GetBreaks() []*Break {
 	return nil
 }
 
+func (x *State) GetDecided() []*Former {
+	if x != nil {
+		return x.Decided
+	}
+	return nil
+}
+
+func (x *State) GetAttended() []uint64 {
+	if x != nil {
+		return x.Attended
+	}
+	return nil
+}
+
 // Break is a claim before which the log may have lost records.
 type Break struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1695,7 +1856,7 @@ type Break struct {
 
 func (x *Break) Reset() {
 	*x = Break{}
-	mi := &file_logpb_entry_proto_msgTypes[15]
+	mi := &file_logpb_entry_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1707,7 +1868,7 @@ func (x *Break) String() string {
 func (*Break) ProtoMessage() {}
 
 func (x *Break) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[15]
+	mi := &file_logpb_entry_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1720,7 +1881,7 @@ func (x *Break) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Break.ProtoReflect.Descriptor instead.
 func (*Break) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{15}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Break) GetEpoch() uint64 {
@@ -1753,14 +1914,15 @@ type Former struct {
 	// It was put out, and so counts as a newcomer to a lock and the waiting room.
 	Removed bool `protobuf:"varint,31,opt,name=removed,proto3" json:"removed,omitempty"`
 	// As in Member, if it left by being away for too long.
-	Silenced      []signalpb.Source `protobuf:"varint,50,rep,packed,name=silenced,proto3,enum=lantern.signal.Source" json:"silenced,omitempty"`
+	Silenced      []signalpb.Source  `protobuf:"varint,50,rep,packed,name=silenced,proto3,enum=lantern.signal.Source" json:"silenced,omitempty"`
+	Rulings       map[string]*Ruling `protobuf:"bytes,70,rep,name=rulings,proto3" json:"rulings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Former) Reset() {
 	*x = Former{}
-	mi := &file_logpb_entry_proto_msgTypes[16]
+	mi := &file_logpb_entry_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1772,7 +1934,7 @@ func (x *Former) String() string {
 func (*Former) ProtoMessage() {}
 
 func (x *Former) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[16]
+	mi := &file_logpb_entry_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1785,7 +1947,7 @@ func (x *Former) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Former.ProtoReflect.Descriptor instead.
 func (*Former) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{16}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Former) GetIdentity() string {
@@ -1851,6 +2013,13 @@ func (x *Former) GetSilenced() []signalpb.Source {
 	return nil
 }
 
+func (x *Former) GetRulings() map[string]*Ruling {
+	if x != nil {
+		return x.Rulings
+	}
+	return nil
+}
+
 // Removal keeps an identity's older tokens out. Times are in microseconds since 1970.
 type Removal struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1858,14 +2027,18 @@ type Removal struct {
 	// Only a token that was issued after this is admitted.
 	CutoffUs int64 `protobuf:"varint,2,opt,name=cutoff_us,json=cutoffUs,proto3" json:"cutoff_us,omitempty"`
 	// When the token that was in use expires.
-	ExpiresUs     int64 `protobuf:"varint,3,opt,name=expires_us,json=expiresUs,proto3" json:"expires_us,omitempty"`
+	ExpiresUs int64 `protobuf:"varint,3,opt,name=expires_us,json=expiresUs,proto3" json:"expires_us,omitempty"`
+	// Until when it carries over to new meetings for tokens that have an iat. From version 3.
+	UntilUs int64 `protobuf:"varint,70,opt,name=until_us,json=untilUs,proto3" json:"until_us,omitempty"`
+	// It no longer holds against those that have none.
+	DatedOnly     bool `protobuf:"varint,71,opt,name=dated_only,json=datedOnly,proto3" json:"dated_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Removal) Reset() {
 	*x = Removal{}
-	mi := &file_logpb_entry_proto_msgTypes[17]
+	mi := &file_logpb_entry_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1877,7 +2050,7 @@ func (x *Removal) String() string {
 func (*Removal) ProtoMessage() {}
 
 func (x *Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[17]
+	mi := &file_logpb_entry_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1890,7 +2063,7 @@ func (x *Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removal.ProtoReflect.Descriptor instead.
 func (*Removal) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{17}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Removal) GetIdentity() string {
@@ -1914,19 +2087,35 @@ func (x *Removal) GetExpiresUs() int64 {
 	return 0
 }
 
+func (x *Removal) GetUntilUs() int64 {
+	if x != nil {
+		return x.UntilUs
+	}
+	return 0
+}
+
+func (x *Removal) GetDatedOnly() bool {
+	if x != nil {
+		return x.DatedOnly
+	}
+	return false
+}
+
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Without the message, metadata or attributes, which a repeat brings again.
-	Outcome       *signalpb.Event `protobuf:"bytes,2,opt,name=outcome,proto3" json:"outcome,omitempty"`
-	Digest        uint64          `protobuf:"fixed64,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	Outcome *signalpb.Event `protobuf:"bytes,2,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	Digest  uint64          `protobuf:"fixed64,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	// When its key lapses, in microseconds since 1970, or 0 while its meeting runs. From version 3.
+	UntilUs       int64 `protobuf:"varint,70,opt,name=until_us,json=untilUs,proto3" json:"until_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_logpb_entry_proto_msgTypes[18]
+	mi := &file_logpb_entry_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1938,7 +2127,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[18]
+	mi := &file_logpb_entry_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1951,7 +2140,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{18}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Command) GetId() uint64 {
@@ -1971,6 +2160,13 @@ func (x *Command) GetOutcome() *signalpb.Event {
 func (x *Command) GetDigest() uint64 {
 	if x != nil {
 		return x.Digest
+	}
+	return 0
+}
+
+func (x *Command) GetUntilUs() int64 {
+	if x != nil {
+		return x.UntilUs
 	}
 	return 0
 }
@@ -2007,14 +2203,15 @@ type Member struct {
 	// The sources that somebody else has muted or stopped, and that it has not opened since. From version 3.
 	Silenced []signalpb.Source `protobuf:"varint,51,rep,packed,name=silenced,proto3,enum=lantern.signal.Source" json:"silenced,omitempty"`
 	// Those of an earlier stay, which it may not know of, and has yet to publish again.
-	SilencedBefore []signalpb.Source `protobuf:"varint,52,rep,packed,name=silenced_before,json=silencedBefore,proto3,enum=lantern.signal.Source" json:"silenced_before,omitempty"`
+	SilencedBefore []signalpb.Source  `protobuf:"varint,52,rep,packed,name=silenced_before,json=silencedBefore,proto3,enum=lantern.signal.Source" json:"silenced_before,omitempty"`
+	Rulings        map[string]*Ruling `protobuf:"bytes,70,rep,name=rulings,proto3" json:"rulings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_logpb_entry_proto_msgTypes[19]
+	mi := &file_logpb_entry_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2026,7 +2223,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[19]
+	mi := &file_logpb_entry_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2039,7 +2236,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{19}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Member) GetParticipant() *signalpb.Participant {
@@ -2161,6 +2358,13 @@ func (x *Member) GetSilencedBefore() []signalpb.Source {
 	return nil
 }
 
+func (x *Member) GetRulings() map[string]*Ruling {
+	if x != nil {
+		return x.Rulings
+	}
+	return nil
+}
+
 var File_logpb_entry_proto protoreflect.FileDescriptor
 
 const file_logpb_entry_proto_rawDesc = "" +
@@ -2236,11 +2440,28 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\vsigned_keys\x18\x06 \x03(\tR\n" +
 	"signedKeys\x12\x19\n" +
 	"\basked_us\x182 \x01(\x03R\aaskedUs\x121\n" +
-	"\boverride\x18\x1e \x01(\v2\x15.lantern.log.OverrideR\boverride\"\x89\x01\n" +
+	"\boverride\x18\x1e \x01(\v2\x15.lantern.log.OverrideR\boverride\"\xfb\x01\n" +
 	"\bOverride\x12.\n" +
 	"\x06signed\x18\x01 \x01(\v2\x16.lantern.signal.GrantsR\x06signed\x124\n" +
 	"\x06change\x18\x02 \x01(\v2\x1c.lantern.signal.GrantsChangeR\x06change\x12\x17\n" +
-	"\atime_us\x18\x03 \x01(\x03R\x06timeUs\"p\n" +
+	"\atime_us\x18\x03 \x01(\x03R\x06timeUs\x127\n" +
+	"\vdecided_for\x18F \x01(\v2\x16.lantern.signal.GrantsR\n" +
+	"decidedFor\x127\n" +
+	"\n" +
+	"superseded\x18G \x01(\v2\x17.lantern.log.SupersededR\n" +
+	"superseded\"\x9a\x01\n" +
+	"\n" +
+	"Superseded\x126\n" +
+	"\adenials\x18\x01 \x01(\v2\x1c.lantern.signal.GrantsChangeR\adenials\x12\x1b\n" +
+	"\tissued_us\x18\x02 \x01(\x03R\bissuedUs\x127\n" +
+	"\vdecided_for\x18\x03 \x01(\v2\x16.lantern.signal.GrantsR\n" +
+	"decidedFor\"[\n" +
+	"\x06Ruling\x12\x14\n" +
+	"\x05value\x18\x01 \x01(\tR\x05value\x12\x1b\n" +
+	"\tcutoff_us\x18\x02 \x01(\x03R\bcutoffUs\x12\x1e\n" +
+	"\n" +
+	"superseded\x18\x03 \x01(\bR\n" +
+	"superseded\"p\n" +
 	"\x05Guest\x12+\n" +
 	"\x05guest\x18\x01 \x01(\v2\x15.lantern.signal.GuestR\x05guest\x12\x1b\n" +
 	"\tissued_us\x18\x02 \x01(\x03R\bissuedUs\x12\x1d\n" +
@@ -2284,7 +2505,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x03rtx\x18\x04 \x01(\bR\x03rtx\x12\x14\n" +
 	"\x05index\x18\x05 \x01(\x04R\x05index\x12\x1c\n" +
 	"\ttimestamp\x18\x06 \x01(\rR\ttimestamp\x12\x17\n" +
-	"\atime_us\x18\a \x01(\x03R\x06timeUs\"\xff\a\n" +
+	"\atime_us\x18\a \x01(\x03R\x06timeUs\"\xca\b\n" +
 	"\x05State\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x121\n" +
@@ -2314,10 +2535,12 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\fkeeps_losses\x18< \x01(\bR\vkeepsLosses\x12\x18\n" +
 	"\ahistory\x18A \x01(\x04R\ahistory\x12\x1c\n" +
 	"\tunvouched\x18B \x01(\bR\tunvouched\x12*\n" +
-	"\x06breaks\x18C \x03(\v2\x12.lantern.log.BreakR\x06breaks\"9\n" +
+	"\x06breaks\x18C \x03(\v2\x12.lantern.log.BreakR\x06breaks\x12-\n" +
+	"\adecided\x18F \x03(\v2\x13.lantern.log.FormerR\adecided\x12\x1a\n" +
+	"\battended\x18G \x03(\x06R\battended\"9\n" +
 	"\x05Break\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\"\xb9\x03\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\"\xc6\x04\n" +
 	"\x06Former\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x1b\n" +
 	"\tissued_us\x18\x02 \x01(\x03R\bissuedUs\x12\x1d\n" +
@@ -2329,19 +2552,27 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\ttimed_out\x18\x06 \x01(\x06R\btimedOut\x121\n" +
 	"\boverride\x18\x1e \x01(\v2\x15.lantern.log.OverrideR\boverride\x12\x18\n" +
 	"\aremoved\x18\x1f \x01(\bR\aremoved\x122\n" +
-	"\bsilenced\x182 \x03(\x0e2\x16.lantern.signal.SourceR\bsilenced\x1aB\n" +
+	"\bsilenced\x182 \x03(\x0e2\x16.lantern.signal.SourceR\bsilenced\x12:\n" +
+	"\arulings\x18F \x03(\v2 .lantern.log.Former.RulingsEntryR\arulings\x1aB\n" +
 	"\x14AdminAttributesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"a\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aO\n" +
+	"\fRulingsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +
+	"\x05value\x18\x02 \x01(\v2\x13.lantern.log.RulingR\x05value:\x028\x01\"\x9b\x01\n" +
 	"\aRemoval\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x1b\n" +
 	"\tcutoff_us\x18\x02 \x01(\x03R\bcutoffUs\x12\x1d\n" +
 	"\n" +
-	"expires_us\x18\x03 \x01(\x03R\texpiresUs\"b\n" +
+	"expires_us\x18\x03 \x01(\x03R\texpiresUs\x12\x19\n" +
+	"\buntil_us\x18F \x01(\x03R\auntilUs\x12\x1d\n" +
+	"\n" +
+	"dated_only\x18G \x01(\bR\tdatedOnly\"}\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12/\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x15.lantern.signal.EventR\aoutcome\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\x06R\x06digest\"\xe1\x05\n" +
+	"\x06digest\x18\x03 \x01(\x06R\x06digest\x12\x19\n" +
+	"\buntil_us\x18F \x01(\x03R\auntilUs\"\xee\x06\n" +
 	"\x06Member\x12=\n" +
 	"\vparticipant\x18\x01 \x01(\v2\x1b.lantern.signal.ParticipantR\vparticipant\x12:\n" +
 	"\vcredentials\x18\x02 \x01(\v2\x18.lantern.log.CredentialsR\vcredentials\x12\x18\n" +
@@ -2365,7 +2596,11 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"reads_from\x18\x1f \x01(\x04R\treadsFrom\x12!\n" +
 	"\fread_changes\x182 \x03(\x04R\vreadChanges\x122\n" +
 	"\bsilenced\x183 \x03(\x0e2\x16.lantern.signal.SourceR\bsilenced\x12?\n" +
-	"\x0fsilenced_before\x184 \x03(\x0e2\x16.lantern.signal.SourceR\x0esilencedBeforeB,Z*github.com/lanternwork/lantern/proto/logpbb\x06proto3"
+	"\x0fsilenced_before\x184 \x03(\x0e2\x16.lantern.signal.SourceR\x0esilencedBefore\x12:\n" +
+	"\arulings\x18F \x03(\v2 .lantern.log.Member.RulingsEntryR\arulings\x1aO\n" +
+	"\fRulingsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +
+	"\x05value\x18\x02 \x01(\v2\x13.lantern.log.RulingR\x05value:\x028\x01B,Z*github.com/lanternwork/lantern/proto/logpbb\x06proto3"
 
 var (
 	file_logpb_entry_proto_rawDescOnce sync.Once
@@ -2379,7 +2614,7 @@ func file_logpb_entry_proto_rawDescGZIP() []byte {
 	return file_logpb_entry_proto_rawDescData
 }
 
-var file_logpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_logpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_logpb_entry_proto_goTypes = []any{
 	(*Entry)(nil),                 // 0: lantern.log.Entry
 	(*Stay)(nil),                  // 1: lantern.log.Stay
@@ -2388,83 +2623,96 @@ var file_logpb_entry_proto_goTypes = []any{
 	(*Settings)(nil),              // 4: lantern.log.Settings
 	(*Credentials)(nil),           // 5: lantern.log.Credentials
 	(*Override)(nil),              // 6: lantern.log.Override
-	(*Guest)(nil),                 // 7: lantern.log.Guest
-	(*Keys)(nil),                  // 8: lantern.log.Keys
-	(*Checkpoint)(nil),            // 9: lantern.log.Checkpoint
-	(*Progress)(nil),              // 10: lantern.log.Progress
-	(*Slot)(nil),                  // 11: lantern.log.Slot
-	(*Block)(nil),                 // 12: lantern.log.Block
-	(*Inbound)(nil),               // 13: lantern.log.Inbound
-	(*State)(nil),                 // 14: lantern.log.State
-	(*Break)(nil),                 // 15: lantern.log.Break
-	(*Former)(nil),                // 16: lantern.log.Former
-	(*Removal)(nil),               // 17: lantern.log.Removal
-	(*Command)(nil),               // 18: lantern.log.Command
-	(*Member)(nil),                // 19: lantern.log.Member
-	nil,                           // 20: lantern.log.Former.AdminAttributesEntry
-	(*signalpb.Event)(nil),        // 21: lantern.signal.Event
-	(*signalpb.Transport)(nil),    // 22: lantern.signal.Transport
-	(*signalpb.Grants)(nil),       // 23: lantern.signal.Grants
-	(*signalpb.GrantsChange)(nil), // 24: lantern.signal.GrantsChange
-	(*signalpb.Guest)(nil),        // 25: lantern.signal.Guest
-	(*signalpb.Track)(nil),        // 26: lantern.signal.Track
-	(signalpb.End_Reason)(0),      // 27: lantern.signal.End.Reason
-	(*signalpb.Policy)(nil),       // 28: lantern.signal.Policy
-	(signalpb.Source)(0),          // 29: lantern.signal.Source
-	(*signalpb.Participant)(nil),  // 30: lantern.signal.Participant
-	(*signalpb.Subscription)(nil), // 31: lantern.signal.Subscription
+	(*Superseded)(nil),            // 7: lantern.log.Superseded
+	(*Ruling)(nil),                // 8: lantern.log.Ruling
+	(*Guest)(nil),                 // 9: lantern.log.Guest
+	(*Keys)(nil),                  // 10: lantern.log.Keys
+	(*Checkpoint)(nil),            // 11: lantern.log.Checkpoint
+	(*Progress)(nil),              // 12: lantern.log.Progress
+	(*Slot)(nil),                  // 13: lantern.log.Slot
+	(*Block)(nil),                 // 14: lantern.log.Block
+	(*Inbound)(nil),               // 15: lantern.log.Inbound
+	(*State)(nil),                 // 16: lantern.log.State
+	(*Break)(nil),                 // 17: lantern.log.Break
+	(*Former)(nil),                // 18: lantern.log.Former
+	(*Removal)(nil),               // 19: lantern.log.Removal
+	(*Command)(nil),               // 20: lantern.log.Command
+	(*Member)(nil),                // 21: lantern.log.Member
+	nil,                           // 22: lantern.log.Former.AdminAttributesEntry
+	nil,                           // 23: lantern.log.Former.RulingsEntry
+	nil,                           // 24: lantern.log.Member.RulingsEntry
+	(*signalpb.Event)(nil),        // 25: lantern.signal.Event
+	(*signalpb.Transport)(nil),    // 26: lantern.signal.Transport
+	(*signalpb.Grants)(nil),       // 27: lantern.signal.Grants
+	(*signalpb.GrantsChange)(nil), // 28: lantern.signal.GrantsChange
+	(*signalpb.Guest)(nil),        // 29: lantern.signal.Guest
+	(*signalpb.Track)(nil),        // 30: lantern.signal.Track
+	(signalpb.End_Reason)(0),      // 31: lantern.signal.End.Reason
+	(*signalpb.Policy)(nil),       // 32: lantern.signal.Policy
+	(signalpb.Source)(0),          // 33: lantern.signal.Source
+	(*signalpb.Participant)(nil),  // 34: lantern.signal.Participant
+	(*signalpb.Subscription)(nil), // 35: lantern.signal.Subscription
 }
 var file_logpb_entry_proto_depIdxs = []int32{
-	21, // 0: lantern.log.Entry.event:type_name -> lantern.signal.Event
+	25, // 0: lantern.log.Entry.event:type_name -> lantern.signal.Event
 	4,  // 1: lantern.log.Entry.opened:type_name -> lantern.log.Settings
 	5,  // 2: lantern.log.Entry.credentials:type_name -> lantern.log.Credentials
-	22, // 3: lantern.log.Entry.transport:type_name -> lantern.signal.Transport
-	8,  // 4: lantern.log.Entry.keys:type_name -> lantern.log.Keys
-	9,  // 5: lantern.log.Entry.checkpoint:type_name -> lantern.log.Checkpoint
+	26, // 3: lantern.log.Entry.transport:type_name -> lantern.signal.Transport
+	10, // 4: lantern.log.Entry.keys:type_name -> lantern.log.Keys
+	11, // 5: lantern.log.Entry.checkpoint:type_name -> lantern.log.Checkpoint
 	3,  // 6: lantern.log.Entry.presence:type_name -> lantern.log.Presence
 	6,  // 7: lantern.log.Entry.override:type_name -> lantern.log.Override
-	7,  // 8: lantern.log.Entry.guest:type_name -> lantern.log.Guest
+	9,  // 8: lantern.log.Entry.guest:type_name -> lantern.log.Guest
 	1,  // 9: lantern.log.Entry.stays:type_name -> lantern.log.Stay
-	23, // 10: lantern.log.Stay.grants:type_name -> lantern.signal.Grants
-	23, // 11: lantern.log.Credentials.grants:type_name -> lantern.signal.Grants
-	22, // 12: lantern.log.Credentials.transport:type_name -> lantern.signal.Transport
+	27, // 10: lantern.log.Stay.grants:type_name -> lantern.signal.Grants
+	27, // 11: lantern.log.Credentials.grants:type_name -> lantern.signal.Grants
+	26, // 12: lantern.log.Credentials.transport:type_name -> lantern.signal.Transport
 	6,  // 13: lantern.log.Credentials.override:type_name -> lantern.log.Override
-	23, // 14: lantern.log.Override.signed:type_name -> lantern.signal.Grants
-	24, // 15: lantern.log.Override.change:type_name -> lantern.signal.GrantsChange
-	25, // 16: lantern.log.Guest.guest:type_name -> lantern.signal.Guest
-	10, // 17: lantern.log.Checkpoint.progress:type_name -> lantern.log.Progress
-	11, // 18: lantern.log.Progress.slots:type_name -> lantern.log.Slot
-	13, // 19: lantern.log.Progress.inbound:type_name -> lantern.log.Inbound
-	12, // 20: lantern.log.Slot.media:type_name -> lantern.log.Block
-	12, // 21: lantern.log.Slot.rtx:type_name -> lantern.log.Block
-	12, // 22: lantern.log.Slot.rtcp:type_name -> lantern.log.Block
-	4,  // 23: lantern.log.State.settings:type_name -> lantern.log.Settings
-	19, // 24: lantern.log.State.members:type_name -> lantern.log.Member
-	26, // 25: lantern.log.State.tracks:type_name -> lantern.signal.Track
-	18, // 26: lantern.log.State.commands:type_name -> lantern.log.Command
-	27, // 27: lantern.log.State.end_reason:type_name -> lantern.signal.End.Reason
-	17, // 28: lantern.log.State.removals:type_name -> lantern.log.Removal
-	16, // 29: lantern.log.State.formers:type_name -> lantern.log.Former
-	28, // 30: lantern.log.State.policy:type_name -> lantern.signal.Policy
-	7,  // 31: lantern.log.State.guests:type_name -> lantern.log.Guest
-	2,  // 32: lantern.log.State.arrivals:type_name -> lantern.log.Arrivals
-	15, // 33: lantern.log.State.breaks:type_name -> lantern.log.Break
-	20, // 34: lantern.log.Former.admin_attributes:type_name -> lantern.log.Former.AdminAttributesEntry
-	6,  // 35: lantern.log.Former.override:type_name -> lantern.log.Override
-	29, // 36: lantern.log.Former.silenced:type_name -> lantern.signal.Source
-	21, // 37: lantern.log.Command.outcome:type_name -> lantern.signal.Event
-	30, // 38: lantern.log.Member.participant:type_name -> lantern.signal.Participant
-	5,  // 39: lantern.log.Member.credentials:type_name -> lantern.log.Credentials
-	31, // 40: lantern.log.Member.subscriptions:type_name -> lantern.signal.Subscription
-	10, // 41: lantern.log.Member.progress:type_name -> lantern.log.Progress
-	6,  // 42: lantern.log.Member.override:type_name -> lantern.log.Override
-	29, // 43: lantern.log.Member.silenced:type_name -> lantern.signal.Source
-	29, // 44: lantern.log.Member.silenced_before:type_name -> lantern.signal.Source
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	27, // 14: lantern.log.Override.signed:type_name -> lantern.signal.Grants
+	28, // 15: lantern.log.Override.change:type_name -> lantern.signal.GrantsChange
+	27, // 16: lantern.log.Override.decided_for:type_name -> lantern.signal.Grants
+	7,  // 17: lantern.log.Override.superseded:type_name -> lantern.log.Superseded
+	28, // 18: lantern.log.Superseded.denials:type_name -> lantern.signal.GrantsChange
+	27, // 19: lantern.log.Superseded.decided_for:type_name -> lantern.signal.Grants
+	29, // 20: lantern.log.Guest.guest:type_name -> lantern.signal.Guest
+	12, // 21: lantern.log.Checkpoint.progress:type_name -> lantern.log.Progress
+	13, // 22: lantern.log.Progress.slots:type_name -> lantern.log.Slot
+	15, // 23: lantern.log.Progress.inbound:type_name -> lantern.log.Inbound
+	14, // 24: lantern.log.Slot.media:type_name -> lantern.log.Block
+	14, // 25: lantern.log.Slot.rtx:type_name -> lantern.log.Block
+	14, // 26: lantern.log.Slot.rtcp:type_name -> lantern.log.Block
+	4,  // 27: lantern.log.State.settings:type_name -> lantern.log.Settings
+	21, // 28: lantern.log.State.members:type_name -> lantern.log.Member
+	30, // 29: lantern.log.State.tracks:type_name -> lantern.signal.Track
+	20, // 30: lantern.log.State.commands:type_name -> lantern.log.Command
+	31, // 31: lantern.log.State.end_reason:type_name -> lantern.signal.End.Reason
+	19, // 32: lantern.log.State.removals:type_name -> lantern.log.Removal
+	18, // 33: lantern.log.State.formers:type_name -> lantern.log.Former
+	32, // 34: lantern.log.State.policy:type_name -> lantern.signal.Policy
+	9,  // 35: lantern.log.State.guests:type_name -> lantern.log.Guest
+	2,  // 36: lantern.log.State.arrivals:type_name -> lantern.log.Arrivals
+	17, // 37: lantern.log.State.breaks:type_name -> lantern.log.Break
+	18, // 38: lantern.log.State.decided:type_name -> lantern.log.Former
+	22, // 39: lantern.log.Former.admin_attributes:type_name -> lantern.log.Former.AdminAttributesEntry
+	6,  // 40: lantern.log.Former.override:type_name -> lantern.log.Override
+	33, // 41: lantern.log.Former.silenced:type_name -> lantern.signal.Source
+	23, // 42: lantern.log.Former.rulings:type_name -> lantern.log.Former.RulingsEntry
+	25, // 43: lantern.log.Command.outcome:type_name -> lantern.signal.Event
+	34, // 44: lantern.log.Member.participant:type_name -> lantern.signal.Participant
+	5,  // 45: lantern.log.Member.credentials:type_name -> lantern.log.Credentials
+	35, // 46: lantern.log.Member.subscriptions:type_name -> lantern.signal.Subscription
+	12, // 47: lantern.log.Member.progress:type_name -> lantern.log.Progress
+	6,  // 48: lantern.log.Member.override:type_name -> lantern.log.Override
+	33, // 49: lantern.log.Member.silenced:type_name -> lantern.signal.Source
+	33, // 50: lantern.log.Member.silenced_before:type_name -> lantern.signal.Source
+	24, // 51: lantern.log.Member.rulings:type_name -> lantern.log.Member.RulingsEntry
+	8,  // 52: lantern.log.Former.RulingsEntry.value:type_name -> lantern.log.Ruling
+	8,  // 53: lantern.log.Member.RulingsEntry.value:type_name -> lantern.log.Ruling
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_logpb_entry_proto_init() }
@@ -2494,7 +2742,7 @@ func file_logpb_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_logpb_entry_proto_rawDesc), len(file_logpb_entry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
