@@ -80,8 +80,10 @@ func (d *SlowDisk) serve(listener int) {
 		if _, err := unix.Poll(events, -1); err != nil {
 			continue // A signal came.
 		}
-		if events[0].Revents&unix.POLLIN == 0 {
+		if events[0].Revents&unix.POLLHUP != 0 {
 			return
+		} else if events[0].Revents&unix.POLLIN == 0 {
+			continue // POLLERR, if a signal came while the kernel waited for the filter's lock.
 		}
 		var call struct { // struct seccomp_notif
 			id uint64
