@@ -75,3 +75,14 @@ func TestTheNextMeetingHasOnlyItsOwnAnnouncement(t *testing.T) {
 		}
 	}
 }
+
+func TestALateSyncDoesNotEndTheNextMeeting(t *testing.T) {
+	s, w, _ := withAllHands(t)
+	joined := appending(1, 2, []byte("join"))
+	joined.GetAppend().Participants = 1
+	s.term.Handle(w, joined)
+	s.commit("w1: ack r@2")
+	s.sync(w, &clusterpb.Holding{Room: "r", Epoch: 1, Ended: true})
+	s.commit("w1: synced")
+	s.expectListed(1)
+}

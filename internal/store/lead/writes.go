@@ -111,7 +111,8 @@ func (t *Term) updatePlacer(room string) {
 // recordEnds logs the ends that Syncs have told of. Only a leader of an older build leaves one unlogged.
 func (t *Term) recordEnds() {
 	for _, room := range slices.Sorted(maps.Keys(t.heldEnded)) {
-		if t.pendingBatch.End(t.heldEnded[room]) {
+		// A Sync on an abandoned link may come after the next meeting has begun.
+		if traits, _ := t.pendingBatch.Traits(room); traits.Participants == 0 && t.pendingBatch.End(t.heldEnded[room]) {
 			t.updatePlacer(room)
 		}
 	}
