@@ -559,7 +559,9 @@ type Grants struct {
 	// Is in no roster, joins and leaves unannounced, and cannot publish.
 	Hidden bool `protobuf:"varint,9,opt,name=hidden,proto3" json:"hidden,omitempty"`
 	// Goes through the waiting room, whatever the room's policy.
-	Wait          bool `protobuf:"varint,10,opt,name=wait,proto3" json:"wait,omitempty"`
+	Wait bool `protobuf:"varint,10,opt,name=wait,proto3" json:"wait,omitempty"`
+	// The keys of the token's attributes, for somebody whom a worker of the first version let in, since that logs them nowhere else.
+	SignedKeys    []string `protobuf:"bytes,70,rep,name=signed_keys,json=signedKeys,proto3" json:"signed_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -662,6 +664,13 @@ func (x *Grants) GetWait() bool {
 		return x.Wait
 	}
 	return false
+}
+
+func (x *Grants) GetSignedKeys() []string {
+	if x != nil {
+		return x.SignedKeys
+	}
+	return nil
 }
 
 // GrantsChange sets some of a participant's grants, and leaves the others.
@@ -2882,7 +2891,7 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"\x06grants\x18\x05 \x01(\v2\x16.lantern.signal.GrantsR\x06grants\x1a=\n" +
 	"\x0fAttributesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd4\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xf5\x02\n" +
 	"\x06Grants\x12\x18\n" +
 	"\apublish\x18\x01 \x01(\bR\apublish\x12\x1c\n" +
 	"\tsubscribe\x18\x02 \x01(\bR\tsubscribe\x12\x1a\n" +
@@ -2896,7 +2905,9 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"\x06screen\x18\b \x01(\bH\x03R\x06screen\x88\x01\x01\x12\x16\n" +
 	"\x06hidden\x18\t \x01(\bR\x06hidden\x12\x12\n" +
 	"\x04wait\x18\n" +
-	" \x01(\bR\x04waitB\n" +
+	" \x01(\bR\x04wait\x12\x1f\n" +
+	"\vsigned_keys\x18F \x03(\tR\n" +
+	"signedKeysB\n" +
 	"\n" +
 	"\b_messageB\r\n" +
 	"\v_microphoneB\t\n" +
