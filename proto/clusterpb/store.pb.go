@@ -946,7 +946,9 @@ type Standing struct {
 	// Gateways cannot reach the worker; or the gateway reaches no worker, though others do.
 	Unlinked bool `protobuf:"varint,2,opt,name=unlinked,proto3" json:"unlinked,omitempty"`
 	// There is no gateway that could link to the worker.
-	NoGateways    bool `protobuf:"varint,3,opt,name=no_gateways,json=noGateways,proto3" json:"no_gateways,omitempty"`
+	NoGateways bool `protobuf:"varint,3,opt,name=no_gateways,json=noGateways,proto3" json:"no_gateways,omitempty"`
+	// The shard's era.
+	Era           uint32 `protobuf:"varint,60,opt,name=era,proto3" json:"era,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1000,6 +1002,13 @@ func (x *Standing) GetNoGateways() bool {
 		return x.NoGateways
 	}
 	return false
+}
+
+func (x *Standing) GetEra() uint32 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
 }
 
 // NodeState is what any node, leader or not, knows of its shard. It does not wait
@@ -3583,12 +3592,13 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\bstanding\x18  \x01(\v2\x19.lantern.cluster.StandingH\x00R\bstanding\x12.\n" +
 	"\x04node\x18\v \x01(\v2\x1a.lantern.cluster.NodeStateR\x04node\x12!\n" +
 	"\fwrong_layout\x18\f \x01(\bR\vwrongLayoutB\x06\n" +
-	"\x04kind\"a\n" +
+	"\x04kind\"s\n" +
 	"\bStanding\x12\x18\n" +
 	"\adrained\x18\x01 \x01(\bR\adrained\x12\x1a\n" +
 	"\bunlinked\x18\x02 \x01(\bR\bunlinked\x12\x1f\n" +
 	"\vno_gateways\x18\x03 \x01(\bR\n" +
-	"noGateways\"\x95\x01\n" +
+	"noGateways\x12\x10\n" +
+	"\x03era\x18< \x01(\rR\x03era\"\x95\x01\n" +
 	"\tNodeState\x12\x1d\n" +
 	"\n" +
 	"has_quorum\x18\x01 \x01(\bR\thasQuorum\x12\x1f\n" +
