@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
@@ -195,6 +196,8 @@ func Verify(keys []Key, token string, now time.Time) (Claims, error) {
 	switch latest := now.Add(issuerSkew); {
 	case err != nil:
 		return Claims{}, err
+	case len(p.Audience) > 0 && !slices.Contains(p.Audience, audience):
+		return Claims{}, fmt.Errorf("the token is for another service: its audience (aud) lacks %q", audience)
 	case !now.Before(claims.Expires):
 		return Claims{}, &ExpiredError{At: claims.Expires}
 	case p.NotBefore != nil && latest.Before(p.NotBefore.Time):
