@@ -1,12 +1,14 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/gateway/admin"
 	"github.com/lanternwork/lantern/internal/gateway/session"
+	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/shards"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -16,13 +18,39 @@ import (
 // commandRecheck is how often a command that waits looks for a new owner.
 const commandRecheck = 50 * time.Millisecond
 
-// command follows a room from owner to owner until one of them decides a
-// change. It refuses the change only while no worker can have it.
-//
-// The command is for the meeting that is running when the room is first found.
-// The owner of a later meeting of that name refuses it.
+// command has a room's owner decide a change. It is for the meeting that is running when the room is first
+// found, or that this gateway knew of at an earlier try under its key. The owner of a later meeting refuses it.
 func (g *gateway) command(ctx context.Context, m *clusterpb.Command) (*clusterpb.FromWorker, error) {
-	question := &clusterpb.ToStore{Kind: &clusterpb.ToStore_Locate{Locate: &clusterpb.Locate{Room: m.GetRoom(), Create: m.GetCreate()}}}
+	if m.GetDigest() == 0 || m.GetLife() != 0 || m.GetCreate() {
+		return g.pursue(ctx, m)
+	}
+	earlier := g.undecided.meeting(m.GetId())
+	m.Life = earlier
+	g.undecided.remember(m.GetId(), cmp.Or(earlier, g.rooms.epoch(m.GetRoom())))
+	reply, err := g.pursue(ctx, m)
+	failed, _ := errors.AsType[*admin.Error](err)
+	switch outcome := reply.GetOutcome(); {
+	case failed != nil && failed.Status == admin.ErrPending.Status:
+		if m.GetLife() != 0 {
+			g.undecided.remember(m.GetId(), m.GetLife())
+		}
+	case earlier == 0, outcome.GetPosition() != 0 && outcome.GetRejected().GetRetryAfterMs() == 0:
+		g.undecided.forget(m.GetId())
+	}
+	return reply, err
+}
+
+// pursue follows a room from owner to owner until one of them decides a
+// change. It refuses the change only while nothing can come of it.
+func (g *gateway) pursue(ctx context.Context, m *clusterpb.Command) (*clusterpb.FromWorker, error) {
+	locate := &clusterpb.Locate{Room: m.GetRoom(), Create: m.GetCreate(), ExpectedSize: m.GetExpectedSize()}
+	question := &clusterpb.ToStore{Kind: &clusterpb.ToStore_Locate{Locate: locate}}
+	if m.GetCreate() && !m.GetRetry() {
+		if err := g.store.Outage(g.store.For(m.GetRoom())); err != nil {
+			return nil, err
+		}
+		m.Retry = true // The question alone may make the room.
+	}
 	for {
 		reply, err := g.store.Call(ctx, g.store.For(m.GetRoom()), question)
 		switch {
@@ -34,8 +62,7 @@ func (g *gateway) command(ctx context.Context, m *clusterpb.Command) (*clusterpb
 			return nil, &pending
 		case err != nil:
 		case reply.GetFailure() == clusterpb.Reply_FAILURE_FULL:
-			full := &signalpb.Event{Kind: &signalpb.Event_Rejected{Rejected: session.FleetFull()}}
-			return &clusterpb.FromWorker{Kind: &clusterpb.FromWorker_Outcome{Outcome: full}}, nil
+			return refused(session.FleetFull()), nil
 		case reply.GetClaim() == nil:
 			return nil, admin.ErrNoRoom
 		default:
@@ -54,10 +81,19 @@ func (g *gateway) command(ctx context.Context, m *clusterpb.Command) (*clusterpb
 	}
 }
 
+func refused(why *signalpb.Error) *clusterpb.FromWorker {
+	return &clusterpb.FromWorker{Kind: &clusterpb.FromWorker_Outcome{Outcome: room.Rejection(why)}}
+}
+
 // attempt returns nil if the owner is lost or replaced, or the store is, before it answers.
 func (g *gateway) attempt(ctx context.Context, claim *logpb.Claim, m *clusterpb.Command) *clusterpb.FromWorker {
 	m.Epoch = claim.GetEpoch()
 	w, outcome := g.fleet.worker(claim.GetOwner()), make(answer, 1)
+	if first, linked := w.firstVersion(); !linked {
+		return nil
+	} else if first && room.FirstVersionForgets(m.GetChange(), 0) {
+		return refused(room.OwnerTooOld())
+	}
 	// The store has just answered a call.
 	number := w.open(outcome, m.GetRoom(), &clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Command{Command: m}, StoreAvailable: true})
 	if number == 0 {

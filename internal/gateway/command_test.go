@@ -7,29 +7,12 @@ import (
 
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
-	"github.com/lanternwork/lantern/token"
 )
-
-// endRoom makes the admin call in the background, and delivers its status.
-func (r *rig) endRoom(name string) <-chan int {
-	request, err := http.NewRequestWithContext(r.t.Context(), http.MethodDelete, r.url+"/v1/rooms/"+name, nil)
-	must(r.t, err)
-	request.Header.Set("Authorization", "Bearer "+r.sign(token.Claims{AllRooms: true, Grants: token.Grants{Admin: true}}))
-	request.Close = true
-	status := make(chan int, 1)
-	go func() {
-		if response, err := r.http.Do(request); err == nil {
-			_ = response.Body.Close()
-			status <- response.StatusCode
-		}
-	}()
-	return status
-}
 
 func TestACommandNamesTheMeetingThatItFirstFound(t *testing.T) {
 	inRig(t, 2, func(t *testing.T, r *rig) {
 		r.store.move([]string{"r"}, r.workers[0])
-		status := r.endRoom("r")
+		status := r.call("DELETE", "/rooms/r", "", "")
 		first := r.workers[0].next().GetCommand()
 
 		r.store.delete("r")
@@ -49,7 +32,7 @@ func TestACommandNamesTheMeetingThatItFirstFound(t *testing.T) {
 func TestACommandThatAnOutageHoldsIsAnsweredWithinASecond(t *testing.T) {
 	inRig(t, 1, func(t *testing.T, r *rig) {
 		r.store.move([]string{"r"}, r.workers[0])
-		status := r.endRoom("r")
+		status := r.call("DELETE", "/rooms/r", "", "")
 		r.workers[0].next()
 		r.setStore(false)
 		within(t, time.Second, "the answer", func() {

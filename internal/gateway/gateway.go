@@ -76,6 +76,7 @@ type gateway struct {
 	stopping    atomic.Bool
 	clients     *clients
 	backlog     backlog
+	undecided   undecidedCalls
 }
 
 // Run serves until ctx ends, and then sends its clients to other gateways.

@@ -204,6 +204,13 @@ func (w *worker) repeatReport() {
 	w.reach.changed = true
 }
 
+// firstVersion reports whether the worker is of the first version, which alone takes no batches. Only a link shows that.
+func (w *worker) firstVersion() (first, linked bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return !w.takesBatches, w.conn != nil
+}
+
 func (w *worker) idle() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()

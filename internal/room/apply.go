@@ -69,6 +69,7 @@ func (s *State) absorb(entry *logpb.Entry) {
 	if entry.Command != 0 {
 		s.commands.remember(s.position, entry)
 	}
+	s.noteOver(entry)
 	switch detail := entry.Detail.(type) {
 	case *logpb.Entry_Opened:
 		s.settings = detail.Opened
@@ -113,7 +114,7 @@ func (s *State) happen(event *signalpb.Event, entry *logpb.Entry) {
 	case *signalpb.Event_Guest:
 		s.applyGuest(kind.Guest, entry)
 	case *signalpb.Event_Barred:
-		s.bar(kind.Barred.Identity, s.formers.find(kind.Barred.Identity), entry.TimeUs)
+		s.bar(kind.Barred.Identity, s.former(kind.Barred.Identity), entry.TimeUs)
 	case *signalpb.Event_Readmitted:
 		delete(s.removals, kind.Readmitted.Identity)
 	case *signalpb.Event_Published:
@@ -128,10 +129,7 @@ func (s *State) happen(event *signalpb.Event, entry *logpb.Entry) {
 		}
 	case *signalpb.Event_Attributes:
 		if m := s.members[kind.Attributes.Participant]; m != nil {
-			m.Participant = shallowCopy(m.Participant)
-			m.Participant.Attributes = merged(m.Participant.Attributes, kind.Attributes.Values)
-			m.AdminKeys = adminKeys(m, kind.Attributes.Values, event.Actor == 0)
-			m.AdminSetUs = max(m.AdminSetUs, entry.TimeUs)
+			s.applyAttributes(m, kind.Attributes.Values, entry)
 		}
 	case *signalpb.Event_Metadata:
 		s.metadata = kind.Metadata.Value
@@ -163,14 +161,23 @@ func (s *State) happen(event *signalpb.Event, entry *logpb.Entry) {
 func (s *State) applyJoin(who *signalpb.Participant, entry *logpb.Entry) {
 	s.lastID = who.Id
 	s.entrance.drop(who.Identity)
-	former, credentials := s.formers.take(who.Identity), entry.GetCredentials()
-	s.add(&logpb.Member{
-		Participant: who, Credentials: credentials, JoinedAt: s.position, Override: credentials.GetOverride(),
-		AdminKeys: slices.Sorted(maps.Keys(former.GetAdminAttributes())), AdminSetUs: former.GetAdminSetUs(), SilencedBefore: former.GetSilenced(),
-	})
-	if entry.TimeUs != 0 {
-		s.issuerAheadUs = max(s.issuerAheadUs, credentials.GetIssuedUs()-entry.TimeUs)
+	former, credentials := s.takeFormer(who.Identity), entry.GetCredentials()
+	m := &logpb.Member{Participant: who, Credentials: credentials, JoinedAt: s.position, Override: credentials.GetOverride(), SilencedBefore: former.GetSilenced()}
+	s.inherit(m, former)
+	s.add(m)
+	s.noteToken(credentials, entry.TimeUs)
+}
+
+func (s *State) applyAttributes(m *logpb.Member, changes map[string]string, entry *logpb.Entry) {
+	actor := entry.Event.Actor
+	if !s.Remembers() {
+		m.AdminSetUs = max(m.AdminSetUs, entry.TimeUs)
+	} else if actor != m.Participant.Id {
+		s.rule(m, changes, actor == 0, entry.TimeUs)
 	}
+	m.Participant = shallowCopy(m.Participant)
+	m.Participant.Attributes = merged(m.Participant.Attributes, changes)
+	m.AdminKeys = adminKeys(m, changes, actor == 0)
 }
 
 func (s *State) applyLeave(left *signalpb.Leave, entry *logpb.Entry) {
@@ -198,7 +205,7 @@ func (s *State) remove(id uint32) {
 	if m == nil {
 		return
 	}
-	s.formers.add(m)
+	s.addFormer(m)
 	delete(s.members, id)
 	if Hidden(m.Participant) {
 		s.entrance.hidden--

@@ -1,10 +1,13 @@
 package room
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternwork/lantern/internal/slice"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -15,7 +18,7 @@ const (
 	// with an idempotency key are counted apart, so that the others cannot push them out.
 	rememberedCommands = 8192
 	// A gateway repeats a command until its call's deadline, and an app for much longer.
-	// A meeting that ends meanwhile keeps its log for that long.
+	// A meeting that ends meanwhile keeps its log for that long. A key lapses appRepeats after its meeting's end.
 	gatewayRepeats, appRepeats = 15 * time.Second, 10 * time.Minute
 )
 
@@ -50,6 +53,9 @@ func (m *commandMemory) add(c *logpb.Command) {
 	if c.Digest != 0 {
 		queue = &m.keyed
 	}
+	if lapsed := m.byID[c.Id]; lapsed.GetUntilUs() != 0 {
+		m.keyed = slice.Without(m.keyed, lapsed)
+	}
 	m.byID[c.Id] = c
 	if *queue = append(*queue, c); len(*queue) > rememberedCommands {
 		delete(m.byID, (*queue)[0].Id)
@@ -57,19 +63,38 @@ func (m *commandMemory) add(c *logpb.Command) {
 	}
 }
 
+// startLapse sets the time at which the keys of a meeting that is over lapse.
+func (m *commandMemory) startLapse(nowUs int64) {
+	for _, c := range slices.Backward(m.keyed) {
+		if c.UntilUs != 0 {
+			break
+		}
+		c.UntilUs = nowUs + appRepeats.Microseconds()
+		m.repeatableUntilUs = max(m.repeatableUntilUs, c.UntilUs)
+	}
+}
+
+// find returns what became of an earlier copy of a command, or nil.
+func (m *commandMemory) find(command *clusterpb.Command, now time.Duration) *logpb.Command {
+	if first := m.byID[command.Id]; first != nil && (first.UntilUs == 0 || now.Microseconds() < first.UntilUs) {
+		return first
+	}
+	return m.byID[command.Attempt]
+}
+
 // Answer returns the answer to an admin command that needs no entry, or else nil.
 // Such a command is a repeat, or is meant for a meeting that is over.
-func (s *State) Answer(command *clusterpb.Command) *signalpb.Event {
-	first := s.commands.byID[command.Id]
+func (s *State) Answer(command *clusterpb.Command, now time.Duration) *signalpb.Event {
+	first := s.commands.find(command, now)
 	switch {
 	case first != nil && first.Digest != 0 && command.Digest != 0 && first.Digest != command.Digest:
 		return Rejection(refuse(signalpb.Error_CODE_INVALID, "the idempotency key was already used with another body"))
 	case first != nil:
-		return withContents(first.Outcome, command.Change)
-	// Neither is about one meeting: removals outlast theirs.
-	case Creates(command), command.Change.GetReadmit() != nil:
+		return withContents(first.Outcome, command)
+	case Creates(command):
 		return nil
-	case s.Ended(), command.Life != 0 && s.Life().Follows(Epoch(command.Life)):
+	// A removal outlasts its meeting, so it can be lifted before the next.
+	case s.Ended() && command.Change.GetReadmit() == nil, command.Life != 0 && s.Life().Follows(Epoch(command.Life)):
 		return Rejection(refuse(signalpb.Error_CODE_NOT_FOUND, "the room has ended"))
 	}
 	return nil
@@ -78,20 +103,42 @@ func (s *State) Answer(command *clusterpb.Command) *signalpb.Event {
 // Creates reports whether a command asks for a meeting. Older gateways ask with an empty one.
 func Creates(command *clusterpb.Command) bool { return command.Create || command.Change == nil }
 
-func withContents(outcome *signalpb.Event, change *signalpb.Change) *signalpb.Event {
-	outcome = proto.CloneOf(outcome)
+func withContents(outcome *signalpb.Event, command *clusterpb.Command) *signalpb.Event {
+	outcome, change := proto.CloneOf(outcome), command.Change
 	switch kind := outcome.Kind.(type) {
 	case *signalpb.Event_Message:
 		kind.Message.Topic, kind.Message.Data = change.GetMessage().GetTopic(), change.GetMessage().GetData()
 	case *signalpb.Event_Metadata:
-		kind.Metadata.Value = change.GetMetadata().GetValue()
+		kind.Metadata.Value = cmp.Or(command.Metadata, change.GetMetadata().GetValue())
 	case *signalpb.Event_Attributes:
 		kind.Attributes.Values = change.GetAttributes().GetValues()
 	}
 	return outcome
 }
 
-// Command returns the entry that decides an admin command for which there is no Answer.
+// Decide returns the entries that decide an admin command for which there is no Answer. They must commit
+// together, and the last is the outcome. Afford may turn that one into a rejection, which then stands alone.
+func (s *State) Decide(command *clusterpb.Command, afford func(*logpb.Entry)) []*logpb.Entry {
+	var entries []*logpb.Entry
+	last := s.Command(command)
+	if command.Metadata != "" && last.Event.GetRejected() == nil {
+		entries = append(entries, &logpb.Entry{Event: last.Event, Detail: last.Detail})
+		metadata := &signalpb.Change{Kind: &signalpb.Change_Metadata{Metadata: &signalpb.Metadata{Value: command.Metadata}}}
+		last = s.Command(&clusterpb.Command{Id: command.Id, Digest: command.Digest, Change: metadata})
+	}
+	afford(last)
+	refusal := last.Event.GetRejected()
+	if refusal == nil {
+		return append(entries, last)
+	}
+	if refusal.RetryAfterMs > 0 && command.Digest != 0 {
+		// It is the fate of this attempt's copies, and leaves the key free for the next.
+		last.Command, last.Digest = command.Attempt, 0
+	}
+	return []*logpb.Entry{last}
+}
+
+// Command returns the entry that decides an admin command's change.
 func (s *State) Command(command *clusterpb.Command) (entry *logpb.Entry) {
 	switch id := s.byIdentity[command.Identity]; {
 	case command.Change == nil:
@@ -107,14 +154,17 @@ func (s *State) Command(command *clusterpb.Command) (entry *logpb.Entry) {
 	return entry
 }
 
-// aboutAbsent decides a change about somebody who is not in the room. One who has
-// left can still be removed, or leaving for a moment would be a way to avoid it.
+// aboutAbsent decides a change about somebody who is not in the room. A guest can be removed,
+// and so can one who has left, or leaving for a moment would be a way to avoid it.
 func (s *State) aboutAbsent(identity string, change *signalpb.Change) *signalpb.Event {
-	switch former := s.formers.find(identity); {
-	case change.GetLeave() == nil || former == nil || s.removals.bars(identity, former.IssuedUs):
-		return Rejection(refuse(signalpb.Error_CODE_NOT_FOUND, "nobody in the room has the identity %.*q", MaxIdentity, identity))
+	guest, former := s.entrance.find(identity), s.former(identity)
+	switch {
+	case change.GetLeave() == nil || guest == nil && (former == nil || bars(s.removals[identity], former.IssuedUs)):
+		return Rejection(refuse(signalpb.Error_CODE_NOT_FOUND, "nobody in the room has the identity %s", quoted(identity)))
 	case !s.removals.hasRoomFor(identity):
 		return Rejection(tooManyRemovals())
+	case guest != nil:
+		return guestEntry(guest.Guest, signalpb.Guest_STATE_DENIED).Event
 	}
 	return &signalpb.Event{Kind: &signalpb.Event_Barred{Barred: &signalpb.Barred{Identity: identity}}}
 }

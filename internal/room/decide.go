@@ -7,6 +7,9 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
+	"strings"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -23,7 +26,7 @@ import (
 // so it never has to take one back.
 
 // Open returns a new room's first entry. Fleet is the newest version that every
-// worker can run. The room keeps that version, and has no entries of a later one.
+// worker can run. The room has no entries of a later one, until it is raised.
 func Open(fleet uint32) *logpb.Entry {
 	settings := index.DefaultSettings()
 	settings.Version = min(fleet, Version)
@@ -48,7 +51,7 @@ func (s *State) Holder(secret []byte) uint32 { return s.bySecret[string(HashSecr
 // Admit returns the entries that let somebody in. The first of two removes an
 // earlier participant of the same identity. For somebody who must wait they only
 // list a guest, so that the secret still has no Holder: ask again after a change.
-func (s *State) Admit(secret []byte, admission *clusterpb.Admission) ([]*logpb.Entry, *signalpb.Error) {
+func (s *State) Admit(secret []byte, admission *clusterpb.Admission, now time.Duration) ([]*logpb.Entry, *signalpb.Error) {
 	if len(secret) != SecretSize {
 		return nil, refuse(signalpb.Error_CODE_INVALID, "the secret must have %d bytes", SecretSize)
 	}
@@ -56,7 +59,7 @@ func (s *State) Admit(secret []byte, admission *clusterpb.Admission) ([]*logpb.E
 	if err := CheckJoin(who, admission.GetTransport()); err != nil {
 		return nil, refuse(signalpb.Error_CODE_INVALID, "%v", err)
 	}
-	if s.removals.bars(who.Identity, admission.IssuedUs) {
+	if s.barred(who.Identity, admission.IssuedUs, now) {
 		return nil, refuse(signalpb.Error_CODE_FORBIDDEN, "%q was removed from the room, and the token was not issued after that", who.Identity)
 	}
 	// A gateway that was paused or cut off passes on joins that others have long since served.
@@ -67,7 +70,7 @@ func (s *State) Admit(secret []byte, admission *clusterpb.Admission) ([]*logpb.E
 		return nil, s.needsRoles()
 	}
 	former := s.lastStay(who.Identity)
-	grants, override := carriedGrants(former, admission)
+	grants, override := s.carriedGrants(former, admission)
 	if wait, refusal := s.screen(who.Identity, grants, former); refusal != nil {
 		return nil, refusal
 	} else if wait {
@@ -76,7 +79,7 @@ func (s *State) Admit(secret []byte, admission *clusterpb.Admission) ([]*logpb.E
 	var entries []*logpb.Entry
 	if earlier := s.byIdentity[who.Identity]; earlier != 0 {
 		entries = append(entries, s.Dismiss(earlier, signalpb.Leave_REASON_REPLACED))
-	} else if len(s.members) >= MaxParticipants {
+	} else if len(s.members)+s.entrance.seatsHeld(who.Identity) >= MaxParticipants {
 		return nil, refuse(signalpb.Error_CODE_LIMIT, "the room is at its limit of %d participants", MaxParticipants)
 	}
 	credentials := &logpb.Credentials{
@@ -84,8 +87,9 @@ func (s *State) Admit(secret []byte, admission *clusterpb.Admission) ([]*logpb.E
 		IssuedUs: admission.IssuedUs, ExpiresUs: admission.ExpiresUs, AskedUs: admission.AskedUs, SignedKeys: slices.Sorted(maps.Keys(who.Attributes)),
 	}
 	who.Id, who.Grants = s.lastID+1, cmp.Or(grants, &signalpb.Grants{})
+	_, imposed := carriedRulings(former, credentials, who.Attributes)
 	// An empty value only reserves its key, so the merge drops it.
-	who.Attributes = merged(who.Attributes, carriedAttributes(former, who, admission.IssuedUs))
+	who.Attributes = merged(who.Attributes, imposed)
 	if err := checkAttributes(who.Attributes); err != nil {
 		return nil, refuse(signalpb.Error_CODE_LIMIT, "with those that the admin API set, %v", err)
 	}
@@ -290,7 +294,7 @@ func (d decision) readmit(readmit *signalpb.Readmit) *signalpb.Error {
 		return refusal
 	}
 	if d.removals[readmit.GetIdentity()] == nil {
-		return refuse(signalpb.Error_CODE_NOT_FOUND, "no removal holds against the identity %.*q", MaxIdentity, readmit.GetIdentity())
+		return refuse(signalpb.Error_CODE_NOT_FOUND, "no removal holds against the identity %s", quoted(readmit.GetIdentity()))
 	}
 	d.entry.Event.Kind = &signalpb.Event_Readmitted{Readmitted: readmit}
 	return nil
@@ -318,8 +322,11 @@ func (d decision) attributes(change *signalpb.Attributes) *signalpb.Error {
 			return refuse(signalpb.Error_CODE_LIMIT, "%v", err)
 		}
 	}
+	if refusal := d.bygones.checkSpace(maxDecided); refusal != nil && d.actor == nil {
+		return refusal
+	}
 	if key, found := lockedKey(d.actor, change.GetValues()); found && id == d.self {
-		return refuse(signalpb.Error_CODE_FORBIDDEN, "the app's server set the attribute %.64q, so its holder cannot change it", key)
+		return LockedAttribute(key)
 	}
 	d.entry.Event.Kind = &signalpb.Event_Attributes{Attributes: &signalpb.Attributes{Participant: id, Values: change.GetValues()}}
 	return nil
@@ -332,7 +339,7 @@ func (d decision) message(message *signalpb.AppMessage) *signalpb.Error {
 	if size := len(message.GetTopic()) + len(message.GetData()); size > MaxMessage {
 		return refuse(signalpb.Error_CODE_LIMIT, "%v", tooLong("the message", size, MaxMessage))
 	}
-	if to := message.GetTo(); to != 0 && d.members[to] == nil {
+	if to := message.GetTo(); to != 0 && !d.reaches(to) {
 		return refuse(signalpb.Error_CODE_NOT_FOUND, "there is no participant %d", to)
 	}
 	d.entry.Event.Kind = &signalpb.Event_Message{Message: message}
@@ -344,11 +351,16 @@ func (d decision) subject(id uint32) (uint32, *signalpb.Error) {
 	if id == 0 {
 		id = d.self
 	}
-	// Only the admin API, and a hidden participant itself, can reach one.
-	if m := d.members[id]; m == nil || Hidden(m.Participant) && d.actor != nil && id != d.self {
+	if !d.reaches(id) {
 		return id, refuse(signalpb.Error_CODE_NOT_FOUND, "there is no participant %d", id)
 	}
 	return id, needs(id == d.self || d.grants.GetModerate(), "moderate")
+}
+
+// reaches reports whether a participant exists for the actor. A hidden one does only for the admin API, and for itself.
+func (d decision) reaches(id uint32) bool {
+	m := d.members[id]
+	return m != nil && (!Hidden(m.Participant) || d.actor == nil || id == d.self)
 }
 
 func (d decision) mayTouchTrack(id uint32) *signalpb.Error {
@@ -364,6 +376,15 @@ func needs(granted bool, grant string) *signalpb.Error {
 		return nil
 	}
 	return refuse(signalpb.Error_CODE_FORBIDDEN, "this needs the %s grant", grant)
+}
+
+// quoted returns the start of a caller's text, for a refusal. The state remembers thousands of those.
+func quoted(text string) string {
+	const most = 80
+	if text = strconv.Quote(text); len(text) > most {
+		return strings.ToValidUTF8(text[:most], "") + `..."`
+	}
+	return text
 }
 
 func refuse(code signalpb.Error_Code, format string, args ...any) *signalpb.Error {

@@ -35,7 +35,7 @@ func transport() *signalpb.Transport {
 }
 
 func join(s *State, identity string, secret int, grants *signalpb.Grants) signalpb.Error_Code {
-	entries, refusal := s.Admit(secretOf(secret), &clusterpb.Admission{Participant: &signalpb.Participant{Identity: identity}, Grants: grants, Transport: transport()})
+	entries, refusal := s.Admit(secretOf(secret), &clusterpb.Admission{Participant: &signalpb.Participant{Identity: identity}, Grants: grants, Transport: transport()}, 0)
 	for _, entry := range entries {
 		s.Add(entry)
 	}

@@ -57,27 +57,42 @@ func (s *State) Occupied() bool { return s.visible() > 0 || len(s.entrance.guest
 
 func (s *State) visible() int { return len(s.members) - s.entrance.hidden }
 
-func (s *State) checkCap() *signalpb.Error {
-	if most := s.entrance.policy.GetMaxParticipants(); most > 0 && uint32(s.visible()) >= most {
-		return refuse(signalpb.Error_CODE_LIMIT, "the room is at its limit of %d participants", most)
+// seatsHeld counts the guests, besides one, who were admitted and have yet to join.
+func (e *entrance) seatsHeld(besides string) (seats int) {
+	for _, g := range e.guests {
+		if g.Guest.GetState() == signalpb.Guest_STATE_ADMITTED && g.Guest.Identity != besides {
+			seats++
+		}
 	}
-	return nil
+	return seats
+}
+
+// checkCap refuses an identity that holds no seat, unless there is one for it.
+func (s *State) checkCap(identity string) *signalpb.Error {
+	most, held := int(s.entrance.policy.GetMaxParticipants()), s.entrance.seatsHeld(identity)
+	if most == 0 || s.visible()+held < most {
+		if most = MaxParticipants; len(s.members)+held < most {
+			return nil
+		}
+	}
+	return refuse(signalpb.Error_CODE_LIMIT, "the room is at its limit of %d participants", most)
 }
 
 // screen applies the policy to a join with some grants, and reports whether it must wait.
 func (s *State) screen(identity string, grants *signalpb.Grants, former *logpb.Former) (wait bool, refusal *signalpb.Error) {
 	policy, guest := s.entrance.policy, s.entrance.find(identity).GetGuest()
 	exempt := grants.GetModerate() || grants.GetHidden()
-	known := former != nil && !former.Removed || guest.GetState() == signalpb.Guest_STATE_ADMITTED
+	admitted := guest.GetState() == signalpb.Guest_STATE_ADMITTED
+	known := former != nil && !former.Removed || admitted
 	switch {
 	case !known && !exempt && policy.GetLocked() && guest == nil:
 		return false, refuse(signalpb.Error_CODE_FORBIDDEN, "the room is locked")
 	case !known && (grants.GetWait() || !exempt && (policy.GetWaitingRoom() || policy.GetLocked())):
 		return true, nil
-	case exempt || s.byIdentity[identity] != 0:
+	case exempt || admitted || s.byIdentity[identity] != 0:
 		return false, nil
 	}
-	return false, s.checkCap()
+	return false, s.checkCap(identity)
 }
 
 // enterWaitingRoom returns the entry that lists a guest, or none if the log has all that it would say.
@@ -110,11 +125,12 @@ func (d decision) admit(admit *signalpb.Admit) *signalpb.Error {
 	}
 	guest := d.entrance.find(admit.GetIdentity()).GetGuest()
 	switch {
-	case guest.GetState() != signalpb.Guest_STATE_WAITING:
-		return refuse(signalpb.Error_CODE_NOT_FOUND, "nobody in the waiting room has the identity %.*q", MaxIdentity, admit.GetIdentity())
+	// An admission can be taken back until the guest has joined.
+	case guest == nil, guest.State != signalpb.Guest_STATE_WAITING && !admit.Deny:
+		return refuse(signalpb.Error_CODE_NOT_FOUND, "nobody in the waiting room has the identity %s", quoted(admit.GetIdentity()))
 	case !admit.Deny:
 		d.entry.Event.Kind = guestEntry(guest, signalpb.Guest_STATE_ADMITTED).Event.Kind
-		return d.checkCap()
+		return d.checkCap(guest.Identity)
 	case !d.removals.hasRoomFor(guest.Identity):
 		return tooManyRemovals()
 	}
@@ -122,12 +138,17 @@ func (d decision) admit(admit *signalpb.Admit) *signalpb.Error {
 	return nil
 }
 
-func (d decision) setPolicy(change *signalpb.Policy) *signalpb.Error {
-	if refusal := cmp.Or(needs(d.grants.GetModerate(), "moderate"), d.needsRoles()); refusal != nil {
-		return refusal
-	}
-	if most := change.GetMaxParticipants(); most > MaxParticipants {
+// CheckPolicy returns why no room would take a policy, or nil.
+func CheckPolicy(policy *signalpb.Policy) *signalpb.Error {
+	if most := policy.GetMaxParticipants(); most > MaxParticipants {
 		return refuse(signalpb.Error_CODE_LIMIT, "max_participants is %d, over the limit of %d", most, MaxParticipants)
+	}
+	return nil
+}
+
+func (d decision) setPolicy(change *signalpb.Policy) *signalpb.Error {
+	if refusal := cmp.Or(needs(d.grants.GetModerate(), "moderate"), d.needsRoles(), CheckPolicy(change)); refusal != nil {
+		return refusal
 	}
 	policy := &signalpb.Policy{Locked: new(false), MaxParticipants: new(uint32(0)), WaitingRoom: new(false)}
 	proto.Merge(policy, d.entrance.policy)
@@ -142,6 +163,9 @@ func (s *State) applyGuest(guest *signalpb.Guest, entry *logpb.Entry) {
 	switch token := entry.GetGuest(); {
 	case guest.State == signalpb.Guest_STATE_WAITING:
 		e.guests = append(e.guests, &logpb.Guest{Guest: guest, IssuedUs: token.GetIssuedUs(), ExpiresUs: token.GetExpiresUs()})
+		if s.Remembers() {
+			s.noteToken(token, entry.TimeUs)
+		}
 	case listed == nil:
 	case guest.State == signalpb.Guest_STATE_ADMITTED:
 		e.guests[e.index(guest.Identity)] = &logpb.Guest{Guest: guest, IssuedUs: listed.IssuedUs, ExpiresUs: listed.ExpiresUs}

@@ -1,33 +1,38 @@
 package room
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/lanternwork/lantern/proto/logpb"
-	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 // formers lists those who left the meeting last, oldest first, so that leaving
-// and coming back sheds nothing that the app's server has decided.
+// and coming back sheds nothing that the app's server has decided. Earlier ones are bygones.
 type formers []*logpb.Former
 
 func formerOf(m *logpb.Member) *logpb.Former {
 	f := &logpb.Former{
 		Identity: m.Participant.GetIdentity(), IssuedUs: m.Credentials.GetIssuedUs(), ExpiresUs: m.Credentials.GetExpiresUs(),
-		AdminAttributes: map[string]string{}, AdminSetUs: m.AdminSetUs, Override: m.Override,
+		AdminAttributes: map[string]string{}, AdminSetUs: m.AdminSetUs, Override: m.Override, Rulings: m.Rulings,
 	}
 	for _, key := range m.AdminKeys {
-		f.AdminAttributes[key] = m.Participant.Attributes[key]
+		if m.Rulings[key] == nil {
+			f.AdminAttributes[key] = m.Participant.Attributes[key]
+		}
 	}
 	return f
 }
 
-func (f *formers) add(m *logpb.Member) {
+func (s *State) addFormer(m *logpb.Member) {
 	// Older builds logged nothing of the token.
-	if m.Credentials.GetExpiresUs() != 0 || len(m.AdminKeys) > 0 || m.Override != nil {
-		*f = append((*f)[max(0, len(*f)+1-rememberedDepartures):], formerOf(m))
+	if m.Credentials.GetExpiresUs() == 0 && len(m.AdminKeys)+len(m.Rulings) == 0 && m.Override == nil {
+		return
 	}
+	excess := max(0, len(s.formers)+1-rememberedDepartures)
+	if excess > 0 && s.Remembers() {
+		s.bygones.add(s.formers[0])
+	}
+	s.formers = append(s.formers[excess:], formerOf(m))
 }
 
 func (f *formers) index(identity string) int {
@@ -42,12 +47,22 @@ func (f *formers) find(identity string) *logpb.Former {
 	return nil
 }
 
-// take is find for an identity that is back.
-func (f *formers) take(identity string) (former *logpb.Former) {
-	if i := f.index(identity); i >= 0 {
-		former = (*f)[i]
-		*f = slices.Delete(*f, i, i+1)
+// former returns what holds for an identity that has left the meeting, or else nil.
+func (s *State) former(identity string) *logpb.Former {
+	if former := s.formers.find(identity); former != nil {
+		return former
 	}
+	return s.bygones.find(identity)
+}
+
+// takeFormer is former for an identity that is back.
+func (s *State) takeFormer(identity string) *logpb.Former {
+	i := s.formers.index(identity)
+	if i < 0 {
+		return s.bygones.take(identity)
+	}
+	former := s.formers[i]
+	s.formers = slices.Delete(s.formers, i, i+1)
 	return former
 }
 
@@ -56,23 +71,23 @@ func (s *State) lastStay(identity string) *logpb.Former {
 	if m := s.Identified(identity); m != nil {
 		return formerOf(m)
 	}
-	return s.formers.find(identity)
-}
-
-// carriedAttributes returns those that the admin API gave an identity before this
-// join. A token that was issued since then has the last word on its own keys.
-func carriedAttributes(former *logpb.Former, who *signalpb.Participant, issuedUs int64) map[string]string {
-	carried := maps.Clone(former.GetAdminAttributes())
-	maps.DeleteFunc(carried, func(key, _ string) bool {
-		_, signed := who.Attributes[key]
-		return signed && issuedUs > former.AdminSetUs
-	})
-	return carried
+	return s.former(identity)
 }
 
 // TimedOut reports whether a secret's holder is out of this meeting only for having
 // been away, and nobody has joined under that identity since.
 func (s *State) TimedOut(secret []byte) bool {
+	former := s.away(secret)
+	return former != nil && !former.Removed
+}
+
+// RemovedWhileAway reports whether a secret's holder timed out, and was then removed.
+func (s *State) RemovedWhileAway(secret []byte) bool { return s.away(secret).GetRemoved() }
+
+func (s *State) away(secret []byte) *logpb.Former {
 	hash := hashStart(HashSecret(secret))
-	return !s.Ended() && slices.ContainsFunc(s.formers, func(f *logpb.Former) bool { return f.TimedOut == hash })
+	if i := slices.IndexFunc(s.formers, func(f *logpb.Former) bool { return f.TimedOut == hash }); i >= 0 && !s.Ended() {
+		return s.formers[i]
+	}
+	return nil
 }

@@ -39,12 +39,23 @@ func Hidden(p *signalpb.Participant) bool { return p.GetGrants().GetHidden() }
 // the holder's token or through the admin API.
 func lockedKey(holder *logpb.Member, changes map[string]string) (key string, found bool) {
 	for _, key := range slices.Sorted(maps.Keys(changes)) {
-		_, signed := slices.BinarySearch(holder.GetCredentials().GetSignedKeys(), key)
-		if _, set := slices.BinarySearch(holder.GetAdminKeys(), key); signed || set {
+		_, signedEarly := slices.BinarySearch(holder.GetCredentials().GetGrants().GetSignedKeys(), key)
+		if _, set := slices.BinarySearch(holder.GetAdminKeys(), key); set || signedEarly || signs(holder.GetCredentials(), key) {
 			return key, true
 		}
 	}
 	return "", false
+}
+
+// LockedAttribute is the refusal of a change to a lockedKey.
+func LockedAttribute(key string) *signalpb.Error {
+	return refuse(signalpb.Error_CODE_FORBIDDEN, "the app's server set the attribute %s, so its holder cannot change it", quoted(key))
+}
+
+// signs reports whether a participant's token has an attribute.
+func signs(token *logpb.Credentials, key string) bool {
+	_, signed := slices.BinarySearch(token.GetSignedKeys(), key)
+	return signed
 }
 
 // adminKeys returns the keys that the admin API holds once a change has been merged.
@@ -57,7 +68,6 @@ func adminKeys(m *logpb.Member, changes map[string]string, byAdmin bool) []strin
 		slices.Sort(keys)
 	}
 	return slices.DeleteFunc(slices.Compact(keys), func(key string) bool {
-		_, signed := slices.BinarySearch(m.Credentials.GetSignedKeys(), key)
-		return m.Participant.Attributes[key] == "" && !signed
+		return m.Participant.Attributes[key] == "" && !signs(m.Credentials, key)
 	})
 }

@@ -81,7 +81,7 @@ func (s *State) enterEpoch(epoch Epoch) {
 			s.formers[i].TimedOut = 0
 		}
 		for _, m := range s.Members() {
-			s.formers.add(m)
+			s.addFormer(m)
 		}
 		s.dropEverybody()
 	}
@@ -92,9 +92,16 @@ func (s *State) endMeeting(reason signalpb.End_Reason) {
 	s.meeting = succession{life: s.meeting.life, ended: true, endedIn: s.epoch, endReason: reason}
 	if reason != signalpb.End_REASON_STORE_RESET {
 		// The next meeting's first join is decided before that meeting starts.
-		s.formers, s.entrance.policy = nil, nil
+		s.formers, s.bygones, s.entrance.policy = nil, bygones{}, nil
 	}
 	s.dropEverybody()
+}
+
+// noteOver takes each entry once it is applied. The keys of a meeting that a new era ended pass to the one that continues it.
+func (s *State) noteOver(entry *logpb.Entry) {
+	if s.Remembers() && s.Ended() && s.meeting.endReason != signalpb.End_REASON_STORE_RESET && entry.TimeUs != 0 {
+		s.commands.startLapse(entry.TimeUs)
+	}
 }
 
 func (s *State) startMeeting(nowUs int64) {

@@ -95,8 +95,8 @@ func TestCommandsWithoutAKeyDoNotPushOutOneWithAKey(t *testing.T) {
 	for id := range uint64(rememberedCommands + 1) {
 		s.Add(s.Command(&clusterpb.Command{Id: 2 + id, Change: change}))
 	}
-	if s = viaSnapshot(s); s.Answer(keyed) == nil || len(s.commands.byID) != rememberedCommands+1 {
-		t.Errorf("of %d commands, the one with a key is answered with %v", len(s.commands.byID), s.Answer(keyed))
+	if s = viaSnapshot(s); s.Answer(keyed, 0) == nil || len(s.commands.byID) != rememberedCommands+1 {
+		t.Errorf("of %d commands, the one with a key is answered with %v", len(s.commands.byID), s.Answer(keyed, 0))
 	}
 }
 

@@ -10,11 +10,16 @@ import (
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
-// maxRemovalAfterEnd bounds how long a removal keeps an ended meeting's log in the store.
-const maxRemovalAfterEnd = 24 * time.Hour
+const (
+	// removalCarriesFor is how long a removal carries over to new meetings, and so keeps an ended one's log in the store.
+	removalCarriesFor = 24 * time.Hour
+	// maxIssuerMargin is the most that is added to how far the app's clock has been seen to be ahead.
+	maxIssuerMargin = time.Second
+)
 
-// removals keeps removed participants from coming back with the tokens that they
-// had. A removal holds for the whole meeting, and in later ones that start before the token expires.
+// removals keeps removed participants from coming back with the tokens that they had. A removal
+// holds for the whole meeting, and in those that start within a day. A token with no iat
+// cannot show that it is new, so it is barred only in those that start before the one in use expires.
 type removals map[string]*logpb.Removal
 
 // heldToken has the times of the token that somebody joined with.
@@ -26,34 +31,88 @@ type heldToken interface {
 // Removed returns the identities that a removal holds against, sorted.
 func (s *State) Removed() []string { return slices.Sorted(maps.Keys(s.removals)) }
 
-// bar keeps an identity's present tokens out, and forgets the role that it had.
-func (s *State) bar(identity string, held heldToken, nowUs int64) {
-	// Tokens are dated by the app's clock. One that was signed a moment ago may seem to be from the future.
-	r := s.removals
-	r[identity] = &logpb.Removal{
-		Identity:  identity,
-		CutoffUs:  max(nowUs+s.issuerAheadUs, held.GetIssuedUs(), r[identity].GetCutoffUs()),
-		ExpiresUs: max(min(held.GetExpiresUs(), nowUs+maxRemovalAfterEnd.Microseconds()), r[identity].GetExpiresUs()),
-	}
-	if i := s.formers.index(identity); i >= 0 {
-		s.formers[i] = proto.CloneOf(s.formers[i])
-		s.formers[i].Removed, s.formers[i].Override = true, nil
+// noteToken learns from a token's iat how far the app's clock is ahead of the room's.
+func (s *State) noteToken(token heldToken, nowUs int64) {
+	if nowUs != 0 {
+		s.issuerAheadUs = max(s.issuerAheadUs, token.GetIssuedUs()-nowUs)
 	}
 }
 
-func (r removals) bars(identity string, issuedUs int64) bool {
-	return r[identity] != nil && issuedUs <= r[identity].CutoffUs
+// cutoff returns the latest iat that a token which exists by now can have. Tokens are
+// dated by the app's clock, so one that was signed a moment ago may seem to be from the future.
+func (s *State) cutoff(held heldToken, nowUs int64) int64 {
+	ahead := s.issuerAheadUs
+	if s.Remembers() {
+		// A token is older than its iat by the time that it is seen, so the clock is further ahead than it shows.
+		ahead += min(ahead, maxIssuerMargin.Microseconds())
+	}
+	return max(nowUs+ahead, held.GetIssuedUs())
+}
+
+// bar keeps an identity's present tokens out, and forgets the role that it had.
+func (s *State) bar(identity string, held heldToken, nowUs int64) {
+	earlier, untilUs := s.removals[identity], nowUs+removalCarriesFor.Microseconds()
+	removal := &logpb.Removal{
+		Identity:  identity,
+		CutoffUs:  max(s.cutoff(held, nowUs), earlier.GetCutoffUs()),
+		ExpiresUs: max(min(held.GetExpiresUs(), untilUs), earlier.GetExpiresUs()),
+	}
+	if s.Remembers() {
+		removal.UntilUs = untilUs
+	}
+	s.removals[identity] = removal
+	if i := s.formers.index(identity); i >= 0 {
+		s.formers[i] = putOut(s.formers[i])
+	} else if former := s.bygones.take(identity); former != nil {
+		s.bygones.add(putOut(former))
+	}
+}
+
+func putOut(former *logpb.Former) *logpb.Former {
+	former = proto.CloneOf(former)
+	former.Removed, former.Override = true, nil
+	return former
+}
+
+// barred reports whether a removal keeps a token out of the meeting, or out of the one that its join would start.
+func (s *State) barred(identity string, issuedUs int64, now time.Duration) bool {
+	removal := s.removals[identity]
+	if s.Ended() {
+		removal = carriedOver(removal, now.Microseconds())
+	}
+	return bars(removal, issuedUs)
+}
+
+func bars(removal *logpb.Removal, issuedUs int64) bool {
+	return removal != nil && issuedUs <= removal.CutoffUs && (issuedUs != 0 || !removal.DatedOnly)
+}
+
+// carriedOver returns what is left of a removal in a meeting that starts now, which may be nil.
+func carriedOver(removal *logpb.Removal, nowUs int64) *logpb.Removal {
+	switch {
+	case removal.GetExpiresUs() > nowUs:
+		return removal
+	case removal.GetUntilUs() > nowUs:
+		removal = proto.CloneOf(removal)
+		removal.DatedOnly = true
+		return removal
+	}
+	return nil
 }
 
 func (r removals) hasRoomFor(identity string) bool { return len(r) < MaxRemovals || r[identity] != nil }
 
 func (r removals) expire(nowUs int64) {
-	maps.DeleteFunc(r, func(_ string, removal *logpb.Removal) bool { return removal.ExpiresUs <= nowUs })
+	for identity, removal := range r {
+		if r[identity] = carriedOver(removal, nowUs); r[identity] == nil {
+			delete(r, identity)
+		}
+	}
 }
 
 func (r removals) untilUs() (until int64) {
 	for _, removal := range r {
-		until = max(until, removal.ExpiresUs)
+		until = max(until, removal.ExpiresUs, removal.UntilUs)
 	}
 	return until
 }

@@ -143,7 +143,7 @@ func BenchmarkReplayAnExodus(b *testing.B) {
 	l.add(Open(Version))
 	for i := range MaxParticipants {
 		admission := &clusterpb.Admission{Participant: &signalpb.Participant{Identity: fmt.Sprint(i)}, Grants: &signalpb.Grants{Publish: true, Subscribe: true}, Transport: transport()}
-		entries, _ := l.Admit(secretOf(i), admission)
+		entries, _ := l.Admit(secretOf(i), admission, 0)
 		l.add(entries[0])
 		id := l.lastID
 		l.add(l.Request(id, 1, parse(fmt.Sprintf(publishCamera, "v"))))

@@ -6,7 +6,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -86,16 +85,10 @@ func changed(g *signalpb.Grants, change *signalpb.GrantsChange) *signalpb.Grants
 
 func (d decision) setGrants(change *signalpb.GrantsChange) *signalpb.Error {
 	id, refusal := d.subject(change.GetParticipant())
-	if refusal = cmp.Or(needs(d.grants.GetModerate(), "moderate"), d.needsRoles(), refusal, d.notHidden(id)); refusal != nil {
+	if refusal = cmp.Or(needs(d.grants.GetModerate(), "moderate"), d.needsRoles(), refusal, d.notHidden(id), d.bygones.checkSpace(maxDecided+grantsReserve)); refusal != nil {
 		return refusal
 	}
-	m := d.members[id]
-	override := &logpb.Override{Signed: m.Credentials.GetGrants(), Change: &signalpb.GrantsChange{}}
-	if m.Override != nil {
-		override = proto.CloneOf(m.Override)
-	}
-	proto.Merge(override.Change, change)
-	override.Change.Participant = 0
+	override := overridden(d.members[id], change)
 	granted := &signalpb.Granted{Participant: id, Grants: Explicit(changed(override.Signed, override.Change))}
 	d.entry.Event.Kind, d.entry.Detail = &signalpb.Event_Granted{Granted: granted}, &logpb.Entry_Override{Override: override}
 	return nil
@@ -117,6 +110,9 @@ func (s *State) applyGrants(granted *signalpb.Granted, entry *logpb.Entry) {
 	s.trackReading(m, granted.Grants)
 	m.Participant, m.Credentials, m.Override = shallowCopy(m.Participant), proto.CloneOf(m.Credentials), proto.CloneOf(entry.GetOverride())
 	m.Participant.Grants, m.Credentials.Grants, m.Override.TimeUs = granted.Grants, granted.Grants, entry.TimeUs
+	if s.Remembers() {
+		m.Override.TimeUs = s.cutoff(m.Credentials, entry.TimeUs)
+	}
 	if !granted.Grants.GetSubscribe() {
 		m.Subscriptions = nil
 	}
@@ -142,15 +138,4 @@ func (s *State) Owed() []*logpb.Entry {
 		entries[i] = &logpb.Entry{Event: event}
 	}
 	return entries
-}
-
-// carriedGrants returns the grants that a join starts with. What was changed in this
-// meeting holds, or a reload would lift a mute: apps sign a new token for each page.
-// Only a newer token with other grants shows that the app has decided anew.
-func carriedGrants(former *logpb.Former, admission *clusterpb.Admission) (*signalpb.Grants, *logpb.Override) {
-	earlier := former.GetOverride()
-	if earlier == nil || admission.IssuedUs > earlier.TimeUs && !proto.Equal(admission.Grants, earlier.Signed) {
-		return admission.Grants, nil
-	}
-	return changed(admission.Grants, earlier.Change), &logpb.Override{Signed: admission.Grants, Change: earlier.Change, TimeUs: earlier.TimeUs}
 }

@@ -63,7 +63,7 @@ func (s *stage) joinsWith(identity, grants string, issuedUs int64, want signalpb
 		s.Fatal(err)
 	}
 	s.secrets++
-	entries, refusal := s.Admit(secretOf(s.secrets), admission)
+	entries, refusal := s.Admit(secretOf(s.secrets), admission, 0)
 	if refusal.GetCode() != want {
 		s.Fatalf("%s got %v, want %v", identity, refusal, want)
 	}
@@ -237,6 +237,7 @@ func TestARemovalAllowsForAnAppClockThatRunsAhead(t *testing.T) {
 	spare := s.nowUs + ahead - 1000
 	s.asks(admin, accepted, `leave {participant: %d}`, eve)
 	s.joinsWith("eve", speaks, spare, forbidden)
-	s.joinsWith("eve", speaks, s.nowUs+ahead+1, accepted)
+	s.joinsWith("eve", speaks, s.nowUs+ahead+maxIssuerMargin.Microseconds()-1000, forbidden)
+	s.joinsWith("eve", speaks, s.nowUs+ahead+maxIssuerMargin.Microseconds()+1, accepted)
 	s.expect(slices.Contains(s.Removed(), "eve"), "the removal kept for older tokens")
 }

@@ -29,7 +29,7 @@ func BenchmarkRush(b *testing.B) {
 				version = 0
 				for i := range 1500 {
 					who := &signalpb.Participant{Identity: fmt.Sprint(i), Attributes: map[string]string{"profile": strings.Repeat("x", 256)}}
-					entries, _ := s.Admit(secretOf(10+i), &clusterpb.Admission{Participant: who, Transport: transport()})
+					entries, _ := s.Admit(secretOf(10+i), &clusterpb.Admission{Participant: who, Transport: transport()}, 0)
 					s.Add(entries[0])
 					encoded = must(proto.MarshalOptions{}.MarshalAppend(encoded[:0], roster(s)))
 				}

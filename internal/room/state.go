@@ -44,6 +44,7 @@ type State struct {
 	// arrivals is nil unless the log Remembers.
 	arrivals *logpb.Arrivals
 	formers  formers
+	bygones  bygones
 	entrance entrance
 	// issuerAheadUs is how far the app's clock is known to run ahead of the room's.
 	issuerAheadUs int64
@@ -67,7 +68,7 @@ func restore(from *logpb.State) *State {
 		meeting: succession{
 			life: Life(from.Life), ended: from.Ended, endedIn: Epoch(from.EndedIn), endReason: from.EndReason, interrupted: from.Interrupted,
 		},
-		entrance: entrance{policy: from.Policy, guests: from.Guests}, issuerAheadUs: from.IssuerAheadUs,
+		entrance: entrance{policy: from.Policy, guests: from.Guests}, issuerAheadUs: from.IssuerAheadUs, bygones: restoreBygones(from),
 		commands: commandMemory{byID: map[uint64]*logpb.Command{}, repeatableUntilUs: from.RepeatableUntilUs}, removals: removals{},
 		members: map[uint32]*logpb.Member{}, tracks: map[uint32]*signalpb.Track{},
 		byIdentity: map[string]uint32{}, bySecret: map[string]uint32{},
@@ -98,7 +99,7 @@ func (s *State) Snapshot() *logpb.State {
 		Life: uint64(s.meeting.life), Ended: s.meeting.ended, EndedIn: uint64(s.meeting.endedIn),
 		EndReason: s.meeting.endReason, Interrupted: s.meeting.interrupted,
 		Commands: slices.Concat(s.commands.plain, s.commands.keyed), RepeatableUntilUs: s.commands.repeatableUntilUs,
-		Policy: s.entrance.policy, Guests: s.entrance.guests, IssuerAheadUs: s.issuerAheadUs,
+		Policy: s.entrance.policy, Guests: s.entrance.guests, IssuerAheadUs: s.issuerAheadUs, Decided: s.bygones.sorted(), Attended: s.bygones.attended,
 		Members: s.Members(), Tracks: s.Tracks(),
 	}
 }

@@ -92,7 +92,7 @@ func (l *life) join(t *rapid.T) {
 	l.secrets++
 	who := &signalpb.Participant{Identity: rapid.SampledFrom([]string{"a", "b", "c", "d"}).Draw(t, "identity"), Attributes: map[string]string{"role": "guest"}}
 	grants := &signalpb.Grants{Publish: true, Subscribe: true, Moderate: rapid.Bool().Draw(t, "moderate")}
-	entries, _ := l.Admit(secretOf(l.secrets), &clusterpb.Admission{Participant: who, Grants: grants, Transport: transport(), ExpiresUs: 1, IssuedUs: int64(l.Position()) + 1})
+	entries, _ := l.Admit(secretOf(l.secrets), &clusterpb.Admission{Participant: who, Grants: grants, Transport: transport(), ExpiresUs: 1, IssuedUs: int64(l.Position())}, 0)
 	for _, entry := range entries {
 		l.add(entry)
 	}
@@ -105,7 +105,7 @@ func (l *life) joinAside(t *rapid.T) {
 	l.secrets++
 	who := &signalpb.Participant{Identity: fmt.Sprint("guest ", rapid.IntRange(0, 2).Draw(t, "guest"))}
 	hidden := rapid.Bool().Draw(t, "hidden")
-	entries, _ := l.Admit(secretOf(l.secrets), &clusterpb.Admission{Participant: who, Grants: &signalpb.Grants{Hidden: hidden, Wait: !hidden}, Transport: transport(), ExpiresUs: 1})
+	entries, _ := l.Admit(secretOf(l.secrets), &clusterpb.Admission{Participant: who, Grants: &signalpb.Grants{Hidden: hidden, Wait: !hidden}, Transport: transport(), ExpiresUs: 1}, 0)
 	for _, entry := range entries {
 		l.add(entry)
 	}
@@ -125,8 +125,8 @@ func (l *life) command(t *rapid.T) {
 	entry := l.Command(command)
 	l.add(entry)
 	first := proto.CloneOf(entry.Event)
-	if first.Position = l.Position(); !proto.Equal(l.Answer(command), first) {
-		t.Fatalf("a repeat of the command gets %v, and not %v", l.Answer(command), first)
+	if first.Position = l.Position(); !proto.Equal(l.Answer(command, 0), first) {
+		t.Fatalf("a repeat of the command gets %v, and not %v", l.Answer(command, 0), first)
 	}
 }
 

@@ -24,6 +24,8 @@ type Proposal struct {
 	*logpb.Entry
 	Position uint64
 	At       time.Duration
+	// joined says that it must not be sent without the one before.
+	joined bool
 }
 
 // Committed is the last position that the store has confirmed.
@@ -41,12 +43,21 @@ func (w *Writer) Propose(entry *logpb.Entry, now time.Duration) error {
 		return err
 	}
 	w.apply(record, unshared(entry))
-	w.proposals = append(w.proposals, Proposal{entry, position, now})
+	w.proposals = append(w.proposals, Proposal{Entry: entry, Position: position, At: now})
 	if entry.Event != nil {
 		entry.Event.Position = position
 		w.At(position).event, err = proto.Marshal(entry.Event)
 	}
 	return err
+}
+
+// Together has the entries that a function proposes sent in one append, so that all of them commit or none.
+func (w *Writer) Together(propose func()) {
+	first := len(w.proposals)
+	propose()
+	for i := first + 1; i < len(w.proposals); i++ {
+		w.proposals[i].joined = true
+	}
 }
 
 // Commit yields the proposals through a position that the store has confirmed.
@@ -66,7 +77,7 @@ func (w *Writer) Commit(through uint64) iter.Seq[Proposal] {
 // Unsent returns about size bytes of the entries that are yet to be sent, and the position of the first.
 func (w *Writer) Unsent(size int) (position uint64, entries [][]byte) {
 	w.sent = max(w.sent, w.committed)
-	for position = w.sent + 1; w.sent < w.Last() && size > 0; w.sent++ {
+	for position = w.sent + 1; w.sent < w.Last() && (size > 0 || w.proposals[w.sent-w.committed].joined); w.sent++ {
 		entry := w.At(w.sent + 1).Entry
 		entries, size = append(entries, entry), size-len(entry)
 	}

@@ -29,6 +29,7 @@ type shard struct {
 	// the first. heardUs is the shard's clock in the last one, used or not.
 	heardLeader, heardUs atomic.Int64
 	clock                Clock
+	roomVersion          atomic.Uint32
 
 	// delivery orders the callbacks, and guards term and furthest.
 	delivery sync.Mutex
@@ -171,6 +172,7 @@ func (s *shard) heartbeat(from *link.Conn, beat *clusterpb.LeaderHeartbeat) bool
 	}
 	now := s.set.uptime()
 	s.clock.Observe(beat.GetTimeUs(), now)
+	s.roomVersion.Store(beat.GetRoomVersion())
 	s.heardLeader.Store(int64(max(now, 1)))
 	if s.set.cfg.Hello.GetWorker() != nil {
 		from.Pace(max(MinWriteGap, time.Duration(beat.GetWriteGapUs())*time.Microsecond))

@@ -110,6 +110,12 @@ func (s *Set) Call(ctx context.Context, shard int, m *clusterpb.ToStore) (*clust
 	}
 }
 
+// Outage returns the error that a Call would fail with at once, or nil.
+func (s *Set) Outage(shard int) error { return s.shards[shard].outage() }
+
+// RoomVersion returns the newest room version that every worker can run, or 0 if a shard's leader has not said.
+func (s *Set) RoomVersion(shard int) uint32 { return s.shards[shard].roomVersion.Load() }
+
 // Health returns what is known of a shard now.
 func (s *Set) Health(shard int) Health {
 	if s.Refusal() != nil {

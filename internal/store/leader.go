@@ -274,7 +274,7 @@ func (l *leader) sendHeartbeat() {
 	l.links.pin(l.table) // A heartbeat accepts its receiver's layout.
 	l.links.peers.heartbeat(&clusterpb.LeaderHeartbeat{
 		Term: l.number, Progress: l.progress(), TimeUs: l.clock.at(time.Now()), Shards: l.table.Header().Shards,
-		WriteGapUs: uint32(l.writeGap.adjust(time.Now()).Microseconds()),
+		WriteGapUs: uint32(l.writeGap.adjust(time.Now()).Microseconds()), RoomVersion: l.term.Placer.CommonVersion(),
 	})
 }
 

@@ -192,37 +192,38 @@ func (a *audience) advance(sub *subscription, w *sweep) (caughtUp []*session) {
 	return caughtUp
 }
 
-// sendLast sends somebody who is out the end of its feed, unless that is over most
-// bytes. More would be too much to send at once, to a client that has left the call anyway.
-func (a *audience) sendLast(s *session, reader *room.Reader, after, through uint64, most int) {
+// sendLast sends somebody who is out the end of its feed, and reports whether it has. Over most
+// bytes would be too much to send at once, to a client that has left the call anyway.
+func (a *audience) sendLast(s *session, reader *room.Reader, after, through uint64, most int) bool {
 	missed, size := a.missed(nil, reader, after, through)
 	if size > most {
-		return
+		return false
 	}
 	for _, at := range missed {
 		event := a.journal.Event(at)
 		if event == nil {
 			a.hangUp(s, retiredKey())
-			return
+			return false
 		}
 		s.send(delivery(at, event))
 	}
+	return true
 }
 
 // finishFeed sends somebody who went out while away the rest of its feed, which holds the fate of its last requests and what
-// was done to its tracks. The last event says why it is out, and is left off for one that is to join again.
-func (a *audience) finishFeed(s *session, resume *clusterpb.Resumption, rejoins bool) {
+// was done to its tracks. The last event says why it is out. Ending returns the one to send in its place, if any.
+func (a *audience) finishFeed(s *session, resume *clusterpb.Resumption, ending func(*signalpb.Event) *signalpb.Event) {
 	if !a.history.holds(resume.Position) {
 		return
 	}
 	reader, end := a.journal.Stay(resume.Secret, room.Epoch(resume.Life), resume.Position, a.journal.Committed())
-	if end == 0 {
+	last := &signalpb.Event{}
+	if end == 0 || !a.sendLast(s, &reader, resume.Position, end-1, shortHistory) || proto.Unmarshal(a.journal.Event(end), last) != nil {
 		return
 	}
-	if rejoins {
-		end--
+	if last = ending(last); last != nil {
+		s.send(delivery(end, mustMarshal(last)))
 	}
-	a.sendLast(s, &reader, resume.Position, end, shortHistory)
 }
 
 // messagesSinceJoin returns what a participant's feed has had so far that no roster shows, and whether that is all of it.

@@ -34,7 +34,7 @@ func newWatcher(t *testing.T) *watcher {
 	entries, _ := state.Admit(secret, &clusterpb.Admission{
 		Participant: &signalpb.Participant{Identity: "ann"}, Grants: &signalpb.Grants{Publish: true, Subscribe: true},
 		Transport: &signalpb.Transport{Fingerprint: secret, VideoSlots: 1, Vp8PayloadType: 96},
-	})
+	}, 0)
 	state.Add(entries[0])
 	w.demands = &demands{ownership: &ownership{worker: &worker{store: w, now: func() time.Duration { return w.now }}, state: state}, people: people{1: {}}}
 	w.track = w.propose(&signalpb.Change{Kind: &signalpb.Change_Publish{Publish: &signalpb.Track{

@@ -131,7 +131,7 @@ func TestAResumeWithASpentSecretDecodesNothingOfTheLog(t *testing.T) {
 	d.w.run(time.Second)
 	o := d.slowDown(0)
 	resume := &clusterpb.Resumption{Secret: first.secret, Participant: first.attached.Participant, Position: from}
-	if count := testing.AllocsPerRun(5, func() { o.audience.finishFeed(nil, resume, false) }); count > 20 {
+	if count := testing.AllocsPerRun(5, func() { o.audience.finishFeed(nil, resume, func(last *signalpb.Event) *signalpb.Event { return last }) }); count > 20 {
 		t.Errorf("one resume allocates %v times", count)
 	}
 }

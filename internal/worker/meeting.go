@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -43,24 +44,44 @@ func (m *meeting) open() {
 	}
 }
 
+// propose logs a decision, after the rise in version that it may need, and then what follows from it.
+func (m *meeting) propose(entry *logpb.Entry) {
+	if raise := m.state.Raise(entry, m.worker.store.RoomVersion(m.shard)); raise != nil {
+		m.journal.propose(raise)
+	}
+	if m.journal.propose(entry); entry.Event.GetGranted() != nil || m.state.OwesMute(entry.Event.GetPublished()) {
+		m.enforceGrants()
+	}
+}
+
 func (m *meeting) enforceGrants() {
 	for _, entry := range m.state.Owed() {
 		m.journal.propose(entry)
 	}
 }
 
-// ensure reports whether a meeting is running, and starts one if it can under this epoch.
+// possible reports whether a meeting is running or can start under this epoch. If not, it asks for the next epoch.
+func (m *meeting) possible() bool {
+	if !m.state.Ended() || m.state.CanStart() {
+		return true
+	}
+	if raise := m.state.Prolong(m.clock()); raise != nil {
+		m.journal.propose(raise)
+	}
+	m.wanted = cmp.Or(m.wanted, m.clock())
+	m.tickWithin(0)
+	return false
+}
+
+// ensure reports whether a meeting is running, and starts one if that is possible.
 // It also restarts the wait for a first participant.
 func (m *meeting) ensure() bool {
-	switch {
-	case !m.state.Ended():
-	case m.state.CanStart():
-		m.journal.propose(m.state.Start(m.worker.name))
-		m.tickWithin(0)
-	default:
-		m.wanted = cmp.Or(m.wanted, m.clock())
-		m.tickWithin(0)
+	if !m.possible() {
 		return false
+	}
+	if m.state.Ended() {
+		m.propose(m.state.Start(m.worker.name))
+		m.tickWithin(0)
 	}
 	m.occupied = m.awake
 	return true

@@ -48,9 +48,9 @@ var mutants = []mutant{
 	// Meetings and presence.
 	{"a command stays in its meeting", "ACommandNeverReachesTheNextMeeting", "expectation", []string{"room/commands.go", "command.Life != 0 && ", "false && "}},
 	{"the next meeting has its own epoch", "ACommandNeverReachesTheNextMeeting", "expectation", []string{"room/life.go", " && s.epoch > s.meeting.endedIn", ""}},
-	{"a successor enforces grants", "ASuccessorFinishesALastingMute", "expectation", []string{"worker/meeting.go", "\tm.enforceGrants()\n", ""}},
+	{"a successor enforces grants", "ASuccessorFinishesALastingMute", "expectation", []string{"worker/meeting.go", "\n\tm.enforceGrants()\n", "\n"}},
 	{"a grant reaches no earlier message", "ALaterGrantShowsNoEarlierMessage", "expectation", []string{"room/roles.go", "s.trackReading(m, granted.Grants)", ""}},
-	{"a removal bars older tokens", "ARemovalHoldsAgainstOlderTokens", "expectation", []string{"room/removals.go", "nowUs+s.issuerAheadUs, held.GetIssuedUs(), ", "nowUs, "}},
+	{"a removal bars older tokens", "ARemovalHoldsAgainstOlderTokens", "expectation", []string{"room/removals.go", "max(nowUs+ahead, held.GetIssuedUs())", "nowUs + 0*ahead"}},
 	{"a feed starts at its join", "TheNextMeetingInheritsNothingOfTheLast", "expectation", []string{"worker/reception.go", "resume.Position < p.reader.JoinedAt", "false", "room/reader.go", " || position <= r.JoinedAt", ""}},
 	{"fresh media is presence", "MediaIsPresence", "P1", []string{"worker/presence.go", "heard > p.heard {", "false {"}},
 	{"the absent hold the history", "MediaIsPresence", "P2", []string{"worker/presence.go", "n.since = min(n.since, p.detachedAt-feedLag)", ""}},

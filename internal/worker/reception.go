@@ -213,10 +213,16 @@ func (r *reception) turnAway(s *session) {
 	case stayed && (r.history.awaits(resume.Position) || s.gateway.conn.Full(r.name)):
 		r.park(s)
 	case timedOut:
-		r.audience.finishFeed(s, resume, true)
+		r.audience.finishFeed(s, resume, func(*signalpb.Event) *signalpb.Event { return nil })
 		r.audience.hangUp(s, rejoin("the participant was away for too long"))
 	case stayed:
-		r.audience.finishFeed(s, resume, false)
+		r.audience.finishFeed(s, resume, func(last *signalpb.Event) *signalpb.Event {
+			// An app may join again after a time-out, so it is told the reason that holds now.
+			if left := last.GetLeft(); left != nil && r.state.RemovedWhileAway(resume.Secret) {
+				left.Reason = signalpb.Leave_REASON_REMOVED
+			}
+			return last
+		})
 		fallthrough
 	case !r.state.Continues():
 		r.audience.hangUp(s, gone("the participant is not in the room"))

@@ -28,7 +28,9 @@ func (r *requests) request(s *session, request *signalpb.Request, storeHint, she
 		return
 	}
 	if request.Counter > p.refused && r.expectsStore(storeHint) && !r.journal.backlogged() && !shed {
-		r.propose(&p.allowance, r.state.Request(p.id, request.Counter, request.Change))
+		entry := r.state.Request(p.id, request.Counter, request.Change)
+		r.budget.charge(&p.allowance, entry)
+		r.meeting.propose(entry)
 		return
 	}
 	p.refused = max(p.refused, request.Counter)
@@ -39,14 +41,6 @@ func (r *requests) request(s *session, request *signalpb.Request, storeHint, she
 		refusal.Error = r.outage(storeHint)
 	}
 	s.send(r.forClient(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Refusal{Refusal: refusal}}))
-}
-
-// propose logs a decided change, and what follows from it.
-func (r *requests) propose(allowance *meter, entry *logpb.Entry) {
-	r.budget.charge(allowance, entry)
-	if r.journal.propose(entry); entry.Event.GetGranted() != nil || r.state.OwesMute(entry.Event.GetPublished()) {
-		r.meeting.enforceGrants()
-	}
 }
 
 // join logs a join, or a guest who must wait, unless the log has that already. It reports false, with no
@@ -60,7 +54,7 @@ func (r *requests) join(s *session) (logged bool, refusal *signalpb.Error) {
 		return false, r.outage(s.storeHint)
 	}
 	admission.AskedUs = min(admission.AskedUs, r.clock().Microseconds())
-	entries, refusal := r.state.Admit(secret, admission)
+	entries, refusal := r.state.Admit(secret, admission, r.clock())
 	switch late := r.state.Late(secret, room.Epoch(s.join.Life), admission); {
 	// A client that is told to join again may fetch a fresh token, which would lift a removal.
 	case late.GetCode() == signalpb.Error_CODE_REJOIN && refusal.GetCode() == signalpb.Error_CODE_FORBIDDEN:
@@ -77,7 +71,7 @@ func (r *requests) join(s *session) (logged bool, refusal *signalpb.Error) {
 		return false, refusal
 	}
 	for _, entry := range entries {
-		r.journal.propose(entry)
+		r.meeting.propose(entry)
 	}
 	return true, nil
 }
@@ -85,19 +79,32 @@ func (r *requests) join(s *session) (logged bool, refusal *signalpb.Error) {
 // command decides a change from the admin API, and answers once that has committed. It
 // reports false, and never answers, if the meeting that it asks for must start under the next epoch.
 func (r *requests) command(command *clusterpb.Command, storeHint bool, answer func(outcome *signalpb.Event)) bool {
-	outcome := r.state.Answer(command)
+	outcome := r.state.Answer(command, r.clock())
 	if outcome == nil {
 		if !command.Retry && !r.expectsStore(storeHint) {
 			answer(room.Rejection(r.outage(storeHint)))
 			return true
 		}
-		if room.Creates(command) && !r.meeting.ensure() {
+		if room.Creates(command) && !r.meeting.possible() {
 			return false
 		}
-		entry := r.state.Command(command)
-		r.propose(&r.budget.admin, entry)
-		outcome = cmp.Or(entry.Event, &signalpb.Event{Position: r.state.Position()})
+		outcome = r.decide(command)
 	}
 	r.journal.after(func() { answer(outcome) })
 	return true
+}
+
+// decide logs all that a command comes to, or only its refusal, and returns the outcome.
+func (r *requests) decide(command *clusterpb.Command) *signalpb.Event {
+	entries := r.state.Decide(command, func(entry *logpb.Entry) { r.budget.charge(&r.budget.admin, entry) })
+	outcome := entries[len(entries)-1].Event
+	r.journal.Together(func() {
+		if room.Creates(command) && outcome.GetRejected() == nil {
+			r.meeting.ensure()
+		}
+		for _, entry := range entries {
+			r.meeting.propose(entry)
+		}
+	})
+	return cmp.Or(outcome, &signalpb.Event{Position: r.state.Position()})
 }

@@ -176,7 +176,8 @@ func (s *simStore) finish(leaderHeartbeat bool) {
 		return
 	}
 	for _, c := range s.clients {
-		c.served.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_LeaderHeartbeat{LeaderHeartbeat: &clusterpb.LeaderHeartbeat{Term: s.number, TimeUs: s.micros()}}})
+		beat := &clusterpb.LeaderHeartbeat{Term: s.number, TimeUs: s.micros(), RoomVersion: s.term.Placer.CommonVersion()}
+		c.served.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_LeaderHeartbeat{LeaderHeartbeat: beat}})
 	}
 }
 
@@ -203,6 +204,7 @@ type simShards struct {
 	served, leader *simConn
 	heardLeader    time.Duration
 	clock          shards.Clock
+	roomVersion    uint32
 }
 
 func (s *simStore) connect(c *simShards) *simShards {
@@ -232,6 +234,7 @@ func (c *simShards) dial() {
 		switch {
 		case m.GetLeaderHeartbeat() != nil:
 			c.clock.Observe(m.GetLeaderHeartbeat().TimeUs, s.w.now)
+			c.roomVersion = m.GetLeaderHeartbeat().RoomVersion
 			if c.heardLeader = s.w.now; c.leader != near {
 				c.leader = near
 				c.onLeader(0)
@@ -243,6 +246,7 @@ func (c *simShards) dial() {
 }
 
 func (c *simShards) Time(int) time.Duration           { return c.clock.At(c.store.w.now) }
+func (c *simShards) RoomVersion(int) uint32           { return c.roomVersion }
 func (c *simShards) For(string) int                   { return 0 }
 func (c *simShards) Send(_ int, m *clusterpb.ToStore) { c.leader.Send(m) }
 func (c *simShards) Available(int) bool {

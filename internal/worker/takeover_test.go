@@ -41,7 +41,7 @@ func usualLog(name string, people int) (*logpb.Log, []*clusterpb.Resumption) {
 		entries, _ := state.Admit(secret, &clusterpb.Admission{
 			Participant: &signalpb.Participant{Identity: fmt.Sprint(i)}, Grants: &signalpb.Grants{Publish: true, Subscribe: true},
 			Transport: &signalpb.Transport{Fingerprint: secret, VideoSlots: 3, OpusPayloadType: opusType, Vp8PayloadType: vp8Type, Vp8RtxPayloadType: rtxType},
-		})
+		}, 0)
 		id := add(entries[0]).Actor
 		add(&logpb.Entry{Detail: &logpb.Entry_Keys{Keys: &logpb.Keys{Participant: id, Sealed: plainKeys{}.Seal(make([]byte, index.KeysSize), sealContext(name, id))}}})
 		if i < 32 {

@@ -37,6 +37,7 @@ type store interface {
 	Send(shard int, m *clusterpb.ToStore)
 	Available(shard int) bool
 	Time(shard int) time.Duration
+	RoomVersion(shard int) uint32
 }
 
 // conn is the sending side of a link.

@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"net/http"
 	"strconv"
 	"strings"
 	"time"
@@ -33,24 +34,31 @@ func (c *call) changePerson(identity string, change func(participant uint32) *si
 	// In a rolling upgrade the owner may be too old to know of identities. It must
 	// then find nobody, rather than take 0 for everybody.
 	const nobody = math.MaxUint32
+	foundNobody := fmt.Sprint("there is no participant ", uint32(nobody))
 	event, err := c.submit(&clusterpb.Command{Identity: identity, Change: change(nobody)})
-	if err == nil || err.Error() != fmt.Sprint("there is no participant ", uint32(nobody)) {
+	if err == nil || err.Error() != foundNobody {
 		return event, err
 	}
-	person, err := c.lookUp(identity)
-	if err != nil {
-		return nil, err
+	// It is asked even if the person has gone, since this may repeat a call that took effect.
+	person, absent := c.lookUp(identity)
+	if absent != nil && explain(absent).Status != http.StatusNotFound {
+		return nil, absent
 	}
-	id := person.GetParticipant().GetId()
-	return c.submit(&clusterpb.Command{Change: change(id)}, id)
+	event, err = c.submit(&clusterpb.Command{Change: change(cmp.Or(person.GetParticipant().GetId(), nobody))}, "by id")
+	if err != nil && err.Error() == foundNobody {
+		return nil, absent
+	}
+	return event, err
 }
 
 // submit has the room's owner decide a command. A call that submits several gives each other parts, and so another id.
 func (c *call) submit(command *clusterpb.Command, parts ...any) (_ *signalpb.Event, err error) {
+	var life uint64
 	if c.query.Has("life") {
-		if command.Life, err = strconv.ParseUint(c.query.Get("life"), 10, 64); err != nil || command.Life == 0 || command.Create {
+		if life, err = strconv.ParseUint(c.query.Get("life"), 10, 64); err != nil || life == 0 || command.Create {
 			return nil, refusal(signalpb.Error_CODE_INVALID, "life must be that of a room's roster, and is not for making a room")
 		}
+		command.Life = life
 	}
 	key := c.Header.Get(keyHeader)
 	if len(c.Header.Values(keyHeader)) > 0 && key == "" {
@@ -58,12 +66,12 @@ func (c *call) submit(command *clusterpb.Command, parts ...any) (_ *signalpb.Eve
 	}
 	if key != "" {
 		// A call with a key may be the repeat of one that is still pending, so it is never refused.
-		command.Retry = true
+		command.Retry, command.Attempt = true, hash(rand.Text())
 		body, err := proto.MarshalOptions{Deterministic: true}.Marshal(c.body)
 		if err != nil {
 			return nil, err
 		}
-		command.Digest = hash(fmt.Sprintf("%q %d %x", key, command.Life, body))
+		command.Digest = hash(fmt.Sprintf("%q %d %x", key, life, body))
 	}
 	command.Room = c.room
 	command.Id = hash(fmt.Sprintf("%q %q %q", c.Method, c.target(), cmp.Or(key, rand.Text())) + fmt.Sprint(parts...))

@@ -51,6 +51,11 @@ func busy(message string, wait time.Duration) *Error {
 	return &Error{Status: http.StatusTooManyRequests, Code: "busy", Message: message, RetryAfter: wait}
 }
 
+// pending is the error of a call that failed after it had some effect, when any other status would say that it had none.
+func pending(what string, cause error) *Error {
+	return &Error{Status: ErrPending.Status, Code: ErrPending.Code, Message: fmt.Sprintf("%s: %v", what, cause)}
+}
+
 func explain(err error) *Error {
 	switch failed, ok := errors.AsType[*Error](err); {
 	case ok:

@@ -54,38 +54,46 @@ func (c *call) createRoom() (proto.Message, error) {
 	if len(m.GetMetadata()) > room.MaxMetadata {
 		return nil, refusal(signalpb.Error_CODE_LIMIT, "the metadata may be %d bytes at most", room.MaxMetadata)
 	}
+	if refused := room.CheckPolicy(m.GetPolicy()); refused != nil {
+		return nil, rejection(refused)
+	}
 	return c.create(&m)
 }
 
-func (c *call) create(m *adminpb.CreateRoom) (*adminpb.Room, error) {
-	if m.GetExpectedSize() > 0 {
-		locate := &clusterpb.Locate{Room: c.room, Create: true, ExpectedSize: m.GetExpectedSize()}
-		if _, err := c.ask(c.Context(), c.room, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Locate{Locate: locate}}); err != nil {
-			return nil, err
-		}
-	}
+// open has the owner start a meeting and set its policy and metadata, in one decision.
+func (c *call) open(m *adminpb.CreateRoom) (*signalpb.Event, error) {
+	metadata := &signalpb.Change{Kind: &signalpb.Change_Metadata{Metadata: &signalpb.Metadata{Value: m.GetMetadata()}}}
+	command := &clusterpb.Command{Create: true, ExpectedSize: m.GetExpectedSize()}
 	if m.GetPolicy() != nil {
-		// It is the meeting's first change, so that nobody gets in ahead of it.
-		policy := &signalpb.Change{Kind: &signalpb.Change_Policy{Policy: m.GetPolicy()}}
-		if _, err := c.submit(&clusterpb.Command{Create: true, Change: policy}, "policy"); err != nil {
-			return nil, err
-		}
-	}
-	command := &clusterpb.Command{Create: true}
-	if m.GetMetadata() != "" {
-		command.Change = &signalpb.Change{Kind: &signalpb.Change_Metadata{Metadata: &signalpb.Metadata{Value: m.GetMetadata()}}}
+		command.Change, command.Metadata = &signalpb.Change{Kind: &signalpb.Change_Policy{Policy: m.GetPolicy()}}, m.GetMetadata()
+	} else if m.GetMetadata() != "" {
+		command.Change = metadata
 	}
 	event, err := c.submit(command)
+	if err != nil || event.GetPolicy() == nil || m.GetMetadata() == "" {
+		return event, err
+	}
+	// In a rolling upgrade an older owner sets only the policy.
+	if event, err = c.submit(&clusterpb.Command{Change: metadata, Life: command.Epoch}, "metadata"); err != nil {
+		return nil, pending("the policy is set, and the metadata may not be", err)
+	}
+	return event, nil
+}
+
+func (c *call) create(m *adminpb.CreateRoom) (*adminpb.Room, error) {
+	event, err := c.open(m)
 	if err != nil && !tooOldToCreate(err) {
 		return nil, err
 	}
 	created, err := c.rooms.describe(c.Context(), c.room)
 	if errors.Is(err, ErrNoRoom) {
 		// The room was made and has already ended, as is likely if this call repeats an old one.
-		roster := &signalpb.Roster{Position: event.GetPosition(), Metadata: m.GetMetadata()}
+		roster := &signalpb.Roster{Position: event.GetPosition(), Metadata: m.GetMetadata(), Policy: m.GetPolicy()}
 		return &adminpb.Room{Name: c.room, Position: event.GetPosition(), Roster: roster}, nil
+	} else if err != nil {
+		return nil, pending("the room was made, and could not then be read", err)
 	}
-	return created, err
+	return created, nil
 }
 
 func (c *call) showRoom() (proto.Message, error) {

@@ -71,6 +71,8 @@ type Session struct {
 	expectedSize uint32
 	asked        time.Time
 	expired      bool
+	// signedKeys are those of the token's attributes, if the join went to a worker of the first version.
+	signedKeys []string
 	// life is any epoch of the meeting that the session is for, or 0 while any will do.
 	life        uint64
 	participant uint32
@@ -159,14 +161,19 @@ func (s *Session) request(m *signalpb.Request) {
 	}
 	repeated := slices.Contains(s.repeating, counter)
 	s.repeating = slice.Without(s.repeating, counter)
-	onlyCopy := !m.GetRetry() || repeated
+	onlyCopy, unenforceable := !m.GetRetry() || repeated, s.firstVersionRefusal(m.GetChange())
 	// A client ignores the refusal of a retry unless it is final. This one can be, since the
 	// client sends no further copy before its next Attached, which comes after the refusal.
 	switch store := s.room.host.Store(); {
 	// The worker would refuse it too, but may have just gone silent, and then nobody could.
 	case onlyCopy && store.Outage != nil:
 		s.client.Refuse(&signalpb.Refusal{Counter: counter, Final: repeated, Error: store.Outage})
+	case onlyCopy && unenforceable != nil:
+		s.client.Refuse(&signalpb.Refusal{Counter: counter, Final: repeated, Error: unenforceable})
 	case s.state == live:
+		if unenforceable != nil {
+			m.Change = nil // Only the log can answer a retry. It rejects this one, unless it has an earlier copy.
+		}
 		s.pass(&clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Request{Request: m}, StoreAvailable: store.Expected})
 	case onlyCopy && len(s.dropped) < maxRemembered:
 		s.dropped = append(s.dropped, &signalpb.Refusal{Counter: counter, Final: repeated})

@@ -62,7 +62,7 @@ func (r *Room) attach(now time.Time, s *Session, claim *logpb.Claim, store Store
 	if sub == nil {
 		return
 	}
-	if s.joining() && sub.Full() {
+	if s.joining() && (sub.Full() || !sub.TakesBatches() && !s.prepareForFirstVersion()) {
 		r.dropIfUnused(sub)
 		return
 	}

@@ -62,7 +62,7 @@ func newBench(t testing.TB) *bench {
 		entries, _ := b.state.Admit(secret, &clusterpb.Admission{Participant: &signalpb.Participant{Identity: string(rune('a' + id))}, Grants: &signalpb.Grants{Publish: true, Subscribe: true}, Transport: &signalpb.Transport{
 			Fingerprint: secret, VideoSlots: 1, OpusPayloadType: 111, RedPayloadType: 63, Vp8PayloadType: 96, Vp8RtxPayloadType: 97,
 			TransportSequenceExtension: 1, AudioLevelExtension: 2, MidExtension: 3, RidExtension: 4, RepairedRidExtension: 5,
-		}})
+		}}, 0)
 		b.state.Add(entries[0])
 		b.state.Add(&logpb.Entry{Detail: &logpb.Entry_Keys{Keys: &logpb.Keys{Participant: id}}})
 	}

@@ -1,0 +1,148 @@
+package gateway_test
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+	"github.com/lanternwork/lantern/token"
+)
+
+// call makes an admin call in the background, with an idempotency key unless that is "", and delivers its status.
+func (r *rig) call(method, path, body, key string) <-chan int {
+	request, err := http.NewRequestWithContext(r.t.Context(), method, r.url+"/v1"+path, strings.NewReader(body))
+	must(r.t, err)
+	request.Header.Set("Authorization", "Bearer "+r.sign(token.Claims{AllRooms: true, Grants: token.Grants{Admin: true}}))
+	if request.Close = true; key != "" {
+		request.Header.Set("Idempotency-Key", key)
+	}
+	status := make(chan int, 1)
+	go func() {
+		if response, err := r.http.Do(request); err == nil {
+			_ = response.Body.Close()
+			status <- response.StatusCode
+		}
+	}()
+	return status
+}
+
+func (s session) decide(outcome *signalpb.Event) {
+	s.send(&clusterpb.FromWorker{Kind: &clusterpb.FromWorker_Outcome{Outcome: outcome}})
+}
+
+func rejected(code signalpb.Error_Code, message string) *signalpb.Event {
+	return &signalpb.Event{Kind: &signalpb.Event_Rejected{Rejected: &signalpb.Error{Code: code, Message: message}}}
+}
+
+func wantStatus(t *testing.T, status <-chan int, want int) {
+	t.Helper()
+	if got := take(t, status); got != want {
+		t.Errorf("the call got %d, want %d", got, want)
+	}
+}
+
+const wholeRoom = `{"name": "r", "metadata": "agenda", "policy": {"waiting_room": true}}`
+
+func TestMakingARoomIsOneCommandAndNeverFalselyRefused(t *testing.T) {
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		wantStatus(t, r.call("POST", "/rooms", `{"name": "r", "policy": {"max_participants": 9999}}`, ""), http.StatusRequestEntityTooLarge)
+		if asked := r.store.locates.Load(); asked != 0 {
+			t.Errorf("a call that was refused asked %d times for a room", asked)
+		}
+		status := r.call("POST", "/rooms", wholeRoom, "")
+		s := r.workers[0].next()
+		if command := s.GetCommand(); !command.GetChange().GetPolicy().GetWaitingRoom() || command.GetMetadata() != "agenda" || !command.GetRetry() {
+			t.Fatalf("the owner got %v", command)
+		}
+		// The store answers no read.
+		s.decide(&signalpb.Event{Position: 3, Kind: &signalpb.Event_Metadata{Metadata: &signalpb.Metadata{}}})
+		r.setStore(false)
+		wantStatus(t, status, http.StatusGatewayTimeout)
+		wantStatus(t, r.call("POST", "/rooms", wholeRoom, ""), http.StatusServiceUnavailable)
+		wantStatus(t, r.call("POST", "/rooms", `{"name": "r", "expected_size": 9}`, "key"), http.StatusGatewayTimeout)
+	})
+}
+
+func TestAnOlderOwnerGetsARoomsMetadataForTheSameMeeting(t *testing.T) {
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		status := r.call("POST", "/rooms", wholeRoom, "")
+		r.workers[0].next().decide(&signalpb.Event{Position: 3, Kind: &signalpb.Event_Policy{Policy: &signalpb.Policy{}}})
+		s := r.workers[0].next()
+		if command := s.GetCommand(); command.GetCreate() || command.GetLife() != firstEpoch || command.GetChange().GetMetadata().GetValue() != "agenda" {
+			t.Fatalf("the owner got %v", command)
+		}
+		s.decide(rejected(signalpb.Error_CODE_INVALID, "no"))
+		wantStatus(t, status, http.StatusGatewayTimeout)
+	})
+}
+
+func TestTheRepeatOfACallThatReachedNoOwnerIsForItsMeeting(t *testing.T) {
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		r.store.move([]string{"r"}, r.workers[0])
+		r.enter("r", 1)
+		r.outage()
+		wantStatus(t, r.call("DELETE", "/rooms/r", "", "key"), http.StatusGatewayTimeout)
+		r.setStore(true)
+		r.store.move([]string{"r"}, r.workers[0])
+		r.workers[0].next().accept(1)
+		time.Sleep(time.Second)
+		for _, c := range []struct {
+			key  string
+			life uint64
+		}{{"key", firstEpoch}, {"key", firstEpoch}, {"another", firstEpoch + 1}} {
+			status := r.call("DELETE", "/rooms/r", "", c.key)
+			s := r.workers[0].next()
+			if s.GetCommand().GetLife() != c.life {
+				t.Errorf("under %q the owner got %v, want the life %d", c.key, s.ToWorker, c.life)
+			}
+			s.decide(rejected(signalpb.Error_CODE_NOT_FOUND, "the room has ended"))
+			wantStatus(t, status, http.StatusNotFound)
+		}
+	})
+}
+
+// The rig's workers take no batches, as those of the first version.
+func TestAWorkerOfTheFirstVersionIsAskedNothingThatItCannotEnforce(t *testing.T) {
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		r.store.move([]string{"r"}, r.workers[0])
+		wantStatus(t, r.call("DELETE", "/rooms/r/participants/eve", "", ""), http.StatusServiceUnavailable)
+		wantStatus(t, r.call("PATCH", "/rooms/r/participants/eve/attributes", `{"tier": "free"}`, "key"), http.StatusServiceUnavailable)
+		for _, grants := range []token.Grants{{Subscribe: true, Message: new(false)}, {Wait: true}} {
+			c := r.dial()
+			c.join(r.sign(token.Claims{Room: "r", Identity: "eve", Grants: grants}), false)
+			c.closed(signalpb.Error_CODE_UNAVAILABLE)
+		}
+
+		c, s := r.enterWithRole()
+		if keys := s.GetAttach().GetAdmission().GetGrants().GetSignedKeys(); !slices.Equal(keys, []string{"role"}) {
+			t.Errorf("the grants record the keys %q", keys)
+		}
+		remove := &signalpb.Change{Kind: &signalpb.Change_Leave{Leave: &signalpb.Leave{Participant: 2}}}
+		c.request(&signalpb.Request{Counter: 1, Attachment: 1, Change: remove})
+		c.refused(1, signalpb.Error_CODE_UNAVAILABLE)
+		c.request(&signalpb.Request{Counter: 2, Attachment: 1, Change: setAttribute("role")})
+		c.refused(2, signalpb.Error_CODE_FORBIDDEN)
+		c.request(&signalpb.Request{Counter: 3, Attachment: 1, Change: remove, Retry: true})
+		c.request(&signalpb.Request{Counter: 4, Attachment: 1, Change: setAttribute("hand")})
+		if retry, own := r.workers[0].next().GetRequest(), r.workers[0].next().GetRequest(); retry.GetChange() != nil || own.GetChange() == nil {
+			t.Errorf("the owner got %v and %v", retry, own)
+		}
+	})
+}
+
+func (r *rig) enterWithRole() (*caller, session) {
+	c := r.dial()
+	c.join(r.sign(token.Claims{Room: "r", Identity: "ada", Attributes: map[string]string{"role": "viewer"}}), false)
+	s := r.workers[0].next()
+	s.accept(1)
+	c.attached()
+	return c, s
+}
+
+func setAttribute(key string) *signalpb.Change {
+	return &signalpb.Change{Kind: &signalpb.Change_Attributes{Attributes: &signalpb.Attributes{Values: map[string]string{key: "new"}}}}
+}

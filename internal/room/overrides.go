@@ -1,0 +1,80 @@
+package room
+
+import (
+	"cmp"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// overridden returns a member's override with one more change.
+func overridden(m *logpb.Member, change *signalpb.GrantsChange) *logpb.Override {
+	override := &logpb.Override{Signed: m.Credentials.GetGrants()}
+	if m.Override != nil {
+		override = proto.CloneOf(m.Override)
+	}
+	proto.Merge(override, &logpb.Override{Change: change})
+	override.Change.Participant, override.DecidedFor = 0, nil
+	return override
+}
+
+// carriedGrants returns the grants that a join starts with. What was changed in this
+// meeting holds, or a reload would lift a mute: apps sign a new token for each page.
+// Only a newer token with other grants shows that the app has decided anew.
+func (s *State) carriedGrants(former *logpb.Former, admission *clusterpb.Admission) (*signalpb.Grants, *logpb.Override) {
+	earlier := former.GetOverride()
+	if earlier == nil {
+		return admission.Grants, nil
+	}
+	decidedFor := cmp.Or(earlier.DecidedFor, earlier.Signed)
+	if earlier.Change != nil && admission.IssuedUs > earlier.TimeUs && !sameGrants(admission.Grants, decidedFor) {
+		if !s.Remembers() {
+			return admission.Grants, nil
+		}
+		superseded := &logpb.Superseded{Denials: denialsOf(earlier), IssuedUs: admission.IssuedUs, DecidedFor: decidedFor}
+		return admission.Grants, &logpb.Override{Signed: admission.Grants, Superseded: superseded}
+	}
+	next := &logpb.Override{Signed: admission.Grants, Change: earlier.Change, TimeUs: earlier.TimeUs, Superseded: earlier.Superseded}
+	if predates(admission, earlier.Superseded) {
+		next.Signed = changed(admission.Grants, earlier.Superseded.Denials)
+	}
+	if next.Change == nil {
+		return next.Signed, next
+	}
+	if s.Remembers() && !sameGrants(next.Signed, decidedFor) {
+		next.DecidedFor = decidedFor
+	}
+	return changed(next.Signed, next.Change), next
+}
+
+func sameGrants(a, b *signalpb.Grants) bool {
+	rights := func(g *signalpb.Grants) *signalpb.Grants {
+		g = changed(g, &signalpb.GrantsChange{})
+		g.SignedKeys = nil
+		return g
+	}
+	return proto.Equal(rights(a), rights(b))
+}
+
+// predates reports whether a token is older than the one that ended some changes.
+func predates(admission *clusterpb.Admission, ended *logpb.Superseded) bool {
+	return ended != nil && (admission.IssuedUs < ended.IssuedUs || admission.IssuedUs == ended.IssuedUs && sameGrants(admission.Grants, ended.DecidedFor))
+}
+
+// denialsOf leaves out what an override gave, or an old token would bring back what the newer one took.
+func denialsOf(override *logpb.Override) *signalpb.GrantsChange {
+	denials := &signalpb.GrantsChange{}
+	proto.Merge(denials, override.Superseded.GetDenials())
+	proto.Merge(denials, override.Change)
+	denials.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+		if value.Interface() == true {
+			denials.ProtoReflect().Clear(field)
+		}
+		return true
+	})
+	return denials
+}

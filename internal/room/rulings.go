@@ -1,0 +1,64 @@
+package room
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/lanternwork/lantern/proto/logpb"
+)
+
+// spareRulings is how many rulings an identity may have before it stops remembering the
+// deletion of keys that its present token lacks, which only some older token could bring back.
+const spareRulings = 64
+
+// rule records a change of attributes that a member did not make itself. A moderator's
+// counts only for the keys that the admin API holds.
+func (s *State) rule(m *logpb.Member, changes map[string]string, byAdmin bool, nowUs int64) {
+	rulings := map[string]*logpb.Ruling{}
+	maps.Copy(rulings, m.Rulings)
+	for _, key := range slices.Sorted(maps.Keys(changes)) {
+		_, held := slices.BinarySearch(m.AdminKeys, key)
+		switch value := changes[key]; {
+		case !byAdmin && !held:
+		case value == "" && !signs(m.Credentials, key) && len(rulings) >= spareRulings:
+			delete(rulings, key)
+		case byAdmin:
+			rulings[key] = &logpb.Ruling{Value: value, CutoffUs: s.cutoff(m.Credentials, nowUs)}
+		default:
+			rulings[key] = &logpb.Ruling{Value: value, CutoffUs: max(rulings[key].GetCutoffUs(), m.AdminSetUs, m.Credentials.GetIssuedUs())}
+		}
+	}
+	m.Rulings = rulings
+}
+
+// carriedRulings returns an identity's rulings once it has joined with a token, and the values that they impose.
+// A newer token has the last word on its own keys, and from then on the newest token has.
+func carriedRulings(former *logpb.Former, token *logpb.Credentials, attributes map[string]string) (rulings map[string]*logpb.Ruling, imposed map[string]string) {
+	if len(former.GetAdminAttributes())+len(former.GetRulings()) == 0 {
+		return nil, nil
+	}
+	rulings, imposed = map[string]*logpb.Ruling{}, map[string]string{}
+	// Before version 3, all of an identity's keys had one time.
+	for key, value := range former.AdminAttributes {
+		rulings[key] = &logpb.Ruling{Value: value, CutoffUs: max(former.AdminSetUs, former.IssuedUs)}
+	}
+	maps.Copy(rulings, former.Rulings)
+	for key, ruling := range rulings {
+		if token.GetIssuedUs() > ruling.CutoffUs && (ruling.Superseded || signs(token, key)) {
+			rulings[key] = &logpb.Ruling{Value: attributes[key], CutoffUs: token.IssuedUs - 1, Superseded: true}
+		} else {
+			imposed[key] = ruling.Value
+		}
+	}
+	return rulings, imposed
+}
+
+// inherit gives a member that has just joined what the admin API decided about its attributes in earlier stays.
+func (s *State) inherit(m *logpb.Member, former *logpb.Former) {
+	if !s.Remembers() {
+		m.AdminKeys, m.AdminSetUs = slices.Sorted(maps.Keys(former.GetAdminAttributes())), former.GetAdminSetUs()
+		return
+	}
+	rulings, imposed := carriedRulings(former, m.Credentials, m.Participant.Attributes)
+	m.Rulings, m.AdminKeys = rulings, adminKeys(m, imposed, true)
+}
