@@ -1,6 +1,7 @@
 package webhook
 
 import (
+	"context"
 	"io"
 	"net"
 	"net/http"
@@ -11,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/link/memnet"
 	"github.com/lanternwork/lantern/proto/adminpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -93,7 +95,9 @@ func TestASilentlyDroppedConnectionIsReplaced(t *testing.T) {
 	server.StartTLS()
 	defer server.Close()
 	sender := newSender(t, server.URL)
-	sender.client.Transport.(*http.Transport).TLSClientConfig = server.Client().Transport.(*http.Transport).TLSClientConfig.Clone()
+	adjust(sender, func(transport *http.Transport) {
+		transport.TLSClientConfig = server.Client().Transport.(*http.Transport).TLSClientConfig.Clone()
+	})
 	if err := sender.post(t.Context(), &adminpb.Webhook{}); err != nil || <-protocols != 2 {
 		t.Fatalf("no request came over HTTP/2: %v", err)
 	}
@@ -111,4 +115,67 @@ func TestASilentlyDroppedConnectionIsReplaced(t *testing.T) {
 			t.Fatal("no event arrives any more")
 		}
 	}
+}
+
+// adjust changes each transport that a sender makes.
+func adjust(sender *Sender, change func(*http.Transport)) {
+	usual := sender.connections.newTransport
+	sender.connections.newTransport = func() http.RoundTripper {
+		transport := usual().(*http.Transport)
+		change(transport)
+		return transport
+	}
+}
+
+// inMemory returns a sender with real connections, each to the app that is then at the URL's name.
+func inMemory(t *testing.T, now *atomic.Int32, apps ...http.HandlerFunc) *Sender {
+	network, sender := new(memnet.Network), newSender(t, "http://app.example/hooks")
+	var addresses []string
+	for _, app := range apps {
+		listener, server := network.Listen(), &http.Server{Handler: app, ReadHeaderTimeout: time.Hour}
+		go func() { _ = server.Serve(listener) }()
+		t.Cleanup(func() { _ = server.Close() })
+		addresses = append(addresses, listener.Addr().String())
+	}
+	adjust(sender, func(transport *http.Transport) {
+		transport.Proxy, transport.DialContext = nil, func(ctx context.Context, kind, _ string) (net.Conn, error) {
+			return network.DialContext(ctx, kind, addresses[now.Load()])
+		}
+	})
+	return sender
+}
+
+func TestASlowEndpointHasItsWholeTimeForEachOfManyRooms(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var answered, cutShort atomic.Int32
+		sender := inMemory(t, new(atomic.Int32), func(_ http.ResponseWriter, r *http.Request) {
+			_, _ = io.Copy(io.Discard, r.Body)
+			select {
+			case <-time.After(8 * time.Second):
+				answered.Add(1)
+			case <-r.Context().Done():
+				cutShort.Add(1)
+			}
+		})
+		const rooms = 300
+		for range rooms {
+			resume(t, sender, &logpb.Log{}, 0).Add(7, joined(2), 0)
+		}
+		if time.Sleep(time.Minute); answered.Load() != rooms || cutShort.Load() > 0 {
+			t.Errorf("%d requests were answered, and %d cut short", answered.Load(), cutShort.Load())
+		}
+	})
+}
+
+func TestRetriesFollowTheAppToANewAddress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var now atomic.Int32
+		old := func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) }
+		q := resume(t, inMemory(t, &now, old, func(http.ResponseWriter, *http.Request) {}), &logpb.Log{}, 0)
+		q.Add(7, joined(2), 0)
+		time.Sleep(time.Second)
+		now.Store(1)
+		time.Sleep(time.Minute)
+		wantProgress(t, q, 2, 0)
+	})
 }

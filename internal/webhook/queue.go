@@ -21,9 +21,6 @@ import (
 const (
 	firstRetry = 200 * time.Millisecond
 	lastRetry  = 10 * time.Second
-	// An ended room's log is kept for lossPatience to announce a loss. After that, one
-	// notice stands for all such rooms, or a dead endpoint would fill the store with them.
-	lossPatience = 15 * time.Minute
 )
 
 var (
@@ -57,6 +54,10 @@ type From struct {
 	Shard int
 	// Notified is the position through which events were delivered, and Lost that through which they were given up.
 	Notified, Lost uint64
+	// GapIsLoss says that if the log starts after both, it may have dropped events that were owed.
+	GapIsLoss bool
+	// Ended says that the log's last meeting is over, and KeepsLosses that the log stands for those of others.
+	Ended, KeepsLosses bool
 }
 
 func (s *Sender) newQueue(ctx context.Context, room string, shard int) *Queue {
@@ -65,10 +66,17 @@ func (s *Sender) newQueue(ctx context.Context, room string, shard int) *Queue {
 
 // Resume starts a room's deliveries with what its log still owes. They go on until ctx ends.
 func (s *Sender) Resume(ctx context.Context, log *logpb.Log, from From) (*Queue, error) {
+	if from.KeepsLosses {
+		s.orphans.adopt()
+	}
+	if from.GapIsLoss && log.GetFirst() > max(from.Notified, from.Lost)+1 {
+		from.Lost = log.GetFirst() - 1
+		slog.Error("a room's log no longer has webhook events that may be owed", "room", log.GetRoom(), "through", from.Lost)
+	}
 	q := s.newQueue(ctx, log.GetRoom(), from.Shard)
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.backlog.done, q.epoch = from.Notified, log.GetClaim().GetEpoch()
+	q.backlog.done, q.epoch, q.ended = from.Notified, log.GetClaim().GetEpoch(), from.Ended
 	// Ids must rise, so a loss takes the epoch of the last event that was lost, or else of the oldest one kept.
 	lossEpoch := q.epoch
 	for i, epoch := range room.Epochs(log) {
@@ -76,15 +84,12 @@ func (s *Sender) Resume(ctx context.Context, log *logpb.Log, from From) (*Queue,
 		if i == 0 || position <= from.Lost {
 			lossEpoch = epoch
 		}
-		// The last event that was dealt with is read only to see whether it was the end.
-		if settled := max(from.Notified, from.Lost); position >= settled {
+		if position > max(from.Notified, from.Lost) {
 			entry, err := room.EntryOf(position, log.GetRecords()[i])
 			if err != nil {
 				return nil, err
 			}
-			if q.ended = q.ended || typeOf(entry.Event) == typeEnded; position > settled {
-				q.add(epoch, entry.Event, entry.TimeUs)
-			}
+			q.add(epoch, entry.Event, entry.TimeUs)
 		}
 	}
 	if from.Lost > from.Notified {
@@ -136,6 +141,20 @@ func (q *Queue) Progress() (done, owed uint64) {
 	return q.backlog.done, owed
 }
 
+// Settled takes the position through which the queue has been given the log's events. It returns
+// that through which nothing is owed, which may be of a record that has no webhook.
+func (q *Queue) Settled(added uint64) uint64 {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	switch b := &q.backlog; {
+	case b.loss != nil:
+		return b.done
+	case len(b.waiting) > 0:
+		return b.waiting[0].position() - 1
+	}
+	return added
+}
+
 // Lost returns the position through which events were given up, or 0 once the app has been told.
 func (q *Queue) Lost() uint64 {
 	q.mu.Lock()
@@ -161,14 +180,6 @@ func (q *Queue) drop(n int) {
 	}
 }
 
-// adoptLoss announces a loss that may be about any room. It has no log position, so the time orders its id.
-func (q *Queue) adoptLoss(now time.Time) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	q.backlog.loss = &pending{newNotice(typeLost, 0, &signalpb.Event{Position: uint64(now.UnixMicro())}, now.UnixMicro()), now}
-	q.wake()
-}
-
 func (q *Queue) wake() {
 	if !q.sending && (q.backlog.loss != nil || len(q.backlog.waiting) > 0) {
 		q.sending = true
@@ -178,9 +189,18 @@ func (q *Queue) wake() {
 
 func (q *Queue) send() {
 	size, pause := maxBatchBytes, time.Duration(0)
-	for batch := q.next(size); len(batch) > 0; batch = q.next(size) {
-		err := q.sender.post(q.ctx, &adminpb.Webhook{Room: q.room, Shard: q.shard, Events: batch})
+	for q.pending() {
+		var batch []*adminpb.Notice
+		var err error
+		// The batch is made last, so that it has all that came during the wait.
+		q.sender.connections.inTurn(q.ctx, func() {
+			if batch = q.batch(size); len(batch) > 0 {
+				err = q.sender.post(q.ctx, &adminpb.Webhook{Room: q.room, Shard: q.shard, Events: batch})
+			}
+		})
 		switch {
+		case len(batch) == 0:
+			continue
 		case err == nil:
 			q.mu.Lock()
 			delivered.Add(float64(q.backlog.acknowledge(batch[len(batch)-1].GetEvent().GetPosition())))
@@ -204,17 +224,20 @@ func (q *Queue) send() {
 	}
 }
 
-// next gives up what is overdue, and returns the next batch.
-func (q *Queue) next(size int) []*adminpb.Notice {
+// pending gives up what is overdue, and reports whether there is more to send.
+func (q *Queue) pending() bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	b, now := &q.backlog, time.Now()
-	q.drop(b.overdue(now))
-	if q.ended && len(b.waiting) == 0 && b.loss != nil && now.Sub(b.loss.since) > lossPatience {
-		q.sender.orphans.adoptLoss(now)
-		b.acknowledge(b.loss.position())
+	b := &q.backlog
+	if q.sending = q.ctx.Err() == nil; q.sending {
+		q.drop(b.overdue(time.Now()))
+		q.sending = b.loss != nil || len(b.waiting) > 0
 	}
-	batch := b.batch(size)
-	q.sending = len(batch) > 0
-	return batch
+	return q.sending
+}
+
+func (q *Queue) batch(size int) []*adminpb.Notice {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.backlog.batch(size)
 }

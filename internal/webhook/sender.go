@@ -27,12 +27,6 @@ const (
 	// the seconds, a dot and the body.
 	SignatureHeader = "Lantern-Signature"
 
-	requestTimeout = 10 * time.Second
-	// maxConnections keeps a takeover of many rooms from swamping the app.
-	maxConnections = 64
-	// An HTTP/2 connection carries every room's requests, so one that has died
-	// silently must be found before they time out.
-	pingAfter, pingTimeout = 3 * time.Second, 3 * time.Second
 	// maxAnswer is how much of an answer is read so that its connection can be used again.
 	maxAnswer = 64 << 10
 )
@@ -44,11 +38,10 @@ var errTooLarge = errors.New("the endpoint answered 413, that the request is too
 
 // Sender posts to one endpoint. All of a worker's rooms share it.
 type Sender struct {
-	url    string
-	secret []byte
-	client *http.Client
-	// orphans announces the losses of rooms that are gone.
-	orphans *Queue
+	url         string
+	secret      []byte
+	connections *connections
+	orphans     orphans
 }
 
 // NewSender reads the signing secret from a file.
@@ -60,16 +53,8 @@ func NewSender(endpoint, secretFile string) (*Sender, error) {
 	if err != nil {
 		return nil, fmt.Errorf("--webhook-secret-file: %w", err)
 	}
-	transport := http.DefaultTransport.(*http.Transport).Clone()
-	transport.MaxConnsPerHost, transport.MaxIdleConnsPerHost = maxConnections, maxConnections
-	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingTimeout}
-	s := &Sender{url: endpoint, secret: key, client: &http.Client{
-		Transport: transport,
-		Timeout:   requestTimeout,
-		// Following a redirect would turn the POST into a GET, whose success means nothing.
-		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-	}}
-	s.orphans = s.newQueue(context.Background(), "", 0)
+	s := &Sender{url: endpoint, secret: key, connections: newConnections()}
+	s.orphans.queue = s.newQueue(context.Background(), "", 0)
 	return s, nil
 }
 
@@ -83,7 +68,7 @@ func usable(endpoint string) bool {
 }
 
 // post returns errors without the URL, which may hold a secret of the app's.
-func (s *Sender) post(ctx context.Context, m *adminpb.Webhook) error {
+func (s *Sender) post(ctx context.Context, m *adminpb.Webhook) (err error) {
 	body, err := encoding.Marshal(m)
 	if err != nil {
 		return err
@@ -96,11 +81,17 @@ func (s *Sender) post(ctx context.Context, m *adminpb.Webhook) error {
 	_, _ = fmt.Fprintf(mac, "%d.%s", now, body)
 	request.Header.Set(SignatureHeader, fmt.Sprintf("t=%d,v1=%x", now, mac.Sum(nil)))
 	request.Header.Set("Content-Type", "application/json")
-	response, err := s.client.Do(request)
+	client := s.connections.current()
+	defer func() {
+		if err != nil && ctx.Err() == nil {
+			s.connections.failed(client)
+		}
+	}()
+	response, err := client.Do(request)
 	if err != nil {
 		if ctx.Err() == nil {
 			// What killed this connection has likely killed the idle ones, and each would cost a timeout.
-			s.client.CloseIdleConnections()
+			client.CloseIdleConnections()
 		}
 		return errors.Unwrap(err)
 	}

@@ -117,7 +117,7 @@ func resume(t *testing.T, sender *Sender, log *logpb.Log, notified uint64) *Queu
 
 func start(t *testing.T, status int, log *logpb.Log, notified uint64) (*Queue, *endpoint) {
 	sender, e := newSender(t, "http://127.0.0.1/hooks"), &endpoint{t: t, status: status}
-	sender.client.Transport = e
+	sender.connections.newTransport = func() http.RoundTripper { return e }
 	return resume(t, sender, log, notified), e
 }
 
@@ -204,21 +204,53 @@ func TestASuccessorAnnouncesALoss(t *testing.T) {
 	})
 }
 
+// endedWithALoss returns the queue of a room that has ended, and whose events will all be given up.
+func endedWithALoss(t *testing.T, sender *Sender) *Queue {
+	q := resume(t, sender, &logpb.Log{}, 0)
+	q.Add(7, joined(2), 0)
+	q.Add(7, ended(3), 0)
+	if q.GiveUp(3); q.Lost() != 2 {
+		t.Errorf("lost through %d, want 2", q.Lost())
+	}
+	return q
+}
+
 func TestTheLossOfAnEndedRoomOutlivesItsLog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		q, e := start(t, http.StatusBadGateway, &logpb.Log{}, 0)
-		q.Add(7, joined(2), 0)
-		q.Add(7, ended(3), 0)
-		if q.GiveUp(3); q.Lost() != 2 {
-			t.Errorf("lost through %d, want 2", q.Lost())
+		idle, e := start(t, http.StatusBadGateway, &logpb.Log{}, 0)
+		keeper, other := endedWithALoss(t, idle.sender), endedWithALoss(t, idle.sender)
+		time.Sleep(maxAge + lossPatience - time.Minute)
+		if keeper.KeepsLosses(false) {
+			t.Error("it gives up early on telling the app which room it was")
 		}
-		time.Sleep(maxAge + lossPatience + time.Minute)
-		if wantProgress(t, q, 3, 0); q.Lost() != 0 {
-			t.Error("the room's log is still held")
+		time.Sleep(2 * time.Minute)
+		if !keeper.KeepsLosses(false) || keeper.Lost() == 0 {
+			t.Fatal("a loss was handed over before any log had a committed mark")
+		}
+		if !keeper.KeepsLosses(true) || other.KeepsLosses(false) || other.Lost() != 0 || idle.KeepsLosses(true) {
+			t.Error("it is not just one log that is held")
+		}
+		wantProgress(t, other, 3, 0)
+		e.answer(http.StatusOK)
+		time.Sleep(time.Minute)
+		if e.want("events.lost"); keeper.KeepsLosses(true) {
+			t.Error("the log is still held")
+		}
+	})
+}
+
+func TestWhoeverLoadsAMarkedLogAnnouncesTheLossOfAllRooms(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		idle, e := start(t, http.StatusBadGateway, &logpb.Log{}, 0)
+		q, err := idle.sender.Resume(t.Context(), &logpb.Log{Room: "r"}, From{Ended: true, KeepsLosses: true})
+		if time.Sleep(time.Hour); err != nil || !q.KeepsLosses(true) {
+			t.Fatalf("the log is not held (%v)", err)
 		}
 		e.answer(http.StatusOK)
 		time.Sleep(time.Minute)
-		e.want("events.lost")
+		if e.want("events.lost"); q.KeepsLosses(true) {
+			t.Error("the log is still held")
+		}
 	})
 }
 

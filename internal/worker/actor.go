@@ -61,7 +61,12 @@ func (o *owner) step() bool {
 	if o.clock() >= o.due {
 		o.guard(o.tick)
 	}
-	o.guard(o.snapshot)
+	o.guard(func() {
+		if o.phase == running && o.history.wantsSnapshot() {
+			o.webhooks.vouch()
+			o.snapshot()
+		}
+	})
 	o.guard(o.journal.flush)
 	if o.phase != stopped {
 		if o.turns.Add(1); !o.idle() {

@@ -136,6 +136,7 @@ func (h *history) takePage(page *clusterpb.History) error {
 	}
 	slices.Reverse(h.pages)
 	records := slices.Concat(h.pages...)
+	h.journal.cutShort = h.fetchBefore > h.missingFrom
 	h.pages, h.missingFrom = nil, 0
 	h.markClaims(h.fetchBefore, records)
 	return h.journal.Backfill(h.fetchBefore, records)

@@ -25,6 +25,8 @@ type journal struct {
 	waiting []waiter
 	// resending is set while the uncommitted entries wait for their turn to be sent again.
 	resending bool
+	// cutShort says that the store dropped history before it had been fetched.
+	cutShort bool
 	// acked is how far the store has committed. A long run of entries takes several turns to apply.
 	acked uint64
 	// proposing is the time that has gone into adding entries, which is about what a replay of them takes.

@@ -15,13 +15,19 @@ type webhooks struct {
 	// queue is nil if the worker sends no webhooks, or while the history that it starts from is fetched.
 	queue  *webhook.Queue
 	cancel context.CancelFunc
+	// markedAt is the position at which this owner last changed the log's mark for other rooms' losses.
+	markedAt uint64
 }
 
 func (h *webhooks) waiting() bool { return h.worker.webhooks != nil && h.queue == nil }
 
 // start begins the deliveries, unless older records that they may need are yet to come.
 func (h *webhooks) start(wholeHistory bool) (err error) {
-	j, from := h.journal, webhook.From{Shard: h.shard, Notified: h.state.Notified(), Lost: h.state.WebhooksLost()}
+	j := h.journal
+	from := webhook.From{
+		Shard: h.shard, Notified: h.state.Notified(), Lost: h.state.WebhooksLost(),
+		GapIsLoss: h.state.Remembers() || j.cutShort, Ended: h.state.Ended(), KeepsLosses: h.state.KeepsLosses(),
+	}
 	if !h.waiting() || !wholeHistory && from.Notified < j.First() {
 		return nil
 	}
@@ -53,7 +59,7 @@ func (h *webhooks) owed() (position uint64) {
 
 // owes reports whether the app may have yet to hear of something in the log.
 func (h *webhooks) owes() bool {
-	return h.waiting() || h.owed() != 0 || h.queue != nil && h.queue.Lost() != 0
+	return h.waiting() || h.owed() != 0 || h.queue != nil && (h.queue.Lost() != 0 || h.state.KeepsLosses())
 }
 
 // need widens a need for history to cover the webhooks that are owed.
@@ -85,10 +91,41 @@ func (h *webhooks) note() {
 	if h.queue == nil {
 		return
 	}
+	h.noteMark()
 	if lost := h.queue.Lost(); lost > h.state.WebhooksLost() {
 		h.journal.propose(&logpb.Entry{Detail: &logpb.Entry_WebhooksLost{WebhooksLost: lost}})
 	}
-	if done, _ := h.queue.Progress(); done > h.state.Notified() {
+	done, _ := h.queue.Progress()
+	switch notified := h.state.Notified(); {
+	case h.state.Remembers() && (done > notified || notified+1 < h.journal.First()):
+		h.vouch()
+	case done > notified:
 		h.journal.propose(&logpb.Entry{Detail: &logpb.Entry_Notified{Notified: done}})
+	}
+}
+
+// vouch logs how far nothing is owed. It comes before each trim, so that a successor can tell
+// history that went when it could from history that was lost, whoever dropped it.
+func (h *webhooks) vouch() {
+	if h.queue == nil || !h.state.Remembers() {
+		return
+	}
+	if settled := h.queue.Settled(h.journal.Committed()); settled > h.state.Notified() {
+		if settled == h.journal.Last() {
+			settled++ // The entry covers itself, or an idle room would never come to rest.
+		}
+		h.journal.propose(&logpb.Entry{Detail: &logpb.Entry_Notified{Notified: settled}})
+	}
+}
+
+// noteMark keeps the log while the worker's notice of other rooms' losses depends on it.
+func (h *webhooks) noteMark() {
+	marked := h.state.KeepsLosses()
+	if h.journal.Committed() < h.markedAt {
+		return
+	}
+	if keeps := h.queue.KeepsLosses(marked); keeps != marked && h.state.Remembers() {
+		h.journal.propose(&logpb.Entry{Detail: &logpb.Entry_KeepsLosses{KeepsLosses: keeps}})
+		h.markedAt = h.journal.Last()
 	}
 }

@@ -1,0 +1,58 @@
+package webhook
+
+import (
+	"sync"
+	"time"
+
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// An ended room's log is kept for lossPatience to announce a loss. After that, one
+// notice stands for all such rooms, or a dead endpoint would fill the store with them.
+const lossPatience = 15 * time.Minute
+
+// orphans announces the losses of rooms that are gone. Its notice must outlive the worker too,
+// so one room's log is marked, and kept until the notice is delivered. Whoever loads that log owes it.
+type orphans struct {
+	queue *Queue
+
+	mu sync.Mutex
+	// keeper is the room whose mark has committed, or nil.
+	keeper *Queue
+}
+
+// adopt announces a loss that may be about any room. It has no log position, so the time orders its id.
+func (o *orphans) adopt() {
+	q, now := o.queue, time.Now()
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.backlog.loss = &pending{newNotice(typeLost, 0, &signalpb.Event{Position: uint64(now.UnixMicro())}, now.UnixMicro()), now}
+	q.wake()
+}
+
+// KeepsLosses takes whether the room's log has a committed mark, and returns whether it should have one.
+// If the room has ended with a loss that has long been owed, and some log is marked, it hands that loss over.
+func (q *Queue) KeepsLosses(marked bool) bool {
+	o := &q.sender.orphans
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.keeper != nil && o.keeper.ctx.Err() != nil {
+		o.keeper = nil
+	}
+	if marked && o.keeper == nil {
+		o.keeper = q
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if b := &q.backlog; q.ended && len(b.waiting) == 0 && b.loss != nil && time.Since(b.loss.since) > lossPatience {
+		if o.keeper == nil {
+			return true
+		}
+		o.adopt()
+		b.acknowledge(b.loss.position())
+	}
+	if o.keeper == q && o.queue.Lost() == 0 {
+		o.keeper = nil
+	}
+	return o.keeper == q
+}

@@ -1,0 +1,148 @@
+//go:build !race
+
+package worker
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/webhook"
+	"github.com/lanternwork/lantern/proto/adminpb"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
+)
+
+// app takes webhooks in real time, beside a world that runs in virtual time.
+type app struct {
+	t   *testing.T
+	mu  sync.Mutex
+	got []string
+}
+
+// listen has the workers post to a new app, from their next rooms on.
+func (d *desk) listen(t *testing.T) *app {
+	a, secret := &app{t: t}, filepath.Join(t.TempDir(), "secret")
+	server := httptest.NewServer(a)
+	t.Cleanup(server.Close)
+	orPanic(0, os.WriteFile(secret, []byte("a secret that the app has too"), 0o600))
+	sender := orPanic(webhook.NewSender(server.URL, secret))
+	d.w.every(ms, nil, func() {
+		for _, sw := range d.w.workers {
+			if sw.rooms() == 0 {
+				sw.webhooks = sender
+			}
+		}
+	})
+	d.w.run(2 * ms)
+	return a
+}
+
+func (a *app) ServeHTTP(_ http.ResponseWriter, r *http.Request) {
+	body, _ := io.ReadAll(r.Body)
+	var m adminpb.Webhook
+	orPanic(0, protojson.Unmarshal(body, &m))
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, notice := range m.Events {
+		a.got = append(a.got, m.Room+":"+notice.Type)
+	}
+}
+
+func (a *app) has(notice string) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return slices.Contains(a.got, notice)
+}
+
+func (a *app) waitUntil(what string, done func() bool) {
+	a.t.Helper()
+	for end := time.Now().Add(20 * time.Second); !done(); time.Sleep(ms) {
+		if time.Now().After(end) {
+			a.t.Fatal("it waited in vain for ", what)
+		}
+	}
+}
+
+// settle waits until the room's owner owes the app nothing.
+func (a *app) settle(d *desk) {
+	a.t.Helper()
+	queue := d.owner().owner(d.room, d.claim().Epoch).webhooks.queue
+	a.waitUntil("the deliveries", func() bool {
+		_, owed := queue.Progress()
+		return owed == 0 && queue.Lost() == 0
+	})
+}
+
+func TestWebhooksThatTheStoreDropsWithTheHistoryAreAnnounced(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		sender := d.join(d.pass("sender")) // Its first owner delivers nothing.
+		for range 30 {
+			sender.submit(messageOf(room.MaxMessage))
+		}
+		d.w.run(minSnapshotInterval + 2*tickInterval)
+		a, storeIsBusy := d.listen(t), true
+		d.move(func(owner *simWorker) {
+			owner.kill()
+			for _, sw := range d.w.workers {
+				sw.shards.hello.PullsHistory = true
+				sw.shards.onMessage = func(shard int, m *clusterpb.FromStore) {
+					if m.GetHistory() == nil || !storeIsBusy {
+						sw.fromStore(shard, m)
+					}
+				}
+			}
+		})
+		for sender = sender.resume(); d.w.store.table.Room(d.room).First() == 1 && d.w.now < 5*time.Minute; d.w.run(30 * ms) {
+			sender.submit(messageOf(room.MaxMessage))
+		}
+		// The owner that had the history dropped never learns of it.
+		d.move((*simWorker).kill)
+		storeIsBusy = false
+		d.w.run(3 * tickInterval)
+		a.settle(d)
+		expect(t, "the loss is announced", a.has("desk:events.lost"), true)
+	})
+}
+
+func TestAQuietRoomRestsAndItsSuccessorAnnouncesNoLoss(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		a := d.listen(t)
+		ada := d.join(d.pass("ada"))
+		a.settle(d)
+		d.w.run(2 * tickInterval)
+		ada.ask(`message {}`)
+		d.w.run(snapshotInterval + tickInterval)
+		end := d.w.store.table.Room(d.room).End
+		d.w.run(historyWindow + 2*snapshotInterval)
+		expect(t, "the log's end", d.w.store.table.Room(d.room).End, end)
+		expect(t, "the log is trimmed", d.log().First > end, true)
+		d.move((*simWorker).kill)
+		d.join(d.pass("bob"))
+		a.settle(d)
+		expect(t, "a loss is announced", a.has("desk:events.lost"), false)
+	})
+}
+
+func TestALogThatKeepsOthersLossesOutlivesItsOwner(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.join(d.pass("ada"))
+		o := d.owner().owner(d.room, d.claim().Epoch)
+		o.post(func() { o.journal.propose(&logpb.Entry{Detail: &logpb.Entry_KeepsLosses{KeepsLosses: true}}) })
+		d.w.run(snapshotInterval + tickInterval)
+		d.admin(`end {}`)
+		a := d.listen(t)
+		d.move((*simWorker).kill)
+		a.waitUntil("the notice for all rooms", func() bool { return a.has(":events.lost") })
+		a.waitUntil("the log to go", func() bool { d.w.run(time.Second); return d.claim() == nil })
+	})
+}
