@@ -23,6 +23,8 @@ import (
 // app takes webhooks as the manual says to: it skips the ids that it has passed.
 type app struct {
 	down atomic.Bool
+	// toldOfAll says that it was told to read every room again.
+	toldOfAll atomic.Bool
 
 	mu sync.Mutex
 	// newest has each room's last notice.
@@ -40,7 +42,9 @@ func (a *app) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, notice := range m.GetEvents() {
-		if notice.GetId() > a.newest[m.GetRoom()].GetId() {
+		if m.GetRoom() == "" {
+			a.toldOfAll.Store(notice.GetType() == "events.lost")
+		} else if notice.GetId() > a.newest[m.GetRoom()].GetId() {
 			a.newest[m.GetRoom()], a.types = notice, append(a.types, notice.GetType())
 		}
 	}
@@ -163,4 +167,23 @@ func TestTheAppHearsOfRoomsThatANewEraEnded(t *testing.T) {
 	if a.await(t, "room.started", "participant.joined"); a.last().GetEra() <= era {
 		t.Errorf("the era went from %d to %d", era, a.last().GetEra())
 	}
+}
+
+func TestTheAppHearsOfANewEraThatNoOwnerSurvived(t *testing.T) {
+	t.Setenv("LANTERN_FOUND", "true")
+	l, a := startWithApp(t, 2)
+	ada := l.enter("r", "ada")
+	a.await(t, "room.started", "participant.joined")
+
+	store := l.Process("s1")
+	must(t, store.Kill())
+	<-store.Exited()
+	must(t, l.Process(ada.last.GetWorker()).Kill())
+	must(t, os.RemoveAll(store.Disk()))
+	time.Sleep(time.Second) // Eras are numbered by the second.
+	if a.toldOfAll.Load() {
+		t.Error("a loss was announced before there was one")
+	}
+	must(t, store.Restart(t.Context()))
+	eventually(t, a.toldOfAll.Load)
 }

@@ -48,7 +48,7 @@ func TestALossIsAnnouncedBeforeLaterEvents(t *testing.T) {
 		q.Add(7, joined(2), 0)
 		time.Sleep(6 * time.Minute)
 		q.Add(7, joined(3), 0)
-		e.answer(http.StatusOK)
+		e.recover()
 		time.Sleep(time.Minute)
 		e.want("events.lost", "participant.joined")
 		wantProgress(t, q, 3, 0)

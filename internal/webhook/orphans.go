@@ -21,9 +21,9 @@ type orphans struct {
 	keeper *Queue
 }
 
-// adopt announces a loss that may be about any room. It has no log position, so the time orders its id.
-func (o *orphans) adopt() {
-	q, now := o.queue, time.Now()
+// AnnounceLoss tells the app of a loss that may be about any room. That has no log position, so the time orders its id.
+func (s *Sender) AnnounceLoss() {
+	q, now := s.orphans.queue, time.Now()
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.backlog.loss = &pending{newNotice(typeLost, 0, &signalpb.Event{Position: uint64(now.UnixMicro())}, now.UnixMicro()), now}
@@ -48,7 +48,7 @@ func (q *Queue) KeepsLosses(marked bool) bool {
 		if o.keeper == nil {
 			return true
 		}
-		o.adopt()
+		q.sender.AnnounceLoss()
 		b.acknowledge(b.loss.position())
 	}
 	if o.keeper == q && o.queue.Lost() == 0 {

@@ -67,7 +67,7 @@ func (s *Sender) newQueue(ctx context.Context, room string, shard int) *Queue {
 // Resume starts a room's deliveries with what its log still owes. They go on until ctx ends.
 func (s *Sender) Resume(ctx context.Context, log *logpb.Log, from From) (*Queue, error) {
 	if from.KeepsLosses {
-		s.orphans.adopt()
+		s.AnnounceLoss()
 	}
 	if from.GapIsLoss && log.GetFirst() > max(from.Notified, from.Lost)+1 {
 		from.Lost = log.GetFirst() - 1

@@ -68,10 +68,10 @@ func (e *endpoint) RoundTrip(r *http.Request) (*http.Response, error) {
 	return w.Result(), nil
 }
 
-func (e *endpoint) answer(status int) {
+func (e *endpoint) recover() {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.status = status
+	e.status = http.StatusOK
 }
 
 // handled returns the types of the notices that the manual's rule keeps.
@@ -141,7 +141,7 @@ func TestABurstIsDeliveredInOrderOnceTheEndpointRecovers(t *testing.T) {
 		q.Add(7, &signalpb.Event{Position: 1502, Kind: &signalpb.Event_Subscribed{}}, 0)
 		time.Sleep(time.Minute)
 		wantProgress(t, q, 0, 2)
-		e.answer(http.StatusOK)
+		e.recover()
 		time.Sleep(lastRetry + time.Second)
 		wantProgress(t, q, 1501, 0)
 		rising := slices.IsSortedFunc(e.got, func(a, b *adminpb.Notice) int { return strings.Compare(a.GetId(), b.GetId()) })
@@ -231,7 +231,7 @@ func TestTheLossOfAnEndedRoomOutlivesItsLog(t *testing.T) {
 			t.Error("it is not just one log that is held")
 		}
 		wantProgress(t, other, 3, 0)
-		e.answer(http.StatusOK)
+		e.recover()
 		time.Sleep(time.Minute)
 		if e.want("events.lost"); keeper.KeepsLosses(true) {
 			t.Error("the log is still held")
@@ -246,7 +246,7 @@ func TestWhoeverLoadsAMarkedLogAnnouncesTheLossOfAllRooms(t *testing.T) {
 		if time.Sleep(time.Hour); err != nil || !q.KeepsLosses(true) {
 			t.Fatalf("the log is not held (%v)", err)
 		}
-		e.answer(http.StatusOK)
+		e.recover()
 		time.Sleep(time.Minute)
 		if e.want("events.lost"); q.KeepsLosses(true) {
 			t.Error("the log is still held")

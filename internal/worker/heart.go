@@ -94,7 +94,10 @@ func (h *heart) fromStore(shard int, m *clusterpb.FromStore) {
 	case m.GetPing() != nil:
 		actor.Signal(h.pinged)
 	case m.GetStanding() != nil:
-		h.standings.note(shard, m.GetStanding())
+		// The shard may have forgotten rooms whose owners are gone too, and then nobody knows their names.
+		if h.standings.note(shard, m.GetStanding()) && h.worker.webhooks != nil {
+			h.worker.webhooks.AnnounceLoss()
+		}
 	case m.GetWatch() == nil && m.GetFull() == nil:
 		h.worker.fromStore(shard, m)
 	case shard != 0: // Every shard sees the same fleet, and one opinion is steadier than several.

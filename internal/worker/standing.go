@@ -20,13 +20,16 @@ type standings struct {
 	byShard map[int]*clusterpb.Standing
 }
 
-func (s *standings) note(shard int, standing *clusterpb.Standing) {
+// note reports whether the shard has begun a new era since the last.
+func (s *standings) note(shard int, standing *clusterpb.Standing) (newEra bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.byShard == nil {
 		s.byShard = map[int]*clusterpb.Standing{}
 	}
+	before := s.byShard[shard].GetEra()
 	s.byShard[shard] = standing
+	return before != 0 && standing.Era > before
 }
 
 func (s *standings) drainedIn() (shards []uint32) {

@@ -43,20 +43,21 @@ func (t *Term) tellSuccessors(failed uint64) {
 
 // TellStandings sends each worker and gateway its standing, if that is news to it.
 func (t *Term) TellStandings() {
+	era := t.table.Header().Era
 	for _, id := range slices.Sorted(maps.Keys(t.workers)) {
 		for _, link := range t.workers[id].links {
-			link.tell(t.Placer.WorkerStanding(id))
+			link.tell(t.Placer.WorkerStanding(id), era)
 		}
 	}
 	for _, gateway := range t.directory.gateways {
-		gateway.tell(t.Placer.GatewayStanding(gateway.Hello.GetGateway()))
+		gateway.tell(t.Placer.GatewayStanding(gateway.Hello.GetGateway()), era)
 	}
 }
 
-func (p *Peer) tell(s placement.Standing) {
+func (p *Peer) tell(s placement.Standing, era uint32) {
 	if p.told == nil || *p.told != s {
 		p.told = new(s)
-		m := &clusterpb.Standing{Drained: s.Drained, Unlinked: s.Unlinked, NoGateways: s.NoGateways}
+		m := &clusterpb.Standing{Drained: s.Drained, Unlinked: s.Unlinked, NoGateways: s.NoGateways, Era: era}
 		p.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Standing{Standing: m}})
 	}
 }
