@@ -62,7 +62,7 @@ func (c *Client) Leave() *Request {
 		c.tracks[0].stop()
 	}
 	leave := c.submit(&signalpb.Change{Kind: &signalpb.Change_Leave{Leave: &signalpb.Leave{}}}, nil, clock())
-	c.leaveWaitingRoom()
+	c.leaveWaitingRoom(clock())
 	return leave
 }
 

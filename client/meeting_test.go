@@ -53,20 +53,27 @@ func TestMessagesFromBeforeTheRosterComeAheadOfTheFeed(t *testing.T) {
 }
 
 func TestAGuestCanLeave(t *testing.T) {
-	for _, early := range []bool{false, true} {
-		inRig(t, func(r *rig) {
-			var leave *Request
-			if early {
-				leave = r.Leave()
-			}
-			if r.hold(1); !early {
-				leave = r.Leave()
-			}
-			if !r.conn().isClosed() || !errors.Is(r.Err(), ErrLeft) || leave.Wait(r.t.Context()) != nil {
-				r.t.Errorf("the client's error is %v", r.Err())
-			}
-		})
-	}
+	inRig(t, func(r *rig) {
+		r.one()
+		r.hold(1)
+		leave := r.Leave()
+		if m := r.one(); m.GetRequest().GetChange().GetLeave() == nil {
+			r.t.Errorf("the client sent %v", m)
+		}
+		if r.closeWith(signalpb.Error_CODE_GONE, 0); !errors.Is(r.Err(), ErrLeft) || leave.Wait(r.t.Context()) != nil {
+			r.t.Errorf("the client's error is %v", r.Err())
+		}
+	})
+}
+
+func TestAGuestWhoAsksEarlyAndGetsNoAnswerLeavesAllTheSame(t *testing.T) {
+	inRig(t, func(r *rig) {
+		leave := r.Leave()
+		r.hold(1)
+		if time.Sleep(leavePatience); !r.conn().isClosed() || !errors.Is(r.Err(), ErrLeft) || leave.Wait(r.t.Context()) != nil {
+			r.t.Errorf("the client's error is %v", r.Err())
+		}
+	})
 }
 
 func TestAJoinThatOutlastsItsTokenAsksForAnotherOnce(t *testing.T) {

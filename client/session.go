@@ -34,7 +34,9 @@ type session struct {
 	// asked is when the first Join that may yet commit was sent.
 	asked time.Duration
 	// waitedIn is the epoch of the last WaitingRoom, which ties the join to that meeting.
-	waitedIn    uint64
+	waitedIn uint64
+	// leaveBy is when a guest who has asked to leave stops waiting for the answer.
+	leaveBy     time.Duration
 	awaitsToken bool
 	ticket      []byte
 	route       *signalpb.Route // the newest
@@ -69,7 +71,7 @@ func (c *Client) apply(conn *connection, m *signalpb.ServerMessage, now time.Dur
 		c.setPaused(kind.Paused.GetTracks())
 	case *signalpb.ServerMessage_WaitingRoom:
 		c.session.waitedIn = m.Epoch
-		c.enterWaitingRoom()
+		c.enterWaitingRoom(now)
 	case *signalpb.ServerMessage_Guests:
 		tellList(c, c.cfg.OnGuests, &c.session.hasGuests, kind.Guests.GetGuests())
 	case *signalpb.ServerMessage_Qualities:
@@ -108,21 +110,12 @@ func (c *Client) attach(conn *connection, a *signalpb.Attached, now time.Duratio
 	}
 }
 
-func (c *Client) enterWaitingRoom() {
+func (c *Client) enterWaitingRoom(now time.Duration) {
 	if !c.session.inWaitingRoom && c.cfg.OnWaitingRoom != nil {
 		c.callbacks = append(c.callbacks, c.cfg.OnWaitingRoom)
 	}
 	c.session.inWaitingRoom = true
-	c.leaveWaitingRoom()
-}
-
-// leaveWaitingRoom ends a guest who has asked to leave. A guest can make no request, and leaves by hanging up.
-func (c *Client) leaveWaitingRoom() {
-	i := slices.IndexFunc(c.requests.undecided, (*Request).leaves)
-	if i >= 0 && c.session.inWaitingRoom && c.session.Participant == 0 {
-		c.takeRequest(i).settle(nil, nil)
-		c.end(ErrLeft)
-	}
+	c.leaveWaitingRoom(now)
 }
 
 // tellList passes on a list that replaces the last, unless both are empty.
@@ -195,7 +188,9 @@ func (s *session) endedBy(e *signalpb.Event) error {
 
 func (c *Client) applyClosed(conn *connection, m *signalpb.ServerMessage, now time.Duration) {
 	why := errorOf(m.GetClosed())
-	c.hangUp(why, now)
+	if c.hangUp(why, now); c.endIfGuestLeaves() {
+		return
+	}
 	switch why.Code {
 	case signalpb.Error_CODE_UNAVAILABLE, signalpb.Error_CODE_FULL:
 		if c.session.Participant == 0 {

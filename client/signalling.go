@@ -265,6 +265,9 @@ func (c *Client) tickSignalling(now time.Duration) {
 	if s.conn != nil {
 		c.tickConnection(s.conn, now)
 	}
+	if c.alarm.due(&c.session.leaveBy, now) {
+		c.endIfGuestLeaves()
+	}
 	if c.alarm.due(&s.dialAt, now) && c.needsGateway() {
 		c.dial(false, now)
 	}

@@ -147,3 +147,16 @@ func TestAJoinAnnouncesItsSizeToARoomThatExistsOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestAGuestsLeaveReachesTheOwner(t *testing.T) {
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		guest := r.join("r", false)
+		r.workers[0].next().hold()
+		guest.next()
+		guest.request(&signalpb.Request{Counter: 1, Change: &signalpb.Change{Kind: &signalpb.Change_End{End: &signalpb.End{}}}})
+		guest.request(&signalpb.Request{Counter: 2, Change: &signalpb.Change{Kind: &signalpb.Change_Leave{Leave: &signalpb.Leave{}}}})
+		if got := r.workers[0].next(); got.GetRequest().GetChange().GetLeave() == nil {
+			t.Errorf("the owner gets %v", got)
+		}
+	})
+}

@@ -183,6 +183,8 @@ func TestAnExpiredTokenHoldsOnlyForTheJoinThatWasMadeWithIt(t *testing.T) {
 		d.admin(`admit {identity: "ada"}`)
 		d.w.run(300 * ms)
 		expect(t, "the guest gets in", ada.attached != nil, true)
+		d.admin(fmt.Sprintf(`leave {participant: %d}`, ada.attached.GetParticipant()))
+		expect(t, "once she is removed", expired(guest.Secret, guest.Admission).closed.GetCode(), forbidden)
 	})
 }
 
@@ -205,5 +207,17 @@ func TestAFullWorkerTakesOnlyTheRepeatedJoinsThatItHas(t *testing.T) {
 		w.reopening.until, w.reopening.next = w.now()+time.Hour, w.now()+time.Hour
 		expect(t, "a newcomer's retry", d.arrive(d.asking("bob")).closed.GetCode(), signalpb.Error_CODE_FULL)
 		expect(t, "a participant's is answered", d.arrive(ada).attached != nil, true)
+	})
+}
+
+func TestAGuestLeavesTheListWithHerLastPage(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.arrive(d.asking("host"))
+		for i, page := range []*deskSession{d.wait(d.asking("ada")), d.wait(d.asking("ada"))} {
+			page.submit(changeOf(`leave {}`))
+			d.w.run(100 * ms)
+			expect(t, "the page", page.closed.GetCode(), codeGone)
+			expect(t, "the list", d.guests(), []string{"ada waiting", ""}[i])
+		}
 	})
 }

@@ -48,13 +48,18 @@ var mutants = []mutant{
 	// Meetings and presence.
 	{"a command stays in its meeting", "ACommandNeverReachesTheNextMeeting", "expectation", []string{"room/commands.go", "command.Life != 0 && ", "false && "}},
 	{"the next meeting has its own epoch", "ACommandNeverReachesTheNextMeeting", "expectation", []string{"room/life.go", " && s.epoch > s.meeting.endedIn", ""}},
+	{"a resume stays in its meeting", "AResumeStaysInItsMeeting", "expectation", []string{"room/arrivals.go", "life != 0 && (s.Ended()", "false && (s.Ended()"}},
+	{"a join from before the horizon starts nothing", "ALateCopyOfAJoinNeverReachesTheNextMeeting", "expectation", []string{"room/arrivals.go", "asked < s.arrivals.GetHorizonUs()", "false"}},
+	{"a join replaces only an earlier one", "AnEarlierJoinReplacesNoLaterOne", "expectation", []string{"room/decide.go", "AskedUs: admission.AskedUs, ", ""}},
+	{"an end lists its stays", "ASuccessorFinishesTheFeedsOfAnEndedMeeting", "expectation", []string{"room/writer.go", "w.state.describeStays(entry)", ""}},
+	{"a slow reader holds the history", "HistoryIsKeptForASlowReader", "expectation", []string{"worker/presence.go", "n.after = min(n.after, p.readThrough)", ""}},
 	{"a successor enforces grants", "ASuccessorFinishesALastingMute", "expectation", []string{"worker/meeting.go", "\n\tm.enforceGrants()\n", "\n"}},
 	{"a grant reaches no earlier message", "ALaterGrantShowsNoEarlierMessage", "expectation", []string{"room/roles.go", "s.trackReading(m, granted.Grants)", ""}},
 	{"a removal bars older tokens", "ARemovalHoldsAgainstOlderTokens", "expectation", []string{"room/removals.go", "max(nowUs+ahead, held.GetIssuedUs())", "nowUs + 0*ahead"}},
 	{"a feed starts at its join", "TheNextMeetingInheritsNothingOfTheLast", "expectation", []string{"worker/reception.go", "resume.Position < p.reader.JoinedAt", "false", "room/reader.go", " || position <= r.JoinedAt", ""}},
 	{"fresh media is presence", "MediaIsPresence", "P1", []string{"worker/presence.go", "heard > p.heard {", "false {"}},
 	{"the absent hold the history", "MediaIsPresence", "P2", []string{"worker/presence.go", "n.since = min(n.since, p.detachedAt-feedLag)", ""}},
-	{"the log says who has only media", "SomebodyWithoutSignallingKeepsTheirPlaceThroughACrash", "P1", []string{"room/apply.go", "m.MediaOnly = mediaOnly", "_ = mediaOnly"}},
+	{"the log says who may have media", "SomebodyWithoutSignallingKeepsTheirPlaceThroughACrash", "P1", []string{"room/apply.go", "m.MediaOnly = mediaOnly", "_ = mediaOnly"}},
 
 	// Indexes.
 	{"a crash claim brings new blocks", "EveryWorkerDies", "P4", []string{"room/apply.go", "index.Advance(s.settings, m.Progress)", ""}},

@@ -202,6 +202,9 @@ func (o *owner) removeTrack(track uint32) {
 // fromClient takes a message on an attached session, when work has waited for some turns.
 func (o *owner) fromClient(s *session, m *clusterpb.ToWorker, waited uint64) {
 	p := s.person
+	if p == nil && o.phase == running && m.GetRequest().GetChange().GetLeave() != nil {
+		o.waitingRoom.leave(s)
+	}
 	if p == nil || !o.forwarding() {
 		return
 	}

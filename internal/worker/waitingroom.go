@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"time"
@@ -51,6 +52,28 @@ func (w *waitingRoom) hold(s *session) {
 		w.held = append(w.held, hers[excess:]...)
 		s.send(w.forClient(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_WaitingRoom{WaitingRoom: &signalpb.WaitingRoom{}}}))
 	})
+}
+
+// leave ends a guest's join at her own request, and takes her off the list unless she waits on another page.
+func (w *waitingRoom) leave(s *session) {
+	if !slices.Contains(w.held, s) {
+		return
+	}
+	var leaving []*session
+	elsewhere := false
+	for _, other := range w.take(identityOf(s)) {
+		if bytes.Equal(other.join.Secret, s.join.Secret) {
+			leaving = append(leaving, other)
+		} else if !other.ended.Load() {
+			w.held, elsewhere = append(w.held, other), true
+		}
+	}
+	for _, guest := range w.state.Guests() {
+		if guest.Identity == identityOf(s) && !elsewhere {
+			w.journal.propose(room.GuestLeft(guest))
+		}
+	}
+	w.journal.after(func() { w.hangUp(leaving, gone("the guest has left")) })
 }
 
 // apply takes a committed event, and returns the joins that may now get in.

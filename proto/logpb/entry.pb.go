@@ -555,7 +555,7 @@ func (x *Arrivals) GetGuestsUntilUs() int64 {
 	return 0
 }
 
-// Presence lists those who have begun, and ceased, to have media without signalling.
+// Presence lists those for whom Member.media_only is set, and cleared.
 type Presence struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	MediaOnly     []uint32               `protobuf:"varint,1,rep,packed,name=media_only,json=mediaOnly,proto3" json:"media_only,omitempty"`
@@ -2191,7 +2191,7 @@ type Member struct {
 	JoinedAt uint64 `protobuf:"varint,9,opt,name=joined_at,json=joinedAt,proto3" json:"joined_at,omitempty"`
 	// The keys of the attributes that the admin API set, sorted.
 	AdminKeys []string `protobuf:"bytes,10,rep,name=admin_keys,json=adminKeys,proto3" json:"admin_keys,omitempty"`
-	// The participant was last known to have media, and no signalling.
+	// Nothing shows the participant to have gone, so it may have media without signalling. From version 3 its keys set this.
 	MediaOnly bool `protobuf:"varint,11,opt,name=media_only,json=mediaOnly,proto3" json:"media_only,omitempty"`
 	// When the admin API last changed an attribute.
 	AdminSetUs int64     `protobuf:"varint,12,opt,name=admin_set_us,json=adminSetUs,proto3" json:"admin_set_us,omitempty"`

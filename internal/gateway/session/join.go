@@ -52,3 +52,14 @@ func (r *Room) refuseJoins(now time.Time, full bool) {
 		}
 	}
 }
+
+// passGuestsLeave passes on the one request that a guest can make, and reports whether this was it. It goes
+// without its counter, so an owner that has let her in meanwhile ignores it, and takes her requests in order after the Attached.
+func (s *Session) passGuestsLeave(m *signalpb.Request) bool {
+	if !s.joining() || s.subscription == nil || m.GetChange().GetLeave() == nil || m.GetChange().GetLeave().GetParticipant() != 0 {
+		return false
+	}
+	leave := &signalpb.Request{Change: m.GetChange()}
+	s.subscription.Send(&clusterpb.ToWorker{Session: s.number, Kind: &clusterpb.ToWorker_Request{Request: leave}})
+	return true
+}

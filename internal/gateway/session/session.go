@@ -153,6 +153,8 @@ func (s *Session) request(m *signalpb.Request) {
 	case counter == 0:
 		s.End(Failure(signalpb.Error_CODE_INVALID, "request counters start at 1"))
 		return
+	case s.passGuestsLeave(m):
+		return
 	case m.GetAttachment() != s.attachment: // It crossed an Attached.
 		if !m.GetRetry() {
 			s.expectRepeat(counter)

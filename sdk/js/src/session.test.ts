@@ -312,3 +312,12 @@ test.each([
   Wire.newest.say({ case: "closed", value: { code: Error_Code.UNAUTHENTICATED } }, 0n);
   expect(listener.ended).toHaveBeenCalledWith(expect.objectContaining({ code: "unauthenticated" }), rejoin);
 });
+
+test("a guest's leave is sent at once", () => {
+  const { session } = setUp();
+  Wire.newest.say({ case: "waitingRoom", value: {} });
+  session.request({ case: "leave", value: {} });
+  expect(Wire.newest.heard.at(-1)).toMatchObject({
+    value: { counter: 1n, change: { kind: { case: "leave" } } },
+  });
+});

@@ -85,6 +85,9 @@ export class Session {
   request(change: Change): Pending {
     if (this.#over) return { counter: 0n, decided: Promise.reject(this.#over) };
     const pending = this.#requests.add(change);
+    // It is the one request that a guest can make. The answer is the end of the session.
+    if (change.case === "leave" && !change.value.participant && !this.#attachment && this.#life)
+      this.send({ case: "request", value: { counter: pending.counter, change: { kind: change } } });
     const overdue = setTimeout(() => this.probe(), silenceMs);
     const answered = () => clearTimeout(overdue);
     pending.decided.then(answered, answered);
