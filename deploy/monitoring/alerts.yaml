@@ -200,7 +200,7 @@ groups:
 
       - alert: LanternRoomIsOverItsBudget
         expr: |
-          rate(lantern_worker_refusals_total{reason=~"room_rate|room_size"}[1m]) > 0
+          rate(lantern_worker_refusals_total{reason=~"room_rate|room_size|owner_busy|owner_queue"}[1m]) > 0
           or rate(lantern_worker_sheds_total{reason=~"cap|offender"}[5m]) > 0
         for: 5m
         labels: {severity: ticket}

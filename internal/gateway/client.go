@@ -166,6 +166,10 @@ func (c *client) end(reason *signalpb.Error) {
 }
 
 func (c *client) End(last *signalpb.ServerMessage) {
+	// One ticket serves any number of resumes that fail, and each lingers for the closing handshake.
+	if c.participant.Load() == 0 {
+		c.g.connections.doubt(c.conn)
+	}
 	if last == nil {
 		c.Socket.End(nil)
 	} else if c.Socket.End(session.Encode(last)) {

@@ -104,6 +104,16 @@ func (cs *connections) proveLocked(conn net.Conn) {
 	}
 }
 
+// doubt undoes prove.
+func (cs *connections) doubt(conn net.Conn) {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	if place, open := cs.open[conn]; open && place == nil {
+		cs.open[conn] = cs.unproven.PushBack(conn)
+		unprovenGauge.Set(float64(cs.unproven.Len()))
+	}
+}
+
 func (cs *connections) forget(conn net.Conn) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()

@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"io"
 	"net"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/cluster/clustertest"
 	"github.com/lanternwork/lantern/internal/sim/standstill"
+	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 // limitFiles starts the gateway again under a limit on open files.
@@ -76,4 +78,19 @@ func TestIdleSocketsKeepNobodyOutAndEndNoCall(t *testing.T) {
 	ada.quiet()
 	_ = ada.ws.CloseNow()
 	eventually(t, func() bool { return l.readiness() == "ok\n" })
+}
+
+func TestResumesThatFailWithASoundTicketKeepNobodyOut(t *testing.T) {
+	const files = 128
+	l := startLive(t, 1)
+	l.limitFiles(files)
+	ada := l.enter("r", "ada")
+	for range files {
+		// It reads the answer, and not the Close frame after it.
+		stranger := ada.resume(l.url, func(m *signalpb.Resume) { m.Secret = []byte(rand.Text() + "secret") })
+		if m, err := stranger.receive(); m.GetClosed().GetCode() != signalpb.Error_CODE_GONE {
+			t.Fatalf("got %v (%v)", m, err)
+		}
+	}
+	l.enter("r", "bob")
 }

@@ -29,6 +29,8 @@ type connection struct {
 	address  netip.AddrPort
 	path     string
 	up, down flow
+	// pathLines counts the lines that the log has had about the path.
+	pathLines meter
 
 	level signalpb.Quality_Level
 	// confirmed is when the connection was last as bad as its level says.

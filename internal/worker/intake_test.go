@@ -4,7 +4,9 @@ package worker
 
 import (
 	"fmt"
+	"log/slog"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -162,6 +164,21 @@ func TestAGuestHasNoMoreConnectionsThanAParticipant(t *testing.T) {
 		}
 		for i, s := range all {
 			expect(t, fmt.Sprint("connection ", i, " is open"), s.closed == nil, i >= len(all)-maxSessions)
+		}
+	})
+}
+
+func TestReportsOfNewPathsDoNotFillTheLog(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		ada := d.join(d.pass("ada"))
+		var lines strings.Builder
+		d.slowDown(0).log = slog.New(slog.NewTextHandler(&lines, nil))
+		for i := range 200 {
+			ada.link.Send(&clusterpb.ToWorker{Session: ada.id, Kind: &clusterpb.ToWorker_Report{Report: &signalpb.Report{Path: fmt.Sprint(i)}}})
+		}
+		d.w.run(100 * ms)
+		if count := strings.Count(lines.String(), "media path"); count == 0 || count > 10 {
+			t.Errorf("the log has %d lines about it", count)
 		}
 	})
 }

@@ -11,6 +11,8 @@ import (
 )
 
 const (
+	// A participant's changes of path are logged once a second at most, after pathLineBurst.
+	pathLineBurst = 5
 	// maxQualities bounds a list that goes to everybody, just when a network is in trouble.
 	maxQualities = 100
 	maxPath      = 40
@@ -44,7 +46,11 @@ func (q *qualities) measure(p *person, stats plane.PeerStats) {
 func (q *qualities) notePath(p *person, path string) {
 	if path != "" && len(path) <= maxPath && path != p.connection.path {
 		p.connection.path = path
-		p.log(q.log, "media path", "path", path)
+		// A client can name a new one in every report, and its lines would crowd out the worker's others.
+		if next, over := p.connection.pathLines.with(1, 1, pathLineBurst, q.clock()); over <= 0 {
+			p.connection.pathLines = next
+			p.log(q.log, "media path", "path", path)
+		}
 	}
 }
 
