@@ -1,0 +1,33 @@
+# 39. Webhook events were lost with no `events.lost`
+
+**Found by** a model that tested the admin API, and by reading. Another model showed the lost notice on real processes.
+
+**Showed as** an app that never heard of a join, or of a whole meeting, and was never told to read the room again.
+
+**Cause.** There were three.
+
+- Past 36 MiB the store drops a room's history by itself. A new owner that had yet to fetch it could not know what had been owed in it.
+- After 15 minutes an ended room's loss went into a notice for all rooms, which was only in the worker's memory.
+- A room that a new era forgot was ended by its old owner. If that had died too, the app heard nothing until the shard's next event.
+
+**Fix.** The first two rules need room version 3.
+
+- **A gap is a loss.** We had [once given up](../webhooks.md) on that, since a quiet room's log also starts after the last event that was delivered. Now the owner logs how far
+  *nothing is owed*, before each snapshot. So it does not matter who trimmed, or whether the owner lived to see it. The entry covers its own position, or an idle room would
+  write one for ever. In an older room, an owner announces a loss if the history that it fetches comes back short.
+- **One log stands for the rest.** A room hands its loss over only while some log on its worker has a committed mark, and else marks its own. A marked log
+  stays until the notice is delivered, and whoever loads one sends that notice.
+- A worker that sees a shard's era rise sends the notice for all rooms.
+
+We first tried to have the owner foresee the store's drop and hold its snapshot back. Each variant left a crash window, or could deadlock with a full log.
+
+**The review,** by a model that did not write it, pressed eight points. The code now allows for these: an owner must not vouch while it has no queue, or beyond what has committed; the end of a meeting
+can no longer be read at the last position notified; marks would have gathered with each restart; and an idle room must be shown to rest.
+
+**Test.** `TestWebhooksThatTheStoreDropsWithTheHistoryAreAnnounced`, `TestALogThatKeepsOthersLossesOutlivesItsOwner`, `TestTheAppHearsOfANewEraThatNoOwnerSurvived`, and
+`TestAQuietRoomRestsAndItsSuccessorAnnouncesNoLoss` against false notices. The probes `api/silent-loss` and `leads/lost-notice` are now right.
+
+**Cost.** One small entry before each snapshot of a room that has changed, and about one ended log for each worker while the endpoint is dead. A new era brings one notice from each worker. A notice
+can be needless: if webhooks are turned on under running calls, or an owner dies just after its log has risen to version 3.
+
+**What is left.** If every worker restarts together with a new era, none sees it rise, and the app learns of it from the `era` of the next event.
