@@ -4,12 +4,9 @@ import (
 	"errors"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/lanternwork/lantern/internal/gateway/session"
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/clusterpb"
-	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 	"github.com/lanternwork/lantern/token"
 )
@@ -136,22 +133,4 @@ func (g *gateway) verifyAt(signed string, at time.Time) (token.Claims, error) {
 		keys = append(keys, token.Key(key))
 	}
 	return token.Verify(keys, signed, at)
-}
-
-// A ticket is a room's claim, sealed with the room's name. It is a pointer to
-// the owner, not a credential, and is sealed so that no client can point a
-// gateway at an address of its choice.
-func (g *gateway) sealTicket(name string, claim *logpb.Claim) []byte {
-	return g.credentials.Seal(session.Encode(&logpb.Claim{Epoch: claim.GetEpoch(), Owner: claim.GetOwner()}), []byte(name))
-}
-
-// openTicket returns nil for a ticket that it cannot open. A call can outlive
-// a sealing key, and with the store up a resume needs no ticket.
-func (g *gateway) openTicket(name string, sealed []byte) *logpb.Claim {
-	claim := new(logpb.Claim)
-	plain, err := g.credentials.Open(sealed, []byte(name))
-	if err != nil || proto.Unmarshal(plain, claim) != nil {
-		return nil
-	}
-	return claim
 }

@@ -22,6 +22,7 @@ const rememberedDepartures = 1024
 func (s *State) Claim(claim *logpb.Claim) {
 	s.position++
 	s.enterEpoch(Epoch(claim.Epoch))
+	s.enterHistory(claim)
 	for _, m := range s.members {
 		if m.Progress == nil {
 			continue
@@ -73,6 +74,8 @@ func (s *State) absorb(entry *logpb.Entry) {
 	switch detail := entry.Detail.(type) {
 	case *logpb.Entry_Opened:
 		s.settings = detail.Opened
+	case *logpb.Entry_Vouched:
+		s.custody.history = detail.Vouched
 	case *logpb.Entry_Notified:
 		s.notified = detail.Notified
 	case *logpb.Entry_WebhooksLost:

@@ -35,6 +35,7 @@ type State struct {
 	lastID       uint32
 	metadata     string
 	meeting      succession
+	custody      custody
 	notified     uint64
 	webhooksLost uint64
 	keepsLosses  bool
@@ -68,6 +69,7 @@ func restore(from *logpb.State) *State {
 		meeting: succession{
 			life: Life(from.Life), ended: from.Ended, endedIn: Epoch(from.EndedIn), endReason: from.EndReason, interrupted: from.Interrupted,
 		},
+		custody:  restoreCustody(from),
 		entrance: entrance{policy: from.Policy, guests: from.Guests}, issuerAheadUs: from.IssuerAheadUs, bygones: restoreBygones(from),
 		commands: commandMemory{byID: map[uint64]*logpb.Command{}, repeatableUntilUs: from.RepeatableUntilUs}, removals: removals{},
 		members: map[uint32]*logpb.Member{}, tracks: map[uint32]*signalpb.Track{},
@@ -100,6 +102,7 @@ func (s *State) Snapshot() *logpb.State {
 		EndReason: s.meeting.endReason, Interrupted: s.meeting.interrupted,
 		Commands: slices.Concat(s.commands.plain, s.commands.keyed), RepeatableUntilUs: s.commands.repeatableUntilUs,
 		Policy: s.entrance.policy, Guests: s.entrance.guests, IssuerAheadUs: s.issuerAheadUs, Decided: s.bygones.sorted(), Attended: s.bygones.attended,
+		History: s.custody.history, Unvouched: s.custody.unvouched, Breaks: s.custody.breaks,
 		Members: s.Members(), Tracks: s.Tracks(),
 	}
 }

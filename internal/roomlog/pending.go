@@ -38,6 +38,8 @@ type Writer struct {
 type PendingBatch struct {
 	// Header starts as the last batch's. The caller may change Shard, Shards and Draining.
 	Header Header
+	// History is the store's, for the claims.
+	History uint64
 
 	table *Table
 	// inFlight has the batches that have ended and that the table lacks, oldest first.
@@ -143,7 +145,7 @@ func (d *PendingBatch) Claim(room string, owner *logpb.Worker, cause logpb.Claim
 // ClaimAfter is Claim for a room that has met crashes, which the claim records.
 func (d *PendingBatch) ClaimAfter(crashes *logpb.Crashes, room string, owner *logpb.Worker, cause logpb.Claim_Cause) *logpb.Claim {
 	h := d.head(room)
-	claim := &logpb.Claim{Epoch: d.Header.Floor + 1, Cause: cause, Owner: owner, TimeUs: d.Header.Time, Crashes: crashes}
+	claim := &logpb.Claim{Epoch: d.Header.Floor + 1, Cause: cause, Owner: owner, TimeUs: d.Header.Time, Crashes: crashes, History: d.History}
 	if h.claim != nil {
 		claim.Epoch, claim.Previous = h.epoch+1, h.claim.GetOwner()
 	}

@@ -31,10 +31,10 @@ type shard struct {
 	clock                Clock
 	roomVersion          atomic.Uint32
 
-	// delivery orders the callbacks, and guards term and furthest.
+	// delivery orders the callbacks, and guards term.
 	delivery sync.Mutex
 	term     uint64
-	furthest *clusterpb.LeaderHeartbeat
+	witness  witness
 }
 
 func newShard(set *Set, index int, addresses []string) *shard {
@@ -139,8 +139,8 @@ func (s *shard) receive(from *link.Conn, m *clusterpb.FromStore, tunnelled bool)
 		s.delivery.Lock()
 		defer s.delivery.Unlock()
 		// A new term's must not replace what its leader has yet to be told.
-		if kind.Committed.GetTerm() == s.term && kind.Committed.GetProgress() > s.furthest.GetProgress() {
-			s.furthest = kind.Committed
+		if kind.Committed.GetTerm() == s.term {
+			s.witness.hear(kind.Committed)
 		}
 	case *clusterpb.FromStore_LeaderHeartbeat:
 		if s.heartbeat(from, kind.LeaderHeartbeat) && !tunnelled {
@@ -166,10 +166,6 @@ func (s *shard) heartbeat(from *link.Conn, beat *clusterpb.LeaderHeartbeat) bool
 	if !s.set.layout.accept(s.index, beat.GetShards()) {
 		return false
 	}
-	earlier := s.furthest
-	if beat.GetProgress() > earlier.GetProgress() {
-		s.furthest = beat
-	}
 	now := s.set.uptime()
 	s.clock.Observe(beat.GetTimeUs(), now)
 	s.roomVersion.Store(beat.GetRoomVersion())
@@ -178,12 +174,11 @@ func (s *shard) heartbeat(from *link.Conn, beat *clusterpb.LeaderHeartbeat) bool
 		from.Pace(max(MinWriteGap, time.Duration(beat.GetWriteGapUs())*time.Microsecond))
 	}
 	if beat.GetTerm() == s.term && s.leader.Load() == from {
+		s.witness.hear(beat)
 		return true
 	}
 	s.term = beat.GetTerm()
-	if earlier != nil {
-		from.Send(&clusterpb.ToStore{TimeUs: s.reckoning(), Kind: &clusterpb.ToStore_LastLeaderHeartbeat{LastLeaderHeartbeat: earlier}})
-	}
+	s.witness.greet(from, beat, s.reckoning())
 	s.leader.Store(from)
 	s.calls.redirect(from)
 	if s.set.cfg.OnLeader != nil {
@@ -201,6 +196,6 @@ func (s *shard) straggles(from *link.Conn, beat *clusterpb.LeaderHeartbeat) bool
 		return true
 	default:
 	}
-	overtaken := beat.GetTerm() == s.term && from != s.leader.Load() && beat.GetProgress() < s.furthest.GetProgress()
+	overtaken := beat.GetTerm() == s.term && from != s.leader.Load() && beat.GetProgress() < s.witness.furthest().GetProgress()
 	return (beat.GetTerm() < s.term || overtaken) && s.promptFor() > 0
 }

@@ -24,8 +24,10 @@ const (
 // leader is a replica during one term.
 type leader struct {
 	*replica
-	term     *lead.Term
-	number   uint64
+	term   *lead.Term
+	number uint64
+	// raftTerm is at most that of the fence.
+	raftTerm uint64
 	pipeline pipeline
 	writeGap writeGap
 	// placed is when the last round began that ran the placer, whether or not it needed a commit.
@@ -147,6 +149,7 @@ func (l *leader) fence(ctx context.Context) error {
 		l.clock.resume(ctx, l.table.Len() > 0)
 		now := time.Now()
 		previous := l.table.Header().Time
+		l.raftTerm = l.member.Term()
 		batch := roomlog.Fence(l.table, max(l.member.Era(), l.table.Header().Era), l.clock.at(now))
 		switch err := l.commit(ctx, batch); {
 		case errors.Is(err, batchlog.ErrFenced):
@@ -164,6 +167,7 @@ func (l *leader) fence(ctx context.Context) error {
 			cfg.Outage = now.Sub(l.clock.when(previous))
 		}
 		l.term = lead.New(now, l.table, cfg)
+		l.term.SetHistory(l.lastCommit().GetHistory())
 		l.number, l.writeGap = l.progress(), newWriteGap(now, l.table.OwnerCount())
 		terms.Inc()
 		slog.Info("leading", "term", l.number, "era", l.table.Header().Era, "rooms", l.table.Len(), "since_last_commit", cfg.Outage, "took", time.Since(began))
@@ -272,10 +276,10 @@ func (l *leader) finish(result batchlog.Result) error {
 
 func (l *leader) sendHeartbeat() {
 	l.links.pin(l.table) // A heartbeat accepts its receiver's layout.
-	l.links.peers.heartbeat(&clusterpb.LeaderHeartbeat{
-		Term: l.number, Progress: l.progress(), TimeUs: l.clock.at(time.Now()), Shards: l.table.Header().Shards,
-		WriteGapUs: uint32(l.writeGap.adjust(time.Now()).Microseconds()), RoomVersion: l.term.Placer.CommonVersion(),
-	})
+	beat := l.lastCommit()
+	beat.TimeUs, beat.Shards, beat.RoomVersion = l.clock.at(time.Now()), l.table.Header().Shards, l.term.Placer.CommonVersion()
+	beat.WriteGapUs = uint32(l.writeGap.adjust(time.Now()).Microseconds())
+	l.links.peers.heartbeat(beat)
 }
 
 func (l *leader) runBackgroundTasks(ctx context.Context) {

@@ -15,7 +15,7 @@ import (
 )
 
 // No disk can show that most disks are old, but workers and gateways can: each
-// tells a new leader the last commit that it has heard of, before it asks for anything.
+// tells a new leader the last commits that it knows of, before it asks for anything.
 // A log that has gone back would hand out epochs and packet indexes again.
 
 const eraShift = 32
@@ -44,14 +44,28 @@ func (s *stampedLink) SendWithin(m proto.Message, wait time.Duration) {
 
 // stamp follows each commit, before anybody is told of it.
 func (l *leader) stamp() {
-	committed := &clusterpb.LeaderHeartbeat{Term: l.number, Progress: l.progress()}
-	l.links.stamp.Store(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Committed{Committed: committed}})
+	l.links.stamp.Store(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Committed{Committed: l.lastCommit()}})
+}
+
+// lastCommit names the last batch, in a way that no other history of the store can.
+func (l *leader) lastCommit() *clusterpb.LeaderHeartbeat {
+	commit := &clusterpb.LeaderHeartbeat{Term: l.number, Progress: l.progress(), Era: l.table.Header().Era, RaftTerm: l.raftTerm}
+	commit.Store, commit.History = l.member.History()
+	return commit
 }
 
 // lacks reports whether a heartbeat came from a batch that this log does not have, and notes its era.
 func (l *leader) lacks(heard *clusterpb.LeaderHeartbeat) bool {
 	l.latestEra = max(l.latestEra, uint32(heard.GetTerm()>>eraShift))
-	return isAhead(heard, l.number, l.progress())
+	if isAhead(heard, l.number, l.progress()) {
+		return true
+	}
+	// A log that has gone back grows over what it lost. What an earlier era lost has been announced.
+	own := l.lastCommit()
+	if heard.GetEra() != own.GetEra() {
+		return heard.GetEra() > own.GetEra()
+	}
+	return heard.GetHistory() != own.GetHistory() && !l.member.Includes(heard.GetRaftTerm(), heard.GetProgress()-uint64(heard.GetEra())<<eraShift)
 }
 
 // isAhead compares a heartbeat with a leader's own term and progress. Every earlier term ended before this one's fence.

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/cluster"
+	"github.com/lanternwork/lantern/internal/cluster/clustertest"
 	"github.com/lanternwork/lantern/internal/credentials"
 	"github.com/lanternwork/lantern/internal/link"
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -81,5 +83,50 @@ func TestAnAnswerNamesTheCommitThatItFollows(t *testing.T) {
 		if heard <= before {
 			t.Fatalf("the answer came with no commit after %d", before)
 		}
+	}
+}
+
+// greetAsGateway tells the leader of a commit, if there is one, and returns the next that it hears of.
+func greetAsGateway(t *testing.T, c *cluster.Cluster, heard *clusterpb.LeaderHeartbeat) *clusterpb.LeaderHeartbeat {
+	set := must(credentials.Load(c.Credentials(credentials.Gateway)))
+	conn := must(link.Dial(t.Context(), c.Process("s1").Listen.String(), set.ClientTLS(credentials.Store)))
+	defer conn.Close()
+	conn.Send(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Hello{Hello: &clusterpb.Hello{Gateway: "g", Shards: 1}}})
+	for beats := 0; ; {
+		var m clusterpb.FromStore
+		check(conn.Receive(&m))
+		if m.GetLeaderHeartbeat() == nil {
+			continue
+		}
+		if beats++; heard == nil || beats == 3 {
+			return m.GetLeaderHeartbeat()
+		}
+		conn.Send(&clusterpb.ToStore{Kind: &clusterpb.ToStore_LastLeaderHeartbeat{LastLeaderHeartbeat: heard}})
+	}
+}
+
+func TestALogThatHasGrownOverALostCommitIsFoundOut(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Config{StoreNodes: 1})
+	node := c.Processes(cluster.Store)[0]
+	restart := func(withDisk func() error) {
+		check(node.Kill())
+		check(withDisk())
+		check(node.Restart(t.Context()))
+		check(node.Ready(t.Context()))
+	}
+	kept := greetAsGateway(t, c, nil)
+	check(node.SaveDisk())
+	lost := greetAsGateway(t, c, kept)
+	restart(node.RollBackDisk)
+	for greetAsGateway(t, c, nil).GetProgress() <= lost.GetProgress() {
+	}
+	restart(func() error { return nil })
+
+	if now := greetAsGateway(t, c, kept); now.GetEra() != kept.GetEra() {
+		t.Fatalf("a commit that the log has started era %d", now.GetEra())
+	}
+	if now := greetAsGateway(t, c, lost); now.GetEra() <= lost.GetEra() {
+		t.Errorf("%v goes on without %v", now, lost)
 	}
 }

@@ -178,6 +178,10 @@ func (r *reception) resume(s *session) bool {
 	resume := s.resume
 	p := r.people[resume.Participant]
 	switch {
+	case r.state.Lost(room.Epoch(resume.Served), resume.Position):
+		// Without an epoch, this tells the client that the store may have forgotten a removal.
+		r.audience.close(s)
+		s.finish(closed(0, rejoin("the store has lost changes that this client has seen")))
 	case p == nil || !p.holds(resume.Secret) || r.state.Member(p.id) != nil && r.state.Over(room.Epoch(resume.Life)):
 		r.turnAway(s)
 	case r.state.Member(p.id) == nil && r.state.TimedOut(resume.Secret):

@@ -245,6 +245,7 @@ func (c *simShards) dial() {
 	})
 }
 
+func (c *simShards) History(int) uint64               { return 0 }
 func (c *simShards) Time(int) time.Duration           { return c.clock.At(c.store.w.now) }
 func (c *simShards) RoomVersion(int) uint32           { return c.roomVersion }
 func (c *simShards) For(string) int                   { return 0 }

@@ -78,8 +78,19 @@ func (o *owner) begin() {
 	o.takeover.ran, o.takeover.logSize = o.since, o.history.size+o.journal.SizeAfter(0)
 	o.snapshot() // A log that is full must be trimmed before anything is added to it.
 	o.meeting.open()
+	o.vouch()
 	o.count(o.clock())
 	takeoverSeconds.WithLabelValues(causeName(o.claim.Cause)).Observe(o.takeover.loading.Seconds())
+}
+
+// vouch logs that the room has run on into the store's present history, so that a successor may use its keys.
+func (o *owner) vouch() {
+	if o.phase != running {
+		return
+	}
+	if entry := o.state.Vouch(o.worker.store.History(o.shard)); entry != nil {
+		o.journal.propose(entry)
+	}
 }
 
 // takeover is how a room came to run here, until that has been logged.

@@ -37,6 +37,7 @@ type store interface {
 	Send(shard int, m *clusterpb.ToStore)
 	Available(shard int) bool
 	Time(shard int) time.Duration
+	History(shard int) uint64
 	RoomVersion(shard int) uint32
 }
 
@@ -123,6 +124,7 @@ func (w *worker) sync(shard int) {
 	w.store.Send(shard, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Sync{Sync: sync}})
 	for _, o := range held {
 		o.post(o.resend)
+		o.post(o.vouch)
 	}
 }
 

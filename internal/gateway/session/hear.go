@@ -203,7 +203,8 @@ func (r *Room) welcome(now time.Time, m *clusterpb.Welcomes) {
 func (s *Session) attached(now time.Time, epoch uint64, m *signalpb.Attached, sharedRoster bool) {
 	r := s.room
 	var handoff time.Duration
-	if s.joining() {
+	joined := s.joining()
+	if joined {
 		s.admission, s.participant, s.position = nil, m.GetParticipant(), m.GetRoster().GetPosition()
 	} else if s.handedOff {
 		handoff, s.urgent = now.Sub(r.followed), true
@@ -217,7 +218,8 @@ func (s *Session) attached(now time.Time, epoch uint64, m *signalpb.Attached, sh
 	s.attachment++
 	s.life = cmp.Or(s.life, epoch)
 	s.handedOff, s.dropped, s.served = false, nil, s.tried
-	if m.Attachment, m.Ticket = s.attachment, r.ticket; s.outdated() {
+	// A ticket bears witness to the commits before it, so a newcomer's is fresh.
+	if m.Attachment, m.Ticket = s.attachment, r.ticket; joined || s.outdated() {
 		m.Ticket = r.host.Ticket(s.served)
 	}
 	if m.GetRoute() != nil {

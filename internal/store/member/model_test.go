@@ -10,15 +10,15 @@ import (
 	"testing"
 )
 
-var modelBounds = flag.String("member.model", "", "bounds with which TestModel runs, such as '-DSTOPS=2 -DTERMS=3'; it needs spin and cc")
+var modelBounds = flag.String("member.model", "", "bounds with which TestModel runs, as in `make test-model`; it needs spin and cc")
 
 // checkModel returns Spin's report.
 func checkModel(t *testing.T, model []byte, defines ...string) string {
 	dir := t.TempDir()
-	must(t, os.WriteFile(dir+"/rejoin.pml", model, 0o600))
+	must(t, os.WriteFile(dir+"/model.pml", model, 0o600))
 	var report []byte
 	for _, line := range [][]string{
-		slices.Concat([]string{"spin"}, defines, []string{"-a", "rejoin.pml"}),
+		slices.Concat([]string{"spin"}, defines, []string{"-a", "model.pml"}),
 		{"cc", "-O1", "-w", "-DSAFETY", "-DCOLLAPSE", "-DMEMLIM=8000", "-o", "pan", "pan.c"},
 		{"./pan", "-m1000000", "-w26"},
 	} {
@@ -36,15 +36,23 @@ func TestModel(t *testing.T) {
 	if *modelBounds == "" {
 		t.Skip("needs -member.model")
 	}
-	model, err := os.ReadFile("testdata/rejoin.pml")
-	must(t, err)
 	bounds := strings.Fields(*modelBounds)
-	if report := checkModel(t, model, bounds...); !strings.Contains(report, "errors: 0") || strings.Contains(report, "not completed") {
-		t.Fatal(report)
-	}
-	for _, flaw := range regexp.MustCompile(`#ifn?def (FLAW_\w+)`).FindAllSubmatch(model, -1) {
-		if report := checkModel(t, model, append(bounds, "-D"+string(flaw[1]))...); !strings.Contains(report, "assertion violated") {
-			t.Errorf("%s goes unnoticed:\n%s", flaw[1], report)
+	for _, name := range []string{"rejoin", "history"} {
+		model, err := os.ReadFile("testdata/" + name + ".pml")
+		must(t, err)
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if report := checkModel(t, model, bounds...); !strings.Contains(report, "errors: 0") || strings.Contains(report, "not completed") {
+				t.Error(report)
+			}
+		})
+		for _, flaw := range regexp.MustCompile(`#ifn?def (FLAW_\w+)`).FindAllSubmatch(model, -1) {
+			t.Run(name+"/"+string(flaw[1]), func(t *testing.T) {
+				t.Parallel()
+				if report := checkModel(t, model, append(slices.Clip(bounds), "-D"+string(flaw[1]))...); !strings.Contains(report, "assertion violated") {
+					t.Errorf("it goes unnoticed:\n%s", report)
+				}
+			})
 		}
 	}
 }

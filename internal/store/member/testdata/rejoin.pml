@@ -160,6 +160,11 @@ end:	do
 #endif
 		vote[n] = (termOf(log[n]) > vote[n] -> termOf(log[n]) : vote[n]) }
 
+	/* borrow.go: a node copies the most complete log from one that cannot write, and may give up after any entry. */
+#define lends(p, n) (ahead(log[p], log[n]) && comparable && (phase[third(n, p)] == gone || !ahead(log[third(n, p)], log[p])))
+	:: d_step { phase[n] == waiting && phase[p] == waiting && lends(p, n) ->
+		dropSeat(n); fetch(log[n], log[p]); vote[n] = (termOf(log[n]) > vote[n] -> termOf(log[n]) : vote[n]) }
+
 	/* receipt.go */
 	:: d_step { phase[n] == voter && votes(p, cluster[n]) && stops < STOPS ->
 		halt(n); keeper[n] = p; receiptVote[n] = vote[n]; receiptID[n] = id[n]; copy(receiptLog[n], log[n]) }

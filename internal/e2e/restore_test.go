@@ -1,0 +1,104 @@
+package e2e
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/lanternwork/lantern/internal/cluster"
+	"github.com/lanternwork/lantern/internal/room"
+)
+
+// era does not ask the store, since whoever did would be a witness.
+func (p *person) era() uint32 { return room.Epoch(p.Session().Epoch).Era() }
+
+// restartSite kills every server, and starts each again once meanwhile has dealt with the store's disk.
+func (c *call) restartSite(meanwhile func(store *cluster.Process) error) {
+	c.t.Helper()
+	servers := slices.Concat(c.Processes(cluster.Store), c.Processes(cluster.Worker), c.Processes(cluster.Gateway))
+	for _, p := range servers {
+		_ = p.Kill() // A test may have killed it already.
+	}
+	c.check(meanwhile(servers[0]))
+	for _, p := range servers {
+		c.revive(p)
+	}
+}
+
+func (p *person) awaitRejoin() {
+	p.t.Helper()
+	p.call.await(func() error {
+		if p.Stats().Rejoins == 0 || p.Session().Participant == 0 {
+			return fmt.Errorf("%s has not joined again: %v, %+v", p.name, p.Err(), p.Session())
+		}
+		return nil
+	})
+}
+
+// Nothing can tell this from a restart on old disks, which lack index ceilings.
+func TestKeysDoNotOutliveBothTheStoreAndTheirOwner(t *testing.T) {
+	c := startCall(t, 1)
+	p := c.pair()
+	epoch, era := p.bob.Session().Epoch, p.bob.era()
+	c.restartSite(func(*cluster.Process) error { return nil })
+	c.await(func() error {
+		if p.bob.Session().Epoch == epoch {
+			return fmt.Errorf("bob is still in epoch %d", epoch)
+		}
+		return nil
+	})
+	p.flows()
+	for _, who := range []*person{p.ada, p.bob} {
+		if s := who.Stats(); s.Reconnects == 0 || s.Rejoins > 0 {
+			t.Errorf("%s should have made a handshake, and nothing more: %+v", who.name, s)
+		}
+	}
+	if now := p.bob.era(); now != era {
+		t.Errorf("era %d became %d", era, now)
+	}
+}
+
+func TestKeysOutliveAnOwnerThatRanThroughTheStoresRestart(t *testing.T) {
+	c := startCall(t, 2)
+	p, store := c.pair(), c.Process("s1")
+	c.check(store.Kill())
+	c.revive(store)
+	// The first change may have been proposed before the owner heard of the new leader.
+	for range 2 {
+		c.await(func() error { return p.ada.SetAttributes(map[string]string{"hand": "up"}).Wait(c.context()) })
+	}
+	p.bob.handOff((*cluster.Process).Kill)
+	p.flows()
+	keptTheirKeys(t, p.ada, p.bob)
+}
+
+func TestATicketForAClaimThatTheLogLacksStartsAnEra(t *testing.T) {
+	c := startCall(t, 2)
+	ada := c.join("ada")
+	era := ada.era()
+	c.check(c.Process("s1").SaveDisk())
+	ada.handOff((*cluster.Process).Kill)
+	ada.forgetFeed()
+	c.restartSite((*cluster.Process).RollBackDisk)
+	ada.awaitRejoin()
+	if now := ada.era(); now <= era {
+		t.Errorf("era %d follows %d", now, era)
+	}
+}
+
+func TestAClientThatKnowsMoreThanTheLogJoinsAgain(t *testing.T) {
+	c := startCall(t, 1)
+	ada := c.join("ada")
+	c.check(c.Process("s1").SaveDisk())
+	ada.must(ada.SetAttributes(map[string]string{"hand": "up"}))
+	ada.forgetFeed()
+	c.restartSite((*cluster.Process).RollBackDisk)
+	ada.awaitRejoin()
+}
+
+// forgetFeed precedes a join into a log that gives its positions out again.
+func (p *person) forgetFeed() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.events = nil
+}

@@ -1,0 +1,63 @@
+package room
+
+import (
+	"slices"
+
+	"github.com/lanternwork/lantern/proto/logpb"
+)
+
+// rememberedBreaks is more than can happen while somebody may still resume.
+const rememberedBreaks = 8
+
+// custody is what shows that a log has lost nothing.
+//
+// When a store's nodes compare logs they begin a new history, and most of their disks may have
+// been old. An owner that ran through that vouches for its log by adding an entry, which commits
+// only directly after all its others. If it died first, the next claim is a break: the log may lack
+// index ceilings that were used, so none of its keys is used again.
+type custody struct {
+	// history is the one in which the log is known to be whole, or 0.
+	history uint64
+	// unvouched means that a drain came before the old owner's word. No later owner can give that.
+	unvouched bool
+	breaks    []*logpb.Break
+}
+
+func restoreCustody(from *logpb.State) custody {
+	return custody{history: from.History, unvouched: from.Unvouched, breaks: from.Breaks}
+}
+
+// Vouch returns the entry with which a running owner takes its log into a history, or nil if none is needed.
+func (s *State) Vouch(history uint64) *logpb.Entry {
+	if history == 0 || history == s.custody.history {
+		return nil
+	}
+	return &logpb.Entry{Detail: &logpb.Entry_Vouched{Vouched: history}}
+}
+
+// Lost reports whether somebody who was last served under an epoch, and read
+// through a position, has read records that are no longer in the log.
+func (s *State) Lost(served Epoch, position uint64) bool {
+	return served != 0 && slices.ContainsFunc(s.custody.breaks, func(b *logpb.Break) bool {
+		return served < Epoch(b.Epoch) && position >= b.Position
+	})
+}
+
+func (s *State) enterHistory(claim *logpb.Claim) {
+	c := &s.custody
+	switch {
+	case claim.History == 0:
+		return
+	case s.position == 1:
+	case claim.Cause == logpb.Claim_CAUSE_DRAINED:
+		// A build that vouches for nothing leaves no history either.
+		c.unvouched = c.unvouched || c.history != 0 && c.history != claim.History
+	case c.unvouched || c.history != claim.History:
+		c.unvouched = false
+		c.breaks = append(c.breaks[max(0, len(c.breaks)+1-rememberedBreaks):], &logpb.Break{Epoch: claim.Epoch, Position: s.position})
+		for _, m := range s.members {
+			m.SealedKeys, m.Progress = nil, nil
+		}
+	}
+	c.history = claim.History
+}
