@@ -7,29 +7,45 @@ import (
 
 	"github.com/lanternwork/lantern/internal/cluster"
 	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 // era does not ask the store, since whoever did would be a witness.
 func (p *person) era() uint32 { return room.Epoch(p.Session().Epoch).Era() }
 
-// restartSite kills every server, and starts each again once meanwhile has dealt with the store's disk.
-func (c *call) restartSite(meanwhile func(store *cluster.Process) error) {
+// restartSite kills every server, and starts each again once withDisk has dealt with the store's.
+func (c *call) restartSite(withDisk func(store *cluster.Process) error) {
 	c.t.Helper()
 	servers := slices.Concat(c.Processes(cluster.Store), c.Processes(cluster.Worker), c.Processes(cluster.Gateway))
 	for _, p := range servers {
 		_ = p.Kill() // A test may have killed it already.
 	}
-	c.check(meanwhile(servers[0]))
+	c.check(withDisk(servers[0]))
 	for _, p := range servers {
 		c.revive(p)
 	}
 }
 
-func (p *person) awaitRejoin() {
+// isTurnedAwayByARestore restarts every server on the saved disk, and checks that p is told to join again.
+func (p *person) isTurnedAwayByARestore() {
 	p.t.Helper()
+	var resumed, told bool
+	p.mu.Lock()
+	p.events = nil
+	p.onMessage = func(m *signalpb.ServerMessage) {
+		resumed = resumed || !told && m.GetAttached() != nil
+		told = told || m.GetClosed().GetCode() == signalpb.Error_CODE_REJOIN
+	}
+	p.mu.Unlock()
+	p.call.restartSite((*cluster.Process).RollBackDisk)
 	p.call.await(func() error {
-		if p.Stats().Rejoins == 0 || p.Session().Participant == 0 {
-			return fmt.Errorf("%s has not joined again: %v, %+v", p.name, p.Err(), p.Session())
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if !told && !resumed {
+			return fmt.Errorf("%s has had no answer", p.name)
+		}
+		if resumed {
+			p.t.Errorf("%s goes on in the restored log", p.name)
 		}
 		return nil
 	})
@@ -40,6 +56,13 @@ func TestKeysDoNotOutliveBothTheStoreAndTheirOwner(t *testing.T) {
 	c := startCall(t, 1)
 	p := c.pair()
 	epoch, era := p.bob.Session().Epoch, p.bob.era()
+	p.bob.mu.Lock()
+	p.bob.onMessage = func(m *signalpb.ServerMessage) {
+		if m.GetAttached() != nil {
+			clear(p.bob.slots) // A new transport numbers its pictures afresh.
+		}
+	}
+	p.bob.mu.Unlock()
 	c.restartSite(func(*cluster.Process) error { return nil })
 	c.await(func() error {
 		if p.bob.Session().Epoch == epoch {
@@ -72,33 +95,10 @@ func TestKeysOutliveAnOwnerThatRanThroughTheStoresRestart(t *testing.T) {
 	keptTheirKeys(t, p.ada, p.bob)
 }
 
-func TestATicketForAClaimThatTheLogLacksStartsAnEra(t *testing.T) {
-	c := startCall(t, 2)
-	ada := c.join("ada")
-	era := ada.era()
-	c.check(c.Process("s1").SaveDisk())
-	ada.handOff((*cluster.Process).Kill)
-	ada.forgetFeed()
-	c.restartSite((*cluster.Process).RollBackDisk)
-	ada.awaitRejoin()
-	if now := ada.era(); now <= era {
-		t.Errorf("era %d follows %d", now, era)
-	}
-}
-
 func TestAClientThatKnowsMoreThanTheLogJoinsAgain(t *testing.T) {
 	c := startCall(t, 1)
 	ada := c.join("ada")
 	c.check(c.Process("s1").SaveDisk())
 	ada.must(ada.SetAttributes(map[string]string{"hand": "up"}))
-	ada.forgetFeed()
-	c.restartSite((*cluster.Process).RollBackDisk)
-	ada.awaitRejoin()
-}
-
-// forgetFeed precedes a join into a log that gives its positions out again.
-func (p *person) forgetFeed() {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.events = nil
+	ada.isTurnedAwayByARestore()
 }

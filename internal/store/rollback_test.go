@@ -119,7 +119,8 @@ func TestALogThatHasGrownOverALostCommitIsFoundOut(t *testing.T) {
 	check(node.SaveDisk())
 	lost := greetAsGateway(t, c, kept)
 	restart(node.RollBackDisk)
-	for greetAsGateway(t, c, nil).GetProgress() <= lost.GetProgress() {
+	for grown := false; !grown; {
+		grown = greetAsGateway(t, c, nil).GetProgress() > lost.GetProgress()
 	}
 	restart(func() error { return nil })
 
