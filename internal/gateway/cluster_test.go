@@ -1,7 +1,9 @@
 package gateway_test
 
 import (
+	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"slices"
 	"strings"
@@ -100,6 +102,20 @@ func (c *caller) await(match func(*signalpb.Event) bool) *signalpb.Event {
 func (c *caller) publish() uint32 {
 	track := &signalpb.Track{Source: signalpb.Source_SOURCE_MICROPHONE, Codec: signalpb.Codec_CODEC_OPUS, Mid: "0", Layers: []*signalpb.Layer{{}}}
 	return c.change(&signalpb.Change{Kind: &signalpb.Change_Publish{Publish: track}}).GetPublished().GetId()
+}
+
+// readinessOf asks a process's ops port on a connection of its own.
+func (l *live) readinessOf(p *cluster.Process) string {
+	ctx, cancel := context.WithTimeout(l.t.Context(), patience)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+p.Ops.String()+"/readyz", nil)
+	must(l.t, err)
+	response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
+	must(l.t, err)
+	defer func() { _ = response.Body.Close() }()
+	text, err := io.ReadAll(response.Body)
+	must(l.t, err)
+	return string(text)
 }
 
 func TestRejoiningWithoutAGoodbyeLeavesOneParticipant(t *testing.T) {

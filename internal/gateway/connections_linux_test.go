@@ -1,12 +1,9 @@
 package gateway_test
 
 import (
-	"context"
 	"crypto/rand"
 	"fmt"
-	"io"
 	"net"
-	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -31,19 +28,7 @@ func (l *live) limitFiles(files int) {
 	must(l.t, g.Ready(l.t.Context()))
 }
 
-// readiness asks the ops port on a connection of its own.
-func (l *live) readiness() string {
-	ctx, cancel := context.WithTimeout(l.t.Context(), patience)
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+l.Process("g1").Ops.String()+"/readyz", nil)
-	must(l.t, err)
-	response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
-	must(l.t, err)
-	defer func() { _ = response.Body.Close() }()
-	text, err := io.ReadAll(response.Body)
-	must(l.t, err)
-	return string(text)
-}
+func (l *live) readiness() string { return l.readinessOf(l.Process("g1")) }
 
 func TestIdleSocketsKeepNobodyOutAndEndNoCall(t *testing.T) {
 	const files = 128

@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -114,6 +115,7 @@ func TestEachOwnerHearsOfAClientThatIsBehind(t *testing.T) {
 		read := func(position uint64) {
 			time.Sleep(5 * time.Second)
 			c.send(&signalpb.ClientMessage{Position: position, Kind: &signalpb.ClientMessage_Ping{Ping: &signalpb.Ping{}}})
+			synctest.Wait() // Or the worker's next event could reach the gateway first.
 		}
 		want := func(w *fakeWorker, position uint64) {
 			if got := w.next(); got.GetKind() == nil || got.GetDetach() != nil || got.GetReadThrough() != position {

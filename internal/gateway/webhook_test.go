@@ -174,6 +174,10 @@ func TestTheAppHearsOfANewEraThatNoOwnerSurvived(t *testing.T) {
 	l, a := startWithApp(t, 2)
 	ada := l.enter("r", "ada")
 	a.await(t, "room.started", "participant.joined")
+	// The witness has heard of the first era once it knows of its cordon, since one message has both.
+	witness := l.Process(map[string]string{"w1": "w2", "w2": "w1"}[ada.last.GetWorker()])
+	l.cli("workers", "drain", witness.Name, "--cordon")
+	eventually(t, func() bool { return strings.Contains(l.readinessOf(witness), "cordoned") })
 
 	store := l.Process("s1")
 	must(t, store.Kill())
