@@ -87,7 +87,7 @@ func (s *State) absorb(entry *logpb.Entry) {
 		s.markMediaOnly(detail.Presence.NotMediaOnly, false)
 	case *logpb.Entry_Keys:
 		if m := s.members[detail.Keys.Participant]; m != nil && s.settings != nil {
-			m.SealedKeys, m.Claims = detail.Keys.Sealed, 0
+			m.SealedKeys, m.Claims, m.MediaOnly = detail.Keys.Sealed, 0, m.MediaOnly || s.Remembers()
 			m.Progress = &logpb.Progress{
 				Participant: detail.Keys.Participant, KeyedAt: s.position,
 				Slots: index.Initial(s.settings, Slots(m.Credentials.GetTransport()), detail.Keys.TimeUs),
