@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 	"github.com/lanternwork/lantern/token"
@@ -131,6 +132,40 @@ func TestAWorkerOfTheFirstVersionIsAskedNothingThatItCannotEnforce(t *testing.T)
 		if retry, own := r.workers[0].next().GetRequest(), r.workers[0].next().GetRequest(); retry.GetChange() != nil || own.GetChange() == nil {
 			t.Errorf("the owner got %v and %v", retry, own)
 		}
+	})
+}
+
+// A gateway learns a token's keys only from a join, and such a worker cannot tell it them.
+func TestATokensAttributeIsLockedAfterAResumeOnAWorkerOfTheFirstVersion(t *testing.T) {
+	knownbug.Expect(t, "the change reached the worker")
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		c, _ := r.enterWithRole()
+		c = c.resume(r.url)
+		s := r.workers[0].next()
+		for s.GetAttach() == nil {
+			s = r.workers[0].next()
+		}
+		s.accept(1)
+		c.attached()
+		c.request(&signalpb.Request{Counter: 1, Attachment: 1, Change: setAttribute("role")})
+		c.request(&signalpb.Request{Counter: 2, Attachment: 1, Change: setAttribute("hand")})
+		for s.GetRequest() == nil {
+			s = r.workers[0].next()
+		}
+		if s.GetRequest().GetChange().GetAttributes().GetValues()["role"] != "" {
+			t.Error("the change reached the worker")
+		}
+	})
+}
+
+func TestAWorkerOfTheFirstVersionIsAskedAboutARepeatThoughThePersonHasGone(t *testing.T) {
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		r.store.move([]string{"r"}, r.workers[0])
+		r.store.readsNothing.Store(true)
+		status := r.call("POST", "/rooms/r/messages", `{"to": "eve", "text": "hello"}`, "key")
+		r.workers[0].next().decide(rejected(signalpb.Error_CODE_NOT_FOUND, "there is no participant 4294967295"))
+		r.workers[0].next().decide(&signalpb.Event{Position: 5, Kind: &signalpb.Event_Message{Message: &signalpb.AppMessage{To: 1}}})
+		wantStatus(t, status, http.StatusOK)
 	})
 }
 

@@ -73,6 +73,8 @@ type fakeStore struct {
 	locates      atomic.Int32
 	// expected is the size in the last question.
 	expected atomic.Uint32
+	// readsNothing has it answer reads, as of no room.
+	readsNothing atomic.Bool
 
 	mu      sync.Mutex
 	era     uint32
@@ -114,6 +116,8 @@ func (s *fakeStore) handle(conn *link.Conn, m *clusterpb.ToStore) {
 	case m.GetSync() != nil:
 		s.conns = append(s.conns, conn)
 		s.publish(s.whole())
+	case m.GetRead() != nil && s.readsNothing.Load():
+		conn.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Reply{Reply: &clusterpb.Reply{Call: m.GetCall(), Failure: clusterpb.Reply_FAILURE_NOT_FOUND}}})
 	case m.GetLocate() != nil:
 		s.locates.Add(1)
 		s.expected.Store(m.GetLocate().GetExpectedSize())

@@ -11,14 +11,14 @@ const abandonAfter = 2 * time.Minute
 
 // CommonVersion returns the newest room version that every live worker can run.
 // New rooms get that one, so that the first upgraded worker has successors and
-// an unfinished upgrade can be undone. It is 1, the first, if no worker is alive.
+// an unfinished upgrade can be undone. It is 0 if no worker is alive.
 func (p *Placer) CommonVersion() (common uint32) {
 	for _, w := range p.workers {
 		if version := w.Hello.GetVersion(); w.alive() && (common == 0 || version < common) {
 			common = version
 		}
 	}
-	return max(common, 1)
+	return common
 }
 
 // noteUnplaceable deals with a room that found no owner. If every worker is too old for

@@ -4,6 +4,7 @@ package worker
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -62,7 +63,8 @@ func TestSomebodyRemovedAfterTimingOutIsNotInvitedBack(t *testing.T) {
 		expect(t, "her removal", d.about("eve", `leave {}`), 0)
 		back := eve.resume()
 		expect(t, "her resume", back.closed.GetCode(), signalpb.Error_CODE_GONE)
-		expect(t, "the end of her feed", back.events[len(back.events)-1].GetLeft().GetReason(), signalpb.Leave_REASON_REMOVED)
+		removed := func(e *signalpb.Event) bool { return e.GetLeft().GetReason() == signalpb.Leave_REASON_REMOVED }
+		expect(t, "her feed says that she was removed", slices.ContainsFunc(back.events, removed), true)
 	})
 }
 

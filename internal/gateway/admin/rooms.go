@@ -57,6 +57,10 @@ func (c *call) createRoom() (proto.Message, error) {
 	if refused := room.CheckPolicy(m.GetPolicy()); refused != nil {
 		return nil, rejection(refused)
 	}
+	if m.GetPolicy() != nil && c.Store.RoomVersion(c.Store.For(c.room)) == 1 {
+		// The owner would refuse it too, but only once the room had been made.
+		return nil, refusal(signalpb.Error_CODE_UNAVAILABLE, "a room can have a policy only once every worker is upgraded from the first version")
+	}
 	return c.create(&m)
 }
 

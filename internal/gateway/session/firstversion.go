@@ -1,9 +1,6 @@
 package session
 
 import (
-	"maps"
-	"slices"
-
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -20,8 +17,8 @@ func (s *Session) prepareForFirstVersion() bool {
 		}
 		return false
 	}
-	if keys := slices.Sorted(maps.Keys(s.admission.GetParticipant().GetAttributes())); len(keys) > 0 {
-		s.signedKeys, s.admission.Grants.SignedKeys = keys, keys
+	if len(s.signedKeys) > 0 {
+		s.admission.Grants.SignedKeys = s.signedKeys
 	}
 	return true
 }

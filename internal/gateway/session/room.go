@@ -2,6 +2,7 @@ package session
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -76,6 +77,7 @@ func (r *Room) Enter(now time.Time, client Client, hello Hello) *Session {
 		room: r, client: client, index: len(r.sessions), entered: now,
 		secret: hello.Secret, admission: hello.Admission, expectedSize: hello.ExpectedSize,
 		asked: hello.Asked, expired: hello.Expired, life: cmp.Or(hello.Life, hello.Ticket.GetEpoch()),
+		signedKeys:  slices.Sorted(maps.Keys(hello.Admission.GetParticipant().GetAttributes())),
 		participant: hello.Participant, position: hello.Position,
 		route: routeMemory{ssrcs: hello.SSRCs, sequence: hello.Sequence},
 		epoch: hello.Ticket.GetEpoch(), served: hello.Ticket,

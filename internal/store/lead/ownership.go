@@ -107,7 +107,7 @@ func (t *Term) assign(to sender, owner *clusterpb.Hello, room *roomlog.Room, loa
 		m.Log, m.HistoryFrom = logToLoad(owner, room)
 	}
 	if room.Version == 0 {
-		m.Version = t.Placer.CommonVersion()
+		m.Version = max(t.Placer.CommonVersion(), 1)
 	}
 	to.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Assign{Assign: m}})
 }

@@ -1,0 +1,65 @@
+package room
+
+import (
+	"compress/gzip"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// Commit 024a566 wrote these logs of joins, removals, guests, grants, attributes and keyed
+// commands. In place of a snapshot each has the state that it computed for the whole log.
+func TestLogsOfEarlierVersionsReplayAsTheyDid(t *testing.T) {
+	for version := 1; version < memoryVersion; version++ {
+		file := must(os.Open(fmt.Sprintf("testdata/version-%d.log.gz", version)))
+		log, want := &logpb.Log{}, &logpb.State{}
+		must(0, proto.Unmarshal(must(io.ReadAll(must(gzip.NewReader(file)))), log))
+		must(0, file.Close())
+		must(0, proto.Unmarshal(log.Snapshot, want))
+		log.Snapshot = nil
+		if got := must(Load(log)).Snapshot(); !proto.Equal(got, want) {
+			t.Errorf("a log of version %d replays to a state of %d bytes, unlike the one of %d that it had", version, proto.Size(got), proto.Size(want))
+		}
+	}
+}
+
+func TestDecisionsAreRefusedOnceTheyCouldNotBeKept(t *testing.T) {
+	s, value := meeting(), strings.Repeat("x", MaxAttributes-1)
+	about := func(identity, change string) signalpb.Error_Code {
+		entry := s.Command(&clusterpb.Command{Identity: identity, Change: parse(change)})
+		s.Add(entry)
+		return entry.Event.GetRejected().GetCode()
+	}
+	label, people := fmt.Sprintf(`attributes {values {key: "k" value: %q}}`, value), 0
+	for ; join(s, fmt.Sprint(people), 10+people, nil) == accepted && about(fmt.Sprint(people), label) == accepted && people < 5000; people++ {
+		s.Add(s.Dismiss(s.lastID, signalpb.Leave_REASON_LEFT))
+	}
+	if s = viaSnapshot(s); people < rememberedDepartures+1000 || about("guest", label) != limit || about("moderator", `grants {moderate: false}`) != accepted {
+		t.Fatalf("after %d people, attributes should be refused and a demotion taken", people)
+	}
+	if join(s, "0", 9, nil); s.Identified("0").GetParticipant().GetAttributes()["k"] != value {
+		t.Error("the first to leave has lost the attribute")
+	}
+}
+
+func TestEntriesThatGoTogetherLeaveInOneAppend(t *testing.T) {
+	claim := &logpb.Claim{Epoch: 1}
+	w := must(must(NewReplica(&logpb.Log{First: 1, Claim: claim, Records: []*logpb.Record{{Claim: claim}}}, nil, InTurn)).Promote(1))
+	propose := func() { must(0, w.Propose(Open(Version), 0)) }
+	propose()
+	w.Together(func() { propose(); propose(); propose() })
+	propose()
+	for _, want := range []int{1, 3, 1} {
+		if _, entries := w.Unsent(1); len(entries) != want {
+			t.Errorf("an append has %d entries, want %d", len(entries), want)
+		}
+	}
+}
