@@ -2,6 +2,7 @@
 
 A room's log is read by whichever worker takes it over, so a build that writes a new kind of entry makes rooms that older builds
 must not run. Each room has a version in its first entry, and the placer gives it only to workers that have at least that one.
+Since version 3 a log [can rise](decisions.md#a-logs-version-can-rise).
 
 ## The problem
 

@@ -1,0 +1,21 @@
+# 24. `message: false` and locked attributes were ignored in the upgrade
+
+**Found by** a model that followed up the journal's leads.
+
+**Showed as** a silent guest whose messages were delivered, and a viewer who made herself `role=host`, even once every process was upgraded.
+
+**Cause.** The first version knows neither rule, and logs nothing of a token's attributes, so its successor could not tell them from the holder's own.
+
+**Fix.** A gateway keeps from an old worker the joins whose grants it would ignore, and the API's attributes. On an upgraded worker each raises a room of version 1.
+A token's attributes are another matter: most apps have some, and to refuse those joins would shut them out for the length of the upgrade. So the gateway refuses changes to those keys itself,
+and lists them in the grants, which the old worker keeps without understanding them. Its successor locks them from there.
+
+**Test.** `TestAWorkerOfTheFirstVersionIsAskedNothingThatItCannotEnforce`, `TestKeysThatOnlyTheGrantsRecordAreLocked`. `leads/upgrade-message` was wrong, and is right.
+`leads/upgrade-attribute` needs a 200 from an old worker, and can no longer run. `TestUpgradeFromTheFirstReleaseRefusesWhatItCannotKeep` takes its place.
+
+**Cost.** 503 for the API's attributes, and a wait for those joins, until the room's worker is upgraded.
+
+**Still open.** A gateway learns the keys only from a join. After a resume, and while the owner is old, they can be changed:
+`TestATokensAttributeIsLockedAfterAResumeOnAWorkerOfTheFirstVersion` is marked as expected to fail. Three ways were weighed, and none built. The ticket could carry the keys, but a client may leave its ticket out.
+Refusing every resumed session's attributes would hit everybody who was in a call when the gateways restarted. Reading the room's log at the gateway would work, if requests were held meanwhile.
+Somebody who joined through an old gateway and worker has no locked keys for that stay, as that version promised none.
