@@ -29,11 +29,11 @@ func WithDialer(ctx context.Context, d Dialer) context.Context {
 func Dial(ctx context.Context, address string, config *tls.Config) (*Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	dialer, ok := ctx.Value(dialerKey{}).(Dialer)
-	if !ok {
-		dialer = tcp.Dialer()
+	dial := tcp.Dial
+	if dialer, ok := ctx.Value(dialerKey{}).(Dialer); ok {
+		dial = dialer.DialContext
 	}
-	raw, err := dialer.DialContext(ctx, "tcp", address)
+	raw, err := dial(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/lanternwork/lantern/internal/credentials"
 	"github.com/lanternwork/lantern/internal/link"
 	"github.com/lanternwork/lantern/internal/store/member"
+	"github.com/lanternwork/lantern/internal/tcp"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
@@ -71,11 +72,12 @@ func (t *tunnels) dial(node string) (net.Conn, error) {
 	}
 	request.Header.Set("Connection", "Upgrade")
 	request.Header.Set("Upgrade", tunnelProtocol)
-	conn, err := (&tls.Dialer{Config: t.cfg.Credentials.ClientTLS(credentials.Store)}).DialContext(ctx, "tcp", request.URL.Host)
+	raw, err := tcp.Dial(ctx, "tcp", request.URL.Host)
 	if err != nil {
 		return nil, err
 	}
-	keep := context.AfterFunc(ctx, func() { _ = conn.Close() })
+	keep := context.AfterFunc(ctx, func() { _ = raw.Close() })
+	conn := tls.Client(raw, t.cfg.Credentials.ClientTLS(credentials.Store))
 	if err := request.Write(conn); err != nil {
 		return nil, err
 	}

@@ -98,7 +98,7 @@ func (l *listener) Accept() (net.Conn, error) { return l.accept(l.Listener) }
 
 // DialContext is like that of [net.Dialer]. Its connections are Streams.
 func (p *Poller) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
-	conn, err := tcp.Dialer().DialContext(ctx, network, address)
+	conn, err := tcp.Dial(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}
