@@ -1,7 +1,10 @@
 package store
 
 import (
+	"io"
+	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -133,4 +136,25 @@ func TestLeaderWithASlowDiskDelaysNobody(t *testing.T) {
 			m.checkNoRoomMoved()
 		})
 	}
+}
+
+func TestHungDiskIsUnreadyAndAnotherNodeMayRestart(t *testing.T) {
+	t.Parallel()
+	m, hung, disk := startWithSlowDisk(t, false)
+	other := m.nodes()[1]
+	if other == hung {
+		other = m.nodes()[2]
+	}
+	disk.SetDelay(15 * time.Second)
+	m.await("the node with the hung disk is unready", func() bool {
+		response := must(http.Get("http://" + hung.Ops.String() + "/readyz"))
+		defer response.Body.Close()
+		return strings.Contains(string(must(io.ReadAll(response.Body))), "disk is stalled")
+	})
+	check(other.Drain())
+	check(other.Restart(t.Context()))
+	defer keepChanging(t.Context(), m.workers...)()
+	m.awaitProgress(m.workers...)
+	m.checkAcknowledged(m.workers...)
+	m.kill(hung)
 }

@@ -131,6 +131,9 @@ func (n *node) readiness() error {
 		return errors.New("this node does not vote yet, or is still loading the rooms")
 	}
 	if m := n.links.standing.member.Load(); m != nil {
+		if m.Stalled() {
+			return errors.New("this node's disk is stalled")
+		}
 		if err := m.Unreached(); err != nil {
 			return err
 		}

@@ -131,7 +131,9 @@ func TestWhenALeaderlessNodeStops(t *testing.T) {
 	}
 	self, elected := voter(0), voter(0)
 	elected.Leading = true
-	restarted := status{Phase: waiting, ID: 9}
+	restarted := status{Phase: waiting, ID: 9, Peers: self.Peers}
+	stalled := voter(2)
+	stalled.Stalled = true
 	for name, c := range map[string]struct {
 		others view
 		gone   []string
@@ -142,6 +144,9 @@ func TestWhenALeaderlessNodeStops(t *testing.T) {
 		"one restarted and one is silent":  {others: view{"b": restarted}},
 		"one restarted and one votes":      {others: view{"b": restarted, "c": voter(2)}},
 		"one is still copying its seat":    {others: view{"b": restarted, "c": {Phase: busy, ID: 3}}},
+		"one restarted and one is busy":    {others: view{"b": restarted, "c": {Phase: busy, ID: 8, Peers: self.Peers}}},
+		"one restarted and one is stalled": {others: view{"b": restarted, "c": stalled}},
+		"one has other names":              {others: view{"b": restarted, "c": {Phase: waiting, ID: 8, Peers: []string{"c"}}}},
 		"both restarted":                   {others: view{"b": restarted, "c": restarted}, stops: true},
 		"one restarted and one is gone":    {others: view{"b": restarted}, gone: []string{"c"}, stops: true},
 		"another cluster has a leader":     {others: view{"b": {Phase: running, ID: 9, Cluster: 8, Leading: true}}, stops: true},

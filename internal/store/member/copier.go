@@ -141,7 +141,7 @@ func (c *copier) replace(header copyHeader, stream *bufio.Reader) error {
 		c.log.Close()
 	}
 	c.log, c.at = log, header.Checkpoint
-	if err := c.data.commit(log, c.id, c.origin, c.names); err != nil {
+	if err := c.data.commit(log, c.id, c.origin, c.holders(c.at.Members)); err != nil {
 		return errors.Join(errCannotWrite, err)
 	}
 	return nil

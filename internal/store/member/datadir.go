@@ -8,7 +8,9 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
 	"syscall"
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
@@ -29,6 +31,10 @@ const (
 type dataDir struct {
 	path string
 	lock *fileutil.LockedFile
+
+	// stamping lets one goroutine at a time write the stamp, and none once the directory is closed.
+	stamping sync.Mutex
+	closed   bool
 }
 
 type stamp struct {
@@ -80,6 +86,9 @@ func openDataDir(path string) (*dataDir, error) {
 }
 
 func (d *dataDir) close() {
+	d.stamping.Lock()
+	defer d.stamping.Unlock()
+	d.closed = true
 	d.restoreOwner()
 	_ = d.lock.Close()
 }
@@ -155,17 +164,38 @@ func abandon(log *logfile.File) {
 // commit makes a log the one that counts, and deletes any other.
 func (d *dataDir) commit(log *logfile.File, id uint64, from origin, holders []string) error {
 	s := stamp{lineage: from.lineage, Holders: holders, Replica: filepath.Base(log.Dir()), Member: id, Past: from.Past, PastChecksum: from.Past.sum()}
+	d.stamping.Lock()
+	defer d.stamping.Unlock()
+	if err := d.writeStamp(s); err != nil {
+		return err
+	}
+	d.sweep(s.Replica)
+	return nil
+}
+
+// reviseHolders changes those of the log that counts, and nothing else.
+func (d *dataDir) reviseHolders(revise func(earlier []string) []string) error {
+	d.stamping.Lock()
+	defer d.stamping.Unlock()
+	s, err := d.readStamp()
+	if err != nil || s.Store == 0 || d.closed {
+		return err
+	}
+	earlier := s.Holders
+	if s.Holders = revise(earlier); slices.Equal(s.Holders, earlier) {
+		return nil
+	}
+	return d.writeStamp(s)
+}
+
+func (d *dataDir) writeStamp(s stamp) error {
 	s.Checksum = s.sum()
 	text, err := json.Marshal(s)
 	if err != nil {
 		return err
 	}
-	if err := disk.Replace(filepath.Join(d.path, stampFile), text); err != nil {
-		return err
-	}
-	d.sweep(s.Replica)
-	d.restoreOwner()
-	return nil
+	defer d.restoreOwner()
+	return disk.Replace(filepath.Join(d.path, stampFile), text)
 }
 
 // discard leaves the directory with no data.

@@ -41,6 +41,8 @@ type testStore struct {
 	carried atomic.Int64
 	// slowBulk makes them slow to pass on large writes.
 	slowBulk atomic.Bool
+	// dialDelay is the time.Duration for which they hold a new connection.
+	dialDelay atomic.Int64
 
 	mu    sync.Mutex
 	acked []string
@@ -133,6 +135,7 @@ func (s *testStore) proxy(target string) string {
 			}
 			go func() {
 				defer in.Close()
+				time.Sleep(time.Duration(s.dialDelay.Load()))
 				out, err := net.Dial("tcp", target)
 				if err != nil {
 					return

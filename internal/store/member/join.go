@@ -44,7 +44,10 @@ func (m *Member) join(ctx context.Context) error {
 	offersMembership := func(s status) bool { return s.Members.Has(self.ID) }
 	leads := func(s status) bool { return s.Leading && (s.Disk.Era >= disk.Era || s.Disk.Store != disk.Store) }
 
-	keepsReceipt := func(s status) bool { _, keeps := s.depositFor(receiptFor(own.member, own.log)); return keeps }
+	keepsReceipt := func(s status) bool {
+		_, keeps := s.depositFor(receiptFor(own.member, own.log))
+		return keeps && m.data.checkSpace(0) == nil
+	}
 
 	began := time.Now()
 	explainAt := began.Add(time.Second)
@@ -52,11 +55,14 @@ func (m *Member) join(ctx context.Context) error {
 		if self.Unwritable && mayWrite() {
 			return errWritable
 		}
-		v := m.survey(ctx, func(s status) bool { return offersMembership(s) || leads(s) || keepsReceipt(s) && s.Follows == 0 })
+		overdue := time.Since(began) >= admitWithin
+		v := m.survey(ctx, func(s status) bool {
+			return offersMembership(s) || leads(s) && !overdue || keepsReceipt(s) && (overdue || s.Follows == 0)
+		})
 		var obstacle error
 		if source, ok := v.find(offersMembership); ok {
 			return m.takeMembership(ctx, self, source, own)
-		} else if keeper, ok := v.find(keepsReceipt); ok && m.lacksQuorum(ctx, keeper) {
+		} else if keeper, ok := v.find(keepsReceipt); ok && (overdue || m.lacksQuorum(ctx, keeper)) {
 			return m.resume(ctx, keeper, own)
 		} else if leader, ok := v.find(leads); ok {
 			if disk.Store != 0 && disk.Store != leader.Disk.Store {

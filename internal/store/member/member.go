@@ -134,6 +134,7 @@ func Start(ctx context.Context, cfg Config) (*Member, error) {
 
 		badSources: map[uint64]bool{},
 	}
+	m.peers.more = m.voterAddresses
 	if err := m.listen(); err != nil {
 		data.close()
 		return nil, fmt.Errorf("--peer-listen: %w", err)
@@ -226,7 +227,7 @@ func (m *Member) Era() uint32 { return m.running().origin.Era }
 // restarted and needs to compare logs with it. Call Close, and then Start again.
 func (m *Member) Done() <-chan struct{} { return m.done }
 
-// Node is the state of one of Config.Peers.
+// Node is the state of one of Config.Peers, or of a voter that those lack.
 type Node struct {
 	Name      string
 	Voting    bool
@@ -240,10 +241,11 @@ func (m *Member) Nodes() []Node {
 		seen = maps.Clone(*last)
 	}
 	seen[self.Name] = self
-	nodes := make([]Node, len(m.names))
-	for i, name := range m.names {
+	names := slices.Sorted(maps.Keys(m.peers.known()))
+	nodes := make([]Node, len(names))
+	for i, name := range names {
 		peer, reachable := seen[name]
-		nodes[i] = Node{Name: name, Reachable: reachable, Voting: reachable && self.Members.Votes(peer.ID)}
+		nodes[i] = Node{Name: name, Reachable: reachable, Voting: reachable && peer.canVote(self.Cluster, self.Members)}
 	}
 	return nodes
 }
@@ -251,8 +253,11 @@ func (m *Member) Nodes() []Node {
 // Needed reports whether the nodes that a leader last heard from are no quorum without it. It never waits for the disk.
 func (m *Member) Needed() bool {
 	seen := m.seen.Load()
-	return seen != nil && len(*seen)-1 < majority(len(m.names))
+	return seen != nil && len(*seen)-1 < majority(len(m.peers.known()))
 }
+
+// Stalled reports whether a write has waited seconds for this node's disk.
+func (m *Member) Stalled() bool { return m.status().Stalled }
 
 // Close hands over the lead, if this node has it, and stops.
 func (m *Member) Close() {
@@ -263,7 +268,8 @@ func (m *Member) Close() {
 		last, r := m.status(), m.running()
 		_ = m.server.Close()
 		m.stopRun()
-		if !last.Damaged && !errors.Is(m.ended, errCannotWrite) {
+		// A node that has given up on its cluster must not be brought back to it.
+		if !last.Damaged && (errors.Is(m.ended, context.Canceled) || errors.Is(m.ended, errMoved)) {
 			m.leaveReceipt(r)
 		}
 		m.release()

@@ -6,6 +6,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
+	"net"
 	"net/http"
 	"time"
 
@@ -35,18 +37,32 @@ const (
 // peers is the client side of what nodes say to each other.
 type peers struct {
 	addresses map[string]string
-	client    *http.Client
+	// more, if set, gives nodes that addresses may lack.
+	more   func() map[string]string
+	client *http.Client
 }
 
 func newPeers(addresses map[string]string, set *credentials.Set) *peers {
-	dialer := tcp.Dialer()
-	dialer.Timeout = 2 * answerTimeout
 	return &peers{addresses: addresses, client: &http.Client{Transport: &http.Transport{
-		DialContext:         dialer.DialContext,
+		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+			ctx, cancel := context.WithTimeout(ctx, 2*answerTimeout)
+			defer cancel()
+			return tcp.Dial(ctx, network, address)
+		},
 		TLSClientConfig:     set.ClientTLS(credentials.Store),
 		TLSHandshakeTimeout: 2 * answerTimeout,
 		IdleConnTimeout:     idleTimeout / 2,
 	}}}
+}
+
+// known returns every node's address, by name.
+func (p *peers) known() map[string]string {
+	all := map[string]string{}
+	if p.more != nil {
+		maps.Copy(all, p.more())
+	}
+	maps.Copy(all, p.addresses)
+	return all
 }
 
 // post returns the body of a successful answer.
@@ -55,7 +71,7 @@ func (p *peers) post(ctx context.Context, name, path string, body any) (io.ReadC
 	if err != nil {
 		return nil, err
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+p.addresses[name]+path, bytes.NewReader(encoded))
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+p.known()[name]+path, bytes.NewReader(encoded))
 	if err != nil {
 		return nil, err
 	}
@@ -94,7 +110,7 @@ func (p *peers) ask(ctx context.Context, timeout time.Duration, name, path strin
 		return status{}, err
 	}
 	if s.Name != name {
-		return status{}, fmt.Errorf("%s is the address of %s, not of %s", p.addresses[name], s.Name, name)
+		return status{}, fmt.Errorf("%s is the address of %s, not of %s", p.known()[name], s.Name, name)
 	}
 	return s, nil
 }
@@ -102,9 +118,10 @@ func (p *peers) ask(ctx context.Context, timeout time.Duration, name, path strin
 // survey asks all nodes but one at once, and leaves out those that do not answer.
 // It returns early on an answer that is enough, so that a paused peer delays nothing.
 func (p *peers) survey(ctx context.Context, except string, enough func(status) bool) view {
-	answers := make(chan status, len(p.addresses))
+	known := p.known()
+	answers := make(chan status, len(known))
 	asked := 0
-	for name := range p.addresses {
+	for name := range known {
 		if name != except {
 			asked++
 			go func() {
@@ -158,7 +175,7 @@ func (d *download) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// survey includes this node.
+// survey includes this node and, while Raft runs, the voters that --peers lacks.
 func (m *Member) survey(ctx context.Context, enough func(status) bool) view {
 	v := m.peers.survey(ctx, m.cfg.Name, enough)
 	v[m.cfg.Name] = m.status()

@@ -18,8 +18,15 @@ import (
 // A receipt is given to one peer, in one attempt, and is redeemed before Raft starts.
 // So it works at most once, and a disk that is rolled back to it later gains nothing.
 
-// quickSurvey bounds a survey whose silent peers are simply taken for absent.
-const quickSurvey = 200 * time.Millisecond
+const (
+	// quickSurvey bounds a survey whose silent peers are simply taken for absent.
+	quickSurvey = 200 * time.Millisecond
+	// keepTimeout bounds the one attempt to hand a receipt over.
+	keepTimeout = 3 * time.Second
+	// admitWithin is how long a node with a receipt tries for a new ID. Voters that
+	// all answer may still be no quorum, as when a link between two of them is broken.
+	admitWithin = time.Second
+)
 
 // receipt is all that Raft needs a voter's disk to remember.
 type receipt struct {
@@ -45,15 +52,30 @@ func receiptFor(id uint64, log *logfile.File) receipt {
 // leaveReceipt follows the end of a run. If it fails, the next start takes a new ID.
 func (m *Member) leaveReceipt(r *run) {
 	at := r.Status()
-	if !at.Members.Votes(r.id) {
+	if !at.Members.Votes(r.id) || len(m.names) == 1 {
 		return
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), 2*quickSurvey)
-	defer cancel()
-	stays := func(s status) bool { return s.Cluster == r.origin.Cluster && s.Members.Votes(s.ID) }
-	if keeper, ok := m.peers.survey(ctx, m.cfg.Name, stays).find(stays); ok {
-		_, _ = m.peers.ask(ctx, quickSurvey, keeper.Name, keepPath, deposit{receiptFor(r.id, at.File), r.origin, at.Checkpoint})
+	keeper, err := m.chooseKeeper(r.origin.Cluster)
+	if err == nil {
+		_, err = m.peers.ask(context.Background(), keepTimeout, keeper, keepPath, deposit{receiptFor(r.id, at.File), r.origin, at.Checkpoint})
 	}
+	if err != nil {
+		m.log.Info("this node left no receipt, so its next start needs a quorum of the others, or all of them", "cause", err)
+	}
+}
+
+// chooseKeeper prefers a peer that is in good order, since the operator is likely to restart any other.
+func (m *Member) chooseKeeper(cluster uint64) (string, error) {
+	votes := func(s status) bool { return s.Cluster == cluster && s.Members.Votes(s.ID) }
+	works := func(s status) bool { return s.canVote(cluster, s.Members) && !s.Damaged }
+	follows := func(s status) bool { return works(s) && s.Follows != 0 }
+	v := m.peers.survey(context.Background(), m.cfg.Name, follows)
+	for _, fit := range []func(status) bool{follows, works, votes} {
+		if keeper, ok := v.find(fit); ok {
+			return keeper.Name, nil
+		}
+	}
+	return "", errors.New("no other voter answers")
 }
 
 // keep holds a peer's receipt for as long as this run lasts and the peer is a member.
@@ -103,14 +125,14 @@ func (m *Member) lacksQuorum(ctx context.Context, peer status) bool {
 // resume starts Raft on the old log, under the ID in a receipt that a peer keeps.
 func (m *Member) resume(ctx context.Context, keeper status, own stored) error {
 	m.setPhase(busy)
-	if err := m.data.checkSpace(0); err != nil {
-		return err
-	}
 	kept, _ := keeper.depositFor(receiptFor(own.member, own.log))
 	if _, err := m.peers.ask(ctx, answerTimeout, keeper.Name, redeemPath, kept.Receipt); err != nil {
 		return fmt.Errorf("redeeming this node's receipt: %w", err)
 	}
 	m.log.Info("this node's disk is as it left it, and the store needs its vote", "confirmed_by", keeper.Name)
-	_, err := m.startRun(own.member, kept.Origin, own.log, kept.Checkpoint)
+	r, err := m.startRun(own.member, kept.Origin, own.log, kept.Checkpoint)
+	if err == nil {
+		r.moved = kept.Checkpoint.Members.Find(r.id).Address != m.cfg.Peers[m.cfg.Name]
+	}
 	return err
 }

@@ -1,8 +1,10 @@
 package member
 
 import (
+	"log/slog"
 	"slices"
 	"testing"
+	"time"
 )
 
 func TestCleanRestartWithANodeDown(t *testing.T) {
@@ -46,4 +48,72 @@ func TestReceiptIsGoodOnlyOnceAndOnlyForItsDisk(t *testing.T) {
 			s.checkWhole(era, s.nodes...)
 		})
 	}
+}
+
+// standIn answers for a stopped node, with a status that never changes.
+func (n *testNode) standIn(s status) (stop func()) {
+	m := &Member{cfg: n.cfg, log: slog.Default(), self: s}
+	must(n.store.t, m.listen())
+	stop = func() { _ = m.server.Close() }
+	n.store.t.Cleanup(stop)
+	return stop
+}
+
+func TestCleanRestartBesideANodeThatAnswersAndCannotVote(t *testing.T) {
+	t.Parallel()
+	for name, becomes := range map[string]func(status) status{
+		"its link to the third is broken": func(s status) status { s.Follows, s.Deposits = 0, nil; return s },
+		"it is stuck while joining":       func(s status) status { return status{Name: s.Name, Phase: busy, ID: newID(), Peers: s.Peers} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := startStore(t, 3)
+			era, keeper, broken, n := s.era(), s.leader(), s.followers()[0], s.followers()[1]
+			var last status
+			broken.use(func(m *Member) bool { last = m.status(); return true })
+			kill(broken)
+			stopCleanly(n)
+			stop := broken.standIn(becomes(last))
+			// The node takes a while to read its disk, in which the keeper loses the lead.
+			read := n.standIn(status{Name: n.cfg.Name, Phase: busy})
+			s.eventually("no leader", func() bool { return !keeper.leads() })
+			time.Sleep(5 * pollEvery)
+			read()
+			start(n)
+			s.checkWhole(era, keeper, n)
+
+			stop()
+			start(broken)
+			s.awaitOnly(s.nodes...)
+		})
+	}
+}
+
+func TestANodeThatResumedAtANewAddressIsReachedThereInTheEnd(t *testing.T) {
+	t.Parallel()
+	s := startStore(t, 3)
+	era, down, n := s.era(), s.nodes[0], s.nodes[1]
+	kill(down)
+	stopCleanly(n)
+	n.move()
+	start(n)
+	s.checkWhole(era, s.nodes[1:]...)
+	start(down)
+	s.eventually("Raft has the new address", func() bool {
+		return n.use(func(m *Member) bool { return m.status().Members.Addresses()[n.cfg.Name] == s.addresses[n.cfg.Name] })
+	})
+	s.checkWhole(era, s.nodes...)
+}
+
+func TestAReceiptIsLeftWithAPeerThatIsSlowToReach(t *testing.T) {
+	t.Parallel()
+	s := startStore(t, 3)
+	era, keeper, down, n := s.era(), s.leader(), s.followers()[0], s.followers()[1]
+	kill(down)
+	n.use(func(m *Member) bool { m.peers.client.CloseIdleConnections(); return true })
+	s.dialDelay.Store(int64(450 * time.Millisecond))
+	stopCleanly(n)
+	s.dialDelay.Store(0)
+	start(n)
+	s.checkWhole(era, keeper, n)
 }

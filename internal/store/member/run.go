@@ -25,6 +25,8 @@ type run struct {
 	origin origin
 	// first means that this node began the cluster, which has yet to have a leader.
 	first bool
+	// moved means that it goes on from a receipt, under an ID that the others dial at another address.
+	moved bool
 	// fetched counts the bytes of log that peers have sent for this run, other than through Raft.
 	fetched atomic.Int64
 	// receipts maps each that peers have left here to its deposit.

@@ -54,25 +54,26 @@ func verify(at replication.Status) error {
 	})
 }
 
-// tendDisk measures the log and checks the stamp until ctx ends. The log needs no
-// such check: it turns over in two minutes, and whatever reads it verifies it.
+// tendDisk measures the log, and checks the stamp and keeps its holders up to date, until ctx ends. The log
+// needs no such check: it turns over in two minutes, and whatever reads it verifies it.
 func (m *Member) tendDisk(ctx context.Context, r *run) {
 	for ; ctx.Err() == nil; pause(ctx, time.Second) {
 		sizeMetric(float64(r.Status().File.Size()))
-		if _, err := m.data.readStamp(); errors.Is(err, logfile.ErrDamaged) {
+		err := m.data.reviseHolders(func(earlier []string) []string { return holders(earlier, r.Status().Members, m.names) })
+		if errors.Is(err, logfile.ErrDamaged) {
 			m.ReportDamage(err)
 		}
 	}
 }
 
-// mayHeal reports whether a damaged node can leave now, without costing the store its quorum.
-func (m *Member) mayHeal(ctx context.Context) bool {
+// mayLeave reports whether a node that must join again can leave now, without costing the store its quorum.
+func (m *Member) mayLeave(ctx context.Context) bool {
 	m.HandOver(ctx) // A leader that cannot load the rooms serves nobody.
 	v := m.survey(ctx, nil)
 	self, staying := v[m.cfg.Name], 0
 	for _, s := range v {
 		// Damaged nodes leave in the order of their names.
-		if s.Cluster == self.Cluster && self.Members.Votes(s.ID) && (!s.Damaged || s.Name > self.Name) {
+		if s.ID != self.ID && s.canVote(self.Cluster, self.Members) && s.Follows != 0 && (!s.Damaged || self.Damaged && s.Name > self.Name) {
 			staying++
 		}
 	}

@@ -2,6 +2,7 @@ package member
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/lanternwork/lantern/internal/store/replication"
 )
@@ -38,6 +39,8 @@ type status struct {
 	Loading bool
 	// Damaged means that it has found its copy to be so, and will replace it.
 	Damaged bool
+	// Stalled means that its disk has stopped answering, so that it can neither vote nor store.
+	Stalled bool
 	// Deposits are the receipts that it keeps for peers.
 	Deposits []deposit
 	// Applied is how far its disk has the committed log, and Committed how far it knows that to go.
@@ -45,12 +48,20 @@ type status struct {
 	Members            replication.Members
 }
 
+// stalledAfter is how long a write may wait before its disk counts as stalled.
+const stalledAfter = 2 * time.Second
+
+// canVote reports whether a node counts toward a quorum of these members.
+func (s status) canVote(cluster uint64, members replication.Members) bool {
+	return s.Cluster == cluster && members.Votes(s.ID) && !s.Stalled
+}
+
 // heirLag is how many entries an heir may be behind. Nothing commits while it catches up.
 const heirLag = 200
 
 // mayLeaveTo reports whether a leader could hand over to a node.
 func (s status) mayLeaveTo(heir status) bool {
-	return heir.ID != s.ID && heir.Phase == running && s.Members.Votes(heir.ID) &&
+	return heir.ID != s.ID && heir.canVote(s.Cluster, s.Members) &&
 		!heir.Loading && !heir.Damaged && heir.Applied+heirLag >= s.Committed
 }
 
@@ -105,6 +116,7 @@ func (m *Member) status() status {
 	}
 	at := r.Status()
 	s.Cluster, s.Follows, s.Leading = r.origin.Cluster, at.Leader, at.Leader == s.ID
+	s.Stalled = at.DiskWait > stalledAfter
 	s.Applied, s.Committed, s.Members, s.Deposits = at.Applied, at.Committed, at.Members, r.listDeposits(at.Members)
 	return s
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/store/replication"
@@ -26,6 +25,7 @@ const (
 
 var (
 	errNoQuorum = errors.New("too many voters have restarted for this cluster to have a quorum again")
+	errMoved    = errors.New("this node has a new address, which takes a new ID")
 	errUnseated = errors.New("this node is no longer a member")
 )
 
@@ -40,7 +40,7 @@ func (s status) settled() bool {
 // watch looks after a running node. It returns nil once until does, or the
 // reason why this run must end.
 func (m *Member) watch(ctx context.Context, until func() bool) error {
-	var triedToHeal time.Time
+	var triedToLeave time.Time
 	var goal uint64 // How far the leader had got, one survey ago.
 	stuck, explainAt := 0, time.Now().Add(time.Second)
 	r, rest := m.running(), pollEvery
@@ -58,11 +58,11 @@ func (m *Member) watch(ctx context.Context, until func() bool) error {
 		if !self.Members.Has(self.ID) {
 			return errUnseated
 		}
-		if self.Damaged && time.Since(triedToHeal) >= leaderSurveyEvery {
-			if m.mayHeal(ctx) {
-				return errMustHeal
+		if reason := r.mustRejoin(self); reason != nil && time.Since(triedToLeave) >= leaderSurveyEvery {
+			if m.mayLeave(ctx) {
+				return reason
 			}
-			triedToHeal = time.Now()
+			triedToLeave = time.Now()
 		}
 		if settled {
 			stuck, explainAt, rest = 0, time.Now().Add(time.Second), leaderSurveyEvery
@@ -86,6 +86,8 @@ func (m *Member) watch(ctx context.Context, until func() bool) error {
 			if lag := self.Committed - self.Applied; lag > maxDiskLag {
 				m.log.Warn("this leader's disk is slow, so it hands over", "entries_behind", lag)
 				m.HandOver(ctx)
+			} else {
+				m.followPeers(ctx, v)
 			}
 		case led && leader.Applied >= self.Applied && !leader.Members.Has(self.ID):
 			return errUnseated
@@ -99,8 +101,8 @@ func (m *Member) watch(ctx context.Context, until func() bool) error {
 			}
 		case !mayGiveUp(self, v, m.currentRuling()):
 			stuck = 0
-			if missing := v.missing(m.names, m.currentRuling()); len(missing) > 0 && time.Now().After(explainAt) {
-				m.log.Warn("store node is waiting", "because", "it has no leader, and no answer from "+strings.Join(missing, ", "))
+			if obstacle := couldCompare(self, v, m.currentRuling()); obstacle != nil && time.Now().After(explainAt) {
+				m.log.Warn("store node is waiting", "because", "it has no leader, and "+obstacle.Error())
 				explainAt = time.Now().Add(explainEvery)
 			}
 		case hopeless(self, v):
@@ -110,6 +112,17 @@ func (m *Member) watch(ctx context.Context, until func() bool) error {
 		default:
 			stuck++
 		}
+	}
+	return nil
+}
+
+// mustRejoin says why a run should end as soon as the quorum can spare it, or is nil.
+func (r *run) mustRejoin(self status) error {
+	switch {
+	case self.Damaged:
+		return errMustHeal
+	case r.moved && self.settled():
+		return errMoved
 	}
 	return nil
 }
@@ -129,14 +142,29 @@ func (m *Member) rest(ctx context.Context, r *run, longest time.Duration) error 
 }
 
 // mayGiveUp reports whether a leaderless node would have somewhere to go if it
-// stopped: another cluster, or a comparison of logs. Until then it stays, since
-// silent peers may only be paused or cut off, and come back with their votes.
+// stopped: another cluster, or a comparison of logs. Until then it stays, since silent peers may
+// only be paused or cut off, and one that is starting may need the receipt that this run keeps.
 func mayGiveUp(self status, v view, rule ruling) bool {
 	if leader, ok := v.find(func(s status) bool { return s.Leading && s.Disk.Store == self.Disk.Store }); ok {
 		return leader.Cluster != self.Cluster
 	}
 	_, arriving := v.find(func(s status) bool { return s.Phase != running && self.Members.Votes(s.ID) })
-	return !arriving && len(v.missing(self.Peers, rule)) == 0
+	return !arriving && couldCompare(self, v, rule) == nil
+}
+
+// couldCompare says why the nodes could not compare their logs even if all that run were to stop, or is nil.
+func couldCompare(self status, v view, rule ruling) error {
+	stopped := view{}
+	for name, s := range v {
+		if s.Stalled && slices.Contains(self.Peers, name) {
+			return fmt.Errorf("the disk of %s is stalled", name)
+		}
+		if s.Phase == running {
+			s.Phase = waiting
+		}
+		stopped[name] = s
+	}
+	return checkComparable(stopped, self.Peers, rule)
 }
 
 // hopeless reports whether too few of a cluster's voters are left for a quorum.
@@ -144,7 +172,7 @@ func mayGiveUp(self status, v view, rule ruling) bool {
 func hopeless(self status, v view) bool {
 	left := 0
 	for _, s := range v {
-		if s.Cluster == self.Cluster && slices.ContainsFunc([]replication.Members{self.Members, s.Members}, func(x replication.Members) bool { return x.Votes(s.ID) }) {
+		if s.canVote(self.Cluster, self.Members) || s.canVote(self.Cluster, s.Members) {
 			left++
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"errors"
 	"net/http"
 	"sync"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -150,14 +151,16 @@ type Status struct {
 	Leader uint64
 	// Committed may be past Applied, which waits for this node's own disk.
 	Committed uint64
-	File      *logfile.File
+	// DiskWait is how long the disk has had the write that it has yet to sync.
+	DiskWait time.Duration
+	File     *logfile.File
 }
 
 // Status never waits for the disk.
 func (n *Node) Status() Status {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return Status{Checkpoint: n.at, Leader: n.leader, Committed: n.committed, File: n.file}
+	return Status{Checkpoint: n.at, Leader: n.leader, Committed: n.committed, DiskWait: n.disk.waited(), File: n.file}
 }
 
 // LeaderChanged is closed when the node next gains or loses a leader.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -66,6 +67,8 @@ type diskQueue struct {
 	writes []*raftpb.Message
 	// vote is the latest that Raft has asked to store.
 	vote logfile.Vote
+	// began is when the disk was given the write that it has yet to sync, or zero.
+	began time.Time
 }
 
 func newDiskQueue(file *logfile.File) *diskQueue {
@@ -96,7 +99,9 @@ func (d *diskQueue) write(ctx context.Context, stored func([]*raftpb.Message)) e
 		ended := ctx.Err() != nil
 		d.mu.Lock()
 		writes, vote := d.writes, d.vote
-		d.writes = nil
+		if d.writes = nil; len(writes) > 0 {
+			d.began = time.Now()
+		}
 		d.mu.Unlock()
 		if ended && len(writes) == 0 {
 			return nil
@@ -108,8 +113,21 @@ func (d *diskQueue) write(ctx context.Context, stored func([]*raftpb.Message)) e
 		if err := d.file.Append(vote, entries); err != nil {
 			return err
 		}
+		d.mu.Lock()
+		d.began = time.Time{}
+		d.mu.Unlock()
 		stored(writes)
 	}
+}
+
+// waited returns how long the disk has had the write that it has yet to sync.
+func (d *diskQueue) waited() time.Duration {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.began.IsZero() {
+		return 0
+	}
+	return time.Since(d.began)
 }
 
 func (d *diskQueue) trimThrough(index uint64) {

@@ -1,0 +1,94 @@
+package member
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+)
+
+// drop takes nodes out of the list that the others get at their next start.
+func (s *testStore) drop(nodes ...*testNode) {
+	for _, n := range nodes {
+		delete(s.addresses, n.cfg.Name)
+	}
+}
+
+// roll restarts nodes in turn, as the runbook says.
+func (s *testStore) roll(nodes ...*testNode) {
+	for _, n := range nodes {
+		stopCleanly(n)
+		start(n)
+		s.await(n)
+		s.write(1)
+	}
+}
+
+// awaitOnly waits until Raft and every stamp count these nodes and no others.
+func (s *testStore) awaitOnly(nodes ...*testNode) {
+	s.t.Helper()
+	var names []string
+	for _, n := range nodes {
+		names = append(names, n.cfg.Name)
+	}
+	slices.Sort(names)
+	s.eventually("the voters are those in --peers", func() bool {
+		return !slices.ContainsFunc(nodes, func(n *testNode) bool {
+			var on stamp
+			text, _ := os.ReadFile(filepath.Join(n.cfg.Data, stampFile))
+			return json.Unmarshal(text, &on) != nil || !slices.Equal(on.Holders, names) ||
+				!n.use(func(m *Member) bool { return m.settled() && len(m.status().Members) == len(nodes) })
+		})
+	})
+}
+
+func TestShrinkToThree(t *testing.T) {
+	t.Parallel()
+	s := startStore(t, 5)
+	era, followers := s.era(), s.followers()
+	stay, leave := followers[:3], []*testNode{s.leader(), followers[3]}
+	defer s.keepWriting()()
+	s.drop(leave...)
+	s.roll(stay[:2]...)
+	s.eventually("the leader shows all five voters", func() bool {
+		return s.leader().use(func(m *Member) bool {
+			return len(slices.DeleteFunc(m.Nodes(), func(n Node) bool { return !n.Voting })) == 5
+		})
+	})
+	s.roll(stay[2])
+	kill(leave...)
+	s.awaitOnly(stay...)
+
+	kill(stay[0])
+	s.checkWhole(era, stay[1:]...)
+	// One empty disk of three is no reason for an era.
+	kill(stay...)
+	stay[0].setDisk("")
+	start(stay...)
+	s.checkWhole(era, stay...)
+}
+
+func TestReplaceANodeUnderANewName(t *testing.T) {
+	t.Parallel()
+	for name, lostFirst := range map[string]bool{"the old one leads": false, "the old one is lost": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := startStore(t, 3)
+			era, old, stay := s.era(), s.leader(), s.followers()
+			defer s.keepWriting()()
+			if lostFirst {
+				kill(old)
+			}
+			fresh := s.addNode()
+			t.Cleanup(func() { kill(s.nodes...) }) // Ahead of the removal of the new disk.
+			s.drop(old)
+			s.roll(stay...)
+			kill(old)
+			start(fresh)
+			s.awaitOnly(stay[0], stay[1], fresh)
+			kill(stay[0])
+			s.checkWhole(era, stay[1], fresh)
+		})
+	}
+}
