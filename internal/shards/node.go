@@ -34,10 +34,13 @@ var ask = &clusterpb.ToStore{Ask: true}
 type node struct {
 	shard   *shard
 	address string
-	// learnt means that the address came from the store. The roster's lock guards name.
+	// learnt means that the address came from the store.
 	learnt bool
-	name   string
-	conn   atomic.Pointer[link.Conn]
+	// The roster's lock guards what it last said of itself and the others, and whether the last dial failed.
+	name    string
+	others  []*clusterpb.NodeAddress
+	failing bool
+	conn    atomic.Pointer[link.Conn]
 	// hasQuorum is the node's last word, and counts while its link is not quiet.
 	hasQuorum atomic.Bool
 	// objects means that the node has refused this process's list of shards.
@@ -58,9 +61,12 @@ func (n *node) keep(ctx context.Context) {
 			}
 			go n.read(conn, false)
 			awaitQuiet(ctx, conn)
-		} else if err.Error() != complaint && ctx.Err() == nil {
-			complaint = err.Error()
-			slog.Warn("cannot reach a store node", "address", n.address, "error", err)
+		} else if ctx.Err() == nil {
+			n.shard.roster.dialled(n, "", false)
+			if err.Error() != complaint {
+				complaint = err.Error()
+				slog.Warn("cannot reach a store node", "address", n.address, "error", err)
+			}
 		}
 		pause(ctx, redial)
 		redial = min(2*redial, maxRedial)
@@ -83,6 +89,7 @@ func (n *node) dial(ctx context.Context) (*link.Conn, error) {
 		return nil, err
 	}
 	n.objects.Store(false)
+	n.shard.roster.dialled(n, state.GetName(), true)
 	n.hear(state)
 	return conn, nil
 }

@@ -13,6 +13,9 @@ func (s *Set) Nodes(shard int) (nodes []*clusterpb.NodeStatus) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, n := range r.nodes() {
+		if !n.learnt && r.learnt[n.name] != nil {
+			continue // It has moved.
+		}
 		conn := n.conn.Load()
 		nodes = append(nodes, &clusterpb.NodeStatus{Name: cmp.Or(n.name, n.address), Reachable: conn != nil && conn.Quiet() < freshFor})
 	}

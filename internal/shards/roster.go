@@ -11,11 +11,15 @@ import (
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
-// forgetAfter is how long a learnt node is kept once no other names it.
-const forgetAfter = 30 * time.Second
+const (
+	// forgetAfter is how long a learnt node is kept once no other names it.
+	forgetAfter = 30 * time.Second
+	// relearnAfter is how long a learnt address is kept against another. Nodes disagree while --peers is being changed.
+	relearnAfter = time.Second
+)
 
 // roster is a shard's nodes: those that the flags give, and those that they tell of.
-// So nodes that were added later are reached without a restart.
+// So nodes that were added or moved later are reached without a restart.
 type roster struct {
 	given []*node
 	// all is given and then learnt. Its slices never change.
@@ -30,8 +34,8 @@ type roster struct {
 
 type learntNode struct {
 	*node
-	named  time.Time
-	hangUp context.CancelFunc
+	began, named time.Time
+	hangUp       context.CancelFunc
 }
 
 func (r *roster) nodes() []*node { return *r.all.Load() }
@@ -57,38 +61,62 @@ func (r *roster) connect(ctx context.Context) {
 func (r *roster) hear(from *node, state *clusterpb.NodeState) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	from.name, from.others = state.GetName(), state.GetOthers()
+	r.follow(from)
+}
+
+// dialled takes the outcome of an attempt to reach a node, and the name that it gave.
+func (r *roster) dialled(n *node, name string, reached bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if n.failing = !reached; reached {
+		n.name = name
+		return
+	}
+	n.others = nil
+	for _, other := range r.nodes() {
+		r.follow(other)
+	}
+}
+
+// follow dials the nodes that one has told of, where no address that works is known for them.
+func (r *roster) follow(from *node) {
 	if r.ctx == nil {
 		return
 	}
-	from.name = state.GetName()
 	// The flags may give a node under another address than the store does. Until each
-	// has said its name, only a longer list shows that one is missing.
-	missing := len(state.GetOthers()) >= len(r.given) || !r.gives("")
-	now := time.Now()
-	for _, other := range state.GetOthers() {
+	// has said its name or failed to, only a longer list shows that one is missing.
+	missing := len(from.others) >= len(r.given) || !r.gives("")
+	for _, other := range from.others {
 		switch known := r.learnt[other.GetName()]; {
 		case known != nil && known.address == other.GetAddress():
-			known.named = now
-		case missing && other.GetAddress() != "" && !r.gives(other.GetName()) && (known == nil || silent(known.conn.Load())):
-			r.learn(from.shard, other, now)
+			known.named = time.Now()
+		case !missing || other.GetAddress() == "" || r.gives(other.GetName()) || r.dials(other.GetAddress()):
+		case known == nil || known.failing && time.Since(known.began) > relearnAfter:
+			r.learn(from.shard, other)
 		}
 	}
 	for name, n := range r.learnt {
-		if r.gives(name) || now.Sub(n.named) > forgetAfter && silent(n.conn.Load()) {
+		if r.gives(name) || time.Since(n.named) > forgetAfter && n.failing {
 			r.forget(name)
 		}
 	}
 }
 
+// gives reports whether the flags have an address for a name that has not stopped working.
 func (r *roster) gives(name string) bool {
-	return slices.ContainsFunc(r.given, func(n *node) bool { return n.name == name })
+	return slices.ContainsFunc(r.given, func(n *node) bool { return n.name == name && !n.failing })
 }
 
-func (r *roster) learn(s *shard, other *clusterpb.NodeAddress, now time.Time) {
+func (r *roster) dials(address string) bool {
+	return slices.ContainsFunc(r.nodes(), func(n *node) bool { return n.address == address })
+}
+
+func (r *roster) learn(s *shard, other *clusterpb.NodeAddress) {
 	slog.Info("the store has a node that --store lacks", "shard", s.index, "node", other.GetName(), "address", other.GetAddress())
 	r.forget(other.GetName())
 	ctx, hangUp := context.WithCancel(r.ctx)
-	n := &learntNode{&node{shard: s, address: other.GetAddress(), learnt: true}, now, hangUp}
+	n := &learntNode{&node{shard: s, address: other.GetAddress(), learnt: true}, time.Now(), time.Now(), hangUp}
 	r.learnt[other.GetName()] = n
 	r.links.Go(func() { n.keep(ctx) })
 	r.publish()

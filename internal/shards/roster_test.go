@@ -38,3 +38,36 @@ func TestANodeIsLearntOnlyIfTheFlagsLackIt(t *testing.T) {
 		<-learnt.Done()
 	})
 }
+
+func TestANodeIsFollowedToANewAddress(t *testing.T) {
+	for name, heardBefore := range map[string]bool{"while this process ran": true, "before it started": false} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(t *testing.T, s *script) {
+				listener, links := s.network.Listen(), make(chan *link.Conn, 10)
+				go link.Serve(t.Context(), listener, s.serverTLS, func(conn *link.Conn) {
+					links <- conn
+					for conn.Receive(&clusterpb.ToStore{}) == nil {
+						conn.Send(&clusterpb.FromStore{Node: &clusterpb.NodeState{Name: "b"}})
+					}
+				})
+				if heardBefore {
+					old := <-s.links[1]
+					old.Send(&clusterpb.FromStore{Node: &clusterpb.NodeState{Name: "b"}})
+					time.Sleep(time.Millisecond)
+					old.Close()
+				}
+				// The old address takes connections and says nothing. The news comes once, before any dial has failed.
+				moved := &clusterpb.NodeAddress{Name: "b", Address: listener.Addr().String()}
+				(<-s.links[0]).Send(&clusterpb.FromStore{Node: &clusterpb.NodeState{Name: "a", Others: []*clusterpb.NodeAddress{moved}}})
+				select {
+				case conn := <-links:
+					synctest.Wait() // The hello is answered.
+					leaderHeartbeat(conn, 1)
+					s.expect("leader")
+				case <-time.After(3 * time.Second):
+					t.Fatal("the new address is never dialled")
+				}
+			})
+		})
+	}
+}
