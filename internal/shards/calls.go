@@ -2,6 +2,7 @@ package shards
 
 import (
 	"sync"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -13,6 +14,7 @@ import (
 type calls struct {
 	mu      sync.Mutex
 	leader  *link.Conn
+	route   route
 	waiting map[uint64]*call
 	last    uint64
 }
@@ -20,6 +22,8 @@ type calls struct {
 type call struct {
 	request *clusterpb.ToStore
 	reply   chan *clusterpb.Reply
+	// lifetime is how long each copy of it holds.
+	lifetime time.Duration
 	// parts is as much of a large reply as has come.
 	parts []byte
 }
@@ -28,10 +32,10 @@ func (cs *calls) open(m *clusterpb.ToStore) *call {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
 	cs.last++
-	c := &call{request: &clusterpb.ToStore{Call: cs.last, Kind: m.GetKind()}, reply: make(chan *clusterpb.Reply, 1)}
+	c := &call{request: &clusterpb.ToStore{Call: cs.last, Kind: m.GetKind()}, reply: make(chan *clusterpb.Reply, 1), lifetime: firstLifetime}
 	cs.waiting[cs.last] = c
 	if cs.leader != nil {
-		cs.leader.Send(c.request)
+		cs.leader.Send(cs.route.mark(c))
 	}
 	return c
 }
@@ -48,23 +52,29 @@ func (cs *calls) close(c *call) {
 }
 
 // redirect asks a new leader, or waits for one if it is nil.
-func (cs *calls) redirect(leader *link.Conn) {
+func (cs *calls) redirect(leader *link.Conn, term uint64) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
 	if cs.leader = leader; leader == nil {
 		return
 	}
+	cs.route.number, cs.route.term = cs.route.number+1, term
 	for _, c := range cs.waiting {
-		leader.Send(c.request)
+		leader.Send(cs.route.mark(c))
 	}
 }
 
-func (cs *calls) answer(reply *clusterpb.Reply) {
+func (cs *calls) answer(from *link.Conn, reply *clusterpb.Reply) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
-	if c := cs.waiting[reply.GetCall()]; c != nil {
+	switch c := cs.waiting[reply.GetCall()]; {
+	case c == nil:
+	case reply.GetFailure() != clusterpb.Reply_FAILURE_EXPIRED:
 		delete(cs.waiting, reply.GetCall())
 		c.reply <- reply
+	case from == cs.leader:
+		c.lifetime *= 2
+		from.Send(cs.route.mark(c))
 	}
 }
 
@@ -101,6 +111,6 @@ func (cs *calls) answerInPart(from *link.Conn, part *clusterpb.ReplyPart) {
 			from.Close() // The call is made again on the next link.
 			return
 		}
-		cs.answer(reply)
+		cs.answer(from, reply)
 	}()
 }

@@ -2,6 +2,7 @@ package shards
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -39,6 +40,7 @@ type shard struct {
 
 func newShard(set *Set, index int, addresses []string) *shard {
 	s := &shard{set: set, index: index, calls: calls{waiting: map[uint64]*call{}}}
+	s.calls.route = route{sender: rand.Uint64(), clock: s.reckoning}
 	s.tunnel = tunnel{shard: s, offers: make(chan *node)}
 	for _, address := range addresses {
 		s.roster.given = append(s.roster.given, &node{shard: s, address: address})
@@ -59,7 +61,7 @@ func (s *shard) connect(ctx context.Context) {
 	defer s.delivery.Unlock()
 	s.leader.Store(nil)
 	s.heardLeader.Store(0)
-	s.calls.redirect(nil)
+	s.calls.redirect(nil, 0)
 }
 
 func (s *shard) hello() *clusterpb.Hello {
@@ -132,7 +134,7 @@ func (s *shard) receive(from *link.Conn, m *clusterpb.FromStore, tunnelled bool)
 	switch kind := m.GetKind().(type) {
 	case *clusterpb.FromStore_Reply:
 		// A reply follows a fenced commit, so it holds even if its sender has been deposed since.
-		s.calls.answer(kind.Reply)
+		s.calls.answer(from, kind.Reply)
 	case *clusterpb.FromStore_ReplyPart:
 		s.calls.answerInPart(from, kind.ReplyPart)
 	case *clusterpb.FromStore_Committed:
@@ -180,7 +182,7 @@ func (s *shard) heartbeat(from *link.Conn, beat *clusterpb.LeaderHeartbeat) bool
 	s.term = beat.GetTerm()
 	s.witness.greet(from, beat, s.reckoning())
 	s.leader.Store(from)
-	s.calls.redirect(from)
+	s.calls.redirect(from, s.term)
 	if s.set.cfg.OnLeader != nil {
 		s.set.cfg.OnLeader(s.index)
 	}

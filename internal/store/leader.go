@@ -161,7 +161,7 @@ func (l *leader) fence(ctx context.Context) error {
 		if err := l.apply(batch); err != nil {
 			return err
 		}
-		cfg := lead.Config{Quorum: len(l.cfg.Member.Peers)/2 + 1, Retention: l.cfg.retention, Describe: l.describe}
+		cfg := lead.Config{Number: l.progress(), Quorum: len(l.cfg.Member.Peers)/2 + 1, Retention: l.cfg.retention, Describe: l.describe}
 		now = time.Now()
 		if l.table.Len() > 0 {
 			cfg.Outage = now.Sub(l.clock.when(previous))

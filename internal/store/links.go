@@ -201,6 +201,12 @@ func (l *links) read(p *peer) error {
 		if !allowed {
 			return fmt.Errorf("it may not send this %T", m.GetKind())
 		}
+		if attempt := m.GetAttempt(); attempt != nil && attempt.GetExpiresUs() < l.clock.at(time.Now()) {
+			// Its sender may have given up, and somebody may have done the opposite since.
+			reply := &clusterpb.Reply{Call: m.GetCall(), Failure: clusterpb.Reply_FAILURE_EXPIRED}
+			p.conn.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Reply{Reply: reply}})
+			continue
+		}
 		l.enqueue(queue, request{from: &p.Peer, message: m})
 	}
 }

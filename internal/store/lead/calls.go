@@ -18,6 +18,19 @@ type call struct {
 	subscribed bool
 }
 
+// overtaken reports whether a call's sender has moved to another link or term since it sent this copy.
+// It has then sent another, if it still waited, and may have gone on to undo the call.
+func (t *Term) overtaken(attempt *clusterpb.Attempt) bool {
+	if attempt == nil {
+		return false
+	}
+	if attempt.GetTerm() != t.cfg.Number || attempt.GetRoute() < t.routes[attempt.GetSender()] {
+		return true
+	}
+	t.routes[attempt.GetSender()] = attempt.GetRoute()
+	return false
+}
+
 // decide adds what a call changes to the pending batch.
 func (t *Term) decide(c *call) {
 	switch kind := c.request.GetKind().(type) {

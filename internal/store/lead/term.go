@@ -25,6 +25,8 @@ const fullBatch = 512 << 10
 
 // Config describes a Term.
 type Config struct {
+	// Number is the term's, as in its heartbeats.
+	Number uint64
 	// Quorum is how many observers make a majority.
 	Quorum int
 	// Outage is how long the shard went without a commit before the term's fence.
@@ -55,6 +57,9 @@ type Term struct {
 	heldEnded map[string]roomlog.Writer
 	// full holds the epochs whose logs have refused an append, oldest first.
 	full []fullLog
+
+	// routes has the latest by which each sender's calls have come.
+	routes map[uint64]uint64
 
 	preparing map[string]*preparation
 	standbys  standbys
@@ -106,6 +111,7 @@ func New(now time.Time, table *roomlog.Table, cfg Config) *Term {
 		pendingBatch: roomlog.NewPendingBatch(table),
 		workers:      subscribers{},
 		heldEnded:    map[string]roomlog.Writer{},
+		routes:       map[uint64]uint64{},
 		preparing:    map[string]*preparation{},
 		standbys:     newStandbys(),
 		Bulk:         queue,
@@ -165,7 +171,9 @@ func (t *Term) Handle(from *Peer, m *clusterpb.ToStore) {
 		t.Placer.Sight(t.now, from.Hello.GetGateway(), kind.ReachReport)
 		t.round.news = true
 	default:
-		t.round.calls = append(t.round.calls, call{from: from, request: m})
+		if !t.overtaken(m.GetAttempt()) {
+			t.round.calls = append(t.round.calls, call{from: from, request: m})
+		}
 	}
 }
 
