@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"maps"
-	"net/http"
 	"slices"
 	"sync"
 
@@ -13,7 +12,6 @@ import (
 	"github.com/lanternwork/lantern/internal/ops"
 	"github.com/lanternwork/lantern/proto/adminpb"
 	"github.com/lanternwork/lantern/proto/clusterpb"
-	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 // A worker's states.
@@ -51,67 +49,6 @@ func (c *call) status() (proto.Message, error) {
 func (c *call) listWorkers() (proto.Message, error) {
 	shards, err := c.inspect(false)
 	return &adminpb.Workers{Workers: workers(shards)}, err
-}
-
-// drain starts a drain, and returns the worker at once. A name stands for every live process that has it.
-func (c *call) drain() (proto.Message, error) { return c.setDrain(false) }
-
-// cordon drains every process of a name, and those that start later too.
-func (c *call) cordon() (proto.Message, error) {
-	replies, err := c.askAll(drainMessage(&clusterpb.Drain{Cordon: c.PathValue("worker")}))
-	if err != nil {
-		return nil, err
-	}
-	if slices.ContainsFunc(replies, refused) {
-		return nil, refusal(signalpb.Error_CODE_LIMIT, "the store has all the cordons that it can keep, or is of an older build")
-	}
-	named, err := c.namedWorkers()
-	return &adminpb.Workers{Workers: named}, err
-}
-
-// undrain undoes a drain and a cordon.
-func (c *call) undrain() (proto.Message, error) {
-	replies, err := c.askAll(drainMessage(&clusterpb.Drain{Cordon: c.PathValue("worker"), Undo: true}))
-	if err != nil {
-		return nil, err
-	}
-	undone, err := c.setDrain(true)
-	if failed, ok := errors.AsType[*Error](err); ok && failed.Status == http.StatusNotFound && !refused(replies[0]) {
-		return &adminpb.Workers{}, nil // There was a cordon, though no worker of that name runs.
-	}
-	return undone, err
-}
-
-func refused(reply *clusterpb.Reply) bool {
-	return reply.GetFailure() != clusterpb.Reply_FAILURE_UNSPECIFIED
-}
-
-func drainMessage(drain *clusterpb.Drain) *clusterpb.ToStore {
-	return &clusterpb.ToStore{Kind: &clusterpb.ToStore_Drain{Drain: drain}}
-}
-
-func (c *call) setDrain(undo bool) (*adminpb.Workers, error) {
-	named, err := c.namedWorkers()
-	if err != nil {
-		return nil, err
-	}
-	if len(named) == 0 {
-		return nil, refusal(signalpb.Error_CODE_NOT_FOUND, "no live worker is named %q", c.PathValue("worker"))
-	}
-	for _, w := range named {
-		if _, err := c.askAll(drainMessage(&clusterpb.Drain{Worker: w.GetId(), Undo: undo})); err != nil {
-			return nil, err
-		}
-	}
-	named, err = c.namedWorkers()
-	return &adminpb.Workers{Workers: named}, err
-}
-
-func (c *call) namedWorkers() ([]*adminpb.Worker, error) {
-	shards, err := c.inspect(false)
-	return slices.DeleteFunc(workers(shards), func(w *adminpb.Worker) bool {
-		return w.GetName() != c.PathValue("worker") || w.GetState() == Failed
-	}), err
 }
 
 // workers adds up the shards' views. The worst state that any of them sees counts.
