@@ -147,7 +147,8 @@ func TestHungDiskIsUnreadyAndAnotherNodeMayRestart(t *testing.T) {
 	}
 	disk.SetDelay(15 * time.Second)
 	m.await("the node with the hung disk is unready", func() bool {
-		response := must(http.Get("http://" + hung.Ops.String() + "/readyz"))
+		response, err := http.Get("http://" + hung.Ops.String() + "/readyz")
+		check(err)
 		defer response.Body.Close()
 		return strings.Contains(string(must(io.ReadAll(response.Body))), "disk is stalled")
 	})
