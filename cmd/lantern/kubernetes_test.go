@@ -76,6 +76,7 @@ type workload struct {
 	Metadata struct{ Name string }
 	Data     map[string]string
 	Spec     struct {
+		Replicas int
 		Template struct {
 			Metadata struct{ Annotations map[string]string }
 			Spec     struct {
@@ -158,6 +159,16 @@ func TestTheHelmChart(t *testing.T) {
 		"worker.webhook.url=https://app.example/hooks", "worker.webhook.secret=hooks",
 	}
 	helm("lint", everything...)
+	t.Run("the store grows in two steps", func(t *testing.T) {
+		named, grown := workloads(t, helm("template", "store.peers=5")), workloads(t, helm("template", "store.peers=5", "store.replicas=5"))
+		const config, set = "ConfigMap/lantern-store", "StatefulSet/store"
+		if !strings.Contains(named[config].Data["lantern.yaml"], "store-4:") || named[set].Spec.Replicas != 3 {
+			t.Error("the first step must name five nodes, and start no more")
+		}
+		if !reflect.DeepEqual(named[set].Spec.Template, grown[set].Spec.Template) || grown[set].Spec.Replicas != 5 {
+			t.Error("the second step must start two nodes, and restart none")
+		}
+	})
 	before, after := workloads(t, helm("template", everything...)), workloads(t, helm("template", append(everything, "worker.flags.capacity=900")...))
 	for role, name := range map[string]string{"store": "StatefulSet/store", "gateway": "Deployment/gateway", "worker": "Deployment/worker"} {
 		t.Run(role, func(t *testing.T) {

@@ -10,10 +10,15 @@ set -- kubectl --namespace "$namespace" "$@"
 generation=$("$@" get statefulset store -o 'jsonpath={.metadata.generation}')
 "$@" wait statefulset/store --for "jsonpath={.status.observedGeneration}=$generation" >/dev/null
 revision=$("$@" get statefulset store -o 'jsonpath={.status.updateRevision}')
+peers=$("$@" get statefulset store -o 'jsonpath={.metadata.annotations.peers}')
 outdated=$("$@" get pods -l "app=lantern,role=store,controller-revision-hash!=$revision" \
   -o 'jsonpath={range .items[*]}{.status.conditions[?(@.type=="Ready")].status}:{.metadata.name}{"\n"}{end}')
 
 for pod in $(echo "$outdated" | sort | cut -d: -f2); do
+  if [ -n "$peers" ] && [ "${pod##*-}" -ge "$peers" ]; then
+    echo "leaving $pod, which is no longer among the peers"
+    continue
+  fi
   echo "replacing $pod"
   # The budget's count lags a little behind a pod that has just become ready.
   tries=1

@@ -14,6 +14,9 @@ store:
   # After a change to the store, run deploy/kubernetes/roll-store.sh.
   tag: v0.1.0
   replicas: 3
+  # How many nodes are named in --peers, or 0 for as many as replicas. To go from 3 to 5
+  # or back, change this and run roll-store.sh, and then change replicas.
+  peers: 0
   flags: {}
   storage: 32Gi
   # Empty for the cluster's default.

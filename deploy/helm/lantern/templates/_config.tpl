@@ -5,14 +5,18 @@
 store.{{ .Release.Namespace }}.svc.{{ trimSuffix "." .Values.clusterDomain }}.
 {{- end }}
 
+{{- define "lantern.peerCount" -}}
+{{ .Values.store.peers | default .Values.store.replicas }}
+{{- end }}
+
 {{- define "lantern.peers" -}}
-{{- range until (int .Values.store.replicas) }}
+{{- range until (include "lantern.peerCount" . | int) }}
 store-{{ . }}: store-{{ . }}.{{ include "lantern.storeDomain" $ }}:7001
 {{- end }}
 {{- end }}
 
 {{- define "lantern.shard" -}}
-{{- range until (int .Values.store.replicas) }}{{ if . }},{{ end }}store-{{ . }}.{{ include "lantern.storeDomain" $ }}:7000{{ end }}
+{{- range until (min .Values.store.replicas (include "lantern.peerCount" .) | int) }}{{ if . }},{{ end }}store-{{ . }}.{{ include "lantern.storeDomain" $ }}:7000{{ end }}
 {{- end }}
 
 {{- define "lantern.flags.store" -}}

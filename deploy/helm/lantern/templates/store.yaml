@@ -1,4 +1,12 @@
 {{- $this := dict "root" . "role" "store" "secrets" dict -}}
+{{- /* Nodes that the running ones do not know are never ready, and the budget would then let no pod be replaced. */ -}}
+{{- with lookup "apps/v1" "StatefulSet" .Release.Namespace "store" }}
+{{- $known := dig "metadata" "annotations" "peers" .spec.replicas . | int }}
+{{- $rolled := eq (dig "status" "updatedReplicas" 0 . | int) (int .spec.replicas) }}
+{{- if and (gt (int $.Values.store.replicas) (int .spec.replicas)) (gt (int .spec.replicas) 0) (or (lt $known (int $.Values.store.replicas)) (not $rolled)) }}
+{{- fail (printf "to add store nodes, first set only store.peers=%v and run roll-store.sh" $.Values.store.replicas) }}
+{{- end }}
+{{- end -}}
 apiVersion: v1
 kind: Service
 metadata:
@@ -16,6 +24,8 @@ apiVersion: apps/v1
 kind: StatefulSet
 metadata:
   name: store
+  annotations:
+    peers: {{ include "lantern.peerCount" . | quote }}
 spec:
   serviceName: store
   replicas: {{ .Values.store.replicas }}
