@@ -68,7 +68,8 @@ func TestCleanRestartBesideANodeThatAnswersAndCannotVote(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := startStore(t, 3)
-			era, keeper, broken, n := s.era(), s.leader(), s.followers()[0], s.followers()[1]
+			keeper, followers := s.roles()
+			era, broken, n := s.era(), followers[0], followers[1]
 			var last status
 			broken.use(func(m *Member) bool { last = m.status(); return true })
 			kill(broken)
@@ -108,7 +109,8 @@ func TestANodeThatResumedAtANewAddressIsReachedThereInTheEnd(t *testing.T) {
 func TestAReceiptIsLeftWithAPeerThatIsSlowToReach(t *testing.T) {
 	t.Parallel()
 	s := startStore(t, 3)
-	era, keeper, down, n := s.era(), s.leader(), s.followers()[0], s.followers()[1]
+	keeper, followers := s.roles()
+	era, down, n := s.era(), followers[0], followers[1]
 	kill(down)
 	n.use(func(m *Member) bool { m.peers.client.CloseIdleConnections(); return true })
 	s.dialDelay.Store(int64(450 * time.Millisecond))

@@ -8,6 +8,12 @@ import (
 	"testing"
 )
 
+// roles looks once, since the lead may change at any moment.
+func (s *testStore) roles() (leader *testNode, followers []*testNode) {
+	leader = s.leader()
+	return leader, slices.DeleteFunc(slices.Clone(s.nodes), func(n *testNode) bool { return n == leader })
+}
+
 // drop takes nodes out of the list that the others get at their next start.
 func (s *testStore) drop(nodes ...*testNode) {
 	for _, n := range nodes {
@@ -46,8 +52,8 @@ func (s *testStore) awaitOnly(nodes ...*testNode) {
 func TestShrinkToThree(t *testing.T) {
 	t.Parallel()
 	s := startStore(t, 5)
-	era, followers := s.era(), s.followers()
-	stay, leave := followers[:3], []*testNode{s.leader(), followers[3]}
+	leader, followers := s.roles()
+	era, stay, leave := s.era(), followers[:3], []*testNode{leader, followers[3]}
 	defer s.keepWriting()()
 	s.drop(leave...)
 	s.roll(stay[:2]...)
@@ -75,13 +81,13 @@ func TestReplaceANodeUnderANewName(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := startStore(t, 3)
-			era, old, stay := s.era(), s.leader(), s.followers()
+			old, stay := s.roles()
+			era, fresh := s.era(), s.addNode()
+			t.Cleanup(func() { kill(s.nodes...) }) // Ahead of the removal of the new disk.
 			defer s.keepWriting()()
 			if lostFirst {
 				kill(old)
 			}
-			fresh := s.addNode()
-			t.Cleanup(func() { kill(s.nodes...) }) // Ahead of the removal of the new disk.
 			s.drop(old)
 			s.roll(stay...)
 			kill(old)
