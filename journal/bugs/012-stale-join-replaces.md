@@ -14,3 +14,5 @@ The probes `record/stale-join`, with either fault, and `leads/dead-guest` were w
 **Cost.** Ten bytes for each participant in the log.
 
 **A wrong turn.** A guest's fifth connection closes her oldest, and that was briefly ordered by age too. But a retry's age includes a part of its dial, so her live connection could seem the oldest.
+
+Two older mutants of repeated joins were then stopped by the age, and no longer broke their promise. Each now leaves the age out too.

@@ -16,3 +16,5 @@ A resume that met a time-out which had yet to commit was sent that `left`, and d
 **Test.** `TestAMuteHoldsForSomebodyWhoTimesOut`, with a mute and a lost grant, after 40 s and 4 minutes, fails without it. The probes `client/missed-mute` and `sdk/mute-while-away` were wrong and are right.
 
 **Cost.** Somebody who was muted, timed out and reloaded has to unmute once more.
+
+**Left, by reading.** Somebody who is still in the room, and must join again because the history has given way, replaces herself as a reload does. A mute that she had not read is not carried over.

@@ -11,3 +11,5 @@
 **Tests.** `TestAFullWorkerTakesOnlyTheRepeatedJoinsThatItHas` and `TestAFullFleetAnswersRepeatedJoinsToo` fail without it. The second replaces a test that expected the silence. The probes `record/silent-full` and `stress/retry-when-full` were wrong and are right.
 
 **Cost.** A join that is in flight at a takeover is refused if the successor is full.
+
+`FULL` for a retry is no promise that an earlier copy, still on its way, cannot commit once there is room. Both clients keep the secret, so their next try finds that stay.
