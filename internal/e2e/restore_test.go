@@ -95,6 +95,18 @@ func TestKeysOutliveAnOwnerThatRanThroughTheStoresRestart(t *testing.T) {
 	keptTheirKeys(t, p.ada, p.bob)
 }
 
+func TestATicketForAClaimThatTheLogLacksStartsAnEra(t *testing.T) {
+	c := startCall(t, 2)
+	ada := c.join("ada")
+	era := ada.era()
+	c.check(c.Process("s1").SaveDisk())
+	ada.handOff((*cluster.Process).Kill)
+	ada.isTurnedAwayByARestore()
+	if now := c.join("bob").era(); now <= era {
+		t.Errorf("era %d follows %d", now, era)
+	}
+}
+
 func TestAClientThatKnowsMoreThanTheLogJoinsAgain(t *testing.T) {
 	c := startCall(t, 1)
 	ada := c.join("ada")

@@ -91,13 +91,13 @@ func (c *client) resume(m *signalpb.Resume) (name string, hello session.Hello, p
 	if m.GetProbe() && !c.g.store.Available(c.g.store.For(m.GetRoom())) {
 		return "", hello, session.Failure(signalpb.Error_CODE_RESUME, cutOffMessage)
 	}
-	ticket := c.g.openTicket(m.GetRoom(), m.GetTicket())
+	ticket, foreign := c.g.openTicket(m.GetRoom(), m.GetTicket())
 	if ticket != nil {
 		c.g.connections.prove(c.conn)
 	}
 	return m.GetRoom(), session.Hello{
 		Secret: m.GetSecret(), Life: m.GetLife(), Participant: m.GetParticipant(), Position: m.GetPosition(),
-		SSRCs: m.GetSsrcs(), Sequence: m.GetTransportSequence(), Ticket: ticket,
+		SSRCs: m.GetSsrcs(), Sequence: m.GetTransportSequence(), Ticket: ticket, Foreign: foreign,
 	}, nil
 }
 

@@ -23,12 +23,12 @@ func (g *gateway) sealTicket(name string, claim *logpb.Claim) []byte {
 
 // openTicket holds the store to a ticket's commit, and returns its claim. It returns nil for a ticket
 // that it cannot open. A call can outlive a sealing key, and with the store up a resume needs no ticket.
-func (g *gateway) openTicket(name string, sealed []byte) *logpb.Claim {
+func (g *gateway) openTicket(name string, sealed []byte) (_ *logpb.Claim, foreign bool) {
 	ticket := new(clusterpb.Ticket)
 	plain, err := g.credentials.Open(sealed, []byte(name))
 	if err != nil || proto.Unmarshal(plain, ticket) != nil {
-		return nil
+		return nil, false
 	}
-	g.store.Testify(g.store.For(name), ticket.GetCommit())
-	return &logpb.Claim{Epoch: ticket.GetEpoch(), Owner: ticket.GetOwner()}
+	foreign = g.store.Testify(g.store.For(name), ticket.GetCommit())
+	return &logpb.Claim{Epoch: ticket.GetEpoch(), Owner: ticket.GetOwner()}, foreign
 }

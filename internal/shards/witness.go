@@ -69,9 +69,13 @@ func (w *witness) tell(commit *clusterpb.LeaderHeartbeat, clock int64) {
 	w.leader.Send(&clusterpb.ToStore{TimeUs: clock, Kind: &clusterpb.ToStore_LastLeaderHeartbeat{LastLeaderHeartbeat: commit}})
 }
 
-// tellShown leaves out another store's commits, or a client could carry tickets between two that share keys.
+// foreign leaves out another store's commits, or a client could carry tickets between two that share keys.
+func (w *witness) foreign(commit *clusterpb.LeaderHeartbeat) bool {
+	return commit.GetStore() == w.greeted.GetStore() && commit.GetHistory() != w.greeted.GetHistory()
+}
+
 func (w *witness) tellShown(commit *clusterpb.LeaderHeartbeat) {
-	if w.leader != nil && commit.GetStore() == w.greeted.GetStore() && commit.GetHistory() != w.greeted.GetHistory() {
+	if w.foreign(commit) {
 		w.tell(commit, 0)
 		w.leader.Hurry()
 	}
@@ -93,11 +97,13 @@ func (s *Set) Furthest(shard int) *clusterpb.LeaderHeartbeat {
 func (s *Set) History(shard int) uint64 { return s.Furthest(shard).GetHistory() }
 
 // Testify takes what another process's Furthest returned, and holds this and every later leader to it.
-func (s *Set) Testify(shard int, commit *clusterpb.LeaderHeartbeat) {
+// It reports whether that is of another history. Any later Call is then answered only by a log that has it, or in a new era.
+func (s *Set) Testify(shard int, commit *clusterpb.LeaderHeartbeat) (foreign bool) {
 	w := &s.shards[shard].witness
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if commit.GetHistory() != 0 && w.shown.add(commit) {
 		w.tellShown(commit)
 	}
+	return w.foreign(commit)
 }

@@ -80,7 +80,7 @@ func (r *Room) Enter(now time.Time, client Client, hello Hello) *Session {
 		signedKeys:  slices.Sorted(maps.Keys(hello.Admission.GetParticipant().GetAttributes())),
 		participant: hello.Participant, position: hello.Position,
 		route: routeMemory{ssrcs: hello.SSRCs, sequence: hello.Sequence},
-		epoch: hello.Ticket.GetEpoch(), served: hello.Ticket,
+		epoch: hello.Ticket.GetEpoch(), served: hello.Ticket, foreign: hello.Foreign,
 	}
 	r.sessions = append(r.sessions, s)
 	r.connect(now, s)
@@ -129,7 +129,7 @@ func (r *Room) connect(now time.Time, s *Session) {
 	case s.endIfForgotten(store):
 		return
 	case s.state != detached:
-	case r.claim.GetOwner() == nil:
+	case r.claim.GetOwner() == nil, s.foreign && store.Outage == nil:
 		if store.Outage == nil {
 			r.Locate(now)
 		}
@@ -258,6 +258,9 @@ func (r *Room) Locate(now time.Time) {
 // Located takes the store's answer, or nil if it gave none.
 func (r *Room) Located(now time.Time, reply *clusterpb.Reply) {
 	r.locating = false
+	for _, s := range r.sessions {
+		s.foreign = s.foreign && (reply == nil || s.entered.After(r.located))
+	}
 	switch {
 	case reply == nil: // The next retry asks again, or refuses.
 	case reply.GetClaim() != nil:

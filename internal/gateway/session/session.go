@@ -53,10 +53,15 @@ type Hello struct {
 	Sequence    uint32
 	// Ticket is the claim of the client's last Attached, or nil if it cannot be read.
 	Ticket *logpb.Claim
+	// Foreign means that the ticket is of another history of the store, whose log may lack what the client knows.
+	Foreign bool
 }
 
 // Session is a client's place in a room, and all that it takes to attach the client to the next owner.
 type Session struct {
+	// foreign is set until the store has answered a question that followed the session's ticket.
+	foreign bool
+
 	room   *Room
 	client Client
 	// index is its place in the room's list.
