@@ -81,7 +81,8 @@ func TestUpgradeFromTheFirstReleaseRefusesWhatItCannotKeep(t *testing.T) {
 
 	t.Log("while the workers are old, each is refused and nothing is done")
 	calls(http.StatusServiceUnavailable)
-	expect("she is still there", sets("hand"))
+	d.install(this, d.cluster.Processes(cluster.Gateway)...)
+	expect("she is still there, and the lock holds after a resume", !sets("role") && sets("hand"))
 	expect("somebody who may send no message is kept out", d.enter(silent, time.Second) == nil)
 	expect("a policy is refused", d.status("POST", "", `{"name": "new", "policy": {"waiting_room": true}}`) == http.StatusServiceUnavailable)
 	expect("that leaves no room", d.status("GET", "/new", "") == http.StatusNotFound)

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 	"github.com/lanternwork/lantern/token"
 )
@@ -135,11 +135,9 @@ func TestAWorkerOfTheFirstVersionIsAskedNothingThatItCannotEnforce(t *testing.T)
 	})
 }
 
-// A gateway learns a token's keys only from a join, and such a worker cannot tell it them.
 func TestATokensAttributeIsLockedAfterAResumeOnAWorkerOfTheFirstVersion(t *testing.T) {
-	knownbug.Expect(t, "the change reached the worker")
 	inRig(t, 1, func(t *testing.T, r *rig) {
-		c, _ := r.enterWithRole()
+		c, joined := r.enterWithRole()
 		c = c.resume(r.url)
 		s := r.workers[0].next()
 		for s.GetAttach() == nil {
@@ -147,13 +145,23 @@ func TestATokensAttributeIsLockedAfterAResumeOnAWorkerOfTheFirstVersion(t *testi
 		}
 		s.accept(1)
 		c.attached()
+
+		r.store.read.Store(&clusterpb.Reply{Failure: clusterpb.Reply_FAILURE_BUSY})
 		c.request(&signalpb.Request{Counter: 1, Attachment: 1, Change: setAttribute("role")})
-		c.request(&signalpb.Request{Counter: 2, Attachment: 1, Change: setAttribute("hand")})
-		for s.GetRequest() == nil {
-			s = r.workers[0].next()
-		}
-		if s.GetRequest().GetChange().GetAttributes().GetValues()["role"] != "" {
-			t.Error("the change reached the worker")
+		c.refused(1, signalpb.Error_CODE_UNAVAILABLE)
+
+		member := &logpb.Member{Participant: &signalpb.Participant{Id: 1}, Credentials: &logpb.Credentials{Grants: joined.GetAttach().GetAdmission().GetGrants()}}
+		r.store.read.Store(&clusterpb.Reply{Log: &logpb.Log{SnapshotPosition: 9, Snapshot: marshal(&logpb.State{Position: 9, Members: []*logpb.Member{member}})}})
+		c.request(&signalpb.Request{Counter: 2, Attachment: 1, Change: setAttribute("role")})
+		c.request(&signalpb.Request{Counter: 3, Attachment: 1, Change: setAttribute("hand")})
+		c.request(&signalpb.Request{Counter: 4, Attachment: 1})
+		c.refused(2, signalpb.Error_CODE_FORBIDDEN)
+		for want := uint64(3); want <= 4; {
+			if got := r.workers[0].next().GetRequest(); got.GetCounter() == want {
+				want++
+			} else if got != nil {
+				t.Fatalf("the worker got %v, want request %d", got, want)
+			}
 		}
 	})
 }
@@ -161,7 +169,7 @@ func TestATokensAttributeIsLockedAfterAResumeOnAWorkerOfTheFirstVersion(t *testi
 func TestAWorkerOfTheFirstVersionIsAskedAboutARepeatThoughThePersonHasGone(t *testing.T) {
 	inRig(t, 1, func(t *testing.T, r *rig) {
 		r.store.move([]string{"r"}, r.workers[0])
-		r.store.readsNothing.Store(true)
+		r.store.read.Store(&clusterpb.Reply{Failure: clusterpb.Reply_FAILURE_NOT_FOUND})
 		status := r.call("POST", "/rooms/r/messages", `{"to": "eve", "text": "hello"}`, "key")
 		r.workers[0].next().decide(rejected(signalpb.Error_CODE_NOT_FOUND, "there is no participant 4294967295"))
 		r.workers[0].next().decide(&signalpb.Event{Position: 5, Kind: &signalpb.Event_Message{Message: &signalpb.AppMessage{To: 1}}})

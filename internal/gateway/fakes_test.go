@@ -73,8 +73,8 @@ type fakeStore struct {
 	locates      atomic.Int32
 	// expected is the size in the last question.
 	expected atomic.Uint32
-	// readsNothing has it answer reads, as of no room.
-	readsNothing atomic.Bool
+	// read is its answer to reads. Without one it gives none.
+	read atomic.Pointer[clusterpb.Reply]
 
 	mu      sync.Mutex
 	era     uint32
@@ -116,8 +116,9 @@ func (s *fakeStore) handle(conn *link.Conn, m *clusterpb.ToStore) {
 	case m.GetSync() != nil:
 		s.conns = append(s.conns, conn)
 		s.publish(s.whole())
-	case m.GetRead() != nil && s.readsNothing.Load():
-		conn.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Reply{Reply: &clusterpb.Reply{Call: m.GetCall(), Failure: clusterpb.Reply_FAILURE_NOT_FOUND}}})
+	case m.GetRead() != nil && s.read.Load() != nil:
+		reply := &clusterpb.Reply{Call: m.GetCall(), Failure: s.read.Load().GetFailure(), Log: s.read.Load().GetLog()}
+		conn.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Reply{Reply: reply}})
 	case m.GetLocate() != nil:
 		s.locates.Add(1)
 		s.expected.Store(m.GetLocate().GetExpectedSize())

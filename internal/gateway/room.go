@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/gateway/session"
+	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -93,6 +94,17 @@ func (r *localRoom) Locate(question *clusterpb.Locate) {
 			sessions.Located(now, reply)
 			r.g.rooms.noteQuarantine(sessions.QuarantinedUntil())
 		})
+	}()
+}
+
+func (r *localRoom) ReadState() {
+	go func() {
+		read := &clusterpb.Read{Room: r.name, WithSnapshot: true, WithoutHistory: true}
+		var state *room.State
+		if reply, err := r.g.store.Call(r.g.ctx, r.shard, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Read{Read: read}}); err == nil && reply.GetLog() != nil {
+			state, _ = room.Load(reply.GetLog()) // A log that does not load is no answer either.
+		}
+		r.do(func(_ time.Time, sessions *session.Room) { sessions.StateRead(state) })
 	}()
 }
 

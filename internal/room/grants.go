@@ -39,12 +39,20 @@ func Hidden(p *signalpb.Participant) bool { return p.GetGrants().GetHidden() }
 // the holder's token or through the admin API.
 func lockedKey(holder *logpb.Member, changes map[string]string) (key string, found bool) {
 	for _, key := range slices.Sorted(maps.Keys(changes)) {
-		_, signedEarly := slices.BinarySearch(holder.GetCredentials().GetGrants().GetSignedKeys(), key)
-		if _, set := slices.BinarySearch(holder.GetAdminKeys(), key); set || signedEarly || signs(holder.GetCredentials(), key) {
+		_, signed := slices.BinarySearch(SignedKeys(holder), key)
+		if _, set := slices.BinarySearch(holder.GetAdminKeys(), key); set || signed {
 			return key, true
 		}
 	}
 	return "", false
+}
+
+// SignedKeys returns the keys of the attributes in a participant's token, sorted.
+func SignedKeys(m *logpb.Member) []string {
+	if keys := m.GetCredentials().GetSignedKeys(); len(keys) > 0 {
+		return keys
+	}
+	return m.GetCredentials().GetGrants().GetSignedKeys()
 }
 
 // LockedAttribute is the refusal of a change to a lockedKey.

@@ -215,6 +215,8 @@ func (h simHost) Store() gatewaysession.Store {
 	return store
 }
 
+func (simHost) ReadState() { panic("no simulated worker is of the first version") }
+
 func (h simHost) Locate(question *clusterpb.Locate) {
 	g, call := h.r.g, h.r.g.next()
 	g.calls[call] = func(reply *clusterpb.Reply) { h.r.do(func(now time.Time) { h.r.Located(now, reply) }) }

@@ -15,7 +15,9 @@ and lists them in the grants, which the old worker keeps without understanding t
 
 **Cost.** 503 for the API's attributes, and a wait for those joins, until the room's worker is upgraded.
 
-**Still open.** A gateway learns the keys only from a join. After a resume, and while the owner is old, they can be changed:
-`TestATokensAttributeIsLockedAfterAResumeOnAWorkerOfTheFirstVersion` is marked as expected to fail. Three ways were weighed, and none built. The ticket could carry the keys, but a client may leave its ticket out.
-Refusing every resumed session's attributes would hit everybody who was in a call when the gateways restarted. Reading the room's log at the gateway would work, if requests were held meanwhile.
-Somebody who joined through an old gateway and worker has no locked keys for that stay, as that version promised none.
+**A second try.** The first fix knew the keys only from a join, so a resume shed the lock while the owner was old. The ticket could carry them, but a client may leave its ticket out.
+To refuse every resumed session's attributes would hit everybody who was in a call when the gateways restarted. So at such a session's first change of its own attributes the gateway reads the room's state
+from the store, one read at a time for a room, and holds the session's requests meanwhile. If the store gives no answer, that change is refused.
+`TestATokensAttributeIsLockedAfterAResumeOnAWorkerOfTheFirstVersion` failed until then.
+
+Somebody who joined through an old gateway and worker has no locked keys for that stay. That version promised none, and logged nothing to tell them by.

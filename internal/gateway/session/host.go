@@ -20,6 +20,8 @@ type Host interface {
 	Store() Store
 	// Locate asks the store a question, whose answer goes to [Room.Located].
 	Locate(*clusterpb.Locate)
+	// ReadState asks the store for the room's state, which goes to [Room.StateRead].
+	ReadState()
 	// Subscribe opens a channel to a worker. It returns nil if the link is down.
 	Subscribe(*logpb.Worker) Channel
 	// Lost reports that the link to a worker is closed or silent.

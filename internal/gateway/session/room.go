@@ -2,7 +2,6 @@ package session
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -55,6 +54,7 @@ type Room struct {
 	announced uint32
 	// quarantinedUntil is when the store will next give the room an owner, if it is holding it back.
 	quarantinedUntil time.Time
+	keyReading       keyReading
 }
 
 // NewRoom returns a room with no sessions and no known owner.
@@ -77,7 +77,7 @@ func (r *Room) Enter(now time.Time, client Client, hello Hello) *Session {
 		room: r, client: client, index: len(r.sessions), entered: now,
 		secret: hello.Secret, admission: hello.Admission, expectedSize: hello.ExpectedSize,
 		asked: hello.Asked, expired: hello.Expired, life: cmp.Or(hello.Life, hello.Ticket.GetEpoch()),
-		signedKeys:  slices.Sorted(maps.Keys(hello.Admission.GetParticipant().GetAttributes())),
+		tokenGuard:  guardOf(hello.Admission),
 		participant: hello.Participant, position: hello.Position,
 		route: routeMemory{ssrcs: hello.SSRCs, sequence: hello.Sequence},
 		epoch: hello.Ticket.GetEpoch(), served: hello.Ticket, foreign: hello.Foreign,

@@ -76,8 +76,7 @@ type Session struct {
 	expectedSize uint32
 	asked        time.Time
 	expired      bool
-	// signedKeys are those of the token's attributes, if the join went to a worker of the first version.
-	signedKeys []string
+	tokenGuard
 	// life is any epoch of the meeting that the session is for, or 0 while any will do.
 	life        uint64
 	participant uint32
@@ -158,7 +157,7 @@ func (s *Session) request(m *signalpb.Request) {
 	case counter == 0:
 		s.End(Failure(signalpb.Error_CODE_INVALID, "request counters start at 1"))
 		return
-	case s.passGuestsLeave(m):
+	case s.passGuestsLeave(m), s.holdForKeys(m):
 		return
 	case m.GetAttachment() != s.attachment: // It crossed an Attached.
 		if !m.GetRetry() {
