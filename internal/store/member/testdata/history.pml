@@ -45,16 +45,16 @@ unsigned used : 30;
 #define mayCommit (commits < COMMITS)
 #define owns(w) (worker[w].runs && worker[w].greeted == history && log.owner == w && log.epoch == worker[w].epoch && log.era == worker[w].era)
 inline commit() { commits++; log.length++; log.entry[log.length] = history }
-inline hear(w) { worker[w].era = log.era; worker[w].history = history; worker[w].index = log.length; worker[w].greeted = history }
-inline stop(w) {
-	worker[w].runs = false; worker[w].replaced = false; worker[w].epoch = 0; worker[w].key = 0; worker[w].next = 0; worker[w].ceiling = 0;
-	worker[w].greeted = 0; worker[w].era = 0; worker[w].history = 0; worker[w].index = 0
+inline hear(x) { worker[x].era = log.era; worker[x].history = history; worker[x].index = log.length; worker[x].greeted = history }
+inline stop(x) {
+	worker[x].runs = false; worker[x].replaced = false; worker[x].epoch = 0; worker[x].key = 0; worker[x].next = 0; worker[x].ceiling = 0;
+	worker[x].greeted = 0; worker[x].era = 0; worker[x].history = 0; worker[x].index = 0
 }
 inline newKeys() { keys++; log.key = keys; log.ceiling = 0 }
-inline claim(w) {
-	worker[1 - w].replaced = worker[1 - w].runs;
-	commit(); log.epoch++; log.owner = w; log.whole = history;
-	worker[w].runs = true; worker[w].epoch = log.epoch; worker[w].key = log.key; hear(w)
+inline claim(y) {
+	worker[1 - y].replaced = worker[1 - y].runs;
+	commit(); log.epoch++; log.owner = y; log.whole = history;
+	worker[y].runs = true; worker[y].epoch = log.epoch; worker[y].key = log.key; hear(y)
 }
 
 #define lost(w) (worker[w].era == log.era && (worker[w].index > log.length || log.entry[worker[w].index] != worker[w].history))
