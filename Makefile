@@ -16,7 +16,7 @@ TEST_SEEDS ?= $(shell echo $$(( 50 * $(JOBS) )))
 # The packages whose tests start clusters of real processes.
 CLUSTER_TESTS = $(shell go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | awk '/ .*clustertest/ {print $$1}')
 
-.PHONY: audit build programs check-mutants test test-libsrtp test-seeds test-mutants fuzz lint lint-sdk check-generated cross compile-tests test-unit test-portable test-cluster test-faults test-sdk test-browser test-example bench bench-recovery bench-overload bench-soak bench-browsers bench-cost bench-features generate release clean
+.PHONY: audit build programs check-mutants test test-libsrtp test-model test-seeds test-mutants fuzz lint lint-sdk check-generated cross compile-tests test-unit test-portable test-cluster test-faults test-sdk test-browser test-example bench bench-recovery bench-overload bench-soak bench-browsers bench-cost bench-features generate release clean
 
 build:
 	CGO_ENABLED=0 go build -trimpath -buildvcs=auto -o bin/lantern ./cmd/lantern
@@ -26,14 +26,14 @@ build:
 test:
 	$(MAKE) -j $(JOBS) programs lint lint-sdk check-generated check-mutants cross compile-tests
 	sync
-	$(MAKE) -j 1 test-libsrtp test-unit test-portable test-sdk test-cluster test-faults test-browser
+	$(MAKE) -j 1 test-libsrtp test-model test-unit test-portable test-sdk test-cluster test-faults test-browser
 
 # The programs that tests run beside lantern, and their Debian packages.
-PROGRAMS := nginx haproxy turnserver nft ip promtool ffmpeg
+PROGRAMS := nginx haproxy turnserver nft ip promtool ffmpeg spin
 programs:
 	@for program in $(PROGRAMS); do PATH=$$PATH:/usr/sbin command -v $$program >/dev/null || missing=1; done; \
 	  [ -z "$$missing" ] || { apt-get update && \
-	  apt-get install --yes --no-install-recommends nginx-light haproxy coturn nftables iproute2 prometheus ffmpeg; }
+	  apt-get install --yes --no-install-recommends nginx-light haproxy coturn nftables iproute2 prometheus ffmpeg spin; }
 
 lint: $(GOLANGCI_LINT)
 	go vet -tags faults,libsrtp,mutants ./...
@@ -70,6 +70,10 @@ test-libsrtp:
 	@echo '#include <srtp2/srtp.h>' | cc -E - >/dev/null 2>&1 || \
 	  { apt-get update && apt-get install --yes --no-install-recommends gcc libc6-dev libsrtp2-dev; }
 	go test -tags libsrtp -run Libsrtp ./internal/media/index
+
+# Spin checks the store's models, and that each fails without any one of its rules. It needs cc, which test-libsrtp installs.
+test-model:
+	go test -count 1 -run TestModel ./internal/store/member -member.model '-DSTOPS=2 -DTERMS=3 -DCOMMITS=5 -DHISTORIES=2'
 
 # These three take minutes each, and are not part of `make test`.
 test-seeds:

@@ -60,8 +60,8 @@ type Plan struct {
 	Held []Hold
 	// Stalled lists the drains that have just been found to wait.
 	Stalled []Stall
-	// Abandoned names the rooms to delete, because only a build that is gone could run them.
-	Abandoned []string
+	// TooNew names the rooms that only a build which is gone could run.
+	TooNew []string
 	// Listed and Unlisted are the changes to the workers that gateways should dial.
 	Listed   []*logpb.Worker
 	Unlisted []uint64
@@ -302,7 +302,7 @@ func (p *Placer) move(r *room, to *worker, cause logpb.Claim_Cause, why string) 
 	r.owner.disown(r)
 	to.adopt(r)
 	to.arriving += r.weight()
-	r.claimed, r.released, r.deathsBefore, r.unplaceableSince = p.now, false, p.deaths, time.Time{}
+	r.claimed, r.released, r.deathsBefore, r.lowerAt = p.now, false, p.deaths, time.Time{}
 	r.notBefore, r.held, r.standby = time.Time{}, false, nil
 	delete(p.unassigned, r)
 }

@@ -1,13 +1,15 @@
 package placement
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
-// abandonAfter is how long a room waits for a worker that is new enough. It
-// leaves time to restart one, and for the alert on rooms without an owner.
-const abandonAfter = 2 * time.Minute
+const (
+	// lowerAfter is how long a room waits for a worker that is new enough, as one may be about to dial.
+	lowerAfter = 2 * time.Second
+	// lowerAgainAfter spaces the attempts for a room that older workers cannot be trusted with.
+	lowerAgainAfter = 30 * time.Second
+	// maxLowerings bounds the logs that one round replays.
+	maxLowerings = 16
+)
 
 // CommonVersion returns the newest room version that every live worker can run.
 // New rooms get that one, so that the first upgraded worker has successors and
@@ -21,16 +23,25 @@ func (p *Placer) CommonVersion() (common uint32) {
 	return common
 }
 
-// noteUnplaceable deals with a room that found no owner. If every worker is too old for
-// it, as after a rollback that did not wait for drains, it is deleted in the
-// end: only an owner could end it, and until then nobody can use its name.
+// NewestVersion returns the newest room version that any live worker can run, or 0 if none is alive.
+func (p *Placer) NewestVersion() (newest uint32) {
+	for _, w := range p.workers {
+		if w.alive() {
+			newest = max(newest, w.Hello.GetVersion())
+		}
+	}
+	return newest
+}
+
+// noteUnplaceable deals with a room that found no owner. If every worker is too old for it, as
+// after a rollback that did not wait for drains, the plan asks for its version to be lowered.
 func (p *Placer) noteUnplaceable(r *room) {
-	switch {
-	case slices.ContainsFunc(p.workers, func(w *worker) bool { return w.alive() && w.Hello.GetVersion() >= r.Version }):
-		r.unplaceableSince = time.Time{}
-	case r.unplaceableSince.IsZero():
-		r.unplaceableSince = p.now
-	case p.now.Sub(r.unplaceableSince) >= abandonAfter:
-		p.plan.Abandoned = append(p.plan.Abandoned, r.name)
+	switch newest := p.NewestVersion(); {
+	case newest == 0 || newest >= r.Version:
+		r.lowerAt = time.Time{}
+	case r.lowerAt.IsZero():
+		r.lowerAt = p.now.Add(lowerAfter)
+	case !p.now.Before(r.lowerAt) && len(p.plan.TooNew) < maxLowerings:
+		p.plan.TooNew, r.lowerAt = append(p.plan.TooNew, r.name), p.now.Add(lowerAgainAfter)
 	}
 }

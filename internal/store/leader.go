@@ -166,8 +166,8 @@ func (l *leader) fence(ctx context.Context) error {
 		if l.table.Len() > 0 {
 			cfg.Outage = now.Sub(l.clock.when(previous))
 		}
+		_, cfg.History = l.member.History()
 		l.term = lead.New(now, l.table, cfg)
-		l.term.SetHistory(l.lastCommit().GetHistory())
 		l.number, l.writeGap = l.progress(), newWriteGap(now, l.table.OwnerCount())
 		terms.Inc()
 		slog.Info("leading", "term", l.number, "era", l.table.Header().Era, "rooms", l.table.Len(), "since_last_commit", cfg.Outage, "took", time.Since(began))

@@ -57,8 +57,12 @@ func recordPlan(r *lead.Report, commit, send time.Duration) {
 	for _, stall := range r.Stalled {
 		slog.Warn("a drain is waiting", "worker", stall.Worker.GetName(), "because", stall.Why)
 	}
-	for _, room := range r.Abandoned {
-		slog.Error("deleted a room, because every worker is too old to run it", "room", room)
+	for _, l := range r.Lowerings {
+		if l.Err != nil {
+			slog.Error("a room waits for a newer worker", "room", l.Room, "because", l.Err)
+		} else {
+			slog.Warn("lowered a room's version, because every worker is too old to run it", "room", l.Room, "version", l.Version)
+		}
 	}
 }
 

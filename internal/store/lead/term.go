@@ -34,6 +34,8 @@ type Config struct {
 	// Retention is the age at which a room's data is copied forward, so that
 	// the batches that held it can go.
 	Retention time.Duration
+	// History is the store's, which every claim names.
+	History uint64
 	// Describe returns what Inspect says of the shard's nodes.
 	Describe func() *clusterpb.Shard
 }
@@ -91,6 +93,8 @@ type Report struct {
 	placement.Plan
 	// Claims holds the claim for each of the plan's moves.
 	Claims []*logpb.Claim
+	// Lowerings has one for each room that is too new.
+	Lowerings []Lowering
 	// Oversized names the rooms whose logs are full.
 	Oversized                                []string
 	Entries, Fenced, RoomsFull, ReadsRefused int
@@ -102,13 +106,14 @@ type Report struct {
 
 // New starts a term on a table that ends with the term's fence.
 func New(now time.Time, table *roomlog.Table, cfg Config) *Term {
-	queue := bulk.NewQueue()
+	queue, pendingBatch := bulk.NewQueue(), roomlog.NewPendingBatch(table)
+	pendingBatch.History = cfg.History
 	return &Term{
 		directory:    newDirectory(table, queue),
 		Placer:       placement.New(now, table, cfg.Outage),
 		cfg:          cfg,
 		table:        table,
-		pendingBatch: roomlog.NewPendingBatch(table),
+		pendingBatch: pendingBatch,
 		workers:      subscribers{},
 		heldEnded:    map[string]roomlog.Writer{},
 		routes:       map[uint64]uint64{},
@@ -186,10 +191,7 @@ func (t *Term) Seal(view []placement.Observation, force bool) []byte {
 	r.Plan = t.Placer.Step(t.now, view, t.cfg.Quorum)
 	t.claimMoves()
 	t.sendStandbys(r.Standbys)
-	for _, name := range r.Abandoned {
-		claim := t.pendingBatch.Holder(name)
-		t.delete(roomlog.Writer{Room: name, Epoch: claim.GetEpoch(), Worker: claim.GetOwner().GetId()})
-	}
+	t.lowerRooms()
 	for i := range r.calls {
 		t.decide(&r.calls[i])
 	}
@@ -214,7 +216,7 @@ func (t *Term) SealWrites(force bool) []byte {
 // idle reports whether the round has nothing to send or to report.
 func (r *round) idle() bool {
 	return len(r.acks)+len(r.revokes)+len(r.calls)+len(r.prepares)+len(r.Verdicts)+
-		len(r.Full)+len(r.Listed)+len(r.Unlisted)+len(r.Quarantined)+len(r.Stalled)+len(r.Oversized) == 0
+		len(r.Full)+len(r.Listed)+len(r.Unlisted)+len(r.Quarantined)+len(r.Stalled)+len(r.Oversized)+len(r.Lowerings) == 0
 }
 
 // Acknowledge tells writers that the oldest round's batch is committed. It does not

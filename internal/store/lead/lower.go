@@ -1,0 +1,62 @@
+package lead
+
+import (
+	"errors"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/internal/actor"
+	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/proto/logpb"
+)
+
+// Lowering is an attempt to make a room fit for older workers.
+type Lowering struct {
+	Room    string
+	Version uint32
+	Err     error
+}
+
+var errChanging = errors.New("its log is changing")
+
+// lowerRooms serves the rooms that are too new for every worker. It is the one place where the
+// store reads entries: no worker that is left could, and a store is at least as new as any.
+func (t *Term) lowerRooms() {
+	for _, name := range t.round.TooNew {
+		version := t.Placer.NewestVersion()
+		t.round.Lowerings = append(t.round.Lowerings, Lowering{name, version, t.lower(name, version)})
+	}
+}
+
+func (t *Term) lower(name string, version uint32) (err error) {
+	stored := t.table.Room(name)
+	if stored == nil {
+		return errChanging
+	}
+	lowered, err := replayLowered(stored.Log(0, true), version, time.Duration(t.pendingBatch.Header.Time)*time.Microsecond)
+	if err != nil {
+		return err
+	}
+	if !t.pendingBatch.Lower(name, lowered.Version, lowered.Snapshot, lowered.KeepFrom) {
+		return errChanging
+	}
+	traits, _ := t.pendingBatch.Traits(name)
+	t.Placer.Update(name, traits)
+	return nil
+}
+
+// replayLowered takes a log whose records are still encoded. One that has killed its owners must not kill the leader.
+func replayLowered(sent *logpb.Log, version uint32, now time.Duration) (_ room.Lowered, err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = actor.Panicked(cause)
+		}
+	}()
+	log := new(logpb.Log)
+	encoded, err := proto.Marshal(sent)
+	if err = errors.Join(err, proto.Unmarshal(encoded, log)); err != nil {
+		return room.Lowered{}, err
+	}
+	return room.Lower(log, version, now)
+}

@@ -1,0 +1,47 @@
+# Histories: what a store may assume after it has compared logs
+
+A Raft cluster of ours loses nothing, so a log can go back only when nodes compare logs and begin a new one. Most of their disks may then be old, and no disk can show it.
+Bugs [2](bugs/002-unnoticed-rollback.md) and [3](bugs/003-rollback-without-a-witness.md) came from trusting the log anyway.
+
+## The rules
+
+| | |
+| --- | --- |
+| A name | Each comparison begins a *history*, named by its first Raft term, which is random. A commit is a store, an era, a Raft term and a revision |
+| Ancestry | The stamp, and every copy of the log, lists the last 64 comparisons: the position that was kept, and the new name. That says whether the log has a commit, after any trimming |
+| Witnesses | Workers and gateways keep the furthest commit of each history, and tell every leader all of them. A ticket has one too, and a gateway passes it on. One that the log lacks starts an era |
+| Keys | A claim names its history. An owner that runs into a new one logs `vouched`. A crash claim that finds no such entry is a *break*: every key is dropped, and clients make a handshake |
+| Feeds | Whoever was last served before a break, and has read past it, gets `REJOIN` |
+
+No batch format changed, so nodes of 024a566 share a cluster with these. Its workers and gateways echo fields that they do not know, and so are witnesses as they are.
+A log without histories replays as before.
+
+## What was rejected
+
+- **An era whenever an owner does not vouch.** A store restart beside one worker's crash would end every meeting of the shard.
+- **An era for a client's position.** That is the client's word, and anybody could end every meeting with it. A ticket is a gateway's word.
+- **The history in the batch header.** It needs a format that running nodes of 024a566 exit on.
+- **Other processes vouching for a dead owner.** They may have been cut off before its last commit.
+
+## The review
+
+A model that did not write the design found:
+
+- A history and a revision do not name an entry. A deposed leader keeps an uncommitted tail at the indexes of later commits, and wins if the others go back. Commits now carry the Raft term.
+- A winner that fails twice a second would flush the 64 comparisons, and a stamp can name a comparison that nobody joined. Both are now left out of the list.
+
+The first real run found a race that the design had accepted: a client whose ticket started an era was first attached to the restored room. Its resume now waits for one answer from the store.
+
+## The model
+
+`testdata/history.pml` has one room, two workers, and a store that may go back to any copy at each comparison. It claims that no key and index is used twice, and that no witness is served by a log that lacks its commit.
+Spin breaks it if an index alone names a commit, if keys outlive a doubt, or if a drain's claim counts as vouching. `rejoin.pml` gained the lent log of [bug 7](bugs/007-full-disk-wins.md). `make test` runs both.
+The first draft passed `1 - w` to an inline whose parameter was `w`. Spin expands that until memory ends, with no message.
+
+## What is left
+
+- With no witness, a lost change cannot be told from a plain restart. Keys and feeds are safe, but no era announces it.
+- An owner is cut off just as the disks are copied, and is replaced in the history that is then lost. If it reaches the restored store while no other worker, gateway or ticket of that history ever does, it vouches, and may
+  go on into its successor's indexes. What it and the log know is exactly what they would after a plain restart. Only new keys for every room at every comparison would close that. The model assumes it away.
+- A machine that is restored with its memory compares no logs, and so begins no history.
+- A worker of 024a566 that takes a room over ignores a break.
