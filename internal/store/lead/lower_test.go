@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -12,40 +13,55 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
+var waitingRoom = &signalpb.Event{Kind: &signalpb.Event_Policy{Policy: &signalpb.Policy{WaitingRoom: new(true)}}}
+
+// rollback is a room of one version, whose owner has gone and left a fleet of another.
+type rollback struct {
+	opened, fleet uint32
+	event         *signalpb.Event
+	newEra, waits bool
+}
+
+func (c rollback) play(t *testing.T) *service {
+	s, w1, w2, _ := withRoom(t)
+	w1.Hello.Version, w2.Hello.Version = c.opened, c.fleet
+	joined := &signalpb.Event{Kind: &signalpb.Event_Joined{Joined: &signalpb.Participant{Id: 1, Identity: "ada"}}}
+	metadata := &signalpb.Event{Kind: &signalpb.Event_Metadata{Metadata: &signalpb.Metadata{Value: "kept"}}}
+	m := &clusterpb.Append{Room: "r", Epoch: 1, Position: 2, Version: c.opened}
+	for _, entry := range []*logpb.Entry{room.Open(c.opened), {Event: joined}, {Event: metadata}, {Event: c.event}} {
+		m.Entries = append(m.Entries, encoded(t, entry))
+	}
+	s.term.Handle(w1, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Append{Append: m}})
+	s.commit("w1: ack r@5")
+	if s.view = s.view[1:]; c.newEra {
+		if err := s.table.Apply(roomlog.Fence(s.table, 1, s.now.UnixMicro())); err != nil {
+			t.Fatal(err)
+		}
+	}
+	s.elect()
+	s.term.Placer.Release(s.now, "r", false)
+	for range 200 {
+		s.commit()
+	}
+	return s
+}
+
+func TestAJoinerIsToldThatARoomWaitsForANewerWorker(t *testing.T) {
+	knownbug.Expect(t, "reply w1/1")
+	s := rollback{opened: 3, fleet: 1, event: waitingRoom}.play(t)
+	s.locate(s.gateway("g"), true)
+	s.commit("g: FAILURE_FULL")
+}
+
 func TestARoomThatIsTooNewForEveryWorkerIsNotLost(t *testing.T) {
-	waitingRoom := &signalpb.Event{Kind: &signalpb.Event_Policy{Policy: &signalpb.Policy{WaitingRoom: new(true)}}}
-	for name, c := range map[string]struct {
-		opened, fleet uint32
-		event         *signalpb.Event
-		newEra, waits bool
-	}{
+	for name, c := range map[string]rollback{
 		"a rollback":                          {opened: 3, fleet: 2, event: waitingRoom},
 		"a rollback to the first version":     {opened: 3, fleet: 1},
 		"a new era under the first version":   {opened: 1, fleet: 1, newEra: true},
 		"a policy that would not be enforced": {opened: 3, fleet: 1, event: waitingRoom, waits: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s, w1, w2, _ := withRoom(t)
-			w1.Hello.Version, w2.Hello.Version = c.opened, c.fleet
-			joined := &signalpb.Event{Kind: &signalpb.Event_Joined{Joined: &signalpb.Participant{Id: 1, Identity: "ada"}}}
-			metadata := &signalpb.Event{Kind: &signalpb.Event_Metadata{Metadata: &signalpb.Metadata{Value: "kept"}}}
-			m := &clusterpb.Append{Room: "r", Epoch: 1, Position: 2, Version: c.opened}
-			for _, entry := range []*logpb.Entry{room.Open(c.opened), {Event: joined}, {Event: metadata}, {Event: c.event}} {
-				m.Entries = append(m.Entries, encoded(t, entry))
-			}
-			s.term.Handle(w1, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Append{Append: m}})
-			s.commit("w1: ack r@5")
-			if s.view = s.view[1:]; c.newEra {
-				if err := s.table.Apply(roomlog.Fence(s.table, 1, s.now.UnixMicro())); err != nil {
-					t.Fatal(err)
-				}
-			}
-			s.elect()
-			s.term.Placer.Release(s.now, "r", false)
-			for range 200 {
-				s.commit()
-			}
-
+			s := c.play(t)
 			stored := s.table.Room("r")
 			if stored == nil {
 				t.Fatal("the room was deleted")

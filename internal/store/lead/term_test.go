@@ -290,21 +290,6 @@ func TestIdleRoomDoesNotHoldTheHorizon(t *testing.T) {
 	}
 }
 
-func TestARoomThatNoWorkerCanRunGivesUpItsName(t *testing.T) {
-	s, w1, _, g := withRoom(t)
-	s.view[0].Hello.Version = 2
-	m := &clusterpb.Append{Room: "r", Epoch: 1, Position: 2, Entries: [][]byte{[]byte("new")}, Version: 2}
-	s.term.Handle(w1, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Append{Append: m}})
-	s.commit("w1: ack r@2")
-	s.view[0].Closed = true
-	for range 120 {
-		s.commit()
-	}
-	s.commit("g: directory r=w0/1")
-	s.locate(g, true)
-	s.commit("g: directory -w1 r=w2/2", "w2: assign r w2/2 CAUSE_CREATED, 1 records", "g: reply w2/2")
-}
-
 func TestRoundsInFlightBuildOnEachOtherAndAnswerInOrder(t *testing.T) {
 	s, w1, _, g := withRoom(t)
 	s.append(w1, 1, 2, nil)

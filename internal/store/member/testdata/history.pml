@@ -70,6 +70,12 @@ inline claim(y) {
 #define doubted (log.whole != history || log.unvouched)
 #endif
 
+#ifdef REPLACED_OWNERS_RETURN
+#define mayReturn(w) true
+#else
+#define mayReturn(w) (!worker[w].replaced)
+#endif
+
 proctype own(byte w) {
 end:	do
 	:: d_step { worker[w].runs && worker[w].next < worker[w].ceiling -> assert(!(used & use(w))); used = used | use(w); worker[w].next++ }
@@ -78,7 +84,7 @@ end:	do
 	:: d_step { worker[w].runs -> stop(w) }
 
 	/* rollback.go: a leader holds its log to a peer's word before it serves that peer. */
-	:: d_step { worker[w].runs && worker[w].greeted != history && !worker[w].replaced && keys < 5 ->
+	:: d_step { worker[w].runs && worker[w].greeted != history && mayReturn(w) && keys < 5 ->
 		if
 		:: lacks(w) -> eras++; log.era = eras; newKeys(); log.owner = WORKERS; stop(w)
 		:: else -> assert(!lost(w)); worker[w].greeted = history
