@@ -42,6 +42,6 @@ The first draft passed `1 - w` to an inline whose parameter was `w`. Spin expand
 
 - With no witness, a lost change cannot be told from a plain restart. Keys and feeds are safe, but no era announces it.
 - An owner is cut off just as the disks are copied, and is replaced in the history that is then lost. If it reaches the restored store while no other worker, gateway or ticket of that history ever does, it vouches, and may
-  go on into its successor's indexes. What it and the log know is exactly what they would after a plain restart. Only new keys for every room at every comparison would close that. The model assumes it away.
+  go on into its successor's indexes. What it and the log know is exactly what they would after a plain restart. Only new keys for every room at every comparison would close that. The model assumes it away, and `TestAnOwnerThatWasReplacedInALostHistoryUsesNoIndexTwice`, a known failure, does not.
 - A machine that is restored with its memory compares no logs, and so begins no history.
 - A worker of 024a566 that takes a room over ignores a break.

@@ -10,7 +10,8 @@
 The replay has already applied a new era or a [break](../store-histories.md), so a worker that knows of neither finds no key that is in doubt.
 The first release would not enforce a policy, a removal or a role. A room with one of those waits for a newer worker, says so in the leader's log, and raises the alert on rooms without an owner.
 
-**Tests.** `TestARoomThatIsTooNewForEveryWorkerIsNotLost`. PROBES
+**Tests.** `TestARoomThatIsTooNewForEveryWorkerIsNotLost`. `operator/k7_rollback`, `operator/rollback_blocks_a_name` and `operator/new_era_in_upgrade` are right in one run each. `TestARoomThatNoWorkerCanRunGivesUpItsName` asked for the deletion, and is gone.
+`TestAJoinerIsToldThatARoomWaitsForANewerWorker` is marked as a known failure.
 
 **Cost.** The leader replays up to 16 logs in a round, in its commit loop, and only in this case. A room that falls from version 3 to 2 has that version's shorter memory from then on.
 One that falls to version 1 drops its history if that has a private message, a guest, a role or an earlier meeting: whoever is behind joins again, and webhooks still owed for it are not sent.
