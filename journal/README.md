@@ -1,6 +1,7 @@
 # Journal
 
 One file for each design decision: the problem, the options with their numbers, and what failed.
+[bugs/](bugs) has one for each bug: who found it, its cause, its fix and what that cost.
 These are records of their day. [docs/](../docs) describes the product as it is.
 
 ## Safety
@@ -9,6 +10,9 @@ These are records of their day. [docs/](../docs) describes the product as it is.
 - [What goes in a room's log, and when it is checked](room-log.md)
 - [A room is a replica, and its owner is parts](replica.md)
 - [One name, many meetings](meetings.md)
+- [Joins and resumes that come late](late-joins.md)
+- [Who may read an event](readers.md)
+- [Decisions that hold](decisions.md)
 - [A room that cannot fill its log](room-budget.md)
 - [Room versions: when a new build may write new entries](versions.md)
 - [Replays after a crash](replays.md)
@@ -23,6 +27,7 @@ These are records of their day. [docs/](../docs) describes the product as it is.
 - [Workers that run, but badly](sick-workers.md)
 - [A kill that took 3.4 s](link-stall.md)
 - [Where rooms go](placement.md)
+- [What placement must remember, and what servers must be told](standing.md)
 - [What a takeover waits for](takeover.md)
 - [Keyframes, and the publisher's throttle](keyframes.md)
 - [The lossless drain](drain.md)
@@ -36,6 +41,8 @@ These are records of their day. [docs/](../docs) describes the product as it is.
 
 - [Raft directly, in place of embedded etcd](store-engine.md)
 - [Catching up, and commits in flight](store-catch-up.md)
+- [Naming a history](store-histories.md)
+- [Changing a shard's members](store-members.md)
 - [Damaged disks](store-damage.md)
 - [Large commits, and disks that are slow or full](store-disks.md)
 - [What a leader sends, and when](store-flow.md)

@@ -1,0 +1,17 @@
+# 69. The guard against mass silence missed three workers of five
+
+**Found by** a model that checked a record of clients' requests.
+
+**Showed as** three healthy workers failed in a blip of their links to the store.
+
+**Cause.** Workers that go silent together take most of each other's observers along. So they became suspects one by one, and each verdict was reached alone. A worker that had just been failed no longer counted as silent.
+
+**Fix.** One that has just been failed counts toward the guard. And a quick verdict is withheld if even a single observer misses another worker.
+
+**What failed.** The report's fix, the first of those, was not enough: the quick verdict came before the guard had anything to count. The first test passed without any fix, since the victims must not be neighbours in the ring.
+
+**Test.** `TestTheGuardCountsAWorkerThatHasJustBeenFailed`, `TestWorkersThatGoSilentWithMostOfTheirObserversCountAgainstAQuickVerdict`.
+
+**Cost.** One faulty observer can turn a quick verdict into an ordinary one, of 300 to 450 ms.
+
+**Left.** A worker that really dies under the guard, while no gateway reaches the store, is not replaced until one does. Nothing then tells it from the living.
