@@ -948,7 +948,11 @@ type Standing struct {
 	// There is no gateway that could link to the worker.
 	NoGateways bool `protobuf:"varint,3,opt,name=no_gateways,json=noGateways,proto3" json:"no_gateways,omitempty"`
 	// The shard's era.
-	Era           uint32 `protobuf:"varint,60,opt,name=era,proto3" json:"era,omitempty"`
+	Era uint32 `protobuf:"varint,60,opt,name=era,proto3" json:"era,omitempty"`
+	// That era has just replaced another, and workers that have not seen it rise must tell the app too.
+	NewEra bool `protobuf:"varint,80,opt,name=new_era,json=newEra,proto3" json:"new_era,omitempty"`
+	// The shard makes no new rooms, so no meeting may start in an ended one's log either.
+	Crowded       bool `protobuf:"varint,81,opt,name=crowded,proto3" json:"crowded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1009,6 +1013,20 @@ func (x *Standing) GetEra() uint32 {
 		return x.Era
 	}
 	return 0
+}
+
+func (x *Standing) GetNewEra() bool {
+	if x != nil {
+		return x.NewEra
+	}
+	return false
+}
+
+func (x *Standing) GetCrowded() bool {
+	if x != nil {
+		return x.Crowded
+	}
+	return false
 }
 
 // NodeState is what any node, leader or not, knows of its shard. It does not wait
@@ -3592,13 +3610,15 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\bstanding\x18  \x01(\v2\x19.lantern.cluster.StandingH\x00R\bstanding\x12.\n" +
 	"\x04node\x18\v \x01(\v2\x1a.lantern.cluster.NodeStateR\x04node\x12!\n" +
 	"\fwrong_layout\x18\f \x01(\bR\vwrongLayoutB\x06\n" +
-	"\x04kind\"s\n" +
+	"\x04kind\"\xa6\x01\n" +
 	"\bStanding\x12\x18\n" +
 	"\adrained\x18\x01 \x01(\bR\adrained\x12\x1a\n" +
 	"\bunlinked\x18\x02 \x01(\bR\bunlinked\x12\x1f\n" +
 	"\vno_gateways\x18\x03 \x01(\bR\n" +
 	"noGateways\x12\x10\n" +
-	"\x03era\x18< \x01(\rR\x03era\"\x95\x01\n" +
+	"\x03era\x18< \x01(\rR\x03era\x12\x17\n" +
+	"\anew_era\x18P \x01(\bR\x06newEra\x12\x18\n" +
+	"\acrowded\x18Q \x01(\bR\acrowded\"\x95\x01\n" +
 	"\tNodeState\x12\x1d\n" +
 	"\n" +
 	"has_quorum\x18\x01 \x01(\bR\thasQuorum\x12\x1f\n" +

@@ -1062,7 +1062,9 @@ type Admission struct {
 	// if that is not known. No delay on the way makes it later.
 	AskedUs int64 `protobuf:"varint,40,opt,name=asked_us,json=askedUs,proto3" json:"asked_us,omitempty"`
 	// The client plays Attached.missed.
-	TakesMissed   bool `protobuf:"varint,41,opt,name=takes_missed,json=takesMissed,proto3" json:"takes_missed,omitempty"`
+	TakesMissed bool `protobuf:"varint,41,opt,name=takes_missed,json=takesMissed,proto3" json:"takes_missed,omitempty"`
+	// She was a guest when the store began a new era, and her connection has held since.
+	CarriedOver   bool `protobuf:"varint,80,opt,name=carried_over,json=carriedOver,proto3" json:"carried_over,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1149,6 +1151,13 @@ func (x *Admission) GetAskedUs() int64 {
 func (x *Admission) GetTakesMissed() bool {
 	if x != nil {
 		return x.TakesMissed
+	}
+	return false
+}
+
+func (x *Admission) GetCarriedOver() bool {
+	if x != nil {
+		return x.CarriedOver
 	}
 	return false
 }
@@ -1533,7 +1542,7 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\n" +
 	"RosterItem\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
-	"\aencoded\x18\x02 \x01(\fR\aencoded\"\xc3\x02\n" +
+	"\aencoded\x18\x02 \x01(\fR\aencoded\"\xe6\x02\n" +
 	"\tAdmission\x12=\n" +
 	"\vparticipant\x18\x01 \x01(\v2\x1b.lantern.signal.ParticipantR\vparticipant\x12.\n" +
 	"\x06grants\x18\x02 \x01(\v2\x16.lantern.signal.GrantsR\x06grants\x127\n" +
@@ -1543,7 +1552,8 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\n" +
 	"expires_us\x18\x06 \x01(\x03R\texpiresUs\x12\x19\n" +
 	"\basked_us\x18( \x01(\x03R\aaskedUs\x12!\n" +
-	"\ftakes_missed\x18) \x01(\bR\vtakesMissed\":\n" +
+	"\ftakes_missed\x18) \x01(\bR\vtakesMissed\x12!\n" +
+	"\fcarried_over\x18P \x01(\bR\vcarriedOver\":\n" +
 	"\x06Detach\x120\n" +
 	"\tsuccessor\x18\x01 \x01(\v2\x12.lantern.log.ClaimR\tsuccessor\"\x1d\n" +
 	"\tKeepalive\x12\x10\n" +

@@ -48,7 +48,12 @@ type Entry struct {
 	//	*Entry_Override
 	//	*Entry_Guest
 	//	*Entry_KeepsLosses
+	//	*Entry_RefusedSecret
+	//	*Entry_FeedLost
+	//	*Entry_PlacesLapsed
 	Detail isEntry_Detail `protobuf_oneof:"detail"`
+	// With an entry that leaves the room's budget well in use: when it is whole again, in microseconds since 1970.
+	BudgetUntilUs int64 `protobuf:"varint,83,opt,name=budget_until_us,json=budgetUntilUs,proto3" json:"budget_until_us,omitempty"`
 	// With a left or an ended event: the stays that it ends.
 	Stays []*Stay `protobuf:"bytes,50,rep,name=stays,proto3" json:"stays,omitempty"`
 	// The start of the hash of the secret and the token that a guest waits with, or with a
@@ -235,6 +240,40 @@ func (x *Entry) GetKeepsLosses() bool {
 	return false
 }
 
+func (x *Entry) GetRefusedSecret() uint64 {
+	if x != nil {
+		if x, ok := x.Detail.(*Entry_RefusedSecret); ok {
+			return x.RefusedSecret
+		}
+	}
+	return 0
+}
+
+func (x *Entry) GetFeedLost() uint32 {
+	if x != nil {
+		if x, ok := x.Detail.(*Entry_FeedLost); ok {
+			return x.FeedLost
+		}
+	}
+	return 0
+}
+
+func (x *Entry) GetPlacesLapsed() bool {
+	if x != nil {
+		if x, ok := x.Detail.(*Entry_PlacesLapsed); ok {
+			return x.PlacesLapsed
+		}
+	}
+	return false
+}
+
+func (x *Entry) GetBudgetUntilUs() int64 {
+	if x != nil {
+		return x.BudgetUntilUs
+	}
+	return 0
+}
+
 func (x *Entry) GetStays() []*Stay {
 	if x != nil {
 		return x.Stays
@@ -342,6 +381,21 @@ type Entry_KeepsLosses struct {
 	KeepsLosses bool `protobuf:"varint,60,opt,name=keeps_losses,json=keepsLosses,proto3,oneof"`
 }
 
+type Entry_RefusedSecret struct {
+	// A repeated join with this secret, as in State.departed, is refused. From version 3.
+	RefusedSecret uint64 `protobuf:"fixed64,80,opt,name=refused_secret,json=refusedSecret,proto3,oneof"`
+}
+
+type Entry_FeedLost struct {
+	// This participant is told to join again without the rest of its feed. From version 3.
+	FeedLost uint32 `protobuf:"varint,81,opt,name=feed_lost,json=feedLost,proto3,oneof"`
+}
+
+type Entry_PlacesLapsed struct {
+	// Those in State.returning have had their time. From version 3.
+	PlacesLapsed bool `protobuf:"varint,82,opt,name=places_lapsed,json=placesLapsed,proto3,oneof"`
+}
+
 func (*Entry_Opened) isEntry_Detail() {}
 
 func (*Entry_Credentials) isEntry_Detail() {}
@@ -369,6 +423,12 @@ func (*Entry_Override) isEntry_Detail() {}
 func (*Entry_Guest) isEntry_Detail() {}
 
 func (*Entry_KeepsLosses) isEntry_Detail() {}
+
+func (*Entry_RefusedSecret) isEntry_Detail() {}
+
+func (*Entry_FeedLost) isEntry_Detail() {}
+
+func (*Entry_PlacesLapsed) isEntry_Detail() {}
 
 // Stay is what it takes to send a participant who is out the rest of its feed. The fields are as in Member.
 type Stay struct {
@@ -479,6 +539,8 @@ type Arrivals struct {
 	Ended []uint64 `protobuf:"fixed64,5,rep,packed,name=ended,proto3" json:"ended,omitempty"`
 	// Until when such a guest may come back.
 	GuestsUntilUs int64 `protobuf:"varint,6,opt,name=guests_until_us,json=guestsUntilUs,proto3" json:"guests_until_us,omitempty"`
+	// Those of the repeated joins that were refused last. Each counts as a departure for the horizon.
+	Refused       []uint64 `protobuf:"fixed64,80,rep,packed,name=refused,proto3" json:"refused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -553,6 +615,13 @@ func (x *Arrivals) GetGuestsUntilUs() int64 {
 		return x.GuestsUntilUs
 	}
 	return 0
+}
+
+func (x *Arrivals) GetRefused() []uint64 {
+	if x != nil {
+		return x.Refused
+	}
+	return nil
 }
 
 // Presence lists those for whom Member.media_only is set, and cleared.
@@ -1607,7 +1676,12 @@ type State struct {
 	// Those who left before the formers, and about whom something was decided, by identity. From version 3.
 	Decided []*Former `protobuf:"bytes,70,rep,name=decided,proto3" json:"decided,omitempty"`
 	// The start of the identity's hash for the others, oldest first. From version 3.
-	Attended      []uint64 `protobuf:"fixed64,71,rep,packed,name=attended,proto3" json:"attended,omitempty"`
+	Attended []uint64 `protobuf:"fixed64,71,rep,packed,name=attended,proto3" json:"attended,omitempty"`
+	// The latest in any entry.
+	BudgetUntilUs int64 `protobuf:"varint,80,opt,name=budget_until_us,json=budgetUntilUs,proto3" json:"budget_until_us,omitempty"`
+	// Those whom a new era put out and who have yet to come back, by identity: ADMITTED
+	// for one who had a seat, and WAITING for a guest. From version 3.
+	Returning     []*signalpb.Guest `protobuf:"bytes,81,rep,name=returning,proto3" json:"returning,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1845,6 +1919,20 @@ func (x *State) GetAttended() []uint64 {
 	return nil
 }
 
+func (x *State) GetBudgetUntilUs() int64 {
+	if x != nil {
+		return x.BudgetUntilUs
+	}
+	return 0
+}
+
+func (x *State) GetReturning() []*signalpb.Guest {
+	if x != nil {
+		return x.Returning
+	}
+	return nil
+}
+
 // Break is a claim before which the log may have lost records.
 type Break struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1913,7 +2001,7 @@ type Former struct {
 	Override *Override `protobuf:"bytes,30,opt,name=override,proto3" json:"override,omitempty"`
 	// It was put out, and so counts as a newcomer to a lock and the waiting room.
 	Removed bool `protobuf:"varint,31,opt,name=removed,proto3" json:"removed,omitempty"`
-	// As in Member, if it left by being away for too long.
+	// As in Member, if it may have missed the end of its feed.
 	Silenced      []signalpb.Source  `protobuf:"varint,50,rep,packed,name=silenced,proto3,enum=lantern.signal.Source" json:"silenced,omitempty"`
 	Rulings       map[string]*Ruling `protobuf:"bytes,70,rep,name=rulings,proto3" json:"rulings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
@@ -2203,10 +2291,12 @@ type Member struct {
 	// The sources that somebody else has muted or stopped, and that it has not opened since. From version 3.
 	Silenced []signalpb.Source `protobuf:"varint,51,rep,packed,name=silenced,proto3,enum=lantern.signal.Source" json:"silenced,omitempty"`
 	// Those of an earlier stay, which it may not know of, and has yet to publish again.
-	SilencedBefore []signalpb.Source  `protobuf:"varint,52,rep,packed,name=silenced_before,json=silencedBefore,proto3,enum=lantern.signal.Source" json:"silenced_before,omitempty"`
-	Rulings        map[string]*Ruling `protobuf:"bytes,70,rep,name=rulings,proto3" json:"rulings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	SilencedBefore []signalpb.Source `protobuf:"varint,52,rep,packed,name=silenced_before,json=silencedBefore,proto3,enum=lantern.signal.Source" json:"silenced_before,omitempty"`
+	// It was told to join again without the rest of its feed. From version 3.
+	FeedLost      bool               `protobuf:"varint,80,opt,name=feed_lost,json=feedLost,proto3" json:"feed_lost,omitempty"`
+	Rulings       map[string]*Ruling `protobuf:"bytes,70,rep,name=rulings,proto3" json:"rulings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Member) Reset() {
@@ -2358,6 +2448,13 @@ func (x *Member) GetSilencedBefore() []signalpb.Source {
 	return nil
 }
 
+func (x *Member) GetFeedLost() bool {
+	if x != nil {
+		return x.FeedLost
+	}
+	return false
+}
+
 func (x *Member) GetRulings() map[string]*Ruling {
 	if x != nil {
 		return x.Rulings
@@ -2369,7 +2466,7 @@ var File_logpb_entry_proto protoreflect.FileDescriptor
 
 const file_logpb_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x11logpb/entry.proto\x12\vlantern.log\x1a\x13signalpb/room.proto\"\xc4\x06\n" +
+	"\x11logpb/entry.proto\x12\vlantern.log\x1a\x13signalpb/room.proto\"\xdb\a\n" +
 	"\x05Entry\x12+\n" +
 	"\x05event\x18\x01 \x01(\v2\x15.lantern.signal.EventR\x05event\x12/\n" +
 	"\x06opened\x18\x02 \x01(\v2\x15.lantern.log.SettingsH\x00R\x06opened\x12<\n" +
@@ -2388,6 +2485,10 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\boverride\x18\x1e \x01(\v2\x15.lantern.log.OverrideH\x00R\boverride\x12*\n" +
 	"\x05guest\x18\x1f \x01(\v2\x12.lantern.log.GuestH\x00R\x05guest\x12#\n" +
 	"\fkeeps_losses\x18< \x01(\bH\x00R\vkeepsLosses\x12'\n" +
+	"\x0erefused_secret\x18P \x01(\x06H\x00R\rrefusedSecret\x12\x1d\n" +
+	"\tfeed_lost\x18Q \x01(\rH\x00R\bfeedLost\x12%\n" +
+	"\rplaces_lapsed\x18R \x01(\bH\x00R\fplacesLapsed\x12&\n" +
+	"\x0fbudget_until_us\x18S \x01(\x03R\rbudgetUntilUs\x12'\n" +
 	"\x05stays\x182 \x03(\v2\x11.lantern.log.StayR\x05stays\x12!\n" +
 	"\fguest_secret\x183 \x01(\x06R\vguestSecret\x12\x18\n" +
 	"\acommand\x18\b \x01(\x06R\acommand\x12\x16\n" +
@@ -2404,7 +2505,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\n" +
 	"reads_from\x18\x05 \x01(\x04R\treadsFrom\x12!\n" +
 	"\fread_changes\x18\x06 \x03(\x04R\vreadChanges\x12\x12\n" +
-	"\x04life\x18\a \x01(\x04R\x04life\"\xd2\x01\n" +
+	"\x04life\x18\a \x01(\x04R\x04life\"\xec\x01\n" +
 	"\bArrivals\x12\x1d\n" +
 	"\n" +
 	"horizon_us\x18\x01 \x01(\x03R\thorizonUs\x12&\n" +
@@ -2412,7 +2513,8 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x10departures_since\x18\x03 \x01(\rR\x0fdeparturesSince\x12\x16\n" +
 	"\x06guests\x18\x04 \x03(\x06R\x06guests\x12\x14\n" +
 	"\x05ended\x18\x05 \x03(\x06R\x05ended\x12&\n" +
-	"\x0fguests_until_us\x18\x06 \x01(\x03R\rguestsUntilUs\"O\n" +
+	"\x0fguests_until_us\x18\x06 \x01(\x03R\rguestsUntilUs\x12\x18\n" +
+	"\arefused\x18P \x03(\x06R\arefused\"O\n" +
 	"\bPresence\x12\x1d\n" +
 	"\n" +
 	"media_only\x18\x01 \x03(\rR\tmediaOnly\x12$\n" +
@@ -2505,7 +2607,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x03rtx\x18\x04 \x01(\bR\x03rtx\x12\x14\n" +
 	"\x05index\x18\x05 \x01(\x04R\x05index\x12\x1c\n" +
 	"\ttimestamp\x18\x06 \x01(\rR\ttimestamp\x12\x17\n" +
-	"\atime_us\x18\a \x01(\x03R\x06timeUs\"\xca\b\n" +
+	"\atime_us\x18\a \x01(\x03R\x06timeUs\"\xa7\t\n" +
 	"\x05State\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x121\n" +
@@ -2537,7 +2639,9 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\tunvouched\x18B \x01(\bR\tunvouched\x12*\n" +
 	"\x06breaks\x18C \x03(\v2\x12.lantern.log.BreakR\x06breaks\x12-\n" +
 	"\adecided\x18F \x03(\v2\x13.lantern.log.FormerR\adecided\x12\x1a\n" +
-	"\battended\x18G \x03(\x06R\battended\"9\n" +
+	"\battended\x18G \x03(\x06R\battended\x12&\n" +
+	"\x0fbudget_until_us\x18P \x01(\x03R\rbudgetUntilUs\x123\n" +
+	"\treturning\x18Q \x03(\v2\x15.lantern.signal.GuestR\treturning\"9\n" +
 	"\x05Break\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\"\xc6\x04\n" +
@@ -2572,7 +2676,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12/\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x15.lantern.signal.EventR\aoutcome\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\x06R\x06digest\x12\x19\n" +
-	"\buntil_us\x18F \x01(\x03R\auntilUs\"\xee\x06\n" +
+	"\buntil_us\x18F \x01(\x03R\auntilUs\"\x8b\a\n" +
 	"\x06Member\x12=\n" +
 	"\vparticipant\x18\x01 \x01(\v2\x1b.lantern.signal.ParticipantR\vparticipant\x12:\n" +
 	"\vcredentials\x18\x02 \x01(\v2\x18.lantern.log.CredentialsR\vcredentials\x12\x18\n" +
@@ -2596,7 +2700,8 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"reads_from\x18\x1f \x01(\x04R\treadsFrom\x12!\n" +
 	"\fread_changes\x182 \x03(\x04R\vreadChanges\x122\n" +
 	"\bsilenced\x183 \x03(\x0e2\x16.lantern.signal.SourceR\bsilenced\x12?\n" +
-	"\x0fsilenced_before\x184 \x03(\x0e2\x16.lantern.signal.SourceR\x0esilencedBefore\x12:\n" +
+	"\x0fsilenced_before\x184 \x03(\x0e2\x16.lantern.signal.SourceR\x0esilencedBefore\x12\x1b\n" +
+	"\tfeed_lost\x18P \x01(\bR\bfeedLost\x12:\n" +
 	"\arulings\x18F \x03(\v2 .lantern.log.Member.RulingsEntryR\arulings\x1aO\n" +
 	"\fRulingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +
@@ -2693,26 +2798,27 @@ var file_logpb_entry_proto_depIdxs = []int32{
 	2,  // 36: lantern.log.State.arrivals:type_name -> lantern.log.Arrivals
 	17, // 37: lantern.log.State.breaks:type_name -> lantern.log.Break
 	18, // 38: lantern.log.State.decided:type_name -> lantern.log.Former
-	22, // 39: lantern.log.Former.admin_attributes:type_name -> lantern.log.Former.AdminAttributesEntry
-	6,  // 40: lantern.log.Former.override:type_name -> lantern.log.Override
-	33, // 41: lantern.log.Former.silenced:type_name -> lantern.signal.Source
-	23, // 42: lantern.log.Former.rulings:type_name -> lantern.log.Former.RulingsEntry
-	25, // 43: lantern.log.Command.outcome:type_name -> lantern.signal.Event
-	34, // 44: lantern.log.Member.participant:type_name -> lantern.signal.Participant
-	5,  // 45: lantern.log.Member.credentials:type_name -> lantern.log.Credentials
-	35, // 46: lantern.log.Member.subscriptions:type_name -> lantern.signal.Subscription
-	12, // 47: lantern.log.Member.progress:type_name -> lantern.log.Progress
-	6,  // 48: lantern.log.Member.override:type_name -> lantern.log.Override
-	33, // 49: lantern.log.Member.silenced:type_name -> lantern.signal.Source
-	33, // 50: lantern.log.Member.silenced_before:type_name -> lantern.signal.Source
-	24, // 51: lantern.log.Member.rulings:type_name -> lantern.log.Member.RulingsEntry
-	8,  // 52: lantern.log.Former.RulingsEntry.value:type_name -> lantern.log.Ruling
-	8,  // 53: lantern.log.Member.RulingsEntry.value:type_name -> lantern.log.Ruling
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	29, // 39: lantern.log.State.returning:type_name -> lantern.signal.Guest
+	22, // 40: lantern.log.Former.admin_attributes:type_name -> lantern.log.Former.AdminAttributesEntry
+	6,  // 41: lantern.log.Former.override:type_name -> lantern.log.Override
+	33, // 42: lantern.log.Former.silenced:type_name -> lantern.signal.Source
+	23, // 43: lantern.log.Former.rulings:type_name -> lantern.log.Former.RulingsEntry
+	25, // 44: lantern.log.Command.outcome:type_name -> lantern.signal.Event
+	34, // 45: lantern.log.Member.participant:type_name -> lantern.signal.Participant
+	5,  // 46: lantern.log.Member.credentials:type_name -> lantern.log.Credentials
+	35, // 47: lantern.log.Member.subscriptions:type_name -> lantern.signal.Subscription
+	12, // 48: lantern.log.Member.progress:type_name -> lantern.log.Progress
+	6,  // 49: lantern.log.Member.override:type_name -> lantern.log.Override
+	33, // 50: lantern.log.Member.silenced:type_name -> lantern.signal.Source
+	33, // 51: lantern.log.Member.silenced_before:type_name -> lantern.signal.Source
+	24, // 52: lantern.log.Member.rulings:type_name -> lantern.log.Member.RulingsEntry
+	8,  // 53: lantern.log.Former.RulingsEntry.value:type_name -> lantern.log.Ruling
+	8,  // 54: lantern.log.Member.RulingsEntry.value:type_name -> lantern.log.Ruling
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_logpb_entry_proto_init() }
@@ -2735,6 +2841,9 @@ func file_logpb_entry_proto_init() {
 		(*Entry_Override)(nil),
 		(*Entry_Guest)(nil),
 		(*Entry_KeepsLosses)(nil),
+		(*Entry_RefusedSecret)(nil),
+		(*Entry_FeedLost)(nil),
+		(*Entry_PlacesLapsed)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
