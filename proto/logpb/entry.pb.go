@@ -59,6 +59,8 @@ type Entry struct {
 	// The start of the hash of the secret and the token that a guest waits with, or with a
 	// joined event has waited with. From version 3.
 	GuestSecret uint64 `protobuf:"fixed64,51,opt,name=guest_secret,json=guestSecret,proto3" json:"guest_secret,omitempty"`
+	// With that, if the guest's client names no meeting: when her token expires, in microseconds since 1970.
+	GuestExpiresUs int64 `protobuf:"varint,84,opt,name=guest_expires_us,json=guestExpiresUs,proto3" json:"guest_expires_us,omitempty"`
 	// The id of the admin command that this answers.
 	Command uint64 `protobuf:"fixed64,8,opt,name=command,proto3" json:"command,omitempty"`
 	// That command's digest, if it had an idempotency key.
@@ -284,6 +286,13 @@ func (x *Entry) GetStays() []*Stay {
 func (x *Entry) GetGuestSecret() uint64 {
 	if x != nil {
 		return x.GuestSecret
+	}
+	return 0
+}
+
+func (x *Entry) GetGuestExpiresUs() int64 {
+	if x != nil {
+		return x.GuestExpiresUs
 	}
 	return 0
 }
@@ -540,9 +549,11 @@ type Arrivals struct {
 	// Until when such a guest may come back.
 	GuestsUntilUs int64 `protobuf:"varint,6,opt,name=guests_until_us,json=guestsUntilUs,proto3" json:"guests_until_us,omitempty"`
 	// Those of the repeated joins that were refused last. Each counts as a departure for the horizon.
-	Refused       []uint64 `protobuf:"fixed64,80,rep,packed,name=refused,proto3" json:"refused,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Refused []uint64 `protobuf:"fixed64,80,rep,packed,name=refused,proto3" json:"refused,omitempty"`
+	// The latest guest_expires_us of the meeting.
+	GuestsExpireUs int64 `protobuf:"varint,81,opt,name=guests_expire_us,json=guestsExpireUs,proto3" json:"guests_expire_us,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Arrivals) Reset() {
@@ -622,6 +633,13 @@ func (x *Arrivals) GetRefused() []uint64 {
 		return x.Refused
 	}
 	return nil
+}
+
+func (x *Arrivals) GetGuestsExpireUs() int64 {
+	if x != nil {
+		return x.GuestsExpireUs
+	}
+	return 0
 }
 
 // Presence lists those for whom Member.media_only is set, and cleared.
@@ -2466,7 +2484,7 @@ var File_logpb_entry_proto protoreflect.FileDescriptor
 
 const file_logpb_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x11logpb/entry.proto\x12\vlantern.log\x1a\x13signalpb/room.proto\"\xdb\a\n" +
+	"\x11logpb/entry.proto\x12\vlantern.log\x1a\x13signalpb/room.proto\"\x85\b\n" +
 	"\x05Entry\x12+\n" +
 	"\x05event\x18\x01 \x01(\v2\x15.lantern.signal.EventR\x05event\x12/\n" +
 	"\x06opened\x18\x02 \x01(\v2\x15.lantern.log.SettingsH\x00R\x06opened\x12<\n" +
@@ -2490,7 +2508,8 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\rplaces_lapsed\x18R \x01(\bH\x00R\fplacesLapsed\x12&\n" +
 	"\x0fbudget_until_us\x18S \x01(\x03R\rbudgetUntilUs\x12'\n" +
 	"\x05stays\x182 \x03(\v2\x11.lantern.log.StayR\x05stays\x12!\n" +
-	"\fguest_secret\x183 \x01(\x06R\vguestSecret\x12\x18\n" +
+	"\fguest_secret\x183 \x01(\x06R\vguestSecret\x12(\n" +
+	"\x10guest_expires_us\x18T \x01(\x03R\x0eguestExpiresUs\x12\x18\n" +
 	"\acommand\x18\b \x01(\x06R\acommand\x12\x16\n" +
 	"\x06digest\x18\t \x01(\x06R\x06digest\x12\x17\n" +
 	"\atime_us\x18\n" +
@@ -2505,7 +2524,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\n" +
 	"reads_from\x18\x05 \x01(\x04R\treadsFrom\x12!\n" +
 	"\fread_changes\x18\x06 \x03(\x04R\vreadChanges\x12\x12\n" +
-	"\x04life\x18\a \x01(\x04R\x04life\"\xec\x01\n" +
+	"\x04life\x18\a \x01(\x04R\x04life\"\x96\x02\n" +
 	"\bArrivals\x12\x1d\n" +
 	"\n" +
 	"horizon_us\x18\x01 \x01(\x03R\thorizonUs\x12&\n" +
@@ -2514,7 +2533,8 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x06guests\x18\x04 \x03(\x06R\x06guests\x12\x14\n" +
 	"\x05ended\x18\x05 \x03(\x06R\x05ended\x12&\n" +
 	"\x0fguests_until_us\x18\x06 \x01(\x03R\rguestsUntilUs\x12\x18\n" +
-	"\arefused\x18P \x03(\x06R\arefused\"O\n" +
+	"\arefused\x18P \x03(\x06R\arefused\x12(\n" +
+	"\x10guests_expire_us\x18Q \x01(\x03R\x0eguestsExpireUs\"O\n" +
 	"\bPresence\x12\x1d\n" +
 	"\n" +
 	"media_only\x18\x01 \x03(\rR\tmediaOnly\x12$\n" +
