@@ -102,6 +102,23 @@ func TestWhatOneParticipantCanCostIsBounded(t *testing.T) {
 	}
 }
 
+func TestEachNumberInANackIsPaidFor(t *testing.T) {
+	s := newStudio(t)
+	g := s.join(0)
+	g.watch(0, g.publishFrom(signalpb.Source_SOURCE_SCREEN, vp8Camera))
+	nack := &rtcp.TransportLayerNack{MediaSSRC: index.InitialSSRC(index.FirstVideo)}
+	for i := range uint16(250) {
+		nack.Nacks = append(nack.Nacks, rtcp.NackPair{PacketID: i % 10 * 17, LostPackets: 0xffff})
+	}
+	for range 500 {
+		g.sendRTCP(nack)
+		s.wait(2 * ms)
+	}
+	if q := g.member.Quality(); q.Nacked > 26_000 || q.Throttled == 0 {
+		t.Errorf("%d numbers were looked at in a second, and %d packets were throttled", q.Nacked, q.Throttled)
+	}
+}
+
 // script hands out a fuzzer's bytes, and then zeros.
 type script []byte
 

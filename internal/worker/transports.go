@@ -55,18 +55,21 @@ type transports struct {
 
 // connect gives a participant a transport, which has no keys yet.
 func (t *transports) connect(p *person, description *signalpb.Transport, counter uint64) {
+	p.transport = unkeyed(t.media.Connect(p.id, p.identity, description.Fingerprint), description, counter)
+}
+
+func unkeyed(peer *plane.Peer, description *signalpb.Transport, counter uint64) transport {
 	ssrcs := make([]uint32, index.FirstVideo-index.FirstAudio+int(room.Slots(description)))
 	for i := range ssrcs {
 		ssrcs[i] = index.InitialSSRC(index.FirstAudio + i)
 	}
-	p.transport = transport{peer: t.media.Connect(p.id, p.identity, description.Fingerprint), counter: counter, ssrcs: ssrcs}
+	return transport{peer: peer, counter: counter, ssrcs: ssrcs}
 }
 
 // replace is connect for a participant that has a transport already.
 func (t *transports) replace(p *person, description *signalpb.Transport, counter uint64) {
-	p.peer.Disconnect()
 	t.setPaused(p, nil)
-	t.connect(p, description, counter)
+	p.transport = unkeyed(p.peer.Replace(description.Fingerprint), description, counter)
 	t.tell(p, t.route(p))
 }
 

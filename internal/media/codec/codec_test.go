@@ -44,6 +44,35 @@ func TestInspect(t *testing.T) {
 	}
 }
 
+// Each new parameter set is compared with all that are kept, so both counts must be small.
+func TestOnlyAFewParameterSetsAreKeptOrLookedAt(t *testing.T) {
+	packet := func(pictures int, id func(int) byte) []byte {
+		payload := []byte{0x78, 0, 2, 0x67, 0x42}
+		for i := range pictures {
+			payload = append(payload, 0, 2, 0x68, id(i))
+		}
+		return payload
+	}
+	distinct, same := func(i int) byte { return byte(i) }, func(int) byte { return 0 }
+	for name, c := range map[string]struct {
+		payloads [][]byte
+		kept     bool
+	}{
+		"as many as may be":      {[][]byte{packet(31, distinct), packet(31, distinct)}, true},
+		"too many in one packet": {[][]byte{packet(250, same)}, false},
+		"too many in all":        {[][]byte{packet(31, distinct), {0x68, 0xff}}, false},
+		"and then a few again":   {[][]byte{packet(250, distinct), packet(2, distinct)}, true},
+	} {
+		var sets ParameterSets
+		for _, payload := range c.payloads {
+			sets.Observe(payload, Inspect(h264, payload).Units)
+		}
+		if got := sets.Payload(); c.kept && !bytes.Equal(got, c.payloads[len(c.payloads)-1]) || !c.kept && got != nil {
+			t.Errorf("%s: %x is kept", name, got)
+		}
+	}
+}
+
 func TestOpusDuration(t *testing.T) {
 	for payload, want := range map[string]int64{
 		"\xf8": 20_000, "\x80": 2_500, "\x18": 60_000, "\x60": 10_000, "\x79": 40_000, "\xfb\x03": 60_000, "\x1b\x3f": 120_000,

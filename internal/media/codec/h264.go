@@ -80,8 +80,13 @@ func eachUnit(payload []byte, visit func(unit []byte)) {
 	}
 }
 
-// maxParameterSets is in bytes. It keeps them within one packet.
-const maxParameterSets = 1100
+const (
+	// maxParameterSets is in bytes. It keeps them within one packet.
+	maxParameterSets = 1100
+	// maxKept bounds how many are kept, and how many one packet may bring, since each of
+	// those is compared with each of these. Encoders use two or three. Past a limit all are forgotten.
+	maxKept = 32
+)
 
 // ParameterSets remembers an H.264 stream's SPS and PPSs. A sender may leave them
 // out of a keyframe if they have not changed, and a late viewer still needs them.
@@ -110,7 +115,7 @@ func (s *ParameterSets) Observe(payload []byte, units Units) (missing []byte) {
 			}
 		}
 	case units&(SPS|PPS) != 0:
-		eachUnit(payload, s.add)
+		s.addAll(payload)
 	}
 	if s.recent |= units; units.Has(IDR) && !s.recent.Has(SPS|PPS) {
 		missing = s.Payload()
@@ -129,24 +134,40 @@ func (s *ParameterSets) Payload() []byte {
 	return bytes.Clone(s.aggregate)
 }
 
+func (s *ParameterSets) addAll(payload []byte) {
+	count := 0
+	eachUnit(payload, func(unit []byte) {
+		if kindOf(unit)&(SPS|PPS) == 0 {
+			return
+		}
+		if count++; count <= maxKept {
+			s.add(unit)
+		} else {
+			s.aggregate = s.aggregate[:0]
+		}
+	})
+}
+
 func (s *ParameterSets) add(unit []byte) {
 	const reference = 0x60
-	kind, at, offset := kindOf(unit), 0, 1
+	kind, at, offset, others := kindOf(unit), 0, 1, 0
 	eachUnit(s.aggregate, func(known []byte) {
 		if bytes.Equal(known, unit) {
 			at = offset
+		} else {
+			others++
 		}
 		offset += 2 + len(known)
 	})
 	switch {
 	case kind == SPS && at == 0:
-		s.aggregate = append(s.aggregate[:0], reference|typeAggregate)
+		s.aggregate, others = append(s.aggregate[:0], reference|typeAggregate), 0
 	case kind != PPS || len(s.aggregate) == 0:
 		return
 	case at != 0: // It goes last again, since a later PPS replaces an earlier one with its id.
 		s.aggregate = slices.Delete(s.aggregate, at, at+2+len(unit))
 	}
-	if len(s.aggregate)+2+len(unit) > maxParameterSets {
+	if len(s.aggregate)+2+len(unit) > maxParameterSets || others == maxKept {
 		s.aggregate = s.aggregate[:0]
 		return
 	}

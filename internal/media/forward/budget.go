@@ -15,6 +15,8 @@ var (
 	audioLimit = newLimit(150, 300)
 	// The RTCP messages that a member sends.
 	reportLimit = newLimit(1000, 1000)
+	// The numbers in its NACKs, of which one message can hold thousands. A viewer repeats a few hundred in each round trip.
+	nackLimit = newLimit(20_000, 5000)
 	// The packets that a viewer is sent again.
 	resendLimit = newLimit(200, 300)
 	// The packets that a viewer is sent from caches, as its slots start at keyframes.

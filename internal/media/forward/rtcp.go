@@ -31,8 +31,8 @@ type refresh struct {
 
 // responder acts on a member's RTCP, within limits on what that may cost.
 type responder struct {
-	member            *Member
-	messages, resends budget
+	member                    *Member
+	messages, nacked, resends budget
 	// reports says that the member has reported on some slot.
 	reports bool
 }
@@ -97,6 +97,10 @@ func (r *responder) nack(packet feedback.Packet, now time.Duration) {
 		return
 	}
 	for sequence := range packet.Nacked() {
+		if !r.nacked.take(1, nackLimit, now) {
+			m.throttled()
+			return
+		}
 		m.quality.Nacked++
 		if (s.track.screen() && m.pacer.owes() || !r.repair(s, sequence, now)) && !m.pacer.owe(s, sequence, now) {
 			return

@@ -3,6 +3,7 @@ package handshake
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"crypto/tls"
@@ -26,7 +27,12 @@ const (
 	flightInterval = 200 * time.Millisecond
 	// maxBacklog is in datagrams.
 	maxBacklog = 32
+	// maxInput bounds the bytes of a handshake, where a datagram counts as at least minDatagram,
+	// since pion parses all of them again for each. A client's flights take 2 to 4 KB, and are repeated.
+	maxInput, minDatagram = 64 << 10, 512
 )
+
+var errTooMuchInput = errors.New("the client has sent more than a handshake needs")
 
 // Client is the other end of a handshake. Its functions are called from any goroutine, and must not block.
 type Client struct {
@@ -70,7 +76,9 @@ type handshake struct {
 	server *Server
 	client Client
 	input  *packetio.Buffer
-	cancel context.CancelFunc
+	cancel context.CancelCauseFunc
+	// received belongs to the caller of Receive.
+	received int
 
 	mu         sync.Mutex
 	lastFlight [][]byte
@@ -79,14 +87,15 @@ type handshake struct {
 
 // Start runs a handshake on a goroutine of its own.
 func (s *Server) Start(client Client) Session {
-	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	ctx, cancel := context.WithCancelCause(context.Background())
 	h := &handshake{server: s, client: client, input: packetio.NewBuffer(), cancel: cancel}
 	h.input.SetLimitCount(maxBacklog)
 	go func() {
-		defer cancel()
+		ctx, stop := context.WithTimeout(ctx, timeout)
+		defer stop()
 		keys, err := h.run(ctx, s.certificate)
 		if h.passTurn(nil); err != nil {
-			client.Failed(err)
+			client.Failed(cmp.Or(context.Cause(ctx), err))
 			return
 		}
 		h.mu.Lock()
@@ -97,9 +106,15 @@ func (s *Server) Start(client Client) Session {
 }
 
 // Receive drops a datagram if too many wait. The client will repeat it.
-func (h *handshake) Receive(datagram []byte) { _, _ = h.input.Write(datagram, nil) }
+func (h *handshake) Receive(datagram []byte) {
+	if h.received += max(len(datagram), minDatagram); h.received > maxInput {
+		h.cancel(errTooMuchInput)
+		return
+	}
+	_, _ = h.input.Write(datagram, nil)
+}
 
-func (h *handshake) Cancel() { h.cancel() }
+func (h *handshake) Cancel() { h.cancel(nil) }
 
 func (h *handshake) run(ctx context.Context, certificate tls.Certificate) (index.Material, error) {
 	conn, err := dtls.ServerWithOptions(h, h.LocalAddr(),

@@ -2,9 +2,12 @@ package handshake
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
+	"errors"
 	"net"
 	"testing"
+	"time"
 
 	"github.com/pion/dtls/v3"
 	"github.com/pion/dtls/v3/pkg/crypto/selfsign"
@@ -72,5 +75,28 @@ func TestAClientGetsTheBestProfileThatItOffers(t *testing.T) {
 				t.Errorf("the server has the keys %x, and the client %x", got, want)
 			}
 		})
+	}
+}
+
+// pion parses all that it has been sent again for each datagram.
+func TestAHandshakeThatIsSentTooMuchEndsAtOnce(t *testing.T) {
+	for _, c := range []struct{ datagrams, size int }{{50, 1400}, {200, 25}} {
+		server, err := NewServer(func() func() { return func() {} })
+		if err != nil {
+			t.Fatal(err)
+		}
+		failed := make(chan error, 1)
+		session := server.Start(Client{Send: func([]byte) {}, Failed: func(err error) { failed <- err }})
+		for range c.datagrams {
+			session.Receive(append([]byte{22}, make([]byte, c.size-1)...))
+		}
+		select {
+		case err := <-failed:
+			if errors.Is(err, context.Canceled) {
+				t.Errorf("it failed with no reason for the log: %v", err)
+			}
+		case <-time.After(timeout / 2):
+			t.Errorf("it goes on after %d datagrams of %d bytes", c.datagrams, c.size)
+		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/pion/dtls/v3/pkg/protocol"
+	"golang.org/x/time/rate"
 
 	"github.com/lanternwork/lantern/internal/media/handshake"
 	"github.com/lanternwork/lantern/internal/media/index"
@@ -17,20 +18,10 @@ type keying struct {
 	session handshake.Session
 	// lastFlight is kept to answer a client that did not get it.
 	lastFlight [][]byte
-
-	attempts    int
-	lastAttempt time.Duration
 }
 
-// attempt keeps a client whose handshakes fail from taking the turns of others.
-func (k *keying) attempt(now time.Duration) bool {
-	const atOnce, spacing = 3, time.Second
-	if k.attempts >= atOnce && now-k.lastAttempt < spacing {
-		return false
-	}
-	k.attempts, k.lastAttempt = k.attempts+1, now
-	return true
-}
+// newHandshakeLimit keeps a participant from taking the turns of others. All of its transports share one.
+func newHandshakeLimit() *rate.Limiter { return rate.NewLimiter(1, 3) }
 
 func (p *peer) receiveDTLS(datagram []byte) {
 	k, flight := &p.keying, protocol.ContentType(datagram[0]) == protocol.ContentTypeHandshake
@@ -41,7 +32,7 @@ func (p *peer) receiveDTLS(datagram []byte) {
 		}
 	case k.session != nil:
 		k.session.Receive(datagram)
-	case flight && !p.partition.cut && k.attempt(p.partition.now()):
+	case flight && !p.partition.cut && p.handle.handshakes.AllowN(time.Time{}.Add(p.partition.now()), 1):
 		k.session = p.startHandshake()
 		k.session.Receive(datagram)
 	}

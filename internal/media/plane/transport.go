@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -16,6 +18,7 @@ type Peer struct {
 	Identity        string
 	ufrag, password string
 	fingerprint     []byte
+	handshakes      *rate.Limiter
 
 	// Both sides use these. told is when the client was last sent its Route.
 	told, heard atomic.Int64
@@ -29,11 +32,21 @@ type Peer struct {
 
 // Connect gives a participant a new transport, which has no keys yet.
 func (r *Room) Connect(participant uint32, identity string, fingerprint []byte) *Peer {
-	h := &Peer{ID: participant, Identity: identity, ufrag: NewUfrag(), password: rand.Text(), fingerprint: fingerprint, room: r, at: r.place()}
-	h.peer = &peer{handle: h, id: participant, partition: h.at.partition}
+	return r.connect(&Peer{ID: participant, Identity: identity, fingerprint: fingerprint, handshakes: newHandshakeLimit()})
+}
+
+func (r *Room) connect(h *Peer) *Peer {
+	h.ufrag, h.password, h.room, h.at = NewUfrag(), rand.Text(), r, r.place()
+	h.peer = &peer{handle: h, id: h.ID, partition: h.at.partition}
 	h.at.count(1)
 	h.do((*peer).open)
 	return h
+}
+
+// Replace ends the transport, and gives its participant a new one.
+func (h *Peer) Replace(fingerprint []byte) *Peer {
+	h.Disconnect()
+	return h.room.connect(&Peer{ID: h.ID, Identity: h.Identity, fingerprint: fingerprint, handshakes: h.handshakes})
 }
 
 // NewUfrag returns a fresh ICE username fragment.

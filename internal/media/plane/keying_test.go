@@ -1,0 +1,46 @@
+package plane
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/media/handshake"
+	"github.com/lanternwork/lantern/internal/udp"
+)
+
+// idleHandshakes counts the handshakes that begin. None of them ends.
+type idleHandshakes struct{ begun int }
+
+func (h *idleHandshakes) Start(handshake.Client) handshake.Session {
+	h.begun++
+	return h
+}
+
+func (*idleHandshakes) Receive([]byte) {}
+func (*idleHandshakes) Cancel()        {}
+
+func TestANewTransportDoesNotResetTheLimitOnHandshakes(t *testing.T) {
+	now, handshakes := time.Hour, &idleHandshakes{}
+	plane := New(func() time.Duration { return now }, handshakes)
+	loop := plane.AddLoop(&stubSocket{}, nil)
+	room, _ := bareRoom(plane)
+	h, from := room.Connect(1, "ada", nil), netip.MustParseAddrPort("192.0.2.1:1")
+	reconnect := func(times int, spacing time.Duration) (begun int) {
+		handshakes.begun = 0
+		for range times {
+			now += spacing
+			loop.now, h = now, h.Replace(nil)
+			h.peer.passed(udp.Path{Remote: from}, true)
+			loop.receive(udp.Datagram{Data: []byte{22}, From: from})
+		}
+		return handshakes.begun
+	}
+	if begun := reconnect(500, 10*ms); begun != 3+4 {
+		t.Errorf("%d handshakes began in 5 s", begun)
+	}
+	now += time.Minute
+	if begun := reconnect(3, 10*ms); begun != 3 {
+		t.Errorf("%d handshakes of 3 began after a calm", begun)
+	}
+}
