@@ -46,12 +46,13 @@ type handoffLink struct {
 
 // handoffStream is one room's part of a link.
 type handoffStream struct {
-	link   *handoffLink
-	id     uint32
-	owner  *owner
+	link *handoffLink
+	id   uint32
+	// post has handle and gone called, in order. It does not block.
+	post   func(func())
 	handle func(conn, *clusterpb.Handoff)
 	gone   func(conn)
-	// heard is guarded by the link's lock.
+	// heard is guarded by the link's lock, until the stream has ended.
 	heard bool
 }
 
@@ -68,9 +69,14 @@ func (h *handoffLinks) to(peer *logpb.Worker) *handoffLink {
 			return l
 		}
 	}
-	l := &handoffLink{worker: h.worker, peer: peer, streams: map[uint32]*handoffStream{}, shared: peer.GetSharesLinks(), used: h.worker.now()}
+	l := h.worker.dialHandoffLink(peer)
 	h.links = append(h.links, l)
-	h.worker.dialWorker(l)
+	return l
+}
+
+func (w *worker) dialHandoffLink(peer *logpb.Worker) *handoffLink {
+	l := &handoffLink{worker: w, peer: peer, streams: map[uint32]*handoffStream{}, shared: peer.GetSharesLinks(), used: w.now()}
+	w.dialWorker(l)
 	return l
 }
 
@@ -78,13 +84,18 @@ func (h *handoffLinks) to(peer *logpb.Worker) *handoffLink {
 func (h *handoffLinks) ask(o *owner, claim *logpb.Claim) conn {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	l := h.to(claim.Previous)
+	s := &handoffStream{post: o.post, handle: o.predecessor.receive, gone: func(conn) { o.predecessor.gone() }}
+	h.to(claim.Previous).ask(s, &clusterpb.HandoffRequest{Room: o.name, Claim: claim, Shared: true})
+	return s
+}
+
+// ask opens a stream with a request.
+func (l *handoffLink) ask(s *handoffStream, request *clusterpb.HandoffRequest) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	s := &handoffStream{link: l, id: l.opened, owner: o, handle: o.predecessor.receive, gone: func(conn) { o.predecessor.gone() }}
-	l.streams[s.id] = s
+	s.link, s.id, l.streams[l.opened] = l, l.opened, s
 	l.opened++
-	switch request := (&clusterpb.HandoffRequest{Room: o.name, Claim: claim, Shared: true}); {
+	switch {
 	case l.closed:
 		s.end()
 	case s.id == 0:
@@ -92,7 +103,6 @@ func (h *handoffLinks) ask(o *owner, claim *logpb.Claim) conn {
 	default:
 		l.send(&clusterpb.Handoff{Stream: s.id, Kind: &clusterpb.Handoff_Request{Request: request}})
 	}
-	return s
 }
 
 func (h *handoffLinks) closeIdle() {
@@ -106,6 +116,12 @@ func (h *handoffLinks) closeIdle() {
 		}
 		return l.closed
 	})
+}
+
+func (l *handoffLink) isClosed() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.closed
 }
 
 func (l *handoffLink) takesStream() bool {
@@ -183,14 +199,14 @@ func (l *handoffLink) first(request *clusterpb.HandoffRequest) {
 // claim has committed, and it often comes before the store's Revoke.
 func (l *handoffLink) serve(id uint32, request *clusterpb.HandoffRequest) {
 	o := l.worker.owner(request.Room, uint64(room.Before(request.Claim)))
-	s := &handoffStream{link: l, id: id, owner: o, heard: true}
+	s := &handoffStream{link: l, id: id, heard: true}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if o == nil {
 		l.release(s)
 		return
 	}
-	l.streams[id], s.handle, s.gone = s, o.successor.receive, o.successor.gone
+	l.streams[id], s.post, s.handle, s.gone = s, o.post, o.successor.receive, o.successor.gone
 	o.post(func() { o.successor.asked(s, request.Claim) })
 }
 
@@ -204,10 +220,11 @@ func (l *handoffLink) receive(m *clusterpb.Handoff) {
 	switch s := l.streams[m.Stream]; {
 	case s == nil:
 	case m.GetClose():
+		s.heard = true
 		s.end()
 	default:
 		s.heard, l.used = true, l.worker.now()
-		s.owner.post(func() { s.handle(s, m) })
+		s.post(func() { s.handle(s, m) })
 	}
 }
 
@@ -241,7 +258,7 @@ func (l *handoffLink) release(s *handoffStream) {
 func (s *handoffStream) end() {
 	delete(s.link.streams, s.id)
 	s.link.used = s.link.worker.now()
-	s.owner.post(func() { s.gone(s) })
+	s.post(func() { s.gone(s) })
 }
 
 // Send takes only Handoff messages, and is for once the other end has spoken.

@@ -134,7 +134,7 @@ func newWorker(name string, keys room.Sealer) (*worker, error) {
 		owners: map[string][]*owner{}, started: map[string]uint64{}, early: map[string][]earlySessions{},
 		preparations: map[string]*preparation{},
 	}
-	w.handoffLinks.worker = w
+	w.handoffLinks.worker, w.evictions = w, evictions{worker: w, inbox: actor.NewMailbox[func()]()}
 	dtls, err := handshake.NewServer(w.admissionQueue.turn)
 	if err != nil {
 		return nil, err

@@ -73,9 +73,14 @@ func (s *successor) stopIfDeserted(heard time.Duration) {
 	}
 }
 
-// asked begins to hand the room over.
+// asked begins to hand the room over, unless the claim is for a crash.
 func (s *successor) asked(stream conn, claim *logpb.Claim) {
 	o := s.owner
+	if claim.GetCause() == logpb.Claim_CAUSE_FAILED {
+		o.evict(claim)
+		stream.Close()
+		return
+	}
 	if !o.forwarding() || s.stream != nil {
 		stream.Close()
 		return

@@ -77,6 +77,7 @@ type worker struct {
 	dialWorker func(l *handoffLink)
 
 	handoffLinks handoffLinks
+	evictions    evictions
 	keepalives   keepalives
 	// resends has a queue for each shard.
 	resends []resendQueue
@@ -180,6 +181,7 @@ func (w *worker) assign(assign *clusterpb.Assign) bool {
 	}
 	if claim.GetPrevious() != nil {
 		actor.Signal(w.takeovers)
+		w.evictions.add(name, claim)
 	}
 	o := newOwner(w, assign, prepared)
 	w.started[name] = o.epoch
@@ -282,6 +284,7 @@ func (w *worker) checkTurns() {
 // expire turns away the sessions whose epoch did not come, and forgets what else has waited too long.
 func (w *worker) expire() {
 	w.handoffLinks.closeIdle()
+	w.evictions.tick()
 	for shard := range w.resends {
 		w.resends[shard].advance(false, w.now())
 	}

@@ -8,8 +8,18 @@ import (
 )
 
 // An owner that is cut off from the store cannot hear from it that it was replaced. So a
-// successor to a crash gives its clients a proof, which they show to their old owner. It is
-// sealed under the workers' key, so no participant can make one.
+// successor to a crash tells it so. It also gives its clients a proof, which they show to their old
+// owner, as no server may have a way there. That is sealed under the workers' key, so no participant can make one.
+
+// evict takes a successor's word that the store has failed this worker.
+func (o *owner) evict(claim *logpb.Claim) {
+	// The notice may be for an earlier process at this address.
+	if o.phase != stopped && claim.Previous.GetId() == o.claim.Owner.GetId() {
+		o.log.Info("room lost", "to", claim.Owner.GetName(), "told_by", "its successor")
+		o.revoked.Store(true)
+		o.stop()
+	}
+}
 
 func (o *ownership) successionContext() []byte { return append([]byte("succession\x00"), o.name...) }
 

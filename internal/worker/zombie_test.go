@@ -1,0 +1,32 @@
+//go:build !race
+
+package worker
+
+import (
+	"testing"
+	"time"
+)
+
+// No client of the simulation carries a proof, as no browser does.
+func TestAnOwnerThatIsCutOffFromTheStoreHearsOfItsSuccessor(t *testing.T) {
+	for name, c := range map[string]struct{ mute, within time.Duration }{
+		"at once":                       {0, 1500 * ms},
+		"when its links have come back": {3 * second, 6 * second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			schedule(t, shortBlocks, func(w *world, r *simRoom) {
+				zombie := r.owner()
+				leave(8*second, r.clients[:2]...)
+				zombie.isolate(8 * second)
+				for end := w.now + c.mute; w.now < end; w.run(ms / 4) {
+					for _, link := range zombie.conns {
+						link.Close()
+					}
+				}
+				w.require(c.mute == 0 || len(zombie.owners[r.name]) == 1, "expectation", "the zombie was told over a broken link")
+				w.run(c.within - c.mute)
+				w.require(r.owner() != zombie && len(zombie.owners[r.name]) == 0, "expectation", "the zombie still runs the room")
+			}, "CAUSE_FAILED")
+		})
+	}
+}
