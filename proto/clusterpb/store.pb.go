@@ -1771,7 +1771,9 @@ type Assign struct {
 	Prepared uint64 `protobuf:"varint,4,opt,name=prepared,proto3" json:"prepared,omitempty"`
 	// If set, the log begins after its snapshot, and the store has older records from
 	// this position on. With prepared, the Prepare has said so.
-	HistoryFrom   uint64 `protobuf:"varint,5,opt,name=history_from,json=historyFrom,proto3" json:"history_from,omitempty"`
+	HistoryFrom uint64 `protobuf:"varint,5,opt,name=history_from,json=historyFrom,proto3" json:"history_from,omitempty"`
+	// For a room that is yet to be opened: the latest time at which the shard may have refused to make it.
+	RefusedUs     int64 `protobuf:"varint,80,opt,name=refused_us,json=refusedUs,proto3" json:"refused_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1837,6 +1839,13 @@ func (x *Assign) GetPrepared() uint64 {
 func (x *Assign) GetHistoryFrom() uint64 {
 	if x != nil {
 		return x.HistoryFrom
+	}
+	return 0
+}
+
+func (x *Assign) GetRefusedUs() int64 {
+	if x != nil {
+		return x.RefusedUs
 	}
 	return 0
 }
@@ -3677,13 +3686,15 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05ended\x18\x03 \x01(\bR\x05ended\"\b\n" +
-	"\x06Synced\"\x9e\x01\n" +
+	"\x06Synced\"\xbd\x01\n" +
 	"\x06Assign\x12\"\n" +
 	"\x03log\x18\x01 \x01(\v2\x10.lantern.log.LogR\x03log\x12\x17\n" +
 	"\atime_us\x18\x02 \x01(\x03R\x06timeUs\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\rR\aversion\x12\x1a\n" +
 	"\bprepared\x18\x04 \x01(\x04R\bprepared\x12!\n" +
-	"\fhistory_from\x18\x05 \x01(\x04R\vhistoryFrom\"\x83\x01\n" +
+	"\fhistory_from\x18\x05 \x01(\x04R\vhistoryFrom\x12\x1d\n" +
+	"\n" +
+	"refused_us\x18P \x01(\x03R\trefusedUs\"\x83\x01\n" +
 	"\aPrepare\x12\"\n" +
 	"\x03log\x18\x01 \x01(\v2\x10.lantern.log.LogR\x03log\x12\x17\n" +
 	"\atime_us\x18\x02 \x01(\x03R\x06timeUs\x12\x18\n" +

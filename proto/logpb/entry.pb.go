@@ -52,6 +52,8 @@ type Entry struct {
 	//	*Entry_FeedLost
 	//	*Entry_PlacesLapsed
 	Detail isEntry_Detail `protobuf_oneof:"detail"`
+	// With a room's first entry: as in Assign. A copy of a join that was asked for before may have been refused.
+	RefusedUs int64 `protobuf:"varint,85,opt,name=refused_us,json=refusedUs,proto3" json:"refused_us,omitempty"`
 	// With an entry that leaves the room's budget well in use: when it is whole again, in microseconds since 1970.
 	BudgetUntilUs int64 `protobuf:"varint,83,opt,name=budget_until_us,json=budgetUntilUs,proto3" json:"budget_until_us,omitempty"`
 	// With a left or an ended event: the stays that it ends.
@@ -267,6 +269,13 @@ func (x *Entry) GetPlacesLapsed() bool {
 		}
 	}
 	return false
+}
+
+func (x *Entry) GetRefusedUs() int64 {
+	if x != nil {
+		return x.RefusedUs
+	}
+	return 0
 }
 
 func (x *Entry) GetBudgetUntilUs() int64 {
@@ -546,7 +555,7 @@ type Arrivals struct {
 	Guests []uint64 `protobuf:"fixed64,4,rep,packed,name=guests,proto3" json:"guests,omitempty"`
 	// Those of the participants and guests of meetings that have ended.
 	Ended []uint64 `protobuf:"fixed64,5,rep,packed,name=ended,proto3" json:"ended,omitempty"`
-	// Until when such a guest may come back.
+	// Until when such a guest, or a copy of a refused join, may come.
 	GuestsUntilUs int64 `protobuf:"varint,6,opt,name=guests_until_us,json=guestsUntilUs,proto3" json:"guests_until_us,omitempty"`
 	// Those of the repeated joins that were refused last. Each counts as a departure for the horizon.
 	Refused []uint64 `protobuf:"fixed64,80,rep,packed,name=refused,proto3" json:"refused,omitempty"`
@@ -2484,7 +2493,7 @@ var File_logpb_entry_proto protoreflect.FileDescriptor
 
 const file_logpb_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x11logpb/entry.proto\x12\vlantern.log\x1a\x13signalpb/room.proto\"\x85\b\n" +
+	"\x11logpb/entry.proto\x12\vlantern.log\x1a\x13signalpb/room.proto\"\xa4\b\n" +
 	"\x05Entry\x12+\n" +
 	"\x05event\x18\x01 \x01(\v2\x15.lantern.signal.EventR\x05event\x12/\n" +
 	"\x06opened\x18\x02 \x01(\v2\x15.lantern.log.SettingsH\x00R\x06opened\x12<\n" +
@@ -2505,7 +2514,9 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\fkeeps_losses\x18< \x01(\bH\x00R\vkeepsLosses\x12'\n" +
 	"\x0erefused_secret\x18P \x01(\x06H\x00R\rrefusedSecret\x12\x1d\n" +
 	"\tfeed_lost\x18Q \x01(\rH\x00R\bfeedLost\x12%\n" +
-	"\rplaces_lapsed\x18R \x01(\bH\x00R\fplacesLapsed\x12&\n" +
+	"\rplaces_lapsed\x18R \x01(\bH\x00R\fplacesLapsed\x12\x1d\n" +
+	"\n" +
+	"refused_us\x18U \x01(\x03R\trefusedUs\x12&\n" +
 	"\x0fbudget_until_us\x18S \x01(\x03R\rbudgetUntilUs\x12'\n" +
 	"\x05stays\x182 \x03(\v2\x11.lantern.log.StayR\x05stays\x12!\n" +
 	"\fguest_secret\x183 \x01(\x06R\vguestSecret\x12(\n" +
