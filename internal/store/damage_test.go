@@ -23,8 +23,10 @@ type meeting struct {
 	era     uint32
 }
 
-func startMeeting(t *testing.T) *meeting {
-	s, c := startProcesses(t)
+func startMeeting(t *testing.T) *meeting { return startMeetingOf(t, 3) }
+
+func startMeetingOf(t *testing.T, nodes int) *meeting {
+	s, c := startProcessesOf(t, nodes)
 	m := &meeting{shard: s, cluster: c, workers: s.populate(2, 4), era: s.inspect().GetEra()}
 	for len(m.read("room-0").GetRecords()) < 2 {
 		m.write()

@@ -50,8 +50,10 @@ func (s *shard) config(role credentials.Role, hello *clusterpb.Hello) shards.Con
 }
 
 // startProcesses starts three nodes that can be killed and paused.
-func startProcesses(t testing.TB) (*shard, *cluster.Cluster) {
-	c := clustertest.Start(t, cluster.Config{StoreNodes: 3})
+func startProcesses(t testing.TB) (*shard, *cluster.Cluster) { return startProcessesOf(t, 3) }
+
+func startProcessesOf(t testing.TB, nodes int) (*shard, *cluster.Cluster) {
+	c := clustertest.Start(t, cluster.Config{StoreNodes: nodes})
 	var addresses []string
 	for _, p := range c.Processes(cluster.Store) {
 		addresses = append(addresses, p.Listen.String())

@@ -12,21 +12,30 @@ import (
 	"github.com/lanternwork/lantern/internal/disk/disktest"
 )
 
-// startWithSlowDisk returns a store whose disks have no delay yet, and one of its nodes with its disk.
-func startWithSlowDisk(t *testing.T, slowLeads bool) (*meeting, *cluster.Process, *disktest.SlowDisk) {
-	disks := []*disktest.SlowDisk{disktest.NewSlowDisk(t), disktest.NewSlowDisk(t), disktest.NewSlowDisk(t)}
-	m := startMeeting(t)
-	nodes := m.nodes()
-	for i, p := range nodes {
+// startOnSlowDisks returns a store whose disks have no delay yet.
+func startOnSlowDisks(t *testing.T, size int) (*meeting, map[*cluster.Process]*disktest.SlowDisk) {
+	var spare []*disktest.SlowDisk
+	for range size {
+		spare = append(spare, disktest.NewSlowDisk(t))
+	}
+	m, disks := startMeetingOf(t, size), map[*cluster.Process]*disktest.SlowDisk{}
+	for i, p := range m.nodes() {
 		m.kill(p)
-		disks[i].Start(func() { check(p.Restart(t.Context())) })
+		disks[p] = spare[i]
+		spare[i].Start(func() { check(p.Restart(t.Context())) })
 		m.awaitAll()
 	}
-	i := slices.Index(nodes, m.nodes()[1])
+	return m, disks
+}
+
+// startWithSlowDisk returns such a store of three, and one of its nodes with its disk.
+func startWithSlowDisk(t *testing.T, slowLeads bool) (*meeting, *cluster.Process, *disktest.SlowDisk) {
+	m, disks := startOnSlowDisks(t, 3)
+	slow := m.nodes()[1]
 	if slowLeads {
-		i = slices.Index(nodes, m.nodes()[0])
+		slow = m.nodes()[0]
 	}
-	return m, nodes[i], disks[i]
+	return m, slow, disks[slow]
 }
 
 // The slow node's log is behind, so the other must win, with a vote that takes longer than any election timeout.

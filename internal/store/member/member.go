@@ -134,7 +134,7 @@ func Start(ctx context.Context, cfg Config) (*Member, error) {
 
 		badSources: map[uint64]bool{},
 	}
-	m.peers.more = m.voterAddresses
+	m.peers.more, m.peers.moved = m.voterAddresses, m.movedAddresses
 	if err := m.listen(); err != nil {
 		data.close()
 		return nil, fmt.Errorf("--peer-listen: %w", err)

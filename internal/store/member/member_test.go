@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -211,6 +212,31 @@ func TestOneNodeGoneForGood(t *testing.T) {
 	s.checkWhole(era, s.nodes...)
 }
 
+func TestRecoverWaitsForANodeThatIsReadingItsDisk(t *testing.T) {
+	t.Parallel()
+	s := startStore(t, 3)
+	era := s.era()
+	kill(s.nodes...)
+	var read []func()
+	for _, n := range s.nodes[:2] {
+		read = append(read, n.standIn(status{Name: n.cfg.Name, Phase: busy}))
+	}
+	var recovering sync.WaitGroup
+	recovering.Go(func() {
+		if newEra, err := s.recover("s3"); err != nil || newEra {
+			t.Errorf("Recover = %t, %v", newEra, err)
+		}
+	})
+	time.Sleep(answerTimeout)
+	for i, done := range read {
+		done()
+		start(s.nodes[i])
+	}
+	if recovering.Wait(); !t.Failed() {
+		s.checkWhole(era, s.nodes[:2]...)
+	}
+}
+
 func TestMajorityGoneForGood(t *testing.T) {
 	s := startStore(t, 3)
 	old, gone := s.era(), s.followers()
@@ -372,5 +398,25 @@ func TestKilledLeaderIsReplacedWithoutATimeout(t *testing.T) {
 	}
 	if best >= 150*time.Millisecond {
 		t.Errorf("another node led after %v at best", best)
+	}
+}
+
+func TestALeaderPrefersAnHeirWhoseDiskIsPrompt(t *testing.T) {
+	t.Parallel()
+	s := startStore(t, 3)
+	leader, followers := s.roles()
+	// The stand-in is a follower whose disk has just stopped.
+	var last status
+	followers[0].use(func(m *Member) bool { last = m.status(); return true })
+	kill(followers[0])
+	last.SlowDisk = true
+	followers[0].standIn(last)
+	for range 20 {
+		leader.use(func(m *Member) bool {
+			if heir, _ := m.chooseHeir(t.Context(), m.status()); heir.Name == last.Name {
+				t.Fatalf("%s was chosen", heir.Name)
+			}
+			return true
+		})
 	}
 }

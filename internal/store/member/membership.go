@@ -86,7 +86,18 @@ func (m *Member) HandOver(ctx context.Context) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, handOverTimeout)
 	defer cancel()
-	if heir, ok := m.survey(ctx, self.mayLeaveTo).find(self.mayLeaveTo); ok {
+	if heir, ok := m.chooseHeir(ctx, self); ok {
 		_ = m.Raft().Transfer(ctx, heir.ID) // An election does the same, later.
 	}
+}
+
+// chooseHeir prefers one whose disk is prompt, since nothing commits until the heir has synced.
+func (m *Member) chooseHeir(ctx context.Context, self status) (status, bool) {
+	prompt := func(s status) bool { return self.mayLeaveTo(s) && !s.SlowDisk }
+	quick, cancel := context.WithTimeout(ctx, quickSurvey)
+	defer cancel()
+	if heir, ok := m.survey(quick, prompt).find(prompt); ok {
+		return heir, true
+	}
+	return m.survey(ctx, self.mayLeaveTo).find(self.mayLeaveTo)
 }

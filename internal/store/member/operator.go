@@ -26,7 +26,10 @@ func Recover(ctx context.Context, set *credentials.Set, addresses map[string]str
 	rule := ruling{Gone: gone, NewEra: newEra}
 	leads := func(s status) bool { return s.Leading }
 
-	before := p.survey(ctx, "", nil)
+	before, err := surveyDisks(ctx, p, gone)
+	if err != nil {
+		return false, err
+	}
 	if leader, ok := before.find(leads); ok {
 		return false, fmt.Errorf("the store has a quorum, led by %s; there is nothing to recover", leader.Name)
 	}
@@ -50,6 +53,25 @@ func Recover(ctx context.Context, set *credentials.Set, addresses map[string]str
 		}
 		if !pause(ctx, 5*pollEvery) {
 			return false, fmt.Errorf("no leader yet; the nodes' logs say why: %w", ctx.Err())
+		}
+	}
+}
+
+// surveyDisks waits for nodes that have yet to read their disks, and so seem to have no data.
+func surveyDisks(ctx context.Context, p *peers, gone []string) (view, error) {
+	reading := map[string]bool{}
+	for {
+		v := p.survey(ctx, "", nil)
+		for name, s := range v {
+			if reading[name] = true; s.Phase != busy || s.Disk.Store != 0 || slices.Contains(gone, name) {
+				delete(reading, name)
+			}
+		}
+		if _, led := v.find(func(s status) bool { return s.Leading }); led || len(reading) == 0 {
+			return v, nil
+		}
+		if !pause(ctx, 5*pollEvery) {
+			return nil, fmt.Errorf("the disk of %s has not been read; its /readyz says why: %w", strings.Join(slices.Sorted(maps.Keys(reading)), ", "), ctx.Err())
 		}
 	}
 }

@@ -24,6 +24,7 @@ const (
 	keepPath       = "/lantern/member/keep"
 	redeemPath     = "/lantern/member/redeem"
 	scrubPath      = "/lantern/member/scrub"
+	movedPath      = "/lantern/member/moved"
 	rulingPath     = "/lantern/member/ruling"
 
 	// answerTimeout is how long a peer has to give its status.
@@ -38,7 +39,9 @@ const (
 type peers struct {
 	addresses map[string]string
 	// more, if set, gives nodes that addresses may lack.
-	more   func() map[string]string
+	more func() map[string]string
+	// moved, if set, gives nodes that run somewhere else than addresses says.
+	moved  func() map[string]string
 	client *http.Client
 }
 
@@ -61,7 +64,9 @@ func (p *peers) known() map[string]string {
 	if p.more != nil {
 		maps.Copy(all, p.more())
 	}
-	maps.Copy(all, p.addresses)
+	if maps.Copy(all, p.addresses); p.moved != nil {
+		maps.Copy(all, p.moved())
+	}
 	return all
 }
 

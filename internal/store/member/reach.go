@@ -52,7 +52,12 @@ func (m *Member) reach(ctx context.Context, members replication.Members) view {
 // Unreached says why this node could not yet stand in for another, or is nil. A node
 // that has a new address can vote while some peers still dial the old one, and
 // restarting the next node then would stop the store.
-func (m *Member) Unreached() error { return *m.unreached.Load() }
+func (m *Member) Unreached() error {
+	if m.status().Follows == 0 {
+		return errors.New("this node has no leader, or is copying what it has missed")
+	}
+	return *m.unreached.Load()
+}
 
 // awaitReach keeps Unreached up to date until it is nil.
 func (m *Member) awaitReach(ctx context.Context) {

@@ -119,3 +119,33 @@ func TestAReceiptIsLeftWithAPeerThatIsSlowToReach(t *testing.T) {
 	start(n)
 	s.checkWhole(era, keeper, n)
 }
+
+// The moved node has the longer log, so it leads, and the other must copy from it.
+func TestANodeThatIsFarBehindFindsALeaderThatHasMoved(t *testing.T) {
+	t.Parallel()
+	s := startStore(t, 3)
+	n, followers := s.roles()
+	era, down, behind := s.era(), followers[0], followers[1]
+	behind.fallBehind(func() {
+		kill(down)
+		stopCleanly(n)
+		n.move()
+		start(n)
+	})
+	s.checkWhole(era, n, behind)
+}
+
+// A rollout that took such a node for ready would stop the next one, and with it the shard.
+func TestANodeThatHasLostItsLeaderIsNotInReach(t *testing.T) {
+	t.Parallel()
+	s := startStore(t, 3)
+	n := s.followers()[0]
+	inReach := func(m *Member) bool { return m.Unreached() == nil }
+	s.eventually("it is in reach", func() bool { return n.use(inReach) })
+	n.fallBehind(func() {
+		if n.use(inReach) {
+			t.Error("it is in reach while it takes no part in Raft")
+		}
+	})
+	s.eventually("it is in reach again", func() bool { return n.use(inReach) })
+}

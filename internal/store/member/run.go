@@ -27,6 +27,8 @@ type run struct {
 	first bool
 	// moved means that it goes on from a receipt, under an ID that the others dial at another address.
 	moved bool
+	// moves maps the ID of each such peer to where it is now.
+	moves sync.Map
 	// fetched counts the bytes of log that peers have sent for this run, other than through Raft.
 	fetched atomic.Int64
 	// receipts maps each that peers have left here to its deposit.

@@ -41,6 +41,7 @@ func (m *Member) listen() error {
 	mux.HandleFunc("POST "+scrubPath, answerRunning(m, func(r *run, _ struct{}) error { return m.scrub(r) }))
 	mux.HandleFunc("POST "+keepPath, answerRunning(m, (*run).keep))
 	mux.HandleFunc("POST "+redeemPath, answerRunning(m, (*run).redeem))
+	mux.HandleFunc("POST "+movedPath, answerRunning(m, (*run).noteMove))
 	mux.HandleFunc("POST "+reachPath, func(w http.ResponseWriter, request *http.Request) {
 		reply(w, slices.Collect(maps.Keys(m.reach(request.Context(), m.status().Members))))
 	})

@@ -41,6 +41,8 @@ type status struct {
 	Damaged bool
 	// Stalled means that its disk has stopped answering, so that it can neither vote nor store.
 	Stalled bool
+	// SlowDisk means that a write is waiting for so long that another node had better lead.
+	SlowDisk bool
 	// Deposits are the receipts that it keeps for peers.
 	Deposits []deposit
 	// Applied is how far its disk has the committed log, and Committed how far it knows that to go.
@@ -116,7 +118,7 @@ func (m *Member) status() status {
 	}
 	at := r.Status()
 	s.Cluster, s.Follows, s.Leading = r.origin.Cluster, at.Leader, at.Leader == s.ID
-	s.Stalled = at.DiskWait > stalledAfter
+	s.Stalled, s.SlowDisk = at.DiskWait > stalledAfter, at.DiskWait > replication.SlowWrite
 	s.Applied, s.Committed, s.Members, s.Deposits = at.Applied, at.Committed, at.Members, r.listDeposits(at.Members)
 	return s
 }

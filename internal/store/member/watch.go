@@ -80,6 +80,9 @@ func (m *Member) watch(ctx context.Context, until func() bool) error {
 		}
 
 		leader, led := v.find(leads)
+		if r.moved {
+			m.announceMove(ctx, v)
+		}
 		switch {
 		case self.Leading:
 			stuck = 0

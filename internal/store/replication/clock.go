@@ -19,6 +19,9 @@ const (
 	// The first waits for the others to notice.
 	firstStandsAfter = 5 * time.Millisecond
 	nextStandsAfter  = 25 * time.Millisecond
+
+	// SlowWrite is how long a write may have waited for the disk of a node that is to take the lead.
+	SlowWrite = 100 * time.Millisecond
 )
 
 // tick drives Raft's clock. A process that stalls loses ticks, and so holds no stall of its own against a peer.
@@ -32,7 +35,7 @@ func (n *Node) tick(ctx context.Context) {
 			return
 		}
 		n.step(func(r *raft.RawNode) {
-			if ticks%n.stretch() == 0 {
+			if ticks%n.stretch() == 0 && !n.awaitsDisk() {
 				r.Tick()
 			}
 			n.sparing.tick()
@@ -46,10 +49,18 @@ func (n *Node) stretch() int {
 	return 1 << min(max(n.term-n.ledTerm, 1)-1, maxDoublings)
 }
 
+// awaitsDisk reports whether the node must not stand yet. Among five, the others' votes
+// would elect it without its own, and it could then commit nothing.
+func (n *Node) awaitsDisk() bool { return n.leader != n.id && n.disk.waited() > SlowWrite }
+
 // Stand asks for pre-votes now, unless the node has a leader or an election is under way.
 func (n *Node) Stand() {
 	n.step(func(r *raft.RawNode) {
-		if n.leader == raft.None && n.term == n.ledTerm {
+		switch {
+		case n.leader != raft.None || n.term != n.ledTerm:
+		case n.awaitsDisk():
+			time.AfterFunc(nextStandsAfter, n.Stand)
+		default:
 			_ = r.Campaign() // A learner's is ignored.
 		}
 	})
