@@ -41,8 +41,50 @@ func Lower(log *logpb.Log, version uint32, now time.Duration) (Lowered, error) {
 		s.settings = proto.CloneOf(s.settings)
 		s.settings.Version = lowered.Version
 	}
-	lowered.Snapshot, err = proto.Marshal(s.Snapshot())
+	state := s.Snapshot()
+	if version < memoryVersion {
+		lowerPeople(state)
+	}
+	lowered.Snapshot, err = proto.Marshal(state)
 	return lowered, err
+}
+
+// lowerPeople puts what was decided about each person where the second version looks for it, and leaves nothing
+// of the third. An older worker would copy that without keeping it true, and a newer one would believe it.
+func lowerPeople(state *logpb.State) {
+	for _, m := range state.Members {
+		for _, ruling := range m.Rulings {
+			if !ruling.Superseded {
+				m.AdminSetUs = max(m.AdminSetUs, ruling.CutoffUs)
+			}
+		}
+		m.ReadsFrom = slices.Max(append(m.ReadChanges, m.ReadsFrom))
+		m.Override = lowerOverride(m.Override)
+		m.Rulings, m.ReadChanges, m.Silenced, m.SilencedBefore, m.FeedLost = nil, nil, nil, nil, false
+		if m.Credentials != nil {
+			m.Credentials.AskedUs, m.Credentials.Override = 0, nil
+		}
+	}
+	state.Formers, state.Decided, state.Attended = slices.Concat(state.Decided, state.Formers), nil, nil
+	for _, f := range state.Formers {
+		if f.AdminAttributes == nil {
+			f.AdminAttributes = map[string]string{}
+		}
+		for key, ruling := range f.Rulings {
+			if !ruling.Superseded {
+				f.AdminAttributes[key], f.AdminSetUs = ruling.Value, max(f.AdminSetUs, ruling.CutoffUs)
+			}
+		}
+		f.Override, f.Rulings, f.Silenced = lowerOverride(f.Override), nil, nil
+	}
+}
+
+// lowerOverride returns nil for one that a newer token has ended, which the second version forgets.
+func lowerOverride(override *logpb.Override) *logpb.Override {
+	if override.GetChange() == nil {
+		return nil
+	}
+	return &logpb.Override{Signed: override.Signed, Change: override.Change, TimeUs: override.TimeUs}
 }
 
 // holdsDecisions reports whether the first version would undo something that was acknowledged.

@@ -166,7 +166,7 @@ func (l *leader) fence(ctx context.Context) error {
 		if l.table.Len() > 0 {
 			cfg.Outage = now.Sub(l.clock.when(previous))
 		}
-		_, cfg.History = l.member.History()
+		cfg.History = l.member.Comparison()
 		l.term = lead.New(now, l.table, cfg)
 		l.number, l.writeGap = l.progress(), newWriteGap(now, l.table.OwnerCount())
 		terms.Inc()

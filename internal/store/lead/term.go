@@ -34,7 +34,7 @@ type Config struct {
 	// Retention is the age at which a room's data is copied forward, so that
 	// the batches that held it can go.
 	Retention time.Duration
-	// History is the store's, which every claim names.
+	// History is the store's, which every claim names, or 0 if an older build began it.
 	History uint64
 	// Describe returns what Inspect says of the shard's nodes.
 	Describe func() *clusterpb.Shard

@@ -1,0 +1,56 @@
+package room
+
+import (
+	"slices"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protopath"
+	"google.golang.org/protobuf/reflect/protorange"
+	"pgregory.net/rapid"
+
+	"github.com/lanternwork/lantern/proto/logpb"
+)
+
+func lowered(s *State) *State {
+	log := &logpb.Log{Snapshot: must(proto.Marshal(s.Snapshot())), SnapshotPosition: s.Position()}
+	log.Snapshot = must(Lower(log, rolesVersion, 0)).Snapshot
+	return must(Load(log))
+}
+
+// An older worker would copy such fields without keeping them true, and a newer one would then believe them.
+func TestALoweredRoomsPeopleHaveNoFieldOfTheThirdVersion(t *testing.T) {
+	const firstNewField = 50
+	rapid.Check(t, func(t *rapid.T) {
+		s := lowered(live(t).State).Snapshot()
+		people := &logpb.State{Members: s.Members, Formers: slices.Concat(s.Formers, s.Decided)}
+		must(0, protorange.Range(people.ProtoReflect(), func(at protopath.Values) error {
+			if field := at.Index(-1).Step.FieldDescriptor(); field != nil && field.Number() >= firstNewField && field.ParentFile() == logpb.File_logpb_entry_proto {
+				t.Errorf("%v is set", at.Path)
+			}
+			return nil
+		}))
+	})
+}
+
+func TestALoweredRoomKeepsItsDecisions(t *testing.T) {
+	s := newStage(t)
+	ann, issued := s.joins("ann", speaks, accepted), s.nowUs
+	s.asks(admin, accepted, `attributes {participant: %d values {key: "role" value: "viewer"}}`, ann)
+	bob := s.joins("bob", speaks, accepted)
+	s.asks(admin, accepted, `grants {participant: %d publish: false}`, bob)
+	s.joins("bob", "subscribe: true moderate: true", accepted)
+	s.add(s.Dismiss(ann, 0))
+	carol := s.joins("carol", speaks, accepted)
+	s.asks(admin, accepted, `attributes {participant: %d values {key: "role" value: "viewer"}}`, carol)
+
+	s.State = lowered(s.State)
+	if override := s.Identified("bob").GetOverride(); override != nil && override.Change == nil {
+		t.Errorf("the second version panics on %v", override)
+	}
+	for _, name := range []string{"ann", "carol"} {
+		if f := s.lastStay(name); f.GetAdminAttributes()["role"] != "viewer" || f.GetAdminSetUs() < issued {
+			t.Errorf("to the second version, the old token would undo the API's attribute: %v", f)
+		}
+	}
+}
