@@ -12,6 +12,8 @@ import (
 const (
 	// MaxRoomSize is what an owner must keep its room's snapshot and records within.
 	MaxRoomSize = 48 << 20
+	// A snapshot that finds a room over trimSize drops its oldest history, down to KeptSize.
+	trimSize, KeptSize = MaxRoomSize * 3 / 4, 26 << 20
 	// hardLimit is where appends are refused, so that a room always fits in one message
 	// to its next owner. The difference lets the owner of a full log commit what it
 	// has proposed, and go on while its snapshot is written.
@@ -227,11 +229,12 @@ func (d *PendingBatch) checkSnapshot(w Writer, position uint64, size int, keepFr
 		return h, 0, ErrPosition
 	case size > MaxRoomSize:
 		return h, 0, ErrTooLarge
-	case size+h.recordsSize > MaxRoomSize*3/4:
-		if position < h.end && size+h.recordsSize-d.table.rooms[w.Room].sizeThrough(position) > hardLimit {
+	case size+h.recordsSize > trimSize:
+		room := d.table.rooms[w.Room]
+		if position < h.end && size+h.recordsSize-room.sizeThrough(position) > hardLimit {
 			return h, 0, ErrTooLarge
 		}
-		keepFrom = position + 1 // History gives way before the room does.
+		keepFrom = max(keepFrom, room.firstWithout(size+h.recordsSize-KeptSize)) // History gives way before the room does.
 	}
 	return h, min(keepFrom, position+1), nil
 }

@@ -98,6 +98,19 @@ func (r *Room) sizeThrough(position uint64) int {
 	return len(r.records) - len(r.from(min(position, r.End)+1))
 }
 
+// firstWithout returns the oldest position that is left once some bytes of the oldest records
+// have gone. That is past every position if there are not so many. The room may be nil.
+func (r *Room) firstWithout(bytes int) uint64 {
+	if r == nil || bytes > len(r.records) {
+		return math.MaxUint64
+	}
+	first := r.first
+	for rest := r.records; len(r.records)-len(rest) < bytes && first <= r.End; rest = skipRecords(rest, 1) {
+		first++
+	}
+	return first
+}
+
 // since returns the time of the oldest batch that a reload needs for this room.
 func (r *Room) since() int64 {
 	since := int64(math.MaxInt64)

@@ -534,3 +534,15 @@ func FuzzApply(f *testing.F) {
 		}
 	})
 }
+
+// A new owner trims nothing until it has fetched the history, which somebody may be waiting for.
+func TestOnlyTheOldestHistoryGivesWay(t *testing.T) {
+	s := newShard(t)
+	w := s.claim("r", 7)
+	s.expect(s.add(w, 2, slices.Repeat([]string{strings.Repeat("x", 1<<20-10)}, 40)...), nil)
+	s.commit()
+	s.expect(s.Snapshot(w, 41, []byte("S"), 1), nil)
+	if s.settle(); s.table.Room("r").First() != 42-KeptSize>>20 {
+		t.Errorf("the log has %d KiB, from position %d", s.table.Size()>>10, s.table.Room("r").First())
+	}
+}

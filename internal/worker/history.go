@@ -22,9 +22,9 @@ const (
 	// feedLag is how far a client may be behind its gateway, which takes a while to notice that it has gone.
 	feedLag       = 20 * time.Second
 	historyWindow = resumeWindow + feedLag
-	// maxKept bounds a snapshot and the history that is kept with it. The log then grows until
-	// the next one has committed, and must stay under the size at which the store drops all history.
-	maxKept = roomlog.MaxRoomSize*3/4 - snapshotGrowth - maxUncommittedSize - 2<<20
+	// maxKept bounds a snapshot and the history that is kept with it. The log then grows by up to
+	// snapshotGrowth and maxUncommittedSize, which keeps it under the size at which the store trims it.
+	maxKept = roomlog.KeptSize
 
 	// A request for history is repeated after fetchPatience.
 	fetchPatience = 500 * time.Millisecond
@@ -48,10 +48,12 @@ type history struct {
 
 	// missingFrom is the store's oldest position, or 0 once the journal reaches as far back.
 	missingFrom uint64
-	// pages holds what has been fetched, newest first. The next ends before fetchBefore.
+	// pages holds what has been fetched and is not yet in the journal, newest first. The next ends before fetchBefore.
 	pages       [][]*logpb.Record
 	fetchBefore uint64
 	fetchDue    time.Duration
+	// awaited says that somebody is waiting for a page.
+	awaited bool
 }
 
 type mark struct {
@@ -106,6 +108,7 @@ func (h *history) awaits(after uint64) bool {
 	if h.holds(after) || h.whole() || after+1 < h.missingFrom {
 		return false
 	}
+	h.awaited = true
 	h.fetch(h.clock())
 	return true
 }
@@ -130,14 +133,14 @@ func (h *history) takePage(page *clusterpb.History) error {
 		return nil
 	}
 	h.pages, h.fetchBefore = append(h.pages, page.Records), h.fetchBefore-uint64(len(page.Records))
-	if !page.Oldest {
-		h.ask()
-		return nil
+	if page.Oldest {
+		h.journal.cutShort, h.missingFrom = h.fetchBefore > h.missingFrom, 0
+	} else if h.ask(); !h.awaited {
+		return nil // Each backfill copies the journal.
 	}
 	slices.Reverse(h.pages)
 	records := slices.Concat(h.pages...)
-	h.journal.cutShort = h.fetchBefore > h.missingFrom
-	h.pages, h.missingFrom = nil, 0
+	h.pages, h.awaited = nil, false
 	h.markClaims(h.fetchBefore, records)
 	return h.journal.Backfill(h.fetchBefore, records)
 }
@@ -162,7 +165,7 @@ func (h *history) slowToLoad() bool {
 func (h *history) overgrown() bool {
 	j := h.journal
 	// An earlier owner may have let the history grow further than this one would.
-	overfull := j.SizeAfter(0) > max(maxKept-h.size, 0)+snapshotGrowth+maxUncommittedSize && h.position < j.Committed()
+	overfull := h.whole() && j.SizeAfter(0) > max(maxKept-h.size, 0)+snapshotGrowth+maxUncommittedSize && h.position < j.Committed()
 	return overfull || j.SizeAfter(h.position) >= snapshotGrowth
 }
 

@@ -146,3 +146,34 @@ func TestSomebodyWhoIsPutOutBeforeTheHistoryHasComeStillGetsTheirFeed(t *testing
 		})
 	}
 }
+
+func TestAReaderWaitsOnlyForTheHistoryThatSheLacks(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		ada, sender := d.join(d.pass("ada")), d.join(d.pass("sender"))
+		chat := func(messages int) {
+			for range messages {
+				sender.submit(messageOf(room.MaxMessage))
+				d.w.run(5 * ms)
+			}
+			d.w.run(minSnapshotInterval + 2*tickInterval)
+		}
+		chat(100)
+		ada.hangUp()
+		chat(30)
+		for _, sw := range d.w.workers {
+			sw.shards.hello.PullsHistory = true
+			sw.shards.onMessage = func(shard int, m *clusterpb.FromStore) {
+				switch page := m.GetHistory(); {
+				case page == nil:
+					sw.fromStore(shard, m)
+				case !page.Oldest: // The store is slow, and the last page never comes.
+					d.w.after(2*time.Second, nil, func() { sw.fromStore(shard, m) })
+				}
+			}
+		}
+		d.move((*simWorker).kill)
+		ada = ada.resume()
+		d.w.run(6 * time.Second)
+		expect(t, "her messages", len(ada.heard()), 30)
+	})
+}

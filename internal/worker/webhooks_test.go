@@ -108,7 +108,7 @@ func TestWebhooksThatTheStoreDropsWithTheHistoryAreAnnounced(t *testing.T) {
 		// The owner that had the history dropped never learns of it.
 		d.move((*simWorker).kill)
 		storeIsBusy = false
-		d.w.run(3 * tickInterval)
+		d.w.until(d.owner().owner(d.room, d.claim().Epoch).history.whole)
 		a.settle(d)
 		expect(t, "the loss is announced", a.has("desk:events.lost"), true)
 	})

@@ -91,9 +91,23 @@ func (q *Queue) Size() int {
 
 // Add queues a transfer behind the others of its topic.
 func (q *Queue) Add(transfer Transfer) {
-	transfer.Size = max(transfer.Size, minCost)
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	q.add(transfer)
+}
+
+// Replace queues a transfer in place of the others of its topic, which keeps its turn.
+func (q *Queue) Replace(transfer Transfer) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if t := q.topics[transfer.Topic]; t != nil {
+		q.drop(t, func(*Transfer) bool { return true })
+	}
+	q.add(transfer)
+}
+
+func (q *Queue) add(transfer Transfer) {
+	transfer.Size = max(transfer.Size, minCost)
 	t := q.topics[transfer.Topic]
 	if t == nil {
 		t = &topic{name: transfer.Topic}

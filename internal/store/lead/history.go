@@ -39,7 +39,9 @@ func (t *Term) readHistory(worker *Peer, m *clusterpb.ReadHistory) {
 		return
 	}
 	excerpt, oldest := room.Excerpt(0, false), room.First()
-	t.Bulk.Add(bulk.Transfer{To: worker.Link, Topic: topic, Size: historyPage, Next: func() (proto.Message, bool) {
+	// An owner wants one page at a time, and repeats its request until that comes. If each
+	// copy were answered, every page would wait behind more copies than the last.
+	t.Bulk.Replace(bulk.Transfer{To: worker.Link, Topic: topic, Size: historyPage, Next: func() (proto.Message, bool) {
 		first, records := excerpt.Before(m.GetBefore(), historyPage)
 		page := &clusterpb.History{Room: m.GetRoom(), Epoch: m.GetEpoch(), First: first, Oldest: first <= oldest}
 		page.ProtoReflect().SetUnknown(records)

@@ -44,3 +44,16 @@ func TestAnOwnerGetsTheSnapshotAndTailFirst(t *testing.T) {
 	read(w2, 7)
 	read(w1, 9)
 }
+
+func TestARepeatedRequestForHistoryIsAnsweredOnce(t *testing.T) {
+	s, w1, _, _ := withRoom(t)
+	s.append(w1, 1, 2, []byte("a"))
+	s.commit("w1: ack r@2")
+	for range 5 {
+		s.term.Handle(w1, &clusterpb.ToStore{Kind: &clusterpb.ToStore_ReadHistory{ReadHistory: &clusterpb.ReadHistory{Room: "r", Epoch: 1, Before: 1}}})
+	}
+	for range 5 {
+		s.term.Bulk.SendNext()
+	}
+	s.sent("w1: history from 1:, oldest true")
+}
