@@ -104,7 +104,7 @@ func run(ctx context.Context, cfg Config, open func(context.Context, net.Listene
 
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /v1/signal", g.accept)
-	mux.Handle("/v1/", admin.Handler(admin.Config{Gateway: cfg.Name, Store: g.store, Verify: g.verify, Command: g.command}))
+	mux.Handle("/v1/", admin.Handler(admin.Config{Gateway: cfg.Name, Store: g.store, Verify: g.verify, Trust: trust, Command: g.command}))
 	mux.HandleFunc("GET /readyz", g.serveReadiness)
 	mux.Handle("/", web.Handler())
 	server := &http.Server{
@@ -118,7 +118,7 @@ func run(ctx context.Context, cfg Config, open func(context.Context, net.Listene
 		ErrorLog:       slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 	}
 	defer func() { _ = server.Close() }()
-	listener := network.listener
+	var listener net.Listener = pacedListener{network.listener}
 	if cfg.TLS != nil {
 		listener = tls.NewListener(listener, cfg.TLS)
 	}

@@ -84,13 +84,26 @@ func TestAGuestOrAnOldJoinStartsNoMeeting(t *testing.T) {
 	})
 }
 
-func TestANewEraSendsAGuestToJoinAgain(t *testing.T) {
-	inRig(t, 1, func(_ *testing.T, r *rig) {
-		guest := r.join("r", false)
+func TestOnlyAGuestWhoseConnectionHoldsKeepsHerPlaceInANewEra(t *testing.T) {
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		guest := r.dial()
+		guest.join(r.sign(token.Claims{Room: "r", Identity: "ada", Expires: time.Now().Add(2 * time.Second)}), false)
 		r.workers[0].next().hold()
-		guest.next()
+		life := guest.next().GetEpoch()
+		for range 5 {
+			time.Sleep(5 * time.Second)
+			guest.quiet()
+		}
 		r.store.newEra()
-		guest.closed(signalpb.Error_CODE_REJOIN)
+		next := r.workers[0].next()
+		if join := next.GetAttach(); !join.GetAdmission().GetCarriedOver() || join.GetLife() != 0 || join.GetEpoch() <= life {
+			t.Fatalf("the next owner gets %v", join)
+		}
+		next.hold()
+		if m := guest.next(); m.GetWaitingRoom() == nil {
+			t.Errorf("the guest gets %v", m)
+		}
+		r.retry(r.dial(), &signalpb.Join{Life: life}).closed(signalpb.Error_CODE_REJOIN)
 	})
 }
 
@@ -132,6 +145,35 @@ func TestEachOwnerHearsOfAClientThatIsBehind(t *testing.T) {
 		want(r.workers[1], 11)
 		read(12)
 		want(r.workers[1], 0)
+	})
+}
+
+func TestTheOwnerHearsOfAReleasedClientThatIsBehind(t *testing.T) {
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		c, s := r.enter("r", 1)
+		ping := func() {
+			time.Sleep(4 * time.Second)
+			c.send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Ping{Ping: &signalpb.Ping{}}})
+			synctest.Wait()
+		}
+		want := func(position uint64) {
+			t.Helper()
+			if got := r.workers[0].next(); got.GetKind() == nil || got.GetDetach() != nil || got.GetReadThrough() != position {
+				t.Errorf("the owner gets %v, want that the client has read through %d", got, position)
+			}
+		}
+		s.deliver(11, "first")
+		ping()
+		s.deliver(12, "second")
+		ping()
+		want(10)
+		c.feedTo(12)
+		ping()
+		want(11)
+		s.deliver(13, "third")
+		c.feedTo(13)
+		ping()
+		want(0)
 	})
 }
 

@@ -44,6 +44,8 @@ type Config struct {
 	Gateway string
 	Store   *shards.Set
 	Verify  func(signed string) (token.Claims, error)
+	// Trust hears of each request that has a valid token.
+	Trust func(*http.Request)
 	// Command has a room's owner decide a change or inspect the room, and returns its answer.
 	Command func(context.Context, *clusterpb.Command) (*clusterpb.FromWorker, error)
 }
@@ -118,6 +120,7 @@ func serve(c *call, w http.ResponseWriter) {
 	err := c.authenticate()
 	admitted := err == nil
 	if admitted {
+		c.Trust(c.Request)
 		body, err = c.route.handle(c)
 	}
 

@@ -171,7 +171,7 @@ func (r *Room) tell(now time.Time, m *clusterpb.FromWorker, message *signalpb.Se
 		case *signalpb.ServerMessage_Closed:
 			s.finish(message)
 		case *signalpb.ServerMessage_WaitingRoom:
-			s.life = cmp.Or(s.life, s.epoch)
+			s.wait()
 			s.send(message)
 		default:
 			if encoded == nil {
@@ -206,6 +206,7 @@ func (s *Session) attached(now time.Time, epoch uint64, m *signalpb.Attached, sh
 	joined := s.joining()
 	if joined {
 		s.admission, s.participant, s.position = nil, m.GetParticipant(), m.GetRoster().GetPosition()
+		s.began = s.position
 	} else if s.handedOff {
 		handoff, s.urgent = now.Sub(r.followed), true
 	}

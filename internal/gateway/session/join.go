@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/room"
@@ -24,6 +25,24 @@ func (s *Session) join(now time.Time, store Store) *clusterpb.Attach {
 	return &clusterpb.Attach{Secret: s.secret, Life: s.life, Admission: s.admission}
 }
 
+// wait takes an owner's word that the join is a guest's, which ties it to that meeting.
+func (s *Session) wait() {
+	if s.joining() {
+		s.life, s.waited, s.admission.CarriedOver = cmp.Or(s.life, s.epoch), true, false
+	}
+}
+
+// carryOver takes a guest into a new era, once the room is in that or has no owner. Her connection
+// has held, so she was neither denied nor sent away, and her token needs no second check.
+func (s *Session) carryOver(store Store) {
+	claim := s.room.claim
+	start := max(store.EraStart, uint64(room.FirstEpoch(room.Epoch(claim.GetEpoch()).Era())))
+	if s.life != 0 && s.life < start && (claim.GetOwner() == nil || claim.GetEpoch() >= start) {
+		s.detach()
+		s.life, s.expired, s.admission.CarriedOver = 0, false, true
+	}
+}
+
 // whyNotStart returns the answer to a join that finds no room, or nil if it may have one made.
 func (s *Session) whyNotStart(now time.Time) *signalpb.Error {
 	switch {
@@ -31,7 +50,7 @@ func (s *Session) whyNotStart(now time.Time) *signalpb.Error {
 		return gone()
 	case s.expired:
 		return room.TokenExpired()
-	case now.Sub(s.asked) > maxFounderAge:
+	case now.Sub(s.asked) > maxFounderAge && !s.admission.GetCarriedOver():
 		return room.JoinTooOld()
 	}
 	return nil
@@ -42,12 +61,13 @@ func (s *Session) whyNotStart(now time.Time) *signalpb.Error {
 func (r *Room) refuseJoins(now time.Time, full bool) {
 	store := r.host.Store()
 	for _, s := range r.all() {
-		switch why := s.whyNotStart(now); {
 		// The answer may be older than what another gateway did with a join that came after the question.
-		case !s.joining(), !s.freshJoin() && s.entered.After(r.located), s.endIfForgotten(store):
-		case why != nil:
+		if !s.joining() || !s.freshJoin() && s.entered.After(r.located) || s.endIfForgotten(store) {
+			continue
+		}
+		if why := s.whyNotStart(now); why != nil {
 			s.End(why)
-		case full:
+		} else if full {
 			s.End(FleetFull())
 		}
 	}

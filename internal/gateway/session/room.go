@@ -78,7 +78,7 @@ func (r *Room) Enter(now time.Time, client Client, hello Hello) *Session {
 		secret: hello.Secret, admission: hello.Admission, expectedSize: hello.ExpectedSize,
 		asked: hello.Asked, expired: hello.Expired, life: cmp.Or(hello.Life, hello.Ticket.GetEpoch()),
 		tokenGuard:  guardOf(hello.Admission),
-		participant: hello.Participant, position: hello.Position,
+		participant: hello.Participant, position: hello.Position, began: hello.Position,
 		route: routeMemory{ssrcs: hello.SSRCs, sequence: hello.Sequence},
 		epoch: hello.Ticket.GetEpoch(), served: hello.Ticket, foreign: hello.Foreign,
 	}
@@ -149,8 +149,12 @@ func (r *Room) connect(now time.Time, s *Session) {
 	r.retryLater(now)
 }
 
-// endIfForgotten ends a session that dates from an earlier era of the store.
+// endIfForgotten ends a session that dates from an earlier era of the store, unless it can be carried over.
 func (s *Session) endIfForgotten(store Store) bool {
+	if s.joining() && s.waited {
+		s.carryOver(store)
+		return false
+	}
 	epoch := s.epoch
 	if s.joining() {
 		epoch = s.life

@@ -76,6 +76,8 @@ type Session struct {
 	expectedSize uint32
 	asked        time.Time
 	expired      bool
+	// waited is set once an owner has held the join as a guest's.
+	waited bool
 	tokenGuard
 	// life is any epoch of the meeting that the session is for, or 0 while any will do.
 	life        uint64
@@ -84,7 +86,9 @@ type Session struct {
 	position uint64
 	// lastEvent is the position of the feed's last event. readThrough is the client's own, if it was short of that.
 	lastEvent, readThrough uint64
-	route                  routeMemory
+	// began is where the feed began on this connection, and marked the position of the last mark.
+	began, marked uint64
+	route         routeMemory
 
 	// subscription and number are set while a worker has the session. epoch stays afterwards.
 	subscription *subscription
@@ -140,6 +144,21 @@ func (s *Session) HasRead(position uint64) {
 		s.readThrough = position
 		s.tellReadThrough()
 	}
+}
+
+// HasEchoed is HasRead for a client that does not say how far it has come. It takes the last mark
+// that the client has echoed, and returns the next one to send after all that is queued, or 0.
+func (s *Session) HasEchoed(mark uint64) (next uint64) {
+	if mark < s.marked {
+		s.HasRead(max(mark, s.began))
+	} else {
+		s.HasRead(s.position)
+	}
+	if s.lastEvent <= s.marked {
+		return 0
+	}
+	s.marked = s.position
+	return s.marked
 }
 
 func (s *Session) tellReadThrough() {

@@ -1,6 +1,7 @@
 package socket
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -35,6 +36,19 @@ func (s *Socket) pong(payload []byte) {
 		s.flushLocked(tick.Prompt)
 	}
 }
+
+// Mark sends a Ping frame with a number, which the client's WebSocket echoes once it has read all that came before.
+func (s *Socket) Mark(number uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.output.admit() {
+		s.output.push(item{op: ws.OpPing, head: binary.BigEndian.AppendUint64(nil, number)})
+		s.flushLocked(tick.Bulk)
+	}
+}
+
+// Echoed returns the last mark that the client has read, or 0.
+func (s *Socket) Echoed() uint64 { return s.echoed.Load() }
 
 // Replace is Queue for a message that supersedes any with the same key, unless that is 0.
 func (s *Socket) Replace(key uint32, encoded []byte) {
