@@ -130,9 +130,16 @@ func (p *Placer) margin() float64 {
 	return stormMargin
 }
 
+// Crowded reports that even the smallest new room would be refused.
+func (p *Placer) Crowded() bool { return !p.hasSpace(&room{}) }
+
+func (p *Placer) hasSpace(r *room) bool {
+	return p.hasSeats(r) && !p.reserve.exhausted && p.fleetLoad()+p.margin() < maxLoad
+}
+
 // admit returns the owner for a new room, or nil if the fleet is full.
 func (p *Placer) admit(r *room) *worker {
-	if !p.hasSeats(r) || p.reserve.exhausted || p.fleetLoad()+p.margin() >= maxLoad {
+	if !p.hasSpace(r) {
 		return nil
 	}
 	owner := p.cheapest(r, func(w *worker) float64 {

@@ -41,7 +41,7 @@ func NeedsTime(entry *logpb.Entry) bool {
 		*signalpb.Event_Published, *signalpb.Event_Unpublished, *signalpb.Event_Granted, *signalpb.Event_Guest:
 		return true
 	}
-	return entry.Command != 0 || entry.GetOpened().GetVersion() >= memoryVersion
+	return entry.Command != 0 || entry.GetRefusedSecret() != 0 || entry.GetOpened().GetVersion() >= memoryVersion
 }
 
 // Add applies the log's next entry, and never changes it.
@@ -71,6 +71,7 @@ func (s *State) absorb(entry *logpb.Entry) {
 		s.commands.remember(s.position, entry)
 	}
 	s.noteOver(entry)
+	s.budgetUntilUs = max(s.budgetUntilUs, entry.BudgetUntilUs)
 	switch detail := entry.Detail.(type) {
 	case *logpb.Entry_Opened:
 		s.settings = detail.Opened
@@ -82,6 +83,12 @@ func (s *State) absorb(entry *logpb.Entry) {
 		s.webhooksLost = detail.WebhooksLost
 	case *logpb.Entry_KeepsLosses:
 		s.keepsLosses = detail.KeepsLosses
+	case *logpb.Entry_PlacesLapsed:
+		s.entrance.returning = nil
+	case *logpb.Entry_FeedLost:
+		if m := s.members[detail.FeedLost]; m != nil {
+			m.FeedLost = true
+		}
 	case *logpb.Entry_Presence:
 		s.markMediaOnly(detail.Presence.MediaOnly, true)
 		s.markMediaOnly(detail.Presence.NotMediaOnly, false)
@@ -184,14 +191,17 @@ func (s *State) applyAttributes(m *logpb.Member, changes map[string]string, entr
 }
 
 func (s *State) applyLeave(left *signalpb.Leave, entry *logpb.Entry) {
-	held, silenced := s.members[left.Participant].GetCredentials(), silencedSources(s.members[left.Participant])
+	m := s.members[left.Participant]
+	held := m.GetCredentials()
 	s.remove(left.Participant)
 	switch former := s.formers.find(left.Identity); {
 	// Older builds logged no time, and their removals kept nobody out.
 	case left.Reason == signalpb.Leave_REASON_REMOVED && entry.TimeUs != 0:
 		s.bar(left.Identity, held, entry.TimeUs)
 	case left.Reason == signalpb.Leave_REASON_TIMED_OUT && former != nil:
-		former.TimedOut, former.Silenced = hashStart(held.GetSecretHash()), silenced
+		former.TimedOut, former.Silenced = hashStart(held.GetSecretHash()), silencedSources(m)
+	case m.GetFeedLost() && former != nil:
+		former.Silenced = silencedSources(m)
 	}
 }
 

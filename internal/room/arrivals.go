@@ -18,8 +18,9 @@ const (
 	// JoinMemory is the least time for which a log stays after anybody was in it. So a
 	// new log can be sure that no earlier one took a join that was asked for less than this before it.
 	JoinMemory = 30 * time.Second
-	// guestMemory is how long an ended meeting's log stays for guests whose joins name no meeting.
-	guestMemory = 10 * time.Minute
+	// An ended meeting's log stays for its guests for guestMemory. If their clients name no
+	// meeting, it stays for as long as their tokens last, up to longestGuestMemory.
+	guestMemory, longestGuestMemory = 10 * time.Minute, 24 * time.Hour
 	// clockSpread is well above what two gateways' copies of the shard's clock differ by.
 	clockSpread = 250 * time.Millisecond
 
@@ -66,16 +67,32 @@ func (s *State) Late(secret []byte, life Epoch, admission *clusterpb.Admission) 
 		return refuse(signalpb.Error_CODE_REJOIN, "the store began a new era")
 	case s.Over(life), s.Outlived(secret), slices.Contains(s.arrivals.GetEnded(), guestHash(secret, admission)):
 		return refuse(signalpb.Error_CODE_GONE, "the room has ended")
+	// Her meeting went on into this era, and has ended since.
+	case admission.GetCarriedOver() && s.meeting.endedIn.Era() == s.epoch.Era() && s.meeting.endReason != signalpb.End_REASON_STORE_RESET:
+		return refuse(signalpb.Error_CODE_GONE, "the room has ended")
 	case asked == 0:
 	case overtaken > clockSpread:
 		return refuse(signalpb.Error_CODE_GONE, "the identity has joined on another connection")
 	// Clocks cannot tell which of the two is the later, but only a client that is still there joins again.
 	case overtaken > 0:
 		return refuse(signalpb.Error_CODE_REJOIN, "the identity has just joined on another connection")
-	case asked < s.arrivals.GetHorizonUs() && (life == 0 || s.entrance.find(identity) == nil):
+	case asked < s.arrivals.GetHorizonUs() && !admission.GetCarriedOver() && (life == 0 || s.entrance.find(identity) == nil):
 		return JoinTooOld()
 	}
 	return nil
+}
+
+// Refuse returns the entry which keeps other copies of a join that is refused from getting in later, or nil if none is needed.
+func (s *State) Refuse(secret []byte) *logpb.Entry {
+	if !s.Remembers() || s.Refused(secret) {
+		return nil
+	}
+	return &logpb.Entry{Detail: &logpb.Entry_RefusedSecret{RefusedSecret: hashStart(HashSecret(secret))}}
+}
+
+// Refused reports whether a repeated join with a secret was one of the last to be refused.
+func (s *State) Refused(secret []byte) bool {
+	return slices.Contains(s.arrivals.GetRefused(), hashStart(HashSecret(secret)))
 }
 
 // noteGuest adds a guest's secret to the entries that list the guest, unless the log has it.
@@ -87,7 +104,10 @@ func (s *State) noteGuest(secret []byte, admission *clusterpb.Admission, entries
 	if len(entries) == 0 {
 		entries = []*logpb.Entry{{}}
 	}
-	entries[0].GuestSecret = hash
+	// Clients began to take missed messages and to name their meeting in the same release.
+	if entries[0].GuestSecret = hash; !admission.TakesMissed {
+		entries[0].GuestExpiresUs = admission.ExpiresUs
+	}
 	return entries
 }
 
@@ -105,13 +125,18 @@ func (s *State) trackArrivals(entry *logpb.Entry) {
 		return
 	}
 	if s.arrivals == nil {
-		s.arrivals = &logpb.Arrivals{HorizonUs: max(entry.TimeUs-JoinMemory.Microseconds(), 0)}
+		s.arrivals = &logpb.Arrivals{HorizonUs: max(entry.TimeUs-JoinMemory.Microseconds(), entry.RefusedUs)}
 	}
 	switch a, event := s.arrivals, entry.Event; {
 	case event.GetJoined() != nil:
 		a.Guests = slice.Without(a.Guests, entry.GuestSecret)
 	case entry.GuestSecret != 0:
 		a.Guests = newest(append(a.Guests, entry.GuestSecret), rememberedGuests)
+		a.GuestsExpireUs = max(a.GuestsExpireUs, entry.GuestExpiresUs)
+	case entry.GetRefusedSecret() != 0:
+		a.Refused = newest(append(a.Refused, entry.GetRefusedSecret()), rememberedDepartures)
+		a.GuestsUntilUs = max(a.GuestsUntilUs, entry.TimeUs+JoinMemory.Microseconds())
+		fallthrough
 	case event.GetLeft() != nil:
 		if a.DeparturesSince++; a.DeparturesSince == rememberedDepartures/2 {
 			a.HorizonUs, a.NextHorizonUs, a.DeparturesSince = max(a.HorizonUs, a.NextHorizonUs), entry.TimeUs, 0
@@ -121,8 +146,10 @@ func (s *State) trackArrivals(entry *logpb.Entry) {
 		a.HorizonUs, a.NextHorizonUs, a.Guests = entry.TimeUs, 0, nil
 	case event.GetEnded() != nil:
 		if len(a.Guests) > 0 {
-			a.GuestsUntilUs = entry.TimeUs + guestMemory.Microseconds()
+			expiry := min(a.GuestsExpireUs, entry.TimeUs+longestGuestMemory.Microseconds())
+			a.GuestsUntilUs = max(a.GuestsUntilUs, entry.TimeUs+guestMemory.Microseconds(), expiry)
 		}
+		a.GuestsExpireUs = 0
 		for _, m := range s.Members() {
 			a.Ended = append(a.Ended, hashStart(m.Credentials.GetSecretHash()))
 		}

@@ -252,6 +252,9 @@ func (d decision) subscribe(sub *signalpb.Subscription) *signalpb.Error {
 	}
 	transport := d.actor.Credentials.Transport
 	if sub.GetSlot() >= Slots(transport) {
+		if track := d.tracks[sub.GetTrack()]; track.GetCodec() == signalpb.Codec_CODEC_OPUS && d.needsRoles() != nil {
+			return d.needsRoles() // The transport's audio slots were dropped.
+		}
 		return refuse(signalpb.Error_CODE_INVALID, "there is no slot %d: the transport has %d", sub.GetSlot(), Slots(transport))
 	}
 	d.entry.Event.Kind = &signalpb.Event_Subscribed{Subscribed: sub}

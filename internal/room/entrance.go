@@ -17,6 +17,8 @@ type entrance struct {
 	policy *signalpb.Policy
 	// guests are those who wait, or were admitted and have yet to join, oldest first.
 	guests []*logpb.Guest
+	// returning has those whom a new era put out, until they are back.
+	returning places
 	// hidden counts the hidden participants.
 	hidden int
 }
@@ -34,6 +36,7 @@ func (e *entrance) find(identity string) *logpb.Guest {
 }
 
 func (e *entrance) drop(identity string) {
+	delete(e.returning, identity)
 	if i := e.index(identity); i >= 0 {
 		e.guests = slices.Delete(e.guests, i, i+1)
 	}
@@ -57,14 +60,14 @@ func (s *State) Occupied() bool { return s.visible() > 0 || len(s.entrance.guest
 
 func (s *State) visible() int { return len(s.members) - s.entrance.hidden }
 
-// seatsHeld counts the guests, besides one, who were admitted and have yet to join.
+// seatsHeld counts those, besides one, who were admitted or are returning, and have yet to join.
 func (e *entrance) seatsHeld(besides string) (seats int) {
 	for _, g := range e.guests {
 		if g.Guest.GetState() == signalpb.Guest_STATE_ADMITTED && g.Guest.Identity != besides {
 			seats++
 		}
 	}
-	return seats
+	return seats + e.returning.seats(besides)
 }
 
 // checkCap refuses an identity that holds no seat, unless there is one for it.
@@ -82,10 +85,11 @@ func (s *State) checkCap(identity string) *signalpb.Error {
 func (s *State) screen(identity string, grants *signalpb.Grants, former *logpb.Former) (wait bool, refusal *signalpb.Error) {
 	policy, guest := s.entrance.policy, s.entrance.find(identity).GetGuest()
 	exempt := grants.GetModerate() || grants.GetHidden()
-	admitted := guest.GetState() == signalpb.Guest_STATE_ADMITTED
+	place, returning := s.entrance.returning[identity]
+	admitted := guest.GetState() == signalpb.Guest_STATE_ADMITTED || place == signalpb.Guest_STATE_ADMITTED
 	known := former != nil && !former.Removed || admitted
 	switch {
-	case !known && !exempt && policy.GetLocked() && guest == nil:
+	case !known && !exempt && policy.GetLocked() && guest == nil && !returning:
 		return false, refuse(signalpb.Error_CODE_FORBIDDEN, "the room is locked")
 	case !known && (grants.GetWait() || !exempt && (policy.GetWaitingRoom() || policy.GetLocked())):
 		return true, nil
@@ -162,6 +166,7 @@ func (s *State) applyGuest(guest *signalpb.Guest, entry *logpb.Entry) {
 	listed := e.find(guest.Identity)
 	switch token := entry.GetGuest(); {
 	case guest.State == signalpb.Guest_STATE_WAITING:
+		delete(e.returning, guest.Identity)
 		e.guests = append(e.guests, &logpb.Guest{Guest: guest, IssuedUs: token.GetIssuedUs(), ExpiresUs: token.GetExpiresUs()})
 		if s.Remembers() {
 			s.noteToken(token, entry.TimeUs)

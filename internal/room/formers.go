@@ -23,16 +23,18 @@ func formerOf(m *logpb.Member) *logpb.Former {
 	return f
 }
 
-func (s *State) addFormer(m *logpb.Member) {
+// addFormer returns nil if there is nothing to remember.
+func (s *State) addFormer(m *logpb.Member) *logpb.Former {
 	// Older builds logged nothing of the token.
 	if m.Credentials.GetExpiresUs() == 0 && len(m.AdminKeys)+len(m.Rulings) == 0 && m.Override == nil {
-		return
+		return nil
 	}
 	excess := max(0, len(s.formers)+1-rememberedDepartures)
 	if excess > 0 && s.Remembers() {
 		s.bygones.add(s.formers[0])
 	}
 	s.formers = append(s.formers[excess:], formerOf(m))
+	return s.formers[len(s.formers)-1]
 }
 
 func (f *formers) index(identity string) int {

@@ -9,6 +9,10 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
+// lostIDs is far more ids than a meeting gives out in any history that a store could lose. A new era
+// skips them, so that an id which somebody has kept means nobody else.
+const lostIDs = 1_000_000
+
 // Life tells one meeting from the others of its name: it is the epoch in which
 // the meeting began. It is 0 for one whose snapshot an older build wrote.
 type Life Epoch
@@ -73,26 +77,36 @@ func (s *State) enterEpoch(epoch Epoch) {
 	case s.position == 1:
 		s.meeting.life = Life(epoch)
 	case epoch.Era() > s.epoch.Era() && !s.meeting.ended:
-		// This copy of the log may lack index ceilings that were used, so no key may be used again.
-		s.meeting.interrupted = true
-		// It may lack a removal too, so it invites nobody back.
-		for i, former := range s.formers {
-			s.formers[i] = proto.CloneOf(former)
-			s.formers[i].TimedOut = 0
-		}
-		for _, m := range s.Members() {
-			s.addFormer(m)
-		}
-		s.dropEverybody()
+		s.interrupt()
 	}
 	s.epoch = epoch
+}
+
+// interrupt puts everybody out. This copy of the log may lack index ceilings that were used, so no key may be used again.
+func (s *State) interrupt() {
+	s.meeting.interrupted = true
+	// It may lack a removal too, so it invites nobody back.
+	for i, former := range s.formers {
+		s.formers[i] = proto.CloneOf(former)
+		s.formers[i].TimedOut = 0
+	}
+	for _, m := range s.Members() {
+		if former := s.addFormer(m); former != nil {
+			former.Silenced = silencedSources(m)
+		}
+	}
+	if s.Remembers() {
+		s.lastID += lostIDs
+	}
+	s.keepPlaces()
+	s.dropEverybody()
 }
 
 func (s *State) endMeeting(reason signalpb.End_Reason) {
 	s.meeting = succession{life: s.meeting.life, ended: true, endedIn: s.epoch, endReason: reason}
 	if reason != signalpb.End_REASON_STORE_RESET {
 		// The next meeting's first join is decided before that meeting starts.
-		s.formers, s.bygones, s.entrance.policy = nil, bygones{}, nil
+		s.formers, s.bygones, s.entrance = nil, bygones{}, entrance{}
 	}
 	s.dropEverybody()
 }
@@ -114,7 +128,7 @@ func (s *State) startMeeting(nowUs int64) {
 
 func (s *State) dropEverybody() {
 	s.roster.current = false
-	s.entrance = entrance{policy: s.entrance.policy}
+	s.entrance = entrance{policy: s.entrance.policy, returning: s.entrance.returning}
 	clear(s.members)
 	clear(s.tracks)
 	clear(s.tracksOf)

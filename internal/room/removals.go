@@ -61,6 +61,7 @@ func (s *State) bar(identity string, held heldToken, nowUs int64) {
 		removal.UntilUs = untilUs
 	}
 	s.removals[identity] = removal
+	delete(s.entrance.returning, identity)
 	if i := s.formers.index(identity); i >= 0 {
 		s.formers[i] = putOut(s.formers[i])
 	} else if former := s.bygones.take(identity); former != nil {

@@ -18,7 +18,7 @@ func (s *State) needsRoles() *signalpb.Error {
 	if s.settings.GetVersion() >= rolesVersion {
 		return nil
 	}
-	return refuse(signalpb.Error_CODE_INVALID, "this meeting began before every worker was upgraded, so it has no roles, policy, waiting room or screen sound")
+	return refuse(signalpb.Error_CODE_INVALID, "this meeting began before every worker was upgraded, so it has no roles, policy, waiting room, audio slots or screen sound")
 }
 
 // usesRoles reports whether grants have something that a worker from before rolesVersion would ignore.

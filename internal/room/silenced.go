@@ -8,8 +8,8 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-// Somebody who times out joins again, and publishes its tracks as it last knew them. The log may
-// no longer have the events that would tell it of a moderator's mute, so the state keeps that.
+// Somebody who must join again publishes its tracks as it last knew them. The log may no
+// longer have the events that would tell it of a moderator's mute, so the state keeps that.
 
 // republishWindow is how long after asking to join a client is taken to be publishing its old tracks, and not new ones.
 const republishWindow = 2 * time.Minute
@@ -41,9 +41,17 @@ func withoutSource(all []signalpb.Source, source signalpb.Source) []signalpb.Sou
 	return slices.DeleteFunc(slices.Clone(all), func(other signalpb.Source) bool { return other == source })
 }
 
-// silencedSources returns what a participant that times out must not open unawares.
+// silencedSources returns what a participant that has missed the end of its feed must not open unawares.
 func silencedSources(m *logpb.Member) []signalpb.Source {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(m.GetSilenced(), m.GetSilencedBefore()))))
+}
+
+// LoseFeed returns the entry for a participant that is told to join again without the rest of its feed, or nil if none is needed.
+func (s *State) LoseFeed(id uint32) *logpb.Entry {
+	if m := s.members[id]; m == nil || m.FeedLost || !s.Remembers() {
+		return nil
+	}
+	return &logpb.Entry{Detail: &logpb.Entry_FeedLost{FeedLost: id}}
 }
 
 // OwesMute reports whether a track is open only because its publisher may have missed that it was muted. See Owed.

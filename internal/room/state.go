@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -39,9 +40,11 @@ type State struct {
 	notified     uint64
 	webhooksLost uint64
 	keepsLosses  bool
-	commands     commandMemory
-	removals     removals
-	departed     []uint64
+	// budgetUntilUs is when the room's budget for messages, attributes and metadata is whole again.
+	budgetUntilUs int64
+	commands      commandMemory
+	removals      removals
+	departed      []uint64
 	// arrivals is nil unless the log Remembers.
 	arrivals *logpb.Arrivals
 	formers  formers
@@ -65,12 +68,12 @@ func restore(from *logpb.State) *State {
 	s := &State{
 		position: from.Position, epoch: Epoch(from.Epoch), settings: from.Settings, lastID: from.LastId,
 		metadata: from.Metadata, notified: from.Notified, webhooksLost: from.WebhooksLost, keepsLosses: from.KeepsLosses,
-		departed: from.Departed, arrivals: from.Arrivals, formers: from.Formers,
+		budgetUntilUs: from.BudgetUntilUs, departed: from.Departed, arrivals: from.Arrivals, formers: from.Formers,
 		meeting: succession{
 			life: Life(from.Life), ended: from.Ended, endedIn: Epoch(from.EndedIn), endReason: from.EndReason, interrupted: from.Interrupted,
 		},
 		custody:  restoreCustody(from),
-		entrance: entrance{policy: from.Policy, guests: from.Guests}, issuerAheadUs: from.IssuerAheadUs, bygones: restoreBygones(from),
+		entrance: entrance{policy: from.Policy, guests: from.Guests, returning: restorePlaces(from.Returning)}, issuerAheadUs: from.IssuerAheadUs, bygones: restoreBygones(from),
 		commands: commandMemory{byID: map[uint64]*logpb.Command{}, repeatableUntilUs: from.RepeatableUntilUs}, removals: removals{},
 		members: map[uint32]*logpb.Member{}, tracks: map[uint32]*signalpb.Track{},
 		byIdentity: map[string]uint32{}, bySecret: map[string]uint32{},
@@ -103,6 +106,7 @@ func (s *State) Snapshot() *logpb.State {
 		Commands: slices.Concat(s.commands.plain, s.commands.keyed), RepeatableUntilUs: s.commands.repeatableUntilUs,
 		Policy: s.entrance.policy, Guests: s.entrance.guests, IssuerAheadUs: s.issuerAheadUs, Decided: s.bygones.sorted(), Attended: s.bygones.attended,
 		History: s.custody.history, Unvouched: s.custody.unvouched, Breaks: s.custody.breaks,
+		BudgetUntilUs: s.budgetUntilUs, Returning: s.entrance.returning.sorted(),
 		Members: s.Members(), Tracks: s.Tracks(),
 	}
 }
@@ -138,6 +142,9 @@ func (s *State) WebhooksLost() uint64 { return s.webhooksLost }
 
 // KeepsLosses reports that the log stands for others, now deleted, whose loss of webhooks the app is yet to be told of.
 func (s *State) KeepsLosses() bool { return s.keepsLosses }
+
+// BudgetUntil is when the room's budget is whole again, by what its owners have logged.
+func (s *State) BudgetUntil() time.Duration { return time.Duration(s.budgetUntilUs) * time.Microsecond }
 
 // Size is the number of participants.
 func (s *State) Size() int { return len(s.members) }

@@ -23,6 +23,7 @@ func Fence(t *Table, era uint32, time int64) []byte {
 	d := &PendingBatch{table: t, Header: t.header, format: plainFormat}
 	d.Header.Time = max(time, t.header.Time+1)
 	if era != t.header.Era {
+		era = max(era, uint32(t.header.Floor>>eraShift)+1) // A change of shards lifts the floor past its era.
 		d.Header.Era, d.Header.Floor = era, uint64(era)<<eraShift
 		for _, name := range slices.Sorted(maps.Keys(t.rooms)) {
 			d.claimInNewEra(name)

@@ -12,6 +12,7 @@ import (
 	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/internal/store/batchlog"
 	"github.com/lanternwork/lantern/internal/store/lead"
+	"github.com/lanternwork/lantern/internal/store/member"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
@@ -148,9 +149,9 @@ func (l *leader) fence(ctx context.Context) error {
 		}
 		l.clock.resume(ctx, l.table.Len() > 0)
 		now := time.Now()
-		previous := l.table.Header().Time
+		previous := l.table.Header()
 		l.raftTerm = l.member.Term()
-		batch := roomlog.Fence(l.table, max(l.member.Era(), l.table.Header().Era), l.clock.at(now))
+		batch := roomlog.Fence(l.table, max(l.member.Era(), previous.Era), l.clock.at(now))
 		switch err := l.commit(ctx, batch); {
 		case errors.Is(err, batchlog.ErrFenced):
 			continue
@@ -164,9 +165,11 @@ func (l *leader) fence(ctx context.Context) error {
 		cfg := lead.Config{Number: l.progress(), Quorum: len(l.cfg.Member.Peers)/2 + 1, Retention: l.cfg.retention, Describe: l.describe}
 		now = time.Now()
 		if l.table.Len() > 0 {
-			cfg.Outage = now.Sub(l.clock.when(previous))
+			cfg.Outage = now.Sub(l.clock.when(previous.Time))
 		}
 		cfg.History = l.member.Comparison()
+		cfg.NewEra, cfg.EraAfter = l.beganEra || previous.Era != 0 && previous.Era < l.table.Header().Era, member.EraAfter
+		l.beganEra = false
 		l.term = lead.New(now, l.table, cfg)
 		l.number, l.writeGap = l.progress(), newWriteGap(now, l.table.OwnerCount())
 		terms.Inc()

@@ -109,6 +109,30 @@ func (a *audience) hangUp(s *session, reason *signalpb.Error) {
 	s.finish(closed(a.epoch, reason))
 }
 
+// loseFeed ends a session whose participant must join again without the rest of its
+// feed. The log hears of that first, so that the next stay inherits a moderator's mutes.
+func (a *audience) loseFeed(s *session, id uint32, last *clusterpb.FromWorker) {
+	finish := func() {
+		a.close(s)
+		s.finish(last)
+	}
+	if a.phase != running {
+		finish()
+		return
+	}
+	if entry := a.state.LoseFeed(id); entry != nil {
+		a.journal.propose(entry)
+	}
+	a.unbind(s)
+	a.journal.after(finish)
+}
+
+// unbind leaves a session open, as nobody's.
+func (a *audience) unbind(s *session) {
+	a.close(s)
+	a.open(s)
+}
+
 // dismiss ends the sessions of somebody who is out. One that is behind is first sent the rest
 // of its feed, with the fate of its requests and the reason, if that is within most bytes.
 func (a *audience) dismiss(p *person, why string, most int) {
@@ -122,8 +146,7 @@ func (a *audience) dismiss(p *person, why string, most int) {
 			a.hangUp(s, gone(why))
 		}
 		if behind && a.history.awaits(s.position) {
-			a.close(s)
-			a.open(s) // It stays open, as nobody's.
+			a.unbind(s)
 			a.farewells = append(a.farewells, farewell)
 		} else {
 			farewell()

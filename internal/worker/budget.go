@@ -17,6 +17,8 @@ const (
 	roomRate, roomBurst = 256 << 10, 12 << 20
 	// When that is used up, those who have sent less than ownRate share roomReserve.
 	ownRate, ownBurst, roomReserve = 2 << 10, 32 << 10, 2 << 20
+	// A new owner may bring a burst of up to unloggedUse, which spares the entries of quiet rooms some bytes.
+	unloggedUse = time.Second
 	// maxState is the size of snapshot at which a room takes nothing that would add to it.
 	maxState = 20 << 20
 )
@@ -47,7 +49,7 @@ func (b *budget) spend(own *meter, size int, now time.Duration) (wait time.Durat
 	if ownOver <= 0 {
 		burst += roomReserve
 	}
-	next, over := b.room.with(size, roomRate, burst, now)
+	next, over := max(b.room, meter(b.state.BudgetUntil())).with(size, roomRate, burst, now)
 	if over > 0 {
 		return over
 	}
@@ -70,6 +72,8 @@ func (b *budget) charge(own *meter, entry *logpb.Entry) {
 				Code: signalpb.Error_CODE_LIMIT, RetryAfterMs: uint32(wait.Milliseconds() + 1),
 				Message: fmt.Sprintf("the room is over its limit of %d KiB a second for messages, attributes and metadata", roomRate>>10),
 			}
+		} else if until := time.Duration(b.room); until > b.clock()+unloggedUse {
+			entry.BudgetUntilUs = until.Microseconds()
 		}
 	}
 	if refusal != nil {

@@ -128,3 +128,25 @@ func TestTheAdmissionQueueIsBoundedAndDropsJoinsThatWereGivenUp(t *testing.T) {
 		}
 	})
 }
+
+func TestANewOwnerBringsNoNewBurst(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		away, sender := d.join(d.pass("away")), d.join(d.pass("sender"))
+		away.hangUp()
+		passed := 0
+		for range 3 {
+			for range roomBurst / room.MaxMessage {
+				sender.submit(messageOf(room.MaxMessage))
+				d.w.run(ms)
+			}
+			d.w.run(2 * time.Second)
+			passed += len(sender.heard())
+			d.move((*simWorker).drain)
+			sender = sender.resume()
+		}
+		away = away.resume()
+		d.w.run(15 * time.Second)
+		expect(t, "her resume", away.closed, nil)
+		expect(t, "her messages", len(away.heard()), passed)
+	})
+}

@@ -91,7 +91,7 @@ func (a *audience) sendEvent(position uint64, to []*session) int {
 	event := a.journal.Event(position)
 	if event == nil {
 		for _, s := range to {
-			a.hangUp(s, retiredKey())
+			a.loseFeed(s, s.person.id, closed(a.epoch, retiredKey()))
 		}
 		return 0
 	}
@@ -146,7 +146,7 @@ func (a *audience) catchUp(caughtUp func(...*session)) {
 func (a *audience) board(w *sweep) {
 	for _, s := range slices.Concat(w.riders, w.waiting) {
 		if !s.unbound() && !a.history.holds(s.position) && !a.history.awaits(s.position) {
-			a.hangUp(s, historyGone())
+			a.loseFeed(s, s.person.id, closed(a.epoch, historyGone()))
 		}
 	}
 	w.riders, w.waiting = slices.DeleteFunc(w.riders, (*session).unbound), slices.DeleteFunc(w.waiting, (*session).unbound)

@@ -30,6 +30,8 @@ type census struct {
 	inUse atomic.Int64
 	// fullUntil is until when the worker refuses joins, on its clock.
 	fullUntil atomic.Int64
+	// standings is what the shards make of the worker and its fleet.
+	standings standings
 	// unreachableAt is one more than what reached was when the worker was found unreachable, or 0.
 	unreachableAt atomic.Int64
 }

@@ -100,6 +100,23 @@ func TestAMuteHoldsForSomebodyWhoTimesOut(t *testing.T) {
 	}
 }
 
+func TestAMuteHoldsForSomebodyWhoseHistoryHasGone(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		ada := d.arrive(d.asking("ada"))
+		ada.ask(publishMicrophone)
+		unread := ada.position
+		d.admin(`mute {track: 2 muted: true}`)
+		d.w.run(historyWindow + 2*snapshotInterval)
+		ada.position = unread
+		expect(t, "her resume", ada.resume().closed.GetCode(), codeRejoin)
+		d.move((*simWorker).kill)
+		d.arrive(d.asking("ada")).ask(publishMicrophone)
+		expect(t, "the track of her next stay is live", d.state().Live(4), false)
+		d.arrive(d.asking("ada")).ask(publishMicrophone)
+		expect(t, "that of a reload", d.state().Live(6), true)
+	})
+}
+
 func TestHistoryIsKeptForASlowReader(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		bot := d.join(d.pass("bot"))

@@ -29,11 +29,10 @@ const (
 
 // heart sends a worker's heartbeats, and decides when it is ready and when it has drained.
 type heart struct {
-	worker    *worker
-	capacity  uint32
-	agent     *liveness.Agent
-	load      loadMeter
-	standings standings
+	worker   *worker
+	capacity uint32
+	agent    *liveness.Agent
+	load     loadMeter
 	// pinged has a value if the store wants a heartbeat at once.
 	pinged chan struct{}
 	// These are when the worker last had any, or was not stopping.
@@ -78,7 +77,7 @@ func (h *heart) measure(beat *clusterpb.Heartbeat) {
 	beat.Participants, beat.Load = uint32(load.People), h.load.read(time.Now(), load)
 	beat.PatienceMs, beat.Stutters, beat.Stolen = uint32(steadiness.Patience.Milliseconds()), steadiness.Stutters, steadiness.Stolen
 	beat.StallMs, beat.Observers = uint32(steadiness.Longest.Milliseconds()), uint32(len(h.agent.Observers()))
-	beat.NeverLinked, beat.DrainedIn = !h.worker.keepalives.linked.Load(), h.standings.drainedIn()
+	beat.NeverLinked, beat.DrainedIn = !h.worker.keepalives.linked.Load(), h.worker.census.standings.drainedIn()
 }
 
 // urgent reports whether a heartbeat must go now. While other workers watch this one, most can be skipped.
@@ -95,17 +94,27 @@ func (h *heart) fromStore(shard int, m *clusterpb.FromStore) {
 		actor.Signal(h.pinged)
 	case m.GetStanding() != nil:
 		// The shard may have forgotten rooms whose owners are gone too, and then nobody knows their names.
-		if h.standings.note(shard, m.GetStanding()) && h.worker.webhooks != nil {
+		if h.worker.census.standings.note(shard, m.GetStanding()) && h.worker.webhooks != nil {
 			h.worker.webhooks.AnnounceLoss()
 		}
 	case m.GetWatch() == nil && m.GetFull() == nil:
 		h.worker.fromStore(shard, m)
-	case shard != 0: // Every shard sees the same fleet, and one opinion is steadier than several.
-	case m.GetWatch() != nil:
+	// Every shard sees the same fleet, and one opinion is steadier than several.
+	case m.GetWatch() != nil && shard == 0:
 		h.agent.Watch(m.GetWatch())
-	default:
+	case m.GetFull() != nil && h.firstAvailable(shard):
 		h.worker.census.fullUntil.Store(int64(h.worker.now() + time.Duration(m.GetFull().GetValidMs())*time.Millisecond))
 	}
+}
+
+// firstAvailable reports that no shard before this one is available.
+func (h *heart) firstAvailable(shard int) bool {
+	for earlier := range shard {
+		if h.worker.store.Available(earlier) {
+			return false
+		}
+	}
+	return true
 }
 
 func (h *heart) next() (beat *clusterpb.Heartbeat, drained bool) {
@@ -136,5 +145,5 @@ func (h *heart) ready(stores *shards.Set) error {
 			return fmt.Errorf("store shard %d is unavailable: %v", shard, stores.Health(shard))
 		}
 	}
-	return cmp.Or(h.progress.Check("a forwarding loop"), h.worker.census.reachable(), h.standings.check(h.worker.keepalives.linked.Load()))
+	return cmp.Or(h.progress.Check("a forwarding loop"), h.worker.census.reachable(), h.worker.census.standings.check(h.worker.keepalives.linked.Load()))
 }

@@ -221,3 +221,74 @@ func TestAGuestLeavesTheListWithHerLastPage(t *testing.T) {
 		}
 	})
 }
+
+func TestNoCopyOfARefusedJoinGetsInLater(t *testing.T) {
+	for name, shut := range map[string]func(*desk, bool){
+		"a lock": func(d *desk, on bool) { d.admin(fmt.Sprintf(`policy {locked: %v}`, on)) },
+		"a cap": func(d *desk, on bool) {
+			d.admin(fmt.Sprintf(`policy {max_participants: %d}`, map[bool]int{true: 1}[on]))
+		},
+		"a full worker": func(d *desk, on bool) {
+			d.owner().census.fullUntil.Store(map[bool]int64{true: int64(d.owner().now() + time.Second)}[on])
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			atDesk(t, func(d *desk) {
+				host, ada := d.arrive(d.asking("host")), d.asking("ada")
+				shut(d, true)
+				expect(t, "her second attempt is refused", d.arrive(ada).closed != nil, true)
+				shut(d, false)
+				d.move((*simWorker).kill)
+				host.resume()
+				ada.Admission.Retry = false
+				expect(t, "her first", d.arrive(ada).closed.GetCode(), codeRejoin)
+				expect(t, "a new join gets in", d.arrive(d.asking("ada")).attached != nil, true)
+			})
+		})
+	}
+}
+
+func TestAnEndedMeetingRemembersAReleasedClientsGuestWhileHerTokenLasts(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.arrive(d.asking("host"))
+		guest := d.asking("eve")
+		guest.Admission.TakesMissed, guest.Admission.ExpiresUs = false, d.w.clock().Add(time.Hour).UnixMicro()
+		d.wait(guest).hangUp()
+		d.admin(`end {}`)
+		expect(t, "the log is needed until", d.state().NeededUntil().Microseconds(), guest.Admission.ExpiresUs)
+	})
+}
+
+func TestNoMeetingStartsInAnEndedLogWhileTheFleetMakesNoRooms(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		crowd := func(crowded bool) {
+			d.owner().heart.fromStore(0, &clusterpb.FromStore{Kind: &clusterpb.FromStore_Standing{Standing: &clusterpb.Standing{Crowded: crowded}}})
+		}
+		d.arrive(d.asking("host"))
+		crowd(true)
+		expect(t, "a running meeting takes a join", d.arrive(d.asking("ada")).attached != nil, true)
+		d.admin(`end {}`)
+		expect(t, "the next meeting's first join", d.arrive(d.asking("bob")).closed.GetCode(), signalpb.Error_CODE_FULL)
+		expect(t, "a call that makes it", d.command(&clusterpb.Command{Create: true}).GetRejected().GetCode(), signalpb.Error_CODE_FULL)
+		crowd(false)
+		expect(t, "with space, a join gets in", d.arrive(d.asking("bob")).attached != nil, true)
+	})
+}
+
+func TestNoCopyOfAJoinGetsIntoARoomThatWasRefusedSince(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		first := d.asking("ada")
+		for _, sw := range d.w.workers {
+			d.w.store.term.Placer.Drain(sw.self.Id, true)
+		}
+		d.w.run(100 * ms)
+		d.w.gateways[0].shards.Send(0, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Locate{Locate: &clusterpb.Locate{Room: d.room, Create: true}}})
+		d.w.run(100 * ms)
+		expect(t, "her second attempt has a room made", d.claim() != nil, false)
+		for _, sw := range d.w.workers {
+			d.w.store.term.Placer.Drain(sw.self.Id, false)
+		}
+		expect(t, "her first", d.arrive(first).closed.GetCode(), codeRejoin)
+		expect(t, "a new join gets in", d.arrive(d.asking("ada")).attached != nil, true)
+	})
+}

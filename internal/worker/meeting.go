@@ -19,8 +19,9 @@ type meeting struct {
 	*ownership
 	journal  *journal
 	webhooks *webhooks
-	// fleetVersion is the version to open the room with, if it is new.
+	// These are from the Assign, to open the room with if it is new.
 	fleetVersion uint32
+	refusedUs    int64
 	// occupied is when the room last had anybody in it, on the awake clock.
 	occupied time.Duration
 	// wanted is when somebody first asked for the name of a meeting that has ended, or 0.
@@ -31,7 +32,9 @@ type meeting struct {
 func (m *meeting) open() {
 	j := m.journal
 	if m.state.Settings() == nil {
-		j.propose(room.Open(m.fleetVersion))
+		opened := room.Open(m.fleetVersion)
+		opened.RefusedUs = m.refusedUs
+		j.propose(opened)
 	}
 	if m.state.Interrupted() {
 		j.propose(room.End(signalpb.End_REASON_STORE_RESET))
@@ -58,6 +61,11 @@ func (m *meeting) enforceGrants() {
 	for _, entry := range m.state.Owed() {
 		m.journal.propose(entry)
 	}
+}
+
+// crowdedOut reports that a meeting would have to start, in a fleet that makes no new rooms.
+func (m *meeting) crowdedOut() bool {
+	return m.state.Ended() && m.worker.census.standings.crowded(m.shard)
 }
 
 // possible reports whether a meeting is running or can start under this epoch. If not, it asks for the next epoch.
@@ -103,6 +111,9 @@ func (m *meeting) tick() (_ clusterpb.Release_Reason, release bool) {
 	deserted := m.awake-m.occupied > max(resumeWindow, room.JoinMemory)+tickInterval
 	if deserted && !m.state.Ended() {
 		m.journal.propose(room.End(signalpb.End_REASON_EMPTY))
+	}
+	if lapse := m.state.LapsePlaces(); lapse != nil && m.awake > resumeWindow+tickInterval {
+		m.journal.propose(lapse)
 	}
 	if m.wanted != 0 {
 		m.tickWithin(busyTickInterval)

@@ -69,7 +69,7 @@ func newOwner(w *worker, assign *clusterpb.Assign, prepared *preparation) *owner
 	o.demands = &demands{ownership: shared, people: o.people, byTrack: map[uint32]*demand{}}
 	o.transports = &transports{ownership: shared, journal: o.journal, people: o.people, media: o.media}
 	o.attendance = &attendance{ownership: shared, journal: o.journal, people: o.people}
-	o.meeting = &meeting{ownership: shared, journal: o.journal, webhooks: o.webhooks, fleetVersion: assign.Version}
+	o.meeting = &meeting{ownership: shared, journal: o.journal, webhooks: o.webhooks, fleetVersion: assign.Version, refusedUs: assign.RefusedUs}
 	o.lossy = &lossy{ownership: shared, audience: o.audience, people: o.people}
 	o.requests = &requests{ownership: shared, journal: o.journal, budget: &budget{ownership: shared, history: o.history}, meeting: o.meeting}
 	o.reception = &reception{

@@ -163,12 +163,20 @@ func (r *reception) join(s *session) {
 
 // refuse turns a join away. A reason that will not pass may rest on entries that are yet to commit, so it waits for them.
 func (r *reception) refuse(s *session, why *signalpb.Error) {
-	if why.RetryAfterMs != 0 { // These are only counted, since they come in floods.
+	passing, repeated := why.RetryAfterMs != 0, s.join.Admission.Retry
+	if passing && !repeated {
 		r.audience.hangUp(s, why)
 		return
 	}
+	// An earlier copy may still be on its way, and find a seat, or the lock open.
+	mayLift := why.Code == signalpb.Error_CODE_FULL || why.Code == signalpb.Error_CODE_LIMIT || why.Code == signalpb.Error_CODE_FORBIDDEN
+	if entry := r.state.Refuse(s.join.Secret); entry != nil && repeated && mayLift {
+		r.journal.propose(entry)
+	}
 	r.journal.after(func() {
-		r.log.Info("join refused", "identity", identityOf(s), "why", why.Message)
+		if !passing { // The others are only counted, since they come in floods.
+			r.log.Info("join refused", "identity", identityOf(s), "why", why.Message)
+		}
 		r.audience.hangUp(s, why)
 	})
 }
@@ -180,8 +188,7 @@ func (r *reception) resume(s *session) bool {
 	switch {
 	case r.state.Lost(room.Epoch(resume.Served), resume.Position):
 		// Without an epoch, this tells the client that the store may have forgotten a removal.
-		r.audience.close(s)
-		s.finish(closed(0, rejoin("the store has lost changes that this client has seen")))
+		r.audience.loseFeed(s, r.state.Holder(resume.Secret), closed(0, rejoin("the store has lost changes that this client has seen")))
 	case p == nil || !p.holds(resume.Secret) || r.state.Member(p.id) != nil && r.state.Over(room.Epoch(resume.Life)):
 		r.turnAway(s)
 	case r.state.Member(p.id) == nil && r.state.TimedOut(resume.Secret):
@@ -191,7 +198,7 @@ func (r *reception) resume(s *session) bool {
 	case resume.Position > r.journal.Committed():
 		r.audience.hangUp(s, invalid("the position is past the end of the log"))
 	case !r.history.holds(resume.Position) && !r.history.awaits(resume.Position):
-		r.audience.hangUp(s, historyGone())
+		r.audience.loseFeed(s, p.id, closed(r.epoch, historyGone()))
 	case p.lacksSSRC(resume.Ssrcs):
 		// The Route must not take the client back, so the transport rotates first.
 		p.peer.RotatePast(resume.Ssrcs, s)

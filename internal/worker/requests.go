@@ -64,10 +64,13 @@ func (r *requests) join(s *session) (logged bool, refusal *signalpb.Error) {
 	case r.state.Waited(secret, admission):
 	case s.join.Expired != nil:
 		return false, room.TokenExpired()
-	case s.full:
+	case s.full, r.meeting.crowdedOut():
 		return false, full()
 	}
-	if refusal = cmp.Or(refusal, r.budget.refuseGrowth()); refusal != nil || !r.meeting.ensure() {
+	if refusal = cmp.Or(refusal, r.budget.refuseGrowth()); refusal == nil && r.state.Refused(secret) {
+		refusal = rejoin("another copy of the join was refused")
+	}
+	if refusal != nil || !r.meeting.ensure() {
 		return false, refusal
 	}
 	for _, entry := range entries {
@@ -83,6 +86,10 @@ func (r *requests) command(command *clusterpb.Command, storeHint bool, answer fu
 	if outcome == nil {
 		if !command.Retry && !r.expectsStore(storeHint) {
 			answer(room.Rejection(r.outage(storeHint)))
+			return true
+		}
+		if room.Creates(command) && !command.Retry && r.meeting.crowdedOut() {
+			answer(room.Rejection(full()))
 			return true
 		}
 		if room.Creates(command) && !r.meeting.possible() {

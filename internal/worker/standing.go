@@ -20,7 +20,7 @@ type standings struct {
 	byShard map[int]*clusterpb.Standing
 }
 
-// note reports whether the shard has begun a new era since the last.
+// note reports whether the shard has begun a new era since the last, or just before the first.
 func (s *standings) note(shard int, standing *clusterpb.Standing) (newEra bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -29,7 +29,13 @@ func (s *standings) note(shard int, standing *clusterpb.Standing) (newEra bool) 
 	}
 	before := s.byShard[shard].GetEra()
 	s.byShard[shard] = standing
-	return before != 0 && standing.Era > before
+	return (before != 0 || standing.NewEra) && standing.Era > before
+}
+
+func (s *standings) crowded(shard int) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.byShard[shard].GetCrowded()
 }
 
 func (s *standings) drainedIn() (shards []uint32) {

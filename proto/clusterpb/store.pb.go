@@ -1772,7 +1772,7 @@ type Assign struct {
 	// If set, the log begins after its snapshot, and the store has older records from
 	// this position on. With prepared, the Prepare has said so.
 	HistoryFrom uint64 `protobuf:"varint,5,opt,name=history_from,json=historyFrom,proto3" json:"history_from,omitempty"`
-	// For a room that is yet to be opened: the latest time at which the shard may have refused to make it.
+	// For a room that is yet to be opened: when this leader last refused to make it, or 0.
 	RefusedUs     int64 `protobuf:"varint,80,opt,name=refused_us,json=refusedUs,proto3" json:"refused_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

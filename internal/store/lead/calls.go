@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/lanternwork/lantern/internal/placement"
+	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
@@ -38,6 +39,7 @@ func (t *Term) decide(c *call) {
 		if kind.Locate.GetCreate() && !t.create(c.from, kind.Locate) {
 			c.failure = clusterpb.Reply_FAILURE_FULL
 			t.round.RoomsFull++
+			t.refusals.add(kind.Locate.GetRoom(), t.pendingBatch.Header.Time)
 		}
 	case *clusterpb.ToStore_Drain:
 		if !t.drain(kind.Drain) {
@@ -65,7 +67,7 @@ func (t *Term) create(from *Peer, l *clusterpb.Locate) bool {
 		if owner == nil {
 			return false
 		}
-		t.pendingBatch.Header.Shard, t.pendingBatch.Header.Shards = from.Hello.GetShard(), from.Hello.GetShards()
+		t.adoptLayout(from.Hello)
 		t.claim(placement.Move{Room: name, To: owner, Cause: logpb.Claim_CAUSE_CREATED, Why: "created"}, 0)
 	}
 	if expected > traits.Expected {
@@ -74,6 +76,16 @@ func (t *Term) create(from *Peer, l *clusterpb.Locate) bool {
 		t.Placer.Update(name, traits)
 	}
 	return true
+}
+
+// adoptLayout records how rooms are hashed. After a change, names come here that had their epochs from
+// other shards. A name's epochs must rise, since webhooks' ids do, so they go on from an era's of now.
+func (t *Term) adoptLayout(hello *clusterpb.Hello) {
+	h := &t.pendingBatch.Header
+	if h.Shards != 0 && (h.Shard != hello.GetShard() || h.Shards != hello.GetShards()) {
+		h.Floor = uint64(room.FirstEpoch(t.cfg.EraAfter(room.Epoch(h.Floor).Era(), t.now)))
+	}
+	h.Shard, h.Shards = hello.GetShard(), hello.GetShards()
 }
 
 // sharesLayout reports whether a peer hashes rooms as the shard's rooms were hashed, if there are any.

@@ -3,6 +3,7 @@ package lead
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/lanternwork/lantern/internal/placement"
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -41,23 +42,35 @@ func (t *Term) tellSuccessors(failed uint64) {
 	}
 }
 
+// newEraNotice is how long workers are told that an era is new, from when the first was. It outlasts their restart.
+const newEraNotice = 5 * time.Minute
+
+// standing has the fields of clusterpb.Standing.
+type standing struct {
+	placement.Standing
+	newEra, crowded bool
+}
+
 // TellStandings sends each worker and gateway its standing, if that is news to it.
 func (t *Term) TellStandings() {
-	era := t.table.Header().Era
+	if len(t.workers) > 0 && t.firstWorker.IsZero() {
+		t.firstWorker = t.now
+	}
+	era, newEra, crowded := t.table.Header().Era, t.cfg.NewEra && t.now.Sub(t.firstWorker) < newEraNotice, t.Placer.Crowded()
 	for _, id := range slices.Sorted(maps.Keys(t.workers)) {
 		for _, link := range t.workers[id].links {
-			link.tell(t.Placer.WorkerStanding(id), era)
+			link.tell(standing{t.Placer.WorkerStanding(id), newEra, crowded}, era)
 		}
 	}
 	for _, gateway := range t.directory.gateways {
-		gateway.tell(t.Placer.GatewayStanding(gateway.Hello.GetGateway()), era)
+		gateway.tell(standing{Standing: t.Placer.GatewayStanding(gateway.Hello.GetGateway())}, era)
 	}
 }
 
-func (p *Peer) tell(s placement.Standing, era uint32) {
+func (p *Peer) tell(s standing, era uint32) {
 	if p.told == nil || *p.told != s {
 		p.told = new(s)
-		m := &clusterpb.Standing{Drained: s.Drained, Unlinked: s.Unlinked, NoGateways: s.NoGateways, Era: era}
+		m := &clusterpb.Standing{Drained: s.Drained, Unlinked: s.Unlinked, NoGateways: s.NoGateways, Era: era, NewEra: s.newEra, Crowded: s.crowded}
 		p.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Standing{Standing: m}})
 	}
 }

@@ -107,7 +107,7 @@ func (t *Term) assign(to sender, owner *clusterpb.Hello, room *roomlog.Room, loa
 		m.Log, m.HistoryFrom = logToLoad(owner, room)
 	}
 	if room.Version == 0 {
-		m.Version = max(t.Placer.CommonVersion(), 1)
+		m.Version, m.RefusedUs = max(t.Placer.CommonVersion(), 1), t.refusals.latest(room.Name)
 	}
 	to.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Assign{Assign: m}})
 }

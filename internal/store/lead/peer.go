@@ -7,7 +7,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/lanternwork/lantern/internal/placement"
 	"github.com/lanternwork/lantern/internal/store/bulk"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
@@ -26,7 +25,7 @@ type Peer struct {
 	// acksAt is where in a round's acks this peer last had some.
 	acksAt int
 	// told is the standing that it was last sent since its Sync, or nil.
-	told *placement.Standing
+	told *standing
 }
 
 func (p *Peer) worker() uint64 { return p.Hello.GetWorker().GetId() }

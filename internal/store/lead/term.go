@@ -36,6 +36,10 @@ type Config struct {
 	Retention time.Duration
 	// History is the store's, which every claim names, or 0 if an older build began it.
 	History uint64
+	// NewEra says that the term's fence put a new era in the place of another.
+	NewEra bool
+	// EraAfter returns an era above a given one, and above any that a shard can have begun before a time.
+	EraAfter func(uint32, time.Time) uint32
 	// Describe returns what Inspect says of the shard's nodes.
 	Describe func() *clusterpb.Shard
 }
@@ -55,6 +59,8 @@ type Term struct {
 
 	directory directory
 	workers   subscribers
+	// firstWorker is when some worker was first told its standing.
+	firstWorker time.Time
 	// heldEnded has the rooms whose meetings are over by a Sync, with no Append since.
 	heldEnded map[string]roomlog.Writer
 	// full holds the epochs whose logs have refused an append, oldest first.
@@ -65,6 +71,7 @@ type Term struct {
 
 	preparing map[string]*preparation
 	standbys  standbys
+	refusals  refusals
 
 	// round is being filled, and those inFlight are being committed, oldest first.
 	round    round
