@@ -12,8 +12,9 @@ import (
 const (
 	// MaxRoomSize is what an owner must keep its room's snapshot and records within.
 	MaxRoomSize = 48 << 20
-	// A snapshot that finds a room over trimSize drops its oldest history, down to KeptSize.
-	trimSize, KeptSize = MaxRoomSize * 3 / 4, 26 << 20
+	// KeptSize is what is left of a room that a snapshot finds over trimSize. Its oldest history goes.
+	KeptSize = 26 << 20
+	trimSize = MaxRoomSize * 3 / 4
 	// hardLimit is where appends are refused, so that a room always fits in one message
 	// to its next owner. The difference lets the owner of a full log commit what it
 	// has proposed, and go on while its snapshot is written.
