@@ -6,11 +6,15 @@ import (
 	"time"
 )
 
-var clockStart = time.Now()
+var (
+	clockStart = time.Now()
+	clockBase  = time.Duration(clockStart.UnixNano())
+)
 
-// clock is monotonic, and counts from 1970 so that it also serves for NTP.
+// clock is monotonic, and counts from 1970 so that it also serves for NTP. It falls
+// behind the time of day while the system is suspended.
 func clock() time.Duration {
-	return time.Duration(clockStart.UnixNano()) + time.Since(clockStart)
+	return clockBase + time.Since(clockStart)
 }
 
 // alarm is a client's one timer. Deadlines are plain fields, 0 when unset, and

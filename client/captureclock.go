@@ -11,12 +11,13 @@ type captureClock struct {
 	track     uint32
 }
 
-// captured takes the local time for a guide to the rollover, until a report has come.
-func (c *captureClock) captured(p *Packet, rate int, now time.Duration) time.Time {
+// captured takes the time of day for a guide to the rollover, until a report has come.
+func (c *captureClock) captured(p *Packet, rate int) time.Time {
 	perMillisecond := int64(rate / 1000)
 	if c.track != p.Track {
 		// The skew was the last track's.
-		if c.track = p.Track; (now - c.at).Abs() > time.Hour {
+		c.track = p.Track
+		if now := time.Duration(time.Now().UnixNano()); (now - c.at).Abs() > time.Hour {
 			c.at = now
 		}
 		c.timestamp = uint32(c.at.Microseconds() * perMillisecond / 1000)

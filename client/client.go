@@ -30,22 +30,26 @@ type Client struct {
 	// order. Exported methods never take it, so callbacks may call them.
 	turn sync.Mutex
 
-	mu        sync.Mutex // guards the rest, and is never held in a callback
-	callbacks []func()
-	err       error
-	alarm     alarm
-	signal    signalling
-	session   session
-	requests  requests
-	joinsSent int  // with the present token
-	rejoining bool // from the end of one stay until the application is told of the next
-	gate      gate
-	transport *transport // nil before Join
-	media     mediaState
-	tracks    []*Track
-	paused    []uint32
-	mids      int
-	stats     Stats
+	mu         sync.Mutex // guards the rest, and is never held in a callback
+	callbacks  []func()
+	toldClosed bool
+	err        error
+	alarm      alarm
+	signal     signalling
+	session    session
+	requests   requests
+	joinsSent  int  // with the present token
+	rejoining  bool // from the end of one stay until the application is told of the next
+	gate       gate
+	transport  *transport // nil before Join
+	media      mediaState
+	tracks     []*Track
+	paused     []uint32
+	// These say which lists were not empty when the application was last told.
+	hasGuests, hasQualities, hasTalkers bool
+
+	mids  int
+	stats Stats
 }
 
 // New checks cfg. Requests made before Join are sent right after it.
@@ -198,10 +202,17 @@ func (c *Client) unlock() {
 	c.mu.Unlock()
 }
 
-// notify queues a callback, if it is set.
+// queue adds a callback, if it is set. None follows OnClose.
+func (c *Client) queue(callback func()) {
+	if callback != nil && !c.toldClosed {
+		c.callbacks = append(c.callbacks, callback)
+	}
+}
+
+// notify queues a callback that takes a value.
 func notify[T any](c *Client, callback func(T), value T) {
 	if callback != nil {
-		c.callbacks = append(c.callbacks, func() { callback(value) })
+		c.queue(func() { callback(value) })
 	}
 }
 
@@ -232,6 +243,7 @@ func (c *Client) end(err error) {
 	}
 	c.settleAll(fmt.Errorf("%w: %s", ErrUndecided, err.Error()))
 	notify(c, c.cfg.OnClose, err)
+	c.toldClosed = true
 	c.cancel()
 }
 

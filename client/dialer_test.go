@@ -110,6 +110,42 @@ func TestARosterThatHoldsUpEveryPongGetsThroughInTheEnd(t *testing.T) {
 	})
 }
 
+func TestARosterOfAnySizeGetsThroughAtTwiceItsTimeOrSo(t *testing.T) {
+	const download = 15 * time.Second
+	inRig(t, func(r *rig) {
+		r.set(true, 0)
+		conn, since := r.conn(), time.Now()
+		r.until(func() bool {
+			if r.conn() != conn {
+				conn, since = r.conn(), time.Now()
+			}
+			return time.Since(since) >= download
+		})
+	})
+}
+
+func TestABacklogOnAThinLinkIsReadThoughARequestWaitsBehindIt(t *testing.T) {
+	const eachFeed = 1300 * time.Millisecond // 80 KiB at 500 kbit/s
+	inCall(t, func(r *rig) {
+		r.set(true, 0)
+		r.SetAttributes(map[string]string{"state": "here"})
+		for position := uint64(11); position < 41; {
+			conn := r.conn()
+			if conn.attachment == 0 {
+				r.attach(1, false)
+			}
+			// What the link held already comes sooner.
+			if time.Sleep(eachFeed - time.Duration(position%2)*250*time.Millisecond); r.conn() == conn {
+				r.feed(1, position, position)
+				position++
+			}
+		}
+		if n := r.Stats().Resumes; n > 5 {
+			r.t.Errorf("30 feeds took %d new connections", n)
+		}
+	})
+}
+
 func TestOneSilentGatewayDoesNotSlowTheLeavingOfTheNext(t *testing.T) {
 	inCall(t, func(r *rig) {
 		for range 4 {

@@ -37,6 +37,7 @@ type encoding struct {
 
 	history []sent    // by index modulo its length
 	spoken  red.Frame // the last audio frame
+	sets    parameterSets
 }
 
 // outbound is an RTP stream. Only burst.addRTP moves its index, and only bind
@@ -193,7 +194,7 @@ func (e *encoding) addMedia(b *burst, payloadType uint8, timestamp uint32, level
 // retransmit answers a NACK over RTX (RFC 4588), once in a round trip for each packet.
 func (e *encoding) retransmit(nack feedback.Packet, now time.Duration) {
 	t := e.track.c.transport
-	if len(e.history) == 0 || nack.Media() != e.media.ssrc || e.track.muted {
+	if len(e.history) == 0 || nack.Media() != e.media.ssrc || e.track.silent() {
 		return
 	}
 	b := t.newBurst()

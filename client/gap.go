@@ -19,6 +19,9 @@ type gap struct {
 	reportAt time.Duration
 	// soundUntil is set for a drain, which loses nothing: sound that comes later was paused by its talker.
 	soundUntil time.Duration
+	// hushed says that nobody was talking, by the last word. A talker slot goes on
+	// carrying silence, which a crashed worker's successor does not take up.
+	hushed bool
 }
 
 type gapStream struct {
@@ -36,7 +39,7 @@ func (g *gap) begin(c *Client, epoch uint64, seamless bool, quietSince, now time
 	}
 	for i := range g.streams {
 		s := &g.streams[i]
-		flowing := quietSince-s.last < flowingWithin && s.last-s.stopped > flowingWithin
+		flowing := quietSince-s.last < flowingWithin && s.last-s.stopped > flowingWithin && (i > 0 || !g.hushed)
 		if s.awaited = s.awaited || flowing && s.epoch < epoch; s.awaited {
 			g.epoch = epoch
 			c.alarm.set(&g.reportAt, now+longestGap)
@@ -72,6 +75,8 @@ func (g *gap) event(c *Client, e *signalpb.Event, now time.Duration) {
 			stopped = kind.Unpublished.Track == s.track
 		case *signalpb.Event_Subscribed:
 			stopped = e.Actor == c.session.Participant && int(kind.Subscribed.Slot)+1 == i && kind.Subscribed.Track != s.track
+		case *signalpb.Event_Granted:
+			stopped = kind.Granted.Participant == c.session.Participant && !kind.Granted.Grants.GetSubscribe()
 		case *signalpb.Event_Left:
 			_, listed := find(c.session.roster.tracks, s.track)
 			stopped = !listed

@@ -58,3 +58,33 @@ func TestATalkersPauseIsNotChargedToADrain(t *testing.T) {
 		})
 	}
 }
+
+func TestWhatHadStoppedOfItselfIsNoGap(t *testing.T) {
+	for name, stop := range map[string]func(r *rig){
+		"a talker who had gone quiet": func(r *rig) {
+			r.arrive(r.audio(1, 1))
+			r.say(&signalpb.ServerMessage{Epoch: 1, Kind: &signalpb.ServerMessage_Talkers{Talkers: &signalpb.Talkers{}}})
+			r.arrive(r.audio(1, 2))
+			r.attach(2, false)
+			time.Sleep(6 * time.Second)
+			r.arrive(r.audio(2, 3000))
+		},
+		"a picture that may no longer be watched": func(r *rig) {
+			r.arrive(r.protect(1, videoSSRC, 1, true, []byte{0x10, 0, 0}))
+			r.attach(2, false)
+			r.feed(2, 11, 11, &signalpb.Event{Position: 11, Kind: &signalpb.Event_Granted{Granted: &signalpb.Granted{Participant: self, Grants: &signalpb.Grants{}}}})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inCall(t, func(r *rig) {
+				stop(r)
+				time.Sleep(longestGap)
+				for _, m := range r.conn().take() {
+					if m.GetReport() != nil {
+						r.t.Errorf("%s was reported as %v", name, m)
+					}
+				}
+			})
+		})
+	}
+}

@@ -124,7 +124,7 @@ func (c *Client) gatePacket(to *slot, p *Packet, sequence uint16, now time.Durat
 		kept := *p
 		kept.Payload = slices.Clone(p.Payload)
 		pass := func(now time.Duration) {
-			c.callbacks = append(c.callbacks, func() { to.deliver(&kept, now) })
+			c.queue(func() { to.deliver(&kept, now) })
 		}
 		if p.Epoch == g.next {
 			g.held = append(g.held, pass)

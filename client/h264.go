@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -49,10 +50,39 @@ func annexB(dst []byte, f *partial) []byte {
 	return dst
 }
 
-// addH264Frame sends a frame that is in Annex B format, as in RFC 6184.
+// addH264Frame sends a frame that is in Annex B format, as in RFC 6184. It aggregates
+// nothing, since the payloader would then drop all parameter sets but one of each kind.
 func (e *encoding) addH264Frame(b *burst, frame []byte, timestamp uint32, now time.Duration) {
-	payloads := new(codecs.H264Payloader).Payload(maxPayload, frame)
+	payloads := (&codecs.H264Payloader{DisableStapA: true}).Payload(maxPayload, frame)
 	for i, payload := range payloads {
 		e.addVideo(b, timestamp, i == len(payloads)-1, nil, payload, now)
 	}
+}
+
+// parameterSets gives frames the SPS and PPSs that an encoder put out apart from them, or only once.
+type parameterSets struct {
+	known codec.ParameterSets
+	// owed says that some have come with no picture.
+	owed bool
+}
+
+// complete takes every sample, sent or not. It returns the frame to send, or nil if there is no picture.
+func (p *parameterSets) complete(sample []byte) []byte {
+	var all codec.Units
+	for unit := range bytes.SplitSeq(sample, []byte{0, 0, 1}) {
+		unit = bytes.TrimRight(unit, "\x00")
+		units := h264Units(unit)
+		p.known.Observe(unit, units)
+		all |= units
+	}
+	if !all.Has(codec.Slice) {
+		p.owed = p.owed || all != 0
+		return nil
+	}
+	lacking := p.owed || all.Has(codec.IDR) && !all.Has(h264Keyframe)
+	if p.owed = false; !lacking {
+		return sample
+	}
+	sets, _ := new(codecs.H264Packet).Unmarshal(p.known.Payload()) // It gives nothing while they are unknown.
+	return append(sets, sample...)
 }

@@ -2,11 +2,13 @@ package client
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/pion/rtcp"
 	"github.com/pion/rtp"
+	"github.com/pion/rtp/codecs"
 
 	"github.com/lanternwork/lantern/internal/media/feedback"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -81,4 +83,52 @@ func TestCaptureTimesFollowTheRoomsClockAndItsReports(t *testing.T) {
 			t.Errorf("the next frame is %v later, want 900ms", got)
 		}
 	}, func(cfg *Config) { cfg.OnFrame = func(f *Frame) { captured = f.Captured } })
+}
+
+func TestEveryKeyframeIsSentWithAllItsParameterSets(t *testing.T) {
+	const sps, pps, otherPPS, idr, delta = "\x00\x00\x00\x01\x67\x01", "\x00\x00\x00\x01\x68\x82", "\x00\x00\x00\x01\x68\x43", "\x00\x00\x00\x01\x65\x80", "\x00\x00\x00\x01\x41\x80"
+	for name, c := range map[string]struct{ muted, written, want []string }{
+		"with the frame":           {nil, []string{sps + pps + idr, delta}, []string{sps + pps + idr, delta}},
+		"in samples of their own":  {nil, []string{sps, pps, idr, delta}, []string{sps + pps + idr, delta}},
+		"two PPSs":                 {nil, []string{sps + pps + otherPPS + idr}, []string{sps + pps + otherPPS + idr}},
+		"a PPS with a later frame": {nil, []string{sps + pps + idr, otherPPS + delta}, []string{sps + pps + idr, otherPPS + delta}},
+		"a PPS between frames":     {nil, []string{sps + pps + idr, otherPPS, delta}, []string{sps + pps + idr, sps + pps + otherPPS + delta}},
+		"once, while muted":        {[]string{sps + pps + idr}, []string{idr, delta, idr}, []string{sps + pps + idr, delta, sps + pps + idr}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inCall(t, func(r *rig) {
+				track := r.publish(TrackConfig{Source: signalpb.Source_SOURCE_CAMERA, H264: true, Muted: true})
+				for _, data := range c.muted {
+					r.write(track, Sample{Data: []byte(data)})
+				}
+				track.SetMuted(false)
+				for _, data := range c.written {
+					r.write(track, Sample{Data: []byte(data)})
+				}
+				var frames []string
+				var frame []byte
+				for _, p := range r.takeRTP() {
+					if frame = append(frame, must(new(codecs.H264Packet).Unmarshal(p.Payload))...); p.Marker {
+						frames, frame = append(frames, string(frame)), nil
+					}
+				}
+				if !slices.Equal(frames, c.want) {
+					r.t.Errorf("%s: the frames are %x, want %x", name, frames, c.want)
+				}
+			}, func(cfg *Config) { cfg.H264 = true })
+		})
+	}
+}
+
+func TestCaptureTimesAreRightAfterTheSystemWasSuspended(t *testing.T) {
+	const suspended = 7 * time.Hour // over half the range of a video timestamp
+	clockBase -= suspended
+	defer func() { clockBase += suspended }()
+	var captured time.Time
+	inCall(t, func(r *rig) {
+		r.arrive(r.stamped(videoSSRC, vp8Type, 1, uint32(time.Now().UnixMilli()*90), true, 0x10, 0, 0))
+		if off := time.Since(captured); off.Abs() > time.Millisecond {
+			r.t.Errorf("the frame is %v off", off)
+		}
+	}, func(cfg *Config) { cfg.OnPacket = func(p *Packet) { captured = p.Captured } })
 }

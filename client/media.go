@@ -58,6 +58,7 @@ type Frame struct {
 // Sample is an encoded frame to send.
 type Sample struct {
 	// Data is a VP8 frame, an H.264 frame in Annex B format, or an Opus packet.
+	// H.264 parameter sets may come once, or in samples of their own.
 	Data []byte
 	// Time is when it was captured, counted from any moment that the track's layers share.
 	// If it is left out, or starts again as in a looped clip, the sample follows

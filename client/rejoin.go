@@ -68,7 +68,7 @@ func (c *Client) refreshToken(why *Error) {
 // starts, since until then the application has only the ids of the last stay.
 func (c *Client) announceJoin(a *signalpb.Attached) {
 	rejoins := c.stats.Rejoins
-	c.callbacks = append(c.callbacks, func() {
+	c.queue(func() {
 		c.mu.Lock()
 		c.rejoining = c.stats.Rejoins != rejoins
 		c.mu.Unlock()

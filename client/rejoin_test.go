@@ -95,3 +95,30 @@ func TestEachEndHasItsOwnError(t *testing.T) {
 		})
 	}
 }
+
+func TestARejoinEmptiesTheListsOfTheLastStay(t *testing.T) {
+	var r *rig
+	inCall(t, func(rig *rig) {
+		r = rig
+		r.say(&signalpb.ServerMessage{Epoch: 1, Kind: &signalpb.ServerMessage_Guests{Guests: &signalpb.Guests{Guests: []*signalpb.Guest{{}}}}})
+		r.say(&signalpb.ServerMessage{Epoch: 1, Kind: &signalpb.ServerMessage_Qualities{Qualities: &signalpb.Qualities{Participants: []*signalpb.Quality{{}}}}})
+		r.say(&signalpb.ServerMessage{Epoch: 1, Kind: &signalpb.ServerMessage_Talkers{Talkers: &signalpb.Talkers{Tracks: []uint32{1}}}})
+		r.attach(2, false) // A successor says itself who talks.
+		r.wantGiven("1 guests", "1 qualities", "1 talkers", "0 guests", "0 qualities")
+		r.say(&signalpb.ServerMessage{Epoch: 2, Kind: &signalpb.ServerMessage_Guests{Guests: &signalpb.Guests{Guests: []*signalpb.Guest{{}}}}})
+		r.say(&signalpb.ServerMessage{Epoch: 2, Kind: &signalpb.ServerMessage_Qualities{Qualities: &signalpb.Qualities{Participants: []*signalpb.Quality{{}}}}})
+		r.wantGiven("1 guests", "1 qualities")
+		r.closeWith(signalpb.Error_CODE_REJOIN, 0)
+		r.attach(3, false)
+		r.wantGiven("0 talkers", "0 guests", "0 qualities", "joined")
+	}, func(cfg *Config) {
+		cfg.OnGuests = func(list []*signalpb.Guest) { r.note("%d guests", len(list)) }
+		cfg.OnQualities = func(list []*signalpb.Quality) { r.note("%d qualities", len(list)) }
+		cfg.OnTalkers = func(list []uint32) { r.note("%d talkers", len(list)) }
+		cfg.OnJoined = func(uint32, *signalpb.Roster) {
+			if r != nil {
+				r.note("joined")
+			}
+		}
+	})
+}

@@ -85,6 +85,9 @@ func (q requester) Submit(change *signalpb.Change) *Request {
 	if c.err == nil && (c.rejoining || q.bound && q.life != c.session.Life) {
 		return c.turnDown(change, signalpb.Error_CODE_REJOIN, "the request is for a stay in the room that is over")
 	}
+	if t := c.trackWithID(change.GetMute().GetTrack()); t != nil {
+		return t.setMuted(change.GetMute().GetMuted())
+	}
 	return c.submit(change, nil, clock())
 }
 

@@ -41,8 +41,8 @@ type session struct {
 	ticket      []byte
 	route       *signalpb.Route // the newest
 	roster      roster
-	// These say what the application was last told: that it waits, and that the lists are not empty.
-	inWaitingRoom, hasGuests, hasQualities bool
+	// inWaitingRoom says that the application has been told so.
+	inWaitingRoom bool
 }
 
 func newSession() (s session) {
@@ -64,6 +64,8 @@ func (c *Client) apply(conn *connection, m *signalpb.ServerMessage, now time.Dur
 	case *signalpb.ServerMessage_Refusal:
 		c.applyRefusal(kind.Refusal)
 	case *signalpb.ServerMessage_Talkers:
+		c.hasTalkers = len(kind.Talkers.GetTracks()) > 0
+		c.transport.receiver.gap.hushed = !c.hasTalkers
 		notify(c, c.cfg.OnTalkers, kind.Talkers.GetTracks())
 	case *signalpb.ServerMessage_Lossy:
 		notify(c, c.cfg.OnLossy, kind.Lossy)
@@ -73,9 +75,9 @@ func (c *Client) apply(conn *connection, m *signalpb.ServerMessage, now time.Dur
 		c.session.waitedIn = m.Epoch
 		c.enterWaitingRoom(now)
 	case *signalpb.ServerMessage_Guests:
-		tellList(c, c.cfg.OnGuests, &c.session.hasGuests, kind.Guests.GetGuests())
+		tellList(c, c.cfg.OnGuests, &c.hasGuests, kind.Guests.GetGuests())
 	case *signalpb.ServerMessage_Qualities:
-		tellList(c, c.cfg.OnQualities, &c.session.hasQualities, kind.Qualities.GetParticipants())
+		tellList(c, c.cfg.OnQualities, &c.hasQualities, kind.Qualities.GetParticipants())
 	case *signalpb.ServerMessage_Demand:
 		for _, t := range c.tracks {
 			if t.id == kind.Demand.GetTrack() {
@@ -91,6 +93,12 @@ func (c *Client) attach(conn *connection, a *signalpb.Attached, now time.Duratio
 	s := &c.session
 	conn.attachment, conn.open, conn.openAt, conn.probeAt = a.Attachment, true, 0, 0
 	s.Gateway, s.Worker, s.ticket = conn.gateway, a.Worker, a.Ticket
+	if s.Participant == 0 { // A joiner is told who talks only if somebody does.
+		tellList(c, c.cfg.OnTalkers, &c.hasTalkers, nil)
+	}
+	c.setPaused(nil)
+	tellList(c, c.cfg.OnGuests, &c.hasGuests, nil)
+	tellList(c, c.cfg.OnQualities, &c.hasQualities, nil)
 	if s.Participant == 0 {
 		s.Room, s.Participant, s.Grants, s.Position = a.Room, a.Participant, a.Grants, a.Roster.GetPosition()
 		s.Life = a.Roster.GetLife()
@@ -102,17 +110,14 @@ func (c *Client) attach(conn *connection, a *signalpb.Attached, now time.Duratio
 			notify(c, c.cfg.OnEvent, e)
 		}
 	}
-	c.setPaused(nil)
-	tellList(c, c.cfg.OnGuests, &s.hasGuests, nil)
-	tellList(c, c.cfg.OnQualities, &s.hasQualities, nil)
 	for _, r := range c.requests.undecided {
 		c.sendRequest(r, now)
 	}
 }
 
 func (c *Client) enterWaitingRoom(now time.Duration) {
-	if !c.session.inWaitingRoom && c.cfg.OnWaitingRoom != nil {
-		c.callbacks = append(c.callbacks, c.cfg.OnWaitingRoom)
+	if !c.session.inWaitingRoom {
+		c.queue(c.cfg.OnWaitingRoom)
 	}
 	c.session.inWaitingRoom = true
 	c.leaveWaitingRoom(now)
@@ -150,7 +155,7 @@ func (c *Client) applyFeed(feed *signalpb.Feed, now time.Duration) {
 		notify(c, c.cfg.OnEvent, e)
 		if granted := e.GetGranted(); granted.GetParticipant() == s.Participant {
 			if s.Grants = granted.Grants; !s.Grants.GetModerate() {
-				tellList(c, c.cfg.OnGuests, &s.hasGuests, nil)
+				tellList(c, c.cfg.OnGuests, &c.hasGuests, nil)
 			}
 		}
 		c.applyToTracks(e)

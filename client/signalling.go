@@ -23,7 +23,7 @@ type signalling struct {
 	conn *connection // carries the session; nil between connections
 	rtt  time.Duration
 	// unproven counts the connections that were left for silence since one last
-	// answered a ping after attaching, or was heard after it had settled.
+	// answered a ping after attaching, or was heard with no pong due after it had settled.
 	unproven int
 	waiting  *signalpb.Waiting // what the application was told last
 	lastErr  error
@@ -225,10 +225,11 @@ func (c *Client) awaitPong(conn *connection, now time.Duration) {
 func (c *Client) receiveMessage(conn *connection, m *signalpb.ServerMessage, now time.Duration) {
 	s := &c.signal
 	notify(c, c.cfg.Trace.Received, m)
-	if conn.heard = now; conn.settled(now) {
+	asked := conn.pongBy != 0 || conn.silent
+	// While a pong is due it may be behind a backlog, and the next message may take as long as this one.
+	if conn.heard = now; conn.settled(now) && !asked {
 		s.unproven = 0
 	}
-	asked := conn.pongBy != 0 || conn.silent
 	if conn.silent {
 		conn.silent, s.dialAt = false, 0
 		s.abandon(func(other *connection) bool { return !other.probe })

@@ -60,5 +60,6 @@ func dialPatience(unanswered int, lastDial time.Duration) time.Duration {
 // of silent connections in a row. A large message on a slow link holds the pong
 // up on every connection, and must get through in the end.
 func pongPatience(silent int) time.Duration {
-	return silence << min(max(silent-1, 0), 5)
+	const overflowGuard = 20
+	return silence << min(max(silent-1, 0), overflowGuard)
 }

@@ -28,11 +28,12 @@ type Track struct {
 	stay       uint64 // Stats.Rejoins when it was published, since id holds for that stay only
 	refusals   int
 	announceAt time.Duration
-	muted      bool
 	live       bool // the encodings have SSRCs on the current transport
 	stopped    bool
 	demand     uint32
 	encodings  []encoding
+	muting
+	held []heldSample
 
 	// The newest Sample.Time, and when it was first written.
 	captured, capturedAt time.Duration
@@ -49,7 +50,7 @@ func (c *Client) Publish(cfg TrackConfig) (*Track, *Request) {
 	}
 	t := &Track{
 		c: c, cfg: cfg, mid: strconv.Itoa(c.mids), video: cfg.Source != signalpb.Source_SOURCE_MICROPHONE && cfg.Source != signalpb.Source_SOURCE_SCREEN_AUDIO,
-		muted: cfg.Muted, demand: 1<<len(cfg.Layers) - 1,
+		muting: muting{muted: cfg.Muted}, demand: 1<<len(cfg.Layers) - 1,
 	}
 	for i := range cfg.Layers {
 		t.encodings = append(t.encodings, newEncoding(t, i))
@@ -61,7 +62,7 @@ func (c *Client) Publish(cfg TrackConfig) (*Track, *Request) {
 }
 
 func (t *Track) announce(now time.Duration) *Request {
-	t.id, t.announceAt = 0, 0
+	t.id, t.announceAt, t.held = 0, 0, nil
 	t.setDemand(1<<len(t.encodings) - 1)
 	track := &signalpb.Track{Source: t.cfg.Source, Codec: signalpb.Codec_CODEC_OPUS, Mid: t.mid, Muted: t.muted}
 	if t.cfg.H264 {
@@ -85,6 +86,10 @@ func (t *Track) announce(now time.Duration) *Request {
 			// This was a rejoin's own request, so the application cannot repeat it.
 			t.refusals++
 			t.c.alarm.set(&t.announceAt, clock()+Backoff(t.refusals, refusal))
+		case refusal.Code == signalpb.Error_CODE_FORBIDDEN && t.stay != t.c.stats.Rejoins && !track.Muted && !t.stopped:
+			// Its grant went while the client was away. The room keeps a microphone or camera without one, muted.
+			t.muted = true
+			t.c.alarm.set(&t.announceAt, clock())
 		default:
 			t.stop()
 		}
@@ -105,7 +110,8 @@ func (t *Track) ID() uint32 {
 }
 
 // Write sends a sample as one burst of packets, and keeps none of its bytes.
-// While the track is muted, stopped or not yet live, it drops the sample.
+// While the track is muted, stopped or unacknowledged, it drops the sample. Until the
+// media connection is first up, it holds a copy of the last second's samples.
 func (t *Track) Write(s Sample) error {
 	switch {
 	case s.Layer < 0 || s.Layer >= len(t.encodings):
@@ -120,18 +126,18 @@ func (t *Track) Write(s Sample) error {
 	c := t.c
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.err == nil && t.live && !t.muted {
-		t.encodings[s.Layer].send(s, clock())
+	e := &t.encodings[s.Layer]
+	if t.cfg.H264 {
+		s.Data = e.sets.complete(s.Data)
+	}
+	switch {
+	case c.err != nil || t.stopped || t.id == 0 || t.silent() || s.Data == nil:
+	case t.live:
+		e.send(s, clock())
+	case !e.started:
+		t.hold(s, clock())
 	}
 	return c.err
-}
-
-// SetMuted stops or restarts sending at once, whatever becomes of the request.
-func (t *Track) SetMuted(muted bool) *Request {
-	t.c.mu.Lock()
-	defer t.c.unlock()
-	t.setMuted(muted)
-	return t.request(func() *signalpb.Change { return muteChange(t.id, muted) })
 }
 
 // Unpublish stops sending at once, and for good.
@@ -167,15 +173,8 @@ func (t *Track) request(change func() *signalpb.Change) *Request {
 	return waiting
 }
 
-func (t *Track) setMuted(muted bool) {
-	if t.muted && !muted {
-		t.requestKeyframes()
-	}
-	t.muted = muted
-}
-
 func (t *Track) stop() {
-	t.stopped, t.live = true, false
+	t.stopped, t.live, t.held = true, false, nil
 	t.c.tracks = slices.DeleteFunc(t.c.tracks, func(other *Track) bool { return other == t })
 }
 
@@ -189,14 +188,13 @@ func (t *Track) goLive() {
 	for i := range t.encodings {
 		t.encodings[i].bind(transport)
 	}
+	t.sendHeld(clock())
 	t.startAfresh()
 }
 
 // startAfresh is for a worker that has nothing of the track.
 func (t *Track) startAfresh() {
-	if t.cfg.OnLive != nil {
-		t.c.callbacks = append(t.c.callbacks, t.cfg.OnLive)
-	}
+	t.c.queue(t.cfg.OnLive)
 	t.requestKeyframes()
 }
 
@@ -219,24 +217,6 @@ func (t *Track) setDemand(layers uint32) {
 	if layers != t.demand {
 		t.demand = layers
 		notify(t.c, t.cfg.OnDemand, layers)
-	}
-}
-
-// applyToTracks obeys a moderator who mutes or ends a track. Nobody else can
-// turn one back on: that is for the application to do.
-func (c *Client) applyToTracks(e *signalpb.Event) {
-	if e.Actor == c.session.Participant {
-		return
-	}
-	for _, t := range c.tracks {
-		switch {
-		case t.id == 0:
-		case e.GetMuted().GetTrack() == t.id && e.GetMuted().GetMuted():
-			t.muted = true
-		case e.GetUnpublished().GetTrack() == t.id:
-			t.stop()
-			return
-		}
 	}
 }
 

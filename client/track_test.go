@@ -195,3 +195,50 @@ func BenchmarkWrite(b *testing.B) {
 		}
 	}
 }
+
+func TestWhatIsWrittenOnceAcknowledgedWaitsForTheHandshake(t *testing.T) {
+	for name, c := range map[string]struct {
+		frames int
+		mute   bool
+		want   int
+	}{"a short handshake": {6, false, 6}, "a long one": {80, false, 50}, "a mute meanwhile": {6, true, 0}} {
+		inRig(t, func(r *rig) {
+			r.step(func(time.Duration) { r.transport.certificate = nil })
+			r.attach(1, false)
+			r.answerCheck(1)
+			track := r.publish(microphone)
+			data := make([]byte, 1)
+			for i := range c.frames {
+				data[0] = byte(i)
+				r.write(track, Sample{Data: data, Time: time.Duration(i) * 20 * time.Millisecond})
+				time.Sleep(20 * time.Millisecond)
+			}
+			if c.mute {
+				track.SetMuted(true)
+				track.SetMuted(false)
+			}
+			r.transport.finishHandshake(testKeys)
+			sent := r.takeRTP()
+			if len(sent) != c.want {
+				r.t.Fatalf("with %s, %d frames were sent, want %d", name, len(sent), c.want)
+			}
+			for i, p := range sent {
+				if int(p.Payload[len(p.Payload)-1]) != c.frames-c.want+i || p.Timestamp-sent[0].Timestamp != uint32(960*i) {
+					r.t.Errorf("with %s, packet %d is %v", name, i, p)
+				}
+			}
+		})
+	}
+}
+
+func TestNoCallbackFollowsOnClose(t *testing.T) {
+	var r *rig
+	inCall(t, func(rig *rig) {
+		r = rig
+		track := r.publish(TrackConfig{Source: signalpb.Source_SOURCE_CAMERA, Muted: true, OnKeyframeRequest: func(int) { r.note("keyframe") }})
+		r.Close()
+		r.wantGiven("event 11", "keyframe", "closed")
+		track.SetMuted(false)
+		r.wantGiven()
+	}, func(cfg *Config) { cfg.OnClose = func(error) { r.note("closed") } })
+}

@@ -283,8 +283,8 @@ func (t *transport) receiveInTurn(d []byte, from netip.AddrPort) {
 	if !ok {
 		c.stats.Rejected++
 	}
-	c.runCallbacks()
-	if to != nil {
+	ended := c.err != nil
+	if c.runCallbacks(); to != nil && !ended {
 		if recovered := &t.receiver.recovered; recovered.Recovered {
 			to.deliver(recovered, now)
 		}

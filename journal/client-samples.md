@@ -20,3 +20,4 @@ Both clients reported 139 ms for a freeze of 5.7 s (`TestTheGapIsThatOfTheSlowes
 on a stream after 3 s, guessing that it had ended. The feed says when one has, so both now wait unless it was muted, unpublished or
 unsubscribed. A picture that is not back in 30 s counts as 30 s. Sound that never returns is left out, since a talker may stop without muting.
 One that stops just at a handoff and speaks again within 30 s is counted as a gap: we prefer that rare error to hiding a real one.
+Sound is not awaited if the last `Talkers` was empty: see [bug 98](bugs/098-false-gap.md).
