@@ -40,27 +40,32 @@ type recorder struct {
 	video, audio [slots]uint32
 }
 
-// record returns when the meeting or ctx has ended, and the files are complete.
-func record(ctx context.Context, gateways []string, token, dir string) (err error) {
+// record returns when the meeting or ctx has ended, and the files are complete. cfg says only how to join.
+func record(ctx context.Context, cfg client.Config, dir string) (err error) {
+	if cfg.RefreshToken != nil {
+		if cfg.Token, err = cfg.RefreshToken(ctx); err != nil {
+			return err
+		}
+	}
 	if err := os.Mkdir(dir, 0o700); err != nil {
 		return err
 	}
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	r, closed := &recorder{dir: dir, fail: fail, files: map[uint32]*trackFile{}}, make(chan struct{})
-	r.client, err = client.New(client.Config{
-		Gateways: gateways, Token: token, VideoSlots: slots, AudioSlots: slots, H264: true,
-		OnJoined: func(uint32, *signalpb.Roster) { r.joined() },
-		OnEvent:  r.event,
-		OnFrame:  r.frame,
-		OnClose:  func(error) { close(closed) },
-	})
-	if err != nil {
+	cfg.VideoSlots, cfg.AudioSlots, cfg.H264 = slots, slots, true
+	cfg.OnJoined = func(uint32, *signalpb.Roster) { r.joined() }
+	cfg.OnEvent, cfg.OnFrame = r.event, r.frame
+	cfg.OnClose = func(error) { close(closed) }
+	var trouble trouble
+	trouble.watch(&cfg)
+	if r.client, err = client.New(cfg); err != nil {
 		return err
 	}
 	if err := r.client.Join(ctx); err != nil {
 		return err
 	}
+	go r.keepFlushing(ctx)
 	select {
 	case <-closed:
 		if err = r.client.Err(); errors.Is(err, client.ErrRoomEnded) {
@@ -78,7 +83,19 @@ func record(ctx context.Context, gateways []string, token, dir string) (err erro
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return errors.Join(err, r.closeFiles(nil))
+	return errors.Join(err, r.closeFiles(nil), trouble.verdict())
+}
+
+// keepFlushing writes out the last frames of the tracks that have fallen silent.
+func (r *recorder) keepFlushing(ctx context.Context) {
+	for ctx.Err() == nil {
+		time.Sleep(clusterMs * time.Millisecond)
+		r.mu.Lock()
+		for _, file := range r.files {
+			r.check(file.flushIfIdle())
+		}
+		r.mu.Unlock()
+	}
 }
 
 // joined starts afresh, since after a rejoin every id has changed and the slots are empty.

@@ -106,7 +106,7 @@ func TestFiveTalkersAndBothCodecsAreRecordedInSyncThroughACrash(t *testing.T) {
 
 	dir, recorded := filepath.Join(t.TempDir(), "recording"), make(chan error, 1)
 	recorderToken := sign("recorder", token.Grants{Subscribe: true, Hidden: true})
-	go func() { recorded <- record(ctx, c.Gateways(), recorderToken, dir) }()
+	go func() { recorded <- record(ctx, client.Config{Gateways: c.Gateways(), Token: recorderToken}, dir) }()
 	var host *client.Client
 	start := time.Now()
 	for i := range 5 {

@@ -17,7 +17,7 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-// clusterMs bounds what a crash of the recorder loses of a track that is being sent.
+// clusterMs bounds what a crash of the recorder loses of a track that is being sent. It may lose twice that of one that has just stopped.
 const clusterMs = 1000
 
 // opusHead is the identification header of RFC 7845, section 5.1: stereo at 48 kHz, with no pre-skip.
@@ -30,6 +30,10 @@ type trackFile struct {
 	out     *bufio.Writer
 	cluster webm.Cluster
 	lastMs  int64
+	// The newest frame's stream and timestamp tell a late frame from a clock that was set back.
+	ssrc, timestamp uint32
+	// idle says that no frame has come since flushIfIdle.
+	idle bool
 }
 
 func createTrackFile(path string, track *signalpb.Track, first *client.Frame, origin time.Time) (*trackFile, error) {
@@ -73,10 +77,14 @@ func describe(track *signalpb.Track, first *client.Frame) webm.TrackEntry {
 // write adds a frame at a time from the recording's origin. Times in a file must rise.
 func (f *trackFile) write(frame *client.Frame, at time.Duration) error {
 	ms := at.Milliseconds()
-	if ms <= f.lastMs && !frame.Video {
-		return nil // It is late, or came on two slots.
+	if !frame.Video && frame.SSRC == f.ssrc && int32(frame.Timestamp-f.timestamp) <= 0 {
+		f.insertLate(frame, ms)
+		return nil
 	}
-	f.lastMs = max(ms, f.lastMs+1)
+	if !frame.Video && frame.SSRC != f.ssrc && ms <= f.lastMs {
+		return nil // It came on two slots.
+	}
+	f.lastMs, f.ssrc, f.timestamp, f.idle = max(ms, f.lastMs+1), frame.SSRC, frame.Timestamp, false
 	if f.lastMs-int64(f.cluster.Timecode) >= clusterMs {
 		if err := f.flush(); err != nil {
 			return err
@@ -90,6 +98,23 @@ func (f *trackFile) write(frame *client.Frame, at time.Duration) error {
 	f.cluster.SimpleBlock = append(f.cluster.SimpleBlock, ebml.Block{
 		TrackNumber: 1, Timecode: int16(f.lastMs - int64(f.cluster.Timecode)), Keyframe: frame.Keyframe || !frame.Video, Data: [][]byte{data},
 	})
+	return nil
+}
+
+// insertLate puts a frame of sound that was overtaken in its place, unless that has been written.
+func (f *trackFile) insertLate(frame *client.Frame, ms int64) {
+	blocks, offset := f.cluster.SimpleBlock, ms-int64(f.cluster.Timecode)
+	i, taken := slices.BinarySearchFunc(blocks, offset, func(b ebml.Block, offset int64) int { return cmp.Compare(int64(b.Timecode), offset) })
+	if !taken && i > 0 && i < len(blocks) {
+		f.cluster.SimpleBlock = slices.Insert(blocks, i, ebml.Block{TrackNumber: 1, Timecode: int16(offset), Keyframe: true, Data: [][]byte{slices.Clone(frame.Data)}})
+	}
+}
+
+func (f *trackFile) flushIfIdle() error {
+	if f.idle {
+		return f.flush()
+	}
+	f.idle = true
 	return nil
 }
 
