@@ -10,7 +10,9 @@ function element(tag, properties, ...children) {
   return made;
 }
 
-const button = (label, action) => element("button", { onclick: () => action().catch((error) => say(error.message)) }, label);
+// The second half of a double click would land on whichever button has taken the first one's place.
+const button = (label, action) =>
+  element("button", { onclick: ({ detail }) => detail <= 1 && action().catch((error) => say(error.message)) }, label);
 
 find("enter").onsubmit = async (event) => {
   event.preventDefault();
@@ -79,39 +81,58 @@ function showVideos(room) {
 }
 
 function showControls(room) {
-  let microphone;
-  const send = (stream, sources) =>
-    Promise.all(stream.getTracks().map((track) => room.publish(track, { source: sources[track.kind] })));
-  let devices;
-  const start = async () => {
-    devices = await navigator.mediaDevices.getUserMedia({ audio: true, video: true });
-    const sent = await send(devices, { audio: "microphone", video: "camera" });
-    microphone = sent.find(({ source }) => source === "microphone");
+  // Each source's capture, from the press on. It gets its track from the browser, and then its publication from the room.
+  const captures = new Map();
+  const mayKeep = (source) =>
+    room.state !== "closed" && room.grants.publish && (room.grants.screen || !source.startsWith("screen"));
+
+  const send = async (sources, askBrowser) => {
+    const wanted = Object.entries(sources).filter(([, source]) => !captures.has(source));
+    for (const [, source] of wanted) captures.set(source, {});
     draw();
+    const asked = askBrowser(Object.fromEntries(wanted.map(([kind]) => [kind, true])));
+    const publish = async ([kind, source]) => {
+      const capture = captures.get(source);
+      try {
+        capture.track = (await asked).getTracks().find((track) => track.kind === kind);
+        if (!capture.track || !mayKeep(source)) return;
+        // A disabled track starts muted, which is how the room keeps that of somebody who is silenced.
+        capture.track.enabled = room.grants[source] ?? true;
+        capture.publication = await room.publish(capture.track, { source });
+      } finally {
+        capture.settled = true;
+        draw();
+      }
+    };
+    await Promise.all(wanted.map(publish));
   };
-  const share = async () => {
-    const audio = { echoCancellation: false, noiseSuppression: false, autoGainControl: false };
-    await send(await navigator.mediaDevices.getDisplayMedia({ video: true, audio }), { audio: "screen_audio", video: "screen" });
-  };
-  const record = async () => {
-    // The recorder is hidden, so it is for the app to tell everybody.
-    await room.setMetadata("This meeting is being recorded");
-    await post("/record");
-  };
+  const start = () => send({ audio: "microphone", video: "camera" }, (kinds) => navigator.mediaDevices.getUserMedia(kinds));
+  const audio = { echoCancellation: false, noiseSuppression: false, autoGainControl: false };
+  const share = () =>
+    send({ audio: "screen_audio", video: "screen" }, (kinds) =>
+      navigator.mediaDevices.getDisplayMedia({ video: true, audio: kinds.audio && audio }),
+    );
+
   const draw = () => {
-    const { publish, moderate } = room.grants;
-    if (!publish) {
-      for (const track of devices?.getTracks() ?? []) track.stop();
-      devices = microphone = undefined;
+    // Only stopping a track puts its device's light out.
+    for (const [source, { track, publication, settled }] of captures) {
+      const over = settled && (!publication || publication.stopped);
+      if (over || !mayKeep(source)) track?.stop();
+      if (over) captures.delete(source);
     }
+    if (room.state === "closed") return find("controls").replaceChildren();
+    const { publish, screen, moderate } = room.grants;
+    const [microphone, camera] = ["microphone", "camera"].map((source) => captures.get(source)?.publication);
     const offered = [
-      publish && !microphone && button("Start camera", start),
-      microphone && button(microphone.muted ? "Unmute" : "Mute", () => microphone.setMuted(!microphone.muted)),
-      publish && button("Share", share),
-      moderate && !room.metadata && button("Record", record),
+      publish && !(captures.has("microphone") && captures.has("camera")) && button("Start camera", start),
+      microphone && button(microphone.muted ? "Unmute" : "Mute", () => microphone.setMuted(!microphone.muted).finally(draw)),
+      camera?.muted && button("Show camera", () => camera.setMuted(false).finally(draw)),
+      publish && screen && !captures.has("screen") && button("Share", share),
+      moderate && !room.metadata.includes("being recorded") && button("Record", () => post("/record")),
       moderate && button("End", () => room.end()),
     ];
     find("controls").replaceChildren(room.metadata, ...offered.filter(Boolean));
   };
   room.on("roster", draw);
+  room.on("closed", draw);
 }

@@ -1,11 +1,13 @@
 // The app's server decides who somebody is and what they may do, and starts the recorder.
 import { spawn } from "node:child_process";
 import { randomUUID } from "node:crypto";
+import { once } from "node:events";
 import { mkdirSync, readFileSync } from "node:fs";
 import { createServer } from "node:http";
 import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
 import { parseArgs } from "node:util";
-import jwt from "jsonwebtoken";
+import { room, sign } from "./tokens.js";
 
 const { values: options } = parseArgs({
   options: {
@@ -17,9 +19,9 @@ const { values: options } = parseArgs({
 });
 if (!options.gateway || !options.credentials) throw new Error("give --gateway URL and --credentials DIR/admin");
 
-const room = "town-hall";
-const [keyid, secret] = /^([^#\s]+) +(\S+)/m.exec(readFileSync(join(options.credentials, "token.keys"), "utf8")).slice(1);
-const sign = (subject, claims) => jwt.sign({ room, ...claims }, secret, { subject, keyid, expiresIn: "1h" });
+const adminToken = () => sign(options.credentials, "server", { grants: { admin: true } });
+adminToken(); // Wrong credentials are best found at the start.
+const api = options.gateway.replace(/^ws/, "http").replace(/\/(v1\/signal)?$/, "");
 
 // A real app has accounts. Here the host is whoever has the link with this key, and
 // anybody else is known by a cookie, so that a role outlasts a reload.
@@ -36,24 +38,49 @@ function identify(request, response) {
   return identities.get(session);
 }
 
-let recorder;
+/** Calls the admin API for the room, and keeps trying while the cluster cannot answer. */
+async function admin(method, path, body) {
+  for (;;) {
+    const request = { method, headers: { Authorization: `Bearer ${adminToken()}` }, body: JSON.stringify(body) };
+    const response = await fetch(`${api}/v1/rooms/${room}${path}`, request).catch(() => {});
+    if (response && response.status < 429) return response;
+    await sleep(1000);
+  }
+}
 
-/** The recorder stops by itself when the meeting ends. */
-function record() {
+const announce = (value) => admin("PUT", "/metadata", { value });
+const notice = "This meeting is being recorded";
+let recording;
+
+/** A recorder that joins just after the end is in the next meeting, which has not been told. */
+async function stopUnlessAnnounced(recorder) {
+  while (recorder.exitCode === null && recorder.signalCode === null) {
+    await sleep(1000);
+    const { roster } = await (await admin("GET", "")).json();
+    if (roster?.metadata !== notice) return recorder.kill();
+  }
+}
+
+/** The recorder is hidden, so it is for the app to tell everybody. It stops by itself when the meeting ends. */
+async function record() {
   mkdirSync(options.recordings, { recursive: true });
   const out = join(options.recordings, new Date().toISOString());
-  recorder = spawn(join(import.meta.dirname, "build/recorder"), ["--gateway", options.gateway, "--out", out], {
-    env: { LANTERN_TOKEN: sign("recorder", { grants: { subscribe: true, hidden: true } }) },
-    stdio: "inherit",
-  }).on("exit", (status) => {
+  const tokenCommand = [process.execPath, join(import.meta.dirname, "tokens.js"), options.credentials];
+  if (!(await announce(notice)).ok) return;
+  try {
+    const args = ["--gateway", options.gateway, "--out", out, ...tokenCommand];
+    const recorder = spawn(join(import.meta.dirname, "build/recorder"), args, { stdio: "inherit" });
+    stopUnlessAnnounced(recorder).catch(console.error);
+    const [status] = await once(recorder, "exit");
     console.log(status === 0 ? `Recorded ${out}` : "The recorder failed");
-    recorder = undefined;
-  });
+  } finally {
+    await announce("The recording has stopped");
+  }
 }
 
 const files = { "GET /": ["index.html", "text/html"], "GET /page.js": ["build/page.js", "text/javascript"] };
 
-const server = createServer((request, response) => {
+function serve(request, response) {
   const { pathname, searchParams } = new URL(`http://app${request.url}`);
   const route = `${request.method} ${pathname}`;
   const isHost = request.headers.authorization === hostKey;
@@ -63,13 +90,26 @@ const server = createServer((request, response) => {
   } else if (route === "POST /token") {
     // The audience waits to be let in, and can only watch until the host says otherwise.
     const grants = isHost ? { publish: true, subscribe: true, moderate: true } : { subscribe: true, wait: true };
-    const token = sign(identify(request, response), { name: searchParams.get("name") ?? "", grants });
+    // One browser may have both links open.
+    const identity = `${isHost ? "host" : "guest"}-${identify(request, response)}`;
+    const token = sign(options.credentials, identity, { name: searchParams.get("name") ?? "", grants });
     response.end(JSON.stringify({ url: options.gateway, token }));
   } else if (route === "POST /record" && isHost) {
-    if (!recorder) record();
+    recording ??= record()
+      .catch(console.error)
+      .finally(() => (recording = undefined));
     response.end();
   } else {
     response.writeHead(404).end();
+  }
+}
+
+const server = createServer((request, response) => {
+  try {
+    serve(request, response);
+  } catch (error) {
+    console.error(error.message);
+    response.writeHead(error.code === "ERR_INVALID_URL" ? 400 : 500).end();
   }
 }).listen(Number(options.port), "127.0.0.1", () => {
   const url = `http://127.0.0.1:${server.address().port}/`;

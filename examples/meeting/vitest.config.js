@@ -1,1 +1,1 @@
-export default { test: { testTimeout: 300_000, expect: { poll: { timeout: 20_000, interval: 100 } } } };
+export default { test: { fileParallelism: false, testTimeout: 300_000, expect: { poll: { timeout: 20_000, interval: 100 } } } };

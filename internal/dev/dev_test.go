@@ -15,8 +15,9 @@ import (
 )
 
 func TestPanel(t *testing.T) {
-	c := clustertest.Start(t, cluster.Config{StoreNodes: 1, Gateways: 1})
-	handler := newPanel(c, io.Discard).handler()
+	c := clustertest.Start(t, cluster.Config{StoreNodes: 1, Gateways: 2})
+	panel := newPanel(c, io.Discard)
+	handler := panel.handler()
 	ask := func(method, url, site, body string) (int, string) {
 		request := httptest.NewRequestWithContext(t.Context(), method, url, strings.NewReader(body))
 		request.Header.Set("Sec-Fetch-Site", site)
@@ -39,13 +40,14 @@ func TestPanel(t *testing.T) {
 		{own + "token", "same-origin", `{"name": "Ada"}`, http.StatusBadRequest, ""},
 		{own + "fault", "same-origin", kill, http.StatusOK, `"at_ms"`},
 		{own + "fault", "same-origin", kill, http.StatusConflict, "g1"},
+		{own + "fault", "same-origin", `{"do": "kill", "target": "g2", "run": "` + panel.run + `"}`, http.StatusConflict, "in a moment"},
 	} {
 		if status, answer := ask(http.MethodPost, step.url, step.site, step.body); status != step.status || !strings.Contains(answer, step.answer) {
 			t.Fatalf("%+v: got %d %s", step, status, answer)
 		}
 	}
 
-	whole := `{"down":[],"gateways":["` + c.Gateways()[0] + `"]}` + "\n"
+	whole := `{"down":[],"gateways":["` + strings.Join(c.Gateways(), `","`) + `"]}` + "\n"
 	for deadline := time.Now().Add(30 * time.Second); ; time.Sleep(50 * time.Millisecond) {
 		if _, config := ask(http.MethodGet, own+"config", "same-origin", ""); config == whole {
 			break

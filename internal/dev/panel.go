@@ -12,14 +12,14 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/cluster"
-	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/web"
-	"github.com/lanternwork/lantern/token"
 )
 
-const longestFault = time.Hour
-
-var guestGrants = token.Grants{Publish: true, Subscribe: true}
+const (
+	longestFault = time.Hour
+	// unrelated is how far apart faults must be for a room not to be suspected of killing its owners.
+	unrelated = 3500 * time.Millisecond
+)
 
 // panel is the server side of the meeting page's development panel.
 type panel struct {
@@ -81,7 +81,7 @@ func call[Request any](answer func(Request) (any, error)) http.HandlerFunc {
 			return
 		}
 		switch response, err := answer(request); {
-		case errors.Is(err, errDown), errors.Is(err, errStale):
+		case errors.Is(err, errDown), errors.Is(err, errStale), errors.Is(err, errTooSoon):
 			http.Error(w, err.Error(), http.StatusConflict)
 		case err != nil:
 			http.Error(w, err.Error(), http.StatusBadRequest)
@@ -106,30 +106,12 @@ func (p *panel) state(w http.ResponseWriter, _ *http.Request) {
 	reply(w, map[string]any{"run": p.run, "down": down, "faults": faults})
 }
 
-type tokenRequest struct {
-	Room string `json:"room"`
-	Name string `json:"name"`
-	// Moderate is for whoever opens the page without an invitation.
-	Moderate bool `json:"moderate"`
-}
-
-func (p *panel) token(r tokenRequest) (any, error) {
-	if err := room.CheckName(r.Room); err != nil {
-		return nil, err
-	}
-	grants := guestGrants
-	grants.Moderate = r.Moderate
-	// Two tabs with one name are two people: under one identity, the second would replace the first.
-	signed, err := p.cluster.Token(token.Claims{Room: r.Room, Identity: rand.Text(), Name: r.Name, Grants: grants})
-	return map[string]string{"token": signed}, err
-}
-
 type faultRequest struct {
 	Do     action `json:"do"`
 	Target string `json:"target"`
 	// ForMs is the length of a pause, or the time from an exit to the replacement.
 	ForMs int64 `json:"for_ms"`
-	// Run, if set, is that of the state in which the page saw the target.
+	// Run is set by a page, to that of the state in which it saw the target. Pages' faults are kept apart.
 	Run string `json:"run"`
 }
 
@@ -146,6 +128,10 @@ func (p *panel) fault(r faultRequest) (any, error) {
 	if r.ForMs < 0 || r.ForMs > longestFault.Milliseconds() {
 		return nil, fmt.Errorf("for_ms: want 0 to %d", longestFault.Milliseconds())
 	}
+	var spacing time.Duration
+	if r.Run != "" {
+		spacing = unrelated
+	}
 	at := time.Now()
-	return map[string]int64{"at_ms": at.UnixMilli()}, p.supervisor.inflict(target, r.Do, time.Duration(r.ForMs)*time.Millisecond)
+	return map[string]int64{"at_ms": at.UnixMilli()}, p.supervisor.inflict(target, r.Do, time.Duration(r.ForMs)*time.Millisecond, spacing)
 }

@@ -30,7 +30,10 @@ const (
 	exited action = "exit"
 )
 
-var errDown = errors.New("has not yet recovered from the last fault")
+var (
+	errDown    = errors.New("has not yet recovered from the last fault")
+	errTooSoon = errors.New("somebody has just caused a fault: try again in a moment")
+)
 
 // supervisor breaks processes on request, and brings back every one that ends.
 type supervisor struct {
@@ -39,6 +42,8 @@ type supervisor struct {
 
 	mu     sync.Mutex
 	faults map[string]*fault
+	// inflicted is when the last fault was.
+	inflicted time.Time
 }
 
 // fault is the last thing that happened to a process.
@@ -96,8 +101,8 @@ func (s *supervisor) noteExit(p *cluster.Process) *fault {
 	return s.faults[p.Name]
 }
 
-// inflict starts a fault that lasts for length, or 0 for the default.
-func (s *supervisor) inflict(p *cluster.Process, do action, length time.Duration) error {
+// inflict starts a fault that lasts for length, or 0 for the default, unless the last was within spacing.
+func (s *supervisor) inflict(p *cluster.Process, do action, length, spacing time.Duration) error {
 	signal := map[action]func() error{kill: p.Kill, pause: p.Pause, drain: p.Drain}[do]
 	if signal == nil {
 		return fmt.Errorf("do: want kill, pause or drain, not %q", do)
@@ -107,11 +112,14 @@ func (s *supervisor) inflict(p *cluster.Process, do action, length time.Duration
 	if f := s.faults[p.Name]; f != nil && f.over.IsZero() {
 		return fmt.Errorf("%s %w", p.Name, errDown)
 	}
+	if time.Since(s.inflicted) < spacing {
+		return errTooSoon
+	}
 	if err := signal(); err != nil {
 		return err
 	}
 	f := &fault{action: do, absence: length}
-	s.faults[p.Name] = f
+	s.faults[p.Name], s.inflicted = f, time.Now()
 	s.tell("%s %s", do, p.Name)
 	if do == pause {
 		time.AfterFunc(cmp.Or(length, defaultPause), func() { s.end(p, f, p.Resume()) })

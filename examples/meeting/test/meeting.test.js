@@ -1,23 +1,10 @@
-import { execFileSync, spawn, spawnSync } from "node:child_process";
-import { once } from "node:events";
-import { mkdtempSync, readdirSync, rmSync } from "node:fs";
-import { tmpdir } from "node:os";
+import { spawnSync } from "node:child_process";
+import { readdirSync } from "node:fs";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
-import { expect, onTestFinished, test } from "vitest";
+import { expect, test } from "vitest";
+import { startApp } from "./app.js";
 import { Visitor } from "./visitor.js";
-
-/** Starts a program, and returns the function that waits for a match in what it prints. */
-function start(program, ...args) {
-  const child = spawn(program, args, { stdio: ["ignore", "pipe", "inherit"] });
-  onTestFinished(() => child.kill() && once(child, "exit"));
-  let printed = "";
-  child.stdout.on("data", (text) => (printed += text));
-  return async (pattern) => {
-    await expect.poll(() => printed).toMatch(pattern);
-    return pattern.exec(printed)[1];
-  };
-}
 
 /** A tab that turns white for half of every two seconds, with a tone on the left alone meanwhile. */
 function slides() {
@@ -44,20 +31,7 @@ function detect(file, option, filter, pattern) {
 }
 
 test("a recorded meeting with a waiting room, a promotion and a shared tab outlasts a kill, a new address and a sleep", async () => {
-  const dev = start("build/lantern", "dev");
-  const panel = await dev(/Meeting page +(http:\/\/[^/]+)/);
-  const gateway = (await dev(/Gateways +ws(\S+)\/v1\/signal/)).replace(/^/, "http");
-  const credentials = await dev(/Credentials +(.+)/);
-  const logs = await dev(/Logs +(.+)/);
-  onTestFinished(({ task }) => {
-    if (task.result.state === "fail") console.log(execFileSync("sh", ["-c", "sort w*.log | tail -n 60"], { cwd: logs, encoding: "utf8" }));
-  });
-  const recordings = mkdtempSync(join(tmpdir(), "lantern-recordings-"));
-  onTestFinished(() => rmSync(recordings, { recursive: true }));
-  const app = start("node", "server.js", "--gateway", gateway, "--credentials", credentials, "--port", "0", "--recordings", recordings);
-  const [guestLink, hostLink] = [await app(/Guests: (\S+)/), await app(/Host: (\S+)/)];
-  const show = (...flags) =>
-    execFileSync("build/lantern", ["rooms", "show", "town-hall", "--gateway", gateway, "--credentials", credentials, ...flags], { encoding: "utf8" });
+  const { panel, gateway, guestLink, hostLink, show, printed } = await startApp();
   const killWorker = async () => {
     const owner = () => JSON.parse(show("--json")).worker;
     const target = owner();
@@ -142,7 +116,7 @@ test("a recorded meeting with a waiting room, a promotion and a shared tab outla
   expect(await host.text()).not.toContain("recorder");
 
   await host.press("End");
-  const folder = await app(/Recorded (.+)/);
+  const folder = await printed(/Recorded (.+)/);
   const files = readdirSync(folder).map((name) => join(folder, name));
   const of = (source) => files.filter((file) => file.endsWith(`-${source}.mkv`));
   // Each guest has one file from before the sleep, and one from after.

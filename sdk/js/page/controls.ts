@@ -13,23 +13,32 @@ const untouched = { echoCancellation: false, noiseSuppression: false, autoGainCo
 /** Controls runs the buttons that turn one's own microphone, camera and screen on and off. */
 export class Controls {
   readonly #switches = new Map<Device, Switch>();
+  /** Which sources were allowed at the last drawing. */
+  readonly #wasAllowed = new Map<Device, boolean>();
+  #started = false;
 
   constructor(
     private readonly room: Room,
-    private readonly synthetic: boolean,
+    private readonly synthetic: () => boolean,
     private readonly changed: () => void,
   ) {
     for (const source of sources) {
       const control = new Switch(room, source, () => this.#capture(source), this.#draw);
       this.#switches.set(source, control);
-      find(`#${source}`).onclick = () => {
-        if (source !== "screen") choose(source, !control.on);
-        control.set(!control.on).catch(toast);
-      };
+      find(`#${source}`).onclick = () => control.set(!control.on).catch(toast);
     }
     // Phones cannot share a screen.
     find("#screen").hidden = !navigator.mediaDevices?.getDisplayMedia;
     room.on("roster", this.#draw);
+    room.on("muted", ({ participant, source, muted }) => {
+      if (
+        participant === room.self?.id &&
+        muted &&
+        source !== "screen_audio" &&
+        !this.#switches.get(source)?.mutedByChoice
+      )
+        toast(`A host has turned your ${source} off.`);
+    });
     room.on("closed", () => {
       for (const control of this.#switches.values()) control.stop();
     });
@@ -44,6 +53,8 @@ export class Controls {
     for (const source of ["microphone", "camera"] as const) {
       if (chosen(source) && this.#allowed(source)) this.#switches.get(source)?.set(true).catch(toast);
     }
+    this.#started = true;
+    this.#draw();
   }
 
   async #capture(source: Device): Promise<MediaStreamTrack[]> {
@@ -52,7 +63,7 @@ export class Controls {
       return [...stream.getVideoTracks(), ...stream.getAudioTracks()];
     }
     const name = this.room.self?.name ?? "";
-    if (this.synthetic) return [source === "camera" ? testPicture(name) : testTone(name)];
+    if (this.synthetic()) return [source === "camera" ? testPicture(name) : testTone(name)];
     if (!navigator.mediaDevices) throw new Error("the page is not served over HTTPS");
     const wanted = source === "camera" ? { video: { width: 1280, height: 720 } } : { audio: true };
     return (await navigator.mediaDevices.getUserMedia(wanted)).getTracks();
@@ -62,9 +73,25 @@ export class Controls {
     return !!this.room.grants?.publish && this.room.grants[source];
   }
 
+  #noteGrant(source: Device, control: Switch): void {
+    const [was, is] = [this.#wasAllowed.get(source), this.#allowed(source)];
+    this.#wasAllowed.set(source, is);
+    if (was && !is)
+      toast(
+        this.room.grants?.publish
+          ? `A host has taken away your ${source}.`
+          : "A host has taken you off the stage.",
+      );
+    if (was === false && is) control.trouble = "";
+  }
+
   readonly #draw = (): void => {
     for (const [source, control] of this.#switches) {
       control.tidy();
+      this.#noteGrant(source, control);
+      // Whoever turned it off, a reload leaves it so. The end of the call is no choice.
+      if (source !== "screen" && this.#started && this.room.self && this.room.state !== "closed")
+        choose(source, control.on);
       const button = find<HTMLButtonElement>(`#${source}`);
       button.ariaPressed = String(control.on);
       Object.assign(find(`#${source}-trouble`), { hidden: !control.trouble, textContent: control.trouble });

@@ -36,8 +36,9 @@ export class Dev {
     return (await fetch(`${this.origin}/dev/state`)).json();
   }
 
-  async token(room: string, name: string, moderate = false): Promise<string> {
-    return (await this.#post<{ token: string }>("token", { room, name, moderate })).token;
+  /** Each token is for a new person, unless it follows a `previous` one. */
+  async token(room: string, name: string, moderate = false, previous = ""): Promise<string> {
+    return (await this.#post<{ token: string }>("token", { room, name, moderate, previous })).token;
   }
 
   /** Resolves with the time of the fault, in Unix milliseconds. Another start than `run` refuses it. */

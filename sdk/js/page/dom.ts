@@ -40,6 +40,20 @@ export function reconcile<Item, Made extends Part>(
   });
 }
 
+/** When a click takes its row out of a list, the next row slides under the second half of a double click. */
+export function guardRows(): void {
+  let pressed: Element | null = null;
+  const guard = (event: MouseEvent) => {
+    const row = event.target instanceof Element ? event.target.closest("li") : null;
+    if (event.detail <= 1) pressed = row;
+    else if (row && row !== pressed) {
+      event.preventDefault();
+      event.stopPropagation();
+    }
+  };
+  addEventListener("click", guard, { capture: true });
+}
+
 export function describe(error: unknown): string {
   const text = error instanceof Error ? error.message : String(error);
   return text.charAt(0).toUpperCase() + text.slice(1);

@@ -7,10 +7,13 @@ export function keepDoor(room: Room): void {
   const cap = find<HTMLInputElement>("#cap");
   const switches = ["locked", "waitingRoom"] as const;
   const box = (rule: string) => find<HTMLInputElement>(`[data-rule="${rule}"]`);
+  const drawCap = () => {
+    cap.value = String(room.policy.maxParticipants || "");
+  };
   const drawPolicy = () => {
     find("#policy").hidden = !room.grants?.moderate;
     for (const rule of switches) box(rule).checked = room.policy[rule];
-    if (document.activeElement !== cap) cap.value = String(room.policy.maxParticipants || "");
+    if (document.activeElement !== cap) drawCap();
   };
   for (const rule of switches)
     box(rule).onchange = () =>
@@ -18,7 +21,11 @@ export function keepDoor(room: Room): void {
         .setPolicy({ [rule]: box(rule).checked })
         .catch(toast)
         .then(drawPolicy);
-  cap.onchange = () => room.setPolicy({ maxParticipants: cap.valueAsNumber || 0 }).catch(toast);
+  cap.onchange = () =>
+    room.setPolicy({ maxParticipants: cap.valueAsNumber || 0 }).catch((error) => {
+      toast(error);
+      drawCap();
+    });
   room.on("roster", drawPolicy);
 
   const knock = (guest: Guest): Part => {

@@ -4,16 +4,17 @@ import { type ConnectOptions, Room } from "../src/index.js";
 import { showTrouble } from "./banner.js";
 import { Controls } from "./controls.js";
 import { Dev } from "./dev.js";
-import { describe, find, toast } from "./dom.js";
+import { describe, find, guardRows, toast } from "./dom.js";
 import { keepDoor } from "./door.js";
 import { Lobby } from "./lobby.js";
 import { Panel } from "./panel.js";
 import { listPeople } from "./people.js";
+import { Seats } from "./seat.js";
 import { mostTiles, Stage } from "./stage.js";
 
 const field = (id: string) => find<HTMLInputElement>(`#${id}`);
 const here = new URL(".", location.href).href;
-// Under `lantern dev`, whoever comes without an invitation is a host.
+// Under `lantern dev`, whoever comes without an invitation is a host, unless the meeting has a policy.
 const invited = new URLSearchParams(location.search).has("invited");
 
 // What the fragment brings outlasts a reload, but stays out of the history and of shared screens.
@@ -22,13 +23,17 @@ for (const [key, value] of new URLSearchParams(location.hash.slice(1))) {
 }
 history.replaceState(null, "", location.pathname + location.search);
 addEventListener("hashchange", () => location.reload());
+// A page that Back brings out of the browser's cache has left its call.
+addEventListener("pageshow", ({ persisted }) => persisted && location.reload());
+guardRows();
 
 const dev = new Dev(location.origin);
+const seats = new Seats(dev);
 const gateways = (await dev.config().catch(() => undefined))?.gateways;
 const lobby = new Lobby();
 
 field("name").value = sessionStorage.getItem("name") ?? "";
-field("room").value = new URLSearchParams(location.search).get("room") ?? "";
+field("room").value = new URLSearchParams(location.search).get("room")?.toLowerCase() ?? "";
 field("token").value = sessionStorage.getItem("token") ?? "";
 field("token").required = !gateways;
 // A phone capitalises what is typed, and "Five" would not meet "five".
@@ -46,7 +51,8 @@ find("#join").onsubmit = (event) => {
   event.preventDefault();
   find<HTMLButtonElement>("#enter").disabled = true;
   find("#notice").textContent = "";
-  lobby.close();
+  // The join has taken these. What to send can be changed for as long as it waits.
+  for (const id of ["name", "room", "token", "talkers"]) field(id).disabled = true;
   meet().catch(backToLobby);
 };
 
@@ -56,32 +62,16 @@ function access(): ConnectOptions {
     sessionStorage.setItem("token", token);
     return { url: here, token };
   }
-  const [room, name] = [field("room").value.trim() || "demo", field("name").value.trim()];
+  const [room, name] = [field("room").value.trim().toLowerCase() || "demo", field("name").value.trim()];
   sessionStorage.setItem("name", name);
   history.replaceState(null, "", `?${new URLSearchParams({ room })}${invited ? "&invited" : ""}`);
-  return { url: gateways, token: devToken(room, name || "Guest") };
-}
-
-/**
- * Each token of `lantern dev` has an identity of its own. A reloaded page keeps its token, and so takes
- * its own place even if its goodbye was lost. It is stored only in between, as a copied tab is another person.
- */
-function devToken(room: string, name: string): () => Promise<string> {
-  const key = JSON.stringify(["token", room, name]);
-  let kept = sessionStorage.getItem(key);
-  sessionStorage.removeItem(key);
-  return async () => {
-    const token = kept ?? (await dev.token(room, name, !invited));
-    kept = null;
-    window.onpagehide = () => sessionStorage.setItem(key, token);
-    return token;
-  };
+  return { url: gateways, token: () => seats.token(room, name || "Guest", !invited) };
 }
 
 async function meet(): Promise<void> {
   const room = new Room({ ...access(), videoSlots: mostTiles, talkers: field("talkers").valueAsNumber });
   const stage = new Stage(room, (source) => controls.track(source));
-  const controls = new Controls(room, field("synthetic").checked, stage.redraw);
+  const controls = new Controls(room, () => field("synthetic").checked, stage.redraw);
   if (gateways) new Panel(room, dev, gateways);
   const drawState = () => {
     find("#state").textContent = find("#state").dataset.state = room.state;
@@ -103,6 +93,7 @@ async function meet(): Promise<void> {
   addEventListener("pagehide", () => room.leave());
 
   await room.connect();
+  lobby.close();
   room.on("closed", backToLobby);
   drawState();
   find("#title").textContent = room.name ?? "";
@@ -127,11 +118,8 @@ async function invite(): Promise<void> {
 
 /** A fresh page is the surest way to release every timer, but only a server that answers can give one. */
 async function backToLobby(reason?: unknown): Promise<void> {
-  if (reason) {
-    sessionStorage.setItem("notice", describe(reason));
-    // The token may be what went wrong.
-    window.onpagehide = null;
-  }
+  lobby.close();
+  if (reason) sessionStorage.setItem("notice", describe(reason));
   const response = await fetch(location.href, { cache: "no-store", signal: AbortSignal.timeout(2000) }).catch(
     () => {},
   );

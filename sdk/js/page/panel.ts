@@ -18,6 +18,8 @@ export class Panel {
   #worker = "";
   /** The start of `lantern dev` that this page joined, whose workers alone it may break. */
   #run = "";
+  /** From a rejoin until the next roster has been taken in. A new owner is then no handoff of this call. */
+  #rejoining = false;
 
   constructor(
     private readonly room: Room,
@@ -31,11 +33,22 @@ export class Panel {
     find("#guest").onclick = () => this.#addGuest().catch(toast);
     for (const button of this.#buttons) button.onclick = () => this.#break(button.dataset.fault as Fault);
     room.on("state", () => this.#drawOwner());
+    room.on("waiting", () => this.#drawOwner());
+    room.on("rejoining", () => {
+      [this.#rejoining, this.#run] = [true, ""];
+    });
+    room.on("roster", async () => {
+      if (!this.#rejoining) return;
+      await this.#look();
+      this.#rejoining = false;
+      this.#drawOwner();
+    });
     room.on("error", ({ code }) => {
       if (code === "unreachable") find("#panel .hint").textContent = loopbackHint;
     });
     room.on("gap", (gap) => this.#drawGap(gap));
     room.on("handoff", ({ worker, epoch }, seamless) => {
+      if (this.#rejoining) return;
       const row = find<HTMLTableSectionElement>("#gaps").insertRow(0);
       const [before, label] = [this.#worker, row.insertCell()];
       for (const text of ["–", "–"]) row.insertCell().textContent = text;
@@ -64,10 +77,14 @@ export class Panel {
     return state;
   }
 
+  get #ownerless(): boolean {
+    return this.#rejoining || this.room.waiting?.reason === "quarantine";
+  }
+
   #drawOwner(): void {
     const { worker = "", epoch = 0n } = this.room.owner ?? {};
     this.#worker = worker;
-    find("#worker").textContent = worker;
+    find("#worker").textContent = this.#ownerless ? "none" : worker;
     // The high bits name the store's era, which does not change under `lantern dev`.
     find("#epoch").textContent = String(BigInt.asUintN(32, epoch));
   }
@@ -85,10 +102,8 @@ export class Panel {
     for (const button of this.#buttons) button.ariaDisabled = "true";
     try {
       // With nobody to watch, there would be no gap to measure.
-      if (this.room.participants.size === 1) {
-        await this.#addGuest();
-        await sleep(2000);
-      }
+      if (this.room.participants.size === 1 && !this.#ownerless) await this.#addCompany();
+      if (this.#ownerless) throw new Error("the room has no worker just now");
       await this.dev.fault(fault, this.#worker, 0, this.#run);
       await sleep(unrelatedMs);
     } catch (error) {
@@ -97,10 +112,22 @@ export class Panel {
     for (const button of this.#buttons) button.ariaDisabled = "false";
   }
 
+  async #addCompany(): Promise<void> {
+    const { locked, waitingRoom, maxParticipants } = this.room.policy;
+    if (locked || waitingRoom || maxParticipants === 1)
+      return toast("No test guest can get in, so there is no gap to measure.");
+    await this.#addGuest();
+    await sleep(2000);
+  }
+
   /** Joins a second participant from this same page. */
   async #addGuest(): Promise<void> {
     const name = `${guestNames[this.#guests.length % guestNames.length]} (test)`;
-    const token = () => this.dev.token(this.room.name ?? "", name);
+    let last = "";
+    const token = async () => {
+      last = await this.dev.token(this.room.name ?? "", name, false, last);
+      return last;
+    };
     const guest = new Room({ url: this.gateways, token, videoSlots: 0, playAudio: false });
     this.#guests.push(guest);
     await guest.connect();

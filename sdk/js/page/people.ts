@@ -8,20 +8,30 @@ export function nameOf({ name, identity }: Pick<Participant, "name" | "identity"
 /** The grants that a moderator can switch from the list. */
 const switchable = ["microphone", "publish", "moderate"] as const satisfies (keyof Grants)[];
 
+/** How somebody is heard here. Like the room's own settings, it holds if they leave and come back. */
+interface Hearing {
+  volume: number;
+  unpin?: (() => void) | undefined;
+}
+
 /** Row is one person in the list: how they are heard here, and for moderators what they may do. */
 class Row {
   readonly element = instantiate("#person");
-  #unpin: (() => void) | undefined;
 
   constructor(
     private readonly room: Room,
     private participant: Participant,
+    hearing: Hearing,
   ) {
     const [volume, pin] = [this.#input("volume"), this.#input("pin")];
-    volume.oninput = () => room.setVolume(this.participant, volume.valueAsNumber);
+    [volume.valueAsNumber, pin.checked] = [hearing.volume, !!hearing.unpin];
+    volume.oninput = () => {
+      hearing.volume = volume.valueAsNumber;
+      room.setVolume(this.participant, hearing.volume);
+    };
     pin.onchange = () => {
-      this.#unpin?.();
-      this.#unpin = pin.checked ? room.pin(this.participant) : undefined;
+      hearing.unpin?.();
+      hearing.unpin = pin.checked ? room.pin(this.participant) : undefined;
     };
     for (const grant of switchable) {
       // The box follows the room, which may refuse.
@@ -51,7 +61,6 @@ class Row {
   }
 
   remove(): void {
-    this.#unpin?.();
     this.element.remove();
   }
 
@@ -63,6 +72,12 @@ class Row {
 /** Lists everybody's full name, while the list is open. */
 export function listPeople(room: Room): void {
   const [panel, rows] = [find("#people"), new Map<string, Row>()];
+  const hearings = new Map<string, Hearing>();
+  const makeRow = (participant: Participant) => {
+    const hearing = hearings.get(participant.identity) ?? { volume: 1 };
+    hearings.set(participant.identity, hearing);
+    return new Row(room, participant, hearing);
+  };
   const draw = () => {
     if (panel.hidden) return;
     const microphones = [...room.tracks.values()].filter(
@@ -70,13 +85,7 @@ export function listPeople(room: Room): void {
     );
     const audible = new Set(microphones.map(({ participant }) => participant));
     const people = [...room.participants.values()];
-    const list = reconcile(
-      find("ul", panel),
-      rows,
-      people,
-      ({ identity }) => identity,
-      (each) => new Row(room, each),
-    );
+    const list = reconcile(find("ul", panel), rows, people, ({ identity }) => identity, makeRow);
     for (const [participant, row] of list) row.draw(participant, audible.has(participant.id));
   };
   room.on("roster", draw);

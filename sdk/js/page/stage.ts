@@ -110,7 +110,8 @@ export class Stage {
     find("#talking").textContent =
       `Talking: ${unseen.map(({ participant }) => nameOf(participant)).join(", ")}`;
     find("#talking").hidden = !unseen.length;
-    find("#count").textContent = people.length === 1 ? "only you" : `${people.length} people`;
+    find("#count").textContent =
+      people.length !== 1 ? `${people.length} people` : this.room.self ? "only you" : "1 person";
     find("#pager").hidden = pages === 1;
     find("#page").textContent = `${this.#page + 1} / ${pages}`;
     find("#previous").ariaDisabled = String(this.#page === 0);

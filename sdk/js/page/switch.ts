@@ -12,12 +12,19 @@ function tracksOf(run: Run | undefined): MediaStreamTrack[] {
   return [run?.track, run?.sound].filter((track) => track !== undefined);
 }
 
+/** Closing the browser's picker is a choice too. Only its message tells that from a refusal by the system. */
+function declined(error: unknown): boolean {
+  return error instanceof Error && error.name === "NotAllowedError" && !/system|policy/i.test(error.message);
+}
+
 /** Switch sends one source for exactly as long as it is on, however slow the device or the room is. */
 export class Switch {
   /** The latest time that it was turned on. A microphone's lasts through muting. */
   #run: Run | undefined;
   /** Why it is off, if that is not by choice. */
   trouble = "";
+  /** The last press was to turn it off. */
+  mutedByChoice = false;
 
   constructor(
     private readonly room: Room,
@@ -37,7 +44,7 @@ export class Switch {
 
   async set(on: boolean): Promise<void> {
     if (on === this.on) return;
-    this.trouble = "";
+    [this.trouble, this.mutedByChoice] = ["", !on];
     const publication = this.#run?.publication;
     const mutes = publication && (on || this.source === "microphone");
     const done = mutes ? publication.setMuted(!on) : on ? this.#start() : this.stop();
@@ -78,9 +85,8 @@ export class Switch {
     } catch (error) {
       if (this.#run !== run) return;
       this.#run = undefined;
-      // Closing the browser's picker is a choice too.
-      const declined = this.source === "screen" && error instanceof Error && error.name === "NotAllowedError";
-      if (!declined) this.trouble = `No ${this.source}: ${describe(error)}.`;
+      if (this.source !== "screen" || !declined(error))
+        this.trouble = `No ${this.source}: ${describe(error)}.`;
     } finally {
       if (this.#run !== run) for (const track of tracksOf(run)) track.stop();
     }

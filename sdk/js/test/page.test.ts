@@ -2,13 +2,12 @@
 import type { Page } from "puppeteer-core";
 import { expect, onTestFinished, test } from "vitest";
 import { Link } from "./link.js";
+import { fakeDevices, pressed, texts } from "./pages.js";
 import { Participant } from "./participant.js";
 import { useRig } from "./rig.js";
 
 const rig = useRig();
 
-const texts = (page: Page, selector: string) =>
-  page.$$eval(selector, (all) => all.map((each) => each.textContent));
 const playing = (page: Page) =>
   page.$$eval("video", (all) => all.filter((video) => video.videoWidth > 0 && !video.paused).length);
 
@@ -58,33 +57,6 @@ test("from a gateway it takes a token, has no panel, and pages its tiles on a ph
   await page.click("#leave");
   await page.waitForSelector("#lobby:not([hidden])");
 });
-
-const pressed = (page: Page) =>
-  page.$$eval('footer [aria-pressed="true"]', (all) => all.map((button) => button.id));
-
-/** Stands in for the devices, and counts the tracks that were ever captured and those that still are. */
-function fakeDevices(): void {
-  const captured: MediaStreamTrack[] = [];
-  const picture = async () => {
-    const canvas = document.createElement("canvas");
-    canvas.getContext("2d");
-    return canvas.captureStream();
-  };
-  const capture = async ({ audio }: MediaStreamConstraints = {}) => {
-    if (location.search.includes("refused")) throw new Error(audio ? "it is in use" : "it is blocked");
-    const stream = audio ? new AudioContext().createMediaStreamDestination().stream : await picture();
-    captured.push(...stream.getTracks());
-    return stream;
-  };
-  const enumerateDevices = async () => [{ kind: "videoinput" }];
-  Object.assign(navigator.mediaDevices, {
-    getUserMedia: capture,
-    getDisplayMedia: () => capture(),
-    enumerateDevices,
-  });
-  const live = () => captured.filter(({ readyState }) => readyState === "live");
-  Object.assign(globalThis, { captures: () => ({ ever: captured.length, live: live().length }) });
-}
 
 async function openWithDevices(url: string): Promise<Page> {
   const page = await rig.browsers.open("chromium", "about:blank");

@@ -1,0 +1,39 @@
+import { execFileSync, spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtempSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { expect, onTestFinished } from "vitest";
+
+/** Starts a program, and returns the function that waits for a match in what it prints. */
+function start(program, ...args) {
+  const child = spawn(program, args, { stdio: ["ignore", "pipe", "inherit"] });
+  onTestFinished(() => child.kill() && once(child, "exit"));
+  let printed = "";
+  child.stdout.on("data", (text) => (printed += text));
+  const find = async (pattern) => {
+    await expect.poll(() => printed).toMatch(pattern);
+    return pattern.exec(printed)[1];
+  };
+  return Object.assign(find, { pid: child.pid });
+}
+
+/** Runs `lantern dev` and the app's server until the test ends. */
+export async function startApp() {
+  const dev = start("build/lantern", "dev");
+  const panel = await dev(/Meeting page +(http:\/\/[^/]+)/);
+  const signal = await dev(/Gateways +(\S+)/);
+  const gateway = `http://${new URL(signal).host}`;
+  const credentials = await dev(/Credentials +(.+)/);
+  const logs = await dev(/Logs +(.+)/);
+  onTestFinished(({ task }) => {
+    if (task.result.state === "fail") console.log(execFileSync("sh", ["-c", "sort w*.log | tail -n 60"], { cwd: logs, encoding: "utf8" }));
+  });
+  const recordings = mkdtempSync(join(tmpdir(), "lantern-recordings-"));
+  onTestFinished(() => rmSync(recordings, { recursive: true }));
+  const app = start("node", "server.js", "--gateway", signal, "--credentials", credentials, "--port", "0", "--recordings", recordings);
+  const [guestLink, hostLink] = [await app(/Guests: (\S+)/), await app(/Host: (\S+)/)];
+  const show = (...flags) =>
+    execFileSync("build/lantern", ["rooms", "show", "town-hall", "--gateway", gateway, "--credentials", credentials, ...flags], { encoding: "utf8" });
+  return { panel, gateway, guestLink, hostLink, show, printed: app, pid: app.pid };
+}

@@ -1,0 +1,91 @@
+// What is captured and sent is what the buttons say.
+import { spawnSync } from "node:child_process";
+import { once } from "node:events";
+import { connect } from "node:net";
+import { setTimeout as sleep } from "node:timers/promises";
+import { expect, test } from "vitest";
+import { startApp } from "./app.js";
+import { Visitor } from "./visitor.js";
+
+/** Returns the app, its host, and Bob, who is on stage. */
+async function stage() {
+  const app = await startApp();
+  const host = await Visitor.open("chromium", "Hana", app.hostLink, app.gateway);
+  const bob = await Visitor.open("chromium", "Bob", app.guestLink, app.gateway);
+  await bob.page.evaluate(() => {
+    const capture = navigator.mediaDevices.getUserMedia.bind(navigator.mediaDevices);
+    globalThis.captured = [];
+    navigator.mediaDevices.getUserMedia = async (wanted) => {
+      const stream = await capture(wanted);
+      captured.push(...stream.getTracks());
+      return stream;
+    };
+    navigator.mediaDevices.getDisplayMedia = () => navigator.mediaDevices.getUserMedia({ video: true });
+  });
+  for (const label of ["Admit Bob", "Promote Bob"]) await host.press(label);
+  const tracks = () =>
+    (JSON.parse(app.show("--json")).roster.tracks ?? []).map(({ source, muted }) => `${source}${muted ? " muted" : ""}`).sort();
+  const capturing = () => bob.page.evaluate(() => captured.filter(({ readyState }) => readyState === "live").length);
+  return { app, host, bob, tracks, capturing };
+}
+
+test("two presses of Start camera send one microphone, and the end stops all capture", async () => {
+  const { host, bob, tracks, capturing } = await stage();
+  await bob.reads("Start camera");
+  await bob.page.evaluate(() => {
+    for (const _ of [1, 2]) [...document.querySelectorAll("button")].find((each) => each.innerText === "Start camera")?.click();
+  });
+  await bob.press("Share");
+  await bob.press("Mute");
+  await bob.reads("Unmute");
+  expect.soft(await capturing()).toBe(3);
+  await expect.poll(tracks, { timeout: 5000 }).toEqual(["SOURCE_CAMERA", "SOURCE_MICROPHONE muted", "SOURCE_SCREEN"]);
+  await host.press("End");
+  await expect.poll(capturing).toBe(0);
+});
+
+test("somebody who was silenced first has one camera, and nothing once demoted", async () => {
+  const { host, bob, tracks, capturing } = await stage();
+  await host.press("Silence Bob");
+  await host.reads("Allow Bob");
+  await sleep(500);
+  await bob.press("Start camera");
+  await expect.poll(tracks, { timeout: 5000 }).toEqual(["SOURCE_CAMERA", "SOURCE_MICROPHONE muted"]);
+  expect(await bob.text()).not.toContain("Start camera");
+  await bob.press("Share");
+  await host.press("Demote Bob");
+  await expect.poll(capturing).toBe(0);
+});
+
+test("both links in one browser are two people", async () => {
+  const app = await startApp();
+  const host = await Visitor.open("chromium", "Hana", app.hostLink, app.gateway);
+  await host.reads("Hana: on stage");
+  const tab = await host.browser.newPage();
+  await tab.goto(app.guestLink);
+  await tab.type("input", "Dee\n");
+  await expect.poll(() => host.text(), { timeout: 5000 }).toContain("Admit Dee");
+});
+
+test("everybody is told when the recorder dies", async () => {
+  const app = await startApp();
+  const host = await Visitor.open("chromium", "Hana", app.hostLink, app.gateway);
+  await host.press("Record");
+  await host.reads("being recorded");
+  const children = ["-o", "pid=", "--ppid", app.pid];
+  const recorder = () => spawnSync("ps", children, { encoding: "utf8" }).stdout;
+  await expect.poll(recorder).toMatch(/\d/);
+  process.kill(Number(recorder()), "SIGKILL");
+  await expect.poll(() => host.text(), { timeout: 5000 }).toContain("The recording has stopped");
+  await host.press("Record");
+  await host.reads("being recorded");
+  await host.press("End");
+  await expect.poll(recorder, { message: "the recorder outlives its meeting" }).toBe("");
+});
+
+test("a malformed request does not end the server", async () => {
+  const { guestLink } = await startApp();
+  const socket = connect(new URL(guestLink).port, "127.0.0.1").end("GET *:x HTTP/1.1\r\nHost: app\r\n\r\n");
+  await once(socket.resume(), "close");
+  expect((await fetch(guestLink)).status).toBe(200);
+});

@@ -1,0 +1,222 @@
+// The meeting page sends what it shows, and lets in whom the host chose.
+import type { Page } from "puppeteer-core";
+import { expect, onTestFinished, test } from "vitest";
+import { Error_Code } from "../src/gen/signalpb/room_pb.js";
+import { Waiting_Reason } from "../src/gen/signalpb/signal_pb.js";
+import { fakeDevices, inject, noteSocket, pressed, texts } from "./pages.js";
+import { useRig } from "./rig.js";
+
+const rig = useRig();
+
+const waitingText = "Waiting for a host to let you in…";
+
+async function open(query: string, name: string): Promise<Page> {
+  const page = await rig.browsers.open("chromium", "about:blank");
+  onTestFinished(() => page.browserContext().close());
+  await page.evaluateOnNewDocument(fakeDevices);
+  await page.evaluateOnNewDocument(noteSocket);
+  await page.goto(`${rig.cluster.origin}/?${query}`);
+  await page.locator("#name").fill(name);
+  return page;
+}
+
+async function enter(query: string, name: string): Promise<Page> {
+  const page = await open(query, name);
+  await page.click("#enter");
+  return page;
+}
+
+const connected = (page: Page) => expect.poll(() => texts(page, "#state")).toEqual(["connected"]);
+const names = async (page: Page) => (await texts(page, "#people bdi")).map((text) => text?.split(" ")[0]);
+
+async function host(room: string, rule?: string): Promise<Page> {
+  const page = await enter(`room=${room}`, "Ada");
+  await connected(page);
+  await page.click("#count");
+  await expect.poll(() => texts(page, "#people bdi")).toEqual(["Ada (host)"]);
+  if (rule) await switchOn(page, rule);
+  return page;
+}
+
+/** The box is ticked ahead of the room's answer, so this also waits for a later change to come back. */
+async function switchOn(page: Page, rule: string): Promise<void> {
+  await page.locator(`[data-rule="${rule}"]`).click();
+  await page.click("#microphone");
+  await expect.poll(() => texts(page, "#people bdi")).toContain("Ada (host, muted)");
+}
+
+async function joinAgain(page: Page): Promise<void> {
+  await page.reload();
+  await page.locator("#enter").click();
+}
+
+/** Clicks a button, and again at the same spot once the list has closed up. */
+async function doubleClick(page: Page, selector: string, closedUp: () => Promise<unknown>): Promise<void> {
+  await page.hover(selector);
+  for (const clickCount of [1, 2]) {
+    await page.mouse.down({ clickCount });
+    await page.mouse.up({ clickCount });
+    if (clickCount === 1) await closedUp();
+  }
+}
+
+test("Kill works alone in a locked room", async () => {
+  const ada = await host("lonely", "locked");
+  const [worker] = await texts(ada, "#worker");
+  await ada.click('[data-fault="kill"]');
+  await expect.poll(() => texts(ada, "#gaps td")).toContainEqual(expect.stringContaining(`kill ${worker} →`));
+});
+
+test("what a guest chooses while she waits is what is sent", async () => {
+  const ada = await host("choices", "waitingRoom");
+  const bob = await enter("room=choices&invited", "Bob");
+  await expect.poll(() => texts(bob, "#enter")).toEqual([waitingText]);
+  expect.soft(await bob.$("#name:disabled")).not.toBeNull();
+  await bob.click("#synthetic");
+  const before = await bob.evaluate("captures().ever");
+  await ada.locator("#guests .admit").click();
+  await expect.poll(() => pressed(bob)).toEqual(["microphone", "camera"]);
+  expect(await bob.evaluate("captures()")).toEqual({ ever: before, live: 0 });
+});
+
+test("what a host turned off is said, and stays off after a reload", async () => {
+  const ada = await host("off");
+  const bob = await enter("room=off&invited", "Bob");
+  await expect.poll(() => texts(ada, "#people bdi")).toContain("Bob");
+  for (const [grant, button, said] of [
+    ["microphone", "#microphone", "microphone"],
+    ["publish", "#camera", "off the stage"],
+  ]) {
+    await ada.click(`li + li [data-control="${grant}"]`);
+    await bob.waitForSelector(`${button}:disabled`);
+    expect.soft(await texts(bob, "#toast")).toEqual([expect.stringContaining(said ?? "")]);
+    await ada.waitForSelector(`li + li [data-control="${grant}"]:not(:checked)`);
+    await ada.click(`li + li [data-control="${grant}"]`);
+    await bob.waitForSelector(`${button}:enabled`);
+  }
+  await joinAgain(bob);
+  await connected(bob);
+  expect(await pressed(bob)).toEqual([]);
+});
+
+test("a double click admits or removes one person", async () => {
+  const ada = await host("double", "waitingRoom");
+  const guests: Page[] = [];
+  for (const name of ["Ann", "Ben"]) {
+    guests.push(await enter("room=double&invited", name));
+    await expect.poll(() => texts(ada, "#guests bdi")).toContain(name);
+  }
+  const [ann, ben] = guests as [Page, Page];
+  await doubleClick(ada, "#guests .admit", () =>
+    expect.poll(() => texts(ada, "#guests bdi")).toEqual(["Ben"]),
+  );
+  await connected(ann);
+  expect(await texts(ada, "#guests bdi")).toEqual(["Ben"]);
+  await ada.click("#guests .admit");
+  await connected(ben);
+  await doubleClick(ada, "li + li .remove", () => expect.poll(() => names(ada)).toEqual(["Ada", "Ben"]));
+  await ann.waitForSelector("#lobby:not([hidden]) #enter:enabled");
+  expect(await names(ada)).toEqual(["Ada", "Ben"]);
+});
+
+test("somebody who was removed stays out, under any name", async () => {
+  const ada = await host("removed");
+  const bob = await enter("room=removed&invited", "Bob");
+  await connected(bob);
+  await Promise.all([bob.waitForNavigation(), ada.locator("li + li .remove").click()]);
+  await bob.locator("#name").fill("Robert");
+  await Promise.all([bob.waitForNavigation({ timeout: 10_000 }), bob.click("#enter")]);
+  await expect.poll(() => texts(bob, "#notice")).toEqual([expect.stringContaining("removed")]);
+  expect(await names(ada)).toEqual(["Ada"]);
+});
+
+test("a lock holds against somebody who types the room's name, and lets its host reload", async () => {
+  const ada = await host("six", "locked");
+  const cy = await open("room=Six", "Cy");
+  await Promise.all([cy.waitForNavigation({ timeout: 10_000 }), cy.click("#enter")]);
+  await expect.poll(() => texts(cy, "#notice")).toEqual([expect.stringContaining("locked")]);
+  await joinAgain(ada);
+  await connected(ada);
+  await ada.click("#count");
+  await expect.poll(() => texts(ada, "#people bdi")).toEqual(["Ada (host, muted)"]);
+});
+
+test("a guest who must join anew is the same person, and a copy of her tab is another", async () => {
+  const ada = await host("same");
+  const bob = await open("room=same&invited", "Bob");
+  const identities: string[] = [];
+  const note = async (page: Page) => {
+    const { token } = await (await page.waitForResponse((each) => each.url().endsWith("/dev/token"))).json();
+    identities.push(JSON.parse(Buffer.from(token.split(".")[1], "base64url").toString()).sub);
+  };
+  await Promise.all([note(bob), bob.click("#enter")]);
+  await connected(bob);
+  await Promise.all([note(bob), inject(bob, { case: "closed", value: { code: Error_Code.REJOIN } })]);
+  await connected(bob);
+  expect(identities[1]).toBe(identities[0]);
+
+  await bob.reload();
+  await bob.waitForSelector("#lobby:not([hidden])");
+  const stored = await bob.evaluate(() => ({ ...sessionStorage }));
+  const copy = await rig.browsers.open("chromium", "about:blank");
+  onTestFinished(() => copy.browserContext().close());
+  await copy.evaluateOnNewDocument((stored) => void Object.assign(sessionStorage, stored), stored);
+  await copy.goto(bob.url());
+  await Promise.all([note(copy), copy.locator("#enter").click()]);
+  expect(identities[2]).not.toBe(identities[0]);
+  await expect.poll(() => names(ada)).toEqual(["Ada", "Bob"]);
+});
+
+test("volume and Always hear outlast the other's reload, and a refused cap is not shown", async () => {
+  const ada = await host("hearing");
+  const bob = await enter("room=hearing&invited", "Bob");
+  await ada.locator('li + li [data-control="pin"]').click();
+  await ada.focus('li + li [data-control="volume"]');
+  await ada.keyboard.press("Home");
+  await bob.reload();
+  await expect.poll(() => names(ada)).toEqual(["Ada"]);
+  await bob.locator("#enter").click();
+  await expect.poll(() => names(ada)).toEqual(["Ada", "Bob"]);
+  const controls = await ada.$$eval("li + li .hearing input", ([volume, pin]) => [
+    volume?.value,
+    pin?.checked,
+  ]);
+  expect.soft(controls).toEqual(["0", true]);
+
+  await ada.type("#cap", "-1\n");
+  await expect.poll(() => ada.$eval("input#cap", ({ value }) => value), { timeout: 5000 }).toBe("");
+});
+
+test("Back returns to a lobby that works", async () => {
+  const ada = await host("back");
+  await ada.goto(`${rig.cluster.origin}/dev/config`);
+  await ada.evaluate(() => history.back());
+  await ada.locator("#lobby:not([hidden]) #enter").click();
+  await connected(ada);
+});
+
+test("the panel has no owner in a quarantine, and works again after lantern dev was restarted", async () => {
+  const page = await rig.browsers.open("chromium", "about:blank");
+  onTestFinished(() => page.browserContext().close());
+  await page.evaluateOnNewDocument(noteSocket);
+  await page.setRequestInterception(true);
+  let restarted = false;
+  page.on("request", (request) =>
+    request.url().endsWith("/dev/state") && !restarted
+      ? request.respond({ body: JSON.stringify({ run: "earlier", down: [], faults: {} }) })
+      : request.continue(),
+  );
+  await page.goto(`${rig.cluster.origin}/?room=panel`);
+  await page.locator("#synthetic").click();
+  await page.click("#enter");
+  await expect.poll(() => texts(page, "#state")).toEqual(["connected"]);
+
+  await inject(page, { case: "waiting", value: { reason: Waiting_Reason.QUARANTINE, message: "suspected" } });
+  expect.soft(await texts(page, "#worker")).toEqual(["none"]);
+
+  restarted = true;
+  await inject(page, { case: "closed", value: { code: Error_Code.REJOIN } });
+  await expect.poll(() => texts(page, "#state, #worker")).toEqual(["connected", expect.stringMatching(/^w/)]);
+  await page.click('[data-fault="drain"]');
+  await expect.poll(() => texts(page, "#gaps td:first-child")).toEqual([expect.stringContaining("drain")]);
+});
