@@ -105,6 +105,21 @@ var doctorings = []struct {
 		})
 	}},
 	{"a client has to make a new handshake", judge.CallKept, func(d doctor) { d.repeatFirst(record.Keys) }},
+	{"a crash with the store well costs a handshake", judge.CallKept, func(d doctor) {
+		d.repeatFirstAt(record.Keys, d.fault(record.Worker, record.Kill).From+time.Second)
+	}},
+	{"a crash in an outage costs a handshake, though no node restarted", judge.CallKept, func(d doctor) {
+		for i, f := range d.Faults {
+			if f.Role == record.Store {
+				d.Faults[i].Action = record.Pause
+			}
+		}
+		d.repeatFirstAt(record.Keys, d.Faults[len(d.Faults)-1].To+time.Second)
+	}},
+	{"changes are refused in a storm that leaves the store alone", judge.Available, func(d doctor) {
+		d.forget(record.Store)
+		d.Storms = []record.Span{{To: d.End}}
+	}},
 	{"changes are refused with the store well", judge.Available, func(d doctor) { d.forget(record.Store) }},
 	{"a fenced owner commits", judge.Epochs, func(d doctor) {
 		d.lastLogs(func(l *adminpb.Log) { l.Entries[len(l.Entries)-1].Epoch-- })

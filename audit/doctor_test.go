@@ -86,11 +86,13 @@ func (d doctor) freezeNewTiles(length record.Time) {
 }
 
 // repeatFirst has each client's first entry of a kind happen again at the end.
-func (d doctor) repeatFirst(kind record.Kind) {
+func (d doctor) repeatFirst(kind record.Kind) { d.repeatFirstAt(kind, d.End) }
+
+func (d doctor) repeatFirstAt(kind record.Kind, at record.Time) {
 	for _, p := range d.People {
 		for e := range p.Tape.All() {
 			if e.Kind == kind {
-				e.At = d.End
+				e.At = at
 				p.Tape.Append(e)
 				break
 			}

@@ -47,6 +47,7 @@ func Judge(r *record.Record) *Verdict {
 		t.checkFeed(s)
 		t.checkRequests(s)
 		t.checkJoin(s)
+		t.checkRekeys(s)
 		t.checkMedia(s)
 	})
 	t.checkRecovery()

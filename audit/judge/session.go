@@ -29,6 +29,8 @@ type session struct {
 	hangups  map[uint32]moment
 	requests map[uint64]*request
 	keys     [][]byte
+	// rekeyed is when it finished other handshakes, after its first packet.
+	rekeyed  []moment
 	events   []*signalpb.Event
 	captures map[signalpb.Source][]span
 }
@@ -78,7 +80,7 @@ func (t *trial) readSession(p *record.Person) *session {
 			served = true
 		case record.Keys:
 			if served {
-				t.fail(CallKept, e.At, "%v had to make a new handshake", s)
+				s.rekeyed = append(s.rekeyed, e.At)
 			}
 			s.keys, s.keyedAt = append(s.keys, e.Data), min(s.keyedAt, e.At)
 		case record.GotEvent:

@@ -1,7 +1,14 @@
 package judge
 
-// A storm may take away the quorum, every worker, or a client's every gateway, and the judge
-// cannot tell when. So what needs those is due only once the storm is over. All else holds as ever.
+import (
+	"slices"
+
+	"github.com/lanternwork/lantern/audit/record"
+)
+
+// A storm may take away the quorum, every worker, or a client's every gateway. While its faults are
+// enough for that, the judge cannot tell if they have, so what needs those is due only afterwards.
+// All else holds as ever.
 
 // stormIn returns the last storm that was felt in a span. It is felt until the store has had its time to return.
 func (v *Verdict) stormIn(during span) (felt span, found bool) {
@@ -13,8 +20,34 @@ func (v *Verdict) stormIn(during span) (felt span, found bool) {
 	return felt, found
 }
 
-// weathered reports whether a wait was in a storm, and ended soon enough after it.
+// twoAtOnce returns when two nodes of one role were under some kind of fault, or getting over it.
+func (v *Verdict) twoAtOnce(counts func(record.Fault) bool) []span {
+	var found []span
+	for i, a := range v.faults {
+		for _, b := range v.faults[:i] {
+			if both := common(feltFor(a), feltFor(b)); counts(a) && counts(b) && a.Role == b.Role && a.Node != b.Node && both.Length() > 0 {
+				found = append(found, both)
+			}
+		}
+	}
+	return union(found)
+}
+
+func feltFor(f record.Fault) span { return span{From: f.From, To: f.To + recoveryLimit} }
+
+// findDireTimes lists when faults struck two nodes of a role, or hindered a worker or gateway, which may then keep its people.
+func (v *Verdict) findDireTimes() {
+	dire := v.twoAtOnce(func(record.Fault) bool { return true })
+	for _, f := range v.faults {
+		if f.Action == record.Hinder && f.Role != record.Store {
+			dire = append(dire, feltFor(f))
+		}
+	}
+	v.dire = union(dire)
+}
+
+// weathered reports whether a wait was in a dire time of a storm, and ended soon enough after that.
 func (v *Verdict) weathered(wait span) bool {
-	felt, found := v.stormIn(wait)
-	return found && wait.To <= felt.To+recoveryLimit
+	_, stormy := v.stormIn(wait)
+	return stormy && slices.ContainsFunc(v.dire, func(dire span) bool { return dire.Overlaps(wait) && wait.To <= dire.To+recoveryLimit })
 }

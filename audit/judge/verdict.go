@@ -69,7 +69,7 @@ type Verdict struct {
 	faults          []record.Fault
 	outages         []outage
 	lags, slowSyncs []span
-	storms          []span
+	storms, dire    []span
 	// gaps holds, for each fault, the longest gap of each person whose worker it hit.
 	gaps []map[*session]gap
 }
@@ -80,6 +80,7 @@ func newVerdict(r *record.Record) *Verdict {
 	for range v.faults {
 		v.gaps = append(v.gaps, map[*session]gap{})
 	}
+	v.findDireTimes()
 	return v
 }
 
