@@ -28,6 +28,7 @@ transport, under which there is nothing to replay. An attacker gains one handsha
 ## The price, and what is left
 
 - Audio that was due within 10 ms after the takeover is refused though it is live: one frame at most, of a client that came back that quickly.
+- Browsers stop a muted microphone's clock, so such a stream is [judged by its index](bugs/048-unmute-after-a-crash.md).
 - A keyframe is let in from 30 ms before the takeover. Publishers make one the moment they hear of it, and losing that to a drifting clock would cost every viewer a request's round trip.
 - A stream that began in the half second before the crash is not in the log, and is not judged.
 - An owner that is cut off goes on forwarding until its clients move. Those packets are due after the takeover, and only a live packet's transport-wide number rules them out. Putting the fence

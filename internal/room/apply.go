@@ -136,6 +136,7 @@ func (s *State) happen(event *signalpb.Event, entry *logpb.Entry) {
 		if track := proto.CloneOf(s.tracks[kind.Muted.Track]); track != nil {
 			track.Muted = kind.Muted.Muted
 			s.tracks[track.Id] = track
+			s.endPauses(s.members[track.Participant].GetProgress())
 		}
 	case *signalpb.Event_Attributes:
 		if m := s.members[kind.Attributes.Participant]; m != nil {
@@ -296,5 +297,17 @@ func (s *State) advance(p, news *logpb.Progress) {
 		}
 		slices.SortStableFunc(p.Inbound, func(a, b *logpb.Inbound) int { return cmp.Compare(worth(a), worth(b)) })
 		p.Inbound = p.Inbound[extra:]
+	}
+	s.endPauses(p)
+}
+
+// endPauses takes the mark of a pause from each stream whose track is not muted, since it may be forwarded.
+func (s *State) endPauses(p *logpb.Progress) {
+	for i, in := range p.GetInbound() {
+		muted := func(id uint32) bool { return s.tracks[id].Mid == in.Mid && s.tracks[id].Muted }
+		if in.Paused && !slices.ContainsFunc(s.tracksOf[p.Participant], muted) {
+			p.Inbound[i] = proto.CloneOf(in)
+			p.Inbound[i].Paused = false
+		}
 	}
 }

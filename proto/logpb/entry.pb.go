@@ -1570,9 +1570,12 @@ type Inbound struct {
 	Rid   string                 `protobuf:"bytes,3,opt,name=rid,proto3" json:"rid,omitempty"`
 	Rtx   bool                   `protobuf:"varint,4,opt,name=rtx,proto3" json:"rtx,omitempty"`
 	// A packet seen at time_us: its index and RTP timestamp.
-	Index         uint64 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
-	Timestamp     uint32 `protobuf:"varint,6,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	TimeUs        int64  `protobuf:"varint,7,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
+	Index     uint64 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
+	Timestamp uint32 `protobuf:"varint,6,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	TimeUs    int64  `protobuf:"varint,7,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
+	// The stream is audio that has stopped at index under a mute, so no later packet has been
+	// forwarded. A log keeps this only until the track is unmuted.
+	Paused        bool `protobuf:"varint,8,opt,name=paused,proto3" json:"paused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1654,6 +1657,13 @@ func (x *Inbound) GetTimeUs() int64 {
 		return x.TimeUs
 	}
 	return 0
+}
+
+func (x *Inbound) GetPaused() bool {
+	if x != nil {
+		return x.Paused
+	}
+	return false
 }
 
 // State is a room's snapshot.
@@ -2630,7 +2640,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x05Block\x12\x14\n" +
 	"\x05floor\x18\x01 \x01(\x04R\x05floor\x12\x18\n" +
 	"\aceiling\x18\x02 \x01(\x04R\aceiling\x12\x14\n" +
-	"\x05known\x18\x03 \x01(\x04R\x05known\"\xa0\x01\n" +
+	"\x05known\x18\x03 \x01(\x04R\x05known\"\xb8\x01\n" +
 	"\aInbound\x12\x12\n" +
 	"\x04ssrc\x18\x01 \x01(\rR\x04ssrc\x12\x10\n" +
 	"\x03mid\x18\x02 \x01(\tR\x03mid\x12\x10\n" +
@@ -2638,7 +2648,8 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x03rtx\x18\x04 \x01(\bR\x03rtx\x12\x14\n" +
 	"\x05index\x18\x05 \x01(\x04R\x05index\x12\x1c\n" +
 	"\ttimestamp\x18\x06 \x01(\rR\ttimestamp\x12\x17\n" +
-	"\atime_us\x18\a \x01(\x03R\x06timeUs\"\xa7\t\n" +
+	"\atime_us\x18\a \x01(\x03R\x06timeUs\x12\x16\n" +
+	"\x06paused\x18\b \x01(\bR\x06paused\"\xa7\t\n" +
 	"\x05State\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x121\n" +

@@ -13,6 +13,8 @@ const (
 	// when it falls silent, and when its timestamps stray from what the log predicts.
 	inboundStep    = 1 << 14
 	inboundSilence = time.Second
+	// Muted audio that has sent nothing for this long is logged as paused.
+	pauseAfter = 100 * time.Millisecond
 )
 
 // inbound is one SSRC that a member sends.
@@ -34,6 +36,8 @@ type inbound struct {
 	replayGuard
 	// labelled says that the log was told of mid and rid, and committed that it has them.
 	labelled, committed bool
+	// paused is what the log was told of the stream since its track was last muted.
+	paused bool
 }
 
 type sighting struct {
@@ -47,7 +51,7 @@ func resumeInbound(from *logpb.Inbound, now time.Duration) *inbound {
 	return &inbound{
 		ssrc: from.Ssrc, mid: from.Mid, rid: from.Rid, rtx: from.Rtx,
 		indexes: index.ResumeSource(from.Index, now-logged.at),
-		newest:  logged, logged: logged, labelled: true, committed: true, punctual: now, replayGuard: replayGuard{unproven: true},
+		newest:  logged, logged: logged, labelled: true, committed: true, paused: from.Paused, punctual: now, replayGuard: replayGuard{unproven: true},
 	}
 }
 
@@ -71,16 +75,24 @@ func (in *inbound) progress(now time.Duration) *logpb.Inbound {
 	}
 	timed := !in.rtx && in.layer != nil
 	silent := timed && in.newest.index != in.logged.index && now-in.newest.at > inboundSilence
-	if in.labelled && in.newest.index < in.logged.index+inboundStep && !silent && correction == 0 {
+	paused := in.mutedAudio() && now-in.newest.at > pauseAfter
+	// After a drain only the window knows the last index.
+	in.newest.index = in.indexes.Highest()
+	if in.labelled && in.newest.index < in.logged.index+inboundStep && !silent && correction == 0 &&
+		paused == in.paused && (!paused || in.newest.index == in.logged.index) {
 		return nil
 	}
 	logged := in.newest
 	if timed && (in.labelled || correction != 0) {
 		logged.at += correction - in.lateBy(logged.timestamp, logged.at)
 	}
-	in.logged, in.labelled = logged, true
+	in.logged, in.labelled, in.paused = logged, true, paused
 	return &logpb.Inbound{
 		Ssrc: in.ssrc, Mid: in.mid, Rid: in.rid, Rtx: in.rtx,
-		Index: logged.index, Timestamp: logged.timestamp, TimeUs: logged.at.Microseconds(),
+		Index: logged.index, Timestamp: logged.timestamp, TimeUs: logged.at.Microseconds(), Paused: paused,
 	}
+}
+
+func (in *inbound) mutedAudio() bool {
+	return in.layer != nil && in.layer.track.audio() && in.layer.track.muted
 }

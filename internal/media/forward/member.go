@@ -96,6 +96,7 @@ func (r *Room) Add(logged *logpb.Member, ciphers *index.Ciphers, path Path, now 
 		m.sources.inbound = append(m.sources.inbound, resumeInbound(in, now))
 	}
 	m.sources.own(r.tracksOf[m.id]...)
+	m.uplink.trustPauses()
 	for _, sub := range logged.Subscriptions {
 		m.Subscribe(sub)
 	}

@@ -55,6 +55,16 @@ func (u *uplink) replayed(in *inbound, header *rtp.Header, payload []byte, now t
 	return in.unproven
 }
 
+// trustPauses frees paused streams from the test of their timestamps, which a browser stops
+// during a mute. The log has their last index, so their replay windows are whole.
+func (u *uplink) trustPauses() {
+	for _, in := range u.member.sources.inbound {
+		if in.paused && in.mutedAudio() {
+			in.unproven = false
+		}
+	}
+}
+
 // NeedsKeys reports that a stream keeps coming, but cannot be told from a replay.
 // Under new keys there is nothing to replay, so the member should make a new transport.
 func (m *Member) NeedsKeys(now time.Duration) bool {

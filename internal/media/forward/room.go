@@ -143,7 +143,9 @@ func (r *Room) Mute(id uint32, muted bool) {
 	t.muted, t.wasMuted, t.lookAfter, t.looked = muted, true, 0, 0
 	r.speakers.Remove(id)
 	for _, l := range t.layers {
-		l.restart(l.run + 1)
+		if l.restart(l.run + 1); l.in != nil {
+			l.in.paused = false
+		}
 	}
 	t.touch()
 }

@@ -78,6 +78,9 @@ func (s *Source) Export() *clusterpb.Window {
 // Locked reports whether this owner has accepted a packet of the stream.
 func (s *Source) Locked() bool { return s.locked }
 
+// Highest is the highest index that a Locked stream has had.
+func (s *Source) Highest() uint64 { return s.next - 1 }
+
 // Accept records an index that Open returned, so that it never opens again.
 func (s *Source) Accept(index uint64) {
 	if !s.locked && s.next > 0 {

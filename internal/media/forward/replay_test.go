@@ -1,0 +1,98 @@
+package forward
+
+import (
+	"encoding/binary"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// browser is a microphone whose RTP clock stands still while it sends nothing.
+type browser struct {
+	*bench
+	timestamp uint32
+	requests  uint64
+	recorded  [][]byte
+}
+
+func (b *browser) mute(muted bool) {
+	const track = 3
+	b.requests++
+	b.state.Add(b.state.Request(1, 100+b.requests, &signalpb.Change{Kind: &signalpb.Change_Mute{Mute: &signalpb.Mute{Track: track, Muted: muted}}}))
+	b.room.Mute(track, muted)
+}
+
+// speak returns how many packets were not forwarded. The log hears of none.
+func (b *browser) speak(length time.Duration) (lost int) {
+	for end := b.now + length; b.now < end; b.now += frame {
+		b.timestamp += audioRate.ticks(frame)
+		packet := b.plain(microphone)
+		binary.BigEndian.PutUint32(packet[4:], b.timestamp)
+		datagram := must(b.seal.EncryptRTP(nil, packet, nil))
+		if b.recorded = append(b.recorded, datagram); !b.forwards(datagram) {
+			lost++
+		}
+	}
+	return lost
+}
+
+func newMutedBrowser(t *testing.T) *browser {
+	b := &browser{bench: newBench(t)}
+	for range 4 {
+		b.speak(time.Second / 2)
+		b.wait(0)
+	}
+	b.mute(true)
+	b.wait(time.Second / 2)
+	return b
+}
+
+func TestABrowserThatWasMutedThroughACrashIsHeardAtOnce(t *testing.T) {
+	const crash, drain = logpb.Claim_CAUSE_FAILED, logpb.Claim_CAUSE_DRAINED
+	for name, causes := range map[string][]logpb.Claim_Cause{
+		"a crash": {crash}, "two": {crash, crash}, "and a drain": {crash, drain}, "after a drain": {drain, crash},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newMutedBrowser(t)
+			for _, cause := range causes {
+				b.wait(5 * time.Second)
+				b.handOff(cause)
+			}
+			b.wait(3 * time.Second)
+			b.mute(false)
+			if i := slices.IndexFunc(b.recorded, b.forwards); i >= 0 {
+				t.Errorf("packet %d is forwarded twice", i)
+			}
+			if lost := b.speak(time.Second); lost > 0 || b.members[0].NeedsKeys(b.now) {
+				t.Errorf("%d packets are lost, and it needs keys: %v", lost, b.members[0].NeedsKeys(b.now))
+			}
+		})
+	}
+}
+
+func TestAWordBetweenTwoMutesIsNotPlayedAgain(t *testing.T) {
+	for name, before := range map[string]func(*browser){
+		"that the log has not heard of": func(*browser) {},
+		"just before a drain": func(b *browser) {
+			b.handOff(logpb.Claim_CAUSE_DRAINED)
+			b.wait(time.Second)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newMutedBrowser(t)
+			b.mute(false)
+			b.speak(10 * frame)
+			b.mute(true)
+			before(b)
+			b.handOff(logpb.Claim_CAUSE_FAILED)
+			b.wait(time.Second)
+			b.mute(false)
+			if i := slices.IndexFunc(b.recorded, b.forwards); i >= 0 {
+				t.Errorf("packet %d is forwarded twice", i)
+			}
+		})
+	}
+}

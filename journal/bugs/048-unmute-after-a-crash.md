@@ -1,0 +1,21 @@
+# 48. Unmuting after a crash cost the peer connection
+
+**Found by** a model that tested the SDK.
+
+**Showed as** a second of lost speech, a new handshake and restarted tiles, for every browser that was muted when its worker died.
+
+**Cause.** A sender with no track stops its RTP clock, in Chromium and in Firefox. The successor dated the first new packets to the mute, refused them as replays, and asked for new keys.
+
+**Fix.** When muted audio has sent nothing for 100 ms, the next checkpoint logs its last index and marks it `paused`. An unmute takes the mark out of the state, in the log's order.
+So a mark proves that no higher index was forwarded, and a successor needs no timestamp. Released SDKs gain too. Older workers ignore the mark, and older logs replay as before.
+
+**Not chosen.** Moving the fence back to the mute would let in all that a client sent while muted. Transport-wide numbers wrap, and somebody with no camera sends none.
+Sending silence costs 50 packets a second for most people in a meeting.
+
+**Test.** `TestABrowserThatWasMutedThroughACrashIsHeardAtOnce` fails without it. `TestAWordBetweenTwoMutesIsNotPlayedAgain` fails if an unmute leaves the mark, or if the index
+after a drain is the log's and not the window's. The probe `sdk/unmute-after-crash` was wrong and is right, in both browsers.
+
+**Cost.** None in writes: the silence was logged before too, a second later.
+
+**Left.** A mute or an unmute in the last 0.6 s before a crash is not yet in a checkpoint, and can still cost that one person a new transport.
+What a client sends under its mute in that time, or in a store outage, was never forwarded, and somebody who forges its address could have it played once after the unmute.
