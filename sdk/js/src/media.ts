@@ -30,6 +30,8 @@ export class Media {
   /** The connection that the worker has been asked for. The old one serves until its route comes. */
   #next: { blueprint: Blueprint; transport: bigint } | undefined;
   #rebuilding = false;
+  /** A negotiation of the present connection has failed, so it is replaced even if it connects. */
+  #broken = false;
   #closed = false;
   #orphaned = false;
   #suspectUntil = 0;
@@ -128,7 +130,7 @@ export class Media {
     this.#closed = true;
     clearTimeout(this.#patience);
     clearTimeout(this.#pathCheck);
-    this.peer?.connection.close();
+    this.peer?.close();
   }
 
   #reportPathSoon(): void {
@@ -148,13 +150,14 @@ export class Media {
   #replace(blueprint: Blueprint, route: Route): void {
     this.#orphaned = false;
     this.#next = undefined;
-    this.#rebuilding = false;
-    this.peer?.connection.close();
+    this.#rebuilding = this.#broken = false;
+    this.peer?.close();
     const peer = new Peer(blueprint, route, this.policy, {
       stateChanged: () => this.#watch(peer),
       warn: (error) => this.listener.error(error),
       broken: (cause) => {
         this.listener.error(new LanternError("unsupported", `the browser refused a negotiation: ${cause}`));
+        this.#broken = true;
         this.#giveUpLater(peer);
       },
     });
@@ -166,7 +169,7 @@ export class Media {
   #watch(peer: Peer): void {
     const state = peer.connection.connectionState;
     if (state === "connected") {
-      clearTimeout(this.#patience);
+      if (!this.#broken) clearTimeout(this.#patience);
       this.#reportPathSoon();
     } else if (state === "failed" && peer.secured) this.#rebuild();
     else this.#giveUpLater(peer);

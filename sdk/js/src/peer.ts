@@ -87,6 +87,13 @@ export class Peer {
   readonly #transport: Transport;
   #negotiations: Promise<void> = Promise.resolve();
   readonly #stereo = new Set<number>();
+  /** By MID. */
+  readonly #senders = new Map<number, RTCRtpTransceiver>();
+  #abandon = () => {};
+  /** A call that is under way when the connection closes never settles, so this is raced against it. */
+  readonly #closed = new Promise<void>((resolve) => {
+    this.#abandon = resolve;
+  });
   #version = 0;
   #answeredUfrag: string;
   #sections: number;
@@ -157,31 +164,59 @@ export class Peer {
   }
 
   /**
-   * Adds a sender under the given MID, which must be above all earlier ones. Browsers number their
-   * sections in order, so idle ones stand in for the MIDs that an earlier connection used up.
+   * Adds a sender under the given MID, which must be above all earlier ones. Browsers count MIDs up,
+   * so idle sections stand in for those that an earlier connection used. Firefox numbers one offer's
+   * new sections in any order once it has stopped ones to reuse, so the sender gets an offer of its own.
    */
-  addSender(mid: number, codec: Codec, layers: readonly Encoding[], stereo: boolean): RTCRtpTransceiver {
+  addSender(mid: number, codec: Codec, layers: readonly Encoding[], stereo: boolean): Promise<void> {
     if (stereo) this.#stereo.add(mid);
-    for (; this.#sections < mid; this.#sections++) add(this.connection, ["opus"], { direction: "inactive" });
-    this.#sections++;
     const sendEncodings = layers.map(({ rid, scale, bitrate }) => ({
       maxBitrate: bitrate,
       ...(rid && { rid }),
       ...(codec !== "opus" && { scaleResolutionDownBy: scale }),
     }));
-    const transceiver = add(this.connection, [codec], { direction: "sendonly", sendEncodings });
-    this.#negotiate();
-    return transceiver;
+    return this.#enqueue(async () => {
+      const idle = mid - this.#sections;
+      this.#sections = mid + 1;
+      for (let n = 0; n < idle; n++) add(this.connection, ["opus"], { direction: "inactive" });
+      if (idle) await this.#exchange();
+      const transceiver = add(this.connection, [codec], { direction: "sendonly", sendEncodings });
+      await this.#exchange();
+      if (transceiver.mid !== String(mid)) throw new Error(`a sender got MID ${transceiver.mid}, not ${mid}`);
+      this.#senders.set(mid, transceiver);
+    });
   }
 
-  removeSender(transceiver: RTCRtpTransceiver): void {
-    // A section that was stopped before its first offer would not use up its MID.
-    this.#enqueue(async () => transceiver.stop());
-    this.#negotiate();
+  removeSender(mid: number): void {
+    this.#enqueue(async () => {
+      this.#senders.get(mid)?.stop();
+      this.#senders.delete(mid);
+      await this.#exchange();
+    });
+  }
+
+  /** Gives a track, or none, to a sender that has been added. It does not wait for a negotiation. */
+  async send(mid: number, track: MediaStreamTrack | null): Promise<void> {
+    const sender = this.#senders.get(mid)?.sender;
+    if (sender && sender.track !== track) await Promise.race([sender.replaceTrack(track), this.#closed]);
+  }
+
+  /** Changes a sender when no negotiation is under way, if it is there by then. */
+  adjust(mid: number, step: (sender: RTCRtpSender) => Promise<void>): Promise<void> {
+    return this.#whenStable(async () => {
+      const sender = this.#senders.get(mid)?.sender;
+      if (sender) await step(sender);
+    });
+  }
+
+  close(): void {
+    this.#senders.clear();
+    this.#abandon();
+    this.connection.close();
   }
 
   /** Runs a step when no negotiation is under way, unless the connection has closed by then. */
-  whenStable(step: () => Promise<void>): Promise<void> {
+  #whenStable(step: () => Promise<void>): Promise<void> {
     const done = this.#negotiations.then(() =>
       this.connection.signalingState === "closed" ? undefined : step(),
     );
@@ -191,7 +226,7 @@ export class Peer {
 
   /** Never rejects: a failure goes to the listener. */
   #enqueue(step: () => Promise<void>): Promise<void> {
-    return this.whenStable(step).catch((cause) => {
+    return this.#whenStable(step).catch((cause) => {
       if (this.connection.signalingState !== "closed") this.listener.broken(cause);
     });
   }
@@ -215,17 +250,19 @@ export class Peer {
   }
 
   #negotiate(): Promise<void> {
-    return this.#enqueue(async () => {
-      const { connection, route } = this;
-      const iceRestart = this.#regather || route.iceUfrag !== this.#answeredUfrag;
-      this.#regather = false;
-      if (iceRestart) this.#useRelays(route);
-      const offer = askForStereo((await connection.createOffer({ iceRestart })).sdp ?? "", this.#transport);
-      await connection.setLocalDescription({ type: "offer", sdp: offer });
-      const sdp = writeAnswer(offer, this.#transport, route, ++this.#version, this.#stereo);
-      await connection.setRemoteDescription({ type: "answer", sdp });
-      this.#answeredUfrag = route.iceUfrag;
-    });
+    return this.#enqueue(() => this.#exchange());
+  }
+
+  async #exchange(): Promise<void> {
+    const { connection, route } = this;
+    const iceRestart = this.#regather || route.iceUfrag !== this.#answeredUfrag;
+    this.#regather = false;
+    if (iceRestart) this.#useRelays(route);
+    const offer = askForStereo((await connection.createOffer({ iceRestart })).sdp ?? "", this.#transport);
+    await connection.setLocalDescription({ type: "offer", sdp: offer });
+    const sdp = writeAnswer(offer, this.#transport, route, ++this.#version, this.#stereo);
+    await connection.setRemoteDescription({ type: "answer", sdp });
+    this.#answeredUfrag = route.iceUfrag;
   }
 
   /**

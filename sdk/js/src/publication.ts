@@ -1,6 +1,6 @@
 import { checkLiveTrack, checkType } from "./arguments.js";
 import { backOff, LanternError } from "./errors.js";
-import type { Track } from "./gen/signalpb/room_pb.js";
+import type { Event, Track } from "./gen/signalpb/room_pb.js";
 import { type Encoding, planLayers } from "./layers.js";
 import type { Peer } from "./peer.js";
 import type { Change } from "./requests.js";
@@ -66,15 +66,17 @@ export class Outlet implements Publication {
   mid = 0;
   /** Settles when the room has first accepted or refused the track. */
   announced: Promise<void> = Promise.resolve();
-  /** What the room was told, and what suits the present track. That may be fewer. */
+  /** What the room was told, and what suits the present track. If that is more, the track is being replaced. */
   #layers: Encoding[];
   #sending: Encoding[];
   #session: Session | undefined;
   #accepted = false;
-  /** The id that the room still has of this track, from before it outgrew its layers. */
-  #outgrownId = 0;
+  /** The counter of this object's newest request. */
+  #asked = 0n;
+  /** The last refusal of an unmute, which answers every call that was waiting for it. */
+  #unmuteRefusal: unknown;
   readonly #sizeCheck: ReturnType<typeof setInterval> | undefined;
-  #link: { peer: Peer; transceiver: RTCRtpTransceiver } | undefined;
+  #link: { peer: Peer; mid: number } | undefined;
   #upright: Upright | undefined;
   #demand = allLayers;
   #mutedInRoom = false;
@@ -103,13 +105,14 @@ export class Outlet implements Publication {
 
   /** Asks a session's room to accept the track. Nothing is sent before it has. */
   announce(session: Session, mid: number): Promise<void> {
-    [this.#session, this.mid, this.#demand] = [session, mid, allLayers];
+    [this.#session, this.mid, this.#demand, this.#asked] = [session, mid, allLayers, 0n];
+    if (this.#outgrown) this.#layers = this.#sending;
     return this.#tell();
   }
 
   /** The room no longer has the track. */
   detach(): void {
-    [this.#session, this.id, this.#outgrownId] = [undefined, 0, 0];
+    [this.#session, this.id] = [undefined, 0];
   }
 
   published({ id, muted }: Track): void {
@@ -117,14 +120,29 @@ export class Outlet implements Publication {
     this.#tune();
   }
 
+  /** Takes an event about this track. `own` says that its actor is this participant. */
+  event({ kind, counter }: Event, own: boolean): void {
+    const asked = own && counter === this.#asked;
+    if (kind.case === "muted") {
+      this.#mutedInRoom = kind.value.muted;
+      // A moderator can mute a track, but never opens one.
+      if (!asked) this.setMuted(kind.value.muted || this.muted).catch(this.owner.error);
+    } else if (asked && this.#session) {
+      // Neither a sender nor a room's track can gain a layer, so both are replaced.
+      this.id = 0;
+      this.#unlink();
+      this.owner.renew(this.#session);
+    } else {
+      this.detach();
+      this.stop();
+    }
+  }
+
   connect(peer: Peer): void {
-    this.#link = {
-      peer,
-      transceiver: peer.addSender(this.mid, this.codec, this.#layers, this.source === "screen_audio"),
-    };
-    // A call that was under way when the last connection closed never settles.
-    this.#tuning = Promise.resolve();
-    this.#tune();
+    this.#link = { peer, mid: this.mid };
+    peer.addSender(this.mid, this.codec, this.#layers, this.source === "screen_audio").then(() => {
+      this.#tune();
+    });
   }
 
   async setMuted(muted: boolean): Promise<void> {
@@ -133,19 +151,15 @@ export class Outlet implements Publication {
     // The track may belong to a later publication by now.
     if (this.stopped) return;
     this.#applyMuted(muted);
+    const earlier = this.#unmuteRefusal;
     await this.#tell();
+    if (!muted && this.muted && this.#unmuteRefusal !== earlier) throw this.#unmuteRefusal;
   }
 
   #applyMuted(muted: boolean): void {
     this.muted = muted;
     this.track.enabled = !muted;
     this.#tune();
-  }
-
-  /** A moderator can mute a track, but never opens one. */
-  mutedInRoom(muted: boolean, own: boolean): void {
-    this.#mutedInRoom = muted;
-    if (!own) this.setMuted(muted || this.muted).catch(this.owner.error);
   }
 
   async replaceTrack(track: MediaStreamTrack): Promise<void> {
@@ -161,7 +175,9 @@ export class Outlet implements Publication {
     this.track = track;
     this.#hold();
     this.#followSize();
-    await this.#tune();
+    await this.#tune().catch((cause) => {
+      if (!this.stopped) throw new LanternError("unsupported", `the browser refuses the track: ${cause}`);
+    });
   }
 
   unpublish(): Promise<void> {
@@ -177,7 +193,7 @@ export class Outlet implements Publication {
     this.#letGo();
     this.owner.forget();
     this.#tune();
-    this.#link?.peer.removeSender(this.#link.transceiver);
+    this.#link?.peer.removeSender(this.#link.mid);
   }
 
   demand(layers: number): void {
@@ -187,8 +203,8 @@ export class Outlet implements Publication {
 
   forceKeyframe(): void {
     if (!this.#link || this.codec === "opus") return;
-    const { peer, transceiver } = this.#link;
-    if (!this.stopped) peer.whenStable(() => forceKeyframe(transceiver.sender)).catch(this.#report);
+    const { peer, mid } = this.#link;
+    if (!this.stopped) peer.adjust(mid, forceKeyframe).catch(this.#report);
   }
 
   #hold(): void {
@@ -208,15 +224,17 @@ export class Outlet implements Publication {
     const plan = planLayers(this.source, { width, height }, this.track.contentHint);
     if (JSON.stringify(plan) === JSON.stringify(this.#sending)) return;
     this.#sending = plan;
-    if (plan.length <= this.#layers.length) {
-      this.#tune();
-      return;
-    }
-    // Neither a sender nor a room's track can gain a layer, so both are replaced.
-    [this.#layers, this.#outgrownId, this.id] = [plan, this.id, 0];
-    this.#link?.peer.removeSender(this.#link.transceiver);
+    this.#tune();
+    if (this.#outgrown) this.#tell().catch(this.owner.error);
+  }
+
+  get #outgrown(): boolean {
+    return this.#sending.length > this.#layers.length;
+  }
+
+  #unlink(): void {
+    this.#link?.peer.removeSender(this.#link.mid);
     this.#link = undefined;
-    this.owner.renew(this.#session);
   }
 
   #checkRunning(): void {
@@ -226,16 +244,15 @@ export class Outlet implements Publication {
   /** Brings the sender in line with this object. Calls queue. */
   #tune(): Promise<void> {
     const step = async () => {
-      if (!this.#link || this.#link.peer.connection.signalingState === "closed") return;
-      const { peer, transceiver } = this.#link;
-      const { sender } = transceiver;
+      if (!this.#link) return;
+      const { peer, mid } = this.#link;
       // A disabled microphone would still send silence, 50 times a second.
       const silent = this.muted && this.codec === "opus";
       const track = this.id && !this.stopped && !silent ? (this.#upright?.track ?? this.track) : null;
-      if (sender.track !== track) await sender.replaceTrack(track);
+      await peer.send(mid, track);
       // Chromium sets each layer's state from an answer, which repeats the state at its offer.
       if (track && this.codec !== "opus")
-        peer.whenStable(() => this.#switchLayers(sender)).catch(this.#report);
+        peer.adjust(mid, (sender) => this.#switchLayers(sender)).catch(this.#report);
     };
     const tuned = this.#tuning.then(step);
     this.#tuning = tuned.catch(this.#report);
@@ -257,8 +274,8 @@ export class Outlet implements Publication {
   /** What the room has yet to be told. */
   #difference(): Change | undefined {
     const { id: track, muted } = this;
-    if (this.#outgrownId) return { case: "unpublish", value: { track: this.#outgrownId } };
-    if (this.stopped) return track ? { case: "unpublish", value: { track } } : undefined;
+    if (track && (this.stopped || this.#outgrown)) return { case: "unpublish", value: { track } };
+    if (this.stopped) return undefined;
     if (track) return muted === this.#mutedInRoom ? undefined : { case: "mute", value: { track, muted } };
     const [source, codec] = [wireSources[this.source], wireCodecs[this.codec]];
     return { case: "publish", value: { source, codec, mid: String(this.mid), layers: this.#layers, muted } };
@@ -278,19 +295,20 @@ export class Outlet implements Publication {
 
   async #ask(session: Session, change: Change, wait: (error: unknown) => Promise<void>): Promise<void> {
     try {
-      const { kind } = await session.request(change).decided;
+      const { counter, decided } = session.request(change);
+      this.#asked = counter;
+      const { kind } = await decided;
       // The publisher passes no events to a stopped outlet.
       if (this.stopped && kind.case === "published") this.published(kind.value);
-      if (kind.case === "unpublished" && this.stopped && !this.#outgrownId) this.detach();
-      if (kind.case === "unpublished") this.#outgrownId = 0;
+      if (kind.case === "unpublished" && this.stopped) this.detach();
     } catch (error) {
       const code = error instanceof LanternError && error.code;
       const ended = code === "not_found" || (code === "gone" && change.case === "unpublish");
       // A moderator's lasting mute holds here too.
-      if (code === "forbidden" && change.case === "mute" && this.#mutedInRoom && !this.stopped)
+      if (code === "forbidden" && change.case === "mute" && this.#mutedInRoom && !this.stopped) {
+        this.#unmuteRefusal = error;
         this.#applyMuted(true);
-      // A moderator has ended the track that this one was about to replace.
-      if (ended && this.#outgrownId && change.case === "unpublish") this.stop();
+      }
       if (ended && this.stopped) this.detach();
       // The request is moot if the track has gone from the room, or has a new session to go to.
       if (this.#accepted && session !== this.#session) return;

@@ -30,6 +30,7 @@ export class Publisher {
   }
 
   async publish(session: Session, track: MediaStreamTrack, options: PublishOptions): Promise<Publication> {
+    if (session.over) throw session.over;
     checkLiveTrack(track);
     checkOptions(options);
     checkChoice("options.source", options.source, Object.keys(wireSources));
@@ -87,15 +88,11 @@ export class Publisher {
   }
 
   /** Takes every event in the feed's order, which a request's promise would not keep. */
-  event({ kind }: Event, own: boolean): void {
+  event(event: Event, own: boolean): void {
+    const { kind } = event;
     if (kind.case === "published" && own)
       [...this.#outlets].find(({ mid }) => String(mid) === kind.value.mid)?.published(kind.value);
-    if (kind.case === "muted") this.#find(kind.value.track)?.mutedInRoom(kind.value.muted, own);
-    if (kind.case === "unpublished") {
-      const outlet = this.#find(kind.value.track);
-      outlet?.detach();
-      outlet?.stop();
-    }
+    if (kind.case === "muted" || kind.case === "unpublished") this.#find(kind.value.track)?.event(event, own);
   }
 
   close(): void {

@@ -76,6 +76,11 @@ export class Session {
     this.#gateways.start();
   }
 
+  /** Why the session has ended, if it has. */
+  get over(): LanternError | undefined {
+    return this.#over;
+  }
+
   /** What has kept the participant out so far. */
   get obstacle(): LanternError {
     if (!this.#admission) return new LanternError("unavailable", "the token function did not return");

@@ -1,0 +1,18 @@
+# 51. Firefox gave two tracks each other's MIDs
+
+**Found by** a model that tested the SDK.
+
+**Showed as** a microphone and a camera that were live in every roster, and never arrived.
+
+**Cause.** The SDK tells the room a MID by counting. Firefox gives a stopped section to the first new transceiver of its kind, and numbers sections in their order, so two in one offer could swap.
+
+**Fix.** Each sender is added inside the queue of negotiations, with an offer of its own. Its MID is then checked, and a connection that got another is replaced.
+
+Two leads of the same report went with it, by reading and with no test of their own. A connection whose negotiation had failed was kept if it connected afterwards. `replaceTrack` could wait for ever on one that had closed.
+
+**Test.** "Firefox sends tracks that are published together after an unpublish" fails without it. The probe `sdk/publish-together` was wrong and is right.
+So is `sdk/publish-alone`, with lost UDP in place of bug 48, which it had used to get a new connection.
+
+**Cost.** A rebuilt connection has one or two local negotiations for each track, where it had one for all.
+
+**A wrong guess.** The new test failed at times, and we suspected Firefox. It was Chromium, which often gathers no candidate on a machine whose only interface is loopback.

@@ -1,0 +1,101 @@
+// What is sent must be what the application and the room are shown.
+import { expect, onTestFinished, test } from "vitest";
+import type { Engine } from "./browsers.js";
+import { Link } from "./link.js";
+import { Participant } from "./participant.js";
+import { useRig } from "./rig.js";
+
+const rig = useRig();
+const [small, large] = [
+  { width: 320, fps: 10 },
+  { width: 640, fps: 10 },
+];
+let rooms = 0;
+
+/** Starts a call in which ada's signalling crosses a link. */
+async function call(engine: Engine = "chromium") {
+  const [link, room] = [new Link(), `room ${rooms++}`];
+  const url = await link.toGateway(rig.cluster.gateways[0] ?? "");
+  const [ada, host] = await Promise.all([
+    Participant.join(rig, engine, room, "ada", { url }),
+    Participant.join(rig, "chromium", room, "host", { host: true }),
+  ]);
+  onTestFinished(async () => {
+    const errors = await Promise.all([ada, host].map((each) => each.events(/^error/)));
+    await Promise.all([ada.leave(), host.leave()]);
+    link.close();
+    expect(errors.flat()).toEqual([]);
+  });
+  return { link, ada, host };
+}
+
+const tracksSeenBy = (who: Participant) =>
+  who.page.evaluate(() =>
+    [...probe.room.tracks.values()].map(({ layers, muted }) => ({ layers: layers.length, muted })),
+  );
+
+const muteAll = (host: Participant) =>
+  host.page.evaluate(async () => {
+    for (const track of probe.room.tracks.values()) await probe.room.mute(track);
+  });
+
+test("a larger camera goes on in its old layers until the room has the new ones", async () => {
+  const { link, ada, host } = await call();
+  await ada.page.evaluate((camera) => probe.film(camera), small);
+  await host.sees("ada camera");
+  link.signallingCut = true;
+  await ada.page.evaluate((camera) => probe.changeCamera(camera), large);
+  await host.sees("ada camera");
+  link.signallingCut = false;
+  await expect.poll(() => tracksSeenBy(host)).toEqual([{ layers: 2, muted: false }]);
+  await host.sees("ada camera");
+});
+
+test("a larger camera keeps a moderator's mute that it had not heard of", async () => {
+  const { link, ada, host } = await call();
+  await ada.page.evaluate((camera) => probe.film(camera), small);
+  await host.sees("ada camera");
+  link.signallingCut = true;
+  await muteAll(host);
+  await ada.page.evaluate((camera) => probe.changeCamera(camera), large);
+  link.signallingCut = false;
+  await expect.poll(() => tracksSeenBy(host)).toEqual([{ layers: 2, muted: true }]);
+});
+
+test("a moderator who mutes everybody mutes her own publication, and cannot publish after the end", async () => {
+  const { host } = await call();
+  await host.page.evaluate(() => probe.speak());
+  await muteAll(host);
+  expect.soft(await host.page.evaluate(() => probe.publications.get("microphone")?.muted)).toBe(true);
+  const refusal = await host.page.evaluate(async () => {
+    await probe.room.end();
+    return probe.room.publish(probe.tone()).catch(({ code }) => code);
+  });
+  expect(refusal).toBe("gone");
+});
+
+test("two unmutes at once are both refused under a lasting mute", async () => {
+  const { ada, host } = await call();
+  await ada.page.evaluate(() => probe.speak());
+  await host.page.evaluate(() => probe.room.setGrants(probe.person("ada"), { microphone: false }));
+  await expect.poll(() => tracksSeenBy(ada)).toEqual([{ layers: 1, muted: true }]);
+  const outcomes = await ada.page.evaluate(() => {
+    const unmute = () => probe.publications.get("microphone")?.setMuted(false);
+    return Promise.all([unmute(), unmute()].map((each) => each?.catch(({ code }) => code)));
+  });
+  expect(outcomes).toEqual(["forbidden", "forbidden"]);
+});
+
+test("Firefox sends tracks that are published together after an unpublish", async () => {
+  const { ada, host } = await call("firefox");
+  await ada.page.evaluate((camera) => probe.film({ ...camera, source: "screen" }), small);
+  await host.sees("ada screen");
+  await ada.page.evaluate(() => probe.publications.get("screen")?.unpublish());
+  const settled = () => ada.page.evaluate(() => probe.connections[0]?.getSenders().length);
+  await expect.poll(settled).toBe(9);
+  await ada.page.evaluate(async (camera) => {
+    const [microphone] = (await navigator.mediaDevices.getUserMedia({ audio: true })).getTracks();
+    await Promise.all([microphone && probe.room.publish(microphone), probe.film(camera)]);
+  }, small);
+  await Promise.all([host.sees("ada camera"), host.hears(1)]);
+});
