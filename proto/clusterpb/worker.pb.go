@@ -1333,6 +1333,9 @@ type Command struct {
 	// With create and a change of policy: metadata to set in the same decision, whose event
 	// is then the outcome. An owner that does not know this field answers with the policy's.
 	Metadata string `protobuf:"bytes,70,opt,name=metadata,proto3" json:"metadata,omitempty"`
+	// With create, a change of policy and a digest: a second id, under which the rest of the decision is
+	// remembered. Gateways of the second version send that rest as a command of its own.
+	RestId uint64 `protobuf:"fixed64,80,opt,name=rest_id,json=restId,proto3" json:"rest_id,omitempty"`
 	// With create: as in Locate.
 	ExpectedSize uint32 `protobuf:"varint,71,opt,name=expected_size,json=expectedSize,proto3" json:"expected_size,omitempty"`
 	// With a digest: random for each call. A refusal that asks for another try is remembered under this.
@@ -1448,6 +1451,13 @@ func (x *Command) GetMetadata() string {
 	return ""
 }
 
+func (x *Command) GetRestId() uint64 {
+	if x != nil {
+		return x.RestId
+	}
+	return 0
+}
+
 func (x *Command) GetExpectedSize() uint32 {
 	if x != nil {
 		return x.ExpectedSize
@@ -1560,7 +1570,7 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\x03ask\x18\x01 \x01(\bR\x03ask\"<\n" +
 	"\bDelivery\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
-	"\x05event\x18\x02 \x01(\fR\x05event\"\xde\x02\n" +
+	"\x05event\x18\x02 \x01(\fR\x05event\"\xf7\x02\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12.\n" +
@@ -1572,7 +1582,8 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\x06digest\x18\b \x01(\x06R\x06digest\x12\x16\n" +
 	"\x06create\x18\t \x01(\bR\x06create\x12\x18\n" +
 	"\ainspect\x18\x1e \x01(\bR\ainspect\x12\x1a\n" +
-	"\bmetadata\x18F \x01(\tR\bmetadata\x12#\n" +
+	"\bmetadata\x18F \x01(\tR\bmetadata\x12\x17\n" +
+	"\arest_id\x18P \x01(\x06R\x06restId\x12#\n" +
 	"\rexpected_size\x18G \x01(\rR\fexpectedSize\x12\x18\n" +
 	"\aattempt\x18H \x01(\x06R\aattemptB0Z.github.com/lanternwork/lantern/proto/clusterpbb\x06proto3"
 
