@@ -80,6 +80,12 @@ func (f *fleet) listed(id uint64, shard int) bool {
 	return m != nil && m.listedBy[shard]
 }
 
+func (f *fleet) empty() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return len(f.members) == 0
+}
+
 func (f *fleet) repeatReports() {
 	f.mu.Lock()
 	defer f.mu.Unlock()

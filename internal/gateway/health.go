@@ -33,6 +33,8 @@ type health struct {
 	isolated atomic.Bool
 	// unlinked is the store's word that other gateways reach workers, and this one none.
 	unlinked atomic.Bool
+	// everLinked means that some worker has answered since the gateway started.
+	everLinked atomic.Bool
 	// behind and overloaded say what the gateway sheds. See limits.go.
 	behind, overloaded atomic.Bool
 	progress           ops.Progress
@@ -62,6 +64,9 @@ func (g *gateway) ready() error {
 		case v == shardAvailable && !synced:
 			return fmt.Errorf("store shard %d has yet to send its directory", shard+1)
 		}
+	}
+	if g.store.Available(0) && !g.fleet.empty() && !g.health.everLinked.Load() {
+		return errors.New("this gateway has yet to reach a worker: check the firewall before the workers' --listen ports")
 	}
 	return g.health.progress.Check("the watch on workers and the store")
 }

@@ -123,6 +123,7 @@ func (w *worker) connected(conn *link.Conn, greeting *clusterpb.FromWorker) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.conn, w.broken, w.silence = conn, nil, silence{}
+	w.g.health.everLinked.Store(true)
 	w.shardHints, w.takesBatches = greeting.GetShardsAvailable(), greeting.GetTakesBatches()
 	w.askLocked() // This stops the keepalives that nobody asked for.
 }

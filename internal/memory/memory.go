@@ -49,7 +49,7 @@ func (h Heap) Tend(ctx context.Context, bursts <-chan struct{}) {
 			ready, shrank = end, time.Now()
 		}
 		last, wait = end, refillEvery
-		if ready = max(ready, end); ready+hugePage <= min(end+reserve, h.size) && time.Since(shrank) > settleTime {
+		if ready = max(ready, end); ready+hugePage <= min(end+reserve, h.size, heapLimit()) && time.Since(shrank) > settleTime {
 			h.fill(ready)
 			ready, wait = ready+hugePage, fillPause
 		}
@@ -86,4 +86,15 @@ func heapEnd() (end uintptr) {
 		end += uintptr(s.Value.Uint64())
 	}
 	return end &^ (hugePage - 1)
+}
+
+// heapLimit returns what the memory limit leaves for the heap. The runtime takes the
+// reserve for memory that it has given back, and so does not count it.
+func heapLimit() uintptr {
+	samples := []metrics.Sample{
+		{Name: "/gc/gomemlimit:bytes"}, {Name: "/memory/classes/heap/released:bytes"}, {Name: "/memory/classes/total:bytes"},
+	}
+	metrics.Read(samples)
+	limit, inUse := samples[0].Value.Uint64(), samples[2].Value.Uint64()-samples[1].Value.Uint64()
+	return heapEnd() + uintptr(limit-min(inUse, limit))
 }

@@ -26,12 +26,16 @@ func PreferHugePages(size int) Heap {
 	return h
 }
 
-// mappable keeps a size to half of the machine's memory. Linux refuses a mapping
-// larger than all of it, touched or not, and the runtime then ends the process.
+// mappable keeps a size to half of what Linux will map. It refuses more than the machine's memory
+// or a ulimit, touched or not, and the runtime then ends the process.
 func mappable(size int) int {
-	var machine unix.Sysinfo_t
-	_ = unix.Sysinfo(&machine) // It fails only for a bad pointer.
-	return max(min(size, int(machine.Totalram/2)*int(machine.Unit)), hugePage)
+	for ; size > hugePage; size /= 2 {
+		if space, err := unix.Mmap(-1, 0, 2*size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE); err == nil {
+			_ = unix.Munmap(space)
+			return size
+		}
+	}
+	return hugePage
 }
 
 // fill backs one huge page with memory, and leaves its contents as they are.

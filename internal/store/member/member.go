@@ -172,6 +172,9 @@ func (m *Member) becomeVoter(ctx context.Context) error {
 				return nil
 			}
 		}
+		if r := m.running(); ctx.Err() != nil && r != nil && r.resumed {
+			m.retire(true) // It has used up its receipt, and the store still needs its vote.
+		}
 		m.stopRun()
 		if ctx.Err() != nil || errors.Is(err, errForeign) || isSuperseded(err) {
 			return err
@@ -265,15 +268,19 @@ func (m *Member) Close() {
 		m.stopWatching()
 		<-m.done
 		m.HandOver(context.Background())
-		last, r := m.status(), m.running()
-		_ = m.server.Close()
-		m.stopRun()
 		// A node that has given up on its cluster must not be brought back to it.
-		if !last.Damaged && (errors.Is(m.ended, context.Canceled) || errors.Is(m.ended, errMoved)) {
-			m.leaveReceipt(r)
-		}
+		m.retire(errors.Is(m.ended, context.Canceled) || errors.Is(m.ended, errMoved))
 		m.release()
 	})
+}
+
+// retire ends the last run.
+func (m *Member) retire(mayResume bool) {
+	last, r := m.status(), m.running()
+	_ = m.server.Close()
+	if m.stopRun(); mayResume && !last.Damaged {
+		m.leaveReceipt(r)
+	}
 }
 
 func (m *Member) release() {

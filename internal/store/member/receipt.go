@@ -132,7 +132,7 @@ func (m *Member) resume(ctx context.Context, keeper status, own stored) error {
 	m.log.Info("this node's disk is as it left it, and the store needs its vote", "confirmed_by", keeper.Name)
 	r, err := m.startRun(own.member, kept.Origin, own.log, kept.Checkpoint)
 	if err == nil {
-		r.moved = kept.Checkpoint.Members.Find(r.id).Address != m.cfg.Peers[m.cfg.Name]
+		r.resumed, r.moved = true, kept.Checkpoint.Members.Find(r.id).Address != m.cfg.Peers[m.cfg.Name]
 	}
 	return err
 }

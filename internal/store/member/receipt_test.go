@@ -149,3 +149,27 @@ func TestANodeThatHasLostItsLeaderIsNotInReach(t *testing.T) {
 	})
 	s.eventually("it is in reach again", func() bool { return n.use(inReach) })
 }
+
+func TestANodeThatIsStoppedAsItResumesLeavesAnotherReceipt(t *testing.T) {
+	t.Parallel()
+	s := startStore(t, 3)
+	keeper, followers := s.roles()
+	era, down, n := s.era(), followers[0], followers[1]
+	kill(down)
+	stopCleanly(n)
+	// While the keeper takes no part in Raft, the node can redeem its receipt and find no leader.
+	keeper.use(func(m *Member) bool {
+		log, at := m.Raft().Suspend()
+		start(n)
+		s.eventually("it resumes", func() bool {
+			seen, _ := m.peers.ask(t.Context(), answerTimeout, n.cfg.Name, statusPath, nil)
+			return seen.Phase == running
+		})
+		stopCleanly(n)
+		n.clean.Store(false)
+		must(t, m.Raft().Resume(log, at))
+		return true
+	})
+	start(n)
+	s.checkWhole(era, keeper, n)
+}

@@ -25,8 +25,8 @@ type run struct {
 	origin origin
 	// first means that this node began the cluster, which has yet to have a leader.
 	first bool
-	// moved means that it goes on from a receipt, under an ID that the others dial at another address.
-	moved bool
+	// resumed means that it goes on from a receipt, and moved that the others dial its ID at another address.
+	resumed, moved bool
 	// moves maps the ID of each such peer to where it is now.
 	moves sync.Map
 	// fetched counts the bytes of log that peers have sent for this run, other than through Raft.

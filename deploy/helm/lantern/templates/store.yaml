@@ -2,7 +2,8 @@
 {{- /* Nodes that the running ones do not know are never ready, and the budget would then let no pod be replaced. */ -}}
 {{- with lookup "apps/v1" "StatefulSet" .Release.Namespace "store" }}
 {{- $known := dig "metadata" "annotations" "peers" .spec.replicas . | int }}
-{{- $rolled := eq (dig "status" "updatedReplicas" 0 . | int) (int .spec.replicas) }}
+{{- /* If none is ready the budget stops nothing, and nodes that have all restarted wait for the new ones. */ -}}
+{{- $rolled := or (eq (dig "status" "updatedReplicas" 0 . | int) (int .spec.replicas)) (not (dig "status" "readyReplicas" 0 .)) }}
 {{- if and (gt (int $.Values.store.replicas) (int .spec.replicas)) (gt (int .spec.replicas) 0) (or (lt $known (int $.Values.store.replicas)) (not $rolled)) }}
 {{- fail (printf "to add store nodes, first set only store.peers=%v and run roll-store.sh" $.Values.store.replicas) }}
 {{- end }}

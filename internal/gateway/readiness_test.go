@@ -1,0 +1,26 @@
+package gateway_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+)
+
+// A rollout would otherwise replace every gateway before the store could say that this one is blind.
+func TestAGatewayIsNotReadyBeforeItHasHeardAWorker(t *testing.T) {
+	l := startLive(t, 1)
+	worker, gateway := l.Process("w1"), l.Process("g1")
+	l.enter("r", "ada")
+	must(t, worker.Pause())
+	must(t, gateway.Kill())
+	<-gateway.Exited()
+	must(t, gateway.Restart(t.Context()))
+	for began := time.Now(); time.Since(began) < time.Second; time.Sleep(10 * time.Millisecond) {
+		if says := readiness(gateway); strings.TrimSpace(says) == "ok" {
+			t.Fatal("it is ready")
+		}
+	}
+	contains(t, readiness(gateway), "has yet to reach a worker")
+	must(t, worker.Resume())
+	must(t, gateway.Ready(t.Context()))
+}
