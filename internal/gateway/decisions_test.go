@@ -1,6 +1,8 @@
 package gateway_test
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"net/http"
 	"slices"
 	"strings"
@@ -78,6 +80,22 @@ func TestAnOlderOwnerGetsARoomsMetadataForTheSameMeeting(t *testing.T) {
 		}
 		s.decide(rejected(signalpb.Error_CODE_INVALID, "no"))
 		wantStatus(t, status, http.StatusGatewayTimeout)
+	})
+}
+
+func TestAKeyedRoomIsMadeUnderTheIdsOfTheSecondVersion(t *testing.T) {
+	id := func(part string) uint64 {
+		sum := sha256.Sum256([]byte(`"POST" "/v1/rooms" "key"` + part))
+		return binary.BigEndian.Uint64(sum[:]) | 1
+	}
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		r.call("POST", "/rooms", `{"name": "r", "policy": {"locked": true}}`, "key")
+		first := r.workers[0].next()
+		first.decide(&signalpb.Event{Position: 3, Kind: &signalpb.Event_Policy{Policy: &signalpb.Policy{}}})
+		rest := r.workers[0].next().GetCommand()
+		if first.GetCommand().GetId() != id("policy") || first.GetCommand().GetRestId() != id("") || rest.GetId() != id("") || rest.GetChange().GetPolicy().GetLocked() {
+			t.Errorf("an older owner got %v and %v", first.GetCommand(), rest)
+		}
 	})
 }
 

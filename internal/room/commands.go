@@ -121,17 +121,22 @@ func withContents(outcome *signalpb.Event, command *clusterpb.Command) *signalpb
 func (s *State) Decide(command *clusterpb.Command, afford func(*logpb.Entry)) []*logpb.Entry {
 	var entries []*logpb.Entry
 	last := s.Command(command)
-	if command.Metadata != "" && last.Event.GetRejected() == nil {
-		entries = append(entries, &logpb.Entry{Event: last.Event, Detail: last.Detail})
-		metadata := &signalpb.Change{Kind: &signalpb.Change_Metadata{Metadata: &signalpb.Metadata{Value: command.Metadata}}}
-		last = s.Command(&clusterpb.Command{Id: command.Id, Digest: command.Digest, Change: metadata})
+	if (command.Metadata != "" || command.RestId != 0) && last.Event.GetRejected() == nil {
+		if entries = append(entries, last); command.RestId == 0 {
+			last.Command, last.Digest = 0, 0
+		}
+		rest := &clusterpb.Command{Id: cmp.Or(command.RestId, command.Id), Digest: command.Digest}
+		if command.Metadata != "" {
+			rest.Change = &signalpb.Change{Kind: &signalpb.Change_Metadata{Metadata: &signalpb.Metadata{Value: command.Metadata}}}
+		}
+		last = s.Command(rest)
 	}
 	afford(last)
 	refusal := last.Event.GetRejected()
 	if refusal == nil {
 		return append(entries, last)
 	}
-	if refusal.RetryAfterMs > 0 && command.Digest != 0 {
+	if last.Command = command.Id; refusal.RetryAfterMs > 0 && command.Digest != 0 {
 		// It is the fate of this attempt's copies, and leaves the key free for the next.
 		last.Command, last.Digest = command.Attempt, 0
 	}

@@ -150,7 +150,8 @@ func Rejection(why *signalpb.Error) *signalpb.Event {
 
 // Reject turns an entry that is yet to be added into the rejection of what it answers.
 func Reject(entry *logpb.Entry, why *signalpb.Error) {
-	entry.Event.Kind, entry.Detail = Rejection(why).Kind, nil
+	entry.Event = &signalpb.Event{Actor: entry.Event.GetActor(), Counter: entry.Event.GetCounter(), Kind: Rejection(why).Kind}
+	entry.Detail = nil
 }
 
 // decision fills in its entry as it goes; a refusal discards that.

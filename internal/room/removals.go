@@ -1,6 +1,7 @@
 package room
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -52,10 +53,11 @@ func (s *State) cutoff(held heldToken, nowUs int64) int64 {
 // bar keeps an identity's present tokens out, and forgets the role that it had.
 func (s *State) bar(identity string, held heldToken, nowUs int64) {
 	earlier, untilUs := s.removals[identity], nowUs+removalCarriesFor.Microseconds()
+	expiresUs := cmp.Or(held.GetExpiresUs(), untilUs) // The first version logged nothing of the token.
 	removal := &logpb.Removal{
 		Identity:  identity,
 		CutoffUs:  max(s.cutoff(held, nowUs), earlier.GetCutoffUs()),
-		ExpiresUs: max(min(held.GetExpiresUs(), untilUs), earlier.GetExpiresUs()),
+		ExpiresUs: max(min(expiresUs, untilUs), earlier.GetExpiresUs()),
 	}
 	if s.Remembers() {
 		removal.UntilUs = untilUs

@@ -275,6 +275,40 @@ func TestMakingARoomIsOneDecision(t *testing.T) {
 	})
 }
 
+func TestAnOlderGatewaysRepeatOfMakingARoomChangesNothing(t *testing.T) {
+	for _, metadata := range []string{"", "agenda"} {
+		t.Run(metadata, func(t *testing.T) {
+			atDesk(t, func(d *desk) {
+				open := changeOf(`policy {locked: false}`)
+				d.command(&clusterpb.Command{Id: 1, RestId: 2, Digest: 1, Create: true, Change: open, Metadata: metadata})
+				d.admin(`policy {locked: true}`)
+				d.admin(`metadata {value: "changed"}`)
+				d.command(&clusterpb.Command{Id: 1, Digest: 1, Create: true, Change: open})
+				d.command(&clusterpb.Command{Id: 2, Digest: 1, Create: true, Change: changeOf(`metadata {value: "agenda"}`)})
+				expect(t, "the lock", d.state().Policy().GetLocked(), true)
+				expect(t, "the metadata", d.state().RosterHead().Metadata, "changed")
+			})
+		})
+	}
+}
+
+func TestARemovalOutlastsItsMeetingThoughTheLogKnowsNothingOfTheToken(t *testing.T) {
+	for _, version := range []uint32{2, 3} {
+		t.Run(fmt.Sprint(version), func(t *testing.T) {
+			atDesk(t, func(d *desk) {
+				d.fleetAt(version)
+				eve := d.pass("eve")
+				eve.IssuedUs, eve.ExpiresUs = 0, 0
+				d.join(eve)
+				d.about("eve", `leave {}`)
+				d.admin(`end {}`)
+				d.join(d.pass("bob"))
+				expect(t, "her join to the next meeting", d.join(eve).closed.GetCode(), forbidden)
+			})
+		})
+	}
+}
+
 func TestAKeyIsFreeAfterARefusalThatAsksForAnotherTry(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		d.join(d.pass("ada"))

@@ -269,7 +269,7 @@ func TestNoMeetingStartsInAnEndedLogWhileTheFleetMakesNoRooms(t *testing.T) {
 		expect(t, "a running meeting takes a join", d.arrive(d.asking("ada")).attached != nil, true)
 		d.admin(`end {}`)
 		expect(t, "the next meeting's first join", d.arrive(d.asking("bob")).closed.GetCode(), signalpb.Error_CODE_FULL)
-		expect(t, "a call that makes it", d.command(&clusterpb.Command{Create: true}).GetRejected().GetCode(), signalpb.Error_CODE_FULL)
+		expect(t, "a call that makes it", d.command(&clusterpb.Command{Create: true, Retry: true}).GetRejected().GetCode(), signalpb.Error_CODE_FULL)
 		crowd(false)
 		expect(t, "with space, a join gets in", d.arrive(d.asking("bob")).attached != nil, true)
 	})

@@ -88,22 +88,21 @@ func (r *requests) command(command *clusterpb.Command, storeHint bool, answer fu
 			answer(room.Rejection(r.outage(storeHint)))
 			return true
 		}
-		if room.Creates(command) && !command.Retry && r.meeting.crowdedOut() {
-			answer(room.Rejection(full()))
-			return true
-		}
-		if room.Creates(command) && !r.meeting.possible() {
+		afford := func(entry *logpb.Entry) { r.budget.charge(&r.budget.admin, entry) }
+		if room.Creates(command) && r.meeting.crowdedOut() {
+			afford = func(entry *logpb.Entry) { room.Reject(entry, full()) }
+		} else if room.Creates(command) && !r.meeting.possible() {
 			return false
 		}
-		outcome = r.decide(command)
+		outcome = r.decide(command, afford)
 	}
 	r.journal.after(func() { answer(outcome) })
 	return true
 }
 
 // decide logs all that a command comes to, or only its refusal, and returns the outcome.
-func (r *requests) decide(command *clusterpb.Command) *signalpb.Event {
-	entries := r.state.Decide(command, func(entry *logpb.Entry) { r.budget.charge(&r.budget.admin, entry) })
+func (r *requests) decide(command *clusterpb.Command, afford func(*logpb.Entry)) *signalpb.Event {
+	entries := r.state.Decide(command, afford)
 	outcome := entries[len(entries)-1].Event
 	r.journal.Together(func() {
 		if room.Creates(command) && outcome.GetRejected() == nil {

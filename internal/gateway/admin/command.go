@@ -73,14 +73,18 @@ func (c *call) submit(command *clusterpb.Command, parts ...any) (_ *signalpb.Eve
 		}
 		command.Digest = hash(fmt.Sprintf("%q %d %x", key, life, body))
 	}
-	command.Room = c.room
-	command.Id = hash(fmt.Sprintf("%q %q %q", c.Method, c.target(), cmp.Or(key, rand.Text())) + fmt.Sprint(parts...))
+	command.Room, command.Id = c.room, c.commandID(parts...)
 
 	reply, err := c.Command(c.Context(), command)
 	if rejected := reply.GetOutcome().GetRejected(); rejected != nil {
 		return nil, rejection(rejected)
 	}
 	return reply.GetOutcome(), err
+}
+
+// commandID is the same for each try of a call with a key, on gateways of every version, and else random.
+func (c *call) commandID(parts ...any) uint64 {
+	return hash(fmt.Sprintf("%q %q %q", c.Method, c.target(), cmp.Or(c.Header.Get(keyHeader), rand.Text())) + fmt.Sprint(parts...))
 }
 
 // connections asks the room's owner what it has measured: of one identity, or of everybody for "".

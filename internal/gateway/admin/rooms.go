@@ -68,17 +68,27 @@ func (c *call) createRoom() (proto.Message, error) {
 func (c *call) open(m *adminpb.CreateRoom) (*signalpb.Event, error) {
 	metadata := &signalpb.Change{Kind: &signalpb.Change_Metadata{Metadata: &signalpb.Metadata{Value: m.GetMetadata()}}}
 	command := &clusterpb.Command{Create: true, ExpectedSize: m.GetExpectedSize()}
-	if m.GetPolicy() != nil {
-		command.Change, command.Metadata = &signalpb.Change{Kind: &signalpb.Change_Policy{Policy: m.GetPolicy()}}, m.GetMetadata()
-	} else if m.GetMetadata() != "" {
-		command.Change = metadata
+	if m.GetPolicy() == nil {
+		if m.GetMetadata() != "" {
+			command.Change = metadata
+		}
+		return c.submit(command)
 	}
-	event, err := c.submit(command)
-	if err != nil || event.GetPolicy() == nil || m.GetMetadata() == "" {
+	// A gateway of the second version, which may get a repeat, sends the policy and the rest under two ids.
+	command.Change, command.Metadata = &signalpb.Change{Kind: &signalpb.Change_Policy{Policy: m.GetPolicy()}}, m.GetMetadata()
+	if c.Header.Get(keyHeader) != "" {
+		command.RestId = c.commandID()
+	}
+	event, err := c.submit(command, "policy")
+	if err != nil || event.GetPolicy() == nil || m.GetMetadata() == "" && command.RestId == 0 {
 		return event, err
 	}
-	// In a rolling upgrade an older owner sets only the policy.
-	if event, err = c.submit(&clusterpb.Command{Change: metadata, Life: command.Epoch}, "metadata"); err != nil {
+	// This is a repeat, or an older owner has set only the policy.
+	rest := &clusterpb.Command{Change: metadata, Life: command.Epoch}
+	if m.GetMetadata() == "" { // It changes nothing, and takes up the id.
+		rest.Change = &signalpb.Change{Kind: &signalpb.Change_Policy{Policy: &signalpb.Policy{}}}
+	}
+	if event, err = c.submit(rest); err != nil {
 		return nil, pending("the policy is set, and the metadata may not be", err)
 	}
 	return event, nil
