@@ -21,7 +21,7 @@ comes straight back with a new secret, and one that has gone changes nothing. So
 that name trust everything younger. A gateway has a room made only for a join under 20 s old.
 
 **The end remembers** the secrets of its people and guests, and its entry lists each stay, so that any owner can finish their feeds. A released client's guest
-names no meeting on a new connection, so for her sake the log stays for 10 minutes.
+names no meeting on a new connection, so for her sake the log stays while her token lasts, for 10 minutes at least and a day at most.
 
 ## What was turned down
 
@@ -41,5 +41,5 @@ It also doubted the 250 ms, for a gateway whose copy of the clock lags by more. 
 ## Limits
 
 - A gateway of an older build sends no age and no meeting, and a worker of one deletes an ended log at once. The horizon and the end's memory need room version 3.
-- A released client's guest who is offline for over 10 minutes across the end looks like a newcomer.
-- A guest whose token has expired needs a fresh one after a new era, as participants do. Before, she kept her place if her connection held.
+- A released client's guest who is offline for over a day after the end, with a token that lasts, looks like a newcomer.
+- A guest whose token has expired needs a fresh one after a new era, unless [her connection held](bugs/113-guest-in-a-new-era.md).

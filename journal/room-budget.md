@@ -15,7 +15,7 @@ that could never commit. `TestAChattyRoomIsRefusedTheExcessAndGoesOn` printed "t
 | Refuse while the kept history is large | Stop and go: nothing passes until the next snapshot, the quiet people's messages included |
 | **A rate for the room, and trimming by size behind it** | Chosen |
 
-The figures follow from the store, which drops all history when a snapshot finds over 36 MiB. Up to 4 MiB accrue before a snapshot is due
+The figures follow from the store, which trims a room by itself when a snapshot finds over 36 MiB. Up to 4 MiB accrue before a snapshot is due
 and 4 more before it commits, so 26 are kept. At 256 KiB a second, 50 s are 12.5 MiB, which leaves a burst of 12.
 
 Each part does something that the others do not:

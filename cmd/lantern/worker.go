@@ -27,7 +27,7 @@ type workerCommand struct {
 	MediaAdvertise []netip.Addr `placeholder:"IP" help:"The addresses that clients send media to, if they are not that of --media."`
 	Loops          int          `placeholder:"N" help:"Forwarding loops. The default is one for each core."`
 	Bandwidth      float64      `placeholder:"MBIT/S" help:"The media that this worker may send, and receive. Admission keeps some spare. By default there is no limit."`
-	Capacity       uint16       `default:"5000" help:"The most participants to take."`
+	Capacity       uint16       `default:"5000" help:"Seats for placing rooms. A call that is running may grow past them, until the load is too high."`
 
 	Host string `help:"The machine, so that spare capacity is kept for its loss."`
 	Zone string `help:"The machine's zone. With several, spare capacity is kept for the loss of one."`

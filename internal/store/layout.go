@@ -32,7 +32,7 @@ func checkRooms(rooms *layout, hello *clusterpb.Hello) error {
 	if rooms == nil || hello.GetNode() != "" || *rooms == layoutOf(hello) {
 		return nil
 	}
-	return &layoutError{"this node holds the rooms of", *rooms, layoutOf(hello)}
+	return &layoutError{"this node holds the rooms, or the logs of ended meetings, of", *rooms, layoutOf(hello)}
 }
 
 // eldest returns the link that decides the layout while there are no rooms, or nil.

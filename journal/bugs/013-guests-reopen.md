@@ -11,4 +11,7 @@ is known by her secret, which the log now has, and keeps for 10 minutes past the
 
 **Tests.** `TestGuestsReopenNoMeeting`, `TestAGuestOrAnOldJoinStartsNoMeeting` and `TestANewEraSendsAGuestToJoinAgain` fail without it. The probes `api/guests-reopen` and `api/guests-reopen-offline` were wrong and are right.
 
-**Cost.** One small entry when a guest reloads, and a log that stays longer. In a new era a guest joins afresh.
+**Cost.** One small entry when a guest reloads, and a log that stays longer. In a new era a guest joined afresh, which was bug [113](113-guest-in-a-new-era.md).
+
+**Later.** A released client's guest who was offline for over 10 minutes still looked like a newcomer. The log now stays until her token expires, after which she is refused anyway, or for a day
+(`TestAnEndedMeetingRemembersAReleasedClientsGuestWhileHerTokenLasts`). Beyond that no fix is possible: her join is then byte for byte that of a newcomer whose first attempt was lost, and only a log that is kept for ever could tell them apart.

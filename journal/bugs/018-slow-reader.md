@@ -13,4 +13,5 @@ at most every 3 s, and again to each new owner. History is kept from there, with
 
 **Cost.** In a busy room, up to one small message to the owner for each ping. The gateway takes the room's lock for it, after the pong has left.
 
-**Left.** A released client says nothing of its position, and is served as before.
+**Released clients** say nothing of their position, but their WebSocket answers a Ping frame when it reads one. So the gateway sends them one with the feed's position, at most every 3 s and only after
+an event, and takes the echo for their word. `TestTheOwnerHearsOfAReleasedClientThatIsBehind` fails without it. The kernel's count of unsent bytes would miss what lies in the client's own buffer.

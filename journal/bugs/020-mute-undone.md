@@ -17,4 +17,5 @@ A resume that met a time-out which had yet to commit was sent that `left`, and d
 
 **Cost.** Somebody who was muted, timed out and reloaded has to unmute once more.
 
-**Left, by reading.** Somebody who is still in the room, and must join again because the history has given way, replaces herself as a reload does. A mute that she had not read is not carried over.
+**Later.** Somebody who is still in the room, and must join again because the history has given way, replaces herself as a reload does, and lost the mute. The owner now logs that her feed is lost before it tells her,
+and her next stay then inherits as after a time-out. A reload still inherits nothing. `TestAMuteHoldsForSomebodyWhoseHistoryHasGone` fails without it. That `REJOIN` now waits for a commit.

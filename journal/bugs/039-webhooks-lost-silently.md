@@ -30,4 +30,8 @@ can no longer be read at the last position notified; marks would have gathered w
 **Cost.** One small entry before each snapshot of a room that has changed, and about one ended log for each worker while the endpoint is dead. A new era brings one notice from each worker. A notice
 can be needless: if webhooks are turned on under running calls, or an owner dies just after its log has risen to version 3.
 
-**What is left.** If every worker restarts together with a new era, none sees it rise, and the app learns of it from the `era` of the next event.
+**Later.** If every worker restarted together with a new era, none saw it rise. The leader that begins an era now tells its first workers so, for five minutes (`TestTheFirstWorkersOfANewEraAreToldOfIt`,
+`TestAWorkerThatStartsInANewEraTellsTheAppOnce`).
+
+**No fix.** If every disk is gone too, or that leader falls before any worker is back, nothing that runs has seen the old era. The app learns of it from the `era` of the next event.
+A room of version 2 cannot tell a gap from a trim after a second takeover, since its older owners log nothing before they trim.

@@ -37,4 +37,9 @@ is now closed for its silence before it reaches them.
 | `Report` | **Each new path wrote a line to the log,** 200 a second. Now one a second (`TestReportsOfNewPathsDoNotFillTheLog`) |
 | `Confirm`, `Reach`, `Ping`, lossy | Constant work, within the sender's rates |
 
-**Cost.** One token bucket for each turn that reads. Before its upgrade a connection is still read by `net/http` as fast as it sends, on its own goroutine, for 10 s a request.
+**Cost.** One token bucket for each turn that reads.
+
+**Later.** Before its upgrade a connection was still read as fast as it sent. It now has 64 KiB a second below TLS, after a burst that holds the largest request and that each valid admin token renews.
+`TestAConnectionIsReadSlowlyUnlessItShowsAnAdminToken` fails without it.
+
+A sender's limits stay those of one gateway. They protect that gateway, and sharing them would take a store, which gateways must work without. What she costs her room through all of them together is charged by its owner ([42](042-owner-backlog.md)).

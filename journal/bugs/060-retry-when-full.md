@@ -12,4 +12,9 @@
 
 **Cost.** A join that is in flight at a takeover is refused if the successor is full.
 
-`FULL` for a retry is no promise that an earlier copy, still on its way, cannot commit once there is room. Both clients keep the secret, so their next try finds that stay.
+**Later.** An earlier copy, still on its way, could commit after its repeat had been refused: for `FULL`, a lock or a cap. The owner now logs the secret of a repeated join that it refuses, and a copy that would get in later gets `REJOIN`.
+If there was no room, the store's leader remembers when it refused to make one, and that becomes the new log's horizon. `TestNoCopyOfARefusedJoinGetsInLater` and `TestNoCopyOfAJoinGetsIntoARoomThatWasRefusedSince` fail without it.
+It costs one entry for each such secret, and one more round trip for a client that keeps trying.
+
+**Open.** The next leader does not know of those refusals (`TestANewRoomsOwnerHearsWhenAnEarlierLeaderRefusedIt`). We tried taking the start of each term for a refusal of every name. That sent `REJOIN` to every
+join that had waited out an election, and the seeded schedules failed. Logging them would let anybody with a token write to a store that is refusing rooms, and needs a new format.
