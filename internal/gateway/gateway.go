@@ -8,6 +8,7 @@ package gateway
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/tls"
 	"errors"
 	"io"
@@ -167,7 +168,8 @@ func start(ctx context.Context, cfg Config, conns *connections, backlog backlog)
 	g.store = shards.Dial(ctx, shards.Config{
 		Shards: cfg.Shards,
 		TLS:    cfg.Credentials.ClientTLS(credentials.Store),
-		Hello:  &clusterpb.Hello{Gateway: cfg.Name, Build: cfg.Build},
+		// The store tells gateways apart by this, and two may have been given one name.
+		Hello: &clusterpb.Hello{Gateway: cfg.Name + "/" + rand.Text()[:8], Build: cfg.Build},
 		OnLeader: func(shard int) {
 			<-dialled
 			g.rooms.sync(shard)

@@ -24,3 +24,18 @@ func TestAGatewayIsNotReadyBeforeItHasHeardAWorker(t *testing.T) {
 	must(t, worker.Resume())
 	must(t, gateway.Ready(t.Context()))
 }
+
+func TestACordonedWorkerIsNeverReadyAfterARestart(t *testing.T) {
+	l := startLive(t, 2)
+	worker := l.Process("w1")
+	l.cli("workers", "drain", "--cordon", worker.Name)
+	for range 3 {
+		must(t, worker.Drain())
+		must(t, worker.Restart(t.Context()))
+		for says, began := "", time.Now(); !strings.Contains(says, "cordoned"); says = readiness(worker) {
+			if strings.TrimSpace(says) == "ok" || time.Since(began) > patience {
+				t.Fatalf("its /readyz says %q", says)
+			}
+		}
+	}
+}

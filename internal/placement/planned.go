@@ -107,7 +107,7 @@ func (p *Placer) refuge(r *room) (to *worker, wait bool) {
 		return best, !best.idle(p.now.Add(largeLead))
 	}
 	to = p.destination(r, func(w *worker) float64 {
-		if !w.idle(p.now) || w.quarantined > 0 || !p.trusted(w) || p.fill(w, r.weight()) >= max(hotFill, p.meanFill+evenMargin) {
+		if !w.idle(p.now) || w.quarantined > 0 || !p.trusted(w) || p.unproven(w) || p.fill(w, r.weight()) >= max(hotFill, p.meanFill+evenMargin) {
 			return math.Inf(1)
 		}
 		return youngFirst(w)

@@ -178,6 +178,23 @@ func TestAWorkerThatKeepsCrashingIsNotFedHealthyCalls(t *testing.T) {
 	}
 }
 
+func TestDrainsWaitForABusyWorkerRatherThanFeedOneThatKeepsCrashing(t *testing.T) {
+	f := newFleet(t, 3)
+	f.populate(18, 2)
+	bad := f.add(named("bad"))
+	for range 2 {
+		f.run(12 * time.Second)
+		bad = f.restart(bad, time.Second)
+	}
+	f.run(3 * time.Second)
+	f.Drain(f.members[0].id(), true)
+	f.Drain(f.members[1].id(), true)
+	f.emptied(f.members[0])
+	if f.emptied(f.members[1]); f.roomsOn(bad) > 0 {
+		t.Errorf("it was given %d rooms", f.roomsOn(bad))
+	}
+}
+
 func TestCrashesWithAGoodRunBetweenThemAreNotInARow(t *testing.T) {
 	f := newFleet(t, 1)
 	f.populate(1, 5)

@@ -91,24 +91,25 @@ func (r *reach) assess(now time.Time, gateways int) (cutOff bool) {
 // weighGateways finds the gateways that have lost every worker. The fault is then on their
 // side, so they rule no worker out, unless there is no other gateway to go by.
 func (p *Placer) weighGateways() {
-	e, heard, lost := &p.evidence, 0, map[string]int{}
+	e := &p.evidence
 	if e.gateways == 0 && (len(p.rooms) == 0 || p.now.Sub(e.began) > cutOffAfter) {
 		e.noGatewaysAt = p.now
 	}
-	for _, w := range p.workers {
-		if w.alive() && !w.doubted() {
-			heard++
-			for gateway := range w.lostBy {
-				lost[gateway]++
+	blind := map[string]spell{}
+	for _, gateway := range p.gatewaysThatLost(0) {
+		blind[gateway] = e.blind[gateway]
+	}
+	// One that is blind has yet to report on a worker that has just started.
+	if len(e.blind) > 0 {
+		for _, gateway := range p.gatewaysThatLost(2 * cutOffAfter) {
+			if s, was := e.blind[gateway]; was {
+				blind[gateway] = s
 			}
 		}
 	}
-	blind := map[string]spell{}
-	for gateway, count := range lost {
-		if s := e.blind[gateway]; count == heard {
-			s.track(p.now, true)
-			blind[gateway] = s
-		}
+	for gateway, s := range blind {
+		s.track(p.now, true)
+		blind[gateway] = s
 	}
 	e.blind = blind
 	for _, w := range p.workers {
@@ -122,6 +123,25 @@ func (p *Placer) weighGateways() {
 			w.outOfReach = 2*credible >= e.gateways-len(blind)
 		}
 	}
+}
+
+// gatewaysThatLost returns those that have lost every worker that the store hears, of an age or more.
+func (p *Placer) gatewaysThatLost(age time.Duration) (gateways []string) {
+	heard, lost := 0, map[string]int{}
+	for _, w := range p.workers {
+		if w.alive() && !w.doubted() && (age == 0 || p.now.Sub(w.Started) >= age) {
+			heard++
+			for gateway := range w.lostBy {
+				lost[gateway]++
+			}
+		}
+	}
+	for gateway, count := range lost {
+		if count == heard {
+			gateways = append(gateways, gateway)
+		}
+	}
+	return gateways
 }
 
 // lostBy yields the gateways that have no link to the worker.

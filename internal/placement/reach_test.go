@@ -177,6 +177,27 @@ func TestAGatewayThatReachesNoWorkerStopsNoDrain(t *testing.T) {
 	f.expectWithin(f.emptied(f.members[0]), 0, time.Second)
 }
 
+func TestANewWorkerDoesNotClearABlindGateway(t *testing.T) {
+	f := newFleet(t, 2)
+	f.SetGateways(2)
+	lost := f.members
+	f.eachTick = func() {
+		for _, m := range lost {
+			f.Sight(f.time, "b", &clusterpb.ReachReport{Worker: m.id(), LinkLost: true})
+		}
+	}
+	f.run(4 * time.Second)
+	f.add()
+	for i := range 40 {
+		if f.run(100 * time.Millisecond); i == 5 {
+			lost = f.members
+		}
+		if !f.GatewayStanding("b").Unlinked || f.WorkerStanding(1).Unlinked {
+			t.Fatalf("after %d00 ms the gateway is ready, or an old worker is not", i+1)
+		}
+	}
+}
+
 func TestAHaltedDrainTriesTheUnreachedWorkerAgain(t *testing.T) {
 	f := newFleet(t, 1)
 	f.populate(5, 2)
@@ -197,5 +218,6 @@ func TestAHaltedDrainTriesTheUnreachedWorkerAgain(t *testing.T) {
 	}
 	// The network is mended, which the worker can tell only from a client.
 	f.eachTick = func() { fresh.unreached = fresh.unreached && f.roomsOn(fresh) == 0 }
-	f.emptied(old)
+	f.until(func() bool { return !fresh.unreached })
+	f.expectWithin(f.emptied(old), 0, 10*time.Second)
 }

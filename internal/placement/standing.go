@@ -15,6 +15,12 @@ func (p *Placer) WorkerStanding(id uint64) Standing {
 	return s
 }
 
+// Knows reports whether a worker has been observed, so that its standing is true.
+func (p *Placer) Knows(id uint64) bool {
+	i, found := p.find(id)
+	return found && p.workers[i].observed
+}
+
 // GatewayStanding returns a gateway's standing.
 func (p *Placer) GatewayStanding(name string) Standing {
 	blind := p.evidence.blind[name]

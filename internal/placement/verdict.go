@@ -269,13 +269,13 @@ func (p *Placer) fail(w *worker, finding Finding) {
 // the rooms that nobody else could take.
 func (p *Placer) reconsider(w *worker) {
 	// An unreachable worker never stopped its heartbeats. Only a call could show
-	// that it is well again, so it is the last resort for as long as can be.
+	// that it is well again, so without a trial it is the last resort for as long as can be.
 	foundUnreachable := w.failed == Unreachable
 	if w.Heartbeat == nil || w.suspected() || p.disqualified(w) || foundUnreachable && p.now.Sub(w.failedAt) < w.probation {
 		return
 	}
 	w.failed, w.trustedAt = "", p.now.Add(w.probation)
-	if foundUnreachable {
+	if foundUnreachable && w.lent == nil {
 		w.trustedAt = p.now.Add(maxProbation)
 	}
 	for _, r := range w.rooms {

@@ -162,7 +162,7 @@ func (l *leader) fence(ctx context.Context) error {
 		if err := l.apply(batch); err != nil {
 			return err
 		}
-		cfg := lead.Config{Number: l.progress(), Quorum: len(l.cfg.Member.Peers)/2 + 1, Retention: l.cfg.retention, Describe: l.describe}
+		cfg := lead.Config{Number: l.progress(), Retention: l.cfg.retention, Describe: l.describe}
 		now = time.Now()
 		if l.table.Len() > 0 {
 			cfg.Outage = now.Sub(l.clock.when(previous.Time))
@@ -201,6 +201,7 @@ func (l *leader) startRound(writer *batchlog.Writer) {
 	}
 	var batch []byte
 	if mustPlace || !l.term.OnlyWrites() {
+		l.term.SetQuorum(l.member.Quorum())
 		l.placed, batch = now, l.term.Seal(l.observer.view(), heartbeat)
 	} else {
 		batch = l.term.SealWrites(heartbeat)

@@ -144,6 +144,10 @@ func (h *heart) ready(stores *shards.Set) error {
 		if !stores.Available(shard) {
 			return fmt.Errorf("store shard %d is unavailable: %v", shard, stores.Health(shard))
 		}
+		// A leader of an older build names no history, and sends no standing.
+		if stores.History(shard) != 0 && !h.worker.census.standings.heard(shard) {
+			return fmt.Errorf("store shard %d has yet to say whether this worker may have rooms", shard)
+		}
 	}
 	return cmp.Or(h.progress.Check("a forwarding loop"), h.worker.census.reachable(), h.worker.census.standings.check(h.worker.keepalives.linked.Load()))
 }

@@ -32,6 +32,12 @@ func (s *standings) note(shard int, standing *clusterpb.Standing) (newEra bool) 
 	return (before != 0 || standing.NewEra) && standing.Era > before
 }
 
+func (s *standings) heard(shard int) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.byShard[shard] != nil
+}
+
 func (s *standings) crowded(shard int) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -58,6 +58,9 @@ func (t *Term) TellStandings() {
 	}
 	era, newEra, crowded := t.table.Header().Era, t.cfg.NewEra && t.now.Sub(t.firstWorker) < newEraNotice, t.Placer.Crowded()
 	for _, id := range slices.Sorted(maps.Keys(t.workers)) {
+		if !t.Placer.Knows(id) {
+			continue
+		}
 		for _, link := range t.workers[id].links {
 			link.tell(standing{t.Placer.WorkerStanding(id), newEra, crowded}, era)
 		}

@@ -189,6 +189,9 @@ func (t *Term) Handle(from *Peer, m *clusterpb.ToStore) {
 	}
 }
 
+// SetQuorum changes Config.Quorum, as when the store grows.
+func (t *Term) SetQuorum(quorum int) { t.cfg.Quorum = quorum }
+
 // Seal places rooms by the leader's view of the workers, and returns the round's
 // batch. If nobody waits for that and it is not forced, the round is dropped, with nil.
 func (t *Term) Seal(view []placement.Observation, force bool) []byte {

@@ -259,6 +259,9 @@ func (m *Member) Needed() bool {
 	return seen != nil && len(*seen)-1 < majority(len(m.peers.known()))
 }
 
+// Quorum is a majority of the voters. While a store grows, they are fewer than Config.Peers.
+func (m *Member) Quorum() int { return majority(m.Raft().Status().Members.Voters()) }
+
 // Stalled reports whether a write has waited seconds for this node's disk.
 func (m *Member) Stalled() bool { return m.status().Stalled }
 

@@ -98,3 +98,21 @@ func TestReplaceANodeUnderANewName(t *testing.T) {
 		})
 	}
 }
+
+// Workers are failed by a majority of the nodes that vote, which a longer list of peers must not raise.
+func TestTheQuorumIsOfVotersAndNotOfNames(t *testing.T) {
+	t.Parallel()
+	s := startStore(t, 3)
+	n := s.followers()[0]
+	stopCleanly(n)
+	s.addNode()
+	s.addNode()
+	start(n)
+	s.await(s.nodes[:3]...)
+	n.use(func(m *Member) bool {
+		if m.Quorum() != 2 {
+			t.Errorf("the quorum of three voters is %d", m.Quorum())
+		}
+		return true
+	})
+}
