@@ -118,6 +118,12 @@ func (c *rotateRetireCommand) sealingKeyHolders(ctx context.Context) (map[string
 		if err != nil {
 			return nil, fmt.Errorf("listing the rooms of shard %d: %w", shard, errors.Join(err, reads.Wait()))
 		}
+		for _, w := range reply.GetShard().GetWorkers() {
+			if known := int(w.GetHello().GetShards()); known > store.Count() {
+				return nil, fmt.Errorf("--store must name every shard, since calls in any may hold a key: worker %s has %d shards, and this has %d",
+					w.GetHello().GetWorker().GetName(), known, store.Count())
+			}
+		}
 		for _, r := range reply.GetShard().GetRooms() {
 			reads.Go(func() error {
 				ids, err := sealingKeysOf(ctx, store, shard, r.GetRoom())

@@ -178,6 +178,19 @@ func TestRunbookRotateKeys(t *testing.T) {
 	d.must(d.join("newcomer", client.Config{}).WaitMedia(t.Context()))
 }
 
+func TestRetireRefusesToLookAtOnlySomeShards(t *testing.T) {
+	c := clustertest.Start(t, cluster.Config{StoreNodes: 6, Workers: 1})
+	var first []string
+	for _, node := range c.Processes(cluster.Store)[:3] {
+		first = append(first, node.Listen.String())
+	}
+	dir := filepath.Dir(c.Credentials(credentials.Admin))
+	output, err := c.Command("credentials", "rotate", "retire", dir, "--store", strings.Join(first, ",")).CombinedOutput()
+	if err == nil || !strings.Contains(string(output), "2 shards") {
+		t.Errorf("%v: %s", err, output)
+	}
+}
+
 func TestRunbookLoseStoreNodes(t *testing.T) {
 	d := newDrill(t)
 	nodes := d.cluster.Processes(cluster.Store)

@@ -28,8 +28,8 @@ const (
 	Tokens       Kind = "tokens"
 )
 
-// nextDir holds a second set of role folders, between Add and Use.
-const nextDir = "next"
+// nextDir holds a second set of role folders, between Add and Use. It is made and deleted as draftDir.
+const nextDir, draftDir = "next", "next.tmp"
 
 type keyFile struct {
 	kind  Kind
@@ -46,7 +46,7 @@ func Add(dir string, kinds []Kind) error {
 	}
 	next := filepath.Join(dir, nextDir)
 	if _, err := os.Stat(next); errors.Is(err, fs.ErrNotExist) {
-		draft := next + ".tmp"
+		draft := filepath.Join(dir, draftDir)
 		if err := errors.Join(os.RemoveAll(draft), Init(draft)); err != nil {
 			return err
 		}
@@ -98,7 +98,12 @@ func Use(dir string) error {
 	if err != nil {
 		return err
 	}
-	return os.RemoveAll(next)
+	// A crash must leave all of it under that name, or nothing.
+	spent := filepath.Join(dir, draftDir)
+	if err := errors.Join(os.RemoveAll(spent), os.Rename(next, spent), disk.SyncDir(dir)); err != nil {
+		return err
+	}
+	return os.RemoveAll(spent)
 }
 
 // useCertificates switches only if every role trusts the new authority.

@@ -63,6 +63,11 @@ func (d *PendingBatch) enqueue(j job) {
 	}
 }
 
+// copying reports whether a room's Rewrite has begun, and has yet to end.
+func (d *PendingBatch) copying(room string) bool {
+	return d.Chunking() && d.jobs[0].Room == room && d.jobs[0].state == nil && d.jobs[0].sent > 0
+}
+
 // Chunking reports whether ChunkedWrite has work.
 func (d *PendingBatch) Chunking() bool { return len(d.jobs) > 0 }
 

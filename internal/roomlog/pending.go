@@ -207,12 +207,13 @@ func (d *PendingBatch) Append(w Writer, position uint64, entries [][]byte, told 
 }
 
 // Snapshot replaces a room's snapshot, and drops the records before keepFrom
-// that it covers. A large state is kept for ChunkedWrite, which may yet drop it.
+// that it covers. A large state is kept for ChunkedWrite, which may yet drop it. So is one that
+// would end a copy of the room, unless the room needs the space.
 func (d *PendingBatch) Snapshot(w Writer, position uint64, state []byte, keepFrom uint64) error {
 	h, keepFrom, err := d.checkSnapshot(w, position, len(state), keepFrom)
 	switch {
 	case err != nil:
-	case len(state) > d.pieceSize:
+	case len(state) > d.pieceSize, len(state) > 0 && d.copying(w.Room) && len(state)+h.recordsSize <= trimSize:
 		d.enqueue(job{Writer: w, position: position, keepFrom: keepFrom, state: state})
 	default:
 		d.putSnapshot(w.Room, h, position, keepFrom, content{bytes: state})

@@ -450,6 +450,27 @@ func TestLargeRoomGoesInPiecesWhileItChanges(t *testing.T) {
 	}
 }
 
+func TestACopyEndsThoughItsRoomKeepsTakingSnapshots(t *testing.T) {
+	s := newShard(t)
+	s.pieceSize = 8
+	w := s.claim("r", 7)
+	s.expect(s.add(w, 2, strings.Repeat("x", 40)), nil)
+	s.commit()
+	s.commit()
+	began := s.Header.Time
+	s.Rewrite("r")
+	for range 30 {
+		s.ChunkedWrite()
+		s.commit()
+		s.expect(s.Snapshot(w, 2, []byte("S"), 1), nil)
+	}
+	s.settle()
+	if _, stale := s.Survey(began); len(stale) > 0 {
+		t.Error("the room was never copied")
+	}
+	s.expectLog(s.table.Room("r").Log(0, true), "S@2 from 1: claim7 "+strings.Repeat("x", 40))
+}
+
 func TestLargestRoomMakesNoLargeBatch(t *testing.T) {
 	s := newShard(t)
 	w := s.claim("r", 7)

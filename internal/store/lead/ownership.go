@@ -9,6 +9,19 @@ import (
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
+const (
+	// maxLogBacklog takes some 30 ms at 1 Gbit/s, which is more than passes between two rounds.
+	maxLogBacklog = 4 << 20
+	// smallLog is sent whatever the backlog, so that a new room waits for no takeover.
+	smallLog = 4 << 10
+)
+
+// owedAssign is a room that is to be sent to its owner, who has the log through loaded already.
+type owedAssign struct {
+	room          string
+	epoch, loaded uint64
+}
+
 // announce tells everyone of the round's claims. Peers that have not sent their
 // Sync yet learn of them from its answer.
 func (t *Term) announce(r *round, clock int64) {
@@ -100,6 +113,10 @@ func (t *Term) assign(to sender, owner *clusterpb.Hello, room *roomlog.Room, loa
 		}
 		return
 	}
+	if s := t.workers[owner.GetWorker().GetId()]; s != nil && room.Size() > smallLog && s.backedUp() {
+		s.owed = append(s.owed, owedAssign{room.Name, room.Claim.GetEpoch(), loaded})
+		return
+	}
 	m := &clusterpb.Assign{TimeUs: clock}
 	if loaded > 0 && room.Keeps(loaded+1) {
 		m.Log, m.Prepared = room.Log(loaded+1, false), loaded
@@ -110,4 +127,17 @@ func (t *Term) assign(to sender, owner *clusterpb.Hello, room *roomlog.Room, loa
 		m.Version, m.RefusedUs = max(t.Placer.CommonVersion(), 1), t.refusals.latest(room.Name)
 	}
 	to.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Assign{Assign: m}})
+}
+
+// assignOwed goes on with the Assigns that have waited, for as long as the links take them.
+func (t *Term) assignOwed(clock int64) {
+	for _, s := range t.workers {
+		for len(s.owed) > 0 && !s.backedUp() {
+			next := s.owed[0]
+			s.owed = s.owed[1:]
+			if room := t.table.Room(next.room); room != nil && room.Claim.GetEpoch() == next.epoch {
+				t.assign(s, s.hello, room, next.loaded, clock)
+			}
+		}
+	}
 }

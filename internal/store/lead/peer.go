@@ -48,6 +48,13 @@ type sender interface{ Send(proto.Message) }
 type subscriber struct {
 	hello *clusterpb.Hello
 	links []*Peer
+	// owed has the rooms whose Assigns wait for the links to drain, oldest first.
+	owed []owedAssign
+}
+
+// backedUp reports whether a log should wait. Acknowledgements queue behind what is sent, and a link that overflows is closed.
+func (s *subscriber) backedUp() bool {
+	return slices.ContainsFunc(s.links, func(p *Peer) bool { return !p.gone() && p.Backlog() > maxLogBacklog })
 }
 
 func (s *subscriber) Send(m proto.Message) {
@@ -68,7 +75,7 @@ func (ss subscribers) add(link *Peer) {
 	if old := ss[link.worker()]; old != nil {
 		links = append(links, slices.DeleteFunc(old.links, func(other *Peer) bool { return other == link || other.gone() })...)
 	}
-	ss[link.worker()] = &subscriber{link.Hello, links}
+	ss[link.worker()] = &subscriber{hello: link.Hello, links: links}
 	maps.DeleteFunc(ss, func(_ uint64, s *subscriber) bool {
 		return !slices.ContainsFunc(s.links, func(p *Peer) bool { return !p.gone() })
 	})

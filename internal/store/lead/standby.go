@@ -61,7 +61,7 @@ func (t *Term) sendStandbys(plan []placement.Standby) {
 // send reports whether the room was needed, and fitted the budget.
 func (s *standbys) send(to *subscriber, room *roomlog.Room, now time.Time, clock int64) bool {
 	last, epoch := s.sent[room.Name], room.Claim.GetEpoch()
-	if last.to == to && last.epoch == epoch && now.Sub(last.at) < standbyFresh || !s.budget.AllowN(now, room.Size()-room.HistorySize()) {
+	if last.to == to && last.epoch == epoch && now.Sub(last.at) < standbyFresh || to.backedUp() || !s.budget.AllowN(now, room.Size()-room.HistorySize()) {
 		return false
 	}
 	s.sent[room.Name] = standby{to, epoch, room.End, now}

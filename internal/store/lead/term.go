@@ -152,6 +152,7 @@ func (t *Term) Begin(now time.Time, clock int64) {
 	t.now = now
 	t.pendingBatch.Begin(clock)
 	t.releaseFull()
+	t.assignOwed(clock)
 	t.upkeep.run(t.pendingBatch, now, clock-t.cfg.Retention.Microseconds())
 }
 

@@ -1,0 +1,26 @@
+package lead
+
+import "testing"
+
+// backedUp is a link with a backlog that a test sets.
+type backedUp struct {
+	Link
+	backlog int
+}
+
+func (l *backedUp) Backlog() int { return l.backlog }
+
+func TestALargeLogWaitsWhileItsOwnersLinkIsBackedUp(t *testing.T) {
+	s, w1, w2, _ := withRoom(t)
+	link := &backedUp{w2.Link, 64 << 20}
+	w2.Link = link
+	s.append(w1, 1, 2, make([]byte, 200<<10))
+	s.view[0].Silence = s.step
+	s.commit("w1: ack r@2", "g: directory -w1 r=w2/2", "w1: revoke r/1 for w2/2")
+	s.commit()
+
+	link.backlog = 0
+	s.term.Begin(s.now, s.now.UnixMicro())
+	s.sent("w2: assign r w2/2 CAUSE_FAILED, 3 records")
+	s.commit()
+}
