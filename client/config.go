@@ -35,7 +35,7 @@ type Config struct {
 	SkipRoster bool
 
 	// OnJoined brings the roster that the events continue from. It runs a
-	// second time only if the store lost the room and the client joined again:
+	// second time if the store lost the room, or the client was away too long, and it joined again:
 	// its tracks are then published anew, but every id has changed and its
 	// slots are empty. Between the two stays, requests are refused with CODE_REJOIN.
 	OnJoined func(self uint32, roster *signalpb.Roster)
@@ -58,7 +58,8 @@ type Config struct {
 	// for five seconds. The client keeps trying.
 	OnMediaState func(error)
 	// OnWaiting says why joins and requests are not being answered, as in an outage
-	// of the store. They stay pending. It is called with nil when the wait is over.
+	// of the store. Those that were under way stay pending, and later ones are
+	// refused with CODE_UNAVAILABLE. It is called with nil when the wait is over.
 	OnWaiting func(*signalpb.Waiting)
 	// OnWaitingRoom says that the join waits for a moderator. Join returns once that is decided.
 	OnWaitingRoom func()

@@ -18,7 +18,7 @@ var (
 	ErrRemoved = errors.New("removed")
 	// ErrReplaced follows another join under the same identity.
 	ErrReplaced = errors.New("replaced")
-	// ErrTimedOut follows too long an absence.
+	// ErrTimedOut follows too long an absence, if the server did not invite the client to join again.
 	ErrTimedOut = errors.New("timed out")
 	// ErrRoomEnded follows the end of the meeting.
 	ErrRoomEnded = errors.New("the room ended")

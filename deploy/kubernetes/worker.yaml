@@ -41,7 +41,7 @@ spec:
             # The brackets are for IPv6, and do no harm to IPv4.
             - {name: LANTERN_LISTEN, value: "[$(NODE_IP)]:7100"}
             - {name: LANTERN_OPS, value: "[$(NODE_IP)]:7109"}
-            # Clients must be able to reach this. See "Public addresses" in docs/deploy.md.
+            # Clients must be able to reach this. See "Workers" in docs/deploy.md.
             - {name: LANTERN_MEDIA_ADVERTISE, value: "$(NODE_IP)"}
           ports:
             - {name: links, containerPort: 7100}

@@ -309,7 +309,7 @@ const (
 	Error_CODE_NOT_FOUND Error_Code = 4
 	// A stated limit on size, number or rate was passed.
 	Error_CODE_LIMIT Error_Code = 5
-	// The store has no quorum. Try again later.
+	// The store has no quorum, or a server is too far behind. Nothing was done: try again later.
 	Error_CODE_UNAVAILABLE Error_Code = 6
 	// No worker has room. Try again later.
 	Error_CODE_FULL Error_Code = 7
@@ -317,7 +317,7 @@ const (
 	Error_CODE_GONE Error_Code = 8
 	// This connection is over but the participant is not: resume on another.
 	Error_CODE_RESUME Error_Code = 9
-	// The store began a new era and forgot the participant: join again.
+	// The participant timed out, or the store has lost it or its feed: join again.
 	Error_CODE_REJOIN Error_Code = 10
 )
 

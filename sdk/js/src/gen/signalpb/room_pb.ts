@@ -1382,7 +1382,7 @@ export enum Error_Code {
   LIMIT = 5,
 
   /**
-   * The store has no quorum. Try again later.
+   * The store has no quorum, or a server is too far behind. Nothing was done: try again later.
    *
    * @generated from enum value: CODE_UNAVAILABLE = 6;
    */
@@ -1410,7 +1410,7 @@ export enum Error_Code {
   RESUME = 9,
 
   /**
-   * The store began a new era and forgot the participant: join again.
+   * The participant timed out, or the store has lost it or its feed: join again.
    *
    * @generated from enum value: CODE_REJOIN = 10;
    */
