@@ -16,7 +16,7 @@ TEST_SEEDS ?= $(shell echo $$(( 50 * $(JOBS) )))
 # The packages whose tests start clusters of real processes.
 CLUSTER_TESTS = $(shell go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | awk '/ .*clustertest/ {print $$1}')
 
-.PHONY: audit build programs check-mutants test test-libsrtp test-model test-seeds test-mutants fuzz lint lint-sdk check-generated cross compile-tests test-unit test-portable test-cluster test-faults test-sdk test-browser test-example bench bench-recovery bench-overload bench-soak bench-browsers bench-cost bench-features generate release clean
+.PHONY: audit build programs old-releases check-mutants test test-libsrtp test-model test-seeds test-mutants fuzz lint lint-sdk check-generated cross compile-tests test-unit test-portable test-cluster test-faults test-sdk test-browser test-example bench bench-recovery bench-overload bench-soak bench-browsers bench-cost bench-features generate release clean
 
 build:
 	CGO_ENABLED=0 go build -trimpath -buildvcs=auto -o bin/lantern ./cmd/lantern
@@ -24,7 +24,7 @@ build:
 # Whatever installs, compiles or lints comes first, so that it cannot disturb what watches the clock.
 # What that wrote is flushed too, or the store's own syncs would wait behind it.
 test:
-	$(MAKE) -j $(JOBS) programs lint lint-sdk check-generated check-mutants cross compile-tests
+	$(MAKE) -j $(JOBS) programs lint lint-sdk check-generated check-mutants cross compile-tests old-releases
 	sync
 	$(MAKE) -j 1 test-libsrtp test-model test-unit test-portable test-sdk test-cluster test-faults test-browser
 
@@ -57,6 +57,11 @@ compile-tests:
 	go test -race -exec true ./... >/dev/null
 	go tool -n lantern >/dev/null
 	go build -race -o /dev/null ./cmd/lantern
+
+# The upgrade tests start these.
+old-releases:
+	.ci/build-release 9036f28
+	.ci/build-release 024a566
 
 test-unit:
 	go test -race -p $(JOBS) -timeout 20m $(filter-out $(CLUSTER_TESTS),$(shell go list ./...))

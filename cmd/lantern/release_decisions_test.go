@@ -46,11 +46,9 @@ func (d *drill) status(method, path, body string) int {
 }
 
 func TestUpgradeFromTheFirstReleaseRefusesWhatItCannotKeep(t *testing.T) {
-	if *firstRelease == "" {
-		t.Skip("needs -first-release")
-	}
+	first := clustertest.Release(t, clustertest.FirstRelease)
 	this := clustertest.OwnBinary(t)
-	t.Setenv("TEST_SERVER_BINARY", *firstRelease)
+	t.Setenv("TEST_SERVER_BINARY", first)
 	d := newDrill(t)
 	for _, p := range d.cluster.Processes(cluster.Store) {
 		p.SetBinary(this)

@@ -1,23 +1,24 @@
 package main
 
 import (
-	"flag"
+	"fmt"
+	"net/http"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/lanternwork/lantern/client"
 	"github.com/lanternwork/lantern/internal/cluster"
 	"github.com/lanternwork/lantern/internal/cluster/clustertest"
+	"github.com/lanternwork/lantern/token"
 )
 
-var firstRelease = flag.String("first-release", "", "the lantern command of the first release, whose store embedded etcd")
-
 func TestUpgradeFromTheFirstRelease(t *testing.T) {
-	if *firstRelease == "" {
-		t.Skip("needs -first-release")
-	}
+	first := clustertest.Release(t, clustertest.FirstRelease)
 	this := clustertest.OwnBinary(t)
-	t.Setenv("TEST_SERVER_BINARY", *firstRelease)
+	t.Setenv("TEST_SERVER_BINARY", first)
 	d := newDrill(t)
 	stores := d.cluster.Processes(cluster.Store)
 	rooms := []*busyRoom{d.busyRoom("before", false)}
@@ -35,7 +36,7 @@ func TestUpgradeFromTheFirstRelease(t *testing.T) {
 	}
 	upgradeAlone()
 	t.Log("it can still go back")
-	d.install(*firstRelease, stores[0])
+	d.install(first, stores[0])
 	upgradeAlone()
 
 	t.Log("the store's nodes restart together")
@@ -57,15 +58,75 @@ func TestUpgradeFromTheFirstRelease(t *testing.T) {
 
 // Workers and gateways go back as ever. The store is founded again, and its rooms' people join again.
 func TestRollBackToTheFirstRelease(t *testing.T) {
-	if *firstRelease == "" {
-		t.Skip("needs -first-release")
-	}
+	first := clustertest.Release(t, clustertest.FirstRelease)
 	d := newDrill(t)
 	stores := d.cluster.Processes(cluster.Store)
 	d.wipe(stores...)
 	for _, p := range stores {
-		p.SetBinary(*firstRelease)
+		p.SetBinary(first)
 	}
 	d.restart(stores...)
 	d.callGoesOn(2)
+}
+
+// Upgrades under load, with the released clients too, are in internal/sim.
+func TestUpgradeFromTheSecondRelease(t *testing.T) {
+	second, this := clustertest.Release(t, clustertest.SecondRelease), clustertest.OwnBinary(t)
+	t.Setenv("TEST_SERVER_BINARY", second)
+	d := newDrill(t)
+	servers := slices.Concat(d.cluster.Processes(cluster.Store), d.cluster.Processes(cluster.Gateway), d.cluster.Processes(cluster.Worker))
+	rooms := []*busyRoom{d.busyRoom("before", false)}
+	var barred []string
+	// Each step leaves a room and a removal behind, which all later steps must keep.
+	step := func(binary string, p *cluster.Process) {
+		t.Helper()
+		t.Log("restart", p.Name, "with", binary)
+		name := fmt.Sprint("step-", len(rooms))
+		rooms = append(rooms, d.busyRoom(name, false))
+		pass := d.sign(token.Claims{Room: "drill", Identity: name, Grants: token.Grants{Subscribe: true}})
+		if d.enter(pass, time.Minute) == nil || d.status("DELETE", "/drill/participants/"+name, "") != http.StatusOK {
+			t.Fatal("want somebody to get in, and to be removed")
+		}
+		barred = append(barred, pass)
+		d.install(binary, p)
+		d.check(rooms...)
+		for i, pass := range barred {
+			if d.enter(pass, time.Minute) != nil {
+				t.Fatalf("the removal of step %d no longer holds", i+1)
+			}
+		}
+	}
+
+	t.Log("until the last worker is upgraded, a rollback is free")
+	allButOne := servers[:len(servers)-1]
+	for _, p := range allButOne {
+		step(this, p)
+	}
+	for _, p := range slices.Backward(allButOne) {
+		step(second, p)
+	}
+
+	t.Log("the whole upgrade, with a crash of the last old worker and one of a new")
+	var keys sync.Map
+	d.must(d.join("keyed", client.Config{Trace: client.Trace{Keys: func(k client.Keys) { keys.Store(string(k.WorkerKey), nil) }}}).WaitMedia(t.Context()))
+	crash := func() {
+		owner := d.cluster.Process(d.listener.Session().Worker)
+		d.must(owner.Kill())
+		d.restart(owner)
+		d.check(rooms...)
+	}
+	for _, p := range allButOne {
+		step(this, p)
+	}
+	crash()
+	step(this, servers[len(servers)-1])
+	crash()
+	step(this, servers[0])
+	handshakes := 0
+	for range keys.Range {
+		handshakes++
+	}
+	if handshakes != 1 {
+		t.Errorf("a participant made %d handshakes", handshakes)
+	}
 }
