@@ -53,7 +53,7 @@ func passed(t *testing.T, report *sim.Report) {
 	if report.PacketsPerS == 0 || report.ChangesPerS == 0 || report.CPU["worker"] == 0 || report.RSS["clients"] == 0 {
 		t.Error("the report shows no load")
 	}
-	// A paused tile is not due, so pauses could hide any gap. Every link here is clean and wide.
+	// Every link here is clean and wide, so even a pause that is too short to count as a gap is wrong.
 	if report.PausedTileS > 0 {
 		t.Errorf("tiles were paused for %v s in all", report.PausedTileS)
 	}

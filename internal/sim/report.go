@@ -120,7 +120,7 @@ func (r *Report) writeFigures(w io.Writer) {
 		r.ChangesPerS, r.ChangesOfferedPerS, r.ChangesRefused, r.JoinsRefused)
 	say(w, "  frozen\t%.1f person-seconds in gaps of over 100 ms", r.FrozenS)
 	if r.PausedTileS > 0 {
-		say(w, "  paused\t%.1f tile-seconds, which no gap below includes", r.PausedTileS)
+		say(w, "  paused\t%.1f tile-seconds, which count as gaps except behind a downlink", r.PausedTileS)
 	}
 	if r.MessagesAccepted+r.MessagesRefused > 0 {
 		say(w, "  messages\t%d accepted, %d refused", r.MessagesAccepted, r.MessagesRefused)

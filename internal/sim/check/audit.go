@@ -16,34 +16,51 @@ import (
 func (r *Room) Audit(log *logpb.Log, now time.Duration) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if epoch := log.GetClaim().GetEpoch(); epoch != 0 && epoch < r.ledger.began && !r.run.stopped() {
-		return nil
-	}
-	if log.GetFirst() == 1 && len(log.GetRecords()) > 0 {
-		r.begins(log.GetRecords()[0].GetClaim().GetEpoch())
-	}
+	events := make([]*signalpb.Event, len(log.GetRecords()))
 	for i, record := range log.GetRecords() {
-		position := log.GetFirst() + uint64(i)
-		event, err := room.EventOf(position, record)
-		if err != nil {
+		var err error
+		if events[i], err = room.EventOf(log.GetFirst()+uint64(i), record); err != nil {
 			return fmt.Errorf("the log of %s: %w", r.plan.Name, err)
 		}
-		r.show(position, event, digestOf(event), nil, now)
+		if moved := events[i].GetMoved(); moved.GetStarted() || events[i].GetPosition() == 1 {
+			r.began(moved.GetEpoch(), now)
+		}
+	}
+	final := r.run.stopped() && !r.audited && (log.GetFirst() <= 1 || len(log.GetSnapshot()) > 0)
+	var state *room.State
+	if final || len(log.GetSnapshot()) > 0 {
+		var err error
+		if state, err = room.Load(log); err != nil {
+			return fmt.Errorf("the log of %s: %w", r.plan.Name, err)
+		}
+		r.began(uint64(state.Life()), now)
+	}
+	m := r.meetingOf(firstEpoch(log))
+	for i, record := range log.GetRecords() {
+		if claim := record.GetClaim(); claim != nil {
+			m = r.meetingOf(claim.GetEpoch())
+		}
+		m.show(log.GetFirst()+uint64(i), events[i], digestOf(events[i]), nil, now)
 		r.claimed(record.GetClaim())
-		r.ledger.claimed = max(r.ledger.claimed, record.GetClaim().GetEpoch())
 	}
 	r.claimed(log.GetClaim())
-	whole := log.GetFirst() <= 1 || len(log.GetSnapshot()) > 0
-	if !r.run.stopped() || !whole || r.ledger.audited {
-		return nil
+	if final {
+		if r.audited = true; log.GetClaim() == nil {
+			m = r.meetings[len(r.meetings)-1]
+		}
+		m.auditState(state, now)
 	}
-	state, err := room.Load(log)
-	if err != nil {
-		return fmt.Errorf("the log of %s: %w", r.plan.Name, err)
-	}
-	r.ledger.audited = true
-	r.auditState(state, now)
 	return nil
+}
+
+// firstEpoch returns the epoch in force before a part of a log: each claim adds one.
+func firstEpoch(log *logpb.Log) uint64 {
+	for _, record := range log.GetRecords() {
+		if claim := record.GetClaim(); claim != nil {
+			return claim.GetEpoch() - 1
+		}
+	}
+	return log.GetClaim().GetEpoch()
 }
 
 func (r *Room) claimed(claim *logpb.Claim) {
@@ -54,11 +71,12 @@ func (r *Room) claimed(claim *logpb.Claim) {
 }
 
 // auditState covers the records that were trimmed before they could be read.
-func (r *Room) auditState(state *room.State, now time.Duration) {
-	if state.Position() == 0 && !slices.ContainsFunc(r.present, func(p *Participant) bool { return p.id != 0 }) {
+func (m *meeting) auditState(state *room.State, now time.Duration) {
+	held := func(p *Participant) bool { return p.meeting == m && !m.ended && !p.mayHaveTimedOut(now) }
+	if state.Position() == 0 && !slices.ContainsFunc(m.room.present, held) {
 		return // An empty room ends, and its log goes with it.
 	}
-	for position, line := range r.ledger.lines {
+	for position, line := range m.lines {
 		if line.acked != nil && uint64(position) > state.Position() {
 			line.acked.found(LostAckedChange, now, "its change was acknowledged at position %d, but the log ends at %d", position, state.Position())
 		}
@@ -68,23 +86,23 @@ func (r *Room) auditState(state *room.State, now time.Duration) {
 		tracks[track.GetId()] = true
 	}
 	has := func(id uint32) bool { return tracks[id] || state.Member(id) != nil }
-	r.holdTo(max(state.Position(), uint64(len(r.ledger.lines)), r.newestSeat()), has, "the final state", now)
-	for _, p := range r.everybody {
+	m.holdTo(max(state.Position(), uint64(len(m.lines)), m.newestSeat()), has, "the final state", now)
+	for _, p := range m.members {
 		if member := state.Member(p.id); member != nil {
 			p.auditMember(member, tracks, now)
 		}
 	}
 }
 
-func (r *Room) newestSeat() (position uint64) {
-	for _, p := range r.present {
+func (m *meeting) newestSeat() (position uint64) {
+	for _, p := range m.members {
 		position = max(position, p.feed.from)
 	}
 	return position
 }
 
 func (p *Participant) auditMember(member *logpb.Member, tracks map[uint32]bool, now time.Duration) {
-	if _, gone := p.room.ledger.gone[p.id]; gone {
+	if _, gone := p.meeting.gone[p.id]; gone {
 		p.found(LostAckedChange, now, "it left, but is in the final state")
 		return
 	}

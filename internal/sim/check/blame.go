@@ -57,11 +57,15 @@ func (t *trial) blame(g gap) (fault int, limit time.Duration) {
 			fault = i
 		}
 	}
-	switch {
+	switch network := t.room.group().Network; {
+	case fault == noFault && g.To < t.measured.From:
+		return fault, Never // The warm-up has its own patience.
+	case network.Narrow() && (!g.audio() || fault == noFault), network.Loss > heavyLoss:
+		return fault, Never
+	case network.Lossy() && !g.audio():
+		return fault, recoveryLimit // A frame that is lost for good costs a keyframe, and that may be lost too.
 	case fault != noFault:
 		return fault, noticeableGap
-	case g.To < t.measured.From:
-		return fault, Never // The warm-up has its own patience.
 	}
 	return fault, unexplainedGap
 }

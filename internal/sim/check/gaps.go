@@ -24,7 +24,7 @@ type gap struct {
 	slot   int
 	track  uint32
 	// These are clues to its cause.
-	first, swapped, byKeyframe bool
+	first, swapped, paused, byKeyframe bool
 }
 
 func (g gap) String() string {
@@ -34,6 +34,9 @@ func (g gap) String() string {
 	}
 	if g.swapped {
 		text += " across a swap"
+	}
+	if g.paused {
+		text += " that the worker had paused"
 	}
 	if g.byKeyframe && !g.audio() {
 		text += " until a keyframe"

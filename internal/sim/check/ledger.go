@@ -11,28 +11,14 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-// ledger is a room's history as all its feeds and the log have shown it. The
+// ledger is a meeting's history as all its feeds and the log have shown it. The
 // first to show a position sets it down, and all others are held to that.
 type ledger struct {
 	lines      []line            // By position.
 	effects    map[effect]uint64 // The position at which each request took effect.
-	joins      map[string]uint64 // By identity.
-	rejoining  map[string]bool   // The identities that were told to join again.
 	publishers map[uint32]uint32 // By track.
 	gone       map[uint32]time.Duration
-	audited    bool // The final state was compared.
-	// began is the meeting's first epoch. A log that ends before it is an earlier meeting's.
-	// claimed is the newest epoch among the records that have been read.
-	began, claimed uint64
-}
-
-// begins takes the first epoch of a meeting. A room that nobody has entered ends
-// after a while and loses its log, so the next one of its name starts at position 1 again.
-// Once anybody has been let in, a second start is a fork.
-func (r *Room) begins(epoch uint64) {
-	if len(r.members) == 0 && epoch > max(r.ledger.began, r.ledger.claimed) {
-		r.ledger = ledger{began: epoch, rejoining: r.ledger.rejoining}
-	}
+	ended      bool // Somebody asked for its end.
 }
 
 type line struct {
@@ -45,6 +31,12 @@ type line struct {
 	// acked is whoever's feed showed it as the acknowledgement of their own change.
 	// After a fork that need not be the actor.
 	acked *Participant
+}
+
+// place is where an event stands among a name's meetings.
+type place struct {
+	*meeting
+	position uint64
 }
 
 type effect struct {
@@ -104,22 +96,27 @@ func (p *Participant) seated(roster *signalpb.Roster, now time.Duration) {
 	}
 	for _, track := range roster.GetTracks() {
 		listed[track.GetId()] = true
-		put(&p.room.ledger.publishers, track.GetId(), track.GetParticipant())
+		put(&p.meeting.publishers, track.GetId(), track.GetParticipant())
 	}
 	// One who reads nothing cannot have told us that it was put out.
-	has := func(id uint32) bool { other := p.room.members[id]; return listed[id] || other != nil && other.exempt }
-	p.room.holdTo(position, has, "the roster of "+p.name, now)
+	has := func(id uint32) bool {
+		other := p.meeting.members[id]
+		return listed[id] || other != nil && other.exempt
+	}
+	p.meeting.holdTo(position, has, "the roster of "+p.name, now)
 }
 
 // holdTo checks that a state has the participants and tracks that were
 // acknowledged by its position. Their ids come from one series.
-func (r *Room) holdTo(position uint64, has func(id uint32) bool, state string, now time.Duration) {
-	for _, p := range r.present {
-		if _, gone := r.ledger.gone[p.id]; gone || p.id == 0 || p.feed.from > position {
+func (m *meeting) holdTo(position uint64, has func(id uint32) bool, state string, now time.Duration) {
+	for _, p := range m.room.present {
+		if _, gone := m.gone[p.id]; gone || m.ended || p.meeting != m || p.feed.from > position {
 			continue
 		}
 		if !has(p.id) {
-			p.found(LostAckedChange, now, "its join is missing from %s at position %d", state, position)
+			if !p.mayHaveTimedOut(now) {
+				p.found(LostAckedChange, now, "its join is missing from %s at position %d", state, position)
+			}
 			continue
 		}
 		for track, published := range p.feed.tracks {
@@ -131,7 +128,7 @@ func (r *Room) holdTo(position uint64, has func(id uint32) bool, state string, n
 }
 
 func (p *Participant) fed(f *signalpb.Feed, digests []uint64, now time.Duration) {
-	l := &p.room.ledger
+	l := &p.meeting.ledger
 	follows := f.GetFirst() == p.feed.next || p.feed.resumed && f.GetFirst() > p.feed.resumedAt && f.GetFirst() <= p.feed.position+1
 	if p.feed.next, p.feed.resumed = f.GetLast()+1, false; !follows || f.GetLast() > uint64(len(l.lines))+farthest {
 		p.found(OrderGap, now, "its feed went from position %d to positions %d to %d", p.feed.position, f.GetFirst(), f.GetLast())
@@ -142,7 +139,7 @@ func (p *Participant) fed(f *signalpb.Feed, digests []uint64, now time.Duration)
 	events := f.GetEvents()
 	for position := f.GetFirst(); position <= f.GetLast(); position++ {
 		if len(events) > 0 && events[0].GetPosition() == position {
-			p.room.show(position, events[0], digests[0], p, now)
+			p.meeting.show(position, events[0], digests[0], p, now)
 			if position > p.feed.position {
 				p.apply(events[0], now)
 			}
@@ -179,7 +176,7 @@ func (p *Participant) apply(e *signalpb.Event, now time.Duration) {
 	}
 	p.feed.counter = max(p.feed.counter, e.GetCounter())
 	if e.GetRejected() == nil {
-		p.room.ledger.line(e.GetPosition()).acked = p
+		p.meeting.line(e.GetPosition()).acked = p
 	}
 	if s := e.GetSubscribed(); s != nil {
 		p.subscribed(s.GetSlot(), s.GetTrack(), s.GetLayer(), now)
@@ -190,17 +187,17 @@ func (p *Participant) apply(e *signalpb.Event, now time.Duration) {
 }
 
 // show takes what a feed, or with no witness the log, has at a position.
-func (r *Room) show(position uint64, e *signalpb.Event, digest uint64, witness *Participant, now time.Duration) {
-	at := r.ledger.line(position)
+func (m *meeting) show(position uint64, e *signalpb.Event, digest uint64, witness *Participant, now time.Duration) {
+	at := m.line(position)
 	if at.known {
 		if at.digest != digest {
-			r.dispute(position, e, witness, now)
+			m.dispute(position, e, witness, now)
 		}
 		return
 	}
 	skipper := at.witness
 	if !public(e) {
-		skipper = r.members[e.GetActor()]
+		skipper = m.members[e.GetActor()]
 		if skipper != nil && (skipper == witness || position <= skipper.feed.from || position > skipper.feed.position) {
 			skipper = nil
 		}
@@ -209,25 +206,25 @@ func (r *Room) show(position uint64, e *signalpb.Event, digest uint64, witness *
 		skipper.found(OrderGap, now, "its feed left out position %d, where %s has {%v}", position, witnessName(witness), e)
 	}
 	*at = line{known: true, public: public(e), actor: e.GetActor(), digest: digest, witness: witness}
-	r.note(position, e, now)
+	m.note(position, e, now)
 }
 
-func (r *Room) dispute(position uint64, e *signalpb.Event, witness *Participant, now time.Duration) {
-	at := r.ledger.line(position)
+func (m *meeting) dispute(position uint64, e *signalpb.Event, witness *Participant, now time.Duration) {
+	at := m.line(position)
 	if witness == nil && at.acked != nil {
 		at.acked.found(LostAckedChange, now, "its change was acknowledged at position %d, where the log has {%v}", position, e)
 		at.acked = nil
 	}
 	if !at.disputed {
 		at.disputed = true
-		r.run.found(OrderFork, now, r.plan.Name, "at position %d %s has {%v}, unlike %s", position, witnessName(witness), e, witnessName(at.witness))
-		r.note(position, e, now)
+		m.room.run.found(OrderFork, now, m.room.plan.Name, "at position %d %s has {%v}, unlike %s", position, witnessName(witness), e, witnessName(at.witness))
+		m.note(position, e, now)
 	}
 }
 
-// note follows what an event means for the room.
-func (r *Room) note(position uint64, e *signalpb.Event, now time.Duration) {
-	l := &r.ledger
+// note follows what an event means for the meeting.
+func (m *meeting) note(position uint64, e *signalpb.Event, now time.Duration) {
+	l, r := &m.ledger, m.room
 	twice := func(what string, first uint64) {
 		if first != position {
 			r.run.found(RefusedChangeApplied, now, r.plan.Name, "%s took effect at positions %d and %d", what, first, position)
@@ -243,14 +240,20 @@ func (r *Room) note(position uint64, e *signalpb.Event, now time.Duration) {
 	switch kind := e.GetKind().(type) {
 	case *signalpb.Event_Joined:
 		identity := kind.Joined.GetIdentity()
-		if first, happened := l.joins[identity]; happened && !l.rejoining[identity] {
-			twice("the join of "+identity, first)
+		if first, happened := r.joins[identity]; happened && !r.rejoining[identity] {
+			if first.life != m.life {
+				r.run.found(RefusedChangeApplied, now, r.plan.Name, "the join of %s took effect in the meetings of epochs %s and %s", identity, epochName(first.life), epochName(m.life))
+			} else {
+				twice("the join of "+identity, first.position)
+			}
 		}
-		put(&l.joins, identity, position)
+		put(&r.joins, identity, place{m, position})
 	case *signalpb.Event_Published:
 		put(&l.publishers, kind.Published.GetId(), kind.Published.GetParticipant())
 	case *signalpb.Event_Left:
 		put(&l.gone, kind.Left.GetParticipant(), now)
+	case *signalpb.Event_Ended:
+		l.ended = kind.Ended.GetReason() == signalpb.End_REASON_REQUESTED
 	}
 }
 

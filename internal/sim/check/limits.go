@@ -22,6 +22,10 @@ const (
 	refusalGrace = 2 * time.Second
 	// unexplainedGap is too long where no fault is near.
 	unexplainedGap = 300 * time.Millisecond
+	// longAbsence is the 30 s after which somebody times out, less what a client may take to notice that it is away.
+	longAbsence = 20 * time.Second
+	// heavyLoss is the share above which chance alone can take a noticeableGap of audio.
+	heavyLoss = 0.1
 	// Baseline is the time before a fault that stands for the load without it.
 	Baseline = 3 * time.Second
 )

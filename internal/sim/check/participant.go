@@ -22,6 +22,8 @@ type Participant struct {
 	wire   wire
 	counts [counters]uint64
 
+	// meeting is a blank one until its first Attached.
+	meeting *meeting
 	id      uint32
 	arrived time.Duration
 	early   bool // There was no media to get when it arrived.
@@ -52,6 +54,8 @@ type visit struct {
 type handoff struct {
 	epoch                    uint64
 	noticed, answered, shown time.Duration
+	// stayed says that the epoch attached it as the participant that it was.
+	stayed bool
 }
 
 // Arrive adds a participant that starts to connect.
@@ -59,15 +63,12 @@ func (r *Room) Arrive(identity string, now time.Duration) *Participant {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	p := &Participant{
-		room: r, name: r.plan.Name + "/" + identity, identity: identity,
+		room: r, meeting: r.newMeeting(0, Never), name: r.plan.Name + "/" + identity, identity: identity,
 		arrived: now, session: Span{Never, Never}, connected: Never, firstDue: Never, served: Never,
 		early: r.woke != Never && !r.flowing(),
 	}
 	p.tiles = make([]tile, r.group().Tiles)
 	p.wire.NetworkRepeats = true
-	for _, s := range r.sources {
-		p.reconsider(s, now)
-	}
 	r.everybody = append(r.everybody, p)
 	r.present = append(r.present, p)
 	return p
@@ -160,12 +161,13 @@ func (p *Participant) Admitted(m *signalpb.ServerMessage, now time.Duration) {
 }
 
 func (p *Participant) closedBy(why *signalpb.Error, now time.Duration) {
-	switch code := why.GetCode(); {
-	case p.id == 0 && p.pending > 0 && code != signalpb.Error_CODE_RESUME:
+	code := why.GetCode()
+	if p.id == 0 && p.pending > 0 && code != signalpb.Error_CODE_RESUME {
 		p.turnedAway = code == signalpb.Error_CODE_FULL
 		p.decide(p.requests[len(p.requests)-1], refused, why, now)
-	case code == signalpb.Error_CODE_REJOIN:
-		put(&p.room.ledger.rejoining, p.identity, true)
+	}
+	if code == signalpb.Error_CODE_REJOIN {
+		put(&p.room.rejoining, p.identity, true)
 	}
 }
 
@@ -188,16 +190,21 @@ func (p *Participant) attached(epoch uint64, a *signalpb.Attached, now time.Dura
 	p.pauses(nil, now)
 	switch {
 	case p.id == 0:
-		p.room.begins(a.GetRoster().GetLife())
-		p.id, p.session.From = a.GetParticipant(), now
-		p.room.members[p.id] = p
+		p.room.began(a.GetRoster().GetLife(), now)
+		p.meeting, p.id, p.session.From = p.room.meetingOf(epoch), a.GetParticipant(), now
+		p.meeting.members[p.id] = p
+		for _, s := range p.meeting.sources {
+			p.reconsider(s, now)
+		}
 		if p.pending > 0 {
 			p.decide(p.requests[len(p.requests)-1], acknowledged, nil, now)
 		}
 		p.seated(a.GetRoster(), now)
-	case p.id != a.GetParticipant():
+	case p.id != a.GetParticipant() || a.GetRoster() != nil && p.room.rejoining[p.identity]:
 		p.found(CallDropped, now, "had to join again: it was participant %d and is now %d", p.id, a.GetParticipant())
 		p.end(now)
+	default:
+		h.stayed = true
 	}
 }
 
@@ -220,14 +227,14 @@ func (p *Participant) handoff(epoch uint64) *handoff {
 	i := slices.IndexFunc(p.handoffs, func(h handoff) bool { return h.epoch == epoch })
 	if i < 0 {
 		i = len(p.handoffs)
-		p.handoffs = append(p.handoffs, handoff{epoch, Never, Never, Never})
+		p.handoffs = append(p.handoffs, handoff{epoch: epoch, noticed: Never, answered: Never, shown: Never})
 	}
 	return &p.handoffs[i]
 }
 
 // since returns the first time that each step of a handoff was taken under an epoch or a later one.
 func (p *Participant) since(epoch uint64) handoff {
-	first := handoff{epoch, Never, Never, Never}
+	first := handoff{epoch: epoch, noticed: Never, answered: Never, shown: Never}
 	for _, h := range p.handoffs {
 		if h.epoch >= epoch {
 			first.noticed = min(first.noticed, h.noticed)
@@ -254,7 +261,7 @@ func (p *Participant) Connected(now time.Duration) {
 		if p.room.woke == Never {
 			p.served = min(p.served, now)
 		}
-		for _, s := range p.room.sources {
+		for _, s := range p.meeting.sources {
 			p.reconsider(s, now)
 		}
 	})
@@ -275,7 +282,7 @@ func (p *Participant) Leaves(now time.Duration) {
 	p.control(func() {
 		p.leaving = true
 		p.room.depart(p)
-		for _, s := range p.room.sources {
+		for _, s := range p.meeting.sources {
 			p.reconsider(s, now)
 		}
 	})

@@ -12,7 +12,7 @@ import (
 var blamesTheStore = regexp.MustCompile(`quorum|store cannot be reached`)
 
 func (t *trial) judgeRefusal(p *Participant, r *Request) {
-	if position, ok := t.room.ledger.effects[effect{p.id, r.counter}]; ok && !r.join {
+	if position, ok := p.meeting.effects[effect{p.id, r.counter}]; ok && !r.join {
 		p.found(RefusedChangeApplied, r.decided, "%v was refused (%v), but took effect at position %d", r, r.refusal, position)
 	}
 	if !t.excused(r) {
@@ -27,22 +27,26 @@ func (t *trial) excused(r *Request) bool {
 	switch code := r.refusal.GetCode(); {
 	case blamesTheStore.MatchString(r.refusal.GetMessage()):
 		return noQuorum
-	case code == signalpb.Error_CODE_FULL || code == signalpb.Error_CODE_UNAVAILABLE:
+	case code == signalpb.Error_CODE_FULL && r.join || code == signalpb.Error_CODE_UNAVAILABLE:
 		return noQuorum || touches(recently, t.timeline.NoWorker) || t.overloaded(r, recently)
 	case code == signalpb.Error_CODE_LIMIT && r.message:
 		return t.overloaded(r, recently)
+	case code == signalpb.Error_CODE_REJOIN && r.join:
+		return r.decided-r.sent >= longAbsence // Its meeting may be over.
 	}
 	// A subscription is not valid once its track has gone.
-	gone, ok := t.room.ledger.gone[t.room.ledger.publishers[r.subscription.GetTrack()]]
+	gone, ok := r.p.meeting.gone[r.p.meeting.publishers[r.subscription.GetTrack()]]
 	return ok && gone <= r.decided
 }
 
 // overloaded reports whether the scenario asked for more than the service had to give.
 func (t *trial) overloaded(r *Request, recently Span) bool {
-	starved := func(f Fault) bool { return f.Do.Degrades() && recently.touches(Span{f.At, f.Until}) }
+	for i, f := range t.timeline.Faults {
+		if f.Do.Degrades() && recently.touches(Span{f.At, f.Until}) && t.starves(i, r) {
+			return true
+		}
+	}
 	switch m := t.room.group().Messages; {
-	case slices.ContainsFunc(t.timeline.Faults, starved):
-		return true
 	case r.join:
 		return t.room.run.crowded
 	case r.message:
@@ -51,6 +55,20 @@ func (t *trial) overloaded(r *Request, recently Span) bool {
 			m.PerSecond*float64(1+m.Bytes>>10) > messagesPerSecond || touches(recently, t.failed)
 	}
 	return false
+}
+
+// starves reports whether a fault degrades a process that could have given a request's refusal.
+func (t *trial) starves(fault int, r *Request) bool {
+	switch f := t.timeline.Faults[fault]; {
+	case r.refusal.GetCode() == signalpb.Error_CODE_FULL:
+		return f.hits(scenario.Worker) // Admission goes by the whole fleet's load.
+	case f.hits(scenario.Store):
+		return true
+	case f.hits(scenario.Gateway):
+		// Which gateway refused a join is not recorded.
+		return r.join || slices.Contains(f.Gateways, r.p.gatewayAt(r.sent)) || slices.Contains(f.Gateways, r.p.gatewayAt(r.decided))
+	}
+	return len(t.injections[fault]) > 0
 }
 
 // crowded reports whether a scenario limits its servers, or brings more people than they take with one worker gone.

@@ -59,7 +59,7 @@ type Figures struct {
 	FirstTileUsableRatio float64 `json:"first_tile_usable_ratio"`
 	// FrozenS sums, over everybody, the seconds spent in gaps of over 100 ms.
 	FrozenS float64 `json:"frozen_s"`
-	// PausedTileS sums the seconds for which workers declared tiles paused. Those are in no gap.
+	// PausedTileS sums the seconds for which workers declared tiles paused. Behind a downlink those are in no gap.
 	PausedTileS   float64 `json:"paused_tile_s"`
 	KeyframesPerS float64 `json:"keyframes_per_s"`
 	// Unauthenticated datagrams looked like SRTP but fitted no key and index.

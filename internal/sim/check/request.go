@@ -50,7 +50,7 @@ func (p *Participant) Requests(a Attempt, now time.Duration) *Request {
 		if s := r.subscription; s != nil {
 			t := &p.tiles[s.GetSlot()]
 			t.asked = append(t.asked, s.GetTrack())
-			p.reconsider(p.room.sources[s.GetTrack()], now)
+			p.reconsider(p.meeting.sources[s.GetTrack()], now)
 		}
 	})
 	return r
@@ -72,7 +72,7 @@ func (r *Request) Decided(counter uint64, refusal *signalpb.Error, now time.Dura
 			t := &p.tiles[s.GetSlot()]
 			i := slices.Index(t.asked, s.GetTrack())
 			t.asked = slices.Delete(t.asked, i, i+1)
-			p.reconsider(p.room.sources[s.GetTrack()], now)
+			p.reconsider(p.meeting.sources[s.GetTrack()], now)
 		}
 	})
 }

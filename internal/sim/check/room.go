@@ -19,12 +19,13 @@ type Room struct {
 	plan scenario.Room
 
 	mu         sync.Mutex
-	everybody  []*Participant // Past and present.
-	present    []*Participant // Those who have not begun to leave.
-	members    map[uint32]*Participant
-	sources    map[uint32]*Source // By track.
+	everybody  []*Participant   // Past and present.
+	present    []*Participant   // Those who have not begun to leave.
+	meetings   []*meeting       // In order. There is always one.
+	joins      map[string]place // By identity.
+	rejoining  map[string]bool  // The identities that were told to join again.
+	audited    bool             // The final state was compared.
 	keyframes  []time.Duration
-	ledger     ledger
 	epochSpans epochSpans
 	woke       time.Duration // Since when it has media: Never while it has none.
 }
@@ -55,7 +56,7 @@ func (p *Participant) Captures(track uint32, video bool, cadence Cadence) *Sourc
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	s := &Source{room: r, owner: p, track: track, video: video, cadence: cadence, until: -Never}
-	r.sources[track] = s
+	p.meeting.sources[track] = s
 	return s
 }
 
@@ -144,7 +145,7 @@ func (r *Room) depart(p *Participant) {
 
 // flowing reports whether anything is being captured that a newcomer would get.
 func (r *Room) flowing() bool {
-	for _, s := range r.sources {
+	for _, s := range r.meetings[len(r.meetings)-1].sources {
 		if s.capturing() && (!s.video || r.group().Tiles > 0) {
 			return true
 		}

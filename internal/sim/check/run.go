@@ -46,10 +46,8 @@ func NewRun(played *scenario.Scenario, origin time.Time) *Run {
 
 // NewRoom adds a room.
 func (r *Run) NewRoom(plan scenario.Room) *Room {
-	room := &Room{
-		run: r, plan: plan, Tag: crc32.ChecksumIEEE([]byte(plan.Name)),
-		members: map[uint32]*Participant{}, sources: map[uint32]*Source{},
-	}
+	room := &Room{run: r, plan: plan, Tag: crc32.ChecksumIEEE([]byte(plan.Name))}
+	room.meetings = []*meeting{room.newMeeting(0, 0)}
 	if plan.Media.Kind == scenario.None {
 		room.woke = Never
 	}

@@ -46,9 +46,12 @@ type stage struct {
 	source   *check.Source
 	timeline check.Timeline
 
-	now      time.Duration
-	log      *logpb.Log
-	epoch    uint64
+	now   time.Duration
+	log   *logpb.Log
+	epoch uint64
+	// life is the meeting's first epoch, and earlier counts the meetings before it.
+	life     uint64
+	earlier  int
 	worker   string
 	counters map[uint32]uint64
 	ssrc     uint32
@@ -66,7 +69,7 @@ func newStage(t *testing.T, options ...func(*scenario.Group)) *stage {
 	s := &stage{
 		t: t, scenario: &scenario.Scenario{Duration: 20 * time.Second, Groups: []scenario.Group{group}},
 		people: map[uint32]*check.Participant{}, counters: map[uint32]uint64{},
-		now: start - time.Second, log: &logpb.Log{Room: "r", First: 1}, ssrc: videoSSRC, index: 65000, key: true,
+		now: start - time.Second, log: &logpb.Log{Room: "r", First: 1}, life: 1, ssrc: videoSSRC, index: 65000, key: true,
 		timeline: check.Timeline{NoQuorum: [][]check.Span{nil}},
 	}
 	s.run = check.NewRun(s.scenario, origin)
@@ -134,7 +137,7 @@ func (s *stage) tell(e *signalpb.Event) {
 }
 
 func (s *stage) roster() *signalpb.Roster {
-	roster := &signalpb.Roster{Position: s.position()}
+	roster := &signalpb.Roster{Position: s.position(), Life: s.life}
 	for id := range s.people {
 		roster.Participants = append(roster.Participants, &signalpb.Participant{Id: id})
 	}
@@ -145,7 +148,7 @@ func (s *stage) roster() *signalpb.Roster {
 }
 
 func (s *stage) join(id uint32, edits ...func(*signalpb.Roster)) {
-	identity := fmt.Sprint("p", id)
+	identity := fmt.Sprintf("p%d.%d", id, s.earlier)
 	s.tell(s.commit(&signalpb.Event{Kind: &signalpb.Event_Joined{Joined: &signalpb.Participant{Id: id, Identity: identity}}}))
 	p := s.room.Arrive(identity, s.now)
 	p.Dials(s.now)

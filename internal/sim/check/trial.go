@@ -61,6 +61,7 @@ func (r *Room) judge(timeline Timeline, stalls []Span, summary *Summary) {
 	}
 	t.unheard = union(slices.Concat(away, timeline.Standstill))
 	t.helpless = union(slices.Concat(t.noQuorum, timeline.NoWorker, t.unheard))
+	r.judgeMeetings()
 	t.judgeMoves()
 	t.countRoom()
 	for _, p := range r.everybody {
@@ -98,7 +99,7 @@ func (t *trial) judgeMoves() {
 }
 
 func (t *trial) countRoom() {
-	if t.room.ledger.audited {
+	if t.room.audited {
 		t.group.Counts[logsAudited]++
 	}
 	for _, at := range t.room.keyframes {
@@ -164,9 +165,7 @@ func (t *trial) judgeMedia(p *Participant) {
 			t.measureBystander(f, t.group.fault(i), p, gaps)
 		}
 	}
-	if !t.room.group().Network.Lossy() {
-		t.judgeGaps(p, gaps)
-	}
+	t.judgeGaps(p, gaps)
 }
 
 // silentGaps stands in for the gaps of a participant without media: from each

@@ -34,6 +34,7 @@ type watch struct {
 	since   time.Duration
 	fed     bool // It has had a usable frame since it became due.
 	swapped bool // Its track has changed since the last one.
+	paused  bool // The worker has declared it paused since then.
 }
 
 // loss is packets of one frame that never came.
@@ -131,7 +132,7 @@ func (p *Participant) accept(in *inflow, frame *Frame, offset int, packet Packet
 	// A track that was asked for may come before its acknowledgement.
 	if w := p.watchOf(in); w.due != nil && in.allowed == Never {
 		p.lap(w, now, frame.Key)
-		w.fed, w.swapped = true, false
+		w.fed, w.swapped, w.paused = true, false, false
 	}
 }
 
@@ -145,7 +146,7 @@ func (v *viewer) lap(w *watch, now time.Duration, byKeyframe bool) {
 	if now > w.since {
 		v.gaps.add(gap{
 			Span: Span{w.since, now}, length: now - w.since, slot: w.due.slot, track: w.due.track,
-			first: !w.fed, swapped: w.swapped, byKeyframe: byKeyframe,
+			first: !w.fed, swapped: w.swapped, paused: w.paused, byKeyframe: byKeyframe,
 		})
 		w.since = now
 	}
@@ -169,7 +170,7 @@ func (v *viewer) watchOf(in *inflow) *watch {
 
 // reconsider works out anew whether a source may come, and whether it must.
 func (p *Participant) reconsider(s *Source, now time.Duration) {
-	if s == nil || s.owner == p {
+	if s == nil || s.owner == p || s.owner.meeting != p.meeting {
 		return
 	}
 	watching := s.capturing() && p.connected != Never && !p.leaving
@@ -202,9 +203,11 @@ func (p *Participant) expect(slot int, s *Source, wanted, due bool, now time.Dur
 		in.allowed = min(in.allowed, now)
 	}
 	in.setDue(due, now)
-	// A paused tile's frames count as unusable, but nobody waits for them.
-	due = due && !slices.Contains(p.paused, s.track)
-	switch w := p.watchOf(in); {
+	// A tile that does not fit a downlink has unusable frames, but nobody waits for them. Any other pause is a gap.
+	paused := slices.Contains(p.paused, s.track)
+	due = due && (!paused || !p.room.group().Network.Narrow())
+	w := p.watchOf(in)
+	switch {
 	case due && w.due == nil:
 		*w, p.firstDue = watch{due: in, since: max(now, s.reaches)}, min(p.firstDue, now)
 	case due:
@@ -213,6 +216,7 @@ func (p *Participant) expect(slot int, s *Source, wanted, due bool, now time.Dur
 		p.lap(w, now, false)
 		w.due = nil
 	}
+	w.paused = w.paused || due && paused
 }
 
 // forget settles the inflows that have not been allowed since a time.
@@ -235,19 +239,19 @@ func (p *Participant) subscribed(slot, track, layer uint32, now time.Duration) {
 	t := &p.tiles[slot]
 	old := t.track
 	t.track, t.layer = track, layer
-	p.reconsider(p.room.sources[track], now)
-	p.reconsider(p.room.sources[old], now)
+	p.reconsider(p.meeting.sources[track], now)
+	p.reconsider(p.meeting.sources[old], now)
 }
 
 func (p *Participant) hears(tracks []uint32, now time.Duration) {
 	old := p.selected
 	p.selected = slices.DeleteFunc(slices.Clone(tracks), func(track uint32) bool {
-		s := p.room.sources[track]
+		s := p.meeting.sources[track]
 		return s != nil && s.owner == p
 	})
 	p.selected = p.selected[:min(len(p.selected), audioSlots)]
 	for _, track := range slices.Concat(old, p.selected) {
-		p.reconsider(p.room.sources[track], now)
+		p.reconsider(p.meeting.sources[track], now)
 	}
 }
 
@@ -256,11 +260,11 @@ func (p *Participant) pauses(tracks []uint32, now time.Duration) {
 	p.countPaused(now)
 	p.paused = slices.Clone(tracks)
 	for _, track := range slices.Concat(old, tracks) {
-		p.reconsider(p.room.sources[track], now)
+		p.reconsider(p.meeting.sources[track], now)
 	}
 }
 
-// countPaused adds up the time of paused tiles from the start of measured time, since no gap shows it.
+// countPaused adds up the time of paused tiles from the start of measured time.
 func (p *Participant) countPaused(now time.Duration) {
 	p.counts[pausedMicros] += uint64(len(p.paused)) * uint64(max(now-max(p.pausedAt, p.room.run.Measured().From), 0).Microseconds())
 	p.pausedAt = now
@@ -275,16 +279,14 @@ func (p *Participant) unfed(now, patience time.Duration) string {
 	flowing, begun := false, now >= p.room.run.Measured().From
 	for _, in := range p.inflows {
 		switch w := p.watchOf(in); {
-		case w.due != in:
+		case w.due != in, w.paused && !begun:
 		case begun && now-w.since >= max(patience, noticeableGap) || patience == 0 && !w.fed:
 			hungry = w
 		default:
 			flowing = true
 		}
 	}
-	network := p.room.group().Network
-	narrow := network.Downlink > 0 || len(network.DownlinkChanges) > 0
-	if hungry == nil || narrow && flowing {
+	if hungry == nil || p.room.group().Network.Narrow() && flowing {
 		return ""
 	}
 	return fmt.Sprintf("has had no usable frame of %s for %.0f ms", streamName(hungry.due.slot, hungry.due.track), millis(now-hungry.since))

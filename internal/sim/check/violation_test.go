@@ -142,6 +142,20 @@ var storePlots = []plot{
 	}},
 	{"a throttled gateway says that it is busy", nil, func(s *stage) { throttled(s, "the gateway is busy") }},
 	{"a throttled gateway blames the store", kinds(check.RefusedWithQuorum), func(s *stage) { throttled(s, "no quorum") }},
+	{"a gateway says that it is busy while another is throttled", kinds(check.RefusedWithQuorum), func(s *stage) {
+		s.fault(scenario.Throttle, scenario.Gateway, "g2", time.Second)
+		s.refuse(ann, metadata("x"))
+	}},
+	{"a throttled owner refuses a change", nil, func(s *stage) {
+		s.fault(scenario.Throttle, scenario.Worker, s.worker, time.Second)
+		s.refuse(ann, metadata("x"))
+	}},
+	{"an owner refuses a change while another worker is throttled", kinds(check.RefusedWithQuorum), func(s *stage) {
+		s.fault(scenario.Throttle, scenario.Worker, "w9", time.Second)
+		s.refuse(ann, metadata("x"))
+	}},
+	{"the fleet is full while a worker is throttled", nil, func(s *stage) { full(s, scenario.Worker, "w9") }},
+	{"the fleet is full while a gateway is throttled", kinds(check.RefusedWithQuorum), func(s *stage) { full(s, scenario.Gateway, "g1") }},
 	{"a message is refused beyond the room's budget", nil, func(s *stage) { refuseMessage(s, 20) }},
 	{"a message is refused within it", kinds(check.RefusedWithQuorum), func(s *stage) { refuseMessage(s, 10) }},
 	{"a change from the start of an outage waits it out", nil, func(s *stage) { waitOut(s, 900*ms) }},
@@ -155,6 +169,17 @@ var storePlots = []plot{
 func throttled(s *stage, reason string) {
 	s.fault(scenario.Throttle, scenario.Gateway, "g1", time.Second)
 	s.request(ann, metadata("x")).Decided(9, &signalpb.Error{Code: signalpb.Error_CODE_UNAVAILABLE, Message: reason}, s.now)
+}
+
+func full(s *stage, throttled scenario.Role, name string) {
+	s.fault(scenario.Throttle, throttled, name, time.Second)
+	p := s.room.Arrive("late", s.now)
+	p.Dials(s.now)
+	p.Admitted(closed(signalpb.Error_CODE_FULL), s.now)
+}
+
+func closed(code signalpb.Error_Code) *signalpb.ServerMessage {
+	return &signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Closed{Closed: &signalpb.Error{Code: code}}}
 }
 
 func refuseMessage(s *stage, perSecond float64) {
@@ -313,11 +338,34 @@ var recoveryPlots = []plot{
 	}},
 	{"media stalls while the machine stands still", nil, func(s *stage) { standStill(s, 800*ms) }},
 	{"media stalls for longer than the machine stands still", kinds(check.UnexplainedGap), func(s *stage) { standStill(s, 600*ms) }},
-	{"a tile is declared paused", nil, func(s *stage) {
+	{"a tile is paused behind a downlink", nil, func(s *stage) {
+		s.scenario.Groups[0].Network.Downlink = 300_000
+		pauseFor(s, 3*time.Second)
+	}},
+	{"a tile is paused on a wide link", kinds(check.UnexplainedGap), func(s *stage) { pauseFor(s, 3*time.Second) }},
+	{"a tile is paused for good", kinds(check.UnexplainedGap, check.CallDropped), func(s *stage) {
 		s.pause(camera)
-		s.now += 3 * time.Second
-		s.pause()
-		freeze(s, 100*ms)
+		s.now += time.Minute
+	}},
+	{"a crash is followed by a pause", kinds(check.SlowRecovery), func(s *stage) {
+		s.crash("w2", 100*ms)
+		pauseFor(s, 3*time.Second)
+	}},
+	{"a drain on a lossy link costs a keyframe", nil, func(s *stage) {
+		s.scenario.Groups[0].Network.Loss = 0.02
+		drain(s, 500*ms)
+	}},
+	{"a drain on a lossy link stops the picture", kinds(check.SlowDrain), func(s *stage) {
+		s.scenario.Groups[0].Network.Loss = 0.02
+		drain(s, 2100*ms)
+	}},
+	{"a drain on a lossy link silences a talker", kinds(check.SlowDrain), func(s *stage) {
+		s.scenario.Groups[0].Network.Loss = 0.02
+		microphone := s.people[ann].Captures(7, false, cadence)
+		microphone.Capture(true, s.now)
+		s.fault(scenario.Drain, scenario.Worker, s.worker, time.Second)
+		s.play(250 * ms)
+		microphone.Capture(false, s.now)
 	}},
 	{"a tile stays dark after its pause", kinds(check.UnexplainedGap), func(s *stage) {
 		s.pause(camera)
@@ -372,6 +420,13 @@ func freeze(s *stage, lasts time.Duration) {
 	s.play(time.Second)
 }
 
+func pauseFor(s *stage, lasts time.Duration) {
+	s.pause(camera)
+	s.now += lasts
+	s.pause()
+	freeze(s, 100*ms)
+}
+
 func standStill(s *stage, lasts time.Duration) {
 	s.timeline.Standstill = []check.Span{{From: s.now - start, To: s.now - start + lasts}}
 	freeze(s, time.Second)
@@ -385,7 +440,7 @@ func away(s *stage, recovery time.Duration) {
 
 func TestPlantedBugs(t *testing.T) {
 	planted := map[check.Kind]bool{}
-	for _, p := range slices.Concat(logPlots, storePlots, wirePlots, mediaPlots, recoveryPlots) {
+	for _, p := range slices.Concat(logPlots, meetingPlots, storePlots, wirePlots, mediaPlots, recoveryPlots) {
 		for _, kind := range p.want {
 			planted[kind] = true
 		}
@@ -413,44 +468,6 @@ func TestPlantedBugs(t *testing.T) {
 	for _, kind := range check.Kinds {
 		if !planted[kind] {
 			t.Errorf("no bug is planted for %s", kind)
-		}
-	}
-}
-
-func TestALogMayStartAgainOnlyIfNobodyWasLetIn(t *testing.T) {
-	for _, c := range []struct {
-		name                             string
-		entered, readOn, readAgain, fork bool
-	}{
-		{name: "a join finds the new log"},
-		{name: "a read goes on from where the old log ended", readOn: true},
-		{name: "a read finds the new log", readAgain: true},
-		{name: "somebody was in the old one", entered: true, readAgain: true, fork: true},
-	} {
-		s := newStage(t)
-		if !c.entered {
-			s.room, s.people, s.source = s.run.NewRoom(scenario.Room{Name: "empty", Size: 1}), map[uint32]*check.Participant{}, nil
-			s.log = &logpb.Log{Room: "r", First: 1}
-			s.claim("w1", logpb.Claim_CAUSE_CREATED)
-			s.commit(metadata("x"))
-		}
-		s.must(s.room.Audit(s.log, s.now))
-		old := s.log
-		s.log = &logpb.Log{Room: "r", First: 1}
-		s.claim("w2", logpb.Claim_CAUSE_CREATED)
-		if c.readOn {
-			s.must(s.room.Audit(&logpb.Log{Room: "r", First: 3, Claim: s.log.Claim}, s.now))
-		}
-		if c.readAgain {
-			s.must(s.room.Audit(s.log, s.now))
-		}
-		if !c.entered {
-			s.join(ann, func(r *signalpb.Roster) { r.Life = s.epoch })
-			s.must(s.room.Audit(old, s.now)) // A read that was slow.
-			s.must(s.room.Audit(s.log, s.now))
-		}
-		if forks := s.run.Violations()[check.OrderFork]; (forks > 0) != c.fork {
-			t.Errorf("%s: %d forks", c.name, forks)
 		}
 	}
 }

@@ -155,7 +155,7 @@ func (c *connection) Write(message []byte) error {
 	return nil
 }
 
-// Close takes as long to reach the gateway as a message would.
+// Close takes as long to reach the gateway as a message would, and any CloseDelay.
 func (c *connection) Close() error {
 	if c.closed.Swap(true) {
 		return nil
@@ -174,6 +174,9 @@ func (c *connection) Close() error {
 func (c *connection) post(p parcel) {
 	r, now := c.p.room, c.p.room.g.now()
 	p.due = r.back(now, false) + r.group.Network.Delay
+	if p.err != nil {
+		p.due += r.group.Network.CloseDelay
+	}
 	c.outbound = append(c.outbound, p)
 	c.sendDue(now)
 }

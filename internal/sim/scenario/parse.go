@@ -261,10 +261,11 @@ func (m *Media) read(node *yaml.Node) error {
 
 func (n *Network) read(node *yaml.Node) error {
 	_, err := keys{
-		"loss":     share(&n.Loss),
-		"delay":    duration(&n.Delay, 0),
-		"jitter":   duration(&n.Jitter, 0),
-		"downlink": n.readDownlink,
+		"loss":        share(&n.Loss),
+		"delay":       duration(&n.Delay, 0),
+		"jitter":      duration(&n.Jitter, 0),
+		"close_delay": duration(&n.CloseDelay, 0),
+		"downlink":    n.readDownlink,
 	}.read(node)
 	return err
 }

@@ -105,6 +105,8 @@ type Network struct {
 	// Loss, from 0 to 1, Delay and Jitter apply each way.
 	Loss          float64
 	Delay, Jitter time.Duration
+	// CloseDelay is how much longer the close of a connection takes to reach its gateway.
+	CloseDelay time.Duration
 	// Downlink is in bits a second; 0 is unlimited.
 	Downlink int
 	// DownlinkChanges are in order of time.
@@ -130,6 +132,7 @@ func (n Network) DownlinkAt(t time.Duration) int {
 }
 
 // Lossy reports whether the path itself may cause gaps.
-func (n Network) Lossy() bool {
-	return n.Loss > 0 || n.Downlink > 0 || len(n.DownlinkChanges) > 0
-}
+func (n Network) Lossy() bool { return n.Loss > 0 || n.Narrow() }
+
+// Narrow reports whether the downlink has a limit at any time.
+func (n Network) Narrow() bool { return n.Downlink > 0 || len(n.DownlinkChanges) > 0 }

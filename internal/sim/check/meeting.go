@@ -1,0 +1,71 @@
+package check
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// meeting is one use of a room's name. Ids and positions mean something only within it.
+type meeting struct {
+	room *Room
+	// life is its first epoch, and all epochs before the next one's are its own.
+	// It is 0 until a roster or the log has told it.
+	life uint64
+	// seen is when it first showed.
+	seen time.Duration
+	ledger
+	members map[uint32]*Participant
+	sources map[uint32]*Source // By track.
+}
+
+func (r *Room) newMeeting(life uint64, now time.Duration) *meeting {
+	return &meeting{room: r, life: life, seen: now, members: map[uint32]*Participant{}, sources: map[uint32]*Source{}}
+}
+
+func (r *Room) search(life uint64) (int, bool) {
+	return slices.BinarySearchFunc(r.meetings, life, func(m *meeting, life uint64) int { return cmp.Compare(m.life, life) })
+}
+
+// began notes a meeting's first epoch. Servers of the first release tell none.
+func (r *Room) began(life uint64, now time.Duration) {
+	switch i, known := r.search(life); {
+	case known || life == 0:
+	case r.meetings[0].life == 0:
+		r.meetings[0].life = life
+	default:
+		r.meetings = slices.Insert(r.meetings, i, r.newMeeting(life, now))
+	}
+}
+
+// meetingOf returns the meeting that an epoch belongs to, or a blank one for an epoch before all that are known.
+func (r *Room) meetingOf(epoch uint64) *meeting {
+	i, _ := r.search(epoch + 1)
+	if i == 0 {
+		return r.newMeeting(0, Never)
+	}
+	return r.meetings[i-1]
+}
+
+// mayHaveTimedOut reports whether a participant had been without signalling for long enough by a time.
+func (p *Participant) mayHaveTimedOut(by time.Duration) bool {
+	return slices.ContainsFunc(p.detached, func(s Span) bool { return min(s.To, by)-s.From >= longAbsence })
+}
+
+// judgeMeetings holds each stay to one meeting, and each meeting to last while anybody is in it.
+func (r *Room) judgeMeetings() {
+	for i, m := range r.meetings[:len(r.meetings)-1] {
+		next := r.meetings[i+1]
+		for _, p := range m.members {
+			for _, h := range p.handoffs {
+				if h.epoch >= next.life && h.stayed {
+					p.found(OrderFork, h.noticed, "its stay began in the meeting of epoch %s, and went on in that of epoch %s", epochName(m.life), epochName(r.meetingOf(h.epoch).life))
+					break
+				}
+			}
+			if _, gone := m.gone[p.id]; !gone && !m.ended && !p.leaving && !p.exempt && !p.mayHaveTimedOut(next.seen) && next.seen-longAbsence < p.session.To {
+				p.found(LostAckedChange, next.seen, "it was in the meeting of epoch %s when that of epoch %s took its place", epochName(m.life), epochName(next.life))
+			}
+		}
+	}
+}
