@@ -27,6 +27,9 @@ func restoreCustody(from *logpb.State) custody {
 	return custody{history: from.History, unvouched: from.Unvouched, breaks: from.Breaks}
 }
 
+// HeedsBreaks reports whether a worker of a version drops a room's keys at a break.
+func HeedsBreaks(version uint32) bool { return version >= memoryVersion }
+
 // Vouch returns the entry with which a running owner takes its log into a history, or nil if none is needed.
 func (s *State) Vouch(history uint64) *logpb.Entry {
 	if history == 0 || history == s.custody.history {

@@ -30,8 +30,10 @@ func (s *State) addFormer(m *logpb.Member) *logpb.Former {
 		return nil
 	}
 	excess := max(0, len(s.formers)+1-rememberedDepartures)
-	if excess > 0 && s.Remembers() {
-		s.bygones.add(s.formers[0])
+	if s.Remembers() {
+		for _, former := range s.formers[:excess] { // There are several after a lowering.
+			s.bygones.add(former)
+		}
 	}
 	s.formers = append(s.formers[excess:], formerOf(m))
 	return s.formers[len(s.formers)-1]

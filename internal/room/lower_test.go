@@ -2,6 +2,7 @@ package room
 
 import (
 	"slices"
+	"strconv"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -52,5 +53,16 @@ func TestALoweredRoomKeepsItsDecisions(t *testing.T) {
 		if f := s.lastStay(name); f.GetAdminAttributes()["role"] != "viewer" || f.GetAdminSetUs() < issued {
 			t.Errorf("to the second version, the old token would undo the API's attribute: %v", f)
 		}
+	}
+}
+
+func TestDecisionsOutlastALoweringAndARaise(t *testing.T) {
+	s := newStage(t)
+	for i := range rememberedDepartures + 5 {
+		s.formers = append(s.formers, &logpb.Former{Identity: strconv.Itoa(i), AdminAttributes: map[string]string{"role": "viewer"}})
+	}
+	s.add(s.Dismiss(s.joins("ann", speaks, accepted), 0))
+	if s.former("3") == nil {
+		t.Error("a decision is forgotten")
 	}
 }

@@ -22,6 +22,7 @@ The servers' other calls were read against 6.1, the oldest kernel that the READM
 | `recvmmsg`, `sendmmsg`, `epoll_pwait`, `IP_PKTINFO` | 3.0 or older | |
 
 **Test.** `TestServersListenOnPlainTCP` asks the kernel for the protocol of each listening socket of a real store node, worker and gateway.
-With Go's default it finds 262 in all three. It needs no old kernel. The probe `kernel/debian` boots one, and is now right.
+With Go's default it finds 262 in all three. It needs no old kernel. The probe `kernel/debian` boots one under emulation, and is right with four cores.
+With its four processors emulated on one core, or on three busy ones, the store was not ready within the minute that `lantern dev` allows. We did not trace that, and take it for the emulation's slowness.
 
 **Cost.** Clients cannot use multipath TCP to a gateway. Nothing documented it.

@@ -9,6 +9,8 @@ And after upgrading again, an old decision about an attribute beat a later one.
 
 **Fix.** Each person's record is rewritten in the second version's terms, and nothing of the third is left in it.
 
-**Test.** `TestALoweredRoomKeepsItsDecisions`. `TestALoweredRoomsPeopleHaveNoFieldOfTheThirdVersion` draws random meetings, and so also catches a field that is added later. The finder's three scripts are right.
+The finder then read a hole in that: those with decisions now swell the list of formers, and a room that rose again kept only the first that it cut. It keeps them all.
+
+**Test.** `TestDecisionsOutlastALoweringAndARaise`, `TestALoweredRoomKeepsItsDecisions`. `TestALoweredRoomsPeopleHaveNoFieldOfTheThirdVersion` draws random meetings, and so also catches a field that is added later. The finder's three scripts are right.
 
 **Cost.** A lowered room has the second version's memory, with bugs 25 and 27.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/placement"
+	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
@@ -84,6 +85,11 @@ func (t *Term) claim(move placement.Move, loaded uint64) {
 	r := &t.round
 	delete(t.preparing, move.Room)
 	r.Moves, r.loaded = append(r.Moves, move), append(r.loaded, loaded)
+	// An older worker goes on with the keys, and a later replay must agree with it.
+	if successor := t.workers[move.To.GetId()]; successor != nil && !room.HeedsBreaks(successor.hello.GetVersion()) {
+		t.pendingBatch.History = 0
+		defer func() { t.pendingBatch.History = t.cfg.History }()
+	}
 	r.Claims = append(r.Claims, t.pendingBatch.ClaimAfter(move.Crashes, move.Room, move.To, move.Cause))
 }
 
