@@ -225,6 +225,7 @@ func TestACordonOutlastsRestartsUntilItIsUndone(t *testing.T) {
 		must(t, p.Drain())
 		must(t, p.Restart(t.Context()))
 	}
+	must(t, l.Process("s1").Ready(t.Context()))
 	eventually(t, func() bool { return strings.Contains(readiness(bad), "cordoned") })
 	states := func(want string) func() bool {
 		return func() bool { out, _ := l.try("status"); return strings.Contains(out, want) }
