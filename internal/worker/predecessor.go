@@ -2,6 +2,7 @@ package worker
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -58,7 +59,8 @@ func (p *predecessor) tick(now time.Duration) {
 func (p *predecessor) tendRelay(now time.Duration) {
 	needed := false
 	for _, person := range p.owner.people {
-		if person.relayed && now-max(person.peer.LastHeard(), p.began) > relaySilence {
+		// Once the room has been drained on, only the next owner hears its clients. This relay then lasts as long as that one.
+		if person.relayed && p.owner.forwarding() && now-max(person.peer.LastHeard(), p.began) > relaySilence {
 			person.relayed, person.relayLapsed = false, true
 		}
 		needed = needed || person.relayed
@@ -115,6 +117,9 @@ func (p *predecessor) receive(stream conn, m *clusterpb.Handoff) {
 		}
 	case *clusterpb.Handoff_Relay: // What clients sent to the old owner's address.
 		o.media.FromPrevious(kind.Relay)
+		if !slices.ContainsFunc(kind.Relay.Datagrams, func(d *clusterpb.Datagram) bool { return o.people[d.Participant] != nil }) {
+			return // Nobody who has left may keep the relay going.
+		}
 	}
 	p.heard = o.clock()
 }

@@ -78,6 +78,9 @@ func (t *simTrack) description() *signalpb.Track {
 	if t.video {
 		d.Source, d.Codec = signalpb.Source_SOURCE_CAMERA, signalpb.Codec_CODEC_VP8
 	}
+	if t.video && t.client.w.screens {
+		d.Source = signalpb.Source_SOURCE_SCREEN
+	}
 	return d
 }
 
@@ -215,6 +218,9 @@ func (t *simTransport) capture(track *simTrack) {
 	}
 	for _, start := range []byte{0x10, 0} {
 		descriptor := []byte{0x80 | start, 0x80, 0x80 | byte(track.frame>>8), byte(track.frame), interframe}
+		if t.c.w.screens {
+			descriptor = append(descriptor, make([]byte, 1100)...)
+		}
 		t.sendRTP(track, rtp.Header{PayloadType: vp8Type, Marker: start == 0, Timestamp: uint32(now / ms * 90)}, slices.Concat(descriptor, mark))
 	}
 }

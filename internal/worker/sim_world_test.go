@@ -38,7 +38,9 @@ type world struct {
 	jitter time.Duration
 	// chatty has clients ask for changes all the time.
 	chatty bool
-	traps  []*trap
+	// screens has them publish screens, in packets of full size, in place of cameras.
+	screens bool
+	traps   []*trap
 	// plant is called with each owner that has begun to run.
 	plant func(*owner)
 	// unsettled is when the last fault in a link ended, or will.

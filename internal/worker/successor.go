@@ -13,13 +13,16 @@ const (
 	// Each pre-copy holds what came while the last one crossed, so they shrink. The
 	// cut waits for none that is smaller than smallPrecopy bytes.
 	maxPrecopies, smallPrecopy = 4, 128 << 10
+	// A room takes no changes while it is copied. If that lasts for precopyPatience, or the
+	// successor answers nothing for precopySilence, it moves as in a crash.
+	precopyPatience, precopySilence = 5 * time.Second, time.Second
 	// drainDeadline is how long a stopping worker goes on relaying, while the store has a quorum.
 	drainDeadline = time.Minute
 	// A successor says every second that it still needs the relay.
 	successorSilence = 6 * time.Second
 	// A replaced owner that is never asked for its handoff state stops once its clients
-	// have been gone for this long.
-	replacedIdle = 2 * time.Second
+	// have been gone for this long. Without the store no successor can start, and a pause is not taken for that.
+	replacedIdle, replacedIdleInOutage = 2 * time.Second, resumeWindow
 )
 
 // successor is an old owner's end of a drain. It hands the room over, to one worker only, and then relays for it.
@@ -30,12 +33,13 @@ type successor struct {
 	heard  time.Duration
 	// deadline is on the awake clock, or 0.
 	deadline time.Duration
-	// precopies counts those sent, and waiting says that the last needs an answer.
-	precopies int
-	waiting   bool
+	// precopy is nil except from the successor's request until the cut. rounds counts the pre-copies made.
+	precopy *precopy
+	rounds  int
 }
 
 func (s *successor) close() {
+	s.endPrecopy()
 	if s.stream != nil {
 		s.stream.Close()
 	}
@@ -47,6 +51,12 @@ func (s *successor) tick(now time.Duration) {
 	switch {
 	case o.phase == relaying && (now-max(s.heard, o.since) > successorSilence || s.pastDeadline()):
 		o.stop()
+	case s.precopy != nil && (now-o.since > precopyPatience || now-s.heard > precopySilence):
+		o.log.Warn("a drain's pre-copy did not cross in time")
+		s.endPrecopy()
+		s.stream.Close()
+	case s.precopy != nil:
+		o.worker.precopies.keepAlive(s.precopy)
 	case o.phase == replaced && now-o.since > replacedIdle:
 		o.media.AskHeard()
 	}
@@ -68,7 +78,11 @@ func (s *successor) pastDeadline() bool {
 // stopIfDeserted ends a replaced owner whose successor must have failed. While
 // clients still send here it goes on, as the store may be down.
 func (s *successor) stopIfDeserted(heard time.Duration) {
-	if o := s.owner; o.phase == replaced && o.clock()-heard >= replacedIdle {
+	o, idle := s.owner, replacedIdle
+	if !o.storeUp() {
+		idle = replacedIdleInOutage
+	}
+	if o.phase == replaced && o.clock()-heard >= idle {
 		o.stop()
 	}
 }
@@ -88,21 +102,43 @@ func (s *successor) asked(stream conn, claim *logpb.Claim) {
 	o.enter(replaced)
 	o.revoked.Store(true)
 	s.stream, o.reception.next = stream, claim
+	s.precopy, s.heard = &precopy{stream: stream}, o.clock()
 	o.media.Precopy()
 }
 
 // precopied sends recent packets ahead of the handoff state, whose size is part of the gap.
 func (s *successor) precopied(parts *clusterpb.Parts) {
 	o := s.owner
-	if o.phase != replaced {
+	if s.precopy == nil {
+		return
+	}
+	if s.rounds++; proto.Size(parts) > o.worker.smallPrecopy {
+		o.worker.precopies.add(s.precopy, parts.Encoded)
 		return
 	}
 	s.stream.Send(&clusterpb.Handoff{Kind: &clusterpb.Handoff_Precopy{Precopy: parts}})
-	if s.precopies++; s.precopies < maxPrecopies && proto.Size(parts) > o.worker.smallPrecopy {
-		s.waiting = true
+	s.cut()
+}
+
+// crossed follows a large pre-copy, once the successor has all of it.
+func (s *successor) crossed() {
+	if s.rounds < maxPrecopies {
+		s.owner.media.Precopy()
 	} else {
-		o.enter(relaying)
-		o.media.Export()
+		s.cut()
+	}
+}
+
+func (s *successor) cut() {
+	s.endPrecopy()
+	s.owner.enter(relaying)
+	s.owner.media.Export()
+}
+
+func (s *successor) endPrecopy() {
+	if s.precopy != nil {
+		s.owner.worker.precopies.drop(s.precopy)
+		s.precopy = nil
 	}
 }
 
@@ -128,16 +164,20 @@ func (s *successor) receive(stream conn, m *clusterpb.Handoff) {
 	}
 	s.heard = s.owner.clock()
 	switch {
-	case m.GetReady() && s.waiting:
-		s.waiting = false
-		s.owner.media.Precopy()
+	case m.GetReady() && s.precopy != nil:
+		if s.owner.worker.precopies.answered(s.precopy) {
+			s.crossed()
+		}
 	case m.GetRelay() != nil: // What the successor sends to clients that have not moved.
 		s.owner.media.FromNext(m.GetRelay())
 	}
 }
 
 func (s *successor) gone(stream conn) {
-	if s.owner.phase == relaying && s.stream == stream {
+	if s.stream != stream {
+		return
+	}
+	if s.endPrecopy(); s.owner.phase == relaying {
 		s.owner.stop()
 	}
 }

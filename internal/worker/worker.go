@@ -77,6 +77,7 @@ type worker struct {
 	dialWorker func(l *handoffLink)
 
 	handoffLinks handoffLinks
+	precopies    precopyQueue
 	evictions    evictions
 	keepalives   keepalives
 	// resends has a queue for each shard.

@@ -1,6 +1,8 @@
 package forward
 
 import (
+	"iter"
+	"math"
 	"slices"
 	"time"
 
@@ -14,8 +16,12 @@ import (
 
 const handoffStateHistory = 300 * time.Millisecond
 
-// exportBatch is how many members' state is returned at a time, which takes about a millisecond.
-const exportBatch = 32
+const (
+	// exportBatch is how many members' state is returned at a time, which takes about a millisecond.
+	exportBatch = 32
+	// PrecopyPiece is about how many bytes of packets a piece of a pre-copy has at most.
+	PrecopyPiece = 32 << 10
+)
 
 // Parts returns a handoff state piece by piece, so that a large room's does not hold up
 // its goroutine. The pieces add up as protobuf merges them. Their payloads are only lent.
@@ -32,15 +38,15 @@ func (next Parts) whole(now time.Duration) *clusterpb.HandoffState {
 	return state
 }
 
-// inParts describes the members that the Room has now, a batch at a time.
-func (r *Room) inParts(describe func(*Member, *clusterpb.HandoffState, time.Duration)) Parts {
+// inParts describes the members that the Room has now, a batch at a time. A member that
+// is not done ends the part, and begins the next.
+func (r *Room) inParts(describe func(*Member, *clusterpb.HandoffState, time.Duration) (done bool)) Parts {
 	members := slices.Clone(r.members)
 	return func(now time.Duration) (*clusterpb.HandoffState, bool) {
-		part, batch := &clusterpb.HandoffState{}, members[:min(len(members), exportBatch)]
-		for _, m := range batch {
-			describe(m, part, now)
+		part := &clusterpb.HandoffState{}
+		for left := exportBatch; left > 0 && len(members) > 0 && describe(members[0], part, now); left-- {
+			members = members[1:]
 		}
-		members = members[len(batch):]
 		return part, len(members) > 0
 	}
 }
@@ -52,11 +58,27 @@ func (r *Room) PrecopyParts() Parts { return r.inParts((*Member).precopy) }
 // Precopy is PrecopyParts in one piece.
 func (r *Room) Precopy(now time.Duration) *clusterpb.HandoffState { return r.PrecopyParts().whole(now) }
 
-func (m *Member) precopy(state *clusterpb.HandoffState, now time.Duration) {
-	for _, t := range m.sources.tracks {
-		for _, l := range t.layers {
-			if l.next != 0 {
-				state.Layers = append(state.Layers, l.give(now))
+func (m *Member) precopy(piece *clusterpb.HandoffState, now time.Duration) (done bool) {
+	room := PrecopyPiece - proto.Size(piece)
+	for l := range m.sources.running() {
+		if state := l.give(room, now); len(state.Packets) > 0 {
+			piece.Layers, room = append(piece.Layers, state), room-proto.Size(state)
+		}
+		if room <= 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// running yields the layers that have a run.
+func (all *sources) running() iter.Seq[*layer] {
+	return func(yield func(*layer) bool) {
+		for _, t := range all.tracks {
+			for _, l := range t.layers {
+				if l.next != 0 && !yield(l) {
+					return
+				}
 			}
 		}
 	}
@@ -98,9 +120,12 @@ func (r *Room) ExportParts() Parts {
 		if r.Flush(now); r.backlog.current != nil {
 			return &clusterpb.HandoffState{}, true
 		}
-		members = r.inParts(func(m *Member, state *clusterpb.HandoffState, now time.Duration) {
-			m.precopy(state, now)
+		members = r.inParts(func(m *Member, state *clusterpb.HandoffState, now time.Duration) bool {
+			for l := range m.sources.running() {
+				state.Layers = append(state.Layers, l.give(math.MaxInt, now))
+			}
 			state.Members = append(state.Members, m.exportState(now))
+			return true
 		})
 		first, more := members(now)
 		selected := r.speakers.Selected()
@@ -271,8 +296,8 @@ func (l *layer) stale(index uint64, now time.Duration) bool {
 }
 
 // give holds only what may be needed: the packets that may still be asked for
-// again, and a keyframe to start from.
-func (l *layer) give(now time.Duration) *clusterpb.LayerState {
+// again, and a keyframe to start from. It stops once it has some bytes of them.
+func (l *layer) give(bytes int, now time.Duration) *clusterpb.LayerState {
 	first := l.next - 1
 	for l.next-first < uint64(len(l.cache)) && !l.stale(first, now) {
 		first--
@@ -285,9 +310,9 @@ func (l *layer) give(now time.Duration) *clusterpb.LayerState {
 		Heard: int64(l.heard), AnchorTimestamp: l.clock.timestamp, AnchorTime: int64(l.clock.at), KeyArrived: int64(l.keyArrived),
 		Timeline: l.timeline.export(), ParameterSets: l.parameterSets.Payload(),
 	}
-	for i := first; i < l.next; i++ {
+	for i := first; i < l.next && bytes > 0; i++ {
 		if p := l.at(i); p != nil && !p.given {
-			p.given = true
+			p.given, bytes = true, bytes-len(p.Payload)
 			cached := &clusterpb.CachedPacket{Index: i, Timestamp: p.Timestamp, Captured: int64(p.Captured), Marker: p.Marker, Payload: p.Payload, Orientation: uint32(p.Orientation)}
 			if p.parameterSets != nil {
 				cached.ParameterSets = *p.parameterSets

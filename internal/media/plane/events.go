@@ -87,7 +87,7 @@ type Notice struct {
 	Proof []byte
 }
 
-// Precopied answers Room.Precopy.
+// Precopied answers Room.Precopy. Its parts are small, and can be taken one by one.
 type Precopied struct{ Parts *clusterpb.Parts }
 
 // Exported answers Room.Export.

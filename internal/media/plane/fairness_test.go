@@ -1,6 +1,7 @@
 package plane
 
 import (
+	"math"
 	"net/netip"
 	"testing"
 	"time"
@@ -180,7 +181,7 @@ func TestALargeRoomIsHandedOverInSteps(t *testing.T) {
 			s.now, steps = s.now+ms, steps+1
 			return next(now)
 		}
-	}, func(encoded *clusterpb.Parts) { parts = encoded })
+	}, math.MaxInt, func(encoded *clusterpb.Parts) { parts = encoded })
 	s.run(400*ms, func() {})
 	state := &clusterpb.HandoffState{}
 	if err := proto.Unmarshal(parts.Encoded[0], state); err != nil || len(state.Members) != 1+viewers || len(state.Layers) != 1 || len(state.TalkerSlots) != 3 {

@@ -1,6 +1,7 @@
 package plane
 
 import (
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -16,7 +17,7 @@ import (
 
 // Precopy asks for the recent packets that no earlier Precopied has had.
 func (r *Room) Precopy() {
-	r.partitions().encode((*forward.Room).PrecopyParts, func(parts *clusterpb.Parts) { r.config.Owner.Notify(Precopied{parts}) })
+	r.partitions().encode((*forward.Room).PrecopyParts, forward.PrecopyPiece, func(parts *clusterpb.Parts) { r.config.Owner.Notify(Precopied{parts}) })
 }
 
 // Export stops the room for good and asks for its handoff state. That takes two rounds,
@@ -25,7 +26,7 @@ func (r *Room) Export() {
 	r.exported = true
 	all := r.partitions()
 	all.round(func(_ int, part *partition) { part.cut = true }, func() {
-		all.encode((*forward.Room).ExportParts, func(parts *clusterpb.Parts) { r.config.Owner.Notify(Exported{parts}) })
+		all.encode((*forward.Room).ExportParts, math.MaxInt, func(parts *clusterpb.Parts) { r.config.Owner.Notify(Exported{parts}) })
 	})
 }
 
@@ -63,20 +64,25 @@ func (r *Room) partitions() (all partitions) {
 	return all
 }
 
-// encode has each partition fill in its part. Encoded messages merge when they are joined.
-func (all partitions) encode(begin func(*forward.Room) forward.Parts, then func(*clusterpb.Parts)) {
-	parts := &clusterpb.Parts{Encoded: make([][]byte, len(all))}
+// encode has each partition make a part, and another whenever that has some size. Encoded
+// messages merge when they are joined. No part is empty.
+func (all partitions) encode(begin func(*forward.Room) forward.Parts, size int, then func(*clusterpb.Parts)) {
+	parts := make([][][]byte, len(all))
 	all.roundInSteps(func(i int, part *partition) func() bool {
 		next := begin(part.media)
+		var encoded []byte
 		return func() bool {
 			piece, more := next(part.now())
 			var err error
-			if parts.Encoded[i], err = (proto.MarshalOptions{}).MarshalAppend(parts.Encoded[i], piece); err != nil {
+			if encoded, err = (proto.MarshalOptions{}).MarshalAppend(encoded, piece); err != nil {
 				panic(err)
+			}
+			if len(encoded) >= size || !more && len(encoded) > 0 {
+				parts[i], encoded = append(parts[i], encoded), nil
 			}
 			return more
 		}
-	}, func() { then(parts) })
+	}, func() { then(&clusterpb.Parts{Encoded: slices.Concat(parts...)}) })
 }
 
 // round runs a task on every partition, and the last to finish calls then. What a
