@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/media/index"
 )
 
@@ -82,5 +83,25 @@ func TestATileThatAwaitsItsKeyframeOnAThinLinkStartsAfterADrain(t *testing.T) {
 	publisher.send(camera.frame(s.ticks(90), 0, true))
 	if s.wait(10 * ms); len(viewer.from(camera)) != 1 {
 		t.Errorf("the keyframe was not sent, and tracks %v are paused", viewer.member.Paused())
+	}
+}
+
+// Its place in the listener's stream is below indexes of the old epoch, and audio has no RTX.
+func TestAudioThatIsHeldUpAcrossADrainIsStillHeard(t *testing.T) {
+	knownbug.Expect(t, "the late frame is lost")
+	s := newStudio(t)
+	voice, listener := s.join(0).publish(microphone), s.join(0)
+	var held []byte
+	for frame := range 10 {
+		if datagram := voice.sound(s.ticks(48), loud); frame == 8 {
+			held = datagram
+		} else {
+			voice.send(datagram)
+		}
+		s.wait(20 * ms)
+	}
+	s.drain()
+	if voice.send(held); len(listener.from(voice)) != 10 {
+		t.Error("the late frame is lost")
 	}
 }

@@ -1,6 +1,7 @@
 package media_test
 
 import (
+	"encoding/binary"
 	"testing"
 	"time"
 
@@ -26,6 +27,29 @@ func TestASilentSlotRotatesBeforeItsPictureIDSeemsToGoBack(t *testing.T) {
 		}
 		if rotated != silent || crashes < 3 {
 			t.Errorf("silent: %v; rolled: %v, after %d crashes", silent, rotated, crashes)
+		}
+	}
+}
+
+func TestPictureIDsOfAFastSourceMoveForwardAcrossACrash(t *testing.T) {
+	for _, frames := range []int{2000, 3000, 6000} {
+		s := newStudio(t)
+		camera, viewer := s.join(0).publish(vp8Camera), s.join(0)
+		viewer.watch(0, camera)
+		for frame := range frames {
+			camera.send(camera.frame(s.ticks(90), uint16(frame), frame == 0))
+			s.wait(ms)
+		}
+		s.crash(100 * ms)
+		s.wait(20 * ms)
+		camera.send(camera.frame(s.ticks(90), uint16(frames), true))
+		s.wait(20 * ms)
+		got := viewer.from(camera)
+		if len(got) != frames+1 {
+			t.Fatalf("%d frames of %d came", len(got), frames+1)
+		}
+		if step := int16((binary.BigEndian.Uint16(got[frames].Payload[2:])-binary.BigEndian.Uint16(got[frames-1].Payload[2:]))<<1) / 2; step <= 0 {
+			t.Errorf("after %d frames the id moves by %d", frames, step)
 		}
 	}
 }

@@ -327,3 +327,46 @@ func TestALateFrameKeepsItsOwnNumbers(t *testing.T) {
 		})
 	}
 }
+
+// Chromium, behind an encoded transform, loses track of padding in a burst, and then waits 3 s for a keyframe.
+func TestAnH264PublishersPaddingIsNotForwarded(t *testing.T) {
+	s := newStudio(t)
+	camera, viewer := s.join(0).publish(h264Camera), s.join(0)
+	viewer.watch(0, camera)
+	for frame := range 60 {
+		picture := interSlice
+		if frame == 0 {
+			picture = aggregate(sps, pps, idr)
+		}
+		header := rtp.Header{Timestamp: s.ticks(90)}
+		camera.send(camera.next(rtp.Header{Timestamp: header.Timestamp, Marker: true}, picture), camera.next(header, nil), camera.next(header, nil))
+		if s.wait(33 * ms); frame == 30 {
+			s.drain()
+		}
+	}
+	got := viewer.from(camera)
+	if span := int(got[len(got)-1].SequenceNumber - got[0].SequenceNumber); len(got) != 60 || span != 59 {
+		t.Errorf("%d pictures took %d numbers", len(got), span+1)
+	}
+}
+
+func TestParameterSetsThatCameOnceOutlastCrashes(t *testing.T) {
+	s := newStudio(t)
+	camera := s.join(0).publish(h264Camera)
+	film := func(first []byte) {
+		for _, picture := range append([][]byte{interSlice, first}, slices.Repeat([][]byte{interSlice}, 30)...) {
+			s.wait(33 * ms)
+			camera.send(camera.next(rtp.Header{Timestamp: s.ticks(90), Marker: true}, picture))
+		}
+	}
+	film(aggregate(sps, pps, idr))
+	for range 2 {
+		s.crash(100 * ms)
+		viewer := s.join(0)
+		viewer.watch(0, camera)
+		film(idr)
+		if got := units(viewer.from(camera)); len(got) < 3 || !slices.EqualFunc(got[:3], [][]byte{sps, pps, idr}, bytes.Equal) {
+			t.Fatalf("the viewer's stream begins %x", got[:min(len(got), 3)])
+		}
+	}
+}

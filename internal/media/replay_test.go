@@ -71,3 +71,21 @@ func TestALiveStreamThatLooksLikeAReplayAsksForNewKeys(t *testing.T) {
 		t.Error("it still needs keys, though nothing is refused any more")
 	}
 }
+
+func TestASlowStreamThatLooksLikeAReplayAsksForNewKeys(t *testing.T) {
+	for _, spacing := range []time.Duration{time.Second, 20 * time.Second} {
+		s := newStudio(t)
+		publisher := s.join(0)
+		voice, camera := publisher.publish(microphone), publisher.publish(vp8Camera)
+		talk(voice, camera, 2*time.Second, 20*ms)
+		s.crash(50 * ms)
+		// The first may only have been on its way to the old owner.
+		for frame := range uint16(3) {
+			publisher.send(camera.frame(s.ticks(90)-90*60_000, frame, false))
+			if s.wait(600 * ms); publisher.member.NeedsKeys(s.now) != (frame == 2) {
+				t.Errorf("frames %v apart: whether it needs keys is wrong after frame %d", spacing, frame)
+			}
+			s.wait(spacing - 600*ms)
+		}
+	}
+}

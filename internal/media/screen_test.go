@@ -5,8 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pion/rtcp"
+
 	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/internal/media/linktest"
+	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 const pageTime = 8 * time.Second
@@ -104,4 +107,42 @@ func TestALateViewerSeesAStillScreen(t *testing.T) {
 			t.Errorf("at %d bit/s the viewer has the frame of %v", rate, v.slots[index.FirstVideo].newest-start)
 		}
 	}
+}
+
+func TestAScreensOldFramesDoNotRunAheadOfTheClock(t *testing.T) {
+	s := newStudio(t)
+	presenter, viewer := s.join(0), s.join(0)
+	camera, screen := presenter.publish(vp8Camera), presenter.publishFrom(signalpb.Source_SOURCE_SCREEN, vp8Camera)
+	const frames = 200
+	for frame := range uint16(frames) {
+		presenter.send(screen.frame(s.ticks(90), frame, frame == 0))
+		s.wait(500 * ms)
+	}
+	viewer.watch(0, camera)
+	presenter.send(camera.frame(s.ticks(90), 0, true))
+	s.wait(20 * ms)
+	viewer.watch(0, screen)
+	for waited := 0; len(viewer.from(screen)) < frames; waited++ {
+		if s.wait(10 * ms); waited > 300 {
+			t.Fatal("the screen did not come")
+		}
+	}
+	got := viewer.from(screen)
+	for i := 1; i < frames; i++ {
+		if got[i].Timestamp == got[i-1].Timestamp {
+			t.Fatalf("frame %d has the timestamp of the one before", i)
+		}
+	}
+	first := got[0]
+	viewer.sendRTCP(&rtcp.TransportLayerNack{MediaSSRC: first.SSRC, Nacks: []rtcp.NackPair{{PacketID: first.SequenceNumber}}})
+	if repairs := viewer.got[first.SSRC+1]; repairs == nil || repairs.ordered()[0].Timestamp != first.Timestamp {
+		t.Error("the keyframe is not sent again as it was")
+	}
+	s.crash(100 * ms)
+	s.wait(20 * ms)
+	presenter.send(screen.frame(s.ticks(90), frames, true))
+	if s.wait(20 * ms); len(viewer.from(screen)) != frames+1 {
+		t.Error("no frame came after the crash")
+	}
+	viewer.checkOrder()
 }

@@ -52,6 +52,8 @@ type guest struct {
 	keyframeRequests int
 	// mute has it send no reports, and confirm nothing.
 	mute bool
+	// cutOff loses all that it is sent, so that it has nothing to report on.
+	cutOff bool
 }
 
 type capture struct {
@@ -199,6 +201,9 @@ func (s *studio) checkpoint() {
 			report.Reports = append(report.Reports, rtcp.ReceptionReport{SSRC: ssrc, LastSequenceNumber: uint32(g.got[ssrc].highest)})
 		}
 		report.Reports = report.Reports[:min(len(report.Reports), 31)]
+		if g.cutOff {
+			report.Reports = nil
+		}
 		g.sendRTCP(report)
 		ssrcs, _ := g.member.SSRCs()
 		g.member.Confirm(ssrcs)
@@ -253,7 +258,7 @@ func (s *studio) succeed() {
 func (g *guest) Buffer() []byte { return g.buffer[:0] }
 
 func (g *guest) Send(datagram []byte) {
-	if g.sent++; g.deaf {
+	if g.sent++; g.deaf || g.cutOff {
 		return
 	}
 	if datagram[1] >= 200 && datagram[1] <= 206 {

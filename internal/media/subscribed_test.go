@@ -2,6 +2,8 @@ package media_test
 
 import (
 	"bytes"
+	"maps"
+	"slices"
 	"testing"
 
 	"github.com/pion/rtp"
@@ -127,5 +129,38 @@ func TestAViewerThatSendsNoReceiverReportsKeepsItsVideo(t *testing.T) {
 	}
 	if got := len(viewer.from(camera)); got != frames {
 		t.Errorf("%d frames of %d came", got, frames)
+	}
+}
+
+// No successor can tell her from a viewer that never reports.
+func TestAViewerWhoseDownlinkIsOutAcrossADrainGetsHerPictureBack(t *testing.T) {
+	s := newStudio(t)
+	camera, viewer := s.join(0).publish(signalpb.Codec_CODEC_VP8), s.join(0)
+	viewer.watch(0, camera)
+	film := func(frames int) {
+		for range frames {
+			viewer.member.Checked(false, s.now)
+			camera.send(camera.frame(s.ticks(90), uint16(camera.index), camera.index%500 == 0))
+			s.wait(ms)
+		}
+	}
+	film(1000)
+	viewer.cutOff = true
+	s.drain()
+	film(36_000)
+	viewer.cutOff = false
+	before := len(viewer.from(camera))
+	if film(1000); len(viewer.from(camera))-before != 1000 {
+		t.Errorf("%d frames of 1000 came", len(viewer.from(camera))-before)
+	}
+	// A stock receiver takes an index to be within 2^15 of its highest.
+	for ssrc, stream := range viewer.got {
+		last := uint64(0)
+		for _, at := range slices.Sorted(maps.Keys(stream.packets)) {
+			if at-last >= 1<<15 {
+				t.Errorf("SSRC %d jumps from index %d to %d", ssrc, last, at)
+			}
+			last = at
+		}
 	}
 }

@@ -1575,7 +1575,9 @@ type Inbound struct {
 	TimeUs    int64  `protobuf:"varint,7,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
 	// The stream is audio that has stopped at index under a mute, so no later packet has been
 	// forwarded. A log keeps this only until the track is unmuted.
-	Paused        bool `protobuf:"varint,8,opt,name=paused,proto3" json:"paused,omitempty"`
+	Paused bool `protobuf:"varint,8,opt,name=paused,proto3" json:"paused,omitempty"`
+	// An H.264 stream's SPS and PPSs, as a STAP-A payload. Its publisher may never send them again.
+	ParameterSets []byte `protobuf:"bytes,9,opt,name=parameter_sets,json=parameterSets,proto3" json:"parameter_sets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1664,6 +1666,13 @@ func (x *Inbound) GetPaused() bool {
 		return x.Paused
 	}
 	return false
+}
+
+func (x *Inbound) GetParameterSets() []byte {
+	if x != nil {
+		return x.ParameterSets
+	}
+	return nil
 }
 
 // State is a room's snapshot.
@@ -2640,7 +2649,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x05Block\x12\x14\n" +
 	"\x05floor\x18\x01 \x01(\x04R\x05floor\x12\x18\n" +
 	"\aceiling\x18\x02 \x01(\x04R\aceiling\x12\x14\n" +
-	"\x05known\x18\x03 \x01(\x04R\x05known\"\xb8\x01\n" +
+	"\x05known\x18\x03 \x01(\x04R\x05known\"\xdf\x01\n" +
 	"\aInbound\x12\x12\n" +
 	"\x04ssrc\x18\x01 \x01(\rR\x04ssrc\x12\x10\n" +
 	"\x03mid\x18\x02 \x01(\tR\x03mid\x12\x10\n" +
@@ -2649,7 +2658,8 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x05index\x18\x05 \x01(\x04R\x05index\x12\x1c\n" +
 	"\ttimestamp\x18\x06 \x01(\rR\ttimestamp\x12\x17\n" +
 	"\atime_us\x18\a \x01(\x03R\x06timeUs\x12\x16\n" +
-	"\x06paused\x18\b \x01(\bR\x06paused\"\xa7\t\n" +
+	"\x06paused\x18\b \x01(\bR\x06paused\x12%\n" +
+	"\x0eparameter_sets\x18\t \x01(\fR\rparameterSets\"\xa7\t\n" +
 	"\x05State\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x121\n" +

@@ -134,6 +134,9 @@ func (s *ParameterSets) Payload() []byte {
 	return bytes.Clone(s.aggregate)
 }
 
+// Restore takes what Payload returned.
+func (s *ParameterSets) Restore(payload []byte) { s.addAll(payload) }
+
 func (s *ParameterSets) addAll(payload []byte) {
 	count := 0
 	eachUnit(payload, func(unit []byte) {

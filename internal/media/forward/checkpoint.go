@@ -44,7 +44,7 @@ func (r *Room) Checkpoint(now time.Duration) *logpb.Checkpoint {
 func (m *Member) progress(now time.Duration) *logpb.Progress {
 	var slots []*logpb.Slot
 	for i := range m.slots.all {
-		if s := &m.slots.all[i]; s.indexes.Stale() || s.lead() > s.loggedLead+leadStep || s.subscribed && s.track == nil || s.loggedUnshown && s.unshown == 0 {
+		if s := &m.slots.all[i]; s.indexes.Stale() || s.outrunsSkip(now) || s.lead() > s.loggedLead+leadStep || s.subscribed && s.track == nil || s.loggedUnshown && s.unshown == 0 {
 			slots = append(slots, s.propose(now))
 		}
 	}
@@ -73,6 +73,7 @@ func (s *slot) propose(now time.Duration) *logpb.Slot {
 	s.safeLead = min(s.safeLead, s.loggedLead)
 	news.Lead = s.rate.ticks(s.loggedLead)
 	news.Picture, news.PictureIndex, news.TimeUs = uint32(s.picture), s.indexes.Media().Next(), now.Microseconds()
+	s.loggedPicture, s.pictureLogged = s.picture, now
 	news.Unshown, s.loggedUnshown = uint32(s.unshown), s.unshown > 0
 	s.subscribed = s.subscribed && s.track != nil
 	news.Idle = s.rate == videoRate && s.track == nil

@@ -7,8 +7,12 @@ import (
 	"github.com/lanternwork/lantern/internal/media/codec"
 )
 
-// maxPreamble is how many packets before an IDR picture its parameter sets are looked for.
-const maxPreamble = 64
+const (
+	// maxPreamble is how many packets before an IDR picture its parameter sets are looked for.
+	maxPreamble = 64
+	// maxLoggedSets bounds the bytes of parameter sets that a stream adds to its room's state. Encoders need 20 to 60.
+	maxLoggedSets = 128
+)
 
 // keyStart returns the index at which a decoder can start, if p has just made
 // that known, or 0. An H.264 keyframe is an IDR picture with the parameter sets
@@ -46,6 +50,24 @@ func (l *layer) keyStart(p *Packet) uint64 {
 func (l *layer) noteParameterSets(p *Packet) {
 	if missing := l.parameterSets.Observe(p.Payload, p.info.Units); missing != nil {
 		p.parameterSets = new(missing)
+	}
+}
+
+// parameterSetsToLog returns those that a successor should have for the stream, or nil.
+func (in *inbound) parameterSetsToLog() []byte {
+	if in.layer == nil || in.layer.in != in || in.layer.next == 0 {
+		return in.parameterSets
+	}
+	if sets := in.layer.parameterSets.Payload(); len(sets) <= maxLoggedSets {
+		return sets
+	}
+	return nil
+}
+
+// recallParameterSets gives a run that begins with none those that the log has.
+func (l *layer) recallParameterSets() {
+	if l.in.parameterSets != nil && l.parameterSets.Payload() == nil {
+		l.parameterSets.Restore(l.in.parameterSets)
 	}
 }
 

@@ -244,7 +244,7 @@ func (s *slot) exportState(now time.Duration) *clusterpb.SlotState {
 		state.Allowed = &clusterpb.Quality{Spatial: uint32(s.cap.spatial), Temporal: uint32(s.cap.temporal)}
 	}
 	for i, g := range s.segments {
-		if g.current() && (i == len(s.segments)-1 || !g.layer.stale(g.end-1, now)) {
+		if g.current() && i >= len(s.segments)-maxSegments && (i == len(s.segments)-1 || !g.layer.stale(g.end-1, now)) {
 			state.Segments = append(state.Segments, &clusterpb.Segment{
 				Track: g.layer.track.info.Id, Layer: uint32(g.layer.number), In: g.in, End: g.end, Out: g.out,
 				TimestampOffset: g.offset, Origin: g.origin, Lag: g.lag, Ceiling: g.ceiling, CeilingFrame: g.ceilingFrame, Capped: g.capped,
@@ -344,7 +344,7 @@ func (l *layer) importState(state *clusterpb.LayerState, now time.Duration) {
 	if l.timeline = importTimeline(state.Timeline); l.timeline.index != 0 && t.audio() {
 		l.timeline.remember(l.timeline.index, l.timeline.newest.timestamp)
 	}
-	l.parameterSets.Observe(state.ParameterSets, codec.SPS)
+	l.parameterSets.Restore(state.ParameterSets)
 	for i := state.First; i < state.Next; i++ {
 		if l.at(i) != nil {
 			l.first = min(l.first, i)

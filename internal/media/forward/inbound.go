@@ -1,6 +1,7 @@
 package forward
 
 import (
+	"bytes"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/media/feedback"
@@ -38,6 +39,8 @@ type inbound struct {
 	labelled, committed bool
 	// paused is what the log was told of the stream since its track was last muted.
 	paused bool
+	// parameterSets is what the log was told of those of H.264.
+	parameterSets []byte
 }
 
 type sighting struct {
@@ -49,7 +52,7 @@ type sighting struct {
 func resumeInbound(from *logpb.Inbound, now time.Duration) *inbound {
 	logged := sighting{from.Index, from.Timestamp, time.Duration(from.TimeUs) * time.Microsecond}
 	return &inbound{
-		ssrc: from.Ssrc, mid: from.Mid, rid: from.Rid, rtx: from.Rtx,
+		ssrc: from.Ssrc, mid: from.Mid, rid: from.Rid, rtx: from.Rtx, parameterSets: from.ParameterSets,
 		indexes: index.ResumeSource(from.Index, now-logged.at),
 		newest:  logged, logged: logged, labelled: true, committed: true, paused: from.Paused, punctual: now, replayGuard: replayGuard{unproven: true},
 	}
@@ -78,7 +81,8 @@ func (in *inbound) progress(now time.Duration) *logpb.Inbound {
 	paused := in.mutedAudio() && now-in.newest.at > pauseAfter
 	// After a drain only the window knows the last index.
 	in.newest.index = in.indexes.Highest()
-	if in.labelled && in.newest.index < in.logged.index+inboundStep && !silent && correction == 0 &&
+	sets := in.parameterSetsToLog()
+	if in.labelled && bytes.Equal(sets, in.parameterSets) && in.newest.index < in.logged.index+inboundStep && !silent && correction == 0 &&
 		paused == in.paused && (!paused || in.newest.index == in.logged.index) {
 		return nil
 	}
@@ -86,9 +90,9 @@ func (in *inbound) progress(now time.Duration) *logpb.Inbound {
 	if timed && (in.labelled || correction != 0) {
 		logged.at += correction - in.lateBy(logged.timestamp, logged.at)
 	}
-	in.logged, in.labelled, in.paused = logged, true, paused
+	in.logged, in.labelled, in.paused, in.parameterSets = logged, true, paused, sets
 	return &logpb.Inbound{
-		Ssrc: in.ssrc, Mid: in.mid, Rid: in.rid, Rtx: in.rtx,
+		Ssrc: in.ssrc, Mid: in.mid, Rid: in.rid, Rtx: in.rtx, ParameterSets: sets,
 		Index: logged.index, Timestamp: logged.timestamp, TimeUs: logged.at.Microseconds(), Paused: paused,
 	}
 }

@@ -177,14 +177,19 @@ func (l *layer) place(p *Packet) *Packet {
 	}
 }
 
+// cachedKeyframe returns the first packet of the newest keyframe, or nil if that has left the cache.
+func (l *layer) cachedKeyframe() *Packet {
+	if l.key == 0 || l.next-l.key > maxCache {
+		return nil
+	}
+	return l.at(l.key)
+}
+
 // keyframe returns the first packet of a keyframe that a slot may start from
 // now, or nil. A slot that is playing takes only a live one, as an older one
 // would rewind its picture.
 func (l *layer) keyframe(playing bool, now time.Duration) *Packet {
-	if l.key == 0 || l.next-l.key > maxCache {
-		return nil
-	}
-	key, newest := l.at(l.key), l.at(l.next-1)
+	key, newest := l.cachedKeyframe(), l.at(l.next-1)
 	if key == nil || newest == nil {
 		return nil
 	}

@@ -181,6 +181,7 @@ func (l *layer) arrived(in *inbound, p *Packet, now time.Duration) {
 	}
 	if l.next == 0 {
 		l.in, l.first = in, p.Index
+		l.recallParameterSets()
 	}
 	l.admit(p, now)
 }

@@ -47,7 +47,8 @@ func (u *uplink) replayed(in *inbound, header *rtp.Header, payload []byte, now t
 		fence = u.member.room.started - maxLate
 	}
 	if in.unproven = now-in.lateBy(header.Timestamp, now) <= fence; in.unproven {
-		if now-in.refusedAt > refusalPatience {
+		// What came right after the takeover may have been on its way to the old owner.
+		if now-in.refusedAt > refusalPatience && in.refusedAt-u.member.connected < refusalPatience {
 			in.refusedSince = now
 		}
 		in.refusedAt = now
@@ -69,7 +70,7 @@ func (u *uplink) trustPauses() {
 // Under new keys there is nothing to replay, so the member should make a new transport.
 func (m *Member) NeedsKeys(now time.Duration) bool {
 	for _, in := range m.sources.inbound {
-		if in.unproven && in.refusedAt-in.refusedSince >= refusalPatience && now-in.refusedAt <= refusalPatience {
+		if in.unproven && in.refusedAt-in.refusedSince >= refusalPatience && now-in.refusedAt <= 2*refusalPatience {
 			return true
 		}
 	}

@@ -36,8 +36,8 @@ func (s *slot) retime(g *segment, p *Packet, skew, now time.Duration) {
 	default:
 		g.lag = uint32(ahead)
 	}
-	for i := range s.segments {
-		if earlier := &s.segments[i]; earlier != g && !earlier.capped {
+	for i := len(s.segments) - 1; i >= 0 && (!s.segments[i].capped || &s.segments[i] == g); i-- {
+		if earlier := &s.segments[i]; earlier != g {
 			earlier.capped, earlier.ceiling, earlier.ceilingFrame = true, g.stamp(p.Timestamp), p.Timestamp
 			if earlier.layer != g.layer || p.Index < earlier.end {
 				earlier.ceilingFrame = earlier.origin - 1<<31 // None of its packets is of that frame.
@@ -72,13 +72,13 @@ func (s *slot) horizon(now time.Duration) uint32 {
 }
 
 // keepTime holds the slot's timestamps to the room's clock, and reports whether p can
-// be sent. A burst of delayed packets, or a fast clock, would run ahead of where a
+// be sent. A burst of delayed packets, a fast clock or a screen's old frames would run ahead of where a
 // successor starts. Video is then squeezed. Audio cannot be: it keeps its lead, which
 // the log follows, and drops what is ahead of that.
 func (s *slot) keepTime(g *segment, p *Packet, now time.Duration) bool {
 	captured, limit := s.rate.ticks(p.Captured), s.horizon(now)
 	s.skew = s.rate.between(captured, p.Timestamp+g.offset)
-	early := int32(p.Timestamp+g.offset-limit) > 0
+	early := int32(g.stamp(p.Timestamp)-limit) > 0
 	if (early || s.skew < -maxSkew || s.skew > maxSkew && s.rate == videoRate) && g.stamp(p.Timestamp) != s.timestamp {
 		g = s.split()
 		s.retime(g, p, 0, now)

@@ -45,6 +45,8 @@ type Room struct {
 	active time.Duration
 	// checkpoints counts the calls of Checkpoint.
 	checkpoints int
+	// overdue says that some member's transport-wide sequence cannot wait for the next of those.
+	overdue bool
 
 	speakers  speaker.Selector
 	announced [speaker.TalkerSlots]uint32
@@ -159,12 +161,12 @@ func (r *Room) Mirror(p *Packet, now time.Duration) {
 
 // ShareKeyframes shares again each keyframe that a slot could still start from,
 // with what followed it. A new Room needs them, since the publisher will not
-// make another so soon.
+// make another so soon, and a still screen's may never.
 func (r *Room) ShareKeyframes(now time.Duration) {
 	for _, m := range r.members {
 		for _, t := range m.sources.tracks {
 			for _, l := range t.layers {
-				for i := l.key; i < l.next && l.keyframe(false, now) != nil; i++ {
+				for i := l.key; i < l.next && (l.keyframe(false, now) != nil || t.screen() && l.cachedKeyframe() != nil); i++ {
 					if p := l.at(i); p != nil {
 						r.host.Share(p)
 					}

@@ -77,10 +77,11 @@ func (r *rotator) service(now time.Duration) {
 		return
 	}
 	news := false
-	// Some stacks send no receiver reports. One that goes on checking consent has our answers, and so our media.
+	// Some stacks send no receiver reports, and confirm no SSRC. Such a member is presumed to have had
+	// all, but is offered a rotation first: it may only have had nothing to report on to this owner.
 	presumed := !m.responder.reports && m.departure.fedBack == 0 && now-m.connected > consentTimeout
 	for s := range m.slots.media() {
-		if presumed {
+		if presumed && s.indexes.Newest() != s.indexes.SSRC() {
 			s.indexes.Presume()
 		}
 		switch {

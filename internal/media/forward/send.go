@@ -180,7 +180,9 @@ func (o *outlet) transmit(stream *index.Stream, at uint64, packet []byte, now ti
 		return false
 	}
 	m.downlink.Sent(uint16(o.sequence), len(sealed), now)
-	o.sequence++
+	if o.sequence++; max(o.sequence-o.loggedSequence, o.sequence-o.announcement.sequence) >= overdueStep {
+		m.room.overdue = true
+	}
 	m.room.counts.Sent++
 	m.stir(now)
 	m.quality.Sent++

@@ -5,7 +5,12 @@ import (
 	"slices"
 
 	"github.com/lanternwork/lantern/internal/media/index"
+	"github.com/lanternwork/lantern/proto/logpb"
 )
+
+// overdueStep is how far a transport-wide sequence may run ahead of its copies before that is mended at once.
+// A viewer of many tiles would otherwise pass index.TransportJump between two checkpoints.
+const overdueStep = index.TransportStep + index.TransportStep/8
 
 // announcement is the transport-wide sequence as the member's client knows it.
 // The log's copy stands still while the store is down, and this one does not.
@@ -25,6 +30,27 @@ func (m *Member) SequenceNews() (uint32, bool) {
 		m.out.announcement.sequence = m.out.sequence
 	}
 	return m.out.sequence, news
+}
+
+// TakeOverdue reports whether SequenceNews or SequenceCheckpoint has been needed at once, since the last call.
+func (r *Room) TakeOverdue() (overdue bool) {
+	overdue, r.overdue = r.overdue, false
+	return overdue
+}
+
+// SequenceCheckpoint is Checkpoint for nothing but the sequences that are overdue.
+func (r *Room) SequenceCheckpoint() *logpb.Checkpoint {
+	var all []*logpb.Progress
+	for _, m := range r.members {
+		if o := &m.out; o.sequence-o.loggedSequence >= overdueStep {
+			o.loggedSequence = o.sequence
+			all = append(all, &logpb.Progress{Participant: m.id, KeyedAt: m.keyedAt, TransportSequence: o.sequence, Downlink: uint32(m.downlink.logged)})
+		}
+	}
+	if all == nil {
+		return nil
+	}
+	return &logpb.Checkpoint{Progress: all}
 }
 
 // ResumeSequence takes what earlier owners announced, or 0, before the first packet after a crash.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/media/codec"
 	"github.com/lanternwork/lantern/internal/media/index"
+	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 const (
@@ -51,6 +52,9 @@ type slot struct {
 	// was last sent one, and loggedUnshown says that the log may have a count above 0.
 	loggedUnshown bool
 	unshown       uint16
+	// loggedPicture is the picture id that the log was last told of, at pictureLogged.
+	loggedPicture uint16
+	pictureLogged time.Duration
 
 	packets, octets uint32
 	// loggedLead is the last lead proposed, and safeLead the least that a successor could read.
@@ -239,8 +243,9 @@ func (s *slot) begin(l *layer, p *Packet, now time.Duration) {
 }
 
 func (s *slot) push(g segment) {
-	if len(s.segments) == maxSegments {
-		s.segments = append(s.segments[:0], s.segments[1:]...)
+	// A still screen's old frames go out at once, each in a segment of its own, and any may be asked for again.
+	if n := len(s.segments); n >= maxSegments && (g.lag < s.rate.ticks(maxSkew) || n == maxCache) {
+		s.segments = append(s.segments[:0], s.segments[n-maxSegments+1:]...)
 	}
 	s.segments = append(s.segments, g)
 }
@@ -283,7 +288,8 @@ func (s *slot) advance(p *Packet, now time.Duration) {
 		g = s.split()
 		g.temporal = temporal
 	}
-	if p.info.Temporal > g.temporal {
+	// A browser must count H.264's padding to see that no picture is missing, and Chromium loses count in a burst.
+	if p.info.Temporal > g.temporal || len(p.Payload) == 0 && g.layer.track.info.Codec == signalpb.Codec_CODEC_H264 {
 		if p.info.Numbered() && p.Timestamp != s.skippedStamp {
 			s.skipped, s.skippedStamp = s.skipped+1, p.Timestamp
 		}

@@ -50,6 +50,12 @@ func (pr *prober) probe(now time.Duration) {
 	}
 }
 
+// outrunsSkip reports that the slot sends frames faster than skipPictures allows for, so that the log must hear of it.
+func (s *slot) outrunsSkip(now time.Duration) bool {
+	frames := (s.picture - s.loggedPicture) & codec.PictureMask
+	return s.track != nil && time.Duration(frames)*shortestFrame > now-s.pictureLogged+replayedFrames/4
+}
+
 // skipPictures moves the picture id past any that earlier owners may have used. Skips that no
 // packet shows add up, so the slot rotates before the 15-bit id would seem to go back.
 func (s *slot) skipPictures(from *logpb.Slot, now time.Duration) {

@@ -95,7 +95,7 @@ func (c *counterMode) appendXOR(dst, nonce, text []byte) []byte {
 func (c *counterMode) tag(nonce, associated, body []byte) []byte {
 	header, rollovers := associated, nonce[6:10]
 	if c.rtcp {
-		header, rollovers = associated[:rtcpHeader], nil
+		header, rollovers = associated[:len(associated)-rtcpTrailer], nil
 	}
 	c.mac.Reset()
 	c.mac.Write(header)

@@ -9,6 +9,24 @@ import (
 	"pgregory.net/rapid"
 )
 
+func TestRTCPThatIsNotEncryptedOpensIfItIsAuthentic(t *testing.T) {
+	for profile, size := range map[srtp.ProtectionProfile]int{srtp.ProtectionProfileAeadAes128Gcm: KeysSize, srtp.ProtectionProfileAes128CmHmacSha1_80: CounterKeysSize} {
+		keys := must(Parse(bytes.Repeat([]byte{7}, size)))
+		client := must(srtp.CreateContext(keys.Bytes()[:keySize], keys.Bytes()[:size/2-keySize], profile, srtp.SRTCPNoEncryption()))
+		report := []byte{0x81, 206, 0, 2, 0, 0, 0, 1, 0, 0, 0, 2}
+		packet, receiver := must(client.EncryptRTCP(nil, report, nil)), NewReceiver(keys.Derive())
+		for i := range 8 * len(packet) {
+			forged := bytes.Clone(packet)
+			if forged[i/8] ^= 1 << (i % 8); receiver.OpenRTCP(nil, forged) != nil {
+				t.Fatalf("%v: it opens with bit %d flipped", profile, i)
+			}
+		}
+		if got := receiver.OpenRTCP(nil, packet); !bytes.Equal(got, report) || receiver.OpenRTCP(nil, packet) != nil {
+			t.Errorf("%v: it opens as %x, or twice", profile, got)
+		}
+	}
+}
+
 func TestCounterModeAgreesWithPion(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		keys := must(Parse(rapid.SliceOfN(rapid.Byte(), CounterKeysSize, CounterKeysSize).Draw(t, "keys")))

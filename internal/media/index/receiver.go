@@ -142,8 +142,13 @@ func (r *Receiver) OpenRTCP(dst, packet []byte) []byte {
 	if known >= 0 && !r.reporters[known].free(index) {
 		return nil
 	}
-	plain, err := r.rtcp.aead.Open(append(dst, packet[:rtcpHeader]...),
-		r.rtcp.nonceFor(ssrc, index), packet[rtcpHeader:end], r.rtcp.rtcpAssociated(packet, trailer))
+	open, associated := rtcpHeader, r.rtcp.rtcpAssociated(packet, trailer)
+	if trailer&rtcpEncrypted == 0 {
+		// All of it is in the clear, and only authenticated (RFC 3711 section 3.4, RFC 7714 section 9.3).
+		open = end - r.rtcp.aead.Overhead()
+		associated = slices.Concat(packet[:open], packet[last:][:rtcpTrailer])
+	}
+	plain, err := r.rtcp.aead.Open(append(dst, packet[:open]...), r.rtcp.nonceFor(ssrc, index), packet[open:end], associated)
 	if err != nil {
 		return nil
 	}

@@ -28,6 +28,8 @@ type Handshaken struct {
 	// lastFlight is held back until then, so that a client whose handshake has
 	// finished can count on its keys being in the log.
 	lastFlight [][]byte
+	// at is when the keys were agreed, on the worker's clock.
+	at time.Duration
 }
 
 // NeedsKeys says that one of a peer's streams cannot be told from a replay, so that it needs a new transport.

@@ -70,7 +70,7 @@ func (s *sharedLoop) join(room *Room, watched uint32) {
 	}
 	s.loop.now = s.now
 	p.passed(udp.Path{Remote: netip.AddrPortFrom(netip.IPv6Loopback(), uint16(1+id))}, true)
-	p.begin(logged, Handshaken{Keys: keys})
+	p.begin(logged, Handshaken{Keys: keys, at: s.now})
 	s.seals[p] = orPanic(srtp.CreateContext(keys[:16], keys[32:44], srtp.ProtectionProfileAeadAes128Gcm))
 	s.peers, s.got = append(s.peers, p), append(s.got, 0)
 }

@@ -38,7 +38,8 @@ func (l *Loop) surveySuffering() {
 	var own tally
 	for _, p := range l.partitions {
 		if !p.cut && !p.closed {
-			own.add(p.media.Suffering(p.now()))
+			people, measured := p.media.Suffering(p.now())
+			own.add(people, measured, p.first)
 		}
 	}
 	if old := i.tally.Load(); old == nil || *old != own {
@@ -51,9 +52,9 @@ func (l *Loop) surveySuffering() {
 	}
 }
 
-// add counts a room.
-func (t *tally) add(people, measured int) {
-	if t.people, t.measured = t.people+int32(people), t.measured+int32(measured); 2*people > measured {
+// add counts a partition. A room's first stands for the room.
+func (t *tally) add(people, measured int, first bool) {
+	if t.people, t.measured = t.people+int32(people), t.measured+int32(measured); first && 2*people > measured {
 		t.rooms++
 	}
 }

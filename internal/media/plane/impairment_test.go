@@ -5,6 +5,14 @@ import (
 	"time"
 )
 
+func TestARoomOnTwoLoopsIsOneRoomThatSuffers(t *testing.T) {
+	var all tally
+	all.add(20, 20, true)
+	if all.add(20, 20, false); all != (tally{people: 40, measured: 40, rooms: 1}) {
+		t.Errorf("it counts as %+v", all)
+	}
+}
+
 func TestAWorkerIsImpairedOnlyIfMostOfSeveralRoomsSuffer(t *testing.T) {
 	for name, c := range map[string]struct {
 		rooms [][2]int // people who suffer, of those measured
@@ -17,7 +25,7 @@ func TestAWorkerIsImpairedOnlyIfMostOfSeveralRoomsSuffer(t *testing.T) {
 	} {
 		var all tally
 		for _, room := range c.rooms {
-			all.add(room[0], room[1])
+			all.add(room[0], room[1], true)
 		}
 		w, now := &Plane{loops: []*Loop{{}}}, time.Hour
 		i := &w.loops[0].impairment

@@ -44,7 +44,7 @@ func (p *peer) startHandshake() handshake.Session {
 		Fingerprint: p.handle.fingerprint,
 		Send:        func(datagram []byte) { part.post(func(*partition) { p.sendCopy(datagram) }) },
 		Agreed: func(keys index.Material, lastFlight [][]byte) {
-			part.Owner.Notify(Handshaken{p.handle, keys, lastFlight})
+			part.Owner.Notify(Handshaken{p.handle, keys, lastFlight, part.loop.plane.now()})
 		},
 		Failed: func(err error) {
 			if !errors.Is(err, context.Canceled) {

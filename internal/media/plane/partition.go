@@ -13,6 +13,8 @@ import (
 
 const (
 	checkpointInterval = 500 * time.Millisecond
+	// overdueInterval spaces the checkpoints that come in between.
+	overdueInterval = 30 * time.Millisecond
 	// switchTime lets slots get to a lower layer's keyframe before their own layer is stopped.
 	switchTime = 1250 * time.Millisecond
 )
@@ -22,7 +24,7 @@ const (
 type partition struct {
 	RoomConfig
 	loop *Loop
-	// handle is the owner's, and is only named in events.
+	// handle is the owner's, and is only named in events, but for its atomics.
 	handle *placement
 
 	turn   turn
@@ -35,8 +37,10 @@ type partition struct {
 	// first marks the partition whose choice of talkers is announced.
 	first bool
 
-	departuresDue, checkpointDue, statsDue time.Duration
-	checkpointing                          atomic.Bool
+	departuresDue, checkpointDue, overdueDue, statsDue time.Duration
+	// checkpointOwed says that a regular checkpoint has yet to be made.
+	checkpointOwed bool
+	checkpointing  atomic.Bool
 	// layers is how many of each track's it has a use for, and layersNeeded when it last had for all of those.
 	layers       atomic.Int32
 	layersNeeded time.Duration
@@ -78,10 +82,27 @@ func (part *partition) tick() {
 		part.departuresDue = max(part.departuresDue, now-forward.DepartureInterval/2) + forward.DepartureInterval
 		part.media.NoticeDepartures(!part.Owner.StoreUp(), now)
 	}
-	if now < part.checkpointDue {
-		return
+	if now >= part.checkpointDue {
+		part.checkpointDue, part.checkpointOwed = now+checkpointInterval, true
+		part.report(now)
 	}
-	part.checkpointDue = now + checkpointInterval
+	if part.checkpointOwed && part.mayCheckpoint() {
+		part.checkpointOwed = false
+		part.propose(part.media.Checkpoint(now))
+	}
+	if now >= part.overdueDue && part.media.TakeOverdue() {
+		part.overdueDue = now + overdueInterval
+		for m := range part.media.Members() {
+			part.peers[m.ID()].announceSequence()
+		}
+		if part.mayCheckpoint() {
+			part.propose(part.media.SequenceCheckpoint())
+		}
+	}
+}
+
+// report tells the owner, and the metrics, what has changed.
+func (part *partition) report(now time.Duration) {
 	observeMedia(part.media.TakeCounts())
 	if now >= part.statsDue {
 		part.statsDue = now + StatsInterval - checkpointInterval/2
@@ -95,11 +116,16 @@ func (part *partition) tick() {
 			part.Owner.Notify(NeedsKeys{p.handle})
 		}
 	}
-	if !part.checkpointing.Load() && part.Owner.StoreUp() {
-		if checkpoint := part.media.Checkpoint(now); checkpoint != nil {
-			part.checkpointing.Store(true)
-			part.Owner.Notify(Checkpoint{checkpoint, part.handle})
-		}
+}
+
+func (part *partition) mayCheckpoint() bool {
+	return !part.checkpointing.Load() && part.Owner.StoreUp()
+}
+
+func (part *partition) propose(checkpoint *logpb.Checkpoint) {
+	if checkpoint != nil {
+		part.checkpointing.Store(true)
+		part.Owner.Notify(Checkpoint{checkpoint, part.handle})
 	}
 }
 

@@ -62,8 +62,14 @@ func (p *peer) begin(logged *logpb.Member, agreed Handshaken) {
 	p.member.GuessRoundTrip(p.roundTrip)
 	p.keying.session, p.keying.lastFlight = nil, agreed.lastFlight
 	p.sendLastFlight()
-	p.member.Hear(now)
+	// Keys that have waited out an outage may have been given up. If not, the client's next check or packet shows it.
+	if p.partition.loop.now-agreed.at < handshakePatience {
+		p.member.Hear(now)
+	}
 }
+
+// handshakePatience is shorter than any client waits for a handshake's last flight.
+const handshakePatience = time.Second
 
 func (p *peer) remove() {
 	delete(p.partition.peers, p.id)

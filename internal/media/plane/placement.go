@@ -1,5 +1,7 @@
 package plane
 
+import "sync/atomic"
+
 const (
 	// A loop takes new rooms up to fullLoop people or the share busyLoop of its
 	// time. Its rooms may then grow by spillMargin before they spill over.
@@ -14,6 +16,8 @@ const (
 type placement struct {
 	loop   *Loop
 	people int
+	// roomPeople counts those of all the room's partitions. Loops read it.
+	roomPeople *atomic.Int32
 	// Once installed, the partition belongs to the loop.
 	installed bool
 	partition *partition
@@ -54,6 +58,7 @@ func (at *placement) close() {
 func (at *placement) count(change int) {
 	before := at.reserved()
 	at.people += change
+	at.roomPeople.Add(int32(change))
 	at.loop.people.Add(int32(change))
 	at.loop.Reserve(at.reserved() - before)
 }

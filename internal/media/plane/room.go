@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/actor"
@@ -32,6 +33,7 @@ type Room struct {
 	config RoomConfig
 
 	placements []*placement
+	people     atomic.Int32
 	// tracks is what a further partition has to be told.
 	tracks            map[uint32]published
 	started, exported bool
@@ -156,7 +158,7 @@ func (r *Room) Checkpointing() bool {
 
 // spread gives the room a partition on another loop.
 func (r *Room) spread(on *Loop) *placement {
-	at := &placement{loop: on}
+	at := &placement{loop: on, roomPeople: &r.people}
 	part := newPartition(&r.config, at, r.now())
 	at.partition, part.first, part.cut = part, len(r.placements) == 0, r.exported
 	for _, other := range r.placements {

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// maxRoomRate caps a room's datagrams a second, in and out, for each of its people: some 30 Mbit/s.
+	// maxRoomRate caps a room's datagrams a second on a loop, in and out, for each of its people on any: some 30 Mbit/s.
 	maxRoomRate = 3000
 	// An offender takes offenderShare of a loop's datagrams, and offenderRatio times as many for each person as the other rooms.
 	offenderShare, offenderRatio = 0.1, 3
@@ -94,7 +94,7 @@ func (t *triage) observe(partitions []*partition, w window) {
 			behind = w.behind
 		}
 		next := func(steps int) int { return part.media.NextShed(max(steps, t.shedder.steps)) }
-		shedding = part.burden.observe(len(part.peers), behind, why, w, next) || shedding
+		shedding = part.burden.observe(int(part.handle.roomPeople.Load()), behind, why, w, next) || shedding
 		if part.burden.shedder.shed == w.end && why != everyone {
 			t.singled = w.end
 		}

@@ -93,7 +93,7 @@ func (s *slowLoop) join(m *meeting, id uint32) {
 	s.loop.now = s.now
 	p.passed(udp.Path{Remote: netip.AddrPortFrom(netip.IPv6Loopback(), uint16(len(s.byPort)))}, true)
 	s.byPort = append(s.byPort, m)
-	p.begin(logged, Handshaken{Keys: keys})
+	p.begin(logged, Handshaken{Keys: keys, at: s.now})
 }
 
 // capture sends a frame of each track. Every picture is a keyframe, so any whole one is usable.

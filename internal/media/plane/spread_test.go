@@ -1,0 +1,141 @@
+package plane
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/pion/srtp/v3"
+
+	"github.com/lanternwork/lantern/internal/media/index"
+	"github.com/lanternwork/lantern/internal/udp"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// studio is a room on two loops, whose presenter is on the first.
+type studio struct {
+	*sharedLoop
+	second *Loop
+	// waited is how long the keys of viewers take to commit.
+	waited time.Duration
+	// events is called with what the owner is told.
+	events func(Event)
+}
+
+// elsewhere is the second loop's socket, which has no input.
+type elsewhere struct{ *sharedLoop }
+
+func (elsewhere) Receive() []udp.Datagram { return nil }
+
+func newStudio(source signalpb.Source, audience int) *studio {
+	s := &studio{sharedLoop: &sharedLoop{now: time.Hour}, events: func(Event) {}}
+	s.seals, s.sequences = map[*peer]*srtp.Context{}, map[uint32]uint16{}
+	plane := New(func() time.Duration { return s.now }, nil)
+	s.loop, s.second = plane.AddLoop(s.sharedLoop, nil), plane.AddLoop(elsewhere{s.sharedLoop}, nil)
+	s.large, _ = bareRoom(plane)
+	s.large.Publish(&signalpb.Track{Id: 1, Source: source, Codec: signalpb.Codec_CODEC_VP8, Mid: "v", Layers: []*signalpb.Layer{{Ssrc: 1}}})
+	for range 1 + audience {
+		s.join(s.large, 0)
+	}
+	s.large.Start()
+	s.loop.Reserve(2 * fullLoop)
+	return s
+}
+
+// watch adds a viewer on the second loop, who shows the presenter in some tiles.
+func (s *studio) watch(tiles uint32) *peer {
+	id := uint32(len(s.peers))
+	h := s.large.Connect(id, "", nil)
+	logged := &logpb.Member{
+		Participant: &signalpb.Participant{Id: id},
+		Credentials: &logpb.Credentials{Transport: &signalpb.Transport{VideoSlots: tiles, Vp8PayloadType: vp8Type}},
+		Progress:    &logpb.Progress{KeyedAt: 1, Slots: index.Initial(index.DefaultSettings(), tiles, s.now.Microseconds())},
+	}
+	for slot := range tiles {
+		logged.Subscriptions = append(logged.Subscriptions, &signalpb.Subscription{Slot: slot, Track: 1})
+	}
+	h.do(func(p *peer) {
+		p.passed(udp.Path{Remote: netip.AddrPortFrom(netip.IPv6Loopback(), uint16(1+id))}, true)
+	})
+	h.Begin(Handshaken{Keys: &index.Keys{}, at: s.now - s.waited}, logged)
+	s.peers, s.got = append(s.peers, h.peer), append(s.got, 0)
+	return h.peer
+}
+
+// play has the presenter send a frame of some packets every 40 ms. Checkpoints commit at once.
+func (s *studio) play(length time.Duration, packets int) {
+	for end := s.now + length; s.now < end; s.now += ms {
+		if s.now >= s.frameDue {
+			s.film(presenter, packets, s.sequences[1] == 0 || packets > 1)
+			s.frameDue = max(s.frameDue, s.now-ms) + 40*ms
+		}
+		s.loop.pass()
+		s.second.pass()
+		for _, event := range s.large.config.Owner.(bareOwner).events.Take() {
+			if c, ok := event.(Checkpoint); ok {
+				s.large.Commit(c)
+			}
+			s.events(event)
+		}
+	}
+}
+
+func TestARecorderThatIsAloneOnALoopIsWithinItsRoomsCap(t *testing.T) {
+	for audience, capped := range map[int]bool{11: false, 0: true} {
+		s := newStudio(signalpb.Source_SOURCE_CAMERA, audience)
+		recorder := s.watch(32)
+		if s.play(3*time.Second, 8); recorder.partition.loop != s.second || (recorder.partition.burden.shedder.steps > 0) != capped {
+			t.Errorf("with an audience of %d it sheds %d steps", audience, recorder.partition.burden.shedder.steps)
+		}
+	}
+}
+
+func TestALateViewerOnAnotherLoopSeesAStillScreen(t *testing.T) {
+	s := newStudio(signalpb.Source_SOURCE_SCREEN, 0)
+	s.play(400*ms, 1)
+	s.play(5*time.Second, 0)
+	viewer := s.watch(1)
+	if s.play(2*time.Second, 0); viewer.partition.loop != s.second || s.got[viewer.id] != int(s.sequences[1]) {
+		t.Errorf("it has %d packets of %d", s.got[viewer.id], s.sequences[1])
+	}
+}
+
+func TestTheTransportSequenceNeverOutrunsWhatASuccessorWouldSkip(t *testing.T) {
+	s := newStudio(signalpb.Source_SOURCE_CAMERA, 11)
+	recorder := s.watch(32)
+	var logged, announced uint32
+	s.events = func(event Event) {
+		switch e := event.(type) {
+		case Sequenced:
+			announced = e.Sequence
+		case Checkpoint:
+			for _, progress := range e.Entry.Progress {
+				if progress.Participant == recorder.id {
+					logged = progress.TransportSequence
+				}
+			}
+		}
+	}
+	for range 300 {
+		if s.play(10*ms, 18); uint32(s.got[recorder.id])-min(logged, announced) >= index.TransportJump {
+			t.Fatalf("%d packets are sent; the log knows of %d, and the client of %d", s.got[recorder.id], logged, announced)
+		}
+	}
+	if s.got[recorder.id] < 40_000 {
+		t.Errorf("only %d packets were sent", s.got[recorder.id])
+	}
+}
+
+func TestAClientWhoseKeysCommitLateIsSentNothingUntilItAnswers(t *testing.T) {
+	s := newStudio(signalpb.Source_SOURCE_CAMERA, 0)
+	s.waited = 3 * time.Second
+	viewer := s.watch(1)
+	if s.play(time.Second, 2); s.got[viewer.id] > 0 {
+		t.Errorf("%d packets went out under keys that it may have given up", s.got[viewer.id])
+	}
+	viewer.passed(viewer.path, false)
+	if s.play(time.Second, 2); s.got[viewer.id] == 0 {
+		t.Error("it is sent nothing after a check")
+	}
+}
