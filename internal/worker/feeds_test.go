@@ -140,3 +140,25 @@ func TestHistoryIsKeptForASlowReader(t *testing.T) {
 		expect(t, "the history goes once it has been read", d.log().First > read+1, true)
 	})
 }
+
+func TestASleeperHearsOfNoRemovalBeforeItCommits(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.join(d.pass("ada"))
+		eve := d.join(d.pass("eve"))
+		eve.hangUp()
+		d.w.run(resumeWindow + 2*time.Second)
+		claim := d.claim()
+		d.w.store.depose(400 * ms)
+		d.send(claim, &clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Command{Command: &clusterpb.Command{
+			Room: d.room, Epoch: claim.Epoch, Id: 1, Identity: "eve", Change: changeOf(`leave {}`),
+		}}})
+		d.w.run(50 * ms)
+		back := d.send(claim, &clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Attach{Attach: &clusterpb.Attach{
+			Room: d.room, Epoch: claim.Epoch, Secret: eve.secret, Participant: eve.attached.GetParticipant(), Position: eve.position,
+		}}})
+		d.w.run(200 * ms)
+		expect(t, "her resume is answered before the store is back", back.closed != nil, false)
+		d.w.run(time.Second)
+		expect(t, "her resume", back.closed.GetCode(), codeGone)
+	})
+}

@@ -227,14 +227,18 @@ func (r *reception) turnAway(s *session) {
 		r.audience.finishFeed(s, resume, func(*signalpb.Event) *signalpb.Event { return nil })
 		r.audience.hangUp(s, rejoin("the participant was away for too long"))
 	case stayed:
-		r.audience.finishFeed(s, resume, func(last *signalpb.Event) *signalpb.Event {
-			// An app may join again after a time-out, so it is told the reason that holds now.
-			if left := last.GetLeft(); left != nil && r.state.RemovedWhileAway(resume.Secret) {
-				left.Reason = signalpb.Leave_REASON_REMOVED
-			}
-			return last
+		removed := r.state.RemovedWhileAway(resume.Secret)
+		// Her removal, or the meeting's end, may be yet to commit.
+		r.journal.after(func() {
+			r.audience.finishFeed(s, resume, func(last *signalpb.Event) *signalpb.Event {
+				// An app may join again after a time-out, so it is told the reason that holds now.
+				if left := last.GetLeft(); left != nil && removed {
+					left.Reason = signalpb.Leave_REASON_REMOVED
+				}
+				return last
+			})
+			r.audience.hangUp(s, gone("the participant is not in the room"))
 		})
-		fallthrough
 	case !r.state.Continues():
 		r.audience.hangUp(s, gone("the participant is not in the room"))
 	default:
