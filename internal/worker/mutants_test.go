@@ -63,6 +63,15 @@ var mutants = []mutant{
 	{"the absent hold the history", "MediaIsPresence", "P2", []string{"worker/presence.go", "n.since = min(n.since, p.detachedAt-feedLag)", ""}},
 	{"the log says who may have media", "SomebodyWithoutSignallingKeepsTheirPlaceThroughACrash", "P1", []string{"room/apply.go", "m.MediaOnly = mediaOnly", "_ = mediaOnly"}},
 
+	// Bugs of the second release, which the random meetings must find by themselves.
+	{"no copy of a join enters a later meeting", "RandomSchedulesOfMeetings", "P1", []string{
+		"room/arrivals.go", "asked < s.arrivals.GetHorizonUs()", "false",
+		"room/arrivals.go", "case s.Over(life), s.Outlived(secret),", "case s.Over(life),",
+	}},
+	{"no feed runs into a later meeting", "RandomSchedulesOfMeetings", "P2", []string{"room/arrivals.go", "life != 0 && (s.Ended()", "false && (s.Ended()"}},
+	{"a repeated join misses no message", "RandomSchedulesOfMeetings", "P2", []string{"worker/reception.go", "missed, whole := r.audience.messagesSinceJoin(&reader)", "missed, whole := []*signalpb.Event(nil), true"}},
+	{"the removed are not invited back", "RandomSchedulesOfMeetings", "P1", []string{"room/formers.go", "former != nil && !former.Removed", "former != nil"}},
+
 	// Indexes.
 	{"a crash claim brings new blocks", "EveryWorkerDies", "P4", []string{"room/apply.go", "index.Advance(s.settings, m.Progress)", ""}},
 	{"a stream stays below its ceiling", "AnOwnerDiesWithItsBlocksUsedUp", "P4|P5", []string{senderGo, "min(s.ceiling, s.known+reach, rtpLimit)", "min(s.known+reach, rtpLimit)"}},
@@ -126,7 +135,7 @@ func TestEachRuleIsNeeded(t *testing.T) {
 			t.Parallel()
 			binary := m.build(t)
 			// Both runs are meant to fail.
-			out, _ := exec.Command(binary, "-test.run=^Test"+m.schedule+"$").CombinedOutput()
+			out, _ := exec.Command(binary, "-test.run=^Test"+m.schedule+"$", "-seeds=100").CombinedOutput()
 			broken := regexp.MustCompile("(?:" + m.breaks + ") broken: .*").Find(out)
 			if broken == nil {
 				t.Fatalf("Test%s should find %s broken:\n%s", m.schedule, m.breaks, out)

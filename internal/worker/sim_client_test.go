@@ -24,13 +24,16 @@ type simClient struct {
 	watches *simClient
 	tracks  []*simTrack
 
+	gateway    *simGateway
 	conn       *simConn
 	attachment uint32
 	joinSent   bool
-	secret     []byte
-	ticket     []byte
-	id         uint32
-	position   uint64
+	// asked is when it first sent its join.
+	asked    time.Duration
+	secret   []byte
+	ticket   []byte
+	id       uint32
+	position uint64
 	// mark is the epoch gate.
 	mark uint64
 
@@ -80,13 +83,16 @@ func (c *simClient) newSecret() {
 func (c *simClient) dial() {
 	g := pick(c.w, c.w.gateways...)
 	near, far := c.w.link(&c.process, &g.process, 6*ms)
-	c.conn, c.attachment = near, 0
+	c.gateway, c.conn, c.attachment = g, near, 0
 	g.accept(far, c.room.name, c.name)
 	listen(near, c.receive)
 	near.closed = func() {
 		c.attachment = 0
 		c.w.after(c.absence+c.w.upTo(20*ms), nil, c.dial)
 		c.absence = 0
+	}
+	if !c.joinSent {
+		c.asked = c.w.now
 	}
 	if c.id == 0 {
 		near.Send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Join{Join: &signalpb.Join{
@@ -133,6 +139,8 @@ func (c *simClient) receive(m *signalpb.ServerMessage) {
 		}
 		// The store finds no worker only at its start, or while links to it are cut.
 		refused := code == signalpb.Error_CODE_UNAVAILABLE || code == signalpb.Error_CODE_FULL && c.id == 0 && w.now < w.unsettled+100*ms
+		// A log that follows such a refusal turns away every join from before it.
+		refused = refused || code == signalpb.Error_CODE_REJOIN && c.id == 0 && c.room.refusedAt != 0 && c.asked < c.room.refusedAt+lateness
 		w.require(refused || code == signalpb.Error_CODE_RESUME, "P2", "%s cannot resume: %s", c.name, kind.Closed.Message)
 		if refused {
 			w.seen["joins refused"]++

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/encoding/prototext"
+
 	"github.com/lanternwork/lantern/internal/gateway/directory"
 	gatewaysession "github.com/lanternwork/lantern/internal/gateway/session"
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -30,6 +32,10 @@ type simGateway struct {
 	number   uint64
 	// patience is how long it takes to judge a store to be down, once it has lost it.
 	patience time.Duration
+	// An undated gateway does not say when a join was asked for, as an older build.
+	undated bool
+	// strained is when it last was slow or cut off, or will be.
+	strained time.Duration
 }
 
 func (w *world) addGateway() {
@@ -163,23 +169,31 @@ func (g *simGateway) accept(c *simConn, name, identity string) {
 				return
 			}
 			r.Follow(now, claimOf(g.directory.Owner(name)))
-			s = r.Enter(now, client, helloOf(m, identity, accepted))
+			hello := helloOf(m, identity, accepted)
+			if g.undated {
+				hello.Asked = now
+			}
+			s = r.Enter(now, client, hello)
 			client.ping()
 		})
 	})
 }
 
+// helloOf takes a token for the text of an Admission. Without one, the client is of this build and may do all that a speaker may.
 func helloOf(m *signalpb.ClientMessage, identity string, accepted time.Time) gatewaysession.Hello {
 	if join := m.GetJoin(); join != nil {
-		return gatewaysession.Hello{Secret: join.Secret, Asked: accepted, Admission: &clusterpb.Admission{
-			Participant: &signalpb.Participant{Identity: identity}, Grants: &signalpb.Grants{Publish: true, Subscribe: true},
-			Transport: join.Transport, Retry: join.Retry, TakesMissed: true,
-		}}
+		pass := &clusterpb.Admission{}
+		if err := prototext.Unmarshal([]byte(cmp.Or(join.Token, "grants {publish: true subscribe: true} takes_missed: true")), pass); err != nil {
+			panic(err)
+		}
+		pass.Participant, pass.Transport, pass.Retry = &signalpb.Participant{Identity: identity}, join.Transport, join.Retry
+		pass.TakesMissed = pass.TakesMissed || join.AgeMs != nil
+		return gatewaysession.Hello{Secret: join.Secret, Life: join.Life, Asked: accepted.Add(-time.Duration(join.GetAgeMs()) * ms), Admission: pass}
 	}
 	resume, ticket := m.GetResume(), &logpb.Claim{}
 	mustUnmarshal(resume.Ticket, ticket)
 	return gatewaysession.Hello{
-		Secret: resume.Secret, Participant: resume.Participant, Position: resume.Position,
+		Secret: resume.Secret, Life: resume.Life, Participant: resume.Participant, Position: resume.Position,
 		SSRCs: resume.Ssrcs, Sequence: resume.TransportSequence, Ticket: ticket,
 	}
 }
@@ -259,6 +273,9 @@ func (*simChannel) Reach(uint64, uint32, bool) {}
 func (c *simChannel) Send(m *clusterpb.ToWorker) {
 	if m.GetResumes() != nil {
 		c.conn.w.seen["batches of resumes"]++
+	}
+	if pass := m.GetAttach().GetAdmission(); pass != nil && c.room.g.undated {
+		pass.AskedUs = 0
 	}
 	c.epoch = cmp.Or(m.GetAttach().GetEpoch(), m.GetResumes().GetEpoch(), c.epoch)
 	c.conn.SendFor(c.room.name, m, 0)

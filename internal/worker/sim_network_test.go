@@ -134,7 +134,27 @@ func (c *simConn) Close() {
 	if !c.open() {
 		return
 	}
-	linger := c.w.upTo(2 * c.latency)
+	c.closeAfter(c.w.upTo(2 * c.latency))
+}
+
+// giveUp is a Close that loses nothing: what was sent arrives, however late, and then the end.
+func (c *simConn) giveUp() {
+	if c.open() {
+		c.closeAfter(max(c.busy-c.w.now, 0))
+	}
+}
+
+// holdUp stalls a link, and has its sender give it up if that takes longer than its patience.
+func (c *simConn) holdUp(length, patience time.Duration) {
+	if c.open() {
+		if c.stall(length); length > patience {
+			c.w.seen["links that delivered after they were given up"]++
+			c.w.after(patience, nil, c.giveUp)
+		}
+	}
+}
+
+func (c *simConn) closeAfter(linger time.Duration) {
 	c.cut = c.w.now + linger
 	close(c.done)
 	c.w.after(0, c.in, func() { c.closed() })

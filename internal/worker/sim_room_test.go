@@ -35,6 +35,10 @@ type simRoom struct {
 	decided, refusals map[string]bool
 	// troubled is until when a fault is the reason for a gap.
 	troubled time.Duration
+	// strained is until when its links are full.
+	strained time.Duration
+	// refusedAt is when the store last found no worker for it, as its log says.
+	refusedAt time.Duration
 	// mayLeave is the one participant, if any, that a schedule sends away.
 	mayLeave uint32
 }
@@ -66,6 +70,8 @@ func (r *simRoom) follow(stored *roomlog.Room) {
 		switch {
 		case record.Claim != nil:
 			r.moved(record.Claim)
+		case entry.RefusedUs != 0:
+			r.refusedAt = time.Duration(entry.RefusedUs)*time.Microsecond - simOrigin
 		case event.GetJoined() != nil:
 			r.decide(joinKey(entry.GetCredentials().SecretHash))
 			r.w.reach(joinCommitted, r.name)
@@ -174,8 +180,8 @@ func (r *simRoom) watch() {
 		if (down || !r.calm()) && w.now <= c.troubled+recovery {
 			c.troubled = max(c.troubled, w.now, r.troubled)
 		}
-		// Joins and new transports need signalling, so they wait for as long as anything is strained.
-		if w.now <= w.strained && w.now <= c.troubled+recovery {
+		// Joins and new transports need signalling, so they wait for as long as its path is strained.
+		if w.now <= c.strained() && w.now <= c.troubled+recovery {
 			c.trouble(0)
 		}
 	}
@@ -196,7 +202,7 @@ func (r *simRoom) watch() {
 		}
 		for _, request := range c.undecided {
 			// A gateway that is behind reads the last heartbeats late, and what it passes on meanwhile stays pending.
-			asked := request.sends > 0 && (!down || request.asked > max(w.store.fell, w.strained)+800*ms)
+			asked := request.sends > 0 && (!down || request.asked > max(w.store.fell, c.strained())+800*ms)
 			w.require(!asked || w.now < max(request.sent, w.unsettled)+recovery || r.cutOff(), promise, "request %d of %s has no answer", request.counter, c.name)
 		}
 	}

@@ -20,6 +20,7 @@ type simStore struct {
 	batches  []simBatch
 	observer *placement.Observer
 	clients  []*simShards
+	venues   []*venue
 	// wronged is a worker that is suspected however well it is heard, or 0.
 	wronged uint64
 	// overdue is one that has left its probes unanswered for long enough to be failed early, or 0.
@@ -75,6 +76,9 @@ func (s *simStore) commit(batch []byte) {
 	s.batches = append(s.batches, simBatch{s.table.Header().Time, batch})
 	for _, r := range s.w.rooms {
 		r.follow(s.table.Room(r.name))
+	}
+	for _, v := range s.venues {
+		v.follow()
 	}
 }
 

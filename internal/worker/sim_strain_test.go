@@ -27,11 +27,7 @@ func (w *world) strain() {
 		func() { r.fillLinks(length) },
 		func() { w.partition(length) },
 	}
-	chosen := pick(w, faults...)
-	fault := func() {
-		w.strained = max(w.strained, w.now+length)
-		chosen()
-	}
+	fault := pick(w, faults...)
 	switch w.random.IntN(4) {
 	case 0:
 		w.inject()
@@ -69,6 +65,7 @@ func (g *simGateway) slow(length time.Duration) {
 	g.w.slowDown(&g.process, pick(g.w, 2*ms, 10*ms, 50*ms), length, func() {
 		g.w.tell("%s takes up to %v for each event", g.shards.hello.Gateway, g.cost)
 		g.w.upset(length)
+		g.strained = max(g.strained, g.w.now+length)
 	})
 }
 
@@ -76,6 +73,7 @@ func (s *simStore) slow(length time.Duration) {
 	s.slowness = pick(s.w, 50*ms, 200*ms, 600*ms)
 	s.w.tell("commits take up to %v, for %v", s.slowness, length)
 	s.w.upset(length + s.slowness)
+	s.w.strained = max(s.w.strained, s.w.now+length)
 	s.w.after(length, nil, func() { s.slowness = 0 })
 }
 
@@ -86,6 +84,7 @@ func (r *simRoom) fillLinks(length time.Duration) {
 	w, sw, toWorker := r.w, r.owner(), r.w.chance(0.3)
 	w.tell("%s fills the links of %s for %v (toward it: %v)", r.name, sw.name, length, toWorker)
 	w.upset(length)
+	r.strained = max(r.strained, w.now+length)
 	// It is of no session, and has only a field that nobody knows.
 	filler := &clusterpb.ToWorker{}
 	filler.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, 1000, protowire.BytesType), make([]byte, size)))
@@ -123,6 +122,9 @@ func (w *world) partition(length time.Duration) {
 		if g.far = w.chance(0.5); g.far && w.chance(0.7) {
 			g.isolate(length)
 		}
+		if g.far {
+			g.strained = max(g.strained, w.heals)
+		}
 	}
 	for at := 200 * ms; at < length; at += 100 * ms {
 		w.after(at, nil, func() { w.missWorkers(at%gatewayGivesUp == 0) })
@@ -143,6 +145,11 @@ func (w *world) missWorkers(giveUp bool) {
 			}
 		}
 	}
+}
+
+// strained is until when the store, the client's gateway or its room's links are strained.
+func (c *simClient) strained() time.Duration {
+	return max(c.w.strained, c.gateway.strained, c.room.strained)
 }
 
 func (w *world) troubleRooms(length time.Duration, among func(*simRoom) bool) {

@@ -38,11 +38,17 @@ func (w *world) verdict(t *testing.T, reached ...string) {
 }
 
 // To repeat a failure: go test ./internal/worker -run TestRandomSchedules -seed N -seeds 1.
-func TestRandomSchedules(t *testing.T) { playSeeds(t, (*world).inject) }
+func TestRandomSchedules(t *testing.T) { playFaults(t, (*world).inject) }
 
-func TestRandomSchedulesUnderStrain(t *testing.T) { playSeeds(t, (*world).strain) }
+func TestRandomSchedulesUnderStrain(t *testing.T) { playFaults(t, (*world).strain) }
 
-func playSeeds(t *testing.T, inject func(*world)) {
+func TestRandomSchedulesOfMeetings(t *testing.T) { playSeeds(t, randomMeetings, "meetings") }
+
+func playFaults(t *testing.T, inject func(*world)) {
+	playSeeds(t, func(seed uint64) *world { return randomRun(seed, inject) }, "checks of P6", "changes acknowledged")
+}
+
+func playSeeds(t *testing.T, play func(seed uint64) *world, reached ...string) {
 	var mu sync.Mutex
 	total := map[string]int{}
 	t.Cleanup(func() {
@@ -53,8 +59,8 @@ func playSeeds(t *testing.T, inject func(*world)) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			w := randomRun(seed, inject)
-			w.verdict(t, "checks of P6", "changes acknowledged")
+			w := play(seed)
+			w.verdict(t, reached...)
 			mu.Lock()
 			defer mu.Unlock()
 			total["virtual seconds"] += int(w.now.Seconds())
@@ -71,6 +77,9 @@ func TestASeedReplaysExactly(t *testing.T) {
 			t.Parallel()
 			if a, b := randomRun(seed, (*world).strain), randomRun(seed, (*world).strain); a.digest.Sum64() != b.digest.Sum64() {
 				t.Errorf("two runs differ:\n%s\n\n%s", a.transcript(), b.transcript())
+			}
+			if a, b := randomMeetings(seed), randomMeetings(seed); a.digest.Sum64() != b.digest.Sum64() {
+				t.Errorf("two runs of meetings differ:\n%s\n\n%s", a.transcript(), b.transcript())
 			}
 		})
 	}
