@@ -183,6 +183,14 @@ func (r *Room) Asked(track uint32, layer int, urgent bool, now time.Duration) {
 	}
 }
 
+// Talkers returns the track in each talker slot, or 0.
+func (r *Room) Talkers() [speaker.TalkerSlots]uint32 { return r.speakers.Selected() }
+
+// FollowTalkers takes the Talkers of the Room whose choice is announced, from time to time.
+func (r *Room) FollowTalkers(tracks [speaker.TalkerSlots]uint32, now time.Duration) {
+	r.speakers.Follow(tracks, now)
+}
+
 // Tick is Service and Flush.
 func (r *Room) Tick(now time.Duration) {
 	r.Service(now)

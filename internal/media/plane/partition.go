@@ -85,6 +85,7 @@ func (part *partition) tick() {
 	if now >= part.checkpointDue {
 		part.checkpointDue, part.checkpointOwed = now+checkpointInterval, true
 		part.report(now)
+		part.leadTalkers()
 	}
 	if part.checkpointOwed && part.mayCheckpoint() {
 		part.checkpointOwed = false

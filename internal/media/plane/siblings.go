@@ -1,6 +1,7 @@
 package plane
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -64,5 +65,14 @@ func (s *sharedPackets) mirror(to *partition) {
 func (part *partition) Ask(track uint32, layer int, urgent bool) {
 	for _, sibling := range part.siblings {
 		sibling.post(func(sibling *partition) { sibling.media.Asked(track, layer, urgent, sibling.now()) })
+	}
+}
+
+// leadTalkers keeps the siblings to the talkers that are announced. They can differ only while no slot is free.
+func (part *partition) leadTalkers() {
+	if talkers := part.media.Talkers(); part.first && !slices.Contains(talkers[:], 0) {
+		for _, sibling := range part.siblings {
+			sibling.post(func(sibling *partition) { sibling.media.FollowTalkers(talkers, sibling.now()) })
+		}
 	}
 }

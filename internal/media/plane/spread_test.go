@@ -7,6 +7,7 @@ import (
 
 	"github.com/pion/srtp/v3"
 
+	"github.com/lanternwork/lantern/internal/media/forward"
 	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/internal/udp"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -137,5 +138,27 @@ func TestAClientWhoseKeysCommitLateIsSentNothingUntilItAnswers(t *testing.T) {
 	viewer.passed(viewer.path, false)
 	if s.play(time.Second, 2); s.got[viewer.id] == 0 {
 		t.Error("it is sent nothing after a check")
+	}
+}
+
+// Four are equally loud, so whoever comes first on a loop keeps a slot there.
+func TestEveryLoopComesToPlayTheTalkersThatAreAnnounced(t *testing.T) {
+	s := newStudio(signalpb.Source_SOURCE_CAMERA, 0)
+	first, second := s.peers[presenter].partition, s.watch(1).partition
+	for id := uint32(2); id <= 5; id++ {
+		s.large.Publish(&signalpb.Track{Id: id, Participant: 99, Codec: signalpb.Codec_CODEC_OPUS, Layers: []*signalpb.Layer{{}}})
+	}
+	s.play(10*ms, 0)
+	for frame := range uint32(100) {
+		for part, order := range map[*partition][]uint32{first: {2, 3, 4, 5}, second: {5, 4, 3, 2}} {
+			for _, id := range order {
+				part.media.Mirror(&forward.Packet{Track: id, Index: uint64(1 + frame), Timestamp: 960 * frame, Captured: part.now(), Level: 30, Payload: []byte{0xf8}}, part.now())
+			}
+		}
+		s.play(20*ms, 0)
+	}
+	// The two that were not in dispute have stayed in their slots.
+	if announced, played := first.media.Talkers(), second.media.Talkers(); announced != [3]uint32{2, 3, 4} || played != [3]uint32{2, 4, 3} {
+		t.Errorf("%v are announced, and the second loop plays %v", announced, played)
 	}
 }

@@ -6,7 +6,10 @@
 // until more people talk than there are slots.
 package speaker
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // TalkerSlots is how many talkers are heard at once.
 const TalkerSlots = 3
@@ -48,6 +51,7 @@ type talkerSlot struct {
 	peak     int           // in the window that holds heard
 	lastPeak int           // in the window before it
 	heard    time.Duration // its last audible packet
+	disputed bool          // the last call of Follow lacked it
 	cadence
 }
 
@@ -210,6 +214,24 @@ func (s *Selector) Speaking(now time.Duration) (tracks [TalkerSlots]uint32) {
 func (s *Selector) Restore(tracks [TalkerSlots]uint32, now time.Duration) {
 	*s = Selector{}
 	for i, track := range tracks {
-		s.talkerSlots[i] = talkerSlot{track: track, peak: speech, heard: now, cadence: cadence{arrived: now, ends: now}}
+		s.talkerSlots[i] = justSpoken(track, speech, now)
 	}
+}
+
+// Follow takes the choice of another Selector, which sees the same packets in another order. A holder
+// that two of those in a row lack gives way. One alone may have been made before the holder began to talk.
+func (s *Selector) Follow(tracks [TalkerSlots]uint32, now time.Duration) {
+	for i := range s.talkerSlots {
+		own, selected := &s.talkerSlots[i], s.Selected()
+		missing := slices.IndexFunc(tracks[:], func(track uint32) bool { return track != 0 && !slices.Contains(selected[:], track) })
+		if disputed := missing >= 0 && !slices.Contains(tracks[:], own.track); disputed && own.disputed {
+			*own = justSpoken(tracks[missing], max(own.loudness(now), speech), now)
+		} else {
+			own.disputed = disputed
+		}
+	}
+}
+
+func justSpoken(track uint32, loudness int, now time.Duration) talkerSlot {
+	return talkerSlot{track: track, peak: loudness, heard: now, cadence: cadence{arrived: now, ends: now}}
 }
