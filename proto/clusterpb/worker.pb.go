@@ -1064,7 +1064,9 @@ type Admission struct {
 	// The client plays Attached.missed.
 	TakesMissed bool `protobuf:"varint,41,opt,name=takes_missed,json=takesMissed,proto3" json:"takes_missed,omitempty"`
 	// She was a guest when the store began a new era, and her connection has held since.
-	CarriedOver   bool `protobuf:"varint,80,opt,name=carried_over,json=carriedOver,proto3" json:"carried_over,omitempty"`
+	CarriedOver bool `protobuf:"varint,80,opt,name=carried_over,json=carriedOver,proto3" json:"carried_over,omitempty"`
+	// How much later than asked_us the client may have asked, since it told its age some time after its connection was accepted.
+	AskedSlackUs  int64 `protobuf:"varint,81,opt,name=asked_slack_us,json=askedSlackUs,proto3" json:"asked_slack_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1160,6 +1162,13 @@ func (x *Admission) GetCarriedOver() bool {
 		return x.CarriedOver
 	}
 	return false
+}
+
+func (x *Admission) GetAskedSlackUs() int64 {
+	if x != nil {
+		return x.AskedSlackUs
+	}
+	return 0
 }
 
 type Detach struct {
@@ -1552,7 +1561,7 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\n" +
 	"RosterItem\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
-	"\aencoded\x18\x02 \x01(\fR\aencoded\"\xe6\x02\n" +
+	"\aencoded\x18\x02 \x01(\fR\aencoded\"\x8c\x03\n" +
 	"\tAdmission\x12=\n" +
 	"\vparticipant\x18\x01 \x01(\v2\x1b.lantern.signal.ParticipantR\vparticipant\x12.\n" +
 	"\x06grants\x18\x02 \x01(\v2\x16.lantern.signal.GrantsR\x06grants\x127\n" +
@@ -1563,7 +1572,8 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"expires_us\x18\x06 \x01(\x03R\texpiresUs\x12\x19\n" +
 	"\basked_us\x18( \x01(\x03R\aaskedUs\x12!\n" +
 	"\ftakes_missed\x18) \x01(\bR\vtakesMissed\x12!\n" +
-	"\fcarried_over\x18P \x01(\bR\vcarriedOver\":\n" +
+	"\fcarried_over\x18P \x01(\bR\vcarriedOver\x12$\n" +
+	"\x0easked_slack_us\x18Q \x01(\x03R\faskedSlackUs\":\n" +
 	"\x06Detach\x120\n" +
 	"\tsuccessor\x18\x01 \x01(\v2\x12.lantern.log.ClaimR\tsuccessor\"\x1d\n" +
 	"\tKeepalive\x12\x10\n" +
