@@ -56,6 +56,10 @@ func (c *client) join(m *signalpb.Join) (name string, hello session.Hello, probl
 	if !claims.Issued.IsZero() {
 		issuedUs = claims.Issued.UnixMicro()
 	}
+	var slack time.Duration
+	if m.GetAgeMs() != 0 {
+		slack = time.Since(c.accepted)
+	}
 	if !expired {
 		c.g.connections.prove(c.conn)
 	}
@@ -66,13 +70,14 @@ func (c *client) join(m *signalpb.Join) (name string, hello session.Hello, probl
 		Expired:      expired,
 		ExpectedSize: claims.ExpectedSize,
 		Admission: &clusterpb.Admission{
-			Participant: participant,
-			Grants:      claims.Grants.Proto(),
-			Transport:   m.GetTransport(),
-			Retry:       m.GetRetry(),
-			IssuedUs:    issuedUs,
-			ExpiresUs:   claims.Expires.UnixMicro(),
-			TakesMissed: m.AgeMs != nil,
+			Participant:  participant,
+			Grants:       claims.Grants.Proto(),
+			Transport:    m.GetTransport(),
+			Retry:        m.GetRetry(),
+			IssuedUs:     issuedUs,
+			ExpiresUs:    claims.Expires.UnixMicro(),
+			TakesMissed:  m.AgeMs != nil,
+			AskedSlackUs: slack.Microseconds(),
 		},
 	}, nil
 }

@@ -48,9 +48,16 @@ func (s *State) Outlived(secret []byte) bool {
 
 // Waited reports whether one of the meeting's guests has made this join before, with this token.
 func (s *State) Waited(secret []byte, admission *clusterpb.Admission) bool {
-	listed := s.entrance.find(admission.GetParticipant().GetIdentity())
-	return listed != nil && listed.IssuedUs == admission.IssuedUs && listed.ExpiresUs == admission.ExpiresUs ||
-		slices.Contains(s.arrivals.GetGuests(), guestHash(secret, admission))
+	identity := admission.GetParticipant().GetIdentity()
+	if listed := s.entrance.find(identity); listed != nil && listed.IssuedUs == admission.IssuedUs && listed.ExpiresUs == admission.ExpiresUs {
+		return true
+	}
+	if !slices.Contains(s.arrivals.GetGuests(), guestHash(secret, admission)) {
+		return false
+	}
+	// Once she has got in on any page, she is no longer waiting on the others.
+	stay := s.lastStay(identity)
+	return stay == nil || stay.Removed
 }
 
 // guestHash covers the token too, so that a guest's secret revives no other token that has expired.
@@ -71,7 +78,7 @@ func (s *State) Late(secret []byte, life Epoch, admission *clusterpb.Admission) 
 	case admission.GetCarriedOver() && s.meeting.endedIn.Era() == s.epoch.Era() && s.meeting.endReason != signalpb.End_REASON_STORE_RESET:
 		return refuse(signalpb.Error_CODE_GONE, "the room has ended")
 	case asked == 0:
-	case overtaken > clockSpread:
+	case overtaken > clockSpread+time.Duration(admission.GetAskedSlackUs())*time.Microsecond:
 		return refuse(signalpb.Error_CODE_GONE, "the identity has joined on another connection")
 	// Clocks cannot tell which of the two is the later, but only a client that is still there joins again.
 	case overtaken > 0:

@@ -74,6 +74,11 @@ func (m *commandMemory) startLapse(nowUs int64) {
 	}
 }
 
+// guardsEnd reports whether a call that ended a meeting may still be repeated under its key.
+func (m *commandMemory) guardsEnd(now time.Duration) bool {
+	return now.Microseconds() < m.repeatableUntilUs && slices.ContainsFunc(m.keyed, func(c *logpb.Command) bool { return c.Outcome.GetEnded() != nil })
+}
+
 // find returns what became of an earlier copy of a command, or nil.
 func (m *commandMemory) find(command *clusterpb.Command, now time.Duration) *logpb.Command {
 	if first := m.byID[command.Id]; first != nil && (first.UntilUs == 0 || now.Microseconds() < first.UntilUs) {
@@ -164,7 +169,7 @@ func (s *State) Command(command *clusterpb.Command) (entry *logpb.Entry) {
 func (s *State) aboutAbsent(identity string, change *signalpb.Change) *signalpb.Event {
 	guest, former := s.entrance.find(identity), s.former(identity)
 	switch {
-	case change.GetLeave() == nil || guest == nil && (former == nil || bars(s.removals[identity], former.IssuedUs)):
+	case change.GetLeave() == nil || guest == nil && (former == nil || former.Removed && bars(s.removals[identity], former.IssuedUs)):
 		return Rejection(refuse(signalpb.Error_CODE_NOT_FOUND, "nobody in the room has the identity %s", quoted(identity)))
 	case !s.removals.hasRoomFor(identity):
 		return Rejection(tooManyRemovals())

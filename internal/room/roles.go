@@ -2,6 +2,8 @@ package room
 
 import (
 	"cmp"
+	"iter"
+	"maps"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -118,13 +120,19 @@ func (s *State) applyGrants(granted *signalpb.Granted, entry *logpb.Entry) {
 	}
 }
 
-// Owed returns the entries that mute or end the tracks which their publishers may no
-// longer send. The owner adds them after a change of grants or a track that OwesMute, and after a takeover,
-// since its predecessor may have failed between the two.
-func (s *State) Owed() []*logpb.Entry {
+// Owed returns the entries that mute or end the tracks which their publishers may no longer send.
+// The owner adds them after a takeover, since its predecessor may have failed before it added OwedAfter's.
+func (s *State) Owed() []*logpb.Entry { return s.owed(maps.Keys(s.tracks)) }
+
+// OwedAfter is Owed for what an event that has just been added can have changed.
+func (s *State) OwedAfter(event *signalpb.Event) []*logpb.Entry {
+	return s.owed(slices.Values(s.tracksOf[cmp.Or(event.GetGranted().GetParticipant(), event.GetPublished().GetParticipant())]))
+}
+
+func (s *State) owed(tracks iter.Seq[uint32]) []*logpb.Entry {
 	var over []*signalpb.Track
-	for _, track := range s.tracks {
-		if !mayHave(s.members[track.Participant].GetCredentials().GetGrants(), track) || s.OwesMute(track) {
+	for id := range tracks {
+		if track := s.tracks[id]; !mayHave(s.members[track.Participant].GetCredentials().GetGrants(), track) || s.owesMute(track) {
 			over = append(over, track)
 		}
 	}

@@ -241,3 +241,23 @@ func TestARemovalAllowsForAnAppClockThatRunsAhead(t *testing.T) {
 	s.joinsWith("eve", speaks, s.nowUs+ahead+maxIssuerMargin.Microseconds()+1, accepted)
 	s.expect(slices.Contains(s.Removed(), "eve"), "the removal kept for older tokens")
 }
+
+func TestAChangeOfGrantsLooksOnlyAtItsSubjectsTracks(t *testing.T) {
+	s := meeting()
+	ask(s, admin, parse(`grants {participant: 1 microphone: false}`))
+	about := func(id uint32) int {
+		return len(s.OwedAfter(&signalpb.Event{Kind: &signalpb.Event_Granted{Granted: &signalpb.Granted{Participant: id}}}))
+	}
+	if about(publisher) != 1 || about(guest) != 0 {
+		t.Errorf("the publisher owes %d, and another %d", about(publisher), about(guest))
+	}
+}
+
+func TestSomebodyWhoCameBackAfterARemovalCanBeRemovedLongAfterSheLeft(t *testing.T) {
+	s := meeting()
+	s.bar("eve", &logpb.Credentials{}, 1)
+	s.bygones.add(&logpb.Former{Identity: "eve", IssuedUs: 2})
+	if outcome := s.aboutAbsent("eve", parse(`leave {}`)); outcome.GetBarred() == nil {
+		t.Errorf("her removal gets %v", outcome)
+	}
+}

@@ -54,7 +54,7 @@ func (s *State) LoseFeed(id uint32) *logpb.Entry {
 	return &logpb.Entry{Detail: &logpb.Entry_FeedLost{FeedLost: id}}
 }
 
-// OwesMute reports whether a track is open only because its publisher may have missed that it was muted. See Owed.
-func (s *State) OwesMute(track *signalpb.Track) bool {
+// owesMute reports whether a track is open only because its publisher may have missed that it was muted.
+func (s *State) owesMute(track *signalpb.Track) bool {
 	return !track.GetMuted() && slices.Contains(s.members[track.GetParticipant()].GetSilencedBefore(), track.GetSource())
 }

@@ -16,7 +16,8 @@ func (s *State) Raise(before *logpb.Entry, fleet uint32) *logpb.Entry {
 	event := before.Event
 	switch {
 	case event.GetLeft().GetReason() == signalpb.Leave_REASON_REMOVED, event.GetBarred() != nil,
-		event.GetAttributes() != nil && event.Actor == 0, forbidsMessages(event.GetJoined().GetGrants()):
+		event.GetAttributes() != nil && event.Actor == 0, forbidsMessages(event.GetJoined().GetGrants()),
+		event.GetEnded() != nil && before.Digest != 0:
 		return s.raiseTo(max(fleet, rolesVersion))
 	case event.GetMoved().GetStarted(), event.GetGranted() != nil, event.GetPolicy() != nil, event.GetGuest() != nil, before.Digest != 0:
 		return s.raiseTo(fleet)

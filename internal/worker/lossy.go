@@ -49,7 +49,7 @@ func (l *lossy) relay(from *person, message *signalpb.LossyMessage) {
 	burst += int(int64(burst) * int64(min(l.clock()-from.lossyPassed, time.Second)) / int64(time.Second))
 	deliveries, roomOver := l.deliveries.with(recipients, room.LossyDeliveries, burst, l.clock())
 	switch {
-	case !room.MaySend(from.grants()) || len(message.Topic)+len(message.Data) > room.MaxLossy || message.To != 0 && to == nil:
+	case !room.MaySend(from.grants()) || len(message.Topic)+len(message.Data) > room.MaxLossy || message.To != 0 && (to == nil || to.grants().GetHidden()):
 		lossyInvalid.Inc()
 	case senderOver > 0:
 		lossySenderRate.Inc()

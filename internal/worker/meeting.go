@@ -40,7 +40,7 @@ func (m *meeting) open() {
 		j.propose(room.End(signalpb.End_REASON_STORE_RESET))
 		j.propose(m.state.Start(m.worker.name))
 	}
-	m.enforceGrants()
+	m.enforce(m.state.Owed())
 	if m.state.Ended() {
 		j.sendAppend(j.Committed()+1, nil) // The store does not keep that a room has ended.
 		m.tickWithin(0)
@@ -52,13 +52,12 @@ func (m *meeting) propose(entry *logpb.Entry) {
 	if raise := m.state.Raise(entry, m.worker.store.RoomVersion(m.shard)); raise != nil {
 		m.journal.propose(raise)
 	}
-	if m.journal.propose(entry); entry.Event.GetGranted() != nil || m.state.OwesMute(entry.Event.GetPublished()) {
-		m.enforceGrants()
-	}
+	m.journal.propose(entry)
+	m.enforce(m.state.OwedAfter(entry.Event))
 }
 
-func (m *meeting) enforceGrants() {
-	for _, entry := range m.state.Owed() {
+func (m *meeting) enforce(owed []*logpb.Entry) {
+	for _, entry := range owed {
 		m.journal.propose(entry)
 	}
 }

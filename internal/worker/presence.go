@@ -73,7 +73,9 @@ func (a *attendance) check(now time.Duration) {
 			continue
 		}
 		p.hear(p.peer.LastHeard(), a.awake)
-		there, window := member.SealedKeys != nil && a.mayBeThere(p, member.MediaOnly, now), resumeWindow
+		// A break in the log takes the keys of those who were there, and only signalling can tell them so.
+		keyed := member.SealedKeys != nil || member.MediaOnly && p.attachedUntil(now) == 0
+		there, window := keyed && a.mayBeThere(p, member.MediaOnly, now), resumeWindow
 		if there {
 			window = cutOffWindow
 		}

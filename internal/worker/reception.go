@@ -170,7 +170,7 @@ func (r *reception) refuse(s *session, why *signalpb.Error) {
 	}
 	// An earlier copy may still be on its way, and find a seat, or the lock open.
 	mayLift := why.Code == signalpb.Error_CODE_FULL || why.Code == signalpb.Error_CODE_LIMIT || why.Code == signalpb.Error_CODE_FORBIDDEN
-	if entry := r.state.Refuse(s.join.Secret); entry != nil && repeated && mayLift {
+	if entry := r.state.Refuse(s.join.Secret); entry != nil && repeated && mayLift && s.join.Expired == nil {
 		r.journal.propose(entry)
 	}
 	r.journal.after(func() {
@@ -186,7 +186,8 @@ func (r *reception) resume(s *session) bool {
 	resume := s.resume
 	p := r.people[resume.Participant]
 	switch {
-	case r.state.Lost(room.Epoch(resume.Served), resume.Position):
+	// A position in an earlier meeting may be of an earlier log.
+	case r.state.Lost(room.Epoch(resume.Served), resume.Position) && (resume.Life == 0 || !r.state.Life().Follows(room.Epoch(resume.Life))):
 		// Without an epoch, this tells the client that the store may have forgotten a removal.
 		r.audience.loseFeed(s, r.state.Holder(resume.Secret), closed(0, rejoin("the store has lost changes that this client has seen")))
 	case p == nil || !p.holds(resume.Secret) || r.state.Member(p.id) != nil && r.state.Over(room.Epoch(resume.Life)):

@@ -1,0 +1,135 @@
+//go:build !race
+
+package worker
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/roomlog"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+func TestALateMicrophoneWithoutItsGrantIsNeverLive(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.join(d.pass("host"))
+		eve := d.arrive(d.asking("eve"))
+		eve.ask(publishMicrophone)
+		d.about("eve", `grants {microphone: false}`)
+		eve.hangUp()
+		d.w.run(resumeWindow + 3*tickInterval)
+		eve = d.arrive(d.asking("eve"))
+		d.w.run(125 * time.Second)
+		eve.ask(publishMicrophone)
+		expect(t, "her track is live", d.state().Live(5), false)
+	})
+}
+
+func TestAnExpiredTokenThatWaitedLetsNobodyBackIn(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.arrive(d.asking("host"))
+		first := d.asking("gus")
+		d.wait(first).hangUp()
+		second := d.wait(d.asking("gus"))
+		d.admin(`admit {identity: "gus"}`)
+		d.w.run(300 * ms)
+		second.ask(`leave {}`)
+		expect(t, "his first page", d.expired(first).closed.GetCode(), signalpb.Error_CODE_UNAUTHENTICATED)
+
+		d.admin(`policy {locked: true}`)
+		end := d.w.store.table.Room(d.room).End
+		expect(t, "a stranger's expired token", d.expired(d.asking("mal")).closed != nil, true)
+		expect(t, "the log's end after that", d.w.store.table.Room(d.room).End, end)
+	})
+}
+
+// expired sends a copy of a join whose token has expired.
+func (d *desk) expired(join *clusterpb.Attach) *deskSession {
+	attach := &clusterpb.Attach{Room: d.room, Epoch: d.claim().Epoch, Secret: join.Secret, Expired: join.Admission}
+	s := d.send(d.claim(), &clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Attach{Attach: attach}})
+	d.w.run(300 * ms)
+	return s
+}
+
+func TestAReloadThatOnlySeemsOlderIsAskedToJoinAgain(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.arrive(d.asking("ada"))
+		d.w.run(time.Second)
+		reload := d.asking("ada")
+		reload.Admission.AskedUs, reload.Admission.AskedSlackUs = reload.Admission.AskedUs-2e6, 2e6
+		expect(t, "the reload", d.arrive(reload).closed.GetCode(), codeRejoin)
+	})
+}
+
+func TestALossyMessageDoesNotReachAHiddenParticipant(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		pass := d.pass("recorder")
+		pass.Grants = &signalpb.Grants{Subscribe: true, Hidden: true}
+		ada, recorder := d.join(d.pass("ada")), d.join(pass)
+		ada.sendLossy(&signalpb.LossyMessage{To: recorder.attached.GetParticipant()})
+		ada.sendLossy(&signalpb.LossyMessage{Topic: "to all"})
+		d.w.run(100 * ms)
+		expect(t, "its lossy messages", len(recorder.lossy), 1)
+	})
+}
+
+func TestAKeyedEndKeepsItsLogFromTheFirstVersion(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.fleetAt(1)
+		d.join(d.pass("ada"))
+		d.command(&clusterpb.Command{Digest: 1, Change: changeOf(`end {}`)})
+		expect(t, "the version", d.version(), 2)
+		_, err := room.Lower(d.log(), 1, time.Duration(d.w.clock().UnixNano()))
+		expect(t, "lowering it", err, room.ErrWouldForget)
+	})
+}
+
+// breakLog has the room claimed again in another history of the store, for which no owner has vouched.
+func (d *desk) breakLog() {
+	s := d.w.store
+	d.owner().kill()
+	s.depose(time.Second)
+	d.w.run(time.Second - ms/2)
+	batch := roomlog.NewPendingBatch(s.table)
+	batch.History = 7
+	batch.Begin(s.micros())
+	batch.Claim(d.room, d.claim().Owner, logpb.Claim_CAUSE_FAILED)
+	s.commit(batch.Batch())
+	d.w.run(5 * time.Second)
+}
+
+func TestABreakInvitesNoSleeperIntoTheNextMeeting(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		bo := d.join(d.pass("bo"))
+		for range 20 {
+			bo.ask(`message {}`)
+		}
+		life := bo.attached.GetLife()
+		bo.hangUp()
+		d.admin(`end {}`)
+		d.w.until(func() bool { return d.claim() == nil })
+		d.join(d.pass("ada"))
+		d.breakLog()
+		resume := &clusterpb.Attach{Secret: bo.secret, Participant: bo.attached.GetParticipant(), Position: bo.position, Life: life, Served: life}
+		expect(t, "his resume", d.attach(resume).closed.GetCode(), codeGone)
+	})
+}
+
+func TestSomebodyWhoWasThereKeepsHerPlaceThroughABreak(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		id := d.join(d.pass("bo")).attached.GetParticipant()
+		o := d.owner().owner(d.room, d.claim().Epoch)
+		o.post(func() {
+			o.journal.propose(&logpb.Entry{Detail: &logpb.Entry_Keys{Keys: &logpb.Keys{Participant: id, Sealed: []byte{1}}}})
+		})
+		d.w.run(100 * ms)
+		d.breakLog()
+		d.w.run(2 * resumeWindow)
+		expect(t, "she has her place", d.state().Member(id) != nil, true)
+		d.w.run(cutOffWindow)
+		expect(t, "she has it for good", d.claim() != nil && d.state().Member(id) != nil, false)
+	})
+}
