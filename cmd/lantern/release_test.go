@@ -84,14 +84,14 @@ func TestUpgradeFromTheSecondRelease(t *testing.T) {
 		name := fmt.Sprint("step-", len(rooms))
 		rooms = append(rooms, d.busyRoom(name, false))
 		pass := d.sign(token.Claims{Room: "drill", Identity: name, Grants: token.Grants{Subscribe: true}})
-		if d.enter(pass, time.Minute) == nil || d.status("DELETE", "/drill/participants/"+name, "") != http.StatusOK {
+		if _, code := d.enter(pass); code != 0 || d.status("DELETE", "/drill/participants/"+name, "") != http.StatusOK {
 			t.Fatal("want somebody to get in, and to be removed")
 		}
 		barred = append(barred, pass)
 		d.install(binary, p)
 		d.check(rooms...)
 		for i, pass := range barred {
-			if d.enter(pass, time.Minute) != nil {
+			if _, code := d.enter(pass); code != forbidden {
 				t.Fatalf("the removal of step %d no longer holds", i+1)
 			}
 		}
