@@ -193,10 +193,7 @@ var timed = []judge.Check{
 
 func TestTheJudgeCatchesDoctoredRecords(t *testing.T) {
 	dir := t.TempDir()
-	o := options{Lantern: filepath.Join(dir, "lantern"), Seed: 1, People: 8, Meetings: 1, Plays: []string{"kill-worker", "drain-worker", "lose-quorum"}}
-	if output, err := exec.Command("go", "build", "-o", o.Lantern, "../cmd/lantern").CombinedOutput(); err != nil {
-		t.Fatal(err, string(output))
-	}
+	o := options{Lantern: build(t), Seed: 1, People: 8, Meetings: 1, Plays: []string{"kill-worker", "drain-worker", "lose-quorum"}}
 	truth, err := o.perform(t.Context(), t.TempDir())
 	must(t, err)
 	truth.Lags, truth.SlowSyncs = nil, nil
@@ -250,6 +247,14 @@ func TestTheJudgeCatchesDoctoredRecords(t *testing.T) {
 			}
 		}
 	})
+}
+
+func build(t *testing.T) string {
+	binary := filepath.Join(t.TempDir(), "lantern")
+	if output, err := exec.Command("go", "build", "-o", binary, "../cmd/lantern").CombinedOutput(); err != nil {
+		t.Fatal(err, string(output))
+	}
+	return binary
 }
 
 func must(t *testing.T, err error) {

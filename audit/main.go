@@ -28,6 +28,7 @@ type options struct {
 	Hosts    bool     `help:"Give each node a network namespace, and add partitions. Needs root, iproute2, nftables and strace."`
 	People   int      `default:"120" help:"How many are in calls at a time."`
 	Meetings int      `default:"4" help:"How many scripted meetings, with roles and guests, run at a time."`
+	Lapses   bool     `default:"true" negatable:"" help:"Also hold scripted meetings whose clients' own networks fail."`
 	Plays    []string `help:"The faults to play, in order. The default is all of them, shuffled."`
 	Keep     bool     `help:"Keep the record and the servers' logs of a run that passes too."`
 	Judge    string   `type:"existingfile" placeholder:"FILE" help:"Judge a kept record again, and run nothing."`

@@ -68,6 +68,9 @@ func (o options) perform(ctx context.Context, dir string) (*record.Record, error
 	time.Sleep(calm)
 	people.StartApp(busy, len(sizes))
 	people.StartMeetings(busy, o.Meetings)
+	if o.Lapses {
+		people.StartLapses(busy)
+	}
 	err = injector.Run(ctx, o.Plays)
 	quieten()
 	time.Sleep(calm)

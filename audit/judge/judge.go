@@ -54,6 +54,9 @@ func Judge(r *record.Record) *Verdict {
 	t.checkSecrets()
 	t.checkWebhooks()
 	t.checkNameReuse()
+	for _, lapse := range r.Lapses {
+		t.count("lapses: "+lapse, 1)
+	}
 	for _, breach := range r.Breaches {
 		t.fail(Roles, breach.From, "%s", breach.Text)
 	}

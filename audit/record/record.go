@@ -38,6 +38,8 @@ type Record struct {
 	// Breaches are where a scripted meeting did not go as it must. Owed are the webhooks of those meetings.
 	Breaches []Incident
 	Owed     []Owed
+	// Lapses names each script of a failing client that came to its check.
+	Lapses []string
 	// Lags are the times when the clients ran late, and SlowSyncs those when the disk did.
 	Lags, SlowSyncs []Span
 	WebhookSecret   string

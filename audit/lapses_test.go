@@ -1,0 +1,23 @@
+//go:build linux && faults
+
+package main
+
+import (
+	"slices"
+	"testing"
+)
+
+// The sleeper takes over 30 s, and is left to `make audit`.
+func TestLapsesChangeNoOutcome(t *testing.T) {
+	o := options{Lantern: build(t), Seed: 1, People: 4, Lapses: true, Plays: []string{"kill-gateway", "kill-worker"}}
+	r, err := o.perform(t.Context(), t.TempDir())
+	must(t, err)
+	for _, breach := range r.Breaches {
+		t.Error(breach.Text)
+	}
+	for _, lapse := range []string{"late-join", "repeated-join", "lost-grant", "absent-guest"} {
+		if !slices.Contains(r.Lapses, lapse) {
+			t.Errorf("no %s came to its check", lapse)
+		}
+	}
+}
