@@ -382,22 +382,26 @@ func TestMoveANodeAndGrowToFive(t *testing.T) {
 	s.checkWhole(era, s.nodes[2:]...)
 }
 
-// No election timeout ends within 180 ms. A busy machine may delay some of the trials, so the best counts.
+// No election timeout ends within 180 ms. A busy machine may delay some trials, so two of seven may be slower.
 func TestKilledLeaderIsReplacedWithoutATimeout(t *testing.T) {
 	s := startStore(t, 3)
-	era, best := s.era(), time.Hour
+	era, quick, slow := s.era(), 0, []time.Duration(nil)
 	defer s.keepWriting()()
-	for trial := 0; trial < 10 && best >= 150*time.Millisecond; trial++ {
+	for quick < 5 && len(slow) < 3 {
 		old := s.leader()
 		began := time.Now()
 		kill(old)
 		s.leader()
-		best = min(best, time.Since(began))
+		if took := time.Since(began); took < 150*time.Millisecond {
+			quick++
+		} else {
+			slow = append(slow, took)
+		}
 		start(old)
 		s.checkWhole(era, s.nodes...)
 	}
-	if best >= 150*time.Millisecond {
-		t.Errorf("another node led after %v at best", best)
+	if quick < 5 {
+		t.Errorf("only %d elections were quick, and others took %v", quick, slow)
 	}
 }
 
