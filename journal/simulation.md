@@ -75,6 +75,24 @@ Its first 3,000 seeds broke no safety promise. Six failed on time, and all were 
 Later 4,000 seeds under strain passed, and then 2,500 more of each kind. One other seed found a third limit: in a mass silence a verdict waits for
 the gateways' word, so a worker that is killed while every gateway is cut off from the store keeps its rooms until one is back.
 
+## Meetings
+
+The rooms above never end, and their clients never leave, so the simulation missed every bug about a meeting's edges. `TestRandomSchedulesOfMeetings` plays one name without media,
+through the production gateways' sessions, for about two minutes of virtual time.
+
+| It draws | How |
+| --- | --- |
+| Late and repeated copies | A link is held up for as much as 85 s. Its sender gives it up and repeats everything on another, and the first still delivers. That is done to clients, the app, gateways toward workers, and both toward the store. Nothing is copied between workers |
+| Names that are used again | The app ends the meeting, and somebody calls within 30 ms. Four identities are shared by all |
+| Guests, grants, sleepers | The app admits, denies, removes and changes grants while its subject is away, often just before she is back |
+| Older builds | A quarter of the clients state no age and no meeting. In a third of the seeds the gateways state no age |
+
+The checker follows every log of the name, and decides for itself who may see each event. Four mutants put bugs 10 (each half), 16 and 21 back, and have no directed schedule: 100 seeds must find them.
+Two of those need half a minute in which nothing else happens, and 200 seeds of plain draws missed both. So half of the runs open with a sleeper.
+
+It found [bug 170](bugs/170-removal-told-before-its-commit.md). It also met a limit: a released client that sleeps through its meeting's end and the log's, with a join unanswered, starts the next meeting when it repeats that join.
+Its other first failures were the checker's. It dated a removal by its commit and not by its decision, and did not know that an admitted guest's place lapses.
+
 ## Does it have teeth?
 
 `make test-mutants` builds the product 41 times, each with one rule left out by a compiler overlay. It
@@ -135,7 +153,7 @@ found no natural schedule that assigns an epoch twice.
 | Rule or fault | Why not | Held by |
 | --- | --- | --- |
 | The fence key, reads after a fenced commit, disks and eras | etcd is a list of batches here, with one leader at a time | `internal/store`, `ledger` and `member` |
-| Epochs never repeat after a deletion | No room ends here | `TestEpochsNeverRepeat` |
+| Epochs never repeat after a deletion | It is not checked where rooms end | `TestEpochsNeverRepeat` |
 | The epoch gate and its 60 ms hold; what a gateway refuses | Clients and gateways are models | `client`, `sdk/js`, `internal/gateway` |
 | The guard of 2,048 | It breaks no promise: the index histories also pass with a guard of 0. It spares NACKs | |
 | A gift is never readdressed, and is accepted once | No mutant was written | `TestEveryMishapAtEveryStepOfAHandoff` plays the schedules |

@@ -1,0 +1,19 @@
+# 104. Excuses that were wider than their reasons
+
+**Found by** a model that read the checkers.
+
+| Where | It excused | Now | Test |
+| --- | --- | --- | --- |
+| The seeded simulation | Every client, while anything was strained | Those whose store, gateway or room is | The same seeds |
+| `lantern sim` | Any `FULL` or `UNAVAILABLE` during any throttle | Only a fault of the store, the owner or the client's gateway. `FULL` needs a worker's | Five plots in `storePlots` |
+| `lantern sim` | Every gap of a lossy group | Audio has the usual limits, and video 2 s. Behind a downlink audio is judged near faults | Three plots in `recoveryPlots` |
+| The audit | Any wait or refusal in a storm | Those while two nodes of a role were struck, or a worker or gateway was hindered | A doctored record |
+| The audit | Two "false alarms" | They are [bug 87](087-losses-around-handoffs.md) | |
+| `TestKilledLeaderIsReplacedWithoutATimeout` | Nine slow elections of ten | Two of seven. Beside other load, none of 75 was slow | |
+
+**Still wide.** The audit counts a recovery from a storm's end. `lantern sim` does not record which gateway refused a join, or which shard a throttled store node serves. Video on a lossy link is not held to a
+drain's 200 ms, since chance alone can cost it a keyframe.
+
+**One excuse is new.** [Bug 3](003-rollback-without-a-witness.md)'s fix asks for a handshake when an owner dies while most store nodes restart, and the audit forbade every one. It now allows one for each such takeover.
+
+**The audit's lapses** are five scripted meetings in which a client's own network fails. With the second release's binary they found bugs 10, 16, 17 and 21, each in its first meeting.
