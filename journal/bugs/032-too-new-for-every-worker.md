@@ -11,6 +11,7 @@ The replay has already applied a new era or a [break](../store-histories.md), so
 The first release would not enforce a policy, a removal or a role. A room with one of those waits for a newer worker, says so in the leader's log, and raises the alert on rooms without an owner.
 
 **Tests.** `TestARoomThatIsTooNewForEveryWorkerIsNotLost`. `operator/k7_rollback`, `operator/rollback_blocks_a_name` and `operator/new_era_in_upgrade` are right in one run each. `TestARoomThatNoWorkerCanRunGivesUpItsName` asked for the deletion, and is gone.
+A model that tested the fix found its replacement weaker, so that now allows 5 s and not 200, and `TestALogThatCannotBeReplayedIsKept` is new. It also read that 16 large snapshots could overfill one batch: see `TestLargeRoomsAreLoweredInTurn`.
 `TestAJoinerIsToldThatARoomWaitsForANewerWorker` is marked as a known failure.
 
 **Cost.** The leader replays up to 16 logs in a round, in its commit loop, and only in this case. A room that falls from version 3 to 2 has that version's shorter memory from then on.

@@ -18,14 +18,20 @@ type Lowering struct {
 	Err     error
 }
 
+// lowerBatch is the size at which a batch takes no more snapshots. Each goes in whole, and Raft's entries have a limit.
+const lowerBatch = 1 << 20
+
 var errChanging = errors.New("its log is changing")
 
 // lowerRooms serves the rooms that are too new for every worker. It is the one place where the
 // store reads entries: no worker that is left could, and a store is at least as new as any.
 func (t *Term) lowerRooms() {
-	for _, name := range t.round.TooNew {
-		version := t.Placer.NewestVersion()
-		t.round.Lowerings = append(t.round.Lowerings, Lowering{name, version, t.lower(name, version)})
+	t.tooNew = append(t.tooNew, t.round.TooNew...)
+	for ; len(t.tooNew) > 0 && t.pendingBatch.Size() < lowerBatch; t.tooNew = t.tooNew[1:] {
+		name, version := t.tooNew[0], t.Placer.NewestVersion()
+		if traits, _ := t.pendingBatch.Traits(name); version != 0 && version < traits.Version {
+			t.round.Lowerings = append(t.round.Lowerings, Lowering{name, version, t.lower(name, version)})
+		}
 	}
 }
 

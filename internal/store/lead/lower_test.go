@@ -1,6 +1,8 @@
 package lead
 
 import (
+	"strconv"
+	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -40,7 +42,7 @@ func (c rollback) play(t *testing.T) *service {
 	}
 	s.elect()
 	s.term.Placer.Release(s.now, "r", false)
-	for range 200 {
+	for range 5 { // Seconds, in which its people have no media.
 		s.commit()
 	}
 	return s
@@ -81,6 +83,56 @@ func TestARoomThatIsTooNewForEveryWorkerIsNotLost(t *testing.T) {
 				t.Errorf("the room is %v", state.Snapshot())
 			}
 		})
+	}
+}
+
+// tooNew returns a service whose rooms each have an entry of the third version, and whose fleet has the second.
+func tooNew(t *testing.T, rooms int, entry []byte) *service {
+	s := newService(t)
+	batch := roomlog.NewPendingBatch(s.table)
+	batch.Begin(s.now.UnixMicro())
+	for i := range rooms {
+		name := strconv.Itoa(i)
+		w := roomlog.Writer{Room: name, Epoch: batch.Claim(name, &logpb.Worker{Id: 9}, logpb.Claim_CAUSE_CREATED).GetEpoch(), Worker: 9}
+		if _, err := batch.Append(w, 2, [][]byte{encoded(t, room.Open(3)), entry}, roomlog.Traits{Version: 3}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := s.table.Apply(batch.Batch()); err != nil {
+		t.Fatal(err)
+	}
+	s.worker().Hello.Version = 2
+	s.elect()
+	for i := range rooms {
+		s.term.Placer.Release(s.now, strconv.Itoa(i), false)
+	}
+	return s
+}
+
+func TestALogThatCannotBeReplayedIsKept(t *testing.T) {
+	s := tooNew(t, 1, []byte{0xff})
+	for range 40 {
+		s.commit()
+	}
+	if stored := s.table.Room("0"); stored == nil || stored.Version != 3 {
+		t.Errorf("the room is %v", stored)
+	}
+}
+
+func TestLargeRoomsAreLoweredInTurn(t *testing.T) {
+	const rooms, size = 4, 2 << 20
+	metadata := &signalpb.Event{Kind: &signalpb.Event_Metadata{Metadata: &signalpb.Metadata{Value: strings.Repeat("x", size)}}}
+	s := tooNew(t, rooms, encoded(t, &logpb.Entry{Event: metadata}))
+	for range 4 + rooms {
+		before := s.table.Size()
+		if s.commit(); s.table.Size()-before >= 2*size {
+			t.Fatalf("one batch had %d bytes", s.table.Size()-before)
+		}
+	}
+	for stored := range s.table.Rooms() {
+		if stored.Version != 2 {
+			t.Errorf("room %s has version %d", stored.Name, stored.Version)
+		}
 	}
 }
 

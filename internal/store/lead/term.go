@@ -63,6 +63,8 @@ type Term struct {
 	firstWorker time.Time
 	// heldEnded has the rooms whose meetings are over by a Sync, with no Append since.
 	heldEnded map[string]roomlog.Writer
+	// tooNew has the rooms that wait their turn to be lowered.
+	tooNew []string
 	// full holds the epochs whose logs have refused an append, oldest first.
 	full []fullLog
 
