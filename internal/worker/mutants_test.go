@@ -55,7 +55,7 @@ var mutants = []mutant{
 	{"a join replaces only an earlier one", "AnEarlierJoinReplacesNoLaterOne", "expectation", []string{"room/decide.go", "AskedUs: admission.AskedUs, ", ""}},
 	{"an end lists its stays", "ASuccessorFinishesTheFeedsOfAnEndedMeeting", "expectation", []string{"room/writer.go", "w.state.describeStays(entry)", ""}},
 	{"a slow reader holds the history", "HistoryIsKeptForASlowReader", "expectation", []string{"worker/presence.go", "n.after = min(n.after, p.readThrough)", ""}},
-	{"a successor enforces grants", "ASuccessorFinishesALastingMute", "expectation", []string{"worker/meeting.go", "\n\tm.enforceGrants()\n", "\n"}},
+	{"a successor enforces grants", "ASuccessorFinishesALastingMute", "expectation", []string{"worker/meeting.go", "m.enforce(m.state.Owed())", ""}},
 	{"a grant reaches no earlier message", "ALaterGrantShowsNoEarlierMessage", "expectation", []string{"room/roles.go", "s.trackReading(m, granted.Grants)", ""}},
 	{"a removal bars older tokens", "ARemovalHoldsAgainstOlderTokens", "expectation", []string{"room/removals.go", "max(nowUs+ahead, held.GetIssuedUs())", "nowUs + 0*ahead"}},
 	{"a feed starts at its join", "TheNextMeetingInheritsNothingOfTheLast", "expectation", []string{"worker/reception.go", "resume.Position < p.reader.JoinedAt", "false", "room/reader.go", " || position <= r.JoinedAt", ""}},
