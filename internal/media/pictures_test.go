@@ -53,3 +53,20 @@ func TestPictureIDsOfAFastSourceMoveForwardAcrossACrash(t *testing.T) {
 		}
 	}
 }
+
+// Firefox reports the padding that follows each jump, but its decoder counts from the last picture.
+func TestAnIdleSlotRotatesBeforeItsNextPictureSeemsOld(t *testing.T) {
+	c := newCall(1)
+	v, publisher := c.join(0), c.join(0).publish(false, false)
+	v.watch(0, publisher, 0)
+	c.run(2 * time.Second)
+	publisher.scripted = true
+	for crashes := 1; crashes <= 3; crashes++ {
+		c.run(4 * time.Second)
+		c.handOff(false)
+		ssrcs, _ := v.member.SSRCs()
+		if rotated := ssrcs[index.FirstVideo-index.FirstAudio] != index.InitialSSRC(index.FirstVideo); rotated != (crashes == 3) {
+			t.Errorf("rolled: %v, after %d crashes", rotated, crashes)
+		}
+	}
+}

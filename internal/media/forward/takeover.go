@@ -61,11 +61,16 @@ func (s *slot) outrunsSkip(now time.Duration) bool {
 func (s *slot) skipPictures(from *logpb.Slot, now time.Duration) {
 	// No more frames were sent than indexes, nor than the time since allowed.
 	since := max(now-time.Duration(from.TimeUs)*time.Microsecond, 0) + replayedFrames
-	frames := min(from.Media.GetFloor()-from.PictureIndex, uint64(since/shortestFrame))
+	indexes := from.Media.GetFloor() - from.PictureIndex
+	frames := min(indexes, uint64(since/shortestFrame))
 	if from.Idle {
 		frames = 0
 	}
 	unshown := uint64(from.Unshown) + frames
+	// Firefox's decoder also counts 16-bit sequence numbers from its last picture, whatever padding it has reported since.
+	if used := s.track != nil || from.Picture != from.Unshown; used {
+		unshown = uint64(from.Unshown) + max(frames, indexes/2)
+	}
 	if unshown >= codec.PictureMask/2 && s.indexes.SSRC() == from.Ssrc {
 		s.indexes.Rotate()
 	}
