@@ -14,3 +14,6 @@ Counting bytes would waste nothing, but a browser cannot. Setting it back only a
 **Tests.** `TestARosterOfAnySizeGetsThroughAtTwiceItsTimeOrSo` and `TestABacklogOnAThinLinkIsReadThoughARequestWaitsBehindIt` fail without it. The probes `client/big-roster` and `client/thin-feed` are right.
 
 **Cost.** After more than six gateways in a row that accept a connection and then say nothing, the next such one is trusted for longer than 9.6 s.
+
+**The SDK** has the same two rules. Its `connect` also waits 15 s beyond the patience of a connection that follows a silent one, until that patience passes 40 s, so a gateway that never speaks still ends it.
+The cases of a 13 s roster and of a slow feed in `session.test.ts` fail without the rules. No browser was run on such a link, and no test covers the timer of `connect`.

@@ -16,3 +16,6 @@ An error from `Write` would have ended programs that treat it as fatal, and an a
 **Cost.** Up to a second of a new track's samples is copied, and leaves in one burst.
 
 **A lead that cannot happen,** by reading: a `reconnect` that is left over from a `REJOIN` before the first `Attached`. Only a route prompts one, the first route comes in that `Attached`, and the gate holds an `Attached` only while media flows.
+
+**The SDK** kept its talkers across a rejoin too, and now reports none until the room names some. `level` and `quality` took an old `Participant` for whoever had its id now, and `setAudioOutput` threw a raw error.
+"a rejoin outlasts a failed token request, and leaves nothing of the old ids" holds all three, though without the fixes it fails earlier, at bug 63.

@@ -16,6 +16,7 @@ import { signalUrl } from "./socket.js";
 import { Speakers } from "./speakers.js";
 import { Subscriptions } from "./subscriptions.js";
 import { sleep, stallMs } from "./timing.js";
+import { persistentToken } from "./token.js";
 import type { ConnectOptions, Grants, Message, Owner, RoomEvents, State, Waiting } from "./types.js";
 import { Viewer } from "./viewer.js";
 
@@ -83,7 +84,7 @@ export class Call {
   }
 
   /** Begins a session as a new participant. The outcome comes as a `roster` or a `closed` event. */
-  async join(): Promise<void> {
+  async join(again = false): Promise<void> {
     const { token: source, iceTransportPolicy = "all" } = this.options;
     const session: Session = new Session(
       { urls: this.#urls, gate: this.#gate },
@@ -100,7 +101,7 @@ export class Call {
     this.session = session;
     const [blueprint, token] = await Promise.all([
       draft(this.#slots),
-      typeof source === "function" ? source() : source,
+      typeof source !== "function" ? source : again ? persistentToken(source, () => !session.over) : source(),
     ]);
     if (this.state === "closed") return;
     check(typeof token === "string", "what the token function returns", "a string", token);
@@ -155,17 +156,19 @@ export class Call {
     if (rejoin === "no" || this.#leaving) {
       this.close(why.code === "gone" ? gone("lost", why.message) : why);
     } else if (rejoin === "unvouched" && this.membership && typeof this.options.token !== "function") {
-      this.close(gone("lost", `${why.message}, and joining again takes a fresh token`));
+      this.close(gone("lost", `${why.message}, and the SDK joins again only with a token function`));
     } else {
       this.rejoining = this.membership !== undefined;
       this.media?.close();
       this.publisher.detached();
       this.#setWaiting(undefined);
       this.#setAttached(false);
+      // The ids are about to mean other people, and a joiner is told nothing of a silent room.
+      if (this.hearing.forget()) this.emit("talkers", []);
       if (this.rejoining) this.emit("rejoining", why);
       // A listener may have left by now.
       if (this.state === "closed" || this.#leaving) return;
-      this.join().catch((cause) => this.close(gone("lost", `cannot join again: ${cause}`)));
+      this.join(true).catch((cause) => this.close(gone("lost", `cannot join again: ${cause}`)));
     }
   }
 
@@ -261,6 +264,7 @@ export class Call {
   }
 
   #announce(notices: Notice[]): void {
+    if (notices.some(([name]) => name === "published")) this.speakers?.applyVolumes();
     for (const [name, ...args] of notices) this.emit(name, ...(args as RoomEvents[typeof name]));
   }
 

@@ -2,8 +2,15 @@ import { LanternError } from "./errors.js";
 import type { Handoff, Verdict } from "./gate/gate.js";
 import { Error_Code } from "./gen/signalpb/room_pb.js";
 import type { ServerMessage, Waiting } from "./gen/signalpb/signal_pb.js";
-import { type Outgoing, Socket } from "./socket.js";
-import { backoffMs, dialPatienceMs, dialTimeoutMs, pongPatience, settledAfterMs } from "./timing.js";
+import { type Outgoing, respell, Socket } from "./socket.js";
+import {
+  backoffMs,
+  dialPatienceMs,
+  dialTimeoutMs,
+  pongPatience,
+  settledAfterMs,
+  silenceMs,
+} from "./timing.js";
 
 export interface ControlGate {
   admit(epoch: bigint, handoff: Handoff | undefined, verdict: Verdict): void;
@@ -34,6 +41,8 @@ export interface Connection {
 
 // With one address a dial is cut short by the next, so the first must allow for any link.
 const assumedDialMs = 1500;
+// A gateway that takes connections and then says nothing must not hold `connect` for ever.
+const longestRosterMs = 40_000;
 const turnedDown = [Error_Code.RESUME, Error_Code.UNAVAILABLE, Error_Code.FULL];
 
 function settled({ attached, began }: Connection): boolean {
@@ -44,6 +53,8 @@ function settled({ attached, began }: Connection): boolean {
 export class Gateways {
   /** Why the newest attempt to attach failed. */
   obstacle = new LanternError("unavailable", "the gateway did not answer the join");
+  /** The end of the patience of the last connection that followed a silent one. */
+  slowUntil = Number.NEGATIVE_INFINITY;
   #current: Connection | undefined;
   /** These have yet to answer. On a slow link the first is nearest to success, so only the second gives way. */
   #candidates: Connection[] = [];
@@ -54,7 +65,7 @@ export class Gateways {
   #run = { failures: 0, refusals: 0, unanswered: 0 };
   /**
    * Counts the connections that were left for silence since one last answered a ping after attaching,
-   * or was heard after it had settled.
+   * or was heard after it had settled, with no pong due.
    */
   #unproven = 0;
   #lastDialMs: number | undefined;
@@ -142,7 +153,7 @@ export class Gateways {
       this.#dialAfter(dialPatienceMs(++this.#run.unanswered, lastDialMs));
     }
     const url = this.urls[index] ?? "";
-    const socket = new Socket(url, {
+    const socket = new Socket(respell(url, Math.floor(this.#run.failures / length)), {
       opened: () => this.#opened(connection),
       position: () => this.listener.position(),
       message: (message) => this.#admit(connection, message),
@@ -176,7 +187,10 @@ export class Gateways {
   }
 
   #adopt(connection: Connection): void {
-    if (this.#current?.socket.silent) this.#unproven++;
+    if (this.#current?.socket.silent) {
+      const waitMs = silenceMs * pongPatience(++this.#unproven);
+      if (waitMs < longestRosterMs) this.slowUntil = performance.now() + waitMs;
+    }
     connection.socket.patience = pongPatience(this.#unproven);
     this.#release(false);
     this.#candidates = this.#candidates.filter((each) => each !== connection);
@@ -240,7 +254,8 @@ export class Gateways {
 
   #receive(connection: Connection, message: ServerMessage): void {
     const { kind } = message;
-    if (settled(connection)) [this.#unproven, connection.socket.patience] = [0, 1];
+    if (settled(connection) && !connection.socket.pinged)
+      [this.#unproven, connection.socket.patience] = [0, 1];
     if (kind.case === "waiting") this.listener.waiting(kind.value);
     else if (kind.case === "tryElsewhere") this.#tryElsewhere();
     else {

@@ -45,6 +45,13 @@ export class Hearing {
     if (slotsForTalkers(this.talkers)) this.update();
   }
 
+  /** Forgets who has spoken, and returns whether anybody still was. */
+  forget(): boolean {
+    const talking = [...this.#spoke.values()].includes(this.#turn);
+    this.#spoke.clear();
+    return talking;
+  }
+
   update(): void {
     const { subscriptions } = this;
     const tracks = this.#wanted().slice(0, subscriptions.choices.length);

@@ -110,6 +110,7 @@ export class Room extends Emitter<RoomEvents> {
   /** How somebody's connection is doing, as the server measures it. */
   quality(participant: Participant): Quality {
     checkParticipant(participant);
+    if (this.#call.roster.outdated(participant)) return "away";
     return this.#call.presence.qualities.get(participant.id) ?? "good";
   }
 
@@ -119,7 +120,13 @@ export class Room extends Emitter<RoomEvents> {
       throw new LanternError("invalid", "a Room connects only once");
     this.#begun = true;
     const call = this.#call;
-    const timer = setTimeout(() => call.close(call.session?.obstacle), joinTimeoutMs);
+    const expire = () => {
+      const leftMs =
+        (call.session?.slowUntil ?? Number.NEGATIVE_INFINITY) + joinTimeoutMs - performance.now();
+      if (leftMs > 0) timer = setTimeout(expire, leftMs);
+      else call.close(call.session?.obstacle);
+    };
+    let timer = setTimeout(expire, joinTimeoutMs);
     try {
       await new Promise<void>((resolve, reject) => {
         this.on("roster", resolve);
@@ -181,6 +188,7 @@ export class Room extends Emitter<RoomEvents> {
   /** How loud somebody else is now, from 0 to 1, before `setVolume`. It is 0 for one who is not being heard. */
   level(participant: Participant): number {
     checkParticipant(participant);
+    if (this.#call.roster.outdated(participant)) return 0;
     return this.#call.speakers?.level(participant.id) ?? 0;
   }
 

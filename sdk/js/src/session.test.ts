@@ -1,5 +1,5 @@
 import { create, fromBinary, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
-import { afterEach, beforeEach, expect, test, vi } from "vitest";
+import { afterEach, beforeEach, expect, onTestFinished, test, vi } from "vitest";
 import { Error_Code, TransportSchema } from "./gen/signalpb/room_pb.js";
 import { ClientMessageSchema, ServerMessageSchema, Waiting_Reason } from "./gen/signalpb/signal_pb.js";
 import { Session } from "./session.js";
@@ -159,15 +159,33 @@ test("a pong may wait behind a backlog", () => {
   expect(Wire.newest.url).toBe("b");
 });
 
-test("a roster that takes three seconds to arrive gets through in the end", () => {
+test.each([
+  [3000, 15_000],
+  [13_000, 60_000],
+])("a roster that takes %i ms to arrive gets through in the end", (takesMs, limitMs) => {
   const { session } = setUp();
   let [wire, waited] = [Wire.newest, 0];
-  for (let elapsed = 0; elapsed < 15_000 && waited < 3000; elapsed += 100) {
+  for (let elapsed = 0; elapsed < limitMs && waited < takesMs; elapsed += 100) {
     vi.advanceTimersByTime(100);
     session.idle();
     [wire, waited] = [Wire.newest, wire === Wire.newest && wire.onmessage ? waited + 100 : 0];
   }
-  expect(waited).toBe(3000);
+  expect(waited).toBe(takesMs);
+  expect(session.slowUntil).toBeGreaterThan(performance.now() - 2000);
+});
+
+test("a feed whose messages take two seconds each is left alone in the end", () => {
+  const { session } = seat();
+  let [wire, waited, dials] = [Wire.newest, 0, 0];
+  for (let elapsed = 0; elapsed < 120_000; elapsed += 100) {
+    vi.advanceTimersByTime(100);
+    if (wire !== Wire.newest) [wire, waited, dials] = [Wire.newest, 0, dials + 1];
+    waited += 100;
+    if (waited === 100) wire.say({ case: "attached", value: { room: "r", participant: 4 } });
+    if (waited % 2000 === 0) wire.say({ case: "talkers", value: {} });
+    session.probe();
+  }
+  expect(dials).toBeLessThan(8);
 });
 
 const never = 1e6;
@@ -320,4 +338,21 @@ test("a guest's leave is sent at once", () => {
   expect(Wire.newest.heard.at(-1)).toMatchObject({
     value: { counter: 1n, change: { kind: { case: "leave" } } },
   });
+});
+
+test("Firefox meets few failures at any one spelling of a gateway's path", () => {
+  vi.stubGlobal("navigator", { userAgent: "Firefox/153" });
+  onTestFinished(() => void vi.unstubAllGlobals());
+  const url = signalUrl("wss://signal.example");
+  seat([url]);
+  Wire.dialsMs = Array(20).fill(never);
+  const dialled = Array.from({ length: 20 }, () => {
+    const last = Wire.newest;
+    last.onclose?.();
+    while (Wire.newest === last) vi.advanceTimersByTime(10);
+    return Wire.newest.url;
+  });
+  expect(new Set(dialled.map(decodeURIComponent))).toEqual(new Set([url]));
+  expect(new Set(dialled).size).toBeGreaterThan(12);
+  expect(dialled.slice(-4)).toContain(url);
 });

@@ -81,6 +81,11 @@ export class Session {
     return this.#over;
   }
 
+  /** Until when the connection may be bringing a large roster over a thin link. */
+  get slowUntil(): number {
+    return this.#gateways.slowUntil;
+  }
+
   /** What has kept the participant out so far. */
   get obstacle(): LanternError {
     if (!this.#admission) return new LanternError("unavailable", "the token function did not return");

@@ -4,6 +4,7 @@ import type { Size } from "./layers.js";
 export const resizeSettleMs = 200;
 // Nothing tells a page that an element has moved to another window, as for Document Picture-in-Picture.
 const moveCheckMs = 250;
+const floatingEvents = ["enterpictureinpicture", "leavepictureinpicture"];
 
 /** Sight knows whether anybody can see an element, and at what size, in whichever window it is. */
 export class Sight {
@@ -12,20 +13,34 @@ export class Sight {
   #wasPlaced = false;
   #unplaced = false;
   #unwatch = () => {};
+  #removed = false;
+  readonly #removals = new MutationObserver(() => {
+    this.#removed ||= !this.element.isConnected;
+    this.#watchAncestors();
+  });
+  /** A browser pauses an element that leaves the page, and does not play it when it returns. */
+  readonly #paused = () => {
+    if (this.#removed || !this.element.isConnected) this.element.play().catch(() => {});
+    this.#removed = false;
+  };
   readonly #timer = setInterval(() => this.#follow(true), moveCheckMs);
 
   constructor(
     private readonly element: HTMLVideoElement,
     private readonly changed: (resized: boolean) => void,
   ) {
+    element.addEventListener("pause", this.#paused);
     this.#follow(false);
   }
 
   /** An element that is never put on a page can only be meant for a canvas, so it counts as seen. */
   get seen(): boolean {
     const { element } = this;
-    const { pictureInPictureElement, hidden } = element.ownerDocument;
-    return this.#unplaced || pictureInPictureElement === element || (this.#onScreen && !hidden);
+    const { hidden } = element.ownerDocument;
+    // For an element in a shadow root, the document names the root's host.
+    const { pictureInPictureElement } = element.getRootNode() as Partial<DocumentOrShadowRoot>;
+    const floating = (pictureInPictureElement ?? element.ownerDocument.pictureInPictureElement) === element;
+    return this.#unplaced || floating || (this.#onScreen && !hidden);
   }
 
   /** In device pixels. An element with no box has the size of its attributes, or else any. */
@@ -40,10 +55,21 @@ export class Sight {
   close(): void {
     clearInterval(this.#timer);
     this.#unwatch();
+    this.#removals.disconnect();
+    this.element.removeEventListener("pause", this.#paused);
+  }
+
+  /** The element may be back before its `pause` event, which would then seem to be the application's doing. */
+  #watchAncestors(): void {
+    this.#removals.disconnect();
+    for (let node: Node | null = this.element.parentNode; node; node = parentOf(node)) {
+      this.#removals.observe(node, { childList: true });
+    }
   }
 
   #follow(hadTime: boolean): void {
     const { element } = this;
+    this.#watchAncestors();
     this.#wasPlaced ||= element.isConnected;
     if (this.#unplaced !== (hadTime && !this.#wasPlaced)) {
       this.#unplaced = !this.#unplaced;
@@ -62,11 +88,17 @@ export class Sight {
     const toggled = () => this.changed(false);
     for (const observer of [sizes, visibility]) observer.observe(element);
     home.addEventListener("visibilitychange", toggled);
-    element.addEventListener("leavepictureinpicture", toggled);
+    for (const name of floatingEvents) element.addEventListener(name, toggled);
     this.#unwatch = () => {
       for (const observer of [sizes, visibility]) observer.disconnect();
       home.removeEventListener("visibilitychange", toggled);
-      element.removeEventListener("leavepictureinpicture", toggled);
+      for (const name of floatingEvents) element.removeEventListener(name, toggled);
     };
   }
+}
+
+function parentOf(node: Node): Node | null {
+  return node.nodeType === node.DOCUMENT_FRAGMENT_NODE
+    ? ((node as ShadowRoot).host ?? null)
+    : node.parentNode;
 }

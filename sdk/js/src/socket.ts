@@ -45,6 +45,17 @@ export function signalUrl(address: string): string {
   return url.href;
 }
 
+/**
+ * Firefox delays a WebSocket by up to a minute after failures at the same path, on top of our own back-off.
+ * So after a few it is given other spellings of the path. Every fourth is plain, for a proxy that knows no other.
+ */
+export function respell(url: string, failures: number): string {
+  if (failures < 3 || failures % 4 === 1 || !globalThis.navigator?.userAgent.includes("Firefox")) return url;
+  const spell = (letter: string, place: number) =>
+    (((failures % 63) + 1) >> place) & 1 ? `%${letter.charCodeAt(0).toString(16)}` : letter;
+  return url.replace(/signal(?=\?|$)/, (word) => Array.from(word, spell).join(""));
+}
+
 /** Socket is one connection to one gateway, with the pings that show whether it is alive. */
 export class Socket {
   silent = false;
@@ -100,6 +111,11 @@ export class Socket {
   /** Earlier messages have yet to leave. */
   get backlogged(): boolean {
     return (this.#socket?.bufferedAmount ?? 0) > backlogBytes;
+  }
+
+  /** A pong is due. */
+  get pinged(): boolean {
+    return this.#pongDue !== undefined;
   }
 
   ping(): void {

@@ -1,3 +1,4 @@
+import { LanternError } from "./errors.js";
 import type { Participant, Track } from "./types.js";
 
 interface Slot {
@@ -37,7 +38,7 @@ export class Speakers {
   carrying(index: number, track: number): void {
     const slot = this.#slots.get(index);
     if (slot) slot.track = track;
-    this.#applyVolumes();
+    this.applyVolumes();
   }
 
   /** The peak of somebody's sound over the last 40 ms, from 0 to 1. */
@@ -48,7 +49,7 @@ export class Speakers {
 
   setVolume({ identity }: Participant, volume: number): void {
     this.#volumes.set(identity, volume);
-    this.#applyVolumes();
+    this.applyVolumes();
   }
 
   play(): void {
@@ -62,7 +63,14 @@ export class Speakers {
   }
 
   async setDevice(deviceId: string): Promise<void> {
-    await Promise.all([...this.#slots.values()].map(({ element }) => element.setSinkId(deviceId)));
+    if (!("setSinkId" in HTMLMediaElement.prototype))
+      throw new LanternError("unsupported", "this browser cannot choose an audio output");
+    await Promise.all([...this.#slots.values()].map(({ element }) => element.setSinkId(deviceId))).catch(
+      (error: DOMException) => {
+        const code = error.name === "NotAllowedError" ? "forbidden" : "not_found";
+        throw new LanternError(code, `the browser refuses that output: ${error}`);
+      },
+    );
   }
 
   close(): void {
@@ -88,7 +96,8 @@ export class Speakers {
     return this.roster.participants.get(this.roster.tracks.get(track)?.participant ?? 0);
   }
 
-  #applyVolumes(): void {
+  /** Call it when the roster gains a track, whose sound may have come first. */
+  applyVolumes(): void {
     for (const slot of this.#slots.values()) {
       const speaker = this.#speakerOf(slot);
       if (!speaker) continue;

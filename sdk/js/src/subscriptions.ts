@@ -15,6 +15,7 @@ export class Subscriptions {
   #session: Session | undefined;
   #slots: Slot[] = [];
   #allowed = true;
+  #clearings = 0;
 
   constructor(
     private readonly firstSlot: number,
@@ -32,7 +33,9 @@ export class Subscriptions {
   /** Follows the subscribe grant. The room clears the slots of somebody who loses it. */
   allow(allowed: boolean): void {
     this.#allowed = allowed;
-    if (!allowed) for (const slot of this.#slots) slot.granted = empty;
+    if (allowed) return;
+    this.#clearings++;
+    for (const slot of this.#slots) slot.granted = empty;
   }
 
   /** Gives slots to tracks, each at a layer, in order of priority. */
@@ -64,8 +67,11 @@ export class Subscriptions {
         const { decided } = this.#session.request({ case: "subscribe", value });
         // A refusal is moot once the choice has changed, as it does when the track ends first.
         const moot = () => this.choices[index]?.track !== choice.track;
-        if (await decided.catch((error) => (moot() ? undefined : wait(error))))
-          slot.granted = this.#allowed ? choice : empty;
+        const clearings = this.#clearings;
+        if (!(await decided.catch((error) => (moot() ? undefined : wait(error))))) continue;
+        // The slot may have been cleared before this request or after it, so one more must settle that.
+        const granted = clearings === this.#clearings ? choice : { ...choice, layer: Number.NaN };
+        slot.granted = this.#allowed ? granted : empty;
       }
     } finally {
       slot.asking = false;

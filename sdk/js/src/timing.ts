@@ -43,7 +43,7 @@ export function dialPatienceMs(unanswered: number, lastDialMs: number): number {
  * message on a slow link holds the pong up on every connection, and must get through in the end.
  */
 export function pongPatience(silent: number): number {
-  return 2 ** Math.min(Math.max(silent - 1, 0), 5);
+  return 2 ** Math.min(Math.max(silent - 1, 0), 20);
 }
 
 export function sleep(ms: number): Promise<void> {

@@ -5,6 +5,7 @@ export interface ConnectOptions {
   url: string | readonly string[];
   /**
    * An access token. A function is asked again in the rare case that the room must be joined anew.
+   * If it fails or hangs then, it is retried for two minutes, unless it throws a `LanternError` other than `unavailable`.
    * Without one, somebody who was disconnected when the store lost the room does not come back.
    */
   token: string | (() => Promise<string>);

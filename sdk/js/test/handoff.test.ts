@@ -31,6 +31,21 @@ async function flowing(): Promise<void> {
   ]);
 }
 
+/** Media flows, and no browser waited for a picture or for sound for as long as P6's 2 s since a time. */
+async function recovered(since: number): Promise<void> {
+  await flowing();
+  for (const browser of [chromium, firefox]) {
+    const streams = Object.entries(await browser.shown(since));
+    const heard = streams.filter(([name]) => name.startsWith("audio")).flatMap(([, all]) => all);
+    const seen = streams.filter(([name]) => !name.startsWith("audio"));
+    for (const [name, frames] of [...seen, ["audio", heard] as const]) {
+      const times = [since, ...frames.map(({ at }) => at).sort()];
+      const waits = times.slice(1).map((at, index) => at - (times[index] ?? at));
+      expect(Math.max(...waits), `${browser.name}'s longest wait for ${name}`).toBeLessThan(2000);
+    }
+  }
+}
+
 let struck = 0;
 
 /** Waits until the last fault is in the past, for the placer and for the browsers' reports. */
@@ -41,6 +56,8 @@ async function calm(): Promise<void> {
 /** Breaks the room's worker, and waits until both browsers have been told of the next. */
 async function strike(fault: Fault, forMs = 1): Promise<void> {
   const worker = await chromium.worker();
+  // A worker can be given a room before `lantern dev` has seen that it is back.
+  await expect.poll(async () => (await cluster.dev.config())?.down, { interval: 10 }).not.toContain(worker);
   const handoffs = () => both(async (browser) => (await browser.events(/^handoff/)).length);
   const before = await handoffs();
   struck = await cluster.dev.fault(fault, worker, forMs);
@@ -107,12 +124,52 @@ test("a drain causes no keyframe and loses no packet", async () => {
 
 test("a kill", async () => {
   await strike("kill");
+  await recovered(struck);
+});
+
+test("somebody who was muted through a kill is heard at once", async () => {
+  const mute = (muted: boolean) =>
+    both(({ page }) =>
+      page.evaluate((muted) => probe.publications.get("microphone")?.setMuted(muted), muted),
+    );
+  await mute(true);
+  await sleep(1500);
+  await strike("kill");
+  await both((browser) => browser.sees("go camera"));
+  await mute(false);
   await flowing();
+});
+
+test("a room that returns to the address that it had", async () => {
+  const worker = await chromium.worker();
+  const others = ["w1", "w2", "w3"].filter((each) => each !== worker);
+  await Promise.all(others.map((each) => cluster.dev.fault("kill", each, 8000)));
+  await strike("kill");
+  expect(await both((browser) => browser.worker())).toEqual([worker, worker]);
+  await recovered(Date.now());
+});
+
+test("a tile that was out of sight through three kills has a picture again", async () => {
+  const hide = (hidden: boolean) =>
+    both(({ page }) =>
+      page.evaluate((hidden) => {
+        for (const video of Object.values(probe.videos)) video.hidden = hidden;
+      }, hidden),
+    );
+  await hide(true);
+  for (let kills = 0; kills < 3; kills++) {
+    await sleep(1000);
+    await strike("kill");
+    await Promise.all([both((browser) => browser.hears(2)), calm()]);
+  }
+  const shown = Date.now();
+  await hide(false);
+  await recovered(shown);
 });
 
 test("a pause of 10 s, and the zombie's waking", async () => {
   await strike("pause", 10_000);
-  await flowing();
+  await recovered(struck);
   const successor = await chromium.worker();
   await cluster.whole();
   await flowing();

@@ -1,7 +1,8 @@
 // The page that the browser tests drive: a participant built on the SDK, watched from outside it.
 // Its picture spells out the time of capture, so a receiver knows what it is really showing.
-import { fromBinary, toBinary } from "@bufbuild/protobuf";
+import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import { testTone } from "../page/testcard.js";
+import { Error_Code } from "../src/gen/signalpb/room_pb.js";
 import { ServerMessageSchema } from "../src/gen/signalpb/signal_pb.js";
 import {
   type ConnectOptions,
@@ -208,6 +209,41 @@ export class Probe {
         return toBinary(ServerMessageSchema, message).slice().buffer;
       },
     });
+  }
+
+  /** The gateway asks for a rejoin only after a loss of the store, so the next message's answer is staged. */
+  async stageRejoin(): Promise<void> {
+    const closed = create(ServerMessageSchema, {
+      kind: { case: "closed", value: { code: Error_Code.REJOIN } },
+    });
+    const { send } = WebSocket.prototype;
+    WebSocket.prototype.send = function () {
+      WebSocket.prototype.send = send;
+      this.dispatchEvent(
+        new MessageEvent("message", { data: toBinary(ServerMessageSchema, closed).slice().buffer }),
+      );
+    };
+    await this.room.send("lost", "").catch(() => {});
+  }
+
+  /** Call it before joining. What it returns announces a roll of every slot, which the worker will never make. */
+  stageRoll(): () => void {
+    let roll = () => {};
+    globalThis.WebSocket = class extends WebSocket {
+      constructor(url: string) {
+        super(url);
+        this.addEventListener("message", ({ data }) => {
+          const { epoch, kind } = fromBinary(ServerMessageSchema, new Uint8Array(data));
+          const route = kind.case === "attached" && kind.value.route;
+          if (!route) return;
+          const value = { ...route, confirm: true, ssrcs: route.ssrcs.map((ssrc) => ssrc + 1000) };
+          const message = create(ServerMessageSchema, { epoch, kind: { case: "route", value } });
+          const bytes = toBinary(ServerMessageSchema, message).slice().buffer;
+          roll = () => this.dispatchEvent(new MessageEvent("message", { data: bytes }));
+        });
+      }
+    } as typeof WebSocket;
+    return () => roll();
   }
 
   async film(camera: Camera): Promise<void> {

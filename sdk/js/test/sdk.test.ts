@@ -1,9 +1,6 @@
 // What an application can do with the SDK, in each browser, against the real cluster.
 
-import { create, toBinary } from "@bufbuild/protobuf";
 import { afterEach, describe, expect, onTestFinished, test } from "vitest";
-import { Error_Code } from "../src/gen/signalpb/room_pb.js";
-import { ServerMessageSchema } from "../src/gen/signalpb/signal_pb.js";
 import type { Engine } from "./browsers.js";
 import { Link } from "./link.js";
 import { Participant, sleep, smallCamera } from "./participant.js";
@@ -82,6 +79,25 @@ describe.each([
     await expect.poll(() => framesIn(500)).toBe(0);
     await style("");
     await bob.sees("ada camera");
+  });
+
+  test("a tile that leaves the page and comes back plays on, and one that is paused does not", async () => {
+    const [ada, bob] = await Promise.all([join(other, "ada"), join(engine, "bob")]);
+    await ada.page.evaluate((camera) => probe.film(camera), smallCamera);
+    await bob.sees("ada camera");
+    for (const awayMs of [0, 20]) {
+      await bob.page.evaluate(async (awayMs) => {
+        const video = probe.videos["ada camera"] as HTMLVideoElement;
+        const back = new Promise((resolve) => setTimeout(resolve, awayMs));
+        video.remove();
+        await back;
+        document.body.append(video);
+      }, awayMs);
+      await bob.sees("ada camera");
+    }
+    await bob.page.evaluate(() => probe.videos["ada camera"]?.pause());
+    await sleep(100);
+    expect(await bob.page.evaluate(() => probe.videos["ada camera"]?.paused)).toBe(true);
   });
 
   test("mutes, shares a screen twice, and comes back from a dead connection", async () => {
@@ -180,24 +196,52 @@ test("H.264 is forwarded through a kill, and refused clearly where it cannot be 
 test("told that the store forgot it, a participant joins and publishes again by itself", async () => {
   const [ada, bob] = await Promise.all([join("chromium", "ada"), join("chromium", "bob")]);
   await Promise.all([ada.publish(), bob.publish()]);
-  const closed = create(ServerMessageSchema, {
-    kind: { case: "closed", value: { code: Error_Code.REJOIN } },
-  });
-  // The gateway says this only after a loss of the store, so the next message's answer is staged.
-  await ada.page.evaluate(
-    (bytes) => {
-      const { send } = WebSocket.prototype;
-      WebSocket.prototype.send = function () {
-        WebSocket.prototype.send = send;
-        this.dispatchEvent(new MessageEvent("message", { data: Uint8Array.from(bytes).buffer }));
-      };
-      return probe.room.send("lost", "").catch(() => {});
-    },
-    [...toBinary(ServerMessageSchema, closed)],
-  );
+  await ada.page.evaluate(() => probe.stageRejoin());
   await expect.poll(() => bob.events(/ed ada|left/)).toEqual(["joined ada", "left ada", "joined ada"]);
   await Promise.all([ada.sees("bob camera"), ada.hears(1), bob.sees("ada camera"), bob.hears(1)]);
   expect(await ada.events(/^closed/)).toEqual([]);
+});
+
+test("a rejoin outlasts a failed token request, and leaves nothing of the old ids", async () => {
+  const bob = await join("chromium", "bob");
+  const page = await rig.browsers.open("chromium");
+  onTestFinished(() => page.browserContext().close());
+  const access = { url: rig.cluster.gateways, token: await rig.cluster.dev.token(`room ${rooms}`, "ada") };
+  await page.evaluate(({ url, token }) => {
+    let calls = 0;
+    return probe.join({
+      url,
+      token: () => (++calls === 2 ? Promise.reject("down") : Promise.resolve(token)),
+    });
+  }, access);
+  await bob.page.evaluate(() => probe.speak());
+  const talkers = () => page.evaluate(() => probe.events.filter((event) => event.startsWith("talkers")));
+  await expect.poll(talkers).toEqual(["talkers bob"]);
+  const old = await page.evaluateHandle(() => probe.person("bob"));
+  await page.evaluate(() => probe.stageRejoin());
+  await expect.poll(() => bob.events(/ed ada|left/)).toEqual(["joined ada", "left ada", "joined ada"]);
+  await expect.poll(talkers).toEqual(["talkers bob", "talkers ", "talkers bob"]);
+  await expect.poll(() => page.evaluate(() => probe.room.level(probe.person("bob")))).toBeGreaterThan(0);
+  expect(await old.evaluate((who) => [probe.room.level(who), probe.room.quality(who)])).toEqual([0, "away"]);
+  expect(await page.evaluate(() => probe.room.setAudioOutput("none").catch(({ code }) => code))).toBe(
+    "not_found",
+  );
+});
+
+test("a tile in a shadow root gets frames in picture-in-picture", async () => {
+  const [ada, bob] = await Promise.all([join("chromium", "ada"), join("chromium", "bob")]);
+  await ada.page.evaluate((camera) => probe.film(camera), smallCamera);
+  await bob.sees("ada camera");
+  await bob.page.evaluate(async () => {
+    const video = probe.videos["ada camera"] as HTMLVideoElement;
+    document.body.appendChild(document.createElement("div")).attachShadow({ mode: "open" }).append(video);
+    await video.requestPictureInPicture();
+    Object.defineProperty(document, "hidden", { value: true });
+    document.dispatchEvent(new Event("visibilitychange"));
+  });
+  await sleep(500);
+  const frames = async () => (await bob.inbound("video"))[0]?.framesReceived ?? 0;
+  await expect.poll(frames).toBeGreaterThan((await frames()) + 8);
 });
 
 test("refusals name their cause", async () => {

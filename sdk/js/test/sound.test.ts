@@ -1,6 +1,7 @@
 // Who is heard, and how: beyond the three loudest talkers, and a shared tab in stereo.
-import { expect, onTestFinished, test } from "vitest";
-import { Participant } from "./participant.js";
+import { beforeAll, describe, expect, onTestFinished, test, vi } from "vitest";
+import { Link } from "./link.js";
+import { Participant, sleep } from "./participant.js";
 import { useRig } from "./rig.js";
 
 const rig = useRig();
@@ -64,4 +65,50 @@ test("the quietest of five talkers is heard when pinned, or when five are asked 
   await unpin.evaluate((undo) => undo());
   await expect.poll(() => heard(bob)).not.toContain("quiet");
   expect([...(await bob.events(/^error/)), ...(await cy.events(/^error/))]).toEqual([]);
+});
+
+test("a volume does not stay with a slot whose next speaker is heard before he is listed", async () => {
+  const link = new Link();
+  const url = await link.toGateway(rig.cluster.gateways[0] ?? "");
+  const join = (name: string, options = {}) => Participant.join(rig, "chromium", "volume", name, options);
+  const [ada, bob, cy] = await Promise.all([join("ada", { url }), join("bob"), join("cy")]);
+  onTestFinished(async () => {
+    await Promise.all([ada.leave(), cy.leave()]);
+    link.close();
+  });
+  const silenced = () => ada.page.evaluate(() => probe.speakers.filter(({ muted }) => muted).length);
+  await bob.page.evaluate(() => probe.speak());
+  await ada.hears(1);
+  await ada.page.evaluate(() => probe.room.setVolume(probe.person("bob"), 0));
+  expect(await silenced()).toBe(1);
+  await bob.leave();
+  await expect.poll(() => ada.events(/^left/)).toEqual(["left bob"]);
+  link.signallingCut = true;
+  await cy.page.evaluate(() => probe.speak());
+  await ada.hears(1);
+  link.signallingCut = false;
+  await expect.poll(silenced).toBe(0);
+});
+
+describe("a roll whose Confirm has not reached the worker", () => {
+  let played = 0;
+  beforeAll(async () => {
+    const bob = await Participant.join(rig, "chromium", "roll", "bob");
+    const page = await rig.browsers.open("chromium");
+    const roll = await page.evaluateHandle(() => probe.stageRoll());
+    const access = { url: rig.cluster.gateways, token: await rig.cluster.dev.token("roll", "ada") };
+    await page.evaluate((access) => probe.join(access), access);
+    await bob.page.evaluate(() => probe.speak());
+    const count = () => page.evaluate(() => Object.values(probe.shown).flat().length);
+    await vi.waitUntil(async () => (await count()) > 10, 20_000);
+    await roll.evaluate((announce) => announce());
+    await sleep(1000);
+    const before = await count();
+    await sleep(500);
+    played = (await count()) - before;
+    await Promise.all([bob.leave(), page.browserContext().close()]);
+  });
+
+  // Bug 109: see "Known issues" in README.md.
+  test.fails("leaves the old SSRCs playing", () => expect(played).toBeGreaterThan(0));
 });

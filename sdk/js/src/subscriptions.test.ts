@@ -1,0 +1,25 @@
+import { expect, test } from "vitest";
+import type { Session } from "./session.js";
+import { Subscriptions } from "./subscriptions.js";
+import { sleep } from "./timing.js";
+import type { Track } from "./types.js";
+
+test("a subscription is asked for again if the grant went and came back behind its answer", async () => {
+  const answers: ((event: object) => void)[] = [];
+  const request = () => ({ decided: new Promise((resolve) => answers.push(resolve)) });
+  const subscriptions = new Subscriptions(0, new Map([[7, {} as Track]]), () => expect.unreachable());
+  subscriptions.joined({ request } as unknown as Session, 1);
+  const allow = (allowed: boolean) => {
+    subscriptions.allow(allowed);
+    subscriptions.choose(new Map([[7, 0]]));
+    subscriptions.ask();
+  };
+  allow(true);
+  answers[0]?.({});
+  allow(false);
+  allow(true);
+  await sleep(0);
+  answers[1]?.({});
+  await sleep(0);
+  expect(answers).toHaveLength(2);
+});
