@@ -11,3 +11,11 @@
 **Test.** `TestALateViewerOnAnotherLoopSeesAStillScreen` failed before.
 
 **Cost.** Up to 1,024 packets of each screen layer are copied when a room spreads.
+
+## A still canvas had no picture after a kill
+
+**Found by** a model that tested calls in browsers. A canvas makes no frame while nobody draws on it, so Chromium had nothing to make the successor's keyframe of. Taking the track off its sender and putting it back did not help.
+
+The SDK now keeps a canvas's last frame, and feeds it again three times after a crash. "a canvas that stands still has a picture for a newcomer after a kill" fails without that. It costs one frame's memory.
+
+**Left.** Firefox has no way to feed a frame from the page, and was not tried. Nor was a still canvas on a rebuilt connection.

@@ -7,7 +7,7 @@ import type { Change } from "./requests.js";
 import { wireCodecs, wireSources } from "./roster.js";
 import type { Session } from "./session.js";
 import type { Codec, Source } from "./types.js";
-import { Upright } from "./upright.js";
+import { isCanvas, Upright } from "./upright.js";
 
 /** A track that this participant sends. */
 export interface Publication {
@@ -205,11 +205,13 @@ export class Outlet implements Publication {
     if (!this.#link || this.codec === "opus") return;
     const { peer, mid } = this.#link;
     if (!this.stopped) peer.adjust(mid, forceKeyframe).catch(this.#report);
+    this.#upright?.repeat();
   }
 
   #hold(): void {
     this.track.addEventListener("ended", this.#ended);
-    if (this.source === "camera") this.#upright = new Upright(this.track, () => this.#tune());
+    const watched = this.source === "camera" || isCanvas(this.track);
+    this.#upright = watched ? new Upright(this.track, () => this.#tune()) : undefined;
   }
 
   #letGo(): void {

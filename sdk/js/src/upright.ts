@@ -1,3 +1,5 @@
+import { sleep } from "./timing.js";
+
 // Only Chromium has these on a page, and only Chromium needs them here.
 declare const MediaStreamTrackProcessor:
   | (new (init: {
@@ -8,24 +10,44 @@ declare const MediaStreamTrackGenerator: new (init: {
   kind: "video";
 }) => MediaStreamTrack & { writable: WritableStream<VideoFrame> };
 
+// An encoder may drop a frame, or have it before the request for a keyframe.
+const repeats = 3;
+const repeatMs = 150;
+
 /**
  * Upright turns the frames of a camera that marks them as rotated, as a phone's may. Chromium encodes
  * such frames only if it can pass the mark on, and Firefox or a recorder would show them sideways.
+ * It also repeats the last frame of a canvas, which makes none while nobody draws on it.
  */
 export class Upright {
-  /** What to send: the camera's own track until its first rotated frame. */
+  /** What to send: the source's own track, until a frame has had to be turned or repeated. */
   track: MediaStreamTrack;
   readonly #frames;
+  #writer: WritableStreamDefaultWriter<VideoFrame> | undefined;
+  #last: { frame: VideoFrame; at: number } | undefined;
 
   constructor(
-    camera: MediaStreamTrack,
+    private readonly source: MediaStreamTrack,
     private readonly changed: () => void,
   ) {
-    this.track = camera;
+    this.track = source;
     if (typeof MediaStreamTrackProcessor === "undefined") return;
-    this.#frames = new MediaStreamTrackProcessor({ track: camera }).readable.getReader();
+    this.#frames = new MediaStreamTrackProcessor({ track: source }).readable.getReader();
     // The streams fail only when a track ends, which the publication sees for itself.
     this.#follow().catch(() => {});
+  }
+
+  /** Gives the encoder something to make a keyframe of, if the source is a canvas that stands still. */
+  async repeat(): Promise<void> {
+    for (let n = 0; n < repeats && this.#last; n++) {
+      await sleep(repeatMs);
+      if (!this.#last || !this.source.enabled) return;
+      const { frame, at } = this.#last;
+      const stillMs = performance.now() - at;
+      if (stillMs < repeatMs) continue;
+      const timestamp = frame.timestamp + Math.round(stillMs * 1000);
+      await this.#write(new VideoFrame(frame, { timestamp })).catch(() => {});
+    }
   }
 
   close(): void {
@@ -34,16 +56,40 @@ export class Upright {
 
   async #follow(): Promise<void> {
     const next = async () => (await this.#frames?.read())?.value;
-    let frame = await next();
-    for (; frame && !frame.rotation; frame = await next()) frame.close();
-    if (!frame) return;
-    const turned = new MediaStreamTrackGenerator({ kind: "video" });
-    const [writer, canvas] = [turned.writable.getWriter(), new OffscreenCanvas(1, 1)];
-    this.track = turned;
-    this.changed();
-    for (; frame; frame = await next()) await writer.write(frame.rotation ? redraw(frame, canvas) : frame);
-    turned.stop();
+    let canvas: OffscreenCanvas | undefined;
+    try {
+      for (let frame = await next(); frame; frame = await next()) {
+        if (isCanvas(this.source)) this.#keep(frame.clone());
+        if (frame.rotation) {
+          canvas ??= new OffscreenCanvas(1, 1);
+          await this.#write(redraw(frame, canvas));
+        } else if (this.#writer) await this.#write(frame);
+        else frame.close();
+      }
+    } finally {
+      this.#keep(undefined);
+      if (this.#writer) this.track.stop();
+    }
   }
+
+  #keep(frame: VideoFrame | undefined): void {
+    this.#last?.frame.close();
+    this.#last = frame && { frame, at: performance.now() };
+  }
+
+  #write(frame: VideoFrame): Promise<void> {
+    if (!this.#writer) {
+      const made = new MediaStreamTrackGenerator({ kind: "video" });
+      made.contentHint = this.source.contentHint;
+      [this.track, this.#writer] = [made, made.writable.getWriter()];
+      this.changed();
+    }
+    return this.#writer.write(frame);
+  }
+}
+
+export function isCanvas(track: MediaStreamTrack): boolean {
+  return "canvas" in track;
 }
 
 /** Drawing a frame applies its rotation. */

@@ -244,6 +244,24 @@ test("a tile in a shadow root gets frames in picture-in-picture", async () => {
   await expect.poll(frames).toBeGreaterThan((await frames()) + 8);
 });
 
+test("a canvas that stands still has a picture for a newcomer after a kill", async () => {
+  const [ada, bob] = await Promise.all([join("chromium", "ada"), join("chromium", "bob")]);
+  const pictured = (viewer: Participant) =>
+    expect.poll(() => viewer.page.evaluate(() => probe.videos["ada screen"]?.videoWidth)).toBe(320);
+  const drawing = await ada.page.evaluate(async () => {
+    const canvas = Object.assign(document.createElement("canvas"), { width: 320, height: 180 });
+    const pen = canvas.getContext("2d");
+    await probe.room.publish(canvas.captureStream().getTracks()[0] as MediaStreamTrack, { source: "screen" });
+    return Number(setInterval(() => pen?.fillRect(0, 0, 9, 9), 100));
+  });
+  await pictured(bob);
+  await ada.page.evaluate((timer) => clearInterval(timer), drawing);
+  await sleep(1500);
+  await rig.cluster.dev.fault("kill", await ada.worker(), 1);
+  await expect.poll(() => bob.events(/^handoff/)).toHaveLength(1);
+  await pictured(await join("chromium", "eve"));
+});
+
 test("refusals name their cause", async () => {
   const page = await rig.browsers.open("chromium");
   const refusal = page.evaluate(
