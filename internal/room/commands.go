@@ -74,11 +74,6 @@ func (m *commandMemory) startLapse(nowUs int64) {
 	}
 }
 
-// guardsEnd reports whether a call that ended a meeting may still be repeated under its key.
-func (m *commandMemory) guardsEnd(now time.Duration) bool {
-	return now.Microseconds() < m.repeatableUntilUs && slices.ContainsFunc(m.keyed, func(c *logpb.Command) bool { return c.Outcome.GetEnded() != nil })
-}
-
 // find returns what became of an earlier copy of a command, or nil.
 func (m *commandMemory) find(command *clusterpb.Command, now time.Duration) *logpb.Command {
 	if first := m.byID[command.Id]; first != nil && (first.UntilUs == 0 || now.Microseconds() < first.UntilUs) {

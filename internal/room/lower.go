@@ -11,7 +11,7 @@ import (
 )
 
 // ErrWouldForget means that a room holds a decision which a worker of the first version would not enforce.
-var ErrWouldForget = errors.New("it has a policy, a removal, a role or a keyed end, which the first version would not enforce")
+var ErrWouldForget = errors.New("it has a policy, a removal, a role or an ended meeting's keys, which the first version would not enforce")
 
 // Lowered is a snapshot of a log's end, from which an older worker can go on.
 type Lowered struct {
@@ -89,11 +89,8 @@ func lowerOverride(override *logpb.Override) *logpb.Override {
 
 // holdsDecisions reports whether the first version would undo something that was acknowledged.
 func (s *State) holdsDecisions(now time.Duration) bool {
-	if s.commands.guardsEnd(now) {
-		return true
-	}
 	if s.Ended() {
-		return s.removals.untilUs() > now.Microseconds()
+		return s.removals.untilUs() > now.Microseconds() || len(s.commands.keyed) > 0 && s.commands.repeatableUntilUs > now.Microseconds()
 	}
 	policy := s.Policy()
 	return policy.GetLocked() || policy.GetWaitingRoom() || policy.GetMaxParticipants() > 0 ||

@@ -109,7 +109,7 @@ func (m *meeting) tick() (_ clusterpb.Release_Reason, release bool) {
 	// Until then, its people may repeat a join or resume. A successor counts afresh.
 	deserted := m.awake-m.occupied > max(resumeWindow, room.JoinMemory)+tickInterval
 	if deserted && !m.state.Ended() {
-		m.journal.propose(room.End(signalpb.End_REASON_EMPTY))
+		m.propose(room.End(signalpb.End_REASON_EMPTY))
 	}
 	if lapse := m.state.LapsePlaces(); lapse != nil && m.awake > resumeWindow+tickInterval {
 		m.journal.propose(lapse)

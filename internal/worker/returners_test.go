@@ -76,15 +76,20 @@ func TestALossyMessageDoesNotReachAHiddenParticipant(t *testing.T) {
 	})
 }
 
-func TestAKeyedEndKeepsItsLogFromTheFirstVersion(t *testing.T) {
-	atDesk(t, func(d *desk) {
-		d.fleetAt(1)
-		d.join(d.pass("ada"))
-		d.command(&clusterpb.Command{Digest: 1, Change: changeOf(`end {}`)})
-		expect(t, "the version", d.version(), 2)
-		_, err := room.Lower(d.log(), 1, time.Duration(d.w.clock().UnixNano()))
-		expect(t, "lowering it", err, room.ErrWouldForget)
-	})
+func TestAnEndedMeetingsKeysKeepItsLogFromTheFirstVersion(t *testing.T) {
+	for _, keyed := range []string{`end {}`, `message {}`} {
+		t.Run(keyed, func(t *testing.T) {
+			atDesk(t, func(d *desk) {
+				d.fleetAt(1)
+				d.join(d.pass("ada")).hangUp()
+				d.command(&clusterpb.Command{Digest: 1, Change: changeOf(keyed)})
+				d.w.run(3 * resumeWindow)
+				expect(t, "the version", d.version(), 2)
+				_, err := room.Lower(d.log(), 1, time.Duration(d.w.clock().UnixNano()))
+				expect(t, "lowering it", err, room.ErrWouldForget)
+			})
+		})
+	}
 }
 
 // breakLog has the room claimed again in another history of the store, for which no owner has vouched.
@@ -128,7 +133,7 @@ func TestSomebodyWhoWasThereKeepsHerPlaceThroughABreak(t *testing.T) {
 		d.w.run(100 * ms)
 		d.breakLog()
 		d.w.run(2 * resumeWindow)
-		expect(t, "she has her place", d.state().Member(id) != nil, true)
+		expect(t, "she has her place", d.claim() != nil && d.state().Member(id) != nil, true)
 		d.w.run(cutOffWindow)
 		expect(t, "she has it for good", d.claim() != nil && d.state().Member(id) != nil, false)
 	})
