@@ -15,6 +15,9 @@ Sending silence costs 50 packets a second for most people in a meeting.
 **Test.** `TestABrowserThatWasMutedThroughACrashIsHeardAtOnce` fails without it. `TestAWordBetweenTwoMutesIsNotPlayedAgain` fails if an unmute leaves the mark, or if the index
 after a drain is the log's and not the window's. The probe `sdk/unmute-after-crash` was wrong and is right, in both browsers.
 
+A model that tested the clients then tried to break it, and did: an unmute too short for a packet took the mark away, and a successor that had had no packet never put it back.
+It now does (`TestAnUnmuteTooShortForAPacketDoesNotSpoilTheNextCrash`, which failed before).
+
 **Cost.** None in writes: the silence was logged before too, a second later.
 
 **Left.** A mute or an unmute in the last 0.6 s before a crash is not yet in a checkpoint, and can still cost that one person a new transport.

@@ -73,7 +73,7 @@ func (in *inbound) sight(index uint64, timestamp uint32, media bool, now time.Du
 // progress returns what the log should now be told of the stream, or nil.
 func (in *inbound) progress(now time.Duration) *logpb.Inbound {
 	correction := in.correction(now)
-	if in.mid == "" || !in.indexes.Locked() {
+	if in.mid == "" || !in.indexes.Locked() && !in.trusted {
 		return nil
 	}
 	timed := !in.rtx && in.layer != nil

@@ -26,6 +26,8 @@ const (
 // replayGuard is a stream's state from a crash until one of its packets is shown to be new.
 type replayGuard struct {
 	unproven bool
+	// trusted says that the log had the stream's last index.
+	trusted bool
 	// The first and the last of a run of refusals.
 	refusedSince, refusedAt time.Duration
 }
@@ -61,7 +63,7 @@ func (u *uplink) replayed(in *inbound, header *rtp.Header, payload []byte, now t
 func (u *uplink) trustPauses() {
 	for _, in := range u.member.sources.inbound {
 		if in.paused && in.mutedAudio() {
-			in.unproven = false
+			in.unproven, in.trusted = false, true
 		}
 	}
 }

@@ -73,6 +73,23 @@ func TestABrowserThatWasMutedThroughACrashIsHeardAtOnce(t *testing.T) {
 	}
 }
 
+func TestAnUnmuteTooShortForAPacketDoesNotSpoilTheNextCrash(t *testing.T) {
+	b := newMutedBrowser(t)
+	b.handOff(logpb.Claim_CAUSE_FAILED)
+	b.mute(false)
+	b.mute(true)
+	b.wait(time.Second)
+	b.handOff(logpb.Claim_CAUSE_FAILED)
+	b.wait(time.Second)
+	b.mute(false)
+	if i := slices.IndexFunc(b.recorded, b.forwards); i >= 0 {
+		t.Errorf("packet %d is forwarded twice", i)
+	}
+	if lost := b.speak(time.Second); lost > 0 {
+		t.Errorf("%d packets are lost", lost)
+	}
+}
+
 func TestAWordBetweenTwoMutesIsNotPlayedAgain(t *testing.T) {
 	for name, before := range map[string]func(*browser){
 		"that the log has not heard of": func(*browser) {},

@@ -78,7 +78,7 @@ func (s *Source) Export() *clusterpb.Window {
 // Locked reports whether this owner has accepted a packet of the stream.
 func (s *Source) Locked() bool { return s.locked }
 
-// Highest is the highest index that a Locked stream has had.
+// Highest is the highest index that the stream is known to have had.
 func (s *Source) Highest() uint64 { return s.next - 1 }
 
 // Accept records an index that Open returned, so that it never opens again.
