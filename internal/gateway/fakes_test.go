@@ -86,6 +86,8 @@ type fakeStore struct {
 	quarantine time.Time
 	// refusal, if set, is what the store says of a new link's list of shards.
 	refusal string
+	// lag is how long its answers about rooms are on their way.
+	lag time.Duration
 }
 
 func startStore(t testing.TB, listener net.Listener, set *credentials.Set, workers []*logpb.Worker) *fakeStore {
@@ -133,7 +135,11 @@ func (s *fakeStore) handle(conn *link.Conn, m *clusterpb.ToStore) {
 			s.publish(&clusterpb.Directory{Rooms: []*clusterpb.Ownership{s.claim(name, s.workers[0])}})
 		}
 		reply.Claim, reply.QuarantineMs = s.rooms[name], uint32(max(time.Until(s.quarantine), 0).Milliseconds())
-		conn.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Reply{Reply: reply}})
+		if answer := (&clusterpb.FromStore{Kind: &clusterpb.FromStore_Reply{Reply: reply}}); s.lag == 0 {
+			conn.Send(answer)
+		} else {
+			time.AfterFunc(s.lag, func() { conn.Send(answer) })
+		}
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/coder/websocket"
 
 	"github.com/lanternwork/lantern/proto/signalpb"
+	"github.com/lanternwork/lantern/token"
 )
 
 func TestInAnOutageOnlyWhatWasNeverPassedOnIsRefused(t *testing.T) {
@@ -175,6 +176,35 @@ func TestAFullFleetAnswersRepeatedJoinsToo(t *testing.T) {
 	inRig(t, 0, func(_ *testing.T, r *rig) {
 		r.join("r", true).closed(signalpb.Error_CODE_FULL)
 		r.join("r", false).closed(signalpb.Error_CODE_FULL)
+	})
+}
+
+// A refused join must never commit. The worker's tests have the copies that other gateways still hold.
+func TestAFullFleetRefusesNoJoinThatMayCommit(t *testing.T) {
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		r.enter("running", 1)
+		r.store.mu.Lock()
+		r.store.workers, r.store.lag = nil, 100*time.Millisecond
+		r.store.mu.Unlock()
+		refused := r.join("r", true)
+		time.Sleep(50 * time.Millisecond)
+
+		// While that answer is on its way, another gateway has the room made, for a join that is then repeated here.
+		r.store.mu.Lock()
+		r.store.claim("r", r.workers[0].who)
+		r.store.mu.Unlock()
+		repeated := r.dial()
+		repeated.join(r.sign(token.Claims{Room: "r", Identity: "ada"}), true)
+		refused.closed(signalpb.Error_CODE_FULL)
+		s := r.workers[0].next()
+		if got := s.GetAttach().GetAdmission().GetParticipant().GetIdentity(); got != "ada" {
+			t.Fatalf("the worker got the join of %q", got)
+		}
+		s.accept(1)
+		repeated.attached()
+		if repeated.quiet(); len(r.workers[0].inbox) > 0 {
+			t.Errorf("the worker also got %v", r.workers[0].next())
+		}
 	})
 }
 

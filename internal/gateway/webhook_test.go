@@ -23,8 +23,8 @@ import (
 // app takes webhooks as the manual says to: it skips the ids that it has passed.
 type app struct {
 	down atomic.Bool
-	// toldOfAll says that it was told to read every room again.
-	toldOfAll atomic.Bool
+	// toldOfAll says that it was told to read every room again. That fails a test, until it sets mayLoseAll.
+	toldOfAll, mayLoseAll atomic.Bool
 
 	mu sync.Mutex
 	// newest has each room's last notice.
@@ -42,8 +42,10 @@ func (a *app) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, notice := range m.GetEvents() {
-		if m.GetRoom() == "" {
-			a.toldOfAll.Store(notice.GetType() == "events.lost")
+		if m.GetRoom() == "" && notice.GetType() == "events.lost" && a.mayLoseAll.Load() {
+			a.toldOfAll.Store(true)
+		} else if m.GetRoom() == "" {
+			a.types = append(a.types, notice.GetType()+" for all rooms")
 		} else if notice.GetId() > a.newest[m.GetRoom()].GetId() {
 			a.newest[m.GetRoom()], a.types = notice, append(a.types, notice.GetType())
 		}
@@ -74,7 +76,12 @@ func (a *app) await(t *testing.T, want ...string) {
 func startWithApp(t *testing.T, workers int) (*live, *app) {
 	a, secret := &app{newest: map[string]*adminpb.Notice{}}, filepath.Join(t.TempDir(), "secret")
 	server := httptest.NewServer(a)
-	t.Cleanup(server.Close)
+	t.Cleanup(func() {
+		server.Close()
+		if slices.Contains(a.types, "events.lost for all rooms") {
+			t.Error("a loss was announced where there was none")
+		}
+	})
 	must(t, os.WriteFile(secret, []byte("a secret that the app has too\n"), 0o600))
 	return startLive(t, workers, "--webhook-url", server.URL, "--webhook-secret-file", secret), a
 }
@@ -158,6 +165,7 @@ func TestTheAppHearsOfRoomsThatANewEraEnded(t *testing.T) {
 	<-store.Exited()
 	must(t, os.RemoveAll(store.Disk()))
 	time.Sleep(time.Second) // Eras are numbered by the second.
+	a.mayLoseAll.Store(true)
 	must(t, store.Restart(t.Context()))
 	a.await(t, "room.ended")
 	if got := a.last().GetEvent().GetEnded().GetReason(); got != signalpb.End_REASON_STORE_RESET {
@@ -185,9 +193,7 @@ func TestTheAppHearsOfANewEraThatNoOwnerSurvived(t *testing.T) {
 	must(t, l.Process(ada.last.GetWorker()).Kill())
 	must(t, os.RemoveAll(store.Disk()))
 	time.Sleep(time.Second) // Eras are numbered by the second.
-	if a.toldOfAll.Load() {
-		t.Error("a loss was announced before there was one")
-	}
+	a.mayLoseAll.Store(true)
 	must(t, store.Restart(t.Context()))
 	eventually(t, a.toldOfAll.Load)
 }

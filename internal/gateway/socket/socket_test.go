@@ -234,21 +234,55 @@ func FuzzInput(f *testing.F) {
 			f.Add(input, uint8(1))
 		}
 	}
+	many, _ := pings(3*heldPongs, 2)
+	f.Add(many, uint8(8*heldPongs-1))
+	f.Add(many, uint8(200))
 	f.Fuzz(func(t *testing.T, input []byte, piece uint8) {
-		whole, cut := newWire(slices.Clone(input)...), newWire()
+		// Byte by byte, each ping has a turn of its own, and so a pong.
+		single, whole, cut := newWire(), newWire(slices.Clone(input)...), newWire()
+		single.feed(input, 1)
 		whole.settle()
 		cut.feed(input, 1+int(piece))
-		expect(t, "in pieces it heard", cut.heard, whole.heard...)
-		sent, all := whole.summary(t), cut.summary(t)
-		if whole.closed { // A close drops the pongs that have yet to leave.
-			sent, all = sent[len(sent)-1:], all[len(all)-1:]
-		}
-		// Of the pings that come in one turn, only the last are answered.
-		expect(t, "in pieces it sent", all[max(len(all)-maxPongs, 0):], sent[max(len(sent)-maxPongs, 0):]...)
-		if held := len(cut.socket.input.unparsed) + len(cut.socket.input.fragments); held > MaxMessage+2*ws.MaxHeaderSize+125 {
-			t.Errorf("it holds %d bytes", held)
+		all := single.summary(t)
+		for w, turn := range map[*wire]int{whole: len(input), cut: 1 + int(piece)} {
+			expect(t, "in pieces it heard", w.heard, single.heard...)
+			// Of the pings that come in one turn, only the last are answered.
+			sent, last := w.summary(t), min(len(all), heldPongs)
+			if single.closed { // A close drops the pongs that have yet to leave.
+				last = 1
+			} else if turn <= heldPongs*len(frame(ws.OpPing, true, "")) {
+				last = len(all)
+			}
+			expect(t, "in pieces it sent last", sent[max(len(sent)-last, 0):], all[len(all)-last:]...)
+			if !isSubsequence(sent, all) {
+				t.Errorf("in pieces it sent %.60q, which is no part of %.60q", sent, all)
+			}
+			if held := len(w.socket.input.unparsed) + len(w.socket.input.fragments); held > MaxMessage+2*ws.MaxHeaderSize+125 {
+				t.Errorf("it holds %d bytes", held)
+			}
 		}
 	})
+}
+
+// heldPongs is how many pongs may wait.
+const heldPongs = 16
+
+// pings returns numbered pings of a size, and the summary of their pongs.
+func pings(count, size int) (input []byte, pongs []string) {
+	for i := range count {
+		payload := fmt.Sprintf("%0*d", size, i)
+		input, pongs = append(input, frame(ws.OpPing, true, payload)...), append(pongs, "10 "+payload)
+	}
+	return input, pongs
+}
+
+func isSubsequence(part, all []string) bool {
+	for _, item := range all {
+		if len(part) > 0 && part[0] == item {
+			part = part[1:]
+		}
+	}
+	return len(part) == 0
 }
 
 // FuzzOutput plays a script of sends and of room in the network. All must arrive whole and in order.
@@ -376,17 +410,17 @@ func TestPeersThatStallAreClosedAndSlowOnesAreNot(t *testing.T) {
 }
 
 func TestAClientThatPingsAndNeverReadsHoldsLittleAndIsCutOff(t *testing.T) {
-	w := newWire()
-	w.open(0)
-	w.feed(append(bytes.Repeat(frame(ws.OpPing, true, ""), 20000), frame(ws.OpPing, true, "last")...), turnInput)
-	w.open(1 << 30)
-	if sent := w.summary(t); len(sent) > 100 || sent[len(sent)-1] != "10 last" {
-		t.Errorf("it held %d pongs, and the last is %q", len(sent), sent[len(sent)-1])
+	input, pongs := pings(maxBacklog/125, 125)
+	late, never := newWire(), newWire()
+	for _, w := range []*wire{late, never} {
+		w.open(0)
+		w.feed(frame(ws.OpPing, true, "blocks"), turnInput)
+		w.feed(input, turnInput)
 	}
-	w.open(0)
-	w.feed(frame(ws.OpPing, true, ""), turnInput)
-	w.sweepFor(writeTimeout + SweepEvery)
-	expect(t, "it heard", w.heard, cutOff)
+	late.open(1 << 30)
+	expect(t, "it sent", late.summary(t), append([]string{"10 blocks"}, pongs[len(pongs)-heldPongs:]...)...)
+	never.sweepFor(writeTimeout + SweepEvery)
+	expect(t, "it heard", never.heard, cutOff)
 }
 
 func TestInputThatIsNoMessageIsPaidForToo(t *testing.T) {
