@@ -36,6 +36,8 @@ type Agent struct {
 	Keys   Sealer
 	// Healthy reports whether every forwarding loop is making progress. Otherwise the agent is silent.
 	Healthy func() bool
+	// TakeDelay returns the longest that a loop has kept its input waiting since the last call.
+	TakeDelay func() time.Duration
 	// Report sends a Silence to every store node. It must not block.
 	Report func(*clusterpb.Silence)
 	// Rest sleeps between ticks. It may return early.
@@ -98,7 +100,7 @@ func (a *Agent) tick(socket Socket) {
 	now, healthy, observers := time.Now(), a.Healthy(), a.Observers()
 	if healthy {
 		afar := slices.ContainsFunc(observers, func(o netip.AddrPort) bool { return !o.Addr().IsLoopback() })
-		if s := a.steadiness.tick(now, afar, machineTimes); s != a.Steadiness() {
+		if s := a.steadiness.tick(now, a.TakeDelay(), afar, machineTimes); s != a.Steadiness() {
 			a.latest.Store(new(s))
 		}
 	}

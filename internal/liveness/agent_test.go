@@ -81,8 +81,9 @@ func play(t *testing.T, test func(*testing.T, *pair)) {
 	}
 	synctest.Test(t, func(t *testing.T) {
 		p := &pair{network: &network{waiting: map[uint16][]udp.Datagram{}, seen: map[uint16][]udp.Datagram{}}, reports: make(chan *clusterpb.Silence, 100)}
-		p.subject = &Agent{Worker: 1, Keys: keys, Rest: time.Sleep, Healthy: func() bool { return !p.stuck.Load() }}
-		observer := &Agent{Worker: 2, Keys: keys, Rest: time.Sleep, Healthy: func() bool { return true }, Report: func(s *clusterpb.Silence) { p.reports <- s }}
+		prompt := func() time.Duration { return 0 }
+		p.subject = &Agent{Worker: 1, Keys: keys, Rest: time.Sleep, TakeDelay: prompt, Healthy: func() bool { return !p.stuck.Load() }}
+		observer := &Agent{Worker: 2, Keys: keys, Rest: time.Sleep, TakeDelay: prompt, Healthy: func() bool { return true }, Report: func(s *clusterpb.Silence) { p.reports <- s }}
 		p.subject.Watch(&clusterpb.Watch{Observers: []string{address(2).String()}})
 		p.prober = NewProber(socket{p.network, 3})
 		go p.subject.Run(t.Context(), socket{p.network, 1})

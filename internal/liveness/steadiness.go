@@ -34,6 +34,13 @@ const (
 	felt          = 60 * time.Millisecond
 	stutterWindow = 2 * time.Second
 	stutterLimit  = 180 * time.Millisecond
+
+	// A neighbour that holds up a forwarding loop hardly delays the heartbeats, whose thread mostly sleeps.
+	// So a worker also stutters if its loops were harmfulDelay late maxDelays times in delayWindow.
+	harmfulDelay           = 150 * time.Millisecond
+	maxDelays, delayWindow = 3, time.Minute
+	// Delays within sameDelay of each other, or of a failure, have one cause.
+	sameDelay = time.Second
 )
 
 var (
@@ -50,7 +57,7 @@ var (
 type Steadiness struct {
 	// Patience is how long the worker may stand still without having failed.
 	Patience time.Duration
-	// Longest is the longest that it lately has.
+	// Longest is the longest that it, or one of its loops, lately has.
 	Longest  time.Duration
 	Stutters bool
 	// Stolen is the share of the machine's time that a hypervisor takes.
@@ -62,7 +69,9 @@ type steadiness struct {
 	ticked time.Time
 	// longest is the worker's longest stall, and steal the most that a core has lost in a sample.
 	longest, steal placement.RecentMax
-	stalls         []stall
+	stalls, delays []stall
+	// counted is when the last delay or failure ended.
+	counted time.Time
 
 	sampled, crowded time.Time
 	last             cpu.TimesStat
@@ -81,10 +90,14 @@ func machineTimes() cpu.TimesStat {
 	return cpu.TimesStat{}
 }
 
-// tick notes that the worker is running.
-func (s *steadiness) tick(now time.Time, watchedFromAfar bool, machine func() cpu.TimesStat) Steadiness {
+// tick notes that the worker is running, and the longest delay of a loop that has ended since the last.
+func (s *steadiness) tick(now time.Time, delay time.Duration, watchedFromAfar bool, machine func() cpu.TimesStat) Steadiness {
 	if gap := now.Sub(s.ticked); !s.ticked.IsZero() && gap >= placement.SuspectAfter {
 		s.stalled(now, gap)
+	}
+	if delay >= harmfulDelay && now.Sub(s.counted) >= sameDelay {
+		slog.Info("a forwarding loop was held up", "for", delay)
+		s.delays, s.counted = append(s.delays, stall{now, delay}), now
 	}
 	if s.ticked = now; now.Sub(s.sampled) >= sampleEvery {
 		s.sample(now, machine())
@@ -98,13 +111,18 @@ func (s *steadiness) tick(now time.Time, watchedFromAfar bool, machine func() cp
 		patience = max(patience, placement.FailAfter)
 	}
 	patienceSeconds.Set(patience.Seconds())
-	return Steadiness{patience, s.longest.At(now), s.stutters(now), float32(s.stolen)}
+	_, longestDelay := recent(&s.delays, now, delayWindow)
+	sum, longestStall := recent(&s.stalls, now, stutterWindow)
+	stutters := sum-longestStall >= stutterLimit || len(s.delays) >= maxDelays
+	return Steadiness{patience, max(s.longest.At(now), longestDelay), stutters, float32(s.stolen)}
 }
 
 func (s *steadiness) stalled(now time.Time, length time.Duration) {
 	stallSeconds.Observe(length.Seconds())
 	if length < placement.MaxPatience {
 		s.longest.Note(now, length)
+	} else {
+		s.counted = now
 	}
 	if length >= felt {
 		slog.Info("the worker stood still", "for", length)
@@ -112,13 +130,13 @@ func (s *steadiness) stalled(now time.Time, length time.Duration) {
 	}
 }
 
-func (s *steadiness) stutters(now time.Time) bool {
-	s.stalls = slices.DeleteFunc(s.stalls, func(x stall) bool { return now.Sub(x.ended) > stutterWindow })
-	var sum, longest time.Duration
-	for _, x := range s.stalls {
+// recent drops the stalls that ended before a window, and measures the rest.
+func recent(stalls *[]stall, now time.Time, window time.Duration) (sum, longest time.Duration) {
+	*stalls = slices.DeleteFunc(*stalls, func(x stall) bool { return now.Sub(x.ended) > window })
+	for _, x := range *stalls {
 		sum, longest = sum+x.length, max(longest, x.length)
 	}
-	return sum-longest >= stutterLimit
+	return sum, longest
 }
 
 // sample takes the machine's counters. The first covers all the time since it started.

@@ -17,6 +17,8 @@ type machine struct {
 	now          time.Time
 	times        cpu.TimesStat
 	busy, stolen float64
+	// delay is what the loops report at the next tick.
+	delay time.Duration
 }
 
 func (m *machine) stand(d time.Duration) Steadiness {
@@ -24,7 +26,8 @@ func (m *machine) stand(d time.Duration) Steadiness {
 	m.times.User += m.busy * d.Seconds()
 	m.times.Steal += m.stolen * d.Seconds()
 	m.times.Idle += (1 - m.busy - m.stolen) * d.Seconds()
-	return m.tick(m.now, true, func() cpu.TimesStat { return m.times })
+	defer func() { m.delay = 0 }()
+	return m.tick(m.now, m.delay, true, func() cpu.TimesStat { return m.times })
 }
 
 func (m *machine) run(d time.Duration) (last Steadiness) {
@@ -81,5 +84,32 @@ func TestStolenTimeIsAveragedOverSeconds(t *testing.T) {
 	m := machine{now: time.Unix(1e9, 0), stolen: 0.4}
 	if first, later := m.run(time.Second).Stolen, m.run(20*time.Second).Stolen; first > 0.2 || later < 0.38 {
 		t.Errorf("the share is %v, and later %v", first, later)
+	}
+}
+
+func TestLoopsThatAreHeldUpAgainAndAgainAreAStutter(t *testing.T) {
+	for name, c := range map[string]struct {
+		// The heartbeats are stall apart when the loops report their delay.
+		delay, stall, period time.Duration
+		found                int
+	}{
+		"a neighbour's bursts": {250 * ms, beatEvery, 9 * time.Second, 3},
+		"harmless ones":        {100 * ms, beatEvery, 3 * time.Second, 0},
+		"rare ones":            {250 * ms, beatEvery, 40 * time.Second, 0},
+		"failures":             {time.Second, time.Second, 6 * time.Second, 0},
+	} {
+		m, found := machine{now: time.Unix(1e9, 0)}, 0
+		for bursts := 1; bursts <= 20 && found == 0; bursts++ {
+			m.run(c.period)
+			for _, stall := range []time.Duration{c.stall, beatEvery, beatEvery} { // Three loops report each.
+				m.delay = c.delay
+				if s := m.stand(stall); s.Stutters && s.Longest == c.delay && s.Patience == placement.QuickAfter {
+					found = bursts
+				}
+			}
+		}
+		if found != c.found || m.run(delayWindow+beatEvery).Stutters {
+			t.Errorf("%s were found at %d, want %d, and then forgotten", name, found, c.found)
+		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
@@ -183,5 +184,26 @@ func TestAFailedWorkersPeopleCountOnce(t *testing.T) {
 	}
 	if f.run(time.Second); !f.create("new", 2, 0) {
 		t.Error("refused with a third of the seats taken")
+	}
+}
+
+// As in scenarios/full-fleet-kill.yaml: 200 people come each second, and their media weighs a second later.
+func TestARushLetsInNoMoreThanTheSurvivorsCanCarry(t *testing.T) {
+	knownbug.Expect(t, "two survivors would have")
+	const cost = 0.0018
+	f := newFleet(t, 3)
+	for _, m := range f.members {
+		m.cost, m.lag = cost, int(time.Second/TickEvery)
+	}
+	f.populate(30, 8)
+	people := 240
+	for ; len(f.refusing()) == 0; people += 20 {
+		for i := range 20 {
+			room := fmt.Sprint("room-", (people+i)%30)
+			f.resize(room, f.sizes[room]+1)
+		}
+	}
+	if load := float64(people) * cost / 2; load > fullLoad-stormMargin {
+		t.Errorf("with %d people, two survivors would have a load of %.2f", people, load)
 	}
 }

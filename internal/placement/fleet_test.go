@@ -29,6 +29,9 @@ type fleet struct {
 	// shards lists every shard's fleet, this one included. They have the same members, in the same order.
 	shards []*fleet
 
+	// gateways is how many reach the leader.
+	gateways int
+
 	// eachTick runs before the placer's step.
 	eachTick func()
 
@@ -61,6 +64,9 @@ type member struct {
 	lastBeat  time.Time
 	// cost is the load of each participant.
 	cost float32
+	// A load that lags is that of the people whom it had so many ticks ago.
+	lag  int
+	past []int
 }
 
 func (m *member) id() uint64 { return m.hello.GetWorker().GetId() }
@@ -69,7 +75,7 @@ func (m *member) cutOff(cut bool) { m.unheard = [3]bool{cut, cut, cut} }
 
 func newFleet(t testing.TB, size int) *fleet {
 	f := &fleet{TB: t, time: time.Unix(1e9, 0), owners: map[string]*member{}, sizes: map[string]int{}, firstOwners: map[string]*logpb.Worker{}}
-	f.shards, f.eachTick = []*fleet{f}, func() {}
+	f.shards, f.gateways, f.eachTick = []*fleet{f}, 2, func() {}
 	f.Placer = New(f.time, roomlog.NewTable(), 0)
 	for i := range f.observers {
 		f.observers[i] = NewObserver(f.time)
@@ -193,7 +199,7 @@ func (f *fleet) tick() {
 	if f.stalled[0] {
 		return
 	}
-	f.SetGateways(2)
+	f.SetGateways(f.gateways)
 	plan := f.Step(f.time, f.observers[0].Tick(f.time), 2)
 	f.verdicts, f.alerts = append(f.verdicts, plan.Verdicts...), append(f.alerts, plan.Quarantined...)
 	f.lastPlan, f.holds = plan, append(f.holds, plan.Held...)
@@ -218,10 +224,11 @@ func (f *fleet) whole() (people, large []int) {
 func (f *fleet) report() {
 	people, large := f.whole()
 	for i, m := range f.members {
+		m.past = append(m.past[max(len(m.past)-m.lag, 0):], people[i])
 		heartbeat := &clusterpb.Heartbeat{
 			Stopping: m.stopping, Unreached: m.unreached, Impaired: m.impaired, Stutters: m.stutters, Stolen: m.stolen, PatienceMs: m.patienceMs, StallMs: m.stallMs, Capacity: testCapacity,
 			NeverLinked: m.neverLinked, DrainedIn: m.drainedIn,
-			Observers: uint32(m.observers), Participants: uint32(people[i]), LargeRooms: uint32(large[i]), Load: m.cost * float32(people[i]),
+			Observers: uint32(m.observers), Participants: uint32(people[i]), LargeRooms: uint32(large[i]), Load: m.cost * float32(m.past[0]),
 		}
 		due := m.observers == 0 || f.time.Sub(m.lastBeat) >= WatchedHeartbeatEvery
 		if due && !m.unheard[0] {
@@ -232,7 +239,7 @@ func (f *fleet) report() {
 				w.Heard(f.time, m.id(), heartbeat)
 			}
 		}
-		if m.unlinked || m.lost != nil {
+		if f.gateways > 0 && (m.unlinked || m.lost != nil) {
 			// Everybody complains through both gateways.
 			report := &clusterpb.ReachReport{Worker: m.id(), LinkLost: m.unlinked, Rooms: f.lostOn(m)}
 			f.Sight(f.time, "a", report)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
@@ -218,4 +219,31 @@ func TestTheGuardCountsAWorkerThatHasJustBeenFailed(t *testing.T) {
 	f.members[2].cutOff(true)
 	f.run(1500 * time.Millisecond)
 	f.expectFindings(Silent)
+}
+
+// diesUnseen kills a worker in a mass silence, while no gateway reaches the store.
+func diesUnseen(t *testing.T) (*fleet, *member) {
+	f := newFleet(t, 10)
+	f.populate(30, 5)
+	f.gateways = 0
+	for _, m := range f.members[:5] {
+		m.cutOff(true)
+	}
+	f.run(time.Second)
+	f.kill(f.members[0])
+	f.run(2 * time.Second)
+	return f, f.members[0]
+}
+
+func TestAWorkerThatDiesUnderTheGuardIsReplacedWithNoGateway(t *testing.T) {
+	knownbug.Expect(t, "the dead worker still has")
+	if f, dead := diesUnseen(t); f.roomsOn(dead) > 0 {
+		t.Errorf("the dead worker still has %d rooms", f.roomsOn(dead))
+	}
+}
+
+func TestAWorkerThatDiedUnderTheGuardIsReplacedOnceGatewaysAreBack(t *testing.T) {
+	f, dead := diesUnseen(t)
+	f.gateways = 2
+	f.expectWithin(f.emptied(dead), 0, 2*TickEvery)
 }

@@ -54,6 +54,7 @@ func (r *replica) run(ctx context.Context) error {
 	defer r.batchlog.Close()
 	r.member.SetLoading(true)
 	background.Go(func() { r.watch(ctx) })
+	background.Go(func() { r.avoidStarving(ctx) })
 	err := r.serve(ctx, &background)
 	if !errors.Is(err, batchlog.ErrDamaged) {
 		return err

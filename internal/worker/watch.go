@@ -15,7 +15,7 @@ import (
 func (w *worker) newAgent(broadcast func(*clusterpb.ToStore)) *liveness.Agent {
 	actor.ReserveProcs(1) // With a P of its own, the agent waits behind no burst of goroutines.
 	return &liveness.Agent{
-		Worker: w.id, Keys: w.keys, Rest: actor.Rest, Healthy: w.plane.Progressing,
+		Worker: w.id, Keys: w.keys, Rest: actor.Rest, Healthy: w.plane.Progressing, TakeDelay: w.plane.TakeDelay,
 		Report: func(silence *clusterpb.Silence) {
 			broadcast(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Silence{Silence: silence}})
 		},

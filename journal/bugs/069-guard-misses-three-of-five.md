@@ -14,4 +14,6 @@
 
 **Cost.** One faulty observer can turn a quick verdict into an ordinary one, of 300 to 450 ms.
 
-**Left.** A worker that really dies under the guard, while no gateway reaches the store, is not replaced until one does. Nothing then tells it from the living.
+**Left.** A worker that really dies under the guard, while no gateway reaches the store, is not replaced until one does. Nothing then tells it from the living, since a partition closes links too.
+A wrong verdict would stop a call that has media, and a right one would gain nothing: gateways learn of a new owner only from the store, so nobody could be told the route.
+We left the rule as it is. `TestAWorkerThatDiesUnderTheGuardIsReplacedWithNoGateway` is marked as expected to fail, and `TestAWorkerThatDiedUnderTheGuardIsReplacedOnceGatewaysAreBack` bounds the wait.

@@ -12,4 +12,4 @@
 
 **Cost.** Where every disk is slow, an election waits for the write that is under way. Its votes would have waited for that anyway.
 
-**Left.** A leader that is short of CPU keeps the lead, and a shard whose nodes all restart at the peak serves nothing while they load their rooms.
+**Left.** [The other two parts](083-starved-leader.md) have a file of their own.

@@ -10,6 +10,7 @@ import (
 	"github.com/pion/srtp/v3"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/media/forward"
 	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/internal/udp"
@@ -189,5 +190,46 @@ func TestALargeRoomIsHandedOverInSteps(t *testing.T) {
 	}
 	if last := s.got[len(s.got)-1]; s.longestWait > 10*ms || last != 100 {
 		t.Errorf("the other room's frame waited %v for %d steps, and the last viewer got %d packets", s.longestWait, steps, last)
+	}
+}
+
+func TestALoopReportsOnlyTheDelaysThatAreNotOfItsOwnMaking(t *testing.T) {
+	const burst = 200 * ms
+	for name, c := range map[string]struct {
+		// work is what each of the small room's frames brings, and inherited how long ago a room was taken over.
+		work, inherited time.Duration
+		reported        bool
+	}{
+		"with time to spare": {0, time.Minute, true},
+		"overloaded":         {19 * ms, time.Minute, false},
+		"in a takeover":      {0, 0, false},
+	} {
+		s := newSharedLoop(1)
+		s.run(2*time.Second, func() { s.large.each(func(*partition) { s.now += c.work }) })
+		s.loop.eagerUntil = s.now - c.inherited
+		s.loop.plane.TakeDelay()
+		s.now += burst
+		s.run(100*ms, func() {})
+		if got := s.loop.plane.TakeDelay(); (got >= burst) != c.reported || s.loop.plane.TakeDelay() != 0 {
+			t.Errorf("%s, it reported %v", name, got)
+		}
+	}
+}
+
+// Each of the rooms has no more to do than its share of a pass.
+func TestATakeoverOfManyRoomsHoldsUpNoBystander(t *testing.T) {
+	knownbug.Expect(t, "the bystander's frame waited")
+	s := newSharedLoop(1)
+	s.run(100*ms, func() {})
+	for range 150 {
+		room, _ := bareRoom(s.loop.plane)
+		room.Connect(1, "", nil)
+		room.Start()
+		for range 20 {
+			room.each(func(*partition) { s.now += minTaskTime / 20 })
+		}
+	}
+	if s.run(time.Second, func() {}); s.longestWait >= 200*ms {
+		t.Errorf("the bystander's frame waited %v", s.longestWait)
 	}
 }

@@ -66,6 +66,7 @@ type Loop struct {
 	usualPass, eagerUntil, awakeUntil time.Duration
 	turns                             turns
 	meter                             meter
+	delay                             delay
 	triage                            triage
 	impairment                        impairment
 
@@ -109,6 +110,7 @@ func (l *Loop) Pass() (rest time.Duration, idle bool) {
 		return rest, false
 	}
 	l.passed.Store(0)
+	l.delay.since = 0
 	l.meter.idle()
 	l.triage.idle()
 	l.impairment.tally.Store(nil)
@@ -139,7 +141,9 @@ func (l *Loop) pass() time.Duration {
 	l.socket.Flush()
 	l.sweep()
 
-	l.advance()
+	if l.advance(); !more {
+		l.delay.caughtUp(l)
+	}
 	l.turns.lastPass = l.now - start
 	if w, ended := l.meter.observe(l, l.now-start, lag, more); ended {
 		l.triage.observe(l.partitions, w)
@@ -155,6 +159,9 @@ func (l *Loop) pass() time.Duration {
 	l.usualPass += (min(l.now-start, holdLimit) - l.usualPass) / passInertia
 	return holdLimit - (l.now - start) - l.usualPass
 }
+
+// settling reports that rooms have just been taken over, whose keyframes make a backlog that passes.
+func (l *Loop) settling() bool { return l.now < l.eagerUntil+settleSpan }
 
 // noteInput takes whether the socket still has input. If it has had for staleInput, all of that is
 // dropped, or a loop that cannot keep up would forward only what is too late to be played.

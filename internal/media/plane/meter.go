@@ -62,7 +62,7 @@ func (m *meter) observe(l *Loop, worked, lag time.Duration, inputLeft bool) (w w
 	overflows := l.socket.TakeOverflows()
 	receiveDrops.Add(float64(overflows))
 	sendDrops.Add(float64(l.socket.TakeDropped()))
-	w = window{l.now, length, m.load(), float32(m.behind) / float32(length), lag, overflows > 0, l.now < l.eagerUntil+settleSpan}
+	w = window{l.now, length, m.load(), float32(m.behind) / float32(length), lag, overflows > 0, l.settling()}
 	m.began, m.worked, m.behind = l.now, 0, 0
 	return w, true
 }

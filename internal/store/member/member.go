@@ -218,6 +218,13 @@ func (m *Member) SetLoading(loading bool) {
 	m.self.Loading = loading
 }
 
+// SetStarvation says what share of the time the node's machine withholds. Leaders prefer heirs that lose little.
+func (m *Member) SetStarvation(share float64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.self.Starvation = share
+}
+
 // LeaderChanged is closed when this node next gains or loses a leader.
 func (m *Member) LeaderChanged() <-chan struct{} { return m.Raft().LeaderChanged() }
 

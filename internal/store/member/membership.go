@@ -91,12 +91,20 @@ func (m *Member) HandOver(ctx context.Context) {
 	}
 }
 
-// chooseHeir prefers one whose disk is prompt, since nothing commits until the heir has synced.
+// HandOverToFitter passes the lead only to a node that would do well with it, and reports whether it did.
+func (m *Member) HandOverToFitter(ctx context.Context) bool {
+	self := m.status()
+	ctx, cancel := context.WithTimeout(ctx, handOverTimeout)
+	defer cancel()
+	heir, ok := m.survey(ctx, self.wouldLeaveTo).find(self.wouldLeaveTo)
+	return ok && m.Leading() && m.Raft().Transfer(ctx, heir.ID) == nil
+}
+
+// chooseHeir looks briefly for a fit one, and then takes any.
 func (m *Member) chooseHeir(ctx context.Context, self status) (status, bool) {
-	prompt := func(s status) bool { return self.mayLeaveTo(s) && !s.SlowDisk }
 	quick, cancel := context.WithTimeout(ctx, quickSurvey)
 	defer cancel()
-	if heir, ok := m.survey(quick, prompt).find(prompt); ok {
+	if heir, ok := m.survey(quick, self.wouldLeaveTo).find(self.wouldLeaveTo); ok {
 		return heir, true
 	}
 	return m.survey(ctx, self.mayLeaveTo).find(self.mayLeaveTo)

@@ -43,6 +43,8 @@ type status struct {
 	Stalled bool
 	// SlowDisk means that a write is waiting for so long that another node had better lead.
 	SlowDisk bool
+	// Starvation is the share of the time in which its machine does not run it.
+	Starvation float64
 	// Deposits are the receipts that it keeps for peers.
 	Deposits []deposit
 	// Applied is how far its disk has the committed log, and Committed how far it knows that to go.
@@ -65,6 +67,14 @@ const heirLag = 200
 func (s status) mayLeaveTo(heir status) bool {
 	return heir.ID != s.ID && heir.canVote(s.Cluster, s.Members) &&
 		!heir.Loading && !heir.Damaged && heir.Applied+heirLag >= s.Committed
+}
+
+// Starved is the starvation from which a leader should leave. Its heir must have under half as much.
+const Starved = 0.3
+
+// wouldLeaveTo reports whether a node may take the lead, and would do well with it. Nothing commits until an heir has synced.
+func (s status) wouldLeaveTo(heir status) bool {
+	return s.mayLeaveTo(heir) && !heir.SlowDisk && 2*heir.Starvation < max(s.Starvation, Starved)
 }
 
 // view holds the nodes that answered a survey, by name.

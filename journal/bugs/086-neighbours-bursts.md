@@ -1,0 +1,25 @@
+# 86. A worker whose CPU was taken in bursts was not drained
+
+**Found by** the half hour on separate machines, where busy loops took four workers' CPU for 50 to 250 ms every 3 to 9 s.
+
+**Showed as** gaps of 300 ms to 1 s for their people, again and again.
+
+**Cause.** Only the heartbeats' thread measured stalls, and the kernel runs a thread that mostly sleeps ahead of a forwarding loop: 1,200 bursts showed as 36 stalls. And stalls were forgotten after 2 s.
+
+**Fix.** Each loop measures how long it goes without emptying its socket. Three delays of 150 ms in a minute are a stutter, and the rules for [sick workers](../sick-workers.md) do the rest.
+A delay does not count if the loop was 80% busy before it, or in a takeover, since that would follow the rooms. It earns no patience, so verdicts are as quick as before.
+
+**Tests.** `TestALoopReportsOnlyTheDelaysThatAreNotOfItsOwnMaking` and `TestLoopsThatAreHeldUpAgainAndAgainAreAStutter`.
+
+**Cost.** A few comparisons in each pass. The first three bursts still cause their gaps.
+
+## Open
+
+| What | Why it stays | Why no test is marked |
+| --- | --- | --- |
+| Gaps until a sick worker's rooms have moved, and for good if over a fifth of the fleet is sick or the rest is full | Nothing forwards while the machine does not run it, and a cause that many share would follow the rooms | `TestASickWorkerIsDrainedUnlessManyAre` and `TestASickWorkerKeepsRoomsThatWouldOverloadTheRest` require that choice |
+| A full network gives gaps of seconds, and is not always drained. A thin link's rooms once took 2.1 s | One room's trouble cannot be told from its clients', and a room that fled once [stays](../sick-workers.md). The 2.1 s were not traced | It was seen on tunnels between machines that several workers shared |
+| With a third of the CPU that it needs, a worker loses most audio | Audio alone is then [more than it can send](../shedding.md#what-is-left) | No build could pass |
+| A quick verdict can fail a healthy worker | A machine's first stall [gives no warning](../quick-verdicts.md), and looks like a crash while it lasts | No build could pass, short of giving up quick verdicts |
+| Starved machines pause tiles on good links | Not traced: late feedback looks like a queue | It needs real starvation, and came now and then |
+| Audio that is over 1 s late is forwarded | A worker cannot tell a full network from [a talker's bad uplink](../fleet.md#late-audio-reported-as-wrong-media) | Dropping it would silence somebody who is only late |
