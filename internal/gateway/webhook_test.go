@@ -42,11 +42,12 @@ func (a *app) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, notice := range m.GetEvents() {
-		if m.GetRoom() == "" && notice.GetType() == "events.lost" && a.mayLoseAll.Load() {
+		switch {
+		case m.GetRoom() == "" && notice.GetType() == "events.lost" && a.mayLoseAll.Load():
 			a.toldOfAll.Store(true)
-		} else if m.GetRoom() == "" {
+		case m.GetRoom() == "":
 			a.types = append(a.types, notice.GetType()+" for all rooms")
-		} else if notice.GetId() > a.newest[m.GetRoom()].GetId() {
+		case notice.GetId() > a.newest[m.GetRoom()].GetId():
 			a.newest[m.GetRoom()], a.types = notice, append(a.types, notice.GetType())
 		}
 	}

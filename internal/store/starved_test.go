@@ -32,7 +32,8 @@ func TestTheLeadGoesRoundOnceIfEveryLeaderStarves(t *testing.T) {
 	leader, handovers := 0, 0
 	for now := time.Unix(1e9, 0); now.Before(time.Unix(1e9, 0).Add(starvedMemory)); now = now.Add(100 * time.Millisecond) {
 		for i := range nodes {
-			share, leave := 0.0, false
+			var share float64
+			var leave bool
 			if i == leader {
 				share = 0.5
 			}
