@@ -50,6 +50,7 @@ func TestAZombieCommitsNothing(t *testing.T) {
 			g.isolate(4 * second)
 		}
 		r.owner().isolate(2 * second)
+		r.owner().hideFromWorkers()
 	}, "CAUSE_FAILED")
 }
 

@@ -30,3 +30,16 @@ func TestAnOwnerThatIsCutOffFromTheStoreHearsOfItsSuccessor(t *testing.T) {
 		})
 	}
 }
+
+// hideFromWorkers fails other workers' dials while it is cut off from the store, so that no successor can stop it.
+func (sw *simWorker) hideFromWorkers() {
+	for _, other := range sw.w.workers {
+		other.dialWorker = func(l *handoffLink) {
+			if l.peer.Id == sw.self.Id && sw.shards.isolated {
+				sw.w.after(0, &other.process, l.lost)
+			} else {
+				other.dial(l)
+			}
+		}
+	}
+}

@@ -15,6 +15,8 @@ A build from before takes the request for a drain's. It stops the room to hand i
 
 **Test.** `TestAnOwnerThatIsCutOffFromTheStoreHearsOfItsSuccessor` failed before. In `leads/zombie`, in both forms, the two last heard each other 0.5 s after the removal.
 
+The fix disarmed `TestAZombieCommitsNothing`: its zombie was stopped before it could write, so the mutant without the store's check of epochs survived. That zombie is now hidden from its successor.
+
 **What is left.** An owner that neither the store nor its successor can reach, and whose clients bring no proof, cannot tell that from an outage of the store, which media must outlast.
 The same holds if the successor dies before it has got through.
 
