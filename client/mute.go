@@ -2,20 +2,21 @@ package client
 
 import "github.com/lanternwork/lantern/proto/signalpb"
 
-// muting says whether a track is sent. Any mute holds at once, and an unmute only for as long as it is not refused.
+// muting says whether a track is sent.
 type muting struct {
-	// muted leaves out the unmutes that are undecided.
-	muted bool
-	// mutes counts the application's own, each of which voids the unmutes before it.
-	mutes int
-	// unmutes are undecided, and not void.
+	// wished is the application's last word, and inRoom what the room has decided.
+	wished, inRoom bool
+	// unmutes counts those that are undecided.
 	unmutes int
 }
 
-func (m *muting) silent() bool { return m.muted && m.unmutes == 0 }
+// muted leaves out the unmutes that are undecided.
+func (m *muting) muted() bool { return m.wished || m.inRoom }
+
+func (m *muting) silent() bool { return m.wished || m.inRoom && m.unmutes == 0 }
 
 // SetMuted stops or restarts sending at once. A mute holds whatever becomes of
-// the request, and an unmute only if it is acknowledged.
+// the request. After an unmute that is refused, the track is as the roster shows it.
 func (t *Track) SetMuted(muted bool) *Request {
 	t.c.mu.Lock()
 	defer t.c.unlock()
@@ -23,24 +24,16 @@ func (t *Track) SetMuted(muted bool) *Request {
 }
 
 func (t *Track) setMuted(muted bool) *Request {
-	change := func() *signalpb.Change { return muteChange(t.id, muted) }
-	if muted {
-		t.muting, t.held = muting{muted: true, mutes: t.mutes + 1}, nil
-		return t.request(change)
+	wasSilent := t.silent()
+	request := t.request(func() *signalpb.Change { return muteChange(t.id, muted) })
+	if t.wished = muted; muted {
+		t.held = nil
+	} else if request.outcome == nil {
+		t.unmutes++
+		request.effect = func(Outcome) { t.unmutes-- }
 	}
-	request, mutes := t.request(change), t.mutes
-	if request.outcome != nil {
-		return request
-	}
-	if t.silent() {
+	if wasSilent && !t.silent() {
 		t.requestKeyframes()
-	}
-	t.unmutes++
-	request.effect = func(o Outcome) {
-		if t.mutes == mutes {
-			t.unmutes--
-			t.muted = t.muted && o.Err != nil
-		}
 	}
 	return request
 }
@@ -57,8 +50,8 @@ func (c *Client) trackWithID(id uint32) *Track {
 
 // applyToTracks obeys whoever mutes or ends a track. Only the application can turn one back on.
 func (c *Client) applyToTracks(e *signalpb.Event) {
-	if t := c.trackWithID(e.GetMuted().GetTrack()); t != nil && e.GetMuted().GetMuted() {
-		t.muted = true
+	if t := c.trackWithID(e.GetMuted().GetTrack()); t != nil && (e.GetMuted().GetMuted() || e.Actor == c.session.Participant) {
+		t.inRoom = e.GetMuted().GetMuted()
 	}
 	if t := c.trackWithID(e.GetUnpublished().GetTrack()); t != nil {
 		t.stop()

@@ -54,6 +54,11 @@ func TestATrackIsSentAndPublishedAgainAsItsOutcomesSay(t *testing.T) {
 			r.refuse(mute.Counter)
 			r.grant(unmute)
 		}, false},
+		"a refused mute, and a refused unmute": {func(r *rig, track *Track) {
+			r.grant(track.SetMuted(false))
+			r.refuse(track.SetMuted(true).Counter)
+			r.refuse(track.SetMuted(false).Counter)
+		}, true},
 		"a mute, and an unmute at once": {func(r *rig, track *Track) {
 			mute, unmute := track.SetMuted(true), track.SetMuted(false)
 			r.grant(mute)

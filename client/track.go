@@ -50,7 +50,7 @@ func (c *Client) Publish(cfg TrackConfig) (*Track, *Request) {
 	}
 	t := &Track{
 		c: c, cfg: cfg, mid: strconv.Itoa(c.mids), video: cfg.Source != signalpb.Source_SOURCE_MICROPHONE && cfg.Source != signalpb.Source_SOURCE_SCREEN_AUDIO,
-		muting: muting{muted: cfg.Muted}, demand: 1<<len(cfg.Layers) - 1,
+		muting: muting{inRoom: cfg.Muted}, demand: 1<<len(cfg.Layers) - 1,
 	}
 	for i := range cfg.Layers {
 		t.encodings = append(t.encodings, newEncoding(t, i))
@@ -63,8 +63,9 @@ func (c *Client) Publish(cfg TrackConfig) (*Track, *Request) {
 
 func (t *Track) announce(now time.Duration) *Request {
 	t.id, t.announceAt, t.held = 0, 0, nil
+	t.inRoom = t.muted()
 	t.setDemand(1<<len(t.encodings) - 1)
-	track := &signalpb.Track{Source: t.cfg.Source, Codec: signalpb.Codec_CODEC_OPUS, Mid: t.mid, Muted: t.muted}
+	track := &signalpb.Track{Source: t.cfg.Source, Codec: signalpb.Codec_CODEC_OPUS, Mid: t.mid, Muted: t.inRoom}
 	if t.cfg.H264 {
 		track.Codec = signalpb.Codec_CODEC_H264
 	} else if t.video {
@@ -88,7 +89,7 @@ func (t *Track) announce(now time.Duration) *Request {
 			t.c.alarm.set(&t.announceAt, clock()+Backoff(t.refusals, refusal))
 		case refusal.Code == signalpb.Error_CODE_FORBIDDEN && t.stay != t.c.stats.Rejoins && !track.Muted && !t.stopped:
 			// Its grant went while the client was away. The room keeps a microphone or camera without one, muted.
-			t.muted = true
+			t.inRoom = true
 			t.c.alarm.set(&t.announceAt, clock())
 		default:
 			t.stop()

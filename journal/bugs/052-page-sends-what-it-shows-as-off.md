@@ -15,6 +15,7 @@
 | Example: one request ended the server | `new URL` threw | It answers 400 |
 
 The new test found one more. A recorder that joined just after End began the next meeting, and would have recorded it with no notice. The server now stops a recorder whose meeting has no notice, within a second.
+A model that tested the fix found that a screen which a host had muted showed as off, and still sent its sound. Such a share now ends.
 
 **Tests.** `sdk/js/test/door.test.ts` and `examples/meeting/test/buttons.test.js`. All but the one of Back, which found nothing, fail without the fixes. The second file runs under `make test-example`, which CI leaves out.
 

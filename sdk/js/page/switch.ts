@@ -62,7 +62,9 @@ export class Switch {
 
   /** Notices a publication that the browser's own "stop sharing" or a moderator has ended. */
   tidy(): void {
-    if (this.#run?.publication?.stopped) this.stop();
+    const publication = this.#run?.publication;
+    // A screen that is muted shows as off, so its sound must end too.
+    if (publication?.stopped || (publication?.muted && this.source === "screen")) this.stop();
   }
 
   #ended(): void {

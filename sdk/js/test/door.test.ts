@@ -4,6 +4,7 @@ import { expect, onTestFinished, test } from "vitest";
 import { Error_Code } from "../src/gen/signalpb/room_pb.js";
 import { Waiting_Reason } from "../src/gen/signalpb/signal_pb.js";
 import { fakeDevices, inject, noteSocket, pressed, texts } from "./pages.js";
+import { Participant } from "./participant.js";
 import { useRig } from "./rig.js";
 
 const rig = useRig();
@@ -97,6 +98,31 @@ test("what a host turned off is said, and stays off after a reload", async () =>
   await joinAgain(bob);
   await connected(bob);
   expect(await pressed(bob)).toEqual([]);
+});
+
+test("a share that a host mutes stops, with its sound", async () => {
+  const bob = await Participant.join(rig, "chromium", "share", "bob", { host: true });
+  onTestFinished(() => bob.leave());
+  const ada = await enter("room=share", "Ada");
+  await connected(ada);
+  await ada.evaluate(() => {
+    const devices = navigator.mediaDevices;
+    devices.getDisplayMedia = async () => {
+      const streams = await Promise.all([devices.getUserMedia({}), devices.getUserMedia({ audio: true })]);
+      return new MediaStream(streams.flatMap((stream) => stream.getTracks()));
+    };
+  });
+  await ada.click("#screen");
+  const shared = () =>
+    bob.page.evaluate(
+      () => [...probe.room.tracks.values()].filter(({ source }) => source.startsWith("screen")).length,
+    );
+  await expect.poll(shared).toBe(2);
+  await bob.page.evaluate(async () => {
+    for (const track of probe.room.tracks.values())
+      if (track.source === "screen") await probe.room.mute(track);
+  });
+  await expect.poll(shared).toBe(0);
 });
 
 test("a double click admits or removes one person", async () => {
