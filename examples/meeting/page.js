@@ -113,6 +113,13 @@ function showControls(room) {
       navigator.mediaDevices.getDisplayMedia({ video: true, audio: kinds.audio && audio }),
     );
 
+  // It acts at once, and the room may be long in answering.
+  const setMuted = (publication, muted) => {
+    const answered = publication.setMuted(muted);
+    draw();
+    return answered.finally(draw);
+  };
+
   const draw = () => {
     // Only stopping a track puts its device's light out.
     for (const [source, { track, publication, settled }] of captures) {
@@ -125,8 +132,8 @@ function showControls(room) {
     const [microphone, camera] = ["microphone", "camera"].map((source) => captures.get(source)?.publication);
     const offered = [
       publish && !(captures.has("microphone") && captures.has("camera")) && button("Start camera", start),
-      microphone && button(microphone.muted ? "Unmute" : "Mute", () => microphone.setMuted(!microphone.muted).finally(draw)),
-      camera?.muted && button("Show camera", () => camera.setMuted(false).finally(draw)),
+      microphone && button(microphone.muted ? "Unmute" : "Mute", () => setMuted(microphone, !microphone.muted)),
+      camera?.muted && button("Show camera", () => setMuted(camera, false)),
       publish && screen && !captures.has("screen") && button("Share", share),
       moderate && !room.metadata.includes("being recorded") && button("Record", () => post("/record")),
       moderate && button("End", () => room.end()),

@@ -89,3 +89,12 @@ test("a malformed request does not end the server", async () => {
   await once(socket.resume(), "close");
   expect((await fetch(guestLink)).status).toBe(200);
 });
+
+test("Mute shows at once, though the room does not answer", async () => {
+  const { bob } = await stage();
+  await bob.press("Start camera");
+  await bob.reads("Mute");
+  await bob.page.evaluate(() => void (WebSocket.prototype.send = () => {}));
+  await bob.press("Mute");
+  expect(await bob.text()).toContain("Unmute");
+});
