@@ -16,6 +16,6 @@
 
 **Found by** a model that tested calls in browsers. A canvas makes no frame while nobody draws on it, so Chromium had nothing to make the successor's keyframe of. Taking the track off its sender and putting it back did not help.
 
-The SDK now keeps a canvas's last frame, and feeds it again three times after a crash. "a canvas that stands still has a picture for a newcomer after a kill" fails without that. It costs one frame's memory.
+The SDK now keeps a canvas's last frame, and feeds it again twice a second. Doing so only after a crash left a viewer's new element blank, as the probe `calls/share chromium canvas` showed. "a canvas that stands still has a picture for a newcomer after a kill" fails without that. It costs one frame's memory, and two small frames a second.
 
-**Left.** Firefox has no way to feed a frame from the page, and was not tried. Nor was a still canvas on a rebuilt connection.
+**Left.** Firefox has no way to feed a frame from the page, and was not tried.

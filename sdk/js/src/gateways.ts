@@ -36,6 +36,8 @@ export interface Connection {
   /** It was made for a `TryElsewhere`, beside a connection that works. */
   probe: boolean;
   attached: boolean;
+  /** It has brought `WaitingRoom`, so no roster is on its way. */
+  guest?: boolean;
   waiting?: Waiting;
 }
 
@@ -158,7 +160,7 @@ export class Gateways {
       position: () => this.listener.position(),
       message: (message) => this.#admit(connection, message),
       pong: () => {
-        if (connection.attached) [this.#unproven, socket.patience] = [0, 1];
+        if (connection.attached || connection.guest) [this.#unproven, socket.patience] = [0, 1];
       },
       silent: (silent) => connection === this.#current && this.#silent(connection, silent),
       // The gate may still hold this connection's last messages.
@@ -260,6 +262,7 @@ export class Gateways {
     else if (kind.case === "tryElsewhere") this.#tryElsewhere();
     else {
       connection.attached ||= kind.case === "attached";
+      connection.guest ||= kind.case === "waitingRoom";
       this.listener.message(message, connection);
     }
   }

@@ -205,7 +205,6 @@ export class Outlet implements Publication {
     if (!this.#link || this.codec === "opus") return;
     const { peer, mid } = this.#link;
     if (!this.stopped) peer.adjust(mid, forceKeyframe).catch(this.#report);
-    this.#upright?.repeat();
   }
 
   #hold(): void {

@@ -356,3 +356,20 @@ test("Firefox meets few failures at any one spelling of a gateway's path", () =>
   expect(new Set(dialled).size).toBeGreaterThan(12);
   expect(dialled.slice(-4)).toContain(url);
 });
+
+test("a guest leaves each silent gateway as quickly as the first", () => {
+  const { session, listener } = setUp();
+  for (let silent = 0; silent < 5; silent++) {
+    const wire = Wire.newest;
+    wire.say({ case: "waitingRoom", value: {} });
+    vi.advanceTimersByTime(2000);
+    session.probe();
+    wire.say({ case: "pong", value: {} });
+    session.probe();
+    vi.advanceTimersByTime(330);
+    expect(listener.served).toHaveBeenLastCalledWith(false);
+    listener.served.mockClear();
+    while (Wire.newest === wire) vi.advanceTimersByTime(1);
+    vi.advanceTimersByTime(1);
+  }
+});

@@ -1,5 +1,3 @@
-import { sleep } from "./timing.js";
-
 // Only Chromium has these on a page, and only Chromium needs them here.
 declare const MediaStreamTrackProcessor:
   | (new (init: {
@@ -10,9 +8,8 @@ declare const MediaStreamTrackGenerator: new (init: {
   kind: "video";
 }) => MediaStreamTrack & { writable: WritableStream<VideoFrame> };
 
-// An encoder may drop a frame, or have it before the request for a keyframe.
-const repeats = 3;
-const repeatMs = 150;
+// A page is not told when a keyframe is wanted, and an encoder makes one only of a new frame.
+const repeatMs = 500;
 
 /**
  * Upright turns the frames of a camera that marks them as rotated, as a phone's may. Chromium encodes
@@ -24,7 +21,8 @@ export class Upright {
   track: MediaStreamTrack;
   readonly #frames;
   #writer: WritableStreamDefaultWriter<VideoFrame> | undefined;
-  #last: { frame: VideoFrame; at: number } | undefined;
+  #last: VideoFrame | undefined;
+  #repeating: ReturnType<typeof setInterval> | undefined;
 
   constructor(
     private readonly source: MediaStreamTrack,
@@ -35,19 +33,6 @@ export class Upright {
     this.#frames = new MediaStreamTrackProcessor({ track: source }).readable.getReader();
     // The streams fail only when a track ends, which the publication sees for itself.
     this.#follow().catch(() => {});
-  }
-
-  /** Gives the encoder something to make a keyframe of, if the source is a canvas that stands still. */
-  async repeat(): Promise<void> {
-    for (let n = 0; n < repeats && this.#last; n++) {
-      await sleep(repeatMs);
-      if (!this.#last || !this.source.enabled) return;
-      const { frame, at } = this.#last;
-      const stillMs = performance.now() - at;
-      if (stillMs < repeatMs) continue;
-      const timestamp = frame.timestamp + Math.round(stillMs * 1000);
-      await this.#write(new VideoFrame(frame, { timestamp })).catch(() => {});
-    }
   }
 
   close(): void {
@@ -72,9 +57,17 @@ export class Upright {
     }
   }
 
+  /** Repeats a frame until the next one comes. */
   #keep(frame: VideoFrame | undefined): void {
-    this.#last?.frame.close();
-    this.#last = frame && { frame, at: performance.now() };
+    clearInterval(this.#repeating);
+    this.#last?.close();
+    this.#last = frame;
+    if (!frame) return;
+    const at = performance.now();
+    this.#repeating = setInterval(() => {
+      const timestamp = frame.timestamp + Math.round((performance.now() - at) * 1000);
+      if (this.source.enabled) this.#write(new VideoFrame(frame, { timestamp })).catch(() => {});
+    }, repeatMs);
   }
 
   #write(frame: VideoFrame): Promise<void> {
