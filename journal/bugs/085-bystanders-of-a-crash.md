@@ -2,6 +2,16 @@
 
 **Found by** `scenarios/silent-storm.yaml`: 14 people in one run of three on an idle machine, which was void.
 
-**Cause.** Bystanders [wait in the loops](../takeover.md#many-small-rooms). Each room has its share of a pass, but nothing bounds the sum over many rooms.
+**Cause.** Bystanders [wait in the loops](../takeover.md#many-small-rooms). The rooms on a loop take turns of 128 packets, which protects the others from one large room but not from many small ones.
+While 150 rooms send their first keyframes a round takes some 60 ms, and a bystander's large frame needs several rounds.
 
-**Open.** `TestATakeoverOfManyRoomsHoldsUpNoBystander` is marked as expected to fail.
+**Fix.** For 750 ms after a crash has brought a room, its video goes after that of the other rooms. Its people have 2 s, and the others 200 ms. Drained rooms keep their place.
+
+**What failed.** Bounding those rooms' tasks in a pass as well. It helped only with tasks far dearer than real ones, and would have let a client's first packets overtake the task that sets their numbers.
+
+**Test.** `TestATakeoverOfManyRoomsHoldsUpNoBystander`, in virtual time. Without the fix a bystander's keyframe took 295 ms.
+
+**Cost.** The crashed rooms' first pictures wait for the others' video. That was not measured.
+
+**Open.** The scenario has not been played again, as it needs over 20 idle cores, and the run that showed the gaps was not traced. Checks, probes and the owners' own work still share the cores with bystanders.
+No test is marked for that: on one machine the gaps come now and then, and only when the generator is late too.

@@ -10,7 +10,6 @@ import (
 	"github.com/pion/srtp/v3"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/media/forward"
 	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/internal/udp"
@@ -46,12 +45,8 @@ func newSharedLoop(viewers int) *sharedLoop {
 	s.loop = plane.AddLoop(s, nil)
 	s.large, _ = bareRoom(plane)
 	s.small, _ = bareRoom(plane)
-	for track, room := range []*Room{presenter: s.large, talker: s.small} {
-		room.Publish(&signalpb.Track{
-			Id: uint32(1 + track), Participant: uint32(track), Codec: signalpb.Codec_CODEC_VP8, Mid: "v", Layers: []*signalpb.Layer{{Ssrc: uint32(1 + track)}},
-		})
-		s.join(room, 0)
-	}
+	s.publish(s.large, presenter)
+	s.publish(s.small, talker)
 	s.join(s.small, 1+talker)
 	for range viewers {
 		s.join(s.large, 1+presenter)
@@ -59,6 +54,14 @@ func newSharedLoop(viewers int) *sharedLoop {
 	s.large.Start()
 	s.small.Start()
 	return s
+}
+
+// publish has the next peer join, with a camera.
+func (s *sharedLoop) publish(room *Room, who int) {
+	room.Publish(&signalpb.Track{
+		Id: uint32(1 + who), Participant: uint32(who), Codec: signalpb.Codec_CODEC_VP8, Mid: "v", Layers: []*signalpb.Layer{{Ssrc: uint32(1 + who)}},
+	})
+	s.join(room, 0)
 }
 
 func (s *sharedLoop) join(room *Room, watched uint32) {
@@ -216,20 +219,43 @@ func TestALoopReportsOnlyTheDelaysThatAreNotOfItsOwnMaking(t *testing.T) {
 	}
 }
 
-// Each of the rooms has no more to do than its share of a pass.
-func TestATakeoverOfManyRoomsHoldsUpNoBystander(t *testing.T) {
-	knownbug.Expect(t, "the bystander's frame waited")
-	s := newSharedLoop(1)
-	s.run(100*ms, func() {})
-	for range 150 {
-		room, _ := bareRoom(s.loop.plane)
-		room.Connect(1, "", nil)
-		room.Start()
-		for range 20 {
-			room.each(func(*partition) { s.now += minTaskTime / 20 })
-		}
+// inherit adds a room as a crash brings it, in which the peer that it returns films for the others.
+func (s *sharedLoop) inherit(viewers int) (who int) {
+	room, _ := bareRoom(s.loop.plane)
+	who = len(s.peers)
+	s.publish(room, who)
+	for range viewers {
+		s.join(room, uint32(1+who))
 	}
-	if s.run(time.Second, func() {}); s.longestWait >= 200*ms {
-		t.Errorf("the bystander's frame waited %v", s.longestWait)
+	room.Restore([]Keyed{{Peer: &Peer{peer: &peer{}}}}, false)
+	room.Start()
+	return who
+}
+
+// Each of the rooms keeps to its share of a pass, but together their keyframes are 300 ms of work.
+func TestATakeoverOfManyRoomsHoldsUpNoBystander(t *testing.T) {
+	const rooms, viewers, packets = 150, 19, 35
+	s := newSharedLoop(viewers)
+	s.run(100*ms, func() {})
+	filming := []int{}
+	for range rooms {
+		filming = append(filming, s.inherit(viewers))
+	}
+	s.run(20*ms, func() {})
+	for _, who := range append(filming, presenter) {
+		s.film(who, packets, true)
+	}
+	began := s.now
+	for s.got[firstViewer+viewers-1] < packets && s.now-began < time.Second {
+		s.run(ms, func() {})
+	}
+	if took := s.now - began; took > 100*ms || s.longestWait > 25*ms {
+		t.Errorf("a bystander's keyframe took %v, and another's frame waited %v", took, s.longestWait)
+	}
+	s.run(400*ms, func() {})
+	for _, who := range filming {
+		if got := s.got[who+viewers]; got != packets {
+			t.Fatalf("a room's last viewer got %d packets", got)
+		}
 	}
 }

@@ -91,7 +91,7 @@ type Keyed struct {
 // at the floors of their blocks, unless the room was drained: then they wait for Import.
 func (r *Room) Restore(keyed []Keyed, drained bool) {
 	r.build(func(part *partition) {
-		part.burden.inherited = len(keyed) > 0
+		part.burden.inherited, part.turn.crashed = len(keyed) > 0, len(keyed) > 0 && !drained
 		for _, k := range keyed {
 			if p := k.Peer.peer; p.partition == part {
 				if k.Ciphers == nil {

@@ -47,6 +47,13 @@ type turn struct {
 	// active says that it is in line for a flush, and since when. Otherwise it needs no tick until due.
 	active     bool
 	since, due time.Duration
+	// crashed says that its last owner did.
+	crashed bool
+}
+
+// recovering reports that a crash has just brought the partition. Its people have 2 s, and everybody else 200 ms.
+func (part *partition) recovering() bool {
+	return part.turn.crashed && part.loop.now < part.burden.arrived+eagerSpan+settleSpan
 }
 
 // enqueue puts a task behind the partition's others.
@@ -93,12 +100,28 @@ func (t *turns) activate(part *partition, now time.Duration) {
 	}
 }
 
+// putRecoveringLast spares the other rooms a wait for every turn of the many that a crash brings at once.
+func (t *turns) putRecoveringLast() {
+	last := t.spare[:0]
+	t.active = slices.DeleteFunc(t.active, func(part *partition) bool {
+		if part.recovering() {
+			last = append(last, part)
+		}
+		return part.recovering()
+	})
+	t.active, t.spare = append(t.active, last...), last[:0]
+	clear(last)
+}
+
 // flush ends the pass for the partitions that have run, oldest first. Once the pass has sent
 // enough, the others keep their video and their place in line. It returns how long video has waited for the loop.
 func (l *Loop) flush(inputLeft bool) (lag time.Duration) {
 	t, budget := &l.turns, loopPackets
 	if inputLeft {
 		budget = minPackets // The input has audio in it, and the kernel would drop that like any packet.
+	}
+	if l.settling() {
+		t.putRecoveringLast()
 	}
 	share, served := max(passPackets/max(t.backlogged, 1), minPackets), t.spare[:0]
 	crowded := t.backlogged > fewRooms
