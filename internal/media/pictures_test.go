@@ -70,3 +70,15 @@ func TestAnIdleSlotRotatesBeforeItsNextPictureSeemsOld(t *testing.T) {
 		}
 	}
 }
+
+// Thousands of slots resume at once, while the store is busy with the takeover.
+func TestTheSkipAtACrashIsNoNewsForTheLog(t *testing.T) {
+	s := newStudio(t)
+	camera, viewer := s.join(0).publish(vp8Camera), s.join(0)
+	viewer.watch(0, camera)
+	camera.send(camera.frame(s.ticks(90), 0, true))
+	s.wait(time.Second)
+	if s.crash(100 * ms); s.room.Checkpoint(s.now) != nil {
+		t.Error("the successor has something to log at once")
+	}
+}

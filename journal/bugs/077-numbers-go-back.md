@@ -16,6 +16,8 @@ We did not hurry whole checkpoints: a large room would have made 30 a second, ea
 **Test.** `TestAScreensOldFramesDoNotRunAheadOfTheClock`, `TestTheTransportSequenceNeverOutrunsWhatASuccessorWouldSkip`, `TestPictureIDsOfAFastSourceMoveForwardAcrossACrash` and
 `TestParameterSetsThatCameOnceOutlastCrashes` failed before.
 
+Our first version took a successor's own skip for a fast source, and logged every video slot right after a crash. A mutant that survived showed it, and `TestTheSkipAtACrashIsNoNewsForTheLog` holds it.
+
 **What is left.** While the store is down nothing can be logged, so a source of over 120 frames a second can still outrun the skip then. An IDR picture that is a successor's very first packet is not a start,
 since its own parameter sets may have been lost. The next one is.
 

@@ -18,6 +18,8 @@ const (
 	shortestFrame = time.Second / 120
 	// replayedFrames allows for those that come from the cache each time a slot starts.
 	replayedFrames = 10 * time.Second
+	// A slot is logged once it is spareFrames beyond that rate, which leaves the rest of those for the wait.
+	spareFrames = 300
 )
 
 // prober takes a member's receiver across the jump in indexes that follows a crash.
@@ -53,7 +55,7 @@ func (pr *prober) probe(now time.Duration) {
 // outrunsSkip reports that the slot sends frames faster than skipPictures allows for, so that the log must hear of it.
 func (s *slot) outrunsSkip(now time.Duration) bool {
 	frames := (s.picture - s.loggedPicture) & codec.PictureMask
-	return s.track != nil && time.Duration(frames)*shortestFrame > now-s.pictureLogged+replayedFrames/4
+	return s.track != nil && time.Duration(int(frames)-spareFrames)*shortestFrame > now-s.pictureLogged
 }
 
 // skipPictures moves the picture id past any that earlier owners may have used. Skips that no
@@ -75,4 +77,6 @@ func (s *slot) skipPictures(from *logpb.Slot, now time.Duration) {
 		s.indexes.Rotate()
 	}
 	s.picture, s.unshown, s.loggedUnshown = uint16(from.Picture)+uint16(frames), uint16(unshown), from.Unshown > 0
+	// A further successor would skip from the same entry, and get only as far as this and the time since.
+	s.loggedPicture, s.pictureLogged = s.picture-spareFrames, now
 }
