@@ -74,6 +74,13 @@ func TestASuccessorRunsBeforeItsHistoryHasCome(t *testing.T) {
 				storeIsBusy = false
 				d.w.run(8 * time.Second)
 				expect(t, "Ada's messages", len(ada.heard()), 1+2*burst)
+				var counter uint64
+				for _, e := range ada.events {
+					if e.GetMessage() != nil {
+						counter++
+						expect(t, "the counter of her next message", e.Counter, counter)
+					}
+				}
 				expect(t, "Bob's messages", len(bob.heard()), 1)
 				expect(t, "Bob's end", bob.closed.GetCode(), signalpb.Error_CODE_GONE)
 			})

@@ -28,7 +28,7 @@ const (
 
 var mutants = []mutant{
 	// The log.
-	{"the store refuses an old epoch", "AZombieCommitsNothing", "P1|P2", []string{pendingBatchGo, " && h.epoch == w.Epoch && h.owner == w.Worker", ""}},
+	{"the store refuses an old epoch", "AZombieThatNobodyCanTellCommitsNothing", "P1|P2", []string{pendingBatchGo, " && h.epoch == w.Epoch && h.owner == w.Worker", ""}},
 	{"a repeated append is skipped", "LeadersFallWithCommitsInFlight", "P1", []string{pendingBatchGo, "known := h.end + 1 - position", "known := uint64(0)"}},
 	{"nothing is told before it commits", "AnOwnerDiesWithChangesUncommitted", "P1", []string{"worker/actor.go", "o.guard(o.journal.flush)\n\tif", "o.journal.flush()\nif o.phase == running {\no.committed(o.journal.Last())\n}\nif"}},
 	{"appends are sent again to a new leader", "LeadersFallWithCommitsInFlight", "P1|P6", []string{"worker/owner.go", "o.journal.rewind()", ""}},

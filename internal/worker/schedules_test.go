@@ -54,6 +54,18 @@ func TestAZombieCommitsNothing(t *testing.T) {
 	}, "CAUSE_FAILED")
 }
 
+// Its successor would tell it to stop, if it could reach it.
+func TestAZombieThatNobodyCanTellCommitsNothing(t *testing.T) {
+	schedule(t, shortBlocks, func(w *world, r *simRoom) {
+		w.heals, r.owner().far = w.now+4*second, true
+		for _, g := range w.gateways {
+			g.far = true
+			g.isolate(4 * second)
+		}
+		r.owner().isolate(2 * second)
+	}, "CAUSE_FAILED")
+}
+
 func TestAnAssignWaitsOutAStallWhileTheOldOwnerStillSends(t *testing.T) {
 	schedule(t, shortBlocks, func(_ *world, r *simRoom) {
 		r.at(claimCommitted, func() { r.owner().pause(200 * ms) })
@@ -217,6 +229,8 @@ func TestAnOwnerDiesBeforeItLogsAStreamsName(t *testing.T) {
 func TestAWorkerIsAssignedAnEpochThatItHasRun(t *testing.T) {
 	schedule(t, index.DefaultSettings(), func(w *world, r *simRoom) {
 		w.chatty = false
+		// An entry of its own would show the worker that the epoch has been used.
+		r.at(claimCommitted, func() { r.owner().shards.leader.stall(second) })
 		r.owner().kill()
 		w.run(150 * ms)
 		w.after(0, &r.owner().process, func() { r.running().post(r.running().stop) })

@@ -137,10 +137,10 @@ func (c *simConn) Close() {
 	c.closeAfter(c.w.upTo(2 * c.latency))
 }
 
-// giveUp is a Close that loses nothing: what was sent arrives, however late, and then the end.
+// giveUp is a Close that loses nothing: what was sent arrives, however late, and the end as much as a second after that.
 func (c *simConn) giveUp() {
 	if c.open() {
-		c.closeAfter(max(c.busy-c.w.now, 0))
+		c.closeAfter(max(c.busy-c.w.now, 0) + c.w.upTo(pick(c.w, 0, time.Second, time.Second)))
 	}
 }
 
