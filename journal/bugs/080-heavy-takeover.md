@@ -10,6 +10,8 @@
 
 **What was rejected.** The bulk queue, as the report proposed. Its budget is 16 MiB a second, so that takeover would last 20 s.
 
-**Test.** `TestALargeLogWaitsWhileItsOwnersLinkIsBackedUp`.
+**What failed.** At first a log waited if *any* of a worker's links was backed up. A model that tested the fix cut a worker's path to the leader: it tunnelled, but the dead link held its rooms for 26 s.
+
+**Test.** `TestALargeLogWaitsWhileItsOwnersLinkIsBackedUp`, `TestALogDoesNotWaitForALinkThatItsOwnerHasLeft`.
 
 **Cost.** A takeover sends at most about 400 MB a second to each successor.

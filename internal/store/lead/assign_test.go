@@ -41,3 +41,16 @@ func TestAClaimForAnOlderWorkerNamesNoHistory(t *testing.T) {
 		}
 	}
 }
+
+// A link whose path is gone stays open for long, and never drains.
+func TestALogDoesNotWaitForALinkThatItsOwnerHasLeft(t *testing.T) {
+	s, w1, w2, _ := withRoom(t)
+	tunnel := &Peer{Link: recorder{s, "tunnel"}, Hello: w2.Hello}
+	w2.Link = &backedUp{w2.Link, 64 << 20}
+	s.sync(tunnel)
+	s.commit("tunnel: synced")
+	s.append(w1, 1, 2, make([]byte, 200<<10))
+	s.view[0].Silence = s.step
+	const assign = ": assign r w2/2 CAUSE_FAILED, 3 records"
+	s.commit("w1: ack r@2", "g: directory -w1 r=w2/2", "w1: revoke r/1 for w2/2", "tunnel"+assign, "w2"+assign)
+}

@@ -53,8 +53,9 @@ type subscriber struct {
 }
 
 // backedUp reports whether a log should wait. Acknowledgements queue behind what is sent, and a link that overflows is closed.
+// One that drains is enough, since another may be on a path that has gone.
 func (s *subscriber) backedUp() bool {
-	return slices.ContainsFunc(s.links, func(p *Peer) bool { return !p.gone() && p.Backlog() > maxLogBacklog })
+	return !slices.ContainsFunc(s.links, func(p *Peer) bool { return !p.gone() && p.Backlog() <= maxLogBacklog })
 }
 
 func (s *subscriber) Send(m proto.Message) {
