@@ -76,8 +76,11 @@ func (m *commandMemory) startLapse(nowUs int64) {
 
 // find returns what became of an earlier copy of a command, or nil.
 func (m *commandMemory) find(command *clusterpb.Command, now time.Duration) *logpb.Command {
-	if first := m.byID[command.Id]; first != nil && (first.UntilUs == 0 || now.Microseconds() < first.UntilUs) {
-		return first
+	// A call with the same key and no policy has only the second id.
+	for _, id := range []uint64{command.Id, command.RestId} {
+		if first := m.byID[id]; first != nil && (first.UntilUs == 0 || now.Microseconds() < first.UntilUs) {
+			return first
+		}
 	}
 	return m.byID[command.Attempt]
 }

@@ -309,6 +309,17 @@ func TestARemovalOutlastsItsMeetingThoughTheLogKnowsNothingOfTheToken(t *testing
 	}
 }
 
+func TestAKeyThatMadeARoomWithoutAPolicyTakesNoneLater(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		first := &clusterpb.Command{Id: 2, Digest: 1, Create: true}
+		d.command(first)
+		other := d.command(&clusterpb.Command{Id: 1, RestId: 2, Digest: 3, Create: true, Change: changeOf(`policy {locked: true}`)})
+		expect(t, "the other body", other.GetRejected().GetCode(), signalpb.Error_CODE_INVALID)
+		expect(t, "the lock", d.state().Policy().GetLocked(), false)
+		expect(t, "the first call's repeat", d.command(first).GetRejected(), nil)
+	})
+}
+
 func TestAKeyIsFreeAfterARefusalThatAsksForAnotherTry(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		d.join(d.pass("ada"))

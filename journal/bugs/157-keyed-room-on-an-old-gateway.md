@@ -11,4 +11,7 @@ With no metadata the rest is an empty change of policy, since an empty command c
 
 **Tests.** `TestAKeyedRoomIsMadeUnderTheIdsOfTheSecondVersion` and `TestAnOlderGatewaysRepeatOfMakingARoomChangesNothing` fail without it.
 
+**A wrong turn.** The owner at first looked up only the policy's id, so a key that had made a room without a policy could be used again with one. Another model showed that on real processes
+(`TestAKeyThatMadeARoomWithoutAPolicyTakesNoneLater`).
+
 **Cost.** A repeat takes two commands. On an older owner, a keyed call with no metadata shows its policy twice in the feed.
