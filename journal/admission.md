@@ -31,4 +31,6 @@ worker has just been lost, and once it refuses joins it goes on until new rooms 
 The waiver first applied to a full fleet too (commit a1cac78). At the kill, the dead worker's load left the sum before its successors reported theirs, the fleet reopened,
 and the waiting crowd took it from 1,025 people to 1,881, with gaps of 10 s. A fleet that was refusing joins now goes on refusing through a failure.
 
+A rush still ran past the limit, until its load was [projected by the fleet's head count](bugs/081-admission-overshoots.md).
+
 The price: a fleet of two or three refuses joins at 53% load, and a starved machine reads as a loaded one.

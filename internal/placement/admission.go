@@ -47,6 +47,7 @@ type reserve struct {
 	// stormAt is when a worker last failed with people on it, and calm holds while the load would let joins in.
 	stormAt time.Time
 	calm    spell
+	influx  influx
 }
 
 func (r *reserve) usable() int { return min(r.allowed, r.serving) }
@@ -82,8 +83,10 @@ func (p *Placer) keepReserve() {
 	if r.exhausted = serving > 0 && (load >= fullLoad || r.exhausted && (load >= maxLoad || dip)); r.exhausted {
 		r.exhaustedAt = p.now
 	}
+	// A rush is stopped on less evidence, but only until its load shows. Workers then let it in slowly.
+	rushing := p.rushLoad()+p.margin() >= fullLoad && serving > 0
 	for _, w := range p.workers {
-		if w.alive() && (r.exhausted || w.full.lasted(p.now, fullPatience)) {
+		if w.alive() && (r.exhausted || rushing || w.full.lasted(p.now, fullPatience)) {
 			p.plan.Full = append(p.plan.Full, w.ID)
 		}
 	}

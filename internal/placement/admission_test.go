@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
@@ -73,6 +72,7 @@ func TestAdmissionKeepsTheLoadOfALostHostSpare(t *testing.T) {
 	if load := float64(rooms)*10*cost/6 + stormMargin; load < maxLoad-0.02 || load > maxLoad+0.02 {
 		t.Fatalf("with %d rooms, six workers would have, with the margin, a load of %.2f", rooms, load)
 	}
+	f.run(3 * rushMemory)
 	joined := 0
 	for ; len(f.refusing()) == 0; joined += 10 {
 		f.resize(fmt.Sprint(joined/10), 20)
@@ -189,7 +189,6 @@ func TestAFailedWorkersPeopleCountOnce(t *testing.T) {
 
 // As in scenarios/full-fleet-kill.yaml: 200 people come each second, and their media weighs a second later.
 func TestARushLetsInNoMoreThanTheSurvivorsCanCarry(t *testing.T) {
-	knownbug.Expect(t, "two survivors would have")
 	const cost = 0.0018
 	f := newFleet(t, 3)
 	for _, m := range f.members {
@@ -205,5 +204,35 @@ func TestARushLetsInNoMoreThanTheSurvivorsCanCarry(t *testing.T) {
 	}
 	if load := float64(people) * cost / 2; load > fullLoad-stormMargin {
 		t.Errorf("with %d people, two survivors would have a load of %.2f", people, load)
+	}
+}
+
+func TestARushThatFitsIsNotStopped(t *testing.T) {
+	f := newFleet(t, 3)
+	for _, m := range f.members {
+		m.cost, m.lag = 0.0002, int(time.Second/TickEvery)
+	}
+	for room := range 600 {
+		if !f.create(fmt.Sprint(room), 10, 0) {
+			t.Fatalf("room %d was refused", room)
+		}
+		if f.tick(); len(f.lastPlan.Full) > 0 {
+			t.Fatalf("joins were refused at %d people", 10*room)
+		}
+	}
+}
+
+func TestATakeoverIsNoRush(t *testing.T) {
+	f := newFleet(t, 3)
+	f.populate(150, 10)
+	for _, m := range f.members {
+		m.cost = 0.001
+	}
+	f.run(3 * rushMemory)
+	f.kill(f.members[0])
+	for range 50 {
+		if len(f.refusing()) > 0 {
+			t.Fatalf("joins are refused at a load of %.2f", f.Census().Load)
+		}
 	}
 }

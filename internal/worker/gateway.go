@@ -85,11 +85,16 @@ func (w *worker) fromGateway(g *gateway, m *clusterpb.ToWorker) {
 
 // queueJoin routes a join when it is its turn, or turns it away at once.
 func (w *worker) queueJoin(s *session) {
-	s.full = w.reopening.refuses(time.Duration(w.census.fullUntil.Load()), func() int { return w.plane.Load().People }, w.now())
+	s.full = w.refusesJoin()
+	enter := func() {
+		// Those who were ahead of it in the queue may have filled the fleet.
+		s.full = s.full || w.now() < time.Duration(w.census.fullUntil.Load()) && w.refusesJoin()
+		w.route([]*session{s})
+	}
 	switch retry := s.join.Admission.Retry; {
 	case !retry && s.full: // Only its room's owner can tell whether a retry is a newcomer's.
 		s.finish(closed(s.epoch, full()))
-	case w.admissionQueue.enqueue(s, func() { w.route([]*session{s}) }):
+	case w.admissionQueue.enqueue(s, enter):
 	case retry:
 		refusedJoinQueue.Inc()
 		detach([]*session{s}, nil) // It may have committed, so it is not refused: the gateway asks again later.
@@ -97,6 +102,10 @@ func (w *worker) queueJoin(s *session) {
 		refusedJoinQueue.Inc()
 		s.finish(closed(s.epoch, crowded()))
 	}
+}
+
+func (w *worker) refusesJoin() bool {
+	return w.reopening.refuses(time.Duration(w.census.fullUntil.Load()), func() int { return w.plane.Load().People }, w.now())
 }
 
 func (g *gateway) open(sessions ...*session) []*session {

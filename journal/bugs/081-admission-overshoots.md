@@ -2,8 +2,31 @@
 
 **Found by** `scenarios/full-fleet-kill.yaml`, which failed three runs of three on an idle machine, with 895 to 1,347 people let in.
 
-**Showed as** gaps of 200 ms or more for people on healthy workers, after a kill.
+**Showed as** gaps of 200 ms or more for people on healthy workers, after a kill. Its join with no answer is probably [bug 60](060-retry-when-full.md).
 
-**Cause.** A person's load shows a second or more after the join, and a rush goes on meanwhile.
+**Cause.** A person's media weighs a second or two after the join. Admission made up for the reports' smoothing but not for that, so a rush ran on past the limit.
+And a worker asked whether the fleet was full only as a join entered its queue, so up to 4,096 that waited there all got in.
 
-**Open.** `TestARushLetsInNoMoreThanTheSurvivorsCanCarry` is marked as expected to fail.
+**Fix.** While the fleet's head count is a tenth above that of some 3 s before, its load is projected by that ratio, up to 2.5. If that reaches the limit, joins are refused until the load has shown, and workers then let them in at the pace for a crowd.
+A join is also judged again as it leaves the queue.
+
+**Tests.** `TestARushLetsInNoMoreThanTheSurvivorsCanCarry` saw a survivors' load of 1.03 against the limit of 0.8, and `TestJoinsThatWaitedWhileTheFleetFilledAreRefused` saw all 48 get in.
+`TestARushThatFitsIsNotStopped` and `TestATakeoverIsNoRush` bound the price.
+
+These are all the runs on real processes, on four shared cores. All but the first had `--bandwidth 20` in place of a core for each worker, so they show what admission does, and not what a kill does to a full core.
+
+| Build | Load | People let in | Survivors' load afterwards |
+| --- | --- | --- | --- |
+| Before | A fifth of the scenario, with slowed workers | 72 | Void: the generator was late |
+| Before | A quarter of it | 153 | 0.78 to 0.89. It passed |
+| Before | 48 people, and 336 more in 7 s for 42 rooms, with no kill | 166 | 0.97 to 1.05 |
+| Each worker projected by itself | The same | 147 | 0.70 to 0.81 |
+| The fix | The same | 141 | 0.71 to 0.84 |
+
+**What failed.** Projecting each worker by its own head count. A successor's jumps at every takeover and drain, which would have refused joins just then.
+
+**Cost.** In a rush, some joins get `FULL` for a few seconds though they might have fitted: from a load of 0.32 in the steepest, and most of all if they bring no media.
+So do joins that had been waiting in the queue.
+
+**Open.** The scenario itself has not been played again. Its quarter overshot little, since its late rooms stay small, so its gaps may owe more to [bug 85](085-bystanders-of-a-crash.md), or 0.8 may be too much for one core in a takeover.
+In that case raise `stormMargin`. No test is marked for it: it needs three full cores, and more than that for the clients, on a machine that runs nothing else.

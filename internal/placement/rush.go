@@ -1,0 +1,38 @@
+package placement
+
+import "time"
+
+const (
+	// A join weighs in a worker's report a second or two later, and reports are smoothed for loadMemory.
+	rushMemory = 3 * time.Second
+	// The fleet's head count is in a rush from leastRush times what it was then. Its load is projected by mostRush at most.
+	leastRush, mostRush = 1.1, 2.5
+	// With under rushPeople for each worker, the load says little of what each one costs.
+	rushPeople = 20
+)
+
+// influx follows the whole fleet's head count, which no takeover or drain changes.
+type influx struct {
+	// weighed is how many people the workers' loads were due to, at a time.
+	weighed float64
+	at      time.Time
+}
+
+// rushLoad is the fleetLoad that the people who have come will bring, or 0 unless they come in a rush.
+func (p *Placer) rushLoad() float64 {
+	var people, workers, used float64
+	for _, w := range p.workers {
+		if people += float64(w.participants + w.elsewhere); w.alive() {
+			workers, used = workers+1, used+w.load*float64(w.capacity())
+		}
+	}
+	in := &p.reserve.influx
+	in.weighed += min(float64(p.now.Sub(in.at))/float64(rushMemory), 1) * (people - in.weighed)
+	if in.at = p.now; p.now.Sub(p.evidence.began) < loadMemory {
+		in.weighed = people // A new leader is still hearing of other shards' people.
+	}
+	if people < leastRush*in.weighed || people < rushPeople*workers {
+		return 0
+	}
+	return used / float64(max(p.reserve.usable(), 1)) * min(people/max(in.weighed, 1), mostRush)
+}
