@@ -11,6 +11,13 @@ A delay does not count if the loop was 80% busy before it, or in a takeover, sin
 
 **Tests.** `TestALoopReportsOnlyTheDelaysThatAreNotOfItsOwnMaking` and `TestLoopsThatAreHeldUpAgainAndAgainAreAStutter`.
 
+On real processes, with 160 people on two workers of one core, busy loops took one worker's core every 3 s. One run each:
+
+| Build | 16 loops for 500 ms | 12 for 250, with 96 people |
+| --- | --- | --- |
+| 024a566 | No room moved, and gaps of 300 ms went on to the end | No harm, and no move |
+| The fix | Drained at the third burst that held its loop up. The longest gap was 265 ms | No harm, and no move |
+
 **Cost.** A few comparisons in each pass. The first three bursts still cause their gaps.
 
 ## Open
