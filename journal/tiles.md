@@ -17,7 +17,7 @@ publisher on a link that delivers every 120 ms, and reads the tile's colour ever
 The hidden element was meant to be the exact answer, as it stands at the end of the same pipeline. It was worse because it was quicker. Firefox
 seems to start a *new* element on the frame before the newest, for a few turns of its media graph, and no API says when that is over.
 We first blamed the test's canvas for keeping its last pixel, and clearing it changed nothing. The wrong frames ended within 30 ms of
-the decoder's word, and 80 leaves room for a busy machine.
+the decoder's word, and 80 leaves room for a busy machine. With twelve busy loops on its four cores, Firefox showed the wrong person on none of 60 pages. That is no proof.
 
 Hiding the application's element with CSS until it shows the right frame would be exact on screen, but a canvas that draws it would still get the wrong person.
 

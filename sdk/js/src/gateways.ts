@@ -47,8 +47,8 @@ const assumedDialMs = 1500;
 const longestRosterMs = 40_000;
 const turnedDown = [Error_Code.RESUME, Error_Code.UNAVAILABLE, Error_Code.FULL];
 
-function settled({ attached, began }: Connection): boolean {
-  return attached && performance.now() - began > settledAfterMs;
+function settled({ attached, guest = false, began }: Connection): boolean {
+  return (attached || guest) && performance.now() - began > settledAfterMs;
 }
 
 /** Gateways keeps one connection that works, and gives up a slow one only when another has answered. */

@@ -373,3 +373,15 @@ test("a guest leaves each silent gateway as quickly as the first", () => {
     vi.advanceTimersByTime(1);
   }
 });
+
+test("a guest's failures are forgotten once her connection has lasted", () => {
+  setUp(["a"]);
+  for (let lost = 0; lost < 5; lost++) {
+    const wire = Wire.newest;
+    wire.say({ case: "waitingRoom", value: {} });
+    vi.advanceTimersByTime(2000);
+    wire.onclose?.();
+    vi.advanceTimersByTime(10);
+    expect(Wire.newest).not.toBe(wire);
+  }
+});
