@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"runtime"
 	"strconv"
 	"strings"
 	"testing"
@@ -66,6 +67,20 @@ func TestIsolationCutsOffOneProcess(t *testing.T) {
 	must(t, c.Process(first).Isolate(cluster.FromServers))
 	eventually(t, "another node leads", func() bool { now := leader(); return now != "" && now != first })
 	eventually(t, "g1 has the new leader", func() bool { return reachesStore(t, c, "g1") })
+}
+
+func TestAnIsolatedProcessLearnsNoWayAroundTheCut(t *testing.T) {
+	if t.Parallel(); runtime.GOOS != "linux" {
+		t.Skip("it takes a second loopback address")
+	}
+	c := clustertest.Start(t, cluster.Config{StoreNodes: 3, Gateways: 1, Isolate: []cluster.Role{cluster.Gateway}})
+	eventually(t, "g1 has the store", func() bool { return reachesStore(t, c, "g1") })
+	time.Sleep(time.Second) // The nodes tell it of each other.
+	must(t, c.Process("g1").Isolate(cluster.FromStore))
+	time.Sleep(5 * time.Second) // Its first dials have timed out.
+	if reachesStore(t, c, "g1") {
+		t.Error("g1 has the store again")
+	}
 }
 
 func TestANodeCanLoseTheGatewaysAlone(t *testing.T) {

@@ -49,7 +49,7 @@ func (c *Cluster) plan() (err error) {
 		for _, node := range nodes {
 			address := node.Listen
 			if len(c.cfg.Isolate) > 0 {
-				if address, err = c.network.proxy(netip.AddrPortFrom(loopback, 0), node, node.Listen); err != nil {
+				if address, err = c.relayTo(node); err != nil {
 					return err
 				}
 			}
@@ -59,6 +59,18 @@ func (c *Cluster) plan() (err error) {
 	}
 	c.flags = map[Role][]string{Worker: storeFlags, Gateway: slices.Concat(storeFlags, c.tlsFlags())}
 	return nil
+}
+
+// relayTo returns the address by which workers and gateways reach a store node, and can be cut off from it.
+//
+// When that fails they try the one that other nodes give: its host in --peers, and its own port. So where
+// there is a second loopback address, the relay takes that very address, and the node moves aside.
+func (c *Cluster) relayTo(node *Process) (netip.AddrPort, error) {
+	front := netip.AddrPortFrom(loopback, 0)
+	if runtime.GOOS == "linux" && len(c.cfg.Hosts) == 1 && node.Listen.Addr() == loopback && !c.cfg.Bind.IsValid() {
+		front, node.Listen = node.Listen, netip.AddrPortFrom(loopback.Next(), node.Listen.Port())
+	}
+	return c.network.proxy(front, node, node.Listen)
 }
 
 func (c *Cluster) shardSize() int {
