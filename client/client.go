@@ -82,6 +82,7 @@ func (c *Client) Join(ctx context.Context) error {
 	if c.err == nil && c.transport == nil {
 		c.openTransport()
 		if c.err == nil {
+			c.alarm.set(&c.signal.join.tellAt, clock()+beatInterval)
 			c.dial(false, clock())
 		}
 	}

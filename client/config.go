@@ -60,6 +60,7 @@ type Config struct {
 	// OnWaiting says why joins and requests are not being answered, as in an outage
 	// of the store. Those that were under way stay pending, and later ones are
 	// refused with CODE_UNAVAILABLE. It is called with nil when the wait is over.
+	// A join that is still not in after five seconds is reported too, with no Reason.
 	OnWaiting func(*signalpb.Waiting)
 	// OnWaitingRoom says that the join waits for a moderator. Join returns once that is decided.
 	OnWaitingRoom func()

@@ -10,6 +10,7 @@ import (
 	"github.com/pion/rtcp"
 	"github.com/pion/stun/v4"
 
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -204,4 +205,64 @@ func TestAResumeWaitsIfItIsToldTo(t *testing.T) {
 			r.t.Errorf("the client resumed after %v", took)
 		}
 	})
+}
+
+func TestAJoinThatNoGatewayAnswersIsSaidToWait(t *testing.T) {
+	var r *rig
+	inRig(t, func(rig *rig) {
+		r = rig
+		r.set(false, 1000)
+		_ = r.conn().Close()
+		time.Sleep(beatInterval)
+		r.wantGiven("waits: true")
+		first := r.conn()
+		r.set(false, 0)
+		r.until(func() bool { return r.conn() != first })
+		r.attach(1, false)
+		time.Sleep(2 * beatInterval)
+		r.wantGiven("waits: false")
+	}, func(cfg *Config) { cfg.OnWaiting = func(w *signalpb.Waiting) { r.note("waits: %v", w != nil) } })
+}
+
+func TestAGuestWhoHasHadAPongLeavesASilentGatewayAsSoonAsAnybody(t *testing.T) {
+	inRig(t, func(r *rig) {
+		for range 6 {
+			conn := r.conn()
+			r.say(&signalpb.ServerMessage{Epoch: 1, Kind: &signalpb.ServerMessage_WaitingRoom{WaitingRoom: &signalpb.WaitingRoom{}}})
+			time.Sleep(beatInterval)
+			r.set(true, 0)
+			r.step(r.probeGateway)
+			if took := r.until(func() bool { return r.conn() != conn }); took > silence {
+				r.t.Fatalf("a silent gateway was trusted for %v", took)
+			}
+			r.set(false, 0)
+		}
+	})
+}
+
+func TestAClientThatNeedsNothingAddsNoDialToAJam(t *testing.T) {
+	knownbug.Expect(t, "dials in a jam")
+	inCall(t, func(r *rig) {
+		r.step(func(time.Duration) { r.transport.ice.checkAt = 0 })
+		r.set(true, 0)
+		for range beatInterval/time.Second + 1 { // A routine ping's pong is a second late.
+			r.sendRTCP(&rtcp.ReceiverReport{SSRC: audioSSRC})
+			time.Sleep(time.Second)
+		}
+		if n := r.tally().dials - 1; n > 0 {
+			r.t.Errorf("%d dials in a jam", n)
+		}
+	})
+}
+
+func TestABalancerThatKeepsPickingASilentGatewayCostsUnderTwoSeconds(t *testing.T) {
+	knownbug.Expect(t, "reached a gateway after")
+	inCall(t, func(r *rig) {
+		first := r.conn()
+		r.set(true, 6) // With one of two gateways frozen, that is the lot of one client in 64.
+		r.stall()
+		if took := r.until(func() bool { return r.conn() != first }); took > 2*time.Second {
+			r.t.Errorf("the client reached a gateway after %v", took)
+		}
+	}, oneURL)
 }

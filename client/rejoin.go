@@ -30,6 +30,7 @@ func (c *Client) rejoin(why *Error, trusted bool, now time.Duration) {
 	}
 	c.signal.abandon(func(*connection) bool { return true })
 	c.session = newSession()
+	c.alarm.set(&c.signal.join.tellAt, now+beatInterval)
 	c.openTransport()
 	if !joined {
 		return

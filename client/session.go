@@ -72,7 +72,8 @@ func (c *Client) apply(conn *connection, m *signalpb.ServerMessage, now time.Dur
 	case *signalpb.ServerMessage_Paused:
 		c.setPaused(kind.Paused.GetTracks())
 	case *signalpb.ServerMessage_WaitingRoom:
-		c.session.waitedIn = m.Epoch
+		c.session.waitedIn, conn.guest = m.Epoch, true
+		c.signal.join.end(c)
 		c.enterWaitingRoom(now)
 	case *signalpb.ServerMessage_Guests:
 		tellList(c, c.cfg.OnGuests, &c.hasGuests, kind.Guests.GetGuests())
@@ -92,6 +93,7 @@ func (c *Client) apply(conn *connection, m *signalpb.ServerMessage, now time.Dur
 func (c *Client) attach(conn *connection, a *signalpb.Attached, now time.Duration) {
 	s := &c.session
 	conn.attachment, conn.open, conn.openAt, conn.probeAt = a.Attachment, true, 0, 0
+	c.signal.join.end(c)
 	s.Gateway, s.Worker, s.ticket = conn.gateway, a.Worker, a.Ticket
 	if s.Participant == 0 { // A joiner is told who talks only if somebody does.
 		tellList(c, c.cfg.OnTalkers, &c.hasTalkers, nil)

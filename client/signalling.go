@@ -23,10 +23,11 @@ type signalling struct {
 	conn *connection // carries the session; nil between connections
 	rtt  time.Duration
 	// unproven counts the connections that were left for silence since one last
-	// answered a ping after attaching, or was heard with no pong due after it had settled.
+	// answered a ping after its Attached or WaitingRoom, or was heard with no pong due after it had settled.
 	unproven int
 	waiting  *signalpb.Waiting // what the application was told last
 	lastErr  error
+	join     unanswered
 }
 
 // connection is one conversation with one gateway.
@@ -42,6 +43,7 @@ type connection struct {
 
 	attachment uint32
 	open       bool // requests may be sent
+	guest      bool // it has brought a WaitingRoom
 	// silent is set while a pong is overdue. The connection is kept, since it may
 	// only be slow, until another gateway has answered.
 	silent  bool
@@ -140,7 +142,7 @@ func (c *Client) setWaiting(w *signalpb.Waiting) {
 		w = nil
 	}
 	if !proto.Equal(w, c.signal.waiting) {
-		c.signal.waiting = w
+		c.signal.waiting, c.signal.join.told = w, false
 		notify(c, c.cfg.OnWaiting, w)
 	}
 }
@@ -207,9 +209,12 @@ func (c *Client) probeGateway(now time.Duration) {
 	}
 }
 
+// answered reports whether the room's owner has spoken on the connection.
+func (conn *connection) answered() bool { return conn.attachment > 0 || conn.guest }
+
 // settled reports whether the connection has worked for long enough to end a run of failures.
 func (conn *connection) settled(now time.Duration) bool {
-	return conn.attachment > 0 && now-conn.began > settledAfter
+	return conn.answered() && now-conn.began > settledAfter
 }
 
 // nextPing is when a routine ping is due. Any message shows as much as a pong would.
@@ -237,7 +242,7 @@ func (c *Client) receiveMessage(conn *connection, m *signalpb.ServerMessage, now
 	switch {
 	case !asked:
 	case m.GetPong().GetNonce() == uint64(conn.pingSent):
-		if conn.pongBy = 0; conn.attachment > 0 {
+		if conn.pongBy = 0; conn.answered() {
 			s.unproven = 0
 		}
 		// A slow answer lengthens the next wait, so a busy gateway is not sent more dials.
@@ -266,6 +271,7 @@ func (c *Client) tickSignalling(now time.Duration) {
 	if s.conn != nil {
 		c.tickConnection(s.conn, now)
 	}
+	s.join.tick(c, now)
 	if c.alarm.due(&c.session.leaveBy, now) {
 		c.endIfGuestLeaves()
 	}

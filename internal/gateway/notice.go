@@ -102,7 +102,7 @@ func (n *notifier) assess(now time.Time, r *localRoom, s *survey) session.Notice
 		return session.Notice{Wait: outage(v.reason()), Advise: n.cutOff, Evict: cutOffMessage}
 	case v == shardUnreachable, v == shardDown && s.lost() > 0:
 		// The room may have moved to a worker that cannot be heard from here.
-		return session.Notice{Wait: outage(v.reason()), Advise: n.unsure}
+		return session.Notice{Wait: outage(v.reason()), Advise: n.unsure, Stranded: v == shardUnreachable}
 	case !available:
 		return session.Notice{Wait: outage(v.reason())}
 	case !n.g.store.Prompt(r.shard):

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -105,6 +106,29 @@ func TestAGatewayCutOffWithAWorkerSendsItsClientsElsewhereAndKeepsThem(t *testin
 		c.waiting(signalpb.Waiting_REASON_UNSPECIFIED)
 		if got := c.adviceWithin(10 * time.Second); got > 0 || !r.isReady() {
 			t.Errorf("after the healing: %d more attempts, and ready is %v", got, r.isReady())
+		}
+	})
+}
+
+func TestARepeatedJoinIsNotKeptOnTheSmallSideOfAPartition(t *testing.T) {
+	inRig(t, 4, func(t *testing.T, r *rig) {
+		r.enter("r", 1)
+		time.Sleep(time.Second)
+		r.cutOff(1)
+		time.Sleep(5 * time.Second)
+		within(t, 2200*time.Millisecond, "the end of its connection", r.join("r", true).hungUp)
+	})
+}
+
+func TestAFirstJoinIsNotRefusedOnTheSmallSideOfAPartition(t *testing.T) {
+	knownbug.Expect(t, "the join was refused")
+	inRig(t, 4, func(t *testing.T, r *rig) {
+		r.enter("r", 1)
+		time.Sleep(time.Second)
+		r.cutOff(1)
+		time.Sleep(5 * time.Second)
+		if got := r.join("r", false).next().GetClosed(); got.GetCode() == signalpb.Error_CODE_UNAVAILABLE {
+			t.Errorf("the join was refused: %v", got)
 		}
 	})
 }

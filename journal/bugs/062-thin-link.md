@@ -17,3 +17,5 @@ Counting bytes would waste nothing, but a browser cannot. Setting it back only a
 
 **The SDK** has the same two rules. Its `connect` also waits 15 s beyond the patience of a connection that follows a silent one, until that patience passes 40 s, so a gateway that never speaks still ends it.
 The cases of a 13 s roster and of a slow feed in `session.test.ts` fail without the rules. No browser was run on such a link, and no test covers the timer of `connect`.
+
+**A guest** is never attached, so her patience never went back, as a model that read the fix saw. A `WaitingRoom` now counts as an `Attached` does (`TestAGuestWhoHasHadAPongLeavesASilentGatewayAsSoonAsAnybody`).

@@ -30,7 +30,7 @@ type Notice struct {
 	Wait Wait
 	// Advise paces TryElsewhere, and is nil if no other gateway could do better.
 	Advise *rate.Limiter
-	// Stranded says that other gateways can reach the room's owner, and this one cannot.
+	// Stranded says that other gateways may reach the room's owner, and this one cannot.
 	// A join has no call to keep meanwhile, so it is sent away at the pace of Advise.
 	Stranded bool
 	// Evict is the reason to send away those whom no worker serves, or empty.

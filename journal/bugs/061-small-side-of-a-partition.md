@@ -1,0 +1,18 @@
+# 61. Gateways that were cut off kept newcomers out
+
+**Found by** a model that played scenarios with two zones.
+
+**Showed as** joins that were refused, for the whole of a cut of 38 s, by gateways that were cut off with two workers of six.
+
+**Cause.** After 3 s such a gateway stops sending people away, and answers as in an outage. A first join is refused, and its client tries the next gateway a second later.
+A repeated join can never be refused, so it was kept until the cut healed. A client that one such gateway had sent away in the first 3 s brought just that to the next.
+
+**Fix, in part.** A join that is still there after 2 s is sent away with no answer, at the pace of `TryElsewhere`. `TestARepeatedJoinIsNotKeptOnTheSmallSideOfAPartition` fails without it.
+
+**Cost.** In a real outage in which half of the workers are silent too, repeated joins and guests dial again every 2 s, at most 200 a second from a gateway.
+
+**Left.** First joins are still refused there. The gateway sees exactly what it would if the store and those workers had died, and then a refusal is promised. It is not ready, so a balancer sends it nobody.
+`TestAFirstJoinIsNotRefusedOnTheSmallSideOfAPartition` is expected to fail.
+
+**The scenario had stopped showing it.** Since [bug 8](008-moved-node.md) a process whose dial fails tries the address that other nodes give, and that led around the test cluster's relay. So every cut from the store healed after 3 s.
+The relay now listens on that address, and the node on 127.0.0.2 (`TestAnIsolatedProcessLearnsNoWayAroundTheCut`). On several hosts, and off Linux, the way around remains.
