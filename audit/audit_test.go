@@ -106,7 +106,20 @@ var doctorings = []struct {
 	}},
 	{"a client has to make a new handshake", judge.CallKept, func(d doctor) { d.repeatFirst(record.Keys) }},
 	{"a crash with the store well costs a handshake", judge.CallKept, func(d doctor) {
-		d.repeatFirstAt(record.Keys, d.fault(record.Worker, record.Kill).From+time.Second)
+		d.rekeyAfter(d.fault(record.Worker, record.Kill).From)
+	}},
+	{"a crash costs a handshake long after its owner outlived a restart of the store", judge.CallKept, func(d doctor) {
+		kill := d.fault(record.Worker, record.Kill)
+		d.add(record.Worker, record.Pause, kill.Node, kill.From-2300*ms, 10*ms)
+		d.add(record.Store, record.Drain, "s1", kill.From-2200*ms, 10*ms)
+		d.add(record.Store, record.Drain, "s2", kill.From-2200*ms, 10*ms)
+		d.rekeyAfter(kill.From)
+	}},
+	{"a crash costs a handshake in a rolling restart of the store", judge.CallKept, func(d doctor) {
+		kill := d.fault(record.Worker, record.Kill).From
+		d.add(record.Store, record.Drain, "s1", kill-1000*ms, 300*ms)
+		d.add(record.Store, record.Drain, "s2", kill-200*ms, 300*ms)
+		d.rekeyAfter(kill)
 	}},
 	{"a crash in an outage costs a handshake, though no node restarted", judge.CallKept, func(d doctor) {
 		for i, f := range d.Faults {
@@ -114,7 +127,7 @@ var doctorings = []struct {
 				d.Faults[i].Action = record.Pause
 			}
 		}
-		d.repeatFirstAt(record.Keys, d.Faults[len(d.Faults)-1].To+time.Second)
+		d.rekeyAfter(d.fault(record.Store, record.Pause).To)
 	}},
 	{"changes are refused in a storm that leaves the store alone", judge.Available, func(d doctor) {
 		d.forget(record.Store)

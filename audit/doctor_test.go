@@ -86,18 +86,43 @@ func (d doctor) freezeNewTiles(length record.Time) {
 }
 
 // repeatFirst has each client's first entry of a kind happen again at the end.
-func (d doctor) repeatFirst(kind record.Kind) { d.repeatFirstAt(kind, d.End) }
-
-func (d doctor) repeatFirstAt(kind record.Kind, at record.Time) {
+func (d doctor) repeatFirst(kind record.Kind) {
 	for _, p := range d.People {
 		for e := range p.Tape.All() {
 			if e.Kind == kind {
-				e.At = at
+				e.At = d.End
 				p.Tape.Append(e)
 				break
 			}
 		}
 	}
+}
+
+// rekeyAfter has all whose room moves soon after a time make another handshake as they hear of it.
+func (d doctor) rekeyAfter(from record.Time) {
+	for _, p := range d.People {
+		var keys record.Entry
+		var epoch uint64
+		for e := range p.Tape.All() {
+			var m signalpb.ServerMessage
+			if e.Kind == record.Keys {
+				keys = e
+			} else if e.Kind == record.MessageIn && proto.Unmarshal(e.Data, &m) == nil && m.GetAttached() != nil {
+				if keys.Data != nil && e.At > from && m.Epoch > epoch {
+					keys.At = e.At + ms
+					if e.At < from+2500*ms {
+						p.Tape.Append(keys)
+					}
+					break
+				}
+				epoch = m.Epoch
+			}
+		}
+	}
+}
+
+func (d doctor) add(role record.Role, action record.Action, node string, from, length record.Time) {
+	d.Faults = append(d.Faults, record.Fault{Span: record.Span{From: from, To: from + length}, Struck: from, Role: role, Action: action, Node: node})
 }
 
 func (d doctor) messages(change func(*signalpb.ServerMessage)) {

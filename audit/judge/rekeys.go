@@ -11,7 +11,7 @@ import (
 // vouch for its log. Each such takeover allows one.
 func (t *trial) checkRekeys(s *session) {
 	var spent uint64
-	for _, at := range s.rekeyed {
+	for _, at := range slices.Sorted(slices.Values(s.rekeyed)) {
 		i := slices.IndexFunc(s.room.epochSpans, func(e epochSpan) bool {
 			return e.epoch > spent && s.joinedAt < e.From && e.From <= at && at < t.servedAfter(e.To)+recoveryLimit && t.unvouched(s.room, e)
 		})
@@ -24,15 +24,24 @@ func (t *trial) checkRekeys(s *session) {
 	}
 }
 
+// unvouched reports that one failure of the last owner both led to a claim, and began before a doubt had passed.
 func (t *trial) unvouched(r *room, claim epochSpan) bool {
 	old := r.epochSpan(claim.epoch - 1)
-	restarts := func(f record.Fault) bool {
-		return f.Role == record.Store && (f.Action == record.Kill || f.Action == record.Drain)
-	}
-	return old != nil && claim.cause != "drained" && slices.ContainsFunc(t.twoAtOnce(restarts), func(doubt span) bool {
-		failedBy := t.servedAfter(doubt.To-recoveryLimit) + failureTimeout
+	return old != nil && claim.cause != "drained" && slices.ContainsFunc(t.twoAtOnce(restarting), func(doubt span) bool {
+		passed := max(doubt.To, t.servedAfter(doubt.From)+failureTimeout)
 		return claim.claimed > doubt.From && slices.ContainsFunc(old.faults, func(i int) bool {
-			return t.faults[i].Action != record.Drain && t.faults[i].From < failedBy
+			return t.explains(t.faults[i], claim) && t.faults[i].From < passed
 		})
 	})
+}
+
+// restarting returns when a store node was not back from a restart. One that crashed must catch up, and one that was stopped only start.
+func restarting(f record.Fault) span {
+	switch {
+	case f.Role == record.Store && f.Action == record.Kill:
+		return feltFor(f)
+	case f.Role == record.Store && f.Action == record.Drain:
+		return span{From: f.From, To: f.To + failureTimeout}
+	}
+	return span{}
 }

@@ -20,12 +20,12 @@ func (v *Verdict) stormIn(during span) (felt span, found bool) {
 	return felt, found
 }
 
-// twoAtOnce returns when two nodes of one role were under some kind of fault, or getting over it.
-func (v *Verdict) twoAtOnce(counts func(record.Fault) bool) []span {
+// twoAtOnce returns when two nodes of one role felt faults together.
+func (v *Verdict) twoAtOnce(felt func(record.Fault) span) []span {
 	var found []span
 	for i, a := range v.faults {
 		for _, b := range v.faults[:i] {
-			if both := common(feltFor(a), feltFor(b)); counts(a) && counts(b) && a.Role == b.Role && a.Node != b.Node && both.Length() > 0 {
+			if both := common(felt(a), felt(b)); a.Role == b.Role && a.Node != b.Node && both.Length() > 0 {
 				found = append(found, both)
 			}
 		}
@@ -37,7 +37,7 @@ func feltFor(f record.Fault) span { return span{From: f.From, To: f.To + recover
 
 // findDireTimes lists when faults struck two nodes of a role, or hindered a worker or gateway, which may then keep its people.
 func (v *Verdict) findDireTimes() {
-	dire := v.twoAtOnce(func(record.Fault) bool { return true })
+	dire := v.twoAtOnce(feltFor)
 	for _, f := range v.faults {
 		if f.Action == record.Hinder && f.Role != record.Store {
 			dire = append(dire, feltFor(f))

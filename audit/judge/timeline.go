@@ -141,14 +141,16 @@ func (t *trial) checkTakeover(r *room, i int) {
 	if claim.cause == "released" && i > 1 && old.cause == "drained" { // The handoff state may have died with the owner before.
 		suspects = slices.Concat(suspects, r.epochSpans[i-2].faults)
 	}
-	explains := func(j int) bool {
-		f := t.faults[j]
-		return f.Action != record.Drain && claim.From < t.servedAfter(f.To)+recoveryLimit
-	}
+	explains := func(j int) bool { return t.explains(t.faults[j], claim) }
 	if claim.cause != "drained" && !slices.ContainsFunc(suspects, explains) {
 		before := span{From: claim.From - time.Second, To: claim.From}
 		t.missed(Bystander, before, failureTimeout/2, 0, r.name+" was taken from the healthy "+old.worker+" as "+claim.cause)
 	}
+}
+
+// explains reports whether a worker's fault was a failure, and recent enough to have led to a claim.
+func (t *trial) explains(f record.Fault, claim epochSpan) bool {
+	return f.Action != record.Drain && claim.From < t.servedAfter(f.To)+recoveryLimit
 }
 
 // servedAfter moves a moment in an outage or a storm to the end of it.

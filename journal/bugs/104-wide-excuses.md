@@ -14,6 +14,7 @@
 **Still wide.** The audit counts a recovery from a storm's end. `lantern sim` does not record which gateway refused a join, or which shard a throttled store node serves. Video on a lossy link is not held to a
 drain's 200 ms, since chance alone can cost it a keyframe.
 
-**One excuse is new.** [Bug 3](003-rollback-without-a-witness.md)'s fix asks for a handshake when an owner dies while most store nodes restart, and the audit forbade every one. It now allows one for each such takeover.
+**One excuse is new.** [Bug 3](003-rollback-without-a-witness.md)'s fix asks for a handshake when an owner dies while most store nodes restart, and the audit forbade every one. It now allows one for each such takeover. A model that reviewed this found that any earlier
+fault of that owner would do, and that a rolling restart counted. Both are mended, and each has a doctored record.
 
 **The audit's lapses** are five scripted meetings in which a client's own network fails. With the second release's binary they found bugs 10, 16, 17 and 21, each in its first meeting.
