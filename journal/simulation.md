@@ -91,6 +91,7 @@ The checker follows every log of the name, and decides for itself who may see ea
 Two of those need half a minute in which nothing else happens, and 200 seeds of plain draws missed both. So half of the runs open with a sleeper.
 
 It found [bug 170](bugs/170-removal-told-before-its-commit.md). It also met a limit: a released client that sleeps through its meeting's end and the log's, with a join unanswered, starts the next meeting when it repeats that join.
+Two seeds in fifty did not replay exactly: a meeting's end told its people in a map's order, and the app's sessions shared a number.
 Its other first failures were the checker's. It dated a removal by its commit and not by its decision, and did not know that an admitted guest's place lapses.
 
 ## Does it have teeth?

@@ -2,6 +2,8 @@ package worker
 
 import (
 	"errors"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -169,8 +171,8 @@ func (o *owner) apply(entry *logpb.Entry) {
 	case *signalpb.Event_Reconnected:
 		o.transports.replace(o.people[event.Actor], entry.GetTransport(), event.Counter)
 	case *signalpb.Event_Ended:
-		for _, p := range o.people {
-			o.audience.dismiss(p, "the room has ended", min(shortHistory, sweepFanOut/len(o.people)))
+		for _, id := range slices.Sorted(maps.Keys(o.people)) { // In order, so that a seed replays.
+			o.audience.dismiss(o.people[id], "the room has ended", min(shortHistory, sweepFanOut/len(o.people)))
 		}
 		o.meeting.emptied(len(o.people))
 		clear(o.people)

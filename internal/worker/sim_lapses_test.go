@@ -38,7 +38,7 @@ func (v *venue) command(identity, change string) {
 				near.holdUp(w.delay(), 300*ms)
 			}
 			m.Epoch = claim.Epoch
-			near.Send(&clusterpb.ToWorker{Session: 1, Kind: &clusterpb.ToWorker_Command{Command: m}})
+			near.Send(&clusterpb.ToWorker{Session: w.events, Kind: &clusterpb.ToWorker_Command{Command: m}})
 		}
 		m.Retry = true
 		w.after(400*ms, nil, try)

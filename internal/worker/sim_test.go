@@ -78,6 +78,9 @@ func TestASeedReplaysExactly(t *testing.T) {
 			if a, b := randomRun(seed, (*world).strain), randomRun(seed, (*world).strain); a.digest.Sum64() != b.digest.Sum64() {
 				t.Errorf("two runs differ:\n%s\n\n%s", a.transcript(), b.transcript())
 			}
+			if a, b := randomMeetings(seed), randomMeetings(seed); a.digest.Sum64() != b.digest.Sum64() {
+				t.Errorf("two runs of meetings differ:\n%s\n\n%s", a.transcript(), b.transcript())
+			}
 		})
 	}
 }
