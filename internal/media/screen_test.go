@@ -2,10 +2,12 @@ package media_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/pion/rtcp"
+	"github.com/pion/rtp"
 
 	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/internal/media/linktest"
@@ -145,4 +147,30 @@ func TestAScreensOldFramesDoNotRunAheadOfTheClock(t *testing.T) {
 		t.Error("no frame came after the crash")
 	}
 	viewer.checkOrder()
+}
+
+// Each run of padding begins a segment, and a still screen makes no other keyframe.
+func TestALateViewerOfAPaddedStillScreenCanAskForAnyPacketAgain(t *testing.T) {
+	s := newStudio(t)
+	screen := s.join(0).publishFrom(signalpb.Source_SOURCE_SCREEN, h264Camera)
+	const pictures = 100
+	for _, picture := range append([][]byte{aggregate(sps, pps, idr)}, slices.Repeat([][]byte{interSlice}, pictures-1)...) {
+		screen.send(screen.next(rtp.Header{Timestamp: s.ticks(90), Marker: true}, picture), screen.next(rtp.Header{Timestamp: s.ticks(90)}, nil))
+		s.wait(33 * ms)
+	}
+	s.wait(5 * time.Second)
+	viewer := s.join(0)
+	viewer.watch(0, screen)
+	s.wait(5 * time.Second)
+	got := viewer.from(screen)
+	if len(got) != pictures {
+		t.Fatalf("%d pictures of %d came", len(got), pictures)
+	}
+	for _, p := range got {
+		viewer.sendRTCP(&rtcp.TransportLayerNack{MediaSSRC: p.SSRC, Nacks: []rtcp.NackPair{{PacketID: p.SequenceNumber}}})
+	}
+	// The last is also repeated unasked.
+	if repairs := len(viewer.got[got[0].SSRC+1].ordered()); repairs < pictures {
+		t.Errorf("%d packets of %d were sent again", repairs, pictures)
+	}
 }

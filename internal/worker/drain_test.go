@@ -104,3 +104,15 @@ func TestAReplacedOwnerOutlastsAPauseInAnOutage(t *testing.T) {
 		old.kill()
 	})
 }
+
+// The second claim names the successor that failed, so nobody tells the first owner.
+func TestAnOwnerWhoseDrainFailedStopsThoughClientsStay(t *testing.T) {
+	schedule(t, index.DefaultSettings(), func(w *world, r *simRoom) {
+		old := r.owner()
+		leave(8*second, r.clients[:2]...)
+		r.at(claimCommitted, func() { r.owner().kill() })
+		old.drain()
+		w.run(5 * second)
+		w.require(len(old.owners[r.name]) == 0, "expectation", "the old owner still forwards")
+	}, "CAUSE_DRAINED", "CAUSE_FAILED")
+}

@@ -23,6 +23,9 @@ const (
 	// A replaced owner that is never asked for its handoff state stops once its clients
 	// have been gone for this long. Without the store no successor can start, and a pause is not taken for that.
 	replacedIdle, replacedIdleInOutage = 2 * time.Second, resumeWindow
+	// It stops in any case once the store has been up for replacedPatience. The drain has
+	// failed by then, and those who stayed behind must not be forwarded among themselves.
+	replacedPatience = 3 * time.Second
 )
 
 // successor is an old owner's end of a drain. It hands the room over, to one worker only, and then relays for it.
@@ -31,8 +34,8 @@ type successor struct {
 	// stream is nil until the successor has asked. heard is when it last brought anything.
 	stream conn
 	heard  time.Duration
-	// deadline is on the awake clock, or 0.
-	deadline time.Duration
+	// deadline ends the relay, and strandedAt the wait for a handoff. Both are on the awake clock, or 0.
+	deadline, strandedAt time.Duration
 	// precopy is nil except from the successor's request until the cut. rounds counts the pre-copies made.
 	precopy *precopy
 	rounds  int
@@ -49,7 +52,7 @@ func (s *successor) close() {
 func (s *successor) tick(now time.Duration) {
 	o := s.owner
 	switch {
-	case o.phase == relaying && (now-max(s.heard, o.since) > successorSilence || s.pastDeadline()):
+	case o.phase == relaying && (now-max(s.heard, o.since) > successorSilence || s.pastDeadline()) || s.stranded():
 		o.stop()
 	case s.precopy != nil && (now-o.since > precopyPatience || now-s.heard > precopySilence):
 		o.log.Warn("a drain's pre-copy did not cross in time")
@@ -75,8 +78,19 @@ func (s *successor) pastDeadline() bool {
 	return s.deadline != 0 && o.awake > s.deadline
 }
 
+// stranded reports that the room was replaced, and no handoff has been under way for replacedPatience.
+func (s *successor) stranded() bool {
+	o := s.owner
+	if o.phase != replaced || s.precopy != nil {
+		s.strandedAt = 0
+	} else if s.strandedAt == 0 {
+		s.strandedAt = o.awake + replacedPatience
+	}
+	return s.strandedAt != 0 && o.awake > s.strandedAt
+}
+
 // stopIfDeserted ends a replaced owner whose successor must have failed. While
-// clients still send here it goes on, as the store may be down.
+// clients still send here it goes on, until it is stranded.
 func (s *successor) stopIfDeserted(heard time.Duration) {
 	o, idle := s.owner, replacedIdle
 	if !o.storeUp() {

@@ -17,7 +17,10 @@ A build from before takes the request for a drain's. It stops the room to hand i
 
 The fix disarmed `TestAZombieCommitsNothing`: its zombie was stopped before it could write, so the mutant without the store's check of epochs survived. That zombie is now hidden from its successor.
 
+A model that tested this fix found the same after a drain that failed. The next claim names the successor, so nobody told the first owner, which went on while clients sent to it.
+It knows that it was replaced, so it now stops after 3 s with the store up and no handoff under way. `TestAnOwnerWhoseDrainFailedStopsThoughClientsStay` failed before.
+
 **What is left.** An owner that neither the store nor its successor can reach, and whose clients bring no proof, cannot tell that from an outage of the store, which media must outlast.
-The same holds if the successor dies before it has got through.
+The same holds if the successor dies before it has got through, and for an owner whose drain fails as it loses the store.
 
 **Cost.** Each successor of a dead worker dials its address some 150 times. Somebody without signalling loses media half a second after such a takeover, as after a crash.

@@ -10,7 +10,7 @@
 | H.264 whose parameter sets came once had no picture | They died with the owner | The log has them, up to 128 bytes |
 | A receiver that sends no reports stayed broken | See [72](072-presumed-after-a-handoff.md) | |
 
-Each of those old frames needs a segment, and a slot kept 24, so the first fix alone would have left a lost packet of the keyframe beyond repair. A slot that replays old frames keeps up to 1,024.
+Each of those old frames needs a segment, and a slot kept 24, so the first fix alone would have left a lost packet of the keyframe beyond repair. A screen's slot keeps them while their packets are cached.
 We did not hurry whole checkpoints: a large room would have made 30 a second, each with too short a sample of its publishers' delays. A regular checkpoint that finds another in flight now waits for it, and is not skipped.
 
 **Test.** `TestAScreensOldFramesDoNotRunAheadOfTheClock`, `TestTheTransportSequenceNeverOutrunsWhatASuccessorWouldSkip`, `TestPictureIDsOfAFastSourceMoveForwardAcrossACrash` and

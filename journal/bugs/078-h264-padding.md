@@ -11,4 +11,7 @@ while the frames are still in the transform. It then waits 3 s before it asks fo
 
 **Test.** `TestAnH264PublishersPaddingIsNotForwarded` failed before.
 
-**Cost.** Each run of padding begins a segment, and a slot keeps 24. With padding after every picture, a viewer can ask again for the last 24 pictures, which at 30 a second is all that is cached.
+**The fix broke something.** Each run of padding begins a segment, and a slot kept 24. A model that tested it found that a late viewer of a still screen, who lost one early packet, never got the picture.
+A screen's slot now keeps its segments while their packets are cached. `TestALateViewerOfAPaddedStillScreenCanAskForAnyPacketAgain` failed before.
+
+**Cost.** With padding after every picture, a camera's viewer can ask again for the last 24, which at 30 a second is all that is cached. A drain hands over only the last 24 of a screen's too.

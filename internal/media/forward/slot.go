@@ -2,6 +2,7 @@ package forward
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/media/codec"
@@ -243,11 +244,26 @@ func (s *slot) begin(l *layer, p *Packet, now time.Duration) {
 }
 
 func (s *slot) push(g segment) {
-	// A still screen's old frames go out at once, each in a segment of its own, and any may be asked for again.
-	if n := len(s.segments); n >= maxSegments && (g.lag < s.rate.ticks(maxSkew) || n == maxCache) {
-		s.segments = append(s.segments[:0], s.segments[n-maxSegments+1:]...)
+	s.segments = append(slices.Delete(s.segments, 0, s.spentSegments(g.layer)), g)
+}
+
+// spentSegments returns how many of the oldest to forget, before one of l is added.
+func (s *slot) spentSegments(l *layer) int {
+	n := len(s.segments)
+	excess := max(n-maxSegments+1, 0)
+	if !l.track.screen() || n >= 2*maxCache {
+		return excess
 	}
-	s.segments = append(s.segments, g)
+	// A screen's old frames may each have a segment, and a still one makes no other keyframe. So they
+	// are kept while their packets are cached, and forgotten in batches.
+	spent := 0
+	for spent < excess && (!s.segments[spent].current() || s.segments[spent].layer != l || s.segments[spent].end+maxCache <= l.next) {
+		spent++
+	}
+	if spent < min(excess, maxSegments) {
+		return 0
+	}
+	return spent
 }
 
 // nextIndex is above all that was sent, and all holes kept for late packets.
