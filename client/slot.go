@@ -14,8 +14,8 @@ const (
 	// senders keep for a second. keyframePatience is how long for a keyframe.
 	repairPatience   = time.Second
 	keyframePatience = 200 * time.Millisecond
-	// maxPartials bounds the frames that wait for a missing one.
-	maxPartials   = 128
+	// maxPartials bounds the frames that wait for a missing one. A still screen's may be all that a worker caches.
+	maxPartials   = 1024
 	pictureIDMask = 1<<15 - 1
 )
 

@@ -17,6 +17,7 @@ func (o *owner) evict(claim *logpb.Claim) {
 	if o.phase != stopped && claim.Previous.GetId() == o.claim.Owner.GetId() {
 		o.log.Info("room lost", "to", claim.Owner.GetName(), "told_by", "its successor")
 		o.revoked.Store(true)
+		o.reception.next = claim // Its gateways may be cut off from the store too.
 		o.stop()
 	}
 }

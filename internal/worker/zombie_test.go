@@ -31,6 +31,21 @@ func TestAnOwnerThatIsCutOffFromTheStoreHearsOfItsSuccessor(t *testing.T) {
 	}
 }
 
+func TestGatewaysThatAreCutOffWithAnOwnerLearnOfItsSuccessorFromIt(t *testing.T) {
+	schedule(t, shortBlocks, func(w *world, r *simRoom) {
+		for _, g := range w.gateways {
+			g.isolate(8 * second)
+		}
+		zombie := r.owner()
+		zombie.isolate(8 * second)
+		w.run(4 * second)
+		w.require(len(zombie.owners[r.name]) == 0, "expectation", "the zombie still runs the room")
+		for _, c := range r.clients {
+			w.require(w.now-c.played[0] < 200*ms, "P7", "%s has heard nothing for %v", c.name, w.now-c.played[0])
+		}
+	}, "CAUSE_FAILED")
+}
+
 // hideFromWorkers fails other workers' dials while it is cut off from the store, so that no successor can stop it.
 func (sw *simWorker) hideFromWorkers() {
 	for _, other := range sw.w.workers {

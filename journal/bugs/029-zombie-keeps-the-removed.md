@@ -20,6 +20,9 @@ The fix disarmed `TestAZombieCommitsNothing`: its zombie was stopped before it c
 A model that tested this fix found the same after a drain that failed. The next claim names the successor, so nobody told the first owner, which went on while clients sent to it.
 It knows that it was replaced, so it now stops after 3 s with the store up and no handoff under way. `TestAnOwnerWhoseDrainFailedStopsThoughClientsStay` failed before.
 
+Another found that the fix silenced a call whose gateways were cut off with the owner. The owner stopped, and they could not learn of its successor. It now passes the claim on to them, as in a drain
+(`TestGatewaysThatAreCutOffWithAnOwnerLearnOfItsSuccessorFromIt`, which failed before).
+
 **What is left.** An owner that neither the store nor its successor can reach, and whose clients bring no proof, cannot tell that from an outage of the store, which media must outlast.
 The same holds if the successor dies before it has got through, and for an owner whose drain fails as it loses the store.
 

@@ -10,6 +10,8 @@
 
 **Test.** `TestALateViewerOnAnotherLoopSeesAStillScreen` failed before.
 
+A model that tested this found that the Go client kept only 128 frames behind a missing one, and then dropped the keyframe. It now keeps 1,024 (`TestAllThatAWorkerCachesCanWaitForOneRepair`, which failed before).
+
 **Cost.** Up to 1,024 packets of each screen layer are copied when a room spreads.
 
 ## A still canvas had no picture after a kill
