@@ -14,6 +14,15 @@ From 30% a leader hands over, but only to a node with under half as much. Follow
 **Tests.** `TestAStarvedLeaderHandsOver` stops a real leader for 40 ms in every 50. It kept the lead for the test's 30 s, and now leaves after 1.6.
 `TestStarvationIsWhatTheMachineWithholds` and `TestTheLeadGoesRoundOnceIfEveryLeaderStarves` are in virtual time. No hypervisor was tried.
 
+`store-standstill.yaml` holds the leader to 30% of its CPU. These are all its runs, on four shared cores:
+
+| Size | Before | With the fix |
+| --- | --- | --- |
+| A quarter, with only that fault | Passed. Ack p99 74 ms | Passed. Ack p99 59 ms |
+| Whole, which overloads those cores | Void: the generator was 1.5 s late. Ack p99 2.6 s | Void: 2.0 s late. Ack p99 4.9 s, and 100 bystanders with gaps after the handover |
+
+The heir takes back CPU that the throttle had left to the clients and workers, which would explain the last cell. That is a guess, until it has been played on enough cores.
+
 **Cost.** 43 wake-ups a second on each node. Where all machines are too small, one needless term for each other node in five minutes.
 
 ## Open: a shard whose nodes all restart
