@@ -2,10 +2,14 @@ package media_test
 
 import (
 	"encoding/binary"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/pion/rtp"
+
 	"github.com/lanternwork/lantern/internal/media/index"
+	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 // Each crash here skips about 7,200 ids, so the third would take a silent slot past half of 15 bits.
@@ -48,7 +52,7 @@ func TestPictureIDsOfAFastSourceMoveForwardAcrossACrash(t *testing.T) {
 		if len(got) != frames+1 {
 			t.Fatalf("%d frames of %d came", len(got), frames+1)
 		}
-		if step := int16((binary.BigEndian.Uint16(got[frames].Payload[2:])-binary.BigEndian.Uint16(got[frames-1].Payload[2:]))<<1) / 2; step <= 0 {
+		if step := pictureStep(got[frames-1], got[frames]); step <= 0 {
 			t.Errorf("after %d frames the id moves by %d", frames, step)
 		}
 	}
@@ -81,4 +85,43 @@ func TestTheSkipAtACrashIsNoNewsForTheLog(t *testing.T) {
 	if s.crash(100 * ms); s.room.Checkpoint(s.now) != nil {
 		t.Error("the successor has something to log at once")
 	}
+}
+
+func TestFlippingBetweenStillScreensDoesNotOutrunTheSkipOfPictureIDs(t *testing.T) {
+	const pictures = 900
+	for _, beforeCrash := range []time.Duration{0, time.Second} {
+		s := newStudio(t)
+		presenter, early := s.join(0), s.join(0)
+		screens := []*feed{presenter.publishFrom(signalpb.Source_SOURCE_SCREEN, vp8Camera), presenter.publishFrom(signalpb.Source_SOURCE_SCREEN, vp8Camera)}
+		for picture := range uint16(pictures) {
+			presenter.send(screens[0].frame(s.ticks(90), picture, picture == 0), screens[1].frame(s.ticks(90), picture, picture == 0))
+			s.wait(10 * ms)
+		}
+		s.wait(time.Second)
+		early.watch(0, screens[0]) // Both are then known to be still.
+		early.watch(1, screens[1])
+		s.wait(2 * time.Second)
+		viewer := s.join(0)
+		for _, screen := range screens {
+			viewer.watch(0, screen)
+			s.wait(0)
+		}
+		s.wait(beforeCrash)
+		if got := len(viewer.from(screens[1])); len(viewer.from(screens[0])) != pictures || beforeCrash > 0 && got != pictures {
+			t.Fatalf("%d and %d pictures came", len(viewer.from(screens[0])), got)
+		}
+		s.crash(100 * ms)
+		s.wait(20 * ms)
+		presenter.send(screens[1].frame(s.ticks(90), pictures, true))
+		s.wait(20 * ms)
+		got := slices.Concat(viewer.media()...)
+		before, after := got[len(got)-2], got[len(got)-1]
+		if step := pictureStep(before, after); step <= 0 || after.CSRC[0] == before.CSRC[0] {
+			t.Errorf("the id moves by %d, from epoch %d to %d", step, before.CSRC[0], after.CSRC[0])
+		}
+	}
+}
+
+func pictureStep(before, after *rtp.Packet) int16 {
+	return int16((binary.BigEndian.Uint16(after.Payload[2:])-binary.BigEndian.Uint16(before.Payload[2:]))<<1) / 2
 }

@@ -18,6 +18,9 @@ We did not hurry whole checkpoints: a large room would have made 30 a second, ea
 
 Our first version took a successor's own skip for a fast source, and logged every video slot right after a crash. A mutant that survived showed it, and `TestTheSkipAtACrashIsNoNewsForTheLog` holds it.
 
+A model that tested the fix took picture ids back by flipping a tile between two still screens of 900 pictures. A start that the skip would not cover now waits for the next checkpoint
+(`TestFlippingBetweenStillScreensDoesNotOutrunTheSkipOfPictureIDs`, which failed before). It goes on when that is proposed, so a crash in the moment before it commits is still not covered.
+
 **What is left.** While the store is down nothing can be logged, so a source of over 120 frames a second can still outrun the skip then. An IDR picture that is a successor's very first packet is not a start,
 since its own parameter sets may have been lost. The next one is.
 

@@ -142,7 +142,7 @@ func (s *slot) pump(now time.Duration) {
 
 // mayStart charges the viewer for all that a layer holds from its keyframe on.
 func (s *slot) mayStart(l *layer, now time.Duration) bool {
-	if s.member.downlink.starts.take(l.next-l.key, startLimit, now) {
+	if s.skipCovers(l, now) && s.member.downlink.starts.take(l.next-l.key, startLimit, now) {
 		return true
 	}
 	l.track.wait()

@@ -54,8 +54,21 @@ func (pr *prober) probe(now time.Duration) {
 
 // outrunsSkip reports that the slot sends frames faster than skipPictures allows for, so that the log must hear of it.
 func (s *slot) outrunsSkip(now time.Duration) bool {
-	frames := (s.picture - s.loggedPicture) & codec.PictureMask
-	return s.track != nil && time.Duration(int(frames)-spareFrames)*shortestFrame > now-s.pictureLogged
+	return s.track != nil && s.framesAhead(now) > spareFrames
+}
+
+// framesAhead is how many more frames the slot has sent since it was logged than one each shortestFrame.
+func (s *slot) framesAhead(now time.Duration) int {
+	return int((s.picture-s.loggedPicture)&codec.PictureMask) - int((now-s.pictureLogged)/shortestFrame)
+}
+
+// skipCovers reports whether skipPictures allows for a screen's frames from its keyframe on, which go out at once.
+func (s *slot) skipCovers(l *layer, now time.Duration) bool {
+	key, newest := l.at(l.key), l.at(l.next-1)
+	if !l.track.screen() || key == newest || !key.info.Numbered() {
+		return true
+	}
+	return s.framesAhead(now)+int(min(uint64((newest.info.Picture-key.info.Picture)&codec.PictureMask), l.next-l.key)) <= int(replayedFrames/shortestFrame)
 }
 
 // skipPictures moves the picture id past any that earlier owners may have used. Skips that no
