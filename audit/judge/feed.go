@@ -56,8 +56,30 @@ func (t *trial) checkFeed(s *session) {
 	if !s.vanished && !s.leaving {
 		last = max(last, s.room.seenBy(t.End-recoveryLimit))
 	}
-	t.compare(Events, s, s.events, s.roster.Position+1, last)
+	t.compare(Events, s, t.checkMissed(s), s.roster.Position+1, last)
 	t.count("events delivered", len(s.events))
+}
+
+// checkMissed wants the events to begin with the messages between the join and the roster, which a
+// repeated join brings. It returns the rest.
+func (t *trial) checkMissed(s *session) []*signalpb.Event {
+	joined, got := s.roster.Position, s.events
+	for joined > 0 && s.room.event(joined).GetJoined().GetId() != s.id {
+		joined--
+	}
+	for position := joined + 1; joined > 0 && position <= s.roster.Position; position++ {
+		want := s.room.event(position)
+		if want.GetMessage() == nil || !s.sees(want) {
+			continue
+		}
+		if len(got) == 0 || !proto.Equal(got[0], want) {
+			t.fail(Events, s.joinedAt, "%v never got {%v}, from between its join and its roster", s, want)
+			break
+		}
+		t.count("messages before a repeated join", 1)
+		got = got[1:]
+	}
+	return got
 }
 
 // compare wants exactly the events that the log has for this person between two positions.

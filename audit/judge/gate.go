@@ -1,6 +1,8 @@
 package judge
 
 import (
+	"slices"
+
 	"github.com/lanternwork/lantern/audit/record"
 )
 
@@ -24,7 +26,7 @@ func newGate() gate { return gate{carried: map[packetID]bool{}, feeds: map[uint6
 
 func (r *receiver) readFeeds() {
 	for _, m := range r.s.messages {
-		for _, e := range m.in.GetFeed().GetEvents() {
+		for _, e := range slices.Concat(m.in.GetAttached().GetMissed(), m.in.GetFeed().GetEvents()) {
 			r.feeds[e.Position] = append(r.feeds[e.Position], m)
 		}
 	}

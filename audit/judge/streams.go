@@ -174,9 +174,12 @@ func (r *receiver) checkRoutes() {
 		if route == nil || m.in.Epoch < mark {
 			continue
 		}
+		// A route whose keys were dropped only tells the client to make another transport.
+		claim := r.s.room.epochSpan(m.in.Epoch)
+		dropped := !route.Keyed && claim != nil && r.unvouched(r.s.room, *claim)
 		for slot, was := range last.GetSsrcs() {
 			switch {
-			case route.Transport != last.Transport:
+			case route.Transport != last.Transport, dropped:
 			case slot >= len(route.Ssrcs) || route.Ssrcs[slot] < was:
 				r.fail(Sequence, m.at, "%v: the slots went from %v to %v", r.s, last.Ssrcs, route.Ssrcs)
 			case route.Ssrcs[slot] > was:

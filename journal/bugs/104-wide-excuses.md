@@ -17,4 +17,7 @@ drain's 200 ms, since chance alone can cost it a keyframe.
 **One excuse is new.** [Bug 3](003-rollback-without-a-witness.md)'s fix asks for a handshake when an owner dies while most store nodes restart, and the audit forbade every one. It now allows one for each such takeover. A model that reviewed this found that any earlier
 fault of that owner would do, and that a rolling restart counted. Both are mended, and each has a doctored record.
 
+The first route after such a takeover has no keys, and its SSRCs begin again, against the comment on `Route.ssrcs`. No packet is sent under it, so the judge lets that one pass.
+It also knows `Attached.missed` now, and so holds every taped person to [bug 16](016-repeated-join-misses-messages.md)'s fix.
+
 **The audit's lapses** are five scripted meetings in which a client's own network fails. With the second release's binary they found bugs 10, 16, 17 and 21, each in its first meeting.
