@@ -99,6 +99,7 @@ These are records of their day. [docs/](../docs) describes the product as it is.
 - [Reading the code against its libraries, the RFCs and browsers](assumptions.md)
 - [The outside audit](audit.md)
 - [The baseline](baseline.md)
+- [What the fixes since 024a566 cost](cost-of-the-fixes.md)
 - [The checker and the load that it judges](checker.md)
 - [Making a fleet affordable, and what large runs broke](fleet.md)
 - [Checking upgrades, and faults in a row](mixed-faults.md)

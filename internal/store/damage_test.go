@@ -23,15 +23,18 @@ type meeting struct {
 	era     uint32
 }
 
-func startMeeting(t *testing.T) *meeting { return startMeetingOf(t, 3) }
+func startMeeting(t *testing.T) *meeting {
+	s, c := startProcesses(t)
+	m := &meeting{shard: s, cluster: c}
+	m.begin()
+	return m
+}
 
-func startMeetingOf(t *testing.T, nodes int) *meeting {
-	s, c := startProcessesOf(t, nodes)
-	m := &meeting{shard: s, cluster: c, workers: s.populate(2, 4), era: s.inspect().GetEra()}
+func (m *meeting) begin() {
+	m.workers, m.era = m.populate(2, 4), m.inspect().GetEra()
 	for len(m.read("room-0").GetRecords()) < 2 {
 		m.write()
 	}
-	return m
 }
 
 // awaitProgress counts the workers' acknowledgements together. They live in this process,

@@ -5,10 +5,13 @@ import (
 	"context"
 	cryptorand "crypto/rand"
 	"crypto/sha256"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"net"
 	"path/filepath"
+	"runtime"
+	"strconv"
 	"sync"
 	"testing"
 	"time"
@@ -21,6 +24,13 @@ import (
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
+
+// TestMain runs a test for every four cores, since each has three nodes or more. If they all start at once,
+// this process waits for a core, most of all in a pause of its collector, and the workers in it are failed.
+func TestMain(m *testing.M) {
+	check(flag.Set("test.parallel", strconv.Itoa(max(runtime.GOMAXPROCS(0)/4, 2))))
+	m.Run()
+}
 
 // shard is a store under test, and a gateway's client of it.
 type shard struct {

@@ -18,13 +18,15 @@ func startOnSlowDisks(t *testing.T, size int) (*meeting, map[*cluster.Process]*d
 	for range size {
 		spare = append(spare, disktest.NewSlowDisk(t))
 	}
-	m, disks := startMeetingOf(t, size), map[*cluster.Process]*disktest.SlowDisk{}
+	s, c := startProcessesOf(t, size)
+	m, disks := &meeting{shard: s, cluster: c}, map[*cluster.Process]*disktest.SlowDisk{}
 	for i, p := range m.nodes() {
 		m.kill(p)
 		disks[p] = spare[i]
 		spare[i].Start(func() { check(p.Restart(t.Context())) })
 		m.awaitAll()
 	}
+	m.begin()
 	return m, disks
 }
 

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -115,4 +116,22 @@ func TestAnOwnerWhoseDrainFailedStopsThoughClientsStay(t *testing.T) {
 		w.run(5 * second)
 		w.require(len(old.owners[r.name]) == 0, "expectation", "the old owner still forwards")
 	}, "CAUSE_DRAINED", "CAUSE_FAILED")
+}
+
+// The successor never hears of its claim, and the guard against mass silence keeps it from being failed.
+func TestAnOwnerGoesOnWhileItsSuccessorHasLostTheStore(t *testing.T) {
+	knownbug.Expect(t, "nobody forwards")
+	schedule(t, index.DefaultSettings(), func(w *world, r *simRoom) {
+		old := r.owner()
+		r.at(claimCommitted, func() {
+			for _, other := range w.workers {
+				if other != old {
+					other.isolate(12 * second)
+				}
+			}
+		})
+		old.drain()
+		w.run(6 * second)
+		w.require(len(old.owners[r.name]) > 0 || r.running() != nil, "P7", "nobody forwards the room")
+	}, "CAUSE_DRAINED")
 }

@@ -978,7 +978,7 @@ type Route struct {
 	Keyed bool `protobuf:"varint,6,opt,name=keyed,proto3" json:"keyed,omitempty"`
 	// Each slot's SSRC: the three talker slots, the video slots, and as many of the
 	// transport's audio slots as the room supports. A video slot's RTX stream is its
-	// SSRC plus one. A slot's SSRC only ever rises.
+	// SSRC plus one. Under one set of keys, a slot's SSRC only ever rises.
 	Ssrcs []uint32 `protobuf:"varint,7,rep,packed,name=ssrcs,proto3" json:"ssrcs,omitempty"`
 	// The worker waits for a Confirm before it uses the changed SSRCs.
 	Confirm bool `protobuf:"varint,8,opt,name=confirm,proto3" json:"confirm,omitempty"`

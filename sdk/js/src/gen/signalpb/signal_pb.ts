@@ -466,7 +466,7 @@ export type Route = Message<"lantern.signal.Route"> & {
   /**
    * Each slot's SSRC: the three talker slots, the video slots, and as many of the
    * transport's audio slots as the room supports. A video slot's RTX stream is its
-   * SSRC plus one. A slot's SSRC only ever rises.
+   * SSRC plus one. Under one set of keys, a slot's SSRC only ever rises.
    *
    * @generated from field: repeated uint32 ssrcs = 7;
    */

@@ -1,0 +1,17 @@
+# What the fixes since 024a566 cost
+
+024a566 and a969de8 ran in turns, three times each, on 32 cores that did nothing else. Every run is here, in order.
+
+| Path | Measure | 024a566 | With the fixes |
+| --- | --- | --- | --- |
+| Takeover | Gap, p99, ms | 168, 139, 167 | 195, 161, 175 |
+| | Audio gap, p99, ms | 119, 108, 110 | 132, 122, 128 |
+| | People on the killed worker, on average | 2,350 | 3,400 |
+| Commit | Ack p99 with those kills, ms | 25, 21, 24 | 27, 25, 29 |
+| | Ack p99 at 200,000 changes a second, ms | 26.1, 25.7, 24.7 | 26.2, 26.3, 26.2 |
+| Packet | Thousands for each CPU-second | 177, 170, 157 | 149, 182, 154 |
+
+The kills are the first six of `scenarios/bench/recovery-light-kill.yaml`, the peak is `BenchmarkPeak` in `internal/store`, and the packets are `scenarios/shape-meetings.yaml`.
+
+The takeovers are not like for like. That scenario kills each of two workers every few seconds, so a restarted one is probably taken for a [crash loop](bugs/055-crash-loop-is-fed.md), and gets no rooms for balance.
+Each kill hits 45% more people, which is itself a cost. The packet path's ranges overlap, though its worst run is 5% below the old build's worst.
