@@ -24,3 +24,15 @@ Its 800 ms outlast three rounds of a browser's slowest feedback. At 600 ms, two 
 Any packet from the viewer undoes it, and so does a nominating check. A plain check does not, since a browser that has moved may go on checking its old pair.
 
 The first version of the test passed on the old servers. Both clients had moved, so the zombie had nothing to forward. The publisher's signalling is now cut, and she stays behind.
+
+## Who stops whom
+
+Two things must hold at once. A removed person is not heard through a replaced owner, and an owner does not stop while nobody else can serve its people. No timer can give both.
+
+- The room's state lists the earlier owners that the log does not show to have stopped: the last 8, for an hour. A drain's first entry shows that. No decision reads the list, so it needs no room version.
+- Each new owner sends them a notice, from half a second on. They only pass its claim to their gateways, which may be cut off too. A gateway in an outage that cannot reach the new owner comes back.
+- The notice becomes an order to stop once a gateway has brought the new owner a join, a resume or a change, or the meeting has ended. Nobody is removed or muted without one of those.
+  The list also marks the owners that a later event has overruled, so that the next owner gives the order at once. A model that reviewed the design found that gap.
+- A drained owner with no handoff under way repeats a `Release`, which the store answers with the newest claim. It stops if that is not its drain's, and some later owner has written an entry. This covers workers that cannot reach each other.
+
+Time-outs do not count as decisions, since they are what an owner that no gateway reaches does to a healthy call.

@@ -23,6 +23,7 @@ func (s *State) Claim(claim *logpb.Claim) {
 	s.position++
 	s.enterEpoch(Epoch(claim.Epoch))
 	s.enterHistory(claim)
+	s.predecessors = s.predecessors.after(claim)
 	for _, m := range s.members {
 		if m.Progress == nil {
 			continue
@@ -58,6 +59,7 @@ func unshared(entry *logpb.Entry) *logpb.Entry {
 // absorb keeps a checkpoint's slots, and goes on to change them. Copying them would be most of a replay.
 func (s *State) absorb(entry *logpb.Entry) {
 	s.position++
+	s.predecessors.note(entry.Event)
 	s.trackArrivals(entry)
 	s.trackSilences(entry)
 	if event := entry.Event; event != nil {

@@ -37,6 +37,7 @@ type State struct {
 	metadata     string
 	meeting      succession
 	custody      custody
+	predecessors predecessors
 	notified     uint64
 	webhooksLost uint64
 	keepsLosses  bool
@@ -72,7 +73,7 @@ func restore(from *logpb.State) *State {
 		meeting: succession{
 			life: Life(from.Life), ended: from.Ended, endedIn: Epoch(from.EndedIn), endReason: from.EndReason, interrupted: from.Interrupted,
 		},
-		custody:  restoreCustody(from),
+		custody: restoreCustody(from), predecessors: from.Predecessors,
 		entrance: entrance{policy: from.Policy, guests: from.Guests, returning: restorePlaces(from.Returning)}, issuerAheadUs: from.IssuerAheadUs, bygones: restoreBygones(from),
 		commands: commandMemory{byID: map[uint64]*logpb.Command{}, repeatableUntilUs: from.RepeatableUntilUs}, removals: removals{},
 		members: map[uint32]*logpb.Member{}, tracks: map[uint32]*signalpb.Track{},
@@ -105,7 +106,7 @@ func (s *State) Snapshot() *logpb.State {
 		EndReason: s.meeting.endReason, Interrupted: s.meeting.interrupted,
 		Commands: slices.Concat(s.commands.plain, s.commands.keyed), RepeatableUntilUs: s.commands.repeatableUntilUs,
 		Policy: s.entrance.policy, Guests: s.entrance.guests, IssuerAheadUs: s.issuerAheadUs, Decided: s.bygones.sorted(), Attended: s.bygones.attended,
-		History: s.custody.history, Unvouched: s.custody.unvouched, Breaks: s.custody.breaks,
+		History: s.custody.history, Unvouched: s.custody.unvouched, Breaks: s.custody.breaks, Predecessors: s.predecessors,
 		BudgetUntilUs: s.budgetUntilUs, Returning: s.entrance.returning.sorted(),
 		Members: s.Members(), Tracks: s.Tracks(),
 	}

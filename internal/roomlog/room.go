@@ -87,6 +87,22 @@ func (r *Room) HistorySize() int { return r.sizeThrough(r.snapshotPosition) }
 // Keeps reports whether the log has the record at a position.
 func (r *Room) Keeps(position uint64) bool { return r.first <= position && position <= r.End }
 
+// UnwrittenAfter reports that the log shows an epoch to have been followed by claims alone.
+func (r *Room) UnwrittenAfter(epoch uint64) bool {
+	claims := r.epoch - epoch
+	if epoch >= r.epoch || claims > r.End+1-r.first {
+		return false
+	}
+	for rest := r.from(r.End + 1 - claims); len(rest) > 0; rest = skipRecords(rest, 1) {
+		_, _, tag := protowire.ConsumeTag(rest)
+		record, _ := protowire.ConsumeBytes(rest[max(tag, 0):])
+		if field, _, _ := protowire.ConsumeTag(record); field != fieldRecordClaim {
+			return false
+		}
+	}
+	return true
+}
+
 // Size returns the bytes of the snapshot and records.
 func (r *Room) Size() int { return len(r.snapshot) + len(r.records) }
 

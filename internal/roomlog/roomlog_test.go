@@ -567,3 +567,17 @@ func TestOnlyTheOldestHistoryGivesWay(t *testing.T) {
 		t.Errorf("the log has %d KiB, from position %d", s.table.Size()>>10, s.table.Room("r").First())
 	}
 }
+
+func TestWhichEpochsAreFollowedByClaimsAlone(t *testing.T) {
+	s := newShard(t)
+	first, second := s.claim("r", 1), s.claim("r", 2)
+	s.expect(s.add(second, 3, "removal"), nil)
+	s.claim("r", 3)
+	last := s.claim("r", 4)
+	s.commit()
+	for epoch, want := range map[uint64]bool{first.Epoch: false, second.Epoch: true, last.Epoch: false, 0: false} {
+		if got := s.table.Room("r").UnwrittenAfter(epoch); got != want {
+			t.Errorf("after epoch %d: %v", epoch, got)
+		}
+	}
+}

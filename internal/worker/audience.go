@@ -1,6 +1,8 @@
 package worker
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -67,6 +69,11 @@ func (a *audience) rosterFor(g *gateway, rosterCopy uint64) (_ *signalpb.Roster,
 	changes, version := a.state.RosterUpdate(sub.rosterVersion)
 	changes.Subscription, sub.rosterVersion = rosterCopy, version
 	return a.state.RosterHead(), &clusterpb.FromWorker{Kind: &clusterpb.FromWorker_Roster{Roster: changes}}
+}
+
+// all returns the open sessions in order, so that a seed replays.
+func (a *audience) all() []*session {
+	return slices.SortedFunc(maps.Keys(a.sessions), func(a, b *session) int { return cmp.Compare(a.id, b.id) })
 }
 
 func (a *audience) open(s *session) { a.sessions[s] = true }

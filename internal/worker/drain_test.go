@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -106,32 +105,61 @@ func TestAReplacedOwnerOutlastsAPauseInAnOutage(t *testing.T) {
 	})
 }
 
-// The second claim names the successor that failed, so nobody tells the first owner.
+// The second claim names the successor that failed, and not the first owner.
 func TestAnOwnerWhoseDrainFailedStopsThoughClientsStay(t *testing.T) {
-	schedule(t, index.DefaultSettings(), func(w *world, r *simRoom) {
-		old := r.owner()
-		leave(8*second, r.clients[:2]...)
-		r.at(claimCommitted, func() { r.owner().kill() })
-		old.drain()
-		w.run(5 * second)
-		w.require(len(old.owners[r.name]) == 0, "expectation", "the old owner still forwards")
-	}, "CAUSE_DRAINED", "CAUSE_FAILED")
+	for name, besides := range map[string]func(old *simWorker){
+		"with no other fault":       func(*simWorker) {},
+		"as it loses the store":     func(old *simWorker) { old.w.after(20*ms, nil, func() { old.isolate(8 * second) }) },
+		"though no worker can dial": func(old *simWorker) { old.hideFromWorkers(func() bool { return true }) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			schedule(t, index.DefaultSettings(), func(w *world, r *simRoom) {
+				old := r.owner()
+				leave(8*second, r.clients[:2]...)
+				old.drain()
+				r.at(claimCommitted, func() {
+					r.owner().kill()
+					besides(old)
+				})
+				w.run(2 * second)
+				w.require(len(old.owners[r.name]) == 0, "expectation", "the old owner still forwards")
+			}, "CAUSE_DRAINED", "CAUSE_FAILED")
+		})
+	}
 }
 
 // The successor never hears of its claim, and the guard against mass silence keeps it from being failed.
 func TestAnOwnerGoesOnWhileItsSuccessorHasLostTheStore(t *testing.T) {
-	knownbug.Expect(t, "nobody forwards")
-	schedule(t, index.DefaultSettings(), func(w *world, r *simRoom) {
-		old := r.owner()
-		r.at(claimCommitted, func() {
-			for _, other := range w.workers {
-				if other != old {
-					other.isolate(12 * second)
+	for name, dead := range map[string]int{"the first": 0, "the second": 1} {
+		t.Run(name, func(t *testing.T) {
+			schedule(t, index.DefaultSettings(), func(w *world, r *simRoom) {
+				old := r.owner()
+				var claimed func()
+				claimed = func() {
+					if dead--; dead >= 0 {
+						r.owner().kill()
+						r.at(claimCommitted, claimed)
+						return
+					}
+					r.isolateAllBut(old, 12*second)
 				}
-			}
+				r.at(claimCommitted, claimed)
+				old.drain()
+				r.mustHearFor(10 * second)
+				w.require(r.running() == nil, "schedule", "the successor runs the room")
+			}, "CAUSE_DRAINED")
 		})
-		old.drain()
-		w.run(6 * second)
-		w.require(len(old.owners[r.name]) > 0 || r.running() != nil, "P7", "nobody forwards the room")
-	}, "CAUSE_DRAINED")
+	}
+}
+
+// isolateAllBut cuts the other workers off from the store, and those that start meanwhile too.
+func (r *simRoom) isolateAllBut(spared *simWorker, length time.Duration) {
+	for _, other := range r.w.workers {
+		if other != spared {
+			other.isolate(length)
+		}
+	}
+	if length > 10*ms {
+		r.w.after(ms, nil, func() { r.isolateAllBut(spared, length-ms) })
+	}
 }

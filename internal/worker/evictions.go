@@ -31,8 +31,9 @@ type eviction struct {
 	of      *logpb.Worker
 	notices []*evictionNotice
 	// link is its own, so that no drain waits for a dial that may hang.
-	link             *handoffLink
-	due, wait, until time.Duration
+	link *handoffLink
+	// Nothing is sent before grace.
+	grace, due, wait, until time.Duration
 }
 
 type evictionNotice struct {
@@ -41,21 +42,44 @@ type evictionNotice struct {
 	asked bool
 }
 
-// add takes a claim of this worker's. Any goroutine may call it.
-func (all *evictions) add(room string, claim *logpb.Claim) {
-	// A worker that shares no links refuses by closing them, which cannot be told from a fault.
-	if claim.GetCause() != logpb.Claim_CAUSE_FAILED || !claim.GetPrevious().GetSharesLinks() {
-		return
+// startServing stops the room's failed owners, once a gateway has reached this one or the meeting has ended.
+// Until then nobody can be removed or muted, and those owners may be all that their clients have.
+func (o *ownership) startServing() {
+	if !o.serving {
+		o.serving = true
+		o.tellFailedOwners()
 	}
-	now := all.worker.now()
+}
+
+func (o *ownership) tellFailedOwners() {
+	for _, p := range o.state.FailedOwners() {
+		// A worker that shares no links refuses by closing them, which cannot be told from a fault.
+		if !p.Worker.GetSharesLinks() || p.Worker.Id == o.claim.Owner.GetId() {
+			continue
+		}
+		claim := &logpb.Claim{Epoch: o.epoch, Cause: logpb.Claim_CAUSE_FAILED, Owner: o.claim.Owner, TimeUs: o.claim.TimeUs, Previous: p.Worker, PreviousEpoch: p.Epoch}
+		request := &clusterpb.HandoffRequest{Room: o.name, Notice: claim, Shared: true}
+		if o.serving || p.Overruled {
+			request.Claim, request.Notice = claim, nil
+		}
+		o.worker.evictions.add(request)
+	}
+}
+
+// add replaces any notice that lets the same owner go on. Any goroutine may call it.
+func (all *evictions) add(request *clusterpb.HandoffRequest) {
+	now, claim := all.worker.now(), claimIn(request)
 	all.inbox.Post(func() {
 		i := slices.IndexFunc(all.pending, func(e *eviction) bool { return e.of.Id == claim.Previous.Id })
 		if i < 0 {
-			i, all.pending = len(all.pending), append(all.pending, &eviction{of: claim.Previous})
+			i, all.pending = len(all.pending), append(all.pending, &eviction{of: claim.Previous, grace: now + firstEvictionWait})
 		}
 		e := all.pending[i]
-		e.due, e.wait, e.until = now+firstEvictionWait, firstEvictionWait, now+evictionLife
-		e.notices = append(e.notices, &evictionNotice{request: &clusterpb.HandoffRequest{Room: room, Claim: claim, Shared: true}})
+		e.due, e.wait, e.until = max(now, e.grace), firstEvictionWait, now+evictionLife
+		e.notices = slices.DeleteFunc(e.notices, func(n *evictionNotice) bool {
+			return n.request.Room == request.Room && n.request.Notice.GetPreviousEpoch() == claim.PreviousEpoch
+		})
+		e.notices = append(e.notices, &evictionNotice{request: request})
 	})
 }
 
@@ -88,7 +112,8 @@ func (all *evictions) tell(e *eviction) {
 		n.asked = true
 		s := &handoffStream{post: all.inbox.Post, handle: declineHandoff}
 		s.gone = func(conn) {
-			if n.asked = false; s.heard {
+			// A notice that stops nothing is repeated, for gateways that find a way here later.
+			if n.asked = false; s.heard && n.request.Notice == nil {
 				e.notices = slices.DeleteFunc(e.notices, func(other *evictionNotice) bool { return other == n })
 			}
 		}

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"maps"
@@ -198,7 +199,7 @@ func (l *handoffLink) first(request *clusterpb.HandoffRequest) {
 // serve gives a stream to the room's owner. The request itself is proof that the
 // claim has committed, and it often comes before the store's Revoke.
 func (l *handoffLink) serve(id uint32, request *clusterpb.HandoffRequest) {
-	o := l.worker.owner(request.Room, uint64(room.Before(request.Claim)))
+	o := l.worker.owner(request.Room, uint64(room.Before(claimIn(request))))
 	s := &handoffStream{link: l, id: id, heard: true}
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -207,7 +208,11 @@ func (l *handoffLink) serve(id uint32, request *clusterpb.HandoffRequest) {
 		return
 	}
 	l.streams[id], s.post, s.handle, s.gone = s, o.post, o.successor.receive, o.successor.gone
-	o.post(func() { o.successor.asked(s, request.Claim) })
+	o.post(func() { o.successor.asked(s, request) })
+}
+
+func claimIn(request *clusterpb.HandoffRequest) *logpb.Claim {
+	return cmp.Or(request.Claim, request.Notice)
 }
 
 func (l *handoffLink) receive(m *clusterpb.Handoff) {

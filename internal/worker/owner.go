@@ -174,6 +174,7 @@ func (o *owner) apply(entry *logpb.Entry) {
 		for _, id := range slices.Sorted(maps.Keys(o.people)) { // In order, so that a seed replays.
 			o.audience.dismiss(o.people[id], "the room has ended", min(shortHistory, sweepFanOut/len(o.people)))
 		}
+		o.startServing()
 		o.meeting.emptied(len(o.people))
 		clear(o.people)
 		clear(o.demands.byTrack)
@@ -283,17 +284,18 @@ func (o *owner) fail(err error) {
 	o.release(clusterpb.Release_REASON_PANICKED)
 }
 
-// revoke takes the news that the room has a newer claim, or none, and the store's era if that is known.
-func (o *owner) revoke(claim *logpb.Claim, era uint32) {
-	epoch := room.Epoch(o.epoch)
+// revoke takes the news that the room has a newer claim, or none.
+func (o *owner) revoke(m *clusterpb.Revoke) {
+	claim, epoch := m.Claim, room.Epoch(o.epoch)
 	// If the store kept the log, the successor logs the end.
-	newEra := max(era, room.Epoch(claim.GetEpoch()).Era()) > epoch.Era()
+	newEra := max(m.Era, room.Epoch(claim.GetEpoch()).Era()) > epoch.Era()
 	if newEra && (claim == nil || claim.Cause == logpb.Claim_CAUSE_CREATED) && o.phase < relaying {
 		o.webhooks.announceReset()
 	}
 	drained := claim.GetCause() == logpb.Claim_CAUSE_DRAINED && room.Before(claim) == epoch
 	switch {
-	case o.phase == relaying || o.phase == stopped || drained && o.phase == replaced:
+	case o.phase == relaying || o.phase == stopped:
+	case o.phase == replaced && (drained || m.Unwritten): // Nobody else may be running the room.
 	case drained && o.phase == running:
 		o.enter(replaced)
 	default:

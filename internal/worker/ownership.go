@@ -64,6 +64,8 @@ type ownership struct {
 	// state runs ahead of the commits, through every entry proposed. It is nil until the log has loaded.
 	state *room.State
 	phase phase
+	// serving is set once the room's failed owners are no longer needed.
+	serving bool
 	// since is when the phase began, ticked the last tick and due the next.
 	since, ticked, due time.Duration
 	// awake is how long the owner has run with a store quorum. Timeouts for people are on this clock.

@@ -1,8 +1,6 @@
 package worker
 
 import (
-	"cmp"
-	"maps"
 	"slices"
 
 	"github.com/lanternwork/lantern/internal/actor"
@@ -84,6 +82,9 @@ func (r *reception) serve() {
 		// An outage may have kept a drain's successor from hearing of its claim. Slots
 		// must then go on rotating here, which takes a way to the clients.
 		fallback := r.phase == replaced && s.resume != nil && !r.storeUp()
+		if r.phase == running && !s.command.GetInspect() {
+			r.startServing()
+		}
 		switch {
 		case s.ended.Load():
 			r.audience.close(s)
@@ -303,8 +304,17 @@ func (r *reception) detach(s *session) {
 	detach([]*session{s}, r.next)
 }
 
+// sendOn has gateways try the next owner. One that cannot reach it comes back.
+func (r *reception) sendOn() {
+	all := r.audience.all()
+	for _, s := range all {
+		r.audience.close(s)
+	}
+	detach(all, r.next)
+}
+
 func (r *reception) detachAll() {
-	all := slices.SortedFunc(maps.Keys(r.audience.sessions), func(a, b *session) int { return cmp.Compare(a.id, b.id) })
+	all := r.audience.all()
 	r.queue, r.parked = nil, nil
 	r.audience.closeAll()
 	detach(all, r.next)

@@ -49,8 +49,9 @@ func TestAZombieCommitsNothing(t *testing.T) {
 		for _, g := range w.gateways {
 			g.isolate(4 * second)
 		}
-		r.owner().isolate(2 * second)
-		r.owner().hideFromWorkers()
+		zombie := r.owner()
+		zombie.isolate(2 * second)
+		zombie.hideFromWorkers(func() bool { return zombie.shards.isolated })
 	}, "CAUSE_FAILED")
 }
 

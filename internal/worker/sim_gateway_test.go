@@ -36,6 +36,8 @@ type simGateway struct {
 	undated bool
 	// strained is when it last was slow or cut off, or will be.
 	strained time.Duration
+	// only is the one worker that it can reach, if it is set.
+	only *simWorker
 }
 
 func (w *world) addGateway() {
@@ -241,7 +243,7 @@ func (h simHost) Locate(question *clusterpb.Locate) {
 func (h simHost) Subscribe(owner *logpb.Worker) gatewaysession.Channel {
 	g := h.r.g
 	conn := g.linkTo(g.w.workerOf(owner))
-	if !conn.open() {
+	if !conn.open() || g.only != nil && g.only.self.Id != owner.Id {
 		return nil
 	}
 	c := &simChannel{room: h.r, conn: conn}

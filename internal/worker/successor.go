@@ -23,9 +23,6 @@ const (
 	// A replaced owner that is never asked for its handoff state stops once its clients
 	// have been gone for this long. Without the store no successor can start, and a pause is not taken for that.
 	replacedIdle, replacedIdleInOutage = 2 * time.Second, resumeWindow
-	// It stops in any case once the store has been up for replacedPatience. The drain has
-	// failed by then, and those who stayed behind must not be forwarded among themselves.
-	replacedPatience = 3 * time.Second
 )
 
 // successor is an old owner's end of a drain. It hands the room over, to one worker only, and then relays for it.
@@ -34,8 +31,10 @@ type successor struct {
 	// stream is nil until the successor has asked. heard is when it last brought anything.
 	stream conn
 	heard  time.Duration
-	// deadline ends the relay, and strandedAt the wait for a handoff. Both are on the awake clock, or 0.
-	deadline, strandedAt time.Duration
+	// deadline ends the relay. It is on the awake clock, or 0.
+	deadline time.Duration
+	// inquired is when the store was last asked what has become of the room.
+	inquired time.Duration
 	// precopy is nil except from the successor's request until the cut. rounds counts the pre-copies made.
 	precopy *precopy
 	rounds  int
@@ -52,7 +51,7 @@ func (s *successor) close() {
 func (s *successor) tick(now time.Duration) {
 	o := s.owner
 	switch {
-	case o.phase == relaying && (now-max(s.heard, o.since) > successorSilence || s.pastDeadline()) || s.stranded():
+	case o.phase == relaying && (now-max(s.heard, o.since) > successorSilence || s.pastDeadline()):
 		o.stop()
 	case s.precopy != nil && (now-o.since > precopyPatience || now-s.heard > precopySilence):
 		o.log.Warn("a drain's pre-copy did not cross in time")
@@ -63,6 +62,7 @@ func (s *successor) tick(now time.Duration) {
 	case o.phase == replaced && now-o.since > replacedIdle:
 		o.media.AskHeard()
 	}
+	s.inquire(now)
 	if (o.phase == replaced || o.phase == relaying) && now-o.since < settleTime {
 		o.tickWithin(busyTickInterval)
 	}
@@ -78,19 +78,17 @@ func (s *successor) pastDeadline() bool {
 	return s.deadline != 0 && o.awake > s.deadline
 }
 
-// stranded reports that the room was replaced, and no handoff has been under way for replacedPatience.
-func (s *successor) stranded() bool {
-	o := s.owner
-	if o.phase != replaced || s.precopy != nil {
-		s.strandedAt = 0
-	} else if s.strandedAt == 0 {
-		s.strandedAt = o.awake + replacedPatience
+// inquire has the store repeat its Revoke while no handoff is under way. The drain may
+// have failed, and the room's next owner may have no way to say so.
+func (s *successor) inquire(now time.Duration) {
+	if o := s.owner; o.phase == replaced && s.precopy == nil && now-max(s.inquired, o.since) >= tickInterval/2 && o.storeUp() {
+		s.inquired = now
+		o.toStore(release(o.name, o.epoch, clusterpb.Release_REASON_RECLAIM))
 	}
-	return s.strandedAt != 0 && o.awake > s.strandedAt
 }
 
 // stopIfDeserted ends a replaced owner whose successor must have failed. While
-// clients still send here it goes on, until it is stranded.
+// clients still send here it goes on, until somebody else runs the room.
 func (s *successor) stopIfDeserted(heard time.Duration) {
 	o, idle := s.owner, replacedIdle
 	if !o.storeUp() {
@@ -102,10 +100,10 @@ func (s *successor) stopIfDeserted(heard time.Duration) {
 }
 
 // asked begins to hand the room over, unless the claim is for a crash.
-func (s *successor) asked(stream conn, claim *logpb.Claim) {
-	o := s.owner
+func (s *successor) asked(stream conn, request *clusterpb.HandoffRequest) {
+	o, claim := s.owner, claimIn(request)
 	if claim.GetCause() == logpb.Claim_CAUSE_FAILED {
-		o.evict(claim)
+		o.superseded(claim, request.Notice == nil)
 		stream.Close()
 		return
 	}

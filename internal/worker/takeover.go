@@ -79,6 +79,7 @@ func (o *owner) begin() {
 	o.snapshot() // A log that is full must be trimmed before anything is added to it.
 	o.meeting.open()
 	o.vouch()
+	o.tellFailedOwners()
 	o.count(o.clock())
 	takeoverSeconds.WithLabelValues(causeName(o.claim.Cause)).Observe(o.takeover.loading.Seconds())
 }

@@ -148,7 +148,7 @@ func (w *worker) fromStore(shard int, m *clusterpb.FromStore) {
 	case *clusterpb.FromStore_Revoke:
 		if o := w.owner(kind.Revoke.Room, kind.Revoke.Epoch); o != nil {
 			o.revoked.Store(true)
-			o.post(func() { o.revoke(kind.Revoke.Claim, kind.Revoke.Era) })
+			o.post(func() { o.revoke(kind.Revoke) })
 		}
 	case *clusterpb.FromStore_Acks:
 		w.resends[shard].advance(true, w.now())
@@ -178,11 +178,10 @@ func (w *worker) assign(assign *clusterpb.Assign) bool {
 		return false
 	}
 	for _, older := range w.owners[name] {
-		older.post(func() { older.revoke(claim, 0) })
+		older.post(func() { older.revoke(&clusterpb.Revoke{Claim: claim}) })
 	}
 	if claim.GetPrevious() != nil {
 		actor.Signal(w.takeovers)
-		w.evictions.add(name, claim)
 	}
 	o := newOwner(w, assign, prepared)
 	w.started[name] = o.epoch

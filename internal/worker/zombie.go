@@ -11,15 +11,23 @@ import (
 // successor to a crash tells it so. It also gives its clients a proof, which they show to their old
 // owner, as no server may have a way there. That is sealed under the workers' key, so no participant can make one.
 
-// evict takes a successor's word that the store has failed this worker.
-func (o *owner) evict(claim *logpb.Claim) {
+// superseded takes a later owner's word that the store has replaced this one, which
+// stops if that one is serving. Either way its gateways are told, as they may be cut off from the store too.
+func (o *owner) superseded(claim *logpb.Claim, serving bool) {
 	// The notice may be for an earlier process at this address.
-	if o.phase != stopped && claim.Previous.GetId() == o.claim.Owner.GetId() {
-		o.log.Info("room lost", "to", claim.Owner.GetName(), "told_by", "its successor")
-		o.revoked.Store(true)
-		o.reception.next = claim // Its gateways may be cut off from the store too.
-		o.stop()
+	if o.phase >= relaying || claim.Previous.GetId() != o.claim.Owner.GetId() {
+		return
 	}
+	if claim.Epoch > o.reception.next.GetEpoch() {
+		o.reception.next = claim
+	}
+	if !serving {
+		o.reception.sendOn()
+		return
+	}
+	o.log.Info("room lost", "to", claim.Owner.GetName(), "told_by", "its successor")
+	o.revoked.Store(true)
+	o.stop()
 }
 
 func (o *ownership) successionContext() []byte { return append([]byte("succession\x00"), o.name...) }

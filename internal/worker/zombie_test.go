@@ -5,6 +5,9 @@ package worker
 import (
 	"testing"
 	"time"
+
+	"github.com/lanternwork/lantern/internal/knownbug"
+	"github.com/lanternwork/lantern/internal/media/index"
 )
 
 // No client of the simulation carries a proof, as no browser does.
@@ -46,11 +49,87 @@ func TestGatewaysThatAreCutOffWithAnOwnerLearnOfItsSuccessorFromIt(t *testing.T)
 	}, "CAUSE_FAILED")
 }
 
-// hideFromWorkers fails other workers' dials while it is cut off from the store, so that no successor can stop it.
-func (sw *simWorker) hideFromWorkers() {
+func TestAnOwnerGoesOnUntilAGatewayReachesItsSuccessor(t *testing.T) {
+	for name, gatewaysCutOff := range map[string]bool{"gateways have the store": false, "they are cut off too": true} {
+		t.Run(name, func(t *testing.T) {
+			schedule(t, index.DefaultSettings(), func(w *world, r *simRoom) {
+				zombie := r.owner()
+				w.rooms[1].trouble(w.now + 16*second)
+				for _, g := range w.gateways {
+					if g.only = zombie; gatewaysCutOff {
+						g.isolate(16 * second)
+					}
+				}
+				zombie.isolate(16 * second)
+				r.mustHearFor(10 * second)
+				for _, g := range w.gateways {
+					g.only = nil
+				}
+				w.run(maxEvictionWait + second)
+				w.require(len(zombie.owners[r.name]) == 0, "expectation", "the zombie still runs the room")
+				r.mustHearFor(second / 2)
+			}, "CAUSE_FAILED")
+		})
+	}
+}
+
+func TestAnOwnerHearsFromALaterOneIfItsSuccessorDies(t *testing.T) {
+	schedule(t, shortBlocks, func(w *world, r *simRoom) {
+		zombie := r.owner()
+		leave(8*second, r.clients[:2]...)
+		r.at(successorRuns, func() { r.owner().kill() })
+		zombie.isolate(8 * second)
+		w.run(4 * second)
+		w.require(len(zombie.owners[r.name]) == 0, "expectation", "the zombie still runs the room")
+	}, "CAUSE_FAILED")
+}
+
+// Nobody has signalling, so no gateway comes to the third owner.
+func TestAnOwnerIsStoppedForWhatADeadSuccessorDecided(t *testing.T) {
+	schedule(t, index.DefaultSettings(), func(w *world, r *simRoom) {
+		zombie, hidden := r.owner(), true
+		zombie.hideFromWorkers(func() bool { return hidden })
+		leave(12*second, r.clients[:2]...)
+		zombie.isolate(12 * second)
+		w.run(4 * second) // The third client has moved, and makes changes.
+		leave(8*second, r.clients[2])
+		w.run(100 * ms)
+		r.owner().kill()
+		hidden = false
+		w.run(2 * second)
+		w.require(len(zombie.owners[r.name]) == 0, "expectation", "the zombie still runs the room")
+	}, "CAUSE_FAILED")
+}
+
+// Such an owner is sent just what it would be in an outage of the store, which its media must outlast.
+func TestAnOwnerThatNoServerCanReachStops(t *testing.T) {
+	knownbug.Expect(t, "the zombie still runs the room")
+	schedule(t, shortBlocks, func(w *world, r *simRoom) {
+		zombie := r.owner()
+		leave(8*second, r.clients[:2]...)
+		w.heals, zombie.far = w.now+8*second, true
+		zombie.isolate(8 * second)
+		w.run(6 * second)
+		w.require(len(zombie.owners[r.name]) == 0, "expectation", "the zombie still runs the room")
+	}, "CAUSE_FAILED")
+}
+
+// mustHearFor runs on, and excuses no gap in the room's sound.
+func (r *simRoom) mustHearFor(length time.Duration) {
+	w := r.w
+	for end := w.now + length; w.now < end && w.broken == ""; w.run(20 * ms) {
+		r.trouble(w.now) // Changes may wait.
+		for _, c := range r.clients {
+			w.require(w.now-c.played[0] < longestGap, "P7", "%s has heard nothing for %v", c.name, w.now-c.played[0])
+		}
+	}
+}
+
+// hideFromWorkers fails other workers' dials while something holds, so that no successor can stop it.
+func (sw *simWorker) hideFromWorkers(while func() bool) {
 	for _, other := range sw.w.workers {
 		other.dialWorker = func(l *handoffLink) {
-			if l.peer.Id == sw.self.Id && sw.shards.isolated {
+			if l.peer.Id == sw.self.Id && while() {
 				sw.w.after(0, &other.process, l.lost)
 			} else {
 				other.dial(l)

@@ -7,8 +7,7 @@ The two heard each other for 80 s, or with such a gateway for as long as anybody
 
 **Cause.** Only the store, or a Go client with a proof, could tell an owner that it was replaced. A browser cannot send the proof.
 
-**Fix.** The successor tells it, over a link of its own (`worker/evictions.go`). It sends the request that begins a drain, with a claim whose cause is a failure. It waits half a second first,
-as the old owner may be serving those who are still moving. It dials again every 4 s at most, for ten minutes, until each room's request is answered. This is the worker's job and not the
+**Fix.** [Later owners tell it](../zombies.md#who-stops-whom), over links of their own (`worker/evictions.go`). They dial again every 4 s at most, for ten minutes. This is the worker's job and not the
 room's, so it goes on if the meeting ends or moves.
 
 A build from before takes the request for a drain's. It stops the room to hand it over, and the successor then closes the stream, so by its code it is stopped too. We did not run that.
@@ -18,12 +17,14 @@ A build from before takes the request for a drain's. It stops the room to hand i
 The fix disarmed `TestAZombieCommitsNothing`: its zombie was stopped before it could write, so the mutant without the store's check of epochs survived. That zombie is now hidden from its successor.
 
 A model that tested this fix found the same after a drain that failed. The next claim names the successor, so nobody told the first owner, which went on while clients sent to it.
-It knows that it was replaced, so it now stops after 3 s with the store up and no handoff under way. `TestAnOwnerWhoseDrainFailedStopsThoughClientsStay` failed before.
+Stopping it after 3 s caused [171](171-stranded-owner-stops.md). The log now lists the owners that may still run, which also covers a successor that dies before it has got through.
+`TestAnOwnerWhoseDrainFailedStopsThoughClientsStay` and `TestAnOwnerHearsFromALaterOneIfItsSuccessorDies` failed before.
 
 Another found that the fix silenced a call whose gateways were cut off with the owner. The owner stopped, and they could not learn of its successor. It now passes the claim on to them, as in a drain
 (`TestGatewaysThatAreCutOffWithAnOwnerLearnOfItsSuccessorFromIt`, which failed before).
 
-**What is left.** An owner that neither the store nor its successor can reach, and whose clients bring no proof, cannot tell that from an outage of the store, which media must outlast.
-The same holds if the successor dies before it has got through, and for an owner whose drain fails as it loses the store.
+**What is left has no fix.** Take an owner that nothing reaches which knows of the new claim, and the same owner in an outage of the store with its other links down. It is sent the same bytes at the same times in both,
+so it does the same in both, and P7 says that it forwards in the second. Nor can the removal wait until the old owner has stopped: a dead worker looks the same from outside, so no room could remove anybody after a crash.
+`TestAnOwnerThatNoServerCanReachStops` is marked as expected to fail.
 
 **Cost.** Each successor of a dead worker dials its address some 150 times. Somebody without signalling loses media half a second after such a takeover, as after a crash.

@@ -1,17 +1,18 @@
-# 171. A room falls silent if its drain begins as most workers lose the store
+# 171. A room fell silent if its drain began as most workers lost the store
 
-**Open.** The last fix of [29](029-zombie-keeps-the-removed.md) caused it.
-
-**Found by** a model that tested that fix, with a matrix of partitions.
+**Found by** a model that tested the fix of [29](029-zombie-keeps-the-removed.md), which caused it, with a matrix of partitions.
 
 **Showed as** 7.9 s of silence in a cut of 12 s, in 6 runs of 6. Two workers of three lost the store 50 ms after the third began to drain. 024a566 had gaps of under 60 ms.
+A call also fell silent if its owner lost the store while gateways reached no other worker.
 
-**Cause.** The room is claimed for a worker that never hears of it. Gateways still hear that one, so the guard against mass silence does not fail it. The old owner has the store, takes the drain for failed after 3 s, and stops.
+**Cause.** An owner was stopped by a timer, or by the mere start of its successor. Neither shows that anybody else can serve its people.
 
-**Why the fix of 29 stays.** Without it a removed person can be heard for as long as an index block lasts. That is worse than silence.
+**Fix.** [An owner stops when somebody else serves the room.](../zombies.md#who-stops-whom) The timer is gone.
 
-**Untried.** Stop only once somebody else is known to run the room: the successor has asked, a client has shown a proof, or the store has told of a later claim. The store would have to tell the owner before last.
+**Tests.** `TestAnOwnerGoesOnWhileItsSuccessorHasLostTheStore` and `TestAnOwnerGoesOnUntilAGatewayReachesItsSuccessor` failed before. The first now checks the sound, and not only that an owner exists.
 
-**Also.** If an owner loses the store while gateways reach no other worker, its successor now evicts it, and nobody can be routed to the successor. 024a566 kept that call's media.
+**Wrong guesses.** Stopping at any later claim fails if the second successor is cut off too. Counting a log's last claims as they commit fails too, since the store copies old logs forward as plain records.
 
-**Test.** `TestAnOwnerGoesOnWhileItsSuccessorHasLostTheStore`, marked as expected to fail.
+**Cost.** An owner whose drain has stalled sends the store a message or two a second.
+
+**Limit.** Such an owner can commit nothing, and gateways that have the store do not go back to it. So its slots cannot roll, and its streams end with their blocks: after 35 s for HD video. That is as in 024a566.

@@ -29,10 +29,13 @@ const (
 type HandoffRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Room  string                 `protobuf:"bytes,1,opt,name=room,proto3" json:"room,omitempty"`
-	// The successor's. Its epoch must directly follow the old owner's.
+	// The successor's. Its epoch must directly follow the old owner's, or name that as previous_epoch.
+	// With a failure as its cause, it stops the old owner.
 	Claim *logpb.Claim `protobuf:"bytes,2,opt,name=claim,proto3" json:"claim,omitempty"`
 	// The sender numbers its streams, and keeps the link when this one, which is 0, ends.
-	Shared        bool `protobuf:"varint,3,opt,name=shared,proto3" json:"shared,omitempty"`
+	Shared bool `protobuf:"varint,3,opt,name=shared,proto3" json:"shared,omitempty"`
+	// In place of claim: the old owner only passes this one on to its gateways, and forwards on.
+	Notice        *logpb.Claim `protobuf:"bytes,4,opt,name=notice,proto3" json:"notice,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -86,6 +89,13 @@ func (x *HandoffRequest) GetShared() bool {
 		return x.Shared
 	}
 	return false
+}
+
+func (x *HandoffRequest) GetNotice() *logpb.Claim {
+	if x != nil {
+		return x.Notice
+	}
+	return nil
 }
 
 type Handoff struct {
@@ -1488,11 +1498,12 @@ var File_clusterpb_handoff_proto protoreflect.FileDescriptor
 
 const file_clusterpb_handoff_proto_rawDesc = "" +
 	"\n" +
-	"\x17clusterpb/handoff.proto\x12\x0flantern.cluster\x1a\x12logpb/record.proto\"f\n" +
+	"\x17clusterpb/handoff.proto\x12\x0flantern.cluster\x1a\x12logpb/record.proto\"\x92\x01\n" +
 	"\x0eHandoffRequest\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12(\n" +
 	"\x05claim\x18\x02 \x01(\v2\x12.lantern.log.ClaimR\x05claim\x12\x16\n" +
-	"\x06shared\x18\x03 \x01(\bR\x06shared\"\xb9\x02\n" +
+	"\x06shared\x18\x03 \x01(\bR\x06shared\x12*\n" +
+	"\x06notice\x18\x04 \x01(\v2\x12.lantern.log.ClaimR\x06notice\"\xb9\x02\n" +
 	"\aHandoff\x122\n" +
 	"\aprecopy\x18\x01 \x01(\v2\x16.lantern.cluster.PartsH\x00R\aprecopy\x12\x16\n" +
 	"\x05ready\x18\x02 \x01(\bH\x00R\x05ready\x12=\n" +
@@ -1652,27 +1663,28 @@ var file_clusterpb_handoff_proto_goTypes = []any{
 }
 var file_clusterpb_handoff_proto_depIdxs = []int32{
 	17, // 0: lantern.cluster.HandoffRequest.claim:type_name -> lantern.log.Claim
-	2,  // 1: lantern.cluster.Handoff.precopy:type_name -> lantern.cluster.Parts
-	2,  // 2: lantern.cluster.Handoff.handoff_state:type_name -> lantern.cluster.Parts
-	3,  // 3: lantern.cluster.Handoff.relay:type_name -> lantern.cluster.Relay
-	0,  // 4: lantern.cluster.Handoff.request:type_name -> lantern.cluster.HandoffRequest
-	4,  // 5: lantern.cluster.Relay.datagrams:type_name -> lantern.cluster.Datagram
-	6,  // 6: lantern.cluster.HandoffState.members:type_name -> lantern.cluster.MemberState
-	13, // 7: lantern.cluster.HandoffState.layers:type_name -> lantern.cluster.LayerState
-	16, // 8: lantern.cluster.HandoffState.demands:type_name -> lantern.cluster.HandoffState.DemandsEntry
-	7,  // 9: lantern.cluster.MemberState.slots:type_name -> lantern.cluster.SlotState
-	12, // 10: lantern.cluster.MemberState.inbound:type_name -> lantern.cluster.InboundState
-	9,  // 11: lantern.cluster.SlotState.indexes:type_name -> lantern.cluster.IndexState
-	11, // 12: lantern.cluster.SlotState.segments:type_name -> lantern.cluster.Segment
-	8,  // 13: lantern.cluster.SlotState.allowed:type_name -> lantern.cluster.Quality
-	10, // 14: lantern.cluster.InboundState.window:type_name -> lantern.cluster.Window
-	15, // 15: lantern.cluster.LayerState.packets:type_name -> lantern.cluster.CachedPacket
-	14, // 16: lantern.cluster.LayerState.timeline:type_name -> lantern.cluster.Timeline
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	17, // 1: lantern.cluster.HandoffRequest.notice:type_name -> lantern.log.Claim
+	2,  // 2: lantern.cluster.Handoff.precopy:type_name -> lantern.cluster.Parts
+	2,  // 3: lantern.cluster.Handoff.handoff_state:type_name -> lantern.cluster.Parts
+	3,  // 4: lantern.cluster.Handoff.relay:type_name -> lantern.cluster.Relay
+	0,  // 5: lantern.cluster.Handoff.request:type_name -> lantern.cluster.HandoffRequest
+	4,  // 6: lantern.cluster.Relay.datagrams:type_name -> lantern.cluster.Datagram
+	6,  // 7: lantern.cluster.HandoffState.members:type_name -> lantern.cluster.MemberState
+	13, // 8: lantern.cluster.HandoffState.layers:type_name -> lantern.cluster.LayerState
+	16, // 9: lantern.cluster.HandoffState.demands:type_name -> lantern.cluster.HandoffState.DemandsEntry
+	7,  // 10: lantern.cluster.MemberState.slots:type_name -> lantern.cluster.SlotState
+	12, // 11: lantern.cluster.MemberState.inbound:type_name -> lantern.cluster.InboundState
+	9,  // 12: lantern.cluster.SlotState.indexes:type_name -> lantern.cluster.IndexState
+	11, // 13: lantern.cluster.SlotState.segments:type_name -> lantern.cluster.Segment
+	8,  // 14: lantern.cluster.SlotState.allowed:type_name -> lantern.cluster.Quality
+	10, // 15: lantern.cluster.InboundState.window:type_name -> lantern.cluster.Window
+	15, // 16: lantern.cluster.LayerState.packets:type_name -> lantern.cluster.CachedPacket
+	14, // 17: lantern.cluster.LayerState.timeline:type_name -> lantern.cluster.Timeline
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_handoff_proto_init() }

@@ -2192,7 +2192,9 @@ type Revoke struct {
 	// The room's newest claim; unset if the room is gone.
 	Claim *logpb.Claim `protobuf:"bytes,3,opt,name=claim,proto3" json:"claim,omitempty"`
 	// The shard's era. It tells a room that ended from one that was lost with the store.
-	Era           uint32 `protobuf:"varint,4,opt,name=era,proto3" json:"era,omitempty"`
+	Era uint32 `protobuf:"varint,4,opt,name=era,proto3" json:"era,omitempty"`
+	// In answer to a Release: no later owner has written an entry.
+	Unwritten     bool `protobuf:"varint,5,opt,name=unwritten,proto3" json:"unwritten,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2253,6 +2255,13 @@ func (x *Revoke) GetEra() uint32 {
 		return x.Era
 	}
 	return 0
+}
+
+func (x *Revoke) GetUnwritten() bool {
+	if x != nil {
+		return x.Unwritten
+	}
+	return false
 }
 
 // Append adds entries at a position. Those that the log already has under this
@@ -3716,12 +3725,13 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\bPrepared\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
-	"\bposition\x18\x03 \x01(\x04R\bposition\"n\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\"\x8c\x01\n" +
 	"\x06Revoke\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12(\n" +
 	"\x05claim\x18\x03 \x01(\v2\x12.lantern.log.ClaimR\x05claim\x12\x10\n" +
-	"\x03era\x18\x04 \x01(\rR\x03era\"\xbc\x01\n" +
+	"\x03era\x18\x04 \x01(\rR\x03era\x12\x1c\n" +
+	"\tunwritten\x18\x05 \x01(\bR\tunwritten\"\xbc\x01\n" +
 	"\x06Append\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +

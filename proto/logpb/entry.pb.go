@@ -1727,7 +1727,9 @@ type State struct {
 	BudgetUntilUs int64 `protobuf:"varint,80,opt,name=budget_until_us,json=budgetUntilUs,proto3" json:"budget_until_us,omitempty"`
 	// Those whom a new era put out and who have yet to come back, by identity: ADMITTED
 	// for one who had a seat, and WAITING for a guest. From version 3.
-	Returning     []*signalpb.Guest `protobuf:"bytes,81,rep,name=returning,proto3" json:"returning,omitempty"`
+	Returning []*signalpb.Guest `protobuf:"bytes,81,rep,name=returning,proto3" json:"returning,omitempty"`
+	// The last few, oldest first. No decision depends on them.
+	Predecessors  []*Predecessor `protobuf:"bytes,90,rep,name=predecessors,proto3" json:"predecessors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1979,6 +1981,93 @@ func (x *State) GetReturning() []*signalpb.Guest {
 	return nil
 }
 
+func (x *State) GetPredecessors() []*Predecessor {
+	if x != nil {
+		return x.Predecessors
+	}
+	return nil
+}
+
+// Predecessor is an earlier owner that may still be forwarding.
+type Predecessor struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Worker *Worker                `protobuf:"bytes,1,opt,name=worker,proto3" json:"worker,omitempty"`
+	Epoch  uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The time of the claim that replaced it.
+	ReplacedUs int64 `protobuf:"varint,3,opt,name=replaced_us,json=replacedUs,proto3" json:"replaced_us,omitempty"`
+	// It stops before the present owner starts: only drains, or claims for the same worker, have followed.
+	HandingOver bool `protobuf:"varint,4,opt,name=handing_over,json=handingOver,proto3" json:"handing_over,omitempty"`
+	// Something has been decided since that it would not enforce.
+	Overruled     bool `protobuf:"varint,5,opt,name=overruled,proto3" json:"overruled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Predecessor) Reset() {
+	*x = Predecessor{}
+	mi := &file_logpb_entry_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Predecessor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Predecessor) ProtoMessage() {}
+
+func (x *Predecessor) ProtoReflect() protoreflect.Message {
+	mi := &file_logpb_entry_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Predecessor.ProtoReflect.Descriptor instead.
+func (*Predecessor) Descriptor() ([]byte, []int) {
+	return file_logpb_entry_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Predecessor) GetWorker() *Worker {
+	if x != nil {
+		return x.Worker
+	}
+	return nil
+}
+
+func (x *Predecessor) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Predecessor) GetReplacedUs() int64 {
+	if x != nil {
+		return x.ReplacedUs
+	}
+	return 0
+}
+
+func (x *Predecessor) GetHandingOver() bool {
+	if x != nil {
+		return x.HandingOver
+	}
+	return false
+}
+
+func (x *Predecessor) GetOverruled() bool {
+	if x != nil {
+		return x.Overruled
+	}
+	return false
+}
+
 // Break is a claim before which the log may have lost records.
 type Break struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1990,7 +2079,7 @@ type Break struct {
 
 func (x *Break) Reset() {
 	*x = Break{}
-	mi := &file_logpb_entry_proto_msgTypes[17]
+	mi := &file_logpb_entry_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2002,7 +2091,7 @@ func (x *Break) String() string {
 func (*Break) ProtoMessage() {}
 
 func (x *Break) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[17]
+	mi := &file_logpb_entry_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2015,7 +2104,7 @@ func (x *Break) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Break.ProtoReflect.Descriptor instead.
 func (*Break) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{17}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Break) GetEpoch() uint64 {
@@ -2056,7 +2145,7 @@ type Former struct {
 
 func (x *Former) Reset() {
 	*x = Former{}
-	mi := &file_logpb_entry_proto_msgTypes[18]
+	mi := &file_logpb_entry_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2068,7 +2157,7 @@ func (x *Former) String() string {
 func (*Former) ProtoMessage() {}
 
 func (x *Former) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[18]
+	mi := &file_logpb_entry_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2081,7 +2170,7 @@ func (x *Former) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Former.ProtoReflect.Descriptor instead.
 func (*Former) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{18}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Former) GetIdentity() string {
@@ -2172,7 +2261,7 @@ type Removal struct {
 
 func (x *Removal) Reset() {
 	*x = Removal{}
-	mi := &file_logpb_entry_proto_msgTypes[19]
+	mi := &file_logpb_entry_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2184,7 +2273,7 @@ func (x *Removal) String() string {
 func (*Removal) ProtoMessage() {}
 
 func (x *Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[19]
+	mi := &file_logpb_entry_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2197,7 +2286,7 @@ func (x *Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removal.ProtoReflect.Descriptor instead.
 func (*Removal) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{19}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Removal) GetIdentity() string {
@@ -2249,7 +2338,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_logpb_entry_proto_msgTypes[20]
+	mi := &file_logpb_entry_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2261,7 +2350,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[20]
+	mi := &file_logpb_entry_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2274,7 +2363,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{20}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Command) GetId() uint64 {
@@ -2347,7 +2436,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_logpb_entry_proto_msgTypes[21]
+	mi := &file_logpb_entry_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2359,7 +2448,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[21]
+	mi := &file_logpb_entry_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2372,7 +2461,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{21}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Member) GetParticipant() *signalpb.Participant {
@@ -2512,7 +2601,7 @@ var File_logpb_entry_proto protoreflect.FileDescriptor
 
 const file_logpb_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x11logpb/entry.proto\x12\vlantern.log\x1a\x13signalpb/room.proto\"\xa4\b\n" +
+	"\x11logpb/entry.proto\x12\vlantern.log\x1a\x12logpb/record.proto\x1a\x13signalpb/room.proto\"\xa4\b\n" +
 	"\x05Entry\x12+\n" +
 	"\x05event\x18\x01 \x01(\v2\x15.lantern.signal.EventR\x05event\x12/\n" +
 	"\x06opened\x18\x02 \x01(\v2\x15.lantern.log.SettingsH\x00R\x06opened\x12<\n" +
@@ -2659,7 +2748,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\ttimestamp\x18\x06 \x01(\rR\ttimestamp\x12\x17\n" +
 	"\atime_us\x18\a \x01(\x03R\x06timeUs\x12\x16\n" +
 	"\x06paused\x18\b \x01(\bR\x06paused\x12%\n" +
-	"\x0eparameter_sets\x18\t \x01(\fR\rparameterSets\"\xa7\t\n" +
+	"\x0eparameter_sets\x18\t \x01(\fR\rparameterSets\"\xe5\t\n" +
 	"\x05State\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x121\n" +
@@ -2693,7 +2782,15 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\adecided\x18F \x03(\v2\x13.lantern.log.FormerR\adecided\x12\x1a\n" +
 	"\battended\x18G \x03(\x06R\battended\x12&\n" +
 	"\x0fbudget_until_us\x18P \x01(\x03R\rbudgetUntilUs\x123\n" +
-	"\treturning\x18Q \x03(\v2\x15.lantern.signal.GuestR\treturning\"9\n" +
+	"\treturning\x18Q \x03(\v2\x15.lantern.signal.GuestR\treturning\x12<\n" +
+	"\fpredecessors\x18Z \x03(\v2\x18.lantern.log.PredecessorR\fpredecessors\"\xb2\x01\n" +
+	"\vPredecessor\x12+\n" +
+	"\x06worker\x18\x01 \x01(\v2\x13.lantern.log.WorkerR\x06worker\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1f\n" +
+	"\vreplaced_us\x18\x03 \x01(\x03R\n" +
+	"replacedUs\x12!\n" +
+	"\fhanding_over\x18\x04 \x01(\bR\vhandingOver\x12\x1c\n" +
+	"\toverruled\x18\x05 \x01(\bR\toverruled\"9\n" +
 	"\x05Break\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\"\xc6\x04\n" +
@@ -2771,7 +2868,7 @@ func file_logpb_entry_proto_rawDescGZIP() []byte {
 	return file_logpb_entry_proto_rawDescData
 }
 
-var file_logpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_logpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_logpb_entry_proto_goTypes = []any{
 	(*Entry)(nil),                 // 0: lantern.log.Entry
 	(*Stay)(nil),                  // 1: lantern.log.Stay
@@ -2790,48 +2887,50 @@ var file_logpb_entry_proto_goTypes = []any{
 	(*Block)(nil),                 // 14: lantern.log.Block
 	(*Inbound)(nil),               // 15: lantern.log.Inbound
 	(*State)(nil),                 // 16: lantern.log.State
-	(*Break)(nil),                 // 17: lantern.log.Break
-	(*Former)(nil),                // 18: lantern.log.Former
-	(*Removal)(nil),               // 19: lantern.log.Removal
-	(*Command)(nil),               // 20: lantern.log.Command
-	(*Member)(nil),                // 21: lantern.log.Member
-	nil,                           // 22: lantern.log.Former.AdminAttributesEntry
-	nil,                           // 23: lantern.log.Former.RulingsEntry
-	nil,                           // 24: lantern.log.Member.RulingsEntry
-	(*signalpb.Event)(nil),        // 25: lantern.signal.Event
-	(*signalpb.Transport)(nil),    // 26: lantern.signal.Transport
-	(*signalpb.Grants)(nil),       // 27: lantern.signal.Grants
-	(*signalpb.GrantsChange)(nil), // 28: lantern.signal.GrantsChange
-	(*signalpb.Guest)(nil),        // 29: lantern.signal.Guest
-	(*signalpb.Track)(nil),        // 30: lantern.signal.Track
-	(signalpb.End_Reason)(0),      // 31: lantern.signal.End.Reason
-	(*signalpb.Policy)(nil),       // 32: lantern.signal.Policy
-	(signalpb.Source)(0),          // 33: lantern.signal.Source
-	(*signalpb.Participant)(nil),  // 34: lantern.signal.Participant
-	(*signalpb.Subscription)(nil), // 35: lantern.signal.Subscription
+	(*Predecessor)(nil),           // 17: lantern.log.Predecessor
+	(*Break)(nil),                 // 18: lantern.log.Break
+	(*Former)(nil),                // 19: lantern.log.Former
+	(*Removal)(nil),               // 20: lantern.log.Removal
+	(*Command)(nil),               // 21: lantern.log.Command
+	(*Member)(nil),                // 22: lantern.log.Member
+	nil,                           // 23: lantern.log.Former.AdminAttributesEntry
+	nil,                           // 24: lantern.log.Former.RulingsEntry
+	nil,                           // 25: lantern.log.Member.RulingsEntry
+	(*signalpb.Event)(nil),        // 26: lantern.signal.Event
+	(*signalpb.Transport)(nil),    // 27: lantern.signal.Transport
+	(*signalpb.Grants)(nil),       // 28: lantern.signal.Grants
+	(*signalpb.GrantsChange)(nil), // 29: lantern.signal.GrantsChange
+	(*signalpb.Guest)(nil),        // 30: lantern.signal.Guest
+	(*signalpb.Track)(nil),        // 31: lantern.signal.Track
+	(signalpb.End_Reason)(0),      // 32: lantern.signal.End.Reason
+	(*signalpb.Policy)(nil),       // 33: lantern.signal.Policy
+	(*Worker)(nil),                // 34: lantern.log.Worker
+	(signalpb.Source)(0),          // 35: lantern.signal.Source
+	(*signalpb.Participant)(nil),  // 36: lantern.signal.Participant
+	(*signalpb.Subscription)(nil), // 37: lantern.signal.Subscription
 }
 var file_logpb_entry_proto_depIdxs = []int32{
-	25, // 0: lantern.log.Entry.event:type_name -> lantern.signal.Event
+	26, // 0: lantern.log.Entry.event:type_name -> lantern.signal.Event
 	4,  // 1: lantern.log.Entry.opened:type_name -> lantern.log.Settings
 	5,  // 2: lantern.log.Entry.credentials:type_name -> lantern.log.Credentials
-	26, // 3: lantern.log.Entry.transport:type_name -> lantern.signal.Transport
+	27, // 3: lantern.log.Entry.transport:type_name -> lantern.signal.Transport
 	10, // 4: lantern.log.Entry.keys:type_name -> lantern.log.Keys
 	11, // 5: lantern.log.Entry.checkpoint:type_name -> lantern.log.Checkpoint
 	3,  // 6: lantern.log.Entry.presence:type_name -> lantern.log.Presence
 	6,  // 7: lantern.log.Entry.override:type_name -> lantern.log.Override
 	9,  // 8: lantern.log.Entry.guest:type_name -> lantern.log.Guest
 	1,  // 9: lantern.log.Entry.stays:type_name -> lantern.log.Stay
-	27, // 10: lantern.log.Stay.grants:type_name -> lantern.signal.Grants
-	27, // 11: lantern.log.Credentials.grants:type_name -> lantern.signal.Grants
-	26, // 12: lantern.log.Credentials.transport:type_name -> lantern.signal.Transport
+	28, // 10: lantern.log.Stay.grants:type_name -> lantern.signal.Grants
+	28, // 11: lantern.log.Credentials.grants:type_name -> lantern.signal.Grants
+	27, // 12: lantern.log.Credentials.transport:type_name -> lantern.signal.Transport
 	6,  // 13: lantern.log.Credentials.override:type_name -> lantern.log.Override
-	27, // 14: lantern.log.Override.signed:type_name -> lantern.signal.Grants
-	28, // 15: lantern.log.Override.change:type_name -> lantern.signal.GrantsChange
-	27, // 16: lantern.log.Override.decided_for:type_name -> lantern.signal.Grants
+	28, // 14: lantern.log.Override.signed:type_name -> lantern.signal.Grants
+	29, // 15: lantern.log.Override.change:type_name -> lantern.signal.GrantsChange
+	28, // 16: lantern.log.Override.decided_for:type_name -> lantern.signal.Grants
 	7,  // 17: lantern.log.Override.superseded:type_name -> lantern.log.Superseded
-	28, // 18: lantern.log.Superseded.denials:type_name -> lantern.signal.GrantsChange
-	27, // 19: lantern.log.Superseded.decided_for:type_name -> lantern.signal.Grants
-	29, // 20: lantern.log.Guest.guest:type_name -> lantern.signal.Guest
+	29, // 18: lantern.log.Superseded.denials:type_name -> lantern.signal.GrantsChange
+	28, // 19: lantern.log.Superseded.decided_for:type_name -> lantern.signal.Grants
+	30, // 20: lantern.log.Guest.guest:type_name -> lantern.signal.Guest
 	12, // 21: lantern.log.Checkpoint.progress:type_name -> lantern.log.Progress
 	13, // 22: lantern.log.Progress.slots:type_name -> lantern.log.Slot
 	15, // 23: lantern.log.Progress.inbound:type_name -> lantern.log.Inbound
@@ -2839,38 +2938,40 @@ var file_logpb_entry_proto_depIdxs = []int32{
 	14, // 25: lantern.log.Slot.rtx:type_name -> lantern.log.Block
 	14, // 26: lantern.log.Slot.rtcp:type_name -> lantern.log.Block
 	4,  // 27: lantern.log.State.settings:type_name -> lantern.log.Settings
-	21, // 28: lantern.log.State.members:type_name -> lantern.log.Member
-	30, // 29: lantern.log.State.tracks:type_name -> lantern.signal.Track
-	20, // 30: lantern.log.State.commands:type_name -> lantern.log.Command
-	31, // 31: lantern.log.State.end_reason:type_name -> lantern.signal.End.Reason
-	19, // 32: lantern.log.State.removals:type_name -> lantern.log.Removal
-	18, // 33: lantern.log.State.formers:type_name -> lantern.log.Former
-	32, // 34: lantern.log.State.policy:type_name -> lantern.signal.Policy
+	22, // 28: lantern.log.State.members:type_name -> lantern.log.Member
+	31, // 29: lantern.log.State.tracks:type_name -> lantern.signal.Track
+	21, // 30: lantern.log.State.commands:type_name -> lantern.log.Command
+	32, // 31: lantern.log.State.end_reason:type_name -> lantern.signal.End.Reason
+	20, // 32: lantern.log.State.removals:type_name -> lantern.log.Removal
+	19, // 33: lantern.log.State.formers:type_name -> lantern.log.Former
+	33, // 34: lantern.log.State.policy:type_name -> lantern.signal.Policy
 	9,  // 35: lantern.log.State.guests:type_name -> lantern.log.Guest
 	2,  // 36: lantern.log.State.arrivals:type_name -> lantern.log.Arrivals
-	17, // 37: lantern.log.State.breaks:type_name -> lantern.log.Break
-	18, // 38: lantern.log.State.decided:type_name -> lantern.log.Former
-	29, // 39: lantern.log.State.returning:type_name -> lantern.signal.Guest
-	22, // 40: lantern.log.Former.admin_attributes:type_name -> lantern.log.Former.AdminAttributesEntry
-	6,  // 41: lantern.log.Former.override:type_name -> lantern.log.Override
-	33, // 42: lantern.log.Former.silenced:type_name -> lantern.signal.Source
-	23, // 43: lantern.log.Former.rulings:type_name -> lantern.log.Former.RulingsEntry
-	25, // 44: lantern.log.Command.outcome:type_name -> lantern.signal.Event
-	34, // 45: lantern.log.Member.participant:type_name -> lantern.signal.Participant
-	5,  // 46: lantern.log.Member.credentials:type_name -> lantern.log.Credentials
-	35, // 47: lantern.log.Member.subscriptions:type_name -> lantern.signal.Subscription
-	12, // 48: lantern.log.Member.progress:type_name -> lantern.log.Progress
-	6,  // 49: lantern.log.Member.override:type_name -> lantern.log.Override
-	33, // 50: lantern.log.Member.silenced:type_name -> lantern.signal.Source
-	33, // 51: lantern.log.Member.silenced_before:type_name -> lantern.signal.Source
-	24, // 52: lantern.log.Member.rulings:type_name -> lantern.log.Member.RulingsEntry
-	8,  // 53: lantern.log.Former.RulingsEntry.value:type_name -> lantern.log.Ruling
-	8,  // 54: lantern.log.Member.RulingsEntry.value:type_name -> lantern.log.Ruling
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	18, // 37: lantern.log.State.breaks:type_name -> lantern.log.Break
+	19, // 38: lantern.log.State.decided:type_name -> lantern.log.Former
+	30, // 39: lantern.log.State.returning:type_name -> lantern.signal.Guest
+	17, // 40: lantern.log.State.predecessors:type_name -> lantern.log.Predecessor
+	34, // 41: lantern.log.Predecessor.worker:type_name -> lantern.log.Worker
+	23, // 42: lantern.log.Former.admin_attributes:type_name -> lantern.log.Former.AdminAttributesEntry
+	6,  // 43: lantern.log.Former.override:type_name -> lantern.log.Override
+	35, // 44: lantern.log.Former.silenced:type_name -> lantern.signal.Source
+	24, // 45: lantern.log.Former.rulings:type_name -> lantern.log.Former.RulingsEntry
+	26, // 46: lantern.log.Command.outcome:type_name -> lantern.signal.Event
+	36, // 47: lantern.log.Member.participant:type_name -> lantern.signal.Participant
+	5,  // 48: lantern.log.Member.credentials:type_name -> lantern.log.Credentials
+	37, // 49: lantern.log.Member.subscriptions:type_name -> lantern.signal.Subscription
+	12, // 50: lantern.log.Member.progress:type_name -> lantern.log.Progress
+	6,  // 51: lantern.log.Member.override:type_name -> lantern.log.Override
+	35, // 52: lantern.log.Member.silenced:type_name -> lantern.signal.Source
+	35, // 53: lantern.log.Member.silenced_before:type_name -> lantern.signal.Source
+	25, // 54: lantern.log.Member.rulings:type_name -> lantern.log.Member.RulingsEntry
+	8,  // 55: lantern.log.Former.RulingsEntry.value:type_name -> lantern.log.Ruling
+	8,  // 56: lantern.log.Member.RulingsEntry.value:type_name -> lantern.log.Ruling
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_logpb_entry_proto_init() }
@@ -2878,6 +2979,7 @@ func file_logpb_entry_proto_init() {
 	if File_logpb_entry_proto != nil {
 		return
 	}
+	file_logpb_record_proto_init()
 	file_logpb_entry_proto_msgTypes[0].OneofWrappers = []any{
 		(*Entry_Opened)(nil),
 		(*Entry_Credentials)(nil),
@@ -2903,7 +3005,7 @@ func file_logpb_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_logpb_entry_proto_rawDesc), len(file_logpb_entry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -30,7 +30,7 @@ func (t *Term) announce(r *round, clock int64) {
 	for i, move := range r.Moves {
 		claim := r.Claims[i]
 		if previous := t.workers[claim.GetPrevious().GetId()]; previous != nil {
-			t.sendRevoke(revoke{previous, move.Room, claim.GetEpoch() - 1})
+			t.sendRevoke(revoke{to: previous, room: move.Room, epoch: claim.GetEpoch() - 1})
 		}
 		if owner := t.workers[claim.GetOwner().GetId()]; owner != nil {
 			t.assign(owner, owner.hello, t.table.Room(move.Room), r.loaded[i], clock)
@@ -86,7 +86,7 @@ func (t *Term) reload(worker *Peer, m *clusterpb.Reload) {
 func (t *Term) revokeStale(worker *Peer, sync *clusterpb.Sync) {
 	for _, h := range sync.GetHoldings() {
 		if !t.owns(worker, h) {
-			t.sendRevoke(revoke{worker, h.GetRoom(), h.GetEpoch()})
+			t.sendRevoke(revoke{to: worker, room: h.GetRoom(), epoch: h.GetEpoch()})
 		}
 	}
 }

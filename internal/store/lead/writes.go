@@ -28,6 +28,8 @@ type revoke struct {
 	to    sender
 	room  string
 	epoch uint64
+	// asked says that it answers a Release. Only that is worth a search of the log.
+	asked bool
 }
 
 func (t *Term) append(from *Peer, a *clusterpb.Append) {
@@ -69,7 +71,7 @@ func (t *Term) release(from *Peer, r *clusterpb.Release) {
 		t.Placer.Release(t.now, w.Room, r.GetReason() == clusterpb.Release_REASON_PANICKED)
 		return
 	}
-	t.round.revokes = append(t.round.revokes, revoke{from, w.Room, w.Epoch})
+	t.round.revokes = append(t.round.revokes, revoke{to: from, room: w.Room, epoch: w.Epoch, asked: true})
 }
 
 // delete removes a room, if the writer holds it.
@@ -86,7 +88,7 @@ func (t *Term) refuse(from *Peer, w roomlog.Writer, err error) {
 	switch {
 	case errors.Is(err, roomlog.ErrFenced):
 		t.round.Fenced++
-		t.round.revokes = append(t.round.revokes, revoke{from, w.Room, w.Epoch})
+		t.round.revokes = append(t.round.revokes, revoke{to: from, room: w.Room, epoch: w.Epoch})
 	case errors.Is(err, roomlog.ErrTooLarge) && !slices.ContainsFunc(t.full, func(f fullLog) bool { return f.Writer == w }):
 		t.round.Oversized = append(t.round.Oversized, w.Room)
 		t.full = append(t.full, fullLog{w, t.now})
@@ -122,7 +124,7 @@ func (t *Term) recordEnds() {
 func (t *Term) sendRevoke(r revoke) {
 	m := &clusterpb.Revoke{Room: r.room, Epoch: r.epoch, Era: t.table.Header().Era}
 	if room := t.table.Room(r.room); room != nil {
-		m.Claim = room.Claim
+		m.Claim, m.Unwritten = room.Claim, r.asked && room.UnwrittenAfter(r.epoch)
 	}
 	r.to.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Revoke{Revoke: m}})
 }
