@@ -14,4 +14,4 @@
 The kills are the first six of `scenarios/bench/recovery-light-kill.yaml`, the peak is `BenchmarkPeak` in `internal/store`, and the packets are `scenarios/shape-meetings.yaml`.
 
 The takeovers are not like for like. That scenario kills each of two workers every few seconds, so a restarted one is probably taken for a [crash loop](bugs/055-crash-loop-is-fed.md), and gets no rooms for balance.
-Each kill hits 45% more people, which is itself a cost. The packet path's ranges overlap, though its worst run is 5% below the old build's worst.
+Each kill hits 45% more people, which was [bug 262](bugs/262-crash-records-heap-rooms.md). The scenario has not been timed since its fix. The packet path's ranges overlap, though its worst run is 5% below the old build's worst.

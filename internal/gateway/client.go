@@ -145,13 +145,13 @@ func (c *client) Closed(lagged bool) {
 }
 
 // sweep ends a connection that has been silent for too long.
-func (c *client) sweep() {
-	c.Sweep()
+func (c *client) sweep(grace time.Duration) {
+	c.Sweep(grace)
 	limit := idleTimeout
 	if c.room.Load() == nil {
 		limit = helloTimeout
 	}
-	if time.Duration(c.silence.Add(1))*socket.SweepEvery > limit {
+	if time.Duration(c.silence.Add(1))*socket.SweepEvery > limit+grace {
 		c.evict(fmt.Sprintf("the connection was silent for %v", idleTimeout))
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/gateway/socket"
@@ -41,16 +40,15 @@ func (cs *clients) all() []*client {
 }
 
 // sweep applies the timeouts until ctx ends, and then closes what is still open. While the gateway
-// is behind, a client's silence may be input that is waiting for its turn, so it does not count.
-func (cs *clients) sweep(ctx context.Context, behind *atomic.Bool) {
+// is behind, a client's input may be waiting for its turn, so each timeout is longer by that wait.
+func (cs *clients) sweep(ctx context.Context, backlog backlog) {
 	for {
 		select {
 		case <-time.After(socket.SweepEvery):
-			if cs.senders.forget(time.Now()); behind.Load() {
-				continue
-			}
+			cs.senders.forget(time.Now())
+			_, delay := backlog()
 			for _, c := range cs.all() {
-				c.sweep()
+				c.sweep(delay)
 			}
 		case <-ctx.Done():
 			for _, c := range cs.all() {

@@ -194,8 +194,9 @@ func TestAGatewayThatIsBehindRefusesNewcomersAndServesThoseWhoAreIn(t *testing.T
 		c, _ := r.enter("r", 1)
 		r.behind.Store(int64(time.Second))
 		time.Sleep(2 * time.Second)
-		r.enter("r", 3)         // A delay that may pass keeps nobody out.
-		time.Sleep(time.Minute) // Nor is anybody taken for silent meanwhile.
+		r.enter("r", 3) // A delay that may pass keeps nobody out.
+		r.behind.Store(int64(time.Minute))
+		time.Sleep(time.Minute) // Nor is anybody taken for silent whose input may be waiting.
 		if got := r.join("r", false).closed(signalpb.Error_CODE_UNAVAILABLE); got.GetRetryAfterMs() == 0 {
 			t.Errorf("a newcomer got %v, with no time to retry", got)
 		}
@@ -213,6 +214,18 @@ func TestAGatewayThatIsBehindRefusesNewcomersAndServesThoseWhoAreIn(t *testing.T
 		r.behind.Store(0)
 		time.Sleep(100 * time.Millisecond)
 		r.enter("r", 2)
+	})
+}
+
+func TestAGatewayThatStaysBehindStillClosesDeadConnections(t *testing.T) {
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		c, _ := r.enter("r", 1)
+		stranger := r.dial()
+		r.behind.Store(int64(time.Second))
+		within(t, 18*time.Second, "the end of both", func() {
+			stranger.hungUp()
+			c.evicted("silent")
+		})
 	})
 }
 

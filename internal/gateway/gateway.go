@@ -186,7 +186,7 @@ func start(ctx context.Context, cfg Config, conns *connections, backlog backlog)
 	})
 	close(dialled)
 	go newWatch(g).run()
-	go g.clients.sweep(ctx, &g.health.behind)
+	go g.clients.sweep(ctx, backlog)
 	return g
 }
 

@@ -35,6 +35,9 @@ type health struct {
 	unlinked atomic.Bool
 	// everLinked means that some worker has answered since the gateway started.
 	everLinked atomic.Bool
+	// everCutOff means that the store has been out of reach while it may have served others. A gateway
+	// that has never had it can learn that only from a worker that a ticket names, and soon drops that link.
+	everCutOff atomic.Bool
 	// behind and overloaded say what the gateway sheds. See limits.go.
 	behind, overloaded atomic.Bool
 	progress           ops.Progress
@@ -59,7 +62,7 @@ func (g *gateway) ready() error {
 	}
 	for shard := range g.health.verdicts {
 		switch v, synced := g.health.verdict(shard), g.rooms.synced(shard); {
-		case v == shardCutOff, v == shardUnreachable && synced:
+		case v == shardCutOff, v == shardUnreachable && (synced || g.health.everCutOff.Load()):
 			return fmt.Errorf("store shard %d is %v, and may be up for others", shard+1, v)
 		case v == shardAvailable && !synced:
 			return fmt.Errorf("store shard %d has yet to send its directory", shard+1)
@@ -182,6 +185,9 @@ func (w *watch) judge(now time.Time, judging bool) {
 		}
 		if verdict(g.health.verdicts[shard].Swap(int32(j.verdict))) != j.verdict {
 			slog.Warn("a store shard is "+j.verdict.String(), "shard", shard, "workers_heard", e.heard, "workers_lost", e.lost())
+		}
+		if j.verdict == shardCutOff {
+			g.health.everCutOff.Store(true)
 		}
 		if j.verdict != shardAvailable {
 			unavailable++

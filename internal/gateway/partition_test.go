@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/gateway"
 	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -274,4 +275,41 @@ func TestAGatewayWhoseShardsAreRefusedServesNothingAndSaysWhy(t *testing.T) {
 		c.resume(r.url).evicted(why)
 		r.join("r", true).hungUp() // It may have committed through another gateway.
 	})
+}
+
+func TestAGatewayThatAloneHasNeverHadTheStoreStaysUnready(t *testing.T) {
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		c, _ := r.enter("r", 1)
+		r.startGateway(r.mistypedStore)
+		r.noticesDue = true
+		time.Sleep(10 * time.Second)
+		back := c.resume(r.url)
+		r.workers[0].next().accept(1)
+		back.attached()
+		time.Sleep(time.Second)
+		_ = back.ws.CloseNow()
+		for second := range 30 {
+			if r.isReady() {
+				t.Fatalf("it is ready %d s after the client that led it to a worker has gone", second)
+			}
+			time.Sleep(time.Second)
+		}
+	})
+}
+
+// Nothing tells it from a gateway that starts in an outage, which must be ready.
+func TestAGatewayWithAMistypedStoreIsNeverReady(t *testing.T) {
+	knownbug.Expect(t, "it is ready")
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		r.startGateway(r.mistypedStore)
+		if time.Sleep(10 * time.Second); r.isReady() {
+			t.Error("it is ready")
+		}
+	})
+}
+
+func (r *rig) mistypedStore(cfg *gateway.Config) {
+	nobody := r.network.Listen()
+	cfg.Shards = [][]string{{nobody.Addr().String()}}
+	must(r.t, nobody.Close())
 }

@@ -83,11 +83,15 @@ func (p *Placer) keepReserve() {
 	if r.exhausted = serving > 0 && (load >= fullLoad || r.exhausted && (load >= maxLoad || dip)); r.exhausted {
 		r.exhaustedAt = p.now
 	}
-	// A rush is stopped on less evidence, but only until its load shows. Workers then let it in slowly.
+	// A rush may yet fit, so it only waits until its load shows.
 	rushing := p.rushLoad()+p.margin() >= fullLoad && serving > 0
 	for _, w := range p.workers {
-		if w.alive() && (r.exhausted || rushing || w.full.lasted(p.now, fullPatience)) {
+		switch {
+		case !w.alive():
+		case r.exhausted || w.full.lasted(p.now, fullPatience):
 			p.plan.Full = append(p.plan.Full, w.ID)
+		case rushing:
+			p.plan.Rushed = append(p.plan.Rushed, w.ID)
 		}
 	}
 }

@@ -49,13 +49,23 @@ func TestOverloadedWorkerGetsNoNewRooms(t *testing.T) {
 	}
 }
 
-// refusing returns the workers that are told, within a moment, to refuse joins.
-func (f *fleet) refusing() (ids []uint64) {
+// admission returns the workers that are told, within a moment, to refuse joins, and those told to keep them waiting.
+func (f *fleet) admission() (full, rushed []uint64) {
 	for range fullEvery / TickEvery {
 		f.tick()
-		ids = append(ids, f.lastPlan.Full...)
+		full, rushed = append(full, f.lastPlan.Full...), append(rushed, f.lastPlan.Rushed...)
 	}
-	return ids
+	return full, rushed
+}
+
+func (f *fleet) refusing() []uint64 {
+	full, _ := f.admission()
+	return full
+}
+
+func (f *fleet) letsIn() bool {
+	full, rushed := f.admission()
+	return len(full)+len(rushed) == 0
 }
 
 func TestAdmissionKeepsTheLoadOfALostHostSpare(t *testing.T) {
@@ -196,7 +206,7 @@ func TestARushLetsInNoMoreThanTheSurvivorsCanCarry(t *testing.T) {
 	}
 	f.populate(30, 8)
 	people := 240
-	for ; len(f.refusing()) == 0; people += 20 {
+	for ; f.letsIn(); people += 20 {
 		for i := range 20 {
 			room := fmt.Sprint("room-", (people+i)%30)
 			f.resize(room, f.sizes[room]+1)
@@ -216,7 +226,7 @@ func TestARushThatFitsIsNotStopped(t *testing.T) {
 		if !f.create(fmt.Sprint(room), 10, 0) {
 			t.Fatalf("room %d was refused", room)
 		}
-		if f.tick(); len(f.lastPlan.Full) > 0 {
+		if f.tick(); len(f.lastPlan.Full)+len(f.lastPlan.Rushed) > 0 {
 			t.Fatalf("joins were refused at %d people", 10*room)
 		}
 	}
@@ -231,8 +241,32 @@ func TestATakeoverIsNoRush(t *testing.T) {
 	f.run(3 * rushMemory)
 	f.kill(f.members[0])
 	for range 50 {
-		if len(f.refusing()) > 0 {
+		if !f.letsIn() {
 			t.Fatalf("joins are refused at a load of %.2f", f.Census().Load)
 		}
+	}
+}
+
+// Listeners cost next to nothing, which no report can show until they are in.
+func TestARushOfCheapPeopleIsNeverRefused(t *testing.T) {
+	f := newFleet(t, 3)
+	f.populate(30, 10)
+	for _, m := range f.members {
+		m.cost = 0.003
+	}
+	f.run(3 * rushMemory)
+	for room := range 30 {
+		f.resize(fmt.Sprint("room-", room), 20)
+	}
+	for _, m := range f.members {
+		m.cost /= 2
+	}
+	for range 50 {
+		if len(f.refusing()) > 0 {
+			t.Fatalf("joins are refused, and the survivors of a loss would have a load of %.2f", f.members[0].cost*600/2)
+		}
+	}
+	if !f.letsIn() {
+		t.Error("joins still wait")
 	}
 }

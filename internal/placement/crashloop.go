@@ -2,6 +2,7 @@ package placement
 
 import (
 	"maps"
+	"slices"
 	"time"
 )
 
@@ -34,8 +35,15 @@ func (p *Placer) rememberDeath(w *worker) {
 	p.lastDeaths[name] = death
 }
 
-// unproven reports whether a worker has yet to outlast the last process of its name.
-func (p *Placer) unproven(w *worker) bool {
+func (p *Placer) findProven() {
+	p.anyProven = slices.ContainsFunc(p.workers, func(w *worker) bool { return w.serving() && !p.mayCrashAgain(w) })
+}
+
+// unproven reports whether rooms are safer elsewhere. If every worker may crash again, they are safest spread out.
+func (p *Placer) unproven(w *worker) bool { return p.anyProven && p.mayCrashAgain(w) }
+
+// mayCrashAgain reports whether a worker has yet to outlast the last process of its name.
+func (p *Placer) mayCrashAgain(w *worker) bool {
 	death, died := p.lastDeaths[w.identity.GetName()]
 	return died && death.worker != w.ID && p.now.Sub(w.Started) < death.proof
 }

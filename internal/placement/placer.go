@@ -65,8 +65,8 @@ type Plan struct {
 	// Listed and Unlisted are the changes to the workers that gateways should dial.
 	Listed   []*logpb.Worker
 	Unlisted []uint64
-	// Full lists the workers that must refuse joins for FullLife.
-	Full []uint64
+	// Full lists the workers that must refuse joins for FullLife, and Rushed those that must keep them waiting.
+	Full, Rushed []uint64
 	// Rest is how long the next Step can wait, if no news comes.
 	Rest time.Duration
 }
@@ -102,6 +102,8 @@ type Placer struct {
 	probations map[uint64]standing
 	// lastDeaths is by the workers' names.
 	lastDeaths map[string]lastDeath
+	// anyProven means that some worker that takes rooms is under no suspicion of a crash loop.
+	anyProven bool
 	// deaths counts the workers that closed or went silent in this term.
 	deaths int
 	// intensity is the fleet's load for each share of its seats in use.
@@ -159,6 +161,7 @@ func (p *Placer) Step(now time.Time, view []Observation, quorum int) Plan {
 	p.observe(now, view)
 	p.judge(quorum)
 	p.diagnose()
+	p.findProven()
 	p.keepReserve()
 	p.rehome()
 	p.prepare()

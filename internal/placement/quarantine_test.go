@@ -226,3 +226,25 @@ func TestARoomThatKillsSlowlyIsQuarantinedInASmallFleet(t *testing.T) {
 		t.Errorf("quarantined %v", f.alerts)
 	}
 }
+
+// As in scenarios/bench/recovery-light-kill.yaml.
+func TestWorkersThatHaveAllDiedYoungStillShareTheRooms(t *testing.T) {
+	f := newFleet(t, 0)
+	pair := []*member{f.add(named("a")), f.add(named("b"))}
+	f.run(time.Second)
+	f.populate(200, 20)
+	const kills = 20
+	hit := 0
+	for range kills {
+		people, busiest := f.people(), 0
+		if people[pair[1]] > people[pair[0]] {
+			busiest = 1
+		}
+		hit += people[pair[busiest]]
+		pair[busiest] = f.restart(pair[busiest], 500*time.Millisecond)
+		f.run(5500 * time.Millisecond)
+	}
+	if t.Log(hit / kills); hit/kills > 2800 {
+		t.Errorf("each kill hit %d people of 4000", hit/kills)
+	}
+}

@@ -30,6 +30,7 @@ type admissionQueue struct {
 
 	mu     sync.Mutex
 	tokens int
+	rush   rush
 	// rooms holds the joins that wait, and order the rooms' turns. waiting counts them all.
 	rooms   map[string][]queuedJoin
 	order   []string
@@ -45,6 +46,9 @@ func (j queuedJoin) abandoned() bool { return j.session.ended.Load() }
 
 // ready is false while its gateway's link has no space for a roster.
 func (j queuedJoin) ready() bool { return !j.session.gateway.conn.Full(j.session.room) }
+
+// returning reports a guest's repeat, which brings nobody new.
+func (j queuedJoin) returning() bool { return j.session.join.GetLife() != 0 }
 
 // newAdmissionQueue leaves half of the cores to the calls in progress, but has at least two turns on two cores.
 // With one, busy loops would slow a rush to 160 joins a second while a third of the CPU stood idle.
@@ -77,8 +81,15 @@ func (d *admissionQueue) beat(load float32) {
 	})
 	most := joinsPerTurn * cap(d.turns)
 	d.tokens = max(int(float32(most)*(1-load)), most/4) - int(d.queued.Load())
+	d.rush.beat(d.waiting > 0)
 	d.admit()
 	joinsWaiting.Set(float64(d.waiting))
+}
+
+func (d *admissionQueue) throttle(r rush) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.rush = r
 }
 
 // keep replaces a room's queue with what is left of it, and reports whether that is anything.
@@ -92,13 +103,15 @@ func (d *admissionQueue) keep(name string, left []queuedJoin) bool {
 
 // admit takes one join from each room in turn.
 func (d *admissionQueue) admit() {
+	mayEnter := func(j queuedJoin) bool { return (d.rush.allows() || j.returning()) && j.ready() }
 	for blocked := 0; d.tokens > 0 && blocked < len(d.order); {
 		name := d.order[0]
 		queue := d.rooms[name]
-		if i := slices.IndexFunc(queue, queuedJoin.ready); i < 0 {
+		if i := slices.IndexFunc(queue, mayEnter); i < 0 {
 			blocked++
 		} else {
 			queue[i].enter()
+			d.rush.count()
 			queue, d.tokens, blocked = slices.Delete(queue, i, i+1), d.tokens-1, 0
 		}
 		if d.order = d.order[1:]; d.keep(name, queue) {

@@ -103,8 +103,18 @@ func (h *heart) fromStore(shard int, m *clusterpb.FromStore) {
 	case m.GetWatch() != nil && shard == 0:
 		h.agent.Watch(m.GetWatch())
 	case m.GetFull() != nil && h.firstAvailable(shard):
-		h.worker.census.fullUntil.Store(int64(h.worker.now() + time.Duration(m.GetFull().GetValidMs())*time.Millisecond))
+		h.limitJoins(m.GetFull())
 	}
+}
+
+func (h *heart) limitJoins(full *clusterpb.Full) {
+	w, valid := h.worker, time.Duration(full.GetValidMs())*time.Millisecond
+	if full.GetWait() {
+		w.admissionQueue.throttle(holdRush(valid, w.plane.Load().People))
+		return
+	}
+	w.census.fullUntil.Store(int64(w.now() + valid))
+	w.admissionQueue.throttle(rush{}) // Those who wait are due their refusal.
 }
 
 // firstAvailable reports that no shard before this one is available.

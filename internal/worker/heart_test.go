@@ -18,7 +18,7 @@ func (s shardsUp) Available(shard int) bool { return s.up[shard] }
 func TestTheFirstShardThatIsUpSaysWhenAWorkerIsFull(t *testing.T) {
 	full := &clusterpb.FromStore{Kind: &clusterpb.FromStore_Full{Full: &clusterpb.Full{ValidMs: 500}}}
 	for _, firstIsUp := range []bool{true, false} {
-		h := heart{worker: &worker{store: shardsUp{up: []bool{firstIsUp, true}}, now: func() time.Duration { return 0 }}}
+		h := heart{worker: &worker{store: shardsUp{up: []bool{firstIsUp, true}}, now: func() time.Duration { return 0 }, admissionQueue: newAdmissionQueue(1)}}
 		h.fromStore(1, full)
 		if heeded := h.worker.census.fullUntil.Load() != 0; heeded == firstIsUp {
 			t.Errorf("the first shard is up: %v, and the second is heeded: %v", firstIsUp, heeded)

@@ -12,3 +12,5 @@ A planned move clears a room's row of crashes, since that owner survived it.
 **Test.** `TestAWorkerThatKeepsCrashingIsNotFedHealthyCalls`, `TestCrashesWithAGoodRunBetweenThemAreNotInARow`.
 
 **Cost.** After an innocent early death a worker stays underused for up to 5 minutes. The records are the leader's alone, so a new leader may feed a crash loop once more.
+
+**Later.** The rule heaped everybody on one worker if all had such a record: [bug 262](262-crash-records-heap-rooms.md).

@@ -30,3 +30,5 @@ So do joins that had been waiting in the queue.
 
 **Open.** The scenario itself has not been played again. Its quarter overshot little, since its late rooms stay small, so its gaps may owe more to [bug 85](085-bystanders-of-a-crash.md), or 0.8 may be too much for one core in a takeover.
 In that case raise `stormMargin`. No test is marked for it: it needs three full cores, and more than that for the clients, on a machine that runs nothing else.
+
+**Later.** That cost was a wrong answer, and is [bug 260](260-full-on-a-guess.md). A rush now waits.

@@ -13,4 +13,7 @@
 **Cost.** A script that waits for a drained worker to be ready must change. The changelog says so.
 
 **No fix.** A gateway with a mistyped `--store` is ready after 5 s. It hears nothing from any node, exactly as one that starts while the store is down, and that one must take resumes (P7).
-It can tell the two apart only once a resume leads it to a worker that has the store, and is then unready.
+Nor can it wait, unready, for a resume to show it an outage: behind a Kubernetes Service none would come. `TestAGatewayWithAMistypedStoreIsNeverReady` is expected to fail.
+
+It can tell the two apart once a resume leads it to a worker that has the store, and a rollout sends it resumes at once. It then turned unready, but forgot why 3 s after that client had left,
+so the rollout went on. It now stays unready until a store node answers (`TestAGatewayThatAloneHasNeverHadTheStoreStaysUnready` failed before).

@@ -564,7 +564,9 @@ func (x *RoomReach) GetLost() []uint32 {
 type Full struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// It lapses after this time, unless it is repeated.
-	ValidMs       uint32 `protobuf:"varint,1,opt,name=valid_ms,json=validMs,proto3" json:"valid_ms,omitempty"`
+	ValidMs uint32 `protobuf:"varint,1,opt,name=valid_ms,json=validMs,proto3" json:"valid_ms,omitempty"`
+	// The load is only projected, so joins wait until it has shown. An older worker refuses them.
+	Wait          bool `protobuf:"varint,2,opt,name=wait,proto3" json:"wait,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -604,6 +606,13 @@ func (x *Full) GetValidMs() uint32 {
 		return x.ValidMs
 	}
 	return 0
+}
+
+func (x *Full) GetWait() bool {
+	if x != nil {
+		return x.Wait
+	}
+	return false
 }
 
 var File_clusterpb_liveness_proto protoreflect.FileDescriptor
@@ -652,9 +661,10 @@ const file_clusterpb_liveness_proto_rawDesc = "" +
 	"\bvalid_ms\x18\x06 \x01(\rR\avalidMs\"3\n" +
 	"\tRoomReach\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x12\n" +
-	"\x04lost\x18\x02 \x03(\rR\x04lost\"!\n" +
+	"\x04lost\x18\x02 \x03(\rR\x04lost\"5\n" +
 	"\x04Full\x12\x19\n" +
-	"\bvalid_ms\x18\x01 \x01(\rR\avalidMsB0Z.github.com/lanternwork/lantern/proto/clusterpbb\x06proto3"
+	"\bvalid_ms\x18\x01 \x01(\rR\avalidMs\x12\x12\n" +
+	"\x04wait\x18\x02 \x01(\bR\x04waitB0Z.github.com/lanternwork/lantern/proto/clusterpbb\x06proto3"
 
 var (
 	file_clusterpb_liveness_proto_rawDescOnce sync.Once

@@ -158,8 +158,8 @@ func (s *Socket) hangUp(status []byte) {
 }
 
 // Sweep closes a socket whose client has stopped reading, or has not answered a Close frame.
-// It counts calls and not time, so that a gateway that was stopped blames no client for it.
-func (s *Socket) Sweep() {
+// It counts calls and not time, so that a gateway that was stopped blames no client for it. Grace is added to each limit.
+func (s *Socket) Sweep(grace time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	o, limit := &s.output, closeTimeout
@@ -168,7 +168,7 @@ func (s *Socket) Sweep() {
 	} else if o.phase == open {
 		return
 	}
-	if o.sweeps++; time.Duration(o.sweeps)*SweepEvery > limit {
+	if o.sweeps++; time.Duration(o.sweeps)*SweepEvery > limit+grace {
 		o.lagged = o.blocked
 		o.abandon()
 		s.flushLocked(tick.Prompt)

@@ -382,7 +382,7 @@ func TestAClientsCloseWaitsForTheFrameThatIsUnderWay(t *testing.T) {
 
 func (w *wire) sweepFor(length time.Duration) {
 	for range length / SweepEvery {
-		w.socket.Sweep()
+		w.socket.Sweep(0)
 		w.settle()
 	}
 }

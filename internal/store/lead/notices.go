@@ -10,8 +10,6 @@ import (
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
-var full = &clusterpb.FromStore{Kind: &clusterpb.FromStore_Full{Full: &clusterpb.Full{ValidMs: uint32(placement.FullLife.Milliseconds())}}}
-
 // notify tells workers what a plan has found. It follows the round's Assigns, so
 // that a successor has its room by the time it hears that no handoff state will come.
 func (t *Term) notify(plan *placement.Plan) {
@@ -20,9 +18,15 @@ func (t *Term) notify(plan *placement.Plan) {
 			t.tellSuccessors(v.Worker.GetId())
 		}
 	}
-	for _, id := range plan.Full {
+	t.tellFull(plan.Full, false)
+	t.tellFull(plan.Rushed, true)
+}
+
+func (t *Term) tellFull(workers []uint64, wait bool) {
+	for _, id := range workers {
 		if w := t.workers[id]; w != nil {
-			w.Send(full)
+			full := &clusterpb.Full{ValidMs: uint32(placement.FullLife.Milliseconds()), Wait: wait}
+			w.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Full{Full: full}})
 		}
 	}
 }

@@ -229,7 +229,7 @@ func (t *Term) SealWrites(force bool) []byte {
 // idle reports whether the round has nothing to send or to report.
 func (r *round) idle() bool {
 	return len(r.acks)+len(r.revokes)+len(r.calls)+len(r.prepares)+len(r.Verdicts)+
-		len(r.Full)+len(r.Listed)+len(r.Unlisted)+len(r.Quarantined)+len(r.Stalled)+len(r.Oversized)+len(r.Lowerings) == 0
+		len(r.Full)+len(r.Rushed)+len(r.Listed)+len(r.Unlisted)+len(r.Quarantined)+len(r.Stalled)+len(r.Oversized)+len(r.Lowerings) == 0
 }
 
 // Acknowledge tells writers that the oldest round's batch is committed. It does not

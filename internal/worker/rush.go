@@ -1,0 +1,36 @@
+package worker
+
+import "time"
+
+// After a hold, a worker grows by one person in rushShare each second, or by minRushRate people.
+// That leaves the store time to stop the rush again before it has overshot.
+const rushShare, minRushRate = 4, 50
+
+// rush keeps joins waiting while the store has yet to see what the last ones cost, and then paces them.
+// Its zero value lets everybody in.
+type rush struct {
+	// held and paced are what is left of each phase. The second lasts for as long as anybody waits, too.
+	held, paced time.Duration
+	people      int
+	credit      float64
+}
+
+func holdRush(length time.Duration, people int) rush {
+	return rush{held: length, paced: reopenSpan, people: people}
+}
+
+func (r *rush) beat(waiting bool) {
+	switch {
+	case r.held > 0:
+		r.held -= heartbeatInterval
+	case r.paced > heartbeatInterval || r.paced > 0 && waiting:
+		rate := float64(max(r.people/rushShare, minRushRate))
+		r.paced, r.credit = max(r.paced-heartbeatInterval, 1), min(r.credit+rate*heartbeatInterval.Seconds(), rate/10)
+	default:
+		*r = rush{}
+	}
+}
+
+func (r *rush) allows() bool { return r.paced == 0 || r.credit >= 1 }
+
+func (r *rush) count() { r.people, r.credit = r.people+1, max(r.credit-1, 0) }
