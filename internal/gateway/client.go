@@ -203,15 +203,6 @@ func (c *client) Offer(encoded []byte) {
 	}
 }
 
-// FlushUrgent shares the links' line, so it is kept for when the ordinary one is slow.
-func (c *client) FlushUrgent() {
-	if c.g.health.behind.Load() {
-		c.Socket.FlushUrgent()
-	} else {
-		c.Flush()
-	}
-}
-
 func (c *client) Attached(participant uint32, handoff time.Duration) {
 	if c.participant.Swap(participant) == 0 {
 		c.g.connections.prove(c.conn)

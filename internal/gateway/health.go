@@ -130,10 +130,10 @@ func (w *watch) run() {
 }
 
 // measureBacklog finds whether the gateway is behind. Just after a pause of the whole process
-// the delay is long whatever the load, so that counts for nothing.
+// the delay is long whatever the load, so no overload begins then. A starved process pauses often, so none ends either.
 func (w *watch) measureBacklog(now time.Time, judging bool) {
 	waiting, delay := w.g.backlog()
-	if delay <= behindAt || !judging {
+	if delay <= behindAt || !judging && !w.g.health.behind.Load() {
 		w.keptUp = now
 	}
 	w.g.health.behind.Store(w.keptUp != now)

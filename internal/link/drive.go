@@ -56,7 +56,7 @@ func (c *Conn) Drive(started func(), receive func(encoded []byte) error) error {
 // wake needs the link's lock.
 func (d *driver) wake() {
 	if d.link.output.hurry {
-		d.stream.Wake(tick.Urgent)
+		d.stream.Wake(tick.Link)
 	} else {
 		d.stream.Wake(tick.Prompt)
 	}
@@ -80,7 +80,7 @@ func (d *driver) read() error {
 		}
 		budget -= headerSize + len(encoded)
 	}
-	d.stream.Wake(tick.Urgent)
+	d.stream.Wake(tick.Link)
 	return nil
 }
 
@@ -94,7 +94,7 @@ func (d *driver) write() error {
 			return nil
 		}
 		if budget <= 0 {
-			d.stream.Wake(tick.Urgent)
+			d.stream.Wake(tick.Link)
 			return nil
 		}
 		n, err := d.link.conn.Write(d.batch[d.written:min(len(d.batch), d.written+turnSize)])

@@ -28,7 +28,9 @@ type conn struct {
 
 	// accepted says that it came from a listener, and so waits behind those that were dialled.
 	accepted bool
-	job      job
+	// greeted is set once input has come after Drive.
+	greeted atomic.Bool
+	job     job
 	// driver is set by Drive. output is then what has been gathered, or nil.
 	driver atomic.Pointer[func()]
 	output *[]byte
@@ -84,6 +86,9 @@ func (c *conn) notify(events uint32) {
 	}
 	switch driven := c.driver.Load() != nil; {
 	case driven && !c.accepted && (readable || writable):
+		c.Wake(Link)
+	// A client has no session until its first message is read. The pace of accepts bounds these.
+	case readable && driven && !c.greeted.Swap(true):
 		c.Wake(Urgent)
 	case readable && driven:
 		c.Wake(Prompt)

@@ -62,7 +62,15 @@ func Start(ctx context.Context) (*Poller, error) {
 }
 
 // Backlog returns how many connections wait to be served, and for how long the first prompt one has.
-func (p *Poller) Backlog() (waiting int, delay time.Duration) { return p.queue.backlog(time.Now()) }
+func (p *Poller) Backlog() (waiting int, delay time.Duration) {
+	return p.queue.backlog(Prompt, time.Now())
+}
+
+// late reports that a line is not being served on time.
+func (p *Poller) late(line Priority, now time.Time) bool {
+	_, delay := p.queue.backlog(line, now)
+	return delay > onTime
+}
 
 func (p *Poller) run(ctx context.Context) {
 	defer p.stop()
@@ -94,10 +102,14 @@ func (p *Poller) run(ctx context.Context) {
 	}
 }
 
-// allowAccepts lets new connections in at full pace only while those that are open are served on time.
+// allowAccepts lets new connections in at full pace only while those that are open are served on time,
+// and not at all while media waits.
 func (p *Poller) allowAccepts(now time.Time) {
+	if p.late(Urgent, now) {
+		return
+	}
 	allowed := cap(p.accepts)
-	if _, delay := p.queue.backlog(now); delay > onTime {
+	if p.late(Prompt, now) {
 		if now.Sub(p.granted) < acceptAtLeastEvery {
 			return
 		}
@@ -112,11 +124,7 @@ func (p *Poller) allowAccepts(now time.Time) {
 // the kernel, which costs this process nothing, and those that were given up are skipped.
 func (p *Poller) accept(from net.Listener) (net.Conn, error) {
 	waited := len(p.accepts) == 0
-	select {
-	case <-p.accepts:
-	case <-p.stopped:
-	}
-	for {
+	for p.awaitAccept(); ; {
 		accepted, err := from.(*net.TCPListener).AcceptTCP()
 		if err != nil {
 			signal(p.accepts)
@@ -124,6 +132,10 @@ func (p *Poller) accept(from net.Listener) (net.Conn, error) {
 		}
 		if waited && hungUp(accepted) {
 			_ = accepted.Close()
+			// Thousands of these may be next, and together they cost as much as a takeover.
+			if p.late(Urgent, time.Now()) {
+				p.awaitAccept()
+			}
 			continue
 		}
 		_ = accepted.SetKeepAlive(false) // Clients and HTTP have timeouts of their own.
@@ -132,6 +144,13 @@ func (p *Poller) accept(from net.Listener) (net.Conn, error) {
 			return conn, nil
 		}
 		slog.Warn("dropping a new connection", "error", err)
+	}
+}
+
+func (p *Poller) awaitAccept() {
+	select {
+	case <-p.accepts:
+	case <-p.stopped:
 	}
 }
 

@@ -1,7 +1,6 @@
 package tick
 
 import (
-	"cmp"
 	"runtime"
 	"sync"
 	"time"
@@ -15,8 +14,8 @@ const (
 	jobsPerYield, timePerYield = 128, 2 * time.Millisecond
 )
 
-// rota says which line is served at each turn. If it is empty, the most urgent job is.
-var rota = [...]Priority{Urgent, Prompt, Urgent, Bulk}
+// weights says how many turns each line gets for one that it leaves to all those after it.
+var weights = [...]int{Link: 1, Urgent: 15, Prompt: 3, Bulk: 1}
 
 // queue has jobs served in turn, by as few goroutines as keep up with them.
 type queue struct {
@@ -26,7 +25,6 @@ type queue struct {
 	lines   [Bulk + 1]line
 	waiting int
 	runners int
-	served  int
 }
 
 // job is something that can ask for turns. The queue's lock guards it.
@@ -41,7 +39,11 @@ type job struct {
 }
 
 // line is a list of jobs, oldest first.
-type line struct{ first, last *job }
+type line struct {
+	first, last *job
+	// turns counts those that it has had since it last gave way.
+	turns int
+}
 
 func (l *line) push(j *job) {
 	if j.previous, j.next = l.last, nil; l.last == nil {
@@ -136,14 +138,26 @@ func (q *queue) runSome() bool {
 func (q *queue) next() *job {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	j := cmp.Or(q.lines[rota[q.served%len(rota)]].first, q.lines[Urgent].first, q.lines[Prompt].first, q.lines[Bulk].first)
+	j := q.choose()
 	if j == nil {
 		q.runners--
 		return nil
 	}
 	q.dequeue(j)
-	q.served++
 	j.wanted, j.running = false, true
+	return j
+}
+
+// choose returns the first job of the line whose turn it is, or nil if all are empty.
+func (q *queue) choose() (j *job) {
+	for priority := range q.lines {
+		if l := &q.lines[priority]; l.first != nil {
+			j = l.first
+			if l.turns = (l.turns + 1) % (weights[priority] + 1); l.turns != 0 {
+				break
+			}
+		}
+	}
 	return j
 }
 
@@ -155,10 +169,10 @@ func (q *queue) finish(j *job) {
 	}
 }
 
-func (q *queue) backlog(now time.Time) (waiting int, delay time.Duration) {
+func (q *queue) backlog(line Priority, now time.Time) (waiting int, delay time.Duration) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if first := q.lines[Prompt].first; first != nil {
+	if first := q.lines[line].first; first != nil {
 		delay = now.Sub(first.since)
 	}
 	return q.waiting, delay

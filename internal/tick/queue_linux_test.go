@@ -33,11 +33,47 @@ func TestJobsAreServedOnceInTurnAndEachLineGetsItsShare(t *testing.T) {
 		q.add(jobs[name], Prompt)
 	}
 	for _, name := range "12345" {
-		q.add(jobs[name], Urgent)
+		q.add(jobs[name], Link)
 	}
 	q.add(jobs['a'], Bulk)
-	if q.run(); order != "1a2X3b4Y5cdZef" {
+	if q.run(); order != "1a2b3c4X5defYZ" {
 		t.Errorf("they ran in the order %s", order)
+	}
+}
+
+func TestWhatMediaWaitsForComesAfterLinksAndAheadOfNearlyAllElse(t *testing.T) {
+	q, order := stopped(), ""
+	add := func(priority Priority, name string, count int) {
+		for range count {
+			q.add(&job{server: serveFunc(func() { order += name })}, priority)
+		}
+	}
+	add(Prompt, "p", 2)
+	add(Urgent, "u", 20)
+	add(Link, "L", 1)
+	if q.run(); order != "Luuuuuuuuuuuuuuupuuuuup" {
+		t.Errorf("they ran in the order %s", order)
+	}
+}
+
+func TestOnlyAClientsFirstMessageIsUrgent(t *testing.T) {
+	p := &Poller{queue: stopped()}
+	c := newConn(p, -1, netip.AddrPort{}, netip.AddrPort{}, true)
+	c.Drive(func() {})
+	for turn, want := range []Priority{Urgent, Urgent, Prompt} {
+		if p.queue.lines[want].first != &c.job {
+			t.Errorf("turn %d has priority %d, want %d", turn, c.job.priority, want)
+		}
+		p.queue.run()
+		c.notify(unix.EPOLLIN)
+	}
+}
+
+func TestNoConnectionIsAcceptedWhileMediaWaits(t *testing.T) {
+	p := &Poller{queue: stopped(), accepts: make(chan struct{}, 8)}
+	p.queue.add(&job{server: serveFunc(func() {})}, Urgent)
+	if p.allowAccepts(time.Now().Add(time.Second)); len(p.accepts) > 0 {
+		t.Errorf("%d new connections may come", len(p.accepts))
 	}
 }
 

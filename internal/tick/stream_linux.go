@@ -12,7 +12,7 @@ var outputs = sync.Pool{New: func() any { return new([]byte) }}
 func (c *conn) Drive(serve func()) {
 	_ = c.SetDeadline(time.Time{})
 	c.driver.Store(&serve)
-	c.Wake(Prompt)
+	c.Wake(Urgent)
 }
 
 func (c *conn) Wake(priority Priority) { c.poller.queue.add(&c.job, priority) }

@@ -4,7 +4,8 @@
 // serves those that are ready, on more threads only if they are many, and then rests.
 //
 // When the process falls behind, the connections that it dialled are served first, then
-// those that it has accepted, in turn, and new ones last.
+// those that it has accepted, in turn, and new ones last. One that has got through
+// does not wait again for its first message to be read.
 package tick
 
 import (
@@ -69,11 +70,13 @@ func (r *ration) spend(b []byte, read func([]byte) (int, error)) (int, error) {
 type Priority uint8
 
 const (
-	// Urgent is for links between servers, and for what media waits for. It gets half of the turns while others are waiting.
-	Urgent Priority = iota
+	// Link is for links between servers. It gets half of the turns while others are waiting.
+	Link Priority = iota
+	// Urgent is for what media waits for. It gets nearly all the turns that are left.
+	Urgent
 	// Prompt is for anything that somebody is waiting for.
 	Prompt
-	// Bulk gets a quarter of the turns while others are waiting.
+	// Bulk gets one turn for every three of Prompt's.
 	Bulk
 )
 

@@ -208,8 +208,10 @@ func (s *Session) attached(now time.Time, epoch uint64, m *signalpb.Attached, sh
 		s.admission, s.participant, s.position = nil, m.GetParticipant(), m.GetRoster().GetPosition()
 		s.began = s.position
 	} else if s.handedOff {
-		handoff, s.urgent = now.Sub(r.followed), true
+		handoff = now.Sub(r.followed)
 	}
+	// Media waits for a route, and a client that hears nothing on a new connection would leave that too.
+	s.urgent = true
 	if s.state == attaching {
 		s.state = live
 	}

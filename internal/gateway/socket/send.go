@@ -133,7 +133,7 @@ func (s *Socket) End(last []byte) bool {
 	// Without the closing handshake, a reset could overtake the last message.
 	o.push(item{op: ws.OpClose, head: ws.NewCloseFrameBody(ws.StatusNormalClosure, "")})
 	o.phase = ending
-	s.flushLocked(tick.Prompt)
+	s.flushLocked(tick.Urgent) // The client has no session, and does not know it.
 	return true
 }
 

@@ -48,9 +48,7 @@ func (w *webSocket) read() ([]byte, error) {
 			return nil, err
 		case header.OpCode == ws.OpClose:
 			return nil, io.EOF
-		case header.OpCode == ws.OpPing:
-			return nil, errors.New("the gateway sent a WebSocket ping, which simulated clients do not answer")
-		case header.OpCode.IsControl():
+		case header.OpCode.IsControl(): // A Ping frame asks how far the client has read, which its next message tells.
 		case !header.Fin:
 			w.fragments = append(w.fragments, payload...)
 		case w.fragments != nil:
