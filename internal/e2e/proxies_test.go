@@ -19,6 +19,7 @@ import (
 
 	"github.com/lanternwork/lantern/client"
 	"github.com/lanternwork/lantern/internal/cluster"
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/token"
 )
 
@@ -29,13 +30,15 @@ const promised = 2 * time.Second
 type proxy struct {
 	program, config string
 	args            func(folder, config string) []string
+	// edits are pairs of a text in that configuration, and what takes its place.
+	edits []string
 }
 
 var proxies = []proxy{
-	{"nginx", "nginx.conf", func(folder, config string) []string {
+	{program: "nginx", config: "nginx.conf", args: func(folder, config string) []string {
 		return []string{"-p", folder, "-c", config, "-e", "stderr", "-g", "daemon off; master_process off;"}
 	}},
-	{"haproxy", "haproxy.cfg", func(_, config string) []string { return []string{"-db", "-f", config} }},
+	{program: "haproxy", config: "haproxy.cfg", args: func(_, config string) []string { return []string{"-db", "-f", config} }},
 }
 
 // start puts the proxy in front of two gateways, and returns the option that joins through it.
@@ -70,7 +73,7 @@ func (p proxy) start(c *call) option {
 		"10.0.2.1:7880", c.Process("g1").Listen.String(), "10.0.2.2:7880", c.Process("g2").Listen.String(),
 		"listen 443", "listen "+address, "bind :443", "bind "+address,
 		"/etc/lantern/tls", folder, "/run", folder, "http {", "http {"+temporary,
-	).Replace(string(shipped))
+	).Replace(strings.NewReplacer(p.edits...).Replace(string(shipped)))
 	if strings.Contains(config, "10.0.") || !strings.Contains(config, address) {
 		c.t.Fatalf("%s names an address that this test does not replace", p.config)
 	}
@@ -106,10 +109,9 @@ func through(url string, httpClient *http.Client) option {
 	}
 }
 
-// behindEachProxy runs a test on a talker and eight listeners who know only the proxy's URL.
-func behindEachProxy(t *testing.T, test func(c *call, voice *source, listeners []*person)) {
+// behind runs a test on a talker and eight listeners who know only a proxy's URL.
+func behind(t *testing.T, proxies []proxy, test func(c *call, voice *source, listeners []*person)) {
 	t.Helper()
-	t.Parallel()
 	for _, p := range proxies {
 		t.Run(p.program, func(t *testing.T) {
 			c := startCallIn(t, cluster.Config{Gateways: 2, Workers: 2})
@@ -127,34 +129,46 @@ func behindEachProxy(t *testing.T, test func(c *call, voice *source, listeners [
 }
 
 func TestGatewaysRestartInTurnBehindAProxy(t *testing.T) {
-	behindEachProxy(t, func(c *call, voice *source, listeners []*person) {
-		for _, gateway := range slices.Repeat(c.Processes(cluster.Gateway), 2) {
-			c.check(gateway.Drain())
-			receive(c.t, gateway.Exited())
-			var requests []*client.Request
-			for _, p := range listeners {
-				requests = append(requests, p.SetAttributes(map[string]string{"after": gateway.Name}))
-			}
-			c.awaitWithin(promised, func() error {
-				for i, r := range requests {
-					ctx, cancel := context.WithTimeout(c.t.Context(), time.Millisecond)
-					err := r.Wait(ctx)
-					if cancel(); err != nil {
-						return fmt.Errorf("with %s stopped, %s has no signalling: %w", gateway.Name, listeners[i].name, err)
-					}
-				}
-				return nil
-			})
-			c.revive(gateway)
-		}
+	t.Parallel()
+	behind(t, proxies, restartInTurn)
+}
+
+func TestGatewaysRestartInTurnBehindNginxWithItsDefaults(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "has no signalling")
+	nginx := proxies[0]
+	nginx.edits = []string{" max_fails=0;", ";", "auth_request /ready-gateway;", "", "http://$ready_gateway", "http://gateways"}
+	behind(t, []proxy{nginx}, restartInTurn)
+}
+
+func restartInTurn(c *call, voice *source, listeners []*person) {
+	for _, gateway := range slices.Repeat(c.Processes(cluster.Gateway), 2) {
+		c.check(gateway.Drain())
+		receive(c.t, gateway.Exited())
+		var requests []*client.Request
 		for _, p := range listeners {
-			p.plays(voice, 0)
+			requests = append(requests, p.SetAttributes(map[string]string{"after": gateway.Name}))
 		}
-	})
+		c.awaitWithin(promised, func() error {
+			for i, r := range requests {
+				ctx, cancel := context.WithTimeout(c.t.Context(), time.Millisecond)
+				err := r.Wait(ctx)
+				if cancel(); err != nil {
+					return fmt.Errorf("with %s stopped, %s has no signalling: %w", gateway.Name, listeners[i].name, err)
+				}
+			}
+			return nil
+		})
+		c.revive(gateway)
+	}
+	for _, p := range listeners {
+		p.plays(voice, 0)
+	}
 }
 
 func TestAGatewayAndAWorkerFreezeBehindAProxy(t *testing.T) {
-	behindEachProxy(t, func(c *call, voice *source, listeners []*person) {
+	t.Parallel()
+	behind(t, proxies, func(c *call, voice *source, listeners []*person) {
 		before := listeners[0].Session().Epoch
 		c.check(c.Process("g1").Pause())
 		c.check(listeners[0].owner().Pause())

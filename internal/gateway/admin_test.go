@@ -226,7 +226,7 @@ func TestACordonOutlastsRestartsUntilItIsUndone(t *testing.T) {
 		must(t, p.Restart(t.Context()))
 	}
 	must(t, l.Process("s1").Ready(t.Context()))
-	eventually(t, func() bool { return strings.Contains(readiness(bad), "cordoned") })
+	eventually(t, func() bool { return strings.Contains(l.readiness(bad), "cordoned") })
 	states := func(want string) func() bool {
 		return func() bool { out, _ := l.try("status"); return strings.Contains(out, want) }
 	}
@@ -246,16 +246,6 @@ func TestACordonOutlastsRestartsUntilItIsUndone(t *testing.T) {
 }
 
 // readiness returns what a process's /readyz says.
-func readiness(p *cluster.Process) string {
-	response, err := http.Get("http://" + p.Ops.String() + "/readyz")
-	if err != nil {
-		return err.Error()
-	}
-	defer response.Body.Close()
-	body, _ := io.ReadAll(response.Body)
-	return string(body)
-}
-
 func TestAWorkerThatNoGatewayReachesIsNotReadyAndGetsNoDrain(t *testing.T) {
 	l := startLive(t, 1)
 	l.enter("r", "ada")
@@ -276,7 +266,7 @@ func TestAWorkerThatNoGatewayReachesIsNotReadyAndGetsNoDrain(t *testing.T) {
 	if err == nil || !strings.Contains(out, "1 rooms with 1 participants left, waiting because no other worker is ready") {
 		t.Errorf("the drain: %v, %s", err, out)
 	}
-	if says := readiness(walled); !strings.Contains(says, "gateways cannot reach") {
+	if says := l.readiness(walled); !strings.Contains(says, "gateways cannot reach") {
 		t.Errorf("its /readyz says %q", says)
 	}
 }

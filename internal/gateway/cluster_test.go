@@ -104,14 +104,16 @@ func (c *caller) publish() uint32 {
 	return c.change(&signalpb.Change{Kind: &signalpb.Change_Publish{Publish: track}}).GetPublished().GetId()
 }
 
-// readinessOf asks a process's ops port on a connection of its own.
-func (l *live) readinessOf(p *cluster.Process) string {
+// readiness asks a process's ops port on a connection of its own, and returns the answer or the error.
+func (l *live) readiness(p *cluster.Process) string {
 	ctx, cancel := context.WithTimeout(l.t.Context(), patience)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+p.Ops.String()+"/readyz", nil)
 	must(l.t, err)
 	response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
-	must(l.t, err)
+	if err != nil {
+		return err.Error()
+	}
 	defer func() { _ = response.Body.Close() }()
 	text, err := io.ReadAll(response.Body)
 	must(l.t, err)

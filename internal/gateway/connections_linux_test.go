@@ -28,8 +28,6 @@ func (l *live) limitFiles(files int) {
 	must(l.t, g.Ready(l.t.Context()))
 }
 
-func (l *live) readiness() string { return l.readinessOf(l.Process("g1")) }
-
 func TestIdleSocketsKeepNobodyOutAndEndNoCall(t *testing.T) {
 	const files = 128
 	l := startLive(t, 1)
@@ -46,7 +44,7 @@ func TestIdleSocketsKeepNobodyOutAndEndNoCall(t *testing.T) {
 	}
 	machine := standstill.Watch(t)
 	l.enter("r", "bob")
-	if got, took := l.readiness(), machine.Elapsed(); got != "ok\n" || took > 3*time.Second {
+	if got, took := l.readiness(l.Process("g1")), machine.Elapsed(); got != "ok\n" || took > 3*time.Second {
 		t.Errorf("a join and a check took %v, and the check got %q", took, got)
 	}
 	ada.quiet()
@@ -54,7 +52,7 @@ func TestIdleSocketsKeepNobodyOutAndEndNoCall(t *testing.T) {
 	for i := 2; i < files/2; i++ {
 		l.enter("r", fmt.Sprint("guest", i))
 	}
-	if got := l.readiness(); !strings.Contains(got, "open files") {
+	if got := l.readiness(l.Process("g1")); !strings.Contains(got, "open files") {
 		t.Errorf("a full gateway's check got %q", got)
 	}
 	if _, _, err := websocket.Dial(t.Context(), l.url+"/v1/signal", nil); err == nil { //nolint:bodyclose // The library closes it.
@@ -62,7 +60,7 @@ func TestIdleSocketsKeepNobodyOutAndEndNoCall(t *testing.T) {
 	}
 	ada.quiet()
 	_ = ada.ws.CloseNow()
-	eventually(t, func() bool { return l.readiness() == "ok\n" })
+	eventually(t, func() bool { return l.readiness(l.Process("g1")) == "ok\n" })
 }
 
 func TestResumesThatFailWithASoundTicketKeepNobodyOut(t *testing.T) {

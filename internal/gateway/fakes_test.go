@@ -86,6 +86,8 @@ type fakeStore struct {
 	quarantine time.Time
 	// refusal, if set, is what the store says of a new link's list of shards.
 	refusal string
+	// greeted has the names under which gateways have introduced themselves.
+	greeted []string
 	// lag is how long its answers about rooms are on their way.
 	lag time.Duration
 }
@@ -114,6 +116,8 @@ func (s *fakeStore) handle(conn *link.Conn, m *clusterpb.ToStore) {
 		}
 	case m.GetHello() != nil && s.refusal != "":
 		conn.Send(&clusterpb.FromStore{WrongLayout: true, Kind: &clusterpb.FromStore_Refusal{Refusal: s.refusal}})
+	case m.GetHello() != nil:
+		s.greeted = append(s.greeted, m.GetHello().GetGateway())
 	case s.silent.Load():
 	case m.GetSync() != nil:
 		s.conns = append(s.conns, conn)

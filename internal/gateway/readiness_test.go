@@ -16,11 +16,11 @@ func TestAGatewayIsNotReadyBeforeItHasHeardAWorker(t *testing.T) {
 	<-gateway.Exited()
 	must(t, gateway.Restart(t.Context()))
 	for began := time.Now(); time.Since(began) < time.Second; time.Sleep(10 * time.Millisecond) {
-		if says := readiness(gateway); strings.TrimSpace(says) == "ok" {
+		if says := l.readiness(gateway); strings.TrimSpace(says) == "ok" {
 			t.Fatal("it is ready")
 		}
 	}
-	contains(t, readiness(gateway), "has yet to reach a worker")
+	contains(t, l.readiness(gateway), "has yet to reach a worker")
 	must(t, worker.Resume())
 	must(t, gateway.Ready(t.Context()))
 }
@@ -32,10 +32,23 @@ func TestACordonedWorkerIsNeverReadyAfterARestart(t *testing.T) {
 	for range 3 {
 		must(t, worker.Drain())
 		must(t, worker.Restart(t.Context()))
-		for says, began := "", time.Now(); !strings.Contains(says, "cordoned"); says = readiness(worker) {
+		for says, began := "", time.Now(); !strings.Contains(says, "cordoned"); says = l.readiness(worker) {
 			if strings.TrimSpace(says) == "ok" || time.Since(began) > patience {
 				t.Fatalf("its /readyz says %q", says)
 			}
 		}
 	}
+}
+
+// The store counts reports, and finds gateways blind, by these names.
+func TestTheStoreCanTellTwoGatewaysOfOneNameApart(t *testing.T) {
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		r.startGateway()
+		time.Sleep(time.Second)
+		r.store.mu.Lock()
+		defer r.store.mu.Unlock()
+		if names := r.store.greeted; len(names) != 2 || names[0] == names[1] {
+			t.Errorf("they greeted it as %q", names)
+		}
+	})
 }

@@ -186,7 +186,7 @@ func TestTheAppHearsOfANewEraThatNoOwnerSurvived(t *testing.T) {
 	// The witness has heard of the first era once it knows of its cordon, since one message has both.
 	witness := l.Process(map[string]string{"w1": "w2", "w2": "w1"}[ada.last.GetWorker()])
 	l.cli("workers", "drain", witness.Name, "--cordon")
-	eventually(t, func() bool { return strings.Contains(l.readinessOf(witness), "cordoned") })
+	eventually(t, func() bool { return strings.Contains(l.readiness(witness), "cordoned") })
 
 	store := l.Process("s1")
 	must(t, store.Kill())

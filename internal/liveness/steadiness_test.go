@@ -6,6 +6,7 @@ import (
 
 	"github.com/shirou/gopsutil/v4/cpu"
 
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/placement"
 )
 
@@ -112,4 +113,16 @@ func TestLoopsThatAreHeldUpAgainAndAgainAreAStutter(t *testing.T) {
 			t.Errorf("%s were found at %d, want %d, and then forgotten", name, found, c.found)
 		}
 	}
+}
+
+func TestLoopsThatAreHeldUpEveryFortySecondsAreFoundInTheEnd(t *testing.T) {
+	knownbug.Expect(t, "were no stutter")
+	m := machine{now: time.Unix(1e9, 0)}
+	for range 90 {
+		m.run(40 * time.Second)
+		if m.delay = 250 * ms; m.stand(beatEvery).Stutters {
+			return
+		}
+	}
+	t.Error("an hour of gaps were no stutter")
 }

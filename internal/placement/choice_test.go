@@ -325,3 +325,18 @@ func TestRoomsThatStartTogetherDoNotAllGoToAFreshWorker(t *testing.T) {
 		t.Errorf("%d of 5 began on it", got)
 	}
 }
+
+// Joins are bounded by load, and not by --capacity.
+func TestARoomThatHasOutgrownEveryWorkerIsDrainedIfItsLoadFits(t *testing.T) {
+	f := newFleet(t, 2)
+	f.populate(2, 2)
+	from := f.owners["room-0"]
+	f.resize("room-0", testCapacity)
+	f.members[0].cost, f.members[1].cost = 0.001, 0.001
+	f.run(restTime)
+	from.stopping = true
+	f.run(time.Minute)
+	f.expectCalm()
+	f.members[0].cost, f.members[1].cost = 0.0001, 0.0001
+	f.expectWithin(f.emptied(from), 0, time.Second)
+}

@@ -168,6 +168,9 @@ func (w *worker) crowding(r *room) float64 {
 		return 0
 	case w.fits(r.present()):
 		return penaltyTight
+	// Joins heed only the load, so a room can outgrow the seats of every worker. It has at most its owner's load.
+	case r.owner != nil && r.present() >= w.capacity() && w.load+r.owner.load*float64(r.owner.capacity())/float64(w.capacity()) < fullLoad:
+		return penaltyTight
 	}
 	return math.Inf(1)
 }

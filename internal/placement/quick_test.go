@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
@@ -293,4 +294,11 @@ func TestWorkersThatGoSilentWithMostOfTheirObserversCountAgainstAQuickVerdict(t 
 		f.run(1500 * time.Millisecond)
 		f.expectCalm()
 	}
+}
+
+func TestAWorkerIsNotFailedForItsFirstShortStall(t *testing.T) {
+	knownbug.Expect(t, "the findings were [silent")
+	f := newWatchedFleet(t, 5, 1)
+	f.stall(f.members[0], 150*time.Millisecond)
+	f.expectCalm()
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
@@ -96,5 +97,37 @@ func TestTroubleThatFollowsARoomMovesItOnce(t *testing.T) {
 	}
 	if sidelined := f.Census().Sidelined; moves != 1 || sidelined != 1 {
 		t.Errorf("it moved %d times, and %d workers are sidelined", moves, sidelined)
+	}
+}
+
+func TestAWorkerWhoseNetworkFillsUnderARoomThatHasFledIsDrained(t *testing.T) {
+	knownbug.Expect(t, "is still on the full network")
+	f := newFleet(t, 10)
+	f.populate(20, 10)
+	f.create("all-hands", 400, 400)
+	f.run(restTime)
+	first := f.owners["all-hands"]
+	first.impaired = true
+	f.emptied(first)
+	f.run(2 * time.Minute)
+	second := f.owners["all-hands"]
+	second.impaired = true
+	if f.run(10 * time.Second); f.owners["all-hands"] == second {
+		t.Error("the room is still on the full network")
+	}
+}
+
+func TestWorkersWithNoisyNeighboursAreDrainedIfTheRestHaveRoom(t *testing.T) {
+	knownbug.Expect(t, "still stutters under")
+	f := newFleet(t, 10)
+	f.populate(100, 10)
+	for _, m := range f.members[:3] {
+		m.stutters = true
+	}
+	f.run(10 * time.Second)
+	for _, m := range f.members[:3] {
+		if rooms := f.roomsOn(m); rooms > 0 {
+			t.Errorf("worker %d still stutters under %d rooms", m.id(), rooms)
+		}
 	}
 }

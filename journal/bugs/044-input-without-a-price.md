@@ -42,4 +42,5 @@ is now closed for its silence before it reaches them.
 **Later.** Before its upgrade a connection was still read as fast as it sent. It now has 64 KiB a second below TLS, after a burst that holds the largest request and that each valid admin token renews.
 `TestAConnectionIsReadSlowlyUnlessItShowsAnAdminToken` fails without it.
 
-A sender's limits stay those of one gateway. They protect that gateway, and sharing them would take a store, which gateways must work without. What she costs her room through all of them together is charged by its owner ([42](042-owner-backlog.md)).
+A sender's limits stay those of one gateway. They protect that gateway, and sharing them would take a store, which gateways must work without. What she costs her room through all of them together is charged by its owner ([42](042-owner-backlog.md)),
+which also applies her limit on lossy messages again, and keeps four of her connections at most. So more gateways buy her nothing at a worker, and at each gateway only one sender's share.

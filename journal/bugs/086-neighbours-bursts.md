@@ -22,11 +22,12 @@ On real processes, with 160 people on two workers of one core, busy loops took o
 
 ## Open
 
-| What | Why it stays | Why no test is marked |
+| What | Why it stays | The test that is expected to fail, or why there is none |
 | --- | --- | --- |
-| Gaps until a sick worker's rooms have moved, and for good if over a fifth of the fleet is sick or the rest is full | Nothing forwards while the machine does not run it, and a cause that many share would follow the rooms | `TestASickWorkerIsDrainedUnlessManyAre` and `TestASickWorkerKeepsRoomsThatWouldOverloadTheRest` require that choice |
-| A full network gives gaps of seconds, and is not always drained. A thin link's rooms once took 2.1 s | One room's trouble cannot be told from its clients', and a room that fled once [stays](../sick-workers.md). The 2.1 s were not traced | It was seen on tunnels between machines that several workers shared |
+| Gaps until a sick worker's rooms have moved, and for good if over a fifth of the fleet is sick or the rest is full | Nothing forwards while the machine does not run it, and a cause that many share would follow the rooms | `TestWorkersWithNoisyNeighboursAreDrainedIfTheRestHaveRoom` |
+| Bursts that come fewer than three in a minute never get a worker drained | Most shared machines would be found so, and take turns at being kept empty | `TestLoopsThatAreHeldUpEveryFortySecondsAreFoundInTheEnd` |
+| A full network gives gaps of seconds, and is not always drained. A thin link's rooms once took 2.1 s | One room's trouble cannot be told from its clients', and a room that fled once [stays](../sick-workers.md). The 2.1 s were not traced | `TestAWorkerWhoseNetworkFillsUnderARoomThatHasFledIsDrained` |
 | With a third of the CPU that it needs, a worker loses most audio | Audio alone is then [more than it can send](../shedding.md#what-is-left) | No build could pass |
-| A quick verdict can fail a healthy worker | A machine's first stall [gives no warning](../quick-verdicts.md), and looks like a crash while it lasts | No build could pass, short of giving up quick verdicts |
+| A quick verdict can fail a healthy worker | A machine's first stall [gives no warning](../quick-verdicts.md), and looks like a crash while it lasts | `TestAWorkerIsNotFailedForItsFirstShortStall`, which only giving up quick verdicts would pass |
 | Starved machines pause tiles on good links | Not traced: late feedback looks like a queue | It needs real starvation, and came now and then |
 | Audio that is over 1 s late is forwarded | A worker cannot tell a full network from [a talker's bad uplink](../fleet.md#late-audio-reported-as-wrong-media) | Dropping it would silence somebody who is only late |

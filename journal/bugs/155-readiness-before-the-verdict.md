@@ -9,6 +9,6 @@
 | Beside a blind gateway, adding a worker made all others unready | The gateway had yet to lose the new one, and so counted as sound | One that is blind stays so for a worker's first 3 s |
 | A sound gateway was unready beside a blind one of the same name | The store knew gateways by name | A gateway adds a random suffix when it greets the store |
 
-**Test.** `TestAGatewayIsNotReadyBeforeItHasHeardAWorker`, `TestACordonedWorkerIsNeverReadyAfterARestart`, `TestANewWorkerDoesNotClearABlindGateway`. The last row has only the finder's script.
+**Test.** `TestAGatewayIsNotReadyBeforeItHasHeardAWorker`, `TestACordonedWorkerIsNeverReadyAfterARestart`, `TestANewWorkerDoesNotClearABlindGateway`. The last row has `TestTheStoreCanTellTwoGatewaysOfOneNameApart`.
 
 **Cost.** A worker is ready up to 300 ms later.

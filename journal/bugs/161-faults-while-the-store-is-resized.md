@@ -8,6 +8,7 @@
 | If all pods restarted between the two steps they waited for the new nodes, which the chart refused to start | It insisted on a finished roll | With no pod ready it does not |
 | Five could not become three if a leaving pod was dead | The disruption budget counts that pod | The script deletes a pod itself if only leaving ones are unready |
 
-**Test.** `TestTheQuorumIsOfVotersAndNotOfNames`. The other two have only the finder's scripts, since the tests have no Kubernetes.
+**Test.** `TestTheQuorumIsOfVotersAndNotOfNames`. `TestTheChartAddsStoreNodesOnlyOnceTheOthersKnowThem` gives Helm the running set in a file, and `TestTheRollPassesOverTheBudgetOnlyForPodsThatAreLeaving`
+gives the script a stand-in for `kubectl`. Each fails with its fix taken out.
 
 **Cost.** If both leaving pods are dead, each restart stops changes until that node is back.

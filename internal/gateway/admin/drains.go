@@ -16,7 +16,7 @@ import (
 
 // drain starts a drain, and returns the worker at once. A name stands for every live process that has it.
 func (c *call) drain() (proto.Message, error) {
-	named, err := c.namedWorkers()
+	named, err := c.namedWorkers(false)
 	if err != nil {
 		return nil, err
 	}
@@ -43,9 +43,9 @@ func (c *call) cordon() (proto.Message, error) {
 	return c.changedWorkers()
 }
 
-// undrain undoes a drain and a cordon.
+// undrain undoes a drain and a cordon. A failed worker may come back, and would still be drained.
 func (c *call) undrain() (proto.Message, error) {
-	named, err := c.namedWorkers()
+	named, err := c.namedWorkers(true)
 	if err != nil {
 		return nil, err
 	}
@@ -83,18 +83,27 @@ func (c *call) tellAll(drain *clusterpb.Drain) (refusals int, err error) {
 }
 
 func (c *call) changedWorkers() (proto.Message, error) {
-	named, err := c.namedWorkers()
+	named, err := c.namedWorkers(false)
 	if err != nil {
 		return nil, pending("the workers have changed", err)
 	}
 	return &adminpb.Workers{Workers: named}, nil
 }
 
-func (c *call) namedWorkers() ([]*adminpb.Worker, error) {
+// namedWorkers takes a worker for failed only if no shard counts on it.
+func (c *call) namedWorkers(withFailed bool) ([]*adminpb.Worker, error) {
 	shards, err := c.inspect(false)
 	return slices.DeleteFunc(workers(shards), func(w *adminpb.Worker) bool {
-		return w.GetName() != c.PathValue("worker") || w.GetState() == Failed
+		return w.GetName() != c.PathValue("worker") || !withFailed && !liveInAny(shards, w.GetId())
 	}), err
+}
+
+func liveInAny(shards []*clusterpb.Shard, worker uint64) bool {
+	return slices.ContainsFunc(shards, func(shard *clusterpb.Shard) bool {
+		return slices.ContainsFunc(shard.GetWorkers(), func(w *clusterpb.WorkerStatus) bool {
+			return w.GetHello().GetWorker().GetId() == worker && !w.GetFailed()
+		})
+	})
 }
 
 func (c *call) noSuchWorker() *Error {

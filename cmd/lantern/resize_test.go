@@ -1,0 +1,74 @@
+package main
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+// The chart reads the running StatefulSet from Kubernetes. A copy of it reads one from a file.
+func TestTheChartAddsStoreNodesOnlyOnceTheOthersKnowThem(t *testing.T) {
+	if _, err := exec.LookPath("helm"); err != nil {
+		t.Skip("this needs helm")
+	}
+	const lookup = `lookup "apps/v1" "StatefulSet" .Release.Namespace "store"`
+	deploy := t.TempDir()
+	chart := filepath.Join(deploy, "helm/lantern")
+	if err := os.CopyFS(deploy, os.DirFS("../../deploy")); err != nil {
+		t.Fatal(err)
+	}
+	template, err := os.ReadFile(filepath.Join(chart, "templates/store.yaml"))
+	if err != nil || !strings.Contains(string(template), lookup) {
+		t.Fatalf("the chart does not look the store up: %v", err)
+	}
+	writeExecutable(t, chart, "templates/store.yaml", strings.Replace(string(template), lookup, `.Files.Get "running.yaml" | fromYaml`, 1))
+	for _, c := range []struct {
+		when, peers, status string
+		refused             bool
+	}{
+		{"before the first step", "3", "updatedReplicas: 3, readyReplicas: 3", true},
+		{"during the roll", "5", "updatedReplicas: 1, readyReplicas: 3", true},
+		{"after the roll", "5", "updatedReplicas: 3, readyReplicas: 3", false},
+		{"when all have restarted, and wait for the new nodes", "5", "currentReplicas: 3", false},
+	} {
+		writeExecutable(t, chart, "running.yaml", `{metadata: {annotations: {peers: "`+c.peers+`"}}, spec: {replicas: 3}, status: {`+c.status+`}}`)
+		out, err := exec.CommandContext(t.Context(), "helm", "template", chart, "--kube-version", "1.34.0", "--set", "store.peers=5,store.replicas=5").CombinedOutput()
+		if refused := strings.Contains(string(out), "first set only store.peers=5"); refused != c.refused || refused != (err != nil) {
+			t.Errorf("%s: %v\n%.300s", c.when, err, out)
+		}
+	}
+}
+
+// shrinkingStore stands in for kubectl. Three of five pods stay, $DEAD is unready, and so the budget refuses each eviction.
+const shrinkingStore = `#!/bin/sh
+case "$*" in
+*annotations.peers*) echo 3 ;;
+*"get statefulset"* | *"get pod "*) echo 2 ;;
+*"get pods"*) for i in 0 1 2 3 4; do [ store-$i = "$DEAD" ] && echo False:store-$i || echo True:store-$i; done ;;
+*/"$DEAD"/eviction*) ;;
+*/eviction*) exit 1 ;;
+*"delete pod"*) echo "deleted $5" >&2 ;;
+esac
+`
+
+func TestTheRollPassesOverTheBudgetOnlyForPodsThatAreLeaving(t *testing.T) {
+	tools := t.TempDir()
+	writeExecutable(t, tools, "kubectl", shrinkingStore)
+	writeExecutable(t, tools, "sleep", "#!/bin/sh\n")
+	for dead, want := range map[string]int{"store-4": 3, "store-1": 0} {
+		roll := exec.CommandContext(t.Context(), "sh", "../../deploy/kubernetes/roll-store.sh")
+		roll.Env = append(os.Environ(), "PATH="+tools+":"+os.Getenv("PATH"), "DEAD="+dead)
+		out, err := roll.CombinedOutput()
+		if deleted := strings.Count(string(out), "deleted store-"); deleted != want || (err == nil) != (want > 0) {
+			t.Errorf("with %s dead, it deleted %d pods: %v\n%s", dead, deleted, err, out)
+		}
+	}
+}
+
+func writeExecutable(t *testing.T, folder, name, text string) {
+	if err := os.WriteFile(filepath.Join(folder, name), []byte(text), 0o700); err != nil {
+		t.Fatal(err)
+	}
+}
