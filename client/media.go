@@ -33,7 +33,7 @@ type Packet struct {
 	Keyframe bool
 	// Retransmitted packets came over RTX, and are shown as the original.
 	Retransmitted bool
-	// Recovered audio was lost or late, and was taken from the packet after it.
+	// Recovered audio was lost or late, and was taken from a packet after it.
 	Recovered bool
 	// PictureID has 15 bits.
 	PictureID uint16

@@ -216,9 +216,13 @@ func (r *receiver) unwrapAudio(s source, payloadType uint8) bool {
 	p.Codec = signalpb.Codec_CODEC_OPUS
 	var previous red.Frame
 	if payloadType == redType {
-		var primary red.Frame
-		previous, primary, _ = red.Parse(p.Payload, opusType, p.Timestamp)
-		p.Payload = primary.Data
+		if late, back := red.ParseLate(p.Payload, opusType, p.Timestamp); back > 0 && uint64(back) <= p.Index {
+			p.Index, p.Timestamp, p.Payload, p.Recovered = p.Index-uint64(back), late.Timestamp, late.Data, true
+		} else {
+			var primary red.Frame
+			previous, primary, _ = red.Parse(p.Payload, opusType, p.Timestamp)
+			p.Payload = primary.Data
+		}
 	}
 	if len(p.Payload) == 0 || !s.seen.fresh(p.Index) {
 		return false

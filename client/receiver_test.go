@@ -61,6 +61,19 @@ func TestRedundancyGivesEachFrameOnceAndInOrder(t *testing.T) {
 	})
 }
 
+func TestALateFrameComesOnceUnderItsOwnIndex(t *testing.T) {
+	inCall(t, func(r *rig) {
+		late := func(index, back uint64) []byte {
+			r.payloadType = redType
+			defer func() { r.payloadType = 0 }()
+			frame := red.Frame{Data: fmt.Append([]byte{0}, index-back)}
+			return r.protect(1, audioSSRC, index, false, red.AppendBack(nil, opusType, frame, red.Frame{Timestamp: 1920}, int(back)))
+		}
+		r.arrive(r.audio(1, 1), r.audio(1, 3), r.audio(1, 4), late(5, 3), late(6, 3), late(7, 5), r.audio(1, 8))
+		r.wantGiven("epoch 1 frame 1", "epoch 1 frame 3", "epoch 1 frame 4", "epoch 1 frame 2", "epoch 1 frame 8")
+	})
+}
+
 func TestARecoveredFrameWaitsAtTheGate(t *testing.T) {
 	inCall(t, func(r *rig) {
 		first, overtaken, _, next := r.audio(1, 1), r.audio(1, 2), r.audio(2, 3), r.redundant(2, 4)

@@ -87,13 +87,17 @@ func parseVP8(payload []byte) (first bool, picture uint32, data []byte) {
 	return head&0x17 == 0x10, picture, payload
 }
 
-// parseRED reads a payload with at most one earlier frame (RFC 2198, section 3).
-func parseRED(payload []byte) (earlier, primary []byte) {
-	if payload[0]&0x80 == 0 || len(payload) < 5 {
-		return nil, payload[1:]
+// parseRED reads a payload with at most one earlier frame (RFC 2198, section 3). That is the first block, and belongs as many packets back as there are blocks.
+func parseRED(payload []byte) (earlier, primary []byte, back uint16) {
+	start := 1
+	for ; payload[start-1]&0x80 != 0 && start+4 <= len(payload); start += 4 {
+		back++
 	}
-	end := min(len(payload), 5+int(be.Uint16(payload[2:])&0x3ff))
-	return payload[5:end], payload[end:]
+	if back == 0 {
+		return nil, payload[1:], 0
+	}
+	end := min(len(payload), start+int(be.Uint16(payload[2:])&0x3ff))
+	return payload[start:end], payload[end:], back
 }
 
 // assemble adds a packet to its frame, and checks the frame once it is whole.

@@ -98,12 +98,13 @@ func (r *receiver) receive(d *direction, at moment, p packet, index uint64, payl
 	}
 	f := fragment{sequence: p.sequence, first: true, last: true, data: payload}
 	track := be.Uint32(p.csrcs[4:])
+	onlyEarlier := false
 	switch p.payloadType {
 	case r.s.transport.GetOpusPayloadType():
 	case r.s.transport.GetRedPayloadType():
-		var earlier []byte
-		if earlier, f.data = parseRED(payload); earlier != nil {
-			r.carried[packetID{p.ssrc, p.sequence - 1, epoch}] = true
+		earlier, primary, back := parseRED(payload)
+		if f.data, onlyEarlier = primary, earlier != nil && len(primary) == 0; earlier != nil {
+			r.carried[packetID{p.ssrc, p.sequence - back, epoch}] = true
 			r.tally["redundant audio packets"]++
 			r.complete(at, p.ssrc, earlier, track)
 		}
@@ -117,8 +118,10 @@ func (r *receiver) receive(d *direction, at moment, p packet, index uint64, payl
 	if !repair && !stale {
 		st.timestamps.add(at, epoch, p.timestamp, 32)
 	}
-	r.carried[packetID{p.ssrc, p.sequence, epoch}] = true
-	r.assemble(at, frameID{p.ssrc, p.timestamp}, f, track)
+	if !onlyEarlier {
+		r.carried[packetID{p.ssrc, p.sequence, epoch}] = true
+		r.assemble(at, frameID{p.ssrc, p.timestamp}, f, track)
+	}
 }
 
 // checkStreams is P5, and what docs/protocol.md says of each kind of handoff.

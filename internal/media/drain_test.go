@@ -1,13 +1,15 @@
 package media_test
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/media/index"
+	"github.com/lanternwork/lantern/internal/media/red"
 )
 
 func TestAHandoffStateHoldsOnlyWhatNoPrecopyHad(t *testing.T) {
@@ -88,20 +90,41 @@ func TestATileThatAwaitsItsKeyframeOnAThinLinkStartsAfterADrain(t *testing.T) {
 
 // Its place in the listener's stream is below indexes of the old epoch, and audio has no RTX.
 func TestAudioThatIsHeldUpAcrossADrainIsStillHeard(t *testing.T) {
-	knownbug.Expect(t, "the late frame is lost")
 	s := newStudio(t)
 	voice, listener := s.join(0).publish(microphone), s.join(0)
-	var held []byte
-	for frame := range 10 {
-		if datagram := voice.sound(s.ticks(48), loud); frame == 8 {
-			held = datagram
+	var held [][]byte
+	for frame := range 12 {
+		if frame == 10 {
+			s.drain()
+			voice.send(held...)
+		}
+		if datagram := voice.sound(s.ticks(48), loud); frame == 6 || frame == 7 {
+			held = append(held, datagram)
 		} else {
 			voice.send(datagram)
 		}
 		s.wait(20 * ms)
 	}
-	s.drain()
-	if voice.send(held); len(listener.from(voice)) != 10 {
-		t.Error("the late frame is lost")
+	packets := listener.from(voice)
+	heard := map[uint16]red.Frame{}
+	for i, p := range packets {
+		frame, back := red.Frame{Timestamp: p.Timestamp, Data: p.Payload}, 0
+		if p.PayloadType == redundant {
+			frame, back = red.ParseLate(p.Payload, opus, p.Timestamp)
+		}
+		heard[p.SequenceNumber-uint16(back)] = frame
+		if i > 0 && p.CSRC[0] < packets[i-1].CSRC[0] {
+			t.Errorf("packet %d of the new epoch is below one of the old", packets[i-1].SequenceNumber)
+		}
 	}
+	if len(heard) != 12 {
+		t.Fatalf("%d frames of 12 are heard", len(heard))
+	}
+	for i, sequence := range slices.Sorted(maps.Keys(heard)) {
+		frame := heard[sequence]
+		if number := int(frame.Data[len(frame.Data)-1]) - 1; number != i || frame.Timestamp-packets[0].Timestamp != uint32(960*i) {
+			t.Errorf("place %d has frame %d, %d ticks after the first", i, number, frame.Timestamp-packets[0].Timestamp)
+		}
+	}
+	listener.checkOrder()
 }

@@ -43,6 +43,9 @@ func (p *peer) listen(packet *rtp.Packet) {
 	if packet.PayloadType == redundant {
 		p.redundant++
 		previous, primary, _ = red.Parse(packet.Payload, opus, packet.Timestamp)
+		if late, back := red.ParseLate(packet.Payload, opus, packet.Timestamp); back > 0 {
+			previous = late
+		}
 	}
 	for _, frame := range []red.Frame{previous, primary} {
 		if len(frame.Data) == 0 {

@@ -335,7 +335,7 @@ func (l *layer) importState(state *clusterpb.LayerState, now time.Duration) {
 		l.restart(l.run + 1)
 		return
 	}
-	l.next, l.heard, l.keyArrived = state.Next, time.Duration(state.Heard), time.Duration(state.KeyArrived)
+	l.next, l.inherited, l.heard, l.keyArrived = state.Next, state.Next, time.Duration(state.Heard), time.Duration(state.KeyArrived)
 	t.heard = max(t.heard, l.heard)
 	if t.publisher == nil {
 		return

@@ -37,8 +37,11 @@ type layer struct {
 	track  *track
 	number int
 
-	run   uint64
-	next  uint64 // Above the run's highest index; 0 before its first packet.
+	run  uint64
+	next uint64 // Above the run's highest index; 0 before its first packet.
+	// inherited is what next was at the cut of a drain. A slot's holes below it are an earlier owner's.
+	inherited uint64
+
 	heard time.Duration
 	meter meter
 	cache []Packet // By index, modulo its length.
@@ -87,7 +90,7 @@ type upstream struct {
 // restart begins a run that does not follow on from the last. Slots notice,
 // and wait for a keyframe.
 func (l *layer) restart(run uint64) {
-	l.run, l.next, l.key, l.idr, l.spokenIndex, l.hole = run, 0, 0, 0, 0, 0
+	l.run, l.next, l.key, l.idr, l.spokenIndex, l.hole, l.inherited = run, 0, 0, 0, 0, 0, 0
 	l.timeline, l.clock, l.losses, l.reachDue, l.reach = timeline{}, clock{}, feedback.Losses{}, 0, 0
 	for i := range l.cache {
 		l.cache[i].Index = 0

@@ -96,7 +96,26 @@ func (s *slot) echo(p *Packet, now time.Duration) {
 	}
 	spoken := g.layer.spoken
 	packet := append(m.out.header(uint8(m.transport.OpusPayloadType), g.stamp(spoken.Timestamp), p.Track), spoken.Data...)
-	if m.out.transmit(s.indexes.Media(), g.outEnd(), packet, now) {
+	s.insert(packet, now)
+}
+
+// carry sends a late frame as the redundancy of a packet that has no frame of its own, so that neither index nor timestamp goes back.
+func (s *slot) carry(g *segment, p *Packet, now time.Duration) {
+	m, back := s.member, s.nextIndex()-(g.out+p.Index-g.in)
+	late, nothing := red.Frame{Timestamp: g.stamp(p.Timestamp), Data: p.Payload}, red.Frame{Timestamp: s.timestamp}
+	if nothing.Timestamp == late.Timestamp { // Only padding followed the hole.
+		nothing.Timestamp++
+	}
+	if t := m.transport; t.RedPayloadType != 0 && back <= red.MaxBack && red.Fits(late, nothing) {
+		header := m.out.header(uint8(t.RedPayloadType), nothing.Timestamp, p.Track)
+		s.timestamp = nothing.Timestamp
+		s.insert(red.AppendBack(header, uint8(t.OpusPayloadType), late, nothing, int(back)), now)
+	}
+}
+
+// insert sends a packet that is none of the open segment's, under an index of its own.
+func (s *slot) insert(packet []byte, now time.Duration) {
+	if s.member.out.transmit(s.indexes.Media(), s.segments[len(s.segments)-1].outEnd(), packet, now) {
 		s.split().out++
 	}
 }

@@ -353,9 +353,13 @@ func temporalFor(now, limit uint8, p *Packet) uint8 {
 func (s *slot) fill(l *layer, p *Packet, now time.Duration) {
 	for i := len(s.segments) - 1; i >= 0; i-- {
 		if g := &s.segments[i]; g.layer == l && g.current() && g.in <= p.Index && p.Index < g.end {
-			// A hole that an earlier owner left can be filled only over RTX.
-			if s.mayFill(g, p, now) && !s.send(g, p, now) && s.rate == videoRate {
+			// The index of a hole that an earlier owner left stays unused.
+			switch {
+			case !s.mayFill(g, p, now) || s.send(g, p, now):
+			case s.rate == videoRate:
 				s.resend(uint16(g.out+p.Index-g.in), now)
+			case p.Index < l.inherited:
+				s.carry(g, p, now)
 			}
 			return
 		}

@@ -14,6 +14,9 @@ const (
 
 	// maxPayload keeps redundancy from making a datagram too long for any path.
 	maxPayload = 1100
+
+	// MaxBack is how many packets back a late frame's place may be. A browser reads up to 32 blocks.
+	MaxBack = 30
 )
 
 // Frame is one packet's worth of audio.
@@ -50,9 +53,32 @@ func Fits(previous, primary Frame) bool {
 
 // Append appends a payload of two frames that fit.
 func Append(b []byte, payloadType uint8, previous, primary Frame) []byte {
-	ticks := primary.Timestamp - previous.Timestamp
-	b = binary.BigEndian.AppendUint32(b, uint32(more|payloadType)<<24|ticks<<sizeBits|uint32(len(previous.Data)))
-	return append(append(append(b, payloadType), previous.Data...), primary.Data...)
+	return AppendBack(b, payloadType, previous, primary, 1)
+}
+
+// AppendBack is Append for a frame whose place is some packets back. Empty blocks stand for those in between.
+func AppendBack(b []byte, payloadType uint8, earlier, primary Frame, back int) []byte {
+	header := uint32(more|payloadType) << 24
+	b = binary.BigEndian.AppendUint32(b, header|(primary.Timestamp-earlier.Timestamp)<<sizeBits|uint32(len(earlier.Data)))
+	for range back - 1 {
+		b = binary.BigEndian.AppendUint32(b, header)
+	}
+	return append(append(append(b, payloadType), earlier.Data...), primary.Data...)
+}
+
+// ParseLate reads a payload whose first block alone has data, and says how many packets back its place is. That is 0 for any other.
+func ParseLate(payload []byte, payloadType uint8, timestamp uint32) (late Frame, back int) {
+	if _, primary, ok := Parse(payload, payloadType, timestamp); !ok || len(primary.Data) > 0 || payload[0] == payloadType {
+		return Frame{}, 0
+	}
+	for payload[back*headerSize] != payloadType {
+		back++
+	}
+	header, data := binary.BigEndian.Uint32(payload), payload[back*headerSize+1:]
+	if len(data) == 0 || len(data) != int(header&maxSize) {
+		return Frame{}, 0
+	}
+	return Frame{timestamp - header>>sizeBits&maxTicks, data}, back
 }
 
 // Keep makes f a copy of a frame, in the memory that f already has.

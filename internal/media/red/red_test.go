@@ -64,6 +64,9 @@ func FuzzParse(f *testing.F) {
 		if !bytes.HasSuffix(payload, append(bytes.Clone(previous.Data), primary.Data...)) {
 			t.Fatalf("%q and %q are not the payload's end", previous.Data, primary.Data)
 		}
+		if late, back := ParseLate(payload, opus, timestamp); back > 0 && (!ok || !bytes.HasSuffix(payload, late.Data)) {
+			t.Fatalf("the late frame %q is not the payload's end", late.Data)
+		}
 		if !ok || !Fits(previous, primary) {
 			return
 		}
