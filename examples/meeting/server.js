@@ -1,6 +1,6 @@
 // The app's server decides who somebody is and what they may do, and starts the recorder.
 import { spawn } from "node:child_process";
-import { randomUUID } from "node:crypto";
+import { createHmac, randomUUID } from "node:crypto";
 import { once } from "node:events";
 import { mkdirSync, readFileSync } from "node:fs";
 import { createServer } from "node:http";
@@ -26,16 +26,15 @@ const api = options.gateway.replace(/^ws/, "http").replace(/\/(v1\/signal)?$/, "
 // A real app has accounts. Here the host is whoever has the link with this key, and
 // anybody else is known by a cookie, so that a role outlasts a reload.
 const hostKey = randomUUID();
-const identities = new Map();
 
 function identify(request, response) {
-  let session = /session=([\w-]+)/.exec(request.headers.cookie)?.[1];
-  if (!identities.has(session)) {
+  let session = /(?:^|; *)session=([\w-]+)/.exec(request.headers.cookie)?.[1];
+  if (!session) {
     session = randomUUID();
-    identities.set(session, randomUUID());
     response.setHeader("Set-Cookie", `session=${session}; HttpOnly; SameSite=Strict`);
   }
-  return identities.get(session);
+  // Everybody sees an identity, so it must not give the cookie away.
+  return createHmac("sha256", hostKey).update(session).digest("base64url");
 }
 
 /** Calls the admin API for the room, and keeps trying while the cluster cannot answer. */
@@ -56,8 +55,10 @@ let recording;
 async function stopUnlessAnnounced(recorder) {
   while (recorder.exitCode === null && recorder.signalCode === null) {
     await sleep(1000);
-    const { roster } = await (await admin("GET", "")).json();
-    if (roster?.metadata !== notice) return recorder.kill();
+    const response = await admin("GET", "");
+    const { roster } = await response.json();
+    // Where there is no meeting, nobody is being recorded.
+    if (response.status !== 404 && roster?.metadata !== notice) return recorder.kill();
   }
 }
 

@@ -6,7 +6,7 @@ import { join } from "node:path";
 import { expect, onTestFinished } from "vitest";
 
 /** Starts a program, and returns the function that waits for a match in what it prints. */
-function start(program, ...args) {
+export function start(program, ...args) {
   const child = spawn(program, args, { stdio: ["ignore", "pipe", "inherit"] });
   onTestFinished(() => child.kill() && once(child, "exit"));
   let printed = "";
