@@ -31,12 +31,9 @@ export class Controls {
     find("#screen").hidden = !navigator.mediaDevices?.getDisplayMedia;
     room.on("roster", this.#draw);
     room.on("muted", ({ participant, source, muted }) => {
-      if (
-        participant === room.self?.id &&
-        muted &&
-        source !== "screen_audio" &&
-        !this.#switches.get(source)?.mutedByChoice
-      )
+      const control = source === "screen_audio" ? undefined : this.#switches.get(source);
+      // One's own mute may come back after the next press.
+      if (participant === room.self?.id && muted && control && !control.on && !control.mutedByChoice)
         toast(`A host has turned your ${source} off.`);
     });
     room.on("closed", () => {

@@ -16,11 +16,11 @@ export function keepDoor(room: Room): void {
     if (document.activeElement !== cap) drawCap();
   };
   for (const rule of switches)
-    box(rule).onchange = () =>
-      room
-        .setPolicy({ [rule]: box(rule).checked })
-        .catch(toast)
-        .then(drawPolicy);
+    box(rule).onclick = (event) => {
+      // The box follows the room, which may refuse or be long in answering.
+      event.preventDefault();
+      room.setPolicy({ [rule]: !room.policy[rule] }).catch(toast);
+    };
   cap.onchange = () =>
     room.setPolicy({ maxParticipants: cap.valueAsNumber || 0 }).catch((error) => {
       toast(error);

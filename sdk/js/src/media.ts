@@ -1,4 +1,5 @@
 import { backOff, LanternError } from "./errors.js";
+import type { Valve } from "./gate/valve.js";
 import type { Route } from "./gen/signalpb/signal_pb.js";
 import { type Blueprint, draft, Peer } from "./peer.js";
 import { Reach, readPath, readTraffic } from "./reach.js";
@@ -8,6 +9,7 @@ import { idleIntervalMs } from "./timing.js";
 export interface MediaListener {
   /** A new connection takes the place of any earlier one. It has not negotiated yet. */
   peer(peer: Peer): void;
+  valve(sender: RTCRtpSender): Valve;
   stateChanged(): void;
   /** Media has begun to reach the successor of a crashed worker, which has no keyframe. */
   rescued(): void;
@@ -16,13 +18,15 @@ export interface MediaListener {
   failed(error: LanternError): void;
 }
 
-// Browsers take 15 to 30 s to call a connection failed, and Firefox cannot revive one after that.
+// Browsers take 15 to 30 s to call a connection failed.
 const patienceMs = { secured: 3000, fresh: 10_000 };
 const reachIntervalMs = 150;
 // How long after a sign of a new network a silence is blamed on that.
 const suspectForMs = 1500;
 // By this long after a change, ICE has settled on a path.
 const pathSettlesMs = 2000;
+// A relay's credentials last a day, and some TURN servers end an open relay then.
+const relayRenewalMs = 8 * 3_600_000;
 
 /** Media keeps a session's peer connection pointed at the room's owner, and replaces it if it dies. */
 export class Media {
@@ -38,6 +42,9 @@ export class Media {
   #heardAt = Number.NEGATIVE_INFINITY;
   #patience: ReturnType<typeof setTimeout> | undefined;
   #pathCheck: ReturnType<typeof setTimeout> | undefined;
+  readonly #relayRenewal = setInterval(() => this.#renewRelay(), relayRenewalMs);
+  /** The next route is awaited for its relay's credentials. */
+  #renewing = false;
   #reach = { epoch: 0n, judge: new Reach(), lost: false, checkedAt: 0 };
 
   constructor(
@@ -98,6 +105,8 @@ export class Media {
       peer.follow(route).then(() => {
         if (route.confirm) this.session.send({ case: "confirm", value: { ssrcs: route.ssrcs } });
       });
+      if (this.#renewing && !moves) peer.regather();
+      this.#renewing = false;
       if (moves && this.#orphaned) this.#awaitRescue(peer);
     }
   }
@@ -130,7 +139,14 @@ export class Media {
     this.#closed = true;
     clearTimeout(this.#patience);
     clearTimeout(this.#pathCheck);
+    clearInterval(this.#relayRenewal);
     this.peer?.close();
+  }
+
+  /** A gateway gives fresh credentials with each route, so also at a resume. */
+  #renewRelay(): void {
+    this.#renewing = !!this.peer?.route.iceServers.length;
+    if (this.#renewing) this.session.resume();
   }
 
   #reportPathSoon(): void {
@@ -155,6 +171,7 @@ export class Media {
     const peer = new Peer(blueprint, route, this.policy, {
       stateChanged: () => this.#watch(peer),
       warn: (error) => this.listener.error(error),
+      valve: (sender) => this.listener.valve(sender),
       broken: (cause) => {
         this.listener.error(new LanternError("unsupported", `the browser refused a negotiation: ${cause}`));
         this.#broken = true;
@@ -171,8 +188,10 @@ export class Media {
     if (state === "connected") {
       if (!this.#broken) clearTimeout(this.#patience);
       this.#reportPathSoon();
-    } else if (state === "failed" && peer.secured) this.#rebuild();
-    else this.#giveUpLater(peer);
+    } else {
+      if (state === "failed" && peer.secured) this.#rebuild();
+      this.#giveUpLater(peer);
+    }
     this.listener.stateChanged();
   }
 
@@ -184,6 +203,10 @@ export class Media {
         const guess =
           this.policy === "relay" ? "does the gateway name a TURN server that works?" : "is UDP blocked?";
         this.listener.error(new LanternError("unreachable", `no media connection to ${where}: ${guess}`));
+      } else if (!this.#broken) {
+        // A new connection has to wait for the store, and a browser soon stops trying the old one.
+        if (this.#rebuilding) peer.regather();
+        this.#giveUpLater(peer);
       }
       this.#rebuild();
     };

@@ -1,4 +1,5 @@
 import { LanternError } from "./errors.js";
+import type { Valve } from "./gate/valve.js";
 import type { Transport } from "./gen/signalpb/room_pb.js";
 import type { Route } from "./gen/signalpb/signal_pb.js";
 import type { Encoding } from "./layers.js";
@@ -24,6 +25,7 @@ export interface Blueprint {
 export interface PeerListener {
   stateChanged(): void;
   warn(error: LanternError): void;
+  valve(sender: RTCRtpSender): Valve;
   /** A negotiation failed, so this connection is of no more use. */
   broken(cause: unknown): void;
 }
@@ -88,7 +90,7 @@ export class Peer {
   #negotiations: Promise<void> = Promise.resolve();
   readonly #stereo = new Set<number>();
   /** By MID. */
-  readonly #senders = new Map<number, RTCRtpTransceiver>();
+  readonly #senders = new Map<number, { transceiver: RTCRtpTransceiver; valve?: Valve }>();
   #abandon = () => {};
   /** A call that is under way when the connection closes never settles, so this is raced against it. */
   readonly #closed = new Promise<void>((resolve) => {
@@ -181,30 +183,32 @@ export class Peer {
       for (let n = 0; n < idle; n++) add(this.connection, ["opus"], { direction: "inactive" });
       if (idle) await this.#exchange();
       const transceiver = add(this.connection, [codec], { direction: "sendonly", sendEncodings });
+      const valve = codec === "opus" ? this.listener.valve(transceiver.sender) : undefined;
       await this.#exchange();
       if (transceiver.mid !== String(mid)) throw new Error(`a sender got MID ${transceiver.mid}, not ${mid}`);
-      this.#senders.set(mid, transceiver);
+      this.#senders.set(mid, { transceiver, valve });
     });
   }
 
   removeSender(mid: number): void {
     this.#enqueue(async () => {
-      this.#senders.get(mid)?.stop();
+      this.#senders.get(mid)?.transceiver.stop();
       this.#senders.delete(mid);
       await this.#exchange();
     });
   }
 
-  /** Gives a track, or none, to a sender that has been added. It does not wait for a negotiation. */
-  async send(mid: number, track: MediaStreamTrack | null): Promise<void> {
-    const sender = this.#senders.get(mid)?.sender;
+  /** Gives a track, or none, to a sender that has been added. It does not wait for a negotiation. Muted sound is not sent. */
+  async send(mid: number, track: MediaStreamTrack | null, muted: boolean): Promise<void> {
+    const { transceiver: { sender } = {}, valve } = this.#senders.get(mid) ?? {};
+    if (valve) valve.open = !muted;
     if (sender && sender.track !== track) await Promise.race([sender.replaceTrack(track), this.#closed]);
   }
 
   /** Changes a sender when no negotiation is under way, if it is there by then. */
   adjust(mid: number, step: (sender: RTCRtpSender) => Promise<void>): Promise<void> {
     return this.#whenStable(async () => {
-      const sender = this.#senders.get(mid)?.sender;
+      const sender = this.#senders.get(mid)?.transceiver.sender;
       if (sender) await step(sender);
     });
   }

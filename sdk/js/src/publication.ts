@@ -247,10 +247,8 @@ export class Outlet implements Publication {
     const step = async () => {
       if (!this.#link) return;
       const { peer, mid } = this.#link;
-      // A disabled microphone would still send silence, 50 times a second.
-      const silent = this.muted && this.codec === "opus";
-      const track = this.id && !this.stopped && !silent ? (this.#upright?.track ?? this.track) : null;
-      await peer.send(mid, track);
+      const track = this.id && !this.stopped ? (this.#upright?.track ?? this.track) : null;
+      await peer.send(mid, track, this.muted);
       // Chromium sets each layer's state from an answer, which repeats the state at its offer.
       if (track && this.codec !== "opus")
         peer.adjust(mid, (sender) => this.#switchLayers(sender)).catch(this.#report);

@@ -118,6 +118,11 @@ export class Session {
     this.#gateways.socket?.ping();
   }
 
+  /** Goes on over a new connection. */
+  resume(): void {
+    if (!this.#over) this.#gateways.hangUp();
+  }
+
   hurry(): void {
     if (!this.#over) this.#gateways.hurry();
   }

@@ -1,10 +1,14 @@
 import { expect, test } from "vitest";
+import { LanternError } from "./errors.js";
 import type { Session } from "./session.js";
 import { Subscriptions } from "./subscriptions.js";
 import { sleep } from "./timing.js";
 import type { Track } from "./types.js";
 
-test("a subscription is asked for again if the grant went and came back behind its answer", async () => {
+test.each([
+  ["an acknowledgement", () => ({})],
+  ["a refusal", () => Promise.reject(new LanternError("forbidden", "this needs the subscribe grant"))],
+])("a subscription is asked for again if the grant went and came back around %s", async (_, answer) => {
   const answers: ((event: object) => void)[] = [];
   const request = () => ({ decided: new Promise((resolve) => answers.push(resolve)) });
   const subscriptions = new Subscriptions(0, new Map([[7, {} as Track]]), () => expect.unreachable());
@@ -15,7 +19,7 @@ test("a subscription is asked for again if the grant went and came back behind i
     subscriptions.ask();
   };
   allow(true);
-  answers[0]?.({});
+  answers[0]?.(answer());
   allow(false);
   allow(true);
   await sleep(0);

@@ -65,9 +65,9 @@ export class Subscriptions {
         if (choice.track === slot.granted.track && choice.layer === slot.granted.layer) return;
         const value = { slot: this.firstSlot + index, ...choice };
         const { decided } = this.#session.request({ case: "subscribe", value });
-        // A refusal is moot once the choice has changed, as it does when the track ends first.
-        const moot = () => this.choices[index]?.track !== choice.track;
         const clearings = this.#clearings;
+        // A refusal is moot once the choice has changed, as it does when the track ends first, or the grant has.
+        const moot = () => this.choices[index]?.track !== choice.track || clearings !== this.#clearings;
         if (!(await decided.catch((error) => (moot() ? undefined : wait(error))))) continue;
         // The slot may have been cleared before this request or after it, so one more must settle that.
         const granted = clearings === this.#clearings ? choice : { ...choice, layer: Number.NaN };

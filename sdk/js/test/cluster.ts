@@ -31,12 +31,14 @@ export class Cluster {
   readonly #folder = mkdtempSync(join(tmpdir(), "lantern-browser-"));
   readonly #children: ChildProcess[] = [];
   #logs = "";
+  #credentials = "";
 
   async start(env: Record<string, string> = {}): Promise<void> {
     build(this.#folder, "./cmd/lantern", "./internal/web/testguest");
     const { stdout } = this.#spawn("lantern", ["dev"], env);
     for await (const line of createInterface(stdout)) {
       this.origin ||= /Meeting page +(http:\/\/[^/]+)/.exec(line)?.[1] ?? "";
+      this.#credentials ||= /Credentials +(.+)/.exec(line)?.[1] ?? "";
       this.#logs = /Logs +(.+)/.exec(line)?.[1] ?? "";
       if (this.#logs) break;
     }
@@ -49,6 +51,14 @@ export class Cluster {
   /** Waits until every process is back from its fault. */
   async whole(): Promise<void> {
     await expect.poll(async () => (await this.dev.config())?.down).toEqual([]);
+  }
+
+  /** A token for somebody who only watches, unseen. */
+  hiddenToken(room: string): string {
+    const flags = ["--credentials", this.#credentials, "--room", room, "--identity", "watcher"];
+    return execFileSync(join(this.#folder, "lantern"), ["token", ...flags, "--grant", "subscribe,hidden"], {
+      encoding: "utf8",
+    }).trim();
   }
 
   /** Adds a participant that uses the Go client, and returns the function that asks what it has seen. */

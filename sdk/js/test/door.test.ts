@@ -39,7 +39,7 @@ async function host(room: string, rule?: string): Promise<Page> {
   return page;
 }
 
-/** The box is ticked ahead of the room's answer, so this also waits for a later change to come back. */
+/** It also mutes the host, and waits for that to come back. */
 async function switchOn(page: Page, rule: string): Promise<void> {
   await page.locator(`[data-rule="${rule}"]`).click();
   await page.click("#microphone");
@@ -98,6 +98,58 @@ test("what a host turned off is said, and stays off after a reload", async () =>
   await joinAgain(bob);
   await connected(bob);
   expect(await pressed(bob)).toEqual([]);
+});
+
+test("one's own mute is not put down to a host, and a lock shows only once it holds", async () => {
+  const ada = await host("own");
+  await ada.evaluate(async () => {
+    const button = document.querySelector<HTMLElement>("#microphone");
+    for (const _ of ["off", "on"]) {
+      button?.click();
+      await Promise.resolve();
+    }
+  });
+  const ticked = await ada.$eval('input[data-rule="locked"]', (box) => {
+    box.click();
+    return box.checked;
+  });
+  expect.soft(ticked).toBe(false);
+  await ada.waitForSelector('[data-rule="locked"]:checked');
+  expect(await texts(ada, "#toast")).toEqual([""]);
+});
+
+test("a refusal by the system is said, and one for want of a grant goes when that returns", async () => {
+  const ada = await host("refusals");
+  const bob = await enter("room=refusals&invited", "Bob");
+  await expect.poll(() => texts(ada, "#people bdi")).toContain("Bob");
+  const share = async (refusal: string) => {
+    await bob.evaluate((refusal) => {
+      navigator.mediaDevices.getDisplayMedia = () =>
+        Promise.reject(new DOMException(refusal, "NotAllowedError"));
+    }, refusal);
+    await bob.click("#screen");
+    await bob.waitForSelector('#screen[aria-pressed="false"]');
+    return texts(bob, "#screen-trouble:not([hidden])");
+  };
+  expect(await share("Permission denied")).toEqual([]);
+  expect(await share("Permission denied by system")).toEqual([expect.stringContaining("by system")]);
+
+  // The picker is still open when he is taken off the stage.
+  await bob.evaluate(() => {
+    navigator.mediaDevices.getDisplayMedia = async () => {
+      await new Promise((pick) => Object.assign(globalThis, { pick }));
+      return navigator.mediaDevices.getUserMedia({});
+    };
+  });
+  await bob.click("#screen");
+  await ada.click('li + li [data-control="publish"]');
+  await bob.waitForSelector("#screen:disabled");
+  await bob.evaluate("pick()");
+  await expect
+    .poll(() => texts(bob, "#screen-trouble:not([hidden])"))
+    .toEqual([expect.stringContaining("grant")]);
+  await ada.locator('li + li [data-control="publish"]:not(:checked)').click();
+  await expect.poll(() => texts(bob, "#screen-trouble:not([hidden])")).toEqual([]);
 });
 
 test("a share that a host mutes stops, with its sound", async () => {

@@ -127,17 +127,25 @@ test("a kill", async () => {
   await recovered(struck);
 });
 
+const mute = (muted: boolean) =>
+  both(({ page }) => page.evaluate((muted) => probe.publications.get("microphone")?.setMuted(muted), muted));
+
 test("somebody who was muted through a kill is heard at once", async () => {
-  const mute = (muted: boolean) =>
-    both(({ page }) =>
-      page.evaluate((muted) => probe.publications.get("microphone")?.setMuted(muted), muted),
-    );
   await mute(true);
   await sleep(1500);
   await strike("kill");
   await both((browser) => browser.sees("go camera"));
   await mute(false);
   await flowing();
+});
+
+test("somebody who unmutes just before a kill is heard at once", async () => {
+  const worker = await chromium.worker();
+  await mute(true);
+  await sleep(2500);
+  await mute(false);
+  struck = await cluster.dev.fault("kill", worker, 1);
+  await recovered(struck);
 });
 
 test("a room that returns to the address that it had", async () => {

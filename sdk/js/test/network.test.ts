@@ -44,6 +44,19 @@ describe.each(["chromium", "firefox"] as const)("%s", (engine) => {
   });
 });
 
+test("a connection that fails in a store outage comes back before the store does", async () => {
+  const calls = await Promise.all([call("chromium"), call("firefox")]);
+  const outageMs = 55_000;
+  const began = Date.now();
+  await Promise.all(["s1", "s2"].map((node) => rig.cluster.dev.fault("pause", node, outageMs)));
+  for (const { link } of calls) link.cut = true;
+  // Firefox takes 30 s to call a connection failed.
+  await sleep(40_000);
+  for (const { link } of calls) link.cut = false;
+  await Promise.all(calls.flatMap(({ ada, bob }) => [ada.sees("bob camera"), bob.hears(1)]));
+  expect(Date.now() - began).toBeLessThan(outageMs);
+});
+
 test("a quiet browser that hears its worker pings only at the beat", async () => {
   const quiet = await Promise.all(
     (["chromium", "firefox"] as const).map((engine) => Participant.join(rig, engine, "quiet")),

@@ -151,6 +151,31 @@ test("on a phone, both of two screens can be read, and a talker without a tile i
   await Promise.all(others.map((other) => other.leave()));
 });
 
+test("on a phone, a hidden watcher counts one person, and neither a banner nor a long name covers much", async () => {
+  const name = "Bartholomew ".repeat(5).trim();
+  const other = await Participant.join(rig, "chromium", "watched", name, { videoSlots: 0 });
+  await other.page.evaluate(() => probe.film({ width: 320, fps: 5, source: "screen" }));
+  const { host } = new URL(rig.cluster.gateways[0] ?? "");
+  const watcher = await openWithDevices(`http://${host}/#token=${rig.cluster.hiddenToken("watched")}`);
+  await watcher.setViewport({ width: 390, height: 800 });
+  await watcher.locator("#enter").click();
+  await expect.poll(() => texts(watcher, "#count")).toEqual(["1 person"]);
+  const box = (page: Page, selector: string) =>
+    page.$eval(selector, (each) => each.getBoundingClientRect().toJSON());
+  await watcher.waitForSelector(".screen");
+  const [tile, caption] = await Promise.all(
+    [".tile:not(.screen)", ".tile:not(.screen) bdi"].map((each) => box(watcher, each)),
+  );
+  expect.soft(caption.height).toBeLessThan(tile.height / 3);
+
+  const refused = await openWithDevices(`${rig.cluster.origin}/?room=refused-on-a-phone`);
+  await refused.setViewport({ width: 390, height: 800 });
+  await refused.locator("#enter").click();
+  await expect.poll(() => texts(refused, "#banners p:not([hidden])")).toHaveLength(2);
+  expect((await box(refused, "#banners")).bottom).toBeLessThan((await box(refused, "#panel")).top);
+  await other.leave();
+});
+
 test("with the server gone, Leave ends in the lobby with a plain message", async () => {
   const link = new Link();
   onTestFinished(() => link.close());

@@ -1,7 +1,7 @@
 // A tile must never show anybody but the person whose track it was given.
 import { expect, onTestFinished, test } from "vitest";
 import { Link } from "./link.js";
-import { Participant } from "./participant.js";
+import { Participant, sleep } from "./participant.js";
 import { useRig } from "./rig.js";
 
 const rig = useRig();
@@ -55,3 +55,35 @@ test.each(["chromium", "firefox"] as const)(
     await Promise.all([viewer, ...people].map((each) => each.leave()));
   },
 );
+
+test("a slide that changes while it is muted is shown after the unmute, and not before", async () => {
+  const [ada, bob] = await Promise.all([
+    Participant.join(rig, "chromium", "slides", "ada"),
+    Participant.join(rig, "chromium", "slides", "bob"),
+  ]);
+  onTestFinished(async () => void (await Promise.all([ada.leave(), bob.leave()])));
+  const slides = await ada.page.evaluateHandle(async () => {
+    const canvas = document.createElement("canvas");
+    const pen = canvas.getContext("2d") as CanvasRenderingContext2D;
+    const draw = (fillStyle: string) => Object.assign(pen, { fillStyle }).fillRect(0, 0, 300, 150);
+    draw("red");
+    const [track] = canvas.captureStream().getTracks() as [MediaStreamTrack];
+    return { draw, publication: await probe.room.publish(track, { source: "screen" }) };
+  });
+  const colour = () =>
+    bob.page.evaluate(() => {
+      const [pen, video] = [new OffscreenCanvas(1, 1).getContext("2d"), probe.videos["ada screen"]];
+      if (video) pen?.drawImage(video, 0, 0, 1, 1);
+      const [red = 0, , blue = 0] = pen?.getImageData(0, 0, 1, 1).data ?? [];
+      return red > 200 ? "red" : blue > 200 ? "blue" : "black";
+    });
+  await expect.poll(colour).toBe("red");
+  await slides.evaluate(({ publication, draw }) => {
+    publication.setMuted(true);
+    draw("blue");
+  });
+  await sleep(1200);
+  expect(await colour()).not.toBe("blue");
+  await slides.evaluate(({ publication }) => publication.setMuted(false));
+  await expect.poll(colour, { timeout: 10_000 }).toBe("blue");
+});

@@ -246,6 +246,19 @@ export class Probe {
     return () => roll();
   }
 
+  /** Call it before joining. What it returns fires the intervals of over an hour that some hours would. */
+  stageHours(): (hours: number) => void {
+    const [original, hourMs] = [setInterval, 3_600_000];
+    const long: [() => void, number][] = [];
+    globalThis.setInterval = ((act: () => void, ms: number) => {
+      if (ms > hourMs) long.push([act, ms]);
+      return original(act, ms);
+    }) as typeof setInterval;
+    return (hours) => {
+      for (const [act, ms] of long) if (ms <= hours * hourMs) act();
+    };
+  }
+
   async film(camera: Camera): Promise<void> {
     const publication = await this.room.publish(stampedPicture(camera), camera);
     this.publications.set(publication.source, publication);

@@ -7,7 +7,7 @@ import { type AddressInfo, createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { beforeAll, expect, test } from "vitest";
-import { Participant } from "./participant.js";
+import { Participant, sleep } from "./participant.js";
 import { useRig } from "./rig.js";
 
 const env: Record<string, string> = {};
@@ -50,4 +50,30 @@ test("a relay-only Chromium keeps its call through a kill and a drain", async ()
   const candidates = await ada.stats<{ candidateType: string }>("local-candidate");
   expect(new Set(candidates.map(({ candidateType }) => candidateType))).toEqual(new Set(["relay"]));
   expect(await ada.connections()).toEqual([1, 1]);
+});
+
+test("a relayed call moves to fresh credentials before its own run out", async () => {
+  const page = await rig.browsers.open("chromium");
+  const passHours = await page.evaluateHandle(() => probe.stageHours());
+  const access = { url: rig.cluster.gateways, token: await rig.cluster.dev.token("day", "ada") };
+  await page.evaluate((access) => probe.join({ ...access, iceTransportPolicy: "relay" }), access);
+  const relay = () =>
+    page.evaluate(async () => {
+      const stats = (await probe.room.getStats()) ?? new Map();
+      const pair = stats.get(
+        [...stats.values()].find(({ type }) => type === "transport")?.selectedCandidatePairId,
+      );
+      const expiry = Number.parseInt(
+        probe.connections[0]?.getConfiguration().iceServers?.[0]?.username ?? "",
+        10,
+      );
+      return { port: stats.get(pair?.localCandidateId)?.port, expiry };
+    });
+  await expect.poll(() => page.evaluate(() => probe.room.state)).toBe("connected");
+  const first = await relay();
+  await sleep(1100);
+  await passHours.evaluate((pass) => pass(23));
+  await expect.poll(async () => (await relay()).expiry).toBeGreaterThan(first.expiry);
+  await expect.poll(async () => (await relay()).port ?? first.port).not.toBe(first.port);
+  expect(await page.evaluate(() => [probe.connections.length, probe.room.state])).toEqual([1, "connected"]);
 });

@@ -1,5 +1,6 @@
 import { LanternError } from "../errors.js";
 import type { Handoff, Verdict } from "./gate.js";
+import { Valve } from "./valve.js";
 import type { Finding, Order } from "./worker.js";
 
 /** The text of worker.ts, put here by build.js. */
@@ -39,6 +40,10 @@ export class GateThread {
       slot,
       video: receiver.track.kind === "video",
     });
+  }
+
+  valve(sender: RTCRtpSender): Valve {
+    return new Valve(this.#worker, sender);
   }
 
   /** Names the track that a video slot is about to be asked for. It may change to no other. */

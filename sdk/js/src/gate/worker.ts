@@ -7,6 +7,7 @@ import { TrackFilter } from "./filter.js";
 import { Gate, type Handoff } from "./gate.js";
 import { Mender } from "./mender.js";
 import { Meter } from "./meter.js";
+import { throughValve } from "./valve.js";
 
 /** What the page sends: see the methods of GateThread. */
 export type Order =
@@ -30,7 +31,7 @@ export type Finding =
 type Frame = RTCEncodedAudioFrame | RTCEncodedVideoFrame;
 
 interface Transformer extends ReadableWritablePair<Frame, Frame> {
-  options: { slot: number; video: boolean };
+  options: { slot: number; video: boolean } | { valve: MessagePort };
   sendKeyFrameRequest?(): Promise<void>;
 }
 
@@ -117,7 +118,13 @@ scope.onmessage = ({ data: order }) => {
 };
 
 scope.onrtctransform = ({ transformer }) => {
-  const { slot: index, video } = transformer.options;
+  const { options, readable, writable } = transformer;
+  if ("valve" in options)
+    readable.pipeThrough(throughValve(options.valve)).pipeTo(writable).catch(ignoreClosed);
+  else guard(transformer, options.slot, options.video);
+};
+
+function guard(transformer: Transformer, index: number, video: boolean): void {
   const writer = transformer.writable.getWriter();
   const [mender, filter] = [new Mender(), new TrackFilter()];
   const slot = Object.assign(slotAt(index), { filter, transformer });
@@ -151,7 +158,7 @@ scope.onrtctransform = ({ transformer }) => {
   }
 
   transformer.readable.pipeTo(new WritableStream({ write })).catch(ignoreClosed);
-};
+}
 
 /** A transformer's streams fail when their peer connection closes, which is no news to the page. */
 function ignoreClosed(): void {}
