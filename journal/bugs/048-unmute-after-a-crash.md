@@ -20,5 +20,13 @@ It now does (`TestAnUnmuteTooShortForAPacketDoesNotSpoilTheNextCrash`, which fai
 
 **Cost.** None in writes: the silence was logged before too, a second later.
 
-**Left.** A mute or an unmute in the last 0.6 s before a crash is not yet in a checkpoint, and can still cost that one person a new transport.
-What a client sends under its mute in that time, or in a store outage, was never forwarded, and somebody who forges its address could have it played once after the unmute.
+## A mute or an unmute just before the crash
+
+That is in no checkpoint yet, and still cost a new transport. Hurrying the checkpoint would only narrow the window, and a mute during the takeover can be in no log at all.
+So the SDK no longer stops the clock: a muted sender keeps its track, which is disabled, and an encoded transform drops its frames. Timestamps follow real time, as the Go client's do, and nothing is sent.
+The worker and its replay windows are unchanged.
+
+"somebody who unmutes just before a kill is heard at once", in `handoff.test.ts`, failed before with a second handshake. The cost is that a muted browser goes on encoding silence, and each audio frame passes the SDK's worker thread.
+
+**Left.** Released SDKs have only the mark, and keep that window of 0.6 s.
+What a client sends under its mute in the 0.6 s before a crash, or in a store outage, was never forwarded, and somebody who forges its address could have it played once after the unmute.

@@ -13,4 +13,11 @@ Asking by `fetch` first fails under a policy that allows only `wss:`, and says n
 
 **Cost.** Behind a proxy that matches the raw path, only every fourth dial can succeed.
 
-**Left, by reading.** A browser whose connection fails in a store outage has no media until that ends, since new keys must be logged. A relay's credentials are renewed only by a new route.
+## Two more, found by reading
+
+**A connection that failed in a store outage stayed down until that ended.** The SDK only asked for a new one, whose keys must be logged, and a browser gives the old one up after 15 to 30 s.
+It now also restarts ICE every 3 s until either works. We had believed that Firefox could not come back, but with restarts under way it does.
+"a connection that fails in a store outage comes back before the store does", in `network.test.ts`, cuts both browsers off for 40 s, and failed before.
+
+**A relay's credentials were renewed only by a new route.** Where the gateway names a relay, the SDK now resumes every 8 hours, which brings fresh ones, and restarts ICE with them.
+"a relayed call moves to fresh credentials before its own run out" failed before. It fires the timer early, and no test lasts a day. The cost is a moment in the state `reconnecting`, with media flowing.

@@ -10,3 +10,8 @@
 **Tests.** "a volume does not stay with a slot" and `subscriptions.test.ts` fail without it. The probes are `sdk/volume` and `sdk/subscribe-flip`.
 
 **Cost.** One more request, in that race.
+
+## Again, behind a refusal
+
+A model that tested the clients left a tile dead with a request that was refused between the grant's going and its return, all in one feed. The fix had compared the count of clearings only after an acknowledgement.
+A refusal is now moot too if the grant has gone since the request. The second case of `subscriptions.test.ts` failed before.

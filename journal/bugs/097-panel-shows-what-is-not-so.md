@@ -13,6 +13,9 @@
 | Only a tooltip told of a host's decision | A message does | `door.test.ts` |
 | A copy of a tab in the lobby took the original's identity | Tokens are stored only between two pages | `door.test.ts` |
 | The example's README gave a gateway that `--port` does not have | It takes the printed one | `make test-example` |
+| A screen capture that the system refused said nothing, and a refusal for want of a grant outlasted it | It is reported; it goes when the grant returns | `door.test.ts` |
+| A hidden watcher of one person read "only you". On a phone, banners covered the panel and long names the face | "1 person"; banners are at the top, and names are cut short | `page.test.ts` |
+| A quick mute and unmute said that a host had turned the microphone off | That is said only if it is off | `door.test.ts` |
+| Locked and Waiting room were ticked before the room had agreed, which in an outage can be long | The boxes follow the room | `door.test.ts` |
 
-With no test: a screen capture that the system refuses is reported, a refusal for want of a grant goes when the grant returns, a hidden watcher of one person reads "1 person",
-and on a phone the banners are at the top and a long name is cut short.
+The last two were found by a model that read the page's code.
