@@ -29,7 +29,9 @@ func (c *Client) rejoin(why *Error, trusted bool, now time.Duration) {
 		return
 	}
 	c.signal.abandon(func(*connection) bool { return true })
+	previous := c.session.lastStay()
 	c.session = newSession()
+	c.session.previous = previous
 	c.alarm.set(&c.signal.join.tellAt, now+beatInterval)
 	c.openTransport()
 	if !joined {
@@ -45,6 +47,17 @@ func (c *Client) rejoin(why *Error, trusted bool, now time.Duration) {
 	if c.cfg.RefreshToken != nil {
 		c.awaitToken(why)
 	}
+}
+
+// lastStay returns the last that the client was told of, or nil.
+func (s *session) lastStay() *signalpb.PreviousStay {
+	switch {
+	case s.Participant != 0:
+		return &signalpb.PreviousStay{Life: s.Life, Participant: s.Participant}
+	case s.previous == nil && s.waitedIn != 0:
+		return &signalpb.PreviousStay{Life: s.waitedIn}
+	}
+	return s.previous
 }
 
 func (c *Client) awaitToken(why *Error) {

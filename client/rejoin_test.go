@@ -122,3 +122,17 @@ func TestARejoinEmptiesTheListsOfTheLastStay(t *testing.T) {
 		}
 	})
 }
+
+func TestARejoinNamesTheLastStayUntilThereIsAnother(t *testing.T) {
+	inRig(t, func(r *rig) {
+		first := r.one().GetJoin()
+		r.attachAs(7, &signalpb.Attached{Roster: &signalpb.Roster{Life: 5}})
+		time.Sleep(drainHold)
+		for range 2 {
+			r.closeWith(signalpb.Error_CODE_REJOIN, 0)
+			if got := r.one().GetJoin().GetPrevious(); first.Previous != nil || got.GetLife() != 5 || got.GetParticipant() != self {
+				r.t.Errorf("the first join names %v, and a later one %v", first.Previous, got)
+			}
+		}
+	})
+}

@@ -35,6 +35,8 @@ type session struct {
 	asked time.Duration
 	// waitedIn is the epoch of the last WaitingRoom, which ties the join to that meeting.
 	waitedIn uint64
+	// previous is the stay that this one continues, or nil.
+	previous *signalpb.PreviousStay
 	// leaveBy is when a guest who has asked to leave stops waiting for the answer.
 	leaveBy     time.Duration
 	awaitsToken bool

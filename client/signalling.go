@@ -95,7 +95,7 @@ func (c *Client) greet(conn *connection, now time.Duration) {
 		}
 		c.sendOn(conn, &signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Join{Join: &signalpb.Join{
 			Token: strings.TrimSpace(c.cfg.Token), Secret: s.secret[:], Transport: c.transport.description, Retry: s.joinUnanswered,
-			AgeMs: new(uint32((now - s.asked).Milliseconds())), Life: s.waitedIn,
+			AgeMs: new(uint32((now - s.asked).Milliseconds())), Life: s.waitedIn, Previous: s.previous,
 		}}})
 		return
 	}

@@ -115,7 +115,9 @@ func TestANewEraSendsClientsToJoinAgain(t *testing.T) {
 		c.closed(signalpb.Error_CODE_REJOIN)
 		c.resume(r.url).closed(signalpb.Error_CODE_REJOIN)
 		r.store.move([]string{"r"}, r.workers[0])
-		c.resume(r.url).closed(signalpb.Error_CODE_REJOIN)
+		back := c.resume(r.url)
+		r.workers[0].nextAttach().sendToJoinAgain(t)
+		back.closed(signalpb.Error_CODE_REJOIN)
 	})
 }
 

@@ -78,6 +78,7 @@ func (c *client) join(m *signalpb.Join) (name string, hello session.Hello, probl
 			ExpiresUs:    claims.Expires.UnixMicro(),
 			TakesMissed:  m.AgeMs != nil,
 			AskedSlackUs: slack.Microseconds(),
+			Previous:     m.GetPrevious(),
 		},
 	}, nil
 }

@@ -103,7 +103,42 @@ func TestOnlyAGuestWhoseConnectionHoldsKeepsHerPlaceInANewEra(t *testing.T) {
 		if m := guest.next(); m.GetWaitingRoom() == nil {
 			t.Errorf("the guest gets %v", m)
 		}
-		r.retry(r.dial(), &signalpb.Join{Life: life}).closed(signalpb.Error_CODE_REJOIN)
+		sleeper := r.retry(r.dial(), &signalpb.Join{Life: life})
+		r.workers[0].nextAttach().sendToJoinAgain(t)
+		sleeper.closed(signalpb.Error_CODE_REJOIN)
+	})
+}
+
+func (w *fakeWorker) nextAttach() session {
+	for {
+		if s := w.next(); s.GetAttach() != nil {
+			return s
+		}
+	}
+}
+
+// sendToJoinAgain answers as an owner does, which must be able to tell that the session is of the first era.
+func (s session) sendToJoinAgain(t *testing.T) {
+	t.Helper()
+	if a := s.GetAttach(); a.GetLife()>>32 != 1 || a.GetEpoch()>>32 != 2 || a.GetAdmission().GetCarriedOver() {
+		t.Errorf("the owner gets %v", a)
+	}
+	s.tell(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Closed{Closed: &signalpb.Error{Code: signalpb.Error_CODE_REJOIN}}})
+}
+
+func TestARejoinMakesOnlyARoomThatANewEraHasJustLost(t *testing.T) {
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		rejoin := func() *caller {
+			return r.retry(r.dial(), &signalpb.Join{Previous: &signalpb.PreviousStay{Life: firstEpoch + 1, Participant: 1}})
+		}
+		rejoin().closed(signalpb.Error_CODE_GONE)
+		r.wantNoRoom()
+		r.store.newEra()
+		time.Sleep(time.Second)
+		rejoin()
+		if got := r.workers[0].next().GetAttach(); got.GetAdmission().GetPrevious().GetParticipant() != 1 {
+			t.Errorf("the owner gets %v", got)
+		}
 	})
 }
 

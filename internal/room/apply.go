@@ -21,7 +21,7 @@ const rememberedDepartures = 1024
 // Claim applies the log's next record, which is a claim.
 func (s *State) Claim(claim *logpb.Claim) {
 	s.position++
-	s.enterEpoch(Epoch(claim.Epoch))
+	s.enterEpoch(claim)
 	s.enterHistory(claim)
 	s.predecessors = s.predecessors.after(claim)
 	for _, m := range s.members {
@@ -76,7 +76,9 @@ func (s *State) absorb(entry *logpb.Entry) {
 	s.budgetUntilUs = max(s.budgetUntilUs, entry.BudgetUntilUs)
 	switch detail := entry.Detail.(type) {
 	case *logpb.Entry_Opened:
-		s.settings = detail.Opened
+		if s.settings = detail.Opened; !s.Remembers() {
+			s.meeting.lostFrom = 0
+		}
 	case *logpb.Entry_Vouched:
 		s.custody.history = detail.Vouched
 	case *logpb.Entry_Notified:
@@ -122,7 +124,7 @@ func (s *State) happen(event *signalpb.Event, entry *logpb.Entry) {
 	case *signalpb.Event_Granted:
 		s.applyGrants(kind.Granted, entry)
 	case *signalpb.Event_Policy:
-		s.entrance.policy = kind.Policy
+		s.entrance.setPolicy(kind.Policy)
 	case *signalpb.Event_Guest:
 		s.applyGuest(kind.Guest, entry)
 	case *signalpb.Event_Barred:
@@ -176,6 +178,9 @@ func (s *State) applyJoin(who *signalpb.Participant, entry *logpb.Entry) {
 	s.entrance.drop(who.Identity)
 	former, credentials := s.takeFormer(who.Identity), entry.GetCredentials()
 	m := &logpb.Member{Participant: who, Credentials: credentials, JoinedAt: s.position, Override: credentials.GetOverride(), SilencedBefore: former.GetSilenced()}
+	if hash := former.GetInterrupted(); hash != 0 && s.arrivals != nil {
+		s.arrivals.Ended = newest(append(s.arrivals.Ended, hash), rememberedEnded)
+	}
 	s.inherit(m, former)
 	s.add(m)
 	s.noteToken(credentials, entry.TimeUs)
@@ -205,6 +210,8 @@ func (s *State) applyLeave(left *signalpb.Leave, entry *logpb.Entry) {
 		former.TimedOut, former.Silenced = hashStart(held.GetSecretHash()), silencedSources(m)
 	case m.GetFeedLost() && former != nil:
 		former.Silenced = silencedSources(m)
+	case m.GetRepublishedUs() == 0 && former != nil: // Its client may be about to try again.
+		former.Silenced = m.GetSilencedBefore()
 	}
 }
 

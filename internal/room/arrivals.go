@@ -38,6 +38,12 @@ func TokenExpired() *signalpb.Error {
 	return refuse(signalpb.Error_CODE_UNAUTHENTICATED, "the token expired")
 }
 
+func roomEnded() *signalpb.Error { return refuse(signalpb.Error_CODE_GONE, "the room has ended") }
+
+func joinedElsewhere() *signalpb.Error {
+	return refuse(signalpb.Error_CODE_GONE, "the identity has joined on another connection")
+}
+
 // Over reports whether the meeting that had some epoch has ended. 0 names no meeting.
 func (s *State) Over(life Epoch) bool { return life != 0 && (s.Ended() || s.Life().Follows(life)) }
 
@@ -66,20 +72,23 @@ func guestHash(secret []byte, admission *clusterpb.Admission) uint64 {
 }
 
 // Late returns the refusal for a join whose time is past, or else nil. Its secret has no Holder.
-func (s *State) Late(secret []byte, life Epoch, admission *clusterpb.Admission) *signalpb.Error {
+func (s *State) Late(secret []byte, life Epoch, admission *clusterpb.Admission, now time.Duration) *signalpb.Error {
 	identity, asked := admission.GetParticipant().GetIdentity(), admission.GetAskedUs()
 	overtaken := time.Duration(s.Identified(identity).GetCredentials().GetAskedUs()-asked) * time.Microsecond
+	if refusal := s.checkPrevious(identity, admission.GetPrevious(), now); refusal != nil {
+		return refusal
+	}
 	switch {
-	case s.Over(life) && s.Continues():
+	case s.Over(life) && s.succeeds(life, now):
 		return refuse(signalpb.Error_CODE_REJOIN, "the store began a new era")
 	case s.Over(life), s.Outlived(secret), slices.Contains(s.arrivals.GetEnded(), guestHash(secret, admission)):
-		return refuse(signalpb.Error_CODE_GONE, "the room has ended")
+		return roomEnded()
 	// Her meeting went on into this era, and has ended since.
 	case admission.GetCarriedOver() && s.meeting.endedIn.Era() == s.epoch.Era() && s.meeting.endReason != signalpb.End_REASON_STORE_RESET:
-		return refuse(signalpb.Error_CODE_GONE, "the room has ended")
+		return roomEnded()
 	case asked == 0:
 	case overtaken > clockSpread+time.Duration(admission.GetAskedSlackUs())*time.Microsecond:
-		return refuse(signalpb.Error_CODE_GONE, "the identity has joined on another connection")
+		return joinedElsewhere()
 	// Clocks cannot tell which of the two is the later, but only a client that is still there joins again.
 	case overtaken > 0:
 		return refuse(signalpb.Error_CODE_REJOIN, "the identity has just joined on another connection")

@@ -82,7 +82,8 @@ func (s *State) checkCap(identity string) *signalpb.Error {
 }
 
 // screen applies the policy to a join with some grants, and reports whether it must wait.
-func (s *State) screen(identity string, grants *signalpb.Grants, former *logpb.Former) (wait bool, refusal *signalpb.Error) {
+func (s *State) screen(admission *clusterpb.Admission, grants *signalpb.Grants, former *logpb.Former) (wait bool, refusal *signalpb.Error) {
+	identity := admission.Participant.Identity
 	policy, guest := s.entrance.policy, s.entrance.find(identity).GetGuest()
 	exempt := grants.GetModerate() || grants.GetHidden()
 	place, returning := s.entrance.returning[identity]
@@ -91,12 +92,31 @@ func (s *State) screen(identity string, grants *signalpb.Grants, former *logpb.F
 	switch {
 	case !known && !exempt && policy.GetLocked() && guest == nil && !returning:
 		return false, refuse(signalpb.Error_CODE_FORBIDDEN, "the room is locked")
-	case !known && (grants.GetWait() || !exempt && (policy.GetWaitingRoom() || policy.GetLocked())):
+	case !known && (grants.GetWait() || s.unplaced(admission) || !exempt && (policy.GetWaitingRoom() || policy.GetLocked())):
 		return true, nil
 	case exempt || admitted || s.byIdentity[identity] != 0:
 		return false, nil
 	}
 	return false, s.checkCap(identity)
+}
+
+// unplaced reports a guest of an earlier era whom the log has no place for. It may lack the policy that held her, too.
+func (s *State) unplaced(admission *clusterpb.Admission) bool {
+	identity, previous := admission.Participant.Identity, admission.Previous
+	if listed := s.entrance.find(identity); listed != nil {
+		return listed.Unplaced
+	}
+	_, returning := s.entrance.returning[identity]
+	return !returning && (admission.CarriedOver || previous != nil && previous.Participant == 0 && Epoch(previous.Life).Era() < s.epoch.Era())
+}
+
+func (e *entrance) setPolicy(policy *signalpb.Policy) {
+	e.policy = policy
+	for i, g := range e.guests {
+		if g.Unplaced {
+			e.guests[i] = &logpb.Guest{Guest: g.Guest, IssuedUs: g.IssuedUs, ExpiresUs: g.ExpiresUs}
+		}
+	}
 }
 
 // enterWaitingRoom returns the entry that lists a guest, or none if the log has all that it would say.
@@ -109,7 +129,7 @@ func (s *State) enterWaitingRoom(secret []byte, admission *clusterpb.Admission) 
 		return nil, refuse(signalpb.Error_CODE_LIMIT, "the waiting room is at its limit of %d guests", MaxGuests)
 	}
 	entry := guestEntry(&signalpb.Guest{Identity: who.Identity, Name: who.Name}, signalpb.Guest_STATE_WAITING)
-	entry.Detail = &logpb.Entry_Guest{Guest: &logpb.Guest{IssuedUs: admission.IssuedUs, ExpiresUs: admission.ExpiresUs}}
+	entry.Detail = &logpb.Entry_Guest{Guest: &logpb.Guest{IssuedUs: admission.IssuedUs, ExpiresUs: admission.ExpiresUs, Unplaced: s.unplaced(admission)}}
 	return s.noteGuest(secret, admission, []*logpb.Entry{entry}), nil
 }
 
@@ -167,7 +187,7 @@ func (s *State) applyGuest(guest *signalpb.Guest, entry *logpb.Entry) {
 	switch token := entry.GetGuest(); {
 	case guest.State == signalpb.Guest_STATE_WAITING:
 		delete(e.returning, guest.Identity)
-		e.guests = append(e.guests, &logpb.Guest{Guest: guest, IssuedUs: token.GetIssuedUs(), ExpiresUs: token.GetExpiresUs()})
+		e.guests = append(e.guests, &logpb.Guest{Guest: guest, IssuedUs: token.GetIssuedUs(), ExpiresUs: token.GetExpiresUs(), Unplaced: token.GetUnplaced()})
 		if s.Remembers() {
 			s.noteToken(token, entry.TimeUs)
 		}

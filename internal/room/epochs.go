@@ -2,6 +2,7 @@ package room
 
 import (
 	"slices"
+	"time"
 
 	"github.com/lanternwork/lantern/proto/logpb"
 )
@@ -14,6 +15,21 @@ const eraShift = 32
 
 // FirstEpoch is where an era's epochs start.
 func FirstEpoch(era uint32) Epoch { return Epoch(era) << eraShift }
+
+// eraZero is the time from which eras count, in seconds.
+var eraZero = time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)
+
+// EraAt returns the lowest era that a store begins at a time.
+func EraAt(now time.Time) uint32 { return uint32(max(0, now.Sub(eraZero)/time.Second)) }
+
+// lostMeetingLife is how long into an era a meeting that the store has lost may be taken up again. If
+// it had been kept, it would have ended by then. Later, a room that is missing has more likely ended since.
+const lostMeetingLife = 10 * time.Minute
+
+// Early reports whether the epoch's era is young enough for lost meetings, at a time on the shard's clock.
+func (e Epoch) Early(now time.Duration) bool {
+	return e.Era() >= EraAt(time.Unix(0, int64(now-lostMeetingLife)))
+}
 
 // Era is the incarnation of the store that issued the epoch.
 func (e Epoch) Era() uint32 { return uint32(e >> eraShift) }

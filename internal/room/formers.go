@@ -30,13 +30,15 @@ func (s *State) addFormer(m *logpb.Member) *logpb.Former {
 		return nil
 	}
 	excess := max(0, len(s.formers)+1-rememberedDepartures)
+	added := formerOf(m)
 	if s.Remembers() {
+		added.Participant, added.Continues = m.Participant.GetId(), m.Credentials.GetContinues()
 		for _, former := range s.formers[:excess] { // There are several after a lowering.
 			s.bygones.add(former)
 		}
 	}
-	s.formers = append(s.formers[excess:], formerOf(m))
-	return s.formers[len(s.formers)-1]
+	s.formers = append(s.formers[excess:], added)
+	return added
 }
 
 func (f *formers) index(identity string) int {

@@ -1,6 +1,7 @@
 package room
 
 import (
+	"cmp"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -31,6 +32,9 @@ type succession struct {
 	endReason signalpb.End_Reason
 	// interrupted is set from a claim in a new era until the end that it causes is logged.
 	interrupted bool
+	// first and lostFrom are as in logpb.State.
+	first    Life
+	lostFrom Epoch
 }
 
 // Life is that of the present meeting, or of the last if it has ended.
@@ -72,10 +76,11 @@ func (s *State) Start(worker string) *logpb.Entry {
 	return &logpb.Entry{Event: &signalpb.Event{Kind: &signalpb.Event_Moved{Moved: started}}}
 }
 
-func (s *State) enterEpoch(epoch Epoch) {
+func (s *State) enterEpoch(claim *logpb.Claim) {
+	epoch := Epoch(claim.Epoch)
 	switch {
 	case s.position == 1:
-		s.meeting.life = Life(epoch)
+		s.meeting.life, s.meeting.lostFrom = Life(epoch), s.meeting.lostBefore(epoch, time.Duration(claim.TimeUs)*time.Microsecond)
 	case epoch.Era() > s.epoch.Era() && !s.meeting.ended:
 		s.interrupt()
 	}
@@ -85,14 +90,16 @@ func (s *State) enterEpoch(epoch Epoch) {
 // interrupt puts everybody out. This copy of the log may lack index ceilings that were used, so no key may be used again.
 func (s *State) interrupt() {
 	s.meeting.interrupted = true
-	// It may lack a removal too, so it invites nobody back.
+	// It may lack a removal too, so it vouches for nobody.
 	for i, former := range s.formers {
 		s.formers[i] = proto.CloneOf(former)
-		s.formers[i].TimedOut = 0
+		if s.formers[i].TimedOut = 0; s.Remembers() {
+			s.formers[i].Interrupted = cmp.Or(former.TimedOut, former.Interrupted)
+		}
 	}
 	for _, m := range s.Members() {
-		if former := s.addFormer(m); former != nil {
-			former.Silenced = silencedSources(m)
+		if former := s.addFormer(m); former != nil && s.Remembers() {
+			former.Silenced, former.Interrupted = silencedSources(m), hashStart(m.Credentials.GetSecretHash())
 		}
 	}
 	if s.Remembers() {
@@ -103,10 +110,13 @@ func (s *State) interrupt() {
 }
 
 func (s *State) endMeeting(reason signalpb.End_Reason) {
+	first, lostFrom := s.firstLife(), s.meeting.lostFrom
 	s.meeting = succession{life: s.meeting.life, ended: true, endedIn: s.epoch, endReason: reason}
 	if reason != signalpb.End_REASON_STORE_RESET {
 		// The next meeting's first join is decided before that meeting starts.
 		s.formers, s.bygones, s.entrance = nil, bygones{}, entrance{}
+	} else if s.Remembers() {
+		s.meeting.first, s.meeting.lostFrom = first, lostFrom
 	}
 	s.dropEverybody()
 }
@@ -123,6 +133,9 @@ func (s *State) startMeeting(nowUs int64) {
 	if !s.Continues() {
 		s.metadata, s.issuerAheadUs = "", 0
 		s.removals.expire(nowUs)
+	}
+	if !s.Continues() && s.Remembers() {
+		s.meeting.lostFrom = s.meeting.lostBefore(s.epoch, time.Duration(nowUs)*time.Microsecond)
 	}
 }
 

@@ -60,9 +60,9 @@ func lowerPeople(state *logpb.State) {
 		}
 		m.ReadsFrom = slices.Max(append(m.ReadChanges, m.ReadsFrom))
 		m.Override = lowerOverride(m.Override)
-		m.Rulings, m.ReadChanges, m.Silenced, m.SilencedBefore, m.FeedLost = nil, nil, nil, nil, false
+		m.Rulings, m.ReadChanges, m.Silenced, m.SilencedBefore, m.RepublishedUs, m.FeedLost = nil, nil, nil, nil, 0, false
 		if m.Credentials != nil {
-			m.Credentials.AskedUs, m.Credentials.Override = 0, nil
+			m.Credentials.AskedUs, m.Credentials.Continues, m.Credentials.Override = 0, 0, nil
 		}
 	}
 	state.Formers, state.Decided, state.Attended = slices.Concat(state.Decided, state.Formers), nil, nil
@@ -76,6 +76,7 @@ func lowerPeople(state *logpb.State) {
 			}
 		}
 		f.Override, f.Rulings, f.Silenced = lowerOverride(f.Override), nil, nil
+		f.Participant, f.Continues, f.Interrupted = 0, 0, 0
 	}
 }
 

@@ -11,7 +11,8 @@ import (
 // Somebody who must join again publishes its tracks as it last knew them. The log may no
 // longer have the events that would tell it of a moderator's mute, so the state keeps that.
 
-// republishWindow is how long after asking to join a client is taken to be publishing its old tracks, and not new ones.
+// republishWindow is how long after its first track a client is taken to be publishing its old ones, and not new ones.
+// It does not count from the join, since an outage of any length can come between.
 const republishWindow = 2 * time.Minute
 
 // trackSilences takes each entry before it is applied.
@@ -25,8 +26,14 @@ func (s *State) trackSilences(entry *logpb.Entry) {
 	if m == nil || !s.Remembers() {
 		return
 	}
-	late := entry.TimeUs-m.Credentials.GetAskedUs() > republishWindow.Microseconds()
-	if event.GetPublished() == nil || track.Muted || late {
+	switch published := event.GetPublished() != nil; {
+	case len(m.SilencedBefore) == 0:
+	case published && m.RepublishedUs == 0:
+		m.RepublishedUs = entry.TimeUs
+	case published && entry.TimeUs-m.RepublishedUs > republishWindow.Microseconds():
+		m.SilencedBefore = nil
+	// Until she opens or stops one herself, she may have further tracks of that source.
+	case !published && event.Actor == track.Participant && !event.GetMuted().GetMuted():
 		m.SilencedBefore = withoutSource(m.SilencedBefore, track.Source)
 	}
 	switch {

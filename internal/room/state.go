@@ -72,6 +72,7 @@ func restore(from *logpb.State) *State {
 		budgetUntilUs: from.BudgetUntilUs, departed: from.Departed, arrivals: from.Arrivals, formers: from.Formers,
 		meeting: succession{
 			life: Life(from.Life), ended: from.Ended, endedIn: Epoch(from.EndedIn), endReason: from.EndReason, interrupted: from.Interrupted,
+			first: Life(from.FirstLife), lostFrom: Epoch(from.LostFrom),
 		},
 		custody: restoreCustody(from), predecessors: from.Predecessors,
 		entrance: entrance{policy: from.Policy, guests: from.Guests, returning: restorePlaces(from.Returning)}, issuerAheadUs: from.IssuerAheadUs, bygones: restoreBygones(from),
@@ -103,7 +104,7 @@ func (s *State) Snapshot() *logpb.State {
 		Metadata: s.metadata, Notified: s.notified, WebhooksLost: s.webhooksLost, KeepsLosses: s.keepsLosses,
 		Departed: s.departed, Arrivals: s.arrivals, Formers: s.formers, Removals: s.removals.sorted(),
 		Life: uint64(s.meeting.life), Ended: s.meeting.ended, EndedIn: uint64(s.meeting.endedIn),
-		EndReason: s.meeting.endReason, Interrupted: s.meeting.interrupted,
+		EndReason: s.meeting.endReason, Interrupted: s.meeting.interrupted, FirstLife: uint64(s.meeting.first), LostFrom: uint64(s.meeting.lostFrom),
 		Commands: slices.Concat(s.commands.plain, s.commands.keyed), RepeatableUntilUs: s.commands.repeatableUntilUs,
 		Policy: s.entrance.policy, Guests: s.entrance.guests, IssuerAheadUs: s.issuerAheadUs, Decided: s.bygones.sorted(), Attended: s.bygones.attended,
 		History: s.custody.history, Unvouched: s.custody.unvouched, Breaks: s.custody.breaks, Predecessors: s.predecessors,

@@ -187,10 +187,8 @@ func (r *reception) resume(s *session) bool {
 	resume := s.resume
 	p := r.people[resume.Participant]
 	switch {
-	// A position in an earlier meeting may be of an earlier log.
-	case r.state.Lost(room.Epoch(resume.Served), resume.Position) && (resume.Life == 0 || !r.state.Life().Follows(room.Epoch(resume.Life))):
-		// Without an epoch, this tells the client that the store may have forgotten a removal.
-		r.audience.loseFeed(s, r.state.Holder(resume.Secret), closed(0, rejoin("the store has lost changes that this client has seen")))
+	case r.state.Forked(resume):
+		r.inviteBack(s, "the store has lost changes that this client may have seen")
 	case p == nil || !p.holds(resume.Secret) || r.state.Member(p.id) != nil && r.state.Over(room.Epoch(resume.Life)):
 		r.turnAway(s)
 	case r.state.Member(p.id) == nil && r.state.TimedOut(resume.Secret):
@@ -244,10 +242,18 @@ func (r *reception) turnAway(s *session) {
 	case !r.state.Continues():
 		r.audience.hangUp(s, gone("the participant is not in the room"))
 	default:
-		// Without an epoch, this tells the client that the store may have forgotten a removal.
-		r.audience.close(s)
-		s.finish(closed(0, rejoin("the store began a new era")))
+		r.inviteBack(s, "the store began a new era")
 	}
+}
+
+// inviteBack ends a resume whose feed cannot go on in this log.
+func (r *reception) inviteBack(s *session, why string) {
+	// Without an epoch, this tells the client that the store may have forgotten a removal.
+	last := closed(0, rejoin(why))
+	if !r.state.Invites(s.resume.Secret, room.Epoch(s.resume.Life), r.clock()) {
+		last = closed(r.epoch, gone("the participant is not in the room"))
+	}
+	r.audience.loseFeed(s, r.state.Holder(s.resume.Secret), last)
 }
 
 func (r *reception) attached(p *person) *signalpb.Attached {

@@ -1066,7 +1066,8 @@ type Admission struct {
 	// She was a guest when the store began a new era, and her connection has held since.
 	CarriedOver bool `protobuf:"varint,80,opt,name=carried_over,json=carriedOver,proto3" json:"carried_over,omitempty"`
 	// How much later than asked_us the client may have asked, since it told its age some time after its connection was accepted.
-	AskedSlackUs  int64 `protobuf:"varint,81,opt,name=asked_slack_us,json=askedSlackUs,proto3" json:"asked_slack_us,omitempty"`
+	AskedSlackUs  int64                  `protobuf:"varint,81,opt,name=asked_slack_us,json=askedSlackUs,proto3" json:"asked_slack_us,omitempty"`
+	Previous      *signalpb.PreviousStay `protobuf:"bytes,90,opt,name=previous,proto3" json:"previous,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1169,6 +1170,13 @@ func (x *Admission) GetAskedSlackUs() int64 {
 		return x.AskedSlackUs
 	}
 	return 0
+}
+
+func (x *Admission) GetPrevious() *signalpb.PreviousStay {
+	if x != nil {
+		return x.Previous
+	}
+	return nil
 }
 
 type Detach struct {
@@ -1561,7 +1569,7 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\n" +
 	"RosterItem\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
-	"\aencoded\x18\x02 \x01(\fR\aencoded\"\x8c\x03\n" +
+	"\aencoded\x18\x02 \x01(\fR\aencoded\"\xc6\x03\n" +
 	"\tAdmission\x12=\n" +
 	"\vparticipant\x18\x01 \x01(\v2\x1b.lantern.signal.ParticipantR\vparticipant\x12.\n" +
 	"\x06grants\x18\x02 \x01(\v2\x16.lantern.signal.GrantsR\x06grants\x127\n" +
@@ -1573,7 +1581,8 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\basked_us\x18( \x01(\x03R\aaskedUs\x12!\n" +
 	"\ftakes_missed\x18) \x01(\bR\vtakesMissed\x12!\n" +
 	"\fcarried_over\x18P \x01(\bR\vcarriedOver\x12$\n" +
-	"\x0easked_slack_us\x18Q \x01(\x03R\faskedSlackUs\":\n" +
+	"\x0easked_slack_us\x18Q \x01(\x03R\faskedSlackUs\x128\n" +
+	"\bprevious\x18Z \x01(\v2\x1c.lantern.signal.PreviousStayR\bprevious\":\n" +
 	"\x06Detach\x120\n" +
 	"\tsuccessor\x18\x01 \x01(\v2\x12.lantern.log.ClaimR\tsuccessor\"\x1d\n" +
 	"\tKeepalive\x12\x10\n" +
@@ -1637,8 +1646,9 @@ var file_clusterpb_worker_proto_goTypes = []any{
 	(*signalpb.Participant)(nil),   // 23: lantern.signal.Participant
 	(*signalpb.Grants)(nil),        // 24: lantern.signal.Grants
 	(*signalpb.Transport)(nil),     // 25: lantern.signal.Transport
-	(*logpb.Claim)(nil),            // 26: lantern.log.Claim
-	(*signalpb.Change)(nil),        // 27: lantern.signal.Change
+	(*signalpb.PreviousStay)(nil),  // 26: lantern.signal.PreviousStay
+	(*logpb.Claim)(nil),            // 27: lantern.log.Claim
+	(*signalpb.Change)(nil),        // 28: lantern.signal.Change
 }
 var file_clusterpb_worker_proto_depIdxs = []int32{
 	2,  // 0: lantern.cluster.ToWorker.attach:type_name -> lantern.cluster.Attach
@@ -1667,13 +1677,14 @@ var file_clusterpb_worker_proto_depIdxs = []int32{
 	23, // 23: lantern.cluster.Admission.participant:type_name -> lantern.signal.Participant
 	24, // 24: lantern.cluster.Admission.grants:type_name -> lantern.signal.Grants
 	25, // 25: lantern.cluster.Admission.transport:type_name -> lantern.signal.Transport
-	26, // 26: lantern.cluster.Detach.successor:type_name -> lantern.log.Claim
-	27, // 27: lantern.cluster.Command.change:type_name -> lantern.signal.Change
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	26, // 26: lantern.cluster.Admission.previous:type_name -> lantern.signal.PreviousStay
+	27, // 27: lantern.cluster.Detach.successor:type_name -> lantern.log.Claim
+	28, // 28: lantern.cluster.Command.change:type_name -> lantern.signal.Change
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_worker_proto_init() }

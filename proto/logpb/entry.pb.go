@@ -814,6 +814,8 @@ type Credentials struct {
 	SignedKeys []string `protobuf:"bytes,6,rep,name=signed_keys,json=signedKeys,proto3" json:"signed_keys,omitempty"`
 	// When the join was first asked for, on the shard's clock, or 0.
 	AskedUs int64 `protobuf:"varint,50,opt,name=asked_us,json=askedUs,proto3" json:"asked_us,omitempty"`
+	// The participant whose client made this join after a REJOIN, or 0.
+	Continues uint32 `protobuf:"varint,51,opt,name=continues,proto3" json:"continues,omitempty"`
 	// In a joined entry: the changes of grants that carry over from an earlier stay.
 	Override      *Override `protobuf:"bytes,30,opt,name=override,proto3" json:"override,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -895,6 +897,13 @@ func (x *Credentials) GetSignedKeys() []string {
 func (x *Credentials) GetAskedUs() int64 {
 	if x != nil {
 		return x.AskedUs
+	}
+	return 0
+}
+
+func (x *Credentials) GetContinues() uint32 {
+	if x != nil {
+		return x.Continues
 	}
 	return 0
 }
@@ -1113,10 +1122,12 @@ func (x *Ruling) GetSuperseded() bool {
 
 // Guest is somebody in the waiting room, with the token's times as in Credentials.
 type Guest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Guest         *signalpb.Guest        `protobuf:"bytes,1,opt,name=guest,proto3" json:"guest,omitempty"`
-	IssuedUs      int64                  `protobuf:"varint,2,opt,name=issued_us,json=issuedUs,proto3" json:"issued_us,omitempty"`
-	ExpiresUs     int64                  `protobuf:"varint,3,opt,name=expires_us,json=expiresUs,proto3" json:"expires_us,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Guest     *signalpb.Guest        `protobuf:"bytes,1,opt,name=guest,proto3" json:"guest,omitempty"`
+	IssuedUs  int64                  `protobuf:"varint,2,opt,name=issued_us,json=issuedUs,proto3" json:"issued_us,omitempty"`
+	ExpiresUs int64                  `protobuf:"varint,3,opt,name=expires_us,json=expiresUs,proto3" json:"expires_us,omitempty"`
+	// She waited in a history that the store has lost, so she waits on until the policy is next set.
+	Unplaced      bool `protobuf:"varint,50,opt,name=unplaced,proto3" json:"unplaced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1170,6 +1181,13 @@ func (x *Guest) GetExpiresUs() int64 {
 		return x.ExpiresUs
 	}
 	return 0
+}
+
+func (x *Guest) GetUnplaced() bool {
+	if x != nil {
+		return x.Unplaced
+	}
+	return false
 }
 
 // Keys are a transport's SRTP master keys. They start its slots afresh.
@@ -1729,7 +1747,11 @@ type State struct {
 	// for one who had a seat, and WAITING for a guest. From version 3.
 	Returning []*signalpb.Guest `protobuf:"bytes,81,rep,name=returning,proto3" json:"returning,omitempty"`
 	// The last few, oldest first. No decision depends on them.
-	Predecessors  []*Predecessor `protobuf:"bytes,90,rep,name=predecessors,proto3" json:"predecessors,omitempty"`
+	Predecessors []*Predecessor `protobuf:"bytes,90,rep,name=predecessors,proto3" json:"predecessors,omitempty"`
+	// Where new eras have ended one meeting after another: the life of the first, or 0 if that is not known. From version 3.
+	FirstLife uint64 `protobuf:"varint,91,opt,name=first_life,json=firstLife,proto3" json:"first_life,omitempty"`
+	// If set, that first one began early in its era, and may continue a lost meeting of an earlier era, from this epoch on. From version 3.
+	LostFrom      uint64 `protobuf:"varint,92,opt,name=lost_from,json=lostFrom,proto3" json:"lost_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1988,6 +2010,20 @@ func (x *State) GetPredecessors() []*Predecessor {
 	return nil
 }
 
+func (x *State) GetFirstLife() uint64 {
+	if x != nil {
+		return x.FirstLife
+	}
+	return 0
+}
+
+func (x *State) GetLostFrom() uint64 {
+	if x != nil {
+		return x.LostFrom
+	}
+	return 0
+}
+
 // Predecessor is an earlier owner that may still be forwarding.
 type Predecessor struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -2137,7 +2173,12 @@ type Former struct {
 	// It was put out, and so counts as a newcomer to a lock and the waiting room.
 	Removed bool `protobuf:"varint,31,opt,name=removed,proto3" json:"removed,omitempty"`
 	// As in Member, if it may have missed the end of its feed.
-	Silenced      []signalpb.Source  `protobuf:"varint,50,rep,packed,name=silenced,proto3,enum=lantern.signal.Source" json:"silenced,omitempty"`
+	Silenced []signalpb.Source `protobuf:"varint,50,rep,packed,name=silenced,proto3,enum=lantern.signal.Source" json:"silenced,omitempty"`
+	// Its id, and as in Credentials. From version 3.
+	Participant uint32 `protobuf:"varint,51,opt,name=participant,proto3" json:"participant,omitempty"`
+	Continues   uint32 `protobuf:"varint,52,opt,name=continues,proto3" json:"continues,omitempty"`
+	// In place of timed_out, once a new era has begun: it had timed out, or the era put it out. From version 3.
+	Interrupted   uint64             `protobuf:"fixed64,53,opt,name=interrupted,proto3" json:"interrupted,omitempty"`
 	Rulings       map[string]*Ruling `protobuf:"bytes,70,rep,name=rulings,proto3" json:"rulings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2234,6 +2275,27 @@ func (x *Former) GetSilenced() []signalpb.Source {
 		return x.Silenced
 	}
 	return nil
+}
+
+func (x *Former) GetParticipant() uint32 {
+	if x != nil {
+		return x.Participant
+	}
+	return 0
+}
+
+func (x *Former) GetContinues() uint32 {
+	if x != nil {
+		return x.Continues
+	}
+	return 0
+}
+
+func (x *Former) GetInterrupted() uint64 {
+	if x != nil {
+		return x.Interrupted
+	}
+	return 0
 }
 
 func (x *Former) GetRulings() map[string]*Ruling {
@@ -2425,8 +2487,10 @@ type Member struct {
 	ReadChanges []uint64 `protobuf:"varint,50,rep,packed,name=read_changes,json=readChanges,proto3" json:"read_changes,omitempty"`
 	// The sources that somebody else has muted or stopped, and that it has not opened since. From version 3.
 	Silenced []signalpb.Source `protobuf:"varint,51,rep,packed,name=silenced,proto3,enum=lantern.signal.Source" json:"silenced,omitempty"`
-	// Those of an earlier stay, which it may not know of, and has yet to publish again.
+	// Those of an earlier stay, which it may not know of.
 	SilencedBefore []signalpb.Source `protobuf:"varint,52,rep,packed,name=silenced_before,json=silencedBefore,proto3,enum=lantern.signal.Source" json:"silenced_before,omitempty"`
+	// With those: when it first published a track, in microseconds since 1970, or 0.
+	RepublishedUs int64 `protobuf:"varint,53,opt,name=republished_us,json=republishedUs,proto3" json:"republished_us,omitempty"`
 	// It was told to join again without the rest of its feed. From version 3.
 	FeedLost      bool               `protobuf:"varint,80,opt,name=feed_lost,json=feedLost,proto3" json:"feed_lost,omitempty"`
 	Rulings       map[string]*Ruling `protobuf:"bytes,70,rep,name=rulings,proto3" json:"rulings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
@@ -2583,6 +2647,13 @@ func (x *Member) GetSilencedBefore() []signalpb.Source {
 	return nil
 }
 
+func (x *Member) GetRepublishedUs() int64 {
+	if x != nil {
+		return x.RepublishedUs
+	}
+	return 0
+}
+
 func (x *Member) GetFeedLost() bool {
 	if x != nil {
 		return x.FeedLost
@@ -2669,7 +2740,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"rtcp_block\x18\x05 \x01(\rR\trtcpBlock\x12\x14\n" +
 	"\x05guard\x18\x06 \x01(\rR\x05guard\x12\x1f\n" +
 	"\vfirst_index\x18\a \x01(\rR\n" +
-	"firstIndex\"\xc2\x02\n" +
+	"firstIndex\"\xe0\x02\n" +
 	"\vCredentials\x12\x1f\n" +
 	"\vsecret_hash\x18\x01 \x01(\fR\n" +
 	"secretHash\x12.\n" +
@@ -2680,7 +2751,8 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"expires_us\x18\x05 \x01(\x03R\texpiresUs\x12\x1f\n" +
 	"\vsigned_keys\x18\x06 \x03(\tR\n" +
 	"signedKeys\x12\x19\n" +
-	"\basked_us\x182 \x01(\x03R\aaskedUs\x121\n" +
+	"\basked_us\x182 \x01(\x03R\aaskedUs\x12\x1c\n" +
+	"\tcontinues\x183 \x01(\rR\tcontinues\x121\n" +
 	"\boverride\x18\x1e \x01(\v2\x15.lantern.log.OverrideR\boverride\"\xfb\x01\n" +
 	"\bOverride\x12.\n" +
 	"\x06signed\x18\x01 \x01(\v2\x16.lantern.signal.GrantsR\x06signed\x124\n" +
@@ -2702,12 +2774,13 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\tcutoff_us\x18\x02 \x01(\x03R\bcutoffUs\x12\x1e\n" +
 	"\n" +
 	"superseded\x18\x03 \x01(\bR\n" +
-	"superseded\"p\n" +
+	"superseded\"\x8c\x01\n" +
 	"\x05Guest\x12+\n" +
 	"\x05guest\x18\x01 \x01(\v2\x15.lantern.signal.GuestR\x05guest\x12\x1b\n" +
 	"\tissued_us\x18\x02 \x01(\x03R\bissuedUs\x12\x1d\n" +
 	"\n" +
-	"expires_us\x18\x03 \x01(\x03R\texpiresUs\"Y\n" +
+	"expires_us\x18\x03 \x01(\x03R\texpiresUs\x12\x1a\n" +
+	"\bunplaced\x182 \x01(\bR\bunplaced\"Y\n" +
 	"\x04Keys\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\rR\vparticipant\x12\x16\n" +
 	"\x06sealed\x18\x02 \x01(\fR\x06sealed\x12\x17\n" +
@@ -2748,7 +2821,8 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\ttimestamp\x18\x06 \x01(\rR\ttimestamp\x12\x17\n" +
 	"\atime_us\x18\a \x01(\x03R\x06timeUs\x12\x16\n" +
 	"\x06paused\x18\b \x01(\bR\x06paused\x12%\n" +
-	"\x0eparameter_sets\x18\t \x01(\fR\rparameterSets\"\xe5\t\n" +
+	"\x0eparameter_sets\x18\t \x01(\fR\rparameterSets\"\xa1\n" +
+	"\n" +
 	"\x05State\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x121\n" +
@@ -2783,7 +2857,10 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\battended\x18G \x03(\x06R\battended\x12&\n" +
 	"\x0fbudget_until_us\x18P \x01(\x03R\rbudgetUntilUs\x123\n" +
 	"\treturning\x18Q \x03(\v2\x15.lantern.signal.GuestR\treturning\x12<\n" +
-	"\fpredecessors\x18Z \x03(\v2\x18.lantern.log.PredecessorR\fpredecessors\"\xb2\x01\n" +
+	"\fpredecessors\x18Z \x03(\v2\x18.lantern.log.PredecessorR\fpredecessors\x12\x1d\n" +
+	"\n" +
+	"first_life\x18[ \x01(\x04R\tfirstLife\x12\x1b\n" +
+	"\tlost_from\x18\\ \x01(\x04R\blostFrom\"\xb2\x01\n" +
 	"\vPredecessor\x12+\n" +
 	"\x06worker\x18\x01 \x01(\v2\x13.lantern.log.WorkerR\x06worker\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1f\n" +
@@ -2793,7 +2870,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\toverruled\x18\x05 \x01(\bR\toverruled\"9\n" +
 	"\x05Break\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\"\xc6\x04\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\"\xa8\x05\n" +
 	"\x06Former\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x1b\n" +
 	"\tissued_us\x18\x02 \x01(\x03R\bissuedUs\x12\x1d\n" +
@@ -2805,7 +2882,10 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\ttimed_out\x18\x06 \x01(\x06R\btimedOut\x121\n" +
 	"\boverride\x18\x1e \x01(\v2\x15.lantern.log.OverrideR\boverride\x12\x18\n" +
 	"\aremoved\x18\x1f \x01(\bR\aremoved\x122\n" +
-	"\bsilenced\x182 \x03(\x0e2\x16.lantern.signal.SourceR\bsilenced\x12:\n" +
+	"\bsilenced\x182 \x03(\x0e2\x16.lantern.signal.SourceR\bsilenced\x12 \n" +
+	"\vparticipant\x183 \x01(\rR\vparticipant\x12\x1c\n" +
+	"\tcontinues\x184 \x01(\rR\tcontinues\x12 \n" +
+	"\vinterrupted\x185 \x01(\x06R\vinterrupted\x12:\n" +
 	"\arulings\x18F \x03(\v2 .lantern.log.Former.RulingsEntryR\arulings\x1aB\n" +
 	"\x14AdminAttributesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -2825,7 +2905,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12/\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x15.lantern.signal.EventR\aoutcome\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\x06R\x06digest\x12\x19\n" +
-	"\buntil_us\x18F \x01(\x03R\auntilUs\"\x8b\a\n" +
+	"\buntil_us\x18F \x01(\x03R\auntilUs\"\xb2\a\n" +
 	"\x06Member\x12=\n" +
 	"\vparticipant\x18\x01 \x01(\v2\x1b.lantern.signal.ParticipantR\vparticipant\x12:\n" +
 	"\vcredentials\x18\x02 \x01(\v2\x18.lantern.log.CredentialsR\vcredentials\x12\x18\n" +
@@ -2849,7 +2929,8 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"reads_from\x18\x1f \x01(\x04R\treadsFrom\x12!\n" +
 	"\fread_changes\x182 \x03(\x04R\vreadChanges\x122\n" +
 	"\bsilenced\x183 \x03(\x0e2\x16.lantern.signal.SourceR\bsilenced\x12?\n" +
-	"\x0fsilenced_before\x184 \x03(\x0e2\x16.lantern.signal.SourceR\x0esilencedBefore\x12\x1b\n" +
+	"\x0fsilenced_before\x184 \x03(\x0e2\x16.lantern.signal.SourceR\x0esilencedBefore\x12%\n" +
+	"\x0erepublished_us\x185 \x01(\x03R\rrepublishedUs\x12\x1b\n" +
 	"\tfeed_lost\x18P \x01(\bR\bfeedLost\x12:\n" +
 	"\arulings\x18F \x03(\v2 .lantern.log.Member.RulingsEntryR\arulings\x1aO\n" +
 	"\fRulingsEntry\x12\x10\n" +

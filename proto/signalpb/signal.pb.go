@@ -73,7 +73,7 @@ func (x Waiting_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Waiting_Reason.Descriptor instead.
 func (Waiting_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_signalpb_signal_proto_rawDescGZIP(), []int{17, 0}
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{18, 0}
 }
 
 type Quality_Level int32
@@ -129,7 +129,7 @@ func (x Quality_Level) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Quality_Level.Descriptor instead.
 func (Quality_Level) EnumDescriptor() ([]byte, []int) {
-	return file_signalpb_signal_proto_rawDescGZIP(), []int{23, 0}
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{24, 0}
 }
 
 // The first message on a connection is a Join or a Resume.
@@ -634,7 +634,9 @@ type Join struct {
 	// one. A client that sets it also plays Attached.missed.
 	AgeMs *uint32 `protobuf:"varint,5,opt,name=age_ms,json=ageMs,proto3,oneof" json:"age_ms,omitempty"`
 	// The epoch of the last WaitingRoom, if there was one. The join is then for that meeting alone.
-	Life          uint64 `protobuf:"varint,6,opt,name=life,proto3" json:"life,omitempty"`
+	Life uint64 `protobuf:"varint,6,opt,name=life,proto3" json:"life,omitempty"`
+	// Set by a client that joins again by itself, after a REJOIN.
+	Previous      *PreviousStay `protobuf:"bytes,7,opt,name=previous,proto3" json:"previous,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -711,6 +713,69 @@ func (x *Join) GetLife() uint64 {
 	return 0
 }
 
+func (x *Join) GetPrevious() *PreviousStay {
+	if x != nil {
+		return x.Previous
+	}
+	return nil
+}
+
+// PreviousStay is the last one that a client was told of. The join gets GONE if that meeting is
+// over or the identity has joined elsewhere since, and FORBIDDEN after a removal, whatever its token.
+type PreviousStay struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The roster's life, or for a guest the epoch of the last WaitingRoom.
+	Life uint64 `protobuf:"varint,1,opt,name=life,proto3" json:"life,omitempty"`
+	// 0 for a guest.
+	Participant   uint32 `protobuf:"varint,2,opt,name=participant,proto3" json:"participant,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PreviousStay) Reset() {
+	*x = PreviousStay{}
+	mi := &file_signalpb_signal_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PreviousStay) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PreviousStay) ProtoMessage() {}
+
+func (x *PreviousStay) ProtoReflect() protoreflect.Message {
+	mi := &file_signalpb_signal_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PreviousStay.ProtoReflect.Descriptor instead.
+func (*PreviousStay) Descriptor() ([]byte, []int) {
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *PreviousStay) GetLife() uint64 {
+	if x != nil {
+		return x.Life
+	}
+	return 0
+}
+
+func (x *PreviousStay) GetParticipant() uint32 {
+	if x != nil {
+		return x.Participant
+	}
+	return 0
+}
+
 type Resume struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Room        string                 `protobuf:"bytes,1,opt,name=room,proto3" json:"room,omitempty"`
@@ -734,7 +799,7 @@ type Resume struct {
 
 func (x *Resume) Reset() {
 	*x = Resume{}
-	mi := &file_signalpb_signal_proto_msgTypes[3]
+	mi := &file_signalpb_signal_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -746,7 +811,7 @@ func (x *Resume) String() string {
 func (*Resume) ProtoMessage() {}
 
 func (x *Resume) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_signal_proto_msgTypes[3]
+	mi := &file_signalpb_signal_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -759,7 +824,7 @@ func (x *Resume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resume.ProtoReflect.Descriptor instead.
 func (*Resume) Descriptor() ([]byte, []int) {
-	return file_signalpb_signal_proto_rawDescGZIP(), []int{3}
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Resume) GetRoom() string {
@@ -856,7 +921,7 @@ type Attached struct {
 
 func (x *Attached) Reset() {
 	*x = Attached{}
-	mi := &file_signalpb_signal_proto_msgTypes[4]
+	mi := &file_signalpb_signal_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -868,7 +933,7 @@ func (x *Attached) String() string {
 func (*Attached) ProtoMessage() {}
 
 func (x *Attached) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_signal_proto_msgTypes[4]
+	mi := &file_signalpb_signal_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -881,7 +946,7 @@ func (x *Attached) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attached.ProtoReflect.Descriptor instead.
 func (*Attached) Descriptor() ([]byte, []int) {
-	return file_signalpb_signal_proto_rawDescGZIP(), []int{4}
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Attached) GetAttachment() uint32 {
@@ -997,7 +1062,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_signalpb_signal_proto_msgTypes[5]
+	mi := &file_signalpb_signal_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1009,7 +1074,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_signal_proto_msgTypes[5]
+	mi := &file_signalpb_signal_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1022,7 +1087,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_signalpb_signal_proto_rawDescGZIP(), []int{5}
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Route) GetTransport() uint64 {
@@ -1113,7 +1178,7 @@ type IceServer struct {
 
 func (x *IceServer) Reset() {
 	*x = IceServer{}
-	mi := &file_signalpb_signal_proto_msgTypes[6]
+	mi := &file_signalpb_signal_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1125,7 +1190,7 @@ func (x *IceServer) String() string {
 func (*IceServer) ProtoMessage() {}
 
 func (x *IceServer) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_signal_proto_msgTypes[6]
+	mi := &file_signalpb_signal_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1138,7 +1203,7 @@ func (x *IceServer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IceServer.ProtoReflect.Descriptor instead.
 func (*IceServer) Descriptor() ([]byte, []int) {
-	return file_signalpb_signal_proto_rawDescGZIP(), []int{6}
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *IceServer) GetUrls() []string {
@@ -1171,7 +1236,7 @@ type Confirm struct {
 
 func (x *Confirm) Reset() {
 	*x = Confirm{}
-	mi := &file_signalpb_signal_proto_msgTypes[7]
+	mi := &file_signalpb_signal_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1183,7 +1248,7 @@ func (x *Confirm) String() string {
 func (*Confirm) ProtoMessage() {}
 
 func (x *Confirm) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_signal_proto_msgTypes[7]
+	mi := &file_signalpb_signal_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1196,7 +1261,7 @@ func (x *Confirm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirm.ProtoReflect.Descriptor instead.
 func (*Confirm) Descriptor() ([]byte, []int) {
-	return file_signalpb_signal_proto_rawDescGZIP(), []int{7}
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Confirm) GetSsrcs() []uint32 {
@@ -1222,7 +1287,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_signalpb_signal_proto_msgTypes[8]
+	mi := &file_signalpb_signal_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1234,7 +1299,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_signal_proto_msgTypes[8]
+	mi := &file_signalpb_signal_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1247,7 +1312,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_signalpb_signal_proto_rawDescGZIP(), []int{8}
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Request) GetCounter() uint64 {
@@ -1292,7 +1357,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_signalpb_signal_proto_msgTypes[9]
+	mi := &file_signalpb_signal_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1304,7 +1369,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_signal_proto_msgTypes[9]
+	mi := &file_signalpb_signal_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1317,7 +1382,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_signalpb_signal_proto_rawDescGZIP(), []int{9}
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Refusal) GetCounter() uint64 {
@@ -1354,7 +1419,7 @@ type Feed struct {
 
 func (x *Feed) Reset() {
 	*x = Feed{}
-	mi := &file_signalpb_signal_proto_msgTypes[10]
+	mi := &file_signalpb_signal_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1366,7 +1431,7 @@ func (x *Feed) String() string {
 func (*Feed) ProtoMessage() {}
 
 func (x *Feed) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_signal_proto_msgTypes[10]
+	mi := &file_signalpb_signal_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1379,7 +1444,7 @@ func (x *Feed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feed.ProtoReflect.Descriptor instead.
 func (*Feed) Descriptor() ([]byte, []int) {
-	return file_signalpb_signal_proto_rawDescGZIP(), []int{10}
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Feed) GetFirst() uint64 {
@@ -1412,7 +1477,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_signalpb_signal_proto_msgTypes[11]
+	mi := &file_signalpb_signal_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1424,7 +1489,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_signal_proto_msgTypes[11]
+	mi := &file_signalpb_signal_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1437,7 +1502,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_signalpb_signal_proto_rawDescGZIP(), []int{11}
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Ping) GetNonce() uint64 {
@@ -1459,7 +1524,7 @@ type Reach struct {
 
 func (x *Reach) Reset() {
 	*x = Reach{}
-	mi := &file_signalpb_signal_proto_msgTypes[12]
+	mi := &file_signalpb_signal_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1471,7 +1536,7 @@ func (x *Reach) String() string {
 func (*Reach) ProtoMessage() {}
 
 func (x *Reach) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_signal_proto_msgTypes[12]
+	mi := &file_signalpb_signal_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1484,7 +1549,7 @@ func (x *Reach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reach.ProtoReflect.Descriptor instead.
 func (*Reach) Descriptor() ([]byte, []int) {
-	return file_signalpb_signal_proto_rawDescGZIP(), []int{12}
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Reach) GetEpoch() uint64 {
@@ -1515,7 +1580,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_signalpb_signal_proto_msgTypes[13]
+	mi := &file_signalpb_signal_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1527,7 +1592,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_signal_proto_msgTypes[13]
+	mi := &file_signalpb_signal_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1540,7 +1605,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_signalpb_signal_proto_rawDescGZIP(), []int{13}
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Report) GetEpoch() uint64 {
@@ -1574,7 +1639,7 @@ type Talkers struct {
 
 func (x *Talkers) Reset() {
 	*x = Talkers{}
-	mi := &file_signalpb_signal_proto_msgTypes[14]
+	mi := &file_signalpb_signal_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1586,7 +1651,7 @@ func (x *Talkers) String() string {
 func (*Talkers) ProtoMessage() {}
 
 func (x *Talkers) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_signal_proto_msgTypes[14]
+	mi := &file_signalpb_signal_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1599,7 +1664,7 @@ func (x *Talkers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Talkers.ProtoReflect.Descriptor instead.
 func (*Talkers) Descriptor() ([]byte, []int) {
-	return file_signalpb_signal_proto_rawDescGZIP(), []int{14}
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Talkers) GetTracks() []uint32 {
@@ -1622,7 +1687,7 @@ type Demand struct {
 
 func (x *Demand) Reset() {
 	*x = Demand{}
-	mi := &file_signalpb_signal_proto_msgTypes[15]
+	mi := &file_signalpb_signal_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1634,7 +1699,7 @@ func (x *Demand) String() string {
 func (*Demand) ProtoMessage() {}
 
 func (x *Demand) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_signal_proto_msgTypes[15]
+	mi := &file_signalpb_signal_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1647,7 +1712,7 @@ func (x *Demand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Demand.ProtoReflect.Descriptor instead.
 func (*Demand) Descriptor() ([]byte, []int) {
-	return file_signalpb_signal_proto_rawDescGZIP(), []int{15}
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Demand) GetTrack() uint32 {
@@ -1676,7 +1741,7 @@ type Paused struct {
 
 func (x *Paused) Reset() {
 	*x = Paused{}
-	mi := &file_signalpb_signal_proto_msgTypes[16]
+	mi := &file_signalpb_signal_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1688,7 +1753,7 @@ func (x *Paused) String() string {
 func (*Paused) ProtoMessage() {}
 
 func (x *Paused) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_signal_proto_msgTypes[16]
+	mi := &file_signalpb_signal_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1701,7 +1766,7 @@ func (x *Paused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Paused.ProtoReflect.Descriptor instead.
 func (*Paused) Descriptor() ([]byte, []int) {
-	return file_signalpb_signal_proto_rawDescGZIP(), []int{16}
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Paused) GetTracks() []uint32 {
@@ -1726,7 +1791,7 @@ type Waiting struct {
 
 func (x *Waiting) Reset() {
 	*x = Waiting{}
-	mi := &file_signalpb_signal_proto_msgTypes[17]
+	mi := &file_signalpb_signal_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1738,7 +1803,7 @@ func (x *Waiting) String() string {
 func (*Waiting) ProtoMessage() {}
 
 func (x *Waiting) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_signal_proto_msgTypes[17]
+	mi := &file_signalpb_signal_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1751,7 +1816,7 @@ func (x *Waiting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiting.ProtoReflect.Descriptor instead.
 func (*Waiting) Descriptor() ([]byte, []int) {
-	return file_signalpb_signal_proto_rawDescGZIP(), []int{17}
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Waiting) GetReason() Waiting_Reason {
@@ -1785,7 +1850,7 @@ type TryElsewhere struct {
 
 func (x *TryElsewhere) Reset() {
 	*x = TryElsewhere{}
-	mi := &file_signalpb_signal_proto_msgTypes[18]
+	mi := &file_signalpb_signal_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1797,7 +1862,7 @@ func (x *TryElsewhere) String() string {
 func (*TryElsewhere) ProtoMessage() {}
 
 func (x *TryElsewhere) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_signal_proto_msgTypes[18]
+	mi := &file_signalpb_signal_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1810,7 +1875,7 @@ func (x *TryElsewhere) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TryElsewhere.ProtoReflect.Descriptor instead.
 func (*TryElsewhere) Descriptor() ([]byte, []int) {
-	return file_signalpb_signal_proto_rawDescGZIP(), []int{18}
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{19}
 }
 
 // LossyMessage carries an application's bytes that are soon out of date, such as
@@ -1829,7 +1894,7 @@ type LossyMessage struct {
 
 func (x *LossyMessage) Reset() {
 	*x = LossyMessage{}
-	mi := &file_signalpb_signal_proto_msgTypes[19]
+	mi := &file_signalpb_signal_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1841,7 +1906,7 @@ func (x *LossyMessage) String() string {
 func (*LossyMessage) ProtoMessage() {}
 
 func (x *LossyMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_signal_proto_msgTypes[19]
+	mi := &file_signalpb_signal_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1854,7 +1919,7 @@ func (x *LossyMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossyMessage.ProtoReflect.Descriptor instead.
 func (*LossyMessage) Descriptor() ([]byte, []int) {
-	return file_signalpb_signal_proto_rawDescGZIP(), []int{19}
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LossyMessage) GetTopic() string {
@@ -1896,7 +1961,7 @@ type WaitingRoom struct {
 
 func (x *WaitingRoom) Reset() {
 	*x = WaitingRoom{}
-	mi := &file_signalpb_signal_proto_msgTypes[20]
+	mi := &file_signalpb_signal_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1908,7 +1973,7 @@ func (x *WaitingRoom) String() string {
 func (*WaitingRoom) ProtoMessage() {}
 
 func (x *WaitingRoom) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_signal_proto_msgTypes[20]
+	mi := &file_signalpb_signal_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1921,7 +1986,7 @@ func (x *WaitingRoom) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitingRoom.ProtoReflect.Descriptor instead.
 func (*WaitingRoom) Descriptor() ([]byte, []int) {
-	return file_signalpb_signal_proto_rawDescGZIP(), []int{20}
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{21}
 }
 
 // Guests tells moderators who is in the waiting room, oldest first. Each replaces
@@ -1935,7 +2000,7 @@ type Guests struct {
 
 func (x *Guests) Reset() {
 	*x = Guests{}
-	mi := &file_signalpb_signal_proto_msgTypes[21]
+	mi := &file_signalpb_signal_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1947,7 +2012,7 @@ func (x *Guests) String() string {
 func (*Guests) ProtoMessage() {}
 
 func (x *Guests) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_signal_proto_msgTypes[21]
+	mi := &file_signalpb_signal_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1960,7 +2025,7 @@ func (x *Guests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Guests.ProtoReflect.Descriptor instead.
 func (*Guests) Descriptor() ([]byte, []int) {
-	return file_signalpb_signal_proto_rawDescGZIP(), []int{21}
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Guests) GetGuests() []*Guest {
@@ -1981,7 +2046,7 @@ type Qualities struct {
 
 func (x *Qualities) Reset() {
 	*x = Qualities{}
-	mi := &file_signalpb_signal_proto_msgTypes[22]
+	mi := &file_signalpb_signal_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1993,7 +2058,7 @@ func (x *Qualities) String() string {
 func (*Qualities) ProtoMessage() {}
 
 func (x *Qualities) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_signal_proto_msgTypes[22]
+	mi := &file_signalpb_signal_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2006,7 +2071,7 @@ func (x *Qualities) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Qualities.ProtoReflect.Descriptor instead.
 func (*Qualities) Descriptor() ([]byte, []int) {
-	return file_signalpb_signal_proto_rawDescGZIP(), []int{22}
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Qualities) GetParticipants() []*Quality {
@@ -2026,7 +2091,7 @@ type Quality struct {
 
 func (x *Quality) Reset() {
 	*x = Quality{}
-	mi := &file_signalpb_signal_proto_msgTypes[23]
+	mi := &file_signalpb_signal_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2038,7 +2103,7 @@ func (x *Quality) String() string {
 func (*Quality) ProtoMessage() {}
 
 func (x *Quality) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_signal_proto_msgTypes[23]
+	mi := &file_signalpb_signal_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2051,7 +2116,7 @@ func (x *Quality) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quality.ProtoReflect.Descriptor instead.
 func (*Quality) Descriptor() ([]byte, []int) {
-	return file_signalpb_signal_proto_rawDescGZIP(), []int{23}
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Quality) GetParticipant() uint32 {
@@ -2102,15 +2167,19 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\fwaiting_room\x18\x0f \x01(\v2\x1b.lantern.signal.WaitingRoomH\x00R\vwaitingRoom\x120\n" +
 	"\x06guests\x18\x10 \x01(\v2\x16.lantern.signal.GuestsH\x00R\x06guests\x12/\n" +
 	"\x06closed\x18\t \x01(\v2\x15.lantern.signal.ErrorH\x00R\x06closedB\x06\n" +
-	"\x04kind\"\xbe\x01\n" +
+	"\x04kind\"\xf8\x01\n" +
 	"\x04Join\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x16\n" +
 	"\x06secret\x18\x02 \x01(\fR\x06secret\x127\n" +
 	"\ttransport\x18\x03 \x01(\v2\x19.lantern.signal.TransportR\ttransport\x12\x14\n" +
 	"\x05retry\x18\x04 \x01(\bR\x05retry\x12\x1a\n" +
 	"\x06age_ms\x18\x05 \x01(\rH\x00R\x05ageMs\x88\x01\x01\x12\x12\n" +
-	"\x04life\x18\x06 \x01(\x04R\x04lifeB\t\n" +
-	"\a_age_ms\"\xf9\x01\n" +
+	"\x04life\x18\x06 \x01(\x04R\x04life\x128\n" +
+	"\bprevious\x18\a \x01(\v2\x1c.lantern.signal.PreviousStayR\bpreviousB\t\n" +
+	"\a_age_ms\"D\n" +
+	"\fPreviousStay\x12\x12\n" +
+	"\x04life\x18\x01 \x01(\x04R\x04life\x12 \n" +
+	"\vparticipant\x18\x02 \x01(\rR\vparticipant\"\xf9\x01\n" +
 	"\x06Resume\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12 \n" +
 	"\vparticipant\x18\x02 \x01(\rR\vparticipant\x12\x16\n" +
@@ -2235,84 +2304,86 @@ func file_signalpb_signal_proto_rawDescGZIP() []byte {
 }
 
 var file_signalpb_signal_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_signalpb_signal_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_signalpb_signal_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_signalpb_signal_proto_goTypes = []any{
 	(Waiting_Reason)(0),   // 0: lantern.signal.Waiting.Reason
 	(Quality_Level)(0),    // 1: lantern.signal.Quality.Level
 	(*ClientMessage)(nil), // 2: lantern.signal.ClientMessage
 	(*ServerMessage)(nil), // 3: lantern.signal.ServerMessage
 	(*Join)(nil),          // 4: lantern.signal.Join
-	(*Resume)(nil),        // 5: lantern.signal.Resume
-	(*Attached)(nil),      // 6: lantern.signal.Attached
-	(*Route)(nil),         // 7: lantern.signal.Route
-	(*IceServer)(nil),     // 8: lantern.signal.IceServer
-	(*Confirm)(nil),       // 9: lantern.signal.Confirm
-	(*Request)(nil),       // 10: lantern.signal.Request
-	(*Refusal)(nil),       // 11: lantern.signal.Refusal
-	(*Feed)(nil),          // 12: lantern.signal.Feed
-	(*Ping)(nil),          // 13: lantern.signal.Ping
-	(*Reach)(nil),         // 14: lantern.signal.Reach
-	(*Report)(nil),        // 15: lantern.signal.Report
-	(*Talkers)(nil),       // 16: lantern.signal.Talkers
-	(*Demand)(nil),        // 17: lantern.signal.Demand
-	(*Paused)(nil),        // 18: lantern.signal.Paused
-	(*Waiting)(nil),       // 19: lantern.signal.Waiting
-	(*TryElsewhere)(nil),  // 20: lantern.signal.TryElsewhere
-	(*LossyMessage)(nil),  // 21: lantern.signal.LossyMessage
-	(*WaitingRoom)(nil),   // 22: lantern.signal.WaitingRoom
-	(*Guests)(nil),        // 23: lantern.signal.Guests
-	(*Qualities)(nil),     // 24: lantern.signal.Qualities
-	(*Quality)(nil),       // 25: lantern.signal.Quality
-	(*Error)(nil),         // 26: lantern.signal.Error
-	(*Transport)(nil),     // 27: lantern.signal.Transport
-	(*Roster)(nil),        // 28: lantern.signal.Roster
-	(*Grants)(nil),        // 29: lantern.signal.Grants
-	(*Event)(nil),         // 30: lantern.signal.Event
-	(*Change)(nil),        // 31: lantern.signal.Change
-	(*Guest)(nil),         // 32: lantern.signal.Guest
+	(*PreviousStay)(nil),  // 5: lantern.signal.PreviousStay
+	(*Resume)(nil),        // 6: lantern.signal.Resume
+	(*Attached)(nil),      // 7: lantern.signal.Attached
+	(*Route)(nil),         // 8: lantern.signal.Route
+	(*IceServer)(nil),     // 9: lantern.signal.IceServer
+	(*Confirm)(nil),       // 10: lantern.signal.Confirm
+	(*Request)(nil),       // 11: lantern.signal.Request
+	(*Refusal)(nil),       // 12: lantern.signal.Refusal
+	(*Feed)(nil),          // 13: lantern.signal.Feed
+	(*Ping)(nil),          // 14: lantern.signal.Ping
+	(*Reach)(nil),         // 15: lantern.signal.Reach
+	(*Report)(nil),        // 16: lantern.signal.Report
+	(*Talkers)(nil),       // 17: lantern.signal.Talkers
+	(*Demand)(nil),        // 18: lantern.signal.Demand
+	(*Paused)(nil),        // 19: lantern.signal.Paused
+	(*Waiting)(nil),       // 20: lantern.signal.Waiting
+	(*TryElsewhere)(nil),  // 21: lantern.signal.TryElsewhere
+	(*LossyMessage)(nil),  // 22: lantern.signal.LossyMessage
+	(*WaitingRoom)(nil),   // 23: lantern.signal.WaitingRoom
+	(*Guests)(nil),        // 24: lantern.signal.Guests
+	(*Qualities)(nil),     // 25: lantern.signal.Qualities
+	(*Quality)(nil),       // 26: lantern.signal.Quality
+	(*Error)(nil),         // 27: lantern.signal.Error
+	(*Transport)(nil),     // 28: lantern.signal.Transport
+	(*Roster)(nil),        // 29: lantern.signal.Roster
+	(*Grants)(nil),        // 30: lantern.signal.Grants
+	(*Event)(nil),         // 31: lantern.signal.Event
+	(*Change)(nil),        // 32: lantern.signal.Change
+	(*Guest)(nil),         // 33: lantern.signal.Guest
 }
 var file_signalpb_signal_proto_depIdxs = []int32{
 	4,  // 0: lantern.signal.ClientMessage.join:type_name -> lantern.signal.Join
-	5,  // 1: lantern.signal.ClientMessage.resume:type_name -> lantern.signal.Resume
-	10, // 2: lantern.signal.ClientMessage.request:type_name -> lantern.signal.Request
-	13, // 3: lantern.signal.ClientMessage.ping:type_name -> lantern.signal.Ping
-	9,  // 4: lantern.signal.ClientMessage.confirm:type_name -> lantern.signal.Confirm
-	14, // 5: lantern.signal.ClientMessage.reach:type_name -> lantern.signal.Reach
-	15, // 6: lantern.signal.ClientMessage.report:type_name -> lantern.signal.Report
-	21, // 7: lantern.signal.ClientMessage.lossy:type_name -> lantern.signal.LossyMessage
-	6,  // 8: lantern.signal.ServerMessage.attached:type_name -> lantern.signal.Attached
-	7,  // 9: lantern.signal.ServerMessage.route:type_name -> lantern.signal.Route
-	12, // 10: lantern.signal.ServerMessage.feed:type_name -> lantern.signal.Feed
-	11, // 11: lantern.signal.ServerMessage.refusal:type_name -> lantern.signal.Refusal
-	13, // 12: lantern.signal.ServerMessage.pong:type_name -> lantern.signal.Ping
-	16, // 13: lantern.signal.ServerMessage.talkers:type_name -> lantern.signal.Talkers
-	17, // 14: lantern.signal.ServerMessage.demand:type_name -> lantern.signal.Demand
-	18, // 15: lantern.signal.ServerMessage.paused:type_name -> lantern.signal.Paused
-	19, // 16: lantern.signal.ServerMessage.waiting:type_name -> lantern.signal.Waiting
-	20, // 17: lantern.signal.ServerMessage.try_elsewhere:type_name -> lantern.signal.TryElsewhere
-	21, // 18: lantern.signal.ServerMessage.lossy:type_name -> lantern.signal.LossyMessage
-	24, // 19: lantern.signal.ServerMessage.qualities:type_name -> lantern.signal.Qualities
-	22, // 20: lantern.signal.ServerMessage.waiting_room:type_name -> lantern.signal.WaitingRoom
-	23, // 21: lantern.signal.ServerMessage.guests:type_name -> lantern.signal.Guests
-	26, // 22: lantern.signal.ServerMessage.closed:type_name -> lantern.signal.Error
-	27, // 23: lantern.signal.Join.transport:type_name -> lantern.signal.Transport
-	28, // 24: lantern.signal.Attached.roster:type_name -> lantern.signal.Roster
-	7,  // 25: lantern.signal.Attached.route:type_name -> lantern.signal.Route
-	29, // 26: lantern.signal.Attached.grants:type_name -> lantern.signal.Grants
-	30, // 27: lantern.signal.Attached.missed:type_name -> lantern.signal.Event
-	8,  // 28: lantern.signal.Route.ice_servers:type_name -> lantern.signal.IceServer
-	31, // 29: lantern.signal.Request.change:type_name -> lantern.signal.Change
-	26, // 30: lantern.signal.Refusal.error:type_name -> lantern.signal.Error
-	30, // 31: lantern.signal.Feed.events:type_name -> lantern.signal.Event
-	0,  // 32: lantern.signal.Waiting.reason:type_name -> lantern.signal.Waiting.Reason
-	32, // 33: lantern.signal.Guests.guests:type_name -> lantern.signal.Guest
-	25, // 34: lantern.signal.Qualities.participants:type_name -> lantern.signal.Quality
-	1,  // 35: lantern.signal.Quality.level:type_name -> lantern.signal.Quality.Level
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	6,  // 1: lantern.signal.ClientMessage.resume:type_name -> lantern.signal.Resume
+	11, // 2: lantern.signal.ClientMessage.request:type_name -> lantern.signal.Request
+	14, // 3: lantern.signal.ClientMessage.ping:type_name -> lantern.signal.Ping
+	10, // 4: lantern.signal.ClientMessage.confirm:type_name -> lantern.signal.Confirm
+	15, // 5: lantern.signal.ClientMessage.reach:type_name -> lantern.signal.Reach
+	16, // 6: lantern.signal.ClientMessage.report:type_name -> lantern.signal.Report
+	22, // 7: lantern.signal.ClientMessage.lossy:type_name -> lantern.signal.LossyMessage
+	7,  // 8: lantern.signal.ServerMessage.attached:type_name -> lantern.signal.Attached
+	8,  // 9: lantern.signal.ServerMessage.route:type_name -> lantern.signal.Route
+	13, // 10: lantern.signal.ServerMessage.feed:type_name -> lantern.signal.Feed
+	12, // 11: lantern.signal.ServerMessage.refusal:type_name -> lantern.signal.Refusal
+	14, // 12: lantern.signal.ServerMessage.pong:type_name -> lantern.signal.Ping
+	17, // 13: lantern.signal.ServerMessage.talkers:type_name -> lantern.signal.Talkers
+	18, // 14: lantern.signal.ServerMessage.demand:type_name -> lantern.signal.Demand
+	19, // 15: lantern.signal.ServerMessage.paused:type_name -> lantern.signal.Paused
+	20, // 16: lantern.signal.ServerMessage.waiting:type_name -> lantern.signal.Waiting
+	21, // 17: lantern.signal.ServerMessage.try_elsewhere:type_name -> lantern.signal.TryElsewhere
+	22, // 18: lantern.signal.ServerMessage.lossy:type_name -> lantern.signal.LossyMessage
+	25, // 19: lantern.signal.ServerMessage.qualities:type_name -> lantern.signal.Qualities
+	23, // 20: lantern.signal.ServerMessage.waiting_room:type_name -> lantern.signal.WaitingRoom
+	24, // 21: lantern.signal.ServerMessage.guests:type_name -> lantern.signal.Guests
+	27, // 22: lantern.signal.ServerMessage.closed:type_name -> lantern.signal.Error
+	28, // 23: lantern.signal.Join.transport:type_name -> lantern.signal.Transport
+	5,  // 24: lantern.signal.Join.previous:type_name -> lantern.signal.PreviousStay
+	29, // 25: lantern.signal.Attached.roster:type_name -> lantern.signal.Roster
+	8,  // 26: lantern.signal.Attached.route:type_name -> lantern.signal.Route
+	30, // 27: lantern.signal.Attached.grants:type_name -> lantern.signal.Grants
+	31, // 28: lantern.signal.Attached.missed:type_name -> lantern.signal.Event
+	9,  // 29: lantern.signal.Route.ice_servers:type_name -> lantern.signal.IceServer
+	32, // 30: lantern.signal.Request.change:type_name -> lantern.signal.Change
+	27, // 31: lantern.signal.Refusal.error:type_name -> lantern.signal.Error
+	31, // 32: lantern.signal.Feed.events:type_name -> lantern.signal.Event
+	0,  // 33: lantern.signal.Waiting.reason:type_name -> lantern.signal.Waiting.Reason
+	33, // 34: lantern.signal.Guests.guests:type_name -> lantern.signal.Guest
+	26, // 35: lantern.signal.Qualities.participants:type_name -> lantern.signal.Quality
+	1,  // 36: lantern.signal.Quality.level:type_name -> lantern.signal.Quality.Level
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_signalpb_signal_proto_init() }
@@ -2355,7 +2426,7 @@ func file_signalpb_signal_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_signalpb_signal_proto_rawDesc), len(file_signalpb_signal_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

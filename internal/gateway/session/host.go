@@ -44,6 +44,8 @@ type Store struct {
 	EraStart uint64
 	// Clock is the shard's time since 1970, or 0 if that is not known.
 	Clock time.Duration
+	// RoomVersion is the newest that every worker can run, or 0 if that is not known.
+	RoomVersion uint32
 }
 
 // Channel is a room's share of one link to a worker. What the worker sends on it goes

@@ -32,21 +32,10 @@ func (s *Session) wait() {
 	}
 }
 
-// carryOver takes a guest into a new era, once the room is in that or has no owner. Her connection
-// has held, so she was neither denied nor sent away, and her token needs no second check.
-func (s *Session) carryOver(store Store) {
-	claim := s.room.claim
-	start := max(store.EraStart, uint64(room.FirstEpoch(room.Epoch(claim.GetEpoch()).Era())))
-	if s.life != 0 && s.life < start && (claim.GetOwner() == nil || claim.GetEpoch() >= start) {
-		s.detach()
-		s.life, s.expired, s.admission.CarriedOver = 0, false, true
-	}
-}
-
 // whyNotStart returns the answer to a join that finds no room, or nil if it may have one made.
 func (s *Session) whyNotStart(now time.Time) *signalpb.Error {
-	switch {
-	case s.life != 0:
+	switch previous := s.admission.GetPrevious().GetLife(); {
+	case s.life != 0, previous != 0 && !s.room.host.Store().mayHaveLost(previous):
 		return gone()
 	case s.expired:
 		return room.TokenExpired()
@@ -62,7 +51,10 @@ func (r *Room) refuseJoins(now time.Time, full bool) {
 	store := r.host.Store()
 	for _, s := range r.all() {
 		// The answer may be older than what another gateway did with a join that came after the question.
-		if !s.joining() || !s.freshJoin() && s.entered.After(r.located) || s.endIfForgotten(store) {
+		if !s.joining() || !s.freshJoin() && s.entered.After(r.located) {
+			continue
+		}
+		if s.carryOver(store); s.endIfLost(store) {
 			continue
 		}
 		if why := s.whyNotStart(now); why != nil {

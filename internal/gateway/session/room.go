@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -122,12 +123,17 @@ func (r *Room) Follow(now time.Time, claim *logpb.Claim) bool {
 // connect does what can be done now for a session that is not live with the room's owner.
 func (r *Room) connect(now time.Time, s *Session) {
 	store := r.host.Store()
-	if store.Outage == nil && s.outdated() {
+	if s.carryOver(store); store.Outage == nil && s.outdated() {
 		s.detach()
 	}
-	switch {
-	case s.endIfForgotten(store):
+	switch forgotten := s.forgotten(store); {
+	case forgotten && !room.OwnersInvite(store.RoomVersion):
+		s.End(newEra())
 		return
+	case forgotten && r.claim.GetEpoch() < store.EraStart:
+		if s.detach(); store.Outage == nil {
+			r.Locate(now)
+		}
 	case s.state != detached:
 	case r.claim.GetOwner() == nil, s.foreign && store.Outage == nil:
 		if store.Outage == nil {
@@ -141,7 +147,7 @@ func (r *Room) connect(now time.Time, s *Session) {
 		r.attach(now, s, r.claim, store)
 	// In an outage, a join that went to a worker could not be refused if that went silent.
 	case !s.freshJoin():
-		r.attach(now, s, r.fallback(s), store)
+		r.attach(now, s, r.fallback(s, store), store)
 	}
 	if store.Outage != nil {
 		s.refuseUnsent(store.Outage)
@@ -149,28 +155,11 @@ func (r *Room) connect(now time.Time, s *Session) {
 	r.retryLater(now)
 }
 
-// endIfForgotten ends a session that dates from an earlier era of the store, unless it can be carried over.
-func (s *Session) endIfForgotten(store Store) bool {
-	if s.joining() && s.waited {
-		s.carryOver(store)
-		return false
-	}
-	epoch := s.epoch
-	if s.joining() {
-		epoch = s.life
-	}
-	forgotten := epoch != 0 && epoch < store.EraStart
-	if forgotten {
-		s.End(Failure(signalpb.Error_CODE_REJOIN, "the store began a new era"))
-	}
-	return forgotten
-}
-
 // fallback returns the claim to try in an outage. The store may have fallen before
 // it told the room's new owner, while the last one forwards on and needs its clients
 // to roll slots. So attempts alternate between the two.
-func (r *Room) fallback(s *Session) *logpb.Claim {
-	if last := s.served; s.tried == r.claim && last != nil && last.GetEpoch() < r.claim.GetEpoch() && !r.host.Lost(last.GetOwner()) {
+func (r *Room) fallback(s *Session, store Store) *logpb.Claim {
+	if last := s.served; s.tried == r.claim && last != nil && !s.forgotten(store) && last.GetEpoch() < r.claim.GetEpoch() && !r.host.Lost(last.GetOwner()) {
 		return last
 	}
 	return r.claim
@@ -293,7 +282,7 @@ func (r *Room) Deleted(now time.Time, epoch uint64) {
 		case s.joining():
 			s.detach()
 			r.retryLater(now)
-		case s.endIfForgotten(store):
+		case epoch < store.EraStart && s.endIfLost(store):
 		case s.state == detached:
 			s.End(gone())
 		default:

@@ -7,15 +7,13 @@ import (
 	"strings"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/store/replication"
 )
 
-// eraZero is the time from which eras count.
-var eraZero = time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)
-
 // EraAfter returns a new era. The clock outranks eras that no disk remembers.
 func EraAfter(era uint32, now time.Time) uint32 {
-	return max(era+1, uint32(max(0, now.Sub(eraZero)/time.Second)))
+	return max(era+1, room.EraAt(now))
 }
 
 // ruling is an operator's word that some nodes are gone for good.

@@ -79,7 +79,7 @@ func TestCompare(t *testing.T) {
 			for name, disk := range c.disks {
 				v[name] = status{Name: name, Phase: waiting, ID: newID(), Peers: c.names, Found: true, Disk: disk}
 			}
-			got, err := compare(v, c.names, c.rule, eraZero.Add(clock*time.Second))
+			got, err := compare(v, c.names, c.rule, time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC).Add(clock*time.Second))
 			if c.refusal != "" {
 				if err == nil || !strings.Contains(err.Error(), c.refusal) {
 					t.Fatalf("got %+v, %v", got, err)

@@ -87,7 +87,7 @@ export class Call {
   async join(again = false): Promise<void> {
     const { token: source, iceTransportPolicy = "all" } = this.options;
     const session: Session = new Session(
-      { urls: this.#urls, gate: this.#gate },
+      { urls: this.#urls, gate: this.#gate, previous: this.session?.lastStay },
       {
         attached: (attached, epoch) => this.#attach(session, attached, epoch),
         served: (served) => this.#setAttached(served),

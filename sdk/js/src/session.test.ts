@@ -1,8 +1,9 @@
 import { create, fromBinary, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
 import { afterEach, beforeEach, expect, onTestFinished, test, vi } from "vitest";
+import { gone } from "./errors.js";
 import { Error_Code, TransportSchema } from "./gen/signalpb/room_pb.js";
 import { ClientMessageSchema, ServerMessageSchema, Waiting_Reason } from "./gen/signalpb/signal_pb.js";
-import { Session } from "./session.js";
+import { Session, type Stay } from "./session.js";
 import { signalUrl } from "./socket.js";
 
 /** Stands in for the browser's WebSocket, and plays the gateway. */
@@ -41,7 +42,7 @@ class Wire {
   }
 }
 
-function setUp(urls = ["a", "b"], ready = true) {
+function setUp(urls = ["a", "b"], ready = true, previous?: Stay) {
   const listener = {
     attached: vi.fn(),
     served: vi.fn(),
@@ -52,7 +53,7 @@ function setUp(urls = ["a", "b"], ready = true) {
     ended: vi.fn(),
   };
   const gate = { admit: (_: bigint, __: unknown, verdict: (passed: boolean) => void) => verdict(true) };
-  const session = new Session({ urls, gate }, listener);
+  const session = new Session({ urls, gate, previous }, listener);
   if (ready) session.join("t", create(TransportSchema));
   vi.advanceTimersByTime(1);
   return { session, listener };
@@ -297,6 +298,19 @@ test("a repeated join says its age, and the meeting that it waited for", () => {
   Wire.newest.onclose?.();
   vi.advanceTimersByTime(10);
   expect(Wire.newest.heard).toMatchObject([{ value: { ageMs: expect.closeTo(2000, -2), life: 5n } }]);
+});
+
+test("a rejoin names the last stay until there is another", () => {
+  let { session } = setUp();
+  expect(session.lastStay).toBeUndefined();
+  Wire.newest.say({ case: "attached", value: { participant: 4, life: 3n, roster: { life: 3n } } }, 5n);
+  for (let rejoins = 0; rejoins < 2; rejoins++) {
+    session.close(gone("lost"));
+    ({ session } = setUp(undefined, true, session.lastStay));
+    expect(Wire.newest.heard).toMatchObject([
+      { case: "join", value: { previous: { life: 3n, participant: 4 } } },
+    ]);
+  }
 });
 
 test("a stay ends if its meeting has changed", () => {

@@ -29,6 +29,14 @@ export interface SessionListener {
 export interface SessionConfig {
   urls: readonly string[];
   gate: ControlGate;
+  /** The stay that this one continues, after a `REJOIN`. */
+  previous?: Stay | undefined;
+}
+
+/** A guest's has no participant. */
+export interface Stay {
+  life: bigint;
+  participant: number;
 }
 
 /** Session is one participant's signalling: it joins once, and resumes on any gateway after that. */
@@ -52,7 +60,7 @@ export class Session {
   #over: LanternError | undefined;
 
   constructor(
-    config: SessionConfig,
+    private readonly config: SessionConfig,
     private readonly listener: SessionListener,
   ) {
     this.#gateways = new Gateways(config.urls, config.gate, {
@@ -79,6 +87,12 @@ export class Session {
   /** Why the session has ended, if it has. */
   get over(): LanternError | undefined {
     return this.#over;
+  }
+
+  /** The last stay that the client was told of, which a session that follows this one continues. */
+  get lastStay(): Stay | undefined {
+    const stay = { life: this.#life, participant: this.#attachment?.participant ?? 0 };
+    return this.#attachment ? stay : (this.config.previous ?? (this.#life ? stay : undefined));
   }
 
   /** Until when the connection may be bringing a large roster over a thin link. */
@@ -144,10 +158,18 @@ export class Session {
     this.greeted = true;
     if (!this.#attachment) {
       this.#askedAt ??= performance.now();
+      const { previous } = this.config;
       const ageMs = Math.floor(performance.now() - this.#askedAt);
       return {
         case: "join",
-        value: { ...this.#admission, secret, life, ageMs, retry: this.#joinUnanswered },
+        value: {
+          ...this.#admission,
+          secret,
+          life,
+          ageMs,
+          retry: this.#joinUnanswered,
+          ...(previous && { previous }),
+        },
       };
     }
     const { room, participant, ticket } = this.#attachment;

@@ -15,7 +15,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file signalpb/signal.proto.
  */
 export const file_signalpb_signal: GenFile = /*@__PURE__*/
-  fileDesc("ChVzaWduYWxwYi9zaWduYWwucHJvdG8SDmxhbnRlcm4uc2lnbmFsIvgCCg1DbGllbnRNZXNzYWdlEiQKBGpvaW4YASABKAsyFC5sYW50ZXJuLnNpZ25hbC5Kb2luSAASKAoGcmVzdW1lGAIgASgLMhYubGFudGVybi5zaWduYWwuUmVzdW1lSAASKgoHcmVxdWVzdBgDIAEoCzIXLmxhbnRlcm4uc2lnbmFsLlJlcXVlc3RIABIkCgRwaW5nGAQgASgLMhQubGFudGVybi5zaWduYWwuUGluZ0gAEioKB2NvbmZpcm0YBSABKAsyFy5sYW50ZXJuLnNpZ25hbC5Db25maXJtSAASJgoFcmVhY2gYBiABKAsyFS5sYW50ZXJuLnNpZ25hbC5SZWFjaEgAEigKBnJlcG9ydBgHIAEoCzIWLmxhbnRlcm4uc2lnbmFsLlJlcG9ydEgAEi0KBWxvc3N5GAggASgLMhwubGFudGVybi5zaWduYWwuTG9zc3lNZXNzYWdlSAASEAoIcG9zaXRpb24YDyABKARCBgoEa2luZCK+BQoNU2VydmVyTWVzc2FnZRINCgVlcG9jaBgBIAEoBBIsCghhdHRhY2hlZBgCIAEoCzIYLmxhbnRlcm4uc2lnbmFsLkF0dGFjaGVkSAASJgoFcm91dGUYAyABKAsyFS5sYW50ZXJuLnNpZ25hbC5Sb3V0ZUgAEiQKBGZlZWQYBCABKAsyFC5sYW50ZXJuLnNpZ25hbC5GZWVkSAASKgoHcmVmdXNhbBgFIAEoCzIXLmxhbnRlcm4uc2lnbmFsLlJlZnVzYWxIABIkCgRwb25nGAYgASgLMhQubGFudGVybi5zaWduYWwuUGluZ0gAEioKB3RhbGtlcnMYByABKAsyFy5sYW50ZXJuLnNpZ25hbC5UYWxrZXJzSAASKAoGZGVtYW5kGAggASgLMhYubGFudGVybi5zaWduYWwuRGVtYW5kSAASKAoGcGF1c2VkGAogASgLMhYubGFudGVybi5zaWduYWwuUGF1c2VkSAASKgoHd2FpdGluZxgLIAEoCzIXLmxhbnRlcm4uc2lnbmFsLldhaXRpbmdIABI1Cg10cnlfZWxzZXdoZXJlGAwgASgLMhwubGFudGVybi5zaWduYWwuVHJ5RWxzZXdoZXJlSAASLQoFbG9zc3kYDSABKAsyHC5sYW50ZXJuLnNpZ25hbC5Mb3NzeU1lc3NhZ2VIABIuCglxdWFsaXRpZXMYDiABKAsyGS5sYW50ZXJuLnNpZ25hbC5RdWFsaXRpZXNIABIzCgx3YWl0aW5nX3Jvb20YDyABKAsyGy5sYW50ZXJuLnNpZ25hbC5XYWl0aW5nUm9vbUgAEigKBmd1ZXN0cxgQIAEoCzIWLmxhbnRlcm4uc2lnbmFsLkd1ZXN0c0gAEicKBmNsb3NlZBgJIAEoCzIVLmxhbnRlcm4uc2lnbmFsLkVycm9ySABCBgoEa2luZCKQAQoESm9pbhINCgV0b2tlbhgBIAEoCRIOCgZzZWNyZXQYAiABKAwSLAoJdHJhbnNwb3J0GAMgASgLMhkubGFudGVybi5zaWduYWwuVHJhbnNwb3J0Eg0KBXJldHJ5GAQgASgIEhMKBmFnZV9tcxgFIAEoDUgAiAEBEgwKBGxpZmUYBiABKARCCQoHX2FnZV9tcyKlAQoGUmVzdW1lEgwKBHJvb20YASABKAkSEwoLcGFydGljaXBhbnQYAiABKA0SDgoGc2VjcmV0GAMgASgMEhAKCHBvc2l0aW9uGAQgASgEEg4KBnRpY2tldBgFIAEoDBINCgVzc3JjcxgGIAMoDRIaChJ0cmFuc3BvcnRfc2VxdWVuY2UYByABKA0SDQoFcHJvYmUYCCABKAgSDAoEbGlmZRgJIAEoBCKeAgoIQXR0YWNoZWQSEgoKYXR0YWNobWVudBgBIAEoDRIMCgRyb29tGAIgASgJEhMKC3BhcnRpY2lwYW50GAMgASgNEg4KBndvcmtlchgEIAEoCRIOCgZ0aWNrZXQYBSABKAwSJgoGcm9zdGVyGAYgASgLMhYubGFudGVybi5zaWduYWwuUm9zdGVyEiQKBXJvdXRlGAcgASgLMhUubGFudGVybi5zaWduYWwuUm91dGUSEAoIc2VhbWxlc3MYCCABKAgSJgoGZ3JhbnRzGAkgASgLMhYubGFudGVybi5zaWduYWwuR3JhbnRzEgwKBGxpZmUYCiABKAQSJQoGbWlzc2VkGAsgAygLMhUubGFudGVybi5zaWduYWwuRXZlbnQi+gEKBVJvdXRlEhEKCXRyYW5zcG9ydBgBIAEoBBIRCglhZGRyZXNzZXMYAiADKAkSEQoJaWNlX3VmcmFnGAMgASgJEhQKDGljZV9wYXNzd29yZBgEIAEoCRITCgtmaW5nZXJwcmludBgFIAEoDBINCgVrZXllZBgGIAEoCBINCgVzc3JjcxgHIAMoDRIPCgdjb25maXJtGAggASgIEi4KC2ljZV9zZXJ2ZXJzGAkgAygLMhkubGFudGVybi5zaWduYWwuSWNlU2VydmVyEhoKEnRyYW5zcG9ydF9zZXF1ZW5jZRgKIAEoDRISCgpzdWNjZXNzaW9uGAsgASgMIj8KCUljZVNlcnZlchIMCgR1cmxzGAEgAygJEhAKCHVzZXJuYW1lGAIgASgJEhIKCmNyZWRlbnRpYWwYAyABKAkiGAoHQ29uZmlybRINCgVzc3JjcxgBIAMoDSJlCgdSZXF1ZXN0Eg8KB2NvdW50ZXIYASABKAQSEgoKYXR0YWNobWVudBgCIAEoDRINCgVyZXRyeRgDIAEoCBImCgZjaGFuZ2UYBCABKAsyFi5sYW50ZXJuLnNpZ25hbC5DaGFuZ2UiTwoHUmVmdXNhbBIPCgdjb3VudGVyGAEgASgEEiQKBWVycm9yGAIgASgLMhUubGFudGVybi5zaWduYWwuRXJyb3ISDQoFZmluYWwYAyABKAgiSgoERmVlZBINCgVmaXJzdBgBIAEoBBIMCgRsYXN0GAIgASgEEiUKBmV2ZW50cxgDIAMoCzIVLmxhbnRlcm4uc2lnbmFsLkV2ZW50IhUKBFBpbmcSDQoFbm9uY2UYASABKAQiJAoFUmVhY2gSDQoFZXBvY2gYASABKAQSDAoEbG9zdBgCIAEoCCI1CgZSZXBvcnQSDQoFZXBvY2gYASABKAQSDgoGZ2FwX21zGAIgASgNEgwKBHBhdGgYAyABKAkiGQoHVGFsa2VycxIOCgZ0cmFja3MYASADKA0iJwoGRGVtYW5kEg0KBXRyYWNrGAEgASgNEg4KBmxheWVycxgCIAEoDSIYCgZQYXVzZWQSDgoGdHJhY2tzGAEgAygNIqYBCgdXYWl0aW5nEi4KBnJlYXNvbhgBIAEoDjIeLmxhbnRlcm4uc2lnbmFsLldhaXRpbmcuUmVhc29uEg8KB21lc3NhZ2UYAiABKAkSDgoGZm9yX21zGAMgASgNIkoKBlJlYXNvbhIWChJSRUFTT05fVU5TUEVDSUZJRUQQABIRCg1SRUFTT05fT1VUQUdFEAESFQoRUkVBU09OX1FVQVJBTlRJTkUQAiIOCgxUcnlFbHNld2hlcmUiRQoMTG9zc3lNZXNzYWdlEg0KBXRvcGljGAEgASgJEgwKBGRhdGEYAiABKAwSCgoCdG8YAyABKA0SDAoEZnJvbRgEIAEoDSINCgtXYWl0aW5nUm9vbSIvCgZHdWVzdHMSJQoGZ3Vlc3RzGAEgAygLMhUubGFudGVybi5zaWduYWwuR3Vlc3QiOgoJUXVhbGl0aWVzEi0KDHBhcnRpY2lwYW50cxgBIAMoCzIXLmxhbnRlcm4uc2lnbmFsLlF1YWxpdHkinAEKB1F1YWxpdHkSEwoLcGFydGljaXBhbnQYASABKA0SLAoFbGV2ZWwYAiABKA4yHS5sYW50ZXJuLnNpZ25hbC5RdWFsaXR5LkxldmVsIk4KBUxldmVsEhUKEUxFVkVMX1VOU1BFQ0lGSUVEEAASDgoKTEVWRUxfRkFJUhABEg4KCkxFVkVMX1BPT1IQAhIOCgpMRVZFTF9BV0FZEANCL1otZ2l0aHViLmNvbS9sYW50ZXJud29yay9sYW50ZXJuL3Byb3RvL3NpZ25hbHBiYgZwcm90bzM", [file_signalpb_room]);
+  fileDesc("ChVzaWduYWxwYi9zaWduYWwucHJvdG8SDmxhbnRlcm4uc2lnbmFsIvgCCg1DbGllbnRNZXNzYWdlEiQKBGpvaW4YASABKAsyFC5sYW50ZXJuLnNpZ25hbC5Kb2luSAASKAoGcmVzdW1lGAIgASgLMhYubGFudGVybi5zaWduYWwuUmVzdW1lSAASKgoHcmVxdWVzdBgDIAEoCzIXLmxhbnRlcm4uc2lnbmFsLlJlcXVlc3RIABIkCgRwaW5nGAQgASgLMhQubGFudGVybi5zaWduYWwuUGluZ0gAEioKB2NvbmZpcm0YBSABKAsyFy5sYW50ZXJuLnNpZ25hbC5Db25maXJtSAASJgoFcmVhY2gYBiABKAsyFS5sYW50ZXJuLnNpZ25hbC5SZWFjaEgAEigKBnJlcG9ydBgHIAEoCzIWLmxhbnRlcm4uc2lnbmFsLlJlcG9ydEgAEi0KBWxvc3N5GAggASgLMhwubGFudGVybi5zaWduYWwuTG9zc3lNZXNzYWdlSAASEAoIcG9zaXRpb24YDyABKARCBgoEa2luZCK+BQoNU2VydmVyTWVzc2FnZRINCgVlcG9jaBgBIAEoBBIsCghhdHRhY2hlZBgCIAEoCzIYLmxhbnRlcm4uc2lnbmFsLkF0dGFjaGVkSAASJgoFcm91dGUYAyABKAsyFS5sYW50ZXJuLnNpZ25hbC5Sb3V0ZUgAEiQKBGZlZWQYBCABKAsyFC5sYW50ZXJuLnNpZ25hbC5GZWVkSAASKgoHcmVmdXNhbBgFIAEoCzIXLmxhbnRlcm4uc2lnbmFsLlJlZnVzYWxIABIkCgRwb25nGAYgASgLMhQubGFudGVybi5zaWduYWwuUGluZ0gAEioKB3RhbGtlcnMYByABKAsyFy5sYW50ZXJuLnNpZ25hbC5UYWxrZXJzSAASKAoGZGVtYW5kGAggASgLMhYubGFudGVybi5zaWduYWwuRGVtYW5kSAASKAoGcGF1c2VkGAogASgLMhYubGFudGVybi5zaWduYWwuUGF1c2VkSAASKgoHd2FpdGluZxgLIAEoCzIXLmxhbnRlcm4uc2lnbmFsLldhaXRpbmdIABI1Cg10cnlfZWxzZXdoZXJlGAwgASgLMhwubGFudGVybi5zaWduYWwuVHJ5RWxzZXdoZXJlSAASLQoFbG9zc3kYDSABKAsyHC5sYW50ZXJuLnNpZ25hbC5Mb3NzeU1lc3NhZ2VIABIuCglxdWFsaXRpZXMYDiABKAsyGS5sYW50ZXJuLnNpZ25hbC5RdWFsaXRpZXNIABIzCgx3YWl0aW5nX3Jvb20YDyABKAsyGy5sYW50ZXJuLnNpZ25hbC5XYWl0aW5nUm9vbUgAEigKBmd1ZXN0cxgQIAEoCzIWLmxhbnRlcm4uc2lnbmFsLkd1ZXN0c0gAEicKBmNsb3NlZBgJIAEoCzIVLmxhbnRlcm4uc2lnbmFsLkVycm9ySABCBgoEa2luZCLAAQoESm9pbhINCgV0b2tlbhgBIAEoCRIOCgZzZWNyZXQYAiABKAwSLAoJdHJhbnNwb3J0GAMgASgLMhkubGFudGVybi5zaWduYWwuVHJhbnNwb3J0Eg0KBXJldHJ5GAQgASgIEhMKBmFnZV9tcxgFIAEoDUgAiAEBEgwKBGxpZmUYBiABKAQSLgoIcHJldmlvdXMYByABKAsyHC5sYW50ZXJuLnNpZ25hbC5QcmV2aW91c1N0YXlCCQoHX2FnZV9tcyIxCgxQcmV2aW91c1N0YXkSDAoEbGlmZRgBIAEoBBITCgtwYXJ0aWNpcGFudBgCIAEoDSKlAQoGUmVzdW1lEgwKBHJvb20YASABKAkSEwoLcGFydGljaXBhbnQYAiABKA0SDgoGc2VjcmV0GAMgASgMEhAKCHBvc2l0aW9uGAQgASgEEg4KBnRpY2tldBgFIAEoDBINCgVzc3JjcxgGIAMoDRIaChJ0cmFuc3BvcnRfc2VxdWVuY2UYByABKA0SDQoFcHJvYmUYCCABKAgSDAoEbGlmZRgJIAEoBCKeAgoIQXR0YWNoZWQSEgoKYXR0YWNobWVudBgBIAEoDRIMCgRyb29tGAIgASgJEhMKC3BhcnRpY2lwYW50GAMgASgNEg4KBndvcmtlchgEIAEoCRIOCgZ0aWNrZXQYBSABKAwSJgoGcm9zdGVyGAYgASgLMhYubGFudGVybi5zaWduYWwuUm9zdGVyEiQKBXJvdXRlGAcgASgLMhUubGFudGVybi5zaWduYWwuUm91dGUSEAoIc2VhbWxlc3MYCCABKAgSJgoGZ3JhbnRzGAkgASgLMhYubGFudGVybi5zaWduYWwuR3JhbnRzEgwKBGxpZmUYCiABKAQSJQoGbWlzc2VkGAsgAygLMhUubGFudGVybi5zaWduYWwuRXZlbnQi+gEKBVJvdXRlEhEKCXRyYW5zcG9ydBgBIAEoBBIRCglhZGRyZXNzZXMYAiADKAkSEQoJaWNlX3VmcmFnGAMgASgJEhQKDGljZV9wYXNzd29yZBgEIAEoCRITCgtmaW5nZXJwcmludBgFIAEoDBINCgVrZXllZBgGIAEoCBINCgVzc3JjcxgHIAMoDRIPCgdjb25maXJtGAggASgIEi4KC2ljZV9zZXJ2ZXJzGAkgAygLMhkubGFudGVybi5zaWduYWwuSWNlU2VydmVyEhoKEnRyYW5zcG9ydF9zZXF1ZW5jZRgKIAEoDRISCgpzdWNjZXNzaW9uGAsgASgMIj8KCUljZVNlcnZlchIMCgR1cmxzGAEgAygJEhAKCHVzZXJuYW1lGAIgASgJEhIKCmNyZWRlbnRpYWwYAyABKAkiGAoHQ29uZmlybRINCgVzc3JjcxgBIAMoDSJlCgdSZXF1ZXN0Eg8KB2NvdW50ZXIYASABKAQSEgoKYXR0YWNobWVudBgCIAEoDRINCgVyZXRyeRgDIAEoCBImCgZjaGFuZ2UYBCABKAsyFi5sYW50ZXJuLnNpZ25hbC5DaGFuZ2UiTwoHUmVmdXNhbBIPCgdjb3VudGVyGAEgASgEEiQKBWVycm9yGAIgASgLMhUubGFudGVybi5zaWduYWwuRXJyb3ISDQoFZmluYWwYAyABKAgiSgoERmVlZBINCgVmaXJzdBgBIAEoBBIMCgRsYXN0GAIgASgEEiUKBmV2ZW50cxgDIAMoCzIVLmxhbnRlcm4uc2lnbmFsLkV2ZW50IhUKBFBpbmcSDQoFbm9uY2UYASABKAQiJAoFUmVhY2gSDQoFZXBvY2gYASABKAQSDAoEbG9zdBgCIAEoCCI1CgZSZXBvcnQSDQoFZXBvY2gYASABKAQSDgoGZ2FwX21zGAIgASgNEgwKBHBhdGgYAyABKAkiGQoHVGFsa2VycxIOCgZ0cmFja3MYASADKA0iJwoGRGVtYW5kEg0KBXRyYWNrGAEgASgNEg4KBmxheWVycxgCIAEoDSIYCgZQYXVzZWQSDgoGdHJhY2tzGAEgAygNIqYBCgdXYWl0aW5nEi4KBnJlYXNvbhgBIAEoDjIeLmxhbnRlcm4uc2lnbmFsLldhaXRpbmcuUmVhc29uEg8KB21lc3NhZ2UYAiABKAkSDgoGZm9yX21zGAMgASgNIkoKBlJlYXNvbhIWChJSRUFTT05fVU5TUEVDSUZJRUQQABIRCg1SRUFTT05fT1VUQUdFEAESFQoRUkVBU09OX1FVQVJBTlRJTkUQAiIOCgxUcnlFbHNld2hlcmUiRQoMTG9zc3lNZXNzYWdlEg0KBXRvcGljGAEgASgJEgwKBGRhdGEYAiABKAwSCgoCdG8YAyABKA0SDAoEZnJvbRgEIAEoDSINCgtXYWl0aW5nUm9vbSIvCgZHdWVzdHMSJQoGZ3Vlc3RzGAEgAygLMhUubGFudGVybi5zaWduYWwuR3Vlc3QiOgoJUXVhbGl0aWVzEi0KDHBhcnRpY2lwYW50cxgBIAMoCzIXLmxhbnRlcm4uc2lnbmFsLlF1YWxpdHkinAEKB1F1YWxpdHkSEwoLcGFydGljaXBhbnQYASABKA0SLAoFbGV2ZWwYAiABKA4yHS5sYW50ZXJuLnNpZ25hbC5RdWFsaXR5LkxldmVsIk4KBUxldmVsEhUKEUxFVkVMX1VOU1BFQ0lGSUVEEAASDgoKTEVWRUxfRkFJUhABEg4KCkxFVkVMX1BPT1IQAhIOCgpMRVZFTF9BV0FZEANCL1otZ2l0aHViLmNvbS9sYW50ZXJud29yay9sYW50ZXJuL3Byb3RvL3NpZ25hbHBiYgZwcm90bzM", [file_signalpb_room]);
 
 /**
  * The first message on a connection is a Join or a Resume.
@@ -251,6 +251,13 @@ export type Join = Message<"lantern.signal.Join"> & {
    * @generated from field: uint64 life = 6;
    */
   life: bigint;
+
+  /**
+   * Set by a client that joins again by itself, after a REJOIN.
+   *
+   * @generated from field: lantern.signal.PreviousStay previous = 7;
+   */
+  previous?: PreviousStay | undefined;
 };
 
 /**
@@ -259,6 +266,35 @@ export type Join = Message<"lantern.signal.Join"> & {
  */
 export const JoinSchema: GenMessage<Join> = /*@__PURE__*/
   messageDesc(file_signalpb_signal, 2);
+
+/**
+ * PreviousStay is the last one that a client was told of. The join gets GONE if that meeting is
+ * over or the identity has joined elsewhere since, and FORBIDDEN after a removal, whatever its token.
+ *
+ * @generated from message lantern.signal.PreviousStay
+ */
+export type PreviousStay = Message<"lantern.signal.PreviousStay"> & {
+  /**
+   * The roster's life, or for a guest the epoch of the last WaitingRoom.
+   *
+   * @generated from field: uint64 life = 1;
+   */
+  life: bigint;
+
+  /**
+   * 0 for a guest.
+   *
+   * @generated from field: uint32 participant = 2;
+   */
+  participant: number;
+};
+
+/**
+ * Describes the message lantern.signal.PreviousStay.
+ * Use `create(PreviousStaySchema)` to create a new message.
+ */
+export const PreviousStaySchema: GenMessage<PreviousStay> = /*@__PURE__*/
+  messageDesc(file_signalpb_signal, 3);
 
 /**
  * @generated from message lantern.signal.Resume
@@ -326,7 +362,7 @@ export type Resume = Message<"lantern.signal.Resume"> & {
  * Use `create(ResumeSchema)` to create a new message.
  */
 export const ResumeSchema: GenMessage<Resume> = /*@__PURE__*/
-  messageDesc(file_signalpb_signal, 3);
+  messageDesc(file_signalpb_signal, 4);
 
 /**
  * Attached says that the room's owner now serves this connection. It follows
@@ -414,7 +450,7 @@ export type Attached = Message<"lantern.signal.Attached"> & {
  * Use `create(AttachedSchema)` to create a new message.
  */
 export const AttachedSchema: GenMessage<Attached> = /*@__PURE__*/
-  messageDesc(file_signalpb_signal, 4);
+  messageDesc(file_signalpb_signal, 5);
 
 /**
  * Route says where a participant's media goes and what arrives from there.
@@ -509,7 +545,7 @@ export type Route = Message<"lantern.signal.Route"> & {
  * Use `create(RouteSchema)` to create a new message.
  */
 export const RouteSchema: GenMessage<Route> = /*@__PURE__*/
-  messageDesc(file_signalpb_signal, 5);
+  messageDesc(file_signalpb_signal, 6);
 
 /**
  * @generated from message lantern.signal.IceServer
@@ -536,7 +572,7 @@ export type IceServer = Message<"lantern.signal.IceServer"> & {
  * Use `create(IceServerSchema)` to create a new message.
  */
 export const IceServerSchema: GenMessage<IceServer> = /*@__PURE__*/
-  messageDesc(file_signalpb_signal, 6);
+  messageDesc(file_signalpb_signal, 7);
 
 /**
  * @generated from message lantern.signal.Confirm
@@ -553,7 +589,7 @@ export type Confirm = Message<"lantern.signal.Confirm"> & {
  * Use `create(ConfirmSchema)` to create a new message.
  */
 export const ConfirmSchema: GenMessage<Confirm> = /*@__PURE__*/
-  messageDesc(file_signalpb_signal, 7);
+  messageDesc(file_signalpb_signal, 8);
 
 /**
  * Request asks for a change. Its answer is the feed event with its counter.
@@ -593,7 +629,7 @@ export type Request = Message<"lantern.signal.Request"> & {
  * Use `create(RequestSchema)` to create a new message.
  */
 export const RequestSchema: GenMessage<Request> = /*@__PURE__*/
-  messageDesc(file_signalpb_signal, 8);
+  messageDesc(file_signalpb_signal, 9);
 
 /**
  * Refusal turns away a request that never reached the log.
@@ -625,7 +661,7 @@ export type Refusal = Message<"lantern.signal.Refusal"> & {
  * Use `create(RefusalSchema)` to create a new message.
  */
 export const RefusalSchema: GenMessage<Refusal> = /*@__PURE__*/
-  messageDesc(file_signalpb_signal, 9);
+  messageDesc(file_signalpb_signal, 10);
 
 /**
  * Feed accounts for every log position from first to last. Positions without
@@ -655,7 +691,7 @@ export type Feed = Message<"lantern.signal.Feed"> & {
  * Use `create(FeedSchema)` to create a new message.
  */
 export const FeedSchema: GenMessage<Feed> = /*@__PURE__*/
-  messageDesc(file_signalpb_signal, 10);
+  messageDesc(file_signalpb_signal, 11);
 
 /**
  * @generated from message lantern.signal.Ping
@@ -672,7 +708,7 @@ export type Ping = Message<"lantern.signal.Ping"> & {
  * Use `create(PingSchema)` to create a new message.
  */
 export const PingSchema: GenMessage<Ping> = /*@__PURE__*/
-  messageDesc(file_signalpb_signal, 11);
+  messageDesc(file_signalpb_signal, 12);
 
 /**
  * Reach tells the gateway that the worker stopped answering over UDP, or
@@ -697,7 +733,7 @@ export type Reach = Message<"lantern.signal.Reach"> & {
  * Use `create(ReachSchema)` to create a new message.
  */
 export const ReachSchema: GenMessage<Reach> = /*@__PURE__*/
-  messageDesc(file_signalpb_signal, 12);
+  messageDesc(file_signalpb_signal, 13);
 
 /**
  * Report is the interruption that a client measured across a handoff, or with
@@ -729,7 +765,7 @@ export type Report = Message<"lantern.signal.Report"> & {
  * Use `create(ReportSchema)` to create a new message.
  */
 export const ReportSchema: GenMessage<Report> = /*@__PURE__*/
-  messageDesc(file_signalpb_signal, 13);
+  messageDesc(file_signalpb_signal, 14);
 
 /**
  * Talkers lists the audio tracks that are being heard, and carry speech.
@@ -748,7 +784,7 @@ export type Talkers = Message<"lantern.signal.Talkers"> & {
  * Use `create(TalkersSchema)` to create a new message.
  */
 export const TalkersSchema: GenMessage<Talkers> = /*@__PURE__*/
-  messageDesc(file_signalpb_signal, 14);
+  messageDesc(file_signalpb_signal, 15);
 
 /**
  * Demand tells a publisher which layers of a track to send. A track starts
@@ -775,7 +811,7 @@ export type Demand = Message<"lantern.signal.Demand"> & {
  * Use `create(DemandSchema)` to create a new message.
  */
 export const DemandSchema: GenMessage<Demand> = /*@__PURE__*/
-  messageDesc(file_signalpb_signal, 15);
+  messageDesc(file_signalpb_signal, 16);
 
 /**
  * Paused lists the subscribed video tracks that the worker is holding back,
@@ -796,7 +832,7 @@ export type Paused = Message<"lantern.signal.Paused"> & {
  * Use `create(PausedSchema)` to create a new message.
  */
 export const PausedSchema: GenMessage<Paused> = /*@__PURE__*/
-  messageDesc(file_signalpb_signal, 16);
+  messageDesc(file_signalpb_signal, 17);
 
 /**
  * Waiting says why joins and changes are not being answered. Each replaces the
@@ -830,7 +866,7 @@ export type Waiting = Message<"lantern.signal.Waiting"> & {
  * Use `create(WaitingSchema)` to create a new message.
  */
 export const WaitingSchema: GenMessage<Waiting> = /*@__PURE__*/
-  messageDesc(file_signalpb_signal, 17);
+  messageDesc(file_signalpb_signal, 18);
 
 /**
  * @generated from enum lantern.signal.Waiting.Reason
@@ -862,7 +898,7 @@ export enum Waiting_Reason {
  * Describes the enum lantern.signal.Waiting.Reason.
  */
 export const Waiting_ReasonSchema: GenEnum<Waiting_Reason> = /*@__PURE__*/
-  enumDesc(file_signalpb_signal, 17, 0);
+  enumDesc(file_signalpb_signal, 18, 0);
 
 /**
  * TryElsewhere asks for one attempt to resume on another gateway, which may
@@ -878,7 +914,7 @@ export type TryElsewhere = Message<"lantern.signal.TryElsewhere"> & {
  * Use `create(TryElsewhereSchema)` to create a new message.
  */
 export const TryElsewhereSchema: GenMessage<TryElsewhere> = /*@__PURE__*/
-  messageDesc(file_signalpb_signal, 18);
+  messageDesc(file_signalpb_signal, 19);
 
 /**
  * LossyMessage carries an application's bytes that are soon out of date, such as
@@ -917,7 +953,7 @@ export type LossyMessage = Message<"lantern.signal.LossyMessage"> & {
  * Use `create(LossyMessageSchema)` to create a new message.
  */
 export const LossyMessageSchema: GenMessage<LossyMessage> = /*@__PURE__*/
-  messageDesc(file_signalpb_signal, 19);
+  messageDesc(file_signalpb_signal, 20);
 
 /**
  * WaitingRoom says that a Join waits for a moderator, for any length of time. Each
@@ -934,7 +970,7 @@ export type WaitingRoom = Message<"lantern.signal.WaitingRoom"> & {
  * Use `create(WaitingRoomSchema)` to create a new message.
  */
 export const WaitingRoomSchema: GenMessage<WaitingRoom> = /*@__PURE__*/
-  messageDesc(file_signalpb_signal, 20);
+  messageDesc(file_signalpb_signal, 21);
 
 /**
  * Guests tells moderators who is in the waiting room, oldest first. Each replaces
@@ -954,7 +990,7 @@ export type Guests = Message<"lantern.signal.Guests"> & {
  * Use `create(GuestsSchema)` to create a new message.
  */
 export const GuestsSchema: GenMessage<Guests> = /*@__PURE__*/
-  messageDesc(file_signalpb_signal, 21);
+  messageDesc(file_signalpb_signal, 22);
 
 /**
  * Qualities lists the participants whose connection is not good. Each replaces
@@ -974,7 +1010,7 @@ export type Qualities = Message<"lantern.signal.Qualities"> & {
  * Use `create(QualitiesSchema)` to create a new message.
  */
 export const QualitiesSchema: GenMessage<Qualities> = /*@__PURE__*/
-  messageDesc(file_signalpb_signal, 22);
+  messageDesc(file_signalpb_signal, 23);
 
 /**
  * @generated from message lantern.signal.Quality
@@ -996,7 +1032,7 @@ export type Quality = Message<"lantern.signal.Quality"> & {
  * Use `create(QualitySchema)` to create a new message.
  */
 export const QualitySchema: GenMessage<Quality> = /*@__PURE__*/
-  messageDesc(file_signalpb_signal, 23);
+  messageDesc(file_signalpb_signal, 24);
 
 /**
  * @generated from enum lantern.signal.Quality.Level
@@ -1035,5 +1071,5 @@ export enum Quality_Level {
  * Describes the enum lantern.signal.Quality.Level.
  */
 export const Quality_LevelSchema: GenEnum<Quality_Level> = /*@__PURE__*/
-  enumDesc(file_signalpb_signal, 23, 0);
+  enumDesc(file_signalpb_signal, 24, 0);
 

@@ -1,0 +1,100 @@
+package room
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// A client that is told to join again does so by itself, with its microphone as it was. So it is told that only while
+// its stay is the identity's last in a meeting that goes on. Any time can pass before the join, so that is checked again.
+
+// firstLife is that of the earliest meeting in this log that the present one is or continues, or 0 if that is not known.
+func (s *State) firstLife() Life {
+	if s.Continues() {
+		return s.meeting.first
+	}
+	return s.meeting.life
+}
+
+// lostBefore returns the first epoch of any lost meeting that one which starts now may continue, or 0 if it is too late for that.
+func (m *succession) lostBefore(epoch Epoch, now time.Duration) Epoch {
+	if !epoch.Early(now) {
+		return 0
+	}
+	return m.endedIn + 1
+}
+
+// succeeds reports whether the meeting that had some epoch goes on, as itself or in a new era, or may do so in the next. 0 names any meeting.
+func (s *State) succeeds(life Epoch, now time.Duration) bool {
+	first, lostFrom := Epoch(s.firstLife()), s.meeting.lostFrom
+	if !s.Ended() && (life == 0 || life >= first) {
+		return true
+	}
+	if s.Ended() || !s.Remembers() {
+		first, lostFrom = s.epoch, s.meeting.lostBefore(s.epoch, now)
+	}
+	return lostFrom != 0 && life >= lostFrom && life.Era() < first.Era()
+}
+
+// Forked reports whether a resume may come from somebody who has read records that are no longer in the log.
+func (s *State) Forked(resume *clusterpb.Resumption) bool {
+	served, life := Epoch(resume.Served), Epoch(resume.Life)
+	if last := cmp.Or(served, life); last != 0 && last.Era() < s.epoch.Era() {
+		return true
+	}
+	// A gateway does not know who served her if her ticket's key was retired. It was before any break that her join and her keys do not follow.
+	if m := s.members[s.Holder(resume.Secret)]; served == 0 {
+		served = 1
+		for _, b := range s.custody.breaks {
+			if max(m.GetJoinedAt(), m.GetProgress().GetKeyedAt()) > b.Position {
+				served = Epoch(b.Epoch)
+			}
+		}
+	}
+	// A position in an earlier meeting may be of an earlier log.
+	return s.Lost(served, resume.Position) && (life == 0 || !s.Life().Follows(life))
+}
+
+// Invites reports whether a secret's holder, whose feed is lost, may be told to join again.
+func (s *State) Invites(secret []byte, life Epoch, now time.Duration) bool {
+	hash := hashStart(HashSecret(secret))
+	i := slices.IndexFunc(s.formers, func(f *logpb.Former) bool { return f.TimedOut == hash || f.Interrupted == hash })
+	switch {
+	case !s.succeeds(life, now):
+		return false
+	case i >= 0:
+		return !s.formers[i].Removed
+	}
+	// An older log forgets at a new era who had only timed out.
+	return !s.Remembers() && s.Continues() || !s.Spent(secret) && !s.Outlived(secret)
+}
+
+// checkPrevious refuses a join that would continue a stay which has been put an end to.
+func (s *State) checkPrevious(identity string, previous *signalpb.PreviousStay, now time.Duration) *signalpb.Error {
+	life, id := Epoch(previous.GetLife()), previous.GetParticipant()
+	former := s.former(identity)
+	last, continues := former.GetParticipant(), former.GetContinues()
+	if m := s.Identified(identity); m != nil {
+		last, continues = m.Participant.Id, m.Credentials.GetContinues()
+	}
+	// A log's ids rise, even past a history that it has lost. A stay in a lost log came before all of them.
+	later := last > id || last != 0 && life != 0 && s.firstLife().Follows(life)
+	switch {
+	case life != 0 && !s.succeeds(life, now):
+		return roomEnded()
+	case id == 0:
+	case former.GetRemoved() && s.removals[identity] != nil:
+		return refuse(signalpb.Error_CODE_FORBIDDEN, "%q was removed from the room", identity)
+	case later && continues != id:
+		return joinedElsewhere()
+	}
+	return nil
+}
+
+// OwnersInvite reports whether the workers of a fleet's version know whom to invite into a log that a new era has lost. 0 is no fleet.
+func OwnersInvite(fleet uint32) bool { return fleet == 0 || fleet >= memoryVersion }

@@ -1,0 +1,181 @@
+//go:build !race
+
+package worker
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/roomlog"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+const codeForbidden = signalpb.Error_CODE_FORBIDDEN
+
+// newEra has the store begin one. If that loses the room, its owner dies too.
+func (d *desk) newEra(losesRoom bool) {
+	s := d.w.store
+	s.depose(time.Second)
+	d.w.run(time.Second - ms/2)
+	if losesRoom {
+		batch := roomlog.NewPendingBatch(s.table)
+		batch.Begin(s.micros())
+		d.w.require(batch.Delete(roomlog.Writer{Room: d.room, Epoch: d.claim().Epoch, Worker: d.claim().Owner.Id}) == nil, "schedule", "the room stays")
+		d.owner().kill()
+		s.commit(batch.Batch())
+	}
+	s.commit(roomlog.Fence(s.table, room.EraAt(d.w.clock()), s.micros()))
+	d.w.run(5 * time.Second)
+}
+
+// wake is a resume with the ticket of the join.
+func (s *deskSession) wake() *deskSession {
+	life := s.attached.GetLife()
+	return s.d.attach(&clusterpb.Attach{Secret: s.secret, Participant: s.attached.GetParticipant(), Position: s.position, Life: life, Served: life})
+}
+
+// again is the join that the session's client makes by itself, with a fresh token.
+func (s *deskSession) again(identity string) *clusterpb.Attach {
+	join := s.d.asking(identity)
+	join.Admission.Previous = &signalpb.PreviousStay{Life: s.attached.GetLife(), Participant: s.attached.GetParticipant()}
+	return join
+}
+
+func TestOnlyAStayThatNothingHasEndedIsContinued(t *testing.T) {
+	interruptions := map[string]func(d *desk, meanwhile func()){
+		"a time-out":    func(d *desk, meanwhile func()) { d.w.run(resumeWindow + 3*tickInterval); meanwhile() },
+		"before an era": func(d *desk, meanwhile func()) { meanwhile(); d.newEra(false) },
+		"after an era":  func(d *desk, meanwhile func()) { d.newEra(false); meanwhile() },
+		"a time-out, then two": func(d *desk, meanwhile func()) {
+			d.w.run(2 * resumeWindow)
+			d.newEra(false)
+			d.newEra(false)
+			meanwhile()
+		},
+		"after a break": func(d *desk, meanwhile func()) { d.breakLog(); meanwhile() },
+	}
+	for what, c := range map[string]struct {
+		meanwhile    func(*desk)
+		resume, join signalpb.Error_Code
+	}{
+		"nothing":          {func(*desk) {}, codeRejoin, 0},
+		"the end":          {func(d *desk) { d.admin(`end {}`) }, codeGone, codeGone},
+		"the next meeting": {func(d *desk) { d.admin(`end {}`); d.join(d.pass("carol")) }, codeGone, codeGone},
+		"her phone":        {func(d *desk) { d.join(d.pass("ada")) }, codeGone, codeGone},
+		"her phone, gone":  {func(d *desk) { d.join(d.pass("ada")).ask(`leave {}`) }, codeGone, codeGone},
+		"her removal":      {func(d *desk) { d.about("ada", `leave {}`) }, codeGone, codeForbidden},
+	} {
+		for when, interrupt := range interruptions {
+			t.Run(what+", "+when, func(t *testing.T) {
+				atDesk(t, func(d *desk) {
+					d.join(d.pass("host"))
+					ada := d.arrive(d.asking("ada"))
+					ada.hangUp()
+					interrupt(d, func() { c.meanwhile(d) })
+					if when == "after a break" {
+						ada.position = 100 // She has read what was lost.
+					}
+					d.move((*simWorker).kill)
+					expect(t, "her resume", ada.wake().closed.GetCode(), c.resume)
+					expect(t, "her join", d.arrive(ada.again("ada")).closed.GetCode(), c.join)
+				})
+			})
+		}
+	}
+}
+
+func TestOnlyTheFirstMeetingOfAYoungEraContinuesOneThatWasLost(t *testing.T) {
+	for name, c := range map[string]struct {
+		meanwhile func(*desk)
+		welcome   bool
+	}{
+		"at once":          {func(*desk) {}, true},
+		"the next meeting": {func(d *desk) { d.join(d.pass("bo")); d.admin(`end {}`) }, false},
+		"much later":       {func(d *desk) { d.w.run(11 * time.Minute) }, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			atDesk(t, func(d *desk) {
+				ada, eve := d.arrive(d.asking("ada")), d.arrive(d.asking("eve"))
+				d.newEra(true)
+				c.meanwhile(d)
+				d.join(d.pass("eve"))
+				expect(t, "Ada is invited", ada.wake().closed.GetCode() == codeRejoin, c.welcome)
+				expect(t, "she gets in", d.arrive(ada.again("ada")).attached != nil, c.welcome)
+				expect(t, "Eve's laptop, after her phone", d.arrive(eve.again("eve")).closed.GetCode(), codeGone)
+			})
+		})
+	}
+}
+
+func TestAMeetingGoesOnThoughTheLogHasGoneBackToTheEndOfTheLast(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		bo := d.arrive(d.asking("bo"))
+		d.admin(`end {}`)
+		lost := func(id uint32) *deskSession {
+			return &deskSession{d: d, secret: d.asking("").Secret, attached: &signalpb.Attached{Life: bo.attached.Life + 1, Participant: id}, position: 20}
+		}
+		d.newEra(false)
+		for identity, s := range map[string]*deskSession{"ada": lost(2), "eve": lost(3)} {
+			expect(t, "Bo's resume", bo.wake().closed.GetCode(), codeGone)
+			expect(t, "her resume", s.wake().closed.GetCode(), codeRejoin)
+			expect(t, "she gets in", d.arrive(s.again(identity)).attached != nil, true)
+		}
+	})
+}
+
+func TestAMuteHoldsThroughAnyNumberOfRejoins(t *testing.T) {
+	const second = `publish {source: SOURCE_MICROPHONE codec: CODEC_OPUS mid: "b" layers {}}`
+	atDesk(t, func(d *desk) {
+		ada := d.arrive(d.asking("ada"))
+		ada.ask(publishMicrophone)
+		ada.ask(second)
+		d.admin(`mute {track: 2 muted: true}`)
+		d.admin(`mute {track: 3 muted: true}`)
+		d.newEra(false)
+		d.arrive(ada.again("ada")) // Its answer is lost.
+		back := d.arrive(ada.again("ada"))
+		d.w.run(3 * time.Minute)
+		expect(t, "her tracks", back.ask(publishMicrophone)+back.ask(second), 0)
+		for _, track := range d.state().Tracks() {
+			expect(t, track.Mid+" is muted", track.Muted, true)
+		}
+	})
+}
+
+func TestAResumeWithoutATicketCrossesNoBreak(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		host, ada := d.join(d.pass("host")), d.join(d.pass("ada"))
+		d.breakLog()
+		bo, host := d.join(d.pass("bo")), host.resume()
+		host.ask(`message {}`)
+		ada.position = host.position // She read this far in the history that was lost.
+		expect(t, "her resume", ada.resume().closed.GetCode(), codeRejoin)
+		expect(t, "that of somebody who joined since", bo.resume().attached != nil, true)
+	})
+}
+
+func TestAGuestWaitsOnInARoomThatHasLostItsPolicy(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		life := d.join(d.pass("host")).attached.GetLife()
+		d.newEra(true)
+		d.join(d.pass("host"))
+		held, returning := d.asking("gus"), d.asking("hal")
+		knock := func(join *clusterpb.Attach) *deskSession {
+			join.Room, join.Epoch = d.room, d.claim().Epoch
+			s := d.send(d.claim(), &clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Attach{Attach: join}})
+			d.w.run(300 * ms)
+			return s
+		}
+		held.Admission.CarriedOver, returning.Admission.Previous = true, &signalpb.PreviousStay{Life: life}
+		expect(t, "they get in", knock(held).attached != nil || knock(returning).attached != nil, false)
+		d.move((*simWorker).kill)
+		held.Admission.CarriedOver = false
+		gus := knock(held)
+		expect(t, "he gets in under the next owner", gus.attached != nil, false)
+		d.admin(`policy {waiting_room: false}`)
+		d.w.run(300 * ms)
+		expect(t, "he gets in by the policy", gus.attached != nil, true)
+	})
+}

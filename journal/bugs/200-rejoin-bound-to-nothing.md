@@ -1,0 +1,16 @@
+# 200. A rejoin reopened a meeting, walked into the next, or threw out the person's phone
+
+**Found by** a model that recorded clients' requests. It needs no server fault.
+
+**Showed as** a laptop that was told `REJOIN`, lost its network or waited for a token, and then joined by itself with a live microphone: in a meeting that had ended meanwhile, in the next one, or in place of its owner's phone. 3 runs of 3 each.
+
+**Cause.** The owner checked the stay when it said `REJOIN`. The join that followed was a stranger's.
+
+**Fix.** That join names the stay that it continues, by meeting and id (`room/rejoins.go`). It is refused if the meeting is over, if the identity has a later stay that does not continue the same one, or after a removal, whatever its token.
+It has a room made only if a [new era](201-new-era-invites-everybody.md) may have lost that. Ids order stays, so no clock is needed, and no secret, since the field can only keep its sender out.
+
+**Tests.** `TestOnlyAStayThatNothingHasEndedIsContinued`, `TestARejoinMakesOnlyARoomThatANewEraHasJustLost` and `TestARejoinNamesTheLastStayUntilThereIsAnother` fail without it.
+
+**Cost.** A few bytes for each of the last 1,024 departures.
+
+**No fix** for released clients, whose join after a `REJOIN` is byte for byte a reload's. Their window is from that answer to the join.
