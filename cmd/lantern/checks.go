@@ -2,7 +2,7 @@ package main
 
 import (
 	"cmp"
-	"errors"
+	"context"
 	"fmt"
 	"maps"
 	"net"
@@ -39,6 +39,20 @@ func checkAddress(flag, address string) error {
 	}
 	return nil
 }
+
+// checkListen refuses what no machine could bind. With no host, that is every address.
+func checkListen(flag, address string) error {
+	_, port, err := net.SplitHostPort(address)
+	if err == nil {
+		_, err = net.DefaultResolver.LookupPort(context.Background(), "tcp", port)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %q is not [HOST]:PORT", flag, address)
+	}
+	return nil
+}
+
+func checkOps(address string) error { return checkListen("--ops", cmp.Or(address, ":0")) }
 
 // unreachable reports an address that no client could be told to send media to.
 func unreachable(ip netip.Addr) bool {
@@ -83,13 +97,16 @@ func checkTurnURL(url string) error {
 	return checkAddress("--turn-url", host+":"+port)
 }
 
-// checkName refuses an empty name, such as an unset variable gives. The store
-// knows a gateway by its name, and operators a worker.
-func checkName(name string) error {
-	if name == "" {
-		return errors.New("--name is empty")
+// checkGiven refuses an empty value, such as an unset variable gives.
+func checkGiven(flag, value string) error {
+	if value == "" {
+		return fmt.Errorf("%s is empty", flag)
 	}
-	return checkText("--name", name)
+	return nil
+}
+
+func checkName(name string) error {
+	return cmp.Or(checkGiven("--name", name), checkText("--name", name))
 }
 
 // checkText refuses a value that is not UTF-8. The flags' parser turns such bytes into U+FFFD, so two names could become one.

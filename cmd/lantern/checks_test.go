@@ -1,6 +1,8 @@
 package main
 
 import (
+	"context"
+	"errors"
 	"strings"
 	"testing"
 
@@ -30,6 +32,32 @@ func TestAWorkerThatNobodyCouldReachDoesNotStart(t *testing.T) {
 		}
 		if err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: got %v", flags, err)
+		}
+	}
+}
+
+// The credentials are missing, which is no mistake in the settings, and is found later.
+func TestMistakesInSettingsAreUsageErrors(t *testing.T) {
+	const (
+		store   = "store --credentials c --name a --data d --listen :1 --peer-listen :2 --peers a=a:1 "
+		worker  = "worker --credentials c --name w --store s:1 --listen 127.0.0.1:1 --media 127.0.0.1:20000 --loops 2 "
+		gateway = "gateway --credentials c --name g --store s:1 --listen :1 "
+	)
+	for command, mistakes := range map[string][]string{
+		store:   {"--name b", "--peers b=b:1", "--data=", "--listen 7000", "--listen=", "--peer-listen=", "--ops 7009"},
+		worker:  {"--name=", "--listen 7100", "--listen :1", "--media :20000", "--media 0.0.0.0:20000 --media-advertise ::1", "--media 127.0.0.1:6000", "--media 127.0.0.1:65535", "--webhook-url app/hooks --webhook-secret-file s"},
+		gateway: {"--name=", "--listen 443", "--listen=", "--ops :99999"},
+	} {
+		for _, flags := range append(mistakes, "") {
+			parsed, err := kong.Must(new(commandLine)).Parse(strings.Fields(command + flags))
+			if err != nil {
+				t.Fatal(err)
+			}
+			parsed.BindTo(t.Context(), (*context.Context)(nil))
+			var exit kong.ExitCoder
+			if err = parsed.Run(); (errors.As(err, &exit) && exit.ExitCode() == exitUsage) != (flags != "") {
+				t.Errorf("%s: got %v", command+flags, err)
+			}
 		}
 	}
 }

@@ -27,6 +27,19 @@ const (
 	exitPatience = 2 * time.Second
 )
 
+// usageError is a mistake in the settings that is found after they have been parsed.
+type usageError struct{ error }
+
+func (usageError) ExitCode() int { return exitUsage }
+
+// mistakes joins the outcomes of some checks into a usageError, or returns nil.
+func mistakes(found ...error) error {
+	if err := errors.Join(found...); err != nil {
+		return usageError{err}
+	}
+	return nil
+}
+
 type commandLine struct {
 	settings.Flags
 	LogLevel  slog.Level `help:"Least severe level to log: debug, info, warn or error." default:"info" placeholder:"LEVEL"`

@@ -22,6 +22,10 @@ type storeCommand struct {
 func (c *storeCommand) Validate() error { return checkPeers(c.Peers) }
 
 func (c *storeCommand) Run(ctx context.Context) error {
+	if err := mistakes(member.CheckPeers(c.Name, c.Peers), checkGiven("--data", c.Data),
+		checkListen("--listen", c.Listen), checkListen("--peer-listen", c.PeerListen), checkOps(c.Ops)); err != nil {
+		return err
+	}
 	set, err := credentials.LoadRole(c.Credentials, credentials.Store)
 	if err != nil {
 		return err

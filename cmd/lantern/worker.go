@@ -5,11 +5,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"net"
 	"net/netip"
 	"runtime"
 	"slices"
 
 	"github.com/lanternwork/lantern/internal/credentials"
+	"github.com/lanternwork/lantern/internal/media/plane"
 	"github.com/lanternwork/lantern/internal/ops"
 	"github.com/lanternwork/lantern/internal/webhook"
 	"github.com/lanternwork/lantern/internal/worker"
@@ -83,6 +86,21 @@ func (c *workerCommand) Validate() error {
 	return c.shardFlags.Validate()
 }
 
+func (c *workerCommand) check(media plane.Ports) error {
+	_, badMedia := media.Public()
+	found := []error{
+		checkName(c.Name), checkText("--host", c.Host), checkText("--zone", c.Zone),
+		checkListen("--listen", c.Listen), checkOps(c.Ops), checkMediaPorts(c.Media.port, media.Loops), badMedia,
+	}
+	if host, _, err := net.SplitHostPort(c.Listen); err == nil && c.Advertise == "" && (host == "" || net.ParseIP(host).IsUnspecified()) {
+		found = append(found, fmt.Errorf("others cannot dial %s: listen on one address, or give --advertise", c.Listen))
+	}
+	if c.WebhookURL != "" {
+		found = append(found, webhook.CheckURL(c.WebhookURL))
+	}
+	return mistakes(found...)
+}
+
 func (c *workerCommand) Run(ctx context.Context) (err error) {
 	cfg := worker.Config{
 		Name: c.Name, Host: c.Host, Zone: c.Zone, Build: ops.Version(), Listen: c.Listen, Advertise: c.Advertise, Ops: c.Ops,
@@ -91,7 +109,7 @@ func (c *workerCommand) Run(ctx context.Context) (err error) {
 	if cfg.Loops == 0 {
 		cfg.Loops = runtime.GOMAXPROCS(0)
 	}
-	if err := errors.Join(checkName(c.Name), checkText("--host", c.Host), checkText("--zone", c.Zone), checkMediaPorts(c.Media.port, cfg.Loops)); err != nil {
+	if err := c.check(plane.Ports{First: cfg.Media, Loops: cfg.Loops, Advertise: cfg.MediaAdvertise}); err != nil {
 		return err
 	}
 	if cfg.Shards, err = c.shards(); err != nil {

@@ -226,6 +226,7 @@ func TestAGatewayThatStaysBehindStillClosesDeadConnections(t *testing.T) {
 			stranger.hungUp()
 			c.evicted("silent")
 		})
+		r.join("r", false).closed(signalpb.Error_CODE_UNAVAILABLE)
 	})
 }
 

@@ -30,6 +30,14 @@ func (s *Sender) AnnounceLoss() {
 	q.wake()
 }
 
+// NoticeOverdue reports that the app has failed to take the notice of AnnounceLoss.
+func (s *Sender) NoticeOverdue() bool {
+	q := s.orphans.queue
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.backlog.loss != nil && time.Since(q.backlog.loss.since) > requestTimeout
+}
+
 // KeepsLosses takes whether the room's log has a committed mark, and returns whether it should have one.
 // If the room has ended with a loss that has long been owed, and some log is marked, it hands that loss over.
 func (q *Queue) KeepsLosses(marked bool) bool {

@@ -46,8 +46,8 @@ type Sender struct {
 
 // NewSender reads the signing secret from a file.
 func NewSender(endpoint, secretFile string) (*Sender, error) {
-	if !usable(endpoint) {
-		return nil, errors.New("--webhook-url must look like https://app.example.com/hooks")
+	if err := CheckURL(endpoint); err != nil {
+		return nil, err
 	}
 	key, err := secret.Read(secretFile)
 	if err != nil {
@@ -56,6 +56,14 @@ func NewSender(endpoint, secretFile string) (*Sender, error) {
 	s := &Sender{url: endpoint, secret: key, connections: newConnections()}
 	s.orphans.queue = s.newQueue(context.Background(), "", 0)
 	return s, nil
+}
+
+// CheckURL refuses an endpoint to which nothing could be posted.
+func CheckURL(endpoint string) error {
+	if !usable(endpoint) {
+		return errors.New("--webhook-url must look like https://app.example.com/hooks")
+	}
+	return nil
 }
 
 func usable(endpoint string) bool {

@@ -47,8 +47,8 @@ func (j queuedJoin) abandoned() bool { return j.session.ended.Load() }
 // ready is false while its gateway's link has no space for a roster.
 func (j queuedJoin) ready() bool { return !j.session.gateway.conn.Full(j.session.room) }
 
-// returning reports a guest's repeat, which brings nobody new.
-func (j queuedJoin) returning() bool { return j.session.join.GetLife() != 0 }
+// returning reports a repeat, which may be that of a guest, or of somebody who is in already.
+func (j queuedJoin) returning() bool { return j.session.join.GetAdmission().GetRetry() }
 
 // newAdmissionQueue leaves half of the cores to the calls in progress, but has at least two turns on two cores.
 // With one, busy loops would slow a rush to 160 joins a second while a third of the CPU stood idle.

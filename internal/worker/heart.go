@@ -78,6 +78,7 @@ func (h *heart) measure(beat *clusterpb.Heartbeat) {
 	beat.PatienceMs, beat.Stutters, beat.Stolen = uint32(steadiness.Patience.Milliseconds()), steadiness.Stutters, steadiness.Stolen
 	beat.StallMs, beat.Observers = uint32(steadiness.Longest.Milliseconds()), uint32(len(h.agent.Observers()))
 	beat.NeverLinked, beat.DrainedIn = !h.worker.keepalives.linked.Load(), h.worker.census.standings.drainedIn()
+	beat.NoticeOverdue = h.worker.webhooks != nil && h.worker.webhooks.NoticeOverdue()
 }
 
 // urgent reports whether a heartbeat must go now. While other workers watch this one, most can be skipped.

@@ -48,17 +48,17 @@ func TestAHeldRushWaitsAndIsRefusedOnlyOnceTheFleetIsFull(t *testing.T) {
 	})
 }
 
-func TestARushIsPacedUntilItsLastJoinAndHoldsUpNoGuest(t *testing.T) {
+func TestARushIsPacedUntilItsLastJoinAndHoldsUpNoRepeat(t *testing.T) {
 	d := newAdmissionQueue(8)
 	d.throttle(holdRush(time.Second, 200))
 	entered := 0
 	for range 2000 {
 		d.enqueue(joining("r"), func() { entered++ })
 	}
-	guest, back := joining("r"), false
-	guest.join = &clusterpb.Attach{Life: 1}
-	if d.enqueue(guest, func() { back = true }); !back || entered > 0 {
-		t.Errorf("the guest is back: %v, and %d newcomers are in", back, entered)
+	repeat, back := joining("r"), false
+	repeat.join = &clusterpb.Attach{Admission: &clusterpb.Admission{Retry: true}}
+	if d.enqueue(repeat, func() { back = true }); !back || entered > 0 {
+		t.Errorf("the repeat is in: %v, and %d newcomers are in", back, entered)
 	}
 	for took := time.Duration(0); entered < 2000; took += heartbeatInterval {
 		before := entered

@@ -33,5 +33,8 @@ can be needless: if webhooks are turned on under running calls, or an owner dies
 **Later.** If every worker restarted together with a new era, none saw it rise. The leader that begins an era now tells its first workers so, for five minutes (`TestTheFirstWorkersOfANewEraAreToldOfIt`,
 `TestAWorkerThatStartsInANewEraTellsTheAppOnce`).
 
-**No fix.** If every disk is gone too, or that leader falls before any worker is back, nothing that runs has seen the old era. The app learns of it from the `era` of the next event.
+That notice was in the workers' memory alone, so a rollout while the endpoint was dead lost it, as a model that checked a record of requests showed. A worker's heartbeat now says that its notice is overdue,
+and any leader then has each worker that starts send one too, until five minutes after the last such word (`TestWorkersThatStartAreToldOfANewEraUntilTheAppHasHeardOfIt`).
+
+**No fix.** If every disk is gone too, or the leader falls while no worker that owes the notice runs, nothing that runs has seen the old era. The app learns of it from the `era` of the next event.
 A room of version 2 cannot tell a gap from a trim after a second takeover, since its older owners log nothing before they trim.

@@ -13,3 +13,10 @@
 **Cost.** The `era` of webhooks rises at the change.
 
 **Ended meetings.** Their logs keep a store from changing its layout for up to a day, while no room is listed. That is right, since their removals would be lost. The refusal and the runbook now say so.
+
+**Later,** a model that read the fix undid a change of shards on real processes, and ids went back again. A shard saw a layout only when it made a room under it.
+It now adopts one from any worker while it is empty, and lifts its epochs when it is first used as one of several (`TestEpochsRiseAfterALayoutInWhichTheShardMadeNoRoom`, `TestEpochsRiseInAShardThatWaitedToBeAdded`).
+
+**Open.** A shard that is left out of the list hears nothing, and its return looks like any election while it is empty. We designed a lift after each of those. The review broke it: a paused owner, and a gateway with a guest,
+take a claim of a later era for a lost store, so an ordinary election could end a meeting twice or carry a guest into the next. Released workers do the first, too.
+The runbook says to wipe such a shard, and `TestEpochsRiseInAShardThatWasLeftOutForAWhile` is expected to fail.

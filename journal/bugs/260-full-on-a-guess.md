@@ -6,10 +6,13 @@
 
 **Cause.** In a rush the load is projected in proportion to the head count, and that guess was given as an answer. Each refusal then kept the worker's slow reopening going.
 
-**Fix.** The guess only holds joins in the workers' queues. They come in at a pace that lets the store stop them again, and are refused if the real load reaches the limit. A guest's repeat is not held.
+**Fix.** The guess only holds joins in the workers' queues. They come in at a pace that lets the store stop them again, and are refused if the real load reaches the limit. A repeat is not held, since it may have committed.
 No better projection would do: nothing says what people cost before they are in.
 
-**Test.** `TestARushOfCheapPeopleIsNeverRefused` failed before. `TestAHeldRushWaitsAndIsRefusedOnlyOnceTheFleetIsFull` and `TestARushIsPacedUntilItsLastJoinAndHoldsUpNoGuest` are for the worker.
+**Test.** `TestARushOfCheapPeopleIsNeverRefused` failed before. `TestAHeldRushWaitsAndIsRefusedOnlyOnceTheFleetIsFull` and `TestARushIsPacedUntilItsLastJoinAndHoldsUpNoRepeat` are for the worker.
 
-**Cost.** A join that will be refused in the end waits some seconds for that, and so does the repeat of one that has committed. `Full` has a new field, and an older worker refuses where it should hold.
-The load that refuses still counts people whom a worker has yet to report, for about a second and by half at most.
+**Cost.** A join that will be refused in the end waits some seconds for that. `Full` has a new field, and an older worker refuses where it should hold.
+A new room cannot be held, so it is still refused by a load that counts people whom a worker has yet to report: for about a second, and by half at most.
+
+**The review,** on real processes, saw 300 listeners get in with no refusal in 8 s, where 233 were refused over 27 s before. A rush with audio overshot to 0.80, and to 0.90 before.
+It still saw refusals in a steeper rush, and suspected that second projection. That now only holds joins too (`TestPeopleWhomNoWorkerHasReportedGetNobodyRefused` failed before).

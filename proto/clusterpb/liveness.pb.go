@@ -58,7 +58,9 @@ type Heartbeat struct {
 	// No gateway has linked to it yet.
 	NeverLinked bool `protobuf:"varint,17,opt,name=never_linked,json=neverLinked,proto3" json:"never_linked,omitempty"`
 	// The shards whose last Standing said that it is drained. One that has been founded again would not know.
-	DrainedIn     []uint32 `protobuf:"varint,18,rep,packed,name=drained_in,json=drainedIn,proto3" json:"drained_in,omitempty"`
+	DrainedIn []uint32 `protobuf:"varint,18,rep,packed,name=drained_in,json=drainedIn,proto3" json:"drained_in,omitempty"`
+	// The app has yet to take its events.lost for all rooms. Workers that start meanwhile must send one too, as it may stop first.
+	NoticeOverdue bool `protobuf:"varint,19,opt,name=notice_overdue,json=noticeOverdue,proto3" json:"notice_overdue,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -203,6 +205,13 @@ func (x *Heartbeat) GetDrainedIn() []uint32 {
 		return x.DrainedIn
 	}
 	return nil
+}
+
+func (x *Heartbeat) GetNoticeOverdue() bool {
+	if x != nil {
+		return x.NoticeOverdue
+	}
+	return false
 }
 
 // Watch tells a worker where to send its UDP heartbeats. The first shard's leader
@@ -619,7 +628,7 @@ var File_clusterpb_liveness_proto protoreflect.FileDescriptor
 
 const file_clusterpb_liveness_proto_rawDesc = "" +
 	"\n" +
-	"\x18clusterpb/liveness.proto\x12\x0flantern.cluster\"\xd5\x03\n" +
+	"\x18clusterpb/liveness.proto\x12\x0flantern.cluster\"\xfc\x03\n" +
 	"\tHeartbeat\x12\x1a\n" +
 	"\bstopping\x18\x01 \x01(\bR\bstopping\x12\"\n" +
 	"\fparticipants\x18\x02 \x01(\rR\fparticipants\x12\x14\n" +
@@ -640,7 +649,8 @@ const file_clusterpb_liveness_proto_rawDesc = "" +
 	"\bstall_ms\x18\x10 \x01(\rR\astallMs\x12!\n" +
 	"\fnever_linked\x18\x11 \x01(\bR\vneverLinked\x12\x1d\n" +
 	"\n" +
-	"drained_in\x18\x12 \x03(\rR\tdrainedIn\"%\n" +
+	"drained_in\x18\x12 \x03(\rR\tdrainedIn\x12%\n" +
+	"\x0enotice_overdue\x18\x13 \x01(\bR\rnoticeOverdue\"%\n" +
 	"\x05Watch\x12\x1c\n" +
 	"\tobservers\x18\x01 \x03(\tR\tobservers\"\x06\n" +
 	"\x04Ping\"[\n" +

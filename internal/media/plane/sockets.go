@@ -21,17 +21,22 @@ type Ports struct {
 	Advertise []netip.Addr
 }
 
+// Public returns the addresses that clients are told, or why no machine could serve these ports.
+func (p Ports) Public() ([]netip.Addr, error) {
+	if p.Loops < 1 || int(p.First.Port())+p.Loops > 1<<16 {
+		return nil, errors.New("--loops must be at least 1, and the loops' ports must end below 65536")
+	}
+	return publicAddresses(p.First.Addr(), p.Advertise)
+}
+
 // Addresses returns where clients reach the first loop.
 func (p *Plane) Addresses() []string { return p.loops[0].addresses }
 
 // Listen binds a socket for each loop, and runs the loops until ctx ends.
 func (p *Plane) Listen(ctx context.Context, ports Ports, background *sync.WaitGroup) error {
-	public, err := publicAddresses(ports.First.Addr(), ports.Advertise)
+	public, err := ports.Public()
 	if err != nil {
 		return err
-	}
-	if ports.Loops < 1 || int(ports.First.Port())+ports.Loops > 1<<16 {
-		return errors.New("--loops must be at least 1, and the loops' ports must end below 65536")
 	}
 	actor.ReserveProcs(ports.Loops)
 	// Each loop reads the list of all, so none runs until that is complete.

@@ -70,7 +70,8 @@ func TestWorkersHearThatTheShardMakesNoRooms(t *testing.T) {
 
 func TestTheFirstWorkersOfANewEraAreToldOfIt(t *testing.T) {
 	s := newService(t)
-	s.term.cfg.NewEra, s.step = true, newEraNotice
+	s.term, s.step = New(s.now, s.table, Config{Quorum: 1, NewEra: true}), newEraNotice
+	s.term.Begin(s.now, s.now.UnixMicro())
 	s.commit()
 	k := s.keep(s.worker())
 	for _, want := range []bool{true, false} {
@@ -81,11 +82,27 @@ func TestTheFirstWorkersOfANewEraAreToldOfIt(t *testing.T) {
 	}
 }
 
+func TestWorkersThatStartAreToldOfANewEraUntilTheAppHasHeardOfIt(t *testing.T) {
+	s := newService(t) // This leader knows nothing of it.
+	s.step = newEraNotice / 2
+	s.keep(s.worker())
+	for _, overdue := range []bool{true, true, true, true, false} {
+		if s.view[0].Heartbeat.NoticeOverdue = overdue; !overdue {
+			s.commit()
+		}
+		k := s.keep(s.worker())
+		s.commit()
+		if s.term.TellStandings(); k.last().GetStanding() == nil || k.last().GetStanding().GetNewEra() != overdue {
+			t.Errorf("a new worker is told %v, want a new era: %v", k.last(), overdue)
+		}
+	}
+}
+
 func TestEpochsPassThoseOfOtherShardsOnceTheLayoutHasChanged(t *testing.T) {
 	s := newService(t)
 	s.term.cfg.EraAfter = func(era uint32, _ time.Time) uint32 { return era + 5 }
 	w, g := s.worker(), s.gateway("g")
-	g.Hello.Shards = 2
+	w.Hello.Shards, g.Hello.Shards = 1, 1
 	s.locate(g, true)
 	s.commit("g: reply w1/1")
 	s.keep(w)
@@ -94,4 +111,53 @@ func TestEpochsPassThoseOfOtherShardsOnceTheLayoutHasChanged(t *testing.T) {
 	g.Hello.Shards = 3
 	s.locate(g, true)
 	s.commit(fmt.Sprint("g: reply w1/", room.FirstEpoch(5)+1))
+}
+
+// vacated returns a shard, one of some, whose only meeting is over. Eras are numbered 5 by now.
+func vacated(t *testing.T, shards uint32) (s *service, g *Peer) {
+	s = newService(t)
+	s.term.cfg.EraAfter = func(uint32, time.Time) uint32 { return 0 }
+	w, g := s.worker(), s.gateway("g")
+	w.Hello.Shards, g.Hello.Shards = shards, shards
+	s.locate(g, true)
+	s.commit("g: reply w1/1")
+	s.keep(w)
+	s.release(w, 1, clusterpb.Release_REASON_ENDED)
+	s.commit()
+	s.elect()
+	s.term.cfg.EraAfter = func(era uint32, _ time.Time) uint32 { return max(era+1, 5) }
+	return s, g
+}
+
+func (s *service) expectLifted(g *Peer) {
+	s.Helper()
+	s.locate(g, true)
+	s.commit(fmt.Sprint("g: reply w1/", room.FirstEpoch(5)+1))
+}
+
+func TestEpochsRiseAfterALayoutInWhichTheShardMadeNoRoom(t *testing.T) {
+	s, g := vacated(t, 1)
+	for _, shards := range []uint32{2, 1} {
+		w := s.worker()
+		w.Hello.Shards = shards
+		s.keep(w)
+		s.commit()
+	}
+	s.view = s.view[:1]
+	s.expectLifted(g)
+}
+
+func TestEpochsRiseInAShardThatWaitedToBeAdded(t *testing.T) {
+	s := newService(t)
+	s.term.cfg.EraAfter = func(uint32, time.Time) uint32 { return 5 }
+	w, g := s.worker(), s.gateway("g")
+	w.Hello.Shards, g.Hello.Shards = 2, 2
+	s.expectLifted(g)
+}
+
+// To the shard that looks like any election while it is empty.
+func TestEpochsRiseInAShardThatWasLeftOutForAWhile(t *testing.T) {
+	knownbug.Expect(t, "g: reply w1/2")
+	s, g := vacated(t, 2)
+	s.expectLifted(g)
 }

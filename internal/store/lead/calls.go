@@ -41,6 +41,11 @@ func (t *Term) decide(c *call) {
 			t.round.RoomsFull++
 			t.refusals.add(kind.Locate.GetRoom(), t.pendingBatch.Header.Time)
 		}
+	case *clusterpb.ToStore_Sync:
+		// The layout may change back before this shard has made a room.
+		if c.from.Hello.GetWorker() != nil && t.pendingBatch.Header.Shards != 0 && t.empty() {
+			t.adoptLayout(c.from.Hello)
+		}
 	case *clusterpb.ToStore_Drain:
 		if !t.drain(kind.Drain) {
 			c.failure = clusterpb.Reply_FAILURE_NOT_FOUND
@@ -82,8 +87,9 @@ func (t *Term) create(from *Peer, l *clusterpb.Locate) bool {
 // other shards. A name's epochs must rise, since webhooks' ids do, so they go on from an era's of now.
 func (t *Term) adoptLayout(hello *clusterpb.Hello) {
 	h := &t.pendingBatch.Header
-	if h.Shards != 0 && (h.Shard != hello.GetShard() || h.Shards != hello.GetShards()) {
-		h.Floor = uint64(room.FirstEpoch(t.cfg.EraAfter(room.Epoch(h.Floor).Era(), t.now)))
+	added := h.Shards == 0 && hello.GetShards() > 1 && t.empty()
+	if added || h.Shards != 0 && (h.Shard != hello.GetShard() || h.Shards != hello.GetShards()) {
+		h.Floor = max(h.Floor, uint64(room.FirstEpoch(t.cfg.EraAfter(0, t.now))))
 	}
 	h.Shard, h.Shards = hello.GetShard(), hello.GetShards()
 }
@@ -91,9 +97,10 @@ func (t *Term) adoptLayout(hello *clusterpb.Hello) {
 // sharesLayout reports whether a peer hashes rooms as the shard's rooms were hashed, if there are any.
 func (t *Term) sharesLayout(hello *clusterpb.Hello) bool {
 	h := &t.pendingBatch.Header
-	empty := h.Shards == 0 || t.table.Len() == 0 && !t.pendingBatch.ChangesRooms()
-	return empty || h.Shard == hello.GetShard() && h.Shards == hello.GetShards()
+	return h.Shards == 0 || t.empty() || h.Shard == hello.GetShard() && h.Shards == hello.GetShards()
 }
+
+func (t *Term) empty() bool { return t.table.Len() == 0 && !t.pendingBatch.ChangesRooms() }
 
 func (t *Term) answer(r *round) {
 	whole, rooms := sync.OnceValue(t.directory.whole), sync.OnceValue(t.roomStatus)

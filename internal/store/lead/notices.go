@@ -46,8 +46,34 @@ func (t *Term) tellSuccessors(failed uint64) {
 	}
 }
 
-// newEraNotice is how long workers are told that an era is new, from when the first was. It outlasts their restart.
+// newEraNotice outlasts the workers' restart.
 const newEraNotice = 5 * time.Minute
+
+// eraNotice times how long workers that start must tell the app to read every room again. No log keeps that
+// notice, so it passes from worker to worker: for newEraNotice after the era began, or one last failed to deliver it.
+type eraNotice struct {
+	owed bool
+	// since is zero while there is no worker to tell.
+	since time.Time
+}
+
+func (n *eraNotice) renew(now time.Time, view []placement.Observation) {
+	if slices.ContainsFunc(view, func(o placement.Observation) bool { return o.Heartbeat.GetNoticeOverdue() }) {
+		n.owed, n.since = true, now
+	}
+}
+
+func (n *eraNotice) due(now time.Time, anyWorker bool) bool {
+	if !anyWorker {
+		n.since = time.Time{}
+		return n.owed
+	}
+	if n.since.IsZero() {
+		n.since = now
+	}
+	n.owed = n.owed && now.Sub(n.since) < newEraNotice
+	return n.owed
+}
 
 // standing has the fields of clusterpb.Standing.
 type standing struct {
@@ -57,10 +83,7 @@ type standing struct {
 
 // TellStandings sends each worker and gateway its standing, if that is news to it.
 func (t *Term) TellStandings() {
-	if len(t.workers) > 0 && t.firstWorker.IsZero() {
-		t.firstWorker = t.now
-	}
-	era, newEra, crowded := t.table.Header().Era, t.cfg.NewEra && t.now.Sub(t.firstWorker) < newEraNotice, t.Placer.Crowded()
+	era, newEra, crowded := t.table.Header().Era, t.notice.due(t.now, len(t.workers) > 0), t.Placer.Crowded()
 	for _, id := range slices.Sorted(maps.Keys(t.workers)) {
 		if !t.Placer.Knows(id) {
 			continue

@@ -59,8 +59,7 @@ type Term struct {
 
 	directory directory
 	workers   subscribers
-	// firstWorker is when some worker was first told its standing.
-	firstWorker time.Time
+	notice    eraNotice
 	// heldEnded has the rooms whose meetings are over by a Sync, with no Append since.
 	heldEnded map[string]roomlog.Writer
 	// tooNew has the rooms that wait their turn to be lowered.
@@ -124,6 +123,7 @@ func New(now time.Time, table *roomlog.Table, cfg Config) *Term {
 		table:        table,
 		pendingBatch: pendingBatch,
 		workers:      subscribers{},
+		notice:       eraNotice{owed: cfg.NewEra},
 		heldEnded:    map[string]roomlog.Writer{},
 		routes:       map[uint64]uint64{},
 		preparing:    map[string]*preparation{},
@@ -200,6 +200,7 @@ func (t *Term) SetQuorum(quorum int) { t.cfg.Quorum = quorum }
 func (t *Term) Seal(view []placement.Observation, force bool) []byte {
 	r := &t.round
 	t.recordEnds()
+	t.notice.renew(t.now, view)
 	t.Placer.SetGateways(t.directory.countGateways(t.now))
 	r.Plan = t.Placer.Step(t.now, view, t.cfg.Quorum)
 	t.claimMoves()

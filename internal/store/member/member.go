@@ -53,15 +53,16 @@ type Config struct {
 	Tunnel http.Handler
 }
 
-func (c *Config) check() error {
-	if _, ok := c.Peers[c.Name]; !ok {
-		return fmt.Errorf("--peers must include this node, %q", c.Name)
+// CheckPeers refuses a list of nodes with which the node of a name could not run.
+func CheckPeers(self string, peers map[string]string) error {
+	if _, ok := peers[self]; !ok {
+		return fmt.Errorf("--peers must include this node, %q", self)
 	}
-	if len(c.Peers)%2 == 0 {
-		return fmt.Errorf("--peers names %d nodes; a store needs an odd number", len(c.Peers))
+	if len(peers)%2 == 0 {
+		return fmt.Errorf("--peers names %d nodes; a store needs an odd number", len(peers))
 	}
 	named := map[string]string{}
-	for name, address := range c.Peers {
+	for name, address := range peers {
 		if _, _, err := net.SplitHostPort(address); err != nil {
 			return fmt.Errorf("--peers: %s: %w", name, err)
 		}
@@ -73,10 +74,14 @@ func (c *Config) check() error {
 		}
 		named[address] = name
 	}
+	return nil
+}
+
+func (c *Config) check() error {
 	if role := c.Credentials.Role(); role != credentials.Store {
 		return fmt.Errorf("--credentials: these are for the %s role, not store", role)
 	}
-	return nil
+	return CheckPeers(c.Name, c.Peers)
 }
 
 // Member is a node that has shown that it is current, and votes.

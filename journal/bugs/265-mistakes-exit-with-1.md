@@ -1,0 +1,13 @@
+# 265. Mistakes in settings stopped a server with status 1, or not at all
+
+**Found by** a model that tested the operator's tools.
+
+**Showed as** status 1, where 2 is promised, for 14 mistakes such as a name that is not among the peers. An empty `listen`, as an unset variable gives, bound a random port.
+
+**Cause.** Only the parser's errors gave 2. The other checks were deep in each role's start.
+
+**Fix.** Each server runs them first, and their errors give 2. A port that is in use, or a file that cannot be read, still gives 1.
+
+**Test.** `TestMistakesInSettingsAreUsageErrors` failed before.
+
+**Cost.** None. A name that is twice in `--peers` still takes its last address, and is refused only if that leaves an even number.
