@@ -313,6 +313,14 @@ func (c *simClientConn) Queue(head, tail []byte) {
 	c.queued = append(c.queued, m)
 }
 
+func (c *simClientConn) Restamp(epoch uint64) {
+	for _, m := range c.queued {
+		if m.GetFeed() != nil {
+			m.Epoch = epoch
+		}
+	}
+}
+
 func (c *simClientConn) Account(epoch, first, last uint64, event []byte) {
 	feed := &signalpb.Feed{First: first, Last: last}
 	if len(event) > 0 {

@@ -228,6 +228,11 @@ func (s *Session) attached(now time.Time, epoch uint64, m *signalpb.Attached, sh
 	if m.GetRoute() != nil {
 		s.completeRoute(m.GetRoute())
 	}
+	// A drain's media may be at the client already, which would drop the last owner's feed and hang up.
+	// The new owner has the same log, and would send the same events.
+	if m.GetSeamless() {
+		s.client.Restamp(epoch)
+	}
 	if sharedRoster {
 		s.client.Queue(s.subscription.roster.complete(epoch, m))
 		s.flushSoon()

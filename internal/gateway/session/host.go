@@ -77,6 +77,8 @@ type Client interface {
 	Replace(key uint32, encoded []byte)
 	// Account adds the log positions from first to last. event is the encoded Event at last, or empty.
 	Account(epoch, first, last uint64, event []byte)
+	// Restamp gives an epoch to the feeds that have yet to leave.
+	Restamp(epoch uint64)
 	// Flush sends what is queued. FlushUrgent does so ahead of other clients' flushes, and FlushBulk after them.
 	Flush()
 	FlushUrgent()

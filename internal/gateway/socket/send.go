@@ -94,6 +94,15 @@ func (s *Socket) Account(epoch, first, last uint64, event []byte) {
 	o.backlog += len(event)
 }
 
+// Restamp gives an epoch to the Feeds that have not left yet.
+func (s *Socket) Restamp(epoch uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i := range s.output.queue {
+		s.output.queue[i].feed.epoch = epoch
+	}
+}
+
 // Flush has all that is queued leave.
 func (s *Socket) Flush() { s.flush(tick.Prompt) }
 
