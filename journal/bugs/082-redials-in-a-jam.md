@@ -9,4 +9,4 @@ That gets nobody in sooner. `TestAJoinThatNoGatewayAnswersIsSaidToWait` fails wi
 
 **Left.** The redials: [bug 62](062-thin-link.md)'s rule changed little (903). A pong that is 300 ms late counts as silence, and each move throws away what was in flight.
 A client that hears its worker and has asked for nothing could wait far longer. That would also double the time for which an idle client misses its feed behind a frozen gateway, and was not tried.
-`TestAClientThatNeedsNothingAddsNoDialToAJam` is expected to fail. The gaps, and the slow takeover, under a shortage of CPU were not worked on.
+`TestAClientThatNeedsNothingAddsNoDialToAJam` is expected to fail. The slow takeover is [bug 172](172-routes-in-a-jam.md), and the gaps are mostly [bug 173](173-stale-feed-in-a-jam.md).
