@@ -27,12 +27,20 @@ func (c *Client) leaveWaitingRoom(now time.Duration) {
 	}
 }
 
-// endIfGuestLeaves completes a guest's Leave, and reports whether there was one.
+// endIfGuestLeaves ends the client if it has a guest's Leave, and reports whether it had. That
+// stays undecided unless it was acknowledged, since she may have been let in meanwhile.
 func (c *Client) endIfGuestLeaves() bool {
-	i := c.guestsLeave()
-	if i >= 0 {
+	if c.guestsLeave() < 0 {
+		return false
+	}
+	c.end(ErrLeft)
+	return true
+}
+
+// acknowledgeGuestsLeave takes a server's last word, which may be that her join is over for good.
+func (c *Client) acknowledgeGuestsLeave(why *Error) {
+	if i := c.guestsLeave(); i >= 0 && (why.Code == signalpb.Error_CODE_GONE || why.Code == signalpb.Error_CODE_FORBIDDEN) {
 		c.takeRequest(i).settle(nil, nil)
 		c.end(ErrLeft)
 	}
-	return i >= 0
 }

@@ -70,7 +70,7 @@ func TestAGuestWhoAsksEarlyAndGetsNoAnswerLeavesAllTheSame(t *testing.T) {
 	inRig(t, func(r *rig) {
 		leave := r.Leave()
 		r.hold(1)
-		if time.Sleep(leavePatience); !r.conn().isClosed() || !errors.Is(r.Err(), ErrLeft) || leave.Wait(r.t.Context()) != nil {
+		if time.Sleep(leavePatience); !r.conn().isClosed() || !errors.Is(r.Err(), ErrLeft) || !errors.Is(leave.Wait(r.t.Context()), ErrUndecided) {
 			r.t.Errorf("the client's error is %v", r.Err())
 		}
 	})
@@ -88,4 +88,24 @@ func TestAJoinThatOutlastsItsTokenAsksForAnotherOnce(t *testing.T) {
 	}, func(cfg *Config) {
 		cfg.RefreshToken = func(context.Context) (string, error) { return "fresh", nil }
 	})
+}
+
+// She may have been admitted at that moment, and is then in the room until she times out.
+func TestAGuestsLeaveIsNotAcknowledgedWithoutAnAnswer(t *testing.T) {
+	for name, silence := range map[string]func(*rig){
+		"a slow owner":         func(*rig) { time.Sleep(2 * leavePatience) },
+		"a gateway that stops": func(r *rig) { r.closeWith(signalpb.Error_CODE_RESUME, 0) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inRig(t, func(r *rig) {
+				r.one()
+				r.hold(1)
+				leave := r.Leave()
+				if silence(r); !errors.Is(r.Err(), ErrLeft) {
+					r.t.Errorf("the client's error is %v", r.Err())
+				}
+				r.wantState(leave, "undecided")
+			})
+		})
+	}
 }

@@ -197,7 +197,8 @@ func (s *session) endedBy(e *signalpb.Event) error {
 
 func (c *Client) applyClosed(conn *connection, m *signalpb.ServerMessage, now time.Duration) {
 	why := errorOf(m.GetClosed())
-	if c.hangUp(why, now); c.endIfGuestLeaves() {
+	c.hangUp(why, now)
+	if c.acknowledgeGuestsLeave(why); c.err != nil || c.endIfGuestLeaves() {
 		return
 	}
 	switch why.Code {

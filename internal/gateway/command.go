@@ -45,7 +45,8 @@ func (g *gateway) command(ctx context.Context, m *clusterpb.Command) (*clusterpb
 func (g *gateway) pursue(ctx context.Context, m *clusterpb.Command) (*clusterpb.FromWorker, error) {
 	locate := &clusterpb.Locate{Room: m.GetRoom(), Create: m.GetCreate(), ExpectedSize: m.GetExpectedSize()}
 	question := &clusterpb.ToStore{Kind: &clusterpb.ToStore_Locate{Locate: locate}}
-	if m.GetCreate() && !m.GetRetry() {
+	untried := !m.GetRetry()
+	if m.GetCreate() && untried {
 		if err := g.store.Outage(g.store.For(m.GetRoom())); err != nil {
 			return nil, err
 		}
@@ -65,8 +66,10 @@ func (g *gateway) pursue(ctx context.Context, m *clusterpb.Command) (*clusterpb.
 			return refused(session.FleetFull()), nil
 		case reply.GetClaim() == nil:
 			return nil, admin.ErrNoRoom
+		case reply.GetTooNew() && (untried || !m.GetRetry()):
+			return refused(session.TooNew()), nil
 		default:
-			if m.GetLife() == 0 && !m.GetCreate() {
+			if untried = false; m.GetLife() == 0 && !m.GetCreate() {
 				m.Life = reply.GetClaim().GetEpoch()
 			}
 			if outcome := g.attempt(ctx, reply.GetClaim(), m); outcome != nil {

@@ -313,3 +313,32 @@ func (r *rig) mistypedStore(cfg *gateway.Config) {
 	cfg.Shards = [][]string{{nobody.Addr().String()}}
 	must(r.t, nobody.Close())
 }
+
+func TestEverybodyIsToldThatARoomWaitsForANewerWorker(t *testing.T) {
+	inRig(t, 2, func(t *testing.T, r *rig) {
+		c, _ := r.enter("r", 1)
+		time.Sleep(time.Second)
+		r.store.mu.Lock()
+		r.store.tooNew = true
+		r.store.mu.Unlock()
+		r.workers[0].kill()
+		within(t, 1200*time.Millisecond, "the notice", func() {
+			if got := c.waiting(signalpb.Waiting_REASON_OUTAGE); !strings.Contains(got.GetMessage(), "newer version") {
+				t.Errorf("got %v", got)
+			}
+		})
+		within(t, 1500*time.Millisecond, "a joiner's refusal", func() {
+			joiner := r.join("r", false)
+			m := joiner.next()
+			if m.GetWaiting() != nil {
+				m = joiner.next()
+			}
+			if why := m.GetClosed(); why.GetCode() != signalpb.Error_CODE_UNAVAILABLE || !strings.Contains(why.GetMessage(), "newer version") {
+				t.Errorf("a joiner gets %v", m)
+			}
+		})
+		if status := take(t, r.call("DELETE", "/rooms/r", "", "")); status != http.StatusServiceUnavailable {
+			t.Errorf("an admin call gets %d", status)
+		}
+	})
+}

@@ -94,6 +94,7 @@ func (r *localRoom) Locate(question *clusterpb.Locate) {
 		r.do(func(now time.Time, sessions *session.Room) {
 			sessions.Located(now, reply)
 			r.g.rooms.noteQuarantine(sessions.QuarantinedUntil())
+			r.g.rooms.noteQuarantine(sessions.TooNewUntil())
 		})
 	}()
 }

@@ -122,7 +122,7 @@ func (s *State) noteGuest(secret []byte, admission *clusterpb.Admission, entries
 	}
 	// Clients began to take missed messages and to name their meeting in the same release.
 	if entries[0].GuestSecret = hash; !admission.TakesMissed {
-		entries[0].GuestExpiresUs = admission.ExpiresUs
+		entries[0].GuestExpiresUs = admission.ExpiresUs - admission.ClockSkewUs
 	}
 	return entries
 }
@@ -142,6 +142,9 @@ func (s *State) trackArrivals(entry *logpb.Entry) {
 	}
 	if s.arrivals == nil {
 		s.arrivals = &logpb.Arrivals{HorizonUs: max(entry.TimeUs-JoinMemory.Microseconds(), entry.RefusedUs)}
+	}
+	if entry.Event.GetJoined() != nil || entry.GetGuest() != nil {
+		s.clockSkewUs = entry.ClockSkewUs
 	}
 	switch a, event := s.arrivals, entry.Event; {
 	case event.GetJoined() != nil:

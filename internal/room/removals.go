@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
@@ -32,6 +33,23 @@ type heldToken interface {
 // Removed returns the identities that a removal holds against, sorted.
 func (s *State) Removed() []string { return slices.Sorted(maps.Keys(s.removals)) }
 
+// AgreedSkew returns how far wall time is ahead of the room's clock, by two servers' clocks, or 0 unless both find it far off.
+// Tokens are dated by wall time, and a shard's clock keeps any error that it began with.
+func AgreedSkew(aUs, bUs int64) int64 {
+	if nearer := max(min(aUs, bUs), min(max(aUs, bUs), 0)); max(nearer, -nearer) > time.Second.Microseconds() {
+		return nearer
+	}
+	return 0
+}
+
+// withSkew completes an entry that brings a token.
+func (s *State) withSkew(entry *logpb.Entry, admission *clusterpb.Admission) *logpb.Entry {
+	if s.Remembers() {
+		entry.ClockSkewUs = admission.ClockSkewUs
+	}
+	return entry
+}
+
 // noteToken learns from a token's iat how far the app's clock is ahead of the room's.
 func (s *State) noteToken(token heldToken, nowUs int64) {
 	if nowUs != 0 {
@@ -47,13 +65,16 @@ func (s *State) cutoff(held heldToken, nowUs int64) int64 {
 		// A token is older than its iat by the time that it is seen, so the clock is further ahead than it shows.
 		ahead += min(ahead, maxIssuerMargin.Microseconds())
 	}
+	if ahead == 0 || s.clockSkewUs > ahead {
+		ahead = s.clockSkewUs
+	}
 	return max(nowUs+ahead, held.GetIssuedUs())
 }
 
 // bar keeps an identity's present tokens out, and forgets the role that it had.
 func (s *State) bar(identity string, held heldToken, nowUs int64) {
 	earlier, untilUs := s.removals[identity], nowUs+removalCarriesFor.Microseconds()
-	expiresUs := cmp.Or(held.GetExpiresUs(), untilUs) // The first version logged nothing of the token.
+	expiresUs := cmp.Or(held.GetExpiresUs(), untilUs+s.clockSkewUs) - s.clockSkewUs // The first version logged nothing of the token.
 	removal := &logpb.Removal{
 		Identity:  identity,
 		CutoffUs:  max(s.cutoff(held, nowUs), earlier.GetCutoffUs()),

@@ -51,10 +51,11 @@ type State struct {
 	formers  formers
 	bygones  bygones
 	entrance entrance
-	// issuerAheadUs is how far the app's clock is known to run ahead of the room's.
-	issuerAheadUs int64
-	members       map[uint32]*logpb.Member
-	tracks        map[uint32]*signalpb.Track
+	// These are how far wall time, and the app's clock, are known to run ahead of the room's.
+	clockSkewUs, issuerAheadUs int64
+
+	members map[uint32]*logpb.Member
+	tracks  map[uint32]*signalpb.Track
 
 	byIdentity map[string]uint32
 	bySecret   map[string]uint32
@@ -74,8 +75,9 @@ func restore(from *logpb.State) *State {
 			life: Life(from.Life), ended: from.Ended, endedIn: Epoch(from.EndedIn), endReason: from.EndReason, interrupted: from.Interrupted,
 			first: Life(from.FirstLife), lostFrom: Epoch(from.LostFrom),
 		},
+		clockSkewUs: from.ClockSkewUs, issuerAheadUs: from.IssuerAheadUs,
 		custody: restoreCustody(from), predecessors: from.Predecessors,
-		entrance: entrance{policy: from.Policy, guests: from.Guests, returning: restorePlaces(from.Returning)}, issuerAheadUs: from.IssuerAheadUs, bygones: restoreBygones(from),
+		entrance: entrance{policy: from.Policy, guests: from.Guests, returning: restorePlaces(from.Returning)}, bygones: restoreBygones(from),
 		commands: commandMemory{byID: map[uint64]*logpb.Command{}, repeatableUntilUs: from.RepeatableUntilUs}, removals: removals{},
 		members: map[uint32]*logpb.Member{}, tracks: map[uint32]*signalpb.Track{},
 		byIdentity: map[string]uint32{}, bySecret: map[string]uint32{},
@@ -88,12 +90,21 @@ func restore(from *logpb.State) *State {
 		s.removals[r.Identity] = r
 	}
 	for _, m := range from.Members {
-		s.add(m)
+		if s.add(m); from.History == 0 {
+			forgetPauses(m)
+		}
 	}
 	for _, t := range from.Tracks {
 		s.publish(t)
 	}
 	return s
+}
+
+// forgetPauses is for a snapshot with no history, which an older build wrote. That copies a mark along through an unmute.
+func forgetPauses(m *logpb.Member) {
+	for _, in := range m.GetProgress().GetInbound() {
+		in.Paused = false
+	}
 }
 
 // Snapshot returns the whole state. It shares memory with s, so encode or
@@ -108,7 +119,7 @@ func (s *State) Snapshot() *logpb.State {
 		Commands: slices.Concat(s.commands.plain, s.commands.keyed), RepeatableUntilUs: s.commands.repeatableUntilUs,
 		Policy: s.entrance.policy, Guests: s.entrance.guests, IssuerAheadUs: s.issuerAheadUs, Decided: s.bygones.sorted(), Attended: s.bygones.attended,
 		History: s.custody.history, Unvouched: s.custody.unvouched, Breaks: s.custody.breaks, Predecessors: s.predecessors,
-		BudgetUntilUs: s.budgetUntilUs, Returning: s.entrance.returning.sorted(),
+		BudgetUntilUs: s.budgetUntilUs, ClockSkewUs: s.clockSkewUs, Returning: s.entrance.returning.sorted(),
 		Members: s.Members(), Tracks: s.Tracks(),
 	}
 }

@@ -65,10 +65,19 @@ type Header struct {
 	Shard, Shards uint32
 	// Draining lists the workers that an operator is draining.
 	Draining []uint64
+	// Refused is when a room last could not be made. A batch has it for refusalMemory, and otherwise 0.
+	Refused int64
 }
 
+// refusalMemory is in microseconds. The age of a refusal lies above the 32 bits of Shards, where older builds drop it.
+const refusalMemory, refusalShift = 60_000_000, 32
+
 func (h *Header) appendTo(b []byte, format uint64) []byte {
-	b = appendNumbers(b, format, uint64(h.Era), uint64(h.Time), h.Floor, uint64(h.Shard), uint64(h.Shards), uint64(len(h.Draining)))
+	shards := uint64(h.Shards)
+	if age := h.Time - h.Refused; h.Refused != 0 && age < refusalMemory {
+		shards |= uint64(age+1) << refusalShift
+	}
+	b = appendNumbers(b, format, uint64(h.Era), uint64(h.Time), h.Floor, uint64(h.Shard), shards, uint64(len(h.Draining)))
 	return appendNumbers(b, h.Draining...)
 }
 
@@ -76,7 +85,11 @@ func readHeader(r *reader) (_ Header, format uint64, _ error) {
 	if format = r.number(); format < plainFormat || format > newEraFormat {
 		return Header{}, 0, fmt.Errorf("the stored log has format %d, and this build reads only up to format %d", format, compressedFormat)
 	}
-	h := Header{Era: uint32(r.number()), Time: int64(r.number()), Floor: r.number(), Shard: uint32(r.number()), Shards: uint32(r.number())}
+	h := Header{Era: uint32(r.number()), Time: int64(r.number()), Floor: r.number(), Shard: uint32(r.number())}
+	shards := r.number()
+	if h.Shards = uint32(shards); shards>>refusalShift != 0 {
+		h.Refused = h.Time + 1 - int64(shards>>refusalShift)
+	}
 	for n := r.number(); n > 0 && r.err == nil; n-- {
 		h.Draining = append(h.Draining, r.number())
 	}

@@ -193,7 +193,7 @@ func (a *audience) advance(sub *subscription, w *sweep) (caughtUp []*session) {
 }
 
 // sendLast sends somebody who is out the end of its feed, and reports whether it has. Over most
-// bytes would be too much to send at once, to a client that has left the call anyway.
+// bytes would be too much to send at once, to a client that has left the call anyway. A message under a retired key ends it too.
 func (a *audience) sendLast(s *session, reader *room.Reader, after, through uint64, most int) bool {
 	missed, size := a.missed(nil, reader, after, through)
 	if size > most {
@@ -202,7 +202,6 @@ func (a *audience) sendLast(s *session, reader *room.Reader, after, through uint
 	for _, at := range missed {
 		event := a.journal.Event(at)
 		if event == nil {
-			a.hangUp(s, retiredKey())
 			return false
 		}
 		s.send(delivery(at, event))

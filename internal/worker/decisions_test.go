@@ -393,3 +393,37 @@ func TestARememberedRefusalIsSmall(t *testing.T) {
 		}
 	})
 }
+
+func TestARemovalGoesByWallTimeWhateverTheShardsClockSays(t *testing.T) {
+	// Each is how far a clock is ahead of the shard's.
+	for name, c := range map[string]struct{ app, gateway, worker time.Duration }{
+		"the shard's is ahead":    {-time.Hour, -time.Hour, -time.Hour},
+		"the shard's is behind":   {time.Hour, time.Hour, time.Hour},
+		"the worker's is behind":  {worker: -time.Hour},
+		"the gateway's is behind": {gateway: -time.Hour},
+	} {
+		t.Run(name, func(t *testing.T) {
+			atDesk(t, func(d *desk) {
+				for _, sw := range d.w.workers {
+					sw.wall = func() time.Time { return d.w.clock().Add(c.worker) }
+				}
+				sign := func(identity string, dated bool) *clusterpb.Admission {
+					pass := d.pass(identity)
+					pass.ClockSkewUs = c.gateway.Microseconds()
+					if pass.IssuedUs, pass.ExpiresUs = pass.IssuedUs+c.app.Microseconds(), pass.ExpiresUs+c.app.Microseconds(); !dated {
+						pass.IssuedUs = 0
+					}
+					return pass
+				}
+				undated, second := sign("eve", false), sign("eve", true)
+				d.join(undated)
+				d.about("eve", `leave {}`)
+				d.admin(`end {}`)
+				d.w.run(3 * time.Second)
+				expect(t, "her token, in the next meeting", d.join(undated).closed.GetCode(), forbidden)
+				expect(t, "her second token", d.join(second).closed.GetCode(), forbidden)
+				expect(t, "a fresh one lets her in", d.join(sign("eve", true)).attached != nil, true)
+			})
+		})
+	}
+}

@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -290,5 +291,19 @@ func TestNoCopyOfAJoinGetsIntoARoomThatWasRefusedSince(t *testing.T) {
 		}
 		expect(t, "her first", d.arrive(first).closed.GetCode(), codeRejoin)
 		expect(t, "a new join gets in", d.arrive(d.asking("ada")).attached != nil, true)
+	})
+}
+
+// Her repeat says neither its age nor a meeting, so it is that of a newcomer whose first attempt was lost.
+func TestAReleasedClientsJoinStartsNoMeetingOnceTheLogHasGone(t *testing.T) {
+	knownbug.Expect(t, "she starts a meeting")
+	atDesk(t, func(d *desk) {
+		join := d.asking("ada")
+		join.Admission.TakesMissed = false
+		d.arrive(join).hangUp() // The answer is lost.
+		d.admin(`end {}`)
+		d.w.until(func() bool { return d.claim() == nil })
+		join.Admission.AskedUs = d.w.clock().UnixMicro()
+		expect(t, "she starts a meeting", d.arrive(join).attached != nil, false)
 	})
 }

@@ -3,6 +3,7 @@
 package worker
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -11,8 +12,6 @@ import (
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
-
-const codeForbidden = signalpb.Error_CODE_FORBIDDEN
 
 // newEra has the store begin one. If that loses the room, its owner dies too.
 func (d *desk) newEra(losesRoom bool) {
@@ -65,7 +64,7 @@ func TestOnlyAStayThatNothingHasEndedIsContinued(t *testing.T) {
 		"the next meeting": {func(d *desk) { d.admin(`end {}`); d.join(d.pass("carol")) }, codeGone, codeGone},
 		"her phone":        {func(d *desk) { d.join(d.pass("ada")) }, codeGone, codeGone},
 		"her phone, gone":  {func(d *desk) { d.join(d.pass("ada")).ask(`leave {}`) }, codeGone, codeGone},
-		"her removal":      {func(d *desk) { d.about("ada", `leave {}`) }, codeGone, codeForbidden},
+		"her removal":      {func(d *desk) { d.about("ada", `leave {}`) }, codeGone, forbidden},
 	} {
 		for when, interrupt := range interruptions {
 			t.Run(what+", "+when, func(t *testing.T) {
@@ -177,5 +176,26 @@ func TestAGuestWaitsOnInARoomThatHasLostItsPolicy(t *testing.T) {
 		d.admin(`policy {waiting_room: false}`)
 		d.w.run(300 * ms)
 		expect(t, "he gets in by the policy", gus.attached != nil, true)
+	})
+}
+
+type retiredKeys struct{ plainKeys }
+
+func (retiredKeys) Open([]byte, []byte) ([]byte, error) {
+	return nil, errors.New("the key was retired")
+}
+
+func TestAMessageUnderARetiredKeyInvitesNobodyBackWhoWasRemoved(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.join(d.pass("host"))
+		eve := d.join(d.pass("eve"))
+		eve.hangUp()
+		d.about("eve", `message {topic: "private"}`)
+		d.about("eve", `leave {}`)
+		for _, sw := range d.w.workers {
+			sw.keys = retiredKeys{}
+		}
+		d.move((*simWorker).kill)
+		expect(t, "her resume", eve.resume().closed.GetCode(), codeGone)
 	})
 }

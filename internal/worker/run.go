@@ -130,6 +130,7 @@ func newWorker(name string, keys room.Sealer) (*worker, error) {
 		id: rand.Uint64() | 1, name: name, keys: keys,
 		admissionQueue: newAdmissionQueue(runtime.GOMAXPROCS(0)),
 		now:            func() time.Duration { return time.Since(start) },
+		wall:           time.Now,
 		takeovers:      make(chan struct{}, 1), smallPrecopy: smallPrecopy,
 		owners: map[string][]*owner{}, started: map[string]uint64{}, early: map[string][]earlySessions{},
 		preparations: map[string]*preparation{},

@@ -76,6 +76,7 @@ func (w *world) addWorker() {
 	sw := &simWorker{worker: inner, w: w, self: self, heart: heart{worker: inner, capacity: 1000}, hurt: -time.Hour}
 	born := w.now - w.upTo(time.Hour)
 	sw.now = func() time.Duration { return w.now - born }
+	sw.wall = w.clock
 	sw.plane = plane.New(sw.now, simHandshaker{})
 	sw.launch = func(o *owner) { sw.actors = append(sw.actors, &simOwner{owner: o}) }
 	sw.admissionQueue = newAdmissionQueue(1)

@@ -66,9 +66,11 @@ type worker struct {
 	// stopping is set once the worker has been told to stop.
 	stopping atomic.Bool
 
-	// now is monotonic. It and the next three are all that an owner knows of the
+	// now is monotonic. It and the next four are all that an owner knows of the
 	// world, so that tests can run owners in virtual time.
 	now func() time.Duration
+	// wall is the clock that tokens are dated by.
+	wall func() time.Time
 	// launch starts calling the owner's step.
 	launch func(*owner)
 	// background runs a task that loads a room, when it is its turn.

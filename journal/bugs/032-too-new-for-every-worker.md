@@ -12,7 +12,9 @@ The first release would not enforce a policy, a removal or a role. A room with o
 
 **Tests.** `TestARoomThatIsTooNewForEveryWorkerIsNotLost`. `operator/k7_rollback`, `operator/rollback_blocks_a_name` and `operator/new_era_in_upgrade` are right in one run each. `TestARoomThatNoWorkerCanRunGivesUpItsName` asked for the deletion, and is gone.
 A model that tested the fix found its replacement weaker, so that now allows 5 s and not 200, and `TestALogThatCannotBeReplayedIsKept` is new. It also read that 16 large snapshots could overfill one batch: see `TestLargeRoomsAreLoweredInTurn`.
-`TestAJoinerIsToldThatARoomWaitsForANewerWorker` is marked as a known failure.
+
+**Later.** Joins to a room that waits got no answer. The store now says so when asked for the owner. A first join and an admin call get `UNAVAILABLE` with the reason, and those in the room are told it as a `Waiting`.
+`TestAJoinerIsToldThatARoomWaitsForANewerWorker` and `TestEverybodyIsToldThatARoomWaitsForANewerWorker` fail without it. The first had asked for `FULL`, which a gateway takes to mean that there is no room, and would have ended the call.
 
 **Cost.** The leader replays up to 16 logs in a round, in its commit loop, and only in this case. A room that falls from version 3 to 2 has that version's shorter memory from then on.
 One that falls to version 1 drops its history if that has a private message, a guest, a role or an earlier meeting: whoever is behind joins again, and webhooks still owed for it are not sent.

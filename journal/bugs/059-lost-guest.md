@@ -14,3 +14,6 @@ The first fix only hung up. The probe showed her still listed, for the 5 s that 
 **Tests.** `TestAGuestWhoComesBackAsSheIsDroppedIsListedAgain`, `TestAGuestLeavesTheListWithHerLastPage`, `TestAGuestsLeaveReachesTheOwner` and `TestAGuestCanLeave` fail without it. The probes `record/lost-guest` and `client/guest-leave` were wrong and are right.
 
 **Cost.** None.
+
+**Later.** The Go client acknowledged her `Leave` after that second, or at any close, though she might just have been let in. Without a final answer it is now undecided, and the client still ends
+(`TestAGuestsLeaveIsNotAcknowledgedWithoutAnAnswer` failed before).

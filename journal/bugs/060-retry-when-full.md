@@ -16,5 +16,6 @@
 If there was no room, the store's leader remembers when it refused to make one, and that becomes the new log's horizon. `TestNoCopyOfARefusedJoinGetsInLater` and `TestNoCopyOfAJoinGetsIntoARoomThatWasRefusedSince` fail without it.
 It costs one entry for each such secret, and one more round trip for a client that keeps trying.
 
-**Open.** The next leader does not know of those refusals (`TestANewRoomsOwnerHearsWhenAnEarlierLeaderRefusedIt`). We tried taking the start of each term for a refusal of every name. That sent `REJOIN` to every
-join that had waited out an election, and the seeded schedules failed. Logging them would let anybody with a token write to a store that is refusing rooms, and needs a new format.
+**After a change of leader** nobody knew of those refusals. Each batch's header now has the time of the last one, for a minute, and a new leader takes it for a refusal of every name
+(`TestANewRoomsOwnerHearsWhenAnEarlierLeaderRefusedIt` failed before). It lies in bits that older builds drop, and in a batch that the refusal waited for anyway. After such an election, joins from before the refusal cost one more round trip. A leader of 024a566 forgets it.
+Taking the start of each term for a refusal had sent `REJOIN` to every join that had waited out an election.

@@ -3094,7 +3094,9 @@ type Reply struct {
 	// For Read: the log's last position.
 	End uint64 `protobuf:"varint,7,opt,name=end,proto3" json:"end,omitempty"`
 	// For Locate: how much longer a room that keeps killing its owners waits for the next.
-	QuarantineMs  uint32 `protobuf:"varint,8,opt,name=quarantine_ms,json=quarantineMs,proto3" json:"quarantine_ms,omitempty"`
+	QuarantineMs uint32 `protobuf:"varint,8,opt,name=quarantine_ms,json=quarantineMs,proto3" json:"quarantine_ms,omitempty"`
+	// For Locate: the claim's owner has gone, and every worker is too old for the room.
+	TooNew        bool `protobuf:"varint,9,opt,name=too_new,json=tooNew,proto3" json:"too_new,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3183,6 +3185,13 @@ func (x *Reply) GetQuarantineMs() uint32 {
 		return x.QuarantineMs
 	}
 	return 0
+}
+
+func (x *Reply) GetTooNew() bool {
+	if x != nil {
+		return x.TooNew
+	}
+	return false
 }
 
 // ReplyPart is a piece of an encoded Reply. Other messages may come between the pieces.
@@ -3794,7 +3803,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x06worker\x18\x01 \x01(\x06R\x06worker\x12\x12\n" +
 	"\x04undo\x18\x02 \x01(\bR\x04undo\x12\x16\n" +
 	"\x06cordon\x18\x1e \x01(\tR\x06cordon\"\b\n" +
-	"\x06Cancel\"\x8e\x03\n" +
+	"\x06Cancel\"\xa7\x03\n" +
 	"\x05Reply\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x128\n" +
 	"\afailure\x18\x02 \x01(\x0e2\x1e.lantern.cluster.Reply.FailureR\afailure\x12(\n" +
@@ -3803,7 +3812,8 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x05shard\x18\x05 \x01(\v2\x16.lantern.cluster.ShardR\x05shard\x12\x10\n" +
 	"\x03era\x18\x06 \x01(\rR\x03era\x12\x10\n" +
 	"\x03end\x18\a \x01(\x04R\x03end\x12#\n" +
-	"\rquarantine_ms\x18\b \x01(\rR\fquarantineMs\"r\n" +
+	"\rquarantine_ms\x18\b \x01(\rR\fquarantineMs\x12\x17\n" +
+	"\atoo_new\x18\t \x01(\bR\x06tooNew\"r\n" +
 	"\aFailure\x12\x17\n" +
 	"\x13FAILURE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11FAILURE_NOT_FOUND\x10\x01\x12\x10\n" +

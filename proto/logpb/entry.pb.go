@@ -54,6 +54,8 @@ type Entry struct {
 	Detail isEntry_Detail `protobuf_oneof:"detail"`
 	// With a room's first entry: as in Assign. A copy of a join that was asked for before may have been refused.
 	RefusedUs int64 `protobuf:"varint,85,opt,name=refused_us,json=refusedUs,proto3" json:"refused_us,omitempty"`
+	// With a join, or a guest who begins to wait: how far wall time is ahead of the room's clock, if they differ by much. From version 3.
+	ClockSkewUs int64 `protobuf:"varint,86,opt,name=clock_skew_us,json=clockSkewUs,proto3" json:"clock_skew_us,omitempty"`
 	// With an entry that leaves the room's budget well in use: when it is whole again, in microseconds since 1970.
 	BudgetUntilUs int64 `protobuf:"varint,83,opt,name=budget_until_us,json=budgetUntilUs,proto3" json:"budget_until_us,omitempty"`
 	// With a left or an ended event: the stays that it ends.
@@ -274,6 +276,13 @@ func (x *Entry) GetPlacesLapsed() bool {
 func (x *Entry) GetRefusedUs() int64 {
 	if x != nil {
 		return x.RefusedUs
+	}
+	return 0
+}
+
+func (x *Entry) GetClockSkewUs() int64 {
+	if x != nil {
+		return x.ClockSkewUs
 	}
 	return 0
 }
@@ -1751,7 +1760,9 @@ type State struct {
 	// Where new eras have ended one meeting after another: the life of the first, or 0 if that is not known. From version 3.
 	FirstLife uint64 `protobuf:"varint,91,opt,name=first_life,json=firstLife,proto3" json:"first_life,omitempty"`
 	// If set, that first one began early in its era, and may continue a lost meeting of an earlier era, from this epoch on. From version 3.
-	LostFrom      uint64 `protobuf:"varint,92,opt,name=lost_from,json=lostFrom,proto3" json:"lost_from,omitempty"`
+	LostFrom uint64 `protobuf:"varint,92,opt,name=lost_from,json=lostFrom,proto3" json:"lost_from,omitempty"`
+	// As in the last entry that could have one.
+	ClockSkewUs   int64 `protobuf:"varint,93,opt,name=clock_skew_us,json=clockSkewUs,proto3" json:"clock_skew_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2020,6 +2031,13 @@ func (x *State) GetFirstLife() uint64 {
 func (x *State) GetLostFrom() uint64 {
 	if x != nil {
 		return x.LostFrom
+	}
+	return 0
+}
+
+func (x *State) GetClockSkewUs() int64 {
+	if x != nil {
+		return x.ClockSkewUs
 	}
 	return 0
 }
@@ -2672,7 +2690,7 @@ var File_logpb_entry_proto protoreflect.FileDescriptor
 
 const file_logpb_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x11logpb/entry.proto\x12\vlantern.log\x1a\x12logpb/record.proto\x1a\x13signalpb/room.proto\"\xa4\b\n" +
+	"\x11logpb/entry.proto\x12\vlantern.log\x1a\x12logpb/record.proto\x1a\x13signalpb/room.proto\"\xc8\b\n" +
 	"\x05Entry\x12+\n" +
 	"\x05event\x18\x01 \x01(\v2\x15.lantern.signal.EventR\x05event\x12/\n" +
 	"\x06opened\x18\x02 \x01(\v2\x15.lantern.log.SettingsH\x00R\x06opened\x12<\n" +
@@ -2695,7 +2713,8 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\tfeed_lost\x18Q \x01(\rH\x00R\bfeedLost\x12%\n" +
 	"\rplaces_lapsed\x18R \x01(\bH\x00R\fplacesLapsed\x12\x1d\n" +
 	"\n" +
-	"refused_us\x18U \x01(\x03R\trefusedUs\x12&\n" +
+	"refused_us\x18U \x01(\x03R\trefusedUs\x12\"\n" +
+	"\rclock_skew_us\x18V \x01(\x03R\vclockSkewUs\x12&\n" +
 	"\x0fbudget_until_us\x18S \x01(\x03R\rbudgetUntilUs\x12'\n" +
 	"\x05stays\x182 \x03(\v2\x11.lantern.log.StayR\x05stays\x12!\n" +
 	"\fguest_secret\x183 \x01(\x06R\vguestSecret\x12(\n" +
@@ -2821,7 +2840,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\ttimestamp\x18\x06 \x01(\rR\ttimestamp\x12\x17\n" +
 	"\atime_us\x18\a \x01(\x03R\x06timeUs\x12\x16\n" +
 	"\x06paused\x18\b \x01(\bR\x06paused\x12%\n" +
-	"\x0eparameter_sets\x18\t \x01(\fR\rparameterSets\"\xa1\n" +
+	"\x0eparameter_sets\x18\t \x01(\fR\rparameterSets\"\xc5\n" +
 	"\n" +
 	"\x05State\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
@@ -2860,7 +2879,8 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\fpredecessors\x18Z \x03(\v2\x18.lantern.log.PredecessorR\fpredecessors\x12\x1d\n" +
 	"\n" +
 	"first_life\x18[ \x01(\x04R\tfirstLife\x12\x1b\n" +
-	"\tlost_from\x18\\ \x01(\x04R\blostFrom\"\xb2\x01\n" +
+	"\tlost_from\x18\\ \x01(\x04R\blostFrom\x12\"\n" +
+	"\rclock_skew_us\x18] \x01(\x03R\vclockSkewUs\"\xb2\x01\n" +
 	"\vPredecessor\x12+\n" +
 	"\x06worker\x18\x01 \x01(\v2\x13.lantern.log.WorkerR\x06worker\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1f\n" +

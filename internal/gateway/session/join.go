@@ -17,6 +17,7 @@ const maxFounderAge = room.JoinMemory * 2 / 3
 func (s *Session) join(now time.Time, store Store) *clusterpb.Attach {
 	if store.Clock != 0 {
 		s.admission.AskedUs = (store.Clock - now.Sub(s.asked)).Microseconds()
+		s.admission.ClockSkewUs = now.UnixMicro() - store.Clock.Microseconds()
 	}
 	// An owner that does not know the field turns the session away, as a stranger's resume.
 	if s.expired {
@@ -74,4 +75,9 @@ func (s *Session) passGuestsLeave(m *signalpb.Request) bool {
 	leave := &signalpb.Request{Change: m.GetChange()}
 	s.subscription.Send(&clusterpb.ToWorker{Session: s.number, Kind: &clusterpb.ToWorker_Request{Request: leave}})
 	return true
+}
+
+// TooNew is the refusal of a join or a change while no worker can run its room.
+func TooNew() *signalpb.Error {
+	return Failure(signalpb.Error_CODE_UNAVAILABLE, "the room waits for a worker of a newer version")
 }

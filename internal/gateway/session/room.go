@@ -55,7 +55,9 @@ type Room struct {
 	announced uint32
 	// quarantinedUntil is when the store will next give the room an owner, if it is holding it back.
 	quarantinedUntil time.Time
-	keyReading       keyReading
+	// tooNewUntil is when the store's word that no worker can run the room lapses.
+	tooNewUntil time.Time
+	keyReading  keyReading
 }
 
 // NewRoom returns a room with no sessions and no known owner.
@@ -68,6 +70,9 @@ func (r *Room) Claim() *logpb.Claim { return r.claim }
 
 // QuarantinedUntil returns when the store will next give the room an owner, if it is holding it back.
 func (r *Room) QuarantinedUntil() time.Time { return r.quarantinedUntil }
+
+// TooNewUntil returns until when the room is taken to wait for a newer worker.
+func (r *Room) TooNewUntil() time.Time { return r.tooNewUntil }
 
 // Enter starts a client's session.
 func (r *Room) Enter(now time.Time, client Client, hello Hello) *Session {
@@ -108,7 +113,7 @@ func (r *Room) Follow(now time.Time, claim *logpb.Claim) bool {
 		r.announced = 0
 	}
 	r.claim, r.ticket = claim, r.host.Ticket(claim)
-	r.followed, r.backoff, r.quarantinedUntil = now, 0, time.Time{}
+	r.followed, r.backoff, r.quarantinedUntil, r.tooNewUntil = now, 0, time.Time{}, time.Time{}
 	for _, s := range r.all() {
 		if s.state != closing {
 			s.handedOff = moving
@@ -262,6 +267,10 @@ func (r *Room) Located(now time.Time, reply *clusterpb.Reply) {
 		wait := time.Duration(reply.GetQuarantineMs()) * time.Millisecond
 		if wait > 0 && reply.GetClaim().GetEpoch() == r.claim.GetEpoch() && !now.Before(r.quarantinedUntil) {
 			r.quarantinedUntil = now.Add(wait)
+		}
+		if reply.GetTooNew() && reply.GetClaim().GetEpoch() == r.claim.GetEpoch() {
+			r.tooNewUntil = now.Add(3 * locateEvery)
+			r.endEach(TooNew(), (*Session).freshJoin)
 		}
 	case r.claim == r.known: // Otherwise later news has overtaken the answer.
 		r.Deleted(now, r.claim.GetEpoch())

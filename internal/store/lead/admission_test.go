@@ -34,7 +34,6 @@ func TestANewRoomsOwnerHearsWhenItWasLastRefused(t *testing.T) {
 }
 
 func TestANewRoomsOwnerHearsWhenAnEarlierLeaderRefusedIt(t *testing.T) {
-	knownbug.Expect(t, "the Assign says 0")
 	refuseThenMake(t, (*service).elect)
 }
 

@@ -39,7 +39,9 @@ func (t *Term) decide(c *call) {
 		if kind.Locate.GetCreate() && !t.create(c.from, kind.Locate) {
 			c.failure = clusterpb.Reply_FAILURE_FULL
 			t.round.RoomsFull++
-			t.refusals.add(kind.Locate.GetRoom(), t.pendingBatch.Header.Time)
+			header := &t.pendingBatch.Header
+			header.Refused = header.Time
+			t.refusals.add(kind.Locate.GetRoom(), header.Time)
 		}
 	case *clusterpb.ToStore_Sync:
 		// The layout may change back before this shard has made a room.
@@ -139,6 +141,7 @@ func (t *Term) locate(name string, reply *clusterpb.Reply) {
 	reply.Claim, reply.Failure = room.Claim, clusterpb.Reply_FAILURE_UNSPECIFIED
 	if t.placed(name) {
 		reply.QuarantineMs = uint32(t.Placer.HeldFor(name).Milliseconds())
+		reply.TooNew = t.Placer.TooNew(name)
 	}
 }
 

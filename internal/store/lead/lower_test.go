@@ -1,13 +1,13 @@
 package lead
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -49,10 +49,18 @@ func (c rollback) play(t *testing.T) *service {
 }
 
 func TestAJoinerIsToldThatARoomWaitsForANewerWorker(t *testing.T) {
-	knownbug.Expect(t, "reply w1/1")
-	s := rollback{opened: 3, fleet: 1, event: waitingRoom}.play(t)
-	s.locate(s.gateway("g"), true)
-	s.commit("g: FAILURE_FULL")
+	for want, event := range map[bool]*signalpb.Event{true: waitingRoom, false: nil} {
+		s := rollback{opened: 3, fleet: 1, event: event}.play(t)
+		g := s.gateway("g")
+		k := s.keep(g)
+		s.locate(g, true)
+		s.commit()
+		if !slices.ContainsFunc(k.got, func(m *clusterpb.FromStore) bool {
+			return m.GetReply().GetClaim() != nil && m.GetReply().GetTooNew() == want
+		}) {
+			t.Errorf("with the event %v, the gateway is told %v", event, k.got)
+		}
+	}
 }
 
 func TestARoomThatIsTooNewForEveryWorkerIsNotLost(t *testing.T) {

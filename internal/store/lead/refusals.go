@@ -2,12 +2,14 @@ package lead
 
 import "github.com/lanternwork/lantern/internal/room"
 
-// refusals remembers when rooms could not be made in this term. A client that was told so may have an earlier
+// refusals remembers when rooms could not be made. A client that was told so may have an earlier
 // copy of its join on the way, which the room's log must turn away. Times are on the shard's clock.
 type refusals struct {
 	// recent has the refusals since turned, and earlier those of at least room.JoinMemory before.
 	recent, earlier map[string]int64
 	turned          int64
+	// inherited is the last refusal by an earlier leader, which may have been of any room.
+	inherited int64
 }
 
 func (r *refusals) add(name string, now int64) {
@@ -18,5 +20,5 @@ func (r *refusals) add(name string, now int64) {
 }
 
 func (r *refusals) latest(name string) int64 {
-	return max(r.earlier[name], r.recent[name])
+	return max(r.earlier[name], r.recent[name], r.inherited)
 }

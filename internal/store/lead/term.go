@@ -122,6 +122,7 @@ func New(now time.Time, table *roomlog.Table, cfg Config) *Term {
 		cfg:          cfg,
 		table:        table,
 		pendingBatch: pendingBatch,
+		refusals:     refusals{inherited: table.Header().Refused},
 		workers:      subscribers{},
 		notice:       eraNotice{owed: cfg.NewEra},
 		heldEnded:    map[string]roomlog.Writer{},
