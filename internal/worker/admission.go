@@ -31,6 +31,8 @@ type admissionQueue struct {
 	mu     sync.Mutex
 	tokens int
 	rush   rush
+	// age is the time by the heartbeats.
+	age time.Duration
 	// rooms holds the joins that wait, and order the rooms' turns. waiting counts them all.
 	rooms   map[string][]queuedJoin
 	order   []string
@@ -40,6 +42,7 @@ type admissionQueue struct {
 type queuedJoin struct {
 	session *session
 	enter   func()
+	came    time.Duration
 }
 
 func (j queuedJoin) abandoned() bool { return j.session.ended.Load() }
@@ -67,7 +70,7 @@ func (d *admissionQueue) enqueue(s *session, enter func()) bool {
 	if len(queue) == 0 {
 		d.order = append(d.order, s.room)
 	}
-	d.rooms[s.room], d.waiting = append(queue, queuedJoin{s, enter}), d.waiting+1
+	d.rooms[s.room], d.waiting = append(queue, queuedJoin{s, enter, d.age}), d.waiting+1
 	d.admit()
 	return true
 }
@@ -76,14 +79,28 @@ func (d *admissionQueue) enqueue(s *session, enter func()) bool {
 func (d *admissionQueue) beat(load float32) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	d.age += heartbeatInterval
 	d.order = slices.DeleteFunc(d.order, func(name string) bool {
-		return !d.keep(name, slices.DeleteFunc(d.rooms[name], queuedJoin.abandoned))
+		return !d.keep(name, slices.DeleteFunc(d.rooms[name], d.dismiss))
 	})
 	most := joinsPerTurn * cap(d.turns)
 	d.tokens = max(int(float32(most)*(1-load)), most/4) - int(d.queued.Load())
 	d.rush.beat(d.waiting > 0)
 	d.admit()
 	joinsWaiting.Set(float64(d.waiting))
+}
+
+// dismiss reports whether a join has no more need of its place. It refuses one that a rush has kept for too long.
+func (d *admissionQueue) dismiss(j queuedJoin) bool {
+	if j.abandoned() {
+		return true
+	}
+	overdue := d.rush.lasts() && d.age-j.came > longestHold && !j.returning()
+	if overdue {
+		refusedJoinQueue.Inc()
+		j.session.finish(closed(j.session.epoch, crowded()))
+	}
+	return overdue
 }
 
 func (d *admissionQueue) throttle(r rush) {

@@ -6,6 +6,9 @@ import "time"
 // That leaves the store time to stop the rush again before it has overshot.
 const rushShare, minRushRate = 4, 50
 
+// longestHold is how long a rush may keep a join without an answer.
+const longestHold = 4 * time.Second
+
 // rush keeps joins waiting while the store has yet to see what the last ones cost, and then paces them.
 // Its zero value lets everybody in.
 type rush struct {
@@ -31,6 +34,8 @@ func (r *rush) beat(waiting bool) {
 	}
 }
 
-func (r *rush) allows() bool { return r.paced == 0 || r.credit >= 1 }
+func (r *rush) lasts() bool { return r.paced > 0 }
+
+func (r *rush) allows() bool { return !r.lasts() || r.credit >= 1 }
 
 func (r *rush) count() { r.people, r.credit = r.people+1, max(r.credit-1, 0) }

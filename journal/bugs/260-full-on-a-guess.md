@@ -9,6 +9,8 @@
 **Fix.** The guess only holds joins in the workers' queues. They come in at a pace that lets the store stop them again, and are refused if the real load reaches the limit. A repeat is not held, since it may have committed.
 No better projection would do: nothing says what people cost before they are in.
 
+With no bound, joins in `full-fleet-kill` took up to 28 s at p99. One that has waited for 4 s is now told that too many are joining (`TestAHoldThatGoesOnIsAnsweredWithinSeconds`).
+
 **Test.** `TestARushOfCheapPeopleIsNeverRefused` failed before. `TestAHeldRushWaitsAndIsRefusedOnlyOnceTheFleetIsFull` and `TestARushIsPacedUntilItsLastJoinAndHoldsUpNoRepeat` are for the worker.
 
 **Cost.** A join that will be refused in the end waits some seconds for that. `Full` has a new field, and an older worker refuses where it should hold.
