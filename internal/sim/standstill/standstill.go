@@ -52,17 +52,20 @@ func idle(in io.Reader, out io.Writer) {
 	}()
 	var spans []Span
 	answers := gob.NewEncoder(out)
+	// Each round begins at the last one's reading of the clock, so that no moment goes unmeasured.
+	throttled, last := throttling(), time.Now()
 	for open := true; open; {
-		throttled := throttling()
-		due, answer := time.Now().Add(nap), false
+		answer := false
 		select {
 		case <-time.After(nap):
 		case _, open = <-asked:
 			answer = open
 		}
-		if now := time.Now(); now.Sub(due) >= least && throttling() == throttled {
+		counts, now := throttling(), time.Now()
+		if due := last.Add(nap); now.Sub(due) >= least && throttling() == throttled {
 			spans = append(spans, Span{due, now})
 		}
+		throttled, last = counts, now
 		if answer && answers.Encode(spans) != nil {
 			return
 		}
