@@ -121,6 +121,8 @@ var doctorings = []struct {
 		d.add(record.Store, record.Drain, "s2", kill-200*ms, 300*ms)
 		d.rekeyAfter(kill)
 	}},
+	{"a crash with most of the store costs a handshake, though the keys were kept", judge.CallKept, func(d doctor) { d.rekeyAfter(d.doubt()) }},
+	{"keys that were dropped come back with lower SSRCs", judge.Sequence, func(d doctor) { d.lowerRoutes(d.doubt()) }},
 	{"a crash in an outage costs a handshake, though no node restarted", judge.CallKept, func(d doctor) {
 		for i, f := range d.Faults {
 			if f.Role == record.Store {

@@ -121,6 +121,35 @@ func (d doctor) rekeyAfter(from record.Time) {
 	}
 }
 
+// doubt has two store nodes restart as the first worker is killed, which it returns the time of.
+func (d doctor) doubt() record.Time {
+	kill := d.fault(record.Worker, record.Kill).From
+	d.add(record.Store, record.Kill, "s1", kill-10*ms, 20*ms)
+	d.add(record.Store, record.Kill, "s2", kill-10*ms, 20*ms)
+	return kill
+}
+
+// lowerRoutes follows the first Attached of a new epoch after a time with routes whose SSRCs are lower. The first has no keys, and the second has.
+func (d doctor) lowerRoutes(from record.Time) {
+	var epoch uint64
+	d.tapes(func(e record.Entry) []record.Entry {
+		var m signalpb.ServerMessage
+		entries := []record.Entry{e}
+		if e.Kind != record.MessageIn || proto.Unmarshal(e.Data, &m) != nil || m.GetAttached().GetRoute() == nil {
+			return entries
+		}
+		if route := m.GetAttached().Route; route.Keyed && m.Epoch > epoch && from < e.At && e.At < from+2500*ms {
+			route.Ssrcs[0]--
+			for _, route.Keyed = range []bool{false, true} {
+				e.Data, _ = proto.Marshal(&signalpb.ServerMessage{Epoch: m.Epoch, Kind: &signalpb.ServerMessage_Route{Route: route}})
+				entries = append(entries, e)
+			}
+		}
+		epoch = m.Epoch
+		return entries
+	})
+}
+
 func (d doctor) add(role record.Role, action record.Action, node string, from, length record.Time) {
 	d.Faults = append(d.Faults, record.Fault{Span: record.Span{From: from, To: from + length}, Struck: from, Role: role, Action: action, Node: node})
 }

@@ -90,7 +90,10 @@ through the production gateways' sessions, for about two minutes of virtual time
 The checker follows every log of the name, and decides for itself who may see each event. Four mutants put bugs 10 (each half), 16 and 21 back, and have no directed schedule: 100 seeds must find them.
 Two of those need half a minute in which nothing else happens, and 200 seeds of plain draws missed both. So half of the runs open with a sleeper.
 
-It found [bug 170](bugs/170-removal-told-before-its-commit.md). It also met a limit: a released client that sleeps through its meeting's end and the log's, with a join unanswered, starts the next meeting when it repeats that join.
+`TestRandomSchedulesOfPolicies` adds locks, waiting rooms and caps that change while copies of joins are on their way. Its checker holds each join to the policy, and a refusal to be final.
+It found nothing in 1,500 seeds. A cap that is off by one, a lock that knows the removed, and a late copy of a refused join each pass the random meetings, and fail here.
+
+The random meetings found [bug 170](bugs/170-removal-told-before-its-commit.md). It also met a limit: a released client that sleeps through its meeting's end and the log's, with a join unanswered, starts the next meeting when it repeats that join.
 Two seeds in fifty did not replay exactly: a meeting's end told its people in a map's order, and the app's sessions shared a number.
 Its other first failures were the checker's. It dated a removal by its commit and not by its decision, and did not know that an admitted guest's place lapses.
 

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/lanternwork/lantern/audit/record"
@@ -8,12 +9,12 @@ import (
 
 // checkRekeys allows a new handshake only where docs/store.md asks for one: most store nodes were
 // restarting at once, so their disks may have gone back, and the room's owner failed before it could
-// vouch for its log. Each such takeover allows one.
+// vouch for its log. Each such takeover allows one, if it dropped the keys.
 func (t *trial) checkRekeys(s *session) {
 	var spent uint64
 	for _, at := range slices.Sorted(slices.Values(s.rekeyed)) {
 		i := slices.IndexFunc(s.room.epochSpans, func(e epochSpan) bool {
-			return e.epoch > spent && s.joinedAt < e.From && e.From <= at && at < t.servedAfter(e.To)+recoveryLimit && t.unvouched(s.room, e)
+			return e.epoch > spent && s.joinedAt < e.From && e.From <= at && at < t.servedAfter(e.To)+recoveryLimit && t.unvouched(s.room, e) && s.lostKeys(e.epoch)
 		})
 		if i < 0 {
 			t.fail(CallKept, at, "%v had to make a new handshake", s)
@@ -22,6 +23,16 @@ func (t *trial) checkRekeys(s *session) {
 		spent = s.room.epochSpans[i].epoch
 		t.count("handshakes after an owner failed with most of the store", 1)
 	}
+}
+
+// lostKeys reports that the first route of an epoch, or of a later one, had no keys.
+func (s *session) lostKeys(epoch uint64) bool {
+	for _, m := range s.messages {
+		if route := cmp.Or(m.in.GetRoute(), m.in.GetAttached().GetRoute()); route != nil && m.in.Epoch >= epoch {
+			return !route.Keyed
+		}
+	}
+	return false
 }
 
 // unvouched reports that one failure of the last owner both led to a claim, and began before a doubt had passed.

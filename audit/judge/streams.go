@@ -169,6 +169,7 @@ func (r *receiver) failed(from, to uint64) bool {
 func (r *receiver) checkRoutes() {
 	var last *signalpb.Route
 	var mark uint64
+	dropped := false
 	for _, m := range r.s.messages {
 		route := m.in.GetRoute()
 		if route == nil {
@@ -177,18 +178,21 @@ func (r *receiver) checkRoutes() {
 		if route == nil || m.in.Epoch < mark {
 			continue
 		}
-		// A route whose keys were dropped only tells the client to make another transport.
+		// A route whose keys were dropped only tells the client to make another transport, and sets no new start for this one.
 		claim := r.s.room.epochSpan(m.in.Epoch)
-		dropped := !route.Keyed && claim != nil && r.unvouched(r.s.room, *claim)
+		dropped = !route.Keyed && route.Transport == last.GetTransport() && (dropped || claim != nil && r.unvouched(r.s.room, *claim))
+		if mark = m.in.Epoch; dropped {
+			continue
+		}
 		for slot, was := range last.GetSsrcs() {
 			switch {
-			case route.Transport != last.Transport, dropped:
+			case route.Transport != last.Transport:
 			case slot >= len(route.Ssrcs) || route.Ssrcs[slot] < was:
 				r.fail(Sequence, m.at, "%v: the slots went from %v to %v", r.s, last.Ssrcs, route.Ssrcs)
 			case route.Ssrcs[slot] > was:
 				r.tally["slots rolled"]++
 			}
 		}
-		last, mark = route, m.in.Epoch
+		last = route
 	}
 }

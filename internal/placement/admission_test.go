@@ -82,7 +82,6 @@ func TestAdmissionKeepsTheLoadOfALostHostSpare(t *testing.T) {
 	if load := float64(rooms)*10*cost/6 + stormMargin; load < maxLoad-0.02 || load > maxLoad+0.02 {
 		t.Fatalf("with %d rooms, six workers would have, with the margin, a load of %.2f", rooms, load)
 	}
-	f.run(3 * rushMemory)
 	joined := 0
 	for ; len(f.refusing()) == 0; joined += 10 {
 		f.resize(fmt.Sprint(joined/10), 20)

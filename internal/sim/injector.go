@@ -200,8 +200,12 @@ func (d *injector) open(index int, names []string, at time.Duration) {
 	f := &d.faults[index]
 	f.Hit, f.At, f.Until = names, at, at
 	for _, name := range names {
-		if p := d.cluster.Process(name); p != nil && p.Role == cluster.Gateway {
+		switch p := d.cluster.Process(name); {
+		case p == nil:
+		case p.Role == cluster.Gateway:
 			f.Gateways = append(f.Gateways, p.URL())
+		case p.Role == cluster.Store:
+			f.Shards = append(f.Shards, p.Shard)
 		}
 	}
 	d.mu.Unlock()

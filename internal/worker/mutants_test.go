@@ -71,6 +71,8 @@ var mutants = []mutant{
 	{"no feed runs into a later meeting", "RandomSchedulesOfMeetings", "P2", []string{"room/arrivals.go", "life != 0 && (s.Ended()", "false && (s.Ended()"}},
 	{"a repeated join misses no message", "RandomSchedulesOfMeetings", "P2", []string{"worker/reception.go", "missed, whole := r.audience.messagesSinceJoin(&reader)", "missed, whole := []*signalpb.Event(nil), true"}},
 	{"the removed are not invited back", "RandomSchedulesOfMeetings", "P1", []string{"room/formers.go", "former != nil && !former.Removed", "former != nil"}},
+	{"no copy of a refused join gets in later", "RandomSchedulesOfPolicies", "P1", []string{"worker/requests.go", "refusal == nil && r.state.Refused(secret)", "false"}},
+	{"only a real refusal turns earlier joins away", "RandomSchedules", "P1", []string{"store/lead/ownership.go", "t.refusals.latest(room.Name)", "clock"}},
 
 	// Indexes.
 	{"a crash claim brings new blocks", "EveryWorkerDies", "P4", []string{"room/apply.go", "index.Advance(s.settings, m.Progress)", ""}},

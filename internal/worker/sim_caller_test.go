@@ -227,6 +227,10 @@ func (c *caller) closed(why *signalpb.Error) {
 		c.begin()
 	default:
 		w.require(s == nil || s.until != 0, "P1", "%s is in the room, and is told %v", c.name, why)
+		if s == nil && (why.Code == signalpb.Error_CODE_FORBIDDEN || why.Code == signalpb.Error_CODE_LIMIT) {
+			w.seen["joins refused for good"]++
+			c.join.refused = true
+		}
 		c.end(why.Message)
 	}
 	c.conn.Close()

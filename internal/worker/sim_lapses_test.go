@@ -175,7 +175,9 @@ func (w *world) holdUpALink() {
 }
 
 // randomMeetings plays the meetings of a seed under one name.
-func randomMeetings(seed uint64) *world {
+func randomMeetings(seed uint64) *world { return playMeetings(seed, (*venue).lapse) }
+
+func playMeetings(seed uint64, lapse func(*venue)) *world {
 	w := newWorld(seed)
 	v := w.addVenue("venue")
 	v.undated = seed%3 == 0
@@ -197,7 +199,7 @@ func randomMeetings(seed uint64) *world {
 		v.timeOut(long)
 	}
 	for lapses := 1 + w.random.IntN(pick(w, 2, 10, 40)); lapses > 0 && w.broken == ""; lapses-- {
-		v.lapse()
+		lapse(v)
 		w.run(w.upTo(pick(w, 20*ms, 500*ms, 3*time.Second, 8*time.Second)))
 	}
 	w.run(87 * time.Second) // The longest delay.

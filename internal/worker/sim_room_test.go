@@ -72,6 +72,7 @@ func (r *simRoom) follow(stored *roomlog.Room) {
 			r.moved(record.Claim)
 		case entry.RefusedUs != 0:
 			r.refusedAt = time.Duration(entry.RefusedUs)*time.Microsecond - simOrigin
+			r.w.require(r.refusedAt <= r.w.store.lastFull, "P1", "the log of %s tells of a refusal that the store never made", r.name)
 		case event.GetJoined() != nil:
 			r.decide(joinKey(entry.GetCredentials().SecretHash))
 			r.w.reach(joinCommitted, r.name)

@@ -26,6 +26,9 @@ type simStore struct {
 	// overdue is one that has left its probes unanswered for long enough to be failed early, or 0.
 	overdue uint64
 
+	// lastFull is when it last refused to make a room, or may have in a round that it never concluded.
+	lastFull time.Duration
+
 	// slowness is the most that a commit takes beyond the usual.
 	slowness time.Duration
 
@@ -110,7 +113,7 @@ func (s *simStore) depose(outage time.Duration) {
 	}
 	s.w.tell("the store loses its leader for %v", outage)
 	s.w.upset(0)
-	s.term, s.inbox, s.fell = nil, nil, s.w.now
+	s.term, s.inbox, s.fell, s.lastFull = nil, nil, s.w.now, s.w.now
 	for _, c := range s.clients {
 		c.served.Close()
 	}
@@ -172,6 +175,9 @@ func (s *simStore) round(term *lead.Term) {
 func (s *simStore) finish(leaderHeartbeat bool) {
 	s.term.Acknowledge()
 	report := s.term.Conclude(s.micros())
+	if report.RoomsFull > 0 {
+		s.lastFull = s.w.now
+	}
 	s.w.seen["standbys sent"] += report.StandbysSent
 	s.w.seen["standbys used"] += report.StandbysUsed
 	s.sendBulk(s.term)

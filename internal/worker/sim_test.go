@@ -44,6 +44,11 @@ func TestRandomSchedulesUnderStrain(t *testing.T) { playFaults(t, (*world).strai
 
 func TestRandomSchedulesOfMeetings(t *testing.T) { playSeeds(t, randomMeetings, "meetings") }
 
+// These are the random meetings, with a policy that changes while copies of joins are on their way.
+func TestRandomSchedulesOfPolicies(t *testing.T) {
+	playSeeds(t, func(seed uint64) *world { return playMeetings(seed, (*venue).lapseAtTheDoor) }, "meetings")
+}
+
 func playFaults(t *testing.T, inject func(*world)) {
 	playSeeds(t, func(seed uint64) *world { return randomRun(seed, inject) }, "checks of P6", "changes acknowledged")
 }

@@ -43,6 +43,7 @@ type venueMeeting struct {
 	stays   map[uint32]*stay
 	// admitted has the guests who were let in, until their place lapses.
 	admitted map[string]bool
+	policy   *signalpb.Policy
 }
 
 type askedJoin struct {
@@ -161,6 +162,8 @@ func (v *venue) apply(m *venueMeeting, e *signalpb.Event, entry *logpb.Entry) {
 	case *signalpb.Event_Granted:
 		m.stays[kind.Granted.Participant].grants = kind.Granted.Grants
 		w.seen["changes of grants"]++
+	case *signalpb.Event_Policy:
+		m.policy = kind.Policy
 	case *signalpb.Event_Guest:
 		m.admitted[kind.Guest.Identity] = kind.Guest.State == signalpb.Guest_STATE_ADMITTED
 	case *signalpb.Event_Message:
@@ -209,6 +212,7 @@ func (v *venue) enter(m *venueMeeting, e *signalpb.Event, credentials *logpb.Cre
 		returns = true
 	}
 	w.require(!join.guest || m.admitted[s.identity] || returns, "P1", "%s enters, and was never admitted", s.identity)
+	v.checkDoor(m, s, e.Position)
 	if m.stays[s.id] = s; first == nil {
 		v.stays[key] = s
 	} else {

@@ -11,7 +11,17 @@
 | The audit | Two "false alarms" | They are [bug 87](087-losses-around-handoffs.md) | |
 | `TestKilledLeaderIsReplacedWithoutATimeout` | Nine slow elections of ten | Two of seven. Beside other load, none of 75 was slow | |
 
-**Still wide.** The audit counts a recovery from a storm's end. `lantern sim` does not record which gateway refused a join, or which shard a throttled store node serves. Video on a lossy link is not held to a
+A model that reviewed the checkers found five more. Each test passed the checker unnoticed before.
+
+| Where | It excused | Now | Test |
+| --- | --- | --- | --- |
+| `lantern sim` | A lost join of anybody who had ever been away for 20 s | Only if no owner has taken her back since | A plot in `meetingPlots` |
+| `lantern sim` | A refusal while any store node was throttled | One of the room's shard | Two plots in `storePlots` |
+| The audit | One handshake at any time under an owner that came in a doubt about the log | Only if that owner dropped the keys | A doctored record |
+| The audit | Lower SSRCs for good, after a route without keys | Only in routes without keys | A doctored record |
+| The seeded simulation | `REJOIN` whenever the log told of a refused room | The store must have refused one | A mutant |
+
+**Still wide.** The audit counts a recovery from a storm's end, since it cannot tell when a drawn fault let a client through. `lantern sim` does not record which gateway refused a join. Video on a lossy link is not held to a
 drain's 200 ms, since chance alone can cost it a keyframe.
 
 **One excuse is new.** [Bug 3](003-rollback-without-a-witness.md)'s fix asks for a handshake when an owner dies while most store nodes restart, and the audit forbade every one. It now allows one for each such takeover. A model that reviewed this found that any earlier

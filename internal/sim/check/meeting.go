@@ -48,8 +48,9 @@ func (r *Room) meetingOf(epoch uint64) *meeting {
 }
 
 // mayHaveTimedOut reports whether a participant had been without signalling for long enough by a time.
+// One that has been taken back since had not.
 func (p *Participant) mayHaveTimedOut(by time.Duration) bool {
-	return slices.ContainsFunc(p.detached, func(s Span) bool { return min(s.To, by)-s.From >= longAbsence })
+	return slices.ContainsFunc(p.detached, func(s Span) bool { return s.From >= p.resumed && min(s.To, by)-s.From >= longAbsence })
 }
 
 // judgeMeetings holds each stay to one meeting, and each meeting to last while anybody is in it.

@@ -69,6 +69,16 @@ var meetingPlots = []plot{
 		reuse(s, 0, true)
 		s.now += 3 * time.Second
 	}},
+	{"a log starts again under people who were once away, and came back", kinds(check.LostAckedChange, check.CallDropped), func(s *stage) {
+		fallAsleep(s, 25*time.Second)
+		for id, p := range s.people {
+			p.Uses("g1", s.now)
+			s.attach(id, &signalpb.Attached{})
+		}
+		s.now += time.Second
+		reuse(s, 0, true)
+		s.now += 3 * time.Second
+	}},
 	{"a stay goes on in the next meeting", kinds(check.OrderFork), func(s *stage) {
 		last := reuse(s, time.Minute, true)
 		s.people[bob] = last[bob]

@@ -35,11 +35,13 @@ type Participant struct {
 	exempt, turnedAway bool
 	gateways           []visit
 	detached           []Span // The times between connections. The last may end at Never.
-	handoffs           []handoff
-	route              *signalpb.Route
-	feed               feed
-	requests           []*Request
-	pending            int
+	// resumed is when an owner last attached it as the participant that it was.
+	resumed  time.Duration
+	handoffs []handoff
+	route    *signalpb.Route
+	feed     feed
+	requests []*Request
+	pending  int
 
 	received, acknowledged uint64
 }
@@ -204,7 +206,7 @@ func (p *Participant) attached(epoch uint64, a *signalpb.Attached, now time.Dura
 		p.found(CallDropped, now, "had to join again: it was participant %d and is now %d", p.id, a.GetParticipant())
 		p.end(now)
 	default:
-		h.stayed = true
+		h.stayed, p.resumed = true, now
 	}
 }
 

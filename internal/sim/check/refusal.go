@@ -62,7 +62,7 @@ func (t *trial) starves(fault int, r *Request) bool {
 	switch f := t.timeline.Faults[fault]; {
 	case r.refusal.GetCode() == signalpb.Error_CODE_FULL:
 		return f.hits(scenario.Worker) // Admission goes by the whole fleet's load.
-	case f.hits(scenario.Store):
+	case slices.Contains(f.Shards, t.shard):
 		return true
 	case f.hits(scenario.Gateway):
 		// Which gateway refused a join is not recorded.

@@ -68,6 +68,8 @@ type Fault struct {
 	Hit []string
 	// Gateways are the base URLs of the gateways among them.
 	Gateways []string
+	// Shards are those of the store nodes among them.
+	Shards []int
 	// A Partial fault hits only some of a worker's Rooms.
 	Partial bool
 	Rooms   []string

@@ -19,6 +19,7 @@ type trial struct {
 	group    *GroupSummary
 
 	injections [][]injection // By fault.
+	shard      int
 	// These two are of the room's shard.
 	noQuorum, quorumInDoubt []Span
 	// unheard is when the room's people were away or the machine stood still, and
@@ -41,7 +42,8 @@ func (r *Room) judge(timeline Timeline, stalls []Span, summary *Summary) {
 		summary: summary, group: summary.Group(r.plan.Group), stalls: stalls,
 	}
 	if n := len(timeline.NoQuorum); n > 0 {
-		t.noQuorum = timeline.NoQuorum[shards.Of(r.plan.Name, n)]
+		t.shard = shards.Of(r.plan.Name, n)
+		t.noQuorum = timeline.NoQuorum[t.shard]
 	}
 	if n := len(timeline.QuorumInDoubt); n > 0 {
 		t.quorumInDoubt = timeline.QuorumInDoubt[shards.Of(r.plan.Name, n)]

@@ -154,6 +154,8 @@ var storePlots = []plot{
 		s.fault(scenario.Throttle, scenario.Worker, "w9", time.Second)
 		s.refuse(ann, metadata("x"))
 	}},
+	{"a change is refused while its shard is throttled", nil, func(s *stage) { throttledShard(s, 0) }},
+	{"a change is refused while another shard is throttled", kinds(check.RefusedWithQuorum), func(s *stage) { throttledShard(s, 1) }},
 	{"the fleet is full while a worker is throttled", nil, func(s *stage) { full(s, scenario.Worker, "w9") }},
 	{"the fleet is full while a gateway is throttled", kinds(check.RefusedWithQuorum), func(s *stage) { full(s, scenario.Gateway, "g1") }},
 	{"a message is refused beyond the room's budget", nil, func(s *stage) { refuseMessage(s, 20) }},
@@ -169,6 +171,12 @@ var storePlots = []plot{
 func throttled(s *stage, reason string) {
 	s.fault(scenario.Throttle, scenario.Gateway, "g1", time.Second)
 	s.request(ann, metadata("x")).Decided(9, &signalpb.Error{Code: signalpb.Error_CODE_UNAVAILABLE, Message: reason}, s.now)
+}
+
+func throttledShard(s *stage, shard int) {
+	s.fault(scenario.Throttle, scenario.Store, "s1", time.Second)
+	s.timeline.Faults[0].Shards = []int{shard}
+	s.refuse(ann, metadata("x"))
 }
 
 func full(s *stage, throttled scenario.Role, name string) {
