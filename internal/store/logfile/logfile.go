@@ -6,6 +6,7 @@ package logfile
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"sync"
@@ -52,8 +53,8 @@ type File struct {
 	trimmed uint64
 	// wal is nil until the first write.
 	wal *wal.WAL
-	// torn is the last segment, if a crash left half a record at its end.
-	torn   *outline
+	// last is the last segment as it was verified, or nil for a new log.
+	last   *outline
 	closed bool
 }
 
@@ -140,8 +141,8 @@ func (f *File) Append(vote Vote, entries []*raftpb.Entry) (err error) {
 
 // reopen prepares a verified log for writing.
 func (f *File) reopen() (*wal.WAL, error) {
-	if f.torn != nil {
-		if err := os.Truncate(f.torn.path, f.torn.size); err != nil {
+	if f.last != nil {
+		if err := f.last.rewrite(); err != nil {
 			return nil, err
 		}
 	}
@@ -160,6 +161,20 @@ func (f *File) reopen() (*wal.WAL, error) {
 		return nil, errors.Join(err, w.Close())
 	}
 	return w, nil
+}
+
+// rewrite drops a segment's torn record, and has the next sync write all the others again. After a sync has
+// failed, the page cache shows records that it will never write, and later ones would lie behind that hole.
+func (o *outline) rewrite() error {
+	file, err := os.OpenFile(o.path, os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(io.NewOffsetWriter(file, 0), io.NewSectionReader(file, 0, o.size))
+	if err == nil && o.torn {
+		err = file.Truncate(o.size)
+	}
+	return errors.Join(err, file.Close())
 }
 
 // Trim deletes the segments that hold nothing after an index.

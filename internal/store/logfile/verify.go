@@ -66,9 +66,7 @@ func (f *File) extend(o *outline) (err error) {
 	if o.trimmed != nil {
 		f.trimmed = *o.trimmed
 	}
-	if o.torn {
-		f.torn = o
-	}
+	f.last = o
 	return nil
 }
 
