@@ -10,6 +10,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/lanternwork/lantern/internal/disk"
 )
 
 // readDisk waits until the disk can be judged. The node stays busy meanwhile, so no
@@ -39,7 +41,11 @@ func (m *Member) readDisk(ctx context.Context) (stored, error) {
 // nothing of what the disk holds, such as a lack of rights, descriptors or memory.
 func isDamage(err error) bool {
 	errno, system := errors.AsType[syscall.Errno](err)
-	return !system || slices.Contains([]syscall.Errno{syscall.EIO, syscall.EBADMSG, syscall.ENOENT, syscall.ENOTDIR, syscall.EISDIR}, errno)
+	return !system || slices.Contains([]syscall.Errno{
+		syscall.ENOENT, syscall.ENOTDIR, syscall.EISDIR, // A file is missing.
+		syscall.EBADMSG, disk.ErrCorrupt, // The file system has found damage.
+		syscall.EIO, syscall.ENODATA, syscall.EILSEQ, // The device has.
+	}, errno)
 }
 
 // unwrapPath leaves out what the callers of a failed system call made of it.

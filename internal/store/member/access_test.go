@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+
+	"github.com/lanternwork/lantern/internal/disk"
 )
 
 // A link to itself fails to open for root too, and no byte is harmed.
@@ -69,4 +71,17 @@ func TestARunAsRootLeavesItsFilesToTheOwner(t *testing.T) {
 		}
 		return err
 	}))
+}
+
+func TestWhichErrorsShowDamage(t *testing.T) {
+	for want, errnos := range map[bool][]syscall.Errno{
+		true:  {syscall.EIO, syscall.EBADMSG, disk.ErrCorrupt, syscall.ENODATA, syscall.EILSEQ},
+		false: {syscall.EACCES, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.ESTALE, syscall.ETIMEDOUT, syscall.EROFS},
+	} {
+		for _, errno := range errnos {
+			if isDamage(&fs.PathError{Op: "open", Path: stampFile, Err: errno}) != want {
+				t.Errorf("%v: want %v", errno, want)
+			}
+		}
+	}
 }

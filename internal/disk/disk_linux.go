@@ -1,0 +1,6 @@
+package disk
+
+import "syscall"
+
+// ErrCorrupt is a file system's word for damage to its own structures.
+const ErrCorrupt = syscall.EUCLEAN
