@@ -33,6 +33,9 @@ func Lower(log *logpb.Log, version uint32, now time.Duration) (Lowered, error) {
 		if s.holdsDecisions(now) {
 			return Lowered{}, ErrWouldForget
 		}
+		if s.Interrupted() { // That version logs no end, and runs the next meeting on this state.
+			s.meeting.interrupted, s.meeting.life = false, Life(s.epoch)
+		}
 		if slices.ContainsFunc(log.GetRecords(), firstVersionMisreads) {
 			lowered.KeepFrom = s.position + 1
 		}

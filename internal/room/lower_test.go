@@ -66,3 +66,18 @@ func TestDecisionsOutlastALoweringAndARaise(t *testing.T) {
 		t.Error("a decision is forgotten")
 	}
 }
+
+// The first version logs no end. A newer worker would later end the meeting that everybody has joined since.
+func TestARoomThatIsLoweredToTheFirstVersionInANewEraIsNoLongerInterrupted(t *testing.T) {
+	s := must(Load(nil))
+	s.Claim(&logpb.Claim{Epoch: 1})
+	s.Add(Open(Version))
+	s.Claim(&logpb.Claim{Epoch: uint64(FirstEpoch(1)), PreviousEpoch: 1})
+	for version, want := range map[uint32]bool{1: false, rolesVersion: true} {
+		log := &logpb.Log{Snapshot: must(proto.Marshal(s.Snapshot())), SnapshotPosition: s.Position()}
+		log.Snapshot = must(Lower(log, version, 0)).Snapshot
+		if now := must(Load(log)); now.Interrupted() != want || now.Life().Follows(1) == want {
+			t.Errorf("version %d: %v", version, now.Snapshot())
+		}
+	}
+}
