@@ -31,7 +31,7 @@ func (c *recoverCommand) Run(ctx context.Context) error {
 	if newEra {
 		fmt.Println("The store is serving, in a new era. Clients join again by themselves.")
 	} else {
-		fmt.Println("The store is serving, in the same era. Calls go on.")
+		fmt.Println("The store is serving, in the same era. Calls go on, unless a worker or gateway that has yet to reach it knows of lost changes.")
 	}
 	fmt.Println("Now start an empty node in place of each one that is gone.")
 	return nil

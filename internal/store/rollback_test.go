@@ -1,6 +1,7 @@
 package store
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -129,5 +130,29 @@ func TestALogThatHasGrownOverALostCommitIsFoundOut(t *testing.T) {
 	}
 	if now := greetAsGateway(t, c, lost); now.GetEra() <= lost.GetEra() {
 		t.Errorf("%v goes on without %v", now, lost)
+	}
+}
+
+func TestRecoverTellsOfAnEraThatWitnessesStart(t *testing.T) {
+	t.Parallel()
+	m := startMeeting(t)
+	nodes := m.nodes()
+	for _, p := range nodes {
+		check(p.SaveDisk())
+	}
+	m.write()
+	m.kill(nodes...)
+	for _, p := range nodes[:2] {
+		check(p.RollBackDisk())
+		check(p.Restart(t.Context()))
+	}
+	var said []byte
+	m.await("both to answer", func() bool {
+		var err error
+		said, err = m.cluster.Command("recover", "--gone", nodes[2].Name, "--credentials", m.cluster.Credentials(credentials.Store), "--peers", m.cluster.Peers(0)).Output()
+		return err == nil
+	})
+	if now := m.inspect().GetEra(); !strings.Contains(string(said), "a new era") || now <= m.era {
+		t.Errorf("era %d follows %d, and recover says: %s", now, m.era, said)
 	}
 }

@@ -72,3 +72,10 @@ func (m *Member) Includes(term, revision uint64) bool {
 	from := m.running().origin
 	return term < from.Term && from.Past.includes(logfile.Position{Term: term, Index: revision})
 }
+
+// NoteEra says that a witness knew of a commit which the log lacks, and that this node has begun an era.
+func (m *Member) NoteEra() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.self.BeganEra = true
+}

@@ -84,7 +84,7 @@ func (m *Member) join(ctx context.Context) error {
 		}
 
 		if obstacle != nil && ctx.Err() == nil && time.Now().After(explainAt) {
-			m.explain(cmp.Or(m.findEarlierBuild(ctx, v), obstacle))
+			m.explain(cmp.Or(m.peers.findEarlierBuild(ctx, v.missing(m.names, ruling{})), obstacle))
 			explainAt = time.Now().Add(explainEvery)
 		}
 		if !pause(ctx, pollEvery) {

@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"math/rand/v2"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -422,5 +423,27 @@ func TestALeaderPrefersAnHeirWhoseDiskIsPrompt(t *testing.T) {
 			}
 			return true
 		})
+	}
+}
+
+// Two such nodes may be a quorum that serves.
+func TestANodeThatRunsAnEarlierBuildIsNotGone(t *testing.T) {
+	s := startStore(t, 3)
+	kill(s.nodes...)
+	start(s.nodes[0])
+	earlier := s.nodes[1].cfg
+	listener, err := tls.Listen("tcp", earlier.PeerListen, s.set.ServerTLS())
+	must(t, err)
+	mux := http.NewServeMux()
+	mux.HandleFunc(earlierStatusPath, func(w http.ResponseWriter, _ *http.Request) { reply(w, status{Name: earlier.Name}) })
+	server := &http.Server{Handler: mux, ReadHeaderTimeout: patience}
+	defer server.Close()
+	go func() { _ = server.Serve(listener) }()
+	s.eventually("s1 to wait", func() bool {
+		own, _ := newPeers(s.addresses, s.set).ask(t.Context(), answerTimeout, "s1", statusPath, nil)
+		return own.Phase == waiting
+	})
+	if _, err := s.recover("s2", "s3"); err == nil || !strings.Contains(err.Error(), "s2 runs an earlier build") {
+		t.Errorf("recover: %v", err)
 	}
 }

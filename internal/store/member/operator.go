@@ -7,14 +7,18 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/lanternwork/lantern/internal/credentials"
 )
 
+// witnessesWithin is how long running workers and gateways take to find a new leader, with time to spare.
+const witnessesWithin = 1500 * time.Millisecond
+
 // Recover tells the nodes of a store without a quorum to go on without those
 // that are gone for good, and waits until they have a leader. If that leaves
-// less than a majority of the data, or with newEra, the store starts a new era.
-// It reports whether it did.
+// less than a majority of the data, or a witness knows more, or with newEra, the store
+// starts a new era. It reports whether it did.
 func Recover(ctx context.Context, set *credentials.Set, addresses map[string]string, gone []string, newEra bool) (bool, error) {
 	for _, name := range gone {
 		if _, ok := addresses[name]; !ok {
@@ -36,6 +40,9 @@ func Recover(ctx context.Context, set *credentials.Set, addresses map[string]str
 	if s, ok := before.find(func(s status) bool { return slices.Contains(gone, s.Name) }); ok {
 		return false, fmt.Errorf("%s is not gone: it answers at %s", s.Name, addresses[s.Name])
 	}
+	if err := p.findEarlierBuild(ctx, gone); err != nil {
+		return false, err
+	}
 	if missing := before.missing(slices.Sorted(maps.Keys(addresses)), rule); len(missing) > 0 {
 		return false, fmt.Errorf("no answer from %s: start each node that is left, and name all the others in --gone", strings.Join(missing, ", "))
 	}
@@ -43,13 +50,29 @@ func Recover(ctx context.Context, set *credentials.Set, addresses map[string]str
 		return false, errors.New("no node that is left has data; start every node, at least one of them with --found")
 	}
 
+	return awaitService(ctx, p, before, rule)
+}
+
+// awaitService repeats a ruling until a leader has served for long enough to hear every witness, and reports whether an era has begun.
+func awaitService(ctx context.Context, p *peers, before view, rule ruling) (newEra bool, err error) {
+	var serving time.Time
 	for {
+		served := false
 		for name := range before {
 			s, err := p.ask(ctx, answerTimeout, name, rulingPath, rule)
-			if err == nil && s.Leading {
+			if err == nil && s.Follows != 0 {
 				_, continued := before.find(func(old status) bool { return old.Disk.Era == s.Disk.Era })
-				return !continued, nil
+				newEra = newEra || !continued || s.BeganEra && !before[name].BeganEra
+				served = served || s.Leading && !s.Loading
 			}
+		}
+		switch {
+		case !served:
+			serving = time.Time{}
+		case serving.IsZero():
+			serving = time.Now()
+		case time.Since(serving) >= witnessesWithin:
+			return newEra, nil
 		}
 		if !pause(ctx, 5*pollEvery) {
 			return false, fmt.Errorf("no leader yet; the nodes' logs say why: %w", ctx.Err())

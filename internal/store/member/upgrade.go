@@ -20,10 +20,10 @@ const (
 	sumsTimeout       = 10 * time.Second
 )
 
-// findEarlierBuild says why a node is missing from a view, if that is its build.
-func (m *Member) findEarlierBuild(ctx context.Context, v view) error {
-	for _, name := range v.missing(m.names, ruling{}) {
-		if _, err := m.peers.ask(ctx, quickSurvey, name, earlierStatusPath, nil); err == nil {
+// findEarlierBuild says why one of some nodes gave no answer, if that is its build.
+func (p *peers) findEarlierBuild(ctx context.Context, silent []string) error {
+	for _, name := range silent {
+		if _, err := p.ask(ctx, quickSurvey, name, earlierStatusPath, nil); err == nil {
 			return fmt.Errorf("%s runs an earlier build; restart every node of the shard with this one", name)
 		}
 	}
