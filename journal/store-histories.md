@@ -11,6 +11,8 @@ Bugs [2](bugs/002-unnoticed-rollback.md) and [3](bugs/003-rollback-without-a-wit
 | Ancestry | The stamp, and every copy of the log, lists the last 64 comparisons: the position that was kept, and the new name. That says whether the log has a commit, after any trimming |
 | Witnesses | Workers and gateways keep the furthest commit of each history, and tell every leader all of them. A ticket has one too, and a gateway passes it on. One that the log lacks starts an era |
 | Keys | A claim names its history. An owner that runs into a new one logs `vouched`. A crash claim that finds no such entry is a *break*: every key is dropped, and clients make a handshake |
+| Blocks | An owner that finds itself in a new history *freezes* its ceilings, and a drain hands that on. Each slot uses up its block and rotates, as in an outage |
+| Ranges | Keys that go on in a new history skip 1,024 ranges of SSRCs, and up to 4,095 more by its name. A crash successor rotates every slot from before the skip. From room version 3 |
 | Feeds | Whoever was last served before a break, and has read past it, gets `REJOIN` |
 
 No batch format changed, so nodes of 024a566 share a cluster with these. Its workers and gateways echo fields that they do not know, and so are witnesses as they are.
@@ -23,6 +25,14 @@ A log without histories replays as before.
 - **The history in the batch header.** It needs a format that running nodes of 024a566 exit on.
 - **Other processes vouching for a dead owner.** They may have been cut off before its last commit.
 
+An owner may be cut off just as the disks are copied, be replaced in the history that is then lost, and return before any witness. What it and the log know is exactly what they would after a plain restart.
+So whatever keeps it out of its successor's blocks must happen after every comparison. The last two rules are the cheapest such step that we found:
+
+- **New keys for everybody** is a gap for all, each time that a quorum is lost.
+- **Trusting the ticket** of a client that met the successor. A gateway that is cut off seals tickets with an older commit than their claim's.
+- **Going on once the client confirms** that it still obeys this owner. The lost successor may still run, and meet her afterwards.
+- **A fixed skip.** The lost successor may have skipped too, in a comparison of its own, and would land on the same ranges.
+
 ## The review
 
 A model that did not write the design found:
@@ -34,14 +44,14 @@ The first real run found a race that the design had accepted: a client whose tic
 
 ## The model
 
-`testdata/history.pml` has one room, two workers, and a store that may go back to any copy at each comparison. It claims that no key and index is used twice, and that no witness is served by a log that lacks its commit.
-Spin breaks it if an index alone names a commit, if keys outlive a doubt, or if a drain's claim counts as vouching. `rejoin.pml` gained the lent log of [bug 7](bugs/007-full-disk-wins.md). `make test` runs both.
+`testdata/history.pml` has one room, two workers, and a store that may go back to any copy at each comparison. It claims that no key, SSRC and index is used twice, and that no witness is served by a log that lacks its commit.
+Spin breaks it if an index alone names a commit, if an owner or a drain's successor raises a frozen ceiling, or if either half of the skip is left out. `rejoin.pml` gained the lent log of [bug 7](bugs/007-full-disk-wins.md). `make test` runs both.
 The first draft passed `1 - w` to an inline whose parameter was `w`. Spin expands that until memory ends, with no message.
 
 ## What is left
 
 - With no witness, a lost change cannot be told from a plain restart. Keys and feeds are safe, but no era announces it.
-- An owner is cut off just as the disks are copied, and is replaced in the history that is then lost. If it reaches the restored store while no other worker, gateway or ticket of that history ever does, it vouches, and may
-  go on into its successor's indexes. What it and the log know is exactly what they would after a plain restart. Only new keys for every room at every comparison would close that. The model assumes it away, and `TestAnOwnerThatWasReplacedInALostHistoryUsesNoIndexTwice`, a known failure, does not.
+- A lost history and the present one may skip alike, with a chance of about 1 in 4,000 for each claim. SSRCs must rise, so 32 bits cannot keep every branch of a tree of histories apart. The model takes skips to differ.
+- Rooms of versions 1 and 2 freeze and do not skip, since a worker of 024a566 would count their ranges otherwise. A claim that names no history, and that its worker first hears of in a later one, freezes nothing.
 - A machine that is restored with its memory compares no logs, and so begins no history.
 - A worker of 024a566 that takes a room over ignores a break.

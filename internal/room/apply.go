@@ -80,7 +80,7 @@ func (s *State) absorb(entry *logpb.Entry) {
 			s.meeting.lostFrom = 0
 		}
 	case *logpb.Entry_Vouched:
-		s.custody.history = detail.Vouched
+		s.carryKeysInto(detail.Vouched)
 	case *logpb.Entry_Notified:
 		s.notified = detail.Notified
 	case *logpb.Entry_WebhooksLost:

@@ -3,6 +3,7 @@ package room
 import (
 	"slices"
 
+	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
@@ -62,5 +63,22 @@ func (s *State) enterHistory(claim *logpb.Claim) {
 			m.SealedKeys, m.Progress = nil, nil
 		}
 	}
-	c.history = claim.History
+	s.carryKeysInto(claim.History)
+	for _, m := range s.members {
+		if index.Exhausted(m.Claims) {
+			m.SealedKeys, m.Progress = nil, nil
+		}
+	}
+}
+
+// carryKeysInto keeps later owners clear of what no owner can vouch for: that it was not replaced in a history which was lost.
+func (s *State) carryKeysInto(history uint64) {
+	if s.custody.history != history && s.Remembers() {
+		for _, m := range s.members {
+			if m.Progress != nil {
+				m.Claims = index.Skip(m.Claims, history)
+			}
+		}
+	}
+	s.custody.history = history
 }

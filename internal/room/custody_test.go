@@ -45,3 +45,24 @@ func TestKeysOutliveAHistoryOnlyIfTheirOwnerVouchedForTheLog(t *testing.T) {
 		}
 	}
 }
+
+func TestKeysSkipRangesInEachHistoryUntilNoneIsLeft(t *testing.T) {
+	s := meeting()
+	s.Add(s.Vouch(1))
+	id := s.Members()[0].Participant.Id
+	s.Add(&logpb.Entry{Detail: &logpb.Entry_Keys{Keys: &logpb.Keys{Participant: id, Sealed: []byte("keys")}}})
+	history := uint64(2)
+	for ; s.Member(id).SealedKeys != nil; history++ {
+		before := s.Member(id).Claims
+		if history%2 == 0 {
+			s.Add(s.Vouch(history))
+		}
+		s.Claim(&logpb.Claim{Epoch: uint64(s.epoch) + 1, Cause: logpb.Claim_CAUSE_DRAINED, History: history})
+		if claims := s.Member(id).Claims; claims < before+1000 || s.Member(id).SealedKeys != nil && claims >= 1<<20-256 {
+			t.Fatalf("in history %d the claims went from %d to %d", history, before, claims)
+		}
+	}
+	if history < 200 {
+		t.Errorf("the keys lasted for %d histories", history)
+	}
+}

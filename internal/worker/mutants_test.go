@@ -44,6 +44,11 @@ var mutants = []mutant{
 	{"history outlives a snapshot", "AClientIsAwayAcrossASnapshotAndACrash", "P2", []string{"worker/history.go", "\treturn j.First()", "return snapshot + 1"}},
 	{"a resume brings an idle feed up to date", "AnIdleClientIsBrieflyAwayAtEverySnapshot", "P2", []string{"worker/catchup.go", "if s.position < through {", "if false {"}},
 	{"a worker starts an epoch once", "AWorkerIsAssignedAnEpochThatItHasRun", "P4", []string{"worker/worker.go", "if claim.GetEpoch() <= w.started[name] {", "if false {"}},
+	{"ceilings freeze in a new history", "AnOwnerLeavesTheBlocksOfASuccessorThatTheStoreMayHaveLost", "P4", []string{senderGo, " || s.frozen {", " {"}},
+	{"a drain keeps them frozen", "ADrainHandsFrozenCeilingsOn", "P4", []string{senderGo, "len(handoffState.Frozen) == int(kinds)", "false"}},
+	{"a drain's claim tells of its history", "AnOwnerLearnsOfAHistoryFromItsSuccessor", "P4", []string{"worker/successor.go", "o.transports.enterHistory(claim.GetHistory())", ""}},
+	{"a new history skips ranges", "ADrainHandsFrozenCeilingsOn", "P4", []string{blocksGo, " + lostClaims + uint32(history%skipSpread)", ""}},
+	{"a successor rotates from before a skip", "ASuccessorLeavesTheBlocksAndSSRCsOfOneThatTheStoreMayHaveLost", "P4", []string{senderGo, "first > uint64(slot.ssrc)+lostClaims*ssrcsPerEpoch", "first == 0"}},
 	{"keys commit before the handshake ends", "AnOwnerDiesBeforeItsKeysCommit", "P1", []string{"worker/transports.go", "t.journal.after(func() {\n\t\tp.keyed", "func(f func()) { f() }(func() {\n\t\tp.keyed"}},
 	{"a stream's name commits before it is reported on", "AnOwnerDiesBeforeItLogsAStreamsName", "P6", []string{"media/forward/reports.go", "in.committed && ", ""}},
 

@@ -31,6 +31,8 @@ type simStore struct {
 
 	// slowness is the most that a commit takes beyond the usual.
 	slowness time.Duration
+	// history rises when the nodes have compared logs. Nothing is lost by that here, but no worker can know it.
+	history uint64
 
 	// term is nil while there is no leader, as there has been none since fell.
 	term   *lead.Term
@@ -97,7 +99,7 @@ func (s *simStore) elect() {
 	}
 	s.commit(roomlog.Fence(s.table, 1, s.micros()))
 	s.number++
-	s.term = lead.New(s.w.clock(), s.table, lead.Config{Quorum: 1, Outage: s.w.now - s.fell, Retention: 5 * time.Second})
+	s.term = lead.New(s.w.clock(), s.table, lead.Config{Quorum: 1, Outage: s.w.now - s.fell, Retention: 5 * time.Second, History: s.history})
 	s.w.tell("the store has a leader")
 	s.w.upset(0)
 	for _, c := range s.clients {
@@ -186,7 +188,7 @@ func (s *simStore) finish(leaderHeartbeat bool) {
 		return
 	}
 	for _, c := range s.clients {
-		beat := &clusterpb.LeaderHeartbeat{Term: s.number, TimeUs: s.micros(), RoomVersion: s.term.Placer.CommonVersion()}
+		beat := &clusterpb.LeaderHeartbeat{Term: s.number, History: s.history, TimeUs: s.micros(), RoomVersion: s.term.Placer.CommonVersion()}
 		c.served.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_LeaderHeartbeat{LeaderHeartbeat: beat}})
 	}
 }
@@ -215,6 +217,7 @@ type simShards struct {
 	heardLeader    time.Duration
 	clock          shards.Clock
 	roomVersion    uint32
+	history        uint64
 }
 
 func (s *simStore) connect(c *simShards) *simShards {
@@ -244,7 +247,7 @@ func (c *simShards) dial() {
 		switch {
 		case m.GetLeaderHeartbeat() != nil:
 			c.clock.Observe(m.GetLeaderHeartbeat().TimeUs, s.w.now)
-			c.roomVersion = m.GetLeaderHeartbeat().RoomVersion
+			c.roomVersion, c.history = m.GetLeaderHeartbeat().RoomVersion, m.GetLeaderHeartbeat().History
 			if c.heardLeader = s.w.now; c.leader != near {
 				c.leader = near
 				c.onLeader(0)
@@ -255,7 +258,7 @@ func (c *simShards) dial() {
 	})
 }
 
-func (c *simShards) History(int) uint64               { return 0 }
+func (c *simShards) History(int) uint64               { return c.history }
 func (c *simShards) Time(int) time.Duration           { return c.clock.At(c.store.w.now) }
 func (c *simShards) RoomVersion(int) uint32           { return c.roomVersion }
 func (c *simShards) For(string) int                   { return 0 }

@@ -113,6 +113,7 @@ func (s *successor) asked(stream conn, request *clusterpb.HandoffRequest) {
 	}
 	o.enter(replaced)
 	o.revoked.Store(true)
+	o.transports.enterHistory(claim.GetHistory())
 	s.stream, o.reception.next = stream, claim
 	s.precopy, s.heard = &precopy{stream: stream}, o.clock()
 	o.media.Precopy()

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -51,6 +52,7 @@ func (o *owner) load(assign *clusterpb.Assign, prepared *preparation) error {
 // restore adds the log's participants and tracks, as their entries did under earlier owners.
 func (o *owner) restore(keyring *keyring, drained bool) {
 	o.transports.proof = o.successionProof()
+	o.transports.history = cmp.Or(o.claim.History, o.worker.store.History(o.shard))
 	var keyed []plane.Keyed
 	for _, member := range o.state.Members() {
 		p := o.addPerson(member)
@@ -89,7 +91,9 @@ func (o *owner) vouch() {
 	if o.phase != running {
 		return
 	}
-	if entry := o.state.Vouch(o.worker.store.History(o.shard)); entry != nil {
+	history := o.worker.store.History(o.shard)
+	o.transports.enterHistory(history)
+	if entry := o.state.Vouch(history); entry != nil {
 		o.journal.propose(entry)
 	}
 }

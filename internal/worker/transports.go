@@ -51,6 +51,8 @@ type transports struct {
 	media   *plane.Room
 	// proof is for the clients' Routes, if the room came here by a crash.
 	proof []byte
+	// history is the last of the store's that the room has run in.
+	history uint64
 }
 
 // connect gives a participant a transport, which has no keys yet.
@@ -146,10 +148,13 @@ func (t *transports) handshaken(p *person, agreed plane.Handshaken) {
 	}
 	sealed := t.worker.keys.Seal(agreed.Keys.Bytes(), sealContext(t.name, p.id))
 	t.journal.propose(&logpb.Entry{Detail: &logpb.Entry_Keys{Keys: &logpb.Keys{Participant: p.id, Sealed: sealed, TimeUs: t.clock().Microseconds()}}})
-	logged := proto.CloneOf(member)
+	logged, proposedIn := proto.CloneOf(member), t.history
 	t.journal.after(func() {
 		p.keyed = true
 		agreed.Peer.Begin(agreed, logged)
+		if t.history != proposedIn {
+			t.media.Freeze() // The keys may have committed in both.
+		}
 	})
 }
 
@@ -157,7 +162,19 @@ func (t *transports) handshaken(p *person, agreed plane.Handshaken) {
 func (t *transports) checkpoint(c plane.Checkpoint) {
 	if t.phase == running {
 		t.journal.propose(&logpb.Entry{Detail: &logpb.Entry_Checkpoint{Checkpoint: c.Entry}})
-		t.journal.after(func() { t.media.Commit(c) })
+		t.journal.after(func() {
+			t.enterHistory(t.worker.store.History(t.shard))
+			t.media.Commit(c)
+		})
+	}
+}
+
+// enterHistory comes before a history may raise a ceiling, or take the room over by a drain. This owner
+// may have been replaced in what the store has lost, and its successor has then used the next blocks.
+func (t *transports) enterHistory(history uint64) {
+	if history != 0 && history != t.history {
+		t.history = history
+		t.media.Freeze()
 	}
 }
 

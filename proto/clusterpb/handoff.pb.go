@@ -805,8 +805,10 @@ type IndexState struct {
 	Ssrc  uint32                 `protobuf:"varint,1,opt,name=ssrc,proto3" json:"ssrc,omitempty"`
 	// For media, RTX and RTCP: the lowest index above all that were used, and the
 	// highest that the receiver is known to have.
-	Next          []uint64 `protobuf:"varint,2,rep,packed,name=next,proto3" json:"next,omitempty"`
-	Known         []uint64 `protobuf:"varint,3,rep,packed,name=known,proto3" json:"known,omitempty"`
+	Next  []uint64 `protobuf:"varint,2,rep,packed,name=next,proto3" json:"next,omitempty"`
+	Known []uint64 `protobuf:"varint,3,rep,packed,name=known,proto3" json:"known,omitempty"`
+	// Their ceilings, if those must never rise again.
+	Frozen        []uint64 `protobuf:"varint,4,rep,packed,name=frozen,proto3" json:"frozen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -858,6 +860,13 @@ func (x *IndexState) GetNext() []uint64 {
 func (x *IndexState) GetKnown() []uint64 {
 	if x != nil {
 		return x.Known
+	}
+	return nil
+}
+
+func (x *IndexState) GetFrozen() []uint64 {
+	if x != nil {
+		return x.Frozen
 	}
 	return nil
 }
@@ -1559,12 +1568,13 @@ const file_clusterpb_handoff_proto_rawDesc = "" +
 	"\aallowed\x18\x0f \x01(\v2\x18.lantern.cluster.QualityR\aallowed\"?\n" +
 	"\aQuality\x12\x18\n" +
 	"\aspatial\x18\x01 \x01(\rR\aspatial\x12\x1a\n" +
-	"\btemporal\x18\x02 \x01(\rR\btemporal\"J\n" +
+	"\btemporal\x18\x02 \x01(\rR\btemporal\"b\n" +
 	"\n" +
 	"IndexState\x12\x12\n" +
 	"\x04ssrc\x18\x01 \x01(\rR\x04ssrc\x12\x12\n" +
 	"\x04next\x18\x02 \x03(\x04R\x04next\x12\x14\n" +
-	"\x05known\x18\x03 \x03(\x04R\x05known\"0\n" +
+	"\x05known\x18\x03 \x03(\x04R\x05known\x12\x16\n" +
+	"\x06frozen\x18\x04 \x03(\x04R\x06frozen\"0\n" +
 	"\x06Window\x12\x12\n" +
 	"\x04next\x18\x01 \x01(\x04R\x04next\x12\x12\n" +
 	"\x04used\x18\x02 \x03(\x06R\x04used\"\xf9\x02\n" +

@@ -2488,7 +2488,7 @@ type Member struct {
 	// The rest is set from the Keys entry on.
 	SealedKeys []byte    `protobuf:"bytes,6,opt,name=sealed_keys,json=sealedKeys,proto3" json:"sealed_keys,omitempty"`
 	Progress   *Progress `protobuf:"bytes,7,opt,name=progress,proto3" json:"progress,omitempty"`
-	// How many claims there have been since; it picks the epoch's range of SSRCs.
+	// How many claims there have been since, or may have been in a lost history. It picks the range of SSRCs.
 	Claims uint32 `protobuf:"varint,8,opt,name=claims,proto3" json:"claims,omitempty"`
 	// The position of the join. The participant's feed has nothing from before it.
 	JoinedAt uint64 `protobuf:"varint,9,opt,name=joined_at,json=joinedAt,proto3" json:"joined_at,omitempty"`

@@ -80,6 +80,13 @@ func (s *slot) propose(now time.Duration) *logpb.Slot {
 	return news
 }
 
+// Freeze keeps every member's slots below their present ceilings. No later Commit raises those.
+func (r *Room) Freeze() {
+	for _, m := range r.members {
+		m.out.sender.Freeze()
+	}
+}
+
 // Commit takes the member's part of a checkpoint that has committed.
 func (m *Member) Commit(progress *logpb.Progress) {
 	if progress.KeyedAt != m.keyedAt {

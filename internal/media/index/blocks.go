@@ -22,6 +22,11 @@ const (
 	// generation. A slot takes two: media, and RTX one above it.
 	firstSSRC     = 1 << 20
 	ssrcsPerEpoch = 1 << 12
+	ranges        = (1<<32 - firstSSRC) / ssrcsPerEpoch
+
+	// A new history of the store skips at least lostClaims ranges, and fewer than skipSpread more.
+	lostClaims = 1 << 10
+	skipSpread = 1 << 12
 
 	// RFC 3711 section 9.2.
 	rtpLimit  = 1 << 48
@@ -113,6 +118,15 @@ func Advance(settings *logpb.Settings, progress *logpb.Progress) {
 	}
 	progress.TransportSequence += TransportJump
 }
+
+// Skip returns the count of claims with which keys go on in a new history of the store. The log may have lost
+// claims, whose owners had the next ranges. They may have skipped too, but by another amount, since a history's name is random.
+func Skip(claims uint32, history uint64) uint32 {
+	return claims + lostClaims + uint32(history%skipSpread)
+}
+
+// Exhausted reports whether keys that have had so many claims leave the next no range of SSRCs.
+func Exhausted(claims uint32) bool { return claims+1 >= ranges }
 
 // Raise records an owner's news of some slots, which become part of progress.
 // A slot never goes back to an earlier SSRC, and a ceiling never falls.

@@ -29,7 +29,9 @@ type Slot struct {
 	// unlogged marks a rotated SSRC for which no ceiling has been proposed. No
 	// successor will touch it, so its whole index space is this owner's.
 	unlogged bool
-	streams  [kinds]Stream
+	// frozen marks an SSRC whose ceilings never rise again.
+	frozen  bool
+	streams [kinds]Stream
 }
 
 // Stream is one sequence of indexes under one SSRC.
@@ -69,16 +71,25 @@ func NewSender(c *Ciphers, settings *logpb.Settings, logged []*logpb.Slot, claim
 
 // Begin starts every stream at its floor. That is right under new keys and
 // after a crash claim, once per epoch. A slot whose jump would be too long for
-// the receiver rotates instead.
+// the receiver rotates instead. So does one from before a Skip, whose next block a lost claim may have had.
 func (s *Sender) Begin(logged []*logpb.Slot) {
+	first := s.fresh
 	for i := range s.slots {
 		slot := &s.slots[i]
 		for k, block := range blocksOf(logged[i]) {
 			slot.streams[k].window = startingAt((*block).GetFloor())
 		}
-		if slot.Low() {
+		if slot.Low() || first > uint64(slot.ssrc)+lostClaims*ssrcsPerEpoch {
 			slot.Rotate()
 		}
+	}
+}
+
+// Freeze keeps every slot below the ceilings that it has now, so that it rotates when it has
+// used them up. That is for a log which may have lost a claim: what lies above was then a successor's.
+func (s *Sender) Freeze() {
+	for i := range s.slots {
+		s.slots[i].frozen = !s.slots[i].unlogged
 	}
 }
 
@@ -118,7 +129,7 @@ func (s *Slot) Rotate() {
 }
 
 func (s *Slot) restart(ssrc uint32) {
-	s.ssrc, s.unlogged = ssrc, true
+	s.ssrc, s.unlogged, s.frozen = ssrc, true, false
 	for k := range s.streams {
 		stream := &s.streams[k]
 		*stream = Stream{slot: s, kind: kind(k), window: startingAt(uint64(s.sender.settings.FirstIndex))}
@@ -175,7 +186,7 @@ func (s *Slot) Propose() *logpb.Slot {
 
 // Commit makes the ceilings of a committed proposal usable.
 func (s *Slot) Commit(news *logpb.Slot) {
-	if news.Ssrc != s.ssrc {
+	if news.Ssrc != s.ssrc || s.frozen {
 		return
 	}
 	for k, block := range blocksOf(news) {
@@ -191,6 +202,9 @@ func (s *Slot) Export() *clusterpb.IndexState {
 		stream := &s.streams[k]
 		handoffState.Next = append(handoffState.Next, stream.next)
 		handoffState.Known = append(handoffState.Known, stream.known)
+		if s.frozen {
+			handoffState.Frozen = append(handoffState.Frozen, stream.ceiling)
+		}
 		stream.window = startingAt(rtpLimit)
 	}
 	s.ssrc = math.MaxUint32
@@ -198,7 +212,7 @@ func (s *Slot) Export() *clusterpb.IndexState {
 }
 
 // Import continues exactly where the previous owner surrendered the slot. The
-// ceilings stay the log's: the claim fenced every proposal that is not in it.
+// ceilings stay the log's, unless they are frozen: the claim fenced every proposal that is not in it.
 // Holes that it left stay unused, so that a later epoch's indexes are all higher.
 // If the handoff state does not fit the log, the slot rotates and Import reports false.
 func (s *Slot) Import(handoffState *clusterpb.IndexState) bool {
@@ -212,6 +226,12 @@ func (s *Slot) Import(handoffState *clusterpb.IndexState) bool {
 	for k := range s.streams {
 		s.streams[k].window = startingAt(handoffState.Next[k])
 		s.streams[k].known = handoffState.Known[k]
+	}
+	if len(handoffState.Frozen) == int(kinds) {
+		s.frozen, s.unlogged = true, false
+		for k, ceiling := range handoffState.Frozen {
+			s.streams[k].ceiling = min(s.streams[k].ceiling, ceiling)
+		}
 	}
 	return true
 }

@@ -151,6 +151,9 @@ func (r *Room) Commit(c Checkpoint) {
 	c.from.doRoutine(func(part *partition) { part.commit(c.Entry) })
 }
 
+// Freeze keeps every slot below its present ceilings, so that it rotates when it has used them up.
+func (r *Room) Freeze() { r.each(func(part *partition) { part.media.Freeze() }) }
+
 // Checkpointing reports whether any Checkpoint has yet to be committed.
 func (r *Room) Checkpointing() bool {
 	return slices.ContainsFunc(r.placements, func(at *placement) bool { return at.partition.checkpointing.Load() })

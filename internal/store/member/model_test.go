@@ -8,8 +8,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-
-	"github.com/lanternwork/lantern/internal/knownbug"
 )
 
 var modelBounds = flag.String("member.model", "", "bounds with which TestModel runs, as in `make test-model`; it needs spin and cc")
@@ -56,17 +54,5 @@ func TestModel(t *testing.T) {
 				}
 			})
 		}
-	}
-}
-
-func TestAnOwnerThatWasReplacedInALostHistoryUsesNoIndexTwice(t *testing.T) {
-	if _, err := exec.LookPath("spin"); err != nil {
-		t.Skip("needs spin")
-	}
-	knownbug.Expect(t, "assertion violated")
-	model, err := os.ReadFile("testdata/history.pml")
-	must(t, err)
-	if report := checkModel(t, model, "-DCOMMITS=5", "-DHISTORIES=2", "-DREPLACED_OWNERS_RETURN"); !strings.Contains(report, "errors: 0") {
-		t.Error(report)
 	}
 }

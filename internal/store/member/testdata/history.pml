@@ -5,11 +5,10 @@
  * logs it begins a history, from its own log or from any earlier copy. Workers crash, are
  * replaced while they still run, and reach each history at any time or never.
  *
- * The claims: no key and index is used twice, and no witness is served by a log that lacks a commit
+ * The claims: no key, SSRC and index is used twice, and no witness is served by a log that lacks a commit
  * which it has heard of, unless a new era has begun. Each FLAW_ takes one rule out, and must break one.
  *
- * One case is assumed away: an owner that was replaced, in a history that was lost, does not
- * come back before every witness of that. Nothing that is left could tell it from a plain restart.
+ * There is one slot, and each claim's range has one SSRC. No two histories skip to the same ranges.
  */
 #define WORKERS 2
 #ifndef COMMITS
@@ -18,11 +17,15 @@
 #ifndef HISTORIES
 #define HISTORIES 3
 #endif
+#define KEYS 4
+#define INDEXES 4
+/* A history's ranges begin at its name times this. */
+#define SKIP (COMMITS + 1)
 
 typedef Log {
 	/* Each entry is the name of its history. */
 	byte length; byte entry[COMMITS + 1];
-	byte era, epoch, owner, key, ceiling;
+	byte era, epoch, owner, key, ssrc, ceiling, claims;
 	/* custody.go */
 	byte whole; bool unvouched
 }
@@ -32,29 +35,46 @@ hidden byte k;
 
 inline copy(to, from) {
 	to.length = from.length; for (k : 0 .. COMMITS) { to.entry[k] = from.entry[k] };
-	to.era = from.era; to.epoch = from.epoch; to.owner = from.owner; to.key = from.key; to.ceiling = from.ceiling;
+	to.era = from.era; to.epoch = from.epoch; to.owner = from.owner; to.key = from.key;
+	to.ssrc = from.ssrc; to.ceiling = from.ceiling; to.claims = from.claims;
 	to.whole = from.whole; to.unvouched = from.unvouched
 }
 
-/* An owner, and the last commit that it has heard of. A block is one index. */
-typedef Worker { bool runs, replaced; byte epoch, key, next, ceiling, greeted, era, history, index }
+/* An owner, and the last commit that it has heard of. A block is one index, which it uses at once. It last ran in the history ranIn. */
+typedef Worker { bool runs, frozen; byte epoch, key, ssrc, fresh, next, ranIn, greeted, era, history, index }
 Worker worker[WORKERS];
-unsigned used : 30;
-#define use(w) (1 << (worker[w].key * 5 + worker[w].next))
+/* Each has a bit for each index. */
+byte used[KEYS * SKIP * (HISTORIES + 1)];
+#define stream(w) used[worker[w].key * SKIP * (HISTORIES + 1) + worker[w].ssrc]
 
 #define mayCommit (commits < COMMITS)
-#define owns(w) (worker[w].runs && worker[w].greeted == history && log.owner == w && log.epoch == worker[w].epoch && log.era == worker[w].era)
+#define mayRekey (keys + 1 < KEYS)
+#define holds(w) (worker[w].runs && log.owner == w && log.epoch == worker[w].epoch && log.era == worker[w].era)
+#define owns(w) (holds(w) && worker[w].greeted == history)
 inline commit() { commits++; log.length++; log.entry[log.length] = history }
 inline hear(x) { worker[x].era = log.era; worker[x].history = history; worker[x].index = log.length; worker[x].greeted = history }
 inline stop(x) {
-	worker[x].runs = false; worker[x].replaced = false; worker[x].epoch = 0; worker[x].key = 0; worker[x].next = 0; worker[x].ceiling = 0;
-	worker[x].greeted = 0; worker[x].era = 0; worker[x].history = 0; worker[x].index = 0
+	worker[x].runs = false; worker[x].frozen = false; worker[x].epoch = 0; worker[x].key = 0; worker[x].ssrc = 0; worker[x].fresh = 0;
+	worker[x].next = 0; worker[x].ranIn = 0; worker[x].greeted = 0; worker[x].era = 0; worker[x].history = 0; worker[x].index = 0
 }
-inline newKeys() { keys++; log.key = keys; log.ceiling = 0 }
+inline newKeys() { keys++; log.key = keys; log.ssrc = 0; log.ceiling = 0; log.claims = 0 }
+inline use(x) { assert(!(stream(x) & 1 << worker[x].next)); stream(x) = stream(x) | 1 << worker[x].next; worker[x].next++ }
+inline rotate(x) { worker[x].ssrc = worker[x].fresh; worker[x].next = 0; worker[x].frozen = false }
+inline enterHistory(x) {
+#ifndef FLAW_A_RETURNING_OWNER_RAISES_ITS_CEILINGS
+	worker[x].frozen = worker[x].frozen || worker[x].ranIn != history;
+#endif
+	worker[x].ranIn = history
+}
+inline carryKeys() {
+#ifndef FLAW_RANGES_GO_ON_IN_A_NEW_HISTORY
+	log.claims = (log.whole != history -> history * SKIP : log.claims);
+#endif
+	log.whole = history
+}
 inline claim(y) {
-	worker[1 - y].replaced = worker[1 - y].runs;
-	commit(); log.epoch++; log.owner = y; log.whole = history;
-	worker[y].runs = true; worker[y].epoch = log.epoch; worker[y].key = log.key; hear(y)
+	commit(); carryKeys(); log.epoch++; log.owner = y; log.claims++;
+	worker[y].runs = true; worker[y].epoch = log.epoch; worker[y].key = log.key; worker[y].fresh = log.claims; worker[y].ranIn = history; hear(y)
 }
 
 #define lost(w) (worker[w].era == log.era && (worker[w].index > log.length || log.entry[worker[w].index] != worker[w].history))
@@ -64,45 +84,49 @@ inline claim(y) {
 #define lacks(w) (worker[w].era > log.era || lost(w))
 #endif
 
-#ifdef FLAW_KEYS_OUTLIVE_A_DOUBT
-#define doubted false
-#else
+/* A break. In a room of version 3 the skip would do without it. */
 #define doubted (log.whole != history || log.unvouched)
-#endif
 
-#ifdef REPLACED_OWNERS_RETURN
-#define mayReturn(w) true
+#ifdef FLAW_A_SUCCESSOR_KEEPS_AN_EARLIER_HISTORYS_SSRC
+#define skipped false
 #else
-#define mayReturn(w) (!worker[w].replaced)
+#define skipped (log.ssrc / SKIP < log.claims / SKIP)
 #endif
 
 proctype own(byte w) {
 end:	do
-	:: d_step { worker[w].runs && worker[w].next < worker[w].ceiling -> assert(!(used & use(w))); used = used | use(w); worker[w].next++ }
-	:: d_step { mayCommit && owns(w) && worker[w].ceiling < 4 -> commit(); worker[w].ceiling++; log.ceiling = worker[w].ceiling; hear(w) }
-	:: d_step { mayCommit && owns(w) && log.whole != history -> commit(); log.whole = history; hear(w) }
+	:: d_step { worker[w].runs && worker[w].ssrc < worker[w].fresh -> rotate(w); use(w) }
+	:: d_step { mayCommit && owns(w) && worker[w].next < INDEXES ->
+		enterHistory(w); commit(); hear(w); log.ssrc = worker[w].ssrc; log.ceiling = worker[w].next + 1;
+		if :: !worker[w].frozen -> use(w) :: else fi }
+	:: d_step { mayCommit && owns(w) && log.whole != history -> enterHistory(w); commit(); carryKeys(); hear(w) }
 	:: d_step { worker[w].runs -> stop(w) }
 
 	/* rollback.go: a leader holds its log to a peer's word before it serves that peer. */
-	:: d_step { worker[w].runs && worker[w].greeted != history && mayReturn(w) && keys < 5 ->
+	:: d_step { worker[w].runs && worker[w].greeted != history && mayRekey ->
 		if
 		:: lacks(w) -> eras++; log.era = eras; newKeys(); log.owner = WORKERS; stop(w)
 		:: else -> assert(!lost(w)); worker[w].greeted = history
 		fi }
 
 	/* A crash claim brings the next block. */
-	:: d_step { mayCommit && !worker[w].runs && log.ceiling < 4 && keys < 5 ->
+	:: d_step { mayCommit && !worker[w].runs && log.ceiling < INDEXES && mayRekey ->
 		if :: doubted -> newKeys(); log.unvouched = false :: else fi;
-		claim(w); worker[w].next = log.ceiling; log.ceiling++; worker[w].ceiling = log.ceiling }
+		claim(w); worker[w].ssrc = log.ssrc; worker[w].next = log.ceiling; log.ceiling++;
+		if :: skipped -> rotate(w) :: else fi;
+		use(w) }
 
-	/* A drain's claim needs no word from the old owner, which hands over the rest of its block if it runs. */
+	/* A drain's claim needs no word from the old owner, which hands its place over if it runs. */
 	:: d_step { mayCommit && !worker[w].runs && log.owner == 1 - w ->
-#ifndef FLAW_A_DRAIN_VOUCHES
 		log.unvouched = log.unvouched || log.whole != history;
-#endif
 		if
-		:: worker[1 - w].runs && !worker[1 - w].replaced && worker[1 - w].epoch == log.epoch && worker[1 - w].era == log.era ->
-			claim(w); worker[w].key = worker[1 - w].key; worker[w].next = worker[1 - w].next; worker[w].ceiling = worker[1 - w].next; stop(1 - w)
+		:: holds(1 - w) ->
+			enterHistory(1 - w); claim(w);
+			worker[w].key = worker[1 - w].key; worker[w].ssrc = worker[1 - w].ssrc; worker[w].next = worker[1 - w].next;
+#ifndef FLAW_A_DRAIN_THAWS
+			worker[w].frozen = worker[1 - w].frozen;
+#endif
+			stop(1 - w)
 		:: else -> claim(w); stop(w)
 		fi }
 	od
