@@ -7,12 +7,13 @@ import (
 	"crypto/sha256"
 	"flag"
 	"fmt"
-	"math/rand/v2"
 	"net"
+	"os"
 	"path/filepath"
 	"runtime"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -122,10 +123,13 @@ func (n *localNode) start(t testing.TB) {
 	t.Cleanup(n.stop)
 }
 
-// freeAddresses avoids the ports that the system gives to outgoing connections.
+var nextPort atomic.Int32
+
+// freeAddresses gives out no port twice, since a node that is down will want its own again. It avoids those
+// of the member package's tests, and those that the system gives to outgoing connections.
 func freeAddresses(t testing.TB, count int) (addresses []string) {
 	for len(addresses) < count {
-		listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", fmt.Sprint("127.0.0.1:", 2000+rand.N(8000)))
+		listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", fmt.Sprint("127.0.0.1:", 2000+(os.Getpid()*200+int(nextPort.Add(1)))%3000))
 		if err == nil {
 			defer func() { _ = listener.Close() }()
 			addresses = append(addresses, listener.Addr().String())
