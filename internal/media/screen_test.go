@@ -149,23 +149,44 @@ func TestAScreensOldFramesDoNotRunAheadOfTheClock(t *testing.T) {
 	viewer.checkOrder()
 }
 
-// Each run of padding begins a segment, and a still screen makes no other keyframe.
-func TestALateViewerOfAPaddedStillScreenCanAskForAnyPacketAgain(t *testing.T) {
+// lateViewer has been sent the pictures of a padded still screen. Each run of padding begins a segment, and a still screen makes no other keyframe.
+func lateViewer(t *testing.T, pictures int) (viewer *guest, screen *feed) {
 	s := newStudio(t)
-	screen := s.join(0).publishFrom(signalpb.Source_SOURCE_SCREEN, h264Camera)
-	const pictures = 100
+	screen = s.join(0).publishFrom(signalpb.Source_SOURCE_SCREEN, h264Camera)
 	for _, picture := range append([][]byte{aggregate(sps, pps, idr)}, slices.Repeat([][]byte{interSlice}, pictures-1)...) {
 		screen.send(screen.next(rtp.Header{Timestamp: s.ticks(90), Marker: true}, picture), screen.next(rtp.Header{Timestamp: s.ticks(90)}, nil))
 		s.wait(33 * ms)
 	}
 	s.wait(5 * time.Second)
-	viewer := s.join(0)
+	viewer = s.join(0)
 	viewer.watch(0, screen)
 	s.wait(5 * time.Second)
-	got := viewer.from(screen)
-	if len(got) != pictures {
-		t.Fatalf("%d pictures of %d came", len(got), pictures)
+	if got := len(viewer.from(screen)); got != pictures {
+		t.Fatalf("%d pictures of %d came", got, pictures)
 	}
+	return viewer, screen
+}
+
+// A handoff state holds only a slot's last segments.
+func TestAStillScreenIsSentAnewIfADrainForgotWhatItsViewerLacks(t *testing.T) {
+	const pictures = 100
+	viewer, screen := lateViewer(t, pictures)
+	viewer.drain()
+	first := viewer.from(screen)[0]
+	for range 50 {
+		viewer.sendRTCP(&rtcp.TransportLayerNack{MediaSSRC: first.SSRC, Nacks: []rtcp.NackPair{{PacketID: first.SequenceNumber}}})
+		viewer.wait(100 * ms)
+	}
+	if again := viewer.from(screen)[pictures:]; len(again) != pictures || !slices.Equal(again[0].Payload, first.Payload) {
+		t.Errorf("%d pictures of %d were sent anew", len(again), pictures)
+	}
+	viewer.checkOrder()
+}
+
+func TestALateViewerOfAPaddedStillScreenCanAskForAnyPacketAgain(t *testing.T) {
+	const pictures = 100
+	viewer, screen := lateViewer(t, pictures)
+	got := viewer.from(screen)
 	for _, p := range got {
 		viewer.sendRTCP(&rtcp.TransportLayerNack{MediaSSRC: p.SSRC, Nacks: []rtcp.NackPair{{PacketID: p.SequenceNumber}}})
 	}

@@ -44,6 +44,18 @@ func (s *slot) repeatTail(now time.Duration) {
 	}
 }
 
+// startOver stops a slot whose viewer lacks a packet of a screen that is still cached, but whose segment
+// a drain has left behind. The screen may make no other keyframe, and a slot that has stopped takes the last.
+func (s *slot) startOver(lacked uint64) {
+	if len(s.segments) == 0 {
+		return
+	}
+	if g := &s.segments[0]; lacked < g.out && g.layer.track.screen() && g.layer.cachedKeyframe() != nil && g.layer.key < g.in {
+		s.stop()
+		s.track.touch()
+	}
+}
+
 // repair is a packet that a viewer has asked for again.
 type repair struct {
 	slot     *slot

@@ -89,6 +89,7 @@ func (s *slot) resend(sequence uint16, now time.Duration) bool {
 		stream := s.indexes.RTX()
 		return m.out.transmit(stream, stream.Next(), g.appendPacket(m, rtx, p, original[:]), now)
 	}
+	s.startOver(out)
 	return false
 }
 
