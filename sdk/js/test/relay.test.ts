@@ -2,7 +2,7 @@
 import { spawn } from "node:child_process";
 import { randomUUID } from "node:crypto";
 import { once } from "node:events";
-import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
+import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { type AddressInfo, createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -19,10 +19,14 @@ beforeAll(async () => {
   finder.close();
 
   const [folder, secret] = [mkdtempSync(join(tmpdir(), "lantern-turn-")), randomUUID()];
-  env.LANTERN_TURN_URL = `turn:127.0.0.1:${port}?transport=tcp`;
+  // As many relays as two URLs take on a laptop with three networks.
+  const hosts = [1, 2, 3, 4, 5, 6].map((n) => `127.0.0.${n}`);
+  env.LANTERN_TURN_URL = hosts.map((host) => `turn:${host}:${port}?transport=tcp`).join();
+  const shipped = readFileSync(join(import.meta.dirname, "../../../deploy/coturn/turnserver.conf"), "utf8");
   env.LANTERN_TURN_SECRET_FILE = join(folder, "secret");
   writeFileSync(env.LANTERN_TURN_SECRET_FILE, secret);
-  const flags = `-n --no-cli --no-tls --no-dtls --no-udp --listening-ip=127.0.0.1 --listening-port=${port}
+  const flags = `-n --no-cli --no-tls --no-dtls --no-udp ${hosts.map((host) => `--listening-ip=${host}`).join(" ")}
+    --listening-port=${port} --${/^user-quota=\d+/m.exec(shipped)?.[0]}
     --relay-ip=127.0.0.1 --allow-loopback-peers --use-auth-secret --static-auth-secret=${secret} --realm=test
     --relay-threads=1 --log-file=stdout --pidfile=pid --db=db`;
   const coturn = spawn("turnserver", flags.split(/\s+/), { cwd: folder, stdio: "ignore" });
@@ -50,6 +54,21 @@ test("a relay-only Chromium keeps its call through a kill and a drain", async ()
   const candidates = await ada.stats<{ candidateType: string }>("local-candidate");
   expect(new Set(candidates.map(({ candidateType }) => candidateType))).toEqual(new Set(["relay"]));
   expect(await ada.connections()).toEqual([1, 1]);
+});
+
+test("the shipped quota holds the relays that a run of handoffs leaves behind", async () => {
+  const ada = await Participant.join(rig, "chromium", "quota", "ada", { iceTransportPolicy: "relay" });
+  const bob = await Participant.join(rig, "chromium", "quota", "bob");
+  await bob.page.evaluate(() => probe.speak());
+  for (let done = 0; done < 7; done++) {
+    await ada.hears(1);
+    await rig.cluster.dev.fault("drain", await ada.worker(), 1);
+    await expect.poll(() => ada.events(/^handoff/)).toHaveLength(done + 1);
+    await rig.cluster.whole();
+  }
+  await ada.hears(1);
+  expect(await ada.connections()).toEqual([1, 1]);
+  await Promise.all([ada.leave(), bob.leave()]);
 });
 
 test("a relayed call moves to fresh credentials before its own run out", async () => {
