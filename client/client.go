@@ -38,7 +38,8 @@ type Client struct {
 	signal     signalling
 	session    session
 	requests   requests
-	joinsSent  int  // with the present token
+	joinsSent  int // with the present token
+	tokenAt    time.Duration
 	rejoining  bool // from the end of one stay until the application is told of the next
 	gate       gate
 	transport  *transport // nil before Join
@@ -67,7 +68,7 @@ func New(cfg Config) (*Client, error) {
 	if cfg.AfterFunc == nil {
 		cfg.AfterFunc = func(d time.Duration, f func()) Timer { return time.AfterFunc(d, f) }
 	}
-	c := &Client{cfg: cfg, joined: make(chan struct{}), session: newSession()}
+	c := &Client{cfg: cfg, joined: make(chan struct{}), session: newSession(), tokenAt: clock()}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.requester, c.signal.urls = requester{client: c}, urls
 	c.alarm.init(cfg.AfterFunc(math.MaxInt64, func() { c.step(c.tick) }))

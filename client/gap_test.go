@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -87,4 +88,20 @@ func TestWhatHadStoppedOfItselfIsNoGap(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The listener cannot tell her from a talker whose own media is slow to return.
+func TestATalkerWhoStopsAtTheInstantOfACrashIsNoGap(t *testing.T) {
+	knownbug.Expect(t, "her pause was reported")
+	inCall(t, func(r *rig) {
+		r.arrive(r.audio(1, 1))
+		r.attach(2, false)
+		time.Sleep(6 * time.Second)
+		r.arrive(r.audio(2, 3000))
+		for _, m := range r.conn().take() {
+			if m.GetReport() != nil {
+				r.t.Errorf("her pause was reported as %v", m)
+			}
+		}
+	})
 }

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -108,4 +109,27 @@ func TestAGuestsLeaveIsNotAcknowledgedWithoutAnAnswer(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAJoinWhoseTokenAgedBehindDeadGatewaysAsksForAnother(t *testing.T) {
+	var dialled atomic.Bool
+	inRig(t, func(r *rig) {
+		for !dialled.Load() {
+			time.Sleep(time.Millisecond)
+		}
+		r.closeWith(signalpb.Error_CODE_UNAUTHENTICATED, 0)
+		if r.Err() != nil || r.one().GetJoin().GetToken() != "fresh" {
+			r.t.Errorf("the client did not join with a fresh token, and its error is %v", r.Err())
+		}
+	}, func(cfg *Config) {
+		dial, back := cfg.Dial, time.Now().Add(8*time.Second)
+		cfg.RefreshToken = func(context.Context) (string, error) { return "fresh", nil }
+		cfg.Dial = func(ctx context.Context, url string) (Conn, error) {
+			if time.Now().Before(back) {
+				return nil, errors.New("connection refused")
+			}
+			defer dialled.Store(true)
+			return dial(ctx, url)
+		}
+	})
 }

@@ -73,7 +73,7 @@ func (c *Client) refreshToken(why *Error) {
 			c.end(errors.Join(why, err))
 			return
 		}
-		c.cfg.Token, c.session.awaitsToken, c.joinsSent = token, false, 0
+		c.cfg.Token, c.session.awaitsToken, c.joinsSent, c.tokenAt = token, false, 0, now
 		c.dial(false, now)
 	})
 }

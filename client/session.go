@@ -212,8 +212,8 @@ func (c *Client) applyClosed(conn *connection, m *signalpb.ServerMessage, now ti
 		// been told. A store that has lost the room cannot vouch for one that was away.
 		c.rejoin(why, m.Epoch != 0 || conn.attachment > 0 || conn.probe, now)
 	case signalpb.Error_CODE_UNAUTHENTICATED:
-		// A join that had to be repeated may have outlasted its token.
-		if c.joinsSent > 1 && c.cfg.RefreshToken != nil {
+		// A join that had to be repeated, or to wait for a gateway, may have outlasted its token.
+		if (c.joinsSent > 1 || now-c.tokenAt > beatInterval) && c.cfg.RefreshToken != nil {
 			c.awaitToken(why)
 		} else {
 			c.end(why)
