@@ -121,6 +121,9 @@ function showControls(room) {
   };
 
   const draw = () => {
+    // A share that a moderator has muted is over, and so is its sound.
+    if (captures.get("screen")?.publication?.muted)
+      for (const source of ["screen", "screen_audio"]) captures.get(source)?.publication?.unpublish().catch(console.error);
     // Only stopping a track puts its device's light out.
     for (const [source, { track, publication, settled }] of captures) {
       const over = settled && (!publication || publication.stopped);

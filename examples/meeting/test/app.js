@@ -4,6 +4,7 @@ import { mkdtempSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { expect, onTestFinished } from "vitest";
+import { room, sign } from "../tokens.js";
 
 /** Starts a program, and returns the function that waits for a match in what it prints. */
 export function start(program, ...args) {
@@ -35,5 +36,7 @@ export async function startApp() {
   const [guestLink, hostLink] = [await app(/Guests: (\S+)/), await app(/Host: (\S+)/)];
   const show = (...flags) =>
     execFileSync("build/lantern", ["rooms", "show", "town-hall", "--gateway", gateway, "--credentials", credentials, ...flags], { encoding: "utf8" });
-  return { panel, gateway, guestLink, hostLink, show, printed: app, pid: app.pid };
+  const admin = (method, path) =>
+    fetch(`${gateway}/v1/rooms/${room}${path}`, { method, headers: { Authorization: `Bearer ${sign(credentials, "test", { grants: { admin: true } })}` } });
+  return { admin, panel, gateway, guestLink, hostLink, show, printed: app, pid: app.pid };
 }

@@ -57,6 +57,21 @@ test("somebody who was silenced first has one camera, and nothing once demoted",
   await expect.poll(capturing).toBe(0);
 });
 
+test("a share that the app mutes ends, with its sound, and can be begun again", async () => {
+  const { app, bob, tracks, capturing } = await stage();
+  await bob.page.evaluate(() => {
+    navigator.mediaDevices.getDisplayMedia = () => navigator.mediaDevices.getUserMedia({ video: true, audio: true });
+  });
+  await bob.press("Share");
+  await expect.poll(tracks).toEqual(["SOURCE_SCREEN", "SOURCE_SCREEN_AUDIO"]);
+  const { id } = JSON.parse(app.show("--json")).roster.tracks.find(({ source }) => source === "SOURCE_SCREEN");
+  expect((await app.admin("POST", `/tracks/${id}/mute`)).ok).toBe(true);
+  await expect.poll(tracks, { timeout: 5000 }).toEqual([]);
+  expect(await capturing()).toBe(0);
+  await bob.press("Share");
+  await expect.poll(tracks).toEqual(["SOURCE_SCREEN", "SOURCE_SCREEN_AUDIO"]);
+});
+
 test("both links in one browser are two people", async () => {
   const app = await startApp();
   const host = await Visitor.open("chromium", "Hana", app.hostLink, app.gateway);
