@@ -24,6 +24,12 @@ export class Stage {
     private readonly preview: (source: Device) => MediaStreamTrack | undefined,
   ) {
     room.on("roster", this.redraw);
+    // A rejoin detaches every element, though the ids may come back.
+    room.on("left", (_, reason) => {
+      if (reason !== "rejoined") return;
+      this.#promoted = [];
+      this.#place([]);
+    });
     room.on("paused", this.redraw);
     room.on("quality", this.redraw);
     room.on("lossy", ({ from, topic }) => topic === "wave" && this.#tiles.get(String(from))?.wave());

@@ -219,6 +219,7 @@ export class Call {
   #news({ case: kind, value }: ServerMessage["kind"]): void {
     if (kind === "talkers") {
       this.hearing.talking(value.tracks);
+      this.#gate.hushed(!value.tracks.length);
       this.emit("talkers", this.#speakersOf(value.tracks));
     } else if (kind === "paused") this.presence.setPaused(value.tracks);
     else if (kind === "guests") this.presence.setGuests(value.guests);

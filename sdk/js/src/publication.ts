@@ -311,6 +311,10 @@ export class Outlet implements Publication {
       if (ended && this.stopped) this.detach();
       // The request is moot if the track has gone from the room, or has a new session to go to.
       if (this.#accepted && session !== this.#session) return;
+      // The grant went while this was away. The room keeps a microphone or a camera without one, muted.
+      const kept = this.#accepted && ["microphone", "camera"].includes(this.source);
+      if (kept && code === "forbidden" && change.case === "publish" && !change.value.muted && !this.stopped)
+        return this.#applyMuted(true);
       // The application hears of a first refusal, and may try again. Later requests are this object's own.
       await (this.#accepted ? wait(error) : Promise.reject(error)).catch((final) => {
         if (change.case === "publish") this.stop();

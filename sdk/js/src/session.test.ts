@@ -345,6 +345,15 @@ test.each([
   expect(listener.ended).toHaveBeenCalledWith(expect.objectContaining({ code: "unauthenticated" }), rejoin);
 });
 
+test("a join whose token aged behind dead gateways is begun again", () => {
+  Wire.dialsMs = Array(100).fill(never);
+  const { listener } = setUp();
+  vi.advanceTimersByTime(6000);
+  Wire.newest.onopen?.();
+  Wire.newest.say({ case: "closed", value: { code: Error_Code.UNAUTHENTICATED } }, 0n);
+  expect(listener.ended).toHaveBeenCalledWith(expect.objectContaining({ code: "unauthenticated" }), "yes");
+});
+
 test("a guest's leave is sent at once", () => {
   const { session } = setUp();
   Wire.newest.say({ case: "waitingRoom", value: {} });

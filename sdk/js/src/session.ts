@@ -5,7 +5,7 @@ import type { Attached, Feed, Route, ServerMessage } from "./gen/signalpb/signal
 import * as wire from "./gen/signalpb/signal_pb.js";
 import { type Change, type Pending, Requests } from "./requests.js";
 import type { Outgoing } from "./socket.js";
-import { idleIntervalMs, silenceMs } from "./timing.js";
+import { beatIntervalMs, idleIntervalMs, silenceMs } from "./timing.js";
 import type { Waiting } from "./types.js";
 
 /**
@@ -49,6 +49,7 @@ export class Session {
   #admission: { token: string; transport: Transport } | undefined;
   #joinUnanswered = false;
   #joinRepeated = false;
+  #tokenAt = 0;
   /** When the first join that may yet commit was sent. */
   #askedAt: number | undefined;
   /** Any epoch of the meeting, once the session is a guest's or a participant's. */
@@ -81,6 +82,7 @@ export class Session {
   /** The session starts to dial when it is made, so the token and the certificate can be got meanwhile. */
   join(token: string, transport: Transport): void {
     this.#admission = { token, transport };
+    this.#tokenAt = performance.now();
     this.#gateways.start();
   }
 
@@ -255,8 +257,9 @@ export class Session {
       this.#gateways.hangUp(reason.code !== Error_Code.RESUME, error.retryAfterMs);
       return;
     }
-    // A join that had to be repeated may have outlasted its token, and the next session asks for another.
-    if (reason.code === Error_Code.UNAUTHENTICATED && this.#joinRepeated) this.#end(error, "yes");
+    // A join that had to be repeated, or to wait for a gateway, may have outlasted its token, and the next session asks for another.
+    const aged = this.#joinRepeated || performance.now() - this.#tokenAt > beatIntervalMs;
+    if (reason.code === Error_Code.UNAUTHENTICATED && aged) this.#end(error, "yes");
     else this.#end(error, reason.code !== Error_Code.REJOIN ? "no" : vouched ? "yes" : "unvouched");
   }
 

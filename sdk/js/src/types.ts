@@ -110,7 +110,7 @@ export interface Gap {
 /** `reconnecting` means that the gateway or the media connection is down, and is being replaced. */
 export type State = "connecting" | "connected" | "reconnecting" | "closed";
 
-/** `rejoined` means that one has joined the room anew oneself, and so has a new roster with new ids. */
+/** `rejoined` means that one has joined the room anew oneself, and so has a new roster, whose ids may mean other people. */
 export type LeaveReason = "left" | "removed" | "replaced" | "timed_out" | "rejoined";
 
 /** Why joins and changes are not being answered. They stay pending. */

@@ -53,10 +53,10 @@ export class Cluster {
     await expect.poll(async () => (await this.dev.config())?.down).toEqual([]);
   }
 
-  /** A token for somebody who only watches, unseen. */
-  hiddenToken(room: string): string {
-    const flags = ["--credentials", this.#credentials, "--room", room, "--identity", "watcher"];
-    return execFileSync(join(this.#folder, "lantern"), ["token", ...flags, "--grant", "subscribe,hidden"], {
+  /** A token with other grants than `lantern dev` gives. */
+  token(room: string, identity: string, grants: string): string {
+    const flags = ["--credentials", this.#credentials, "--room", room, "--identity", identity];
+    return execFileSync(join(this.#folder, "lantern"), ["token", ...flags, "--grant", grants], {
       encoding: "utf8",
     }).trim();
   }

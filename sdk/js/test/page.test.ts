@@ -1,8 +1,9 @@
 // The meeting page that is embedded in the binary, used as a newcomer would.
 import type { Page } from "puppeteer-core";
 import { expect, onTestFinished, test } from "vitest";
+import { Error_Code } from "../src/gen/signalpb/room_pb.js";
 import { Link } from "./link.js";
-import { fakeDevices, pressed, texts } from "./pages.js";
+import { fakeDevices, inject, noteSocket, pressed, texts } from "./pages.js";
 import { Participant } from "./participant.js";
 import { useRig } from "./rig.js";
 
@@ -116,6 +117,27 @@ test("each device that fails has its own lasting reason, and no tone takes its p
   expect(await pressed(page)).toEqual([]);
 });
 
+test("the others are seen again after a rejoin, though their ids are the same", async () => {
+  const bob = await Participant.join(rig, "chromium", "again", "bob");
+  await bob.publish();
+  const page = await openWithDevices(`${rig.cluster.origin}/?room=again`);
+  await page.evaluate(noteSocket);
+  await page.locator("#enter").click();
+  const frames = () =>
+    page
+      .$eval(
+        ".tile + .tile video",
+        (video) => (video as HTMLVideoElement).getVideoPlaybackQuality().totalVideoFrames,
+      )
+      .catch(() => 0);
+  await expect.poll(frames).toBeGreaterThan(5);
+  await inject(page, { case: "closed", value: { code: Error_Code.REJOIN } });
+  await expect.poll(() => bob.events(/^joined Guest/)).toHaveLength(2);
+  await expect.poll(() => texts(page, "#state")).toEqual(["connected"]);
+  await expect.poll(frames).toBeGreaterThan((await frames()) + 5);
+  await bob.leave();
+});
+
 test("a reload whose goodbye is lost leaves no ghost", async () => {
   const page = await openWithDevices(`${rig.cluster.origin}/`);
   await page.locator("#room").fill("Ghost");
@@ -156,7 +178,9 @@ test("on a phone, a hidden watcher counts one person, and neither a banner nor a
   const other = await Participant.join(rig, "chromium", "watched", name, { videoSlots: 0 });
   await other.page.evaluate(() => probe.film({ width: 320, fps: 5, source: "screen" }));
   const { host } = new URL(rig.cluster.gateways[0] ?? "");
-  const watcher = await openWithDevices(`http://${host}/#token=${rig.cluster.hiddenToken("watched")}`);
+  const watcher = await openWithDevices(
+    `http://${host}/#token=${rig.cluster.token("watched", "watcher", "subscribe,hidden")}`,
+  );
   await watcher.setViewport({ width: 390, height: 800 });
   await watcher.locator("#enter").click();
   await expect.poll(() => texts(watcher, "#count")).toEqual(["1 person"]);

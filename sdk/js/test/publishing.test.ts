@@ -99,3 +99,31 @@ test("Firefox sends tracks that are published together after an unpublish", asyn
   }, small);
   await Promise.all([host.sees("ada camera"), host.hears(1)]);
 });
+
+test("a rejoin with a token that forbids the microphone keeps it, muted", async () => {
+  const page = await rig.browsers.open("chromium");
+  onTestFinished(() => page.browserContext().close());
+  const tokens = ["publish", "publish,no-microphone"].map((grants) =>
+    rig.cluster.token("silenced", "ada", grants),
+  );
+  await page.evaluate(
+    async (url, tokens) => {
+      await probe.join({ url, token: async () => tokens.shift() ?? "" });
+      await probe.speak();
+      await probe.stageRejoin();
+    },
+    rig.cluster.gateways,
+    tokens,
+  );
+  const microphone = () =>
+    page.evaluate(() => {
+      const { muted, stopped, id = 0 } = probe.publications.get("microphone") ?? {};
+      return {
+        muted,
+        stopped,
+        mutedInRoom: probe.room.tracks.get(id)?.muted,
+        allowed: probe.room.grants?.microphone,
+      };
+    });
+  await expect.poll(microphone).toEqual({ muted: true, stopped: false, mutedInRoom: true, allowed: false });
+});

@@ -75,3 +75,12 @@ test("a talker's pause is not charged to a drain", () => {
   meter.frame("audio", 5000);
   expect(gaps).toEqual([]);
 });
+
+test("a talker who had gone quiet before a crash is not waited for", () => {
+  const { gaps, meter } = setUp();
+  meter.hushed = true;
+  meter.frame("audio", 1000);
+  meter.epoch(2n, 1300);
+  meter.frame("audio", 7000);
+  expect(gaps).toEqual([]);
+});

@@ -11,6 +11,8 @@ const flowingMs = 500;
 export class Meter {
   /** The newest epoch that began with a drain. That loses nothing, so late sound was paused by its talker. */
   drained = 0n;
+  /** Nobody talks, by the last word. A slot goes on carrying silence, which a crashed worker's successor does not take up. */
+  hushed = false;
   #epoch = 0n;
   #epochAt = 0;
   readonly #last = new Map<Stream, number>();
@@ -31,6 +33,7 @@ export class Meter {
     const flowing = [...this.#last]
       .filter(
         ([stream, at]) =>
+          !(stream === "audio" && this.hushed) &&
           at >= latest - flowingMs &&
           at - flowingMs > (this.#stopped.get(stream) ?? Number.NEGATIVE_INFINITY),
       )

@@ -60,6 +60,11 @@ export class GateThread {
     this.#post({ kind: "stopped", track });
   }
 
+  /** Says whether nobody talks, so that a silence is no handoff's doing either. */
+  hushed(hushed: boolean): void {
+    this.#post({ kind: "hushed", hushed });
+  }
+
   #post(order: Order): void {
     this.#worker.postMessage(order);
   }

@@ -14,6 +14,7 @@ export type Order =
   | { kind: "admit"; id: number; epoch: bigint; handoff?: Handoff }
   | { kind: "expect"; slot: number; track: number }
   | { kind: "keyframe"; slot: number }
+  | { kind: "hushed"; hushed: boolean }
   | { kind: "stopped"; track: number };
 
 export type Finding =
@@ -108,6 +109,9 @@ scope.onmessage = ({ data: order }) => {
     }
     case "keyframe":
       requestKeyframe(order.slot);
+      break;
+    case "hushed":
+      meter.hushed = order.hushed;
       break;
     case "stopped":
       if (order.track === lastAudioTrack) meter.stopped("audio", now);
