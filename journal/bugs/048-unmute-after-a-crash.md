@@ -28,5 +28,5 @@ The worker and its replay windows are unchanged.
 
 "somebody who unmutes just before a kill is heard at once", in `handoff.test.ts`, failed before with a second handshake. The cost is that a muted browser goes on encoding silence, and each audio frame passes the SDK's worker thread.
 
-**Left.** Released SDKs have only the mark, and keep that window of 0.6 s.
+**Left.** Released SDKs have only the mark, and keep that window of 0.6 s. `TestABrowserWhoseClockStoppedIsHeardAfterAnUnmuteJustBeforeACrash` is expected to fail.
 What a client sends under its mute in the 0.6 s before a crash, or in a store outage, was never forwarded, and somebody who forges its address could have it played once after the unmute.

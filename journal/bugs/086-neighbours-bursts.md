@@ -29,5 +29,11 @@ On real processes, with 160 people on two workers of one core, busy loops took o
 | A full network gives gaps of seconds, and is not always drained. A thin link's rooms once took 2.1 s | One room's trouble cannot be told from its clients', and a room that fled once [stays](../sick-workers.md). The 2.1 s were not traced | `TestAWorkerWhoseNetworkFillsUnderARoomThatHasFledIsDrained` |
 | With a third of the CPU that it needs, a worker loses most audio | Audio alone is then [more than it can send](../shedding.md#what-is-left) | No build could pass |
 | A quick verdict can fail a healthy worker | A machine's first stall [gives no warning](../quick-verdicts.md), and looks like a crash while it lasts | `TestAWorkerIsNotFailedForItsFirstShortStall`, which only giving up quick verdicts would pass |
-| Starved machines pause tiles on good links | Not traced: late feedback looks like a queue | It needs real starvation, and came now and then |
+| Starved machines pause tiles on good links | It is shedding, which keeps the audio: see below | A worker that is short of time must drop something |
 | Audio that is over 1 s late is forwarded | A worker cannot tell a full network from [a talker's bad uplink](../fleet.md#late-audio-reported-as-wrong-media) | Dropping it would silence somebody who is only late |
+
+## Why starved machines pause tiles
+
+We had guessed that late feedback looks like a queue. A model of a worker or a client that is descheduled between its clock and its socket, for 5 to 100 ms on average, never got an estimate in 500 runs of a minute.
+On real processes, 40 people with HD shared four cores with busy loops, one run each. With 24 loops no tile was paused. With 64 the worker shed layers and then tiles, for 371 tile-seconds.
+Of 34 log lines with a paused tile 33 had no estimate, and one had 1.9 Mbit/s, which pauses none. So the pauses are the worker's answer to having a seventeenth of a core, and say nothing about the links.

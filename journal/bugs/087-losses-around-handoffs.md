@@ -39,3 +39,4 @@ and both are out of reach. And a stopping worker relays for 60 s. A client with 
 - **A zombie's sender reports** can be out of order with its successor's, by the difference of their clocks. The successor's first RTCP moves the receiver's replay window past the zombie, so none is accepted after it.
 - **A fourth talker** waits 100 ms for the slot of one who has stopped, since a shorter silence may be jitter. Audio cannot be squeezed, so to replay that time would delay all the rest of her turn.
 - **The three windows for replays after a crash** are those of [replays.md](../replays.md). The third now lasts half a second wherever the successor can reach the old owner ([29](029-zombie-keeps-the-removed.md)).
+  `TestAStreamThatBeganJustBeforeACrashIsNotPlayedAgain` shows the second, and is expected to fail. To close it a worker would have to forward nothing that the log has not heard of, which P7 rules out.

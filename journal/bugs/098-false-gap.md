@@ -12,4 +12,7 @@
 
 **Cost.** A gap in subscribed sound that is too quiet to count as talk is not reported.
 
-**Left.** A talker who stops in the very moment of a crash cannot be told from one whose own media is slow to return, and still counts.
+**Left.** A talker who stops in the very moment of a crash cannot be told from one whose own media is slow to return, and still counts. The listener gets the same packets in both cases, and the successor does not know who was talking.
+Having it forward silence would let anybody's silence end a real gap. `TestATalkerWhoStopsAtTheInstantOfACrashIsNoGap` is expected to fail.
+
+**The SDK** had the first mistake too, and now has the same rule. "a talker who had gone quiet before a crash is not waited for" failed before.

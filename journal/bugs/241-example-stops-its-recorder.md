@@ -11,3 +11,7 @@
 **Test.** Both tests of `examples/meeting/test/server.test.js` failed before.
 
 **Cost.** None.
+
+## A muted share
+
+A screen that the API muted kept its sound, and no button brought it back. The page now ends the share, as the meeting page does. "a share that the app mutes ends" failed before.

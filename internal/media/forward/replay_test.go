@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -70,6 +71,30 @@ func TestABrowserThatWasMutedThroughACrashIsHeardAtOnce(t *testing.T) {
 				t.Errorf("%d packets are lost, and it needs keys: %v", lost, b.members[0].NeedsKeys(b.now))
 			}
 		})
+	}
+}
+
+// Released SDKs stop the clock. What she sends then can be the same bytes, at the same times, as a replay.
+func TestABrowserWhoseClockStoppedIsHeardAfterAnUnmuteJustBeforeACrash(t *testing.T) {
+	knownbug.Expect(t, "it needs keys: true")
+	b := newMutedBrowser(t)
+	b.wait(5 * time.Second)
+	b.mute(false)
+	b.speak(10 * frame)
+	b.handOff(logpb.Claim_CAUSE_FAILED)
+	if lost := b.speak(time.Second); lost > 1 {
+		t.Errorf("%d packets are lost, and it needs keys: %v", lost, b.members[0].NeedsKeys(b.now))
+	}
+}
+
+// The log has not heard of it, and to wait for that would hold up every first word, and any in a store outage.
+func TestAStreamThatBeganJustBeforeACrashIsNotPlayedAgain(t *testing.T) {
+	knownbug.Expect(t, "forwarded twice")
+	b := &browser{bench: newBench(t)}
+	b.speak(10 * frame)
+	b.handOff(logpb.Claim_CAUSE_FAILED)
+	if i := slices.IndexFunc(b.recorded, b.forwards); i >= 0 {
+		t.Errorf("packet %d is forwarded twice", i)
 	}
 }
 
