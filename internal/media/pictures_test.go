@@ -58,6 +58,35 @@ func TestPictureIDsOfAFastSourceMoveForwardAcrossACrash(t *testing.T) {
 	}
 }
 
+// The log cannot follow it then, so its slot must leave the SSRC that a successor would go on with.
+func TestPictureIDsOfAFastSourceMoveForwardAcrossACrashInAnOutage(t *testing.T) {
+	s := newStudio(t)
+	camera, viewer := s.join(0).publish(vp8Camera), s.join(0)
+	viewer.watch(0, camera)
+	const frames = 7000
+	for frame := range uint16(frames) {
+		s.storeDown = frame > 500
+		camera.send(camera.frame(s.ticks(90), frame, frame == 0 || camera.keyframeRequests > 0))
+		camera.keyframeRequests = 0
+		s.wait(4 * ms)
+	}
+	known, _ := viewer.member.SSRCs()
+	s.crash(100 * ms)
+	viewer.member.RotatePast(known)
+	s.wait(500 * ms)
+	camera.send(camera.frame(s.ticks(90), frames, true))
+	s.wait(20 * ms)
+	got := viewer.from(camera)
+	before, after := got[len(got)-2], got[len(got)-1]
+	if step := pictureStep(before, after); after.CSRC[0] == before.CSRC[0] || after.SSRC == before.SSRC && step <= 0 {
+		t.Errorf("the id moves by %d, from epoch %d to %d", step, before.CSRC[0], after.CSRC[0])
+	}
+	// One roll is for the outage, and one for the successor, which did not know of that.
+	if streams := len(slices.CompactFunc(slices.Clone(got), func(a, b *rtp.Packet) bool { return a.SSRC == b.SSRC })); len(got) < frames || streams > 3 {
+		t.Errorf("%d frames of %d came, on %d streams", len(got), frames, streams)
+	}
+}
+
 // Firefox reports the padding that follows each jump, but its decoder counts from the last picture.
 func TestAnIdleSlotRotatesBeforeItsNextPictureSeemsOld(t *testing.T) {
 	c := newCall(1)
@@ -89,7 +118,10 @@ func TestTheSkipAtACrashIsNoNewsForTheLog(t *testing.T) {
 
 func TestFlippingBetweenStillScreensDoesNotOutrunTheSkipOfPictureIDs(t *testing.T) {
 	const pictures = 900
-	for _, beforeCrash := range []time.Duration{0, time.Second} {
+	for _, c := range []struct {
+		beforeCrash time.Duration
+		uncommitted bool
+	}{{0, false}, {time.Second, false}, {time.Second, true}} {
 		s := newStudio(t)
 		presenter, early := s.join(0), s.join(0)
 		screens := []*feed{presenter.publishFrom(signalpb.Source_SOURCE_SCREEN, vp8Camera), presenter.publishFrom(signalpb.Source_SOURCE_SCREEN, vp8Camera)}
@@ -106,8 +138,9 @@ func TestFlippingBetweenStillScreensDoesNotOutrunTheSkipOfPictureIDs(t *testing.
 			viewer.watch(0, screen)
 			s.wait(0)
 		}
-		s.wait(beforeCrash)
-		if got := len(viewer.from(screens[1])); len(viewer.from(screens[0])) != pictures || beforeCrash > 0 && got != pictures {
+		s.uncommitted = c.uncommitted
+		s.wait(c.beforeCrash)
+		if got := len(viewer.from(screens[1])); len(viewer.from(screens[0])) != pictures || c.beforeCrash > 0 && !c.uncommitted && got != pictures {
 			t.Fatalf("%d and %d pictures came", len(viewer.from(screens[0])), got)
 		}
 		s.crash(100 * ms)

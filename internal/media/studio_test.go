@@ -34,6 +34,8 @@ type studio struct {
 	// checkpointed is when the log was last written, and sent counts the datagrams to everybody.
 	checkpointed time.Duration
 	sent         int
+	// storeDown has nothing logged, and uncommitted has checkpoints proposed and lost.
+	storeDown, uncommitted bool
 	// deaf has the guests only count what they are sent.
 	deaf   bool
 	buffer [1500]byte
@@ -208,7 +210,13 @@ func (s *studio) checkpoint() {
 		ssrcs, _ := g.member.SSRCs()
 		g.member.Confirm(ssrcs)
 	}
+	if s.storeDown {
+		return
+	}
 	for _, news := range s.room.Checkpoint(s.now).GetProgress() {
+		if s.uncommitted {
+			return
+		}
 		g := s.guests[news.Participant-1]
 		progress := g.logged.Progress
 		index.Raise(progress, proto.CloneOf(news).Slots)

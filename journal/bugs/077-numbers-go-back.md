@@ -19,9 +19,12 @@ We did not hurry whole checkpoints: a large room would have made 30 a second, ea
 Our first version took a successor's own skip for a fast source, and logged every video slot right after a crash. A mutant that survived showed it, and `TestTheSkipAtACrashIsNoNewsForTheLog` holds it.
 
 A model that tested the fix took picture ids back by flipping a tile between two still screens of 900 pictures. A start that the skip would not cover now waits for the next checkpoint
-(`TestFlippingBetweenStillScreensDoesNotOutrunTheSkipOfPictureIDs`, which failed before). It goes on when that is proposed, so a crash in the moment before it commits is still not covered.
+(`TestFlippingBetweenStillScreensDoesNotOutrunTheSkipOfPictureIDs`, which failed before). At first it went on when that was proposed. It now waits for the commit, which the test's third case shows.
 
-**What is left.** While the store is down nothing can be logged, so a source of over 120 frames a second can still outrun the skip then. An IDR picture that is a successor's very first packet is not a start,
-since its own parameter sets may have been lost. The next one is.
+While the store is down nothing can be logged, so a source of over 120 frames a second outran the skip. A slot that stays too far ahead for a second now rolls, as if it had run out of indexes,
+and no successor goes on with an SSRC that the log lacks. `TestPictureIDsOfAFastSourceMoveForwardAcrossACrashInAnOutage` failed before. It costs such a slot one roll in an outage.
+
+**What is left.** A client that has no gateway in that outage cannot confirm the roll. An IDR picture that is a successor's very first packet is not a start,
+since its own parameter sets may have been lost. Starting on the logged ones could decode garbage, so the publisher is asked for another.
 
 **Cost.** A comparison for each packet sent. A field in the log, which older builds carry and ignore, and an entry whenever a stream's parameter sets change.

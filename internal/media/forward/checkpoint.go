@@ -73,7 +73,7 @@ func (s *slot) propose(now time.Duration) *logpb.Slot {
 	s.safeLead = min(s.safeLead, s.loggedLead)
 	news.Lead = s.rate.ticks(s.loggedLead)
 	news.Picture, news.PictureIndex, news.TimeUs = uint32(s.picture), s.indexes.Media().Next(), now.Microseconds()
-	s.loggedPicture, s.pictureLogged = s.picture, now
+	s.pictures.proposed, s.pictures.unlogged = pictureMarkOf(news), false
 	news.Unshown, s.loggedUnshown = uint32(s.unshown), s.unshown > 0
 	s.subscribed = s.subscribed && s.track != nil
 	news.Idle = s.rate == videoRate && s.track == nil
@@ -95,6 +95,7 @@ func (m *Member) Commit(progress *logpb.Progress) {
 	for _, news := range progress.Slots {
 		s := &m.slots.all[news.Number]
 		s.indexes.Commit(news)
+		s.pictures.committed = pictureMarkOf(news)
 		s.safeLead = min(s.rate.between(0, news.Lead), s.loggedLead)
 		if s.track != nil {
 			s.track.touch()

@@ -53,7 +53,7 @@ func (m *Member) Confirm(ssrcs []uint32) {
 		if ssrc == s.indexes.Newest() && ssrc != s.indexes.SSRC() {
 			s.stop()
 			s.indexes.Rotate()
-			s.rotating, s.packets, s.octets = rotating{}, 0, 0
+			s.rotating, s.packets, s.octets, s.pictures.unlogged = rotating{}, 0, 0, true
 			m.room.counts.Rotations++
 			if s.track != nil {
 				s.track.touch()
@@ -62,7 +62,7 @@ func (m *Member) Confirm(ssrcs []uint32) {
 	}
 }
 
-// service starts a rotation for each slot that is running out of indexes.
+// service starts a rotation for each slot that is running out of indexes or picture ids.
 func (r *rotator) service(now time.Duration) {
 	m := r.member
 	if now < r.due {
@@ -85,7 +85,7 @@ func (r *rotator) service(now time.Duration) {
 			s.indexes.Presume()
 		}
 		switch {
-		case s.indexes.Newest() != s.indexes.SSRC() || !s.indexes.Low():
+		case s.indexes.Newest() != s.indexes.SSRC() || !s.indexes.Low() && !s.outrunsLog(now):
 			s.lowSince = 0
 		case s.ready(now):
 			news = s.indexes.Reserve() != s.indexes.SSRC() || news

@@ -53,9 +53,7 @@ type slot struct {
 	// was last sent one, and loggedUnshown says that the log may have a count above 0.
 	loggedUnshown bool
 	unshown       uint16
-	// loggedPicture is the picture id that the log was last told of, at pictureLogged.
-	loggedPicture uint16
-	pictureLogged time.Duration
+	pictures      pictureLog
 
 	packets, octets uint32
 	// loggedLead is the last lead proposed, and safeLead the least that a successor could read.

@@ -2,7 +2,6 @@ package forward
 
 import (
 	"iter"
-	"time"
 
 	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -25,7 +24,7 @@ func newSlots(m *Member, logged []*logpb.Slot) slots {
 		}
 		lead := s.rate.between(0, logged[i].Lead)
 		s.skew, s.loggedLead, s.safeLead = lead, lead, lead
-		s.loggedPicture, s.pictureLogged = uint16(logged[i].Picture), time.Duration(logged[i].TimeUs)*time.Microsecond
+		s.pictures.start(pictureMarkOf(logged[i]))
 	}
 	return ss
 }
