@@ -21,6 +21,7 @@ const commandRecheck = 50 * time.Millisecond
 // command has a room's owner decide a change. It is for the meeting that is running when the room is first
 // found, or that this gateway knew of at an earlier try under its key. The owner of a later meeting refuses it.
 func (g *gateway) command(ctx context.Context, m *clusterpb.Command) (*clusterpb.FromWorker, error) {
+	m.LifeImplied = m.GetLife() == 0
 	if m.GetDigest() == 0 || m.GetLife() != 0 || m.GetCreate() {
 		return g.pursue(ctx, m)
 	}

@@ -97,10 +97,17 @@ func (s *State) Answer(command *clusterpb.Command, now time.Duration) *signalpb.
 	case Creates(command):
 		return nil
 	// A removal outlasts its meeting, so it can be lifted before the next.
-	case s.Ended() && command.Change.GetReadmit() == nil, command.Life != 0 && s.Life().Follows(Epoch(command.Life)):
+	case s.Ended() && command.Change.GetReadmit() == nil, !s.isFor(command, now):
 		return Rejection(refuse(signalpb.Error_CODE_NOT_FOUND, "the room has ended"))
 	}
 	return nil
+}
+
+// isFor reports whether a command is meant for the present meeting. The people whom a new era put out
+// come back by themselves, so one that names neither a meeting nor a track follows them.
+func (s *State) isFor(command *clusterpb.Command, now time.Duration) bool {
+	life, namesTrack := Epoch(command.Life), command.Change.GetMute() != nil || command.Change.GetUnpublish() != nil
+	return life == 0 || !s.Life().Follows(life) || command.LifeImplied && !namesTrack && s.succeeds(life, now)
 }
 
 // Creates reports whether a command asks for a meeting. Older gateways ask with an empty one.

@@ -53,7 +53,7 @@ var mutants = []mutant{
 	{"a stream's name commits before it is reported on", "AnOwnerDiesBeforeItLogsAStreamsName", "P6", []string{"media/forward/reports.go", "in.committed && ", ""}},
 
 	// Meetings and presence.
-	{"a command stays in its meeting", "ACommandNeverReachesTheNextMeeting", "expectation", []string{"room/commands.go", "command.Life != 0 && ", "false && "}},
+	{"a command stays in its meeting", "ACommandNeverReachesTheNextMeeting", "expectation", []string{"room/commands.go", "return life == 0 ||", "return true ||"}},
 	{"the next meeting has its own epoch", "ACommandNeverReachesTheNextMeeting", "expectation", []string{"room/life.go", " && s.epoch > s.meeting.endedIn", ""}},
 	{"a resume stays in its meeting", "AResumeStaysInItsMeeting", "expectation", []string{"room/arrivals.go", "life != 0 && (s.Ended()", "false && (s.Ended()"}},
 	{"a join from before the horizon starts nothing", "ALateCopyOfAJoinNeverReachesTheNextMeeting", "expectation", []string{"room/arrivals.go", "asked < s.arrivals.GetHorizonUs()", "false"}},

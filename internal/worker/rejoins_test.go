@@ -199,3 +199,21 @@ func TestAMessageUnderARetiredKeyInvitesNobodyBackWhoWasRemoved(t *testing.T) {
 		expect(t, "her resume", eve.resume().closed.GetCode(), codeGone)
 	})
 }
+
+func TestARemovalThatANewEraOvertookFollowsTheMeeting(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.join(d.pass("host"))
+		eve := d.arrive(d.asking("eve"))
+		remove := func(implied bool) signalpb.Error_Code {
+			command := &clusterpb.Command{Identity: "eve", Change: changeOf(`leave {}`), Life: eve.attached.GetLife(), LifeImplied: implied}
+			return d.command(command).GetRejected().GetCode()
+		}
+		d.newEra(false)
+		d.arrive(eve.again("eve"))
+		expect(t, "one that names the last meeting", remove(false), signalpb.Error_CODE_NOT_FOUND)
+		expect(t, "one that names none", remove(true), 0)
+		d.admin(`end {}`)
+		d.join(d.pass("eve"))
+		expect(t, "that one, in the next meeting", remove(true), signalpb.Error_CODE_NOT_FOUND)
+	})
+}

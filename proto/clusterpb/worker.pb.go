@@ -1365,7 +1365,9 @@ type Command struct {
 	// With create: as in Locate.
 	ExpectedSize uint32 `protobuf:"varint,71,opt,name=expected_size,json=expectedSize,proto3" json:"expected_size,omitempty"`
 	// With a digest: random for each call. A refusal that asks for another try is remembered under this.
-	Attempt       uint64 `protobuf:"fixed64,72,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Attempt uint64 `protobuf:"fixed64,72,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// The caller named no meeting, so life also stands for any that continues it in a new era.
+	LifeImplied   bool `protobuf:"varint,90,opt,name=life_implied,json=lifeImplied,proto3" json:"life_implied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1498,6 +1500,13 @@ func (x *Command) GetAttempt() uint64 {
 	return 0
 }
 
+func (x *Command) GetLifeImplied() bool {
+	if x != nil {
+		return x.LifeImplied
+	}
+	return false
+}
+
 var File_clusterpb_worker_proto protoreflect.FileDescriptor
 
 const file_clusterpb_worker_proto_rawDesc = "" +
@@ -1599,7 +1608,7 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\x03ask\x18\x01 \x01(\bR\x03ask\"<\n" +
 	"\bDelivery\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
-	"\x05event\x18\x02 \x01(\fR\x05event\"\xf7\x02\n" +
+	"\x05event\x18\x02 \x01(\fR\x05event\"\x9a\x03\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12.\n" +
@@ -1614,7 +1623,8 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\bmetadata\x18F \x01(\tR\bmetadata\x12\x17\n" +
 	"\arest_id\x18P \x01(\x06R\x06restId\x12#\n" +
 	"\rexpected_size\x18G \x01(\rR\fexpectedSize\x12\x18\n" +
-	"\aattempt\x18H \x01(\x06R\aattemptB0Z.github.com/lanternwork/lantern/proto/clusterpbb\x06proto3"
+	"\aattempt\x18H \x01(\x06R\aattempt\x12!\n" +
+	"\flife_implied\x18Z \x01(\bR\vlifeImpliedB0Z.github.com/lanternwork/lantern/proto/clusterpbb\x06proto3"
 
 var (
 	file_clusterpb_worker_proto_rawDescOnce sync.Once
