@@ -94,7 +94,7 @@ func (c *Client) dial(probe bool, now time.Duration) {
 // tryElsewhere makes one attempt at another gateway. The gateway paces these.
 func (c *Client) tryElsewhere(now time.Duration) {
 	d := &c.signal.dialer
-	if n := len(d.candidates); n > 0 && now-d.candidates[n-1].began < dialPatience(1, d.lastDial) || c.session.Participant == 0 {
+	if n := len(d.candidates); n > 0 && now-d.candidates[n-1].began < dialPatience(1, d.lastDial) {
 		return
 	}
 	if d.next == c.signal.conn.index {

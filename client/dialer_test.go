@@ -241,7 +241,6 @@ func TestAGuestWhoHasHadAPongLeavesASilentGatewayAsSoonAsAnybody(t *testing.T) {
 }
 
 func TestAClientThatNeedsNothingAddsNoDialToAJam(t *testing.T) {
-	knownbug.Expect(t, "dials in a jam")
 	inCall(t, func(r *rig) {
 		r.step(func(time.Duration) { r.transport.ice.checkAt = 0 })
 		r.set(true, 0)
@@ -253,6 +252,53 @@ func TestAClientThatNeedsNothingAddsNoDialToAJam(t *testing.T) {
 			r.t.Errorf("%d dials in a jam", n)
 		}
 	})
+}
+
+// A request would otherwise wait for seconds behind a gateway that has frozen.
+func TestARequestThatMeetsTheStartOfAJamAddsNoDial(t *testing.T) {
+	knownbug.Expect(t, "dials in a jam")
+	inCall(t, func(r *rig) {
+		r.set(true, 0)
+		r.SetAttributes(map[string]string{"a": "b"})
+		r.sendRTCP(&rtcp.ReceiverReport{SSRC: audioSSRC})
+		if time.Sleep(time.Second); r.tally().dials > 1 {
+			r.t.Errorf("%d dials in a jam", r.tally().dials-1)
+		}
+	})
+}
+
+func TestAPongThatCouldWaitIsDueAsSoonAsTheClientNeedsItsGateway(t *testing.T) {
+	for name, c := range map[string]struct {
+		need   func(*rig)
+		within time.Duration
+	}{
+		"nothing": {func(*rig) {}, beatInterval},
+		"a request in a jam": {func(r *rig) {
+			r.step(func(time.Duration) { r.signal.conn.slow = true })
+			r.SetAttributes(map[string]string{"a": "b"})
+		}, beatInterval},
+		"a request":     {func(r *rig) { r.SetAttributes(map[string]string{"a": "b"}) }, 2 * silence},
+		"media stopped": {(*rig).stall, 2 * silence},
+	} {
+		inCall(t, func(r *rig) {
+			r.step(func(time.Duration) { r.transport.ice.checkAt = 0 })
+			r.set(true, 0)
+			first, pings := r.conn(), r.tally().pings
+			hearing := func(until func() bool) time.Duration {
+				return r.until(func() bool {
+					if name != "media stopped" || r.tally().pings == pings {
+						r.sendRTCP(&rtcp.ReceiverReport{SSRC: audioSSRC})
+					}
+					return until()
+				})
+			}
+			hearing(func() bool { return r.tally().pings > pings })
+			c.need(r)
+			if took := hearing(func() bool { return r.conn() != first }); took > c.within+20*time.Millisecond || took < c.within/3 {
+				r.t.Errorf("with %s, the gateway was left after %v", name, took)
+			}
+		})
+	}
 }
 
 func TestABalancerThatKeepsPickingASilentGatewayCostsUnderTwoSeconds(t *testing.T) {

@@ -138,3 +138,22 @@ func TestTheApplicationDecidesWhoJoinsAgain(t *testing.T) {
 		})
 	}
 }
+
+func TestAJoinThatIsPassedOnStaysAFirstAttemptAndAsksForAnAnswerInTheEnd(t *testing.T) {
+	inRig(t, func(r *rig) {
+		began := time.Now()
+		for range joinProbes {
+			conn := r.conn()
+			if join := r.one().GetJoin(); !join.GetProbe() || join.GetRetry() {
+				r.t.Fatalf("got %v", join)
+			}
+			r.say(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_TryElsewhere{TryElsewhere: &signalpb.TryElsewhere{}}})
+			if r.until(func() bool { return r.conn() != conn }); r.conn().url == conn.url {
+				r.t.Error("it dialled the same gateway")
+			}
+		}
+		if join := r.one().GetJoin(); join.GetProbe() || join.GetRetry() || time.Since(began) > 1550*time.Millisecond || r.Stats().JoinsRefused > 0 {
+			r.t.Errorf("after %v, got %v", time.Since(began), join)
+		}
+	})
+}

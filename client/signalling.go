@@ -15,7 +15,11 @@ import (
 // ownStall is how late a timer must be to show that this process was not running.
 const ownStall = 50 * time.Millisecond
 
-var errGatewaySilent = errors.New("the gateway did not answer a ping")
+var (
+	errGatewaySilent = errors.New("the gateway did not answer a ping")
+	// errPassedOn is as good as a refusal for this connection's Join, which reached no worker.
+	errPassedOn = &Error{Code: signalpb.Error_CODE_UNAVAILABLE, Message: "the gateway cannot reach the store"}
+)
 
 // signalling is the client's hold on the gateways.
 type signalling struct {
@@ -46,8 +50,10 @@ type connection struct {
 	guest      bool // it has brought a WaitingRoom
 	// silent is set while a pong is overdue. The connection is kept, since it may
 	// only be slow, until another gateway has answered.
-	silent  bool
-	waiting *signalpb.Waiting
+	silent bool
+	// patient is set while the pong that is due may take a beat, and slow if the last pong, or else the dial, was late.
+	patient, slow bool
+	waiting       *signalpb.Waiting
 
 	outbox  [][]byte
 	writing bool
@@ -72,7 +78,7 @@ func (c *Client) adopt(conn *connection, now time.Duration) {
 		s.rtt = bound
 	}
 	c.setWaiting(conn.waiting)
-	conn.heard = now
+	conn.heard, conn.slow = now, s.lastDial/2 > silence
 	c.alarm.set(&conn.pingAt, now+idleInterval)
 	if c.session.Participant == 0 {
 		c.alarm.set(&conn.probeAt, now+idleInterval)
@@ -96,6 +102,7 @@ func (c *Client) greet(conn *connection, now time.Duration) {
 		c.sendOn(conn, &signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Join{Join: &signalpb.Join{
 			Token: strings.TrimSpace(c.cfg.Token), Secret: s.secret[:], Transport: c.transport.description, Retry: s.joinUnanswered,
 			AgeMs: new(uint32((now - s.asked).Milliseconds())), Life: s.waitedIn, Previous: s.previous,
+			Probe: c.signal.refusals < joinProbes,
 		}}})
 		return
 	}
@@ -191,22 +198,32 @@ func (c *Client) write(conn *connection) {
 	}
 }
 
-// probeGateway makes sure that the gateway is alive. While a pong is due it only
-// repeats the routine ping, without which the gateway would close a slow connection.
+// probeGateway makes sure at once that the gateway is alive.
 func (c *Client) probeGateway(now time.Duration) {
-	conn := c.signal.conn
-	if conn == nil {
-		return
+	if conn := c.signal.conn; conn != nil {
+		c.ping(conn, false, now)
 	}
+}
+
+// canWait reports that no handoff can be missed, and that the client needs nothing or is behind a jam.
+// Leaving a gateway then would throw away what is on its way, and add to the jam.
+func (c *Client) canWait(conn *connection, now time.Duration) bool {
+	heard := c.transport.ice.lastHeard
+	return heard != 0 && now-heard < idleInterval && (conn.slow || conn.attachment > 0 && len(c.requests.undecided) == 0)
+}
+
+// ping is repeated only at each beat while a pong is due. Without that the gateway would close a slow connection.
+func (c *Client) ping(conn *connection, patient bool, now time.Duration) {
 	asked := conn.pongBy != 0 || conn.silent
+	if !asked || conn.pongBy != 0 && conn.patient && !patient {
+		conn.patient = patient
+		c.awaitPong(conn, now)
+	}
 	if asked && now-conn.pingSent < beatInterval {
 		return
 	}
 	conn.pingSent = now
 	c.send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Ping{Ping: &signalpb.Ping{Nonce: uint64(now)}}})
-	if !asked {
-		c.awaitPong(conn, now)
-	}
 }
 
 // answered reports whether the room's owner has spoken on the connection.
@@ -224,7 +241,11 @@ func (conn *connection) nextPing(workerHeard time.Duration) time.Duration {
 }
 
 func (c *Client) awaitPong(conn *connection, now time.Duration) {
-	c.alarm.set(&conn.pongBy, now+pongPatience(c.signal.unproven)+2*c.signal.rtt)
+	patience := pongPatience(c.signal.unproven)
+	if conn.patient {
+		patience = max(patience, beatInterval)
+	}
+	c.alarm.set(&conn.pongBy, now+patience+2*c.signal.rtt)
 }
 
 func (c *Client) receiveMessage(conn *connection, m *signalpb.ServerMessage, now time.Duration) {
@@ -246,7 +267,7 @@ func (c *Client) receiveMessage(conn *connection, m *signalpb.ServerMessage, now
 			s.unproven = 0
 		}
 		// A slow answer lengthens the next wait, so a busy gateway is not sent more dials.
-		s.rtt = smooth(s.rtt, now-conn.pingSent)
+		s.rtt, conn.slow = smooth(s.rtt, now-conn.pingSent), now-conn.pingSent > silence
 		c.tick(now) // spares an idle client the wake-up for that deadline
 	default:
 		c.awaitPong(conn, now) // it may be queued behind a backlog
@@ -255,7 +276,11 @@ func (c *Client) receiveMessage(conn *connection, m *signalpb.ServerMessage, now
 	case *signalpb.ServerMessage_Waiting:
 		c.setWaiting(kind.Waiting)
 	case *signalpb.ServerMessage_TryElsewhere:
-		c.tryElsewhere(now)
+		if c.session.Participant != 0 {
+			c.tryElsewhere(now)
+		} else {
+			c.hangUp(errPassedOn, now)
+		}
 	default:
 		c.gateMessage(conn, m, now)
 	}
@@ -293,14 +318,14 @@ func (c *Client) tickConnection(conn *connection, now time.Duration) {
 	if c.alarm.due(&conn.pingAt, now) {
 		next := conn.nextPing(c.transport.ice.lastHeard)
 		if next <= now {
-			c.probeGateway(now)
+			c.ping(conn, c.canWait(conn, now), now)
 			next = now + idleInterval
 		}
 		c.alarm.set(&conn.pingAt, next)
 	}
 	if c.alarm.due(&conn.probeAt, now) && (conn.attachment == 0 || len(c.requests.undecided) > 0) {
 		c.alarm.set(&conn.probeAt, now+idleInterval)
-		c.probeGateway(now)
+		c.ping(conn, c.canWait(conn, now), now)
 	}
 	if c.alarm.due(&conn.openAt, now) {
 		conn.open = true

@@ -36,6 +36,9 @@ const (
 	longestGap = 30 * time.Second
 )
 
+// joinProbes is how often a join may be passed on by gateways that are in doubt, before it asks for their answer.
+const joinProbes = 4
+
 // Backoff is how long to wait after a number of failures in a row, the last of
 // which was err: 100 ms doubling to 2 s, or the service's hint if that is
 // longer, spread so that a crowd does not come back together.

@@ -183,6 +183,10 @@ func (c *client) End(last *signalpb.ServerMessage) {
 	if last == nil {
 		c.Socket.End(nil)
 	} else if c.Socket.End(session.Encode(last)) {
+		if last.GetClosed() == nil { // It was passed on to another gateway.
+			advice.Inc()
+			return
+		}
 		code := enum.Word(last.GetClosed().GetCode())
 		closures.WithLabelValues(code).Inc()
 		slog.Debug("closed a connection", append(c.describe(), "code", code, "why", last.GetClosed().GetMessage())...)

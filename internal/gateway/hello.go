@@ -68,6 +68,7 @@ func (c *client) join(m *signalpb.Join) (name string, hello session.Hello, probl
 		Life:         m.GetLife(),
 		Asked:        c.accepted.Add(-time.Duration(m.GetAgeMs()) * time.Millisecond),
 		Expired:      expired,
+		Probe:        m.GetProbe(),
 		ExpectedSize: claims.ExpectedSize,
 		Admission: &clusterpb.Admission{
 			Participant:  participant,

@@ -9,6 +9,7 @@ import (
 	"github.com/lanternwork/lantern/internal/gateway"
 	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/proto/signalpb"
+	"github.com/lanternwork/lantern/token"
 )
 
 // isReady asks the newest gateway.
@@ -122,16 +123,38 @@ func TestARepeatedJoinIsNotKeptOnTheSmallSideOfAPartition(t *testing.T) {
 }
 
 func TestAFirstJoinIsNotRefusedOnTheSmallSideOfAPartition(t *testing.T) {
-	knownbug.Expect(t, "the join was refused")
 	inRig(t, 4, func(t *testing.T, r *rig) {
 		r.enter("r", 1)
 		time.Sleep(time.Second)
 		r.cutOff(1)
 		time.Sleep(5 * time.Second)
-		if got := r.join("r", false).next().GetClosed(); got.GetCode() == signalpb.Error_CODE_UNAVAILABLE {
-			t.Errorf("the join was refused: %v", got)
-		}
+		within(t, 100*time.Millisecond, "the answer", func() {
+			c := r.probingJoin("r")
+			if m := c.until(func(m *signalpb.ServerMessage) bool { return m.GetWaiting() == nil }); m.GetTryElsewhere() == nil {
+				t.Fatalf("the join was refused: %v", m)
+			}
+			c.hungUp()
+		})
+		// This may be an outage, so one who has nowhere else to go is due an answer.
+		r.join("r", false).closed(signalpb.Error_CODE_UNAVAILABLE)
 	})
+}
+
+func TestAJoinIsNotPassedOnInAnOutageThatTheWorkersConfirm(t *testing.T) {
+	inRig(t, 2, func(t *testing.T, r *rig) {
+		r.enter("r", 1)
+		r.outage()
+		r.probingJoin("r").closed(signalpb.Error_CODE_UNAVAILABLE)
+	})
+}
+
+// probingJoin is the first join of a client that would try another gateway.
+func (r *rig) probingJoin(room string) *caller {
+	c := r.dial()
+	join := c.joinWith(r.sign(token.Claims{Room: room, Identity: "newcomer"}))
+	join.Probe = true
+	c.send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Join{Join: join}})
+	return c
 }
 
 func TestAGatewayCutOffWithMostWorkersStillHasItsClientsLookElsewhere(t *testing.T) {

@@ -182,9 +182,15 @@ func (c *caller) send(m *signalpb.ClientMessage) {
 	}
 }
 
-func (c *caller) join(signed string, retry bool) {
+func (c *caller) joinWith(signed string) *signalpb.Join {
 	transport := &signalpb.Transport{Fingerprint: make([]byte, 32), VideoSlots: 1, OpusPayloadType: 111, Vp8PayloadType: 96}
-	c.send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Join{Join: &signalpb.Join{Token: signed, Secret: c.secret, Transport: transport, Retry: retry}}})
+	return &signalpb.Join{Token: signed, Secret: c.secret, Transport: transport}
+}
+
+func (c *caller) join(signed string, retry bool) {
+	join := c.joinWith(signed)
+	join.Retry = retry
+	c.send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Join{Join: join}})
 }
 
 // resume continues as the same participant on a new connection.

@@ -79,7 +79,7 @@ func (r *localRoom) Store() session.Store {
 		store.Clock = r.g.store.Time(r.shard)
 	}
 	if v.refuses() && !available { // The verdict lags the store's return.
-		store.Outage = v.refusal()
+		store.Outage, store.InDoubt = v.refusal(), v == shardUnreachable
 	}
 	return store
 }

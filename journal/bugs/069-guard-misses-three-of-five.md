@@ -16,4 +16,5 @@
 
 **Left.** A worker that really dies under the guard, while no gateway reaches the store, is not replaced until one does. Nothing then tells it from the living, since a partition closes links too.
 A wrong verdict would stop a call that has media, and a right one would gain nothing: gateways learn of a new owner only from the store, so nobody could be told the route.
-We left the rule as it is. `TestAWorkerThatDiesUnderTheGuardIsReplacedWithNoGateway` is marked as expected to fail, and `TestAWorkerThatDiedUnderTheGuardIsReplacedOnceGatewaysAreBack` bounds the wait.
+Other witnesses do not help: the workers that observe it, and a reset from its machine, say the same of one behind a firewall that rejects. A successor on its address is proof, and is heeded already.
+So the only harm is a takeover that starts when a gateway is back, and not before. We left the rule as it is. `TestAWorkerThatDiesUnderTheGuardIsReplacedWithNoGateway` is marked as expected to fail, and `TestAWorkerThatDiedUnderTheGuardIsReplacedOnceGatewaysAreBack` bounds the wait.

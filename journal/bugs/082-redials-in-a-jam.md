@@ -7,6 +7,25 @@
 **Fix, in part.** A gateway that is short takes new connections last, so only the client can speak. The Go client calls `OnWaiting` when a join is not in after 5 s, as the SDK's `connect` fails after 15.
 That gets nobody in sooner. `TestAJoinThatNoGatewayAnswersIsSaidToWait` fails without it.
 
-**Left.** The redials: [bug 62](062-thin-link.md)'s rule changed little (903). A pong that is 300 ms late counts as silence, and each move throws away what was in flight.
-A client that hears its worker and has asked for nothing could wait far longer. That would also double the time for which an idle client misses its feed behind a frozen gateway, and was not tried.
-`TestAClientThatNeedsNothingAddsNoDialToAJam` is expected to fail. The slow takeover is [bug 172](172-routes-in-a-jam.md), and the gaps are mostly [bug 173](173-stale-feed-in-a-jam.md).
+**The redials.** A pong that was 300 ms late counted as silence, and each move throws away what was in flight. Now a client that hears its worker, and so can miss no handoff, gives a pong 5 s
+if it has asked for nothing, or if its gateway was slow already. Media that stops brings the short wait back. `TestAClientThatNeedsNothingAddsNoDialToAJam` failed before.
+`TestAPongThatCouldWaitIsDueAsSoonAsTheClientNeedsItsGateway` bounds the price, and the SDK has both rules and their tests.
+
+The jam is four times what the link carries, so its backlog alone takes 30 s. These are all the runs of it, one each:
+
+| Client | Redials | Calm again, in seconds from the probe's start |
+| --- | --- | --- |
+| Before | 931 | 85 |
+| Patient only while it needs nothing | 797 | 85 |
+| That, and a slow dial taken for the round trip | 684 | 86 |
+| That, and patience that doubles at each false alarm | 530 | 79 |
+| The third row's, and patient while the round trip is long | 348 | 74 |
+| **The fix** | 475 | 80 |
+| Never leaves a gateway by itself | 117 | 60 to 65 |
+
+The fifth row would slow the recovery from a crash after any slow dial, so the fix only borrows its second half.
+
+**Cost.** An idle client misses its feed behind a frozen gateway for 10 s, and not 5. On a path with a round trip of over 300 ms, a request waits 5 s there.
+
+**Left.** Half of the redials. A jam's first late pong looks like a frozen gateway to a client with a request, and every client in this jam has one. `TestARequestThatMeetsTheStartOfAJamAddsNoDial` is expected to fail.
+The slow takeover is [bug 172](172-routes-in-a-jam.md), and the gaps are mostly [bug 173](173-stale-feed-in-a-jam.md).

@@ -7,4 +7,10 @@
 **Not fixed.** HAProxy sends dials to a frozen gateway for 6 s. Four dials fit in 2 s, so with two gateways one client in 16 misses however the later ones are paced. Dialling several at once would cure that,
 but a browser may not, and it would feed [bug 82](082-redials-in-a-jam.md). nginx's default lets one request in 10 s through to a gateway that has failed, whatever clients do. The files in `deploy/proxies` have neither fault.
 
-**Test.** `TestABalancerThatKeepsPickingASilentGatewayCostsUnderTwoSeconds` is expected to fail. nginx's case has none.
+**What failed.** We tried seven dials 200 ms apart, which is about what 99% in 2 s would take. That client needed 2.16 s for six misses. Behind one miss and a gateway that takes 500 ms to answer, as a survivor does,
+it needed 2.7 s and seven dials, in place of 1.8 s and three: each dial was cut short by the next. A browser has one handshake with a server at a time, so it cannot have both.
+
+For nginx no fix exists outside its configuration. It shuts a gateway out for 10 s after one refused connection, so two restarts within that time leave it none, and it answers 502 by itself.
+A gateway that closed its first WebSocket would end the trial sooner, but not those 10 s.
+
+**Test.** `TestABalancerThatKeepsPickingASilentGatewayCostsUnderTwoSeconds` is expected to fail, and so is `TestGatewaysRestartInTurnBehindNginxWithItsDefaults`, which runs nginx.

@@ -636,7 +636,10 @@ type Join struct {
 	// The epoch of the last WaitingRoom, if there was one. The join is then for that meeting alone.
 	Life uint64 `protobuf:"varint,6,opt,name=life,proto3" json:"life,omitempty"`
 	// Set by a client that joins again by itself, after a REJOIN.
-	Previous      *PreviousStay `protobuf:"bytes,7,opt,name=previous,proto3" json:"previous,omitempty"`
+	Previous *PreviousStay `protobuf:"bytes,7,opt,name=previous,proto3" json:"previous,omitempty"`
+	// The client would try another gateway. So one that cannot tell whether the store
+	// is down, or only out of its own reach, answers with TryElsewhere, and does not refuse.
+	Probe         bool `protobuf:"varint,8,opt,name=probe,proto3" json:"probe,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -718,6 +721,13 @@ func (x *Join) GetPrevious() *PreviousStay {
 		return x.Previous
 	}
 	return nil
+}
+
+func (x *Join) GetProbe() bool {
+	if x != nil {
+		return x.Probe
+	}
+	return false
 }
 
 // PreviousStay is the last one that a client was told of. The join gets GONE if that meeting is
@@ -1842,6 +1852,7 @@ func (x *Waiting) GetForMs() uint32 {
 
 // TryElsewhere asks for one attempt to resume on another gateway, which may
 // serve the client better. The client keeps this connection until that works.
+// In answer to a Join with probe it is the last message, and no worker has had that Join.
 type TryElsewhere struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2167,7 +2178,7 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\fwaiting_room\x18\x0f \x01(\v2\x1b.lantern.signal.WaitingRoomH\x00R\vwaitingRoom\x120\n" +
 	"\x06guests\x18\x10 \x01(\v2\x16.lantern.signal.GuestsH\x00R\x06guests\x12/\n" +
 	"\x06closed\x18\t \x01(\v2\x15.lantern.signal.ErrorH\x00R\x06closedB\x06\n" +
-	"\x04kind\"\xf8\x01\n" +
+	"\x04kind\"\x8e\x02\n" +
 	"\x04Join\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x16\n" +
 	"\x06secret\x18\x02 \x01(\fR\x06secret\x127\n" +
@@ -2175,7 +2186,8 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\x05retry\x18\x04 \x01(\bR\x05retry\x12\x1a\n" +
 	"\x06age_ms\x18\x05 \x01(\rH\x00R\x05ageMs\x88\x01\x01\x12\x12\n" +
 	"\x04life\x18\x06 \x01(\x04R\x04life\x128\n" +
-	"\bprevious\x18\a \x01(\v2\x1c.lantern.signal.PreviousStayR\bpreviousB\t\n" +
+	"\bprevious\x18\a \x01(\v2\x1c.lantern.signal.PreviousStayR\bprevious\x12\x14\n" +
+	"\x05probe\x18\b \x01(\bR\x05probeB\t\n" +
 	"\a_age_ms\"D\n" +
 	"\fPreviousStay\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x04R\x04life\x12 \n" +

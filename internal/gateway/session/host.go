@@ -38,6 +38,8 @@ type Host interface {
 type Store struct {
 	// Outage is the reason to refuse changes, and nil unless the shard is judged to be down.
 	Outage *signalpb.Error
+	// InDoubt says that the shard may be up for other gateways, whatever Outage says.
+	InDoubt bool
 	// Expected asks a worker to hold a change although it has lost the shard itself.
 	Expected bool
 	// EraStart is the first epoch of the shard's present era, or 0 if that is not known.

@@ -18,6 +18,8 @@ const (
 	lastAdviceGap  = 5 * time.Second
 )
 
+var tryElsewhere = &signalpb.ServerMessage{Kind: &signalpb.ServerMessage_TryElsewhere{TryElsewhere: &signalpb.TryElsewhere{}}}
+
 // Wait is the content of a Waiting. Its zero value says that nothing waits.
 type Wait struct {
 	Reason  signalpb.Waiting_Reason
@@ -81,6 +83,6 @@ func (s *Session) advise(now time.Time, pace *rate.Limiter) bool {
 	}
 	gap := min(max(now.Sub(told.advisedSince)/3, firstAdviceGap), lastAdviceGap)
 	told.nextAdvice = now.Add(gap - s.room.host.Jitter(gap/2))
-	s.send(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_TryElsewhere{TryElsewhere: &signalpb.TryElsewhere{}}})
+	s.send(tryElsewhere)
 	return true
 }

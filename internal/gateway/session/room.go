@@ -82,7 +82,7 @@ func (r *Room) Enter(now time.Time, client Client, hello Hello) *Session {
 	s := &Session{
 		room: r, client: client, index: len(r.sessions), entered: now,
 		secret: hello.Secret, admission: hello.Admission, expectedSize: hello.ExpectedSize,
-		asked: hello.Asked, expired: hello.Expired, life: cmp.Or(hello.Life, hello.Ticket.GetEpoch()),
+		asked: hello.Asked, expired: hello.Expired, probe: hello.Probe, life: cmp.Or(hello.Life, hello.Ticket.GetEpoch()),
 		tokenGuard:  guardOf(hello.Admission),
 		participant: hello.Participant, position: hello.Position, began: hello.Position,
 		route: routeMemory{ssrcs: hello.SSRCs, sequence: hello.Sequence},
@@ -155,7 +155,7 @@ func (r *Room) connect(now time.Time, s *Session) {
 		r.attach(now, s, r.fallback(s, store), store)
 	}
 	if store.Outage != nil {
-		s.refuseUnsent(store.Outage)
+		s.refuseUnsent(store)
 	}
 	r.retryLater(now)
 }

@@ -46,6 +46,8 @@ type Hello struct {
 	Asked time.Time
 	// Expired says that the token no longer lets anybody in who is new to the meeting.
 	Expired bool
+	// Probe says that the client would try another gateway.
+	Probe bool
 
 	Participant uint32
 	Position    uint64
@@ -61,6 +63,8 @@ type Hello struct {
 type Session struct {
 	// foreign is set until the store has answered a question that followed the session's ticket.
 	foreign bool
+	// probe is that of the session's Hello.
+	probe bool
 
 	room   *Room
 	client Client
@@ -212,13 +216,17 @@ func (s *Session) expectRepeat(counter uint64) {
 }
 
 // refuseUnsent answers all that no worker can have.
-func (s *Session) refuseUnsent(outage *signalpb.Error) {
+func (s *Session) refuseUnsent(store Store) {
 	for _, refusal := range s.dropped {
-		refusal.Error = outage
+		refusal.Error = store.Outage
 		s.client.Refuse(refusal)
 	}
-	if s.dropped = nil; s.freshJoin() {
-		s.End(outage)
+	switch s.dropped = nil; {
+	case !s.freshJoin():
+	case s.probe && store.InDoubt:
+		s.finish(tryElsewhere)
+	default:
+		s.End(store.Outage)
 	}
 }
 

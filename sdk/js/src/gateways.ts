@@ -7,6 +7,7 @@ import {
   backoffMs,
   dialPatienceMs,
   dialTimeoutMs,
+  joinProbes,
   pongPatience,
   settledAfterMs,
   silenceMs,
@@ -185,7 +186,9 @@ export class Gateways {
       connection.probe = false;
       this.#adopt(connection);
     }
-    connection.socket.send(this.listener.greeting(connection.probe));
+    const greeting = this.listener.greeting(connection.probe);
+    if (greeting.case === "join") greeting.value.probe = this.#run.refusals < joinProbes;
+    connection.socket.send(greeting);
   }
 
   #adopt(connection: Connection): void {
@@ -269,8 +272,13 @@ export class Gateways {
 
   /** Makes one attempt at another gateway. The gateway paces these. */
   #tryElsewhere(): void {
+    if (this.listener.greeting(true).case === "join") {
+      // That is as good as a refusal for this connection's join, which reached no worker.
+      this.obstacle = new LanternError("unavailable", "the gateway cannot reach the store");
+      this.hangUp(true);
+      return;
+    }
     const age = performance.now() - (this.#candidates.at(-1)?.began ?? Number.NEGATIVE_INFINITY);
-    const joined = this.listener.greeting(true).case === "resume";
-    if (joined && age >= dialPatienceMs(1, this.#lastDialMs ?? 0)) this.#dial(true);
+    if (age >= dialPatienceMs(1, this.#lastDialMs ?? 0)) this.#dial(true);
   }
 }

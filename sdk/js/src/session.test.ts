@@ -189,6 +189,39 @@ test("a feed whose messages take two seconds each is left alone in the end", () 
   expect(dials).toBeLessThan(8);
 });
 
+test("a routine pong may take a beat, until the client needs its gateway", () => {
+  const { session } = seat();
+  vi.advanceTimersByTime(9000);
+  expect(Wire.newest).toMatchObject({ url: "a", heard: [{ case: "join" }, { case: "ping" }] });
+  session.probe();
+  vi.advanceTimersByTime(400);
+  expect(Wire.newest.url).toBe("b");
+});
+
+test.each([
+  [0, "b"],
+  [1000, "a"],
+])("after a pong of %i ms, a request that waits for 3 s is with gateway %s", (pongMs, url) => {
+  const { session } = seat();
+  const first = Wire.newest;
+  vi.advanceTimersByTime(5000 + pongMs);
+  first.say({ case: "pong", value: {} });
+  session.request({ case: "metadata", value: { value: "m" } }).decided.catch(() => {});
+  vi.advanceTimersByTime(3000);
+  expect(first.closed ? "b" : "a").toBe(url);
+});
+
+test("a join that is passed on stays a first attempt, and asks for an answer in the end", () => {
+  setUp();
+  for (const url of ["a", "b", "a", "b"]) {
+    const wire = Wire.newest;
+    expect(wire).toMatchObject({ url, heard: [{ value: { probe: true, retry: false } }] });
+    wire.say({ case: "tryElsewhere", value: {} }, 0n);
+    vi.advanceTimersByTime(800);
+  }
+  expect(Wire.newest.heard).toMatchObject([{ value: { probe: false, retry: false } }]);
+});
+
 const never = 1e6;
 
 test("a silent gateway is kept until another has answered", () => {

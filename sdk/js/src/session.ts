@@ -114,7 +114,7 @@ export class Session {
     // It is the one request that a guest can make. The answer is the end of the session.
     if (change.case === "leave" && !change.value.participant && !this.#attachment && this.#life)
       this.send({ case: "request", value: { counter: pending.counter, change: { kind: change } } });
-    const overdue = setTimeout(() => this.probe(), silenceMs);
+    const overdue = setTimeout(() => this.#gateways.socket?.pingUnlessJammed(), silenceMs);
     const answered = () => clearTimeout(overdue);
     pending.decided.then(answered, answered);
     return pending;

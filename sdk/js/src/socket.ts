@@ -69,6 +69,10 @@ export class Socket {
   #heardAt = this.#askedAt;
   #spokeAt = this.#askedAt;
   #roundTrip = 0;
+  /** The pong that is due may take a beat. */
+  #patient = false;
+  /** The last pong, or else the dial, was late. */
+  #slow = false;
 
   constructor(
     url: string,
@@ -87,6 +91,7 @@ export class Socket {
     this.#socket.onopen = () => {
       // A dial takes two round trips or more.
       this.#roundTrip = (performance.now() - this.#askedAt) / 2;
+      this.#slow = this.#roundTrip > silenceMs;
       listener.opened();
     };
     this.#socket.onmessage = ({ data }: MessageEvent<ArrayBuffer>) =>
@@ -119,7 +124,17 @@ export class Socket {
   }
 
   ping(): void {
-    if (this.#pongDue === undefined) this.#ask();
+    if (this.#pongDue === undefined) this.#ask(false);
+    else if (this.#patient) {
+      this.#patient = false;
+      if (!this.silent) this.#awaitPong();
+    }
+  }
+
+  /** For a request that is overdue. Leaving a jam would throw away what is on its way, and add to the jam. */
+  pingUnlessJammed(): void {
+    if (!this.#slow) this.ping();
+    else if (this.#pongDue === undefined) this.#ask(true);
   }
 
   /** For while the worker is unheard: nothing else would show that news of a handoff cannot get through. */
@@ -141,15 +156,15 @@ export class Socket {
   /** The gateway closes a connection that says nothing, so routine pings go out even while a pong is due. */
   #beat(): void {
     const wait = Math.min(this.#heardAt + beatIntervalMs, this.#spokeAt + keepAliveMs) - performance.now();
-    if (wait <= 0) this.#ask();
+    if (wait <= 0) this.#ask(true);
     this.#pinger = setTimeout(() => this.#beat(), wait > 0 ? Math.ceil(wait) : beatIntervalMs);
   }
 
-  #ask(): void {
+  #ask(patient: boolean): void {
     if (!this.#socket) return;
     this.send({ case: "ping", value: {} });
     if (this.#pongDue !== undefined) return;
-    this.#askedAt = performance.now();
+    [this.#askedAt, this.#patient] = [performance.now(), patient];
     this.#awaitPong();
   }
 
@@ -157,8 +172,9 @@ export class Socket {
     const overdue = () => {
       this.#pongDue = setTimeout(() => this.#setSilent(true), queuedPongMs);
     };
+    const patienceMs = Math.max(silenceMs * this.patience, this.#patient ? beatIntervalMs : 0);
     clearTimeout(this.#pongDue);
-    this.#pongDue = setTimeout(overdue, silenceMs * this.patience + 2 * this.#roundTrip);
+    this.#pongDue = setTimeout(overdue, patienceMs + 2 * this.#roundTrip);
   }
 
   #receive(message: ServerMessage): void {
@@ -167,6 +183,7 @@ export class Socket {
     if (this.#pongDue !== undefined && pong) {
       clearTimeout(this.#pongDue);
       this.#pongDue = undefined;
+      this.#slow = performance.now() - this.#askedAt > silenceMs;
       // A slow answer lengthens the next wait, so a busy gateway is not sent more dials.
       this.#roundTrip += (Math.min(performance.now() - this.#askedAt, beatIntervalMs) - this.#roundTrip) / 4;
     } else if (this.#pongDue !== undefined) {
