@@ -63,9 +63,9 @@ func (g *gateway) ready() error {
 	for shard := range g.health.verdicts {
 		switch v, synced := g.health.verdict(shard), g.rooms.synced(shard); {
 		case v == shardCutOff, v == shardUnreachable && (synced || g.health.everCutOff.Load()):
-			return fmt.Errorf("store shard %d is %v, and may be up for others", shard+1, v)
+			return fmt.Errorf("store shard %d is %v, and may be up for others", shard, v)
 		case v == shardAvailable && !synced:
-			return fmt.Errorf("store shard %d has yet to send its directory", shard+1)
+			return fmt.Errorf("store shard %d has yet to send its directory", shard)
 		}
 	}
 	if g.store.Available(0) && !g.fleet.empty() && !g.health.everLinked.Load() {

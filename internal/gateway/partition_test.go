@@ -141,7 +141,7 @@ func TestAFirstJoinIsNotRefusedOnTheSmallSideOfAPartition(t *testing.T) {
 }
 
 func TestAJoinIsNotPassedOnInAnOutageThatTheWorkersConfirm(t *testing.T) {
-	inRig(t, 2, func(t *testing.T, r *rig) {
+	inRig(t, 2, func(_ *testing.T, r *rig) {
 		r.enter("r", 1)
 		r.outage()
 		r.probingJoin("r").closed(signalpb.Error_CODE_UNAVAILABLE)
