@@ -7,6 +7,7 @@ import (
 
 	"github.com/coder/websocket"
 
+	"github.com/lanternwork/lantern/internal/credentials"
 	"github.com/lanternwork/lantern/proto/signalpb"
 	"github.com/lanternwork/lantern/token"
 )
@@ -90,6 +91,29 @@ func TestATicketLeadsANewGatewayToTheOwner(t *testing.T) {
 			t.Fatalf("the owner got %v", a)
 		}
 		s.accept(1)
+		back.attached()
+	})
+}
+
+func TestATicketFromAfterARotationOutlivesTheOldKey(t *testing.T) {
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		r.enter("r", 1)
+		sealing := []credentials.Kind{credentials.Sealing}
+		must(t, credentials.Add(r.secrets, sealing))
+		must(t, credentials.Use(r.secrets))
+		time.Sleep(2 * time.Second)
+		late, _ := r.enter("r", 2)
+		moved := late.resume(r.url)
+		r.workers[0].next().accept(2)
+		moved.attached()
+		_, err := credentials.Retire(r.secrets, sealing, func(string) bool { return false })
+		must(t, err)
+		time.Sleep(2 * time.Second)
+
+		r.outage()
+		r.startGateway()
+		back := moved.resume(r.url)
+		r.workers[0].next().accept(2)
 		back.attached()
 	})
 }

@@ -41,6 +41,7 @@ func marshal(m proto.Message) []byte {
 type rig struct {
 	t          testing.TB
 	set        *credentials.Set
+	secrets    string // The folder of every role's credentials.
 	store      *fakeStore
 	workers    []*fakeWorker
 	network    network
@@ -78,7 +79,7 @@ func startRig(t testing.TB, over network, workers int) *rig {
 		}
 		return set
 	}
-	r := &rig{t: t, set: load(credentials.Gateway), network: over}
+	r := &rig{t: t, secrets: dir, set: load(credentials.Gateway), network: over}
 	r.http = &http.Client{Transport: &http.Transport{DialContext: over.DialContext}}
 	var listed []*logpb.Worker
 	for i := range workers {

@@ -221,8 +221,11 @@ func (s *Session) attached(now time.Time, epoch uint64, m *signalpb.Attached, sh
 	s.attachment++
 	s.life = cmp.Or(s.life, epoch)
 	s.handedOff, s.dropped, s.served = false, nil, s.tried
-	// A ticket bears witness to the commits before it, so a newcomer's is fresh.
-	if m.Attachment, m.Ticket = s.attachment, r.ticket; joined || s.outdated() {
+	// A ticket bears witness to the commits before it, and needs a key that may since have been rotated, so a connection's first is fresh.
+	if s.attachment == 1 && !s.outdated() {
+		r.ticket = r.host.Ticket(s.served)
+	}
+	if m.Attachment, m.Ticket = s.attachment, r.ticket; s.outdated() {
 		m.Ticket = r.host.Ticket(s.served)
 	}
 	if m.GetRoute() != nil {
