@@ -23,6 +23,8 @@ const (
 	acceptsPerCore = 4
 	// acceptAtLeastEvery keeps a process that is always behind from shutting everybody out.
 	acceptAtLeastEvery = 100 * time.Millisecond
+	// longestPause takes its place while media waits. It is the time that a takeover is given.
+	longestPause = 2 * time.Second
 )
 
 // Poller watches connections with an epoll instance of its own. It is safe for concurrent use.
@@ -103,9 +105,9 @@ func (p *Poller) run(ctx context.Context) {
 }
 
 // allowAccepts lets new connections in at full pace only while those that are open are served on time,
-// and not at all while media waits.
+// and hardly at all while media waits.
 func (p *Poller) allowAccepts(now time.Time) {
-	if p.late(Urgent, now) {
+	if p.late(Urgent, now) && now.Sub(p.granted) < longestPause {
 		return
 	}
 	allowed := cap(p.accepts)
@@ -124,7 +126,8 @@ func (p *Poller) allowAccepts(now time.Time) {
 // the kernel, which costs this process nothing, and those that were given up are skipped.
 func (p *Poller) accept(from net.Listener) (net.Conn, error) {
 	waited := len(p.accepts) == 0
-	for p.awaitAccept(); ; {
+	p.awaitAccept()
+	for paused := false; ; {
 		accepted, err := from.(*net.TCPListener).AcceptTCP()
 		if err != nil {
 			signal(p.accepts)
@@ -133,7 +136,8 @@ func (p *Poller) accept(from net.Listener) (net.Conn, error) {
 		if waited && hungUp(accepted) {
 			_ = accepted.Close()
 			// Thousands of these may be next, and together they cost as much as a takeover.
-			if p.late(Urgent, time.Now()) {
+			if !paused && p.late(Urgent, time.Now()) {
+				paused = true
 				p.awaitAccept()
 			}
 			continue

@@ -2,6 +2,7 @@ package tick
 
 import (
 	"io"
+	"maps"
 	"net"
 	"net/netip"
 	"sync"
@@ -56,6 +57,19 @@ func TestWhatMediaWaitsForComesAfterLinksAndAheadOfNearlyAllElse(t *testing.T) {
 	}
 }
 
+func TestNoLineIsStarved(t *testing.T) {
+	q, turns := stopped(), map[Priority]int{}
+	for priority := range Bulk + 1 {
+		q.add(new(job), priority)
+	}
+	for range 128 {
+		turns[q.choose().priority]++
+	}
+	if want := map[Priority]int{Link: 64, Urgent: 60, Prompt: 3, Bulk: 1}; !maps.Equal(turns, want) {
+		t.Errorf("the lines got %v turns, want %v", turns, want)
+	}
+}
+
 func TestOnlyAClientsFirstMessageIsUrgent(t *testing.T) {
 	p := &Poller{queue: stopped()}
 	c := newConn(p, -1, netip.AddrPort{}, netip.AddrPort{}, true)
@@ -69,11 +83,14 @@ func TestOnlyAClientsFirstMessageIsUrgent(t *testing.T) {
 	}
 }
 
-func TestNoConnectionIsAcceptedWhileMediaWaits(t *testing.T) {
-	p := &Poller{queue: stopped(), accepts: make(chan struct{}, 8)}
+func TestNewConnectionsPauseWhileMediaWaitsButNotForEver(t *testing.T) {
+	p := &Poller{queue: stopped(), accepts: make(chan struct{}, 8), granted: time.Now()}
 	p.queue.add(&job{server: serveFunc(func() {})}, Urgent)
-	if p.allowAccepts(time.Now().Add(time.Second)); len(p.accepts) > 0 {
+	if p.allowAccepts(p.granted.Add(longestPause - 1)); len(p.accepts) > 0 {
 		t.Errorf("%d new connections may come", len(p.accepts))
+	}
+	if p.allowAccepts(p.granted.Add(longestPause)); len(p.accepts) == 0 {
+		t.Error("no new connection may come")
 	}
 }
 

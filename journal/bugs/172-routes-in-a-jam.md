@@ -11,14 +11,14 @@
    A starved watch does that often. The same mistake started the 3 s before newcomers are refused again each time.
 
 **Fix.** Links have a line of their own, so a route can always be urgent, and the urgent line gets 15 of 16 other turns. A connection's first message, every `Attached` and a connection's last message are urgent.
-Nothing is accepted while that line is late. A pause can no longer end an overload.
+Nothing is accepted while that line is late, for 2 s at a time: a model that read the fix saw that it first had no such bound. A pause can no longer end an overload.
 
 **Wrong guesses.** We took the first cause for the whole, and its fix alone changed nothing that we could see. We then planned to keep the old connection until the new one had spoken, which released clients would not do.
 Runs on a shared machine misled us too: the throttle is a share of what the gateway used before, so a noisier machine gives it more. Printing each slow person's times showed clusters at 5 and 10 s, the length of the ordinary line.
 
 The simulator had a fault of its own. Its clients hung up on the Ping frame that [bug 18](018-slow-reader.md)'s fix sends to a client that has yet to tell its position. They now ignore it.
 
-**Tests.** `TestRoutesAndLastWordsPassAJam` and `TestAPauseNeitherBeginsNorEndsAnOverload` failed without the fix. Three tests in `tick` hold the order of service.
+**Tests.** `TestRoutesAndLastWordsPassAJam` and `TestAPauseNeitherBeginsNorEndsAnOverload` failed without the fix. Four tests in `tick` hold the order of service.
 The scenario's next three runs had a gap p99 of **14,877**, 1,100 and 1,491 ms. The first, with 7% of the CPU stolen, is [bug 173](173-stale-feed-in-a-jam.md).
 
 **Cost.** While a takeover is served, changes and new connections get almost no CPU. Somebody with no connection still waits to be accepted, at ten a second for each gateway.

@@ -10,6 +10,6 @@
 
 **Rejected.** Having the clients hold a stale feed until the next `Attached`. It needs both clients changed, and a rule for a gateway that stays with a zombie.
 
-**Test.** `TestAFeedThatWaitedThroughADrainComesUnderTheNewEpoch` failed without it.
+**Test.** `TestAFeedThatWaitedThroughADrainComesUnderTheNewEpoch` failed without it. The scenario then passed three runs of three, with a gap p99 of 906, 987 and 1,102 ms. No CPU was stolen in those, so they do not show this fix.
 
 **Left.** A feed whose turn comes between the cut and the `Attached` is still stale. That is a link's round trip out of the seconds that a turn takes.
