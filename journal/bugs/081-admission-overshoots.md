@@ -31,3 +31,8 @@ So do joins that had been waiting in the queue.
 **The scenario** passed three runs of three on an idle machine, with bystanders' gaps of up to 62, 91 and 121 ms. After the change below it passed three more, with 1,206, 1,339 and 1,385 people and gaps of up to 112, 119 and 89 ms.
 
 **Later.** That cost was a wrong answer, and is [bug 260](260-full-on-a-guess.md). A rush now waits.
+
+**Still open: a rush into an idle fleet.** A model that reviewed the fix brought 200 people a second to three workers with room for 320. The load ended at 0.90 to 0.99 in seven runs of eight.
+The fleet is full before the first one's media shows, so there is nothing to project. We tried two things in virtual time. With no cap on the projection, 460 got in, in place of 480.
+Holding whenever the head count outruns that cap kept the reserve, but stopped a rush that fits at its 100th person (`TestARushThatFitsIsNotStopped`), as it would each all-hands in a quiet fleet.
+`TestARushThatFillsAnIdleFleetBeforeItsMediaShowsKeepsTheReserve` is expected to fail. Repeated joins are not held either, so a gateway's restart lets its share of a held rush in, until the real load refuses them.
